@@ -11,6 +11,8 @@ import (
 type ArchiveStatus struct {
 	// Stall is why the replica cannot upload to the archive or read it back, if its last try failed.
 	Stall string `json:"stall,omitempty"`
+	// LagSeconds is how long the oldest entry that is not archived has waited. Only the leader tells.
+	LagSeconds uint64 `json:"lag_seconds"`
 	// Segments is how many the archive holds, and Unscrubbed how many of them the scrubber's present pass has yet to read.
 	Segments   uint64 `json:"segments"`
 	Unscrubbed uint64 `json:"unscrubbed_segments"`
@@ -50,7 +52,8 @@ func (d DiskVerdict) String() string {
 func archiveStatusOf(s *wire.Status) ArchiveStatus {
 	scrub := &s.Archive.Scrub
 	status := ArchiveStatus{
-		Stall: s.Archive.Stall, Segments: uint64(wire.Sweep{Next: s.Archive.Deleted, To: s.Archived}.Left()),
+		Stall: s.Archive.Stall, LagSeconds: s.Archive.LagSeconds,
+		Segments:   uint64(wire.Sweep{Next: s.Archive.Deleted, To: s.Archived}.Left()),
 		Unscrubbed: uint64(scrub.Unpatrolled()), Damaged: damagedFrom(scrub, 0), Disks: []DiskVerdict{}, damage: scrub.Damaged,
 	}
 	for _, id := range s.Archive.Removed {

@@ -100,6 +100,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damage in the archive. The storage may be failing."
 
+      - alert: TidelineArchiveLagging
+        expr: max by (job) (tideline_archive_lag_seconds) > 120
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.job }} is {{ $value }} s behind, all of which a restore would lose. See 'tideline status'."
+
       - alert: TidelineArchiveUnmended
         expr: max by (job) (tideline_archive_damaged_segments) > 0
         for: 10m

@@ -38,6 +38,7 @@ tests:
       - {series: 'tideline_missing_bytes{job="tideline",instance="b"}', values: 0x60 500x29}
       - {series: 'tideline_archive_damaged_segments{job="tideline",instance="b"}', values: 0x60 1x29}
       - {series: 'tideline_removed_disks_to_keep{job="tideline",instance="b"}', values: 0x60 1x29}
+      - {series: 'tideline_archive_lag_seconds{job="tideline",instance="b"}', values: 20x60 80+60x29}
       - {series: 'tideline_disk_full{job="tideline",instance="b"}', values: 0x60 1x29}
       - series: 'tideline_certificate_expiry_timestamp_seconds{job="tideline",instance="b"}'
         values: 9000000x60 1000000x29
@@ -65,6 +66,7 @@ tests:
           - {labels: '{alertname="TidelineDeletionRefused"}', value: 1}
           - {labels: '{alertname="TidelineArchiveUnmended"}', value: 1}
           - {labels: '{alertname="TidelineOldDiskStillNeeded"}', value: 1}
+          - {labels: '{alertname="TidelineArchiveLagging"}', value: 1}
           - {labels: '{alertname="TidelineArchiveDamaged"}', value: 1}
           - {labels: '{alertname="TidelineFrequentElections"}', value: 1}
           - {labels: '{alertname="TidelineResumedUnconfirmed"}', value: 1}

@@ -37,6 +37,14 @@ These are computed, for 100 ms and 80 MB/s a request and segments of 64 MiB. Non
 | 2 TB | 5.7 hours, or never for `member remove` | 85 minutes, at 390 MB/s |
 | routine pace | 1 MiB/s on each replica, each from a random place, and forgotten at a restart | 5 MB/s for each patrol, rising so that a pass takes at most 30 days, up to 170 MB/s (435 TB) |
 
+## The simulator
+
+Seeds rot frames and states before a removal or a replacement, and `sim/disposal.go` compares the bytes of the old disk and the archive whenever a replica calls that disk disposable.
+The planted `disposable-unread`, `disposable-despite-damage` and `states-not-scrubbed` were caught within 5, 48 and 34 seeds.
+
+One flaw was found by reading, and not by those. In 39771c4 a replacement that was called off got no frame, so a leader that took over just after a later removal could go by the old reading.
+`TestTheLogRecordsThatAReplacementWasCalledOff` holds that.
+
 ## What is left
 
 - What rots after it was read back is found by a patrol, perhaps too late. No design avoids that. For a replacement the reading begins with the learner, so it is older by the time that one takes.

@@ -17,8 +17,9 @@ archive. If no copy is left anywhere, see 'tideline give-up'.`
 // printArchive is the part of `status` about the archive, and the disks that it may need.
 func printArchive(output io.Writer, status client.Status) {
 	archive := status.Archive
-	if archive.Segments > 0 {
-		fmt.Fprintf(output, "\nThe archive has %d segments. The scrubber has %d left to read in this pass.\n", archive.Segments, archive.Unscrubbed)
+	if archive.Segments > 0 || archive.LagSeconds > 0 {
+		fmt.Fprintf(output, "\nThe archive has %d segments, and lags by %d s. The scrubber has %d left to read in this pass.\n",
+			archive.Segments, archive.LagSeconds, archive.Unscrubbed)
 	}
 	for _, node := range status.Nodes {
 		if node.Status != nil && node.Status.Archive.Stall != "" {
@@ -59,6 +60,8 @@ func awaitDisposable(ctx context.Context, log *client.Client, id int, progress i
 			return err
 		case len(verdict.Damaged) > 0 && time.Since(movedAt) > patience:
 			return fmt.Errorf("%v, which are damaged in the archive.\n%s", verdict, damageAdvice)
+		case verdict.Unread == 0 && time.Since(movedAt) > 6*patience:
+			return fmt.Errorf("the cluster is not reading its archive back, so it may lack a leader or an [archive]; %s", keepAdvice(id))
 		case time.Since(reportedAt) >= reportEvery:
 			fmt.Fprintf(progress, "%v%s\n", verdict, describeStall(status))
 			reportedAt = time.Now()

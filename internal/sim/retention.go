@@ -52,6 +52,8 @@ func (w *world) expectUpkeep(deadline, lookEvery time.Duration) {
 		switch {
 		case config.HasArchive && w.ledger.Archived() < archived:
 			return fmt.Sprintf("segment %d is not archived", archived-1)
+		case config.SealAfter > 0 && w.ledger.Archived() == end.Segment() && w.ledger.IndexAt(end.Segment().Start()) < w.ledger.IndexAt(end):
+			return fmt.Sprintf("the entries in segment %d are not archived, though segments are sealed by age", end.Segment())
 		case config.DeleteOld && !config.HasArchive && keepers == 0 && w.ledger.Deleted() < retained:
 			return fmt.Sprintf("segment %d is not deleted", retained-1)
 		case hoarders != 0:

@@ -99,6 +99,12 @@ func (n *Node) Propose(commands []wire.Command, entries int) wire.Frame {
 	return n.seal(commands, entries, int(n.log.Last().End.Within())+size >= n.config.SegmentBytes)
 }
 
+// EndSegment seals an empty frame that ends the open segment.
+func (n *Node) EndSegment() {
+	assert.That(n.Accepting(), "only a leader ends a segment")
+	n.seal(nil, 0, true)
+}
+
 func (n *Node) seal(commands []wire.Command, entries int, endsSegment bool) wire.Frame {
 	last := n.log.lastTip()
 	frame := wire.SealFrame(wire.FrameHeader{

@@ -26,6 +26,9 @@ func (n *Node) RoomForWrites() int {
 	})))
 }
 
+// HasRoomForAFile reports whether a leader could go on in the next segment, and still have one in reserve.
+func (n *Node) HasRoomForAFile() bool { return n.RoomForWrites() >= n.config.FileBytes }
+
 // largestFrameIn follows Propose, which moves a frame that overruns its file to the next segment, unless no file would hold it.
 func (l *leader) largestFrameIn(room wire.Room) int64 {
 	end, fileBytes := l.log.Last().End, int64(l.config.FileBytes)

@@ -42,6 +42,8 @@ type Config struct {
 	ProofKeyGeneration uint32
 	// HasArchive says that jobs will be given an archive.
 	HasArchive bool
+	// SealAfter is how long an entry may wait in the open segment before that is sealed for the archive, or 0 for any time.
+	SealAfter time.Duration
 	// RetainBytes is about how much of the newest log to keep on this disk; 0 keeps everything. Older segments are
 	// dropped once they are archived, or with DeleteOld, given up for good.
 	RetainBytes int64

@@ -286,6 +286,24 @@ func TestDamageIsRememberedWhileItsOnlyHolderIsSilent(t *testing.T) {
 	}
 }
 
+// Else a leader that took over just after a later removal would go by the reading of long ago.
+func TestTheLogRecordsThatAReplacementWasCalledOff(t *testing.T) {
+	t.Parallel()
+	c, shared := withOneKeeper(t, 10)
+	shared.Before = func(disk.Operation) error { return errors.New("unreachable") } // So that the reading is worth a frame.
+	c.mustWrite(func() wire.Write {
+		return &wire.MemberRequest{Add: wire.Member{ID: 4, Addr: "a:1", Peer: "a:2", Replaces: 1}}
+	})
+	check(t, c.Wait(time.Second))
+	shared.Before = nil
+	check(t, c.Wait(5*time.Second))
+	before := c.scrub().Disks[0]
+	c.mustWrite(func() wire.Write { return &wire.MemberRequest{Remove: 4} })
+	if check(t, c.Wait(time.Second)); before.Stage != wire.DiskLeaving || c.scrub().Disks[0].Stage != wire.DiskInUse {
+		t.Errorf("the row went from %+v to %+v", before, c.scrub().Disks[0])
+	}
+}
+
 // The object is lost, and so is the holder's first frame. Its disk still has the only copy of the later ones.
 func TestOneFrameThatNobodyHasReleasesNoDisk(t *testing.T) {
 	t.Parallel()

@@ -103,7 +103,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		CheckpointBytes: limits.CheckpointBytes, ChunkBytes: limits.ChunkBytes, ServedFetches: limits.ServedFetches,
 		StateQuota: int(config.Quotas.TotalBytes),
 		Retry:      timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
-		ReserveAtStart: config.ReserveAtStart, RationShortLog: config.RationShortLog,
+		ReserveAtStart: config.ReserveAtStart, RationShortLog: config.RationShortLog, SealAfter: config.SealAfter,
 	}, upkeep.Parts{
 		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random,
 		Leapt: func() { r.feed.Leapt() },

@@ -102,6 +102,11 @@ const maxCommandGrowth = 16 << 10
 // sealRound decides up to a frame's worth of writes. It reports whether there was anything to do.
 func (r *Replica) sealRound() bool {
 	w, hasRoom := &r.writes, !r.node.OutOfRoom()
+	// Only while a whole file is free beyond the reserve, which an early end would otherwise use up.
+	if r.upkeep.SealIsDue() && hasRoom && r.store.HasSpareRoom() && r.node.HasRoomForAFile() {
+		r.node.EndSegment()
+		return true
+	}
 	reserved := r.node.RoomForWrites()
 	chores, entries, size := r.chores(hasRoom && reserved > 0), 0, 0
 	admission := leaderGate{r}

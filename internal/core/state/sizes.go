@@ -54,6 +54,22 @@ func (s *Summary) RetainedFrom(bytes int64, usualBytes int) wire.Segment {
 	return s.segmentsBack(kept + segmentsFor(short, int64(usualBytes)))
 }
 
+// SizeOf is how many bytes a sealed segment holds, if it is listed.
+func (s *Summary) SizeOf(segment wire.Segment) (bytes int64, isListed bool) {
+	if segment < s.segmentsBack(int64(len(s.Sizes.totals))) || segment >= s.Mark.End.Segment() {
+		return 0, false
+	}
+	return s.BytesIn(segment, segment+1, 0), true
+}
+
+// BytesIn is what the sealed segments from one up to another hold. Those that are not listed are taken to have the usual size.
+func (s *Summary) BytesIn(from, to wire.Segment, usualBytes int) int64 {
+	first, end := s.segmentsBack(int64(len(s.Sizes.totals))), s.Mark.End.Segment()
+	listedFrom, listedTo := min(max(from, first), end), min(max(to, first), end)
+	listed := s.Sizes.totalBefore(int(listedTo-first)) - s.Sizes.totalBefore(int(listedFrom-first))
+	return int64(listed) + int64(to-from-(listedTo-listedFrom))*int64(usualBytes)
+}
+
 // SizedFrom is the first segment whose size was recorded. Those before it were sealed by a release that recorded none.
 func (s *Summary) SizedFrom() wire.Segment {
 	return s.segmentsBack(int64(len(s.Sizes.totals)) + int64(s.Sizes.unlisted))

@@ -110,6 +110,8 @@ type ArchiveStatus struct {
 	Deleted Segment  // The archive begins here.
 	// Stall is why this replica cannot upload to the archive or read it back, if its last try failed.
 	Stall string
+	// LagSeconds is how long the oldest entry that is not archived has waited. Only a leader tells.
+	LagSeconds uint64
 }
 
 // IsDisposable reports whether a replica has been removed, and its disk has nothing that the archive may need.
@@ -178,4 +180,5 @@ func (a *ArchiveStatus) Fields(c *Codec) {
 	Each(c, &a.Removed, Uint[NodeID])
 	Uint(c, &a.Deleted)
 	c.Text(&a.Stall)
+	Uint(c, &a.LagSeconds)
 }

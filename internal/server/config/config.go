@@ -2,6 +2,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -52,6 +53,8 @@ type Config struct {
 	RetainHours *int64 `toml:"retain_hours,omitempty"`
 	SegmentMB   int64  `toml:"segment_mb,omitempty"`
 	DirectIO    bool   `toml:"direct_io"`
+	// SegmentSeconds is how long an entry may wait before its segment is sealed for the archive. 0 is the default.
+	SegmentSeconds int64 `toml:"segment_seconds,omitempty"`
 	// Prewarm writes out the first segments while a new log is idle, so that its first load meets used blocks: see RetainMB
 	// for the figures. Its own gain was not measured apart. It is off because it writes gigabytes, 7 GB for `tideline dev`.
 	// Turn it on for a server with RetainMB, as `tideline init` does. See journal/used-blocks.md.
@@ -147,7 +150,9 @@ type Testing struct {
 const (
 	mebibyte         = 1 << 20
 	largestSegmentMB = 1024
-	largestRetainMB  = 1 << 40
+	// The default leaves ten seconds for the upload, so that the archive lags by under 30.
+	usualSegmentSeconds, largestSegmentSeconds = 20, 365 * 86400
+	largestRetainMB                            = 1 << 40
 )
 
 // Default is a configuration in which only the keys that have no default are missing.
@@ -239,6 +244,9 @@ func (c Config) Replica() replica.Config {
 			config.Seeds = append(config.Seeds, member.ID)
 		}
 	}
+	if config.HasArchive {
+		config.SealAfter = time.Duration(cmp.Or(c.SegmentSeconds, usualSegmentSeconds)) * time.Second
+	}
 	switch {
 	case c.SegmentMB > 0:
 		config.Limits.SegmentBytes = int(c.SegmentMB * mebibyte)
@@ -267,6 +275,8 @@ func (c Config) Check() error {
 		return fmt.Errorf("round_trip_ms is from 0 to %d, not %d", timing.MaxRoundTrip.Milliseconds(), c.RoundTripMS)
 	case c.RetainMB < 0 || c.RetainMB > largestRetainMB:
 		return fmt.Errorf("retain_mb cannot be %d: use 0 to keep everything", c.RetainMB)
+	case c.SegmentSeconds < 0 || c.SegmentSeconds > largestSegmentSeconds:
+		return fmt.Errorf("segment_seconds is from 1 to %d, not %d", largestSegmentSeconds, c.SegmentSeconds)
 	case c.SegmentMB < 0 || c.SegmentMB > largestSegmentMB:
 		return fmt.Errorf("segment_mb is from 1 to %d, not %d", largestSegmentMB, c.SegmentMB)
 	case c.TopicPartitions < 0 || c.TopicPartitions > wire.MaxPartitions:

@@ -124,6 +124,15 @@ func (d *Disk) Allocate(name string, size int64) error {
 	})
 }
 
+// Shrink implements store.Disk.
+func (d *Disk) Shrink(name string, size int64) error {
+	d.renaming.RLock()
+	defer d.renaming.RUnlock()
+	return d.change(func() error {
+		return d.files.use(name, 0, func(f *file) error { return f.shrink(size) })
+	})
+}
+
 // Write implements store.Disk.
 func (d *Disk) Write(name string, offset int64, parts ...[]byte) error {
 	d.renaming.RLock()

@@ -82,6 +82,16 @@ func (f *file) allocate(size int64) error {
 	return nil
 }
 
+func (f *file) shrink(size int64) error {
+	f.growing.Lock()
+	defer f.growing.Unlock()
+	info, err := f.handle.Stat()
+	if err != nil || info.Size() <= size {
+		return err
+	}
+	return f.handle.Truncate(size)
+}
+
 // reserve does not ask for room that the file has. XFS wants the whole range to be free, so a full disk would refuse.
 func (f *file) reserve(info os.FileInfo, size int64) error {
 	const statBlockBytes = 512

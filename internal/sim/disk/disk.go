@@ -129,6 +129,25 @@ func (d *Disk) Allocate(name string, size int64) error {
 	return nil
 }
 
+// Shrink implements store.Disk. It is durable at once, which is the worst case for what it cuts off.
+func (d *Disk) Shrink(name string, size int64) error {
+	operation := Operation{Verb: Shrink, Name: name, Offset: size}
+	assert.That(size%blockBytes == 0, "a file is whole blocks")
+	f, err := d.open(operation)
+	defer d.after(operation)
+	if err != nil {
+		return err
+	}
+	for _, view := range []*content{&f.visible, &f.durable} {
+		if view.size > size {
+			view.set(extent{from: size, to: view.size})
+			view.size = size
+		}
+	}
+	f.unreadable = slices.DeleteFunc(f.unreadable, func(block int64) bool { return block >= size })
+	return nil
+}
+
 // Write implements store.Disk.
 func (d *Disk) Write(name string, offset int64, parts ...[]byte) error {
 	operation := Operation{Verb: Write, Name: name, Offset: offset}

@@ -24,6 +24,7 @@ const (
 	SyncDirectory
 	List
 	Identity
+	Shrink
 	Put
 	Get
 	ListObjects
@@ -31,7 +32,7 @@ const (
 
 func (v Verb) String() string {
 	return [...]string{
-		"allocate", "write", "read", "sync", "remove", "reuse", "rename", "sync-directory", "list", "identity",
+		"allocate", "write", "read", "sync", "remove", "reuse", "rename", "sync-directory", "list", "identity", "shrink",
 		"put", "get", "list-objects",
 	}[v]
 }

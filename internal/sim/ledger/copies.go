@@ -92,7 +92,7 @@ func (l *Ledger) describeCopies(frame *sealed) string {
 
 // Operated is told of every disk operation, once it has had its effect.
 func (l *Ledger) Operated(where place.Place, operation disk.Operation) {
-	if operation.Verb != disk.Write && operation.Verb != disk.Remove && operation.Verb != disk.Reuse {
+	if operation.Verb != disk.Write && operation.Verb != disk.Remove && operation.Verb != disk.Reuse && operation.Verb != disk.Shrink {
 		return
 	}
 	segment, isSegment := SegmentOf(operation.Name)

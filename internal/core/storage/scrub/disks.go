@@ -185,7 +185,11 @@ func (r *record) isNewsAfter(last *wire.Scrub) bool {
 	}
 	for _, disk := range r.Disks {
 		old := cmp.Or(findDisk(last.Disks, disk.Node), &wire.DiskRange{})
-		if disk.Oldest < old.Oldest || (disk.Unread.Left() == 0) != (old.Unread.Left() == 0) || hasMoved(disk.Unread, old.Unread) {
+		// These two make the last record promise too much: it would have a later leader read too little for this disk.
+		if disk.Oldest < old.Oldest || disk.Stage < old.Stage {
+			return true
+		}
+		if (disk.Unread.Left() == 0) != (old.Unread.Left() == 0) || hasMoved(disk.Unread, old.Unread) {
 			return true
 		}
 	}

@@ -30,6 +30,9 @@ type Disk interface {
 	// Sync makes the file's size and every write that has returned durable, those of an earlier process too. Once it
 	// succeeds, Read shows nothing that is only in a cache. Once it has failed, it fails until the process ends.
 	Sync(name string) error
+	// Shrink frees what lies beyond a size, of whole blocks, in an existing file. It never lengthens one, and never reaches
+	// a file that Reuse has renamed. A power loss may undo it.
+	Shrink(name string, size int64) error
 	// Remove deletes a file. It succeeds if there is none.
 	Remove(name string) error
 	// Reuse gives a file a new name, and no write to the old name lands in it afterwards. It may do nothing instead, and

@@ -72,12 +72,13 @@ func (s *Store) reaches(to wire.Position) bool {
 }
 
 // DropsCouldClearQueue reports whether the segments before the saved checkpoint would make room for the longest queue of frames.
-func (s *Store) DropsCouldClearQueue() bool {
+// filesIn is how many whole files some segments amount to, since those that were sealed early have been shrunk.
+func (s *Store) DropsCouldClearQueue(filesIn func(from, to wire.Segment) int64) bool {
 	first, before := s.saved.First, s.saved.Checkpoint.Mark.End.Segment()
-	held := int64(before) - int64(first)
+	held := filesIn(first, max(first, before))
 	for _, gap := range s.manifest.Missing {
 		if from, to := max(gap.From.Segment(), first), min(gap.To.Segment()+1, before); from < to {
-			held -= int64(to - from)
+			held -= filesIn(from, to)
 		}
 	}
 	// A segment may end when half of its file is used. The spare segments and a checkpoint take some of the room too.

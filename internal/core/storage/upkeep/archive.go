@@ -256,6 +256,9 @@ func (u *Upkeep) ArchiveStatus() wire.ArchiveStatus {
 	if a := &u.archiving; a.stall != "" && a.stalledAt >= u.nextToArchive() {
 		status.Stall = a.stall
 	}
+	if u.Node.Role() == wire.Leader { // What a follower only assumes to be waiting, no leader would seal.
+		status.LagSeconds = uint64(u.lag.longest(u.now) / time.Second)
+	}
 	return status
 }
 
@@ -300,7 +303,18 @@ func (u *Upkeep) stateGoesWith(segment wire.Segment) bool {
 		return true // No replay can pass what was given up.
 	}
 	before, sealer := u.State.History.ReignEnding(segment.Start()), u.State.History.ReignEnding((segment + 1).Start())
-	return segment >= u.State.Archived && (segment%stride == 0 || segment == u.State.Deleted || before.Cluster != sealer.Cluster)
+	return segment >= u.State.Archived && (segment%stride == 0 && !u.stateIsRecent(segment) || segment == u.State.Deleted || before.Cluster != sealer.Cluster)
+}
+
+// stateIsRecent reports whether a state would outweigh the log since the last one, as it can while segments are sealed by age.
+// Each segment of a replay costs a request, so their number is bounded too.
+func (u *Upkeep) stateIsRecent(segment wire.Segment) bool {
+	const mostSegments = 1024
+	last := u.State.Scrub.State.End
+	if u.config.SealAfter == 0 || last == 0 || segment <= last.Segment() || segment-last.Segment() >= mostSegments {
+		return false
+	}
+	return u.State.BytesIn(last.Segment(), segment, u.config.SegmentBytes) < int64(u.Store.Manifest().Checkpoint.Length)
 }
 
 // reportArchiveDamage asks every replica that still has a segment to upload it again. That needs no leader, which a full disk may lack.

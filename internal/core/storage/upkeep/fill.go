@@ -329,6 +329,7 @@ func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devi
 		default:
 			u.Board.Trace(origin)
 			u.Store.NoteFilled(store.Range{From: w.rest.From, To: reached})
+			u.shrinker.revisit(w.rest.From.Segment())
 			w.rest.From, w.stuck = reached, false
 			w.failures, w.unfoundTo = 0, 0
 			w.doubt.turnTo(wire.Tip{})

@@ -119,6 +119,9 @@ func (u *Upkeep) join(snapshot installed, r *receiving) {
 	u.Node.Conditions.HasGap = u.HasGap()
 	u.Board.Info(notice.SnapshotInstalled, "joined the live log at %v, entry %d; about %d MB of older log to fill in",
 		u.State.Mark, u.State.Entries(), u.MissingBytes()>>20)
+	if u.config.HasArchive {
+		u.lag.noteUnseen(&u.State.Summary, u.now)
+	}
 	u.Leapt()
 }
 

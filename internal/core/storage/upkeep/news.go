@@ -47,7 +47,12 @@ func (u *Upkeep) couldOutrunDrops() bool {
 	if !u.config.RationShortLog || u.config.RetainBytes == 0 || u.Node.Role() == wire.Leader {
 		return false
 	}
-	return !u.Store.DropsCouldClearQueue()
+	return !u.Store.DropsCouldClearQueue(func(from, to wire.Segment) int64 {
+		if u.config.SealAfter == 0 {
+			return int64(to - from)
+		}
+		return min(int64(to-from), u.State.BytesIn(from, to, u.config.SegmentBytes)/int64(u.config.SegmentBytes))
+	})
 }
 
 // readNews takes only the summary from a whole snapshot.

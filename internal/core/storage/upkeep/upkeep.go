@@ -9,7 +9,7 @@
 //   - scrub.go reads the disk to find damage before a reader does.
 //   - archive.go copies sealed segments to the archive, and has the log record that they are there.
 //     identity.go has the log say which archive that is, and drop.go checks a segment there before a disk gives it up.
-//     Package scrub reads the archive back from then on.
+//     sealing.go ends a quiet log's segments by age. Package scrub reads the archive back from then on.
 //   - deletion.go gives up old segments that have no archive, as far as every voter's settings allow.
 //     measure.go finds out for it the sizes that an earlier release did not record.
 //
@@ -55,6 +55,7 @@ type Config struct {
 	Retry      time.Duration // How long to wait for a peer before asking again.
 	Checkpoint time.Duration
 	ScrubPause time.Duration
+	SealAfter  time.Duration
 }
 
 // Parts are the other parts of the replica.
@@ -86,6 +87,8 @@ type Upkeep struct {
 	scrubbing   sweep
 	scrubber    *scrub.Scrubber
 	archiving   archiving
+	lag         archiveLag
+	shrinker    shrinker
 	rehashing   rehashing
 	adopting    adopting
 	adoption    adoption
@@ -102,6 +105,9 @@ func New(config Config, parts Parts, found []wire.Segment) *Upkeep {
 	u := &Upkeep{config: config, Parts: parts, dropping: dropping{unexamined: found}}
 	u.checkpoints.removals = len(parts.State.Membership.Removed) // The state is still the checkpoint's.
 	u.dropping.checkedFrom = parts.Store.Manifest().First
+	if config.HasArchive {
+		u.lag.noteUnseen(&parts.State.Summary, 0)
+	}
 	u.scrubber = scrub.New(scrub.Config{
 		Self: config.Node, HasArchive: config.HasArchive, SegmentBytes: config.SegmentBytes, ChunkBytes: config.ChunkBytes,
 		Retry: config.Retry, Pause: config.ScrubPause,
@@ -121,6 +127,10 @@ func (u *Upkeep) SetTime(now time.Duration) {
 // Applied notes that the state has applied a frame.
 func (u *Upkeep) Applied(frame wire.Frame) {
 	u.filling.grown += int64(frame.SlotBytes())
+	if u.config.HasArchive && frame.Entries() > 0 {
+		u.lag.note(frame.Start().Segment(), u.now)
+	}
+	u.lag.forgetBefore(u.nextToArchive())
 }
 
 // Receive handles the bodies that are upkeep's, and ignores others.
@@ -173,6 +183,9 @@ func (u *Upkeep) Advance() {
 	u.fill()
 	u.scrub()
 	u.scrubber.Advance(wire.Kept{Oldest: u.Store.Manifest().First, CheckedFrom: u.dropping.checkedFrom})
+	if u.config.SealAfter > 0 {
+		u.shrinker.advance(&u.Parts, u.fillable().Segment(), u.config.SegmentBytes, u.now)
+	}
 	u.orderUploads()
 	u.hashEarlier()
 	u.lookForMarker()
