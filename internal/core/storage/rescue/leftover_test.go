@@ -79,5 +79,12 @@ func TestAFrameThatWasGivenUpIsNoDamage(t *testing.T) {
 		if len(salvage.Damage) > 0 || len(salvage.State.GivenUp) == 0 {
 			t.Errorf("after %d appends: %v was given up, and the damage is %q", appended, salvage.State.GivenUp, salvage.Damage)
 		}
+		if archive == nil {
+			continue
+		}
+		s.removeObjects(func(name string) bool { return strings.Contains(name, store.StateSuffix) }) // The replay now comes to the hole.
+		if damage := s.fromSurvivor(1).Damage; len(damage) > 0 {
+			t.Errorf("after %d appends, and with no archived state, the damage is %q", appended, damage)
+		}
 	}
 }
