@@ -57,3 +57,5 @@ A link has 16 bits, so two different frames give the same one once in 65,535 tim
 The refusal met no ordinary disaster: the real-process tests of rescues, the simulator's disasters, and the audit's rounds `rescue`, `survivors`, `restore`, `signatures`, `twice` and `give-up` pass without the flag.
 The stories now require that a cluster which was never damaged or reverted does not need it, unless its report has `DAMAGE` anyway.
 That happens if the only survivor was still filling in beneath a snapshot, and the archive has a segment there beyond one that was never uploaded (stories 1300530 and 1400562).
+
+[Version 2 of the frame](frame-format.md) has since closed this.

@@ -232,7 +232,7 @@ func (w *world) expectRecovery() {
 
 // logsDifferUnderOneMark is the known outage L22, which only a forced restart may end.
 func (w *world) logsDifferUnderOneMark() (differ bool) {
-	digests := map[wire.Mark]uint32{}
+	digests := map[wire.Mark]wire.Digest128{}
 	w.each(w.those(w.machines, (*node).Listening), func(n *node) {
 		log := n.Log()
 		for frame := log.FrameAt(log.CacheStart()); frame != nil; frame = log.FrameAt(frame.End()) {

@@ -50,3 +50,13 @@ func LiveBytes() int {
 	runtime.ReadMemStats(&statistics)
 	return int(statistics.HeapAlloc)
 }
+
+// AsVersion1 is the frame as a release without links would have sealed it.
+func AsVersion1(frame wire.Frame) wire.Frame {
+	const lengthAt, versionAt, headerBytes = 4, 8, 72
+	old := slices.Concat(frame[:headerBytes], frame[wire.FrameHeaderBytes:])
+	old[versionAt] = 1
+	binary.LittleEndian.PutUint32(old[lengthAt:], uint32(len(old)))
+	binary.LittleEndian.PutUint32(old, wire.Checksum(old[lengthAt:]))
+	return old
+}

@@ -11,7 +11,7 @@ import (
 // Base is a committed prefix of the log, summed up.
 type Base struct {
 	Mark       wire.Mark
-	Digest     uint32 // Of the frame that ends at the mark, or 0 if that is not known.
+	Digest     wire.Digest128 // Of the frame that ends at the mark, or 0 if that is not known.
 	Entries    wire.Index
 	History    wire.History
 	Membership wire.Membership
@@ -23,9 +23,9 @@ type Base struct {
 
 // Log is the newest part of the log, in memory: every frame that is not committed, and a cache of some that are.
 type Log struct {
-	base        wire.Mark  // Where frames[0] starts.
-	baseDigest  uint32     // Of the frame that ends there, or 0 if that is not known.
-	baseEntries wire.Index // The index that it starts at.
+	base        wire.Mark      // Where frames[0] starts.
+	baseDigest  wire.Digest128 // Of the frame that ends there, or 0 if that is not known.
+	baseEntries wire.Index     // The index that it starts at.
 	frames      []cached
 	total       int // Bytes of all frames ever added and not truncated.
 	commit      wire.Mark
@@ -104,14 +104,13 @@ func (l *Log) differsAt(tip wire.Tip) bool {
 	if l.markBefore(l.search(tip.End)) != tip.Mark {
 		return true // No frame ends there.
 	}
-	digest := l.digestEnding(tip.End)
-	return digest != 0 && tip.Digest != 0 && digest != tip.Digest
+	return l.digestEnding(tip.End).Contradicts(tip.Digest)
 }
 
 // digestEnding is the digest of the frame that ends at a position, or 0 if that is not known.
-func (l *Log) digestEnding(end wire.Position) uint32 {
+func (l *Log) digestEnding(end wire.Position) wire.Digest128 {
 	if end < l.base.End {
-		return 0
+		return wire.Digest128{}
 	}
 	if count := l.search(end); count > 0 {
 		return l.frames[count-1].Digest()
@@ -205,8 +204,8 @@ func (l *Log) entries() wire.Index {
 }
 
 func (l *Log) append(frame wire.Frame) {
-	last := l.Last()
-	assert.That(frame.After() == last && frame.Term() >= last.Term, "a frame extends the log that it was sealed for")
+	last := l.lastTip()
+	assert.That(frame.Follows(last) && frame.Term() >= last.Term, "a frame extends the log that it was sealed for")
 	assert.That(frame.FirstIndex() == l.entries(), "indexes are dense")
 	l.frames = append(l.frames, cached{frame, l.total})
 	l.total += frame.SlotBytes()

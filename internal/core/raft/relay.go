@@ -179,7 +179,7 @@ func (r *relay) receiveFrames(message *wire.Replicate) {
 		if frame.After() != r.log.Last() || !r.storage.HasRoomFor(frame) {
 			continue
 		}
-		if frame.FirstIndex() != r.log.entries() { // A fork that was missed for want of a digest.
+		if !frame.Follows(r.log.lastTip()) || frame.FirstIndex() != r.log.entries() { // A fork that the source missed.
 			r.expelled = &wire.Expel{}
 			return
 		}

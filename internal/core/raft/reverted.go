@@ -160,10 +160,13 @@ func (n *Node) showsForgottenFrame(envelope *wire.Envelope) bool {
 
 // findReusedMark looks among some frames, and the one that they follow, for one that is not this log's own of the same term.
 func (n *Node) findReusedMark(after wire.Tip, frames []wire.Frame) (reused wire.Mark, found bool) {
-	if after.Digest != 0 && n.log.hasOtherFrameAt(after) {
+	if !after.Digest.IsZero() && n.log.hasOtherFrameAt(after) {
 		return after.Mark, true
 	}
 	for _, frame := range frames {
+		if previous := frame.Previous(); !previous.Digest.IsZero() && n.log.hasOtherFrameAt(previous) {
+			return previous.Mark, true
+		}
 		own := n.log.FrameAt(frame.Start())
 		if own != nil && own.Term() == frame.Term() && own.Digest() != frame.Digest() {
 			return frame.Mark(), true
@@ -193,7 +196,7 @@ func (l *leader) reusedMarkIn(body wire.Body) (reused wire.Mark, found bool) {
 	case *wire.Reject:
 		return body.Reused, body.Reused.End != 0
 	case *wire.Ack:
-		if body.Digest != 0 && body.Match <= l.log.Last().End {
+		if !body.Digest.IsZero() && body.Match <= l.log.Last().End {
 			reused = l.log.markAt(body.Match)
 			return reused, l.log.differsAt(wire.Tip{Mark: reused, Digest: body.Digest})
 		}

@@ -222,6 +222,20 @@ func TestALoanExtendsNoLogWithAnotherFrame(t *testing.T) {
 	}
 }
 
+func TestAFollowerTakesNoFrameThatLinksToAnotherLog(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 3; elect 1; wait 100ms")
+	one, two := c.machine("1"), c.machine("2")
+	last := two.log.lastTip()
+	for _, link := range []wire.Digest128{{15: 1}, last.Digest} {
+		frame := wire.SealFrame(wire.FrameHeader{Term: last.Term, After: last.Mark, AfterDigest: link, FirstIndex: two.log.entries()}, nil)
+		two.Receive(one.say(two, &wire.Replicate{After: last.Mark, Frames: []wire.Frame{frame}}))
+		if isTaken := two.log.Last() != last.Mark; isTaken != (link == last.Digest) {
+			t.Errorf("after %x, a frame with the link %x is taken: %t", last.Digest, link, isTaken)
+		}
+	}
+}
+
 // The frames that the snapshot covers would be committed where they lie.
 func TestASnapshotCommitsNoOtherFrameUnderItsMark(t *testing.T) {
 	c := withReusedMark(t)

@@ -35,7 +35,7 @@ func (c *comparison) noteReused(term wire.Term, reused wire.Mark) {
 
 // noteAgreement is for a tip of the leader's log that this log passes through.
 func (f *follower) noteAgreement(c *comparison, tip wire.Tip) {
-	if c.term == f.hard.Term && tip.Digest != 0 && tip.Digest == f.log.digestEnding(tip.End) {
+	if c.term == f.hard.Term && !tip.Digest.IsZero() && tip.Digest == f.log.digestEnding(tip.End) {
 		c.agreedTo = max(c.agreedTo, tip.End)
 	}
 }
@@ -53,5 +53,5 @@ func (n *Node) rivalOf(leader *peer, term wire.Term) *Rival {
 // this log's frame at that position. It answers that with an Ack, or with a Reject of that frame, so it is asked only until then.
 func (l *leader) mustCompareCommit(p *progress, reject *wire.Reject) bool {
 	commit := reject.Commit
-	return reject.Reused.End > commit.End && p.match < commit.End && l.log.Passes(commit) && l.log.digestEnding(commit.End) != 0
+	return reject.Reused.End > commit.End && p.match < commit.End && l.log.Passes(commit) && !l.log.digestEnding(commit.End).IsZero()
 }

@@ -177,7 +177,9 @@ func TestAForcedRestartArchivesUncheckedFramesOnlyOnTheOperatorsWord(t *testing.
 		salvage, err := rescue.FromSurvivors(rescue.Wreck{
 			Cluster: forkedCluster, Disks: []store.Disk{c.disks[c.leader]}, Archive: archive, TrustUnchecked: test.trusts,
 		})
-		check(t, err)
+		if want := map[string]error{"wrong": rescue.ErrUntied}[test.prefix]; !errors.Is(err, want) { // The next frame's link shows it.
+			t.Fatalf("%s: the forced restart gave %v", name, err)
+		}
 		isUp := slices.Contains(archive.Names(), object)
 		isTold := slices.ContainsFunc(salvage.Damage, func(damage string) bool { return strings.Contains(damage, "lacks segment 0") })
 		if isUp != test.wantsUp || isTold == isUp || isTold != (salvage.EmptyInDoubt > 0) || test.trusts != (salvage.PutBackUnchecked != nil) {

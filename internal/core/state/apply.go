@@ -28,7 +28,7 @@ func (s *State) Apply(frame wire.Frame, grew func(stream string)) {
 // BeginApplying is Apply, but stops at the first append that has more than wideBatches batches. The state is then half
 // applied, until enough calls of ContinueApplying have finished the frame.
 func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(stream string)) {
-	assert.That(frame.After() == s.Mark && frame.FirstIndex() == s.Entries() && !s.IsHalfApplied(), "frames are applied in order")
+	assert.That(frame.Follows(s.Tip()) && frame.FirstIndex() == s.Entries() && !s.IsHalfApplied(), "frames are applied in order")
 	s.clock.tick(frame.Time())
 	a := &s.applying
 	*a = applying{frame: frame, next: frame.FirstIndex(), maxTime: s.Whole.End.Time}
@@ -56,6 +56,9 @@ func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(strea
 		s.finishFrame()
 	}
 }
+
+// Tip identifies the log that has been applied.
+func (s *Summary) Tip() wire.Tip { return wire.Tip{Mark: s.Mark, Digest: s.Digest} }
 
 // postpone copies an append, since Frame.Commands decodes the next one over it.
 func (a *applying) postpone(command wire.Command) {
@@ -125,7 +128,7 @@ func (s *State) finishFrame() {
 	frame := s.applying.frame
 	assert.That(s.applying.next == frame.EndIndex(), "a committed frame holds the entries that its header claims")
 	if frame.Entries() > 0 {
-		s.Whole.Add(frame.FirstIndex(), frame.Entries(), s.applying.maxTime, frame.Address(), len(frame), frame.Digest())
+		s.Whole.Add(frame.FirstIndex(), frame.Entries(), s.applying.maxTime, frame.Address(), len(frame), frame.Checksum())
 	}
 	s.Mark = frame.Mark()
 	s.History = s.History.Extend(frame)

@@ -59,3 +59,14 @@ func (cl *client) fieldsV2(c *wire.Codec) {
 		wire.Uint(c, new(uint32))
 	})
 }
+
+// codeDigest allows for versions 3 and 4, which had the CRC of their last frame.
+func (s *Summary) codeDigest(c *wire.Codec) {
+	if c.Since(5) {
+		s.Digest.Fields(c)
+		return
+	}
+	var checksum uint32
+	wire.Uint(c, &checksum)
+	s.Digest = wire.DigestOfVersion1(checksum)
+}

@@ -123,7 +123,7 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 		wire.List(c, (*[]wire.Span)(&s.GivenUp))
 		wire.Uint(c, &s.ArchiveID)
 		wire.List(c, (*[]wire.Consent)(&s.Consents))
-		wire.Uint(c, &s.Digest)
+		s.codeDigest(c)
 	}
 	if version >= 4 {
 		s.Hashes.Earlier.Fields(c)

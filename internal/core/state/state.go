@@ -46,7 +46,7 @@ type Summary struct {
 
 	Hashes hashtree.Forest // Of the archived segments.
 	Sizes  Sizes           // Of the latest segments.
-	Digest uint32          // Of the last frame applied, or 0 if that is not known.
+	Digest wire.Digest128  // Of the last frame applied, or 0 if that is not known.
 
 	clock     clock
 	inherited inherited

@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"tideline/internal/check/wiretest"
 	"tideline/internal/core/wire"
 )
 
@@ -140,10 +141,10 @@ func TestReplicasThatWereUpgradedAtDifferentFramesComeToAgree(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	replay := newLeader(t, early, roomyLimits())
+	replay := newLeader(t, reloaded(t, early), roomyLimits())
 	replay.date = late.clock.date
 	replay.expect(wire.OK, appendTo("s", "", 0, wire.Record{}))
-	replay.commit()
+	early.Apply(wiretest.AsVersion1(replay.commit()), func(string) {})
 
 	for _, bounds := range []int{1, 0} { // Only the first leader writes one.
 		l := newLeader(t, late, roomyLimits())

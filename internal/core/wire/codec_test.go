@@ -22,6 +22,9 @@ func (f *filler) fill(v reflect.Value) {
 	case Batch:
 		v.SetBytes(NewBatch(Record{Time: int64(f.next)}))
 		return
+	case Digest128:
+		v.Set(reflect.ValueOf(quickDigest(nil, f.next)))
+		return
 	case BundleID:
 		v.Set(reflect.ValueOf(Bundle{byte(f.next)}.ID()))
 		return
@@ -142,7 +145,7 @@ func TestAFrameKeepsItsHeaderAndCommands(t *testing.T) {
 		t.Fatal(err)
 	}
 	got := FrameHeader{
-		frame.Cluster(), frame.Term(), frame.After(), header.AfterDigest, frame.Commit(), frame.FirstIndex(), frame.Entries(),
+		frame.Cluster(), frame.Term(), frame.After(), frame.Previous().Digest, frame.Commit(), frame.FirstIndex(), frame.Entries(),
 		frame.Time(), frame.End().Within() == 0,
 	}
 	if got != *header || !reflect.DeepEqual(frame.Membership(), commands[0]) {
@@ -198,7 +201,9 @@ func FuzzFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if data = bytes.Clone(data); len(data) >= FrameHeaderBytes {
 			binary.LittleEndian.PutUint32(data[frameLengthAt:], uint32(len(data)))
-			binary.LittleEndian.PutUint32(data, Checksum(data[frameLengthAt:]))
+			if Frame(data).Rehash(); !Frame(data).IsLinked() {
+				binary.LittleEndian.PutUint32(data, Checksum(data[frameLengthAt:]))
+			}
 		}
 		if frame, err := ParseFrame(data); err == nil {
 			frame.Membership()

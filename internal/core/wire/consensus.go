@@ -153,7 +153,7 @@ type Replicate struct {
 	Attempt uint64
 	After   Mark
 	// AfterDigest is that of the frame which ends at After, or 0 if it is not known.
-	AfterDigest uint32
+	AfterDigest Digest128
 	Commit      Position
 	Proof       CommitProof // The sender's latest.
 	Frames      []Frame
@@ -164,7 +164,7 @@ type Replicate struct {
 // Ack says that the follower's log matches the leader's, on disk, up to a position.
 type Ack struct {
 	Match  Position
-	Digest uint32 // Of the frame that ends there, or 0 if that is not known.
+	Digest Digest128 // Of the frame that ends there, or 0 if that is not known.
 }
 
 // Reject says that the follower's log does not pass through a Replicate's After.
@@ -301,7 +301,7 @@ func (s *Span) Fields(c *Codec) {
 func (r *Replicate) Fields(c *Codec) {
 	Uint(c, &r.Attempt)
 	r.After.Fields(c)
-	Uint(c, &r.AfterDigest)
+	r.AfterDigest.Fields(c)
 	Uint(c, &r.Commit)
 	r.Proof.Fields(c)
 	List(c, &r.Compact)
@@ -325,7 +325,7 @@ func (r *Reject) Fields(c *Codec) {
 
 func (a *Ack) Fields(c *Codec) {
 	Uint(c, &a.Match)
-	Uint(c, &a.Digest)
+	a.Digest.Fields(c)
 }
 
 func (h *Heartbeat) Fields(c *Codec) {

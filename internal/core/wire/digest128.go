@@ -8,6 +8,11 @@ type Digest128 [16]byte
 // IsZero reports whether the digest is unknown.
 func (d Digest128) IsZero() bool { return d == Digest128{} }
 
+// Contradicts reports whether both digests are known, and differ.
+func (d Digest128) Contradicts(other Digest128) bool {
+	return d != other && !d.IsZero() && !other.IsZero()
+}
+
 // Fields codes a digest as its bytes after a flag, or as the flag alone if it is zero.
 func (d *Digest128) Fields(c *Codec) {
 	known := !d.IsZero()

@@ -1,9 +1,9 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/prefetch"
@@ -12,27 +12,32 @@ import (
 // Frame is one entry of the Raft log: a run of commands, sealed by the leader and never changed again. The same
 // bytes go to every peer and every disk. Its numbers are little-endian.
 //
-//	0     4        8         9       10     12        16        24     32
-//	+-----+--------+---------+-------+------+---------+---------+------+
-//	| CRC | length | version | flags | link | entries | cluster | term |
-//	+-----+--------+---------+-------+------+---------+---------+------+
+//	0     4        8         9       10         12        16        24     32
+//	+-----+--------+---------+-------+----------+---------+---------+------+
+//	| CRC | length | version | flags | sections | entries | cluster | term |
+//	+-----+--------+---------+-------+----------+---------+---------+------+
 //	32              40      48       56            64     72
-//	+---------------+-------+--------+-------------+------+----------
-//	| previous term | start | commit | first index | time | commands
-//	+---------------+-------+--------+-------------+------+----------
+//	+---------------+-------+--------+-------------+------+
+//	| previous term | start | commit | first index | time |
+//	+---------------+-------+--------+-------------+------+
+//	72     88                 104           108     112      128
+//	+------+------------------+-------------+-------+--------+----------
+//	| link | commands' digest | payload len | zeros | digest | commands
+//	+------+------------------+-------------+-------+--------+----------
 //
-// The link is made from the previous frame's CRC. So two logs that have parted seal no equal frame later, and a frame in common
-// shows that the log before it is common too. Nothing needs to read it. Releases up to e42393b wrote 0.
+// The digest and the CRC cover only the header, which vouches for the rest. The link is the previous frame's digest. So a digest
+// stands for the whole log up to its frame, and headers alone show that frames form one log. The fields for sections of payload
+// behind the commands are zero: journal/frame-format.md has their design.
 //
-// The CRC covers everything after itself. In a segment a frame takes a slot of whole blocks, beginning at its start
-// position: StampBytes for the local disk's own use, the frame, and zeros. No write ever touches an earlier slot.
+// In a segment a frame takes a slot of whole blocks, beginning at its start position: StampBytes for the local disk's own use,
+// the frame, and zeros. No write ever touches an earlier slot.
 type Frame []byte
 
 const (
-	// FrameVersion is the version of the frame format and of the commands inside it.
-	FrameVersion = 1
+	// FrameVersion is the version of the frame format. A changed command needs only a new tag.
+	FrameVersion = 2
 	// FrameHeaderBytes is the size of a frame with no commands.
-	FrameHeaderBytes = 72
+	FrameHeaderBytes = 128
 	// BlockBytes is the unit of disk writes.
 	BlockBytes = 4096
 	// StampBytes is the room before a frame in its slot.
@@ -40,18 +45,22 @@ const (
 )
 
 const (
-	frameLengthAt       = 4
-	frameVersionAt      = 8
-	frameFlagsAt        = 9
-	frameLinkAt         = 10
-	frameEntriesAt      = 12
-	frameClusterAt      = 16
-	frameTermAt         = 24
-	framePreviousTermAt = 32
-	frameStartAt        = 40
-	frameCommitAt       = 48
-	frameFirstIndexAt   = 56
-	frameTimeAt         = 64
+	frameLengthAt         = 4
+	frameVersionAt        = 8
+	frameFlagsAt          = 9
+	frameSectionsAt       = 10
+	frameEntriesAt        = 12
+	frameClusterAt        = 16
+	frameTermAt           = 24
+	framePreviousTermAt   = 32
+	frameStartAt          = 40
+	frameCommitAt         = 48
+	frameFirstIndexAt     = 56
+	frameTimeAt           = 64
+	frameLinkAt           = 72
+	frameCommandsDigestAt = 88
+	framePayloadLengthAt  = 104
+	frameDigestAt         = 112
 
 	flagEndsSegment = 1 << 0
 	flagMembership  = 1 << 1
@@ -62,9 +71,9 @@ const (
 type FrameHeader struct {
 	Cluster     ClusterID
 	Term        Term
-	After       Mark     // The log that the frame extends.
-	AfterDigest uint32   // Of the frame that ends there, or 0 if that is not known.
-	Commit      Position // The leader's commit position when it sealed the frame.
+	After       Mark      // The log that the frame extends.
+	AfterDigest Digest128 // Of the frame that ends there, or 0 if that is not known.
+	Commit      Position  // The leader's commit position when it sealed the frame.
 	FirstIndex  Index
 	Entries     int
 	Time        int64 // Milliseconds since 1970, by the leader's clock.
@@ -94,7 +103,6 @@ func SealFrame(header FrameHeader, commands []Command) Frame {
 	if len(commands) > 0 && commands[0].commandTag() == tagMembership {
 		f[frameFlagsAt] |= flagMembership
 	}
-	binary.LittleEndian.PutUint16(f[frameLinkAt:], linkTo(header.AfterDigest))
 	binary.LittleEndian.PutUint32(f[frameEntriesAt:], uint32(header.Entries))
 	binary.LittleEndian.PutUint64(f[frameClusterAt:], uint64(header.Cluster))
 	binary.LittleEndian.PutUint64(f[frameTermAt:], uint64(header.Term))
@@ -103,25 +111,35 @@ func SealFrame(header FrameHeader, commands []Command) Frame {
 	binary.LittleEndian.PutUint64(f[frameCommitAt:], uint64(header.Commit))
 	binary.LittleEndian.PutUint64(f[frameFirstIndexAt:], uint64(header.FirstIndex))
 	binary.LittleEndian.PutUint64(f[frameTimeAt:], uint64(header.Time))
-	binary.LittleEndian.PutUint32(f, Checksum(f[frameLengthAt:]))
+	copy(f[frameLinkAt:], header.AfterDigest[:])
+	f.Rehash()
 	return f
 }
 
-// linkTo folds a digest into the two bytes that earlier releases left zero, and never read. It is 0 only if that is not known.
-func linkTo(digest uint32) uint16 {
-	if digest == 0 {
-		return 0
-	}
-	return uint16(digest%math.MaxUint16) + 1
+// Rehash makes the digests and the CRC fit the frame's other bytes.
+func (f Frame) Rehash() {
+	*f.digestAt(frameCommandsDigestAt) = f.hashCommands()
+	*f.digestAt(frameDigestAt) = f.hashHeader()
+	binary.LittleEndian.PutUint32(f, Checksum(f[frameLengthAt:FrameHeaderBytes]))
+}
+
+// hashCommands is seeded by the link, so that no pair of colliding values can be made before the previous frame is sealed.
+func (f Frame) hashCommands() Digest128 {
+	return quickDigest(f[FrameHeaderBytes:], f.number(frameLinkAt))
+}
+
+func (f Frame) hashHeader() Digest128 {
+	hash := sha256.Sum256(f[frameLengthAt:frameDigestAt])
+	return Digest128(hash[:])
 }
 
 // FrameLength reads the length that a frame claims, before anything is verified. It is 0 if the claim is absurd.
 func FrameLength(data []byte) int {
-	if len(data) < FrameHeaderBytes {
+	if len(data) < version1HeaderBytes {
 		return 0
 	}
 	length := binary.LittleEndian.Uint32(data[frameLengthAt:])
-	if length < FrameHeaderBytes || length > MaxMessageBytes {
+	if length < version1HeaderBytes || length > MaxMessageBytes {
 		return 0
 	}
 	return int(length)
@@ -134,19 +152,58 @@ func ParseFrame(data []byte) (Frame, error) {
 		return nil, fmt.Errorf("%w: no whole frame", ErrMalformed)
 	}
 	f := Frame(data[:length:length])
-	switch {
-	case f.Digest() != Checksum(f[frameLengthAt:]):
-		return nil, fmt.Errorf("%w: the frame's checksum does not match", ErrMalformed)
-	case f[frameVersionAt] != FrameVersion:
-		return nil, &VersionError{Format: "frame", Found: uint32(f[frameVersionAt]), Known: FrameVersion}
+	if err := f.verify(); err != nil {
+		return nil, err
 	}
 	return f, nil
 }
 
+var errFrameChecksum = fmt.Errorf("%w: the frame's checksum does not match", ErrMalformed)
+
+func (f Frame) verify() error {
+	switch {
+	case !f.IsLinked():
+		return f.verifyVersion1()
+	case len(f) < FrameHeaderBytes || f.Checksum() != Checksum(f[frameLengthAt:FrameHeaderBytes]):
+		return errFrameChecksum
+	case f[frameVersionAt] != FrameVersion:
+		return &VersionError{Format: "frame", Found: uint32(f[frameVersionAt]), Known: FrameVersion}
+	case binary.LittleEndian.Uint16(f[frameSectionsAt:]) != 0 || f.number(framePayloadLengthAt) != 0:
+		return fmt.Errorf("%w: the frame has sections", ErrMalformed)
+	case f.Digest() != f.hashHeader() || *f.digestAt(frameCommandsDigestAt) != f.hashCommands():
+		return errFrameChecksum
+	}
+	return nil
+}
+
 func (f Frame) number(at int) uint64 { return binary.LittleEndian.Uint64(f[at:]) }
 
-// Digest is the frame's CRC.
-func (f Frame) Digest() uint32 { return binary.LittleEndian.Uint32(f) }
+func (f Frame) digestAt(at int) *Digest128 { return (*Digest128)(f[at:]) }
+
+// Checksum is the frame's CRC. It is for where there is no room for the digest: in an index's pointer, and in a slot's seal.
+func (f Frame) Checksum() uint32 { return binary.LittleEndian.Uint32(f) }
+
+// Digest identifies the frame and, if it IsLinked, the log before it. It needs only the header.
+func (f Frame) Digest() Digest128 {
+	if !f.IsLinked() {
+		return DigestOfVersion1(f.Checksum())
+	}
+	return *f.digestAt(frameDigestAt)
+}
+
+// Previous is the log that the frame extends, with its digest unless that is not known.
+func (f Frame) Previous() Tip {
+	if !f.IsLinked() {
+		return Tip{Mark: f.After()}
+	}
+	return Tip{Mark: f.After(), Digest: *f.digestAt(frameLinkAt)}
+}
+
+// Follows reports whether the frame extends a log, as far as their digests are known.
+func (f Frame) Follows(log Tip) bool {
+	previous := f.Previous()
+	return previous.Mark == log.Mark && !previous.Digest.Contradicts(log.Digest)
+}
 
 // Cluster is the history that the frame was sealed in.
 func (f Frame) Cluster() ClusterID { return ClusterID(f.number(frameClusterAt)) }
@@ -204,14 +261,14 @@ func (f Frame) Membership() *Membership {
 		return nil
 	}
 	var command Command
-	codeCommand(&Codec{data: f, at: FrameHeaderBytes, decoding: true}, &command)
+	codeCommand(&Codec{data: f, at: f.commandsAt(), decoding: true}, &command)
 	membership, _ := command.(*Membership)
 	return membership
 }
 
 // Commands calls visit for each command in order. An *Append is only valid during its call.
 func (f Frame) Commands(visit func(Command)) error {
-	c := Codec{data: f, at: FrameHeaderBytes, decoding: true}
+	c := Codec{data: f, at: f.commandsAt(), decoding: true}
 	var reused Append // Appends are nearly all of the log, so they do not each get an allocation.
 	for c.remaining() > 0 {
 		var command Command = &reused

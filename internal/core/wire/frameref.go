@@ -39,7 +39,7 @@ type Repair struct{ Frame CompactFrame }
 const BatchPlacedBytes = batchMagicAt
 
 // Header is the bytes of the frame's header. They have not been verified.
-func (f *CompactFrame) Header() []byte { return f.Literal[:FrameHeaderBytes] }
+func (f *CompactFrame) Header() []byte { return f.Literal[:min(len(f.Literal), FrameHeaderBytes)] }
 
 // Mark is the whole frame's, going by the length that its header claims.
 func (f *CompactFrame) Mark() Mark {
@@ -93,7 +93,7 @@ func (f *CompactFrame) Fields(c *Codec) {
 		c.Require(int(reference.Bundle) < len(f.Bundles))
 	})
 	c.Bytes(&f.Literal)
-	c.Require(len(f.Literal) >= FrameHeaderBytes)
+	c.Require(len(f.Literal) >= version1HeaderBytes)
 }
 
 func (r *RepairRequest) Fields(c *Codec) {

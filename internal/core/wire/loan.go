@@ -5,7 +5,7 @@ type Borrow struct{ After Mark }
 
 // Loan answers a Borrow. Its frames may or may not be committed.
 type Loan struct {
-	AfterDigest uint32 // Of the frame before the first, or 0 if that is not known.
+	AfterDigest Digest128 // Of the frame before the first, or 0 if that is not known.
 	Frames      []Frame
 }
 
@@ -17,6 +17,6 @@ func (*Loan) bodyTag() uint8   { return tagLoan }
 func (b *Borrow) Fields(c *Codec) { b.After.Fields(c) }
 
 func (l *Loan) Fields(c *Codec) {
-	Uint(c, &l.AfterDigest)
+	l.AfterDigest.Fields(c)
 	Each(c, &l.Frames, codeFrame)
 }

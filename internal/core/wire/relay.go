@@ -8,12 +8,12 @@ import "time"
 // The mark is enough as long as no term is used twice. The digest also covers disks that forgot a term altogether.
 type Tip struct {
 	Mark
-	Digest uint32 // Of the frame that ends at the mark, or 0 if that is not known.
+	Digest Digest128 // Of the frame that ends at the mark, or 0 if that is not known.
 }
 
 func (t *Tip) Fields(c *Codec) {
 	t.Mark.Fields(c)
-	Uint(c, &t.Digest)
+	t.Digest.Fields(c)
 }
 
 // Visit goes from a relay to every replica now and then, and often to its source. It is how a relay is known at all.

@@ -47,7 +47,8 @@ func (d *Digester) Digest(envelope *Envelope) Digest128 {
 		rest.Frames = nil
 		rest.Fields(c)
 		for _, frame := range body.Frames {
-			c.Verbatim(frame[:FrameHeaderBytes])
+			digest := frame.Digest()
+			digest.Fields(c)
 		}
 	case *Forward:
 		rest := *body

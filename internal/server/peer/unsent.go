@@ -49,7 +49,7 @@ func (u *unsent) add(envelope *wire.Envelope) {
 }
 
 func (u *unsent) addFrame(frame wire.Frame) {
-	if len(frame) >= wire.FrameHeaderBytes {
+	if wire.FrameLength(frame) > 0 {
 		u.frames = append(u.frames, unsentFrame{u.queued, frameID{frame.End(), frame.SlotBytes()}})
 	}
 }

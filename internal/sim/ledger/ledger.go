@@ -92,7 +92,7 @@ type sealed struct {
 // identity tells a frame by its header, which spares reading each follower's copy of it.
 type identity struct {
 	start  wire.Position
-	digest uint32
+	digest wire.Digest128
 }
 
 func identify(header wire.Frame) identity { return identity{header.Start(), header.Digest()} }
@@ -215,7 +215,7 @@ func (l *Ledger) commit(last *sealed) {
 // record adds a frame to the committed log.
 func (l *Ledger) record(frame *sealed) {
 	frame.committed, l.committed = true, append(l.committed, frame)
-	l.recorder.Record(&trace.Event{Kind: trace.Committed, Frame: frame.Frame}, uint64(frame.Digest()))
+	l.recorder.Record(&trace.Event{Kind: trace.Committed, Frame: frame.Frame}, uint64(frame.Checksum()))
 	l.apply(frame)
 	frame.shed()
 }

@@ -53,7 +53,7 @@ func IsBatch(p Pointer, data []byte) bool {
 // IsFrame is the Check for the whole log's pointers.
 func IsFrame(p Pointer, data []byte) bool {
 	frame, err := wire.ParseFrame(data)
-	return err == nil && frame.Digest() == p.Digest
+	return err == nil && frame.Checksum() == p.Digest
 }
 
 func isBlock(p Pointer, data []byte) bool { return wire.Checksum(data) == p.Digest }

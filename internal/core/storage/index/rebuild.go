@@ -188,7 +188,7 @@ func (r *Rebuild) note(frame wire.Frame) error {
 	if r.lost.Stream == "" && frame.Entries() > 0 {
 		r.found = append(r.found, Pointer{
 			End: Place{next, wire.Offset(next), latest}, At: frame.Address(),
-			Length: uint32(len(frame)), Digest: frame.Digest(), Count: uint32(frame.Entries()),
+			Length: uint32(len(frame)), Digest: frame.Checksum(), Count: uint32(frame.Entries()),
 		})
 	}
 	return err

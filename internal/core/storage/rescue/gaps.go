@@ -97,6 +97,7 @@ func (g gap) describe(log *state.State) string {
 
 // gapFinder is given the whole frames of a range in order, and finds what lies between them.
 type gapFinder struct {
+	unlinked wire.Position // Where the last frame starts whose link is not to the one before it, or 0.
 	next     wire.Position
 	previous wire.Frame
 	gaps     []gap
@@ -118,6 +119,9 @@ func (f *gapFinder) meet(at wire.Position, first wire.Index) {
 
 func (f *gapFinder) add(frame wire.Frame) {
 	f.meet(frame.Start(), frame.FirstIndex())
+	if f.previous != nil && f.next == frame.Start() && !frame.Follows(f.previous.Tip()) {
+		f.unlinked = frame.Start()
+	}
 	f.skipTo(frame.Start(), frame)
 	f.next = frame.End()
 	f.previous = frame
@@ -186,6 +190,7 @@ func (s *Salvage) findGaps(survivors []survivor, shelf *shelf) (err error) {
 	}
 	finder.meet(log.Mark.End, log.Entries())
 	s.reportSeams(finder.seams)
+	s.untiedEnd = max(s.untiedEnd, finder.unlinked)
 	finder.skipTo(log.Mark.End, nil)
 	for _, g := range finder.unexpected(log) {
 		s.damaged("%s is whole neither here nor in the archive; it cannot be read unless another survivor brings it",

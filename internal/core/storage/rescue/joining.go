@@ -68,7 +68,7 @@ func strayedBeneath(start *state.State, survivors []survivor) (strayed []*store.
 		check := func(frame wire.Frame) {
 			switch joinedAt := from.Manifest.JoinedAt; {
 			case hasStrayed || frame.Start() >= start.Mark.End || !start.History.Holds(frame):
-			case frame.End() >= start.Mark.End && start.Digest != 0 && joinedAt != start.Mark.End:
+			case frame.End() >= start.Mark.End && !start.Digest.IsZero() && joinedAt != start.Mark.End:
 				hasStrayed = frame.Digest() != start.Digest
 			case frame.Start() >= joinedAt:
 				isRight, isKnown := judge.checkDoubt(copyOf{frame: frame, from: from}, survivors)
@@ -92,12 +92,13 @@ func strayedBeneath(start *state.State, survivors []survivor) (strayed []*store.
 // tell, by refusing a later one. That spoils the state, so the log is followed again with that frame left out.
 func followFrom(survivors []survivor, start []byte, strayed []*store.Survey) (*Salvage, error) {
 	var misfits []copyOf
+	var unproven store.Ranges // A misfit leaves the frames before it in doubt.
 	for {
 		log, err := state.Decode(start)
 		if err != nil {
 			return nil, err
 		}
-		j, before := joiner{strayed: slices.Clone(strayed), compared: map[*store.Survey]int{}}, len(misfits)
+		j, before := joiner{strayed: slices.Clone(strayed), compared: map[*store.Survey]int{}, unproven: unproven}, len(misfits)
 		salvage, err := follow(survivors, log, func(found copyOf) bool {
 			isMisfit := slices.ContainsFunc(misfits, func(misfit copyOf) bool { return misfit.frame.Tip() == found.frame.Tip() })
 			if len(misfits) > before || isMisfit || !j.admits(found) {
@@ -113,12 +114,15 @@ func followFrom(survivors []survivor, start []byte, strayed []*store.Survey) (*S
 		if err != nil {
 			return nil, err
 		}
-		if len(misfits) > before {
+		if unproven = j.unproven; len(misfits) > before {
 			continue
 		}
 		for _, misfit := range misfits {
 			salvage.damaged("replica %d has a frame at %v that follows another log than the one that is kept, in the same term. See "+
 				"'Two frames under one mark' in the runbook", misfit.from.Manifest.Node, misfit.frame.Start())
+			if start := misfit.frame.Start(); !misfit.from.doubts(start - 1) { // What is kept stands in for a committed frame.
+				salvage.untiedEnd = max(salvage.untiedEnd, start)
+			}
 		}
 		salvage.unproven = j.unproven
 		return salvage, nil

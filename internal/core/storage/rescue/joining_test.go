@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
+	"tideline/internal/check/wiretest"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
@@ -61,19 +62,17 @@ func withRevertedLeader(t *testing.T, committed, own []string) (s *site, followe
 	return s, follower, leader
 }
 
-// The one frame in which the leader's disk differs from the follower's is gone, and its next frame fits either.
+// The one frame in which the leader's disk differs from the follower's is gone, and only the link shows which its next frame follows.
 func TestDamageJoinsNoTailOfARevertedLeaderToTheCommittedLog(t *testing.T) {
 	s, follower, leader := withRevertedLeader(t, []string{"acknowledged"}, []string{"in its place", "its own tail"})
 	for _, survivors := range [][]int{{follower, leader}, {leader, follower}} {
 		wreck := s.wreck(s.id, survivors...)
 		wreck.RefillArchive, wreck.SetAside = true, func(wire.Frame) {} // All that --despite-damage allows.
-		if _, err := FromSurvivors(wreck); !errors.Is(err, ErrUntied) {
-			t.Errorf("survivors %v gave %v", survivors, err)
-		}
-		wreck.TrustUnchecked = true
-		salvage, err := FromSurvivors(wreck)
-		if must(t, err); salvage.JoinedUnchecked == 0 || salvage.State.Entries() != 6 {
-			t.Errorf("on the operator's word, %d entries are kept, and joined at %v", salvage.State.Entries(), salvage.JoinedUnchecked)
+		for _, wreck.TrustUnchecked = range []bool{false, true} {
+			salvage, err := FromSurvivors(wreck)
+			if must(t, err); salvage.State.Entries() != 5 || !strings.Contains(fmt.Sprint(salvage.Damage), "follows another log") {
+				t.Errorf("survivors %v keep %d entries: %q", survivors, salvage.State.Entries(), salvage.Damage)
+			}
 		}
 	}
 	if kept := s.fromSurvivor(follower).State.Entries(); kept != 5 {
@@ -82,33 +81,49 @@ func TestDamageJoinsNoTailOfARevertedLeaderToTheCommittedLog(t *testing.T) {
 }
 
 // withAlikeFrames is withRevertedLeader, where the leader's clock went back too, and its second frame has the same commands and time.
-// With equal links, as when e42393b sealed both and wrote 0, the leader's disk is that of a sound leader.
-func withAlikeFrames(t *testing.T, hasEqualLinks bool) (s *site, follower, leader int) {
-	const linkEnd = 12
+// In frames of version 1, which have no links, the leader's disk is then that of a sound leader.
+func withAlikeFrames(t *testing.T, isVersion1 bool) (s *site, follower, leader int) {
 	s, follower, leader = withRevertedLeader(t, []string{"acknowledged", "alike"}, []string{"in its place", "alike", "its own tail"})
-	differing, alike := s.framesOf(follower)[4], s.framesOf(follower)[5]
-	s.flipDifferingFrame(differing.Address(), leader)
-	var logs [2]map[wire.Position]wire.Frame
-	for side, i := range []int{follower, leader} {
-		logs[side] = map[wire.Position]wire.Frame{}
+	differing := s.framesOf(follower)[4].Address()
+	s.flipDifferingFrame(differing, leader)
+	if !slices.Equal(wiretest.AsVersion1(s.framesOf(follower)[5]), wiretest.AsVersion1(s.framesOf(leader)[5])) {
+		t.Fatal("the second frames are not alike, so this tests nothing")
+	}
+	if isVersion1 {
+		s.rewriteAsVersion1(follower, leader)
+	}
+	s.flipDifferingFrame(differing, leader)
+	return s, follower, leader
+}
+
+// rewriteAsVersion1 is for logs that are too short for an index block or a checkpoint, which would hold digests.
+func (s *site) rewriteAsVersion1(disks ...int) {
+	for _, i := range disks {
+		var log []wire.Frame
 		_, err := Inspect(s.disks[i], func(frame wire.Frame, _ bool) error {
-			logs[side][frame.Start()] = slices.Clone(frame)
+			log = append(log, wiretest.AsVersion1(frame))
 			return nil
 		})
-		must(t, err)
-	}
-	s.flipDifferingFrame(differing.Address(), leader)
-	for start, own := range logs[1] {
-		right := logs[0][start]
-		isAlike := right != nil && slices.Equal(own[linkEnd:], right[linkEnd:])
-		if start == alike.Start() && !isAlike {
-			t.Fatal("the second frames are not alike, so this tests nothing")
-		}
-		if hasEqualLinks && isAlike {
-			s.rewrite(leader, right)
+		must(s.T, err)
+		for _, frame := range log {
+			s.rewrite(i, frame)
 		}
 	}
-	return s, follower, leader
+}
+
+func TestFramesOfVersion1AreJoinedUnaskedOnlyWithoutDamage(t *testing.T) {
+	s := newSite(t, nil, 6)
+	s.die()
+	s.rewriteAsVersion1(0, 1)
+	if salvage, err := FromSurvivors(s.wreck(s.id, 0, 1)); err != nil || salvage.State.Entries() != 6 {
+		t.Fatalf("two whole disks gave %+v, %v", salvage, err)
+	}
+	frames := s.framesOf(0)
+	s.flipDifferingFrame(frames[1].Address(), 0)
+	s.flipDifferingFrame(frames[3].Address(), 1)
+	if kept := s.fromVouchedSurvivor(0, 1).State.Entries(); kept != 6 {
+		t.Errorf("on the operator's word, %d entries are kept", kept)
+	}
 }
 
 // rewrite puts a frame in its slot on a disk, with the seal that the disk's own replica would have given it.
@@ -128,20 +143,18 @@ func (s *site) rewrite(i int, frame wire.Frame) {
 	}
 }
 
-func TestAFrameThatBothSidesSealedAlikeJoinsNoTail(t *testing.T) { joinsNoTail(t, false, t.Errorf) }
+func TestAFrameThatBothSidesSealedAlikeJoinsNoTail(t *testing.T) { joinsNoTail(t, false) }
 
-func TestAFrameThatIsAlikeEvenInItsLinkJoinsNoTail(t *testing.T) {
-	joinsNoTail(t, true, knownbug.Expect(t, "W21").Errorf)
-}
+func TestAFrameThatIsAlikeEvenInItsLinkJoinsNoTail(t *testing.T) { joinsNoTail(t, true) }
 
-func joinsNoTail(t *testing.T, hasEqualLinks bool, fail func(string, ...any)) {
-	s, follower, leader := withAlikeFrames(t, hasEqualLinks)
+func joinsNoTail(t *testing.T, isVersion1 bool) {
+	s, follower, leader := withAlikeFrames(t, isVersion1)
 	salvage, err := FromSurvivors(s.wreck(s.id, follower, leader))
 	if errors.Is(err, ErrUntied) {
 		return
 	}
 	if must(t, err); salvage.State.Entries() > 6 {
-		fail("the log goes on from the committed frames with one that followed another")
+		t.Error("the log goes on from the committed frames with one that followed another")
 	}
 	if uncertain := wire.Index(salvage.Uncertain); salvage.State.Entries()-uncertain != 6 {
 		t.Errorf("of %d entries, %d are called uncertain", salvage.State.Entries(), uncertain)
@@ -196,16 +209,16 @@ func (s *site) flipDifferingFrame(at wire.Position, disks ...int) {
 }
 
 func TestAFrameThatBothSidesSealedAlikeVouchesForNoEarlierOne(t *testing.T) {
-	vouchesForNoEarlierOne(t, false, t.Errorf)
+	vouchesForNoEarlierOne(t, false)
 }
 
 func TestAFrameThatIsAlikeEvenInItsLinkVouchesForNoEarlierOne(t *testing.T) {
-	vouchesForNoEarlierOne(t, true, knownbug.Expect(t, "W21").Errorf)
+	vouchesForNoEarlierOne(t, true)
 }
 
 // With no damage, a frame that both sides sealed alike hides nothing. If the committed frame before it is lost, the leader's may not stand in.
-func vouchesForNoEarlierOne(t *testing.T, hasEqualLinks bool, fail func(string, ...any)) {
-	s, follower, leader := withAlikeFrames(t, hasEqualLinks)
+func vouchesForNoEarlierOne(t *testing.T, isVersion1 bool) {
+	s, follower, leader := withAlikeFrames(t, isVersion1)
 	at := s.framesOf(follower)[4].Address()
 	s.flipDifferingFrame(at, leader)
 	for _, survivors := range [][]int{{follower, leader}, {leader, follower}} {
@@ -221,7 +234,7 @@ func vouchesForNoEarlierOne(t *testing.T, hasEqualLinks bool, fail func(string, 
 		return
 	}
 	if must(t, err); salvage.State.Entries() > 4 {
-		fail("the leader's own frame is kept in the place of an acknowledged one")
+		t.Error("the leader's own frame is kept in the place of an acknowledged one")
 	}
 	if certain := salvage.State.Entries() - wire.Index(salvage.Uncertain); certain > 4 {
 		t.Errorf("%d entries are called certain", certain)

@@ -128,7 +128,7 @@ func TestAnEditFromBeforeASegmentHadAHashIsServed(t *testing.T) {
 	start := s.plantWithoutHashes(s.fromArchive())
 	s.editKeepingCRCs(3)
 	start()
-	batches, _ := s.Read(s.Members[0])
+	batches, _ := s.Read(s.Members[0], "s")
 	if got := valuesOf(batches); !slices.EqualFunc(got, s.values[:len(got)], bytes.Equal) {
 		bug.Errorf("the edited entry was served")
 	}

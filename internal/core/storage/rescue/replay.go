@@ -108,10 +108,10 @@ func (r *replay) bearsOut(start *state.State) error {
 	for segment := max(start.Archived, start.Deleted); segment <= last; segment++ {
 		frames, err := r.readSegment(segment, start.GivenUp, func(frame wire.Frame) bool {
 			digest, isKnown := digests[frame.Address()]
-			if frame.Mark() == start.Mark && start.Digest != 0 {
-				digest, isKnown = start.Digest, true
+			if frame.Mark() == start.Mark && frame.Digest().Contradicts(start.Digest) {
+				return false
 			}
-			return frame.Start() >= start.Mark.End || start.History.Holds(frame) && (!isKnown || digest == frame.Digest())
+			return frame.Start() >= start.Mark.End || start.History.Holds(frame) && (!isKnown || digest == frame.Checksum())
 		})
 		if err != nil {
 			return err
@@ -152,6 +152,11 @@ func (r *replay) applySegments() error {
 }
 
 func (r *replay) apply(frame wire.Frame) error {
+	if !frame.Follows(r.salvage.State.Tip()) {
+		// Either frame may be the wrong one, unless the starting state vouches for the earlier.
+		suspect := max(frame.Start()-1, r.startEnd)
+		return r.rejectSegment(suspect.Segment(), fmt.Sprintf("may have been edited, or be of another log: the frames that meet at %v are not linked", frame.Start()))
+	}
 	var records []*wire.ArchivedSegment
 	var scrubbed wire.ArchivedState
 	_ = frame.Commands(func(command wire.Command) { // If it does not parse, applying it will say so.
@@ -176,7 +181,7 @@ func (r *replay) apply(frame wire.Frame) error {
 		}
 	}
 	if err := applyUntrusted(r.salvage.State, frame); err != nil {
-		return r.rejectSegment(frame.Start().Segment(), fmt.Sprintf("holds a frame that no leader could have written (%v)", err))
+		return r.rejectSegment(frame.Start().Segment(), fmt.Sprintf("holds a frame that no leader could have written (%v), and may have been edited", err))
 	}
 	r.clearSuspects()
 	return nil

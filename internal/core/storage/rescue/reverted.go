@@ -23,7 +23,7 @@ func (s survivor) firstOtherFrame(checkpoint, seed *state.State) (start wire.Pos
 		digests[p.At] = p.Digest
 	}
 	for _, frame := range s.Frames {
-		digests[frame.Address()] = frame.Digest()
+		digests[frame.Address()] = frame.Checksum()
 	}
 	latest := seed.Whole.LoosePointers()
 	at := slices.IndexFunc(latest, func(p index.Pointer) bool {
@@ -98,7 +98,7 @@ func (s *Salvage) checkDoubt(found copyOf, survivors []survivor) (isRight, isKno
 	if isUnproven {
 		return false, false // The index was made from this very frame.
 	}
-	if start := s.origins.start; start.Digest != 0 && frame.End() == start.End && frame.Digest() != start.Digest {
+	if start := s.origins.start; !start.Digest.IsZero() && frame.End() == start.End && frame.Digest() != start.Digest {
 		return false, true
 	}
 	return s.askIndex(frame, survivors)
@@ -111,7 +111,7 @@ func (s *Salvage) askIndex(frame wire.Frame, survivors []survivor) (isRight, isK
 	case err != nil:
 		return false, false
 	case frame.Entries() > 0:
-		return next.At == frame.Address() && next.Digest == frame.Digest(), true
+		return next.At == frame.Address() && next.Digest == frame.Checksum(), true
 	case next.At != 0 && next.At < frame.End():
 		return false, true
 	case frame.FirstIndex() == 0:

@@ -2,7 +2,6 @@ package rescue
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,25 +22,29 @@ var ErrForked = errors.New("the log has forked")
 // ErrUnchecked refuses a directory with frames that could not be shown to be the seed's, and are not known to be a loss either.
 var ErrUnchecked = errors.New("the data directory may hold acknowledged entries that the seed lacks")
 
-// printBytes is the size of one frame's fingerprint: its offset in the segment, and then its digest.
-const printBytes = 8
+// fingerprint identifies one frame. Its checksum is for comparing it with an index, which has no more.
+type fingerprint struct {
+	offset   uint32 // In its segment.
+	checksum uint32
+	digest   wire.Digest128
+}
+
+func (p *fingerprint) Fields(c *wire.Codec) {
+	c.Fixed32(&p.offset)
+	c.Fixed32(&p.checksum)
+	p.digest.Fields(c)
+}
 
 // stretch identifies consecutive frames of one segment.
 type stretch struct {
 	store.Range
-	prints []byte
+	prints []fingerprint
 }
 
 func (s *stretch) Fields(c *wire.Codec) {
 	s.Range.Fields(c)
-	c.Bytes(&s.prints)
-}
-
-func (s *stretch) has(start wire.Position, digest uint32) bool {
-	count, offset := len(s.prints)/printBytes, uint32(start.Within())
-	at := sort.Search(count, func(i int) bool { return binary.LittleEndian.Uint32(s.prints[i*printBytes:]) >= offset })
-	// The digest covers the frame's position.
-	return at < count && binary.LittleEndian.Uint32(s.prints[at*printBytes+4:]) == digest
+	wire.List(c, &s.prints)
+	c.Require(len(s.prints) > 0 && int64(s.prints[0].offset) == s.From.Within())
 }
 
 // fingerprints identifies frames of a log, in order. It may have gaps.
@@ -54,28 +57,35 @@ func (f *fingerprints) add(frame wire.Frame) {
 	}
 	last := &(*f)[len(*f)-1]
 	last.To = frame.End()
-	last.prints = binary.LittleEndian.AppendUint32(last.prints, uint32(start.Within()))
-	last.prints = binary.LittleEndian.AppendUint32(last.prints, frame.Digest())
+	last.prints = append(last.prints, fingerprint{uint32(start.Within()), frame.Checksum(), frame.Digest()})
 }
 
-// check reports whether a frame is the log's, which is not known in a gap.
-func (f fingerprints) check(start wire.Position, digest uint32) (isSame, isKnown bool) {
-	at := sort.Search(len(f), func(i int) bool { return f[i].To > start })
-	if at == len(f) || f[at].From > start {
-		return false, false
+// at finds the frame whose slot holds a position, which is not known in a gap.
+func (f fingerprints) at(position wire.Position) (_ fingerprint, isKnown bool) {
+	at := sort.Search(len(f), func(i int) bool { return f[i].To > position })
+	if at == len(f) || f[at].From > position {
+		return fingerprint{}, false
 	}
-	return f[at].has(start, digest), true
+	prints := f[at].prints
+	return prints[sort.Search(len(prints)-1, func(i int) bool { return int64(prints[i+1].offset) > position.Within() })], true
+}
+
+// check reports whether a frame is the log's. Its digest covers its position.
+func (f fingerprints) check(start wire.Position, digest wire.Digest128) (isSame, isKnown bool) {
+	found, isKnown := f.at(start)
+	return isKnown && found.digest == digest, isKnown
+}
+
+// checkPointer is check for the frame that an index points to.
+func (f fingerprints) checkPointer(p index.Pointer) (isSame, isKnown bool) {
+	found, isKnown := f.at(p.At)
+	return isKnown && found.checksum == p.Digest, isKnown
 }
 
 // contradicts reports whether the log is known to reach a tip's position by another frame.
 func (f fingerprints) contradicts(tip wire.Tip) bool {
-	at := sort.Search(len(f), func(i int) bool { return f[i].To >= tip.End })
-	if at == len(f) || f[at].From >= tip.End {
-		return false
-	}
-	prints, offset := f[at].prints, uint32((tip.End - 1).Within())
-	after := sort.Search(len(prints)/printBytes, func(i int) bool { return binary.LittleEndian.Uint32(prints[i*printBytes:]) > offset })
-	return after > 0 && binary.LittleEndian.Uint32(prints[(after-1)*printBytes+4:]) != tip.Digest
+	isSame, isKnown := f.check(tip.End-1, tip.Digest)
+	return isKnown && !isSame
 }
 
 // differences is what a comparison found among the frames of a survivor that pass for the log's by their terms.
@@ -245,13 +255,13 @@ func (s survivor) checkCheckpointAgrees(log *state.State, prints fingerprints) e
 	}
 	for _, p := range saved.Whole.LoosePointers() {
 		start := p.At - wire.StampBytes
-		if isSame, isKnown := prints.check(start, p.Digest); isKnown && !isSame {
+		if isSame, isKnown := prints.checkPointer(p); isKnown && !isSame {
 			return fmt.Errorf("%w: the checkpoint of replica %d has another frame at %v than the seed", ErrForked, s.Manifest.Node, start)
 		}
 	}
 	// The index lists no frame without entries, but the checkpoint has the digest of its last. Other terms are compared by marks.
 	tip := wire.Tip{Mark: saved.Mark, Digest: saved.Digest}
-	if tip.Digest != 0 && log.History.ReignEnding(tip.End).Term == tip.Term && prints.contradicts(tip) {
+	if !tip.Digest.IsZero() && log.History.ReignEnding(tip.End).Term == tip.Term && prints.contradicts(tip) {
 		return fmt.Errorf("%w: the checkpoint of replica %d ends in another frame at %v than the seed", ErrForked, s.Manifest.Node, tip.End)
 	}
 	return nil
@@ -343,7 +353,7 @@ func (s *Salvage) checkIndexAgrees(survivors []survivor) (err error) {
 		Wanted: func(end index.Place) bool { return end.Index > s.printsFrom },
 		Visit: func(p index.Pointer) bool {
 			start := p.At - wire.StampBytes
-			if isSame, isKnown := s.prints.check(start, p.Digest); isKnown && !isSame {
+			if isSame, isKnown := s.prints.checkPointer(p); isKnown && !isSame {
 				err = fmt.Errorf("%w: one survivor has another frame at %v than the index of another. Make the seed from one "+
 					"side alone", ErrForked, start)
 			}

@@ -100,7 +100,11 @@ func TestRestoreNoticesAnEditOfAnySegmentThatItReads(t *testing.T) {
 			return isHashes(name) || name > s.objectOf(segment) && strings.HasPrefix(name, s.id.String())
 		})
 		s.editKeepingCRCs(segment)
-		unsigned := s.unsigned(s.fromArchive(), authority)
+		got := s.fromArchive()
+		unsigned := s.unsigned(got, authority)
+		if got.State.Mark.End == segment.Start() { // An index block in it gave the edit away, so it was not kept.
+			unsigned = got.Damage
+		}
 		if len(unsigned) != 1 || !strings.HasPrefix(unsigned[0], s.objectOf(segment)) {
 			t.Errorf("with segment %d edited, the check found %q", segment, unsigned)
 		}

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -126,9 +127,16 @@ func TestAForcedRestartNeedsSignaturesForTheHashesThatItTakes(t *testing.T) {
 	s.removeObjects(func(name string) bool {
 		return isHashes(name) || name > s.objectOf(edited) && strings.HasPrefix(name, s.id.String())
 	})
-	s.editKeepingCRCs(edited)
-	if got := s.fromSurvivor(0); strings.Contains(got.Source, "archive") || s.unsigned(got, authority) == nil {
+	original := s.editKeepingCRCs(edited)
+	if got := s.fromSurvivor(0); strings.Contains(got.Source, "archive") || got.State.Archived > edited || got.Damage == nil {
 		t.Errorf("from %s, the edit passes: %q", got.Source, got.Damage)
+	}
+
+	// If the survivor can neither confirm nor contradict the segment, only a signature counts.
+	must(t, errors.Join(s.archive.Put(s.objectOf(edited), original), s.disks[0].Remove(store.SegmentName(edited))))
+	s.removeObjects(func(name string) bool { return isSignature(name) && strings.HasPrefix(name, s.objectOf(edited)) })
+	if got := s.fromVouchedSurvivor(0); strings.Contains(got.Source, "archive") || s.unsigned(got, authority) == nil {
+		t.Errorf("from %s, the unsigned segment passes: %q", got.Source, got.Damage)
 	}
 }
 

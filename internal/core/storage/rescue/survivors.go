@@ -283,6 +283,9 @@ func (w Wreck) checkTree(archived *state.State, theirs *hashtree.Tree, extended 
 	if extended.End == 0 {
 		return nil
 	}
+	if theirs.End > 0 && theirs.From < extended.From { // No frame records that a seed did so.
+		return errors.New("it has no usable state from after an earlier rescue started the hashes afresh, so they cannot be compared")
+	}
 	reader := store.ArchiveReader{History: archived.History, Hashes: archived.Hashes}
 	for segment := max(extended.End, deleted); theirs.Covers(segment); segment++ {
 		hash, err := reader.HashInTree(w.Archive, segment)

@@ -2,7 +2,6 @@ package rescue
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -18,7 +17,7 @@ import (
 )
 
 // editKeepingCRCs changes the first entry's value in an archived segment. Adding the CRC-32C polynomial to any bytes
-// leaves every CRC that covers them as it was. It returns the original object.
+// leaves every CRC that covers them as it was. The segment's digests and links are then made anew. It returns the original object.
 func (s *site) editKeepingCRCs(segment wire.Segment) []byte {
 	s.Helper()
 	original := s.archive.Stored(s.objectOf(segment), 0, math.MaxInt)
@@ -30,9 +29,15 @@ func (s *site) editKeepingCRCs(segment wire.Segment) []byte {
 	for i, bits := range []byte{0xf1, 0x76, 0xec, 0x05, 0x01} {
 		edited[at+i] ^= bits
 	}
-	slot := at / wire.BlockBytes * wire.BlockBytes
-	if _, err := wire.ParseFrame(edited[slot+wire.StampBytes:]); err != nil {
-		s.Fatalf("the edit did not keep the CRC: %v", err)
+	const linkAt = 72
+	var link wire.Digest128
+	for rest := edited; len(rest) > 0; {
+		frame := wire.Frame(rest[wire.StampBytes:][:wire.FrameLength(rest[wire.StampBytes:])])
+		if !link.IsZero() {
+			copy(frame[linkAt:], link[:])
+		}
+		frame.Rehash()
+		link, rest = frame.Digest(), rest[min(len(rest), frame.SlotBytes()):]
 	}
 	must(s.T, s.archive.Put(s.objectOf(segment), edited))
 	return original
@@ -157,7 +162,7 @@ func TestACraftedFrameEndsARestoreWithAnExplanation(t *testing.T) {
 	frame := object[wire.StampBytes:][:wire.FrameLength(object[wire.StampBytes:])]
 	const entriesAt = 12
 	frame[entriesAt]++
-	binary.LittleEndian.PutUint32(frame, wire.Checksum(frame[4:]))
+	wire.Frame(frame).Rehash()
 	must(t, s.archive.Put(s.objectOf(segment), object))
 	got := s.fromArchive()
 	if got.State.Mark.End != segment.Start() || len(got.Damage) != 1 || !strings.Contains(got.Damage[0], "no leader could") {

@@ -12,7 +12,7 @@ import (
 
 // A salvage may be pieced together from several sources. That they nowhere differ does not make them one log, since damage can
 // hide all that two sides of a fork would differ in. It takes a frame in common: whoever has a frame has the log before it.
-// The frame's link makes that so (see wire.Frame).
+// The frame's link makes that so (see wire.Frame, and mayHideFork).
 
 // ErrUntied refuses to join sources that may be of two logs.
 var ErrUntied = errors.New("no seed can be made safely")
@@ -30,12 +30,14 @@ type origins struct {
 // ties is how far each source is shown to have the salvaged log.
 type ties map[*store.Survey]wire.Position
 
+// link says that two sources have the frame that ends at a position in common.
+type link struct {
+	one, other *store.Survey
+	end        wire.Position
+}
+
 // findTies starts from the source of the log's end, and goes on from one source to another by what they have in common.
 func (s *Salvage) findTies(survivors []survivor) (ties, error) {
-	type link struct {
-		one, other *store.Survey
-		end        wire.Position
-	}
 	var links []link
 	for _, one := range survivors {
 		for _, other := range survivors {
@@ -59,11 +61,17 @@ func (s *Salvage) findTies(survivors []survivor) (ties, error) {
 			links = append(links, link{one.Survey, nil, archived.End})
 		}
 	}
+	proofs := slices.DeleteFunc(slices.Clone(links), func(l link) bool { return s.mayHideFork(l, survivors) })
 	found := ties{s.origins.finisher: s.State.Mark.End}
 	for range survivors { // No path is longer.
-		for _, l := range links {
+		for _, l := range proofs {
 			found[l.one] = max(found[l.one], min(found[l.other], l.end))
 			found[l.other] = max(found[l.other], min(found[l.one], l.end))
+		}
+	}
+	for _, l := range links { // A survivor that adds nothing may still have lost the true frames.
+		if !slices.Contains(proofs, l) && min(found[l.one], found[l.other]) < l.end {
+			s.untiedEnd = max(s.untiedEnd, l.end)
 		}
 	}
 	return found, nil
@@ -136,7 +144,7 @@ func (s *Salvage) lastInCommonWithStart(from survivor, survivors []survivor) (wi
 
 // passesThrough reports whether the survivor has the frame that ends at a tip, or a checkpoint there.
 func (s survivor) passesThrough(log *state.State, tip wire.Tip) bool {
-	if tip.Digest == 0 {
+	if tip.Digest.IsZero() {
 		return false // The log is empty, or the state is of a release that kept no digest.
 	}
 	if s.Manifest.Checkpoint.Mark == tip.Mark {

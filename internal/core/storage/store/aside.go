@@ -14,7 +14,7 @@ const SetAsideSuffix = ".set-aside"
 // setAsideName is unique to the frames, so writing the file again after a crash changes nothing.
 func setAsideName(frames []wire.Frame) string {
 	first, last := frames[0], frames[len(frames)-1]
-	return fmt.Sprintf("index-%d-%08x-%08x%s", first.FirstIndex(), first.Digest(), last.Digest(), SetAsideSuffix)
+	return fmt.Sprintf("index-%d-%08x-%08x%s", first.FirstIndex(), first.Checksum(), last.Checksum(), SetAsideSuffix)
 }
 
 // SetAside queues a copy of frames that are about to leave the log. The queue is ordered, so the copy is durable before

@@ -24,7 +24,7 @@ func TestAReadFindsASegmentThatWasDroppedAfterItBegan(t *testing.T) {
 	record, err := store.Upload{ID: id, History: historyOf(r.log), ChunkBytes: segmentBytes}.Run(devices)
 	r.must(err)
 	r.must(r.disk.Remove(store.SegmentName(0)))
-	pointer := index.Pointer{At: frame.Address(), Length: uint32(len(frame)), Digest: frame.Digest()}
+	pointer := index.Pointer{At: frame.Address(), Length: uint32(len(frame)), Digest: frame.Checksum()}
 	if _, err := reader.Fetch([]index.Pointer{pointer}, index.IsFrame); !errors.Is(err, store.ErrTryArchive) {
 		t.Fatalf("the first reader gave %v", err)
 	}
@@ -103,7 +103,7 @@ func TestAReadAsksAgainWhenTheArchiveGivesWrongBytes(t *testing.T) {
 	reader.Archive.Hashes.Add(0, record.Hash)
 
 	archive.fibs = 2
-	pointer := index.Pointer{At: frame.Address(), Length: uint32(len(frame)), Digest: frame.Digest()}
+	pointer := index.Pointer{At: frame.Address(), Length: uint32(len(frame)), Digest: frame.Checksum()}
 	pieces, err := reader.Fetch([]index.Pointer{pointer}, index.IsFrame)
 	if err != nil || !bytes.Equal(pieces[0], frame) || len(reader.ArchiveDamaged) > 0 {
 		t.Errorf("got %d pieces and %v, and took %v for damaged", len(pieces), err, reader.ArchiveDamaged)

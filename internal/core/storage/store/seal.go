@@ -15,7 +15,7 @@ const sealAt = 20
 func (k Key) sealOf(frame wire.Frame) uint32 {
 	var covered [12]byte
 	binary.LittleEndian.PutUint64(covered[:], uint64(k))
-	binary.LittleEndian.PutUint32(covered[8:], frame.Digest())
+	binary.LittleEndian.PutUint32(covered[8:], frame.Checksum())
 	return wire.Checksum(covered[:])
 }
 

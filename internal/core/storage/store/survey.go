@@ -104,6 +104,9 @@ func (s *Survey) readFrames(disk Disk) (reachedFloor bool, err error) {
 		if frame.After() != s.Last || frame.Cluster() != m.Cluster {
 			return false
 		}
+		if count := len(s.Frames); count > 0 && !frame.Follows(s.Frames[count-1].Tip()) {
+			return false
+		}
 		if reachedFloor {
 			if found, valid := parseStamp(slot, m.Salt, frame.Start()); !valid || found.generation < m.Cut || found.generation > m.Generation {
 				return false

@@ -11,11 +11,11 @@ func TestAPeerThatIsBusyOnceIsAwaitedHoweverManyFramesWereInDoubt(t *testing.T) 
 	const busy, hung = 2, 3
 	var d doubt
 	for i := range 2 * silentRounds {
-		d.turnTo(wire.Tip{Digest: uint32(1 + i)})
+		d.turnTo(wire.Tip{Digest: wire.Digest128{byte(1 + i)}})
 		d.hear(busy, &wire.Fetched{Searched: true})
 		d.rounds++
 	}
-	d.turnTo(wire.Tip{Digest: 1})
+	d.turnTo(wire.Tip{Digest: wire.Digest128{1}})
 	d.hear(busy, &wire.Fetched{})
 	d.rounds++
 	if !d.awaits(busy) || d.awaits(hung) {
