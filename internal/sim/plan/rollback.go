@@ -15,6 +15,7 @@ import (
 // entries reach the other three, by one of several ways. Drawn faults alone do that about once in a thousand seeds.
 func (d *drawing) rollBackUnwitnessed(random *chance.Stream) {
 	const millisecond = time.Millisecond
+	d.usuallyBet()
 	d.note = "1, 2 and 3 commit without 4 and 5, and then 3 forgets."
 	d.add(
 		Step{Verb: Crash, Who: "4,5"}, Step{Verb: Wait, Time: 1500 * millisecond},
@@ -61,6 +62,7 @@ func (d *drawing) harmUnwitnessed(random *chance.Stream) {
 	if random.OneIn(2) {
 		harm = Step{Verb: CopyOver, Who: "3", N: random.Below(2)}
 	}
+	d.usuallyBet()
 	d.note = "1, 2 and 3 commit without 4 and 5, and then the end of the log of 3 is harmed."
 	d.add(
 		Step{Verb: Crash, Who: "4,5"}, Step{Verb: Wait, Time: 1500 * time.Millisecond},
@@ -71,6 +73,10 @@ func (d *drawing) harmUnwitnessed(random *chance.Stream) {
 		Step{Verb: Heal}, Step{Verb: ExpectResumption},
 	)
 }
+
+// usuallyBet turns strict recovery off in three seeds of four. It would wait whatever else was broken, and so hide the defences
+// that an opening is there to test.
+func (d *drawing) usuallyBet() { d.Replica.StrictRecovery = chance.New(d.Seed, "bets", 0).OneIn(4) }
 
 // without takes one replica out of a list.
 func without(list, one Target) Target {
