@@ -27,6 +27,7 @@ Each replica works out the cause at each pulse, from pulses alone, and no electi
 
 One wrong guess: "too few intact disks are in touch" was at first called a lost majority. Two voters down and one emptied then sent the operator toward `force-restart`, when starting a machine would
 do. The scripts of package `raft` showed that in their output. Absent voters now count as possibly intact.
+Another: a restarted replica that was merely far behind, or cut off from the leader, said that the cluster was waiting. Pulses now say whether their sender has a working leader.
 
 ## The needless stop (L21)
 

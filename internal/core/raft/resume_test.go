@@ -125,3 +125,26 @@ func TestScriptsMakeNoBetUnderTheDefault(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaDoesNotTakeItsOwnTroubleForTheClusters(t *testing.T) {
+	const start = "cluster 5 strict; elect 2; wait 100ms; kill 1; "
+	for name, story := range map[string]string{
+		"it is cut off from the leader": "start 1",
+		"it missed three admissions":    "start 3; wait 1s; start 4; wait 1s; start 5; wait 1s; kill 2; lose Loan; start 1",
+	} {
+		c := &cluster{t: t}
+		c.run(start + "wait 100ms")
+		c.intercept = func(envelope *wire.Envelope) {
+			if envelope.From != 2 || envelope.To != 1 {
+				c.deliver(envelope)
+			}
+		}
+		c.run(story + "; wait 3s")
+		if c.machine("2").Node != nil {
+			c.run("wait 5s")
+		}
+		if wait, _ := c.machine("1").Wait(); wait.Cause != wire.NotWaiting {
+			t.Errorf("%s, and says %q", name, wait)
+		}
+	}
+}

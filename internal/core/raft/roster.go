@@ -210,6 +210,7 @@ func (n *Node) pulseFor(p *peer) *wire.Pulse {
 	if n.hard.Standing == wire.Lost {
 		pulse.OnceHeld = n.furthestHeld()
 	}
+	pulse.Served = diagnosis{n}.isServed()
 	pulse.Removed = n.Removed()
 	pulse.Relays = n.relaysToTell(p)
 	if n.distrustsLeader() {

@@ -12,7 +12,7 @@ import (
 type waiting struct {
 	wait     wire.Wait
 	absent   []wire.NodeID
-	servedAt time.Duration // When it last had a leader that had committed.
+	servedAt time.Duration // When it or a peer last had a leader that had committed.
 	toldAt   time.Duration
 }
 
@@ -41,11 +41,12 @@ func (d diagnosis) isVouched() bool {
 }
 
 func (d diagnosis) revise() {
-	if d.isServed() {
+	// A replica that is far behind, or cut off from the leader alone, must not take its own trouble for the cluster's.
+	if d.isServed() || slices.ContainsFunc(d.peers, func(p *peer) bool { return d.inTouch(p) && p.pulse.Served }) {
 		d.waiting.servedAt = d.now
-		if d.log.Commit().End > d.word.commit {
-			d.word = operatorsWord{}
-		}
+	}
+	if d.isServed() && d.log.Commit().End > d.word.commit {
+		d.word = operatorsWord{}
 	}
 	c := d.takeCensus()
 	var wait wire.Wait

@@ -22,6 +22,7 @@ type Pulse struct {
 	HearsYou      bool
 	Leads         bool
 	DiskFull      bool
+	Served        bool // The sender has a leader that has committed in its term.
 	SeesRoom      bool // The sender is in touch with a majority whose disks have room, its own among them.
 	Room          Room
 	WantedRoom    Position // A leader wants the file of this segment to reach so far, or 0.
@@ -240,7 +241,7 @@ func (p *Pulse) Fields(c *Codec) {
 	Uint(c, &p.LossRate)
 	Uint(c, &p.SyncTime)
 	Uint(c, &p.Distrusts)
-	c.Flags(&p.HearsYou, &p.Leads, &p.DiskFull, &p.SeesRoom, &p.AtSnapshot)
+	c.Flags(&p.HearsYou, &p.Leads, &p.DiskFull, &p.SeesRoom, &p.AtSnapshot, &p.Served)
 	Uint(c, &p.Room.Before)
 	Uint(c, &p.Room.Widened)
 	c.Fixed32(&p.Room.FileBytes)
