@@ -35,3 +35,4 @@ A sighting paired the leader's term with the follower's position, which may lie 
 term. No commit rests on an acknowledgement of an earlier term's frame, so nothing that matters goes unaccused.
 
 The checker of sightings changed with the rule, and looks up the frame's term in its own ledger. It had exempted a leader's sighting of itself by its term, and so failed 3 of 100 seeds until it recorded those too.
+It also failed a true sighting that was made before the leader had written or sent any frame of its term. It now looks that up in the log which the leader stood with.

@@ -41,3 +41,11 @@ Strict recovery hides other defences, since a cluster that waits anyway passes "
 in the same 4 of seeds 0 to 299 under either setting (70, 162, 163, 198). Every link in it loses 5% and every disk is slow. That has nothing to do with recovery, and is not fixed.
 
 The simulator used to let any majority wait that was not all Proven by its own word. It now goes by the faults: a majority with no reboot owes promise 5. In half of the other waits the operator resumes.
+
+## Sweeps
+
+| seeds | failed | cause |
+| --- | --- | --- |
+| 1,500 with `--mistakes` from 910,001, before the log named disks | 910592 | With the setting off, a replaced machine was admitted again, displaced again, and then bet. It passes now that disks are retired. The checker did not excuse it, since it never forgets that a twin was told of its replacement. |
+| About 300 plain from 910,001, likewise | 910273 | L39: late envelopes of ended runs made the voters doubt two living ones. Its plan passes since L39 was fixed. |
+| About 550 plain from 920,001 | 920054 | After volumes were rolled back under a running kernel, a manifest was written before the verdict of Lost. |

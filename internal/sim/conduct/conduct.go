@@ -69,6 +69,8 @@ type term struct {
 	judged  bool // Its election has been checked.
 	byAll   bool // Every voter granted or abstained.
 	acked   map[*run]wire.Position
+
+	stoodWith [place.Limit]wire.Term // The term of each candidate's last frame.
 }
 
 // Round is one round of a replica: what it was given, and what came of it.

@@ -31,6 +31,7 @@ func (m *Monitor) stand(r *run, envelope *wire.Envelope, request *wire.VoteReque
 	}
 	if !request.Trial {
 		m.vote(r, request.Term, envelope.From)
+		m.term(request.Term).stoodWith[r.place] = request.Last.Term
 	}
 }
 

@@ -44,7 +44,16 @@ func (m *Monitor) checkAck(r *run, envelope *wire.Envelope, match wire.Position)
 	}
 	t := m.term(envelope.Term)
 	t.acked[r], r.acked = max(t.acked[r], match), max(r.acked, match)
-	m.acks[wire.Sighting{Node: envelope.From, Reached: m.ledger.MarkAt(envelope.Term, match)}] = true
+	m.acks[wire.Sighting{Node: envelope.From, Reached: m.markAt(envelope.Term, match)}] = true
+}
+
+// markAt is the mark at a position in the log of a term's leader. An older frame can be acknowledged before the ledger has seen
+// any of that term, and is then found in the log that the leader stood with.
+func (m *Monitor) markAt(number wire.Term, end wire.Position) wire.Mark {
+	if mark := m.ledger.MarkAt(number, end); mark != (wire.Mark{}) {
+		return mark
+	}
+	return m.ledger.MarkAt(m.term(number).stoodWith[m.ledger.LeaderOf(number)], end)
 }
 
 // checkCommit requires acknowledgements in this term from a majority of runs that are Proven, or that elected the leader
@@ -52,7 +61,7 @@ func (m *Monitor) checkAck(r *run, envelope *wire.Envelope, match wire.Position)
 func (m *Monitor) checkCommit(leader *run, round Round) {
 	before, after := round.Before, round.After
 	// A leader is its own witness.
-	m.acks[wire.Sighting{Node: after.Node, Reached: m.ledger.MarkAt(after.Term, after.Durable)}] = true
+	m.acks[wire.Sighting{Node: after.Node, Reached: m.markAt(after.Term, after.Durable)}] = true
 	if before == nil || before.Role != wire.Leader || before.Term != after.Term || before.Commit == after.Commit {
 		return
 	}

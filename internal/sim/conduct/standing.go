@@ -56,7 +56,7 @@ func (m *Monitor) witness(from *peer, envelope *wire.Envelope, round Round) {
 	if reached := (wire.Mark{Term: envelope.Term, End: ack.Match}); reached.Compare(from.acked) > 0 {
 		from.acked = reached
 		if envelope.Standing == wire.Proven && round.After.Role == wire.Leader && round.After.Term == envelope.Term {
-			from.witnessed = m.ledger.MarkAt(reached.Term, reached.End)
+			from.witnessed = m.markAt(reached.Term, reached.End)
 		}
 	}
 }
