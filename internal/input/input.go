@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/text/encoding/ianaindex"
 	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode/utf32"
 	"golang.org/x/text/transform"
 )
 
@@ -34,13 +35,25 @@ func Text(source io.Reader, charset string) (io.Reader, error) {
 	if err == io.EOF {
 		return new(bytes.Reader), nil // A terminal reports its end only once.
 	}
-	if err != nil || first[0] >= 0xef {
+	if err == nil && (begins(buffered, "\xff\xfe\x00\x00") || begins(buffered, "\x00\x00\xfe\xff")) {
+		decoder = utf32.UTF32(utf32.BigEndian, utf32.ExpectBOM).NewDecoder() // BOMOverride would take the first for UTF-16.
+	} else if err != nil || first[0] >= 0xef {
 		decoder = unicode.BOMOverride(decoder)
 	}
 	if decoder == transform.Nop {
 		return buffered, nil
 	}
 	return transform.NewReader(buffered, strict{decoder}), nil
+}
+
+// begins waits for no byte beyond the first that differs from the mark.
+func begins(source *bufio.Reader, mark string) bool {
+	for length := 1; length <= len(mark); length++ {
+		if start, _ := source.Peek(length); string(start) != mark[:length] {
+			return false
+		}
+	}
+	return true
 }
 
 // strict fails where a decoder would put a replacement character in silence.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -62,6 +63,7 @@ func TestDeletedRecordsAreGoneThroughEveryProtocol(t *testing.T) {
 		{client.Query{Streams: []string{"kept", "trimmed", "deleted"}}, "0:a 3:b 5:c ", nil},
 		{client.Query{Streams: []string{"trimmed"}, From: client.AtOffset(1)}, "", client.ErrGone},
 		{client.Query{Streams: []string{"trimmed"}, From: client.AtOffset(2)}, "3:b ", nil},
+		{client.Query{Streams: []string{"trimmed"}, From: client.AtTime(time.UnixMilli(1))}, "", client.ErrGone},
 		{client.Query{From: client.AtIndex(0)}, "0:a ", client.ErrGone},
 		{client.Query{From: client.AtIndex(0), OnRemoved: report}, "0:a 3:b 5:c ", nil},
 	} {

@@ -233,11 +233,15 @@ func (c *cluster) seeNative(e client.Entry) Seen {
 // isFirstOfMany picks out the one stream that must be named as a partition, since its name is that of a larger topic.
 func isFirstOfMany(streams ...string) bool { return slices.Equal(streams, kafkaStreams[:1]) }
 
-func (r *Read) query() url.Values {
-	query := url.Values{"stream": r.Streams}
-	if isFirstOfMany(r.Streams...) {
-		query = url.Values{"topic": r.Streams, "partition": {"0"}}
+func selection(streams []string) url.Values {
+	if isFirstOfMany(streams...) {
+		return url.Values{"topic": streams, "partition": {"0"}}
 	}
+	return url.Values{"stream": streams}
+}
+
+func (r *Read) query() url.Values {
+	query := selection(r.Streams)
 	query.Set(map[string]string{"index": "from", "offset": "from_offset", "time": "from_time"}[r.Start], fmt.Sprint(r.From))
 	if r.Linearizable {
 		query.Set("linearizable", "true")
@@ -310,7 +314,7 @@ func (c *cluster) endNative(log *client.Client, streams ...string) *Ask {
 func (w *web) end(n *node, streams ...string) *Ask {
 	ask := &Ask{Kind: "end", Door: "http", Node: n.id, Begin: w.c.now()}
 	var answer webAnswer
-	if code, _ := w.json(n, 1200*time.Millisecond, "GET", "/v1/end?timeout=1s&"+url.Values{"stream": streams}.Encode(), nil, &answer); code != 200 {
+	if code, _ := w.json(n, 1200*time.Millisecond, "GET", "/v1/end?timeout=1s&"+selection(streams).Encode(), nil, &answer); code != 200 {
 		return nil
 	}
 	for _, stream := range streams {

@@ -15,6 +15,7 @@ import (
 type chainLink struct {
 	order   uint64   // Of submission.
 	streams []string // Those that it requires or writes.
+	topics  []string // anyPartition of the streams that it requires. Its own failure does not pass down those chains.
 	// requires is its conditions, and moves is those of them whose streams it writes.
 	requires, moves []wire.Condition
 	follows         bool // It has a condition on a stream of one that had not ended when it was submitted.
@@ -73,17 +74,18 @@ func (c *Caller) addLink(call *Call, alone bool) {
 	c.appends.chained++
 	link := &chainLink{order: c.appends.chained, alone: alone, requires: request.Conditions, moves: movedBy(request)}
 	for _, condition := range request.Conditions {
-		chain := c.chainOf(condition.Stream)
-		link.follows = link.follows || chain.open > 0
-		if at := slices.IndexFunc(chain.failed, func(failed *chainLink) bool { return !link.isRivalOf(failed) }); at >= 0 {
-			link.stopper = chain.failed[at].failure
-		} else {
-			chain.waiting = append(chain.waiting, link)
-		}
+		link.dependOn(c.chainOf(condition.Stream))
 		link.streams = append(link.streams, condition.Stream)
+		if topic, partition, ok := wire.StreamPartition(condition.Stream); ok && partition > 0 {
+			link.dependOn(c.chainOf(anyPartition(topic)))
+			link.topics = append(link.topics, anyPartition(topic))
+		}
 	}
-	for _, part := range request.Batches {
+	for i, part := range request.Batches {
 		link.streams = append(link.streams, part.Stream)
+		if len(request.Targets) > 0 && request.Targets[i].Addressing == wire.AsTopic {
+			link.streams = append(link.streams, anyPartition(part.Stream))
+		}
 	}
 	if !alone {
 		for _, stream := range link.streams {
@@ -91,6 +93,18 @@ func (c *Caller) addLink(call *Call, alone bool) {
 		}
 	}
 	call.link = link
+}
+
+// anyPartition names the chain of the appends that leave it to the leader which of a topic's streams they write. No stream has that name.
+func anyPartition(topic string) string { return topic + "\x00" }
+
+func (link *chainLink) dependOn(chain *chain) {
+	link.follows = link.follows || chain.open > 0
+	if at := slices.IndexFunc(chain.failed, func(failed *chainLink) bool { return !link.isRivalOf(failed) }); at >= 0 {
+		link.stopper = chain.failed[at].failure
+	} else {
+		chain.waiting = append(chain.waiting, link)
+	}
 }
 
 func (c *Caller) chainOf(stream string) *chain {
@@ -120,7 +134,7 @@ func (c *Caller) Unchain(call *Call) {
 		return
 	}
 	call.link.ended = true // One that its user waited for may never have been submitted.
-	for _, stream := range call.link.streams {
+	for _, stream := range append(slices.Clip(call.link.streams), call.link.topics...) {
 		chain := c.appends.chains[stream]
 		if chain == nil {
 			continue

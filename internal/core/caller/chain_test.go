@@ -97,3 +97,35 @@ func TestAnAppendIsStoppedExactlyAsSubmitSays(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailedAppendToATopicStopsThoseThatRequireAnyOfItsPartitions(t *testing.T) {
+	c := new(Caller)
+	var calls []*Call
+	chained := func(required string, written wire.Address) *Call {
+		request := &wire.AppendRequest{Conditions: []wire.Condition{{Stream: required}}}
+		request.AddBatch(written, nil)
+		call := &Call{Request: request}
+		c.Chain(call)
+		calls = append(calls, call)
+		return call
+	}
+	elsewhere := wire.Address{Name: "elsewhere"}
+	first, early := chained("lock", wire.Address{Name: "t", Addressing: wire.AsTopic}), chained("t#1", elsewhere)
+	c.fail(first, Answered, &wire.Result{Code: wire.ConditionFailed})
+	if !c.stopBehindFailure(early) || !c.stopBehindFailure(chained("t#2", elsewhere)) {
+		t.Error("an append may be saved though it counts on one that failed")
+	}
+	c.Unchain(first)
+	if c.stopBehindFailure(chained("t#3", elsewhere)) {
+		t.Error("a failure in one partition stops an append to another")
+	}
+	for _, call := range calls[1:] {
+		if !call.ended() {
+			c.fail(call, Answered, &wire.Result{Code: wire.ConditionFailed})
+		}
+		c.Unchain(call)
+	}
+	if len(c.appends.chains) > 0 {
+		t.Errorf("%d streams are still remembered", len(c.appends.chains))
+	}
+}

@@ -215,7 +215,9 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 		}
 	}
 	for i := range p.trees {
-		walk.Stream, oldest = p.streams[i], p.startOf(i)
+		if walk.Stream = p.streams[i]; p.origin == wire.FromOldest { // Any other read must meet what it has missed.
+			oldest = p.startOf(i)
+		}
 		if err := p.trees[i].Walk(walk); err != nil {
 			return 0, err
 		}

@@ -39,6 +39,7 @@ func (f *Feed) End(reader *Reader, request *wire.EndRequest) {
 		end := &wire.End{ID: request.ID, Index: f.state.Entries()}
 		for _, stream := range request.Streams {
 			end.Offsets = append(end.Offsets, f.state.Stream(stream).End.Offset)
+			end.Partitions = append(end.Partitions, uint32(f.state.Partitions(stream)))
 		}
 		return len(request.Streams), end
 	}

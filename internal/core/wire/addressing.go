@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Addressing says what a name in a read or an append stands for. The name alone cannot, since "orders" is both a topic
@@ -116,6 +117,25 @@ func (r *AppendRequest) checkAddresses() error {
 		}
 		if err := address.Check(); err != nil {
 			return err
+		}
+	}
+	return r.checkConditionsOnTopics()
+}
+
+// checkConditionsOnTopics refuses a condition on the name of a topic whose partition the leader is to choose. It would watch
+// only partition 0, and so stay true however often the append was saved in another.
+func (r *AppendRequest) checkConditionsOnTopics() error {
+	isTopic := func(target Target) bool { return target.Addressing == AsTopic }
+	if len(r.Conditions) == 0 || !slices.ContainsFunc(r.Targets, isTopic) {
+		return nil
+	}
+	required := make(map[string]bool, len(r.Conditions))
+	for _, condition := range r.Conditions {
+		required[condition.Stream] = true
+	}
+	for i, target := range r.Targets {
+		if topic := r.Batches[i].Stream; isTopic(target) && required[topic] {
+			return fmt.Errorf("each partition has its own offsets, so with a condition on %q the entries for that topic need a partition", topic)
 		}
 	}
 	return nil

@@ -204,6 +204,8 @@ type End struct {
 	ID      RequestID
 	Index   Index    // The number of entries in the log.
 	Offsets []Offset // The number of entries in each stream that was named.
+	// Partitions is, for each of those names, how many the topic of that name has, or 0.
+	Partitions []uint32
 }
 
 func (d *Delivery) code(c *Codec) {
@@ -257,4 +259,5 @@ func (e *End) Fields(c *Codec) {
 	Uint(c, &e.ID)
 	Uint(c, &e.Index)
 	Each(c, &e.Offsets, Uint)
+	Each(c, &e.Partitions, Uint)
 }

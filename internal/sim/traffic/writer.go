@@ -33,7 +33,7 @@ type writer struct {
 	open     int           // Calls that have not ended.
 	savedAt  time.Duration // When it was last told that an append is saved.
 
-	lastConditional *attempt
+	conditionals []*attempt // Those with conditions that may still be open.
 
 	// A numbered writer keeps these through a crash.
 	journal []*attempt // By sequence number, from 1.
@@ -69,7 +69,7 @@ func (w *writer) beginLife() {
 // resumeAs starts a process that knows nothing but its client ID.
 func (w *writer) resumeAs(id string) {
 	w.id, w.lives = id, w.lives+1
-	w.lastConditional = nil
+	w.conditionals = nil
 	w.record, w.open, w.journal, w.unsaved = w.History.Writer(w.name+"."+strconv.Itoa(w.lives)), 0, nil, 0
 	w.restart(w.id)
 }
@@ -220,11 +220,11 @@ func (w *writer) send(sent *attempt, timeout time.Duration, then func(saved bool
 	}
 	call, running := &caller.Call{Request: sent.request, Timeout: timeout}, w.caller
 	running.Chain(call)
-	ahead := w.conditionalAhead(sent)
+	ahead := w.conditionalsAhead(sent)
 	w.submit(call, handlers{done: func(outcome *caller.Outcome) {
 		running.Unchain(call)
 		sent.refused = outcome.Verdict == caller.Refused
-		if outcome.Verdict == caller.Succeeded && ahead != nil && ahead.refused {
+		if outcome.Verdict == caller.Succeeded && slices.ContainsFunc(ahead, func(a *attempt) bool { return a.refused }) {
 			w.wrong("had a conditional append saved behind one that was refused")
 		}
 		w.open--
@@ -242,22 +242,23 @@ func (w *writer) send(sent *attempt, timeout time.Duration, then func(saved bool
 	}})
 }
 
-// conditionalAhead is the previous conditional append, if this one must not be saved without it.
-func (w *writer) conditionalAhead(sent *attempt) *attempt {
+// conditionalsAhead is the open conditional appends that this one must not be saved without. The previous one would not do: it
+// may be the rival of one before it, and be saved though that is refused.
+func (w *writer) conditionalsAhead(sent *attempt) (ahead []*attempt) {
 	if len(sent.request.Conditions) == 0 {
 		return nil
 	}
-	ahead := w.lastConditional
-	w.lastConditional = sent
-	if ahead == nil || !ahead.open || ahead.request.Conditions[0].Stream != sent.request.Conditions[0].Stream {
-		return nil
-	}
-	for _, earlier := range ahead.request.Conditions {
-		moves := slices.ContainsFunc(ahead.request.Batches, func(part wire.StreamBatch) bool { return part.Stream == earlier.Stream })
-		if moves && slices.Contains(sent.request.Conditions, earlier) {
-			return nil // It can be saved only without that one.
+	w.conditionals = slices.DeleteFunc(w.conditionals, func(earlier *attempt) bool { return !earlier.open || earlier == sent })
+	for _, earlier := range w.conditionals {
+		isRival := slices.ContainsFunc(earlier.request.Conditions, func(required wire.Condition) bool {
+			moves := slices.ContainsFunc(earlier.request.Batches, func(part wire.StreamBatch) bool { return part.Stream == required.Stream })
+			return moves && slices.Contains(sent.request.Conditions, required)
+		})
+		if !isRival && earlier.request.Conditions[0].Stream == sent.request.Conditions[0].Stream {
+			ahead = append(ahead, earlier)
 		}
 	}
+	w.conditionals = append(w.conditionals, sent)
 	return ahead
 }
 

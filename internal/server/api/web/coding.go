@@ -102,6 +102,9 @@ func (v *visit) contentType() (media, charset string, err error) {
 		return "", "", nil
 	}
 	media, parameters, err := mime.ParseMediaType(given)
+	if err == mime.ErrInvalidMediaParameter && !strings.Contains(strings.ToLower(given), "charset") {
+		err = nil // No other parameter means anything here.
+	}
 	switch {
 	case err != nil:
 		return "", "", refuse(wire.Invalid, "the Content-Type %.128q cannot be read: %v", given, err)

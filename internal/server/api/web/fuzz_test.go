@@ -29,7 +29,7 @@ func standIn(message wire.Message) wire.Message {
 	case *wire.StatusRequest:
 		return &wire.Status{ID: request.ID}
 	case *wire.EndRequest:
-		return &wire.End{ID: request.ID, Offsets: make([]wire.Offset, len(request.Streams))}
+		return &wire.End{ID: request.ID, Offsets: make([]wire.Offset, len(request.Streams)), Partitions: make([]uint32, len(request.Streams))}
 	case *wire.CatalogRequest:
 		return &wire.Catalog{ID: request.ID}
 	case *wire.ReadRequest:

@@ -39,7 +39,6 @@ var unmetHeaders = []struct {
 	{"If", http.StatusPreconditionFailed, useOffsets, false},
 	{"Range", http.StatusBadRequest, "ask for a part of the log with from, until and limit", false},
 	{"Content-Range", http.StatusBadRequest, "send an append whole, in one request", false},
-	{"Content-Transfer-Encoding", http.StatusUnsupportedMediaType, "send the bytes themselves, or value_base64 in JSON", false},
 	{"X-Http-Method-Override", http.StatusBadRequest, "use the method itself", false},
 	{"X-Idempotency-Key", http.StatusBadRequest, "call it " + idempotencyHeader, true},
 }
@@ -67,6 +66,12 @@ func (v *visit) checkTerms(route *terms) error {
 	for _, unmet := range unmetHeaders {
 		if len(header[unmet.name]) > 0 && !(isRead && unmet.metByReads) {
 			return unsupported(unmet.status, "the header %s cannot be honoured: %s", unmet.name, unmet.advice)
+		}
+	}
+	for _, coding := range listIn(header, "Content-Transfer-Encoding") {
+		if !slices.Contains([]string{"binary", "8bit", "7bit"}, strings.ToLower(coding)) { // These leave the bytes as they are.
+			return unsupported(http.StatusUnsupportedMediaType,
+				"the Content-Transfer-Encoding %.64q cannot be decoded: send the bytes themselves, or value_base64 in JSON", coding)
 		}
 	}
 	for _, name := range []string{clusterHeader, idempotencyHeader, lastEventHeader, "Content-Type"} {

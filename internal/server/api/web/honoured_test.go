@@ -277,3 +277,24 @@ func TestHeadOfASubscriptionEndsAndATrailerIsChecked(t *testing.T) {
 		t.Errorf("the append got %v, %v", response, err)
 	}
 }
+
+func TestHeadersThatAskForNothingAreNotRefused(t *testing.T) {
+	withTrio(t, func(c *trio) {
+		for _, header := range []string{
+			"Content-Transfer-Encoding: binary", "Content-Transfer-Encoding: 8BIT", "Content-Type: application/json; utf-8",
+		} {
+			c.expect(200, "saved", "POST /v1/append/s", "é", header)
+		}
+		c.expect(200, "saved", "POST /v1/append/s?lines", "\xe9", "Content-Type: text/plain; charset=windows-1252")
+		c.expect(400, "cannot be read", "POST /v1/append/s?lines", "\xe9", "Content-Type: text/plain; charset=latin1; x")
+		c.holds("stream=s", "é", "é", "é", "é")
+	})
+}
+
+func TestTheMarkOfUTF32IsNotTakenForThatOfUTF16(t *testing.T) {
+	withTrio(t, func(c *trio) {
+		c.expect(200, "saved", "POST /v1/append/s?lines", "\xff\xfe\x00\x00a\x00\x00\x00\n\x00\x00\x00")
+		c.expect(200, "saved", "POST /v1/append/s?lines", "\x00\x00\xfe\xff\x00\x00\x00b")
+		c.holds("stream=s", "a", "b")
+	})
+}

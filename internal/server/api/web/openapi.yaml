@@ -212,6 +212,8 @@ paths:
       summary: Where the log and some streams end, linearizably
       parameters:
         - $ref: "#/components/parameters/stream"
+        - $ref: "#/components/parameters/topic"
+        - $ref: "#/components/parameters/partition"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
       responses:

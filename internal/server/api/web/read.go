@@ -17,9 +17,8 @@ import (
 // errEnough ends a read that has all that its client asked for.
 var errEnough = errors.New("the read has enough")
 
-// readRequest takes the parameters that say what to read, and from where.
-func (v *visit) readRequest() *wire.ReadRequest {
-	request := &wire.ReadRequest{Origin: wire.FromOldest, Linearizable: orZero(optional(v, "linearizable", asFlag))}
+// selectInto takes the parameters that name streams, topics and partitions.
+func (v *visit) selectInto(request *wire.ReadRequest) {
 	var partitions []int
 	for _, text := range v.all("partition") {
 		partition, err := strconv.Atoi(text)
@@ -29,6 +28,12 @@ func (v *visit) readRequest() *wire.ReadRequest {
 		partitions = append(partitions, partition)
 	}
 	request.Select(v.all("stream"), v.all("topic"), partitions)
+}
+
+// readRequest takes the parameters that say what to read, and from where.
+func (v *visit) readRequest() *wire.ReadRequest {
+	request := &wire.ReadRequest{Origin: wire.FromOldest, Linearizable: orZero(optional(v, "linearizable", asFlag))}
+	v.selectInto(request)
 	startAt := func(origin wire.Origin, from *uint64) {
 		if from == nil {
 			return
@@ -196,31 +201,4 @@ func (l *listing) add(entries *wire.Entries) error {
 		return errEnough
 	}
 	return err
-}
-
-type endReply struct {
-	End         wire.Index             `json:"end"`
-	NextOffsets map[string]wire.Offset `json:"next_offsets"`
-}
-
-func (v *visit) endOf(streams []string) (*wire.End, error) {
-	var e exchange
-	e.Request = &wire.EndRequest{Streams: streams, Linearizable: true}
-	if err := v.carry(&e); err != nil {
-		return nil, err
-	}
-	return e.Outcome.Reply.(*wire.End), nil
-}
-
-func (v *visit) end() error {
-	streams := v.all("stream")
-	end, err := v.endOf(streams)
-	if err != nil {
-		return err
-	}
-	reply := endReply{end.Index, map[string]wire.Offset{}}
-	for i, stream := range streams {
-		reply.NextOffsets[stream] = end.Offsets[i]
-	}
-	return v.reply(reply)
 }

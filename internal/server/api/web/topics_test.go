@@ -144,3 +144,17 @@ func TestARetryIsSavedOnceThoughItsKeyHasMoved(t *testing.T) {
 		c.holds("topic=t", "x", "x", "y")
 	})
 }
+
+func TestATopicsNameDoesNotStandForTheOffsetsOfItsFirstPartition(t *testing.T) {
+	withTrio(t, func(c *trio) {
+		c.changeTopic(wire.CreateTopic, 3)
+		c.expect(400, "its own offsets", "POST /v1/append", `{"if":[{"stream":"t","next_offset":0}],"entries":[{"topic":"t","key":"a"}]}`)
+		c.expect(200, "saved", "POST /v1/topics/t?partition=2&if_next_offset=0", "v")
+		c.expect(400, "topic of 3 partitions", "GET /v1/end?stream=t", "")
+		c.expect(200, `{"s":0,"t":0,"t#1":0,"t#2":1}`, "GET /v1/end?topic=t&stream=s", "")
+		c.expect(200, `{"t":0}`, "GET /v1/end?topic=t&partition=0", "")
+		c.expect(404, "no partition 3", "GET /v1/end?topic=t&partition=3", "")
+		c.expect(404, "no_topic", "GET /v1/end?topic=none", "")
+		c.expect(200, "saved", "POST /v1/append", `{"if":[{"stream":"s","next_offset":0}],"entries":[{"topic":"t"},{"stream":"s"}]}`)
+	})
+}

@@ -41,11 +41,13 @@ function shown(text, base64) {
 
 async function fetchEntries(end) {
   const stream = byID("stream").value, from = byID("from").value.replaceAll(",", "");
-  const query = new URLSearchParams({ limit: shownEntries, skip_removed: true, timeout: "2s", ...(stream && { stream }) });
+  // A name that may be a topic's is given as its partition 0, since the bare name is refused if there are others.
+  const address = /^(?!(_all|\.\.?)$)[\w.-]{1,249}$/.test(stream || "") ? { topic: stream, partition: 0 } : { stream };
+  const query = new URLSearchParams({ limit: shownEntries, skip_removed: true, timeout: "2s", ...(stream && address) });
   if (from) {
     query.set("from", from);
   } else if (stream) {
-    const ends = await get(`/v1/end?${new URLSearchParams({ stream, timeout: "2s" })}`);
+    const ends = await get(`/v1/end?${new URLSearchParams({ ...address, timeout: "2s" })}`);
     query.set("from_offset", Math.max(0, ends.next_offsets[stream] - shownEntries));
   } else {
     query.set("from", Math.max(0, end - shownEntries));
