@@ -84,3 +84,13 @@ bursts.toml had become much worse than at `a6f969f`, and we suspected that a bur
 So the limit on one Flush doubles the p99 of a burst. It stays, since floods of costly requests set off elections without it. The rest is the leader's thread. In 6 s of harrowgate.toml its turns took 5.0 s,
 against 3.6 s at `a6f969f`. A third of the difference is in `Planner.append` (0.99 s against 0.48), where the time goes to the first touch of a stream's or a client's row. Two guesses are untried: that the new
 queue hides the coming writes from the prefetch, and that turns which move from core to core find a cold cache.
+
+## Only for full links
+
+2027-01-08
+
+By `c9658bc` the leader's turn took 6 µs an append, and was the limit on one machine. Its writes became late, so the rule sent the clients to proxies. That made it worse:
+a forwarded append still cost the turn 5.1 µs, waited behind a follower's readers, and doubled the sockets. An independent review saw harrowgate.toml collapse in every run in which the rule fired.
+
+Lateness now counts only in a period when, for three quarters of the time, no Flush left writes behind that the window had room for. A full link closes the window, and a full turn does not.
+The alternative was the host's own measure of how busy the turn is. The pure core cannot see that, so the simulator would have run another rule than production.

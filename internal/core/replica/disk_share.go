@@ -21,15 +21,15 @@ func spenderOf(request wire.Write) state.Spender {
 	return state.Spender{User: userOf(request)}
 }
 
-// exceedsDiskShare reports whether a write must be refused to leave room for other users. Its size plays no part,
-// or a producer's small batches would be saved ahead of a large one that it is about to send again.
-func (r *Replica) exceedsDiskShare(request wire.Write) bool {
+// sharedRoom is the room that is left, if that is so little that a user who has used its share must be refused. A write's size
+// plays no part, or a producer's small batches would be saved ahead of a large one that it is about to send again.
+func (r *Replica) sharedRoom() (room int64, isShared bool) {
 	room, known := r.node.Headroom()
 	if !known || room > sharedSegments*int64(r.config.Limits.SegmentBytes) {
-		return false
+		return 0, false
 	}
 	r.refundDropped()
-	return r.state.Spending.HasUsedShare(spenderOf(request), room)
+	return room, true
 }
 
 // refunds is what refundDropped has seen of the log on this disk.

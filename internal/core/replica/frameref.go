@@ -51,8 +51,18 @@ func (r *Replica) expandFrames() {
 }
 
 // compressSealed remembers where a new frame's batches came from, if other nodes have copies of any.
+// A few strays at proxies would save the links less than it costs the turn to decode the frame.
 func (r *Replica) compressSealed(frame wire.Frame, writes []decided) {
-	sources, anyCopied := r.writes.sources[:0], false
+	copiedBytes := 0
+	for i := range writes {
+		if writes[i].bundle != nil {
+			copiedBytes += writes[i].size
+		}
+	}
+	if copiedBytes <= len(frame)/8 {
+		return
+	}
+	sources := r.writes.sources[:0]
 	for i := range writes {
 		saved, isAppend := writes[i].Command.(*wire.Append)
 		if !isAppend {
@@ -61,11 +71,8 @@ func (r *Replica) compressSealed(frame wire.Frame, writes []decided) {
 		for _, part := range saved.Batches {
 			sources = append(sources, frameref.Source{Bundle: writes[i].bundle, At: part.At})
 		}
-		anyCopied = anyCopied || writes[i].bundle != nil
 	}
-	if anyCopied {
-		r.compressor.Remember(frameref.Frame(frame, sources))
-	}
+	r.compressor.Remember(frameref.Frame(frame, sources))
 	clear(sources)
 	r.writes.sources = sources
 }

@@ -51,9 +51,8 @@ func (r *Replica) announceLeader() {
 }
 
 // announceFounding is for a client that called before this node knew which log it has. It must know before it believes a reply.
-func (r *Replica) announceFounding(connection Connection, reply wire.Message) {
-	s := r.sessions[connection]
-	if s != nil && s.wantsProofs && s.toldFounding != r.node.Founding() && tellsOfCommit(reply) {
+func (r *Replica) announceFounding(s *session, connection Connection, reply wire.Message) {
+	if s.toldFounding != r.node.Founding() && tellsOfCommit(reply) {
 		r.pong(connection, 0)
 	}
 }

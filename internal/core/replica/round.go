@@ -64,6 +64,9 @@ func (r *Replica) sealRounds() {
 		indexing := w.planner.HasIndexBacklog() && !r.node.OutOfRoom() && r.node.RoomForWrites() > 0
 		if indexing || w.window.InFlight() >= mostInFlight {
 			w.sealAt = r.now
+			if w.queue.next(&w.window) != nil {
+				w.offload.TurnIsFull(r.now)
+			}
 			return
 		}
 		if !sealed {
@@ -122,6 +125,7 @@ func (r *Replica) sealRound() bool {
 		room -= wire.EstimateSize(command)
 	}
 	prefetched := 0
+	sharedRoom, isShared := r.sharedRoom()
 	for size < r.config.Limits.FrameBytes && r.node.Accepting() {
 		served := w.queue.next(admission)
 		if served == nil || served.first().size+maxCommandGrowth > room {
@@ -136,7 +140,7 @@ func (r *Replica) sealRound() bool {
 		prefetched--
 		head := w.queue.pop(served)
 		w.decidedAt = r.now
-		beyondShare := hasRoom && r.exceedsDiskShare(head.request)
+		beyondShare := hasRoom && isShared && r.state.Spending.HasUsedShare(spenderOf(head.request), sharedRoom)
 		if hasRoom && !beyondShare && r.isWide(head) {
 			r.beginPlacing(head)
 			break

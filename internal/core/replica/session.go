@@ -154,8 +154,10 @@ func (r *Replica) endSession(connection Connection) {
 }
 
 func (r *Replica) send(connection Connection, message wire.Message) {
-	r.announceFounding(connection, message)
-	r.offerProof(connection, message)
+	if s := r.sessions[connection]; s != nil && s.wantsProofs {
+		r.announceFounding(s, connection, message)
+		r.offerProof(s, connection, message)
+	}
 	r.replies = append(r.replies, ToClient{Connection: connection, Message: message})
 }
 

@@ -25,11 +25,7 @@ type witness struct {
 }
 
 // offerProof puts a proof ahead of a reply, if one is due. It never sends one alone, so that it costs no packet.
-func (r *Replica) offerProof(connection Connection, reply wire.Message) {
-	s := r.sessions[connection]
-	if s == nil || !s.wantsProofs {
-		return
-	}
+func (r *Replica) offerProof(s *session, connection Connection, reply wire.Message) {
 	s.owed = s.owed || tellsOfCommit(reply)
 	// A history can only fork in a new term, and the client must see that before any reply from it.
 	isDue := r.now >= s.nextProofAt || r.node.Term() != s.proved.Term

@@ -22,8 +22,11 @@ const (
 // Offload decides whether clients should write to the leader or through proxies.
 //
 // A write that goes straight to the leader saves a round trip, and does not wait behind a follower's readers. But the
-// leader must then send its bytes to every follower. So clients write to the leader until it is backed up, and then through
+// leader must then send its bytes to every follower. So clients write to the leader until its links are backed up, and then through
 // proxies until the load is no more than a leader has been seen to carry. Only speed depends on this.
+//
+// Proxies spare only the links. A forwarded write costs the leader's turn as much as a direct one, and every other node more.
+// So writes that are late because the turn is full move nobody (journal/leader-or-proxy.md).
 //
 // The leader says which in every result. The other nodes keep track of that, so a new leader carries on as the old one did.
 type Offload struct {
@@ -40,6 +43,8 @@ type Offload struct {
 	resumeWait     time.Duration
 
 	period period
+	// turnFullAt is when the last Flush ended, if it left writes that the window had room for. Otherwise it is 0.
+	turnFullAt time.Duration
 }
 
 type period struct {
@@ -48,6 +53,7 @@ type period struct {
 	directBytes, lateBytes int
 	// The same for the writes that came through proxies.
 	proxiedBytes, lateProxiedBytes int
+	turnFull                       time.Duration // How long writes waited for nothing but the turn.
 }
 
 // NewOffload is for a leader that can always take leastRate bytes a second by itself. If that is 0, clients always use proxies.
@@ -89,11 +95,18 @@ func (o *Offload) isLate(took, roundTrip, sync time.Duration) bool {
 	return took > 2*(o.leastRoundTrip+sync)+queueMargin
 }
 
+// TurnIsFull says that this Flush leaves writes undecided for want of time alone.
+func (o *Offload) TurnIsFull(now time.Duration) { o.turnFullAt = now }
+
 // Follow takes the leader's word for it.
 func (o *Offload) Follow(on bool) { o.on = on }
 
 // Advance ends the period if it is time. The log is committed up to a position.
 func (o *Offload) Advance(now time.Duration, commit wire.Position, leads bool) {
+	if o.turnFullAt != 0 {
+		o.period.turnFull += now - o.turnFullAt
+		o.turnFullAt = 0
+	}
 	ended := o.period
 	elapsed := now - ended.began
 	if elapsed < offloadPeriod {
@@ -109,17 +122,19 @@ func (o *Offload) Advance(now time.Duration, commit wire.Position, leads bool) {
 		const smoothing = 2
 		o.rate += (perSecond(int(logEnd-ended.logEnd)) - o.rate) / smoothing
 	}
+	linksAreBackedUp := func(lateBytes, bytes int) bool {
+		return lateBytes > bytes*3/4 && perSecond(bytes) >= o.leastRate && ended.turnFull < elapsed/4
+	}
 	switch {
 	case !leads:
 		o.leastRoundTrip = 0
 		o.latePeriods = 0
 		o.overloadedAt = now
 	case o.on:
-		o.considerResuming(now, ended.lateProxiedBytes > ended.proxiedBytes*3/4 && perSecond(ended.proxiedBytes) >= o.leastRate)
+		o.considerResuming(now, linksAreBackedUp(ended.lateProxiedBytes, ended.proxiedBytes))
 	default:
 		o.directPeak = max(o.directPeak, min(o.rate, perSecond(ended.directBytes)))
-		backedUp := ended.lateBytes > ended.directBytes*3/4 && perSecond(ended.directBytes) >= o.leastRate
-		o.considerOffloading(now, backedUp)
+		o.considerOffloading(now, linksAreBackedUp(ended.lateBytes, ended.directBytes))
 	}
 }
 

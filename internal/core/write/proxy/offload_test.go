@@ -12,9 +12,10 @@ const megabyte, segmentBytes = 1 << 20, 64 << 20
 // offloadRun drives one node's Offload, in steps of 50 ms.
 type offloadRun struct {
 	Offload
-	now    time.Duration
-	logEnd uint64
-	leads  bool
+	now        time.Duration
+	logEnd     uint64
+	leads      bool
+	turnIsFull bool
 }
 
 func newOffloadRun() *offloadRun {
@@ -35,6 +36,9 @@ func (r *offloadRun) load(span time.Duration, rate int, took time.Duration) {
 		}
 		commit := wire.Segment(r.logEnd/segmentBytes).Start() + wire.Position(r.logEnd%segmentBytes)
 		r.Advance(r.now, commit, r.leads)
+		if r.turnIsFull {
+			r.TurnIsFull(r.now)
+		}
 	}
 }
 
@@ -108,4 +112,14 @@ func TestALeaderThatIsStillBackedUpDoesNotTakeItsClientsBack(t *testing.T) {
 	}
 	r.load(4*time.Second, 30, timely)
 	r.expect(t, false, "they are timely again")
+}
+
+func TestALeaderWhoseTurnIsFullKeepsItsClients(t *testing.T) {
+	r := newOffloadRun()
+	r.turnIsFull = true
+	r.load(10*time.Second, 100, late)
+	r.expect(t, false, "proxies cannot help")
+	r.turnIsFull = false
+	r.load(time.Second, 100, late)
+	r.expect(t, true, "the writes now wait for the links")
 }
