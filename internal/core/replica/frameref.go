@@ -51,30 +51,10 @@ func (r *Replica) expandFrames() {
 }
 
 // compressSealed remembers where a new frame's batches came from, if other nodes have copies of any.
-// A few strays at proxies would save the links less than it costs the turn to decode the frame.
-func (r *Replica) compressSealed(frame wire.Frame, writes []decided) {
-	copiedBytes := 0
-	for i := range writes {
-		if writes[i].bundle != nil {
-			copiedBytes += writes[i].size
-		}
+func (r *Replica) compressSealed(frame wire.Frame, commands []wire.Command) {
+	if compact := frameref.Frame(frame, commands); compact != nil {
+		r.compressor.Remember(compact)
 	}
-	if copiedBytes <= len(frame)/8 {
-		return
-	}
-	sources := r.writes.sources[:0]
-	for i := range writes {
-		saved, isAppend := writes[i].Command.(*wire.Append)
-		if !isAppend {
-			continue
-		}
-		for _, part := range saved.Batches {
-			sources = append(sources, frameref.Source{Bundle: writes[i].bundle, At: part.At})
-		}
-	}
-	r.compressor.Remember(frameref.Frame(frame, sources))
-	clear(sources)
-	r.writes.sources = sources
 }
 
 func (r *Replica) emit() []*wire.Envelope {

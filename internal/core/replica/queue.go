@@ -14,7 +14,6 @@ type write struct {
 	ticket
 	request wire.Write
 	size    int
-	bundle  *wire.BundleID // The bundle that it came in, if other nodes have a copy of that.
 }
 
 // ticket is all that is needed to answer a write.

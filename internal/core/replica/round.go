@@ -217,7 +217,7 @@ func (r *Replica) ageLog(hasRoom bool) {
 func (r *Replica) propose(next *round, entries int) {
 	if len(next.commands) > 0 {
 		frame := r.node.Propose(next.commands, entries)
-		r.compressSealed(frame, next.decided)
+		r.compressSealed(frame, next.commands)
 	} else {
 		next.ticket = r.node.BeginRead()
 	}

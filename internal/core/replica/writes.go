@@ -7,7 +7,6 @@ import (
 	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 	"tideline/internal/core/write/flow"
-	"tideline/internal/core/write/frameref"
 	"tideline/internal/core/write/proxy"
 )
 
@@ -33,9 +32,8 @@ type writes struct {
 	repeatsAt wire.Position // The commit at which they were last looked up.
 	spare     []*round
 	spent     []*wire.AppendRequest
-	sources   []frameref.Source // Scratch space.
-	decidedAt time.Duration     // When a write was last decided.
-	ledUntil  time.Duration     // When its last term of leading ended.
+	decidedAt time.Duration // When a write was last decided.
+	ledUntil  time.Duration // When its last term of leading ended.
 
 	expireAt  time.Duration
 	choresAt  time.Duration
@@ -117,7 +115,10 @@ func (r *Replica) newTicket(from origin, request wire.Write) ticket {
 }
 
 func (r *Replica) enqueue(from origin, request wire.Write, bundle *wire.BundleID) {
-	w := write{ticket: r.newTicket(from, request), request: request, size: sizeOf(request), bundle: bundle}
+	w := write{ticket: r.newTicket(from, request), request: request, size: sizeOf(request)}
+	if appending, ok := request.(*wire.AppendRequest); ok {
+		appending.Copy = bundle
+	}
 	if appending, ok := request.(*wire.AppendRequest); ok && appending.Check() != nil {
 		r.answer(w, *appending.Check())
 		return
@@ -225,7 +226,7 @@ func (r *Replica) advanceWrites() {
 		w.window = flow.NewWindow(limits.UsualFlightBytes, limits.UncommittedBytes)
 		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
 			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,
-			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(), Quotas: r.config.Quotas,
+			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(), Quotas: r.config.Quotas, WideBatches: limits.WideBatches,
 			DeleteOld: r.config.DeleteOld, LeastAgeMillis: r.keeper.LeastAge().Milliseconds(),
 		}, &r.board)
 	}

@@ -45,6 +45,7 @@ type PlanLimits struct {
 	IssuedClients    int
 	ClientIdleMillis int64
 	Quotas           Quotas
+	WideBatches      int // An append with more needs a Placement, unless this is 0.
 	// DeleteOld says that this replica is set to delete old segments, once they have reached LeastAgeMillis.
 	DeleteOld      bool
 	LeastAgeMillis int64

@@ -134,6 +134,8 @@ type Append struct {
 	Owner    string // The user who made the append, if there is security. The session sets it.
 	// Digest is set by AppendRequest.Check. It is 0 if the append has no number, or IsV1.
 	Digest Digest
+	// Copy is not encoded. If it is set, other nodes hold the batches in that bundle, each at its At.
+	Copy *BundleID
 	// v1 marks an append that was read from the log under the older tag.
 	v1 bool
 }

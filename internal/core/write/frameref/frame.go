@@ -7,14 +7,29 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Source says where one batch of a frame came from.
-type Source struct {
-	Bundle *wire.BundleID // Nil if other nodes have no copy of the batch.
-	At     int            // Where the batch lies in that bundle.
+// source says where one batch of a frame came from.
+type source struct {
+	bundle *wire.BundleID // Nil if other nodes have no copy of the batch.
+	at     int            // Where the batch lies in that bundle.
 }
 
-// Frame compresses a frame that has just been sealed. It needs one source for each of the frame's batches, in order.
-func Frame(frame wire.Frame, sources []Source) *wire.CompactFrame {
+// Frame compresses a frame that has just been sealed from these commands. It returns nil if other nodes have no copy of any batch.
+func Frame(frame wire.Frame, commands []wire.Command) *wire.CompactFrame {
+	isCopied := func(command wire.Command) bool {
+		saved, isAppend := command.(*wire.Append)
+		return isAppend && saved.Copy != nil
+	}
+	if !slices.ContainsFunc(commands, isCopied) {
+		return nil
+	}
+	sources := make([]source, 0, len(commands))
+	for _, command := range commands {
+		if saved, isAppend := command.(*wire.Append); isAppend {
+			for _, part := range saved.Batches {
+				sources = append(sources, source{saved.Copy, part.At})
+			}
+		}
+	}
 	const literalBytesPerBatch = 64
 	b := newBuilder(frame, len(sources), wire.FrameHeaderBytes+len(sources)*literalBytesPerBatch)
 	err := frame.Commands(func(command wire.Command) {
@@ -25,10 +40,10 @@ func Frame(frame wire.Frame, sources []Source) *wire.CompactFrame {
 		for _, part := range saved.Batches {
 			source := sources[0]
 			sources = sources[1:]
-			if source.Bundle != nil {
+			if source.bundle != nil {
 				// The leader wrote the offset and the term into the start of the batch, so the copies differ there.
 				const placed = wire.BatchPlacedBytes
-				b.refer(part.At+placed, len(part.Batch)-placed, source.Bundle, source.At+placed)
+				b.refer(part.At+placed, len(part.Batch)-placed, source.bundle, source.at+placed)
 			}
 		}
 	})

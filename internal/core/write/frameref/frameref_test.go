@@ -60,17 +60,16 @@ func bundleOf(word string) wire.Bundle {
 // seal does what a leader does with some bundles that a relay has sent it.
 func (p *pair) seal(bundles ...wire.Bundle) wire.Frame {
 	var commands []wire.Command
-	var sources []Source
 	for _, bundle := range bundles {
 		opened := (&wire.Forward{Copied: true, Bundle: slices.Clone(bundle)}).Open(wire.FirstRelay)
 		saved := &opened.Writes[0].Request.(*wire.AppendRequest).Append
 		saved.Batches[0].Batch.Place(wire.Offset(p.last.End), 1)
 		commands = append(commands, saved)
-		sources = append(sources, Source{Bundle: &opened.ID, At: saved.Batches[0].At})
+		saved.Copy = &opened.ID
 	}
 	frame := wire.SealFrame(wire.FrameHeader{Term: 1, After: p.last}, commands)
 	p.last = frame.Mark()
-	p.sender.Remember(Frame(frame, sources))
+	p.sender.Remember(Frame(frame, commands))
 	return frame
 }
 
@@ -399,20 +398,22 @@ func FuzzBundle(f *testing.F) {
 		opened := forward.Open(wire.FirstRelay)
 		copied := slices.Clone(forward.Bundle)
 		var commands []wire.Command
-		var sources []Source
 		for _, write := range opened.Writes {
 			request, isAppend := write.Request.(*wire.AppendRequest)
 			if !isAppend || request.Check() != nil {
 				continue
 			}
+			request.Copy = &opened.ID
 			commands = append(commands, &request.Append)
 			for _, part := range request.Batches {
 				part.Batch.Place(99, 99)
-				sources = append(sources, Source{Bundle: &opened.ID, At: part.At})
 			}
 		}
+		if len(commands) == 0 {
+			return
+		}
 		frame := wire.SealFrame(wire.FrameHeader{Term: 1}, commands)
-		rebuilt, err := Frame(frame, sources).Expand([]wire.Bundle{copied})
+		rebuilt, err := Frame(frame, commands).Expand([]wire.Bundle{copied})
 		if err != nil || !bytes.Equal(rebuilt, frame) || copied.ID() != opened.ID {
 			t.Errorf("the frame was not rebuilt from the bundle that it names: %v", err)
 		}

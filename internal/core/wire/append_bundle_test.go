@@ -1,0 +1,89 @@
+package wire
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+)
+
+func bundledAppend(client string, sequence Sequence, to Address, record Record) *AppendRequest {
+	request := &AppendRequest{Append: Append{Client: client, Sequence: sequence, Keep: 7, Owner: "ann"}}
+	request.AddBatch(to, NewBatch(record))
+	return request
+}
+
+// mixedBundle has plain appends at 0, 2 and 4.
+func mixedBundle() (*AppendBundle, []Write) {
+	conditional := bundledAppend("c", 2, Address{Name: "b"}, Record{Value: []byte("if")})
+	conditional.Conditions = []Condition{{Stream: "b"}}
+	writes := []Write{
+		bundledAppend("c", 1, Address{Name: "a"}, Record{Value: []byte("one"), Time: 5}),
+		conditional,
+		bundledAppend("", 0, Address{"orders", AsBareName}, Record{Key: []byte("key")}),
+		&ClientRequest{Action: RetireID, Client: "c", Owner: "ann"},
+		bundledAppend("other", 9, Address{Name: "a"}, Record{Value: []byte("two")}),
+	}
+	bundle := new(AppendBundle)
+	bundle.Reset("ann")
+	for _, write := range writes {
+		bundle.Add(write)
+	}
+	return bundle, writes
+}
+
+func TestABundleGivesBackItsWritesBeforeAndAfterItIsSent(t *testing.T) {
+	built, writes := mixedBundle()
+	encoded := Marshal(nil, built)
+	var decoded AppendBundle
+	if err := Unmarshal(encoded, &decoded); err != nil || !decoded.Verify() || decoded.Bytes() != built.Bytes() {
+		t.Fatalf("the bundle did not arrive whole: %v", err)
+	}
+	for i, write := range writes {
+		if request, isAppend := write.(*AppendRequest); isAppend && !request.Targets[0].Keyed && len(request.Conditions) == 0 {
+			request.Targets = nil // It says nothing.
+		}
+		for _, bundle := range []*AppendBundle{built, &decoded} {
+			if got := bundle.Write(i); !bytes.Equal(Marshal(nil, got), Marshal(nil, write)) || bundle.Row(i).IsPlain() != (i%2 == 0) {
+				t.Errorf("write %d is %+v, want %+v", i, got, write)
+			}
+		}
+		if request, isAppend := decoded.Write(i).(*AppendRequest); isAppend {
+			if part := request.Batches[0]; !bytes.HasPrefix(encoded[part.At:], part.Batch) {
+				t.Errorf("the batch of write %d is not at %d", i, part.At)
+			}
+		}
+	}
+}
+
+func TestABundleWhoseRowBeliesItsBatchIsNotVerified(t *testing.T) {
+	for at := rowDigestAt; at < RowBytes; at++ {
+		if at == rowKeepAt || at == rowKeepAt+1 {
+			continue // Any small number is allowed.
+		}
+		built, _ := mixedBundle()
+		built.Row(0)[at] ^= 1
+		var decoded AppendBundle
+		if Unmarshal(Marshal(nil, built), &decoded) == nil && decoded.Verify() {
+			t.Errorf("a change to byte %d of a row passed", at)
+		}
+	}
+}
+
+func FuzzAppendBundle(f *testing.F) {
+	built, _ := mixedBundle()
+	f.Add(Marshal(nil, built))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var bundle AppendBundle
+		if Unmarshal(slices.Clone(data), &bundle) != nil || !bundle.Verify() {
+			return
+		}
+		var again AppendBundle
+		again.Reset(bundle.Owner())
+		for i := range bundle.Len() {
+			again.Add(bundle.Write(i))
+		}
+		if again.Len() != bundle.Len() {
+			t.Errorf("%d writes came back as %d", bundle.Len(), again.Len())
+		}
+	})
+}

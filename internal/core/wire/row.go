@@ -1,0 +1,97 @@
+package wire
+
+import "encoding/binary"
+
+// Row is all that the leader and the state need of a plain append, apart from its two names. Rows have one width, so that many
+// can be decided and applied without a look at their batches. Its numbers are little-endian.
+//
+//	0          8        16         24       32       36             40      43      44     46       47
+//	+----------+--------+----------+--------+--------+--------------+-------+-------+------+--------+--------+
+//	| sequence | digest | max time | offset | length | batch digest | count | flags | keep | client | stream |
+//	+----------+--------+----------+--------+--------+--------------+-------+-------+------+--------+--------+
+//
+// The last two are the lengths of the names. The offset and the batch's digest are zero until the row is sealed in a frame.
+type Row [RowBytes]byte
+
+// RowBytes is the size of a Row.
+const RowBytes = 48
+
+const (
+	rowDigestAt      = 8
+	rowMaxTimeAt     = 16
+	rowOffsetAt      = 24
+	rowLengthAt      = 32
+	rowBatchDigestAt = 36
+	rowCountAt       = 40
+	rowFlagsAt       = 43
+	rowKeepAt        = 44
+	rowClientAt      = 46
+	rowStreamAt      = 47
+
+	rowKeyless       = 1 << 0
+	rowKeyedBareName = 1 << 1
+)
+
+// maxPlainBatchBytes is where a row stops paying: a larger batch costs more to copy into a bundle than to decide by itself.
+const maxPlainBatchBytes = 32 << 10
+
+// isPlain reports whether a request that has passed its Check says nothing that a Row cannot.
+func (r *AppendRequest) isPlain() bool {
+	if len(r.Batches) != 1 || len(r.Conditions) > 0 || r.ToTopic || len(r.Batches[0].Batch) > maxPlainBatchBytes {
+		return false
+	}
+	return len(r.Targets) == 0 || r.Targets[0].Addressing == AsStream || r.Targets[0].Addressing == AsBareName
+}
+
+func (r *AppendRequest) row() (row Row) {
+	part := &r.Batches[0]
+	binary.LittleEndian.PutUint64(row[:], uint64(r.Sequence))
+	binary.LittleEndian.PutUint64(row[rowDigestAt:], uint64(r.Digest))
+	binary.LittleEndian.PutUint64(row[rowMaxTimeAt:], uint64(part.Batch.MaxTime()))
+	binary.LittleEndian.PutUint32(row[rowLengthAt:], uint32(len(part.Batch)))
+	binary.LittleEndian.PutUint32(row[rowCountAt:], uint32(part.Batch.Count())) // MaxEncodedAppendBytes keeps it out of the flags.
+	if r.Keyless {
+		row[rowFlagsAt] |= rowKeyless
+	}
+	if len(r.Targets) > 0 && r.Targets[0].Addressing == AsBareName && r.Targets[0].Keyed {
+		row[rowFlagsAt] |= rowKeyedBareName
+	}
+	binary.LittleEndian.PutUint16(row[rowKeepAt:], r.Keep)
+	row[rowClientAt], row[rowStreamAt] = uint8(len(r.Client)), uint8(len(part.Stream))
+	return row
+}
+
+// IsPlain is false of a bundle's row that only holds the place of a whole write.
+func (r *Row) IsPlain() bool { return r[rowStreamAt] != 0 }
+
+// Sequence is Append.Sequence.
+func (r *Row) Sequence() Sequence { return Sequence(binary.LittleEndian.Uint64(r[:])) }
+
+// Digest is Append.Digest.
+func (r *Row) Digest() Digest { return Digest(binary.LittleEndian.Uint64(r[rowDigestAt:])) }
+
+// Keep is Append.Keep.
+func (r *Row) Keep() uint16 { return binary.LittleEndian.Uint16(r[rowKeepAt:]) }
+
+// MaxTime is Batch.MaxTime.
+func (r *Row) MaxTime() int64 { return int64(binary.LittleEndian.Uint64(r[rowMaxTimeAt:])) }
+
+// Count is Batch.Count.
+func (r *Row) Count() int { return int(binary.LittleEndian.Uint32(r[rowCountAt:]) & (1<<24 - 1)) }
+
+// Length is the batch's size.
+func (r *Row) Length() int { return int(binary.LittleEndian.Uint32(r[rowLengthAt:])) }
+
+// IsKeyedBareName reports whether the batch has a key, and names a stream that its sender may take for a whole topic.
+func (r *Row) IsKeyedBareName() bool { return r[rowFlagsAt]&rowKeyedBareName != 0 }
+
+// NameBytes is the length of both names.
+func (r *Row) NameBytes() int { return int(r[rowClientAt]) + int(r[rowStreamAt]) }
+
+// Names cuts the row's names from the start of a list.
+func (r *Row) Names(list string) (client, stream string) {
+	return list[:r[rowClientAt]], list[r[rowClientAt]:r.NameBytes()]
+}
+
+// rowAt is one of some rows that lie end to end.
+func rowAt(rows []byte, i int) *Row { return (*Row)(rows[i*RowBytes:]) }
