@@ -16,7 +16,7 @@ func (r *Rights) Judge(user string, message wire.Message) *wire.Result {
 	case wire.Write:
 		id, lacking = request.Routing().ID, r.lacksToWrite(user, request)
 	case *wire.ReadRequest:
-		id, lacking = request.ID, r.lacksToRead(request.Streams)
+		id, lacking = request.ID, r.lacksToRead(request)
 		if back := request.ReadBack; back != nil && r.Append.Cover(back.Stream) {
 			lacking = ""
 		}
@@ -29,6 +29,8 @@ func (r *Rights) Judge(user string, message wire.Message) *wire.Result {
 	case *wire.CatalogRequest:
 		if request.Group != "" && !r.Groups.Cover(request.Group) {
 			id, lacking = request.ID, fmt.Sprintf("use group %q", request.Group)
+		} else {
+			id, lacking = request.ID, r.lacksToUseCursors(request.Cursors...)
 		}
 	default:
 		lacking = "send that message"
@@ -39,11 +41,15 @@ func (r *Rights) Judge(user string, message wire.Message) *wire.Result {
 	return &wire.Result{ID: id, Code: wire.Denied, Detail: fmt.Sprintf("user %q has no right to %s", user, lacking)}
 }
 
-func (r *Rights) lacksToRead(streams []string) string {
-	if len(streams) == 0 && !r.Read.CoverEverything() {
+func (r *Rights) lacksToRead(request *wire.ReadRequest) string {
+	switch prefix := request.Filter.Prefix; {
+	case len(request.Streams) > 0 || r.Read.Cover(prefix):
+	case prefix == "":
 		return "read everything: name the streams to read"
+	default:
+		return fmt.Sprintf("read every stream that begins with %.255q", prefix)
 	}
-	for _, stream := range streams {
+	for _, stream := range request.Streams {
 		if !r.Read.Cover(stream) {
 			return fmt.Sprintf("read stream %.255q", stream)
 		}
@@ -75,6 +81,8 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 		if !plain && !r.Admin.Cover(request.Name) {
 			return fmt.Sprintf("administer topic %.255q", request.Name)
 		}
+	case *wire.CursorRequest:
+		return r.lacksToUseCursors(request.Names()...)
 	case *wire.HandoverRequest, *wire.MemberRequest, *wire.GiveUpRequest:
 		if !r.Admin.CoverEverything() {
 			return "administer the cluster"
@@ -96,7 +104,23 @@ func (r *Rights) lacksToAppend(user string, request *wire.AppendRequest) string 
 			return lacking
 		}
 	}
+	if request.Rider != nil {
+		for _, move := range request.Rider.Moves {
+			if lacking := r.lacksToUseCursors(move.Cursor); lacking != "" {
+				return lacking
+			}
+		}
+	}
 	return lacksToUse(user, request.Client)
+}
+
+func (r *Rights) lacksToUseCursors(names ...string) string {
+	for _, name := range names {
+		if !r.Groups.Cover(name) {
+			return fmt.Sprintf("use cursor %.255q, which takes the groups right", name)
+		}
+	}
+	return ""
 }
 
 func lacksToUse(user, client string) string {
@@ -127,6 +151,8 @@ func Own(user string, message wire.Message) wire.Message {
 			owned.Client = wire.WithOwner(request.Client, user)
 		}
 		return &owned
+	case *wire.CursorRequest:
+		request.Owner = user
 	case *wire.TopicRequest:
 		request.Owner = user
 	}

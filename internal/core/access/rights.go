@@ -39,7 +39,7 @@ type Rights struct {
 	Append Prefixes `toml:"append,omitempty"`
 	// Admin is over topics. To be admin of everything is also to be admin of the cluster.
 	Admin Prefixes `toml:"admin,omitempty"`
-	// Groups are the Kafka consumer groups that the user may join, look at and change.
+	// Groups are the cursors and groups, Kafka's among them, that the user may join, look at and change.
 	Groups Prefixes `toml:"groups,omitempty"`
 }
 
@@ -85,6 +85,7 @@ func (r *Rights) Censor(catalog *wire.Catalog) {
 		catalog.Topics = slices.DeleteFunc(catalog.Topics, func(view wire.TopicView) bool { return view.Denied })
 	}
 	catalog.Groups = slices.DeleteFunc(catalog.Groups, func(view wire.GroupView) bool { return !r.Groups.Cover(view.Name) })
+	catalog.Cursors = slices.DeleteFunc(catalog.Cursors, func(cursor wire.Cursor) bool { return !r.Groups.Cover(cursor.Name) })
 	hidden := func(bookmark wire.Bookmark) bool { return !r.SeesTopic(bookmark.Topic) }
 	for i := range catalog.Groups {
 		view := &catalog.Groups[i]

@@ -81,6 +81,7 @@ func (c *Caller) checkAppend(request *wire.AppendRequest) *wire.Result {
 	a, wanted := &c.appends, byCaller
 	probe := &a.probe
 	*probe = wire.AppendRequest{Append: wire.Append{Batches: request.Batches}, Conditions: request.Conditions, Targets: request.Targets}
+	probe.Rider = request.Rider
 	defer func() { *probe = wire.AppendRequest{} }()
 	if request.Sequence != 0 {
 		wanted, probe.Client, probe.Sequence = byUser, c.config.ClientID, request.Sequence

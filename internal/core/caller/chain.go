@@ -47,8 +47,21 @@ func movedBy(request *wire.AppendRequest) []wire.Condition {
 		}
 	}
 	moves := slices.DeleteFunc(slices.Clone(request.Conditions), func(c wire.Condition) bool { return !written[c.Stream] })
+	moves = append(moves, cursorConditions(request)...)
 	slices.SortFunc(moves, compareConditions)
 	return moves
+}
+
+// cursorConditions puts an append's moves as conditions on streams that it writes. No true stream has such a name.
+func cursorConditions(request *wire.AppendRequest) (conditions []wire.Condition) {
+	if request.Rider == nil {
+		return nil
+	}
+	for _, move := range request.Rider.Moves {
+		name := fmt.Sprintf("\x00%s\x00%d", move.Cursor, move.Generation)
+		conditions = append(conditions, wire.Condition{Stream: name, NextOffset: wire.Offset(move.From)})
+	}
+	return conditions
 }
 
 // chain is all that a stream's appends need to know of each other. The last link would not do: it may only write the
@@ -68,12 +81,13 @@ func (c *Caller) ChainLast(call *Call) { c.addLink(call, true) }
 
 func (c *Caller) addLink(call *Call, alone bool) {
 	request := call.Request.(*wire.AppendRequest)
-	if len(request.Conditions) == 0 {
+	requires := slices.Concat(request.Conditions, cursorConditions(request))
+	if len(requires) == 0 {
 		return
 	}
 	c.appends.chained++
-	link := &chainLink{order: c.appends.chained, alone: alone, requires: request.Conditions, moves: movedBy(request)}
-	for _, condition := range request.Conditions {
+	link := &chainLink{order: c.appends.chained, alone: alone, requires: requires, moves: movedBy(request)}
+	for _, condition := range requires {
 		link.dependOn(c.chainOf(condition.Stream))
 		link.streams = append(link.streams, condition.Stream)
 		if topic, partition, ok := wire.StreamPartition(condition.Stream); ok && partition > 0 {

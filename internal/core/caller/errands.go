@@ -19,8 +19,12 @@ func (c *Caller) sendErrands() {
 // operating reports whether a change of members or a handover is waiting. With security no relay may pass those on.
 func (c *Caller) operating() bool {
 	for _, call := range c.errands {
-		if _, aboutClientID := call.Request.(*wire.ClientRequest); !aboutClientID && !call.ended() {
-			return true
+		switch call.Request.(type) {
+		case *wire.ClientRequest, *wire.CursorRequest:
+		default:
+			if !call.ended() {
+				return true
+			}
 		}
 	}
 	return false
@@ -35,6 +39,8 @@ func (c *Caller) copyErrand(call *Call) wire.Write {
 		call.write.firstTerm = cmp.Or(call.write.firstTerm, c.route.peer.view.Term)
 		return &wire.HandoverRequest{To: request.To, Term: call.write.firstTerm}
 	case *wire.TopicRequest:
+		return new(*request)
+	case *wire.CursorRequest:
 		return new(*request)
 	case *wire.GiveUpRequest:
 		return new(*request)

@@ -46,7 +46,7 @@ func checkCatalogRequest(request *wire.CatalogRequest) *wire.Result {
 	case request.ListStreams && (request.ListTopics || len(request.Topics) > 0), request.ListGroups && request.Group != "":
 		return &wire.Result{Code: wire.Invalid, Detail: "a listing of streams takes the place of topics, and one of groups that of a group"}
 	}
-	return nil
+	return checkCursorsAsked(request)
 }
 
 // catalogBuilder puts a Catalog together one topic or group at a time: first the topics, then the groups.
@@ -56,7 +56,7 @@ type catalogBuilder struct {
 	request *wire.CatalogRequest
 	catalog *wire.Catalog
 
-	topicsDone, groupsDone bool
+	topicsDone, groupsDone, cursorsDone bool
 
 	slot      uint64         // The next that a listing looks at.
 	pageBytes int            // The size of a listing so far.
@@ -76,10 +76,12 @@ func (b *catalogBuilder) step() (work int, reply wire.Message) {
 		return b.describeTopic(), nil
 	case !b.groupsDone && request.ListGroups:
 		return b.listGroup(), nil
+	case !b.cursorsDone && request.ListCursors:
+		return b.listCursor(), nil
 	case !b.groupsDone && request.Group != "":
 		work = b.describeGroup()
 	}
-	return work + b.describeCluster(), b.catalog
+	return work + b.describeCursors() + b.describeCluster(), b.catalog
 }
 
 func (b *catalogBuilder) describeTopic() (work int) {
@@ -181,6 +183,7 @@ func (b *catalogBuilder) describeCluster() (work int) {
 	}
 	catalog.Stalled = b.node.Stalled()
 	catalog.Readers = b.node.Readers()
+	catalog.Entries = b.state.Entries()
 	catalog.Trimmed = b.state.Deleted > 0
 	return len(catalog.Members)
 }

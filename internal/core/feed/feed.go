@@ -232,7 +232,7 @@ func (f *Feed) plan(r *read, chunks int) *pull {
 	stillActive := r.active[:0]
 	for _, s := range r.active {
 		tree := f.state.Stream(s.stream)
-		if r.origin == wire.FromIndex && tree.End.Index <= wire.Index(r.from) {
+		if r.ignores(s.stream) || r.origin == wire.FromIndex && tree.End.Index <= wire.Index(r.from) {
 			f.park(s)
 			continue
 		}
@@ -288,6 +288,7 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 func (f *Feed) send(r *read, entries wire.Entries) {
 	entries.ID = r.id
 	entries.Clock = f.Clock()
+	r.applyFilter(&entries)
 	gone := f.withholdRemoved(r, &entries)
 	if entries.Size() > 0 || len(entries.Removed) > 0 || !r.started && gone == nil || entries.Done() {
 		if r.started {

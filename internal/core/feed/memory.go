@@ -30,11 +30,11 @@ const (
 func Footprint(request wire.Message) int {
 	switch request := request.(type) {
 	case *wire.ReadRequest:
-		return readBytes + namesBytes(request.Streams, subscriptionBytes)
+		return readBytes + len(request.Filter.Prefix) + namesBytes(request.Streams, subscriptionBytes)
 	case *wire.EndRequest:
 		return queryBytes + namesBytes(request.Streams, nameBytes)
 	case *wire.CatalogRequest:
-		return queryBytes + len(request.Group) + namesBytes(request.Topics, nameBytes)
+		return queryBytes + len(request.Group) + namesBytes(request.Topics, nameBytes) + namesBytes(request.Cursors, nameBytes)
 	}
 	return 0
 }

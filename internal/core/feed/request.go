@@ -77,6 +77,7 @@ type read struct {
 	slot   int // Its place in reader.reads.
 	bytes  int // The memory that is reserved for it.
 	cursor
+	filter       wire.Filter
 	credit       int64
 	older, newer *read
 
@@ -122,7 +123,7 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 		return
 	}
 	r := &read{
-		reader: reader, id: request.ID, bytes: bytes, credit: max(1, int64(request.Credit)), queued: true,
+		reader: reader, id: request.ID, bytes: bytes, credit: max(1, int64(request.Credit)), queued: true, filter: request.Filter,
 		cursor: cursor{
 			wholeLog: len(request.Streams) == 0, stripe: request.Stripe, origin: request.Origin, from: request.From, until: request.Until,
 			skipsRemoved: request.SkipsRemoved(),

@@ -61,6 +61,8 @@ func userOf(request wire.Write) string {
 		return request.Owner
 	case *wire.ClientRequest:
 		return request.Owner
+	case *wire.CursorRequest:
+		return request.Owner
 	case *wire.TopicRequest:
 		return request.Owner
 	}

@@ -308,6 +308,8 @@ func (r *Replica) decide(w write, hasRoom, beyondShare bool, frameBytes int) (de
 		decision = r.writes.planner.Topic(request, hasRoom)
 	case *wire.GroupRequest:
 		decision = r.writes.planner.Group(request, hasRoom || !beyondShare && r.reserveAdmits(&request.ChangeGroup, frameBytes))
+	case *wire.CursorRequest:
+		decision = r.writes.planner.Cursors(request, r.now, hasRoom)
 	case *wire.MemberRequest:
 		decision = r.changeMembers(request)
 	case *wire.GiveUpRequest:

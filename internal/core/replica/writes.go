@@ -66,11 +66,13 @@ func sizeOf(request wire.Write) int {
 		for _, condition := range request.Conditions {
 			size += perCondition + len(condition.Stream)
 		}
-		size = max(size, rowWork*len(request.Conditions))
+		size = max(size, rowWork*(len(request.Conditions)+request.Rider.Rows()))
 	case *wire.ClientRequest:
 		size += rowWork + len(request.Client) + len(request.Owner)
 	case *wire.TopicRequest:
 		size += request.TextBytes() + topicWork(request)
+	case *wire.CursorRequest:
+		size += request.Size() + rowWork*request.Rows()
 	case *wire.MemberRequest:
 		size += len(request.Add.Addr) + len(request.Add.Peer) + len(request.Add.Kafka) + len(request.Add.HTTP)
 	case *wire.GroupRequest:

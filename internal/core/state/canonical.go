@@ -21,6 +21,7 @@ func (s *Snapshot) EncodeCanonical() []byte {
 	sorted.clients.byName = true
 	sorted.producers.byName = true
 	sorted.groups.byName = true
+	sorted.cursors.byName = true
 	return sorted.Encode()
 }
 

@@ -33,6 +33,7 @@ type Planner struct {
 	trims     map[string]*wire.Trim // The latest of each stream.
 	producers plannedProducers
 	doubts    doubts
+	cursors   plannedCursors
 	reserved  reservations
 
 	chores
@@ -77,6 +78,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state),
 		trims:    make(map[string]*wire.Trim),
 		reserved: newReservations(),
+		cursors:  newPlannedCursors(state),
 		chores:   chores{packing: make(map[string]bool), behind: make(map[string]bool)},
 	}
 }
@@ -156,6 +158,11 @@ func (p *Planner) checkSequenceAndConditions(request *wire.AppendRequest, hasRoo
 				Detail: fmt.Sprintf("the next offset of stream %q is %d, not %d", condition.Stream, next, condition.NextOffset)}}
 		}
 	}
+	if request.Rider != nil {
+		if refusal := p.checkRider(request); refusal != nil {
+			return c, &Decision{Result: *refusal}
+		}
+	}
 	return c, nil
 }
 
@@ -166,6 +173,9 @@ func (p *Planner) finishAppend(request *wire.AppendRequest, client spot[clientHe
 		decision.Result.Stream = request.Batches[0].Stream
 	}
 	p.entries += wire.Index(decision.Entries)
+	if request.Rider != nil {
+		p.planRider(&request.Append)
+	}
 	if request.Client != "" {
 		p.sequences.set(client, request.Sequence)
 	}

@@ -112,6 +112,8 @@ func spenderOf(command wire.Command) Spender {
 		return Spender{User: command.Owner}
 	case *wire.Trim:
 		return Spender{User: command.Owner}
+	case *wire.ChangeCursors:
+		return Spender{User: command.Owner}
 	case *wire.ChangeGroup:
 		return Spender{User: command.Owner, Groups: true}
 	}

@@ -50,6 +50,8 @@ type Summary struct {
 
 	clock     clock
 	inherited inherited
+
+	cursorChanges uint64 // See overlay.
 }
 
 // Entries is the number of entries in the log.
@@ -61,6 +63,7 @@ type State struct {
 	streams table[index.Tree]
 	clients table[client]
 	trims   table[trimmed]
+	cursors table[cursor]
 
 	// What only the Kafka door needs.
 	topics    table[topic]
@@ -127,6 +130,7 @@ func New(membership wire.Membership) *State {
 		streams:   newTable((*index.Tree).Fields),
 		clients:   newTable((*client).Fields),
 		trims:     newTable((*trimmed).Fields),
+		cursors:   newTable((*cursor).Fields),
 		topics:    newTable((*topic).Fields),
 		producers: newTable((*producer).Fields),
 		groups:    newTable((*group).Fields),
@@ -138,6 +142,7 @@ func (s *State) LimitCaches(rows int) {
 	if rows > 0 {
 		s.streams.cacheRows, s.clients.cacheRows, s.topics.cacheRows = rows, rows, rows
 		s.producers.cacheRows, s.groups.cacheRows, s.trims.cacheRows = rows, rows, rows
+		s.cursors.cacheRows = rows
 	}
 }
 
@@ -220,6 +225,9 @@ func (s *State) mayKeepMoreResults(account accountID) bool {
 }
 
 func (s *State) remember(saving *wire.Append, first wire.Index, now int64) {
+	if saving.Rider != nil {
+		s.applyRider(saving)
+	}
 	if saving.Client == "" {
 		return
 	}
@@ -262,6 +270,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.trim(command)
 	case *wire.ChangeGroup:
 		s.changeGroup(command)
+	case *wire.ChangeCursors:
+		s.changeCursors(command)
 	case *wire.ForgetProducer:
 		s.forgetProducer(command)
 	case *wire.DoubtProducer:

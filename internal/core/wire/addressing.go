@@ -166,7 +166,7 @@ func (r *ReadRequest) Select(streams, topics []string, partitions []int) {
 	}
 }
 
-// CheckAddresses says what is wrong with the request's Addressing, if anything.
+// CheckAddresses says what is wrong with the request's Addressing or Filter, if anything.
 func (r *ReadRequest) CheckAddresses() error {
 	if len(r.Addressing) != 0 && len(r.Addressing) != len(r.Streams) {
 		return errors.New("a read has an addressing for each name, or none")
@@ -176,7 +176,7 @@ func (r *ReadRequest) CheckAddresses() error {
 			return err
 		}
 	}
-	return nil
+	return r.checkFilter()
 }
 
 // KeyHash, modulo the number of partitions, is where Kafka's Java client sends a key. It is 32-bit MurmurHash2 with

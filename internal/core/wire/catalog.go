@@ -22,6 +22,9 @@ type CatalogRequest struct {
 	// ListStreams asks for a page of SampledStreams streams instead of topics, each shown as a topic of one partition.
 	// With ListGroups it is only the first page.
 	ListStreams bool
+	// Cursors are those to describe. ListCursors asks for a page of them all instead, beginning at From.
+	Cursors     []string
+	ListCursors bool
 }
 
 // Catalog answers a CatalogRequest. A large one is put together over some milliseconds: the figures of each topic and
@@ -43,6 +46,8 @@ type Catalog struct {
 	Topics  []TopicView // One for each that was named, in order, whether it exists or not.
 	Next    uint64      // Where the next page of a listing begins, or 0 after the last.
 	Groups  []GroupView
+	Cursors []Cursor // One for each that was named, in order, whether it exists or not.
+	Entries Index    // Of the log, and no less than any of those cursors' positions.
 }
 
 // Size is about how much memory the catalog takes, and no less than its encoding.
@@ -56,6 +61,9 @@ func (catalog *Catalog) Size() int {
 	}
 	for i := range catalog.Groups {
 		size += catalog.Groups[i].Size()
+	}
+	for i := range catalog.Cursors {
+		size += catalog.Cursors[i].Size()
 	}
 	return size
 }
@@ -106,6 +114,8 @@ func (r *CatalogRequest) Fields(c *Codec) {
 	c.Text(&r.Group)
 	c.Bool(&r.ListGroups)
 	c.Bool(&r.ListStreams)
+	Each(c, &r.Cursors, (*Codec).Text)
+	c.Bool(&r.ListCursors)
 }
 
 func (catalog *Catalog) Fields(c *Codec) {
@@ -124,6 +134,8 @@ func (catalog *Catalog) Fields(c *Codec) {
 	Uint(c, &catalog.Next)
 	List(c, &catalog.Groups)
 	Uint(c, &catalog.Founding)
+	List(c, &catalog.Cursors)
+	Uint(c, &catalog.Entries)
 }
 
 func (v *TopicView) Fields(c *Codec) {

@@ -45,6 +45,10 @@ func codeCommand(c *Codec, command *Command) {
 		switch tag {
 		case tagAppend:
 			return new(Append)
+		case tagAppendWithRider:
+			return &Append{Rider: new(Rider)}
+		case tagChangeCursors:
+			return new(ChangeCursors)
 		case tagAppendV1:
 			return &Append{v1: true}
 		case tagMembership:
@@ -109,7 +113,7 @@ func EstimateSize(command Command) int {
 	const framing = 24
 	switch command := command.(type) {
 	case *Append:
-		size := framing + binary.MaxVarintLen64 + len(command.Client) + len(command.Owner)
+		size := framing + binary.MaxVarintLen64 + len(command.Client) + len(command.Owner) + command.Rider.Size()
 		for _, part := range command.Batches {
 			size += framing/2 + len(part.Stream) + len(part.Batch)
 		}
@@ -134,6 +138,7 @@ type Append struct {
 	Owner    string // The user who made the append, if there is security. The session sets it.
 	// Digest is set by AppendRequest.Check. It is 0 if the append has no number, or IsV1.
 	Digest Digest
+	Rider  *Rider // Nil in most.
 	// Copy is not encoded. If it is set, other nodes hold the batches in that bundle, each at its At.
 	Copy *BundleID
 	// v1 marks an append that was read from the log under the older tag.
@@ -185,6 +190,9 @@ func (a *Append) commandTag() uint8 {
 	if a.v1 {
 		return tagAppendV1
 	}
+	if a.Rider != nil {
+		return tagAppendWithRider
+	}
 	return tagAppend
 }
 
@@ -202,6 +210,12 @@ func (*DoubtProducer) commandTag() uint8  { return tagDoubtProducer }
 func (*BoundForgotten) commandTag() uint8 { return tagBoundForgotten }
 
 func (a *Append) Fields(c *Codec) {
+	if a.fieldsButRider(c); a.Rider != nil {
+		a.Rider.Fields(c)
+	}
+}
+
+func (a *Append) fieldsButRider(c *Codec) {
 	c.Text(&a.Client)
 	Uint(c, &a.Sequence)
 	Uint(c, &a.Keep)

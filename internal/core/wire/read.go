@@ -34,6 +34,7 @@ type ReadRequest struct {
 	Streams []string // None means the whole log.
 	// Addressing has one for each of Streams, or none if all are AsStream.
 	Addressing []Addressing
+	Filter     Filter
 	Origin     Origin
 	From       uint64
 	// Until is the index to stop before. Zero means the end of the log when the read begins.
@@ -225,6 +226,7 @@ func (r *ReadRequest) Fields(c *Codec) {
 	Uint(c, &r.Credit)
 	c.Flags(&r.Stripe, &r.SkipRemoved)
 	Each(c, &r.Addressing, Uint)
+	r.Filter.Fields(c)
 }
 
 func (credit *Credit) Fields(c *Codec) {

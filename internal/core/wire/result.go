@@ -68,13 +68,16 @@ const (
 	NotIssued
 	// BadSetting refuses a setting of a topic that does not exist, or a value that would not be honoured.
 	BadSetting
+	// CursorChanged refuses a write that expects a cursor to be otherwise than it is. Result.Stream is the cursor's name,
+	// Result.Index its position and Result.Sequence its generation, which is 0 if it does not exist.
+	CursorChanged
 )
 
 func (c Code) String() string {
 	return nameOf(c, "ok", "duplicate", "unknown", "not leader", "busy", "unavailable", "disk full", "sequence gap",
 		"client retired", "condition failed", "too large", "invalid", "beyond the end", "gone", "wrong cluster",
 		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch", "unauthenticated", "denied", "superseded",
-		"sequence conflict", "over quota", "unchecked", "not issued", "bad setting")
+		"sequence conflict", "over quota", "unchecked", "not issued", "bad setting", "cursor changed")
 }
 
 // Saved reports whether a write with this code is in the log.

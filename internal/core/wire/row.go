@@ -37,6 +37,9 @@ const maxPlainBatchBytes = 32 << 10
 
 // isPlain reports whether a request that has passed its Check says nothing that a Row cannot.
 func (r *AppendRequest) isPlain() bool {
+	if r.Rider != nil {
+		return false
+	}
 	if len(r.Batches) != 1 || len(r.Conditions) > 0 || r.ToTopic || len(r.Batches[0].Batch) > maxPlainBatchBytes {
 		return false
 	}

@@ -88,6 +88,7 @@ func (r *AppendRequest) DropContents() {
 	r.Batches = nil
 	r.Conditions = nil
 	r.Targets = nil
+	r.Rider = nil
 	r.memory = nil
 }
 
@@ -155,6 +156,9 @@ func (r *AppendRequest) check() (Code, error) {
 	}
 	r.Digest = 0
 	if numbered {
+		if r.Rider != nil {
+			contents.addRider(r.Rider)
+		}
 		r.Digest = contents.sum()
 	}
 	switch encoded := EstimateSize(&r.Append); {
@@ -173,8 +177,8 @@ func (r *AppendRequest) checkNames() error {
 	switch {
 	case len(r.Batches) == 0:
 		return fmt.Errorf("an append needs at least one entry")
-	case r.ToTopic && (len(r.Batches) > 1 || r.Client != ""):
-		return fmt.Errorf("an append to a topic has one batch and no client ID")
+	case r.ToTopic && (len(r.Batches) > 1 || r.Client != "" || r.Rider != nil):
+		return fmt.Errorf("an append to a topic has one batch, no client ID and no rider")
 	case r.Owner != "" && CheckOwner(r.Owner) != nil:
 		return fmt.Errorf("the append's owner is not a user")
 	case len(r.Conditions) > MaxStreamsPerRead:
@@ -196,6 +200,9 @@ func (r *AppendRequest) checkNames() error {
 			return fmt.Errorf("condition: %w", err)
 		}
 	}
+	if r.Rider != nil {
+		return r.Rider.check()
+	}
 	return nil
 }
 
@@ -205,12 +212,14 @@ func (r *Route) code(c *Codec) {
 
 func (r *AppendRequest) Fields(c *Codec) {
 	r.code(c)
-	r.Append.Fields(c)
+	r.fieldsButRider(c)
 	// The batches keep the whole message in memory. The session overwrites the owner, so a long one would be charged to nobody.
 	c.Require(len(r.Owner) <= MaxNameBytes)
 	List(c, &r.Conditions)
 	List(c, &r.Targets)
-	c.Flags(&r.ToTopic, &r.Keyless)
+	hasRider := r.Rider != nil
+	c.Flags(&r.ToTopic, &r.Keyless, &hasRider)
+	r.codeRider(c, hasRider)
 	if r.ToTopic {
 		r.Persistence.code(c)
 	} else if c.decoding {

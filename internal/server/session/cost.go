@@ -41,6 +41,8 @@ func Cost(request wire.Message) int {
 		}
 	case *wire.GroupRequest:
 		bytes += wire.EstimateSize(&request.ChangeGroup)
+	case *wire.CursorRequest:
+		bytes += request.Size()
 	case *wire.ClientRequest:
 		bytes += len(request.Client)
 	case *wire.TopicRequest:
@@ -69,7 +71,9 @@ func workOf(request wire.Message) int {
 	items := 0
 	switch request := request.(type) {
 	case *wire.AppendRequest:
-		items = len(request.Batches) + len(request.Conditions)
+		items = len(request.Batches) + len(request.Conditions) + request.Rider.Rows()
+	case *wire.CursorRequest:
+		items = request.Rows()
 	case *wire.GroupRequest:
 		items = len(request.Bookmarks)
 	case *wire.ReadRequest:
@@ -80,7 +84,7 @@ func workOf(request wire.Message) int {
 		if isListing(request) {
 			return TurnWork / 4 // The feed builds it over later turns.
 		}
-		items = wire.MaxMembers + len(request.Topics)
+		items = wire.MaxMembers + len(request.Topics) + len(request.Cursors)
 	case *wire.TopicRequest:
 		items = wire.MaxPartitions / 16 // Any change rewrites the start of every partition.
 	case *wire.Ping:
@@ -92,7 +96,7 @@ func workOf(request wire.Message) int {
 }
 
 func isListing(request *wire.CatalogRequest) bool {
-	return request.ListTopics || request.ListGroups || request.ListStreams
+	return request.ListTopics || request.ListGroups || request.ListStreams || request.ListCursors
 }
 
 // readsOf is what a read counts toward its user's quota: one for each KiB that it holds, and so one for a few streams.

@@ -266,6 +266,8 @@ func (s *Session) admit(message wire.Message, cost int) *wire.Result {
 	case *wire.AppendRequest: // Check has bounded it.
 	case *wire.GroupRequest:
 		return refuseOver(wire.MaxWriteBytes, request.ID, cost)
+	case *wire.CursorRequest:
+		return refuseOver(wire.MaxMoves*wire.MaxSmallWriteBytes, request.ID, cost)
 	case wire.Write:
 		return refuseOver(wire.MaxSmallWriteBytes, request.Routing().ID, cost)
 	case *wire.ReadRequest:

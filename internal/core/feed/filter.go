@@ -1,0 +1,20 @@
+package feed
+
+import (
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// applyFilter takes out of a message the streams that its read does not want.
+//
+// A read of a prefix goes through the whole log, and so costs the replica what a read of that does, less the sending. To merge
+// the indexes of its streams would cost more once there are thousands, and they would have to be found among millions.
+func (r *read) applyFilter(entries *wire.Entries) {
+	if r.filter != (wire.Filter{}) && r.wholeLog {
+		entries.Lend(slices.DeleteFunc(entries.Lent(), func(delivery wire.Delivery) bool { return !r.filter.Takes(delivery.Stream) }))
+	}
+}
+
+// ignores reports whether a stream that the read has subscribed to is of another shard.
+func (r *read) ignores(stream string) bool { return stream != "" && !r.filter.Takes(stream) }

@@ -1,0 +1,188 @@
+package state
+
+import (
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// cursor is a row of the table of cursors. Its Name is left empty.
+type cursor struct {
+	wire.Cursor
+	account accountID // Of the user who created it.
+}
+
+func (row *cursor) Fields(c *wire.Codec) {
+	row.FieldsButName(c)
+	wire.Uint(c, &row.account)
+}
+
+// cursorCharge counts a cursor as a committed offset. It covers a worker's name, so that no claim is refused for that.
+func cursorCharge(name string) usage {
+	charge := groupDataCharge(bookmarkRowBytes + wire.MaxWorkerBytes + len(name))
+	charge[offsetCount] = 1
+	return charge
+}
+
+// Cursor has generation 0 if there is none of that name.
+func (s *State) Cursor(name string) (found wire.Cursor) {
+	if row := s.cursors.get(name); row != nil {
+		found = row.Cursor
+	}
+	found.Name = name
+	return found
+}
+
+// CursorAt returns the cursor in a slot, or reports that the slot is past the last. A free slot's cursor has no name.
+func (s *State) CursorAt(slot uint64) (found wire.Cursor, exists bool) {
+	if slot >= uint64(s.cursors.used) {
+		return found, false
+	}
+	row := s.cursors.at(int(slot))
+	found = row.value.Cursor
+	found.Name = row.name
+	return found, true
+}
+
+func (s *State) changeCursors(command *wire.ChangeCursors) {
+	for _, changed := range command.Cursors {
+		name := changed.Name
+		row, created := s.cursors.create(name)
+		if created {
+			row.account = s.accounts.open(command.Owner)
+			s.accounts.charge(row.account, cursorCharge(name))
+		}
+		changed.Name = ""
+		if row.Cursor = changed; changed.Generation == 0 {
+			s.accounts.refund(row.account, cursorCharge(name))
+			s.cursors.remove(name)
+		}
+		s.cursorChanges++
+	}
+}
+
+// plannedCursors is what a planner knows of cursors beyond the state.
+type plannedCursors struct {
+	overlay[wire.Cursor]
+	heard map[string]time.Duration // When the holder of each shard was last heard from. See shards.go.
+}
+
+func newPlannedCursors(state *State) plannedCursors {
+	return plannedCursors{newOverlay[wire.Cursor](&state.cursorChanges), make(map[string]time.Duration)}
+}
+
+// nextGeneration is higher than any that the log has given out, since each of those came with a change.
+func (c *plannedCursors) nextGeneration() wire.Generation { return wire.Generation(c.planned + 1) }
+
+func (p *Planner) cursor(name string) wire.Cursor {
+	if planned, isPlanned := p.cursors.get(name); isPlanned {
+		return planned
+	}
+	return p.state.Cursor(name)
+}
+
+// Cursors decides a request about cursors. The time is the leader's own, and serves only for leases.
+func (p *Planner) Cursors(request *wire.CursorRequest, now time.Duration, hasRoom bool) Decision {
+	if err := request.Check(); err != nil {
+		return Decision{Result: refusal(wire.Invalid, "%v", err)}
+	}
+	var changed []wire.Cursor
+	var refused *wire.Result
+	switch request.Action {
+	case wire.MoveCursors:
+		refused = p.checkMoves(request.Moves)
+		for _, move := range request.Moves {
+			changed = append(changed, p.moved(move))
+		}
+	case wire.SetCursor, wire.DeleteCursor:
+		changed, refused = p.replaceCursor(request)
+	default:
+		changed, refused = p.shareShards(request, now)
+	}
+	switch {
+	case refused != nil:
+		return Decision{Result: *refused}
+	case len(changed) == 0:
+		return Decision{}
+	case !hasRoom:
+		return RefuseFull()
+	}
+	return p.planCursors(&wire.ChangeCursors{Cursors: changed, Owner: request.Owner}, now)
+}
+
+func (p *Planner) planCursors(command *wire.ChangeCursors, now time.Duration) Decision {
+	var charge usage
+	for _, changed := range command.Cursors {
+		if p.cursor(changed.Name).Generation == 0 {
+			charge.add(cursorCharge(changed.Name))
+		}
+	}
+	if refusal := p.admit(reservation{command: command, user: command.Owner, charge: charge}); refusal != nil {
+		return Decision{Result: *refusal}
+	}
+	for _, changed := range command.Cursors {
+		if changed.Worker == "" {
+			delete(p.cursors.heard, changed.Name)
+		} else if changed.Worker != p.cursor(changed.Name).Worker {
+			p.cursors.heard[changed.Name] = now
+		}
+		p.cursors.put(changed.Name, changed)
+	}
+	return Decision{Command: command, Result: wire.Result{Sequence: wire.Sequence(command.Cursors[0].Generation)}}
+}
+
+func (p *Planner) replaceCursor(request *wire.CursorRequest) ([]wire.Cursor, *wire.Result) {
+	current := p.cursor(request.Name)
+	deletes := request.Action == wire.DeleteCursor
+	if current.Generation != request.Generation || deletes && current.Generation == 0 {
+		return nil, refuseStaleCursor(current)
+	}
+	if deletes {
+		return []wire.Cursor{{Name: request.Name}}, nil
+	}
+	current.Generation, current.Position = p.cursors.nextGeneration(), request.Position
+	return []wire.Cursor{current}, p.checkPosition(request.Name, request.Position)
+}
+
+func (p *Planner) checkMoves(moves []wire.Move) *wire.Result {
+	for _, move := range moves {
+		if current := p.cursor(move.Cursor); current.Generation != move.Generation || current.Position != move.From {
+			return refuseStaleCursor(current)
+		}
+		if refusal := p.checkPosition(move.Cursor, move.To); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// checkPosition keeps a cursor within the log. One beyond the end would skip entries that nobody has seen.
+func (p *Planner) checkPosition(name string, position wire.Index) *wire.Result {
+	if position <= p.entries {
+		return nil
+	}
+	result := refusal(wire.BeyondEnd, "cursor %q cannot go to %d: the log has %d entries", name, position, p.entries)
+	result.Index = p.entries
+	return &result
+}
+
+func (p *Planner) moved(move wire.Move) wire.Cursor {
+	moved := p.cursor(move.Cursor)
+	moved.Position = move.To
+	return moved
+}
+
+func (p *Planner) planMoves(moves []wire.Move) {
+	for _, move := range moves {
+		p.cursors.put(move.Cursor, p.moved(move))
+	}
+}
+
+func refuseStaleCursor(current wire.Cursor) *wire.Result {
+	result := refusal(wire.CursorChanged, "cursor %q is at %d, in generation %d", current.Name, current.Position, current.Generation)
+	if current.Generation == 0 {
+		result = refusal(wire.CursorChanged, "there is no cursor %q", current.Name)
+	}
+	result.Stream, result.Index, result.Sequence = current.Name, current.Position, wire.Sequence(current.Generation)
+	return &result
+}

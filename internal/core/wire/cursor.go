@@ -1,0 +1,209 @@
+package wire
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+)
+
+const (
+	tagChangeCursors = 171
+	tagCursorRequest = 172
+)
+
+const (
+	// MaxMoves bounds the cursors that one append moves.
+	MaxMoves = 64
+	// MaxShards bounds the cursors of one group, and so how many of its workers are busy at once.
+	MaxShards = 64
+	// MaxWorkerBytes bounds the name of a group's worker.
+	MaxWorkerBytes = 64
+	// LeastLease and LongestLease bound how long a silent worker keeps its shards.
+	LeastLease, LongestLease = 100 * time.Millisecond, time.Hour
+
+	cursorFraming = 48
+)
+
+// Generation changes whenever a cursor is created, set or given to another worker. No two such changes in one log get
+// the same one, so nothing that was learned of a cursor before the change can pass for current. 0 means no cursor.
+type Generation uint64
+
+// Cursor is a named place in the log. Whoever uses it has dealt with their entries before Position.
+type Cursor struct {
+	Name       string
+	Generation Generation
+	Position   Index
+
+	// The rest is set only for a shard of a group.
+	Shards uint8         // How many the group has.
+	Worker string        // Who holds this one, if anybody.
+	Lease  time.Duration // How long that worker may stay silent.
+}
+
+// ShardCursor names the cursor of one of a group's shards.
+func ShardCursor(group string, shard int) string { return group + "#" + strconv.Itoa(shard) }
+
+// ShardCursors names all of a group's cursors, in order.
+func ShardCursors(group string, shards int) []string {
+	names := make([]string, shards)
+	for shard := range names {
+		names[shard] = ShardCursor(group, shard)
+	}
+	return names
+}
+
+// Move advances a cursor, provided that it has this generation and stands at From.
+type Move struct {
+	Cursor     string
+	Generation Generation
+	From, To   Index
+}
+
+func movesBytes(moves []Move) (size int) {
+	for _, move := range moves {
+		size += cursorFraming + len(move.Cursor)
+	}
+	return size
+}
+
+func checkMoves(moves []Move) error {
+	if len(moves) == 0 || len(moves) > MaxMoves {
+		return fmt.Errorf("one request moves from 1 to %d cursors, and not %d", MaxMoves, len(moves))
+	}
+	for i, move := range moves {
+		switch err := CheckName(move.Cursor); {
+		case err != nil:
+			return fmt.Errorf("cursor: %w", err)
+		case move.Generation == 0:
+			return fmt.Errorf("the move of cursor %q lacks the cursor's generation: create or read the cursor first", move.Cursor)
+		case move.To < move.From:
+			return fmt.Errorf("cursor %q cannot move back from %d to %d: set it instead", move.Cursor, move.From, move.To)
+		case slices.ContainsFunc(moves[:i], func(earlier Move) bool { return earlier.Cursor == move.Cursor }):
+			return fmt.Errorf("cursor %q is moved twice", move.Cursor)
+		}
+	}
+	return nil
+}
+
+// CursorAction is what a CursorRequest does. Each may be sent twice: the first three are conditional, and the others settle.
+type CursorAction uint8
+
+const (
+	// MoveCursors makes Moves, as an append with no entries would.
+	MoveCursors CursorAction = iota
+	// SetCursor puts the cursor at Position, if it has Generation. With generation 0 it creates the cursor.
+	// Result.Sequence is the new generation.
+	SetCursor
+	// DeleteCursor removes the cursor, if it has Generation.
+	DeleteCursor
+	// ClaimShards renews the worker's Lease, and gives it its share of the group Name. Cursors that the group lacks are
+	// created at Position. The worker learns what it holds by reading the cursors.
+	ClaimShards
+	// ReleaseShards frees the worker's shards at once.
+	ReleaseShards
+)
+
+// CursorRequest changes cursors without appending anything.
+type CursorRequest struct {
+	Route
+	Action CursorAction
+	Cursor
+	Moves []Move
+	Owner string // The user who asks, if there is security. The session sets it.
+}
+
+// Names are the cursors that a request which has passed Check may change.
+func (r *CursorRequest) Names() (names []string) {
+	switch r.Action {
+	case MoveCursors:
+		for _, move := range r.Moves {
+			names = append(names, move.Cursor)
+		}
+		return names
+	case ClaimShards, ReleaseShards:
+		return ShardCursors(r.Name, int(r.Shards))
+	}
+	return []string{r.Name}
+}
+
+// Rows is the most cursors that the request changes.
+func (r *CursorRequest) Rows() int { return max(1, len(r.Moves), int(r.Shards)) }
+
+// Size is about how much memory the request takes.
+func (r *CursorRequest) Size() int { return r.Cursor.Size() + len(r.Owner) + movesBytes(r.Moves) }
+
+// Check says what is wrong with the request's form, if anything.
+func (r *CursorRequest) Check() error {
+	switch {
+	case r.Owner != "" && CheckOwner(r.Owner) != nil:
+		return errors.New("the cursor's owner is not a user")
+	case r.Action == MoveCursors:
+		return checkMoves(r.Moves)
+	case r.Action == SetCursor, r.Action == DeleteCursor:
+		if err := CheckName(r.Name); err != nil {
+			return fmt.Errorf("cursor: %w", err)
+		}
+		return nil
+	case r.Action > ReleaseShards:
+		return errors.New("unknown action on a cursor")
+	case r.Shards == 0 || r.Shards > MaxShards:
+		return fmt.Errorf("a group has from 1 to %d shards", MaxShards)
+	case len(r.Worker) > MaxWorkerBytes || CheckName(r.Worker) != nil:
+		return fmt.Errorf("a worker's name has from 1 to %d bytes of UTF-8, without control characters", MaxWorkerBytes)
+	case r.Action == ClaimShards && (r.Lease < LeastLease || r.Lease > LongestLease):
+		return fmt.Errorf("a lease lasts from %v to %v, and not %v", LeastLease, LongestLease, r.Lease)
+	}
+	if err := cmp.Or(CheckName(r.Name), CheckName(ShardCursor(r.Name, MaxShards))); err != nil {
+		return fmt.Errorf("a group's name, with its shards' numbers: %w", err)
+	}
+	return nil
+}
+
+// ChangeCursors is the command that replaces some cursors. One with generation 0 is removed.
+type ChangeCursors struct {
+	Cursors []Cursor
+	Owner   string // The user who is charged for those that are new.
+}
+
+// Size is no less than the cursor's encoding.
+func (cursor *Cursor) Size() int { return cursorFraming + len(cursor.Name) + len(cursor.Worker) }
+
+func (*ChangeCursors) commandTag() uint8 { return tagChangeCursors }
+func (*CursorRequest) messageTag() uint8 { return tagCursorRequest }
+
+func (cursor *Cursor) Fields(c *Codec) {
+	c.Text(&cursor.Name)
+	cursor.FieldsButName(c)
+}
+
+// FieldsButName is for where the name is stored already.
+func (cursor *Cursor) FieldsButName(c *Codec) {
+	Uint(c, &cursor.Generation)
+	Uint(c, &cursor.Position)
+	Uint(c, &cursor.Shards)
+	c.Text(&cursor.Worker)
+	Int(c, &cursor.Lease)
+}
+
+func (m *Move) Fields(c *Codec) {
+	c.Text(&m.Cursor)
+	Uint(c, &m.Generation)
+	Uint(c, &m.From)
+	Uint(c, &m.To)
+}
+
+func (r *CursorRequest) Fields(c *Codec) {
+	r.code(c)
+	Uint(c, &r.Action)
+	r.Cursor.Fields(c)
+	List(c, &r.Moves)
+	c.Text(&r.Owner)
+}
+
+func (change *ChangeCursors) Fields(c *Codec) {
+	List(c, &change.Cursors)
+	c.Text(&change.Owner)
+}
