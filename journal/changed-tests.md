@@ -988,3 +988,11 @@ An independent review read these changes at 777ed57, beside the code that they t
 
 An independent tester ran the three changes of 2c24e42 to test/promises: the committer of offsets that asks for its coordinator, the case of a missing segment in `seeds`, and the lie about Kafka's latest offset.
 It found the old ones wrong, and the new ones at least as strict. That is its report, and the review above did not repeat those trials. [The audit](../docs/audit.md#a-review-of-those-corrections) describes the changes.
+
+## One write commits
+
+Nobody else has checked these yet.
+
+| change | why |
+| --- | --- |
+| After `roll back the volumes`, a power cut before the next start has synced a manifest counts as a rollback of the whole machine (`onlyMarkTells`) | The old check demanded a verdict whose only evidence that power cut erases ([seed 920054](memory-mark.md#a-verdict-that-a-power-cut-took)). From that sync on it demands Lost as before, and `power-cut-after-the-marks-verdict` is new. |

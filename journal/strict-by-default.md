@@ -48,4 +48,4 @@ The simulator used to let any majority wait that was not all Proven by its own w
 | --- | --- | --- |
 | 1,500 with `--mistakes` from 910,001, before the log named disks | 910592 | With the setting off, a replaced machine was admitted again, displaced again, and then bet. It passes now that disks are retired. The checker did not excuse it, since it never forgets that a twin was told of its replacement. |
 | About 300 plain from 910,001, likewise | 910273 | L39: late envelopes of ended runs made the voters doubt two living ones. Its plan passes since L39 was fixed. |
-| About 550 plain from 920,001 | 920054 | After volumes were rolled back under a running kernel, a manifest was written before the verdict of Lost. |
+| About 550 plain from 920,001 | 920054 | A power cut took the memory mark before its verdict was saved. [Fixed](memory-mark.md#a-verdict-that-a-power-cut-took). |

@@ -73,6 +73,10 @@ func (w *world) upsetMachines(a action) bool {
 
 func (w *world) cutPower(n *node) {
 	n.wanted = false
+	if n.onlyMarkTells { // Without the mark it is a machine that was rolled back whole.
+		n.forgetful, n.onlyMarkTells = false, false
+		w.ledger.RolledBack |= place.SetOf(n.Place)
+	}
 	w.ledger.LosePower(n.Place, n.CutPower)
 	w.ledger.CacheLost(n.Place)
 }

@@ -21,11 +21,12 @@ type promises struct {
 
 	judged store.Checkpoint // The latest that a rehearsal has read.
 
-	scarred      bool       // A block has been damaged, so a rehearsal could be right to find fault.
-	forgetful    bool       // It is empty, a copy or Lost by its own word, and has not been admitted since.
-	admitted     bool       // In this run.
-	leavesHeir   bool       // See checkInheritance.
-	rolledBackTo *wire.Mark // A sighting beyond this must give it away.
+	scarred       bool       // A block has been damaged, so a rehearsal could be right to find fault.
+	forgetful     bool       // It is empty, a copy or Lost by its own word, and has not been admitted since.
+	onlyMarkTells bool       // It is forgetful, and no start has yet had the time to save what its memory mark shows.
+	admitted      bool       // In this run.
+	leavesHeir    bool       // See checkInheritance.
+	rolledBackTo  *wire.Mark // A sighting beyond this must give it away.
 }
 
 type candidacy struct {
@@ -43,6 +44,7 @@ func (w *world) replaced(n *node, how plan.Verb) {
 		n.forgetful = n.isBehind(n.Anchor())
 	} else if how == plan.RollBackVolumes {
 		n.forgetful = n.isBehind(store.Anchor{Reached: n.Mark().Reached, Held: n.Mark().Held})
+		n.onlyMarkTells = n.forgetful && !n.isBehind(n.SyncedAnchor())
 	}
 	if (how == plan.RollBack || how == plan.RollBackDisk) && !n.scarred {
 		if recovered, err := w.recoverFrom(n.Disk.AfterPowerLoss(0), n); err == nil {
@@ -93,7 +95,7 @@ func (w *world) checkNoticed(n *node, round conduct.Round) {
 		n.rolledBackTo, n.forgetful = nil, n.forgetful && status.Standing == wire.Lost && !n.admitted
 	}
 	if round.Before == nil {
-		n.told, n.parting = nil, nil
+		n.told, n.parting, n.onlyMarkTells = nil, nil, false
 		// Two damaged blocks can hide each other, as the two copies of a manifest do.
 		excused := status.Standing == wire.Lost || w.ledger.RolledBack.Has(n.Place) || len(n.damage) > 1
 		if has := (wire.Mark{Term: status.Term, End: status.Durable}); excused {
@@ -145,7 +147,7 @@ func (w *world) checkVotersLog(n *node, standing wire.Standing, saved *store.Man
 
 func (p *promises) keptBy(m *store.Manifest) error {
 	switch hard, has := m.Hard, (wire.Mark{Term: m.Hard.Term, End: m.Floor.End}); {
-	case p.forgetful && hard.Standing != wire.Lost:
+	case p.forgetful && !p.onlyMarkTells && hard.Standing != wire.Lost:
 		return fmt.Errorf("it is Lost, and would be %v", hard.Standing)
 	case has.Compare(p.acked) < 0:
 		return fmt.Errorf("it acknowledged %v, and would be at %v", p.acked, has)

@@ -241,6 +241,9 @@ func (w *world) Operated(m *machine.Machine, job string, operation disk.Operatio
 	if operation.Verb == disk.Reuse && m.Disk.MayShareFile() {
 		failure.Raise(failure.Recoverable, "replica %v could be left with two segments in one file, after %v", m.Place, operation)
 	}
+	if job == "open" && operation.Verb == disk.Rename { // That follows the run's first manifest.
+		w.nodes[m.Place].onlyMarkTells = false
+	}
 	w.checkBacklog(w.nodes[m.Place], job, operation)
 	w.nodes[m.Place].followWrites(job, operation)
 	w.rehearseSometimes(w.nodes[m.Place], job, operation)

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"tideline/internal/core/base/notice"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -54,6 +55,14 @@ func (m *MemoryMark) raise(anchor store.Anchor) store.Anchor {
 	}
 	anchor.Voted = max(anchor.Voted, m.Term)
 	return anchor.Recalling(store.Anchor{Reached: m.Reached, Removed: m.Removed}).Holding(m.Held).Holding(m.Legacy.Acknowledged)
+}
+
+// accuseIfAhead makes a disk Lost if it lacks a frame that the mark records. A power cut takes the mark, so that verdict goes in the
+// run's first manifest.
+func (m *MemoryMark) accuseIfAhead(manifest *store.Manifest, board *notice.Board) {
+	if known := m.raise(store.Anchor{ID: manifest.AnchorID}); known.Accuses(manifest) {
+		manifest.FallBehind("memory mark", known.Furthest(), board)
+	}
 }
 
 // legacyFor is zero unless the directory is the mark's own and has reached its term. The directory must have been checked

@@ -53,11 +53,14 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		r.jobs.ConfineTo(config.Cluster)
 	}
 	random := rand.New(rand.NewPCG(seed[0], seed[1]))
-	recovered, err := store.Recover(disk, store.Owner{Cluster: config.Cluster, Node: config.Node}, random.Uint64(), &r.board)
+	accuse := func(manifest *store.Manifest) {
+		config.MemoryMark.accuseIfReverted(config.VMGeneration, manifest, &r.board)
+		config.MemoryMark.accuseIfAhead(manifest, &r.board)
+	}
+	recovered, err := store.RecoverAgainst(accuse, disk, store.Owner{Cluster: config.Cluster, Node: config.Node}, random.Uint64(), &r.board)
 	if err != nil {
 		return nil, err
 	}
-	config.MemoryMark.accuseIfReverted(config.VMGeneration, &recovered.Manifest, &r.board)
 	if config.Anchor != nil {
 		r.anchor = recovered.CheckAnchor(config.MemoryMark.raise(*config.Anchor), freshAnchorID(seed), &r.board)
 		recovered.CheckOtherAnchor(config.OtherAnchor, &r.board)

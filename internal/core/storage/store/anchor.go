@@ -125,14 +125,12 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 	m := &r.Manifest
 	anchor.ID = cmp.Or(anchor.ID, freshID)
 	switch {
+	case anchor.Accuses(m):
+		m.FallBehind("anchor", anchor.Furthest(), board)
 	case m.Hard.Standing == wire.Lost:
-		if anchor.Accuses(m) || m.AnchorID != anchor.ID {
+		if m.AnchorID != anchor.ID {
 			m.Hard.Held = wire.Mark{} // It may be old as well as damaged.
 		}
-	case anchor.Accuses(m):
-		board.Warn(notice.DiskRolledBack, "this disk was rolled back: it holds the log to %v, but its anchor is at %v; "+
-			"it will not vote or answer readers until it is rebuilt", m.Floor, anchor.Furthest())
-		m.Hard.Standing = wire.Lost
 	case m.AnchorID != 0 && m.AnchorID != anchor.ID:
 		board.Warn(notice.AnchorMissing, "this disk's anchor is missing, so the disk may be old; it will not vote or answer "+
 			"readers until the others have a leader that admits it. See 'A missing anchor' in the runbook")
@@ -143,6 +141,16 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 	m.recallVote(anchor.Voted, board)
 	m.AnchorID = anchor.ID
 	return anchor
+}
+
+// FallBehind makes a disk Lost for having less than some witness of it. One that is damaged may be old as well, so it no longer
+// knows how far its log went.
+func (m *Manifest) FallBehind(witness string, reached wire.Mark, board *notice.Board) {
+	if m.Hard.Standing != wire.Lost {
+		board.Warn(notice.DiskRolledBack, "this disk was rolled back: it holds the log to %v, but its %s is at %v; "+
+			"it will not vote or answer readers until it is rebuilt", m.Floor, witness, reached)
+	}
+	m.Hard.Standing, m.Hard.Held = wire.Lost, wire.Mark{}
 }
 
 // recallVote moves a disk that has forgotten a vote into that term. A vote is a promise to help no earlier term, and an unconfirmed

@@ -45,6 +45,12 @@ type Recovered struct {
 //	empty, or no readable manifest      Lost               empty
 //	another replica's or cluster's      refused
 func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recovered, error) {
+	return RecoverAgainst(func(*Manifest) {}, disk, owner, salt, board)
+}
+
+// RecoverAgainst is Recover for a caller with evidence that a power cut would erase. It may make the restarted manifest Lost,
+// before that is saved.
+func RecoverAgainst(accuse func(*Manifest), disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recovered, error) {
 	survey, err := TakeSurvey(disk)
 	if err != nil {
 		return nil, err
@@ -89,6 +95,7 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		board.Warn(notice.DiskDamaged, "%v; this replica will not vote or answer readers until it is repaired, which "+
 			"begins once the others have a leader", survey.Damage)
 		m.Hard.Standing, m.Salt = wire.Lost, salt
+		accuse(&m)
 		return &Recovered{
 			Manifest: m, State: survey.State, Frames: survey.Frames, Unreadable: survey.Damage, Former: survey.checkpoint,
 			Segments: survey.segments, named: survey.generationFiles.naming(&m),
@@ -106,6 +113,7 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		}
 		save = m.write
 	}
+	accuse(&m)
 	named, err := m.saveWithGenerationFile(disk, survey.generationFiles, save)
 	return &Recovered{Manifest: m, State: survey.State, Frames: survey.Frames, Segments: survey.segments, named: named}, err
 }
