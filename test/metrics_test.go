@@ -22,7 +22,7 @@ func TestMetricsFollowTheConventionsAndTheDocuments(t *testing.T) {
 	a.call(leader, "POST /v1/append/s?if_next_offset=0&"+slowly, "").is(412)
 	metrics := a.call(leader, "GET /metrics", "").is(200,
 		"tideline_entries 3\n", "tideline_voters 5\n", `tideline_standing{standing="proven"} 1`,
-		`tideline_http_requests_total{code="412",route="POST /v1/append/{stream}"} 1`).body
+		`tideline_stage_busy_seconds_total{stage="turn"}`, `tideline_http_requests_total{code="412",route="POST /v1/append/{stream}"} 1`).body
 	var all string
 	for _, node := range c.Nodes() {
 		all += a.call(node, "GET /metrics", "").is(200).body

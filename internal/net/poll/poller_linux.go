@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"tideline/internal/net/stage"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	watched     = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 	ending      = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 )
+
+var pollers = stage.Named("pollers")
 
 // poller is one goroutine and the connections that it watches.
 type poller struct {
@@ -114,6 +118,7 @@ func (p *poller) run() {
 	)
 	for {
 		count := p.await(events[:], conns[:], choreAt)
+		began := stage.Now()
 		for i, c := range conns[:count] {
 			if conns[i] = nil; c != nil {
 				c.notice(events[i].Events)
@@ -124,6 +129,7 @@ func (p *poller) run() {
 			choreAt = chore.serve()
 			served += p.serveDue()
 		}
+		pollers.Since(began)
 		if count < roundEvents && !p.behind {
 			pacer.Rest(served)
 		}

@@ -7,6 +7,7 @@ import (
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/queue"
+	"tideline/internal/net/stage"
 )
 
 // fewMessages can be delivered in less time than it takes to wake a goroutine.
@@ -59,7 +60,9 @@ func (c *courier) run(ctx context.Context) {
 	defer c.waiting.Shut()
 	for messages := []replica.ToClient(nil); ; {
 		if messages = c.waiting.Take(messages); len(messages) > 0 {
+			began := stage.Now()
 			c.hub.Deliver(messages)
+			courierStage.Since(began)
 			c.held.Add(-int64(len(messages)))
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 	"tideline/internal/net/poll"
 	"tideline/internal/net/queue"
 	"tideline/internal/net/socket"
+	"tideline/internal/net/stage"
 	"tideline/internal/server/anchor"
 	"tideline/internal/server/mark"
 	"tideline/internal/server/monitor"
@@ -113,6 +114,7 @@ func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
 	if l.hasHalted {
 		return nil, false
 	}
+	defer turnStage.Since(stage.Now())
 	l.clients = l.inbox.clients.Take(l.clients)
 	l.step(l.clients)
 	l.urgent = l.inbox.urgent.Take(l.urgent)
@@ -208,10 +210,11 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 }
 
 func (l *loop) runJob(job *store.Job) {
-	began := time.Now()
+	began := stage.Now()
 	job.Run(l.devices.forJob(job.Kind))
+	stage.Named(job.Kind.String()).Since(began)
 	if job.Kind == store.JobFlush {
-		l.monitor.TimeLogWrite(time.Since(began))
+		l.monitor.TimeLogWrite(stage.Now() - began)
 	}
 	l.inbox.urgent.PutAndCall(l.turns.attend, 0, replica.JobDone{Job: job})
 }

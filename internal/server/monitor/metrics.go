@@ -18,6 +18,7 @@ func (m *Monitor) Metrics(status *wire.Status, tally session.Tally, expiry time.
 		sink(out).status(status)
 		sink(out).archive(status)
 		sink(out).tally(&tally)
+		sink(out).stages()
 		if !expiry.IsZero() {
 			sink(out).gauge("certificate_expiry_timestamp_seconds", "When the replica's certificate runs out.",
 				uint64(expiry.Unix()), nil)

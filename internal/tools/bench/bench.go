@@ -12,7 +12,7 @@
 //	producers.go shard.go        a few threads that schedule all appends and read their answers
 //	consumers.go linearizable.go the readers, which check each entry where it lands
 //	faults.go connected.go       what is done to the replicas, and when a majority was left
-//	watch.go costs.go            what the replicas say of themselves, and what they use
+//	watch.go costs.go stages.go  what the replicas say of themselves, and what they use
 //	memory.go                    keeping the generator's own heap out of the waits
 //	part.go meeting.go           a run split over several machines
 //	final.go figures.go          the audit, and the figures
@@ -216,7 +216,8 @@ func (r *run) dial(
 	if err != nil {
 		return nil, err
 	}
-	if r.system, r.relays = system, system.relays; options.Kafka {
+	r.system, r.native, r.relays = system, system, system.relays
+	if options.Kafka {
 		var brokers []string
 		for _, node := range r.processes.Nodes() {
 			brokers = append(brokers, node.Config.Kafka)

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"maps"
 	"runtime"
 	"runtime/pprof"
 	"syscall"
@@ -24,11 +23,12 @@ func (r *run) measureCosts(ctx context.Context) {
 	if r.profile != nil && pprof.StartCPUProfile(r.profile) == nil {
 		defer pprof.StopCPUProfile()
 	}
-	before, collected := r.usages(ctx), collections()
-	writesBefore := r.logWrites(ctx)
+	first := r.scrape(ctx)
+	before, collected := r.usages(first), collections()
 	r.sleepUntil(ctx, r.measured.Until)
 	r.costs, r.collected = make(costs), collections()-collected
-	for id, after := range r.usages(ctx) {
+	last := r.scrape(ctx)
+	for id, after := range r.usages(last) {
 		if then, known := before[id]; !known || after.CPU < then.CPU {
 			continue // Somebody else has restarted it.
 		}
@@ -37,18 +37,18 @@ func (r *run) measureCosts(ctx context.Context) {
 			PeakMiB: float64(max(before[id].PeakBytes, after.PeakBytes)) / (1 << 20),
 		}
 	}
-	r.logWriteP99 = majorityWriteP99(writesBefore, r.logWrites(ctx))
+	r.logWriteP99 = majorityWriteP99(logWritesOf(first), logWritesOf(last))
+	r.grown = growth(first, last)
 }
 
-func (r *run) logWrites(ctx context.Context) map[wire.NodeID]logWrites {
-	system, isNative := r.system.(*native)
-	if !isNative || !r.part.first() {
+func (r *run) scrape(ctx context.Context) map[wire.NodeID]exposition {
+	if r.native == nil || !r.part.first() {
 		return nil
 	}
-	return system.logWrites(ctx)
+	return r.native.scrapeAll(ctx)
 }
 
-func (r *run) usages(ctx context.Context) map[wire.NodeID]local.Usage {
+func (r *run) usages(scraped map[wire.NodeID]exposition) map[wire.NodeID]local.Usage {
 	var own syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // It fails only if its arguments are wrong.
 	if runtime.GOOS == "linux" {
@@ -57,12 +57,15 @@ func (r *run) usages(ctx context.Context) map[wire.NodeID]local.Usage {
 	usages := map[wire.NodeID]local.Usage{
 		generator: {CPU: time.Duration(own.Utime.Nano() + own.Stime.Nano()), PeakBytes: own.Maxrss},
 	}
-	if r.processes != nil {
+	for id, metrics := range scraped {
+		if seconds, told := metrics["process_cpu_seconds_total"]; told {
+			usages[id] = local.Usage{CPU: time.Duration(seconds * 1e9), PeakBytes: int64(metrics["process_resident_memory_bytes"])}
+		}
+	}
+	if r.processes != nil { // These know their peaks, and what they used before a restart.
 		for _, node := range r.processes.Everyone() {
 			usages[node.ID()] = node.Usage()
 		}
-	} else if given, ok := r.system.(*native); ok && r.part.first() {
-		maps.Copy(usages, given.usages(ctx))
 	}
 	return usages
 }

@@ -67,6 +67,7 @@ func (r *run) figures(machine report.Machine) *report.Figures {
 	for _, id := range r.holders() {
 		f.Replicas = append(f.Replicas, r.replicaFigures(id))
 	}
+	addStages(f, r.grown)
 	return f
 }
 

@@ -1,12 +1,10 @@
 package bench
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"tideline/internal/core/wire"
@@ -16,31 +14,18 @@ import (
 // logWrites is a replica's histogram of its log's writes: for each bound in seconds, how many took no longer.
 type logWrites map[float64]float64
 
-// logWrites asks each replica through its metrics. One that does not say is left out.
-func (n *native) logWrites(ctx context.Context) map[wire.NodeID]logWrites {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
+// logWritesOf leaves out the relays, which no append waits for.
+func logWritesOf(nodes map[wire.NodeID]exposition) map[wire.NodeID]logWrites {
 	all := make(map[wire.NodeID]logWrites)
-	var mutex sync.Mutex
-	var asking sync.WaitGroup
-	for id, addr := range n.httpDoors {
-		if id.IsRelay() {
-			continue
+	for id, metrics := range nodes {
+		if !id.IsRelay() {
+			all[id] = parseLogWrites(metrics)
 		}
-		asking.Go(func() {
-			writes := parseLogWrites(n.scrape(ctx, addr))
-			mutex.Lock()
-			defer mutex.Unlock()
-			if len(writes) > 0 {
-				all[id] = writes
-			}
-		})
 	}
-	asking.Wait()
 	return all
 }
 
-func parseLogWrites(metrics map[string]float64) logWrites {
+func parseLogWrites(metrics exposition) logWrites {
 	writes := make(logWrites)
 	for name, count := range metrics {
 		label, isBucket := strings.CutPrefix(name, `tideline_log_write_seconds_bucket{le="`)

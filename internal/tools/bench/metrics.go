@@ -10,33 +10,32 @@ import (
 	"time"
 
 	"tideline/internal/core/wire"
-	"tideline/internal/tools/local"
 )
 
-// usages asks each replica and relay what it has used, through its metrics. One that does not say is left out.
-func (n *native) usages(ctx context.Context) map[wire.NodeID]local.Usage {
+// exposition is one node's metrics, by their names with their labels.
+type exposition map[string]float64
+
+// scrapeAll asks each replica and relay for its metrics. One that does not answer is left out.
+func (n *native) scrapeAll(ctx context.Context) map[wire.NodeID]exposition {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	usages := make(map[wire.NodeID]local.Usage)
+	all := make(map[wire.NodeID]exposition)
 	var mutex sync.Mutex
 	var asking sync.WaitGroup
 	for id, addr := range n.httpDoors {
 		asking.Go(func() {
-			metrics := n.scrape(ctx, addr)
-			if seconds, told := metrics["process_cpu_seconds_total"]; told {
+			if metrics := n.scrape(ctx, addr); len(metrics) > 0 {
 				mutex.Lock()
 				defer mutex.Unlock()
-				usages[id] = local.Usage{
-					CPU: time.Duration(seconds * 1e9), PeakBytes: int64(metrics["process_resident_memory_bytes"]),
-				}
+				all[id] = metrics
 			}
 		})
 	}
 	asking.Wait()
-	return usages
+	return all
 }
 
-func (n *native) scrape(ctx context.Context, addr string) map[string]float64 {
+func (n *native) scrape(ctx context.Context, addr string) exposition {
 	scheme := "http://"
 	if n.config.TLS != nil {
 		scheme = "https://"
@@ -53,7 +52,7 @@ func (n *native) scrape(ctx context.Context, addr string) map[string]float64 {
 		return nil
 	}
 	defer response.Body.Close()
-	metrics := make(map[string]float64)
+	metrics := make(exposition)
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 		name, text, _ := strings.Cut(lines.Text(), " ")
 		if value, err := strconv.ParseFloat(text, 64); err == nil {

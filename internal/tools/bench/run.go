@@ -34,7 +34,8 @@ type run struct {
 	*console
 	workload   *workload.Workload
 	system     System
-	peer       Peer // Not nil if that is the system.
+	peer       Peer    // Not nil if that is the system.
+	native     *native // Nil if the cluster is known only as a peer.
 	relays     []wire.NodeID
 	processes  *local.Cluster // Nil if the cluster is somebody else's.
 	dir        string
@@ -64,6 +65,7 @@ type run struct {
 	profile   io.Writer
 
 	logWriteP99 score.Milliseconds
+	grown       map[wire.NodeID]exposition // Over the measured time.
 
 	started  time.Duration // When the warm-up began.
 	measured audit.Span

@@ -101,7 +101,17 @@ type Replica struct {
 	Led          float64     `json:"led_share"` // Of the measured time.
 	GreatestLag  uint64      `json:"greatest_lag_entries"`
 	MissingBytes uint64      `json:"greatest_missing_bytes"`
+	// Took is its share of the appends that clients sent. Any at a follower or a relay were offloaded from the leader.
+	Took   float64 `json:"append_share"`
+	Stages []Stage `json:"stages,omitempty"`
 	*Cost
+}
+
+// Stage is one part of a replica's work. One that has several threads can be busy for more than all of the time.
+type Stage struct {
+	Name                 string  `json:"name"`
+	Busy                 float64 `json:"busy_share"`
+	MicrosecondsPerEntry float64 `json:"us_per_entry"`
 }
 
 // Cost is a process's mean use of CPU over the measured time, and its peak resident memory by the end of that.
@@ -135,7 +145,9 @@ type Machine struct {
 	RoundTrip    score.Milliseconds `json:"round_trip_ms"`
 	WriteMBPerS  float64            `json:"synced_write_mb_s"`
 	DirectWrites bool               `json:"direct_writes"`
-	HoldsCluster bool               `json:"holds_cluster"` // If not, its disk may be nothing like the replicas'.
+	// StolenCores is the most that a hypervisor withheld from any replica's machine, as a mean over the measured time.
+	StolenCores  float64 `json:"stolen_cores"`
+	HoldsCluster bool    `json:"holds_cluster"` // If not, its disk may be nothing like the replicas'.
 }
 
 // Timeline is the measured time in equal steps.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -33,7 +34,7 @@ func (r *Report) tables() (tables []table) {
 	if r.Simulated != nil {
 		all = append(all, r.secondsTable(), r.usageTable())
 	} else {
-		all = append(all, r.replicasTable())
+		all = append(all, r.replicasTable(), r.stagesTable())
 	}
 	for _, t := range all {
 		if len(t) > 1 {
@@ -105,22 +106,40 @@ func (f Fault) name() string {
 }
 
 func (r *Report) replicasTable() (t table) {
-	t.row("processes", "led", "greatest lag", "most missing", "cores", "peak memory")
-	add := func(name, led, lag, missing string, cost *Cost) {
+	t.row("processes", "led", "took appends", "greatest lag", "most missing", "cores", "peak memory")
+	add := func(name, led, took, lag, missing string, cost *Cost) {
 		cores, memory := "-", "-"
 		if cost != nil {
 			cores, memory = fmt.Sprintf("%.2f", cost.Cores), whole(cost.PeakMiB)+" MiB"
 		}
-		t.row(name, led, lag, missing, cores, memory)
+		t.row(name, led, took, lag, missing, cores, memory)
 	}
 	for _, replica := range r.Replicas {
-		add(fmt.Sprint("replica ", replica.ID), fmt.Sprintf("%.0f%%", 100*replica.Led),
+		add(fmt.Sprint("replica ", replica.ID), fmt.Sprintf("%.0f%%", 100*replica.Led), fmt.Sprintf("%.0f%%", 100*replica.Took),
 			whole(replica.GreatestLag)+" entries", whole(replica.MissingBytes>>20)+" MiB", replica.Cost)
 	}
-	add("load generator", "", "", "", &r.Generator.Cost)
+	add("load generator", "", "", "", "", &r.Generator.Cost)
 	if parts := r.Generator.Parts; len(parts) > 1 {
 		for _, part := range parts {
-			add(fmt.Sprintf("  part %d, on %d cores", part.Number, part.MachineCores), "", "", "", &part.Cost)
+			add(fmt.Sprintf("  part %d, on %d cores", part.Number, part.MachineCores), "", "", "", "", &part.Cost)
+		}
+	}
+	return t
+}
+
+func (r *Report) stagesTable() (t table) {
+	t.row("stages: busy, and microseconds an entry")
+	rows := make(map[string]int)
+	for _, replica := range r.Replicas {
+		t[0] = append(t[0], fmt.Sprint("replica ", replica.ID))
+	}
+	for column, replica := range r.Replicas {
+		for _, stage := range replica.Stages {
+			if rows[stage.Name] == 0 {
+				rows[stage.Name] = len(t)
+				t = append(t, append([]string{stage.Name}, slices.Repeat([]string{"-"}, len(r.Replicas))...))
+			}
+			t[rows[stage.Name]][1+column] = fmt.Sprintf("%.0f%% %5.2f", 100*stage.Busy, stage.MicrosecondsPerEntry)
 		}
 	}
 	return t
@@ -159,6 +178,9 @@ func (r *Report) notes() (notes []string) {
 	}
 	note("This machine: %d cores, fsync %v, round trip %v, %s MB/s of synced writes by five writers.",
 		m.Cores, m.Sync, m.RoundTrip, whole(m.WriteMBPerS))
+	if m.StolenCores >= 0.05 {
+		note("The hypervisor withheld %.1f cores on average, which shows in the waits.", m.StolenCores)
+	}
 	if r.LogWriteP99 > 0 {
 		note("A majority's writes of the log, each with its sync, had a p99 of %v.", r.LogWriteP99)
 	}
