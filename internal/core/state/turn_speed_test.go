@@ -1,0 +1,159 @@
+package state
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// turnShape is a workload as the leader's turn sees it.
+type turnShape struct {
+	name                         string
+	streams, clients, valueBytes int
+	zipf                         float64
+	perBundle, bundlesPerFrame   int
+	warmUp                       int
+}
+
+// BenchmarkTurn is the state's share of the leader's turn for one append, by stage. A follower pays only for "apply".
+//
+// As in a replica, another core has written the bundles, and other work has emptied this core's caches since the last stage.
+func BenchmarkTurn(b *testing.B) {
+	for _, shape := range []turnShape{
+		{"harrowgate", 500, 2000, 1024, 0.9, 16, 8, 200_000},
+		{"positions", 5000, 200, 100, 0.9, 128, 8, 2_000_000},
+		{"shipments", 500_000, 1000, 512, 0.4, 16, 8, 3_000_000},
+	} {
+		var run *turnRun
+		b.Run(shape.name, func(b *testing.B) {
+			if run == nil {
+				run = newTurnRun(b, shape)
+				run.append(shape.warmUp, func() {})
+			}
+			run.spent = [len(turnStages)]time.Duration{}
+			appends := run.append(b.N, emptyCaches)
+			var total time.Duration
+			for stage, spent := range run.spent {
+				b.ReportMetric(float64(spent)/float64(appends), "ns/"+turnStages[stage])
+				total += spent
+			}
+			b.ReportMetric(float64(total)/float64(appends), "ns/op")
+		})
+	}
+}
+
+var turnStages = [...]string{"pack", "decide", "seal", "apply"}
+
+type turnRun struct {
+	*leader
+	shape   turnShape
+	random  *rand.Rand
+	clients []string
+	sent    []wire.Sequence
+	bundles []wire.AppendBundle
+	plan    Plan
+	spent   [len(turnStages)]time.Duration
+	// recent stands for the log's cache, so that a frame's memory is not that of the one before.
+	recent [256]wire.Frame
+	frames int
+}
+
+func newTurnRun(b *testing.B, shape turnShape) *turnRun {
+	limits := roomyLimits()
+	limits.LoosePointers = 256 << 10
+	run := &turnRun{
+		leader: newLeader(b, New(wire.Membership{}), limits), shape: shape, random: rand.New(rand.NewPCG(1, 1)),
+		sent: make([]wire.Sequence, shape.clients), bundles: make([]wire.AppendBundle, shape.bundlesPerFrame),
+	}
+	for range shape.clients {
+		run.clients = append(run.clients, run.openID(""))
+	}
+	run.commit()
+	return run
+}
+
+func (r *turnRun) fillBundles() {
+	record := wire.Record{Value: make([]byte, r.shape.valueBytes)}
+	for i := range r.bundles {
+		r.bundles[i].Reset("")
+		for range r.shape.perBundle {
+			client := r.random.IntN(r.shape.clients)
+			stream := int(math.Pow(r.random.Float64(), 1/(1-r.shape.zipf)) * float64(r.shape.streams))
+			r.sent[client]++
+			r.bundles[i].Add(appendTo(fmt.Sprint("stream-", stream), r.clients[client], r.sent[client], record))
+		}
+	}
+}
+
+// append returns how many it made, which is a whole number of frames.
+func (r *turnRun) append(atLeast int, between func()) (appends int) {
+	fill, filled := make(chan bool), make(chan bool)
+	defer close(fill)
+	go func() {
+		for range fill {
+			r.fillBundles()
+			filled <- true
+		}
+	}()
+	for ; appends < atLeast; appends += r.shape.perBundle * len(r.bundles) {
+		fill <- true
+		for !received(filled) { // To block would let that goroutine have this core.
+		}
+		between()
+		r.turn(between)
+	}
+	return appends
+}
+
+func received(signal chan bool) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *turnRun) turn(between func()) {
+	plan, began := &r.plan, time.Now()
+	lap := func(stage int) {
+		r.spent[stage] += time.Since(began)
+		began = time.Now()
+	}
+	if r.frames++; r.frames%(500_000/r.shape.perBundle/len(r.bundles)) == 0 {
+		r.state.Freeze()
+	}
+	*plan = Plan{Commands: append(plan.Commands[:0], r.planner.IndexBlocks(64<<10)...), Outcomes: plan.Outcomes[:0]}
+	lap(0)
+	for i := range r.bundles {
+		r.planner.Bundle(&r.bundles[i], 0, true, plan)
+	}
+	lap(1)
+	header := wire.FrameHeader{Term: drawnTerm, After: r.state.Mark, FirstIndex: r.state.Entries(), Entries: plan.Entries}
+	frame := wire.SealFrame(header, plan.Commands)
+	lap(2)
+	between()
+	began = time.Now()
+	r.state.Apply(frame, func(string) {})
+	for _, command := range plan.Commands {
+		r.planner.Settle(command)
+	}
+	lap(3)
+	r.recent[r.frames%len(r.recent)] = frame
+	if plan.Entries != r.shape.perBundle*len(r.bundles) {
+		panic("an append was not saved")
+	}
+}
+
+var clutter [4 << 20]byte
+
+// emptyCaches leaves only the cache that all cores share.
+func emptyCaches() {
+	for i := 0; i < len(clutter); i += 64 {
+		clutter[i]++
+	}
+}
