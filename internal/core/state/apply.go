@@ -33,7 +33,7 @@ func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(strea
 	a := &s.applying
 	*a = applying{frame: frame, next: frame.FirstIndex(), maxTime: s.Whole.End.Time}
 	bill := bill{unpaid: frame.SlotBytes()}
-	err := frame.Commands(func(command wire.Command) {
+	err := frame.Stored(func(command wire.Command) {
 		s.Spending.charge(&bill, command)
 		saving, isAppend := command.(*wire.Append)
 		switch {
@@ -42,7 +42,7 @@ func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(strea
 		case isAppend && len(saving.Batches) > wideBatches:
 			s.addBatches(frame, grew)
 			a.totalBefore = s.accounts.total
-			s.remember(saving, a.next, s.clock.age)
+			s.remember(saving, a.next)
 			a.postpone(command)
 			a.unapplied = a.postponed[0].(*wire.Append).Batches
 		default:
@@ -60,12 +60,15 @@ func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(strea
 // Tip identifies the log that has been applied.
 func (s *Summary) Tip() wire.Tip { return wire.Tip{Mark: s.Mark, Digest: s.Digest} }
 
-// postpone copies an append, since Frame.Commands decodes the next one over it.
+// postpone copies an append or an order, since Frame.Stored decodes the next one over it.
 func (a *applying) postpone(command wire.Command) {
-	if saving, isAppend := command.(*wire.Append); isAppend {
-		copied := *saving
-		copied.Batches = slices.Clone(saving.Batches)
+	switch reused := command.(type) {
+	case *wire.Append:
+		copied := *reused
+		copied.Batches = slices.Clone(reused.Batches)
 		command = &copied
+	case *wire.Order:
+		command = new(*reused)
 	}
 	a.postponed = append(a.postponed, command)
 }
@@ -98,17 +101,45 @@ func (s *State) ContinueApplying(batches int, grew func(stream string)) {
 }
 
 func (s *State) applyCommand(command wire.Command, grew func(stream string)) {
-	saving, isAppend := command.(*wire.Append)
-	if !isAppend {
-		s.addBatches(s.applying.frame, grew)
-		s.applyHousekeeping(s.applying.frame, command)
-		if topic, isTopic := command.(*wire.SetTopic); isTopic {
-			grew(topic.Name) // Its readers must look for new partitions.
-		}
+	if saving, isAppend := command.(*wire.Append); isAppend {
+		s.remember(saving, s.applying.next)
+		s.applyBatches(saving, saving.Batches, grew)
 		return
 	}
-	s.remember(saving, s.applying.next, s.clock.age)
-	s.applyBatches(saving, saving.Batches, grew)
+	s.addBatches(s.applying.frame, grew)
+	if order, isOrder := command.(*wire.Order); isOrder {
+		s.applyOrder(order, grew)
+		return
+	}
+	s.applyHousekeeping(s.applying.frame, command)
+	if topic, isTopic := command.(*wire.SetTopic); isTopic {
+		grew(topic.Name) // Its readers must look for new partitions.
+	}
+}
+
+// applyOrder reads only the rows and the names.
+func (s *State) applyOrder(order *wire.Order, grew func(stream string)) {
+	a := &s.applying
+	names, at := order.Names(), a.frame.Address()+wire.Position(order.At)
+	for i := range order.Len() {
+		row := order.Row(i)
+		client, stream := row.Names(names)
+		if client != "" {
+			s.rememberResult(client, order.Owner, row.Sequence(), row.Keep(), saved{a.next, row.Offset(), row.Digest()})
+		}
+		s.addToStream(stream, order.Owner, row.Offset(), &addition{
+			first: a.next, count: row.Count(), maxTime: row.MaxTime(), at: at, length: row.Length(), digest: row.BatchDigest(),
+		})
+		grew(stream)
+		a.advance(row.Count(), s.clock.searchTime(row.MaxTime()))
+		names, at = names[row.NameBytes():], at+wire.Position(row.Length())
+	}
+}
+
+// advance passes over a batch.
+func (a *applying) advance(count int, searchTime int64) {
+	a.next += wire.Index(count)
+	a.maxTime = max(a.maxTime, searchTime)
 }
 
 func (s *State) applyBatches(saving *wire.Append, parts []wire.StreamBatch, grew func(stream string)) {
@@ -116,8 +147,11 @@ func (s *State) applyBatches(saving *wire.Append, parts []wire.StreamBatch, grew
 	for _, part := range parts {
 		batch := part.Batch
 		s.arriving = append(s.arriving, ownedBatch{StreamBatch: part, owner: saving.Owner, digest: saving.Digest, first: a.next})
-		a.next += wire.Index(batch.Count())
-		a.maxTime = max(a.maxTime, s.clock.searchTime(saving, batch))
+		searchTime := batch.MaxTime()
+		if !saving.IsV1() { // The index blocks that are already in the log depend on this.
+			searchTime = s.clock.searchTime(searchTime)
+		}
+		a.advance(batch.Count(), searchTime)
 		if len(s.arriving) == PrefetchGroup {
 			s.addBatches(a.frame, grew)
 		}
@@ -153,7 +187,11 @@ func (s *State) addBatches(frame wire.Frame, grew func(stream string)) {
 	s.prefetchBatches(s.arriving, bytesToChange, func(int) {})
 	for i := range s.arriving {
 		added := &s.arriving[i]
-		s.addToStream(added, frame.Address()+wire.Position(added.At))
+		batch := added.Batch
+		s.addToStream(added.Stream, added.owner, batch.Offset(), &addition{
+			first: added.first, count: batch.Count(), maxTime: batch.MaxTime(),
+			at: frame.Address() + wire.Position(added.At), length: len(batch), digest: batch.Digest(),
+		})
 		s.rememberProducer(added)
 		grew(added.Stream)
 	}

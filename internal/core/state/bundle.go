@@ -1,6 +1,9 @@
 package state
 
-import "tideline/internal/core/wire"
+import (
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/wire"
+)
 
 // Plan gathers what a planner has decided for one frame.
 type Plan struct {
@@ -26,14 +29,68 @@ func (p *Planner) Bundle(bundle *wire.AppendBundle, from int, hasRoom bool, plan
 
 // BundlePart is Bundle, but goes no further than to.
 func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bool, plan *Plan) (next int) {
+	orderFrom := from
 	for next = from; next < to; next++ {
+		client, stream := bundle.Names(next)
+		if row := bundle.Row(next); hasRoom && row.IsPlain() && p.saveUsual(row, client, stream, plan) {
+			continue
+		}
+		plan.addOrder(bundle, orderFrom, next)
 		request, isAppend := bundle.Write(next).(*wire.AppendRequest)
 		if !isAppend || p.limits.WideBatches > 0 && len(request.Batches) > p.limits.WideBatches {
-			break
+			return next
 		}
 		plan.add(p.Append(request, hasRoom))
+		orderFrom = next + 1
 	}
+	plan.addOrder(bundle, orderFrom, next)
 	return next
+}
+
+// saveUsual plans an append if nothing could speak against it and it costs no quota: it is a known client's next, for a stream
+// that exists and has no rules. Otherwise it changes nothing, and the append is left to Append, which has all the rules.
+func (p *Planner) saveUsual(row *wire.Row, clientID, name string, plan *Plan) (saved bool) {
+	var c plannedClient
+	if clientID != "" {
+		if c = p.client(clientID); !c.at.exists || c.retired || row.Sequence() != c.last+1 {
+			return false
+		}
+	}
+	if p.mayBeScreened(name) || row.IsKeyedBareName() && p.hasPartitions(name) {
+		return false
+	}
+	stream := p.offsets.find(name)
+	if !stream.exists {
+		return false
+	}
+	plan.Outcomes = append(plan.Outcomes, Outcome{Index: p.entries, Offset: p.takeOffsets(stream, row.Count())})
+	plan.Entries += row.Count()
+	p.entries += wire.Index(row.Count())
+	if clientID != "" {
+		p.sequences.set(c.at, row.Sequence())
+	}
+	return true
+}
+
+// takeOffsets plans a batch of so many entries, and returns its first offset.
+func (p *Planner) takeOffsets(stream spot[index.Head, wire.Offset], count int) wire.Offset {
+	next := offsetAt(stream)
+	p.countBatch(stream.name)
+	p.offsets.set(stream, next+wire.Offset(count))
+	p.notePointers(stream.name, stream.row)
+	return next
+}
+
+// addOrder adds the command for the rows whose outcomes are the latest, if there are any.
+func (plan *Plan) addOrder(bundle *wire.AppendBundle, from, to int) {
+	if from == to {
+		return
+	}
+	offsets := make([]wire.Offset, to-from)
+	for i, outcome := range plan.Outcomes[len(plan.Outcomes)-len(offsets):] {
+		offsets[i] = outcome.Offset
+	}
+	plan.Commands = append(plan.Commands, bundle.Order(from, offsets))
 }
 
 func (plan *Plan) add(decision Decision) {

@@ -23,15 +23,12 @@ func (c *clock) tick(date int64) {
 // searchTime is the time by which a search of the whole log finds a batch. The index holds the latest time so far, so one
 // writer with a wrong clock or unit could otherwise make every later search start at its entry. Such a batch counts as of
 // when it was saved. It is not refused, because then a leader with a wrong clock would stop all appends.
-func (c *clock) searchTime(saving *wire.Append, batch wire.Batch) int64 {
-	if saving.IsV1() {
-		return batch.MaxTime() // The index blocks that are already in the log depend on this.
-	}
+func (c *clock) searchTime(maxTime int64) int64 {
 	c.birth = max(c.birth, c.date-c.age)
-	if batch.MaxTime() > c.birth+c.age+wire.MaxTimeAhead {
+	if maxTime > c.birth+c.age+wire.MaxTimeAhead {
 		return c.date
 	}
-	return batch.MaxTime()
+	return maxTime
 }
 
 func (c *clock) code(codec *wire.Codec, version uint32) {

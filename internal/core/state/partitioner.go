@@ -34,6 +34,12 @@ func (p *Planner) route(batches []wire.StreamBatch, targets []wire.Target) *wire
 	return nil
 }
 
+// hasPartitions reports whether a name is that of a topic with more than one.
+func (p *Planner) hasPartitions(name string) bool {
+	row, _, _ := p.topicRow(name)
+	return row.Partitions > 1
+}
+
 // choosePartition keeps an append's records without keys together, and spreads such appends evenly.
 func (p *Planner) choosePartition(target wire.Target, partitions int) int {
 	if target.Keyed {

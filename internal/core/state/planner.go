@@ -198,11 +198,7 @@ func (p *Planner) isNewStream(name string) bool {
 }
 
 func (p *Planner) place(part wire.StreamBatch, stream spot[index.Head, wire.Offset]) {
-	next := offsetAt(stream)
-	part.Batch.Place(next, p.term.Epoch())
-	p.countBatch(part.Stream)
-	p.offsets.set(stream, next+wire.Offset(part.Batch.Count()))
-	p.notePointers(part.Stream, stream.row)
+	part.Batch.Place(p.takeOffsets(stream, part.Batch.Count()), p.term.Epoch())
 }
 
 // Client decides a request about a client ID.

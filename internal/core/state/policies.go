@@ -63,6 +63,15 @@ func (p *Planner) policy(name string) topicconfig.Policy {
 	return topicconfig.PolicyOf(nil)
 }
 
+// mayBeScreened reports whether checkPolicies could refuse a batch for a stream.
+func (p *Planner) mayBeScreened(stream string) bool {
+	if p.state.policies.screening == 0 && len(p.topics) == 0 {
+		return false
+	}
+	name, _, isPartition := wire.StreamPartition(stream)
+	return isPartition && p.policy(name).ScreensAppends()
+}
+
 // checkPolicies returns the refusal of the first of these batches of a request that its topic's settings forbid, or nil.
 func (p *Planner) checkPolicies(request *wire.AppendRequest, batches []wire.StreamBatch) *wire.Result {
 	if p.state.policies.screening == 0 && len(p.topics) == 0 {

@@ -104,6 +104,8 @@ func spenderOf(command wire.Command) Spender {
 	switch command := command.(type) {
 	case *wire.Append:
 		return Spender{User: command.Owner}
+	case *wire.Order:
+		return Spender{User: command.Owner}
 	case *wire.OpenClient:
 		return Spender{User: command.Owner}
 	case *wire.RetireClient:

@@ -224,22 +224,24 @@ func (s *State) mayKeepMoreResults(account accountID) bool {
 	return shareLeft(s.accounts.list[account].used[extraResults], s.accounts.total[extraResults], allExtraResults) > 0
 }
 
-func (s *State) remember(saving *wire.Append, first wire.Index, now int64) {
+func (s *State) remember(saving *wire.Append, first wire.Index) {
 	if saving.Rider != nil {
 		s.applyRider(saving)
 	}
-	if saving.Client == "" {
-		return
+	if saving.Client != "" {
+		s.rememberResult(saving.Client, saving.Owner, saving.Sequence, saving.Keep, saved{first, saving.Batches[0].Batch.Offset(), saving.Digest})
 	}
-	c := s.editClient(saving.Client, saving.Owner)
-	assert.That(saving.Sequence == c.last+1 && !c.retired, "a client's appends enter the log once each, in order")
-	keep := min(max(int(saving.Keep), wire.MinKeep), wire.MaxKeep)
+}
+
+func (s *State) rememberResult(id, owner string, sequence wire.Sequence, wanted uint16, result saved) {
+	c := s.editClient(id, owner)
+	assert.That(sequence == c.last+1 && !c.retired, "a client's appends enter the log once each, in order")
+	keep := min(max(int(wanted), wire.MinKeep), wire.MaxKeep)
 	if keep > len(c.results) && !s.mayKeepMoreResults(c.account) {
 		keep = max(len(c.results), wire.MinKeep)
 	}
 	extraBefore := c.extraResults()
-	c.last, c.usedAt = saving.Sequence, now
-	result := saved{first, saving.Batches[0].Batch.Offset(), saving.Digest}
+	c.last, c.usedAt = sequence, s.clock.age
 	c.results = append(c.results[max(0, len(c.results)+1-keep):], result)
 	if growth := c.extraResults() - extraBefore; growth != 0 {
 		s.accounts.charge(c.account, usage{extraResults: growth})

@@ -21,19 +21,27 @@ func (s *State) streamHead(name string) (slot int, head index.Head, exists bool)
 	return 0, index.Head{}, false
 }
 
-func (s *State) addToStream(added *ownedBatch, at wire.Position) {
+// addition is what a stream's index is told of a batch.
+type addition struct {
+	first         wire.Index
+	count, length int
+	maxTime       int64
+	at            wire.Position
+	digest        uint32
+}
+
+func (s *State) addToStream(name, owner string, offset wire.Offset, added *addition) {
 	var before index.Head
-	batch := added.Batch
-	if slot, encoded := s.streams.findQuiet(added.Stream); encoded != nil {
-		row := s.streams.startRow(added.Stream)
-		row, before = index.Encoded(encoded).Add(row, added.first, batch.Count(), batch.MaxTime(), at, len(batch), batch.Digest())
+	if slot, encoded := s.streams.findQuiet(name); encoded != nil {
+		row := s.streams.startRow(name)
+		row, before = index.Encoded(encoded).Add(row, added.first, added.count, added.maxTime, added.at, added.length, added.digest)
 		s.streams.putRow(slot, row)
 	} else {
-		tree := s.editStream(added.Stream, added.owner)
+		tree := s.editStream(name, owner)
 		before = tree.Head()
-		tree.Add(added.first, batch.Count(), batch.MaxTime(), at, len(batch), batch.Digest())
+		tree.Add(added.first, added.count, added.maxTime, added.at, added.length, added.digest)
 	}
-	assert.That(batch.Offset() == before.End.Offset, "offsets are dense")
+	assert.That(offset == before.End.Offset, "offsets are dense")
 	if before.Loose >= rowPointers {
 		s.surplusPointers++
 	}

@@ -86,8 +86,6 @@ func (b *AppendBundle) BytesBetween(from, to int) int {
 	return (to-from)*perRow + int(end.names-first.names) + int(end.payload-first.payload) + int(end.wholeBytes-first.wholeBytes)
 }
 
-const orderFramingBytes = 16
-
 // Row is a write's row.
 func (b *AppendBundle) Row(i int) *Row { return rowAt(b.rows, i) }
 

@@ -30,6 +30,7 @@ type Codec struct {
 	version  uint32 // Of the stored format that is being decoded, or 0 for the newest.
 	// maxElements, if not 0, bounds each list. An element can take twenty times more memory than it took bytes.
 	maxElements int
+	gathering   *gathering // Nil unless a frame is being sealed.
 }
 
 // Marshal appends the value's encoding to buffer.
@@ -178,7 +179,7 @@ func (c *Codec) Bytes(field *[]byte) {
 	if length := c.Count(len(*field)); c.decoding {
 		*field = c.take(length)
 	} else {
-		c.data = append(c.data, *field...)
+		c.bulk(*field)
 	}
 }
 

@@ -2,7 +2,7 @@ package wire
 
 import "encoding/binary"
 
-// Command is one decision of the leader, recorded in a frame as a tag byte and its fields. Only an Append gives out
+// Command is one decision of the leader, recorded in a frame as a tag byte and its fields. Only appends give out
 // indexes; the rest are housekeeping. A command in the log has already been checked, so applying it cannot fail.
 type Command interface {
 	Value
@@ -51,6 +51,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(ChangeCursors)
 		case tagAppendV1:
 			return &Append{v1: true}
+		case tagOrder:
+			return new(Order)
 		case tagMembership:
 			return new(Membership)
 		case tagRuns:
@@ -118,6 +120,8 @@ func EstimateSize(command Command) int {
 			size += framing/2 + len(part.Stream) + len(part.Batch)
 		}
 		return size
+	case *Order:
+		return command.size()
 	case *IndexBlock:
 		return framing + len(command.Stream) + len(command.Data)
 	case *ArchivedSegment:

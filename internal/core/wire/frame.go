@@ -82,18 +82,7 @@ type FrameHeader struct {
 
 // SealFrame makes a frame from a header and commands.
 func SealFrame(header FrameHeader, commands []Command) Frame {
-	size := FrameHeaderBytes
-	for _, command := range commands {
-		size += EstimateSize(command)
-	}
-	c := Codec{data: make([]byte, FrameHeaderBytes, size)}
-	for i := range commands {
-		codeCommand(&c, &commands[i])
-		if commands[i].commandTag() == tagRuns {
-			c.data[frameFlagsAt] |= flagRuns
-		}
-	}
-	f := Frame(c.data)
+	f := encodeCommands(commands, header.Term.Epoch())
 	assert.That(len(f) <= MaxFrameBytes, "a frame is small enough for every follower to take it")
 	binary.LittleEndian.PutUint32(f[frameLengthAt:], uint32(len(f)))
 	f[frameVersionAt] = FrameVersion
@@ -113,6 +102,35 @@ func SealFrame(header FrameHeader, commands []Command) Frame {
 	binary.LittleEndian.PutUint64(f[frameTimeAt:], uint64(header.Time))
 	copy(f[frameLinkAt:], header.AfterDigest[:])
 	f.Rehash()
+	return f
+}
+
+// encodeCommands leaves room for a header, with only flagRuns filled in.
+func encodeCommands(commands []Command, epoch LeaderEpoch) Frame {
+	size := FrameHeaderBytes
+	for _, command := range commands {
+		if order, isOrder := command.(*Order); isOrder {
+			size += order.size() - len(order.payload)
+		} else {
+			size += min(EstimateSize(command), leastSpliceBytes)
+		}
+	}
+	c := Codec{data: make([]byte, FrameHeaderBytes, size), gathering: new(gathering)}
+	ends := make([]int, len(commands))
+	for i := range commands {
+		codeCommand(&c, &commands[i])
+		if commands[i].commandTag() == tagRuns {
+			c.data[frameFlagsAt] |= flagRuns
+		}
+		ends[i] = len(c.data) + c.gathering.bytes
+	}
+	f := c.gathered()
+	for i, command := range commands {
+		if order, isOrder := command.(*Order); isOrder {
+			sealed := order.copyEnding(f[:ends[i]])
+			sealed.place(epoch)
+		}
+	}
 	return f
 }
 
@@ -266,10 +284,22 @@ func (f Frame) Membership() *Membership {
 	return membership
 }
 
-// Commands calls visit for each command in order. An *Append is only valid during its call.
+// Commands calls visit for each command in order, and shows an Order as its appends. An *Append is only valid during its call.
 func (f Frame) Commands(visit func(Command)) error {
+	return f.Stored(func(command Command) {
+		if order, isOrder := command.(*Order); isOrder {
+			order.appends(visit)
+		} else {
+			visit(command)
+		}
+	})
+}
+
+// Stored is Commands, but shows each Order as it is. That too is only valid during its call.
+func (f Frame) Stored(visit func(Command)) error {
 	c := Codec{data: f, at: f.commandsAt(), decoding: true}
 	var reused Append // Appends are nearly all of the log, so they do not each get an allocation.
+	var order Order
 	for c.remaining() > 0 {
 		var command Command = &reused
 		if tag := f[c.at]; tag == tagAppend || tag == tagAppendV1 {
@@ -279,6 +309,11 @@ func (f Frame) Commands(visit func(Command)) error {
 			c.at++
 			reused.Fields(&c)
 			f.foresee(c.at, c.at-from)
+		} else if tag == tagOrder {
+			c.at++
+			order.Fields(&c)
+			prefetch.Bytes(c.Rest(), 8*RowBytes)
+			command = &order
 		} else {
 			codeCommand(&c, &command)
 		}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 )
@@ -35,7 +36,8 @@ type RepairRequest struct {
 // Repair answers a RepairRequest.
 type Repair struct{ Frame CompactFrame }
 
-// BatchPlacedBytes is the start of a batch that Batch.Place changes. No reference may cover it.
+// BatchPlacedBytes is the start of a batch that Batch.Place changes. A reference may cover it only in an Order, whose
+// rows say how to place it again.
 const BatchPlacedBytes = batchMagicAt
 
 // Header is the bytes of the frame's header. They have not been verified.
@@ -60,19 +62,22 @@ func (f *CompactFrame) Expand(bundles []Bundle) (Frame, error) {
 	if len(f.References) == 0 {
 		return parseWholeFrame(f.Literal)
 	}
-	length := FrameLength(f.Literal)
-	frame, literal := make([]byte, 0, length), f.Literal
+	room, literal := FrameLength(f.Literal), f.Literal
+	pieces := make([][]byte, 0, 2*len(f.References)+1)
 	for _, reference := range f.References {
 		bundle, skip := bundles[reference.Bundle], int(reference.Skip)
 		from, to := int(reference.At), int(reference.At)+int(reference.Length)
-		if skip > len(literal) || to > len(bundle) || len(frame)+skip+to-from > length {
+		if room -= skip + to - from; skip > len(literal) || to > len(bundle) || room < 0 {
 			return nil, errBadReference
 		}
-		frame = append(frame, literal[:skip]...)
-		frame = append(frame, bundle[from:to]...)
+		pieces = append(pieces, literal[:skip], bundle[from:to])
 		literal = literal[skip:]
 	}
-	return parseWholeFrame(append(frame, literal...))
+	frame := Frame(bytes.Join(append(pieces, literal), nil))
+	if len(frame) < FrameHeaderBytes || frame.placeOrders() != nil {
+		return nil, errBadReference
+	}
+	return parseWholeFrame(frame)
 }
 
 func parseWholeFrame(data []byte) (Frame, error) {

@@ -79,6 +79,12 @@ func (r *Row) Keep() uint16 { return binary.LittleEndian.Uint16(r[rowKeepAt:]) }
 // MaxTime is Batch.MaxTime.
 func (r *Row) MaxTime() int64 { return int64(binary.LittleEndian.Uint64(r[rowMaxTimeAt:])) }
 
+// Offset is Batch.Offset.
+func (r *Row) Offset() Offset { return Offset(binary.LittleEndian.Uint64(r[rowOffsetAt:])) }
+
+// BatchDigest is Batch.Digest.
+func (r *Row) BatchDigest() uint32 { return binary.LittleEndian.Uint32(r[rowBatchDigestAt:]) }
+
 // Count is Batch.Count.
 func (r *Row) Count() int { return int(binary.LittleEndian.Uint32(r[rowCountAt:]) & (1<<24 - 1)) }
 

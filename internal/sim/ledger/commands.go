@@ -57,6 +57,11 @@ func (l *Ledger) visit(frame *sealed, visit func(wire.Command)) {
 }
 
 func (l *Ledger) indexCommands(frame *sealed) {
+	_ = frame.Stored(func(command wire.Command) { // If it does not parse, visit says so.
+		if order, isOrder := command.(*wire.Order); isOrder && !order.IsTrue() {
+			l.fail(failure.Checksummed, "a row in the frame %v does not match its batch", frame.Mark())
+		}
+	})
 	index := frame.FirstIndex()
 	l.visit(frame, func(command wire.Command) {
 		l.removals.noteSealed(command)

@@ -7,48 +7,50 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// source says where one batch of a frame came from.
-type source struct {
-	bundle *wire.BundleID // Nil if other nodes have no copy of the batch.
-	at     int            // Where the batch lies in that bundle.
-}
-
-// Frame compresses a frame that has just been sealed from these commands. It returns nil if other nodes have no copy of any batch.
+// Frame compresses a frame that has just been sealed from these commands. It returns nil if other nodes have copies of too little of
+// it to be worth the work.
 func Frame(frame wire.Frame, commands []wire.Command) *wire.CompactFrame {
-	isCopied := func(command wire.Command) bool {
-		saved, isAppend := command.(*wire.Append)
-		return isAppend && saved.Copy != nil
+	copied := 0
+	for _, command := range commands {
+		copied += copiedBytes(command)
 	}
-	if !slices.ContainsFunc(commands, isCopied) {
+	if copied <= len(frame)/8 {
 		return nil
 	}
-	sources := make([]source, 0, len(commands))
-	for _, command := range commands {
-		if saved, isAppend := command.(*wire.Append); isAppend {
-			for _, part := range saved.Batches {
-				sources = append(sources, source{saved.Copy, part.At})
+	b := newBuilder(frame, len(commands), len(frame)-copied)
+	err := frame.Stored(func(sealed wire.Command) {
+		switch original := commands[0].(type) {
+		case *wire.Order:
+			if original.Copy != nil {
+				b.refer(sealed.(*wire.Order).At, original.PayloadBytes(), original.Copy, original.At)
 			}
-		}
-	}
-	const literalBytesPerBatch = 64
-	b := newBuilder(frame, len(sources), wire.FrameHeaderBytes+len(sources)*literalBytesPerBatch)
-	err := frame.Commands(func(command wire.Command) {
-		saved, isAppend := command.(*wire.Append)
-		if !isAppend {
-			return
-		}
-		for _, part := range saved.Batches {
-			source := sources[0]
-			sources = sources[1:]
-			if source.bundle != nil {
+		case *wire.Append:
+			for i := 0; original.Copy != nil && i < len(original.Batches); i++ {
 				// The leader wrote the offset and the term into the start of the batch, so the copies differ there.
 				const placed = wire.BatchPlacedBytes
-				b.refer(part.At+placed, len(part.Batch)-placed, source.bundle, source.at+placed)
+				part := sealed.(*wire.Append).Batches[i]
+				b.refer(part.At+placed, len(part.Batch)-placed, original.Copy, original.Batches[i].At+placed)
 			}
 		}
+		commands = commands[1:]
 	})
-	assert.That(err == nil && len(sources) == 0, "every batch of a sealed frame has one source")
+	assert.That(err == nil && len(commands) == 0, "a sealed frame holds its commands")
 	return b.finish()
+}
+
+// copiedBytes is how much of a command other nodes hold already.
+func copiedBytes(command wire.Command) (bytes int) {
+	switch command := command.(type) {
+	case *wire.Order:
+		if command.Copy != nil {
+			bytes = command.PayloadBytes()
+		}
+	case *wire.Append:
+		for i := 0; command.Copy != nil && i < len(command.Batches); i++ {
+			bytes += len(command.Batches[i].Batch) - wire.BatchPlacedBytes
+		}
+	}
+	return bytes
 }
 
 // inline returns the same frame without its references to some bundles.

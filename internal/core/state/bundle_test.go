@@ -1,0 +1,147 @@
+package state
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/wire"
+)
+
+// decideBundle is decide for each of some writes, by way of a bundle.
+func (l *leader) decideBundle(writes []wire.Write) (results []wire.Result) {
+	var bundle wire.AppendBundle
+	bundle.Reset("")
+	for _, write := range writes {
+		bundle.Add(write)
+	}
+	for len(results) < len(writes) {
+		var plan Plan
+		next := l.planner.Bundle(&bundle, len(results), true, &plan)
+		l.commands, l.entries = append(l.commands, plan.Commands...), l.entries+plan.Entries
+		for _, outcome := range plan.Outcomes {
+			result := wire.Result{Index: outcome.Index, Offset: outcome.Offset}
+			if rare := outcome.Rare; rare != nil && rare.Retry {
+				result = l.state.AnswerRetry(&bundle.Write(len(results)).(*wire.AppendRequest).Append)
+			} else if rare != nil {
+				result = rare.Result
+			}
+			results = append(results, result)
+		}
+		if next < len(writes) {
+			results = append(results, l.decide(bundle.Write(next)))
+		}
+	}
+	return results
+}
+
+// mixedWriter makes mostly plain appends, among all that can make the leader treat one otherwise.
+type mixedWriter struct {
+	random *rand.Rand
+	sent   map[string]wire.Sequence
+}
+
+func (w *mixedWriter) next(era int) wire.Write {
+	random := w.random
+	stream, client := fmt.Sprint("s", random.IntN(12)), fmt.Sprint("c", era+random.IntN(6))
+	switch random.IntN(150) {
+	case 0:
+		return &wire.ClientRequest{Action: wire.RetireID, Client: client}
+	case 1:
+		return &wire.TopicRequest{Name: fmt.Sprint("t", era), Partitions: 2}
+	case 2:
+		return &wire.TopicRequest{Name: fmt.Sprint("t", era), Partitions: 1, Changes: []wire.SettingChange{{Setting: wire.Setting{Name: "max.message.bytes", Value: "200"}}}}
+	}
+	if random.IntN(6) == 0 {
+		stream = fmt.Sprint("t", era)
+	}
+	records := make([]wire.Record, 1+random.IntN(3))
+	for i := range records {
+		records[i] = wire.Record{Value: make([]byte, random.IntN(200)), Time: random.Int64N(1000)}
+	}
+	if random.IntN(3) == 0 {
+		records[0].Key = []byte("key")
+	}
+	request := &wire.AppendRequest{Append: wire.Append{Client: client, Sequence: w.sent[client] + 1, Keep: uint16(random.IntN(9))}}
+	request.AddBatch(wire.AddressOf(stream, "", nil), wire.NewBatch(records...))
+	switch random.IntN(20) {
+	case 0:
+		request.Client, request.Sequence = "", 0
+	case 1:
+		request.Sequence = max(request.Sequence-1, 1)
+	case 2:
+		request.Sequence++
+	case 3:
+		request.Conditions = []wire.Condition{{Stream: stream}}
+	}
+	return request
+}
+
+func TestABundleIsDecidedAndAppliedAsItsWritesWouldBeOneByOne(t *testing.T) {
+	for seed := range uint64(20) {
+		limits := roomyLimits()
+		limits.IndexFanout, limits.LoosePointers = 8, 16
+		single, bundled := newLeader(t, New(wire.Membership{}), limits), newLeader(t, New(wire.Membership{}), limits)
+		bundled.planner.term = drawnTerm
+		single.planner.term = drawnTerm
+		bundled.state.LimitCaches(int(seed % 4))
+		sent := make(map[string]wire.Sequence)
+		first, second := mixedWriter{rand.New(rand.NewPCG(seed, 1)), sent}, mixedWriter{rand.New(rand.NewPCG(seed, 1)), sent}
+		orders := 0
+		for round := range 60 {
+			bundled.commands = bundled.planner.IndexBlocks(1 << 20)
+			var writes []wire.Write
+			var want []wire.Result
+			for range 40 {
+				write := first.next(round / 8)
+				writes = append(writes, second.next(round/8))
+				want = append(want, single.decide(write))
+				if request, isAppend := write.(*wire.AppendRequest); isAppend && want[len(want)-1].Code == wire.OK {
+					sent[request.Client] = max(sent[request.Client], request.Sequence)
+				}
+			}
+			if got := bundled.decideBundle(writes); !reflect.DeepEqual(got, want) {
+				t.Fatalf("seed %d, round %d: the results are\n%+v, want\n%+v", seed, round, got, want)
+			}
+			frame := bundled.commit()
+			if got, want := deliveriesOf(t, frame), deliveriesOf(t, single.commit()); !reflect.DeepEqual(got, want) {
+				t.Fatalf("seed %d, round %d: the frame holds\n%v, want\n%v", seed, round, got, want)
+			}
+			orders += checkOrders(t, bundled.state, frame)
+		}
+		if orders < 100 {
+			t.Errorf("seed %d: only %d orders were sealed", seed, orders)
+		}
+	}
+}
+
+func deliveriesOf(t *testing.T, frame wire.Frame) (all []wire.Delivery) {
+	if err := frame.Batches(func(delivery wire.Delivery) { all = append(all, delivery) }); err != nil {
+		t.Fatal(err)
+	}
+	return all
+}
+
+// checkOrders checks the rows of a frame that has just been applied, and the pointers that lead into it. It counts the orders.
+func checkOrders(t *testing.T, s *State, frame wire.Frame) (orders int) {
+	_ = frame.Stored(func(command wire.Command) {
+		if order, isOrder := command.(*wire.Order); isOrder {
+			if orders++; !order.IsTrue() {
+				t.Fatal("a row does not match its batch")
+			}
+		}
+	})
+	for _, delivery := range deliveriesOf(t, frame) {
+		tree, found := s.Stream(delivery.Stream), false
+		for _, pointer := range tree.LoosePointers() {
+			found = found || pointer.First() == delivery.Index && index.IsBatch(pointer, pointer.In(frame)) &&
+				pointer.End.Time >= delivery.Batch.MaxTime()
+		}
+		if !found {
+			t.Fatalf("no pointer leads to the batch at index %d", delivery.Index)
+		}
+	}
+	return orders
+}

@@ -1,0 +1,154 @@
+package wire
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// Order is the command that saves some plain appends which lie together in a bundle. It means what their Appends would, and
+// Frame.Commands shows it as those. But it is sealed by copying three arrays, and applied without a look at its batches.
+//
+//	+-------+-------+---------------+---------------------------------+---------+
+//	| owner | count | count of Rows | each one's client and stream    | batches |
+//	+-------+-------+---------------+---------------------------------+---------+
+//
+// The lengths of the last two follow from the rows.
+type Order struct {
+	Owner string
+	// Copy is not encoded. If it is set, other nodes hold the batches in that bundle.
+	Copy *BundleID
+	// At is where the batches begin: in that bundle, or in the frame that the order was decoded from.
+	At int
+
+	rows    []byte
+	names   string
+	payload []byte
+	offsets []Offset // The leader's decisions, until sealing has put them in the rows.
+}
+
+const tagOrder = 128
+
+// orderFramingBytes is more than an order takes besides its owner and its arrays.
+const orderFramingBytes = 8
+
+// Order makes the command that saves some plain appends from one on, each at its offset.
+func (b *AppendBundle) Order(from int, offsets []Offset) *Order {
+	to := from + len(offsets)
+	first, end := b.starts[from], b.starts[to]
+	return &Order{
+		Owner: b.owner, Copy: b.copy, At: b.payloadAt + int(first.payload), offsets: offsets,
+		rows: b.rows[from*RowBytes : to*RowBytes], names: b.names.String()[first.names:end.names], payload: b.payload[first.payload:end.payload],
+	}
+}
+
+func (*Order) commandTag() uint8 { return tagOrder }
+
+// Len is the number of appends.
+func (o *Order) Len() int { return len(o.rows) / RowBytes }
+
+// Row is an append's row.
+func (o *Order) Row(i int) *Row { return rowAt(o.rows, i) }
+
+// Names is the list that Row.Names cuts from.
+func (o *Order) Names() string { return o.names }
+
+// PayloadBytes is the size of all the batches.
+func (o *Order) PayloadBytes() int { return len(o.payload) }
+
+func (o *Order) size() int {
+	return orderFramingBytes + len(o.Owner) + len(o.rows) + len(o.names) + len(o.payload)
+}
+
+// Fields lists the order's fields for a codec. Only in a sealed frame do the batches and rows have all that the leader decided.
+func (o *Order) Fields(c *Codec) {
+	c.Text(&o.Owner)
+	count := c.Count(o.Len())
+	if c.decoding {
+		o.decodeArrays(c, count)
+		return
+	}
+	start := len(c.data)
+	c.Verbatim(o.rows)
+	for i, offset := range o.offsets {
+		binary.LittleEndian.PutUint64(rowAt(c.data[start:], i)[rowOffsetAt:], uint64(offset))
+	}
+	c.data = append(c.data, o.names...)
+	c.bulk(o.payload)
+}
+
+func (o *Order) decodeArrays(c *Codec, count int) {
+	o.Copy, o.offsets = nil, nil
+	o.rows = c.take(count * RowBytes)
+	nameBytes, payloadBytes, isSound := 0, 0, count > 0
+	for i := range o.Len() {
+		row := o.Row(i)
+		isSound = isSound && row.IsPlain() && row.Length() >= BatchHeaderBytes
+		nameBytes += row.NameBytes()
+		payloadBytes += row.Length()
+	}
+	c.Require(isSound)
+	o.names = string(c.take(nameBytes))
+	o.At = c.at
+	o.payload = c.take(payloadBytes)
+}
+
+// copyEnding has the rows and the batches of the order's encoding, with which these bytes end.
+func (o *Order) copyEnding(encoded []byte) Order {
+	payloadAt := len(encoded) - len(o.payload)
+	return Order{rows: encoded[payloadAt-len(o.names)-len(o.rows):][:len(o.rows)], payload: encoded[payloadAt:]}
+}
+
+// place writes each row's offset into its batch, and the batch's digest into the row. The order must lie in a frame.
+func (o *Order) place(epoch LeaderEpoch) {
+	payload := o.payload
+	for i := range o.Len() {
+		row, batch := o.Row(i), Batch(payload)
+		batch.Place(row.Offset(), epoch)
+		binary.LittleEndian.PutUint32(row[rowBatchDigestAt:], batch.Digest())
+		payload = payload[row.Length():]
+	}
+}
+
+// placeOrders finishes a frame whose orders' batches have been copied from their bundles. Its bytes need not have been verified.
+func (f Frame) placeOrders() error {
+	return f.Stored(func(command Command) {
+		if order, isOrder := command.(*Order); isOrder {
+			order.place(f.Term().Epoch())
+		}
+	})
+}
+
+// appends shows a decoded order as the appends that it stands for. Each is only valid during its call.
+func (o *Order) appends(visit func(Command)) {
+	reused := &struct {
+		Append
+		part [1]StreamBatch
+	}{}
+	names, at := o.names, 0
+	for i := range o.Len() {
+		row := o.Row(i)
+		client, stream := row.Names(names)
+		reused.part[0] = StreamBatch{Stream: stream, Batch: slices.Clip(o.payload[at:][:row.Length()]), At: o.At + at}
+		reused.Append = Append{
+			Client: client, Sequence: row.Sequence(), Keep: row.Keep(), Batches: reused.part[:], Owner: o.Owner, Digest: row.Digest(),
+		}
+		visit(&reused.Append)
+		names, at = names[row.NameBytes():], at+row.Length()
+	}
+}
+
+// IsTrue reports whether each row of a decoded order says what its batch does. The state takes that on trust.
+func (o *Order) IsTrue() bool {
+	payload := o.payload
+	for i := range o.Len() {
+		row := o.Row(i)
+		batch := Batch(payload[:row.Length()])
+		_, marked := batch.Producer()
+		if marked || !batch.Intact() || row.Offset() != batch.Offset() || row.BatchDigest() != batch.Digest() ||
+			row.Count() != batch.Count() || row.MaxTime() != batch.MaxTime() {
+			return false
+		}
+		payload = payload[row.Length():]
+	}
+	return true
+}
