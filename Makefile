@@ -5,7 +5,7 @@
 # share the machine with a sweep. Those that have no real time to keep are the exception: see side-by-side.
 .NOTPARALLEL:
 
-.PHONY: build test quick tools client-tools browser-tools deploy-tools lint unit race sweep clients browser deploy
+.PHONY: build test quick tools client-tools browser-tools deploy-tools lint unit race sweep clients browser deploy dist installs
 .PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs promises side-by-side compile-real
 
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
@@ -22,7 +22,7 @@ build:
 
 # The tests of open bugs are expected to fail, and what they saw is printed last. See internal/check/knownbug.
 test: export KNOWN_BUGS_SEEN := $(CURDIR)/bin/known-bugs.txt
-test: forget-known-bugs tools unit-timed race-timed side-by-side unit-real race-real clients browser
+test: forget-known-bugs tools unit-timed race-timed side-by-side unit-real race-real clients installs browser
 	@sort -u "$$KNOWN_BUGS_SEEN"
 
 # A few minutes, before each push: the rules, the short tests, 200 seeds, and one real cluster that loses its leader.
@@ -48,7 +48,8 @@ browser-tools:
 		test -d "/Applications/Google Chrome.app"' chromium
 
 deploy-tools:
-	@test/need 'systemd-analyze --version' systemd
+	@test/need 'systemd-analyze --version' systemd 'umoci --version' umoci 'git --version' git \
+		'docker compose version || docker-compose version' docker-compose
 
 lint:
 	@unformatted=$$(gofmt -l assay client cmd compare internal test); \
@@ -163,6 +164,14 @@ browser: browser-tools
 	go test -tags browser -count 1 -run '^TestLivePage' ./test
 	go test -tags browser -count 1 -run InBrowser ./internal/sim/diagram
 
-# The systemd unit and the alert rules, each with its own tool.
+# The systemd unit, the alert rules, the compose file and the chart, each with its own tool.
 deploy: deploy-tools build
 	deploy/check
+
+# Archives, Debian packages and OCI images, in dist/. TARGETS may name fewer, as in TARGETS=linux/arm64.
+dist: deploy-tools
+	deploy/dist $(TARGETS)
+
+# Installs the program from the package, the image and a git URL, and runs the README's tour with each.
+installs: deploy-tools client-tools
+	deploy/check-installs

@@ -19,6 +19,7 @@ type ReplicaStatus struct {
 	Cluster  string
 	Log      string // See Status.
 	ID       int
+	Run      uint32 // A random number that changes when its process restarts.
 	Role     string // "leader", "follower", "candidate", "learner" or "relay".
 	Standing string // How far its disk is trusted: "proven", "unproven" or "lost".
 	Term     uint64
@@ -59,7 +60,7 @@ func (c *Client) ReplicaStatus(ctx context.Context, id int) (*ReplicaStatus, err
 
 func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 	status := &ReplicaStatus{
-		Log:     s.Log().String(),
+		Log: s.Log().String(), Run: s.Run,
 		Cluster: s.Cluster.String(), ID: int(s.Node), Role: s.Role.String(), Standing: s.Standing.String(),
 		Term: uint64(s.Term), Leader: int(s.Leader), Entries: uint64(s.Entries), Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -35,7 +36,8 @@ func (c cluster) start(nodes ...*local.Node) {
 // command runs one of the program's client commands against the cluster.
 func (c cluster) command(input string, arguments ...string) outcome {
 	c.t.Helper()
-	return run(c.t, input, append(arguments, "--addr", strings.Join(c.Addrs(), ","))...)
+	flagsEnd := slices.Index(append(slices.Clone(arguments), "--"), "--")
+	return run(c.t, input, slices.Insert(arguments, flagsEnd, "--addr", strings.Join(c.Addrs(), ","))...)
 }
 
 func idOf(node *local.Node) string { return strconv.Itoa(int(node.ID())) }

@@ -1,6 +1,15 @@
 package test
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"tideline/internal/core/wire"
+)
 
 // Each replica is stopped with SIGTERM and started again, as an upgrade would. Whoever leads goes first, which is the
 // worst order: the leadership moves at nearly every step.
@@ -21,5 +30,59 @@ func TestRollingRestartFailsNoAppend(t *testing.T) {
 	load.flows()
 	if verdict := load.audit(); verdict.Refused > 0 || verdict.Unknown > 0 {
 		t.Errorf("%d appends were refused, and %d ended unknown", verdict.Refused, verdict.Unknown)
+	}
+}
+
+// The script stands in for a supervisor. It kills, so only the command's own handover and waiting protect the appends.
+func TestTheRestartCommandRestartsEveryNodeOnceAndFailsNoAppend(t *testing.T) {
+	load := startCluster(t).startLoad()
+	requests := filepath.Join(t.TempDir(), "requests")
+	must(t, os.WriteFile(requests, nil, 0o600))
+	ended := make(chan outcome, 1)
+	go func() {
+		ended <- load.command("", "restart", "--", "sh", "-c", `echo {id} >>"$0"`, requests)
+	}()
+	var order []string
+	for len(order) < len(load.Nodes()) {
+		var asked []string
+		eventually(t, "the next restart is asked for", func() bool {
+			text, _ := os.ReadFile(requests)
+			asked = strings.Fields(string(text))
+			return len(asked) > len(order)
+		})
+		if len(asked) > len(order)+1 {
+			t.Fatalf("it asked for %v when only %v had restarted", asked, order)
+		}
+		order = asked
+		id, _ := strconv.Atoi(asked[len(asked)-1])
+		node := load.Node(wire.NodeID(id))
+		load.flows() // The old process goes on for a while, and must not pass for the new one.
+		if statuses := load.Statuses(patient(t)); len(statuses) < len(load.Nodes()) {
+			t.Fatalf("it asked for replica %d while only %d answered", id, len(statuses))
+		}
+		node.Kill()
+		must(t, node.Start())
+	}
+	if out := (<-ended).done(); !strings.Contains(out, "(5 of 5)") {
+		t.Errorf("it printed:\n%s", out)
+	}
+	if slices.Sort(order); strings.Join(order, "") != "12345" {
+		t.Errorf("it restarted %v", order)
+	}
+	if verdict := load.audit(); verdict.Refused > 0 || verdict.Unknown > 0 {
+		t.Errorf("%d appends were refused, and %d ended unknown", verdict.Refused, verdict.Unknown)
+	}
+}
+
+func TestTheRestartCommandStopsAtTrouble(t *testing.T) {
+	c := startCluster(t)
+	c.command("", "restart", "--", "true").fails(2, "{id}")
+	c.command("", "restart", "--", "false", "{id}").fails(1, "after 0 of 5", "exit status 1")
+
+	touched := filepath.Join(t.TempDir(), "touched")
+	c.roles()[1].Kill()
+	c.command("", "restart", "--wait", "2s", "--", "sh", "-c", `echo {id} >"$0"`, touched).fails(3, "nothing was restarted")
+	if _, err := os.Stat(touched); err == nil {
+		t.Error("it restarted a replica while another was down")
 	}
 }

@@ -207,7 +207,7 @@ and its admin.password has every right. Neither belongs on the hosts.
      tideline found --config %[5]s/node-N.toml
      tideline serve --config %[5]s/node-N.toml
    A relay, whose number is over 1000, needs only the second.
-   For systemd, deploy/tideline@.service in the source has these steps and the unit.
+   For systemd, the unit tideline@.service has these steps. docs/install.md has those for containers.
 
 3. Look at the cluster from here:
      export TIDELINE_CA=%[2]s/ca.crt TIDELINE_USER=admin TIDELINE_PASSWORD_FILE=%[2]s/admin.password

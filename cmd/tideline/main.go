@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	_ "golang.org/x/crypto/x509roots/fallback" // The image has no other authorities by which to trust an S3 store.
 )
 
 func newRootCommand() *cobra.Command {
@@ -41,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newHandoverCommand(),
 		newMemberCommand(),
 		newResumeCommand(),
+		newRestartCommand(),
 		newDevCommand(),
 		newInitCommand(),
 		newAddHostCommand(),

@@ -1,14 +1,21 @@
 package main
 
 import (
+	_ "embed"
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tideline/internal/core/wire"
 )
+
+// version is in a file so that `make dist` names its packages by the same number.
+//
+//go:embed VERSION
+var version string
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
@@ -21,9 +28,26 @@ func newVersionCommand() *cobra.Command {
 }
 
 func describeVersion() string {
-	version := "unknown"
-	if build, ok := debug.ReadBuildInfo(); ok {
-		version = build.Main.Version
+	return fmt.Sprintf("tideline %s%s, protocol %d, %s %s/%s",
+		strings.TrimSpace(version), describeCommit(), wire.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+}
+
+// describeCommit is empty unless the program was built in a checkout.
+func describeCommit() string {
+	build, ok := debug.ReadBuildInfo()
+	if !ok {
+		return ""
 	}
-	return fmt.Sprintf("tideline %s, protocol %d, %s %s/%s", version, wire.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	settings := map[string]string{}
+	for _, setting := range build.Settings {
+		settings[setting.Key] = setting.Value
+	}
+	switch commit := settings["vcs.revision"]; {
+	case commit == "":
+		return ""
+	case settings["vcs.modified"] == "true":
+		return fmt.Sprintf(" (%.12s, modified)", commit)
+	default:
+		return fmt.Sprintf(" (%.12s)", commit)
+	}
 }

@@ -86,8 +86,10 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		NeverAcknowledges: config.Node.IsRelay(),
 	}, &r.jobs, &r.board)
 	log := raft.NewLog(upkeep.Base(r.state), recovered.Frames, manifest.Commit)
+	boot := wire.Boot(random.Uint64() | 1)
+	r.run = uint32(boot >> 32)
 	r.node = raft.New(raft.Config{
-		Cluster: config.Cluster, ID: config.Node, Boot: wire.Boot(random.Uint64() | 1), Seeds: config.Seeds,
+		Cluster: config.Cluster, ID: config.Node, Boot: boot, Seeds: config.Seeds,
 		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow, Relays: config.Relays,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
 		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld,

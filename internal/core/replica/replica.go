@@ -48,6 +48,7 @@ const never = time.Duration(math.MaxInt64)
 // Replica is one member of the cluster, or a relay. Only one thread may call it.
 type Replica struct {
 	config Config
+	run    uint32 // See wire.Status.
 	board  notice.Board
 	jobs   store.Jobs
 
@@ -327,7 +328,7 @@ func (r *Replica) Describe(status *wire.Status) {
 	*status = wire.Status{
 		Cluster: r.config.Cluster, Founding: r.node.Founding(), Node: r.config.Node, Role: r.node.Role(), Standing: r.node.Standing(),
 		Term: r.node.Term(), Leader: r.node.Leader(), Members: r.node.Members(),
-		Relays:  r.node.Relays(),
+		Relays: r.node.Relays(), Run: r.run,
 		Entries: r.state.Entries(), Commit: r.node.Log().Commit().End, Durable: r.store.Durable(),
 		Streams: uint64(streams), Clients: uint64(clients),
 		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,

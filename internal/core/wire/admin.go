@@ -9,6 +9,7 @@ type Status struct {
 	Cluster  ClusterID
 	Founding Founding
 	Node     NodeID
+	Run      uint32 // Changes when the process restarts. It is only half of the Boot, which peers use as a nonce.
 	Role     Role
 	Standing Standing
 	Term     Term
@@ -66,6 +67,7 @@ func (s *Status) Fields(c *Codec) {
 	Uint(c, &s.Cluster)
 	Uint(c, &s.Founding)
 	Uint(c, &s.Node)
+	Uint(c, &s.Run)
 	Uint(c, &s.Role)
 	Uint(c, &s.Standing)
 	Uint(c, &s.Term)

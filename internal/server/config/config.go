@@ -145,6 +145,8 @@ type Testing struct {
 	SlowNetwork bool `toml:"slow_network,omitempty"`
 	// VMClockFile is read in place of the hypervisor's device, so that a test can signal a revert.
 	VMClockFile string `toml:"vmclock_file,omitempty"`
+	// InProcess says that the replica runs inside another program, which therefore cannot be started again as its watchdog.
+	InProcess bool `toml:"-"`
 }
 
 const (

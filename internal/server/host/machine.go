@@ -47,6 +47,9 @@ func openMachine(settings config.Config, log *slog.Logger) (*machine, error) {
 	polled := socket.TCP{Pollers: pollers}
 	m := &machine{network: socket.TCP{Direct: true}, crowds: polled, fallbacks: watchdog.NewFallbacks(settings), relays: newRelayFile(settings)}
 	m.kafkaCrowds = watchdog.Network{TCP: polled, Log: log, Fallbacks: m.fallbacks}
+	if settings.Testing.InProcess {
+		m.kafkaCrowds = polled
+	}
 	m.watchHypervisor(settings, log)
 	if err := m.acquire(settings, log); err != nil {
 		m.close()

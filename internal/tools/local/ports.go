@@ -90,6 +90,9 @@ func ReservePorts() (*Ports, error) {
 	return nil, errors.New("found no range of free ports on loopback")
 }
 
+// Member is a node's addresses in the range.
+func (p *Ports) Member(id wire.NodeID) config.Member { return memberAt(p.First, id) }
+
 // Release gives the range back.
 func (p *Ports) Release() { p.claim.Close() }
 

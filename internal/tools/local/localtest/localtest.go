@@ -35,7 +35,11 @@ func Binary(t testing.TB) string {
 }
 
 // Build is Binary for a TestMain, which has no test to fail.
+// TIDELINE_PROGRAM names one to test instead, such as a package has installed.
 var Build = sync.OnceValues(func() (string, error) {
+	if installed := os.Getenv("TIDELINE_PROGRAM"); installed != "" {
+		return installed, nil
+	}
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the module: %w", err)

@@ -1,0 +1,37 @@
+# Three replicas on one host, for a trial. docs/install.md has the steps.
+x-replica: &replica
+  image: ${TIDELINE_IMAGE:-tideline:0.1.0}
+  # A replica exits with 3 if another may have taken its place, and must then stay down. Docker cannot tell that from a crash.
+  restart: "no"
+  stop_grace_period: 15s
+  read_only: true
+  cap_drop: [ALL]
+  ulimits: {nofile: 262144}
+
+# The host's /dev/shm holds the memory marks, since a container's own is lost at each restart, which then counts as a reboot.
+services:
+  tideline-1:
+    <<: *replica
+    command: [serve, --config, /etc/tideline/node-1.toml]
+    volumes: ["./tideline-setup:/etc/tideline:ro", "data-1:/var/lib/tideline", "anchor-1:/var/lib/tideline-anchor", "/dev/shm:/run/tideline"]
+  tideline-2:
+    <<: *replica
+    command: [serve, --config, /etc/tideline/node-2.toml]
+    volumes: ["./tideline-setup:/etc/tideline:ro", "data-2:/var/lib/tideline", "anchor-2:/var/lib/tideline-anchor", "/dev/shm:/run/tideline"]
+  tideline-3:
+    <<: *replica
+    command: [serve, --config, /etc/tideline/node-3.toml]
+    volumes: ["./tideline-setup:/etc/tideline:ro", "data-3:/var/lib/tideline", "anchor-3:/var/lib/tideline-anchor", "/dev/shm:/run/tideline"]
+
+  # The command line, inside the replicas' network: docker compose run --rm cli status
+  cli:
+    image: ${TIDELINE_IMAGE:-tideline:0.1.0}
+    profiles: [tools]
+    volumes: ["./tideline-setup:/etc/tideline:ro"]
+    environment:
+      TIDELINE_ADDR: tideline-1:7100,tideline-2:7100,tideline-3:7100
+      TIDELINE_CA: /etc/tideline/ca.crt
+      TIDELINE_USER: admin
+      TIDELINE_PASSWORD_FILE: /etc/tideline/admin.password
+
+volumes: {data-1: {}, data-2: {}, data-3: {}, anchor-1: {}, anchor-2: {}, anchor-3: {}}

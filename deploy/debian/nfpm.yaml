@@ -1,0 +1,18 @@
+name: tideline
+version: ${VERSION}
+arch: ${GOARCH}
+section: database
+maintainer: The Tideline maintainers
+description: One ordered, replicated, append-only log
+depends: [systemd]
+contents:
+  - {src: "${PROGRAM}", dst: /usr/bin/tideline, expand: true}
+  - {src: deploy/tideline@.service, dst: /lib/systemd/system/tideline@.service}
+  - {src: deploy/debian/tideline.sysusers, dst: /usr/lib/sysusers.d/tideline.conf}
+  - {src: deploy/debian/tideline.tmpfiles, dst: /usr/lib/tmpfiles.d/tideline.conf}
+  - {src: deploy/alerts.yml, dst: /usr/share/tideline/alerts.yml}
+  - {src: README.md, dst: /usr/share/doc/tideline/README.md}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/tideline/CHANGELOG.md}
+  - {src: docs, dst: /usr/share/doc/tideline/docs, type: tree}
+scripts:
+  postinstall: deploy/debian/postinst

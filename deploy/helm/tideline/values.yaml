@@ -1,0 +1,22 @@
+# docs/install.md has the steps.
+
+image: "" # Required: where you pushed the image that `make dist` built.
+secret: "" # Required: a Secret with the node-N.* files, ca.crt and users.toml that `tideline init` wrote.
+replicas: 5 # As many as `tideline init` was given.
+
+# Founds a new cluster. Set it for `helm install` only, and turn it off straight after.
+found: false
+
+data: {size: 100Gi, storageClass: ""}
+# The anchor notices a rolled-back data volume. Leave it out of every snapshot and backup of those.
+anchor: {size: 1Gi, storageClass: ""}
+
+# A tmpfs of the node, which anyone may write. The memory mark there outlives a pod, and not a reboot.
+# If your policy forbids host paths, set it to "". Each new pod then counts as a reboot, which is safe, but waits if a voter is away.
+memoryMarkHostPath: /dev/shm
+
+resources:
+  requests: {cpu: "4", memory: 2Gi}
+  limits: {memory: 4Gi}
+nodeSelector: {}
+tolerations: []
