@@ -996,3 +996,10 @@ Nobody else has checked these yet.
 | change | why |
 | --- | --- |
 | After `roll back the volumes`, a power cut before the next start has synced a manifest counts as a rollback of the whole machine (`onlyMarkTells`) | The old check demanded a verdict whose only evidence that power cut erases ([seed 920054](memory-mark.md#a-verdict-that-a-power-cut-took)). From that sync on it demands Lost as before, and `power-cut-after-the-marks-verdict` is new. |
+
+## Settings before "set as in production"
+
+That line replaced all earlier settings in silence. So `bare-majority-on-slow-links`, `catchup` and `pipelining` ran under the new default, although they said `strict-recovery false`,
+and the first failed, since it waited for its two absent voters. The setting now follows that line, which gives the three what they had at c9658bc, and the parser refuses the other order.
+
+`TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff` read partition 0 by the topic's bare name, which is now refused. It names the partition, and checks the same.

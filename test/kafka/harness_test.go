@@ -93,6 +93,10 @@ func (c *cluster) entries(stream string) (entries []client.Entry) {
 	return c.entriesOf(client.Query{Streams: []string{stream}})
 }
 
+func (c *cluster) partition(topic string, number int) []client.Entry {
+	return c.entriesOf(client.Query{Topics: []string{topic}, Partitions: []int{number}})
+}
+
 func (c *cluster) entriesOf(query client.Query) (entries []client.Entry) {
 	query.Linearizable = true
 	reader := localtest.Get(c.native.Open(c.ctx, query))(c.t)

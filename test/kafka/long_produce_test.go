@@ -30,7 +30,7 @@ func TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff(t *testing.T) {
 
 	cutOff := c.dial(c.follower())
 	localtest.Get(cutOff.Write(encode(request)[:3<<20]))(t)
-	c.eventually("the first batch is saved before the rest has come", func() bool { return len(c.entries("t")) > 0 })
+	c.eventually("the first batch is saved before the rest has come", func() bool { return len(c.partition("t", 0)) > 0 })
 	cutOff.Close()
 
 	var topics []kmsg.ProduceResponseTopic
@@ -47,7 +47,7 @@ func TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff(t *testing.T) {
 		t.Fatalf("the response has %+v", topics)
 	}
 	for number := range partitions {
-		if saved := c.entries(wire.PartitionStream("t", number)); len(saved) != 1 || !bytes.Equal(saved[0].Value, valueOf(number)) {
+		if saved := c.partition("t", number); len(saved) != 1 || !bytes.Equal(saved[0].Value, valueOf(number)) {
 			t.Errorf("partition %d has %d entries, or the wrong one", number, len(saved))
 		}
 	}

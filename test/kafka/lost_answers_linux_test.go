@@ -319,7 +319,7 @@ func (c *lossy) values() (values []string) {
 		c.t.Fatal("no answer was lost")
 	}
 	for partition := range manyPartitions {
-		for _, entry := range c.entriesOf(client.Query{Topics: []string{"t"}, Partitions: []int{partition}}) {
+		for _, entry := range c.partition("t", partition) {
 			values = append(values, string(entry.Value))
 		}
 	}

@@ -61,10 +61,11 @@ func (s *Step) field(word string) any {
 	return nil
 }
 
-// Parse reads a plan. The line "set as in production" replaces all settings so far with those of Production.
+// Parse reads a plan. The line "set as in production" starts from the settings of Production, so it comes before any other.
 func Parse(text string) (*Plan, error) {
 	p := &Plan{Settings: Defaults()}
 	var note []string
+	hasSettings := false
 	for number, line := range strings.Split(text, "\n") {
 		var err error
 		switch words := strings.Fields(line); {
@@ -72,9 +73,11 @@ func Parse(text string) (*Plan, error) {
 		case words[0][0] == '#':
 			note = append(note, strings.TrimSpace(strings.TrimSpace(line)[1:]))
 		case slices.Equal(words, []string{"set", "as", "in", "production"}):
-			p.Settings = Production()
+			if p.Settings = Production(); hasSettings {
+				err = errors.New("it would undo the settings before it")
+			}
 		case words[0] == "set" && len(words) == 3:
-			err = p.set(words[1], words[2])
+			err, hasSettings = p.set(words[1], words[2]), true
 		default:
 			var step Step
 			step, err = parseStep(words)
