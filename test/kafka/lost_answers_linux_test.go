@@ -22,7 +22,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/assay/record"
-	"tideline/client"
 	"tideline/internal/check/knownbug"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
