@@ -128,10 +128,10 @@ func (w *web) send(ctx context.Context, n *node, method, path string, body []byt
 }
 
 // json gives the status 0 if the connection broke. The error is about a body that arrived whole and is not JSON.
-func (w *web) json(n *node, limit Time, method, path string, body []byte, into any) (int, error) {
+func (w *web) json(n *node, limit Time, method, path string, body []byte, into any, header ...string) (int, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	response, err := w.send(ctx, n, method, path, body)
+	response, err := w.send(ctx, n, method, path, body, header...)
 	if err != nil {
 		return 0, nil
 	}

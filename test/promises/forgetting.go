@@ -18,55 +18,91 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/client"
 )
 
-// recreate has a default franz-go producer start a topic afresh. It keeps its ID, and numbers its batches from zero again.
-func recreate(c *cluster) {
-	admin, producer := c.franz("admin", 0), c.franz("recreating", 0)
+// purges has a default franz-go producer start a topic afresh. It keeps its ID, and numbers its batches from zero again.
+func purges(c *cluster) {
+	admin, producer := c.franz("admin", 0), c.franz("purging", 0)
 	defer admin.Close()
 	defer producer.Close()
-	create := func() {
-		request := kmsg.NewPtrCreateTopicsRequest()
-		request.Topics = []kmsg.CreateTopicsRequestTopic{{Topic: "again", NumPartitions: 1, ReplicationFactor: -1}}
-		response, err := request.RequestWith(c.clients.writing, admin)
-		must(err)
-		must(kerr.ErrorForCode(response.Topics[0].ErrorCode))
-	}
-	remove := func() {
-		c.fault("topic deleted")
-		request := kmsg.NewPtrDeleteTopicsRequest()
-		request.TopicNames, request.Topics = []string{"again"}, []kmsg.DeleteTopicsRequestTopic{{Topic: kmsg.StringPtr("again")}}
-		response, err := request.RequestWith(c.clients.writing, admin)
-		must(err)
-		must(kerr.ErrorForCode(response.Topics[0].ErrorCode))
-	}
-	send := func(count int) {
-		saved := 0
-		for range count {
+	send := func(records int) {
+		saved := count(records, 1, func(int) bool {
 			add := c.newAppend("kafka-recreating", 20, "again")
 			add.Stamp = 0
 			_, value, _ := add.entry(0)
 			call := c.call(add, "kafka", 0, 0)
-			ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
-			r, err := producer.ProduceSync(ctx, &kgo.Record{Topic: "again", Value: value}).First()
-			if cancel(); err == nil {
-				call.Outcome, call.Offset = Saved, max(r.Offset, -1)
-				saved++
+			offset, err := produceOne(producer, "again", value)
+			if err == nil {
+				call.Outcome, call.Offset = Saved, offset
 			} else {
 				call.Detail = err.Error()
 			}
-			c.ended(call)
-		}
-		c.probe("P5", saved > 0, "a producer that started its topic afresh had none of %d records saved", count)
+			return c.ended(call).Outcome == Saved
+		})
+		c.probe("P5", saved > 0, "a producer that started its topic afresh had none of %d records saved", records)
 	}
 	afresh := func() { c.fault("topic purged"); producer.PurgeTopicsFromClient("again"); send(3 + c.random.IntN(12)) }
-	create()
+	must(kerr.ErrorForCode(c.create(admin, "again")))
 	send(8)
+	c.inTurn(func([]*node) { afresh() }, func(n []*node) { c.handover(n[1]); afresh() })
+}
+
+func produceOne(producer *kgo.Client, topic string, value []byte) (offset int64, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
+	defer cancel()
+	r, err := producer.ProduceSync(ctx, &kgo.Record{Topic: topic, Value: value}).First()
+	return max(r.Offset, -1), err
+}
+
+// recreate is purges for a topic that is deleted and created again. A deletion removes the records, so each life of the topic
+// is read back before it ends.
+func recreate(c *cluster) {
+	const topic = "reborn"
+	admin, producer, log := c.franz("admin", 0), c.franz("recreating", 0), c.connect("", 10*time.Second)
+	defer admin.Close()
+	defer producer.Close()
+	defer log.Close()
+	lives := 0
+	live := func(records int) {
+		lives++
+		sent, confirmed := map[string]bool{}, map[string]int64{}
+		for i := range records {
+			value := fmt.Sprint(lives, ".", i)
+			sent[value] = true
+			if offset, err := produceOne(producer, topic, []byte(value)); err == nil {
+				confirmed[value] = offset
+			}
+		}
+		c.probe("P5", len(confirmed) > 0, "a producer that started its topic afresh had none of %d records saved", records)
+		found := map[string]int64{}
+		for entry, err := range log.Read(context.Background(), client.Query{Streams: []string{topic}, Linearizable: true}) {
+			must(err)
+			value := string(entry.Value)
+			_, twice := found[value]
+			c.probe("P4", !twice, "the record %s is in the topic twice", value)
+			c.probe("P43", sent[value], "life %d of the topic has the record %s", lives, value)
+			found[value] = int64(entry.Offset)
+		}
+		for value, offset := range confirmed {
+			at, has := found[value]
+			c.probe("P1", has && (offset < 0 || at == offset), "the record %s was confirmed at offset %d, and the topic has %v", value, offset, found)
+		}
+	}
+	again := func() {
+		c.fault("topic deleted")
+		request := &kmsg.DeleteTopicsRequest{TimeoutMillis: 10000, TopicNames: []string{topic}, Topics: []kmsg.DeleteTopicsRequestTopic{{Topic: new(topic)}}}
+		must(kerr.ErrorForCode(c.askKafka(admin, request).(*kmsg.DeleteTopicsResponse).Topics[0].ErrorCode))
+		must(kerr.ErrorForCode(c.create(admin, topic)))
+	}
+	afresh := func() { c.fault("topic purged"); producer.PurgeTopicsFromClient(topic); live(3 + c.random.IntN(12)) }
+	must(kerr.ErrorForCode(c.create(admin, topic)))
+	live(8)
 	c.inTurn(
-		func([]*node) { afresh() },
-		func([]*node) { remove(); create(); afresh() },
-		func(n []*node) { remove(); create(); c.handover(n[1]); afresh() },
-		func([]*node) { remove(); create(); send(4) },
+		func([]*node) { again(); afresh() },
+		func(n []*node) { again(); c.handover(n[1]); afresh() },
+		func([]*node) { again(); live(4) },
 	)
 }
 

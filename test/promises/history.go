@@ -36,6 +36,7 @@ type History struct {
 	Fork    string // In a round that courts a fork: "holder", "unwinnable", "strict" or "mark".
 	Noticed bool   // The rollback in that round was noticed after all, so the round shows less.
 
+	Topics     *TopicRecord
 	Handshakes []Handshakes
 	Peaks      []Peak
 	Replays    []Replay

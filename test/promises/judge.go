@@ -123,6 +123,7 @@ func judgeOf(h *History) *Verdict {
 		j.asks()
 		j.group()
 	}
+	j.topics()
 	j.timing()
 	j.handshakes()
 	for _, peak := range h.Peaks {

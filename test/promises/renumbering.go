@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
+	"regexp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -236,5 +237,6 @@ func hiding(c *cluster) {
 	write("d\n")
 	beginsAt("P125", 3, "a write at another door")
 	out := c.mustCommand("read", "--addr", c.addr(), "--stream", topic, "--linearizable")
-	c.probe("P125", out == "a\nb\nc\nd", "at another door the stream has %q", out)
+	out = regexp.MustCompile(`(?m)^tideline.*removed.*\n`).ReplaceAllString(out, "") // What it says on standard error.
+	c.probe("P150", out == "d", "at another door the stream has %q", out)
 }

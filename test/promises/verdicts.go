@@ -35,7 +35,8 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`a reverted Go client;hidden records;going back to e42393b;a new authority;a new key of the proofs;a survivor in doubt;`+
 	`a comparison is put off;what Kafka's door leaves out;offsets never expire;other names for the HTTP door;the live page's rights;`+
 	`a quiet follow;configs and exit codes;voters wait for gaps;a gateway refuses reads;`+
-	`conditions that depend on a failed one;callbacks;AtEnd and Position;reasons and repeats;AvoidRelays;waiting after reboots`, ";")
+	`conditions that depend on a failed one;callbacks;AtEnd and Position;reasons and repeats;AvoidRelays;waiting after reboots;`+
+	`restarts with no reboot;a power cut, and all return;restored machines;copied configs and seeds;addressing topics;trims;retention by age;idempotency keys`, ";")
 
 // unreached are the promises that no round tries. The first two are withdrawn.
 var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143")
@@ -45,6 +46,11 @@ var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P14
 var specialCases = []struct{ promise, rounds, older string }{
 	{"P33", "distant", "P1 P2 P3 P4 P5 P6"},
 	{"P144", "power-default votes-default distant-default gateways-default bit-power-default", "P1 P2 P5"},
+	{"P144", "waits", "P1 P2 P5"},
+	{"P145", "heirs", "P1 P2 P3 P5 P6 P18"},
+	{"P146", "blackout", "P1 P2 P3 P5 P6 P18"},
+	{"P147", "restored", "P1 P2 P3 P6 P18"},
+	{"P148", "copies", "P1 P2 P11"},
 	{"P40", "unwinnable", "P1 P1/N1 P2"},
 	{"P40", "forged", "P5 P18"},
 	{"P41", "machine", "P21"},
