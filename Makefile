@@ -121,7 +121,7 @@ sweep: build
 	bin/tideline sim --seeds $(NEW_SEEDS)
 	bin/tideline sim --seeds $(NEW_SEEDS) --kafka
 
-# The black-box check of docs/promises.md, on real processes. It needs root, and is no part of `make test`.
+# The black-box check of test/promises/promises.md, on real processes. It needs root, and is no part of `make test`.
 ROUNDS ?= doctored all
 promises: build
 	test/promises/run $(ROUNDS)

@@ -80,7 +80,7 @@ func (m mishap) befall(ctx context.Context, t *testing.T, cluster *local.Cluster
 	return fault
 }
 
-// One machine cannot lose power or delay packets, so this is only the small part of the audit in docs/audit.md.
+// One machine cannot lose power or delay packets, so this is only the small part of the audit in README.md.
 func TestPromisesHoldOnOneMachine(t *testing.T) {
 	audit(t, local.Options{RetainMB: 16}, mishaps(filepath.Join(t.TempDir(), "backup")))
 }

@@ -1,4 +1,4 @@
-// Assay audits a Tideline cluster from the outside. It is not part of the tideline program. See docs/audit.md.
+// Assay audits a Tideline cluster from the outside. It is not part of the tideline program. See README.md.
 //
 //	assay record --addr A,B --dir history --machine 1 --duration 5m --rate 50000
 //	assay check --dir history --faults faults.json

@@ -47,7 +47,7 @@ If only the time at the leader has grown, that must last 6.7 s. It is not done a
 `TestAQueueThatComesAndGoesIsNotTakenForALongerWay`, `TestAClientsOwnSteadyQueueIsNotTakenForALongerWay`, `TestASharedQueueIsNotTakenForALongerWayTwice` and `TestAStandingQueueIsNotTakenForALongerWay` each fail without one of the guards.
 
 **Cost.** Heavy writers can take a steady shared queue for the way sooner, and add 200 ms to it. With 30 simulated writers on throttled replicas, four runs ended exactly as before.
-With the writers' own links throttled, two runs saved within 1% of what they did. The round `crowded` has since been played once with both changes, in [the audit](../docs/audit.md#the-pass-on-ad79748) of `ad79748`, and held.
+With the writers' own links throttled, two runs saved within 1% of what they did. The round `crowded` has since been played once with both changes, in [the audit](audit-passes.md#the-pass-on-ad79748) of `ad79748`, and held.
 
 **Review.** An independent review read this fix too, and found no fault. It changes only the size of the window, so no outcome can be wrong. Two slow answers on either side of an idle spell can pass for a steady run,
 but the next quick answer undoes that. `TestASteadyDelayIsSoonTakenForALongerWay` fails without the fix.

@@ -632,7 +632,7 @@ An independent review read the changes to tests in 140455f and f812dbf, and wrot
 
 | change | verdict |
 | --- | --- |
-| `TestAManifestOfVersion3MayHaveBeenCutInAnyEarlierTerm` is expected to fail | Fair, but it records a regression: the test was right, and 373dcb2 believed that disk. Its manifest, anchor and demand are the same, and the mark fails if the bug does not show. `TestALaterTermExcusesNoManifestOfVersion3` gives the same manifest and anchor for an old disk, so no rule on those two passes both. With the excuse put back, both were seen to fail. To believe the old disk can lose entries in silence, which is worse than to rebuild the intact one, or to stop if there are three. The verdict for term 6 is kept, and two are added: an anchor at the floor, and the next manifest. P56 is narrowed ([N45](../docs/promises.md#where-a-document-narrows-the-brief)). Neither disk was staged with a real 373dcb2. |
+| `TestAManifestOfVersion3MayHaveBeenCutInAnyEarlierTerm` is expected to fail | Fair, but it records a regression: the test was right, and 373dcb2 believed that disk. Its manifest, anchor and demand are the same, and the mark fails if the bug does not show. `TestALaterTermExcusesNoManifestOfVersion3` gives the same manifest and anchor for an old disk, so no rule on those two passes both. With the excuse put back, both were seen to fail. To believe the old disk can lose entries in silence, which is worse than to rebuild the intact one, or to stop if there are three. The verdict for term 6 is kept, and two are added: an anchor at the floor, and the next manifest. P56 is narrowed ([N45](../test/promises/promises.md#where-a-document-narrows-the-brief)). Neither disk was staged with a real 373dcb2. |
 
 ## Full disks, and a cluster that shrank to two
 
@@ -987,7 +987,7 @@ An independent review read these changes at 777ed57, beside the code that they t
 ## The audit's committer, `seeds` and the stale offset
 
 An independent tester ran the three changes of 2c24e42 to test/promises: the committer of offsets that asks for its coordinator, the case of a missing segment in `seeds`, and the lie about Kafka's latest offset.
-It found the old ones wrong, and the new ones at least as strict. That is its report, and the review above did not repeat those trials. [The audit](../docs/audit.md#a-review-of-those-corrections) describes the changes.
+It found the old ones wrong, and the new ones at least as strict. That is its report, and the review above did not repeat those trials. [The audit](audit-passes.md#a-review-of-those-corrections) describes the changes.
 
 ## One write commits
 

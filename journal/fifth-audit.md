@@ -2,7 +2,7 @@
 
 2027-01-05
 
-Witnesses, gateways, wide appends and the switch between the leader and proxies were new. [The audit](../docs/audit.md) has the verdicts.
+Witnesses, gateways, wide appends and the switch between the leader and proxies were new. [The audit](audit-passes.md) has the verdicts.
 Nothing that it found was fixed, since the code had been frozen.
 
 ## Changes to the recorder

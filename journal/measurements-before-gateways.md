@@ -37,7 +37,7 @@ Single runs on the same machines, at 100,000 a second:
 | killed | 400 | 457 | The append p99 was normal after 2 s. |
 
 With one slow follower or relay, the append p99 was 1.1 to 3.3 times the healthy one, where the target is 1.5. That was one run at
-90,000 a second, at `591e669` ([each fault](writers-choose-by-latency.md#measured)). A leader with 5% packet loss is not replaced ([audit](../docs/audit.md)).
+90,000 a second, at `591e669` ([each fault](writers-choose-by-latency.md#measured)). A leader with 5% packet loss is not replaced ([audit](audit-passes.md)).
 
 With no relays, one earlier run carried 75,000 a second with the readers, at 45 and 358. The floor had about 30 and 950 there, and `a6f969f` carried
 63,000. The highest rates, with and without relays, have not been searched for.

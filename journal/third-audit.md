@@ -1,6 +1,6 @@
 # The third audit
 
-This is the record as it was written, before the write path and leadership were replaced. [The audit](../docs/audit.md) has the latest.
+This is the record as it was written, before the write path and leadership were replaced. [The audit](audit-passes.md) has the latest.
 
 The simulator cannot see sockets, threads, kernels or disks. This audit covers them. It was made as an independent
 review, from the design, these documents, the help text and the public client, by someone who wrote none of the log. Its

@@ -1,4 +1,4 @@
-// Package check holds a history to the promises in docs/audit.md. It shares no code with the log, or with the checker
+// Package check holds a history to the promises in docs/guarantees.md. It shares no code with the log, or with the checker
 // that the simulator and the benchmark use, so that one mistake cannot blind both.
 //
 // It first lays every entry that any reader saw into one log, and then holds each append and each read to that log.

@@ -1,5 +1,5 @@
 // Promises records what clients send to a Tideline cluster and get back while its nodes fail, and holds that record to the
-// promises in docs/promises.md. See README.md.
+// promises in promises.md. See README.md.
 package main
 
 import (
@@ -60,7 +60,7 @@ func main() {
 	// measure. No journal entry covers it.
 	flag.BoolVar(&options.verbose, "v", false, "print each fault")
 	// Shows that the check can see a lost write. Off, since no log survives such disks. Use it after a change to the check.
-	// No gain to measure. No journal entry is about it: see docs/audit.md.
+	// No gain to measure. See journal/audit-passes.md.
 	flag.BoolVar(&options.lyingDisk, "lying-disks", false, "disks ignore flushes, so the round power must fail")
 	var names []string
 	for args := os.Args[1:]; len(args) > 0; args = flag.Args() {
@@ -88,12 +88,16 @@ func main() {
 	for _, name := range names {
 		if name == "all" {
 			chosen = append(chosen, rounds...)
+		} else if name == "telling" {
+			for _, name := range telling {
+				chosen = append(chosen, named(name))
+			}
 		} else {
 			chosen = append(chosen, named(name))
 		}
 	}
 	if len(chosen) == 0 || slices.Contains(chosen, nil) {
-		fmt.Println("usage: run all | ROUND... | doctored | judge HISTORY [flags]")
+		fmt.Println("usage: run all | telling | ROUND... | doctored | judge HISTORY [flags]")
 		for _, r := range rounds {
 			fmt.Printf("  %-11s %s\n", r.name, r.about)
 		}

@@ -2,7 +2,10 @@ package main
 
 // The list of rounds.
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 type round struct {
 	name, about   string
@@ -42,6 +45,10 @@ func (r *round) jobs() int {
 }
 
 const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
+
+// telling are the rounds that have most often shown a loss or a wrong answer, longest first. See README.md.
+var telling = strings.Fields(`mix power-default power restored votes-default retention waits heirs blackout crash cuts disks members
+	catchup topics handover recreate twins pipelines renumbering bit-power-default mark backups restore copies scrubber doctored`)
 
 var rounds = withTwins([]*round{
 	{name: "producers", about: "idle Kafka producers are forgotten under a quota, which takes six minutes, and then retry", play: forgottenProducers, settings: small, tables: fewIDs, waits: true},
@@ -143,5 +150,6 @@ var rounds = withTwins([]*round{
 	{name: "restored", about: "one or two whole machines are restored from images, with no holder or witness in reach", play: restoredMachines, settings: small},
 	{name: "copies", about: "a copied config and a copied seed start no second log under one identity", play: func(c *cluster) { largeEntries(c); copiedConfig(c) }, after: copiedSeed, settings: retaining, archive: true, light: true},
 	{name: "topics", about: "appends by key, trims, retention and reads of topics by each protocol, through faults", play: (*cluster).short, after: withTopics(topicFaults), settings: "segment_mb = 1\nretain_mb = 4", archive: true},
+	{name: "scrubber", about: "an archived segment rots while one replica still has it; a quiet log reaches the archive", play: largeEntries, after: scrubbing, settings: "segment_mb = 2\nsegment_seconds = 2", archive: true, light: true},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true},
 })

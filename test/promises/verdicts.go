@@ -36,10 +36,11 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`a comparison is put off;what Kafka's door leaves out;offsets never expire;other names for the HTTP door;the live page's rights;`+
 	`a quiet follow;configs and exit codes;voters wait for gaps;a gateway refuses reads;`+
 	`conditions that depend on a failed one;callbacks;AtEnd and Position;reasons and repeats;AvoidRelays;waiting after reboots;`+
-	`restarts with no reboot;a power cut, and all return;restored machines;copied configs and seeds;addressing topics;trims;retention by age;idempotency keys`, ";")
+	`restarts with no reboot;a power cut, and all return;restored machines;copied configs and seeds;addressing topics;trims;retention by age;idempotency keys;`+
+	`the scrubber;sealing by age;replaced machines, signalled reverts;honoured or refused;the least age`, ";")
 
 // unreached are the promises that no round tries. The first two are withdrawn.
-var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143")
+var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P155 P156 P157")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.

@@ -1,4 +1,6 @@
-# The audit
+# The audits up to c9658bc
+
+This is the record as it was written. [docs/testing.md](../docs/testing.md) has the latest check.
 
 The simulator cannot see sockets, threads, kernels or disks. Two programs cover them. Each records what clients send and get back while
 nodes fail, and checks that record against the promises. [test/promises](../test/promises) runs every node as its own process on one machine.
@@ -6,7 +8,7 @@ nodes fail, and checks that record against the promises. [test/promises](../test
 
 ## On one machine
 
-An independent review ran the self-test and all 95 rounds on **777ed57, with seed 15001,** on 2027-01-06, against [the list of promises](promises.md).
+An independent review ran the self-test and all 95 rounds on **777ed57, with seed 15001,** on 2027-01-06, against [the list of promises](../test/promises/promises.md).
 They saved 5.8 million appends, and none was changed or run again. They ran seven at a time on 20 cores of a shared machine, beside those that mostly wait, and its load average reached at least 240. Every round was staged.
 **P1 and P61 broke, each as the documents admit.** No round found a wrong answer to a client, or a loss outside the README's exception.
 Three small fixes came after that commit, and this pass does not cover them: the second form of L69, L70 and L71.
@@ -21,11 +23,11 @@ Three small fixes came after that commit, and this pass does not cover them: the
 | P107 to P109, P111 to P120, P122 to P127, P131, P133, P135, P136, P138 to P141 | held as far as tried | P111, P113 and P139 broke in the last pass. P111 and P113 had one check each, and P139 had 127. [Those rounds leave things out too](#the-rounds-for-p107-and-later). |
 | P128 to P130, P132, P134, P137, P142, P143 | not checked | No round tries them. |
 
-The self-test passed the true history, and rejected all 73 doctored ones. This is one seed, and "held" speaks only for these rounds: the README's [known issues](known-issues.md) stand.
+The self-test passed the true history, and rejected all 73 doctored ones. This is one seed, and "held" speaks only for these rounds: the README's [known issues](../docs/known-issues.md) stand.
 
 ### The pass on 5eae501
 
-An independent review ran the self-test and all the 79 rounds of that time on **5eae501, with seed 14001,** on 2027-01-06, against [the list of promises](promises.md).
+An independent review ran the self-test and all the 79 rounds of that time on **5eae501, with seed 14001,** on 2027-01-06, against [the list of promises](../test/promises/promises.md).
 They saved 5.7 million appends, and none was changed or run again. They ran up to three at a time on eight cores, beside those that mostly wait, and the machine's load average reached at least 260. Every round was staged.
 **P1, P5, P61 and P111 broke, and with them P33 and P48. So did P113 and P139, in new rounds.** No round found a loss outside the README's exception.
 
@@ -107,7 +109,7 @@ It then ran 27 rounds with seed 14101, on 1cf3298, 0c46d69 or 2150313, some unde
 
 ### The pass on 85e3124
 
-An independent review ran the self-test and all 79 rounds on **85e3124, with seed 13001,** on 2027-01-05, against [the list of promises](promises.md).
+An independent review ran the self-test and all 79 rounds on **85e3124, with seed 13001,** on 2027-01-05, against [the list of promises](../test/promises/promises.md).
 They saved 5.5 million appends, and none was changed or run again. They ran nine at a time on 32 cores, and the load average reached at least 240. Every round was staged.
 **P1, P61, P105 and P111 broke.** No round found a wrong answer to a client, or a loss outside the README's exception.
 
@@ -125,7 +127,7 @@ The self-test passed the true history, and rejected all 72 doctored ones. The pa
 
 ### The pass on e42393b
 
-An independent review ran the self-test and all the 73 rounds of that time on **e42393b, with seed 12001,** on 2027-01-05, against [the list of promises](promises.md).
+An independent review ran the self-test and all the 73 rounds of that time on **e42393b, with seed 12001,** on 2027-01-05, against [the list of promises](../test/promises/promises.md).
 They saved 3.8 million appends, three at a time on six cores, which is half of what they should have. For the first 12 minutes, reproducers and trials of new rounds shared those cores too.
 **P1, P5, P7, P24, P47, P61 and P82 broke, and P110 in a new round.** No round found a wrong answer, or a loss outside the README's exception.
 
@@ -181,7 +183,7 @@ Each of the 81 [reproducers](#the-reproducers) was run, and the 30 of losses thr
 
 ### The pass on ad79748
 
-An independent review ran the self-test and all 73 rounds on **ad79748, with seed 11201,** on 2027-01-05, against [the list of promises](promises.md).
+An independent review ran the self-test and all 73 rounds on **ad79748, with seed 11201,** on 2027-01-05, against [the list of promises](../test/promises/promises.md).
 They saved 4.8 million appends, and none was changed or run again. They ran nine at a time on 32 cores, and the load average reached at least 341. A small Kafka trial shared the machine for the first minute or two.
 **P1, P5 and P61 are broken, and with them P33 and P48.** No round found a wrong answer, or a loss outside the README's exception.
 
@@ -203,7 +205,7 @@ Those rounds break only now and then, and this pass had more cores for each, so 
 
 ### The pass on ae7ce19
 
-An independent review ran the self-test and all the 57 rounds of that time on **ae7ce19, with seed 11101,** on 2027-01-05, against [the list of promises](promises.md).
+An independent review ran the self-test and all the 57 rounds of that time on **ae7ce19, with seed 11101,** on 2027-01-05, against [the list of promises](../test/promises/promises.md).
 They saved 4.1 million appends, and none was changed or run again. They ran four at a time on eight cores, which is half of what they should have, and the machine's load average reached 180.
 That may explain some of the pauses, but it has not been shown. **P1, P5, P24, P38 and P61 are broken, and with them P33, P47, P48 and P52.**
 
@@ -330,7 +332,7 @@ after a power cut of all five, two Kafka writers paused for 5.4 and 5.7 s. A bui
 
 ### The pass on 1bff446
 
-An independent review ran all 54 rounds and the self-test on **1bff446, with seed 9201,** on 2027-01-05, against [the list of promises](promises.md).
+An independent review ran all 54 rounds and the self-test on **1bff446, with seed 9201,** on 2027-01-05, against [the list of promises](../test/promises/promises.md).
 They saved 3.6 million appends, eight rounds at a time, and none was run again. Simulator sweeps shared the 32 cores, and the load average reached 430.
 **P1, P5 and P24 are broken, and with them P33, P47 and P48.** The crowding may explain some of the pauses, but that has not been shown.
 
@@ -351,7 +353,7 @@ The server has changed since. In particular the simulator found [a Kafka batch s
 
 ### The passes on 373dcb2
 
-An independent review ran all the 42 rounds of that time on **373dcb2, with seed 9101,** on 2027-01-05, against [the list of promises](promises.md).
+An independent review ran all the 42 rounds of that time on **373dcb2, with seed 9101,** on 2027-01-05, against [the list of promises](../test/promises/promises.md).
 They saved 3.6 million appends, three rounds at a time on 12 busy cores, and none was run again. **P1 and P5 were broken.**
 The [rounds that were added afterwards](#the-newer-rounds) also broke P4, P23 and P47.
 
@@ -421,7 +423,7 @@ At b2abe04 the ports gave the same verdicts; H12's was not repeated. The forks l
 
 ### The pass on c1dd8f0
 
-An independent review ran all 42 rounds on **c1dd8f0, with seed 8101,** on 2027-01-05, against [the list of promises](promises.md).
+An independent review ran all 42 rounds on **c1dd8f0, with seed 8101,** on 2027-01-05, against [the list of promises](../test/promises/promises.md).
 The rounds saved 4.0 million appends. They ran eight at a time on 32 busy cores, and none was run again. **P1 and P18 were broken.**
 
 | promise | verdict | evidence |
@@ -450,7 +452,7 @@ the same seed. That run was not independent, and no other round was repeated. Th
 
 ### The pass on 0529a1e
 
-An independent review ran all 42 rounds on **0529a1e, with seed 7701,** on 2027-01-05, against [the list of promises](promises.md).
+An independent review ran all 42 rounds on **0529a1e, with seed 7701,** on 2027-01-05, against [the list of promises](../test/promises/promises.md).
 The rounds saved 3.4 million appends, and had five cores, mostly three rounds at a time. **P1 and P5 were broken.** P28 was too, and has since been fixed.
 
 | promise | verdict | evidence |
@@ -522,7 +524,7 @@ Loans lost nothing in 6,000 random schedules, with restarts, old and damaged dis
 
 ## A review of the upgrade
 
-An independent review built a6f969f and 373dcb2, and followed [the runbook](runbook.md#an-upgrade) from each on real processes, about 60 times in all, on 2027-01-05. The load was light: numbered HTTP appends,
+An independent review built a6f969f and 373dcb2, and followed [the runbook](../docs/runbook.md#an-upgrade) from each on real processes, about 60 times in all, on 2027-01-05. The load was light: numbered HTTP appends,
 idempotent Kafka batches and a group's offsets. Afterwards every replica and the relay had to serve all that was acknowledged, once and in its place, and `verify` had to agree. Most runs went on to
 rebuild a replica and to force a restart, and some to restore. **Nothing was lost or saved twice.**
 
@@ -619,7 +621,7 @@ The surges are there to move writers between the leader and the proxies. The lea
 from over 70% to under 10%, and rose above 50% again, among the faults.
 
 A pause counts only while some three replicas were up, whole and connected. In round 2, faults that struck while two replicas were being rebuilt
-left no majority, and writers waited for up to 10 s. The Kafka producers have the settings that [kafka.md](kafka.md) gives. A steady HTTP writer
+left no majority, and writers waited for up to 10 s. The Kafka producers have the settings that [kafka.md](../docs/kafka.md) gives. A steady HTTP writer
 tries the next replica after a second, so two silent ones cost it 2 s.
 
 The surges, the largest appends and the use of gateways were added to a copy of `assay`, and [are not in this repository](../journal/fifth-audit.md#changes-to-the-recorder).
@@ -634,7 +636,7 @@ starts 7 s later, or starts at once with its link capped for 6 s.
 | --- | --- | --- | --- |
 | Go clients | late | 0: the quorum waited | under 5 s |
 | a restarted relay; the writers use HTTP | late | 0: the quorum waited | 0.6 s |
-| none; the writers use HTTP | late | 5,025, which is the [stated exception](../README.md#the-promises) | none. The alarm was raised, and both holders stopped |
+| none; the writers use HTTP | late | 5,025, which is the [stated exception](../docs/guarantees.md#the-promises) | none. The alarm was raised, and both holders stopped |
 | none | 50 Mbit/s | 0 | 3.8 s |
 | none | 20 and 5 Mbit/s | 0 | **6.1 and 6.4 s** |
 | Go clients | 50 Mbit/s | 0 | **5.4 s, for one writer** |
@@ -679,23 +681,3 @@ the third, and no longer does. The README's known issues say what is open now. T
    One leader served for the first 6 s of that, and native writers paused for at most 2.3 s. The cause is not known. It happened in one of three runs of the whole check, and in none of six runs of that test at once.
    It no longer shows: in 8 runs in a row just after `967875d`, under the race detector on a crowded machine, the longest Kafka pause was 2.4 s. Which fix, if any, cured it is not known.
    That test is part of the check, and fails on such a pause.
-
-### Running it
-
-`go test ./assay` is the small version: five processes on one machine, all three doors, and eight faults in half a
-minute, and then three more with security and a relay. For the large one, found a new cluster, and then:
-
-    go build -o bin/ ./assay
-    bin/assay record --addr A,B --dir history --machine 1 --rate 33000 --door-rate 300 --duration 6m   # on each load machine
-    bin/assay check --dir history --faults faults.json                                                 # with all their files
-
-Add `--relay-addr` for writers that can reach only relays, and `--own-client-ids` if one machine's Kafka producers are to count as separate clients.
-Cause the faults by any means, end them before the recording does, and list them as `check.Fault` describes. With
-`delete_old`, keep enough that the readers of everything miss nothing: a saved entry that no reader saw fails the check.
-
-For a fleet, list its machines in `hosts.txt`, and the faults as `fleet.Fault` describes. For 1,000 machines only the
-numbers change. A recorder of 50 clusters should be allowed 20,000 open files.
-
-    bin/assay fleet serve --clusters 200 --host H --data /data --found    # on each machine; without --found after a fault
-    bin/assay fleet record --clusters 200 --shares 4 --share 0            # for each share, on other machines
-    bin/assay fleet check --clusters 200 --shares 4 --share 0 --faults faults.json
