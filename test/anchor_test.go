@@ -16,11 +16,11 @@ import (
 func TestAnchorGivesAwayAnUnwitnessedRollback(t *testing.T) {
 	inBothModes(t, func(t *testing.T, c cluster) {
 		nodes := c.Nodes()
-		kill(nodes[3:]...)
+		c.crash(nodes[3:]...)
 		c.command("first\n", "append", "--stream", "s").done()
 		image := c.image(nodes[2])
 		c.command("second\n", "append", "--stream", "s").done()
-		kill(nodes[:2]...)
+		c.crash(nodes[:2]...)
 		must(t, nodes[2].Stop())
 
 		c.rollBackDisk(nodes[2], image)

@@ -28,6 +28,16 @@ func inBothModes(t *testing.T, test func(t *testing.T, c cluster)) {
 	}
 }
 
+// crash kills replicas. Without strict recovery it drops their memory marks too, so that they resume as after a power cut.
+// By default they come back as heirs, and need nobody's word.
+func (c cluster) crash(nodes ...*local.Node) {
+	for _, node := range nodes {
+		if node.Kill(); !node.Config.StrictRecovery {
+			must(c.t, node.PowerOff())
+		}
+	}
+}
+
 // giveWord is the resume that a majority needs by default, and makes by itself without strict recovery.
 func (c cluster) giveWord() {
 	if c.Node(1).Config.StrictRecovery {
@@ -36,11 +46,13 @@ func (c cluster) giveWord() {
 }
 
 // The replica must count again after its torn tail is cut off, because two others are down.
-func TestOwnDiskRejoins(t *testing.T) {
-	load := startCluster(t).startLoad()
+func TestOwnDiskRejoins(t *testing.T) { inBothModes(t, ownDiskRejoins) }
+
+func ownDiskRejoins(t *testing.T, c cluster) {
+	load := c.startLoad()
 	nodes := load.roles()
 	victim := nodes[1]
-	victim.Kill()
+	c.crash(victim)
 	end := load.inspect(victim).Last.End
 	load.scribble(segmentPath(victim, end.Segment()), end.Within())
 	run(t, "", "inspect", victim.Config.DataDir).done()
@@ -81,9 +93,9 @@ func TestSpoiledDiskCountsOnlyOnceRebuilt(t *testing.T) {
 				nodes := load.roles()
 				victim, image := nodes[1], load.image(nodes[1])
 				load.flows()
-				kill(nodes[3:]...)
+				c.crash(nodes[3:]...)
 				load.flows() // Which needs the victim, so its peers see its disk go beyond the image.
-				victim.Kill()
+				c.crash(victim)
 				row.spoil(load.cluster, victim, image)
 				load.start(victim)
 				load.stalls()
@@ -259,10 +271,16 @@ func beyondTheCache(t *testing.T) int {
 
 // The straggler is needed at once, and must then lead with what the snapshot told it of the client IDs.
 func TestSurvivorFarBehind(t *testing.T) {
+	for name, strict := range map[string]bool{"betting": false, "by default": true} {
+		t.Run(name, func(t *testing.T) { survivorFarBehind(t, strict) })
+	}
+}
+
+func survivorFarBehind(t *testing.T, strict bool) {
 	lag := beyondTheCache(t)
-	load := startCluster(t).startLoad()
+	load := startCluster(t, strictly(strict)).startLoad()
 	straggler := load.roles()[4]
-	straggler.Kill()
+	load.crash(straggler)
 	named := load.bystander("named", client.Config{ClientID: "billing"})
 	batch, first, err := named.try(1, 10)
 	must(t, err)

@@ -259,9 +259,9 @@ func copiedSeed(c *cluster) {
 	c.mustSave("the restored cluster")
 	empty()
 	for _, each := range n {
-		for _, flags := range [][]string{{"--seed", "copied.seed"}, nil} {
+		for want, flags := range map[int][]string{1: {"--seed", "copied.seed"}, 2: nil} {
 			out, code := c.command(time.Minute, "", append([]string{"found", "--config", each.config()}, flags...)...)
-			c.probe("P148", code == 1, "found %v on a second disk of node %v exited with %d: %s", flags, each, code, out)
+			c.probe("P148", code == want, "found %v on a second disk of node %v exited with %d: %s", flags, each, code, out)
 		}
 	}
 	c.start(n...)

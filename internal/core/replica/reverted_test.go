@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -214,15 +215,27 @@ func TestAFrameInDoubtIsNotBelievedAgainstAnother(t *testing.T) {
 // To the four that are up, this looks just as if the frame were the last copy of the committed one.
 func TestAFrameUnderAReusedMarkIsNotBelievedWithNoHolderInReach(t *testing.T) {
 	t.Parallel()
+	if believesItsOwnFrame(t, true) {
+		t.Errorf("it has taken its own frame for the committed one")
+	}
+}
+
+func TestWithoutStrictRecoveryAFrameUnderAReusedMarkCanBeBelieved(t *testing.T) {
+	t.Parallel()
+	limit := knownbug.Limit(t)
+	if believesItsOwnFrame(t, false) {
+		limit.Errorf("it has taken its own frame for the committed one")
+	}
+}
+
+func believesItsOwnFrame(t *testing.T, strict bool) bool {
 	c := newTail(t, "right")
 	c.stopAFollower()
 	c.moveOn()
 	c.damageRunningCopies()
 	c.revertLeader()
-	c.strict = true
+	c.strict = strict
 	c.start(c.leader)
 	check(t, c.Wait(10*time.Second))
-	if c.isWhole(c.leader) && c.holds(c.leader, "wrong") {
-		t.Errorf("it has taken its own frame for the committed one")
-	}
+	return c.isWhole(c.leader) && c.holds(c.leader, "wrong")
 }

@@ -206,24 +206,23 @@ func TestPlantingASeedAgainDoesNotOverwriteTheArchive(t *testing.T) {
 	s.die(0, 1, 2, 3, 4)
 	seed := s.seed(s.fromArchive())
 	kept := len(s.values)
-	for _, isSecond := range []bool{false, true} {
+	for range 2 {
 		for i := range s.disks {
 			must(t, s.plant(seed, i))
-		}
-		if isSecond {
-			s.forbidPuts()
 		}
 		s.values = s.values[:kept]
 		s.start(0, 1, 2, 3, 4)
 		s.append(20)
 		s.die(0, 1, 2, 3, 4)
 		s.removeObjects(func(name string) bool { return strings.Contains(name, "/replica-") }) // Or it would not be planted.
+		s.forbidPuts()
 	}
 }
 
+// forbidPuts allows only the claims by which a planting ties the seed to its disks.
 func (s *site) forbidPuts() {
 	s.archive.Before = func(operation disk.Operation) error {
-		if operation.Verb == disk.Put {
+		if operation.Verb == disk.Put && !strings.Contains(operation.Name, "/replica-") {
 			s.Fatalf("the second log wrote %s", operation.Name)
 		}
 		return nil
