@@ -38,3 +38,11 @@ Seed 920054 rolled back a disk and its anchor under a running kernel, and rehear
   (`power-cut-after-the-marks-verdict`).
 - **The checker's.** I had taken the first for the whole cause, but the seed's power cut came earlier still, while recovery was only reading. No order of writes can help there: with the mark gone, it is
   a machine that was rolled back whole and rebooted, which strict recovery survives unnoticed. The checker now judges it as one, until the first manifest is synced and no longer.
+
+## A killed run's lock outlived it
+
+An independent review killed three replicas again and again while they started (round `heirs`, seed 1102, on 1e0e0477). They then waited for the other two, though nobody had rebooted.
+A start had found its own mark still locked, taken it for another container's, and made a second one. Later starts took either. So a replica could also inherit a mark that lacked a later run's promises.
+
+The directory's lock was free by then. The mark's lasts as long as its mapping, and the likely holder is the watchdog's child, which shares the mappings until its exec. That was inferred, and not traced.
+A start now waits up to 2 s for the lock, as it does for the directory's. If it ever finds two idle marks it deletes both, which counts as a reboot.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"testing"
+	"time"
 
 	"tideline/internal/core/raft"
 	"tideline/internal/core/replica"
@@ -139,6 +140,7 @@ func TestAnotherUsersFileIsNeitherReadNorInTheWay(t *testing.T) {
 }
 
 func TestEachReplicaAndDirectoryHasItsOwnMark(t *testing.T) {
+	t.Parallel()
 	places, settings := inMemory(t), newReplica(t)
 	leave(t, places, settings, markOf(1))
 	otherCluster, otherReplica := settings, settings
@@ -151,6 +153,30 @@ func TestEachReplicaAndDirectoryHasItsOwnMark(t *testing.T) {
 	must(t, err)
 	defer running.Close()
 	expect(t, places, settings, replica.MemoryMark{}) // As in a second container, with the same path.
+}
+
+// A killed process's lock lasts as long as its mapping, which the kernel may free after the directory's lock.
+func TestAMarkIsAwaitedWhileAKilledRunStillHoldsIt(t *testing.T) {
+	places, settings := inMemory(t), newReplica(t)
+	_, path := leave(t, places, settings, markOf(1))
+	dying, err := lock(path)
+	must(t, err)
+	time.AfterFunc(50*time.Millisecond, func() { dying.Close() })
+	expect(t, places, settings, markOf(1))
+}
+
+// The older one lacks what a later run has promised, and nothing says which that is.
+func TestOfTwoMarksNeitherIsInherited(t *testing.T) {
+	t.Parallel()
+	places, settings := inMemory(t), newReplica(t)
+	_, path := leave(t, places, settings, markOf(1))
+	dying, err := lock(path)
+	must(t, err)
+	leave(t, places, settings, markOf(2))
+	must(t, dying.Close())
+	expect(t, places, settings, replica.MemoryMark{})
+	leave(t, places, settings, markOf(3))
+	expect(t, places, settings, markOf(3))
 }
 
 func TestMarksOfDeletedDirectoriesAreSwept(t *testing.T) {

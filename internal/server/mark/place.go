@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -29,7 +30,10 @@ var ErrNoPlace = errors.New("there is no place for a memory mark")
 
 var errInUse = errors.New("a running replica is using it")
 
-const namePrefix = "tideline-mark-"
+const (
+	namePrefix   = "tideline-mark-"
+	lockPatience = 2 * time.Second
+)
 
 // prefixFor tells apart clusters, replicas, and copies of one replica's directory.
 func prefixFor(settings config.Config) (prefix, dataDir string, err error) {
@@ -55,12 +59,14 @@ func (places Places) Open(settings config.Config) (*File, error) {
 	if here.bootID, here.mounts, unusable = identifySystem(); unusable == nil {
 		places.sweep(here)
 	}
-	for _, path := range slices.DeleteFunc(places.list(prefix), isAnothers) {
-		if unusable == nil {
+	// One that stays in use is that of a replica in another container, whose directory has the same path.
+	left := slices.DeleteFunc(slices.DeleteFunc(places.list(prefix), isAnothers), staysInUse)
+	for _, path := range left {
+		if unusable == nil && len(left) == 1 { // Of several, any may lack the promises of a later run.
 			if f, err := take(path, here); err == nil {
 				return f, nil
 			} else if errors.Is(err, errInUse) {
-				continue // By a replica in another container, whose directory has the same path.
+				continue
 			}
 		}
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -141,6 +147,20 @@ func (places Places) sweep(here origin) {
 func isAnothers(path string) bool {
 	var status unix.Stat_t
 	return unix.Lstat(path, &status) != nil || int(status.Uid) != os.Geteuid()
+}
+
+// staysInUse waits for a run that was killed. Its lock lasts as long as its mapping, which can outlive its hold on the directory.
+func staysInUse(path string) bool {
+	for deadline := time.Now().Add(lockPatience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		file, err := lock(path)
+		if err == nil {
+			file.Close()
+		}
+		if !errors.Is(err, errInUse) {
+			return false
+		}
+	}
+	return true
 }
 
 func lock(path string) (*os.File, error) {
