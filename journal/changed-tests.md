@@ -1003,3 +1003,11 @@ That line replaced all earlier settings in silence. So `bare-majority-on-slow-li
 and the first failed, since it waited for its two absent voters. The setting now follows that line, which gives the three what they had at c9658bc, and the parser refuses the other order.
 
 `TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff` read partition 0 by the topic's bare name, which is now refused. It names the partition, and checks the same.
+
+## The fan-out stage
+
+Nobody else has checked this yet.
+
+| change | why |
+| --- | --- |
+| The simulator's checks of credit and of trims judge the stage's messages as of the orders that it has taken (`sim/fanout.go`) | The stage is another thread, so it hears of a `Cancel` or a trim a little after the replica. It may send nothing to such a read from the round in which it hears. The replica's own messages are judged as before. |

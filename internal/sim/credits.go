@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"slices"
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
@@ -14,7 +15,7 @@ type credits map[request]int
 
 // check judges a round. It does not know which of the round's events each reply came before, so it gives the credit
 // first and ends the reads last.
-func (c credits) check(events []replica.Event, replies []replica.ToClient) {
+func (c credits) check(events []replica.Event, replies []replica.ToClient, ended func(request, int)) {
 	for _, event := range events {
 		if from, isClient := event.(replica.FromClient); isClient {
 			c.grant(from)
@@ -27,11 +28,22 @@ func (c credits) check(events []replica.Event, replies []replica.ToClient) {
 		switch event := event.(type) {
 		case replica.FromClient:
 			if cancel, cancels := event.Message.(*wire.Cancel); cancels {
-				delete(c, request{event.Connection, cancel.ID})
+				c.end(request{event.Connection, cancel.ID}, ended)
 			}
 		case replica.ClientGone:
-			maps.DeleteFunc(c, func(key request, _ int) bool { return key.connection == event.Connection })
+			for _, key := range slices.SortedFunc(maps.Keys(c), compareRequests) {
+				if key.connection == event.Connection {
+					c.end(key, ended)
+				}
+			}
 		}
+	}
+}
+
+func (c credits) end(key request, ended func(request, int)) {
+	if left, open := c[key]; open {
+		delete(c, key)
+		ended(key, left)
 	}
 }
 

@@ -23,17 +23,17 @@ func (w *world) checkRetained(n *node, before *wire.Status) {
 }
 
 // checkWithheld sees that a replica or relay sends no entry whose removal it knew to be committed before this round.
-func (w *world) checkWithheld(n *node, before *wire.Status, effects *replica.Effects) {
-	if !w.plan.Trims || before == nil || w.ledger.Forked() {
+func (w *world) checkWithheld(n *node, known wire.Position, replies []replica.ToClient) {
+	if !w.plan.Trims || w.ledger.Forked() {
 		return
 	}
-	for _, out := range effects.ToClients {
+	for _, out := range replies {
 		entries, isRead := out.Message.(*wire.Entries)
 		if !isRead {
 			continue
 		}
 		for _, sent := range entries.Lent() {
-			if start := w.ledger.Start(sent.Stream, before.Commit); sent.Batch.Offset()+wire.Offset(sent.Removed) < start {
+			if start := w.ledger.Start(sent.Stream, known); sent.Batch.Offset()+wire.Offset(sent.Removed) < start {
 				failure.Raise(failure.RightAnswer, "node %v sends index %d of %q, which starts at offset %d", n.Place, sent.Index, sent.Stream, start)
 			}
 		}

@@ -55,13 +55,7 @@ func (w *world) checkService(n *node, before *wire.Status, events []replica.Even
 			s.reads[request{from.Connection, opened.ID}] = &servedRead{streams: opened.Streams}
 		}
 	}
-	for _, reply := range replies {
-		if entries, ok := reply.Message.(*wire.Entries); ok {
-			key := request{reply.Connection, entries.ID}
-			ampleCredit := n.credits[key] >= chunksPerTurn*w.plan.Replica.Limits.ChunkBytes
-			s.reads[key].sent(entries, ampleCredit, n.Status.Entries)
-		}
-	}
+	w.noteServed(n, replies)
 	if w.now() < s.checkedAt+serviceCheckEvery {
 		return
 	}
@@ -78,6 +72,16 @@ func (w *world) checkService(n *node, before *wire.Status, events []replica.Even
 			r.starvedSince, r.behindSince = 0, 0
 		default:
 			w.checkOwedRead(n, key, r)
+		}
+	}
+}
+
+func (w *world) noteServed(n *node, replies []replica.ToClient) {
+	for _, reply := range replies {
+		if entries, ok := reply.Message.(*wire.Entries); ok {
+			key := request{reply.Connection, entries.ID}
+			ampleCredit := n.credits[key] >= chunksPerTurn*w.plan.Replica.Limits.ChunkBytes
+			n.service.reads[key].sent(entries, ampleCredit, n.Status.Entries)
 		}
 	}
 }

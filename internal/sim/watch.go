@@ -89,14 +89,12 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 		}
 	}
 	w.noteLeadership(status, effects.Notices)
-	n.credits.check(events, effects.ToClients)
-	w.checkService(n, before, events, effects.ToClients)
+	w.checkReads(n, before, events, effects.ToClients)
 	if before == nil {
 		n.answers = answers{flushedAt: m.Clock.Steady()}
 	}
 	w.checkAnswers(n, effects)
 	n.noteFlush(effects.Jobs)
-	w.checkWithheld(n, before, effects)
 	w.checkFetches(n, before, events, effects)
 	if w.relays.Has(m.Place) {
 		w.checkRelay(n, before, events, effects)

@@ -69,6 +69,7 @@ type node struct {
 	flushed    int                  // Bytes of the log that its latest flush has written.
 	asked      map[request]question // What it has not yet answered.
 	credits    credits
+	fading     fading
 	service    service
 	answers    answers
 	troubledAt time.Duration // When it was last seen unfit to stand for election.

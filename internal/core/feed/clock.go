@@ -3,6 +3,7 @@ package feed
 import (
 	"time"
 
+	"tideline/internal/core/feed/fanout"
 	"tideline/internal/core/wire"
 )
 
@@ -28,6 +29,9 @@ type logClock struct {
 
 // Applied notes that a committed frame has reached the state.
 func (f *Feed) Applied(frame wire.Frame) {
+	if f.Lent() > 0 {
+		f.order(fanout.Committed{Frame: frame})
+	}
 	c := &f.clock
 	date := time.Duration(frame.Time()) * time.Millisecond
 	change := f.now - date - c.lag

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/base/fair"
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/store"
@@ -34,8 +35,8 @@ const leastStride, maxStride = 32, 12
 // only the reads that need it.
 type lane struct {
 	waiting []*read
-	order   fairOrder // Of waiting.
-	serving []*read   // Those whose turn it is.
+	order   fair.Order[*read] // Of waiting.
+	serving []*read           // Those whose turn it is.
 	jobs    int
 }
 
@@ -43,7 +44,7 @@ func (l *lane) reads() int { return len(l.waiting) + len(l.serving) }
 
 func (l *lane) add(r *read, now time.Duration) {
 	r.waitingSince = now
-	l.waiting = l.order.insert(l.waiting, r)
+	l.waiting = l.order.Insert(l.waiting, r.reader.User, r)
 }
 
 // vigil tells readers that the archive is not answering, long before their jobs give up on it. Its patience follows

@@ -57,10 +57,9 @@ type usage struct {
 	entries int64
 }
 
-func (f *Feed) noteUsage(r *read, sent *wire.Entries) {
-	cost := sent.Size() + sent.LentBatches()*f.config.ChunkBytes/seeksPerChunk
-	r.usage.cost += int64(cost) - r.usage.cost/8
-	r.usage.entries += int64(sent.Next-sent.From) - r.usage.entries/8
+func (f *Feed) noteUsage(r *read, bytes, batches int64, spanned wire.Index) {
+	r.usage.cost += bytes + batches*int64(f.config.ChunkBytes)/seeksPerChunk - r.usage.cost/8
+	r.usage.entries += int64(spanned) - r.usage.entries/8
 }
 
 // expectUsage gives a new read a first estimate, from its streams' share of the whole log.
@@ -132,7 +131,7 @@ func (f *Feed) waitForDisk(r *read) {
 func (f *Feed) dismissBoarding() {
 	c := &f.convoy
 	for _, r := range c.boarding.waiting {
-		f.disk.waiting = f.disk.order.insert(f.disk.waiting, r)
+		f.disk.waiting = f.disk.order.Insert(f.disk.waiting, r.reader.User, r)
 	}
 	c.boarding.waiting = nil
 }

@@ -2,8 +2,8 @@
 //
 // A read is only a cursor and some credit, so a stalled reader holds no entries in memory. A commit just marks the
 // reads that it concerns. When a read's turn comes, one piece of code pulls its next entries through the stream index:
-// from the cache if they are there, and otherwise in a job, from the disk or the archive. A reader at the live tail and
-// one replaying last year differ in nothing else, though a crowd that needs the disk shares its reads, as a convoy.
+// from the cache if they are there, and otherwise in a job, from the disk or the archive. A crowd that needs the disk
+// shares its reads, as a convoy. A read that has caught up is lent to the stage in package fanout, for as long as it keeps up.
 // Entries from the cache are not copied here but lent, as [wire.Entries.Lend] describes, so a frame's memory must never
 // be used again.
 //
@@ -15,7 +15,9 @@ import (
 	"errors"
 	"time"
 
+	"tideline/internal/core/base/fair"
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/feed/fanout"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/index"
@@ -33,11 +35,6 @@ const (
 	// turnWork is how much one Advance does for each of barriers, reads and queries. The unit is one lookup in the state
 	// or one step through an index, which takes about a tenth of a microsecond.
 	turnWork = 2048
-	// A message is large, and its own cost is slight beside that of its bytes, if a chunk holds no more than this many.
-	largeMessagesPerChunk = 16
-	// Reads that are keeping up take turns. This many fit in the longest pause, and that bounds the rate of messages until
-	// there are more, while a few readers hardly wait at all.
-	turnsPerPause, leastTurns = 256, 16
 )
 
 // Config is the feed's sizes and times.
@@ -45,8 +42,7 @@ type Config struct {
 	SegmentBytes, ChunkBytes int
 	// ConvoyReads is how many reads must be waiting for a stretch of the log before it is read whole.
 	ConvoyReads int
-	// Pause is the longest rest between messages to a read that is keeping up. It trades a little delay for far fewer
-	// messages when the log and the readers are busy, and costs nothing when they are not.
+	// Pause is the longest rest between messages to a read that is keeping up. Other reads are served at about that pace.
 	Pause time.Duration
 	// Patience is how long a linearizable read waits for a leader, and the least that any waits for the archive.
 	Patience time.Duration
@@ -83,10 +79,9 @@ type Feed struct {
 	// These have credit, and may have something to send. Each class has its own budget, so that a read which is keeping up
 	// never waits behind bulk, and one that needs many messages does not wait behind thousands of small ones for each.
 	live, backlogged           []*read
-	liveOrder, backloggedOrder fairOrder
+	liveOrder, backloggedOrder fair.Order[*read]
 	advancedAt                 time.Duration
-	// These are between messages, in the order that their pauses end. Those whose messages are large rest only briefly.
-	resting, napping []*read
+	loans                      loans
 
 	workspace workspace
 	clock     logClock
@@ -103,6 +98,7 @@ func New(config Config, node *raft.Node, state *state.State, archives Archives, 
 		config: config, node: node, state: state, archives: archives, jobs: jobs, board: board,
 		heldByUser: make(map[string]int),
 		waitlists:  make(map[string]*subscription),
+		loans:      loans{reads: make(map[fanout.Loan]*read)},
 		workspace:  workspace{blocks: new(index.BlockCache)},
 	}
 }
@@ -113,6 +109,7 @@ func (f *Feed) SetTime(now time.Duration) { f.now = now }
 // Leapt notes that any stream may have grown, because the state was replaced.
 func (f *Feed) Leapt() {
 	for r := f.newest; r != nil; r = r.older {
+		f.recall(r)
 		f.activateAll(r)
 	}
 	f.queries.building = nil // The new state may keep its rows in other slots.
@@ -122,12 +119,6 @@ func (f *Feed) Leapt() {
 func (f *Feed) Advance() {
 	f.passBarriers()
 	f.answerQueries()
-	for ; len(f.resting) > 0 && f.resting[0].restUntil <= f.now; f.resting = f.resting[1:] {
-		f.release(f.resting[0])
-	}
-	for ; len(f.napping) > 0 && f.napping[0].restUntil <= f.now; f.napping = f.napping[1:] {
-		f.release(f.napping[0])
-	}
 	f.serveQueue(&f.live, maxTurnScale)
 	f.serveQueue(&f.backlogged, maxBulkChunks)
 	f.advancedAt = f.now
@@ -141,23 +132,17 @@ func (f *Feed) WakeAt(limit time.Duration) time.Duration {
 	if len(f.live) > 0 || len(f.backlogged) > 0 || f.queries.waiting() || f.barrierDue() {
 		return f.now
 	}
-	if len(f.napping) > 0 {
-		limit = min(limit, f.napping[0].restUntil)
-	}
-	if len(f.resting) > 0 {
-		return min(limit, f.resting[0].restUntil+f.config.Pause/32) // A little late, so that one waking serves many.
-	}
 	return limit
 }
 
 // release takes a read that is in no queue, or has just left one, and queues it if it can send.
 func (f *Feed) release(r *read) {
-	r.queued = len(r.active) > 0 && r.credit > 0 && !r.closed && !r.reader.clogged
+	r.queued = len(r.active) > 0 && r.credit > 0 && !r.closed && !r.reader.clogged && !r.reader.fading[r.id]
 	switch {
 	case r.queued && r.backlogged:
-		f.backlogged = f.backloggedOrder.insert(f.backlogged, r)
+		f.backlogged = f.backloggedOrder.Insert(f.backlogged, r.reader.User, r)
 	case r.queued:
-		f.live = f.liveOrder.insert(f.live, r)
+		f.live = f.liveOrder.Insert(f.live, r.reader.User, r)
 	}
 }
 
@@ -243,7 +228,7 @@ func (f *Feed) plan(r *read, chunks int) *pull {
 		}
 	}
 	r.active = stillActive
-	r.plannedEnd = p.end
+	r.plannedEnd, r.plannedAt = p.end, f.state.Mark.End
 	return p
 }
 
@@ -273,12 +258,8 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 	case r.closed:
 	case entries.Done():
 		f.close(r)
-	case caughtUp && entries.Size() >= f.config.ChunkBytes/largeMessagesPerChunk:
-		// To wait longer would save next to nothing, and the burst that built up would take time to send.
-		r.restUntil = f.now + f.config.Pause/8
-		f.napping = append(f.napping, r)
-	case caughtUp && entries.Size() > 0:
-		f.rest(r)
+	case caughtUp && f.mayLend(r):
+		f.lend(r, entries.Size())
 	default:
 		f.release(r)
 	}
@@ -297,21 +278,13 @@ func (f *Feed) send(r *read, entries wire.Entries) {
 		r.started = true
 		r.told = entries.Next
 		r.credit -= int64(entries.Size())
-		f.noteUsage(r, &entries)
+		f.noteUsage(r, int64(entries.Size()), int64(entries.LentBatches()), entries.Next-entries.From)
 		r.reader.send(&entries)
 	}
 	r.origin, r.from = wire.FromIndex, uint64(entries.Next)
 	if gone != nil {
 		f.fail(r, gone)
 	}
-}
-
-func (f *Feed) rest(r *read) {
-	turn := f.config.Pause / turnsPerPause
-	if r.restUntil = f.now + leastTurns*turn; len(f.resting) > 0 {
-		r.restUntil = min(max(r.restUntil, f.resting[len(f.resting)-1].restUntil+turn), f.now+f.config.Pause)
-	}
-	f.resting = append(f.resting, r)
 }
 
 func (f *Feed) fail(r *read, result *wire.Result) {
@@ -325,6 +298,7 @@ func (f *Feed) fail(r *read, result *wire.Result) {
 // close takes time in proportion to the read's own streams. A queue that holds the read drops it when its turn comes.
 func (f *Feed) close(r *read) {
 	r.closed = true
+	f.endLoan(r)
 	r.reader.remove(r)
 	f.recount(r.reader)
 	f.unsubscribe(r)

@@ -61,6 +61,12 @@ func (f *Feed) trackTopics(r *read) *wire.Result {
 	return f.widen(r, added)
 }
 
+// hasTopicNews reports whether a topic that the read names may have changed since its last pull was planned, as one can
+// during a job. The fan-out stage would not know.
+func (f *Feed) hasTopicNews(r *read) bool {
+	return r.plannedAt != f.state.Mark.End && slices.ContainsFunc(r.active, func(s *subscription) bool { return s.addressing != wire.AsStream })
+}
+
 // lacksPartition reports whether a new read names a topic or a partition that this replica does not know, or not yet.
 func (f *Feed) lacksPartition(r *read) bool {
 	return slices.ContainsFunc(r.subscriptions, func(s subscription) bool {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/base/fair"
+	"tideline/internal/core/feed/fanout"
 	"tideline/internal/core/wire"
 )
 
@@ -13,9 +15,12 @@ import (
 type Reader struct {
 	User string // Users take turns. It is empty without security.
 
-	send  func(wire.Message)
-	reads []*read
-	byID  map[wire.RequestID]*read
+	connection uint64
+	send       func(wire.Message)
+	reads      []*read
+	byID       map[wire.RequestID]*read
+	// fading has the IDs of reads that were closed while on loan. A new read with such an ID waits until the loan has ended.
+	fading map[wire.RequestID]bool
 
 	queries      []*query // Past their barriers, and answered in this order.
 	scheduled    bool     // It is in one of the Feed's queryQueues.
@@ -26,17 +31,22 @@ type Reader struct {
 	counted, dismissed bool
 	clogged            bool
 	closed             bool
+	wantsProofs        bool
 }
 
 // NewReader makes the reader for a connection.
-func NewReader(send func(wire.Message)) *Reader { return &Reader{send: send} }
+func NewReader(connection uint64, send func(wire.Message)) *Reader {
+	return &Reader{connection: connection, send: send}
+}
 
 // SetClogged holds back a connection's reads and queries, or lets them go on. Each read has credit of its own, so only
 // this bounds their sum.
 func (f *Feed) SetClogged(reader *Reader, clogged bool) {
 	reader.clogged = clogged
 	for _, r := range reader.reads {
-		if !r.queued {
+		if clogged {
+			f.recall(r)
+		} else if !r.queued {
 			f.release(r)
 		}
 	}
@@ -88,13 +98,15 @@ type read struct {
 	mayBeEarly bool
 
 	started      bool
-	told         wire.Index // The Next of the last message. The cursor moves on silently over other streams' entries.
-	plannedEnd   wire.Index // The end of the log when its entries were last pulled.
-	queued       bool       // It is waiting for something other than entries or credit.
-	round        uint64     // Its place in that queue: see fairOrder.
+	told         wire.Index    // The Next of the last message. The cursor moves on silently over other streams' entries.
+	plannedEnd   wire.Index    // The end of the log when its entries were last pulled.
+	plannedAt    wire.Position // The same, as a position.
+	queued       bool          // It is waiting for something other than entries or credit.
+	fair.Ticket                // Its place in that queue.
+	loan         fanout.Loan   // Not 0 while the fan-out stage has it.
+	recalled     bool
 	closed       bool
-	backlogged   bool // Its last pull did not reach the end of the log.
-	restUntil    time.Duration
+	backlogged   bool          // Its last pull did not reach the end of the log.
 	waitingSince time.Duration // When it joined a lane.
 	usage        usage
 	trail        trail
@@ -113,6 +125,9 @@ func (r *read) standsIn(from, to wire.Index) bool {
 
 // Open begins a read.
 func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
+	if earlier := reader.byID[request.ID]; earlier != nil && earlier.loan != 0 && earlier.until != wire.Forever {
+		f.close(earlier) // The client can hear of its end before the feed does.
+	}
 	if err := reader.check(request); err != nil {
 		reader.refuse(request.ID, &wire.Result{Code: wire.Invalid, Detail: err.Error()})
 		return
@@ -206,6 +221,8 @@ func (f *Feed) Credit(reader *Reader, credit *wire.Credit) {
 	if r := reader.byID[credit.ID]; r != nil {
 		if r.credit += int64(credit.Bytes); !r.queued {
 			f.release(r)
+		} else if r.loan != 0 {
+			f.order(fanout.Credit{Loan: r.loan, Bytes: credit.Bytes})
 		}
 	}
 }

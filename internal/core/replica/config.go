@@ -40,6 +40,9 @@ type Config struct {
 	Secret string
 	// ProofKeyGeneration is raised to replace that key. See raft/witness.go.
 	ProofKeyGeneration uint32
+	// DrivesFanout says that the driver runs the fan-out stage (NewFanout), as the host and the simulator do, so that readers
+	// delay no acknowledgement. Otherwise Flush runs it, which suits a driver with one thread. See journal/fanout-stage.md.
+	DrivesFanout bool
 	// HasArchive says that jobs will be given an archive.
 	HasArchive bool
 	// SealAfter is how long an entry may wait in the open segment before that is sealed for the archive, or 0 for any time.
@@ -160,7 +163,7 @@ func DefaultLimits() Limits {
 func DefaultTiming() Timing {
 	return Timing{
 		Timers:        timing.For(0),
-		DeliveryPause: 18 * time.Millisecond,
+		DeliveryPause: 8 * time.Millisecond,
 		Checkpoint:    10 * time.Second,
 		ScrubPause:    100 * time.Millisecond,
 		LeastAge:      24 * time.Hour,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/feed/fanout"
 	"tideline/internal/core/raft/health"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -45,6 +46,9 @@ type ClientClogged struct {
 	Clogged    bool
 }
 
+// FromFanout is a report of the fan-out stage. It must not overtake a ClientClogged that the stage's messages caused.
+type FromFanout struct{ Report *fanout.Report }
+
 // PeerGone is a hint that a replica's process has died: its machine refused a connection. It only saves time.
 type PeerGone struct{ Node wire.NodeID }
 
@@ -82,6 +86,7 @@ func (FromPeer) isEvent()      {}
 func (FromClient) isEvent()    {}
 func (ClientGone) isEvent()    {}
 func (ClientClogged) isEvent() {}
+func (FromFanout) isEvent()    {}
 func (PeerGone) isEvent()      {}
 func (SegmentsSent) isEvent()  {}
 func (PartArrived) isEvent()   {}
@@ -95,6 +100,7 @@ func (Shutdown) isEvent()      {}
 type Effects struct {
 	ToPeers   []*wire.Envelope
 	ToClients []ToClient
+	ToFanout  *fanout.Orders // See NewFanout.
 	Jobs      []*store.Job
 	Notices   []notice.Notice
 	// Spent are appends that the replica has done with, so their memory may be used again. Not every one is listed.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 
-	"tideline/internal/core/feed"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/retention"
 	"tideline/internal/core/state"
@@ -113,10 +112,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random,
 		Leapt: func() { r.feed.Leapt() },
 	}, recovered.Segments)
-	r.feed = feed.New(feed.Config{
-		SegmentBytes: limits.SegmentBytes, ChunkBytes: limits.ChunkBytes, ConvoyReads: limits.ConvoyReads,
-		Pause: timing.DeliveryPause, Patience: 3 * timing.ElectionTimeout,
-	}, r.node, r.state, r.upkeep, &r.jobs, &r.board)
+	openFeed(r)
 	r.openRetention()
 	r.openDataPath()
 	r.applyAll()

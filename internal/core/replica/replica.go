@@ -9,6 +9,7 @@ import (
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/feed"
+	"tideline/internal/core/feed/fanout"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/retention"
 	"tideline/internal/core/state"
@@ -59,6 +60,8 @@ type Replica struct {
 	upkeep *upkeep.Upkeep
 	keeper *retention.Keeper
 	anchor store.Anchor
+
+	ownFanout ownFanout
 
 	compressor *frameref.Sender
 	expander   *frameref.Receiver
@@ -114,6 +117,7 @@ func (r *Replica) handle(event Event) {
 		r.catchUp()
 	}
 	if r.mustDefer(event) {
+		recallBefore(r, event)
 		r.applying.deferred.add(event)
 		return
 	}
@@ -128,6 +132,8 @@ func (r *Replica) handle(event Event) {
 		if s := r.sessions[event.Connection]; s != nil {
 			r.feed.SetClogged(s.reader, event.Clogged)
 		}
+	case FromFanout:
+		r.feed.Reported(event.Report)
 	case SegmentsSent:
 		r.node.CountSegments(event.To, event.Packets)
 	case PartArrived:
@@ -205,8 +211,12 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.watchShortDisk()
 		r.checkHalt()
 	}
+	var toFanout *fanout.Orders
+	if r.halt == nil {
+		toFanout = advanceFanout(r)
+	}
 	changed := r.reviseDirectory()
-	r.effects = Effects{ToClients: r.replies, Members: changed, Spent: r.writes.spent, Halt: r.halt}
+	r.effects = Effects{ToClients: r.replies, ToFanout: toFanout, Members: changed, Spent: r.writes.spent, Halt: r.halt}
 	r.replies, r.writes.spent = r.replies[:0], r.writes.spent[:0]
 	if r.halt == nil {
 		r.effects.ToPeers, r.effects.Jobs = r.emit(), r.jobs.Take()
@@ -237,7 +247,7 @@ func (r *Replica) wakeAt() time.Duration {
 	if hasWork || r.node.ReadsReady() != r.writes.readsSeen { // A lone voter confirms reads as it emits.
 		return r.now
 	}
-	return r.feed.WakeAt(min(r.now+r.config.Timing.Heartbeat/2, r.writes.sealAt, r.proxying.wakeAt, r.expander.WakeAt()))
+	return r.feed.WakeAt(min(r.now+r.config.Timing.Heartbeat/2, r.writes.sealAt, r.proxying.wakeAt, r.expander.WakeAt(), r.ownFanout.wakeAt))
 }
 
 func (r *Replica) setTime(now Now) {

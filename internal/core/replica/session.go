@@ -50,7 +50,7 @@ func (r *Replica) fillInSighting(s *session, request *wire.AppendRequest) {
 func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	s := r.sessions[connection]
 	if s == nil {
-		s = &session{openedAt: r.now, reader: feed.NewReader(func(reply wire.Message) { r.send(connection, reply) })}
+		s = &session{openedAt: r.now, reader: feed.NewReader(uint64(connection), func(reply wire.Message) { r.send(connection, reply) })}
 		s.logAge = max(r.state.AgeInMinutes(), r.leadersAge)
 		s.logEnd = r.state.Mark.End
 		r.sessions[connection] = s
@@ -84,6 +84,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 		r.feed.Catalog(s.reader, r.config.Cluster, r.config.Node, request)
 	case *wire.Ping:
 		s.wantsProofs = request.Witness
+		r.feed.SetWantsProofs(s.reader, request.Witness)
 		r.hearWitness(connection, request.Proof)
 		if s.rejected {
 			return

@@ -333,7 +333,10 @@ func (f Frame) foresee(next, size int) {
 }
 
 // Batches calls visit for each batch of entries in the frame, in the log's order.
-func (f Frame) Batches(visit func(Delivery)) error {
+func (f Frame) Batches(visit func(Delivery)) error { return f.Walk(visit, func(Command) {}) }
+
+// Walk is Batches, and also calls other for each command that is no append.
+func (f Frame) Walk(visit func(Delivery), other func(Command)) error {
 	index := f.FirstIndex()
 	return f.Commands(func(command Command) {
 		if saved, ok := command.(*Append); ok {
@@ -341,6 +344,8 @@ func (f Frame) Batches(visit func(Delivery)) error {
 				visit(Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				index += Index(part.Batch.Count())
 			}
+		} else {
+			other(command)
 		}
 	})
 }

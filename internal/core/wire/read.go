@@ -59,7 +59,7 @@ type Credit struct {
 	Bytes uint32
 }
 
-// Cancel ends a read. It gets no reply.
+// Cancel ends a read. It gets no reply, and entries that were already on their way may follow the reply to a later request.
 type Cancel struct{ ID RequestID }
 
 // Entries carries committed batches in the log's order. It accounts for every index in [From, Next): an entry in

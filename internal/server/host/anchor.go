@@ -25,7 +25,7 @@ func (m *machine) openReplica(settings config.Config, config replica.Config, log
 		config.Anchor, config.OtherAnchor = &m.anchor.Found, m.anchor.Other
 		config.AnchorSharesDevice = anchor.SharesDevice(m.anchor.Name(), settings.DataDir)
 	}
-	config.VMGeneration = m.vmGeneration
+	config.VMGeneration, config.DrivesFanout = m.vmGeneration, true
 	if m.mark != nil {
 		config.MemoryMark = &m.mark.Found
 	}

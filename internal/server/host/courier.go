@@ -24,17 +24,19 @@ const messageBytes = 1 << 10
 // courier takes the replica's messages to their sessions. With thousands of those, each is a few misses in the
 // processor's cache, which would take a quarter of the replica's own thread.
 type courier struct {
-	hub     deliverer
-	bell    queue.Bell
-	waiting *queue.Queue[replica.ToClient]
-	held    atomic.Int64 // Messages that are waiting or being delivered.
+	hub       deliverer
+	bell      queue.Bell
+	waiting   *queue.Queue[replica.ToClient]
+	queued    int64        // How many messages have ever been put in waiting. Only a turn uses it.
+	delivered atomic.Int64 // How many of those have reached the hub.
+	progress  queue.Bell   // Rings when that has risen.
 }
 
 // deliverer is a session.Hub.
 type deliverer interface{ Deliver([]replica.ToClient) }
 
 func startCourier(ctx context.Context, hub deliverer) *courier {
-	c := &courier{hub: hub, bell: queue.NewBell()}
+	c := &courier{hub: hub, bell: queue.NewBell(), progress: queue.NewBell()}
 	c.waiting = queue.New[replica.ToClient](heldEntryBytes, c.bell)
 	go c.run(ctx)
 	return c
@@ -42,11 +44,11 @@ func startCourier(ctx context.Context, hub deliverer) *courier {
 
 // send keeps the messages in order behind those of earlier calls.
 func (c *courier) send(messages []replica.ToClient) {
-	if len(messages) <= fewMessages && c.held.Load() == 0 {
+	if len(messages) <= fewMessages && c.delivered.Load() == c.queued {
 		c.hub.Deliver(messages)
 		return
 	}
-	c.held.Add(int64(len(messages)))
+	c.queued += int64(len(messages))
 	bytes := messageBytes * len(messages)
 	for _, outgoing := range messages {
 		if entries, ok := outgoing.Message.(*wire.Entries); ok {
@@ -56,6 +58,20 @@ func (c *courier) send(messages []replica.ToClient) {
 	c.waiting.Put(bytes, messages...)
 }
 
+// fence marks all the messages that have been sent so far.
+func (c *courier) fence() int64 { return c.queued }
+
+// await waits until the messages before a fence have reached the hub. Only one goroutine may call it.
+func (c *courier) await(ctx context.Context, fence int64) {
+	for c.delivered.Load() < fence {
+		select {
+		case <-c.progress:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 func (c *courier) run(ctx context.Context) {
 	defer c.waiting.Shut()
 	for messages := []replica.ToClient(nil); ; {
@@ -63,7 +79,8 @@ func (c *courier) run(ctx context.Context) {
 			began := stage.Now()
 			c.hub.Deliver(messages)
 			courierStage.Since(began)
-			c.held.Add(-int64(len(messages)))
+			c.delivered.Add(int64(len(messages)))
+			c.progress.Ring()
 			continue
 		}
 		select {

@@ -7,7 +7,8 @@
 //
 // The loop runs the replica in turns, which never block. One goroutine at a time takes a turn: usually the one that brought
 // an event (turns.go). Decoding, verifying and encoding are done by each connection's goroutines, or for a quiet client by a
-// poller. Each job has a goroutine too, and the courier has one for crowds of replies. Between them are queues bounded in bytes.
+// poller. Each job has a goroutine too, as have the fan-out stage and the courier, which carries crowds of replies.
+// Between them are queues bounded in bytes.
 package host
 
 import (
@@ -130,6 +131,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 	owner.mesh = mesh
 	owner.publishIdentity()
 	owner.courier = startCourier(ctx, hub)
+	owner.fanout = startFanout(ctx, replica.NewFanout(settings.Replica()), owner.courier, inbox.urgent)
 	owner.notices = startNoticeLog(log, owner.monitor)
 
 	if machine.keyring != nil {

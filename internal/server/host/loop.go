@@ -65,6 +65,7 @@ type loop struct {
 	// Only a turn may use the rest.
 	replica               *replica.Replica
 	courier               *courier
+	fanout                *fanoutLoop
 	notices               *noticeLog
 	alarm                 *poll.Alarm
 	alarmAt               time.Duration
@@ -125,7 +126,7 @@ func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
 	flushedAt := l.now()
 	effects := l.replica.Flush(flushedAt)
 	if l.vmclock.Read() != flushedAt.VMGeneration { // The snapshot was taken during Flush.
-		effects.ToPeers, effects.ToClients, effects.WakeAt = nil, nil, 0
+		effects.ToPeers, effects.ToClients, effects.ToFanout, effects.WakeAt = nil, nil, nil, 0
 	}
 	unflushed = l.carryOut(effects)
 	if effects.Halt != nil {
@@ -201,6 +202,9 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 	unflushed := l.mesh.Enqueue(effects.ToPeers...)
 	if len(effects.ToClients) > 0 {
 		l.courier.send(effects.ToClients)
+	}
+	if effects.ToFanout != nil {
+		l.fanout.give(effects.ToFanout)
 	}
 	socket.Recycle(effects.Spent)
 	for _, posted := range effects.Notices {

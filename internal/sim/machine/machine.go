@@ -62,6 +62,8 @@ type Watcher interface {
 	Asked(*Machine, replica.Connection, wire.Message)
 	// Flushed is called before the effects of a round's events are carried out. Machine.Status is up to date.
 	Flushed(m *Machine, before *wire.Status, events []replica.Event, effects *replica.Effects)
+	// Fanned is called before the messages of a round of the fan-out stage are sent.
+	Fanned(*Machine, Fanned)
 	// Operated is called after each disk operation, with the kind of job that made it.
 	Operated(m *Machine, job string, operation disk.Operation)
 	// Exited is called when a process has ended by its own choice, or failed to start.
@@ -174,6 +176,7 @@ func (m *Machine) Freeze(frozen bool) {
 		p.frozen = frozen
 		p.unpark()
 		p.schedule()
+		p.scheduleFanout()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/feed/fanout"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -25,6 +26,7 @@ type process struct {
 	busyUntil time.Duration
 	statuses  [2]wire.Status // The latest two, in turn.
 	rounds    int
+	fanout    fanoutThread
 
 	devices      store.Devices
 	tasks        []*task
@@ -57,7 +59,8 @@ func (m *Machine) newProcess() *process {
 	var err error
 	seed := [2]uint64{m.random.Uint64(), m.random.Uint64()}
 	config := m.config
-	config.VMGeneration = m.vmGeneration
+	config.VMGeneration, config.DrivesFanout = m.vmGeneration, true
+	p.fanout = fanoutThread{stage: replica.NewFanout(config), alarm: m.site.Timeline.NewAlarm(p.fanoutRound), wakeAt: fanout.Never}
 	if !config.Node.IsRelay() {
 		config.Anchor, p.devices.Anchor = new(m.Anchor()), m.holdAnchor
 		if m.site.MemoryMarks {
@@ -135,21 +138,9 @@ func (p *process) carryOut(effects *replica.Effects) {
 	for _, envelope := range effects.ToPeers {
 		m.site.Network.Send(m.Place, envelope)
 	}
-	for _, out := range effects.ToClients {
-		at, open := p.find(out.Connection)
-		if entries, lent := out.Message.(*wire.Entries); lent && (!open || m.site.Network.ByReference) {
-			entries.Settle()
-		}
-		if !open {
-			p.deliverWithin(out)
-			continue
-		}
-		stream := &p.clients[at].connection.ToClient
-		if stream.Send(out.Message); out.Close {
-			stream.Close()
-			p.clients[at].leave()
-			p.schedule()
-		}
+	p.reply(effects.ToClients)
+	if effects.ToFanout != nil {
+		p.giveOrders(effects.ToFanout)
 	}
 	for _, request := range effects.Spent {
 		if !request.ToTopic && !m.site.Network.ByReference { // A real machine uses such memory again.
@@ -164,6 +155,26 @@ func (p *process) carryOut(effects *replica.Effects) {
 	if effects.Halt != nil {
 		m.SetAnchor(m.Anchor())
 		p.exit(effects.Halt)
+	}
+}
+
+func (p *process) reply(replies []replica.ToClient) {
+	m := p.machine
+	for _, out := range replies {
+		at, open := p.find(out.Connection)
+		if entries, lent := out.Message.(*wire.Entries); lent && (!open || m.site.Network.ByReference) {
+			entries.Settle()
+		}
+		if !open {
+			p.deliverWithin(out)
+			continue
+		}
+		stream := &p.clients[at].connection.ToClient
+		if stream.Send(out.Message); out.Close {
+			stream.Close()
+			p.clients[at].leave()
+			p.schedule()
+		}
 	}
 }
 

@@ -37,6 +37,8 @@ func (m *Machine) RevertTo(image *Machine, leaps, isSignalled bool) {
 func (p *process) resumeFromImage() {
 	m := p.machine
 	p.alarm, p.busyUntil = m.site.Timeline.NewAlarm(p.round), 0
+	p.fanout.alarm = m.site.Timeline.NewAlarm(p.fanoutRound)
+	p.scheduleFanout()
 	p.frozen, p.parked = false, nil
 	for len(p.clients) > 0 {
 		p.clients[0].leave()

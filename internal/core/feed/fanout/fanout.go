@@ -1,0 +1,375 @@
+// Package fanout is the stage that sends new entries to the reads that are keeping up, which is nearly all of a node's
+// reading. It runs beside the replica and shares nothing with it, so that no number of readers delays an acknowledgement.
+//
+// It sees committed frames, and neither the state nor the index. The feed lends it a read once that has been sent the whole
+// log. It returns the read as soon as anything else is called for: the read lacks the credit for what has gathered, a stream
+// of its has been trimmed, or its topic has changed. The feed then goes on from the read's last message.
+package fanout
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/base/fair"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// One Flush serves only so many reads, so that orders are taken and messages leave while a crowd is being served.
+	flushReads = 64
+	// The stage reports each reportChunks that it sends, and waits while unnotedChunks have not been noted. Each read has
+	// credit of its own, so only that keeps it from burying a connection before it hears that the connection is clogged.
+	reportChunks, unnotedChunks = 4, 16
+	// A message is large, and its own cost is slight beside that of its bytes, if a chunk holds no more than this many.
+	largeMessagesPerChunk = 16
+	// Reads take turns. This many fit in the longest pause, and that bounds the rate of messages until there are more,
+	// while a few readers hardly wait at all.
+	turnsPerPause, leastTurns = 256, 16
+)
+
+// Config is the stage's sizes and times.
+type Config struct {
+	ChunkBytes int // About the largest message.
+	// Pause is the longest rest between messages to a read. It trades a little delay for far fewer messages when the log and
+	// the readers are busy, and costs nothing when they are not. See journal/fanout-stage.md.
+	Pause time.Duration
+}
+
+// Stage serves the reads that have been lent to it. Only one thread may call it.
+type Stage struct {
+	config    Config
+	now       time.Duration
+	end       wire.Index
+	stamp     Stamp
+	stampedAt time.Duration
+
+	reads    map[Loan]*read
+	streams  map[string]*stream
+	wholeLog *stream
+	// bounded has no batches. It wakes the reads of named streams that have an end, once the log reaches firstUntil.
+	bounded    *stream
+	firstUntil wire.Index
+
+	due      []*read
+	dueOrder fair.Order[*read]
+	// These are between messages, in the order that their pauses end. Those whose messages are large rest only briefly.
+	resting, napping []*read
+
+	unreported, unnoted int // Bytes.
+	messages            []Message
+	returned            []Returned
+	runs                []*run // Scratch space.
+}
+
+type read struct {
+	Read
+	fair.Ticket
+	subscriptions    []subscription
+	fed              []*subscription // Those that may have batches for it.
+	queued, returned bool
+	restUntil        time.Duration
+	bytes, batches   int64
+	proved           wire.Mark
+	nextProofAt      time.Duration
+}
+
+// New makes a stage.
+func New(config Config) *Stage {
+	return &Stage{
+		config: config, reads: make(map[Loan]*read), streams: make(map[string]*stream),
+		wholeLog: newStream(""), bounded: newStream(""), firstUntil: wire.Forever,
+	}
+}
+
+// Step takes in orders. A driver should step all that it has at hand, and then call Flush.
+func (s *Stage) Step(now time.Duration, orders *Orders) {
+	s.now, s.stamp, s.stampedAt = now, orders.Stamp, now
+	for _, order := range orders.List {
+		switch order := order.(type) {
+		case Committed:
+			s.spread(order.Frame)
+		case *Read:
+			s.borrow(order)
+		case Credit:
+			if r := s.reads[order.Loan]; r != nil {
+				r.Credit += int64(order.Bytes)
+			}
+		case Recall:
+			if r := s.reads[order.Loan]; r != nil {
+				s.giveBack(r)
+			}
+		case Noted:
+			s.unnoted -= order.Bytes
+		}
+	}
+}
+
+// Flush serves some of the reads that are due.
+func (s *Stage) Flush(now time.Duration) Effects {
+	s.now = now
+	clear(s.messages)
+	s.messages = s.messages[:0]
+	s.resting, s.napping = s.endRests(s.resting), s.endRests(s.napping)
+	for served := 0; served < flushReads && s.canServe(); served++ {
+		r := s.due[0]
+		s.due[0], s.due = nil, s.due[1:]
+		if r.queued = false; !r.returned {
+			s.serve(r)
+		}
+	}
+	return Effects{Messages: s.messages, Report: s.report(), WakeAt: s.wakeAt()}
+}
+
+func (s *Stage) canServe() bool {
+	return len(s.due) > 0 && s.unnoted < unnotedChunks*s.config.ChunkBytes
+}
+
+func (s *Stage) report() *Report {
+	if len(s.returned) == 0 && s.unreported < reportChunks*s.config.ChunkBytes {
+		return nil
+	}
+	report := &Report{Returned: s.returned}
+	if s.returned = nil; s.unreported >= reportChunks*s.config.ChunkBytes {
+		report.Bytes, s.unreported = s.unreported, 0
+	}
+	return report
+}
+
+func (s *Stage) wakeAt() time.Duration {
+	if s.canServe() {
+		return s.now
+	}
+	at := Never
+	if len(s.napping) > 0 {
+		at = s.napping[0].restUntil
+	}
+	if len(s.resting) > 0 {
+		at = min(at, s.resting[0].restUntil+s.config.Pause/32) // A little late, so that one waking serves many.
+	}
+	return at
+}
+
+func (s *Stage) borrow(lent *Read) {
+	assert.That(len(s.reads) == 0 || lent.End == s.end, "a read is lent where the stage's frames end")
+	s.end = lent.End
+	r := &read{Read: *lent, subscriptions: make([]subscription, 0, len(lent.Streams)+1)}
+	s.reads[r.Loan] = r
+	for _, name := range r.Streams {
+		if s.streams[name] == nil {
+			s.streams[name] = newStream(name)
+		}
+		r.subscribe(s.streams[name])
+	}
+	if len(r.Streams) == 0 {
+		r.subscribe(s.wholeLog)
+	} else if r.Until != wire.Forever {
+		r.subscribe(s.bounded)
+		s.firstUntil = min(s.firstUntil, r.Until)
+	}
+	s.rest(r, r.JustSent)
+}
+
+func (r *read) subscribe(to *stream) {
+	r.subscriptions = append(r.subscriptions, subscription{read: r})
+	to.join(&r.subscriptions[len(r.subscriptions)-1])
+}
+
+// giveBack drops what the read has yet to be sent. A queue that holds the read drops it when its turn comes.
+func (s *Stage) giveBack(r *read) {
+	for i := range r.subscriptions {
+		left := r.subscriptions[i].stream
+		if left.leave(&r.subscriptions[i]); len(left.subscriptions) == 0 {
+			delete(s.streams, left.name)
+		}
+	}
+	r.subscriptions, r.fed, r.returned = nil, nil, true
+	delete(s.reads, r.Loan)
+	s.returned = append(s.returned, Returned{Loan: r.Loan, Told: r.Told, Bytes: r.bytes, Batches: r.batches})
+}
+
+// spread gives a frame's batches to their streams.
+func (s *Stage) spread(frame wire.Frame) {
+	if len(s.reads) == 0 {
+		return
+	}
+	assert.That(frame.FirstIndex() == s.end, "the stage sees every frame while it has a read")
+	err := frame.Walk(s.spreadBatch, s.heed)
+	assert.That(err == nil, "a committed frame can be decoded")
+	if s.end = frame.EndIndex(); s.end >= s.firstUntil {
+		s.firstUntil = wire.Forever
+		s.wake(s.bounded)
+	}
+}
+
+func (s *Stage) spreadBatch(delivery wire.Delivery) {
+	if named := s.streams[delivery.Stream]; named != nil {
+		named.add(delivery)
+		s.wake(named)
+	}
+	if len(s.wholeLog.subscriptions) > 0 {
+		s.wholeLog.add(delivery)
+		s.wake(s.wholeLog)
+	}
+}
+
+// heed returns the reads that a command concerns, since only the state knows what it means for them.
+func (s *Stage) heed(command wire.Command) {
+	switch command := command.(type) {
+	case *wire.SetTopic: // A read of a topic is subscribed to partition 0, whose stream has the topic's name.
+		for changed := s.streams[command.Name]; changed != nil && len(changed.subscriptions) > 0; {
+			s.giveBack(changed.subscriptions[0].read)
+		}
+		for partition := range int(command.Trimmed) {
+			s.withhold(wire.PartitionStream(command.Name, partition))
+		}
+	case *wire.Trim:
+		s.withhold(command.Stream)
+	}
+}
+
+// withhold returns the reads that have yet to be sent entries of a stream that has been trimmed.
+func (s *Stage) withhold(name string) {
+	for _, trimmed := range [...]*stream{s.streams[name], s.wholeLog} {
+		for trimmed != nil && trimmed.awake > 0 {
+			s.giveBack(trimmed.subscriptions[0].read)
+		}
+	}
+}
+
+func (s *Stage) wake(grown *stream) {
+	for _, sub := range grown.subscriptions[grown.awake:] {
+		r := sub.read
+		if r.fed = append(r.fed, sub); !r.queued {
+			s.release(r)
+		}
+	}
+	grown.awake = len(grown.subscriptions)
+}
+
+// release takes a read that is in no queue, or has just left one, and queues it if it may have something to be sent.
+func (s *Stage) release(r *read) {
+	if r.queued = len(r.fed) > 0; r.queued {
+		s.due = s.dueOrder.Insert(s.due, r.User, r)
+	}
+}
+
+func (s *Stage) serve(r *read) {
+	batches, fits := s.gather(r)
+	entries := &wire.Entries{ID: r.ID, From: r.Told, Next: max(r.From, min(r.Until, s.end)), Until: r.Until, Clock: s.clock()}
+	if r.Stripe && len(batches) > 0 {
+		last := &batches[len(batches)-1]
+		entries.Next = max(entries.Next, last.Index+wire.Index(last.Batch.Count()))
+	}
+	switch {
+	case r.Filter != wire.Filter{}: // Other reads may share the list.
+		entries.Lend(slices.DeleteFunc(slices.Clone(batches), func(d wire.Delivery) bool { return !r.Filter.Takes(d.Stream) }))
+	case len(r.Streams) == 0:
+		entries.LendDensely(batches)
+	default:
+		entries.Lend(batches)
+	}
+	size := entries.Size()
+	if !fits || r.Credit <= 0 || int64(size) > r.Credit && entries.LentBatches() > 1 {
+		s.giveBack(r)
+		return
+	}
+	if size == 0 && !entries.Done() {
+		return
+	}
+	s.prove(r)
+	s.messages = append(s.messages, Message{r.Connection, entries})
+	r.From, r.Told, r.Credit = entries.Next, entries.Next, r.Credit-int64(size)
+	r.bytes, r.batches = r.bytes+int64(size), r.batches+int64(entries.LentBatches())
+	s.unreported, s.unnoted = s.unreported+size, s.unnoted+size
+	if entries.Done() {
+		s.giveBack(r)
+	} else {
+		s.rest(r, size)
+	}
+}
+
+// gather parks a read's subscriptions, and returns their batches that begin in its range, in the log's order. It reports
+// false if they are more than one message should hold.
+func (s *Stage) gather(r *read) (batches []wire.Delivery, fits bool) {
+	runs, bytes, count := s.runs[:0], 0, 0
+	for _, sub := range r.fed {
+		for unsent := sub.unsent; unsent != nil && len(unsent.batches) > 0 && bytes <= s.config.ChunkBytes; unsent = unsent.next {
+			runs, bytes, count = append(runs, unsent), bytes+unsent.bytes, count+len(unsent.batches)
+		}
+		if sub.stream.park(sub); sub.stream == s.bounded && r.Until > s.end {
+			s.firstUntil = min(s.firstUntil, r.Until)
+		}
+	}
+	merges := len(r.fed) > 1
+	r.fed, s.runs = r.fed[:0], runs
+	defer clear(runs)
+	switch {
+	case bytes > s.config.ChunkBytes:
+		return nil, false
+	case len(runs) == 1:
+		batches = runs[0].batches
+	default:
+		batches = make([]wire.Delivery, 0, count)
+		for _, unsent := range runs {
+			batches = append(batches, unsent.batches...)
+		}
+		if merges {
+			slices.SortFunc(batches, func(a, b wire.Delivery) int { return cmp.Compare(a.Index, b.Index) })
+		}
+	}
+	if r.Until == wire.Forever && !r.Stripe {
+		return batches, true
+	}
+	startingFrom := func(index wire.Index) int {
+		return sort.Search(len(batches), func(i int) bool { return batches[i].Index >= index })
+	}
+	return batches[startingFrom(r.From):startingFrom(r.Until)], true
+}
+
+func (s *Stage) clock() int64 {
+	if age := s.now - s.stampedAt; age < s.stamp.ClockLife {
+		return s.stamp.Clock + age.Milliseconds()
+	}
+	return 0
+}
+
+// prove puts a proof ahead of a read's message, if one is due, as the replica does for its own replies (replica/witness.go).
+func (s *Stage) prove(r *read) {
+	if !r.WantsProofs {
+		return
+	}
+	commit := s.stamp.Proof.Commit()
+	if commit != r.proved && (s.now >= r.nextProofAt || commit.Term != r.proved.Term) {
+		r.proved, r.nextProofAt = commit, s.now+s.stamp.ProofSpacing
+		s.messages = append(s.messages, Message{r.Connection, &wire.Committed{Proof: s.stamp.Proof}})
+	}
+}
+
+// rest holds back a read that has just been sent so many bytes.
+func (s *Stage) rest(r *read, sent int) {
+	pause := s.config.Pause
+	switch r.queued = sent > 0; {
+	case sent == 0:
+	case sent >= s.config.ChunkBytes/largeMessagesPerChunk:
+		// To wait longer would save next to nothing, and the burst that built up would take time to send.
+		r.restUntil = s.now + pause/8
+		s.napping = append(s.napping, r)
+	default:
+		turn := pause / turnsPerPause
+		if r.restUntil = s.now + leastTurns*turn; len(s.resting) > 0 {
+			r.restUntil = min(max(r.restUntil, s.resting[len(s.resting)-1].restUntil+turn), s.now+pause)
+		}
+		s.resting = append(s.resting, r)
+	}
+}
+
+func (s *Stage) endRests(queue []*read) []*read {
+	for len(queue) > 0 && queue[0].restUntil <= s.now {
+		s.release(queue[0])
+		queue[0], queue = nil, queue[1:]
+	}
+	return queue
+}
