@@ -13,6 +13,7 @@ const TimerSlop = 1500 * time.Microsecond
 // connections then shares their thread, and none of their memory has to move between processors' caches.
 type Chore struct {
 	poller *poller // Nil if it is done on the goroutine that runs it.
+	period time.Duration
 	rung   atomic.Bool
 	bell   chan struct{}
 	step   Step
@@ -22,8 +23,9 @@ type Chore struct {
 type Step func() (handled int, next time.Duration, more bool)
 
 // NewChore makes a chore for a group with a single poller and no other chore. The group may be nil.
-func NewChore(g *Group) *Chore {
-	c := &Chore{bell: make(chan struct{}, 1)}
+// While it is busy, its rounds are a period apart.
+func NewChore(g *Group, period time.Duration) *Chore {
+	c := &Chore{period: period, bell: make(chan struct{}, 1)}
 	if g != nil {
 		c.poller = g.choose()
 	}
@@ -49,7 +51,7 @@ func (c *Chore) Run(step Step) {
 		<-c.bell
 		return
 	}
-	pacer, timer := Pacer{Period: roundPeriod}, time.NewTimer(0)
+	pacer, timer := Pacer{Period: c.period}, time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		c.rung.Store(false)

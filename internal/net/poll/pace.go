@@ -3,7 +3,7 @@ package poll
 import "time"
 
 const (
-	// roundPeriod is how long a busy poller or chore lets work gather.
+	// roundPeriod is how long a busy poller lets work gather.
 	roundPeriod = 400 * time.Microsecond
 	// A loop is busy while it handles busyCount things in each busyWindow.
 	busyWindow = 2 * time.Millisecond

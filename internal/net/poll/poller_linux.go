@@ -126,7 +126,7 @@ func (p *poller) run() {
 		}
 		served := p.serveDue()
 		if chore := p.chore.Load(); chore != nil {
-			choreAt = chore.serve()
+			choreAt, pacer.Period = chore.serve(), chore.period
 			served += p.serveDue()
 		}
 		pollers.Since(began)

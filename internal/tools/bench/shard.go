@@ -81,7 +81,8 @@ func (s *shard) prefill(ctx context.Context) error {
 	s.repeat(ctx, func() (int, time.Duration, bool) {
 		for s.collect(); entries > 0 && s.bytes < prefillWindowBytes; {
 			count := min(entries, int64(s.group.EntriesPerAppend))
-			s.send(s.producers[s.weights.Draw(s.random)], arrival{s.run.now(), s.random.Uint64()}, int(count))
+			now := s.run.now()
+			s.send(s.producers[s.weights.Draw(s.random)], arrival{now, s.random.Uint64()}, int(count), now)
 			entries -= count
 		}
 		return 0, patience, s.bytes > 0 && s.failures == 0
@@ -158,31 +159,36 @@ func (s *shard) stop() {
 }
 
 func (s *shard) offer(p *producer, due time.Duration) {
-	s.lateness.Add(score.Sample{Due: due, Done: s.run.now(), Count: 1})
-	if next := (arrival{due, s.random.Uint64()}); len(p.backlog) == 0 && s.hasRoom(p) {
-		s.send(p, next, s.group.EntriesPerAppend)
+	now := s.run.now()
+	s.lateness.Add(score.Sample{Due: due, Done: now, Count: 1})
+	if next := (arrival{due, s.random.Uint64()}); len(p.backlog) == 0 && s.hasRoom(p, now) {
+		s.send(p, next, s.group.EntriesPerAppend, now)
 	} else {
 		p.backlog = append(p.backlog, next)
 	}
 }
 
 // hasRoom is false for good once patience has run out, so that a generator which is hopelessly behind still ends.
-func (s *shard) hasRoom(p *producer) bool {
-	return p.current.bytes < p.bufferBytes && s.run.now() < s.run.measured.Until+patience
+func (s *shard) hasRoom(p *producer, now time.Duration) bool {
+	return p.current.bytes < p.bufferBytes && now < s.run.measured.Until+patience
 }
 
 func (s *shard) sendBacklog(p *producer) {
-	for ; len(p.backlog) > 0 && s.hasRoom(p); p.backlog = p.backlog[1:] {
-		s.send(p, p.backlog[0], s.group.EntriesPerAppend)
+	for ; len(p.backlog) > 0; p.backlog = p.backlog[1:] {
+		now := s.run.now()
+		if !s.hasRoom(p, now) {
+			return
+		}
+		s.send(p, p.backlog[0], s.group.EntriesPerAppend, now)
 	}
 }
 
-func (s *shard) send(p *producer, next arrival, entries int) {
+func (s *shard) send(p *producer, next arrival, entries int, now time.Duration) {
 	s.contents.Seed(next.seed, 0)
 	due, random := next.due, rand.New(&s.contents)
 	c, records, used := p.current, s.records[:entries], 0
 	stream := s.run.streams[s.run.traffic.Draw(random)]
-	id := c.writer.Begin(s.run.now())
+	id := c.writer.Begin(now)
 	for i := range records {
 		size := int(s.group.Sizes[s.group.sizes.Draw(random)][0])
 		if used+size >= len(s.values) {
