@@ -18,10 +18,8 @@ func TestNoRequestCostsFarMoreThanItsBytes(t *testing.T) {
 	os.ReadDir("search") // For the cache again.
 	dir := t.TempDir()
 	program := filepath.Join(dir, "search")
-	build := exec.Command("go", "build", "-cover", "-covermode=atomic", "-coverpkg=tideline/...", "-o", program, "./search")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	}
+	t.Parallel()
+	goTool(t, "build", "-cover", "-covermode=atomic", "-coverpkg=tideline/...", "-o", program, "./search")
 	for _, door := range []string{"native", "kafka", "http"} {
 		t.Run(door, func(t *testing.T) {
 			t.Parallel()

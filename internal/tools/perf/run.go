@@ -59,6 +59,8 @@ type Options struct {
 	AlwaysProxy bool
 	// Progress, if set, is given a line for each virtual second. Notices is given what the nodes would log.
 	Progress, Notices io.Writer
+	// Measuring, if set, is called as the measured time begins and as it ends.
+	Measuring func(begins bool)
 }
 
 // run is one workload on one cluster.
@@ -264,6 +266,10 @@ func (r *run) offerLoad() {
 		for _, c := range g.consumers {
 			c.begin()
 		}
+	}
+	if tell := r.options.Measuring; tell != nil {
+		r.clock.At(r.measured.From, func() { tell(true) })
+		r.clock.At(r.measured.Until, func() { tell(false) })
 	}
 	r.planFaults()
 	r.startWatching()
