@@ -1011,3 +1011,8 @@ Nobody else has checked this yet.
 | change | why |
 | --- | --- |
 | The simulator's checks of credit and of trims judge the stage's messages as of the orders that it has taken (`sim/fanout.go`) | The stage is another thread, so it hears of a `Cancel` or a trim a little after the replica. It may send nothing to such a read from the round in which it hears. The replica's own messages are judged as before. |
+## A majority of an outgrown membership
+
+The simulator's `mayWait` held a strict cluster to promise 5 if those who could prove that they were current were a majority of *any* membership that some replica might still go by.
+Just after a fourth voter was added, two of the old three passed for one. The table of restarts asks for a majority of the voters, so the check now goes by the committed membership.
+The wait must still end when all is healed, or by `resume`. The scenario is `half-of-four-after-a-reboot`.

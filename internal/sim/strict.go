@@ -67,7 +67,8 @@ func (w *world) mayWait() bool {
 	if w.joining()|w.leaving() != 0 { // Nobody knows what a majority is.
 		return members&^w.rescued != 0 && current != w.rescued
 	}
-	return members&^w.rescued != 0 && !w.ledger.IsMajority(current)
+	voters := w.ledger.Voters()
+	return members&^w.rescued != 0 && (current&voters).Count() < voters.Majority()
 }
 
 func (w *world) isStrict(id wire.NodeID) bool {
