@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tideline/client"
+	"tideline/internal/net/socket"
 	"tideline/internal/tools/local"
 )
 
@@ -17,11 +18,13 @@ import (
 type connection struct {
 	config client.Config
 	credentials
+	context     string
 	trustRelays bool
 }
 
 func (c *connection) addFlags(command *cobra.Command, timeoutHelp string) {
-	command.Flags().StringSliceVar(&c.config.Addrs, "addr", nil, "some replicas, as host:port,host:port (default: TIDELINE_ADDR, or those of 'tideline dev')")
+	command.Flags().StringSliceVar(&c.config.Addrs, "addr", nil, "some replicas, as host:port,host:port (default: TIDELINE_ADDR, the current context, or those of 'tideline dev')")
+	command.Flags().StringVar(&c.context, "context", "", "the saved context to use: see 'tideline context'")
 	command.Flags().DurationVar(&c.config.Timeout, "timeout", 10*time.Second, timeoutHelp)
 	c.credentials.addFlags(command)
 	// Lets a command use and show the relays. Off, since a relay may be less well guarded than the password. Use it if yours
@@ -31,18 +34,14 @@ func (c *connection) addFlags(command *cobra.Command, timeoutHelp string) {
 
 // with runs some work with a client, and gives its error an exit code and advice.
 func (c *connection) with(work func(*client.Client) error) error {
-	if c.config.Addrs == nil { // An empty --addr is more likely a forgotten variable than a wish for another cluster.
-		c.config.Addrs = defaultAddrs()
-	}
+	proof, err := c.resolve()
 	switch {
+	case err != nil:
+		return err
 	case len(c.config.Addrs) == 0:
 		return usageErrorf("--addr is empty: give the address of one or more replicas, as host:port,host:port")
 	case c.config.Timeout <= 0:
 		return usageErrorf("--timeout must be more than zero")
-	}
-	proof, err := c.credentials.load()
-	if err != nil {
-		return err
 	}
 	c.config.TLS, c.config.User, c.config.Password = proof.TLS, proof.User, proof.Password
 	c.config.AvoidRelays = proof.Password != "" && !c.trustRelays
@@ -52,6 +51,24 @@ func (c *connection) with(work func(*client.Client) error) error {
 	}
 	defer log.Close()
 	return explain(work(log))
+}
+
+// resolve fills in what the flags leave out, from a context or else from the environment.
+func (c *connection) resolve() (socket.Credentials, error) {
+	hasAddr := c.config.Addrs != nil // An empty --addr is more likely a forgotten variable than a wish for another cluster.
+	saved, err := chooseContext(c.context, hasAddr)
+	switch {
+	case err != nil:
+		return socket.Credentials{}, err
+	case saved == nil:
+		if !hasAddr {
+			c.config.Addrs = defaultAddrs()
+		}
+		return c.load()
+	case !hasAddr:
+		c.config.Addrs = saved.Addrs
+	}
+	return c.or(credentials{saved.Authority, saved.User, saved.PasswordFile}).read("")
 }
 
 // defaultAddrs are those in the environment, or else a majority of the replicas that "tideline dev" starts.

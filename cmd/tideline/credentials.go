@@ -18,26 +18,35 @@ type credentials struct{ authority, user, passwordFile string }
 
 func (c *credentials) addFlags(command *cobra.Command) {
 	flags := command.Flags()
-	// These, or their variables, turn on TLS and a login. Unset, since a cluster without security speaks no TLS. Set them for
-	// one that has it. The gain was not measured. See journal/security.md.
 	flags.StringVar(&c.authority, "ca", "", "use TLS, and trust this authority, such as ca.crt (or set TIDELINE_CA)")
 	flags.StringVar(&c.user, "user", "", "log in as this user (or set TIDELINE_USER)")
 	flags.StringVar(&c.passwordFile, "password-file", "",
 		"a file with the user's password (or set TIDELINE_PASSWORD_FILE, or TIDELINE_PASSWORD)")
 }
 
-func (c *credentials) load() (loaded socket.Credentials, err error) {
-	loaded.User, loaded.Password = cmp.Or(c.user, os.Getenv("TIDELINE_USER")), os.Getenv("TIDELINE_PASSWORD")
-	if path := cmp.Or(c.passwordFile, os.Getenv("TIDELINE_PASSWORD_FILE")); path != "" {
-		text, err := os.ReadFile(path)
+// load takes from the environment what the flags leave out.
+func (c credentials) load() (socket.Credentials, error) {
+	return c.or(credentials{os.Getenv("TIDELINE_CA"), os.Getenv("TIDELINE_USER"), os.Getenv("TIDELINE_PASSWORD_FILE")}).
+		read(os.Getenv("TIDELINE_PASSWORD"))
+}
+
+func (c credentials) or(other credentials) credentials {
+	return credentials{cmp.Or(c.authority, other.authority), cmp.Or(c.user, other.user), cmp.Or(c.passwordFile, other.passwordFile)}
+}
+
+// read opens the files. The password is for when no file has one.
+func (c credentials) read(password string) (loaded socket.Credentials, err error) {
+	loaded.User, loaded.Password = c.user, password
+	if c.passwordFile != "" {
+		text, err := os.ReadFile(c.passwordFile)
 		if err != nil {
 			// The path is left out, in case it is the password itself.
 			return loaded, usageErrorf("cannot read the password file: %v", errors.Unwrap(err))
 		}
 		loaded.Password = strings.TrimRight(string(text), "\r\n")
 	}
-	if path := cmp.Or(c.authority, os.Getenv("TIDELINE_CA")); path != "" {
-		if loaded.TLS, err = security.Trusting(path); err != nil {
+	if c.authority != "" {
+		if loaded.TLS, err = security.Trusting(c.authority); err != nil {
 			return loaded, usageErrorf("--ca: %v", err)
 		}
 	}

@@ -212,6 +212,7 @@ and its admin.password has every right. Neither belongs on the hosts.
 3. Look at the cluster from here:
      export TIDELINE_CA=%[2]s/ca.crt TIDELINE_USER=admin TIDELINE_PASSWORD_FILE=%[2]s/admin.password
      tideline status --addr %[4]s
+   'tideline context add' saves those four under a name.
 
 4. Give each service a user of its own, and copy users.toml to the hosts again:
      tideline user add billing --file %[2]s/users.toml --append invoices. --read orders.

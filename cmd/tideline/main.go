@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newAddHostCommand(),
 		newCertifyCommand(),
 		newUserCommand(),
+		newContextCommand(),
 		newServeCommand(),
 		newWatchdogCommand(),
 		newFoundCommand(), newMarkArchiveCommand(),
