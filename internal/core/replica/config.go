@@ -113,6 +113,7 @@ type Limits struct {
 	ChunkBytes        int // One message of a snapshot, of old log, or of entries for a reader.
 	ConvoyReads       int // The fewest reads, waiting for the same part of the disk, that it is read whole for.
 	ServedFetches     int // Requests for old log that are read at once. Relays may take half of them.
+	UploadBytes       int // Segments that one replica uploads at once, which it holds in memory. It may always have two.
 	MissingRanges     int // Stretches of missing log that are told apart, up to store.MaxRanges. The rest are joined.
 	IndexFanout       int // Postings in one block of a stream's index.
 	LoosePostings     int // Postings held in memory, beyond three for each stream, before they are written out early.
@@ -152,6 +153,7 @@ func DefaultLimits() Limits {
 		ChunkBytes:        1 << 20,
 		ConvoyReads:       4,
 		ServedFetches:     8,
+		UploadBytes:       320 << 20,
 		MissingRanges:     store.MaxRanges,
 		IndexFanout:       128,
 		LoosePostings:     256 << 10,

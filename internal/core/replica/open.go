@@ -105,8 +105,8 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Node:    config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, CacheBytes: limits.CacheBytes, StrictRecovery: config.StrictRecovery,
 		CheckpointBytes: limits.CheckpointBytes, ChunkBytes: limits.ChunkBytes, ServedFetches: limits.ServedFetches,
-		StateQuota: int(config.Quotas.TotalBytes),
-		Retry:      timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
+		StateQuota: int(config.Quotas.TotalBytes), UploadBytes: limits.UploadBytes,
+		Retry: timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
 		ReserveAtStart: config.ReserveAtStart, RationShortLog: config.RationShortLog, SealAfter: config.SealAfter,
 	}, upkeep.Parts{
 		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random,

@@ -65,12 +65,12 @@ func openBucket(settings config.S3, patience patience) (store.Archive, error) {
 }
 
 func (b *bucket) Put(name string, parts ...[]byte) error {
-	data := slices.Concat(parts...)
+	data := readParts(parts)
 	ctx, progress := b.patience.untilSilent()
 	defer progress.end()
 	// One request, because an upload in parts that is interrupted leaves them behind.
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true, Progress: progress}
-	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, data, data.Size(), options)
 	return b.explain(name, err)
 }
 

@@ -58,5 +58,7 @@ func newTransport(secure bool) (*http.Transport, error) {
 		})
 	}}
 	transport.DialContext = dialer.DialContext
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // Requests come in bursts, and a new connection costs round trips.
+	transport.WriteBufferSize = unsentBytes
 	return transport, nil
 }

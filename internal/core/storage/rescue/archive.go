@@ -153,10 +153,17 @@ func (s *shelf) has(name string) bool {
 	return found
 }
 
-func (s *shelf) hasCopy(stateName string) bool {
-	at, _ := slices.BinarySearch(s.names, stateName+"-")
-	return at < len(s.names) && strings.HasPrefix(s.names[at], stateName+"-")
+// under is the names that start with a prefix.
+func (s *shelf) under(prefix string) []string {
+	from, _ := slices.BinarySearch(s.names, prefix)
+	to := from
+	for to < len(s.names) && strings.HasPrefix(s.names[to], prefix) {
+		to++
+	}
+	return s.names[from:to]
 }
+
+func (s *shelf) hasCopy(stateName string) bool { return len(s.under(stateName+"-")) > 0 }
 
 func (s *shelf) hasSegment(segment wire.Segment) bool {
 	return segment < s.limit && s.has(store.ArchiveName(s.lineage, segment))

@@ -329,13 +329,17 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor, trustUnchecked b
 // hashesRecordedBeyond is what the few archived segments after each hole say of the hashes of earlier ones.
 func (s *shelf) hashesRecordedBeyond(log *state.State) (map[wire.Segment]wire.Hash, error) {
 	recorded := map[wire.Segment]wire.Hash{}
-	for segment, end, near := log.Deleted, s.end(), wire.Segment(0); segment < end; segment++ {
+	var hole, near wire.Segment
+	for segment, end := log.Deleted, s.end(); segment < end; segment++ {
 		if !s.hasSegment(segment) {
-			near = segment + 1 + 2*store.UploadsAhead
+			hole, near = segment, segment+1+2*store.UploadsAhead
 			continue
 		}
 		if segment >= near {
 			continue
+		}
+		if s.archivedBefore(segment) <= hole { // It went up beside the hole, so the record comes later.
+			near = max(near, segment+2+store.UploadsAhead)
 		}
 		frames, err := s.readSegment(segment, log.GivenUp, func(wire.Frame) bool { return true })
 		if err != nil && !errors.Is(err, store.ErrDamaged) {
@@ -442,14 +446,31 @@ func (s *shelf) findHoles(salvage *Salvage) error {
 				"Add another survivor with --with, or, if no machine was ever rolled back or reverted, add --trust-unchecked", segment)
 		}
 	}
-	// Segments are uploaded a few at a time, so a crash can leave a few beyond the first that is absent.
-	tooFar := max(log.Archived+store.UploadsAhead, kept.Segment())
-	if end := s.end(); end > tooFar {
-		salvage.damaged("the archive has segments up to %d, which are of no use without segment %d", end-1, log.Archived)
-	} else if list := store.HashesName(s.lineage, hashtree.Above(tooFar, 0)); tooFar < s.limit && s.has(list) {
-		salvage.damaged("the archive has %s, so it once had segment %d, before which its log now ends", list, log.Archived)
-	}
+	s.findLostEnd(salvage, kept.Segment())
 	return s.checkHashesAround(salvage, neighbours)
+}
+
+// findLostEnd looks for an object that proves the first absent segment to have been archived. A crash alone leaves others beyond it.
+func (s *shelf) findLostEnd(salvage *Salvage, kept wire.Segment) {
+	absent, end := salvage.State.Archived, s.end()
+	from := max(absent+store.UploadsAhead, kept)
+	for segment := end; segment > from; segment-- {
+		if s.hasSegment(segment-1) && s.archivedBefore(segment-1) > absent {
+			salvage.damaged("the archive has segments up to %d, which are of no use without segment %d", end-1, absent)
+			return
+		}
+	}
+	for segment := from; segment <= from+store.MostUploadsAhead && segment < s.limit; segment++ {
+		if list := store.HashesName(s.lineage, hashtree.Above(segment, 0)); s.has(list) && s.archivedBefore(segment) > absent {
+			salvage.damaged("the archive has %s, so it once had segment %d, before which its log now ends", list, absent)
+			return
+		}
+	}
+}
+
+// archivedBefore is how far the log had been archived when a segment went up.
+func (s *shelf) archivedBefore(segment wire.Segment) wire.Segment {
+	return store.ArchivedBefore(segment, s.under(store.AheadPrefix(s.lineage, segment)))
 }
 
 // checkHashesAround looks for whole segments whose page of hashes went with a hole. No replica would accept them.

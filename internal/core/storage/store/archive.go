@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tideline/internal/core/storage/hashtree"
 	"tideline/internal/core/wire"
@@ -14,9 +15,6 @@ import (
 func ArchiveName(history wire.History, segment wire.Segment) string {
 	return history.ReignEnding((segment + 1).Start()).Cluster.String() + "/" + SegmentName(segment)
 }
-
-// UploadsAhead is how many segments may be on their way to the archive at once. They can arrive in any order.
-const UploadsAhead = 3
 
 // StateSuffix ends the name of every state in the archive.
 const StateSuffix = ".state"
@@ -82,6 +80,8 @@ type Upload struct {
 	ID      wire.ArchiveID
 	// Hashes is the state's. Its tree must end at the segment if that is new to the archive and finishes a page.
 	Hashes hashtree.Forest
+	// Ahead is how many segments before this one the log had yet to record as archived.
+	Ahead wire.Segment
 	// Mending says that the log already records the segment as archived.
 	Mending bool
 	// GivenUp is the parts of the log that are left out. The object has zeros there.
@@ -110,16 +110,14 @@ func (u Upload) Run(devices Devices) (wire.ArchivedSegment, error) {
 	if err := CheckIdentity(devices.Archive, u.ID); err != nil {
 		return record, err
 	}
-	for _, o := range objects {
+	return record, devices.together(len(objects), func(i int) error {
+		o := objects[i]
 		last, err := readObject(devices.Archive, o.name, int64(o.content.Bytes())-1, 1)
 		if err == nil && len(last) == 0 {
 			err = fmt.Errorf("%s was written, and is no longer there: was the archive mounted all the while?", o.name)
 		}
-		if err != nil {
-			return record, err
-		}
-	}
-	return record, nil
+		return err
+	})
 }
 
 // RunUnidentified is Run for a rescue, which takes the archive that it is given. The new cluster adopts one for itself.
@@ -130,67 +128,71 @@ func (u Upload) RunUnidentified(devices Devices) (wire.ArchivedSegment, error) {
 
 func (u Upload) put(devices Devices) (wire.ArchivedSegment, []object, error) {
 	record := wire.ArchivedSegment{Segment: u.Segment}
-	frames, err := u.readFrames(devices.Disk)
+	var segment Parts
+	var list []byte
+	err := devices.together(2, func(task int) (err error) {
+		if task == 1 {
+			return u.noteAhead(devices.Archive)
+		}
+		if segment, err = u.checkedObject(devices); err == nil {
+			list = blockListOf(segment)
+		}
+		return err
+	})
 	if err != nil {
 		return record, nil, err
 	}
-	if !u.Mending {
-		if err := u.checkNoLastCopy(devices.Archive); err != nil {
-			return record, nil, err
-		}
-		if err := u.checkSameLog(devices.Archive, frames); err != nil {
-			return record, nil, err
-		}
-	}
-	segment := objectOf(frames)
-	list := blockListOf(segment)
 	record.Hash = wire.HashOf(list)
 
 	// The segment goes last, so that a restore which finds it also finds what goes with it.
-	objects, err := signaturesOf(devices, ArchiveName(u.History, u.Segment), record.Hash)
+	first, err := signaturesOf(devices, ArchiveName(u.History, u.Segment), record.Hash)
 	if err != nil {
 		return record, nil, err
 	}
+	first = append(first, object{HashesName(u.History, hashtree.Above(u.Segment, 0)), Parts{list}})
+	if !u.Mending && hashtree.FinishesPage(u.Segment) {
+		for _, page := range u.Hashes.Add(u.Segment, record.Hash) {
+			first = append(first, object{HashesName(u.History, page.Node), Parts{page.Data}})
+		}
+	}
+	var stages [][]object
 	if u.State != nil {
 		record.StateHash = wire.HashOf(u.State)
 		record.StateEnd = u.StateEnd
-		states, err := u.stateObjects(devices, record.StateHash)
-		if err != nil {
+		if stages, err = u.stateStages(devices, record.StateHash); err != nil {
 			return record, nil, err
 		}
-		objects = append(objects, states...)
 	}
-	objects = append(objects, object{HashesName(u.History, hashtree.Above(u.Segment, 0)), Parts{list}})
-	if !u.Mending && hashtree.FinishesPage(u.Segment) {
-		for _, page := range u.Hashes.Add(u.Segment, record.Hash) {
-			objects = append(objects, object{HashesName(u.History, page.Node), Parts{page.Data}})
-		}
-	}
-	objects = append(objects, object{ArchiveName(u.History, u.Segment), segment})
-	return record, objects, putAll(devices.Archive, objects, u.ChunkBytes)
+	stages = append(stages, first, []object{{ArchiveName(u.History, u.Segment), segment}})
+	return record, slices.Concat(stages...), putAll(devices, u.ChunkBytes, stages...)
 }
 
-func (u Upload) stateObjects(devices Devices, hash wire.Hash) ([]object, error) {
+// checkedObject returns the segment's object, unless storing it would destroy what the archive has under its name.
+func (u Upload) checkedObject(devices Devices) (Parts, error) {
+	frames, err := u.readFrames(devices.Disk)
+	if err != nil {
+		return nil, err
+	}
+	if !u.Mending {
+		if err := u.checkNoLastCopy(devices.Archive); err != nil {
+			return nil, err
+		}
+		if err := u.checkSameLog(devices.Archive, frames); err != nil {
+			return nil, err
+		}
+	}
+	return objectOf(frames), nil
+}
+
+// stateStages puts a state's signature and second copy ahead of it.
+func (u Upload) stateStages(devices Devices, hash wire.Hash) ([][]object, error) {
 	name := StateNameAt(u.History, u.StateEnd)
-	objects, err := signaturesOf(devices, name, hash)
+	signatures, err := signaturesOf(devices, name, hash)
+	stages := [][]object{signatures}
 	if u.History.MayBeUpgraded() || u.StateIsNeeded {
-		objects = append(objects, object{StateCopyName(name, hash), Parts{u.State}})
+		stages = append(stages, []object{{StateCopyName(name, hash), Parts{u.State}}})
 	}
-	return append(objects, object{name, Parts{u.State}}), err
-}
-
-func putAll(archive Archive, objects []object, chunkBytes int) error {
-	for _, o := range objects {
-		if err := PutVerified(archive, o.name, chunkBytes, o.content...); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-type object struct {
-	name    string
-	content Parts
+	return append(stages, []object{{name, Parts{u.State}}}), err
 }
 
 // objectOf lays out the frames of a segment at their positions. It is never empty, which would look like absence.
@@ -308,42 +310,4 @@ func (u Upload) checkSameLog(archive Archive, ours []wire.Frame) error {
 		}
 	}
 	return nil
-}
-
-// PutVerified stores an object unless the archive has it already, and reads it back.
-func PutVerified(archive Archive, name string, chunkBytes int, object ...[]byte) error {
-	err := compare(archive, name, object, chunkBytes)
-	if err == nil {
-		err = archive.Sync(name)
-	}
-	for tries := 0; tries < 3 && errors.Is(err, ErrDamaged); tries++ {
-		if err = archive.Put(name, object...); err == nil {
-			err = compare(archive, name, object, chunkBytes)
-		}
-	}
-	return err
-}
-
-func compare(archive Archive, name string, object Parts, chunkBytes int) error {
-	at := int64(0)
-	for want := range object.Steps(func() int { return chunkBytes }) {
-		got, err := readObject(archive, name, at, want.Bytes())
-		if err != nil {
-			return err
-		}
-		if !want.Equal(got) {
-			return fmt.Errorf("%w: the archive's %s reads back differently", ErrDamaged, name)
-		}
-		at += int64(len(got))
-	}
-	return nil
-}
-
-// readObject treats an object that is absent like one that is too short, and one that its device cannot read as damaged.
-func readObject(archive Archive, name string, offset int64, length int) ([]byte, error) {
-	data, err := orEmpty(archive.Get(name, offset, length))
-	if errors.Is(err, ErrUnreadable) {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	return data, err
 }

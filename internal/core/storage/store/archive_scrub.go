@@ -56,11 +56,11 @@ func CheckState(archive Archive, name string, hash wire.Hash) (found []byte, err
 // PutState uploads the state alone, and returns what the log should record.
 func (u Upload) PutState(devices Devices) (wire.ArchivedState, error) {
 	record := wire.ArchivedState{End: u.StateEnd, Hash: wire.HashOf(u.State)}
-	objects, err := u.stateObjects(devices, record.Hash)
+	stages, err := u.stateStages(devices, record.Hash)
 	if err != nil {
 		return record, err
 	}
-	return record, putAll(devices.Archive, objects, u.ChunkBytes)
+	return record, putAll(devices, u.ChunkBytes, stages...)
 }
 
 // ErrNoCopy reports a frame that is whole neither on a disk nor in the archive.
@@ -96,5 +96,5 @@ func (r *ArchiveReader) MendFrom(devices Devices, holdings Holdings, segment wir
 		}
 		objects = append(objects, object{HashesName(r.History, hashtree.Above(segment, 0)), Parts{list}})
 	}
-	return putAll(devices.Archive, objects, chunkBytes)
+	return putAll(devices, chunkBytes, objects)
 }

@@ -37,7 +37,7 @@ func (u Upload) putBlockList(devices Devices, hasOwnCopy bool) (wire.Hash, error
 	if hasOwnCopy {
 		err = PutVerified(devices.Archive, name, u.ChunkBytes, segment...)
 	} else {
-		err = compare(devices.Archive, name, segment, u.ChunkBytes)
+		err = object{name, segment}.compare(devices, u.ChunkBytes)
 	}
 	if err != nil {
 		return wire.Hash{}, err

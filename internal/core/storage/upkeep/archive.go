@@ -14,12 +14,6 @@ import (
 )
 
 const (
-	maxOrders  = store.UploadsAhead
-	maxUploads = 2
-	// orderPatience is how long one replica gets to upload a segment, in retries.
-	orderPatience = 300
-	// While more than backlogChunks are uncommitted, the uploads of up to mostPutOff segments can wait.
-	backlogChunks, mostPutOff = 16, 32
 	// The archive gets a state every leastStateStride segments, or less often if the state is so large that it would
 	// take more than one byte there for each logPerStateByte of log.
 	leastStateStride, logPerStateByte = 16, 64
@@ -45,16 +39,6 @@ type archiving struct {
 
 	hashCache       store.HashCache
 	restoringHashes bool // A job is putting a rebuilt hash object back.
-}
-
-type order struct {
-	segment  wire.Segment
-	to       wire.NodeID // 0 while it is nobody's.
-	verified bool
-	record   wire.ArchivedSegment // Set once it is verified.
-	givenAt  time.Duration
-	heardAt  time.Duration
-	remindAt time.Duration
 }
 
 // Commands is what the leader should record about old segments now.
@@ -85,43 +69,6 @@ func (u *Upkeep) forgetEarlierTerms() {
 	}
 }
 
-func (u *Upkeep) orderUploads() {
-	a := &u.archiving
-	if !u.Node.Accepting() {
-		return
-	}
-	if a.term != u.Node.Term() {
-		a.term, a.orders = u.Node.Term(), nil
-		a.recordedArchived, a.recordedDeleted = max(u.State.Archived, u.State.Deleted), u.State.Deleted
-		u.forgetEarlierTerms()
-		u.deletion.proposed = u.State.Consents
-	}
-	for u.State.ArchiveID != 0 && len(a.orders) < maxOrders {
-		next := a.recordedArchived + wire.Segment(len(a.orders))
-		if next >= u.State.Mark.End.Segment() || !u.readyToUpload(next) || u.uploadCanWait(next) {
-			break
-		}
-		a.orders = append(a.orders, &order{segment: next})
-	}
-	for _, o := range a.orders {
-		if o.verified || u.now < o.remindAt {
-			continue
-		}
-		if o.to == 0 || u.now-o.heardAt > 4*u.config.Retry || u.now-o.givenAt > orderPatience*u.config.Retry {
-			// The leader takes a turn only after a follower has failed, or if it is alone.
-			candidates := u.Node.InTouch()
-			if o.givenAt != 0 || len(candidates) == 0 {
-				candidates = append(candidates, u.config.Node)
-			}
-			a.turn++
-			o.to, o.givenAt, o.heardAt = candidates[a.turn%len(candidates)], u.now, u.now
-		}
-		// An order can overtake the commit that it depends on, so the first reminders come soon.
-		o.remindAt = u.now + min(max(u.now-o.givenAt, u.config.Retry/32), u.config.Retry/4)
-		u.tell(o.to, &wire.ArchiveOrder{Segment: o.segment})
-	}
-}
-
 // nextToArchive is the first segment that the committed log has neither archived nor deleted.
 func (u *Upkeep) nextToArchive() wire.Segment { return max(u.State.Archived, u.State.Deleted) }
 
@@ -140,35 +87,7 @@ func (u *Upkeep) folderIsUnchecked(segment wire.Segment) bool {
 // hash tree needs the hashes before its own.
 func (u *Upkeep) readyToUpload(segment wire.Segment) bool {
 	mustFollow := u.folderIsUnchecked(segment) || hashtree.FinishesPage(segment)
-	return !mustFollow || segment <= u.nextToArchive()
-}
-
-// uploadCanWait leaves the disks and the network to a backlog of appends, for as long as the archive stays well ahead of
-// what the replicas want to drop.
-func (u *Upkeep) uploadCanWait(segment wire.Segment) bool {
-	if _, uncommitted := u.Node.Log().Uncommitted(); uncommitted > backlogChunks*u.config.ChunkBytes {
-		u.archiving.pressedUntil = u.now + u.config.Retry
-	}
-	slack := int64(mostPutOff)
-	if u.config.RetainBytes > 0 {
-		slack = min(slack, u.config.RetainBytes/int64(u.config.SegmentBytes)*3/4)
-	}
-	return u.now < u.archiving.pressedUntil && !u.Node.OutOfRoom() && int64(u.State.Mark.End.Segment()-segment) < slack
-}
-
-func (u *Upkeep) receiveReport(from wire.NodeID, report *wire.ArchiveReport) {
-	for _, o := range u.archiving.orders {
-		switch {
-		case o.segment != report.Segment:
-		case report.Verified:
-			o.verified = true
-			o.record = report.ArchivedSegment
-		case from == o.to && report.Failed:
-			o.to, o.remindAt = 0, u.now+u.config.Retry
-		case from == o.to:
-			o.heardAt = u.now
-		}
-	}
+	return segment <= u.nextToArchive() || !mustFollow && segment-u.nextToArchive() < store.MostUploadsAhead
 }
 
 // receiveOrder starts an upload, or says how it is going. A replica that is not ready stays silent, and is either ready
@@ -185,7 +104,7 @@ func (u *Upkeep) receiveOrder(from wire.NodeID, segment wire.Segment) {
 	case !u.config.HasArchive || segment < u.Store.Manifest().First || u.missing().Overlaps(store.WholeSegment(segment)):
 		report.Failed = true
 		u.tell(from, report)
-	case segment < u.settled().Segment() && len(a.uploading) < maxUploads && u.readyToUpload(segment) && u.State.ArchiveID != 0:
+	case segment < u.settled().Segment() && len(a.uploading) < u.maxUploads() && u.readyToUpload(segment) && u.State.ArchiveID != 0:
 		u.upload(from, segment)
 	}
 }
@@ -193,7 +112,7 @@ func (u *Upkeep) receiveOrder(from wire.NodeID, segment wire.Segment) {
 func (u *Upkeep) uploadOf(segment wire.Segment) store.Upload {
 	return store.Upload{
 		Segment: segment, History: u.State.History, ID: u.State.ArchiveID, Hashes: u.State.Hashes, ChunkBytes: 4 * u.config.ChunkBytes,
-		Mending: segment < u.State.Archived, GivenUp: u.State.GivenUp,
+		Mending: segment < u.State.Archived, GivenUp: u.State.GivenUp, Ahead: segment - min(segment, u.nextToArchive()),
 	}
 }
 
@@ -223,7 +142,7 @@ func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 		return upload.Run(devices)
 	}, func(record wire.ArchivedSegment, err error) {
 		if u.finishUpload(segment, err); err == nil {
-			a.verified = append(a.verified[max(0, len(a.verified)-maxOrders):], record)
+			a.verified = append(a.verified[max(0, len(a.verified)-store.MostUploadsAhead):], record)
 		}
 		u.tell(orderedBy, &wire.ArchiveReport{ArchivedSegment: record, Verified: err == nil, Failed: err != nil})
 	})

@@ -13,9 +13,12 @@ import (
 
 const (
 	// A replica works on the checkWindow oldest segments that it wants to drop, with up to maxChecks jobs.
-	checkWindow, maxChecks = 16, 4
-	// turnPatience is how long a replica waits for the one whose turn it is to read a segment back, in retries.
-	turnPatience = 6
+	checkWindow, maxChecks = 32, 6
+	// checkChunks is the size of one read of a check, in chunks.
+	checkChunks = 16
+	// turnPatience is how long a replica waits for the one whose turn it is to read a segment back, in retries. It waits
+	// for turnReads of its own reads if that is longer, or a distant archive would have every replica read everything.
+	turnPatience, turnReads = 6, 3
 	// checkLife is how long a check is believed, in retries.
 	checkLife = 100
 )
@@ -24,9 +27,10 @@ const (
 // then, in the uploader's archive. So a replica drops a segment only once it finds the object in an archive with the
 // cluster's marker, and some replica has just read all of it back. They take turns at that, and tell each other.
 type dropping struct {
-	pending []*pendingDrop // For consecutive segments, from the oldest on the disk.
-	running int
-	vouched []vouch // The latest that other replicas have read back.
+	pending  []*pendingDrop // For consecutive segments, from the oldest on the disk.
+	running  int
+	readTime time.Duration // How long the last read of a whole segment took.
+	vouched  []vouch       // The latest that other replicas have read back.
 	// checkedFrom follows the last segment that this run passed over without having it. The scrubber sees to those.
 	checkedFrom wire.Segment
 	// unsaved is from the latest snapshot that the disk had no room for, or that was only read.
@@ -179,14 +183,18 @@ func (u *Upkeep) held(segment wire.Segment) store.Ranges {
 	return held
 }
 
-// checkWhenDue leaves the reading to the replica whose turn it is, unless that takes too long or there is a backlog.
+// checkWhenDue leaves the reading to the replica whose turn it is, unless that takes too long.
 func (u *Upkeep) checkWhenDue(p *pendingDrop, backlog bool) {
 	d := &u.dropping
 	if p.busy || d.running >= maxChecks || u.now < p.retryAt || u.now < p.passedUntil {
 		return
 	}
 	vouched := slices.ContainsFunc(d.vouched, func(v vouch) bool { return v.segment == p.segment && u.now < v.until })
-	isDue := backlog || p.failed || u.now-p.since >= turnPatience*u.config.Retry || u.isOwnTurn(p.segment)
+	patience := turnReads * d.readTime
+	if !backlog {
+		patience = max(patience, turnPatience*u.config.Retry)
+	}
+	isDue := p.failed || u.now-p.since >= patience || u.isOwnTurn(p.segment)
 	switch {
 	case !u.config.HasArchive:
 		p.failed, p.retryAt = true, u.now+complaintPause*u.config.Retry
@@ -213,10 +221,11 @@ func (u *Upkeep) isOwnTurn(segment wire.Segment) bool {
 func (u *Upkeep) check(p *pendingDrop, read store.Ranges) {
 	d, known := &u.dropping, u.furthestKnown()
 	reader := store.ArchiveReader{History: known.History, Hashes: known.Hashes, Cache: u.archiving.hashCache}
-	check := store.Check{Segment: p.segment, ID: known.ArchiveID, Read: read, ChunkBytes: 4 * u.config.ChunkBytes}
+	check := store.Check{Segment: p.segment, ID: known.ArchiveID, Read: read, ChunkBytes: checkChunks * u.config.ChunkBytes}
 	// A segment that was passed over has no hash, and can be checked only against this replica's own copy.
 	isWhole, upload := slices.Equal(read, store.Ranges{store.WholeSegment(p.segment)}), u.uploadOf(p.segment)
 	compares := isWhole && upload.Mending && !known.Hashes.Covers(p.segment)
+	began := u.now
 	p.busy = true
 	d.running++
 	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (struct{}, error) {
@@ -234,6 +243,7 @@ func (u *Upkeep) check(p *pendingDrop, read store.Ranges) {
 		}
 		p.passedUntil = u.now + checkLife*u.config.Retry
 		if isWhole {
+			d.readTime = min(u.now-began, checkLife/4/turnReads*u.config.Retry)
 			for _, id := range u.Node.InTouch() {
 				u.Node.Send(id, &wire.ArchiveChecked{Segment: p.segment})
 			}

@@ -7,7 +7,7 @@
 //     frame and a copied directory are all just missing ranges.
 //   - loss.go tells the operator what no source has, and stops waiting for what the operator gives up.
 //   - scrub.go reads the disk to find damage before a reader does.
-//   - archive.go copies sealed segments to the archive, and has the log record that they are there.
+//   - archive.go copies sealed segments to the archive, and has the log record that they are there. orders.go shares that out.
 //     identity.go has the log say which archive that is, and drop.go checks a segment there before a disk gives it up.
 //     sealing.go ends a quiet log's segments by age. Package scrub reads the archive back from then on.
 //   - deletion.go gives up old segments that have no archive, as far as every voter's settings allow.
@@ -51,6 +51,7 @@ type Config struct {
 	CheckpointBytes int
 	ChunkBytes      int
 	ServedFetches   int
+	UploadBytes     int
 
 	Retry      time.Duration // How long to wait for a peer before asking again.
 	Checkpoint time.Duration

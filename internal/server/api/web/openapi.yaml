@@ -525,6 +525,14 @@ components:
         missing_bytes: {$ref: "#/components/schemas/Number"}
         first_local_segment: {$ref: "#/components/schemas/Number"}
         archived_segments: {$ref: "#/components/schemas/Number"}
+        archive:
+          type: object
+          properties:
+            stall: {type: string, description: Why its last upload or read-back failed.}
+            lag_seconds: {type: integer, description: How long the oldest entry that is not archived has waited. Only the leader tells.}
+            segments: {$ref: "#/components/schemas/Number"}
+            unscrubbed_segments: {$ref: "#/components/schemas/Number"}
+            damaged_segments: {type: array, items: {type: integer}}
         disk_full: {type: boolean}
         unconfirmed_resumes: {$ref: "#/components/schemas/Number"}
         absent_voters: {type: array, items: {type: integer}, description: The voters that it is not in touch with.}

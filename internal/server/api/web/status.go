@@ -23,8 +23,30 @@ type statusReply struct {
 	DiskFull     bool         `json:"disk_full"`
 	Unconfirmed  uint64       `json:"unconfirmed_resumes"`
 
+	Archive archiveReply `json:"archive"`
+
 	Absent  []wire.NodeID `json:"absent_voters,omitempty"`
 	Waiting *waitReply    `json:"waiting,omitempty"`
+}
+
+type archiveReply struct {
+	Stall      string         `json:"stall,omitempty"`
+	LagSeconds uint64         `json:"lag_seconds"`
+	Segments   uint64         `json:"segments"`
+	Unscrubbed uint64         `json:"unscrubbed_segments"`
+	Damaged    []wire.Segment `json:"damaged_segments"`
+}
+
+func archiveOf(s *wire.Status) archiveReply {
+	a := &s.Archive
+	reply := archiveReply{
+		Stall: a.Stall, LagSeconds: a.LagSeconds, Segments: uint64(wire.Sweep{Next: a.Deleted, To: s.Archived}.Left()),
+		Unscrubbed: uint64(a.Scrub.Unpatrolled()), Damaged: []wire.Segment{},
+	}
+	for _, span := range a.Scrub.Damaged {
+		reply.Damaged = append(reply.Damaged, span.From.Segment())
+	}
+	return reply
 }
 
 type waitReply struct {
@@ -70,7 +92,7 @@ func statusOf(s *wire.Status) *statusReply {
 		Leader: s.Leader, Members: membersOf(s.Members), Relays: membersOf(s.Relays), Source: s.Source,
 		Entries: s.Entries, Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived, DiskFull: s.DiskFull,
-		Unconfirmed: s.Unconfirmed, Absent: s.Absent, Waiting: waitOf(s.Wait),
+		Unconfirmed: s.Unconfirmed, Absent: s.Absent, Waiting: waitOf(s.Wait), Archive: archiveOf(s),
 	}
 }
 

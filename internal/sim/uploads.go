@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/ledger"
+	"tideline/internal/sim/plan"
+)
+
+// checkUploadsAhead sees that no object would make a restore believe that more had been archived than was.
+func (w *world) checkUploadsAhead(n *node, before *wire.Status) {
+	if before == nil || n.Status.Role != wire.Leader || n.Status.Commit == before.Commit || w.site.Archive == nil ||
+		n.Status.Commit.Segment() < n.Status.Archived+store.UploadsAhead || n.Status.Commit.Segment() == before.Commit.Segment() {
+		return
+	}
+	// A note can land beneath a mount point, and its segment in the archive.
+	if w.ledger.Forked() || slices.ContainsFunc(w.plan.Steps, func(step plan.Step) bool { return step.Verb == plan.Unmount }) {
+		return
+	}
+	names, archived := w.site.Archive.Names(), max(w.ledger.Archived(), w.ledger.Deleted())
+	for _, name := range names {
+		if segment, isSegment := ledger.SegmentOf(name); isSegment && segment >= archived {
+			prefix := store.AheadPrefix(wire.History{{Cluster: cluster}}, segment)
+			notes := slices.DeleteFunc(slices.Clone(names), func(other string) bool { return !strings.HasPrefix(other, prefix) })
+			if proved := store.ArchivedBefore(segment, notes); proved > archived {
+				failure.Raise(failure.ArchivedIntact, "%s says that %d segments were archived, and only %d are", name, proved, archived)
+			}
+		}
+	}
+}

@@ -1,0 +1,38 @@
+# Uploads by the backlog
+
+2027-01-08.
+
+**The problem.** Against a store with 100 ms and 80 MB/s a request, an independent review measured 43 MB/s of the 175 that Harrowgate writes. Three segments went up at once,
+each as 26 requests in turn. The target is 525 MB/s, or eight segments a second.
+
+**The arithmetic.** One PUT of 64 MiB takes 0.94 s, so nothing under eight in flight can do. The gains are computed, each on top of the last:
+
+| change | an upload takes | in flight | MB/s |
+| --- | --- | --- | --- |
+| before | 4.5 s | 3 | 45 |
+| five for each follower, which holds at most 320 MiB | 4.7 s, with the note | 20 | 285 |
+| the read-back in four lanes, and the small objects together | 2.55 s | 20 | 526 |
+| eight lanes | 2.25 s | 20 | 597 |
+
+The leader orders every sealed segment at once, as far as followers have room, so the number in flight follows the backlog: about six at Harrowgate's load.
+A segment that finishes a page of hashes still waits for those before it, but later ones now pass it. That is why the window is 48 and not 20.
+Three voters have two followers, and so half the rate.
+
+**A second limit, which the review had not reached.** Before a drop one replica reads the segment back, and the others wait 1.2 s for its word. That read took 2.7 s, so all five
+read everything, each at 1.5 segments a second, and the disks would have filled beside an archive that kept up. The reads are now of 16 MiB, and the wait is three times the replica's own last read.
+
+**The trap.** A restore took a hole more than three segments from the end for lost objects, and any nearer one for a crash.
+
+| option | why or why not |
+| --- | --- |
+| Raise that to 48 | The newest 48 segments could be deleted unnoticed, which is 16 minutes of a quiet log. |
+| Look for the hole's record in the later segments | It reads gigabytes, and shows nothing when only the block lists are left. |
+| One object that says how far the archive has come | It would be overwritten by several replicas at once, and its bytes could rot. |
+| **An upload that is three or more ahead first leaves an object whose name says by how many** | Old archives and quiet logs keep the old rule, and it takes no read. It costs three small requests. |
+
+The planted `overtakes-unnoted` survived 600 seeds of rehearsed restores, since those come after the backlog has drained. So the simulator now checks the objects themselves as the log grows.
+
+**Not built.** Streaming each segment from the disk would bound memory at a few MiB, but reads it twice from the device that the log waits for, since the hashes go up first.
+The S3 client did lose its copy of each segment, which had doubled the memory.
+
+**Measured,** with a loopback mock ten times slower in latency and rate, on four busy cores. At a tenth of Harrowgate's load, 25 of 29 segments were archived at the end, against 10 in the review.
