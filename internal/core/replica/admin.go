@@ -13,12 +13,12 @@ import (
 
 // pendingHandover is a HandoverRequest that waits to see who leads next.
 type pendingHandover struct {
-	write
+	write    stretch
 	to       wire.NodeID
 	deadline time.Duration
 }
 
-func (r *Replica) handOver(w write, request *wire.HandoverRequest) {
+func (r *Replica) handOver(w stretch, request *wire.HandoverRequest) {
 	to := request.To
 	alreadyDone := to == r.config.Node || to == 0 && request.Term != 0 && request.Term < r.node.Term()
 	if alreadyDone {

@@ -35,7 +35,7 @@ func onWritePath(event Event) bool {
 			*wire.Ack, *wire.Heartbeat, *wire.HeartbeatReply, *wire.ReadQuery, *wire.ReadAnswer:
 			return true
 		}
-	case SegmentsSent, PartArrived, FromFanout:
+	case FromDoor, SegmentsSent, PartArrived, FromFanout:
 		return true
 	case JobDone:
 		return event.Job.Kind == store.JobFlush

@@ -14,11 +14,11 @@ import (
 // sharedSegments is that last part. With more room than this nobody is refused.
 const sharedSegments = 256
 
-func spenderOf(request wire.Write) state.Spender {
-	if change, isGroup := request.(*wire.GroupRequest); isGroup {
+func spenderOf(w *stretch) state.Spender {
+	if change, isGroup := w.whole(0).(*wire.GroupRequest); isGroup {
 		return state.Spender{User: change.Owner, Groups: true}
 	}
-	return state.Spender{User: userOf(request)}
+	return state.Spender{User: w.user()}
 }
 
 // sharedRoom is the room that is left, if that is so little that a user who has used its share must be refused. A write's size
@@ -92,7 +92,7 @@ func (r *Replica) watchShortDisk() {
 	}
 }
 
-func (r *Replica) explainDiskShare(request wire.Write) string {
+func explainDiskShare(user string) string {
 	return fmt.Sprintf("user %s has written its share of the replicas' disks, and the rest is kept for other users; "+
-		"free some space, or set retain_mb and an archive", spenderOf(request).User)
+		"free some space, or set retain_mb and an archive", user)
 }

@@ -36,6 +36,10 @@ type FromClient struct {
 	Message    wire.Message
 }
 
+// FromDoor is some of one user's appends, from connections that have said Hello. The replica takes the bundle over, and answers it
+// with ToClient.Answer. The bundle's Door must not be nil.
+type FromDoor struct{ Bundle *wire.UserBundle }
+
 // ClientGone says that a connection has closed.
 type ClientGone struct{ Connection Connection }
 
@@ -84,6 +88,7 @@ type Shutdown struct{}
 
 func (FromPeer) isEvent()      {}
 func (FromClient) isEvent()    {}
+func (FromDoor) isEvent()      {}
 func (ClientGone) isEvent()    {}
 func (ClientClogged) isEvent() {}
 func (FromFanout) isEvent()    {}
@@ -103,8 +108,9 @@ type Effects struct {
 	ToFanout  *fanout.Orders // See NewFanout.
 	Jobs      []*store.Job
 	Notices   []notice.Notice
-	// Spent are appends that the replica has done with, so their memory may be used again. Not every one is listed.
-	Spent []*wire.AppendRequest
+	// Spent are doors' bundles that the replica has done with. Their memory may be used again once their answers are replies.
+	// Not every one is listed.
+	Spent []*wire.UserBundle
 	// Members, with the relays, is not nil when either have changed, and in the first Effects of a replica that knows any.
 	Members []wire.Member
 	// Relays, if it is not nil, should be kept for the next run's Config. Nothing need wait for that.
@@ -128,4 +134,6 @@ type ToClient struct {
 	Connection Connection
 	Message    wire.Message
 	Close      bool // Close the connection after sending the message.
+	// Answer, if it is not nil, stands in place of the rest. Its replies must not overtake earlier messages, but may be overtaken.
+	Answer *Answer
 }

@@ -30,3 +30,6 @@ func (r *Replica) KeepLateID(id string) {
 	r.proxying.SetSyncTime(time.Minute)
 	r.proxying.KeepIDFromRelay(r.now, time.Minute, &wire.Result{Client: id})
 }
+
+// QueuedWrites is how many have yet to be decided.
+func (r *Replica) QueuedWrites() int { return r.writes.queue.count }

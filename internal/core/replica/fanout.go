@@ -34,8 +34,8 @@ func AppendFanned(replies []ToClient, messages []fanout.Message) []ToClient {
 
 // recallBefore takes back a connection's reads when one of its events must wait, since that may be the end of them.
 func recallBefore(r *Replica, event Event) {
-	if connection, isOfClient := connectionOf(event); isOfClient && !r.applying.deferred.connections[connection] {
-		if s := r.sessions[connection]; s != nil {
+	for connection := range connectionsOf(event) {
+		if s := r.sessions[connection]; s != nil && !r.applying.deferred.connections[connection] {
 			r.feed.Recall(s.reader)
 		}
 	}

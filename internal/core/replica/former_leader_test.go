@@ -49,7 +49,9 @@ func TestAFormerLeaderDoesNotAddAProxysTimeoutToALongWait(t *testing.T) {
 			isDeaf = isDeaf && envelope.From == former
 		case *wire.Forward:
 			if len(body.Bundle) > 0 {
-				forwarded += len(body.Open(envelope.From).Writes)
+				for _, part := range body.Open(envelope.From).Parts {
+					forwarded += part.Len()
+				}
 				envelope.To = nobody
 			}
 		}

@@ -151,7 +151,7 @@ func (r *Replica) openDataPath() {
 		MaxWindowBytes:   max(limits.UsualFlightBytes, limits.WindowBytes),
 		Timeout:          timing.ProxyTimeout,
 		HandoverGrace:    2 * timing.Heartbeat,
-	}, r.deliver)
+	}, r.passOn)
 
 	receiving := frameref.Config{
 		CacheBytes:           limits.BundleCacheBytes,

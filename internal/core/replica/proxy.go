@@ -10,7 +10,7 @@ import (
 
 // proxying is this node's part in getting writes to the leader when it does not lead. See package proxy.
 type proxying struct {
-	*proxy.Proxy[ticket]
+	*proxy.Proxy[stretch]
 	hasUpstream bool
 	wakeAt      time.Duration
 
@@ -90,11 +90,11 @@ func (r *Replica) sendBundles() {
 		filled := false
 		for {
 			served := waiting.next(p)
-			if served == nil || !p.Fits(served.first().size) {
+			if served == nil || !p.Fits(served.first().firstSize()) {
 				break
 			}
-			w := waiting.pop(served)
-			if w.origin.via == p.Upstream() {
+			w := waiting.pop(served, 1)
+			if w.via == p.Upstream() {
 				// Sent back to the node that it came from, it would queue behind its client's later writes.
 				r.answer(w, wire.Result{Code: wire.NotLeader})
 				continue
@@ -105,8 +105,7 @@ func (r *Replica) sendBundles() {
 			}
 			filled = true
 			p.NoteQueued(r.now, r.now-w.arrivedAt)
-			p.Add(r.now, w.ticket, wire.BundledWrite{Connection: uint64(w.origin.connection), Request: w.request}, w.size)
-			r.writes.spend(w.request)
+			p.Add(r.now, w, w.bundle, w.from)
 		}
 		if filled {
 			r.sendBundle(p.Seal(r.now))
@@ -117,7 +116,7 @@ func (r *Replica) sendBundles() {
 // waitedTooLongAsLeader reports whether a write is left from this node's time as leader, and is older than a proxy's queue
 // allows. A leader's queue has no such limit, and refuseStuckWrites may not have looked since. To forward the write would add
 // the proxy's whole timeout to its wait, and the two together must stay within five seconds.
-func (r *Replica) waitedTooLongAsLeader(w write) bool {
+func (r *Replica) waitedTooLongAsLeader(w stretch) bool {
 	return w.arrivedAt < r.writes.ledUntil && r.now-w.arrivedAt > r.overloadWait()
 }
 
@@ -182,38 +181,38 @@ func (r *Replica) receiveForward(envelope *wire.Envelope, forward *wire.Forward)
 		return
 	}
 	opened := forward.Open(envelope.From)
-	if len(opened.Writes) == 0 {
+	if len(opened.Parts) == 0 {
 		r.node.WritesUnreadable(envelope.From)
 	}
-	var copied *wire.BundleID
-	if forward.Copied {
-		copied = &opened.ID
-	}
-	wasteful := envelope.From.IsRelay() && isMostlyWaste(forward.Bundle, opened.Writes)
-	for _, bundled := range opened.Writes {
-		client := origin{Connection(bundled.Connection), from}
-		if wasteful && bundled.Refusal == nil {
-			bundled.Refusal = &wire.Result{Code: wire.Busy, Detail: "the write was bundled with others that were refused"}
-		}
-		if bundled.Refusal != nil {
-			r.answer(write{ticket: r.newTicket(client, bundled.Request)}, *bundled.Refusal)
+	wasteful := envelope.From.IsRelay() && isMostlyWaste(forward.Bundle, opened.Parts)
+	for _, part := range opened.Parts {
+		all := r.arrive(part, from)
+		if part.IsPlain() && part.Refusals == nil && !wasteful && !r.recallsAppends() {
+			r.admit(all)
 			continue
 		}
-		if !r.recallForRelay(client, bundled.Request) {
-			r.enqueue(client, bundled.Request, copied)
+		for w := range all.singly {
+			switch {
+			case part.Refusals != nil && part.Refusals[w.from] != nil:
+				r.answer(w, *part.Refusals[w.from])
+			case wasteful:
+				r.answer(w, wire.Result{Code: wire.Busy, Detail: "the write was bundled with others that were refused"})
+			case !r.refuseOversized(w) && !r.recallForRelay(w):
+				r.admit(w)
+			}
 		}
 	}
 }
 
 // isMostlyWaste reports whether a bundle's acceptable writes would count for less than half of it in the queue. Any one of
 // them keeps the whole bundle in memory, so a relay could otherwise pin megabytes with each tiny write.
-func isMostlyWaste(bundle wire.Bundle, writes []wire.BundledWrite) bool {
+func isMostlyWaste(bundle wire.Bundle, parts []*wire.UserBundle) bool {
 	counted := 0
-	for _, write := range writes {
-		request, isAppend := write.Request.(*wire.AppendRequest)
-		refused := write.Refusal != nil || isAppend && request.Check() != nil
-		if !refused {
-			counted += sizeOf(write.Request)
+	for _, part := range parts {
+		for i, sender := range part.Senders {
+			if part.Refusals == nil || part.Refusals[i] == nil {
+				counted += sender.Weight
+			}
 		}
 	}
 	return counted < len(bundle)/2
@@ -224,13 +223,15 @@ type results struct {
 	byProxy map[proxy.Run]*wire.Forwarded
 }
 
-func (r *Replica) sendResultVia(to proxy.Run, result *wire.Result) {
+// newResultVia adds a result for the caller to fill in.
+func (r *Replica) newResultVia(to proxy.Run) *wire.Result {
 	message := r.results.byProxy[to]
 	if message == nil || len(message.Results) == wire.MaxBundledWrites {
 		message = new(wire.Forwarded)
 		r.results.byProxy[to] = message
 		r.node.SendTo(to.Node, to.Boot, message) // It stays in Raft's outbox until the end of this Flush.
 	}
-	message.Results = append(message.Results, *result)
+	message.Results = append(message.Results, wire.Result{})
 	message.Proof = r.node.CommitProof()
+	return &message.Results[len(message.Results)-1]
 }

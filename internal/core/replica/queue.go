@@ -4,32 +4,7 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"tideline/internal/core/wire"
-	"tideline/internal/core/write/proxy"
 )
-
-// write is a request that waits for the leader's decision.
-type write struct {
-	ticket
-	request wire.Write
-	size    int
-}
-
-// ticket is all that is needed to answer a write.
-type ticket struct {
-	origin    origin
-	id        wire.RequestID
-	arrivedAt time.Duration
-}
-
-// origin is where a result must go: to a connection of this node, or if via is set, of that run of a proxy.
-type origin struct {
-	connection Connection
-	via        proxy.Run
-}
-
-func (o origin) isLocal() bool { return o.via.Node == 0 }
 
 // queue holds the writes that wait to be decided or forwarded. Users take turns, the same number of bytes each (deficit
 // round robin). So a flood or a huge append does not delay other users, and a user gains nothing from having a thousand
@@ -53,35 +28,19 @@ func newQueue(turnBytes int) queue {
 	}
 }
 
-// userOf is empty without security. It is also empty for the coordinator's writes, which must stay in one order, and for
-// changes of members or leader.
-func userOf(request wire.Write) string {
-	switch request := request.(type) {
-	case *wire.AppendRequest:
-		return request.Owner
-	case *wire.ClientRequest:
-		return request.Owner
-	case *wire.CursorRequest:
-		return request.Owner
-	case *wire.TopicRequest:
-		return request.Owner
-	}
-	return ""
-}
-
 func (q *queue) empty() bool { return q.count == 0 }
 
 // hasRoom reports whether a write may join. Beyond the limit there is still some room for connections that have nothing
 // waiting, and more for users who have little.
-func (q *queue) hasRoom(w write, limit int) bool {
+func (q *queue) hasRoom(w stretch, limit int) bool {
 	if q.bytes < limit {
 		return true
 	}
-	u := q.users[userOf(w.request)]
+	u := q.users[w.user()]
 	if u == nil || u.bytes < limit/16 {
 		return q.bytes < limit+limit/2
 	}
-	return u.lines[w.origin] == nil && q.bytes < limit+limit/4
+	return u.lines[w.origin()] == nil && q.bytes < limit+limit/4
 }
 
 // refusals is an unbroken run of one connection's writes that found no room.
@@ -99,11 +58,11 @@ const (
 // admits is hasRoom, with a last reserve for a connection that has long had every write refused. Clients that retry at once
 // take each place as it comes free, so one that backs off might never find any. The reserve ends short of the room for users
 // who have little, so that many connections cannot take that.
-func (q *queue) admits(w write, limit int) bool {
+func (q *queue) admits(w stretch, limit int) bool {
 	if q.hasRoom(w, limit) {
 		return true
 	}
-	run, known := q.turnedAway[w.origin]
+	run, known := q.turnedAway[w.origin()]
 	if !known || w.arrivedAt-run.last > longestBackoff {
 		run.first = w.arrivedAt
 	}
@@ -111,9 +70,9 @@ func (q *queue) admits(w write, limit int) bool {
 	if !known && len(q.turnedAway) == maxTurnedAway {
 		clear(q.turnedAway) // Those that are still trying begin their wait again.
 	}
-	q.turnedAway[w.origin] = run
-	u := q.users[userOf(w.request)]
-	hasBacklog := u != nil && u.lines[w.origin] != nil
+	q.turnedAway[w.origin()] = run
+	u := q.users[w.user()]
+	hasBacklog := u != nil && u.lines[w.origin()] != nil
 	waited := run.last - run.first
 	if waited < starvedAfter || hasBacklog {
 		return false
@@ -124,20 +83,19 @@ func (q *queue) admits(w write, limit int) bool {
 	return q.bytes < limit+limit/4+reserve-stillClosed
 }
 
-func (q *queue) push(w write) {
+func (q *queue) push(s stretch) {
 	if len(q.turnedAway) > 0 {
-		delete(q.turnedAway, w.origin)
+		for w := range s.singly {
+			delete(q.turnedAway, w.origin())
+		}
 	}
-	name := userOf(w.request)
-	u := q.users[name]
+	u := q.users[s.user()]
 	if u == nil {
-		u = q.addUser(name)
+		u = q.addUser(s.user())
 	}
-	q.count++
-	q.bytes += w.size
-	if u.push(w) == &u.front {
-		q.frontBytes += w.size
-	}
+	q.count += s.len()
+	q.bytes += s.size
+	q.frontBytes += u.push(s)
 }
 
 func (q *queue) addUser(name string) *userQueue {
@@ -178,7 +136,7 @@ func (q *queue) next(g gate) *line {
 	}
 	for {
 		at, l := q.firstAdmitted(g, 0)
-		if l == nil || l.first().size <= l.user.credit {
+		if l == nil || l.first().firstSize() <= l.user.credit {
 			return l
 		}
 		if _, rival := q.firstAdmitted(g, at+1); rival == nil {
@@ -193,10 +151,10 @@ func (q *queue) next(g gate) *line {
 func (q *queue) firstAdmitted(g gate, from int) (at int, l *line) {
 	for at = from; at < len(q.turns); at++ {
 		u := q.turns[at]
-		if l = u.nextLine(); g.Admits(l.first().size) {
+		if l = u.nextLine(); g.Admits(l.first().firstSize()) {
 			return at, l
 		}
-		if !u.front.empty() && g.Admits(u.front.first().size) {
+		if !u.front.empty() && g.Admits(u.front.first().firstSize()) {
 			return at, &u.front
 		}
 	}
@@ -214,10 +172,22 @@ func (q *queue) bytesAdmittedBy(g gate) int {
 	return q.frontBytes
 }
 
-// pop takes the first write of the line that next has just returned.
-func (q *queue) pop(l *line) write {
+// turnOf is how many bytes may be served at once from the line that next has just returned. Its first write may be, in any case.
+func (q *queue) turnOf(l *line) int {
+	bytes, u := math.MaxInt, l.user
+	if len(q.turns) > 1 {
+		bytes = u.credit
+	}
+	if isAlone := len(u.turns) == 0 || len(u.turns) == 1 && u.front.empty(); !isAlone {
+		bytes = min(bytes, l.credit)
+	}
+	return bytes
+}
+
+// pop takes some writes from the first stretch of the line that next has just returned.
+func (q *queue) pop(l *line, count int) stretch {
 	u := l.user
-	w := u.serve(l)
+	w := u.serve(l, count)
 	u.credit = max(0, u.credit-w.size)
 	q.noteLeft(w, l == &u.front)
 	if u.empty() {
@@ -226,8 +196,8 @@ func (q *queue) pop(l *line) write {
 	return w
 }
 
-func (q *queue) noteLeft(w write, wasInFront bool) {
-	q.count--
+func (q *queue) noteLeft(w stretch, wasInFront bool) {
+	q.count -= w.len()
 	q.bytes -= w.size
 	if wasInFront {
 		q.frontBytes -= w.size
@@ -235,9 +205,9 @@ func (q *queue) noteLeft(w write, wasInFront bool) {
 }
 
 // expire takes out every write that arrived by a moment, each connection's in order.
-func (q *queue) expire(arrivedBy time.Duration, expired func(write)) {
+func (q *queue) expire(arrivedBy time.Duration, expired func(stretch)) {
 	for _, u := range slices.Clone(q.turns) {
-		u.expire(arrivedBy, func(w write, wasInFront bool) {
+		u.expire(arrivedBy, func(w stretch, wasInFront bool) {
 			q.noteLeft(w, wasInFront)
 			expired(w)
 		})

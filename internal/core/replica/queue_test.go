@@ -5,16 +5,16 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"tideline/internal/core/wire"
 )
 
 // queued is a write whose time of arrival is its place among those of its origin.
-func queued(from origin, size, place int) write {
-	return write{ticket: ticket{origin: from, arrivedAt: time.Duration(place)}, size: size}
-}
+func queued(from origin, size, place int) stretch { return queuedBy("", from.connection, size, place) }
 
 var wideOpen = admitsUpTo(math.MaxInt)
 
-func (q *queue) popNext() write { return q.pop(q.next(wideOpen)) }
+func (q *queue) popNext() stretch { return q.pop(q.next(wideOpen), 1) }
 
 func TestAConnectionKeepsItsOrderAcrossTheFrontLine(t *testing.T) {
 	t.Parallel()
@@ -48,8 +48,8 @@ func TestAFloodDelaysAnotherClientByOneTurn(t *testing.T) {
 	servedAfter, flooded := map[origin]int{}, 0
 	for !q.empty() {
 		switch w := q.popNext(); {
-		case w.origin != flood:
-			servedAfter[w.origin] = flooded
+		case w.origin() != flood:
+			servedAfter[w.origin()] = flooded
 		case w.arrivedAt != time.Duration(flooded):
 			t.Fatalf("the flood's write %d came out in place %d", w.arrivedAt, flooded)
 		default:
@@ -72,7 +72,7 @@ func TestASparseWriteOvertakesBacklogsButCannotStarveThem(t *testing.T) {
 		if q.frontBytes == 0 {
 			q.push(queued(origin{connection: connection}, 1000, 0))
 		}
-		if q.popNext().origin != importer {
+		if originOf(q.popNext()) != importer {
 			sparse++
 		} else if imported++; sparse < stretchTurns {
 			t.Fatalf("an import went ahead of a sparse write, after only %d of those", sparse)
@@ -99,10 +99,10 @@ func TestEveryConnectionKeepsItsOrderWhateverTheSizes(t *testing.T) {
 			continue
 		}
 		w := q.popNext()
-		if c := w.origin.connection; w.arrivedAt != time.Duration(popped[c]) {
+		if c := w.origin().connection; w.arrivedAt != time.Duration(popped[c]) {
 			t.Fatalf("write %d of connection %d came out in place %d", w.arrivedAt, c, popped[c])
 		}
-		popped[w.origin.connection]++
+		popped[w.origin().connection]++
 	}
 }
 
@@ -115,9 +115,62 @@ func TestALightWriterOvertakesBacklogsThatStandInTheFrontLine(t *testing.T) {
 	}
 	q.thin(0)
 	q.push(queued(light, 1000, 0))
-	for served := 0; q.popNext().origin != light; served++ {
+	for served := 0; originOf(q.popNext()) != light; served++ {
 		if served > heavy {
 			t.Fatal("the light writer waits for more than one write of each of the others")
 		}
+	}
+}
+
+func originOf(w stretch) origin { return w.origin() }
+
+func TestABundleIsServedWholeUnlessOthersWait(t *testing.T) {
+	t.Parallel()
+	q := newQueue(1000)
+	q.push(bundled("", 0, 500, 1, 2, 3, 1, 2, 3))
+	if l := q.next(wideOpen); l.first().len() != 6 || q.turnOf(l) < 3000 {
+		t.Errorf("alone, it is cut to %d writes and %d bytes", l.first().len(), q.turnOf(l))
+	}
+	q.push(queuedBy("alice", 4, 100, 0))
+	if most := q.turnOf(q.next(wideOpen)); most > 1000 {
+		t.Errorf("it may keep another user waiting for %d bytes", most)
+	}
+}
+
+func TestBundlesOfManyConnectionsKeepEachOnesOrder(t *testing.T) {
+	t.Parallel()
+	q, random := newQueue(100), rand.New(rand.NewPCG(2, 2))
+	var pushed, popped [8]wire.RequestID
+	for step := range 50_000 {
+		if random.IntN(50) == 0 {
+			q.thin(never)
+		}
+		if filling := step/500%2 == 0; q.empty() || random.IntN(3) > 0 == filling {
+			connections := make([]Connection, 1+random.IntN(6))
+			for i := range connections {
+				connections[i] = Connection(random.IntN(len(pushed)))
+			}
+			s := bundled("", 0, 1+random.IntN(410), connections...)
+			for i, c := range connections {
+				s.bundle.Senders[i].ID = pushed[c]
+				pushed[c]++
+			}
+			q.push(s)
+			continue
+		}
+		l := q.next(wideOpen)
+		s := q.pop(l, 1+random.IntN(l.first().len()))
+		for _, sender := range s.bundle.Senders[s.from:s.to] {
+			if sender.ID != popped[sender.Connection] {
+				t.Fatalf("write %d of connection %d came out in place %d", sender.ID, sender.Connection, popped[sender.Connection])
+			}
+			popped[sender.Connection]++
+		}
+	}
+	for !q.empty() {
+		q.popNext()
+	}
+	if q.bytes != 0 || q.frontBytes != 0 || len(q.users) != 0 {
+		t.Errorf("%d bytes are left, %d of them in front", q.bytes, q.frontBytes)
 	}
 }

@@ -19,35 +19,42 @@ type recalls struct {
 }
 
 type recall struct {
-	write
+	stretch
 	read   raft.ReadTicket
 	lateID string // For a request to open an ID. See proxy.TakeLateID.
 }
 
+const slowWrite = 125 * time.Millisecond
+
+// recallsAppends reports whether writes are so slow that an append may be worth a look-up.
+func (r *Replica) recallsAppends() bool {
+	return r.node.WriteTime() >= slowWrite || r.proxying.CommitsOutlastIt()
+}
+
 // recallForClient makes the look-up only where writes are slow: for young connections, such as HTTP's, or for all while commits
 // outlast proxies.
-func (r *Replica) recallForClient(s *session, from origin, request wire.Write) bool {
-	const youth, slowWrite = time.Second, 125 * time.Millisecond
+func (r *Replica) recallForClient(s *session, w stretch) bool {
+	const youth = time.Second
 	isImpatient := r.now-s.openedAt <= youth && r.node.WriteTime() >= slowWrite
-	return r.recall(from, request, isImpatient)
+	return r.recall(w, isImpatient)
 }
 
 // recallForRelay does it for a relay, which is not told how slow the replicas' disks are, and as a gateway has no state.
-func (r *Replica) recallForRelay(from origin, request wire.Write) bool {
-	return from.via.Node.IsRelay() && r.proxying.CommitsOutlastIt() && r.recall(from, request, false)
+func (r *Replica) recallForRelay(w stretch) bool {
+	return w.via.Node.IsRelay() && r.proxying.CommitsOutlastIt() && r.recall(w, false)
 }
 
 // recall reports whether it has taken the request.
-func (r *Replica) recall(from origin, request wire.Write, isImpatient bool) bool {
+func (r *Replica) recall(w stretch, isImpatient bool) bool {
 	list := &r.writes.recalls
-	if !r.mayRecall() || list.bytes >= r.config.Limits.QueueBytes/4 {
+	worthLooking := isImpatient || r.proxying.CommitsOutlastIt()
+	if !worthLooking && w.whole(0) == nil || !r.mayRecall() || list.bytes >= r.config.Limits.QueueBytes/4 {
 		return false
 	}
 	lateID, known := "", false
-	switch request := request.(type) {
+	switch request := w.request().(type) {
 	case *wire.AppendRequest:
-		worthLooking := isImpatient || r.proxying.CommitsOutlastIt()
-		if worthLooking && request.Client != "" && !request.ToTopic && request.Check() == nil {
+		if worthLooking && request.Client != "" && !request.ToTopic {
 			_, known = r.state.HoldsRetry(&request.Append)
 		}
 	case *wire.ClientRequest:
@@ -57,12 +64,10 @@ func (r *Replica) recall(from origin, request wire.Write, isImpatient bool) bool
 			_, known = r.state.LastSequence(request.Client)
 		}
 	}
-	// What is not answered here goes straight to the queue, so one that is too large is left for enqueue to refuse.
-	if !known || sizeOf(request) > maxWriteBytes {
+	if !known {
 		return false
 	}
-	w := write{ticket: r.newTicket(from, request), request: request, size: sizeOf(request)}
-	list.waiting = append(list.waiting, recall{write: w, read: r.node.BeginRead(), lateID: lateID})
+	list.waiting = append(list.waiting, recall{stretch: w, read: r.node.BeginRead(), lateID: lateID})
 	list.bytes += w.size
 	return true
 }
@@ -85,10 +90,9 @@ func (r *Replica) answerRecalls() {
 		list.bytes -= first.size
 		if known {
 			result.LeaderTime, result.UseProxy = r.now-first.arrivedAt, r.wantsProxies()
-			result.ID = first.id
-			r.sendResult(first.origin, result) // Not by deliver, since it does not show that writes are being saved.
+			r.sendResults(first.stretch, result, nil) // Not by deliver, since it does not show that writes are being saved.
 		} else {
-			r.admit(first.write)
+			r.admit(first.stretch)
 		}
 	}
 }
@@ -100,12 +104,12 @@ func (r *Replica) recalledResult(waiting *recall) (result wire.Result, known boo
 	if r.catchUp(); r.lags() {
 		return result, false
 	}
-	if request, isAppend := waiting.request.(*wire.AppendRequest); isAppend {
+	if request, isAppend := waiting.request().(*wire.AppendRequest); isAppend {
 		return r.state.HoldsRetry(&request.Append)
 	}
 	if waiting.lateID != "" {
 		return wire.Result{Client: waiting.lateID}, r.state.IsUnused(waiting.lateID)
 	}
-	result.Sequence, known = r.state.LastSequence(waiting.request.(*wire.ClientRequest).Client)
+	result.Sequence, known = r.state.LastSequence(waiting.request().(*wire.ClientRequest).Client)
 	return result, known
 }

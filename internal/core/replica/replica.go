@@ -72,7 +72,8 @@ type Replica struct {
 	now     time.Duration
 	wall    int64
 
-	sessions map[Connection]*session
+	sessions         map[Connection]*session
+	rejectedSessions int
 	// leadersAge is the log's age in minutes when a leader last found a connection too old. A node that is behind goes by
 	// that, or its new connections would all look old too.
 	leadersAge wire.Sequence
@@ -126,6 +127,8 @@ func (r *Replica) handle(event Event) {
 		r.fromPeer(event.Envelope)
 	case FromClient:
 		r.fromClient(event.Connection, event.Message)
+	case FromDoor:
+		r.fromDoor(event.Bundle)
 	case ClientGone:
 		r.endSession(event.Connection)
 	case ClientClogged:

@@ -12,22 +12,33 @@ import (
 // are held until that has committed. A new frame's commit also shows that the decisions were made by the true leader.
 // A round that adds no frame gets that assurance as a linearizable read does.
 type round struct {
-	mark     wire.Mark
-	ticket   raft.ReadTicket
-	flight   flow.Flight
-	commands []wire.Command
-	decided  []decided
+	mark    wire.Mark
+	ticket  raft.ReadTicket
+	flight  flow.Flight
+	plan    state.Plan
+	decided []decided
 }
 
+// decided is some appends that were simply saved, or one write of which there is more to say.
 type decided struct {
-	write
-	state.Decision
+	stretch
+	places   []state.Outcome // Nil if rare is not.
+	rare     *state.Decision
 	answered bool // Ahead of its round. See repeats.go.
+}
+
+// add holds a write that was decided by itself.
+func (r *round) add(w stretch, decision *state.Decision) {
+	if decision.Command != nil {
+		r.plan.Commands = append(r.plan.Commands, decision.Command)
+		r.plan.Entries += decision.Entries
+	}
+	r.decided = append(r.decided, decided{stretch: w, rare: decision})
 }
 
 func (r *round) hasRetry() bool {
 	for i := range r.decided {
-		if r.decided[i].Retry {
+		if rare := r.decided[i].rare; rare != nil && rare.Retry {
 			return true
 		}
 	}
@@ -111,7 +122,7 @@ func (r *Replica) sealRound() bool {
 		return true
 	}
 	reserved := r.node.RoomForWrites()
-	chores, entries, size := r.chores(hasRoom && reserved > 0), 0, 0
+	chores, size := r.chores(hasRoom && reserved > 0), 0
 	admission := leaderGate{r}
 	if len(chores) == 0 && !r.hasWriteToDecide(hasRoom, reserved) {
 		r.ageLog(hasRoom && reserved > 0)
@@ -119,48 +130,73 @@ func (r *Replica) sealRound() bool {
 	}
 	next := w.newRound()
 	next.flight = w.window.Begin(r.now)
-	next.commands = append(next.commands, chores...)
+	next.plan.Commands = append(next.plan.Commands, chores...)
 	room := wire.MaxFrameBytes - wire.FrameHeaderBytes
 	for _, command := range chores {
 		room -= wire.EstimateSize(command)
 	}
-	prefetched := 0
 	sharedRoom, isShared := r.sharedRoom()
 	for size < r.config.Limits.FrameBytes && r.node.Accepting() {
 		served := w.queue.next(admission)
-		if served == nil || served.first().size+maxCommandGrowth > room {
+		if served == nil || served.first().firstSize()+maxCommandGrowth > room {
 			break // Any that is waiting goes in a later frame.
 		}
-		if hasRoom && !r.fitsReserve(served.first(), wire.MaxFrameBytes-room, reserved) {
+		head, frameBytes := served.first(), wire.MaxFrameBytes-room
+		if hasRoom && !r.fitsReserve(head, frameBytes, reserved) {
 			break
 		}
-		if prefetched == 0 {
-			prefetched = w.prefetchRows(served.waiting())
-		}
-		prefetched--
-		head := w.queue.pop(served)
 		w.decidedAt = r.now
-		beyondShare := hasRoom && isShared && r.state.Spending.HasUsedShare(spenderOf(head.request), sharedRoom)
-		if hasRoom && !beyondShare && r.isWide(head) {
-			r.beginPlacing(head)
+		whole := head.whole(0)
+		beyondShare := hasRoom && isShared && r.state.Spending.HasUsedShare(spenderOf(head), sharedRoom)
+		if hasRoom && !beyondShare && r.isWide(whole) {
+			r.beginPlacing(w.queue.pop(served, 1))
 			break
 		}
-		w.window.Add(&next.flight, head.size)
-		size += head.size
-		decision, hold := r.decide(head, hasRoom, beyondShare, wire.MaxFrameBytes-room)
-		if decision.Command != nil {
-			next.commands, entries = append(next.commands, decision.Command), entries+decision.Entries
-			commandBytes := wire.EstimateSize(decision.Command)
-			room -= commandBytes
-			size += max(commandBytes-head.size, 0)
+		w.window.Add(&next.flight, head.firstSize())
+		commands, sizeBefore := len(next.plan.Commands), size
+		if r.isOrdinaryAppend(whole) {
+			most := min(w.queue.turnOf(served), r.config.Limits.FrameBytes-size)
+			if hasRoom {
+				most = min(most, reserved-frameBytes-wire.StampBytes-wire.BlockBytes)
+			}
+			appends := w.queue.pop(served, 1+r.takeCompany(head, most, &next.flight))
+			size += appends.size
+			r.decideAppends(next, appends, hasRoom, beyondShare)
+		} else {
+			write := w.queue.pop(served, 1)
+			size += write.size
+			r.decideAlone(next, write, hasRoom, beyondShare, frameBytes)
 		}
-		if hold {
-			next.decided = append(next.decided, decided{write: head, Decision: decision})
-			r.noteRepeat(next)
+		commandBytes := 0
+		for _, command := range next.plan.Commands[commands:] {
+			commandBytes += wire.EstimateSize(command)
 		}
+		room -= commandBytes
+		size = max(size, sizeBefore+commandBytes)
 	}
-	r.propose(next, entries)
+	r.propose(next)
 	return true
+}
+
+// isOrdinaryAppend is given stretch.whole, and reports whether that write may be decided with others.
+func (r *Replica) isOrdinaryAppend(whole wire.Write) bool {
+	_, isAppend := whole.(*wire.AppendRequest)
+	return whole == nil || isAppend && !r.isWide(whole)
+}
+
+// takeCompany puts in a flight the appends that may be decided with a stretch's first, and counts them. Together with it they
+// weigh no more than the given bytes.
+func (r *Replica) takeCompany(head *stretch, mostBytes int, flight *flow.Flight) (count int) {
+	bytes := head.firstSize()
+	for _, sender := range head.bundle.Senders[head.from+1 : head.to] {
+		bytes += sender.Weight
+		if bytes > mostBytes || !r.isOrdinaryAppend(head.whole(1+count)) || !(leaderGate{r}).Admits(sender.Weight) {
+			break
+		}
+		r.writes.window.Add(flight, sender.Weight)
+		count++
+	}
+	return count
 }
 
 // hasWriteToDecide asks for room if the next write is waiting for that. Nothing overtakes it meanwhile, or the log would leave
@@ -178,12 +214,12 @@ func (r *Replica) hasWriteToDecide(hasRoom bool, reserved int) bool {
 	return true
 }
 
-// slotFor is the room on disk of a frame that has some bytes already, and then a write.
-func slotFor(w *write, frameBytes int) int {
-	bytes := w.size // That counts work too, so it may be far more.
-	switch request := w.request.(type) {
-	case *wire.AppendRequest:
-		bytes = wire.EstimateSize(&request.Append)
+// slotFor is the room on disk of a frame that has some bytes already, and then a stretch's first write.
+func slotFor(w *stretch, frameBytes int) int {
+	bytes := w.firstSize() // That counts work too, so it may be far more.
+	switch w.whole(0).(type) {
+	case nil, *wire.AppendRequest:
+		bytes = w.bundle.BytesBetween(w.from, w.from+1)
 	case *wire.TopicRequest, *wire.ClientRequest:
 		bytes = min(bytes, maxCommandGrowth)
 	}
@@ -191,8 +227,8 @@ func slotFor(w *write, frameBytes int) int {
 }
 
 // fitsReserve reports whether the disks have reserved room for a write behind what its round has already.
-func (r *Replica) fitsReserve(w *write, frameBytes, reserved int) bool {
-	if !r.isWide(*w) || frameBytes == wire.FrameHeaderBytes {
+func (r *Replica) fitsReserve(w *stretch, frameBytes, reserved int) bool {
+	if !r.isWide(w.whole(0)) || frameBytes == wire.FrameHeaderBytes {
 		return slotFor(w, frameBytes) <= reserved
 	}
 	// It gets a frame of its own, and cannot be taken back once it is being decided.
@@ -214,29 +250,15 @@ func (r *Replica) ageLog(hasRoom bool) {
 }
 
 // propose sends a round on its way.
-func (r *Replica) propose(next *round, entries int) {
-	if len(next.commands) > 0 {
-		frame := r.node.Propose(next.commands, entries)
-		r.compressSealed(frame, next.commands)
+func (r *Replica) propose(next *round) {
+	if len(next.plan.Commands) > 0 {
+		frame := r.node.Propose(next.plan.Commands, next.plan.Entries)
+		r.compressSealed(frame, next.plan.Commands)
 	} else {
 		next.ticket = r.node.BeginRead()
 	}
 	next.mark = r.node.Log().Last()
 	r.writes.rounds = append(r.writes.rounds, next)
-}
-
-// prefetchRows prepares the planner for the next few writes, and returns how many that is.
-func (w *writes) prefetchRows(coming []write) int {
-	coming = coming[:min(len(coming), state.PrefetchGroup)]
-	var memory [state.PrefetchGroup]*wire.AppendRequest
-	appends := memory[:0]
-	for i := range coming {
-		if request, isAppend := coming[i].request.(*wire.AppendRequest); isAppend {
-			appends = append(appends, request)
-		}
-	}
-	w.planner.Prefetch(appends)
-	return len(coming)
 }
 
 func (w *writes) newRound() (fresh *round) {
@@ -252,12 +274,14 @@ func (w *writes) newRound() (fresh *round) {
 func (w *writes) retire(done *round) {
 	const maxSpareRounds = 64
 	for _, d := range done.decided {
-		w.spend(d.request)
+		w.spend(d.stretch)
 	}
-	clear(done.commands)
+	clear(done.plan.Commands)
 	clear(done.decided)
 	if len(w.spare) < maxSpareRounds {
-		*done = round{commands: done.commands[:0], decided: done.decided[:0]}
+		// Answers still point at the outcomes.
+		outcomes := make([]state.Outcome, 0, len(done.plan.Outcomes))
+		*done = round{plan: state.Plan{Commands: done.plan.Commands[:0], Outcomes: outcomes}, decided: done.decided[:0]}
 		w.spare = append(w.spare, done)
 	}
 }
@@ -280,54 +304,6 @@ func (r *Replica) chores(hasRoom bool) (commands []wire.Command) {
 		commands = append(commands, w.planner.Expiries(r.config.Limits.FrameBytes/4)...)
 	}
 	return append(commands, w.planner.IndexBlocks(r.config.Limits.FrameBytes/4)...)
-}
-
-// reserveAdmits lets consumer groups go on while the disks are full, in the room that the current segment already has. They
-// never end it, so the rest is left for elections and for the records that free room. Offsets stop first, since a group
-// that cannot save its roster cannot read at all.
-func (r *Replica) reserveAdmits(change *wire.ChangeGroup, frameBytes int) bool {
-	limit := r.config.Limits.SegmentBytes * 3 / 4
-	if len(change.Roster) > 0 {
-		limit = r.config.Limits.SegmentBytes * 7 / 8
-	}
-	end := r.node.Log().Last().End
-	fits := int(end.Within())+frameBytes+wire.EstimateSize(change) <= limit
-	return fits && r.store.HasRoom(end) && !r.node.OutgrowsFiles()
-}
-
-// decide returns a write's decision, and whether it must be held for its round rather than being answered elsewhere.
-// A user that is beyond its share of the disk finds it full.
-func (r *Replica) decide(w write, hasRoom, beyondShare bool, frameBytes int) (decision state.Decision, hold bool) {
-	hasRoom = hasRoom && !beyondShare
-	switch request := w.request.(type) {
-	case *wire.AppendRequest:
-		decision = r.writes.planner.Append(request, hasRoom)
-	case *wire.ClientRequest:
-		decision = r.writes.planner.Client(request, hasRoom)
-	case *wire.TopicRequest:
-		decision = r.writes.planner.Topic(request, hasRoom)
-	case *wire.GroupRequest:
-		decision = r.writes.planner.Group(request, hasRoom || !beyondShare && r.reserveAdmits(&request.ChangeGroup, frameBytes))
-	case *wire.CursorRequest:
-		decision = r.writes.planner.Cursors(request, r.now, hasRoom)
-	case *wire.MemberRequest:
-		decision = r.changeMembers(request)
-	case *wire.GiveUpRequest:
-		decision = r.giveUp(request.Span)
-	case *wire.HandoverRequest:
-		r.handOver(w, request)
-		return decision, false
-	}
-	if decision.Result.Code == wire.DiskFull && beyondShare {
-		// The log goes on, perhaps under another leader that has saved this very append. So the refusal waits for its round.
-		decision.Result.Detail = r.explainDiskShare(w.request)
-		return decision, true
-	}
-	if decision.Result.Code == wire.DiskFull { // It rests on nothing in the log, which may be unable to commit.
-		r.answer(w, decision.Result)
-		return decision, false
-	}
-	return decision, true
 }
 
 // finishRounds answers the rounds that have committed. It goes by marks, never by positions alone: after a change of
@@ -358,12 +334,14 @@ func (r *Replica) finishRounds() {
 			if d.answered {
 				continue
 			}
-			if d.Retry {
-				request := d.request.(*wire.AppendRequest)
-				d.Result = r.state.AnswerRetry(&request.Append)
+			var result wire.Result
+			if d.rare != nil && d.rare.Retry {
+				result = r.state.AnswerRetry(&d.request().(*wire.AppendRequest).Append)
+			} else if d.rare != nil {
+				result = d.rare.Result
 			}
-			d.Result.CommitTime = diskTime
-			r.answer(d.write, d.Result)
+			result.CommitTime = diskTime
+			r.answerPlaced(d.stretch, result, d.places)
 		}
 		// Only now, since a retry applies frames, and rounds must be settled in order.
 		w.rounds[0], w.rounds = nil, w.rounds[1:]
@@ -390,11 +368,11 @@ func (r *Replica) settleRounds() {
 }
 
 func (w *writes) settle(applied *round) {
-	for _, command := range applied.commands {
+	for _, command := range applied.plan.Commands {
 		w.planner.Settle(command)
 	}
-	clear(applied.commands)
-	applied.commands = applied.commands[:0]
+	clear(applied.plan.Commands)
+	applied.plan.Commands = applied.plan.Commands[:0]
 }
 
 // abandonRounds ends a term of leading. What reached the log may still commit under the next leader.
@@ -404,12 +382,12 @@ func (r *Replica) abandonRounds() {
 			if d.answered {
 				continue
 			}
-			_, isChange := d.request.(*wire.MemberRequest)
-			if d.Command != nil || d.Retry || isChange {
+			_, isChange := d.whole(0).(*wire.MemberRequest)
+			if d.rare == nil || d.rare.Command != nil || d.rare.Retry || isChange {
 				r.board.Trace(notice.WriteAbandoned)
-				r.answer(d.write, wire.Result{Code: wire.Unknown, Detail: "the leader changed while the write was in flight"})
+				r.answer(d.stretch, wire.Result{Code: wire.Unknown, Detail: "the leader changed while the write was in flight"})
 			} else {
-				r.answer(d.write, wire.Result{Code: wire.NotLeader})
+				r.answer(d.stretch, wire.Result{Code: wire.NotLeader})
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/feed"
 	"tideline/internal/core/wire"
+	"tideline/internal/core/write/proxy"
 )
 
 // session is a client's connection that has said Hello.
@@ -39,7 +40,7 @@ func (s *session) date(shown *wire.Persistence) {
 
 // fillInSighting replaces wire.SightedOnConnecting.
 func (r *Replica) fillInSighting(s *session, request *wire.AppendRequest) {
-	if request.Persistence.Sighted != wire.SightedOnConnecting || request.Check() != nil {
+	if request.Persistence.Sighted != wire.SightedOnConnecting {
 		return
 	}
 	part := request.Batches[0]
@@ -62,12 +63,12 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	}
 	switch request := message.(type) {
 	case wire.Write:
-		if appending, isAppend := request.(*wire.AppendRequest); isAppend && appending.ToTopic {
-			s.date(&appending.Persistence)
-			r.fillInSighting(s, appending)
-		}
-		if from := (origin{connection: connection}); !r.answerRetry(s, from, request) && !r.recallForClient(s, from, request) {
-			r.enqueue(from, request, nil)
+		if appending, isAppend := request.(*wire.AppendRequest); isAppend && appending.Check() != nil {
+			refusal := *appending.Check()
+			refusal.ID, refusal.UseProxy = appending.ID, r.wantsProxies()
+			r.send(connection, &refusal)
+		} else {
+			r.takeWrite(s, r.arrive(wire.BundleOf(uint64(connection), request), proxy.Run{}))
 		}
 	case *wire.ReadRequest:
 		assert.That(!r.lags(), "a read is opened only on a state that has applied all that is committed")
@@ -144,22 +145,31 @@ func (r *Replica) greet(connection Connection, message wire.Message) {
 
 func (r *Replica) reject(connection Connection, code wire.Code, detail string) {
 	r.sessions[connection].rejected = true
+	r.rejectedSessions++
 	r.replies = append(r.replies, ToClient{Connection: connection, Message: &wire.Result{Code: code, Detail: detail}, Close: true})
 }
 
 func (r *Replica) endSession(connection Connection) {
 	if s := r.sessions[connection]; s != nil {
+		if s.rejected {
+			r.rejectedSessions--
+		}
 		r.feed.Close(s.reader)
 		delete(r.sessions, connection)
 	}
 }
 
 func (r *Replica) send(connection Connection, message wire.Message) {
-	if s := r.sessions[connection]; s != nil && s.wantsProofs {
-		r.announceFounding(s, connection, message)
-		r.offerProof(s, connection, message)
-	}
+	r.preface(connection, message)
 	r.replies = append(r.replies, ToClient{Connection: connection, Message: message})
+}
+
+// preface sends what a client must have seen before a reply.
+func (r *Replica) preface(connection Connection, reply wire.Message) {
+	if s := r.sessions[connection]; s != nil && s.wantsProofs {
+		r.announceFounding(s, connection, reply)
+		r.offerProof(s, connection, reply)
+	}
 }
 
 // leader is the member that leads, as far as this replica knows. Its ID is 0 if it knows of none.

@@ -70,7 +70,7 @@ func TestAConnectionThatBacksOffIsNotStarvedByTheStarved(t *testing.T) {
 		}
 		admitted := false
 		for now := time.Duration(0); now < begins+5*time.Second && !admitted; now += step {
-			q.pop(q.next(admitsUpTo(limit)))
+			q.pop(q.next(admitsUpTo(limit)), 1)
 			for i := range load.eager {
 				try(1+(i+int(now/step))%load.eager, now)
 			}

@@ -3,9 +3,6 @@ package replica
 import (
 	"slices"
 	"time"
-
-	"tideline/internal/core/base/prefetch"
-	"tideline/internal/core/wire"
 )
 
 // userQueue holds one user's waiting writes. It keeps each connection's in order, and shares the rest fairly, much as
@@ -30,10 +27,11 @@ type userQueue struct {
 type line struct {
 	user   *userQueue
 	origin origin // Unless it is the front line.
-	writes []write
-	head   int // Writes before this have left.
-	served int // How many writes have ever left.
-	credit int // Bytes that it may be served before its turn ends.
+	writes []stretch
+	head   int // Stretches before this have left.
+	// How many writes have ever joined it and left it.
+	joined, served int
+	credit         int // Bytes that it may be served before its turn ends.
 	// afterFront is how many writes the front line must have served before this line is.
 	afterFront int
 }
@@ -46,8 +44,6 @@ const (
 	stretchTurns = 64
 	// sparseTurns is the largest write that may join the front line, in turns, unless the queue is told otherwise.
 	sparseTurns = 4
-	// foresight is how many writes ahead of the one being decided each step of a prefetch is.
-	foresight = 4
 	// maxSpareWrites keeps a line that once held a flood from holding that memory for ever.
 	maxSpareWrites = 1024
 )
@@ -60,24 +56,29 @@ func newUserQueue(turnBytes, sparseBytes int) *userQueue {
 
 func (u *userQueue) empty() bool { return u.front.empty() && len(u.turns) == 0 }
 
-// push returns the line that the write has joined.
-func (u *userQueue) push(w write) *line {
-	u.bytes += w.size
-	var l *line
-	if len(u.turns) > 0 {
-		l = u.lines[w.origin]
-	} else {
+// push returns how many bytes have joined the front line.
+func (u *userQueue) push(s stretch) (inFront int) {
+	u.bytes += s.size
+	frontBytes, frontLimit := u.frontBytes, frontTurns*u.turnBytes
+	if len(u.turns) == 0 {
 		u.front.credit = stretchTurns * u.turnBytes
+		if s.bundle.Heaviest <= u.sparseBytes && u.frontBytes+s.size <= frontLimit {
+			u.frontBytes += s.size
+			u.front.push(s)
+			return s.size
+		}
 	}
-	sparse := l == nil && w.size <= u.sparseBytes
-	if sparse && u.frontBytes+w.size <= frontTurns*u.turnBytes {
-		l = &u.front
-		u.frontBytes += w.size
-	} else if l == nil {
-		l = u.openLine(w.origin)
+	for w := range s.singly {
+		l := u.lines[w.origin()]
+		if sparse := l == nil && w.size <= u.sparseBytes; sparse && u.frontBytes+w.size <= frontLimit {
+			l = &u.front
+			u.frontBytes += w.size
+		} else if l == nil {
+			l = u.openLine(w.origin())
+		}
+		l.push(w)
 	}
-	l.push(w)
-	return l
+	return u.frontBytes - frontBytes
 }
 
 func (u *userQueue) openLine(from origin) *line {
@@ -90,7 +91,7 @@ func (u *userQueue) openLine(from origin) *line {
 	}
 	l.origin = from
 	l.credit = u.turnBytes
-	l.afterFront = u.front.served + len(u.front.waiting())
+	l.afterFront = u.front.joined
 	u.lines[from] = l
 	u.turns = append(u.turns, l)
 	return l
@@ -100,23 +101,24 @@ func (u *userQueue) openLine(from origin) *line {
 // connection keeps its first write there, and the rest go to the head of its own line. It returns the bytes that were moved.
 func (u *userQueue) thinFront() (moved int) {
 	waiting := u.front.waiting()
-	kept := waiting[:0]
+	u.front.writes, u.front.head, u.front.joined = nil, 0, u.front.served
 	places := make(map[origin]int) // Of each connection's first write, counted from 1.
-	backlogs := make(map[origin][]write)
-	for _, w := range waiting {
-		if places[w.origin] == 0 {
-			kept = append(kept, w)
-			places[w.origin] = len(kept)
-			continue
+	backlogs := make(map[origin][]stretch)
+	for _, s := range waiting {
+		for w := range s.singly {
+			from := w.origin()
+			if places[from] == 0 {
+				u.front.push(w)
+				places[from] = u.front.joined - u.front.served
+				continue
+			}
+			if u.lines[from] == nil {
+				u.openLine(from)
+			}
+			backlogs[from] = append(backlogs[from], w)
+			moved += w.size
 		}
-		if u.lines[w.origin] == nil {
-			u.openLine(w.origin)
-		}
-		backlogs[w.origin] = append(backlogs[w.origin], w)
-		moved += w.size
 	}
-	clear(waiting[len(kept):])
-	u.front.writes = u.front.writes[:u.front.head+len(kept)]
 	u.frontBytes -= moved
 	for _, l := range u.turns {
 		if backlog := backlogs[l.origin]; backlog != nil {
@@ -132,7 +134,7 @@ func (u *userQueue) nextLine() *line {
 	if !u.front.empty() && (u.front.credit > 0 || len(u.turns) == 0) {
 		return &u.front
 	}
-	for len(u.turns) > 1 && u.turns[0].first().size > u.turns[0].credit {
+	for len(u.turns) > 1 && u.turns[0].first().firstSize() > u.turns[0].credit {
 		l := u.turns[0]
 		l.credit += u.turnBytes
 		u.turns = append(u.turns[1:], l)
@@ -144,12 +146,11 @@ func (u *userQueue) nextLine() *line {
 	return u.turns[0]
 }
 
-// serve takes the first write of the front line, or of the line whose turn it is.
-func (u *userQueue) serve(l *line) write {
-	w := u.leave(l)
+// serve takes the first writes of the front line, or of the line whose turn it is.
+func (u *userQueue) serve(l *line, count int) stretch {
+	w := u.leave(l, count)
 	l.credit = max(0, l.credit-w.size)
 	if l == &u.front {
-		foresee(l.waiting())
 		return w
 	}
 	u.front.credit = min(u.front.credit+w.size, stretchTurns*u.turnBytes)
@@ -162,22 +163,22 @@ func (u *userQueue) serve(l *line) write {
 	return w
 }
 
-// leave takes the first write out of a line.
-func (u *userQueue) leave(l *line) write {
-	w := l.pop()
+// leave takes the first writes out of a line.
+func (u *userQueue) leave(l *line, count int) stretch {
+	w := l.pop(count)
 	u.bytes -= w.size
 	if l == &u.front {
 		u.frontBytes -= w.size
 	} else if l.empty() {
-		delete(u.lines, w.origin)
+		delete(u.lines, l.origin)
 	}
 	return w
 }
 
-func (u *userQueue) expire(arrivedBy time.Duration, expired func(w write, wasInFront bool)) {
+func (u *userQueue) expire(arrivedBy time.Duration, expired func(w stretch, wasInFront bool)) {
 	drain := func(l *line) {
 		for !l.empty() && l.first().arrivedAt <= arrivedBy {
-			expired(u.leave(l), l == &u.front)
+			expired(u.leave(l, l.first().len()), l == &u.front)
 		}
 	}
 	drain(&u.front)
@@ -187,13 +188,19 @@ func (u *userQueue) expire(arrivedBy time.Duration, expired func(w write, wasInF
 	u.turns = slices.DeleteFunc(u.turns, (*line).empty)
 }
 
-func (l *line) first() *write { return &l.writes[l.head] }
+func (l *line) first() *stretch { return &l.writes[l.head] }
 
 func (l *line) empty() bool { return l.head == len(l.writes) }
 
-func (l *line) waiting() []write { return l.writes[l.head:] }
+func (l *line) waiting() []stretch { return l.writes[l.head:] }
 
-func (l *line) push(w write) {
+func (l *line) push(w stretch) {
+	l.joined += w.len()
+	if last := len(l.writes) - 1; last >= l.head && l.writes[last].bundle == w.bundle && l.writes[last].to == w.from {
+		l.writes[last].to = w.to
+		l.writes[last].size += w.size
+		return
+	}
 	if l.head > len(l.writes)/2 {
 		kept := copy(l.writes, l.waiting())
 		clear(l.writes[kept:])
@@ -202,33 +209,13 @@ func (l *line) push(w write) {
 	l.writes = append(l.writes, w)
 }
 
-func (l *line) pop() write {
-	w := l.writes[l.head]
-	l.writes[l.head] = write{}
-	l.head++
-	l.served++
+func (l *line) pop(count int) stretch {
+	first := l.first()
+	w := first.cut(count)
+	if first.len() == 0 {
+		*first = stretch{}
+		l.head++
+	}
+	l.served += count
 	return w
-}
-
-// foresee follows one pointer further for each of three coming appends, so that no step has to wait for memory.
-func foresee(coming []write) {
-	const batchBytes = 2 << 10 // The processor fetches longer stretches by itself.
-	if request := appendAt(coming, 3*foresight-1); request != nil {
-		prefetch.Value(request)
-	}
-	if request := appendAt(coming, 2*foresight-1); request != nil {
-		prefetch.Value(&request.Batches[0])
-		prefetch.Text(request.Client)
-	}
-	if request := appendAt(coming, foresight-1); request != nil {
-		prefetch.Text(request.Batches[0].Stream)
-		prefetch.Bytes(request.Batches[0].Batch, batchBytes)
-	}
-}
-
-func appendAt(writes []write, at int) (request *wire.AppendRequest) {
-	if at < len(writes) {
-		request, _ = writes[at].request.(*wire.AppendRequest)
-	}
-	return request
 }

@@ -2,14 +2,24 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"tideline/internal/core/wire"
 )
 
-func queuedBy(user string, connection Connection, size, place int) write {
-	w := queued(origin{connection: connection}, size, place)
-	w.request = &wire.AppendRequest{Append: wire.Append{Owner: user, Batches: make([]wire.StreamBatch, 1)}}
-	return w
+func queuedBy(user string, connection Connection, size, place int) stretch {
+	return bundled(user, place, size, connection)
+}
+
+// bundled has a write of one size from each connection.
+func bundled(user string, place, size int, connections ...Connection) stretch {
+	bundle := &wire.UserBundle{}
+	bundle.Reset(user)
+	for _, connection := range connections {
+		bundle.Senders = append(bundle.Senders, wire.Sender{Connection: uint64(connection), Weight: size})
+	}
+	bundle.Heaviest = size
+	return stretch{bundle: bundle, to: len(connections), size: size * len(connections), arrivedAt: time.Duration(place)}
 }
 
 func TestAUserWithManyConnectionsGetsOneUsersShare(t *testing.T) {
@@ -32,10 +42,10 @@ func TestAUserWithManyConnectionsGetsOneUsersShare(t *testing.T) {
 	for !q.empty() {
 		next := *q.next(wideOpen).first()
 		w := q.popNext()
-		if w.request != next.request {
+		if w != next {
 			t.Fatal("pop did not return what peek did")
 		}
-		if userOf(w.request) == "mallory" {
+		if w.user() == "mallory" {
 			flooded += w.size
 			continue
 		}
@@ -65,9 +75,9 @@ func TestAWriteThatWaitsForTheWindowHoldsUpNoOtherUser(t *testing.T) {
 			t.Fatal("alice's write waits behind mallory's")
 		}
 		q.push(queuedBy("alice", 2, 20_000, 0))
-		q.pop(served)
+		q.pop(served, 1)
 	}
-	for served := 0; userOf(q.popNext().request) != "mallory"; served++ {
+	for served := 0; q.popNext().bundle.Owner() != "mallory"; served++ {
 		if served > 5 { // That is as many bytes as hers.
 			t.Fatal("with the window open, mallory gets less than her share")
 		}
@@ -82,10 +92,10 @@ func TestTheOtherUsersTakeTurnsWhileOneWaitsForTheWindow(t *testing.T) {
 		q.push(queuedBy("bob", 2, 1000, place))
 	}
 	for range 200 { // Mallory's turn comes meanwhile.
-		q.pop(q.next(window))
+		q.pop(q.next(window), 1)
 	}
 	q.push(queuedBy("alice", 3, 100, 0))
-	for served := 0; userOf(q.pop(q.next(window)).request) != "alice"; served++ {
+	for served := 0; q.pop(q.next(window), 1).bundle.Owner() != "alice"; served++ {
 		if served > 1 {
 			t.Fatal("alice waits behind bob's backlog")
 		}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"iter"
+
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -15,17 +17,17 @@ import (
 
 // placing is the wide append that the leader is deciding. It has left the queue, and is in no round yet.
 type placing struct {
-	write
+	write     stretch
 	placement *state.Placement
 }
 
-func (r *Replica) isWide(w write) bool {
-	request, isAppend := w.request.(*wire.AppendRequest)
+func (r *Replica) isWide(write wire.Write) bool {
+	request, isAppend := write.(*wire.AppendRequest)
 	return isAppend && len(request.Batches) > r.config.Limits.WideBatches
 }
 
-func (r *Replica) beginPlacing(wide write) {
-	r.writes.placing = &placing{wide, r.writes.planner.BeginPlacement(wide.request.(*wire.AppendRequest))}
+func (r *Replica) beginPlacing(wide stretch) {
+	r.writes.placing = &placing{wide, r.writes.planner.BeginPlacement(wide.request().(*wire.AppendRequest))}
 }
 
 // placeSlice goes on with the decision, and at its end gives the append a round of its own.
@@ -41,12 +43,9 @@ func (r *Replica) placeSlice() {
 	}
 	next := w.newRound()
 	next.flight = w.window.Begin(r.now)
-	w.window.Add(&next.flight, w.placing.size)
-	next.decided = append(next.decided, decided{write: w.placing.write, Decision: decision})
-	if decision.Command != nil {
-		next.commands = append(next.commands, decision.Command)
-	}
-	r.propose(next, decision.Entries)
+	w.window.Add(&next.flight, w.placing.write.size)
+	next.add(w.placing.write, &decision)
+	r.propose(next)
 	w.wideEnd = next.mark.End
 	w.placing = nil
 }
@@ -60,7 +59,7 @@ type deferredEvents struct {
 
 func (d *deferredEvents) add(event Event) {
 	d.events = append(d.events, event)
-	if connection, isOfClient := connectionOf(event); isOfClient {
+	for connection := range connectionsOf(event) {
 		if d.connections == nil {
 			d.connections = make(map[Connection]bool)
 		}
@@ -72,20 +71,31 @@ func (d *deferredEvents) holdsEarlierThan(event Event) bool {
 	if len(d.connections) == 0 {
 		return false
 	}
-	connection, isOfClient := connectionOf(event)
-	return isOfClient && d.connections[connection]
+	for connection := range connectionsOf(event) {
+		if d.connections[connection] {
+			return true
+		}
+	}
+	return false
 }
 
-func connectionOf(event Event) (connection Connection, isOfClient bool) {
-	switch event := event.(type) {
-	case FromClient:
-		return event.Connection, true
-	case ClientGone:
-		return event.Connection, true
-	case ClientClogged:
-		return event.Connection, true
+func connectionsOf(event Event) iter.Seq[Connection] {
+	return func(yield func(Connection) bool) {
+		switch event := event.(type) {
+		case FromClient:
+			yield(event.Connection)
+		case FromDoor:
+			for _, sender := range event.Bundle.Senders {
+				if !yield(Connection(sender.Connection)) {
+					return
+				}
+			}
+		case ClientGone:
+			yield(event.Connection)
+		case ClientClogged:
+			yield(event.Connection)
+		}
 	}
-	return 0, false
 }
 
 // mustDefer reports whether an event has to wait for the end of a wide append.

@@ -109,17 +109,13 @@ func TestOneFlushDecidesOnlyAPartOfABacklog(t *testing.T) {
 	const requests, mostInOneFlush = 20_000, 3000
 	c := startLoneLeader(t, replica.DefaultLimits())
 	leader := c.Members[0]
-	var backlog []*wire.AppendRequest
 	for range requests {
-		backlog = append(backlog, lockstep.Append("", 0, "small", nil))
-		leader.Step(replica.Now{Steady: c.Now()}, replica.FromClient{Connection: 1, Message: backlog[len(backlog)-1]})
+		leader.Step(replica.Now{Steady: c.Now()}, replica.FromClient{Connection: 1, Message: lockstep.Append("", 0, "small", nil)})
 	}
 	placed := 0
 	check(t, c.Until(func() bool {
 		before := placed
-		for placed < requests && backlog[placed].Batches[0].Batch.Epoch() != 0 {
-			placed++
-		}
+		placed = requests - leader.QueuedWrites()
 		if placed-before > mostInOneFlush {
 			t.Fatalf("one Flush decided %d appends", placed-before)
 		}

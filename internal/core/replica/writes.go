@@ -31,7 +31,7 @@ type writes struct {
 	repeats   []repeat      // In the order of their rounds.
 	repeatsAt wire.Position // The commit at which they were last looked up.
 	spare     []*round
-	spent     []*wire.AppendRequest
+	spent     []*wire.UserBundle
 	decidedAt time.Duration // When a write was last decided.
 	ledUntil  time.Duration // When its last term of leading ended.
 
@@ -49,105 +49,65 @@ func (w *writes) idle() bool {
 	return w.queue.empty() && w.placing == nil && len(w.rounds) == 0 && len(w.recalls.waiting) == 0
 }
 
-// maxWriteBytes is more than any valid write's sizeOf. A write of that size still fits in a frame, and in a message that
+// maxWriteBytes is more than any valid write's weight. A write of that size still fits in a frame, and in a message that
 // passes it on to the leader.
 const maxWriteBytes = wire.MaxEncodedAppendBytes + 1<<20
 
-// rowWork is the size of an append that takes as long as a row that is not in the state's cache, which is microseconds.
-const rowWork = 1536
-
-func sizeOf(request wire.Write) int {
-	const bookkeeping, perCondition = 256, 24
-	size := bookkeeping
-	switch request := request.(type) {
-	case *wire.AppendRequest:
-		// The leader expands a relay's appends again to check them, so a client takes its turn by that cost.
-		size += max(wire.EstimateSize(&request.Append), request.ExpandedBytes(), batchWork(request))
-		for _, condition := range request.Conditions {
-			size += perCondition + len(condition.Stream)
-		}
-		size = max(size, rowWork*(len(request.Conditions)+request.Rider.Rows()))
-	case *wire.ClientRequest:
-		size += rowWork + len(request.Client) + len(request.Owner)
-	case *wire.TopicRequest:
-		size += request.TextBytes() + topicWork(request)
-	case *wire.CursorRequest:
-		size += request.Size() + rowWork*request.Rows()
-	case *wire.MemberRequest:
-		size += len(request.Add.Addr) + len(request.Add.Peer) + len(request.Add.Kafka) + len(request.Add.HTTP)
-	case *wire.GroupRequest:
-		size += wire.EstimateSize(&request.ChangeGroup)
-	}
-	return size
-}
-
-// batchWork is the size of an append that takes as long as this one's batches may. However small, each change of stream can
-// cost every replica a row.
-func batchWork(request *wire.AppendRequest) int {
-	const perBatch = 512
-	work := 0
-	for i := 1; i < len(request.Batches); i++ {
-		work += perBatch
-		mayScatter := i < len(request.Targets) && request.Targets[i].Addressing == wire.AsTopic
-		if mayScatter || request.Batches[i].Stream != request.Batches[i-1].Stream {
-			work += rowWork
-		}
-	}
-	return min(work, wire.MaxEncodedAppendBytes)
-}
-
-// topicWork is the size of an append that takes as long as a change to a topic may. However short its request, that
-// rewrites the start of every partition, on every replica. Creation counts less, so that one client can ask for thousands.
-func topicWork(request *wire.TopicRequest) int {
-	if request.Action == wire.CreateTopic {
-		return 4 * wire.MaxPartitions
-	}
-	return 32 * wire.MaxPartitions
-}
-
-// spend lets the driver use an append's memory again.
-func (w *writes) spend(request wire.Write) {
-	if request, isAppend := request.(*wire.AppendRequest); isAppend {
-		w.spent = append(w.spent, request)
-	}
-}
-
-func (r *Replica) newTicket(from origin, request wire.Write) ticket {
-	return ticket{origin: from, id: request.Routing().ID, arrivedAt: r.now}
-}
-
-func (r *Replica) enqueue(from origin, request wire.Write, bundle *wire.BundleID) {
-	w := write{ticket: r.newTicket(from, request), request: request, size: sizeOf(request)}
-	if appending, ok := request.(*wire.AppendRequest); ok {
-		appending.Copy = bundle
-	}
-	if appending, ok := request.(*wire.AppendRequest); ok && appending.Check() != nil {
-		r.answer(w, *appending.Check())
+// fromDoor queues a bundle whole, unless some write of it needs a look of its own.
+func (r *Replica) fromDoor(bundle *wire.UserBundle) {
+	all := r.arrive(bundle, proxy.Run{})
+	if bundle.IsPlain() && r.rejectedSessions == 0 && !r.recallsAppends() {
+		r.admit(all)
 		return
 	}
+	for w := range all.singly {
+		if s := r.sessions[w.origin().connection]; s != nil && !s.rejected {
+			r.takeWrite(s, w)
+		}
+	}
+}
+
+func (r *Replica) takeWrite(s *session, w stretch) {
+	if request, isAppend := w.whole(0).(*wire.AppendRequest); isAppend && request.ToTopic {
+		s.date(&request.Persistence)
+		r.fillInSighting(s, request)
+		if r.answerRetry(s, w, request) {
+			return
+		}
+	}
+	if !r.refuseOversized(w) && !r.recallForClient(s, w) {
+		r.admit(w)
+	}
+}
+
+func (r *Replica) refuseOversized(w stretch) bool {
 	if w.size > maxWriteBytes {
 		r.answer(w, wire.Result{Code: wire.TooLarge, Detail: "the request is larger than any that can be saved"})
-		return
 	}
-	r.admit(w)
+	return w.size > maxWriteBytes
 }
 
-func (r *Replica) admit(w write) {
+func (r *Replica) admit(s stretch) {
 	waiting := &r.writes.queue
-	if !waiting.admits(w, r.config.Limits.QueueBytes) {
-		r.answer(w, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
+	if waiting.bytes+s.size < r.config.Limits.QueueBytes {
+		waiting.push(s)
 		return
 	}
-	waiting.push(w)
+	for w := range s.singly {
+		if !waiting.admits(w, r.config.Limits.QueueBytes) {
+			r.answer(w, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
+			continue
+		}
+		waiting.push(w)
+	}
 }
 
 // answerRetry spares a Kafka producer's retry the queue, if its batch is committed. Such a producer hangs up after a fixed
 // time and sends all again. While a busy leader takes longer than that, it would never hear that anything was saved.
 // Only young connections pay for the look-up.
-func (r *Replica) answerRetry(s *session, from origin, request wire.Write) bool {
+func (r *Replica) answerRetry(s *session, w stretch, appending *wire.AppendRequest) bool {
 	const youth = time.Second
-	appending, ok := request.(*wire.AppendRequest)
-	if !ok || !appending.ToTopic || r.now-s.openedAt > youth || appending.Check() != nil || r.node.Standing() != wire.Proven {
+	if r.now-s.openedAt > youth || r.node.Standing() != wire.Proven {
 		return false
 	}
 	if isLoneOpening(appending) {
@@ -155,24 +115,9 @@ func (r *Replica) answerRetry(s *session, from origin, request wire.Write) bool 
 	}
 	result, held := r.state.Holds(appending)
 	if held {
-		r.answer(write{ticket: r.newTicket(from, request)}, result)
+		r.answer(w, result)
 	}
 	return held
-}
-
-// answer gives a write the result that this node has decided.
-func (r *Replica) answer(w write, result wire.Result) {
-	result.LeaderTime = r.now - w.arrivedAt
-	result.UseProxy = r.wantsProxies()
-	if result.Code.Saved() {
-		baseline := r.node.Baseline()
-		if w.origin.isLocal() {
-			r.writes.offload.Saved(w.size, result.LeaderTime, baseline.RoundTrip, baseline.Sync)
-		} else {
-			r.writes.offload.SavedForProxy(w.size, result.LeaderTime, baseline.RoundTrip, baseline.Sync)
-		}
-	}
-	r.deliver(w.ticket, result)
 }
 
 // wantsProxies reports whether clients should keep their writes off the leader.
@@ -181,38 +126,6 @@ func (r *Replica) wantsProxies() bool {
 }
 
 func (r *Replica) hasRelaysEnough() bool { return wire.SparesReplicas(len(r.members), len(r.relays)) }
-
-// deliver sends a result back along the way that its write came.
-func (r *Replica) deliver(to ticket, result wire.Result) {
-	if to.origin.via.Node.IsRelay() {
-		r.proxying.KeepIDFromRelay(r.now, r.now-to.arrivedAt, &result)
-	}
-	result.ID = to.id
-	if result.Code == wire.Busy && result.NoRow {
-		r.leadersAge = max(r.leadersAge, result.Sequence)
-	}
-	if result.Code == wire.NotLeader || result.Code == wire.Unknown {
-		leader := r.leader()
-		result.Leader, result.LeaderAddr = leader.ID, leader.Addr
-	}
-	if result.Code.Saved() {
-		r.writes.latency.savedAt = r.now
-		r.writes.offload.Follow(result.UseProxy && !r.hasRelaysEnough())
-	}
-	// Writes that were given up count too, or a node that loses them all would look idle, and so fast.
-	if result.Code.Saved() || result.Code == wire.Unknown {
-		r.writes.latency.observe(r.now, r.now-to.arrivedAt)
-	}
-	r.sendResult(to.origin, result)
-}
-
-func (r *Replica) sendResult(to origin, result wire.Result) {
-	if to.isLocal() {
-		r.send(to.connection, new(result))
-	} else {
-		r.sendResultVia(to.via, &result)
-	}
-}
 
 func (r *Replica) advanceWrites() {
 	w := &r.writes
@@ -254,8 +167,8 @@ func (r *Replica) refuseStuckWrites() {
 	if longestWait == never {
 		return
 	}
-	w.queue.expire(r.now-longestWait, func(stuck write) {
-		if refusal.Code == wire.Unavailable && !stuck.origin.isLocal() {
+	w.queue.expire(r.now-longestWait, func(stuck stretch) {
+		if refusal.Code == wire.Unavailable && !stuck.isLocal() {
 			// That code would make the client leave its own node, which is well.
 			r.answer(stuck, wire.Result{Code: wire.NotLeader})
 		} else {

@@ -128,10 +128,12 @@ func (b *AppendBundle) SetCopy(id *BundleID) {
 
 // Verify reports whether a decoded bundle's appends are its user's, are valid, and have true rows. It reads every byte, and may
 // correct a batch in place as Check does. Decoding alone trusts the sender, which is right only for a replica.
-func (b *AppendBundle) Verify() bool {
+func (b *AppendBundle) Verify(checked func(i int, write Write)) bool {
 	for i := range b.Len() {
-		request, isAppend := b.Write(i).(*AppendRequest)
+		write := b.Write(i)
+		request, isAppend := write.(*AppendRequest)
 		if !isAppend {
+			checked(i, write)
 			continue
 		}
 		request.checked = false
@@ -141,6 +143,7 @@ func (b *AppendBundle) Verify() bool {
 		if row := b.Row(i); row.IsPlain() && (!request.isPlain() || request.row() != *row) {
 			return false
 		}
+		checked(i, write)
 	}
 	return true
 }
@@ -162,7 +165,7 @@ func (b *AppendBundle) Fields(c *Codec) {
 		b.payloadAt = c.at - len(b.payload)
 	}
 	Each(c, &b.whole, func(c *Codec, write *Write) {
-		c.Require(len(b.whole) <= b.Len())
+		c.Require(len(b.whole) <= b.Len() && (!c.decoding || c.at <= MaxBundleBytes))
 		tagged(c, write, Write.messageTag, func(tag uint8) Write {
 			request, _ := freshMessage(tag).(Write)
 			return request

@@ -35,7 +35,7 @@ func TestABundleGivesBackItsWritesBeforeAndAfterItIsSent(t *testing.T) {
 	built, writes := mixedBundle()
 	encoded := Marshal(nil, built)
 	var decoded AppendBundle
-	if err := Unmarshal(encoded, &decoded); err != nil || !decoded.Verify() || decoded.Bytes() != built.Bytes() {
+	if err := Unmarshal(encoded, &decoded); err != nil || !decoded.Verify(func(int, Write) {}) || decoded.Bytes() != built.Bytes() {
 		t.Fatalf("the bundle did not arrive whole: %v", err)
 	}
 	for i, write := range writes {
@@ -63,7 +63,7 @@ func TestABundleWhoseRowBeliesItsBatchIsNotVerified(t *testing.T) {
 		built, _ := mixedBundle()
 		built.Row(0)[at] ^= 1
 		var decoded AppendBundle
-		if Unmarshal(Marshal(nil, built), &decoded) == nil && decoded.Verify() {
+		if Unmarshal(Marshal(nil, built), &decoded) == nil && decoded.Verify(func(int, Write) {}) {
 			t.Errorf("a change to byte %d of a row passed", at)
 		}
 	}
@@ -74,7 +74,7 @@ func FuzzAppendBundle(f *testing.F) {
 	f.Add(Marshal(nil, built))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var bundle AppendBundle
-		if Unmarshal(slices.Clone(data), &bundle) != nil || !bundle.Verify() {
+		if Unmarshal(slices.Clone(data), &bundle) != nil || !bundle.Verify(func(int, Write) {}) {
 			return
 		}
 		var again AppendBundle

@@ -5,7 +5,7 @@ import "crypto/sha256"
 // The bodies in this file carry writes from the node that took them (their proxy) to the leader, and the results back.
 // Package proxy explains how they are used.
 
-// Bundle is some writes that one proxy sends together, encoded one after another.
+// Bundle is some writes that one proxy sends together: UserBundles, encoded one after another.
 type Bundle []byte
 
 // BundleID is the SHA-256 of a bundle. Every node computes it from the bytes that it received, so two nodes that hold
@@ -15,32 +15,13 @@ type BundleID [sha256.Size]byte
 // ID reads every byte of the bundle.
 func (b Bundle) ID() BundleID { return sha256.Sum256(b) }
 
-// BundledWrite is one write of a bundle. Its request's ID is the proxy's own number for it.
-type BundledWrite struct {
-	Connection uint64 // The client's connection to the proxy. The leader shares its time fairly among connections.
-	Request    Write
-	// Refusal is never encoded. The receiver's connection sets it if a relay had no right to pass the write on.
-	Refusal *Result
+// Add returns the bundle with one of a user's writes for each sender, from one on. The senders have the proxy's own IDs.
+func (b Bundle) Add(writes *UserBundle, from int, senders []Sender) Bundle {
+	return Marshal(b, writes.part(from, senders))
 }
 
-// Add returns the bundle with one more write.
-func (b Bundle) Add(write BundledWrite) Bundle {
-	c := Codec{data: b}
-	write.Fields(&c)
-	return c.data
-}
-
-// EstimateBundleSize is about the size of a bundle of these writes. For appends it is seldom too low.
-func EstimateBundleSize(writes []BundledWrite) (size int) {
-	const framing = 32
-	for _, write := range writes {
-		size += framing
-		if request, isAppend := write.Request.(*AppendRequest); isAppend {
-			size += EstimateSize(&request.Append)
-		}
-	}
-	return size
-}
+// AddOne is Add for a write by itself. An append must have passed its Check.
+func (b Bundle) AddOne(write Write) Bundle { return Marshal(b, BundleOf(0, write)) }
 
 // Forward asks the receiver to decide a bundle's writes.
 type Forward struct {
@@ -55,8 +36,8 @@ type Forward struct {
 
 // OpenedBundle is a Forward's bundle, decoded and checked. The writes point into the bundle's bytes.
 type OpenedBundle struct {
-	ID     BundleID       // Zero unless the bundle was copied.
-	Writes []BundledWrite // Empty if the bundle is malformed.
+	ID    BundleID      // Zero unless the bundle was copied.
+	Parts []*UserBundle // Empty if the bundle is malformed.
 }
 
 // MaxBundledWrites bounds the writes in one bundle, and the results in one Forwarded.
@@ -67,45 +48,35 @@ const MaxBundleBytes = 2 << 20
 
 // Open decodes the bundle, which came from the given node. It reads every byte and remembers its result, so that a connection's own
 // thread can call it first and spare the replica's.
-//
-// A replica has checked its clients' appends, and replicas do not lie. A relay is trusted less, so its are checked again.
 func (f *Forward) Open(from NodeID) *OpenedBundle {
 	if f.opened != nil {
 		return f.opened
 	}
-	f.opened = &OpenedBundle{Writes: f.Bundle.decode()}
-	for _, write := range f.opened.Writes {
-		request, isAppend := write.Request.(*AppendRequest)
-		switch {
-		case !isAppend:
-		case from.IsRelay():
-			request.Check()
-		default:
-			request.checked = true
-		}
-	}
+	f.opened = &OpenedBundle{Parts: f.Bundle.decode(from)}
 	// Check may correct a batch in place. An honest proxy has already done that. We hash afterwards, so that if the bytes
 	// did change here, the ID no longer names the copies that other nodes hold.
 	if f.Copied {
 		f.opened.ID = f.Bundle.ID()
+		for _, part := range f.opened.Parts {
+			part.SetCopy(&f.opened.ID)
+		}
 	}
 	return f.opened
 }
 
-func (b Bundle) decode() []BundledWrite {
-	const typicalWriteBytes = 1 << 10
+func (b Bundle) decode(from NodeID) (parts []*UserBundle) {
 	c := Codec{data: b, decoding: true, maxElements: MaxMessageBytes / BatchHeaderBytes}
-	writes := make([]BundledWrite, 0, min(1+len(b)/typicalWriteBytes, MaxBundledWrites))
-	for c.remaining() > 0 {
+	for writes := 0; c.remaining() > 0; {
 		c.Require(c.at <= MaxBundleBytes)
-		writes = append(writes, BundledWrite{})
-		writes[len(writes)-1].Fields(&c)
-		c.Require(len(writes) <= MaxBundledWrites)
+		part := new(UserBundle)
+		part.Fields(&c)
+		writes += part.Len()
+		if c.failed || writes > MaxBundledWrites || !part.weighDecoded(from) {
+			return nil
+		}
+		parts = append(parts, part)
 	}
-	if c.failed {
-		return nil
-	}
-	return writes
+	return parts
 }
 
 // Forwarded carries results back to the proxy. Each has the proxy's number for its write as its ID.
@@ -136,14 +107,6 @@ func (b *BundleCopy) ID() BundleID {
 		b.hashed = true
 	}
 	return b.id
-}
-
-func (w *BundledWrite) Fields(c *Codec) {
-	Uint(c, &w.Connection)
-	tagged(c, &w.Request, Write.messageTag, func(tag uint8) Write {
-		request, _ := freshMessage(tag).(Write)
-		return request
-	})
 }
 
 func (f *Forward) Fields(c *Codec) {

@@ -231,9 +231,9 @@ func TestNoCommandIsLargerThanItsEstimate(t *testing.T) {
 }
 
 func TestABundleIsBoundedApartFromItsLastWrite(t *testing.T) {
-	large := BundledWrite{Request: &ClientRequest{Client: string(make([]byte, MaxBundleBytes))}}
-	small := BundledWrite{Request: new(ClientRequest)}
-	if len(Bundle{}.Add(small).Add(large).decode()) != 2 || len(Bundle{}.Add(large).Add(small).decode()) != 0 {
+	large := &ClientRequest{Client: string(make([]byte, MaxBundleBytes))}
+	small := new(ClientRequest)
+	if len(Bundle{}.AddOne(small).AddOne(large).decode(1)) != 2 || len(Bundle{}.AddOne(large).AddOne(small).decode(1)) != 0 {
 		t.Error("a large write must be the last of its bundle")
 	}
 }

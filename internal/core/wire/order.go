@@ -26,7 +26,7 @@ type Order struct {
 	offsets []Offset // The leader's decisions, until sealing has put them in the rows.
 }
 
-const tagOrder = 128
+const tagOrder = 127 // Frame.Stored takes a tag for one byte.
 
 // orderFramingBytes is more than an order takes besides its owner and its arrays.
 const orderFramingBytes = 8

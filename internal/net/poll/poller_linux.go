@@ -29,6 +29,7 @@ type poller struct {
 	chore        atomic.Pointer[Chore]
 	spent        []*side // The memory of an earlier round's list.
 	turns        turns
+	round        Round
 
 	mutex  sync.Mutex
 	conns  map[int32]*Conn
@@ -46,6 +47,7 @@ func startPoller() *poller {
 		// Edge-triggered, so every write wakes the poller and the counter need never be read.
 		if watch(epoll, alarm, unix.EPOLLIN|unix.EPOLLET) == nil {
 			p := &poller{epoll: epoll, alarm: alarm, conns: map[int32]*Conn{}}
+			p.round.poller = p
 			go p.run()
 			return p
 		}
@@ -125,6 +127,9 @@ func (p *poller) run() {
 			}
 		}
 		served := p.serveDue()
+		if p.round.doPosted() {
+			served += p.serveDue()
+		}
 		if chore := p.chore.Load(); chore != nil {
 			choreAt, pacer.Period = chore.serve(), chore.period
 			served += p.serveDue()
@@ -147,6 +152,7 @@ func (p *poller) serveDue() int {
 		}
 	}
 	served := p.turns.serve(clock, (*side).serve)
+	p.round.handOver()
 	if len(p.turns.waiting) > 0 {
 		p.behind = true
 	}

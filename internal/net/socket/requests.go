@@ -26,11 +26,9 @@ func refill(coder *wire.Coder, data []byte) (wire.Message, error) {
 	return request, nil
 }
 
-// Recycle takes back appends, of which any may have come from a Reader. Nothing may use them afterwards.
-func Recycle(requests []*wire.AppendRequest) {
-	for _, request := range requests {
-		if request.Room() > 0 {
-			spareRequests[powerFor(request.Room())].Put(request)
-		}
+// Recycle takes back an append, which may have come from a Reader. Nothing may use it afterwards.
+func Recycle(request *wire.AppendRequest) {
+	if request.Room() > 0 {
+		spareRequests[powerFor(request.Room())].Put(request)
 	}
 }

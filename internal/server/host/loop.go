@@ -4,13 +4,10 @@ import (
 	"context"
 	"time"
 
-	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
-	"tideline/internal/core/wire"
 	"tideline/internal/net/poll"
 	"tideline/internal/net/queue"
-	"tideline/internal/net/socket"
 	"tideline/internal/net/stage"
 	"tideline/internal/server/anchor"
 	"tideline/internal/server/mark"
@@ -154,29 +151,9 @@ func (l *loop) setAlarm(now, wakeAt time.Duration) {
 
 func (l *loop) step(events []replica.Event) {
 	now := l.now()
-	for at, event := range events {
-		foresee(events[at:])
+	for _, event := range events {
 		l.replica.Step(now, event)
 	}
-}
-
-// foresee prefetches what the replica will look at in appends that are a little further on.
-func foresee(events []replica.Event) {
-	const foresight = 4
-	if request := appendAt(events, 2*foresight); request != nil {
-		prefetch.Value(request)
-	}
-	if request := appendAt(events, foresight); request != nil && len(request.Batches) > 0 {
-		prefetch.Value(&request.Batches[0])
-	}
-}
-
-func appendAt(events []replica.Event, at int) (request *wire.AppendRequest) {
-	if at < len(events) {
-		fromClient, _ := events[at].(replica.FromClient)
-		request, _ = fromClient.Message.(*wire.AppendRequest)
-	}
-	return request
 }
 
 // carryOut starts with what appends are waiting for: the disk and the peers.
@@ -206,7 +183,7 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 	if effects.ToFanout != nil {
 		l.fanout.give(effects.ToFanout)
 	}
-	socket.Recycle(effects.Spent)
+	session.Recycle(effects.Spent)
 	for _, posted := range effects.Notices {
 		l.notices.post(posted)
 	}

@@ -38,9 +38,12 @@ func judgeRelayed(envelope *wire.Envelope, vouched *security.Vouched) {
 	if !ok {
 		return
 	}
-	writes := forward.Open(envelope.From).Writes
-	for i := range writes {
-		writes[i].Refusal = refusalOfRelayed(writes[i].Request, vouched)
+	for _, part := range forward.Open(envelope.From).Parts {
+		for i := range part.Len() {
+			if refusal := refusalOfRelayed(part.Write(i), vouched); refusal != nil {
+				part.Refuse(i, refusal)
+			}
+		}
 	}
 }
 

@@ -87,9 +87,9 @@ func TestARelayWritesOnlyForThoseWhoLoggedInThere(t *testing.T) {
 		"giving entries up":             {&wire.GiveUpRequest{}, false},
 		"handing over":                  {&wire.HandoverRequest{}, false},
 	} {
-		forward := &wire.Forward{Bundle: wire.Bundle(nil).Add(wire.BundledWrite{Request: example.write})}
+		forward := &wire.Forward{Bundle: wire.Bundle(nil).AddOne(example.write)}
 		judgeRelayed(&wire.Envelope{Body: forward}, vouched)
-		if refusal := forward.Open(wire.FirstRelay).Writes[0].Refusal; (refusal == nil) != example.allowed {
+		if refusal := forward.Open(wire.FirstRelay).Parts[0].Refusals; (refusal == nil) != example.allowed {
 			t.Errorf("%s: got %+v", what, refusal)
 		}
 	}

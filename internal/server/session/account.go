@@ -54,6 +54,13 @@ func (h *Hub) newAccount() *account {
 	}
 }
 
+func (a *account) addUnanswered(bytes int) {
+	if bytes != 0 {
+		a.unanswered.Add(int64(bytes))
+		a.hub.unanswered.Add(int64(bytes))
+	}
+}
+
 // crowded reports whether the user's requests hold all the memory that they may.
 func (a *account) crowded() bool {
 	held := int(a.unanswered.Load()+a.reserved.Load()) + a.lane.Bytes()

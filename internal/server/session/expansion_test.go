@@ -27,6 +27,8 @@ func requestsIn(hub *Hub) (count int) {
 	for _, event := range drain(hub) {
 		if _, isRequest := event.(replica.FromClient); isRequest {
 			count++
+		} else if door, isBundle := event.(replica.FromDoor); isBundle {
+			count += door.Bundle.Len()
 		}
 	}
 	return count

@@ -88,11 +88,14 @@ type Hub struct {
 	mutex     sync.Mutex
 	sessions  map[replica.Connection]*Session
 	accounts  map[accountKey]*account
-	waiting   map[*account]struct{} // Those in which a session waits for requests to be answered.
 	last      replica.Connection
-	tally     Tally
 	borrowers []*Session // Those that were lent entries since the last recall.
 	recallAt  time.Duration
+
+	// Pollers use these too, and must not wait for a delivery of entries. No other lock is taken under this one.
+	counting sync.Mutex
+	tally    Tally
+	waiting  map[*account]struct{} // Those in which a session waits for requests to be answered.
 }
 
 type accountKey struct {
@@ -189,6 +192,11 @@ func (h *Hub) Deliver(messages []replica.ToClient) {
 		h.recall(now)
 	}
 	for len(messages) > 0 {
+		if answer := messages[0].Answer; answer != nil {
+			passOn(answer)
+			messages = messages[1:]
+			continue
+		}
 		run := 1
 		for run < len(messages) && messages[run].Connection == messages[0].Connection {
 			run++
@@ -237,14 +245,16 @@ func (h *Hub) remove(session *Session) {
 }
 
 func (h *Hub) wakeWaiting() {
+	h.counting.Lock()
+	defer h.counting.Unlock()
 	for waiting := range h.waiting {
 		waiting.eased.Ring()
 	}
 }
 
 func (h *Hub) setWaiting(a *account, waiting bool) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.counting.Lock()
+	defer h.counting.Unlock()
 	if waiting {
 		h.waiting[a] = struct{}{}
 	} else {

@@ -174,6 +174,11 @@ func (s *Session) queuedBytes() int {
 // Submit gives messages to the replica, which takes them over. The first of a session must be a wire.Hello. It never
 // waits, and reports false if the session has ended.
 func (s *Session) Submit(messages ...wire.Message) bool {
+	defer s.own.handOverFor(s)
+	return s.submit(&s.own, messages)
+}
+
+func (s *Session) submit(g *gatherer, messages []wire.Message) bool {
 	messages = s.permitted(messages)
 	defer clear(s.allowed) // It may be what messages now is.
 	messages = s.checkAppends(messages)
@@ -183,31 +188,47 @@ func (s *Session) Submit(messages ...wire.Message) bool {
 	if s.ended {
 		return false
 	}
-	now, unanswered, queued := clock(), 0, s.queuedBytes()
+	now := clock()
 	for _, message := range messages {
 		cost := Cost(message)
 		if refusal := s.admit(message, cost); refusal != nil {
 			s.enqueue(refusal)
 			continue
 		}
+		isAwaited := s.expectReply(message, cost, now)
+		if request, isAppend := message.(*wire.AppendRequest); isAppend && s.hasBegun && request.Check() == nil {
+			s.putEvents()
+			g.add(s, request, cost)
+			continue
+		}
+		g.handOverFor(s)
+		s.hasBegun = true
 		event := queue.Weighed[replica.Event]{
 			Item: replica.FromClient{Connection: s.connection, Message: message},
 			Work: workOf(message),
 		}
-		if s.expectReply(message, cost, now) {
-			unanswered += cost
+		if isAwaited {
+			s.addUnanswered(cost)
 		} else {
 			event.Bytes = cost
-			queued += cost
 		}
 		s.events = append(s.events, event)
 	}
-	s.addUnanswered(unanswered)
-	s.queued = queued
+	s.putEvents()
+	return true
+}
+
+func (s *Session) putEvents() {
+	if len(s.events) == 0 {
+		return
+	}
+	s.queued = s.queuedBytes()
+	for _, event := range s.events {
+		s.queued += event.Bytes
+	}
 	s.ticket = s.account.lane.Put(s.events...)
 	clear(s.events)
 	s.events = s.events[:0]
-	return true
 }
 
 // maxExpansion bounds the work of checking what is submitted at once. One append is bounded by its own limits, but a Kafka
@@ -340,7 +361,11 @@ func (s *Session) settle(reply wire.Message, now time.Duration) {
 		}
 		request := s.pending.settle(reply.ID)
 		s.addUnanswered(-request.size)
-		s.hub.tally.count(request, reply.Code, now)
+		if request.since != 0 {
+			var tally Tally
+			tally.count(request, reply.Code, now)
+			s.hub.addToTally(&tally)
+		}
 	case *wire.End, *wire.Catalog:
 		s.addUnanswered(-s.pending.settle(wire.ReplyID(reply)).size)
 	case *wire.Entries:
@@ -366,9 +391,6 @@ func (s *Session) tell(event replica.Event) {
 }
 
 func (s *Session) addUnanswered(bytes int) {
-	if bytes != 0 {
-		s.unanswered += bytes
-		s.account.unanswered.Add(int64(bytes))
-		s.hub.unanswered.Add(int64(bytes))
-	}
+	s.unanswered += bytes
+	s.account.addUnanswered(bytes)
 }

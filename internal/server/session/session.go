@@ -25,6 +25,9 @@ type Session struct {
 	announce       func()
 	events         []queue.Weighed[replica.Event] // Submit's scratch space,
 	allowed        []wire.Message                 // and more of it.
+	own            gatherer                       // Submit's.
+	gathered       *bundle                        // The last that it put an append in, which may still be open.
+	hasBegun       bool                           // Its first message, which must be a Hello, has been submitted.
 
 	borrows bool // It is among the hub's borrowers, whose lock guards this.
 
@@ -47,9 +50,7 @@ type Session struct {
 func (s *Session) deliver(messages []replica.ToClient, now time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unsent+s.held == 0 {
-		s.movedAt = now
-	}
+	s.noteArrival(now)
 	for _, outgoing := range messages {
 		if s.ended {
 			return
@@ -69,6 +70,13 @@ func (s *Session) deliver(messages []replica.ToClient, now time.Duration) {
 	}
 	s.evictIfOverdrawn()
 	s.eased.Ring()
+}
+
+// noteArrival is for replies that are about to be queued. A client that had nothing to take has not stalled.
+func (s *Session) noteArrival(now time.Duration) {
+	if s.unsent+s.held == 0 {
+		s.movedAt = now
+	}
 }
 
 // Hold charges the user for the memory that a door keeps for this client, beyond the replies that it has yet to finish

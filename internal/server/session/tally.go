@@ -17,8 +17,7 @@ var WaitBounds = func() (bounds [35]time.Duration) {
 }()
 
 // Tally counts the results of appends where they leave for their clients, through any door, so one that was passed on
-// to the leader counts once. It is plain numbers under the hub's lock, which Deliver holds anyway, so that counting every
-// append costs no further lock and one reading of the clock for each turn.
+// to the leader counts once.
 type Tally struct {
 	Sessions                int
 	Saved, Refused, Unknown uint64
@@ -46,10 +45,27 @@ func (t *Tally) count(write pending, code wire.Code, now time.Duration) {
 	}
 }
 
+func (h *Hub) addToTally(more *Tally) {
+	h.counting.Lock()
+	defer h.counting.Unlock()
+	t := &h.tally
+	t.Saved += more.Saved
+	t.Refused += more.Refused
+	t.Unknown += more.Unknown
+	t.Waited += more.Waited
+	for bucket, count := range more.Waits {
+		if count > 0 {
+			t.Waits[bucket] += count
+		}
+	}
+}
+
 // Tally is the counts since the replica started.
 func (h *Hub) Tally() Tally {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.counting.Lock()
+	defer h.counting.Unlock()
 	tally := h.tally
 	tally.Sessions = len(h.sessions)
 	return tally

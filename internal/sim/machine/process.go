@@ -22,6 +22,7 @@ type process struct {
 	frozen  bool
 
 	inbox     []replica.Event
+	door      door
 	alarm     *timeline.Alarm
 	busyUntil time.Duration
 	statuses  [2]wire.Status // The latest two, in turn.
@@ -103,10 +104,9 @@ func (p *process) round() {
 	m, now := p.machine, p.machine.Clock.now()
 	now.VMGeneration = m.vmGeneration
 	m.site.Recorder.Acting = m.Place
-	for _, event := range p.inbox {
-		p.replica.Step(now, event)
-	}
+	p.door.step(p.replica, now, p.inbox)
 	effects, before := p.replica.Flush(now), m.Status
+	p.door.reply(effects)
 	p.rounds++
 	m.Status = &p.statuses[p.rounds%2]
 	p.replica.Describe(m.Status)
@@ -141,12 +141,6 @@ func (p *process) carryOut(effects *replica.Effects) {
 	p.reply(effects.ToClients)
 	if effects.ToFanout != nil {
 		p.giveOrders(effects.ToFanout)
-	}
-	for _, request := range effects.Spent {
-		if !request.ToTopic && !m.site.Network.ByReference { // A real machine uses such memory again.
-			clear(request.Batches)
-			*request = wire.AppendRequest{}
-		}
 	}
 	for _, job := range effects.Jobs {
 		p.startTask(job.Kind.String(), job)

@@ -39,9 +39,11 @@ var crcPolynomial = []byte{0xf1, 0x76, 0xec, 0x05, 0x01}
 func collide(random *chance.Stream, honest wire.Bundle) wire.Bundle {
 	forged := slices.Clone(honest)
 	var batches []wire.StreamBatch
-	for _, write := range (&wire.Forward{Bundle: forged}).Open(wire.FirstRelay).Writes {
-		if request, isAppend := write.Request.(*wire.AppendRequest); isAppend {
-			batches = append(batches, request.Batches...)
+	for _, part := range (&wire.Forward{Bundle: forged}).Open(wire.FirstRelay).Parts {
+		for i := range part.Len() {
+			if request, isAppend := part.Write(i).(*wire.AppendRequest); isAppend {
+				batches = append(batches, request.Batches...)
+			}
 		}
 	}
 	if len(batches) == 0 {

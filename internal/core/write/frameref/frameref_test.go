@@ -54,7 +54,7 @@ func appendOf(records ...wire.Record) *wire.AppendRequest {
 // bundleOf has one append of about 1 KB.
 func bundleOf(word string) wire.Bundle {
 	record := wire.Record{Value: bytes.Repeat([]byte(word), 1000/len(word))}
-	return wire.Bundle{}.Add(wire.BundledWrite{Request: appendOf(record)})
+	return wire.Bundle{}.AddOne(appendOf(record))
 }
 
 // seal does what a leader does with some bundles that a relay has sent it.
@@ -62,10 +62,9 @@ func (p *pair) seal(bundles ...wire.Bundle) wire.Frame {
 	var commands []wire.Command
 	for _, bundle := range bundles {
 		opened := (&wire.Forward{Copied: true, Bundle: slices.Clone(bundle)}).Open(wire.FirstRelay)
-		saved := &opened.Writes[0].Request.(*wire.AppendRequest).Append
+		saved := &opened.Parts[0].Write(0).(*wire.AppendRequest).Append
 		saved.Batches[0].Batch.Place(wire.Offset(p.last.End), 1)
 		commands = append(commands, saved)
-		saved.Copy = &opened.ID
 	}
 	frame := wire.SealFrame(wire.FrameHeader{Term: 1, After: p.last}, commands)
 	p.last = frame.Mark()
@@ -234,10 +233,11 @@ func TestABatchThatTheLeaderCorrectsIsNotTakenFromACopy(t *testing.T) {
 	const checksumAt, attributesAt, maxTimeAt = 17, 21, 35 // In Kafka's record batch.
 	request := appendOf(wire.Record{Time: 1000, Value: []byte("value")})
 	request.ToTopic = true
+	request.Check() // As a relay would that lied, it then changes the batch.
 	batch := request.Batches[0].Batch
 	binary.BigEndian.PutUint64(batch[maxTimeAt:], 5)
 	binary.BigEndian.PutUint32(batch[checksumAt:], wire.Checksum(batch[attributesAt:]))
-	uncorrected := wire.Bundle{}.Add(wire.BundledWrite{Request: request})
+	uncorrected := wire.Bundle{}.AddOne(request)
 
 	p := newPair(1 << 20)
 	p.store(uncorrected)
@@ -390,23 +390,20 @@ func FuzzCompactFrame(f *testing.F) {
 
 // FuzzBundle opens whatever a relay sends. The copies must rebuild any frame that is sealed from what passes the checks.
 func FuzzBundle(f *testing.F) {
-	f.Add([]byte(bundleOf("a").Add(wire.BundledWrite{Request: &wire.ClientRequest{}}).Add(wire.BundledWrite{
-		Request: appendOf(wire.Record{Key: []byte("key")}, wire.Record{}),
-	})))
+	f.Add([]byte(bundleOf("a").AddOne(&wire.ClientRequest{}).AddOne(appendOf(wire.Record{Key: []byte("key")}, wire.Record{}))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		forward := &wire.Forward{Copied: true, Bundle: slices.Clone(data)}
 		opened := forward.Open(wire.FirstRelay)
 		copied := slices.Clone(forward.Bundle)
 		var commands []wire.Command
-		for _, write := range opened.Writes {
-			request, isAppend := write.Request.(*wire.AppendRequest)
-			if !isAppend || request.Check() != nil {
-				continue
-			}
-			request.Copy = &opened.ID
-			commands = append(commands, &request.Append)
-			for _, part := range request.Batches {
-				part.Batch.Place(99, 99)
+		for _, writes := range opened.Parts {
+			for i := range writes.Len() {
+				if request, isAppend := writes.Write(i).(*wire.AppendRequest); isAppend {
+					commands = append(commands, &request.Append)
+					for _, part := range request.Batches {
+						part.Batch.Place(99, 99)
+					}
+				}
 			}
 		}
 		if len(commands) == 0 {

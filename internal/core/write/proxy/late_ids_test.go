@@ -53,7 +53,7 @@ func TestAnUnnumberedAppendOutlastsASlowCommit(t *testing.T) {
 	bug := knownbug.Expect(t, "H5")
 	b := newBench()
 	b.SetSyncTime(3 * time.Second)
-	b.sendOne(new(wire.AppendRequest))
+	b.sendOne(&wire.AppendRequest{Append: wire.Append{Batches: []wire.StreamBatch{{Stream: "s", Batch: wire.NewBatch(wire.Record{})}}}})
 	b.wait(6 * time.Second)
 	b.answer(leader, wire.OK, 0)
 	if code := b.results[0][0]; code != wire.OK {

@@ -62,11 +62,18 @@ type Proxy[Ticket any] struct {
 	commitsWaiting   bool
 	commitsWaitUntil time.Duration
 
-	open      []wire.BundledWrite // The bundle that is being filled.
+	open      []part        // The bundle that is being filled.
+	senders   []wire.Sender // Of its writes.
 	openBytes int
 	bundles   uint64
 
 	window flow.Window
+}
+
+// part is some writes that lie together in a user's bundle.
+type part struct {
+	writes   *wire.UserBundle
+	from, to int
 }
 
 type forwarded[Ticket any] struct {
@@ -142,20 +149,28 @@ func (p *Proxy[Ticket]) SendAt(waitingBytes int) time.Duration {
 
 // Fits reports whether the open bundle can take a write of this size.
 func (p *Proxy[Ticket]) Fits(bytes int) bool {
-	return len(p.open) == 0 || p.openBytes+bytes <= p.config.BundleBytes && len(p.open) < wire.MaxBundledWrites
+	return len(p.open) == 0 || p.openBytes+bytes <= p.config.BundleBytes && len(p.senders) < wire.MaxBundledWrites
 }
 
-// Add puts a write in the open bundle. It overwrites the request's ID, so the ticket must keep that.
-func (p *Proxy[Ticket]) Add(now time.Duration, ticket Ticket, write wire.BundledWrite, bytes int) {
-	id := p.nextID(now)
-	write.Request.Routing().ID = id
+// Add puts one of a user's writes in the open bundle.
+func (p *Proxy[Ticket]) Add(now time.Duration, ticket Ticket, writes *wire.UserBundle, at int) {
+	sender := writes.Senders[at]
+	sender.ID = p.nextID(now)
 	flight := p.window.Begin(now)
-	p.window.Add(&flight, bytes)
-	client, isAboutID := write.Request.(*wire.ClientRequest)
-	opensID := isAboutID && client.Action == wire.OpenID
-	p.inFlight = append(p.inFlight, forwarded[Ticket]{id: id, ticket: ticket, flight: flight, opensID: opensID})
-	p.open = append(p.open, write)
-	p.openBytes += bytes
+	p.window.Add(&flight, sender.Weight)
+	opensID := false
+	if !writes.Row(at).IsPlain() {
+		client, isAboutID := writes.Write(at).(*wire.ClientRequest)
+		opensID = isAboutID && client.Action == wire.OpenID
+	}
+	p.inFlight = append(p.inFlight, forwarded[Ticket]{id: sender.ID, ticket: ticket, flight: flight, opensID: opensID})
+	if last := len(p.open) - 1; last >= 0 && p.open[last].writes == writes && p.open[last].to == at {
+		p.open[last].to++
+	} else {
+		p.open = append(p.open, part{writes, at, at + 1})
+	}
+	p.senders = append(p.senders, sender)
+	p.openBytes += sender.Weight
 }
 
 // nextID is the next write's number, and then its nonce. That is odd, so that no ID is 0 when the number wraps round.
@@ -177,12 +192,18 @@ func (p *Proxy[Ticket]) find(id wire.RequestID) *forwarded[Ticket] {
 // Seal encodes the open bundle. The proxy keeps nothing of the requests afterwards.
 func (p *Proxy[Ticket]) Seal(now time.Duration) *wire.Forward {
 	assert.That(len(p.open) > 0 && p.upstream.Node != 0, "a bundle has a write, and somewhere to go")
-	bundle := make(wire.Bundle, 0, wire.EstimateBundleSize(p.open))
-	for _, write := range p.open {
-		bundle = bundle.Add(write)
+	const perSender = 16
+	size := perSender * len(p.senders)
+	for _, part := range p.open {
+		size += part.writes.BytesBetween(part.from, part.to)
+	}
+	bundle, senders := make(wire.Bundle, 0, size), p.senders
+	for _, part := range p.open {
+		count := part.to - part.from
+		bundle, senders = bundle.Add(part.writes, part.from, senders[:count]), senders[count:]
 	}
 	clear(p.open)
-	p.open = p.open[:0]
+	p.open, p.senders = p.open[:0], p.senders[:0]
 	p.openBytes = 0
 	p.bundles++
 	if p.failingAt == 0 {

@@ -33,8 +33,10 @@ func newBench() *bench {
 }
 
 func (b *bench) add(request wire.Write, size int) {
-	b.Add(b.now, len(b.results), wire.BundledWrite{Request: request}, size)
-	b.results, b.ids = append(b.results, nil), append(b.ids, request.Routing().ID)
+	writes := wire.BundleOf(0, request)
+	writes.Senders[0].Weight = size
+	b.results, b.ids = append(b.results, nil), append(b.ids, b.nextID(b.now))
+	b.Add(b.now, len(b.results)-1, writes, 0)
 }
 
 // send forwards one bundle, with writes of these sizes.
@@ -81,9 +83,9 @@ func TestResultsMayComeInAnyOrderAndTwice(t *testing.T) {
 func TestResultsAreMatchedWhileNumbersWithNoncesWrapRound(t *testing.T) {
 	b := newBench()
 	b.firstID = 1<<40 - 2
-	writes := b.send(10, 10, 10, 10).Open(1).Writes
+	writes := b.send(10, 10, 10, 10).Open(1).Parts
 	for _, at := range []int{3, 0, 2} {
-		id := writes[at].Request.Routing().ID
+		id := writes[at].Senders[0].ID
 		b.Receive(b.now, leader, []wire.Result{{ID: id + 2, Code: wire.Busy}, {ID: id}})
 	}
 	b.expect(t, "[[ok] [] [ok] [ok]]")
@@ -253,12 +255,12 @@ func TestABundleIsBoundedUnlessItHasOneWrite(t *testing.T) {
 		t.Error("a large write fits no bundle")
 	}
 	for b.Fits(0) {
-		b.Add(b.now, 0, wire.BundledWrite{Request: new(wire.ClientRequest)}, 0)
+		b.add(new(wire.ClientRequest), 0)
 	}
-	if writes := b.Seal(b.now).Open(wire.FirstRelay).Writes; len(writes) != wire.MaxBundledWrites {
+	if writes := b.Seal(b.now).Open(wire.FirstRelay).Parts; len(writes) != wire.MaxBundledWrites {
 		t.Errorf("the fullest bundle opens as %d writes", len(writes))
 	}
-	b.Add(b.now, 0, wire.BundledWrite{Request: new(wire.ClientRequest)}, 600)
+	b.add(new(wire.ClientRequest), 600)
 	if b.Fits(600) {
 		t.Error("two writes overfill a bundle")
 	}

@@ -27,6 +27,7 @@ type intake struct {
 	connection net.Conn
 	reader     *socket.Reader
 	client     *session.Session
+	round      *poll.Round // Not nil while the poller has the connection.
 
 	batch []wire.Message // Decoded, and not yet submitted.
 	cost  int            // Of the batch.
@@ -50,11 +51,17 @@ func (in *intake) trickled() {
 // run returns nil if it was the session that ended first.
 func (in *intake) run() error {
 	in.reader.OnTrickle(in.trickled)
+	round := poll.RoundOf(in.connection)
 	for {
 		var err error
 		poll.LendReads(in.connection, func() bool {
-			err = in.takeSmall(func() bool { return true })
-			return errors.Is(err, poll.ErrWouldBlock)
+			in.round = round
+			if err = in.takeSmall(func() bool { return true }); errors.Is(err, poll.ErrWouldBlock) {
+				return true
+			}
+			in.client.StopGathering(round)
+			in.round = nil
+			return false
 		})
 		if err != nil && !errors.Is(err, poll.ErrWouldBlock) {
 			return err
@@ -158,7 +165,9 @@ func (in *intake) decode(admitted int) error {
 }
 
 func (in *intake) submit() {
-	if len(in.batch) > 0 {
+	if len(in.batch) > 0 && in.round != nil {
+		in.client.Gather(in.round, in.batch...)
+	} else if len(in.batch) > 0 {
 		in.client.Submit(in.batch...)
 	}
 	clear(in.batch)

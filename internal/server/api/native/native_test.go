@@ -48,14 +48,20 @@ func startDoor(tb testing.TB) (address string, answered *atomic.Int64) {
 				return
 			}
 			events, replies = inbox.Take(events), replies[:0]
+			var spent []*wire.UserBundle
 			for _, event := range events {
 				if request, ok := event.(replica.FromClient); ok {
 					result := &wire.Result{ID: request.Message.(wire.Write).Routing().ID}
 					replies = append(replies, replica.ToClient{Connection: request.Connection, Message: result})
+					answered.Add(1)
+				} else if door, ok := event.(replica.FromDoor); ok {
+					replies = append(replies, replica.ToClient{Answer: &replica.Answer{Bundle: door.Bundle, To: door.Bundle.Len()}})
+					answered.Add(int64(door.Bundle.Len()))
+					spent = append(spent, door.Bundle)
 				}
 			}
-			answered.Add(int64(len(replies)))
 			hub.Deliver(replies)
+			session.Recycle(spent)
 		}
 	}()
 	return listener.Addr().String(), answered

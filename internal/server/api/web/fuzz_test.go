@@ -56,6 +56,11 @@ func startAnswering(ctx context.Context, answer func(wire.Message) wire.Message)
 			for _, event := range inbox.Take(nil) {
 				if request, ok := event.(replica.FromClient); ok {
 					hub.Deliver([]replica.ToClient{{Connection: request.Connection, Message: answer(request.Message)}})
+				} else if door, ok := event.(replica.FromDoor); ok {
+					for i := range door.Bundle.Len() {
+						result := *answer(door.Bundle.Write(i)).(*wire.Result)
+						hub.Deliver([]replica.ToClient{{Answer: &replica.Answer{Bundle: door.Bundle, From: i, To: i + 1, Result: result}}})
+					}
 				}
 			}
 		}

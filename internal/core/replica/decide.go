@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"tideline/internal/core/state"
+	"tideline/internal/core/wire"
+)
+
+// In both ways of deciding, a user that is beyond its share of the disk finds it full.
+
+// decideAppends adds ordinary appends to a round.
+func (r *Replica) decideAppends(open *round, appends stretch, hasRoom, beyondShare bool) {
+	before := len(open.plan.Outcomes)
+	r.writes.planner.BundlePart(&appends.bundle.AppendBundle, appends.from, appends.to, hasRoom && !beyondShare, &open.plan)
+	for outcomes := open.plan.Outcomes[before:]; appends.len() > 0; {
+		saved := 0
+		for saved < len(outcomes) && outcomes[saved].Rare == nil {
+			saved++
+		}
+		if saved > 0 {
+			open.decided = append(open.decided, decided{stretch: appends.cut(saved), places: outcomes[:saved]})
+		} else if w := appends.cut(1); r.mustHold(w, outcomes[0].Rare, beyondShare) {
+			open.decided = append(open.decided, decided{stretch: w, rare: outcomes[0].Rare})
+			r.noteRepeat(open)
+		}
+		outcomes = outcomes[max(saved, 1):]
+	}
+}
+
+// decideAlone adds any other write to a round.
+func (r *Replica) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, frameBytes int) {
+	hasRoom = hasRoom && !beyondShare
+	var decision state.Decision
+	switch request := w.request().(type) {
+	case *wire.AppendRequest:
+		decision = r.writes.planner.Append(request, hasRoom)
+	case *wire.ClientRequest:
+		decision = r.writes.planner.Client(request, hasRoom)
+	case *wire.TopicRequest:
+		decision = r.writes.planner.Topic(request, hasRoom)
+	case *wire.GroupRequest:
+		decision = r.writes.planner.Group(request, hasRoom || !beyondShare && r.reserveAdmits(&request.ChangeGroup, frameBytes))
+	case *wire.CursorRequest:
+		decision = r.writes.planner.Cursors(request, r.now, hasRoom)
+	case *wire.MemberRequest:
+		decision = r.changeMembers(request)
+	case *wire.GiveUpRequest:
+		decision = r.giveUp(request.Span)
+	case *wire.HandoverRequest:
+		r.handOver(w, request)
+		return
+	}
+	if r.mustHold(w, &decision, beyondShare) {
+		open.add(w, &decision)
+	}
+}
+
+// mustHold reports whether a decision must wait for its round. Otherwise it answers the write.
+func (r *Replica) mustHold(w stretch, decision *state.Decision, beyondShare bool) bool {
+	if decision.Result.Code == wire.DiskFull && beyondShare {
+		// The log goes on, perhaps under another leader that has saved this very append. So the refusal waits for its round.
+		decision.Result.Detail = explainDiskShare(spenderOf(&w).User)
+		return true
+	}
+	if decision.Result.Code == wire.DiskFull { // It rests on nothing in the log, which may be unable to commit.
+		r.answer(w, decision.Result)
+		return false
+	}
+	return true
+}
+
+// reserveAdmits lets consumer groups go on while the disks are full, in the room that the current segment already has. They
+// never end it, so the rest is left for elections and for the records that free room. Offsets stop first, since a group
+// that cannot save its roster cannot read at all.
+func (r *Replica) reserveAdmits(change *wire.ChangeGroup, frameBytes int) bool {
+	limit := r.config.Limits.SegmentBytes * 3 / 4
+	if len(change.Roster) > 0 {
+		limit = r.config.Limits.SegmentBytes * 7 / 8
+	}
+	end := r.node.Log().Last().End
+	fits := int(end.Within())+frameBytes+wire.EstimateSize(change) <= limit
+	return fits && r.store.HasRoom(end) && !r.node.OutgrowsFiles()
+}

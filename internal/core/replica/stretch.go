@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"time"
+
+	"tideline/internal/core/wire"
+	"tideline/internal/core/write/proxy"
+)
+
+// stretch is some writes that lie together in one user's bundle. It is what is queued, decided and answered. Under a normal load it is
+// a whole bundle. It is cut where a frame or a turn ends, and around any write that needs attention of its own.
+type stretch struct {
+	bundle    *wire.UserBundle
+	from, to  int
+	size      int // The sum of their weights.
+	arrivedAt time.Duration
+	via       proxy.Run // Zero if they came from this node's own clients.
+}
+
+// origin is a client's connection to this node, or if via is set, to that run of a proxy.
+type origin struct {
+	connection Connection
+	via        proxy.Run
+}
+
+// arrive takes a bundle over.
+func (r *Replica) arrive(bundle *wire.UserBundle, via proxy.Run) stretch {
+	bundle.Unspent = bundle.Len()
+	return stretch{bundle: bundle, to: bundle.Len(), size: bundle.Weight, arrivedAt: r.now, via: via}
+}
+
+func (s *stretch) len() int { return s.to - s.from }
+
+func (s *stretch) isLocal() bool { return s.via.Node == 0 }
+
+func (s *stretch) user() string { return s.bundle.Owner() }
+
+// origin, firstSize and request are the first write's.
+func (s *stretch) origin() origin {
+	return origin{Connection(s.bundle.Senders[s.from].Connection), s.via}
+}
+
+func (s *stretch) firstSize() int { return s.bundle.Senders[s.from].Weight }
+
+// request allocates for a plain append.
+func (s *stretch) request() wire.Write { return s.bundle.Write(s.from) }
+
+// whole is a write that is no plain append, or else nil.
+func (s *stretch) whole(i int) wire.Write {
+	if s.bundle.IsPlain() || s.bundle.Row(s.from+i).IsPlain() {
+		return nil
+	}
+	return s.bundle.Write(s.from + i)
+}
+
+// cut takes the first writes off.
+func (s *stretch) cut(count int) stretch {
+	first := *s
+	if first.to = s.from + count; first.to < s.to {
+		first.size = 0
+		for _, sender := range s.bundle.Senders[first.from:first.to] {
+			first.size += sender.Weight
+		}
+	}
+	s.from, s.size = first.to, s.size-first.size
+	return first
+}
+
+// singly yields each write as a stretch of its own.
+func (s stretch) singly(yield func(stretch) bool) {
+	for s.len() > 0 && yield(s.cut(1)) {
+	}
+}
+
+// spend gives a door its bundle back once no write of it is needed. One that is never spent is merely collected.
+func (w *writes) spend(s stretch) {
+	if s.bundle.Unspent -= s.len(); s.bundle.Unspent == 0 && s.bundle.Door != nil {
+		w.spent = append(w.spent, s.bundle)
+	}
+}

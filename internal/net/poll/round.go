@@ -1,0 +1,56 @@
+package poll
+
+import (
+	"net"
+	"sync"
+)
+
+// Round lets a door work for all of a poller's connections at once, on the poller's thread, where their memory is.
+// A poller reads, has the gatherer hand over what it has read, does what was posted, and then writes.
+type Round struct {
+	// Gatherer is for the poller's thread alone. It may be nil.
+	Gatherer interface{ HandOver() }
+
+	poller *poller
+	spent  []func()
+
+	mutex  sync.Mutex
+	posted []func()
+}
+
+// RoundOf is nil for a connection that has no poller.
+func RoundOf(connection net.Conn) *Round {
+	if c := beneath(connection); c != nil {
+		return &c.poller.round
+	}
+	return nil
+}
+
+// Post has the poller do a task soon, after those posted earlier. The task must not block.
+func (r *Round) Post(task func()) {
+	r.mutex.Lock()
+	r.posted = append(r.posted, task)
+	isFirst := len(r.posted) == 1
+	r.mutex.Unlock()
+	if isFirst {
+		r.poller.schedule(nil)
+	}
+}
+
+func (r *Round) handOver() {
+	if r.Gatherer != nil {
+		r.Gatherer.HandOver()
+	}
+}
+
+// doPosted reports whether there was anything.
+func (r *Round) doPosted() bool {
+	r.mutex.Lock()
+	r.spent, r.posted = r.posted, r.spent[:0]
+	r.mutex.Unlock()
+	for _, task := range r.spent {
+		task()
+	}
+	clear(r.spent)
+	return len(r.spent) > 0
+}

@@ -1,0 +1,94 @@
+package machine
+
+import (
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
+)
+
+// door does what a real listener does: it gathers each user's appends into bundles, and makes the replies from their answers.
+type door struct {
+	open    []*wire.UserBundle
+	spare   []*wire.UserBundle
+	replies []replica.ToClient
+}
+
+// step gives the replica a round's events. Appends wait in their bundles until the end, or for another event of their connection.
+func (d *door) step(to *replica.Replica, now replica.Now, events []replica.Event) {
+	handOver := func() {
+		for _, bundle := range d.open {
+			to.Step(now, replica.FromDoor{Bundle: bundle})
+		}
+		d.open = d.open[:0]
+	}
+	for _, event := range events {
+		switch event := event.(type) {
+		case replica.FromClient:
+			if request, isAppend := event.Message.(*wire.AppendRequest); isAppend && request.Check() == nil {
+				d.bundleFor(request.Owner, event.Connection, handOver).Add(uint64(event.Connection), request)
+				continue
+			}
+			if d.holder(event.Connection) != nil {
+				handOver()
+			}
+		case replica.ClientGone:
+			handOver()
+		}
+		to.Step(now, event)
+	}
+	handOver()
+}
+
+// holder is the open bundle that has an append of this connection, if any.
+func (d *door) holder(connection replica.Connection) *wire.UserBundle {
+	for _, bundle := range d.open {
+		for _, sender := range bundle.Senders {
+			if sender.Connection == uint64(connection) {
+				return bundle
+			}
+		}
+	}
+	return nil
+}
+
+func (d *door) bundleFor(user string, connection replica.Connection, handOver func()) *wire.UserBundle {
+	const fullBundleAppends = 32
+	if held := d.holder(connection); held != nil && held.Owner() != user {
+		handOver()
+	}
+	for _, bundle := range d.open {
+		if bundle.Owner() != user {
+			continue
+		}
+		if bundle.Len() < fullBundleAppends {
+			return bundle
+		}
+		handOver()
+		break
+	}
+	var fresh *wire.UserBundle
+	if last := len(d.spare) - 1; last >= 0 {
+		fresh, d.spare = d.spare[last], d.spare[:last]
+	} else {
+		fresh = &wire.UserBundle{Door: d}
+	}
+	fresh.Reset(user)
+	d.open = append(d.open, fresh)
+	return fresh
+}
+
+// reply turns the answers into replies. It then uses the spent bundles again as soon as it can, so that it shows if they were needed.
+func (d *door) reply(effects *replica.Effects) {
+	d.replies = d.replies[:0]
+	for _, out := range effects.ToClients {
+		if out.Answer != nil {
+			d.replies = out.Answer.AppendReplies(d.replies)
+		} else {
+			d.replies = append(d.replies, out)
+		}
+	}
+	effects.ToClients = d.replies
+	for _, bundle := range effects.Spent {
+		bundle.Reset("")
+		d.spare = append(d.spare, bundle)
+	}
+}
