@@ -1016,3 +1016,55 @@ Nobody else has checked this yet.
 The simulator's `mayWait` held a strict cluster to promise 5 if those who could prove that they were current were a majority of *any* membership that some replica might still go by.
 Just after a fourth voter was added, two of the old three passed for one. The table of restarts asks for a majority of the voters, so the check now goes by the committed membership.
 The wait must still end when all is healed, or by `resume`. The scenario is `half-of-four-after-a-reboot`.
+
+## Strict recovery, the scrubber, identities, frame v2 and trims
+
+An independent review read every changed or deleted test from c9658bc to 1e0e0477, and the simulator's checks and excuses. Leave out the layout move and the renames
+with `git diff -M fa8a5e50 1e0e0477`. Verdicts come from reading, unless a row says otherwise. To find the tests that resume unattended, the review logged each unconfirmed
+election in the tests of `internal/core`, with the test's name.
+
+### Eased, and restored
+
+| test | what had changed | now |
+| --- | --- | --- |
+| `TestOwnDiskRejoins`, `TestSurvivorFarBehind`, and the lax halves of `TestSpoiledDiskCountsOnlyOnceRebuilt` and `TestAnchorGivesAwayAnUnwitnessedRollback` | Their kills used to need an unconfirmed election. With memory marks the replicas came back as heirs, so that path was no longer run. | Without strict recovery they drop the marks. Each has a twin under the default. |
+| `TestAFrameUnderAReusedMarkIsNotBelievedWithNoHolderInReach` | It turned strict recovery on and lost its mark as a known bug. Without that setting the wrong frame is still believed, and nothing showed it. | `TestWithoutStrictRecoveryAFrameUnderAReusedMarkCanBeBelieved` shows it, and the guarantees list it. |
+| `TestPlantingASeedAgainDoesNotOverwriteTheArchive` | The second planting could put any object. | It may put only its claims. |
+| `TestAReplacedMachineThatRestartsForksNoLogThoughAVoterRestartsToo` | The new machine now has a disk ID of its own, so the old story, with one ID for both, was gone. | `TestAMachineThatPassesForItsSuccessorForksNoLogUnderTheDefault` plays both. |
+| `TestAHolderThatMissedTheCommitIsWaitedFor`, `TestAHoldersLogIsFetchedOverAStaleTail`, `TestALatePulseDoesNotShowAShortQuorum` | Unchanged, but they had no twins. | `TestStoriesOfABetWaitUnderTheDefault`. It leaves out the late pulse itself. |
+
+### The twins
+
+All 95 written plans that gained a line gained only `set strict-recovery false`, and have no memory marks, so they run as before. Their twins must lose nothing and recover once healed,
+but they skip the originals' other expectations, and run 2 seeds where those run 10. Raft's scripts, six tests of `replica` and the real clusters' tests have twins too.
+
+These still have none: the three plans with producers; the 11 in `internal/sim/testdata` and the three inline ones; three tests of `rescue`, in which four or three of five start on the way to something else; and
+Raft's tests of a bet's own machinery, such as its leap of terms. Other plans now run only under the default. Drawn plans are lax in three seeds of eight, where they were in six, and three in four have memory marks.
+So a sweep of one size makes fewer bets than it did.
+
+### The rest
+
+| change | verdict |
+| --- | --- |
+| The ledger's excuses | Stricter: none applies under strict recovery, even after a resume. One is wider: the heir of a reverted run that nobody told shares its excuse. That is the limit which the guarantees list. |
+| `mayWait` | Stricter: heirs now owe promise 5. It was wrong in one way, and asked that of a majority of any voters that there had ever been. **This review loosened it** to the present voters (`wait-after-growth`), so that change needs another's check. |
+| L21's and L24's tests | Fair. They asked for an election, and now for a wait that names its cause and that a resume ends. The table of restarts allows just that. |
+| L12, L13 and W11, from known bugs to limits | Fair. The stories stay and must still show their harm, and the first has a strict half that must not. W11's now reads one stream, since links expose the edit to a read of the whole log. |
+| `TestAReplacedMachineThatRebootsDoesNotDisplaceItsSuccessor` | Fair: an empty machine draws its own ID. Two with one anchor still displace each other, which the runbook says and no test shows. |
+| The tests of the search in `passing.go`, and L66's and W20's | Fair. The mechanism is gone, and [their successors](one-scrubber.md#tests-that-changed-with-the-requirement) ask that no disk be released, with the same harms. |
+| [Identities and seeds](drawn-identities.md#tests-that-changed) | Fair, but for the planting above. `TestASoleVoterArchivesOnceItsArchiveIsMounted`, `TestAnUnmountedArchiveTakesNoSegments` and the test of deleted segments are stricter. |
+| [Frame v2](frame-format.md#changed-tests) | Stricter: a wrong join is now refused even on the operator's word. `TestRestoreNoticesAnEditOfAnySegmentThatItReads` accepts a second outcome, which also names the segment and keeps none of it. |
+| [Older programs](no-old-programs.md#changed-tests) | Fair: each deleted test staged a peer that is now refused. |
+| [Requests](honoured-or-refused.md#tests-that-changed); `_all` in listings; Fetch 11 in the tests of steering; what a deletion leaves | Fair: each follows a change in the changelog, and asks for an exact answer as before. |
+| Eight planted bugs | As strict: each follows a renamed call or field. |
+| **P139, narrowed by H56** | Fair. The old promise required an endless loop. An append is now spared only if it requires the very offset at which the failed one would have written, so at most one of the two could ever be saved, and no caller can have counted on both. An append behind the failed one is still stopped, even if a rival comes between. The round `pipelines` is unchanged, and held. |
+
+### The black-box check
+
+The review changed these itself.
+
+| round | change |
+| --- | --- |
+| `recreate` | It read deleted records back at the end, which now fails as gone. Its purges stay in the main record. Its deletions come after that, under the load of `topics`, and each life of the topic is read back before it ends. |
+| `renumbering` | Another protocol must now see only the record that came after the deletion (P150), where it had to see all four (P125). |
+| `copies` | Its first run wanted exit code 1 from `found` without the seed. The refusal has 2, as bad usage. |
