@@ -1047,7 +1047,7 @@ So a sweep of one size makes fewer bets than it did.
 | change | verdict |
 | --- | --- |
 | The ledger's excuses | Stricter: none applies under strict recovery, even after a resume. One is wider: the heir of a reverted run that nobody told shares its excuse. That is the limit which the guarantees list. |
-| `mayWait` | Stricter: heirs now owe promise 5. It was wrong in one way, and asked that of a majority of any voters that there had ever been. **This review loosened it** to the present voters (`wait-after-growth`), so that change needs another's check. |
+| `mayWait` | Stricter: heirs now owe promise 5. Its [later correction](#a-majority-of-an-outgrown-membership) is fair: the review traced that seed, and came to the same fix. |
 | L21's and L24's tests | Fair. They asked for an election, and now for a wait that names its cause and that a resume ends. The table of restarts allows just that. |
 | L12, L13 and W11, from known bugs to limits | Fair. The stories stay and must still show their harm, and the first has a strict half that must not. W11's now reads one stream, since links expose the edit to a read of the whole log. |
 | `TestAReplacedMachineThatRebootsDoesNotDisplaceItsSuccessor` | Fair: an empty machine draws its own ID. Two with one anchor still displace each other, which the runbook says and no test shows. |
@@ -1067,4 +1067,5 @@ The review changed these itself.
 | --- | --- |
 | `recreate` | It read deleted records back at the end, which now fails as gone. Its purges stay in the main record. Its deletions come after that, under the load of `topics`, and each life of the topic is read back before it ends. |
 | `renumbering` | Another protocol must now see only the record that came after the deletion (P150), where it had to see all four (P125). |
+| `displaced` | It expected the replaced machine to be admitted again in the end. That must now exit with 3, and come back once its anchor is deleted (P155). |
 | `copies` | Its first run wanted exit code 1 from `found` without the seed. The refusal has 2, as bad usage. |

@@ -289,8 +289,22 @@ func displaced(c *cluster) {
 	c.sleep(1, 1)
 	c.probe("P105", told && !old.running(), "a machine whose replica was rebuilt on another went on: %s", lastWords(old.log()))
 	c.kill(n[:3]...)
-	c.powerless("P105", func() { c.start(n[2:]...); c.long() })
-	c.start(n...)
+	revive := func(nodes ...*node) { c.start(nodes...); old.mayExit.Store(true) }
+	c.powerless("P105", func() { revive(n[2:]...); c.long() })
+	revive(n...)
+	c.settle(without(n, old)...)
+
+	// Its disk is retired. The runbook's way back to that machine is to delete its anchor.
+	revive(old)
+	select {
+	case <-old.exited:
+		c.probe("P155", old.process.ProcessState.ExitCode() == 3, "a replaced machine ended with %v", old.process.ProcessState)
+	case <-time.After(20 * time.Second):
+		c.probe("P155", false, "a replaced machine runs on: %s", c.describe([]*node{old}))
+		c.kill(old)
+	}
+	must(os.Remove(old.disk.mount + "/anchor"))
+	c.start(old)
 }
 
 // hungAnchors stops the devices that hold the anchors. P61 lets a replica take entries for one more second, and gives it

@@ -40,7 +40,7 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`the scrubber;sealing by age;replaced machines, signalled reverts;honoured or refused;the least age`, ";")
 
 // unreached are the promises that no round tries. The first two are withdrawn.
-var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P155 P156 P157")
+var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
