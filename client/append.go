@@ -44,10 +44,13 @@ type Batch struct {
 	Records []Record
 	// If lists conditions that must all hold. Otherwise the append is refused with ErrConditionFailed.
 	If []Condition
+	// Moves advance cursors if and only if the records are saved. If a cursor is not where its move expects, the append is
+	// refused with ErrCursorChanged. AppendBatch also takes moves alone, and then gives an empty Receipt.
+	Moves []Move
 	// Sequence, unless it is zero, numbers the append under Config.ClientID: from 1, without gaps. A client gives it to
 	// every append or to none.
 	//
-	// A number is saved once. To send it again with the same streams, keys, values and headers gives the first Receipt,
+	// A number is saved once. To send it again with the same streams, keys, values, headers and moves gives the first Receipt,
 	// marked as a Repeat; times and conditions may differ. To send it with anything else is ErrSequenceConflict, for as
 	// long as the log remembers the append (see Config.Remember). After that it is ErrUnchecked, whatever it holds.
 	Sequence uint64
@@ -82,8 +85,11 @@ func (c *Client) Append(ctx context.Context, records ...Record) (Receipt, error)
 
 // AppendBatch is Append with conditions or a sequence number. The failure of an earlier Submit stops it as it would a later one.
 func (c *Client) AppendBatch(ctx context.Context, batch Batch) (Receipt, error) {
+	if batch.onlyMoves() {
+		return Receipt{}, c.moveCursors(ctx, batch.Moves)
+	}
 	s := newSubmission(&batch)
-	if len(batch.If) > 0 {
+	if len(batch.If)+len(batch.Moves) > 0 {
 		c.mu.Lock()
 		c.caller.ChainLast(&s.call)
 		c.mu.Unlock()
@@ -135,6 +141,9 @@ func (s *submission) encode(b *Batch) {
 	}
 	clear(s.records)
 	request.Sequence = wire.Sequence(b.Sequence)
+	if len(b.Moves) > 0 {
+		request.Rider = &wire.Rider{Moves: encodeMoves(b.Moves)}
+	}
 	for _, condition := range b.If {
 		request.Conditions = append(request.Conditions,
 			wire.Condition{Stream: condition.Stream, NextOffset: wire.Offset(condition.NextOffset)})

@@ -31,6 +31,8 @@ var (
 	ErrBeyondEnd       = errors.New("the read starts beyond the end") // See Error.End.
 	ErrGone            = errors.New("the entries have been deleted")
 	ErrNoTopic         = errors.New("there is no such topic or partition")
+	ErrNoCursor        = errors.New("there is no such cursor")
+	ErrCursorChanged   = errors.New("the cursor is not as expected") // See Error.Cursor.
 	ErrWrongCluster    = errors.New("the cluster is not the one that this client expects")
 	ErrWrongVersion    = errors.New("the cluster speaks another version of the protocol")
 	ErrUnsafe          = errors.New("the cluster cannot do that safely now")
@@ -68,6 +70,9 @@ type Error struct {
 	NextOffset   uint64 // and its true next offset.
 	LastSequence uint64 // With ErrSequenceGap, the last number saved.
 	End          uint64 // With ErrBeyondEnd, the number of entries in the log.
+
+	// Cursor, with ErrCursorChanged, has the true Name, Position and Generation. That is 0 if the cursor does not exist.
+	Cursor Cursor
 
 	reason error // The last answer or obstacle.
 	cause  error // Why the client stopped waiting, if it did.
@@ -116,6 +121,7 @@ var reasons = map[wire.Code]error{
 	wire.NotIssued:        ErrInvalid,
 	wire.BeyondEnd:        ErrBeyondEnd,
 	wire.BadSetting:       ErrInvalid,
+	wire.CursorChanged:    ErrCursorChanged,
 	wire.NoTopic:          ErrNoTopic,
 	wire.Gone:             ErrGone,
 	wire.WrongCluster:     ErrWrongCluster,
@@ -148,6 +154,10 @@ func failure(ctx context.Context, outcome *caller.Outcome) error {
 	}
 	if e.reason == nil {
 		e.reason = ErrUnavailable
+	}
+	if result.Code == wire.CursorChanged {
+		e.Cursor = Cursor{Name: result.Stream, Position: uint64(result.Index), Generation: uint64(result.Sequence)}
+		e.Stream, e.End, e.LastSequence = "", 0, 0
 	}
 	if result.Code == wire.ClientRetired {
 		e.LastSequence = 0 // The result has only a bound.

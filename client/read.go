@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -30,7 +31,12 @@ type Query struct {
 	Topics []string
 	// Partitions, if there are any, are the only ones to read of each topic.
 	Partitions []int
-	From       Start
+	// Prefix takes the place of Streams and Topics: it reads every stream whose name begins so, new ones included. The replica
+	// goes through the whole log for it, so to replay a few streams of a large log is quicker by their names.
+	Prefix string
+	// Shards, unless it is zero, divides the streams by their names into so many, up to 64, of which only number Shard is read.
+	Shard, Shards int
+	From          Start
 	// Follow waits for new entries instead of stopping at the end, and outlasts any outage.
 	// That saves polling, by an amount that was not measured. It is off because such a read does not end by itself. Turn it
 	// on for a consumer. See journal/read-path.md.
@@ -77,6 +83,8 @@ func AtEnd() Start { return Start{true, wire.FromEnd, 0} }
 func (q *Query) encode() *wire.ReadRequest {
 	request := &wire.ReadRequest{Origin: wire.FromOldest, Until: wire.Index(q.Until), Linearizable: q.Linearizable}
 	request.Select(q.Streams, q.Topics, q.Partitions)
+	inRange := func(number int) uint8 { return uint8(min(uint(number), math.MaxUint8)) } // So one that is out of range stays so.
+	request.Filter = wire.Filter{Prefix: q.Prefix, Shard: inRange(q.Shard), Shards: inRange(q.Shards)}
 	request.SkipRemoved = q.OnRemoved != nil
 	if q.From.given {
 		request.Origin, request.From = q.From.origin, q.From.from

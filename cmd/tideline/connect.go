@@ -116,7 +116,7 @@ func adviceFor(err error) string {
 	case errors.Is(err, client.ErrClientRetired):
 		return "A retired ID can never be used again: choose another --client-id."
 	case errors.Is(err, client.ErrBeyondEnd):
-		return fmt.Sprintf("The log has %d entries: choose a smaller --from or --offset.", failure.End)
+		return fmt.Sprintf("The log has %d entries: choose a smaller --from, --offset or --to.", failure.End)
 	case errors.Is(err, client.ErrGone):
 		return "Leave out --from to start at the oldest entry that is kept."
 	case errors.Is(err, client.ErrDiskFull):

@@ -35,6 +35,8 @@ func newRootCommand() *cobra.Command {
 		newStreamsCommand(),
 		newTopicsCommand(),
 		newGroupsCommand(),
+		newCursorsCommand(),
+		newCursorCommand(),
 		newConfigureCommand(),
 		newTrimCommand(),
 		newStatusCommand(),

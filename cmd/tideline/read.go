@@ -38,8 +38,12 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 		RunE: func(command *cobra.Command, _ []string) error {
 			var request wire.ReadRequest
 			request.Select(query.Streams, query.Topics, query.Partitions)
+			request.Filter.Prefix = query.Prefix
 			if err := request.CheckAddresses(); err != nil {
 				return usageErrorf("--stream, --topic or --partition: %w", err)
+			}
+			if command.Flags().Changed("prefix") && (query.Prefix == "" || command.Flags().Changed("last")) {
+				return usageErrorf("--prefix cannot be empty, or go with --last")
 			}
 			if command.Flags().Changed("node") && query.Node < 1 {
 				return usageErrorf("--node is a replica's ID, from 1")
@@ -71,6 +75,7 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 	flags.StringArrayVar(&query.Streams, "stream", nil, "read only this stream; may be repeated")
 	flags.StringArrayVar(&query.Topics, "topic", nil, "read all the partitions of this topic; may be repeated")
 	flags.IntSliceVar(&query.Partitions, "partition", nil, "with --topic, read only these partitions")
+	flags.StringVar(&query.Prefix, "prefix", "", "read every stream whose name begins so, new ones included")
 	span.addFlags(command)
 	// For what these two gain, why they are off, when to use them and their journal entries, see client.Query.
 	flags.BoolVar(&query.Linearizable, "linearizable", false, "include every append that was acknowledged before now")

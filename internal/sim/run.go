@@ -90,8 +90,9 @@ func (w *world) audit() {
 	history := w.traffic.History
 	w.kafka.Audit()
 	w.topicUser.Audit()
+	w.workers.Audit()
 	isForeign := func(stream string) bool {
-		return kafka.Writes(stream) || traffic.IsOfTopic(stream) || ledger.IsTrimmable(stream)
+		return kafka.Writes(stream) || traffic.IsOfTopic(stream) || ledger.IsTrimmable(stream) || stream == traffic.WorkedStream
 	}
 	checker := audit.NewChecker(audit.Scope{Foreign: isForeign}, history)
 	w.ledger.Entries(checker.Next)
@@ -99,7 +100,7 @@ func (w *world) audit() {
 	if !verdict.OK() {
 		panic(verdict.Err())
 	}
-	if int(verdict.Saved+verdict.Unknown)+len(history.Sightings) <= smallHistory && w.plan.KafkaClients == 0 && !w.plan.Trims {
+	if int(verdict.Saved+verdict.Unknown)+len(history.Sightings) <= smallHistory && w.plan.KafkaClients == 0 && !w.plan.Trims && !w.plan.Workers {
 		var log []audit.Entry
 		w.ledger.Entries(func(entry *audit.Entry) { log = append(log, *entry) })
 		linearizable, decided := opinion.Within(longestSearch, history, log)

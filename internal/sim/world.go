@@ -41,6 +41,7 @@ type world struct {
 	traffic  *traffic.Traffic
 	kafka    *kafka.Clients
 
+	workers   *traffic.Workers   // Nil in most plans.
 	topicUser *traffic.TopicUser // Nil without Kafka clients.
 
 	nodes    [place.Limit]*node
@@ -133,6 +134,9 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	w.kafka = kafka.Start(w.traffic, p.KafkaClients)
 	if p.Trims {
 		w.traffic.StartTrimmer()
+	}
+	if p.Workers {
+		w.workers = w.traffic.StartWorkers()
 	}
 	if p.TopicUser {
 		w.topicUser = w.traffic.StartTopicUser()

@@ -35,7 +35,7 @@ var layers = [][]string{
 	{"tools/local", "tools/demo", "tools/verify"},
 	{"tools/bench", "assay", "client/clienttest"},
 	{"tools/perf"},
-	{"cmd", "test", "compare"},
+	{"cmd", "test", "compare", "examples"},
 }
 
 // place finds a package's entry and row. The row is -1 if it has none.

@@ -144,6 +144,7 @@ func (c *Caller) openStripe(whole *Call) {
 	until := s.end + min(indexes, q.until-s.end)
 	asked := whole.Request.(*wire.ReadRequest)
 	request := &wire.ReadRequest{Streams: asked.Streams, Addressing: asked.Addressing, Stripe: true, SkipRemoved: asked.SkipsRemoved()}
+	request.Filter = asked.Filter
 	call := &Call{Request: request, deadline: Never}
 	call.query = &queryState{
 		patience: replyWithin, begun: true, next: s.end, until: until, window: q.stripeWindow(),

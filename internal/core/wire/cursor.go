@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -45,6 +46,15 @@ type Cursor struct {
 
 // ShardCursor names the cursor of one of a group's shards.
 func ShardCursor(group string, shard int) string { return group + "#" + strconv.Itoa(shard) }
+
+// ShardOfCursor undoes ShardCursor. It is 0 for a cursor that has no shards.
+func ShardOfCursor(name string, shards uint8) uint8 {
+	if shards == 0 {
+		return 0
+	}
+	shard, _ := strconv.Atoi(name[strings.LastIndex(name, "#")+1:]) // Only a claim gives a cursor shards, and that names it so.
+	return uint8(shard)
+}
 
 // ShardCursors names all of a group's cursors, in order.
 func ShardCursors(group string, shards int) []string {

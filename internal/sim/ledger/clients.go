@@ -172,5 +172,5 @@ func (l *Ledger) Implies(saved *state.State) error {
 	if _, count := saved.Counts(); count != rows {
 		return fmt.Errorf("its checkpoint at %v has %d client IDs, and the log then had %d", saved.Mark, count, rows)
 	}
-	return nil
+	return l.impliesCursors(saved)
 }

@@ -14,6 +14,7 @@ type implied struct {
 	batches  []batch
 	holdings holdings
 	removals removals
+	cursors  cursors
 	expiries map[wire.ForgetProducer]int
 	learners place.Set
 	removed  place.Set
@@ -101,6 +102,9 @@ func (l *Ledger) apply(frame *sealed) {
 		switch command := command.(type) {
 		case *wire.Append:
 			l.number(command, index, frame)
+			if command.Rider != nil {
+				l.moveCursors(command.Rider.Moves, index, frame)
+			}
 			for _, part := range command.Batches {
 				l.produce(part, command.Owner)
 				l.useStream(part.Stream, command.Owner, frame)
@@ -108,6 +112,8 @@ func (l *Ledger) apply(frame *sealed) {
 				l.saveTrimmable(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				index += wire.Index(part.Batch.Count())
 			}
+		case *wire.ChangeCursors:
+			l.changeCursors(command, index, frame)
 		case *wire.ForgetProducer:
 			l.forget(*command, frame)
 		case *wire.SetTopic:

@@ -19,6 +19,7 @@ import (
 type appendRequest struct {
 	Entries  []record    `json:"entries"`
 	If       []condition `json:"if"`
+	Moves    []move      `json:"moves"`
 	Client   string      `json:"client"`
 	Sequence uint64      `json:"sequence"`
 	Remember uint64      `json:"remember"`
@@ -171,6 +172,9 @@ func (v *visit) save(request *appendRequest) error {
 	if err != nil {
 		return err
 	}
+	if len(request.Entries) == 0 && len(request.Moves) > 0 {
+		return v.saveMoves(request)
+	}
 	var message *wire.AppendRequest
 	err = v.work(func() (err error) {
 		message, err = request.encode()
@@ -249,5 +253,9 @@ func (r *appendRequest) encode() (*wire.AppendRequest, error) {
 		message.Conditions = append(message.Conditions,
 			wire.Condition{Stream: c.Stream, NextOffset: wire.Offset(*c.NextOffset)})
 	}
-	return message, nil
+	moves, err := encodeMoves(r.Moves)
+	if len(moves) > 0 {
+		message.Rider = &wire.Rider{Moves: moves}
+	}
+	return message, err
 }

@@ -31,7 +31,10 @@ type eventStream struct {
 }
 
 func (v *visit) follow() error {
-	request := v.readRequest()
+	request, _, err := v.readRequest()
+	if err != nil {
+		return err
+	}
 	request.Until = wire.Forever
 	s := &eventStream{visit: v, start: dateLineOf(request), ledAt: time.Now()}
 	if id := v.request.Header.Get(lastEventHeader); id != "" {
@@ -42,7 +45,7 @@ func (v *visit) follow() error {
 	}
 	e := exchange{entries: s.add, pulse: s.pulse}
 	e.Request = request
-	err := v.carry(&e)
+	err = v.carry(&e)
 	if !s.begun {
 		return err
 	}

@@ -50,6 +50,7 @@ paths:
         "412": {$ref: "#/components/responses/Refused"}
         "413": {$ref: "#/components/responses/Refused"}
         "415": {$ref: "#/components/responses/Refused"}
+        "416": {$ref: "#/components/responses/Refused"}
         "422": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
@@ -151,6 +152,89 @@ paths:
       operationId: retireClient
       summary: End a client ID for ever
       responses: *clientResponses
+  /v1/cursors:
+    get:
+      operationId: listCursors
+      summary: A page of the cursors that the user may use, linearizably
+      parameters: &pageParameters
+        - {name: page, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The next_page of the last answer.}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200": &cursors
+          description: The cursors. A listing has next_page unless this is its last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cursors]
+                properties: {cursors: {type: array, items: {$ref: "#/components/schemas/Cursor"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/cursors/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+      - $ref: "#/components/parameters/timeout"
+      - $ref: "#/components/parameters/cluster"
+    get:
+      operationId: describeCursor
+      summary: A cursor, linearizably
+      responses:
+        "200":
+          description: The cursor.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cursor"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    put:
+      operationId: setCursor
+      summary: Create a cursor, or put one anywhere in the log, in a new generation
+      parameters:
+        - {name: position, in: query, required: true, schema: {$ref: "#/components/schemas/Number"}}
+        - &ifGeneration
+          name: if_generation
+          in: query
+          description: Do it only if the cursor has this generation, or with 0 only if it does not exist.
+          schema: {$ref: "#/components/schemas/Number"}
+      responses: &cursorResponses
+        "200":
+          description: Saved. A cursor that was set has its generation here.
+          content: {application/json: {schema: {type: object, required: [outcome]}}}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: deleteCursor
+      summary: Delete a cursor
+      parameters: [*ifGeneration]
+      responses: *cursorResponses
+  /v1/groups/{group}/workers/{worker}:
+    parameters:
+      - {name: group, in: path, required: true, schema: {type: string}}
+      - {name: worker, in: path, required: true, schema: {type: string, maxLength: 64}}
+      - {name: shards, in: query, required: true, schema: {type: integer, minimum: 1, maximum: 64}}
+      - $ref: "#/components/parameters/timeout"
+      - $ref: "#/components/parameters/cluster"
+    put:
+      operationId: claimShards
+      summary: Renew a worker's lease, and get the cursors of its share of the group
+      parameters:
+        - {name: lease, in: query, schema: {type: string, default: 10s}, description: From 100ms to 1h.}
+        - {name: position, in: query, schema: {$ref: "#/components/schemas/Number"}, description: Where new cursors start.}
+      responses:
+        "200": *cursors
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: releaseShards
+      summary: Free a worker's shards at once
+      responses: *cursorResponses
+  /v1/streams:
+    get:
+      operationId: listStreams
+      summary: A page of the streams that the user may see, with their next offsets, linearizably
+      parameters: *pageParameters
+      responses:
+        "200":
+          description: The streams, and next_page unless this is the last.
+          content: {application/json: {schema: {type: object, required: [next_offsets]}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/read:
     get:
       operationId: read
@@ -164,6 +248,8 @@ paths:
         - $ref: "#/components/parameters/from_offset"
         - $ref: "#/components/parameters/from_time"
         - $ref: "#/components/parameters/from_end"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/skip_removed"
         - $ref: "#/components/parameters/linearizable"
         - {name: until, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The index to stop before.}
@@ -195,6 +281,8 @@ paths:
         - $ref: "#/components/parameters/from_offset"
         - $ref: "#/components/parameters/from_time"
         - $ref: "#/components/parameters/from_end"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/skip_removed"
         - $ref: "#/components/parameters/linearizable"
         - name: Last-Event-ID
@@ -301,6 +389,16 @@ components:
       in: query
       description: Read only this partition of each topic. It may be repeated.
       schema: {type: array, maxItems: 1024, items: {type: integer, minimum: 0}}
+    prefix:
+      name: prefix
+      in: query
+      description: In place of stream and topic, read every stream whose name begins so, new ones included.
+      schema: {type: string, minLength: 1}
+    cursor:
+      name: cursor
+      in: query
+      description: Start at this cursor. If it is a shard of a group, read only that shard's streams.
+      schema: {type: string}
     key: {name: key, in: query, schema: {type: string}}
     lines:
       name: lines
@@ -373,9 +471,10 @@ components:
     Append:
       type: object
       additionalProperties: false
-      required: [entries]
+      description: It has entries, moves or both. Moves alone take none of the other fields.
       properties:
-        entries: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Record"}}
+        entries: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        moves: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Move"}}
         if:
           type: array
           description: Save only if each of these streams has exactly so many entries.
@@ -387,6 +486,27 @@ components:
         client: {type: string, description: With a sequence number it makes the request safe to repeat.}
         sequence: {type: integer, format: int64, minimum: 1, description: "From 1, without gaps."}
         remember: {type: integer, minimum: 0, maximum: 1024, description: "How many of the client's indexes to keep, from 5 to 1024."}
+    Move:
+      type: object
+      description: Advance a cursor with the append, which is refused unless the cursor is at from, in this generation.
+      additionalProperties: false
+      required: [cursor, generation, from, to]
+      properties:
+        cursor: {type: string}
+        generation: {$ref: "#/components/schemas/Number"}
+        from: {$ref: "#/components/schemas/Number"}
+        to: {$ref: "#/components/schemas/Number"}
+    Cursor:
+      type: object
+      additionalProperties: false
+      required: [name, position, generation, lag]
+      properties:
+        name: {type: string}
+        position: {$ref: "#/components/schemas/Number"}
+        generation: {$ref: "#/components/schemas/Number"}
+        lag: {$ref: "#/components/schemas/Number"}
+        shards: {type: integer, description: "If it is a shard of a group, how many that has."}
+        worker: {type: string, description: Who last claimed it.}
     Record:
       type: object
       description: >-
@@ -426,9 +546,9 @@ components:
       properties: {name: {type: string}, value: *json, value_base64: *binary}
     Receipt:
       type: object
-      description: The place of the first entry. The others follow it in the log without a gap.
+      description: The place of the first entry. The others follow it in the log without a gap. Moves alone get only the outcome.
       additionalProperties: false
-      required: [outcome, index, offset]
+      required: [outcome]
       properties:
         outcome: {type: string, enum: [saved]}
         index: {$ref: "#/components/schemas/Number"}
@@ -446,12 +566,15 @@ components:
           enum: [invalid, unauthenticated, denied, forbidden, over_quota,
                  sequence_gap, sequence_conflict, wrong_cluster, client_retired, gone, condition_failed, too_large,
                  not_issued, beyond_the_end, busy, unavailable, disk_full,
-                 no_topic, bad_setting, not_found, unsupported, idempotency_key_reused]
+                 no_topic, no_cursor, cursor_changed, bad_setting, not_found, unsupported, idempotency_key_reused]
         detail: {type: string, description: For people.}
         stream: {type: string, description: With condition_failed.}
         next_offset: {$ref: "#/components/schemas/Number"}
         last_sequence: {$ref: "#/components/schemas/Number"}
         end: {$ref: "#/components/schemas/Number"}
+        cursor: {type: string, description: "With cursor_changed, as are its true position and generation, which is 0 if it does not exist."}
+        position: {$ref: "#/components/schemas/Number"}
+        generation: {$ref: "#/components/schemas/Number"}
     Client:
       type: object
       additionalProperties: false
@@ -470,6 +593,7 @@ components:
         entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
         next: {$ref: "#/components/schemas/Number"}
         end: {$ref: "#/components/schemas/Number"}
+        move: {$ref: "#/components/schemas/Move"} # From a cursor: the move past these entries.
         removed:
           type: object
           description: The range of indexes within which removed entries were passed over, if any were.

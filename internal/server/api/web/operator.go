@@ -5,9 +5,11 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/server/monitor"
 )
 
 // health fails only if restarting the process could help: the replica's goroutine does not answer.
@@ -45,7 +47,14 @@ func (v *visit) metrics() error {
 	if v.Keyring != nil {
 		expiry = v.Keyring.Expiry()
 	}
-	return v.leaveTo(promhttp.HandlerFor(v.Monitor.Metrics(status, v.Hub.Tally(), expiry), promhttp.HandlerOpts{}))
+	metrics := prometheus.Gatherers{v.Monitor.Metrics(status, v.Hub.Tally(), expiry)}
+	if status.Standing == wire.Proven && !v.Node.IsGateway() {
+		// A replica that cannot list the cursors now must still show the rest, which may say why.
+		if cursors, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListCursors: true}); err == nil {
+			metrics = append(metrics, monitor.CursorMetrics(cursors))
+		}
+	}
+	return v.leaveTo(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 }
 
 func (v *visit) profile() error {

@@ -29,6 +29,10 @@ type problem struct {
 	NextOffset   *wire.Offset   `json:"next_offset,omitempty"`
 	LastSequence *wire.Sequence `json:"last_sequence,omitempty"`
 	End          *wire.Index    `json:"end,omitempty"`
+
+	Cursor     string         `json:"cursor,omitempty"`
+	Position   *wire.Index    `json:"position,omitempty"`
+	Generation *wire.Sequence `json:"generation,omitempty"`
 }
 
 func (p *problem) Error() string { return p.Outcome + ": " + p.Detail }
@@ -48,6 +52,7 @@ var refusalStatuses = map[wire.Code]int{
 	wire.ClientRetired:    http.StatusGone,
 	wire.Gone:             http.StatusGone,
 	wire.ConditionFailed:  http.StatusPreconditionFailed,
+	wire.CursorChanged:    http.StatusPreconditionFailed,
 	wire.TooLarge:         http.StatusRequestEntityTooLarge,
 	wire.BeyondEnd:        http.StatusRequestedRangeNotSatisfiable,
 	wire.DiskFull:         http.StatusInsufficientStorage,
@@ -78,6 +83,8 @@ func refusalOf(result *wire.Result) *problem {
 	switch result.Code {
 	case wire.ConditionFailed:
 		p.Stream, p.NextOffset = result.Stream, &result.Offset
+	case wire.CursorChanged:
+		p.Cursor, p.Position, p.Generation = result.Stream, &result.Index, &result.Sequence
 	case wire.SequenceGap:
 		p.LastSequence = &result.Sequence
 	case wire.BeyondEnd:

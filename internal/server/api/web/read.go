@@ -30,10 +30,15 @@ func (v *visit) selectInto(request *wire.ReadRequest) {
 	request.Select(v.all("stream"), v.all("topic"), partitions)
 }
 
-// readRequest takes the parameters that say what to read, and from where.
-func (v *visit) readRequest() *wire.ReadRequest {
+// readRequest takes the parameters that say what to read, and from where. It must be the last to take any.
+func (v *visit) readRequest() (*wire.ReadRequest, *move, error) {
 	request := &wire.ReadRequest{Origin: wire.FromOldest, Linearizable: orZero(optional(v, "linearizable", asFlag))}
 	v.selectInto(request)
+	if prefix := optional(v, "prefix", asText); prefix != nil {
+		if request.Filter.Prefix = *prefix; *prefix == "" {
+			v.note(errors.New("prefix cannot be empty: leave it out to read the whole log"))
+		}
+	}
 	startAt := func(origin wire.Origin, from *uint64) {
 		if from == nil {
 			return
@@ -49,8 +54,10 @@ func (v *visit) readRequest() *wire.ReadRequest {
 	if orZero(optional(v, "from_end", asFlag)) {
 		startAt(wire.FromEnd, new(uint64))
 	}
-	request.SkipRemoved = orZero(optional(v, "skip_removed", asFlag)) || request.SkipsRemoved() // A Last-Event-ID may change the origin.
-	return request
+	request.SkipRemoved = orZero(optional(v, "skip_removed", asFlag))
+	moved, err := v.startAtCursor(request)
+	request.SkipRemoved = request.SkipsRemoved() // A Last-Event-ID may change the origin.
+	return request, moved, err
 }
 
 // refusePatterns refuses a name such as "orders.*", which would match nothing, unless a stream really has it.
@@ -64,7 +71,7 @@ func (v *visit) refusePatterns(streams []string) error {
 		return err
 	}
 	if at := slices.Index(end.Offsets, 0); at >= 0 {
-		return refuse(wire.Invalid, "no stream is called %q, and names are not patterns: give each one, or none for the whole log", starred[at])
+		return refuse(wire.Invalid, "no stream is called %q, and names are not patterns: give each one, or a prefix", starred[at])
 	}
 	return nil
 }
@@ -114,6 +121,7 @@ type listing struct {
 	separator string
 	next, end wire.Index
 	removed   removal
+	move      *move // With a cursor.
 }
 
 func (v *visit) read() error {
@@ -131,8 +139,11 @@ func (v *visit) read() error {
 		return refuse(wire.Invalid, "text and NDJSON need HTTP/1.1, in every proxy too, since over HTTP/1.0 a part would look like the whole")
 	}
 	e := exchange{entries: l.add}
-	request := v.readRequest()
-	e.Request, l.start = request, dateLineOf(request)
+	request, moved, err := v.readRequest()
+	if err != nil {
+		return err
+	}
+	e.Request, l.start, l.move = request, dateLineOf(request), moved
 	if err := v.refusePatterns(request.Streams); err != nil {
 		return err
 	}
@@ -156,7 +167,13 @@ func (l *listing) finish() {
 		l.response.Header().Set(http.TrailerPrefix+removedTrailer, span)
 	}
 	if l.answerType == typeJSON {
-		fmt.Fprintf(&l.part, `],"next":%d,"end":%d%s}`+"\n", l.next, l.end, removed)
+		fmt.Fprintf(&l.part, `],"next":%d,"end":%d%s`, l.next, l.end, removed)
+		if l.move != nil {
+			l.move.To = &l.next
+			l.part.WriteString(`,"move":`)
+			appendJSON(&l.part, l.move)
+		}
+		l.part.WriteString("}\n")
 	}
 	l.push(&l.part)
 }

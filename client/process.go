@@ -1,0 +1,235 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// Job says what Process works on.
+type Job struct {
+	// Name is that of the cursor which keeps the job's place. With Shards it names the group, whose cursors are Name#0 and so on.
+	Name string
+	// Query selects the entries, and should be the same for all of the job's workers. Its From matters only if the cursor is new.
+	// Process follows without end, so Follow is implied, and Until, Shard and Shards must be zero.
+	Query Query
+	// MaxEntries bounds what the handler is given at once. The default is 1,000. It gets fewer if its output was too large.
+	MaxEntries int
+	// OnResume, if it is set, is called whenever work starts or starts over from a cursor. A handler that keeps state in memory
+	// must rebuild it then, since its last output may not have been saved, or another worker may have gone further.
+	OnResume func(Cursor) error
+
+	// Shards, unless it is zero, makes the job a group: its streams are divided into so many shards, up to 64 and for good, and
+	// those are shared among the workers that are alive. With 1, one worker is busy and the others stand by. With zero,
+	// every worker handles every entry, and the output of the quickest is saved.
+	Shards int
+	// Worker names this one in listings. The default is random.
+	Worker string
+	// Lease is how long a worker may be silent before others take its shards. The default is 6 s. No value risks a duplicate.
+	Lease time.Duration
+}
+
+// Handler turns some entries, in the log's order, into the records to append for them, if any. It may be given an entry
+// again, but only one of its outputs for that entry is saved. In a group it is called for several shards at once.
+type Handler func(ctx context.Context, entries []Entry) ([]Record, error)
+
+const (
+	defaultMaxEntries = 1000
+	// idleAfter is how long a worker waits for an entry before it moves its cursor past those of other streams. That keeps its
+	// lag honest, and its place out of what retention deletes.
+	idleAfter = 5 * time.Second
+	// troublePause keeps a worker from spinning on a refusal that comes at once, such as a full disk's.
+	troublePause = 100 * time.Millisecond
+)
+
+// Process reads a job's entries, gives them to the handler, and appends its output together with the move of the job's cursor.
+// So the log gets the output for each entry exactly once, however many workers there are and whenever they die.
+//
+// It outlasts outages, and returns only the context's error, the handler's, or a refusal that no retry would change.
+// The cursor is created if need be. If that of a job without Shards is deleted meanwhile, Process fails with ErrNoCursor.
+func (c *Client) Process(ctx context.Context, job Job, handle Handler) error {
+	switch {
+	case job.Query.Until != 0 || job.Query.Shards != 0 || job.Query.Shard != 0:
+		return &Error{Detail: "a job's query has no Until, Shard or Shards", reason: ErrInvalid}
+	case job.Shards < 0 || job.Shards > wire.MaxShards || job.MaxEntries < 0:
+		return &Error{Detail: "a job has from 0 to 64 Shards, and MaxEntries is not negative", reason: ErrInvalid}
+	case job.Shards > 0:
+		return c.processShards(ctx, job, handle)
+	}
+	err := persist(ctx, func() error {
+		start, isNew, err := c.startOf(ctx, job.Name, job.Query)
+		if isNew {
+			_, err = c.replaceCursor(ctx, wire.SetCursor, Cursor{Name: job.Name}, start)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.newProcessor(job, job.Name, handle).run(ctx)
+}
+
+// startOf is where a cursor should be created, if it is new.
+func (c *Client) startOf(ctx context.Context, name string, query Query) (position uint64, isNew bool, err error) {
+	if _, err = c.Cursor(ctx, name); !errors.Is(err, ErrNoCursor) {
+		return 0, false, err
+	}
+	if !query.From.given {
+		return 0, true, nil
+	}
+	query.Linearizable, query.Follow = true, true
+	reader, err := c.Open(ctx, query)
+	if err != nil {
+		return 0, false, err
+	}
+	defer reader.Close()
+	return reader.Position(), true, nil
+}
+
+// handlersError is the user's own, which ends the work whatever it wraps.
+type handlersError struct{ error }
+
+// persist repeats a step for as long as it fails for a reason that may pass.
+func persist(ctx context.Context, step func() error) error {
+	for {
+		err := step()
+		if own, isOwn := err.(handlersError); isOwn {
+			return own.error
+		}
+		switch {
+		case err == nil, errors.Is(err, ErrClosed):
+			return err
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case errors.Is(err, ErrCursorChanged):
+		case errors.Is(err, ErrUnknown), errors.Is(err, ErrUnavailable), errors.Is(err, ErrDiskFull):
+			select {
+			case <-ctx.Done():
+			case <-time.After(troublePause):
+			}
+		default:
+			return err
+		}
+	}
+}
+
+// processor works on one cursor.
+type processor struct {
+	*Client
+	job     Job
+	handle  Handler
+	cursor  Cursor
+	most    int // Entries for the next call of the handler.
+	entries []Entry
+}
+
+func (c *Client) newProcessor(job Job, cursor string, handle Handler) *processor {
+	job.MaxEntries = cmp.Or(job.MaxEntries, defaultMaxEntries)
+	return &processor{Client: c, job: job, handle: handle, cursor: Cursor{Name: cursor}, most: job.MaxEntries}
+}
+
+// run returns nil only if its shard has gone to another worker. After an unknown outcome it just reads the cursor again: a try
+// that lands later either fails, or makes the next one fail.
+func (p *processor) run(ctx context.Context) error {
+	return persist(ctx, func() error {
+		cursor, err := p.Cursor(ctx, p.cursor.Name)
+		if p.job.Shards > 0 && (errors.Is(err, ErrNoCursor) || err == nil && cursor.Worker != p.job.Worker) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if p.cursor = cursor; p.job.OnResume != nil {
+			if err := p.job.OnResume(cursor); err != nil {
+				return handlersError{err}
+			}
+		}
+		for follow := false; err == nil; follow = !follow {
+			err = p.read(ctx, follow)
+		}
+		return err
+	})
+}
+
+// read processes entries until it has been idle for a while, or unless it follows, up to the present end of the log.
+// Only a read with an end is told how far it has come while its own streams are quiet.
+func (p *processor) read(ctx context.Context, follow bool) error {
+	query := p.job.Query
+	query.Follow, query.From = follow, Start{}
+	if p.cursor.Position > 0 {
+		query.From = AtIndex(p.cursor.Position)
+	}
+	reader, err := p.Open(ctx, query)
+	if !follow && errors.Is(err, ErrNoTopic) {
+		return nil // One that follows waits for the topic.
+	} else if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for {
+		readErr := p.gather(ctx, reader, follow)
+		if err := p.commit(ctx, reader.Position()); err != nil {
+			return err
+		}
+		if readErr == io.EOF || errors.Is(readErr, context.DeadlineExceeded) && ctx.Err() == nil {
+			return nil
+		} else if readErr != nil {
+			return readErr
+		}
+	}
+}
+
+// gather waits for one entry, and takes any more that have arrived.
+func (p *processor) gather(ctx context.Context, reader *Reader, follow bool) error {
+	if follow {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, idleAfter)
+		defer cancel()
+	}
+	p.entries = nil // The handler may keep the last ones.
+	for len(p.entries) < p.most && (len(p.entries) == 0 || reader.hasArrived(ctx)) {
+		entry, err := reader.Next(ctx)
+		if err != nil {
+			return err
+		}
+		p.entries = append(p.entries, entry)
+	}
+	return nil
+}
+
+// hasArrived reports whether Next would return an entry without waiting.
+func (r *Reader) hasArrived(ctx context.Context) bool {
+	for r.Buffered() == 0 {
+		r.client.mu.Lock()
+		isWaiting := len(r.inbox) > 0
+		r.client.mu.Unlock()
+		if !isWaiting || r.refill(ctx) != nil { // Next will meet the error again.
+			return false
+		}
+	}
+	return true
+}
+
+func (p *processor) commit(ctx context.Context, position uint64) (err error) {
+	if position <= p.cursor.Position || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	batch := Batch{Moves: []Move{p.cursor.MoveTo(position)}}
+	if len(p.entries) > 0 {
+		if batch.Records, err = p.handle(ctx, p.entries); err != nil {
+			return handlersError{err}
+		}
+	}
+	_, err = p.AppendBatch(ctx, batch)
+	switch {
+	case err == nil:
+		p.cursor.Position, p.most = position, min(p.most+p.most/16+1, p.job.MaxEntries)
+	case errors.Is(err, ErrTooLarge) && len(p.entries) > 1:
+		p.most = len(p.entries) / 2
+		return &Error{reason: ErrCursorChanged} // So it starts over at once.
+	}
+	return err
+}

@@ -1,0 +1,100 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+
+	"tideline/internal/core/state"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/failure"
+)
+
+// cursors is every value that each cursor has had in the committed log.
+type cursors struct {
+	histories      map[string][]cursorVersion
+	lastGeneration wire.Generation
+}
+
+type cursorVersion struct {
+	wire.Cursor
+	since wire.Position // The end of the frame that gave it this value.
+}
+
+// CursorHistory lists a cursor's values, oldest first. It begins with the cursor's absence.
+func (l *Ledger) CursorHistory(name string) []wire.Cursor {
+	history := []wire.Cursor{{Name: name}}
+	for _, version := range l.cursors.histories[name] {
+		history = append(history, version.Cursor)
+	}
+	return history
+}
+
+func (l *Ledger) cursorAt(name string, end wire.Position) wire.Cursor {
+	history := l.cursors.histories[name]
+	if count := sort.Search(len(history), func(i int) bool { return history[i].since > end }); count > 0 {
+		return history[count-1].Cursor
+	}
+	return wire.Cursor{Name: name}
+}
+
+func (l *Ledger) putCursor(changed wire.Cursor, entries wire.Index, frame *sealed) {
+	if changed.Position > entries {
+		l.fail(failure.CursorsHold, "the frame %v puts %+v beyond the log's %d entries", frame.Mark(), changed, entries)
+	}
+	if l.cursors.histories == nil {
+		l.cursors.histories = map[string][]cursorVersion{}
+	}
+	l.cursors.histories[changed.Name] = append(l.cursors.histories[changed.Name], cursorVersion{changed, frame.End()})
+}
+
+func (l *Ledger) moveCursors(moves []wire.Move, entries wire.Index, frame *sealed) {
+	for _, move := range moves {
+		cursor := l.cursorAt(move.Cursor, frame.End())
+		if cursor.Generation != move.Generation || cursor.Position != move.From {
+			l.fail(failure.CursorsHold, "the frame %v makes the move %+v of %+v", frame.Mark(), move, cursor)
+		}
+		cursor.Position = move.To
+		l.putCursor(cursor, entries, frame)
+	}
+}
+
+// changeCursors lets a cursor keep its generation only in a move forward, and otherwise requires one that was never used.
+func (l *Ledger) changeCursors(command *wire.ChangeCursors, entries wire.Index, frame *sealed) {
+	used := l.cursors.lastGeneration
+	for _, changed := range command.Cursors {
+		was := l.cursorAt(changed.Name, frame.End())
+		advanced := was
+		advanced.Position = max(was.Position, changed.Position)
+		changesHands := was.Generation != 0 && changed.Generation != 0 && changed.Worker != was.Worker
+		if changed.Generation != 0 && changed != advanced && changed.Generation <= used || changesHands && changed.Position != was.Position {
+			l.fail(failure.CursorsHold, "the frame %v changes %+v to %+v", frame.Mark(), was, changed)
+		}
+		l.cursors.lastGeneration = max(l.cursors.lastGeneration, changed.Generation)
+		l.putCursor(changed, entries, frame)
+	}
+}
+
+func (l *Ledger) impliesCursors(saved *state.State) error {
+	for _, name := range slices.Sorted(maps.Keys(l.cursors.histories)) {
+		if has, want := saved.Cursor(name), l.cursorAt(name, saved.Mark.End); has != want {
+			return fmt.Errorf("its checkpoint at %v has the cursor %+v, and the log then had %+v", saved.Mark, has, want)
+		}
+	}
+	return nil
+}
+
+// BatchesOf lists the committed batches that begin in a range, of the streams that a filter should take.
+func (l *Ledger) BatchesOf(filter wire.Filter, from, next wire.Index) (indexes []wire.Index) {
+	for _, b := range l.batches[sort.Search(len(l.batches), func(i int) bool { return l.batches[i].index >= from }):] {
+		if b.index >= next {
+			break
+		}
+		if strings.HasPrefix(b.stream, filter.Prefix) && (filter.Shards == 0 || wire.ShardOf(b.stream, int(filter.Shards)) == int(filter.Shard)) {
+			indexes = append(indexes, b.index)
+		}
+	}
+	return indexes
+}
