@@ -6,7 +6,7 @@ import "tideline/internal/core/base/prefetch"
 // only grows, so the greater of the planned and the applied one is the truth, and nothing need be undone when a plan is
 // applied. It goes by the rows' slots, which costs an append one search of a map in place of five.
 type ahead[T any, N ~uint64] struct {
-	lookUp    func(name string) (slot int, row T, exists bool)
+	lookUp    func(key) (slot int, row T, exists bool)
 	bySlot    []*[shelfRows]N // In pieces, each made when it is first needed, so that it never grows by a large copy.
 	newcomers map[string]N    // For names that had no row when they were planned.
 }
@@ -20,13 +20,18 @@ type spot[T any, N ~uint64] struct {
 	planned N    // 0 if nothing is.
 }
 
-func newAhead[T any, N ~uint64](lookUp func(name string) (slot int, row T, exists bool)) ahead[T, N] {
+func newAhead[T any, N ~uint64](lookUp func(key) (slot int, row T, exists bool)) ahead[T, N] {
 	return ahead[T, N]{lookUp: lookUp, newcomers: make(map[string]N)}
 }
 
-func (a *ahead[T, N]) find(name string) spot[T, N] {
-	found := spot[T, N]{name: name, planned: a.newcomers[name]}
-	found.slot, found.row, found.exists = a.lookUp(name)
+func (a *ahead[T, N]) find(name string) spot[T, N] { return a.findKey(keyOf(name)) }
+
+func (a *ahead[T, N]) findKey(k key) spot[T, N] {
+	found := spot[T, N]{name: k.name}
+	if len(a.newcomers) > 0 {
+		found.planned = a.newcomers[k.name]
+	}
+	found.slot, found.row, found.exists = a.lookUp(k)
 	if !found.exists {
 		return found
 	}
@@ -44,9 +49,12 @@ func (a *ahead[T, N]) at(slot int) *N {
 	return nil
 }
 
-func (a *ahead[T, N]) prefetch(slot int) {
-	if planned := a.at(slot); planned != nil {
-		prefetch.Value(planned)
+// prefetch passes over negative slots.
+func (a *ahead[T, N]) prefetch(slots []int) {
+	for _, slot := range slots {
+		if slot >= 0 {
+			prefetch.Line(a.at(slot))
+		}
 	}
 }
 

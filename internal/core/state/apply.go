@@ -119,20 +119,24 @@ func (s *State) applyCommand(command wire.Command, grew func(stream string)) {
 
 // applyOrder reads only the rows and the names.
 func (s *State) applyOrder(order *wire.Order, grew func(stream string)) {
-	a := &s.applying
+	a, keys := &s.applying, &s.scratch.rows
 	names, at := order.Names(), a.frame.Address()+wire.Position(order.At)
-	for i := range order.Len() {
-		row := order.Row(i)
-		client, stream := row.Names(names)
-		if client != "" {
-			s.rememberResult(client, order.Owner, row.Sequence(), row.Keep(), saved{a.next, row.Offset(), row.Digest()})
+	for rest := order.Rows(); rest.Len() > 0; {
+		var rows wire.Rows
+		rows, rest = rest.Cut(PrefetchGroup)
+		names = s.prefetchToApply(keys, rows, names)
+		for i := range rows.Len() {
+			row, client, stream := rows.At(i), keys.clients.keys[i], keys.streams.keys[i]
+			if client.name != "" {
+				s.rememberResult(client, order.Owner, row.Sequence(), row.Keep(), saved{a.next, row.Offset(), row.Digest()})
+			}
+			s.addToStream(stream, order.Owner, row.Offset(), &addition{
+				first: a.next, count: row.Count(), maxTime: row.MaxTime(), at: at, length: row.Length(), digest: row.BatchDigest(),
+			})
+			grew(stream.name)
+			a.advance(row.Count(), s.clock.searchTime(row.MaxTime()))
+			at += wire.Position(row.Length())
 		}
-		s.addToStream(stream, order.Owner, row.Offset(), &addition{
-			first: a.next, count: row.Count(), maxTime: row.MaxTime(), at: at, length: row.Length(), digest: row.BatchDigest(),
-		})
-		grew(stream)
-		a.advance(row.Count(), s.clock.searchTime(row.MaxTime()))
-		names, at = names[row.NameBytes():], at+wire.Position(row.Length())
 	}
 }
 
@@ -184,11 +188,11 @@ type ownedBatch struct {
 
 // addBatches takes in the batches that have arrived. They are gathered so that their rows can be prefetched together.
 func (s *State) addBatches(frame wire.Frame, grew func(stream string)) {
-	s.prefetchBatches(s.arriving, bytesToChange, func(int) {})
+	s.prefetchBatches(s.arriving, bytesToChange)
 	for i := range s.arriving {
 		added := &s.arriving[i]
 		batch := added.Batch
-		s.addToStream(added.Stream, added.owner, batch.Offset(), &addition{
+		s.addToStream(s.scratch.streams.keys[i], added.owner, batch.Offset(), &addition{
 			first: added.first, count: batch.Count(), maxTime: batch.MaxTime(),
 			at: frame.Address() + wire.Position(added.At), length: len(batch), digest: batch.Digest(),
 		})

@@ -29,10 +29,15 @@ func (p *Planner) Bundle(bundle *wire.AppendBundle, from int, hasRoom bool, plan
 
 // BundlePart is Bundle, but goes no further than to.
 func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bool, plan *Plan) (next int) {
-	orderFrom := from
+	orderFrom, keys := from, &p.state.scratch.rows
 	for next = from; next < to; next++ {
-		client, stream := bundle.Names(next)
-		if row := bundle.Row(next); hasRoom && row.IsPlain() && p.saveUsual(row, client, stream, plan) {
+		inGroup := (next - from) % PrefetchGroup
+		if inGroup == 0 {
+			rows, names := bundle.Between(next, min(next+PrefetchGroup, to))
+			p.prefetchToDecide(keys, rows, names)
+		}
+		row := bundle.Row(next)
+		if hasRoom && row.IsPlain() && p.saveUsual(row, keys.clients.keys[inGroup], keys.streams.keys[inGroup], plan) {
 			continue
 		}
 		plan.addOrder(bundle, orderFrom, next)
@@ -49,24 +54,24 @@ func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bo
 
 // saveUsual plans an append if nothing could speak against it and it costs no quota: it is a known client's next, for a stream
 // that exists and has no rules. Otherwise it changes nothing, and the append is left to Append, which has all the rules.
-func (p *Planner) saveUsual(row *wire.Row, clientID, name string, plan *Plan) (saved bool) {
+func (p *Planner) saveUsual(row *wire.Row, client, name key, plan *Plan) (saved bool) {
 	var c plannedClient
-	if clientID != "" {
-		if c = p.client(clientID); !c.at.exists || c.retired || row.Sequence() != c.last+1 {
+	if client.name != "" {
+		if c = p.clientByKey(client); !c.at.exists || c.retired || row.Sequence() != c.last+1 {
 			return false
 		}
 	}
-	if p.mayBeScreened(name) || row.IsKeyedBareName() && p.hasPartitions(name) {
+	if p.mayBeScreened(name.name) || row.IsKeyedBareName() && p.hasPartitions(name.name) {
 		return false
 	}
-	stream := p.offsets.find(name)
+	stream := p.offsets.findKey(name)
 	if !stream.exists {
 		return false
 	}
 	plan.Outcomes = append(plan.Outcomes, Outcome{Index: p.entries, Offset: p.takeOffsets(stream, row.Count())})
 	plan.Entries += row.Count()
 	p.entries += wire.Index(row.Count())
-	if clientID != "" {
+	if client.name != "" {
 		p.sequences.set(c.at, row.Sequence())
 	}
 	return true

@@ -47,7 +47,7 @@ func (p *Planner) mayBePostdated(producerID uint64, stream string, time int64) b
 	if i := p.inherited(); producerID > i.issued || time <= i.until || time > i.latest {
 		return false
 	}
-	_, head, exists := p.state.streamHead(stream)
+	_, head, exists := p.state.streamHead(keyOf(stream))
 	return exists && time <= head.End.Time
 }
 

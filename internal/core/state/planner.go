@@ -280,13 +280,15 @@ func (p *Planner) Settle(command wire.Command) {
 		}
 	case *wire.IndexBlock:
 		delete(p.packing, command.Stream)
-		_, head, _ := p.state.streamHead(command.Stream) // The whole log has no row, and IndexBlocks sees to it.
+		_, head, _ := p.state.streamHead(keyOf(command.Stream)) // The whole log has no row, and IndexBlocks sees to it.
 		p.notePointers(command.Stream, head)
 	}
 }
 
-func (p *Planner) client(id string) plannedClient {
-	at := p.sequences.find(id)
+func (p *Planner) client(id string) plannedClient { return p.clientByKey(keyOf(id)) }
+
+func (p *Planner) clientByKey(k key) plannedClient {
+	id, at := k.name, p.sequences.findKey(k)
 	c := plannedClient{last: at.planned, at: at}
 	if at.exists {
 		c.last, c.retired = max(c.last, at.row.last), at.row.retired

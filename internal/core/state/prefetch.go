@@ -2,15 +2,16 @@ package state
 
 import (
 	"tideline/internal/core/base/prefetch"
-	"tideline/internal/core/base/slotindex"
+	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
 
-// A row that is not cached is three dependent misses away in the processor's cache: its slot, its page and its bytes. One at
-// a time, those waits are most of what an append to a quiet stream costs. So rows are asked for a group at a time, one step for all of them and then the next, and the waits overlap.
+// A row is three dependent misses away in the processor's cache: its entry, then itself or its page, and then its name and what it
+// points to. One at a time, those waits are most of what an append costs. So rows are asked for a group at a time, one step for all
+// of them and then the next, and the waits overlap. Nothing in this file changes anything but speed.
 
 // PrefetchGroup is how many rows are asked for together.
-const PrefetchGroup = 16
+const PrefetchGroup = 32
 
 // How much of a page to ask for, from the start of a row. A row that changes moves the rest of its page.
 const bytesToRead, bytesToChange = 128, 512
@@ -18,74 +19,140 @@ const bytesToRead, bytesToChange = 128, 512
 // allCached reports whether the table is so small that no row ever leaves its cache.
 func (t *table[T]) allCached() bool { return t.used <= t.cacheRows }
 
-// prefetch prepares for the use of up to PrefetchGroup rows, and calls visit with the likely slot of each that is not
-// cached. It changes nothing but speed.
-func (t *table[T]) prefetch(names []string, bytes int, visit func(slot int)) {
-	var hashMemory [PrefetchGroup]slotindex.Hash
-	hashes := hashMemory[:0]
-	for _, name := range names {
-		if _, cached := t.places[name]; !cached {
-			hashes = append(hashes, slotindex.Of(name))
-			t.slots.Prefetch(hashes[len(hashes)-1])
-		}
+// prefetcher is a group of one table's rows on their way into the processor's cache.
+type prefetcher[T any] struct {
+	count int
+	keys  [PrefetchGroup]key
+	rows  [PrefetchGroup]*row[T] // Nil where a row is not cached.
+	slots [PrefetchGroup]int     // Of those, or -1 if there is no such row. These are likely, and not certain.
+}
+
+// add is the first step, for one more row.
+func (f *prefetcher[T]) add(t *table[T], name string) {
+	k := keyOf(name)
+	f.keys[f.count] = k
+	f.count++
+	prefetch.Line(t.places.home(k))
+	if !t.allCached() {
+		t.slots.Prefetch(k.hash)
 	}
-	var slotMemory [PrefetchGroup]int
-	slots := slotMemory[:0]
-	for _, hash := range hashes {
-		if slot, found := t.slots.Find(hash, func(int) bool { return true }); found {
-			slots = append(slots, slot)
+}
+
+// askForRows is the second step.
+func (f *prefetcher[T]) askForRows(t *table[T]) {
+	for i, k := range f.keys[:f.count] {
+		f.slots[i] = -1
+		if f.rows[i] = t.places.guess(k); f.rows[i] != nil {
+			prefetch.Value(f.rows[i])
+		} else if slot, found := t.slots.Guess(k.hash); found {
+			f.slots[i] = slot
 			prefetch.Value(t.pages.pageOf(slot))
-			visit(slot)
 		}
-	}
-	for _, slot := range slots {
-		page := t.pages.pageOf(slot)
-		start, _ := page.bounds(slot % pageRows)
-		prefetch.Bytes(page.data[start:], bytes)
 	}
 }
 
-// prefetchBatches prepares for the rows of the batches' streams and producers.
-func (s *State) prefetchBatches(batches []ownedBatch, bytes int, visitStream func(slot int)) {
-	var nameMemory [PrefetchGroup]string
-	if !s.streams.allCached() {
-		names := nameMemory[:0]
-		for i := range batches {
-			names = append(names, batches[i].Stream)
+// askForContents is the third step. It notes the slots of the cached rows too.
+func (f *prefetcher[T]) askForContents(t *table[T], bytes int) {
+	for i, cached := range f.rows[:f.count] {
+		if cached != nil {
+			f.slots[i] = cached.slot
+			prefetch.Text(cached.name)
+		} else if slot := f.slots[i]; slot >= 0 {
+			page := t.pages.pageOf(slot)
+			start, _ := page.bounds(slot % pageRows)
+			prefetch.Bytes(page.data[start:], bytes)
 		}
-		s.streams.prefetch(names, bytes, visitStream)
-	}
-	if !s.producers.allCached() {
-		keys := nameMemory[:0]
-		for i := range batches {
-			if mark, marked := batches[i].Batch.Producer(); marked {
-				keys = append(keys, producerKey(mark.ID, batches[i].owner, batches[i].Stream))
-			}
-		}
-		s.producers.prefetch(keys, bytes, func(int) {})
 	}
 }
 
-// Prefetch prepares to decide up to PrefetchGroup appends that have passed their Check. It changes nothing but speed.
+// finish takes the steps after the first.
+func (f *prefetcher[T]) finish(t *table[T], bytes int) {
+	f.askForRows(t)
+	f.askForContents(t, bytes)
+}
+
+// rowKeys are the client IDs and the streams of a group of wire.Rows, in order.
+type rowKeys struct {
+	clients prefetcher[client]
+	streams prefetcher[index.Tree]
+}
+
+// prefetchRows fills in the keys of some rows, from one on, given the list that begins with their names. It returns the rest of that.
+func (s *State) prefetchRows(keys *rowKeys, rows wire.Rows, names string, bytes int) (rest string) {
+	keys.clients.count, keys.streams.count = 0, 0
+	for i := range rows.Len() {
+		row := rows.At(i)
+		client, stream := row.Names(names)
+		names = names[row.NameBytes():]
+		keys.clients.add(&s.clients, client)
+		keys.streams.add(&s.streams, stream)
+	}
+	keys.clients.askForRows(&s.clients)
+	keys.streams.askForRows(&s.streams)
+	keys.clients.askForContents(&s.clients, bytesToRead)
+	keys.streams.askForContents(&s.streams, bytes)
+	return names
+}
+
+// prefetchToApply also asks for the memory that the next result and the next pointer will take.
+func (s *State) prefetchToApply(keys *rowKeys, rows wire.Rows, names string) (rest string) {
+	rest = s.prefetchRows(keys, rows, names, bytesToChange)
+	for i := range rows.Len() {
+		if c := keys.clients.rows[i]; c != nil {
+			prefetch.Spare(c.value.results)
+		}
+		if stream := keys.streams.rows[i]; stream != nil {
+			prefetch.Spare(stream.value.LoosePointers())
+		}
+	}
+	return rest
+}
+
+// prefetchToDecide also asks for what has been planned.
+func (p *Planner) prefetchToDecide(keys *rowKeys, rows wire.Rows, names string) {
+	p.state.prefetchRows(keys, rows, names, bytesToRead)
+	p.sequences.prefetch(keys.clients.slots[:rows.Len()])
+	p.offsets.prefetch(keys.streams.slots[:rows.Len()])
+}
+
+// prefetchBatches prepares for the rows of the batches' streams and producers, and returns the streams' likely slots.
+func (s *State) prefetchBatches(batches []ownedBatch, bytes int) (slots []int) {
+	streams, producers := &s.scratch.streams, &s.scratch.producers
+	streams.count, producers.count = 0, 0
+	for i := range batches {
+		streams.add(&s.streams, batches[i].Stream)
+		if mark, marked := batches[i].Batch.Producer(); marked && !s.producers.allCached() {
+			producers.add(&s.producers, producerKey(mark.ID, batches[i].owner, batches[i].Stream))
+		}
+	}
+	streams.finish(&s.streams, bytes)
+	producers.finish(&s.producers, bytes)
+	return streams.slots[:streams.count]
+}
+
+// scratch is too large to clear for each use.
+type scratch struct {
+	rows      rowKeys
+	streams   prefetcher[index.Tree]
+	producers prefetcher[producer]
+}
+
+// Prefetch prepares to decide up to PrefetchGroup appends that have passed their Check.
 func (p *Planner) Prefetch(requests []*wire.AppendRequest) {
-	if p.state.streams.allCached() && p.state.producers.allCached() {
-		return
-	}
 	var batches [PrefetchGroup]ownedBatch
 	for i, request := range requests {
 		batches[i] = ownedBatch{StreamBatch: request.Batches[0], owner: request.Owner}
 	}
-	p.state.prefetchBatches(batches[:len(requests)], bytesToRead, p.offsets.prefetch)
+	p.offsets.prefetch(p.state.prefetchBatches(batches[:len(requests)], bytesToRead))
 }
 
-// prefetchStreams prepares to plan up to PrefetchGroup batches. It changes nothing but speed.
+// prefetchStreams prepares to plan up to PrefetchGroup batches.
 func (p *Planner) prefetchStreams(batches []wire.StreamBatch) {
-	if p.state.streams.allCached() {
-		return
-	}
-	var names [PrefetchGroup]string
+	streams := &p.state.scratch.streams
+	streams.count = 0
 	for i := range batches {
-		names[i] = batches[i].Stream
+		streams.add(&p.state.streams, batches[i].Stream)
 	}
-	p.state.streams.prefetch(names[:len(batches)], bytesToRead, p.offsets.prefetch)
+	streams.finish(&p.state.streams, bytesToRead)
+	p.offsets.prefetch(streams.slots[:len(batches)])
 }

@@ -72,7 +72,8 @@ type State struct {
 
 	applying        applying
 	arriving        []ownedBatch // Empty between frames.
-	surplusPointers int          // In all named streams. See rowPointers.
+	scratch         scratch
+	surplusPointers int // In all named streams. See rowPointers.
 	accounts        accounts
 	policies        policies
 	expiredRows     expiredRows
@@ -100,8 +101,8 @@ type clientHead struct {
 	retired bool
 }
 
-func (s *State) clientHead(id string) (slot int, head clientHead, exists bool) {
-	if row := s.clients.find(id); row != nil {
+func (s *State) clientHead(id key) (slot int, head clientHead, exists bool) {
+	if row := s.clients.findKey(id); row != nil {
 		return row.slot, clientHead{row.value.last, row.value.retired}, true
 	}
 	return 0, clientHead{}, false
@@ -185,20 +186,20 @@ func (s *Summary) AddArchived(segment wire.Segment, hash wire.Hash) {
 }
 
 // editStream charges the user if the stream is new.
-func (s *State) editStream(name, user string) *index.Tree {
-	tree, created := s.streams.create(name)
+func (s *State) editStream(stream key, user string) *index.Tree {
+	tree, created := s.streams.createKey(stream)
 	if created {
-		s.accounts.charge(s.accounts.open(user), streamCharge(name))
+		s.accounts.charge(s.accounts.open(user), streamCharge(stream.name))
 	}
 	return tree
 }
 
 // editClient charges the user if the client ID is new.
-func (s *State) editClient(id, user string) *client {
-	c, created := s.clients.create(id)
+func (s *State) editClient(id key, user string) *client {
+	c, created := s.clients.createKey(id)
 	if created {
 		c.account = s.accounts.open(user)
-		s.accounts.charge(c.account, clientCharge(id))
+		s.accounts.charge(c.account, clientCharge(id.name))
 	}
 	return c
 }
@@ -207,7 +208,7 @@ func (s *State) editClient(id, user string) *client {
 // called refused.
 func (s *State) retireClient(command *wire.RetireClient) {
 	id, user := command.Client, command.Owner
-	c := s.editClient(id, user)
+	c := s.editClient(keyOf(id), user)
 	s.accounts.refund(c.account, c.charge(id))
 	if wire.IsIssued(id) {
 		s.clients.remove(id)
@@ -229,11 +230,12 @@ func (s *State) remember(saving *wire.Append, first wire.Index) {
 		s.applyRider(saving)
 	}
 	if saving.Client != "" {
-		s.rememberResult(saving.Client, saving.Owner, saving.Sequence, saving.Keep, saved{first, saving.Batches[0].Batch.Offset(), saving.Digest})
+		result := saved{first, saving.Batches[0].Batch.Offset(), saving.Digest}
+		s.rememberResult(keyOf(saving.Client), saving.Owner, saving.Sequence, saving.Keep, result)
 	}
 }
 
-func (s *State) rememberResult(id, owner string, sequence wire.Sequence, wanted uint16, result saved) {
+func (s *State) rememberResult(id key, owner string, sequence wire.Sequence, wanted uint16, result saved) {
 	c := s.editClient(id, owner)
 	assert.That(sequence == c.last+1 && !c.retired, "a client's appends enter the log once each, in order")
 	keep := min(max(int(wanted), wire.MinKeep), wire.MaxKeep)
@@ -259,7 +261,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.Disks = *command
 	case *wire.OpenClient:
 		s.Issued++
-		s.editClient(issuedID(s.Issued, command.Owner), command.Owner).usedAt = s.clock.age
+		s.editClient(keyOf(issuedID(s.Issued, command.Owner)), command.Owner).usedAt = s.clock.age
 	case *wire.RetireClient:
 		s.retireClient(command)
 	case *wire.IndexBlock:

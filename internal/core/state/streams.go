@@ -11,11 +11,11 @@ import (
 // where it lies (table.findQuiet). A busy stream's row soon grows too large for that, and is then cached.
 
 // streamHead describes a stream, if it has a row.
-func (s *State) streamHead(name string) (slot int, head index.Head, exists bool) {
-	if slot, encoded := s.streams.findQuiet(name); encoded != nil {
+func (s *State) streamHead(stream key) (slot int, head index.Head, exists bool) {
+	if slot, encoded := s.streams.findQuiet(stream); encoded != nil {
 		return slot, index.Encoded(encoded).Head(), true
 	}
-	if row := s.streams.find(name); row != nil {
+	if row := s.streams.findKey(stream); row != nil {
 		return row.slot, row.value.Head(), true
 	}
 	return 0, index.Head{}, false
@@ -30,14 +30,14 @@ type addition struct {
 	digest        uint32
 }
 
-func (s *State) addToStream(name, owner string, offset wire.Offset, added *addition) {
+func (s *State) addToStream(stream key, owner string, offset wire.Offset, added *addition) {
 	var before index.Head
-	if slot, encoded := s.streams.findQuiet(name); encoded != nil {
-		row := s.streams.startRow(name)
+	if slot, encoded := s.streams.findQuiet(stream); encoded != nil {
+		row := s.streams.startRow(stream.name)
 		row, before = index.Encoded(encoded).Add(row, added.first, added.count, added.maxTime, added.at, added.length, added.digest)
 		s.streams.putRow(slot, row)
 	} else {
-		tree := s.editStream(name, owner)
+		tree := s.editStream(stream, owner)
 		before = tree.Head()
 		tree.Add(added.first, added.count, added.maxTime, added.at, added.length, added.digest)
 	}

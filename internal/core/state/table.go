@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/slotindex"
@@ -25,9 +26,9 @@ type table[T any] struct {
 	free   []uint32
 
 	cacheRows int
-	cache     []*row[T]      // A ring, with nil where a row was removed.
-	oldest    int            // In the ring, once it is full.
-	places    map[string]int // Of each cached row in the ring.
+	cache     []*row[T] // A ring, with nil where a row was removed.
+	oldest    int       // In the ring, once it is full.
+	places    places[T]
 
 	codec   wire.Codec
 	buffer  []byte
@@ -46,15 +47,17 @@ type row[T any] struct {
 }
 
 func newTable[T any](fields func(*T, *wire.Codec)) table[T] {
-	return table[T]{fields: fields, cacheRows: defaultCacheRows, places: make(map[string]int)}
+	return table[T]{fields: fields, cacheRows: defaultCacheRows, places: newPlaces[T]()}
 }
 
 func (t *table[T]) count() int { return t.used - len(t.free) }
 
 // find returns a row for reading, or nil.
-func (t *table[T]) find(name string) *row[T] {
-	if place, found := t.load(name); found {
-		return t.cache[place]
+func (t *table[T]) find(name string) *row[T] { return t.findKey(keyOf(name)) }
+
+func (t *table[T]) findKey(k key) *row[T] {
+	if entry := t.load(k); entry != nil {
+		return entry.row
 	}
 	return nil
 }
@@ -70,8 +73,8 @@ func (t *table[T]) get(name string) *T {
 // at returns the row in a slot, for reading. It is for a pass over the table, and so leaves the cache as it is.
 func (t *table[T]) at(slot int) *row[T] {
 	name, value := splitRow(t.pages.row(slot))
-	if place, cached := t.places[string(name)]; cached {
-		return t.cache[place]
+	if entry := t.places.find(keyOf(string(name))); entry != nil {
+		return entry.row
 	}
 	if len(name) == 0 {
 		t.scratch = row[T]{}
@@ -90,51 +93,58 @@ func (t *table[T]) edit(name string) *T {
 }
 
 // create is edit, and also reports whether the row is new.
-func (t *table[T]) create(name string) (value *T, created bool) {
-	place, found := t.load(name)
-	if !found {
-		place = t.add(name)
+func (t *table[T]) create(name string) (value *T, created bool) { return t.createKey(keyOf(name)) }
+
+func (t *table[T]) createKey(k key) (value *T, created bool) {
+	entry := t.load(k)
+	if created = entry == nil; created {
+		entry = t.add(k)
 	}
-	if t.cache[place].epoch != t.pages.epoch {
-		copied := *t.cache[place]
+	if entry.row.epoch != t.pages.epoch {
+		copied := *entry.row
 		copied.epoch = t.pages.epoch
-		t.cache[place] = &copied
+		entry.row, t.cache[entry.place] = &copied, &copied
 	}
-	t.cache[place].dirty = true
-	return &t.cache[place].value, !found
+	entry.row.dirty = true
+	return &entry.row.value, created
 }
 
 func (t *table[T]) remove(name string) {
-	place, found := t.load(name)
-	assert.That(found, "only a row that exists is removed")
-	slot := t.cache[place].slot
-	t.cache[place] = nil
-	delete(t.places, name)
-	t.slots.Remove(slotindex.Of(name), slot)
+	k := keyOf(name)
+	entry := t.load(k)
+	assert.That(entry != nil, "only a row that exists is removed")
+	slot := entry.row.slot
+	t.cache[entry.place] = nil
+	t.places.remove(k)
+	t.slots.Remove(k.hash, slot)
 	t.pages.put(slot, nil)
 	t.free = append(t.free, uint32(slot))
 }
 
-// load brings a row into the cache, if it exists.
-func (t *table[T]) load(name string) (place int, found bool) {
-	if place, found = t.places[name]; found {
-		return place, true
+// load brings a row into the cache, or returns nil if there is none.
+func (t *table[T]) load(k key) *placed[T] {
+	if entry := t.places.find(k); entry != nil {
+		return entry
 	}
-	slot, found := t.findSlot(name)
+	slot, _, found := t.findSlot(k)
 	if !found {
-		return 0, false
+		return nil
 	}
-	place = t.admit(name, slot)
+	// Admitting may write another row back, and so move this one within its page.
+	entry := t.admit(k, slot)
 	_, value := splitRow(t.pages.row(slot))
-	t.decodeValue(value, &t.cache[place].value)
-	return place, true
+	t.decodeValue(value, &entry.row.value)
+	return entry
 }
 
-func (t *table[T]) findSlot(name string) (slot int, found bool) {
-	return t.slots.Find(slotindex.Of(name), func(slot int) bool {
-		stored, _ := splitRow(t.pages.row(slot))
-		return string(stored) == name
+// findSlot also returns the value as the row's page has it.
+func (t *table[T]) findSlot(k key) (slot int, value []byte, found bool) {
+	slot, found = t.slots.Find(k.hash, func(slot int) bool {
+		var stored []byte
+		stored, value = splitRow(t.pages.row(slot))
+		return string(stored) == k.name
 	})
+	return slot, value, found
 }
 
 // quietRowBytes is the largest value that is cheaper to use where it lies than to cache.
@@ -142,18 +152,12 @@ const quietRowBytes = 256
 
 // findQuiet returns a row's encoded value if it is small and not cached, and the table is too large to cache every row.
 // Otherwise it returns nil, and the caller should use find or edit.
-func (t *table[T]) findQuiet(name string) (slot int, value []byte) {
-	if t.allCached() {
+func (t *table[T]) findQuiet(k key) (slot int, value []byte) {
+	if t.allCached() || t.places.find(k) != nil {
 		return 0, nil
 	}
-	if _, cached := t.places[name]; cached {
-		return 0, nil
-	}
-	slot, found := t.findSlot(name)
-	if !found {
-		return 0, nil
-	}
-	if _, value = splitRow(t.pages.row(slot)); len(value) > quietRowBytes {
+	slot, value, found := t.findSlot(k)
+	if !found || len(value) > quietRowBytes {
 		return 0, nil
 	}
 	return slot, value
@@ -161,7 +165,7 @@ func (t *table[T]) findQuiet(name string) (slot int, value []byte) {
 
 // decodeQuiet is findQuiet, decoded into memory that the next call reuses. To keep a change, call writeBack.
 func (t *table[T]) decodeQuiet(name string) *row[T] {
-	slot, value := t.findQuiet(name)
+	slot, value := t.findQuiet(keyOf(name))
 	if value == nil {
 		return nil
 	}
@@ -183,8 +187,8 @@ func (t *table[T]) putRow(slot int, encoded []byte) {
 }
 
 // add makes a row. It goes into its page at once, so that its name can be found from its slot.
-func (t *table[T]) add(name string) (place int) {
-	assert.That(name != "", "a row has a name")
+func (t *table[T]) add(k key) *placed[T] {
+	assert.That(k.name != "", "a row has a name")
 	slot := t.used
 	if last := len(t.free) - 1; last >= 0 {
 		slot = int(t.free[last])
@@ -192,14 +196,15 @@ func (t *table[T]) add(name string) (place int) {
 	} else {
 		t.used++
 	}
-	place = t.admit(name, slot)
-	t.writeBack(t.cache[place])
-	t.slots.Add(slotindex.Of(name), slot)
-	return place
+	entry := t.admit(k, slot)
+	t.writeBack(entry.row)
+	t.slots.Add(k.hash, slot)
+	return entry
 }
 
 // admit puts a row with a zero value in the cache, in place of the oldest if that is full.
-func (t *table[T]) admit(name string, slot int) (place int) {
+func (t *table[T]) admit(k key, slot int) *placed[T] {
+	var place int
 	if len(t.cache) < t.cacheRows {
 		place = len(t.cache)
 		t.cache = append(t.cache, nil)
@@ -212,14 +217,13 @@ func (t *table[T]) admit(name string, slot int) (place int) {
 		if evicted.dirty {
 			t.writeBack(evicted)
 		}
-		delete(t.places, evicted.name)
+		t.places.remove(keyOf(evicted.name))
 	}
 	if evicted == nil || evicted.epoch != t.pages.epoch {
 		t.cache[place] = new(row[T])
 	}
-	*t.cache[place] = row[T]{name: name, slot: slot, epoch: t.pages.epoch}
-	t.places[name] = place
-	return place
+	*t.cache[place] = row[T]{name: strings.Clone(k.name), slot: slot, epoch: t.pages.epoch} // The key may be part of a long list.
+	return t.places.add(placed[T]{row: t.cache[place], tag: k.tag(), place: uint32(place)})
 }
 
 func (t *table[T]) writeBack(cached *row[T]) {

@@ -88,7 +88,7 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	row.Topic, row.policy = command.Topic, topicconfig.PolicyOf(command.Settings)
 	s.policies.count(row.policy, 1)
 	s.accounts.charge(row.account, topicCharge(command.Name, row.Topic))
-	s.editStream(command.Name, command.Owner) // So that listing the streams finds an empty topic too.
+	s.editStream(keyOf(command.Name), command.Owner) // So that listing the streams finds an empty topic too.
 	for partition := range int(command.Trimmed) {
 		s.trim(&wire.Trim{Stream: wire.PartitionStream(command.Name, partition), Before: command.Start(partition), Owner: command.Owner})
 	}

@@ -44,7 +44,7 @@ func (s *State) Tally(stream string) wire.Tally {
 
 // EndOffset is a stream's next offset. Unlike Stream it leaves a quiet stream's row out of the cache.
 func (s *State) EndOffset(stream string) wire.Offset {
-	_, head, _ := s.streamHead(stream)
+	_, head, _ := s.streamHead(keyOf(stream))
 	return head.End.Offset
 }
 

@@ -13,7 +13,7 @@ import (
 // A plain append is a Row, its names and its batch, each in an array of its kind. Any other write is held whole.
 type AppendBundle struct {
 	owner   string
-	rows    []byte
+	rows    Rows
 	names   strings.Builder
 	payload []byte
 	whole   []Write
@@ -73,7 +73,7 @@ func (b *AppendBundle) noteEnd(row *Row) {
 func (b *AppendBundle) Owner() string { return b.owner }
 
 // Len is the number of writes.
-func (b *AppendBundle) Len() int { return len(b.rows) / RowBytes }
+func (b *AppendBundle) Len() int { return b.rows.Len() }
 
 // Bytes is BytesBetween for all of the bundle.
 func (b *AppendBundle) Bytes() int { return b.BytesBetween(0, b.Len()) }
@@ -87,7 +87,12 @@ func (b *AppendBundle) BytesBetween(from, to int) int {
 }
 
 // Row is a write's row.
-func (b *AppendBundle) Row(i int) *Row { return rowAt(b.rows, i) }
+func (b *AppendBundle) Row(i int) *Row { return b.rows.At(i) }
+
+// Between is some rows, and their names.
+func (b *AppendBundle) Between(from, to int) (rows Rows, names string) {
+	return b.rows[from*RowBytes : to*RowBytes], b.names.String()[b.starts[from].names:b.starts[to].names]
+}
 
 // Names are those of a plain append.
 func (b *AppendBundle) Names(i int) (client, stream string) {
@@ -154,7 +159,7 @@ func (b *AppendBundle) Fields(c *Codec) {
 		*b = AppendBundle{}
 	}
 	c.Text(&b.owner)
-	c.Bytes(&b.rows)
+	c.Bytes((*[]byte)(&b.rows))
 	c.Require(len(b.owner) <= maxOwnerBytes && len(b.rows)%RowBytes == 0 && b.Len() <= MaxBundledWrites)
 	if names := b.names.String(); !c.decoding {
 		c.Text(&names)

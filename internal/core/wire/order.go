@@ -20,7 +20,7 @@ type Order struct {
 	// At is where the batches begin: in that bundle, or in the frame that the order was decoded from.
 	At int
 
-	rows    []byte
+	rows    Rows
 	names   string
 	payload []byte
 	offsets []Offset // The leader's decisions, until sealing has put them in the rows.
@@ -34,20 +34,19 @@ const orderFramingBytes = 8
 // Order makes the command that saves some plain appends from one on, each at its offset.
 func (b *AppendBundle) Order(from int, offsets []Offset) *Order {
 	to := from + len(offsets)
-	first, end := b.starts[from], b.starts[to]
-	return &Order{
-		Owner: b.owner, Copy: b.copy, At: b.payloadAt + int(first.payload), offsets: offsets,
-		rows: b.rows[from*RowBytes : to*RowBytes], names: b.names.String()[first.names:end.names], payload: b.payload[first.payload:end.payload],
-	}
+	start, end := b.starts[from].payload, b.starts[to].payload
+	order := &Order{Owner: b.owner, Copy: b.copy, At: b.payloadAt + int(start), payload: b.payload[start:end], offsets: offsets}
+	order.rows, order.names = b.Between(from, to)
+	return order
 }
 
 func (*Order) commandTag() uint8 { return tagOrder }
 
 // Len is the number of appends.
-func (o *Order) Len() int { return len(o.rows) / RowBytes }
+func (o *Order) Len() int { return o.rows.Len() }
 
-// Row is an append's row.
-func (o *Order) Row(i int) *Row { return rowAt(o.rows, i) }
+// Rows has one for each append.
+func (o *Order) Rows() Rows { return o.rows }
 
 // Names is the list that Row.Names cuts from.
 func (o *Order) Names() string { return o.names }
@@ -70,7 +69,7 @@ func (o *Order) Fields(c *Codec) {
 	start := len(c.data)
 	c.Verbatim(o.rows)
 	for i, offset := range o.offsets {
-		binary.LittleEndian.PutUint64(rowAt(c.data[start:], i)[rowOffsetAt:], uint64(offset))
+		binary.LittleEndian.PutUint64(Rows(c.data[start:]).At(i)[rowOffsetAt:], uint64(offset))
 	}
 	c.data = append(c.data, o.names...)
 	c.bulk(o.payload)
@@ -81,7 +80,7 @@ func (o *Order) decodeArrays(c *Codec, count int) {
 	o.rows = c.take(count * RowBytes)
 	nameBytes, payloadBytes, isSound := 0, 0, count > 0
 	for i := range o.Len() {
-		row := o.Row(i)
+		row := o.rows.At(i)
 		isSound = isSound && row.IsPlain() && row.Length() >= BatchHeaderBytes
 		nameBytes += row.NameBytes()
 		payloadBytes += row.Length()
@@ -102,7 +101,7 @@ func (o *Order) copyEnding(encoded []byte) Order {
 func (o *Order) place(epoch LeaderEpoch) {
 	payload := o.payload
 	for i := range o.Len() {
-		row, batch := o.Row(i), Batch(payload)
+		row, batch := o.rows.At(i), Batch(payload)
 		batch.Place(row.Offset(), epoch)
 		binary.LittleEndian.PutUint32(row[rowBatchDigestAt:], batch.Digest())
 		payload = payload[row.Length():]
@@ -126,7 +125,7 @@ func (o *Order) appends(visit func(Command)) {
 	}{}
 	names, at := o.names, 0
 	for i := range o.Len() {
-		row := o.Row(i)
+		row := o.rows.At(i)
 		client, stream := row.Names(names)
 		reused.part[0] = StreamBatch{Stream: stream, Batch: slices.Clip(o.payload[at:][:row.Length()]), At: o.At + at}
 		reused.Append = Append{
@@ -141,7 +140,7 @@ func (o *Order) appends(visit func(Command)) {
 func (o *Order) IsTrue() bool {
 	payload := o.payload
 	for i := range o.Len() {
-		row := o.Row(i)
+		row := o.rows.At(i)
 		batch := Batch(payload[:row.Length()])
 		_, marked := batch.Producer()
 		if marked || !batch.Intact() || row.Offset() != batch.Offset() || row.BatchDigest() != batch.Digest() ||

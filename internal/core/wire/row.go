@@ -102,5 +102,17 @@ func (r *Row) Names(list string) (client, stream string) {
 	return list[:r[rowClientAt]], list[r[rowClientAt]:r.NameBytes()]
 }
 
-// rowAt is one of some rows that lie end to end.
-func rowAt(rows []byte, i int) *Row { return (*Row)(rows[i*RowBytes:]) }
+// Rows lie end to end.
+type Rows []byte
+
+// Len is how many there are.
+func (r Rows) Len() int { return len(r) / RowBytes }
+
+// At is one of them.
+func (r Rows) At(i int) *Row { return (*Row)(r[i*RowBytes:]) }
+
+// Cut splits off up to so many.
+func (r Rows) Cut(count int) (first, rest Rows) {
+	at := min(count*RowBytes, len(r))
+	return r[:at], r[at:]
+}

@@ -17,3 +17,13 @@ func Bytes(data []byte, length int) {
 
 // Text is for a short string.
 func Text(text string) { lines(unsafe.Pointer(unsafe.StringData(text)), min(len(text), 1)) }
+
+// Line is for the start of what a pointer leads to. The pointer may be nil.
+func Line[T any](pointer *T) { lines(unsafe.Pointer(pointer), 1) }
+
+// Spare is for the element that an append to a slice would write.
+func Spare[T any](slice []T) {
+	if len(slice) < cap(slice) {
+		Value(&slice[:len(slice)+1][len(slice)])
+	}
+}

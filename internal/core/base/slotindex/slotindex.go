@@ -74,10 +74,15 @@ func (x *Index) Find(hash Hash, holdsName func(slot int) bool) (slot int, found 
 	return 0, false
 }
 
+// Guess is Find without a look at any name, so it is rarely wrong.
+func (x *Index) Guess(hash Hash) (slot int, found bool) {
+	return x.Find(hash, func(int) bool { return true })
+}
+
 // Prefetch prepares for a Find.
 func (x *Index) Prefetch(hash Hash) {
 	if s := x.shardOf(hash); s.count > 0 {
-		prefetch.Value(&s.entries[s.home(newEntry(hash, 0))])
+		prefetch.Line(&s.entries[s.home(newEntry(hash, 0))])
 	}
 }
 
