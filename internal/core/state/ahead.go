@@ -24,21 +24,33 @@ func newAhead[T any, N ~uint64](lookUp func(key) (slot int, row T, exists bool))
 	return ahead[T, N]{lookUp: lookUp, newcomers: make(map[string]N)}
 }
 
-func (a *ahead[T, N]) find(name string) spot[T, N] { return a.findKey(keyOf(name)) }
-
-func (a *ahead[T, N]) findKey(k key) spot[T, N] {
-	found := spot[T, N]{name: k.name}
-	if len(a.newcomers) > 0 {
-		found.planned = a.newcomers[k.name]
-	}
-	found.slot, found.row, found.exists = a.lookUp(k)
-	if !found.exists {
-		return found
-	}
-	if planned := a.at(found.slot); planned != nil {
-		found.planned = max(found.planned, *planned)
+func (a *ahead[T, N]) find(name string) spot[T, N] {
+	found := spot[T, N]{name: name, planned: a.newcomers[name]}
+	if found.slot, found.row, found.exists = a.lookUp(keyOf(name)); found.exists {
+		found.planned = *a.cell(name, found.slot)
 	}
 	return found
+}
+
+// cell is what is planned for a row that exists, for the caller to read and to raise.
+func (a *ahead[T, N]) cell(name string, slot int) *N {
+	planned := a.at(slot)
+	if planned == nil {
+		planned = a.makePiece(slot)
+	}
+	if len(a.newcomers) > 0 {
+		*planned = max(*planned, a.newcomers[name])
+	}
+	return planned
+}
+
+func (a *ahead[T, N]) makePiece(slot int) *N {
+	piece := slot / shelfRows
+	for len(a.bySlot) <= piece {
+		a.bySlot = append(a.bySlot, nil)
+	}
+	a.bySlot[piece] = new([shelfRows]N)
+	return a.at(slot)
 }
 
 // at is nil if nothing has been planned for a slot or its neighbours.
@@ -59,26 +71,17 @@ func (a *ahead[T, N]) prefetch(slots []int) {
 }
 
 func (a *ahead[T, N]) set(at spot[T, N], planned N) {
-	if !at.exists {
+	if at.exists {
+		*a.at(at.slot) = planned
+	} else {
 		a.newcomers[at.name] = planned
-		return
 	}
-	piece := at.slot / shelfRows
-	for len(a.bySlot) <= piece {
-		a.bySlot = append(a.bySlot, nil)
-	}
-	if a.bySlot[piece] == nil {
-		a.bySlot[piece] = new([shelfRows]N)
-	}
-	a.bySlot[piece][at.slot%shelfRows] = planned
 }
 
 // settle moves a newcomer to the row that it has just been given.
 func (a *ahead[T, N]) settle(name string) {
-	if _, isNew := a.newcomers[name]; isNew {
-		at := a.find(name)
+	if _, isNew := a.newcomers[name]; isNew && a.find(name).exists { // To find it puts its number in the row's cell.
 		delete(a.newcomers, name)
-		a.set(at, at.planned)
 	}
 }
 

@@ -1,9 +1,6 @@
 package state
 
-import (
-	"tideline/internal/core/storage/index"
-	"tideline/internal/core/wire"
-)
+import "tideline/internal/core/wire"
 
 // Plan gathers what a planner has decided for one frame.
 type Plan struct {
@@ -54,36 +51,35 @@ func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bo
 
 // saveUsual plans an append if nothing could speak against it and it costs no quota: it is a known client's next, for a stream
 // that exists and has no rules. Otherwise it changes nothing, and the append is left to Append, which has all the rules.
-func (p *Planner) saveUsual(row *wire.Row, client, name key, plan *Plan) (saved bool) {
-	var c plannedClient
+func (p *Planner) saveUsual(row *wire.Row, client, stream key, plan *Plan) (saved bool) {
+	var sequence *wire.Sequence
 	if client.name != "" {
-		if c = p.clientByKey(client); !c.at.exists || c.retired || row.Sequence() != c.last+1 {
+		slot, head, exists := p.state.clientHead(client)
+		if !exists || head.retired || len(p.retiring) > 0 && p.retiring[client.name] {
+			return false
+		}
+		if sequence = p.sequences.cell(client.name, slot); row.Sequence() != max(*sequence, head.last)+1 {
 			return false
 		}
 	}
-	if p.mayBeScreened(name.name) || row.IsKeyedBareName() && p.hasPartitions(name.name) {
+	if p.mayBeScreened(stream.name) || row.IsKeyedBareName() && p.hasPartitions(stream.name) {
 		return false
 	}
-	stream := p.offsets.findKey(name)
-	if !stream.exists {
+	slot, head, exists := p.state.streamHead(stream)
+	if !exists {
 		return false
 	}
-	plan.Outcomes = append(plan.Outcomes, Outcome{Index: p.entries, Offset: p.takeOffsets(stream, row.Count())})
+	if sequence != nil {
+		*sequence = row.Sequence()
+	}
+	planned := p.offsets.cell(stream.name, slot)
+	offset := max(*planned, head.Offset)
+	*planned = offset + wire.Offset(row.Count())
+	p.noteBatch(stream.name, head)
+	plan.Outcomes = append(plan.Outcomes, Outcome{Index: p.entries, Offset: offset})
 	plan.Entries += row.Count()
 	p.entries += wire.Index(row.Count())
-	if client.name != "" {
-		p.sequences.set(c.at, row.Sequence())
-	}
 	return true
-}
-
-// takeOffsets plans a batch of so many entries, and returns its first offset.
-func (p *Planner) takeOffsets(stream spot[index.Head, wire.Offset], count int) wire.Offset {
-	next := offsetAt(stream)
-	p.countBatch(stream.name)
-	p.offsets.set(stream, next+wire.Offset(count))
-	p.notePointers(stream.name, stream.row)
-	return next
 }
 
 // addOrder adds the command for the rows whose outcomes are the latest, if there are any.

@@ -36,9 +36,11 @@ type chores struct {
 
 func surplusPointers(tree *index.Tree) int { return max(tree.Loose()-rowPointers, 0) }
 
-func (c *chores) countBatch(stream string) {
-	c.placed++
-	c.placedBytes += pointerBytes + (pointerBytes+len(stream))/rowPointers
+// noteBatch follows the planning of each batch.
+func (p *Planner) noteBatch(stream string, head index.Head) {
+	p.placed++
+	p.placedBytes += pointerBytes + (pointerBytes+len(stream))/rowPointers
+	p.notePointers(stream, head)
 }
 
 // notePointers schedules a stream's next block if it has a full one. When there are very many streams, it does not wait for

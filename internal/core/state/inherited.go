@@ -48,7 +48,7 @@ func (p *Planner) mayBePostdated(producerID uint64, stream string, time int64) b
 		return false
 	}
 	_, head, exists := p.state.streamHead(keyOf(stream))
-	return exists && time <= head.End.Time
+	return exists && time <= head.Time
 }
 
 func (i *inherited) Fields(c *wire.Codec) {

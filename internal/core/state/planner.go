@@ -198,7 +198,10 @@ func (p *Planner) isNewStream(name string) bool {
 }
 
 func (p *Planner) place(part wire.StreamBatch, stream spot[index.Head, wire.Offset]) {
-	part.Batch.Place(p.takeOffsets(stream, part.Batch.Count()), p.term.Epoch())
+	next := offsetAt(stream)
+	part.Batch.Place(next, p.term.Epoch())
+	p.offsets.set(stream, next+wire.Offset(part.Batch.Count()))
+	p.noteBatch(part.Stream, stream.row)
 }
 
 // Client decides a request about a client ID.
@@ -285,10 +288,8 @@ func (p *Planner) Settle(command wire.Command) {
 	}
 }
 
-func (p *Planner) client(id string) plannedClient { return p.clientByKey(keyOf(id)) }
-
-func (p *Planner) clientByKey(k key) plannedClient {
-	id, at := k.name, p.sequences.findKey(k)
+func (p *Planner) client(id string) plannedClient {
+	at := p.sequences.find(id)
 	c := plannedClient{last: at.planned, at: at}
 	if at.exists {
 		c.last, c.retired = max(c.last, at.row.last), at.row.retired
@@ -317,7 +318,7 @@ func (p *Planner) retire(command *wire.RetireClient) {
 func (p *Planner) nextOffset(stream string) wire.Offset { return offsetAt(p.offsets.find(stream)) }
 
 func offsetAt(stream spot[index.Head, wire.Offset]) wire.Offset {
-	return max(stream.planned, stream.row.End.Offset)
+	return max(stream.planned, stream.row.Offset)
 }
 
 func (p *Planner) traceRetry(request *wire.AppendRequest) {

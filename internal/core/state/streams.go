@@ -41,7 +41,7 @@ func (s *State) addToStream(stream key, owner string, offset wire.Offset, added 
 		before = tree.Head()
 		tree.Add(added.first, added.count, added.maxTime, added.at, added.length, added.digest)
 	}
-	assert.That(offset == before.End.Offset, "offsets are dense")
+	assert.That(offset == before.Offset, "offsets are dense")
 	if before.Loose >= rowPointers {
 		s.surplusPointers++
 	}

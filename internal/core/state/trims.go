@@ -45,7 +45,7 @@ func (s *State) Tally(stream string) wire.Tally {
 // EndOffset is a stream's next offset. Unlike Stream it leaves a quiet stream's row out of the cache.
 func (s *State) EndOffset(stream string) wire.Offset {
 	_, head, _ := s.streamHead(keyOf(stream))
-	return head.End.Offset
+	return head.Offset
 }
 
 // trim charges for a new row, but that is never refused: a stream has only one, and a user must always be able to delete.

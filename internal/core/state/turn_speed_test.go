@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/server/heap"
 )
 
 // turnShape is a workload as the leader's turn sees it.
@@ -23,6 +24,7 @@ type turnShape struct {
 //
 // As in a replica, another core has written the bundles, and other work has emptied this core's caches since the last stage.
 func BenchmarkTurn(b *testing.B) {
+	heap.PreferHugePages(4 << 30)
 	for _, shape := range []turnShape{
 		{"harrowgate", 500, 2000, 1024, 0.9, 16, 8, 200_000},
 		{"positions", 5000, 200, 100, 0.9, 128, 8, 2_000_000},

@@ -7,21 +7,16 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Head is what an append needs to know of a tree.
+// Head is what an append needs to know of a tree. With four words at most, the compiler keeps it in registers.
 type Head struct {
-	End        Place
+	Offset     wire.Offset // These two are of the tree's End.
+	Time       int64
 	Loose      int
 	LooseSince wire.Index // The index of the first entry whose pointer is loose, if any is.
 }
 
 // Head describes the tree.
-func (t *Tree) Head() Head {
-	head := Head{End: t.End, Loose: len(t.loose)}
-	if len(t.loose) > 0 {
-		head.LooseSince = t.loose[0].First()
-	}
-	return head
-}
+func (t *Tree) Head() Head { return Head{t.End.Offset, t.End.Time, len(t.loose), t.looseSince} }
 
 // Encoded is a tree as Tree.Fields writes it, and is known to decode. Its methods do what Tree's do, without decoding it.
 // They are for the small tree of a quiet stream, which is read and changed once and then not again for a long time.
@@ -32,7 +27,9 @@ const pointerFields = 7
 
 // layout is where the parts of an encoded tree lie.
 type layout struct {
-	Head
+	End                             Place
+	Loose                           int
+	LooseSince                      wire.Index
 	blocksAt, looseCountAt, looseAt int
 	last                            Pointer // The End and At of the last loose pointer, or zero.
 }
@@ -91,7 +88,12 @@ func (e Encoded) scan(findLast bool) (l layout) {
 }
 
 // Head is Tree.Head.
-func (e Encoded) Head() Head { return e.scan(false).Head }
+func (e Encoded) Head() Head {
+	l := e.scan(false)
+	return l.head()
+}
+
+func (l *layout) head() Head { return Head{l.End.Offset, l.End.Time, l.Loose, l.LooseSince} }
 
 // Add is Tree.Add. It appends the changed tree to a buffer, and also returns the head as it was before.
 func (e Encoded) Add(
@@ -108,7 +110,7 @@ func (e Encoded) Add(
 	for _, number := range [...]uint64{uint64(at - old.last.At), uint64(length), uint64(digest), uint64(count)} {
 		buffer = binary.AppendUvarint(buffer, number)
 	}
-	return buffer, old.Head
+	return buffer, old.head()
 }
 
 func appendPlace(buffer []byte, place Place) []byte {

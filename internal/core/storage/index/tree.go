@@ -16,6 +16,8 @@ type Tree struct {
 	blocks uint64
 	roots  []Pointer
 	loose  []Pointer
+	// looseSince is loose[0].First(), or 0. To look there would cost each append a miss in the processor's cache.
+	looseSince wire.Index
 }
 
 // block is the content of a wire.IndexBlock: the trees beneath it, oldest first, and then its own pointers.
@@ -37,6 +39,15 @@ func (t *Tree) Fields(c *wire.Codec) {
 	codePointers(c, &t.roots)
 	codePointers(c, &t.loose)
 	c.Require(len(t.roots) == bits.OnesCount64(t.blocks))
+	if c.Decoding() {
+		t.setLoose(t.loose)
+	}
+}
+
+func (t *Tree) setLoose(pointers []Pointer) {
+	if t.loose, t.looseSince = pointers, 0; len(pointers) > 0 {
+		t.looseSince = pointers[0].First()
+	}
 }
 
 // Loose is the number of pointers that are held in memory.
@@ -48,6 +59,9 @@ func (t *Tree) LoosePointers() []Pointer { return t.loose }
 // Add records the stream's next entries: count of them from an index on, lying in length bytes at a position.
 func (t *Tree) Add(first wire.Index, count int, maxTime int64, at wire.Position, length int, digest uint32) {
 	assert.That(first >= t.End.Index && count > 0, "a stream's entries are added in the log's order")
+	if len(t.loose) == 0 {
+		t.looseSince = first
+	}
 	t.End = t.End.after(first, count, maxTime)
 	t.loose = append(t.loose, Pointer{End: t.End, At: at, Length: uint32(length), Digest: digest, Count: uint32(count)})
 }
@@ -76,7 +90,7 @@ func (t *Tree) Absorb(data []byte, at wire.Position) {
 	root := Pointer{End: t.loose[count-1].End, At: at, Length: uint32(len(data)), Digest: wire.Checksum(data)}
 	t.blocks++
 	t.roots = append(t.roots[:kept:kept], root)
-	t.loose = append([]Pointer(nil), t.loose[count:]...)
+	t.setLoose(append([]Pointer(nil), t.loose[count:]...))
 }
 
 // Walk describes a pass over a stream's pointers, in order.
