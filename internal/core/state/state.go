@@ -89,6 +89,21 @@ type client struct {
 	usedAt  int64   // The log's age at the last frame that named it.
 	results []saved // Of the latest appends, ending with last.
 	account accountID
+
+	// memory is where results lies, if that is known. No snapshot shares it during the epoch in which it was made.
+	memory      []saved
+	memoryEpoch epoch
+}
+
+// addResult puts a result after those that are kept. They move up through their memory, and at its end start again at the front.
+func (c *client) addResult(kept []saved, result saved, now epoch) {
+	if room := 2 * (len(kept) + 1); len(kept) == cap(kept) {
+		if c.memoryEpoch != now || len(c.memory) < room-room/4 || len(c.memory) > 2*room {
+			c.memory, c.memoryEpoch = make([]saved, room), now
+		}
+		kept = c.memory[:copy(c.memory, kept)]
+	}
+	c.results = append(kept, result)
 }
 
 // allExtraResults bounds the results that all clients together have remembered beyond their first wire.MinKeep. They take
@@ -244,7 +259,7 @@ func (s *State) rememberResult(id key, owner string, sequence wire.Sequence, wan
 	}
 	extraBefore := c.extraResults()
 	c.last, c.usedAt = sequence, s.clock.age
-	c.results = append(c.results[max(0, len(c.results)+1-keep):], result)
+	c.addResult(c.results[max(0, len(c.results)+1-keep):], result, s.clients.pages.epoch)
 	if growth := c.extraResults() - extraBefore; growth != 0 {
 		s.accounts.charge(c.account, usage{extraResults: growth})
 	}

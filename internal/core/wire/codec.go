@@ -88,6 +88,9 @@ func (c *Codec) Rest() []byte { return c.data[c.at:] }
 // Verbatim encodes fields that are encoded already.
 func (c *Codec) Verbatim(encoded []byte) { c.data = append(c.data, encoded...) }
 
+// Extend encodes fields by a function that appends them.
+func (c *Codec) Extend(appendTo func([]byte) []byte) { c.data = appendTo(c.data) }
+
 func (c *Codec) remaining() int { return len(c.data) - c.at }
 
 func (c *Codec) take(length int) []byte {

@@ -18,7 +18,11 @@
 // The whole log is indexed in the same way, as a stream with no name whose pointers lead to frames.
 package index
 
-import "tideline/internal/core/wire"
+import (
+	"encoding/binary"
+
+	"tideline/internal/core/wire"
+)
 
 // Place is a boundary between two of a stream's entries, in each of the three ways that a reader can name it.
 type Place struct {
@@ -73,27 +77,32 @@ func (p *Place) Fields(c *wire.Codec) {
 }
 
 // codePointers codes each pointer as its difference from the one before, which is about a third of its size in memory.
-// It is written out field by field, because an append to a quiet stream decodes and encodes that stream's pointers.
+// It is written out field by field, because every pointer is encoded in the replica's turn.
 func codePointers(c *wire.Codec, pointers *[]Pointer) {
 	if c.Decoding() {
 		*pointers = decodePointers(c, (*pointers)[:0])
 		return
 	}
-	c.Count(len(*pointers))
+	c.Extend(func(data []byte) []byte { return appendPointers(data, *pointers) })
+}
+
+func appendPointers(data []byte, pointers []Pointer) []byte {
+	data = binary.AppendUvarint(data, uint64(len(pointers)))
 	last := new(Pointer)
-	for i := range *pointers {
-		p := &(*pointers)[i]
-		indexStep, offsetStep := p.End.Index-last.End.Index, p.End.Offset-last.End.Offset
-		timeStep, distance := p.End.Time-last.End.Time, p.At-last.At
-		wire.Uint(c, &indexStep)
-		wire.Uint(c, &offsetStep)
-		wire.Int(c, &timeStep)
-		wire.Uint(c, &distance)
-		wire.Uint(c, &p.Length)
-		wire.Uint(c, &p.Digest)
-		wire.Uint(c, &p.Count)
-		last = p
+	for i := range pointers {
+		data, last = appendPointer(data, &pointers[i], last), &pointers[i]
 	}
+	return data
+}
+
+func appendPointer(data []byte, p, last *Pointer) []byte {
+	data = binary.AppendUvarint(data, uint64(p.End.Index-last.End.Index))
+	data = binary.AppendUvarint(data, uint64(p.End.Offset-last.End.Offset))
+	data = binary.AppendVarint(data, p.End.Time-last.End.Time)
+	data = binary.AppendUvarint(data, uint64(p.At-last.At))
+	data = binary.AppendUvarint(data, uint64(p.Length))
+	data = binary.AppendUvarint(data, uint64(p.Digest))
+	return binary.AppendUvarint(data, uint64(p.Count))
 }
 
 // decodePointers leaves room for one more, which is usually about to be added.

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"math/bits"
 	"slices"
@@ -76,21 +78,39 @@ func (t *Tree) adoptedRoots() int { return bits.TrailingZeros64(t.blocks + 1) }
 
 // Pack encodes the next block from the oldest loose pointers, at most limit of them. It does not change the tree.
 func (t *Tree) Pack(limit int) []byte {
-	next := block{children: t.roots[len(t.roots)-t.adoptedRoots():], pointers: t.loose[:min(limit, len(t.loose))]}
-	return wire.Marshal(make([]byte, 0, 20*len(next.pointers)), &next)
+	pointers := t.loose[:min(limit, len(t.loose))]
+	return appendPointers(appendPointers(make([]byte, 0, 20*len(pointers)), t.children()), pointers)
 }
+
+func (t *Tree) children() []Pointer { return t.roots[len(t.roots)-t.adoptedRoots():] }
 
 // Absorb takes note that the block which Pack made now lies in the log at a position.
 func (t *Tree) Absorb(data []byte, at wire.Position) {
-	var packed block
-	err := wire.Unmarshal(data, &packed)
-	kept, count := len(t.roots)-t.adoptedRoots(), len(packed.pointers)
-	assert.That(err == nil && count <= len(t.loose) && slices.Equal(packed.pointers, t.loose[:count]) &&
-		slices.Equal(packed.children, t.roots[kept:]), "an index block holds what this replica would have packed")
+	count := t.packedIn(data)
+	assert.That(count > 0, "an index block holds what this replica would have packed")
 	root := Pointer{End: t.loose[count-1].End, At: at, Length: uint32(len(data)), Digest: wire.Checksum(data)}
+	kept := len(t.roots) - t.adoptedRoots()
 	t.blocks++
 	t.roots = append(t.roots[:kept:kept], root)
-	t.setLoose(append([]Pointer(nil), t.loose[count:]...))
+	// A busy stream will need as much again, and to get there by doubling would take three times the memory.
+	const busy, mostRoom = 64, 256
+	room := len(t.loose) - count
+	if count >= busy {
+		room += min(count+count/8, mostRoom)
+	}
+	t.setLoose(append(slices.Grow([]Pointer(nil), room), t.loose[count:]...))
+}
+
+// packedIn is how many loose pointers a block holds, or 0 if Pack could not have made it. To encode them again is quicker than to
+// decode the block.
+func (t *Tree) packedIn(data []byte) int {
+	var memory [4 << 10]byte
+	packed := appendPointers(memory[:0], t.children())
+	count, _ := binary.Uvarint(data[min(len(packed), len(data)):])
+	if count > uint64(len(t.loose)) || !bytes.Equal(data, appendPointers(packed, t.loose[:count])) {
+		return 0
+	}
+	return int(count)
 }
 
 // Walk describes a pass over a stream's pointers, in order.
