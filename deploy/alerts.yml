@@ -147,6 +147,25 @@ groups:
         annotations:
           summary: "One append in a hundred waits over 100 ms in {{ $labels.job }}. Look at the disks and the leader's network."
 
+      - alert: TidelineGroupFallingBehind
+        # A busy group always lags a little. One whose least lag keeps rising is not catching up.
+        expr: |
+          max by (job, group) (min_over_time(tideline_group_lag_entries[5m]))
+            > 1000 + max by (job, group) (min_over_time(tideline_group_lag_entries[5m] offset 5m))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The group {{ $labels.group }} of {{ $labels.job }} is {{ $value }} entries behind, and losing ground. See 'tideline groups NAME'."
+
+      - alert: TidelineCursorFallingBehind
+        expr: |
+          max by (job, cursor) (min_over_time(tideline_cursor_lag_entries[5m]))
+            > 1000 + max by (job, cursor) (min_over_time(tideline_cursor_lag_entries[5m] offset 5m))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cursor {{ $labels.cursor }} of {{ $labels.job }} is {{ $value }} entries behind, and losing ground. Look at its workers."
+
       - alert: TidelineCertificateExpiring
         expr: tideline_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}

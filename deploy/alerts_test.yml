@@ -93,3 +93,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidelineNoLeader"}', value: 1}
           - {labels: '{alertname="TidelineWaitingAfterReboots"}', value: 1}
+
+  - name: one group and one cursor stop, and others lag steadily
+    interval: 1m
+    input_series:
+      - {series: 'tideline_group_lag_entries{job="tideline",instance="a",group="stopped"}', values: 0x10 0+600x30}
+      - {series: 'tideline_group_lag_entries{job="tideline",instance="a",group="busy"}', values: 90000x40}
+      - {series: 'tideline_cursor_lag_entries{job="tideline",instance="a",cursor="stopped"}', values: 0x10 0+600x30}
+    promql_expr_test:
+      - {eval_time: 15m, expr: *firing, exp_samples: []}
+      - eval_time: 35m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="TidelineGroupFallingBehind"}', value: 1}
+          - {labels: '{alertname="TidelineCursorFallingBehind"}', value: 1}

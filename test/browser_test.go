@@ -18,8 +18,6 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
-	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
 	"tideline/internal/tools/demo"
@@ -75,18 +73,6 @@ func (p page) role(node *local.Node, role string) {
 }
 
 // commitOffset makes a consumer group that has read so far.
-func (c cluster) commitOffset(group, topic string, offset int64) {
-	kafka, err := kgo.NewClient(kgo.SeedBrokers(c.leader().Config.Kafka))
-	must(c.t, err)
-	defer kafka.Close()
-	request := kmsg.NewPtrOffsetCommitRequest()
-	request.Group, request.Topics = group, []kmsg.OffsetCommitRequestTopic{
-		{Topic: topic, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: offset}}},
-	}
-	_, err = request.RequestWith(patient(c.t), kafka)
-	must(c.t, err)
-}
-
 func pauseForPicture(pause time.Duration) {
 	if *picture != "" {
 		time.Sleep(pause)

@@ -50,9 +50,11 @@ func TestMetricsFollowTheConventionsAndTheDocuments(t *testing.T) {
 			t.Errorf("docs/monitoring.md does not list %s", served[1])
 		}
 	}
-	for _, used := range regexp.MustCompile(`tideline_\w+(\{\w+="[\w.-]+"\})?`).FindAllString(read("../deploy/alerts.yml"), -1) {
-		if !strings.Contains(metrics, "\n"+used) {
-			t.Errorf("an alert rests on %s, which no replica serves", used)
+	rules := read("../deploy/alerts.yml") + read("../deploy/dashboard.json")
+	for _, used := range regexp.MustCompile(`tideline_\w+(\{\w+="[\w.-]+"\})?`).FindAllString(rules, -1) {
+		// This cluster has no consumers. Other tests see their lag served.
+		if used != "tideline_group_lag_entries" && used != "tideline_cursor_lag_entries" && !strings.Contains(metrics, "\n"+used) {
+			t.Errorf("an alert or a panel rests on %s, which no replica serves", used)
 		}
 	}
 }

@@ -118,42 +118,60 @@ type groupLag struct {
 const maxGroupPages = 16
 
 func (v *visit) liveCatalog() error {
-	first, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListStreams: true, ListGroups: true})
+	catalog, err := v.listWithGroups(true)
 	if err != nil {
 		return err
 	}
-	if err := v.hold(first.Size()); err != nil {
+	lags, err := v.lagsOf(catalog.Groups)
+	if err != nil {
 		return err
 	}
-	for next, pages := first.Next, 1; next != 0 && pages < maxGroupPages; pages++ {
-		page, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListGroups: true, From: next})
-		if err != nil {
-			return err
-		}
-		if err := v.hold(page.Size()); err != nil {
-			return err
-		}
-		first.Groups = append(first.Groups, page.Groups...)
-		next = page.Next
-	}
-	reply := catalogReply{Streams: map[string]wire.Offset{}, Groups: []groupLag{}, GroupCount: len(first.Groups)}
-	for _, stream := range first.Topics {
+	reply := catalogReply{Streams: map[string]wire.Offset{}, Groups: lags[:min(len(lags), shownGroups)], GroupCount: len(lags)}
+	for _, stream := range catalog.Topics {
 		if stream.Has(0) {
 			reply.Streams[stream.Name] = stream.Ends[0]
 		}
 	}
-	topics, err := v.topicsOf(first.Groups)
+	return v.reply(reply)
+}
+
+// listWithGroups lists the groups, and perhaps the first streams.
+func (v *visit) listWithGroups(streams bool) (*wire.Catalog, error) {
+	first, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListStreams: streams, ListGroups: true})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, group := range first.Groups {
-		reply.Groups = append(reply.Groups, lagOf(group, topics))
+	if err := v.hold(first.Size()); err != nil {
+		return nil, err
 	}
-	slices.SortFunc(reply.Groups, func(a, b groupLag) int {
+	for next, pages := first.Next, 1; next != 0 && pages < maxGroupPages; pages++ {
+		page, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListGroups: true, From: next})
+		if err != nil {
+			return nil, err
+		}
+		if err := v.hold(page.Size()); err != nil {
+			return nil, err
+		}
+		first.Groups = append(first.Groups, page.Groups...)
+		next = page.Next
+	}
+	return first, nil
+}
+
+// lagsOf puts the group that is furthest behind first.
+func (v *visit) lagsOf(groups []wire.GroupView) ([]groupLag, error) {
+	topics, err := v.topicsOf(groups)
+	if err != nil {
+		return nil, err
+	}
+	lags := []groupLag{}
+	for _, group := range groups {
+		lags = append(lags, lagOf(group, topics))
+	}
+	slices.SortFunc(lags, func(a, b groupLag) int {
 		return cmp.Or(cmp.Compare(orZero(b.Lag), orZero(a.Lag)), cmp.Compare(a.Name, b.Name))
 	})
-	reply.Groups = reply.Groups[:min(len(reply.Groups), shownGroups)]
-	return v.reply(reply)
+	return lags, nil
 }
 
 func (v *visit) topicsOf(groups []wire.GroupView) (map[string]wire.TopicView, error) {

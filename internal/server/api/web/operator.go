@@ -49,12 +49,30 @@ func (v *visit) metrics() error {
 	}
 	metrics := prometheus.Gatherers{v.Monitor.Metrics(status, v.Hub.Tally(), expiry)}
 	if status.Standing == wire.Proven && !v.Node.IsGateway() {
-		// A replica that cannot list the cursors now must still show the rest, which may say why.
+		// A replica that cannot list its consumers now must still show the rest, which may say why.
 		if cursors, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListCursors: true}); err == nil {
 			metrics = append(metrics, monitor.CursorMetrics(cursors))
 		}
+		if groups, err := v.groupMetrics(); err == nil {
+			metrics = append(metrics, groups)
+		}
 	}
 	return v.leaveTo(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+}
+
+func (v *visit) groupMetrics() (prometheus.Gatherer, error) {
+	catalog, err := v.listWithGroups(false)
+	if err != nil {
+		return nil, err
+	}
+	lags, err := v.lagsOf(catalog.Groups)
+	var known []monitor.Lag
+	for _, group := range lags {
+		if group.Lag != nil {
+			known = append(known, monitor.Lag{Name: group.Name, Entries: *group.Lag})
+		}
+	}
+	return monitor.GroupMetrics(known), err
 }
 
 func (v *visit) profile() error {

@@ -1,0 +1,50 @@
+package monitor
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tideline/internal/core/wire"
+)
+
+// shownLags bounds the series of each kind that users can make a scraper store.
+const shownLags = 1000
+
+// Lag is how far a named consumer is behind.
+type Lag struct {
+	Name    string
+	Entries uint64
+}
+
+// CursorMetrics is the lag of the cursors in a listing that are furthest behind.
+func CursorMetrics(listing *wire.Catalog) prometheus.Gatherer {
+	var lags []Lag
+	for _, cursor := range listing.Cursors {
+		lags = append(lags, Lag{cursor.Name, uint64(listing.Entries - cursor.Position)})
+	}
+	return lagMetrics("cursor", "Entries of the whole log that lie beyond a cursor.", lags)
+}
+
+// GroupMetrics is the lag of the Kafka groups that are furthest behind.
+func GroupMetrics(lags []Lag) prometheus.Gatherer {
+	return lagMetrics("group", "Entries that lie beyond a Kafka group's committed offsets.", lags)
+}
+
+func lagMetrics(kind, help string, lags []Lag) prometheus.Gatherer {
+	slices.SortFunc(lags, func(a, b Lag) int { return cmp.Compare(b.Entries, a.Entries) })
+	moment := prometheus.NewRegistry()
+	moment.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		// A label that is not UTF-8, or is there twice, would fail the whole scrape.
+		shown := map[string]bool{}
+		for _, lag := range lags[:min(len(lags), shownLags)] {
+			if name := strings.ToValidUTF8(lag.Name, "\uFFFD"); !shown[name] {
+				shown[name] = true
+				sink(out).gauge(kind+"_lag_entries", help, lag.Entries, prometheus.Labels{kind: name})
+			}
+		}
+	}))
+	return moment
+}
