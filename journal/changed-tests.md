@@ -1069,3 +1069,8 @@ The review changed these itself.
 | `renumbering` | Another protocol must now see only the record that came after the deletion (P150), where it had to see all four (P125). |
 | `displaced` | It expected the replaced machine to be admitted again in the end. That must now exit with 3, and come back once its anchor is deleted (P155). |
 | `copies` | Its first run wanted exit code 1 from `found` without the seed. The refusal has 2, as bad usage. |
+
+## The simulator's check of admission (early admission)
+
+It required that a lost replica be missing nothing when admitted. That stands with no archive. With one, the ledger now looks on the disk for every committed
+frame that is not archived, unless the plan has damaged a block there. A disk also counts as rebuilt from then on, so plans destroy others sooner. See [early-admission.md](early-admission.md).

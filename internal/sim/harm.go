@@ -279,7 +279,7 @@ func (w *world) checkStanding(n *node, acknowledges, leads bool) {
 		failure.Raise(failure.Expected, "replica %v started with a directory that is not its own", n.Place)
 	case !suspect && n.Status.Standing == wire.Lost && !w.ledger.Forked():
 		failure.Raise(failure.NotAccused, "replica %v", n.Place)
-	case suspect && n.Status.Standing == wire.Proven && n.Status.MissingBytes == 0 &&
+	case suspect && n.Status.Standing == wire.Proven && w.holdsItsShare(n) &&
 		(acknowledges || leads && n.admissionSaved()):
 		w.newborn &^= self
 		w.ledger.RolledBack &^= self

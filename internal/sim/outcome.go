@@ -159,7 +159,7 @@ func (w *world) judgeFork(n *node, frame, rival wire.Mark) {
 func (w *world) noteWhole(n *node) {
 	self, status := place.SetOf(n.Place), n.Status
 	isAhead := status.Term >= n.past.owed.Term && min(status.Commit, status.Durable) > n.past.owed.End
-	if (w.ledger.Impaired|w.newborn)&self&^w.doubled == 0 || status.Standing != wire.Proven || status.MissingBytes > 0 || !isAhead {
+	if (w.ledger.Impaired|w.newborn)&self&^w.doubled == 0 || status.Standing != wire.Proven || !isAhead || !w.holdsItsShare(n) {
 		return
 	}
 	if n.admissionSaved() {

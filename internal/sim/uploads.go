@@ -18,7 +18,7 @@ func (w *world) checkUploadsAhead(n *node, before *wire.Status) {
 		return
 	}
 	// A note can land beneath a mount point, and its segment in the archive.
-	if w.ledger.Forked() || slices.ContainsFunc(w.plan.Steps, func(step plan.Step) bool { return step.Verb == plan.Unmount }) {
+	if w.ledger.Forked() || w.plans(plan.Unmount) {
 		return
 	}
 	names, archived := w.site.Archive.Names(), max(w.ledger.Archived(), w.ledger.Deleted())
@@ -31,4 +31,15 @@ func (w *world) checkUploadsAhead(n *node, before *wire.Status) {
 			}
 		}
 	}
+}
+
+func (w *world) plans(verb plan.Verb) bool {
+	return slices.ContainsFunc(w.plan.Steps, func(step plan.Step) bool { return step.Verb == verb })
+}
+
+// holdsItsShare reports whether a rebuilt disk is as good as any, so that a plan may now destroy others. It need not have what is
+// archived, unless that may rot.
+func (w *world) holdsItsShare(n *node) bool {
+	return n.Status.MissingBytes == 0 || w.plan.Replica.HasArchive && !w.plans(plan.Rot) &&
+		w.ledger.FirstMissing(n.Place, 0) >= min(n.Status.Commit, n.Status.Durable)
 }

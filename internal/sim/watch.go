@@ -146,6 +146,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	round := conduct.Round{Clock: m.Clock.Steady(), Before: before, After: status, Heard: w.heard, Sent: effects.ToPeers}
 	round.Halted, round.Rebooted = effects.Halt != nil, m.HasRebooted()
 	round.Admitted = slices.ContainsFunc(effects.Notices, func(n notice.Notice) bool { return n.Name == notice.Admitted })
+	round.HasArchive, round.Damaged = w.plan.Replica.HasArchive, len(n.damage)+len(n.scattered) > 0
 	w.checkElections(n, round)
 	w.conduct.Check(round)
 	w.checkPromises(n, round)

@@ -177,7 +177,7 @@ func (c *cluster) settle() {
 
 func (c *cluster) turn(m *machine) (busy bool) {
 	m.SetTime(c.now - m.startAt)
-	m.Conditions.HasGap = m.hasGap
+	m.Conditions.HasGap, m.Conditions.LacksUnarchived = m.hasGap, m.hasGap
 	m.Conditions.DiskFull = m.disk.full
 	for _, envelope := range m.inbox {
 		m.Receive(envelope)

@@ -189,9 +189,9 @@ func (l *leader) inherited(p *progress) bool {
 	return l.healthy(p) && whole >= l.log.membershipEnd
 }
 
-// whole is how far this replica has synced the committed log, or 0 if it has a gap.
+// whole is how far this replica has synced the committed log, or 0 if it has a gap that the archive does not cover.
 func (n *Node) whole() wire.Position {
-	if n.Conditions.HasGap {
+	if n.Conditions.LacksUnarchived {
 		return 0
 	}
 	return min(n.log.Commit().End, n.storage.Durable())

@@ -57,18 +57,20 @@ type Config struct {
 
 // Conditions are what the rest of the replica knows and the protocol must respect.
 type Conditions struct {
-	Wall       int64 // Dates frames.
-	DiskFull   bool
-	Room       wire.Room
-	FreeFiles  int64         // How many more files the disk would hold beyond Room, up to wire.ManyFiles.
-	SyncTime   time.Duration // How long the disk is taking to write and sync.
-	DiskHung   bool
-	NoReserve  bool   // The next segment's file is not allocated yet, so a leader seals no writes.
-	Rationed   bool   // The disk takes frames only for allocated files, and is not known to be full. See early.go.
-	HasGap     bool   // Some older log is missing or not yet verified.
-	Leaving    bool   // The replica is shutting down, so it should not lead.
-	StateBytes uint64 // The size of the latest checkpoint.
-	Readers    int    // Connections that have a read open.
+	Wall      int64 // Dates frames.
+	DiskFull  bool
+	Room      wire.Room
+	FreeFiles int64         // How many more files the disk would hold beyond Room, up to wire.ManyFiles.
+	SyncTime  time.Duration // How long the disk is taking to write and sync.
+	DiskHung  bool
+	NoReserve bool // The next segment's file is not allocated yet, so a leader seals no writes.
+	Rationed  bool // The disk takes frames only for allocated files, and is not known to be full. See early.go.
+	HasGap    bool // Some older log is missing or not yet verified.
+	// LacksUnarchived says that the archive has no sound copy of some of that gap.
+	LacksUnarchived bool
+	Leaving         bool   // The replica is shutting down, so it should not lead.
+	StateBytes      uint64 // The size of the latest checkpoint.
+	Readers         int    // Connections that have a read open.
 }
 
 // Node is one replica's part in the protocol. Call SetTime and Receive for what has happened, then Advance, then

@@ -82,7 +82,7 @@ func (n *Node) stopAsLost(why *wire.Expel) {
 
 // admit acts on a leader's word that this run of the replica has caught up.
 func (n *Node) admit() {
-	if n.hard.Standing == wire.Proven || n.hard.Standing == wire.Lost && n.Conditions.HasGap {
+	if n.hard.Standing == wire.Proven || n.hard.Standing == wire.Lost && n.Conditions.LacksUnarchived {
 		return
 	}
 	n.board.Info(notice.Admitted, "caught up in term %d: this disk was %v and now counts", n.hard.Term, n.hard.Standing)

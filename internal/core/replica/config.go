@@ -51,6 +51,8 @@ type Config struct {
 	// dropped once they are archived, or with DeleteOld, given up for good.
 	RetainBytes int64
 	DeleteOld   bool
+	// FillRate is the bytes a second at which older log is filled in, or 0 for a pace that follows the load.
+	FillRate int64
 	// KeepsYoung applies Timing.LeastAge even to a log that shows no more than one user.
 	KeepsYoung bool
 	// Format has a new replica write out the room for what it will retain, while it is idle.

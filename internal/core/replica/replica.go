@@ -168,7 +168,7 @@ func (r *Replica) fromPeer(envelope *wire.Envelope) {
 
 // toRaft lets Raft see every envelope first, since it knows which are meant for this run.
 func (r *Replica) toRaft(envelope *wire.Envelope) {
-	r.node.Conditions.HasGap = r.upkeep.HasGap()
+	r.node.Conditions.HasGap, r.node.Conditions.LacksUnarchived = r.upkeep.HasGap(), r.upkeep.LacksUnarchived()
 	if !r.node.Receive(envelope) {
 		return
 	}
@@ -271,7 +271,8 @@ func (r *Replica) reportConditions(wall int64) {
 		Wall:    wall, DiskFull: r.store.Full(),
 		SyncTime: r.store.SyncTime(r.now), DiskHung: r.store.Waited(r.now) > r.config.Timing.DiskTimeout,
 		NoReserve: !r.store.HasReserve(), Room: r.store.Room(), FreeFiles: r.freeFiles(), Rationed: r.store.Rationed(),
-		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, StateBytes: r.store.Manifest().Checkpoint.Length,
+		HasGap: r.upkeep.HasGap(), LacksUnarchived: r.upkeep.LacksUnarchived(),
+		Leaving: r.leaving != nil, StateBytes: r.store.Manifest().Checkpoint.Length,
 	}
 }
 

@@ -55,6 +55,8 @@ type Config struct {
 	DirectIO    bool   `toml:"direct_io"`
 	// SegmentSeconds is how long an entry may wait before its segment is sealed for the archive. 0 is the default.
 	SegmentSeconds int64 `toml:"segment_seconds,omitempty"`
+	// FillMBS is the MiB a second at which a replica fills in older log. 0 is 200, and three times the live rate.
+	FillMBS int64 `toml:"fill_mb_s,omitempty"`
 	// Prewarm writes out the first segments while a new log is idle, so that its first load meets used blocks: see RetainMB
 	// for the figures. Its own gain was not measured apart. It is off because it writes gigabytes, 7 GB for `tideline dev`.
 	// Turn it on for a server with RetainMB, as `tideline init` does. See journal/used-blocks.md.
@@ -154,6 +156,7 @@ const (
 	largestSegmentMB = 1024
 	// The default leaves ten seconds for the upload, so that the archive lags by under 30.
 	usualSegmentSeconds, largestSegmentSeconds = 20, 365 * 86400
+	largestFillMBS                             = 100_000
 	largestRetainMB                            = 1 << 40
 )
 
@@ -232,6 +235,7 @@ func (c Config) Replica() replica.Config {
 		RetainBytes:        c.RetainMB * mebibyte,
 		Format:             c.Prewarm && !c.ID.IsGateway(),
 		DeleteOld:          c.DeleteOld,
+		FillRate:           c.FillMBS << 20,
 		Quotas:             c.Quotas.resolve(),
 		Limits:             replica.DefaultLimits(),
 		Timing:             replica.DefaultTiming(),
@@ -279,6 +283,8 @@ func (c Config) Check() error {
 		return fmt.Errorf("retain_mb cannot be %d: use 0 to keep everything", c.RetainMB)
 	case c.SegmentSeconds < 0 || c.SegmentSeconds > largestSegmentSeconds:
 		return fmt.Errorf("segment_seconds is from 1 to %d, not %d", largestSegmentSeconds, c.SegmentSeconds)
+	case c.FillMBS < 0 || c.FillMBS > largestFillMBS:
+		return fmt.Errorf("fill_mb_s is from 1 to %d, not %d", largestFillMBS, c.FillMBS)
 	case c.SegmentMB < 0 || c.SegmentMB > largestSegmentMB:
 		return fmt.Errorf("segment_mb is from 1 to %d, not %d", largestSegmentMB, c.SegmentMB)
 	case c.TopicPartitions < 0 || c.TopicPartitions > wire.MaxPartitions:

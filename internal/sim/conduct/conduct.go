@@ -80,6 +80,8 @@ type Round struct {
 	Admitted      bool          // It took a leader's admission. If it was Lost, it says that it still is until its disk knows.
 	Rebooted      bool          // The machine has lost its memory since its last round.
 	Halted        bool          // It stopped for good, perhaps before it had taken in all that it was given.
+	HasArchive    bool
+	Damaged       bool // A block of its disk is, so it may lack a frame and not know.
 	Heard, Sent   []*wire.Envelope
 }
 

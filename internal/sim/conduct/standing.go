@@ -29,7 +29,12 @@ func (m *Monitor) checkAdmission(r *run, round Round) {
 	m.checkCaughtUp(r)
 	if before := round.Before; before != nil && before.Standing == wire.Lost && before.MissingBytes > 0 &&
 		round.After.MissingBytes == before.MissingBytes {
-		failure.Raise(failure.Admitted, "replica %v was Lost, and still lacks %d bytes", r.place, before.MissingBytes)
+		if !round.HasArchive {
+			failure.Raise(failure.Admitted, "replica %v was Lost, and still lacks %d bytes", r.place, before.MissingBytes)
+		}
+		if lacked := m.ledger.FirstMissing(r.place, 0); lacked < min(before.Commit, before.Durable) && !round.Damaged {
+			failure.Raise(failure.Admitted, "replica %v was Lost, and lacks the frame at %v, which is not archived", r.place, lacked)
+		}
 	}
 }
 

@@ -83,10 +83,10 @@ func (u *Upkeep) dropOld() {
 	wanted := min(u.droppable(), m.Checkpoint.Mark.End.Segment())
 	before := m.First
 	for before < wanted && u.mayDrop(before) {
-		if len(u.held(before)) == 0 {
-			d.checkedFrom = before + 1
+		if before++; len(u.held(before-1)) == 0 {
+			before = max(before, min(wanted, u.nextHeld(before)))
+			d.checkedFrom = before
 		}
-		before++
 	}
 	d.pending = slices.DeleteFunc(d.pending, func(p *pendingDrop) bool { return p.segment < before })
 	if before > m.First {
@@ -102,6 +102,23 @@ func (u *Upkeep) dropOld() {
 			break // What comes after cannot be dropped before it.
 		}
 	}
+}
+
+// nextHeld leaps over segments of which this disk has nothing. An emptied one would otherwise step through the whole log in one turn.
+func (u *Upkeep) nextHeld(from wire.Segment) wire.Segment {
+	d, next := &u.dropping, from
+	for _, gap := range u.missing() {
+		if gap.From <= from.Start() {
+			next = max(from, gap.To.Segment())
+		}
+	}
+	if onDisk := d.unexaminedFrom(from); len(onDisk) > 0 {
+		next = min(next, onDisk[0])
+	}
+	if len(d.pending) > 0 && d.pending[len(d.pending)-1].segment >= from {
+		return from
+	}
+	return next
 }
 
 func (u *Upkeep) mayDrop(segment wire.Segment) bool {

@@ -12,22 +12,8 @@ import (
 	"tideline/internal/core/wire"
 )
 
-const (
-	// fillers work at once, each on its own segment, so that reading, sending and writing overlap.
-	fillers = 3
-	// maxFillers includes those that are stuck because nobody in reach has their segment. They must not hold up the rest.
-	maxFillers = 32
-	// fillChunks is the size of one step, in chunks.
-	fillChunks = 2
-	// Filling is paced so that it leaves the disk and network to live traffic, and yet outruns that traffic: it may use
-	// a fixed number of chunks a second, and a multiple of what the log grows by.
-	fillChunksPerSecond, fillPerLiveByte = 200, 3
-	// The link may not carry that much. A follower that lost the live tail would need another snapshot and have another
-	// gap, so while the tail comes late, filling slows to this.
-	strainedChunksPerSecond = 25
-	// A segment that has been refused to a reader for readerPatience retries is filled out of turn.
-	readerPatience = 8
-)
+// fillChunks is the size of one step, in chunks.
+const fillChunks = 2
 
 type filling struct {
 	fillers     []*filler
@@ -56,6 +42,8 @@ type filler struct {
 	asked    bool     // A peer has been asked.
 	stuck    bool     // Every source has failed since it last made progress.
 	failures int      // How many times they all have.
+	// unnotedFrom starts what it has filled, and is still listed as missing.
+	unnotedFrom wire.Position
 	// isForReader says that it was hired out of turn.
 	isForReader bool
 	// unfoundTo is where the log can be found again, or 0 if that has not been measured.
@@ -126,75 +114,6 @@ func (u *Upkeep) fill() {
 		}
 		if !w.busy && !w.asked && u.now >= w.resumeAt {
 			u.step(w)
-		}
-	}
-}
-
-func (u *Upkeep) pace() {
-	f, chunkBytes := &u.filling, int64(u.config.ChunkBytes)
-	perSecond, most := fillChunksPerSecond*chunkBytes, 16*fillChunks*chunkBytes
-	if u.Node.Strained() {
-		perSecond, most, f.grown = strainedChunksPerSecond*chunkBytes, 1, 0
-	}
-	earned := int64(min(u.now-f.allowanceAt, time.Second)/time.Microsecond)*perSecond/1e6 + fillPerLiveByte*f.grown
-	f.allowance, f.allowanceAt, f.grown = min(f.allowance+earned, most), u.now, 0
-}
-
-// hireFillers takes up only what is settled. A write of the live log that was queued before a snapshot could otherwise
-// land on top of a filled frame. It must also lie beneath the floor on disk: a filled frame has no stamp, and beyond the
-// floor the next start would take that for damage.
-func (u *Upkeep) hireFillers() {
-	f, vacancies := &u.filling, fillers
-	for _, w := range f.fillers {
-		if !w.stuck && !w.isForReader {
-			vacancies--
-		}
-	}
-	vacancies = min(vacancies, maxFillers-len(f.fillers))
-	for _, gap := range u.missing() {
-		for gap.To = min(gap.To, u.fillable()); gap.From < gap.To && vacancies > 0; {
-			if u.isGivenUp(gap.From) {
-				gap.From = u.State.GivenUp.Skip(gap.From)
-				continue
-			}
-			segment := gap.From.Segment()
-			if next := u.nextWorthFilling(segment); next > segment {
-				gap.From = next.Start()
-				continue
-			}
-			part := store.Range{From: gap.From, To: min(gap.To, (segment + 1).Start())}
-			if !slices.ContainsFunc(f.fillers, func(w *filler) bool { return w.rest.From.Segment() == segment }) {
-				f.fillers, vacancies = append(f.fillers, &filler{rest: part}), vacancies-1
-			}
-			gap.From = part.To
-		}
-	}
-}
-
-// noteRefusal keeps the oldest refusal that still stands.
-func (u *Upkeep) noteRefusal(segment wire.Segment) {
-	if f := &u.filling; f.refusal == nil || !u.missing().Overlaps(store.WholeSegment(f.refusal.segment)) {
-		f.refusal = &refusal{segment, u.now}
-	}
-}
-
-// hireForReader adds one filler to the usual ones, so that no reader can hold up the filling that the replica needs.
-func (u *Upkeep) hireForReader() {
-	f := &u.filling
-	if f.refusal == nil || u.now-f.refusal.at < readerPatience*u.config.Retry {
-		return
-	}
-	segment := f.refusal.segment
-	f.refusal = nil
-	isTaken := func(w *filler) bool { return w.rest.From.Segment() == segment || w.isForReader && !w.stuck }
-	if len(f.fillers) >= maxFillers || slices.ContainsFunc(f.fillers, isTaken) || u.nextWorthFilling(segment) > segment {
-		return
-	}
-	for _, gap := range u.missing() {
-		part := store.Range{From: max(gap.From, segment.Start()), To: min(gap.To, (segment + 1).Start(), u.fillable())}
-		if part.From < part.To && !u.isGivenUp(part.From) {
-			f.fillers = append(f.fillers, &filler{rest: part, isForReader: true})
-			return
 		}
 	}
 }
@@ -328,7 +247,7 @@ func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devi
 			u.nextSource(w)
 		default:
 			u.Board.Trace(origin)
-			u.Store.NoteFilled(store.Range{From: w.rest.From, To: reached})
+			u.noteFilled(w, reached)
 			u.shrinker.revisit(w.rest.From.Segment())
 			w.rest.From, w.stuck = reached, false
 			w.failures, w.unfoundTo = 0, 0

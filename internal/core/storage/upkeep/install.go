@@ -116,7 +116,7 @@ func (u *Upkeep) join(snapshot installed, r *receiving) {
 	u.Store.Join(snapshot.checkpoint, committed, shared)
 	u.checkpoints.lastAt, u.checkpoints.removals = u.now, len(u.State.Membership.Removed)
 	u.dropOld()
-	u.Node.Conditions.HasGap = u.HasGap()
+	u.Node.Conditions.HasGap, u.Node.Conditions.LacksUnarchived = u.HasGap(), u.LacksUnarchived()
 	u.Board.Info(notice.SnapshotInstalled, "joined the live log at %v, entry %d; about %d MB of older log to fill in",
 		u.State.Mark, u.State.Entries(), u.MissingBytes()>>20)
 	if u.config.HasArchive {

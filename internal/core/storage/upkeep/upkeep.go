@@ -4,7 +4,7 @@
 //   - snapshot.go sends the state to a node that is far behind, and install.go puts it in place there. The follower
 //     then acknowledges the live tail at once, with a gap behind it. news.go reads a snapshot only to learn what a full disk may drop.
 //   - fill.go fills in whatever is missing, from the replica's own disk, its peers or the archive. A gap, a damaged
-//     frame and a copied directory are all just missing ranges.
+//     frame and a copied directory are all just missing ranges. hiring.go decides their order and pace.
 //   - loss.go tells the operator what no source has, and stops waiting for what the operator gives up.
 //   - scrub.go reads the disk to find damage before a reader does.
 //   - archive.go copies sealed segments to the archive, and has the log record that they are there. orders.go shares that out.
@@ -37,6 +37,7 @@ type Config struct {
 	HasArchive  bool
 	RetainBytes int64
 	DeleteOld   bool
+	FillRate    int64 // Bytes a second, or 0 to follow the load. See hiring.go.
 	// StrictRecovery waits for every voter's word on a frame that is in doubt. See doubt.go.
 	StrictRecovery bool
 	// ReserveAtStart reserves room for the next checkpoint however small the state is.

@@ -1,0 +1,27 @@
+# A replica votes once it has what is not archived
+
+2027-01-08.
+
+**The problem.** An emptied replica was admitted only with no gap: three hours at 2 TB, by an independent review's arithmetic. It filled oldest first, and so fetched what retention was about to drop.
+
+**Why it is safe.** A lost replica abstains so that it is not counted as a holder of entries that it has lost. A replica may drop an archived segment at any time and go on voting, so its vote never spoke for those.
+What rests on the disks alone is what is not archived, and what the scrubber lists as damaged. Admission and changes of members now wait for just that (`LacksUnarchived`).
+
+**What it costs.** While the rest is filled in, older entries are in the archive and on four disks. An operator who empties each replica as soon as the last one votes is left with the archive alone,
+and with any rot there that the scrubber has not reached. The runbook's rule is unchanged: wait until nothing is missing. A removed disk is still read back before it may go.
+
+| question | chosen | not chosen (by reasoning) |
+| --- | --- | --- |
+| Order | Newest first, a segment to each filler, each from another follower. | Oldest first within the unarchived part: the archive takes that from below anyway. |
+| Files that a copied directory has, and that must be examined before a drop | Three fillers of their own. | Last in line. No segment could be dropped for hours, and the disk would fill. |
+| `fill_mb_s` | Bounds all but the unarchived part. | Bounding that too, which would let a low rate delay the vote. |
+| Telling the scrubber to read all that is missing | No. | It would read 2 TB of the archive beside the 2 TB being filled, to shorten a window that the runbook closes. |
+
+**Three traps.**
+
+- The list of missing ranges is bounded, and joins its last ones. Filling from the end splits the last one, so with a short list every step was forgotten. A filler now notes all of its progress again until it sticks.
+- The pace was computed in microseconds for each turn, which rounds a low rate down to nothing.
+- An emptied replica passed over the dropped segments one at a time in a single turn: 82 million after a year. It now leaps over a gap.
+
+**The simulator** draws the rate, checks each admission against the disk's bytes, and takes a disk for rebuilt as soon as it is admitted, so that plans wipe others while it still has a gap.
+Its first alarm, in seed 11, was the check's own: the frame had been damaged unnoticed after it was filled in.
