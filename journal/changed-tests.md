@@ -1074,3 +1074,9 @@ The review changed these itself.
 
 It required that a lost replica be missing nothing when admitted. That stands with no archive. With one, the ledger now looks on the disk for every committed
 frame that is not archived, unless the plan has damaged a block there. A disk also counts as rebuilt from then on, so plans destroy others sooner. See [early-admission.md](early-admission.md).
+## Shorter failovers
+
+| change | why |
+| --- | --- |
+| `TestRelaysFollowAnElectionAtOnce...` now follows each relay's source, over four elections | It took the first move after the election for a relay leaving the winner, and failed when the winner happened to supply none. Now *every* relay that the winner supplied must leave within the same 5 ms, and some must have had to. |
+| The caller's scripts were recorded again | A quiet replica is pinged after 300 ms and not 400, and a replaced leader that is silent gets no 50 ms to drain. Each step that moved is earlier. |

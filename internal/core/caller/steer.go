@@ -449,7 +449,9 @@ func (c *Caller) limitDraining() {
 		return
 	}
 	drainTime := drainFor
-	if c.flowing() {
+	if !c.flowing() && r.peer.leads() && !c.takesWrites(r.peer) {
+		drainTime = 0 // It has been replaced, and has not even said so.
+	} else if c.flowing() {
 		// To send them again gains little if the next node is slow too, and adds to the overload that makes it so.
 		drainTime = max(drainFor, min(2*r.next.expectedLatency(), longestStall))
 	}

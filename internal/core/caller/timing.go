@@ -22,7 +22,7 @@ const (
 	linger = 5 * time.Second
 
 	// A replica that is being waited for is pinged when it has been quiet, and when its view has grown old.
-	pingWhenQuiet, pingWhenStale = 400 * time.Millisecond, 2 * time.Second
+	pingWhenQuiet, pingWhenStale = 300 * time.Millisecond, 2 * time.Second
 	// A replica that ignores a ping is first passed over by readers, and then hung up on. A fresh connection also
 	// escapes TCP's own back-off, which can outlast a partition by many seconds.
 	suspectAfter, hangUpAfter = 300 * time.Millisecond, 2 * time.Second

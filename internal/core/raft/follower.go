@@ -12,10 +12,11 @@ import (
 // follower copies one leader's log, or waits for a leader.
 type follower struct {
 	*Node
-	leader     wire.NodeID // 0 until one is heard in this term.
-	leaderBoot wire.Boot   // A leader keeps one run for its whole term, whatever late envelopes of its earlier runs say.
-	heardAt    time.Duration
-	gone       bool // The leader is known to have died or stepped down.
+	leader        wire.NodeID // 0 until one is heard in this term.
+	leaderBoot    wire.Boot   // A leader keeps one run for its whole term, whatever late envelopes of its earlier runs say.
+	heardAt       time.Duration
+	partArrivedAt time.Duration // When more of a long message last came from it.
+	gone          bool          // The leader is known to have died or stepped down.
 
 	report      wire.Heartbeat // The latest.
 	probeAt     time.Duration  // When the next probe is due.

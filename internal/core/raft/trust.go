@@ -146,7 +146,7 @@ func (n *Node) PartArrived(from wire.NodeID, part health.Arrival) {
 	switch role := n.role.(type) {
 	case *follower:
 		if role.leader == from {
-			role.arriving = true
+			role.arriving, role.partArrivedAt = true, n.now
 			role.largeUnderWay = role.largeUnderWay || large
 			role.race.noteSlowMessage(n.now, rateToBeat(part.SlowRate(), large))
 		}
@@ -190,9 +190,16 @@ func (n *Node) trustsLeader() bool {
 		return n.monitor.Trusted()
 	case *follower:
 		alive := role.leader != 0 && !role.gone && n.now-role.heardAt < n.timers.Patience
-		return alive && n.monitor.Trusted()
+		return alive && !role.leaderIsSilent() && n.monitor.Trusted()
 	}
 	return false
+}
+
+// leaderIsSilent reports whether nothing at all comes from the leader, while this replica's links to a majority are good. Then
+// it is frozen or cut off. A leader that is only loaded still sends heartbeats and pulses, on a connection of their own.
+func (f *follower) leaderIsSilent() bool {
+	leader := f.find(f.leader)
+	return leader != nil && f.replaceable && f.now-max(leader.heardAt, f.partArrivedAt) >= f.timers.Silence
 }
 
 // distrustsLeader reports whether this replica has a leader, and has judged it unhealthy.

@@ -36,33 +36,57 @@ func TestAReaderOfEverythingKeepsUpWhereOneConnectionCannotCarryTheLog(t *testin
 // at Harrowgate's rate. This load is light, so the test looks at the causes.
 func TestRelaysFollowAnElectionAtOnceAndAvoidAReplicaThatHasJustReturned(t *testing.T) {
 	t.Parallel()
+	// The winner may happen to supply no relay, so there are several elections.
+	leavers := 0
+	for seed := range uint64(4) {
+		leavers += freezeLeaderOfRelays(t, seed+1)
+	}
+	if leavers == 0 {
+		t.Error("no relay was copying from a replica that won an election")
+	}
+}
+
+// freezeLeaderOfRelays returns how many relays had to leave the new leader.
+func freezeLeaderOfRelays(t *testing.T, seed uint64) (leavers int) {
 	const freeze = "seconds = 4\nwarmup_seconds = 1\n[[producers]]\ncount = 40\nrate = 1000\n" +
 		"[[faults]]\nat_s = 1\nfor_s = 2\ndo = 'pause'\ntarget = 'leader'\n"
 	var notices strings.Builder
 	run := options(t, parse(t, freeze), 8, "rack")
-	run.Notices = &notices
-	frozen := passes(t, run).Faults[0].Replicas[0]
+	run.Notices, run.Seed = &notices, seed
+	frozen := fmt.Sprint(passes(t, run).Faults[0].Replicas[0])
 
-	var electedAt, movedAt, returnedAt float64
+	var electedAt, returnedAt float64
+	sources, mustLeave := make(map[string]string), make(map[string]bool)
 	for line := range strings.Lines(notices.String()) {
 		var at float64
 		var node string
 		fmt.Sscanf(line, "%f s node %s", &at, &node)
-		switch {
+		node = strings.TrimSuffix(node, ":")
+		switch _, source, copies := strings.Cut(strings.TrimSpace(line), "copying the log from node "); {
 		case strings.Contains(line, "leading term") && at > 1:
 			electedAt = at
-		case strings.Contains(line, "copying the log") && electedAt > 0 && movedAt == 0:
-			movedAt = at
-		case node == fmt.Sprintf("%d:", frozen) && electedAt > 0 && returnedAt == 0:
+			for relay, source := range sources {
+				if source == node {
+					mustLeave[relay] = true
+					leavers++
+				}
+			}
+		case copies:
+			if sources[node] = source; mustLeave[node] {
+				delete(mustLeave, node)
+				within(t, "the seconds until a relay leaves the new leader", at-electedAt, 0, 0.005)
+			}
+			if source == frozen && returnedAt > 0 && at < returnedAt+0.5 {
+				t.Errorf("the replica returned at %.3f s, and then: %s", returnedAt, line)
+			}
+		case node == frozen && electedAt > 0 && returnedAt == 0:
 			returnedAt = at
-		case returnedAt > 0 && at < returnedAt+0.5 && strings.HasSuffix(line, fmt.Sprintf("from node %d\n", frozen)):
-			t.Errorf("the replica returned at %.3f s, and then: %s", returnedAt, line)
 		}
 	}
-	if returnedAt == 0 {
-		t.Fatalf("the notices show no election and return:\n%s", notices.String())
+	if returnedAt == 0 || len(mustLeave) > 0 {
+		t.Fatalf("there was no election and return, or relays %v stayed with the leader:\n%s", mustLeave, notices.String())
 	}
-	within(t, "the seconds until a relay leaves the new leader", movedAt-electedAt, 0, 0.005)
+	return leavers
 }
 
 func TestAGatewayTakesInLittleMoreThanItsOwnClientsWrites(t *testing.T) {

@@ -30,7 +30,8 @@ type Timers struct {
 	ElectionTimeout time.Duration
 
 	Patience      time.Duration // How long a leader may serve nothing before its followers distrust it.
-	SlowPatience  time.Duration // The same for a leader that serves, but much more slowly than another replica could.
+	Silence       time.Duration // The same for one from which nothing at all arrives. No queue can explain that.
+	SlowPatience  time.Duration // And for one that serves, but much more slowly than another replica could.
 	QuorumTimeout time.Duration // A leader that no majority has answered for this long steps down (check-quorum).
 
 	CampaignDelay Range         // From losing trust in a leader to the first pre-vote.
@@ -72,10 +73,11 @@ func For(roundTrip time.Duration) Timers {
 		ElectionTimeout: 300*millisecond + 2*r, // TCP may need two round trips to repair a loss.
 
 		Patience:      600*millisecond + r,
+		Silence:       min(450*millisecond+2*r, 600*millisecond+r), // TCP repairs one loss in 200 ms, and two in 600.
 		SlowPatience:  1000 * millisecond,
 		QuorumTimeout: 1000*millisecond + 2*r,
 
-		CampaignDelay: Range{10 * millisecond, 90 * millisecond},
+		CampaignDelay: Range{5 * millisecond, min(35*millisecond+2*r, 90*millisecond)},
 		PreVoteRetry:  Range{50 * millisecond, 110 * millisecond},
 		VoteTimeout:   Range{150*millisecond + r, 300*millisecond + r},
 		IdleTimeout:   Range{300*millisecond + r, 500*millisecond + r},

@@ -1,0 +1,42 @@
+//go:build !race
+
+package perf_test
+
+import (
+	"fmt"
+	"testing"
+
+	"tideline/internal/tools/bench/score"
+)
+
+// The pauses are the worst client's, and include the leader's return. The limits leave the rest of each target to real machines.
+func TestTheLeadersFailuresAreBrief(t *testing.T) {
+	t.Parallel()
+	const load = `
+seconds = 8
+warmup_seconds = 1
+streams = { count = 2 }
+producers = [{ count = 20, rate = 1000, sizes = [[100, 1]] }]
+consumers = [{ count = 5, streams = 1 }]
+faults = [{ at_s = 1, %[1]s }, { at_s = 5.03, %[1]s }]
+`
+	for fault, longest := range map[string]score.Milliseconds{
+		"do = 'handover'":             25,
+		"do = 'kill', for_s = 1.5":    75,
+		"do = 'pause', for_s = 1.5":   620,
+		"do = 'isolate', for_s = 1.5": 620,
+	} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			result := passes(t, options(t, parse(t, fmt.Sprintf(load, fault)), 0, "rack", "disk.sync_ms=0.5"))
+			for _, f := range result.Faults {
+				within(t, "the producers' pause", f.ProducerPause, 1, longest)
+				within(t, "the consumers' pause", f.ConsumerPause, 1, longest)
+				within(t, "the time until the p99 is normal", f.NormalAfter, 0, 700)
+			}
+			if result.ElectionsWithoutFault > 0 {
+				t.Errorf("there were %d other elections", result.ElectionsWithoutFault)
+			}
+		})
+	}
+}
