@@ -1079,4 +1079,4 @@ frame that is not archived, unless the plan has damaged a block there. A disk al
 | change | why |
 | --- | --- |
 | `TestRelaysFollowAnElectionAtOnce...` now follows each relay's source, over four elections | It took the first move after the election for a relay leaving the winner, and failed when the winner happened to supply none. Now *every* relay that the winner supplied must leave within the same 5 ms, and some must have had to. |
-| The caller's scripts were recorded again | A quiet replica is pinged after 300 ms and not 400, and a replaced leader that is silent gets no 50 ms to drain. Each step that moved is earlier. |
+| The caller's scripts were recorded again | A quiet replica is pinged after 300 ms and not 400, and a replaced leader that is silent gets no 50 ms to drain. Steps come 50 or 100 ms earlier, and in `slow_node` the client meets the nodes in another order. |

@@ -5,15 +5,15 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// door does what a real listener does: it gathers each user's appends into bundles, and makes the replies from their answers.
-type door struct {
+// Door does what a real listener does: it gathers each user's appends into bundles, and makes the replies from their answers.
+type Door struct {
 	open    []*wire.UserBundle
 	spare   []*wire.UserBundle
 	replies []replica.ToClient
 }
 
-// step gives the replica a round's events. Appends wait in their bundles until the end, or for another event of their connection.
-func (d *door) step(to *replica.Replica, now replica.Now, events []replica.Event) {
+// Step gives the replica a round's events. Appends wait in their bundles until the end, or for another event of their connection.
+func (d *Door) Step(to *replica.Replica, now replica.Now, events []replica.Event) {
 	handOver := func() {
 		for _, bundle := range d.open {
 			to.Step(now, replica.FromDoor{Bundle: bundle})
@@ -39,7 +39,7 @@ func (d *door) step(to *replica.Replica, now replica.Now, events []replica.Event
 }
 
 // holder is the open bundle that has an append of this connection, if any.
-func (d *door) holder(connection replica.Connection) *wire.UserBundle {
+func (d *Door) holder(connection replica.Connection) *wire.UserBundle {
 	for _, bundle := range d.open {
 		for _, sender := range bundle.Senders {
 			if sender.Connection == uint64(connection) {
@@ -50,7 +50,7 @@ func (d *door) holder(connection replica.Connection) *wire.UserBundle {
 	return nil
 }
 
-func (d *door) bundleFor(user string, connection replica.Connection, handOver func()) *wire.UserBundle {
+func (d *Door) bundleFor(user string, connection replica.Connection, handOver func()) *wire.UserBundle {
 	const fullBundleAppends = 32
 	if held := d.holder(connection); held != nil && held.Owner() != user {
 		handOver()
@@ -76,8 +76,8 @@ func (d *door) bundleFor(user string, connection replica.Connection, handOver fu
 	return fresh
 }
 
-// reply turns the answers into replies. It then uses the spent bundles again as soon as it can, so that it shows if they were needed.
-func (d *door) reply(effects *replica.Effects) {
+// Reply turns the answers into replies. It then uses the spent bundles again as soon as it can, so that it shows if they were needed.
+func (d *Door) Reply(effects *replica.Effects) {
 	d.replies = d.replies[:0]
 	for _, out := range effects.ToClients {
 		if out.Answer != nil {

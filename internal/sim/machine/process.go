@@ -22,7 +22,7 @@ type process struct {
 	frozen  bool
 
 	inbox     []replica.Event
-	door      door
+	door      Door
 	alarm     *timeline.Alarm
 	busyUntil time.Duration
 	statuses  [2]wire.Status // The latest two, in turn.
@@ -104,9 +104,9 @@ func (p *process) round() {
 	m, now := p.machine, p.machine.Clock.now()
 	now.VMGeneration = m.vmGeneration
 	m.site.Recorder.Acting = m.Place
-	p.door.step(p.replica, now, p.inbox)
+	p.door.Step(p.replica, now, p.inbox)
 	effects, before := p.replica.Flush(now), m.Status
-	p.door.reply(effects)
+	p.door.Reply(effects)
 	p.rounds++
 	m.Status = &p.statuses[p.rounds%2]
 	p.replica.Describe(m.Status)

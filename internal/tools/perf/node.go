@@ -8,6 +8,7 @@ import (
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
+	"tideline/internal/sim/machine"
 	"tideline/internal/tools/perf/hardware"
 )
 
@@ -56,6 +57,8 @@ type process struct {
 
 	urgent       hardware.Queue[queuedEvent] // From peers and jobs.
 	clients      hardware.Queue[queuedEvent]
+	events       []replica.Event // Those being stepped.
+	door         machine.Door
 	alarm        *alarm
 	effects      *replica.Effects // Of the turn in progress, if there is one.
 	endTurnFunc  func()
@@ -164,6 +167,7 @@ func (p *process) beginTurn() {
 	bytes := p.step(clocks, &p.clients, fromClients)
 	bytes += p.step(clocks, &p.urgent, p.urgent.Len())
 	p.effects = p.replica.Flush(clocks)
+	p.door.Reply(p.effects)
 
 	entriesBefore := p.status.Entries
 	p.replica.Describe(&p.status)
@@ -175,11 +179,13 @@ func (p *process) beginTurn() {
 }
 
 func (p *process) step(clocks replica.Now, queue *hardware.Queue[queuedEvent], count int) (bytes int) {
+	p.events = p.events[:0]
 	for range count {
 		next := queue.Pop()
-		p.replica.Step(clocks, next.event)
+		p.events = append(p.events, next.event)
 		bytes += next.bytes
 	}
+	p.door.Step(p.replica, clocks, p.events)
 	return bytes
 }
 
