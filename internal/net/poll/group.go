@@ -38,16 +38,5 @@ func (g *Group) choose() *poller {
 		}
 		return p
 	}
-	// A few connections may be heavy ones, so they are spread. Many are kept together, since a poller with little to do
-	// is woken for each message.
-	const few, enoughForOne = 64, 400
-	total := 0
-	for _, p := range g.pollers {
-		total += p.load()
-	}
-	candidates := g.pollers
-	if total >= few {
-		candidates = candidates[:min(len(candidates), 2+total/enoughForOne)]
-	}
-	return slices.MinFunc(candidates, func(a, b *poller) int { return a.load() - b.load() })
+	return slices.MinFunc(g.pollers, func(a, b *poller) int { return a.load() - b.load() })
 }

@@ -23,7 +23,7 @@ import (
 )
 
 // pollers serve the native door. More than a few would each find too little to do in a round.
-var pollers = poll.NewGroup(6)
+var pollers = poll.NewGroup(8)
 
 // machine is what a replica holds of the operating system.
 type machine struct {
