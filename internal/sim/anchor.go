@@ -9,8 +9,8 @@ import (
 	"tideline/internal/sim/trace"
 )
 
-// checkAnchor sees that the anchor covers every acknowledgement that counts toward a commit. A Proven replica's must be
-// covered by what a power cut would leave of it.
+// checkAnchor sees that the anchor covers every acknowledgement that counts toward a commit. As much of a Proven replica's as
+// is sealed must be covered by what a power cut would leave of it.
 func (w *world) checkAnchor(n *node, effects *replica.Effects) {
 	for _, envelope := range effects.ToPeers {
 		n.checkVoteAnchored(envelope)
@@ -26,7 +26,8 @@ func (w *world) checkAnchor(n *node, effects *replica.Effects) {
 		if acked.Term == envelope.Term && acked.Compare(anchored) > 0 {
 			failure.Raise(failure.LossNoticed, "replica %v acknowledges %v, and its anchor is at %v", n.Place, acked, anchored)
 		}
-		synced := n.SyncedAnchor().Furthest()
+		synced, sealed := n.SyncedAnchor().Furthest(), w.sealedPart(n, wire.Mark{Term: envelope.Term, End: ack.Match})
+		acked = w.ledger.MarkAt(envelope.Term, sealed.End)
 		if acked.Term == envelope.Term && envelope.Standing == wire.Proven && acked.Compare(synced) > 0 {
 			failure.Raise(failure.LossNoticed, "replica %v acknowledges %v, and its anchor is synced to %v", n.Place, acked, synced)
 		}

@@ -32,7 +32,9 @@ type harms struct {
 
 	// Where the latest write to the log ends, and the latest that was synced.
 	batchEnd, syncedEnd wire.Position
-	afterFrames         bool // The manifest has not been synced since the log was.
+	// written is the term and the durable position, as of the last round. A fault does not free the replica from it, as from its promises.
+	written     wire.Mark
+	afterFrames bool // The manifest has not been synced since the log was.
 }
 
 // block is a place on a disk.
@@ -259,9 +261,9 @@ func (n *node) hasScatteredDamage() bool {
 // followWrites keeps track of the end of the log on the disk, so that damage can be aimed there.
 func (n *node) followWrites(job string, operation disk.Operation) {
 	switch segment, isSegment := ledger.SegmentOf(operation.Name); {
-	case job != store.JobFlush.String():
-	case !isSegment:
+	case job == store.JobSeal.String():
 		n.afterFrames = n.afterFrames && operation.Verb != disk.Sync
+	case job != store.JobFlush.String() || !isSegment:
 	case operation.Verb == disk.Write:
 		n.batchEnd = segment.Start() + wire.Position(operation.Offset) + wire.Position(operation.Length)
 	case operation.Verb == disk.Sync && !n.WriteFailed():

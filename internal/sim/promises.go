@@ -15,7 +15,10 @@ import (
 // promises are what a replica has told the others, and so what its disk must keep.
 type promises struct {
 	acked wire.Mark // The term of its latest acknowledgement, and the position.
-	voted candidacy
+	// sealed is as much of that as must be missed even after a reboot. Without strict recovery it is all.
+	sealed   wire.Mark
+	unsealed lag
+	voted    candidacy
 	// The sightings in its latest pulse, those as it was last asked to shut down, and those once it had done so.
 	told, parting, bequeathed []wire.Sighting
 
@@ -58,6 +61,7 @@ func (w *world) checkPromises(n *node, round conduct.Round) {
 		return
 	}
 	w.checkNoticed(n, round)
+	defer w.checkSealing(n, round)
 	for _, envelope := range round.Sent {
 		switch body := envelope.Body.(type) {
 		case *wire.Ack:
@@ -99,7 +103,10 @@ func (w *world) checkNoticed(n *node, round conduct.Round) {
 		// Two damaged blocks can hide each other, as the two copies of a manifest do.
 		excused := status.Standing == wire.Lost || w.ledger.RolledBack.Has(n.Place) || len(n.damage) > 1
 		if has := (wire.Mark{Term: status.Term, End: status.Durable}); excused {
-			n.acked, n.voted = wire.Mark{}, candidacy{}
+			n.acked, n.sealed, n.voted = wire.Mark{}, wire.Mark{}, candidacy{}
+		} else if w.lostOnlyUnsealed(n, round) {
+			n.acked = n.sealed
+			w.ledger.RolledBack |= place.SetOf(n.Place)
 		} else if has.Compare(n.acked) < 0 {
 			failure.Raise(failure.LossNoticed, "replica %v acknowledged %v, and starts %v at %v",
 				n.Place, n.acked, status.Standing, has)
@@ -145,12 +152,12 @@ func (w *world) checkVotersLog(n *node, standing wire.Standing, saved *store.Man
 	}
 }
 
-func (p *promises) keptBy(m *store.Manifest) error {
+func (p *promises) keptBy(m *store.Manifest, acked wire.Mark) error {
 	switch hard, has := m.Hard, (wire.Mark{Term: m.Hard.Term, End: m.Floor.End}); {
 	case p.forgetful && !p.onlyMarkTells && hard.Standing != wire.Lost:
 		return fmt.Errorf("it is Lost, and would be %v", hard.Standing)
-	case has.Compare(p.acked) < 0:
-		return fmt.Errorf("it acknowledged %v, and would be at %v", p.acked, has)
+	case has.Compare(acked) < 0:
+		return fmt.Errorf("it acknowledged %v, and would be at %v", acked, has)
 	case hard.Term < p.voted.term || hard.Term == p.voted.term && hard.Vote != p.voted.candidate:
 		return fmt.Errorf("it voted for %d in term %d, and would remember %d in term %d",
 			p.voted.candidate, p.voted.term, hard.Vote, hard.Term)

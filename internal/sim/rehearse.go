@@ -27,7 +27,7 @@ func (w *world) rehearseSometimes(n *node, job string, operation disk.Operation)
 	oneIn := rareOneIn
 	if _, isSegment := ledger.SegmentOf(operation.Name); isSegment && job == store.JobFlush.String() {
 		oneIn = appendOneIn
-	} else if n.afterFrames && job == store.JobFlush.String() {
+	} else if n.afterFrames && job == store.JobSeal.String() {
 		oneIn = floorOneIn
 	} else if job == "open" && operation.Verb == disk.Write {
 		oneIn = recoveryOneIn
@@ -80,7 +80,7 @@ func (w *world) rehearseDamage(n *node, manifestJustSynced bool) {
 	copied.FlipBit(victim.name, victim.offset+int64(chance.Scale(w.rehearsals, 1, wire.BlockBytes-1)), w.rehearsals.Below(8))
 	found, err := w.recoverFrom(copied, n)
 	if err == nil && found.Manifest.Hard.Standing != wire.Lost {
-		err = n.keptBy(&found.Manifest)
+		err = n.keptBy(&found.Manifest, n.sealed)
 	}
 	if err == nil && manifestJustSynced && victim.name == "manifest" {
 		err = w.judgeSecondCopy(n, found.Manifest.Generation, n.Disk.AfterPowerLoss(powerLoss))
@@ -129,7 +129,7 @@ func (w *world) rehearse(n *node) *store.Manifest {
 func (w *world) rehearseOn(copied *disk.Disk, n *node) *store.Manifest {
 	found, err := w.recoverFrom(copied, n)
 	if err == nil {
-		err = cmp.Or(w.judgeRecovery(n, &found.Manifest, copied), n.keptBy(&found.Manifest), w.judgeCheckpoint(n, found))
+		err = cmp.Or(w.judgeRecovery(n, &found.Manifest, copied), n.keptBy(&found.Manifest, n.acked), w.judgeCheckpoint(n, found))
 	}
 	if err != nil {
 		failure.Raise(failure.Recoverable, "replica %v: %v", n.Place, err)

@@ -96,7 +96,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 		n.answers = answers{flushedAt: m.Clock.Steady()}
 	}
 	w.checkAnswers(n, effects)
-	n.noteFlush(effects.Jobs)
+	w.checkBacklog(n)
 	w.checkFetches(n, before, events, effects)
 	if w.relays.Has(m.Place) {
 		w.checkRelay(n, before, events, effects)
@@ -246,7 +246,6 @@ func (w *world) Operated(m *machine.Machine, job string, operation disk.Operatio
 	if job == "open" && operation.Verb == disk.Rename { // That follows the run's first manifest.
 		w.nodes[m.Place].onlyMarkTells = false
 	}
-	w.checkBacklog(w.nodes[m.Place], job, operation)
 	w.nodes[m.Place].followWrites(job, operation)
 	w.rehearseSometimes(w.nodes[m.Place], job, operation)
 }

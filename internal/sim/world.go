@@ -67,7 +67,6 @@ type node struct {
 	wanted     bool   // Its supervisor restarts it if it exits.
 	fate       string // Why it has stopped for good, if it has.
 	led        wire.Term
-	flushed    int                  // Bytes of the log that its latest flush has written.
 	asked      map[request]question // What it has not yet answered.
 	credits    credits
 	fading     fading

@@ -5,6 +5,7 @@
 // the parent watches with ptrace. The parent keeps the least that POSIX guarantees:
 //
 //   - A file holds what it held when its last successful fsync or fdatasync began, or nothing if there was none.
+//     Over that lie the bytes of any later write with RWF_DSYNC.
 //   - A directory lists what it listed when its last successful fsync began.
 //
 // Nothing else counts: not a direct write, which may rest in the drive's cache, nor sync_file_range, nor a sync of

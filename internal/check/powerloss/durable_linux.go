@@ -22,6 +22,13 @@ type inode struct {
 	entries map[string]entry
 }
 
+// with is the file with some bytes written over it. It may use the same memory.
+func (i inode) with(written []byte, offset int64) inode {
+	i.content = append(i.content, make([]byte, max(0, int(offset)+len(written)-len(i.content)))...)
+	copy(i.content[offset:], written)
+	return i
+}
+
 type entry struct {
 	number      uint64
 	isDirectory bool

@@ -19,7 +19,14 @@ type systemCall struct {
 
 func (c systemCall) number() uint64        { return c.values[0] }
 func (c systemCall) firstArgument() uint64 { return c.values[1] }
-func (c systemCall) result() int64         { return int64(c.values[0]) }
+
+// These two are for pwritev2.
+func (c systemCall) offset() int64 { return int64(c.values[4]) }
+func (c systemCall) isSyncedWrite() bool {
+	return c.number() == unix.SYS_PWRITEV2 && c.values[6]&unix.RWF_DSYNC != 0
+}
+
+func (c systemCall) result() int64 { return int64(c.values[0]) }
 
 func systemCallOf(thread int) (call systemCall, err error) {
 	err = ptrace(unix.PTRACE_GET_SYSCALL_INFO, thread, unsafe.Sizeof(call), unsafe.Pointer(&call))

@@ -24,10 +24,16 @@ type tracer struct {
 
 	// What to do when each thread's present call returns.
 	syncing map[int]inode
+	writing map[int]syncedWrite
 	failing map[int]syscall.Errno
 
 	syncsBeforeFailure int // Negative if none is to fail.
 	failAllocation     bool
+}
+
+type syncedWrite struct {
+	descriptor string
+	offset     int64
 }
 
 // trace runs the test binary again with these arguments, and returns what it printed.
@@ -38,7 +44,7 @@ func trace(home string, arguments ...string) (string, error) {
 
 	t := &tracer{
 		home: home, durable: durable{inodes: map[uint64]inode{}, pinned: map[uint64]*os.File{}},
-		syncing: map[int]inode{}, failing: map[int]syscall.Errno{}, syncsBeforeFailure: -1,
+		syncing: map[int]inode{}, writing: map[int]syncedWrite{}, failing: map[int]syscall.Errno{}, syncsBeforeFailure: -1,
 	}
 	defer t.durable.close()
 	root, err := t.durable.pin(filepath.Join(home, rootName))
@@ -115,7 +121,12 @@ func (t *tracer) observe(thread int) error {
 	case err != nil:
 		return err
 	case call.operation == unix.PTRACE_SYSCALL_INFO_EXIT:
-		return t.leave(thread, call.result() == 0)
+		return errors.Join(t.leaveWrite(thread, call.result()), t.leave(thread, call.result() == 0))
+	case call.isSyncedWrite():
+		if fails, err := t.failsNow(thread); fails {
+			return err
+		}
+		t.writing[thread] = syncedWrite{fmt.Sprintf("/proc/%d/fd/%d", thread, call.firstArgument()), call.offset()}
 	case call.number() == unix.SYS_FSYNC || call.number() == unix.SYS_FDATASYNC:
 		return t.enterSync(thread, fmt.Sprintf("/proc/%d/fd/%d", thread, call.firstArgument()))
 	case call.number() == unix.SYS_FALLOCATE && t.failAllocation:
@@ -133,12 +144,39 @@ func (t *tracer) enterSync(thread int, descriptor string) error {
 	if path, _ := os.Readlink(descriptor); filepath.Base(path) == controlName {
 		return t.obey(string(found.content))
 	}
-	t.syncsBeforeFailure--
-	if t.syncsBeforeFailure == -1 {
-		t.failing[thread] = unix.EIO
-		return os.WriteFile(filepath.Join(t.home, syncFailedName), nil, 0o600)
+	if fails, err := t.failsNow(thread); fails {
+		return err
 	}
 	t.syncing[thread] = found
+	return nil
+}
+
+// failsNow counts a sync, and reports whether it is the one to fail.
+func (t *tracer) failsNow(thread int) (bool, error) {
+	if t.syncsBeforeFailure--; t.syncsBeforeFailure != -1 {
+		return false, nil
+	}
+	t.failing[thread] = unix.EIO
+	return true, os.WriteFile(filepath.Join(t.home, syncFailedName), nil, 0o600)
+}
+
+// leaveWrite saves the bytes of a synced write, and no others. A sync that began earlier must not take them back.
+func (t *tracer) leaveWrite(thread int, count int64) error {
+	write, wasWrite := t.writing[thread]
+	if delete(t.writing, thread); !wasWrite || count <= 0 {
+		return nil
+	}
+	found, err := t.durable.read(write.descriptor)
+	if err != nil {
+		return err
+	}
+	written := found.content[write.offset:][:count]
+	t.durable.inodes[found.number] = t.durable.inodes[found.number].with(written, write.offset)
+	for other, pending := range t.syncing {
+		if pending.number == found.number {
+			t.syncing[other] = pending.with(written, write.offset)
+		}
+	}
 	return nil
 }
 

@@ -37,6 +37,8 @@ type Config struct {
 	Legacy Legacy
 	// MayBeOld says that the disk could not have noticed a backup being copied over it.
 	MayBeOld bool
+	// AcknowledgedUnsealed says that an earlier run had strict recovery, so the disk could have lost its last frames unnoticed.
+	AcknowledgedUnsealed bool
 	// ProofKey and Proof come from the disk too. FreshProofKey is random and secret. See witness.go.
 	ProofKey      wire.ProofKey
 	Proof         wire.CommitProof

@@ -38,7 +38,7 @@ func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *
 	if request.Trial {
 		own.waitedAt -= n.baseline.RoundTrip // Its own vote is not needed until the ballots are back.
 	}
-	if n.isUselessToBetOn() || n.isUnsafeToBetOn() {
+	if n.isUselessToBetOn() || n.needsOperatorsWord() {
 		own.waitedAt = never
 	}
 	p := &poll{

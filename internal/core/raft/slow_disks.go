@@ -43,7 +43,7 @@ func (n *Node) disksWereSlowWithin(span time.Duration) bool {
 	return n.disksSlowAt != 0 && n.now-n.disksSlowAt < span
 }
 
-// diskIsHung excuses a late flush while every other disk in touch is about as slow. A flush is three syncs in a row, so
+// diskIsHung excuses a late flush while every other disk in touch is about as slow. A flush and its seal are three syncs in a row, so
 // disks that are merely slow can all be late at once, and then nobody would stand or vote.
 func (n *Node) diskIsHung() bool {
 	if !n.Conditions.DiskHung {

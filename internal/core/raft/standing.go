@@ -123,7 +123,7 @@ const never = time.Duration(math.MaxInt64 / 2)
 
 // waitEnd is when this replica gives up on hearing of a better log than the candidate's.
 func (n *Node) waitEnd(candidate wire.NodeID, log *wire.Outline) time.Duration {
-	if n.config.StrictRecovery || n.isUselessToBetOn() || n.isUnsafeToBetOn() {
+	if n.config.StrictRecovery || n.isUselessToBetOn() || n.needsOperatorsWord() {
 		return never
 	}
 	graceEnd := n.quorateSince + n.timers.Grace
@@ -141,6 +141,12 @@ func (n *Node) isUselessToBetOn() bool {
 
 // isUnsafeToBetOn reports whether this replica gets no benefit of the doubt. It still counts in an election by all.
 func (n *Node) isUnsafeToBetOn() bool { return n.hard.Standing == wire.Unproven && n.config.MayBeOld }
+
+// needsOperatorsWord reports whether no timer may let this replica count. The word that turning off strict recovery gives is about
+// images, and says nothing of damage to frames that were acknowledged before their seal.
+func (n *Node) needsOperatorsWord() bool {
+	return n.isUnsafeToBetOn() || n.hard.Standing == wire.Unproven && n.heirOf == 0 && n.config.AcknowledgedUnsealed
+}
 
 // betterLogWaitEnd is until when a replica with a better log, which has been heard lately, has its turn to stand. It is 0 if
 // there is none. All such share one wait in a stall, from when they could first win. One that comes late has a shorter wait

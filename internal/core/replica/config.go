@@ -87,14 +87,17 @@ func (c Config) retainedSegments() int {
 	return int(c.RetainBytes/int64(c.Limits.SegmentBytes)) + beyondRetention
 }
 
-// flushSpacing makes up for the second sync in each of a relay's flushes, which saves its proof. Nothing waits for its disk.
-func (c Config) flushSpacing() time.Duration {
-	const relayFlushSpacing = 8 * time.Millisecond
+// sealPause is the time between seals that nobody waits for. On a replica it bounds what a reboot could hide, and each costs three
+// syncs. A relay's frames wait behind the seals that save its proofs.
+func (c Config) sealPause() time.Duration {
 	if c.Node.IsRelay() {
-		return relayFlushSpacing
+		return 8 * time.Millisecond
 	}
-	return 0
+	return 20 * time.Millisecond
 }
+
+// flushesInFlight keeps a disk busy while the last flush's acknowledgement is on its way. Together they carry a follower's window.
+const flushesInFlight = 4
 
 // Limits are the sizes of things. The simulator shrinks them so that every boundary is met often.
 type Limits struct {

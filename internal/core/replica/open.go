@@ -81,8 +81,10 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	r.writes.queue.sparseBytes = max(r.writes.queue.sparseBytes, 4*wire.BlockBytes)
 	r.store = store.New(recovered, store.Limits{
 		SegmentBytes: fileBytes, UnsyncedBytes: 2 * max(limits.UncommittedBytes, limits.WindowBytes),
-		KeptSegments: config.keptSegments(), MissingRanges: limits.MissingRanges, FlushSpacing: config.flushSpacing(),
-		NeverAcknowledges: config.Node.IsRelay(),
+		KeptSegments: config.keptSegments(), MissingRanges: limits.MissingRanges, SealPause: config.sealPause(),
+		FlushesInFlight: flushesInFlight, FlushBytes: limits.WindowBytes / flushesInFlight,
+		AcknowledgesUnsealed: config.StrictRecovery && !config.Node.IsRelay(),
+		NeverAcknowledges:    config.Node.IsRelay(),
 	}, &r.jobs, &r.board)
 	log := raft.NewLog(upkeep.Base(r.state), recovered.Frames, manifest.Commit)
 	boot := wire.Boot(random.Uint64() | 1)
@@ -91,7 +93,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Cluster: config.Cluster, ID: config.Node, Boot: boot, Seeds: config.Seeds,
 		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow, Relays: config.Relays,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
-		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld,
+		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld, AcknowledgedUnsealed: manifest.AcknowledgedUnsealed,
 		Legacy: config.MemoryMark.legacyFor(manifest), Disk: diskIDOf(r.anchor),
 		JoinedAt: manifest.JoinedAt, ProofKey: r.savedProofKey(), Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,

@@ -142,6 +142,25 @@ func (d *Disk) Write(name string, offset int64, parts ...[]byte) error {
 	})
 }
 
+// WriteSynced implements store.Disk. A direct write reports its own error, so it need not take turns as syncs do.
+func (d *Disk) WriteSynced(name string, offset int64, parts ...[]byte) error {
+	return d.change(func() error {
+		return d.files.use(name, 0, func(f *file) error {
+			if !f.isDirect {
+				if err := f.write(offset, parts); err != nil {
+					return err
+				}
+				return d.syncOnce(&f.syncing, f.sync)
+			}
+			err := f.writeSynced(offset, parts)
+			if errors.Is(Classify(err), store.ErrNoSpace) { // No cache is left in doubt, so it can be written again.
+				return err
+			}
+			return d.noteSync(err)
+		})
+	})
+}
+
 // Read implements store.Disk.
 func (d *Disk) Read(name string, offset int64, length int) ([]byte, error) {
 	return d.read(name, offset, length, Lane{}.reads())
@@ -180,12 +199,21 @@ func (d *Disk) Free() int64 {
 func (d *Disk) syncOnce(turn *sync.Mutex, sync func() error) error {
 	turn.Lock()
 	defer turn.Unlock()
-	if d.failure.Load() == nil {
-		if err := sync(); err != nil && !d.hasNothingToSync(err) {
-			// The cause is not wrapped. Even if it was a lack of space, more space would not undo it.
-			failure := fmt.Errorf("a sync in %s failed, so written data may be lost: %v", d.path, err)
-			d.failure.CompareAndSwap(nil, &failure)
-		}
+	if failure := d.failure.Load(); failure != nil {
+		return *failure
+	}
+	if err := sync(); !d.hasNothingToSync(err) {
+		return d.noteSync(err)
+	}
+	return d.noteSync(nil)
+}
+
+// noteSync takes the outcome of a sync, and returns the first failure of any.
+func (d *Disk) noteSync(err error) error {
+	if err != nil {
+		// The cause is not wrapped. Even if it was a lack of space, more space would not undo it.
+		failure := fmt.Errorf("a sync in %s failed, so written data may be lost: %v", d.path, err)
+		d.failure.CompareAndSwap(nil, &failure)
 	}
 	if failure := d.failure.Load(); failure != nil {
 		return *failure

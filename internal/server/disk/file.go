@@ -15,8 +15,9 @@ import (
 
 // file is one open file. Every transfer is of whole blocks through aligned memory, whether or not it is direct.
 type file struct {
-	handle *os.File
-	dirty  atomic.Bool
+	handle   *os.File
+	dirty    atomic.Bool
+	isDirect bool
 
 	growing sync.RWMutex // Keeps writes away while room is being reserved.
 
@@ -39,7 +40,8 @@ func (f *file) open(path string, flags int, mode os.FileMode, direct bool) (err 
 	if f.handle, err = os.OpenFile(path, flags, mode); err != nil {
 		return err
 	}
-	f.suspect = !direct || f.control("bypass the cache of", bypassCache) != nil
+	f.isDirect = direct && f.control("bypass the cache of", bypassCache) == nil
+	f.suspect = !f.isDirect
 	return nil
 }
 
@@ -132,13 +134,37 @@ func (f *file) appendZeros(size int64) error {
 }
 
 func (f *file) write(offset int64, parts store.Parts) error {
+	defer f.dirty.Store(true) // Afterwards, so that a sync which overlaps this write does not clear it.
+	return f.gather(offset, parts, func(blocks []byte, at int64) error {
+		_, err := f.handle.WriteAt(blocks, at)
+		return err
+	})
+}
+
+// writeSynced blocks its thread. So the directory's lock outlasts it, even in a process that is killed.
+func (f *file) writeSynced(offset int64, parts store.Parts) error {
+	return f.gather(offset, parts, func(blocks []byte, at int64) error {
+		return f.control("write", func(descriptor int) error {
+			for len(blocks) > 0 {
+				count, err := writeThrough(descriptor, blocks, at)
+				if err != nil {
+					return err
+				}
+				blocks, at = blocks[count:], at+int64(count)
+			}
+			return nil
+		})
+	})
+}
+
+// gather copies the parts into aligned memory, and has that written.
+func (f *file) gather(offset int64, parts store.Parts, write func(blocks []byte, at int64) error) error {
 	total := parts.Bytes()
 	if offset%wire.BlockBytes != 0 || total%wire.BlockBytes != 0 {
 		return fmt.Errorf("%s: a write of %d bytes at %d is not of whole blocks", f.handle.Name(), total, offset)
 	}
 	f.growing.RLock()
 	defer f.growing.RUnlock()
-	defer f.dirty.Store(true) // Afterwards, so that a sync which overlaps this write does not clear it.
 	buffer := borrow(total)
 	defer buffer.giveBack()
 	filled := 0
@@ -149,7 +175,7 @@ func (f *file) write(offset int64, parts store.Parts) error {
 			if filled < len(buffer.bytes) && total > 0 {
 				continue
 			}
-			if _, err := f.handle.WriteAt(buffer.bytes[:filled], offset); err != nil {
+			if err := write(buffer.bytes[:filled], offset); err != nil {
 				return err
 			}
 			offset, filled = offset+int64(filled), 0

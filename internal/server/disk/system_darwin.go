@@ -24,6 +24,14 @@ func syncData(descriptor int) error {
 	return err
 }
 
+func writeThrough(descriptor int, blocks []byte, offset int64) (int, error) {
+	count, err := unix.Pwrite(descriptor, blocks, offset)
+	if err != nil {
+		return 0, err
+	}
+	return count, syncData(descriptor)
+}
+
 // DropCache does nothing, for want of a call that would. That is one reason why macOS is only for development.
 func DropCache(*os.File) error { return nil }
 

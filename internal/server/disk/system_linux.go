@@ -16,8 +16,8 @@ const getGeneration = unix.FS_IOC_GETFLAGS&^0xff00 | 'v'<<8
 
 func bypassCache(descriptor int) error {
 	var status unix.Statx_t
-	if unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) == nil && needsLargerBlocks(status) {
-		return errors.ErrUnsupported // The flag would be accepted, and every transfer refused.
+	if unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) == nil && (needsLargerBlocks(status) || isAlwaysCached(status)) {
+		return errors.ErrUnsupported // The flag would be accepted, and every transfer refused or cached.
 	}
 	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT)
 	return err
@@ -26,6 +26,11 @@ func bypassCache(descriptor int) error {
 // needsLargerBlocks reports whether direct I/O must be aligned to more than the log's blocks, as on a device with 16 KiB sectors.
 func needsLargerBlocks(status unix.Statx_t) bool {
 	return status.Mask&unix.STATX_DIOALIGN != 0 && max(status.Dio_offset_align, status.Dio_mem_align) > wire.BlockBytes
+}
+
+// isAlwaysCached reports whether the file system ignores the flag for this file, as ext4 does when it journals data.
+func isAlwaysCached(status unix.Statx_t) bool {
+	return status.Mask&unix.STATX_DIOALIGN != 0 && status.Dio_offset_align == 0
 }
 
 // unshare gives a file blocks of its own in place of those that it shares with a reflink copy, since to write those takes room.
@@ -82,6 +87,11 @@ func renameUnlessTaken(from, to string) error {
 }
 
 func syncData(descriptor int) error { return unix.Fdatasync(descriptor) }
+
+// writeThrough is a write and a sync of just those blocks. A device that can force one write to its medium flushes no cache for it.
+func writeThrough(descriptor int, blocks []byte, offset int64) (int, error) {
+	return unix.Pwritev2(descriptor, [][]byte{blocks}, offset, unix.RWF_DSYNC)
+}
 
 // DropCache makes later reads of a synced file come from the device.
 func DropCache(file *os.File) error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }

@@ -14,7 +14,7 @@ const (
 	slotsPerPlace, smallReadBytes = 4, 32 << 10
 	// The log writes all that gathered during its last write. So one write of backlogBytes shows that the device is not
 	// keeping up with it, and the device then counts as short for shortFor.
-	backlogBytes, shortFor = 4 << 20, 100 * time.Millisecond
+	backlogBytes, shortFor = 3 << 20, 100 * time.Millisecond
 )
 
 // Priority is the kind of work that waits at a turnstile. The log itself never does.
@@ -133,13 +133,13 @@ type forLog struct {
 	turnstile *Turnstile
 }
 
-func (f forLog) Write(name string, offset int64, parts ...[]byte) error {
+func (f forLog) WriteSynced(name string, offset int64, parts ...[]byte) error {
 	if store.Parts(parts).Bytes() >= backlogBytes {
 		f.turnstile.mutex.Lock()
 		f.turnstile.shortUntil = time.Now().Add(shortFor)
 		f.turnstile.mutex.Unlock()
 	}
-	return f.Disk.Write(name, offset, parts...)
+	return f.Disk.WriteSynced(name, offset, parts...)
 }
 
 // Yielding is the same directory, for work that can wait: its reads and writes go through a lane of the turnstile.

@@ -28,14 +28,17 @@ func (d *disk) Allocate(name string, size int64) error {
 }
 
 func (d *disk) Write(name string, offset int64, parts ...[]byte) error {
-	end := offset
-	for _, part := range parts {
-		end += int64(len(part))
-	}
-	if err := d.checkRoom(name, end); err != nil {
+	if err := d.checkRoom(name, offset+int64(store.Parts(parts).Bytes())); err != nil {
 		return err
 	}
 	return d.Disk.Write(name, offset, parts...)
+}
+
+func (d *disk) WriteSynced(name string, offset int64, parts ...[]byte) error {
+	if err := d.checkRoom(name, offset+int64(store.Parts(parts).Bytes())); err != nil {
+		return err
+	}
+	return d.spoil(d.Disk.WriteSynced(name, offset, parts...))
 }
 
 // checkRoom lets a full disk go on using the room that files already have.

@@ -175,6 +175,15 @@ func (d *Disk) Write(name string, offset int64, parts ...[]byte) error {
 	return failure
 }
 
+// WriteSynced implements store.Disk. To the hooks it is a write and then a sync, but that saves no other write.
+func (d *Disk) WriteSynced(name string, offset int64, parts ...[]byte) error {
+	if err := d.Write(name, offset, parts...); err != nil {
+		return err
+	}
+	end := offset + int64(store.Parts(parts).Bytes())
+	return d.sync(name, 0, func(w write) bool { return w.from < end && offset < w.to })
+}
+
 // Read implements store.Disk.
 func (d *Disk) Read(name string, offset int64, length int) ([]byte, error) {
 	assert.That(offset >= 0 && length >= 0, "a read has no negative offset or length")
@@ -194,7 +203,12 @@ func (d *Disk) Read(name string, offset int64, length int) ([]byte, error) {
 
 // Sync implements store.Disk. It saves nothing that was written while it waited in Before.
 func (d *Disk) Sync(name string) error {
-	operation, called, size := Operation{Verb: Sync, Name: name}, d.next(), d.Size(name)
+	return d.sync(name, d.Size(name), func(write) bool { return true })
+}
+
+// sync saves a size, and some of the writes that came before it.
+func (d *Disk) sync(name string, size int64, covers func(write) bool) error {
+	operation, called := Operation{Verb: Sync, Name: name}, d.next()
 	failure := d.before(operation)
 	defer d.after(operation)
 	f, err := d.find(name)
@@ -209,11 +223,13 @@ func (d *Disk) Sync(name string) error {
 		f.failed, f.ghosts = true, true
 		return failure
 	}
-	saved := 0
-	for ; saved < len(f.unsynced) && f.unsynced[saved].serial < called; saved++ {
-		f.save(f.unsynced[saved].extent)
+	isSaved := func(w write) bool { return w.serial < called && covers(w) }
+	for _, w := range f.unsynced {
+		if isSaved(w) {
+			f.save(w.extent)
+		}
 	}
-	f.unsynced = slices.Delete(f.unsynced, 0, saved)
+	f.unsynced = slices.DeleteFunc(f.unsynced, isSaved)
 	f.durable.size = max(f.durable.size, min(size, f.visible.size))
 	if f.ghosts {
 		f.dropCache()

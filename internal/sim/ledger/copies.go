@@ -20,6 +20,7 @@ type watchedDisk struct {
 	rewritten []*sealed // Committed frames that it held and has written again, so that a power loss could tear them.
 	// tornStamps are the slots where a power loss tore a stamp, and spared the unsynced frame behind it.
 	tornStamps []wire.Position
+	early      []wire.Frame // Written ahead of their parents.
 }
 
 // Watch adds a machine's disk.
@@ -129,8 +130,22 @@ func (l *Ledger) readFrames(where place.Place, write disk.Operation) {
 			slot += wire.BlockBytes
 			continue
 		}
-		l.Saw(frame)
+		l.sawWritten(watched, frame)
 		slot += int64(frame.SlotBytes())
+	}
+}
+
+// sawWritten keeps a frame whose write has overtaken its parent's. A sole voter sends it to nobody, so it is not seen again.
+func (l *Ledger) sawWritten(watched *watchedDisk, frame wire.Frame) {
+	if l.Saw(frame); !l.seen[identify(frame)] {
+		watched.early = append(watched.early, frame)
+		return
+	}
+	isChild := func(early wire.Frame) bool { return early.Follows(frame.Tip()) }
+	if at := slices.IndexFunc(watched.early, isChild); at >= 0 {
+		child := watched.early[at]
+		watched.early = slices.Delete(watched.early, at, at+1)
+		l.sawWritten(watched, child)
 	}
 }
 

@@ -24,6 +24,9 @@ func (m *Machine) Anchor() store.Anchor { return m.anchor.written }
 // SyncedAnchor is what a power cut would leave.
 func (m *Machine) SyncedAnchor() store.Anchor { return m.anchor.synced }
 
+// Sealed is the running replica's.
+func (m *Machine) Sealed() wire.Mark { return m.process.replica.Sealed() }
+
 // holdAnchor is store.Devices.Anchor.
 func (m *Machine) holdAnchor(frame wire.Mark, voted wire.Term) (wait func() error) {
 	file := &m.anchor
@@ -53,7 +56,7 @@ func (m *Machine) HasFormerAnchor() bool {
 func (m *Machine) writeAnchor(anchor store.Anchor) {
 	file := &m.anchor
 	file.written = anchor.Holding(file.flushed).Voting(file.voted)
-	if file.syncing || file.written == file.synced.Voting(file.voted) { // The flush syncs a vote.
+	if file.syncing || file.written == file.synced.Voting(file.voted) { // The seal syncs a vote.
 		return
 	}
 	file.syncing = true

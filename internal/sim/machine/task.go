@@ -40,10 +40,14 @@ func (p *process) startTask(kind string, job *store.Job) {
 func (t *task) yieldThread() {
 	m := t.process.machine
 	wait, backlog := m.diskRandom.Latency(m.site.Speeds.Step), m.site.Speeds.Backlog
-	if backlog > 0 && t.kind != store.JobFlush.String() && m.diskRandom.OneIn(4) {
+	if backlog > 0 && !t.isForLog() && m.diskRandom.OneIn(4) {
 		wait += chance.Between(m.diskRandom, 0, backlog)
 	}
 	m.site.Timeline.After(wait, t.wake)
+}
+
+func (t *task) isForLog() bool {
+	return t.kind == store.JobFlush.String() || t.kind == store.JobSeal.String()
 }
 
 func (t *task) proceed() {

@@ -89,7 +89,7 @@ func (d *drawing) choose() {
 	case 1:
 		d.aim(AwaitMessage, pickWord(d.random, peerMessages+" Result Entries"), within)
 	case 2:
-		d.aim(AwaitDisk, pickWord(d.random, "flush/write flush/sync flush/sync sync-directory remove put "+
+		d.aim(AwaitDisk, pickWord(d.random, "flush/write flush/sync seal/sync sync-directory remove put "+
 			"prepare checkpoint/write checkpoint/sync fill/write fill/sync snapshot"), within)
 	}
 }
@@ -238,7 +238,7 @@ func (d *drawing) upsetDisk() {
 func (d *drawing) fillDisks() {
 	fill := Step{Verb: FillDisk, Who: d.someOrAll(), For: 2 * d.length()}
 	d.add(chance.Pick(d.random, fill, fill, Step{
-		Verb: Cramp, Who: fill.Who, What: pickWord(d.random, "flush flush checkpoint snapshot fill") + "/write",
+		Verb: Cramp, Who: fill.Who, What: pickWord(d.random, "flush seal checkpoint snapshot fill") + "/write",
 	}))
 }
 

@@ -58,6 +58,7 @@ const (
 	FramesSetAside   Name = "recovery.set-aside"
 	Admitted         Name = "recovery.admitted"
 	DiskFilled       Name = "disk.full"
+	SealLags         Name = "disk.seal-lags"
 	DiskFreed        Name = "disk.has-room"
 	DamageFound      Name = "disk.damage-found"
 	CheckpointSaved  Name = "disk.checkpoint"

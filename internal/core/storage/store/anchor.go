@@ -14,7 +14,7 @@ import (
 // tell that from an ordinary restart. A peer's sighting tells it only while that peer is within reach, and an old disk
 // does not even know of the peers that joined later. The anchor is always within reach.
 //
-// A flush ends only once Held is durable, so the anchor covers every acknowledgement. It is never ahead of an intact disk,
+// A seal ends only once Held is durable, so the anchor covers every sealed frame. It is never ahead of an intact disk,
 // so it accuses none.
 type Anchor struct {
 	// ID is in the manifest too. It is drawn anew when an anchor has gone missing, so that the new one, which knows nothing
@@ -23,9 +23,9 @@ type Anchor struct {
 	// Reached is the last frame that the replica acknowledged while it was Proven, in the frame's own term. Commits rest on those.
 	Reached wire.Mark
 	// Held is the same for any run whose acknowledgements may count. Those of a restarted voter do as soon as it has elected
-	// the leader, and it may never hear of its admission. The driver also raises it for each flush: see Devices.Anchor.
+	// the leader, and it may never hear of its admission. The driver also raises it for each seal: see Devices.Anchor.
 	Held wire.Mark
-	// Voted is the term of the replica's latest vote, which the driver records for each flush as it does Held.
+	// Voted is the term of the replica's latest vote, which the driver records for each seal as it does Held.
 	Voted wire.Term
 	// Archived is the state's. From the archive's copy, a restore learns how many segments it should find.
 	Archived wire.Segment
@@ -155,7 +155,7 @@ func (m *Manifest) FallBehind(witness string, reached wire.Mark, board *notice.B
 
 // recallVote moves a disk that has forgotten a vote into that term. A vote is a promise to help no earlier term, and an unconfirmed
 // election, which draws its term at random, could draw one. A disk that is only damaged, or names another anchor, must move too, or
-// its next flush would put its old vote in the anchor.
+// its next seal would put its old vote in the anchor.
 func (m *Manifest) recallVote(voted wire.Term, board *notice.Board) {
 	// A disk with no term is a founder's, and takes part only in a first election, which hears every voter.
 	if m.countsForNothing() || m.Hard.Term == 0 || m.Hard.Term >= voted {

@@ -20,7 +20,7 @@ func setAsideName(frames []wire.Frame) string {
 // SetAside queues a copy of frames that are about to leave the log. The queue is ordered, so the copy is durable before
 // the truncation that follows it.
 func (s *Store) SetAside(frames []wire.Frame) (name string) {
-	s.queue = append(s.queue, operation{aside: frames})
+	s.changes = append(s.changes, change{aside: frames, after: s.end.bytes, isBarrier: true})
 	return setAsideName(frames)
 }
 

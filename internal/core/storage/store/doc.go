@@ -9,8 +9,9 @@
 //	0000000000.segment    frames, each in a slot at the position that its leader chose
 //	index-N-….set-aside   frames that an unconfirmed election replaced, kept for the operator (rare)
 //
-// [Store] is one ordered queue for all changes to the log and the manifest. A single flush job at a time writes and
-// syncs what has gathered, so whatever is durable is always a prefix of what was asked for.
+// [Store] is one ordered queue for all changes to the log and the manifest. Frames leave it in flushes, each one synced write and
+// several at once (flush.go). All else leaves it in seals, one at a time, behind the frames that came before (sealing.go). Frames
+// overtake a manifest unless it holds a vote, a standing or a cut. So what a restart finds is a prefix of what was asked for.
 //
 // [Recover] reads the checkpoint and the frames after it, so its work does not grow with the log. Older frames are
 // verified whenever they are read. A stretch that is absent or has failed a check is listed in the manifest as

@@ -2,153 +2,114 @@ package store
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"time"
 
 	"tideline/internal/core/wire"
 )
 
-// flush is the job that makes queued operations durable, in order.
+// A flush is one synced write of frames, and is all that an append waits for. Several are in flight, and they may land in any
+// order. The log is written up to the first that has not.
+
+// queuedFrame is a frame that no flush has taken yet.
+type queuedFrame struct {
+	wire.Frame
+	after int64 // The store's count of appended bytes, without this frame.
+}
+
+// flush is a write of consecutive frames of one segment.
 type flush struct {
-	operations   []operation
-	salt         uint64
-	key          Key
-	generation   uint64 // Of the manifest on disk.
-	named        naming
-	prepared     segments
-	segmentBytes int
-	written      *Manifest // The last that this flush has written.
+	frames []wire.Frame
+	reach  progress
+	began  time.Duration // Its first try.
+	state  flushState
 }
 
-// run returns how many operations are durable.
-func (f *flush) run(devices Devices) (done int, err error) {
-	done, err = f.writeAll(devices)
-	if err != nil && !errors.Is(err, ErrNoSpace) {
-		return done, err
-	}
-	// A flush that ran out of room may have saved a vote, which is sent all the same.
-	anchored := f.anchor(devices) // It syncs while the directory does.
-	if failure := errors.Join(f.saveName(devices.Disk), anchored()); failure != nil {
-		return 0, failure
-	}
-	return done, err
-}
+type flushState uint8
 
-// anchor moves the anchor over the frames and the vote that this flush will let the replica tell of. Until that is durable, the disk could
-// be rolled back over them unnoticed. It begins only now, since an anchor that is ahead of an intact disk would accuse it.
-//
-// No commit rests on a Lost disk, or on the acknowledgement of a frame of an earlier term.
-func (f *flush) anchor(devices Devices) (wait func() error) {
-	m := f.written
-	if devices.Anchor == nil || m == nil || m.countsForNothing() {
-		return func() error { return nil }
-	}
-	var frame wire.Mark
-	if m.Floor.Term == m.Hard.Term {
-		frame = m.Floor
-	}
-	var voted wire.Term
-	if m.Hard.Vote != 0 {
-		voted = m.Hard.Term
-	}
-	return devices.Anchor(frame, voted)
-}
+const (
+	inFlight flushState = iota
+	landed
+	refused // It found no room, and will be tried again.
+)
 
-// saveName gives the generation file the name of the manifest on disk, durably.
-func (f *flush) saveName(disk Disk) error {
-	if f.written == nil {
-		return nil
+// startFlushes takes up the queued frames that no barrier holds back.
+func (s *Store) startFlushes(now time.Duration) {
+	for _, f := range s.flushes {
+		if f.state == refused {
+			s.launch(f)
+		}
 	}
-	return f.named.follow(disk, f.written)
-}
-
-// writeManifest takes a copy, since only the flush knows which generation file there is.
-func (f *flush) writeManifest(disk Disk, m Manifest) error {
-	if err := f.named.ensureFile(disk); err != nil {
-		return err
-	}
-	f.named.recordIn(&m)
-	if err := m.write(disk); err != nil {
-		return err
-	}
-	f.generation, f.written = m.Generation, &m
-	return nil
-}
-
-func (f *flush) writeAll(devices Devices) (done int, err error) {
-	for done < len(f.operations) {
-		if m := f.operations[done].manifest; m != nil {
-			if err := f.writeManifest(devices.Disk, *m); err != nil {
-				return done, err
+	barrier := s.firstBarrier()
+	for len(s.frames) > 0 && s.frames[0].after < barrier && len(s.flushes) < max(s.limits.FlushesInFlight, 1) {
+		first, f := s.frames[0], &flush{began: now}
+		for _, next := range s.frames {
+			end := next.after + int64(next.SlotBytes())
+			isTooMuch := len(f.frames) > 0 && s.limits.FlushBytes > 0 && end-first.after > int64(s.limits.FlushBytes)
+			if isTooMuch || next.after >= barrier || next.Start().Segment() != first.Start().Segment() {
+				break
 			}
-			done++
-			continue
+			f.frames, f.reach = append(f.frames, next.Frame), progress{end, next.Mark()}
 		}
-		if aside := f.operations[done].aside; aside != nil {
-			if err := writeSetAside(devices.Disk, aside); err != nil {
-				return done, err
-			}
-			done++
-			continue
-		}
-		if erased := f.operations[done].erased; erased != nil {
-			if err := erase(devices.Disk, erased); err != nil {
-				return done, err
-			}
-			done++
-			continue
-		}
-		frames := leadingRun(f.operations[done:])
-		if err := f.write(devices.Disk, frames); err != nil {
-			return done, err
-		}
-		done += len(frames)
+		s.frames = slices.Delete(s.frames, 0, len(f.frames))
+		s.flushes = append(s.flushes, f)
+		s.launch(f)
 	}
-	return done, nil
 }
 
-// erase clears the first block of each frame.
-func erase(disk Disk, frames []wire.Frame) error {
-	for i, frame := range frames {
-		segment := frame.Start().Segment()
-		if err := disk.Write(SegmentName(segment), frame.Start().Within(), make([]byte, wire.BlockBytes)); err != nil {
-			return err
-		}
-		if i+1 < len(frames) && frames[i+1].Start().Segment() == segment {
-			continue
-		}
-		if err := disk.Sync(SegmentName(segment)); err != nil {
-			return err
-		}
+func (s *Store) launch(f *flush) {
+	f.state = inFlight
+	w := frameWrite{
+		frames: f.frames, salt: s.manifest.Salt, key: s.manifest.Key,
+		// Not this write's own start. An earlier one may yet be torn, and recovery would then take that for damage.
+		stamp: stamp{s.saved.Generation, min(s.written.mark.End, s.ceiling)},
 	}
-	return nil
-}
-
-// leadingRun is the first frames that can share one write and one sync.
-func leadingRun(operations []operation) (frames []wire.Frame) {
-	segment := operations[0].frame.Start().Segment()
-	for _, next := range operations {
-		if next.frame == nil || next.frame.Start().Segment() != segment {
-			break
-		}
-		frames = append(frames, next.frame)
+	if !s.prepared.holds(f.frames[0].Start().Segment()) {
+		w.allocateBytes = s.fileBytes()
 	}
-	return frames
-}
-
-func (f *flush) write(disk Disk, frames []wire.Frame) error {
-	start := frames[0].Start()
-	if !f.prepared.holds(start.Segment()) {
-		if err := prepare(disk, start.Segment(), f.segmentBytes); err != nil {
-			return err
+	Start(s.jobs, JobFlush, w.run, func(_ struct{}, err error) {
+		switch {
+		case err == nil:
+			f.state = landed
+			s.advanceWritten()
+		case errors.Is(err, ErrNoSpace):
+			f.state = refused
+			s.awaitRoom()
+		default:
+			s.failure = fmt.Errorf("the log could not be written, so this replica can acknowledge nothing more: %w", err)
 		}
-	}
-	name := SegmentName(start.Segment())
-	signed := stamp{f.generation, start} // The queue is in order, so all that came before is durable.
-	parts := slotParts(frames, func(slot []byte, frame wire.Frame) {
-		signed.put(slot, f.salt, frame.Start())
-		f.key.seal(slot, frame)
 	})
-	if err := disk.Write(name, start.Within(), parts...); err != nil {
-		return err
+}
+
+func (s *Store) advanceWritten() {
+	for len(s.flushes) > 0 && s.flushes[0].state == landed && s.failure == nil {
+		s.written = s.flushes[0].reach
+		s.pace.flush.end(s.flushes[0].began)
+		s.flushes = slices.Delete(s.flushes, 0, 1)
 	}
-	return disk.Sync(name)
+	s.advanceDurable()
+}
+
+// frameWrite is a flush's job.
+type frameWrite struct {
+	frames        []wire.Frame
+	stamp         stamp
+	salt          uint64
+	key           Key
+	allocateBytes int // Not 0 if the segment may have no file yet.
+}
+
+func (w frameWrite) run(devices Devices) (struct{}, error) {
+	start := w.frames[0].Start()
+	if w.allocateBytes > 0 {
+		if err := prepare(devices.Disk, start.Segment(), w.allocateBytes); err != nil {
+			return struct{}{}, err
+		}
+	}
+	parts := slotParts(w.frames, func(slot []byte, frame wire.Frame) {
+		w.stamp.put(slot, w.salt, frame.Start())
+		w.key.seal(slot, frame)
+	})
+	return struct{}{}, devices.Disk.WriteSynced(SegmentName(start.Segment()), start.Within(), parts...)
 }

@@ -11,10 +11,10 @@ import (
 
 // A backup that is copied over a directory's files puts old bytes in them and leaves their identities as they were. But a
 // copy cannot take back a name. So one file, whose content does not matter, is named for the manifest's generation, and is
-// renamed before anything is acknowledged. After such a copy either it is still there, ahead of the manifest, or it has been
+// renamed in every seal. After such a copy either it is still there, ahead of the manifest, or it has been
 // deleted, and the file that the manifest names is gone. The backup's own file, if it has one, has another identity.
 //
-// The name is synced before the acknowledgement too, or a power loss could take it back to what a recent backup has.
+// The name is synced before the seal ends, or a power loss could take it back to what a recent backup has.
 // That sync cannot run beside the manifest's: a name that became durable first would accuse an intact disk.
 //
 // A file system can be too full to rename a file, and still take writes. To wait would block the record that frees the room. So

@@ -49,6 +49,8 @@ type Manifest struct {
 	Unnamed bool
 	// MayBeOld says that the replica has started from such a manifest, and has not been admitted since.
 	MayBeOld bool
+	// AcknowledgedUnsealed says that frames beyond Floor may have been acknowledged, so that their loss could pass for a torn write.
+	AcknowledgedUnsealed bool
 
 	AnchorID uint64 // Of the anchor that follows this disk, or 0 if none has yet.
 
@@ -59,7 +61,7 @@ type Manifest struct {
 	KeyGeneration uint32
 	Proof         wire.CommitProof // A relay's latest.
 
-	// Floor is where the log ended when this generation was written. All of that was synced first.
+	// Floor is where the log had been written to when this generation was. It may have gone further since.
 	Floor wire.Mark
 	// Cut is the last generation that shortened the log. Beyond Floor, slots stamped before it are leftovers.
 	Cut    uint64
@@ -144,6 +146,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 
 // fieldsOfVersion5 are zero in the manifest of an older release.
 func (m *Manifest) fieldsOfVersion5(c *wire.Codec) {
+	c.Bool(&m.AcknowledgedUnsealed)
 }
 
 func (m *Manifest) block() []byte {

@@ -133,17 +133,17 @@ func (s *Survey) hardState() raft.HardState {
 	if s.Damage == nil && !s.Copied {
 		return m.Hard.Restarted(s.Last)
 	}
-	// Only a generation file shows that the manifest is the latest, and that its floor is above all that was acknowledged.
+	// Only a generation file shows that the manifest is the latest, and so that no later cut or seal is forgotten.
 	isLatest := !s.Copied && s.generationFiles.own != 0 && !m.MayBeOld && !errors.Is(s.Damage, ErrUnreadable)
 	hadForgotten := m.Hard.Standing == wire.Lost && m.Hard.Held == wire.Mark{}
-	if !isLatest || hadForgotten || s.Last.End >= m.Floor.End {
+	if !isLatest || hadForgotten || s.formerEnd == (wire.Mark{}) {
 		hard := m.Hard.Restarted(s.Last)
 		hard.Held = wire.Mark{}
 		return hard
 	}
-	hard := m.Hard.Restarted(m.Floor)
-	if m.Floor.Compare(hard.Held) > 0 {
-		hard.Held = m.Floor
+	hard := m.Hard.Restarted(s.formerEnd)
+	if s.formerEnd.Compare(hard.Held) > 0 {
+		hard.Held = s.formerEnd
 	}
 	return hard
 }

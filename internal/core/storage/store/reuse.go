@@ -43,7 +43,7 @@ func (s *Store) Formatting() bool { return s.nextToFormat() < wire.Segment(s.lim
 
 // nextToFormat leaves out the segments that prepareAhead may be making, and those that dropped files will supply.
 func (s *Store) nextToFormat() wire.Segment {
-	current := s.end.End.Segment()
+	current := s.end.mark.End.Segment()
 	if next := max(s.reuse.formatted, current+spareSegments+1); next <= current+maxFormatted && !s.full {
 		return next
 	}
@@ -52,8 +52,8 @@ func (s *Store) nextToFormat() wire.Segment {
 
 func (s *Store) advanceReuse(now time.Duration) {
 	r := &s.reuse
-	if r.stillAt != s.end.End {
-		r.stillAt, r.stillSince = s.end.End, now
+	if r.stillAt != s.end.mark.End {
+		r.stillAt, r.stillSince = s.end.mark.End, now
 	}
 	switch {
 	case r.busy:
@@ -69,7 +69,7 @@ func (s *Store) advanceReuse(now time.Duration) {
 
 // removeDropped goes by the directory's listing, so it also clears what a crash or a late job left behind.
 func (s *Store) removeDropped() {
-	first, current, wanted := s.saved.First, s.end.End.Segment(), wire.Segment(maxReused)
+	first, current, wanted := s.saved.First, s.end.mark.End.Segment(), wire.Segment(maxReused)
 	if s.full || s.reuse.starved {
 		wanted = 0 // A recycled file would keep the room that a spare segment or a checkpoint needs.
 	}

@@ -25,6 +25,9 @@ type Disk interface {
 	Allocate(name string, size int64) error
 	// Write stores the parts one after another in an existing file. The offset and the total length are whole blocks.
 	Write(name string, offset int64, parts ...[]byte) error
+	// WriteSynced is Write, but returns once those blocks are durable. It makes nothing else durable, and several may be in flight
+	// for one file. It fails as Sync does. Reuse need not wait for it, so it must not be for a file that may be given up meanwhile.
+	WriteSynced(name string, offset int64, parts ...[]byte) error
 	// Read returns fresh memory, at any alignment. It is short, without an error, at the end of the file.
 	Read(name string, offset int64, length int) ([]byte, error)
 	// Sync makes the file's size and every write that has returned durable, those of an earlier process too. Once it
@@ -82,7 +85,7 @@ type Devices struct {
 // JobKind tells a driver what a job is for, so that it can schedule, measure or sabotage it.
 type JobKind uint8
 
-// The kinds of job. At most one JobFlush runs at a time, and every append waits for it.
+// The kinds of job. Every append waits for a JobFlush. At most one JobSeal runs at a time, and votes wait for it.
 const (
 	JobFlush JobKind = iota
 	JobPrepare
@@ -95,11 +98,12 @@ const (
 	JobRemove
 	JobFormat
 	JobFetch // Reads old log for another replica.
+	JobSeal
 )
 
 func (k JobKind) String() string {
 	return [...]string{
-		"flush", "prepare", "checkpoint", "snapshot", "read", "fill", "scrub", "archive", "remove", "format", "fetch",
+		"flush", "prepare", "checkpoint", "snapshot", "read", "fill", "scrub", "archive", "remove", "format", "fetch", "seal",
 	}[k]
 }
 

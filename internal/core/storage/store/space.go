@@ -68,7 +68,7 @@ func (s *Store) HasRoomFor(frame wire.Frame) bool {
 
 // reaches reports whether a file has been widened up to a position, or need not be any more.
 func (s *Store) reaches(to wire.Position) bool {
-	return to <= s.end.End || to.Segment() == s.widened.Segment() && to <= s.widened
+	return to <= s.end.mark.End || to.Segment() == s.widened.Segment() && to <= s.widened
 }
 
 // DropsCouldClearQueue reports whether the segments before the saved checkpoint would make room for the longest queue of frames.
@@ -91,7 +91,7 @@ func (s *Store) WaitsForRoom() bool { return s.retryAt != 0 }
 
 // sparesReady reports whether the segment being written and the spare ones are all known to be allocated.
 func (s *Store) sparesReady() bool {
-	current := s.end.End.Segment()
+	current := s.end.mark.End.Segment()
 	return s.prepared.holds(current) && s.prepared.holds(current+spareSegments)
 }
 
@@ -100,7 +100,7 @@ func (s *Store) HasSpareRoom() bool { return !s.full && s.sparesReady() }
 
 // HasReserve reports whether a whole segment is allocated beyond the one being written. Until the store has tried, it
 // cannot know whether the disk is full.
-func (s *Store) HasReserve() bool { return s.prepared.holds(s.end.End.Segment() + 1) }
+func (s *Store) HasReserve() bool { return s.prepared.holds(s.end.mark.End.Segment() + 1) }
 
 // Room is what the disk is known to have reserved.
 func (s *Store) Room() wire.Room {
@@ -154,7 +154,7 @@ func prepare(disk Disk, segment wire.Segment, size int) error {
 }
 
 func (s *Store) prepareAhead(now time.Duration) {
-	current, run := s.end.End.Segment(), s.prepared
+	current, run := s.end.mark.End.Segment(), s.prepared
 	if current < run.from || current > run.before {
 		run = segments{current, current}
 	}
@@ -206,7 +206,8 @@ func (s *Store) Drop(before wire.Segment) {
 // The drop goes in a copy of the manifest on disk, which promises nothing new. Those that are queued move up a generation.
 func (s *Store) dropAhead() {
 	first := min(s.manifest.First, s.saved.Checkpoint.Mark.End.Segment())
-	if first <= s.saved.First || s.queue[0].manifest != nil {
+	manifestIsNext := len(s.changes) > 0 && s.changes[0].manifest != nil && s.changes[0].after <= s.written.bytes
+	if first <= s.saved.First || manifestIsNext || s.sealing.running != nil {
 		return
 	}
 	moveUp := func(generation *uint64) {
@@ -220,7 +221,7 @@ func (s *Store) dropAhead() {
 		m.First = max(m.First, first)
 		m.Missing = m.Missing.Without(Range{To: first.Start()})
 	}
-	for _, waiting := range s.queue {
+	for _, waiting := range s.changes {
 		if waiting.manifest != nil {
 			drop(waiting.manifest)
 		}
@@ -229,5 +230,5 @@ func (s *Store) dropAhead() {
 	moveUp(&s.awaited)
 	ahead := s.saved
 	drop(&ahead)
-	s.queue = slices.Insert(s.queue, 0, operation{manifest: &ahead})
+	s.changes = slices.Insert(s.changes, 0, change{manifest: &ahead, after: s.sealed.bytes})
 }

@@ -21,9 +21,14 @@ type Limits struct {
 	UnsyncedBytes int
 	MissingRanges int // From 1 to MaxRanges.
 	KeptSegments  int // The segments before this are formatted, since no dropped file will be there for them.
-	// FlushSpacing is the least time between flushes, unless much is queued. It is for a disk that nobody waits for.
-	FlushSpacing time.Duration
-	// NeverAcknowledges spares each flush its second sync. It is for a relay, on whose copy no commit rests.
+	// FlushesInFlight is at least 1. FlushBytes bounds a flush of more than one frame, unless it is 0.
+	FlushesInFlight, FlushBytes int
+	// SealPause is the least time between the seals that nobody waits for.
+	SealPause time.Duration
+	// AcknowledgesUnsealed makes a frame durable once it is written. It is safe only where no election ever rests on the word
+	// of a single holder that has rebooted.
+	AcknowledgesUnsealed bool
+	// NeverAcknowledges is for a relay, on whose copy no commit rests. Its frames need no seal.
 	NeverAcknowledges bool
 }
 
@@ -41,45 +46,56 @@ type Store struct {
 	// newAnchorID is not 0 while the anchor that the manifest names is missing.
 	newAnchorID uint64
 
-	end      wire.Mark
-	durable  wire.Position
-	queue    []operation
-	unsynced int
+	frames  []queuedFrame
+	flushes []*flush // Those beyond written, in order.
+	changes []change
 
-	flushing      bool
-	flushingSince time.Duration
-	// lastFlush is how long the latest finished flush took, and busyAt when a flush was last seen in flight.
-	lastFlush, busyAt time.Duration
-	timing            bool // A flush has been started, and its time not yet taken.
-	// ceiling is how far the flush in flight can make the log durable. A truncation lowers it, since the frames beyond
-	// are then no longer the log's, even if others take their positions.
-	ceiling     wire.Position
-	retryAt     time.Duration
-	nextFlushAt time.Duration
-	failure     error
+	// The log is appended, then written, then sealed. Durable follows one of the last two, and never goes back along the queue.
+	end, written, sealed, durable progress
+	// ceiling is how much of that is still the log's, until the latest cut is saved. Other frames may take the positions beyond.
+	ceiling wire.Position
+
+	now     time.Duration
+	retryAt time.Duration // Not 0 while a write that found no room waits to be tried again.
+	failure error
 
 	space
 	provisional
-	reuse reuse
-	named naming
+	sealing sealing
+	pace    pace
+	reuse   reuse
+	named   naming
 }
 
-// operation is a frame to append, a manifest to write, or frames to set aside or to erase.
-type operation struct {
-	frame    wire.Frame
-	manifest *Manifest
-	aside    []wire.Frame
-	erased   []wire.Frame
+const noCeiling = ^wire.Position(0)
+
+// progress is a point in the queue. Positions cannot order those, since a cut takes them back.
+type progress struct {
+	bytes int64     // Of all the slots that this run had appended.
+	mark  wire.Mark // Where the log then ended.
+}
+
+func (p progress) orLater(other progress) progress {
+	if other.bytes >= p.bytes {
+		return other
+	}
+	return p
 }
 
 // New makes the queue for a recovered directory.
 func New(recovered *Recovered, limits Limits, jobs *Jobs, board *notice.Board) *Store {
 	m := recovered.Manifest
-	s := &Store{limits: limits, jobs: jobs, board: board, manifest: m, saved: m, latest: &m, end: m.Floor, durable: m.Floor.End}
+	at := progress{mark: m.Floor}
+	s := &Store{
+		limits: limits, jobs: jobs, board: board, manifest: m, saved: m, latest: &m,
+		end: at, written: at, sealed: at, durable: at, ceiling: noCeiling,
+	}
+	s.manifest.AcknowledgedUnsealed = m.AcknowledgedUnsealed || limits.AcknowledgesUnsealed
 	s.newAnchorID = recovered.newAnchorID
 	s.named = recovered.named
 	if s.doubt = recovered.Unreadable; s.Provisional() {
-		s.saved.Generation, s.saved.Checkpoint, s.queue = m.Generation-1, recovered.Former, []operation{{manifest: &m}}
+		s.saved.Generation, s.saved.Checkpoint = m.Generation-1, recovered.Former
+		s.changes = []change{{manifest: &m, isBarrier: true}}
 	}
 	return s
 }
@@ -92,22 +108,24 @@ func (s *Store) SaveState(hard raft.HardState) {
 	}
 	s.manifest.Hard = hard
 	s.manifest.MayBeOld = s.manifest.MayBeOld && hard.Standing != wire.Proven
-	s.awaited = s.queueManifest(false)
+	if hard.Standing == wire.Proven { // It has caught up, whatever an earlier run may have lost.
+		s.manifest.AcknowledgedUnsealed = s.limits.AcknowledgesUnsealed
+	}
+	s.awaited = s.queueManifest(true)
 }
 
 // Append queues a frame.
 func (s *Store) Append(frame wire.Frame) {
-	assert.That(frame.After() == s.end, "the store's log has no holes")
-	s.end = frame.Mark()
-	s.unsynced += frame.SlotBytes()
-	s.queue = append(s.queue, operation{frame: frame})
+	assert.That(frame.After() == s.end.mark, "the store's log has no holes")
+	s.frames = append(s.frames, queuedFrame{frame, s.end.bytes})
+	s.end = progress{s.end.bytes + int64(frame.SlotBytes()), frame.Mark()}
 }
 
 // Truncate queues a cut. It is made durable before any later frame is written, so that no mixture of old and new
 // frames can ever be recovered.
 func (s *Store) Truncate(to wire.Mark) {
 	assert.That(to.End >= s.manifest.Commit && to.End >= s.manifest.Checkpoint.Mark.End, "nothing committed is truncated")
-	if s.flushing && s.ceiling > to.End {
+	if len(s.flushes) > 0 && s.flushes[len(s.flushes)-1].reach.mark.End > to.End {
 		s.board.Trace(notice.TruncatedWhileWriting)
 	}
 	s.restartAt(to, to.End)
@@ -116,7 +134,7 @@ func (s *Store) Truncate(to wire.Mark) {
 // Erase queues the destruction of frames that are about to be truncated. A cut alone leaves them on the disk, where the filling of
 // a gap would take them for the log's if it had their terms there.
 func (s *Store) Erase(frames []wire.Frame) {
-	s.queue = append(s.queue, operation{erased: frames})
+	s.changes = append(s.changes, change{erased: frames, after: s.end.bytes, isBarrier: true})
 }
 
 // Join queues the switch to a checkpoint that lies beyond the log. What follows the log's committed part is then missing,
@@ -126,7 +144,7 @@ func (s *Store) Join(checkpoint Checkpoint, committed, shared wire.Position) {
 	if !s.limits.NeverAcknowledges { // A relay is sent only committed frames.
 		m.Doubted = m.Doubted.With(Range{max(committed, m.SureTo), checkpoint.Mark.End}).bounded(MaxDoubted)
 	}
-	m.Skipped = m.Skipped.With(Range{min(shared, s.durable), checkpoint.Mark.End})
+	m.Skipped = m.Skipped.With(Range{min(shared, s.Durable()), checkpoint.Mark.End})
 	m.Skipped = m.Skipped[max(0, len(m.Skipped)-MaxSkipped):]
 	m.Checkpoint, m.Commit = checkpoint, checkpoint.Mark.End
 	m.JoinedAt = checkpoint.Mark.End
@@ -135,16 +153,17 @@ func (s *Store) Join(checkpoint Checkpoint, committed, shared wire.Position) {
 }
 
 func (s *Store) restartAt(end wire.Mark, kept wire.Position) {
-	if s.end.Compare(end) > 0 && s.end.Compare(s.manifest.CutFrom) > 0 {
-		s.manifest.CutFrom = s.end
+	if last := s.end.mark; last.Compare(end) > 0 && last.Compare(s.manifest.CutFrom) > 0 {
+		s.manifest.CutFrom = last
 	}
-	s.end, s.durable, s.ceiling = end, min(s.durable, kept), min(s.ceiling, kept)
+	s.end.mark, s.ceiling = end, min(s.ceiling, kept)
 	s.awaited = s.queueManifest(true)
+	s.manifest.Cut, s.latest.Cut = s.awaited, s.awaited
 }
 
 // SetCheckpoint queues the switch to a newer checkpoint within the log.
 func (s *Store) SetCheckpoint(checkpoint Checkpoint) {
-	assert.That(checkpoint.Mark.End <= s.end.End, "a checkpoint lies within the log")
+	assert.That(checkpoint.Mark.End <= s.end.mark.End, "a checkpoint lies within the log")
 	s.manifest.Checkpoint = checkpoint
 	s.queueManifest(false)
 }
@@ -164,18 +183,18 @@ func (s *Store) NoteFilled(filled Range) {
 }
 
 // SaveProof queues a relay's proof, ahead of any later frame. It uses a manifest that is waiting already if there is one,
-// so that a flush has only one however many proofs have come.
+// so that a seal has only one however many proofs have come.
 func (s *Store) SaveProof(proof wire.CommitProof) {
 	s.manifest.Proof = proof
 	isQueued := false
-	for _, waiting := range s.queue {
+	for i, waiting := range s.changes {
 		if waiting.manifest != nil {
-			waiting.manifest.Proof = proof
+			waiting.manifest.Proof, s.changes[i].isBarrier = proof, true
 			isQueued = true
 		}
 	}
 	if !isQueued {
-		s.queueManifest(false)
+		s.queueManifest(true)
 	}
 }
 
@@ -188,26 +207,34 @@ func (s *Store) SaveHints(commit wire.Position, sightings []wire.Sighting, evide
 }
 
 // queueManifest returns the generation that will hold the manifest as it now stands.
-func (s *Store) queueManifest(cuts bool) uint64 {
-	if last := len(s.queue) - 1; last >= 0 && s.queue[last].manifest != nil && s.retryAt == 0 {
-		s.queue = s.queue[:last] // Not yet begun, so this one can take its place.
+func (s *Store) queueManifest(isBarrier bool) uint64 {
+	last := len(s.changes) - 1
+	if last >= 0 && s.changes[last].manifest != nil && s.changes[last].after == s.end.bytes && s.retryAt == 0 {
+		isBarrier = isBarrier || s.changes[last].isBarrier
+		s.changes = s.changes[:last] // Not yet begun, so this one can take its place.
 	} else {
 		s.manifest.Generation++
 	}
-	if s.manifest.Floor = s.end; cuts {
-		s.manifest.Cut = s.manifest.Generation
-	}
-	queued := s.manifest
-	s.latest = &queued
-	s.queue = append(s.queue, operation{manifest: &queued})
-	return queued.Generation
+	s.pushManifest(s.end, isBarrier)
+	return s.manifest.Generation
+}
+
+func (s *Store) pushManifest(floor progress, isBarrier bool) {
+	s.manifest.Floor = floor.mark
+	s.latest = new(s.manifest)
+	s.changes = append(s.changes, change{manifest: s.latest, after: floor.bytes, isBarrier: isBarrier})
 }
 
 // StateSaved reports whether the latest hard state, truncation and snapshot are durable.
 func (s *Store) StateSaved() bool { return s.saved.Generation >= s.awaited }
 
-// Durable is how much of the log is durable.
-func (s *Store) Durable() wire.Position { return s.durable }
+// Durable is how much of the log may be acknowledged.
+func (s *Store) Durable() wire.Position { return min(s.durable.mark.End, s.ceiling) }
+
+// Sealed is how much of the log this disk could not lose unnoticed, even across a reboot.
+func (s *Store) Sealed() wire.Position { return min(s.sealed.mark.End, s.ceiling) }
+
+func (s *Store) unsynced() int { return int(s.end.bytes - s.durable.bytes) }
 
 // Skipped lists the parts of the log that snapshots have skipped, and that are still missing.
 func (s *Store) Skipped() (spans []wire.Span) {
@@ -225,7 +252,7 @@ func (s *Store) Skipped() (spans []wire.Span) {
 func (s *Store) HasRoom(at wire.Position) bool {
 	// A frame before the prepared segments replaces one of the log's, whose file is there.
 	hasFile := at.Segment() < s.prepared.before && s.reaches(s.outgrown)
-	return s.unsynced < s.limits.UnsyncedBytes && (!s.takesOnlyAllocated() || hasFile)
+	return s.unsynced() < s.limits.UnsyncedBytes && (!s.takesOnlyAllocated() || hasFile)
 }
 
 // Manifest is the manifest with every change that has been asked for. The caller must not change it.
@@ -239,40 +266,12 @@ func (s *Store) Latest() *Manifest { return s.latest }
 
 // ManifestWaits reports whether a manifest is queued that the disk has not begun to write.
 func (s *Store) ManifestWaits() bool {
-	return slices.ContainsFunc(s.queue, func(waiting operation) bool { return waiting.manifest != nil })
+	return slices.ContainsFunc(s.changes, func(waiting change) bool { return waiting.manifest != nil })
 }
 
 // Idle reports whether everything asked for is durable.
-func (s *Store) Idle() bool { return !s.flushing && len(s.queue) == 0 }
-
-// Waited is how long the disk has been working on its current flush.
-func (s *Store) Waited(now time.Duration) time.Duration {
-	if s.Idle() {
-		return 0
-	}
-	return now - s.flushingSince
-}
-
-// SyncTime is how long a write and its sync are taking. It is 0 once the disk has been idle for a while, since an old
-// measurement says nothing about the next write.
-func (s *Store) SyncTime(now time.Duration) time.Duration {
-	const remembered = 500 * time.Millisecond
-	if s.Idle() && now-s.busyAt > remembered {
-		return 0
-	}
-	return max(s.lastFlush, s.Waited(now))
-}
-
-// timeFlush takes the time of a flush that has just finished.
-func (s *Store) timeFlush(now time.Duration) {
-	if !s.timing {
-		return
-	}
-	s.busyAt = now
-	if !s.flushing {
-		s.lastFlush = now - s.flushingSince
-		s.timing = false
-	}
+func (s *Store) Idle() bool {
+	return s.durable.bytes == s.end.bytes && len(s.changes) == 0 && s.sealing.running == nil
 }
 
 // Failure is the error after which nothing more can be trusted to this disk, or nil.
@@ -299,54 +298,29 @@ func (s *Store) Advance(now time.Duration) {
 		s.awaitVerdict(now)
 		return
 	}
-	s.timeFlush(now)
-	if s.Idle() {
-		s.flushingSince = now
+	s.now = now
+	s.watchSeal(now)
+	s.takeTimes(now)
+	if s.retryAt != 0 && now >= s.retryAt {
+		s.retryAt = 0
+		s.dropAhead()
 	}
-	isDue := now >= s.nextFlushAt || s.unsynced >= s.limits.UnsyncedBytes/8
-	if !s.flushing && len(s.queue) > 0 && now >= s.retryAt && isDue {
-		s.startFlush(now)
+	if s.retryAt == 0 {
+		s.startFlushes(now)
+		s.startSeal(now)
 	}
 	s.prepareAhead(now)
 	s.advanceReuse(now)
 }
 
-func (s *Store) startFlush(now time.Duration) {
-	// No checksum can tell damage to the last write from a write that a power cut tore. So frames count as durable only
-	// once a second sync has put them below the floor, and what recovery cuts off was never acknowledged.
-	if s.manifest.Floor != s.end && !s.limits.NeverAcknowledges {
-		s.queueManifest(false)
+// awaitRoom stops the queue for a while, behind a write that found no room.
+func (s *Store) awaitRoom() {
+	s.retryAt = s.now + retryPause
+	s.setFull(true)
+}
+
+func (s *Store) advanceDurable() {
+	if s.durable = s.durable.orLater(s.sealed); s.runsAheadOfSeals() {
+		s.durable = s.durable.orLater(s.written)
 	}
-	if s.retryAt != 0 {
-		s.dropAhead()
-	}
-	f := &flush{
-		operations: s.queue, salt: s.manifest.Salt, key: s.manifest.Key, generation: s.saved.Generation,
-		prepared: s.prepared, segmentBytes: s.fileBytes(), named: s.named,
-	}
-	if s.retryAt == 0 {
-		s.flushingSince = now
-	}
-	s.queue, s.flushing, s.ceiling, s.retryAt = nil, true, s.end.End, 0
-	s.timing = true
-	s.nextFlushAt = now + s.limits.FlushSpacing
-	Start(s.jobs, JobFlush, f.run, func(done int, err error) {
-		s.flushing, s.named = false, f.named
-		for _, operation := range f.operations[:done] {
-			if operation.manifest != nil {
-				s.saved = *operation.manifest
-			} else if operation.frame != nil {
-				s.unsynced -= operation.frame.SlotBytes()
-			}
-		}
-		switch {
-		case err == nil:
-			s.durable = s.ceiling
-		case errors.Is(err, ErrNoSpace):
-			s.queue, s.retryAt = append(f.operations[done:], s.queue...), now+retryPause
-			s.setFull(true)
-		default:
-			s.failure = fmt.Errorf("the log could not be written, so this replica can acknowledge nothing more: %w", err)
-		}
-	})
 }

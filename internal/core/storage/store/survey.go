@@ -27,6 +27,8 @@ type Survey struct {
 	segments        []wire.Segment // Those that have a file.
 	generationFiles generationFiles
 	checkpoint      Checkpoint // The manifest's, even if it is damaged.
+	// formerEnd is where the log ended before damage below the floor, or zero if that cannot be told.
+	formerEnd wire.Mark
 }
 
 // TakeSurvey reads a directory without changing it. It returns nil if there is no readable manifest.
@@ -42,6 +44,11 @@ func TakeSurvey(disk Disk) (*Survey, error) {
 	s, err := surveyFrom(m, disk)
 	if err != nil {
 		return nil, err
+	}
+	if s.Damage != nil && s.Last.End < m.Floor.End {
+		if s.formerEnd, err = endBeyondFloor(m, disk); err != nil {
+			return nil, err
+		}
 	}
 	generation := m.Generation
 	if doubt != nil {
@@ -86,6 +93,19 @@ func surveyFrom(m *Manifest, disk Disk) (_ *Survey, err error) {
 		s.Damage, err = err, nil
 	}
 	return s, err
+}
+
+// endBeyondFloor follows the frames that were written after the last seal. It returns zero if those are damaged too.
+func endBeyondFloor(m *Manifest, disk Disk) (wire.Mark, error) {
+	tail := &Survey{Manifest: *m, Last: m.Floor}
+	_, err := tail.readFrames(disk)
+	if err == nil {
+		err = tail.examineTail(disk)
+	}
+	if tail.Damage != nil || errors.Is(err, ErrUnreadable) {
+		return wire.Mark{}, nil
+	}
+	return tail.Last, err
 }
 
 // SyncIfPresent syncs a file, unless it is missing.
@@ -156,7 +176,7 @@ func (s *Survey) examineTail(disk Disk) error {
 		}
 		switch {
 		case !stamped:
-			// Writes fill a segment from its start, so one that begins with no stamp was never reached, or is a backup's.
+			// A segment that begins with no stamp was never reached, or its first write was lost, or it is a backup's.
 			return s.examineLaterSegments(disk, at.Segment())
 		case len(data) == surveyBytes:
 			at += surveyBytes
@@ -181,7 +201,9 @@ func (s *Survey) examineLaterSegments(disk Disk, after wire.Segment) error {
 		if err != nil && !errors.Is(err, ErrUnreadable) {
 			return err
 		}
-		if found, valid := parseStamp(slot, s.Manifest.Salt, segment.Start()); valid && found.generation >= s.Manifest.Cut {
+		// A stamp alone shows nothing, since its write may have overtaken those before it.
+		found, valid := parseStamp(slot, s.Manifest.Salt, segment.Start())
+		if valid && found.generation >= s.Manifest.Cut && (found.durable > s.Last.End || found.generation > s.Manifest.Generation) {
 			s.Damage = fmt.Errorf("%w at %v, though the log was synced to %v", ErrDamaged, s.Last.End, found.durable)
 			return nil
 		}

@@ -50,7 +50,7 @@ func (s *Store) AcceptVerdict() {
 }
 
 func (s *Store) awaitVerdict(now time.Duration) {
-	if s.flushingSince = now; now >= provisionalFor {
+	if now >= provisionalFor {
 		s.failure = fmt.Errorf("%w. No leader has come forward to repair it, so the directory is unchanged; "+
 			"starting again will read it again", s.doubt)
 	}
