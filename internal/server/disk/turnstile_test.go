@@ -60,7 +60,7 @@ func TestABacklogInTheLogHoldsBackAllElse(t *testing.T) {
 			return upload.next()
 		}
 
-		must(t, directory.ForLog(turnstile).Write("log", 0, make([]byte, backlogBytes)))
+		must(t, directory.ForLog(turnstile).WriteSynced("log", 0, make([]byte, backlogBytes)))
 		steps := joinMany(turnstile, 10)
 		if got := steps.admitted(); got != [priorities]int{Replay: 1} {
 			t.Errorf("admitted %v beside a backlog, want one step", got)
@@ -70,7 +70,7 @@ func TestABacklogInTheLogHoldsBackAllElse(t *testing.T) {
 		}
 
 		time.Sleep(shortFor)
-		must(t, directory.ForLog(turnstile).Write("log", 0, make([]byte, turnBytes)))
+		must(t, directory.ForLog(turnstile).WriteSynced("log", 0, make([]byte, turnBytes)))
 		turnstile.leave(slotsPerPlace)
 		if turnstile.inside != turnstilePlaces*slotsPerPlace {
 			t.Errorf("%d slots are taken after the backlog, want %d", turnstile.inside, turnstilePlaces*slotsPerPlace)
