@@ -1080,3 +1080,8 @@ frame that is not archived, unless the plan has damaged a block there. A disk al
 | --- | --- |
 | `TestRelaysFollowAnElectionAtOnce...` now follows each relay's source, over four elections | It took the first move after the election for a relay leaving the winner, and failed when the winner happened to supply none. Now *every* relay that the winner supplied must leave within the same 5 ms, and some must have had to. |
 | The caller's scripts were recorded again | A quiet replica is pinged after 300 ms and not 400, and a replaced leader that is silent gets no 50 ms to drain. Steps come 50 or 100 ms earlier, and in `slow_node` the client meets the nodes in another order. |
+| Under strict recovery the simulator owes a verdict of Lost after a reboot only for sealed frames (`sim/sealing.go`, `checkAnchor`, `rehearseDamage`) | [The requirement changed](one-write-commits.md). Without a reboot, on an unharmed disk, or with `strict_recovery = false`, all that was acknowledged is owed as before. No loss is excused by it. A new check bounds how far seals may lag. |
+| `checkBacklog` counts the log's bytes beyond the durable position, and not one flush's | A flush no longer takes all that waits. The bound is the same. |
+| Drawn plans aim one in three of their waits and cramps at a seal | The manifest was part of the flush. |
+| `TestAHungAnchorHoldsUpNoFlushForASecond`, an expected failure, is now the store's `TestAHungSealHoldsUpNoFrameForASecondAndThenAll` | It is fixed. The new one also demands the stop and the alarm. |
+| The power-loss tracer counts a write with `RWF_DSYNC`, for its own bytes only | It knew only `fsync` and `fdatasync`. |

@@ -25,6 +25,8 @@ prove that their disks are current, the cluster waits for every voter. Bringing 
 replicas in their places, ends that wait at no risk. This command ends it on your word instead.
 
 IF A WAITING REPLICA'S MACHINE WAS RESTORED FROM AN IMAGE OR A SNAPSHOT, ACKNOWLEDGED ENTRIES CAN BE LOST.
+So can those from just before the reboot, if only one waiting replica had them and its disk has damaged or dropped
+its last writes. No check can tell that from a write which the power cut tore.
 
 The word covers only the processes that are in touch now, and ends at the next commit. It needs the admin right.
 Without the flag, the command says what it would do.
@@ -47,7 +49,8 @@ Exit codes: 0 the cluster resumed, or was not waiting; 3 refused, and nothing ha
 				case !wait.Resumable:
 					return exitError{exitRefused, fmt.Errorf("refused: a resume cannot end this wait: %v", wait)}
 				case !isGiven:
-					return exitError{exitRefused, fmt.Errorf("refused: %v.\nIf you are sure that no machine of %s was restored, add --%s.",
+					return exitError{exitRefused, fmt.Errorf("refused: %v.\nIf you are sure that no machine of %s was restored, add --%s.\n"+
+						"That also trusts their disks to have kept their last writes before the reboot.",
 						wait, wire.NameReplicas(wait.InTouch), word)}
 				}
 				if err := log.Resume(ctx, wait); err != nil {

@@ -15,7 +15,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
@@ -193,26 +192,6 @@ func TestARecordOfVersion1HasAVoteOnlyIfItWasWrittenWithOne(t *testing.T) {
 	if found, whole := decode(block, owner); !whole || found.anchor != (store.Anchor{ID: 9}) {
 		t.Errorf("a record that was written over one with a vote reads as %+v", found)
 	}
-}
-
-// P61 promises this, but what was acknowledged in that second could be lost with the data disk. Safety has won.
-func TestAHungAnchorHoldsUpNoFlushForASecond(t *testing.T) {
-	bug := knownbug.Expect(t, "L23")
-	synctest.Test(t, func(t *testing.T) {
-		f := open(t, settingsIn(t))
-		const hang = 500 * time.Millisecond
-		f.syncData = func(*os.File) error {
-			time.Sleep(hang)
-			return nil
-		}
-		began := time.Now()
-		if err := f.Hold(at(9).Reached, 0)(); err != nil {
-			t.Fatal(err)
-		}
-		if waited := time.Since(began); waited >= hang {
-			bug.Errorf("a flush waited %v for the anchor", waited)
-		}
-	})
 }
 
 func TestTheLogWaitsForAnAnchorWhoseDeviceIsHungOrFull(t *testing.T) {

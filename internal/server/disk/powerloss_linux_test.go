@@ -52,6 +52,21 @@ func TestSyncedWritesSurviveAPowerLoss(t *testing.T) {
 	})
 }
 
+func TestEachSyncedWriteSurvivesAPowerLossByItself(t *testing.T) {
+	onMachine(t, func(t *testing.T, m *powerloss.Machine, d store.Disk) {
+		must(t, d.Allocate("file", 2*block))
+		must(t, d.SyncDirectory())
+		must(t, d.Sync("file"))
+		want := make([]byte, 2*block)
+		for i, at := range []int{block, 0, block, 2 * block} {
+			data := blockOf('a' + byte(i))
+			must(t, d.WriteSynced("file", int64(at), data[:100], data[100:]))
+			want = slices.Concat(want[:at], data, want[min(len(want), at+block):])
+			m.WantFile("new/data/file", want)
+		}
+	})
+}
+
 // Recovery syncs each file before it believes it, and relies on that covering what the crashed process left unsynced.
 func TestASyncCoversTheWritesOfAnEarlierProcess(t *testing.T) {
 	onMachine(t, func(t *testing.T, m *powerloss.Machine, d store.Disk) {

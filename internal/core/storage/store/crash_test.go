@@ -73,7 +73,14 @@ func (r *rig) dies(n int, run func()) (died bool) {
 
 // The process dies before each disk operation in turn. The power fails then, or during the recovery, or only in the
 // next life, when what the dead process left in the cache has been built upon.
-func TestCrashAtEveryOperation(t *testing.T) {
+func TestCrashAtEveryOperation(t *testing.T) { crashAtEveryOperation(t, newRig) }
+
+func TestCrashAtEveryOperationWithFlushesInAnyOrder(t *testing.T) {
+	crashAtEveryOperation(t, newHastyRig)
+}
+
+func crashAtEveryOperation(t *testing.T, newRig func(*testing.T, uint64) *rig) {
+	t.Parallel()
 	for died, n := true, 0; died; n++ {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			for seed := range 60 {

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -19,12 +20,15 @@ var owner = store.Owner{Cluster: 7, Node: 1}
 
 // rig drives a Store as a replica would, and keeps a model of what it has been asked and what it has promised.
 type rig struct {
-	t     *testing.T
-	disk  *disk.Disk
-	board notice.Board
-	jobs  store.Jobs
-	store *store.Store
-	now   time.Duration
+	t      *testing.T
+	disk   *disk.Disk
+	board  notice.Board
+	jobs   store.Jobs
+	store  *store.Store
+	now    time.Duration
+	random *rand.Rand
+	// isHasty has several flushes in flight, and counts frames before their seal.
+	isHasty bool
 
 	log  []wire.Frame // From position 0, even where a snapshot has left a gap on the disk.
 	term wire.Term
@@ -35,7 +39,7 @@ type rig struct {
 }
 
 func newRig(t *testing.T, seed uint64) *rig {
-	r := &rig{t: t, disk: disk.New(seed)}
+	r := &rig{t: t, disk: disk.New(seed), random: rand.New(rand.NewPCG(seed, 1))}
 	r.must(store.Found(r.disk, owner, stateAt(wire.Mark{})))
 	r.open()
 	return r
@@ -54,6 +58,9 @@ func (r *rig) open() *store.Recovered {
 	r.must(err)
 	r.jobs.Take()
 	limits := store.Limits{SegmentBytes: segmentBytes, UnsyncedBytes: 1 << 20, MissingRanges: store.MaxRanges}
+	if r.isHasty {
+		limits.FlushesInFlight, limits.FlushBytes, limits.AcknowledgesUnsealed = 4, wire.BlockBytes, true
+	}
 	r.store = store.New(recovered, limits, &r.jobs, &r.board)
 	return recovered
 }
@@ -118,6 +125,9 @@ func (r *rig) begin() (finish func() bool) {
 	r.now += time.Second
 	r.store.Advance(r.now)
 	jobs := r.jobs.Take()
+	if r.isHasty {
+		r.random.Shuffle(len(jobs), func(i, j int) { jobs[i], jobs[j] = jobs[j], jobs[i] })
+	}
 	return func() bool {
 		for _, job := range jobs {
 			job.Run(store.Devices{Disk: r.disk})
