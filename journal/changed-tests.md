@@ -1085,3 +1085,4 @@ frame that is not archived, unless the plan has damaged a block there. A disk al
 | Drawn plans aim one in three of their waits and cramps at a seal | The manifest was part of the flush. |
 | `TestAHungAnchorHoldsUpNoFlushForASecond`, an expected failure, is now the store's `TestAHungSealHoldsUpNoFrameForASecondAndThenAll` | It is fixed. The new one also demands the stop and the alarm. |
 | The power-loss tracer counts a write with `RWF_DSYNC`, for its own bytes only | It knew only `fsync` and `fdatasync`. |
+| `TestASegmentThatWasNotPutBackIsNotDropped` starts with 5 entries, not 8, and `TestASurvivorIsComparedWithTheArchive` archives 3 segments, not 2 | Each stages its premise by counting rounds, and in lockstep a seal is now a round of its own. The first's survivor had gained a checkpoint, so no seed was withheld. The second's seed still had the digest, so it refused the fork earlier and by another error. The faults and the expectations are the same. |

@@ -92,7 +92,7 @@ func TestASurvivorIsComparedWithTheArchive(t *testing.T) {
 		archive := disk.NewArchive(1)
 		c, fork := newArchivedTail(t, disk.NewArchive(1), "right"), newArchivedTail(t, archive, value)
 		holder := c.holderThatKnows()
-		for fork.moveOn(); fork.Members[0].Status().Archived < 2; {
+		for fork.moveOn(); fork.Members[0].Status().Archived < 3; { // By then an index block has taken the frame's digest.
 			fork.write("later")
 		}
 		salvage := func() *rescue.Salvage {

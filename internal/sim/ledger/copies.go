@@ -20,7 +20,6 @@ type watchedDisk struct {
 	rewritten []*sealed // Committed frames that it held and has written again, so that a power loss could tear them.
 	// tornStamps are the slots where a power loss tore a stamp, and spared the unsynced frame behind it.
 	tornStamps []wire.Position
-	early      []wire.Frame // Written ahead of their parents.
 }
 
 // Watch adds a machine's disk.
@@ -130,22 +129,23 @@ func (l *Ledger) readFrames(where place.Place, write disk.Operation) {
 			slot += wire.BlockBytes
 			continue
 		}
-		l.sawWritten(watched, frame)
+		l.sawWritten(frame)
 		slot += int64(frame.SlotBytes())
 	}
 }
 
 // sawWritten keeps a frame whose write has overtaken its parent's. A sole voter sends it to nobody, so it is not seen again.
-func (l *Ledger) sawWritten(watched *watchedDisk, frame wire.Frame) {
-	if l.Saw(frame); !l.seen[identify(frame)] {
-		watched.early = append(watched.early, frame)
-		return
+func (l *Ledger) sawWritten(frame wire.Frame) {
+	if l.Saw(frame); l.byMark[frame.Mark()] == nil {
+		l.early[frame.After()] = frame
 	}
-	isChild := func(early wire.Frame) bool { return early.Follows(frame.Tip()) }
-	if at := slices.IndexFunc(watched.early, isChild); at >= 0 {
-		child := watched.early[at]
-		watched.early = slices.Delete(watched.early, at, at+1)
-		l.sawWritten(watched, child)
+}
+
+// seeEarlyChild follows the first sight of a frame.
+func (l *Ledger) seeEarlyChild(parent wire.Frame) {
+	if child := l.early[parent.Mark()]; child != nil && child.Follows(parent.Tip()) {
+		delete(l.early, parent.Mark())
+		l.Saw(child)
 	}
 }
 

@@ -58,6 +58,7 @@ type Ledger struct {
 	sealed      []*sealed // In the order seen.
 	seen        map[identity]bool
 	byMark      map[wire.Mark]*sealed
+	early       map[wire.Mark]wire.Frame // Written ahead of their parents, by the mark that they follow.
 	latest      map[wire.Term]*sealed
 	byContent   map[Content][]placement
 	memberships []*sealed
@@ -105,6 +106,7 @@ func New(rules Rules, recorder *trace.Recorder) *Ledger {
 		implied:   implied{expiries: map[wire.ForgetProducer]int{}},
 		clients:   clients{byID: map[string]*client{}, producers: map[wire.ForgetProducer]int64{}},
 		byMark:    map[wire.Mark]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
+		early:   map[wire.Mark]wire.Frame{},
 		leaders: map[wire.Term]place.Place{}, seen: map[identity]bool{}, electorates: []Sides{{rules.Founders, rules.Founders}},
 	}
 }
@@ -140,6 +142,7 @@ func (l *Ledger) Saw(frame wire.Frame) {
 		l.latest[frame.Term()] = fresh
 	}
 	l.indexCommands(fresh)
+	l.seeEarlyChild(frame)
 }
 
 // Leads notes that a process has become the leader of a term. The frames that it has sent must have been seen.

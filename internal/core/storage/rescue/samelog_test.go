@@ -42,7 +42,7 @@ func TestSegmentsBehindAHoleAreReportedHoweverFew(t *testing.T) {
 // that one is not put back. It is the last copy, and lies far beyond the new cluster's retention.
 func TestASegmentThatWasNotPutBackIsNotDropped(t *testing.T) {
 	for _, running := range [][]int{{0, 1, 2, 3, 4}, {0, 1, 2, 3}} {
-		s := newSite(t, disk.NewArchive(1), 8)
+		s := newSite(t, disk.NewArchive(1), 5) // Too few for a checkpoint, which the survivor must not have.
 		everyone, survivor := s.Members, int(s.Members[0].Status().Leader-1)
 		leader := everyone[survivor]
 		s.Members = []*lockstep.Member{leader}
