@@ -30,7 +30,7 @@ type Codec struct {
 	version  uint32 // Of the stored format that is being decoded, or 0 for the newest.
 	// maxElements, if not 0, bounds each list. An element can take twenty times more memory than it took bytes.
 	maxElements int
-	gathering   *gathering // Nil unless a frame is being sealed.
+	gathering   *gathering // Nil unless long fields are to be left where they lie.
 }
 
 // Marshal appends the value's encoding to buffer.

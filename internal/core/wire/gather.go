@@ -1,11 +1,16 @@
 package wire
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+)
 
 // gathering lets an encoder leave long fields where they lie, and copy each just once, into memory that was not cleared first.
 type gathering struct {
-	splices []splice
-	bytes   int // Of all the splices.
+	leastBytes int // Of a splice, if that is more than leastSpliceBytes.
+	splices    []splice
+	bytes      int // Of all the splices.
 }
 
 // splice is a field that belongs at a place in what was encoded.
@@ -19,7 +24,7 @@ const leastSpliceBytes = 256
 
 // bulk is Verbatim for bytes that may be many.
 func (c *Codec) bulk(field []byte) {
-	if c.gathering == nil || len(field) < leastSpliceBytes {
+	if c.gathering == nil || len(field) < max(leastSpliceBytes, c.gathering.leastBytes) {
 		c.Verbatim(field)
 		return
 	}
@@ -29,10 +34,40 @@ func (c *Codec) bulk(field []byte) {
 
 // gathered is all that was encoded, in memory of its own.
 func (c *Codec) gathered() []byte {
+	return bytes.Join(c.pieces(), nil) // Unlike make, this does not clear the memory.
+}
+
+func (c *Codec) pieces() [][]byte {
 	pieces, from := make([][]byte, 0, 2*len(c.gathering.splices)+1), 0
 	for _, next := range c.gathering.splices {
 		pieces = append(pieces, c.data[from:next.at], next.bytes)
 		from = next.at
 	}
-	return bytes.Join(append(pieces, c.data[from:]), nil) // Unlike make, this does not clear the memory.
+	return append(pieces, c.data[from:])
+}
+
+// EncodePieces encodes messages as Encode does, but leaves each field of leastBytes or more where it lies. The result is
+// those fields and parts of scratch, in the order in which to send them. It returns scratch too, which may have grown.
+func EncodePieces[M Message](scratch []byte, leastBytes int, messages ...M) (pieces [][]byte, grown []byte) {
+	c := &Codec{data: scratch[:0], gathering: &gathering{leastBytes: leastBytes}}
+	for _, next := range messages {
+		start, splices, spliced := len(c.data), len(c.gathering.splices), c.gathering.bytes
+		c.data = append(c.data, make([]byte, MessageHeaderBytes)...)
+		message := Message(next)
+		codeMessage(c, &message)
+		checksum, from := uint32(0), start+MessageHeaderBytes
+		for _, field := range c.gathering.splices[splices:] {
+			checksum = crc32.Update(crc32.Update(checksum, castagnoli, c.data[from:field.at]), castagnoli, field.bytes)
+			from = field.at
+		}
+		length := len(c.data) - start - MessageHeaderBytes + c.gathering.bytes - spliced
+		putMessageHeader(c.data[start:], length, crc32.Update(checksum, castagnoli, c.data[from:]))
+	}
+	return c.pieces(), c.data
+}
+
+func putMessageHeader(header []byte, length int, checksum uint32) {
+	binary.LittleEndian.PutUint32(header, uint32(length))
+	binary.LittleEndian.PutUint32(header[4:], Checksum(header[:4]))
+	binary.LittleEndian.PutUint32(header[8:], checksum)
 }

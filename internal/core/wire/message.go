@@ -191,10 +191,8 @@ func (c *Coder) Encode(buffer []byte, message Message) []byte {
 	*c = Coder{Codec{data: append(buffer, make([]byte, MessageHeaderBytes)...)}, message}
 	codeMessage(&c.codec, &c.message)
 	buffer, *c = c.codec.data, Coder{}
-	header, encoded := buffer[start:], buffer[start+MessageHeaderBytes:]
-	binary.LittleEndian.PutUint32(header, uint32(len(encoded)))
-	binary.LittleEndian.PutUint32(header[4:], Checksum(header[:4]))
-	binary.LittleEndian.PutUint32(header[8:], Checksum(encoded))
+	encoded := buffer[start+MessageHeaderBytes:]
+	putMessageHeader(buffer[start:], len(encoded), Checksum(encoded))
 	return buffer
 }
 

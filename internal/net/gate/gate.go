@@ -93,6 +93,9 @@ func (g *gate) Accept() (net.Conn, error) {
 			raw.Close()
 			continue
 		}
+		if g.TLS != nil {
+			raw = &socket.Cork{Conn: raw}
+		}
 		c := &connection{Conn: raw, gate: g, arrived: time.Now()}
 		c.ctx, c.cancel = context.WithCancel(context.Background())
 		g.mutex.Lock()

@@ -43,7 +43,7 @@ func Write[M wire.Message](destination io.Writer, messages ...M) error {
 
 // WriteAtOnce encodes all of the messages and clears them before it writes, so that a write which blocks holds on to
 // nothing that they point to. Bytes is about their size. Large buffers are kept apart, or each would be grown afresh.
-func WriteAtOnce(destination io.Writer, messages []wire.Message, bytes int) error {
+func WriteAtOnce(destination net.Conn, messages []wire.Message, bytes int) error {
 	pool := &writeBuffers
 	if bytes > writeBytes {
 		pool = &bulkBuffers
@@ -56,8 +56,7 @@ func WriteAtOnce(destination io.Writer, messages []wire.Message, bytes int) erro
 		*buffer = coder.Encode(*buffer, message)
 	}
 	clear(messages)
-	_, err := destination.Write(*buffer)
-	return err
+	return WriteCorked(destination, *buffer)
 }
 
 // Complaint is what to tell the sender about a Reader's error, or nil if it is the connection that failed.

@@ -5,9 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
-	"net"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -47,35 +44,6 @@ type link struct {
 	sending sync.Mutex // Held from taking envelopes until they are written, which keeps them in order.
 	stream  *stream    // Nil unless a connection has been opened with a hello.
 	batch   []*wire.Envelope
-}
-
-// stream is one connection of a link. Its Write never blocks.
-type stream struct {
-	net.Conn
-	spool      *socket.Spool // It is Conn, or lies beneath Conn's TLS.
-	vouchedFor uint64        // See vouch.
-	losses     lossMeter
-	sampledAt  time.Time // When the losses last were.
-}
-
-// blocking is a stream whose Write waits for the kernel, so that little is ever spooled.
-type blocking struct{ *stream }
-
-// Write goes a piece at a time. The spool would otherwise copy most of a large frame, for each follower, in a buffer that
-// grows by one TLS record at a time.
-func (b blocking) Write(data []byte) (written int, err error) {
-	const pieceBytes = 64 << 10
-	for piece := range slices.Chunk(data, pieceBytes) {
-		count, err := b.stream.Write(piece)
-		written += count
-		if err == nil {
-			err = b.spool.Wait()
-		}
-		if err != nil {
-			return written, err
-		}
-	}
-	return written, nil
 }
 
 // run dials whenever there is something to send, so a link to a replica that has left the cluster falls idle.
@@ -132,7 +100,7 @@ func (l *link) open(ctx context.Context, settings *tls.Config) (*stream, error) 
 	if settings == nil {
 		return &stream{Conn: spool, spool: spool}, nil
 	}
-	secured := tls.Client(spool, settings)
+	secured := tls.Client(&socket.Cork{Conn: spool}, settings)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		connection.Close()
 		return nil, err
@@ -247,7 +215,7 @@ func (l *link) setStream(connection *stream) {
 func (l *link) sendWaiting() error {
 	l.sending.Lock()
 	defer l.sending.Unlock()
-	return l.writeWaiting(blocking{l.stream})
+	return l.writeWaiting((*stream).writeInPlace)
 }
 
 // trySend never blocks. It reports false if the link's own goroutine must do the work.
@@ -259,21 +227,21 @@ func (l *link) trySend() bool {
 	if l.stream == nil || !l.stream.spool.Idle() || l.waiting.Bytes() > directBytes {
 		return false
 	}
-	return l.writeWaiting(l.stream) == nil
+	return l.writeWaiting((*stream).writeCopy) == nil
 }
 
-func (l *link) writeWaiting(destination io.Writer) error {
+func (l *link) writeWaiting(write func(*stream, []*wire.Envelope) error) error {
 	l.batch = l.waiting.Take(l.batch)
 	defer l.unsent.finished.Add(uint64(len(l.batch)))
 	defer clear(l.batch)
 	if len(l.batch) == 0 {
 		return nil
 	}
-	err := l.vouch(destination, &l.stream.vouchedFor)
+	err := l.vouch(l.stream, &l.stream.vouchedFor)
 	if err != nil {
 		return err
 	}
-	err = socket.Write(destination, l.batch...)
+	err = write(l.stream, l.batch)
 	l.sampleLosses()
 	return err
 }

@@ -394,11 +394,10 @@ func (c *connection) write(buffer *[]byte, onPoller bool) error {
 		}
 	}()
 	if onPoller {
-		_, err := c.socket.Write(*buffer)
-		return err
+		return socket.WriteCorked(c.socket, *buffer)
 	}
 	for piece := range slices.Chunk(*buffer, pieceBytes) {
-		if _, err := c.socket.Write(piece); err != nil {
+		if err := socket.WriteCorked(c.socket, piece); err != nil {
 			return err
 		}
 		c.session.Moved()
