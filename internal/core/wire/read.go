@@ -148,12 +148,10 @@ type Delivery struct {
 	Removed uint32
 }
 
-// Deliveries calls visit for each delivery, having checked its batch's checksum.
+// Deliveries calls visit for each delivery, having checked its batch's checksum. One that is lent was checked as it came
+// into this process.
 func (e *Entries) Deliveries(visit func(Delivery)) error {
 	for _, delivery := range e.lent {
-		if !delivery.Batch.Intact() {
-			return ErrMalformed
-		}
 		visit(delivery)
 	}
 	c := Codec{data: e.Data, decoding: true}

@@ -173,8 +173,9 @@ func (r *cursor) reenterGap(offset wire.Offset) {
 }
 
 // keep copies what arrived in this turn and was not taken, since a few bytes could keep a whole frame in memory.
+// The whole log's batches are nearly all of their frames anyway.
 func (r *cursor) keep() {
-	for i := max(0, len(r.waiting)-r.borrowed); i < len(r.waiting); i++ {
+	for i := max(0, len(r.waiting)-r.borrowed); i < len(r.waiting) && !r.isWholeLog(); i++ {
 		r.waiting[i].Batch = slices.Clone(r.waiting[i].Batch)
 	}
 	r.borrowed = 0
