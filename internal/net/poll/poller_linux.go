@@ -169,7 +169,8 @@ func (p *poller) await(events []unix.EpollEvent, conns []*Conn, until time.Time)
 	p.mutex.Lock()
 	timeout := 0
 	chore := p.chore.Load()
-	if p.asleep = len(p.due)+len(p.turns.waiting) == 0 && (chore == nil || !until.IsZero() && !chore.rung.Load()); p.asleep {
+	isIdle := len(p.due)+len(p.turns.waiting) == 0 && !p.round.hasPosted()
+	if p.asleep = isIdle && (chore == nil || !until.IsZero() && !chore.rung.Load()); p.asleep {
 		timeout = -1
 	}
 	p.mutex.Unlock()

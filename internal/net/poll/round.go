@@ -43,6 +43,13 @@ func (r *Round) handOver() {
 	}
 }
 
+// hasPosted is for a poller that is about to sleep. The ring of the first task may have been spent on serving its writes.
+func (r *Round) hasPosted() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.posted) > 0
+}
+
 // doPosted reports whether there was anything.
 func (r *Round) doPosted() bool {
 	r.mutex.Lock()
