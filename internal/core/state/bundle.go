@@ -30,8 +30,7 @@ func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bo
 	for next = from; next < to; next++ {
 		inGroup := (next - from) % PrefetchGroup
 		if inGroup == 0 {
-			rows, names := bundle.Between(next, min(next+PrefetchGroup, to))
-			p.prefetchToDecide(keys, rows, names)
+			p.prefetchToDecide(keys, bundle, next, min(next+PrefetchGroup, to))
 		}
 		row := bundle.Row(next)
 		if hasRoom && row.IsPlain() && p.saveUsual(row, keys.clients.keys[inGroup], keys.streams.keys[inGroup], plan) {

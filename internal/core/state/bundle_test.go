@@ -13,7 +13,7 @@ import (
 // decideBundle is decide for each of some writes, by way of a bundle.
 func (l *leader) decideBundle(writes []wire.Write) (results []wire.Result) {
 	var bundle wire.AppendBundle
-	bundle.Reset("")
+	bundle.Reset("ann")
 	for _, write := range writes {
 		bundle.Add(write)
 	}
@@ -64,7 +64,7 @@ func (w *mixedWriter) next(era int) wire.Write {
 	if random.IntN(3) == 0 {
 		records[0].Key = []byte("key")
 	}
-	request := &wire.AppendRequest{Append: wire.Append{Client: client, Sequence: w.sent[client] + 1, Keep: uint16(random.IntN(9))}}
+	request := &wire.AppendRequest{Append: wire.Append{Owner: "ann", Client: client, Sequence: w.sent[client] + 1, Keep: uint16(random.IntN(9))}}
 	request.AddBatch(wire.AddressOf(stream, "", nil), wire.NewBatch(records...))
 	switch random.IntN(20) {
 	case 0:
@@ -128,8 +128,8 @@ func deliveriesOf(t *testing.T, frame wire.Frame) (all []wire.Delivery) {
 func checkOrders(t *testing.T, s *State, frame wire.Frame) (orders int) {
 	_ = frame.Stored(func(command wire.Command) {
 		if order, isOrder := command.(*wire.Order); isOrder {
-			if orders++; !order.IsTrue() {
-				t.Fatal("a row does not match its batch")
+			if orders++; !order.IsTrue() || order.Owner != "ann" {
+				t.Fatalf("a row does not match its batch, or the owner is %q", order.Owner)
 			}
 		}
 	})

@@ -93,6 +93,9 @@ func (p *Planner) IndexBlocks(maxBytes int) []wire.Command {
 	}
 	var blocks []wire.Command
 	for ; len(p.due) > 0 && maxBytes > 0; p.due = p.due[1:] {
+		if len(blocks)%PrefetchGroup == 0 {
+			p.state.prefetchNames(p.due[:min(len(p.due), PrefetchGroup)])
+		}
 		block := &wire.IndexBlock{Stream: p.due[0], Data: p.state.packStream(p.due[0], p.maxBlockPointers())}
 		blocks, maxBytes = append(blocks, block), maxBytes-wire.EstimateSize(block)
 	}

@@ -64,7 +64,11 @@ func (p *page) bounds(row int) (start, end int) {
 }
 
 func (p *pages) pageOf(slot int) *page {
-	return &p.shelves[slot/shelfRows].pages[slot%shelfRows/pageRows]
+	shelf := p.shelves[slot/shelfRows]
+	if shelf == nil { // The compiler's own check would read the shelf's first byte, and wait for it.
+		panic("a slot that was given out has a shelf")
+	}
+	return &shelf.pages[slot%shelfRows/pageRows]
 }
 
 func (p *pages) row(slot int) []byte {

@@ -109,7 +109,9 @@ func (s *State) prefetchToApply(keys *rowKeys, rows wire.Rows, names string) (re
 }
 
 // prefetchToDecide also asks for what has been planned.
-func (p *Planner) prefetchToDecide(keys *rowKeys, rows wire.Rows, names string) {
+func (p *Planner) prefetchToDecide(keys *rowKeys, bundle *wire.AppendBundle, from, to int) {
+	p.prefetchWhole(bundle.WholeBetween(from, to))
+	rows, names := bundle.Between(from, to)
 	p.state.prefetchRows(keys, rows, names, bytesToRead)
 	p.sequences.prefetch(keys.clients.slots[:rows.Len()])
 	p.offsets.prefetch(keys.streams.slots[:rows.Len()])
@@ -130,6 +132,16 @@ func (s *State) prefetchBatches(batches []ownedBatch, bytes int) (slots []int) {
 	return streams.slots[:streams.count]
 }
 
+// prefetchNames prepares for the rows of up to PrefetchGroup streams.
+func (s *State) prefetchNames(names []string) {
+	streams := &s.scratch.streams
+	streams.count = 0
+	for _, name := range names {
+		streams.add(&s.streams, name)
+	}
+	streams.finish(&s.streams, quietRowBytes)
+}
+
 // scratch is too large to clear for each use.
 type scratch struct {
 	rows      rowKeys
@@ -137,22 +149,26 @@ type scratch struct {
 	producers prefetcher[producer]
 }
 
-// Prefetch prepares to decide up to PrefetchGroup appends that have passed their Check.
-func (p *Planner) Prefetch(requests []*wire.AppendRequest) {
-	var batches [PrefetchGroup]ownedBatch
-	for i, request := range requests {
-		batches[i] = ownedBatch{StreamBatch: request.Batches[0], owner: request.Owner}
+// prefetchWhole prepares for the first batch of each append among up to PrefetchGroup writes.
+func (p *Planner) prefetchWhole(writes []wire.Write) {
+	if len(writes) < 2 {
+		return
 	}
-	p.offsets.prefetch(p.state.prefetchBatches(batches[:len(requests)], bytesToRead))
+	batches := make([]ownedBatch, 0, PrefetchGroup)
+	for _, write := range writes {
+		if request, isAppend := write.(*wire.AppendRequest); isAppend {
+			batches = append(batches, ownedBatch{StreamBatch: request.Batches[0], owner: request.Owner})
+		}
+	}
+	p.offsets.prefetch(p.state.prefetchBatches(batches, bytesToRead))
 }
 
 // prefetchStreams prepares to plan up to PrefetchGroup batches.
 func (p *Planner) prefetchStreams(batches []wire.StreamBatch) {
-	streams := &p.state.scratch.streams
-	streams.count = 0
+	var names [PrefetchGroup]string
 	for i := range batches {
-		streams.add(&p.state.streams, batches[i].Stream)
+		names[i] = batches[i].Stream
 	}
-	streams.finish(&p.state.streams, bytesToRead)
-	p.offsets.prefetch(streams.slots[:len(batches)])
+	p.state.prefetchNames(names[:len(batches)])
+	p.offsets.prefetch(p.state.scratch.streams.slots[:len(batches)])
 }

@@ -2,71 +2,180 @@ package state
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"testing"
 	"time"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/server/heap"
 )
 
-// BenchmarkAppend is the state's share of the leader's thread: to plan an append, apply it and index it. There is a
-// snapshot after every 500,000. It also reports the heap at the end, and how long one collection of that takes.
-func BenchmarkAppend(b *testing.B) {
-	for _, shape := range []struct {
-		streams, clients int
-		kafka            bool
-	}{{500, 2000, false}, {500_000, 1000, false}, {500, 2000, true}} {
-		b.Run(fmt.Sprintf("%+v", shape), func(b *testing.B) {
-			limits := roomyLimits()
-			limits.LoosePointers = 256 << 10
-			l, random := newLeader(b, New(wire.Membership{}), limits), rand.New(rand.NewPCG(1, 1))
-			for range shape.clients {
-				l.openID("")
+// turnShape is a workload as the leader's turn sees it.
+type turnShape struct {
+	name                         string
+	streams, clients, valueBytes int
+	zipf                         float64
+	perBundle, bundlesPerFrame   int
+	warmUp                       int
+	kafka                        bool // Each append is an idempotent producer's batch.
+}
+
+// BenchmarkTurn is the state's share of the leader's turn for one append, by stage. A follower pays only for "apply".
+//
+// As in a replica, another core has written the bundles, and other work has emptied this core's caches since the last stage.
+func BenchmarkTurn(b *testing.B) {
+	heap.PreferHugePages(4 << 30)
+	for _, shape := range []turnShape{
+		{"harrowgate", 500, 2000, 1024, 0.9, 16, 8, 200_000, false},
+		{"positions", 5000, 200, 100, 0.9, 128, 8, 2_000_000, false},
+		{"shipments", 500_000, 1000, 512, 0.4, 16, 8, 3_000_000, false},
+		{"kafka", 500, 2000, 1024, 0.9, 16, 8, 2_000_000, true},
+	} {
+		var run *turnRun
+		b.Run(shape.name, func(b *testing.B) {
+			if run == nil {
+				run = newTurnRun(b, shape)
+				run.append(shape.warmUp, func() {})
 			}
-			for stream := 0; shape.kafka && stream < shape.streams; stream++ {
-				l.expect(wire.OK, &wire.TopicRequest{Name: fmt.Sprint("stream-", stream), Partitions: 1})
+			run.spent = [len(turnStages)]time.Duration{}
+			appends := run.append(b.N, emptyCaches)
+			var total time.Duration
+			for stage, spent := range run.spent {
+				b.ReportMetric(float64(spent)/float64(appends), "ns/"+turnStages[stage])
+				total += spent
 			}
-			l.commit()
-			sent := make([]uint32, shape.clients*500)
-			next := func() *wire.AppendRequest {
-				client, stream := random.IntN(shape.clients), random.IntN(shape.streams)
-				if shape.kafka {
-					sent[client*500+stream]++
-					mark := wire.Producer{ID: uint64(client + 1), Sequence: sent[client*500+stream] - 1}
-					return produceTo(fmt.Sprint("stream-", stream), "", mark, wire.Record{})
-				}
-				sent[client]++
-				return appendTo(fmt.Sprint("stream-", stream), issuedID(uint64(client+1), ""), wire.Sequence(sent[client]), wire.Record{})
-			}
-			const perFrame = 400
-			warmUpFrames := min(b.N, 7500) // The first run, with an N of 1, only calibrates.
-			var spent time.Duration
-			for frame := range warmUpFrames + b.N/perFrame {
-				var requests [perFrame]*wire.AppendRequest
-				for i := range requests {
-					requests[i] = next()
-					requests[i].Check()
-				}
-				began := time.Now()
-				if frame%1250 == 0 {
-					l.state.Freeze()
-				}
-				l.commands = l.planner.IndexBlocks(64 << 10)
-				for i, request := range requests {
-					if i%PrefetchGroup == 0 {
-						l.planner.Prefetch(requests[i:min(i+PrefetchGroup, perFrame)])
-					}
-					l.decide(request)
-				}
-				l.commit()
-				if frame >= warmUpFrames {
-					spent += time.Since(began)
-				}
-			}
-			b.ReportMetric(float64(spent)/float64(b.N), "ns/op")
-			reportHeap(b, l.state)
+			b.ReportMetric(float64(total)/float64(appends), "ns/op")
+			reportHeap(b, run.state)
 		})
+	}
+}
+
+var turnStages = [...]string{"pack", "decide", "seal", "apply"}
+
+type turnRun struct {
+	*leader
+	shape   turnShape
+	random  *rand.Rand
+	clients []string
+	sent    []wire.Sequence
+	bundles []wire.AppendBundle
+	plan    Plan
+	spent   [len(turnStages)]time.Duration
+	// recent stands for the log's cache, so that a frame's memory is not that of the one before.
+	recent [256]wire.Frame
+	frames int
+}
+
+func newTurnRun(b *testing.B, shape turnShape) *turnRun {
+	limits := roomyLimits()
+	limits.LoosePointers = 256 << 10
+	run := &turnRun{
+		leader: newLeader(b, New(wire.Membership{}), limits), shape: shape, random: rand.New(rand.NewPCG(1, 1)),
+		sent: make([]wire.Sequence, shape.clients), bundles: make([]wire.AppendBundle, shape.bundlesPerFrame),
+	}
+	for range shape.clients {
+		run.clients = append(run.clients, run.openID(""))
+	}
+	if shape.kafka {
+		run.sent = make([]wire.Sequence, shape.clients*shape.streams)
+		for stream := range shape.streams {
+			run.expect(wire.OK, &wire.TopicRequest{Name: fmt.Sprint("stream-", stream), Partitions: 1})
+		}
+	}
+	run.commit()
+	return run
+}
+
+func (r *turnRun) fillBundles() {
+	record := wire.Record{Value: make([]byte, r.shape.valueBytes)}
+	for i := range r.bundles {
+		r.bundles[i].Reset("")
+		for range r.shape.perBundle {
+			r.bundles[i].Add(r.nextAppend(record))
+		}
+	}
+}
+
+func (r *turnRun) nextAppend(record wire.Record) *wire.AppendRequest {
+	client := r.random.IntN(r.shape.clients)
+	stream := int(math.Pow(r.random.Float64(), 1/(1-r.shape.zipf)) * float64(r.shape.streams))
+	if r.shape.kafka {
+		sent := &r.sent[client*r.shape.streams+stream]
+		*sent++
+		return produceTo(fmt.Sprint("stream-", stream), "", wire.Producer{ID: uint64(client + 1), Sequence: uint32(*sent - 1)}, record)
+	}
+	r.sent[client]++
+	return appendTo(fmt.Sprint("stream-", stream), r.clients[client], r.sent[client], record)
+}
+
+// append returns how many it made, which is a whole number of frames.
+func (r *turnRun) append(atLeast int, between func()) (appends int) {
+	fill, filled := make(chan bool), make(chan bool)
+	defer close(fill)
+	go func() {
+		for range fill {
+			r.fillBundles()
+			filled <- true
+		}
+	}()
+	for ; appends < atLeast; appends += r.shape.perBundle * len(r.bundles) {
+		fill <- true
+		for !received(filled) { // To block would let that goroutine have this core.
+		}
+		between()
+		r.turn(between)
+	}
+	return appends
+}
+
+func received(signal chan bool) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *turnRun) turn(between func()) {
+	plan, began := &r.plan, time.Now()
+	lap := func(stage int) {
+		r.spent[stage] += time.Since(began)
+		began = time.Now()
+	}
+	if r.frames++; r.frames%(500_000/r.shape.perBundle/len(r.bundles)) == 0 {
+		r.state.Freeze()
+	}
+	*plan = Plan{Commands: append(plan.Commands[:0], r.planner.IndexBlocks(64<<10)...), Outcomes: plan.Outcomes[:0]}
+	lap(0)
+	for i := range r.bundles {
+		r.planner.Bundle(&r.bundles[i], 0, true, plan)
+	}
+	lap(1)
+	header := wire.FrameHeader{Term: drawnTerm, After: r.state.Mark, FirstIndex: r.state.Entries(), Entries: plan.Entries}
+	frame := wire.SealFrame(header, plan.Commands)
+	lap(2)
+	between()
+	began = time.Now()
+	r.state.Apply(frame, func(string) {})
+	for _, command := range plan.Commands {
+		r.planner.Settle(command)
+	}
+	lap(3)
+	r.recent[r.frames%len(r.recent)] = frame
+	if plan.Entries != r.shape.perBundle*len(r.bundles) {
+		panic("an append was not saved")
+	}
+}
+
+var clutter [4 << 20]byte
+
+// emptyCaches leaves only the cache that all cores share.
+func emptyCaches() {
+	for i := 0; i < len(clutter); i += 64 {
+		clutter[i]++
 	}
 }
 

@@ -94,6 +94,11 @@ func (b *AppendBundle) Between(from, to int) (rows Rows, names string) {
 	return b.rows[from*RowBytes : to*RowBytes], b.names.String()[b.starts[from].names:b.starts[to].names]
 }
 
+// WholeBetween is those of some writes that are not plain.
+func (b *AppendBundle) WholeBetween(from, to int) []Write {
+	return b.whole[b.starts[from].whole:b.starts[to].whole]
+}
+
 // Names are those of a plain append.
 func (b *AppendBundle) Names(i int) (client, stream string) {
 	return b.Row(i).Names(b.names.String()[b.starts[i].names:])

@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/wire"
@@ -56,6 +57,10 @@ func (s *scanner) signed() int64 {
 }
 
 func (s *scanner) skip(numbers int) {
+	const topBits = 0x8080808080808080
+	for ; numbers > 8 && s.at+8 <= len(s.data); s.at += 8 {
+		numbers -= bits.OnesCount64(^binary.LittleEndian.Uint64(s.data[s.at:]) & topBits)
+	}
 	for ; numbers > 0; s.at++ {
 		numbers -= int(^s.data[s.at] >> 7) // A number's last byte has its top bit clear.
 	}

@@ -104,8 +104,8 @@ func (t *Tree) Absorb(data []byte, at wire.Position) {
 // packedIn is how many loose pointers a block holds, or 0 if Pack could not have made it. To encode them again is quicker than to
 // decode the block.
 func (t *Tree) packedIn(data []byte) int {
-	var memory [4 << 10]byte
-	packed := appendPointers(memory[:0], t.children())
+	var memory [256]byte
+	packed := appendPointers(slices.Grow(memory[:0], len(data)), t.children())
 	count, _ := binary.Uvarint(data[min(len(packed), len(data)):])
 	if count > uint64(len(t.loose)) || !bytes.Equal(data, appendPointers(packed, t.loose[:count])) {
 		return 0
