@@ -19,14 +19,26 @@ type reigns struct {
 	deposedAt       time.Duration
 }
 
-func (r *reigns) note(now time.Duration, pong *wire.Pong) {
+func (c *Caller) noteLeader(pong *wire.Pong) {
+	r := &c.reigns
 	if pong.Term <= r.term {
 		return
 	}
 	if pong.Leader != r.leader {
-		r.deposed, r.deposedAt = r.leader, now
+		r.deposed, r.deposedAt = r.leader, c.now
+		c.pardon(pong.Leader)
 	}
 	r.term, r.leader = pong.Term, pong.Leader
+}
+
+// pardon forgets that a new leader was slow as a proxy. Under a slow leader every node is, and a client that went on avoiding
+// them all could come to rest on the very node that was replaced.
+func (c *Caller) pardon(leader wire.NodeID) {
+	for _, p := range c.peers {
+		if p.node == leader {
+			p.avoidUntil = min(p.avoidUntil, c.now)
+		}
+	}
 }
 
 // justDeposed reports whether a node has just stopped leading, and its link shows why. It is then no way out of a route that has

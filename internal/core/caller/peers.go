@@ -276,7 +276,7 @@ func (c *Caller) ponged(p *peer, pong *wire.Pong) {
 	p.failure, p.rejection, p.redialAfter = "", nil, 0
 	if pong.Leader != 0 {
 		c.learn(pong.Leader, pong.LeaderAddr)
-		c.reigns.note(c.now, pong)
+		c.noteLeader(pong)
 	}
 }
 

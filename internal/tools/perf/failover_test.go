@@ -40,3 +40,16 @@ faults = [{ at_s = 1, %[1]s }, { at_s = 5.03, %[1]s }]
 		})
 	}
 }
+
+// A hypervisor or one lost packet can hold a leader up for this long.
+func TestALeaderThatStallsBrieflyKeepsItsPlace(t *testing.T) {
+	t.Parallel()
+	const stall = `
+seconds = 3
+warmup_seconds = 1
+producers = [{ count = 20, rate = 1000, sizes = [[100, 1]] }]
+faults = [{ at_s = 1, do = 'pause', for_s = 0.38 }]
+`
+	result := passes(t, options(t, parse(t, stall), 0, "rack"))
+	within(t, "the share of the time for which it led", result.Replicas[result.Faults[0].Replicas[0]-1].Led, 0.98, 1.02)
+}
