@@ -106,7 +106,7 @@ the generator collected in every run: its lateness at the p99 went from 3 to 5 m
 
 ## Open
 
-[The last runs](../docs/performance.md#one-machine) were at `21a1bb2`, with writers free to move. These are not explained, and each has only a suspect.
+[The last runs](measurements-before-bundles.md#one-machine) were at `21a1bb2`, with writers free to move. These are not explained, and each has only a suspect.
 
 - **Floods of 3 s fell** from 340,000 to 370,000 a second to about 260,000, between two builds half an hour apart. The suspect is the 512 KiB that one Flush
   may now decide (`0e1f212`): the backlog moves into connections' own lines, which are not prefetched. On a busy machine, a limit 16 times as high gave

@@ -109,7 +109,7 @@ the rule "lost entry" catching them.
    A later look: the others lack entries that they know to be committed, so they must wait "however slow that source is". The pause is the
    grace period and the time to send 5 MB to three followers at once. That passed at 50 Mbit/s and took 6.4 s at 20, one trial each. It could be
    shorter: the holder could send one copy for the others to pass on, or the state first. Neither is built.
-2. **A leader that loses packets slows everyone for as long as it lasts. Fixed** since, and [measured](../docs/leadership.md#slow-leaders-and-overload-on-real-machines) only by the author of the fix. With 5% loss it kept its place, and the p99 was about 200 ms for all 7 s,
+2. **A leader that loses packets slows everyone for as long as it lasts. Fixed** since, and [measured](measurements-before-bundles.md#slow-leaders-and-overload-on-real-machines) only by the author of the fix. With 5% loss it kept its place, and the p99 was about 200 ms for all 7 s,
    from 20 to 30, in rounds 3 and 6. The other slow machines had cost Go writers up to 3.5 s in rounds 3 and 4. In rounds 6 and 7 they cost no writer over 1.8 s.
    Readers of everything were up to 2.0 s behind, most often for a moment just as a slow or cut-off node recovered. That was not explained.
 3. **Writers stayed on a slow follower for over 5 s if they had lately seen an outage. Fixed** in 131ad57. They were avoiding every other node.

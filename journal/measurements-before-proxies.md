@@ -275,12 +275,12 @@ disks take readers off the replicas. [The journal](yielding-to-the-log.md) has e
 Two single runs on the one machine, at `3c9f4ee`, drawn by `tideline bench --svg`. The first is `harrowgate.toml` for 12 s,
 at an hour when the disk's ceiling was only 190,000 entries a second. Its append p99 was 121 ms.
 
-![harrowgate.toml: rate and waits over time](../docs/plots/harrowgate.svg)
+![harrowgate.toml: rate and waits over time](plots/harrowgate.svg)
 
 The second is `failover.toml` with all 5,000 clients but 50,000 appends a second, and shorter faults closer together.
 Producers paused for 55, 170, 870, 890 and 59 ms.
 
-![failover.toml: rate and waits over time, with the faults marked](../docs/plots/failover.svg)
+![failover.toml: rate and waits over time, with the faults marked](plots/failover.svg)
 
 ## Through the Kafka door
 

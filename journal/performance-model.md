@@ -52,7 +52,7 @@ Two wrong guesses are in that table.
   agrees with the real runs, in which the networks were half idle. We did not measure the real windows. A later real run found
   that one connection carried about 105 MB/s under load, which is 320 KiB in 3 ms.
 
-The floor's model stays as a test, since the former write path cannot. [docs/sizing.md](../docs/sizing.md) has the whole
+The floor's model stays as a test, since the former write path cannot. [The measurements](measurements-before-bundles.md#how-far-the-model-was-from-real-machines) have the whole
 comparison, and one run that the profile was not fitted to.
 
 ## Slow machines for real processes

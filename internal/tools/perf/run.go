@@ -13,7 +13,7 @@
 //	faults.go                    what is done to the nodes
 //	audit.go figures.go usage.go the verdict and the report
 //
-// docs/sizing.md says how to use it, and how far it is from real machines.
+// docs/sizing.md says how to use it, and what it leaves out.
 package perf
 
 import (
