@@ -1035,7 +1035,7 @@ election in the tests of `internal/core`, with the test's name.
 
 ### The twins
 
-All 95 written plans that gained a line gained only `set strict-recovery false`, and have no memory marks, so they run as before. Their twins must lose nothing and recover once healed,
+All 95 written plans that gained a line gained only `set strict-recovery false`, and have no memory marks, so they run as before. The review missed that in three of them [a later line undid it](#settings-before-set-as-in-production). Their twins must lose nothing and recover once healed,
 but they skip the originals' other expectations, and run 2 seeds where those run 10. Raft's scripts, six tests of `replica` and the real clusters' tests have twins too.
 
 These still have none: the three plans with producers; the 11 in `internal/sim/testdata` and the three inline ones; three tests of `rescue`, in which four or three of five start on the way to something else; and
@@ -1058,6 +1058,14 @@ So a sweep of one size makes fewer bets than it did.
 | [Requests](honoured-or-refused.md#tests-that-changed); `_all` in listings; Fetch 11 in the tests of steering; what a deletion leaves | Fair: each follows a change in the changelog, and asks for an exact answer as before. |
 | Eight planted bugs | As strict: each follows a renamed call or field. |
 | **P139, narrowed by H56** | Fair. The old promise required an endless loop. An append is now spared only if it requires the very offset at which the failed one would have written, so at most one of the two could ever be saved, and no caller can have counted on both. An append behind the failed one is still stopped, even if a rival comes between. The round `pipelines` is unchanged, and held. |
+
+### From 1e0e0477 on
+
+| change | verdict |
+| --- | --- |
+| `onlyMarkTells` | Fair. It excuses only a disk that the anchor does not accuse, and only until the next start has saved its verdict. Under the default that machine has then rebooted, and counts for nothing. |
+| The checks of credit and trims at the fan-out stage | Fair, and looser by the time that an order takes to reach the stage. That is within the promise, which binds a node once it has applied a trim. A read that begins afterwards is checked by the round `topics`. |
+| The tests of the queue, the proxy and frame references, for bundles (9f9621ab) | As strict: the same bounds over new types. `TestOneFlushDecidesOnlyAPartOfABacklog` now counts what has left the queue. The test of a relay's waste gains a spoiled bundle. |
 
 ### The black-box check
 
