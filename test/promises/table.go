@@ -48,7 +48,7 @@ const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
 
 // telling are the rounds that have most often shown a loss or a wrong answer, longest first. See README.md.
 var telling = strings.Fields(`mix power-default power restored votes-default retention waits heirs blackout crash cuts disks members
-	catchup topics handover recreate twins pipelines renumbering bit-power-default mark backups restore copies scrubber doctored`)
+	catchup topics cursors handover recreate twins pipelines renumbering bit-power-default mark backups restore copies scrubber doctored`)
 
 var rounds = withTwins([]*round{
 	{name: "producers", about: "idle Kafka producers are forgotten under a quota, which takes six minutes, and then retry", play: forgottenProducers, settings: small, tables: fewIDs, waits: true},
@@ -151,5 +151,6 @@ var rounds = withTwins([]*round{
 	{name: "copies", about: "a copied config and a copied seed start no second log under one identity", play: func(c *cluster) { largeEntries(c); copiedConfig(c) }, after: copiedSeed, settings: retaining, archive: true, light: true},
 	{name: "topics", about: "appends by key, trims, retention and reads of topics by each protocol, through faults", play: (*cluster).short, after: withTopics(topicFaults), settings: "segment_mb = 1\nretain_mb = 4", archive: true},
 	{name: "scrubber", about: "an archived segment rots while one replica still has it; a quiet log reaches the archive", play: largeEntries, after: scrubbing, settings: "segment_mb = 2\nsegment_seconds = 2", archive: true, light: true},
+	{name: "cursors", about: "Go and HTTP workers copy a prefix exactly once, while they and the nodes fail", play: (*cluster).short, after: withTopics(cursors), settings: small},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true},
 })

@@ -37,7 +37,7 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`a quiet follow;configs and exit codes;voters wait for gaps;a gateway refuses reads;`+
 	`conditions that depend on a failed one;callbacks;AtEnd and Position;reasons and repeats;AvoidRelays;waiting after reboots;`+
 	`restarts with no reboot;a power cut, and all return;restored machines;copied configs and seeds;addressing topics;trims;retention by age;idempotency keys;`+
-	`the scrubber;sealing by age;replaced machines, signalled reverts;honoured or refused;the least age`, ";")
+	`the scrubber;sealing by age;replaced machines, signalled reverts;honoured or refused;the least age;processing exactly once`, ";")
 
 // unreached are the promises that no round tries. The first two are withdrawn.
 var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157")
