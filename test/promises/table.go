@@ -98,7 +98,7 @@ var rounds = withTwins([]*round{
 	{name: "groups", about: "live, static, leaving and dead members of Kafka groups, through elections", play: groups, settings: small},
 	{name: "quotas", about: "a greedy user's connections, reads, flood and lasting state", play: greed, after: lastingGreed, settings: small, tables: tightQuotas, secure: true},
 	{name: "gateways", about: "writes through four gateways while they and the replicas fail; strangers and rights there", play: gateways, settings: small, secure: true, twin: attended},
-	{name: "forged", about: "a client shows forged proofs of commits, through elections, power cuts and wipes", play: forgedProofs, settings: small},
+	{name: "forged", about: "a client shows forged proofs of commits, through elections, power cuts and wipes", play: forgedProofs, settings: small, twin: attended},
 	{name: "rescue", about: "a forced restart from two damaged survivors; a replica of the dead cluster starts again", play: (*cluster).long, after: twoSurvivors, settings: small},
 	{name: "upgrade", about: "an upgrade from 373dcb2 under load, and going back; versions from the future", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: secondRelease},
 	{name: "upgrade-old", about: "the same from a6f969f, with the writers stopped as the runbook says", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: firstRelease},
