@@ -32,6 +32,8 @@ func withTwins(rounds []*round) []*round {
 	return rounds
 }
 
+func (r *round) isLax() bool { return r.twin != 0 }
+
 // attend is the operator. P5 is owed from the moment of the command.
 func (c *cluster) attend(replicas []*node) {
 	const longestSilence = 2 * time.Second // Before a replica says that it waits.

@@ -105,7 +105,7 @@ var rounds = withTwins([]*round{
 	{name: "upgrade-last", about: "the same from ae7ce19", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: thirdRelease},
 	{name: "upgrade-fourth", about: "the same from c9658bc", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: fourthRelease},
 	{name: "upgrade-orderly", about: "an upgrade from c9658bc by SIGTERM, with security", play: orderlyUpgrade, settings: retaining, archive: true, secure: true, earlier: fourthRelease},
-	{name: "anchors", about: "the anchors' devices hang, on two replicas and on three", play: hungAnchors, settings: small, markApart: true},
+	{name: "anchors", about: "the anchors' devices hang, on two replicas and on three", play: hungAnchors, settings: small, markApart: true, twin: unattended},
 	{name: "forged-anchor", about: "the archive's copies of two and of three anchors are forged; what the files give away", play: forgedAnchors, after: secrets, settings: small, archive: true},
 	{name: "vouch", about: "three anchors are missing; the operator vouches for an intact disk, and for an old one", play: vouching, settings: small, markApart: true},
 	{name: "renewals", about: "TLS handshake messages after a login at each door, at once and a minute later", play: renewals, settings: small, secure: true, waits: true},

@@ -72,7 +72,7 @@ var specialCases = []struct{ promise, rounds, older string }{
 	{"P58", "twins", "P14 P15"},
 	{"P59", "delete-old resize unmounted", "P27"},
 	{"P60", "double", "P1 P2"},
-	{"P61", "anchors", "P5"},
+	{"P61", "anchors-default", "P5"},
 	{"P62", "forged-anchor", "P1 P2 P3 P5 P6 P18"},
 	{"P63", "upgrade-old", "P1 P2 P3 P4 P14 P16 P18 P27 P54"},
 	{"P64", "three-bits", "P1 P2 P18"},
