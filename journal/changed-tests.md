@@ -1066,6 +1066,10 @@ So a sweep of one size makes fewer bets than it did.
 | `onlyMarkTells` | Fair. It excuses only a disk that the anchor does not accuse, and only until the next start has saved its verdict. Under the default that machine has then rebooted, and counts for nothing. |
 | The checks of credit and trims at the fan-out stage | Fair, and looser by the time that an order takes to reach the stage. That is within the promise, which binds a node once it has applied a trim. A read that begins afterwards is checked by the round `topics`. |
 | The tests of the queue, the proxy and frame references, for bundles (9f9621ab) | As strict: the same bounds over new types. `TestOneFlushDecidesOnlyAPartOfABacklog` now counts what has left the queue. The test of a relay's waste gains a spoiled bundle. |
+| One write commits (4951b2df): the store's, the anchor's and the two restaged tests | Fair. The crash test now also runs with flushes in any order, and the test of a hung seal asks for more than the expected failure did. |
+| Its checks in the simulator | **Looser, because the system is.** By default they owe a verdict only for sealed frames. A disk that lost unsealed ones is also put among the rolled-back, so the simulated operator never resumes with it. A real one cannot know that. The round `unsealed-resume` shows the loss that this hides (N62). |
+| Early admission | Fair: with an archive the check now looks for each unarchived frame on the disk. The dropped part is as durable as the archive, as before. |
+| `TestRelaysFollowAnElectionAtOnce...`, `TestALargeFrameIsNotCopiedIntoTheSpool` | Stricter. |
 
 ### The black-box check
 
@@ -1076,6 +1080,8 @@ The review changed these itself.
 | `recreate` | It read deleted records back at the end, which now fails as gone. Its purges stay in the main record. Its deletions come after that, under the load of `topics`, and each life of the topic is read back before it ends. |
 | `renumbering` | Another protocol must now see only the record that came after the deletion (P150), where it had to see all four (P125). |
 | `displaced` | It expected the replaced machine to be admitted again in the end. That must now exit with 3, and come back once its anchor is deleted (P155). |
+| `forged` | It cuts the power and starts only three, and had no twin, so it waited (seed 1105). It now has `strict_recovery = false`, and a twin with an operator. |
+| `anchors` | It held one program to both P61 and P67. Now the lax round keeps P67 for as long, and its twin must keep P61 with no narrowing. |
 | `copies` | Its first run wanted exit code 1 from `found` without the seed. The refusal has 2, as bad usage. |
 
 ## The simulator's check of admission (early admission)

@@ -277,3 +277,46 @@ func (c *cluster) mustSave(who string) {
 		panic(unstaged(who + " saved nothing: " + out))
 	}
 }
+
+// unsealed has three replicas save one last append. Two of them have not sealed it, since their anchors' devices hang. After a power cut
+// it is damaged on both, where nothing can tell that from a torn write. They start beside the two that never had it.
+func unsealed(c *cluster) {
+	defer c.span("void", 0, "")()
+	n := c.ranked()
+	holder := c.random.IntN(3)
+	victims, back := without(n[:3], n[holder]), without(n, n[holder])
+	c.kill(n[3], n[4], c.relay())
+	c.clients.hushed.Store(true)
+	c.sleep(1.5, 1.5)
+	c.fault("hung anchor", victims...)
+	for _, victim := range victims {
+		victim.system.say("hold", 1)
+	}
+	c.saveAt(n[0]) // Its seal is the one that hangs.
+	time.Sleep(100 * time.Millisecond)
+	last := c.newAppend("last-write", 100, "s1")
+	if c.web().append(n[0], last, 500*time.Millisecond).Outcome != Saved {
+		panic(unstaged("three replicas did not save the last write"))
+	}
+	c.powerOff(n[:3]...)
+	_, value, _ := last.entry(0)
+	for _, victim := range victims {
+		c.flip(victim, value)
+	}
+	unveil := c.noWitnesses(back...)
+	c.powerless("P19", func() {
+		c.clients.hushed.Store(false)
+		c.start(back...)
+		c.long()
+	})
+	if c.Fork != "" {
+		// The word is true. It is given from the relay's machine, since the clients' own cannot reach them.
+		c.fault("resume")
+		sh("ip netns exec n%d %s resume --addr %s --no-machine-was-restored", c.relay().slot, c.program, back[0].native())
+		c.sleep(2, 2)
+	}
+	unveil()
+	c.start(c.everyone()...)
+	n[holder].mayExit.Store(c.Fork != "")
+	c.long()
+}

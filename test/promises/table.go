@@ -48,7 +48,7 @@ const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
 
 // telling are the rounds that have most often shown a loss or a wrong answer, longest first. See README.md.
 var telling = strings.Fields(`mix power-default power restored votes-default retention waits heirs blackout crash cuts disks members
-	catchup topics cursors handover recreate twins pipelines renumbering bit-power-default mark backups restore copies scrubber doctored`)
+	catchup topics cursors handover recreate twins pipelines renumbering bit-power-default unsealed mark backups restore copies scrubber doctored`)
 
 var rounds = withTwins([]*round{
 	{name: "producers", about: "idle Kafka producers are forgotten under a quota, which takes six minutes, and then retry", play: forgottenProducers, settings: small, tables: fewIDs, waits: true},
@@ -152,5 +152,7 @@ var rounds = withTwins([]*round{
 	{name: "topics", about: "appends by key, trims, retention and reads of topics by each protocol, through faults", play: (*cluster).short, after: withTopics(topicFaults), settings: "segment_mb = 1\nretain_mb = 4", archive: true},
 	{name: "scrubber", about: "an archived segment rots while one replica still has it; a quiet log reaches the archive", play: largeEntries, after: scrubbing, settings: "segment_mb = 2\nsegment_seconds = 2", archive: true, light: true},
 	{name: "cursors", about: "Go and HTTP workers copy a prefix exactly once, while they and the nodes fail", play: (*cluster).short, after: withTopics(cursors), settings: small},
+	{name: "unsealed", about: "the last write is damaged on two of its three disks, after a power cut and before their seal", play: unsealed, settings: small, markApart: true, light: true},
+	{name: "unsealed-resume", about: "the same, and the operator resumes without the third", play: unsealed, settings: small, markApart: true, light: true, fork: "unsealed"},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true},
 })
