@@ -73,7 +73,7 @@ func For(roundTrip time.Duration) Timers {
 		ElectionTimeout: 300*millisecond + 2*r, // TCP may need two round trips to repair a loss.
 
 		Patience:      600*millisecond + r,
-		Silence:       min(510*millisecond+2*r, 600*millisecond+r), // A stall of 450 ms, after a late heartbeat, is forgiven.
+		Silence:       min(530*millisecond+2*r, 600*millisecond+r), // A stall of 450 ms, after a late heartbeat, is forgiven.
 		SlowPatience:  1000 * millisecond,
 		QuorumTimeout: 1000*millisecond + 2*r,
 
