@@ -1100,3 +1100,18 @@ frame that is not archived, unless the plan has damaged a block there. A disk al
 | `TestAHungAnchorHoldsUpNoFlushForASecond`, an expected failure, is now the store's `TestAHungSealHoldsUpNoFrameForASecondAndThenAll` | It is fixed. The new one also demands the stop and the alarm. |
 | The power-loss tracer counts a write with `RWF_DSYNC`, for its own bytes only | It knew only `fsync` and `fdatasync`. |
 | `TestASegmentThatWasNotPutBackIsNotDropped` starts with 5 entries, not 8, and `TestASurvivorIsComparedWithTheArchive` archives 3 segments, not 2 | Each stages its premise by counting rounds, and in lockstep a seal is now a round of its own. The first's survivor had gained a checkpoint, so no seed was withheld. The second's seed still had the digest, so it refused the fork earlier and by another error. The faults and the expectations are the same. |
+
+## Bundles, and shedding the heaviest
+
+[The queue now holds stretches of bundles](bundles.md), and [sheds in place of refusing arrivals](heaviest-first.md).
+
+| test | change |
+| --- | --- |
+| `TestAConnectionThatIsAlwaysRefusedGetsRoomInTheEnd` | It tested the reserve for the starved, which is deleted. `TestAFullQueueShedsTheNewestOfItsHeaviestConnection` asks that a light connection and another user are never refused. |
+| `TestAConnectionThatBacksOffIsNotStarvedByTheStarved` | It allowed 5 s of refusals. `TestAWriterThatBacksOffIsNotStarvedByEagerOnes` has the same loads, allows none, and needs the write served within 5 s. |
+| `TestAUserWithManyConnectionsGetsOneUsersShare` | It asks that `shed` spares the second user, where it asked `hasRoom`. |
+| `TestARelayCannotPinALargeBundleWithOneSmallWrite` | An invalid append now makes a relay's whole bundle unreadable, and the test asks for that. It also has an append that is refused for its rights. |
+| `TestOneFlushDecidesOnlyAPartOfABacklog` | It counts what has left the queue. It looked at the requests' batches, which are now copied. |
+| `TestABatchThatTheLeaderCorrectsIsNotTakenFromACopy`, `TestAnUnnumberedAppendOutlastsASlowCommit` | Their appends pass `Check` first, as a bundle's must. |
+| The stand-ins for a replica in the doors' tests | They answer bundles too. |
+| The planted bug `busy-after-queueing` | It puts back a write that was shed. |

@@ -94,3 +94,6 @@ a forwarded append still cost the turn 5.1 µs, waited behind a follower's reade
 
 Lateness now counts only in a period when, for three quarters of the time, no Flush left writes behind that the window had room for. A full link closes the window, and a full turn does not.
 The alternative was the host's own measure of how busy the turn is. The pure core cannot see that, so the simulator would have run another rule than production.
+
+That was not enough. In neighbours.toml the disks were the limit, the window closed, and the leader kept only 17% of the appends. An acknowledgement now also says how far the log has *arrived*.
+A write counts as late only while frames take 5 ms more than a round trip to reach any follower. Slow disks delay the acknowledgement, but not that.

@@ -261,7 +261,7 @@ func (f *follower) emit() {
 	}
 	if f.leader != 0 && f.storage.StateSaved() && (match > f.acked || f.ackOwed) {
 		f.acked, f.ackOwed = match, false
-		f.Send(f.leader, &wire.Ack{Match: match, Digest: f.log.digestEnding(match)})
+		f.Send(f.leader, &wire.Ack{Match: match, Digest: f.log.digestEnding(match), Arrived: f.matched})
 	}
 	if f.storage.StateSaved() {
 		f.noteAcknowledged(f.acked) // It may have been admitted since.

@@ -9,6 +9,8 @@ import (
 type Answer struct {
 	Bundle   *wire.UserBundle
 	From, To int
+	// AtLeader says that this node leads. The door then counts its own time in Result.LeaderTime, since no other route avoids that.
+	AtLeader bool
 
 	Result wire.Result     // What they have in common.
 	places []state.Outcome // One for each, or nil if the result says all.
@@ -84,6 +86,7 @@ func (r *Replica) sendResults(to stretch, result wire.Result, places []state.Out
 	answer := &Answer{Bundle: to.bundle, From: to.from, To: to.to, Result: result, places: places}
 	switch {
 	case to.bundle.Door != nil:
+		answer.AtLeader = r.writes.planner != nil
 		previous := uint64(0)
 		for _, sender := range to.bundle.Senders[to.from:to.to] {
 			if sender.Connection != previous {
@@ -98,8 +101,9 @@ func (r *Replica) sendResults(to stretch, result wire.Result, places []state.Out
 			r.send(answer.Reply(i, reply), reply)
 		}
 	default:
-		for i := to.from; i < to.to; i++ {
-			answer.Reply(i, r.newResultVia(to.via))
+		results := r.newResultsVia(to.via, to.len())
+		for i := range results {
+			answer.Reply(to.from+i, &results[i])
 		}
 	}
 }

@@ -111,7 +111,7 @@ type Limits struct {
 	DirectRate        int // Bytes a second that a leader never sends to proxies, or 0 to send them all. See proxy.Offload.
 	BundleCacheBytes  int // Copies of bundles that are kept for the frames that will refer to them.
 	CacheBytes        int // Log kept in memory, or up to upkeep.CacheStretch times this. A follower further behind joins by snapshot.
-	QueueBytes        int // Requests waiting for the leader. Beyond this they are refused as busy.
+	QueueBytes        int // Requests waiting for the leader. Beyond this the heaviest senders' are refused as busy.
 	SliceBytes        int // Log that is applied at a stretch while writes may be waiting.
 	WideBatches       int // An append with more batches is decided and applied in slices of this many.
 	CheckpointBytes   int // Log between checkpoints, which bounds the work of a restart.

@@ -188,7 +188,7 @@ func (r *Replica) receiveForward(envelope *wire.Envelope, forward *wire.Forward)
 	for _, part := range opened.Parts {
 		all := r.arrive(part, from)
 		if part.IsPlain() && part.Refusals == nil && !wasteful && !r.recallsAppends() {
-			r.admit(all)
+			r.writes.queue.push(all)
 			continue
 		}
 		for w := range all.singly {
@@ -198,7 +198,7 @@ func (r *Replica) receiveForward(envelope *wire.Envelope, forward *wire.Forward)
 			case wasteful:
 				r.answer(w, wire.Result{Code: wire.Busy, Detail: "the write was bundled with others that were refused"})
 			case !r.refuseOversized(w) && !r.recallForRelay(w):
-				r.admit(w)
+				r.writes.queue.push(w)
 			}
 		}
 	}
@@ -223,15 +223,15 @@ type results struct {
 	byProxy map[proxy.Run]*wire.Forwarded
 }
 
-// newResultVia adds a result for the caller to fill in.
-func (r *Replica) newResultVia(to proxy.Run) *wire.Result {
+// newResultsVia adds results for the caller to fill in.
+func (r *Replica) newResultsVia(to proxy.Run, count int) []wire.Result {
 	message := r.results.byProxy[to]
-	if message == nil || len(message.Results) == wire.MaxBundledWrites {
+	if message == nil || len(message.Results)+count > wire.MaxBundledWrites {
 		message = new(wire.Forwarded)
 		r.results.byProxy[to] = message
 		r.node.SendTo(to.Node, to.Boot, message) // It stays in Raft's outbox until the end of this Flush.
 	}
-	message.Results = append(message.Results, wire.Result{})
+	message.Results = append(message.Results, make([]wire.Result, count)...)
 	message.Proof = r.node.CommitProof()
-	return &message.Results[len(message.Results)-1]
+	return message.Results[len(message.Results)-count:]
 }

@@ -18,77 +18,15 @@ type queue struct {
 	count       int
 	bytes       int
 	frontBytes  int // In all users' front lines.
-	turnedAway  map[origin]refusals
 }
 
 func newQueue(turnBytes int) queue {
-	return queue{
-		turnBytes: turnBytes, sparseBytes: sparseTurns * turnBytes,
-		users: make(map[string]*userQueue), turnedAway: make(map[origin]refusals),
-	}
+	return queue{turnBytes: turnBytes, sparseBytes: sparseTurns * turnBytes, users: make(map[string]*userQueue)}
 }
 
 func (q *queue) empty() bool { return q.count == 0 }
 
-// hasRoom reports whether a write may join. Beyond the limit there is still some room for connections that have nothing
-// waiting, and more for users who have little.
-func (q *queue) hasRoom(w stretch, limit int) bool {
-	if q.bytes < limit {
-		return true
-	}
-	u := q.users[w.user()]
-	if u == nil || u.bytes < limit/16 {
-		return q.bytes < limit+limit/2
-	}
-	return u.lines[w.origin()] == nil && q.bytes < limit+limit/4
-}
-
-// refusals is an unbroken run of one connection's writes that found no room.
-type refusals struct{ first, last time.Duration }
-
-const (
-	// starvedAfter is how long a connection is refused before it may use the room that is kept for the starved.
-	starvedAfter = time.Second
-	// longestBackoff is the longest pause between two refusals of one run.
-	longestBackoff = 6 * time.Second
-	// maxTurnedAway bounds the memory that refused connections take.
-	maxTurnedAway = 4096
-)
-
-// admits is hasRoom, with a last reserve for a connection that has long had every write refused. Clients that retry at once
-// take each place as it comes free, so one that backs off might never find any. The reserve ends short of the room for users
-// who have little, so that many connections cannot take that.
-func (q *queue) admits(w stretch, limit int) bool {
-	if q.hasRoom(w, limit) {
-		return true
-	}
-	run, known := q.turnedAway[w.origin()]
-	if !known || w.arrivedAt-run.last > longestBackoff {
-		run.first = w.arrivedAt
-	}
-	run.last = w.arrivedAt
-	if !known && len(q.turnedAway) == maxTurnedAway {
-		clear(q.turnedAway) // Those that are still trying begin their wait again.
-	}
-	q.turnedAway[w.origin()] = run
-	u := q.users[w.user()]
-	hasBacklog := u != nil && u.lines[w.origin()] != nil
-	waited := run.last - run.first
-	if waited < starvedAfter || hasBacklog {
-		return false
-	}
-	// Eager clients can be starved too, and would fill the reserve. So it opens with the wait, and whoever has waited longest finds room.
-	reserve := limit / 8
-	stillClosed := reserve / 2 * int(starvedAfter.Milliseconds()) / int(waited.Milliseconds())
-	return q.bytes < limit+limit/4+reserve-stillClosed
-}
-
 func (q *queue) push(s stretch) {
-	if len(q.turnedAway) > 0 {
-		for w := range s.singly {
-			delete(q.turnedAway, w.origin())
-		}
-	}
 	u := q.users[s.user()]
 	if u == nil {
 		u = q.addUser(s.user())

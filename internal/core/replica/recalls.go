@@ -92,7 +92,7 @@ func (r *Replica) answerRecalls() {
 			result.LeaderTime, result.UseProxy = r.now-first.arrivedAt, r.wantsProxies()
 			r.sendResults(first.stretch, result, nil) // Not by deliver, since it does not show that writes are being saved.
 		} else {
-			r.admit(first.stretch)
+			r.writes.queue.push(first.stretch)
 		}
 	}
 }

@@ -169,6 +169,9 @@ func (r *Replica) fromPeer(envelope *wire.Envelope) {
 // toRaft lets Raft see every envelope first, since it knows which are meant for this run.
 func (r *Replica) toRaft(envelope *wire.Envelope) {
 	r.node.Conditions.HasGap, r.node.Conditions.LacksUnarchived = r.upkeep.HasGap(), r.upkeep.LacksUnarchived()
+	if ack, isAck := envelope.Body.(*wire.Ack); isAck {
+		r.writes.arrived = max(r.writes.arrived, ack.Arrived)
+	}
 	if !r.node.Receive(envelope) {
 		return
 	}

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"sort"
+	"time"
+
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/state"
@@ -326,6 +329,7 @@ func (r *Replica) finishRounds() {
 		w.window.Release(done.flight)
 		if done.ticket == 0 { // A round without a frame does not wait for the disks, so it says little of the path.
 			w.window.Measure(r.now, done.flight)
+			w.offload.SetTransit(w.transit(r.now))
 		}
 		w.dropRepeatsOf(done)
 		// A commit waits for one sync and then for its own, and they vary. Any longer wait is for a link or a processor.
@@ -348,6 +352,15 @@ func (r *Replica) finishRounds() {
 		w.answered = append(w.answered, done)
 		r.settleRounds()
 	}
+}
+
+// transit is how long the oldest frame that no follower has yet has been on its way. It is only true just after an acknowledgement.
+func (w *writes) transit(now time.Duration) time.Duration {
+	at := sort.Search(len(w.rounds), func(i int) bool { return w.rounds[i].mark.End > w.arrived })
+	if at == len(w.rounds) {
+		return 0
+	}
+	return now - w.rounds[at].flight.SentAt
 }
 
 // settleRounds has the planner forget what the state now knows.

@@ -17,11 +17,10 @@ type userQueue struct {
 	credit      int // Bytes that the user may be served before its turn ends.
 	bytes       int
 
-	front      line
-	frontBytes int
-	lines      map[origin]*line // Those with writes waiting.
-	turns      []*line          // The same, with the one being served first.
-	spare      []*line
+	front line
+	lines map[origin]*line // Those with writes waiting.
+	turns []*line          // The same, with the one being served first.
+	spare []*line
 }
 
 type line struct {
@@ -31,6 +30,7 @@ type line struct {
 	head   int // Stretches before this have left.
 	// How many writes have ever joined it and left it.
 	joined, served int
+	bytes          int
 	credit         int // Bytes that it may be served before its turn ends.
 	// afterFront is how many writes the front line must have served before this line is.
 	afterFront int
@@ -59,26 +59,24 @@ func (u *userQueue) empty() bool { return u.front.empty() && len(u.turns) == 0 }
 // push returns how many bytes have joined the front line.
 func (u *userQueue) push(s stretch) (inFront int) {
 	u.bytes += s.size
-	frontBytes, frontLimit := u.frontBytes, frontTurns*u.turnBytes
+	frontBytes, frontLimit := u.front.bytes, frontTurns*u.turnBytes
 	if len(u.turns) == 0 {
 		u.front.credit = stretchTurns * u.turnBytes
-		if s.bundle.Heaviest <= u.sparseBytes && u.frontBytes+s.size <= frontLimit {
-			u.frontBytes += s.size
+		if s.bundle.Heaviest <= u.sparseBytes && u.front.bytes+s.size <= frontLimit {
 			u.front.push(s)
 			return s.size
 		}
 	}
 	for w := range s.singly {
 		l := u.lines[w.origin()]
-		if sparse := l == nil && w.size <= u.sparseBytes; sparse && u.frontBytes+w.size <= frontLimit {
+		if sparse := l == nil && w.size <= u.sparseBytes; sparse && u.front.bytes+w.size <= frontLimit {
 			l = &u.front
-			u.frontBytes += w.size
 		} else if l == nil {
 			l = u.openLine(w.origin())
 		}
 		l.push(w)
 	}
-	return u.frontBytes - frontBytes
+	return u.front.bytes - frontBytes
 }
 
 func (u *userQueue) openLine(from origin) *line {
@@ -101,7 +99,7 @@ func (u *userQueue) openLine(from origin) *line {
 // connection keeps its first write there, and the rest go to the head of its own line. It returns the bytes that were moved.
 func (u *userQueue) thinFront() (moved int) {
 	waiting := u.front.waiting()
-	u.front.writes, u.front.head, u.front.joined = nil, 0, u.front.served
+	u.front.writes, u.front.head, u.front.joined, u.front.bytes = nil, 0, u.front.served, 0
 	places := make(map[origin]int) // Of each connection's first write, counted from 1.
 	backlogs := make(map[origin][]stretch)
 	for _, s := range waiting {
@@ -116,10 +114,10 @@ func (u *userQueue) thinFront() (moved int) {
 				u.openLine(from)
 			}
 			backlogs[from] = append(backlogs[from], w)
+			u.lines[from].bytes += w.size
 			moved += w.size
 		}
 	}
-	u.frontBytes -= moved
 	for _, l := range u.turns {
 		if backlog := backlogs[l.origin]; backlog != nil {
 			l.writes, l.head = append(backlog, l.waiting()...), 0
@@ -166,13 +164,15 @@ func (u *userQueue) serve(l *line, count int) stretch {
 // leave takes the first writes out of a line.
 func (u *userQueue) leave(l *line, count int) stretch {
 	w := l.pop(count)
+	u.noteLeft(l, w)
+	return w
+}
+
+func (u *userQueue) noteLeft(l *line, w stretch) {
 	u.bytes -= w.size
-	if l == &u.front {
-		u.frontBytes -= w.size
-	} else if l.empty() {
+	if l != &u.front && l.empty() {
 		delete(u.lines, l.origin)
 	}
-	return w
 }
 
 func (u *userQueue) expire(arrivedBy time.Duration, expired func(w stretch, wasInFront bool)) {
@@ -196,6 +196,7 @@ func (l *line) waiting() []stretch { return l.writes[l.head:] }
 
 func (l *line) push(w stretch) {
 	l.joined += w.len()
+	l.bytes += w.size
 	if last := len(l.writes) - 1; last >= l.head && l.writes[last].bundle == w.bundle && l.writes[last].to == w.from {
 		l.writes[last].to = w.to
 		l.writes[last].size += w.size
@@ -217,5 +218,6 @@ func (l *line) pop(count int) stretch {
 		l.head++
 	}
 	l.served += count
+	l.bytes -= w.size
 	return w
 }

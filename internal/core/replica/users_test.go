@@ -28,15 +28,16 @@ func TestAUserWithManyConnectionsGetsOneUsersShare(t *testing.T) {
 	// Alice waits for as many turns as she takes herself.
 	const mostTurnsAhead = 11
 	q := newQueue(turnBytes)
-	for connection := Connection(1); q.hasRoom(queuedBy("mallory", connection, 100, 0), limit); connection++ {
+	for connection := Connection(1); q.bytes < limit; connection++ {
 		q.push(queuedBy("mallory", connection, 100, 0))
 	}
 	for place := range 2 {
-		w := queuedBy("alice", 0, 5*turnBytes, place)
-		if !q.hasRoom(w, limit) {
-			t.Fatal("mallory's flood has shut alice out")
-		}
-		q.push(w)
+		q.push(queuedBy("alice", 0, 5*turnBytes, place))
+		q.shed(limit, func(w stretch) {
+			if w.user() == "alice" {
+				t.Fatal("mallory's flood has shut alice out")
+			}
+		})
 	}
 	flooded, served := 0, 0
 	for !q.empty() {

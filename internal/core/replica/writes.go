@@ -27,6 +27,7 @@ type writes struct {
 	placing   *placing      // Nil unless a wide append is being decided.
 	wideEnd   wire.Position // Where the latest wide append's frame ends.
 	rounds    []*round
+	arrived   wire.Position // How far some follower has the log of this term, on disk or not.
 	answered  []*round      // Committed, but not yet applied.
 	repeats   []repeat      // In the order of their rounds.
 	repeatsAt wire.Position // The commit at which they were last looked up.
@@ -36,6 +37,7 @@ type writes struct {
 	ledUntil  time.Duration // When its last term of leading ended.
 
 	expireAt  time.Duration
+	thinAt    time.Duration
 	choresAt  time.Duration
 	ageAt     time.Duration
 	readsSeen raft.ReadTicket
@@ -57,7 +59,7 @@ const maxWriteBytes = wire.MaxEncodedAppendBytes + 1<<20
 func (r *Replica) fromDoor(bundle *wire.UserBundle) {
 	all := r.arrive(bundle, proxy.Run{})
 	if bundle.IsPlain() && r.rejectedSessions == 0 && !r.recallsAppends() {
-		r.admit(all)
+		r.writes.queue.push(all)
 		return
 	}
 	for w := range all.singly {
@@ -76,7 +78,7 @@ func (r *Replica) takeWrite(s *session, w stretch) {
 		}
 	}
 	if !r.refuseOversized(w) && !r.recallForClient(s, w) {
-		r.admit(w)
+		r.writes.queue.push(w)
 	}
 }
 
@@ -85,21 +87,6 @@ func (r *Replica) refuseOversized(w stretch) bool {
 		r.answer(w, wire.Result{Code: wire.TooLarge, Detail: "the request is larger than any that can be saved"})
 	}
 	return w.size > maxWriteBytes
-}
-
-func (r *Replica) admit(s stretch) {
-	waiting := &r.writes.queue
-	if waiting.bytes+s.size < r.config.Limits.QueueBytes {
-		waiting.push(s)
-		return
-	}
-	for w := range s.singly {
-		if !waiting.admits(w, r.config.Limits.QueueBytes) {
-			r.answer(w, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
-			continue
-		}
-		waiting.push(w)
-	}
 }
 
 // answerRetry spares a Kafka producer's retry the queue, if its batch is committed. Such a producer hangs up after a fixed
@@ -138,6 +125,7 @@ func (r *Replica) advanceWrites() {
 	if w.planner == nil && r.node.Accepting() {
 		r.applyAll()
 		limits := r.config.Limits
+		w.arrived = r.node.Log().Commit().End
 		w.window = flow.NewWindow(limits.UsualFlightBytes, limits.UncommittedBytes)
 		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
 			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,
@@ -149,10 +137,24 @@ func (r *Replica) advanceWrites() {
 	r.advanceProxy()
 	r.sealRounds()
 	r.refuseStuckWrites()
+	r.holdBackHeaviest()
 }
 
 // longestFrontWait is how long small writes are served in the order that they came, before connections take turns instead.
-const longestFrontWait = 100 * time.Millisecond
+const longestFrontWait = 20 * time.Millisecond
+
+// holdBackHeaviest is all that a node does about overload. Once its queue has stood for a while, connections with a backlog take
+// turns behind those without. Once it is full, the largest backlogs are refused.
+func (r *Replica) holdBackHeaviest() {
+	w := &r.writes
+	if !w.queue.empty() && r.now >= w.thinAt {
+		w.thinAt = r.now + longestFrontWait/2
+		w.queue.thin(r.now - longestFrontWait)
+	}
+	w.queue.shed(r.config.Limits.QueueBytes, func(excess stretch) {
+		r.answer(excess, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
+	})
+}
 
 // refuseStuckWrites answers the writes that have waited too long in the queue. Looking at them all takes a while, so it is
 // done twice in each heartbeat.
@@ -162,7 +164,6 @@ func (r *Replica) refuseStuckWrites() {
 		return
 	}
 	w.expireAt = r.now + r.config.Timing.Heartbeat/2
-	w.queue.thin(r.now - longestFrontWait)
 	longestWait, refusal := r.queueLimit()
 	if longestWait == never {
 		return

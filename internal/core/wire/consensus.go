@@ -166,6 +166,8 @@ type Replicate struct {
 type Ack struct {
 	Match  Position
 	Digest Digest128 // Of the frame that ends there, or 0 if that is not known.
+	// Arrived is how far it has the log, on disk or not. It promises nothing, and only tells slow links from slow disks.
+	Arrived Position
 }
 
 // Reject says that the follower's log does not pass through a Replicate's After.
@@ -327,6 +329,7 @@ func (r *Reject) Fields(c *Codec) {
 func (a *Ack) Fields(c *Codec) {
 	Uint(c, &a.Match)
 	a.Digest.Fields(c)
+	Uint(c, &a.Arrived)
 }
 
 func (h *Heartbeat) Fields(c *Codec) {

@@ -54,10 +54,11 @@ func (g *gatherer) add(s *Session, request *wire.AppendRequest, cost int) {
 	b := g.open[at]
 	b.sessions = append(b.sessions, s)
 	b.cost += cost
-	b.work += workOf(request)
 	s.unanswered += cost
 	s.gathered = b
-	if kept := b.Add(uint64(s.connection), request); !kept {
+	if kept := b.Add(uint64(s.connection), request); kept {
+		b.work += workOf(request)
+	} else {
 		socket.Recycle(request)
 	}
 	if b.Len() == fullBundleAppends || b.cost >= fullBundleBytes {
@@ -85,7 +86,10 @@ func (g *gatherer) handOver(at int) {
 	g.open = slices.Delete(g.open, at, at+1)
 	b.holds.Store(int64(b.Len()) + 1)
 	b.account.addUnanswered(b.cost)
-	b.account.lane.Put(queue.Weighed[replica.Event]{Item: replica.FromDoor{Bundle: &b.UserBundle}, Work: b.work})
+	// Plain appends cost next to nothing to queue. So a backlog of them waits in the replica's queue, where connections take turns.
+	const plainAppendsPerWork = 16
+	work := 1 + b.work + b.Len()/plainAppendsPerWork
+	b.account.lane.Put(queue.Weighed[replica.Event]{Item: replica.FromDoor{Bundle: &b.UserBundle}, Work: work})
 }
 
 // Gather is Submit on a poller's thread. The appends join those of its other connections, and go at the end of the round. Before
@@ -125,6 +129,9 @@ func (b *bundle) reply(answer *replica.Answer) {
 			if result := &results[at-answer.From]; !s.ended {
 				answer.Reply(at, result)
 				request := s.pending.settle(result.ID)
+				if answer.AtLeader {
+					result.LeaderTime = max(result.LeaderTime, now-request.since)
+				}
 				s.unanswered -= request.size
 				freed += request.size
 				tally.count(request, result.Code, now)

@@ -12,6 +12,8 @@ const (
 	backedUpPeriods = 2
 	// queueMargin is added to twice the time that a write takes with no queue. A write that takes longer is late.
 	queueMargin = 20 * time.Millisecond
+	// transitMargin is how much longer than a round trip frames take to reach any follower, if the links are to blame.
+	transitMargin = 5 * time.Millisecond
 
 	// The leader takes its clients back once the load has been within its reach for a while. That wait grows each time,
 	// since a load that is only just within reach backs it up again.
@@ -26,7 +28,7 @@ const (
 // proxies until the load is no more than a leader has been seen to carry. Only speed depends on this.
 //
 // Proxies spare only the links. A forwarded write costs the leader's turn as much as a direct one, and every other node more.
-// So writes that are late because the turn is full move nobody (journal/leader-or-proxy.md).
+// So writes that are late because the turn or the disks are full move nobody (journal/leader-or-proxy.md).
 //
 // The leader says which in every result. The other nodes keep track of that, so a new leader carries on as the old one did.
 type Offload struct {
@@ -38,6 +40,7 @@ type Offload struct {
 	directPeak int // The highest rate that the log has had while clients wrote to the leader.
 
 	leastRoundTrip time.Duration
+	transit        time.Duration // See SetTransit.
 	latePeriods    int           // In a row.
 	overloadedAt   time.Duration // When the load was last beyond the leader's reach.
 	resumeWait     time.Duration
@@ -92,8 +95,11 @@ func (o *Offload) isLate(took, roundTrip, sync time.Duration) bool {
 	if o.leastRoundTrip == 0 || roundTrip < o.leastRoundTrip {
 		o.leastRoundTrip = roundTrip
 	}
-	return took > 2*(o.leastRoundTrip+sync)+queueMargin
+	return took > 2*(o.leastRoundTrip+sync)+queueMargin && o.transit > o.leastRoundTrip+transitMargin
 }
+
+// SetTransit says how long frames are taking to reach the nearest follower, and to be reported there.
+func (o *Offload) SetTransit(transit time.Duration) { o.transit = transit }
 
 // TurnIsFull says that this Flush leaves writes undecided for want of time alone.
 func (o *Offload) TurnIsFull(now time.Duration) { o.turnFullAt = now }

@@ -12,10 +12,10 @@ const megabyte, segmentBytes = 1 << 20, 64 << 20
 // offloadRun drives one node's Offload, in steps of 50 ms.
 type offloadRun struct {
 	Offload
-	now        time.Duration
-	logEnd     uint64
-	leads      bool
-	turnIsFull bool
+	now                      time.Duration
+	logEnd                   uint64
+	leads                    bool
+	turnIsFull, disksAreFull bool
 }
 
 func newOffloadRun() *offloadRun {
@@ -29,6 +29,9 @@ func (r *offloadRun) load(span time.Duration, rate int, took time.Duration) {
 	for end := r.now + span; r.now < end; {
 		r.now += step
 		r.logEnd += uint64(bytes)
+		if r.SetTransit(took); r.disksAreFull {
+			r.SetTransit(time.Millisecond)
+		}
 		if r.leads && !r.On() {
 			r.Saved(bytes, took, time.Millisecond, time.Millisecond)
 		} else if r.leads {
@@ -114,12 +117,15 @@ func TestALeaderThatIsStillBackedUpDoesNotTakeItsClientsBack(t *testing.T) {
 	r.expect(t, false, "they are timely again")
 }
 
-func TestALeaderWhoseTurnIsFullKeepsItsClients(t *testing.T) {
+func TestALeaderWhoseTurnOrDisksAreFullKeepsItsClients(t *testing.T) {
 	r := newOffloadRun()
 	r.turnIsFull = true
 	r.load(10*time.Second, 100, late)
 	r.expect(t, false, "proxies cannot help")
-	r.turnIsFull = false
+	r.turnIsFull, r.disksAreFull = false, true
+	r.load(10*time.Second, 100, late)
+	r.expect(t, false, "nor can they help the disks")
+	r.disksAreFull = false
 	r.load(time.Second, 100, late)
 	r.expect(t, true, "the writes now wait for the links")
 }

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A queue takes every write, and when it is over its limit it sheds the newest of whoever has most, as fq_codel does. To refuse
+// arrivals instead would give each free place to the client that retries most eagerly (journal/heaviest-first.md).
+
+// shed brings the queue within a limit, apart from the newest write of its heaviest connection, so that a write of any size can pass.
+// It goes a little further, since to find the heaviest takes a look at every connection.
+func (q *queue) shed(limit int, refuse func(stretch)) {
+	if q.bytes <= limit {
+		return
+	}
+	for _, u := range q.turns {
+		q.frontBytes -= u.thinFront()
+	}
+	for target := limit - limit/16; ; {
+		u := slices.MaxFunc(q.turns, func(a, b *userQueue) int { return cmp.Compare(a.bytes, b.bytes) })
+		l := u.heaviestLine()
+		for half := l.bytes / 2; l.bytes > half; {
+			if last := l.last(); q.bytes-last.bundle.Senders[last.to-1].Weight < target {
+				return
+			}
+			w := u.dropLast(l)
+			q.noteLeft(w, l == &u.front)
+			refuse(w)
+		}
+		if u.empty() {
+			q.removeUser(u)
+		}
+	}
+}
+
+// heaviestLine is the front line only if there is no other. That has just been thinned, so it has one write of each connection.
+func (u *userQueue) heaviestLine() *line {
+	if len(u.turns) == 0 {
+		return &u.front
+	}
+	return slices.MaxFunc(u.turns, func(a, b *line) int { return cmp.Compare(a.bytes, b.bytes) })
+}
+
+// dropLast takes the newest write out of a line.
+func (u *userQueue) dropLast(l *line) stretch {
+	w := l.last()
+	if older := w.cut(w.len() - 1); older.len() > 0 {
+		l.writes[len(l.writes)-1] = older
+	} else {
+		l.writes = slices.Delete(l.writes, len(l.writes)-1, len(l.writes))
+	}
+	l.joined--
+	l.bytes -= w.size
+	u.noteLeft(l, w)
+	if l != &u.front && l.empty() {
+		u.turns = slices.DeleteFunc(u.turns, (*line).empty)
+	}
+	return w
+}
+
+func (l *line) last() stretch { return l.writes[len(l.writes)-1] }
