@@ -12,6 +12,8 @@ import (
 // queryState is the progress of a read, or of an end or status request. These change nothing, so they are moved from
 // replica to replica freely.
 type queryState struct {
+	wholeUntil time.Duration // It is not striped before then.
+
 	peer     *peer // Nil while it is not with any replica.
 	id       wire.RequestID
 	sentAt   time.Duration

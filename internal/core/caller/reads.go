@@ -34,6 +34,9 @@ func (c *Caller) entriesArrived(p *peer, entries *wire.Entries) {
 	if q.stripe != nil && !q.open {
 		q.stripe.whole.query.striping.noteReplyTime(c.now - q.sentAt)
 	}
+	if entries.Distant {
+		c.noteDistant(call)
+	}
 	q.open = true
 	q.credit -= len(entries.Data)
 	c.deliver(call, entries)

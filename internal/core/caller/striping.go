@@ -56,6 +56,15 @@ func (c *Caller) nodesWanted(q *queryState) int {
 	return min(1+q.meter.peakBytes()/bytesPerNode, maxStripeNodes)
 }
 
+// noteDistant keeps a read whole for a while. Each stripe would wait for the archive by itself, where one node can read ahead.
+func (c *Caller) noteDistant(call *Call) {
+	const keptWholeFor = 3 * time.Second
+	if call.query.stripe != nil {
+		call = call.query.stripe.whole
+	}
+	call.query.wholeUntil = c.now + keptWholeFor
+}
+
 func isStriped(call *Call) bool { return call.query.striping != nil }
 
 // advanceStriping starts, feeds and stops the striping of each heavy read.
@@ -63,7 +72,7 @@ func (c *Caller) advanceStriping() {
 	anyStriped := false
 	for _, call := range c.queries { // New stripes are appended, and are not visited.
 		q := call.query
-		mayStripe := q.open && q.stripe == nil && call.Node == 0 && !c.config.OnlySeed
+		mayStripe := q.open && q.stripe == nil && call.Node == 0 && !c.config.OnlySeed && c.now >= q.wholeUntil
 		if mayStripe && c.nodesWanted(q) > 1 {
 			c.startStriping(call)
 		}
@@ -123,7 +132,7 @@ func (c *Caller) tendStripes(whole *Call) {
 	q := whole.query
 	s := q.striping
 	failed := slices.ContainsFunc(s.stripes, func(call *Call) bool { return call.Outcome.Verdict == Refused })
-	if failed || c.due(s.progressAt+stripeWithin) {
+	if failed || c.now < q.wholeUntil || c.due(s.progressAt+stripeWithin) {
 		c.stopStriping(whole)
 		q.meter = meter{}
 		return

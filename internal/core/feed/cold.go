@@ -70,6 +70,7 @@ func (withheld) Get(string, int64, int) ([]byte, error) { return nil, errNeedsAr
 
 func (f *Feed) serveCold() {
 	f.watchRebuilds()
+	f.advanceReplays()
 	f.advanceConvoy()
 	f.serveLane(&f.disk)
 	f.serveLane(&f.archive)
@@ -123,8 +124,9 @@ type errand struct {
 	began time.Duration
 	// filled says that it found at least half of the batches that it was allowed. Otherwise its time says little about a
 	// longer stride, as when it was short of credit.
-	filled  bool
-	results []*result // Of the messages that are yet to be sent, in order. Nil while the job runs.
+	filled      bool
+	usedArchive bool
+	results     []*result // Of the messages that are yet to be sent, in order. Nil while the job runs.
 }
 
 type result struct {
@@ -220,6 +222,7 @@ func (f *Feed) startParcels(e *errand, own pull, parcels []parcel, slots []*resu
 		return wire.Entries{}, own.fetchTogether(reader, parcels, messages)
 	}, func(done *result) {
 		for i, entries := range messages {
+			entries.Distant = done.entries.Distant
 			slots[i] = &result{entries, done.err}
 		}
 		f.sendResults(e)
@@ -242,16 +245,18 @@ func (f *Feed) sendResults(e *errand) {
 
 func (f *Feed) startJob(e *errand, run func(index.Source) (wire.Entries, error), then func(*result)) {
 	e.lane.jobs++
-	done, useArchive := new(result), e.lane == &f.archive
+	done, useArchive, usedArchive, began := new(result), e.lane == &f.archive, false, f.now
 	f.startRead(useArchive, func(reader *store.Reader) (err error) {
 		done.entries, err = run(reader)
+		usedArchive = reader.UsedArchive
 		return err
 	}, func(err error) {
 		e.lane.jobs--
 		if v := &f.vigil; useArchive && err == nil {
 			v.heardAt, v.patience = f.now, max(4*(f.now-e.began), v.patience/2)
 		}
-		done.err = err
+		done.err, e.usedArchive = err, e.usedArchive || usedArchive
+		done.entries.Distant = usedArchive && f.isDistant(began)
 		then(done)
 	})
 }
@@ -279,9 +284,9 @@ func (f *Feed) endErrand(e *errand, last *result) {
 	if e.lane == &f.archive {
 		r.archiveTurns++
 		took := f.now - e.began
-		if e.filled && last.err == nil && took < f.config.Patience/3 {
+		if e.filled && last.err == nil && took < f.config.Patience*2/3 {
 			r.stride = min(r.stride+1, maxStride)
-		} else if took > f.config.Patience/2 {
+		} else if took > f.config.Patience {
 			r.stride = max(r.stride-1, 0)
 		}
 	}
@@ -291,7 +296,9 @@ func (f *Feed) endErrand(e *errand, last *result) {
 		f.waitForArchive(r)
 	case last.err != nil && f.worksAround(r, last.err):
 	default:
+		r.inArchive = e.usedArchive
 		f.deliver(r, last.entries, last.err)
+		r.inArchive = false
 	}
 }
 

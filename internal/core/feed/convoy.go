@@ -142,7 +142,7 @@ func (f *Feed) loadNextStretch(arrived *stretch) {
 	c := &f.convoy
 	lanes := []*lane{&f.disk, &c.boarding, &f.archive}
 	hung := c.loads == 1 && f.now-c.startedAt > f.config.Patience
-	if hung {
+	if hung || f.hasRoomForReplays() {
 		lanes = lanes[:2] // A dead archive must not stop the crowds that need only the disk.
 	}
 	resting := f.now < c.restUntil

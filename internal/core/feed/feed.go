@@ -88,6 +88,7 @@ type Feed struct {
 
 	disk, archive lane
 	convoy        convoy
+	replays       replays
 	vigil         vigil
 	rebuilding    rebuilding
 }
@@ -129,7 +130,7 @@ func (f *Feed) Advance() {
 
 // WakeAt is when Advance next has work to do, if that is before the limit.
 func (f *Feed) WakeAt(limit time.Duration) time.Duration {
-	if len(f.live) > 0 || len(f.backlogged) > 0 || f.queries.waiting() || f.barrierDue() {
+	if len(f.live) > 0 || len(f.backlogged) > 0 || f.queries.waiting() || f.barrierDue() || f.replayIsDue() {
 		return f.now
 	}
 	return limit
@@ -260,6 +261,7 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 		f.close(r)
 	case caughtUp && f.mayLend(r):
 		f.lend(r, entries.Size())
+	case !caughtUp && r.inArchive && f.startReplay(r):
 	default:
 		f.release(r)
 	}

@@ -92,20 +92,20 @@ func (p *pull) run(source index.Source) (wire.Entries, error) {
 	return p.fetch(source, whole)
 }
 
-// prefetchIndex reads many of the blocks that look will need at once, for a source that remembers them.
-func (p *pull) prefetchIndex(source index.Source) {
+// prefetchIndex reads many of the blocks that look will need at once, for a source that remembers them. It returns how far they reach.
+func (p *pull) prefetchIndex(source index.Source) wire.Index {
 	from := wire.Index(p.from)
 	if p.origin == wire.FromOldest {
 		from = 0
 	} else if p.origin != wire.FromIndex {
-		return // The others name one stream, whose search cannot be done a level at a time with any other.
+		return 0 // The others name one stream, whose search cannot be done a level at a time with any other.
 	}
 	if len(p.trees) == 0 {
-		return
+		return 0
 	}
 	share := p.budget / len(p.trees)
 	batches := func(first index.Pointer) int { return share / max(p.leastCost, int(first.Length)) }
-	index.Prefetch{Source: source, From: from, Floor: p.floor, Batches: batches}.Run(p.trees)
+	return index.Prefetch{Source: source, From: from, Floor: p.floor, Batches: batches}.Run(p.trees)
 }
 
 // look reads only the index.
@@ -174,15 +174,26 @@ func (p *pull) check() index.Check {
 }
 
 // split makes parcels that each end with the match that reaches a size.
-func (p *pull) split(rest parcel, bytes int) (parcels []parcel) {
-	for size, i := 0, 0; i < len(rest.matches)-1; i++ {
-		if size += p.cost(rest.matches[i]); size >= bytes {
+func (p *pull) split(whole parcel, bytes int) []parcel {
+	size := 0
+	return p.splitWhen(whole, func(match found) bool {
+		if size += p.cost(match); size >= bytes {
+			size = 0
+		}
+		return size == 0
+	})
+}
+
+// splitWhen shows fills each match in turn, and ends a parcel with any that fills it.
+func (p *pull) splitWhen(rest parcel, fills func(found) bool) (parcels []parcel) {
+	for i := 0; i < len(rest.matches); i++ {
+		if fills(rest.matches[i]) && i < len(rest.matches)-1 {
 			boundary := rest.matches[i].End.Index
 			parcels = append(parcels, parcel{rest.matches[:i+1], rest.from, boundary})
 			if slices.ContainsFunc(p.removed, func(r wire.Removal) bool { return r.From < boundary && boundary < r.Until }) {
 				return parcels // Only another look can tell whether the rest of that range has any entry.
 			}
-			rest, size, i = parcel{rest.matches[i+1:], boundary, rest.next}, 0, -1
+			rest, i = parcel{rest.matches[i+1:], boundary, rest.next}, -1
 		}
 	}
 	return append(parcels, rest)
@@ -278,7 +289,7 @@ func (p *pull) gather(source index.Source, from wire.Index) (matches []found, ne
 				if size >= share {
 					next = min(next, pointer.End.Index)
 				}
-				return size < share
+				return size < share && pointer.End.Index < next
 			},
 		})
 		if hole, isHole := err.(*index.Hole); isHole && hole.From > from {

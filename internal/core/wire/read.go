@@ -78,6 +78,8 @@ type Entries struct {
 	// late by as much as frames have lately been in reaching the node's readers. So of two nodes, the one whose Clock is
 	// further on when it arrives is the better to read from.
 	Clock int64
+	// Distant says that the entries came from an archive that is slow to answer. The node reads ahead for a read that is not striped.
+	Distant bool
 
 	// lent takes the place of Data in a message that a replica has just made. It points into the log, so that the
 	// replica's thread copies nothing, and it is encoded as Data would be.
@@ -240,6 +242,7 @@ func (e *Entries) Fields(c *Codec) {
 	Uint(c, &e.Next)
 	Uint(c, &e.Until)
 	Int(c, &e.Clock)
+	c.Bool(&e.Distant)
 	List(c, (*[]Removal)(&e.Removed))
 	if e.lentBytes == 0 {
 		c.Bytes(&e.Data)

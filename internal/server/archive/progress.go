@@ -46,6 +46,14 @@ func (p *progress) Read(moved []byte) (int, error) { return p.Write(moved) }
 // and a slow link would seem silent while they drained. Bytes in flight do not count, so a long link is still filled.
 const unsentBytes = 128 << 10
 
+// Connections is how many one client of a store may have. That covers the requests of a replay, unless open files are scarce.
+func Connections() int {
+	const fewest, most = 64, 640
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Then it is the fewest.
+	return int(min(max(limit.Cur/32, fewest), most))
+}
+
 func newTransport(secure bool) (*http.Transport, error) {
 	transport, err := minio.DefaultTransport(secure)
 	if err != nil {
@@ -58,7 +66,9 @@ func newTransport(secure bool) (*http.Transport, error) {
 		})
 	}}
 	transport.DialContext = dialer.DialContext
-	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // Requests come in bursts, and a new connection costs round trips.
-	transport.WriteBufferSize = unsentBytes
+	// Requests come in bursts, and a new connection costs round trips.
+	most := Connections()
+	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.MaxIdleConns = most, most, most
+	transport.WriteBufferSize = 32 << 10
 	return transport, nil
 }

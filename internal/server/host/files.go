@@ -7,12 +7,13 @@ import (
 
 	"tideline/internal/net/gate"
 	"tideline/internal/server/api/web"
+	"tideline/internal/server/archive"
 	"tideline/internal/server/peer"
 )
 
 const (
-	// reservedFiles are for the disk, the archive, the pollers and the connections that the replica dials.
-	reservedFiles = 448
+	// reservedFiles are for the disk, uploads, the pollers and the connections that the replica dials.
+	reservedFiles = 384
 	fewestFiles   = 1024
 )
 
@@ -33,7 +34,7 @@ func budgetFiles() (fileBudget, error) {
 			limit.Cur, fewestFiles)
 	}
 	const usual = 3*gate.DefaultStrangers + web.MaxStrangers + peer.MaxConnections
-	free := int(min(limit.Cur, math.MaxInt32)) - reservedFiles
+	free := int(min(limit.Cur, math.MaxInt32)) - reservedFiles - archive.Connections()
 	notForClients := min(usual, free/2)
 	fit := func(places int) int { return places * notForClients / usual }
 	return fileBudget{fit(gate.DefaultStrangers), fit(web.MaxStrangers), fit(peer.MaxConnections), free - notForClients}, nil

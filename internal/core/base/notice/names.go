@@ -83,6 +83,7 @@ const (
 	DeletionRefused       Name = "retention.deletion-refused"
 	ConvoyFormed          Name = "read.convoy"
 	ReadFromDisk          Name = "read.from-disk"
+	ReadAhead             Name = "read.ahead"
 	ReadFromArchive       Name = "read.from-archive"
 )
 
@@ -108,6 +109,6 @@ func All() []Name {
 		SnapshotSourceChanged,
 		SnapshotSent, SnapshotInstalled, SnapshotOverConflict, SnapshotNotNeeded, FilledFromDisk, FilledFromPeer,
 		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, DeletionRefused, ReadFromDisk, ReadFromArchive,
-		ConvoyFormed,
+		ConvoyFormed, ReadAhead,
 	}
 }

@@ -27,12 +27,13 @@ type Prefetch struct {
 type subtree struct {
 	root  Pointer
 	start wire.Offset // Of its first entry.
+	from  wire.Index  // Its entries are at or after this.
 	// horizon is the offset up to which its tree is wanted. It is 0 until the first wanted batch has been found.
 	horizon *wire.Offset
 }
 
-// Run prefetches for these trees.
-func (p Prefetch) Run(trees []Tree) {
+// Run prefetches for these trees. It returns an index before which a walk needs no other block.
+func (p Prefetch) Run(trees []Tree) wire.Index {
 	var unread []subtree
 	for i := range trees {
 		top := block{children: trees[i].roots, pointers: trees[i].loose}
@@ -42,7 +43,11 @@ func (p Prefetch) Run(trees []Tree) {
 		var level []subtree
 		level, unread = p.nextLevel(unread, &budget)
 		if len(level) == 0 {
-			return
+			covered := wire.Forever
+			for _, s := range unread {
+				covered = min(covered, s.from)
+			}
+			return covered
 		}
 		pointers := make([]Pointer, len(level))
 		for i := range level {
@@ -50,12 +55,12 @@ func (p Prefetch) Run(trees []Tree) {
 		}
 		pieces, err := p.Source.Fetch(pointers, isBlock)
 		if err != nil {
-			return
+			return p.From
 		}
 		for i, piece := range pieces {
 			var read block
 			if wire.Unmarshal(piece, &read) != nil {
-				return
+				return p.From
 			}
 			unread = p.expand(unread, level[i], read)
 		}
@@ -87,11 +92,11 @@ func (p Prefetch) wants(pointer Pointer) bool {
 
 // expand adds the wanted children of a block that has been read.
 func (p Prefetch) expand(unread []subtree, parent subtree, read block) []subtree {
-	start := parent.start
+	start, from := parent.start, parent.from
 	for _, child := range read.children {
 		if p.wants(child) {
-			unread = append(unread, subtree{root: child, start: start, horizon: parent.horizon})
-			start = child.End.Offset
+			unread = append(unread, subtree{root: child, start: start, from: from, horizon: parent.horizon})
+			start, from = child.End.Offset, child.End.Index
 		}
 	}
 	if start != holdsFirst {
@@ -100,7 +105,9 @@ func (p Prefetch) expand(unread []subtree, parent subtree, read block) []subtree
 	at := slices.IndexFunc(read.pointers, p.wants)
 	if at >= 0 {
 		first := read.pointers[at]
-		*parent.horizon = first.End.Offset + wire.Offset(first.Count)*wire.Offset(p.Batches(first))
+		// Batches differ in size, and frames by far more, so this goes by the mean of the block's.
+		entries := read.pointers[len(read.pointers)-1].End.Offset - read.pointers[0].End.Offset + wire.Offset(read.pointers[0].Count)
+		*parent.horizon = first.End.Offset + entries*wire.Offset(p.Batches(first))/wire.Offset(len(read.pointers))
 	}
 	return unread
 }

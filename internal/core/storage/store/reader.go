@@ -14,7 +14,7 @@ import (
 const spanGapBytes, spanBytes = 32 << 10, 2 << 20
 
 // A request to the archive takes as long as a great many bytes, so wider gaps are bridged, and several go at once.
-const archiveGapBytes, spansTogether = 128 << 10, 16
+const archiveGapBytes, spansTogether = 128 << 10, 128
 
 // archiveTries is how often the archive is asked, since it may give wrong bytes now and then. A job that gave up at the first
 // would throw away all its other requests, and have a sound segment taken for lost.
@@ -101,21 +101,63 @@ func (r *Reader) onlyArchived(p index.Pointer) bool {
 	return p.At.Segment() < min(r.First, r.Archived) && r.Devices.Archive != nil && !r.inMemory(p)
 }
 
-// getTogether reads spans from the archive at the same time. Such calls may share nothing, so each gets its own copy of
-// the ArchiveReader. The first span's hashes are loaded beforehand, since the others usually need the same ones.
+// getTogether reads spans from the archive at the same time. Their hashes are loaded beforehand, since many need the same ones.
 func (r *Reader) getTogether(spans []span, check index.Check) {
-	if first := spans[0].pointers[0].At.Segment(); r.Archive.Hashes.Covers(first) {
-		if _, err := r.Archive.blockList(r.Devices.Archive, first); err != nil {
-			spans[0].tried = true
-			spans[0].err = err
-			return
-		}
+	firsts := make([]index.Pointer, len(spans))
+	for i := range spans {
+		firsts[i] = spans[i].pointers[0]
 	}
-	readers := slices.Repeat([]ArchiveReader{r.Archive}, len(spans))
-	r.Devices.Together(len(spans), func(i int) { spans[i].get(readers[i].Medium(r.Devices.Archive), check) })
+	if err := r.loadHashes(firsts); err != nil {
+		spans[0].tried = true
+		spans[0].err = err
+		return
+	}
+	r.withOwnReaders(len(spans), func(i int, reader *ArchiveReader) { spans[i].get(reader.Medium(r.Devices.Archive), check) })
+}
+
+// withOwnReaders makes calls at the same time. They may share nothing, so each gets its own copy of the ArchiveReader.
+func (r *Reader) withOwnReaders(count int, call func(int, *ArchiveReader)) {
+	readers := slices.Repeat([]ArchiveReader{r.Archive}, count)
+	r.Devices.Together(count, func(i int) { call(i, &readers[i]) })
 	for _, reader := range readers {
 		r.Archive.Fetched = r.Archive.Fetched.With(reader.Fetched)
 	}
+}
+
+// LoadHashes fetches the block lists that the first of these pointers will need, so that later jobs find them in the cache.
+func (r *Reader) LoadHashes(pointers []index.Pointer) {
+	if r.Devices.Together != nil {
+		_ = r.loadHashes(pointers) // Whoever needs one meets the error again.
+	}
+}
+
+// loadHashes returns an error only for the first segment.
+func (r *Reader) loadHashes(pointers []index.Pointer) error {
+	var segments []wire.Segment
+	for _, p := range pointers {
+		if segment := p.At.Segment(); r.onlyArchived(p) && r.Archive.Hashes.Covers(segment) && !slices.Contains(segments, segment) {
+			if segments = append(segments, segment); len(segments) == maxCachedHashObjects/4 {
+				break
+			}
+		}
+	}
+	if len(segments) == 0 {
+		return nil
+	}
+	if _, err := r.Archive.SegmentHash(r.Devices.Archive, segments[0]); err != nil { // The others usually need the same pages.
+		return err
+	}
+	errs := make([]error, len(segments))
+	r.withOwnReaders(len(segments), func(i int, reader *ArchiveReader) { _, errs[i] = reader.blockList(r.Devices.Archive, segments[i]) })
+	return errs[0]
+}
+
+// WeightAfter is what a pointer adds to the cost of a Fetch from the archive, in bytes, given what a request is worth.
+func WeightAfter(previous, next index.Pointer, request int) int {
+	if gap := next.At - previous.At - wire.Position(previous.Length); previous.Length > 0 && gap <= archiveGapBytes {
+		return int(gap) + int(next.Length)
+	}
+	return request + int(next.Length)
 }
 
 func (r *Reader) inMemory(p index.Pointer) bool {

@@ -1,0 +1,269 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// Reads get a replay only while the archive's lane has this few. A crowd does better with turns, and the convoy.
+	mostReplays = 8
+	// A node's replays have up to aheadWeight chunks fetched or on their way, and each starts with firstWeight. A job takes jobWeight.
+	aheadWeight, firstWeight, jobWeight = 256, 16, 8
+	// A request to the archive weighs as much as a chunk over this, besides its bytes. So that bound also bounds the requests.
+	requestsPerChunk = 2
+	// A look in the index takes two round trips for each level of a binary tree, so only a long one keeps up. The first finds
+	// aheadWeight, and each lookGrowth times the last, up to mostLookWeight chunks or mostLookBatches.
+	lookGrowth, mostLookWeight, mostLookBatches = 8, 4096, 32768
+	// The block lists of hashesAhead segments are loaded ahead of the jobs, or each job would fetch them for itself.
+	hashesAhead = 24
+)
+
+// replay reads ahead for a read that is far back in the archive. A turn takes four round trips one after another, and is no
+// larger than its reader's credit, which at 100 ms is far less than the log grows by. So three stages overlap here: a look in
+// the index, jobs that fetch what earlier looks have found, and the sending of that as credit comes.
+//
+// It only saves time. At any trouble it is dropped, and the read takes an ordinary turn, which meets that trouble for itself.
+type replay struct {
+	*read
+	// parts is what has been found and not sent, in order. The first started of them have been given to jobs.
+	parts   []*part
+	started int
+	// found is the weight of all parts, and held that of the started ones, which window bounds. The window doubles with each
+	// round trip for which the reader has had to wait, so a reader that stops or is slow wastes little.
+	found, held, window int
+
+	next       wire.Index // Where the next look starts.
+	lookWeight int        // How much it is to find.
+	eachWeight int        // Of the batches that the last one found.
+	partBytes  int        // Well within the reader's credit.
+	looking    bool
+	hashing    bool
+	hashedTo   wire.Segment // Block lists have been asked for before this.
+	ending     bool         // There will be no more looks.
+	dropped    bool
+	sentAt     time.Duration
+}
+
+// part is one message of a replay.
+type part struct {
+	parcel
+	pull    *pull
+	weight  int
+	ready   bool
+	distant bool // See wire.Entries.Distant.
+	entries wire.Entries
+}
+
+// replays are counted in the archive's lane, as reads whose turn it is.
+type replays struct {
+	running []*replay
+	// held includes the jobs of replays that have been dropped.
+	held int
+}
+
+func (f *Feed) hasRoomForReplays() bool { return f.archive.reads() <= mostReplays }
+
+// startReplay reports whether it has taken on a read, whose turn in the archive has just gone well.
+func (f *Feed) startReplay(r *read) bool {
+	chunk := f.config.ChunkBytes
+	if r.stripe || r.bySegment || r.credit < int64(chunk/4) || r.origin != wire.FromIndex || f.archive.reads() >= mostReplays {
+		return false
+	}
+	f.board.Trace(notice.ReadAhead)
+	f.archive.serving = append(f.archive.serving, r)
+	f.replays.running = append(f.replays.running, &replay{
+		read: r, window: firstWeight * chunk, next: wire.Index(r.from), lookWeight: aheadWeight * chunk, eachWeight: chunk / requestsPerChunk,
+		partBytes: int(min(int64(chunk), r.credit/4)), sentAt: f.now,
+	})
+	return true
+}
+
+func (f *Feed) advanceReplays() {
+	patience := 2 * max(f.vigil.patience, f.config.Patience)
+	f.replays.running = slices.DeleteFunc(f.replays.running, func(p *replay) bool {
+		f.sendParts(p)
+		p.ending = p.ending || !f.hasRoomForReplays()
+		isDrained := p.started == 0 && (len(p.parts) == 0 && !p.looking || !f.hasRoomForReplays())
+		if p.dropped || p.closed || f.now-p.sentAt > patience || p.ending && isDrained {
+			f.dropReplay(p)
+			return true
+		}
+		if f.hasRoomForReplays() {
+			f.fetchParts(p)
+		}
+		if !p.ending && !p.looking && p.found < p.lookWeight/2 {
+			f.lookAhead(p)
+		}
+		return false
+	})
+}
+
+func (f *Feed) dropReplay(p *replay) {
+	p.dropped = true
+	for _, one := range p.parts[:p.started] {
+		if one.ready {
+			f.replays.held -= one.weight
+		}
+	}
+	f.archive.serving = slices.DeleteFunc(f.archive.serving, func(other *read) bool { return other == p.read })
+	if !p.closed {
+		f.release(p.read)
+	}
+}
+
+// maySend allows a message to pass the credit by its last batch, as any may.
+func (p *replay) maySend() bool {
+	if p.dropped || p.closed || p.started == 0 || !p.parts[0].ready || p.reader.clogged || p.reader.fading[p.id] {
+		return false
+	}
+	first := p.parts[0]
+	return p.credit > int64(max(0, first.entries.Size()-first.pull.lengthOfLast(first.parcel)))
+}
+
+func (p *pull) lengthOfLast(one parcel) int {
+	last := one.matches[len(one.matches)-1]
+	return int(last.Length) + len(p.streams[last.stream]) + deliveryFraming
+}
+
+func (f *Feed) replayIsDue() bool { return slices.ContainsFunc(f.replays.running, (*replay).maySend) }
+
+func (f *Feed) sendParts(p *replay) {
+	for bytes := 0; bytes < maxBulkChunks*f.config.ChunkBytes && p.maySend(); {
+		first := p.parts[0]
+		p.parts[0] = nil
+		p.parts, p.started, p.sentAt = p.parts[1:], p.started-1, f.now
+		p.found, p.held, f.replays.held = p.found-first.weight, p.held-first.weight, f.replays.held-first.weight
+		bytes += first.entries.Size()
+		first.entries.Distant = first.distant
+		if f.send(p.read, first.entries); !p.closed && first.entries.Done() {
+			f.close(p.read)
+		}
+	}
+}
+
+func (f *Feed) fetchParts(p *replay) {
+	chunk := f.config.ChunkBytes
+	share := aheadWeight * chunk / max(1, f.archive.reads())
+	for p.started < len(p.parts) && p.held < min(p.window, share) && f.replays.held < aheadWeight*chunk {
+		from, weight := p.started, 0
+		for ; p.started < len(p.parts) && weight < jobWeight*chunk && p.parts[p.started].pull == p.parts[from].pull; p.started++ {
+			weight += p.parts[p.started].weight
+		}
+		p.held, f.replays.held = p.held+weight, f.replays.held+weight
+		f.startParts(p, slices.Clone(p.parts[from:p.started]), weight)
+		if p.started < len(p.parts) && !p.hashing {
+			f.loadHashes(p)
+		}
+	}
+}
+
+func (f *Feed) loadHashes(p *replay) {
+	var firsts []index.Pointer
+	horizon := p.parts[p.started].matches[0].At.Segment() + wire.Segment(1+hashesAhead*p.window/(aheadWeight*f.config.ChunkBytes))
+	for _, one := range p.parts[p.started:] {
+		if one.matches[0].At.Segment() >= horizon {
+			break
+		}
+		if last := one.matches[len(one.matches)-1].Pointer; last.At.Segment() >= p.hashedTo {
+			firsts, p.hashedTo = append(firsts, last), last.At.Segment()+1
+		}
+	}
+	if p.hashing = len(firsts) > 0; p.hashing {
+		f.startRead(true, func(reader *store.Reader) error {
+			reader.LoadHashes(firsts)
+			return nil
+		}, func(error) { p.hashing = false })
+	}
+}
+
+func (f *Feed) startParts(p *replay, parts []*part, weight int) {
+	own, began := *parts[0].pull, f.now
+	own.workspace = workspace{}
+	parcels, messages := make([]parcel, len(parts)), make([]wire.Entries, len(parts))
+	for i, one := range parts {
+		parcels[i] = one.parcel
+	}
+	usedArchive := false
+	f.startRead(true, func(reader *store.Reader) error {
+		err := own.fetchTogether(reader, parcels, messages)
+		usedArchive = reader.UsedArchive
+		return err
+	}, func(err error) {
+		if p.dropped = p.dropped || err != nil; p.dropped {
+			f.replays.held -= weight
+			return
+		}
+		if p.credit > 0 && !p.parts[0].ready {
+			p.window = min(p.window+weight*4, aheadWeight*f.config.ChunkBytes)
+		}
+		for i, one := range parts {
+			one.entries, one.ready, one.distant = messages[i], true, f.isDistant(began)
+		}
+		p.ending = p.ending || !usedArchive
+	})
+}
+
+// isDistant reports whether a job has taken so long that a reader's stripes would spend their time waiting.
+func (f *Feed) isDistant(began time.Duration) bool { return f.now-began > f.config.Patience/32 }
+
+// lookAhead finds the next parts.
+func (f *Feed) lookAhead(p *replay) {
+	search, chunk, partBytes := f.plan(p.read, 1), f.config.ChunkBytes, p.partBytes
+	search.from, search.budget, search.standIns = uint64(p.next), p.lookWeight, f.rebuilding.standIns
+	search.leastCost = search.budget / min(max(p.lookWeight/p.eachWeight, leastStride), mostLookBatches)
+	end, archivedEnd, source := search.end, f.state.Archived.Start(), &tracker{old: p.trail}
+	var parts []*part
+	p.looking = true
+	f.startRead(true, func(reader *store.Reader) error {
+		source.Source = reader
+		if covered := search.prefetchIndex(source); covered > wire.Index(search.from) {
+			search.end = min(search.end, covered) // Beyond that, each block would take its own round trips.
+		}
+		whole, err := search.look(source)
+		if err != nil || len(whole.matches) == 0 || whole.matches[0].At >= archivedEnd {
+			return err
+		}
+		parts = search.weigh(whole.endBefore(archivedEnd), partBytes, chunk)
+		return nil
+	}, func(err error) {
+		if p.looking = false; err != nil || len(parts) == 0 || p.dropped || p.closed {
+			p.ending = true
+			return
+		}
+		f.keepTrail(p.reader, &p.trail, source.fresh)
+		weight, batches := 0, 0
+		for _, one := range parts {
+			weight, batches = weight+one.weight, batches+len(one.matches)
+		}
+		p.parts, p.found, p.next = append(p.parts, parts...), p.found+weight, parts[len(parts)-1].next
+		p.ending = p.ending || p.next >= min(p.until, end)
+		p.eachWeight = max(1, weight/batches)
+		p.lookWeight = min(lookGrowth*p.lookWeight, mostLookWeight*chunk)
+	})
+}
+
+// weigh cuts a parcel into messages, by their size and by what they cost to fetch.
+func (p *pull) weigh(whole parcel, partBytes, chunkBytes int) (parts []*part) {
+	weights, size, weight := []int(nil), 0, 0
+	var previous index.Pointer
+	parcels := p.splitWhen(whole, func(match found) (isFull bool) {
+		size += int(match.Length) + len(p.streams[match.stream]) + deliveryFraming
+		weight += store.WeightAfter(previous, match.Pointer, chunkBytes/requestsPerChunk)
+		previous = match.Pointer
+		if isFull = size >= partBytes || weight >= jobWeight*chunkBytes; isFull {
+			weights, size, weight = append(weights, weight), 0, 0
+		}
+		return isFull
+	})
+	weights = append(weights, weight)
+	for i, one := range parcels {
+		parts = append(parts, &part{parcel: one, pull: p, weight: weights[i]})
+	}
+	return parts
+}

@@ -1,0 +1,36 @@
+# Reading ahead for a replay from the archive
+
+2027-01-08.
+
+**The problem.** At 100 ms and 80 MB/s a request, an independent review got 70 entries a second of a stream that grows by 293, and 14 MB/s of the whole log. A turn was four round trips
+in a row: an index block's hashes, the block, the entries' hashes, the entries. It began with 32 batches, and doubled only after a turn of under 300 ms, so never.
+
+**The arithmetic.** Ten times the live rate is 1,750 MB/s of log passed over. For a stream of 1/512 that is 293 requests in flight. For the whole log at 525 MB/s it is about 110 MB, where a reader's credit is 8.
+
+| option | why or why not |
+| --- | --- |
+| Longer turns | Done, for crowds. A turn cannot outgrow the credit, and its stages do not overlap. |
+| Stripes, with a client's window of 256 MiB | Only for Go clients, at their memory's expense. Each stripe walks the index by itself. |
+| **The node reads ahead of the credit** (`feed/replay.go`) | Up to 256 MiB for each node, shared by up to eight reads. Messages say that the archive is distant, and the client then does not stripe. |
+| Rewriting the archive by stream | The only way for dense streams, and the cheapest. Not built. |
+
+A replay starts after one good turn, and is dropped at any trouble, so every error is still met by the code that handled it before.
+
+**Measured** with a loopback mock at those figures, one node, and 6 GiB of log. The mock, the node and the reader shared four cores of a busy machine. Runs are of 8 to 10 s, once each, and the first 3 to 4 s go to the first walk down the index.
+
+| entries a second, or MB/s | whole log | 1/64 of it | 1/512 |
+| --- | --- | --- | --- |
+| before, in the review | 12-16 MB/s | | 61-78 |
+| read-ahead, with looks of two windows | 71-151 MB/s | 2,000 | 560-650 |
+| looks of 16 windows, and block lists loaded ahead | 32 MB/s | 4,570 | 1,400 |
+| looks cut off where the prefetch ends | 231 MB/s | 6,410 | 1,480 |
+| that, once under way, by the node's own trace | 480 MB/s, or 2.7 times live | 900 MB/s of log, or 5 times | 3,900, or 13 times |
+| requests, and KiB fetched, for each entry | 0.011 and 14.9, of 13 KiB | 0.047 and 66 | 1.02 and 17 |
+
+In the first of those builds, a stream of 1/4,096 gave 408 a second, or 11 times, with 1.1 requests each. One of 1/65,536 gave 111, or 48 times, with 2.3 requests and still 135 KiB of hashes for each entry.
+
+**Wrong guesses.** I took a look in the index for two round trips. The index is a binary tree, so it is two for each level: 0.8 s for 1,000 batches, and 1.3 s for 8,000. Only long looks keep up.
+Those then made the whole log five times slower. The prefetch judged how far to go by the size of the first frame, fell short, and the walk went on one block at a time.
+
+**Left.** Streams denser than about 1/128 are read as the whole log is, so they replay at five times their rate and not ten. A rare stream still fetches a whole block list for each entry.
+More than eight replays on one node take turns, or share the convoy, which reads only 16 MiB at a time.
