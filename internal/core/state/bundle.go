@@ -36,7 +36,7 @@ func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bo
 		if hasRoom && row.IsPlain() && p.saveUsual(row, keys.clients.keys[inGroup], keys.streams.keys[inGroup], plan) {
 			continue
 		}
-		plan.addOrder(bundle, orderFrom, next)
+		p.addOrder(plan, bundle, orderFrom, next)
 		request, isAppend := bundle.Write(next).(*wire.AppendRequest)
 		if !isAppend || p.limits.WideBatches > 0 && len(request.Batches) > p.limits.WideBatches {
 			return next
@@ -44,7 +44,7 @@ func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bo
 		plan.add(p.Append(request, hasRoom))
 		orderFrom = next + 1
 	}
-	plan.addOrder(bundle, orderFrom, next)
+	p.addOrder(plan, bundle, orderFrom, next)
 	return next
 }
 
@@ -82,15 +82,26 @@ func (p *Planner) saveUsual(row *wire.Row, client, stream key, plan *Plan) (save
 }
 
 // addOrder adds the command for the rows whose outcomes are the latest, if there are any.
-func (plan *Plan) addOrder(bundle *wire.AppendBundle, from, to int) {
+func (p *Planner) addOrder(plan *Plan, bundle *wire.AppendBundle, from, to int) {
 	if from == to {
 		return
 	}
-	offsets := make([]wire.Offset, to-from)
+	offsets, order := take(&p.spareOffsets, to-from), &take(&p.spareOrders, 1)[0]
 	for i, outcome := range plan.Outcomes[len(plan.Outcomes)-len(offsets):] {
 		offsets[i] = outcome.Offset
 	}
-	plan.Commands = append(plan.Commands, bundle.Order(from, offsets))
+	*order = bundle.Order(from, offsets)
+	plan.Commands = append(plan.Commands, order)
+}
+
+// take cuts some values from memory that is allocated for many at a time. Under a backlog an order may have only one row.
+func take[T any](spare *[]T, count int) (taken []T) {
+	const atOnce = 32
+	if len(*spare) < count {
+		*spare = make([]T, max(count, atOnce))
+	}
+	taken, *spare = (*spare)[:count:count], (*spare)[count:]
+	return taken
 }
 
 func (plan *Plan) add(decision Decision) {

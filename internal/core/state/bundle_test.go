@@ -89,7 +89,7 @@ func TestABundleIsDecidedAndAppliedAsItsWritesWouldBeOneByOne(t *testing.T) {
 		bundled.state.LimitCaches(int(seed % 4))
 		sent := make(map[string]wire.Sequence)
 		first, second := mixedWriter{rand.New(rand.NewPCG(seed, 1)), sent}, mixedWriter{rand.New(rand.NewPCG(seed, 1)), sent}
-		orders := 0
+		rows := 0
 		for round := range 60 {
 			bundled.commands = bundled.planner.IndexBlocks(1 << 20)
 			var writes []wire.Write
@@ -109,10 +109,10 @@ func TestABundleIsDecidedAndAppliedAsItsWritesWouldBeOneByOne(t *testing.T) {
 			if got, want := deliveriesOf(t, frame), deliveriesOf(t, single.commit()); !reflect.DeepEqual(got, want) {
 				t.Fatalf("seed %d, round %d: the frame holds\n%v, want\n%v", seed, round, got, want)
 			}
-			orders += checkOrders(t, bundled.state, frame)
+			rows += checkOrders(t, bundled.state, frame)
 		}
-		if orders < 100 {
-			t.Errorf("seed %d: only %d orders were sealed", seed, orders)
+		if rows < 400 {
+			t.Errorf("seed %d: only %d appends were sealed as rows", seed, rows)
 		}
 	}
 }
@@ -124,11 +124,11 @@ func deliveriesOf(t *testing.T, frame wire.Frame) (all []wire.Delivery) {
 	return all
 }
 
-// checkOrders checks the rows of a frame that has just been applied, and the pointers that lead into it. It counts the orders.
-func checkOrders(t *testing.T, s *State, frame wire.Frame) (orders int) {
+// checkOrders checks the rows of a frame that has just been applied, and the pointers that lead into it. It counts the rows.
+func checkOrders(t *testing.T, s *State, frame wire.Frame) (rows int) {
 	_ = frame.Stored(func(command wire.Command) {
 		if order, isOrder := command.(*wire.Order); isOrder {
-			if orders++; !order.IsTrue() || order.Owner != "ann" {
+			if rows += order.Len(); !order.IsTrue() || order.Owner != "ann" {
 				t.Fatalf("a row does not match its batch, or the owner is %q", order.Owner)
 			}
 		}
@@ -143,5 +143,5 @@ func checkOrders(t *testing.T, s *State, frame wire.Frame) (orders int) {
 			t.Fatalf("no pointer leads to the batch at index %d", delivery.Index)
 		}
 	}
-	return orders
+	return rows
 }

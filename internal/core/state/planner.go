@@ -36,6 +36,9 @@ type Planner struct {
 	cursors   plannedCursors
 	reserved  reservations
 
+	spareOffsets []wire.Offset
+	spareOrders  []wire.Order
+
 	chores
 }
 

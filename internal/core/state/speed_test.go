@@ -30,6 +30,7 @@ func BenchmarkTurn(b *testing.B) {
 	for _, shape := range []turnShape{
 		{"harrowgate", 500, 2000, 1024, 0.9, 16, 8, 200_000, false},
 		{"positions", 5000, 200, 100, 0.9, 128, 8, 2_000_000, false},
+		{"backlog", 5000, 200, 100, 0.9, 2, 512, 2_000_000, false}, // The leader's queue has cut the bundles up.
 		{"shipments", 500_000, 1000, 512, 0.4, 16, 8, 3_000_000, false},
 		{"kafka", 500, 2000, 1024, 0.9, 16, 8, 2_000_000, true},
 	} {

@@ -110,26 +110,32 @@ func encodeCommands(commands []Command, epoch LeaderEpoch) Frame {
 	size := FrameHeaderBytes
 	for _, command := range commands {
 		if order, isOrder := command.(*Order); isOrder {
-			size += order.size() - len(order.payload)
+			size += order.size() - len(order.payload) + min(len(order.payload), leastSpliceBytes)
 		} else {
 			size += min(EstimateSize(command), leastSpliceBytes)
 		}
 	}
 	c := Codec{data: make([]byte, FrameHeaderBytes, size), gathering: new(gathering)}
-	ends := make([]int, len(commands))
-	for i := range commands {
-		codeCommand(&c, &commands[i])
-		if commands[i].commandTag() == tagRuns {
-			c.data[frameFlagsAt] |= flagRuns
+	type unplaced struct{ rowsAt, rowBytes, payloadAt int }
+	sealed := make([]unplaced, 0, 8)
+	for len(commands) > 0 {
+		orders := leadingOrders(commands)
+		if len(orders) == 0 {
+			if codeCommand(&c, &commands[0]); commands[0].commandTag() == tagRuns {
+				c.data[frameFlagsAt] |= flagRuns
+			}
+			commands = commands[1:]
+			continue
 		}
-		ends[i] = len(c.data) + c.gathering.bytes
+		c.data = append(c.data, tagOrder)
+		rowBytes, nameBytes, payloadBytes := encodeOrders(&c, orders)
+		payloadAt := len(c.data) + c.gathering.bytes - payloadBytes
+		sealed = append(sealed, unplaced{payloadAt - nameBytes - rowBytes, rowBytes, payloadAt})
+		commands = commands[len(orders):]
 	}
 	f := c.gathered()
-	for i, command := range commands {
-		if order, isOrder := command.(*Order); isOrder {
-			sealed := order.copyEnding(f[:ends[i]])
-			sealed.place(epoch)
-		}
+	for _, order := range sealed {
+		place(f[order.rowsAt:][:order.rowBytes], f[order.payloadAt:], epoch)
 	}
 	return f
 }

@@ -32,10 +32,10 @@ const tagOrder = 127 // Frame.Stored takes a tag for one byte.
 const orderFramingBytes = 8
 
 // Order makes the command that saves some plain appends from one on, each at its offset.
-func (b *AppendBundle) Order(from int, offsets []Offset) *Order {
+func (b *AppendBundle) Order(from int, offsets []Offset) Order {
 	to := from + len(offsets)
 	start, end := b.starts[from].payload, b.starts[to].payload
-	order := &Order{Owner: b.owner, Copy: b.copy, At: b.payloadAt + int(start), payload: b.payload[start:end], offsets: offsets}
+	order := Order{Owner: b.owner, Copy: b.copy, At: b.payloadAt + int(start), payload: b.payload[start:end], offsets: offsets}
 	order.rows, order.names = b.Between(from, to)
 	return order
 }
@@ -60,19 +60,47 @@ func (o *Order) size() int {
 
 // Fields lists the order's fields for a codec. Only in a sealed frame do the batches and rows have all that the leader decided.
 func (o *Order) Fields(c *Codec) {
-	c.Text(&o.Owner)
-	count := c.Count(o.Len())
 	if c.decoding {
-		o.decodeArrays(c, count)
-		return
+		c.Text(&o.Owner)
+		o.decodeArrays(c, c.Count(0))
+	} else {
+		encodeOrders(c, []Command{o})
 	}
-	start := len(c.data)
-	c.Verbatim(o.rows)
-	for i, offset := range o.offsets {
-		binary.LittleEndian.PutUint64(Rows(c.data[start:]).At(i)[rowOffsetAt:], uint64(offset))
+}
+
+// leadingOrders is the orders of one user with which some commands begin. A frame has them as one, so that it can be applied in long
+// runs however the leader's queue has cut up the bundles.
+func leadingOrders(commands []Command) []Command {
+	for i, command := range commands {
+		if order, isOrder := command.(*Order); !isOrder || order.Owner != commands[0].(*Order).Owner {
+			return commands[:i]
+		}
 	}
-	c.data = append(c.data, o.names...)
-	c.bulk(o.payload)
+	return commands
+}
+
+// encodeOrders encodes the fields of one order that does the work of these. It returns the sizes of its arrays.
+func encodeOrders(c *Codec, orders []Command) (rowBytes, nameBytes, payloadBytes int) {
+	for _, command := range orders {
+		o := command.(*Order)
+		rowBytes, nameBytes, payloadBytes = rowBytes+len(o.rows), nameBytes+len(o.names), payloadBytes+len(o.payload)
+	}
+	c.Text(&orders[0].(*Order).Owner)
+	c.Count(rowBytes / RowBytes)
+	for _, command := range orders {
+		o, start := command.(*Order), len(c.data)
+		c.Verbatim(o.rows)
+		for i, offset := range o.offsets {
+			binary.LittleEndian.PutUint64(Rows(c.data[start:]).At(i)[rowOffsetAt:], uint64(offset))
+		}
+	}
+	for _, command := range orders {
+		c.data = append(c.data, command.(*Order).names...)
+	}
+	for _, command := range orders {
+		c.bulk(command.(*Order).payload)
+	}
+	return rowBytes, nameBytes, payloadBytes
 }
 
 func (o *Order) decodeArrays(c *Codec, count int) {
@@ -91,17 +119,10 @@ func (o *Order) decodeArrays(c *Codec, count int) {
 	o.payload = c.take(payloadBytes)
 }
 
-// copyEnding has the rows and the batches of the order's encoding, with which these bytes end.
-func (o *Order) copyEnding(encoded []byte) Order {
-	payloadAt := len(encoded) - len(o.payload)
-	return Order{rows: encoded[payloadAt-len(o.names)-len(o.rows):][:len(o.rows)], payload: encoded[payloadAt:]}
-}
-
-// place writes each row's offset into its batch, and the batch's digest into the row. The order must lie in a frame.
-func (o *Order) place(epoch LeaderEpoch) {
-	payload := o.payload
-	for i := range o.Len() {
-		row, batch := o.rows.At(i), Batch(payload)
+// place writes each row's offset into its batch, and the batch's digest into the row. Both must lie in a frame.
+func place(rows Rows, payload []byte, epoch LeaderEpoch) {
+	for i := range rows.Len() {
+		row, batch := rows.At(i), Batch(payload)
 		batch.Place(row.Offset(), epoch)
 		binary.LittleEndian.PutUint32(row[rowBatchDigestAt:], batch.Digest())
 		payload = payload[row.Length():]
@@ -112,7 +133,7 @@ func (o *Order) place(epoch LeaderEpoch) {
 func (f Frame) placeOrders() error {
 	return f.Stored(func(command Command) {
 		if order, isOrder := command.(*Order); isOrder {
-			order.place(f.Term().Epoch())
+			place(order.rows, order.payload, f.Term().Epoch())
 		}
 	})
 }

@@ -19,17 +19,23 @@ func Frame(frame wire.Frame, commands []wire.Command) *wire.CompactFrame {
 	}
 	b := newBuilder(frame, len(commands), len(frame)-copied)
 	err := frame.Stored(func(sealed wire.Command) {
-		switch original := commands[0].(type) {
+		switch sealed := sealed.(type) {
 		case *wire.Order:
-			if original.Copy != nil {
-				b.refer(sealed.(*wire.Order).At, original.PayloadBytes(), original.Copy, original.At)
+			for at := sealed.At; at < sealed.At+sealed.PayloadBytes(); commands = commands[1:] { // Sealing has joined some.
+				original := commands[0].(*wire.Order)
+				if original.Copy != nil {
+					b.refer(at, original.PayloadBytes(), original.Copy, original.At)
+				}
+				at += original.PayloadBytes()
 			}
+			return
 		case *wire.Append:
-			for i := 0; original.Copy != nil && i < len(original.Batches); i++ {
-				// The leader wrote the offset and the term into the start of the batch, so the copies differ there.
-				const placed = wire.BatchPlacedBytes
-				part := sealed.(*wire.Append).Batches[i]
-				b.refer(part.At+placed, len(part.Batch)-placed, original.Copy, original.Batches[i].At+placed)
+			if original := commands[0].(*wire.Append); original.Copy != nil {
+				for i, part := range sealed.Batches {
+					// The leader wrote the offset and the term into the start of the batch, so the copies differ there.
+					const placed = wire.BatchPlacedBytes
+					b.refer(part.At+placed, len(part.Batch)-placed, original.Copy, original.Batches[i].At+placed)
+				}
 			}
 		}
 		commands = commands[1:]

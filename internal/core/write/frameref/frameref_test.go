@@ -449,3 +449,21 @@ func TestTheCacheIsFullOnlyWhileFramesLagBehindTheirBundles(t *testing.T) {
 		t.Errorf("it still holds %d bytes", held)
 	}
 }
+
+func TestJoinedOrdersAreRebuiltFromTheirBundlesOrRepaired(t *testing.T) {
+	a, b, local := bundleOf("a"), bundleOf("b"), bundleOf("local")
+	var commands []wire.Command
+	for i, bundle := range []wire.Bundle{a, local, b, a} {
+		opened := (&wire.Forward{Copied: i != 1, Bundle: slices.Clone(bundle)}).Open(wire.FirstRelay)
+		commands = append(commands, new(opened.Parts[0].Order(0, []wire.Offset{wire.Offset(1000 + i)})))
+	}
+	commands = slices.Insert(commands, 3, wire.Command(&wire.OpenClient{}))
+	frame := wire.SealFrame(wire.FrameHeader{Term: 7}, commands)
+	compact := Frame(frame, commands)
+	if rebuilt, err := compact.Expand([]wire.Bundle{a, b}); err != nil || !bytes.Equal(rebuilt, frame) || compact.Size() > len(frame)/2 {
+		t.Errorf("%d bytes of %d were sent, and the frame was not rebuilt: %v", compact.Size(), len(frame), err)
+	}
+	if rebuilt, err := inline(compact, []wire.BundleID{a.ID()}).Expand([]wire.Bundle{b}); err != nil || !bytes.Equal(rebuilt, frame) {
+		t.Errorf("the frame was not rebuilt from its repair: %v", err)
+	}
+}
