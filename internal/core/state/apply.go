@@ -189,6 +189,7 @@ type ownedBatch struct {
 // addBatches takes in the batches that have arrived. They are gathered so that their rows can be prefetched together.
 func (s *State) addBatches(frame wire.Frame, grew func(stream string)) {
 	s.prefetchBatches(s.arriving, bytesToChange)
+	producers := s.scratch.producers.keys[:]
 	for i := range s.arriving {
 		added := &s.arriving[i]
 		batch := added.Batch
@@ -196,7 +197,10 @@ func (s *State) addBatches(frame wire.Frame, grew func(stream string)) {
 			first: added.first, count: batch.Count(), maxTime: batch.MaxTime(),
 			at: frame.Address() + wire.Position(added.At), length: len(batch), digest: batch.Digest(),
 		})
-		s.rememberProducer(added)
+		if _, marked := batch.Producer(); marked {
+			s.rememberProducer(added, producers[0])
+			producers = producers[1:]
+		}
 		grew(added.Stream)
 	}
 	clear(s.arriving)

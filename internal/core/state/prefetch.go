@@ -8,7 +8,7 @@ import (
 
 // A row is three dependent misses away in the processor's cache: its entry, then itself or its page, and then its name and what it
 // points to. One at a time, those waits are most of what an append costs. So rows are asked for a group at a time, one step for all
-// of them and then the next, and the waits overlap. Nothing in this file changes anything but speed.
+// of them and then the next, and the waits overlap. Apart from the keys that it works out, this changes nothing but speed.
 
 // PrefetchGroup is how many rows are asked for together.
 const PrefetchGroup = 32
@@ -118,12 +118,13 @@ func (p *Planner) prefetchToDecide(keys *rowKeys, bundle *wire.AppendBundle, fro
 }
 
 // prefetchBatches prepares for the rows of the batches' streams and producers, and returns the streams' likely slots.
+// It leaves their keys in the scratch.
 func (s *State) prefetchBatches(batches []ownedBatch, bytes int) (slots []int) {
 	streams, producers := &s.scratch.streams, &s.scratch.producers
 	streams.count, producers.count = 0, 0
 	for i := range batches {
 		streams.add(&s.streams, batches[i].Stream)
-		if mark, marked := batches[i].Batch.Producer(); marked && !s.producers.allCached() {
+		if mark, marked := batches[i].Batch.Producer(); marked {
 			producers.add(&s.producers, producerKey(mark.ID, batches[i].owner, batches[i].Stream))
 		}
 	}

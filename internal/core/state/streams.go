@@ -49,7 +49,7 @@ func (s *State) addToStream(stream key, owner string, offset wire.Offset, added 
 
 // packStream makes a stream's next index block. The empty name is the whole log.
 func (s *State) packStream(name string, limit int) []byte {
-	if quiet := s.streams.decodeQuiet(name); quiet != nil {
+	if quiet := s.streams.decodeQuiet(keyOf(name)); quiet != nil {
 		return quiet.value.Pack(limit)
 	}
 	tree := s.stream(name)
@@ -64,7 +64,7 @@ func (s *State) absorbBlock(block *wire.IndexBlock, at wire.Position) {
 	}
 	if block.Stream == "" {
 		s.Whole.Absorb(block.Data, at)
-	} else if quiet := s.streams.decodeQuiet(block.Stream); quiet != nil {
+	} else if quiet := s.streams.decodeQuiet(keyOf(block.Stream)); quiet != nil {
 		absorb(&quiet.value)
 		s.streams.writeBack(quiet)
 	} else {

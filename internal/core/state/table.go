@@ -164,14 +164,27 @@ func (t *table[T]) findQuiet(k key) (slot int, value []byte) {
 }
 
 // decodeQuiet is findQuiet, decoded into memory that the next call reuses. To keep a change, call writeBack.
-func (t *table[T]) decodeQuiet(name string) *row[T] {
-	slot, value := t.findQuiet(keyOf(name))
+func (t *table[T]) decodeQuiet(k key) *row[T] {
+	slot, value := t.findQuiet(k)
 	if value == nil {
 		return nil
 	}
-	t.scratch.name, t.scratch.slot = name, slot
+	t.scratch.name, t.scratch.slot = k.name, slot
 	t.decodeValue(value, &t.scratch.value)
 	return &t.scratch
+}
+
+// peek is get, but leaves a quiet row out of the cache.
+func (t *table[T]) peek(name string) *T {
+	k := keyOf(name)
+	found := t.decodeQuiet(k)
+	if found == nil {
+		found = t.findKey(k)
+	}
+	if found == nil {
+		return nil
+	}
+	return &found.value
 }
 
 // startRow begins an encoded row. The caller appends the value, and gives the whole to putRow.
