@@ -11,19 +11,20 @@ type Digest uint64
 
 // Fields codes a digest as eight bytes after a flag, or as the flag alone if it is zero. A varint would take ten.
 func (d *Digest) Fields(c *Codec) {
-	known := *d != 0
-	c.Bool(&known)
 	switch {
-	case !known && c.decoding:
-		*d = 0
-	case !known:
-	case c.decoding:
-		var bytes [8]byte
-		copy(bytes[:], c.take(len(bytes)))
-		*d = Digest(binary.LittleEndian.Uint64(bytes[:]))
+	case !c.decoding && *d == 0:
+		c.data = append(c.data, 0)
+	case !c.decoding:
+		c.data = binary.LittleEndian.AppendUint64(append(c.data, 1), uint64(*d))
+	case c.remaining() > 8 && c.data[c.at] == 1:
+		*d = Digest(binary.LittleEndian.Uint64(c.data[c.at+1:]))
+		c.at += 1 + 8
 		c.Require(*d != 0)
 	default:
-		c.data = binary.LittleEndian.AppendUint64(c.data, uint64(*d))
+		var known bool
+		c.Bool(&known)
+		c.Require(!known)
+		*d = 0
 	}
 }
 
