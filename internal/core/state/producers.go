@@ -227,13 +227,7 @@ func (s *State) LatestBatches(id uint64, owner, stream string) (offsets []wire.O
 	return offsets, row.end()
 }
 
-// rememberProducer changes a quiet row where it lies, as addToStream does. With a row for each producer and partition, most are.
 func (s *State) rememberProducer(part *ownedBatch, k key) {
-	if quiet := s.producers.decodeQuiet(k); quiet != nil {
-		s.addToProducer(&quiet.value, part, false)
-		s.producers.writeBack(quiet)
-		return
-	}
 	p, created := s.producers.createKey(k)
 	if created {
 		p.account = s.accounts.open(part.owner)
@@ -244,11 +238,6 @@ func (s *State) rememberProducer(part *ownedBatch, k key) {
 	if mayBeForgotten {
 		s.beginnings.add(k.name, s.Mark.End+1) // The mark is still that of the frame before.
 	}
-	s.addToProducer(p, part, mayBeForgotten)
-}
-
-func (s *State) addToProducer(p *producer, part *ownedBatch, mayBeForgotten bool) {
-	mark, _ := part.Batch.Producer()
 	assert.That(p.expects(mark) || mayBeForgotten || p.isLatest(mark) && part.Batch.MaxTime() > p.newest,
 		"a producer's batches enter the log once each, in order")
 	p.add(mark, part.Batch, part.digest)
@@ -287,7 +276,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	key := producerKey(mark.ID, request.Owner, part.Stream)
 	sender, planned := p.producers.get(key)
 	if !planned {
-		if stored := p.state.producers.peek(key); stored != nil {
+		if stored := p.state.producers.get(key); stored != nil {
 			sender = *stored
 		}
 	}

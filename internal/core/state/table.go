@@ -174,19 +174,6 @@ func (t *table[T]) decodeQuiet(k key) *row[T] {
 	return &t.scratch
 }
 
-// peek is get, but leaves a quiet row out of the cache.
-func (t *table[T]) peek(name string) *T {
-	k := keyOf(name)
-	found := t.decodeQuiet(k)
-	if found == nil {
-		found = t.findKey(k)
-	}
-	if found == nil {
-		return nil
-	}
-	return &found.value
-}
-
 // startRow begins an encoded row. The caller appends the value, and gives the whole to putRow.
 func (t *table[T]) startRow(name string) []byte {
 	t.codec.StartEncoding(t.buffer[:0])
