@@ -93,7 +93,7 @@ func (t *Tree) Absorb(data []byte, at wire.Position) {
 	t.blocks++
 	t.roots = append(t.roots[:kept:kept], root)
 	// A busy stream will need as much again, and to get there by doubling would take three times the memory.
-	const busy, mostRoom = 64, 256
+	const busy, mostRoom = 16, 256
 	room := len(t.loose) - count
 	if count >= busy {
 		room += min(count+count/8, mostRoom)
@@ -104,13 +104,31 @@ func (t *Tree) Absorb(data []byte, at wire.Position) {
 // packedIn is how many loose pointers a block holds, or 0 if Pack could not have made it. To encode them again is quicker than to
 // decode the block.
 func (t *Tree) packedIn(data []byte) int {
-	var memory [256]byte
-	packed := appendPointers(slices.Grow(memory[:0], len(data)), t.children())
-	count, _ := binary.Uvarint(data[min(len(packed), len(data)):])
-	if count > uint64(len(t.loose)) || !bytes.Equal(data, appendPointers(packed, t.loose[:count])) {
+	rest, matches := cutPointers(data, t.children())
+	count, _ := binary.Uvarint(rest)
+	if !matches || count > uint64(len(t.loose)) {
+		return 0
+	}
+	if rest, matches = cutPointers(rest, t.loose[:count]); !matches || len(rest) > 0 {
 		return 0
 	}
 	return int(count)
+}
+
+// cutPointers reports whether some bytes begin with what appendPointers would write, and returns the rest.
+func cutPointers(data []byte, pointers []Pointer) (rest []byte, matches bool) {
+	const atOnce = 8
+	var memory [atOnce * 7 * binary.MaxVarintLen64]byte
+	encoded, last := binary.AppendUvarint(memory[:0], uint64(len(pointers))), new(Pointer)
+	for i := range pointers {
+		if encoded, last = appendPointer(encoded, &pointers[i], last), &pointers[i]; i%atOnce == atOnce-1 {
+			if data, matches = bytes.CutPrefix(data, encoded); !matches {
+				return nil, false
+			}
+			encoded = encoded[:0]
+		}
+	}
+	return bytes.CutPrefix(data, encoded)
 }
 
 // Walk describes a pass over a stream's pointers, in order.
