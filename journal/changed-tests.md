@@ -1011,6 +1011,9 @@ Nobody else has checked this yet.
 | change | why |
 | --- | --- |
 | The simulator's checks of credit and of trims judge the stage's messages as of the orders that it has taken (`sim/fanout.go`) | The stage is another thread, so it hears of a `Cancel` or a trim a little after the replica. It may send nothing to such a read from the round in which it hears. The replica's own messages are judged as before. |
+| The simulator's check of starved readers applies the read's filter (`owes`) | It counted entries of other prefixes and shards as owed, and so failed a quarter of the seeds with `--kafka` once cursors read through filters. For other reads it is unchanged. |
+| `TestALargeFrameIsNotCopiedIntoTheSpool` drives `writeInPlace`, with and without a layer above the spool | The writer that it tested is gone. The limit of 64 KiB is the same, and does not count the frame's own memory. |
+| The planted bugs `rest-overslept`, `whole-log-unstirred` and `bounded-read-never-ends` are in the stage | That is where such reads are now woken. In the feed they survived 600 seeds. |
 ## A majority of an outgrown membership
 
 The simulator's `mayWait` held a strict cluster to promise 5 if those who could prove that they were current were a majority of *any* membership that some replica might still go by.

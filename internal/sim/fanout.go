@@ -5,6 +5,7 @@ import (
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
+	"tideline/internal/sim/failure"
 	"tideline/internal/sim/machine"
 )
 
@@ -30,6 +31,7 @@ func (w *world) Fanned(m *machine.Machine, round machine.Fanned) {
 	n := w.nodes[m.Place]
 	maps.DeleteFunc(n.fading, func(_ request, r fadingRead) bool { return r.round <= round.Heard })
 	for _, reply := range round.Replies {
+		checkTight(reply.Message)
 		key := request{reply.Connection, wire.ReplyID(reply.Message)}
 		if r, isFading := n.fading[key]; isFading {
 			left := credits{key: r.credit}
@@ -41,6 +43,19 @@ func (w *world) Fanned(m *machine.Machine, round machine.Fanned) {
 		w.noteServed(n, []replica.ToClient{reply})
 	}
 	w.checkWithheld(n, round.Applied, round.Replies)
+}
+
+// checkTight sees that the stage sends no batch twice. A client would drop the spare one, so no history could show that.
+func checkTight(message wire.Message) {
+	entries, isRead := message.(*wire.Entries)
+	if !isRead {
+		return
+	}
+	for _, sent := range entries.Lent() {
+		if sent.Index < entries.From || sent.Index >= entries.Next {
+			failure.Raise(failure.WithinCredit, "read %d is sent the batch at %d for [%d, %d)", entries.ID, sent.Index, entries.From, entries.Next)
+		}
+	}
 }
 
 // Fanned implements machine.Watcher. The clients' histories show what the stage sent.

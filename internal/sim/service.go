@@ -33,6 +33,7 @@ type service struct {
 
 type servedRead struct {
 	streams     []string
+	filter      wire.Filter
 	begun       bool
 	next, until wire.Index
 
@@ -52,7 +53,7 @@ func (w *world) checkService(n *node, before *wire.Status, events []replica.Even
 	for _, event := range events {
 		from, _ := event.(replica.FromClient)
 		if opened, ok := from.Message.(*wire.ReadRequest); ok {
-			s.reads[request{from.Connection, opened.ID}] = &servedRead{streams: opened.Streams}
+			s.reads[request{from.Connection, opened.ID}] = &servedRead{streams: opened.Streams, filter: opened.Filter}
 		}
 	}
 	w.noteServed(n, replies)
@@ -97,7 +98,7 @@ func (r *servedRead) sent(entries *wire.Entries, ampleCredit bool, end wire.Inde
 
 // owes reports whether the replica has entries for the read.
 func (w *world) owes(n *node, r *servedRead) bool {
-	return r.begun && w.ledger.FirstBatch(r.streams, r.next, 0) < min(r.until, n.Status.Entries)
+	return r.begun && w.ledger.FirstTaken(r.streams, r.filter, r.next) < min(r.until, n.Status.Entries)
 }
 
 func (w *world) checkOwedRead(n *node, key request, r *servedRead) {

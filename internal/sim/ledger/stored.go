@@ -78,6 +78,17 @@ func (l *Ledger) FirstBatch(streams []string, from wire.Index, time int64) wire.
 	return wire.Forever
 }
 
+// FirstTaken is the index of the first batch, from an index on, that a read of some streams or of all would be sent.
+func (l *Ledger) FirstTaken(streams []string, filter wire.Filter, from wire.Index) wire.Index {
+	at := sort.Search(len(l.batches), func(i int) bool { return l.batches[i].index >= from })
+	for _, b := range l.batches[at:] {
+		if filter.Takes(b.stream) && (len(streams) == 0 || slices.Contains(streams, b.stream)) {
+			return b.index
+		}
+	}
+	return wire.Forever
+}
+
 // Batches visits the committed log, deleted batches included.
 func (l *Ledger) Batches(visit func(wire.Delivery)) { l.BatchesAfter(0, visit) }
 
