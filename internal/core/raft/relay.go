@@ -128,6 +128,10 @@ func (r *relay) receive(from *peer, envelope *wire.Envelope) {
 }
 
 func (r *relay) receiveBeacon(from *peer, envelope *wire.Envelope, beacon *wire.Beacon) {
+	if beacon.Full {
+		warnOfTooManyRelays(r.Node, r.config.ID, from.id)
+		return
+	}
 	r.noteProspect(from, envelope, beacon)
 	if beacon.FalseProof && !from.id.IsRelay() {
 		r.proofs.latest = "" // The source's next message replaces it, on the disk too.
@@ -136,7 +140,7 @@ func (r *relay) receiveBeacon(from *peer, envelope *wire.Envelope, beacon *wire.
 		r.enterTerm(envelope.Term, 0)
 	}
 	if len(beacon.Relays) > 0 && (r.source == 0 || from.id == r.source) {
-		r.relays = beacon.Relays
+		r.setRelays(beacon.Relays)
 	}
 	if from.id != r.source {
 		return
@@ -234,6 +238,7 @@ func (r *relay) emit() {
 			Self: r.config.Self, Reading: r.hard.Standing == wire.Proven && r.leader() != 0, Taken: r.log.commitTip(),
 			Readers: uint64(r.Conditions.Readers), Proof: r.CommitProof(),
 			Follows: follows && !r.isGateway(), Attempt: r.attempt, Curious: touring && (follows || r.source == 0),
+			KnownRelays: r.relaysDigest,
 		})
 	}
 	if touring {

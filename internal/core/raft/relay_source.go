@@ -12,6 +12,12 @@ import (
 // relaysPerSource is how many relays each follower is meant to supply, and then each relay.
 const relaysPerSource = 4
 
+// TopRelays are those that the followers are meant to supply. Only they get the proxies' copies of bundles, which spare the
+// followers' links. The rest get whole frames from a relay above them, so that no node sends more as relays are added.
+func TopRelays(relays []wire.Member, members int) []wire.Member {
+	return relays[:min(len(relays), relaysPerSource*max(1, members-1))]
+}
+
 // sourcing is a relay's choice of source. Every relay works out the same tree from the same lists, so they spread out
 // without a word to one another. A relay follows only one with a lower ID, so there can be no loop.
 type sourcing struct {

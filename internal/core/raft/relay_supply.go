@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
 )
 
@@ -13,7 +14,9 @@ type supply struct {
 	visitors []*visitor
 	// relays is in order of ID, and is never changed in place. A replica lists its visitors, and a relay what it is told.
 	relays          []wire.Member
+	relaysDigest    uint64
 	announcedLeader wire.NodeID
+	fullWarnAt      time.Duration // When next to say that there are too many relays.
 }
 
 // visitor is the latest known run of a relay.
@@ -57,8 +60,12 @@ func (n *Node) visitor(id wire.NodeID) *visitor {
 func (n *Node) receiveVisit(envelope *wire.Envelope, visit *wire.Visit) {
 	testimony := n.HearWitness(visit.Proof) // A relay with a lost history is told so below.
 	v, self := n.visitor(envelope.From), visit.Self
-	if self.ID != envelope.From || len(self.Addr)+len(self.Peer)+len(self.Kafka)+len(self.HTTP) > 4*wire.MaxNameBytes ||
-		v == nil && len(n.visitors) >= wire.MaxRelays {
+	if self.ID != envelope.From || len(self.Addr)+len(self.Peer)+len(self.Kafka)+len(self.HTTP) > 4*wire.MaxNameBytes {
+		return
+	}
+	if v == nil && len(n.visitors) >= wire.MaxRelays {
+		warnOfTooManyRelays(n, envelope.From, n.config.ID)
+		n.SendTo(envelope.From, envelope.FromBoot, &wire.Beacon{Full: true})
 		return
 	}
 	if v == nil {
@@ -87,10 +94,20 @@ func (n *Node) receiveVisit(envelope *wire.Envelope, visit *wire.Visit) {
 		return
 	}
 	v.showedFalseProof = testimony == False
-	n.sendBeacon(v, visit.Curious)
+	n.sendBeacon(v, visit)
 }
 
-func (n *Node) sendBeacon(v *visitor, withRelays bool) {
+// warnOfTooManyRelays is for both ends. The relay goes on asking, and gets the first place that falls free.
+func warnOfTooManyRelays(n *Node, refused, by wire.NodeID) {
+	if n.now >= n.fullWarnAt {
+		n.fullWarnAt = n.now + time.Minute
+		n.board.Warn(notice.TooManyRelays, "node %d turns node %d away, because a cluster serves at most %d relays and gateways: "+
+			"stop it, or stop another and it will join", by, refused, wire.MaxRelays)
+	}
+}
+
+// sendBeacon answers a visit, or else is given an empty one.
+func (n *Node) sendBeacon(v *visitor, visit *wire.Visit) {
 	beacon := &wire.Beacon{Commit: n.log.commitTip(), Leader: n.Leader(), LeaderBoot: n.leaderBoot(), Share: n.Share()}
 	if n.Stalled() {
 		beacon.Leader, beacon.LeaderBoot = 0, 0 // Or a relay that is level with this log would take itself to be current.
@@ -101,10 +118,10 @@ func (n *Node) sendBeacon(v *visitor, withRelays bool) {
 		beacon.Proof = n.CommitProof()
 	}
 	beacon.Behind = n.Behind() || n.Conditions.HasGap
-	if withRelays {
+	if visit.Curious && visit.KnownRelays != n.relaysDigest {
 		beacon.Relays = n.relays
 	}
-	if withRelays && v.Self.ID.IsGateway() {
+	if visit.Curious && v.Self.ID.IsGateway() {
 		beacon.Members = n.Members()
 	}
 	beacon.Removed = n.Removed()
@@ -119,7 +136,7 @@ func (n *Node) announceLeader() {
 	n.announcedLeader = n.Leader()
 	for _, v := range n.visitors {
 		if n.now-v.heardAt < 2*n.tourPause() {
-			n.sendBeacon(v, false)
+			n.sendBeacon(v, new(wire.Visit))
 		}
 	}
 }
@@ -128,11 +145,16 @@ func (n *Node) listVisitors() {
 	if n.config.ID.IsRelay() {
 		return
 	}
-	n.relays = make([]wire.Member, len(n.visitors))
+	relays := make([]wire.Member, len(n.visitors))
 	for i, v := range n.visitors {
-		n.relays[i] = v.Self
+		relays[i] = v.Self
 	}
-	slices.SortFunc(n.relays, func(a, b wire.Member) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(relays, func(a, b wire.Member) int { return cmp.Compare(a.ID, b.ID) })
+	n.setRelays(relays)
+}
+
+func (s *supply) setRelays(relays []wire.Member) {
+	s.relays, s.relaysDigest = relays, wire.RelaysDigest(relays)
 }
 
 func (n *Node) receiveRelayQuery(envelope *wire.Envelope, number uint64) {

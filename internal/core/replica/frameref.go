@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"tideline/internal/core/raft"
 	"tideline/internal/core/wire"
 	"tideline/internal/core/write/frameref"
 )
@@ -60,8 +61,11 @@ func (r *Replica) compressSealed(frame wire.Frame, commands []wire.Command) {
 func (r *Replica) emit() []*wire.Envelope {
 	clear(r.results.byProxy)
 	envelopes := r.node.Emit()
+	top := raft.TopRelays(r.relays, len(r.members))
 	for _, envelope := range envelopes {
-		r.compressor.Compress(envelope)
+		if lacksCopies := len(top) < len(r.relays) && envelope.To > top[len(top)-1].ID; !lacksCopies {
+			r.compressor.Compress(envelope)
+		}
 	}
 	return envelopes
 }

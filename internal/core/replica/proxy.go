@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/raft"
 	"tideline/internal/core/wire"
 	"tideline/internal/core/write/proxy"
 )
@@ -120,7 +121,7 @@ func (r *Replica) waitedTooLongAsLeader(w stretch) bool {
 	return w.arrivedAt < r.writes.ledUntil && r.now-w.arrivedAt > r.overloadWait()
 }
 
-// sendBundle copies a large bundle to every other node. For a small one the extra packets would cost more than they save.
+// sendBundle copies a large bundle to the other replicas and the top relays. For a small one the extra packets would cost more than they save.
 func (r *Replica) sendBundle(forward *wire.Forward) {
 	p := &r.proxying
 	upstream := p.Upstream()
@@ -159,7 +160,7 @@ func (r *Replica) sendCopiesToRelays() {
 		p.wakeAt = min(p.wakeAt, p.forRelaysAt)
 		return
 	}
-	for _, relay := range r.relays {
+	for _, relay := range raft.TopRelays(r.relays, len(r.members)) {
 		if relay.ID == r.config.Node || relay.ID.IsGateway() {
 			continue
 		}

@@ -1,6 +1,10 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
 
 // The bodies in this file keep relays supplied, and belong to package raft. The frames themselves travel in a Replicate.
 
@@ -24,9 +28,17 @@ type Visit struct {
 	Taken   Tip         // The end of its log, all of which is committed.
 	Proof   CommitProof // The latest that it has been given.
 	// Follows asks for the frames after Taken. Attempt rises each time that they should be sent afresh, or no longer.
-	Follows bool
-	Attempt uint64
-	Curious bool // It asks for the list of relays.
+	Follows     bool
+	Attempt     uint64
+	Curious     bool // It asks for the list of relays, unless that is the one whose RelaysDigest it gives.
+	KnownRelays uint64
+}
+
+// RelaysDigest stands for a list of relays, which is long and seldom changes.
+func RelaysDigest(relays []Member) uint64 {
+	var c Codec
+	List(&c, &relays)
+	return xxh3.Hash(c.data)
 }
 
 // RelaySeen says where a relay was when it last visited any replica.
@@ -53,10 +65,12 @@ type Beacon struct {
 	Share      uint64 // How many readers a fit relay has on average.
 	// WriteTime is the least that a write takes by way of the sender. A relay has no way to measure that for itself.
 	WriteTime time.Duration
-	Relays    []Member // In order of ID, if they were asked for.
-	// Members comes with Relays, for a gateway, which has no log to find them in.
+	Relays    []Member // In order of ID, if they were asked for and have changed.
+	// Members is for a curious gateway, which has no log to find them in.
 	Members []Member
 	Removed []NodeID // By the sender's committed log.
+	// Full turns the relay away, because the sender has MaxRelays others. Nothing else is then set.
+	Full bool
 }
 
 func (v *Visit) Fields(c *Codec) {
@@ -68,6 +82,7 @@ func (v *Visit) Fields(c *Codec) {
 	c.Bool(&v.Follows)
 	Uint(c, &v.Attempt)
 	c.Bool(&v.Curious)
+	Uint(c, &v.KnownRelays)
 }
 
 func (b *Beacon) Fields(c *Codec) {
@@ -82,6 +97,7 @@ func (b *Beacon) Fields(c *Codec) {
 	List(c, &b.Relays)
 	List(c, &b.Members)
 	Each(c, &b.Removed, Uint)
+	c.Bool(&b.Full)
 }
 
 // SparesReplicas reports whether there are so many relays that writers should use only those.

@@ -8,6 +8,7 @@ const (
 	ElectionUnconfirmed Name = "election.unconfirmed"
 	BetterLogAwaited    Name = "election.better-log-awaited"
 	LeaderFound         Name = "leader.found"
+	TooManyRelays       Name = "relay.too-many"
 	SourceFound         Name = "relay.source-found"
 	LeaderLostQuorum    Name = "leader.lost-quorum"
 	LeaderStuck         Name = "leader.stuck"
@@ -89,7 +90,7 @@ const (
 
 // Alarms lists the names that report lost or missing entries, or a configuration that could lose some. A sweep need not reach them.
 func Alarms() []Name {
-	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck, DiskUnnamed}
+	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck, DiskUnnamed, TooManyRelays}
 }
 
 // All lists every other name.
