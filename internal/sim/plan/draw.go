@@ -42,6 +42,8 @@ func Draw(seed uint64) *Plan {
 		d.bootOldMachinesFirst(old)
 	} else if harm := chance.New(seed, "unwitnessed harm", 0); d.Replicas == 5 && harm.OneIn(16) {
 		d.harmUnwitnessed(harm)
+	} else if d.Replicas > 1 && chance.New(seed, "late take-over", 0).OneIn(20) {
+		d.takeOverLate()
 	}
 	resumes := chance.New(seed, "resumes", 0)
 	// Most runs are short, since an event costs more the longer the log is, and most bugs need only a few faults.

@@ -20,6 +20,24 @@ func (d *drawing) handOver() {
 	}
 }
 
+// takeOverLate lets an order to take over arrive after the handover was given up, when the log has gone on without its
+// addressee. Nothing else may reach that replica meanwhile, or it would know that it is behind, and not stand.
+func (d *drawing) takeOverLate() {
+	const millisecond = time.Millisecond
+	d.note = "An order to take over comes late, to a replica that has fallen behind."
+	d.add(
+		Step{Verb: Wait, Time: time.Second},
+		Step{Verb: Hold, What: "TakeOver", Who: Leader, Time: 1200 * millisecond, For: time.Second},
+		Step{Verb: HandOver, Who: Follower}, Step{Verb: AwaitMessage, What: "TakeOver", Time: time.Second},
+		Step{Verb: Wait, Time: 1100 * millisecond},
+		Step{Verb: Filter, What: "Pulse", Who: All, For: 200 * millisecond},
+		Step{Verb: Mute, Who: Leader, Whom: Other, For: 99 * millisecond}, Step{Verb: Wait, Time: 90 * millisecond},
+		Step{Verb: Filter, What: "Replicate", Who: Leader, For: 50 * millisecond},
+		Step{Verb: Filter, What: "Heartbeat", Who: Leader, For: 50 * millisecond},
+		Step{Verb: Wait, Time: 200 * millisecond},
+	)
+}
+
 func (d *drawing) changeMembers() {
 	const mostChanges = 5
 	if d.changes == mostChanges {
