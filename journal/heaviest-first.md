@@ -16,6 +16,7 @@ That deletes the three patches, and their table of 4,096 refused connections. Tw
 - A bundle of plain appends counts for a sixteenth of its length in the inbox. The inbox is first come, first served for one user, and took fewer small appends in a turn
   than the leader decided. So their backlog stood there, ahead of light writers.
 - The leader's door counts its own time in `LeaderTime`. A client took time in the inbox for a slow way to the leader, and opened connections to compare proxies.
+  Time in the socket cannot be measured, so a result says `Held` if the leader has stopped reading its connection in the last second.
 
 **What it gains** is not shown by the simulator's two overloads. In 40 seeds each, neither missed before or after, and appends resumed after a median of 1,559 and 1,451 ms, at
 worst 3,944 and 4,976. So the row in the known issues stays.

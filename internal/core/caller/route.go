@@ -148,6 +148,9 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 	}
 	tries := r.tries.items()
 	call := tries[at].call
+	if result.Held {
+		result.LeaderTime = max(result.LeaderTime, c.now-tries[at].sentAt) // No proxy could have spared it that wait.
+	}
 	r.window.inFlight -= call.write.size
 	if result.Code.Saved() {
 		c.adaptWindow(call.write.size, c.now-tries[at].sentAt, result.ID != tries[at].id, result)

@@ -238,6 +238,7 @@ func (s *script) answer(name, code string) {
 		Leader: wire.NodeID(s.number("leader", 0)), Repeat: s.number("repeat", 0) == 1,
 	}
 	result.LeaderTime = s.span("at-leader")
+	result.Held = s.number("held", 0) == 1
 	result.CommitTime = s.span("committing")
 	if node, connected := s.links[s.tries[name].link]; connected {
 		result.UseProxy = s.replicas[node].view.UseProxy

@@ -111,6 +111,8 @@ type Result struct {
 	// CommitTime is the part of that which a majority's disks explain, and which sending less would not shorten.
 	// With Unknown it is zero, unless a proxy gave up while those disks made commits longer than it may wait.
 	CommitTime time.Duration
+	// Held says that the leader has lately stopped reading the connection, for its backlog. So a wait beyond LeaderTime is no fault of the path.
+	Held bool
 	// UseProxy says that the leader is busy, and asks the client to write through another node.
 	UseProxy bool
 }
@@ -121,7 +123,7 @@ func (r *Result) Fields(c *Codec) {
 	Uint(c, &r.Index)
 	Uint(c, &r.Offset)
 	Uint(c, &r.Sequence)
-	c.Flags(&r.Repeat, &r.NoRow)
+	c.Flags(&r.Repeat, &r.NoRow, &r.Held)
 	c.Text(&r.Client)
 	c.Text(&r.Stream)
 	c.Text(&r.Detail)

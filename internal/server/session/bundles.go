@@ -131,6 +131,7 @@ func (b *bundle) reply(answer *replica.Answer) {
 				request := s.pending.settle(result.ID)
 				if answer.AtLeader {
 					result.LeaderTime = max(result.LeaderTime, now-request.since)
+					result.Held = s.wasHeld(now)
 				}
 				s.unanswered -= request.size
 				freed += request.size

@@ -160,7 +160,17 @@ func (s *Session) pressure(cost int) (p pressure) {
 	s.mutex.Unlock()
 	p.small = held+cost <= limits.FairShare
 	p.userFull = !p.small && s.account.crowded()
+	if p.sessionFull || p.userFull {
+		s.heldAt.Store(int64(clock()))
+	}
 	return p
+}
+
+// wasHeld reports whether the session's requests may lately have waited in its socket.
+func (s *Session) wasHeld(now time.Duration) bool {
+	const lately = time.Second
+	at := time.Duration(s.heldAt.Load())
+	return at != 0 && now-at < lately
 }
 
 // queuedBytes is at least what the session has in the inbox, besides what is counted as unanswered.

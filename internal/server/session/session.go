@@ -3,6 +3,7 @@ package session
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tideline/internal/core/replica"
@@ -28,6 +29,8 @@ type Session struct {
 	own            gatherer                       // Submit's.
 	gathered       *bundle                        // The last that it put an append in, which may still be open.
 	hasBegun       bool                           // Its first message, which must be a Hello, has been submitted.
+
+	heldAt atomic.Int64 // When it last had no room for a request, or 0.
 
 	borrows bool // It is among the hub's borrowers, whose lock guards this.
 
