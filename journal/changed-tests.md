@@ -1118,3 +1118,14 @@ frame that is not archived, unless the plan has damaged a block there. A disk al
 | `TestABatchThatTheLeaderCorrectsIsNotTakenFromACopy`, `TestAnUnnumberedAppendOutlastsASlowCommit` | Their appends pass `Check` first, as a bundle's must. |
 | The stand-ins for a replica in the doors' tests | They answer bundles too. |
 | The planted bug `busy-after-queueing` | It puts back a write that was shed. |
+
+## Transactions
+
+They are no longer refused, so the tests of that refusal changed.
+
+| test | change |
+| --- | --- |
+| `TestTransactionsAreRefusedAtOnce` | It is `TestWhatIsLeftOutIsNotAdvertised`, with ShareFetch in place of EndTxn. |
+| `TestBadRequestsHarmNoOtherClient` | Its request that is not served is WriteTxnMarkers, and not EndTxn. |
+| P131's probe | A transactional producer with no timeout must get `INVALID_TRANSACTION_TIMEOUT`. |
+| franz-go's own suite | It now runs `TestTxnEtl` too. |

@@ -91,8 +91,9 @@ func (w *world) audit() {
 	w.kafka.Audit()
 	w.topicUser.Audit()
 	w.workers.Audit()
+	w.transactions.Audit()
 	isForeign := func(stream string) bool {
-		return kafka.Writes(stream) || traffic.IsOfTopic(stream) || ledger.IsTrimmable(stream) || stream == traffic.WorkedStream
+		return kafka.Writes(stream) || kafka.Transacts(stream) || traffic.IsOfTopic(stream) || ledger.IsTrimmable(stream) || stream == traffic.WorkedStream
 	}
 	checker := audit.NewChecker(audit.Scope{Foreign: isForeign}, history)
 	w.ledger.Entries(checker.Next)

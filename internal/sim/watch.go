@@ -53,7 +53,7 @@ func (w *world) Asked(m *machine.Machine, connection replica.Connection, message
 	}
 	switch message := message.(type) {
 	case *wire.AppendRequest:
-		q.appends, q.content = true, ledger.ContentOf(&message.Append)
+		q.appends, q.content = !message.Stages(), ledger.ContentOf(&message.Append)
 		q.toTopic = message.ToTopic
 		q.user, q.batches = message.Owner, len(message.Batches)
 		q.client, q.sequence = message.Client, message.Sequence
@@ -66,8 +66,8 @@ func (w *world) Asked(m *machine.Machine, connection replica.Connection, message
 		if asked[request{connection, message.ID}] = q; q.retires {
 			w.ledger.Retiring = append(w.ledger.Retiring, message.Client)
 		}
-	case *wire.CursorRequest:
-		asked[request{connection, message.ID}] = q
+	case *wire.CursorRequest, *wire.TxnRequest:
+		asked[request{connection, message.(wire.Write).Routing().ID}] = q
 	case *wire.ReadRequest:
 		if message.Linearizable {
 			asked[request{connection, message.ID}] = q
@@ -222,7 +222,7 @@ func (w *world) checkClientRecord(n *node, q question, result *wire.Result) {
 // restOnTheLog are the results that only a leader which knows that it still leads may give.
 var restOnTheLog = []wire.Code{
 	wire.OK, wire.Duplicate, wire.SequenceGap, wire.SequenceConflict, wire.ClientRetired, wire.ConditionFailed, wire.OverQuota,
-	wire.Unchecked, wire.NotIssued, wire.CursorChanged,
+	wire.Unchecked, wire.NotIssued, wire.CursorChanged, wire.NoTxn,
 }
 
 // votesAlone covers a leader that has just removed the last other voter, in a frame that the ledger has yet to see.

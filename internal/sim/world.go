@@ -41,8 +41,9 @@ type world struct {
 	traffic  *traffic.Traffic
 	kafka    *kafka.Clients
 
-	workers   *traffic.Workers   // Nil in most plans.
-	topicUser *traffic.TopicUser // Nil without Kafka clients.
+	transactions *kafka.Transactions // Nil in most plans.
+	workers      *traffic.Workers    // Nil in most plans.
+	topicUser    *traffic.TopicUser  // Nil without Kafka clients.
 
 	nodes    [place.Limit]*node
 	founders place.Set
@@ -133,6 +134,9 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	w.kafka = kafka.Start(w.traffic, p.KafkaClients)
 	if p.Trims {
 		w.traffic.StartTrimmer()
+	}
+	if p.Transactions && p.KafkaClients > 0 {
+		w.transactions = w.kafka.StartTransactions()
 	}
 	if p.Workers {
 		w.workers = w.traffic.StartWorkers()

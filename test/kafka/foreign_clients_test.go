@@ -135,8 +135,7 @@ func TestClientKafkasOwnTools(t *testing.T) {
 func TestClientFranzGosOwnSuite(t *testing.T) {
 	c := startCluster(t)
 	leftOut := []string{
-		"TestTxnEtl",       // Transactions.
-		"TestConsumeRegex", // A topic named __consumer_offsets.
+		"TestConsumeRegex",                           // A topic named __consumer_offsets.
 		"TestIssueFetchLargerThanBrokerMaxReadBytes", // A record of 5 MiB.
 	}
 	out, err := execute(c.ctx, nil, "env", "-C", installed("franz-go/source"),

@@ -110,7 +110,7 @@ func TestBadRequestsHarmNoOtherClient(t *testing.T) {
 		"a large metadata":  {0, 0x20, 0, 0, 0, 3},
 		"an unknown key":    {0, 0, 0, 10, 0x7f, 0x7f, 0, 0, 0, 0, 0, 1, 0xff, 0xff},
 		"a false count":     {0, 0, 0, 14, 0, 3, 0, 1, 0, 0, 0, 1, 0xff, 0xff, 0x7f, 0xff, 0xff, 0xff},
-		"a transaction":     encode(new(kmsg.EndTxnRequest)),
+		"a broker's own":    encode(new(kmsg.WriteTxnMarkersRequest)),
 	} {
 		attacker := c.dial(leader)
 		localtest.Get(attacker.Write(request))(t)

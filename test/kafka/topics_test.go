@@ -257,12 +257,11 @@ func TestALaggingReplicaNeverSaysOutOfRange(t *testing.T) {
 	}
 }
 
-func TestTransactionsAreRefusedAtOnce(t *testing.T) {
+func TestWhatIsLeftOutIsNotAdvertised(t *testing.T) {
 	c := startCluster(t)
-	requireError(t, c.franz(kgo.TransactionalID("t")).BeginTransaction(), kerr.TransactionalIDAuthorizationFailed)
 	var advertised []kmsg.Key
 	for _, api := range c.dial(c.leader()).ask(new(kmsg.ApiVersionsRequest)).(*kmsg.ApiVersionsResponse).ApiKeys {
-		if key := kmsg.Key(api.ApiKey); key == kmsg.EndTxn || key == kmsg.ConsumerGroupHeartbeat || key == kmsg.Produce {
+		if key := kmsg.Key(api.ApiKey); key == kmsg.ShareFetch || key == kmsg.ConsumerGroupHeartbeat || key == kmsg.Produce {
 			advertised = append(advertised, key)
 		}
 	}

@@ -68,7 +68,7 @@ func refusals(c *cluster) {
 	response, err := admin.SeedBrokers()[0].Request(context.Background(), &kmsg.InitProducerIDRequest{TransactionalID: new("t"), ProducerID: -1, ProducerEpoch: -1})
 	must(err)
 	code := response.(*kmsg.InitProducerIDResponse).ErrorCode
-	c.probe("P131", code == kerr.TransactionalIDAuthorizationFailed.Code, "a transactional producer got code %d", code)
+	c.probe("P131", code == kerr.InvalidTransactionTimeout.Code, "a transactional producer with no timeout got code %d", code)
 
 	for _, path := range []string{"/v1/read?limit=1", "/v1/status", "/metrics", "/"} {
 		request, _ := http.NewRequest("GET", "http://"+n.ip+":7160"+path, nil)

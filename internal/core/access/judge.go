@@ -81,6 +81,10 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 		if !plain && !r.Admin.Cover(request.Name) {
 			return fmt.Sprintf("administer topic %.255q", request.Name)
 		}
+	case *wire.TxnRequest: // Each user has its own transactional IDs, and a batch is judged as it is staged.
+		if len(r.Append)+len(r.Groups) == 0 {
+			return "append to any stream, or use any group"
+		}
 	case *wire.CursorRequest:
 		return r.lacksToUseCursors(request.Names()...)
 	case *wire.HandoverRequest, *wire.MemberRequest, *wire.GiveUpRequest:
@@ -151,6 +155,8 @@ func Own(user string, message wire.Message) wire.Message {
 			owned.Client = wire.WithOwner(request.Client, user)
 		}
 		return &owned
+	case *wire.TxnRequest:
+		request.Owner = user
 	case *wire.CursorRequest:
 		request.Owner = user
 	case *wire.TopicRequest:

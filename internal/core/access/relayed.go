@@ -13,6 +13,8 @@ func Author(write wire.Write) (user string, named bool) {
 		return request.Owner, true
 	case *wire.ClientRequest:
 		return request.Owner, true
+	case *wire.TxnRequest:
+		return request.Owner, true
 	case *wire.CursorRequest:
 		return request.Owner, true
 	case *wire.TopicRequest:

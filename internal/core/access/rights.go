@@ -89,6 +89,7 @@ func (r *Rights) Censor(catalog *wire.Catalog) {
 	hidden := func(bookmark wire.Bookmark) bool { return !r.SeesTopic(bookmark.Topic) }
 	for i := range catalog.Groups {
 		view := &catalog.Groups[i]
+		view.Pending = slices.DeleteFunc(view.Pending, hidden)
 		view.Roster = nil // It names its members' topics, and only the coordinator needs it.
 		if view.Censored = slices.ContainsFunc(view.Bookmarks, hidden); view.Censored {
 			view.Bookmarks = slices.DeleteFunc(slices.Clone(view.Bookmarks), hidden)

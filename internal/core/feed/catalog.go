@@ -13,6 +13,8 @@ const (
 	pageBytes = 1 << 20
 	// lapsedFor outlasts the 5 s for which a Kafka client may keep to a broker that it was given.
 	lapsedFor = 6 * time.Second
+	// longLapsedFor outlasts the 15 s for which librdkafka remembers a coordinator.
+	longLapsedFor = 20 * time.Second
 	// topicWork is what it costs to describe a topic, apart from its partitions.
 	topicWork = 4
 )
@@ -27,7 +29,7 @@ func (f *Feed) Catalog(reader *Reader, cluster wire.ClusterID, self wire.NodeID,
 		// The term is noted at the barrier. A later one would vouch for changes that this replica may not have applied.
 		term, leader := f.node.Term(), f.node.Leader()
 		q.start = func() builder {
-			b := &catalogBuilder{Feed: f, self: self, request: request, slot: request.From}
+			b := &catalogBuilder{Feed: f, self: self, user: reader.User, request: request, slot: request.From}
 			b.catalog = &wire.Catalog{
 				ID: request.ID, Cluster: cluster, Term: term, Leader: leader, Listing: request.ListTopics || request.ListStreams,
 				Founding: f.node.Founding(),
@@ -39,8 +41,10 @@ func (f *Feed) Catalog(reader *Reader, cluster wire.ClusterID, self wire.NodeID,
 
 func checkCatalogRequest(request *wire.CatalogRequest) *wire.Result {
 	switch {
-	case len(request.Topics) > wire.MaxCatalogTopics:
+	case len(request.Topics)+len(request.Txns) > wire.MaxCatalogTopics:
 		return &wire.Result{Code: wire.TooLarge, Detail: fmt.Sprintf("a request names at most %d topics", wire.MaxCatalogTopics)}
+	case request.ListTxns && (request.ListTopics || request.ListGroups || request.ListStreams || request.ListCursors || len(request.Txns) > 0):
+		return &wire.Result{Code: wire.Invalid, Detail: "a listing of transactions goes with no other, and names none"}
 	case request.ListTopics && request.ListGroups:
 		return &wire.Result{Code: wire.Invalid, Detail: "a request lists topics or groups, but not both"}
 	case request.ListStreams && (request.ListTopics || len(request.Topics) > 0), request.ListGroups && request.Group != "":
@@ -53,10 +57,11 @@ func checkCatalogRequest(request *wire.CatalogRequest) *wire.Result {
 type catalogBuilder struct {
 	*Feed
 	self    wire.NodeID
+	user    string
 	request *wire.CatalogRequest
 	catalog *wire.Catalog
 
-	topicsDone, groupsDone, cursorsDone bool
+	topicsDone, groupsDone, cursorsDone, txnsDone bool
 
 	slot      uint64         // The next that a listing looks at.
 	pageBytes int            // The size of a listing so far.
@@ -76,6 +81,10 @@ func (b *catalogBuilder) step() (work int, reply wire.Message) {
 		return b.describeTopic(), nil
 	case !b.groupsDone && request.ListGroups:
 		return b.listGroup(), nil
+	case len(b.catalog.Txns) < len(request.Txns):
+		return b.describeTxn(), nil
+	case !b.txnsDone && request.ListTxns:
+		return b.listTxn(), nil
 	case !b.cursorsDone && request.ListCursors:
 		return b.listCursor(), nil
 	case !b.groupsDone && request.Group != "":
@@ -159,9 +168,9 @@ func (b *catalogBuilder) listGroup() (work int) {
 }
 
 func (b *catalogBuilder) describeGroup() (work int) {
-	bookmarks := b.state.Bookmarks(b.request.Group)
-	b.catalog.Groups = []wire.GroupView{{Name: b.request.Group, Group: wire.Group{Bookmarks: bookmarks}}}
-	return len(bookmarks)
+	bookmarks, pending := b.state.Bookmarks(b.request.Group), b.state.PendingBookmarks(b.request.Group)
+	b.catalog.Groups = []wire.GroupView{{Name: b.request.Group, Group: wire.Group{Bookmarks: bookmarks}, Pending: pending}}
+	return len(bookmarks) + len(pending)
 }
 
 // endPageIfFull notes where the next page begins if this one is full, and reports whether it is.
@@ -178,6 +187,9 @@ func (b *catalogBuilder) describeCluster() (work int) {
 	catalog.Members = slices.Concat(b.node.Log().Membership().Members, relays)
 	catalog.Alive = append(b.node.InTouch(), b.self)
 	catalog.Lapsed = b.node.LapsedWithin(lapsedFor)
+	if b.request.LongLapsed {
+		catalog.Lapsed = b.node.LapsedWithin(longLapsedFor)
+	}
 	for _, relay := range relays {
 		catalog.Alive = append(catalog.Alive, relay.ID)
 	}

@@ -34,7 +34,7 @@ func Footprint(request wire.Message) int {
 	case *wire.EndRequest:
 		return queryBytes + namesBytes(request.Streams, nameBytes)
 	case *wire.CatalogRequest:
-		return queryBytes + len(request.Group) + namesBytes(request.Topics, nameBytes) + namesBytes(request.Cursors, nameBytes)
+		return queryBytes + len(request.Group) + namesBytes(request.Txns, nameBytes) + namesBytes(request.Topics, nameBytes) + namesBytes(request.Cursors, nameBytes)
 	}
 	return 0
 }

@@ -41,6 +41,8 @@ func (r *Replica) decideAlone(open *round, w stretch, hasRoom, beyondShare bool,
 		decision = r.writes.planner.Group(request, hasRoom || !beyondShare && r.reserveAdmits(&request.ChangeGroup, frameBytes))
 	case *wire.CursorRequest:
 		decision = r.writes.planner.Cursors(request, r.now, hasRoom)
+	case *wire.TxnRequest:
+		decision = r.writes.planner.Txn(request, hasRoom)
 	case *wire.MemberRequest:
 		decision = r.changeMembers(request)
 	case *wire.GiveUpRequest:

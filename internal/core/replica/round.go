@@ -305,6 +305,7 @@ func (r *Replica) chores(hasRoom bool) (commands []wire.Command) {
 	if r.now >= w.choresAt && !r.lags() {
 		w.choresAt = r.now + 2*r.config.Timing.Heartbeat
 		commands = append(commands, w.planner.Expiries(r.config.Limits.FrameBytes/4)...)
+		commands = append(commands, w.planner.TxnExpiries(r.now, r.config.Limits.FrameBytes/8)...)
 	}
 	return append(commands, w.planner.IndexBlocks(r.config.Limits.FrameBytes/4)...)
 }

@@ -22,6 +22,7 @@ func (s *Snapshot) EncodeCanonical() []byte {
 	sorted.producers.byName = true
 	sorted.groups.byName = true
 	sorted.cursors.byName = true
+	sorted.txns.byName = true
 	return sorted.Encode()
 }
 

@@ -89,10 +89,14 @@ func (s *State) GroupAt(slot uint64) (view wire.GroupView, found bool) {
 		return wire.GroupView{}, false
 	}
 	group := s.groups.at(int(slot))
-	return wire.GroupView{Name: group.name, Group: group.value.whole()}, true
+	return wire.GroupView{Name: group.name, Group: group.value.whole(), Pending: s.PendingBookmarks(group.name)}, true
 }
 
 func (s *State) changeGroup(change *wire.ChangeGroup) {
+	if change.Txn != nil {
+		s.changeGroupWithTxn(change)
+		return
+	}
 	g, created := s.groups.create(change.Name)
 	if created {
 		g.account = s.accounts.open(change.Owner)
@@ -116,22 +120,37 @@ func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 		return Decision{Result: refusal(wire.Invalid, "group: %v", err)}
 	case change.Owner != "" && wire.CheckOwner(change.Owner) != nil:
 		return Decision{Result: refusal(wire.Invalid, "the group's owner is not a user")}
-	case wire.EstimateSize(change) > wire.MaxGroupBytes || len(change.Bookmarks) > wire.MaxGroupOffsets:
+	case wire.EstimateSize(change)-change.Txn.Size() > wire.MaxGroupBytes || len(change.Bookmarks) > wire.MaxGroupOffsets:
 		return Decision{Result: refuseLargeGroup()}
 	case !hasRoom:
 		return RefuseFull()
 	case change.Delete:
 		return Decision{Command: change}
 	}
-	if refusal := p.admitGroupChange(change); refusal != nil {
+	admit := p.admitGroupChange
+	if change.Txn != nil && change.Txn.Name != "" {
+		admit = p.stageOffsets
+	}
+	if refusal := admit(change); refusal != nil {
 		return Decision{Result: *refusal}
+	}
+	if change.Txn != nil && change.Txn.Name == "" && !p.fenceLosers(change) {
+		change.Txn = nil // The log need not keep the holders.
 	}
 	return Decision{Command: change}
 }
 
-// admitGroupChange compares a change with the group as it has been applied. So what two changes in flight both add is
-// reserved twice, and a user within that much of a quota can be refused a moment early.
 func (p *Planner) admitGroupChange(change *wire.ChangeGroup) *wire.Result {
+	growth, refusal := p.groupGrowth(change)
+	if refusal != nil {
+		return refusal
+	}
+	return p.admit(growth)
+}
+
+// groupGrowth compares a change with the group as it has been applied. So what two changes in flight both add is
+// reserved twice, and a user within that much of a quota can be refused a moment early.
+func (p *Planner) groupGrowth(change *wire.ChangeGroup) (reservation, *wire.Result) {
 	current, user := new(group), change.Owner
 	stored := p.state.groups.get(change.Name)
 	if stored != nil {
@@ -147,15 +166,15 @@ func (p *Planner) admitGroupChange(change *wire.ChangeGroup) *wire.Result {
 	tooMany := growth[offsetCount] > 0 && after[offsetCount] > wire.MaxGroupOffsets
 	tooLarge := growth[groupBytes] > 0 && after[groupBytes] > wire.MaxGroupBytes
 	if tooMany || tooLarge {
-		return new(refuseLargeGroup())
+		return reservation{}, new(refuseLargeGroup())
 	}
 	if isNew {
 		if p.usedByAll(groupCount) >= wire.MaxGroups {
-			return new(refusal(wire.TooLarge, "there are %d groups, which is the limit", wire.MaxGroups))
+			return reservation{}, new(refusal(wire.TooLarge, "there are %d groups, which is the limit", wire.MaxGroups))
 		}
 		growth.add(emptyGroupCharge(change.Name))
 	}
-	return p.admit(reservation{command: change, user: user, group: change.Name, charge: growth})
+	return reservation{command: change, user: user, group: change.Name, charge: growth}, nil
 }
 
 func refuseLargeGroup() wire.Result {

@@ -34,6 +34,7 @@ type Planner struct {
 	producers plannedProducers
 	doubts    doubts
 	cursors   plannedCursors
+	txns      plannedTxns
 	reserved  reservations
 
 	spareOffsets []wire.Offset
@@ -82,12 +83,16 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		trims:    make(map[string]*wire.Trim),
 		reserved: newReservations(),
 		cursors:  newPlannedCursors(state),
+		txns:     newPlannedTxns(state),
 		chores:   chores{packing: make(map[string]bool), behind: make(map[string]bool)},
 	}
 }
 
 // Append decides a request that has passed its Check. It writes the offsets into the request's batches.
 func (p *Planner) Append(request *wire.AppendRequest, hasRoom bool) Decision {
+	if request.Stages() {
+		return p.stage(request, hasRoom)
+	}
 	if request.ToTopic {
 		decision := p.produce(request, hasRoom)
 		if code := decision.Result.Code; code == wire.Unchecked || code == wire.ClientRetired {

@@ -4,13 +4,24 @@ import "tideline/internal/core/wire"
 
 // checkRider returns the refusal of an append whose rider cannot take effect, or nil.
 func (p *Planner) checkRider(request *wire.AppendRequest) *wire.Result {
+	if request.Rider.Txn != nil {
+		return p.checkCommit(request)
+	}
 	return p.checkMoves(request.Rider.Moves)
 }
 
 // planRider follows the acceptance of an append that has one.
-func (p *Planner) planRider(saving *wire.Append) { p.planMoves(saving.Rider.Moves) }
+func (p *Planner) planRider(saving *wire.Append) {
+	if saving.Rider.Txn != nil {
+		p.planCommit(saving)
+	}
+	p.planMoves(saving.Rider.Moves)
+}
 
 func (s *State) applyRider(saving *wire.Append) {
+	if saving.Rider.Txn != nil {
+		s.changeTxn(commitOf(saving))
+	}
 	for _, move := range saving.Rider.Moves {
 		s.cursors.edit(move.Cursor).Position = move.To
 		s.cursorChanges++

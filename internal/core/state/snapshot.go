@@ -11,9 +11,9 @@ import (
 
 // Version is the version of the encoded state, which is both a checkpoint's content and what a snapshot sends:
 //
-//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+-------+---------+
-//	| CRC | version | summary | accounts | streams | clients | topics | producers | groups | trims | cursors |
-//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+-------+---------+
+//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+-------+---------+------+
+//	| CRC | version | summary | accounts | streams | clients | topics | producers | groups | trims | cursors | txns |
+//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+-------+---------+------+
 //
 // The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file.
 const Version = 5
@@ -30,6 +30,7 @@ type Snapshot struct {
 	groups    frozen[group]
 	trims     frozen[trimmed]
 	cursors   frozen[cursor]
+	txns      frozen[txn]
 	accounts  []account
 }
 
@@ -39,14 +40,14 @@ func (s *State) Freeze() *Snapshot {
 	return &Snapshot{
 		Summary: s.Summary, accounts: s.accounts.freeze(), streams: s.streams.freeze(), clients: s.clients.freeze(),
 		topics: s.topics.freeze(), producers: s.producers.freeze(), groups: s.groups.freeze(), trims: s.trims.freeze(),
-		cursors: s.cursors.freeze(),
+		cursors: s.cursors.freeze(), txns: s.txns.freeze(),
 	}
 }
 
 // Encode takes time in proportion to the state, so it belongs in a job.
 func (s *Snapshot) Encode() []byte {
 	size := s.streams.size() + s.clients.size() + s.topics.size() + s.producers.size() + s.groups.size() + s.trims.size()
-	size += s.cursors.size()
+	size += s.cursors.size() + s.txns.size()
 	data := wire.Marshal(make([]byte, headerBytes, headerBytes+size+size/8), s)
 	binary.LittleEndian.PutUint32(data[4:], Version)
 	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
@@ -84,6 +85,7 @@ func (s *Snapshot) Fields(c *wire.Codec) {
 	s.groups.encode(c)
 	s.trims.encode(c)
 	s.cursors.encode(c)
+	s.txns.encode(c)
 	s.inherited.Fields(c)
 }
 
@@ -111,6 +113,7 @@ func (s decoded) Fields(c *wire.Codec) {
 	s.groups.decode(c, func(row *group) { requireAccount(row.account) })
 	s.trims.decode(c, func(*trimmed) {})
 	s.cursors.decode(c, func(row *cursor) { requireAccount(row.account) })
+	s.decodeTxns(c)
 	s.inherited.Fields(c)
 }
 
@@ -150,6 +153,7 @@ func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 	wire.List(c, (*[]wire.Milestone)(&s.Milestones))
 	s.Disks.Fields(c)
 	wire.Uint(c, &s.cursorChanges)
+	wire.Uint(c, &s.txnChanges)
 }
 
 func (cl *client) Fields(c *wire.Codec) {

@@ -114,6 +114,8 @@ func spenderOf(command wire.Command) Spender {
 		return Spender{User: command.Owner}
 	case *wire.Trim:
 		return Spender{User: command.Owner}
+	case *wire.ChangeTxn:
+		return Spender{User: command.Owner}
 	case *wire.ChangeCursors:
 		return Spender{User: command.Owner}
 	case *wire.ChangeGroup:

@@ -51,7 +51,7 @@ type Summary struct {
 	clock     clock
 	inherited inherited
 
-	cursorChanges uint64 // See overlay.
+	cursorChanges, txnChanges uint64 // See overlay.
 }
 
 // Entries is the number of entries in the log.
@@ -69,6 +69,8 @@ type State struct {
 	topics    table[topic]
 	producers table[producer]
 	groups    table[group]
+	txns      table[txn]
+	txnIndex  txnIndex
 
 	applying        applying
 	arriving        []ownedBatch // Empty between frames.
@@ -147,6 +149,7 @@ func New(membership wire.Membership) *State {
 		clients:   newTable((*client).Fields),
 		trims:     newTable((*trimmed).Fields),
 		cursors:   newTable((*cursor).Fields),
+		txns:      newTable((*txn).Fields),
 		topics:    newTable((*topic).Fields),
 		producers: newTable((*producer).Fields),
 		groups:    newTable((*group).Fields),
@@ -158,7 +161,7 @@ func (s *State) LimitCaches(rows int) {
 	if rows > 0 {
 		s.streams.cacheRows, s.clients.cacheRows, s.topics.cacheRows = rows, rows, rows
 		s.producers.cacheRows, s.groups.cacheRows, s.trims.cacheRows = rows, rows, rows
-		s.cursors.cacheRows = rows
+		s.cursors.cacheRows, s.txns.cacheRows = rows, rows
 	}
 }
 
@@ -289,6 +292,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.trim(command)
 	case *wire.ChangeGroup:
 		s.changeGroup(command)
+	case *wire.ChangeTxn:
+		s.changeTxn(command)
 	case *wire.ChangeCursors:
 		s.changeCursors(command)
 	case *wire.ForgetProducer:

@@ -25,6 +25,11 @@ type CatalogRequest struct {
 	// Cursors are those to describe. ListCursors asks for a page of them all instead, beginning at From.
 	Cursors     []string
 	ListCursors bool
+	// Txns are transactional IDs of the user's to describe, WithStaged batches if there is only one. ListTxns asks for a page of them all.
+	Txns                 []string
+	WithStaged, ListTxns bool
+	// LongLapsed makes Catalog.Lapsed reach further back.
+	LongLapsed bool
 }
 
 // Catalog answers a CatalogRequest. A large one is put together over some milliseconds: the figures of each topic and
@@ -47,7 +52,8 @@ type Catalog struct {
 	Next    uint64      // Where the next page of a listing begins, or 0 after the last.
 	Groups  []GroupView
 	Cursors []Cursor // One for each that was named, in order, whether it exists or not.
-	Entries Index    // Of the log, and no less than any of those cursors' positions.
+	Txns    []TxnView
+	Entries Index // Of the log, and no less than any of those cursors' positions.
 }
 
 // Size is about how much memory the catalog takes, and no less than its encoding.
@@ -61,6 +67,9 @@ func (catalog *Catalog) Size() int {
 	}
 	for i := range catalog.Groups {
 		size += catalog.Groups[i].Size()
+	}
+	for i := range catalog.Txns {
+		size += catalog.Txns[i].Size()
 	}
 	for i := range catalog.Cursors {
 		size += catalog.Cursors[i].Size()
@@ -99,11 +108,14 @@ func (v *TopicView) Offsets() int { return len(v.Starts) + len(v.Ends) }
 type GroupView struct {
 	Name string
 	Group
-	Censored bool // It has more bookmarks, of topics that the user may not see.
+	Pending  []Bookmark // The partitions for which open transactions have staged one, in order.
+	Censored bool       // It has more bookmarks, of topics that the user may not see.
 }
 
 // Size is about how much memory the view takes.
-func (v *GroupView) Size() int { return viewBytes + len(v.Name) + v.size() }
+func (v *GroupView) Size() int {
+	return viewBytes + len(v.Name) + v.size() + (&Group{Bookmarks: v.Pending}).size()
+}
 
 func (r *CatalogRequest) Fields(c *Codec) {
 	Uint(c, &r.ID)
@@ -115,7 +127,8 @@ func (r *CatalogRequest) Fields(c *Codec) {
 	c.Bool(&r.ListGroups)
 	c.Bool(&r.ListStreams)
 	Each(c, &r.Cursors, (*Codec).Text)
-	c.Bool(&r.ListCursors)
+	c.Flags(&r.ListCursors, &r.WithStaged, &r.ListTxns, &r.LongLapsed)
+	Each(c, &r.Txns, (*Codec).Text)
 }
 
 func (catalog *Catalog) Fields(c *Codec) {
@@ -135,6 +148,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	List(c, &catalog.Groups)
 	Uint(c, &catalog.Founding)
 	List(c, &catalog.Cursors)
+	List(c, &catalog.Txns)
 	Uint(c, &catalog.Entries)
 }
 
@@ -148,5 +162,6 @@ func (v *TopicView) Fields(c *Codec) {
 func (v *GroupView) Fields(c *Codec) {
 	c.Text(&v.Name)
 	v.Group.Fields(c)
+	List(c, &v.Pending)
 	c.Bool(&v.Censored)
 }

@@ -85,6 +85,9 @@ func everyCommand() []Command {
 		filled(new(IndexBlock)), filled(new(Unconfirmed)), filled(new(Archived)), filled(new(Deleted)),
 		filled(new(GiveUp)), filled(new(AdoptArchive)), filled(new(Consent)),
 		filled(new(Trim)), filled(new(Milestone)), filled(new(SetTopic)), filled(new(ChangeGroup)), new(BoundForgotten),
+		filled(new(ChangeCursors)), filled(&ChangeGroup{Txn: filled(new(GroupTxn))}),
+		filled(&Append{Rider: filled(&Rider{Txn: filled(new(TxnRider))})}),
+		&ChangeTxn{Action: StageTxn, Name: "t", Streams: []string{"s"}, Staged: *filled(new(StagedBatch))},
 	}
 }
 
@@ -102,6 +105,10 @@ func checkPlaces(t *testing.T, value any, data []byte) {
 	case *Append:
 		for i := range value.Batches {
 			check(&value.Batches[i].At, value.Batches[i].Batch)
+		}
+	case *Catalog:
+		for _, view := range value.Txns {
+			checkPlaces(t, &Append{Batches: view.Staged}, data)
 		}
 	case *IndexBlock:
 		check(&value.At, value.Data)

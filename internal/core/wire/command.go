@@ -47,6 +47,10 @@ func codeCommand(c *Codec, command *Command) {
 			return new(Append)
 		case tagAppendWithRider:
 			return &Append{Rider: new(Rider)}
+		case tagChangeTxn:
+			return new(ChangeTxn)
+		case tagChangeGroupWithTxn:
+			return &ChangeGroup{Txn: new(GroupTxn)}
 		case tagChangeCursors:
 			return new(ChangeCursors)
 		case tagAppendV1:
@@ -127,7 +131,11 @@ func EstimateSize(command Command) int {
 	case *ArchivedSegment:
 		return framing + len(command.Hash) + len(command.StateHash)
 	case *ChangeGroup:
-		return framing + len(command.Name) + len(command.Owner) + command.size()
+		return framing + len(command.Name) + len(command.Owner) + command.size() + command.Txn.Size()
+	case *ChangeCursors:
+		return framing + len(Marshal(nil, command))
+	case *ChangeTxn:
+		return command.size()
 	}
 	const tagBytes = 1
 	return tagBytes + len(Marshal(nil, command))
@@ -208,7 +216,6 @@ func (*Unconfirmed) commandTag() uint8    { return tagUnconfirmed }
 func (*Archived) commandTag() uint8       { return tagArchived }
 func (*Deleted) commandTag() uint8        { return tagDeleted }
 func (*SetTopic) commandTag() uint8       { return tagSetTopic }
-func (*ChangeGroup) commandTag() uint8    { return tagChangeGroup }
 func (*ForgetProducer) commandTag() uint8 { return tagForgetProducer }
 func (*DoubtProducer) commandTag() uint8  { return tagDoubtProducer }
 func (*BoundForgotten) commandTag() uint8 { return tagBoundForgotten }

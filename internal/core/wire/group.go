@@ -44,7 +44,8 @@ type ChangeGroup struct {
 	Name   string
 	Delete bool
 	Group
-	Owner string // The user who is charged if this creates the group. The coordinator sets it.
+	Owner string    // The user who is charged if this creates the group. The coordinator sets it.
+	Txn   *GroupTxn // Nil in most.
 
 	v1 bool // It was read from the log under the older tag, which has no owner.
 	// negativesRemove says that it was read under a tag for which any negative offset removes its bookmark.
@@ -95,7 +96,20 @@ func (b *Bookmark) Fields(c *Codec) {
 	c.Text(&b.Note)
 }
 
+func (g *ChangeGroup) commandTag() uint8 {
+	if g.Txn != nil {
+		return tagChangeGroupWithTxn
+	}
+	return tagChangeGroup
+}
+
 func (g *ChangeGroup) Fields(c *Codec) {
+	if g.fieldsButTxn(c); g.Txn != nil {
+		g.Txn.Fields(c)
+	}
+}
+
+func (g *ChangeGroup) fieldsButTxn(c *Codec) {
 	c.Text(&g.Name)
 	c.Bool(&g.Delete)
 	g.Group.Fields(c)
@@ -107,5 +121,6 @@ func (g *ChangeGroup) Fields(c *Codec) {
 func (r *GroupRequest) Fields(c *Codec) {
 	r.code(c)
 	Uint(c, &r.Term)
-	r.ChangeGroup.Fields(c)
+	r.fieldsButTxn(c)
+	optional(c, &r.Txn)
 }

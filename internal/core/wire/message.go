@@ -112,6 +112,8 @@ func freshMessage(tag uint8) Message {
 		return new(MemberRequest)
 	case tagTopicRequest:
 		return new(TopicRequest)
+	case tagTxnRequest:
+		return new(TxnRequest)
 	case tagCursorRequest:
 		return new(CursorRequest)
 	case tagGroupRequest:
@@ -167,7 +169,7 @@ func CheckRequest(start []byte) (decodedBytes int, err error) {
 	switch start[MessageHeaderBytes] {
 	case tagAppendRequest:
 		return length, nil // Only one that Check refuses takes much more, and that is dropped at once.
-	case tagReadRequest, tagEndRequest, tagCatalogRequest, tagGroupRequest, tagResumeRequest, tagCursorRequest:
+	case tagReadRequest, tagEndRequest, tagCatalogRequest, tagGroupRequest, tagResumeRequest, tagCursorRequest, tagTxnRequest:
 		return min(listFactor*length, length+MaxMessageBytes), nil
 	case tagHello, tagLogin, tagPing, tagCredit, tagCancel, tagStatusRequest,
 		tagClientRequest, tagTopicRequest, tagHandoverRequest, tagMemberRequest, tagGiveUpRequest:

@@ -71,13 +71,15 @@ const (
 	// CursorChanged refuses a write that expects a cursor to be otherwise than it is. Result.Stream is the cursor's name,
 	// Result.Index its position and Result.Sequence its generation, which is 0 if it does not exist.
 	CursorChanged
+	// NoTxn refuses a step for which a transaction is not open, or has ended the other way.
+	NoTxn
 )
 
 func (c Code) String() string {
 	return nameOf(c, "ok", "duplicate", "unknown", "not leader", "busy", "unavailable", "disk full", "sequence gap",
 		"client retired", "condition failed", "too large", "invalid", "beyond the end", "gone", "wrong cluster",
 		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch", "unauthenticated", "denied", "superseded",
-		"sequence conflict", "over quota", "unchecked", "not issued", "bad setting", "cursor changed")
+		"sequence conflict", "over quota", "unchecked", "not issued", "bad setting", "cursor changed", "no transaction")
 }
 
 // Saved reports whether a write with this code is in the log.

@@ -1,17 +1,24 @@
 package wire
 
+import "errors"
+
 // tagAppendWithRider is followed by an append's usual fields, and then by its rider.
 const tagAppendWithRider = 170
 
 // Rider is what an append changes besides its streams. It is a condition of the append, and takes effect with it.
+// It has moves or a transaction.
 type Rider struct {
 	Moves []Move
+	Txn   *TxnRider
 }
 
 // Size is no less than the rider takes in a frame. It is 0 for nil.
 func (r *Rider) Size() int {
-	if r == nil {
+	switch {
+	case r == nil:
 		return 0
+	case r.Txn != nil:
+		return 2*txnFraming + len(r.Txn.Name) + movesBytes(r.Moves) // A staged batch is logged as a ChangeTxn, which this covers.
 	}
 	return movesBytes(r.Moves)
 }
@@ -21,23 +28,57 @@ func (r *Rider) Rows() int {
 	if r == nil {
 		return 0
 	}
-	return len(r.Moves)
+	return max(len(r.Moves), 1)
 }
 
-func (r *Rider) check() error { return checkMoves(r.Moves) }
+// Stages reports whether the append's batch is to wait in a transaction.
+func (r *AppendRequest) Stages() bool { return r.ToTopic && r.Rider != nil }
 
-func (d *contentDigest) addRider(rider *Rider) { d.addBytes(Marshal(nil, rider)) }
+func (r *AppendRequest) checkRider() error {
+	switch rider := r.Rider; {
+	case rider.Txn == nil && !r.ToTopic:
+		return checkMoves(rider.Moves)
+	case rider.Txn == nil || len(rider.Moves)+len(r.Conditions)+len(r.Targets) > 0 || r.Client != "":
+		return errors.New("an append to a topic moves no cursor, and one in a transaction has no condition, target or client ID")
+	}
+	return r.Rider.Txn.checkName()
+}
 
-func (r *Rider) Fields(c *Codec) { List(c, &r.Moves) }
+// weighRider ends the check of an append that has one, given the size of its records once expanded.
+func (r *AppendRequest) weighRider(contents *contentDigest, expanded int) {
+	if r.Rider.Txn != nil {
+		r.Rider.Txn.Weight = uint32(max(expanded, EstimateSize(&Append{Batches: r.Batches})))
+	} else {
+		contents.addBytes(Marshal(nil, r.Rider))
+	}
+}
 
-// codeRider follows a flag that says whether there is one.
-func (r *AppendRequest) codeRider(c *Codec, hasRider bool) {
+func (r *Rider) Fields(c *Codec) {
+	List(c, &r.Moves)
+	optional(c, &r.Txn)
+}
+
+// optional codes a flag, and then the value if there is one.
+func optional[T any, P interface {
+	*T
+	Value
+}](c *Codec, field *P) {
+	isPresent := *field != nil
+	c.Bool(&isPresent)
+	codeIf(c, field, isPresent)
+}
+
+// codeIf is optional, where the flag has been coded already.
+func codeIf[T any, P interface {
+	*T
+	Value
+}](c *Codec, field *P, isPresent bool) {
 	if c.decoding {
-		if r.Rider = nil; hasRider {
-			r.Rider = new(Rider)
+		if *field = nil; isPresent {
+			*field = new(T)
 		}
 	}
-	if hasRider {
-		r.Rider.Fields(c)
+	if isPresent {
+		(*field).Fields(c)
 	}
 }

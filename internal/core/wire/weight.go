@@ -8,6 +8,8 @@ func UserOf(request Write) string {
 		return request.Owner
 	case *ClientRequest:
 		return request.Owner
+	case *TxnRequest:
+		return request.Owner
 	case *CursorRequest:
 		return request.Owner
 	case *TopicRequest:
@@ -37,6 +39,8 @@ func Weight(request Write) int {
 		size += request.TextBytes() + topicWork(request)
 	case *CursorRequest:
 		size += request.Size() + rowWork*request.Rows()
+	case *TxnRequest:
+		size += request.Size() + rowWork*(1+len(request.Streams))/2
 	case *MemberRequest:
 		size += len(request.Add.Addr) + len(request.Add.Peer) + len(request.Add.Kafka) + len(request.Add.HTTP)
 	case *GroupRequest:

@@ -155,10 +155,10 @@ func (r *AppendRequest) check() (Code, error) {
 		}
 	}
 	r.Digest = 0
+	if r.Rider != nil {
+		r.weighRider(&contents, expanded)
+	}
 	if numbered {
-		if r.Rider != nil {
-			contents.addRider(r.Rider)
-		}
 		r.Digest = contents.sum()
 	}
 	switch encoded := EstimateSize(&r.Append); {
@@ -177,8 +177,8 @@ func (r *AppendRequest) checkNames() error {
 	switch {
 	case len(r.Batches) == 0:
 		return fmt.Errorf("an append needs at least one entry")
-	case r.ToTopic && (len(r.Batches) > 1 || r.Client != "" || r.Rider != nil):
-		return fmt.Errorf("an append to a topic has one batch, no client ID and no rider")
+	case r.ToTopic && (len(r.Batches) > 1 || r.Client != ""):
+		return fmt.Errorf("an append to a topic has one batch and no client ID")
 	case r.Owner != "" && CheckOwner(r.Owner) != nil:
 		return fmt.Errorf("the append's owner is not a user")
 	case len(r.Conditions) > MaxStreamsPerRead:
@@ -201,7 +201,7 @@ func (r *AppendRequest) checkNames() error {
 		}
 	}
 	if r.Rider != nil {
-		return r.Rider.check()
+		return r.checkRider()
 	}
 	return nil
 }
@@ -219,7 +219,7 @@ func (r *AppendRequest) Fields(c *Codec) {
 	List(c, &r.Targets)
 	hasRider := r.Rider != nil
 	c.Flags(&r.ToTopic, &r.Keyless, &hasRider)
-	r.codeRider(c, hasRider)
+	codeIf(c, &r.Rider, hasRider)
 	if r.ToTopic {
 		r.Persistence.code(c)
 	} else if c.decoding {

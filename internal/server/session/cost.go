@@ -41,6 +41,8 @@ func Cost(request wire.Message) int {
 		}
 	case *wire.GroupRequest:
 		bytes += wire.EstimateSize(&request.ChangeGroup)
+	case *wire.TxnRequest:
+		bytes += request.Size()
 	case *wire.CursorRequest:
 		bytes += request.Size()
 	case *wire.ClientRequest:
@@ -72,6 +74,8 @@ func workOf(request wire.Message) int {
 	switch request := request.(type) {
 	case *wire.AppendRequest:
 		items = len(request.Batches) + len(request.Conditions) + request.Rider.Rows()
+	case *wire.TxnRequest:
+		items = len(request.Streams)
 	case *wire.CursorRequest:
 		items = request.Rows()
 	case *wire.GroupRequest:
@@ -84,7 +88,7 @@ func workOf(request wire.Message) int {
 		if isListing(request) {
 			return TurnWork / 4 // The feed builds it over later turns.
 		}
-		items = wire.MaxMembers + len(request.Topics) + len(request.Cursors)
+		items = wire.MaxMembers + len(request.Topics) + len(request.Cursors) + len(request.Txns)
 	case *wire.TopicRequest:
 		items = wire.MaxPartitions / 16 // Any change rewrites the start of every partition.
 	case *wire.Ping:
@@ -96,7 +100,7 @@ func workOf(request wire.Message) int {
 }
 
 func isListing(request *wire.CatalogRequest) bool {
-	return request.ListTopics || request.ListGroups || request.ListStreams || request.ListCursors
+	return request.ListTopics || request.ListGroups || request.ListStreams || request.ListCursors || request.ListTxns
 }
 
 // readsOf is what a read counts toward its user's quota: one for each KiB that it holds, and so one for a few streams.

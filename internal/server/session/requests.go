@@ -297,6 +297,8 @@ func (s *Session) admit(message wire.Message, cost int) *wire.Result {
 	case *wire.AppendRequest: // Check has bounded it.
 	case *wire.GroupRequest:
 		return refuseOver(wire.MaxWriteBytes, request.ID, cost)
+	case *wire.TxnRequest:
+		return refuseOver(wire.MaxGroupBytes, request.ID, cost)
 	case *wire.CursorRequest:
 		return refuseOver(wire.MaxMoves*wire.MaxSmallWriteBytes, request.ID, cost)
 	case wire.Write:

@@ -25,6 +25,7 @@ const (
 	DeletedByRule    Check = "the log deletes nothing unless it was asked to"
 	SettingsHold     Check = "a topic takes no record that its settings forbid"
 	CursorsHold      Check = "a cursor moves only from where it is, and no generation comes back"
+	TransactionsHold Check = "a transaction is in the log whole, once and as its producer was told, and counts each input once"
 	Numbered         Check = "a client's numbers enter the log densely, and none after it is retired"
 	StrictWaits      Check = "strict recovery resumes unconfirmed only on the operator's word"
 	SaysWhy          Check = "a cluster that waits after reboots says so"

@@ -177,10 +177,12 @@ func (c *connection) flush() {
 	}
 }
 
-// deliver goes through the encoding. It relies on the clients' using versions without tagged fields.
+// deliver goes through the encoding.
 func (c *connection) deliver(response protocol.Response) {
-	const headerBytes = 8
-	oldest := c.awaited[0]
+	oldest, headerBytes := c.awaited[0], 8
+	if oldest.request.IsFlexible() {
+		headerBytes++ // It has no tagged fields.
+	}
 	decoded := oldest.request.ResponseKind()
 	err := decoded.ReadFrom(protocol.Encode(nil, response)[headerBytes:])
 	if want := c.sent + 1 - int32(len(c.awaited)); err != nil || response.Correlation != want {

@@ -62,7 +62,8 @@ type run struct {
 // run gives each seed a process of its own, so that a bug which loops for ever harms nothing else.
 func (l *lab) run(ctx context.Context, probe, area string, seed int) (outcome run, err error) {
 	defer l.occupy()()
-	command := exec.CommandContext(ctx, probe, "-seed", strconv.Itoa(seed), fmt.Sprint("-kafka=", area == "kafka"))
+	withKafka := area == "kafka" || area == "cursors" || area == "transactions" // Only such plans have their clients.
+	command := exec.CommandContext(ctx, probe, "-seed", strconv.Itoa(seed), fmt.Sprint("-kafka=", withKafka))
 	var trouble strings.Builder
 	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400"), &trouble
 	output, err := command.Output()

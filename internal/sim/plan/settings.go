@@ -38,6 +38,8 @@ type Settings struct {
 	Trims bool
 	// Workers adds clients that read from cursors and move them, as rivals and as a group.
 	Workers bool
+	// Transactions, with KafkaClients, adds a group of transactional producers, with zombies and late requests.
+	Transactions bool
 
 	// ByReference spares the network from encoding frames and entries.
 	// With it, and with one replica read back in place of five, a plan took 12 s of processor time for 32. Its gain was not
@@ -169,7 +171,7 @@ func (s *Settings) list() []setting {
 		{"read-window-bytes", &mix.ReadWindowBytes}, {"longest-read-bytes", &mix.LongestReadBytes},
 		{"hoarder-streams", &mix.HoarderStreams}, {"hoarder-ids", &mix.HoarderIDs},
 		{"alike", &mix.Alike}, {"miser", &mix.Miser}, {"witnesses", &mix.Witnesses}, {"kafka-clients", &s.KafkaClients},
-		{"topic-user", &s.TopicUser}, {"workers", &s.Workers},
+		{"topic-user", &s.TopicUser}, {"workers", &s.Workers}, {"transactions", &s.Transactions},
 		{"striped-reads", &mix.StripedReads}, {"trims", &s.Trims},
 
 		{"producers", &mix.Load.Producers}, {"entries-a-second", &mix.Load.EntriesPerSecond},

@@ -135,11 +135,14 @@ func (c *Conversation) groupBookmarks(
 		return
 	}
 	c.consult(x, request, func(catalog *wire.Catalog) {
-		var saved []wire.Bookmark
+		var saved, pending []wire.Bookmark
 		for _, group := range catalog.Groups {
-			saved = group.Bookmarks
+			saved, pending = group.Bookmarks, group.Pending
 		}
 		topics := chooseBookmarks(saved, asked, protocol.None)
+		if x.Body.(*kmsg.OffsetFetchRequest).RequireStable {
+			withholdPending(topics, pending)
+		}
 		for _, topic := range topics {
 			if c.hidden(topic.Topic) { // The session took its bookmarks out, and it must not seem to have none.
 				for i := range topic.Partitions {
@@ -149,6 +152,18 @@ func (c *Conversation) groupBookmarks(
 		}
 		then(protocol.None, topics)
 	})
+}
+
+// withholdPending has a consumer ask again for the offsets that an open transaction may yet change.
+func withholdPending(topics []kmsg.OffsetFetchResponseTopic, pending []wire.Bookmark) {
+	for _, topic := range topics {
+		for i, part := range topic.Partitions {
+			asked := wire.Bookmark{Topic: topic.Topic, Partition: uint32(part.Partition)}
+			if _, found := slices.BinarySearchFunc(pending, asked, wire.Bookmark.Compare); found {
+				topic.Partitions[i].Offset, topic.Partitions[i].ErrorCode = wire.NoOffset, protocol.UnstableOffsetCommit
+			}
+		}
+	}
 }
 
 func chooseBookmarks(

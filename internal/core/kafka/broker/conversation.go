@@ -83,6 +83,7 @@ type Conversation struct {
 	client      quirks.Client
 	producerIDs producerIDs
 	steering    steering
+	txns        knownTxns
 
 	exchangeBytes int // The sum of the exchanges' bytes.
 
@@ -170,6 +171,8 @@ func Laborious(request protocol.Request) bool {
 			partitions += len(topic.Partitions)
 			return topic.Topic == wire.WholeLogTopic || partitions > manyPartitions
 		})
+	case *kmsg.EndTxnRequest:
+		return request.Commit
 	case *kmsg.ListOffsetsRequest:
 		return slices.ContainsFunc(request.Topics, func(topic kmsg.ListOffsetsRequestTopic) bool {
 			return slices.ContainsFunc(topic.Partitions, func(part kmsg.ListOffsetsRequestTopicPartition) bool {
@@ -252,7 +255,7 @@ func (c *Conversation) begin(x *exchange) {
 	case *kmsg.SASLAuthenticateRequest:
 		x.response.(*kmsg.SASLAuthenticateResponse).ErrorCode = protocol.IllegalSASLState
 	default:
-		if !c.administer(x) {
+		if !c.administer(x) && !c.transact(x) {
 			c.coordinate(x)
 		}
 	}
@@ -375,6 +378,7 @@ func (c *Conversation) await(x *exchange, id wire.RequestID, then func(wire.Mess
 // consult asks for a catalog. A replica that cannot give one is cut off or catching up. It hangs up, because after
 // any error code that would fit, clients ask the same broker again.
 func (c *Conversation) consult(x *exchange, request *wire.CatalogRequest, then func(*wire.Catalog)) {
+	request.LongLapsed = c.client.NeedsDeadBrokersListed()
 	c.ask(x, request, &request.ID, func(reply wire.Message) {
 		if catalog, ok := reply.(*wire.Catalog); ok {
 			c.grow(x, catalog.Size())

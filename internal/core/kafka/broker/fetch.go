@@ -192,7 +192,7 @@ func (f *fetcher) check(request *kmsg.FetchRequest) protocol.Code {
 	return protocol.None
 }
 
-// isIsolationLevel knows read_uncommitted and read_committed. With no transactions they read the same.
+// isIsolationLevel knows read_uncommitted and read_committed. They read the same, since only committed records have offsets.
 func isIsolationLevel(level int8) bool { return level == 0 || level == 1 }
 
 // isRetained reports whether an offset is known not to be deleted. A consumer at one that is must not be sent elsewhere,

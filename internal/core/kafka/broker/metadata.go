@@ -114,6 +114,9 @@ func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, leader wire.
 		response.AuthorizedOperations = clusterOperations(c.config.Rights)
 	}
 	response.Brokers = nil
+	if c.client.NeedsDeadBrokersListed() {
+		catalog.Alive = slices.Concat(catalog.Alive, catalog.Lapsed)
+	}
 	if catalog.Founding != 0 { // Half of the identity would look like another cluster's.
 		response.ClusterID = new(catalog.Log().String())
 	}
@@ -223,10 +226,10 @@ func (c *Conversation) findCoordinator(x *exchange, request *kmsg.FindCoordinato
 			response.Coordinators = append(response.Coordinators, found)
 		}
 	}
-	if request.CoordinatorType != 0 {
-		// This is the one refusal that makes every client stop at once instead of retrying.
+	const ofTransactions = 1
+	if request.CoordinatorType != 0 && request.CoordinatorType != ofTransactions {
 		answer(kmsg.FindCoordinatorResponseCoordinator{
-			NodeID: -1, ErrorCode: protocol.TransactionalIDAuthorizationFailed, ErrorMessage: new(noTransactions),
+			NodeID: -1, ErrorCode: protocol.InvalidRequest, ErrorMessage: new("Tideline has no share groups"),
 		})
 		return
 	}

@@ -10,8 +10,6 @@ import (
 	"tideline/internal/core/wire"
 )
 
-const noTransactions = "Tideline has no transactions: leave transactional.id unset"
-
 // repeatMessage goes with the success of a retry, for which Kafka has no code. Only an error message can say it.
 const repeatMessage = "repeat: an earlier try saved this batch"
 
@@ -52,7 +50,7 @@ func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
 				continue
 			}
 			batch = detach(batch, requestBytes)
-			c.save(x, wire.PartitionStream(topic.Topic, int(sent.Partition)), batch, func(code protocol.Code, result *wire.Result) {
+			conclude := func(code protocol.Code, result *wire.Result) {
 				if code == protocol.None {
 					part.BaseOffset = int64(result.Offset)
 				}
@@ -61,7 +59,12 @@ func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
 					detail = repeatMessage
 				}
 				answer(part, code, detail)
-			})
+			}
+			if stream := wire.PartitionStream(topic.Topic, int(sent.Partition)); request.TransactionID != nil {
+				c.stage(x, request, wire.StreamBatch{Stream: stream, Batch: batch}, conclude)
+			} else {
+				c.save(x, stream, batch, conclude)
+			}
 		}
 	}
 	if request.Acks == 0 {
@@ -119,8 +122,6 @@ func checkProduce(request *kmsg.ProduceRequest, topic string, partition int32) (
 		return protocol.UnsupportedVersion, ""
 	case request.Acks < -1 || request.Acks > 1:
 		return protocol.InvalidRequiredAcks, ""
-	case request.TransactionID != nil:
-		return protocol.TransactionalIDAuthorizationFailed, noTransactions
 	case !wire.IsTopicName(topic):
 		return protocol.InvalidTopic, "that is not the name of a topic that can be written to"
 	case partition < 0 || partition >= wire.MaxPartitions:

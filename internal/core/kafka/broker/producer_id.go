@@ -28,7 +28,7 @@ type producerIDs struct {
 
 func (c *Conversation) initProducer(x *exchange, request *kmsg.InitProducerIDRequest) {
 	if request.TransactionalID != nil {
-		x.response.(*kmsg.InitProducerIDResponse).ErrorCode = protocol.TransactionalIDAuthorizationFailed
+		c.initTxn(x, request)
 		return
 	}
 	ids := &c.producerIDs

@@ -86,7 +86,7 @@ func (c *Conversation) screen(x *exchange, barred func(group string) bool) bool 
 	case *kmsg.OffsetDeleteRequest:
 		x.response.(*kmsg.OffsetDeleteResponse).ErrorCode = refusal
 		return !barred(request.Group)
-	case *kmsg.OffsetCommitRequest: // Its partitions have been screened.
+	case *kmsg.OffsetCommitRequest, *kmsg.TxnOffsetCommitRequest: // Its partitions have been screened.
 	case *kmsg.ListGroupsRequest:
 		x.amend = func() {
 			groups := &x.response.(*kmsg.ListGroupsResponse).Groups

@@ -106,6 +106,7 @@ func (g *group) subscribed(topics []kmsg.OffsetDeleteRequestTopic) func(topic st
 type bookmarking struct {
 	bookmarks []wire.Bookmark
 	outcomes  []*protocol.Code
+	txn       *wire.GroupTxn // If they are to wait for its commit.
 }
 
 func (b *bookmarking) add(outcome *protocol.Code, bookmark wire.Bookmark) {
@@ -131,5 +132,5 @@ func (b *bookmarking) save(g *group, refusal protocol.Code, then func()) {
 		finish(refusal)
 		return
 	}
-	g.coordinator.save(wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{Bookmarks: b.bookmarks}}, finish)
+	g.coordinator.save(wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{Bookmarks: b.bookmarks}, Txn: b.txn}, finish)
 }

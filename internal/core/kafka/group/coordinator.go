@@ -143,6 +143,8 @@ func (c *Coordinator) FromClient(now time.Duration, call Call) {
 		c.leave(call, request)
 	case *kmsg.OffsetCommitRequest:
 		c.commit(call, request)
+	case *kmsg.TxnOffsetCommitRequest:
+		c.stageOffsets(call, request)
 	case *kmsg.OffsetDeleteRequest:
 		c.deleteBookmarks(call, request)
 	case *kmsg.DescribeGroupsRequest:
@@ -192,7 +194,9 @@ func (c *Coordinator) load(term wire.Term, from uint64, loaded []wire.GroupView)
 		c.loading = false
 		c.groups = make(map[string]*group, len(loaded))
 		for _, saved := range loaded {
-			c.create(saved.Name).restore(saved.Group)
+			g := c.create(saved.Name)
+			g.restore(saved.Group)
+			g.hasBookmarks = g.hasBookmarks || len(saved.Pending) > 0
 		}
 	})
 }

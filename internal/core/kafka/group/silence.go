@@ -27,6 +27,7 @@ const (
 // loggedRoster is the roster that was last sent to the log. During a rebalance it is not the one in memory.
 type loggedRoster struct {
 	encoded []byte
+	holders wire.Holders
 	// silences has an entry for each of its members. It is 0 unless the member is suspected.
 	silences map[string]time.Duration
 }
@@ -91,6 +92,7 @@ func (g *group) restore(saved wire.Group) {
 // noteRoster makes the roster in memory the logged one.
 func (g *group) noteRoster() {
 	g.logged = loggedRoster{encoded: wire.Marshal(nil, &g.roster), silences: make(map[string]time.Duration, len(g.members))}
+	g.logged.holders = g.holders()
 	for _, m := range g.members {
 		g.logged.silences[m.id] = 0
 	}
@@ -146,5 +148,9 @@ func (g *group) saveLogged(then func(protocol.Code)) {
 	if len(suspects) > 0 {
 		encoded = wire.Marshal(slices.Clip(encoded), &suspects)
 	}
-	g.coordinator.save(wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{Roster: encoded}}, then)
+	change := wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{Roster: encoded}}
+	if len(g.logged.holders) > 0 { // Each time, since the first save of this roster may have been refused.
+		change.Txn = &wire.GroupTxn{Holders: g.logged.holders}
+	}
+	g.coordinator.save(change, then)
 }

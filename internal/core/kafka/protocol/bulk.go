@@ -172,7 +172,7 @@ func (f *Fetched) AppendTo(out []byte) []byte {
 		out = count(text(out, topic.Name), len(topic.Partitions))
 		for _, part := range topic.Partitions {
 			out = kbin.AppendInt16(kbin.AppendInt32(out, part.Partition), part.Code)
-			out = kbin.AppendInt64(kbin.AppendInt64(out, part.End), part.End) // With no transactions, all is stable.
+			out = kbin.AppendInt64(kbin.AppendInt64(out, part.End), part.End) // Only committed records have offsets, so all is stable.
 			if f.Version >= 5 {
 				out = kbin.AppendInt64(out, part.Start)
 			}

@@ -88,6 +88,10 @@ func ProduceCode(result *wire.Result, batch wire.Batch) Code {
 		return UnknownProducerID
 	case wire.StaleEpoch:
 		return InvalidProducerEpoch
+	case wire.NotIssued:
+		return InvalidProducerIDMapping
+	case wire.NoTxn:
+		return InvalidTxnState
 	case wire.NoTopic:
 		return UnknownTopicOrPartition
 	case wire.Denied:
@@ -157,6 +161,8 @@ func GroupCode(code wire.Code) Code {
 		return PolicyViolation
 	case wire.TooLarge:
 		return InvalidCommitOffsetSize
+	case wire.StaleEpoch, wire.NotIssued, wire.NoTxn:
+		return TxnCode(code, false)
 	}
 	return CoordinatorNotAvailable
 }

@@ -124,7 +124,7 @@ func countGroupItems(request kmsg.Request) int {
 		})
 		return inGroups + sumOf(r.Topics, func(t *kmsg.OffsetFetchRequestTopic) int { return len(t.Partitions) })
 	}
-	return 0
+	return countTxnItems(request)
 }
 
 // GroupResponseBytes is about the size of a coordinator's response, where that can be far more than its request's.

@@ -44,6 +44,10 @@ func (c *Client) Recognize(software string) { c.library = libraryOf(software) }
 // AsksAtRandom reports whether the client asks a broker drawn at random who leads, once it has its first list of all topics.
 func (c *Client) AsksAtRandom() bool { return c.library == sarama }
 
+// NeedsDeadBrokersListed reports whether the client hangs if a broker that it remembers as a group's coordinator is no longer
+// listed. librdkafka's transactional producer looks for another only when a connection to that one fails, and it stops making those.
+func (c *Client) NeedsDeadBrokersListed() bool { return c.library == librdkafka }
+
 func libraryOf(software string) library {
 	switch {
 	case software == "kgo":

@@ -1,0 +1,109 @@
+package broker
+
+import (
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+// Before version 5 an EndTxn says nothing of which transaction it is for, so one that was held up would end the next (KAFKA-17754).
+// Here it can end only a transaction whose number its connection knows. A connection learns that by adding to the transaction.
+// Any other is told to ask again, and learns it then: a client that does ask again is still waiting, so it has begun no other.
+
+// maxKnownTxns bounds what a connection remembers. A producer has one ID.
+const maxKnownTxns = 16
+
+// knownTxns is the latest open transaction that this connection has met, for each transactional ID.
+type knownTxns map[string]knownTxn
+
+type knownTxn struct {
+	number uint64
+	since  time.Duration // A request that had arrived by then is no sign that its client is still there.
+}
+
+func (k *knownTxns) note(name string, number uint64, since time.Duration) {
+	if *k == nil || len(*k) >= maxKnownTxns {
+		*k = knownTxns{}
+	}
+	(*k)[name] = knownTxn{number, since}
+}
+
+// ending is an EndTxn in progress.
+type ending struct {
+	*Conversation
+	x     *exchange
+	txn   wire.TxnRef
+	tries int
+}
+
+func (c *Conversation) endTxn(x *exchange, request *kmsg.EndTxnRequest) {
+	e := &ending{Conversation: c, x: x, txn: wire.TxnRef{
+		Name: request.TransactionalID, Producer: protocol.TxnProducer(request.ProducerID, request.ProducerEpoch), OwnEpoch: request.Version >= 5,
+	}}
+	if known := c.txns[e.txn.Name]; x.arrivedAt > known.since {
+		e.txn.Number = known.number
+	}
+	if request.Commit && wire.CheckName(e.txn.Name) == nil {
+		e.publish()
+	} else {
+		e.ask(wire.AbortTxn)
+	}
+}
+
+// publish reads the staged batches, and appends them. The first try reads this node's copy as it is, since the leader refuses
+// an append that was made from a stale one.
+func (e *ending) publish() {
+	e.tries++
+	e.consult(e.x, &wire.CatalogRequest{Txns: []string{e.txn.Name}, WithStaged: true, Linearizable: e.tries > 1}, func(catalog *wire.Catalog) {
+		view := &catalog.Txns[0]
+		if len(view.Staged) == 0 || view.Producer != e.txn.Producer || !e.txn.OwnEpoch && view.Number != e.txn.Number {
+			e.ask(wire.CommitTxn)
+			return
+		}
+		commit := new(wire.AppendRequest)
+		commit.Rider = &wire.Rider{Txn: &wire.TxnRider{TxnRef: e.txn, Version: view.Version}}
+		for _, part := range view.Staged {
+			commit.Batches = append(commit.Batches, wire.StreamBatch{Stream: part.Stream, Batch: part.Batch.Unmarked()})
+		}
+		e.write(e.x, commit, e.published)
+	})
+}
+
+// published lets no refusal speak for earlier tries: the client is told only what the transaction's row then says.
+func (e *ending) published(result *wire.Result) {
+	switch result.Code {
+	case wire.OK:
+		next := e.txn.Producer.Next()
+		e.answer(&wire.Result{Index: wire.Index(next.ID), Offset: wire.Offset(next.Epoch)})
+	case wire.NoTopic, wire.Invalid, wire.TooLarge, wire.Denied: // Its topic was deleted, or its settings or rights have changed.
+		e.ask(wire.FailTxn)
+	default:
+		e.ask(wire.CommitTxn)
+	}
+}
+
+func (e *ending) ask(action wire.TxnAction) {
+	const mostPublications = 3
+	e.stepTxn(e.x, wire.TxnRequest{Action: action, TxnRef: e.txn}, 1, func(result *wire.Result) {
+		switch {
+		case result.Code == wire.Busy && result.Sequence != 0:
+			e.txns.note(e.txn.Name, uint64(result.Sequence), e.now)
+		case result.Code == wire.Busy && action == wire.CommitTxn && e.tries < mostPublications:
+			e.publish()
+			return
+		case result.Code == wire.OK && action == wire.FailTxn && !result.Repeat:
+			result = &wire.Result{Code: wire.StaleEpoch}
+		}
+		e.answer(result)
+	})
+}
+
+func (e *ending) answer(result *wire.Result) {
+	response := e.x.response.(*kmsg.EndTxnResponse)
+	if response.ErrorCode = protocol.TxnCode(result.Code, response.Version >= 2); result.Code == wire.OK {
+		response.ProducerID, response.ProducerEpoch = int64(result.Index), int16(result.Offset)
+	}
+}

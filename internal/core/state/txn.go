@@ -1,0 +1,275 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// Kafka's transactions are staged. A batch is logged when it arrives, but only into its transaction's row, and takes no index.
+// The commit is one ordinary append of all those batches, whose rider also moves the bookmarks. So no reader meets an aborted
+// record or waits for an open transaction, and transactions have one order. journal/transactions.md has the reasons.
+
+// txn is the row of a transactional ID. Nothing that it points to is changed in place, so a copy of it is a snapshot, and the
+// planner and the state can each take steps from the same one.
+type txn struct {
+	wire.TxnHead
+	streams []*txnStream // In order: those that the producer has used in this epoch.
+	offsets []txnOffset  // In order.
+	weight  int          // Of the staged batches.
+	bytes   int64        // The charge for the streams, batches and offsets.
+
+	usedAt  int64 // The log's age when the open transaction began, or else at the last step.
+	account accountID
+}
+
+// txnStream is a producer's dealings with one partition.
+type txnStream struct {
+	name    string
+	next    uint32 // The sequence number that its next batch must have.
+	isAdded bool   // To the open transaction.
+	newest  *stagedBatch
+	records wire.Offset // In the staged batches.
+}
+
+type stagedBatch struct {
+	wire.StagedBatch
+	older *stagedBatch
+}
+
+// txnOffset is a bookmark that waits for the commit.
+type txnOffset struct {
+	group string
+	wire.Bookmark
+	member wire.MemberHash
+}
+
+func (o txnOffset) compare(other txnOffset) int {
+	return cmp.Or(cmp.Compare(o.group, other.group), o.Compare(other.Bookmark))
+}
+
+const (
+	txnRowBytes, txnStreamBytes, stagedRowBytes = 96, 32, 48
+	// firstTxnProducer keeps these IDs apart from those of idempotent producers.
+	firstTxnProducer = 1 << 40
+)
+
+func (t *txn) exists() bool { return t.Producer.ID != 0 }
+
+func (t *txn) charge(key string) usage {
+	if !t.exists() {
+		return usage{}
+	}
+	idle := txnRowBytes + int64(len(key))
+	return usage{stateBytes: idle + t.bytes, expirableBytes: idle}
+}
+
+func (t *txn) find(stream string) (at int, found bool) {
+	return slices.BinarySearchFunc(t.streams, stream, func(s *txnStream, name string) int { return cmp.Compare(s.name, name) })
+}
+
+// stream has only its name if the producer has not used it in this epoch.
+func (t *txn) stream(name string) txnStream {
+	if at, found := t.find(name); found {
+		return *t.streams[at]
+	}
+	return txnStream{name: name}
+}
+
+// txnStep is one change to a row, with its number among all changes to transactions.
+type txnStep struct {
+	number uint64
+	clock  *clock
+}
+
+// apply takes a step that the planner has allowed.
+func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
+	switch change.Action {
+	case wire.InitTxn:
+		t.initialize(change, step)
+	case wire.ExtendTxn:
+		t.open(step)
+		t.add(change.Streams)
+	case wire.StageTxn:
+		t.open(step)
+		t.stage(change.Streams[0], change.Staged)
+	case wire.CommitTxn:
+		t.end(wire.TxnCommitted, change.NewEpoch)
+	case wire.AbortTxn:
+		t.end(wire.TxnAborted, change.NewEpoch)
+	case wire.FailTxn:
+		t.end(wire.TxnFailed, true)
+	case wire.ForgetTxn:
+		*t = txn{}
+		return
+	}
+	if t.Version = step.number; !t.IsOpen() {
+		t.usedAt = step.clock.age
+	}
+}
+
+func (t *txn) initialize(change *wire.ChangeTxn, step txnStep) {
+	t.Timeout = change.Timeout
+	if !t.exists() {
+		// A row takes a step for each ID that it goes through, so this is above any that an expired one of this name had.
+		t.Producer = wire.TxnProducer{ID: firstTxnProducer + step.number}
+		return
+	}
+	if t.IsOpen() {
+		t.end(wire.NoOutcome, false)
+	}
+	if t.raiseEpoch(); !change.NewEpoch {
+		t.Previous = wire.TxnProducer{} // Its holder is fenced, and must not be told the new one.
+	}
+}
+
+func (t *txn) open(step txnStep) {
+	if t.Version = step.number; t.IsOpen() {
+		return
+	}
+	t.Number, t.BegunAt, t.usedAt = step.number, step.clock.date, step.clock.age
+	if t.EndedBy == t.Producer {
+		t.Outcome = wire.NoOutcome // It could be taken for this one's.
+	}
+}
+
+// add takes names in order, without repeats.
+func (t *txn) add(names []string) {
+	streams, rest := make([]*txnStream, 0, len(t.streams)+len(names)), txn{streams: t.streams}
+	for _, name := range names {
+		added := rest.stream(name)
+		at, found := rest.find(name)
+		added.isAdded = true
+		streams = append(append(streams, rest.streams[:at]...), &added)
+		if rest.streams = rest.streams[at:]; found {
+			rest.streams = rest.streams[1:]
+		} else {
+			t.bytes += txnStreamBytes + int64(len(name))
+		}
+	}
+	t.streams = append(streams, rest.streams...)
+}
+
+func (t *txn) stage(name string, staged wire.StagedBatch) {
+	t.add([]string{name})
+	at, _ := t.find(name)
+	stream, count := t.streams[at], staged.Batch.Count() // add has just made it, so nothing else has it yet.
+	stream.next = (stream.next + uint32(count)) & sequenceMask
+	stream.newest, stream.records = &stagedBatch{staged, stream.newest}, stream.records+wire.Offset(count)
+	t.weight += int(staged.Weight)
+	t.bytes += stagedRowBytes + int64(len(staged.Batch))
+}
+
+func (t *txn) stageOffsets(change *wire.ChangeGroup, step txnStep) {
+	t.open(step)
+	var offsets []txnOffset
+	for _, bookmark := range latestInOrder(change.Bookmarks) {
+		offsets = append(offsets, txnOffset{change.Name, bookmark, change.Txn.Member})
+	}
+	offsets = append(offsets, t.offsets...)
+	slices.SortStableFunc(offsets, txnOffset.compare)
+	offsets = slices.CompactFunc(offsets, func(a, b txnOffset) bool { return a.compare(b) == 0 })
+	t.bytes += offsetsBytes(offsets) - offsetsBytes(t.offsets)
+	t.offsets = offsets
+}
+
+func offsetsBytes(offsets []txnOffset) (bytes int64) {
+	for _, offset := range offsets {
+		bytes += bookmarkRowBytes + int64(len(offset.group)+len(offset.Topic)+len(offset.Note))
+	}
+	return bytes
+}
+
+// end keeps the sequence numbers unless the epoch changes, so that a late copy of a batch cannot join the next transaction.
+func (t *txn) end(outcome wire.TxnOutcome, newEpoch bool) {
+	t.Outcome, t.EndedBy, t.Number, t.BegunAt = outcome, t.Producer, 0, 0
+	t.offsets, t.weight, t.bytes = nil, 0, 0
+	if newEpoch {
+		t.raiseEpoch()
+		return
+	}
+	t.streams = slices.Clone(t.streams)
+	for i, stream := range t.streams {
+		if t.bytes += txnStreamBytes + int64(len(stream.name)); stream.isAdded {
+			t.streams[i] = &txnStream{name: stream.name, next: stream.next}
+		}
+	}
+}
+
+func (t *txn) raiseEpoch() {
+	t.Previous, t.Producer = t.Producer, t.Producer.Next()
+	t.streams, t.bytes = nil, 0
+}
+
+// batches lists the staged ones, oldest first.
+func (s *txnStream) batches() (batches []wire.StagedBatch) {
+	for staged := s.newest; staged != nil; staged = staged.older {
+		batches = append(batches, staged.StagedBatch)
+	}
+	slices.Reverse(batches)
+	return batches
+}
+
+// groups lists those that the transaction has offsets for, in order.
+func (t *txn) groups() (groups []string) {
+	for _, offset := range t.offsets {
+		if len(groups) == 0 || groups[len(groups)-1] != offset.group {
+			groups = append(groups, offset.group)
+		}
+	}
+	return groups
+}
+
+func (t *txn) bookmarksOf(group string) (bookmarks []wire.Bookmark) {
+	for _, offset := range t.offsets {
+		if offset.group == group {
+			bookmarks = append(bookmarks, offset.Bookmark)
+		}
+	}
+	return bookmarks
+}
+
+// losesInputTo reports whether a roster gives another member a partition for which the transaction has an offset.
+func (t *txn) losesInputTo(roster *wire.ChangeGroup) bool {
+	return slices.ContainsFunc(t.offsets, func(offset txnOffset) bool {
+		holder := roster.Txn.Holders.Of(offset.Topic, offset.Partition)
+		return offset.group == roster.Name && holder != 0 && holder != offset.member
+	})
+}
+
+func (t *txn) Fields(c *wire.Codec) {
+	if c.Decoding() {
+		*t = txn{}
+	}
+	t.TxnHead.Fields(c)
+	wire.Each(c, &t.streams, func(c *wire.Codec, slot **txnStream) {
+		if c.Decoding() {
+			*slot = new(txnStream)
+		}
+		(*slot).Fields(c)
+	})
+	wire.Each(c, &t.offsets, func(c *wire.Codec, offset *txnOffset) {
+		c.Text(&offset.group)
+		offset.Bookmark.Fields(c)
+		wire.Uint(c, &offset.member)
+	})
+	wire.Int(c, &t.weight)
+	wire.Int(c, &t.bytes)
+	wire.Int(c, &t.usedAt)
+	wire.Uint(c, &t.account)
+}
+
+func (s *txnStream) Fields(c *wire.Codec) {
+	c.Text(&s.name)
+	wire.Uint(c, &s.next)
+	c.Bool(&s.isAdded)
+	wire.Uint(c, &s.records)
+	batches := s.batches()
+	if wire.List(c, &batches); c.Decoding() {
+		for _, staged := range batches {
+			staged.Batch = slices.Clone(staged.Batch) // Or it would keep its whole page in memory.
+			s.newest = &stagedBatch{staged, s.newest}
+		}
+	}
+}

@@ -1,0 +1,219 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// plannedTxns is what a planner knows of transactions beyond the state.
+type plannedTxns struct {
+	overlay[txn]
+	deadlines      map[string]time.Duration // Of the open ones that it has looked at. See txn_expiry.go.
+	openAt, slotAt int                      // Where its sweeps go on.
+}
+
+func newPlannedTxns(state *State) plannedTxns {
+	return plannedTxns{overlay: newOverlay[txn](&state.txnChanges), deadlines: make(map[string]time.Duration)}
+}
+
+func (p *Planner) txn(key string) txn {
+	if planned, isPlanned := p.txns.get(key); isPlanned {
+		return planned
+	}
+	return p.state.txn(key)
+}
+
+// planTxn plans a step of a row as part of a command, if the user can afford it and whatever else the command costs.
+func (p *Planner) planTxn(key string, cost reservation, edit func(*txn, txnStep)) (refusal *wire.Result) {
+	row := p.txn(key)
+	cost.charge = cost.charge.minus(row.charge(key))
+	edit(&row, txnStep{p.txns.planned + 1, &p.state.clock})
+	if cost.charge.add(row.charge(key)); cost.command != nil {
+		refusal = p.admit(cost)
+	}
+	if refusal == nil {
+		if p.txns.put(key, row); !row.IsOpen() {
+			delete(p.txns.deadlines, key)
+		}
+	}
+	return refusal
+}
+
+func (p *Planner) changeTxn(change *wire.ChangeTxn, hasRoom bool) Decision {
+	if !hasRoom {
+		return RefuseFull()
+	}
+	key := wire.WithOwner(change.Name, change.Owner)
+	refusal := p.planTxn(key, reservation{command: change, user: change.Owner}, func(row *txn, step txnStep) { row.apply(change, step) })
+	if refusal != nil {
+		return Decision{Result: *refusal}
+	}
+	row := p.txn(key)
+	return Decision{Command: change, Result: goOnAs(row.Producer, row.Number)}
+}
+
+func goOnAs(producer wire.TxnProducer, number uint64) wire.Result {
+	return wire.Result{Index: wire.Index(producer.ID), Offset: wire.Offset(producer.Epoch), Sequence: wire.Sequence(number)}
+}
+
+// checkProducer refuses any but the present one.
+func (t *txn) checkProducer(asked *wire.TxnRef) *wire.Result {
+	switch id := asked.Producer.ID; {
+	case t.exists() && asked.Producer == t.Producer:
+		return nil
+	case !t.exists() || id != t.Producer.ID && id != t.Producer.ID-1:
+		return new(refusal(wire.NotIssued, "transactional ID %q has no producer %d: it may have expired", asked.Name, id))
+	case asked.Producer == t.EndedBy && t.Outcome == wire.TxnFailed:
+		return new(refusal(wire.StaleEpoch, "the transaction of %q was aborted: it timed out, its input went to another consumer, "+
+			"or a topic would no longer take its records", asked.Name))
+	}
+	return new(refusal(wire.StaleEpoch, "transactional ID %q has moved on from epoch %d", asked.Name, asked.Producer.Epoch))
+}
+
+// Txn decides a request about a transaction.
+func (p *Planner) Txn(request *wire.TxnRequest, hasRoom bool) Decision {
+	if err := request.Check(); err != nil {
+		return Decision{Result: refusal(wire.Invalid, "%v", err)}
+	}
+	row := p.txn(wire.WithOwner(request.Name, request.Owner))
+	change := &wire.ChangeTxn{Action: request.Action, Name: request.Name, Owner: request.Owner}
+	var answer *wire.Result
+	switch request.Action {
+	case wire.InitTxn:
+		change.Timeout, change.NewEpoch = request.Timeout, request.Producer != wire.TxnProducer{}
+		answer = row.judgeInit(request)
+	case wire.ExtendTxn:
+		change.Streams, answer = p.judgeExtension(&row, request)
+	default:
+		change.NewEpoch, answer = request.OwnEpoch, row.judgeEnd(request)
+	}
+	if answer != nil {
+		return Decision{Result: *answer}
+	}
+	return p.changeTxn(change, hasRoom)
+}
+
+// The judges return the answer to a request that is refused or changes nothing, and otherwise nil.
+
+func (t *txn) judgeInit(request *wire.TxnRequest) *wire.Result {
+	switch request.Producer {
+	case wire.TxnProducer{}, t.Producer:
+		return nil
+	case t.Previous:
+		return new(goOnAs(t.Producer, t.Number))
+	}
+	if !t.exists() {
+		return nil
+	}
+	return new(refusal(wire.StaleEpoch, "transactional ID %q has another producer now", request.Name))
+}
+
+// judgeExtension also returns the streams that are to be added.
+func (p *Planner) judgeExtension(row *txn, request *wire.TxnRequest) (added []string, _ *wire.Result) {
+	if refusal := row.checkProducer(&request.TxnRef); refusal != nil {
+		return nil, refusal
+	}
+	streams := len(row.streams)
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(request.Streams))) {
+		if refusal := p.checkPartition(name); refusal != nil {
+			return nil, refusal
+		}
+		if _, found := row.find(name); !found {
+			streams++
+		}
+		if !row.stream(name).isAdded {
+			added = append(added, name)
+		}
+	}
+	switch {
+	case streams > wire.MaxTxnStreams:
+		return nil, refuseManyStreams()
+	case row.IsOpen() && len(added) == 0:
+		return nil, new(goOnAs(row.Producer, row.Number))
+	}
+	return added, nil
+}
+
+func refuseManyStreams() *wire.Result {
+	return new(refusal(wire.Invalid, "a transactional producer writes at most %d partitions in one epoch", wire.MaxTxnStreams))
+}
+
+func (p *Planner) checkPartition(stream string) *wire.Result {
+	if name, partition, isPartition := wire.StreamPartition(stream); isPartition && partition < int(p.topic(name).Partitions) {
+		return nil
+	}
+	result := refusal(wire.NoTopic, "no topic has a partition %q", stream)
+	result.Stream = stream
+	return &result
+}
+
+func (t *txn) judgeEnd(request *wire.TxnRequest) *wire.Result {
+	// A producer that takes an epoch for each transaction, and has the present one, is ending an empty transaction.
+	endsAnother := request.OwnEpoch && request.Producer == t.Producer
+	if t.Outcome != wire.NoOutcome && request.Producer == t.EndedBy && !endsAnother {
+		return t.repeatOutcome(request)
+	}
+	if refusal := t.checkProducer(&request.TxnRef); refusal != nil {
+		return refusal
+	}
+	if !t.IsOpen() && !request.OwnEpoch {
+		return new(refusal(wire.NoTxn, "transactional ID %q has no open transaction", request.Name))
+	}
+	if refusal := t.checkNumber(&request.TxnRef); refusal != nil {
+		return refusal
+	}
+	if request.Action == wire.CommitTxn && t.weight > 0 {
+		return &wire.Result{Code: wire.Busy, Detail: "the transaction has batches to publish"}
+	}
+	return nil
+}
+
+// checkNumber keeps a late request from ending the next transaction, where the two have one epoch.
+func (t *txn) checkNumber(asked *wire.TxnRef) *wire.Result {
+	if asked.OwnEpoch || asked.Number == t.Number {
+		return nil
+	}
+	return &wire.Result{Code: wire.Busy, Sequence: wire.Sequence(t.Number), Detail: "the request may be for an earlier transaction"}
+}
+
+// repeatOutcome answers a request to end the transaction that ended last.
+func (t *txn) repeatOutcome(request *wire.TxnRequest) *wire.Result {
+	// A request to fail it comes of a commit that could not be published, so it too must learn whether an earlier try was.
+	wantsCommit := request.Action != wire.AbortTxn
+	isCurrent := t.EndedBy == t.Previous || t.EndedBy == t.Producer
+	switch {
+	case t.Outcome == wire.TxnFailed && (wantsCommit || !isCurrent):
+		return t.checkProducer(&request.TxnRef)
+	case wantsCommit != (t.Outcome == wire.TxnCommitted):
+		return new(refusal(wire.NoTxn, "the transaction of %q has already ended the other way", request.Name))
+	}
+	result := goOnAs(t.EndedBy, 0) // One that has been fenced since is told nothing that it could go on with.
+	if result.Repeat = true; isCurrent {
+		result.Index, result.Offset = wire.Index(t.Producer.ID), wire.Offset(t.Producer.Epoch)
+	}
+	return &result
+}
+
+// checkCommit is for the append that publishes a transaction.
+func (p *Planner) checkCommit(request *wire.AppendRequest) *wire.Result {
+	rider := request.Rider.Txn
+	row := p.txn(wire.WithOwner(rider.Name, request.Owner))
+	if !row.IsOpen() || row.Producer != rider.Producer || row.Version != rider.Version || row.checkNumber(&rider.TxnRef) != nil {
+		return &wire.Result{Code: wire.Busy, Detail: "the transaction has changed since its batches were read"}
+	}
+	for _, stream := range row.streams {
+		if stream.newest != nil {
+			if refusal := p.checkPartition(stream.name); refusal != nil {
+				return refusal
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Planner) planCommit(saving *wire.Append) {
+	commit := commitOf(saving)
+	p.planTxn(wire.WithOwner(commit.Name, commit.Owner), reservation{}, func(row *txn, step txnStep) { row.apply(commit, step) })
+}

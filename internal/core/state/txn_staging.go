@@ -1,0 +1,113 @@
+package state
+
+import (
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// stage decides a batch of a transaction. A row outlives every transaction that it has open, so nothing has to be guessed
+// about retries, as it has for idempotent producers.
+func (p *Planner) stage(request *wire.AppendRequest, hasRoom bool) Decision {
+	rider, part := request.Rider.Txn, request.Batches[0]
+	row := p.txn(wire.WithOwner(rider.Name, request.Owner))
+	stream := row.stream(part.Stream)
+	if answer := p.judgeBatch(&row, &stream, request); answer != nil {
+		return Decision{Result: *answer}
+	}
+	// Others' entries may come first, but nothing can take the stream's end back. So this is exact for a sole writer.
+	forecast := p.nextOffset(part.Stream) + stream.records
+	decision := p.changeTxn(&wire.ChangeTxn{
+		Action: wire.StageTxn, Name: rider.Name, Owner: request.Owner, Streams: []string{part.Stream},
+		Staged: wire.StagedBatch{Batch: part.Batch, Digest: request.Digest, Weight: rider.Weight, Forecast: forecast},
+	}, hasRoom)
+	if decision.Command != nil {
+		decision.Result = wire.Result{Offset: forecast}
+	}
+	return decision
+}
+
+func (p *Planner) judgeBatch(row *txn, stream *txnStream, request *wire.AppendRequest) *wire.Result {
+	rider := request.Rider.Txn
+	mark, _ := request.Batches[0].Batch.Producer()
+	if refusal := row.checkProducer(&rider.TxnRef); refusal != nil {
+		return refusal
+	}
+	if refusal := p.checkPartition(stream.name); refusal != nil {
+		return refusal
+	}
+	_, isKnown := row.find(stream.name)
+	switch {
+	case !stream.isAdded && !rider.OwnEpoch:
+		return new(refusal(wire.NoTxn, "partition %q is in no open transaction of %q", stream.name, rider.Name))
+	case mark.Sequence != stream.next:
+		return stream.judgeRetry(mark, request.Digest)
+	case !isKnown && len(row.streams) >= wire.MaxTxnStreams:
+		return refuseManyStreams()
+	case row.weight+int(rider.Weight) > wire.MaxTxnBytes: // Told that the batch is too large, Java would split it and try again.
+		return new(refusal(wire.Invalid, "a transaction has at most %d bytes of records, uncompressed, and this batch would bring it to %d: "+
+			"commit more often", wire.MaxTxnBytes, row.weight+int(rider.Weight)))
+	case p.isNewStream(stream.name):
+		if refusal := p.checkQuota(request.Owner, streamCharge(stream.name)); refusal != nil {
+			return refusal
+		}
+	}
+	return p.checkPolicies(request, request.Batches)
+}
+
+// judgeRetry answers a batch that does not have the next number.
+func (s *txnStream) judgeRetry(mark wire.Producer, digest wire.Digest) *wire.Result {
+	for staged, looked := s.newest, 0; staged != nil && looked < wire.ProducerWindow; staged, looked = staged.older, looked+1 {
+		switch original, _ := staged.Batch.Producer(); {
+		case original.Sequence != mark.Sequence:
+		case staged.Digest == digest:
+			return &wire.Result{Repeat: true, Offset: staged.Forecast}
+		default:
+			return new(refusal(wire.SequenceConflict, "number %d of producer %d was staged with other contents", mark.Sequence, mark.ID))
+		}
+	}
+	return new(refusal(wire.SequenceGap, "producer %d sent number %d, but its next is %d", mark.ID, mark.Sequence, s.next))
+}
+
+// stageOffsets decides a coordinator's request to put bookmarks in a transaction.
+func (p *Planner) stageOffsets(change *wire.ChangeGroup) *wire.Result {
+	staging := change.Txn
+	key := wire.WithOwner(staging.Name, staging.TxnOwner)
+	row := p.txn(key)
+	if refusal := row.checkProducer(&staging.TxnRef); refusal != nil {
+		return refusal
+	}
+	if !row.IsOpen() && !staging.OwnEpoch {
+		return new(refusal(wire.NoTxn, "transactional ID %q has no open transaction", staging.Name))
+	}
+	if row.stageOffsets(change, txnStep{clock: &p.state.clock}); len(row.offsets) > wire.MaxTxnOffsets {
+		return new(refusal(wire.TooLarge, "a transaction has at most %d offsets", wire.MaxTxnOffsets))
+	}
+	// The commit cannot be refused for the group's limits and quotas, so they are applied now, to all that it would bring.
+	whole := wire.ChangeGroup{Name: change.Name, Owner: change.Owner, Group: wire.Group{Bookmarks: row.bookmarksOf(change.Name)}}
+	growth, refused := p.groupGrowth(&whole)
+	if refused == nil {
+		refused = p.checkQuota(growth.user, growth.charge)
+	}
+	if refused == nil {
+		refused = p.planTxn(key, reservation{command: change, user: staging.TxnOwner}, func(row *txn, step txnStep) { row.stageOffsets(change, step) })
+	}
+	if refused == nil {
+		growth.command = change
+		p.reserved.add(growth)
+	}
+	return refused
+}
+
+// fenceLosers plans the aborts that an admitted roster brings, and reports whether there are any.
+func (p *Planner) fenceLosers(roster *wire.ChangeGroup) (anyLost bool) {
+	candidates := slices.Concat(p.state.txnIndex.byGroup[roster.Name], p.txns.names)
+	slices.Sort(candidates)
+	for _, key := range slices.Compact(candidates) {
+		if row := p.txn(key); row.losesInputTo(roster) {
+			p.planTxn(key, reservation{}, failTxn)
+			anyLost = true
+		}
+	}
+	return anyLost
+}

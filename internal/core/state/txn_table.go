@@ -1,0 +1,159 @@
+package state
+
+import (
+	"slices"
+	"strings"
+
+	"tideline/internal/core/wire"
+)
+
+// txnIndex finds the transactions that others must wait for or may abort. It is worked out from the rows.
+type txnIndex struct {
+	open    []string            // In order.
+	byGroup map[string][]string // Those with offsets for each group, in order.
+}
+
+func withName(names []string, name string, isWanted bool) []string {
+	switch at, found := slices.BinarySearch(names, name); {
+	case isWanted && !found:
+		return slices.Insert(names, at, name)
+	case found && !isWanted:
+		return slices.Delete(names, at, at+1)
+	}
+	return names
+}
+
+func (x *txnIndex) update(key string, before, after *txn) {
+	x.open = withName(x.open, key, after.IsOpen())
+	for _, group := range before.groups() {
+		if x.byGroup[group] = withName(x.byGroup[group], key, false); len(x.byGroup[group]) == 0 {
+			delete(x.byGroup, group)
+		}
+	}
+	for _, group := range after.groups() {
+		if x.byGroup == nil {
+			x.byGroup = make(map[string][]string)
+		}
+		x.byGroup[group] = withName(x.byGroup[group], key, true)
+	}
+}
+
+func (s *State) decodeTxns(c *wire.Codec) {
+	var openSlots []int
+	slot := 0
+	s.txns.decode(c, func(row *txn) {
+		if c.Require(int(row.account) < len(s.accounts.list)); row.IsOpen() {
+			openSlots = append(openSlots, slot)
+		}
+		slot++
+	})
+	for i := 0; i < len(openSlots) && !c.Failed(); i++ {
+		row := s.txns.at(openSlots[i])
+		s.txnIndex.update(row.name, new(txn), &row.value)
+	}
+}
+
+func (s *State) txn(key string) txn {
+	if row := s.txns.get(key); row != nil {
+		return *row
+	}
+	return txn{}
+}
+
+// editTxn takes one step, and keeps the accounts and the index true.
+func (s *State) editTxn(key, owner string, edit func(*txn, txnStep)) {
+	row, created := s.txns.create(key)
+	if created {
+		row.account = s.accounts.open(owner)
+	}
+	before := *row
+	s.txnChanges++
+	edit(row, txnStep{s.txnChanges, &s.clock})
+	s.accounts.charge(before.account, row.charge(key).minus(before.charge(key)))
+	if s.txnIndex.update(key, &before, row); !row.exists() {
+		s.txns.remove(key)
+	}
+}
+
+func (s *State) changeTxn(command *wire.ChangeTxn) {
+	change, key := *command, wire.WithOwner(command.Name, command.Owner)
+	change.Staged.Batch = slices.Clone(change.Staged.Batch) // Or it would keep its whole frame in memory.
+	if change.Action == wire.CommitTxn {
+		committed := s.txn(key)
+		for _, group := range committed.groups() {
+			s.changeGroup(&wire.ChangeGroup{Name: group, Owner: change.Owner, Group: wire.Group{Bookmarks: committed.bookmarksOf(group)}})
+		}
+	}
+	s.editTxn(key, change.Owner, func(row *txn, step txnStep) { row.apply(&change, step) })
+}
+
+// commitOf is the step that an append's rider takes.
+func commitOf(saving *wire.Append) *wire.ChangeTxn {
+	return &wire.ChangeTxn{Action: wire.CommitTxn, Name: saving.Rider.Txn.Name, Owner: saving.Owner, NewEpoch: saving.Rider.Txn.OwnEpoch}
+}
+
+func failTxn(row *txn, step txnStep) { row.apply(&wire.ChangeTxn{Action: wire.FailTxn}, step) }
+
+// changeGroupWithTxn makes the group of staged offsets at once, so that a new coordinator knows of it and does not let it expire.
+func (s *State) changeGroupWithTxn(change *wire.ChangeGroup) {
+	plain := wire.ChangeGroup{Name: change.Name, Owner: change.Owner}
+	if staging := change.Txn; staging.Name != "" {
+		s.editTxn(wire.WithOwner(staging.Name, staging.TxnOwner), staging.TxnOwner, func(row *txn, step txnStep) { row.stageOffsets(change, step) })
+	} else {
+		plain.Group = change.Group
+		for _, key := range slices.Clone(s.txnIndex.byGroup[change.Name]) {
+			if row := s.txn(key); row.losesInputTo(change) {
+				s.editTxn(key, "", failTxn)
+			}
+		}
+	}
+	s.changeGroup(&plain)
+}
+
+// PendingBookmarks are those that open transactions have staged for a group, in order, with one for each partition.
+func (s *State) PendingBookmarks(group string) (pending []wire.Bookmark) {
+	for _, key := range s.txnIndex.byGroup[group] {
+		row := s.txn(key)
+		for _, bookmark := range row.bookmarksOf(group) {
+			pending = append(pending, wire.Bookmark{Topic: bookmark.Topic, Partition: bookmark.Partition})
+		}
+	}
+	if pending == nil {
+		return nil
+	}
+	return latestInOrder(pending)
+}
+
+// Txn describes one of a user's transactional IDs. Its producer is zero if there is none of that name.
+func (s *State) Txn(name, user string, withBatches bool) wire.TxnView {
+	row := s.txn(wire.WithOwner(name, user))
+	return row.view(name, withBatches)
+}
+
+// TxnAt returns the transactional ID in a slot, or reports that the slot is past the last. It has no name unless it is the user's.
+func (s *State) TxnAt(slot uint64, user string) (view wire.TxnView, found bool) {
+	if slot >= uint64(s.txns.used) {
+		return view, false
+	}
+	if row := s.txns.at(int(slot)); row.name != "" && s.accounts.list[row.value.account].user == user {
+		view = row.value.view(txnName(row.name, user), false)
+	}
+	return view, true
+}
+
+func txnName(key, owner string) string { return strings.TrimSuffix(key, wire.WithOwner("", owner)) }
+
+func (t *txn) view(name string, withBatches bool) wire.TxnView {
+	view := wire.TxnView{Name: name, TxnHead: t.TxnHead}
+	for _, stream := range t.streams {
+		if stream.isAdded {
+			view.Streams = append(view.Streams, stream.name)
+		}
+		if withBatches {
+			for _, staged := range stream.batches() {
+				view.Staged = append(view.Staged, wire.StreamBatch{Stream: stream.name, Batch: staged.Batch})
+			}
+		}
+	}
+	return view
+}

@@ -1,0 +1,291 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	tagChangeTxn  = 173
+	tagTxnRequest = 174
+)
+
+const (
+	// MaxTxnBytes bounds a transaction's records, uncompressed and with their framing, since one append publishes them all.
+	MaxTxnBytes = MaxAppendBytes
+	// MaxTxnStreams bounds the partitions that a producer writes in one epoch, and MaxTxnOffsets a transaction's bookmarks.
+	MaxTxnStreams, MaxTxnOffsets = 1 << 13, 1 << 12
+	// LongestTxn is the longest timeout that a producer may ask for.
+	LongestTxn = 24 * time.Hour
+
+	txnFraming = 128
+)
+
+// TxnProducer is the ID and epoch under which a transactional producer acts. The zero value is none.
+type TxnProducer struct {
+	ID    uint64
+	Epoch uint16
+}
+
+// Next is the one that replaces it. Kafka's clients expect a new ID before the epoch reaches the top of its range.
+func (p TxnProducer) Next() TxnProducer {
+	if p.Epoch >= math.MaxInt16-1 {
+		return TxnProducer{ID: p.ID + 1}
+	}
+	return TxnProducer{p.ID, p.Epoch + 1}
+}
+
+// TxnRef is how a request names the transaction that it is for.
+type TxnRef struct {
+	Name     string // The transactional ID. Each user has its own.
+	Producer TxnProducer
+	// OwnEpoch says that the producer takes a new epoch for each transaction (KIP-890). It then adds no partitions beforehand.
+	OwnEpoch bool
+	// Number takes the place of that epoch when any other producer ends a transaction. See TxnHead.Number.
+	Number uint64
+}
+
+// TxnOutcome is how a transaction ended.
+type TxnOutcome uint8
+
+const (
+	// NoOutcome is that of a producer which has ended none, or has begun another since.
+	NoOutcome TxnOutcome = iota
+	// TxnCommitted has published its records and its bookmarks.
+	TxnCommitted
+	// TxnAborted was given up by its producer.
+	TxnAborted
+	// TxnFailed was aborted by the log: it timed out, could not be published, or lost its input to another consumer.
+	TxnFailed
+)
+
+// TxnHead is what the log knows of a transactional ID, apart from what that has staged.
+type TxnHead struct {
+	Producer TxnProducer
+	// Previous is the one that Producer replaced, for as long as the same client has both.
+	Previous TxnProducer
+	Timeout  time.Duration
+	// Version is the count of all changes to transactions, as of this one's latest. Number is that as of the beginning of its
+	// open transaction, or 0 if there is none.
+	Version, Number uint64
+	BegunAt         int64 // In milliseconds since 1970.
+
+	Outcome TxnOutcome  // Of the last transaction,
+	EndedBy TxnProducer // which had this producer.
+}
+
+// IsOpen reports whether a transaction has begun and not ended.
+func (h *TxnHead) IsOpen() bool { return h.Number != 0 }
+
+// TxnView describes a transactional ID.
+type TxnView struct {
+	Name string
+	TxnHead
+	Streams []string // Those in its open transaction.
+	// Staged is its batches, if they were asked for. They share the state's memory, and must not be changed.
+	Staged []StreamBatch
+}
+
+// Size is about how much memory the view takes.
+func (v *TxnView) Size() int {
+	size := txnFraming + len(v.Name) + textBytes(v.Streams)
+	for _, part := range v.Staged {
+		size += viewBytes + len(part.Stream) + len(part.Batch)
+	}
+	return size
+}
+
+func textBytes(texts []string) (size int) {
+	const framing = 16
+	for _, text := range texts {
+		size += framing + len(text)
+	}
+	return size
+}
+
+// TxnAction is a step in a transaction's life.
+type TxnAction uint8
+
+const (
+	// InitTxn aborts whatever is open, and gives the ID's producer a new epoch.
+	InitTxn TxnAction = iota
+	// ExtendTxn opens a transaction if need be, and adds Streams to it.
+	ExtendTxn
+	// CommitTxn is refused as Busy if there are batches: an append with a TxnRider commits those.
+	CommitTxn
+	// AbortTxn drops all that is staged.
+	AbortTxn
+	// FailTxn is AbortTxn with the outcome TxnFailed, and a new epoch.
+	FailTxn
+	// StageTxn is only a command. It comes of an append to a topic that has a TxnRider.
+	StageTxn
+	// ForgetTxn is only a command. It removes an idle ID.
+	ForgetTxn
+)
+
+// TxnRequest takes one step. A success gives the producer to go on with as Result.Index and Result.Offset, and the number of the
+// open transaction as Result.Sequence. A request to end another number than that is refused as Busy, and is also told it.
+type TxnRequest struct {
+	Route
+	Action TxnAction
+	TxnRef
+	Timeout time.Duration // With InitTxn.
+	Streams []string
+	Owner   string // The user who asks, if there is security. The session sets it.
+}
+
+// Size is no less than the request's command takes.
+func (r *TxnRequest) Size() int {
+	return txnFraming + len(r.Name) + len(r.Owner) + textBytes(r.Streams)
+}
+
+// Check says what is wrong with the request's form, if anything.
+func (r *TxnRequest) Check() error {
+	switch {
+	case r.Action > FailTxn:
+		return errors.New("unknown action on a transaction")
+	case r.Owner != "" && CheckOwner(r.Owner) != nil:
+		return errors.New("the transaction's owner is not a user")
+	case r.Action == InitTxn && (r.Timeout <= 0 || r.Timeout > LongestTxn):
+		return fmt.Errorf("a transaction's timeout is at most %v, and not %v", LongestTxn, r.Timeout)
+	case len(r.Streams) > MaxTxnStreams:
+		return fmt.Errorf("a transaction has at most %d partitions", MaxTxnStreams)
+	case slices.ContainsFunc(r.Streams, func(stream string) bool { return CheckName(stream) != nil }):
+		return errors.New("a partition of the transaction has no valid name")
+	}
+	return r.checkName()
+}
+
+func (r *TxnRef) checkName() error {
+	if err := CheckName(r.Name); err != nil {
+		return fmt.Errorf("transactional ID: %w", err)
+	}
+	return nil
+}
+
+// TxnRider makes an append to a topic stage its batch. On any other append it commits the transaction, whose staged batches
+// must be the append's.
+type TxnRider struct {
+	TxnRef
+	// Version is the ID's when those batches were read. If it has changed since, the commit is refused as Busy.
+	Version uint64
+	// Weight is what the append counts toward MaxTxnBytes. Check sets it, whatever the sender put there.
+	Weight uint32
+}
+
+// ChangeTxn is the command that takes one step.
+type ChangeTxn struct {
+	Action TxnAction
+	Name   string
+	Owner  string
+	// NewEpoch, at an end, replaces the producer. With InitTxn it always is, and NewEpoch says that the client stays the same.
+	NewEpoch bool
+	Timeout  time.Duration
+	Streams  []string // With StageTxn, the batch's.
+	Staged   StagedBatch
+}
+
+// StagedBatch is a batch that waits for its transaction's end. It has no index and no offset.
+type StagedBatch struct {
+	Batch    Batch // With its producer's mark.
+	Digest   Digest
+	Weight   uint32
+	Forecast Offset // What its producer was told. Its offset will be no lower.
+}
+
+func (t *ChangeTxn) size() int {
+	return txnFraming + len(t.Name) + len(t.Owner) + textBytes(t.Streams) + len(t.Staged.Batch)
+}
+
+const batchTransactional = 0x10
+
+// ClearTransactional takes that attribute off a batch, if it is intact and has it, and reports whether it did.
+// Readers never see a transaction, only its records.
+func (b Batch) ClearTransactional() bool {
+	if !b.Intact() || b[batchAttributesAt+1]&batchTransactional == 0 {
+		return false
+	}
+	b[batchAttributesAt+1] &^= batchTransactional
+	binary.BigEndian.PutUint32(b[batchChecksumAt:], Checksum(b[batchAttributesAt:]))
+	return true
+}
+
+// Unmarked is a copy of the batch without its producer's mark.
+func (b Batch) Unmarked() Batch {
+	copied := slices.Clone(b)
+	copied.Mark(Producer{math.MaxUint64, math.MaxUint16, math.MaxUint32})
+	return copied
+}
+
+func (*ChangeTxn) commandTag() uint8  { return tagChangeTxn }
+func (*TxnRequest) messageTag() uint8 { return tagTxnRequest }
+
+func (p *TxnProducer) Fields(c *Codec) {
+	Uint(c, &p.ID)
+	Uint(c, &p.Epoch)
+}
+
+func (r *TxnRef) Fields(c *Codec) {
+	c.Text(&r.Name)
+	r.Producer.Fields(c)
+	c.Bool(&r.OwnEpoch)
+	Uint(c, &r.Number)
+}
+
+func (h *TxnHead) Fields(c *Codec) {
+	h.Producer.Fields(c)
+	h.Previous.Fields(c)
+	Int(c, &h.Timeout)
+	Uint(c, &h.Version)
+	Uint(c, &h.Number)
+	Int(c, &h.BegunAt)
+	Uint(c, &h.Outcome)
+	h.EndedBy.Fields(c)
+}
+
+func (v *TxnView) Fields(c *Codec) {
+	c.Text(&v.Name)
+	v.TxnHead.Fields(c)
+	Each(c, &v.Streams, (*Codec).Text)
+	List(c, &v.Staged)
+}
+
+func (r *TxnRequest) Fields(c *Codec) {
+	r.code(c)
+	Uint(c, &r.Action)
+	r.TxnRef.Fields(c)
+	Int(c, &r.Timeout)
+	Each(c, &r.Streams, (*Codec).Text)
+	c.Text(&r.Owner)
+}
+
+func (r *TxnRider) Fields(c *Codec) {
+	r.TxnRef.Fields(c)
+	Uint(c, &r.Version)
+	Uint(c, &r.Weight)
+}
+
+func (t *ChangeTxn) Fields(c *Codec) {
+	Uint(c, &t.Action)
+	c.Text(&t.Name)
+	c.Text(&t.Owner)
+	c.Bool(&t.NewEpoch)
+	Int(c, &t.Timeout)
+	Each(c, &t.Streams, (*Codec).Text)
+	if t.Action == StageTxn {
+		t.Staged.Fields(c)
+		c.Require(len(t.Streams) == 1)
+	}
+}
+
+func (b *StagedBatch) Fields(c *Codec) {
+	c.Bytes((*[]byte)(&b.Batch))
+	c.Require(len(b.Batch) >= BatchHeaderBytes)
+	b.Digest.Fields(c)
+	Uint(c, &b.Weight)
+	Uint(c, &b.Forecast)
+}

@@ -1,0 +1,49 @@
+# Kafka's transactions, by staging
+
+2027-01-08
+
+**The problem.** A transactional producer got `TRANSACTIONAL_ID_AUTHORIZATION_FAILED`, so no Java, Python or Node service could process exactly once.
+The options below were weighed by argument, from an independent review of Kafka's clients, and only the chosen ones were built.
+
+## Staging, and not markers
+
+With Kafka's markers, a reader of the whole log would see aborted entries or wait for the oldest open transaction, and three doors would need stable offsets.
+With staging the read path does not change. It costs a second copy of each byte in the log, and the offset in a Produce response becomes a forecast.
+
+## Where the staged bytes wait
+
+| option | verdict |
+| --- | --- |
+| In the leader's memory alone | One copy in the log. But an election would abort what Flink has already checkpointed. |
+| In the log, with pointers in the state | No limit on size. But retention, repair, restores and the archive would all have to respect those pointers, and a commit would read the disk. |
+| **In the log, and in the ID's row of the state** | Chosen. Checkpoints, snapshots, restores and quotas cover them with no new code. Every replica holds them in memory, within the bound on all state. |
+
+## Who publishes
+
+The door reads the staged batches from its replica, and sends an ordinary append with a rider that names the row's version. So the commit is queued, charged, checked
+against rights and settings, and decided in slices if it is wide, as any append is. A planner that made the append itself would have needed all of that again, for a
+command far larger than its request. The price is that each batch is checked twice.
+
+**One append holds 8 MiB, so that is the limit.** To publish more would need a phase in which the outcome is decided and the records are not all there,
+an order among transactions that share a partition, and a new leader to finish the work. As it is, an election cannot fall in the middle of a commit.
+That is the next step if Flink's checkpoints are to be larger.
+
+## The trap in Streams
+
+Streams restores a store up to its changelog's end, and only then waits for its input offsets. Here the old owner's open transaction is invisible, and could commit between the two.
+So each roster carries who holds each partition, and aborts every transaction with an offset that another member staged.
+To withhold the assignment until those transactions ended would abort nothing, but one dead producer would stop the whole group for its timeout.
+The holders go with every save of a roster, since the first can be refused and a later one, for a silent member, saved.
+
+## A late EndTxn
+
+Before KIP-890 two EndTxn requests of one epoch are the same bytes. Each transaction has a number here, which a connection learns when it adds to it, and an EndTxn
+ends only that number. A connection that does not know it is told to ask again, which a dead one cannot do.
+
+## What went wrong
+
+- **librdkafka hung for good after the leader was killed,** in four of four runs of the Python example. Its producer remembers a group's coordinator for 15 s, and looks
+  for another only when a connection to it fails. Metadata dropped the dead broker at once, so librdkafka stopped connecting, and nothing woke the request.
+  Metadata now lists a lost replica to that library for 20 s.
+- An oversized transaction first got `MESSAGE_TOO_LARGE`. Java answers that by splitting the batch and trying again, so it is `INVALID_RECORD`.
+- A group whose only offsets were staged would have been loaded by a new coordinator as empty, and deleted ten minutes after the commit. Staging now makes the group, and listings show what is pending.
