@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Part 1 is built. Part 2 is the design that the header leaves room for. None of it is built or measured, and it needs no further version of the frame.
+Part 1 is built. Part 2 is the design that the header leaves room for. Rows were then built in a simpler form, and sections were not: [rows-and-orders](rows-and-orders.md) says why.
 
 # 1. The header and the link
 

@@ -26,8 +26,8 @@ import (
 //	+------+------------------+-------------+-------+--------+----------
 //
 // The digest and the CRC cover only the header, which vouches for the rest. The link is the previous frame's digest. So a digest
-// stands for the whole log up to its frame, and headers alone show that frames form one log. The fields for sections of payload
-// behind the commands are zero: journal/frame-format.md has their design.
+// stands for the whole log up to its frame, and headers alone show that frames form one log. The sections and the payload's
+// length are reserved, and zero.
 //
 // In a segment a frame takes a slot of whole blocks, beginning at its start position: StampBytes for the local disk's own use,
 // the frame, and zeros. No write ever touches an earlier slot.
