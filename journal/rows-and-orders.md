@@ -77,6 +77,12 @@ The price of rows is about 27 bytes an append more in the log than an `Append` t
   5,500 to 6,600 ns against 5,400 to 6,400, and applying rose from 1,600 to 2,300. Kafka's appends remain whole writes, at about five times a row's cost.
 - **A tag of 128** takes two bytes, and the frame's loop skipped one. The first test passed, since it had no user and the stray byte read as one. It now has a user.
 
+## What the simulator does not reach
+
+It checks every sealed row against its batch, and its first seed caught four bugs that were planted in this code. Three more had survived over 200 seeds when the run was stopped:
+a row saved without room, two users' orders joined, and an order overwritten while it waits behind a wide append. No simulated client has a user, and a leader gives a wide append a frame
+of its own. Why the first survives was not found. They are not in the catalogue, and `state/bundle_test.go` has a test for each.
+
 ## What is left
 
 Applying is the largest part, and no decision needs most of it. The planner wants only each stream's next offset and each client's last number.

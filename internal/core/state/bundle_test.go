@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"tideline/internal/core/storage/index"
@@ -109,7 +110,7 @@ func TestABundleIsDecidedAndAppliedAsItsWritesWouldBeOneByOne(t *testing.T) {
 			if got, want := deliveriesOf(t, frame), deliveriesOf(t, single.commit()); !reflect.DeepEqual(got, want) {
 				t.Fatalf("seed %d, round %d: the frame holds\n%v, want\n%v", seed, round, got, want)
 			}
-			rows += checkOrders(t, bundled.state, frame)
+			rows += checkOrders(t, bundled.state, frame, "ann")
 		}
 		if rows < 400 {
 			t.Errorf("seed %d: only %d appends were sealed as rows", seed, rows)
@@ -125,10 +126,10 @@ func deliveriesOf(t *testing.T, frame wire.Frame) (all []wire.Delivery) {
 }
 
 // checkOrders checks the rows of a frame that has just been applied, and the pointers that lead into it. It counts the rows.
-func checkOrders(t *testing.T, s *State, frame wire.Frame) (rows int) {
+func checkOrders(t *testing.T, s *State, frame wire.Frame, owners ...string) (rows int) {
 	_ = frame.Stored(func(command wire.Command) {
 		if order, isOrder := command.(*wire.Order); isOrder {
-			if rows += order.Len(); !order.IsTrue() || order.Owner != "ann" {
+			if rows += order.Len(); !order.IsTrue() || !slices.Contains(owners, order.Owner) {
 				t.Fatalf("a row does not match its batch, or the owner is %q", order.Owner)
 			}
 		}
@@ -144,4 +145,67 @@ func checkOrders(t *testing.T, s *State, frame wire.Frame) (rows int) {
 		}
 	}
 	return rows
+}
+
+// planOne adds a bundle of one append to what the leader will commit.
+func (l *leader) planOne(request *wire.AppendRequest, hasRoom bool) Outcome {
+	var bundle wire.AppendBundle
+	var plan Plan
+	bundle.Reset(request.Owner)
+	bundle.Add(request)
+	l.planner.Bundle(&bundle, 0, hasRoom, &plan)
+	l.commands, l.entries = append(l.commands, plan.Commands...), l.entries+plan.Entries
+	return plan.Outcomes[0]
+}
+
+func leaderWithStream(t *testing.T, stream string) *leader {
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.expect(wire.OK, appendTo(stream, "", 0, wire.Record{}))
+	l.commit()
+	return l
+}
+
+func TestARowIsRefusedWithoutRoom(t *testing.T) {
+	l := leaderWithStream(t, "s")
+	if rare := l.planOne(appendTo("s", "", 0, wire.Record{}), false).Rare; rare == nil || rare.Result.Code != wire.DiskFull || l.entries > 0 {
+		t.Errorf("the decision is %+v, with %d entries", rare, l.entries)
+	}
+}
+
+func TestOnlyOneUsersOrdersAreJoinedAndEachUserPaysForItsOwn(t *testing.T) {
+	l := leaderWithStream(t, "s")
+	for _, user := range []string{"ann", "ann", "bob", "ann"} {
+		request := appendTo("s", "", 0, wire.Record{Value: make([]byte, 10_000)})
+		request.Owner = user
+		l.planOne(request, true)
+	}
+	var sealed []string
+	_ = l.commit().Stored(func(command wire.Command) {
+		sealed = append(sealed, fmt.Sprint(command.(*wire.Order).Owner, command.(*wire.Order).Len()))
+	})
+	ann, bob := l.state.Spending.Of(Spender{User: "ann"}), l.state.Spending.Of(Spender{User: "bob"})
+	if fmt.Sprint(sealed) != "[ann2 bob1 ann1]" || ann < 30_000 || bob < 10_000 || bob > 11_000 {
+		t.Errorf("the orders are %v, ann has paid %d and bob %d", sealed, ann, bob)
+	}
+}
+
+func TestOrdersBehindAWideAppendAreAppliedAfterIt(t *testing.T) {
+	l := leaderWithStream(t, "s")
+	wide := appendTo("s", "", 0, wire.Record{})
+	wide.Batches = append(wide.Batches, wire.StreamBatch{Stream: "other", Batch: wire.NewBatch(wire.Record{})})
+	l.expect(wire.OK, wide)
+	for _, user := range []string{"ann", "bob"} {
+		request := appendTo("s", "", 0, wire.Record{Value: []byte(user)})
+		request.Owner = user
+		l.planOne(request, true)
+	}
+	header := wire.FrameHeader{Term: drawnTerm, After: l.state.Mark, FirstIndex: l.state.Entries(), Entries: l.entries}
+	frame := wire.SealFrame(header, l.commands)
+	l.state.BeginApplying(frame, 1, func(string) {})
+	for l.state.IsHalfApplied() {
+		l.state.ContinueApplying(1, func(string) {})
+	}
+	if rows := checkOrders(t, l.state, frame, "ann", "bob"); rows != 2 || l.state.Stream("s").End.Offset != 4 {
+		t.Errorf("%d rows took the stream to %+v", rows, l.state.Stream("s").End)
+	}
 }
