@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 )
 
 // Group is some pollers, which start when they are first needed and last as long as the process.
@@ -26,6 +27,16 @@ func (g *Group) Adopt(connection net.Conn) net.Conn {
 		}
 	}
 	return connection
+}
+
+// Busy is how long its pollers have been at work, in all.
+func (g *Group) Busy() (total time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, p := range g.pollers {
+		total += time.Duration(p.busy.Load())
+	}
+	return total
 }
 
 func (g *Group) choose() *poller {

@@ -27,7 +27,8 @@ type poller struct {
 	epoll, alarm int
 	behind       bool // This round has cut a connection short, so the next must not wait.
 	chore        atomic.Pointer[Chore]
-	spent        []*side // The memory of an earlier round's list.
+	spent        []*side      // The memory of an earlier round's list.
+	busy         atomic.Int64 // Nanoseconds so far.
 	turns        turns
 	round        Round
 
@@ -134,7 +135,7 @@ func (p *poller) run() {
 			choreAt, pacer.Period = chore.serve(), chore.period
 			served += p.serveDue()
 		}
-		pollers.Since(began)
+		p.busy.Add(int64(pollers.Since(began)))
 		if count < roundEvents && !p.behind {
 			pacer.Rest(served)
 		}

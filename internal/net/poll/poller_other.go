@@ -12,6 +12,7 @@ import (
 // poller never starts on this system, so every connection stays with Go's runtime.
 type poller struct {
 	behind bool
+	busy   atomic.Int64
 	round  Round
 	chore  atomic.Pointer[Chore]
 }

@@ -38,8 +38,12 @@ func Named(name string) *Stage {
 // Now reads the monotonic clock alone, which costs half of what time.Now does.
 func Now() time.Duration { return time.Since(started) }
 
-// Since counts the stage as busy from a time that Now gave.
-func (s *Stage) Since(began time.Duration) { s.busy.Add(int64(Now() - began)) }
+// Since counts the stage as busy from a time that Now gave, and returns how long that is.
+func (s *Stage) Since(began time.Duration) time.Duration {
+	took := Now() - began
+	s.busy.Add(int64(took))
+	return took
+}
 
 // Busy is how long each stage has been busy so far.
 func Busy() map[string]time.Duration {

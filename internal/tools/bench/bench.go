@@ -13,7 +13,7 @@
 //	consumers.go linearizable.go the readers, which check each entry where it lands
 //	faults.go connected.go       what is done to the replicas, and when a majority was left
 //	watch.go costs.go stages.go  what the replicas say of themselves, and what they use
-//	memory.go                    keeping the generator's own heap out of the waits
+//	memory.go threads.go         keeping the generator's own heap and threads out of the waits
 //	part.go meeting.go           a run split over several machines
 //	final.go figures.go          the audit, and the figures
 //

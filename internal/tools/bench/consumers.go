@@ -53,7 +53,7 @@ type consumer struct {
 const slowReaderWindowBytes = 256 << 10
 
 // What one poller can read while staying well under a core.
-const deskReaders, deskBytesPerSecond = 600, 250e6
+const deskReaders, deskBytesPerSecond = 350, 250e6
 
 // deskCount is how many pollers a group of readers needs on this machine.
 func (r *run) deskCount(spec *workload.Consumers) int {
@@ -81,7 +81,7 @@ func (r *run) newConsumerGroup(number int, spec *workload.Consumers) *consumerGr
 	desks := make([]*poll.Group, r.deskCount(spec))
 	batches := make([]score.Batch, len(desks))
 	for i := range desks {
-		desks[i], batches[i].Series = pollersFor(spec.Count), &g.deliveries
+		desks[i], batches[i].Series = r.consumerThreads.add(spec.Count), &g.deliveries
 	}
 	for i := range spec.Count {
 		c := &consumer{

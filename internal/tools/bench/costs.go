@@ -25,7 +25,9 @@ func (r *run) measureCosts(ctx context.Context) {
 	}
 	first := r.scrape(ctx)
 	before, collected := r.usages(first), collections()
+	producers, consumers := r.producerThreads.watch(), r.consumerThreads.watch()
 	r.sleepUntil(ctx, r.measured.Until)
+	r.busiestProducers, r.busiestConsumers = producers(), consumers()
 	r.costs, r.collected = make(costs), collections()-collected
 	last := r.scrape(ctx)
 	for id, after := range r.usages(last) {

@@ -59,6 +59,7 @@ func (r *run) figures(machine report.Machine) *report.Figures {
 	f.DiskCeiling = machine.WriteMBPerS * 1e6 / probe.Writers / r.meanEntryBytes()
 	f.LogWriteP99 = r.logWriteP99
 	f.Generator = report.Generator{Lateness: score.Group{&r.lateness}.Figures(), Parts: r.parts}
+	f.Generator.BusiestProducers, f.Generator.BusiestConsumers = r.busiestProducers, r.busiestConsumers
 	for _, part := range r.parts {
 		f.Generator.Collections += part.Collections
 		f.Generator.Cores += part.Cores

@@ -42,7 +42,7 @@ type connection struct {
 
 // What one shard can send while staying well under a core, so that it is seldom late.
 const (
-	shardAppendsPerSecond = 20e3
+	shardAppendsPerSecond = 10e3
 	shardEntriesPerSecond = 400e3
 	shardBytesPerSecond   = 150e6
 	maxShards             = 16
@@ -53,7 +53,7 @@ const (
 func roundFor(spec *workload.Producers) time.Duration {
 	const busyClientPerSecond = 1000
 	if spec.Rate > 0 && spec.Rate/float64(spec.EntriesPerAppend*spec.Count) < busyClientPerSecond {
-		return 100 * time.Microsecond
+		return 200 * time.Microsecond
 	}
 	return 400 * time.Microsecond
 }
@@ -78,7 +78,7 @@ func (r *run) newProducerGroup(number int, spec *workload.Producers) *producerGr
 		if s.quota = r.dealPrefill(spec.Share() * s.weights.Total()); !r.deal() {
 			continue
 		}
-		s.pollers = pollersFor(spec.Count)
+		s.pollers = r.producerThreads.add(spec.Count)
 		s.chore = poll.NewChore(s.pollers, roundFor(spec))
 		for rank := first; rank < spec.Count; rank += count {
 			p := &producer{name: fmt.Sprintf("producer %d.%d", number, rank+1)}

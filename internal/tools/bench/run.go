@@ -59,6 +59,10 @@ type run struct {
 	consumers []*consumerGroup
 	injector  *injector
 	watch     watch
+
+	producerThreads, consumerThreads   threads
+	busiestProducers, busiestConsumers float64 // Of those, in the measured time.
+
 	lateness  score.Series
 	costs     costs
 	collected uint64 // The generator's garbage collections in the measured time.

@@ -42,15 +42,6 @@ type Placement struct {
 	Pollers *poll.Group
 }
 
-// pollersFor makes a poller for some of a group's clients, unless the group is small. A few busy clients are
-// faster with goroutines of their own.
-func pollersFor(groupCount int) *poll.Group {
-	if groupCount <= 64 {
-		return nil
-	}
-	return poll.NewGroup(1)
-}
-
 // Client is one client ID and connection. It retries through failures by itself.
 type Client interface {
 	// Greet connects to the leader, and appends nothing.

@@ -126,6 +126,9 @@ type Generator struct {
 	Cost                      // Of all its parts.
 	Collections uint64        `json:"collections"` // Of garbage. Each can make every client tens of milliseconds late.
 	Parts       []Part        `json:"parts"`
+	// The busy shares of the first part's busiest threads. They are zero for groups that are too small to have any.
+	BusiestProducers float64 `json:"busiest_producers_thread"`
+	BusiestConsumers float64 `json:"busiest_consumers_thread"`
 }
 
 // Part is one of the generator's processes. One that is much later or slower than the rest was short of something.

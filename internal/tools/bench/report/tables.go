@@ -171,6 +171,9 @@ func (r *Report) notes() (notes []string) {
 	late, m := r.Generator.Lateness, r.Machine
 	note("The generator's own lateness: p50 %v, p99 %v, worst %v. Its garbage collections: %d.",
 		late.P50, late.P99, late.Worst, r.Generator.Collections)
+	if g := r.Generator; max(g.BusiestProducers, g.BusiestConsumers) > 0 {
+		note("Its busiest thread of producers was %.0f%% busy, and of consumers %.0f%%.", 100*g.BusiestProducers, 100*g.BusiestConsumers)
+	}
 	if parts := r.Generator.Parts; len(parts) > 1 {
 		for _, part := range parts {
 			note("Part %d alone: lateness p99 %v, append p99 %v.", part.Number, part.LatenessP99, part.AppendP99)
