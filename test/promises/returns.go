@@ -102,6 +102,10 @@ func objectors(c *cluster) {
 
 // unconfirmedResume does the same without strict_recovery. That loses an entry, so it comes after the final log.
 func unconfirmedResume(c *cluster) {
+	for _, each := range c.replicas() { // The setting binds a disk only once that has been admitted under it.
+		c.restart(each, small+"\nstrict_recovery = false")
+	}
+	c.settle()
 	n := c.ranked()
 	before := n[0].status.Load().Unconfirmed
 	c.forgetAll(n, wipe, func() {
@@ -109,9 +113,6 @@ func unconfirmedResume(c *cluster) {
 			panic(unstaged(out))
 		}
 	})
-	for _, each := range n {
-		c.configure(each, small+"\nstrict_recovery = false")
-	}
 	c.start(n...)
 	c.settle(n[2:]...)
 	counted := c.await(5*time.Second, n[3:], func(_ *node, s *status) bool { return s.Unconfirmed > before })
