@@ -47,8 +47,8 @@ func (r *round) jobs() int {
 const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
 
 // telling are the rounds that have most often shown a loss or a wrong answer, longest first. See README.md.
-var telling = strings.Fields(`mix power-default power restored votes-default retention waits heirs blackout crash cuts disks members
-	catchup topics cursors handover recreate twins pipelines renumbering bit-power-default unsealed mark backups restore copies scrubber doctored`)
+var telling = strings.Fields(`catchup doctored mix power-default power cuts disks votes-default restored retention waits heirs blackout crash members
+	topics cursors handover recreate renumbering backups pipelines twins restore unsealed bit-power-default copies mark scrubber`)
 
 var rounds = withTwins([]*round{
 	{name: "producers", about: "idle Kafka producers are forgotten under a quota, which takes six minutes, and then retry", play: forgottenProducers, settings: small, tables: fewIDs, waits: true},
