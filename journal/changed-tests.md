@@ -1086,6 +1086,7 @@ The review changed these itself.
 | `forged` | It cuts the power and starts only three, and had no twin, so it waited (seed 1105). It now has `strict_recovery = false`, and a twin with an operator. |
 | `anchors` | It held one program to both P61 and P67. Now the lax round keeps P67 for as long, and its twin must keep P61 with no narrowing. |
 | `objectors` | Its last step turned strict recovery off during the wait, which no longer ends one (seed 1107). It now does so before the fault, and asks the same. |
+| `mix` | It owed promise 5 while two rebooted replicas awaited admission and a third was paused (seed 1111), which the default rightly waits out. It keeps that under `strict_recovery = false`. Its twin counts a rebooted replica only once it is admitted. Nobody else has checked this table. |
 | `copies` | Its first run wanted exit code 1 from `found` without the seed. The refusal has 2, as bad usage. |
 
 ## The simulator's check of admission (early admission)

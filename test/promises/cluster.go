@@ -383,6 +383,10 @@ func (c *cluster) start(nodes ...*node) {
 		}
 		if n.plug != nil {
 			n.plug()
+			if c.plan.reboots && !c.plan.isLax() && n.id != relayID {
+				admitted := c.unsound("rebooted", n)
+				go func() { c.await(45*time.Second, []*node{n}, c.fit); admitted() }()
+			}
 		}
 		log, err := os.OpenFile(n.log(), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
 		must(err)

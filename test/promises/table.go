@@ -29,6 +29,7 @@ type round struct {
 	light         bool   // It has a tenth of the load.
 	alone         bool   // It needs all the cores, so it takes every job.
 	twin          twin   // If it is set, the round has strict_recovery = false.
+	reboots       bool   // Its reboots overlap other faults. By default such a replica is then owed nothing until it is admitted.
 	attended      bool   // An operator resumes whenever the cluster waits for one.
 	waits         bool   // It mostly waits, under a tenth of the load, so it counts as no job.
 }
@@ -47,7 +48,7 @@ func (r *round) jobs() int {
 const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
 
 // telling are the rounds that have most often shown a loss or a wrong answer, longest first. See README.md.
-var telling = strings.Fields(`catchup doctored mix power-default power cuts disks votes-default restored retention waits heirs blackout crash members
+var telling = strings.Fields(`catchup doctored mix-default power-default power cuts disks votes-default restored retention waits heirs blackout crash members
 	topics cursors handover recreate renumbering backups pipelines twins restore unsealed bit-power-default copies mark scrubber`)
 
 var rounds = withTwins([]*round{
@@ -154,5 +155,5 @@ var rounds = withTwins([]*round{
 	{name: "cursors", about: "Go and HTTP workers copy a prefix exactly once, while they and the nodes fail", play: (*cluster).short, after: withTopics(cursors), settings: small},
 	{name: "unsealed", about: "the last write is damaged on two of its three disks, after a power cut and before their seal", play: unsealed, settings: small, markApart: true, light: true},
 	{name: "unsealed-resume", about: "the same, and the operator resumes without the third", play: unsealed, settings: small, markApart: true, light: true, fork: "unsealed"},
-	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true},
+	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true, twin: unattended, reboots: true},
 })
