@@ -1131,3 +1131,4 @@ They are no longer refused, so the tests of that refusal changed.
 | `TestBadRequestsHarmNoOtherClient` | Its request that is not served is WriteTxnMarkers, and not EndTxn. |
 | P131's probe | A transactional producer with no timeout must get `INVALID_TRANSACTION_TIMEOUT`. |
 | franz-go's own suite | It now runs `TestTxnEtl` too. |
+| The planted `retry-after-later-writes` now lets later flushes count past a refused one | Frames no longer have an order of writing. Its first port, a refused manifest that goes behind later ones, survived 300 seeds. `TestAManifestThatFindsNoRoomStaysAheadOfLaterOnes` covers that. |

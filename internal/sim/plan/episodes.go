@@ -295,5 +295,9 @@ func (d *drawing) replaceDirectory() {
 	if verb == RollBackDisk && chance.New(d.Seed, "volumes", len(d.Steps)).OneIn(2) {
 		verb = RollBackVolumes
 	}
+	if verb == RollBackVolumes { // It needs a backup from since the last reboot, and entries after that.
+		d.add(Step{Verb: BackUp, Who: All})
+		d.add(Step{Verb: Wait, Time: 200 * time.Millisecond})
+	}
 	d.add(Step{Verb: verb, Who: d.victim, For: d.length()})
 }

@@ -147,3 +147,16 @@ func TestADiskSaysThatItAcknowledgedUnsealedFramesUntilACarefulRunIsAdmitted(t *
 		t.Error("it still says so")
 	}
 }
+
+func TestAManifestThatFindsNoRoomStaysAheadOfLaterOnes(t *testing.T) {
+	r := newLeadingRig(t)
+	r.enterTerm()
+	refused := r.take(store.JobSeal, 0)
+	r.enterTerm()
+	r.disk.Before = func(disk.Operation) error { return store.ErrNoSpace }
+	r.run(refused...)
+	r.disk.Before = nil
+	if r.drain(); !r.store.StateSaved() || r.store.Saved().Hard.Term != r.term {
+		t.Errorf("term %d is saved, and %d was the last", r.store.Saved().Hard.Term, r.term)
+	}
+}
