@@ -46,3 +46,8 @@ A start had found its own mark still locked, taken it for another container's, a
 
 The directory's lock was free by then. The mark's lasts as long as its mapping, and the likely holder is the watchdog's child, which shares the mappings until its exec. That was inferred, and not traced.
 A start now waits up to 2 s for the lock, as it does for the directory's. If it ever finds two idle marks it deletes both, which counts as a reboot.
+
+## An heir that was doubted for its own forebear
+
+A seed missed promise 5 with three of four voters connected, one of them an heir. A candidate had a late envelope of the earlier run, from before its admission, and listed that run among the restarted voters.
+The others then took it for a second machine that might have counted in the heir's place. An heir is that run after a pause, so it no longer displaces it (`TestAnHeirIsNotDisplacedByItsOwnForebear`).

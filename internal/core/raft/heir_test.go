@@ -64,3 +64,14 @@ func TestAVerdictOfLostEndsTheLegacyBeforeItIsSaved(t *testing.T) {
 		t.Errorf("it leaves %+v", heir.Legacy())
 	}
 }
+
+// A late envelope from before a run's admission can get it listed among the restarted voters of a later term.
+func TestAnHeirIsNotDisplacedByItsOwnForebear(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 3 strict; elect 1; wait 100ms; kill 1")
+	voter := c.machine("2")
+	voter.backers = []wire.Backer{{Run: wire.Run{Node: 3, Boot: c.machine("3").config.Boot}, Term: voter.Term() + 1}}
+	if c.restartWithMark("3"); !c.resumes("2", "3") {
+		t.Errorf("%s\na proven replica and an heir elect nobody", &c.output)
+	}
+}

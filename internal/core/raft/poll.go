@@ -31,7 +31,7 @@ type poll struct {
 func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *poll {
 	n.askForVotes(request, send)
 	learners := decisiveLearners(n.log.Membership())
-	own := vote{from: n.config.ID, boot: n.config.Boot, granted: true}
+	own := vote{from: n.config.ID, boot: n.config.Boot, heirOf: n.heirOf, granted: true}
 	own.standing = n.claim().standingIn(n.log)
 	own.vouched = diagnosis{n}.isVouched()
 	own.waitedAt = n.betterLogWaitEnd(n.config.ID, &request.Outline)
@@ -118,7 +118,7 @@ func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
 			p.reportContest(from, ballot.Last)
 		}
 		p.votes = append(p.votes, vote{
-			from: from, boot: envelope.FromBoot, standing: standing,
+			from: from, boot: envelope.FromBoot, heirOf: envelope.HeirOf, standing: standing,
 			granted: granted, waited: ballot.Waited, waitedAt: p.waitedAt(from, ballot),
 			remembers: ballot.Remembers && !claimIn(envelope).isOnOtherDiskIn(p.log),
 			vouched:   ballot.Vouched,

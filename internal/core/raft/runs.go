@@ -159,7 +159,10 @@ func (p *poll) addBackers(backers []wire.Backer) {
 func (p *poll) doubtDisplaced(votes []vote) []vote {
 	votes = slices.Clone(votes)
 	for i, v := range votes {
-		displaces := func(b wire.Backer) bool { return b.Node == v.from && b.Boot != v.boot && b.Term > p.log.Last().Term }
+		displaces := func(b wire.Backer) bool {
+			isOwn := b.Boot == v.boot || b.Boot == v.heirOf // An heir has all that its forebear promised.
+			return b.Node == v.from && !isOwn && b.Term > p.log.Last().Term
+		}
 		if slices.ContainsFunc(p.earlierBackers, displaces) {
 			votes[i].standing = min(v.standing, wire.Unproven)
 			votes[i].waited = v.waited && v.standing != wire.Proven

@@ -135,6 +135,7 @@ const (
 type vote struct {
 	from      wire.NodeID
 	boot      wire.Boot
+	heirOf    wire.Boot
 	standing  wire.Standing
 	granted   bool
 	waited    bool
