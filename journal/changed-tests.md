@@ -1132,3 +1132,7 @@ They are no longer refused, so the tests of that refusal changed.
 | P131's probe | A transactional producer with no timeout must get `INVALID_TRANSACTION_TIMEOUT`. |
 | franz-go's own suite | It now runs `TestTxnEtl` too. |
 | The planted `retry-after-later-writes` now lets later flushes count past a refused one | Frames no longer have an order of writing. Its first port, a refused manifest that goes behind later ones, survived 300 seeds. `TestAManifestThatFindsNoRoomStaysAheadOfLaterOnes` covers that. |
+## The simulator beside the archive's retention
+
+Four checks now allow for segments that the log has deleted, and change nothing in a plan without `archive-bytes`: a replica may drop them (`checkRetained`), no disk need be kept for them
+(`checkDisposal`), a damaged object need not be mended (`damageArchive`), and a rehearsed rescue is read from its oldest entry, which may be no later than the settings allow (`checkSuccessor`).

@@ -180,12 +180,17 @@ func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
 	if err := salvage.Record(d.archive, successor, 1); err != nil {
 		return err
 	}
+	if salvage.State.Deleted > d.ledger.DeletableBefore(d.ledger.End()) {
+		return fmt.Errorf("%s has deleted the segments before %d", salvage.Source, salvage.State.Deleted)
+	}
+	oldest := d.ledger.IndexAt(salvage.State.Deleted.Start())
 	kept, seed := salvage.State.Entries(), salvage.Seed(successor, d.members)
 	seed.Archive, seed.RefuseUnchecked = d.archive, true
 	var next lockstep.Cluster
 	for i, member := range d.members {
 		config := d.plan.Replica
 		config.Cluster, config.Node = successor, member.ID
+		config.ArchiveBytes, config.ArchiveAge = 0, 0 // So that what it owes stands still.
 		if err := seed.Plant(d.disks[i], store.Owner{Cluster: successor, Node: member.ID}, d.members); err != nil {
 			return err
 		}
@@ -193,7 +198,7 @@ func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
 			return err
 		}
 	}
-	if err := d.checkSuccessor(&next, kept, d.ledger.IndexAt(owed)); err != nil {
+	if err := d.checkSuccessor(&next, oldest, kept, d.ledger.IndexAt(owed)); err != nil {
 		return err
 	}
 	return cmp.Or(d.checkAbandonedSeed(&next), d.checkCopiedSeed(seed))
@@ -212,7 +217,7 @@ func (w *world) copyArchive() store.Archive {
 
 // checkSuccessor requires the new cluster to append right after the entries that were kept, and each replica to come
 // to serve them all. Those that are owed must be the committed ones. The rest may never have been committed.
-func (w *world) checkSuccessor(next *lockstep.Cluster, kept, owed wire.Index) error {
+func (w *world) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed wire.Index) error {
 	results, err := next.Write(lockstep.Append("", 0, "afterwards", nil))
 	if err != nil || results[0].Code != wire.OK || results[0].Index != kept {
 		return fmt.Errorf("%d entries are kept, and the next append gave %+v: %v", kept, results, err)
@@ -221,12 +226,15 @@ func (w *world) checkSuccessor(next *lockstep.Cluster, kept, owed wire.Index) er
 		if err := next.Until(func() bool { return member.Status().MissingBytes == 0 }); err != nil {
 			return fmt.Errorf("waiting for %+v to be whole: %w", member.Status(), err)
 		}
-		batches, err := next.ReadWith(member, wire.ReadRequest{Linearizable: true, SkipRemoved: true, Credit: 1 << 30})
+		batches, err := next.ReadWith(member, wire.ReadRequest{From: uint64(oldest), Linearizable: true, SkipRemoved: true, Credit: 1 << 30})
 		if err != nil {
 			return err
 		}
 		var lacking error
 		w.ledger.Batches(func(want wire.Delivery) {
+			if want.Index < oldest {
+				return
+			}
 			least, most := w.ledger.RescuedStart(want.Stream, owed)
 			isServed := len(batches) > 0 && batches[0].Index == want.Index
 			if !isServed && want.Batch.Offset()+wire.Offset(want.Batch.Count()) <= most {

@@ -102,7 +102,9 @@ func isSoundState(object []byte) bool {
 func (w *world) checkDisposal(n *node) {
 	n.droppedBefore = max(n.droppedBefore, n.Status.FirstLocal)
 	for _, r := range w.rots {
-		if n.droppedBefore > r.segment {
+		if w.ledger.Deleted() > r.segment {
+			r.holders = 0
+		} else if n.droppedBefore > r.segment {
 			r.holders &^= place.SetOf(n.Place)
 		}
 		w.each(r.holders&w.ledger.Removed()&^w.doubled, func(old *node) {

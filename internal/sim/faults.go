@@ -185,14 +185,18 @@ func (w *world) damageArchive(a action) bool {
 	inFrame := offset >= wire.StampBytes && offset < int64(wire.StampBytes+frameBytes)
 	original := slices.Clone(archive.Stored(name, offset, 1))
 	w.damagedObjects = append(w.damagedObjects, name)
-	mended := func() bool { return slices.Equal(archive.Stored(name, offset, 1), original) && !archive.Spoilt(name) }
+	segment, _ := ledger.SegmentOf(name)
+	mended := func() bool {
+		now := archive.Stored(name, offset, 1)
+		return slices.Equal(now, original) && !archive.Spoilt(name) || len(now) == 0 && segment < w.ledger.Deleted()
+	}
 	undo := func() { archive.FlipBit(name, offset, bit) }
 	if a.Verb == plan.SpoilArchive {
 		undo, inFrame = archive.Spoil(name, offset), true
 	} else {
 		archive.FlipBit(name, offset, bit)
 	}
-	if w.plan.Replica.RetainBytes == 0 && inFrame { // Nobody looks at an archived stamp, or at padding.
+	if w.plan.Replica.RetainBytes == 0 && w.plan.Replica.ArchiveBytes == 0 && inFrame { // Nobody looks at an archived stamp, or at padding.
 		w.unmended = append(w.unmended, mended)
 		return true
 	}

@@ -16,7 +16,7 @@ import (
 // checkRetained sees that a replica drops nothing that it was asked to keep.
 func (w *world) checkRetained(n *node, before *wire.Status) {
 	if first := n.Status.FirstLocal; before != nil && first > before.FirstLocal && !w.ledger.Forked() &&
-		first > w.ledger.RetainedFrom(w.ledger.End()) {
+		first > max(w.ledger.RetainedFrom(w.ledger.End()), w.ledger.Deleted()) {
 		failure.Raise(failure.Retained, "replica %v keeps the segments from %d, and the log ends at %v",
 			n.Place, first, w.ledger.End())
 	}

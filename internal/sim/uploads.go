@@ -11,6 +11,11 @@ import (
 	"tideline/internal/sim/plan"
 )
 
+func (w *world) checkObjects(n *node, before *wire.Status) {
+	w.checkUploadsAhead(n, before)
+	w.checkPurged()
+}
+
 // checkUploadsAhead sees that no object would make a restore believe that more had been archived than was.
 func (w *world) checkUploadsAhead(n *node, before *wire.Status) {
 	if before == nil || n.Status.Role != wire.Leader || n.Status.Commit == before.Commit || w.site.Archive == nil ||
@@ -31,6 +36,20 @@ func (w *world) checkUploadsAhead(n *node, before *wire.Status) {
 			}
 		}
 	}
+}
+
+// checkPurged sees that the archive loses only what a restore would know to be deleted.
+func (w *world) checkPurged() {
+	archive := w.site.Archive
+	if archive == nil || w.ledger.Forked() {
+		return
+	}
+	for _, name := range archive.Removed {
+		if segment, isNumbered := store.NumberOf(name); !isNumbered || segment >= w.ledger.DeletedInArchive() {
+			failure.Raise(failure.DeletedByRule, "%s is removed, and the archived log is deleted only before segment %d", name, w.ledger.DeletedInArchive())
+		}
+	}
+	archive.Removed = nil
 }
 
 func (w *world) plans(verb plan.Verb) bool {

@@ -153,7 +153,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	n.checkInheritance(round, effects.Halt)
 	w.checkAnchor(n, effects)
 	w.checkRetained(n, before)
-	w.checkUploadsAhead(n, before)
+	w.checkObjects(n, before)
 	w.checkDisposal(n)
 	for _, out := range effects.ToClients {
 		w.checkReply(n, out)

@@ -94,7 +94,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	}
 	w.founders = firstMachines(p.Replicas)
 	rules := ledger.Rules{Founders: w.founders, StrictRecovery: p.Replica.StrictRecovery, DeleteOld: p.Replica.DeleteOld}
-	rules.RetainBytes = p.Replica.RetainBytes
+	rules.RetainBytes, rules.ArchiveBytes = p.Replica.RetainBytes, p.Replica.ArchiveBytes
 	if p.Keeper != 0 {
 		rules.Keepers = place.SetOf(wire.NodeID(p.Keeper))
 	}
@@ -194,7 +194,7 @@ func (w *world) addMachineFor(id wire.NodeID, where place.Place) *node {
 	}
 	config.StrictRecovery = w.isStrict(id)
 	if int(config.Node) == w.plan.Keeper {
-		config.RetainBytes, config.DeleteOld = 0, false
+		config.RetainBytes, config.DeleteOld, config.ArchiveBytes, config.ArchiveAge = 0, false, 0, 0
 	}
 	if config.Self = memberAt(place.Of(id)); where > place.FirstRelay && where < place.FirstRelay+3 {
 		config.Follow = config.Node - 1

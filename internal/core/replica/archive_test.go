@@ -153,7 +153,7 @@ func TestAnArchiveThatLostItsMarkerIsUsedOnceThatIsMadeAgain(t *testing.T) {
 	markers, err := shared.List(store.MarkerFolder)
 	check(t, err)
 	before := c.firstLocal()
-	shared.Remove(markers[0])
+	shared.Lose(markers[0])
 	c.grow(8)
 	if !slices.Equal(c.firstLocal(), before) {
 		t.Errorf("without the marker, the replicas went from keeping %v to %v", before, c.firstLocal())
@@ -168,7 +168,7 @@ func TestDamageInTheArchiveIsMendedBeforeTheReplicasDropTheirCopies(t *testing.T
 	for name, harm := range map[string]func(*disk.Archive, string){
 		"a bad sector":  func(a *disk.Archive, object string) { a.Spoil(object, 2*wire.BlockBytes) },
 		"a flipped bit": func(a *disk.Archive, object string) { a.FlipBit(object, 2*wire.BlockBytes+50, 0) },
-		"a lost object": (*disk.Archive).Remove,
+		"a lost object": (*disk.Archive).Lose,
 	} {
 		t.Run(name, func(t *testing.T) {
 			shared := disk.NewArchive(1)
@@ -264,7 +264,7 @@ func TestCopiedDirectoriesDropNothingThatTheArchiveLacks(t *testing.T) {
 	c.restart(0, 1, 2)
 	c.grow(8)
 	check(t, c.Wait(time.Minute)) // For checkpoints.
-	shared.Remove(objectOf(2))
+	shared.Lose(objectOf(2))
 	for _, d := range c.disks {
 		d.CopyFrom(d.Image())
 	}

@@ -53,6 +53,9 @@ type Config struct {
 	DeleteOld   bool
 	// FillRate is the bytes a second at which older log is filled in, or 0 for a pace that follows the load.
 	FillRate int64
+	// ArchiveBytes and ArchiveAge are how much of the newest log the archive keeps at least. With neither it keeps everything.
+	ArchiveBytes int64
+	ArchiveAge   time.Duration
 	// KeepsYoung applies Timing.LeastAge even to a log that shows no more than one user.
 	KeepsYoung bool
 	// Format has a new replica write out the room for what it will retain, while it is idle.
@@ -134,6 +137,7 @@ type Timing struct {
 	DeliveryPause time.Duration // Longest rest between messages to a reader that is keeping up.
 	Checkpoint    time.Duration // A quiet log is checkpointed this long after it last was.
 	ScrubPause    time.Duration // Between chunks that the scrub checks.
+	PurgeWait     time.Duration // A quiet log keeps the objects of deleted segments this long, and is then sealed to be rid of them.
 	ClientIdle    time.Duration // An issued client ID expires after at least this long unused.
 	LeastAge      time.Duration // DeleteOld gives up nothing younger, so that one user cannot push out another's entries.
 }
@@ -174,6 +178,7 @@ func DefaultTiming() Timing {
 		Checkpoint:    10 * time.Second,
 		ScrubPause:    100 * time.Millisecond,
 		LeastAge:      24 * time.Hour,
+		PurgeWait:     10 * time.Minute,
 		ClientIdle:    24 * time.Hour,
 	}
 }

@@ -66,7 +66,7 @@ func TestANewReplicaReadsBackNothingThatItsPeersHaveDropped(t *testing.T) {
 	shared := disk.NewArchive(1)
 	c := keepingFrom(t, shared, 10)
 	dropped, read := c.firstLocal()[0], map[wire.Segment]bool{}
-	shared.Remove(objectOf(3))
+	shared.Lose(objectOf(3))
 	shared.Before = func(operation disk.Operation) error {
 		for segment := range dropped {
 			if strings.HasPrefix(operation.Name, objectOf(segment)) {
@@ -313,7 +313,7 @@ func TestOneFrameThatNobodyHasReleasesNoDisk(t *testing.T) {
 	}{"in a later segment": {20, 0}, "in the oldest": {0, 0}, "over a slow link": {0, 60 * time.Millisecond}} {
 		t.Run(name, func(t *testing.T) {
 			c, shared := withOneKeeper(t, 40)
-			shared.Remove(objectOf(harm.segment))
+			shared.Lose(objectOf(harm.segment))
 			c.disks[0].FlipBit(store.SegmentName(harm.segment), 50, 0)
 			c.Transit = harm.transit
 			c.replaceKeeper()

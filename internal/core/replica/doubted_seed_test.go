@@ -192,7 +192,7 @@ func TestAForcedRestartMendsTheArchiveOnlyWithTheSegmentThatWasHashed(t *testing
 		if !bytes.Contains(committed, []byte("right")) {
 			t.Fatalf("%s: the committed frame was not archived", name)
 		}
-		archive.Remove(object)
+		archive.Lose(object)
 		salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{c.disks[c.leader]}, Archive: archive})
 		check(t, err)
 		isTold := slices.ContainsFunc(salvage.Damage, func(damage string) bool { return strings.Contains(damage, "segments 0 to 0 ") })

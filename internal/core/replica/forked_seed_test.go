@@ -173,7 +173,7 @@ func TestAForcedRestartArchivesUncheckedFramesOnlyOnTheOperatorsWord(t *testing.
 			}
 		}
 		object := store.ArchiveName(history, 0)
-		archive.Remove(object)
+		archive.Lose(object)
 		salvage, err := rescue.FromSurvivors(rescue.Wreck{
 			Cluster: forkedCluster, Disks: []store.Disk{c.disks[c.leader]}, Archive: archive, TrustUnchecked: test.trusts,
 		})

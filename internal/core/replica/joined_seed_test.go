@@ -275,8 +275,8 @@ func TestAHoleIsNotFilledAgainstTheHashThatALaterSegmentRecords(t *testing.T) {
 		c, _ := grow(value, 1)
 		_, archive := grow("right", 2)
 		history := c.salvage(c.Members[0].Status().Node).State.History
-		archive.Remove(store.ArchiveName(history, 0))
-		archive.Remove(store.HashesName(history, hashtree.Above(0, 0)))
+		archive.Lose(store.ArchiveName(history, 0))
+		archive.Lose(store.HashesName(history, hashtree.Above(0, 0)))
 		loseFrames(c.diskOf(0), wire.Segment(1).Start(), 2)
 		wreck := rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{c.diskOf(0)}, Archive: archive, TrustUnchecked: true}
 		salvage, err := rescue.FromSurvivors(wreck)

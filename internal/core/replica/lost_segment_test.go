@@ -61,7 +61,7 @@ func TestALostSegmentCostsOnlyItsOwnEntries(t *testing.T) {
 			t.Run(fmt.Sprint(lost), func(t *testing.T) {
 				c, archive, entries := archivedLog(t)
 				for _, segment := range lost {
-					archive.Remove(objectOf(segment))
+					archive.Lose(objectOf(segment))
 				}
 				for i := range entries {
 					checkReadsOf(t, c, entries, wire.Index(i), lost)
@@ -114,8 +114,8 @@ func TestASegmentThatIsPutBackIsSoonReadThroughAStandIn(t *testing.T) {
 	for mended := range wire.Segment(6) {
 		c, archive, _ := archivedLog(t)
 		object := slices.Clone(archive.Stored(objectOf(mended), 0, 1<<30))
-		archive.Remove(objectOf(mended))
-		archive.Remove(objectOf(mended + 1))
+		archive.Lose(objectOf(mended))
+		archive.Lose(objectOf(mended + 1))
 		readEach := func() (trouble error) {
 			for i, entry := range entries {
 				if entry.segment == mended {
@@ -153,8 +153,8 @@ func TestTheFirstReadOfASegmentThatWasPutBackSucceeds(t *testing.T) {
 	bug := knownbug.Expect(t, "H45")
 	c, archive, entries := archivedLog(t)
 	object := slices.Clone(archive.Stored(objectOf(2), 0, 1<<30))
-	archive.Remove(objectOf(2))
-	archive.Remove(objectOf(3))
+	archive.Lose(objectOf(2))
+	archive.Lose(objectOf(3))
 	_ = readSegments(c, entries, 2)
 	check(t, archive.Put(objectOf(2), object))
 	check(t, c.Wait(time.Minute))
@@ -169,12 +169,12 @@ func TestAStandInIsNotReplacedByAWorseOne(t *testing.T) {
 	for sound := range wire.Segment(6) {
 		c, archive, entries := archivedLog(t)
 		lost, object := sound+1, slices.Clone(archive.Stored(objectOf(sound), 0, 1<<30))
-		archive.Remove(objectOf(lost))
+		archive.Lose(objectOf(lost))
 		_ = readSegments(c, entries, lost)
 		check(t, readSegments(c, entries, sound))
 		check(t, c.Wait(31*time.Second))
 
-		archive.Remove(objectOf(sound))
+		archive.Lose(objectOf(sound))
 		_ = readSegments(c, entries, lost)
 		check(t, c.Wait(time.Second))
 		check(t, archive.Put(objectOf(sound), object))

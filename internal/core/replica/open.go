@@ -108,6 +108,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, CacheBytes: limits.CacheBytes, StrictRecovery: config.StrictRecovery,
 		CheckpointBytes: limits.CheckpointBytes, ChunkBytes: limits.ChunkBytes, ServedFetches: limits.ServedFetches,
 		StateQuota: int(config.Quotas.TotalBytes), UploadBytes: limits.UploadBytes, FillRate: config.FillRate,
+		ArchiveBytes: config.ArchiveBytes, ArchiveAge: config.ArchiveAge, PurgeWait: timing.PurgeWait,
 		Retry: timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
 		ReserveAtStart: config.ReserveAtStart, RationShortLog: config.RationShortLog, SealAfter: config.SealAfter,
 	}, upkeep.Parts{

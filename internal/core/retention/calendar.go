@@ -56,7 +56,7 @@ func (k *Keeper) readClocks(now time.Duration) {
 	if c.poll != nil && (len(c.poll.awaited) == 0 || now >= c.askedAt+period) {
 		k.closePoll()
 	}
-	if now < c.askedAt+period || now < c.askedAt+idlePeriod && !k.State.HasExpiringTopics() && k.LeastAge() == 0 {
+	if now < c.askedAt+period || now < c.askedAt+idlePeriod && !k.State.HasExpiringTopics() && k.LeastAge() == 0 && len(k.State.ArchiveTerms) == 0 {
 		return
 	}
 	voters := k.Node.Log().Membership().Voters()
@@ -112,3 +112,6 @@ func (k *Keeper) AgedBefore() wire.Segment {
 	}
 	return k.reached(k.LeastAge().Milliseconds()).Segment
 }
+
+// SegmentAgo is the first segment that may be younger than so many milliseconds.
+func (k *Keeper) SegmentAgo(millis int64) wire.Segment { return k.reached(millis).Segment }

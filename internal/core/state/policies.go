@@ -115,5 +115,9 @@ func (p *Planner) changeSettings(old wire.Settings, request *wire.TopicRequest) 
 		return nil, new(refusal(wire.BadSetting, "with delete_old this cluster is sure to keep a record for only %d ms, so no topic "+
 			"can be compacted or have a longer retention.ms: ask the operator for an archive", p.limits.LeastAgeMillis))
 	}
+	if kept, expires := p.state.ArchiveTerms.leastMillis(); expires && topicconfig.PolicyOf(settings).PromisedMillis > max(kept, topicconfig.PolicyOf(old).PromisedMillis) {
+		return nil, new(refusal(wire.BadSetting, "this cluster's archive is sure to keep a record for only %d ms, so no topic "+
+			"can be compacted or have a longer retention.ms", kept))
+	}
 	return settings, nil
 }

@@ -35,9 +35,10 @@ type Summary struct {
 	Deleted     wire.Segment // The segments before this are gone for good.
 	Unconfirmed uint64       // Elections won without proof that no disk was rolled back.
 
-	ArchiveID wire.ArchiveID // The marker of the cluster's archive, or 0 until it has adopted one.
-	Consents  Consents       // To deletion.
-	Scrub     wire.Scrub     // How far the archive has been read back.
+	ArchiveID    wire.ArchiveID // The marker of the cluster's archive, or 0 until it has adopted one.
+	Consents     Consents       // To deletion.
+	ArchiveTerms ArchiveTerms   // The same, for what is archived.
+	Scrub        wire.Scrub     // How far the archive has been read back.
 
 	Succession
 	Milestones Milestones
@@ -272,7 +273,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	switch command := command.(type) {
 	case *wire.Membership:
 		s.Membership = *command
-		s.Consents = s.Consents.without(command.Removed)
+		s.Consents, s.ArchiveTerms = s.Consents.without(command.Removed), s.ArchiveTerms.without(command.Removed)
 	case *wire.Runs:
 		s.Runs = *command
 	case *wire.Disks:
@@ -315,6 +316,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.Scrub = *command
 	case *wire.AdoptArchive:
 		s.ArchiveID = command.ID
+	case *wire.ArchiveTerms:
+		s.ArchiveTerms = s.ArchiveTerms.With(*command)
 	case *wire.Consent:
 		s.Consents = s.Consents.With(*command)
 	case *wire.GiveUp:

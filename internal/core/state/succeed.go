@@ -36,7 +36,7 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 	s.Issued += leapOf(cluster)
 	s.Membership, s.Sponsor, s.Disks = membership, 0, nil
 	// The new replicas have settings of their own, and may have been given a copy of the archive.
-	s.ArchiveID, s.Consents = 0, nil
+	s.ArchiveID, s.Consents, s.ArchiveTerms = 0, nil, nil
 	s.Scrub = wire.Scrub{}
 }
 

@@ -83,7 +83,7 @@ func everyCommand() []Command {
 	return []Command{
 		filled(new(Membership)), filled(new(Append)), new(OpenClient), filled(new(RetireClient)),
 		filled(new(IndexBlock)), filled(new(Unconfirmed)), filled(new(Archived)), filled(new(Deleted)),
-		filled(new(GiveUp)), filled(new(AdoptArchive)), filled(new(Consent)),
+		filled(new(GiveUp)), filled(new(AdoptArchive)), filled(new(Consent)), filled(new(ArchiveTerms)),
 		filled(new(Trim)), filled(new(Milestone)), filled(new(SetTopic)), filled(new(ChangeGroup)), new(BoundForgotten),
 		filled(new(ChangeCursors)), filled(&ChangeGroup{Txn: filled(new(GroupTxn))}),
 		filled(&Append{Rider: filled(&Rider{Txn: filled(new(TxnRider))})}),

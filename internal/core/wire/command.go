@@ -83,6 +83,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(Rehash)
 		case tagAdoptArchive:
 			return new(AdoptArchive)
+		case tagArchiveTermsCommand:
+			return new(ArchiveTerms)
 		case tagConsentCommand:
 			return new(Consent)
 		case tagGiveUp:

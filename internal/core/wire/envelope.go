@@ -217,6 +217,8 @@ func freshRetentionBody(tag uint8) Body {
 		return new(Rehash)
 	case tagArchiveChecked:
 		return new(ArchiveChecked)
+	case tagArchiveTermsBody:
+		return new(ArchiveTerms)
 	case tagConsentBody:
 		return new(Consent)
 	case tagClockQuery:

@@ -21,6 +21,16 @@ type Consent struct {
 	Beyond uint64
 }
 
+// ArchiveTerms is what one replica's settings let the archive give up: what is both beyond so many bytes of the newest log and
+// older than so many milliseconds. With neither, it keeps everything. It is a command and a body, as Consent is.
+type ArchiveTerms struct {
+	Node          NodeID
+	Bytes, Millis uint64
+}
+
+// Expires reports whether the terms give up anything.
+func (t ArchiveTerms) Expires() bool { return t.Bytes > 0 || t.Millis > 0 }
+
 // ArchiveSeen tells the leader of a log that has adopted no archive yet which marker the sender finds in its own.
 type ArchiveSeen struct{ ID ArchiveID }
 
@@ -45,4 +55,15 @@ func (a *ArchiveChecked) Fields(c *Codec) { Uint(c, &a.Segment) }
 func (s *Consent) Fields(c *Codec) {
 	Uint(c, &s.Node)
 	Uint(c, &s.Beyond)
+}
+
+const tagArchiveTermsCommand, tagArchiveTermsBody = 160, 161
+
+func (*ArchiveTerms) commandTag() uint8 { return tagArchiveTermsCommand }
+func (*ArchiveTerms) bodyTag() uint8    { return tagArchiveTermsBody }
+
+func (t *ArchiveTerms) Fields(c *Codec) {
+	Uint(c, &t.Node)
+	Uint(c, &t.Bytes)
+	Uint(c, &t.Millis)
 }

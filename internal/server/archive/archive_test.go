@@ -120,7 +120,11 @@ func (h hung) Put(string, ...[]byte) error            { <-h; return nil }
 func (h hung) Get(string, int64, int) ([]byte, error) { <-h; return nil, nil }
 func (h hung) List(string) ([]string, error)          { <-h; return nil, nil }
 
-func (h hung) listUnsorted(prefix string, _ func()) ([]string, error) { return h.List(prefix) }
+func (h hung) Remove(string) error { return h.Put("") }
+
+func (h hung) ListAfter(prefix, _ string, _ int) ([]string, error) { return h.List(prefix) }
+
+func (h hung) listFirst(prefix, _ string, _ int, _ func()) ([]string, error) { return h.List(prefix) }
 
 func TestHungFileSystemIsDown(t *testing.T) {
 	system := make(hung)

@@ -3,12 +3,10 @@ package archive
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -104,25 +102,7 @@ func (b *bucket) Get(name string, offset int64, length int) ([]byte, error) {
 	return data.Bytes(), nil
 }
 
-func (b *bucket) List(prefix string) ([]string, error) {
-	ctx, progress := b.patience.untilSilent()
-	defer progress.end()
-	var names []string
-	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}
-	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
-		if object.Err != nil {
-			return nil, b.explain(prefix, cmp.Or(context.Cause(ctx), object.Err))
-		}
-		progress.note()
-		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
-	}
-	// The listing ends without an error when its time is up, and part of one must not pass for the whole.
-	if err := context.Cause(ctx); err != nil {
-		return nil, b.explain(prefix, err)
-	}
-	slices.Sort(names)
-	return names, nil
-}
+func (b *bucket) List(prefix string) ([]string, error) { return b.ListAfter(prefix, "", everything) }
 
 func (b *bucket) explain(name string, err error) error {
 	if err == nil {
@@ -132,8 +112,8 @@ func (b *bucket) explain(name string, err error) error {
 	case minio.NoSuchKey:
 		err = store.ErrNotFound
 	case minio.AccessDenied: // It may stand for a missing object, but must not pass for one.
-		err = fmt.Errorf("%w (the archive needs s3:GetObject, s3:PutObject and s3:ListBucket. "+
-			"Without the last, a missing object is reported as denied)", err)
+		err = fmt.Errorf("%w (the archive needs s3:GetObject, s3:PutObject and s3:ListBucket, and with retention s3:DeleteObject. "+
+			"Without s3:ListBucket, a missing object is reported as denied)", err)
 	}
 	return fmt.Errorf("s3://%s/%s%s: %w", b.name, b.prefix, name, err)
 }

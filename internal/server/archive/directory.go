@@ -10,7 +10,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"tideline/internal/core/storage/store"
@@ -115,26 +114,21 @@ func (d directory) Get(name string, offset int64, length int) ([]byte, error) {
 	return data, disk.Classify(disk.ClassifyRead(err))
 }
 
-func (d directory) List(prefix string) ([]string, error) {
-	names, err := d.listUnsorted(prefix, func() {})
-	slices.Sort(names)
-	return names, err
-}
+func (d directory) List(prefix string) ([]string, error) { return d.ListAfter(prefix, "", everything) }
 
-func (d directory) listUnsorted(prefix string, advanced func()) ([]string, error) {
+// visit goes through the objects that start with a prefix, in no order.
+func (d directory) visit(prefix string, advanced func(), visit func(name string)) error {
 	top := path.Dir(prefix + "x")
 	_, err := d.locate(top)
 	if err = cmp.Or(err, d.checkMounted()); err != nil {
-		return nil, err
+		return err
 	}
-	var names []string
-	err = d.walk(top, func(name string) {
+	return d.walk(top, func(name string) {
 		advanced()
 		if strings.HasPrefix(name, prefix) && !strings.HasPrefix(path.Base(name), partialPrefix) {
-			names = append(names, name)
+			visit(name)
 		}
 	})
-	return names, err
 }
 
 // walk visits the files beneath a folder. Unlike fs.WalkDir it does so while it reads the folder, which may take minutes.

@@ -17,9 +17,11 @@ type slow struct {
 	names int
 }
 
-func (s slow) List(prefix string) ([]string, error) { return s.listUnsorted(prefix, func() {}) }
+func (s slow) List(prefix string) ([]string, error) {
+	return s.listFirst(prefix, "", everything, func() {})
+}
 
-func (s slow) listUnsorted(_ string, advanced func()) ([]string, error) {
+func (s slow) listFirst(_, _ string, _ int, advanced func()) ([]string, error) {
 	for range s.names {
 		time.Sleep(time.Second)
 		advanced()

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"tideline/internal/core/storage/store"
@@ -14,7 +13,7 @@ const maxCalls = 64
 // fileSystem is an archive that tells of a listing's progress.
 type fileSystem interface {
 	store.Archive
-	listUnsorted(prefix string, advanced func()) ([]string, error)
+	listFirst(prefix, after string, most int, advanced func()) ([]string, error)
 }
 
 // impatient gives up on calls that cannot be interrupted, such as those to a network file system whose server has
@@ -43,15 +42,13 @@ func (i impatient) Get(name string, offset int64, length int) ([]byte, error) {
 	return await(i, length, func() ([]byte, error) { return i.archive.Get(name, offset, length) })
 }
 
-// List has no limit on its whole time, since a listing grows with the log. It gives up once no name has come for a while.
-func (i impatient) List(prefix string) ([]string, error) {
+func (i impatient) List(prefix string) ([]string, error) { return i.ListAfter(prefix, "", everything) }
+
+// whileAdvancing has no limit on its whole time, since a listing grows with the log. It gives up once no name has come for a while.
+func (i impatient) whileAdvancing(list func(advanced func()) ([]string, error)) ([]string, error) {
 	limit := i.patience.toMove(0)
 	silence := time.NewTimer(limit)
-	names, err := awaitUntil(i, silence.C, limit, func() ([]string, error) {
-		return i.archive.listUnsorted(prefix, func() { silence.Reset(limit) })
-	})
-	slices.Sort(names)
-	return names, err
+	return awaitUntil(i, silence.C, limit, func() ([]string, error) { return list(func() { silence.Reset(limit) }) })
 }
 
 func await[T any](i impatient, bytes int, call func() (T, error)) (T, error) {

@@ -55,6 +55,10 @@ type Config struct {
 	DirectIO    bool   `toml:"direct_io"`
 	// SegmentSeconds is how long an entry may wait before its segment is sealed for the archive. 0 is the default.
 	SegmentSeconds int64 `toml:"segment_seconds,omitempty"`
+	// ArchiveRetainMB and ArchiveRetainHours bound the archive, which otherwise grows by 13 TB a day at Harrowgate's load. They are off
+	// because they destroy acknowledged entries. Set them on every voter if nobody needs older ones. See journal/archive-retention.md.
+	ArchiveRetainMB    int64 `toml:"archive_retain_mb,omitempty"`
+	ArchiveRetainHours int64 `toml:"archive_retain_hours,omitempty"`
 	// FillMBS is the MiB a second at which a replica fills in older log. 0 is 200, and three times the live rate.
 	FillMBS int64 `toml:"fill_mb_s,omitempty"`
 	// Prewarm writes out the first segments while a new log is idle, so that its first load meets used blocks: see RetainMB
@@ -235,6 +239,8 @@ func (c Config) Replica() replica.Config {
 		RetainBytes:        c.RetainMB * mebibyte,
 		Format:             c.Prewarm && !c.ID.IsGateway(),
 		DeleteOld:          c.DeleteOld,
+		ArchiveBytes:       c.ArchiveRetainMB << 20,
+		ArchiveAge:         time.Duration(c.ArchiveRetainHours) * time.Hour,
 		FillRate:           c.FillMBS << 20,
 		Quotas:             c.Quotas.resolve(),
 		Limits:             replica.DefaultLimits(),
@@ -283,6 +289,12 @@ func (c Config) Check() error {
 		return fmt.Errorf("retain_mb cannot be %d: use 0 to keep everything", c.RetainMB)
 	case c.SegmentSeconds < 0 || c.SegmentSeconds > largestSegmentSeconds:
 		return fmt.Errorf("segment_seconds is from 1 to %d, not %d", largestSegmentSeconds, c.SegmentSeconds)
+	case c.ArchiveRetainMB < 0 || c.ArchiveRetainMB > largestRetainMB || c.ArchiveRetainHours < 0 || c.ArchiveRetainHours > 1e6:
+		return fmt.Errorf("archive_retain_mb is from 1 to %d, and archive_retain_hours from 1 to 1000000", int64(largestRetainMB))
+	case c.ArchiveRetainMB+c.ArchiveRetainHours > 0 && c.Archive == Archive{}:
+		return errors.New("archive_retain_mb and archive_retain_hours need an [archive]")
+	case c.ArchiveRetainMB > 0 && c.ArchiveRetainMB < c.RetainMB:
+		return errors.New("archive_retain_mb cannot be below retain_mb, since what leaves the archive leaves the disks too")
 	case c.FillMBS < 0 || c.FillMBS > largestFillMBS:
 		return fmt.Errorf("fill_mb_s is from 1 to %d, not %d", largestFillMBS, c.FillMBS)
 	case c.SegmentMB < 0 || c.SegmentMB > largestSegmentMB:

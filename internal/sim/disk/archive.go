@@ -17,6 +17,8 @@ type Archive struct {
 	// WrongPercent is how often a Get returns, without an error, bytes that are flipped, short or from elsewhere.
 	// As often, a Put of a new object succeeds and stores nothing, only its start, or all of it with a bit flipped.
 	WrongPercent int
+	// Removed is the names that Remove has taken. A checker may empty it.
+	Removed []string
 
 	random  *rand.Rand
 	objects map[string][]byte
@@ -120,6 +122,13 @@ func (a *Archive) List(prefix string) ([]string, error) {
 	return slices.DeleteFunc(a.Names(), func(name string) bool { return !strings.HasPrefix(name, prefix) }), nil
 }
 
+// ListAfter implements store.Archive.
+func (a *Archive) ListAfter(prefix, after string, most int) ([]string, error) {
+	names, err := a.List(prefix)
+	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
+	return names[:min(len(names), most)], err
+}
+
 // Names lists every object, without the hooks.
 func (a *Archive) Names() []string { return sortedKeys(a.objects) }
 
@@ -145,5 +154,17 @@ func (a *Archive) Spoilt(name string) bool {
 	return spoilt
 }
 
-// Remove loses an object.
-func (a *Archive) Remove(name string) { delete(a.objects, name) }
+// Remove implements store.Archive. One that fails may have taken effect.
+func (a *Archive) Remove(name string) error {
+	operation := Operation{Verb: RemoveObject, Name: name}
+	failure := a.before(operation)
+	defer a.after(operation)
+	if failure == nil || a.random.IntN(2) == 0 {
+		a.Lose(name)
+		a.Removed = append(a.Removed, name)
+	}
+	return failure
+}
+
+// Lose is Remove without the hooks.
+func (a *Archive) Lose(name string) { delete(a.objects, name) }

@@ -28,12 +28,13 @@ const (
 	Put
 	Get
 	ListObjects
+	RemoveObject
 )
 
 func (v Verb) String() string {
 	return [...]string{
 		"allocate", "write", "read", "sync", "remove", "reuse", "rename", "sync-directory", "list", "identity", "shrink",
-		"put", "get", "list-objects",
+		"put", "get", "list-objects", "remove-object",
 	}[v]
 }
 

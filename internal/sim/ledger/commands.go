@@ -131,8 +131,8 @@ func (l *Ledger) apply(frame *sealed) {
 		case *wire.ArchivedSegment:
 			l.checkArchive(command.Segment + 1)
 		case *wire.Deleted:
-			if l.deleted = max(l.deleted, command.Before); !l.rules.DeleteOld || frame.voters&l.rules.Keepers != 0 ||
-				command.Before > l.RetainedFrom(frame.Start()) {
+			l.deleted, l.deletions = max(l.deleted, command.Before), append(l.deletions, deletion{command.Before, frame.Start().Segment()})
+			if frame.voters&l.rules.Keepers != 0 || command.Before > l.DeletableBefore(frame.Start()) {
 				l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d", frame.Mark(), command.Before)
 			}
 		}
@@ -160,11 +160,37 @@ func (l *Ledger) checkArchive(before wire.Segment) {
 
 // RetainedFrom is the oldest segment that the operator asked to keep, of a log that ends at a position.
 func (l *Ledger) RetainedFrom(end wire.Position) wire.Segment {
-	if l.rules.RetainBytes == 0 {
+	return l.holding(l.rules.RetainBytes, end)
+}
+
+// DeletableBefore is how much the operator has asked to be deleted, of a log that ends at a position.
+func (l *Ledger) DeletableBefore(end wire.Position) wire.Segment {
+	if l.rules.DeleteOld {
+		return l.RetainedFrom(end)
+	}
+	return min(l.holding(l.rules.ArchiveBytes, end), l.archived)
+}
+
+// deletion is a command that deleted the segments before one, and the segment that it is in.
+type deletion struct{ before, in wire.Segment }
+
+// DeletedInArchive is the segment before which the archived part of the log has given everything up.
+func (l *Ledger) DeletedInArchive() (before wire.Segment) {
+	for _, d := range l.deletions {
+		if d.in < l.archived {
+			before = max(before, d.before)
+		}
+	}
+	return before
+}
+
+// holding is the newest segment from which a log that ends at a position has so many bytes in sealed segments, or 0 for 0.
+func (l *Ledger) holding(wanted int64, end wire.Position) wire.Segment {
+	if wanted == 0 {
 		return 0
 	}
 	from := end.Segment()
-	for bytes := int64(0); from > 0 && bytes < l.rules.RetainBytes; from-- {
+	for bytes := int64(0); from > 0 && bytes < wanted; from-- {
 		last := l.committed[l.find(from.Start()-1)] // Of the segment before.
 		bytes += last.Start().Within() + int64(wire.WholeBlocks(wire.StampBytes+last.length))
 	}

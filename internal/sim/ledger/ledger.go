@@ -28,6 +28,7 @@ type Rules struct {
 	StrictRecovery bool
 	DeleteOld      bool
 	RetainBytes    int64         // The least that is kept before the newest segment. Zero keeps everything.
+	ArchiveBytes   int64         // The same, of the archive.
 	Keepers        place.Set     // These keep everything, so nothing may be deleted while one of them votes.
 	Archive        *disk.Archive // Nil if there is none.
 	// An issued client ID may expire once it has been idle this long, or while there are more than this many.
@@ -39,6 +40,8 @@ type Rules struct {
 
 // Ledger watches one cluster.
 type Ledger struct {
+	deletions []deletion
+
 	// Impaired are the disks that a fault has wiped, rolled back or damaged, and that have not yet been made whole.
 	Impaired place.Set
 	// RolledBack are those among them that could pass for intact.

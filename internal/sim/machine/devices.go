@@ -134,6 +134,12 @@ func (m mountPoint) Create(name string, data []byte) error  { return m.target().
 func (m mountPoint) Sync(name string) error                 { return m.target().Sync(name) }
 func (m mountPoint) List(prefix string) ([]string, error)   { return m.target().List(prefix) }
 
+func (m mountPoint) Remove(name string) error { return m.target().Remove(name) }
+
+func (m mountPoint) ListAfter(prefix, after string, most int) ([]string, error) {
+	return m.target().ListAfter(prefix, after, most)
+}
+
 func (m mountPoint) Get(name string, offset int64, length int) ([]byte, error) {
 	return m.target().Get(name, offset, length)
 }

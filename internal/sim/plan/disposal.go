@@ -33,3 +33,14 @@ func (d *drawing) retireBesideRot(random *chance.Stream) {
 	d.add(Step{Verb: Wait, Time: 2 * time.Second}, Step{Verb: Quiet}, Step{Verb: ExpectDisposal})
 	d.add(Step{Verb: Heal}, Step{Verb: ExpectResumption}, Step{Verb: ExpectConvergence})
 }
+
+// drawExpiry gives one archive in four a retention of its own.
+func (d *drawing) drawExpiry() {
+	random, config := chance.New(d.Seed, "expiry", 0), &d.Replica
+	if !config.HasArchive || !random.OneIn(4) {
+		return
+	}
+	config.ArchiveBytes = config.RetainBytes + int64(chance.Scale(random, config.Limits.SegmentBytes, 8*config.Limits.SegmentBytes))
+	config.ArchiveAge = chance.Pick(random, 0, 0, chance.Scale(random, time.Second, 8*time.Second))
+	config.Timing.PurgeWait = chance.Scale(random, 100*time.Millisecond, 3*time.Second)
+}

@@ -27,6 +27,7 @@ func Draw(seed uint64) *Plan {
 	if age := chance.New(seed, "sealing by age", 0); d.Replica.HasArchive && age.OneIn(3) {
 		d.Replica.SealAfter = chance.Scale(age, 20*time.Millisecond, 2*time.Second)
 	}
+	d.drawExpiry()
 	d.pace = chance.Scale(d.random, 60*time.Millisecond, 800*time.Millisecond)
 	d.aimPercent = chance.Pick(d.random, 0, 30, 60, 90)
 

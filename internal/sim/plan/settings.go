@@ -158,7 +158,8 @@ func (s *Settings) list() []setting {
 		{"round-trip", &timing.RoundTrip}, {"distance", &s.Distance},
 		{"delivery-pause", &timing.DeliveryPause}, {"checkpoint-pause", &timing.Checkpoint},
 		{"scrub-pause", &timing.ScrubPause}, {"client-idle", &timing.ClientIdle}, {"seal-after", &config.SealAfter},
-		{"fill-rate", &config.FillRate},
+		{"fill-rate", &config.FillRate}, {"archive-bytes", &config.ArchiveBytes}, {"archive-age", &config.ArchiveAge},
+		{"purge-wait", &timing.PurgeWait},
 
 		{"network-time", &s.Latency}, {"step-time", &s.Speeds.Step}, {"disk-time", &s.Speeds.Disk},
 		{"sync-time", &s.Speeds.Sync}, {"archive-time", &s.Speeds.Archive}, {"backlog-time", &s.Speeds.Backlog},

@@ -190,5 +190,17 @@ func (a *archive) List(prefix string) ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }), nil
 }
 
+func (a *archive) ListAfter(prefix, after string, most int) ([]string, error) {
+	names, err := a.List(prefix)
+	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
+	return names[:min(len(names), most)], err
+}
+
+func (a *archive) Remove(name string) error {
+	a.transfer(0, nil)
+	delete(a.objects, name)
+	return nil
+}
+
 // Sync has nothing to do, since an object is durable once it is there.
 func (a *archive) Sync(string) error { return nil }

@@ -84,6 +84,7 @@ const (
 	DeletionRefused       Name = "retention.deletion-refused"
 	ConvoyFormed          Name = "read.convoy"
 	ReadFromDisk          Name = "read.from-disk"
+	ArchivePurged         Name = "archive.purged"
 	ReadAhead             Name = "read.ahead"
 	ReadFromArchive       Name = "read.from-archive"
 )
@@ -110,6 +111,6 @@ func All() []Name {
 		SnapshotSourceChanged,
 		SnapshotSent, SnapshotInstalled, SnapshotOverConflict, SnapshotNotNeeded, FilledFromDisk, FilledFromPeer,
 		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, DeletionRefused, ReadFromDisk, ReadFromArchive,
-		ConvoyFormed, ReadAhead,
+		ConvoyFormed, ReadAhead, ArchivePurged,
 	}
 }

@@ -233,7 +233,7 @@ func TestARestoreNamesTheDamagedStateThatItNeeds(t *testing.T) {
 func TestARestoreAfterADeletionSurvivesDamagedStates(t *testing.T) {
 	for name, harm := range map[string]func(*disk.Archive, string){
 		"damaged": func(archive *disk.Archive, object string) { archive.FlipBit(object, 50, 0) },
-		"lost":    (*disk.Archive).Remove,
+		"lost":    (*disk.Archive).Lose,
 	} {
 		s, _ := afterADeletion(t)
 		archived := s.archiveUpTo(math.MaxUint32)
@@ -255,7 +255,7 @@ func TestARestoreAfterADeletionSurvivesDamagedStates(t *testing.T) {
 func TestAStatesCopyIsFoundThoughItsPlainNameIsLost(t *testing.T) {
 	s, archived, states := withDamagedStates(t, afterADeletion, false)
 	for _, name := range states {
-		s.archive.Remove(name)
+		s.archive.Lose(name)
 	}
 	if kept, _ := s.fromArchive().Kept(); kept != archived {
 		t.Errorf("%d of %d entries are kept", kept, archived)

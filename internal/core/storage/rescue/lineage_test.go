@@ -37,7 +37,7 @@ func TestARestoreFindsTheForebearsWithoutAState(t *testing.T) {
 	}
 
 	own, _ := (&shelf{names: s.archive.Names()}).firstSegmentOf(s.id)
-	s.archive.Remove(s.objectOf(own))
+	s.archive.Lose(s.objectOf(own))
 	if _, err := FromArchive(s.archive, s.id); err == nil || !strings.Contains(err.Error(), "The ID is right") {
 		t.Errorf("with its first segment lost too, the error is %v", err)
 	}
@@ -57,7 +57,7 @@ func TestATracedForebearsTrueArchiveDoesNotPassByItself(t *testing.T) {
 		t.Fatalf("the true archive has %q", unsigned)
 	}
 	s.removeObjects(isState)
-	s.archive.Remove(store.ArchiveName(wire.History{{Cluster: forebear}}, end-2))
+	s.archive.Lose(store.ArchiveName(wire.History{{Cluster: forebear}}, end-2))
 	if got := s.fromArchive(); got.State.Entries() == 0 || s.unsigned(got, authority) == nil {
 		t.Errorf("%d entries of the other cluster are kept, and pass", got.State.Entries())
 	}

@@ -177,7 +177,7 @@ func TestASegmentThatWasArchivedAndThenPartlyGivenUpIsDropped(t *testing.T) {
 	s.die(1, 2, 3, 4)
 	frames := s.framesOf(0)
 	s.harm(0, frames[slices.IndexFunc(frames, func(frame wire.Frame) bool { return frame.Start().Segment() == 2 })+1])
-	s.archive.Remove(s.objectOf(2))
+	s.archive.Lose(s.objectOf(2))
 	s.adjust = nil
 	s.startDespiteDamage(s.fromSurvivor(0))
 	must(t, s.Wait(20*time.Second))
@@ -211,10 +211,10 @@ func TestAPartlyGivenUpSegmentWhoseHashesAreLostIsDropped(t *testing.T) {
 	s.die(1, 2, 3, 4)
 	frames := s.framesOf(0)
 	s.harm(0, frames[slices.IndexFunc(frames, func(frame wire.Frame) bool { return frame.Start().Segment() == 2 })+1])
-	s.archive.Remove(s.objectOf(2))
+	s.archive.Lose(s.objectOf(2))
 	salvage := s.fromSurvivor(0)
 	for level := range 2 { // Only now, or the forced restart would notice, and start the hashes afresh.
-		s.archive.Remove(store.HashesName(salvage.State.History, hashtree.Above(2, level)))
+		s.archive.Lose(store.HashesName(salvage.State.History, hashtree.Above(2, level)))
 	}
 	s.adjust = nil
 	s.startDespiteDamage(salvage)

@@ -66,7 +66,7 @@ func TestSegmentsThatWereArchivedWithoutHashesAreGivenThem(t *testing.T) {
 	s.die(0, 1, 2, 3, 4)
 	start := s.plantWithoutHashes(s.fromArchive())
 	absent := s.archive.Stored(s.objectOf(5), 0, math.MaxInt)
-	s.archive.Remove(s.objectOf(5))
+	s.archive.Lose(s.objectOf(5))
 	start()
 	must(t, s.archive.Put(s.objectOf(5), absent))
 	for _, segment := range []wire.Segment{3, 66} {
@@ -143,7 +143,7 @@ func TestAPageIsRebuiltBesideASegmentThatWasPartlyGivenUp(t *testing.T) {
 	s.die(1, 2, 3, 4)
 	frames := s.framesOf(0)
 	s.harm(0, frames[slices.IndexFunc(frames, func(frame wire.Frame) bool { return frame.Start().Segment() == 2 })+1])
-	s.archive.Remove(s.objectOf(2))
+	s.archive.Lose(s.objectOf(2))
 	s.adjust = nil
 	s.startDespiteDamage(s.fromSurvivor(0))
 	must(t, s.Wait(20*time.Second))

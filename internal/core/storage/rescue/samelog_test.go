@@ -32,7 +32,7 @@ func TestSegmentsBehindAHoleAreReportedHoweverFew(t *testing.T) {
 	s.die(0, 1, 2, 3, 4)
 	whole := s.fromArchive()
 	end := whole.State.Archived
-	s.archive.Remove(s.objectOf(end - 2))
+	s.archive.Lose(s.objectOf(end - 2))
 	if got := s.fromArchive(); whole.OutOfReach != nil || !slices.Equal(got.OutOfReach, []wire.Segment{end - 1}) {
 		t.Errorf("%v are out of reach, and %v without segment %d", whole.OutOfReach, got.OutOfReach, end-2)
 	}

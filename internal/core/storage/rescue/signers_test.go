@@ -146,7 +146,7 @@ func TestRestoreNoticesThatOnlyTheNewestSegmentsThemselvesWereDeleted(t *testing
 	s.die(0, 1, 2, 3, 4)
 	end := s.fromArchive().State.Archived
 	for count := wire.Segment(1); count <= store.UploadsAhead+2; count++ {
-		s.archive.Remove(s.objectOf(end - count))
+		s.archive.Lose(s.objectOf(end - count))
 		if got := s.fromArchive(); (got.Damage != nil) != (count > store.UploadsAhead) {
 			t.Errorf("without the last %d segments the damage is %q", count, got.Damage)
 		}

@@ -80,7 +80,7 @@ func TestADamagedObjectWithAFrameThatWasGivenUpStaysUntilItIsMoved(t *testing.T)
 	if !slices.ContainsFunc(s.Members, func(m *lockstep.Member) bool { return m.Posted[notice.ArchiveFailed] }) {
 		t.Error("nobody says that archiving has stopped")
 	}
-	s.archive.Remove(object)
+	s.archive.Lose(object)
 	s.rebuilds()
 }
 
@@ -125,7 +125,7 @@ func TestTheArchiveOfAYoungClusterIsFoundWithoutACheckpoint(t *testing.T) {
 	s.die(1, 2, 3, 4)
 	for _, name := range s.archive.Names() {
 		if strings.HasPrefix(name, s.id.String()) && strings.Contains(name, store.StateSuffix) {
-			s.archive.Remove(name)
+			s.archive.Lose(name)
 		}
 	}
 	s.disks[0].FlipBit("checkpoint-0", 10, 0)

@@ -153,7 +153,7 @@ func (w *world) harmArchive(archive *disk.Archive) {
 		archive.FlipBit(name, min(wire.StampBytes+40, int64(len(archive.Stored(name, 0, 1<<30)))-1), 0)
 	} else {
 		w.trace("%s is lost", name)
-		archive.Remove(name)
+		archive.Lose(name)
 	}
 }
 

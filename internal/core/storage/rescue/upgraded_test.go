@@ -110,9 +110,9 @@ func (l *upgradedLog) archivedTwice(keepsRecordedCopy bool) (recorded *wire.Arch
 	l.seal()
 	recorded, other := l.upload(0, l.encoded(true)), l.upload(1, l.encoded(false))
 	name = store.StateName(upgradedCluster, 1)
-	l.archive.Remove(store.StateCopyName(name, other.StateHash))
+	l.archive.Lose(store.StateCopyName(name, other.StateHash))
 	if !keepsRecordedCopy {
-		l.archive.Remove(store.StateCopyName(name, recorded.StateHash))
+		l.archive.Lose(store.StateCopyName(name, recorded.StateHash))
 	}
 	return recorded, name
 }
@@ -154,7 +154,7 @@ func TestAStateThatAnEarlierReleaseArchivedTwiceStillBridgesAHole(t *testing.T) 
 	kept := len(s.values)
 	s.append(2 * entriesPerSegment)
 	s.die(0, 1, 2, 3, 4)
-	s.archive.Remove(store.ArchiveName(wire.History{{Cluster: s.id}}, 5))
+	s.archive.Lose(store.ArchiveName(wire.History{{Cluster: s.id}}, 5))
 	if got := s.fromArchive(); int(got.State.Entries()) < kept {
 		t.Errorf("%s keeps %d of %d entries: %q", got.Source, got.State.Entries(), kept, got.Damage)
 	}
@@ -167,13 +167,13 @@ func TestAnOverwrittenStateOfADeadClusterIsReported(t *testing.T) {
 		l.seal(l.upload(0, nil))
 		recorded := l.upload(1, l.encoded(true))
 		name := store.StateName(upgradedCluster, 1)
-		l.archive.Remove(store.StateCopyName(name, recorded.StateHash))
+		l.archive.Lose(store.StateCopyName(name, recorded.StateHash))
 		if isOverwritten {
 			must(t, l.archive.Put(name, l.encoded(false)))
 		}
 		l.seal(recorded)
 		l.upload(2, nil)
-		l.archive.Remove(store.ArchiveName(l.state.History, 0))
+		l.archive.Lose(store.ArchiveName(l.state.History, 0))
 		got, err := FromArchive(l.archive, upgradedCluster)
 		switch must(t, err); {
 		case !isOverwritten && got.State.Mark == l.state.Mark:

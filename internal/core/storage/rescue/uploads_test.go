@@ -39,7 +39,7 @@ func TestUploadsThatOvertookAnotherAreNoDamage(t *testing.T) {
 
 func TestUploadsThatOvertookAnotherStillProveALossBeforeIt(t *testing.T) {
 	s, stuck := newSiteWithOneUploadStuck(t)
-	s.archive.Remove(s.objectOf(stuck - 1))
+	s.archive.Lose(s.objectOf(stuck - 1))
 	if got := s.fromArchive(); got.Damage == nil {
 		t.Errorf("%d segments are kept of %d, with no damage", got.State.Archived, stuck)
 	}

@@ -184,7 +184,7 @@ func (c Config) patrolPause(segments wire.Segment) time.Duration {
 //
 // Only a recheck takes damage off the list, since a sweep's read may be older than the one that found it.
 func (l *leader) conclude(t *task) bool {
-	if t.report.Outcome == wire.ScrubSound {
+	if t.report.Outcome == wire.ScrubSound || t.segment() < l.State.Deleted {
 		return true
 	}
 	l.Board.Warn(notice.ArchiveDamaged, "the archive's %s is damaged, edited or missing at %v. A replica that has the segment "+
@@ -205,6 +205,9 @@ func (l *leader) recheckDamage() {
 	l.rechecks = slices.DeleteFunc(l.rechecks, func(r *recheck) bool {
 		t := r.task
 		switch {
+		case r.from.Segment() < l.State.Deleted:
+			l.dispatcher.cancel(t)
+			return true
 		case t == nil && l.now >= r.dueAt:
 			r.task = l.read(r.from)
 		case t == nil || !t.isDone():

@@ -16,6 +16,7 @@ const statePauses, statePauseBytes = 600, 64 << 20
 type stateGuard struct {
 	task   *task
 	readAt time.Duration
+	wanted wire.Position // A state should reach this far.
 }
 
 func (l *leader) guardState() {
@@ -39,6 +40,8 @@ func (l *leader) guardState() {
 		order(wire.ReplaceState)
 	case latest.End == 0 && l.hasArchived():
 		order(wire.ReplaceState) // An earlier release's states may not match their hashes, which no state remembers.
+	case latest.End < g.wanted:
+		order(wire.ReplaceState)
 	case latest.End != 0 && l.now >= g.readAt:
 		g.readAt = l.now + statePauses*l.Pause*time.Duration(1+l.State.SnapshotBytes()/statePauseBytes)
 		order(wire.ReadState)
@@ -55,5 +58,12 @@ func (l *leader) hasArchived() bool {
 func (l *leader) noteState(uploaded wire.ArchivedState) {
 	if uploaded.End > l.record.State.End {
 		l.record.State = uploaded
+	}
+}
+
+// WantState has a leader see that the archive gets a state whose log reaches a position.
+func (s *Scrubber) WantState(end wire.Position) {
+	if s.leads() {
+		s.leader.states.wanted = end
 	}
 }

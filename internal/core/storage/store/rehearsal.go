@@ -47,6 +47,13 @@ func (a confinedArchive) Create(name string, data []byte) error {
 	return a.Archive.Create(name, data)
 }
 
+func (a confinedArchive) Remove(name string) error {
+	if !mayWrite(a, name) {
+		return errConfined(name)
+	}
+	return a.Archive.Remove(name)
+}
+
 func errConfined(name string) error {
 	return fmt.Errorf("%s is absent or different, and only the live cluster may write it, since this is a rehearsal", name)
 }

@@ -68,6 +68,10 @@ type Archive interface {
 	Get(name string, offset int64, length int) ([]byte, error)
 	// List names the objects that start with the prefix, in order.
 	List(prefix string) ([]string, error)
+	// ListAfter is the first of those that come after a name. It gives fewer than the most only if there are no more.
+	ListAfter(prefix, after string, most int) ([]string, error)
+	// Remove deletes an object. It succeeds if there is none.
+	Remove(name string) error
 }
 
 // Devices is what a job may touch.

@@ -47,12 +47,12 @@ func (u *Upkeep) Commands() (commands []wire.Command) {
 	if a.term != u.Node.Term() {
 		return nil
 	}
-	commands = slices.Concat(u.adoptArchive(), u.recordConsents(), u.recordRehashes())
+	commands = slices.Concat(u.adoptArchive(), u.recordConsents(), u.recordTerms(), u.recordRehashes())
 	for ; len(a.orders) > 0 && a.orders[0].verified; a.orders = a.orders[1:] {
 		a.recordedArchived = a.orders[0].segment + 1
 		commands = append(commands, &a.orders[0].record)
 	}
-	if before := u.deletable(); before > a.recordedDeleted {
+	if before := max(u.deletable(), u.expired()); before > a.recordedDeleted {
 		a.recordedDeleted = before
 		commands = append(commands, &wire.Deleted{Before: a.recordedDeleted})
 	}
@@ -101,7 +101,7 @@ func (u *Upkeep) receiveOrder(from wire.NodeID, segment wire.Segment) {
 		u.tell(from, report)
 	case done >= 0 && segment >= u.State.Archived:
 		u.tell(from, &wire.ArchiveReport{ArchivedSegment: a.verified[done], Verified: true})
-	case !u.config.HasArchive || segment < u.Store.Manifest().First || u.missing().Overlaps(store.WholeSegment(segment)):
+	case !u.config.HasArchive || segment < max(u.Store.Manifest().First, u.State.Deleted) || u.missing().Overlaps(store.WholeSegment(segment)):
 		report.Failed = true
 		u.tell(from, report)
 	case segment < u.settled().Segment() && len(a.uploading) < u.maxUploads() && u.readyToUpload(segment) && u.State.ArchiveID != 0:
@@ -238,7 +238,7 @@ func (u *Upkeep) stateIsRecent(segment wire.Segment) bool {
 
 // reportArchiveDamage asks every replica that still has a segment to upload it again. That needs no leader, which a full disk may lack.
 func (u *Upkeep) reportArchiveDamage(segment wire.Segment) {
-	if u.now < u.archiving.mendAt {
+	if u.now < u.archiving.mendAt || segment < u.State.Deleted {
 		return
 	}
 	u.archiving.mendAt = u.now + 4*u.config.Retry

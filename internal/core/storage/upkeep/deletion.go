@@ -17,6 +17,7 @@ type Ages interface {
 	LeastAge() time.Duration
 	// AgedBefore is the first segment that may be younger than that.
 	AgedBefore() wire.Segment
+	SegmentAgo(millis int64) wire.Segment
 }
 
 // consenting is a replica's last request that its consent be recorded.

@@ -52,7 +52,8 @@ func (l *archiveLag) longest(now time.Duration) time.Duration {
 // archive that is behind or down gains nothing by more segments.
 func (u *Upkeep) SealIsDue() bool {
 	l := &u.lag
-	return u.config.SealAfter > 0 && l.longest(u.now) >= u.config.SealAfter && l.waiting[0].segment == u.Node.Log().Last().End.Segment()
+	return u.purgeAwaitsSeal() ||
+		u.config.SealAfter > 0 && l.longest(u.now) >= u.config.SealAfter && l.waiting[0].segment == u.Node.Log().Last().End.Segment()
 }
 
 // shrinker cuts the files of short segments down to what they hold. Each was allocated whole, so a trickle of entries would

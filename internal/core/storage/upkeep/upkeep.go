@@ -11,7 +11,7 @@
 //     identity.go has the log say which archive that is, and drop.go checks a segment there before a disk gives it up.
 //     sealing.go ends a quiet log's segments by age. Package scrub reads the archive back from then on.
 //   - deletion.go gives up old segments that have no archive, as far as every voter's settings allow.
-//     measure.go finds out for it the sizes that an earlier release did not record.
+//     measure.go finds out for it the sizes that an earlier release did not record. expiry.go does the like for the archive.
 //
 // None of it decides what is committed. It moves only committed frames, each checked against the log's history, so
 // any of it can be interrupted or repeated at any point.
@@ -37,7 +37,10 @@ type Config struct {
 	HasArchive  bool
 	RetainBytes int64
 	DeleteOld   bool
-	FillRate    int64 // Bytes a second, or 0 to follow the load. See hiring.go.
+	// ArchiveBytes and ArchiveAge are what the archive keeps, or both 0 for everything. See expiry.go.
+	ArchiveBytes int64
+	ArchiveAge   time.Duration
+	FillRate     int64 // Bytes a second, or 0 to follow the load. See hiring.go.
 	// StrictRecovery waits for every voter's word on a frame that is in doubt. See doubt.go.
 	StrictRecovery bool
 	// ReserveAtStart reserves room for the next checkpoint however small the state is.
@@ -58,6 +61,7 @@ type Config struct {
 	Checkpoint time.Duration
 	ScrubPause time.Duration
 	SealAfter  time.Duration
+	PurgeWait  time.Duration
 }
 
 // Parts are the other parts of the replica.
@@ -97,6 +101,7 @@ type Upkeep struct {
 	consenting  consenting
 	deletion    deletion
 	measuring   measuring
+	expiry      expiry
 	dropping    dropping
 	aging       aging
 	toldInTerm  wire.Term // Of adoption and deletion.
@@ -159,6 +164,8 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 		u.receiveSeen(envelope.From, body.ID)
 	case *wire.ArchiveChecked:
 		u.receiveChecked(envelope.From, body.Segment)
+	case *wire.ArchiveTerms:
+		u.receiveTerms(envelope.From, *body)
 	case *wire.Consent:
 		u.receiveConsent(envelope.From, *body)
 	}
@@ -192,6 +199,8 @@ func (u *Upkeep) Advance() {
 	u.hashEarlier()
 	u.lookForMarker()
 	u.offerConsent()
+	u.offerTerms()
+	u.purgeArchive()
 	u.measure()
 	u.evict()
 }

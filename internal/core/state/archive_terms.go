@@ -1,0 +1,38 @@
+package state
+
+import (
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// ArchiveTerms lists the members whose settings let old entries leave the archive. It is never changed in place.
+type ArchiveTerms []wire.ArchiveTerms
+
+// Of is one replica's terms, which keep everything if it has not said.
+func (ts ArchiveTerms) Of(node wire.NodeID) wire.ArchiveTerms {
+	if at := slices.IndexFunc(ts, func(terms wire.ArchiveTerms) bool { return terms.Node == node }); at >= 0 {
+		return ts[at]
+	}
+	return wire.ArchiveTerms{Node: node}
+}
+
+// With replaces one replica's terms.
+func (ts ArchiveTerms) With(latest wire.ArchiveTerms) ArchiveTerms {
+	if ts = ts.without([]wire.NodeID{latest.Node}); latest.Expires() {
+		ts = append(ts, latest)
+	}
+	return ts
+}
+
+func (ts ArchiveTerms) without(removed []wire.NodeID) ArchiveTerms {
+	return slices.DeleteFunc(slices.Clone(ts), func(terms wire.ArchiveTerms) bool { return slices.Contains(removed, terms.Node) })
+}
+
+// leastMillis is how long the archive is sure to keep an entry, and whether it gives up any.
+func (ts ArchiveTerms) leastMillis() (millis int64, expires bool) {
+	for _, terms := range ts {
+		millis = max(millis, int64(terms.Millis))
+	}
+	return millis, len(ts) > 0
+}

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"tideline/internal/core/storage/hashtree"
+	"tideline/internal/core/wire"
+)
+
+// purgeNames is how many objects one job looks at, and purgeLanes how many it removes at once.
+const purgeNames, purgeLanes = 8000, 32
+
+// Purge is the job of removing the objects of deleted segments from the archive. It goes by a listing from the folder's start,
+// so it also takes any that a late upload has put back since the last one.
+type Purge struct {
+	History wire.History
+	ID      wire.ArchiveID
+	Before  wire.Segment
+}
+
+// Run reports whether it found nothing more to remove.
+func (p Purge) Run(devices Devices) (isDone bool, err error) {
+	clusters := p.History.Forebears(0)
+	for _, cluster := range clusters {
+		names, isAll, err := p.expiredIn(devices.Archive, cluster)
+		if err != nil {
+			return false, err
+		}
+		lanes := min(len(names), purgeLanes)
+		err = devices.together(lanes, func(lane int) (err error) {
+			for i := lane; i < len(names) && err == nil; i += lanes {
+				err = devices.Archive.Remove(names[i])
+			}
+			return err
+		})
+		if err != nil || !isAll {
+			return false, err
+		}
+	}
+	return true, CheckIdentity(devices.Archive, p.ID)
+}
+
+func (p Purge) expiredIn(archive Archive, cluster wire.ClusterID) (expired []string, isAll bool, err error) {
+	if err := CheckIdentity(archive, p.ID); err != nil {
+		return nil, false, err
+	}
+	for after := ""; len(expired) < purgeNames; {
+		names, err := archive.ListAfter(cluster.String()+"/", after, purgeNames)
+		if err != nil {
+			return nil, false, err
+		}
+		for _, name := range names {
+			segment, isNumbered := NumberOf(name)
+			if isNumbered && segment >= p.Before {
+				return expired, true, nil
+			}
+			// A forebear's folder may also have a history that its successor left behind.
+			isOurs := isNumbered && p.History.ReignEnding((segment+1).Start()).Cluster == cluster
+			if isOurs && mayWrite(archive, name) && !p.keepsHashes(name, segment) {
+				expired = append(expired, name)
+			}
+		}
+		if len(names) < purgeNames {
+			return expired, true, nil
+		}
+		after = names[len(names)-1]
+	}
+	return expired, false, nil
+}
+
+// keepsHashes spares a block list or a page while the page above it covers any segment that is kept. That could not otherwise
+// be computed again if it were lost. It is at most 63 objects of each level, and they have no entries.
+func (p Purge) keepsHashes(name string, segment wire.Segment) bool {
+	stem, isHashes := strings.CutSuffix(name, HashesSuffix)
+	level, err := strconv.Atoi(stem[strings.LastIndexByte(stem, '.')+1:])
+	return isHashes && err == nil && level >= 0 && hashtree.Above(segment, level+1) == hashtree.Above(p.Before, level+1)
+}
+
+// NumberedPrefix begins the names of all of a cluster's objects that are filed with a segment.
+func NumberedPrefix(cluster wire.ClusterID, segment wire.Segment) string {
+	return fmt.Sprintf("%v/%010d.", cluster, segment)
+}
+
+// NumberOf is the segment that an object is filed with, if any.
+func NumberOf(name string) (wire.Segment, bool) {
+	const digits = 10
+	_, file, _ := strings.Cut(name, "/")
+	if len(file) <= digits || file[digits] != '.' {
+		return 0, false
+	}
+	number, err := strconv.ParseUint(file[:digits], 10, 32)
+	return wire.Segment(number), err == nil
+}

@@ -1,0 +1,162 @@
+package upkeep
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// The archive's own retention has two steps. The log first records a deletion, with every voter's consent, as it does under
+// delete_old. No reader gets those entries after that, and nothing repairs them. The leader removes their objects later, once
+// the archive has the frame that records the deletion and a state from after it. A restore then needs none of them.
+
+type expiry struct {
+	askedTerm wire.Term // Of this replica's last request that its terms be recorded.
+	askAt     time.Duration
+
+	// The rest is the leader's, for one term.
+	term       wire.Term
+	requests   []wire.ArchiveTerms
+	proposed   state.ArchiveTerms
+	complainAt time.Duration
+
+	purge        purge
+	purgedBefore wire.Segment
+	purging      bool
+}
+
+// purge is a deletion whose objects are still in the archive. It is zero if there is none.
+type purge struct {
+	before   wire.Segment
+	at       wire.Position // The log had recorded it by here.
+	stateEnd wire.Position // Of an archived state from no earlier than that, or 0.
+	// A quiet log is given a state and a sealed segment for it at dueAt. A busy one has them sooner.
+	dueAt, retryAt time.Duration
+}
+
+func (u *Upkeep) ownTerms() wire.ArchiveTerms {
+	terms := wire.ArchiveTerms{Node: u.config.Node}
+	if u.config.HasArchive {
+		terms.Bytes, terms.Millis = uint64(u.config.ArchiveBytes), uint64(u.config.ArchiveAge.Milliseconds())
+	}
+	return terms
+}
+
+func (u *Upkeep) offerTerms() {
+	e, own, leader := &u.expiry, u.ownTerms(), u.Node.Leader()
+	if own == u.State.ArchiveTerms.Of(own.Node) || own.Node.IsRelay() || leader == 0 {
+		return
+	}
+	if e.askedTerm != u.Node.Term() || u.now >= e.askAt {
+		e.askedTerm, e.askAt = u.Node.Term(), u.now+u.config.Retry
+		u.tell(leader, new(own))
+	}
+}
+
+func (u *Upkeep) receiveTerms(from wire.NodeID, terms wire.ArchiveTerms) {
+	e := &u.expiry
+	if _, member := u.Node.Log().Membership().Find(from); member && from == terms.Node && u.leadsExpiry() {
+		e.requests = append(slices.DeleteFunc(e.requests, func(earlier wire.ArchiveTerms) bool { return earlier.Node == from }), terms)
+	}
+}
+
+// leadsExpiry starts afresh in each term.
+func (u *Upkeep) leadsExpiry() bool {
+	e := &u.expiry
+	if u.Node.Accepting() && e.term != u.Node.Term() {
+		e.term, e.requests, e.proposed, e.purge, e.purgedBefore = u.Node.Term(), nil, u.State.ArchiveTerms, purge{}, 0
+	}
+	return u.Node.Role() == wire.Leader && e.term == u.Node.Term()
+}
+
+func (u *Upkeep) recordTerms() (commands []wire.Command) {
+	e := &u.expiry
+	if !u.leadsExpiry() {
+		return nil
+	}
+	for _, terms := range e.requests {
+		if terms != e.proposed.Of(terms.Node) {
+			e.proposed = e.proposed.With(terms)
+			commands = append(commands, &terms)
+		}
+	}
+	e.requests = nil
+	return commands
+}
+
+// expired is the segment before which every voter's terms give the archive up. The leader's own count as they are now.
+func (u *Upkeep) expired() wire.Segment {
+	e, kept := &u.expiry, u.ownTerms()
+	if !u.leadsExpiry() || !kept.Expires() && len(e.proposed) == 0 || u.State.Archived == 0 {
+		return 0
+	}
+	var keepers []wire.NodeID
+	// The latest membership may not be committed yet, so the voters of both are asked.
+	for _, member := range slices.Concat(u.State.Membership.Members, u.Node.Log().Membership().Members) {
+		terms := e.proposed.Of(member.ID)
+		switch {
+		case member.Learner:
+		case terms.Expires() && (member.ID != u.config.Node || u.ownTerms().Expires()):
+			kept.Bytes, kept.Millis = max(kept.Bytes, terms.Bytes), max(kept.Millis, terms.Millis)
+		case !slices.Contains(keepers, member.ID):
+			keepers = append(keepers, member.ID)
+		}
+	}
+	if topics := u.State.TopicsOutliving(int64(kept.Millis)); len(keepers) > 0 || topics > 0 {
+		if u.complaintDue(&e.complainAt) {
+			u.Board.Warn(notice.DeletionRefused, "nothing leaves the archive: the voters %v have no archive_retain_hours or archive_retain_mb, or "+
+				"have yet to say, and %d topics are compacted or have a longer retention.ms", keepers, topics)
+		}
+		return 0
+	}
+	e.complainAt = 0
+	before := u.State.Archived - 1 // The last one shows whose folder this is.
+	if kept.Bytes > 0 {
+		before = min(before, u.State.DeletableBefore(int64(kept.Bytes), u.config.SegmentBytes))
+	}
+	if kept.Millis > 0 {
+		before = min(before, u.Ages.SegmentAgo(int64(kept.Millis)))
+	}
+	return before
+}
+
+func (u *Upkeep) purgeArchive() {
+	e, p := &u.expiry, &u.expiry.purge
+	if !u.ownTerms().Expires() || !u.leadsExpiry() || u.State.ArchiveID == 0 || e.purging || u.State.Deleted <= e.purgedBefore {
+		return
+	}
+	if p.before == 0 {
+		*p = purge{before: u.State.Deleted, at: u.State.Mark.End, dueAt: u.now + u.config.PurgeWait}
+	}
+	if latest := u.State.Scrub.State.End; p.stateEnd == 0 && latest >= p.at {
+		p.stateEnd = latest
+	}
+	if p.stateEnd == 0 && u.now >= p.dueAt {
+		u.scrubber.WantState(p.at)
+	}
+	if p.stateEnd == 0 || u.State.Archived.Start() < p.stateEnd || u.now < p.retryAt {
+		return
+	}
+	e.purging = true
+	job := store.Purge{History: u.State.History, ID: u.State.ArchiveID, Before: p.before}
+	store.Start(u.Jobs, store.JobArchive, job.Run, func(isDone bool, err error) {
+		switch e.purging = false; {
+		case err != nil:
+			p.retryAt = u.now + 10*u.config.Retry
+			u.Board.Warn(notice.ArchiveFailed, "could not remove the deleted segments before %d from the archive: %v", job.Before, err)
+		case isDone:
+			u.Board.Trace(notice.ArchivePurged)
+			e.purgedBefore, *p = job.Before, purge{}
+		}
+	})
+}
+
+// purgeAwaitsSeal reports whether only the open segment keeps a deletion's objects in the archive, and has for too long.
+func (u *Upkeep) purgeAwaitsSeal() bool {
+	p := &u.expiry.purge
+	return p.stateEnd > u.Node.Log().Last().End.Segment().Start() && u.now >= p.dueAt && u.expiry.term == u.Node.Term()
+}
