@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -109,6 +110,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 	// Finds rot before the new cluster relies on it. Off, since it reads the whole archive. Use it if there is time, and in
 	// rehearsals. Neither gain nor time was measured. See journal/L16-forced-restart-keeps-all.md.
 	command.Flags().BoolVar(&options.ReadArchive, "read-archive", false, "read every archived segment, to find damage in the older ones")
+	command.Flags().Uint32Var(&options.ReadFrom, "read-from", 0, "with --read-archive, go on from this segment, as an earlier run said")
 	// Restores an archive that is older than its signatures. Off, since anyone who could write there could forge it. Use it
 	// only for objects of a release that did not sign, or whose key is lost. See
 	// journal/W11-what-only-the-archive-knows.md.
@@ -124,6 +126,10 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 				return usageErrorf("--predecessor takes a cluster's ID, not %q", id)
 			}
 		}
+		if options.ReadFrom > 0 && !options.ReadArchive {
+			return usageErrorf("--read-from goes with --read-archive")
+		}
+		options.Progress = readingProgress(command.ErrOrStderr())
 		salvage, err := find(settings, options)
 		if err != nil {
 			return err
@@ -179,6 +185,21 @@ func writeNew(path string, write func(io.Writer) error) error {
 	return disk.SyncPath(filepath.Dir(path))
 }
 
+func readingProgress(out io.Writer) func(next, end wire.Segment, isSound bool) {
+	toldAt := time.Now()
+	return func(next, end wire.Segment, isSound bool) {
+		if time.Since(toldAt) < 5*time.Second {
+			return
+		}
+		toldAt = time.Now()
+		if isSound {
+			fmt.Fprintf(out, "read up to segment %d of %d; --read-from %[1]d would go on from there\n", next, end)
+		} else {
+			fmt.Fprintf(out, "read up to segment %d of %d, and found damage\n", next, end)
+		}
+	}
+}
+
 func describeLoss(out io.Writer, salvage *rescue.Salvage, options host.Rescue) {
 	log := salvage.State
 	fmt.Fprintf(out, "Cluster %v was read from %s.\n\n", salvage.Cluster, salvage.Source)
@@ -213,7 +234,9 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 		fmt.Fprintf(out, "NEEDED   is the directory of replica %d. Keep it until 'tideline status' shows nothing to fill in.\n", node)
 	}
 	if log.Archived > log.Deleted && !options.ReadArchive {
-		fmt.Fprintln(out, "UNREAD   are the archive's older segments, which were only listed. --read-archive checks them.")
+		fmt.Fprintln(out, "UNREAD   are the archive's older segments, of which only the newest 32,768 are sure to have been listed. --read-archive checks them.")
+	} else if options.ReadFrom > 0 {
+		fmt.Fprintf(out, "UNREAD   in this run are the segments before %d.\n", options.ReadFrom)
 	}
 	if salvage.PutBack > 0 {
 		fmt.Fprintf(out, "MENDED   %d segments that the archive lacked, by uploading them again.\n", salvage.PutBack)

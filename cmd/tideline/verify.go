@@ -111,7 +111,7 @@ func runVerify(command *cobra.Command, copies []verify.Copy, wanted verify.Range
 	verdict := verify.Compare(command.Context(), copies, wanted, func(until uint64) {
 		if time.Since(toldAt) > 5*time.Second {
 			toldAt = time.Now()
-			fmt.Fprintf(command.ErrOrStderr(), "compared up to index %d of %d\n", until, wanted.Until)
+			fmt.Fprintf(command.ErrOrStderr(), "compared up to index %d of %d; --from %[1]d would go on from there\n", until, wanted.Until)
 		}
 	})
 	return reportVerdict(command.OutOrStdout(), copies, verdict)

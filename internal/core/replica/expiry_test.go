@@ -51,7 +51,7 @@ func TestTheArchiveKeepsWhatItWasAskedToAndCanBeRestored(t *testing.T) {
 	archive.Lose(store.HashesName(history, hashtree.Above(oldest, 1)))
 	salvage, err := rescue.FromArchive(archive, configFor(1).Cluster)
 	check(t, err)
-	check(t, salvage.ReadArchive(archive))
+	check(t, salvage.ReadArchive(archive, rescue.Reading{}))
 	if salvage.Damage != nil || salvage.State.Deleted < oldest || salvage.State.Archived < 149 {
 		t.Errorf("a restore has the segments from %d to %d: %q", salvage.State.Deleted, salvage.State.Archived, salvage.Damage)
 	}

@@ -48,6 +48,13 @@ type Rescue struct {
 	ReadArchive    bool // Check every archived segment.
 	DespiteDamage  bool
 	TrustUnchecked bool // See rescue.Wreck.
+	// ReadFrom and Progress are for ReadArchive. See rescue.Reading.
+	ReadFrom uint32
+	Progress func(next, end wire.Segment, isSound bool)
+}
+
+func (r Rescue) reading() rescue.Reading {
+	return rescue.Reading{From: wire.Segment(r.ReadFrom), Together: together, Progress: r.Progress}
 }
 
 // SalvageArchive is rescue.FromArchive for the configured cluster.
@@ -61,7 +68,7 @@ func SalvageArchive(settings config.Config, options Rescue) (*rescue.Salvage, er
 	}
 	salvage, err := rescue.FromArchive(shared, settings.Cluster)
 	if err == nil && options.ReadArchive {
-		err = salvage.ReadArchive(shared)
+		err = salvage.ReadArchive(shared, options.reading())
 	}
 	if err != nil {
 		return nil, err
@@ -116,7 +123,7 @@ func SalvageSurvivors(settings config.Config, options Rescue, others []string, s
 	}
 	salvage, err := rescue.FromSurvivors(wreck)
 	if err == nil && options.ReadArchive && shared != nil {
-		err = salvage.ReadArchive(shared)
+		err = salvage.ReadArchive(shared, options.reading())
 	}
 	if err != nil {
 		return nil, err

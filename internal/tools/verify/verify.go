@@ -13,6 +13,9 @@ import (
 // stride is how many entries are hashed at a time. It bounds the work of finding a difference.
 const stride = 1 << 16
 
+// lanes is how many stretches each copy hashes at once. Each takes a core, or a replay from the archive.
+const lanes = 4
+
 // Copy is one replica's copy of the log.
 type Copy struct {
 	Replica int
@@ -60,14 +63,7 @@ type comparison struct {
 func Compare(ctx context.Context, copies []Copy, whole Range, progress func(until uint64)) Verdict {
 	c := &comparison{copies: copies, Verdict: Verdict{Agreed: Range{whole.From, whole.From}}}
 	for c.Agreed.Until < whole.Until && len(c.copies) > 0 && c.Camps == nil {
-		stretch := Range{c.Agreed.Until, min(c.Agreed.Until+stride, whole.Until)}
-		// A copy that has stopped short must still be compared as far as it goes.
-		for _, copy := range c.copies {
-			if copy.Entries > stretch.From {
-				stretch.Until = min(stretch.Until, copy.Entries)
-			}
-		}
-		c.examine(ctx, stretch)
+		c.examineTogether(ctx, whole.Until)
 		progress(c.Agreed.Until)
 	}
 	for failures := len(c.Failures); c.Disputed.Until-c.Disputed.From > 1 && len(c.Failures) == failures; {
@@ -80,6 +76,38 @@ func Compare(ctx context.Context, copies []Copy, whole Range, progress func(unti
 		c.examine(ctx, c.Disputed) // The camps may be those of a wider range, in which more replicas differ.
 	}
 	return c.Verdict
+}
+
+func (c *comparison) stretchFrom(from, until uint64) Range {
+	stretch := Range{from, min(from+stride, until)}
+	// A copy that has stopped short must still be compared as far as it goes.
+	for _, copy := range c.copies {
+		if copy.Entries > stretch.From {
+			stretch.Until = min(stretch.Until, copy.Entries)
+		}
+	}
+	return stretch
+}
+
+// examineTogether tries the next few stretches at once, and takes the verdicts up to the first that is not plain agreement.
+func (c *comparison) examineTogether(ctx context.Context, until uint64) {
+	var stretches []Range
+	for from := c.Agreed.Until; from < until && len(stretches) < lanes; from = stretches[len(stretches)-1].Until {
+		stretches = append(stretches, c.stretchFrom(from, until))
+	}
+	trials := slices.Repeat([]comparison{*c}, len(stretches))
+	var examining sync.WaitGroup
+	for i := range trials {
+		trials[i].Agreed.Until, trials[i].Failures = stretches[i].From, slices.Clip(c.Failures)
+		examining.Go(func() { trials[i].examine(ctx, stretches[i]) })
+	}
+	examining.Wait()
+	copies := len(c.copies)
+	for _, trial := range trials {
+		if *c = trial; c.Camps != nil || len(c.copies) < copies {
+			break
+		}
+	}
 }
 
 // examine hashes the range, which begins where agreement ends, on every copy. It reports whether they agree.

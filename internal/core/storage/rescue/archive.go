@@ -22,7 +22,7 @@ var ErrNothingArchived = errors.New("the archive holds no log of this cluster")
 // shelf is one cluster's log as the archive has it. That may begin with segments filed under the clusters before it.
 type shelf struct {
 	archive store.Archive
-	names   []string
+	listing
 	// lineage is a history that says which cluster each segment is filed under.
 	lineage wire.History
 	// lineageFrom is the state that it was taken from, if any.
@@ -52,7 +52,11 @@ type suspect struct {
 // FromArchive salvages every whole segment that the archive has of a cluster. It starts from the newest state that
 // those bear out, or failing that from the empty log. An archive that does not answer is an error, and never the end.
 func FromArchive(archive store.Archive, cluster wire.ClusterID) (*Salvage, error) {
-	s, err := openShelf(archive, cluster, wire.History{{Cluster: cluster}})
+	return fromArchive(archive, cluster, usualWindow)
+}
+
+func fromArchive(archive store.Archive, cluster wire.ClusterID, window wire.Segment) (*Salvage, error) {
+	s, err := openShelf(archive, cluster, wire.History{{Cluster: cluster}}, window)
 	if err != nil {
 		return nil, err
 	}
@@ -102,12 +106,13 @@ func (s *shelf) salvageAll(cluster wire.ClusterID) (*Salvage, error) {
 }
 
 // openShelf goes by the given lineage if the archive has no state to take one from.
-func openShelf(archive store.Archive, cluster wire.ClusterID, lineage wire.History) (*shelf, error) {
-	names, err := archive.List("")
+func openShelf(archive store.Archive, cluster wire.ClusterID, lineage wire.History, window wire.Segment) (*shelf, error) {
+	listed, err := listArchive(archive, window)
 	if err != nil {
 		return nil, err
 	}
-	s := &shelf{archive: archive, names: withStatesOfCopies(names), lineage: lineage, limit: math.MaxUint32, recordedCopies: map[string]string{}}
+	listed.names = withStatesOfCopies(listed.names)
+	s := &shelf{archive: archive, listing: listed, lineage: lineage, limit: math.MaxUint32, recordedCopies: map[string]string{}}
 	if err := s.learnLineage(cluster); err != nil {
 		return nil, err
 	}
@@ -146,21 +151,6 @@ func (s *shelf) salvage(cluster wire.ClusterID) (*Salvage, error) {
 		return nil, fmt.Errorf("%w, %v; it has objects of %v", ErrNothingArchived, cluster, s.clusters())
 	}
 	return salvage, nil
-}
-
-func (s *shelf) has(name string) bool {
-	_, found := slices.BinarySearch(s.names, name)
-	return found
-}
-
-// under is the names that start with a prefix.
-func (s *shelf) under(prefix string) []string {
-	from, _ := slices.BinarySearch(s.names, prefix)
-	to := from
-	for to < len(s.names) && strings.HasPrefix(s.names[to], prefix) {
-		to++
-	}
-	return s.names[from:to]
 }
 
 func (s *shelf) hasCopy(stateName string) bool { return len(s.under(stateName+"-")) > 0 }

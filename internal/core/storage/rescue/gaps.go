@@ -246,39 +246,6 @@ func (p *spares) frameAt(rest store.Range, salvage *Salvage, survivors []survivo
 	return p.frames[at], nil
 }
 
-// ReadArchive reads every archived segment, and adds what is damaged there to the salvage's damage.
-func (s *Salvage) ReadArchive(archive store.Archive) (err error) {
-	log := s.State
-	reader := store.ArchiveReader{History: log.History, Hashes: log.Hashes}
-	finder := gapFinder{next: log.Deleted.Start()}
-	for rest, failures := (store.Range{From: finder.next, To: log.Archived.Start()}), 0; rest.From < rest.To; {
-		frames, trouble := reader.Medium(archive).Frames(log.History, rest, chunkBytes)
-		for _, frame := range frames {
-			finder.add(frame)
-			rest.From = frame.End()
-			failures = 0
-		}
-		if trouble == nil {
-			continue
-		}
-		if !errors.Is(trouble, store.ErrDamaged) {
-			return trouble
-		}
-		if failures++; failures < tries {
-			continue
-		}
-		failures = 0
-		if rest.From, err = reader.NextFrame(archive, rest.InFirstSegment()); err != nil {
-			return err
-		}
-	}
-	finder.skipTo(log.Archived.Start(), nil)
-	for _, g := range finder.unexpected(log) {
-		s.damaged("%s is damaged or absent in the archive", g.describe(log))
-	}
-	return nil
-}
-
 // putBack uploads the committed segments that the archive should have, and that only the survivors do. If the log records one
 // as archived, the new cluster would drop it. If it does not, the hole hides the later segments. No object is replaced.
 func (s *shelf) putBack(salvage *Salvage, survivors []survivor, trustUnchecked bool) error {
@@ -298,7 +265,7 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor, trustUnchecked b
 	if err != nil {
 		return err
 	}
-	for segment := log.Deleted; segment < end; segment++ {
+	for segment := log.Deleted; segment < end; segment = s.skipUnlisted(log.History, segment+1) {
 		name := store.ArchiveName(log.History, segment)
 		if s.has(name) {
 			continue
@@ -330,7 +297,7 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor, trustUnchecked b
 func (s *shelf) hashesRecordedBeyond(log *state.State) (map[wire.Segment]wire.Hash, error) {
 	recorded := map[wire.Segment]wire.Hash{}
 	var hole, near wire.Segment
-	for segment, end := log.Deleted, s.end(); segment < end; segment++ {
+	for segment, end := log.Deleted, s.end(); segment < end; segment = s.skipUnlisted(s.lineage, segment+1) {
 		if !s.hasSegment(segment) {
 			hole, near = segment, segment+1+2*store.UploadsAhead
 			continue
@@ -365,7 +332,7 @@ func (s *shelf) hasOtherFramesBesideAHole(log *state.State, survivors []survivor
 	isHole := func(segment wire.Segment) bool {
 		return segment >= log.Deleted && segment < log.Archived && !s.has(store.ArchiveName(log.History, segment))
 	}
-	for segment := log.Deleted; segment < log.Archived; segment++ {
+	for segment := log.Deleted; segment < log.Archived; segment = s.skipUnlisted(log.History, segment+1) {
 		if !s.hasSegment(segment) || !isHole(segment-1) && !isHole(segment+1) {
 			continue
 		}
@@ -420,7 +387,7 @@ func (s *shelf) findHoles(salvage *Salvage) error {
 	log := salvage.State
 	isAbsent := func(segment wire.Segment) bool { return !s.has(store.ArchiveName(log.History, segment)) }
 	var neighbours []wire.Segment
-	for segment := log.Deleted; segment < log.Archived; segment++ {
+	for segment := log.Deleted; segment < log.Archived; segment = s.skipUnlisted(log.History, segment+1) {
 		if from := segment; isAbsent(from) {
 			for segment+1 < log.Archived && isAbsent(segment+1) {
 				segment++

@@ -120,7 +120,7 @@ func TestReadingTheArchiveFindsDamageInAnOldSegment(t *testing.T) {
 	s := newSite(t, disk.NewArchive(1), 100)
 	s.archive.FlipBit(s.objectOf(2), wire.BlockBytes+50, 0)
 	salvage := s.fromArchive()
-	must(t, salvage.ReadArchive(s.archive))
+	must(t, salvage.ReadArchive(s.archive, Reading{}))
 	if len(salvage.Damage) != 1 || !strings.Contains(salvage.Damage[0], "damaged or absent in the archive") {
 		t.Errorf("the damage is %q", salvage.Damage)
 	}

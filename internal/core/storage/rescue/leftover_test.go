@@ -74,7 +74,7 @@ func TestAFrameThatWasGivenUpIsNoDamage(t *testing.T) {
 		s.die()
 		salvage := s.fromSurvivor(1)
 		if archive != nil {
-			must(t, salvage.ReadArchive(archive))
+			must(t, salvage.ReadArchive(archive, Reading{}))
 		}
 		if len(salvage.Damage) > 0 || len(salvage.State.GivenUp) == 0 {
 			t.Errorf("after %d appends: %v was given up, and the damage is %q", appended, salvage.State.GivenUp, salvage.Damage)

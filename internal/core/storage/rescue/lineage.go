@@ -27,7 +27,7 @@ func (s *shelf) traceLineage(cluster wire.ClusterID) error {
 		if forebear == 0 {
 			return err
 		}
-		theirs := shelf{archive: s.archive, names: s.names, lineage: wire.History{{Cluster: forebear}}}
+		theirs := shelf{archive: s.archive, listing: s.listing, lineage: wire.History{{Cluster: forebear}}}
 		if err := theirs.learnLineage(forebear); err != nil {
 			return err
 		}

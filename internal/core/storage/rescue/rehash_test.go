@@ -153,7 +153,7 @@ func TestAPageIsRebuiltBesideASegmentThatWasPartlyGivenUp(t *testing.T) {
 
 	s.removeObjects(isHashes)
 	salvage := s.fromArchive()
-	must(t, salvage.ReadArchive(s.archive))
+	must(t, salvage.ReadArchive(s.archive, Reading{}))
 	if len(salvage.Damage) > 0 {
 		t.Errorf("only the frame that was given up is missing, and the damage is %q", salvage.Damage)
 	}

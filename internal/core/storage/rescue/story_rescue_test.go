@@ -179,7 +179,7 @@ func (w *world) salvage(r *attempt) {
 		w.end("nothing is left")
 	}
 	if err == nil && r.archive != nil {
-		err = r.report.ReadArchive(r.archive)
+		err = r.report.ReadArchive(r.archive, Reading{})
 	}
 	if errors.Is(err, ErrForked) && (w.seed%3 != plain || w.hasOverruled(r)) {
 		w.end("refused as a fork")

@@ -21,7 +21,7 @@ func (s *shelf) findSuccessors(salvage *Salvage) {
 		if slices.Contains(s.lineage.Forebears(salvage.Cluster), other) {
 			continue
 		}
-		theirs := shelf{archive: s.archive, names: s.names}
+		theirs := shelf{archive: s.archive, listing: s.listing}
 		var unknown *wire.VersionError // An unrelated cluster may run a later release.
 		err := theirs.learnLineage(other)
 		if err == nil {

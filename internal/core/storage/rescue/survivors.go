@@ -24,6 +24,8 @@ type Wreck struct {
 	RefillArchive bool
 	// TrustUnchecked allows a segment to be put back, or two sources to be joined, though nothing shows that they are the same log.
 	TrustUnchecked bool
+
+	window wire.Segment // Less than usualWindow only in tests.
 }
 
 type survivor struct {
@@ -227,7 +229,7 @@ func (w Wreck) fromArchive(known *state.State) (*shelf, *Salvage, error) {
 		return nil, nil, nil
 	}
 	lineage := append(slices.Clone(known.History), wire.Reign{Cluster: w.Cluster, Start: known.Mark.End})
-	s, err := openShelf(w.Archive, w.Cluster, lineage)
+	s, err := openShelf(w.Archive, w.Cluster, lineage, cmp.Or(w.window, usualWindow))
 	if err != nil {
 		return nil, nil, err
 	}
