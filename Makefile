@@ -143,6 +143,12 @@ clients: client-tools
 	go test -tags clients -count 1 -run '^TestClientsOfOtherLanguages' ./test/security
 	go test -tags clients -count 1 -run '^TestReadme' ./test
 
+# The archive against a real S3 server, which is killed under load. It needs micromamba, and is no part of `make test`.
+.PHONY: s3
+s3:
+	test/seaweed/install
+	go test -tags clients -count 1 -run '^TestSeaweed' ./test
+
 # Runs each fuzz test for FUZZTIME. The script says how to share them out among machines that have no Go.
 FUZZTIME ?= 10s
 fuzz: fuzzers cost

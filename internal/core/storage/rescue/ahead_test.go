@@ -62,7 +62,7 @@ func (s *site) archiveUpTo(end wire.Segment) (entries wire.Index) {
 	for _, name := range s.archive.Names() {
 		if _, file, _ := strings.Cut(name, "/"); strings.HasSuffix(file, ".segment") {
 			segment, _ := store.ParseSegmentName(file)
-			shelf, err := openShelf(s.archive, s.id, wire.History{{Cluster: s.id}})
+			shelf, err := openShelf(s.archive, s.id, wire.History{{Cluster: s.id}}, usualWindow)
 			must(s.T, err)
 			if frames, err := shelf.readSegment(segment, nil, func(wire.Frame) bool { return true }); err == nil {
 				entries = max(entries, frames[len(frames)-1].EndIndex())

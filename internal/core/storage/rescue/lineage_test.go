@@ -36,7 +36,7 @@ func TestARestoreFindsTheForebearsWithoutAState(t *testing.T) {
 		s.removeObjects(isState)
 	}
 
-	own, _ := (&shelf{names: s.archive.Names()}).firstSegmentOf(s.id)
+	own, _ := (&shelf{listing: listing{names: s.archive.Names()}}).firstSegmentOf(s.id)
 	s.archive.Lose(s.objectOf(own))
 	if _, err := FromArchive(s.archive, s.id); err == nil || !strings.Contains(err.Error(), "The ID is right") {
 		t.Errorf("with its first segment lost too, the error is %v", err)
