@@ -105,6 +105,11 @@ func (c *Caller) watchLag() {
 	if w.suspect == nil || !c.due(w.roundAt) {
 		return
 	}
+	if w.rival.link == 0 && c.now < w.routineAt && !w.isUnusual(w.suspect.lag) {
+		w.suspect, w.rival = nil, nil // It was a hiccup. Every reader felt that, and their handshakes would cause the next.
+		return
+	}
+	w.routineAt = 0
 	answered := true
 	for _, p := range []*peer{w.suspect, w.rival} {
 		if p.lagAt < w.roundAt {
@@ -132,9 +137,9 @@ func (c *Caller) suspectSource() {
 		w.losses = 0
 		return
 	}
-	w.routineAt = 0
 	w.rival = c.spareSource(w.losses)
 	if w.rival == nil {
+		w.routineAt = 0
 		c.rivalLost()
 		return
 	}

@@ -95,6 +95,24 @@ func TestNoReaderMovesWhenEveryNodeIsSlow(t *testing.T) {
 	}
 }
 
+func TestAHiccupThatHasPassedCostsNoConnection(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newQuietReader(seed)
+		r.wait(2 * linger)
+		dials, source := r.dials, r.caller.source.peer
+		usual := source.lag
+		for _, excess := range []time.Duration{40 * time.Millisecond, 0} {
+			clock := (r.now - usual - excess).Milliseconds()
+			r.caller.Received(r.now, source.link, &wire.Entries{ID: r.caller.queries[0].query.id, Until: wire.Forever, Clock: clock})
+			r.settle()
+			r.wait(20 * time.Millisecond)
+		}
+		if r.wait(time.Second); r.dials > dials {
+			t.Fatalf("seed %d: it dialled %d times", seed, r.dials-dials)
+		}
+	}
+}
+
 // Every node of a busy cluster is late, by an amount that keeps changing. To compare them would only add connections.
 func TestAReaderStopsComparingNodesUnderSteadyLoad(t *testing.T) {
 	dials := 0
