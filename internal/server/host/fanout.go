@@ -6,6 +6,7 @@ import (
 
 	"tideline/internal/core/feed/fanout"
 	"tideline/internal/core/replica"
+	"tideline/internal/net/poll"
 	"tideline/internal/net/queue"
 	"tideline/internal/net/stage"
 )
@@ -13,6 +14,10 @@ import (
 // heldOrderBytes is how far the replica may run ahead of the fan-out stage. That takes its orders before it serves anyone,
 // and at less cost than the replica gave them, so only a stage that gets no processor falls so far behind.
 const heldOrderBytes = 64 << 20
+
+// fanoutPeriod is how long a busy stage lets frames gather. Each round wakes it and then every poller, and the replica's turn
+// would pay for the first.
+const fanoutPeriod = time.Millisecond
 
 var fanoutStage = stage.Named("fanout")
 
@@ -47,9 +52,10 @@ func (f *fanoutLoop) run(ctx context.Context) {
 	defer f.waiting.Shut()
 	began, alarm := time.Now(), time.NewTimer(fanout.Never)
 	defer alarm.Stop()
+	pacer := poll.Pacer{Period: fanoutPeriod}
 	var given []fencedOrders
 	var replies []replica.ToClient
-	for ctx.Err() == nil {
+	for served := 0; ctx.Err() == nil; {
 		roundAt := stage.Now()
 		given = f.waiting.Take(given)
 		for _, orders := range given {
@@ -68,6 +74,10 @@ func (f *fanoutLoop) run(ctx context.Context) {
 			f.reports.Insist(replica.FromFanout{Report: effects.Report})
 		}
 		fanoutStage.Since(roundAt)
+		if served += len(replies); effects.WakeAt > time.Since(began) {
+			pacer.Rest(served)
+			served = 0
+		}
 		if wait := effects.WakeAt - time.Since(began); wait > 0 {
 			alarm.Reset(wait)
 			select {
