@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/core/feed/fanout"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -22,6 +23,7 @@ type rig struct {
 	step    time.Duration // Between turns.
 	inbox   []replica.Event
 	clients []*client
+	orders  []*fanout.Orders // For a fan-out stage that the test runs.
 	// While holdsReads is set, the feed's jobs are put in heldReads, for the test to run.
 	holdsReads bool
 	heldReads  []*store.Job
@@ -73,6 +75,9 @@ func (r *rig) turn() {
 	effects := r.replica.Flush(now)
 	if effects.Halt != nil {
 		r.Fatal(effects.Halt)
+	}
+	if effects.ToFanout != nil {
+		r.orders = append(r.orders, effects.ToFanout)
 	}
 	for _, job := range effects.Jobs {
 		if r.holdsReads && job.Kind == store.JobRead {
