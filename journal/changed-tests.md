@@ -1136,3 +1136,12 @@ They are no longer refused, so the tests of that refusal changed.
 
 Four checks now allow for segments that the log has deleted, and change nothing in a plan without `archive-bytes`: a replica may drop them (`checkRetained`), no disk need be kept for them
 (`checkDisposal`), a damaged object need not be mended (`damageArchive`), and a rehearsed rescue is read from its oldest entry, which may be no later than the settings allow (`checkSuccessor`).
+
+## The model runs the default configuration
+
+It had left `strict_recovery` at its zero value, and so made three syncs for a commit where a default replica makes one.
+
+| change | why |
+| --- | --- |
+| The ranges in `TestALoneClient...`, `TestSlowMachinesAreSlow` (before its fault) and `TestHarrowgateOnOneRack` | Both ends fell, by the two syncs or more. |
+| `TestWritersUseProxiesOnly...` counts the writes that followers take, and not the bytes that they send | With more frames, their acknowledgements alone passed 0.5 MB/s. That allowed about 3% of the writes, and the limit is now 1%. They must also take 40% of the heavy load. |

@@ -44,7 +44,8 @@ func (r *run) startCluster() {
 
 // addNode configures a node as `tideline serve` would on a machine of its own.
 func (r *run) addNode(id wire.NodeID, machine *hardware.Machine) {
-	settings := config.Config{Cluster: clusterID, Member: memberOf(id)}
+	settings := config.Default()
+	settings.Cluster, settings.Member = clusterID, memberOf(id)
 	for voter := range wire.NodeID(voters) {
 		settings.Members = append(settings.Members, memberOf(voter+1))
 	}

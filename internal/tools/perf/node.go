@@ -42,6 +42,7 @@ type node struct {
 // nodeCounts only ever grow.
 type nodeCounts struct {
 	turns, syncs, dropped int64
+	writes                int64 // Tries, from clients.
 	diskBytes             int64
 	peerBytesOut          int64
 }

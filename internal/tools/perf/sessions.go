@@ -157,6 +157,7 @@ func (s *session) Receive(message wire.Message, bytes int) {
 	if write, ok := message.(wire.Write); ok {
 		s.writes[write.Routing().ID] += bytes
 		s.charge(bytes)
+		s.process.counts.writes++
 	}
 	s.process.clients.Push(queuedEvent{replica.FromClient{Connection: s.connection, Message: message}, bytes})
 	s.process.wake()

@@ -9,7 +9,7 @@ import (
 	"tideline/internal/tools/bench/report"
 )
 
-// These hold the design to its targets. A change that breaks one has made Tideline slower, on any computer.
+// These hold the design's use of links and disks to its targets. They say nothing of processors, whose costs are constants here.
 // They run on one thread, so the race detector would only make them ten times slower.
 
 func TestHarrowgateOnOneRack(t *testing.T) {
@@ -19,8 +19,8 @@ func TestHarrowgateOnOneRack(t *testing.T) {
 	w.SetSeconds(0.5)
 	result := passes(t, options(t, w, 0, "rack"))
 	within(t, "the rate", result.EntriesPerSecond, 148e3, 152e3)
-	within(t, "the append p99", result.AppendP99, 6, 17)
-	within(t, "the delivery p99", result.DeliveryP99, 6, 34)
+	within(t, "the append p99", result.AppendP99, 2, 6)
+	within(t, "the delivery p99", result.DeliveryP99, 2, 16)
 }
 
 // smallHarrowgate has a fifteenth of the rate at which slow machines are judged, so 20 Mbit/s stand for 300.
@@ -67,19 +67,20 @@ func TestALeaderThatLosesPacketsIsReplacedWithinTwoSeconds(t *testing.T) {
 // The leader's link can carry 8,000 of these appends a second to four followers, if it must send their bytes itself.
 func TestWritersUseProxiesOnlyWhenTheLeaderCannotCarryThem(t *testing.T) {
 	t.Parallel()
-	run := func(rate int) (result *report.Report, toPeersFromFollowers float64) {
+	run := func(rate int) (result *report.Report, tookAtFollowers float64) {
 		text := fmt.Sprintf("seconds = 2\nwarmup_seconds = 3\nproducers = [{ count = 300, rate = %d }]", rate)
 		result = passes(t, options(t, parse(t, text), 0, "rack", "network.link_mb_s=37"))
-		var total, most float64
-		for _, usage := range result.Simulated.Nodes {
-			total += usage.ToPeersMBPerS
-			most = max(most, usage.ToPeersMBPerS)
+		for _, replica := range result.Replicas {
+			if replica.Led < 0.5 {
+				tookAtFollowers += replica.Took
+			}
 		}
-		return result, total - most
+		return result, tookAtFollowers
 	}
-	_, fromFollowers := run(4000)
-	within(t, "the MB/s that followers send under a light load", fromFollowers, 0, 0.5)
-	heavy, _ := run(15000)
+	_, atFollowers := run(4000)
+	within(t, "the share of a light load that followers take", atFollowers, 0, 0.01)
+	heavy, atFollowers := run(15000)
+	within(t, "their share of a heavy one", atFollowers, 0.4, 1)
 	within(t, "the append p99 under a heavy one", heavy.AppendP99, 2, 30)
 }
 

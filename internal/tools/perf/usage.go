@@ -46,8 +46,14 @@ func (r *run) startWatching() {
 		r.survey()
 	})
 	r.clock.At(r.measured.Until, func() {
-		for i, after := range r.readMeters() {
+		meters := r.readMeters()
+		var writes int64
+		for i, after := range meters {
 			r.watch.usage = append(r.watch.usage, after.since(before[i], r.measured.Until-r.measured.From))
+			writes += after.writes - before[i].writes
+		}
+		for i := range r.watch.replicas {
+			r.watch.replicas[i].Took = float64(meters[i].writes-before[i].writes) / float64(max(writes, 1))
 		}
 	})
 }
