@@ -86,4 +86,5 @@ A test shows that, but `--tls` was not timed again. A lag that lasts still costs
 - **That the rest was the whole of the 10 ms.** It was at lower loads. At the full load, cutting it by 14 ms moved the median's gap by 5.
 - **That a `Cancel` reaches the feed in its own round.** It waits while a wide append is half applied, and the stage went on sending. Two of the first 300 seeds showed it. A deferred event now recalls its connection's reads.
 - **That only a `Trim` trims.** Deleting a topic does too. That was found by reading, and a planted bug that ignores trims survived 600 seeds: a trim must fall inside a read's rest. A unit test covers both instead.
+- **That a reverted replica halts at once.** It first saves its verdict, and its replies are dropped meanwhile. Its orders were not, so the stage could have gone on from a message that was never sent. Found by reading.
 - **That a batch sent twice would show.** Clients drop it, so that planted bug survived too. The simulator now checks each of the stage's batches against its message's range.

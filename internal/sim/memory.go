@@ -132,7 +132,7 @@ func (n *node) checkSignHeeded(before *wire.Status, effects *replica.Effects) {
 		if n.past.wasSignalled = false; n.Status.Standing != wire.Lost && !n.HasRebooted() {
 			failure.Raise(failure.RevertNoticed, "replica %v starts %v after its hypervisor's sign", n.Place, n.Status.Standing)
 		}
-	case len(effects.ToPeers)+len(effects.ToClients) > 0 || n.Status.Standing != wire.Lost:
+	case len(effects.ToPeers)+len(effects.ToClients) > 0 || effects.ToFanout != nil || n.Status.Standing != wire.Lost:
 		failure.Raise(failure.RevertNoticed, "replica %v goes on after its hypervisor's sign", n.Place)
 	}
 }

@@ -229,7 +229,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.effects.WakeAt = r.origin + r.wakeAt()
 	}
 	if r.isReverted {
-		r.effects.ToPeers, r.effects.ToClients = nil, nil
+		r.effects.ToPeers, r.effects.ToClients, r.effects.ToFanout = nil, nil, nil
 	}
 	r.effects.Relays = r.node.RelaysToSave()
 	r.effects.Withheld, r.effects.Released = r.vetting.withheld, r.vetting.released
