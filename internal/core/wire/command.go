@@ -139,8 +139,7 @@ func EstimateSize(command Command) int {
 	case *ChangeTxn:
 		return command.size()
 	}
-	const tagBytes = 1
-	return tagBytes + len(Marshal(nil, command))
+	return uintBytes(uint64(command.commandTag())) + len(Marshal(nil, command))
 }
 
 // Append saves some batches together.

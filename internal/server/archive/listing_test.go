@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,4 +65,28 @@ func TestABucketsListingThatAdvancesIsNeverGivenUp(t *testing.T) {
 			t.Errorf("1,500 pages gave %d names: %v", len(names), err)
 		}
 	})
+}
+
+func TestAPageOfNamesThatAreOutOfOrderIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, err := minio.NewCore("bucket.invalid", &minio.Options{Region: "here", Transport: &slowPages{left: 9}})
+		must(t, err)
+		if names, err := (&bucket{client: *client, name: "logs", patience: defaultPatience}).ListAfter("", "", 3); err == nil {
+			t.Errorf("%q pass for the first three", names)
+		}
+	})
+}
+
+func TestADirectoryIsListedAPageAtATime(t *testing.T) {
+	archive, names := directory{root: t.TempDir()}, []string(nil)
+	for i := range 50 {
+		names = append(names, fmt.Sprintf("folder/%02d", i))
+		must(t, archive.Put(names[i], []byte("x")))
+	}
+	must(t, errors.Join(archive.Remove(names[49]), archive.Remove(names[49])))
+	for after, want := range map[string][]string{"": names[:4], names[20]: names[21:25], names[46]: names[47:49], names[48]: nil} {
+		if got, err := archive.ListAfter("folder/", after, 4); err != nil || !slices.Equal(got, want) {
+			t.Errorf("after %q come %q: %v", after, got, err)
+		}
+	}
 }

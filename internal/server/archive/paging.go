@@ -29,16 +29,19 @@ func (b *bucket) ListAfter(prefix, after string, most int) ([]string, error) {
 			return nil, b.explain(prefix, cmp.Or(context.Cause(ctx), object.Err))
 		}
 		progress.note()
-		name := strings.TrimPrefix(object.Key, b.prefix)
-		if name <= after {
-			return nil, b.explain(prefix, errors.New("the store must list names in order, and honour start-after"))
-		}
-		if names, after = append(names, name), name; len(names) == most {
-			return names, nil
+		if names = append(names, strings.TrimPrefix(object.Key, b.prefix)); len(names) == most {
+			break
 		}
 	}
 	// The listing ends without an error when its time is up, and part of one must not pass for the whole.
-	return names, b.explain(prefix, context.Cause(ctx))
+	if err := context.Cause(ctx); err != nil {
+		return nil, b.explain(prefix, err)
+	}
+	isCutWrongly := len(names) == most && !slices.IsSorted(names)
+	if slices.Sort(names); isCutWrongly || len(names) > 0 && names[0] <= after {
+		return nil, b.explain(prefix, errors.New("for so many objects the store must list names in order, and honour start-after"))
+	}
+	return names, nil
 }
 
 func (b *bucket) Remove(name string) error {
