@@ -12,6 +12,8 @@
 //
 // A Kafka topic of several partitions is several streams. Name it by [Record.Topic] and [Query.Topics].
 //
+// [Client.Process] reads entries, appends what a handler makes of them and keeps its place, exactly once, alone or in a group.
+//
 // # Three outcomes
 //
 // An append ends in one of three ways:
