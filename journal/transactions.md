@@ -47,3 +47,11 @@ ends only that number. A connection that does not know it is told to ask again, 
   Metadata now lists a lost replica to that library for 20 s.
 - An oversized transaction first got `MESSAGE_TOO_LARGE`. Java answers that by splitting the batch and trying again, so it is `INVALID_RECORD`.
 - A group whose only offsets were staged would have been loaded by a new coordinator as empty, and deleted ten minutes after the commit. Staging now makes the group, and listings show what is pending.
+
+## What has judged it
+
+- The simulator (`tideline sim --kafka`) runs a model of Streams, with both protocols, zombies, stalls and late copies of requests. It caught each of eight planted bugs within 70 seeds.
+- `make clients` runs franz-go's `TestTxnEtl`, the Java and Python examples while a worker and the leader are killed, and a short trial of kafkajs. sarama's and a bank's are in `test/kafka`.
+- Kafka 4.4's `StreamsSmokeTest` passed once, by hand, with `exactly_once_v2`: 5,000 records and two instances, with two leaders and one instance killed.
+  Its driver is in the `test-fixtures` jar of `kafka-streams`, and needs that of `kafka-clients`. It is not in the CI.
+- Flink, Connect and Java 3 have not been run. A test commits from another connection after every replica has restarted, as Flink would.
