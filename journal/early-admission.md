@@ -25,3 +25,12 @@ and with any rot there that the scrubber has not reached. The runbook's rule is 
 
 **The simulator** draws the rate, checks each admission against the disk's bytes, and takes a disk for rebuilt as soon as it is admitted, so that plans wipe others while it still has a gap.
 Its first alarm, in seed 11, was the check's own: the frame had been damaged unnoticed after it was filled in.
+
+**Measured,** once, on five real processes with a directory for an archive, data in memory, four busy cores and 300 appends a second. The build had segments of 64 KiB and frames of 16, so that the count is 2 TB's and the bytes are not.
+
+| segments | a restart is ready, with memory | an emptied replica votes, with memory | it is whole | `restore` |
+| --- | --- | --- | --- | --- |
+| 3,000 | 0.20 s, 210 MiB | 0.07 s, 43 MiB | 2 s | 0.1 s, 31 MiB |
+| 30,000 | 0.12 s, 63 MiB | 0.08 s, 47 MiB | 17 s | 1.4 s, 57 MiB |
+
+A restart follows the log since the last checkpoint, which was longer in the first row. At full size and load the vote should wait for the archive's lag, of some ten segments: a few seconds, by arithmetic.

@@ -36,3 +36,6 @@ The planted `overtakes-unnoted` survived 600 seeds of rehearsed restores, since 
 The S3 client did lose its copy of each segment, which had doubled the memory.
 
 **Measured,** with a loopback mock ten times slower in latency and rate, on four busy cores. At a tenth of Harrowgate's load, 25 of 29 segments were archived at the end, against 10 in the review.
+
+At the true speeds on a quiet 32-core machine, a backlog of 120 segments drained at 492 MB/s, in one run. That is 2.8 times the live rate and short of 3, though its 16 s include about 2 in which the first uploads have yet to finish.
+With four lanes and the slow mock it was 476, over 80 segments. The 45 failures in each of those runs are from the time for which the mock was frozen to build the backlog.

@@ -24,14 +24,9 @@ var fullSpeed = stride{leastBytes: largeBytes}
 // leastWriteBytes is half of turnBytes, because a write to new blocks is the slowest kind of step.
 const leastWriteBytes = turnBytes / 2
 
-// reads keeps up a rate only for uploads. Readers and laggards can ask for any amount, and would make every step large.
-func (l Lane) reads() stride {
-	steps := stride{leastBytes: turnBytes, lane: l}
-	if l.priority == Archiving {
-		steps.bytesPerSec = 500e6
-	}
-	return steps
-}
+// reads never grow. Several run at once, so one that had waited at the turnstile would come back with megabytes, and the
+// log's p99 would rise from 6 ms to 35. See journal/the-archive-in-the-tail.md.
+func (l Lane) reads() stride { return stride{leastBytes: turnBytes, lane: l} }
 
 // uploads keeps up a rate at which three together are well ahead of Harrowgate's load.
 func (l Lane) uploads() stride {
