@@ -1130,6 +1130,7 @@ They are no longer refused, so the tests of that refusal changed.
 | `TestTransactionsAreRefusedAtOnce` | It is `TestWhatIsLeftOutIsNotAdvertised`, with ShareFetch in place of EndTxn. |
 | `TestBadRequestsHarmNoOtherClient` | Its request that is not served is WriteTxnMarkers, and not EndTxn. |
 | P131's probe | A transactional producer with no timeout must get `INVALID_TRANSACTION_TIMEOUT`. |
+| `lossy.values` (apart from transactions) | It read partitions 0 to 63 by number, which is refused where the topic has fewer. It reads the whole topic. |
 | franz-go's own suite | It now runs `TestTxnEtl` too. |
 | The planted `retry-after-later-writes` now lets later flushes count past a refused one | Frames no longer have an order of writing. Its first port, a refused manifest that goes behind later ones, survived 300 seeds. `TestAManifestThatFindsNoRoomStaysAheadOfLaterOnes` covers that. |
 ## The simulator beside the archive's retention

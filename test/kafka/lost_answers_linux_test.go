@@ -22,6 +22,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/assay/record"
+	"tideline/client"
 	"tideline/internal/check/knownbug"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
@@ -317,10 +318,8 @@ func (c *lossy) values() (values []string) {
 	if c.beforeLoss.Load() != nil {
 		c.t.Fatal("no answer was lost")
 	}
-	for partition := range manyPartitions {
-		for _, entry := range c.partition("t", partition) {
-			values = append(values, string(entry.Value))
-		}
+	for _, entry := range c.entriesOf(client.Query{Topics: []string{"t"}}) {
+		values = append(values, string(entry.Value))
 	}
 	slices.Sort(values)
 	return values
