@@ -8,7 +8,7 @@ anew for each try still got no help.
 
 **Now** the queue takes everything, and two measurements act on it (`holdBackHeaviest`):
 
-- When its oldest write has waited 20 ms, connections with a backlog are moved behind those without. That was 100 ms, looked at twice in a heartbeat.
+- When its oldest write has waited 50 ms, light connections go ahead of backlogs: see the last section.
 - When it is over its limit, it refuses the newest writes of the heaviest connection of the heaviest user, as fq_codel drops from its fattest flow.
 
 That deletes the three patches, and their table of 4,096 refused connections. Two more changes keep the backlog in that queue, and the clients on their node:
@@ -25,3 +25,21 @@ worst 3,944 and 4,976. So the row in the known issues stays.
 memory, at 64 MiB for a user. But the simulator does not run sessions, a held connection's pings wait behind its appends, and proxies' writes would still need the fair queue.
 
 **What is left.** A light writer still waits behind the window, which allows 75 ms when disks or links are the limit ([why](windows.md)). With more single-write connections than places, the newest are refused, as before.
+
+## Fairness caused the collapse
+
+With bundles in place, harrowgate.toml still collapsed in about half of its runs. The front line held 4 MiB, or 20 ms of that load. Beyond that each connection got a line of its own, so bundles were dealt out
+write by write, and each append paid for an `Order`, an answer and six cache misses by itself. The turn then could not keep up, the lines never emptied, and one short stall lasted for good.
+At `3a328f8c` we had even brought the thinning forward from 100 to 20 ms, on the wrong guess that it was free.
+
+Single runs of 3 to 6 s on a 32-core EPYC VM. Waits are the append p50 / p99 in ms.
+
+| | harrowgate.toml | the turn | positions.toml at 600,000 a second | the turn |
+| --- | --- | --- | --- | --- |
+| lines after 4 MiB or 20 ms | 85 / 5,976 | 93%, 6.5 µs | 44 / 3,043, and saves 516,000 | 99%, 1.9 µs |
+| never lines (no fairness) | 13 / 43 | 65%, 4.3 µs | 6.9 / 16 | 87%, 1.45 µs |
+| every turn on one locked thread, with lines | 20 / 633, with a stall of the disk | 52%, 3.7 µs | | |
+| that, and never lines | | | 8.5 / 26 | 83%, 1.4 µs |
+
+So a leader now leaves the backlog in its bundles, and picks out the connections that have one write waiting, or an eighth of the mean (`promoteLight`). The deeper the backlog, the fewer those are, so the
+cost cannot feed itself. Lines are left for large writes, for proxies, and for a queue that has stood for a second. The price is that heavy connections of one user share by their windows and not equally, until then.

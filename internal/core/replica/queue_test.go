@@ -144,6 +144,8 @@ func TestBundlesOfManyConnectionsKeepEachOnesOrder(t *testing.T) {
 	for step := range 50_000 {
 		if random.IntN(50) == 0 {
 			q.thin(never)
+		} else if random.IntN(10) == 0 {
+			q.promote(never)
 		}
 		if filling := step/500%2 == 0; q.empty() || random.IntN(3) > 0 == filling {
 			connections := make([]Connection, 1+random.IntN(6))
@@ -172,5 +174,22 @@ func TestBundlesOfManyConnectionsKeepEachOnesOrder(t *testing.T) {
 	}
 	if q.bytes != 0 || q.frontBytes != 0 || len(q.users) != 0 {
 		t.Errorf("%d bytes are left, %d of them in front", q.bytes, q.frontBytes)
+	}
+}
+
+func TestALightWriterIsPickedOutOfABacklogThatStaysInBundles(t *testing.T) {
+	t.Parallel()
+	const bundles, light = 100, 9
+	q := newQueue(1000)
+	for range bundles {
+		q.push(bundled("", 0, 1000, 1, 2, 3, 4))
+	}
+	q.push(bundled("", 1, 1000, 1, light, 2))
+	q.promote(0)
+	if first := originOf(q.popNext()); first.connection != light {
+		t.Errorf("connection %d goes first", first.connection)
+	}
+	if stretches := len(q.next(wideOpen).waiting()); stretches != bundles+2 {
+		t.Errorf("%d bundles have become %d stretches", bundles+1, stretches)
 	}
 }

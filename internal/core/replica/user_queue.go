@@ -37,8 +37,8 @@ type line struct {
 }
 
 const (
-	// frontTurns is the most that the front line holds, in turns. It must hold all that arrives during one slow Flush.
-	frontTurns = 1024
+	// frontTurns is the most that the front line holds, in turns. It must hold all that a leader's sessions let in.
+	frontTurns = 32 << 10
 	// stretchTurns is the most that the front line is served at a stretch while other lines wait. It earns that back as
 	// they are served, so it cannot starve them.
 	stretchTurns = 64

@@ -140,16 +140,29 @@ func (r *Replica) advanceWrites() {
 	r.holdBackHeaviest()
 }
 
-// longestFrontWait is how long small writes are served in the order that they came, before connections take turns instead.
-const longestFrontWait = 20 * time.Millisecond
+const (
+	// longestFrontWait is how long small writes are served in the order that they came.
+	longestFrontWait = 50 * time.Millisecond
+	// longestWholeWait is how long a leader keeps its bundles whole. It is longer than any backlog that a full turn leaves.
+	longestWholeWait = time.Second
+)
 
-// holdBackHeaviest is all that a node does about overload. Once its queue has stood for a while, connections with a backlog take
-// turns behind those without. Once it is full, the largest backlogs are refused.
+// holdBackHeaviest is all that a node does about overload. Once its queue has stood for a while, light connections go ahead of
+// backlogs. Once it is full, the largest backlogs are refused.
+//
+// For connections to take turns, bundles must be taken apart. That costs a leader half as much again for each append, so a short
+// backlog would never drain. It therefore only picks out the light writes at first (journal/heaviest-first.md).
 func (r *Replica) holdBackHeaviest() {
 	w := &r.writes
 	if !w.queue.empty() && r.now >= w.thinAt {
-		w.thinAt = r.now + longestFrontWait/2
-		w.queue.thin(r.now - longestFrontWait)
+		const restPerWrite = time.Microsecond // A look at the queue then takes a twentieth of the turn.
+		w.thinAt = r.now + max(longestFrontWait/4, time.Duration(w.queue.count)*restPerWrite)
+		if w.planner != nil && r.now-w.decidedAt < longestWholeWait {
+			w.queue.thin(r.now - longestWholeWait)
+			w.queue.promote(r.now - longestFrontWait)
+		} else {
+			w.queue.thin(r.now - longestFrontWait)
+		}
 	}
 	w.queue.shed(r.config.Limits.QueueBytes, func(excess stretch) {
 		r.answer(excess, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
