@@ -32,5 +32,8 @@ In the first of those builds, a stream of 1/4,096 gave 408 a second, or 11 times
 **Wrong guesses.** I took a look in the index for two round trips. The index is a binary tree, so it is two for each level: 0.8 s for 1,000 batches, and 1.3 s for 8,000. Only long looks keep up.
 Those then made the whole log five times slower. The prefetch judged how far to go by the size of the first frame, fell short, and the walk went on one block at a time.
 
+**Planted bugs.** A skipped entry and ignored credit were each caught in five seeds. One that sent a message before its job was back was not caught in four minutes, and was taken out. I infer that the client
+finds it out of order and reads elsewhere, which no check minds.
+
 **Left.** Streams denser than about 1/128 are read as the whole log is, so they replay at five times their rate and not ten. A rare stream still fetches a whole block list for each entry.
 More than eight replays on one node take turns, or share the convoy, which reads only 16 MiB at a time.
