@@ -1146,3 +1146,8 @@ It had left `strict_recovery` at its zero value, and so made three syncs for a c
 | --- | --- |
 | The ranges in `TestALoneClient...`, `TestSlowMachinesAreSlow` (before its fault) and `TestHarrowgateOnOneRack` | Both ends fell, by the two syncs or more. |
 | `TestWritersUseProxiesOnly...` counts the writes that followers take, and not the bytes that they send | With more frames, their acknowledgements alone passed 0.5 MB/s. That allowed about 3% of the writes, and the limit is now 1%. They must also take 40% of the heavy load. |
+
+## Beyond the cache
+
+`TestSurvivorFarBehind` failed once, waiting for a snapshot that was never needed. Its straggler missed 72 MiB, which is now written in under a second, and the cache keeps up to
+192 MiB of frames that young. `beyondTheCache` is now 200 MiB, so the straggler is further behind than before, under the same limit of 5 s.

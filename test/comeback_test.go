@@ -11,6 +11,7 @@ import (
 	"tideline/client"
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/upkeep"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
@@ -266,7 +267,7 @@ func beyondTheCache(t *testing.T) int {
 	if testing.Short() {
 		t.Skip("this much log takes minutes under the race detector; the run without -short has this test")
 	}
-	return replica.DefaultLimits().CacheBytes>>20 + 8
+	return upkeep.CacheStretch*replica.DefaultLimits().CacheBytes>>20 + 8
 }
 
 // The straggler is needed at once, and must then lead with what the snapshot told it of the client IDs.
