@@ -54,4 +54,7 @@ The rest is the cold memory of 5,000 clients, as [before](cheap-clients.md). So 
 | rounds of 0.2 ms and not 0.4, for clients that append seldom | by arithmetic 0.2 ms of each wait; not measured apart. 0.1 ms was used at first, and given up unmeasured when the threads were doubled. |
 | a thread for 10,000 appends a second and not 20,000, and for 350 readers and not 600 | see below |
 
+One "saving" was a bug. I stopped publishing a live reader's count of entries, which only replays seemed to use. Linearizable reads through Kafka's protocol wait on it, so they never ended,
+and piled up as polling goroutines. The tests passed, since an infinite wait is a figure and not a failure. One now checks it.
+
 The clue for the last was the *median* lateness, which was 2.1 to 2.5 ms with rounds that should take a tenth of that. A stall makes a tail, and only a saturated thread moves the median. The report now says how busy the busiest one was.

@@ -39,7 +39,7 @@ type consumer struct {
 	read     *audit.Read
 	skipped  uint64        // How many entries of its streams came before its start.
 	position atomic.Uint64 // Of read.
-	taken    atomic.Uint64 // How many entries it has had, if it replays.
+	taken    atomic.Uint64 // How many entries it has had.
 	fetched  atomic.Uint64 // Where its latest linearizable read ended.
 	fetching atomic.Int32  // How many have yet to.
 
@@ -209,9 +209,7 @@ func (c *consumer) take(ctx context.Context, count uint64) error {
 // note audits and times one delivery.
 func (c *consumer) note(entry *audit.Entry, now time.Duration) {
 	_ = c.read.Deliver(entry) // The verdict repeats any complaint.
-	if c.group.Replays() {
-		c.taken.Store(c.read.Seen.Count)
-	}
+	c.taken.Store(c.read.Seen.Count)
 	stamp, ok := audit.ReadStamp(c.run.history.Seed, &entry.Record)
 	switch {
 	case !ok || c.run.foreign(entry.Stream):

@@ -121,7 +121,9 @@ func TestEveryKindOfClientOnAGivenCluster(t *testing.T) {
 }
 
 func TestEveryKindOfClientThroughTheKafkaProtocol(t *testing.T) {
-	passes(t, "testdata/every-client.toml", "--kafka")
+	if reads := passes(t, "testdata/every-client.toml", "--kafka").Linearizable; reads.Count == 0 || reads.Never > 0 {
+		t.Errorf("of %d linearizable reads, %d never ended", reads.Count, reads.Never)
+	}
 	text, _ := os.ReadFile("testdata/every-client.toml")
 	calm, _, _ := strings.Cut(string(text), "[[faults]]")
 	path := filepath.Join(t.TempDir(), "calm.toml")
