@@ -47,9 +47,12 @@ from 532 to 406 ns where bundles are cut into twos (3ecc9ee7). A block's check w
 | positions.toml | 408,000 of 1,000,000 | 2.35 | 23% | 13% | 32% | 1.14 |
 | harrowgate.toml | 149,000 | 3.9 | 15% | 15% | 23% | 2.76 |
 | shipments.toml | 100,000 | 7.65 | 21% | 7% | 42% | 3.95 |
-| harrowgate.toml through Kafka's protocol, at 0.6 | 80,000 of 90,000 | 12 | 38% | 7% | 20% | 7.4 |
+| harrowgate.toml through Kafka's protocol, at 0.6 | see below | 12 | 38% | 7% | 20% | 7.4 |
 
-So the same code takes two to three times as long there.
+The load generator had a fault of its own in the last run, so its rate means nothing, and its shares are only a guide.
+
+So the same code took two to three times as long there. One cause was found later: under a backlog the leader's queue took bundles apart, and deciding costs about 390 ns
+in stretches of two. Another may be that the turn moves between cores. Prefetching for writing (`PREFETCHW`) was not timed.
 
 ## Why there are no sections
 
