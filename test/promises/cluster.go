@@ -51,7 +51,10 @@ type status struct {
 	FirstLocal  uint64 `json:"first_local_segment"`
 	DiskFull    bool   `json:"disk_full"`
 	Unconfirmed uint64 `json:"unconfirmed_resumes"`
-	Waiting     struct {
+	Archive     struct {
+		Lag int `json:"lag_seconds"`
+	}
+	Waiting struct {
 		Cause     string
 		Resumable bool
 	}
@@ -81,6 +84,8 @@ type cluster struct {
 	tls    *tls.Config
 	user   string
 	secret string
+
+	store *disk // The archive's, if the round gives it one.
 
 	program  string        // The one that commands and new nodes run.
 	upgraded chan struct{} // If there is one, Go clients wait for it, since they cannot speak to the earlier program.
@@ -168,6 +173,10 @@ func (c *cluster) founders() int { return cmp.Or(c.plan.founders, 5) }
 func (c *cluster) setUp() {
 	sh("mkdir -p logs archive /run/netns; mount -t tmpfs none /run/netns; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward")
 	sh("mkdir -p %s; mount -t tmpfs none %[1]s", marksDir)
+	if c.plan.storeApart {
+		c.store = newDisk(absolute("disks/archive"), 2048)
+		sh("rmdir archive; mkdir %[1]s/archive; ln -s %[1]s/archive archive", c.store.mount)
+	}
 	if c.program = os.Getenv("TIDELINE"); c.plan.earlier != "" {
 		c.beginWith(c.plan.earlier)
 	}

@@ -37,6 +37,7 @@ type History struct {
 	Noticed bool   // The rollback in that round was noticed after all, so the round shows less.
 
 	Topics     *TopicRecord
+	Bank       *Ledger
 	Handshakes []Handshakes
 	Peaks      []Peak
 	Replays    []Replay

@@ -124,6 +124,7 @@ func judgeOf(h *History) *Verdict {
 		j.group()
 	}
 	j.topics()
+	j.bank()
 	j.timing()
 	j.handshakes()
 	for _, peak := range h.Peaks {

@@ -21,6 +21,7 @@ type round struct {
 	diskMB        int
 	fork          string
 	markApart     bool   // Each node has a second device, for its mark of progress.
+	storeApart    bool   // The archive has a disk, which can be slow.
 	far           bool   // The replicas return in distant sites.
 	noWitness     bool   // Go clients and the relay cannot reach the replicas that return first.
 	tables        string // More settings, which go after the plain keys.
@@ -48,8 +49,8 @@ func (r *round) jobs() int {
 const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
 
 // telling are the rounds that have most often shown a loss or a wrong answer, longest first. See README.md.
-var telling = strings.Fields(`catchup doctored mix-default power-default power cuts disks votes-default restored retention waits heirs blackout crash members
-	topics cursors handover recreate renumbering backups pipelines twins restore unsealed bit-power-default copies mark scrubber`)
+var telling = strings.Fields(`uploads catchup doctored mix-default power-default power cuts disks votes-default restored retention waits heirs blackout crash members
+	bank overload topics cursors handover recreate renumbering backups pipelines twins restore unsealed bit-power-default copies mark scrubber`)
 
 var rounds = withTwins([]*round{
 	{name: "producers", about: "idle Kafka producers are forgotten under a quota, which takes six minutes, and then retry", play: forgottenProducers, settings: small, tables: fewIDs, waits: true},
@@ -153,6 +154,9 @@ var rounds = withTwins([]*round{
 	{name: "topics", about: "appends by key, trims, retention and reads of topics by each protocol, through faults", play: (*cluster).short, after: withTopics(topicFaults), settings: "segment_mb = 1\nretain_mb = 4", archive: true},
 	{name: "scrubber", about: "an archived segment rots while one replica still has it; a quiet log reaches the archive", play: largeEntries, after: scrubbing, settings: "segment_mb = 2\nsegment_seconds = 2", archive: true, light: true},
 	{name: "cursors", about: "Go and HTTP workers copy a prefix exactly once, while they and the nodes fail", play: (*cluster).short, after: withTopics(cursors), settings: small},
+	{name: "bank", about: "Kafka's transactions: transfers, aborts, zombies and a group that copies them, through faults", play: (*cluster).short, after: withBank(bankFaults), settings: "segment_mb = 1\nretain_mb = 4", archive: true},
+	{name: "uploads", about: "faults among parallel uploads; each replica is emptied once the last one votes; the archive's retention, and a restore", play: uploads, after: expiringArchive, settings: slowFill, archive: true, storeApart: true, light: true},
+	{name: "overload", about: "far more is written at every node than the disks take, through elections; followers fall behind and catch up", play: overload, settings: "segment_mb = 32"},
 	{name: "unsealed", about: "the last write is damaged on two of its three disks, after a power cut and before their seal", play: unsealed, settings: small, markApart: true, light: true},
 	{name: "unsealed-resume", about: "the same, and the operator resumes without the third", play: unsealed, settings: small, markApart: true, light: true, fork: "unsealed"},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true, twin: unattended, reboots: true},

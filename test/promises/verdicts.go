@@ -37,7 +37,8 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`a quiet follow;configs and exit codes;voters wait for gaps;a gateway refuses reads;`+
 	`conditions that depend on a failed one;callbacks;AtEnd and Position;reasons and repeats;AvoidRelays;waiting after reboots;`+
 	`restarts with no reboot;a power cut, and all return;restored machines;copied configs and seeds;addressing topics;trims;retention by age;idempotency keys;`+
-	`the scrubber;sealing by age;replaced machines, signalled reverts;honoured or refused;the least age;processing exactly once`, ";")
+	`the scrubber;sealing by age;replaced machines, signalled reverts;honoured or refused;the least age;processing exactly once;`+
+	`a transaction is whole;an aborted one is never seen;offsets in a transaction;uploads that overtake;early admission;the archive's retention;an overload`, ";")
 
 // unreached are the promises that no round tries. The first two are withdrawn.
 var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157")
@@ -52,6 +53,8 @@ var specialCases = []struct{ promise, rounds, older string }{
 	{"P146", "blackout", "P1 P2 P3 P5 P6 P18"},
 	{"P147", "restored", "P1 P2 P3 P6 P18"},
 	{"P148", "copies", "P1 P2 P11"},
+	{"P163", "uploads", "P1 P2 P18 P27"},
+	{"P165", "overload", "P4 P8 P12 P13 P29"},
 	{"P40", "unwinnable", "P1 P1/N1 P2"},
 	{"P40", "forged", "P5 P18"},
 	{"P41", "machine", "P21"},
