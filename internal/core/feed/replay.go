@@ -117,18 +117,25 @@ func (f *Feed) dropReplay(p *replay) {
 	}
 }
 
-// maySend allows a message to pass the credit by its last batch, as any may.
 func (p *replay) maySend() bool {
-	if p.dropped || p.closed || p.started == 0 || !p.parts[0].ready || p.reader.clogged || p.reader.fading[p.id] {
-		return false
-	}
-	first := p.parts[0]
-	return p.credit > int64(max(0, first.entries.Size()-first.pull.lengthOfLast(first.parcel)))
+	return !p.dropped && !p.closed && p.started > 0 && p.parts[0].ready && p.credit > 0 && !p.reader.clogged && !p.reader.fading[p.id]
 }
 
-func (p *pull) lengthOfLast(one parcel) int {
-	last := one.matches[len(one.matches)-1]
-	return int(last.Length) + len(p.streams[last.stream]) + deliveryFraming
+// takeHead cuts off as much of a part as passes a credit by only its last batch, unless that is all of it. A reader need not
+// grant more until it has had that. A part that reports removed entries stays whole, since those ranges cannot be divided.
+func (one *part) takeHead(credit int64) (head wire.Entries, isCut bool) {
+	batches, count := one.entries.Lent(), 0
+	for ; count < len(batches) && credit > 0; count++ {
+		credit -= int64(len(batches[count].Batch) + len(batches[count].Stream) + deliveryFraming)
+	}
+	if count == len(batches) || len(one.entries.Removed) > 0 {
+		return head, false
+	}
+	head = one.entries
+	head.Next, one.entries.From = batches[count].Index, batches[count].Index
+	head.Lend(batches[:count:count])
+	one.entries.Lend(batches[count:])
+	return head, true
 }
 
 func (f *Feed) replayIsDue() bool { return slices.ContainsFunc(f.replays.running, (*replay).maySend) }
@@ -136,11 +143,16 @@ func (f *Feed) replayIsDue() bool { return slices.ContainsFunc(f.replays.running
 func (f *Feed) sendParts(p *replay) {
 	for bytes := 0; bytes < maxBulkChunks*f.config.ChunkBytes && p.maySend(); {
 		first := p.parts[0]
+		first.entries.Distant = first.distant
+		if head, isCut := first.takeHead(p.credit); isCut {
+			bytes, p.sentAt = bytes+head.Size(), f.now
+			f.send(p.read, head)
+			continue
+		}
 		p.parts[0] = nil
 		p.parts, p.started, p.sentAt = p.parts[1:], p.started-1, f.now
 		p.found, p.held, f.replays.held = p.found-first.weight, p.held-first.weight, f.replays.held-first.weight
 		bytes += first.entries.Size()
-		first.entries.Distant = first.distant
 		if f.send(p.read, first.entries); !p.closed && first.entries.Done() {
 			f.close(p.read)
 		}
