@@ -1012,6 +1012,7 @@ Nobody else has checked this yet.
 | --- | --- |
 | The simulator's checks of credit and of trims judge the stage's messages as of the orders that it has taken (`sim/fanout.go`) | The stage is another thread, so it hears of a `Cancel` or a trim a little after the replica. It may send nothing to such a read from the round in which it hears. The replica's own messages are judged as before. |
 | The simulator's check of starved readers applies the read's filter (`owes`) | It counted entries of other prefixes and shards as owed, and so failed a quarter of the seeds with `--kafka` once cursors read through filters. For other reads it is unchanged. |
+| That check allows the archive's round trips for an entry in a gap of the replica's disk too (`liesInGap`) | It allowed them only before the replica's first segment. A replica now serves readers while it fills in, and reads such an entry from the archive just the same (`--kafka`, seed 33). The limits are unchanged. |
 | `TestALargeFrameIsNotCopiedIntoTheSpool` drives `writeInPlace`, with and without a layer above the spool | The writer that it tested is gone. The limit of 64 KiB is the same, and does not count the frame's own memory. |
 | The planted bugs `rest-overslept`, `whole-log-unstirred` and `bounded-read-never-ends` are in the stage | That is where such reads are now woken. In the feed they survived 600 seeds. |
 ## A majority of an outgrown membership

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 )
@@ -39,6 +40,8 @@ type servedRead struct {
 
 	// starvedSince is when it was first seen to be owed entries, with none sent since. It is 0 if it is owed none.
 	starvedSince time.Duration
+	// metGap says that its next entry has been missing from the disk since then, so it may be waiting for the archive.
+	metGap bool
 	// behindSince is when the present trial of whether it gains began, or 0, and lag is how far behind it was then.
 	behindSince time.Duration
 	lag         wire.Index
@@ -90,7 +93,7 @@ func (w *world) noteServed(n *node, replies []replica.ToClient) {
 func (r *servedRead) sent(entries *wire.Entries, ampleCredit bool, end wire.Index) {
 	r.begun = true
 	r.next, r.until = entries.Next, entries.Until
-	r.starvedSince = 0
+	r.starvedSince, r.metGap = 0, false
 	if entries.Next >= end || !ampleCredit {
 		r.behindSince = 0 // It is level, or else it is the reader that sets the pace.
 	}
@@ -104,8 +107,9 @@ func (w *world) owes(n *node, r *servedRead) bool {
 func (w *world) checkOwedRead(n *node, key request, r *servedRead) {
 	now, lag := w.now(), n.Status.Entries-r.next
 	r.starvedSince = cmp.Or(r.starvedSince, now)
+	r.metGap = r.metGap || w.liesInGap(n, r.next)
 	var allowance time.Duration
-	if r.next < w.ledger.IndexAt(n.Status.FirstLocal.Start()) {
+	if r.next < w.ledger.IndexAt(n.Status.FirstLocal.Start()) || r.metGap {
 		allowance = archiveTripsPerTurn * w.plan.Speeds.Archive
 	}
 	if waited := now - r.starvedSince; waited > longestStarvation+allowance {
@@ -123,6 +127,13 @@ func (w *world) checkOwedRead(n *node, key request, r *servedRead) {
 			key.id, key.connection, r.lag, n.Place, now-r.behindSince, lag)
 	}
 	r.behindSince, r.lag = now, lag
+}
+
+// liesInGap reports whether a replica that is filling in its older log must read an entry from the archive.
+func (w *world) liesInGap(n *node, index wire.Index) bool {
+	return w.plan.Replica.HasArchive && slices.ContainsFunc(n.Missing(), func(gap store.Range) bool {
+		return w.ledger.IndexAt(gap.From) <= index && index < w.ledger.IndexAt(gap.To)
+	})
 }
 
 func (w *world) archiveTroubled() bool {

@@ -247,6 +247,9 @@ func (r *Replica) NoteUnsent(bytes int) { r.upkeep.UnsentBytes = bytes }
 // Log lets a driver see which frames the replica has committed, and which it has cached. The caller must not change it.
 func (r *Replica) Log() *raft.Log { return r.node.Log() }
 
+// Missing lets a driver see which older frames the disk has yet to be given. The caller must not change it.
+func (r *Replica) Missing() store.Ranges { return r.store.Manifest().Missing }
+
 // wakeAt polls every timer at half the heartbeat's interval. Only readers and the write path need finer timing.
 func (r *Replica) wakeAt() time.Duration {
 	hasWork := r.lags() || len(r.applying.deferred.events) > 0

@@ -118,6 +118,9 @@ func (m *Machine) ID() wire.NodeID { return m.config.Node }
 // Log is that of the replica, which must be open.
 func (m *Machine) Log() *raft.Log { return m.process.replica.Log() }
 
+// Missing is that of the replica too.
+func (m *Machine) Missing() store.Ranges { return m.process.replica.Missing() }
+
 // Running reports whether there is a process, though it may be frozen or still recovering.
 func (m *Machine) Running() bool { return m.process != nil }
 
