@@ -73,7 +73,7 @@ A follower's time at the full load: pollers 38% (sending 21, encoding 6), the tu
 
 | on that VM | | what limits it |
 | --- | --- | --- |
-| `--kafka` | saved 72,000 a second, p99 14 s | The leader's turn, at 13 µs an append. A follower's fetches no longer check lent batches again, nor copy those of `_all`. That gain was not measured. |
+| `--kafka` | no figure | The one run was spoilt by a fault in the generator. A follower's fetches no longer check lent batches again, nor copy those of `_all`. That gain was not measured. |
 | `--tls` | saved 129,000, p99 7 s, with followers at 5 cores | Not profiled there. On four cores, readers that lagged dialled other nodes, and the handshakes took 15% of the generator. |
 | linearizable reads | 8 / 28, beside appends at 15 / 67 | Nothing was changed. |
 | slow-follower.toml | append p99 of 20 to 52 during each fault; readers paused 150 to 630 | 1.8 s after the slow disk recovered, while that follower filled in. Not traced. |
