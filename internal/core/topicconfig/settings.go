@@ -67,6 +67,9 @@ type Policy struct {
 
 // PolicyOf interprets settings that Change has made.
 func PolicyOf(settings wire.Settings) Policy {
+	if len(settings) == 0 { // As for most topics.
+		return Policy{MaxBatchBytes: Unlimited, RetainMillis: Unlimited, RetainBytes: Unlimited}
+	}
 	limit := func(name string) int64 {
 		if value := settings.Get(name); value != "" && value != "-1" {
 			number, _ := strconv.ParseInt(value, 10, 64)

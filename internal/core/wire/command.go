@@ -134,8 +134,8 @@ func EstimateSize(command Command) int {
 		return framing + len(command.Hash) + len(command.StateHash)
 	case *ChangeGroup:
 		return framing + len(command.Name) + len(command.Owner) + command.size() + command.Txn.Size()
-	case *ChangeCursors:
-		return framing + len(Marshal(nil, command))
+	case *SetTopic:
+		return command.size()
 	case *ChangeTxn:
 		return command.size()
 	}

@@ -77,6 +77,16 @@ type SetTopic struct {
 	oldTag uint8 // If it was read from the log under one. Neither has settings or trims, and the first has no owner.
 }
 
+// size is no less than the encoding. One request can bring tens of thousands of these, so it encodes nothing.
+func (s *SetTopic) size() int {
+	const framing = 16
+	size := framing + len(s.Name) + len(s.Owner) + s.Settings.Size()
+	for _, start := range s.Starts {
+		size += uintBytes(uint64(start))
+	}
+	return size
+}
+
 // TopicAction is what a TopicRequest does.
 type TopicAction uint8
 
