@@ -1,86 +1,118 @@
 package replica_test
 
 import (
-	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"tideline/internal/core/storage/hashtree"
-	"tideline/internal/core/storage/rescue"
-	"tideline/internal/core/storage/store"
+	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
-	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
 )
 
-func newExpiringTrio(t *testing.T, segments int64, age time.Duration, which ...int) (*trio, *disk.Archive) {
-	archive := disk.NewArchive(1)
-	c := newTrio(t, archive)
-	c.retain(2, false, 0, 1, 2)
-	for _, i := range which {
-		c.configs[i].ArchiveBytes, c.configs[i].ArchiveAge = segments*tinySegment, age
-		c.configs[i].Timing.PurgeWait = time.Second
-	}
-	c.restart(0, 1, 2)
-	return c, archive
+func newArchived(t *testing.T) *cramped {
+	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.IndexFanout = 4 })
+	c.archive.Before = nil
+	return c
 }
 
-func oldestIn(archive *disk.Archive) wire.Segment {
-	for segment := wire.Segment(0); ; segment++ {
-		if slices.Contains(archive.Names(), objectOf(segment)) {
-			return segment
+func configure(topic, name, value string) *wire.TopicRequest {
+	changes := []wire.SettingChange{{Setting: wire.Setting{Name: name, Value: value}}}
+	return &wire.TopicRequest{Action: wire.ChangeSettings, Name: topic, Changes: changes}
+}
+
+func (c *cramped) must(request wire.Write) {
+	c.Helper()
+	if code := c.try(request); code != wire.OK {
+		c.Fatalf("a %T gave %v", request, code)
+	}
+}
+
+func (c *cramped) appendBatches(stream string, count int) {
+	for range count {
+		c.must(lockstep.Append("", 0, stream, make([]byte, 1000)))
+	}
+}
+
+func (c *cramped) expectLeftAfter(wait time.Duration, stream string, want int) {
+	c.Helper()
+	check(c.T, c.Wait(wait))
+	for _, m := range c.Members {
+		if batches, err := c.ReadWith(m, wire.ReadRequest{Streams: []string{stream}, Origin: wire.FromOldest, Credit: 1 << 20}); err != nil || len(batches) != want {
+			c.Fatalf("%d batches are left, and %d should be: %v", len(batches), want, err)
 		}
 	}
 }
 
-func (c *trio) deleted() wire.Segment { return c.Members[0].Status().Archive.Deleted }
-
-func TestTheArchiveKeepsWhatItWasAskedToAndCanBeRestored(t *testing.T) {
+func TestRecordsExpireByTheirAge(t *testing.T) {
 	t.Parallel()
-	c, archive := newExpiringTrio(t, 70, 0, 0, 1, 2)
-	c.grow(150)
-	oldest, end := oldestIn(archive), c.Members[0].Status().Commit.Segment()
-	if oldest < 75 || end-c.deleted() < 70 || oldest > c.deleted() {
-		t.Fatalf("the archive starts at segment %d, and the log has those from %d to %d", oldest, c.deleted(), end)
+	c := newArchived(t)
+	c.appendBatches("kept", 3)
+	c.appendBatches("t", 50)
+	c.must(configure("t", "retention.ms", "20000"))
+	c.expectLeftAfter(10*time.Second, "t", 50)
+	c.appendBatches("t", 50)
+	c.must(&wire.HandoverRequest{To: c.leader().Node%3 + 1})
+	c.expectLeftAfter(15*time.Second, "t", 50)
+	if _, err := c.ReadWith(c.Members[0], wire.ReadRequest{Credit: 1 << 20}); err == nil || !strings.HasPrefix(err.Error(), wire.Gone.String()) {
+		t.Errorf("a read of every index gave %v", err)
 	}
-	history := wire.History{{Cluster: configFor(1).Cluster}}
-	if slices.Contains(archive.Names(), store.HashesName(history, hashtree.Above(63, 0))) {
-		t.Error("a block list is kept that no page needs")
-	}
+	c.expectLeftAfter(10*time.Second, "t", 0)
+	c.expectLeftAfter(0, "kept", 3)
+}
 
-	// The page over the oldest segments is computed again, from lists whose segments are gone.
-	archive.Lose(store.HashesName(history, hashtree.Above(oldest, 1)))
-	salvage, err := rescue.FromArchive(archive, configFor(1).Cluster)
-	check(t, err)
-	check(t, salvage.ReadArchive(archive, rescue.Reading{}))
-	if salvage.Damage != nil || salvage.State.Deleted < oldest || salvage.State.Archived < 149 {
-		t.Errorf("a restore has the segments from %d to %d: %q", salvage.State.Deleted, salvage.State.Archived, salvage.Damage)
-	}
+func TestAStreamKeepsItsNewestBytes(t *testing.T) {
+	t.Parallel()
+	c := newArchived(t)
+	c.appendBatches("t", 100)
+	c.must(configure("t", "retention.bytes", "10000"))
+	c.expectLeftAfter(3*time.Second, "t", 10)
+	c.must(&wire.TopicRequest{Action: wire.TrimTopic, Name: "t", Before: 97})
+	c.must(&wire.HandoverRequest{To: c.leader().Node%3 + 1})
+	c.appendBatches("t", 6)
+	c.expectLeftAfter(3*time.Second, "t", 9)
+	c.appendBatches("t", 6)
+	c.expectLeftAfter(3*time.Second, "t", 10)
+}
 
-	check(t, archive.Put(objectOf(3), []byte("a late upload")))
-	c.grow(160)
-	if oldest := oldestIn(archive); oldest < 85 {
-		t.Errorf("segment %d is in the archive", oldest)
+func TestOneWrongClockNeitherDeletesNorKeeps(t *testing.T) {
+	t.Parallel()
+	const year = 365 * 24 * time.Hour
+	for _, skews := range [][2]time.Duration{{0, year}, {-year, 0}, {year, -year}} {
+		c := newArchived(t)
+		leader := c.Members[c.leader().Node-1]
+		leader.Skew = skews[0]
+		c.appendBatches("t", 3)
+		c.must(configure("t", "retention.ms", "10000"))
+		c.expectLeftAfter(4*time.Second, "t", 3)
+		leader.Skew = skews[1]
+		c.expectLeftAfter(4*time.Second, "t", 3)
+		c.expectLeftAfter(6*time.Second, "t", 0)
 	}
 }
 
-func TestOneVoterThatKeepsTheArchiveKeepsItForAll(t *testing.T) {
+func TestDeleteOldTakesNoCompactedTopic(t *testing.T) {
 	t.Parallel()
-	for keeper := range 3 {
-		c, archive := newExpiringTrio(t, 4, 0, (keeper+1)%3, (keeper+2)%3)
-		if c.grow(20); oldestIn(archive) != 0 || c.deleted() != 0 {
-			t.Errorf("replica %d keeps everything, and the log is deleted before segment %d", keeper+1, c.deleted())
-		}
+	c := newCrampedWith(t, func(config *replica.Config) { config.HasArchive, config.DeleteOld = false, true })
+	if code := c.try(configure("s", "cleanup.policy", "compact")); code != wire.BadSetting {
+		t.Errorf("the change gave %v", code)
 	}
 }
 
-func TestNothingLeavesTheArchiveBeforeItsAge(t *testing.T) {
+func TestTheHeaviestWriterIsRefusedUntilEntriesAreOldEnoughToDelete(t *testing.T) {
 	t.Parallel()
-	c, archive := newExpiringTrio(t, 4, 40*time.Second, 0, 1, 2)
-	if c.grow(20); c.deleted() != 0 {
-		t.Fatalf("after %v the log is deleted before segment %d", c.Now(), c.deleted())
+	c := newCrampedWith(t, func(config *replica.Config) {
+		config.HasArchive, config.DeleteOld, config.Timing.LeastAge = false, true, time.Minute
+	})
+	c.appendAs("alice", 1)
+	c.leaveRoom(40, 0, 1, 2)
+	c.untilRefused(func() wire.Code { return c.appendAs("mallory", crampedSegment/2) })
+	if code := c.appendAs("alice", 1); code != wire.OK {
+		t.Errorf("the modest user's append gave %v", code)
 	}
-	check(t, c.Wait(45*time.Second))
-	if oldest := oldestIn(archive); oldest < 15 {
-		t.Errorf("after %v the archive starts at segment %d", c.Now(), oldest)
+	c.expectLeftAfter(time.Second, "alice", 2)
+	check(t, c.Wait(90*time.Second))
+	if code := c.appendAs("mallory", crampedSegment/2); code != wire.OK {
+		t.Errorf("once the entries were old, an append gave %v", code)
 	}
 }
