@@ -196,8 +196,8 @@ func (w *world) damageArchive(a action) bool {
 	} else {
 		archive.FlipBit(name, offset, bit)
 	}
-	if w.plan.Replica.RetainBytes == 0 && w.plan.Replica.ArchiveBytes == 0 && inFrame { // Nobody looks at an archived stamp, or at padding.
-		w.unmended = append(w.unmended, mended)
+	if w.plan.Replica.RetainBytes == 0 && inFrame { // Nobody looks at an archived stamp, or at padding.
+		w.unmended = append(w.unmended, func() bool { return mended() || segment < w.ledger.Deleted() })
 		return true
 	}
 	w.lasts(a.For, func() {
