@@ -86,6 +86,7 @@ func bankFaults(c *cluster) {
 		c.during(c.down(c.ranked()[0]), func() { c.sleep(0, 0.3) })
 		c.sleep(0.5, 1.5)
 	}
+	c.emptyEach() // Staged records are then only in snapshots.
 	c.during(c.hide(c.ranked()[0]), func() { c.sleep(2, 3) })
 	c.during(c.mute(c.ranked()[0]), func() { c.sleep(2, 3) })
 }
@@ -108,8 +109,10 @@ func withBank(faults func(*cluster)) func(*cluster) {
 		}
 		stopTellers, stopCopiers := start("teller", 6, (*actor).tell), start("copier", 3, (*actor).copyBank)
 		defer both(stopTellers, stopCopiers, start("audit", 2, (*actor).audit), start("watch", 2, (*actor).watchBank), start("consume", 2, (*actor).consumeBank))()
+		commitHeld := both(c.holdOpen("held-new"), c.holdOpen("held-old", kgo.MaxVersions(kversion.V3_7_0())))
 		faults(c)
 		c.settle()
+		commitHeld()
 		stopTellers()
 		c.sleep(2, 2) // For commits whose outcome was unknown.
 		log := c.connect("", 10*time.Second)
@@ -132,6 +135,29 @@ func withBank(faults func(*cluster)) func(*cluster) {
 	})
 }
 
+// holdOpen stages half of a transaction of 3 MB, and gives what finishes it. No fault in between may abort it.
+func (c *cluster) holdOpen(id string, options ...kgo.Opt) (commit func()) {
+	kafka := c.franz(id, 0, append(options, kgo.TransactionalID(id), kgo.TransactionTimeout(time.Hour), kgo.RecordPartitioner(kgo.ManualPartitioner()))...)
+	var legs []Leg
+	for i := range int32(12) {
+		legs = append(legs, Leg{Partition: i % accounts, Size: 250_000, Amount: int64(2*i - 11)})
+	}
+	t := c.newTransfer(id, bankTopic, legs)
+	if must(kafka.BeginTransaction()); !t.stage(kafka, 0, 6) {
+		panic(unstaged("a sound cluster staged nothing"))
+	}
+	return func() {
+		defer kafka.Close()
+		isStaged := t.stage(kafka, 6, len(legs))
+		t.Asked = c.now()
+		err := kafka.EndTransaction(context.Background(), kgo.TransactionEndTry(isStaged))
+		t.End, t.Outcome, t.Ending = c.now(), Unknown, "held open"
+		if c.probe("P159", isStaged && err == nil, "%v did not outlast the faults: %v", t, err) {
+			t.Outcome = Saved
+		}
+	}
+}
+
 // mortal gives a Kafka client's options, and what ends it as a kill would: with no word to the cluster.
 func (a *actor) mortal(id string) (options []kgo.Opt, kill func()) {
 	life, kill := context.WithCancel(context.Background())
@@ -150,11 +176,11 @@ func (a *actor) mortal(id string) (options []kgo.Opt, kill func()) {
 	return options, kill
 }
 
-func (a *actor) newTransfer(topic string, legs []Leg) *Transfer {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	t := &Transfer{ID: len(a.Bank.Transfers), Writer: a.name, Topic: topic, Legs: legs, Asked: forever, End: forever, Outcome: Refused, Ending: "abandoned"}
-	a.Bank.Transfers = append(a.Bank.Transfers, t)
+func (h *History) newTransfer(writer, topic string, legs []Leg) *Transfer {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	t := &Transfer{ID: len(h.Bank.Transfers), Writer: writer, Topic: topic, Legs: legs, Asked: forever, End: forever, Outcome: Refused, Ending: "abandoned"}
+	h.Bank.Transfers = append(h.Bank.Transfers, t)
 	return t
 }
 
@@ -191,7 +217,7 @@ func (a *actor) drawTransfer() *Transfer {
 			legs[0].Amount -= legs[i].Amount
 		}
 	}
-	return a.newTransfer(bankTopic, legs)
+	return a.newTransfer(a.name, bankTopic, legs)
 }
 
 // tell lives many lives under one transactional ID.
@@ -280,7 +306,7 @@ func (a *actor) copySome(life context.Context, session *kgo.GroupTransactSession
 	if len(legs) == 0 {
 		return a.pace(5)
 	}
-	t := a.newTransfer(mirrorTopic, legs)
+	t := a.newTransfer(a.name, mirrorTopic, legs)
 	if session.Begin() != nil || !t.stage(session.Client(), 0, len(legs)) {
 		return false
 	}

@@ -87,6 +87,9 @@ func expiringArchive(c *cluster) {
 		if i == len(c.replicas())-1 {
 			c.sleep(3, 3)
 			c.keepsTheStart("while one voter keeps the whole archive", c.replicas()...)
+			c.restart(n, settings+"\narchive_retain_hours = 1")
+			c.sleep(3, 3)
+			c.keepsTheStart("while one voter keeps an hour of it", c.replicas()...)
 		}
 		c.restart(n, settings)
 	}
