@@ -18,3 +18,4 @@ The simulator gives one archive in four a retention, and checks each removal aga
 
 **Limits.** The state lists 65,536 sizes, and a restored cluster none, so a limit by size keeps too much beyond that. A restore can bring back what was deleted in its lost tail, until the new cluster deletes it again.
 A directory has no order, so each listing reads all of its folder.
+With a very short retention the latest state may be the only one whose segments are all there. If it rots, or a stalled upload puts an earlier one under its name, no restore can start until the scrubber has replaced it, within a minute.
