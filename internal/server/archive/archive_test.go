@@ -41,7 +41,7 @@ func TestArchivesKeepTheContract(t *testing.T) {
 		"s3":        {S3: serveBucket(t, gofakes3.New(backend).Server())},
 	} {
 		t.Run(name, func(t *testing.T) {
-			archive, err := Open(settings, disk.ObjectsBeside(t.TempDir(), new(disk.Turnstile).Lane(disk.Archiving)))
+			archive, err := Open(settings, disk.ObjectsBeside(t.TempDir(), new(disk.Scheduler).Lane(disk.Archiving)))
 			must(t, err)
 			checkReads(t, archive)
 			checkListing(t, archive)

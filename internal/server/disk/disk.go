@@ -163,12 +163,12 @@ func (d *Disk) WriteSynced(name string, offset int64, parts ...[]byte) error {
 
 // Read implements store.Disk.
 func (d *Disk) Read(name string, offset int64, length int) ([]byte, error) {
-	return d.read(name, offset, length, Lane{}.reads())
+	return d.read(name, offset, length, Lane{})
 }
 
-func (d *Disk) read(name string, offset int64, length int, steps stride) (data []byte, err error) {
+func (d *Disk) read(name string, offset int64, length int, lane Lane) (data []byte, err error) {
 	err = d.files.use(name, 0, func(f *file) error {
-		data, err = f.read(offset, length, steps)
+		data, err = f.read(offset, length, lane)
 		return ClassifyRead(err)
 	})
 	return data, err

@@ -221,30 +221,30 @@ func TestYieldingWritesAndReadsTheSameBytes(t *testing.T) {
 	directory, err := Open(t.TempDir(), true)
 	must(t, err)
 	defer directory.Close()
-	turnstile := new(Turnstile)
-	patient, want := directory.Yielding(turnstile.Lane(CatchUp)), make([]byte, 3*turnBytes+wire.BlockBytes)
+	scheduler := new(Scheduler)
+	patient, want := directory.Yielding(scheduler.Lane(CatchUp)), make([]byte, 3*stepBytes+wire.BlockBytes)
 	rand.NewChaCha8([32]byte{}).Read(want)
 	must(t, patient.Allocate("file", 0))
-	must(t, patient.Write("file", wire.BlockBytes, want[:24], nil, want[24:turnBytes], want[turnBytes:]))
+	must(t, patient.Write("file", wire.BlockBytes, want[:24], nil, want[24:stepBytes], want[stepBytes:]))
 	got, err := patient.Read("file", wire.BlockBytes+1, 2*len(want))
 	if must(t, err); !bytes.Equal(got, want[1:]) {
 		t.Errorf("%d bytes came back of %d, or not the same", len(got), len(want)-1)
 	}
 
 	// The log itself waits for no turn, and nor does the renaming that it might queue behind.
-	for range turnstilePlaces {
-		<-turnstile.join(Replay, slotsPerPlace)
+	for range quietWindow / stepBytes {
+		<-scheduler.join(Replay, stepBytes)
 	}
 	waiting := make(chan error)
 	go func() { waiting <- patient.Write("file", 0, want) }()
 	must(t, directory.Allocate("old", wire.BlockBytes))
 	must(t, directory.Reuse("old", "new"))
-	must(t, directory.ForLog(turnstile).Write("file", 0, want))
+	must(t, directory.ForLog(scheduler).WriteSynced("file", 0, want))
 	select {
 	case <-waiting:
 		t.Fatal("a write did not wait its turn")
 	default:
-		turnstile.leave(slotsPerPlace)
+		scheduler.leave(quietWindow)
 		must(t, <-waiting)
 	}
 }

@@ -184,19 +184,19 @@ func (f *file) gather(offset int64, parts store.Parts, write func(blocks []byte,
 	return nil
 }
 
-func (f *file) read(offset int64, length int, steps stride) ([]byte, error) {
+func (f *file) read(offset int64, length int, lane Lane) ([]byte, error) {
 	skip := int(offset % wire.BlockBytes)
 	at := offset - int64(skip)
 	var data []byte
-	if length > steps.leastBytes { // It takes many reads, and growing would copy it several times.
+	if length > lane.stepBytes() { // It takes many reads, and growing would copy it several times.
 		if info, err := f.handle.Stat(); err == nil {
 			data = make([]byte, 0, min(int64(length), max(0, info.Size()-offset)))
 		}
 	}
 	for len(data) < length {
-		size := min(largeBytes, wire.WholeBlocks(skip+min(length-len(data), steps.next())))
+		size := min(largeBytes, wire.WholeBlocks(skip+min(length-len(data), lane.stepBytes())))
 		var count int
-		err := steps.lane.passRead(size, func() error {
+		err := lane.pass(size, func() error {
 			buffer := borrow(size) // Only now, since many reads may be waiting for their turns.
 			defer buffer.giveBack()
 			blocks := buffer.bytes[:size]

@@ -40,11 +40,11 @@ func (o Objects) Write(path string, data store.Parts) error {
 }
 
 func (o Objects) fill(f *file, data store.Parts) error {
-	at, steps := int64(0), o.stride(f, o.lane.uploads())
-	for step := range data.Steps(steps.next) {
+	at, lane := int64(0), o.laneFor(f)
+	for step := range data.Steps(lane.stepBytes) {
 		size := step.Bytes()
 		padded := append(step, make([]byte, wire.WholeBlocks(size)-size))
-		if err := steps.lane.pass(func() error { return f.write(at, padded) }); err != nil {
+		if err := lane.pass(size, func() error { return f.write(at, padded) }); err != nil {
 			return err
 		}
 		at += int64(size)
@@ -64,12 +64,12 @@ func (o Objects) Read(path string, offset int64, length int) ([]byte, error) {
 	defer handle.Close()
 	f := file{handle: handle}
 	_ = f.control("bypass the cache of", bypassCache) // Otherwise the read goes through it.
-	return f.read(offset, length, o.stride(&f, o.lane.reads()))
+	return f.read(offset, length, o.laneFor(&f))
 }
 
-func (o Objects) stride(f *file, gentle stride) stride {
+func (o Objects) laneFor(f *file) Lane {
 	if info, _ := f.handle.Stat(); deviceOf(info) == o.logDevice {
-		return gentle
+		return o.lane
 	}
-	return fullSpeed
+	return Lane{}
 }

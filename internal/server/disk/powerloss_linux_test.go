@@ -21,7 +21,7 @@ func onMachine(t *testing.T, test func(*testing.T, *powerloss.Machine, store.Dis
 				powerloss.Run(t, func(m *powerloss.Machine) {
 					d := openDisk(t, filepath.Join(m.Root, "new", "data"), direct)
 					if yields {
-						test(t, m, d.Yielding(new(Turnstile).Lane(CatchUp)))
+						test(t, m, d.Yielding(new(Scheduler).Lane(CatchUp)))
 					} else {
 						test(t, m, d)
 					}

@@ -11,49 +11,43 @@ import (
 
 // devices is the ways to the same disk and archive. They differ in what they wait for.
 type devices struct {
-	prompt, paced              store.Devices
-	catchUp, archiving, replay store.Devices
+	prompt   store.Devices
+	yielding [disk.Classes]store.Devices
 }
 
 func openDevices(directory *disk.Disk, settings config.Config) (d devices, err error) {
-	turnstile := new(disk.Turnstile)
+	scheduler := new(disk.Scheduler)
 	open := func(way store.Disk, lane disk.Lane) (store.Devices, error) {
 		objects, err := archive.Open(settings.Archive, disk.ObjectsBeside(settings.DataDir, lane))
 		return store.Devices{Disk: way, Archive: objects, Together: together}, err
 	}
-	d.paced = store.Devices{Disk: directory.Paced()}
-	d.prompt, err = open(directory.ForLog(turnstile), disk.Lane{})
-	if err != nil {
-		return d, err
+	d.prompt, err = open(directory.ForLog(scheduler), disk.Lane{})
+	for class := disk.Class(0); class < disk.Classes && err == nil; class++ {
+		lane := scheduler.Lane(class)
+		d.yielding[class], err = open(directory.Yielding(lane), lane)
 	}
-	for priority, way := range []*store.Devices{disk.CatchUp: &d.catchUp, disk.Archiving: &d.archiving, disk.Replay: &d.replay} {
-		lane := turnstile.Lane(disk.Priority(priority))
-		*way, err = open(directory.Yielding(lane), lane)
-		if err != nil {
-			return d, err
-		}
-	}
-	return d, nil
+	return d, err
 }
 
 // wrapDisk puts something in front of every way to the disk.
 func (d *devices) wrapDisk(wrap func(store.Disk) store.Disk) {
-	for _, way := range []*store.Devices{&d.prompt, &d.paced, &d.catchUp, &d.archiving, &d.replay} {
-		way.Disk = wrap(way.Disk)
+	d.prompt.Disk = wrap(d.prompt.Disk)
+	for class := range d.yielding {
+		d.yielding[class].Disk = wrap(d.yielding[class].Disk)
 	}
 }
 
-// forJob holds back all work that can wait for the log.
+// forJob holds back all work that can wait for the log. A snapshot cannot, since a majority may need its receiver.
 func (d *devices) forJob(kind store.JobKind) store.Devices {
 	switch kind {
 	case store.JobFill, store.JobFetch:
-		return d.catchUp
+		return d.yielding[disk.CatchUp]
 	case store.JobArchive:
-		return d.archiving
-	case store.JobRead, store.JobScrub:
-		return d.replay
+		return d.yielding[disk.Archiving]
 	case store.JobCheckpoint:
-		return d.paced
+		return d.yielding[disk.Checkpointing]
+	case store.JobRead, store.JobScrub, store.JobFormat:
+		return d.yielding[disk.Replay]
 	}
 	return d.prompt
 }
