@@ -1153,3 +1153,8 @@ It had left `strict_recovery` at its zero value, and so made three syncs for a c
 
 `TestSurvivorFarBehind` failed once, waiting for a snapshot that was never needed. Its straggler missed 72 MiB, which is now written in under a second, and the cache keeps up to
 192 MiB of frames that young. `beyondTheCache` is now 200 MiB, so the straggler is further behind than before, under the same limit of 5 s.
+
+## One disk scheduler
+
+The tests of the turnstile's rota and of its backlog are now `TestClassesGetTheirSharesHoweverLongTheyWereIdle` and `TestTheWindowFollowsTheLog`. `TestAPacedWriteIsWholeAndIsSpreadOut` went with the checkpoints' timer,
+and the test of a yielding write covers its first half. Nobody else has checked these yet.

@@ -29,6 +29,18 @@ The design only raised an alarm when seals lag, and let the unsealed tail grow. 
 
 A synced write is `pwritev2` with `RWF_DSYNC`, and only where the file is really direct. Through the page cache, two that overlap would share one error, so there it is a write and a sync that takes its turn.
 
+## What it gives up
+
+An independent audit showed the cost on real processes (`test/promises/run unsealed-resume --seed 1108`). The power fails, the only holder that returns has a damaged last write, and the operator resumes with a true word.
+An acknowledged entry is then lost, where that disk used to be Lost. Without the `resume` the cluster waits, and loses nothing. The simulator does not show this, since its operator never vouches for such a disk.
+
+A second flag for replicas that cut a torn tail would say little: under load most power cuts leave one, and a write that was dropped whole leaves none. Only the third option above closes it.
+
+## Sweeps
+
+1,500 ordinary seeds from 1,000 passed. Of 1,500 with `--mistakes`, seed 2246 stopped without a loss, at [two frames under one mark](L22-reverted-with-its-memory.md#what-is-left). Its shrunken plan does so in 12 of 150 seeds, and in none
+on the commit before. I take that for timing, since the plan was shrunk on this code, but did not show it.
+
 ## Gains
 
 On a 32-core VM whose host was busy, three runs each, in turn. The flood was limited by the leader's processor, not the disk.
