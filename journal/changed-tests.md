@@ -1132,7 +1132,7 @@ They are no longer refused, so the tests of that refusal changed.
 | `TestBadRequestsHarmNoOtherClient` | Its request that is not served is WriteTxnMarkers, and not EndTxn. |
 | P131's probe | A transactional producer with no timeout must get `INVALID_TRANSACTION_TIMEOUT`. |
 | `lossy.values` (apart from transactions) | It read partitions 0 to 63 by number, which is refused where the topic has fewer. It reads the whole topic. |
-| `test/cost`, for CreateTopics (apart from transactions) | **This is looser.** 128,000 creations took 97% of the budget before writes went by bundles, and 129% after, spread over the codec, the tables and the bundle. Encoding each command less often brought that to 117%. Its budget for a byte is now 1.25 times the usual one, by the test's own rule for requests that are charged as dearer: the leader counts each creation, of some 27 bytes, as 4 KiB. |
+| `test/cost`, for CreateTopics (apart from transactions) | Its budget was raised by a quarter for a short while, and is as it was again. 128,000 creations took 97% of it before writes went by bundles, and 129% after. Fewer encodings and look-ups, and sums without loops, brought that to 98%. |
 | franz-go's own suite | It now runs `TestTxnEtl` too. |
 | The planted `retry-after-later-writes` now lets later flushes count past a refused one | Frames no longer have an order of writing. Its first port, a refused manifest that goes behind later ones, survived 300 seeds. `TestAManifestThatFindsNoRoomStaysAheadOfLaterOnes` covers that. |
 ## The simulator beside the archive's retention

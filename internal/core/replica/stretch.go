@@ -47,10 +47,10 @@ func (s *stretch) request() wire.Write { return s.bundle.Write(s.from) }
 
 // whole is a write that is no plain append, or else nil.
 func (s *stretch) whole(i int) wire.Write {
-	if s.bundle.IsPlain() || s.bundle.Row(s.from+i).IsPlain() {
+	if s.bundle.IsPlain() {
 		return nil
 	}
-	return s.bundle.Write(s.from + i)
+	return s.bundle.WholeAt(s.from + i)
 }
 
 // cut takes the first writes off.

@@ -43,8 +43,9 @@ func (p *places[T]) find(k key) *placed[T] {
 
 // search stops at the key's entry, or else at a vacancy.
 func (p *places[T]) search(k key) uint32 {
-	for at := p.wrap(k.tag()); ; at = p.wrap(at + 1) {
-		if entry := &p.entries[at]; entry.row == nil || entry.tag == k.tag() && entry.row.name == k.name {
+	tag, mask := k.tag(), uint32(len(p.entries)-1)
+	for at := tag & mask; ; at = (at + 1) & mask {
+		if entry := &p.entries[at]; entry.row == nil || entry.tag == tag && entry.row.name == k.name {
 			return at
 		}
 	}

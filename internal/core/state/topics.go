@@ -106,7 +106,11 @@ func (p *Planner) topicRow(name string) (row wire.Topic, user string, exists boo
 }
 
 func (p *Planner) topic(name string) wire.Topic {
-	topic, _, _ := p.topicRow(name)
+	row, _, _ := p.topicRow(name)
+	return p.topicOfRow(name, row)
+}
+
+func (p *Planner) topicOfRow(name string, topic wire.Topic) wire.Topic {
 	if topic.Partitions > 0 {
 		return topic
 	}
@@ -118,7 +122,8 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	if request.Action == wire.TrimStream {
 		return p.trimStream(request, hasRoom)
 	}
-	topic := p.topic(request.Name)
+	old, oldUser, exists := p.topicRow(request.Name)
+	topic := p.topicOfRow(request.Name, old)
 	if refusal := checkTopicRequest(request, topic); refusal.Code != wire.OK {
 		return Decision{Result: refusal}
 	}
@@ -151,7 +156,7 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		return decision
 	}
 	command := &wire.SetTopic{Name: request.Name, Topic: topic, Owner: request.Owner, Trimmed: trimmed}
-	growth := p.topicGrowth(command)
+	growth := p.topicGrowth(command, old, oldUser, exists)
 	if more := growth.charge[partitionCount]; more > 0 && p.usedByAll(partitionCount)+more > wire.MaxAllPartitions {
 		return Decision{Result: refusal(wire.Invalid, "all topics together have at most %d partitions", wire.MaxAllPartitions)}
 	}
@@ -166,10 +171,9 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	return Decision{Command: command}
 }
 
-// topicGrowth foresees what setTopic will charge.
-func (p *Planner) topicGrowth(command *wire.SetTopic) reservation {
+// topicGrowth foresees what setTopic will charge, given the topic's row as topicRow has it.
+func (p *Planner) topicGrowth(command *wire.SetTopic, old wire.Topic, oldUser string, exists bool) reservation {
 	growth := reservation{command: command, user: command.Owner, charge: topicCharge(command.Name, command.Topic)}
-	old, oldUser, exists := p.topicRow(command.Name)
 	if old.Partitions > 0 {
 		growth.user = oldUser
 	}

@@ -30,23 +30,22 @@ const (
 // usage is an amount of each resource.
 type usage [resources]int64
 
-func (u *usage) add(more usage) {
-	for i := range u {
-		u[i] += more[i]
+// add and minus are written out, since the compiler unrolls no loop, and each new row takes some ten of them.
+func (u *usage) add(m usage) {
+	*u = [11]int64{
+		u[0] + m[0], u[1] + m[1], u[2] + m[2], u[3] + m[3], u[4] + m[4], u[5] + m[5],
+		u[6] + m[6], u[7] + m[7], u[8] + m[8], u[9] + m[9], u[10] + m[10],
 	}
 }
 
-func (u usage) negated() usage {
-	for i := range u {
-		u[i] = -u[i]
+func (u usage) minus(m usage) usage {
+	return [11]int64{
+		u[0] - m[0], u[1] - m[1], u[2] - m[2], u[3] - m[3], u[4] - m[4], u[5] - m[5],
+		u[6] - m[6], u[7] - m[7], u[8] - m[8], u[9] - m[9], u[10] - m[10],
 	}
-	return u
 }
 
-func (u usage) minus(other usage) usage {
-	u.add(other.negated())
-	return u
-}
+func (u usage) negated() usage { return usage{}.minus(u) }
 
 // A row is charged for its name and for about what the rest of it takes in a snapshot once it is in steady use. So a row
 // is paid for when it is made, and using it is never refused.

@@ -94,6 +94,14 @@ func (b *AppendBundle) Between(from, to int) (rows Rows, names string) {
 	return b.rows[from*RowBytes : to*RowBytes], b.names.String()[b.starts[from].names:b.starts[to].names]
 }
 
+// WholeAt is a write that is no plain append, or else nil.
+func (b *AppendBundle) WholeAt(i int) Write {
+	if at := b.starts[i].whole; at < b.starts[i+1].whole {
+		return b.whole[at]
+	}
+	return nil
+}
+
 // WholeBetween is those of some writes that are not plain.
 func (b *AppendBundle) WholeBetween(from, to int) []Write {
 	return b.whole[b.starts[from].whole:b.starts[to].whole]
@@ -106,10 +114,10 @@ func (b *AppendBundle) Names(i int) (client, stream string) {
 
 // Write is a write as it was added. A plain append is made anew, without its ID, and its batch lies in the bundle's memory.
 func (b *AppendBundle) Write(i int) Write {
-	row, start := b.Row(i), b.starts[i]
-	if !row.IsPlain() {
-		return b.whole[start.whole]
+	if whole := b.WholeAt(i); whole != nil {
+		return whole
 	}
+	row, start := b.Row(i), b.starts[i]
 	client, stream := b.Names(i)
 	batch := slices.Clip(b.payload[start.payload:][:row.Length()])
 	request := &AppendRequest{

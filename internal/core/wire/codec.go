@@ -169,7 +169,11 @@ func (c *Codec) Fixed32(field *uint32) {
 
 // Count codes how many things follow. Each takes at least a byte, which bounds what a hostile count can allocate.
 func (c *Codec) Count(count int) int {
-	value := uint32(count)
+	if !c.decoding {
+		c.data = binary.AppendUvarint(c.data, uint64(count))
+		return count
+	}
+	var value uint32
 	Uint(c, &value)
 	if c.Require(int64(value) <= int64(c.remaining())); c.failed {
 		return 0

@@ -28,10 +28,9 @@ const (
 
 // heavier multiplies the budget of a byte, for the requests that a replica knows to be dearer, and charges for as such.
 var heavier = map[string]float64{
-	"DeleteRecords":    8,    // Each rewrites the starts of all its topic's partitions: see wire.topicWork.
-	"CreateTopics":     1.25, // Each makes two rows, and is charged as 4 KiB: see wire.topicWork.
-	"POST /v1/append/": 4,    // An empty line is a whole entry: see web.bytesPerItem.
-	"POST /v1/append":  2,    // So is "{}".
+	"DeleteRecords":    8, // Each rewrites the starts of all its topic's partitions: see wire.topicWork.
+	"POST /v1/append/": 4, // An empty line is a whole entry: see web.bytesPerItem.
+	"POST /v1/append":  2, // So is "{}".
 }
 
 // door makes the requests of one protocol, and plays them.

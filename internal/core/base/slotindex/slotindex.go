@@ -62,12 +62,13 @@ func (x *Index) Reserve(count int) {
 
 // Find returns the slot that holds a name. It calls holdsName for the slots that may, which is nearly always just that one.
 func (x *Index) Find(hash Hash, holdsName func(slot int) bool) (slot int, found bool) {
-	s, wanted := x.shardOf(hash), newEntry(hash, 0)
+	s := x.shardOf(hash)
 	if s.count == 0 {
 		return 0, false
 	}
-	for at := s.home(wanted); s.entries[at] != 0; at = s.after(at) {
-		if candidate := s.entries[at]; candidate>>32 == wanted>>32 && holdsName(candidate.slot()) {
+	top, mask := entry(hash>>32), len(s.entries)-1
+	for at := int(top) & mask; s.entries[at] != 0; at = (at + 1) & mask {
+		if candidate := s.entries[at]; candidate>>32 == top && holdsName(candidate.slot()) {
 			return candidate.slot(), true
 		}
 	}
