@@ -17,7 +17,7 @@ So hashing, copying and which follower does the work cost about 10 ms of an over
 **A wrong conclusion.** A small program wrote five logs at 175 MB/s each, beside the archive's bytes in fixed steps of 128 or 256 KiB. The third copy's p99 was 2.3 ms, in the quiet runs, whatever the archive did:
 fresh or used blocks, allocated first or not, paced or not, and read back up to six times. I concluded that the disk was innocent. But steps of 1 MiB gave 2.3 to 5, which was the clue.
 
-**The cause.** The same program was given the real archive and turnstile. The p99 in ms, for 2 s each, on a busy machine:
+**A cause.** The same program was given the real archive and turnstile. The p99 in ms, for 2 s each, on a busy machine:
 
 | beside the logs | steps that grow | reads of 256 KiB |
 | --- | --- | --- |
@@ -30,4 +30,8 @@ fresh or used blocks, allocated first or not, paced or not, and read back up to 
 An archive's read sized each step to keep up 500 MB/s, so one that had waited at the turnstile came back with up to 4 MiB, which made the others wait in their turn. It takes only more readers than places.
 [Parallel uploads](parallel-uploads.md) made that the rule. Before them it needed uploads and checks to coincide, which is my guess for the review's figures.
 
-**Chosen.** Reads keep to 256 KiB. Every byte is still read back, twice. The one run of 83 ms is unexplained, and the whole benchmark has not been run again since.
+**Chosen.** Reads keep to 256 KiB. Every byte is still read back, twice. The one run of 83 ms is unexplained.
+
+**That is one cause, and not the cure.** With the [scheduler](disk-scheduler.md), whose steps are all of 256 KiB, the whole benchmark's log write still had a p99 of 45 to 64 ms, on a noisy host.
+The next suspect is untested: the small program's logs took under 4 GB, and the benchmark's take 10, near the 13 GB of distinct blocks after which some of these virtual disks slow down.
+Until then, keep a directory archive on another device.
