@@ -43,3 +43,15 @@ Single runs of 3 to 6 s on a 32-core EPYC VM. Waits are the append p50 / p99 in 
 
 So a leader now leaves the backlog in its bundles, and picks out the connections that have one write waiting, or an eighth of the mean (`promoteLight`). The deeper the backlog, the fewer those are, so the
 cost cannot feed itself. Lines are left for large writes, for proxies, and for a queue that has stood for a second. The price is that heavy connections of one user share by their windows and not equally, until then.
+
+With that (`08730e94`), again in single runs:
+
+| | before (`2bbc35ff`, which also had the old commit of four syncs) | after |
+| --- | --- | --- |
+| bursts.toml | 16 / 362 | 8.1 / 95 |
+| overload.toml: saved a second; the light writers | 152,000; 33 / 169 (with eight pollers) | 162,000; 47 / 183 |
+| neighbours.toml: the small writers; the importers' rate | 30 / 116; 152,000 | 134 / 281; 101,000 |
+
+Neither of the last two meets its target, and neighbours.toml is worse. Both were bound by the disk, where the log's writes had a p99 of 128 and 181 ms, so the wait is behind the queue and not in it.
+That is not traced further. harrowgate.toml is not cured either: one run saved everything but had 183 / 2,906 after a stall of the disk, and one fell to 134,000 a second while the host withheld six cores.
+In both the turn cost 5.4 to 7 µs. Picking out light writes reads the whole backlog, and its share of that was not profiled.

@@ -155,7 +155,7 @@ const (
 func (r *Replica) holdBackHeaviest() {
 	w := &r.writes
 	if !w.queue.empty() && r.now >= w.thinAt {
-		const restPerWrite = time.Microsecond // A look at the queue then takes a twentieth of the turn.
+		const restPerWrite = time.Microsecond // So looking at the queue takes a bounded share of the turn.
 		w.thinAt = r.now + max(longestFrontWait/4, time.Duration(w.queue.count)*restPerWrite)
 		if w.planner != nil && r.now-w.decidedAt < longestWholeWait {
 			w.queue.thin(r.now - longestWholeWait)
