@@ -31,6 +31,9 @@ The archive kept up in all three. Harrowgate's collapse had another cause, so it
 **It does not take the archive out of the tail.** With no uploads the log writes' p99 was 8 to 11 ms in other runs, and with the old pacing 16 to 90. A replica's scheduler sees only its own work, and here five
 share a device that carries about 1.4 GB/s, and measured 1.3 to 2.8. The next things to try are a window of one step for writes to fresh blocks, and uploading from the frames in memory.
 
+Later single runs with the scheduler had a log-write p99 of 23, 45 and 128 ms. The last came with an append p99 of 2.9 s.
+In one run of `neighbours.toml`, which fills the disk, the small writers' p99 was 281 ms, against 116 before that day's changes to the whole write path. Four flushes in flight are a suspect, and were not tested alone.
+
 ## Catching up
 
 A follower used to take one window for each flush. Now a flush is at most a quarter of the window, and each is acknowledged as it lands, so the window slides. That was not timed on a real disk.
