@@ -991,8 +991,6 @@ It found the old ones wrong, and the new ones at least as strict. That is its re
 
 ## One write commits
 
-Nobody else has checked these yet.
-
 | change | why |
 | --- | --- |
 | After `roll back the volumes`, a power cut before the next start has synced a manifest counts as a rollback of the whole machine (`onlyMarkTells`) | The old check demanded a verdict whose only evidence that power cut erases ([seed 920054](memory-mark.md#a-verdict-that-a-power-cut-took)). From that sync on it demands Lost as before, and `power-cut-after-the-marks-verdict` is new. |
@@ -1005,8 +1003,6 @@ and the first failed, since it waited for its two absent voters. The setting now
 `TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff` read partition 0 by the topic's bare name, which is now refused. It names the partition, and checks the same.
 
 ## The fan-out stage
-
-Nobody else has checked this yet.
 
 | change | why |
 | --- | --- |
@@ -1077,7 +1073,7 @@ So a sweep of one size makes fewer bets than it did.
 
 ### The black-box check
 
-The review changed these itself.
+The review changed these itself, and [another has checked them](#a-second-review-from-84c84145-on).
 
 | round | change |
 | --- | --- |
@@ -1087,7 +1083,7 @@ The review changed these itself.
 | `forged` | It cuts the power and starts only three, and had no twin, so it waited (seed 1105). It now has `strict_recovery = false`, and a twin with an operator. |
 | `anchors` | It held one program to both P61 and P67. Now the lax round keeps P67 for as long, and its twin must keep P61 with no narrowing. |
 | `objectors` | Its last step turned strict recovery off during the wait, which no longer ends one (seed 1107). It now does so before the fault, and asks the same. |
-| `mix` | It owed promise 5 while two rebooted replicas awaited admission and a third was paused (seed 1111), which the default rightly waits out. It keeps that under `strict_recovery = false`. Its twin counts a rebooted replica only once it is admitted. Nobody else has checked this table. |
+| `mix` | It owed promise 5 while two rebooted replicas awaited admission and a third was paused (seed 1111), which the default rightly waits out. It keeps that under `strict_recovery = false`. Its twin counts a rebooted replica only once it is admitted. |
 | `copies` | Its first run wanted exit code 1 from `found` without the seed. The refusal has 2, as bad usage. |
 
 ## The simulator's check of admission (early admission)
@@ -1158,3 +1154,30 @@ It had left `strict_recovery` at its zero value, and so made three syncs for a c
 
 The tests of the turnstile's rota and of its backlog are now `TestClassesGetTheirSharesHoweverLongTheyWereIdle` and `TestTheWindowFollowsTheLog`. `TestAPacedWriteIsWholeAndIsSpreadOut` went with the checkpoints' timer,
 and the test of a yielding write covers its first half. Nobody else has checked these yet.
+## A second review, from 84c84145 on
+
+An independent review read every entry above that came after 84c84145, the first review's own changes, and `git diff 84c84145` of all tests and of the simulator.
+It also listed the names of tests that had gone, which is how it found the first row.
+
+| eased | now |
+| --- | --- |
+| **Five tests of topics' retention were deleted, and no entry said so.** 14412c4e wrote the archive's tests over `replica/expiry_test.go`. | Restored unchanged, and they pass. The archive's are in `archive_retention_test.go`. |
+| `damageArchive` undid all damage in a plan with `archive-bytes`, where its entry speaks only of deleted segments. | Damage to a kept segment must be mended again. The first 30 seeds that have both pass, with and without `--kafka`. |
+| `test/cost` gave CreateTopics 1.25 times its budget, since the code had become slower. | The old budget is back, and the request was made cheaper (cc0e81f9). |
+| `copies` took exit code 2 from `found` for the refusal, though any bad usage or panic has it. | It requires the refusal's words too. |
+
+| change | verdict |
+| --- | --- |
+| `recreate` | Fair. Each life is read back for losses, doubles and strangers, and confirmed offsets fix the order. But only Go reads it now, at one node. |
+| `renumbering`, `displaced`, `objectors` | Fair. Each follows a change in the changelog, and asks for an exact outcome. `displaced` asks for more. |
+| `forged`, `anchors` | As strict. The old round runs as before without strict recovery, P67 for the same 6 s, and the twin is new. |
+| `mix` | Fair: the old round is unchanged. Its twin excuses a rebooted replica until it has nothing missing, which is later than its admission. So after a power cut of all only `blackout` holds the default to promise 5. |
+| `mayWait` | Fair. It excuses more only where an outgrown membership had a majority and the committed one has none, which the table of restarts allows. |
+| `owes` with a filter; `liesInGap` | Fair. A read is owed only what it takes. The allowance for a gap is the one for any archived entry, and ends with the next message. |
+| The other three checks beside the archive's retention | Fair, since the ledger bounds each deletion, and `checkPurged` is new. The simulator checks no age. The round `uploads` checks that an hour is kept, and nothing on real processes sees an age run out. |
+| The planted `fanout-ignores-trims` was removed, with no entry. | The sweep is weaker: no seed shows it. The review planted it by hand, and the tests of `fanout` fail. |
+| The three tests of shedding; `TestALeaderWhoseTurnOrDisksAreFull...` | As strict or stricter. The bound on refused connections went with their table. |
+| The tests of the refusal of transactions; `lossy.values`; P131 | Fair. franz-go's suite gains a test. |
+| The model's ranges; the budgets of an append | Stricter at the upper end, but for `crowd`'s syncs, which may be 0.21 for 0.2. |
+| `beyondTheCache` | Stricter: the straggler is further behind. |
+| The caller's scripts, the rescues' tests and the archive's stand-ins | They follow renamed calls. |

@@ -261,7 +261,7 @@ func copiedSeed(c *cluster) {
 	for _, each := range n {
 		for want, flags := range map[int][]string{1: {"--seed", "copied.seed"}, 2: nil} {
 			out, code := c.command(time.Minute, "", append([]string{"found", "--config", each.config()}, flags...)...)
-			c.probe("P148", code == want, "found %v on a second disk of node %v exited with %d: %s", flags, each, code, out)
+			c.probe("P148", code == want && strings.Contains(out, map[int]string{1: "founded", 2: "--seed"}[want]), "found %v on a second disk of node %v exited with %d: %s", flags, each, code, out)
 		}
 	}
 	c.start(n...)
