@@ -22,9 +22,9 @@ type work struct{ statements, allocations, syncs float64 }
 
 // budgets are a little above what was last counted. Raise one only for something that is worth what it costs every append.
 var budgets = map[string]work{
-	"crowd": {statements: 10_200, allocations: 24.5, syncs: 0.21},
-	"small": {statements: 4_050, allocations: 3.5, syncs: 0.055},
-	"lone":  {statements: 79_000, allocations: 205, syncs: 6.6}, // One for each replica, and the seals in the background.
+	"crowd": {statements: 9_900, allocations: 23.3, syncs: 0.2},
+	"small": {statements: 3_980, allocations: 3.3, syncs: 0.052},
+	"lone":  {statements: 76_000, allocations: 195, syncs: 6.5}, // One for each replica, and the seals in the background.
 }
 
 func TestAnAppendTakesNoMoreWorkThanItDid(t *testing.T) {
