@@ -36,3 +36,9 @@ term. No commit rests on an acknowledgement of an earlier term's frame, so nothi
 
 The checker of sightings changed with the rule, and looks up the frame's term in its own ledger. It had exempted a leader's sighting of itself by its term, and so failed 3 of 100 seeds until it recorded those too.
 It also failed a true sighting that was made before the leader had written or sent any frame of its term. It now looks that up in the log which the leader stood with.
+
+## A named run that the candidate would remove
+
+Seed 2548 with Kafka's clients stayed without a leader after a resume. The best log ended in an uncommitted removal of replica 4. The operator had named 4, as the other replicas
+listed it, so the word needed its grant. But the only candidate that could win asked just its own voters, and no other could win against that log. A candidate now asks every
+named run. One that has no seat in its log must still grant, and counts toward no majority. Leaving such a run out of the word would have been simpler, but it may be the only holder of an entry.

@@ -16,6 +16,7 @@ type poll struct {
 	votes          []vote
 	earlierBackers []wire.Backer // As the voters tell of them. See runs.go.
 	learners       []wire.NodeID // Those that a mandate by all still waits for.
+	outsiders      wire.Runs     // Those that have granted it, and are no voters in this log. The operator's word may name them.
 	unheld         []wire.Span   // The candidate's gaps that no voter has yet been found to hold. See gaps.go.
 	isContested    bool          // A voter has another frame than the candidate, under the same mark. See reverted.go.
 	startedAt      time.Duration
@@ -59,7 +60,14 @@ func (n *Node) askForVotes(request *wire.VoteRequest, send func(*peer, wire.Body
 	if !request.Trial {
 		request.Restarted = n.restartedVoters()
 	}
-	for _, id := range slices.Concat(n.log.Membership().Voters(), decisiveLearners(n.log.Membership())) {
+	asked := slices.Concat(n.log.Membership().Voters(), decisiveLearners(n.log.Membership()))
+	for _, run := range n.word.runs {
+		// This log may end in a removal that the replica which named the runs had not heard of.
+		if !slices.Contains(asked, run.Node) && n.find(run.Node) != nil {
+			asked = append(asked, run.Node)
+		}
+	}
+	for _, id := range asked {
 		if id != n.config.ID && (request.Trial || !n.isOutlived(n.enrol(id))) {
 			send(n.enrol(id), request)
 		}
@@ -108,6 +116,7 @@ func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
 	if p.isTrial {
 		// A pre-vote promises nothing, so a voter may change its mind.
 		p.votes = slices.DeleteFunc(p.votes, func(v vote) bool { return v.from == from })
+		p.outsiders = slices.DeleteFunc(p.outsiders, func(run wire.Run) bool { return run.Node == from })
 	}
 	switch {
 	case p.answered(from):
@@ -129,6 +138,9 @@ func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
 		}
 	case ballot.Granted:
 		p.learners = slices.DeleteFunc(p.learners, func(id wire.NodeID) bool { return id == from })
+		if p.word.runs.Has(from, envelope.FromBoot) && (standing == wire.Lost || !p.mayLackFrameOf(ballot.Last)) {
+			p.outsiders = append(p.outsiders, wire.Run{Node: from, Boot: envelope.FromBoot})
+		}
 	}
 }
 
@@ -143,7 +155,7 @@ func (p *poll) tally(votes []vote) mandate {
 	}
 	lacksFrames := len(p.unheld) > 0
 	mayReuseTerm := !p.isTrial && !p.leapt
-	if won < byAll && p.word.elects(p.doubtDisplaced(votes), p.log.seats) && !lacksFrames && !mayReuseTerm && !p.isContested {
+	if won < byAll && p.word.elects(p.doubtDisplaced(votes), p.outsiders, p.log.seats) && !lacksFrames && !mayReuseTerm && !p.isContested {
 		return resumed
 	}
 	if won == unconfirmed && (p.config.StrictRecovery || lacksFrames || mayReuseTerm || p.isContested) {

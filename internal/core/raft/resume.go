@@ -47,10 +47,13 @@ func (n *Node) Resume(runs wire.Runs) error {
 	return nil
 }
 
-// elects reports whether the votes win an election on this word.
-func (w operatorsWord) elects(votes []vote, seats []wire.Seat) bool {
+// elects reports whether the votes win an election on this word. A named run that has no seat must agree too, but fills none.
+func (w operatorsWord) elects(votes []vote, outsiders wire.Runs, seats []wire.Seat) bool {
 	var counted []wire.NodeID
 	for _, run := range w.runs {
+		if slices.Contains(outsiders, run) {
+			continue
+		}
 		at := slices.IndexFunc(votes, func(v vote) bool { return v.from == run.Node && v.boot == run.Boot && v.granted })
 		if at < 0 {
 			return false

@@ -148,3 +148,19 @@ func TestAReplicaDoesNotTakeItsOwnTroubleForTheClusters(t *testing.T) {
 		}
 	}
 }
+
+// 1 has the best log, which ends in a removal of 4 that nobody else has heard of. The operator names 4 too.
+func TestAResumeAsksANamedRunThatTheCandidateWouldRemove(t *testing.T) {
+	const story = "cluster 5 strict; elect 1; wait 500ms; partition 1 | 2 3 4 5; remove 1 4; kill 1 2 3 4 5; heal; " +
+		"start 1 2 3 4; wait 2s; vouch 1 2 3 4; "
+	for then, elects := range map[string]bool{"wait 100ms": true, "pause 4; wait 100ms": false} {
+		c := &cluster{t: t}
+		c.run(story + then)
+		if c.machine("1").log.Membership().IsVoter(4) {
+			t.Fatalf("%s\n1 should hold the removal", &c.output)
+		}
+		if c.run("stand 1; wait 500ms"); (c.machine("1").Role() == wire.Leader) != elects {
+			t.Errorf("%s\nafter %q it should be %t that 1 is elected", &c.output, then, elects)
+		}
+	}
+}
