@@ -20,6 +20,7 @@ and with any rot there that the scrubber has not reached. The runbook's rule is 
 **Three traps.**
 
 - The list of missing ranges is bounded, and joins its last ones. Filling from the end splits the last one, so with a short list every step was forgotten. A filler now notes all of its progress again until it sticks.
+  That was not enough: a split of one gap joined two others, and with three ranges and 32 fillers the work was done again for 15 minutes (seed 573, with Kafka's clients). A full list is now not split, and a finished filler waits for the gap's end to reach it.
 - The pace was computed in microseconds for each turn, which rounds a low rate down to nothing.
 - An emptied replica passed over the dropped segments one at a time in a single turn: 82 million after a year. It now leaps over a gap.
 

@@ -176,6 +176,9 @@ func (s *Store) SetMissing(missing Ranges) {
 	s.manifest.Doubted = slices.DeleteFunc(slices.Clone(s.manifest.Doubted), isFilled)
 }
 
+// HasRoomForAGap reports whether one more can be listed without joining any.
+func (s *Store) HasRoomForAGap() bool { return len(s.manifest.Missing) < s.limits.MissingRanges }
+
 // NoteFilled takes a range that now holds the committed frames off those that are missing or in doubt.
 func (s *Store) NoteFilled(filled Range) {
 	s.manifest.Doubted = s.manifest.Doubted.Without(filled).bounded(MaxDoubted)

@@ -100,6 +100,10 @@ func (u *Upkeep) fill() {
 	u.pace()
 	f.hadGap = u.HasGap()
 	f.fillers = slices.DeleteFunc(f.fillers, func(w *filler) bool {
+		if w.isDone() && w.unnotedFrom < w.rest.From {
+			u.noteFilled(w, w.rest.From)
+			return w.unnotedFrom == w.rest.From
+		}
 		return !w.busy && (!u.missing().Overlaps(w.rest) || u.isGivenUp(w.rest.From))
 	})
 	if !f.hadGap {
@@ -112,7 +116,7 @@ func (u *Upkeep) fill() {
 			f.patience.gaveUp(w.sources[0], w.rest.From)
 			u.nextSource(w)
 		}
-		if !w.busy && !w.asked && u.now >= w.resumeAt {
+		if !w.busy && !w.asked && !w.isDone() && u.now >= w.resumeAt {
 			u.step(w)
 		}
 	}

@@ -71,7 +71,7 @@ func (u *Upkeep) hireFillers() {
 	forKept := int(min(max(u.config.FillRate/int64(fillerChunksPerSecond*u.config.ChunkBytes), leastFillers), mostFillers))
 	for _, w := range u.filling.fillers {
 		switch {
-		case w.stuck || w.isForReader:
+		case w.stuck || w.isForReader || w.isDone():
 		case w.rest.From.Segment() < droppable:
 			forDrops--
 		default:
@@ -88,25 +88,54 @@ func (u *Upkeep) hireFillers() {
 	}
 	for _, gap := range slices.Backward(u.missing()) {
 		oldest, after := max(droppable, gap.From.Segment()), min((gap.To-1).Segment(), u.fillable().Segment())+1
-		for ; forKept > 0 && after > oldest && len(u.filling.fillers) < maxFillers; after-- {
+		for done := 0; forKept > 0 && after > oldest && done < maxFillers && u.filling.atWork() < maxFillers; after-- {
 			if u.hire(after-1) != nil {
 				forKept--
+			} else if w := u.filling.of(after - 1); w != nil && w.isDone() {
+				done++
 			}
 		}
 	}
 }
 
+// isDone is true of a filler that only waits for its progress to be noted.
+func (w *filler) isDone() bool { return w.rest.From >= w.rest.To }
+
+func (f *filling) atWork() (count int) {
+	for _, w := range f.fillers {
+		if !w.isDone() {
+			count++
+		}
+	}
+	return count
+}
+
+func (f *filling) of(segment wire.Segment) *filler {
+	if at := slices.IndexFunc(f.fillers, func(w *filler) bool { return w.unnotedFrom.Segment() == segment }); at >= 0 {
+		return f.fillers[at]
+	}
+	return nil
+}
+
 // hire starts on the first part of a segment that can be filled. It returns nil if there is none, or the segment has a filler.
 func (u *Upkeep) hire(segment wire.Segment) *filler {
-	f := &u.filling
-	if len(f.fillers) >= maxFillers || slices.ContainsFunc(f.fillers, func(w *filler) bool { return w.rest.From.Segment() == segment }) {
+	f, from := &u.filling, segment.Start()
+	w := f.of(segment)
+	if f.atWork() >= maxFillers || w != nil && !w.isDone() {
 		return nil
+	} else if w != nil {
+		from = w.rest.From // It goes on if more of its gap can be filled by now.
 	}
 	for _, gap := range u.missing() {
-		part := store.Range{From: u.State.GivenUp.Skip(max(gap.From, segment.Start())), To: min(gap.To, (segment + 1).Start(), u.fillable())}
-		if part.From < part.To {
-			w := &filler{rest: part, unnotedFrom: part.From}
+		part := store.Range{From: u.State.GivenUp.Skip(max(gap.From, from)), To: min(gap.To, (segment + 1).Start(), u.fillable())}
+		switch {
+		case part.From >= part.To:
+		case w == nil:
+			w = &filler{rest: part, unnotedFrom: part.From}
 			f.fillers = append(f.fillers, w)
+			return w
+		case part.From == from:
+			w.rest = part
 			return w
 		}
 	}
@@ -136,11 +165,16 @@ func (u *Upkeep) hireForReader() {
 	}
 }
 
-// noteFilled takes a filler's progress off what is missing. That list is bounded, and may have no room to split a gap. The
-// progress is then noted again with each later step, until it reaches the gap's end.
+// noteFilled takes a filler's progress off what is missing. That list is bounded, and to split a gap when it is full would join
+// others, whose work would be done again. The progress then waits until the gap's end has come down to it. A drop cannot wait.
 func (u *Upkeep) noteFilled(w *filler, reached wire.Position) {
 	done := store.Range{From: w.unnotedFrom, To: reached}
-	if u.Store.NoteFilled(done); !u.missing().Overlaps(done) {
+	splits := func(gap store.Range) bool { return gap.From < done.From && done.To < gap.To }
+	mayWait := done.From.Segment() >= u.droppable() && !u.isGivenUp(reached)
+	if mayWait && !u.Store.HasRoomForAGap() && slices.ContainsFunc(u.missing(), splits) {
+		return
+	}
+	if u.Store.NoteFilled(done); !u.missing().Overlaps(done) || reached >= w.rest.To {
 		w.unnotedFrom = reached
 	}
 }
