@@ -88,3 +88,11 @@ A test shows that, but `--tls` was not timed again. A lag that lasts still costs
 - **That only a `Trim` trims.** Deleting a topic does too. That was found by reading, and a planted bug that ignores trims survived 600 seeds: a trim must fall inside a read's rest. A unit test covers both instead.
 - **That a reverted replica halts at once.** It first saves its verdict, and its replies are dropped meanwhile. Its orders were not, so the stage could have gone on from a message that was never sent. Found by reading.
 - **That a batch sent twice would show.** Clients drop it, so that planted bug survived too. The simulator now checks each of the stage's batches against its message's range.
+
+## Two stalls of a replay
+
+The simulator's check of starved readers found both, with `--kafka`.
+
+- A part that did not fit the reader's credit waited for more, which a reader need not grant while it has some. The replay now sends what fits. 2% of seeds met that.
+- Each look in the index was eight times the last, however long that had taken. With tiny blocks the second took over 8 s, while the reader had nothing (seed 2136 at `7b8d88bc`).
+  A replay now gives up such a look once the reader has waited for twice the last one's time, and keeps to the smaller size.

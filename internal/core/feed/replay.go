@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,6 +49,7 @@ type replay struct {
 	ending     bool         // There will be no more looks.
 	dropped    bool
 	sentAt     time.Duration
+	lookTook   time.Duration // The last that ended.
 }
 
 // part is one message of a replay.
@@ -89,6 +91,9 @@ func (f *Feed) advanceReplays() {
 	f.replays.running = slices.DeleteFunc(f.replays.running, func(p *replay) bool {
 		f.sendParts(p)
 		p.ending = p.ending || !f.hasRoomForReplays()
+		if p.awaitsLongLook(f.now, patience/2) {
+			p.dropped, p.lookLimit = true, max(p.lookWeight/lookGrowth, aheadWeight*f.config.ChunkBytes)
+		}
 		isDrained := p.started == 0 && (len(p.parts) == 0 && !p.looking || !f.hasRoomForReplays())
 		if p.dropped || p.closed || f.now-p.sentAt > patience || p.ending && isDrained {
 			f.dropReplay(p)
@@ -102,6 +107,12 @@ func (f *Feed) advanceReplays() {
 		}
 		return false
 	})
+}
+
+// awaitsLongLook reports whether the reader has had all that was found, and has long waited for a look that was made larger
+// than the last. A look's time usually grows with the index's depth, but with small blocks it grows with the look.
+func (p *replay) awaitsLongLook(now, patience time.Duration) bool {
+	return p.looking && len(p.parts) == 0 && p.credit > 0 && p.lookTook > 0 && now-p.sentAt > max(patience, 2*p.lookTook)
 }
 
 func (f *Feed) dropReplay(p *replay) {
@@ -232,6 +243,7 @@ func (f *Feed) lookAhead(p *replay) {
 	end, archivedEnd, source := search.end, f.state.Archived.Start(), &tracker{old: p.trail}
 	var parts []*part
 	p.looking = true
+	began := f.now
 	f.startRead(true, func(reader *store.Reader) error {
 		source.Source = reader
 		if covered := search.prefetchIndex(source); covered > wire.Index(search.from) {
@@ -256,7 +268,7 @@ func (f *Feed) lookAhead(p *replay) {
 		p.parts, p.found, p.next = append(p.parts, parts...), p.found+weight, parts[len(parts)-1].next
 		p.ending = p.ending || p.next >= min(p.until, end)
 		p.eachWeight = max(1, weight/batches)
-		p.lookWeight = min(lookGrowth*p.lookWeight, mostLookWeight*chunk)
+		p.lookWeight, p.lookTook = min(lookGrowth*p.lookWeight, cmp.Or(p.lookLimit, mostLookWeight*chunk)), f.now-began
 	})
 }
 

@@ -111,6 +111,7 @@ type read struct {
 	usage        usage
 	trail        trail
 	stride       int  // How often its turns in the archive have doubled.
+	lookLimit    int  // Unless it is 0, the most that its replays look for at once.
 	archiveTurns int  // How many of those have ended.
 	inArchive    bool // The message that is being sent came from there.
 	bySegment    bool // It has met a lost segment, so each turn keeps to one, and gives all that comes before the loss.
