@@ -55,3 +55,4 @@ ends only that number. A connection that does not know it is told to ask again, 
 - Kafka 4.4's `StreamsSmokeTest` passed once, by hand, with `exactly_once_v2`: 5,000 records and two instances, with two leaders and one instance killed.
   Its driver is in the `test-fixtures` jar of `kafka-streams`, and needs that of `kafka-clients`. It is not in the CI.
 - Flink, Connect and Java 3 have not been run. A test commits from another connection after every replica has restarted, as Flink would.
+- Speed has not been measured on a quiet machine, nor against Kafka. `compare/kafka/transactions/run` is meant for that. Only its load program has been run, and only against Tideline.
