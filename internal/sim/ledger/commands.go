@@ -132,7 +132,8 @@ func (l *Ledger) apply(frame *sealed) {
 			l.checkArchive(command.Segment + 1)
 		case *wire.Deleted:
 			l.deleted, l.deletions = max(l.deleted, command.Before), append(l.deletions, deletion{command.Before, frame.Start().Segment()})
-			if frame.voters&l.rules.Keepers != 0 || command.Before > l.DeletableBefore(frame.Start()) {
+			wasAsked := l.rules.DeleteOld || l.rules.ArchiveBytes > 0
+			if !wasAsked || frame.voters&l.rules.Keepers != 0 || command.Before > l.DeletableBefore(frame.Start()) {
 				l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d", frame.Mark(), command.Before)
 			}
 		}
