@@ -117,8 +117,8 @@ func (r *Recording) faultFigures(done FaultRecord, usual score.Milliseconds) Fau
 		}
 	}
 	appends, deliveries := r.All(Append), r.All(Delivery)
-	f.ProducerPause = appends.Between(done.Fired, until).Pause
-	f.ConsumerPause = deliveries.Between(done.Fired, until).Pause
+	f.ProducerPause = appends.PauseBetween(done.Fired, until)
+	f.ConsumerPause = deliveries.PauseBetween(done.Fired, until)
 	f.NormalAfter = appends.NormalAfter(done.Fired, usual)
 	if done.Slows() {
 		adaptedAt := done.Fired + done.TimeToAdapt()

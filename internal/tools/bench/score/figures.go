@@ -76,6 +76,15 @@ func (g Group) Between(from, until time.Duration) Stretch {
 	return stretch
 }
 
+// PauseBetween is the longest pause that ended from one event until the next. The slice in which the next comes is left to that one,
+// unless both come in it.
+func (g Group) PauseBetween(event, next time.Duration) Milliseconds {
+	if len(g) > 0 && next < g[0].until {
+		next = max(next-(next-g[0].from)%g[0].width, event+1)
+	}
+	return g.Between(event, next).Pause
+}
+
 // Timeline cuts the measured time into steps, each a whole number of slices.
 func (g Group) Timeline(step time.Duration) (steps []Stretch) {
 	if len(g) == 0 {

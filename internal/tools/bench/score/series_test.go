@@ -66,3 +66,15 @@ func TestNothingMeasuredIsNotZero(t *testing.T) {
 		t.Errorf("got %+v", f)
 	}
 }
+
+func TestAShortPauseIsNotBlamedOnTheFaultBefore(t *testing.T) {
+	const first, second = 3*time.Second + ms, 6*time.Second + ms
+	g := play(func(due time.Duration) Sample {
+		if second <= due && due < second+60*ms {
+			return Sample{Done: second + 60*ms}
+		}
+		return Sample{Done: due + ms}
+	})
+	expect(t, "the first fault's pause", g.PauseBetween(first, second), 1)
+	expect(t, "the second's", g.PauseBetween(second, 11*time.Second), 60)
+}
