@@ -58,3 +58,5 @@ One "saving" was a bug. I stopped publishing a live reader's count of entries, w
 and piled up as polling goroutines. The tests passed, since an infinite wait is a figure and not a failure. One now checks it.
 
 The clue for the last was the *median* lateness, which was 2.1 to 2.5 ms with rounds that should take a tenth of that. A stall makes a tail, and only a saturated thread moves the median. The report now says how busy the busiest one was.
+On four crowded cores, a thread with 7,500 appends a second was 35% busy, with a median lateness of 0.2 ms. **The change was not timed by itself on 32 cores.** With `positions.toml`, before it, the generator offered the whole million
+with a lateness of 0.3 ms at the median and 11 at the p99, but the cluster took only a third, and the rest waited as times. Since then 800,000 a second have been sent and saved, on an experimental build.

@@ -41,3 +41,23 @@ In `slow-leader.toml` at a small scale, the p99 stayed at 60 ms for 2.5 s after 
 proxy looks slow, so a client leaves each in turn, and avoids it for 30 to 60 s. One of them then wins, and the client prefers the old leader to it. A new leader
 is now pardoned. The script `deposed_leader` shows the client going to the old leader without that. Having every client think again at once, and not within its usual second,
 showed no gain in two seeds, and would make all of them dial together. It was not kept.
+
+## Real processes
+
+The worst producer's pause in ms. The small runs have a tenth of Harrowgate's rate and producers, on four cores of a crowded machine, and a RAM disk.
+
+| | handover | killed | frozen | cut off |
+| --- | --- | --- | --- | --- |
+| small, before all of today's changes here (one run, on the older write path) | 112 | 140 | 786 | 765 |
+| small, after | 16, 14, 20 | 62, 90, 106 | 613, 621, 635 | 742, 696, 703 |
+| two more, before the report's fault below was mended | | 75, 98 | 665, 633 | 795, 687 |
+| 32 cores at `6e1032b8`, 90,000 a second, 4 cores stolen | 348 | 407 | 941 | 1,183 |
+| the same at 150,000, which it did not carry even before the faults | 1,286 | 1,331 | 1,501 | 2,416 |
+
+In `handover.toml` on that machine, with 20,000 appends always unanswered, the pauses were 85, 445 and 244. **So the targets are not met at the full load.** The backlog took 4 to 10 s to drain at 90,000 a second. Those runs
+predate the fix that keeps bundles whole under a backlog, and were not repeated.
+
+A cut-off leader costs producers about 80 ms more than a frozen one, though readers pause no longer. That was not traced. Nor was the p99 being normal only just after that replica's return, which suggests a second, small disturbance.
+A slow disk was replaced after 1.1 to 1.2 s in virtual time, and a leader with a tenth of its processor after 1.5 to 1.9 s.
+
+**The report was wrong too.** Handovers showed exactly the pause of the kill that followed them. A fault's figures took in the whole slice of 100 ms in which the next one fired, which did not matter while every pause was longer than that.
