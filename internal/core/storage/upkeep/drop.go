@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ const (
 	turnPatience, turnReads = 6, 3
 	// checkLife is how long a check is believed, in retries.
 	checkLife = 100
+	// A segment of largeSegmentBytes costs too much to read again only because the first reader is slow.
+	largeSegmentBytes = 8 << 20
 )
 
 // dropping guards the last copies outside the archive. That the log records an upload says only that it was sound
@@ -29,6 +32,7 @@ const (
 type dropping struct {
 	pending  []*pendingDrop // For consecutive segments, from the oldest on the disk.
 	running  int
+	beganAt  time.Duration // When this run first wanted to drop a segment.
 	readTime time.Duration // How long the last read of a whole segment took.
 	vouched  []vouch       // The latest that other replicas have read back.
 	// checkedFrom follows the last segment that this run passed over without having it. The scrubber sees to those.
@@ -50,6 +54,7 @@ type pendingDrop struct {
 }
 
 type vouch struct {
+	from    wire.NodeID
 	segment wire.Segment
 	until   time.Duration
 }
@@ -94,7 +99,7 @@ func (u *Upkeep) dropOld() {
 		d.unexamined = d.unexaminedFrom(before)
 	}
 	for next := before + wire.Segment(len(d.pending)); next < wanted && len(d.pending) < checkWindow; next++ {
-		d.pending = append(d.pending, &pendingDrop{segment: next, since: u.now})
+		d.pending, d.beganAt = append(d.pending, &pendingDrop{segment: next, since: u.now}), cmp.Or(d.beganAt, u.now)
 	}
 	for _, p := range d.pending {
 		u.checkWhenDue(p, wanted-p.segment > checkWindow)
@@ -211,7 +216,7 @@ func (u *Upkeep) checkWhenDue(p *pendingDrop, backlog bool) {
 	if !backlog {
 		patience = max(patience, turnPatience*u.config.Retry)
 	}
-	isDue := p.failed || u.now-p.since >= patience || u.isOwnTurn(p.segment)
+	isDue := p.failed || u.turnOf(p.segment) == u.config.Node || u.now-p.since >= patience && !u.isBeingRead(p)
 	switch {
 	case !u.config.HasArchive:
 		p.failed, p.retryAt = true, u.now+complaintPause*u.config.Retry
@@ -229,10 +234,24 @@ func (u *Upkeep) checkWhenDue(p *pendingDrop, backlog bool) {
 	}
 }
 
-func (u *Upkeep) isOwnTurn(segment wire.Segment) bool {
+func (u *Upkeep) turnOf(segment wire.Segment) wire.NodeID {
 	replicas := append(u.Node.InTouch(), u.config.Node)
 	slices.Sort(replicas)
-	return replicas[int(segment)%len(replicas)] == u.config.Node
+	return replicas[int(segment)%len(replicas)]
+}
+
+// isBeingRead reports whether the replica whose turn it is seems only slow: it has lately read back a segment shortly before this
+// one, or nobody has had the time to. To take over from it would have all five read everything, just when the archive is overloaded.
+func (u *Upkeep) isBeingRead(p *pendingDrop) bool {
+	d, waited, longest := &u.dropping, u.now-p.since, checkLife/2*u.config.Retry
+	if u.config.SegmentBytes < largeSegmentBytes || waited >= longest || u.Store.Full() {
+		return false
+	}
+	reader := u.turnOf(p.segment)
+	isNear := func(v vouch) bool {
+		return v.from == reader && u.now < v.until && v.segment < p.segment+checkWindow && p.segment < v.segment+checkWindow
+	}
+	return slices.ContainsFunc(d.vouched, isNear) || u.now-d.beganAt < longest
 }
 
 func (u *Upkeep) check(p *pendingDrop, read store.Ranges) {
@@ -298,7 +317,7 @@ func (u *Upkeep) putOffDrop(p *pendingDrop, err error) {
 func (u *Upkeep) receiveChecked(from wire.NodeID, segment wire.Segment) {
 	const remembered = 16 * checkWindow
 	if d := &u.dropping; !from.IsRelay() {
-		d.vouched = append(d.vouched[max(0, len(d.vouched)-remembered):], vouch{segment, u.now + checkLife*u.config.Retry})
+		d.vouched = append(d.vouched[max(0, len(d.vouched)-remembered):], vouch{from, segment, u.now + checkLife*u.config.Retry})
 	}
 }
 

@@ -54,7 +54,7 @@ func (u *Upkeep) hashEarlier() {
 		u.tell(u.Node.Leader(), r.done)
 	case r.trusted.IsZero() && isKept && (u.missing().Overlaps(store.WholeSegment(segment)) || segment >= u.settled().Segment()):
 		// A copy of its own is on the way, or another replica has one. Either is worth more than the archive's word.
-	case u.now-r.since < rehashPatience*u.config.Retry && !u.isOwnTurn(segment):
+	case u.now-r.since < rehashPatience*u.config.Retry && u.turnOf(segment) != u.config.Node:
 	case isKept || !r.trusted.IsZero() || u.othersLack(segment):
 		u.startHashing(segment, isKept)
 	}
