@@ -55,3 +55,21 @@ With that (`08730e94`), again in single runs:
 Neither of the last two meets its target, and neighbours.toml is worse. Both were bound by the disk, where the log's writes had a p99 of 128 and 181 ms, so the wait is behind the queue and not in it.
 That is not traced further. harrowgate.toml is not cured either: one run saved everything but had 183 / 2,906 after a stall of the disk, and one fell to 134,000 a second while the host withheld six cores.
 In both the turn cost 5.4 to 7 µs. Picking out light writes reads the whole backlog, and its share of that was not profiled.
+
+Keeping bundles whole behind full *links* was a mistake that a test of the model caught. Clients took a second longer to reach their proxies, since each first waits for its writes at the leader: with twice the load that its link carries,
+the backlog lasted 3 s and not 2. So a leader that is offloading uses lines at once.
+
+## A slow write bounds the rate
+
+The whole harrowgate.toml fell behind once the log's writes took over 100 ms. The model shows why, with a disk that is only slow (`sim --workload` with `--set disk.sync_ms=N`, 150,000 a second offered).
+
+| a write takes | saved a second |
+| --- | --- |
+| 30 ms | all |
+| 60 ms | about 160,000 at most |
+| 120 ms | 60,000 |
+| that, with a window of 48 MiB for each follower and 64 MiB uncommitted | 120,000 after 7 s, and rising |
+| that, with only the flow window's target at 300 ms in place of 75 | 95,000 |
+| that, with both | all, with a median of 170 to 200 ms |
+
+Neither was adopted. Both lengthen the queue that light writers share when the disk's rate is the limit, and that was not measured.

@@ -157,7 +157,8 @@ func (r *Replica) holdBackHeaviest() {
 	if !w.queue.empty() && r.now >= w.thinAt {
 		const restPerWrite = time.Microsecond // So looking at the queue takes a bounded share of the turn.
 		w.thinAt = r.now + max(longestFrontWait/4, time.Duration(w.queue.count)*restPerWrite)
-		if w.planner != nil && r.now-w.decidedAt < longestWholeWait {
+		// Behind full links the turn has time to spare, and a client cannot move to a proxy until its writes here are answered.
+		if w.planner != nil && r.now-w.decidedAt < longestWholeWait && !w.offload.BackedUp() {
 			w.queue.thin(r.now - longestWholeWait)
 			w.queue.promote(r.now - longestFrontWait)
 		} else {
