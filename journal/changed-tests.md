@@ -1183,3 +1183,8 @@ It also listed the names of tests that had gone, which is how it found the first
 | `beyondTheCache` | Stricter: the straggler is further behind. |
 | One disk scheduler | Fair: the rota and the timer are gone, and the shares and the window are held as exactly. But the backlog is now set by hand, where a real write made it. |
 | The caller's scripts, the rescues' tests and the archive's stand-ins | They follow renamed calls. |
+
+## The exhaustive search never ended
+
+Since stamps carry a digest of their envelope, each repeated envelope gave a replica a new state, and `internal/sim/explore` ran until it was killed. Stamps of time zero used to be zero,
+and are still ignored by their receiver. The search, whose clock stands still, now leaves them out of a state's fingerprint. Its bounds and checks are unchanged.

@@ -16,6 +16,7 @@ var irrelevant = []string{
 	"pulsedLast", "request", "monitor", "surroundings", "timers", "link", "probes", "report", "replicatedBytes", "judgedBytes",
 	"chased", "quorumHeld", "pulsesSent", "preVoteAskedAt", "memory", "recollection",
 	"namedWhenHeard", // It matters only once a peer has fallen silent, and time stands still. Even an ignored envelope sets it.
+	"stamps",         // It only grows, and is compared with echoes, of which there are none while time stands still.
 	"compared",       // It only explains why a replica stops.
 }
 
@@ -59,6 +60,8 @@ func (h *hasher) add(value reflect.Value) {
 		return // These point back to what is already being hashed.
 	case reflect.TypeFor[*notice.Board](), reflect.TypeFor[*rand.Rand]():
 		return // Neither affects a replica whose clock stands still.
+	case reflect.TypeFor[wire.Stamp]():
+		return // Each digests the one before, so they never repeat. A receiver ignores those of time zero.
 	case reflect.TypeFor[[]*wire.Envelope]():
 		// Each copy of a vote request adds a refusal to those that wait for the disk. The search drops them anyway.
 		for _, envelope := range value.Seq2() {
