@@ -165,6 +165,17 @@ func TestAMarkIsAwaitedWhileAKilledRunStillHoldsIt(t *testing.T) {
 	expect(t, places, settings, markOf(1))
 }
 
+func TestDroppingAMarkWaitsForAKilledRun(t *testing.T) {
+	places, settings := inMemory(t), newReplica(t)
+	_, path := leave(t, places, settings, markOf(1))
+	dying, err := lock(path)
+	must(t, err)
+	time.AfterFunc(50*time.Millisecond, func() { dying.Close() })
+	_, err = places.Drop(settings)
+	must(t, err)
+	expect(t, places, settings, replica.MemoryMark{})
+}
+
 // The older one lacks what a later run has promised, and nothing says which that is.
 func TestOfTwoMarksNeitherIsInherited(t *testing.T) {
 	t.Parallel()

@@ -95,7 +95,7 @@ func (places Places) Drop(settings config.Config) (dropped []string, err error) 
 	}
 	var failures []error
 	for _, path := range places.list(prefix) {
-		file, err := lock(path)
+		file, err := lockWhenFree(path)
 		if err == nil {
 			err = errors.Join(os.Remove(path), file.Close())
 		}
@@ -149,18 +149,21 @@ func isAnothers(path string) bool {
 	return unix.Lstat(path, &status) != nil || int(status.Uid) != os.Geteuid()
 }
 
-// staysInUse waits for a run that was killed. Its lock lasts as long as its mapping, which can outlive its hold on the directory.
 func staysInUse(path string) bool {
-	for deadline := time.Now().Add(lockPatience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		file, err := lock(path)
-		if err == nil {
-			file.Close()
-		}
-		if !errors.Is(err, errInUse) {
-			return false
+	file, err := lockWhenFree(path)
+	if err == nil {
+		file.Close()
+	}
+	return errors.Is(err, errInUse)
+}
+
+// lockWhenFree waits for a run that was killed. Its lock lasts as long as its mapping, which can outlive its hold on the directory.
+func lockWhenFree(path string) (*os.File, error) {
+	for deadline := time.Now().Add(lockPatience); ; time.Sleep(10 * time.Millisecond) {
+		if file, err := lock(path); !errors.Is(err, errInUse) || time.Now().After(deadline) {
+			return file, err
 		}
 	}
-	return true
 }
 
 func lock(path string) (*os.File, error) {
