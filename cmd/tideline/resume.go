@@ -38,7 +38,7 @@ Exit codes: 0 the cluster resumed, or was not waiting; 3 refused, and nothing ha
 			return cluster.with(func(log *client.Client) error {
 				ctx, cancel := context.WithTimeout(command.Context(), cluster.config.Timeout)
 				defer cancel()
-				status, err := awaitVerdict(ctx, log)
+				status, err := awaitVerdict(ctx, log.Status, min(meetingTime, cluster.config.Timeout/4))
 				out, wait := command.OutOrStdout(), status.Wait
 				switch {
 				case err != nil:
@@ -70,20 +70,32 @@ Exit codes: 0 the cluster resumed, or was not waiting; 3 refused, and nothing ha
 	return command
 }
 
-// awaitVerdict gives replicas that have only just started the time to elect a leader, or to say why they do not.
-func awaitVerdict(ctx context.Context, log *client.Client) (client.Status, error) {
+// meetingTime is ample for a replica that has just started to be heard by the others. One that is cut off from them never is.
+const meetingTime = 2 * time.Second
+
+// awaitVerdict gives replicas that have only just started the time to meet and elect a leader, or to say why they do not.
+func awaitVerdict(ctx context.Context, ask func(context.Context) (client.Status, error), patience time.Duration) (client.Status, error) {
 	undecided := exitError{exitRefused, errors.New("refused: the replicas have no leader, and report no wait. See 'tideline status'")}
+	metBy := time.Now().Add(patience)
 	for asked := false; ; asked = true {
-		status, err := log.Status(ctx)
+		status, err := ask(ctx)
 		leads := func(node client.Node) bool {
 			return node.Status != nil && node.Status.Leader != 0 && node.Status.Standing == wire.Proven.String()
 		}
 		switch {
 		case asked && ctx.Err() != nil:
 			return status, undecided
+		case err == nil && awaitsOneThatAnswers(status) && time.Now().Before(metBy):
 		case err != nil || status.Wait != nil || slices.ContainsFunc(status.Nodes, leads):
 			return status, err
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
+}
+
+// awaitsOneThatAnswers reports whether the cluster's wait may be out of date.
+func awaitsOneThatAnswers(status client.Status) bool {
+	return status.Wait != nil && slices.ContainsFunc(status.Nodes, func(node client.Node) bool {
+		return node.Status != nil && slices.Contains(status.Wait.For, node.ID)
+	})
 }
