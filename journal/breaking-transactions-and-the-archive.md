@@ -1,7 +1,7 @@
 # An attempt to break transactions, the archive's changes and shedding
 
 2027-01-08. An independent review wrote three rounds of the black-box check for code that had just landed. None found a loss or a wrong answer.
-[docs/testing.md](../docs/testing.md) has the run on the final code. These ran before it, with `--load 0.5` on four busy cores.
+[docs/testing.md](../docs/testing.md) has the last runs. These ran before it, with `--load 0.5` on four busy cores.
 
 ## `bank`
 
@@ -30,3 +30,9 @@ So the round shows refusals by timeouts, and readers that fall behind and catch 
 
 For the shedding, the review built the program with `QueueBytes` at 32 KiB in `replica.DefaultLimits`, and ran `TIDELINE=THAT test/promises/run overload pipelines bank twins cursors --seed 1205 --load 0.5`.
 It shed 24,000 writes, and every promise held, as in `renumbering` and `gateways-default` with seed 1207. With 2 MiB, seed 1202 broke P7 beside another round on the same four cores: 41 calls outlasted their timeouts by up to a few seconds, while the recorder itself kept stalling. That was not traced.
+
+## A file system that would not mount
+
+In the run on 81072b89, `mix-default` (seed 935842) failed a replica's flushes, and ext4 logged that it could not write its superblock. The power cut that followed lost or tore six blocks,
+and the kernel then refused the mount for that block's checksum. The round ended after 108 faults with the replica down, so its follower (P29) and `verify` (P32) failed. The history showed nothing else.
+The check was not changed or run again. It should run `e2fsck` when a mount fails, as a boot does.

@@ -1165,6 +1165,7 @@ It also listed the names of tests that had gone, which is how it found the first
 | **Five tests of topics' retention were deleted, and no entry said so.** 14412c4e wrote the archive's tests over `replica/expiry_test.go`. | Restored unchanged, and they pass. The archive's are in `archive_retention_test.go`. |
 | `damageArchive` undid all damage in a plan with `archive-bytes`, where its entry speaks only of deleted segments. | Damage to a kept segment must be mended again. The first 30 seeds that have both pass, with and without `--kafka`. |
 | `test/cost` gave CreateTopics 1.25 times its budget, since the code had become slower. | The old budget is back, and the request was made cheaper (cc0e81f9). |
+| The ledger let through a deletion that no rule asks for, if it deleted nothing. The review missed that, and `TestEachCheckFires` found it. | Refused again (81072b89). |
 | `copies` took exit code 2 from `found` for the refusal, though any bad usage or panic has it. | It requires the refusal's words too. |
 
 | change | verdict |
@@ -1182,6 +1183,7 @@ It also listed the names of tests that had gone, which is how it found the first
 | The model's ranges; the budgets of an append | Stricter at the upper end. |
 | `beyondTheCache` | Stricter: the straggler is further behind. |
 | One disk scheduler | Fair: the rota and the timer are gone, and the shares and the window are held as exactly. But the backlog is now set by hand, where a real write made it. |
+| The exhaustive search, below | Fair: a receiver does ignore a stamp of time zero, so only states that behave alike are merged. |
 | The caller's scripts, the rescues' tests and the archive's stand-ins | They follow renamed calls. |
 
 ## The exhaustive search never ended
