@@ -281,6 +281,9 @@ func (r *Rebuild) finish(log Log) error {
 	if r.floor > 0 && r.before <= r.floor && !r.damagedSince && r.need.Offset > r.lost.After.Offset {
 		r.pieces = append(r.pieces, piece{Pointer: Pointer{End: r.need}}) // The rest is deleted, and this lies beneath the floor.
 	} else {
+		if r.floor > 0 && r.before <= r.floor {
+			r.intact = 0 // Entries before the damage may be deleted, and a read must not be taken over those as if there were none.
+		}
 		r.takeHole(r.lost.After)
 	}
 	slices.Reverse(r.pieces)
