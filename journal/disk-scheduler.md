@@ -38,3 +38,28 @@ In one run of `neighbours.toml`, which fills the disk, the small writers' p99 wa
 
 A follower used to take one window for each flush. Now a flush is at most a quarter of the window, and each is acknowledged as it lands, so the window slides. That was not timed on a real disk.
 With `strict_recovery = false` a window still waits for its seal: the plan `catch-up-by-repairs`, whose window is two frames, misses in 2 of 30 seeds, against 5.
+
+## The whole minute
+
+With the archive on the logs' disk, `harrowgate.toml` collapses 8 to 16 s in, which runs of 8 s had hidden. These are single runs of 25 or 30 s.
+
+| suspect, and what was changed | thousands a second | append p99 |
+| --- | --- | --- |
+| nothing | 148, 118 | 7 s, 20 s |
+| Every replica reads a segment back before a drop: wait 15 s for one | 104 | 16 s |
+| and a backlog starves the archive: keep three steps | 123 | 12 s |
+| and too many syncs: one flush in flight, seals every 100 ms | 111 | 18 s |
+| The archive's steps queue ahead of the log: one at a time | 149, 109, 106 | 0.45 s, 19 s, 23 s |
+| The logs run out of recycled files: 16 more, alone and with the last | 101; 97, 100 | 25 to 27 s |
+| **The archive on tmpfs,** for 25 s and for 60 s | **150, 150** | **65 ms, 100 ms** |
+
+I believed the fifth suspect after one lucky run, and then the sixth. But in the collapses the device stayed at about 450 to 500 MB/s of the 1,050 needed, even while the logs wrote only recycled blocks and the archive had all but stopped.
+So a short script made the writes without Tideline: five direct synced writers of 175 MB/s, each going round 2.4 GB that it had written before.
+
+| MB/s | the first 12 s | from 16 to 30 s |
+| --- | --- | --- |
+| those five | 876 | 876 |
+| and a sixth, writing fresh blocks (two runs) | 913 to 1,147 | 480 to 942 |
+
+**This virtual disk cannot carry the job with its archive.** I take the cause for the host's cache of writes filling up, which cannot be seen from inside. No scheduling cures that, so the archive needs another device.
+Tideline does get less from the slowed disk than the script does, and its waits then grow to tens of seconds. Neither was looked into.
