@@ -33,9 +33,9 @@ An archive's read sized each step to keep up 500 MB/s, so one that had waited at
 **Chosen.** Reads keep to 256 KiB. Every byte is still read back, twice. The one run of 83 ms is unexplained.
 
 **That is one cause, and not the cure.** With the [scheduler](disk-scheduler.md), whose steps are all of 256 KiB, the whole benchmark's log write still had a p99 of 45 to 64 ms, on a noisy host.
-The next suspect is untested: the small program's logs took under 4 GB, and the benchmark's take 10, near the 13 GB of distinct blocks after which some of these virtual disks slow down.
-Until then, keep a directory archive on another device.
+The rest is the device: with no Tideline, one stream of fresh blocks beside 12 GB of logs halves its rate after 12 to 16 s, as that page shows. The small program's logs took under 4 GB, and it never met that.
+A directory archive needs a device of its own.
 
 **A runaway, once segments are dropped.** All of the runs above ended before that. One replica reads each segment back before a drop, and the others took over after 1.2 to 5 s. So an overloaded device got five
 readers in place of one. They now wait up to 10 s for a replica that has lately read a segment nearby. With a mock at 12 MB/s a request and 55 s of load, one run each, the store served 152 segments
-for 29 uploads and 22 drops before, and 83 for 29 and 25 after. The rule applies only to segments of 8 MiB or more, which no drawn seed has, and no test holds it.
+for 29 uploads and 22 drops before, and 83 for 29 and 25 after. The rule applies only to segments of 8 MiB or more, which no drawn seed has, and no test holds it. It did not stop the benchmark's collapse on such a device.
