@@ -45,6 +45,8 @@ func Draw(seed uint64) *Plan {
 		d.harmUnwitnessed(harm)
 	} else if d.Replicas > 1 && chance.New(seed, "late take-over", 0).OneIn(20) {
 		d.takeOverLate()
+	} else if d.Replicas == 5 && chance.New(seed, "late acknowledgement", 0).OneIn(40) {
+		d.acknowledgeLate()
 	}
 	resumes := chance.New(seed, "resumes", 0)
 	// Most runs are short, since an event costs more the longer the log is, and most bugs need only a few faults.

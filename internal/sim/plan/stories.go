@@ -38,6 +38,19 @@ func (d *drawing) takeOverLate() {
 	)
 }
 
+// acknowledgeLate lets an acknowledgement of frames that never commit arrive when their leader leads again, with other frames there.
+func (d *drawing) acknowledgeLate() {
+	const millisecond = time.Millisecond
+	d.note = "An acknowledgement outlives its term."
+	d.add(
+		Step{Verb: Wait, Time: time.Second}, Step{Verb: HandOver, Who: "1"}, Step{Verb: Wait, Time: 500 * millisecond},
+		Step{Verb: Hold, What: "Ack", Who: "2", Time: 4 * time.Second, For: 300 * millisecond},
+		Step{Verb: Cut, Who: "2", Whom: "3,4,5"}, Step{Verb: Cut, Who: "1", Whom: "3,4,5", For: 2 * time.Second},
+		Step{Verb: Wait, Time: 300 * millisecond}, Step{Verb: Mute, Who: "1", Whom: "2"}, Step{Verb: Wait, Time: 2500 * millisecond},
+		Step{Verb: HandOver, Who: "1"}, Step{Verb: Wait, Time: 2 * time.Second}, Step{Verb: Heal},
+	)
+}
+
 func (d *drawing) changeMembers() {
 	const mostChanges = 5
 	if d.changes == mostChanges {
