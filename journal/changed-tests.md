@@ -1190,3 +1190,8 @@ It also listed the names of tests that had gone, which is how it found the first
 
 Since stamps carry a digest of their envelope, each repeated envelope gave a replica a new state, and `internal/sim/explore` ran until it was killed. Stamps of time zero used to be zero,
 and are still ignored by their receiver. The search, whose clock stands still, now leaves them out of a state's fingerprint. Its bounds and checks are unchanged.
+
+## Planted bugs after the one-write commit
+
+`strict-ignored` survived 700 seeds, since a disk that acknowledges unsealed frames now waits whatever the setting. It is hunted with that second defence off.
+`install-acked-early` no longer compiled, and was ported. For `old-term-ack`, `transfer-skips-log-check` and the relays' proofs, the draws gained openings, and the bugs are unchanged.
