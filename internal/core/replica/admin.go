@@ -18,7 +18,7 @@ type pendingHandover struct {
 	deadline time.Duration
 }
 
-func (r *Replica) handOver(w stretch, request *wire.HandoverRequest) {
+func (r *router) handOver(w stretch, request *wire.HandoverRequest) {
 	to := request.To
 	alreadyDone := to == r.config.Node || to == 0 && request.Term != 0 && request.Term < r.node.Term()
 	if alreadyDone {
@@ -34,7 +34,7 @@ func (r *Replica) handOver(w stretch, request *wire.HandoverRequest) {
 	}
 }
 
-func (r *Replica) advanceHandovers() {
+func (r *router) advanceHandovers() {
 	r.handovers = slices.DeleteFunc(r.handovers, func(h pendingHandover) bool {
 		switch leader := r.leader(); {
 		case r.node.Successor() != 0, leader.ID == 0 && r.now < h.deadline:
@@ -51,7 +51,7 @@ func (r *Replica) advanceHandovers() {
 }
 
 // changeMembers has Raft propose the change in a frame of its own, which the write's round then waits for.
-func (r *Replica) changeMembers(request *wire.MemberRequest) state.Decision {
+func (r *router) changeMembers(request *wire.MemberRequest) state.Decision {
 	var err error
 	switch add := request.Add; {
 	case (add.ID == 0) == (request.Remove == 0):
@@ -74,7 +74,7 @@ func (r *Replica) changeMembers(request *wire.MemberRequest) state.Decision {
 
 // giveUp may use the reserve, since a loss stops the archiving that would free a full disk. The operator has asked the other
 // replicas, and the leader vouches for itself.
-func (r *Replica) giveUp(span wire.Span) state.Decision {
+func (r *router) giveUp(span wire.Span) state.Decision {
 	lacks := append(r.upkeep.Unfound(), wire.Span{To: r.store.Manifest().First.Start()})
 	switch {
 	case span.From >= span.To || span.From%wire.BlockBytes != 0 || span.To%wire.BlockBytes != 0:

@@ -37,9 +37,9 @@ func (a *Answer) AppendReplies(replies []ToClient) []ToClient {
 }
 
 // answer gives some writes the result that this node has decided.
-func (r *Replica) answer(s stretch, result wire.Result) { r.answerPlaced(s, result, nil) }
+func (r *router) answer(s stretch, result wire.Result) { r.answerPlaced(s, result, nil) }
 
-func (r *Replica) answerPlaced(s stretch, result wire.Result, places []state.Outcome) {
+func (r *router) answerPlaced(s stretch, result wire.Result, places []state.Outcome) {
 	result.LeaderTime = r.now - s.arrivedAt
 	result.UseProxy = r.wantsProxies()
 	if result.Code.Saved() {
@@ -54,13 +54,13 @@ func (r *Replica) answerPlaced(s stretch, result wire.Result, places []state.Out
 }
 
 // passOn gives a write the result that its proxy has for it.
-func (r *Replica) passOn(s stretch, result wire.Result) {
+func (r *router) passOn(s stretch, result wire.Result) {
 	r.deliver(s, result, nil)
 	r.writes.spend(s)
 }
 
 // deliver sends a result back along the way that its write came.
-func (r *Replica) deliver(to stretch, result wire.Result, places []state.Outcome) {
+func (r *router) deliver(to stretch, result wire.Result, places []state.Outcome) {
 	if to.via.Node.IsRelay() {
 		r.proxying.KeepIDFromRelay(r.now, r.now-to.arrivedAt, &result)
 	}
@@ -82,7 +82,7 @@ func (r *Replica) deliver(to stretch, result wire.Result, places []state.Outcome
 	r.sendResults(to, result, places)
 }
 
-func (r *Replica) sendResults(to stretch, result wire.Result, places []state.Outcome) {
+func (r *router) sendResults(to stretch, result wire.Result, places []state.Outcome) {
 	answer := &Answer{Bundle: to.bundle, From: to.from, To: to.to, Result: result, places: places}
 	switch {
 	case to.bundle.Door != nil:
@@ -90,7 +90,7 @@ func (r *Replica) sendResults(to stretch, result wire.Result, places []state.Out
 		previous := uint64(0)
 		for _, sender := range to.bundle.Senders[to.from:to.to] {
 			if sender.Connection != previous {
-				r.preface(Connection(sender.Connection), &answer.Result)
+				r.owner.preface(Connection(sender.Connection), &answer.Result)
 			}
 			previous = sender.Connection
 		}
@@ -98,7 +98,7 @@ func (r *Replica) sendResults(to stretch, result wire.Result, places []state.Out
 	case to.isLocal():
 		for i := to.from; i < to.to; i++ {
 			reply := new(wire.Result)
-			r.send(answer.Reply(i, reply), reply)
+			r.owner.send(answer.Reply(i, reply), reply)
 		}
 	default:
 		results := r.newResultsVia(to.via, to.len())

@@ -61,8 +61,6 @@ func (r *Replica) applySome() bool {
 	return true
 }
 
-func (r *Replica) lags() bool { return r.state.Mark.End < r.node.Log().Commit().End }
-
 // catchUp applies all that is committed, unless it meets a wide append. The state is then half applied (wide.go).
 func (r *Replica) catchUp() { r.apply(math.MaxInt) }
 
@@ -95,8 +93,8 @@ func (r *Replica) apply(bytes int) {
 }
 
 func (r *Replica) finishFrame(frame wire.Frame) {
-	r.refundDropped()
+	r.diskShare.refundDropped()
 	r.upkeep.Applied(frame)
 	r.feed.Applied(frame)
-	r.settleRounds()
+	r.router.settleRounds()
 }

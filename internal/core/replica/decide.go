@@ -8,7 +8,7 @@ import (
 // In both ways of deciding, a user that is beyond its share of the disk finds it full.
 
 // decideAppends adds ordinary appends to a round.
-func (r *Replica) decideAppends(open *round, appends stretch, hasRoom, beyondShare bool) {
+func (r *router) decideAppends(open *round, appends stretch, hasRoom, beyondShare bool) {
 	before := len(open.plan.Outcomes)
 	r.writes.planner.BundlePart(&appends.bundle.AppendBundle, appends.from, appends.to, hasRoom && !beyondShare, &open.plan)
 	for outcomes := open.plan.Outcomes[before:]; appends.len() > 0; {
@@ -27,7 +27,7 @@ func (r *Replica) decideAppends(open *round, appends stretch, hasRoom, beyondSha
 }
 
 // decideAlone adds any other write to a round.
-func (r *Replica) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, frameBytes int) {
+func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, frameBytes int) {
 	hasRoom = hasRoom && !beyondShare
 	var decision state.Decision
 	switch request := w.request().(type) {
@@ -57,7 +57,7 @@ func (r *Replica) decideAlone(open *round, w stretch, hasRoom, beyondShare bool,
 }
 
 // mustHold reports whether a decision must wait for its round. Otherwise it answers the write.
-func (r *Replica) mustHold(w stretch, decision *state.Decision, beyondShare bool) bool {
+func (r *router) mustHold(w stretch, decision *state.Decision, beyondShare bool) bool {
 	if decision.Result.Code == wire.DiskFull && beyondShare {
 		// The log goes on, perhaps under another leader that has saved this very append. So the refusal waits for its round.
 		decision.Result.Detail = explainDiskShare(spenderOf(&w).User)
@@ -73,7 +73,7 @@ func (r *Replica) mustHold(w stretch, decision *state.Decision, beyondShare bool
 // reserveAdmits lets consumer groups go on while the disks are full, in the room that the current segment already has. They
 // never end it, so the rest is left for elections and for the records that free room. Offsets stop first, since a group
 // that cannot save its roster cannot read at all.
-func (r *Replica) reserveAdmits(change *wire.ChangeGroup, frameBytes int) bool {
+func (r *router) reserveAdmits(change *wire.ChangeGroup, frameBytes int) bool {
 	limit := r.config.Limits.SegmentBytes * 3 / 4
 	if len(change.Roster) > 0 {
 		limit = r.config.Limits.SegmentBytes * 7 / 8

@@ -14,6 +14,16 @@ import (
 // sharedSegments is that last part. With more room than this nobody is refused.
 const sharedSegments = 256
 
+// diskShare keeps the users' counts in step with the log on this disk.
+type diskShare struct {
+	*parts
+
+	// What refundDropped has seen of that log.
+	begun     bool
+	first     wire.Segment
+	leastHeld int64 // In segments, since the counts began.
+}
+
 func spenderOf(w *stretch) state.Spender {
 	if change, isGroup := w.whole(0).(*wire.GroupRequest); isGroup {
 		return state.Spender{User: change.Owner, Groups: true}
@@ -21,74 +31,67 @@ func spenderOf(w *stretch) state.Spender {
 	return state.Spender{User: w.user()}
 }
 
-// sharedRoom is the room that is left, if that is so little that a user who has used its share must be refused. A write's size
+// room is the room that is left, if that is so little that a user who has used its share must be refused. A write's size
 // plays no part, or a producer's small batches would be saved ahead of a large one that it is about to send again.
-func (r *Replica) sharedRoom() (room int64, isShared bool) {
-	room, known := r.node.Headroom()
-	if !known || room > sharedSegments*int64(r.config.Limits.SegmentBytes) {
+func (d *diskShare) room() (room int64, isShared bool) {
+	room, known := d.node.Headroom()
+	if !known || room > sharedSegments*int64(d.config.Limits.SegmentBytes) {
 		return 0, false
 	}
-	r.refundDropped()
+	d.refundDropped()
 	return room, true
-}
-
-// refunds is what refundDropped has seen of the log on this disk.
-type refunds struct {
-	begun     bool
-	first     wire.Segment
-	leastHeld int64 // In segments, since the counts began.
 }
 
 // refundDropped lowers the counts to what the log has grown by, whenever retention frees some of it. A log can settle at a size
 // beyond this replica's retain_mb, and the counts would then grow for ever though the disk does not fill. To subtract the freed
 // files would give back more than was charged, so that users who outrun a slow archive were never refused.
-func (r *Replica) refundDropped() {
-	seen, first := &r.writes.refunds, r.store.Manifest().First
-	held := max(int64(r.state.Mark.End.Segment())-int64(first), 0)
+func (d *diskShare) refundDropped() {
+	first := d.store.Manifest().First
+	held := max(int64(d.state.Mark.End.Segment())-int64(first), 0)
 	// Others can be short while this replica's retention keeps up, if its retain_mb is larger. A follower may come to lead them.
-	if !seen.begun || r.retentionKeepsUp() && r.node.OthersHaveRoom() {
-		r.state.Spending.Forgive()
-		seen.begun, seen.leastHeld = true, held
-	} else if first > seen.first {
-		seen.leastHeld = min(seen.leastHeld, held)
-		r.state.Spending.ShrinkTo((held - seen.leastHeld) * int64(r.store.Room().FileBytes))
+	if !d.begun || d.retentionKeepsUp() && d.node.OthersHaveRoom() {
+		d.state.Spending.Forgive()
+		d.begun, d.leastHeld = true, held
+	} else if first > d.first {
+		d.leastHeld = min(d.leastHeld, held)
+		d.state.Spending.ShrinkTo((held - d.leastHeld) * int64(d.store.Room().FileBytes))
 	}
-	seen.first = first
+	d.first = first
 }
 
 // retentionKeepsUp reports whether the disk holds no more than the operator has made room for.
-func (r *Replica) retentionKeepsUp() bool {
-	held := int64(r.state.Mark.End.Segment() - r.store.Manifest().First)
-	return r.config.retains() && (held <= int64(r.config.retainedSegments()) || r.fitsLargestRetention(held))
+func (d *diskShare) retentionKeepsUp() bool {
+	held := int64(d.state.Mark.End.Segment() - d.store.Manifest().First)
+	return d.config.retains() && (held <= int64(d.config.retainedSegments()) || d.fitsLargestRetention(held))
 }
 
 // fitsLargestRetention is for delete_old, under which the log grows to the largest retain_mb. If that fits, a refusal on the
 // way there would keep the log from ever reaching it, and so would never end.
-func (r *Replica) fitsLargestRetention(held int64) bool {
-	if r.config.HasArchive {
+func (d *diskShare) fitsLargestRetention(held int64) bool {
+	if d.config.HasArchive {
 		return false
 	}
-	largest := r.config
-	for _, consent := range r.state.Consents {
+	largest := d.config
+	for _, consent := range d.state.Consents {
 		largest.RetainBytes = max(largest.RetainBytes, int64(consent.Beyond))
 	}
 	retained := int64(largest.retainedSegments())
-	return held <= retained && retained <= held+1+wire.SpareSegments+r.store.FreeFiles()
+	return held <= retained && retained <= held+1+wire.SpareSegments+d.store.FreeFiles()
 }
 
 // freeFiles is what this disk adds to the room that is shared. While retention keeps up it sets no limit.
-func (r *Replica) freeFiles() int64 {
-	if r.retentionKeepsUp() {
+func (d *diskShare) freeFiles() int64 {
+	if d.retentionKeepsUp() {
 		return wire.ManyFiles
 	}
-	return min(r.store.FreeFiles(), wire.ManyFiles)
+	return min(d.store.FreeFiles(), wire.ManyFiles)
 }
 
 // watchShortDisk notices room that the operator makes. A disk is otherwise measured only as the log grows, which it may not while
 // its users are refused. A full one is measured at each try to allocate.
-func (r *Replica) watchShortDisk() {
-	if r.freeFiles() < wire.ManyFiles && r.store.HasSpareRoom() {
-		r.store.MeasureAgain(r.now)
+func (d *diskShare) watchShortDisk() {
+	if d.freeFiles() < wire.ManyFiles && d.store.HasSpareRoom() {
+		d.store.MeasureAgain(d.now)
 	}
 }
 

@@ -6,7 +6,7 @@
 //
 //	raft      counts acknowledgements and moves the commit position
 //	state     applies the committed frames
-//	writes    answers the clients that waited for them, then decides waiting writes and seals new frames
+//	router    answers the clients that waited for them, then decides waiting writes and seals new frames
 //	feed      sends entries to readers
 //	upkeep    checkpoints, snapshots, fills in, scrubs and archives
 //	store     starts the next write to the disk, while raft sends the same frames to the followers

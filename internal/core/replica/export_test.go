@@ -27,9 +27,9 @@ func (r *Replica) ForgetSizes() { r.state.Sizes = state.Sizes{} }
 
 // KeepLateID gives the replica an ID as if that had come too late for a relay.
 func (r *Replica) KeepLateID(id string) {
-	r.proxying.SetSyncTime(time.Minute)
-	r.proxying.KeepIDFromRelay(r.now, time.Minute, &wire.Result{Client: id})
+	r.router.proxying.SetSyncTime(time.Minute)
+	r.router.proxying.KeepIDFromRelay(r.now, time.Minute, &wire.Result{Client: id})
 }
 
 // QueuedWrites is how many have yet to be decided.
-func (r *Replica) QueuedWrites() int { return r.writes.queue.count }
+func (r *Replica) QueuedWrites() int { return r.router.writes.queue.count }

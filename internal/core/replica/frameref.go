@@ -52,14 +52,14 @@ func (r *Replica) expandFrames() {
 }
 
 // compressSealed remembers where a new frame's batches came from, if other nodes have copies of any.
-func (r *Replica) compressSealed(frame wire.Frame, commands []wire.Command) {
+func (r *router) compressSealed(frame wire.Frame, commands []wire.Command) {
 	if compact := frameref.Frame(frame, commands); compact != nil {
 		r.compressor.Remember(compact)
 	}
 }
 
 func (r *Replica) emit() []*wire.Envelope {
-	clear(r.results.byProxy)
+	clear(r.router.results.byProxy)
 	envelopes := r.node.Emit()
 	top := raft.TopRelays(r.relays, len(r.members))
 	for _, envelope := range envelopes {

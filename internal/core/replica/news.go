@@ -22,12 +22,12 @@ func (r *Replica) pong(connection Connection, id wire.RequestID) {
 	}
 	wait, _ := r.node.Wait()
 	r.send(connection, &wire.Pong{
-		ID: id, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr, WriteLatency: r.writeLatency(),
+		ID: id, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr, WriteLatency: r.router.writeLatency(),
 		Founding: r.node.Founding(),
 		Wait:     wait,
 		Lossy:    r.node.LosesPackets(),
-		Saving:   r.writes.latency.savedLately(r.now),
-		Forwards: r.proxying.hasUpstream && !r.node.UnheardByLeader(), UseProxy: r.wantsProxies(),
+		Saving:   r.router.writes.latency.savedLately(r.now),
+		Forwards: r.router.proxying.hasUpstream && !r.node.UnheardByLeader(), UseProxy: r.router.wantsProxies(),
 		Reading: r.node.Standing() == wire.Proven, Behind: r.behind(), Stalled: r.node.Stalled(),
 		Crowded: r.crowded(r.sessions[connection]), Clock: r.feed.Clock(),
 		FalseProof: id != 0 && r.sessions[connection].showedFalseProof,

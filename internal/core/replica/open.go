@@ -47,7 +47,8 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	if config.Anchor != nil && config.MemoryMark.raise(*config.Anchor).Removed {
 		return nil, ErrRemoved
 	}
-	r := &Replica{config: config, state: state.New(wire.Membership{}), sessions: make(map[Connection]*session)}
+	r := &Replica{parts: parts{config: config, state: state.New(wire.Membership{})}, sessions: make(map[Connection]*session)}
+	r.router, r.diskShare = router{parts: &r.parts, owner: r}, diskShare{parts: &r.parts}
 	if config.Cluster.IsRehearsal() {
 		r.jobs.ConfineTo(config.Cluster)
 	}
@@ -76,9 +77,9 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	limits, timing, manifest := config.Limits, config.Timing, &recovered.Manifest
 	manifest.EnterKeyGeneration(config.ProofKeyGeneration)
 	fileBytes := wire.WholeBlocks(limits.SegmentBytes + min(limits.SegmentBytes, 2*limits.FrameBytes))
-	r.writes.queue = newQueue(max(limits.FrameBytes/64, wire.BlockBytes/8))
+	r.router.writes.queue = newQueue(max(limits.FrameBytes/64, wire.BlockBytes/8))
 	// A write of a few entries is sparse however small the frames are.
-	r.writes.queue.sparseBytes = max(r.writes.queue.sparseBytes, 4*wire.BlockBytes)
+	r.router.writes.queue.sparseBytes = max(r.router.writes.queue.sparseBytes, 4*wire.BlockBytes)
 	r.store = store.New(recovered, store.Limits{
 		SegmentBytes: fileBytes, UnsyncedBytes: 2 * max(limits.UncommittedBytes, limits.WindowBytes),
 		KeptSegments: config.keptSegments(), MissingRanges: limits.MissingRanges, SealPause: config.sealPause(),
@@ -146,15 +147,15 @@ func (r *Replica) openRetention() {
 // openDataPath makes the parts that carry writes to the leader, and frames from it.
 func (r *Replica) openDataPath() {
 	limits, timing := r.config.Limits, r.config.Timing
-	r.results.byProxy = make(map[proxy.Run]*wire.Forwarded)
-	r.writes.offload = proxy.NewOffload(limits.DirectRate, limits.SegmentBytes)
-	r.proxying.Proxy = proxy.New(proxy.Config{
+	r.router.results.byProxy = make(map[proxy.Run]*wire.Forwarded)
+	r.router.writes.offload = proxy.NewOffload(limits.DirectRate, limits.SegmentBytes)
+	r.router.proxying.Proxy = proxy.New(proxy.Config{
 		BundleBytes:      min(limits.FrameBytes, wire.MaxBundleBytes/2), // Sizes are estimates.
 		UsualWindowBytes: limits.UsualFlightBytes,
 		MaxWindowBytes:   max(limits.UsualFlightBytes, limits.WindowBytes),
 		Timeout:          timing.ProxyTimeout,
 		HandoverGrace:    2 * timing.Heartbeat,
-	}, r.passOn)
+	}, r.router.passOn)
 
 	receiving := frameref.Config{
 		CacheBytes:           limits.BundleCacheBytes,

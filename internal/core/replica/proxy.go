@@ -34,7 +34,7 @@ const (
 )
 
 // advanceProxy forwards the waiting writes, if another node leads.
-func (r *Replica) advanceProxy() {
+func (r *router) advanceProxy() {
 	p := &r.proxying
 	p.wakeAt = never
 	upstream := r.chooseUpstream()
@@ -52,7 +52,7 @@ func (r *Replica) advanceProxy() {
 	r.sendCopiesToRelays()
 }
 
-func (r *Replica) chooseUpstream() proxy.Run {
+func (r *router) chooseUpstream() proxy.Run {
 	p := &r.proxying
 	leader := r.node.KnownLeader()
 	changed := leader != p.leader && leader != 0
@@ -80,7 +80,7 @@ func (r *Replica) chooseUpstream() proxy.Run {
 	return proxy.Run{Node: node, Boot: boot}
 }
 
-func (r *Replica) sendBundles() {
+func (r *router) sendBundles() {
 	p, waiting := &r.proxying, &r.writes.queue
 	for waiting.next(p) != nil {
 		sendAt := p.SendAt(waiting.bytesAdmittedBy(p))
@@ -117,12 +117,12 @@ func (r *Replica) sendBundles() {
 // waitedTooLongAsLeader reports whether a write is left from this node's time as leader, and is older than a proxy's queue
 // allows. A leader's queue has no such limit, and refuseStuckWrites may not have looked since. To forward the write would add
 // the proxy's whole timeout to its wait, and the two together must stay within five seconds.
-func (r *Replica) waitedTooLongAsLeader(w stretch) bool {
+func (r *router) waitedTooLongAsLeader(w stretch) bool {
 	return w.arrivedAt < r.writes.ledUntil && r.now-w.arrivedAt > r.overloadWait()
 }
 
 // sendBundle copies a large bundle to the other replicas and the top relays. For a small one the extra packets would cost more than they save.
-func (r *Replica) sendBundle(forward *wire.Forward) {
+func (r *router) sendBundle(forward *wire.Forward) {
 	p := &r.proxying
 	upstream := p.Upstream()
 	leastCopied := r.config.Limits.CopiedBundleBytes
@@ -151,7 +151,7 @@ func (r *Replica) sendBundle(forward *wire.Forward) {
 	p.forRelaysBytes += len(forward.Bundle)
 }
 
-func (r *Replica) sendCopiesToRelays() {
+func (r *router) sendCopiesToRelays() {
 	p := &r.proxying
 	if len(p.forRelays) == 0 {
 		return
@@ -176,7 +176,7 @@ func (r *Replica) sendCopiesToRelays() {
 // receiveForward queues another node's writes as it would a client's. So a node that does not lead forwards
 // them in its turn: a follower for a relay, or a former leader during a handover. They cannot go round in a circle, because
 // each further replica that they reach has led in a later term.
-func (r *Replica) receiveForward(envelope *wire.Envelope, forward *wire.Forward) {
+func (r *router) receiveForward(envelope *wire.Envelope, forward *wire.Forward) {
 	from := proxy.Run{Node: envelope.From, Boot: envelope.FromBoot}
 	if !r.writes.bundles.Admit(from, forward.Number) {
 		return
@@ -225,7 +225,7 @@ type results struct {
 }
 
 // newResultsVia adds results for the caller to fill in.
-func (r *Replica) newResultsVia(to proxy.Run, count int) []wire.Result {
+func (r *router) newResultsVia(to proxy.Run, count int) []wire.Result {
 	message := r.results.byProxy[to]
 	if message == nil || len(message.Results)+count > wire.MaxBundledWrites {
 		message = new(wire.Forwarded)

@@ -27,25 +27,25 @@ type recall struct {
 const slowWrite = 125 * time.Millisecond
 
 // recallsAppends reports whether writes are so slow that an append may be worth a look-up.
-func (r *Replica) recallsAppends() bool {
+func (r *router) recallsAppends() bool {
 	return r.node.WriteTime() >= slowWrite || r.proxying.CommitsOutlastIt()
 }
 
 // recallForClient makes the look-up only where writes are slow: for young connections, such as HTTP's, or for all while commits
 // outlast proxies.
-func (r *Replica) recallForClient(s *session, w stretch) bool {
+func (r *router) recallForClient(s *session, w stretch) bool {
 	const youth = time.Second
 	isImpatient := r.now-s.openedAt <= youth && r.node.WriteTime() >= slowWrite
 	return r.recall(w, isImpatient)
 }
 
 // recallForRelay does it for a relay, which is not told how slow the replicas' disks are, and as a gateway has no state.
-func (r *Replica) recallForRelay(w stretch) bool {
+func (r *router) recallForRelay(w stretch) bool {
 	return w.via.Node.IsRelay() && r.proxying.CommitsOutlastIt() && r.recall(w, false)
 }
 
 // recall reports whether it has taken the request.
-func (r *Replica) recall(w stretch, isImpatient bool) bool {
+func (r *router) recall(w stretch, isImpatient bool) bool {
 	list := &r.writes.recalls
 	worthLooking := isImpatient || r.proxying.CommitsOutlastIt()
 	if !worthLooking && w.whole(0) == nil || !r.mayRecall() || list.bytes >= r.config.Limits.QueueBytes/4 {
@@ -72,13 +72,13 @@ func (r *Replica) recall(w stretch, isImpatient bool) bool {
 	return true
 }
 
-func (r *Replica) mayRecall() bool {
+func (r *router) mayRecall() bool {
 	return r.node.Standing() == wire.Proven && r.node.Leader() != 0 && r.leaving == nil
 }
 
 // answerRecalls sends a write the usual way if it has no answer when its read is overdue. It may then have been overtaken,
 // which does no harm: a retry of a saved append adds nothing, and nothing follows a request about an ID until that is answered.
-func (r *Replica) answerRecalls() {
+func (r *router) answerRecalls() {
 	list := &r.writes.recalls
 	for len(list.waiting) > 0 {
 		first := list.waiting[0]
@@ -97,11 +97,11 @@ func (r *Replica) answerRecalls() {
 	}
 }
 
-func (r *Replica) recalledResult(waiting *recall) (result wire.Result, known bool) {
+func (r *router) recalledResult(waiting *recall) (result wire.Result, known bool) {
 	if waiting.read > r.writes.readsSeen {
 		return result, false
 	}
-	if r.catchUp(); r.lags() {
+	if r.owner.catchUp(); r.lags() {
 		return result, false
 	}
 	if request, isAppend := waiting.request().(*wire.AppendRequest); isAppend {

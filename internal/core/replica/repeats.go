@@ -23,7 +23,7 @@ type repeat struct {
 }
 
 // noteRepeat looks at the write that has just joined a round.
-func (r *Replica) noteRepeat(open *round) {
+func (r *router) noteRepeat(open *round) {
 	w := &r.writes
 	at := len(open.decided) - 1
 	if d := &open.decided[at]; d.rare.Result.Code == wire.Duplicate && len(w.repeats) < maxRepeats {
@@ -51,13 +51,13 @@ func (w *writes) dropRepeatsOf(done *round) {
 	}
 }
 
-func (r *Replica) answerRepeats() {
+func (r *router) answerRepeats() {
 	w := &r.writes
 	commit := r.node.Log().Commit().End
 	if len(w.repeats) == 0 || w.repeatsAt == commit && w.repeatsRead == w.readsSeen || r.node.Role() != wire.Leader {
 		return
 	}
-	r.catchUp()
+	r.owner.catchUp()
 	if r.lags() {
 		return
 	}

@@ -7,16 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/core/base/notice"
 	"tideline/internal/core/feed"
 	"tideline/internal/core/feed/fanout"
 	"tideline/internal/core/raft"
-	"tideline/internal/core/retention"
-	"tideline/internal/core/state"
 	"tideline/internal/core/storage/store"
-	"tideline/internal/core/storage/upkeep"
 	"tideline/internal/core/wire"
-	"tideline/internal/core/write/frameref"
 	"tideline/internal/core/write/proxy"
 )
 
@@ -48,50 +43,29 @@ const never = time.Duration(math.MaxInt64)
 
 // Replica is one member of the cluster, or a relay. Only one thread may call it.
 type Replica struct {
-	config Config
-	run    uint32 // See wire.Status.
-	board  notice.Board
-	jobs   store.Jobs
+	parts
+	run uint32 // See wire.Status.
 
-	node   *raft.Node
-	store  *store.Store
-	state  *state.State
-	feed   *feed.Feed
-	upkeep *upkeep.Upkeep
-	keeper *retention.Keeper
-	anchor store.Anchor
-
+	router    router
+	feed      *feed.Feed
 	ownFanout ownFanout
-
-	compressor *frameref.Sender
-	expander   *frameref.Receiver
+	anchor    store.Anchor
 
 	// The parts count time from the replica's first call, which came at origin on the driver's clock.
 	origin  time.Duration
 	started bool
-	now     time.Duration
 	wall    int64
 
 	sessions         map[Connection]*session
 	rejectedSessions int
-	// leadersAge is the log's age in minutes when a leader last found a connection too old. A node that is behind goes by
-	// that, or its new connections would all look old too.
-	leadersAge wire.Sequence
 
 	announced     news
 	lagAnnounceAt time.Duration
-	writes        writes
 	applying      applying
-	proxying      proxying
-	results       results
-	handovers     []pendingHandover
-	leaving       *leaving
 	succession    succession
 	vetting       vetting
 
-	directory
 	effects Effects
-	replies []ToClient
 	halt    error
 
 	isReverted bool // By its hypervisor's word.
@@ -170,16 +144,16 @@ func (r *Replica) fromPeer(envelope *wire.Envelope) {
 func (r *Replica) toRaft(envelope *wire.Envelope) {
 	r.node.Conditions.HasGap, r.node.Conditions.LacksUnarchived = r.upkeep.HasGap(), r.upkeep.LacksUnarchived()
 	if ack, isAck := envelope.Body.(*wire.Ack); isAck {
-		r.writes.arrived = max(r.writes.arrived, ack.Arrived)
+		r.router.writes.arrived = max(r.router.writes.arrived, ack.Arrived)
 	}
 	if !r.node.Receive(envelope) {
 		return
 	}
 	switch body := envelope.Body.(type) {
 	case *wire.Forward:
-		r.receiveForward(envelope, body)
+		r.router.receiveForward(envelope, body)
 	case *wire.Forwarded:
-		r.proxying.Receive(r.now, proxy.Run{Node: envelope.From, Boot: envelope.FromBoot}, body.Results)
+		r.router.proxying.Receive(r.now, proxy.Run{Node: envelope.From, Boot: envelope.FromBoot}, body.Results)
 	default:
 		r.upkeep.Receive(envelope)
 		r.keeper.Receive(envelope, r.wall)
@@ -202,8 +176,8 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.node.Advance()
 		r.succession.hadLeader = r.succession.hadLeader || r.node.Leader() != 0
 		current := r.applySome()
-		r.advanceWrites()
-		r.advanceHandovers()
+		r.router.advanceWrites()
+		r.router.advanceHandovers()
 		r.announceLeader()
 		if r.announceLag(); current {
 			r.feed.Advance()
@@ -214,7 +188,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.store.Widen(r.node.WantedRoom())
 		r.store.MatchFiles(r.node.LeadersFileBytes())
 		r.store.Advance(r.now)
-		r.watchShortDisk()
+		r.diskShare.watchShortDisk()
 		r.checkHalt()
 	}
 	var toFanout *fanout.Orders
@@ -222,8 +196,8 @@ func (r *Replica) Flush(now Now) *Effects {
 		toFanout = advanceFanout(r)
 	}
 	changed := r.reviseDirectory()
-	r.effects = Effects{ToClients: r.replies, ToFanout: toFanout, Members: changed, Spent: r.writes.spent, Halt: r.halt}
-	r.replies, r.writes.spent = r.replies[:0], r.writes.spent[:0]
+	r.effects = Effects{ToClients: r.replies, ToFanout: toFanout, Members: changed, Spent: r.router.writes.spent, Halt: r.halt}
+	r.replies, r.router.writes.spent = r.replies[:0], r.router.writes.spent[:0]
 	if r.halt == nil {
 		r.effects.ToPeers, r.effects.Jobs = r.emit(), r.jobs.Take()
 		r.effects.WakeAt = r.origin + r.wakeAt()
@@ -253,10 +227,10 @@ func (r *Replica) Missing() store.Ranges { return r.store.Manifest().Missing }
 // wakeAt polls every timer at half the heartbeat's interval. Only readers and the write path need finer timing.
 func (r *Replica) wakeAt() time.Duration {
 	hasWork := r.lags() || len(r.applying.deferred.events) > 0
-	if hasWork || r.node.ReadsReady() != r.writes.readsSeen { // A lone voter confirms reads as it emits.
+	if hasWork || r.node.ReadsReady() != r.router.writes.readsSeen { // A lone voter confirms reads as it emits.
 		return r.now
 	}
-	return r.feed.WakeAt(min(r.now+r.config.Timing.Heartbeat/2, r.writes.sealAt, r.proxying.wakeAt, r.expander.WakeAt(), r.ownFanout.wakeAt))
+	return r.feed.WakeAt(min(r.now+r.config.Timing.Heartbeat/2, r.router.writes.sealAt, r.router.proxying.wakeAt, r.expander.WakeAt(), r.ownFanout.wakeAt))
 }
 
 func (r *Replica) setTime(now Now) {
@@ -276,7 +250,7 @@ func (r *Replica) reportConditions(wall int64) {
 		Readers: r.feed.Readers(),
 		Wall:    wall, DiskFull: r.store.Full(),
 		SyncTime: r.store.SyncTime(r.now), DiskHung: r.store.Waited(r.now) > r.config.Timing.DiskTimeout,
-		NoReserve: !r.store.HasReserve(), Room: r.store.Room(), FreeFiles: r.freeFiles(), Rationed: r.store.Rationed(),
+		NoReserve: !r.store.HasReserve(), Room: r.store.Room(), FreeFiles: r.diskShare.freeFiles(), Rationed: r.store.Rationed(),
 		HasGap: r.upkeep.HasGap(), LacksUnarchived: r.upkeep.LacksUnarchived(),
 		Leaving: r.leaving != nil, StateBytes: r.store.Manifest().Checkpoint.Length,
 	}
@@ -329,7 +303,7 @@ func (r *Replica) advanceLeaving() {
 		if r.store.Saved().Generation >= l.lastManifest || r.store.Provisional() {
 			r.halt = ErrShutDown
 		}
-	case r.now >= l.deadline || mayStop && r.writes.idle() && r.proxying.Idle():
+	case r.now >= l.deadline || mayStop && r.router.writes.idle() && r.router.proxying.Idle():
 		r.upkeep.SaveHints()
 		l.lastManifest = r.store.Manifest().Generation
 	}

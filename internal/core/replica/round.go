@@ -50,7 +50,7 @@ func (r *round) hasRetry() bool {
 
 // sealRounds decides as many of the waiting writes as should be sent now. It works off a backlog over several Flushes, since
 // a leader that is slow to answer pulses is taken for distant.
-func (r *Replica) sealRounds() {
+func (r *router) sealRounds() {
 	w := &r.writes
 	w.sealAt = never
 	w.window.SetPathTime(r.node.WriteTime())
@@ -90,7 +90,7 @@ func (r *Replica) sealRounds() {
 }
 
 // logHasRoom holds the fixed bounds on what is uncommitted. Within them the window decides.
-func (r *Replica) logHasRoom() bool {
+func (r *router) logHasRoom() bool {
 	limits, log := r.config.Limits, r.node.Log()
 	frames, bytes := log.Uncommitted()
 	// Writes never outrun the reserve, which must hold the records that free room. Without room they are decided as refusals.
@@ -103,13 +103,13 @@ const maxRounds = 1024
 
 // leaderGate is the leader's window, but it admits only small writes while the index catches up, and no huge one until the
 // last wide append has been applied.
-type leaderGate struct{ replica *Replica }
+type leaderGate struct{ router *router }
 
 func (g leaderGate) Admits(bytes int) bool {
-	w := &g.replica.writes
+	w := &g.router.writes
 	// Without room the index cannot catch up, and writes are decided as refusals.
-	waitsForIndex := w.planner.IndexIsBehind() && !w.window.IsSmall(bytes) && !g.replica.node.OutOfRoom()
-	waitsForState := w.window.IsHuge(bytes) && g.replica.state.Mark.End < w.wideEnd
+	waitsForIndex := w.planner.IndexIsBehind() && !w.window.IsSmall(bytes) && !g.router.node.OutOfRoom()
+	waitsForState := w.window.IsHuge(bytes) && g.router.state.Mark.End < w.wideEnd
 	return !waitsForIndex && !waitsForState && w.window.Admits(bytes)
 }
 
@@ -117,7 +117,7 @@ func (g leaderGate) Admits(bytes int) bool {
 const maxCommandGrowth = 16 << 10
 
 // sealRound decides up to a frame's worth of writes. It reports whether there was anything to do.
-func (r *Replica) sealRound() bool {
+func (r *router) sealRound() bool {
 	w, hasRoom := &r.writes, !r.node.OutOfRoom()
 	// Only while a whole file is free beyond the reserve, which an early end would otherwise use up.
 	if r.upkeep.SealIsDue() && hasRoom && r.store.HasSpareRoom() && r.node.HasRoomForAFile() {
@@ -138,7 +138,7 @@ func (r *Replica) sealRound() bool {
 	for _, command := range chores {
 		room -= wire.EstimateSize(command)
 	}
-	sharedRoom, isShared := r.sharedRoom()
+	sharedRoom, isShared := r.diskShare.room()
 	for size < r.config.Limits.FrameBytes && r.node.Accepting() {
 		served := w.queue.next(admission)
 		if served == nil || served.first().firstSize()+maxCommandGrowth > room {
@@ -182,14 +182,14 @@ func (r *Replica) sealRound() bool {
 }
 
 // isOrdinaryAppend is given stretch.whole, and reports whether that write may be decided with others.
-func (r *Replica) isOrdinaryAppend(whole wire.Write) bool {
+func (r *router) isOrdinaryAppend(whole wire.Write) bool {
 	_, isAppend := whole.(*wire.AppendRequest)
 	return whole == nil || isAppend && !r.isWide(whole)
 }
 
 // takeCompany puts in a flight the appends that may be decided with a stretch's first, and counts them. Together with it they
 // weigh no more than the given bytes.
-func (r *Replica) takeCompany(head *stretch, mostBytes int, flight *flow.Flight) (count int) {
+func (r *router) takeCompany(head *stretch, mostBytes int, flight *flow.Flight) (count int) {
 	bytes := head.firstSize()
 	for _, sender := range head.bundle.Senders[head.from+1 : head.to] {
 		bytes += sender.Weight
@@ -204,7 +204,7 @@ func (r *Replica) takeCompany(head *stretch, mostBytes int, flight *flow.Flight)
 
 // hasWriteToDecide asks for room if the next write is waiting for that. Nothing overtakes it meanwhile, or the log would leave
 // the segment that is being widened for it. Without room it is decided as a refusal.
-func (r *Replica) hasWriteToDecide(hasRoom bool, reserved int) bool {
+func (r *router) hasWriteToDecide(hasRoom bool, reserved int) bool {
 	served := r.writes.queue.next(leaderGate{r})
 	if served == nil {
 		return false
@@ -230,7 +230,7 @@ func slotFor(w *stretch, frameBytes int) int {
 }
 
 // fitsReserve reports whether the disks have reserved room for a write behind what its round has already.
-func (r *Replica) fitsReserve(w *stretch, frameBytes, reserved int) bool {
+func (r *router) fitsReserve(w *stretch, frameBytes, reserved int) bool {
 	if !r.isWide(w.whole(0)) || frameBytes == wire.FrameHeaderBytes {
 		return slotFor(w, frameBytes) <= reserved
 	}
@@ -241,7 +241,7 @@ func (r *Replica) fitsReserve(w *stretch, frameBytes, reserved int) bool {
 }
 
 // ageLog writes an empty frame now and then, while a refused user waits for rows to expire in a log that is otherwise silent.
-func (r *Replica) ageLog(hasRoom bool) {
+func (r *router) ageLog(hasRoom bool) {
 	w := &r.writes
 	if !w.planner.NeedsTime() || r.now < w.ageAt || !hasRoom || !r.store.HasRoom(r.node.Log().Last().End) {
 		return
@@ -253,7 +253,7 @@ func (r *Replica) ageLog(hasRoom bool) {
 }
 
 // propose sends a round on its way.
-func (r *Replica) propose(next *round) {
+func (r *router) propose(next *round) {
 	if len(next.plan.Commands) > 0 {
 		frame := r.node.Propose(next.plan.Commands, next.plan.Entries)
 		r.compressSealed(frame, next.plan.Commands)
@@ -290,7 +290,7 @@ func (w *writes) retire(done *round) {
 }
 
 // chores is the housekeeping that is due. Without room, only what can free some is done.
-func (r *Replica) chores(hasRoom bool) (commands []wire.Command) {
+func (r *router) chores(hasRoom bool) (commands []wire.Command) {
 	w := &r.writes
 	if !r.store.HasRoom(r.node.Log().Last().End) {
 		return nil
@@ -300,7 +300,7 @@ func (r *Replica) chores(hasRoom bool) (commands []wire.Command) {
 		return commands
 	}
 	if r.now >= w.choresAt {
-		r.catchUp()
+		r.owner.catchUp()
 	}
 	if r.now >= w.choresAt && !r.lags() {
 		w.choresAt = r.now + 2*r.config.Timing.Heartbeat
@@ -312,7 +312,7 @@ func (r *Replica) chores(hasRoom bool) (commands []wire.Command) {
 
 // finishRounds answers the rounds that have committed. It goes by marks, never by positions alone: after a change of
 // leader, other frames can commit at the same positions.
-func (r *Replica) finishRounds() {
+func (r *router) finishRounds() {
 	w, log := &r.writes, r.node.Log()
 	w.readsSeen = r.node.ReadsReady()
 	for len(w.rounds) > 0 {
@@ -322,7 +322,7 @@ func (r *Replica) finishRounds() {
 			return
 		}
 		if done.hasRetry() {
-			r.catchUp() // The state has the answer to a retry.
+			r.owner.catchUp() // The state has the answer to a retry.
 			if r.lags() {
 				return
 			}
@@ -365,7 +365,7 @@ func (w *writes) transit(now time.Duration) time.Duration {
 }
 
 // settleRounds has the planner forget what the state now knows.
-func (r *Replica) settleRounds() {
+func (r *router) settleRounds() {
 	w := &r.writes
 	for len(w.answered) > 0 && w.answered[0].mark.End <= r.state.Mark.End {
 		w.settle(w.answered[0])
@@ -390,7 +390,7 @@ func (w *writes) settle(applied *round) {
 }
 
 // abandonRounds ends a term of leading. What reached the log may still commit under the next leader.
-func (r *Replica) abandonRounds() {
+func (r *router) abandonRounds() {
 	for _, open := range r.writes.rounds {
 		for _, d := range open.decided {
 			if d.answered {

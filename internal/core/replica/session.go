@@ -39,7 +39,7 @@ func (s *session) date(shown *wire.Persistence) {
 }
 
 // fillInSighting replaces wire.SightedOnConnecting.
-func (r *Replica) fillInSighting(s *session, request *wire.AppendRequest) {
+func (r *router) fillInSighting(s *session, request *wire.AppendRequest) {
 	if request.Persistence.Sighted != wire.SightedOnConnecting {
 		return
 	}
@@ -52,7 +52,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	s := r.sessions[connection]
 	if s == nil {
 		s = &session{openedAt: r.now, reader: feed.NewReader(uint64(connection), func(reply wire.Message) { r.send(connection, reply) })}
-		s.logAge = max(r.state.AgeInMinutes(), r.leadersAge)
+		s.logAge = max(r.state.AgeInMinutes(), r.router.leadersAge)
 		s.logEnd = r.state.Mark.End
 		r.sessions[connection] = s
 		r.greet(connection, message)
@@ -65,10 +65,10 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	case wire.Write:
 		if appending, isAppend := request.(*wire.AppendRequest); isAppend && appending.Check() != nil {
 			refusal := *appending.Check()
-			refusal.ID, refusal.UseProxy = appending.ID, r.wantsProxies()
+			refusal.ID, refusal.UseProxy = appending.ID, r.router.wantsProxies()
 			r.send(connection, &refusal)
 		} else {
-			r.takeWrite(s, r.arrive(wire.BundleOf(uint64(connection), request), proxy.Run{}))
+			r.router.takeWrite(s, r.router.arrive(wire.BundleOf(uint64(connection), request), proxy.Run{}))
 		}
 	case *wire.ReadRequest:
 		assert.That(!r.lags(), "a read is opened only on a state that has applied all that is committed")
@@ -103,6 +103,20 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 		r.send(connection, status)
 	default:
 		r.reject(connection, wire.Invalid, "that message is not a request")
+	}
+}
+
+// fromDoor queues a bundle whole, unless some write of it needs a look of its own.
+func (r *Replica) fromDoor(bundle *wire.UserBundle) {
+	all := r.router.arrive(bundle, proxy.Run{})
+	if bundle.IsPlain() && r.rejectedSessions == 0 && !r.router.recallsAppends() {
+		r.router.writes.queue.push(all)
+		return
+	}
+	for w := range all.singly {
+		if s := r.sessions[w.origin().connection]; s != nil && !s.rejected {
+			r.router.takeWrite(s, w)
+		}
 	}
 }
 
@@ -170,11 +184,4 @@ func (r *Replica) preface(connection Connection, reply wire.Message) {
 		r.announceFounding(s, connection, reply)
 		r.offerProof(s, connection, reply)
 	}
-}
-
-// leader is the member that leads, as far as this replica knows. Its ID is 0 if it knows of none.
-func (r *Replica) leader() wire.Member {
-	member, _ := wire.Membership{Members: r.node.Members()}.Find(r.node.Leader())
-	member.ID = r.node.Leader()
-	return member
 }

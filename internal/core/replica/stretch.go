@@ -24,7 +24,7 @@ type origin struct {
 }
 
 // arrive takes a bundle over.
-func (r *Replica) arrive(bundle *wire.UserBundle, via proxy.Run) stretch {
+func (r *router) arrive(bundle *wire.UserBundle, via proxy.Run) stretch {
 	bundle.Unspent = bundle.Len()
 	return stretch{bundle: bundle, to: bundle.Len(), size: bundle.Weight, arrivedAt: r.now, via: via}
 }

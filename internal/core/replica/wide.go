@@ -21,17 +21,17 @@ type placing struct {
 	placement *state.Placement
 }
 
-func (r *Replica) isWide(write wire.Write) bool {
+func (r *router) isWide(write wire.Write) bool {
 	request, isAppend := write.(*wire.AppendRequest)
 	return isAppend && len(request.Batches) > r.config.Limits.WideBatches
 }
 
-func (r *Replica) beginPlacing(wide stretch) {
+func (r *router) beginPlacing(wide stretch) {
 	r.writes.placing = &placing{wide, r.writes.planner.BeginPlacement(wide.request().(*wire.AppendRequest))}
 }
 
 // placeSlice goes on with the decision, and at its end gives the append a round of its own.
-func (r *Replica) placeSlice() {
+func (r *router) placeSlice() {
 	w := &r.writes
 	if !r.store.HasRoom(r.node.Log().Last().End) {
 		return // The end of a write to the disk brings another Flush.
@@ -151,8 +151,8 @@ func (r *Replica) applySlice(batches int) {
 	frame := r.node.Log().FrameAt(r.state.Mark.End)
 	r.state.ContinueApplying(batches, func(stream string) {
 		r.feed.Grew(stream)
-		if r.writes.planner != nil {
-			r.writes.planner.SettleStream(stream)
+		if r.router.writes.planner != nil {
+			r.router.writes.planner.SettleStream(stream)
 		}
 	})
 	if !r.state.IsHalfApplied() {

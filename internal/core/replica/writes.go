@@ -43,8 +43,6 @@ type writes struct {
 	readsSeen raft.ReadTicket
 	// repeatsRead is readsSeen as of the last look-up of the repeats.
 	repeatsRead raft.ReadTicket
-
-	refunds refunds
 }
 
 func (w *writes) idle() bool {
@@ -55,21 +53,7 @@ func (w *writes) idle() bool {
 // passes it on to the leader.
 const maxWriteBytes = wire.MaxEncodedAppendBytes + 1<<20
 
-// fromDoor queues a bundle whole, unless some write of it needs a look of its own.
-func (r *Replica) fromDoor(bundle *wire.UserBundle) {
-	all := r.arrive(bundle, proxy.Run{})
-	if bundle.IsPlain() && r.rejectedSessions == 0 && !r.recallsAppends() {
-		r.writes.queue.push(all)
-		return
-	}
-	for w := range all.singly {
-		if s := r.sessions[w.origin().connection]; s != nil && !s.rejected {
-			r.takeWrite(s, w)
-		}
-	}
-}
-
-func (r *Replica) takeWrite(s *session, w stretch) {
+func (r *router) takeWrite(s *session, w stretch) {
 	if request, isAppend := w.whole(0).(*wire.AppendRequest); isAppend && request.ToTopic {
 		s.date(&request.Persistence)
 		r.fillInSighting(s, request)
@@ -82,7 +66,7 @@ func (r *Replica) takeWrite(s *session, w stretch) {
 	}
 }
 
-func (r *Replica) refuseOversized(w stretch) bool {
+func (r *router) refuseOversized(w stretch) bool {
 	if w.size > maxWriteBytes {
 		r.answer(w, wire.Result{Code: wire.TooLarge, Detail: "the request is larger than any that can be saved"})
 	}
@@ -92,7 +76,7 @@ func (r *Replica) refuseOversized(w stretch) bool {
 // answerRetry spares a Kafka producer's retry the queue, if its batch is committed. Such a producer hangs up after a fixed
 // time and sends all again. While a busy leader takes longer than that, it would never hear that anything was saved.
 // Only young connections pay for the look-up.
-func (r *Replica) answerRetry(s *session, w stretch, appending *wire.AppendRequest) bool {
+func (r *router) answerRetry(s *session, w stretch, appending *wire.AppendRequest) bool {
 	const youth = time.Second
 	if r.now-s.openedAt > youth || r.node.Standing() != wire.Proven {
 		return false
@@ -108,13 +92,13 @@ func (r *Replica) answerRetry(s *session, w stretch, appending *wire.AppendReque
 }
 
 // wantsProxies reports whether clients should keep their writes off the leader.
-func (r *Replica) wantsProxies() bool {
+func (r *router) wantsProxies() bool {
 	return r.writes.offload.On() || r.hasRelaysEnough()
 }
 
-func (r *Replica) hasRelaysEnough() bool { return wire.SparesReplicas(len(r.members), len(r.relays)) }
+func (r *router) hasRelaysEnough() bool { return wire.SparesReplicas(len(r.members), len(r.relays)) }
 
-func (r *Replica) advanceWrites() {
+func (r *router) advanceWrites() {
 	w := &r.writes
 	r.finishRounds()
 	r.answerRepeats()
@@ -123,7 +107,7 @@ func (r *Replica) advanceWrites() {
 		r.abandonRounds()
 	}
 	if w.planner == nil && r.node.Accepting() {
-		r.applyAll()
+		r.owner.applyAll()
 		limits := r.config.Limits
 		w.arrived = r.node.Log().Commit().End
 		w.window = flow.NewWindow(limits.UsualFlightBytes, limits.UncommittedBytes)
@@ -152,7 +136,7 @@ const (
 //
 // For connections to take turns, bundles must be taken apart. That costs a leader half as much again for each append, so a short
 // backlog would never drain. It therefore only picks out the light writes at first (journal/heaviest-first.md).
-func (r *Replica) holdBackHeaviest() {
+func (r *router) holdBackHeaviest() {
 	w := &r.writes
 	if !w.queue.empty() && r.now >= w.thinAt {
 		const restPerWrite = time.Microsecond // So looking at the queue takes a bounded share of the turn.
@@ -172,7 +156,7 @@ func (r *Replica) holdBackHeaviest() {
 
 // refuseStuckWrites answers the writes that have waited too long in the queue. Looking at them all takes a while, so it is
 // done twice in each heartbeat.
-func (r *Replica) refuseStuckWrites() {
+func (r *router) refuseStuckWrites() {
 	w := &r.writes
 	if w.queue.empty() || r.now < w.expireAt && r.leaving == nil {
 		return
@@ -196,7 +180,7 @@ func (r *Replica) refuseStuckWrites() {
 //
 // Without a leader it waits a little, since the end of an election is usually near. Under overload it waits much longer:
 // to refuse one write of a pipeline is to refuse all behind it, and have them sent again.
-func (r *Replica) queueLimit() (longestWait time.Duration, refusal wire.Result) {
+func (r *router) queueLimit() (longestWait time.Duration, refusal wire.Result) {
 	electionWait := r.config.Timing.ElectionTimeout
 	overloadWait := r.overloadWait()
 	leads := r.node.Role() == wire.Leader
@@ -216,7 +200,7 @@ func (r *Replica) queueLimit() (longestWait time.Duration, refusal wire.Result) 
 	return electionWait, wire.Result{Code: wire.NotLeader, Detail: wait.String()}
 }
 
-func (r *Replica) overloadWait() time.Duration {
+func (r *router) overloadWait() time.Duration {
 	return r.config.Timing.ElectionTimeout + 1500*time.Millisecond
 }
 
@@ -256,7 +240,7 @@ func (l *latency) current(now time.Duration) time.Duration {
 
 // writeLatency includes the writes that are still waiting, so that a node whose writes have stalled does not look fast.
 // Nor does one that is merely idle: when commits are slow, clients would otherwise go from node to node, and send all again at each.
-func (r *Replica) writeLatency() time.Duration {
+func (r *router) writeLatency() time.Duration {
 	waited := r.proxying.Waited(r.now)
 	if len(r.writes.rounds) > 0 {
 		waited = r.now - r.writes.rounds[0].flight.SentAt

@@ -1,0 +1,25 @@
+package replica
+
+import "tideline/internal/core/wire"
+
+// router takes each write from its arrival to its answer: through the queue, and then into a frame or on to the leader.
+type router struct {
+	*parts
+	owner routerOwner
+
+	writes    writes
+	proxying  proxying
+	results   results
+	handovers []pendingHandover
+	// leadersAge is the log's age in minutes when a leader last found a connection too old. A node that is behind goes by
+	// that, or its new connections would all look old too.
+	leadersAge wire.Sequence
+}
+
+// routerOwner is all that a router asks of its Replica: to apply frames, and to speak to sessions.
+type routerOwner interface {
+	catchUp()
+	applyAll()
+	send(Connection, wire.Message)
+	preface(Connection, wire.Message)
+}
