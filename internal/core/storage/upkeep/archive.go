@@ -249,3 +249,11 @@ func (u *Upkeep) reportArchiveDamage(segment wire.Segment) {
 		u.tell(id, &wire.ArchiveOrder{Segment: segment})
 	}
 }
+
+func (u *Upkeep) reportArchiveTrouble(segment wire.Segment, err error) {
+	if errors.Is(err, store.ErrDamaged) {
+		u.reportArchiveDamage(segment)
+	} else {
+		u.Board.Warn(notice.ArchiveFailed, "could not check segment %d in the archive: %v", segment, err)
+	}
+}

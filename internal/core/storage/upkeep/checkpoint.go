@@ -44,7 +44,7 @@ func (u *Upkeep) checkpointDue() bool {
 	}
 	return replayed.From < replayed.To && (u.logOutgrew(current) || u.hasJustShrunkToTwo() ||
 		u.now-k.lastAt >= pause ||
-		u.droppable() > replayed.From.Segment() || u.missing().Overlaps(replayed))
+		u.dropper.droppable() > replayed.From.Segment() || u.missing().Overlaps(replayed))
 }
 
 // hasJustShrunkToTwo reports whether a removal that leaves two voters is in no checkpoint. If damage to the log hid it, this

@@ -13,7 +13,7 @@ func TestReplicasTakeTheirCheckpointsInTurn(t *testing.T) {
 	for stateBytes, wantEach := range map[uint64]int{1 << 10: 12, 2 << 20: 4, 20 << 20: 2} {
 		takenAt := map[wire.Segment]wire.NodeID{}
 		for node := wire.NodeID(1); node <= 5; node++ {
-			u := &Upkeep{config: Config{Node: node, SegmentBytes: segmentBytes, CheckpointBytes: checkpointBytes}}
+			u := assemble(Config{Node: node, SegmentBytes: segmentBytes, CheckpointBytes: checkpointBytes}, Parts{})
 			u.State = state.New(wire.Membership{})
 			current, taken := store.Checkpoint{Length: stateBytes}, 0
 			for segment := range wire.Segment(segments + 1) {

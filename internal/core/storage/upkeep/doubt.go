@@ -66,33 +66,33 @@ func (d *doubt) hear(from wire.NodeID, fetched *wire.Fetched) {
 }
 
 // mayBelieve reports whether the others have had their say. Without every voter's, it rests on the majority that is there.
-func (u *Upkeep) mayBelieve(d *doubt) bool {
-	isUnheard := func(id wire.NodeID) bool { return id != u.config.Node && !slices.Contains(d.agreed, id) }
-	if d.isContested || slices.ContainsFunc(u.Node.InTouch(), d.awaits) {
+func (f *repairer) mayBelieve(d *doubt) bool {
+	isUnheard := func(id wire.NodeID) bool { return id != f.config.Node && !slices.Contains(d.agreed, id) }
+	if d.isContested || slices.ContainsFunc(f.Node.InTouch(), d.awaits) {
 		return false
 	}
-	voters := u.Node.Log().Membership().Voters()
+	voters := f.Node.Log().Membership().Voters()
 	heard := len(slices.DeleteFunc(slices.Clone(voters), isUnheard))
 	// No majority of this cluster ever held a frame that came with its seed. If the seed does not vouch for this disk, then
 	// some other survivor has the true one, and may be the last to start.
-	m := u.Store.Manifest()
-	mayBeOnOneDisk := m.Unneeded && u.State.History.ReignEnding(d.frame.End).Cluster != m.Cluster
-	hasWaited := d.rounds >= searchRounds && !u.config.StrictRecovery && !mayBeOnOneDisk
+	m := f.Store.Manifest()
+	mayBeOnOneDisk := m.Unneeded && f.State.History.ReignEnding(d.frame.End).Cluster != m.Cluster
+	hasWaited := d.rounds >= searchRounds && !f.config.StrictRecovery && !mayBeOnOneDisk
 	return heard == len(voters) || hasWaited && 2*heard > len(voters)
 }
 
 // takeDoubted fills in the one frame that is in doubt, if nothing speaks against it. An archive that does not answer may have another.
-func (u *Upkeep) takeDoubted(w *filler) {
+func (f *repairer) takeDoubted(w *filler) {
 	w.doubt.rounds++
-	holdings, reader, id := u.holdings(), u.archiveReader(), u.State.ArchiveID
+	holdings, reader, id := f.holdings(), f.owner.archiveReader(), f.State.ArchiveID
 	slot := store.Range{From: w.rest.From, To: w.doubt.frame.End}
-	isArchived := slot.From.Segment() < u.State.Archived
-	if !w.doubt.exists() || !u.mayBelieve(&w.doubt) || isArchived && (!u.config.HasArchive || id == 0) {
-		u.nextSource(w)
+	isArchived := slot.From.Segment() < f.State.Archived
+	if !w.doubt.exists() || !f.mayBelieve(&w.doubt) || isArchived && (!f.config.HasArchive || id == 0) {
+		f.nextSource(w)
 		return
 	}
 	holdings.Doubted = nil
-	u.startFilling(w, notice.FilledFromDisk, func(devices store.Devices) (result filled, err error) {
+	f.startFilling(w, notice.FilledFromDisk, func(devices store.Devices) (result filled, err error) {
 		if isArchived {
 			frames, err := identified(devices.Archive, id, reader.Medium(devices.Archive)).Frames(holdings.History, slot, 1)
 			if len(frames) > 0 || !errors.Is(err, store.ErrDamaged) {
@@ -105,16 +105,16 @@ func (u *Upkeep) takeDoubted(w *filler) {
 }
 
 // reportDoubt tells the operator, once, of a frame that a stuck filler has and may not believe.
-func (u *Upkeep) reportDoubt(w *filler) {
+func (f *repairer) reportDoubt(w *filler) {
 	if w.failures == searchRounds {
-		u.Board.Warn(notice.FillStuck, "this disk has a frame at %v that it cannot tell to be the committed one, and no sure copy is "+
+		f.Board.Warn(notice.FillStuck, "this disk has a frame at %v that it cannot tell to be the committed one, and no sure copy is "+
 			"in reach. Do not empty it: see 'Two frames under one mark' in the runbook", w.rest.From)
 	}
 }
 
 // unsettledAt is the frame that starts at a position of the live log, or else zero.
-func (u *Upkeep) unsettledAt(start wire.Position) wire.Tip {
-	if frame := u.Node.Log().FrameAt(start); frame != nil && frame.Start() == start {
+func (f *repairer) unsettledAt(start wire.Position) wire.Tip {
+	if frame := f.Node.Log().FrameAt(start); frame != nil && frame.Start() == start {
 		return frame.Tip()
 	}
 	return wire.Tip{}

@@ -15,7 +15,11 @@ import (
 // fillChunks is the size of one step, in chunks.
 const fillChunks = 2
 
-type filling struct {
+// repairer fills in whatever is missing, by its fillers, and serves those of other nodes.
+type repairer struct {
+	*shared
+	owner *Upkeep
+
 	fillers     []*filler
 	allowance   int64 // Bytes that may be fetched now.
 	allowanceAt time.Duration
@@ -91,46 +95,43 @@ func (u *Upkeep) reportDamageUnlessGap(from wire.Position, missingThen store.Ran
 	}
 }
 
-func (u *Upkeep) fill() {
-	f := &u.filling
-	u.forgetGivenUp()
-	if f.hadGap && !u.HasGap() {
-		u.Board.Info(notice.FillFinished, "this replica's copy is whole")
+func (f *repairer) fill() {
+	f.forgetGivenUp()
+	if f.hadGap && !f.HasGap() {
+		f.Board.Info(notice.FillFinished, "this replica's copy is whole")
 	}
-	u.pace()
-	f.hadGap = u.HasGap()
+	f.pace()
+	f.hadGap = f.HasGap()
 	f.fillers = slices.DeleteFunc(f.fillers, func(w *filler) bool {
 		if w.isDone() && w.unnotedFrom < w.rest.From {
-			u.noteFilled(w, w.rest.From)
+			f.noteFilled(w, w.rest.From)
 			return w.unnotedFrom == w.rest.From
 		}
-		return !w.busy && (!u.missing().Overlaps(w.rest) || u.isGivenUp(w.rest.From))
+		return !w.busy && (!f.missing().Overlaps(w.rest) || f.isGivenUp(w.rest.From))
 	})
 	if !f.hadGap {
 		return
 	}
-	u.hireFillers()
-	u.hireForReader()
+	f.hireFillers()
+	f.hireForReader()
 	for _, w := range f.fillers {
-		if w.asked && u.now >= w.resumeAt {
+		if w.asked && f.now >= w.resumeAt {
 			f.patience.gaveUp(w.sources[0], w.rest.From)
-			u.nextSource(w)
+			f.nextSource(w)
 		}
-		if !w.busy && !w.asked && !w.isDone() && u.now >= w.resumeAt {
-			u.step(w)
+		if !w.busy && !w.asked && !w.isDone() && f.now >= w.resumeAt {
+			f.step(w)
 		}
 	}
 }
 
-func (u *Upkeep) fillable() wire.Position { return min(u.settled(), u.Store.Saved().Floor.End) }
-
 // sourcesFor lists where to look for a segment, sparing the leader if anything else will do.
-func (u *Upkeep) sourcesFor(segment wire.Segment) []source {
-	leader, peers := u.Node.Leader(), u.Node.InTouch()
+func (f *repairer) sourcesFor(segment wire.Segment) []source {
+	leader, peers := f.Node.Leader(), f.Node.InTouch()
 	others := slices.DeleteFunc(slices.Clone(peers), func(id wire.NodeID) bool { return id == leader })
 	turn := int(segment) % max(1, len(others))
-	sources := slices.Concat([]source{u.config.Node}, others[turn:], others[:turn])
-	if u.config.HasArchive && segment < u.State.Archived {
+	sources := slices.Concat([]source{f.config.Node}, others[turn:], others[:turn])
+	if f.config.HasArchive && segment < f.State.Archived {
 		sources = append(sources, archiveSource)
 	}
 	if len(others) < len(peers) {
@@ -139,85 +140,85 @@ func (u *Upkeep) sourcesFor(segment wire.Segment) []source {
 	return sources
 }
 
-func (u *Upkeep) nextSource(w *filler) {
-	if w.sources[0] == u.config.Node && w.doubt.exists() {
+func (f *repairer) nextSource(w *filler) {
+	if w.sources[0] == f.config.Node && w.doubt.exists() {
 		w.sources = append(w.sources, lastResort)
-	} else if w.sources[0] == u.config.Node && len(w.sources) > 1 {
-		u.examineRest(w)
+	} else if w.sources[0] == f.config.Node && len(w.sources) > 1 {
+		f.owner.dropper.examineRest(w)
 	}
 	w.sources, w.asked, w.resumeAt = w.sources[1:], false, 0
 	if len(w.sources) == 0 {
-		w.stuck, w.resumeAt = true, u.now+u.config.Retry
+		w.stuck, w.resumeAt = true, f.now+f.config.Retry
 		w.failures++
-		u.measureLoss(w)
+		f.measureLoss(w)
 	}
 }
 
-func (u *Upkeep) step(w *filler) {
+func (f *repairer) step(w *filler) {
 	if len(w.sources) == 0 {
-		w.sources = u.sourcesFor(w.rest.From.Segment())
+		w.sources = f.sourcesFor(w.rest.From.Segment())
 	}
-	history, rest, stepBytes := u.State.History, w.rest, fillChunks*u.config.ChunkBytes
+	history, rest, stepBytes := f.State.History, w.rest, fillChunks*f.config.ChunkBytes
 	switch from := w.sources[0]; {
-	case from == u.config.Node:
-		holdings := u.holdings()
-		u.startFilling(w, notice.FilledFromDisk, func(devices store.Devices) (result filled, err error) {
+	case from == f.config.Node:
+		holdings := f.holdings()
+		f.startFilling(w, notice.FilledFromDisk, func(devices store.Devices) (result filled, err error) {
 			result.reached, result.doubted, err = store.Confirm(devices.Disk, holdings, rest, stepBytes)
 			return result, err
 		})
 	case from == lastResort:
-		u.takeDoubted(w)
-	case u.filling.allowance <= 0:
+		f.takeDoubted(w)
+	case f.allowance <= 0:
 	case from == archiveSource:
-		u.filling.allowance -= int64(stepBytes)
-		reader := u.archiveReader()
+		f.allowance -= int64(stepBytes)
+		reader := f.owner.archiveReader()
 		w.archive = &reader
-		u.startWriting(w, notice.FilledFromArchive, func(devices store.Devices) []wire.Frame {
+		f.startWriting(w, notice.FilledFromArchive, func(devices store.Devices) []wire.Frame {
 			frames, _ := reader.Medium(devices.Archive).Frames(history, rest, stepBytes) // Else try another source.
 			return frames
 		})
 	default:
-		w.asked, w.askedAt = true, u.now
-		w.resumeAt = u.now + u.filling.patience.limit(u.config.Retry)
-		u.filling.fetches++
-		w.fetchID = u.filling.fetches
-		u.Node.Send(from, &wire.Fetch{ID: w.fetchID, From: rest.From, To: rest.To, MaxBytes: uint32(stepBytes)})
+		w.asked, w.askedAt = true, f.now
+		w.resumeAt = f.now + f.patience.limit(f.config.Retry)
+		f.fetches++
+		w.fetchID = f.fetches
+		f.Node.Send(from, &wire.Fetch{ID: w.fetchID, From: rest.From, To: rest.To, MaxBytes: uint32(stepBytes)})
 	}
 }
 
 // receiveFetched takes frames from the answer to any Fetch, since they prove themselves. A no counts only for the Fetch that it answers.
-func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
-	at := slices.IndexFunc(u.filling.fillers, func(w *filler) bool {
+func (f *repairer) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
+	at := slices.IndexFunc(f.fillers, func(w *filler) bool {
 		return w.asked && w.sources[0] == from && w.rest.From == fetched.From && (w.fetchID == fetched.ID || len(fetched.Frames) > 0)
 	})
 	if at < 0 {
-		u.filling.patience.answeredLate(from, fetched)
+		f.patience.answeredLate(from, fetched)
 		return
 	}
-	w, frames := u.filling.fillers[at], fetched.Frames
+	w, frames := f.fillers[at], fetched.Frames
 	for i, next := 0, w.rest.From; i < len(frames); i++ {
-		if frames[i].Start() != next || next >= w.rest.To || !u.State.History.Holds(frames[i]) {
+		if frames[i].Start() != next || next >= w.rest.To || !f.State.History.Holds(frames[i]) {
 			frames = frames[:i]
 			break
 		}
 		next = frames[i].End()
-		u.filling.allowance -= int64(frames[i].SlotBytes())
+		f.allowance -= int64(frames[i].SlotBytes())
 	}
 	if len(frames) == 0 {
 		w.doubt.hear(from, fetched)
-		u.nextSource(w)
+		f.nextSource(w)
 		return
 	}
 	w.doubt.noteSearch(from)
-	u.filling.patience.answered(u.now-w.askedAt, u.config.Retry)
+	f.patience.answered(f.now-w.askedAt, f.config.Retry)
 	w.asked, w.resumeAt = false, 0
-	u.startWriting(w, notice.FilledFromPeer, func(store.Devices) []wire.Frame { return frames })
+	f.startWriting(w, notice.FilledFromPeer, func(store.Devices) []wire.Frame { return frames })
 }
 
-func (u *Upkeep) startWriting(w *filler, origin notice.Name, get func(store.Devices) []wire.Frame) {
-	assert.That(w.rest.To <= u.Store.Saved().Floor.End, "frames are filled in only beneath the floor")
-	from, key, fileBytes := w.rest.From, u.Store.Manifest().Key, u.config.FileBytes
-	u.startFilling(w, origin, func(devices store.Devices) (filled, error) {
+func (f *repairer) startWriting(w *filler, origin notice.Name, get func(store.Devices) []wire.Frame) {
+	assert.That(w.rest.To <= f.Store.Saved().Floor.End, "frames are filled in only beneath the floor")
+	from, key, fileBytes := w.rest.From, f.Store.Manifest().Key, f.config.FileBytes
+	f.startFilling(w, origin, func(devices store.Devices) (filled, error) {
 		frames := get(devices)
 		if len(frames) == 0 {
 			return filled{reached: from}, nil
@@ -232,27 +233,27 @@ type filled struct {
 	doubted wire.Tip      // The frame that the disk has there, if the step looked and it is in doubt.
 }
 
-func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devices) (filled, error)) {
+func (f *repairer) startFilling(w *filler, origin notice.Name, run func(store.Devices) (filled, error)) {
 	w.busy = true
-	store.Start(u.Jobs, store.JobFill, run, func(result filled, err error) {
+	store.Start(f.Jobs, store.JobFill, run, func(result filled, err error) {
 		reached, from := result.reached, w.sources[0]
 		w.busy = false
 		if w.archive != nil {
-			u.keepHashObjects(w.archive.Fetched)
+			f.owner.keepHashObjects(w.archive.Fetched)
 			w.archive = nil
 		}
 		switch {
-		case !u.Store.Check(err):
-			w.resumeAt = u.now + u.config.Retry
+		case !f.Store.Check(err):
+			w.resumeAt = f.now + f.config.Retry
 		case reached == w.rest.From:
-			if from == u.config.Node {
+			if from == f.config.Node {
 				w.doubt.turnTo(result.doubted)
 			}
-			u.nextSource(w)
+			f.nextSource(w)
 		default:
-			u.Board.Trace(origin)
-			u.noteFilled(w, reached)
-			u.shrinker.revisit(w.rest.From.Segment())
+			f.Board.Trace(origin)
+			f.noteFilled(w, reached)
+			f.owner.shrinker.revisit(w.rest.From.Segment())
 			w.rest.From, w.stuck = reached, false
 			w.failures, w.unfoundTo = 0, 0
 			w.doubt.turnTo(wire.Tip{})
@@ -264,38 +265,33 @@ func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devi
 }
 
 // serveFetch gives a peer whatever passes its checks here, even from a range that is listed as missing, unless it is in doubt.
-func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
-	wanted := store.Range{From: fetch.From, To: min(fetch.To, u.settled())}
-	busy := u.filling.serving >= u.config.ServedFetches || to.IsRelay() && 2*u.filling.serving >= u.config.ServedFetches
-	if wanted.From >= wanted.To || wanted.From.Segment() < u.Store.Manifest().First {
-		u.Node.Send(to, &wire.Fetched{ID: fetch.ID, From: fetch.From, Searched: true, Doubted: u.unsettledAt(fetch.From)})
+func (f *repairer) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
+	wanted := store.Range{From: fetch.From, To: min(fetch.To, f.settled())}
+	busy := f.serving >= f.config.ServedFetches || to.IsRelay() && 2*f.serving >= f.config.ServedFetches
+	if wanted.From >= wanted.To || wanted.From.Segment() < f.Store.Manifest().First {
+		f.Node.Send(to, &wire.Fetched{ID: fetch.ID, From: fetch.From, Searched: true, Doubted: f.unsettledAt(fetch.From)})
 		return
 	}
 	if busy {
-		u.Node.Send(to, &wire.Fetched{ID: fetch.ID, From: fetch.From})
+		f.Node.Send(to, &wire.Fetched{ID: fetch.ID, From: fetch.From})
 		return
 	}
-	u.filling.serving++
-	holdings, maxBytes := u.holdings(), int(min(max(fetch.MaxBytes, 1), wire.MaxMessageBytes/2))
-	store.Start(u.Jobs, store.JobFetch, func(devices store.Devices) (answer *wire.Fetched, err error) {
+	f.serving++
+	holdings, maxBytes := f.holdings(), int(min(max(fetch.MaxBytes, 1), wire.MaxMessageBytes/2))
+	store.Start(f.Jobs, store.JobFetch, func(devices store.Devices) (answer *wire.Fetched, err error) {
 		answer = &wire.Fetched{ID: fetch.ID, From: fetch.From, Searched: true}
 		answer.Frames, answer.Doubted, err = holdings.Frames(devices.Disk, wanted, maxBytes)
 		return answer, err
 	}, func(answer *wire.Fetched, err error) {
-		u.filling.serving--
-		u.Node.Send(to, answer)
+		f.serving--
+		f.Node.Send(to, answer)
 		// What starts anywhere but at a frame looks damaged, and a relay is not trusted to know where frames start. The
 		// scrub finds real damage soon enough.
 		at := endOf(answer.Frames, wanted.From)
 		if errors.Is(err, store.ErrDamaged) && !to.IsRelay() {
-			u.reportDamageUnlessGap(at, holdings.Missing)
+			f.owner.reportDamageUnlessGap(at, holdings.Missing)
 		}
 	})
-}
-
-func (u *Upkeep) holdings() store.Holdings {
-	m := u.Store.Manifest()
-	return store.Holdings{History: u.State.History, Key: m.Key, Missing: u.lacking(), Doubted: m.Doubted}
 }
 
 func endOf(frames []wire.Frame, start wire.Position) wire.Position {

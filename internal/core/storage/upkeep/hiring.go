@@ -28,33 +28,22 @@ const (
 	readerPatience = 8
 )
 
-// LacksUnarchived reports whether this replica misses any of the log that rests on the replicas' disks alone: what the archive
-// has yet to take, or is known to have damaged. Until it has that, it cannot stand in for a disk that was lost.
-func (u *Upkeep) LacksUnarchived() bool {
-	missing := u.missing()
-	if len(missing) == 0 || !u.config.HasArchive {
-		return len(missing) > 0
-	}
-	isLacked := func(damage wire.Span) bool { return missing.Overlaps(store.WholeSegment(damage.From.Segment())) }
-	return missing[len(missing)-1].To > u.State.Archived.Start() || slices.ContainsFunc(u.State.Scrub.Damaged, isLacked)
-}
-
-func (u *Upkeep) pace() {
-	f, chunkBytes := &u.filling, int64(u.config.ChunkBytes)
-	perSecond, most := cmp.Or(u.config.FillRate, fillChunksPerSecond*chunkBytes), 16*fillChunks*chunkBytes
+func (f *repairer) pace() {
+	chunkBytes := int64(f.config.ChunkBytes)
+	perSecond, most := cmp.Or(f.config.FillRate, fillChunksPerSecond*chunkBytes), 16*fillChunks*chunkBytes
 	switch {
-	case u.Node.Strained():
+	case f.Node.Strained():
 		perSecond, most, f.grown = min(perSecond, strainedChunksPerSecond*chunkBytes), 1, 0
-	case u.config.FillRate == 0:
-	case u.config.HasArchive && u.LacksUnarchived(): // That is little, and a vote may be waiting for it.
+	case f.config.FillRate == 0:
+	case f.config.HasArchive && f.LacksUnarchived(): // That is little, and a vote may be waiting for it.
 		perSecond = max(perSecond, fillChunksPerSecond*chunkBytes)
 	default:
 		f.grown = 0
 	}
 	// Short turns must not round a low rate down to nothing.
-	elapsed := min(u.now-f.allowanceAt, time.Second).Truncate(time.Millisecond)
+	elapsed := min(f.now-f.allowanceAt, time.Second).Truncate(time.Millisecond)
 	if f.allowanceAt += elapsed; elapsed == time.Second {
-		f.allowanceAt = u.now
+		f.allowanceAt = f.now
 	}
 	earned := elapsed.Milliseconds()*perSecond/1000 + fillPerLiveByte*f.grown
 	f.allowance, f.grown = min(f.allowance+earned, most), 0
@@ -65,11 +54,11 @@ func (u *Upkeep) pace() {
 // floor the next start would take that for damage.
 //
 // The segments that stand in the way of a drop have fillers of their own, or the disk would fill while they waited their turn.
-func (u *Upkeep) hireFillers() {
-	droppable := u.droppable()
+func (f *repairer) hireFillers() {
+	droppable := f.owner.dropper.droppable()
 	forDrops := leastFillers
-	forKept := int(min(max(u.config.FillRate/int64(fillerChunksPerSecond*u.config.ChunkBytes), leastFillers), mostFillers))
-	for _, w := range u.filling.fillers {
+	forKept := int(min(max(f.config.FillRate/int64(fillerChunksPerSecond*f.config.ChunkBytes), leastFillers), mostFillers))
+	for _, w := range f.fillers {
 		switch {
 		case w.stuck || w.isForReader || w.isDone():
 		case w.rest.From.Segment() < droppable:
@@ -78,20 +67,20 @@ func (u *Upkeep) hireFillers() {
 			forKept--
 		}
 	}
-	for _, gap := range u.missing() {
-		segment := u.nextWorthFilling(gap.From.Segment())
-		for ; forDrops > 0 && segment < droppable && segment.Start() < gap.To; segment = u.nextWorthFilling(segment + 1) {
-			if u.hire(segment) != nil {
+	for _, gap := range f.missing() {
+		segment := f.owner.dropper.nextWorthFilling(gap.From.Segment())
+		for ; forDrops > 0 && segment < droppable && segment.Start() < gap.To; segment = f.owner.dropper.nextWorthFilling(segment + 1) {
+			if f.hire(segment) != nil {
 				forDrops--
 			}
 		}
 	}
-	for _, gap := range slices.Backward(u.missing()) {
-		oldest, after := max(droppable, gap.From.Segment()), min((gap.To-1).Segment(), u.fillable().Segment())+1
-		for done := 0; forKept > 0 && after > oldest && done < maxFillers && u.filling.atWork() < maxFillers; after-- {
-			if u.hire(after-1) != nil {
+	for _, gap := range slices.Backward(f.missing()) {
+		oldest, after := max(droppable, gap.From.Segment()), min((gap.To-1).Segment(), f.fillable().Segment())+1
+		for done := 0; forKept > 0 && after > oldest && done < maxFillers && f.atWork() < maxFillers; after-- {
+			if f.hire(after-1) != nil {
 				forKept--
-			} else if w := u.filling.of(after - 1); w != nil && w.isDone() {
+			} else if w := f.of(after - 1); w != nil && w.isDone() {
 				done++
 			}
 		}
@@ -101,7 +90,7 @@ func (u *Upkeep) hireFillers() {
 // isDone is true of a filler that only waits for its progress to be noted.
 func (w *filler) isDone() bool { return w.rest.From >= w.rest.To }
 
-func (f *filling) atWork() (count int) {
+func (f *repairer) atWork() (count int) {
 	for _, w := range f.fillers {
 		if !w.isDone() {
 			count++
@@ -110,7 +99,7 @@ func (f *filling) atWork() (count int) {
 	return count
 }
 
-func (f *filling) of(segment wire.Segment) *filler {
+func (f *repairer) of(segment wire.Segment) *filler {
 	if at := slices.IndexFunc(f.fillers, func(w *filler) bool { return w.unnotedFrom.Segment() == segment }); at >= 0 {
 		return f.fillers[at]
 	}
@@ -118,16 +107,16 @@ func (f *filling) of(segment wire.Segment) *filler {
 }
 
 // hire starts on the first part of a segment that can be filled. It returns nil if there is none, or the segment has a filler.
-func (u *Upkeep) hire(segment wire.Segment) *filler {
-	f, from := &u.filling, segment.Start()
+func (f *repairer) hire(segment wire.Segment) *filler {
+	from := segment.Start()
 	w := f.of(segment)
 	if f.atWork() >= maxFillers || w != nil && !w.isDone() {
 		return nil
 	} else if w != nil {
 		from = w.rest.From // It goes on if more of its gap can be filled by now.
 	}
-	for _, gap := range u.missing() {
-		part := store.Range{From: u.State.GivenUp.Skip(max(gap.From, from)), To: min(gap.To, (segment + 1).Start(), u.fillable())}
+	for _, gap := range f.missing() {
+		part := store.Range{From: f.State.GivenUp.Skip(max(gap.From, from)), To: min(gap.To, (segment + 1).Start(), f.fillable())}
 		switch {
 		case part.From >= part.To:
 		case w == nil:
@@ -143,38 +132,37 @@ func (u *Upkeep) hire(segment wire.Segment) *filler {
 }
 
 // noteRefusal keeps the oldest refusal that still stands.
-func (u *Upkeep) noteRefusal(segment wire.Segment) {
-	if f := &u.filling; f.refusal == nil || !u.missing().Overlaps(store.WholeSegment(f.refusal.segment)) {
-		f.refusal = &refusal{segment, u.now}
+func (f *repairer) noteRefusal(segment wire.Segment) {
+	if f.refusal == nil || !f.missing().Overlaps(store.WholeSegment(f.refusal.segment)) {
+		f.refusal = &refusal{segment, f.now}
 	}
 }
 
 // hireForReader adds one filler to the usual ones, so that no reader can hold up the filling that the replica needs.
-func (u *Upkeep) hireForReader() {
-	f := &u.filling
-	if f.refusal == nil || u.now-f.refusal.at < readerPatience*u.config.Retry {
+func (f *repairer) hireForReader() {
+	if f.refusal == nil || f.now-f.refusal.at < readerPatience*f.config.Retry {
 		return
 	}
 	segment := f.refusal.segment
 	f.refusal = nil
-	if slices.ContainsFunc(f.fillers, func(w *filler) bool { return w.isForReader && !w.stuck }) || u.nextWorthFilling(segment) > segment {
+	if slices.ContainsFunc(f.fillers, func(w *filler) bool { return w.isForReader && !w.stuck }) || f.owner.dropper.nextWorthFilling(segment) > segment {
 		return
 	}
-	if w := u.hire(segment); w != nil {
+	if w := f.hire(segment); w != nil {
 		w.isForReader = true
 	}
 }
 
 // noteFilled takes a filler's progress off what is missing. That list is bounded, and to split a gap when it is full would join
 // others, whose work would be done again. The progress then waits until the gap's end has come down to it. A drop cannot wait.
-func (u *Upkeep) noteFilled(w *filler, reached wire.Position) {
+func (f *repairer) noteFilled(w *filler, reached wire.Position) {
 	done := store.Range{From: w.unnotedFrom, To: reached}
 	splits := func(gap store.Range) bool { return gap.From < done.From && done.To < gap.To }
-	mayWait := done.From.Segment() >= u.droppable() && !u.isGivenUp(reached)
-	if mayWait && !u.Store.HasRoomForAGap() && slices.ContainsFunc(u.missing(), splits) {
+	mayWait := done.From.Segment() >= f.owner.dropper.droppable() && !f.isGivenUp(reached)
+	if mayWait && !f.Store.HasRoomForAGap() && slices.ContainsFunc(f.missing(), splits) {
 		return
 	}
-	if u.Store.NoteFilled(done); !u.missing().Overlaps(done) || reached >= w.rest.To {
+	if f.Store.NoteFilled(done); !f.missing().Overlaps(done) || reached >= w.rest.To {
 		w.unnotedFrom = reached
 	}
 }

@@ -93,7 +93,7 @@ func (u *Upkeep) install() {
 	}, func(result installed, err error) {
 		u.receiving, k.writing = nil, false
 		if errors.Is(err, store.ErrNoSpace) {
-			u.dropping.unsaved = result.state.Summary
+			u.dropper.unsaved = result.state.Summary
 		}
 		if errors.Is(err, wire.ErrMalformed) || !u.Store.Check(err) {
 			k.retryAt = u.now + u.config.Retry
@@ -115,7 +115,7 @@ func (u *Upkeep) join(snapshot installed, r *receiving) {
 	u.State.Replace(snapshot.state)
 	u.Store.Join(snapshot.checkpoint, committed, shared)
 	u.checkpoints.lastAt, u.checkpoints.removals = u.now, len(u.State.Membership.Removed)
-	u.dropOld()
+	u.dropper.dropOld()
 	u.Node.Conditions.HasGap, u.Node.Conditions.LacksUnarchived = u.HasGap(), u.LacksUnarchived()
 	u.Board.Info(notice.SnapshotInstalled, "joined the live log at %v, entry %d; about %d MB of older log to fill in",
 		u.State.Mark, u.State.Entries(), u.MissingBytes()>>20)

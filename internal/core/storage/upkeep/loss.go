@@ -17,8 +17,8 @@ const searchRounds = 5
 
 // Unfound is the parts of the log that this replica has looked for everywhere, in vain.
 func (u *Upkeep) Unfound() (spans wire.Spans) {
-	for _, w := range u.filling.fillers {
-		if w.unfoundTo > w.rest.From && !u.hasSkippedArchive(w) {
+	for _, w := range u.repairer.fillers {
+		if w.unfoundTo > w.rest.From && !u.repairer.hasSkippedArchive(w) {
 			spans = append(spans, wire.Span{From: w.rest.From, To: w.unfoundTo})
 		}
 	}
@@ -26,29 +26,29 @@ func (u *Upkeep) Unfound() (spans wire.Spans) {
 }
 
 // hasSkippedArchive reports whether a filler's segment has turned out to be archived since its loss was measured.
-func (u *Upkeep) hasSkippedArchive(w *filler) bool {
-	return w.rest.From.Segment() < u.State.Archived && !w.searchedArchive
+func (f *repairer) hasSkippedArchive(w *filler) bool {
+	return w.rest.From.Segment() < f.State.Archived && !w.searchedArchive
 }
 
 // measureLoss finds how far a stuck filler's loss reaches: to the next whole frame on the disk or in the archive. An archive
 // that does not answer may have it all, so then nothing is said.
-func (u *Upkeep) measureLoss(w *filler) {
-	rest, holdings, reader, id := w.rest, u.holdings(), u.archiveReader(), u.State.ArchiveID
-	archived := rest.From.Segment() < u.State.Archived
+func (f *repairer) measureLoss(w *filler) {
+	rest, holdings, reader, id := w.rest, f.holdings(), f.owner.archiveReader(), f.State.ArchiveID
+	archived := rest.From.Segment() < f.State.Archived
 	if w.doubt.exists() {
-		u.reportDoubt(w) // It may be the last copy, so it is no loss, and must not be given up.
+		f.reportDoubt(w) // It may be the last copy, so it is no loss, and must not be given up.
 		return
 	}
-	if w.unfoundTo != 0 && u.hasSkippedArchive(w) {
+	if w.unfoundTo != 0 && f.hasSkippedArchive(w) {
 		w.failures, w.unfoundTo = 0, 0 // There is one more source, so the search begins again.
 	}
 	// A cluster that was forced without its forebear's archive, and has adopted none, has no archive to wait for.
-	hasNoArchive := !u.config.HasArchive && id == 0
-	if w.failures < searchRounds || w.unfoundTo != 0 || archived && !hasNoArchive && (!u.config.HasArchive || id == 0) {
+	hasNoArchive := !f.config.HasArchive && id == 0
+	if w.failures < searchRounds || w.unfoundTo != 0 || archived && !hasNoArchive && (!f.config.HasArchive || id == 0) {
 		return
 	}
 	w.busy = true
-	store.Start(u.Jobs, store.JobFill, func(devices store.Devices) (wire.Position, error) {
+	store.Start(f.Jobs, store.JobFill, func(devices store.Devices) (wire.Position, error) {
 		var err error
 		if rest.To, err = holdings.NextFrame(devices.Disk, rest); err != nil || !archived || hasNoArchive {
 			return rest.To, err
@@ -65,32 +65,21 @@ func (u *Upkeep) measureLoss(w *filler) {
 		}
 		w.unfoundTo, w.searchedArchive = to, archived
 		if archived && hasNoArchive {
-			u.Board.Warn(notice.FillStuck, "the log from %v to %v is on no replica in reach. It was archived, but the config has no "+
+			f.Board.Warn(notice.FillStuck, "the log from %v to %v is on no replica in reach. It was archived, but the config has no "+
 				"[archive]. Add that if the archive still exists, or if no copy is left, see `tideline give-up`", w.rest.From, to)
 			return
 		}
-		u.Board.Warn(notice.FillStuck, "the log from %v to %v is neither on a replica in reach nor in the archive. Bring back "+
+		f.Board.Warn(notice.FillStuck, "the log from %v to %v is neither on a replica in reach nor in the archive. Bring back "+
 			"a copy, or if none is left, see `tideline give-up`", w.rest.From, to)
 	})
 }
 
 // forgetGivenUp stops waiting for what was given up. A gap after the checkpoint stays listed, since it forces a new one.
-func (u *Upkeep) forgetGivenUp() {
-	for _, span := range u.State.GivenUp {
-		lost := store.Range{From: span.From, To: min(span.To, u.Store.Manifest().Checkpoint.Mark.End)}
-		if u.missing().Overlaps(lost) {
-			u.Store.SetMissing(u.missing().Without(lost))
+func (f *repairer) forgetGivenUp() {
+	for _, span := range f.State.GivenUp {
+		lost := store.Range{From: span.From, To: min(span.To, f.Store.Manifest().Checkpoint.Mark.End)}
+		if f.missing().Overlaps(lost) {
+			f.Store.SetMissing(f.missing().Without(lost))
 		}
 	}
-}
-
-func (u *Upkeep) isGivenUp(at wire.Position) bool { return u.State.GivenUp.Overlaps(at, at+1) }
-
-// lacking is all that the disk should not be expected to hold.
-func (u *Upkeep) lacking() store.Ranges {
-	lacking := u.missing()
-	for _, span := range u.State.GivenUp {
-		lacking = lacking.With(store.Range(span))
-	}
-	return lacking
 }

@@ -29,7 +29,7 @@ func (u *Upkeep) askForNews() {
 		n.waitingSince = u.now
 	}
 	pause := newsPause * u.config.Retry * time.Duration(1+u.Store.Manifest().Checkpoint.Length/newsPauseBytes)
-	switch known := u.furthestKnown().Mark.End; {
+	switch known := u.dropper.furthestKnown().Mark.End; {
 	case u.config.RetainBytes == 0 || leaderCommit <= known || u.now-n.waitingSince < pause:
 		u.Node.AskForNews(0)
 	case isOutOfRoom:
@@ -68,7 +68,7 @@ func (u *Upkeep) readNews(r *receiving) {
 	}, func(summary state.Summary, err error) {
 		u.receiving, u.news.waitingSince = nil, u.now
 		if err == nil {
-			u.dropping.unsaved, u.news.rationed = summary, true
+			u.dropper.unsaved, u.news.rationed = summary, true
 		}
 	})
 }

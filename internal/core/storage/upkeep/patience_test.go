@@ -9,8 +9,8 @@ import (
 
 func TestFetchesGetLongerOnlyWhileFramesComeLate(t *testing.T) {
 	const retry, usual = 200 * time.Millisecond, 800 * time.Millisecond
-	u := &Upkeep{}
-	patience := &u.filling.patience
+	u := assemble(Config{}, Parts{})
+	patience := &u.repairer.patience
 	expect := func(after string, want time.Duration) {
 		t.Helper()
 		if got := patience.limit(retry); got != want {
@@ -19,18 +19,18 @@ func TestFetchesGetLongerOnlyWhileFramesComeLate(t *testing.T) {
 	}
 	frames := &wire.Fetched{From: 7, Frames: make([]wire.Frame, 1)}
 
-	u.receiveFetched(2, frames)
+	u.repairer.receiveFetched(2, frames)
 	expect("a duplicate", usual)
 	patience.gaveUp(2, 7)
 	expect("silence", usual)
-	u.receiveFetched(2, &wire.Fetched{From: 7})
+	u.repairer.receiveFetched(2, &wire.Fetched{From: 7})
 	expect("a late refusal", usual)
-	u.receiveFetched(2, frames)
-	u.receiveFetched(2, frames)
+	u.repairer.receiveFetched(2, frames)
+	u.repairer.receiveFetched(2, frames)
 	expect("late frames, and their duplicate", 2*usual)
 	for range 10 {
 		patience.gaveUp(2, 7)
-		u.receiveFetched(2, frames)
+		u.repairer.receiveFetched(2, frames)
 	}
 	expect("many more", 16*usual)
 	patience.answered(4*usual, retry)

@@ -23,7 +23,7 @@ func TestAReadOfAGapIsNotTakenForDamage(t *testing.T) {
 		"the segment was whole":                       {nil, true},
 	} {
 		end := wire.Mark{End: (segment + 2).Start()}
-		u := &Upkeep{}
+		u := assemble(Config{}, Parts{})
 		u.Board = &notice.Board{}
 		u.State = state.New(wire.Membership{})
 		u.State.Mark = end
@@ -43,7 +43,7 @@ func TestAFetchFromAGapThatWasFilledMeanwhileIsNotDamage(t *testing.T) {
 	whole := store.WholeSegment(3)
 	for _, wasMissing := range []bool{true, false} {
 		end := wire.Mark{End: wire.Segment(5).Start()}
-		u := &Upkeep{config: Config{ServedFetches: 1}}
+		u := assemble(Config{ServedFetches: 1}, Parts{})
 		u.Board, u.Jobs, u.Node = &notice.Board{}, &store.Jobs{}, &raft.Node{}
 		u.State = state.New(wire.Membership{})
 		u.State.Mark = end
@@ -54,7 +54,7 @@ func TestAFetchFromAGapThatWasFilledMeanwhileIsNotDamage(t *testing.T) {
 			u.Store.SetMissing(store.Ranges{whole})
 		}
 
-		u.serveFetch(2, &wire.Fetch{From: whole.From, To: whole.To, MaxBytes: 1})
+		u.repairer.serveFetch(2, &wire.Fetch{From: whole.From, To: whole.To, MaxBytes: 1})
 		job := u.Jobs.Take()[0]
 		job.Run(store.Devices{Disk: disk.New(1)})
 		u.Store.SetMissing(nil)

@@ -19,6 +19,12 @@ const (
 	relaysTurn = 100
 )
 
+// snapshotSender sends the state to the nodes that are behind the cache.
+type snapshotSender struct {
+	*shared
+	sending *sending
+}
+
 // sending is this node's snapshot, shared by all the nodes that want one from it.
 type sending struct {
 	mark      wire.Mark
@@ -35,13 +41,13 @@ type receiver struct {
 	retryAt  time.Duration
 }
 
-func (u *Upkeep) sendSnapshots() {
-	wanted, s := u.Node.SnapshotsWanted(), u.sending
+func (n *snapshotSender) sendSnapshots() {
+	wanted, s := n.Node.SnapshotsWanted(), n.sending
 	if s != nil && s.data == nil {
 		return
 	}
 	if len(wanted) == 0 {
-		u.expireSnapshot()
+		n.expireSnapshot()
 		return
 	}
 	servedBy := func(mark wire.Mark) []raft.SnapshotWanted {
@@ -52,45 +58,45 @@ func (u *Upkeep) sendSnapshots() {
 	servesReplica := func(mark wire.Mark) bool {
 		return slices.ContainsFunc(servedBy(mark), func(w raft.SnapshotWanted) bool { return !w.Node.IsRelay() })
 	}
-	givesWay := s != nil && u.now-s.takenAt > relaysTurn*u.config.Retry && !servesReplica(s.mark) && servesReplica(u.State.Mark)
+	givesWay := s != nil && n.now-s.takenAt > relaysTurn*n.config.Retry && !servesReplica(s.mark) && servesReplica(n.State.Mark)
 	if s == nil || len(servedBy(s.mark)) == 0 || givesWay {
-		if len(servedBy(u.State.Mark)) > 0 {
-			u.takeSnapshot()
+		if len(servedBy(n.State.Mark)) > 0 {
+			n.takeSnapshot()
 		}
 		return
 	}
-	s.usedAt = u.now
+	s.usedAt = n.now
 	var receivers []*receiver
 	for _, w := range servedBy(s.mark) {
 		r := s.find(w.Node)
 		if r == nil {
-			u.Board.Info(notice.SnapshotSent, "node %d is behind the cache; sending it the state as of %v (%d bytes)",
+			n.Board.Info(notice.SnapshotSent, "node %d is behind the cache; sending it the state as of %v (%d bytes)",
 				w.Node, s.mark, len(s.data))
 			r = &receiver{id: w.Node}
 		}
 		receivers = append(receivers, r)
-		u.sendChunks(r)
+		n.sendChunks(r)
 	}
 	s.receivers = receivers
 }
 
 // expireSnapshot keeps a snapshot that nobody wants for a while, since taking it in may keep a receiver quiet.
-func (u *Upkeep) expireSnapshot() {
-	s := u.sending
+func (n *snapshotSender) expireSnapshot() {
+	s := n.sending
 	if s == nil {
 		return
 	}
 	installTime := time.Duration(len(s.data)) * time.Second / installBytesPerSecond
-	if u.now-s.usedAt > u.config.Retry+installTime {
-		u.sending = nil
+	if n.now-s.usedAt > n.config.Retry+installTime {
+		n.sending = nil
 	}
 }
 
-func (u *Upkeep) takeSnapshot() {
-	snapshot := u.State.Freeze()
-	s := &sending{mark: snapshot.Mark, takenAt: u.now}
-	u.sending = s
-	store.Start(u.Jobs, store.JobSnapshot,
+func (n *snapshotSender) takeSnapshot() {
+	snapshot := n.State.Freeze()
+	s := &sending{mark: snapshot.Mark, takenAt: n.now}
+	n.sending = s
+	store.Start(n.Jobs, store.JobSnapshot,
 		func(store.Devices) ([]byte, error) { return snapshot.Encode(), nil },
 		func(data []byte, _ error) { s.data = data })
 }
@@ -104,14 +110,14 @@ func (s *sending) find(id wire.NodeID) *receiver {
 	return nil
 }
 
-func (u *Upkeep) sendChunks(r *receiver) {
-	s, chunkBytes := u.sending, uint64(u.config.ChunkBytes)
+func (n *snapshotSender) sendChunks(r *receiver) {
+	s, chunkBytes := n.sending, uint64(n.config.ChunkBytes)
 	total := uint64(len(s.data))
 	send := func(from, to uint64) {
-		u.Node.Send(r.id, &wire.SnapshotChunk{Mark: s.mark, Total: total, At: from, Data: s.data[from:to], Proof: u.Node.CommitProof()})
+		n.Node.Send(r.id, &wire.SnapshotChunk{Mark: s.mark, Total: total, At: from, Data: s.data[from:to], Proof: n.Node.CommitProof()})
 	}
-	if u.now >= r.retryAt {
-		if r.sent, r.retryAt = r.received, u.now+u.config.Retry; r.received == total {
+	if n.now >= r.retryAt {
+		if r.sent, r.retryAt = r.received, n.now+n.config.Retry; r.received == total {
 			send(total, total) // It may have failed to install what it had, and then answers with less.
 		}
 	}
@@ -122,11 +128,11 @@ func (u *Upkeep) sendChunks(r *receiver) {
 	}
 }
 
-func (u *Upkeep) receiveChunkAck(from wire.NodeID, ack *wire.SnapshotAck) {
-	if s := u.sending; s != nil && s.mark == ack.Mark && ack.Received <= uint64(len(s.data)) && s.find(from) != nil {
+func (n *snapshotSender) receiveChunkAck(from wire.NodeID, ack *wire.SnapshotAck) {
+	if s := n.sending; s != nil && s.mark == ack.Mark && ack.Received <= uint64(len(s.data)) && s.find(from) != nil {
 		r := s.find(from)
 		if ack.Received > r.received {
-			r.retryAt = u.now + u.config.Retry
+			r.retryAt = n.now + n.config.Retry
 		}
 		r.received, r.sent = ack.Received, max(r.sent, ack.Received)
 	}

@@ -79,17 +79,15 @@ type Parts struct {
 
 // Upkeep is one replica's background work.
 type Upkeep struct {
-	config Config
-	Parts
+	shared
 	// UnsentBytes is the size of the frames that have left the cache, and that links to slow peers still hold.
 	UnsentBytes int
-	now         time.Duration
 
 	checkpoints checkpoints
-	sending     *sending
+	sender      snapshotSender
 	receiving   *receiving
 	news        news
-	filling     filling
+	repairer    repairer
 	scrubbing   sweep
 	scrubber    *scrub.Scrubber
 	archiving   archiving
@@ -102,16 +100,17 @@ type Upkeep struct {
 	deletion    deletion
 	measuring   measuring
 	expiry      expiry
-	dropping    dropping
+	dropper     dropper
 	aging       aging
 	toldInTerm  wire.Term // Of adoption and deletion.
 }
 
 // New makes the upkeep of a replica, which has found files for these segments.
 func New(config Config, parts Parts, found []wire.Segment) *Upkeep {
-	u := &Upkeep{config: config, Parts: parts, dropping: dropping{unexamined: found}}
+	u := assemble(config, parts)
+	u.dropper.unexamined = found
 	u.checkpoints.removals = len(parts.State.Membership.Removed) // The state is still the checkpoint's.
-	u.dropping.checkedFrom = parts.Store.Manifest().First
+	u.dropper.checkedFrom = parts.Store.Manifest().First
 	if config.HasArchive {
 		u.lag.noteUnseen(&parts.State.Summary, 0)
 	}
@@ -125,6 +124,14 @@ func New(config Config, parts Parts, found []wire.Segment) *Upkeep {
 	return u
 }
 
+func assemble(config Config, parts Parts) *Upkeep {
+	u := &Upkeep{shared: shared{config: config, Parts: parts}}
+	u.sender = snapshotSender{shared: &u.shared}
+	u.repairer = repairer{shared: &u.shared, owner: u}
+	u.dropper = dropper{shared: &u.shared, owner: u}
+	return u
+}
+
 // SetTime tells upkeep the time.
 func (u *Upkeep) SetTime(now time.Duration) {
 	u.now = now
@@ -133,7 +140,7 @@ func (u *Upkeep) SetTime(now time.Duration) {
 
 // Applied notes that the state has applied a frame.
 func (u *Upkeep) Applied(frame wire.Frame) {
-	u.filling.grown += int64(frame.SlotBytes())
+	u.repairer.grown += int64(frame.SlotBytes())
 	if u.config.HasArchive && frame.Entries() > 0 {
 		u.lag.note(frame.Start().Segment(), u.now)
 	}
@@ -146,11 +153,11 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 	case *wire.SnapshotChunk:
 		u.receiveChunk(envelope, body)
 	case *wire.SnapshotAck:
-		u.receiveChunkAck(envelope.From, body)
+		u.sender.receiveChunkAck(envelope.From, body)
 	case *wire.Fetch:
-		u.serveFetch(envelope.From, body)
+		u.repairer.serveFetch(envelope.From, body)
 	case *wire.Fetched:
-		u.receiveFetched(envelope.From, body)
+		u.repairer.receiveFetched(envelope.From, body)
 	case *wire.ArchiveOrder:
 		u.receiveOrder(envelope.From, body.Segment)
 	case *wire.ArchiveReport:
@@ -163,7 +170,7 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 	case *wire.ArchiveSeen:
 		u.receiveSeen(envelope.From, body.ID)
 	case *wire.ArchiveChecked:
-		u.receiveChecked(envelope.From, body.Segment)
+		u.dropper.receiveChecked(envelope.From, body.Segment)
 	case *wire.ArchiveTerms:
 		u.receiveTerms(envelope.From, *body)
 	case *wire.Consent:
@@ -186,12 +193,12 @@ func (u *Upkeep) Advance() {
 	u.install()
 	u.checkpoint()
 	u.reserveCheckpoint()
-	u.dropOld()
+	u.dropper.dropOld()
 	u.saveHints()
-	u.sendSnapshots()
-	u.fill()
+	u.sender.sendSnapshots()
+	u.repairer.fill()
 	u.scrub()
-	u.scrubber.Advance(wire.Kept{Oldest: u.Store.Manifest().First, CheckedFrom: u.dropping.checkedFrom})
+	u.scrubber.Advance(wire.Kept{Oldest: u.Store.Manifest().First, CheckedFrom: u.dropper.checkedFrom})
 	if u.config.SealAfter > 0 {
 		u.shrinker.advance(&u.Parts, u.fillable().Segment(), u.config.SegmentBytes, u.now)
 	}
@@ -205,25 +212,9 @@ func (u *Upkeep) Advance() {
 	u.evict()
 }
 
-// settled is how far the log is both committed and on this disk. The live log's writes are done with that part.
-func (u *Upkeep) settled() wire.Position { return min(u.State.Mark.End, u.Store.Durable()) }
-
-// HasGap reports whether any of the log that this replica should hold is missing.
-func (u *Upkeep) HasGap() bool { return len(u.missing()) > 0 }
-
 // IsFilling reports whether there is a gap, and no part of it has been looked for in vain.
 func (u *Upkeep) IsFilling() bool {
-	return u.HasGap() && !slices.ContainsFunc(u.filling.fillers, func(w *filler) bool { return w.stuck })
-}
-
-func (u *Upkeep) missing() store.Ranges { return u.Store.Manifest().Missing }
-
-// MissingBytes estimates how much is missing.
-func (u *Upkeep) MissingBytes() (total uint64) {
-	for _, r := range u.missing() {
-		total += uint64(r.Bytes(u.config.SegmentBytes))
-	}
-	return total
+	return u.HasGap() && !slices.ContainsFunc(u.repairer.fillers, func(w *filler) bool { return w.stuck })
 }
 
 // CacheStretch is how many times its usual size the cache may have, while its frames are young or a node needs them.
@@ -244,8 +235,8 @@ func (u *Upkeep) evict() {
 		u.aging = aging{old: u.aging.young, young: u.settled(), periodEndsAt: u.now + period}
 	}
 	needed := min(u.Node.Needed(), u.settled())
-	if u.sending != nil {
-		needed = min(needed, u.sending.mark.End)
+	if u.sender.sending != nil {
+		needed = min(needed, u.sender.sending.mark.End)
 	}
 	log, stateBytes := u.Node.Log(), int(u.Store.Manifest().Checkpoint.Length)
 	log.Evict(min(needed, u.aging.old), u.config.CacheBytes)
@@ -292,7 +283,7 @@ func (u *Upkeep) Review(reader *store.Reader) {
 		if !reader.Missing.Overlaps(whole) && !u.missing().Overlaps(whole) {
 			u.reportDamage(segment.Start())
 		} else {
-			u.noteRefusal(segment)
+			u.repairer.noteRefusal(segment)
 		}
 	}
 	for _, segment := range reader.ArchiveDamaged {
