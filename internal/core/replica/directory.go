@@ -43,7 +43,7 @@ func (r *Replica) reviseDirectory() (everyone []wire.Member) {
 func (r *Replica) welcome(connection Connection) {
 	welcome := &wire.Welcome{
 		Cluster: r.config.Cluster, Node: r.config.Node, Leader: r.node.Leader(),
-		Members: r.node.Members(), Relays: r.briefRelays, Forebears: r.Forebears(),
+		Members: r.node.Members(), Relays: r.briefRelays, Forebears: r.Forebears(), LogAge: r.sessions[connection].logAge,
 	}
 	r.sessions[connection].told = welcome
 	r.send(connection, welcome)

@@ -27,7 +27,7 @@ func (r *router) noteRepeat(open *round) {
 	w := &r.writes
 	at := len(open.decided) - 1
 	if d := &open.decided[at]; d.rare.Result.Code == wire.Duplicate && len(w.repeats) < maxRepeats {
-		if request, isAppend := d.whole(0).(*wire.AppendRequest); isAppend && request.ToTopic {
+		if request, isAppend := d.request().(*wire.AppendRequest); isAppend && request.ToTopic {
 			waiting := repeat{round: open, at: at}
 			if isLoneOpening(request) {
 				waiting.ticket = r.node.BeginRead()
@@ -67,7 +67,7 @@ func (r *router) answerRepeats() {
 			return false
 		}
 		d := &waiting.round.decided[waiting.at]
-		result, held := r.state.Holds(d.whole(0).(*wire.AppendRequest))
+		result, held := r.state.Holds(d.request().(*wire.AppendRequest))
 		if held {
 			d.answered = true
 			r.answer(d.stretch, result)

@@ -31,6 +31,9 @@ type session struct {
 }
 
 func (s *session) date(shown *wire.Persistence) {
+	if shown.Established {
+		return
+	}
 	if shown.ConnectedAt == wire.Undated {
 		shown.ConnectedAt = 0 // It may be as old as the log.
 		return

@@ -109,6 +109,7 @@ func (s *State) applyCommand(command wire.Command, grew func(stream string)) {
 	s.addBatches(s.applying.frame, grew)
 	if order, isOrder := command.(*wire.Order); isOrder {
 		s.applyOrder(order, grew)
+		s.applyProducers(order)
 		return
 	}
 	s.applyHousekeeping(s.applying.frame, command)
@@ -198,7 +199,7 @@ func (s *State) addBatches(frame wire.Frame, grew func(stream string)) {
 			at: frame.Address() + wire.Position(added.At), length: len(batch), digest: batch.Digest(),
 		})
 		if _, marked := batch.Producer(); marked {
-			s.rememberProducer(added, producers[0])
+			s.rememberProducer(producers[0], added.owner, producedBatch(batch, added.digest))
 			producers = producers[1:]
 		}
 		grew(added.Stream)

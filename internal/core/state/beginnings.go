@@ -1,6 +1,10 @@
 package state
 
-import "tideline/internal/core/wire"
+import (
+	"strings"
+
+	"tideline/internal/core/wire"
+)
 
 // beginnings says by when each row was there, if its producer may have had an earlier one. A connection that is younger than a
 // row carries no batch from before it. Like expired rows these are in no snapshot, and no frame's applying reads them.
@@ -15,7 +19,7 @@ func (b *beginnings) add(key string, by wire.Position) {
 		b.newer, b.older = make(map[string]wire.Position), b.newer
 		b.olderBy, b.othersBy = b.newerBy, max(b.othersBy, b.olderBy)
 	}
-	b.newer[key], b.newerBy = by, by
+	b.newer[strings.Clone(key)], b.newerBy = by, by // The key may be part of a long list.
 }
 
 func (b *beginnings) of(key string) wire.Position {

@@ -27,13 +27,19 @@ func (p *Planner) Bundle(bundle *wire.AppendBundle, from int, hasRoom bool, plan
 // BundlePart is Bundle, but goes no further than to.
 func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bool, plan *Plan) (next int) {
 	orderFrom, keys := from, &p.state.scratch.rows
+	var producers []key
 	for next = from; next < to; next++ {
 		inGroup := (next - from) % PrefetchGroup
 		if inGroup == 0 {
 			p.prefetchToDecide(keys, bundle, next, min(next+PrefetchGroup, to))
+			producers, _ = p.state.prefetchProducers(bundle.Between(next, min(next+PrefetchGroup, to)))
 		}
 		row := bundle.Row(next)
-		if hasRoom && row.IsPlain() && p.saveUsual(row, keys.clients.keys[inGroup], keys.streams.keys[inGroup], plan) {
+		if row.IsProduce() {
+			if hasRoom && p.saveUsualProduce(row, bundle.Owner(), producers, inGroup, keys.streams.keys[inGroup], plan) {
+				continue
+			}
+		} else if hasRoom && row.IsPlain() && p.saveUsual(row, keys.clients.keys[inGroup], keys.streams.keys[inGroup], plan) {
 			continue
 		}
 		p.addOrder(plan, bundle, orderFrom, next)

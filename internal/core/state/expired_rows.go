@@ -20,9 +20,9 @@ func expiredRowOf(row *producer) expiredRow {
 }
 
 // covers reports whether the row can have saved this batch.
-func (t expiredRow) covers(mark wire.Producer, batch wire.Batch) bool {
+func (t expiredRow) covers(mark wire.Producer, maxTime int64) bool {
 	isBehind := t.first <= mark.Sequence && mark.Sequence < t.next
-	return mark.Epoch == t.epoch && isBehind && batch.MaxTime() <= t.newest
+	return mark.Epoch == t.epoch && isBehind && maxTime <= t.newest
 }
 
 // expiredRows has those of the rows that were forgotten last. They are in no snapshot, so replicas differ in them.
@@ -49,12 +49,18 @@ func (t *expiredRows) add(key string, row *producer) {
 }
 
 // mayRepeatForgottenRow is asked of a batch that its producer's present row expects.
-func (s *State) mayRepeatForgottenRow(key string, mark wire.Producer, batch wire.Batch) bool {
+func (s *State) mayRepeatForgottenRow(k key, mark wire.Producer, maxTime int64) bool {
 	// The stored row is the old one for as long as its expiry is only planned.
-	if row := s.producers.get(key); row != nil && expiredRowOf(row).covers(mark, batch) {
+	var row producer
+	if s.readProducer(k, &row); expiredRowOf(&row).covers(mark, maxTime) {
 		return true
 	}
-	return s.expiredRows.newer[key].covers(mark, batch) || s.expiredRows.older[key].covers(mark, batch)
+	return s.expiredRows.newer[k.name].covers(mark, maxTime) || s.expiredRows.older[k.name].covers(mark, maxTime)
+}
+
+// mayRepeatMissingRow reports whether a batch can have been saved in a forgotten row that is not among the expired ones.
+func (p *Planner) mayRepeatMissingRow(user string, id uint64, stream string, maxTime int64) bool {
+	return id <= p.state.expiredRows.missingID && (p.forgottenOf(user, id).mayInclude(id, maxTime) || p.mayBePostdated(id, stream, maxTime))
 }
 
 // askForSighting stands in for an expired row that may be missing. It puts off a batch that the producer's present row expects, if a
@@ -63,12 +69,10 @@ func (p *Planner) askForSighting(request *wire.AppendRequest, sender *producer) 
 	part := request.Batches[0]
 	mark, _ := part.Batch.Producer()
 	shown := &request.Persistence
-	if !shown.MayStartAgain || mark.ID > p.state.expiredRows.missingID || sender.hasBatchEndingAt(shown.Sighted) {
+	if !shown.MayStartAgain || sender.hasBatchEndingAt(shown.Sighted) {
 		return nil
 	}
-	time := part.Batch.MaxTime()
-	mayBeSaved := p.forgottenOf(request.Owner, mark.ID).mayInclude(mark.ID, time) || p.mayBePostdated(mark.ID, part.Stream, time)
-	if !mayBeSaved {
+	if !p.mayRepeatMissingRow(request.Owner, mark.ID, part.Stream, part.Batch.MaxTime()) {
 		return nil
 	}
 	result := refusal(wire.Busy, "this may be a late copy from before producer %d was forgotten: send it again on this connection", mark.ID)

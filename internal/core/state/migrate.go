@@ -19,7 +19,7 @@ func (s decoded) migrateTables(c *wire.Codec) {
 	s.streams.convert(c, (*index.Tree).Fields, func(_ string, tree *index.Tree) { s.surplusPointers += surplusPointers(tree) })
 	s.clients.convert(c, (*client).Fields, func(_ string, row *client) { requireAccount(row.account) })
 	s.topics.convert(c, (*topic).Fields, func(_ string, row *topic) { requireAccount(row.account) })
-	s.producers.convert(c, (*producer).Fields, func(_ string, row *producer) { requireAccount(row.account) })
+	s.producers.convert(c, (*producer).fieldsV3, func(_ string, row *producer) { requireAccount(row.account) })
 	s.groups.convert(c, (*group).Fields, func(_ string, row *group) { requireAccount(row.account) })
 	if s.version == 4 && len(c.Rest()) > 0 { // It is left out if there was no upgrade.
 		s.inherited.Fields(c)

@@ -265,7 +265,7 @@ func (p *Planner) openClient(user string, hasRoom bool) Decision {
 
 // Settle forgets a planned command once the state has applied it.
 func (p *Planner) Settle(command wire.Command) {
-	p.producers.settle(command)
+	p.producers.settle(command, p.state.Entries(), &p.reserved)
 	p.reserved.settle(command)
 	switch command := command.(type) {
 	case *wire.Append:

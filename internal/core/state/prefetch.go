@@ -148,6 +148,8 @@ type scratch struct {
 	rows      rowKeys
 	streams   prefetcher[index.Tree]
 	producers prefetcher[producer]
+
+	producerKeys [PrefetchGroup]key
 }
 
 // prefetchWhole prepares for the first batch of each append among up to PrefetchGroup writes.

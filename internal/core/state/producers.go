@@ -33,51 +33,14 @@ type producer struct {
 }
 
 // fingerprint adds a batch's time to its digest. A retry need not have the same one, since some clients date each try.
-func fingerprint(batch wire.Batch, digest wire.Digest) wire.Digest {
+func fingerprint(maxTime int64, digest wire.Digest) wire.Digest {
 	const oddMultiplier = 0x9e3779b97f4a7c15
-	return max(digest^wire.Digest(batch.MaxTime())*oddMultiplier, 1)
+	return max(digest^wire.Digest(maxTime)*oddMultiplier, 1)
 }
 
-// producerKey has the owner in it, so that to borrow another user's producer ID does nothing to that producer.
 func producerKey(id uint64, owner, stream string) string {
 	var buffer [64]byte
-	key := append(append(strconv.AppendUint(buffer[:0], id, 10), ' '), owner...)
-	return string(append(append(key, ' '), stream...))
-}
-
-// plannedProducers is the rows that a planner has changed, as they will be. Such a row stays true after it is applied,
-// so rows are dropped a generation at a time, and settling a command costs one comparison.
-type plannedProducers struct {
-	newer, older map[string]producer
-	last, fence  wire.Command // The last commands to change a row of each, or nil if it is empty.
-}
-
-func newPlannedProducers() plannedProducers {
-	return plannedProducers{newer: make(map[string]producer), older: make(map[string]producer)}
-}
-
-func (p *plannedProducers) get(key string) (row producer, planned bool) {
-	if row, planned = p.newer[key]; !planned {
-		row, planned = p.older[key]
-	}
-	return row, planned
-}
-
-func (p *plannedProducers) set(key string, row producer, by wire.Command) {
-	if p.newer[key], p.last = row, by; p.fence == nil {
-		p.age()
-	}
-}
-
-func (p *plannedProducers) settle(command wire.Command) {
-	if command == p.fence {
-		p.age()
-	}
-}
-
-func (p *plannedProducers) age() {
-	clear(p.older)
-	p.newer, p.older, p.last, p.fence = p.older, p.newer, nil, p.last
+	return string(append(wire.AppendProducerPrefix(buffer[:0], id, owner), stream...))
 }
 
 func (p *producer) known() bool { return p.counts[0] > 0 }
@@ -128,7 +91,8 @@ func (p *producer) wasHeard(shown wire.Persistence) bool {
 // end is where the last batch saved ends.
 func (p *producer) end() wire.Offset { return p.offsets[0] + wire.Offset(p.counts[0]) }
 
-func (p *producer) add(mark wire.Producer, batch wire.Batch, digest wire.Digest) {
+func (p *producer) add(batch *produced) {
+	mark, digest := batch.mark, batch.digest
 	if mark.Epoch != p.epoch {
 		*p = producer{epoch: mark.Epoch, account: p.account, newest: p.newest}
 	}
@@ -139,12 +103,12 @@ func (p *producer) add(mark wire.Producer, batch wire.Batch, digest wire.Digest)
 	}
 	p.digests[0] = digest
 	if digest != 0 {
-		p.newest = max(p.newest, batch.MaxTime())
+		p.newest = max(p.newest, batch.maxTime)
 	}
 	if digest != 0 && mark.Sequence == 0 {
-		p.opening = fingerprint(batch, digest)
+		p.opening = fingerprint(batch.maxTime, digest)
 	}
-	p.counts[0], p.offsets[0] = uint32(batch.Count()), batch.Offset()
+	p.counts[0], p.offsets[0] = uint32(batch.count), batch.offset
 	p.next = (mark.Sequence + p.counts[0]) & sequenceMask
 }
 
@@ -170,7 +134,7 @@ func (p *producer) judge(mark wire.Producer, request *wire.AppendRequest, start 
 	case behind < count || behind > sequenceMask/2:
 		return refusal(wire.SequenceGap, "producer %d sent number %d, but its next is %d", mark.ID, mark.Sequence, p.next)
 	}
-	startsAgain := mark.Sequence == 0 && p.opening != 0 && p.opening != fingerprint(part.Batch, digest)
+	startsAgain := mark.Sequence == 0 && p.opening != 0 && p.opening != fingerprint(part.Batch.MaxTime(), digest)
 	var distance uint32
 	for i := range producerWindow {
 		distance += p.counts[i]
@@ -227,23 +191,6 @@ func (s *State) LatestBatches(id uint64, owner, stream string) (offsets []wire.O
 	return offsets, row.end()
 }
 
-func (s *State) rememberProducer(part *ownedBatch, k key) {
-	p, created := s.producers.createKey(k)
-	if created {
-		p.account = s.accounts.open(part.owner)
-		s.accounts.charge(p.account, producerCharge(k.name))
-	}
-	mark, _ := part.Batch.Producer()
-	mayBeForgotten := created && mark.ID <= s.Forgotten
-	if mayBeForgotten {
-		s.beginnings.add(k.name, s.Mark.End+1) // The mark is still that of the frame before.
-	}
-	assert.That(p.expects(mark) || mayBeForgotten || p.isLatest(mark) && part.Batch.MaxTime() > p.newest,
-		"a producer's batches enter the log once each, in order")
-	p.add(mark, part.Batch, part.digest)
-	p.usedAt = s.clock.age
-}
-
 func (s *State) forgetProducer(command *wire.ForgetProducer) {
 	key := producerKey(command.ID, command.Owner, command.Stream)
 	row := s.producers.get(key)
@@ -274,12 +221,8 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 		return p.append(request, hasRoom, usage{})
 	}
 	key := producerKey(mark.ID, request.Owner, part.Stream)
-	sender, planned := p.producers.get(key)
-	if !planned {
-		if stored := p.state.producers.get(key); stored != nil {
-			sender = *stored
-		}
-	}
+	var sender producer
+	p.producer(keyOf(key), &sender)
 	if mark.ID == 0 || mark.ID > p.issued {
 		return Decision{Result: refusal(wire.Invalid, "producer ID %d was never handed out", mark.ID)}
 	}
@@ -292,7 +235,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	}
 	mayHaveStartedAgain := mark.ID <= p.doubts.highestID && sender.known() && sender.expects(mark)
 	if mayHaveStartedAgain && !p.believed(request, &sender).PastDoubts {
-		if p.state.mayRepeatForgottenRow(key, mark, part.Batch) {
+		if p.state.mayRepeatForgottenRow(keyOf(key), mark, part.Batch.MaxTime()) {
 			return Decision{Result: refusal(wire.Unchecked, "producer %d had used number %d before it was forgotten and started again: "+
 				"this batch may be in the log or not, and nothing was added", mark.ID, mark.Sequence)}
 		}
@@ -321,7 +264,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	}
 	command := &wire.DoubtProducer{ID: mark.ID, Owner: request.Owner, Stream: part.Stream}
 	sender.doubted = true
-	p.producers.set(key, sender, command)
+	p.producers.add(key, &sender).command = command
 	return Decision{Command: command, Result: result}
 }
 
@@ -334,10 +277,8 @@ func (p *Planner) saveBatch(request *wire.AppendRequest, key string, sender prod
 	if decision.Command == nil {
 		return decision
 	}
-	batch := request.Batches[0].Batch
-	mark, _ := batch.Producer()
-	sender.add(mark, batch, request.Digest)
-	p.producers.set(key, sender, decision.Command)
+	sender.add(new(producedBatch(request.Batches[0].Batch, request.Digest)))
+	p.producers.add(key, &sender).index = decision.Result.Index
 	return decision
 }
 
@@ -347,7 +288,7 @@ func (p *Planner) forgetProducer(key string) wire.Command {
 	forgotten.add(command.ID, p.state.producers.get(key), p.state.clock.date)
 	p.doubts.planned[command.Owner] = forgotten
 	p.doubts.highestID = max(p.doubts.highestID, command.ID)
-	p.producers.set(key, producer{}, command)
+	p.producers.add(key, new(producer)).command = command
 	return command
 }
 
@@ -363,36 +304,4 @@ func ProducerID(client string) int64 {
 	client, _ = wire.SplitOwner(client)
 	id, _ := strconv.ParseInt(strings.TrimPrefix(client, wire.IssuedPrefix), 10, 64)
 	return id
-}
-
-func (p *producer) Fields(c *wire.Codec) {
-	p.fieldsV2(c)
-	wire.Uint(c, &p.account)
-	for i := 0; i < producerWindow && p.counts[i] != 0; i++ {
-		p.digests[i].Fields(c)
-	}
-	p.opening.Fields(c)
-	wire.Int(c, &p.newest)
-	c.Bool(&p.doubted)
-}
-
-// fieldsV2 codes each offset as its distance from the newer one, since a busy cluster has a million of these rows.
-func (p *producer) fieldsV2(c *wire.Codec) {
-	if c.Decoding() {
-		*p = producer{}
-	}
-	wire.Uint(c, &p.epoch)
-	wire.Uint(c, &p.next)
-	wire.Int(c, &p.usedAt)
-	wire.Uint(c, &p.counts[0])
-	wire.Uint(c, &p.offsets[0])
-	for i := 1; i < producerWindow; i++ {
-		if wire.Uint(c, &p.counts[i]); p.counts[i] == 0 {
-			return
-		}
-		distance := p.offsets[i-1] - p.offsets[i]
-		if wire.Uint(c, &distance); c.Decoding() {
-			p.offsets[i] = p.offsets[i-1] - distance
-		}
-	}
 }

@@ -22,7 +22,7 @@ func TestAProducersNumbersWrap(t *testing.T) {
 		if next := mark(3*i - 14); i > 0 && !sender.expects(next) {
 			t.Fatalf("%+v does not expect %+v", sender, next)
 		}
-		sender.add(mark(3*i-14), part(3, wire.Offset(100+10*i)).Batch, 7)
+		sender.add(&produced{mark: mark(3*i - 14), count: 3, offset: wire.Offset(100 + 10*i), digest: 7})
 	}
 	var restored producer
 	if err := wire.Unmarshal(wire.Marshal(nil, &sender), &restored); err != nil || restored != sender {

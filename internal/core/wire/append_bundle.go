@@ -46,6 +46,9 @@ func (b *AppendBundle) Add(write Write) (kept bool) {
 	if isAppend && request.isPlain() {
 		row = request.row()
 		b.names.WriteString(request.Client)
+		if row.HasProducer() {
+			b.names.Write(request.producerPrefix(new([maxProducerPrefixBytes]byte)))
+		}
 		b.names.WriteString(request.Batches[0].Stream)
 		b.payload = append(b.payload, request.Batches[0].Batch...)
 	} else {
@@ -128,6 +131,9 @@ func (b *AppendBundle) Write(i int) Write {
 		Keyless: row[rowFlagsAt]&rowKeyless != 0,
 		checked: true,
 	}
+	if row.IsProduce() {
+		request.Sequence, request.Keep, request.ToTopic, request.Persistence = 0, 0, true, row.Persistence()
+	}
 	if row.IsKeyedBareName() {
 		request.Targets = []Target{{Addressing: AsBareName, Keyed: true}}
 	}
@@ -159,6 +165,9 @@ func (b *AppendBundle) Verify(checked func(i int, write Write)) bool {
 			return false
 		}
 		if row := b.Row(i); row.IsPlain() && (!request.isPlain() || request.row() != *row) {
+			return false
+		}
+		if _, names := b.Between(i, i+1); b.Row(i).IsPlain() && !b.Row(i).hasMarkOf(request.Batches[0].Batch, b.owner, names) {
 			return false
 		}
 		checked(i, write)

@@ -85,6 +85,9 @@ func (c *Codec) Failed() bool { return c.failed }
 // Rest is what has yet to be decoded.
 func (c *Codec) Rest() []byte { return c.data[c.at:] }
 
+// Skip passes over bytes that the caller has decoded from Rest.
+func (c *Codec) Skip(length int) { c.take(length) }
+
 // Verbatim encodes fields that are encoded already.
 func (c *Codec) Verbatim(encoded []byte) { c.data = append(c.data, encoded...) }
 

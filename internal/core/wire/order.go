@@ -152,6 +152,9 @@ func (o *Order) appends(visit func(Command)) {
 		reused.Append = Append{
 			Client: client, Sequence: row.Sequence(), Keep: row.Keep(), Batches: reused.part[:], Owner: o.Owner, Digest: row.Digest(),
 		}
+		if row.IsProduce() {
+			reused.Sequence, reused.Keep = 0, 0
+		}
 		visit(&reused.Append)
 		names, at = names[row.NameBytes():], at+row.Length()
 	}
@@ -159,16 +162,15 @@ func (o *Order) appends(visit func(Command)) {
 
 // IsTrue reports whether each row of a decoded order says what its batch does. The state takes that on trust.
 func (o *Order) IsTrue() bool {
-	payload := o.payload
+	names, payload := o.names, o.payload
 	for i := range o.Len() {
 		row := o.rows.At(i)
 		batch := Batch(payload[:row.Length()])
-		_, marked := batch.Producer()
-		if marked || !batch.Intact() || row.Offset() != batch.Offset() || row.BatchDigest() != batch.Digest() ||
+		if !row.hasMarkOf(batch, o.Owner, names) || !batch.Intact() || row.Offset() != batch.Offset() || row.BatchDigest() != batch.Digest() ||
 			row.Count() != batch.Count() || row.MaxTime() != batch.MaxTime() {
 			return false
 		}
-		payload = payload[row.Length():]
+		names, payload = names[row.NameBytes():], payload[row.Length():]
 	}
 	return true
 }

@@ -109,6 +109,9 @@ type Persistence struct {
 	// ConnectedAt is the log's age in minutes when its connection began, so the batch was sent no earlier. The door's replica sets it,
 	// to 0 if the door has said Undated.
 	ConnectedAt Sequence
+	// Established says that its connection has had a new batch saved, so that it is past the retries with which one may begin.
+	// The door has then set ConnectedAt from its Welcome, and the replica need not look at the batch before it is decided.
+	Established bool
 	// Doubted is the contents of the batch that was first turned away under this very number, or 0. Another with those contents
 	// is its retry, whatever its date, so PastDoubts and KeepsNumbers do not vouch for it. It is sent only with one of them.
 	Doubted Digest
@@ -119,7 +122,7 @@ func (p *Persistence) code(c *Codec) {
 		*p = Persistence{}
 	}
 	c.Flags(&p.PastDoubts, &p.KeepsNumbers, &p.ReusesNumbers, &p.KeepsTimes, &p.OpensAlone, &p.HeardOpening, &p.Rebatches)
-	c.Flags(&p.MayRedate, &p.MayReorder, &p.MayStartAgain)
+	c.Flags(&p.MayRedate, &p.MayReorder, &p.MayStartAgain, &p.Established)
 	Uint(c, &p.ConnectedAt)
 	Uint(c, &p.HeardUntil)
 	Uint(c, &p.Sighted)

@@ -30,6 +30,7 @@ const (
 
 	rowKeyless       = 1 << 0
 	rowKeyedBareName = 1 << 1
+	rowProduce       = 1 << 2 // See produce_row.go.
 )
 
 // maxPlainBatchBytes is where a row stops paying: a larger batch costs more to copy into a bundle than to decide by itself.
@@ -37,10 +38,10 @@ const maxPlainBatchBytes = 32 << 10
 
 // isPlain reports whether a request that has passed its Check says nothing that a Row cannot.
 func (r *AppendRequest) isPlain() bool {
-	if r.Rider != nil {
+	if r.Rider != nil || r.ToTopic && !r.Persistence.fitsRow() {
 		return false
 	}
-	if len(r.Batches) != 1 || len(r.Conditions) > 0 || r.ToTopic || len(r.Batches[0].Batch) > maxPlainBatchBytes {
+	if len(r.Batches) != 1 || len(r.Conditions) > 0 || len(r.Batches[0].Batch) > maxPlainBatchBytes {
 		return false
 	}
 	return len(r.Targets) == 0 || r.Targets[0].Addressing == AsStream || r.Targets[0].Addressing == AsBareName
@@ -61,19 +62,22 @@ func (r *AppendRequest) row() (row Row) {
 	}
 	binary.LittleEndian.PutUint16(row[rowKeepAt:], r.Keep)
 	row[rowClientAt], row[rowStreamAt] = uint8(len(r.Client)), uint8(len(part.Stream))
+	if r.ToTopic {
+		r.describeProduce(&row)
+	}
 	return row
 }
 
 // IsPlain is false of a bundle's row that only holds the place of a whole write.
 func (r *Row) IsPlain() bool { return r[rowStreamAt] != 0 }
 
-// Sequence is Append.Sequence.
+// Sequence is Append.Sequence, unless the row is a produce.
 func (r *Row) Sequence() Sequence { return Sequence(binary.LittleEndian.Uint64(r[:])) }
 
 // Digest is Append.Digest.
 func (r *Row) Digest() Digest { return Digest(binary.LittleEndian.Uint64(r[rowDigestAt:])) }
 
-// Keep is Append.Keep.
+// Keep is Append.Keep, unless the row is a produce.
 func (r *Row) Keep() uint16 { return binary.LittleEndian.Uint16(r[rowKeepAt:]) }
 
 // MaxTime is Batch.MaxTime.
@@ -99,7 +103,10 @@ func (r *Row) NameBytes() int { return int(r[rowClientAt]) + int(r[rowStreamAt])
 
 // Names cuts the row's names from the start of a list.
 func (r *Row) Names(list string) (client, stream string) {
-	return list[:r[rowClientAt]], list[r[rowClientAt]:r.NameBytes()]
+	if !r.IsProduce() {
+		client = list[:r[rowClientAt]]
+	}
+	return client, list[r[rowClientAt]:r.NameBytes()]
 }
 
 // Rows lie end to end.

@@ -52,6 +52,8 @@ type Welcome struct {
 	Relays  []Member // With only their IDs and native addresses.
 	// Forebears are the dead clusters that this one carries on from. Some of their replicas may still be running.
 	Forebears []ClusterID
+	// LogAge is in minutes, as of the Hello. See Persistence.ConnectedAt.
+	LogAge Sequence
 }
 
 // PeerHello is the first message on a connection from one replica to another.
@@ -125,6 +127,7 @@ func (w *Welcome) Fields(c *Codec) {
 	List(c, &w.Members)
 	List(c, &w.Relays)
 	Each(c, &w.Forebears, Uint)
+	Uint(c, &w.LogAge)
 }
 
 func (h *PeerHello) Fields(c *Codec) {

@@ -70,8 +70,8 @@ func (g *gatherer) add(s *Session, request *wire.AppendRequest, cost int) {
 func (g *gatherer) handOverFor(s *Session) {
 	if at := slices.Index(g.open, s.gathered); at >= 0 {
 		g.handOver(at)
+		s.gathered = nil
 	}
-	s.gathered = nil
 }
 
 // HandOver gives every open bundle to the replica.
@@ -93,7 +93,7 @@ func (g *gatherer) handOver(at int) {
 }
 
 // Gather is Submit on a poller's thread. The appends join those of its other connections, and go at the end of the round. Before
-// any other thread may use the session, the poller's must call StopGathering.
+// any other thread may submit an append, the poller's must call StopGathering.
 func (s *Session) Gather(round *poll.Round, messages ...wire.Message) bool {
 	if round.Gatherer == nil {
 		round.Gatherer = &gatherer{round: round}

@@ -87,8 +87,9 @@ type Conversation struct {
 
 	exchangeBytes int // The sum of the exchanges' bytes.
 
-	welcome *wire.Welcome // The replica's latest.
-	served  bool          // Some request other than ApiVersions has been answered.
+	welcome  *wire.Welcome // The replica's latest.
+	served   bool          // Some request other than ApiVersions has been answered.
+	hasSaved bool          // Some batch was new to the log.
 
 	effects Effects
 }

@@ -43,11 +43,25 @@ func (c *Conversation) submit(s *submission) {
 	s.tries++
 	s.resubmittedBefore = c.resubmitted
 	request := &wire.AppendRequest{ToTopic: true, Persistence: c.client.Try(&s.Batch)}
+	c.date(&request.Persistence)
 	request.Batches = []wire.StreamBatch{{Stream: s.Stream, Batch: s.Records}}
 	c.write(s.exchange, request, func(result *wire.Result) { c.takeResult(s, result) })
 }
 
+// date does for an established connection what its replica does for a new one. The batch can then travel as a wire.Row.
+func (c *Conversation) date(shown *wire.Persistence) {
+	if !c.hasSaved || c.welcome == nil {
+		return
+	}
+	if shown.Established = true; shown.ConnectedAt == wire.Undated {
+		shown.ConnectedAt = 0
+	} else {
+		shown.ConnectedAt = c.welcome.LogAge
+	}
+}
+
 func (c *Conversation) takeResult(s *submission, result *wire.Result) {
+	c.hasSaved = c.hasSaved || result.Code == wire.OK && !result.Repeat
 	if mayBeLate := result.Code == wire.Busy && result.NoRow; mayBeLate && s.Persistence.ConnectedAt == wire.Undated {
 		s.exchange.awaitsLull = true
 	} else if mayBeLate {

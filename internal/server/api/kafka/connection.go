@@ -50,6 +50,7 @@ type connection struct {
 	session *session.Session
 	// answerTo is how the coordinator finds the connection. A call may outlive that by half an hour, and must not keep it.
 	answerTo *atomic.Pointer[connection]
+	round    *poll.Round // Its poller's, or nil.
 
 	lent, own *poll.Duty // The writing side, before and after it is set apart.
 	apart     atomic.Bool
@@ -94,7 +95,7 @@ func (d *door) admit(client net.Conn) {
 // converse returns the reason if the conversation hung up.
 func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.User, login *login) error {
 	c := &connection{
-		door: d, socket: client, alarmAt: broker.Never,
+		door: d, socket: client, alarmAt: broker.Never, round: poll.RoundOf(client),
 		lent: poll.NewDuty(), own: poll.NewDuty(), returned: make(chan struct{}),
 	}
 	c.eased.L = &c.mutex
@@ -235,9 +236,9 @@ func (c *connection) respond(duty *poll.Duty) (open bool) {
 		var buffer *[]byte
 		var taken bool
 		if onPoller {
-			buffer, taken = c.nextResponses(bulkyBytes)
+			buffer, taken = c.nextResponses(bulkyBytes, c.submitOnPoller)
 		} else {
-			c.compute(func() { buffer, taken = c.nextResponses(math.MaxInt) })
+			c.compute(func() { buffer, taken = c.nextResponses(math.MaxInt, c.session.Submit) })
 		}
 		if !taken {
 			c.apart.Store(true)
@@ -260,11 +261,11 @@ func isBulkyCatalog(reply wire.Message) bool {
 
 // nextResponses takes in the replies, and encodes the responses that are ready unless they exceed mostBytes. All that
 // was written before has gone by now. The buffer is nil if there is nothing to write.
-func (c *connection) nextResponses(mostBytes int) (buffer *[]byte, taken bool) {
+func (c *connection) nextResponses(mostBytes int, submit submitter) (buffer *[]byte, taken bool) {
 	c.mutex.Lock()
 	c.writingBytes = 0
 	if len(c.replies) > 0 {
-		c.turn(func(now time.Duration) {
+		c.turn(submit, func(now time.Duration) {
 			for _, reply := range c.replies {
 				c.conversation.FromReplica(now, reply)
 			}
@@ -330,18 +331,35 @@ func (c *connection) compute(step func()) {
 	step()
 }
 
+// submitter gives messages to the replica, in the way that suits the calling thread.
+type submitter func(...wire.Message) bool
+
+// gather puts produces in one bundle with those of the poller's other connections.
+func (c *connection) gather(messages ...wire.Message) bool {
+	return c.session.Gather(c.round, messages...)
+}
+
+// submitOnPoller is for the writing side. What that sends again must not overtake what has been gathered, nor wait in a bundle
+// while the reading side, which may have left the poller, sends more.
+func (c *connection) submitOnPoller(messages ...wire.Message) bool {
+	c.session.StopGathering(c.round)
+	return c.session.Submit(messages...)
+}
+
 // interject takes a turn for anything but the writing side, and tells that of any responses.
-func (c *connection) interject(event func(now time.Duration)) {
+func (c *connection) interject(event func(now time.Duration)) { c.interjectBy(c.session.Submit, event) }
+
+func (c *connection) interjectBy(submit submitter, event func(now time.Duration)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.turn(event); len(c.responses) > 0 {
+	if c.turn(submit, event); len(c.responses) > 0 {
 		c.ring()
 	}
 	c.eased.Signal()
 }
 
 // turn gives the conversation an event and carries out the effects. The caller holds the mutex.
-func (c *connection) turn(event func(now time.Duration)) {
+func (c *connection) turn(submit submitter, event func(now time.Duration)) {
 	if c.ended {
 		return
 	}
@@ -349,7 +367,7 @@ func (c *connection) turn(event func(now time.Duration)) {
 	event(now)
 	effects := c.conversation.Flush(now)
 	if len(effects.ToReplica) > 0 {
-		c.session.Submit(effects.ToReplica...)
+		submit(effects.ToReplica...)
 	}
 	if effects.ToCoordinator != nil {
 		c.callCoordinator(*effects.ToCoordinator)

@@ -26,6 +26,7 @@ type intake struct {
 	reader *socket.Reader
 	// deferred is a request that turned out, once decoded, to be too laborious for a poller.
 	deferred *protocol.Request
+	onPoller bool
 	timed    bool // The request that is arriving has a deadline.
 }
 
@@ -46,8 +47,12 @@ func (in *intake) run() error {
 		var err error
 		if !in.apart.Load() {
 			poll.LendReads(in.socket, func() bool {
-				err = in.takeSmall()
-				return errors.Is(err, poll.ErrWouldBlock)
+				in.onPoller = true
+				if err = in.takeSmall(); errors.Is(err, poll.ErrWouldBlock) {
+					return true
+				}
+				in.leavePoller()
+				return false
 			})
 		}
 		switch {
@@ -61,6 +66,13 @@ func (in *intake) run() error {
 			return err
 		}
 	}
+}
+
+func (in *intake) leavePoller() {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	in.onPoller = false
+	in.session.StopGathering(in.round)
 }
 
 // peek waits for the start of the next request, and returns its length and what decoding it may cost.
@@ -213,5 +225,9 @@ func (in *intake) takeDeferred() error {
 }
 
 func (in *intake) takeIn(request protocol.Request) {
-	in.interject(func(now time.Duration) { in.conversation.FromClient(now, request) })
+	submit := in.session.Submit
+	if in.onPoller {
+		submit = in.gather
+	}
+	in.interjectBy(submit, func(now time.Duration) { in.conversation.FromClient(now, request) })
 }

@@ -1,0 +1,140 @@
+package state
+
+import (
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/wire"
+)
+
+// A producer has a row for each partition that it writes, so nearly every produce is for a row that will not be used again for
+// seconds. Like a quiet stream's, it is prefetched with others and changed where it lies.
+
+// producerPrefetchBytes covers a usual key and a row with a full window.
+const producerPrefetchBytes = 192
+
+// produced is what a producer's row is told of a batch.
+type produced struct {
+	mark    wire.Producer
+	count   int
+	maxTime int64
+	offset  wire.Offset
+	digest  wire.Digest
+}
+
+func producedBatch(batch wire.Batch, digest wire.Digest) produced {
+	mark, _ := batch.Producer()
+	return produced{mark, batch.Count(), batch.MaxTime(), batch.Offset(), digest}
+}
+
+func producedRow(row *wire.Row, k key, offset wire.Offset) produced {
+	return produced{row.Producer(k.name), row.Count(), row.MaxTime(), offset, row.Digest()}
+}
+
+// prefetchProducers returns the keys of those of a group of rows that have producers, by row, or nil if none has.
+// It is given the list that begins with their names, and returns the rest.
+func (s *State) prefetchProducers(rows wire.Rows, names string) (keys []key, rest string) {
+	group := &s.scratch.producers
+	group.count = 0
+	for i := range rows.Len() {
+		row := rows.At(i)
+		if row.HasProducer() {
+			group.add(&s.producers, names[:row.NameBytes()])
+			keys = s.scratch.producerKeys[:]
+			keys[i] = group.keys[group.count-1]
+		}
+		names = names[row.NameBytes():]
+	}
+	group.finish(&s.producers, producerPrefetchBytes)
+	return keys, names
+}
+
+// readProducer gives a zero row if there is none.
+func (s *State) readProducer(k key, row *producer) {
+	if _, encoded := s.producers.findQuiet(k); encoded != nil {
+		row.decode(encoded)
+	} else if cached := s.producers.findKey(k); cached != nil {
+		*row = cached.value
+	} else {
+		*row = producer{}
+	}
+}
+
+// saveUsualProduce is saveUsual for a produce: its partition exists, and the batch is its producer's next in the same epoch, or
+// the first of one that cannot have been forgotten. Anything else is left to produce, which has all the rules.
+func (p *Planner) saveUsualProduce(row *wire.Row, user string, producers []key, at int, stream key, plan *Plan) (saved bool) {
+	name, partition, isPartition := wire.StreamPartition(stream.name)
+	if !isPartition || partition >= int(p.topic(name).Partitions) {
+		return false
+	}
+	if !row.HasProducer() {
+		return p.saveUsual(row, key{}, stream, plan)
+	}
+	var sender producer
+	k := producers[at]
+	p.producer(k, &sender)
+	batch, isNew := producedRow(row, k, 0), !sender.known()
+	mark := batch.mark
+	switch {
+	case mark.ID == 0 || mark.ID > p.issued || !sender.expects(mark):
+		return false
+	case isNew:
+		if mark.ID <= p.doubts.highestID || p.checkQuota(user, producerCharge(k.name)) != nil {
+			return false
+		}
+	case mark.Epoch != sender.epoch || sender.isEarlyInEpoch(mark) && row.Persistence().MayReorder:
+		return false
+	case mark.ID <= p.doubts.highestID:
+		if p.state.mayRepeatForgottenRow(k, mark, batch.maxTime) ||
+			row.Persistence().MayStartAgain && p.mayRepeatMissingRow(user, mark.ID, stream.name, batch.maxTime) {
+			return false
+		}
+	}
+	if !p.saveUsual(row, key{}, stream, plan) {
+		return false
+	}
+	placed := plan.Outcomes[len(plan.Outcomes)-1]
+	batch.offset = placed.Offset
+	sender.add(&batch)
+	change := p.producers.add(k.name, &sender)
+	if change.index = placed.Index; isNew {
+		change.reserves, change.user = true, user
+		p.reserved.count(reservation{user: user}, producerCharge(k.name))
+	}
+	return true
+}
+
+// applyProducers takes in what an order's rows say of their producers.
+func (s *State) applyProducers(order *wire.Order) {
+	var rows wire.Rows
+	var keys []key
+	for rest, names := order.Rows(), order.Names(); rest.Len() > 0; {
+		rows, rest = rest.Cut(PrefetchGroup)
+		keys, names = s.prefetchProducers(rows, names)
+		for i := 0; keys != nil && i < rows.Len(); i++ {
+			if row := rows.At(i); row.HasProducer() {
+				s.rememberProducer(keys[i], order.Owner, producedRow(row, keys[i], row.Offset()))
+			}
+		}
+	}
+}
+
+func (s *State) rememberProducer(k key, owner string, batch produced) {
+	var quiet producer
+	p, created := &quiet, false
+	slot, encoded := s.producers.findQuiet(k)
+	if encoded != nil {
+		p.decode(encoded)
+	} else if p, created = s.producers.createKey(k); created {
+		p.account = s.accounts.open(owner)
+		s.accounts.charge(p.account, producerCharge(k.name))
+	}
+	mayBeForgotten := created && batch.mark.ID <= s.Forgotten
+	if mayBeForgotten {
+		s.beginnings.add(k.name, s.Mark.End+1) // The mark is still that of the frame before.
+	}
+	assert.That(p.expects(batch.mark) || mayBeForgotten || p.isLatest(batch.mark) && batch.maxTime > p.newest,
+		"a producer's batches enter the log once each, in order")
+	p.add(&batch)
+	if p.usedAt = s.clock.age; encoded != nil {
+		s.producers.putRow(slot, p.appendTo(s.producers.startRow(k.name)))
+	}
+}
