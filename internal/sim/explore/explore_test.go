@@ -8,7 +8,7 @@ import (
 
 func TestSmallBoundsAreCoveredAndSafe(t *testing.T) {
 	all := map[Bounds]bool{{Elections: 1, Entries: 1, PowerLosses: 1}: true}
-	for _, hunt := range planted {
+	for _, hunt := range hunts {
 		all[hunt.bounds] = true
 	}
 	for bounds := range all {

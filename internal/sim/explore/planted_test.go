@@ -11,10 +11,11 @@ import (
 	"testing"
 
 	"tideline/internal/sim/mutants/bugs"
+	"tideline/internal/sim/mutants/planted"
 )
 
 // The unchanged code passes within each of these bounds: see TestSmallBoundsAreCoveredAndSafe.
-var planted = []struct {
+var hunts = []struct {
 	bug    string
 	bounds Bounds
 	rule   string
@@ -33,18 +34,11 @@ var planted = []struct {
 }
 
 func TestPlantedBugsAreFound(t *testing.T) {
-	all, err := bugs.Load()
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, hunt := range planted {
+	probe := buildProbe(t)
+	for _, hunt := range hunts {
 		t.Run(hunt.bug, func(t *testing.T) {
 			t.Parallel()
-			at := slices.IndexFunc(all, func(bug bugs.Bug) bool { return bug.Name == hunt.bug })
-			if at < 0 {
-				t.Fatal("there is no such bug")
-			}
-			report := runWith(t, slices.Concat(all[at].Edits, all[at].Unmask), hunt.bounds)
+			report := runWith(t, probe, hunt.bug, hunt.bounds)
 			if report.Broken == "" || !strings.Contains(report.Broken, hunt.rule) || len(report.Story) == 0 {
 				t.Errorf("%+v", report)
 			}
@@ -53,18 +47,41 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	}
 }
 
-func runWith(t *testing.T, edits []bugs.Edit, bounds Bounds) (report Report) {
+// buildProbe returns a program in which any one of the hunted bugs can be switched on.
+func buildProbe(t *testing.T) string {
 	root, err := filepath.Abs("../../..")
 	if err != nil {
 		t.Fatal(err)
 	}
-	overlay, err := bugs.Overlay(root, t.TempDir(), edits)
+	all, err := bugs.Load()
 	if err != nil {
 		t.Fatal(err)
 	}
+	schema := bugs.NewSchema(root)
+	for _, hunt := range hunts {
+		at := slices.IndexFunc(all, func(bug bugs.Bug) bool { return bug.Name == hunt.bug })
+		if at < 0 {
+			t.Fatalf("there is no bug %s", hunt.bug)
+		}
+		if err := schema.Add(hunt.bug, slices.Concat(all[at].Edits, all[at].Unmask)); !schema.Has(hunt.bug) {
+			t.Fatalf("%s does not fit in a schema: %v", hunt.bug, err)
+		}
+	}
+	overlay, err := bugs.Overlay(t.TempDir(), schema.Files())
+	if err != nil {
+		t.Fatal(err)
+	}
+	probe := filepath.Join(t.TempDir(), "probe")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", probe, "./testdata/probe").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return probe
+}
+
+func runWith(t *testing.T, program, bug string, bounds Bounds) (report Report) {
 	input, _ := json.Marshal(bounds) // It is only numbers.
-	probe := exec.CommandContext(t.Context(), "go", "run", "-overlay", overlay, "./testdata/probe")
-	probe.Stdin, probe.Stderr = bytes.NewReader(input), os.Stderr
+	probe := exec.CommandContext(t.Context(), program)
+	probe.Env, probe.Stdin, probe.Stderr = append(os.Environ(), planted.Variable+"="+bug), bytes.NewReader(input), os.Stderr
 	output, err := probe.Output()
 	if err == nil {
 		err = json.Unmarshal(output, &report)

@@ -24,7 +24,7 @@ type hunt struct {
 	first   int // A seed to try before those from 1, or 0.
 	limit   int
 
-	probe, control string
+	probe, control probe
 
 	seeds   int // How many it took.
 	seed    int // The one that caught the bug, or 0.
@@ -36,14 +36,25 @@ type hunt struct {
 // variant is what is taken away besides the bug's being planted.
 type variant struct{ unmasked, noAssertions bool }
 
-func (h *hunt) takenAway() (edits []bugs.Edit) {
+// change is a set of edits. Two with the same name have the same edits.
+type change struct {
+	name  string
+	edits []bugs.Edit
+}
+
+func (h *hunt) withoutBug() (c change) {
 	if h.variant.unmasked {
-		edits = slices.Clone(h.bug.Unmask)
+		c = change{"-unmask-" + h.bug.Name, slices.Clone(h.bug.Unmask)}
 	}
 	if h.variant.noAssertions {
-		edits = append(edits, bugs.NoAssertions)
+		c = change{c.name + "-no-assertions", append(c.edits, bugs.NoAssertions)}
 	}
-	return edits
+	return c
+}
+
+func (h *hunt) withBug() change {
+	c := h.withoutBug()
+	return change{h.bug.Name + c.name, slices.Concat(h.bug.Edits, c.edits)}
 }
 
 // assertion is the rule of the production assertion that caught the bug, if it was one.
@@ -56,10 +67,12 @@ func (h *hunt) assertion() (rule string, fired bool) {
 }
 
 func (h *hunt) search(ctx context.Context) (err error) {
-	if h.probe, err = h.build(ctx, probePackage, slices.Concat(h.bug.Edits, h.takenAway())); err != nil {
+	if h.probe, err = h.probeFor(ctx, h.withBug()); err != nil {
 		return err
 	}
-	defer os.Remove(h.probe)
+	if h.probe.path != h.shared {
+		defer os.Remove(h.probe.path)
+	}
 	defer func(began time.Time) { h.elapsed = time.Since(began) }(time.Now())
 	if h.first != 0 {
 		err = h.try(ctx, h.first, h.first)
@@ -104,16 +117,12 @@ func (h *hunt) try(ctx context.Context, first, last int) error {
 
 // passesWithoutBug keeps a real bug, or the lack of a second defence, from being taken for a catch.
 func (h *hunt) passesWithoutBug(ctx context.Context, seed int) (passes bool, err error) {
-	if len(h.takenAway()) > 0 && h.control == "" {
-		if h.control, err = h.build(ctx, probePackage, h.takenAway()); err != nil {
+	if h.control.path == "" {
+		if h.control, err = h.probeFor(ctx, h.withoutBug()); err != nil {
 			return false, err
 		}
 	}
-	control := h.control
-	if control == "" {
-		control = h.unchanged
-	}
-	outcome, err := h.run(ctx, control, h.bug.Area, seed)
+	outcome, err := h.runOnce(ctx, h.control, h.bug.Area, seed)
 	if outcome.failure != nil && !h.variant.unmasked {
 		fmt.Fprintf(os.Stderr, "seed %d fails with no bug planted, so it catches none: %s\n", seed, outcome.failure.Check)
 	}

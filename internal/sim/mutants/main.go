@@ -28,11 +28,10 @@ var (
 	cores = flag.Int("cores", runtime.GOMAXPROCS(0), "how many cores to use")
 	limit = flag.Int("limit", 6000, "the seeds after which a bug has survived; the default is about a minute of 32 cores")
 	aside = flag.Int("aside", 100, "the limit for a masked bug with its defence on, and for any with assertions off")
-	// Saves the search, by a time that was not measured apart. Off, since it does not show how soon a bug is caught. CI uses
-	// it. No journal entry is about the flag; journal/planted-bugs.md is about the tool.
+	// Saves the search. Off, since it does not show how soon a bug is caught. CI uses it. See journal/planted-bugs.md.
 	replay = flag.Bool("replay", false, "only see that each bug is caught, trying its recorded seed first")
-	// Keeps later replays short; that gain was not measured. Off, since it rewrites seeds.txt. Use it after a change that
-	// reshuffles the seeds. No journal entry covers it.
+	// Keeps later replays short. Off, since it rewrites seeds.txt. Use it after a change that reshuffles the seeds.
+	// See journal/one-build-for-all-bugs.md.
 	record = flag.Bool("record", false, "record the seeds that catch the bugs")
 	plant  = flag.String("plant", "", "hunt nothing, and build tideline as this `file` with the named bugs in it")
 )
@@ -71,7 +70,7 @@ func measure(ctx context.Context) error {
 	if *plant != "" {
 		return l.plant(ctx, chosen)
 	}
-	if l.unchanged, err = l.build(ctx, probePackage, nil); err != nil {
+	if err := l.share(ctx, chosen); err != nil {
 		return err
 	}
 	findings := l.huntAll(ctx, chosen, seeds)

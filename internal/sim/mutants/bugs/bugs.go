@@ -113,11 +113,7 @@ func (e Edit) apply(root string, changed map[string]string) error {
 }
 
 // Overlay writes the changed files into a folder, and returns the argument for go build's -overlay flag.
-func Overlay(root, folder string, edits []Edit) (string, error) {
-	changed, err := Apply(root, edits)
-	if err != nil {
-		return "", err
-	}
+func Overlay(folder string, changed map[string]string) (string, error) {
 	replace := map[string]string{}
 	for path, text := range changed {
 		replace[path] = filepath.Join(folder, strconv.Itoa(len(replace))+".go")
