@@ -51,14 +51,12 @@ func recordCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&load.Addrs, "addr", nil, "replicas to start from")
-	// Checks writes through relays. Unset, since a cluster may have none. Set it if the faults leave one sound. The gain was
-	// not measured. No journal entry covers it.
+	// Checks writes through relays. Unset, since a cluster may have none. Set it if the faults leave one sound.
 	flags.StringSliceVar(&load.RelayAddrs, "relay-addr", nil, "add writers that can reach only these relays")
-	// Checks the other two doors. Off, since a cluster may lack them. Set it if it has both. The gain was not measured. See
-	// journal/audit-doors-and-fleet.md.
+	// Checks the other two doors. Off, since a cluster may lack them. Set it if it has both. See journal/audit-doors-and-fleet.md.
 	flags.IntVar(&load.DoorRate, "door-rate", 0, "use the HTTP and Kafka doors too, with so many Kafka appends a second")
 	// Has the log tell one machine's producers apart. Off, since producers usually share a default client.id. Use it to check
-	// the other case. The gain was not measured. No journal entry covers it.
+	// the other case.
 	flags.BoolVar(&load.OwnClientIDs, "own-client-ids", false, "give each Kafka producer a client.id of its own")
 	// Checks a cluster through TLS and a login. Unset, since one without security speaks no TLS. No gain to measure. No
 	// journal entry covers it.

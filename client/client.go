@@ -28,12 +28,12 @@ type Config struct {
 	// Addrs are the native addresses, as host:port, of one or more replicas. The client learns the rest.
 	Addrs []string
 	// TLS, User and Password are for a cluster that has security. TLS needs only RootCAs, with the cluster's authority.
-	// They are unset because a cluster without security speaks no TLS. The gain was not measured. See journal/security.md.
+	// They are unset because a cluster without security speaks no TLS. See journal/security.md.
 	TLS            *tls.Config
 	User, Password string
 	// AvoidRelays keeps the client from any relay that is not in Addrs. A relay sees the password of whoever logs in
 	// there, so set this for a user whose rights are worth more than a relay is guarded.
-	// It is off because relays take load off the replicas. The gain was not measured. See journal/charging-users.md.
+	// It is off because relays take load off the replicas. See journal/charging-users.md.
 	AvoidRelays bool
 	// Dial opens connections, beneath any TLS. It must return once its context ends. The default is TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
@@ -51,8 +51,7 @@ type Config struct {
 	ClientID string
 	// Remember is how many of the latest results the log should keep for the ID, up to MaxRemember, so that a later
 	// process that repeats those appends is told their indexes. By default it keeps what this client might still ask.
-	// More costs memory on every replica, so set it only if a later process repeats older appends. The gain was not measured.
-	// See journal/repeats.md.
+	// More costs memory on every replica, so set it only if a later process repeats older appends. See journal/repeats.md.
 	Remember int
 
 	// BufferBytes bounds the appends that are not yet saved or refused. Further ones wait. The default is 16 MiB.

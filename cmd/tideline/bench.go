@@ -44,7 +44,7 @@ func newBenchCommand() *cobra.Command {
 	// run measures the log alone. Use it to size a secured cluster. See journal/measurements-before-proxies.md.
 	flags.BoolVar(&b.TLS, "tls", false, "start the replicas with security: TLS everywhere, and a login for each client")
 	// Relays take readers off the replicas. None by default, since here they share the one machine. Use it to try a workload
-	// with relays. The gain was not measured for the flag. See journal/relays.md.
+	// with relays. See journal/relays.md.
 	flags.IntVar(&b.Relays, "relays", 0, "start this many relays too")
 	// Gives figures that compare with Kafka's own. Off, since the native protocol is the usual one. Use it for Kafka's
 	// clients or servers. The flag has no gain to measure. See journal/kafka-speed.md.

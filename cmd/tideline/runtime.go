@@ -31,7 +31,7 @@ func tuneRuntime(log *slog.Logger) {
 	// no gain is recorded. Set it only to compare. See journal/costs-in-the-host.md.
 	policy := heap.Policy{Ceiling: heap.UsualCeiling, Limit: debug.SetMemoryLimit(-1), KeepGOGC: os.Getenv("GOGC") != ""}
 	// GOMEMLIMIT is a hard limit, and can raise the ceiling. It is unset because the usual ceiling suits the default quotas.
-	// Set it if you raise those. The gain was not measured. See journal/S6-quotas-add-up.md.
+	// Set it if you raise those. See journal/S6-quotas-add-up.md.
 	if os.Getenv("GOMEMLIMIT") != "" {
 		policy.Ceiling = max(policy.Ceiling, policy.Limit)
 	}

@@ -39,8 +39,7 @@ func (f *workloadFlags) addTo(command *cobra.Command) {
 	set.Float64Var(&f.seconds, "seconds", 0, "with --workload: measure for this long instead, and drop the later faults")
 	set.Float64Var(&f.warmup, "warmup", 0, "with --workload: warm up for this many seconds instead")
 	set.Float64Var(&f.rate, "rate", 0, "with --workload: scale the producers' rates to this many entries a second in all")
-	// Shows what writes alone can do. Off, since it flatters the workload. Use it to tell whether readers are the limit. The
-	// gain was not measured. No journal entry covers it.
+	// Shows what writes alone can do. Off, since it flatters the workload. Use it to tell whether readers are the limit.
 	set.BoolVar(&f.noReaders, "no-readers", false, "with --workload: leave out the consumers")
 }
 

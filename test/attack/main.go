@@ -47,7 +47,7 @@ var (
 	width      = flag.Int("width", mostBatches, "how many streams a wide append has")
 	valueBytes = flag.Int("value", 5, "the size of the bystander's entries")
 	// Shows whether an attack can depose a leader. Off, since an attacker can use every node. Use it after a change to how
-	// leaders are judged. The gain was not measured. See journal/wide-appends.md.
+	// leaders are judged. See journal/wide-appends.md.
 	leaderOnly = flag.Bool("leader-only", false, "attack only the leader's native door, so that it is busier than its followers")
 	crowdBytes = flag.Int("crowd-bytes", 60<<10, "the size of the request that each of all-at-once's idle connections has sent")
 	backlogMB  = flag.Int("backlog", 20, "how many megabytes many-reads has to replay")
@@ -76,11 +76,11 @@ func must[T any](value T, err error) T {
 func main() {
 	binary := flag.String("binary", "bin/tideline", "the tideline program")
 	// Gives an attack relays to aim at. None by default, since they share the machine. Use it with -via-relay, or for an
-	// attack that needs one. The gain was not measured. See journal/second-security-review.md.
+	// attack that needs one. See journal/second-security-review.md.
 	relays := flag.Int("relays", 0, "how many relays to start")
 	length := flag.Duration("for", 10*time.Second, "how long to attack")
-	// Shows whether an attack holds up a relay's clients. Off, since it needs -relays. Use it after a change to relays. The
-	// gain was not measured. See journal/second-security-review.md.
+	// Shows whether an attack holds up a relay's clients. Off, since it needs -relays. Use it after a change to relays. See
+	// journal/second-security-review.md.
 	viaRelay := flag.Bool("via-relay", false, "let the bystander reach only the relays")
 	cpuProfile := flag.String("cpu", "", "where to save the first leader's processor profile, of the attack's last seconds")
 	heapProfile := flag.String("heap", "", "where to save the first leader's heap profile")

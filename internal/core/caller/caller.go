@@ -23,8 +23,7 @@ type Config struct {
 	StripeRate  int            // Bytes a second beyond which a read is spread over more nodes: see striping.go.
 
 	// OnlySeed keeps to the only seed, and learns no other address. It is for a door on that node.
-	// Only the HTTP door sets it, since any other client must fail over. The gain was not measured. See journal/http-door.md,
-	// which calls it Tethered.
+	// Only the HTTP door sets it, since any other client must fail over. See journal/http-door.md, which calls it Tethered.
 	OnlySeed bool
 	// Unnumbered sends appends without a client ID. One that is in doubt cannot be sent again, and ends as Unknown.
 	// That is why it is off, but for an HTTP request that names no client. It saves asking for an ID, which was not measured.

@@ -33,7 +33,7 @@ type Config struct {
 	Dir string `toml:"-"`
 
 	// Follow is the source that a relay prefers. Unset, the relay chooses, which needs no upkeep. Set it so that a distant
-	// site fetches the log once. The gain was not measured. See journal/relays.md.
+	// site fetches the log once. See journal/relays.md.
 	Follow wire.NodeID `toml:"follow,omitempty"`
 
 	// ProofKeyGeneration is raised, on every replica, to replace the key of the proofs that clients and relays hold.
@@ -47,7 +47,7 @@ type Config struct {
 	// or DeleteOld. Set it if the log will outgrow the disk. See journal/used-blocks.md and journal/full-disk.md.
 	RetainMB int64 `toml:"retain_mb"`
 	// DeleteOld bounds the disk without an archive. It is off because it destroys acknowledged entries. Turn it on, on every
-	// voter, if nobody needs those beyond RetainMB. The gain was not measured. See journal/L3-deletion-needs-consent.md.
+	// voter, if nobody needs those beyond RetainMB. See journal/L3-deletion-needs-consent.md.
 	DeleteOld bool `toml:"delete_old"`
 	// RetainHours is the least age of what DeleteOld gives up. Unset, it is 24 if there are users, and otherwise 0.
 	RetainHours *int64 `toml:"retain_hours,omitempty"`
@@ -85,14 +85,14 @@ type Config struct {
 	// to measure. See journal/12-open-host-and-modes.md.
 	HTTPHosts []string `toml:"http_hosts,omitempty"`
 	// Security gives TLS, logins, rights and quotas for each user. It is off because it needs certificates and users. Turn it
-	// on beyond loopback, as `tideline init` does. The gain was not measured. See journal/security.md.
+	// on beyond loopback, as `tideline init` does. See journal/security.md.
 	Security *Security `toml:"security,omitempty"`
 	Limits   Limits    `toml:"limits"`
 	Quotas   Quotas    `toml:"quotas,omitempty"`
 
 	// Archive keeps dropped segments readable, and lets a cluster that has lost every disk be restored. It is off because it
-	// needs storage that all replicas share. Set it in production, on another device than the log's. The gain was not
-	// measured. See journal/disaster-recovery.md, and journal/used-blocks.md for the cost of sharing a device.
+	// needs storage that all replicas share. Set it in production, on another device than the log's. See
+	// journal/disaster-recovery.md, and journal/used-blocks.md for the cost of sharing a device.
 	Archive Archive `toml:"archive,omitempty"`
 	Testing Testing `toml:"testing,omitempty"`
 	// Members are the founders, for the found command. Afterwards they are only where to start looking for the cluster.
@@ -105,10 +105,10 @@ type Member struct {
 	Addr string      `toml:"addr"`
 	Peer string      `toml:"peer"`
 	// Kafka opens the door for Kafka's clients. It is off because it needs a port, and that protocol carries only some of the
-	// promises. Set it on every replica if you have such clients. The gain was not measured. See journal/kafka-door.md.
+	// promises. Set it on every replica if you have such clients. See journal/kafka-door.md.
 	Kafka string `toml:"kafka,omitempty"`
 	// HTTP opens the HTTP door, the metrics and the live page. It is off because it needs a port. Set it for HTTP clients,
-	// and on any replica that you monitor. The gain was not measured. See journal/http-door.md and journal/seeing-it.md.
+	// and on any replica that you monitor. See journal/http-door.md and journal/seeing-it.md.
 	HTTP string `toml:"http,omitempty"`
 }
 
@@ -143,11 +143,10 @@ const (
 // Testing holds what has no place in production.
 type Testing struct {
 	// FaultAddr is a loopback address at which anyone may cut the replica off or break its disk.
-	// That is why it is off. Set it only in a test or a benchmark that makes faults, which then needs no root. The gain was
-	// not measured. No journal entry covers it.
+	// That is why it is off. Set it only in a test or a benchmark that makes faults, which then needs no root.
 	FaultAddr string `toml:"fault_addr,omitempty"`
 	// SlowNetwork lets those faults slow the network too. Every connection then has goroutines in place of a poller.
-	// That costs speed, so turn it on only in a test of slow links. The gain was not measured. No journal entry covers it.
+	// That costs speed, so turn it on only in a test of slow links.
 	SlowNetwork bool `toml:"slow_network,omitempty"`
 	// VMClockFile is read in place of the hypervisor's device, so that a test can signal a revert.
 	VMClockFile string `toml:"vmclock_file,omitempty"`

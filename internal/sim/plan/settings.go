@@ -19,7 +19,7 @@ type Settings struct {
 	// Relays start with the cluster. The second and the third each prefer the one before as their source.
 	Relays int
 	// Gateway tests writes through a node that keeps no log. It is off, as in a new cluster. Turn it on in a plan about the
-	// way that writes take. The gain was not measured. See journal/gateways.md.
+	// way that writes take. See journal/gateways.md.
 	Gateway bool // There is also one, numbered 9001.
 	// Replica is every replica's configuration, but for its identity.
 	Replica replica.Config
@@ -64,20 +64,19 @@ type Settings struct {
 	WholeCopies bool
 	// ByOutcome judges what replicas commit and hold and what clients are told, and not how replicas conduct themselves. The
 	// rules of conduct assume one machine for each replica, with a memory that only a restart clears.
-	// It is off since it checks less. Turn it on for twins and reverts. The gain was not measured. No journal entry is about
-	// the setting; journal/fifth-recovery-review.md has the sweeps that use it.
+	// It is off since it checks less. Turn it on for twins and reverts. No journal entry is about the setting;
+	// journal/fifth-recovery-review.md has the sweeps that use it.
 	ByOutcome bool
 	// Uneven gives each machine sizes of its own for segments, frames and retention.
-	// It is off so that a plan's sizes are the ones that it names. Turn it on to test mixed settings. The gain was not
-	// measured. See journal/fifth-recovery-review.md.
+	// It is off so that a plan's sizes are the ones that it names. Turn it on to test mixed settings. See
+	// journal/fifth-recovery-review.md.
 	Uneven bool
 	// StrictReplicas gives strict recovery to the replicas up to this one, in a cluster that otherwise lacks it.
-	// It is off since that is an operator's mistake. Set it to test one. The gain was not measured. See
-	// journal/sixth-recovery-review.md.
+	// It is off since that is an operator's mistake. Set it to test one. See journal/sixth-recovery-review.md.
 	StrictReplicas int
 	// MirrorsAnchors has replicas keep copies of their anchors in the archive, if there is one.
-	// It is off so that a plan tests recovery without that help. Turn it on to test the copies. The gain was not measured.
-	// See journal/L13-unwitnessed-rollback.md.
+	// It is off so that a plan tests recovery without that help. Turn it on to test the copies. See
+	// journal/L13-unwitnessed-rollback.md.
 	MirrorsAnchors bool
 	// MemoryMarks gives machines a place for the memory mark, so that a majority of restarted processes resumes at once. It is off
 	// so that a written plan tests recovery without that help. Most seeds turn it on. See journal/memory-mark.md.

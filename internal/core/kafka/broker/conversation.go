@@ -45,7 +45,7 @@ type Config struct {
 	DeleteBeyondBytes int64
 	// MayBeProxied says that a proxy may turn a reset of the connection into an orderly close. See excuse.
 	// The host sets it for a replica with `bind` and no security. Elsewhere it is off, since to hang up moves the client
-	// sooner. The gain was not measured. See journal/kafka-default-clients.md.
+	// sooner. See journal/kafka-default-clients.md.
 	MayBeProxied bool
 	// Spread is any number. Conversations with different ones send their consumers to different followers.
 	Spread int

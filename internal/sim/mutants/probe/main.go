@@ -21,8 +21,7 @@ const stuckAfter = 40 * time.Second
 
 func main() {
 	seed := flag.Uint64("seed", 1, "the seed to run")
-	// Reaches bugs in the Kafka door. Off, since the others need no such clients. The gain was not measured. See
-	// journal/planted-bugs.md.
+	// Reaches bugs in the Kafka door. Off, since the others need no such clients. See journal/planted-bugs.md.
 	kafka := flag.Bool("kafka", false, "add Kafka clients, as tideline sim --kafka does")
 	flag.Parse()
 	draw := plan.Draw
