@@ -96,3 +96,15 @@ The simulator's check of starved readers found both, with `--kafka`.
 - A part that did not fit the reader's credit waited for more, which a reader need not grant while it has some. The replay now sends what fits. 2% of seeds met that.
 - Each look in the index was eight times the last, however long that had taken. With tiny blocks the second took over 8 s, while the reader had nothing (seed 2136 at `7b8d88bc`).
   A replay now gives up such a look once the reader has waited for twice the last one's time, and keeps to the smaller size.
+
+## Later: holding a read before its message
+
+The 30% that was left above has been built. A read used to rest after a message, so a quiet stream's first entry always went alone. It now waits for its turn
+*before* the message, so it gets 1 / (P + 1 / λ) of them: about 180,000 a second for Harrowgate by that arithmetic, with the same worst case. Holds end together on a grid of 2 ms, so a poller
+wakes 500 times a second and not 1,000.
+
+- With one line of turns for all, a user with one read was held behind another's crowd, which an existing test caught. Each user now has an equal share.
+- A read of the whole log that once got a small message rested for 8 ms, gathered more than a chunk, and went back to the feed, on the replica's turn. A heavy read is now never held.
+- Stripes that had not begun copied every batch of their stream and then dropped them all. `gather` made a quarter of a follower's garbage, 140 MB/s. Runs are now cut to the range first.
+
+The figures are in [the-slowest-percent.md](the-slowest-percent.md).

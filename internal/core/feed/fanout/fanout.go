@@ -23,18 +23,13 @@ const (
 	// The stage reports each reportChunks that it sends, and waits while unnotedChunks have not been noted. Each read has
 	// credit of its own, so only that keeps it from burying a connection before it hears that the connection is clogged.
 	reportChunks, unnotedChunks = 4, 16
-	// A message is large, and its own cost is slight beside that of its bytes, if a chunk holds no more than this many.
-	largeMessagesPerChunk = 16
-	// Reads take turns. This many fit in the longest pause, and that bounds the rate of messages until there are more,
-	// while a few readers hardly wait at all.
-	turnsPerPause, leastTurns = 256, 16
 )
 
 // Config is the stage's sizes and times.
 type Config struct {
 	ChunkBytes int // About the largest message.
-	// Pause is the longest rest between messages to a read. It trades a little delay for far fewer messages when the log and
-	// the readers are busy, and costs nothing when they are not. See journal/fanout-stage.md.
+	// Pause is the longest that an entry is held back. It trades a little delay for far fewer messages when the log and
+	// the readers are busy, and costs nothing when they are not. See pace.go.
 	Pause time.Duration
 }
 
@@ -55,13 +50,12 @@ type Stage struct {
 
 	due      []*read
 	dueOrder fair.Order[*read]
-	// These are between messages, in the order that their pauses end. Those whose messages are large rest only briefly.
-	resting, napping []*read
+	pace     pace
 
 	unreported, unnoted int // Bytes.
 	messages            []Message
 	returned            []Returned
-	runs                []*run // Scratch space.
+	parts               [][]wire.Delivery // Scratch space.
 }
 
 type read struct {
@@ -70,7 +64,7 @@ type read struct {
 	subscriptions    []subscription
 	fed              []*subscription // Those that may have batches for it.
 	queued, returned bool
-	restUntil        time.Duration
+	pacing           pacing
 	bytes, batches   int64
 	proved           wire.Mark
 	nextProofAt      time.Duration
@@ -80,7 +74,7 @@ type read struct {
 func New(config Config) *Stage {
 	return &Stage{
 		config: config, reads: make(map[Loan]*read), streams: make(map[string]*stream),
-		wholeLog: newStream(""), bounded: newStream(""), firstUntil: wire.Forever,
+		wholeLog: newStream(""), bounded: newStream(""), firstUntil: wire.Forever, pace: newPace(config),
 	}
 }
 
@@ -112,7 +106,8 @@ func (s *Stage) Flush(now time.Duration) Effects {
 	s.now = now
 	clear(s.messages)
 	s.messages = s.messages[:0]
-	s.resting, s.napping = s.endRests(s.resting), s.endRests(s.napping)
+	s.pace.resting.end(now, s.release)
+	s.pace.held.end(now, s.makeDue)
 	for served := 0; served < flushReads && s.canServe(); served++ {
 		r := s.due[0]
 		s.due[0], s.due = nil, s.due[1:]
@@ -142,14 +137,7 @@ func (s *Stage) wakeAt() time.Duration {
 	if s.canServe() {
 		return s.now
 	}
-	at := Never
-	if len(s.napping) > 0 {
-		at = s.napping[0].restUntil
-	}
-	if len(s.resting) > 0 {
-		at = min(at, s.resting[0].restUntil+s.config.Pause/32) // A little late, so that one waking serves many.
-	}
-	return at
+	return s.pace.wakeAt()
 }
 
 func (s *Stage) borrow(lent *Read) {
@@ -157,6 +145,7 @@ func (s *Stage) borrow(lent *Read) {
 	s.end = lent.End
 	r := &read{Read: *lent, subscriptions: make([]subscription, 0, len(lent.Streams)+1)}
 	s.reads[r.Loan] = r
+	s.pace.join(r)
 	for _, name := range r.Streams {
 		if s.streams[name] == nil {
 			s.streams[name] = newStream(name)
@@ -187,6 +176,7 @@ func (s *Stage) giveBack(r *read) {
 	}
 	r.subscriptions, r.fed, r.returned = nil, nil, true
 	delete(s.reads, r.Loan)
+	s.pace.leave(r)
 	s.returned = append(s.returned, Returned{Loan: r.Loan, Told: r.Told, Bytes: r.bytes, Batches: r.batches})
 }
 
@@ -251,10 +241,13 @@ func (s *Stage) wake(grown *stream) {
 
 // release takes a read that is in no queue, or has just left one, and queues it if it may have something to be sent.
 func (s *Stage) release(r *read) {
-	if r.queued = len(r.fed) > 0; r.queued {
-		s.due = s.dueOrder.Insert(s.due, r.User, r)
+	r.queued = len(r.fed) > 0
+	if r.queued && !s.pace.hold(s.now, r) {
+		s.makeDue(r)
 	}
 }
+
+func (s *Stage) makeDue(r *read) { s.due = s.dueOrder.Insert(s.due, r.User, r) }
 
 func (s *Stage) serve(r *read) {
 	batches, fits := s.gather(r)
@@ -294,39 +287,45 @@ func (s *Stage) serve(r *read) {
 // gather parks a read's subscriptions, and returns their batches that begin in its range, in the log's order. It reports
 // false if they are more than one message should hold.
 func (s *Stage) gather(r *read) (batches []wire.Delivery, fits bool) {
-	runs, bytes, count := s.runs[:0], 0, 0
+	parts, bytes, streams := s.parts[:0], 0, 0
 	for _, sub := range r.fed {
+		before := len(parts)
 		for unsent := sub.unsent; unsent != nil && len(unsent.batches) > 0 && bytes <= s.config.ChunkBytes; unsent = unsent.next {
-			runs, bytes, count = append(runs, unsent), bytes+unsent.bytes, count+len(unsent.batches)
+			if part := r.within(unsent.batches); len(part) > 0 {
+				parts, bytes = append(parts, part), bytes+unsent.bytes
+			}
+		}
+		if len(parts) > before {
+			streams++
 		}
 		if sub.stream.park(sub); sub.stream == s.bounded && r.Until > s.end {
 			s.firstUntil = min(s.firstUntil, r.Until)
 		}
 	}
-	merges := len(r.fed) > 1
-	r.fed, s.runs = r.fed[:0], runs
-	defer clear(runs)
+	r.fed, s.parts = r.fed[:0], parts
+	defer clear(parts)
 	switch {
 	case bytes > s.config.ChunkBytes:
 		return nil, false
-	case len(runs) == 1:
-		batches = runs[0].batches
-	default:
-		batches = make([]wire.Delivery, 0, count)
-		for _, unsent := range runs {
-			batches = append(batches, unsent.batches...)
-		}
-		if merges {
-			slices.SortFunc(batches, func(a, b wire.Delivery) int { return cmp.Compare(a.Index, b.Index) })
-		}
+	case len(parts) == 1:
+		return parts[0], true
 	}
+	if batches = slices.Concat(parts...); streams > 1 {
+		slices.SortFunc(batches, func(a, b wire.Delivery) int { return cmp.Compare(a.Index, b.Index) })
+	}
+	return batches, true
+}
+
+// within is those of one stream's batches that begin in the read's range.
+func (r *read) within(batches []wire.Delivery) []wire.Delivery {
 	if r.Until == wire.Forever && !r.Stripe {
-		return batches, true
+		return batches
 	}
 	startingFrom := func(index wire.Index) int {
 		return sort.Search(len(batches), func(i int) bool { return batches[i].Index >= index })
 	}
-	return batches[startingFrom(r.From):startingFrom(r.Until)], true
+	first := startingFrom(r.From)
+	return batches[first:max(first, startingFrom(r.Until))]
 }
 
 func (s *Stage) clock() int64 {
@@ -350,26 +349,7 @@ func (s *Stage) prove(r *read) {
 
 // rest holds back a read that has just been sent so many bytes.
 func (s *Stage) rest(r *read, sent int) {
-	pause := s.config.Pause
-	switch r.queued = sent > 0; {
-	case sent == 0:
-	case sent >= s.config.ChunkBytes/largeMessagesPerChunk:
-		// To wait longer would save next to nothing, and the burst that built up would take time to send.
-		r.restUntil = s.now + pause/8
-		s.napping = append(s.napping, r)
-	default:
-		turn := pause / turnsPerPause
-		if r.restUntil = s.now + leastTurns*turn; len(s.resting) > 0 {
-			r.restUntil = min(max(r.restUntil, s.resting[len(s.resting)-1].restUntil+turn), s.now+pause)
-		}
-		s.resting = append(s.resting, r)
+	if r.queued = sent > 0; r.queued {
+		s.pace.rest(s.now, r, sent)
 	}
-}
-
-func (s *Stage) endRests(queue []*read) []*read {
-	for len(queue) > 0 && queue[0].restUntil <= s.now {
-		s.release(queue[0])
-		queue[0], queue = nil, queue[1:]
-	}
-	return queue
 }

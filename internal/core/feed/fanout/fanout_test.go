@@ -100,6 +100,29 @@ func TestNoEntryWaitsMuchLongerThanThePauseAndACrowdGetsFewMessages(t *testing.T
 	}
 }
 
+// Each stream has two entries in quick succession, and then none for two pauses.
+func TestACrowdOfQuietStreamsHasItsEntriesJoinedButAHeavyReadIsNotHeld(t *testing.T) {
+	const streams, readersEach, periods = 16, 100, 20
+	r := newRig()
+	for i := range streams * readersEach {
+		r.lend("", fmt.Sprint(i%streams))
+	}
+	heavy := r.lend("", "bulk")
+	for i := range streams * periods {
+		r.commit(entry(fmt.Sprint(i%streams), 10), entry(fmt.Sprint((i+1)%streams), 10), entry("bulk", chunkBytes/4))
+		r.order(fanout.Noted{Bytes: r.unnoted})
+		r.unnoted = 0
+		r.pass(2 * pause / streams)
+	}
+	if most := streams * readersEach * (periods + 3); len(r.sent) > most {
+		t.Errorf("there were %d messages, and %d would have done", len(r.sent), most)
+	}
+	toHeavy := slices.DeleteFunc(r.sent, func(m fanout.Message) bool { return m.Connection != uint64(heavy) })
+	if len(toHeavy) != streams*periods || len(r.returned) > 0 {
+		t.Errorf("the heavy read had %d messages, and %d reads were returned", len(toHeavy), len(r.returned))
+	}
+}
+
 func TestAUserWithOneReadIsServedAheadOfAnothersCrowd(t *testing.T) {
 	r := newRig()
 	for range 5000 {
