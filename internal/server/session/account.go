@@ -100,14 +100,27 @@ func (a *account) review() {
 	time.AfterFunc(reviewEvery, a.review)
 }
 
-// throttle holds back all of the user's reads while its replies exceed their share. The caller holds the hub's mutex.
-func (a *account) throttle() {
-	was, limit := a.throttled.Load(), a.replyShare()
-	if was {
+// needsThrottle reports whether the user's replies exceed their share, or did and have yet to fall well below it.
+func (a *account) needsThrottle() bool {
+	limit := a.replyShare()
+	if a.throttled.Load() {
 		limit = limit * 3 / 4
 	}
-	throttled := !a.internal && a.unsent.Load() > limit
-	if throttled == was {
+	return !a.internal && a.unsent.Load() > limit
+}
+
+func (a *account) throttleIfNeeded() {
+	if a.needsThrottle() != a.throttled.Load() {
+		a.hub.mutex.Lock()
+		defer a.hub.mutex.Unlock()
+		a.throttle()
+	}
+}
+
+// throttle holds back all of the user's reads, or lets them go on. The caller holds the hub's mutex.
+func (a *account) throttle() {
+	throttled := a.needsThrottle()
+	if throttled == a.throttled.Load() {
 		return
 	}
 	a.throttled.Store(throttled)

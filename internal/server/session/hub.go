@@ -17,13 +17,10 @@ package session
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tideline/internal/core/replica"
-	"tideline/internal/core/wire"
 	"tideline/internal/net/queue"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/security"
@@ -85,12 +82,12 @@ type Hub struct {
 	unanswered, unsent atomic.Int64
 	users              atomic.Int64 // The accounts that have a session.
 
-	mutex     sync.Mutex
-	sessions  map[replica.Connection]*Session
-	accounts  map[accountKey]*account
-	last      replica.Connection
-	borrowers []*Session // Those that were lent entries since the last recall.
-	recallAt  time.Duration
+	mutex    sync.Mutex
+	sessions map[replica.Connection]*Session
+	accounts map[accountKey]*account
+	last     replica.Connection
+
+	borrowers borrowers
 
 	// Pollers use these too, and must not wait for a delivery of entries. No other lock is taken under this one.
 	counting sync.Mutex
@@ -181,53 +178,6 @@ func (h *Hub) share(forOne, forAll int, total *atomic.Int64) int {
 		return forOne
 	}
 	return min(forOne, forAll/max(1, int(h.users.Load())))
-}
-
-// Deliver passes the replica's messages to their sessions. It never waits for a client.
-func (h *Hub) Deliver(messages []replica.ToClient) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	now := clock()
-	if now >= h.recallAt {
-		h.recall(now)
-	}
-	for len(messages) > 0 {
-		if answer := messages[0].Answer; answer != nil {
-			passOn(answer)
-			messages = messages[1:]
-			continue
-		}
-		run := 1
-		for run < len(messages) && messages[run].Connection == messages[0].Connection {
-			run++
-		}
-		if session := h.sessions[messages[0].Connection]; session != nil {
-			session.deliver(messages[:run], now)
-			session.account.throttle()
-		}
-		messages = messages[run:]
-	}
-	h.wakeWaiting()
-}
-
-// recall copies the entries that doors have left waiting since the last recall. A few bytes lent to a stalled socket
-// would otherwise keep a whole frame in memory.
-func (h *Hub) recall(now time.Duration) {
-	const recallEvery = 100 * time.Millisecond
-	h.recallAt = now + recallEvery
-	h.borrowers = slices.DeleteFunc(h.borrowers, func(s *Session) bool {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if s.borrows = len(s.replies) > 0 && !s.dawdles; !s.borrows {
-			for _, reply := range s.replies {
-				if entries, ok := reply.(*wire.Entries); ok {
-					entries.Shrink()
-				}
-			}
-		}
-		s.dawdles = s.borrows
-		return !s.borrows
-	})
 }
 
 func (h *Hub) remove(session *Session) {

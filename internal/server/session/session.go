@@ -32,8 +32,6 @@ type Session struct {
 
 	heldAt atomic.Int64 // When it last had no room for a request, or 0.
 
-	borrows bool // It is among the hub's borrowers, whose lock guards this.
-
 	mutex      sync.Mutex
 	pending    pendings
 	unanswered int
@@ -45,6 +43,7 @@ type Session struct {
 	receiving  int           // The second of those parts.
 	held       int           // See Hold.
 	movedAt    time.Duration // When the client last took something, or had nothing to take.
+	borrows    bool          // It is among the hub's borrowers.
 	dawdles    bool          // The replies were there at the last recall.
 	clogged    bool          // The replica has been told to hold back its reads.
 	ended      bool
@@ -61,7 +60,7 @@ func (s *Session) deliver(messages []replica.ToClient, now time.Duration) {
 		s.settle(outgoing.Message, now)
 		if _, lent := outgoing.Message.(*wire.Entries); lent && !s.borrows {
 			s.borrows = true
-			s.hub.borrowers = append(s.hub.borrowers, s)
+			s.hub.borrowers.add(s)
 		}
 		if _, welcomed := outgoing.Message.(*wire.Welcome); welcomed && s.clogged {
 			s.tellClogged() // The replica ignores what it is told of a session before its Hello.

@@ -137,7 +137,7 @@ func TestEntriesLeftWaitingAreCopiedOutOfTheLog(t *testing.T) {
 	reply(stalled, lent)
 	expect(t, len(lent.Data) == 0, "nothing is copied at first")
 	for range 2 {
-		hub.recallAt = 0
+		hub.borrowers.recallAt.Store(0)
 		reply(other, new(wire.Pong))
 	}
 	clear(log)
