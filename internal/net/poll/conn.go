@@ -45,7 +45,7 @@ type side struct {
 	bell     chan struct{}
 	step     atomic.Pointer[func() bool] // Not nil while the side is lent.
 	queued   atomic.Bool
-	returned chan struct{}
+	returned func() // Is called on the poller's thread when the loan ends.
 
 	timing  sync.Mutex
 	timer   *time.Timer
@@ -55,7 +55,7 @@ type side struct {
 func newConn(p *poller, descriptor int, like net.Conn) *Conn {
 	c := &Conn{poller: p, descriptor: descriptor, local: like.LocalAddr(), remote: like.RemoteAddr(), closed: make(chan struct{})}
 	for _, s := range [...]*side{&c.in, &c.out} {
-		s.conn, s.bell, s.returned = c, make(chan struct{}, 1), make(chan struct{}, 1)
+		s.conn, s.bell = c, make(chan struct{}, 1)
 	}
 	return c
 }
@@ -69,10 +69,16 @@ func (c *Conn) wake(s *side) {
 	}
 }
 
-func (c *Conn) lend(s *side, step func() bool) {
+func (c *Conn) lend(s *side, step func() bool, returned func()) {
+	s.returned = returned
 	s.step.Store(&step)
 	c.wake(s)
-	<-s.returned
+}
+
+func (c *Conn) lendAndWait(s *side, step func() bool) {
+	returned := make(chan struct{})
+	c.lend(s, step, func() { close(returned) })
+	<-returned
 }
 
 // serve gives a lent side its turn on the poller's thread.
@@ -90,7 +96,7 @@ func (s *side) serve() {
 	}
 	if s == &c.out && c.trouble(s) != nil || !(*step)() {
 		s.step.Store(nil)
-		ring(s.returned)
+		s.returned()
 	}
 }
 

@@ -44,8 +44,19 @@ func beneath(connection net.Conn) *Conn {
 // false. Step must read until ErrWouldBlock or report false, and must not block. Without a poller it is never called.
 func LendReads(connection net.Conn, step func() (more bool)) {
 	if c := beneath(connection); c != nil {
-		c.lend(&c.in, step)
+		c.lendAndWait(&c.in, step)
 	}
+}
+
+// LeaveReads is LendReads for a goroutine that ends instead of waiting. Once step reports false, a new one calls resume.
+// The stacks of thousands of waiting goroutines are half of the work of a collection, which every append feels.
+// Without a poller it reports false, and calls neither.
+func LeaveReads(connection net.Conn, step func() (more bool), resume func()) (left bool) {
+	c := beneath(connection)
+	if c != nil {
+		c.lend(&c.in, step, func() { go resume() })
+	}
+	return c != nil
 }
 
 // NeverWait has every write keep what does not fit, as those on a poller's thread do, for the next [Duty.Run] to wait for.
@@ -94,20 +105,39 @@ func (d *Duty) Attempt() {
 // Run returns when all is written or the connection has failed.
 func (d *Duty) Run(connection net.Conn, step func() (more bool)) {
 	if c := beneath(connection); c != nil {
-		d.polled.Store(c)
-		c.lend(&c.out, func() bool {
-			d.turn.Lock()
-			defer d.turn.Unlock()
-			if d.step = step; !step() {
-				d.step = nil
-			}
-			return d.step != nil
-		})
+		c.lendAndWait(&c.out, d.on(c, step))
 		_ = c.drain() // A failure is the reading side's to report.
 		return
 	}
 	for step() {
 		<-d.bell
+	}
+}
+
+// Leave is to Run as LeaveReads is to LendReads.
+func (d *Duty) Leave(connection net.Conn, step func() (more bool), resume func()) (left bool) {
+	c := beneath(connection)
+	if c != nil {
+		c.lend(&c.out, d.on(c, step), func() {
+			go func() {
+				_ = c.drain() // A failure is the reading side's to report.
+				resume()
+			}()
+		})
+	}
+	return c != nil
+}
+
+// on makes a step into one for the connection's poller.
+func (d *Duty) on(c *Conn, step func() bool) func() bool {
+	d.polled.Store(c)
+	return func() bool {
+		d.turn.Lock()
+		defer d.turn.Unlock()
+		if d.step = step; !step() {
+			d.step = nil
+		}
+		return d.step != nil
 	}
 }
 

@@ -80,6 +80,14 @@ func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 // Accept serves each connection on a goroutine of its own, and closes it afterwards. When the context ends it closes
 // the listener and the connections, and returns.
 func Accept(ctx context.Context, listener net.Listener, log *slog.Logger, serve func(net.Conn)) {
+	AcceptLasting(ctx, listener, log, func(connection net.Conn, done func()) {
+		defer done()
+		serve(connection)
+	})
+}
+
+// AcceptLasting is Accept for connections that outlast their first goroutine. Each stays open until its done is called.
+func AcceptLasting(ctx context.Context, listener net.Listener, log *slog.Logger, serve func(connection net.Conn, done func())) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	for failing := false; ; {
 		connection, err := listener.Accept()
@@ -96,10 +104,10 @@ func Accept(ctx context.Context, listener net.Listener, log *slog.Logger, serve 
 			continue
 		}
 		failing = false
-		go func() {
-			defer connection.Close()
-			defer context.AfterFunc(ctx, func() { connection.Close() })()
-			serve(connection)
-		}()
+		forget := context.AfterFunc(ctx, func() { connection.Close() })
+		go serve(connection, func() {
+			forget()
+			connection.Close()
+		})
 	}
 }

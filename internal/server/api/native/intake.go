@@ -21,13 +21,14 @@ const (
 	batchMessages = 256
 )
 
-// intake is the reading side of a connection. It leaves small requests to a poller, if there is one. Its own goroutine
+// intake is the reading side of a connection. It leaves small requests to a poller, if there is one. A goroutine
 // takes those that must wait for room, or that may take long to decode or decompress.
 type intake struct {
 	connection net.Conn
 	reader     *socket.Reader
 	client     *session.Session
 	round      *poll.Round // Not nil while the poller has the connection.
+	ended      func(error) // The error is nil if it was the session that ended first.
 
 	batch []wire.Message // Decoded, and not yet submitted.
 	cost  int            // Of the batch.
@@ -48,33 +49,44 @@ func (in *intake) trickled() {
 	}
 }
 
-// run returns nil if it was the session that ended first.
-func (in *intake) run() error {
-	in.reader.OnTrickle(in.trickled)
+// run returns when the connection has ended, or has been left to its poller.
+func (in *intake) run() {
 	round := poll.RoundOf(in.connection)
-	for {
-		var err error
-		poll.LendReads(in.connection, func() bool {
-			in.round = round
-			if err = in.takeSmall(func() bool { return true }); errors.Is(err, poll.ErrWouldBlock) {
-				return true
-			}
-			in.client.StopGathering(round)
-			in.round = nil
-			return false
-		})
-		if err != nil && !errors.Is(err, poll.ErrWouldBlock) {
-			return err
+	var err error
+	step := func() bool {
+		in.round = round
+		if err = in.takeSmall(func() bool { return true }); errors.Is(err, poll.ErrWouldBlock) {
+			return true
 		}
-		if in.deferred != nil {
-			cost := session.Cost(in.deferred)
-			if !in.client.Wait(cost) || !in.client.Work(cost, in.submitDeferred) {
-				return nil
-			}
-		} else if open, err := in.takeAny(); !open || err != nil {
-			return err
+		in.client.StopGathering(round)
+		in.round = nil
+		return false
+	}
+	resume := func() {
+		if err != nil {
+			in.ended(err)
+		} else if in.takeSlowly() {
+			in.run()
 		}
 	}
+	for !poll.LeaveReads(in.connection, step, resume) && in.takeSlowly() {
+	}
+}
+
+// takeSlowly takes a request that a poller must not, and reports whether the connection goes on.
+func (in *intake) takeSlowly() (open bool) {
+	var err error
+	if in.deferred != nil {
+		cost := session.Cost(in.deferred)
+		open = in.client.Wait(cost) && in.client.Work(cost, in.submitDeferred)
+	} else {
+		open, err = in.takeAny()
+	}
+	if !open || err != nil {
+		in.ended(err)
+		return false
+	}
+	return true
 }
 
 // peek waits for the start of the next request, and returns its length and what decoding it may cost.

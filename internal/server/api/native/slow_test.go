@@ -28,7 +28,7 @@ func TestASlowRequestHasTimeWhileMemoryIsAmple(t *testing.T) {
 			defer near.Close()
 			go func() {
 				defer far.Close()
-				converse(far, socket.NewReader(far, nil), security.Anyone, hub)
+				converse(far, socket.NewReader(far, nil), security.Anyone, hub, func() {})
 			}()
 			var err error
 			for rest := request; len(rest) > 0 && err == nil; time.Sleep(time.Second) {
