@@ -114,7 +114,7 @@ func (l *link) write(ctx context.Context, conn net.Conn) {
 		l.outbox = nil
 		l.client.mu.Unlock()
 		if outbox != nil && failure == nil {
-			_, failure = conn.Write(outbox.Bytes)
+			failure = socket.WriteCorked(conn, outbox.Bytes)
 		}
 		outbox.Return()
 		return failure == nil && ctx.Err() == nil

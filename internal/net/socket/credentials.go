@@ -36,7 +36,8 @@ func (c Credentials) Over(dial Dialer) Dialer {
 		if settings.ServerName == "" {
 			settings.ServerName, _, _ = net.SplitHostPort(address)
 		}
-		secured := tls.Client(connection, settings)
+		settings.DynamicRecordSizingDisabled = true // A message is of no use until all of it has arrived.
+		secured := tls.Client(&Cork{Conn: connection}, settings)
 		if err = secured.HandshakeContext(ctx); err == nil && c.User != "" {
 			err = Write(secured, &wire.Login{User: c.User, Password: c.Password})
 		}

@@ -72,6 +72,7 @@ func (k *Keyring) ForDoors() *tls.Config {
 	forPeers := k.ForPeers()
 	return &tls.Config{
 		MinVersion: tls.VersionTLS12, GetCertificate: k.ownCertificate,
+		DynamicRecordSizingDisabled: true, // Or a new connection would make a system call for every kilobyte or two.
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			if hello.ServerName == peerServerName {
 				return forPeers, nil

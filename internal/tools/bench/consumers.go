@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -66,7 +65,7 @@ func (r *run) deskCount(spec *workload.Consumers) int {
 	}
 	readers := math.Ceil(float64(spec.Count) / float64(r.part.count()))
 	wanted := math.Ceil(max(readers/deskReaders, readers*bytes/deskBytesPerSecond))
-	return int(min(wanted, readers, max(float64(runtime.GOMAXPROCS(0)*3/4), 1)))
+	return int(min(wanted, readers, max(float64(cores*3/4), 1)))
 }
 
 func (r *run) newConsumerGroup(number int, spec *workload.Consumers) *consumerGroup {

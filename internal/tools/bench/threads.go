@@ -1,10 +1,14 @@
 package bench
 
 import (
+	"runtime"
 	"time"
 
 	"tideline/internal/net/poll"
 )
+
+// cores is how many the generator may keep busy.
+var cores = runtime.GOMAXPROCS(0)
 
 // threads are the pollers of one kind of client. One that is nearly always busy adds its own queue to the waits.
 type threads []*poll.Group
@@ -17,6 +21,9 @@ func (t *threads) add(groupCount int) *poll.Group {
 	}
 	made := poll.NewGroup(1)
 	*t = append(*t, made)
+	// A poller keeps one of Go's processors while it naps. If they ran out, every other goroutine would wait for the runtime's
+	// monitor to take one back, which looks only every 10 ms.
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
 	return made
 }
 
