@@ -149,15 +149,14 @@ func (r *router) sealRound() bool {
 			break
 		}
 		w.decidedAt = r.now
-		whole := head.whole(0)
 		beyondShare := hasRoom && isShared && r.state.Spending.HasUsedShare(spenderOf(head), sharedRoom)
-		if hasRoom && !beyondShare && r.isWide(whole) {
+		if hasRoom && !beyondShare && r.isWide(head) {
 			r.beginPlacing(w.queue.pop(served, 1))
 			break
 		}
 		w.window.Add(&next.flight, head.firstSize())
 		commands, sizeBefore := len(next.plan.Commands), size
-		if r.isOrdinaryAppend(whole) {
+		if r.isOrdinaryAppend(head, 0) {
 			most := min(w.queue.turnOf(served), r.config.Limits.FrameBytes-size)
 			if hasRoom {
 				most = min(most, reserved-frameBytes-wire.StampBytes-wire.BlockBytes)
@@ -181,10 +180,10 @@ func (r *router) sealRound() bool {
 	return true
 }
 
-// isOrdinaryAppend is given stretch.whole, and reports whether that write may be decided with others.
-func (r *router) isOrdinaryAppend(whole wire.Write) bool {
-	_, isAppend := whole.(*wire.AppendRequest)
-	return whole == nil || isAppend && !r.isWide(whole)
+// isOrdinaryAppend reports whether one of a stretch's writes may be decided with others.
+func (r *router) isOrdinaryAppend(s *stretch, i int) bool {
+	batches := s.bundle.Batches(s.from + i)
+	return batches > 0 && batches <= r.config.Limits.WideBatches
 }
 
 // takeCompany puts in a flight the appends that may be decided with a stretch's first, and counts them. Together with it they
@@ -193,7 +192,7 @@ func (r *router) takeCompany(head *stretch, mostBytes int, flight *flow.Flight) 
 	bytes := head.firstSize()
 	for _, sender := range head.bundle.Senders[head.from+1 : head.to] {
 		bytes += sender.Weight
-		if bytes > mostBytes || !r.isOrdinaryAppend(head.whole(1+count)) || !(leaderGate{r}).Admits(sender.Weight) {
+		if bytes > mostBytes || !r.isOrdinaryAppend(head, 1+count) || !(leaderGate{r}).Admits(sender.Weight) {
 			break
 		}
 		r.writes.window.Add(flight, sender.Weight)
@@ -231,7 +230,7 @@ func slotFor(w *stretch, frameBytes int) int {
 
 // fitsReserve reports whether the disks have reserved room for a write behind what its round has already.
 func (r *router) fitsReserve(w *stretch, frameBytes, reserved int) bool {
-	if !r.isWide(w.whole(0)) || frameBytes == wire.FrameHeaderBytes {
+	if !r.isWide(w) || frameBytes == wire.FrameHeaderBytes {
 		return slotFor(w, frameBytes) <= reserved
 	}
 	// It gets a frame of its own, and cannot be taken back once it is being decided.

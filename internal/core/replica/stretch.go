@@ -25,6 +25,7 @@ type origin struct {
 
 // arrive takes a bundle over.
 func (r *router) arrive(bundle *wire.UserBundle, via proxy.Run) stretch {
+	bundle.Prefetch()
 	bundle.Unspent = bundle.Len()
 	return stretch{bundle: bundle, to: bundle.Len(), size: bundle.Weight, arrivedAt: r.now, via: via}
 }

@@ -21,9 +21,9 @@ type placing struct {
 	placement *state.Placement
 }
 
-func (r *router) isWide(write wire.Write) bool {
-	request, isAppend := write.(*wire.AppendRequest)
-	return isAppend && len(request.Batches) > r.config.Limits.WideBatches
+// isWide speaks of a stretch's first write.
+func (r *router) isWide(s *stretch) bool {
+	return s.bundle.Batches(s.from) > r.config.Limits.WideBatches
 }
 
 func (r *router) beginPlacing(wide stretch) {

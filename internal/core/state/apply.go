@@ -127,7 +127,7 @@ func (s *State) applyOrder(order *wire.Order, grew func(stream string)) {
 		rows, rest = rest.Cut(PrefetchGroup)
 		names = s.prefetchToApply(keys, rows, names)
 		for i := range rows.Len() {
-			row, client, stream := rows.At(i), keys.clients.keys[i], keys.streams.keys[i]
+			row, client, stream := rows.At(i), keys.client(i), keys.streams.keys[i]
 			if client.name != "" {
 				s.rememberResult(client, order.Owner, row.Sequence(), row.Keep(), saved{a.next, row.Offset(), row.Digest()})
 			}

@@ -1,6 +1,9 @@
 package state
 
-import "tideline/internal/core/wire"
+import (
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/wire"
+)
 
 // Plan gathers what a planner has decided for one frame.
 type Plan struct {
@@ -27,38 +30,48 @@ func (p *Planner) Bundle(bundle *wire.AppendBundle, from int, hasRoom bool, plan
 // BundlePart is Bundle, but goes no further than to.
 func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bool, plan *Plan) (next int) {
 	orderFrom, keys := from, &p.state.scratch.rows
+	var group wire.Rows // Those that have been prefetched,
 	var producers []key
+	at := 0 // and the next append's place among them.
 	for next = from; next < to; next++ {
-		inGroup := (next - from) % PrefetchGroup
-		if inGroup == 0 {
-			p.prefetchToDecide(keys, bundle, next, min(next+PrefetchGroup, to))
-			producers, _ = p.state.prefetchProducers(bundle.Between(next, min(next+PrefetchGroup, to)))
+		if batches := bundle.Batches(next); batches == 0 || p.limits.WideBatches > 0 && batches > p.limits.WideBatches {
+			break
 		}
-		row := bundle.Row(next)
-		if row.IsProduce() {
-			if hasRoom && p.saveUsualProduce(row, bundle.Owner(), producers, inGroup, keys.streams.keys[inGroup], plan) {
-				continue
-			}
-		} else if hasRoom && row.IsPlain() && p.saveUsual(row, keys.clients.keys[inGroup], keys.streams.keys[inGroup], plan) {
-			continue
+		count := bundle.RowsBetween(next, next+1)
+		if at+count > group.Len() {
+			group, producers = p.prefetchToDecide(keys, bundle, next, to)
+			at = 0
 		}
-		p.addOrder(plan, bundle, orderFrom, next)
-		request, isAppend := bundle.Write(next).(*wire.AppendRequest)
-		if !isAppend || p.limits.WideBatches > 0 && len(request.Batches) > p.limits.WideBatches {
-			return next
+		rows, saved := group[at*wire.RowBytes:][:count*wire.RowBytes], false
+		if first := rows.At(0); hasRoom && first.IsProduce() {
+			saved = p.saveUsualProduce(first, bundle.Owner(), producers, at, keys.streams.keys[at], plan)
+		} else if hasRoom && first.IsPlain() {
+			saved = p.saveUsual(rows, keys.client(at), keys.streams.keys[at:at+count], plan)
 		}
-		plan.add(p.Append(request, hasRoom))
-		orderFrom = next + 1
+		if at += count; !saved {
+			p.addOrder(plan, bundle, orderFrom, next)
+			plan.add(p.Append(bundle.Write(next).(*wire.AppendRequest), hasRoom))
+			orderFrom = next + 1
+		}
 	}
 	p.addOrder(plan, bundle, orderFrom, next)
 	return next
 }
 
-// saveUsual plans an append if nothing could speak against it and it costs no quota: it is a known client's next, for a stream
-// that exists and has no rules. Otherwise it changes nothing, and the append is left to Append, which has all the rules.
-func (p *Planner) saveUsual(row *wire.Row, client, stream key, plan *Plan) (saved bool) {
+// openOrder is what a planner has of the rows that it is saving.
+type openOrder struct {
+	offsets []wire.Offset                  // Of those that are in no command yet.
+	streams [wire.MaxPlainBatches]struct { // Of one append.
+		planned *wire.Offset
+		head    index.Head
+	}
+}
+
+// saveUsual plans an append if nothing could speak against it and it costs no quota: it is a known client's next, its streams exist
+// and have no rules, and its conditions hold. Otherwise it changes nothing, and the append is left to Append, which has all the rules.
+func (p *Planner) saveUsual(rows wire.Rows, client key, streams []key, plan *Plan) (saved bool) {
 	var sequence *wire.Sequence
-	if client.name != "" {
+	if row := rows.At(0); client.name != "" {
 		slot, head, exists := p.state.clientHead(client)
 		if !exists || head.retired || len(p.retiring) > 0 && p.retiring[client.name] {
 			return false
@@ -67,36 +80,46 @@ func (p *Planner) saveUsual(row *wire.Row, client, stream key, plan *Plan) (save
 			return false
 		}
 	}
-	if p.mayBeScreened(stream.name) || row.IsKeyedBareName() && p.hasPartitions(stream.name) {
-		return false
-	}
-	slot, head, exists := p.state.streamHead(stream)
-	if !exists {
-		return false
+	found := p.order.streams[:len(streams)]
+	for i, stream := range streams {
+		row := rows.At(i)
+		if p.mayBeScreened(stream.name) || row.IsKeyedBareName() && p.hasPartitions(stream.name) {
+			return false
+		}
+		slot, head, exists := p.state.streamHead(stream)
+		if !exists {
+			return false
+		}
+		planned := p.offsets.cell(stream.name, slot)
+		if row.IsConditional() && row.Offset() != max(*planned, head.Offset) {
+			return false
+		}
+		found[i].planned, found[i].head = planned, head
 	}
 	if sequence != nil {
-		*sequence = row.Sequence()
+		*sequence = rows.At(0).Sequence()
 	}
-	planned := p.offsets.cell(stream.name, slot)
-	offset := max(*planned, head.Offset)
-	*planned = offset + wire.Offset(row.Count())
-	p.noteBatch(stream.name, head)
-	plan.Outcomes = append(plan.Outcomes, Outcome{Index: p.entries, Offset: offset})
-	plan.Entries += row.Count()
-	p.entries += wire.Index(row.Count())
+	plan.Outcomes = append(plan.Outcomes, Outcome{Index: p.entries, Offset: max(*found[0].planned, found[0].head.Offset)})
+	for i := range found {
+		offset, count := max(*found[i].planned, found[i].head.Offset), rows.At(i).Count()
+		*found[i].planned = offset + wire.Offset(count)
+		p.noteBatch(streams[i].name, found[i].head)
+		p.order.offsets = append(p.order.offsets, offset)
+		plan.Entries += count
+		p.entries += wire.Index(count)
+	}
 	return true
 }
 
-// addOrder adds the command for the rows whose outcomes are the latest, if there are any.
+// addOrder adds the command for the appends that saveUsual has saved since the last one, if there are any.
 func (p *Planner) addOrder(plan *Plan, bundle *wire.AppendBundle, from, to int) {
 	if from == to {
 		return
 	}
-	offsets, order := take(&p.spareOffsets, to-from), &take(&p.spareOrders, 1)[0]
-	for i, outcome := range plan.Outcomes[len(plan.Outcomes)-len(offsets):] {
-		offsets[i] = outcome.Offset
-	}
-	*order = bundle.Order(from, offsets)
+	offsets, order := take(&p.spareOffsets, len(p.order.offsets)), &take(&p.spareOrders, 1)[0]
+	copy(offsets, p.order.offsets)
+	p.order.offsets = p.order.offsets[:0]
+	*order = bundle.Order(from, to, offsets)
 	plan.Commands = append(plan.Commands, order)
 }
 

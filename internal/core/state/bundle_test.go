@@ -40,8 +40,9 @@ func (l *leader) decideBundle(writes []wire.Write) (results []wire.Result) {
 
 // mixedWriter makes mostly plain appends, among all that can make the leader treat one otherwise.
 type mixedWriter struct {
-	random *rand.Rand
-	sent   map[string]wire.Sequence
+	random     *rand.Rand
+	sent       map[string]wire.Sequence
+	nextOffset func(stream string) wire.Offset
 }
 
 func (w *mixedWriter) next(era int) wire.Write {
@@ -77,6 +78,14 @@ func (w *mixedWriter) next(era int) wire.Write {
 	case 3:
 		request.Conditions = []wire.Condition{{Stream: stream}}
 	}
+	for random.IntN(4) == 0 {
+		request.AddBatch(wire.AddressOf(fmt.Sprint("s", random.IntN(14)), "", nil), wire.NewBatch(records...))
+	}
+	for _, part := range request.Batches {
+		if random.IntN(6) == 0 {
+			request.Conditions = append(request.Conditions, wire.Condition{Stream: part.Stream, NextOffset: w.nextOffset(part.Stream) + wire.Offset(random.IntN(5)/4)})
+		}
+	}
 	return request
 }
 
@@ -89,7 +98,8 @@ func TestABundleIsDecidedAndAppliedAsItsWritesWouldBeOneByOne(t *testing.T) {
 		single.planner.term = drawnTerm
 		bundled.state.LimitCaches(int(seed % 4))
 		sent := make(map[string]wire.Sequence)
-		first, second := mixedWriter{rand.New(rand.NewPCG(seed, 1)), sent}, mixedWriter{rand.New(rand.NewPCG(seed, 1)), sent}
+		first := mixedWriter{rand.New(rand.NewPCG(seed, 1)), sent, single.planner.nextOffset}
+		second := mixedWriter{rand.New(rand.NewPCG(seed, 1)), sent, single.planner.nextOffset}
 		rows := 0
 		for round := range 60 {
 			bundled.commands = bundled.planner.IndexBlocks(1 << 20)

@@ -37,6 +37,7 @@ type Planner struct {
 	txns      plannedTxns
 	reserved  reservations
 
+	order        openOrder
 	spareOffsets []wire.Offset
 	spareOrders  []wire.Order
 

@@ -10,8 +10,8 @@ import (
 // points to. One at a time, those waits are most of what an append costs. So rows are asked for a group at a time, one step for all
 // of them and then the next, and the waits overlap. Apart from the keys that it works out, this changes nothing but speed.
 
-// PrefetchGroup is how many rows are asked for together.
-const PrefetchGroup = 32
+// PrefetchGroup is how many rows are asked for together. One append's always fit.
+const PrefetchGroup = wire.MaxPlainBatches
 
 // How much of a page to ask for, from the start of a row. A row that changes moves the rest of its page.
 const bytesToRead, bytesToChange = 128, 512
@@ -73,9 +73,12 @@ func (f *prefetcher[T]) finish(t *table[T], bytes int) {
 
 // rowKeys are the client IDs and the streams of a group of wire.Rows, in order.
 type rowKeys struct {
-	clients prefetcher[client]
-	streams prefetcher[index.Tree]
+	clients  prefetcher[client] // A client that sends several in a row is here once.
+	clientOf [PrefetchGroup]uint8
+	streams  prefetcher[index.Tree]
 }
+
+func (k *rowKeys) client(row int) key { return k.clients.keys[k.clientOf[row]] }
 
 // prefetchRows fills in the keys of some rows, from one on, given the list that begins with their names. It returns the rest of that.
 func (s *State) prefetchRows(keys *rowKeys, rows wire.Rows, names string, bytes int) (rest string) {
@@ -84,7 +87,10 @@ func (s *State) prefetchRows(keys *rowKeys, rows wire.Rows, names string, bytes 
 		row := rows.At(i)
 		client, stream := row.Names(names)
 		names = names[row.NameBytes():]
-		keys.clients.add(&s.clients, client)
+		if i == 0 || client != keys.client(i-1).name {
+			keys.clients.add(&s.clients, client)
+		}
+		keys.clientOf[i] = uint8(keys.clients.count - 1)
 		keys.streams.add(&s.streams, stream)
 	}
 	keys.clients.askForRows(&s.clients)
@@ -97,10 +103,12 @@ func (s *State) prefetchRows(keys *rowKeys, rows wire.Rows, names string, bytes 
 // prefetchToApply also asks for the memory that the next result and the next pointer will take.
 func (s *State) prefetchToApply(keys *rowKeys, rows wire.Rows, names string) (rest string) {
 	rest = s.prefetchRows(keys, rows, names, bytesToChange)
-	for i := range rows.Len() {
-		if c := keys.clients.rows[i]; c != nil {
+	for _, c := range keys.clients.rows[:keys.clients.count] {
+		if c != nil {
 			prefetch.Spare(c.value.results)
 		}
+	}
+	for i := range rows.Len() {
 		if stream := keys.streams.rows[i]; stream != nil {
 			prefetch.Spare(stream.value.LoosePointers())
 		}
@@ -108,13 +116,17 @@ func (s *State) prefetchToApply(keys *rowKeys, rows wire.Rows, names string) (re
 	return rest
 }
 
-// prefetchToDecide also asks for what has been planned.
-func (p *Planner) prefetchToDecide(keys *rowKeys, bundle *wire.AppendBundle, from, to int) {
-	p.prefetchWhole(bundle.WholeBetween(from, to))
+// prefetchToDecide takes the first group of some writes' rows, and also asks for what has been planned.
+func (p *Planner) prefetchToDecide(keys *rowKeys, bundle *wire.AppendBundle, from, to int) (group wire.Rows, producers []key) {
+	p.prefetchWhole(bundle.WholeBetween(from, min(from+PrefetchGroup, to)))
 	rows, names := bundle.Between(from, to)
-	p.state.prefetchRows(keys, rows, names, bytesToRead)
-	p.sequences.prefetch(keys.clients.slots[:rows.Len()])
-	p.offsets.prefetch(keys.streams.slots[:rows.Len()])
+	group, rest := rows.Cut(PrefetchGroup)
+	prefetch.Bytes(rest, len(group))
+	prefetch.Text(p.state.prefetchRows(keys, group, names, bytesToRead))
+	p.sequences.prefetch(keys.clients.slots[:keys.clients.count])
+	p.offsets.prefetch(keys.streams.slots[:group.Len()])
+	producers, _ = p.state.prefetchProducers(group, names)
+	return group, producers
 }
 
 // prefetchBatches prepares for the rows of the batches' streams and producers, and returns the streams' likely slots.

@@ -66,7 +66,7 @@ func (p *Planner) saveUsualProduce(row *wire.Row, user string, producers []key, 
 		return false
 	}
 	if !row.HasProducer() {
-		return p.saveUsual(row, key{}, stream, plan)
+		return p.saveUsual(row[:], key{}, []key{stream}, plan)
 	}
 	var sender producer
 	k := producers[at]
@@ -88,7 +88,7 @@ func (p *Planner) saveUsualProduce(row *wire.Row, user string, producers []key, 
 			return false
 		}
 	}
-	if !p.saveUsual(row, key{}, stream, plan) {
+	if !p.saveUsual(row[:], key{}, []key{stream}, plan) {
 		return false
 	}
 	placed := plan.Outcomes[len(plan.Outcomes)-1]

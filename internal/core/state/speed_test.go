@@ -19,8 +19,17 @@ type turnShape struct {
 	zipf                         float64
 	perBundle, bundlesPerFrame   int
 	warmUp                       int
-	kafka                        bool // Each append is an idempotent producer's batch.
+	kind                         appendKind
 }
+
+type appendKind int
+
+const (
+	plainAppend       appendKind = iota
+	kafkaAppend                  // An idempotent producer's batch.
+	conditionalAppend            // It names its stream's next offset.
+	scatteredAppend              // It has a batch for each of four streams.
+)
 
 // BenchmarkTurn is the state's share of the leader's turn for one append, by stage. A follower pays only for "apply".
 //
@@ -28,11 +37,14 @@ type turnShape struct {
 func BenchmarkTurn(b *testing.B) {
 	heap.PreferHugePages(4 << 30)
 	for _, shape := range []turnShape{
-		{"harrowgate", 500, 2000, 1024, 0.9, 16, 8, 200_000, false},
-		{"positions", 5000, 200, 100, 0.9, 128, 8, 2_000_000, false},
-		{"backlog", 5000, 200, 100, 0.9, 2, 512, 2_000_000, false}, // The leader's queue has cut the bundles up.
-		{"shipments", 500_000, 1000, 512, 0.4, 16, 8, 3_000_000, false},
-		{"kafka", 500, 2000, 1024, 0.9, 16, 8, 2_000_000, true},
+		{"harrowgate", 500, 2000, 1024, 0.9, 16, 8, 200_000, plainAppend},
+		{"positions", 5000, 200, 100, 0.9, 128, 8, 2_000_000, plainAppend},
+		{"backlog", 5000, 200, 100, 0.9, 2, 512, 2_000_000, plainAppend}, // The leader's queue has cut the bundles up.
+		{"shipments", 500_000, 1000, 512, 0.4, 16, 8, 3_000_000, plainAppend},
+		{"kafka", 500, 2000, 1024, 0.9, 16, 8, 2_000_000, kafkaAppend},
+		{"conditional", 500, 2000, 1024, 0.9, 16, 8, 200_000, conditionalAppend},
+		{"scattered", 500, 2000, 256, 0.9, 16, 8, 200_000, scatteredAppend},
+		{"large", 500, 2000, 64 << 10, 0.9, 2, 2, 20_000, plainAppend},
 	} {
 		var run *turnRun
 		b.Run(shape.name, func(b *testing.B) {
@@ -61,6 +73,7 @@ type turnRun struct {
 	random  *rand.Rand
 	clients []string
 	sent    []wire.Sequence
+	offsets []wire.Offset
 	bundles []wire.AppendBundle
 	plan    Plan
 	spent   [len(turnStages)]time.Duration
@@ -74,12 +87,13 @@ func newTurnRun(b *testing.B, shape turnShape) *turnRun {
 	limits.LoosePointers = 256 << 10
 	run := &turnRun{
 		leader: newLeader(b, New(wire.Membership{}), limits), shape: shape, random: rand.New(rand.NewPCG(1, 1)),
-		sent: make([]wire.Sequence, shape.clients), bundles: make([]wire.AppendBundle, shape.bundlesPerFrame),
+		offsets: make([]wire.Offset, shape.streams),
+		sent:    make([]wire.Sequence, shape.clients), bundles: make([]wire.AppendBundle, shape.bundlesPerFrame),
 	}
 	for range shape.clients {
 		run.clients = append(run.clients, run.openID(""))
 	}
-	if shape.kafka {
+	if shape.kind == kafkaAppend {
 		run.sent = make([]wire.Sequence, shape.clients*shape.streams)
 		for stream := range shape.streams {
 			run.expect(wire.OK, &wire.TopicRequest{Name: fmt.Sprint("stream-", stream), Partitions: 1})
@@ -101,14 +115,27 @@ func (r *turnRun) fillBundles() {
 
 func (r *turnRun) nextAppend(record wire.Record) *wire.AppendRequest {
 	client := r.random.IntN(r.shape.clients)
-	stream := int(math.Pow(r.random.Float64(), 1/(1-r.shape.zipf)) * float64(r.shape.streams))
-	if r.shape.kafka {
+	stream := r.drawStream()
+	if r.shape.kind == kafkaAppend {
 		sent := &r.sent[client*r.shape.streams+stream]
 		*sent++
 		return produceTo(fmt.Sprint("stream-", stream), "", wire.Producer{ID: uint64(client + 1), Sequence: uint32(*sent - 1)}, record)
 	}
 	r.sent[client]++
-	return appendTo(fmt.Sprint("stream-", stream), r.clients[client], r.sent[client], record)
+	request := appendTo(fmt.Sprint("stream-", stream), r.clients[client], r.sent[client], record)
+	if r.shape.kind == conditionalAppend {
+		request.Conditions = []wire.Condition{{Stream: request.Batches[0].Stream, NextOffset: r.offsets[stream]}}
+		r.offsets[stream]++
+	}
+	for r.shape.kind == scatteredAppend && len(request.Batches) < 4 {
+		request.Batches = append(request.Batches, wire.StreamBatch{Stream: fmt.Sprint("stream-", r.drawStream()), Batch: wire.NewBatch(record)})
+	}
+	request.Check()
+	return request
+}
+
+func (r *turnRun) drawStream() int {
+	return int(math.Pow(r.random.Float64(), 1/(1-r.shape.zipf)) * float64(r.shape.streams))
 }
 
 // append returns how many it made, which is a whole number of frames.
@@ -166,7 +193,7 @@ func (r *turnRun) turn(between func()) {
 	}
 	lap(3)
 	r.recent[r.frames%len(r.recent)] = frame
-	if plan.Entries != r.shape.perBundle*len(r.bundles) {
+	if plan.Entries < r.shape.perBundle*len(r.bundles) {
 		panic("an append was not saved")
 	}
 }

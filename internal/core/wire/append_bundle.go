@@ -10,23 +10,24 @@ import (
 // AppendBundle is some of one user's writes, in order, laid out so that the leader can decide them quickly. A listener builds it,
 // off the replica's turn.
 //
-// A plain append is a Row, its names and its batch, each in an array of its kind. Any other write is held whole.
+// A plain append is a Row for each batch, its names and its batches, each in an array of its kind. Any other write is held whole,
+// and has one empty row.
 type AppendBundle struct {
 	owner   string
 	rows    Rows
 	names   strings.Builder
 	payload []byte
 	whole   []Write
-	starts  []rowStart // One for each row, and one for the end.
+	starts  []rowStart // One for each write, and one for the end.
 
 	copy      *BundleID
 	payloadAt int // In the bytes that it was decoded from.
 }
 
-// rowStart is how much of each array belongs to earlier rows.
+// rowStart is how much of each array belongs to earlier writes.
 type rowStart struct {
-	names, payload, whole uint32
-	wholeBytes            uint32 // What those that are appends take in a frame.
+	rows, names, payload, whole uint32
+	wholeBytes                  uint32 // What those that are appends take in a frame.
 }
 
 // Reset empties the bundle for a user's writes. It keeps the memory, so nothing may use what it held.
@@ -42,25 +43,33 @@ func (b *AppendBundle) Reset(owner string) {
 func (b *AppendBundle) Add(write Write) (kept bool) {
 	request, isAppend := write.(*AppendRequest)
 	assert.That(!isAppend || request.Check() == nil && request.Owner == b.owner, "a bundle has one user's valid appends")
-	var row Row
-	if isAppend && request.isPlain() {
-		row = request.row()
+	from := b.rows.Len()
+	if kept = !isAppend || !request.isPlain(); kept {
+		b.whole = append(b.whole, write)
+		b.rows = append(b.rows, make([]byte, RowBytes)...)
+	} else {
+		b.rows = request.appendRows(b.rows)
 		b.names.WriteString(request.Client)
-		if row.HasProducer() {
+		if b.rows.At(from).HasProducer() {
 			b.names.Write(request.producerPrefix(new([maxProducerPrefixBytes]byte)))
 		}
-		b.names.WriteString(request.Batches[0].Stream)
-		b.payload = append(b.payload, request.Batches[0].Batch...)
-	} else {
-		b.whole = append(b.whole, write)
+		for i := range request.Batches {
+			b.names.WriteString(request.Batches[i].Stream)
+			b.payload = append(b.payload, request.Batches[i].Batch...)
+		}
 	}
-	b.rows = append(b.rows, row[:]...)
-	b.noteEnd(&row)
-	return !row.IsPlain()
+	for i := from; i < b.rows.Len(); i++ {
+		b.noteEnd(b.rows.At(i))
+	}
+	return kept
 }
 
 func (b *AppendBundle) noteEnd(row *Row) {
-	end := b.starts[len(b.starts)-1]
+	if !row.Continues() {
+		b.starts = append(b.starts, b.starts[b.Len()])
+	}
+	end := &b.starts[b.Len()]
+	end.rows++
 	end.names += uint32(row.NameBytes())
 	end.payload += uint32(row.Length())
 	if !row.IsPlain() {
@@ -69,14 +78,13 @@ func (b *AppendBundle) noteEnd(row *Row) {
 		}
 		end.whole++
 	}
-	b.starts = append(b.starts, end)
 }
 
 // Owner is the user whose writes these are.
 func (b *AppendBundle) Owner() string { return b.owner }
 
 // Len is the number of writes.
-func (b *AppendBundle) Len() int { return b.rows.Len() }
+func (b *AppendBundle) Len() int { return max(len(b.starts)-1, 0) }
 
 // Bytes is BytesBetween for all of the bundle.
 func (b *AppendBundle) Bytes() int { return b.BytesBetween(0, b.Len()) }
@@ -85,16 +93,30 @@ func (b *AppendBundle) Bytes() int { return b.BytesBetween(0, b.Len()) }
 func (b *AppendBundle) BytesBetween(from, to int) int {
 	first, end := b.starts[from], b.starts[to]
 	// At worst every plain append is a command of its own.
-	perRow := RowBytes + orderFramingBytes + len(b.owner)
-	return (to-from)*perRow + int(end.names-first.names) + int(end.payload-first.payload) + int(end.wholeBytes-first.wholeBytes)
+	framing := (to-from)*(orderFramingBytes+len(b.owner)) + int(end.rows-first.rows)*RowBytes
+	return framing + int(end.names-first.names) + int(end.payload-first.payload) + int(end.wholeBytes-first.wholeBytes)
 }
 
-// Row is a write's row.
-func (b *AppendBundle) Row(i int) *Row { return b.rows.At(i) }
+// RowsBetween counts the rows of some writes.
+func (b *AppendBundle) RowsBetween(from, to int) int {
+	return int(b.starts[to].rows - b.starts[from].rows)
+}
 
-// Between is some rows, and their names.
+// Between is the rows of some writes, and their names.
 func (b *AppendBundle) Between(from, to int) (rows Rows, names string) {
-	return b.rows[from*RowBytes : to*RowBytes], b.names.String()[b.starts[from].names:b.starts[to].names]
+	first, end := &b.starts[from], &b.starts[to]
+	return b.rows[first.rows*RowBytes : end.rows*RowBytes], b.names.String()[first.names:end.names]
+}
+
+// Batches is how many a write has, which is 0 unless it is an append.
+func (b *AppendBundle) Batches(i int) int {
+	switch whole := b.WholeAt(i).(type) {
+	case nil:
+		return b.RowsBetween(i, i+1)
+	case *AppendRequest:
+		return len(whole.Batches)
+	}
+	return 0
 }
 
 // WholeAt is a write that is no plain append, or else nil.
@@ -110,32 +132,37 @@ func (b *AppendBundle) WholeBetween(from, to int) []Write {
 	return b.whole[b.starts[from].whole:b.starts[to].whole]
 }
 
-// Names are those of a plain append.
-func (b *AppendBundle) Names(i int) (client, stream string) {
-	return b.Row(i).Names(b.names.String()[b.starts[i].names:])
-}
-
-// Write is a write as it was added. A plain append is made anew, without its ID, and its batch lies in the bundle's memory.
+// Write is a write as it was added. A plain append is made anew, without its ID, and its batches lie in the bundle's memory.
 func (b *AppendBundle) Write(i int) Write {
 	if whole := b.WholeAt(i); whole != nil {
 		return whole
 	}
-	row, start := b.Row(i), b.starts[i]
-	client, stream := b.Names(i)
-	batch := slices.Clip(b.payload[start.payload:][:row.Length()])
+	rows, names := b.Between(i, i+1)
+	first, at := rows.At(0), int(b.starts[i].payload)
+	client, _ := first.Names(names)
 	request := &AppendRequest{
-		Append: Append{
-			Client: client, Sequence: row.Sequence(), Keep: row.Keep(), Owner: b.owner, Digest: row.Digest(), Copy: b.copy,
-			Batches: []StreamBatch{{Stream: stream, Batch: batch, At: b.payloadAt + int(start.payload)}},
-		},
-		Keyless: row[rowFlagsAt]&rowKeyless != 0,
+		Append:  Append{Client: client, Sequence: first.Sequence(), Keep: first.Keep(), Owner: b.owner, Digest: first.Digest(), Copy: b.copy},
+		Keyless: first[rowFlagsAt]&rowKeyless != 0,
 		checked: true,
 	}
-	if row.IsProduce() {
-		request.Sequence, request.Keep, request.ToTopic, request.Persistence = 0, 0, true, row.Persistence()
+	if first.IsProduce() {
+		request.Sequence, request.Keep, request.ToTopic, request.Persistence = 0, 0, true, first.Persistence()
 	}
-	if row.IsKeyedBareName() {
-		request.Targets = []Target{{Addressing: AsBareName, Keyed: true}}
+	request.Batches = make([]StreamBatch, rows.Len())
+	for j := range request.Batches {
+		row := rows.At(j)
+		_, stream := row.Names(names)
+		request.Batches[j] = StreamBatch{Stream: stream, Batch: slices.Clip(b.payload[at:][:row.Length()]), At: b.payloadAt + at}
+		names, at = names[row.NameBytes():], at+row.Length()
+		if row.IsConditional() {
+			request.Conditions = append(request.Conditions, Condition{Stream: stream, NextOffset: row.Offset()})
+		}
+		if row.IsKeyedBareName() {
+			if request.Targets == nil {
+				request.Targets = make([]Target, rows.Len())
+			}
+			request.Targets[j] = Target{Addressing: AsBareName, Keyed: true}
+		}
 	}
 	return request
 }
@@ -164,15 +191,18 @@ func (b *AppendBundle) Verify(checked func(i int, write Write)) bool {
 		if request.Check() != nil || request.Owner != b.owner {
 			return false
 		}
-		if row := b.Row(i); row.IsPlain() && (!request.isPlain() || request.row() != *row) {
-			return false
-		}
-		if _, names := b.Between(i, i+1); b.Row(i).IsPlain() && !b.Row(i).hasMarkOf(request.Batches[0].Batch, b.owner, names) {
+		if b.WholeAt(i) == nil && !b.hasRowsOf(i, request) {
 			return false
 		}
 		checked(i, write)
 	}
 	return true
+}
+
+func (b *AppendBundle) hasRowsOf(i int, request *AppendRequest) bool {
+	rows, names := b.Between(i, i+1)
+	return request.isPlain() && slices.Equal(request.appendRows(make(Rows, 0, RowBytes)), rows) &&
+		rows.At(0).hasMarkOf(request.Batches[0].Batch, b.owner, names)
 }
 
 // Fields lists the bundle's fields for a codec. A decoded bundle points into the codec's bytes, so it must not be Reset.
@@ -182,7 +212,7 @@ func (b *AppendBundle) Fields(c *Codec) {
 	}
 	c.Text(&b.owner)
 	c.Bytes((*[]byte)(&b.rows))
-	c.Require(len(b.owner) <= maxOwnerBytes && len(b.rows)%RowBytes == 0 && b.Len() <= MaxBundledWrites)
+	c.Require(len(b.owner) <= maxOwnerBytes && len(b.rows)%RowBytes == 0 && b.rows.Len() <= MaxBundledWrites*MaxPlainBatches)
 	if names := b.names.String(); !c.decoding {
 		c.Text(&names)
 	} else {
@@ -192,7 +222,7 @@ func (b *AppendBundle) Fields(c *Codec) {
 		b.payloadAt = c.at - len(b.payload)
 	}
 	Each(c, &b.whole, func(c *Codec, write *Write) {
-		c.Require(len(b.whole) <= b.Len() && (!c.decoding || c.at <= MaxBundleBytes))
+		c.Require(len(b.whole) <= min(b.rows.Len(), MaxBundledWrites) && (!c.decoding || c.at <= MaxBundleBytes))
 		tagged(c, write, Write.messageTag, func(tag uint8) Write {
 			request, _ := freshMessage(tag).(Write)
 			return request
@@ -205,11 +235,15 @@ func (b *AppendBundle) Fields(c *Codec) {
 
 // findStarts reports whether the decoded rows account for the other arrays exactly.
 func (b *AppendBundle) findStarts() bool {
-	b.starts = make([]rowStart, 1, b.Len()+1)
-	for i := range b.Len() {
-		row := b.Row(i)
-		if row.IsPlain() && (row.Length() < BatchHeaderBytes || row.Length() > maxPlainBatchBytes) ||
-			!row.IsPlain() && (*row != Row{} || int(b.starts[i].whole) == len(b.whole)) {
+	b.starts = make([]rowStart, 1, b.rows.Len()+1)
+	for i := range b.rows.Len() {
+		row := b.rows.At(i)
+		if row.IsPlain() && (row.Length() < BatchHeaderBytes || row.Length() > maxPlainBytes) ||
+			!row.IsPlain() && (*row != Row{} || int(b.starts[b.Len()].whole) == len(b.whole)) {
+			return false
+		}
+		if row.Continues() && (i == 0 || !b.rows.At(i-1).IsPlain() || b.RowsBetween(b.Len()-1, b.Len()) == MaxPlainBatches) ||
+			!row.Continues() && b.Len() == MaxBundledWrites {
 			return false
 		}
 		b.noteEnd(row)

@@ -206,7 +206,7 @@ func FuzzMessage(f *testing.F) {
 func FuzzFrame(f *testing.F) {
 	f.Add([]byte(SealFrame(FrameHeader{}, everyCommand())))
 	bundle, _ := mixedBundle()
-	f.Add([]byte(SealFrame(FrameHeader{}, []Command{new(bundle.Order(0, []Offset{1})), new(bundle.Order(2, []Offset{2}))})))
+	f.Add([]byte(SealFrame(FrameHeader{}, []Command{new(bundle.Order(0, 1, []Offset{1})), new(bundle.Order(2, 3, []Offset{2}))})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if data = bytes.Clone(data); len(data) >= FrameHeaderBytes {
 			binary.LittleEndian.PutUint32(data[frameLengthAt:], uint32(len(data)))
@@ -229,7 +229,7 @@ func TestNoCommandIsLargerThanItsEstimate(t *testing.T) {
 	bookmark := Bookmark{Topic: name, Partition: 1<<32 - 1, Offset: -1 << 63, Epoch: -1 << 63, Note: name}
 	bundle, _ := mixedBundle()
 	for _, command := range append(everyCommand(),
-		new(bundle.Order(0, []Offset{ToEnd})),
+		new(bundle.Order(0, 1, []Offset{ToEnd})),
 		&Append{Client: name, Sequence: 1<<64 - 1, Keep: 1<<16 - 1, Owner: name, Digest: 1<<32 - 1},
 		&SetTopic{Name: name, Owner: name, Topic: Topic{Starts: starts}},
 		&ChangeGroup{Name: name, Owner: name, Group: Group{Bookmarks: slices.Repeat([]Bookmark{bookmark}, 100)}},

@@ -31,9 +31,8 @@ const tagOrder = 127 // Frame.Stored takes a tag for one byte.
 // orderFramingBytes is more than an order takes besides its owner and its arrays.
 const orderFramingBytes = 8
 
-// Order makes the command that saves some plain appends from one on, each at its offset.
-func (b *AppendBundle) Order(from int, offsets []Offset) Order {
-	to := from + len(offsets)
+// Order makes the command that saves some plain appends, given an offset for each of their rows.
+func (b *AppendBundle) Order(from, to int, offsets []Offset) Order {
 	start, end := b.starts[from].payload, b.starts[to].payload
 	order := Order{Owner: b.owner, Copy: b.copy, At: b.payloadAt + int(start), payload: b.payload[start:end], offsets: offsets}
 	order.rows, order.names = b.Between(from, to)
@@ -42,10 +41,10 @@ func (b *AppendBundle) Order(from int, offsets []Offset) Order {
 
 func (*Order) commandTag() uint8 { return tagOrder }
 
-// Len is the number of appends.
+// Len is the number of batches.
 func (o *Order) Len() int { return o.rows.Len() }
 
-// Rows has one for each append.
+// Rows has one for each batch.
 func (o *Order) Rows() Rows { return o.rows }
 
 // Names is the list that Row.Names cuts from.
@@ -109,7 +108,7 @@ func (o *Order) decodeArrays(c *Codec, count int) {
 	nameBytes, payloadBytes, isSound := 0, 0, count > 0
 	for i := range o.Len() {
 		row := o.rows.At(i)
-		isSound = isSound && row.IsPlain() && row.Length() >= BatchHeaderBytes
+		isSound = isSound && row.IsPlain() && row.Length() >= BatchHeaderBytes && (i > 0 || !row.Continues())
 		nameBytes += row.NameBytes()
 		payloadBytes += row.Length()
 	}
@@ -140,22 +139,21 @@ func (f Frame) placeOrders() error {
 
 // appends shows a decoded order as the appends that it stands for. Each is only valid during its call.
 func (o *Order) appends(visit func(Command)) {
-	reused := &struct {
-		Append
-		part [1]StreamBatch
-	}{}
+	reused := new(Append)
 	names, at := o.names, 0
 	for i := range o.Len() {
 		row := o.rows.At(i)
 		client, stream := row.Names(names)
-		reused.part[0] = StreamBatch{Stream: stream, Batch: slices.Clip(o.payload[at:][:row.Length()]), At: o.At + at}
-		reused.Append = Append{
-			Client: client, Sequence: row.Sequence(), Keep: row.Keep(), Batches: reused.part[:], Owner: o.Owner, Digest: row.Digest(),
+		if !row.Continues() {
+			*reused = Append{Client: client, Batches: reused.Batches[:0], Owner: o.Owner, Digest: row.Digest()}
+			if !row.IsProduce() {
+				reused.Sequence, reused.Keep = row.Sequence(), row.Keep()
+			}
 		}
-		if row.IsProduce() {
-			reused.Sequence, reused.Keep = 0, 0
+		reused.Batches = append(reused.Batches, StreamBatch{Stream: stream, Batch: slices.Clip(o.payload[at:][:row.Length()]), At: o.At + at})
+		if i+1 == o.Len() || !o.rows.At(i+1).Continues() {
+			visit(reused)
 		}
-		visit(&reused.Append)
 		names, at = names[row.NameBytes():], at+row.Length()
 	}
 }

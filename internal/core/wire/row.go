@@ -2,15 +2,16 @@ package wire
 
 import "encoding/binary"
 
-// Row is all that the leader and the state need of a plain append, apart from its two names. Rows have one width, so that many
-// can be decided and applied without a look at their batches. Its numbers are little-endian.
+// Row is all that the leader and the state need of one batch of a plain append, apart from its two names. Rows have one width, so
+// that many can be decided and applied without a look at their batches. Its numbers are little-endian.
 //
 //	0          8        16         24       32       36             40      43      44     46       47
 //	+----------+--------+----------+--------+--------+--------------+-------+-------+------+--------+--------+
 //	| sequence | digest | max time | offset | length | batch digest | count | flags | keep | client | stream |
 //	+----------+--------+----------+--------+--------+--------------+-------+-------+------+--------+--------+
 //
-// The last two are the lengths of the names. The offset and the batch's digest are zero until the row is sealed in a frame.
+// The last two are the lengths of the names. Until the row is sealed in a frame the batch's digest is zero, and the offset is the
+// one that a condition requires, if any. Only an append's first row has its client, sequence, digest and keep.
 type Row [RowBytes]byte
 
 // RowBytes is the size of a Row.
@@ -31,42 +32,87 @@ const (
 	rowKeyless       = 1 << 0
 	rowKeyedBareName = 1 << 1
 	rowProduce       = 1 << 2 // See produce_row.go.
+	rowContinues     = 1 << 5
+	rowConditional   = 1 << 6
 )
 
-// maxPlainBatchBytes is where a row stops paying: a larger batch costs more to copy into a bundle than to decide by itself.
-const maxPlainBatchBytes = 32 << 10
+// maxPlainBytes is where rows stop paying: larger batches cost more to copy into a bundle than to decide by themselves.
+const maxPlainBytes = 32 << 10
 
-// isPlain reports whether a request that has passed its Check says nothing that a Row cannot.
+// MaxPlainBatches is the most rows that one append has.
+const MaxPlainBatches = 32
+
+// isPlain reports whether a request that has passed its Check says nothing that rows cannot.
 func (r *AppendRequest) isPlain() bool {
-	if r.Rider != nil || r.ToTopic && !r.Persistence.fitsRow() {
+	if r.Rider != nil || len(r.Batches) > MaxPlainBatches || r.ToTopic && (len(r.Conditions) > 0 || !r.Persistence.fitsRow()) {
 		return false
 	}
-	if len(r.Batches) != 1 || len(r.Conditions) > 0 || len(r.Batches[0].Batch) > maxPlainBatchBytes {
-		return false
+	for _, target := range r.Targets {
+		if target.Addressing != AsStream && target.Addressing != AsBareName {
+			return false
+		}
 	}
-	return len(r.Targets) == 0 || r.Targets[0].Addressing == AsStream || r.Targets[0].Addressing == AsBareName
+	bytes, conditions := 0, r.Conditions
+	for i := range r.Batches {
+		if bytes += len(r.Batches[i].Batch); r.Batches[i].carriesFirstOf(conditions) {
+			conditions = conditions[1:]
+		}
+	}
+	return bytes <= maxPlainBytes && len(conditions) == 0
 }
 
-func (r *AppendRequest) row() (row Row) {
-	part := &r.Batches[0]
+// carriesFirstOf reports whether the batch's row can hold the next condition. They keep their order, since a refusal names the
+// first that fails.
+func (b *StreamBatch) carriesFirstOf(conditions []Condition) bool {
+	return len(conditions) > 0 && conditions[0].Stream == b.Stream
+}
+
+// appendRows takes a plain request.
+func (r *AppendRequest) appendRows(rows Rows) Rows {
+	conditions := r.Conditions
+	for i := range r.Batches {
+		part := &r.Batches[i]
+		rows = append(rows, make([]byte, RowBytes)...)
+		row := rows.At(rows.Len() - 1)
+		binary.LittleEndian.PutUint64(row[rowMaxTimeAt:], uint64(part.Batch.MaxTime()))
+		binary.LittleEndian.PutUint32(row[rowLengthAt:], uint32(len(part.Batch)))
+		binary.LittleEndian.PutUint32(row[rowCountAt:], uint32(part.Batch.Count())) // MaxEncodedAppendBytes keeps it out of the flags.
+		row[rowStreamAt] = uint8(len(part.Stream))
+		if len(r.Targets) > 0 && r.Targets[i].Addressing == AsBareName && r.Targets[i].Keyed {
+			row[rowFlagsAt] |= rowKeyedBareName
+		}
+		if part.carriesFirstOf(conditions) {
+			row[rowFlagsAt] |= rowConditional
+			binary.LittleEndian.PutUint64(row[rowOffsetAt:], uint64(conditions[0].NextOffset))
+			conditions = conditions[1:]
+		}
+		if i == 0 {
+			r.describeSender(row)
+		} else {
+			row[rowFlagsAt] |= rowContinues
+		}
+	}
+	return rows
+}
+
+func (r *AppendRequest) describeSender(row *Row) {
 	binary.LittleEndian.PutUint64(row[:], uint64(r.Sequence))
 	binary.LittleEndian.PutUint64(row[rowDigestAt:], uint64(r.Digest))
-	binary.LittleEndian.PutUint64(row[rowMaxTimeAt:], uint64(part.Batch.MaxTime()))
-	binary.LittleEndian.PutUint32(row[rowLengthAt:], uint32(len(part.Batch)))
-	binary.LittleEndian.PutUint32(row[rowCountAt:], uint32(part.Batch.Count())) // MaxEncodedAppendBytes keeps it out of the flags.
+	binary.LittleEndian.PutUint16(row[rowKeepAt:], r.Keep)
+	row[rowClientAt] = uint8(len(r.Client))
 	if r.Keyless {
 		row[rowFlagsAt] |= rowKeyless
 	}
-	if len(r.Targets) > 0 && r.Targets[0].Addressing == AsBareName && r.Targets[0].Keyed {
-		row[rowFlagsAt] |= rowKeyedBareName
-	}
-	binary.LittleEndian.PutUint16(row[rowKeepAt:], r.Keep)
-	row[rowClientAt], row[rowStreamAt] = uint8(len(r.Client)), uint8(len(part.Stream))
 	if r.ToTopic {
-		r.describeProduce(&row)
+		r.describeProduce(row)
 	}
-	return row
 }
+
+// Continues reports whether the row belongs to the same append as the one before it.
+func (r *Row) Continues() bool { return r[rowFlagsAt]&rowContinues != 0 }
+
+// IsConditional reports whether the append requires that this row's stream is at its Offset. That holds until it is sealed.
+func (r *Row) IsConditional() bool { return r[rowFlagsAt]&rowConditional != 0 }
 
 // IsPlain is false of a bundle's row that only holds the place of a whole write.
 func (r *Row) IsPlain() bool { return r[rowStreamAt] != 0 }

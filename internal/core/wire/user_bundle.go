@@ -1,5 +1,7 @@
 package wire
 
+import "tideline/internal/core/base/prefetch"
+
 // UserBundle is an AppendBundle with the sender of each write. It is the unit in which writes pass from a listener or a proxy to the
 // leader's turn, and in which they are answered.
 type UserBundle struct {
@@ -51,6 +53,15 @@ func (b *UserBundle) weigh(i int, write Write) {
 	b.Heaviest = max(b.Heaviest, weight)
 }
 
+// Prefetch asks for the start of each array that the leader decides by. Another processor has just written them.
+func (b *UserBundle) Prefetch() {
+	const writes = 16
+	prefetch.Slice(b.Senders, writes)
+	prefetch.Slice(b.starts, writes)
+	prefetch.Slice(b.rows, writes*RowBytes)
+	prefetch.Text(b.names.String())
+}
+
 // Whole is the writes that have no plain row.
 func (b *UserBundle) Whole() []Write { return b.whole }
 
@@ -70,7 +81,7 @@ func (b *UserBundle) part(from int, senders []Sender) *UserBundle {
 	to := from + len(senders)
 	first, end := b.starts[from], b.starts[to]
 	part := &UserBundle{Senders: senders}
-	part.owner, part.rows = b.owner, b.rows[from*RowBytes:to*RowBytes]
+	part.owner, part.rows = b.owner, b.rows[first.rows*RowBytes:end.rows*RowBytes]
 	part.payload, part.whole = b.payload[first.payload:end.payload], b.whole[first.whole:end.whole]
 	part.names.WriteString(b.names.String()[first.names:end.names])
 	return part

@@ -15,8 +15,13 @@ func Bytes(data []byte, length int) {
 	lines(unsafe.Pointer(unsafe.SliceData(data)), min(len(data), length))
 }
 
-// Text is for a short string.
-func Text(text string) { lines(unsafe.Pointer(unsafe.StringData(text)), min(len(text), 1)) }
+// Slice is for the first elements of a slice, at most count of them.
+func Slice[T any](slice []T, count int) {
+	lines(unsafe.Pointer(unsafe.SliceData(slice)), min(len(slice), count)*int(unsafe.Sizeof(slice[0])))
+}
+
+// Text is for a name, or the start of a list of them.
+func Text(text string) { lines(unsafe.Pointer(unsafe.StringData(text)), min(len(text), 256)) }
 
 // Line is for the start of what a pointer leads to. The pointer may be nil.
 func Line[T any](pointer *T) { lines(unsafe.Pointer(pointer), 1) }

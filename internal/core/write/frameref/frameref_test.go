@@ -455,7 +455,7 @@ func TestJoinedOrdersAreRebuiltFromTheirBundlesOrRepaired(t *testing.T) {
 	var commands []wire.Command
 	for i, bundle := range []wire.Bundle{a, local, b, a} {
 		opened := (&wire.Forward{Copied: i != 1, Bundle: slices.Clone(bundle)}).Open(wire.FirstRelay)
-		commands = append(commands, new(opened.Parts[0].Order(0, []wire.Offset{wire.Offset(1000 + i)})))
+		commands = append(commands, new(opened.Parts[0].Order(0, 1, []wire.Offset{wire.Offset(1000 + i)})))
 	}
 	commands = slices.Insert(commands, 3, wire.Command(&wire.OpenClient{}))
 	frame := wire.SealFrame(wire.FrameHeader{Term: 7}, commands)

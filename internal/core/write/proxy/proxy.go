@@ -159,7 +159,7 @@ func (p *Proxy[Ticket]) Add(now time.Duration, ticket Ticket, writes *wire.UserB
 	flight := p.window.Begin(now)
 	p.window.Add(&flight, sender.Weight)
 	opensID := false
-	if !writes.Row(at).IsPlain() {
+	if writes.WholeAt(at) != nil {
 		client, isAboutID := writes.Write(at).(*wire.ClientRequest)
 		opensID = isAboutID && client.Action == wire.OpenID
 	}
