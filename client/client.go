@@ -35,6 +35,9 @@ type Config struct {
 	// there, so set this for a user whose rights are worth more than a relay is guarded.
 	// It is off because relays take load off the replicas. See journal/charging-users.md.
 	AvoidRelays bool
+	// Zone is where the client runs, as the nodes there name it. It then reads and writes through those while they are fit.
+	// It is unset because only the user knows it. Set it if the cluster has zones. See journal/zones.md.
+	Zone string
 	// Dial opens connections, beneath any TLS. It must return once its context ends. The default is TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Cluster is the only log to accept, as Status.Log gives it. By default that is the first live one that answers. Set it if you
@@ -148,6 +151,7 @@ func New(config Config) (*Client, error) {
 			Cluster:       log.Cluster,
 			Founding:      log.Founding,
 			ClientID:      config.ClientID,
+			Zone:          config.Zone,
 			Keep:          config.Remember,
 			BufferBytes:   config.BufferBytes,
 			WindowBytes:   config.ReadAheadBytes,

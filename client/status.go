@@ -16,19 +16,23 @@ const statusPatience = time.Second
 
 // ReplicaStatus is one replica's view of itself and of the cluster.
 type ReplicaStatus struct {
-	Cluster  string
-	Log      string // See Status.
-	ID       int
-	Run      uint32 // A random number that changes when its process restarts.
-	Role     string // "leader", "follower", "candidate", "learner" or "relay".
-	Standing string // How far its disk is trusted: "proven", "unproven" or "lost".
-	Term     uint64
-	Leader   int // Zero if it is not in touch with one.
-	Members  []Member
-	Relays   []Member // Those that have been heard of in the last few seconds.
-	Source   int      // What a relay copies from, or zero.
-	Absent   []int    // The voters that it is not in touch with.
-	Wait     *Wait    // Why it has no leader, if it knows.
+	Cluster    string
+	Log        string // See Status.
+	ID         int
+	Run        uint32 // A random number that changes when its process restarts.
+	Role       string // "leader", "follower", "candidate", "learner" or "relay".
+	Standing   string // How far its disk is trusted: "proven", "unproven" or "lost".
+	Term       uint64
+	Leader     int // Zero if it is not in touch with one.
+	Members    []Member
+	Relays     []Member // Those heard of in the last few seconds. In a large cluster, only those at the top and next to this node.
+	Population int      // How many relays and gateways there are in all.
+	Zone       string
+	Source     int           // What a relay copies from, or zero.
+	Depth      int           // How many hops that puts between it and a replica.
+	Lag        time.Duration // A relay has all that was committed until this long ago.
+	Absent     []int         // The voters that it is not in touch with.
+	Wait       *Wait         // Why it has no leader, if it knows.
 
 	Entries uint64 // How many committed entries it knows of.
 	Streams uint64
@@ -55,7 +59,15 @@ func (c *Client) ReplicaStatus(ctx context.Context, id int) (*ReplicaStatus, err
 	if err := c.do(ctx, call); err != nil {
 		return nil, err
 	}
-	return replicaStatusOf(call.Outcome.Reply.(*wire.Status)), nil
+	status := call.Outcome.Reply.(*wire.Status)
+	if !c.avoidRelays {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for _, relay := range status.Relays {
+			c.caller.Introduce(relay.ID, relay.Addr)
+		}
+	}
+	return replicaStatusOf(status), nil
 }
 
 func replicaStatusOf(s *wire.Status) *ReplicaStatus {
@@ -68,6 +80,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 		AnchorSharesDevice: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark,
 	}
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
+	status.Population, status.Zone, status.Depth, status.Lag = int(s.Population), s.Zone, int(s.Depth), s.Lag
 	status.Absent, status.Wait = idsOf(s.Absent), waitOf(s.Wait)
 	status.Archive = archiveStatusOf(s)
 	for _, span := range s.Unfound {
@@ -126,7 +139,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	}
 	status := Status{Cluster: best.Cluster, Log: best.Log, Leader: best.Leader}
 	status.Archive = best.Archive
-	for _, member := range slices.Concat(best.Members, best.Relays) {
+	for _, member := range slices.Concat(best.Members, c.walkTree(ctx, best.Relays, answers)) {
 		node := answers[member.ID]
 		node.Member = member
 		status.Nodes = append(status.Nodes, node)
@@ -134,6 +147,35 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	slices.SortFunc(status.Nodes, func(a, b Node) int { return a.ID - b.ID })
 	status.Wait = status.clusterWait()
 	return status, nil
+}
+
+// walkTree adds to some relays, which have been asked, all that they lead to, and asks those too.
+func (c *Client) walkTree(ctx context.Context, top []Member, answers map[int]Node) []Member {
+	const atOnce = 64
+	relays, listed := slices.Clone(top), map[int]bool{}
+	for _, relay := range relays {
+		listed[relay.ID] = true
+	}
+	for i := 0; i < len(relays) && ctx.Err() == nil; i++ {
+		if _, asked := answers[relays[i].ID]; !asked {
+			for _, node := range c.askMembers(ctx, relays[i:min(i+atOnce, len(relays))], answers) {
+				answers[node.ID] = node
+			}
+		}
+		if status := answers[relays[i].ID].Status; status != nil {
+			for _, relay := range status.Relays {
+				if !listed[relay.ID] {
+					relays, listed[relay.ID] = append(relays, relay), true
+				}
+			}
+		}
+	}
+	for _, relay := range relays {
+		if _, asked := answers[relay.ID]; !asked {
+			answers[relay.ID] = Node{Err: ctx.Err()}
+		}
+	}
+	return relays
 }
 
 // askMembers asks, all at once, the members that have not been asked.

@@ -1195,3 +1195,11 @@ and are still ignored by their receiver. The search, whose clock stands still, n
 
 `strict-ignored` survived 700 seeds, since a disk that acknowledges unsealed frames now waits whatever the setting. It is hunted with that second defence off.
 `install-acked-early` no longer compiled, and was ported. For `old-term-ack`, `transfer-skips-log-check` and the relays' proofs, the draws gained openings, and the bugs are unchanged.
+
+## Relays in a tree that no node knows whole
+
+| test | change, and why |
+| --- | --- |
+| `TestARelayBeyondTheLimitIsToldWhyAndGetsTheNextFreePlace` | Deleted with the limit of 256. `TestNoNodesCostsGrowWithTheCluster` requires that 1,000 all get a place. |
+| `TestNoNodeSendsMoreForEachRelayAndTheTreeMendsItself` | It forbade sending the list of all relays twice. That list is gone. It now allows each node one bounded sample in its second. Its faults and limits are unchanged. |
+| `TestARelayOnASlowLinkStopsMovingOnFromTransfersThatAdvance`, `TestARelayKeepsItsUpstreamWhileAnotherFollowerComesAndGoes` | Moved to package `relay` with their code, with the same steps and bounds. |

@@ -69,8 +69,8 @@ func (f *workloadFlags) options(command *cobra.Command) (options perf.Options, e
 	if f.relays < w.RelaysNeeded() || f.relays > wire.MaxRelays {
 		return options, fmt.Errorf("for this workload, --relays must be from %d to %d", w.RelaysNeeded(), wire.MaxRelays)
 	}
-	if f.gateways < 0 || f.relays+f.gateways > wire.MaxRelays {
-		return options, fmt.Errorf("--gateways must be from 0 to %d", wire.MaxRelays-f.relays)
+	if f.gateways < 0 || f.gateways > wire.MaxRelays {
+		return options, fmt.Errorf("--gateways must be from 0 to %d", wire.MaxRelays)
 	}
 	options = perf.Options{Workload: w, Name: filepath.Base(f.path), Relays: f.relays, Gateways: f.gateways, Seed: 1}
 	options.ProfileName = strings.Join(append([]string{f.profile}, f.settings...), ", ")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -137,6 +138,32 @@ func modelOf(cluster client.Status) (model client.Node) {
 		}
 	}
 	return model
+}
+
+// allRelays asks the relays for one another, if there are more than one node's status names.
+func allRelays(ctx context.Context, log *client.Client, one *client.ReplicaStatus) (relays []client.Member, err error) {
+	if one.Population <= len(one.Relays) {
+		return one.Relays, nil
+	}
+	status, err := log.Status(ctx)
+	for _, node := range status.Nodes {
+		if isRelay(node) {
+			relays = append(relays, node.Member)
+		}
+	}
+	return relays, err
+}
+
+// locate lets a client name a node, which it may otherwise not have heard of.
+func locate(ctx context.Context, log *client.Client, node int) error {
+	if !wire.NodeID(node).IsRelay() {
+		return nil
+	}
+	status, err := log.ReplicaStatus(ctx, 0)
+	if err == nil {
+		_, err = allRelays(ctx, log, status)
+	}
+	return err
 }
 
 func isRelay(node client.Node) bool { return wire.NodeID(node.ID).IsRelay() }

@@ -86,7 +86,11 @@ func findCopies(ctx context.Context, log *client.Client, settings client.Config)
 	}
 	holders := status.Members
 	if !settings.AvoidRelays {
-		holders = slices.Concat(status.Members, status.Relays)
+		relays, err := allRelays(ctx, log, status)
+		if err != nil {
+			return nil, err
+		}
+		holders = slices.Concat(status.Members, relays)
 		holders = slices.DeleteFunc(holders, func(node client.Member) bool { return wire.NodeID(node.ID).IsGateway() }) // It keeps no log.
 	}
 	copies := make([]verify.Copy, len(holders))

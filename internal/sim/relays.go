@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"time"
 
 	"tideline/internal/core/replica"
@@ -11,6 +12,17 @@ import (
 )
 
 func firstRelays(count int) place.Set { return (1<<count - 1) << place.FirstRelay }
+
+// zoneOf deals nodes out over zones. The first two relays are in one that has no replica.
+func zoneOf(id wire.NodeID, zones int) string {
+	switch {
+	case zones == 0:
+		return ""
+	case id.IsRelay():
+		return fmt.Sprint("zone-", int(id-wire.FirstRelay)/2%(zones+1))
+	}
+	return fmt.Sprint("zone-", 1+int(id)%zones)
+}
 
 func (w *world) firstSource() (source place.Set) {
 	w.each(w.relays.Nth(0), func(n *node) {

@@ -196,9 +196,10 @@ func (w *world) addMachineFor(id wire.NodeID, where place.Place) *node {
 	if int(config.Node) == w.plan.Keeper {
 		config.RetainBytes, config.DeleteOld, config.ArchiveBytes, config.ArchiveAge = 0, false, 0, 0
 	}
-	if config.Self = memberAt(place.Of(id)); where > place.FirstRelay && where < place.FirstRelay+3 {
+	if config.Self = memberAt(place.Of(id)); where > place.FirstRelay && where < place.FirstRelay+3 && !w.plan.Unpinned {
 		config.Follow = config.Node - 1
 	}
+	config.Zone = zoneOf(id, w.plan.Zones)
 	n := &node{Machine: w.site.New(where, config), asked: map[request]question{}, credits: credits{}}
 	w.ledger.Watch(where, n.Disk)
 	w.kafka.Host(n.Machine)

@@ -22,6 +22,9 @@ type Config struct {
 	WindowBytes int            // Entries that one read may have asked for and not consumed. Zero follows the path.
 	StripeRate  int            // Bytes a second beyond which a read is spread over more nodes: see striping.go.
 
+	// Zone is where the client stands, if it knows. It then prefers the nodes there.
+	Zone string
+
 	// OnlySeed keeps to the only seed, and learns no other address. It is for a door on that node.
 	// Only the HTTP door sets it, since any other client must fail over. See journal/http-door.md, which calls it Tethered.
 	OnlySeed bool
@@ -102,8 +105,9 @@ type Caller struct {
 	nextExpiry  time.Duration // No write times out before this.
 
 	binding          binding
-	proof            wire.CommitProof // See Config.Witness.
-	peers            []*peer          // In this client's own order of preference.
+	proof            wire.CommitProof       // See Config.Witness.
+	peers            []*peer                // In this client's own order of preference.
+	introduced       map[wire.NodeID]string // See Introduce.
 	searchedAt       time.Duration
 	relaysSearchedAt time.Duration
 	patientUntil     time.Duration // See trickle.go.

@@ -13,8 +13,10 @@ const longAgo = -Never / 2
 
 // peer is an address at which a replica may be found, and the connection to it if there is one.
 type peer struct {
-	addr string
-	node wire.NodeID // Zero until somebody says.
+	addr  string
+	node  wire.NodeID // Zero until somebody says.
+	far   bool        // It is known to be in another zone than the client.
+	lower bool        // See wire.Layout.
 
 	link      Link
 	welcome   *wire.Welcome // The latest on this link.
@@ -69,6 +71,9 @@ func (c *Caller) peerOn(link Link) *peer {
 func (c *Caller) reach(node wire.NodeID) *peer {
 	if p := c.connectedTo(node); p != nil {
 		return p
+	}
+	if addr := c.introduced[node]; addr != "" {
+		c.learn(node, addr)
 	}
 	for _, p := range c.peers {
 		if p.node == node {

@@ -27,12 +27,41 @@ func (c *Caller) learnRelays(welcome *wire.Welcome) {
 	c.source.onlyGateways = wire.SparesReplicas(replicas, gateways)
 	c.source.sparingReads = wire.RelaysTakeAllReaders(replicas, len(welcome.Relays)-gateways)
 	c.addRelays(welcome)
+	c.source.sampled = welcome.Layout.Partial
+	isNear := func(p *peer) bool { return !p.far && p.node != 0 && !p.node.IsGateway() }
+	if slices.ContainsFunc(c.peers, isNear) && !slices.ContainsFunc(c.peers, func(p *peer) bool { return isNear(p) && p.node.IsRelay() }) {
+		c.source.sparingReads = false // The relays are all in other zones.
+	}
+	lower := 0
+	for _, p := range c.peers {
+		if p.lower && !p.node.IsGateway() && p.far == c.peers[0].far {
+			lower++
+		}
+	}
+	c.source.sparingTop = c.source.sampled && wire.RelaysTakeAllReaders(replicas, lower)
 }
 
+// addRelays puts those of a later sample last. Every node has another sample, so a reader would otherwise move for ever.
 func (c *Caller) addRelays(welcome *wire.Welcome) {
+	var known []*peer
+	if c.source.sampled {
+		known = slices.Clone(c.peers)
+	}
 	for _, relay := range welcome.Relays {
 		c.learn(relay.ID, relay.Addr)
 	}
+	if known != nil {
+		c.peers = slices.Concat(known, slices.DeleteFunc(c.peers, func(p *peer) bool { return slices.Contains(known, p) }))
+	}
+	c.noteLayout(&welcome.Layout, welcome.Relays)
+}
+
+// Introduce gives a relay's address, for calls that name it. In a large cluster the client is otherwise told of only a few.
+func (c *Caller) Introduce(node wire.NodeID, addr string) {
+	if c.introduced == nil {
+		c.introduced = map[wire.NodeID]string{}
+	}
+	c.introduced[node] = addr
 }
 
 func (c *Caller) isSeed(p *peer) bool { return slices.Contains(c.config.Seeds, p.addr) }
@@ -76,9 +105,9 @@ func (c *Caller) spared(p *peer) bool {
 	return c.source.sparing && !p.node.IsRelay()
 }
 
-// sparedReads is the same for reads, which a gateway never takes.
+// sparedReads is the same for reads, which a gateway never takes. The top of a large tree is left to the writers.
 func (c *Caller) sparedReads(p *peer) bool {
-	return p.node.IsGateway() || c.source.sparingReads && !p.node.IsRelay()
+	return p.node.IsGateway() || c.source.sparingReads && (!p.node.IsRelay() || c.source.sparingTop && !p.lower)
 }
 
 // heedSource keeps the list of relays up to date. Only the source's list is, since only the source is pinged.
@@ -98,5 +127,6 @@ func (c *Caller) hopesForRelay() bool {
 func (c *Caller) leaveIfCrowded(p *peer, pong *wire.Pong) {
 	if p == c.source.peer && p.node.IsRelay() && pong.Crowded {
 		c.passOver(p)
+		putNearFirst(c.peers)
 	}
 }

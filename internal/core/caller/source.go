@@ -15,6 +15,8 @@ type source struct {
 	lastLate     *peer         // The node that most recently held up a striped read.
 	sparing      bool          // There are relays enough to take all writes,
 	sparingReads bool          // and all reads.
+	sparingTop   bool          // There are enough even without those at the top of the tree.
+	sampled      bool          // There are more than the client is told of.
 	onlyGateways bool          // There are gateways enough to take all writes.
 }
 
@@ -71,6 +73,7 @@ func (c *Caller) chooseSource() {
 	switch rank := c.rank(best); {
 	case rank == following:
 		s.seeking = false
+	case s.sampled && rank == outOfTouch && best.node.IsRelay() && !c.due(s.since+crowdsPatience):
 	case rank == useless:
 		c.search(c.stepSince(s.since))
 	case rank == outOfTouch || c.now-s.since < quickFor:
@@ -94,6 +97,9 @@ func (c *Caller) mayBecomeSource(p *peer) bool {
 func (c *Caller) preferEarlier() {
 	s := &c.source
 	content := c.rank(s.peer) == following && !c.sparedReads(s.peer)
+	if s.sampled && c.rank(s.peer) == outOfTouch && !c.due(s.since+crowdsPatience) {
+		return
+	}
 	for _, p := range c.peers {
 		if p == s.peer && content {
 			return

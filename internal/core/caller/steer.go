@@ -324,8 +324,14 @@ func (c *Caller) tier(p *peer) int {
 	case leads && !c.route.useProxy:
 		return 0
 	case c.stuck() && p.node.IsRelay():
-		return 4
+		return 7
 	case leads:
+		return 6
+	case p.lower:
+		return 5
+	case p.far && c.spared(p):
+		return 4
+	case p.far:
 		return 3
 	case c.spared(p):
 		return 2

@@ -56,6 +56,9 @@ const (
 	// The pause after a refusal doubles between these.
 	firstPause, longestPause = 4 * time.Millisecond, 100 * time.Millisecond
 
+	// crowdsPatience is how long a reader in a large cluster tries only one other relay when its own has lost the leader. In an
+	// election all have, and a hundred thousand readers would call on every node that they know.
+	crowdsPatience = 1500 * time.Millisecond
 	// favouriteFor is how long a reader waits for the replica that it drew before it takes any other.
 	favouriteFor = 100 * time.Millisecond
 	// A reader moves to a node that is less late by leastLagGain or more. The chance that it does so in one round rises to

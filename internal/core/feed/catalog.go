@@ -183,7 +183,7 @@ func (b *catalogBuilder) endPageIfFull() bool {
 }
 
 func (b *catalogBuilder) describeCluster() (work int) {
-	catalog, relays := b.catalog, b.node.Relays()
+	catalog, relays := b.catalog, b.node.Tree().Neighbours()
 	catalog.Members = slices.Concat(b.node.Log().Membership().Members, relays)
 	catalog.Alive = append(b.node.InTouch(), b.self)
 	catalog.Lapsed = b.node.LapsedWithin(lapsedFor)

@@ -54,9 +54,8 @@
 //
 // # Relays
 //
-// A relay is a node that is no member. It has one role (relay.go), in which it takes committed frames from a source of
-// its own choosing (relay_source.go): a follower, or another relay. Any node can be that source (relay_supply.go), and
-// treats a relay's linearizable read as one of its own. journal/relays.md has the reasons.
+// A relay is a node that is no member. It has one role (relay.go), in which it takes committed frames from a follower or
+// another relay. Package relay decides which, and feeds those below (relay_host.go).
 //
 // # Left out
 //

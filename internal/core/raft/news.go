@@ -7,38 +7,11 @@ import "tideline/internal/core/wire"
 //
 // A relay with no room has left its source, so it asks whichever node would do as one.
 
-// relayNews is a relay's wish for a snapshot to read. It is zero while there is none.
-type relayNews struct {
-	after wire.Position
-	from  wire.NodeID
-}
-
-// askForNews repeats the request, which a node forgets after a few tours.
-func (r *relay) askForNews() {
-	if r.news.after == 0 {
-		return
-	}
-	if !r.fit(r.news.from) {
-		r.news.from = r.best()
-	}
-	r.Send(r.news.from, wire.RequestSnapshot(r.news.after))
-}
-
-// heardCommit is the furthest that any node which would do as a source has committed.
-func (r *relay) heardCommit() (commit wire.Position) {
-	for _, p := range r.peers {
-		if r.fit(p.id) {
-			commit = max(commit, r.prospects[p.id].commit)
-		}
-	}
-	return commit
-}
-
 // LeaderCommit is how far the leader that this node follows has said that the log is committed, or 0.
 // A relay goes by the nodes that it visits.
 func (n *Node) LeaderCommit() wire.Position {
-	if r, isRelay := n.role.(*relay); isRelay && !r.isGateway() {
-		return r.heardCommit()
+	if uplink := n.tree.Uplink(); uplink != nil && !n.config.ID.IsGateway() {
+		return uplink.HeardCommit()
 	}
 	if f, following := n.role.(*follower); following && n.Leader() != 0 {
 		return f.leaderCommit
@@ -51,17 +24,17 @@ func (n *Node) AskForNews(after wire.Position) {
 	switch role := n.role.(type) {
 	case *follower:
 		role.newsAfter = after
-	case *relay:
-		if role.news.after = after; after == 0 {
-			role.news.from = 0
+	case *copier:
+		if role.newsAfter = after; after == 0 {
+			role.newsFrom = 0
 		}
 	}
 }
 
 // WantsOnlyNews reports whether the snapshot that this node asks for is only to be read. One that it needs comes first.
 func (n *Node) WantsOnlyNews() bool {
-	if r, isRelay := n.role.(*relay); isRelay {
-		return r.news.from != 0
+	if r, isRelay := n.role.(*copier); isRelay {
+		return r.newsFrom != 0
 	}
 	f, following := n.role.(*follower)
 	return following && f.newsAfter != 0 && n.request.after == 0

@@ -9,6 +9,7 @@ import (
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/base/timing"
 	"tideline/internal/core/raft/health"
+	"tideline/internal/core/relay"
 	"tideline/internal/core/wire"
 )
 
@@ -20,9 +21,7 @@ type Config struct {
 	Disk           wire.DiskID
 	Seeds          []wire.NodeID
 	StrictRecovery bool
-	// Self is how a relay says that it is found, and Follow the source that it prefers, if any.
-	Self   wire.Member
-	Follow wire.NodeID
+	Tree           relay.Config
 
 	SegmentBytes int
 	// FileBytes is the room that a disk reserves for a segment.
@@ -48,8 +47,6 @@ type Config struct {
 	FoundingLeap wire.Term
 	// Sponsor, if not 0, must vote for any leader until the cluster has committed a frame. See founding.go.
 	Sponsor wire.NodeID
-	// Relays is what an earlier run remembered. See relay_recall.go.
-	Relays []wire.RelaySeen
 
 	LoadBytes int // See health.NewMonitor.
 
@@ -109,10 +106,9 @@ type Node struct {
 	roster
 	memory
 	turns
-	supply
 	surroundings
 	ambition
-	recall   recall
+	tree     *relay.Tree
 	reads    reads
 	joinedAt wire.Position // Where the latest snapshot that replaced the log ends, or 0.
 	request  snapshotRequest
@@ -169,10 +165,11 @@ func New(config Config, hard HardState, sightings []wire.Sighting, log *Log, sto
 	n.proofs = proofs{key: config.ProofKey, latest: config.Proof}
 	n.timers = config.Timers(0)
 	n.sightings = slices.Clone(sightings) // They are changed in place, and the caller may be writing its own to disk.
-	n.hearOfRelays(config.Relays)
+	config.Tree.Self.ID, config.Tree.Seeds, config.Tree.WindowBytes = config.ID, config.Seeds, config.WindowBytes
+	n.tree = relay.New(config.Tree, treeHost{n}, &n.timers, board, random)
 	config.Legacy.passTo(n)
 	if n.becomeFollower(); config.ID.IsRelay() {
-		n.becomeRelay()
+		n.role = newCopier(n)
 	}
 	return n
 }
@@ -181,6 +178,7 @@ func New(config Config, hard HardState, sightings []wire.Sighting, log *Log, sto
 func (n *Node) SetTime(now time.Duration) {
 	assert.That(now >= n.now, "the steady clock does not go back")
 	n.now = now
+	n.tree.SetTime(now)
 }
 
 // Receive takes in an envelope. It reports whether the envelope was meant for this run of this replica, in which
@@ -193,7 +191,7 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 		return false
 	}
 	if envelope.From.IsRelay() || envelope.To.IsRelay() {
-		return n.receiveRelaying(envelope)
+		return treeHost{n}.receive(envelope)
 	}
 	from := n.meet(envelope)
 	if from == nil || n.settleFork(from, envelope) {
@@ -305,6 +303,7 @@ func (n *Node) Advance() {
 	n.reportForgottenFrames()
 	n.borrow()
 	n.role.advance()
+	n.tree.Advance()
 	n.advanceTrial()
 	n.advanceSnapshotRequest()
 	if !n.majorityInTouch() {
@@ -319,10 +318,9 @@ func (n *Node) Emit() []*wire.Envelope {
 	}
 	n.askForReads()
 	n.role.emit()
-	n.supplyRelays()
+	n.tree.Emit()
 	if !n.config.ID.IsRelay() {
 		n.pulse()
-		n.callOnAbsentRelays()
 	}
 	if n.storage.StateSaved() {
 		n.outbox = append(n.outbox, n.held...)
@@ -352,8 +350,8 @@ func (n *Node) SendTo(id wire.NodeID, boot wire.Boot, body wire.Body) {
 func (n *Node) Send(id wire.NodeID, body wire.Body) {
 	if to := n.find(id); to != nil {
 		n.send(to, body)
-	} else if to := n.visitor(id); to != nil {
-		n.SendTo(id, to.boot, body)
+	} else if boot := n.tree.Boot(id); boot != 0 {
+		n.SendTo(id, boot, body)
 	}
 }
 
@@ -418,7 +416,7 @@ func (n *Node) Role() wire.Role {
 		return wire.Leader
 	case *candidate:
 		return wire.Candidate
-	case *relay:
+	case *copier:
 		return wire.Relay
 	}
 	if n.trial != nil && n.Leader() == 0 {
@@ -435,8 +433,8 @@ func (n *Node) Leader() wire.NodeID {
 	switch role := n.role.(type) {
 	case *leader:
 		return n.config.ID
-	case *relay:
-		return role.leader()
+	case *copier:
+		return role.uplink.Leader()
 	case *follower:
 		if !role.gone && n.now-role.heardAt < n.timers.ElectionTimeout {
 			return role.leader

@@ -204,7 +204,7 @@ func (l *leader) replicateAfter(p *progress, after wire.Mark) *wire.Replicate {
 
 // Needed is the start of the oldest frame that a follower or relay in touch has yet to be sent from the cache.
 func (n *Node) Needed() wire.Position {
-	_, needed := n.relaysBehind()
+	needed := n.tree.Needed(n.log.Last().End)
 	if l, leads := n.role.(*leader); leads {
 		for _, p := range l.members {
 			switch known := n.find(p.id); {

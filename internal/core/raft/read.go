@@ -155,7 +155,7 @@ func (n *Node) Readers() (ids []wire.NodeID) {
 				ids = append(ids, p.id)
 			}
 		}
-		ids = n.withRelays(ids)
+		ids = n.tree.WithRelays(ids, len(n.log.seats))
 	}
 	return ids
 }

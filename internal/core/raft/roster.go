@@ -128,7 +128,7 @@ func (n *Node) receivePulse(from *peer, pulse *wire.Pulse, knowsThisRun bool) {
 	for _, sighting := range pulse.Sightings {
 		n.recordSighting(sighting)
 	}
-	n.hearOfRelays(pulse.Relays)
+	n.tree.HearReplica(from.id, pulse.Zone, pulse.Relays)
 	n.RecordEvidence(&pulse.Outline)
 	if pulse.KeyGeneration == n.config.KeyGeneration {
 		n.RecordEvidence(&pulse.Evidence)
@@ -212,7 +212,7 @@ func (n *Node) pulseFor(p *peer) *wire.Pulse {
 	}
 	pulse.Served = diagnosis{n}.isServed()
 	pulse.Removed = n.Removed()
-	pulse.Relays = n.relaysToTell(p)
+	pulse.Zone, pulse.Relays = n.tree.Zone(), n.tree.ToTell(p.pulsesSent, p.standing != wire.Proven)
 	if n.distrustsLeader() {
 		pulse.Distrusts = n.hard.Term
 	}
@@ -246,6 +246,7 @@ func (n *Node) PeerGone(id wire.NodeID) {
 	if p := n.find(id); p != nil {
 		p.touchUntil, p.countsUntil = 0, 0
 	}
+	n.tree.PeerGone(id)
 	n.leaderGone(id)
 }
 
@@ -258,6 +259,9 @@ func (n *Node) CountSegments(to wire.NodeID, sent health.Packets) {
 
 // InTouch lists the replicas with which messages have lately passed both ways.
 func (n *Node) InTouch() []wire.NodeID {
+	if uplink := n.tree.Uplink(); uplink != nil {
+		return uplink.InTouch()
+	}
 	var ids []wire.NodeID
 	for _, p := range n.peers {
 		if n.inTouch(p) {
@@ -269,6 +273,9 @@ func (n *Node) InTouch() []wire.NodeID {
 
 // LapsedWithin lists the replicas that are not in touch, but were heard within a period.
 func (n *Node) LapsedWithin(period time.Duration) []wire.NodeID {
+	if uplink := n.tree.Uplink(); uplink != nil {
+		return uplink.LapsedWithin(period)
+	}
 	var ids []wire.NodeID
 	for _, p := range n.peers {
 		if !n.inTouch(p) && n.heardWithin(p, period) {

@@ -37,8 +37,8 @@ type snapshotRequest struct {
 
 // SnapshotSource is the node from which this one takes a snapshot, or 0.
 func (n *Node) SnapshotSource() wire.NodeID {
-	if r, isRelay := n.role.(*relay); isRelay {
-		return cmp.Or(r.news.from, r.source)
+	if r, isRelay := n.role.(*copier); isRelay {
+		return cmp.Or(r.newsFrom, r.uplink.Source())
 	}
 	source, _ := n.snapshotAsked()
 	return source
@@ -185,15 +185,8 @@ type SnapshotWanted struct {
 // SnapshotsWanted lists the replicas that have chosen this node as their source, its relays that have fallen out of
 // its cache, and those that ask for news.
 func (n *Node) SnapshotsWanted() (wanted []SnapshotWanted) {
-	relays, _ := n.relaysBehind()
-	for _, id := range relays {
-		wanted = append(wanted, SnapshotWanted{Node: id, After: n.log.CacheStart()})
-	}
-	for _, v := range n.visitors {
-		if v.newsAfter != 0 && n.now-v.newsAskedAt < 5*n.tourPause()/2 && !slices.Contains(relays, v.Self.ID) {
-			// A snapshot is kept while anyone can use it. One from before the cache would keep out those who need a newer one.
-			wanted = append(wanted, SnapshotWanted{Node: v.Self.ID, After: max(v.newsAfter, n.log.CacheStart())})
-		}
+	for id, after := range n.tree.SnapshotsWanted {
+		wanted = append(wanted, SnapshotWanted{Node: id, After: after})
 	}
 	for _, p := range n.peers {
 		if p.pulse.SnapshotFrom == n.config.ID && n.heardWithin(p, n.timers.ElectionTimeout) {

@@ -155,10 +155,8 @@ func (n *Node) PartArrived(from wire.NodeID, part health.Arrival) {
 			p.largeArriving = p.largeArriving || large
 			p.slowArrivalRate = max(p.slowArrivalRate, part.SlowRate())
 		}
-	case *relay:
-		if role.source == from {
-			role.partArrivedAt = n.now
-		}
+	case *copier:
+		role.uplink.PartArrived(from)
 	}
 }
 

@@ -1,7 +1,6 @@
 package raft
 
 import (
-	"slices"
 	"time"
 
 	"tideline/internal/core/raft/health"
@@ -9,39 +8,12 @@ import (
 )
 
 // Upstream is the node that this one should send its clients' writes to, or 0 if there is none.
-//
-// For a replica that is the leader. A relay may be unable to reach a leader that serves the majority well, so it has
-// other choices: any follower will take its writes and forward them. Each increase of attempt moves on to the next.
-//
-// Each move loses the writes in flight. So it stays with kept, the last choice of the same attempt, while that is fit. Otherwise a
-// follower that came and went would shift the others' places each time.
+// For a replica that is the leader. For a relay, see relay.Uplink.Upstream.
 func (n *Node) Upstream(attempt int, kept wire.NodeID) (wire.NodeID, wire.Boot) {
-	r, isRelay := n.role.(*relay)
-	if !isRelay {
-		return n.Leader(), n.leaderBoot()
+	if uplink := n.tree.Uplink(); uplink != nil {
+		return uplink.Upstream(n.KnownLeader(), attempt, kept)
 	}
-	leader := n.KnownLeader()
-	reachesLeader := n.Reaches(leader)
-	if reachesLeader && attempt == 0 {
-		return leader, n.find(leader).boot
-	}
-	var choices []wire.NodeID
-	for _, follower := range r.fitReplicas() {
-		if follower != leader {
-			choices = append(choices, follower)
-		}
-	}
-	if reachesLeader {
-		choices = append(choices, leader) // Last, so that a link to it that comes and goes does not change the others' places.
-	}
-	if len(choices) == 0 {
-		return 0, 0
-	}
-	if !slices.Contains(choices, kept) {
-		kept = choices[max(attempt-1, 0)%len(choices)]
-	}
-	chosen := n.find(kept)
-	return chosen.id, chosen.boot
+	return n.Leader(), n.leaderBoot()
 }
 
 // UnheardByLeader reports whether this replica follows a leader which says that nothing from it arrives.
@@ -52,8 +24,8 @@ func (n *Node) UnheardByLeader() bool {
 
 // KnownLeader is Leader, except that a relay names one even while its own copy of the log lags. Writes do not need that copy.
 func (n *Node) KnownLeader() wire.NodeID {
-	if r, isRelay := n.role.(*relay); isRelay && n.Reaches(r.source) {
-		return r.beacon.Leader
+	if uplink := n.tree.Uplink(); uplink != nil && uplink.Reaches(uplink.Source()) {
+		return uplink.Beacon().Leader
 	}
 	return n.Leader()
 }
@@ -62,8 +34,8 @@ func (n *Node) KnownLeader() wire.NodeID {
 // there to a majority, and a sync. It comes from the pulses, so it is known even while there are no writes.
 func (n *Node) WriteTime() time.Duration {
 	switch role := n.role.(type) {
-	case *relay:
-		return role.beacon.WriteTime
+	case *copier:
+		return role.uplink.Beacon().WriteTime
 	case *leader:
 		return n.baseline.RoundTrip + n.baseline.Sync
 	}
@@ -75,6 +47,9 @@ func (n *Node) Baseline() health.Baseline { return n.baseline }
 
 // Reaches reports whether messages have lately passed both ways between this node and another.
 func (n *Node) Reaches(id wire.NodeID) bool {
+	if uplink := n.tree.Uplink(); uplink != nil {
+		return uplink.Reaches(id)
+	}
 	p := n.find(id)
 	return p != nil && n.inTouch(p)
 }

@@ -93,7 +93,7 @@ func (n *Node) trustProof(proof wire.CommitProof) {
 
 // keepProof takes in a proof from a replica or from the relay's source. It must come before the frames that it covers are
 // stored, so that after a power cut the relay can prove all that it holds.
-func (r *relay) keepProof(proof wire.CommitProof) {
+func (r *copier) keepProof(proof wire.CommitProof) {
 	if proof.Supersedes(r.proofs.latest) {
 		r.proofs.latest = proof
 		r.storage.SaveProof(proof)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tideline/internal/core/base/timing"
+	"tideline/internal/core/relay"
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -18,6 +19,8 @@ type Config struct {
 	// Self is how a relay is found. Follow is the source that it prefers: a replica, an earlier relay, or 0.
 	Self   wire.Member
 	Follow wire.NodeID
+	// Zone is where the node stands. Bytes cost more between zones than within one, and a whole zone may fail.
+	Zone string
 	// Relays is the last Effects.Relays of an earlier run, if the driver has kept that.
 	Relays []wire.RelaySeen
 	// StrictRecovery waits, instead of resuming, when the replicas in touch cannot rule out a rolled-back disk.
@@ -127,6 +130,8 @@ type Limits struct {
 	LoosePostings     int // Postings held in memory, beyond three for each stream, before they are written out early.
 	CachedRows        int // Rows of each of the state's tables that are kept decoded. 0 leaves that to the state.
 	IssuedClients     int // Issued client IDs kept before those that have been idle for minutes expire.
+
+	Tree relay.Shape
 }
 
 // Timing is how long things take. Promise 5 holds with the defaults.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -10,43 +11,84 @@ import (
 
 // directory is who there is, as last told to the driver and to clients.
 type directory struct {
-	members, relays []wire.Member
-	briefRelays     []wire.Member // As a Welcome has them.
-	absentRelays    []wire.Member // Only the driver is told of these, so that it can call on them.
-	relaysAt        time.Duration // When next to look at the relays. Many start at once.
+	members, contacts []wire.Member
+	population        uint64
+	relays            []wire.Member // As a Welcome has them, with layout.
+	layout            wire.Layout
+	edition           uint64 // Rises when those two change.
+	censusDigest      uint64
+	relaysAt          time.Duration // When next to look at the relays. Many start at once.
 }
 
-// reviseDirectory returns everyone if anyone has changed. New members are news for clients too: one that stays on this
+// sampleLife is how long a client goes by one sample of a large cluster's relays.
+const sampleLife = 30 * time.Second
+
+// reviseDirectory returns all that this node may send to, if any has changed. New members are news for clients too: one that stays on this
 // replica while all the others are replaced would otherwise know no address that still works when this one goes too.
 func (r *Replica) reviseDirectory() (everyone []wire.Member) {
-	members, relays, absent := r.node.Members(), r.relays, r.absentRelays
-	if r.now >= r.relaysAt {
-		relays, r.relaysAt = r.node.Relays(), r.now+r.config.Timing.ElectionTimeout
-		absent = r.node.AbsentRelays()
+	tree := r.node.Tree()
+	if census, digest := tree.Census(); digest != r.censusDigest && r.now >= r.relaysAt {
+		r.censusDigest, r.relaysAt = digest, r.now+r.config.Timing.ElectionTimeout
+		r.list(census, tree.HasFewRelays(), &r.config)
 	}
-	if slices.Equal(members, r.members) && slices.Equal(relays, r.relays) && slices.Equal(absent, r.absentRelays) {
+	members, contacts := r.node.Members(), tree.Contacts()
+	if contacts != nil {
+		r.contacts = contacts
+	} else if slices.Equal(members, r.members) {
 		return nil
 	}
-	r.absentRelays = absent
-	r.members, r.relays, r.briefRelays = members, relays, nil
-	for _, relay := range relays {
-		r.briefRelays = append(r.briefRelays, wire.Member{ID: relay.ID, Addr: relay.Addr})
-	}
-	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
-		if s := r.sessions[connection]; !s.rejected && !slices.Equal(s.told.Members, members) {
-			r.welcome(connection)
+	if !slices.Equal(members, r.members) {
+		r.members = members
+		for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
+			if s := r.sessions[connection]; !s.rejected && !slices.Equal(s.told.Members, members) {
+				r.welcome(connection)
+			}
 		}
 	}
-	return slices.Concat(members, relays, absent)
+	return slices.Concat(members, r.contacts)
+}
+
+// list works out what clients are told of a census.
+func (d *directory) list(census wire.Census, hasFewRelays bool, own *Config) {
+	var relays []wire.Member
+	for _, relay := range census.Named(wire.TopRelayTier, wire.TopGatewayTier, wire.LowerTier) {
+		relays = append(relays, wire.Member{ID: relay.ID, Addr: relay.Addr})
+	}
+	layout := wire.Layout{Partial: census.IsPartial()}
+	if _, named := (wire.Membership{Members: relays}).Find(own.Node); own.Node.IsRelay() && !named {
+		census = append(slices.Clip(census), wire.Cohort{Zone: own.Zone, Tier: wire.LowerTier, Sample: []wire.Member{{ID: own.Node}}})
+	}
+	for _, cohort := range census {
+		zone := wire.ZoneNodes{Zone: cohort.Zone}
+		for _, node := range cohort.Sample {
+			zone.Nodes = append(zone.Nodes, node.ID)
+		}
+		if zone.Zone != "" {
+			layout.Zones = append(layout.Zones, zone)
+		}
+		if cohort.Tier == wire.LowerTier && !hasFewRelays {
+			layout.Lower = append(layout.Lower, zone.Nodes...)
+		}
+	}
+	if !slices.Equal(relays, d.relays) || !bytes.Equal(wire.Marshal(nil, &layout), wire.Marshal(nil, &d.layout)) {
+		d.edition++
+	}
+	d.population, d.relays, d.layout = uint64(census.Population()), relays, layout
+}
+
+// hasNewsFor reports whether a session should be told of the relays again.
+func (d *directory) hasNewsFor(s *session, now time.Duration) bool {
+	return s.toldEdition != d.edition && (!s.told.Layout.Partial || now-s.toldAt >= sampleLife)
 }
 
 func (r *Replica) welcome(connection Connection) {
-	welcome := &wire.Welcome{
+	s := r.sessions[connection]
+	s.told = &wire.Welcome{
 		Cluster: r.config.Cluster, Node: r.config.Node, Leader: r.node.Leader(),
-		Members: r.node.Members(), Relays: r.briefRelays, Forebears: r.Forebears(), LogAge: r.sessions[connection].logAge,
+		Members: r.node.Members(), Relays: r.relays, Layout: r.layout, Forebears: r.Forebears(), LogAge: s.logAge,
 	}
-	r.sessions[connection].told = welcome
-	r.send(connection, welcome)
+	s.toldEdition, s.toldAt = r.edition, r.now
+	r.send(connection, s.told)
 }
 
 // Leader is the replica that is known to lead, or 0.
@@ -76,6 +118,6 @@ func (r *Replica) crowded(s *session) bool {
 	if !r.config.Node.IsRelay() {
 		return false
 	}
-	share := int(r.node.Share())
+	share := int(r.node.Tree().Share())
 	return r.feed.Dismiss(s.reader, share+2+share/64)
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"tideline/internal/core/raft"
 	"tideline/internal/core/wire"
 	"tideline/internal/core/write/frameref"
 )
@@ -16,6 +15,7 @@ func (r *Replica) intercept(envelope *wire.Envelope) bool {
 	switch body := envelope.Body.(type) {
 	case *wire.BundleCopy:
 		r.expander.Store(body.ID(), body.Bundle)
+		r.copies.passOn(body)
 	case *wire.Replicate:
 		if !r.node.MayFeed(envelope) {
 			return false
@@ -61,9 +61,8 @@ func (r *router) compressSealed(frame wire.Frame, commands []wire.Command) {
 func (r *Replica) emit() []*wire.Envelope {
 	clear(r.router.results.byProxy)
 	envelopes := r.node.Emit()
-	top := raft.TopRelays(r.relays, len(r.members))
 	for _, envelope := range envelopes {
-		if lacksCopies := len(top) < len(r.relays) && envelope.To > top[len(top)-1].ID; !lacksCopies {
+		if r.copies.mayReferTo(envelope) {
 			r.compressor.Compress(envelope)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"tideline/internal/core/raft"
+	"tideline/internal/core/relay"
 	"tideline/internal/core/retention"
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/store"
@@ -91,8 +92,8 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	boot := wire.Boot(random.Uint64() | 1)
 	r.run = uint32(boot >> 32)
 	r.node = raft.New(raft.Config{
-		Cluster: config.Cluster, ID: config.Node, Boot: boot, Seeds: config.Seeds,
-		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow, Relays: config.Relays,
+		Cluster: config.Cluster, ID: config.Node, Boot: boot, Seeds: config.Seeds, StrictRecovery: config.StrictRecovery,
+		Tree:         relay.Config{Self: config.Self, Zone: config.Zone, Follow: config.Follow, Remembered: config.Relays, Shape: limits.Tree},
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
 		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld, AcknowledgedUnsealed: manifest.AcknowledgedUnsealed,
 		Legacy: config.MemoryMark.legacyFor(manifest), Disk: diskIDOf(r.anchor),
@@ -147,6 +148,7 @@ func (r *Replica) openRetention() {
 // openDataPath makes the parts that carry writes to the leader, and frames from it.
 func (r *Replica) openDataPath() {
 	limits, timing := r.config.Limits, r.config.Timing
+	r.copies = copies{node: r.node, self: r.config.Node, mostGathered: limits.FrameBytes}
 	r.router.results.byProxy = make(map[proxy.Run]*wire.Forwarded)
 	r.router.writes.offload = proxy.NewOffload(limits.DirectRate, limits.SegmentBytes)
 	r.router.proxying.Proxy = proxy.New(proxy.Config{

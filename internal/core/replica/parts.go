@@ -25,6 +25,7 @@ type parts struct {
 	state      *state.State
 	upkeep     *upkeep.Upkeep
 	keeper     *retention.Keeper
+	copies     copies
 	compressor *frameref.Sender
 	expander   *frameref.Receiver
 	diskShare  diskShare

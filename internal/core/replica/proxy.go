@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
-	"tideline/internal/core/raft"
 	"tideline/internal/core/wire"
 	"tideline/internal/core/write/proxy"
 )
@@ -20,23 +19,18 @@ type proxying struct {
 	attemptAt time.Duration
 	leader    wire.NodeID
 	chosen    wire.NodeID // In this attempt.
-
-	// Only readers wait for relays, so their copies are gathered and sent in fewer packets.
-	forRelays      []wire.Bundle
-	forRelaysBytes int
-	forRelaysAt    time.Duration
 }
 
-const (
-	relayCopyDelay = 4 * time.Millisecond
-	// detourLife is how long a relay goes through a follower before it tries the leader again.
-	detourLife = 30 * time.Second
-)
+// detourLife is how long a relay goes through a follower before it tries the leader again.
+const detourLife = 30 * time.Second
 
 // advanceProxy forwards the waiting writes, if another node leads.
 func (r *router) advanceProxy() {
 	p := &r.proxying
 	p.wakeAt = never
+	if uplink := r.node.Tree().Uplink(); uplink != nil && !r.writes.idle() {
+		uplink.HasWrites()
+	}
 	upstream := r.chooseUpstream()
 	p.SetPathTime(r.node.WriteTime())
 	p.SetSyncTime(r.node.Baseline().Sync)
@@ -49,7 +43,7 @@ func (r *router) advanceProxy() {
 			r.sendBundles()
 		}
 	}
-	r.sendCopiesToRelays()
+	p.wakeAt = min(p.wakeAt, r.copies.sendToRelays(r.now))
 }
 
 func (r *router) chooseUpstream() proxy.Run {
@@ -135,42 +129,10 @@ func (r *router) sendBundle(forward *wire.Forward) {
 	if !forward.Copied {
 		return
 	}
-	// A relay that is still catching up may not know the members yet, but it is in touch with them.
-	for _, node := range r.node.InTouch() {
-		if node != upstream.Node && !node.IsRelay() {
-			r.node.SendTo(node, 0, &wire.BundleCopy{Bundle: forward.Bundle})
-		}
-	}
+	r.copies.send(r.now, forward.Bundle)
 	if !r.config.Node.IsGateway() {
 		r.expander.Store(forward.Bundle.ID(), forward.Bundle)
 	}
-	if len(p.forRelays) == 0 {
-		p.forRelaysAt = r.now + relayCopyDelay
-	}
-	p.forRelays = append(p.forRelays, forward.Bundle)
-	p.forRelaysBytes += len(forward.Bundle)
-}
-
-func (r *router) sendCopiesToRelays() {
-	p := &r.proxying
-	if len(p.forRelays) == 0 {
-		return
-	}
-	if r.now < p.forRelaysAt && p.forRelaysBytes < r.config.Limits.FrameBytes && len(r.relays) > 0 {
-		p.wakeAt = min(p.wakeAt, p.forRelaysAt)
-		return
-	}
-	for _, relay := range raft.TopRelays(r.relays, len(r.members)) {
-		if relay.ID == r.config.Node || relay.ID.IsGateway() {
-			continue
-		}
-		for _, bundle := range p.forRelays {
-			r.node.SendTo(relay.ID, 0, &wire.BundleCopy{Bundle: bundle})
-		}
-	}
-	clear(p.forRelays)
-	p.forRelays = p.forRelays[:0]
-	p.forRelaysBytes = 0
 }
 
 // receiveForward queues another node's writes as it would a client's. So a node that does not lead forwards

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/core/base/notice"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -47,7 +46,7 @@ func TestNoNodeSendsMoreForEachRelayAndTheTreeMendsItself(t *testing.T) {
 	const voters, relays, topRelays, appendBytes = 3, 60, 8, 32 << 10
 	c := startWithRelays(t, voters, wire.FirstRelay, relays)
 	check(t, c.Wait(3*time.Second))
-	sent := map[wire.NodeID]int{}
+	sent, told := map[wire.NodeID]int{}, map[wire.NodeID]bool{}
 	c.Alter = func(envelope *wire.Envelope) {
 		if size := envelope.EstimateSize(); size >= appendBytes {
 			sent[envelope.From] += size
@@ -60,9 +59,13 @@ func TestNoNodeSendsMoreForEachRelayAndTheTreeMendsItself(t *testing.T) {
 		case *wire.RepairRequest:
 			t.Errorf("node %d was sent a frame whose bundle it lacked", envelope.From)
 		case *wire.Beacon:
-			if len(body.Relays) > 0 {
-				t.Errorf("node %d was sent the same list of relays again", envelope.To)
+			if len(body.Census) == 0 {
+				return
 			}
+			if named := len(body.Census.Named(wire.TopRelayTier, wire.LowerTier)); told[envelope.To] || named > topRelays+32 {
+				t.Errorf("node %d was sent a second sample so soon, or one of %d relays", envelope.To, named)
+			}
+			told[envelope.To] = true
 		}
 	}
 	proxy := c.Members[slices.IndexFunc(c.Members, func(m *lockstep.Member) bool { return m.Status().Role != wire.Leader })]
@@ -89,22 +92,4 @@ func TestNoNodeSendsMoreForEachRelayAndTheTreeMendsItself(t *testing.T) {
 	c.Alter = nil
 	c.Members = slices.Delete(c.Members, voters+4, voters+4+relays/10)
 	appendAndSpread(2 * time.Second)
-}
-
-func TestARelayBeyondTheLimitIsToldWhyAndGetsTheNextFreePlace(t *testing.T) {
-	t.Parallel()
-	c := startWithRelays(t, 1, wire.FirstGateway, 1)
-	voter, gateway := c.Members[0], c.Members[1]
-	for i := range wire.NodeID(wire.MaxRelays) { // These visit once, just before it does.
-		visit := &wire.Envelope{From: wire.FirstRelay + i, FromBoot: 7, To: 1, Body: &wire.Visit{Self: wire.Member{ID: wire.FirstRelay + i}}}
-		voter.Step(replica.Now{Steady: c.Now(), VMGeneration: 1}, replica.FromPeer{Envelope: visit})
-	}
-	check(t, c.Wait(time.Second))
-	if !voter.Posted[notice.TooManyRelays] || !gateway.Posted[notice.TooManyRelays] || gateway.Leader() != 0 {
-		t.Errorf("the voter posted %v, and the gateway %v", voter.Posted, gateway.Posted)
-	}
-	check(t, c.Wait(4*time.Second))
-	if gateway.Leader() == 0 {
-		t.Error("it did not join when the others had gone")
-	}
 }

@@ -205,7 +205,7 @@ func (r *Replica) Flush(now Now) *Effects {
 	if r.isReverted {
 		r.effects.ToPeers, r.effects.ToClients, r.effects.ToFanout = nil, nil, nil
 	}
-	r.effects.Relays = r.node.RelaysToSave()
+	r.effects.Relays = r.node.Tree().ToSave()
 	r.effects.Withheld, r.effects.Released = r.vetting.withheld, r.vetting.released
 	r.vetting.withheld, r.vetting.released = nil, nil
 	r.advanceAnchor()
@@ -322,7 +322,7 @@ func (r *Replica) Describe(status *wire.Status) {
 	*status = wire.Status{
 		Cluster: r.config.Cluster, Founding: r.node.Founding(), Node: r.config.Node, Role: r.node.Role(), Standing: r.node.Standing(),
 		Term: r.node.Term(), Leader: r.node.Leader(), Members: r.node.Members(),
-		Relays: r.node.Relays(), Run: r.run,
+		Relays: r.node.Tree().Neighbours(), Population: r.population, Zone: r.config.Zone, Run: r.run,
 		Entries: r.state.Entries(), Commit: r.node.Log().Commit().End, Durable: r.store.Durable(),
 		Streams: uint64(streams), Clients: uint64(clients),
 		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,
@@ -332,7 +332,7 @@ func (r *Replica) Describe(status *wire.Status) {
 		NoMemoryMark:       r.config.MemoryMark == nil && !r.config.Node.IsRelay(),
 	}
 	status.Wait, status.Absent = r.node.Wait()
-	if status.Role == wire.Relay {
-		status.Source = r.node.Source()
+	if uplink := r.node.Tree().Uplink(); uplink != nil {
+		status.Source, status.Depth, status.Lag = uplink.Source(), uint64(uplink.Depth()), uplink.Lag()
 	}
 }

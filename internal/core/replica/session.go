@@ -13,6 +13,10 @@ import (
 
 // session is a client's connection that has said Hello.
 type session struct {
+	// The directory's edition, and the time, at its latest Welcome.
+	toldEdition uint64
+	toldAt      time.Duration
+
 	reader   *feed.Reader
 	openedAt time.Duration
 	// logAge is in minutes, as of then. See wire.Persistence.ConnectedAt.
@@ -93,7 +97,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 		if s.rejected {
 			return
 		}
-		if !slices.Equal(s.told.Relays, r.briefRelays) {
+		if r.hasNewsFor(s, r.now) {
 			r.welcome(connection) // Readers ping every few seconds, and the leader's thousands of producers do not.
 		}
 		s.watching = s.watching || request.Watch

@@ -96,7 +96,9 @@ func (r *router) wantsProxies() bool {
 	return r.writes.offload.On() || r.hasRelaysEnough()
 }
 
-func (r *router) hasRelaysEnough() bool { return wire.SparesReplicas(len(r.members), len(r.relays)) }
+func (r *router) hasRelaysEnough() bool {
+	return wire.SparesReplicas(len(r.members), int(r.population))
+}
 
 func (r *router) advanceWrites() {
 	w := &r.writes

@@ -1,24 +1,30 @@
 package wire
 
+import "time"
+
 // StatusRequest asks a replica about itself.
 type StatusRequest struct{ ID RequestID }
 
 // Status is one replica's view of itself and of the cluster.
 type Status struct {
-	ID       RequestID
-	Cluster  ClusterID
-	Founding Founding
-	Node     NodeID
-	Run      uint32 // Changes when the process restarts. It is only half of the Boot, which peers use as a nonce.
-	Role     Role
-	Standing Standing
-	Term     Term
-	Leader   NodeID
-	Members  []Member
-	Relays   []Member // Those that have lately been heard of.
-	Source   NodeID   // What a relay copies from, or 0.
-	Absent   []NodeID // The voters that it is not in touch with.
-	Wait     Wait
+	ID         RequestID
+	Cluster    ClusterID
+	Founding   Founding
+	Node       NodeID
+	Run        uint32 // Changes when the process restarts. It is only half of the Boot, which peers use as a nonce.
+	Role       Role
+	Standing   Standing
+	Term       Term
+	Leader     NodeID
+	Members    []Member
+	Relays     []Member // Those that have lately been heard of. In a large cluster, only those at the top and next to this node.
+	Population uint64   // How many relays and gateways there are in all.
+	Zone       string
+	Source     NodeID        // What a relay copies from, or 0.
+	Depth      uint64        // How many hops that puts between it and a replica.
+	Lag        time.Duration // A relay has all that was committed until this long ago.
+	Absent     []NodeID      // The voters that it is not in touch with.
+	Wait       Wait
 
 	Entries Index    // How many committed entries this replica knows of.
 	Commit  Position // Where they end.
@@ -74,7 +80,11 @@ func (s *Status) Fields(c *Codec) {
 	Uint(c, &s.Leader)
 	List(c, &s.Members)
 	List(c, &s.Relays)
+	Uint(c, &s.Population)
+	c.Text(&s.Zone)
 	Uint(c, &s.Source)
+	Uint(c, &s.Depth)
+	Int(c, &s.Lag)
 	Each(c, &s.Absent, Uint)
 	s.Wait.Fields(c)
 	Uint(c, &s.Entries)

@@ -95,6 +95,7 @@ func (f *Forwarded) Overtake() { f.overtakes = true }
 // is not addressed to any one run of the receiver.
 type BundleCopy struct {
 	Bundle Bundle
+	PassOn bool // The receiver is to copy it to the other followers in its zone.
 
 	id     BundleID
 	hashed bool
@@ -123,6 +124,7 @@ func (f *Forwarded) Fields(c *Codec) {
 }
 
 func (b *BundleCopy) Fields(c *Codec) {
+	c.Bool(&b.PassOn)
 	c.Bytes((*[]byte)(&b.Bundle))
 }
 

@@ -28,7 +28,8 @@ type Pulse struct {
 	WantedRoom    Position // A leader wants the file of this segment to reach so far, or 0.
 	FreeFiles     uint16   // How many more files its disk would hold beyond Room, up to ManyFiles.
 	Sightings     []Sighting
-	Removed       []NodeID    // By the sender's committed log.
+	Removed       []NodeID // By the sender's committed log.
+	Zone          string
 	Relays        []RelaySeen // Only now and then.
 	AdmittedAt    Mark        // A committed log that names the sender's run, if that is Proven.
 
@@ -251,6 +252,7 @@ func (p *Pulse) Fields(c *Codec) {
 	Uint(c, &p.FreeFiles)
 	List(c, &p.Sightings)
 	Each(c, &p.Removed, Uint)
+	c.Text(&p.Zone)
 	List(c, &p.Relays)
 	p.AdmittedAt.Fields(c)
 	p.OnceHeld.Fields(c)

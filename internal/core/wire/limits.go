@@ -40,8 +40,10 @@ const (
 	MinKeep, MaxKeep = 5, 1024
 	// MaxMembers bounds the replicas of one cluster, learners included.
 	MaxMembers = 16
-	// MaxRelays bounds the relays that a cluster serves at once.
-	MaxRelays = 256
+	// MaxRelays is how many IDs there are for relays.
+	MaxRelays = int(FirstGateway - FirstRelay)
+	// MaxZoneBytes bounds the name of a zone.
+	MaxZoneBytes = 64
 
 	// MaxTimeAhead is how far into the future, in milliseconds, an entry's time can move a search of the whole log.
 	MaxTimeAhead = 60 * 60 * 1000

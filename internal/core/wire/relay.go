@@ -1,12 +1,8 @@
 package wire
 
-import (
-	"time"
+import "time"
 
-	"github.com/zeebo/xxh3"
-)
-
-// The bodies in this file keep relays supplied, and belong to package raft. The frames themselves travel in a Replicate.
+// The bodies in this file keep relays supplied, and belong to package relay. The frames themselves travel in a Replicate.
 
 // Tip identifies the end of a committed log, so that another node can tell whether its own log passes through it.
 // The mark is enough as long as no term is used twice. The digest also covers disks that forgot a term altogether.
@@ -20,25 +16,48 @@ func (t *Tip) Fields(c *Codec) {
 	t.Digest.Fields(c)
 }
 
-// Visit goes from a relay to every replica now and then, and often to its source. It is how a relay is known at all.
-type Visit struct {
-	Self    Member
-	Reading bool        // It answers readers, and is keeping up.
-	Readers uint64      // How many it has.
-	Taken   Tip         // The end of its log, all of which is committed.
-	Proof   CommitProof // The latest that it has been given.
-	// Follows asks for the frames after Taken. Attempt rises each time that they should be sent afresh, or no longer.
-	Follows     bool
-	Attempt     uint64
-	Curious     bool // It asks for the list of relays, unless that is the one whose RelaysDigest it gives.
-	KnownRelays uint64
+// Contact is a node and the address at which its peers find it.
+type Contact struct {
+	ID   NodeID
+	Peer string
 }
 
-// RelaysDigest stands for a list of relays, which is long and seldom changes.
-func RelaysDigest(relays []Member) uint64 {
-	var c Codec
-	List(&c, &relays)
-	return xxh3.Hash(c.data)
+func (k *Contact) Fields(c *Codec) {
+	Uint(c, &k.ID)
+	c.Text(&k.Peer)
+}
+
+// Visit goes from a relay often to its source, and now and then to any node that it might follow or send writes to.
+type Visit struct {
+	Self   Member
+	Zone   string
+	SentAt time.Duration // By the relay's clock.
+	Taken  Tip           // The end of its log, all of which is committed.
+	Proof  CommitProof   // The latest that it has been given.
+
+	// Source, if it is the receiver, asks for the frames after Taken. Attempt rises each time that they should be sent afresh.
+	Source  NodeID
+	Attempt uint64
+	Pinned  bool // Its operator has told it to follow the receiver.
+	Seeking bool // It would follow the receiver, or whoever that refers it to.
+	Urgent  bool // It has readers, or has long had no source, so it may have a place beyond the usual number.
+	Distant bool // It is so far from its source that it needs a wide window, and several connections.
+
+	Reading bool    // It answers readers, and is keeping up.
+	Subtree Subtree // The relay itself and those below it.
+	// Below lists some of those, if Lists is set.
+	Lists bool
+	Below Census
+
+	Curious     bool // It asks for the census of the cluster, unless that has the digest KnownCensus.
+	KnownCensus uint64
+}
+
+// Subtree sums up a part of the tree of relays.
+type Subtree struct {
+	Nodes   uint32
+	Reading uint32 // Those that answer readers, and keep up.
+	Readers uint32 // At those.
 }
 
 // RelaySeen says where a relay was when it last visited any replica.
@@ -54,7 +73,7 @@ func (r *RelaySeen) Fields(c *Codec) {
 	Int(c, &r.Ago)
 }
 
-// Beacon answers a Visit, or announces that the leader has changed. One that is addressed to no run invites a Visit.
+// Beacon answers a Visit, or announces that the leader or the path has changed. One that is addressed to no run invites a Visit.
 type Beacon struct {
 	Commit     Tip
 	Proof      CommitProof // The sender's latest, if the relay follows it.
@@ -62,42 +81,59 @@ type Beacon struct {
 	Leader     NodeID      // 0 unless the sender is in touch with one, or is a relay that keeps up with a source which is.
 	LeaderBoot Boot
 	Behind     bool   // The sender lags, or has a gap to fill.
-	Share      uint64 // How many readers a fit relay has on average.
+	Share      uint64 // How many readers a fit relay in the receiver's zone should have.
 	// WriteTime is the least that a write takes by way of the sender. A relay has no way to measure that for itself.
 	WriteTime time.Duration
-	Relays    []Member // In order of ID, if they were asked for and have changed.
+	// Echo is the SentAt of the relay's latest visit. Commit covers all that the cluster had committed until Lag before that.
+	Echo, Lag time.Duration
+
+	Zone string
+	Path []Contact // The sender's source, the source of that, and so on. It ends with a replica unless the tree is broken.
+	// Full says that the sender does not, or would not, feed this relay. Referral is where it should go, in that case or to balance the tree.
+	Full     bool
+	Referral Contact
+	// Lightest is the size of the smallest subtree that holds one of the sender's usual places, or 0 if a place is vacant.
+	Lightest uint32
+
+	Census Census // If it was asked for and has changed.
 	// Members is for a curious gateway, which has no log to find them in.
 	Members []Member
 	Removed []NodeID // By the sender's committed log.
-	// Full turns the relay away, because the sender has MaxRelays others. Nothing else is then set.
-	Full bool
 }
 
 func (v *Visit) Fields(c *Codec) {
 	v.Self.Fields(c)
-	c.Bool(&v.Reading)
-	Uint(c, &v.Readers)
+	c.Text(&v.Zone)
+	Int(c, &v.SentAt)
 	v.Taken.Fields(c)
 	v.Proof.Fields(c)
-	c.Bool(&v.Follows)
+	Uint(c, &v.Source)
 	Uint(c, &v.Attempt)
-	c.Bool(&v.Curious)
-	Uint(c, &v.KnownRelays)
+	c.Flags(&v.Pinned, &v.Seeking, &v.Urgent, &v.Distant, &v.Reading, &v.Lists, &v.Curious)
+	Uint(c, &v.Subtree.Nodes)
+	Uint(c, &v.Subtree.Reading)
+	Uint(c, &v.Subtree.Readers)
+	v.Below.Fields(c)
+	Uint(c, &v.KnownCensus)
 }
 
 func (b *Beacon) Fields(c *Codec) {
 	b.Commit.Fields(c)
 	b.Proof.Fields(c)
-	c.Bool(&b.FalseProof)
+	c.Flags(&b.FalseProof, &b.Behind, &b.Full)
 	Uint(c, &b.Leader)
 	Uint(c, &b.LeaderBoot)
-	c.Bool(&b.Behind)
 	Uint(c, &b.Share)
 	Int(c, &b.WriteTime)
-	List(c, &b.Relays)
+	Int(c, &b.Echo)
+	Int(c, &b.Lag)
+	c.Text(&b.Zone)
+	List(c, &b.Path)
+	b.Referral.Fields(c)
+	Uint(c, &b.Lightest)
+	b.Census.Fields(c)
 	List(c, &b.Members)
 	Each(c, &b.Removed, Uint)
-	c.Bool(&b.Full)
 }
 
 // SparesReplicas reports whether there are so many relays that writers should use only those.

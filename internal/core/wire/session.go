@@ -50,6 +50,7 @@ type Welcome struct {
 	Leader  NodeID
 	Members []Member
 	Relays  []Member // With only their IDs and native addresses.
+	Layout  Layout
 	// Forebears are the dead clusters that this one carries on from. Some of their replicas may still be running.
 	Forebears []ClusterID
 	// LogAge is in minutes, as of the Hello. See Persistence.ConnectedAt.
@@ -126,6 +127,7 @@ func (w *Welcome) Fields(c *Codec) {
 	Uint(c, &w.Leader)
 	List(c, &w.Members)
 	List(c, &w.Relays)
+	w.Layout.Fields(c)
 	Each(c, &w.Forebears, Uint)
 	Uint(c, &w.LogAge)
 }

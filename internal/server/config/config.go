@@ -32,8 +32,11 @@ type Config struct {
 	// Dir is the directory that the configuration was loaded from, if any.
 	Dir string `toml:"-"`
 
-	// Follow is the source that a relay prefers. Unset, the relay chooses, which needs no upkeep. Set it so that a distant
-	// site fetches the log once. See journal/relays.md.
+	// Zone is where the node stands. With zones the log enters each once, and readers stay in their own. It is unset because only
+	// the operator knows it. Set it on every node of a cluster that spans zones or regions. See journal/zones.md.
+	Zone string `toml:"zone,omitempty"`
+	// Follow is the source that a relay prefers. Unset, the relay chooses, which needs no upkeep. Set it where links differ in
+	// ways that zones do not tell. See journal/relays.md.
 	Follow wire.NodeID `toml:"follow,omitempty"`
 
 	// ProofKeyGeneration is raised, on every replica, to replace the key of the proofs that clients and relays hold.
@@ -232,6 +235,7 @@ func (c Config) Replica() replica.Config {
 		Node:               c.ID,
 		Self:               c.Wire(),
 		Follow:             c.Follow,
+		Zone:               c.Zone,
 		StrictRecovery:     c.StrictRecovery,
 		ProofKeyGeneration: c.ProofKeyGeneration,
 		HasArchive:         c.Archive != Archive{},
@@ -279,6 +283,8 @@ func (c Config) Check() error {
 	case c.Follow != 0 && (!c.ID.IsRelay() || c.Follow >= c.ID):
 		return fmt.Errorf("follow is for a relay, whose id is from %d, and names a replica or a relay with a lower id",
 			wire.FirstRelay)
+	case len(c.Zone) > wire.MaxZoneBytes:
+		return fmt.Errorf("the name of a zone has at most %d bytes", wire.MaxZoneBytes)
 	case c.ID.IsGateway() && c.Kafka != "":
 		return fmt.Errorf("an id from %d makes this a gateway, which keeps no log and so cannot answer Kafka's clients: "+
 			"remove the key kafka, or give a relay an id from %d", wire.FirstGateway, wire.FirstRelay)

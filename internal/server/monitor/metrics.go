@@ -70,7 +70,7 @@ func (s sink) status(status *wire.Status) {
 		s.gauge("waiting", "1 for why the replica has no leader that can commit.", oneIf(cause == status.Wait.Cause),
 			prometheus.Labels{"cause": cause.String()})
 	}
-	s.gauge("relays", "The relays that have lately been heard of.", uint64(len(status.Relays)), nil)
+	s.gauge("relays", "The relays that have lately been heard of.", status.Population, nil)
 	s.gauge("relay_source", "The ID of the node that a relay copies from, or 0.", uint64(status.Source), nil)
 	if !status.Node.IsGateway() { // It would seem to be behind.
 		s.gauge("entries", "Committed entries that the replica knows of.", uint64(status.Entries), nil)

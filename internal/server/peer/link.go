@@ -55,6 +55,9 @@ func (l *link) run(ctx context.Context) {
 			return
 		}
 		connection, err := l.dial(ctx)
+		if err != nil && ctx.Err() != nil {
+			return
+		}
 		if err != nil {
 			stale := l.waiting.Take(nil) // As they would be by the time that a dial succeeds.
 			l.unsent.finished.Add(uint64(len(stale)))

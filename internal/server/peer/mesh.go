@@ -6,11 +6,14 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
@@ -44,8 +47,9 @@ type Options struct {
 // Mesh is one replica's connections to all the others.
 type Mesh struct {
 	Options
-	ctx   context.Context
-	links map[wire.NodeID]*[wire.LaneCount]*link // Only Enqueue uses it.
+	ctx     context.Context
+	routes  map[wire.NodeID]*route // Only Enqueue uses it.
+	sweptAt time.Time
 
 	unsent  []*unsent // Of each data lane.
 	evicted evictedFrames
@@ -55,8 +59,10 @@ type Mesh struct {
 
 	predecessors atomic.Value // What Supersede was given.
 
-	mutex     sync.Mutex
-	addresses map[wire.NodeID]string
+	mutex            sync.Mutex
+	addresses        map[wire.NodeID]string
+	callers          map[wire.NodeID]caller
+	relayConnections int
 }
 
 // NewMesh makes a mesh that lasts until the context ends.
@@ -64,16 +70,18 @@ func NewMesh(ctx context.Context, options Options) *Mesh {
 	return &Mesh{
 		Options:   options,
 		ctx:       ctx,
-		links:     map[wire.NodeID]*[wire.LaneCount]*link{},
+		routes:    map[wire.NodeID]*route{},
+		callers:   map[wire.NodeID]caller{},
 		evicted:   evictedFrames{holders: map[frameID]int{}},
 		addresses: map[wire.NodeID]string{},
 	}
 }
 
-// Learn records where members are. The addresses of others are kept: a removed replica has yet to be told.
+// Learn records where nodes are. The addresses of other replicas are kept: a removed one has yet to be told.
 func (m *Mesh) Learn(members []wire.Member) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	maps.DeleteFunc(m.addresses, func(node wire.NodeID, _ string) bool { return node.IsRelay() })
 	for _, member := range members {
 		m.addresses[member.ID] = member.Peer
 	}
@@ -118,7 +126,7 @@ func (m *Mesh) addressOf(node wire.NodeID, failures int) string {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.addresses[node]
+	return cmp.Or(m.addresses[node], m.callers[node].address)
 }
 
 // Enqueue queues each envelope or drops it. They leave once the result has been flushed. Only one goroutine at a time may
@@ -126,12 +134,13 @@ func (m *Mesh) addressOf(node wire.NodeID, failures int) string {
 func (m *Mesh) Enqueue(envelopes ...*wire.Envelope) Unflushed {
 	var unflushed Unflushed
 	for _, envelope := range envelopes {
-		lanes := m.links[envelope.To]
-		if lanes == nil {
-			lanes = m.connect(envelope.To)
-			m.links[envelope.To] = lanes
+		route := m.routes[envelope.To]
+		if route == nil {
+			route = m.connect(envelope.To)
+			m.routes[envelope.To] = route
 		}
-		link := lanes[envelope.Lane()]
+		route.used = true
+		link := route.lanes[envelope.Lane()]
 		if link.lane == wire.DataLane {
 			link.offerCounted(envelope)
 		} else {
@@ -141,6 +150,7 @@ func (m *Mesh) Enqueue(envelopes ...*wire.Envelope) Unflushed {
 			unflushed = append(unflushed, link)
 		}
 	}
+	m.sweep()
 	return unflushed
 }
 
@@ -163,7 +173,7 @@ func (u Unflushed) Flush() {
 	}
 }
 
-func (m *Mesh) connect(node wire.NodeID) *[wire.LaneCount]*link {
+func (m *Mesh) connect(node wire.NodeID) *route {
 	limits := [wire.LaneCount]int{
 		wire.ControlLane: 1 << 20,
 		// A healthy follower must never lose a frame here, even with forwarded requests beside a full window.
@@ -172,16 +182,20 @@ func (m *Mesh) connect(node wire.NodeID) *[wire.LaneCount]*link {
 		// A copy that waits long is of no use: the receiver has asked for a repair by then.
 		wire.CopyLane: m.WindowBytes / 2,
 	}
-	lanes := new([wire.LaneCount]*link)
+	ctx, cancel := context.WithCancel(m.ctx)
+	made := &route{close: cancel}
+	lanes := &made.lanes
 	for lane := range wire.LaneCount {
 		waiting := queue.New[*wire.Envelope](limits[lane], nil)
 		lanes[lane] = &link{mesh: m, node: node, lane: lane, bell: queue.NewBell(), waiting: waiting}
 	}
 	m.unsent = append(m.unsent, &lanes[wire.DataLane].unsent)
 	// A replica that has just been elected should not have to dial before it can send its first frame.
-	lanes[wire.ControlLane].alsoWake = lanes[wire.DataLane].bell
-	for _, link := range lanes {
-		go link.run(m.ctx)
+	if !m.Node.IsRelay() && !node.IsRelay() {
+		lanes[wire.ControlLane].alsoWake = lanes[wire.DataLane].bell
 	}
-	return lanes
+	for _, link := range lanes {
+		go link.run(ctx)
+	}
+	return made
 }

@@ -46,7 +46,14 @@ func (m *Mesh) receive(connection net.Conn) *wire.Result {
 		gate.Complain(connection, errors.New(refusal.Detail))
 		return refusal
 	}
-	m.meet(hello)
+	if !hello.From.IsRelay() {
+		m.meet(hello)
+	} else if refusal := m.countCaller(hello); refusal != nil {
+		gate.Complain(connection, errors.New(refusal.Detail))
+		return refusal
+	} else {
+		defer m.forgetCaller(hello.From)
+	}
 
 	inbox := m.Data
 	if hello.Lane == wire.ControlLane {

@@ -214,7 +214,7 @@ func drawSettings(seed uint64) Settings {
 	bundles := chance.New(seed, "bundles", 0)
 	s.Replica.Limits.BundleCacheBytes = chance.Pick(bundles, 1, chance.Scale(bundles, 512, 16<<10), 256<<10, 256<<10)
 	s.Relays = chance.Pick(chance.New(seed, "relays", 0), 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 3, 4)
-	s.Gateway = s.Relays > 0 && chance.New(seed, "gateway", 0).OneIn(3)
+	s.drawTree(seed)
 	s.Replica.Limits.CachedRows = chance.Pick(chance.New(seed, "cached rows", 0), 0, 1, 2, 8)
 	s.Replica.Limits.WideBatches = chance.Pick(chance.New(seed, "wide appends", 0), 1, 2, 2048)
 	if quotas := chance.New(seed, "quotas", 0); quotas.OneIn(4) {

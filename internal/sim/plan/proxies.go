@@ -66,3 +66,14 @@ func (d *drawing) strikeDuringRepair() {
 	d.aim(AwaitNotice, string(notice.RepairRequested), d.pace)
 	chance.Pick(d.random, d.strike, d.handOver)()
 }
+
+// drawTree makes a few relays behave as many do: deep, out of touch with the replicas, and in several zones.
+func (s *Settings) drawTree(seed uint64) {
+	s.Gateway = s.Relays > 0 && chance.New(seed, "gateway", 0).OneIn(3)
+	tree := chance.New(seed, "tree", 0)
+	s.Zones = chance.Pick(tree, 0, 0, 0, 1, 2, 3)
+	if s.Relays > 0 {
+		s.Unpinned = tree.OneIn(2)
+		s.Replica.Limits.Tree.Fanout, s.Replica.Limits.Tree.Few = chance.Pick(tree, 0, 1), chance.Pick(tree, 0, 1)
+	}
+}

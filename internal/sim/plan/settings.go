@@ -18,6 +18,11 @@ type Settings struct {
 	Replicas int
 	// Relays start with the cluster. The second and the third each prefer the one before as their source.
 	Relays int
+	// Zones is how many the replicas are dealt out over. The relays are dealt over one more, which has no replica.
+	Zones int
+	// Unpinned leaves every relay to choose its source. It is off so that a plan knows the tree. There is no gain to measure. See
+	// journal/relay-tree.md.
+	Unpinned bool
 	// Gateway tests writes through a node that keeps no log. It is off, as in a new cluster. Turn it on in a plan about the
 	// way that writes take. See journal/gateways.md.
 	Gateway bool // There is also one, numbered 9001.
@@ -134,6 +139,7 @@ func (s *Settings) list() []setting {
 	config, limits, timing, mix := &s.Replica, &s.Replica.Limits, &s.Replica.Timing, &s.Traffic
 	return []setting{
 		{"seed", &s.Seed}, {"replicas", &s.Replicas}, {"relays", &s.Relays}, {"gateway", &s.Gateway},
+		{"zones", &s.Zones}, {"unpinned", &s.Unpinned}, {"relay-fanout", &limits.Tree.Fanout}, {"few-relays", &limits.Tree.Few},
 		{"may-lose", &s.MayLose}, {"may-halt", &s.MayHalt},
 		{"rehearse", &s.Rehearse}, {"by-reference", &s.ByReference}, {"whole-copies", &s.WholeCopies},
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},

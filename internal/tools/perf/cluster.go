@@ -15,6 +15,9 @@ import (
 
 const voters = 5
 
+// mostSeededRelays is the most whose addresses the clients are given. With more they must find them.
+const mostSeededRelays = 32
+
 // startCluster founds five voters, starts them and the relays, and waits until all are serving.
 func (r *run) startCluster() {
 	r.nodeByID = make(map[wire.NodeID]*node)
@@ -66,7 +69,9 @@ func (r *run) addNode(id wire.NodeID, machine *hardware.Machine) {
 	r.nodes = append(r.nodes, n)
 	r.nodeByID[id] = n
 	r.nodeByAddr[settings.Addr] = n
-	r.addrs = append(r.addrs, settings.Addr)
+	if !id.IsRelay() || r.options.Relays+r.options.Gateways <= mostSeededRelays {
+		r.addrs = append(r.addrs, settings.Addr)
+	}
 }
 
 func memberOf(id wire.NodeID) config.Member {
@@ -80,7 +85,7 @@ func (r *run) clusterReady() bool {
 		if p == nil || p.status.Leader == 0 {
 			return false
 		}
-		if !n.id.IsRelay() && (p.status.Standing != wire.Proven || len(p.status.Relays) < r.options.Relays+r.options.Gateways) {
+		if !n.id.IsRelay() && (p.status.Standing != wire.Proven || int(p.status.Population) < r.options.Relays+r.options.Gateways) {
 			return false
 		}
 	}

@@ -8,7 +8,6 @@ const (
 	ElectionUnconfirmed Name = "election.unconfirmed"
 	BetterLogAwaited    Name = "election.better-log-awaited"
 	LeaderFound         Name = "leader.found"
-	TooManyRelays       Name = "relay.too-many"
 	SourceFound         Name = "relay.source-found"
 	LeaderLostQuorum    Name = "leader.lost-quorum"
 	LeaderStuck         Name = "leader.stuck"
@@ -91,7 +90,7 @@ const (
 
 // Alarms lists the names that report lost or missing entries, or a configuration that could lose some. A sweep need not reach them.
 func Alarms() []Name {
-	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck, DiskUnnamed, TooManyRelays}
+	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck, DiskUnnamed}
 }
 
 // All lists every other name.

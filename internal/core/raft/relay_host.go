@@ -1,0 +1,146 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/relay"
+	"tideline/internal/core/wire"
+)
+
+// treeHost is a node as package relay sees it.
+type treeHost struct{ *Node }
+
+// Tree is this node's part in the tree of relays.
+func (n *Node) Tree() *relay.Tree { return n.tree }
+
+// receive takes an envelope to or from a relay. Only the bodies listed here pass, so none from a relay can
+// touch a term or a commit. For its one effect on votes, see witness.go.
+func (h treeHost) receive(envelope *wire.Envelope) bool {
+	if slices.Contains(h.Removed(), envelope.From) {
+		return false
+	}
+	if visit, isVisit := envelope.Body.(*wire.Visit); isVisit && envelope.From.IsRelay() {
+		h.tree.ReceiveVisit(envelope, visit)
+		return false
+	}
+	r, isRelay := h.role.(*copier)
+	if _, isBeacon := envelope.Body.(*wire.Beacon); isBeacon && isRelay && envelope.ToBoot == 0 && !envelope.From.IsRelay() {
+		r.uplink.Called(envelope.From)
+	}
+	if forThisRun := envelope.ToBoot == h.config.Boot; !forThisRun {
+		return false
+	}
+	switch body := envelope.Body.(type) {
+	case *wire.ReadQuery:
+		h.tree.ReceiveQuery(envelope, body.Number)
+	case *wire.Fetch:
+		return h.tree.IsVisitedBy(envelope.From)
+	case *wire.SnapshotAck:
+		if body.IsRequest() {
+			h.tree.AskedForNews(envelope.From, body.Mark.End)
+			return false
+		}
+		return h.tree.IsVisitedBy(envelope.From)
+	case *wire.Forward:
+		return !isRelay
+	case *wire.Forwarded:
+		if isRelay && !envelope.From.IsRelay() {
+			r.keepProof(body.Proof)
+		}
+		return isRelay
+	case *wire.Beacon, *wire.Replicate, *wire.ReadAnswer, *wire.Expel, *wire.SnapshotChunk, *wire.Fetched:
+		if isRelay && r.uplink.Visits(envelope.From) {
+			r.receive(nil, envelope)
+			return true
+		}
+	}
+	return false
+}
+
+func (h treeHost) Beacon() *wire.Beacon {
+	beacon := &wire.Beacon{
+		Commit: h.log.commitTip(), Leader: h.Leader(), LeaderBoot: h.leaderBoot(), Behind: h.Behind() || h.Conditions.HasGap,
+		WriteTime: h.WriteTime(), Lag: h.lag(), Removed: h.Removed(),
+	}
+	if h.Stalled() {
+		beacon.Leader, beacon.LeaderBoot = 0, 0 // Or a relay that is level with this log would take itself to be current.
+	}
+	return beacon
+}
+
+// lag is how long ago this node last knew that it had all that was committed. If it cannot tell, it is the age of this run.
+func (h treeHost) lag() time.Duration {
+	switch role := h.role.(type) {
+	case *copier:
+		return role.uplink.Lag()
+	case *leader:
+		return 0
+	case *follower:
+		if role.leader != 0 {
+			return h.now - min(role.heardAt, role.chased.at)
+		}
+	}
+	return h.now
+}
+
+func (h treeHost) HearProof(proof wire.CommitProof) bool { return h.HearWitness(proof) == False }
+func (h treeHost) BeginQuery() uint64                    { return uint64(h.BeginRead()) }
+func (h treeHost) QueriesReady() uint64                  { return uint64(h.ReadsReady()) }
+func (h treeHost) Commit() wire.Tip                      { return h.log.commitTip() }
+func (h treeHost) CacheStart() wire.Position             { return h.log.CacheStart() }
+func (h treeHost) Contradicts(tip wire.Tip) bool         { return h.log.contradicts(tip) }
+
+func (h treeHost) BytesBetween(from, to wire.Position) int { return h.log.BytesBetween(from, to) }
+
+func (h treeHost) Supersedes(mark wire.Mark) bool {
+	commit := h.log.Commit()
+	return commit.Term > mark.Term && !h.log.history.Passes(mark, commit.End)
+}
+
+func (h treeHost) FramesAfter(mark wire.Mark) []wire.Frame {
+	until := h.log.Commit().End
+	if mark.End >= until || !h.log.Passes(mark) {
+		return nil
+	}
+	return h.log.batch(mark.End, until, h.config.MessageBytes)
+}
+
+// Members is the latest list of replicas that this node knows. The caller must not change it.
+func (n *Node) Members() []wire.Member {
+	if n.config.ID.IsGateway() {
+		return n.tree.Uplink().Membership().Members
+	}
+	return n.log.Membership().Members
+}
+
+// Removed lists the replicas whose removal this node knows to be committed. The caller must not change it.
+func (n *Node) Removed() []wire.NodeID {
+	if n.config.ID.IsGateway() {
+		return n.tree.Uplink().Membership().Removed
+	}
+	return n.log.committedMembership.Removed
+}
+
+// Source is where this node gets the log from: a relay's source, or else the leader. It is 0 if there is none.
+func (n *Node) Source() wire.NodeID {
+	if uplink := n.tree.Uplink(); uplink != nil {
+		return uplink.Source()
+	}
+	return n.Leader()
+}
+
+// leaderBoot is the run of the leader that this node knows of, or 0.
+func (n *Node) leaderBoot() wire.Boot {
+	switch role := n.role.(type) {
+	case *copier:
+		return role.uplink.Beacon().LeaderBoot
+	case *leader:
+		return n.config.Boot
+	case *follower:
+		if n.Leader() != 0 {
+			return role.leaderBoot
+		}
+	}
+	return 0
+}

@@ -1,0 +1,157 @@
+package relay
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/base/timing"
+	"tideline/internal/core/wire"
+)
+
+// Config is fixed for one run of a node.
+type Config struct {
+	Self wire.Member // Of a replica, only the ID is needed.
+	Zone string
+	// Follow is the source that a relay prefers, if any. Seeds are replicas to call on, beside the members that it knows.
+	Follow wire.NodeID
+	Seeds  []wire.NodeID
+	// Remembered is the last ToSave of an earlier run.
+	Remembered  []wire.RelaySeen
+	WindowBytes int
+	Shape
+}
+
+// Shape is the sizes of the tree. Zero means the default. The simulator shrinks them, so that a few relays behave as many do.
+type Shape struct {
+	Fanout int // The relays that a node usually feeds.
+	// Few is the most relays that all visit the replicas, take writes, and are named in a Kafka broker's metadata.
+	Few int
+}
+
+const (
+	usualFanout, usualFew = 4, 32
+	// maxDepth is far beyond what a balanced tree reaches. It bounds a beacon.
+	maxDepth = 24
+)
+
+// Host is the node of which a Tree is a part.
+type Host interface {
+	SendTo(id wire.NodeID, boot wire.Boot, body wire.Body)
+	// Beacon says what this node knows of the log and the leader.
+	Beacon() *wire.Beacon
+	Leader() wire.NodeID
+	Members() []wire.Member
+	Removed() []wire.NodeID
+	Standing() wire.Standing
+
+	CommitProof() wire.CommitProof
+	// HearProof takes in a relay's proof, and reports whether it is false.
+	HearProof(wire.CommitProof) bool
+	// BeginQuery starts a linearizable read, which is ready once QueriesReady has reached its ticket.
+	BeginQuery() (ticket uint64)
+	QueriesReady() uint64
+
+	// Commit is the end of the committed log, and CacheStart where the part of it in memory starts.
+	Commit() wire.Tip
+	CacheStart() wire.Position
+	// Contradicts reports whether the committed log reaches a tip and differs from it. Supersedes reports whether it has
+	// gone on to a later term without passing a mark.
+	Contradicts(wire.Tip) bool
+	Supersedes(wire.Mark) bool
+	// FramesAfter is one message's worth of cached, committed frames, or none if the log does not pass the mark.
+	FramesAfter(wire.Mark) []wire.Frame
+	BytesBetween(from, to wire.Position) int
+}
+
+// Tree is one node's part in the tree. Every node can be a source. A relay also has an Uplink.
+type Tree struct {
+	config Config
+	host   Host
+	timers *timing.Timers
+	board  *notice.Board
+	random *rand.Rand
+	now    time.Duration
+
+	uplink   *Uplink // Nil on a replica.
+	visitors []*visitor
+	// What the visitors were last told.
+	announcedLeader wire.NodeID
+	announcedPath   []wire.Contact
+
+	survey
+	recall
+}
+
+// New makes a node's part. The timers may change under it.
+func New(config Config, host Host, timers *timing.Timers, board *notice.Board, random *rand.Rand) *Tree {
+	config.Fanout, config.Few = cmp.Or(config.Fanout, usualFanout), cmp.Or(config.Few, usualFew)
+	t := &Tree{config: config, host: host, timers: timers, board: board, random: random}
+	if t.id().IsRelay() {
+		t.uplink = &Uplink{tree: t}
+	}
+	t.hearOfRelays(config.Remembered)
+	return t
+}
+
+// Uplink is nil on a replica.
+func (t *Tree) Uplink() *Uplink { return t.uplink }
+
+// SetTime tells the tree how long the node has been running.
+func (t *Tree) SetTime(now time.Duration) { t.now = now }
+
+// Advance forgets the relays that have stopped visiting, and keeps the census up to date.
+func (t *Tree) Advance() {
+	if t.now < t.surveyAt {
+		return
+	}
+	t.surveyAt = t.now + 2*t.timers.Heartbeat
+	departed := func(v *visitor) bool { return t.now-v.heardAt > 8*t.tourPause() }
+	if slices.ContainsFunc(t.visitors, departed) {
+		t.visitors = slices.DeleteFunc(t.visitors, departed)
+		t.stale, t.contactsChanged = true, true
+	}
+	t.reviseCensus()
+	t.chooseAbsentRelays()
+}
+
+// Emit sends what the relays below this node are owed.
+func (t *Tree) Emit() {
+	t.announce()
+	for _, v := range t.visitors {
+		t.sendCommitted(v)
+		t.answerQueries(v)
+	}
+	t.callOnAbsentRelays()
+}
+
+// Boot is the latest known run of a node that visits this one or is visited by it, or 0.
+func (t *Tree) Boot(id wire.NodeID) wire.Boot {
+	if t.uplink != nil {
+		if p := t.uplink.find(id); p != nil && p.boot != 0 {
+			return p.boot
+		}
+	}
+	if v := t.visitor(id); v != nil {
+		return v.boot
+	}
+	return 0
+}
+
+// Zone is this node's.
+func (t *Tree) Zone() string { return t.config.Zone }
+
+func (t *Tree) id() wire.NodeID { return t.config.Self.ID }
+
+// tourPause is the time between a relay's visits to a node that is not its source.
+func (t *Tree) tourPause() time.Duration { return 10 * t.timers.Heartbeat }
+
+// path leads from this node's source to a replica.
+func (t *Tree) path() []wire.Contact {
+	if t.uplink == nil {
+		return nil
+	}
+	return t.uplink.path
+}
