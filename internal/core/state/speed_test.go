@@ -119,7 +119,8 @@ func (r *turnRun) nextAppend(record wire.Record) *wire.AppendRequest {
 	if r.shape.kind == kafkaAppend {
 		sent := &r.sent[client*r.shape.streams+stream]
 		*sent++
-		return produceTo(fmt.Sprint("stream-", stream), "", wire.Producer{ID: uint64(client + 1), Sequence: uint32(*sent - 1)}, record)
+		mark := wire.Producer{ID: uint64(client + 1), Sequence: uint32(*sent - 1)}
+		return persisting(produceTo(fmt.Sprint("stream-", stream), "", mark, record), wire.Persistence{Established: true})
 	}
 	r.sent[client]++
 	request := appendTo(fmt.Sprint("stream-", stream), r.clients[client], r.sent[client], record)

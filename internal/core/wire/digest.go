@@ -81,12 +81,14 @@ func (d *contentDigest) addRecord(stream contentDigest, record *RawRecord) {
 // sum is never 0, which stands for "no digest".
 func (d contentDigest) sum() Digest { return max(Digest(d), 1) }
 
-// Fingerprint covers a record's contents and time, which stay the same when a client puts it into another batch.
-func (r *RawRecord) Fingerprint() uint64 {
+// Fingerprints cover a record's contents, which stay the same when a client puts it into another batch: one with its time, and
+// one without, for a client that dates its retries anew.
+func (r *RawRecord) Fingerprints() (dated, undated uint64) {
 	var digest contentDigest
-	digest.addNumber(uint64(r.Time))
 	digest.addBytes(r.Key)
 	digest.addBytes(r.Value)
 	digest.addBytes(r.headers)
-	return uint64(digest)
+	undated = uint64(digest)
+	digest.addNumber(uint64(r.Time))
+	return uint64(digest), undated
 }

@@ -224,12 +224,15 @@ func isProduce(x *exchange) bool { return x.Body.Key() == kmsg.Produce.Int16() }
 // begin is the one place that every request passes before it has any effect.
 func (c *Conversation) begin(x *exchange) {
 	c.unbegun--
-	x.begun, x.deadline, x.response = true, c.now+patience, x.Body.ResponseKind()
+	x.begun, x.deadline = true, c.now+patience
+	if fetch, isFetch := x.Body.(*kmsg.FetchRequest); isFetch {
+		c.fetcher.begin(x, fetch) // Its response is of a kind of its own.
+		return
+	}
+	x.response = x.Body.ResponseKind()
 	switch request := x.Body.(type) {
 	case *kmsg.ProduceRequest:
 		c.produce(x, request)
-	case *kmsg.FetchRequest:
-		c.fetcher.begin(x, request)
 	case *kmsg.ApiVersionsRequest:
 		x.response = protocol.Versions(request)
 		c.client.Recognize(request.ClientSoftwareName)
@@ -340,7 +343,7 @@ func (c *Conversation) Flush(now time.Duration) Effects {
 		}
 		c.served = c.served || x.Body.Key() != kmsg.ApiVersions.Int16()
 		c.exchangeBytes -= x.bytes
-		c.exchanges[0], c.exchanges = nil, c.exchanges[1:]
+		c.exchanges = slices.Delete(c.exchanges, 0, 1)
 	}
 	c.fetcher.endTurn()
 	effects := c.effects

@@ -36,8 +36,9 @@ const (
 // fetcher serves a connection's fetches, one at a time.
 type fetcher struct {
 	*Conversation
-	poll  *poll // The fetch that is waiting for entries.
-	polls int   // How many there have been.
+	poll       *poll // The fetch that is waiting for entries.
+	latestPoll poll  // Its memory.
+	polls      int   // How many there have been.
 
 	catalog      *wire.Catalog
 	topics       map[string]*wire.TopicView // The catalog's.
@@ -132,7 +133,8 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 	x.awaited++
 	f.polls++
 	wait := min(time.Duration(request.MaxWaitMillis)*time.Millisecond, maxFetchWait)
-	f.poll = &poll{exchange: x, request: request, began: f.now, until: f.now + wait}
+	f.poll = &f.latestPoll
+	*f.poll = poll{exchange: x, request: request, parts: f.poll.parts[:0], began: f.now, until: f.now + wait}
 	evicted := !f.admit()
 	readFrom := int32(-1)
 	if f.steerAt == Never && !f.config.Crowded {
@@ -347,7 +349,8 @@ func (f *fetcher) advance(holdingUp bool) (wakeAt time.Duration) {
 		room, must = room-size, must && size == 0
 	}
 	p.awaited--
-	f.poll = nil
+	clear(p.parts)
+	f.poll, p.exchange, p.request = nil, nil, nil
 	return Never
 }
 

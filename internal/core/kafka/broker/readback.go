@@ -3,7 +3,6 @@ package broker
 import (
 	"slices"
 
-	"tideline/internal/core/kafka/quirks"
 	"tideline/internal/core/wire"
 )
 
@@ -51,7 +50,8 @@ func (c *Conversation) readBack(sent *submission, refusal wire.Result) {
 func (c *comparison) start() {
 	var records []uint64
 	_ = c.sent.Records.Scan(func(record wire.RawRecord) { // The log has checked it.
-		records = append(records, quirks.UndatedFingerprint(record))
+		_, undated := record.Fingerprints()
+		records = append(records, undated)
 	})
 	slices.Sort(records)
 	c.records = slices.Clone(slices.Compact(records)) // A small batch can expand to a million equal records.
@@ -156,7 +156,8 @@ func (c *comparison) mayBeIn(saved wire.Batch) (found bool) {
 	end := saved.Offset()
 	err := saved.Scan(func(record wire.RawRecord) {
 		if !found {
-			_, found = slices.BinarySearch(c.records, quirks.UndatedFingerprint(record))
+			_, undated := record.Fingerprints()
+			_, found = slices.BinarySearch(c.records, undated)
 			end++
 		}
 	})

@@ -10,9 +10,16 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/core/base/slotindex"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
 )
+
+// streamKey stands for a stream's name in the maps that have every stream that a connection writes, so that they keep no strings.
+// The hash is keyed at random, and two of a connection's streams share one with a chance of under 10^-12.
+type streamKey = slotindex.Hash
+
+func keyOf(stream string) streamKey { return slotindex.Of(stream) }
 
 // Client is what one connection has shown of its client.
 type Client struct {
@@ -149,7 +156,7 @@ func (c *Client) NoteMatch(stream string, end wire.Offset) { c.receipts.noteMatc
 
 // FurthestMatch is the greatest of those ends, or 0.
 func (c *Client) FurthestMatch(stream string) wire.Offset {
-	return c.receipts.byStream[stream].furthestMatch
+	return c.receipts.byStream[keyOf(stream)].furthestMatch
 }
 
 // KeepsMatching reports whether to stop comparing a stream's batches with saved ones.

@@ -10,8 +10,9 @@ import "tideline/internal/core/wire"
 // which this node's replica knows. Or the client was told to send this batch again while that row stood, and did, which a dead
 // connection cannot. That comes last, since default franz-go takes 5 s for it. A row is named by the end of one of its batches.
 type sightings struct {
-	byStream map[string]sighting
+	byStream map[streamKey]sighting
 	bytes    int
+	asked    bool // The log has, for some stream. Until then there is nothing to look up for a batch.
 }
 
 type sighting struct {
@@ -29,25 +30,29 @@ func asksForSighting(result *wire.Result) bool { return result.Code == wire.Busy
 // set drops all sightings if there are too many. That only has their batches put off once more.
 func (s *sightings) set(stream string, seen sighting) {
 	const bytesEach = 128
-	if _, found := s.byStream[stream]; !found {
+	if _, found := s.byStream[keyOf(stream)]; !found {
 		if s.byStream == nil || len(s.byStream) == maxOpenings {
-			s.byStream, s.bytes = make(map[string]sighting), 0
+			s.byStream, s.bytes = make(map[streamKey]sighting), 0
 		}
-		s.bytes += bytesEach + len(stream)
+		s.bytes += bytesEach
 	}
-	s.byStream[stream] = seen
+	s.asked = s.asked || seen.wanted || seen.putOffAt != 0
+	s.byStream[keyOf(stream)] = seen
 }
 
 // arrive takes in a batch from the client.
 func (s *sightings) arrive(next sentBatch) {
-	if seen := s.byStream[next.Stream]; seen.putOffAt != 0 && seen.putOff == next.Mark {
+	if !s.asked {
+		return
+	}
+	if seen := s.byStream[keyOf(next.Stream)]; seen.putOffAt != 0 && seen.putOff == next.Mark {
 		s.set(next.Stream, sighting{end: seen.putOffAt, from: next.ordinal, wanted: true})
 	}
 }
 
 // note takes in what the client is about to be told. A repeat shows nothing, since a late copy may equal a batch of the new row.
 func (s *sightings) note(sent *Batch, result *wire.Result) {
-	seen := s.byStream[sent.Stream]
+	seen := s.byStream[keyOf(sent.Stream)]
 	switch {
 	case result.Code == wire.OK:
 		seen.end, seen.from = result.Offset+wire.Offset(sent.Records.Count()), sent.ordinal+1
@@ -61,7 +66,10 @@ func (s *sightings) note(sent *Batch, result *wire.Result) {
 
 // before returns what to show for a batch.
 func (s *sightings) before(sent sentBatch) wire.Offset {
-	switch seen := s.byStream[sent.Stream]; {
+	if !s.asked {
+		return 0
+	}
+	switch seen := s.byStream[keyOf(sent.Stream)]; {
 	case !seen.wanted:
 		return 0
 	case seen.end != 0 && sent.ordinal >= seen.from:
@@ -72,7 +80,7 @@ func (s *sightings) before(sent sentBatch) wire.Offset {
 
 // want takes in that the log has asked, and reports whether there is something else to show than at the last try.
 func (s *sightings) want(sent *Batch) bool {
-	seen := s.byStream[sent.Stream]
+	seen := s.byStream[keyOf(sent.Stream)]
 	seen.wanted = true
 	if seen.end == sent.sighted {
 		seen.end = 0 // The row is another, or has gone on without this connection.

@@ -3,6 +3,7 @@ package kafka
 import (
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 
 	"tideline/internal/core/kafka/quirks"
 )
@@ -13,6 +14,7 @@ const contestsKept = 4096
 // contests is one user's quirks.Contests. It keeps hashes, so that a long name costs no more than a short one.
 type contests struct {
 	seed         maphash.Seed
+	begun        atomic.Bool // Most users never have one, and their pollers then need not meet at the mutex.
 	mutex        sync.Mutex
 	newer, older map[uint64]quirks.Wait
 }
@@ -23,6 +25,9 @@ func (d *door) contestsOf(user string) *contests {
 }
 
 func (c *contests) Recall(number quirks.Number) (wait quirks.Wait, found bool) {
+	if !c.begun.Load() {
+		return wait, false
+	}
 	key := maphash.Comparable(c.seed, number)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -33,6 +38,7 @@ func (c *contests) Recall(number quirks.Number) (wait quirks.Wait, found bool) {
 }
 
 func (c *contests) Remember(number quirks.Number, wait quirks.Wait) {
+	c.begun.Store(true)
 	key := maphash.Comparable(c.seed, number)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -43,6 +49,9 @@ func (c *contests) Remember(number quirks.Number, wait quirks.Wait) {
 }
 
 func (c *contests) Forget(number quirks.Number) {
+	if !c.begun.Load() {
+		return
+	}
 	key := maphash.Comparable(c.seed, number)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

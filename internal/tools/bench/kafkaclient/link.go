@@ -30,6 +30,7 @@ const (
 
 var (
 	formatter  = kmsg.NewRequestFormatter(kmsg.FormatterClientID("tideline-bench"))
+	started    = time.Now()
 	errSilent  = errors.New("it is silent")
 	errUnasked = errors.New("it answered what nobody asked")
 )
@@ -55,7 +56,7 @@ type link struct {
 	prepare  func()         // If not nil, is called whenever the link is about to write, and may send.
 	outbox   *socket.Buffer // Nil if there is nothing to send.
 	awaiting []func(body []byte)
-	heardAt  time.Time // Or when it began to await, if that was later.
+	heardAt  time.Duration // Or when it began to await, if that was later.
 }
 
 func (c *Cluster) dial(
@@ -113,7 +114,7 @@ func (l *link) send(request kmsg.Request, aboutBytes int, then func(body []byte)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.awaiting) == 0 {
-		l.heardAt = time.Now()
+		l.heardAt = time.Since(started)
 	}
 	l.outbox = l.outbox.Grow(aboutBytes)
 	l.outbox.Bytes, l.awaiting = formatter.AppendRequest(l.outbox.Bytes, request, 0), append(l.awaiting, then)
@@ -202,7 +203,7 @@ func (l *link) readSome() error {
 func (l *link) hear(whole bool) (then func([]byte)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.heardAt = time.Now(); whole && len(l.awaiting) > 0 {
+	if l.heardAt = time.Since(started); whole && len(l.awaiting) > 0 {
 		then = l.awaiting[0]
 		l.awaiting = slices.Delete(l.awaiting, 0, 1)
 	}
@@ -214,7 +215,7 @@ func (l *link) watch() {
 	left := l.patience
 	l.mutex.Lock()
 	if len(l.awaiting) > 0 {
-		left -= time.Since(l.heardAt)
+		left -= time.Since(started) - l.heardAt
 	}
 	l.mutex.Unlock()
 	if left <= 0 {
