@@ -17,6 +17,7 @@ const partitionBytes = 160
 // metadata is linearizable. So it never misses a topic that was just created, and during an election it waits instead
 // of using up the client's retries. The controller is Raft's leader. The partitions' leader is chosen in steering.go.
 func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
+	c.prepareReferral(request)
 	if request.Topics == nil || request.Version == 0 && len(request.Topics) == 0 {
 		c.listTopics(x, &wire.CatalogRequest{Linearizable: true, ListTopics: true}, 0)
 		return

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"tideline/internal/core/wire"
 )
 
@@ -13,12 +15,14 @@ import (
 //
 //   - A connection that produces or fetches is told this node. So a client that asks its own broker stays there,
 //     whichever replica leads.
-//   - Any other is referred to the next node in turn, and keeps getting that answer.
+//   - Any other is referred, and keeps getting that answer. It goes to the leader, as a native writer would, if its consumers can be
+//     sent on from there. Otherwise, or if the leader wants its writes through proxies, it goes to the next node in turn.
 //   - If it soon asks the same again, it has probably failed to reach that node. It is then pinned to this one, which it
 //     evidently can reach.
 //   - A client that asks a broker drawn at random, each time that it is in trouble, is told this node. It spreads itself, and
 //     it seldom asks one twice, so referrals could send it back to a node that it cannot reach any number of times.
-//   - A connection to a node that has become slow is evicted: its requests are refused until the client has moved.
+//   - A connection is evicted from a node that has become slow, and a producer from a leader that wants proxies: its requests are
+//     refused until the client has moved.
 //
 // The leader epoch follows Raft's term (see wire.Term.Epoch). Clients ignore metadata with a lower epoch than they have seen, but accept a new
 // leader in the same epoch. That is not so for the hint that a refusal can carry (KIP-951), so none is sent.
@@ -38,12 +42,23 @@ type steering struct {
 	toldAt time.Duration // When it was first given that answer for these topics.
 	topics uint32        // A checksum of their names.
 	pinned bool
+	// These are as of the replica's latest Pong.
+	writesDirectly, leads bool
+	// suitsLeader says that the client's consumers would not stay there.
+	suitsLeader bool
 
 	// An evicted client is refused until this time. It is Never until the first refusal has told the client.
 	refusedUntil time.Duration
 	catalogID    wire.RequestID // Not 0 while the catalog that decides an eviction is awaited.
 	watching     bool           // The replica has been asked for news of leader changes.
 	slowdown     slowdown
+}
+
+// prepareReferral goes before a metadata request's catalog, so that the replica has said by then where writes should go.
+func (c *Conversation) prepareReferral(request *kmsg.MetadataRequest) {
+	if c.steering.suitsLeader = c.client.LeavesTheLeader(request); c.steering.suitsLeader {
+		c.tell(&wire.Ping{ID: c.nextID()})
+	}
 }
 
 // partitionLeader answers a metadata request for some topics. It returns 0 if the cluster has no leader.
@@ -68,13 +83,25 @@ func (c *Conversation) partitionLeader(catalog *wire.Catalog, topics []string) w
 	case c.client.AsksAtRandom() && len(topics) > 0 && s.refusedUntil == 0 && slices.Contains(candidates, c.config.Node):
 		s.leader = c.config.Node
 	case !stillServes:
-		s.leader = c.nextInTurn(candidates)
+		s.leader = c.refer(candidates, catalog.Leader)
 		s.toldAt = c.now
 	case !isRepeat:
 		s.toldAt = c.now
 	}
 	s.topics = checksum
 	return s.leader
+}
+
+// refer chooses among the nodes that serve clients.
+func (c *Conversation) refer(nodes []wire.NodeID, leader wire.NodeID) wire.NodeID {
+	switch at := slices.Index(nodes, leader); {
+	case at < 0 || !c.steering.suitsLeader:
+		return c.nextInTurn(nodes)
+	case c.steering.writesDirectly || len(nodes) == 1:
+		return leader
+	default:
+		return c.nextInTurn(slices.Delete(nodes, at, at+1))
+	}
 }
 
 // servingNodes lists the nodes that clients are spread over: the relays if there are enough, and otherwise every node.
@@ -169,13 +196,15 @@ func (c *Conversation) observeWrite(arrivedAt time.Duration, result *wire.Result
 		s.watching = true
 		c.tell(&wire.Ping{ID: c.nextID(), Watch: true})
 	}
-	if s.slowdown.observe(c.now, arrivedAt, result) {
+	crowdsLeader := s.leads && result.UseProxy && s.refusedUntil == 0 // A client that stays all the same is left in peace.
+	if s.slowdown.observe(c.now, arrivedAt, result) || crowdsLeader {
 		c.considerEviction()
 	}
 }
 
-// observePong takes in what the replica says unasked: that the leader has changed, or that this node is behind.
+// observePong takes in a Pong. One that comes unasked says that the leader has changed, or that this node is behind.
 func (c *Conversation) observePong(pong *wire.Pong) {
+	c.steering.writesDirectly, c.steering.leads = !pong.UseProxy, pong.Leader == c.config.Node
 	if pong.ID != 0 {
 		return
 	}

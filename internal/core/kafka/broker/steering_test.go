@@ -20,6 +20,7 @@ type fakeNode struct {
 	connections int
 	catalog     wire.Catalog
 	end         wire.Offset // Of every partition.
+	useProxy    bool
 	// oldest, if not nil, collects the reads from the oldest entry, which are then not answered.
 	oldest *[]wire.RequestID
 }
@@ -41,6 +42,7 @@ func newFakeNode(t *testing.T, id wire.NodeID, relays int) *fakeNode {
 type fakeClient struct {
 	*fakeNode
 	conversation *Conversation
+	modern       bool             // Its consumers can be sent on.
 	appends      int              // How many have reached the replica.
 	opening      []wire.RequestID // Its requests for producer IDs, which are not answered.
 
@@ -104,18 +106,23 @@ func (c *fakeClient) serve(message wire.Message) {
 		} else if c.catalog.Trimmed {
 			c.conversation.FromReplica(c.now, &wire.Result{ID: request.ID, Code: wire.Gone})
 		}
+	case *wire.Ping:
+		c.conversation.FromReplica(c.now, &wire.Pong{ID: request.ID, Leader: c.catalog.Leader, UseProxy: c.useProxy})
 	case *wire.ClientRequest:
 		c.opening = append(c.opening, request.ID)
 	case *wire.AppendRequest:
 		c.appends++
 		c.now += c.overhead + c.leaderTime
-		c.conversation.FromReplica(c.now, &wire.Result{ID: request.ID, Code: c.code, LeaderTime: c.leaderTime})
+		c.conversation.FromReplica(c.now, &wire.Result{ID: request.ID, Code: c.code, LeaderTime: c.leaderTime, UseProxy: c.useProxy})
 	}
 }
 
 // leaderOf asks about some topics, or with none about all.
 func (c *fakeClient) leaderOf(topics ...string) wire.NodeID {
 	request := &kmsg.MetadataRequest{Version: 9}
+	if c.modern {
+		request.Version = 12
+	}
 	for _, topic := range topics {
 		request.Topics = append(request.Topics, kmsg.MetadataRequestTopic{Topic: &topic})
 	}
@@ -153,6 +160,54 @@ func (c *fakeClient) produceFor(span time.Duration) wire.NodeID {
 func (c *fakeClient) announce(pong wire.Pong) {
 	c.conversation.FromReplica(c.now, &pong)
 	c.settle()
+}
+
+func (n *fakeNode) connectModern() *fakeClient {
+	client := n.connect()
+	client.modern = true
+	return client
+}
+
+func TestAModernClientWritesWhereANativeOneWould(t *testing.T) {
+	for _, test := range []struct {
+		relays, nodes      int
+		useProxy, toLeader bool
+	}{{0, 1, false, true}, {3, 1, false, true}, {0, 4, true, false}, {4, 4, true, false}} {
+		node, counts := newFakeNode(t, 2, test.relays), map[wire.NodeID]int{}
+		node.useProxy = test.useProxy
+		for range 40 {
+			counts[node.connectModern().leaderOf("t")]++
+		}
+		if len(counts) != test.nodes || (counts[node.catalog.Leader] > 0) != test.toLeader {
+			t.Errorf("%+v: the clients went to %v", test, counts)
+		}
+	}
+}
+
+func TestAModernClientThatCannotReachTheLeaderIsServedWhereItAsks(t *testing.T) {
+	client := newFakeNode(t, 2, 0).connectModern()
+	client.leaderOf("t")
+	client.now += MoveTime
+	if got := client.leaderOf("t"); got != 2 {
+		t.Errorf("it was referred to %d", got)
+	}
+}
+
+func TestALeaderThatWantsProxiesSendsAProducerAwayOnce(t *testing.T) {
+	for id, leaves := range map[wire.NodeID]bool{1: true, 2: false} {
+		client := newFakeNode(t, id, 0).connectModern()
+		if to := client.produceFor(time.Second); to != 0 {
+			t.Fatalf("node %d sent it to %d for no reason", id, to)
+		}
+		client.useProxy = true
+		if to := client.produceFor(time.Second); (to != 0) != leaves || to == 1 {
+			t.Errorf("node %d sent it to %d", id, to)
+		}
+		client.now += MoveTime
+		if to := client.produceFor(time.Second); to != 0 {
+			t.Errorf("it stayed at node %d, and was sent to %d", id, to)
+		}
+	}
 }
 
 func TestClientsOfOneBootstrapAddressAreSpreadEvenly(t *testing.T) {

@@ -65,3 +65,14 @@ func libraryOf(software string) library {
 // MayBeSentOn reports whether a consumer may be given a preferred replica. Version 11 has the field, but kafkajs, which goes no
 // higher, keeps to that replica for five minutes even once it is down. So there, as in Kafka, only a rack asks for one.
 func MayBeSentOn(request *kmsg.FetchRequest) bool { return request.Version >= 12 || request.Rack != "" }
+
+// LeavesTheLeader reports whether a client is so recent that its fetches will pass MayBeSentOn.
+func (c *Client) LeavesTheLeader(request *kmsg.MetadataRequest) bool {
+	switch c.library {
+	case sarama:
+		return false
+	case librdkafka: // Some releases had version 12 of this request, and only version 11 of Fetch.
+		return request.Version >= 13
+	}
+	return request.Version >= 12
+}

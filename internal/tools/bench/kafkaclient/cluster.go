@@ -3,7 +3,7 @@
 // A general client spends several goroutines and a walk over all of its partitions on each request, and so many of
 // them starve the replicas that share their machine. On the wire this one does as they do: every client has its own
 // connections and metadata, a producer is idempotent with acks=all and five requests in flight, and a consumer polls
-// and goes where it is sent. It asks for nothing newer than Kafka 2.3.
+// and goes where it is sent. It asks for nothing newer than Kafka 3.1.
 //
 // Every topic has one partition. A producer that is refused asks its broker who leads, and keeps its connection if that
 // has not changed. There is one way to recover from anything else: end the [session], and begin another.
@@ -153,7 +153,7 @@ func (s *session) survey(ctx context.Context, seed string, topics []string) erro
 
 // learn asks a broker who leads the topics.
 func (s *session) learn(l *link, topics []string) error {
-	request := &kmsg.MetadataRequest{Version: 7, Topics: make([]kmsg.MetadataRequestTopic, len(topics))}
+	request := &kmsg.MetadataRequest{Version: 12, Topics: make([]kmsg.MetadataRequestTopic, len(topics))}
 	for i := range topics {
 		request.Topics[i].Topic = &topics[i]
 	}

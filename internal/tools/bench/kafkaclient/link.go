@@ -123,7 +123,12 @@ func (l *link) send(request kmsg.Request, aboutBytes int, then func(body []byte)
 // ask waits for the response.
 func ask[Response kmsg.Response](l *link, request kmsg.Request) (Response, error) {
 	response, decoded := request.ResponseKind().(Response), make(chan error, 1)
-	l.send(request, partBytes, func(body []byte) { decoded <- response.ReadFrom(slices.Clone(body)) })
+	l.send(request, partBytes, func(body []byte) {
+		if request.IsFlexible() && len(body) > 0 {
+			body = body[1:] // The header's tagged fields, of which there are none.
+		}
+		decoded <- response.ReadFrom(slices.Clone(body))
+	})
 	l.duty.Ring()
 	select {
 	case err := <-decoded:
