@@ -1203,3 +1203,10 @@ and are still ignored by their receiver. The search, whose clock stands still, n
 | `TestARelayBeyondTheLimitIsToldWhyAndGetsTheNextFreePlace` | Deleted with the limit of 256. `TestNoNodesCostsGrowWithTheCluster` requires that 1,000 all get a place. |
 | `TestNoNodeSendsMoreForEachRelayAndTheTreeMendsItself` | It forbade sending the list of all relays twice. That list is gone. It now allows each node one bounded sample in its second. Its faults and limits are unchanged. |
 | `TestARelayOnASlowLinkStopsMovingOnFromTransfersThatAdvance`, `TestARelayKeepsItsUpstreamWhileAnotherFollowerComesAndGoes` | Moved to package `relay` with their code, with the same steps and bounds. |
+## Kafka's producers at the leader, and large transactions
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| `TestAProducerLeavesASlowNode` | It made producers until one was referred to a follower, which [no longer happens](kafka-rows.md#who-takes-the-produces). It now hands the leadership away from its producer's node. | The fault, and what must follow, are the same. |
+| `TestATransactionThatIsTooLargeIsRefusedAndCanBeAborted` | It fills the new limit, and not 8 MiB. | It still passes the limit by one record. |
+| The simulator's audit of transactions | One of ten records or more need not be contiguous, and a run may end between its pieces. | Smaller ones must still be contiguous. All must form no cycle, none may follow one that is half published, and each wait for convergence now waits for the last piece. |

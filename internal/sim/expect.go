@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -210,7 +211,7 @@ func (w *world) awaitKafka(lookEvery time.Duration) {
 	defer w.kafka.StopHopper()
 	var others, hopper progress
 	for began := w.now(); !w.ledger.Forked(); w.runFor(lookEvery) {
-		waiting, limit := w.kafka.Unanswered(), patience
+		waiting, limit := cmp.Or(w.kafka.Unanswered(), w.transactions.HalfPublished()), patience
 		if waiting == "" {
 			waiting, limit = w.kafka.Unread(), inAll
 		}

@@ -64,12 +64,14 @@ func TestProducersWithOneBootstrapAddressSpreadOverTheRelays(t *testing.T) {
 func TestAProducerLeavesASlowNode(t *testing.T) {
 	c := startClusterWith(t, local.Options{SlowNetworks: true})
 	c.createTopic("t", 1)
-	var producer *tracedProducer
-	var slow wire.NodeID
-	c.eventually("a producer uses a follower", func() bool {
-		producer = c.tracedProducer(c.Node(1))
-		slow = c.produceOne(producer)
-		return slow != c.leader().ID()
+	producer := c.tracedProducer(c.Node(1))
+	slow := c.produceOne(producer)
+	c.eventually("the producer uses a follower", func() bool {
+		if slow = c.produceOne(producer); slow != c.leader().ID() {
+			return true
+		}
+		_, _ = c.native.Handover(c.ctx, 0) // The next look shows whether it worked.
+		return false
 	})
 	for range 100 { // So that the node learns how fast it usually is.
 		slow = c.produceOne(producer)

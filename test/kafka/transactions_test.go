@@ -19,6 +19,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kversion"
 
 	"tideline/client"
+	"tideline/internal/core/wire"
 	"tideline/internal/tools/local/localtest"
 )
 
@@ -86,9 +87,14 @@ func TestAFencedOrTimedOutTransactionCannotCommit(t *testing.T) {
 func TestATransactionThatIsTooLargeIsRefusedAndCanBeAborted(t *testing.T) {
 	c := startCluster(t)
 	producer, large := c.begin("large", "first"), strings.Repeat("x", 900_000)
-	for range 9 {
-		localtest.Must(t, producer.ProduceSync(c.ctx, kgo.StringRecord(large)).FirstErr())
+	for range wire.MaxTxnBytes / len(large) {
+		producer.Produce(c.ctx, kgo.StringRecord(large), func(_ *kgo.Record, err error) {
+			if err != nil {
+				t.Error(err)
+			}
+		})
 	}
+	localtest.Must(t, producer.Flush(c.ctx))
 	requireError(t, producer.ProduceSync(c.ctx, kgo.StringRecord(large)).FirstErr(), kerr.InvalidRecord)
 	localtest.Must(t, producer.EndTransaction(c.ctx, kgo.TryAbort))
 	localtest.Must(t, producer.BeginTransaction())
@@ -98,6 +104,36 @@ func TestATransactionThatIsTooLargeIsRefusedAndCanBeAborted(t *testing.T) {
 	localtest.Must(t, producer.EndTransaction(c.ctx, kgo.TryCommit))
 	if count := len(c.entries("out")); count != 9 {
 		t.Errorf("the log has %d records", count)
+	}
+}
+
+func TestALargeTransactionIsPublishedWholeThoughItsLeaderIsKilled(t *testing.T) {
+	const records, partitions = 600, 3
+	c := startCluster(t)
+	c.createTopic("large", partitions)
+	producer := c.franz(kgo.TransactionalID("large"), kgo.DefaultProduceTopic("large"), kgo.RecordPartitioner(kgo.ManualPartitioner()),
+		kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.TransactionTimeout(time.Hour))
+	localtest.Must(t, producer.BeginTransaction())
+	for number := range records {
+		record := &kgo.Record{Key: []byte(strconv.Itoa(number)), Value: make([]byte, 64<<10), Partition: int32(number % partitions)}
+		localtest.Must(t, producer.ProduceSync(c.ctx, record).FirstErr())
+	}
+	leader, ended := c.leader(), make(chan error, 1)
+	go func() { ended <- producer.EndTransaction(c.ctx, kgo.TryCommit) }()
+	for localtest.Get(c.native.End(c.ctx, "large"))(t).Offsets[0] == 0 {
+	}
+	leader.Kill()
+	localtest.Must(t, <-ended)
+	for partition := range partitions {
+		entries := c.partition("large", partition)
+		for i, entry := range entries {
+			if string(entry.Key) != strconv.Itoa(i*partitions+partition) {
+				t.Fatalf("offset %d of partition %d has record %s", i, partition, entry.Key)
+			}
+		}
+		if len(entries) != records/partitions {
+			t.Errorf("partition %d has %d records", partition, len(entries))
+		}
 	}
 }
 

@@ -83,6 +83,9 @@ func (r *router) deliver(to stretch, result wire.Result, places []state.Outcome)
 }
 
 func (r *router) sendResults(to stretch, result wire.Result, places []state.Outcome) {
+	if r.takeOwnResult(to, result.Code) {
+		return
+	}
 	answer := &Answer{Bundle: to.bundle, From: to.from, To: to.to, Result: result, places: places}
 	switch {
 	case to.bundle.Door != nil:

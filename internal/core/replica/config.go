@@ -119,6 +119,7 @@ type Limits struct {
 	CacheBytes        int // Log kept in memory, or up to upkeep.CacheStretch times this. A follower further behind joins by snapshot.
 	QueueBytes        int // Requests waiting for the leader. Beyond this the heaviest senders' are refused as busy.
 	SliceBytes        int // Log that is applied at a stretch while writes may be waiting.
+	WholeTxnBytes     int // A larger transaction is published in pieces. It is at most wire.MaxAppendBytes.
 	WideBatches       int // An append with more batches is decided and applied in slices of this many.
 	CheckpointBytes   int // Log between checkpoints, which bounds the work of a restart.
 	ChunkBytes        int // One message of a snapshot, of old log, or of entries for a reader.
@@ -162,6 +163,7 @@ func DefaultLimits() Limits {
 		CacheBytes:        64 << 20,
 		QueueBytes:        128 << 20,
 		SliceBytes:        32 << 10,
+		WholeTxnBytes:     wire.MaxAppendBytes,
 		WideBatches:       2048,
 		CheckpointBytes:   128 << 20,
 		ChunkBytes:        1 << 20,

@@ -38,6 +38,7 @@ type writes struct {
 
 	expireAt  time.Duration
 	thinAt    time.Duration
+	reofferAt time.Duration // If not 0, when to make a piece again that was refused.
 	choresAt  time.Duration
 	ageAt     time.Duration
 	readsSeen raft.ReadTicket
@@ -116,11 +117,13 @@ func (r *router) advanceWrites() {
 		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
 			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,
 			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(), Quotas: r.config.Quotas, WideBatches: limits.WideBatches,
-			DeleteOld: r.config.DeleteOld, LeastAgeMillis: r.keeper.LeastAge().Milliseconds(),
+			WholeTxnBytes: limits.WholeTxnBytes,
+			DeleteOld:     r.config.DeleteOld, LeastAgeMillis: r.keeper.LeastAge().Milliseconds(),
 		}, &r.board)
 	}
 	w.offload.Advance(r.now, r.node.Log().Commit().End, w.planner != nil)
 	r.advanceProxy()
+	r.queuePiece()
 	r.sealRounds()
 	r.refuseStuckWrites()
 	r.holdBackHeaviest()

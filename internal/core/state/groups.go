@@ -127,6 +127,11 @@ func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 	case change.Delete:
 		return Decision{Command: change}
 	}
+	if change.Txn != nil && change.Txn.Name == "" {
+		if refusal := p.awaitPieces(func(row *txn) bool { return row.losesInputTo(change) }); refusal != nil {
+			return Decision{Result: *refusal}
+		}
+	}
 	admit := p.admitGroupChange
 	if change.Txn != nil && change.Txn.Name != "" {
 		admit = p.stageOffsets

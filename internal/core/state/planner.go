@@ -52,6 +52,7 @@ type PlanLimits struct {
 	ClientIdleMillis int64
 	Quotas           Quotas
 	WideBatches      int // An append with more needs a Placement, unless this is 0.
+	WholeTxnBytes    int // A larger transaction is published in pieces.
 	// DeleteOld says that this replica is set to delete old segments, once they have reached LeastAgeMillis.
 	DeleteOld      bool
 	LeastAgeMillis int64

@@ -178,7 +178,9 @@ func (p *Planner) admit(next reservation) (refusal *wire.Result) {
 	if next.charge == (usage{}) {
 		return nil
 	}
-	refusal = p.checkQuota(next.user, next.charge)
+	if saving, isAppend := next.command.(*wire.Append); !isAppend || !saving.IsPiece() {
+		refusal = p.checkQuota(next.user, next.charge)
+	}
 	if refusal == nil {
 		p.reserved.add(next)
 	} else if p.underPressure(next.user) {

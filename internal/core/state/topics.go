@@ -144,6 +144,9 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		}
 		topic.Settings = settings
 	case wire.DeleteTopic:
+		if refusal := p.awaitPiecesFor(request.Name); refusal != nil {
+			return Decision{Result: *refusal}
+		}
 		starts := make([]wire.Offset, max(len(topic.Starts), int(topic.Partitions)))
 		copy(starts, topic.Starts)
 		for partition := range int(topic.Partitions) {

@@ -10,6 +10,7 @@ import (
 // Kafka's transactions are staged. A batch is logged when it arrives, but only into its transaction's row, and takes no index.
 // The commit is one ordinary append of all those batches, whose rider also moves the bookmarks. So no reader meets an aborted
 // record or waits for an open transaction, and transactions have one order. journal/transactions.md has the reasons.
+// A large one is published by several appends (txn_pieces.go).
 
 // txn is the row of a transactional ID. Nothing that it points to is changed in place, so a copy of it is a snapshot, and the
 // planner and the state can each take steps from the same one.
@@ -18,7 +19,12 @@ type txn struct {
 	streams []*txnStream // In order: those that the producer has used in this epoch.
 	offsets []txnOffset  // In order.
 	weight  int          // Of the staged batches.
+	staged  int          // How many they are.
 	bytes   int64        // The charge for the streams, batches and offsets.
+
+	// While it is Publishing, these are its batches that remain, and whether its end replaces the producer.
+	unpublished []wire.StreamBatch
+	endsEpoch   bool
 
 	usedAt  int64 // The log's age when the open transaction began, or else at the last step.
 	account accountID
@@ -96,6 +102,13 @@ func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
 		t.stage(change.Streams[0], change.Staged)
 	case wire.CommitTxn:
 		t.end(wire.TxnCommitted, change.NewEpoch)
+	case wire.DecideTxn:
+		t.decide()
+		t.endsEpoch = change.NewEpoch
+	case wire.PublishTxn:
+		if t.publish(change.Published); len(t.unpublished) == 0 {
+			t.end(wire.TxnCommitted, t.endsEpoch)
+		}
 	case wire.AbortTxn:
 		t.end(wire.TxnAborted, change.NewEpoch)
 	case wire.FailTxn:
@@ -158,6 +171,7 @@ func (t *txn) stage(name string, staged wire.StagedBatch) {
 	stream.next = (stream.next + uint32(count)) & sequenceMask
 	stream.newest, stream.records = &stagedBatch{staged, stream.newest}, stream.records+wire.Offset(count)
 	t.weight += int(staged.Weight)
+	t.staged++
 	t.bytes += stagedRowBytes + int64(len(staged.Batch))
 }
 
@@ -184,7 +198,8 @@ func offsetsBytes(offsets []txnOffset) (bytes int64) {
 // end keeps the sequence numbers unless the epoch changes, so that a late copy of a batch cannot join the next transaction.
 func (t *txn) end(outcome wire.TxnOutcome, newEpoch bool) {
 	t.Outcome, t.EndedBy, t.Number, t.BegunAt = outcome, t.Producer, 0, 0
-	t.offsets, t.weight, t.bytes = nil, 0, 0
+	t.offsets, t.weight, t.staged, t.bytes = nil, 0, 0, 0
+	t.Publishing, t.unpublished, t.endsEpoch = false, nil, false
 	if newEpoch {
 		t.raiseEpoch()
 		return
@@ -254,6 +269,16 @@ func (t *txn) Fields(c *wire.Codec) {
 		offset.Bookmark.Fields(c)
 		wire.Uint(c, &offset.member)
 	})
+	wire.Each(c, &t.unpublished, func(c *wire.Codec, part *wire.StreamBatch) {
+		c.Text(&part.Stream)
+		if c.Bytes((*[]byte)(&part.Batch)); c.Decoding() {
+			part.Batch = slices.Clone(part.Batch)
+		}
+		c.Require(len(part.Batch) >= wire.BatchHeaderBytes)
+	})
+	c.Require(t.Publishing == (len(t.unpublished) > 0))
+	c.Bool(&t.endsEpoch)
+	wire.Int(c, &t.staged)
 	wire.Int(c, &t.weight)
 	wire.Int(c, &t.bytes)
 	wire.Int(c, &t.usedAt)

@@ -29,7 +29,7 @@ func (p *Planner) TxnExpiries(now time.Duration, maxBytes int) (commands []wire.
 		planned.openAt = (planned.openAt + 1) % len(s.txnIndex.open)
 		key := s.txnIndex.open[planned.openAt]
 		row := s.txn(key)
-		if p.txn(key).Number != row.Number {
+		if next := p.txn(key); next.Number != row.Number || next.Publishing {
 			continue
 		}
 		if _, isTimed := planned.deadlines[key]; !isTimed {

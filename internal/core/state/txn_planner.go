@@ -11,11 +11,16 @@ import (
 type plannedTxns struct {
 	overlay[txn]
 	deadlines      map[string]time.Duration // Of the open ones that it has looked at. See txn_expiry.go.
-	openAt, slotAt int                      // Where its sweeps go on.
+	publishing     []publication
+	openAt, slotAt int // Where its sweeps go on.
 }
 
 func newPlannedTxns(state *State) plannedTxns {
-	return plannedTxns{overlay: newOverlay[txn](&state.txnChanges), deadlines: make(map[string]time.Duration)}
+	planned := plannedTxns{overlay: newOverlay[txn](&state.txnChanges), deadlines: make(map[string]time.Duration)}
+	for _, key := range state.publishingTxns() {
+		planned.publishing = append(planned.publishing, publication{key: key})
+	}
+	return planned
 }
 
 func (p *Planner) txn(key string) txn {
@@ -36,6 +41,7 @@ func (p *Planner) planTxn(key string, cost reservation, edit func(*txn, txnStep)
 	if refusal == nil {
 		if p.txns.put(key, row); !row.IsOpen() {
 			delete(p.txns.deadlines, key)
+			p.txns.publishing = slices.DeleteFunc(p.txns.publishing, func(each publication) bool { return each.key == key })
 		}
 	}
 	return refusal
@@ -58,9 +64,11 @@ func goOnAs(producer wire.TxnProducer, number uint64) wire.Result {
 	return wire.Result{Index: wire.Index(producer.ID), Offset: wire.Offset(producer.Epoch), Sequence: wire.Sequence(number)}
 }
 
-// checkProducer refuses any but the present one.
+// checkProducer refuses any but the present one, and that one too while it is Publishing.
 func (t *txn) checkProducer(asked *wire.TxnRef) *wire.Result {
 	switch id := asked.Producer.ID; {
+	case t.Publishing && asked.Producer == t.Producer:
+		return stillPublishing()
 	case t.exists() && asked.Producer == t.Producer:
 		return nil
 	case !t.exists() || id != t.Producer.ID && id != t.Producer.ID-1:
@@ -77,7 +85,11 @@ func (p *Planner) Txn(request *wire.TxnRequest, hasRoom bool) Decision {
 	if err := request.Check(); err != nil {
 		return Decision{Result: refusal(wire.Invalid, "%v", err)}
 	}
-	row := p.txn(wire.WithOwner(request.Name, request.Owner))
+	key := wire.WithOwner(request.Name, request.Owner)
+	row := p.txn(key)
+	if row.Publishing {
+		return Decision{Result: *stillPublishing()}
+	}
 	change := &wire.ChangeTxn{Action: request.Action, Name: request.Name, Owner: request.Owner}
 	var answer *wire.Result
 	switch request.Action {
@@ -88,11 +100,19 @@ func (p *Planner) Txn(request *wire.TxnRequest, hasRoom bool) Decision {
 		change.Streams, answer = p.judgeExtension(&row, request)
 	default:
 		change.NewEpoch, answer = request.OwnEpoch, row.judgeEnd(request)
+		if answer == nil && request.Action == wire.CommitTxn && row.weight > 0 {
+			change.Action, answer = wire.DecideTxn, p.judgeCommit(&row)
+		}
 	}
 	if answer != nil {
 		return Decision{Result: *answer}
 	}
-	return p.changeTxn(change, hasRoom)
+	decision := p.changeTxn(change, hasRoom)
+	if change.Action == wire.DecideTxn && decision.Command != nil {
+		p.txns.publishing = append(p.txns.publishing, publication{key: key})
+		decision.Result = *stillPublishing()
+	}
+	return decision
 }
 
 // The judges return the answer to a request that is refused or changes nothing, and otherwise nil.
@@ -161,13 +181,7 @@ func (t *txn) judgeEnd(request *wire.TxnRequest) *wire.Result {
 	if !t.IsOpen() && !request.OwnEpoch {
 		return new(refusal(wire.NoTxn, "transactional ID %q has no open transaction", request.Name))
 	}
-	if refusal := t.checkNumber(&request.TxnRef); refusal != nil {
-		return refusal
-	}
-	if request.Action == wire.CommitTxn && t.weight > 0 {
-		return &wire.Result{Code: wire.Busy, Detail: "the transaction has batches to publish"}
-	}
-	return nil
+	return t.checkNumber(&request.TxnRef)
 }
 
 // checkNumber keeps a late request from ending the next transaction, where the two have one epoch.
@@ -200,17 +214,17 @@ func (t *txn) repeatOutcome(request *wire.TxnRequest) *wire.Result {
 func (p *Planner) checkCommit(request *wire.AppendRequest) *wire.Result {
 	rider := request.Rider.Txn
 	row := p.txn(wire.WithOwner(rider.Name, request.Owner))
-	if !row.IsOpen() || row.Producer != rider.Producer || row.Version != rider.Version || row.checkNumber(&rider.TxnRef) != nil {
+	switch {
+	case rider.IsPiece && row.Publishing && row.Version == rider.Version:
+		return nil
+	case rider.IsPiece:
+		return &wire.Result{Code: wire.NoTxn, Detail: "this piece has been published already"}
+	case !row.IsOpen() || row.Producer != rider.Producer || row.Version != rider.Version || row.checkNumber(&rider.TxnRef) != nil:
 		return &wire.Result{Code: wire.Busy, Detail: "the transaction has changed since its batches were read"}
+	case row.Publishing || p.needsPieces(&row):
+		return &wire.Result{Code: wire.Busy, Detail: "the transaction is too large for one append"}
 	}
-	for _, stream := range row.streams {
-		if stream.newest != nil {
-			if refusal := p.checkPartition(stream.name); refusal != nil {
-				return refusal
-			}
-		}
-	}
-	return nil
+	return p.checkPublishable(&row)
 }
 
 func (p *Planner) planCommit(saving *wire.Append) {

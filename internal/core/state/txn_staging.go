@@ -47,6 +47,8 @@ func (p *Planner) judgeBatch(row *txn, stream *txnStream, request *wire.AppendRe
 	case row.weight+int(rider.Weight) > wire.MaxTxnBytes: // Told that the batch is too large, Java would split it and try again.
 		return new(refusal(wire.Invalid, "a transaction has at most %d bytes of records, uncompressed, and this batch would bring it to %d: "+
 			"commit more often", wire.MaxTxnBytes, row.weight+int(rider.Weight)))
+	case row.staged == wire.MaxTxnBatches:
+		return new(refusal(wire.Invalid, "a transaction has at most %d batches: let them grow larger, or commit more often", wire.MaxTxnBatches))
 	case p.isNewStream(stream.name):
 		if refusal := p.checkQuota(request.Owner, streamCharge(stream.name)); refusal != nil {
 			return refusal

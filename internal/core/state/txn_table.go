@@ -78,8 +78,8 @@ func (s *State) editTxn(key, owner string, edit func(*txn, txnStep)) {
 func (s *State) changeTxn(command *wire.ChangeTxn) {
 	change, key := *command, wire.WithOwner(command.Name, command.Owner)
 	change.Staged.Batch = slices.Clone(change.Staged.Batch) // Or it would keep its whole frame in memory.
-	if change.Action == wire.CommitTxn {
-		committed := s.txn(key)
+	committed := s.txn(key)
+	if change.Action == wire.CommitTxn || change.Action == wire.PublishTxn && change.Published == len(committed.unpublished) {
 		for _, group := range committed.groups() {
 			s.changeGroup(&wire.ChangeGroup{Name: group, Owner: change.Owner, Group: wire.Group{Bookmarks: committed.bookmarksOf(group)}})
 		}
@@ -89,6 +89,9 @@ func (s *State) changeTxn(command *wire.ChangeTxn) {
 
 // commitOf is the step that an append's rider takes.
 func commitOf(saving *wire.Append) *wire.ChangeTxn {
+	if saving.IsPiece() {
+		return &wire.ChangeTxn{Action: wire.PublishTxn, Name: saving.Rider.Txn.Name, Owner: saving.Owner, Published: len(saving.Batches)}
+	}
 	return &wire.ChangeTxn{Action: wire.CommitTxn, Name: saving.Rider.Txn.Name, Owner: saving.Owner, NewEpoch: saving.Rider.Txn.OwnEpoch}
 }
 
@@ -149,7 +152,7 @@ func (t *txn) view(name string, withBatches bool) wire.TxnView {
 		if stream.isAdded {
 			view.Streams = append(view.Streams, stream.name)
 		}
-		if withBatches {
+		if withBatches && t.weight <= wire.MaxAppendBytes {
 			for _, staged := range stream.batches() {
 				view.Staged = append(view.Staged, wire.StreamBatch{Stream: stream.name, Batch: staged.Batch})
 			}

@@ -38,6 +38,8 @@ func (r *AppendRequest) checkRider() error {
 	switch rider := r.Rider; {
 	case rider.Txn == nil && !r.ToTopic:
 		return checkMoves(rider.Moves)
+	case r.IsPiece():
+		return errors.New("only the leader publishes a transaction in pieces")
 	case rider.Txn == nil || len(rider.Moves)+len(r.Conditions)+len(r.Targets) > 0 || r.Client != "":
 		return errors.New("an append to a topic moves no cursor, and one in a transaction has no condition, target or client ID")
 	}

@@ -15,8 +15,9 @@ const (
 )
 
 const (
-	// MaxTxnBytes bounds a transaction's records, uncompressed and with their framing, since one append publishes them all.
-	MaxTxnBytes = MaxAppendBytes
+	// MaxTxnBytes bounds a transaction's records, uncompressed and with their framing, and MaxTxnBatches its batches. Every replica
+	// holds them in memory until the end.
+	MaxTxnBytes, MaxTxnBatches = 256 << 20, 1 << 17
 	// MaxTxnStreams bounds the partitions that a producer writes in one epoch, and MaxTxnOffsets a transaction's bookmarks.
 	MaxTxnStreams, MaxTxnOffsets = 1 << 13, 1 << 12
 	// LongestTxn is the longest timeout that a producer may ask for.
@@ -73,6 +74,8 @@ type TxnHead struct {
 	// open transaction, or 0 if there is none.
 	Version, Number uint64
 	BegunAt         int64 // In milliseconds since 1970.
+	// Publishing says that the open transaction has been decided by a DecideTxn, and has batches that are not yet in their streams.
+	Publishing bool
 
 	Outcome TxnOutcome  // Of the last transaction,
 	EndedBy TxnProducer // which had this producer.
@@ -86,7 +89,7 @@ type TxnView struct {
 	Name string
 	TxnHead
 	Streams []string // Those in its open transaction.
-	// Staged is its batches, if they were asked for. They share the state's memory, and must not be changed.
+	// Staged is its batches, if they were asked for and one append could hold them. They share the state's memory, and must not be changed.
 	Staged []StreamBatch
 }
 
@@ -115,7 +118,8 @@ const (
 	InitTxn TxnAction = iota
 	// ExtendTxn opens a transaction if need be, and adds Streams to it.
 	ExtendTxn
-	// CommitTxn is refused as Busy if there are batches: an append with a TxnRider commits those.
+	// CommitTxn is refused as Busy if there are batches: an append with a TxnRider commits those. If they are too
+	// many for one append, it is logged as a DecideTxn instead, and answered with AwaitsPieces.
 	CommitTxn
 	// AbortTxn drops all that is staged.
 	AbortTxn
@@ -125,7 +129,14 @@ const (
 	StageTxn
 	// ForgetTxn is only a command. It removes an idle ID.
 	ForgetTxn
+	// DecideTxn is only a command. It commits a transaction whose batches are then published by pieces.
+	DecideTxn
+	// PublishTxn is the step that a piece takes. It is never a command.
+	PublishTxn
 )
+
+// AwaitsPieces is the Offset of a Busy that lasts until a transaction's last piece is saved.
+const AwaitsPieces Offset = 1
 
 // TxnRequest takes one step. A success gives the producer to go on with as Result.Index and Result.Offset, and the number of the
 // open transaction as Result.Sequence. A request to end another number than that is refused as Busy, and is also told it.
@@ -175,7 +186,22 @@ type TxnRider struct {
 	Version uint64
 	// Weight is what the append counts toward MaxTxnBytes. Check sets it, whatever the sender put there.
 	Weight uint32
+	// IsPiece says that the batches are the next of a transaction that has been decided. Only a leader makes such an append.
+	IsPiece bool
 }
+
+// NewPiece makes the append that publishes copies of some staged batches. They passed their Check when they were staged.
+func NewPiece(name, owner string, version uint64, staged []StreamBatch) *AppendRequest {
+	piece := &AppendRequest{checked: true}
+	piece.Owner, piece.Rider = owner, &Rider{Txn: &TxnRider{TxnRef: TxnRef{Name: name}, Version: version, IsPiece: true}}
+	for _, part := range staged {
+		piece.Batches = append(piece.Batches, StreamBatch{Stream: part.Stream, Batch: part.Batch.Unmarked()})
+	}
+	return piece
+}
+
+// IsPiece reports whether NewPiece made the append. No setting or quota may then refuse it.
+func (a *Append) IsPiece() bool { return a.Rider != nil && a.Rider.Txn != nil && a.Rider.Txn.IsPiece }
 
 // ChangeTxn is the command that takes one step.
 type ChangeTxn struct {
@@ -183,10 +209,11 @@ type ChangeTxn struct {
 	Name   string
 	Owner  string
 	// NewEpoch, at an end, replaces the producer. With InitTxn it always is, and NewEpoch says that the client stays the same.
-	NewEpoch bool
-	Timeout  time.Duration
-	Streams  []string // With StageTxn, the batch's.
-	Staged   StagedBatch
+	NewEpoch  bool
+	Timeout   time.Duration
+	Streams   []string // With StageTxn, the batch's.
+	Staged    StagedBatch
+	Published int // With PublishTxn, how many batches.
 }
 
 // StagedBatch is a batch that waits for its transaction's end. It has no index and no offset.
@@ -245,6 +272,7 @@ func (h *TxnHead) Fields(c *Codec) {
 	Int(c, &h.BegunAt)
 	Uint(c, &h.Outcome)
 	h.EndedBy.Fields(c)
+	c.Bool(&h.Publishing)
 }
 
 func (v *TxnView) Fields(c *Codec) {
@@ -267,6 +295,7 @@ func (r *TxnRider) Fields(c *Codec) {
 	r.TxnRef.Fields(c)
 	Uint(c, &r.Version)
 	Uint(c, &r.Weight)
+	c.Bool(&r.IsPiece)
 }
 
 func (t *ChangeTxn) Fields(c *Codec) {

@@ -19,6 +19,8 @@ const (
 	sharedPartition            = counterTasks
 	txnPartitions              = counterTasks + 1 + counterSlots
 	counterSession             = time.Second
+	// largeTransaction is a number of records that the simulated replicas publish in pieces.
+	largeTransaction = 10
 )
 
 // Transacts reports whether a stream belongs to the Transactions.
@@ -43,6 +45,7 @@ type transaction struct {
 	from    [counterTasks]int64 // The offsets of the inputs that it counts.
 	// mayCommit says that its producer asked for that while it was not yet fenced, and was not told otherwise.
 	mayCommit, committed bool
+	published            int // How many of its records the scanned frames have.
 }
 
 type txnRecord struct {
@@ -70,13 +73,39 @@ func (all *Transactions) newCounter(slot int) *counter {
 
 // restore reads the changelogs to their ends.
 func (all *Transactions) restore() [counterTasks]int64 {
+	all.scan()
+	return all.counts
+}
+
+func (all *Transactions) scan() {
 	all.Ledger.BatchesAfter(all.scanned, func(delivery wire.Delivery) {
-		if _, task, _ := wire.StreamPartition(delivery.Stream); Transacts(delivery.Stream) && task < counterTasks {
-			delivery.Batch.Records(func(record wire.Record) { all.counts[task], _ = strconv.ParseInt(string(record.Value), 10, 64) })
+		if !Transacts(delivery.Stream) {
+			return
 		}
+		delivery.Batch.Records(func(record wire.Record) {
+			var number int
+			fmt.Sscan(string(record.Key), &number)
+			all.all[number].published++
+			if _, task, _ := wire.StreamPartition(delivery.Stream); task < counterTasks {
+				all.counts[task], _ = strconv.ParseInt(string(record.Value), 10, 64)
+			}
+		})
 	})
 	all.scanned = all.Ledger.Frames()
-	return all.counts
+}
+
+// HalfPublished describes a transaction of which the log has only some records, or is "" if there is none.
+func (all *Transactions) HalfPublished() string {
+	if all == nil {
+		return ""
+	}
+	all.scan()
+	for number, t := range all.all {
+		if 0 < t.published && t.published < len(t.records) {
+			return fmt.Sprintf("the log has %d of the %d records of transaction %d", t.published, len(t.records), number)
+		}
+	}
+	return ""
 }
 
 func (all *Transactions) begin(c *counter) *transaction {
@@ -84,7 +113,7 @@ func (all *Transactions) begin(c *counter) *transaction {
 	add := func(partition int32, count int64) {
 		t.records = append(t.records, txnRecord{key: fmt.Sprint(len(all.all), " ", len(t.records)), partition: partition, count: count})
 	}
-	for range chance.Pick(c.random, 1, 1, 2, 3, 10) {
+	for range chance.Pick(c.random, 1, 1, 2, 3, largeTransaction) {
 		add(chance.Pick(c.random, sharedPartition, sharedPartition+1+int32(c.slot)), 0)
 	}
 	for _, task := range c.tasks {
@@ -94,8 +123,9 @@ func (all *Transactions) begin(c *counter) *transaction {
 	return t
 }
 
-// Audit holds each transaction to being in the log once, in one piece and in order, or not at all, as its producer was told.
-// Pieces cannot form a cycle. No forecast may be too high, a sole writer's must be right, and each input is counted once.
+// Audit holds each transaction to being in the log once and in order, or not at all, as its producer was told. A small one is in one
+// piece. Their orders in the partitions form no cycle.
+// No forecast may be too high, a sole writer's must be right, and each input is counted once.
 func (all *Transactions) Audit() {
 	if all == nil {
 		return
@@ -103,6 +133,8 @@ func (all *Transactions) Audit() {
 	found, first := make([]int, len(all.all)), make([]wire.Index, len(all.all))
 	var counted [counterTasks]int64
 	var latest [txnPartitions][2]int
+	isFollowed := make([]bool, len(all.all))
+	follows := make([][]int, len(all.all)) // The transactions that each comes straight after in some partition.
 	all.Ledger.Entries(func(entry *audit.Entry) {
 		if !Transacts(entry.Stream) {
 			return
@@ -115,7 +147,12 @@ func (all *Transactions) Audit() {
 			first[number] = entry.Index
 		}
 		last := &latest[record.partition]
-		isInOrder := entry.Index == first[number]+wire.Index(found[number]) && (last[0] != number+1 || last[1] < place)
+		isWhole := entry.Index == first[number]+wire.Index(found[number])
+		isInOrder := (isWhole || len(t.records) >= largeTransaction) && (last[0] != number+1 || last[1] < place)
+		if last[0] != 0 && last[0] != number+1 {
+			follows[number] = append(follows[number], last[0]-1)
+			isFollowed[last[0]-1] = true
+		}
 		*last = [2]int{number + 1, place}
 		found[number]++
 		switch offset := int64(entry.Offset); {
@@ -131,8 +168,32 @@ func (all *Transactions) Audit() {
 		}
 	})
 	for number, t := range all.all {
-		if (t.committed || found[number] > 0) && found[number] != len(t.records) {
+		// A run may end between two pieces. HalfPublished sees to it that the rest follow in one that goes on.
+		mayBePublishing := len(t.records) >= largeTransaction && found[number] < len(t.records) && !isFollowed[number]
+		if (t.committed || found[number] > 0 && !mayBePublishing) && found[number] != len(t.records) {
 			failure.Raise(failure.TransactionsHold, "the log has %d records of %+v", found[number], *t)
 		}
+	}
+	all.auditOrder(follows)
+}
+
+func (all *Transactions) auditOrder(follows [][]int) {
+	entered, cleared := make([]bool, len(follows)), make([]bool, len(follows))
+	var visit func(number int)
+	visit = func(number int) {
+		if cleared[number] {
+			return
+		}
+		if entered[number] {
+			failure.Raise(failure.TransactionsHold, "%+v comes both before and after another", *all.all[number])
+		}
+		entered[number] = true
+		for _, earlier := range follows[number] {
+			visit(earlier)
+		}
+		cleared[number] = true
+	}
+	for number := range follows {
+		visit(number)
 	}
 }

@@ -249,6 +249,7 @@ func drawSettings(seed uint64) Settings {
 func drawLimits(r *chance.Stream) replica.Limits {
 	const block = wire.BlockBytes
 	limits := replica.Limits{
+		WholeTxnBytes:    wholeTxnBytes,
 		SegmentBytes:     block * chance.Scale(r, 4, 256),
 		FrameBytes:       chance.Scale(r, 256, 4*block),
 		FramesInFlight:   chance.Between(r, 1, 5),

@@ -101,6 +101,7 @@ func Defaults() Settings {
 			ChunkBytes: 32 << 10, IndexFanout: 8, LoosePostings: 256, IssuedClients: 64,
 			UsualFlightBytes: 64 << 10, CopiedBundleBytes: 64, BundleCacheBytes: 512 << 10, UploadBytes: 1 << 20,
 			ConvoyReads: 16, ServedFetches: 8, MissingRanges: store.MaxRanges, SliceBytes: 16 << 10, WideBatches: 2048,
+			WholeTxnBytes: wholeTxnBytes,
 		}},
 		Latency: 300 * time.Microsecond,
 		Speeds: machine.Speeds{
@@ -185,3 +186,6 @@ func (s *Settings) list() []setting {
 		{"blank-entries", &mix.Load.Blank}, {"flight-bytes", &mix.Load.FlightBytes},
 	}
 }
+
+// wholeTxnBytes makes the Kafka clients' longest transactions need pieces, and no others.
+const wholeTxnBytes = 800

@@ -117,6 +117,8 @@ type exchange struct {
 	begun     bool
 	awaited   int
 	deadline  time.Duration
+	resume    func() // If not nil, it is called at resumeAt.
+	resumeAt  time.Duration
 
 	inPieces   bool // It is a long produce, and Request is its latest piece.
 	awaitsLull bool // Its response is held back. See backlog.
@@ -325,6 +327,7 @@ func (c *Conversation) Flush(now time.Duration) Effects {
 		}
 		wakeAt := c.fetcher.advance(len(c.exchanges) > 1)
 		wakeAt = min(wakeAt, c.producerIDs.advance(now, c.config.SpareID))
+		wakeAt = min(wakeAt, x.resumeIfDue(now))
 		if x.awaited > 0 {
 			if c.effects.WakeAt = min(wakeAt, x.deadline); now >= x.deadline {
 				c.hangUp(fmt.Errorf("the replica did not answer a %s in time", kmsg.NameForKey(x.Body.Key())))
@@ -377,6 +380,25 @@ func (c *Conversation) ask(x *exchange, message wire.Message, id *wire.RequestID
 func (c *Conversation) await(x *exchange, id wire.RequestID, then func(wire.Message)) {
 	c.questions[id] = question{x, then}
 	x.awaited++
+}
+
+// pause holds the oldest exchange for a time.
+func (c *Conversation) pause(x *exchange, length time.Duration, then func()) {
+	x.resume, x.resumeAt = then, c.now+length
+	x.awaited++
+}
+
+func (x *exchange) resumeIfDue(now time.Duration) (wakeAt time.Duration) {
+	resume := x.resume
+	if resume != nil && now < x.resumeAt {
+		return x.resumeAt
+	}
+	if resume != nil {
+		x.resume = nil
+		x.awaited--
+		resume()
+	}
+	return Never
 }
 
 // consult asks for a catalog. A replica that cannot give one is cut off or catching up. It hangs up, because after

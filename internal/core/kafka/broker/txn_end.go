@@ -89,6 +89,14 @@ func (e *ending) ask(action wire.TxnAction) {
 	const mostPublications = 3
 	e.stepTxn(e.x, wire.TxnRequest{Action: action, TxnRef: e.txn}, 1, func(result *wire.Result) {
 		switch {
+		case result.Code == wire.Busy && result.Offset == wire.AwaitsPieces:
+			if waited := e.now - e.x.arrivedAt; waited < patience/2 { // Then the client is told to ask again.
+				e.pause(e.x, max(waited/16, time.Millisecond), func() { e.ask(action) })
+				return
+			}
+		case result.Code == wire.NoTopic && action == wire.CommitTxn:
+			e.ask(wire.FailTxn)
+			return
 		case result.Code == wire.Busy && result.Sequence != 0:
 			e.txns.note(e.txn.Name, uint64(result.Sequence), e.now)
 		case result.Code == wire.Busy && action == wire.CommitTxn && e.tries < mostPublications:

@@ -9,11 +9,13 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// txnStates are Kafka's. A transaction here ends in one step, so it is never seen in the last four.
+// txnStates are Kafka's. A transaction here is aborted in one step, so it is never seen in the last three.
 var txnStates = []string{"Empty", "Ongoing", "CompleteCommit", "CompleteAbort", "PrepareCommit", "PrepareAbort", "PrepareEpochFence", "Dead"}
 
 func stateOf(view *wire.TxnView) string {
 	switch {
+	case view.Publishing:
+		return "PrepareCommit"
 	case view.IsOpen():
 		return "Ongoing"
 	case view.Outcome == wire.NoOutcome || view.EndedBy != view.Producer && view.EndedBy != view.Previous:

@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"math"
+
+	"tideline/internal/core/wire"
+	"tideline/internal/core/write/proxy"
+)
+
+// The leader publishes a large transaction by appends of its own (state/txn_pieces.go). They wait in their user's queue and for room
+// on the disks as any others do.
+
+// ownConnection stands for the replica itself as the sender of a write.
+const ownConnection Connection = math.MaxUint64
+
+func (r *router) queuePiece() {
+	w := &r.writes
+	if w.planner == nil {
+		return
+	}
+	if w.reofferAt != 0 && r.now >= w.reofferAt {
+		w.reofferAt = 0
+		w.planner.OfferPiecesAgain()
+	}
+	if piece := w.planner.NextPiece(); piece != nil {
+		w.queue.push(r.arrive(wire.BundleOf(uint64(ownConnection), piece), proxy.Run{}))
+	}
+}
+
+// takeOwnResult reports whether the result was that of a piece.
+func (r *router) takeOwnResult(of stretch, code wire.Code) bool {
+	if of.origin() != (origin{connection: ownConnection}) {
+		return false
+	}
+	if w := &r.writes; code != wire.OK && code != wire.NoTxn && w.reofferAt == 0 {
+		w.reofferAt = r.now + r.config.Timing.Heartbeat
+	}
+	return true
+}

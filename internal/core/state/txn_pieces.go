@@ -1,0 +1,137 @@
+package state
+
+import (
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// A transaction that is too large for one append commits in two stages. A command decides it, after which nothing can abort it.
+// Whichever replica leads then publishes its batches in pieces, which take turns with other writes. The last moves its bookmarks.
+//
+// Until then it keeps out whatever could make the part that is published look like the whole: its own producer's next request, the
+// commit of a transaction that shares a partition or a bookmark, a roster that gives its input to another member, and the deletion
+// of its topics. So transactions still have one order, which is that of their decisions.
+
+// piecesPerWhole is how many pieces are as large as a transaction that needs none.
+const piecesPerWhole = 16
+
+func (t *txn) decide() {
+	t.streams = slices.Clone(t.streams)
+	for i, stream := range t.streams {
+		for _, staged := range stream.batches() {
+			t.unpublished = append(t.unpublished, wire.StreamBatch{Stream: stream.name, Batch: staged.Batch})
+		}
+		t.streams[i] = new(*stream)
+		t.streams[i].newest = nil
+	}
+	t.Publishing = true
+}
+
+func (t *txn) publish(batches int) {
+	for _, part := range t.unpublished[:batches] {
+		t.bytes -= stagedRowBytes + int64(len(part.Batch))
+	}
+	t.unpublished = t.unpublished[batches:]
+}
+
+func (t *txn) writes(stream string) bool { return t.stream(stream).records > 0 }
+
+func (t *txn) overlaps(other *txn) bool {
+	return slices.ContainsFunc(t.streams, func(s *txnStream) bool { return s.records > 0 && other.writes(s.name) }) ||
+		slices.ContainsFunc(t.offsets, func(offset txnOffset) bool {
+			_, found := slices.BinarySearchFunc(other.offsets, offset, txnOffset.compare)
+			return found
+		})
+}
+
+// stillPublishing is the answer to a request that must wait for a transaction's last piece.
+func stillPublishing() *wire.Result {
+	return &wire.Result{Code: wire.Busy, Offset: wire.AwaitsPieces, Detail: "a large transaction is being published: ask again"}
+}
+
+func (s *State) publishingTxns() (keys []string) {
+	for _, key := range s.txnIndex.open {
+		if s.txn(key).Publishing {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// publication is a transaction whose last piece has not been planned.
+type publication struct {
+	key     string
+	offered uint64 // The version of its row for which a piece has been made.
+}
+
+// awaitPieces returns stillPublishing if a transaction that matches is, and otherwise nil.
+func (p *Planner) awaitPieces(matches func(*txn) bool) *wire.Result {
+	for _, each := range p.txns.publishing {
+		if row := p.txn(each.key); matches(&row) {
+			return stillPublishing()
+		}
+	}
+	return nil
+}
+
+func (p *Planner) awaitPiecesFor(topic string) *wire.Result {
+	return p.awaitPieces(func(row *txn) bool {
+		return slices.ContainsFunc(row.streams, func(s *txnStream) bool {
+			name, _, _ := wire.StreamPartition(s.name)
+			return s.records > 0 && name == topic
+		})
+	})
+}
+
+func (p *Planner) needsPieces(row *txn) bool { return row.weight > p.limits.WholeTxnBytes }
+
+// judgeCommit is for a request to commit a transaction that has batches. It returns nil if that request is to decide it.
+func (p *Planner) judgeCommit(row *txn) *wire.Result {
+	if refusal := p.checkPublishable(row); refusal != nil || p.needsPieces(row) {
+		return refusal
+	}
+	return &wire.Result{Code: wire.Busy, Detail: "the transaction has batches to publish"}
+}
+
+func (p *Planner) checkPublishable(row *txn) *wire.Result {
+	for _, stream := range row.streams {
+		if stream.records > 0 {
+			if refusal := p.checkPartition(stream.name); refusal != nil {
+				return refusal
+			}
+		}
+	}
+	return p.awaitPieces(row.overlaps)
+}
+
+// NextPiece returns an append that the leader should queue, or nil. It makes one for each transaction, and the next once that has
+// been planned.
+func (p *Planner) NextPiece() *wire.AppendRequest {
+	for i := range p.txns.publishing {
+		each := &p.txns.publishing[i]
+		// The batches are taken from the state, since a planned row's may lie in requests whose memory has been used again.
+		planned, applied := p.txn(each.key), p.state.txn(each.key)
+		if each.offered == planned.Version || !applied.Publishing || applied.Number != planned.Number {
+			continue
+		}
+		each.offered = planned.Version
+		rest := applied.unpublished[len(applied.unpublished)-len(planned.unpublished):]
+		count, bytes := 1, len(rest[0].Batch)
+		for ; count < len(rest) && count != p.limits.WideBatches; count++ {
+			if bytes += len(rest[count].Batch); bytes > p.limits.WholeTxnBytes/piecesPerWhole {
+				break
+			}
+		}
+		owner := p.state.accounts.list[applied.account].user
+		return wire.NewPiece(txnName(each.key, owner), owner, planned.Version, rest[:count])
+	}
+	return nil
+}
+
+// OfferPiecesAgain follows the refusal of one. Should another still be waiting, only the first of the two is saved.
+func (p *Planner) OfferPiecesAgain() {
+	for i := range p.txns.publishing {
+		p.txns.publishing[i].offered = 0
+	}
+}
