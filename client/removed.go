@@ -6,11 +6,12 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Removal says that a stream's entries with indexes from From up to Until have been deleted or have expired. In a read of the
+// Removal says that a stream's entries with indexes from From up to Until have been deleted, erased or compacted, or have expired. In a read of the
 // whole log Stream is empty, and every entry in that range is meant.
 type Removal struct {
 	Stream      string
 	From, Until uint64
+	Superseded  bool // By compaction, which no read fails at.
 }
 
 // removals deals with what a reader is told has been removed.
@@ -30,12 +31,12 @@ func newRemovals(query *Query) removals {
 // note takes in one message's removals and entries.
 func (r *removals) note(removed wire.Removals, entries []Entry) error {
 	for _, one := range removed {
-		if r.begun[one.Stream] {
+		if r.begun[one.Stream] && one.Cause != wire.CauseSuperseded {
 			return &Error{reason: ErrGone, Detail: fmt.Sprintf(
 				"the entry at index %d, of stream %q, was removed before this read reached it", one.From, one.Stream)}
 		}
 		if r.report != nil {
-			r.report(Removal{one.Stream, uint64(one.From), uint64(one.Until)})
+			r.report(Removal{one.Stream, uint64(one.From), uint64(one.Until), one.Cause == wire.CauseSuperseded})
 		}
 	}
 	for i := 0; r.begun != nil && i < len(entries); i++ {

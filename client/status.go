@@ -50,7 +50,8 @@ type ReplicaStatus struct {
 	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both unnoticed.
 	NoMemoryMark       bool // It has nowhere to keep one, so each of its restarts counts as a reboot.
 
-	Archive ArchiveStatus
+	Archive  ArchiveStatus
+	Erasures ErasureStatus
 }
 
 // ReplicaStatus asks one replica about itself, or with 0, the first to answer that knows the members.
@@ -82,7 +83,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
 	status.Population, status.Zone, status.Depth, status.Lag = int(s.Population), s.Zone, int(s.Depth), s.Lag
 	status.Absent, status.Wait = idsOf(s.Absent), waitOf(s.Wait)
-	status.Archive = archiveStatusOf(s)
+	status.Archive, status.Erasures = archiveStatusOf(s), ErasureStatus(s.Erasures)
 	for _, span := range s.Unfound {
 		status.Unfound = append(status.Unfound, Loss{span})
 	}

@@ -1210,3 +1210,11 @@ and are still ignored by their receiver. The search, whose clock stands still, n
 | `TestAProducerLeavesASlowNode` | It made producers until one was referred to a follower, which [no longer happens](kafka-rows.md#who-takes-the-produces). It now hands the leadership away from its producer's node. | The fault, and what must follow, are the same. |
 | `TestATransactionThatIsTooLargeIsRefusedAndCanBeAborted` | It fills the new limit, and not 8 MiB. | It still passes the limit by one record. |
 | The simulator's audit of transactions | One of ten records or more need not be contiguous, and a run may end between its pieces. | Smaller ones must still be contiguous. All must form no cycle, none may follow one that is half published, and each wait for convergence now waits for the last piece. |
+## The simulator's checks, once entries can be compacted and erased
+
+All of these are as before until a pass of the cleaner has ended, or an entry is erased.
+
+- A rescued log's batches of the trimmed topic are compared entry by entry, since they may be cut. An entry may be missing only if some frame trimmed it, erased it or left it out of a pack.
+- A reported range of one stream may hold no entry, and a read may be refused ahead of its next entry, if that is removed. A read from an offset in a gap may be told of the whole gap. The places of removed entries are freed with them.
+- `retention.bytes` may count a header for each piece of a cut batch. `delete_old` is not expected to count a collection's copies, and a new check forbids it to.
+- The trimmed topic's writer has many keys and tombstones, and its administrator erases. So those seeds take other courses.

@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newCursorCommand(),
 		newConfigureCommand(),
 		newTrimCommand(),
+		newEraseCommand(),
 		newStatusCommand(),
 		newVerifyCommand(),
 		newHandoverCommand(),

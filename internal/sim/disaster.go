@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
+	"time"
 
 	"tideline/internal/core/storage/rescue"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
+	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/lockstep"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
@@ -180,10 +183,11 @@ func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
 	if err := salvage.Record(d.archive, successor, 1); err != nil {
 		return err
 	}
-	if salvage.State.Deleted > d.ledger.DeletableBefore(d.ledger.End()) {
+	expired := salvage.State.Cleaning.Expired
+	if expired > d.ledger.DeletableBefore(d.ledger.End()) || salvage.State.Deleted > max(expired, d.ledger.Cleaning.MostCut) {
 		return fmt.Errorf("%s has deleted the segments before %d", salvage.Source, salvage.State.Deleted)
 	}
-	oldest := d.ledger.IndexAt(salvage.State.Deleted.Start())
+	oldest := d.ledger.IndexAt(expired.Start())
 	kept, seed := salvage.State.Entries(), salvage.Seed(successor, d.members)
 	seed.Archive, seed.RefuseUnchecked = d.archive, true
 	var next lockstep.Cluster
@@ -191,6 +195,7 @@ func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
 		config := d.plan.Replica
 		config.Cluster, config.Node = successor, member.ID
 		config.ArchiveBytes, config.ArchiveAge = 0, 0 // So that what it owes stands still.
+		config.Timing.CleanPause = 1000 * 24 * time.Hour
 		if err := seed.Plant(d.disks[i], store.Owner{Cluster: successor, Node: member.ID}, d.members); err != nil {
 			return err
 		}
@@ -230,27 +235,45 @@ func (w *world) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed wire.I
 		if err != nil {
 			return err
 		}
-		var lacking error
-		w.ledger.Batches(func(want wire.Delivery) {
-			if want.Index < oldest {
-				return
-			}
-			least, most := w.ledger.RescuedStart(want.Stream, owed)
-			isServed := len(batches) > 0 && batches[0].Index == want.Index
-			if !isServed && want.Batch.Offset()+wire.Offset(want.Batch.Count()) <= most {
-				return
-			}
-			if isServed && want.Batch.Offset()+wire.Offset(batches[0].Removed) < least {
-				lacking = fmt.Errorf("the new replica %d has brought back index %d", member.Status().Node, want.Index)
-			}
-			if lacking == nil && want.Index < owed && (len(batches) == 0 || !bytes.Equal(batches[0].Batch, want.Batch)) {
-				lacking = fmt.Errorf("the new replica %d lacks the batch at index %d", member.Status().Node, want.Index)
-			}
-			batches = batches[min(1, len(batches)):]
-		})
+		lacking := w.compareServed(batches, oldest, owed)
 		if lacking != nil {
-			return lacking
+			return fmt.Errorf("the new replica %d %w", member.Status().Node, lacking)
 		}
 	}
 	return nil
+}
+
+// compareServed checks a rescued log's batches against the committed ones. Only those of the trimmed topic may have been cut.
+func (w *world) compareServed(batches []wire.Delivery, oldest, owed wire.Index) (wrong error) {
+	whole, records := map[wire.Index]wire.Batch{}, map[wire.Index]wire.Record{}
+	for _, served := range batches {
+		whole[served.Index] = served.Batch
+		if index := served.Index; ledger.IsTrimmable(served.Stream) {
+			wrong = cmp.Or(wrong, served.Batch.Records(func(record wire.Record) {
+				if index >= served.FirstKept() {
+					records[index] = record
+				}
+				index++
+			}))
+		}
+	}
+	w.ledger.Batches(func(want wire.Delivery) {
+		index, offset := want.Index, want.Batch.Offset()
+		switch {
+		case index < oldest || wrong != nil:
+		case ledger.IsTrimmable(want.Stream):
+			_ = want.Batch.Records(func(record wire.Record) { // It was parsed as it committed.
+				mayLack, mustLack := w.ledger.Cleaning.RescuedFate(want.Stream, offset, owed)
+				if served, isServed := records[index]; isServed && mustLack {
+					wrong = fmt.Errorf("has brought back index %d", index)
+				} else if index < owed && (isServed || !mayLack) && (!isServed || !reflect.DeepEqual(served, record)) {
+					wrong = fmt.Errorf("lacks the entry at index %d", index)
+				}
+				index, offset = index+1, offset+1
+			})
+		case index < owed && !bytes.Equal(whole[index], want.Batch):
+			wrong = fmt.Errorf("lacks the batch at index %d", index)
+		}
+	})
+	return wrong
 }

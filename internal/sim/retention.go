@@ -33,6 +33,9 @@ func (w *world) checkWithheld(n *node, known wire.Position, replies []replica.To
 			continue
 		}
 		for _, sent := range entries.Lent() {
+			if w.ledger.Cleaning.IsErased(sent, known) {
+				failure.Raise(failure.RightAnswer, "node %v sends the batch at index %d, which has an erased entry", n.Place, sent.Index)
+			}
 			if start := w.ledger.Start(sent.Stream, known); sent.Batch.Offset()+wire.Offset(sent.Removed) < start {
 				failure.Raise(failure.RightAnswer, "node %v sends index %d of %q, which starts at offset %d", n.Place, sent.Index, sent.Stream, start)
 			}
@@ -54,7 +57,7 @@ func (w *world) expectUpkeep(deadline, lookEvery time.Duration) {
 			return fmt.Sprintf("segment %d is not archived", archived-1)
 		case config.SealAfter > 0 && w.ledger.Archived() == end.Segment() && w.ledger.IndexAt(end.Segment().Start()) < w.ledger.IndexAt(end):
 			return fmt.Sprintf("the entries in segment %d are not archived, though segments are sealed by age", end.Segment())
-		case config.DeleteOld && !config.HasArchive && keepers == 0 && w.ledger.Deleted() < retained:
+		case config.DeleteOld && !config.HasArchive && keepers == 0 && w.ledger.Deleted() < w.ledger.Cleaning.RetainedFrom(end):
 			return fmt.Sprintf("segment %d is not deleted", retained-1)
 		case hoarders != 0:
 			return fmt.Sprintf("{%v} have not dropped segment %d", hoarders, dropped-1)
@@ -69,6 +72,7 @@ func (w *world) expectUpkeep(deadline, lookEvery time.Duration) {
 		}
 	}
 	w.expectRemoval(dropped, lookEvery)
+	w.expectErasures(lookEvery)
 }
 
 // expectRemoval looks at the disks themselves. It allows for files that jobs were still making when their segments were

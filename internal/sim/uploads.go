@@ -14,6 +14,7 @@ import (
 func (w *world) checkObjects(n *node, before *wire.Status) {
 	w.checkUploadsAhead(n, before)
 	w.checkPurged()
+	w.checkWiped(n, before)
 }
 
 // checkUploadsAhead sees that no object would make a restore believe that more had been archived than was.

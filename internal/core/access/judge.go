@@ -76,6 +76,9 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 		}
 		return lacksToUse(user, request.Client)
 	case *wire.TopicRequest:
+		if request.Action == wire.EraseStream && !r.Admin.CoverEverything() { // It has the whole log copied.
+			return "administer the cluster"
+		}
 		// An append makes a stream, so it is no more to make the topic that shows it.
 		plain := request.Action == wire.CreateTopic && request.Partitions == 1 && len(request.Changes) == 0 && r.Append.Cover(request.Name)
 		if !plain && !r.Admin.Cover(request.Name) {

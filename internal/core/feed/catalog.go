@@ -196,6 +196,6 @@ func (b *catalogBuilder) describeCluster() (work int) {
 	catalog.Stalled = b.node.Stalled()
 	catalog.Readers = b.node.Readers()
 	catalog.Entries = b.state.Entries()
-	catalog.Trimmed = b.state.Deleted > 0
+	catalog.Trimmed = b.state.Cleaning.Expired > 0
 	return len(catalog.Members)
 }

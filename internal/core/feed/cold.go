@@ -156,7 +156,7 @@ func (f *Feed) startCold(r *read, l *lane) {
 	if f.convoyIsComingFor(r) {
 		batches = 1 // It needs only to be kept alive, and with more it would stay just ahead, at the convoy's expense.
 	}
-	l.serving = append(l.serving, r)
+	l.serving, r.coldSince = append(l.serving, r), f.state.Cleaning.Erasures.Collected
 	pull.leastCost = max(pull.leastCost, pull.budget/batches)
 	// A segment that is not yet archived may be dropped while the archive is being read, and the whole turn would be lost.
 	archivedEnd := f.state.Archived.Start()

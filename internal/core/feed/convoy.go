@@ -221,7 +221,7 @@ func (f *Feed) candidates(lanes []*lane, arrived *stretch) (list []candidate) {
 			if arrived != nil && arrived.covers(r) {
 				from = arrived.to
 			}
-			if r.origin == wire.FromIndex && !r.closed && from < min(safe, r.until) {
+			if r.origin == wire.FromIndex && !r.closed && !r.inPacks && from < min(safe, r.until) {
 				list = append(list, candidate{from, r.demand(entryBytes)})
 			}
 		}

@@ -91,6 +91,7 @@ type Feed struct {
 	replays       replays
 	vigil         vigil
 	rebuilding    rebuilding
+	erasures      erasures
 }
 
 // New makes a feed.
@@ -118,6 +119,7 @@ func (f *Feed) Leapt() {
 
 // Advance sends what is due. The state must have applied everything that is committed.
 func (f *Feed) Advance() {
+	followErasures(f)
 	f.passBarriers()
 	f.answerQueries()
 	f.serveQueue(&f.live, maxTurnScale)
@@ -229,6 +231,8 @@ func (f *Feed) plan(r *read, chunks int) *pull {
 		}
 	}
 	r.active = stillActive
+	p.addViews(f.state)
+	r.inPacks, p.filter = len(p.views) > 0, r.filter
 	r.plannedEnd, r.plannedAt = p.end, f.state.Mark.End
 	return p
 }
@@ -269,6 +273,10 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 
 // send moves a read on, and tells its reader if there is anything to tell. It ends a read that has met a removed entry.
 func (f *Feed) send(r *read, entries wire.Entries) {
+	if followErasures(f); r.closed {
+		return
+	}
+	entries.Distant = entries.Distant || r.inPacks
 	entries.ID = r.id
 	entries.Clock = f.Clock()
 	r.applyFilter(&entries)

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/wire"
 )
 
@@ -36,6 +37,8 @@ type pull struct {
 	cursor
 	streams  []string      // Those that may have entries for it. The empty name is the whole log.
 	trees    []index.Tree  // One for each stream.
+	views    []packs.View  // Likewise, or none. See packed.go.
+	filter   wire.Filter   // Only for those.
 	starts   []wire.Offset // See startOf.
 	removed  wire.Removals // What look has leapt over.
 	end      wire.Index
@@ -146,7 +149,7 @@ func (p *pull) fetchTogether(source index.Source, parcels []parcel, messages []w
 			pointers = append(pointers, match.Pointer)
 		}
 	}
-	pieces, err := source.Fetch(pointers, p.check())
+	pieces, err := index.FetchUnordered(source, pointers, p.check())
 	if err != nil {
 		return err
 	}
@@ -203,6 +206,9 @@ func (p *pull) splitWhen(rest parcel, fills func(found) bool) (parcels []parcel)
 func (p *pull) locate(source index.Source) (wire.Index, error) {
 	if p.origin == wire.FromIndex {
 		return wire.Index(p.from), nil
+	}
+	if len(p.views) > 0 {
+		return p.locateInViews(source)
 	}
 	start, startPointer := p.end, index.Pointer{}
 	var oldest wire.Offset
@@ -272,6 +278,9 @@ func (p *pull) gather(source index.Source, from wire.Index) (matches []found, ne
 	if from >= next {
 		return nil, from, nil
 	}
+	if p.wholeLog && len(p.views) > 0 && from < p.views[0].Base.End.Index {
+		return p.gatherCollected(source, from)
+	}
 	matches = p.matches[:0]
 	share, collected, merges := p.budget, 0, 0
 	for i := range p.trees {
@@ -297,7 +306,7 @@ func (p *pull) gather(source index.Source, from wire.Index) (matches []found, ne
 		} else if err != nil {
 			return nil, 0, err
 		}
-		collected += size
+		collected, next = collected+size, min(next, p.end)
 		if collected >= 2*p.budget && merges < maxMerges {
 			matches, next = p.merge(matches, next)
 			collected = p.budget
@@ -340,9 +349,12 @@ func (p *pull) assemble(source index.Source, matches []found, from, next wire.In
 	for _, match := range matches {
 		p.pointers = append(p.pointers, match.Pointer)
 	}
-	pieces, err := source.Fetch(p.pointers, p.check())
-	if err != nil {
-		return nil, err
+	pieces, isFetched := source.(fetched)
+	if !isFetched {
+		var err error
+		if pieces, err = index.FetchUnordered(source, p.pointers, p.check()); err != nil {
+			return nil, err
+		}
 	}
 	if p.wholeLog {
 		return p.unframe(pieces, from, next)

@@ -53,7 +53,7 @@ func (f *Feed) worksAround(r *read, err error) bool {
 				return false
 			}
 			b.running = append(b.running, lost.Block.At)
-			f.stepRebuild(lost.Block.At, index.NewRebuild(*lost, f.state.Deleted.Start()))
+			f.stepRebuild(lost.Block.At, index.NewRebuild(*lost, f.state.Cleaning.Expired.Start()))
 		}
 		b.waiting = append(b.waiting, waitingRead{r, lost, f.now})
 		return true
@@ -71,7 +71,7 @@ func (f *Feed) lookAgain(lost *index.LostBlock) {
 	// One at a time, which leaves room for the rebuilds that reads wait for.
 	if triedAt, exists := b.triedAt[at]; exists && f.now-triedAt >= holeLife && len(b.running) == 0 {
 		b.running = append(b.running, at)
-		f.stepRebuild(at, index.NewRebuild(*lost, f.state.Deleted.Start()))
+		f.stepRebuild(at, index.NewRebuild(*lost, f.state.Cleaning.Expired.Start()))
 	}
 }
 

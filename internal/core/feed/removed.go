@@ -6,19 +6,21 @@ import (
 	"slices"
 
 	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/wire"
 )
 
-// A trim leaves the bytes in the log, so every message passes through withholdRemoved as it is sent, on the replica's thread. That
+// A removal leaves the bytes in the log for a time, so every message passes through withholdRemoved as it is sent, on the replica's thread. That
 // one check covers the cache, the disk, the archive and convoys, and a trim that was applied while a job was reading.
 // A pull of named streams also leaps over what is removed, in the index, so that it need not fetch it.
 
 // withholdRemoved takes the removed entries out of a message, and reports them in it. If the read may not pass over them, it ends the
 // message before the first instead, and returns the refusal that must follow.
 func (f *Feed) withholdRemoved(r *read, entries *wire.Entries) *wire.Result {
-	if !f.state.HasTrims() {
+	if f.state.Cleaning.LastRemoval == 0 {
 		return nil
 	}
+	f.erasures.withhold(entries, r.wholeLog)
 	kept := entries.Lent()[:0]
 	var stream string
 	var start wire.Offset
@@ -38,17 +40,19 @@ func (f *Feed) withholdRemoved(r *read, entries *wire.Entries) *wire.Result {
 	if len(kept) < entries.LentBatches() {
 		entries.Lend(kept)
 	}
-	if !r.wholeLog {
-		entries.Removed = joinByStream(entries.Removed)
-	}
-	if r.skipsRemoved || len(entries.Removed) == 0 {
+	entries.Removed = joinByStream(entries.Removed)
+	if !slices.ContainsFunc(entries.Removed, r.stopsAt) {
 		return nil
 	}
-	return endBeforeRemoved(entries)
+	return endBeforeRemoved(r, entries)
+}
+
+func (r *read) stopsAt(removal wire.Removal) bool {
+	return !r.skipsRemoved && removal.Cause != wire.CauseSuperseded && (removal.Cause != wire.CauseErased || !r.skipsErased)
 }
 
 func report(entries *wire.Entries, delivery wire.Delivery, wholeLog bool) {
-	removal := wire.Removal{From: max(delivery.Index, entries.From), Until: min(delivery.FirstKept(), entries.Next)}
+	removal := wire.Removal{From: max(delivery.Index, entries.From), Until: min(delivery.FirstKept(), entries.Next), Cause: wire.CauseTrimmed}
 	if !wholeLog {
 		removal.Stream = delivery.Stream
 	}
@@ -61,27 +65,34 @@ func report(entries *wire.Entries, delivery wire.Delivery, wholeLog bool) {
 	}
 }
 
-// joinByStream leaves one removal for each stream. A stream loses only its oldest entries, so it has none left between two.
+// joinByStream sorts removals, and leaves one trim for each stream. That takes its oldest entries, so none is left before its end.
 func joinByStream(removals wire.Removals) wire.Removals {
 	slices.SortFunc(removals, func(a, b wire.Removal) int {
 		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.From, b.From))
 	})
 	joined := removals[:0]
 	for _, removal := range removals {
-		if last := len(joined) - 1; last >= 0 && joined[last].Stream == removal.Stream {
-			joined[last].Until = max(joined[last].Until, removal.Until)
-		} else {
+		for removal.Cause == wire.CauseTrimmed && removal.Stream != "" && len(joined) > 0 && joined[len(joined)-1].Stream == removal.Stream {
+			earlier := joined[len(joined)-1]
+			removal.From, removal.Until, joined = earlier.From, max(earlier.Until, removal.Until), joined[:len(joined)-1]
+		}
+		if last := len(joined) - 1; last >= 0 && joined[last].Stream == removal.Stream { // An entry can be both trimmed and erased.
+			removal.From = max(removal.From, joined[last].Until)
+		}
+		if removal.From < removal.Until {
 			joined = append(joined, removal)
 		}
 	}
 	return joined
 }
 
-func endBeforeRemoved(entries *wire.Entries) *wire.Result {
+func endBeforeRemoved(r *read, entries *wire.Entries) *wire.Result {
 	for _, removal := range entries.Removed {
-		entries.Next = min(entries.Next, removal.From)
+		if r.stopsAt(removal) {
+			entries.Next = min(entries.Next, removal.From)
+		}
 	}
-	entries.Removed = nil
+	entries.Removed = entries.Removed.Within(entries.From, entries.Next)
 	entries.Lend(slices.DeleteFunc(entries.Lent(), func(delivery wire.Delivery) bool { return delivery.FirstKept() >= entries.Next }))
 	return &wire.Result{Code: wire.Gone, Index: entries.Next, Detail: fmt.Sprintf(
 		"the entry at index %d has been deleted or has expired: read from the oldest, or ask to skip removed entries", entries.Next)}
@@ -95,11 +106,14 @@ func indexOf(pointer index.Pointer, offset wire.Offset) wire.Index {
 // walkKept makes a walk of one of the pull's streams, from an index on, leave out the batches that are removed, and notes those.
 // The first pointer shows whether there are any, so a reader that is past the stream's start does no more work.
 func (p *pull) walkKept(stream int, from wire.Index, walk index.Walk) error {
+	if len(p.views) > 0 {
+		return p.walkView(walk.Source, &p.views[stream], from, func(item packs.Item) bool { return walk.Visit(item.Pointer) })
+	}
 	tree, start := &p.trees[stream], p.startOf(stream)
 	if start == 0 || p.stripe { // A stripe must account for the whole of its last batch, which the next leaves out.
 		return tree.Walk(walk)
 	}
-	removal := wire.Removal{Stream: p.streams[stream], From: wire.Forever, Until: tree.End.Index}
+	removal := wire.Removal{Stream: p.streams[stream], From: wire.Forever, Until: tree.End.Index, Cause: wire.CauseTrimmed}
 	probe := walk
 	probe.Visit = func(pointer index.Pointer) bool {
 		first := max(from, pointer.First())

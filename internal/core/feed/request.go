@@ -97,6 +97,9 @@ type read struct {
 	// mayBeEarly marks a read back that began while a gap was being filled. Unavailable would have the door fail a batch for good.
 	mayBeEarly bool
 
+	skipsErased  bool
+	inPacks      bool   // Its last pull went by views, and a convoy's stretch has none.
+	coldSince    uint64 // The erasures that had been collected when its latest turn in a lane began.
 	started      bool
 	told         wire.Index    // The Next of the last message. The cursor moves on silently over other streams' entries.
 	plannedEnd   wire.Index    // The end of the log when its entries were last pulled.
@@ -122,7 +125,7 @@ func (r *read) firstStream() string { return r.subscriptions[0].stream }
 
 // standsIn reports whether the read's next index is known, and is in [from, to).
 func (r *read) standsIn(from, to wire.Index) bool {
-	return r.origin == wire.FromIndex && from <= wire.Index(r.from) && wire.Index(r.from) < to
+	return r.origin == wire.FromIndex && !r.inPacks && from <= wire.Index(r.from) && wire.Index(r.from) < to
 }
 
 // Open begins a read.
@@ -145,6 +148,7 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 			wholeLog: len(request.Streams) == 0, stripe: request.Stripe, origin: request.Origin, from: request.From, until: request.Until,
 			skipsRemoved: request.SkipsRemoved(),
 		},
+		skipsErased: request.SkipErased,
 	}
 	r.mayBeEarly = request.ReadBack != nil && f.archives.IsFilling()
 	r.subscriptions = newSubscriptions(r, addressesOf(request))

@@ -127,6 +127,8 @@ type Limits struct {
 	ServedFetches     int // Requests for old log that are read at once. Relays may take half of them.
 	UploadBytes       int // Segments that one replica uploads at once, which it holds in memory. It may always have two.
 	MissingRanges     int // Stretches of missing log that are told apart, up to store.MaxRanges. The rest are joined.
+	PackBytes         int // Entries that the cleaner copies in one frame. It has one in flight.
+	CleanerKeys       int // Keys that one pass of compaction holds, in about 50 bytes each.
 	IndexFanout       int // Postings in one block of a stream's index.
 	LoosePostings     int // Postings held in memory, beyond three for each stream, before they are written out early.
 	CachedRows        int // Rows of each of the state's tables that are kept decoded. 0 leaves that to the state.
@@ -144,6 +146,7 @@ type Timing struct {
 	Checkpoint    time.Duration // A quiet log is checkpointed this long after it last was.
 	ScrubPause    time.Duration // Between chunks that the scrub checks.
 	PurgeWait     time.Duration // A quiet log keeps the objects of deleted segments this long, and is then sealed to be rid of them.
+	CleanPause    time.Duration // The cleaner leaves a record alone this long, and looks for dead segments this often.
 	ClientIdle    time.Duration // An issued client ID expires after at least this long unused.
 	LeastAge      time.Duration // DeleteOld gives up nothing younger, so that one user cannot push out another's entries.
 }
@@ -171,6 +174,8 @@ func DefaultLimits() Limits {
 		ServedFetches:     8,
 		UploadBytes:       320 << 20,
 		MissingRanges:     store.MaxRanges,
+		PackBytes:         256 << 10,
+		CleanerKeys:       1 << 20,
 		IndexFanout:       128,
 		LoosePostings:     256 << 10,
 		IssuedClients:     1 << 20,
@@ -186,6 +191,7 @@ func DefaultTiming() Timing {
 		ScrubPause:    100 * time.Millisecond,
 		LeastAge:      24 * time.Hour,
 		PurgeWait:     10 * time.Minute,
+		CleanPause:    time.Minute,
 		ClientIdle:    24 * time.Hour,
 	}
 }

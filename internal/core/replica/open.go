@@ -118,7 +118,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Leapt: func() { r.feed.Leapt() },
 	}, recovered.Segments)
 	openFeed(r)
-	r.openRetention()
+	r.openRetention(random)
 	r.openDataPath()
 	r.applyAll()
 	r.reportConditions(0)
@@ -136,13 +136,14 @@ func freshProofKey(secret string, seed [2]uint64) (key wire.ProofKey) {
 	return key
 }
 
-func (r *Replica) openRetention() {
+func (r *Replica) openRetention(random *rand.Rand) {
 	config := retention.Config{Node: r.config.Node, Shared: r.config.KeepsYoung}
 	if r.config.DeleteOld {
 		config.LeastAge = r.config.Timing.LeastAge
 	}
 	r.keeper = retention.New(config, retention.Parts{Node: r.node, State: r.state, Readers: r.upkeep, Jobs: &r.jobs, Board: &r.board})
 	r.upkeep.Ages = r.keeper
+	r.cleaner = newCleaner(&r.parts, random)
 }
 
 // openDataPath makes the parts that carry writes to the leader, and frames from it.

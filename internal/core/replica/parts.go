@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/cleaner"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/retention"
 	"tideline/internal/core/state"
@@ -25,6 +26,7 @@ type parts struct {
 	state      *state.State
 	upkeep     *upkeep.Upkeep
 	keeper     *retention.Keeper
+	cleaner    *cleaner.Cleaner
 	copies     copies
 	compressor *frameref.Sender
 	expander   *frameref.Receiver

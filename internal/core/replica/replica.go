@@ -11,6 +11,7 @@ import (
 	"tideline/internal/core/feed/fanout"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/storage/store"
+	"tideline/internal/core/storage/upkeep"
 	"tideline/internal/core/wire"
 	"tideline/internal/core/write/proxy"
 )
@@ -157,6 +158,7 @@ func (r *Replica) toRaft(envelope *wire.Envelope) {
 	default:
 		r.upkeep.Receive(envelope)
 		r.keeper.Receive(envelope, r.wall)
+		r.cleaner.Receive(envelope.From, body)
 	}
 }
 
@@ -183,10 +185,12 @@ func (r *Replica) Flush(now Now) *Effects {
 			r.feed.Advance()
 			r.upkeep.Advance()
 			r.keeper.Advance(r.now)
+			r.cleaner.Advance(r.now)
 		}
 		r.advanceLeaving()
 		r.store.Widen(r.node.WantedRoom())
 		r.store.MatchFiles(r.node.LeadersFileBytes())
+		r.store.Taint(r.state.Cleaning.Erasures.Cut)
 		r.store.Advance(r.now)
 		r.diskShare.watchShortDisk()
 		r.checkHalt()
@@ -326,7 +330,7 @@ func (r *Replica) Describe(status *wire.Status) {
 		Entries: r.state.Entries(), Commit: r.node.Log().Commit().End, Durable: r.store.Durable(),
 		Streams: uint64(streams), Clients: uint64(clients),
 		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,
-		Unfound: r.upkeep.Unfound(), Archive: r.upkeep.ArchiveStatus(),
+		Unfound: r.upkeep.Unfound(), Archive: r.upkeep.ArchiveStatus(), Erasures: upkeep.ErasureStatus(r.upkeep),
 		DiskFull: r.store.Full(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,
 		AnchorSharesDevice: r.config.AnchorSharesDevice,
 		NoMemoryMark:       r.config.MemoryMark == nil && !r.config.Node.IsRelay(),

@@ -55,7 +55,7 @@ func (r *router) sealRounds() {
 	w.sealAt = never
 	w.window.SetPathTime(r.node.WriteTime())
 	if w.queue.empty() {
-		r.node.AskForRoom(0)
+		r.node.AskForRoom(r.cleaner.WantedRoom())
 	}
 	mostInFlight := w.window.InFlight() + r.config.Limits.UsualFlightBytes/4
 	// A new leader first hears what became of the writes that it had forwarded, or later ones could overtake them.
@@ -120,11 +120,14 @@ const maxCommandGrowth = 16 << 10
 func (r *router) sealRound() bool {
 	w, hasRoom := &r.writes, !r.node.OutOfRoom()
 	// Only while a whole file is free beyond the reserve, which an early end would otherwise use up.
-	if r.upkeep.SealIsDue() && hasRoom && r.store.HasSpareRoom() && r.node.HasRoomForAFile() {
+	if (r.upkeep.SealIsDue() || r.cleaner.SealIsDue()) && hasRoom && r.store.HasSpareRoom() && r.node.HasRoomForAFile() {
 		r.node.EndSegment()
 		return true
 	}
 	reserved := r.node.RoomForWrites()
+	if hasRoom && r.sealPack(reserved) {
+		return true
+	}
 	chores, size := r.chores(hasRoom && reserved > 0), 0
 	admission := leaderGate{r}
 	if len(chores) == 0 && !r.hasWriteToDecide(hasRoom, reserved) {

@@ -56,7 +56,8 @@ func (k *Keeper) readClocks(now time.Duration) {
 	if c.poll != nil && (len(c.poll.awaited) == 0 || now >= c.askedAt+period) {
 		k.closePoll()
 	}
-	if now < c.askedAt+period || now < c.askedAt+idlePeriod && !k.State.HasExpiringTopics() && k.LeastAge() == 0 && len(k.State.ArchiveTerms) == 0 {
+	goesByTime := k.State.HasExpiringTopics() || k.State.HasCompactedTopics() || k.LeastAge() > 0 || len(k.State.ArchiveTerms) > 0
+	if now < c.askedAt+period || now < c.askedAt+idlePeriod && !goesByTime {
 		return
 	}
 	voters := k.Node.Log().Membership().Voters()
@@ -88,6 +89,9 @@ func (k *Keeper) closePoll() {
 		c.due = &p.reached
 	}
 }
+
+// Present is a time that a majority's clocks have reached, or 0. Only a leader knows one.
+func (k *Keeper) Present() int64 { return k.calendar.present }
 
 // reached is how far the log is sure to have come so many milliseconds ago.
 func (k *Keeper) reached(ago int64) wire.Milestone {

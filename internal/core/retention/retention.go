@@ -99,7 +99,7 @@ func (k *Keeper) Commands(planner *state.Planner, hasRoom bool) (commands []wire
 	}
 	for count := 0; hasRoom && len(s.trims) > 0 && count < trimsPerFrame; count++ {
 		found := s.trims[0]
-		s.trims = s.trims[1:]
+		s.trims, found.tally.Version = s.trims[1:], found.version
 		if trim := planner.Expire(found.stream, found.before, found.tally, found.policy); trim != nil {
 			commands = append(commands, trim)
 		} else {
@@ -138,8 +138,11 @@ func (k *Keeper) nextSlice(now time.Duration) (surveys []*survey) {
 // planSurvey returns nil if the last survey of a stream shows that another would find nothing.
 func (k *Keeper) planSurvey(stream string, policy topicconfig.Policy) *survey {
 	known, found := k.sweep.progress[stream]
-	if !found {
-		known.tally = k.State.Tally(stream)
+	if version := uint64(k.State.Base(stream).Began) + k.State.Cleaning.Erasures.Collected; !found || known.version != version {
+		known = progress{version: version}
+		if logged := k.State.Tally(stream); logged.Version == version {
+			known.tally = wire.Tally{From: logged.From, Until: logged.Until, Bytes: logged.Bytes}
+		}
 	}
 	next := survey{stream: stream, policy: policy, progress: known, before: k.State.Start(stream)}
 	next.expired = k.reached(policy.RetainMillis).Entries
@@ -147,7 +150,7 @@ func (k *Keeper) planSurvey(stream string, policy topicconfig.Policy) *survey {
 	if next.before == end || !next.mayHaveExpired() && !next.mayBeTooLarge(end) {
 		return nil
 	}
-	next.tree, next.floor = k.State.Stream(stream), k.State.Deleted.Start()
+	next.view = k.State.View(stream)
 	return new(next)
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
@@ -13,7 +14,8 @@ const sizeSlack = 32
 
 // progress is what one survey of a stream leaves for the next.
 type progress struct {
-	tally wire.Tally
+	tally   wire.Tally
+	version uint64 // See wire.Tally. The tallies here leave it out.
 	// settled is the tally and the limit with which the last survey could trim no more.
 	settled      wire.Tally
 	settledLimit int64
@@ -25,9 +27,8 @@ type progress struct {
 type survey struct {
 	stream  string
 	policy  topicconfig.Policy
-	tree    index.Tree
-	floor   wire.Position // Where the log begins, if delete_old has taken its start.
-	expired wire.Index    // The log's entries before this are older than the policy keeps.
+	view    packs.View
+	expired wire.Index // The log's entries before this are older than the policy keeps.
 
 	progress
 	before wire.Offset // The stream's start, and then what that can become. It holds even if there is an error.
@@ -43,48 +44,62 @@ func (s *survey) mayBeTooLarge(end wire.Offset) bool {
 
 func (s *survey) run(source index.Source, pointers int) {
 	// What delete_old has taken is passed over. Offsets are dense, so the next pointer shows that.
-	walk := index.Walk{Source: source, Stream: s.stream, Floor: s.floor, Gone: func() error { return nil }}
+	walk := walk{source: source, Gone: func() {}}
 	if s.mayHaveExpired() {
 		s.err = s.findExpired(walk)
 	}
-	if s.mayBeTooLarge(s.tree.End.Offset) {
+	if s.mayBeTooLarge(s.view.Tree.End.Offset) {
 		s.err = errors.Join(s.err, s.countNewest(walk, pointers), s.dropOldest(walk, pointers))
 	}
 }
 
-func firstOffset(pointer index.Pointer) wire.Offset {
-	return pointer.End.Offset - wire.Offset(pointer.Count)
+// walk is a pass over the stream's batches, and the gaps between them, which have no length.
+type walk struct {
+	source index.Source
+	Wanted func(index.Place) bool
+	Gone   func() // For what the operator's rule has deleted, which is then passed over.
+	Visit  func(packs.Item) bool
 }
 
-func (s *survey) findExpired(walk index.Walk) error {
-	if s.tree.End.Index <= s.expired {
-		s.before = s.tree.End.Offset
+func (s *survey) walk(w walk) error {
+	walker := packs.Walker{Source: w.source}
+	return walker.Walk(&s.view, w.Wanted, func(item packs.Item) bool {
+		if item.Cause == wire.CauseDeleted {
+			w.Gone()
+			return true
+		}
+		return w.Visit(item)
+	})
+}
+
+func (s *survey) findExpired(walk walk) error {
+	if s.view.Tree.End.Index <= s.expired {
+		s.before = s.view.Tree.End.Offset
 		return nil
 	}
 	overtaken := false
 	walk.Wanted = func(end index.Place) bool { return end.Index > s.expired }
-	walk.Gone = func() error {
+	walk.Gone = func() {
 		overtaken, s.nextExpiry = true, s.expired+1 // All that has expired is deleted already.
-		return nil
 	}
-	walk.Visit = func(oldestKept index.Pointer) bool {
+	walk.Visit = func(oldestKept packs.Item) bool {
 		if !overtaken {
-			s.before, s.nextExpiry = max(s.before, firstOffset(oldestKept)), oldestKept.End.Index
+			s.before, s.nextExpiry = max(s.before, oldestKept.FirstOffset), oldestKept.End.Index
 		}
 		return false
 	}
-	return s.tree.Walk(walk)
+	return s.walk(walk)
 }
 
 // countNewest extends the tally toward the stream's end. One that stops short is too low, and so trims too little.
-func (s *survey) countNewest(walk index.Walk, pointers int) error {
+func (s *survey) countNewest(walk walk, pointers int) error {
 	from := max(s.tally.Until, s.before)
-	if from == s.tree.End.Offset && from > s.tally.Until {
+	if from == s.view.Tree.End.Offset && from > s.tally.Until {
 		s.tally = wire.Tally{From: from, Until: from}
 	}
 	walk.Wanted = func(end index.Place) bool { return end.Offset > from }
-	walk.Visit = func(pointer index.Pointer) bool {
-		if first := firstOffset(pointer); first != s.tally.Until {
+	walk.Visit = func(pointer packs.Item) bool {
+		if first := pointer.FirstOffset; first != s.tally.Until {
 			s.tally = wire.Tally{From: first}
 		}
 		s.tally.Until = pointer.End.Offset
@@ -92,16 +107,20 @@ func (s *survey) countNewest(walk index.Walk, pointers int) error {
 		pointers--
 		return pointers > 0
 	}
-	return s.tree.Walk(walk)
+	return s.walk(walk)
 }
 
 // dropOldest takes batches out of the tally: those that are trimmed already, and then as many as leave the limit.
-func (s *survey) dropOldest(walk index.Walk, pointers int) (err error) {
+func (s *survey) dropOldest(walk walk, pointers int) (err error) {
 	limit, from := s.policy.RetainBytes, s.tally.From
 	walk.Wanted = func(end index.Place) bool { return end.Offset > from }
-	walk.Visit = func(pointer index.Pointer) bool {
-		if first := firstOffset(pointer); first != s.tally.From {
+	walk.Visit = func(pointer packs.Item) bool {
+		if first := pointer.FirstOffset; first != s.tally.From {
 			s.tally = wire.Tally{From: first, Until: first} // The sizes of what delete_old took are not known: count again.
+			return false
+		}
+		if pointer.Cause == wire.CauseTrimmed { // It has been collected since it was counted.
+			s.tally = wire.Tally{From: pointer.End.Offset, Until: pointer.End.Offset}
 			return false
 		}
 		rest := s.tally.Bytes - int64(pointer.Length)
@@ -114,7 +133,7 @@ func (s *survey) dropOldest(walk index.Walk, pointers int) (err error) {
 		return pointers > 0
 	}
 	if s.tally.Bytes-limit > limit/sizeSlack {
-		err = s.tree.Walk(walk)
+		err = s.walk(walk)
 	}
 	if err == nil && pointers > 0 {
 		s.settled, s.settledLimit = s.tally, limit

@@ -33,6 +33,7 @@ type Planner struct {
 	trims     map[string]*wire.Trim // The latest of each stream.
 	producers plannedProducers
 	doubts    doubts
+	erasures  plannedErasures
 	cursors   plannedCursors
 	txns      plannedTxns
 	reserved  reservations
@@ -287,6 +288,8 @@ func (p *Planner) Settle(command wire.Command) {
 		if p.topics[command.Name].command == command {
 			delete(p.topics, command.Name)
 		}
+	case *wire.Erase:
+		p.erasures.weight -= erasureWeight(command)
 	case *wire.Trim:
 		if p.trims[command.Stream] == command {
 			delete(p.trims, command.Stream)

@@ -7,7 +7,7 @@ import (
 
 // policies counts the topics whose settings need anything done, so that a log with none pays nothing for them.
 type policies struct {
-	screening, expiring int
+	screening, expiring, compacted int
 	// outliving were promised more than age. They are counted from the first time that anyone asks.
 	outliving int
 	age       int64
@@ -17,6 +17,9 @@ type policies struct {
 func (p *policies) count(policy topicconfig.Policy, change int) {
 	if policy.ScreensAppends() {
 		p.screening += change
+	}
+	if policy.Compacted {
+		p.compacted += change
 	}
 	if policy.Expires() {
 		p.expiring += change
@@ -28,6 +31,9 @@ func (p *policies) count(policy topicconfig.Policy, change int) {
 
 // HasExpiringTopics reports whether any topic has a limit on its records' age or size.
 func (s *State) HasExpiringTopics() bool { return s.policies.expiring > 0 }
+
+// HasCompactedTopics reports whether any topic is.
+func (s *State) HasCompactedTopics() bool { return s.policies.compacted > 0 }
 
 // PolicyAt describes the topic in a slot, or reports that the slot is past the last.
 func (s *State) PolicyAt(slot int) (name string, partitions int, policy topicconfig.Policy, found bool) {
@@ -57,10 +63,7 @@ func (p *Planner) policy(name string) topicconfig.Policy {
 	if planned, found := p.topics[name]; found {
 		return topicconfig.PolicyOf(planned.command.Settings)
 	}
-	if stored := p.state.topics.get(name); stored != nil {
-		return stored.policy
-	}
-	return topicconfig.PolicyOf(nil)
+	return p.state.Policy(name)
 }
 
 // mayBeScreened reports whether checkPolicies could refuse a batch for a stream.

@@ -79,7 +79,7 @@ func (s *Summary) SizedFrom() wire.Segment {
 // are taken to hold the least that they can, unless they have been measured: measured[i] is what the i+1 segments
 // before SizedFrom hold together.
 func (s *Summary) DeletableBefore(bytes int64, usualBytes int, measured ...int64) wire.Segment {
-	kept, short := s.Sizes.cover(bytes)
+	kept, short := s.Sizes.cover(bytes + s.Cleaning.CopiedBytes())
 	if sizes := &s.Sizes; sizes.smallest > 0 {
 		more := min(segmentsFor(short, int64(sizes.smallest)), int64(sizes.unlisted))
 		kept += more

@@ -143,6 +143,8 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 	s.clock.code(c, version)
 	if version >= 5 {
 		s.fieldsOfVersion5(c)
+	} else if c.Decoding() {
+		s.Cleaning.Expired = s.Deleted
 	}
 }
 
@@ -155,6 +157,7 @@ func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 	wire.List(c, (*[]wire.ArchiveTerms)(&s.ArchiveTerms))
 	wire.Uint(c, &s.cursorChanges)
 	wire.Uint(c, &s.txnChanges)
+	s.Cleaning.Fields(c)
 }
 
 func (cl *client) Fields(c *wire.Codec) {

@@ -17,6 +17,7 @@ import (
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/storage/hashtree"
 	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/wire"
 )
 
@@ -32,7 +33,7 @@ type Summary struct {
 	Issued      uint64       // Client IDs handed out so far.
 	Forgotten   uint64       // The highest ID of a Kafka producer of which anything has been forgotten.
 	Archived    wire.Segment // The archive holds the segments before this, unless they are deleted.
-	Deleted     wire.Segment // The segments before this are gone for good.
+	Deleted     wire.Segment // The segments before this are gone for good. Cleaning says which of their entries are not.
 	Unconfirmed uint64       // Elections won without proof that no disk was rolled back.
 
 	ArchiveID    wire.ArchiveID // The marker of the cluster's archive, or 0 until it has adopted one.
@@ -42,6 +43,7 @@ type Summary struct {
 
 	Succession
 	Milestones Milestones
+	Cleaning   packs.Cleaning
 
 	GivenUp wire.Spans // The parts of the log of which no copy is left. Never changed in place.
 
@@ -289,6 +291,13 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.setTopic(command)
 	case *wire.Milestone:
 		s.Milestones = s.Milestones.with(*command)
+	case *wire.Pack:
+		applyPack(s, command, frame)
+	case *wire.Erase:
+		s.Cleaning.Erasures.Add(*command)
+		s.Cleaning.LastRemoval = frame.Address()
+	case *wire.Erased:
+		s.Cleaning.Erasures.Finish(command.Count)
 	case *wire.Trim:
 		s.trim(command)
 	case *wire.ChangeGroup:
@@ -324,6 +333,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.GivenUp = append(slices.Clip(s.GivenUp), command.Span)
 	case *wire.Deleted:
 		s.Deleted = max(s.Deleted, command.Before)
+		s.Cleaning.Expire(command.Before)
 	}
 }
 

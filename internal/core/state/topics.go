@@ -89,8 +89,12 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	s.policies.count(row.policy, 1)
 	s.accounts.charge(row.account, topicCharge(command.Name, row.Topic))
 	s.editStream(keyOf(command.Name), command.Owner) // So that listing the streams finds an empty topic too.
+	removalBefore := s.Cleaning.LastRemoval
 	for partition := range int(command.Trimmed) {
 		s.trim(&wire.Trim{Stream: wire.PartitionStream(command.Name, partition), Before: command.Start(partition), Owner: command.Owner})
+	}
+	if s.Cleaning.LastRemoval != removalBefore {
+		s.Cleaning.LastDeletion = s.Cleaning.LastRemoval
 	}
 }
 
@@ -119,6 +123,9 @@ func (p *Planner) topicOfRow(name string, topic wire.Topic) wire.Topic {
 
 // Topic decides a request about a topic.
 func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
+	if request.Action == wire.EraseStream {
+		return planErasure(p, request, hasRoom)
+	}
 	if request.Action == wire.TrimStream {
 		return p.trimStream(request, hasRoom)
 	}

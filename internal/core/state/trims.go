@@ -4,20 +4,23 @@ import (
 	"slices"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
 
-// trimmed is the row of a stream that has lost its oldest entries. It is apart from the stream's own row, which every append
+// trimmed is the row of a stream that has been trimmed or compacted. It is apart from the stream's own row, which every append
 // rewrites, so streams that are never trimmed pay nothing for it.
 type trimmed struct {
 	start wire.Offset
 	tally wire.Tally
+	base  packs.Base
 }
 
 func (t *trimmed) Fields(c *wire.Codec) {
 	wire.Uint(c, &t.start)
 	t.tally.Fields(c)
+	t.base.Fields(c)
 }
 
 // HasTrims reports whether any stream has been trimmed.
@@ -55,7 +58,7 @@ func (s *State) trim(command *wire.Trim) {
 	}
 	assert.That(command.Before <= s.EndOffset(command.Stream), "only entries that exist are trimmed")
 	row, created := s.trims.create(command.Stream)
-	row.start = command.Before
+	row.start, s.Cleaning.LastRemoval = command.Before, s.Mark.End+wire.StampBytes
 	if command.Tally != (wire.Tally{}) {
 		row.tally = command.Tally
 	}

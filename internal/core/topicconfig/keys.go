@@ -55,7 +55,7 @@ const (
 	noThrottles  = "all topics are replicated together"
 )
 
-// keys is sorted by name. Those for segments, flushes and the cleaner's pace say only how Kafka lays out its files, or
+// keys is sorted by name. Those for segments and flushes say only how Kafka lays out its files, or
 // how long it waits at least. No client can tell them from the defaults here, so any value is kept.
 var keys = []Key{
 	{Name: CleanupPolicy, Type: List, Default: "delete"},
@@ -72,7 +72,7 @@ var keys = []Key{
 	{Name: "leader.replication.throttled.replicas", Type: List, fixed: noThrottles, Minor: true},
 	{Name: "local.retention.bytes", Type: Long, Default: "-2", fixed: noTiers, Minor: true},
 	{Name: "local.retention.ms", Type: Long, Default: "-2", fixed: noTiers, Minor: true},
-	{Name: "max.compaction.lag.ms", Type: Long, Default: longest, fixed: "a compacted topic keeps every record", Minor: true},
+	{Name: "max.compaction.lag.ms", Type: Long, Default: longest, fixed: "only an erasure says when a record has gone", Minor: true},
 	{Name: MaxMessageBytes, Type: Int, Default: "1048576"},
 	{Name: "message.downconversion.enable", Type: Boolean, Default: "false", Minor: true},
 	{Name: "message.timestamp.after.max.ms", Type: Long, Default: longest, fixed: storedAsSent, Minor: true},

@@ -59,6 +59,10 @@ const Unlimited = math.MaxInt64
 type Policy struct {
 	Compacted     bool // So every record needs a key.
 	MaxBatchBytes int64
+	// Compaction is zero unless it is Compacted. A pass is due when DirtyPermille of a partition's records are new and older than the lag.
+	// One that is younger than SettleMillis may be left alone too, as in Kafka's active segment.
+	Compaction                  wire.Compaction
+	DirtyPermille, SettleMillis int64
 	// A partition's records are trimmed once they are older than RetainMillis, or RetainBytes of newer ones follow them.
 	RetainMillis, RetainBytes int64
 	// PromisedMillis is how long the topic was explicitly told that its records last, or 0.
@@ -82,6 +86,14 @@ func PolicyOf(settings wire.Settings) Policy {
 		Compacted: strings.Contains(cleanup, "compact"), MaxBatchBytes: limit(MaxMessageBytes),
 		RetainMillis: limit(RetentionMillis), RetainBytes: limit(RetentionBytes),
 	}
+	if policy.Compacted {
+		policy.Compaction = wire.Compaction{
+			Compacts: true, LagMillis: numberIn(settings, "min.compaction.lag.ms"), TombstoneMillis: numberIn(settings, "delete.retention.ms"),
+		}
+		policy.SettleMillis = numberIn(settings, "segment.ms")
+		whole, decimals, _ := strings.Cut(valueIn(settings, "min.cleanable.dirty.ratio"), ".")
+		policy.DirtyPermille, _ = strconv.ParseInt(whole+(decimals + "000")[:3], 10, 64)
+	}
 	if cleanup == "compact" { // As in Kafka, retention belongs to the policy "delete".
 		policy.RetainMillis, policy.RetainBytes = Unlimited, Unlimited
 	}
@@ -89,6 +101,16 @@ func PolicyOf(settings wire.Settings) Policy {
 		policy.PromisedMillis = policy.RetainMillis
 	}
 	return policy
+}
+
+func valueIn(settings wire.Settings, name string) string {
+	key, _ := findKey(name)
+	return cmp.Or(settings.Get(name), key.Default)
+}
+
+func numberIn(settings wire.Settings, name string) int64 {
+	number, _ := strconv.ParseInt(valueIn(settings, name), 10, 64)
+	return number
 }
 
 // ScreensAppends reports whether the policy refuses any append that the log would otherwise take.

@@ -37,6 +37,7 @@ type Status struct {
 	FirstLocal   Segment // It has dropped the segments before this.
 	Archived     Segment // The archive holds the segments before this.
 	Archive      ArchiveStatus
+	Erasures     ErasureStatus
 	DiskFull     bool
 	Formatting   bool   // It will write out more empty segments while the log is idle, to make appends faster.
 	Unconfirmed  uint64 // How many times the cluster has resumed without proof that no disk was rolled back.
@@ -97,6 +98,7 @@ func (s *Status) Fields(c *Codec) {
 	Uint(c, &s.FirstLocal)
 	Uint(c, &s.Archived)
 	s.Archive.Fields(c)
+	s.Erasures.Fields(c)
 	c.Bool(&s.DiskFull)
 	c.Bool(&s.Formatting)
 	Uint(c, &s.Unconfirmed)

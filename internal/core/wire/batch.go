@@ -68,7 +68,7 @@ func NewBatchIn(memory []byte, records []Record) Batch {
 	return batch
 }
 
-// finish fills in the header, which must be all zeros, once the records follow it.
+// finish fills in the header, which must be zeros but for its codec, once the records follow it.
 func (b Batch) finish(count int, firstTime, maxTime int64) {
 	binary.BigEndian.PutUint32(b[batchLengthAt:], uint32(len(b)-batchTermAt))
 	b[batchMagicAt] = batchMagic
@@ -98,12 +98,16 @@ func (b *BatchBuilder) Grow(bytes int) { b.batch = slices.Grow(b.batch, max(byte
 
 // Add copies a record, and gives it one more header. Its own headers of that name are dropped, so that none can pass for it.
 func (b *BatchBuilder) Add(record *RawRecord, extra Header) {
+	kept := record.without(extra.Name)
+	b.copy(&kept, &extra)
+}
+
+func (b *BatchBuilder) copy(record *RawRecord, extra *Header) {
 	if b.count == 0 {
 		b.firstTime = record.Time
 		b.maxTime = record.Time
 	}
-	kept := record.without(extra.Name)
-	b.batch = kept.appendTo(b.batch, b.firstTime, b.count, extra)
+	b.batch = record.appendTo(b.batch, b.firstTime, b.count, extra)
 	b.maxTime = max(b.maxTime, record.Time)
 	b.count++
 }

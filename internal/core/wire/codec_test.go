@@ -28,6 +28,14 @@ func (f *filler) fill(v reflect.Value) {
 	case BundleID:
 		v.Set(reflect.ValueOf(Bundle{byte(f.next)}.ID()))
 		return
+	case Pack:
+		v.Set(reflect.ValueOf(Pack{
+			Stream: "s", Worker: 1, Pass: 2, Number: 3, Began: 4, Previous: 5, Erasures: 6, DirectoryBytes: 1,
+			Data: []byte("data"), Block: []byte("block"), Rebase: filled(new(Rebase)),
+		}))
+		return
+	case ReadRequest:
+		defer v.FieldByName("SkipErased").SetBool(false) // It is never encoded.
 	case CompactFrame:
 		compact := CompactFrame{Literal: SealFrame(FrameHeader{Term: Term(f.next)}, nil)}
 		f.fill(reflect.ValueOf(&compact.Bundles).Elem())
@@ -84,6 +92,7 @@ func everyCommand() []Command {
 		filled(new(Membership)), filled(new(Append)), new(OpenClient), filled(new(RetireClient)),
 		filled(new(IndexBlock)), filled(new(Unconfirmed)), filled(new(Archived)), filled(new(Deleted)),
 		filled(new(GiveUp)), filled(new(AdoptArchive)), filled(new(Consent)), filled(new(ArchiveTerms)),
+		filled(new(Pack)), filled(new(Erase)), filled(new(Erased)),
 		filled(new(Trim)), filled(new(Milestone)), filled(new(SetTopic)), filled(new(ChangeGroup)), new(BoundForgotten),
 		filled(new(ChangeCursors)), filled(&ChangeGroup{Txn: filled(new(GroupTxn))}),
 		filled(&Append{Rider: filled(&Rider{Txn: filled(new(TxnRider))})}),
@@ -110,6 +119,11 @@ func checkPlaces(t *testing.T, value any, data []byte) {
 		for _, view := range value.Txns {
 			checkPlaces(t, &Append{Batches: view.Staged}, data)
 		}
+	case *Envelope:
+		checkPlaces(t, value.Body, data)
+	case *Pack:
+		check(&value.DataAt, value.Data)
+		check(&value.BlockAt, value.Block)
 	case *IndexBlock:
 		check(&value.At, value.Data)
 	}

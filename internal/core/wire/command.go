@@ -93,8 +93,6 @@ func codeCommand(c *Codec, command *Command) {
 			return new(Deleted)
 		case tagMilestone:
 			return new(Milestone)
-		case tagTrim:
-			return new(Trim)
 		case tagSetTopic:
 			return new(SetTopic)
 		case tagSetTopicV1, tagSetTopicV2:
@@ -112,8 +110,22 @@ func codeCommand(c *Codec, command *Command) {
 		case tagBoundForgotten:
 			return new(BoundForgotten)
 		}
-		return nil
+		return newRemovalCommand(tag)
 	})
+}
+
+func newRemovalCommand(tag uint8) Command {
+	switch tag {
+	case tagTrim:
+		return new(Trim)
+	case tagPackCommand:
+		return new(Pack)
+	case tagErase:
+		return new(Erase)
+	case tagErased:
+		return new(Erased)
+	}
+	return nil
 }
 
 // EstimateSize is about how many bytes the command takes in a frame. It is never too low.
@@ -130,6 +142,8 @@ func EstimateSize(command Command) int {
 		return command.size()
 	case *IndexBlock:
 		return framing + len(command.Stream) + len(command.Data)
+	case *Pack:
+		return command.Size()
 	case *ArchivedSegment:
 		return framing + len(command.Hash) + len(command.StateHash)
 	case *ChangeGroup:

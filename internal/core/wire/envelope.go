@@ -48,7 +48,7 @@ func (e *Envelope) Lane() Lane {
 		return DataLane
 	case *BundleCopy:
 		return CopyLane
-	case *SnapshotChunk, *Fetched, *Loan:
+	case *SnapshotChunk, *Fetched, *Loan, *Pack:
 		return BulkLane
 	}
 	return ControlLane
@@ -72,6 +72,8 @@ func (e *Envelope) EstimateSize() int {
 		size += totalLength(body.Frames)
 	case *SnapshotChunk:
 		size += len(body.Data)
+	case *Pack:
+		size += body.Size()
 	case *Ballast:
 		size += len(body.Padding)
 	case *Forward:
@@ -221,6 +223,14 @@ func freshRetentionBody(tag uint8) Body {
 		return new(ArchiveTerms)
 	case tagConsentBody:
 		return new(Consent)
+	case tagPackBody:
+		return new(Pack)
+	case tagCleanOrder:
+		return new(CleanOrder)
+	case tagCleanReport:
+		return new(CleanReport)
+	case tagWiped:
+		return new(Wiped)
 	case tagClockQuery:
 		return new(ClockQuery)
 	case tagClockReading:

@@ -47,8 +47,10 @@ type ReadRequest struct {
 	// the batches that begin in its range, so that none is sent twice, and its last Next is where the last of them ends. If
 	// it starts beyond the end of the log, it waits.
 	Stripe bool
-	// SkipRemoved has entries that were trimmed reported in Entries.Removed. Otherwise the read ends as Gone at the first.
+	// SkipRemoved has entries that were trimmed or erased reported in Entries.Removed. Otherwise the read ends as Gone at the first.
 	SkipRemoved bool
+	// SkipErased does so for erased entries alone. It is never encoded: Kafka's consumers have no other way past them.
+	SkipErased bool
 	// ReadBack, if not nil, has the replica choose the stream and the start. It is never encoded, so only a door can set it.
 	ReadBack *ReadBack
 }

@@ -98,13 +98,14 @@ func (r *Record) appendTo(out []byte, firstTime int64, delta int) []byte {
 	return out
 }
 
-// appendTo encodes the record with one more header at the end.
-func (r *RawRecord) appendTo(out []byte, firstTime int64, delta int, extra Header) []byte {
-	numbers := [...]int64{
-		r.Time - firstTime, int64(delta), int64(len(r.Key)), int64(len(r.Value)),
-		int64(r.HeaderCount + 1), int64(len(extra.Name)), int64(len(extra.Value)),
+// appendTo encodes the record, with one more header at the end unless that is nil.
+func (r *RawRecord) appendTo(out []byte, firstTime int64, delta int, extra *Header) []byte {
+	headers, length := r.HeaderCount, 1+len(r.Key)+len(r.Value)+len(r.headers)
+	if extra != nil {
+		headers++
+		length += varintSize(int64(len(extra.Name))) + len(extra.Name) + varintSize(int64(len(extra.Value))) + len(extra.Value)
 	}
-	length := 1 + len(r.Key) + len(r.Value) + len(r.headers) + len(extra.Name) + len(extra.Value)
+	numbers := [...]int64{r.Time - firstTime, int64(delta), int64(len(r.Key)), int64(len(r.Value)), int64(headers)}
 	for _, number := range numbers {
 		length += varintSize(number)
 	}
@@ -112,8 +113,10 @@ func (r *RawRecord) appendTo(out []byte, firstTime int64, delta int, extra Heade
 	out = binary.AppendVarint(out, r.Time-firstTime)
 	out = binary.AppendVarint(out, int64(delta))
 	out = appendNullable(appendNullable(out, r.Key), r.Value)
-	out = binary.AppendVarint(out, int64(r.HeaderCount+1))
-	out = append(out, r.headers...)
+	out = binary.AppendVarint(out, int64(headers))
+	if out = append(out, r.headers...); extra == nil {
+		return out
+	}
 	out = append(binary.AppendVarint(out, int64(len(extra.Name))), extra.Name...)
 	return appendNullable(out, extra.Value)
 }

@@ -105,6 +105,8 @@ const (
 	ReplaceSettings
 	// TrimStream is TrimTopic for the stream of any Name.
 	TrimStream
+	// EraseStream erases the Ranges of the stream of any Name. Result.Sequence is the erasure's number.
+	EraseStream
 )
 
 // ToEnd, as a TopicRequest's Before, removes all of a partition.
@@ -118,6 +120,7 @@ type TopicRequest struct {
 	Partitions uint32
 	Partition  uint32
 	Before     Offset
+	Ranges     OffsetRanges
 	Changes    []SettingChange
 	DryRun     bool   // Answer as usual, but change nothing.
 	Owner      string // The user who asks, if there is security. The session sets it.
@@ -128,7 +131,8 @@ func (r *TopicRequest) SetBefore(offset uint64) { r.Before = min(Offset(offset),
 
 // TextBytes is about how much memory the request's names and values take.
 func (r *TopicRequest) TextBytes() int {
-	bytes := len(r.Name) + len(r.Owner)
+	const rangeBytes = 20
+	bytes := len(r.Name) + len(r.Owner) + rangeBytes*len(r.Ranges)
 	for _, change := range r.Changes {
 		bytes += change.size()
 	}
@@ -167,6 +171,7 @@ func (r *TopicRequest) Fields(c *Codec) {
 	Uint(c, &r.Partitions)
 	Uint(c, &r.Partition)
 	Uint(c, &r.Before)
+	List(c, (*[]OffsetRange)(&r.Ranges))
 	List(c, &r.Changes)
 	c.Bool(&r.DryRun)
 	c.Text(&r.Owner)

@@ -16,6 +16,8 @@ type Trim struct {
 type Tally struct {
 	From, Until Offset
 	Bytes       int64
+	// Version changes when the cleaner has cut any of the stream's batches, which must then be counted again.
+	Version uint64
 }
 
 // Removal tells a reader that a stream's entries with indexes in [From, Until) have been removed. In a read of the whole log
@@ -23,6 +25,9 @@ type Tally struct {
 type Removal struct {
 	Stream      string
 	From, Until Index
+	Cause       Cause
+	// Next, unless it is 0, is the stream's offset after them.
+	Next Offset
 }
 
 // Removals are in no particular order, except in a read of the whole log.
@@ -31,6 +36,9 @@ type Removals []Removal
 // Within is the parts that lie in [from, until).
 func (rs Removals) Within(from, until Index) (parts Removals) {
 	for _, r := range rs {
+		if r.Until > until {
+			r.Next = 0
+		}
 		if r.From, r.Until = max(r.From, from), min(r.Until, until); r.From < r.Until {
 			parts = append(parts, r)
 		}
@@ -40,7 +48,7 @@ func (rs Removals) Within(from, until Index) (parts Removals) {
 
 // Size is about how much memory they take.
 func (rs Removals) Size() (bytes int) {
-	const fixedBytes = 32
+	const fixedBytes = 48
 	for _, r := range rs {
 		bytes += fixedBytes + len(r.Stream)
 	}
@@ -66,10 +74,13 @@ func (t *Tally) Fields(c *Codec) {
 	Uint(c, &t.From)
 	Uint(c, &t.Until)
 	Int(c, &t.Bytes)
+	Uint(c, &t.Version)
 }
 
 func (r *Removal) Fields(c *Codec) {
 	c.Text(&r.Stream)
 	Uint(c, &r.From)
 	Uint(c, &r.Until)
+	Uint(c, &r.Cause)
+	Uint(c, &r.Next)
 }

@@ -23,6 +23,8 @@ const (
 	ArchivedIntact   Check = "the archive holds what the log says it does"
 	Disposable       Check = "a removed disk may go once the archive has all that it has, and no sooner"
 	DeletedByRule    Check = "the log deletes nothing unless it was asked to"
+	CleanedTruly     Check = "the cleaner copies every live entry as it was, and nothing superseded"
+	ErasedForGood    Check = "an erasure ends, and then no disk or object has its bytes"
 	SettingsHold     Check = "a topic takes no record that its settings forbid"
 	CursorsHold      Check = "a cursor moves only from where it is, and no generation comes back"
 	TransactionsHold Check = "a transaction is in the log whole, once and as its producer was told, and counts each input once"

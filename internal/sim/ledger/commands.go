@@ -20,6 +20,7 @@ type implied struct {
 	removed  place.Set
 	archived wire.Segment
 	deleted  wire.Segment
+	expired  wire.Segment // By the operator's rule. The rest of what is deleted was collected.
 }
 
 // Content identifies an append by what its first batch's stream and records are. Their times may change in an honest retry.
@@ -66,6 +67,7 @@ func (l *Ledger) indexCommands(frame *sealed) {
 	index := frame.FirstIndex()
 	l.visit(frame, func(command wire.Command) {
 		l.removals.noteSealed(command)
+		l.Cleaning.noteSealed(command)
 		switch command := command.(type) {
 		case *wire.Append:
 			content := ContentOf(command)
@@ -120,6 +122,12 @@ func (l *Ledger) apply(frame *sealed) {
 			l.setTopic(command, frame)
 		case *wire.Trim:
 			l.trim(command, frame)
+		case *wire.Pack:
+			l.Cleaning.add(command, frame)
+		case *wire.Erase:
+			l.Cleaning.erase(command, frame)
+		case *wire.Erased:
+			l.Cleaning.Erased = int(command.Count)
 		case *wire.OpenClient:
 			l.open(command.Owner, frame)
 		case *wire.RetireClient:
@@ -132,10 +140,12 @@ func (l *Ledger) apply(frame *sealed) {
 			l.checkArchive(command.Segment + 1)
 		case *wire.Deleted:
 			l.deleted, l.deletions = max(l.deleted, command.Before), append(l.deletions, deletion{command.Before, frame.Start().Segment()})
+			l.expired = max(l.expired, command.Before)
 			wasAsked := l.rules.DeleteOld || l.rules.ArchiveBytes > 0
 			if !wasAsked || frame.voters&l.rules.Keepers != 0 || command.Before > l.DeletableBefore(frame.Start()) {
 				l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d", frame.Mark(), command.Before)
 			}
+			l.Cleaning.checkExpiry(command.Before, frame)
 		}
 	})
 }
@@ -223,7 +233,7 @@ func (l *Ledger) Learners() place.Set { return l.learners }
 func (l *Ledger) Removed() place.Set { return l.removed }
 
 // Oldest is the first index that the operator's retention rule has not deleted.
-func (l *Ledger) Oldest() wire.Index { return l.IndexAt(l.deleted.Start()) }
+func (l *Ledger) Oldest() wire.Index { return l.IndexAt(l.expired.Start()) }
 
 // IndexAt is how many committed entries lie before a frame boundary.
 func (l *Ledger) IndexAt(position wire.Position) wire.Index {

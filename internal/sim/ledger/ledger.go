@@ -41,6 +41,7 @@ type Rules struct {
 // Ledger watches one cluster.
 type Ledger struct {
 	deletions []deletion
+	Cleaning  Cleaning
 
 	// Impaired are the disks that a fault has wiped, rolled back or damaged, and that have not yet been made whole.
 	Impaired place.Set
@@ -103,7 +104,7 @@ func identify(header wire.Frame) identity { return identity{header.Start(), head
 
 // New returns the ledger of a cluster that is about to be founded.
 func New(rules Rules, recorder *trace.Recorder) *Ledger {
-	return &Ledger{
+	l := &Ledger{
 		rules: rules, recorder: recorder,
 		knowledge: newKnowledge(),
 		implied:   implied{expiries: map[wire.ForgetProducer]int{}},
@@ -112,6 +113,8 @@ func New(rules Rules, recorder *trace.Recorder) *Ledger {
 		early:   map[wire.Mark]wire.Frame{},
 		leaders: map[wire.Term]place.Place{}, seen: map[identity]bool{}, electorates: []Sides{{rules.Founders, rules.Founders}},
 	}
+	l.Cleaning = Cleaning{ledger: l, passes: map[uint64]*pass{}, asked: map[string][]wire.OffsetRange{}}
+	return l
 }
 
 // Saw takes in a frame from the wire or a disk.

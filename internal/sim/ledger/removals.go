@@ -16,6 +16,9 @@ import (
 // TrimmedTopic is the only topic whose settings are changed, and whose entries may be removed.
 const TrimmedTopic = "trimmed"
 
+// TrimmedPartitions is how many it has.
+const TrimmedPartitions = 2
+
 // IsTrimmable reports whether a stream is a partition of that topic.
 func IsTrimmable(stream string) bool { return strings.HasPrefix(stream, TrimmedTopic) }
 
@@ -29,16 +32,26 @@ type removals struct {
 }
 
 type partition struct {
-	entries []savedEntry // By offset.
-	asked   wire.Offset  // The furthest that a user has asked to trim it.
-	sealed  wire.Offset  // The furthest that any frame trims it, committed or not.
-	trims   []committedTrim
+	entries    []savedEntry       // By offset.
+	asked      wire.Offset        // The furthest that a user has asked to trim it.
+	sealedGaps []wire.OffsetRange // What any frame has erased or left out of a pack.
+	baseAt     wire.Position      // Of its base's first pack.
+	baseEnd    wire.Offset
+	sealed     wire.Offset // The furthest that any frame trims it, committed or not.
+	trims      []committedTrim
 }
 
 type savedEntry struct {
 	audit.Entry
 	savedAt   time.Duration
 	bytesUpTo int // Of the partition's batches, up to and with its own.
+
+	batchBytes  int
+	coveredAt   time.Duration // When a base first had it.
+	superseded  bool          // A base lacks it.
+	erasedBy    wire.Position // The end of the frame that erased it, and the log's entries by then.
+	erasedAfter wire.Index
+	erasure     int // The number of the first that must destroy its bytes.
 }
 
 type committedTrim struct {
@@ -60,6 +73,7 @@ func (r *removals) partition(stream string) *partition {
 // Requested notes what a user is about to ask of the topic.
 func (l *Ledger) Requested(request *wire.TopicRequest) {
 	l.removals.deletable = l.removals.deletable || request.Action == wire.DeleteTopic
+	l.Cleaning.asked[request.Name] = append(l.Cleaning.asked[request.Name], request.Ranges...)
 	if request.Action == wire.TrimTopic {
 		p := l.removals.partition(wire.PartitionStream(request.Name, int(request.Partition)))
 		p.asked = max(p.asked, request.Before)
@@ -93,7 +107,7 @@ func (l *Ledger) saveTrimmable(delivery wire.Delivery) {
 		l.fail(failure.SettingsHold, "the batch at index %d has %d bytes, and the limit is %d", delivery.Index, len(delivery.Batch), most)
 	}
 	next := savedEntry{Entry: audit.Entry{Index: delivery.Index, Stream: delivery.Stream}, savedAt: l.Now()}
-	next.bytesUpTo = p.bytes() + len(delivery.Batch)
+	next.bytesUpTo, next.batchBytes = p.bytes()+len(delivery.Batch), len(delivery.Batch)
 	_ = slices.Clone(delivery.Batch).Records(func(record wire.Record) { // addBatch has parsed it.
 		if record.Key == nil && strings.Contains(settings["cleanup.policy"], "compact") {
 			l.fail(failure.SettingsHold, "index %d is in a compacted topic, and has no key", next.Index)
@@ -109,6 +123,20 @@ func (p *partition) bytes() int {
 		return 0
 	}
 	return p.entries[len(p.entries)-1].bytesUpTo
+}
+
+// bytesAfter is the most that the batches after an entry can take. Where one is cut, each part has a header of its own.
+func (p *partition) bytesAfter(entry savedEntry) int {
+	bytes := p.bytes() - entry.bytesUpTo
+	for i, one := range p.entries[entry.Offset : len(p.entries)-1] {
+		next := p.entries[int(entry.Offset)+i+1]
+		if isCut := one.superseded || one.erasedBy > 0 || next.superseded || next.erasedBy > 0; isCut && i == 0 {
+			bytes += entry.batchBytes
+		} else if isCut && next.bytesUpTo == one.bytesUpTo {
+			bytes += wire.BatchHeaderBytes
+		}
+	}
+	return bytes
 }
 
 func (l *Ledger) setTopic(command *wire.SetTopic, frame *sealed) {
@@ -152,7 +180,7 @@ func (l *Ledger) hasExpired(p *partition, entry savedEntry) bool {
 	const rounding = 2 * time.Millisecond
 	age := l.Now() - entry.savedAt + l.misdating() + rounding
 	return settings["cleanup.policy"] != "compact" &&
-		(passes("retention.ms", age.Milliseconds()) || passes("retention.bytes", int64(p.bytes()-entry.bytesUpTo)))
+		(passes("retention.ms", age.Milliseconds()) || passes("retention.bytes", int64(p.bytesAfter(entry))))
 }
 
 // Start is a stream's first offset that the log up to a position has not removed.
@@ -181,20 +209,6 @@ func (r *removals) noteSealed(command wire.Command) {
 	}
 }
 
-// RescuedStart bounds a stream's start in a log that was rescued with at least so many entries, and perhaps an uncommitted tail.
-func (l *Ledger) RescuedStart(stream string, entries wire.Index) (least, most wire.Offset) {
-	p := l.removals.partitions[stream]
-	if p == nil {
-		return 0, 0
-	}
-	for _, trim := range p.trims {
-		if trim.after < entries {
-			least = trim.start
-		}
-	}
-	return least, p.sealed
-}
-
 // RemovedEntries returns the entries that a reader is told it will not get, in order. It reports false unless there are some,
 // and the committed log has removed every one.
 func (l *Ledger) RemovedEntries(removal wire.Removal) (entries []audit.Entry, justified bool) {
@@ -206,12 +220,16 @@ func (l *Ledger) RemovedEntries(removal wire.Removal) (entries []audit.Entry, ju
 			return sort.Search(len(p.entries), func(i int) bool { return p.entries[i].Index >= index })
 		}
 		for _, entry := range p.entries[offsetAt(removal.From):offsetAt(removal.Until)] {
-			if entry.Offset >= l.Start(stream, l.End()) {
+			isRemoved := entry.Offset < l.Start(stream, l.End()) || entry.erasedBy > 0
+			if !entry.superseded && (!isRemoved || removal.Cause == wire.CauseSuperseded) {
 				return nil, false
 			}
 			entries = append(entries, entry.Entry)
 		}
 	}
 	slices.SortFunc(entries, func(a, b audit.Entry) int { return int(a.Index) - int(b.Index) })
+	if removal.Stream != "" && l.Cleaning.HasRebased {
+		return entries, IsTrimmable(removal.Stream) // A pack knows only where a gap begins and ends, so a part of one may be empty.
+	}
 	return entries, len(entries) > 0 && (removal.Stream != "" || len(entries) == int(removal.Until-removal.From))
 }

@@ -42,6 +42,7 @@ type batch struct {
 	stream string
 	index  wire.Index
 	time   int64
+	digest uint32
 	// believed is its time for a search of the whole log.
 	believed int64
 	latest   int64 // The latest believed time in the log up to here.
@@ -49,6 +50,7 @@ type batch struct {
 
 func (l *Ledger) addBatch(added wire.Delivery) {
 	fresh := batch{stream: added.Stream, index: added.Index, time: added.Batch.MaxTime(), believed: added.Batch.MaxTime()}
+	fresh.digest = added.Batch.Digest()
 	l.bornAt = max(l.bornAt, l.lastDate-l.elapsed)
 	if present := l.bornAt + l.elapsed; fresh.time > present+wire.MaxTimeAhead {
 		fresh.believed = l.lastDate

@@ -166,6 +166,9 @@ func DrawWithKafka(seed uint64) *Plan {
 	if trims := chance.New(seed, "trims", 0); trims.OneIn(2) {
 		p.Trims = true
 		p.misdateOne(trims)
+		cleaning := chance.New(seed, "cleaning", 0)
+		p.Replica.Timing.CleanPause = chance.Scale(cleaning, 200*time.Millisecond, 3*time.Second)
+		p.Replica.Limits.PackBytes, p.Replica.Limits.CleanerKeys = chance.Scale(cleaning, 512, 12<<10), chance.Scale(cleaning, 2, 64)
 	}
 	return p
 }

@@ -101,6 +101,7 @@ func Defaults() Settings {
 			ChunkBytes: 32 << 10, IndexFanout: 8, LoosePostings: 256, IssuedClients: 64,
 			UsualFlightBytes: 64 << 10, CopiedBundleBytes: 64, BundleCacheBytes: 512 << 10, UploadBytes: 1 << 20,
 			ConvoyReads: 16, ServedFetches: 8, MissingRanges: store.MaxRanges, SliceBytes: 16 << 10, WideBatches: 2048,
+			PackBytes: 8 << 10, CleanerKeys: 64,
 			WholeTxnBytes: wholeTxnBytes,
 		}},
 		Latency: 300 * time.Microsecond,
@@ -165,7 +166,8 @@ func (s *Settings) list() []setting {
 		{"delivery-pause", &timing.DeliveryPause}, {"checkpoint-pause", &timing.Checkpoint},
 		{"scrub-pause", &timing.ScrubPause}, {"client-idle", &timing.ClientIdle}, {"seal-after", &config.SealAfter},
 		{"fill-rate", &config.FillRate}, {"archive-bytes", &config.ArchiveBytes}, {"archive-age", &config.ArchiveAge},
-		{"purge-wait", &timing.PurgeWait},
+		{"purge-wait", &timing.PurgeWait}, {"clean-pause", &timing.CleanPause},
+		{"pack-bytes", &limits.PackBytes}, {"cleaner-keys", &limits.CleanerKeys},
 
 		{"network-time", &s.Latency}, {"step-time", &s.Speeds.Step}, {"disk-time", &s.Speeds.Disk},
 		{"sync-time", &s.Speeds.Sync}, {"archive-time", &s.Speeds.Archive}, {"backlog-time", &s.Speeds.Backlog},

@@ -97,7 +97,7 @@ func (r *read) start(first *wire.Entries) {
 	case wire.FromEnd:
 		sight(first.From)
 	case wire.FromOffset:
-		r.record.StartAt(wire.Offset(request.From))
+		r.record.StartAt(r.Ledger.Cleaning.GapStart(request.Streams[0], wire.Offset(request.From), first.From))
 	case wire.FromTime:
 		onTime := r.firstBatch(0, int64(request.From))
 		if right = right && first.From <= r.firstBatch(onTime, 0); first.From < onTime {

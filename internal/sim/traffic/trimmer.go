@@ -2,8 +2,8 @@ package traffic
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"tideline/internal/check/audit"
@@ -13,21 +13,28 @@ import (
 	"tideline/internal/sim/ledger"
 )
 
-const trimmedPartitions = 2
+const trimmedPartitions = ledger.TrimmedPartitions
+
+// Each value of the topic ends with its number between these, so that a disk can be searched for it.
+const MarkStart, MarkEnd = "<value ", '>'
 
 // trimmer is a user who writes to one topic and reads it, changes its settings, trims it and deletes it. The ledger judges
 // each removal, and all readers meet the gaps.
 type trimmer struct {
 	writer, admin *client
 	reader        *reader
-	written       int
-	ends          [trimmedPartitions]wire.Offset // As far as acknowledgements show.
+	written, keys int
+	erases        bool
+	// compacts makes it keep the topic compacted for most of the time.
+	compacts bool
+	ends     [trimmedPartitions]wire.Offset // As far as acknowledgements show.
 }
 
 // StartTrimmer sets its clients going.
 func (t *Traffic) StartTrimmer() {
 	u := &trimmer{writer: t.newClient("trimmed-writer", 0), admin: t.newClient("trimmer", 1)}
 	u.reader = t.newReader(t.newClient("trimmed-reader", 0))
+	u.keys, u.erases, u.compacts = chance.Scale(u.admin.random, 2, 100), u.admin.random.OneIn(2), u.admin.random.OneIn(2)
 	u.writer.restart("")
 	u.admin.restart("")
 	u.repeat(u.writer, 3, u.write)
@@ -56,9 +63,12 @@ func (u *trimmer) write(then func()) {
 	var records []wire.Record
 	for range 1 + c.random.Below(mostRecords) {
 		u.written++
-		record := wire.Record{Value: strconv.AppendInt(make([]byte, c.random.Below(mostPadding)), int64(u.written), 10)}
-		if !c.random.OneIn(10) {
-			record.Key = []byte("key")
+		record := wire.Record{Value: fmt.Appendf(make([]byte, c.random.Below(mostPadding)), "%s%d%c", MarkStart, u.written, MarkEnd)}
+		if !c.random.OneIn(20) {
+			record.Key = fmt.Append(nil, "key", c.random.Below(u.keys))
+		}
+		if c.random.OneIn(5) {
+			record.Value = nil
 		}
 		records = append(records, record)
 	}
@@ -82,9 +92,15 @@ func (u *trimmer) drawSettings() (changes []wire.SettingChange) {
 		{Name: "retention.ms", Value: chance.Pick(random, "-1", "0", "300", "2000", "5000", "3600000")},
 		{Name: "retention.bytes", Value: chance.Pick(random, "-1", "0", "500", "3000")},
 		{Name: "cleanup.policy", Value: chance.Pick(random, "delete", "compact", "compact,delete")},
+		{Name: "delete.retention.ms", Value: chance.Pick(random, "0", "1000", "4000")},
+		{Name: "min.compaction.lag.ms", Value: chance.Pick(random, "0", "0", "3000")},
+		{Name: "min.cleanable.dirty.ratio", Value: chance.Pick(random, "0", "0.1")},
 		{Name: "max.message.bytes", Value: chance.Pick(random, "400", "100000")},
 	} {
-		if random.OneIn(2) {
+		if isKept := u.compacts && setting.Name == "cleanup.policy" && !random.OneIn(6); isKept || random.OneIn(2) {
+			if isKept {
+				setting.Value = "compact"
+			}
 			changes = append(changes, wire.SettingChange{Setting: setting})
 		}
 	}
@@ -94,7 +110,16 @@ func (u *trimmer) drawSettings() (changes []wire.SettingChange) {
 func (u *trimmer) administer(then func()) {
 	random := u.admin.random
 	request := &wire.TopicRequest{Action: chance.Pick(random, wire.ChangeSettings, wire.ReplaceSettings), Changes: u.drawSettings()}
-	if random.OneIn(12) {
+	if partition := random.Below(trimmedPartitions); u.erases && random.OneIn(4) {
+		from := u.lately(random, partition)
+		request = &wire.TopicRequest{Action: wire.EraseStream, Name: wire.PartitionStream(ledger.TrimmedTopic, partition)}
+		for ; from < u.ends[partition] && !random.OneIn(4); from += 5 {
+			request.Ranges = append(request.Ranges, wire.OffsetRange{From: from, Until: from + 1 + wire.Offset(random.Below(4))})
+		}
+	} else if u.compacts && !random.OneIn(4) {
+		then()
+		return
+	} else if random.OneIn(12) {
 		request = &wire.TopicRequest{Action: wire.DeleteTopic}
 	} else if random.OneIn(3) {
 		partition := random.Below(trimmedPartitions)
@@ -109,7 +134,7 @@ func (u *trimmer) lately(random *chance.Stream, partition int) wire.Offset {
 }
 
 func (u *trimmer) ask(request *wire.TopicRequest, then func()) {
-	request.Name = ledger.TrimmedTopic
+	request.Name = cmp.Or(request.Name, ledger.TrimmedTopic)
 	u.admin.Ledger.Requested(request)
 	u.admin.submit(&caller.Call{Request: request, Timeout: u.admin.timeout()}, handlers{done: func(*caller.Outcome) { then() }})
 }
@@ -134,7 +159,7 @@ func (u *trimmer) read(then func()) {
 func (r *read) removedEntries(entries *wire.Entries) (removed []audit.Entry) {
 	for _, removal := range entries.Removed {
 		some, justified := r.Ledger.RemovedEntries(removal)
-		if !justified || !r.request.SkipRemoved && r.request.Origin != wire.FromOldest {
+		if !justified || !r.request.SkipRemoved && r.request.Origin != wire.FromOldest && removal.Cause != wire.CauseSuperseded {
 			r.wrong("read %+v and was taken over %+v", r.request, removal)
 		}
 		removed = append(removed, some...)
@@ -145,6 +170,14 @@ func (r *read) removedEntries(entries *wire.Entries) (removed []audit.Entry) {
 
 // stopsAtRemoved reports whether a read was right to end at an index.
 func (r *read) stopsAtRemoved(index wire.Index) bool {
+	// Where the index has been freed, a replica knows only that a stream's next entry is removed, and not where that is.
+	return r.isAtRemoved(index) || r.Ledger.Cleaning.HasRebased && slices.ContainsFunc(r.request.Streams, func(stream string) bool {
+		next := r.Ledger.FirstBatch([]string{stream}, index, 0)
+		return next != wire.Forever && r.isAtRemoved(next)
+	})
+}
+
+func (r *read) isAtRemoved(index wire.Index) bool {
 	entries, justified := r.Ledger.RemovedEntries(wire.Removal{From: index, Until: index + 1})
 	return justified && !r.request.SkipRemoved && r.request.Origin != wire.FromOldest && (r.record == nil || index >= r.record.Next) &&
 		(len(r.request.Streams) == 0 || slices.Contains(r.request.Streams, entries[0].Stream))

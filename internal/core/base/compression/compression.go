@@ -1,5 +1,5 @@
-// Package compression expands the records of a batch that a Kafka producer compressed. Tideline itself never
-// compresses: it stores what it is given, unless a relay finds that too costly to check.
+// Package compression expands the records of a batch that a Kafka producer compressed. Tideline stores what it is
+// given, unless a relay finds that too costly to check. It compresses only what is left of a batch that has lost records.
 //
 // Pure code may call this package, although the libraries beneath it pool their buffers. That is safe for as long as
 // Expand's result depends on its arguments alone and no goroutine outlives the call. Keep it so.

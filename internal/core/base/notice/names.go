@@ -81,6 +81,9 @@ const (
 	ArchiveFailed         Name = "archive.failed"
 	ArchiveDamaged        Name = "archive.damaged"
 	DeletionRefused       Name = "retention.deletion-refused"
+	StreamCompacted       Name = "cleaner.compacted"
+	LogCollected          Name = "cleaner.collected"
+	ErasureFinished       Name = "cleaner.erased"
 	ConvoyFormed          Name = "read.convoy"
 	ReadFromDisk          Name = "read.from-disk"
 	ArchivePurged         Name = "archive.purged"
@@ -110,6 +113,6 @@ func All() []Name {
 		SnapshotSourceChanged,
 		SnapshotSent, SnapshotInstalled, SnapshotOverConflict, SnapshotNotNeeded, FilledFromDisk, FilledFromPeer,
 		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, DeletionRefused, ReadFromDisk, ReadFromArchive,
-		ConvoyFormed, ReadAhead, ArchivePurged,
+		ConvoyFormed, ReadAhead, ArchivePurged, StreamCompacted, LogCollected, ErasureFinished,
 	}
 }

@@ -62,7 +62,7 @@ type cursor struct {
 	// endBefore is the partition's end from before that search. It is the start if nothing is left: a later end could pass new records.
 	endBefore wire.Offset
 
-	removedUntil      wire.Offset // Where the last entries that were reported as removed from the whole log end.
+	removedUntil      wire.Offset // Where the last entries that were reported as removed end.
 	gapFrom, gapUntil wire.Offset // What the last empty batch spanned.
 
 	waiting      []wire.Delivery
@@ -84,8 +84,10 @@ func (r *cursor) receive(reply wire.Message) {
 			return
 		}
 		r.spent += reply.Size()
-		if last := len(reply.Removed) - 1; last >= 0 {
+		if last := len(reply.Removed) - 1; last >= 0 && r.isWholeLog() {
 			r.removedUntil = wire.Offset(reply.Removed[last].Until)
+		} else if last >= 0 {
+			r.removedUntil = max(r.removedUntil, reply.Removed[last].Next)
 		}
 		err := reply.Deliveries(func(delivery wire.Delivery) {
 			r.waiting, r.waitingBytes = append(r.waiting, delivery), r.waitingBytes+len(delivery.Batch)

@@ -81,7 +81,7 @@ func (c *comparison) readFurther() {
 func (c *comparison) receive(reply wire.Message) {
 	id := wire.ReplyID(reply)
 	entries, isEntries := reply.(*wire.Entries)
-	if isEntries && entries.Size() == 0 && !entries.Done() {
+	if isEntries && entries.Size() == 0 && len(entries.Removed) == 0 && !entries.Done() {
 		c.await(c.sent.exchange, id, c.receive) // The batch is on its way from the disk.
 		return
 	}
@@ -130,7 +130,7 @@ func (c *comparison) compare(entries *wire.Entries) {
 			saved = delivery.Batch
 		}
 	})
-	if err != nil || saved == nil {
+	if err != nil || saved == nil || len(entries.Removed) > 0 { // What compaction has taken may be what the batch repeats.
 		c.refuse()
 		return
 	}

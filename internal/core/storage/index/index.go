@@ -60,7 +60,8 @@ func IsFrame(p Pointer, data []byte) bool {
 	return err == nil && frame.Checksum() == p.Digest
 }
 
-func isBlock(p Pointer, data []byte) bool { return wire.Checksum(data) == p.Digest }
+// IsBlock is the Check for pointers to more of the index.
+func IsBlock(p Pointer, data []byte) bool { return wire.Checksum(data) == p.Digest }
 
 // Source is somewhere that the log's bytes can be had.
 type Source interface {

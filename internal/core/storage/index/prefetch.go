@@ -53,7 +53,7 @@ func (p Prefetch) Run(trees []Tree) wire.Index {
 		for i := range level {
 			pointers[i] = level[i].root
 		}
-		pieces, err := p.Source.Fetch(pointers, isBlock)
+		pieces, err := p.Source.Fetch(pointers, IsBlock)
 		if err != nil {
 			return p.From
 		}

@@ -297,8 +297,17 @@ func (r *Rebuild) finish(log Log) error {
 	return nil
 }
 
+// BlockEnd is where the stream ends with the entries beneath a block.
+func BlockEnd(data []byte) (Place, error) {
+	var read block
+	if err := wire.Unmarshal(data, &read); err != nil {
+		return Place{}, err
+	}
+	return read.pointers[len(read.pointers)-1].End, nil
+}
+
 func fetchBlock(source Source, p Pointer) (read block, err error) {
-	data, err := source.Fetch([]Pointer{p}, isBlock)
+	data, err := source.Fetch([]Pointer{p}, IsBlock)
 	if err != nil {
 		return read, err
 	}

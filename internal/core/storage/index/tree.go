@@ -68,6 +68,12 @@ func (t *Tree) Add(first wire.Index, count int, maxTime int64, at wire.Position,
 	t.loose = append(t.loose, Pointer{End: t.End, At: at, Length: uint32(length), Digest: digest, Count: uint32(count)})
 }
 
+// AddPointer is Add for a tree of packs, whose entries are not consecutive.
+func (t *Tree) AddPointer(p Pointer) {
+	t.End = p.End
+	t.setLoose(append(t.loose, p))
+}
+
 // after is where a stream that ends here will end with some more entries.
 func (p Place) after(first wire.Index, count int, maxTime int64) Place {
 	return Place{first + wire.Index(count), p.Offset + wire.Offset(count), max(p.Time, maxTime)}
@@ -141,6 +147,10 @@ type Walk struct {
 	// returns nil to skip that.
 	Floor wire.Position
 	Gone  func() error
+	// Forward is called for any other wanted pointer that leads before MovedBefore, with a place that its entries come after.
+	// It deals with the pointer itself, or returns where its block now lies. See package packs.
+	MovedBefore wire.Position
+	Forward     func(p Pointer, after Place) (block Pointer, more bool, err error)
 	// Visit returns whether to go on.
 	Visit func(Pointer) bool
 	// Stream names the tree, and StandIns has what takes the place of its lost blocks, by their positions. See rebuild.go.
@@ -180,6 +190,11 @@ func (w *Walk) step(p Pointer, after Place) (more bool, err error) {
 	if p.At < w.Floor {
 		err = w.Gone()
 		return err == nil, err
+	}
+	if p.At < w.MovedBefore {
+		if p, more, err = w.Forward(p, after); p.Length == 0 {
+			return more, err
+		}
 	}
 	if p.LeadsToBlock() {
 		return w.descend(p, after)

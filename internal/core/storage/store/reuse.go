@@ -29,6 +29,7 @@ const (
 type reuse struct {
 	busy      bool
 	removed   wire.Segment // The files before this are known to be gone.
+	tainted   wire.Segment // See Taint.
 	formatted wire.Segment // No segment before this is worth formatting.
 
 	// starved says that some write has found no room since files were last removed.
@@ -72,6 +73,9 @@ func (s *Store) removeDropped() {
 	first, current, wanted := s.saved.First, s.end.mark.End.Segment(), wire.Segment(maxReused)
 	if s.full || s.reuse.starved {
 		wanted = 0 // A recycled file would keep the room that a spare segment or a checkpoint needs.
+	}
+	if s.reuse.removed < s.reuse.tainted {
+		wanted = 0
 	}
 	s.reuse.starved = false
 	s.reuse.busy = true

@@ -126,7 +126,8 @@ func (u *Upkeep) expired() wire.Segment {
 
 func (u *Upkeep) purgeArchive() {
 	e, p := &u.expiry, &u.expiry.purge
-	if !u.ownTerms().Expires() || !u.leadsExpiry() || u.State.ArchiveID == 0 || e.purging || u.State.Deleted <= e.purgedBefore {
+	mayHaveDeleted := u.ownTerms().Expires() || u.config.HasArchive && u.State.Cleaning.LastRemoval > 0
+	if !mayHaveDeleted || !u.leadsExpiry() || u.State.ArchiveID == 0 || e.purging || u.State.Deleted <= e.purgedBefore {
 		return
 	}
 	if p.before == 0 {

@@ -40,7 +40,7 @@ func (u *Upkeep) orderUploads() {
 	}
 	if a.term != u.Node.Term() {
 		a.term, a.orders = u.Node.Term(), nil
-		a.recordedArchived, a.recordedDeleted = max(u.State.Archived, u.State.Deleted), u.State.Deleted
+		a.recordedArchived, a.recordedDeleted = max(u.State.Archived, u.State.Deleted), u.State.Cleaning.Expired
 		u.forgetEarlierTerms()
 		u.deletion.proposed = u.State.Consents
 	}

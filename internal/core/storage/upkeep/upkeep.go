@@ -12,6 +12,7 @@
 //     sealing.go ends a quiet log's segments by age. Package scrub reads the archive back from then on.
 //   - deletion.go gives up old segments that have no archive, as far as every voter's settings allow.
 //     measure.go finds out for it the sizes that an earlier release did not record. expiry.go does the like for the archive.
+//     erasure.go sees that erased bytes have left every disk and the archive.
 //
 // None of it decides what is committed. It moves only committed frames, each checked against the log's history, so
 // any of it can be interrupted or repeated at any point.
@@ -100,6 +101,7 @@ type Upkeep struct {
 	deletion    deletion
 	measuring   measuring
 	expiry      expiry
+	erasing     erasing
 	dropper     dropper
 	aging       aging
 	toldInTerm  wire.Term // Of adoption and deletion.
@@ -167,6 +169,8 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 		u.receiveRehash(envelope.From, body)
 	case *wire.Kept, *wire.ScrubOrder, *wire.ScrubReport:
 		u.scrubber.Receive(envelope.From, body)
+	case *wire.Wiped:
+		u.erasing.receive(u, envelope.From, body.Count)
 	case *wire.ArchiveSeen:
 		u.receiveSeen(envelope.From, body.ID)
 	case *wire.ArchiveChecked:
@@ -208,6 +212,7 @@ func (u *Upkeep) Advance() {
 	u.offerConsent()
 	u.offerTerms()
 	u.purgeArchive()
+	u.erasing.advance(u)
 	u.measure()
 	u.evict()
 }

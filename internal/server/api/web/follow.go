@@ -101,7 +101,7 @@ func (s *eventStream) add(entries *wire.Entries) error {
 	}
 	for _, removed := range entries.Removed {
 		s.part.WriteString("event: removed\ndata: ")
-		appendJSON(&s.part, removal(removed))
+		appendJSON(&s.part, removal{removed.Stream, removed.From, removed.Until})
 		s.part.WriteString("\n")
 	}
 	err := s.unpack(entries, func(entry *rawEntry) error {

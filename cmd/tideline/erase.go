@@ -1,0 +1,60 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tideline/client"
+)
+
+func newEraseCommand() *cobra.Command {
+	var cluster connection
+	var what client.Erasure
+	var key string
+	var all, noWait bool
+	command := &cobra.Command{
+		Use:   "erase NAME (--all | --key KEY | --from OFFSET --until OFFSET)",
+		Short: "Hide entries of a stream or a topic at once, and wait until no disk or archive has their bytes",
+		Long: "Hide entries of a stream or a topic at once, and wait until their bytes have left every replica, relay and the archive.\n" +
+			"That takes one copy of all that is live in the log. The erasure goes on if this command is interrupted.",
+		Example: "  tideline erase customers --key customer-17\n  tideline erase orders --partition 3 --from 100 --until 120",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, names []string) error {
+			changed := command.Flags().Changed
+			if all == (changed("key") || changed("from") || changed("until")) {
+				return usageErrorf("say what to erase: either --all, or --key, --from and --until")
+			}
+			if changed("until") && what.Until <= what.From {
+				return usageErrorf("--until must be beyond --from")
+			}
+			if what.Name = names[0]; changed("key") {
+				what.Key = append([]byte{}, key...)
+			}
+			return cluster.with(func(log *client.Client) error {
+				number, entries, err := log.Erase(command.Context(), what)
+				if err != nil {
+					return err
+				}
+				out := command.OutOrStdout()
+				if fmt.Fprintf(out, "erasure %d: %d entries are hidden\n", number, entries); noWait {
+					return nil
+				}
+				err = log.AwaitErasure(command.Context(), number, func(awaited string) { fmt.Fprintln(command.ErrOrStderr(), "waiting for", awaited) })
+				if err == nil {
+					_, err = fmt.Fprintln(out, "their bytes have left every replica, every relay and the archive")
+				}
+				return err
+			})
+		},
+	}
+	cluster.addFlags(command, "how long to wait for each answer")
+	flags := command.Flags()
+	flags.BoolVar(&all, "all", false, "erase all that it has so far")
+	flags.StringVar(&key, "key", "", "erase only the entries with this key")
+	flags.Uint64Var(&what.From, "from", 0, "the offset of the first entry to erase")
+	flags.Uint64Var(&what.Until, "until", 0, "the offset to stop before (default: the end)")
+	flags.IntSliceVar(&what.Partitions, "partition", nil, "only these partitions, if NAME is a topic")
+	flags.BoolVar(&noWait, "no-wait", false, "return once the entries are hidden")
+	return command
+}

@@ -1,0 +1,161 @@
+// Package cleaner compacts topics, and frees the room of removed entries. Both are passes that copy what is live to the log's end
+// (package packs), so a pass that is cut short at any point leaves only garbage.
+//
+//   - leader.go makes a follower the cleaner, and proposes its packs unless they are stale.
+//   - pass.go is that follower's side of a pass: a job reads, the packs go to the leader one at a time, and the state shows each one's commit.
+//   - compaction.go finds the partitions that are due, and compact.go is the job that keeps each key's last record.
+//   - collection.go takes the whole log's start through its stages: sample.go judges whether enough of it is dead, and collect.go is
+//     the job that copies the rest. Its segments are then deleted as under any rule, by package upkeep.
+//
+// Jobs hold only snapshots. A removal is never undone, so a snapshot that is old merely keeps more.
+package cleaner
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/raft"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// An order, and the leader's faith in whoever accepted it, last for leasePeriods.
+	leasePeriods = 4
+	// A sweep of the state looks at sliceRows at a time, with slicePause between, so it never holds up appends.
+	sliceRows, slicePause = 256, 5 * time.Millisecond
+	// One job reads about stepPacks' worth of the log.
+	stepPacks = 16
+)
+
+// Config is the cleaner's sizes and times.
+type Config struct {
+	Node       wire.NodeID
+	HasArchive bool
+
+	SegmentBytes, PackBytes int
+	Keys                    int // That one compaction holds in memory.
+	// TaintedSegments is how far beyond the log's end any node may have a file with bytes of the log so far.
+	TaintedSegments int
+	// Pause is how long a record is left alone, and the least time between two looks for dead segments.
+	Pause time.Duration
+}
+
+// period is the time between orders, between tries to send a pack, and between sweeps of the topics.
+func (c *Config) period() time.Duration { return min(time.Second, c.Pause/2) }
+
+// Disk is the replica's copy of the log.
+type Disk interface {
+	NewReader() *store.Reader
+	Review(*store.Reader)
+	IsFilling() bool
+}
+
+// Parts are the other parts of the replica.
+type Parts struct {
+	Node   *raft.Node
+	State  *state.State
+	Disk   Disk
+	Jobs   *store.Jobs
+	Board  *notice.Board
+	Random *rand.Rand
+	// Room is about how many bytes the log can grow by here.
+	Room func() int64
+	// Present is a time that a majority's clocks have reached, or 0.
+	Present func() int64
+}
+
+// Cleaner is one replica's part in cleaning.
+type Cleaner struct {
+	Parts
+	config  Config
+	now     time.Duration
+	leading *leading // Nil unless it leads.
+
+	order       wire.CleanOrder
+	leaseEndsAt time.Duration
+	// unfitUntil follows a read that failed. The replica takes no order meanwhile, so another gets to try.
+	unfitUntil time.Duration
+	complainAt time.Duration
+	compaction compaction
+	collection collection
+}
+
+// New makes a cleaner.
+func New(config Config, parts Parts) *Cleaner { return &Cleaner{Parts: parts, config: config} }
+
+// Receive handles the bodies about cleaning, and ignores others.
+func (c *Cleaner) Receive(from wire.NodeID, body wire.Body) {
+	switch body := body.(type) {
+	case *wire.CleanOrder:
+		if from == c.Node.Leader() && c.now >= c.unfitUntil && c.State.Mark.End >= body.Applied && !c.Disk.IsFilling() {
+			c.order, c.leaseEndsAt = *body, c.now+leasePeriods*c.config.period()
+			c.report()
+		}
+	case *wire.CleanReport:
+		if l := c.leading; l != nil && from == l.worker {
+			l.heardAt, l.sealBefore = c.now, body.Seal
+		}
+	case *wire.Pack:
+		if l := c.leading; l != nil && from == l.worker {
+			l.offered = body
+		}
+	}
+}
+
+func (c *Cleaner) report() { c.tell(c.Node.Leader(), &wire.CleanReport{Seal: c.collection.sealBefore}) }
+
+// tell sends a body to a replica, which may be this one.
+func (c *Cleaner) tell(to wire.NodeID, body wire.Body) {
+	if to == c.config.Node {
+		c.Receive(to, body)
+	} else {
+		c.Node.Send(to, body)
+	}
+}
+
+// Advance does what is due. The state must have applied everything that is committed.
+func (c *Cleaner) Advance(now time.Duration) {
+	if c.now = now; c.State.Cleaning.LastRemoval == 0 && !c.State.HasCompactedTopics() {
+		return
+	}
+	c.lead()
+	const keptPeriods = 60 // A long pass outlasts an election.
+	if now < c.leaseEndsAt {
+		c.collection.advance(c)
+		c.compaction.advance(c)
+	} else if now > c.leaseEndsAt+keptPeriods*c.config.period() {
+		c.compaction, c.collection = compaction{}, collection{}
+	}
+}
+
+// savedBefore is how many entries the log is sure to have had so many milliseconds ago.
+func (c *Cleaner) savedBefore(ago int64) wire.Index {
+	if c.order.Present <= ago {
+		return 0
+	}
+	return c.State.Milestones.At(c.order.Present - ago).Entries
+}
+
+// read runs a job against the log.
+func (c *Cleaner) read(run func(*store.Reader) error, then func(error)) {
+	reader, deleted := c.Disk.NewReader(), c.State.Deleted
+	store.Start(c.Jobs, store.JobRead, func(devices store.Devices) (struct{}, error) {
+		reader.Devices = devices
+		return struct{}{}, run(reader)
+	}, func(_ struct{}, err error) {
+		if c.Disk.Review(reader); err != nil && deleted == c.State.Deleted {
+			c.complain("the cleaner cannot read the log, so removed entries keep their room and erasures wait: %v", err)
+		}
+		then(err)
+	})
+}
+
+func (c *Cleaner) complain(format string, arguments ...any) {
+	if c.now >= c.complainAt {
+		c.complainAt = c.now + time.Minute
+		c.Board.Warn(notice.DeletionRefused, format, arguments...)
+	}
+}

@@ -1,0 +1,210 @@
+package cleaner
+
+import (
+	"cmp"
+
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// fate is all that says which of a stream's entries are live. The zero fate keeps everything.
+type fate struct {
+	removals
+	base *packs.Base // Nil if it has none.
+}
+
+func (f *fate) compactedTo() wire.Offset {
+	if f.base == nil {
+		return 0
+	}
+	return f.base.Tree.End.Offset
+}
+
+// needsBlock reports whether any walk can come to a block of the stream's index that ends at an offset.
+func (f *fate) needsBlock(end wire.Offset) bool { return end > max(f.start, f.compactedTo()) }
+
+// collector is the job that makes the whole log's next base: first from the old one, and then from the segments up to the cut. A step that
+// fails can be repeated.
+//
+// It judges each stream by one snapshot throughout. With a later one it could keep a value, and then drop that value's tombstone.
+type collector struct {
+	view   packs.View
+	fates  map[string]fate
+	writer *packs.Writer
+	cut    wire.Position
+
+	copied  index.Place   // Of the old base's last pack that has been read.
+	at      wire.Position // The next frame to read.
+	end     index.Place   // Of what has been written.
+	finders map[string]*packs.Finder
+}
+
+func (c *collector) step(reader *store.Reader) error {
+	const mostHeldItems = 1 << 19
+	if len(c.finders)*packs.ItemsPerPack > mostHeldItems || c.finders == nil {
+		c.finders = make(map[string]*packs.Finder)
+	}
+	switch {
+	case c.copied != c.view.Base.End:
+		return c.copyPack(reader)
+	case c.at < c.cut:
+		return c.copyFrames(reader)
+	}
+	c.writer.Flush(new(wire.Rebase))
+	return nil
+}
+
+func (c *collector) copyPack(source index.Source) error {
+	var next index.Pointer
+	err := c.view.Base.Walk(index.Walk{
+		Source: source, Wanted: func(end index.Place) bool { return end.Index > c.copied.Index || end.Offset > c.copied.Offset },
+		Visit: func(p index.Pointer) bool {
+			next = p
+			return false
+		},
+	})
+	if err != nil {
+		return err
+	}
+	items, err := packs.ReadDirectory(source, next)
+	if err != nil {
+		return err
+	}
+	for i, item := range items {
+		if fate := c.fates[item.Stream]; item.Was < c.view.Floor {
+			items[i] = item.Removed(wire.CauseDeleted)
+		} else if !item.IsGap() && !item.IsBlock() && fate.causeOf(item.FirstOffset, item.End.Offset) != wire.Live {
+			items[i] = item.Removed(wire.CauseTrimmed)
+		}
+	}
+	pieces, err := fetch(source, items)
+	if err == nil {
+		err = c.write(source, pieces)
+	}
+	if err == nil {
+		c.copied = next.End
+	}
+	return err
+}
+
+func (c *collector) copyFrames(reader *store.Reader) error {
+	frames, err := store.Scanner{Reader: reader, ChunkBytes: stepPacks * c.writer.PackBytes}.Frames(c.at)
+	if err != nil {
+		return err
+	}
+	if frames[0].Start() != c.at {
+		return index.ErrLost
+	}
+	// The whole log's index has the times that it believed. It also shows where the operator's rule has left off.
+	var times []int64
+	walker, end := packs.Walker{Source: reader}, frames[len(frames)-1].EndIndex()
+	from := c.end.Index
+	err = walker.Walk(&c.view, func(end index.Place) bool { return end.Index > from }, func(item packs.Item) bool {
+		if item.IsGap() {
+			c.add(piece{Item: item})
+		} else {
+			times = append(times, item.End.Time)
+		}
+		return item.End.Index < end
+	})
+	for i := 0; err == nil && i < len(frames) && len(c.writer.Ready) < stepPacks; i++ {
+		latest := c.end.Time
+		if frames[i].Entries() > 0 {
+			latest, times = times[0], times[1:]
+		}
+		var pieces []piece
+		if pieces, err = piecesOf(frames[i], c.end.Time, latest); err == nil {
+			err = c.write(reader, pieces)
+		}
+		if err == nil {
+			c.at = frames[i].End()
+		}
+	}
+	return err
+}
+
+// piecesOf lists a frame's batches, and its blocks of streams' indexes. The whole log's latest time rises between two bounds in it.
+func piecesOf(frame wire.Frame, time, latest int64) (pieces []piece, err error) {
+	next := frame.FirstIndex()
+	malformed := frame.Commands(func(command wire.Command) {
+		switch command := command.(type) {
+		case *wire.IndexBlock:
+			end, trouble := index.BlockEnd(command.Data)
+			if err = cmp.Or(err, trouble); command.Stream != "" {
+				item := packs.ItemOf(index.Pointer{End: index.Place{Index: next, Offset: end.Offset, Time: time}})
+				item.Stream, item.Was = command.Stream, frame.Address()+wire.Position(command.At)
+				pieces = append(pieces, piece{item, command.Data})
+			}
+		case *wire.Append:
+			for _, part := range command.Batches {
+				count, own := part.Batch.Count(), part.Batch.MaxTime()
+				if own > latest { // The index did not believe it: see wire.FromTime.
+					own = min(frame.Time(), latest)
+				}
+				if next, time = next+wire.Index(count), max(time, own); next == frame.EndIndex() {
+					time = latest
+				}
+				end := index.Place{Index: next, Offset: part.Batch.Offset() + wire.Offset(count), Time: time}
+				item := packs.ItemOf(index.Pointer{End: end, At: frame.Address() + wire.Position(part.At), Count: uint32(count)})
+				item.Stream = part.Stream
+				pieces = append(pieces, piece{item, part.Batch})
+			}
+		}
+	})
+	return pieces, cmp.Or(err, malformed)
+}
+
+// write copies what is live of some pieces: of all of them, or if it fails, of none.
+func (c *collector) write(source index.Source, pieces []piece) (err error) {
+	var kept []piece
+	for _, one := range pieces {
+		switch fate := c.fates[one.Stream]; {
+		case one.IsBlock() && !fate.needsBlock(one.End.Offset):
+		case one.IsGap() || one.IsBlock() || !fate.touch(one.Item) && one.FirstOffset >= fate.compactedTo():
+			kept = append(kept, one)
+		case fate.causeOf(one.FirstOffset, one.End.Offset) != wire.Live:
+			kept = append(kept, piece{Item: one.Removed(wire.CauseTrimmed)})
+		default:
+			if kept, err = c.sift(source, kept, one, &fate); err != nil {
+				return err
+			}
+		}
+	}
+	for _, one := range kept {
+		c.add(one)
+	}
+	return nil
+}
+
+// sift appends what is left of a batch. Beneath its stream's base, that is what the base has.
+func (c *collector) sift(source index.Source, kept []piece, batch piece, fate *fate) ([]piece, error) {
+	finder := c.finders[batch.Stream]
+	if finder == nil && fate.base != nil {
+		finder = &packs.Finder{Base: fate.base.Tree}
+		c.finders[batch.Stream] = finder
+	}
+	var inBase packs.Item
+	var trouble error
+	kept, err := cut(kept, batch, func(offset wire.Offset, _ *wire.RawRecord) wire.Cause {
+		if fate.causeAt(offset) != wire.Live {
+			return wire.CauseTrimmed
+		}
+		if offset >= fate.compactedTo() {
+			return wire.Live
+		}
+		if offset >= inBase.End.Offset && trouble == nil {
+			inBase, trouble = finder.At(source, batch.First+wire.Index(offset-batch.FirstOffset))
+		}
+		return min(inBase.Cause, wire.CauseTrimmed)
+	})
+	return kept, cmp.Or(trouble, err)
+}
+
+func (c *collector) add(one piece) {
+	if c.end = one.End; one.IsGap() {
+		one.FirstOffset, one.End.Offset = 0, 0 // It may stand for many streams.
+	}
+	c.writer.Add(one.Item, one.data)
+}

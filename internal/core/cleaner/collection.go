@@ -1,0 +1,169 @@
+package cleaner
+
+import (
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/wire"
+)
+
+// A log with no more than smallLogSegments of live entries is collected after any topic's deletion, however little that frees.
+const smallLogSegments = 4
+
+type stage uint8
+
+const (
+	resting     stage = iota
+	surveying         // It gathers the streams' fates for a sampling.
+	weighing          // That job is running.
+	opening           // The pass's first pack, which is empty, ends every earlier pass and fixes the cut.
+	movingBases       // It gathers the fates again, and has every stream's base that lies before the cut made anew.
+	copying
+)
+
+// collection frees the start of the log, when that pays or an erasure needs it.
+type collection struct {
+	stage    stage
+	resumeAt time.Duration
+	// sampleAt is the earliest for a sampling that no erasure needs. The last was of a log that ended at sampledTo.
+	sampleAt  time.Duration
+	sampledTo wire.Position
+
+	fates       map[string]fate
+	slot        int    // The next to gather.
+	awaitedBase string // The stream in that slot, if its base must move first.
+	sealBefore  wire.Segment
+	pass        *pass
+}
+
+func (k *collection) advance(c *Cleaner) {
+	if k.pass != nil {
+		switch k.pass.advance(c) {
+		case rebased:
+			c.Board.Info(notice.LogCollected, "the live entries before segment %d have been copied, in %d bytes, and those segments can go",
+				k.pass.head.Began.Segment(), c.State.Cleaning.Whole.Bytes)
+			*k = collection{sampleAt: k.sampleAt, sampledTo: k.sampledTo}
+		case abandoned:
+			*k = collection{sampleAt: k.sampleAt, resumeAt: c.now + c.config.period()}
+		}
+	}
+	switch {
+	case c.now < k.resumeAt:
+	case k.stage == resting && k.isDue(c):
+		k.stage, k.fates, k.slot = surveying, make(map[string]fate), 0
+		k.sampleAt, k.sampledTo = c.now+c.config.Pause, c.State.Mark.End
+	case k.stage == surveying && k.gatherFates(c, 0):
+		k.sample(c)
+	case k.stage == opening && k.pass.head.Number > 0:
+		k.stage, k.fates, k.slot = movingBases, make(map[string]fate), 0
+		if k.sealBefore = k.pass.head.Began.Segment(); c.config.HasArchive {
+			k.sealBefore++ // See admits.
+		}
+		c.report()
+	case k.stage == movingBases && c.State.Mark.End >= k.pass.head.Began && k.gatherFates(c, k.pass.head.Began):
+		k.copy(c)
+	}
+}
+
+// isDue reports whether anything has been removed that the last sampling did not see, or saw only in the open segment.
+func (k *collection) isDue(c *Cleaner) bool {
+	cleaning := &c.State.Cleaning
+	removedIn := cleaning.LastRemoval.Segment()
+	hasNews := cleaning.LastRemoval > k.sampledTo || removedIn == k.sampledTo.Segment() && removedIn < c.State.Mark.End.Segment()
+	if k.sampleAt == 0 && hasNews {
+		k.sampleAt = c.now + c.config.Pause
+	}
+	return cleaning.Erasures.Count() > cleaning.Erasures.Collected || cleaning.LastRemoval > 0 && hasNews && c.now >= k.sampleAt
+}
+
+// gatherFates goes on through the streams that have lost entries, and reports whether it has them all. It waits at any whose base may
+// have a pack before a position.
+func (k *collection) gatherFates(c *Cleaner, cut wire.Position) bool {
+	k.resumeAt, k.awaitedBase = c.now+slicePause, ""
+	for range sliceRows {
+		stream, start, base, found := c.State.TrimmedAt(k.slot)
+		one := fate{removals: removals{start: start}}
+		switch {
+		case !found:
+			return true
+		case base.Began == 0:
+		case base.Began < cut:
+			k.resumeAt, k.awaitedBase = 0, stream
+			return false
+		default:
+			one.base = new(base)
+		}
+		k.fates[stream] = one
+		k.slot++
+	}
+	return false
+}
+
+func (k *collection) sample(c *Cleaner) {
+	log := &c.State.Summary
+	from, count := log.Deleted, log.Mark.End.Segment()-log.Deleted
+	job, stretches := &sampling{fates: k.fates, cleaning: log.Cleaning}, min(count, samples)
+	for i := range stretches {
+		until := log.Deleted + count*(i+1)/stretches
+		job.stretches = append(job.stretches, stretch{
+			sampled: from + wire.Segment(c.Random.Uint32N(uint32(until-from))), until: until,
+			bytes: log.BytesIn(from, until, c.config.SegmentBytes), end: log.Mark.End,
+		})
+		from = until
+	}
+	job.stretches = append(job.stretches, stretch{sampled: from, until: from + 1, bytes: log.Mark.End.Within(), end: log.Mark.End})
+	job.readBytes = 4 * stepPacks * c.config.PackBytes / len(job.stretches)
+	k.stage, k.fates = weighing, nil
+	c.read(job.run, func(err error) {
+		if k.stage != weighing {
+			return
+		}
+		if k.stage = resting; err != nil {
+			k.sampledTo, c.unfitUntil = 0, c.now+2*leasePeriods*c.config.period()
+		} else if cut := k.chooseCut(c, job); cut > 0 {
+			k.stage, k.pass = opening, c.newPass("", cut.Start())
+			k.pass.writer.Flush(nil)
+			return
+		}
+		k.resumeAt = c.now + c.config.Pause/4
+	})
+}
+
+// chooseCut returns 0 if there is to be no collection.
+func (k *collection) chooseCut(c *Cleaner, sampled *sampling) wire.Segment {
+	log, segmentBytes := &c.State.Summary, int64(c.config.SegmentBytes)
+	cut, weight := sampled.bestCut()
+	switch all := sampled.total(); {
+	case log.Cleaning.Erasures.Count() > log.Cleaning.Erasures.Collected:
+		cut, weight = log.Mark.End.Segment()+1, all
+	case len(log.Consents) > 0:
+		return 0 // Under delete_old the log's size is bounded as it is.
+	case log.Cleaning.LastDeletion > log.Deleted.Start() && all.live <= smallLogSegments*segmentBytes:
+		cut, weight = max(cut, log.Cleaning.LastDeletion.Segment()+1), all
+	case weight.dead < segmentBytes/2 || cut <= log.Deleted:
+		return 0
+	}
+	switch needed := weight.live + weight.live/2; {
+	case log.GivenUp.Overlaps(log.Deleted.Start(), cut.Start()):
+		c.complain("removed entries keep their room, and erasures wait, since a part of the log before segment %d was given up", cut)
+	case c.Room() < needed:
+		k.sampledTo = 0
+		c.complain("removed entries keep their room, and erasures wait, until the disks have %d MiB free for a copy of the live ones", needed>>20+1)
+	default:
+		return cut
+	}
+	return 0
+}
+
+func (k *collection) copy(c *Cleaner) {
+	erasures := c.State.Cleaning.Erasures.UpTo(k.pass.head.Erasures)
+	byStream := packs.ByStream(erasures)
+	for _, one := range erasures {
+		fate := k.fates[one.Stream]
+		fate.erased = byStream[one.Stream]
+		k.fates[one.Stream] = fate
+	}
+	job := &collector{view: c.State.View(""), fates: k.fates, writer: &k.pass.writer, cut: k.pass.head.Began, at: c.State.Deleted.Start()}
+	k.stage, k.fates, k.pass.step = copying, nil, job.step
+}

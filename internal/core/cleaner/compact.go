@@ -1,0 +1,117 @@
+package cleaner
+
+import (
+	"crypto/sha256"
+
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/wire"
+)
+
+// keyHash stands for a key. A user chooses keys, so only a strong hash keeps one from superseding another.
+type keyHash [16]byte
+
+func hashKey(key []byte) keyHash {
+	hash := sha256.Sum256(key)
+	return keyHash(hash[:])
+}
+
+// compactor is the job that makes a stream's next base. It first notes where each key last appears above the old base, for as far as its
+// table has room. It then copies the old base and that part, less what the table supersedes. A step that fails can be repeated.
+type compactor struct {
+	view packs.View
+	removals
+	writer *packs.Writer
+	rebase wire.Rebase
+
+	aged    wire.Index  // It leaves the log's entries from here on alone.
+	ripe    wire.Offset // The tombstones before this have been kept for long enough.
+	maxKeys int
+
+	latest  map[keyHash]wire.Offset
+	copying bool
+	at, end wire.Index // How far it has copied, and how far the table reaches.
+}
+
+func (c *compactor) step(source index.Source) error {
+	if !c.copying {
+		return c.noteKeys(source)
+	}
+	pieces, err := c.next(source, c.at, c.end)
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(pieces) && len(c.writer.Ready) < stepPacks; i++ {
+		parts := pieces[i : i+1]
+		if !pieces[i].IsGap() {
+			if parts, err = cut(nil, pieces[i], c.judgeIn(pieces[i].Item)); err != nil {
+				return err
+			}
+		}
+		for _, part := range parts {
+			c.writer.Add(part.Item, part.data)
+		}
+		c.at = pieces[i].End.Index
+	}
+	if c.at >= c.end {
+		c.writer.Flush(&c.rebase)
+	}
+	return nil
+}
+
+func (c *compactor) noteKeys(source index.Source) error {
+	pieces, err := c.next(source, c.end, c.aged)
+	for i := 0; err == nil && i < len(pieces) && len(c.latest) < c.maxKeys; i++ {
+		if offset := pieces[i].FirstOffset; !pieces[i].IsGap() {
+			err = wire.Batch(pieces[i].data).Scan(func(record wire.RawRecord) {
+				if record.Key != nil && c.causeAt(offset) == wire.Live {
+					c.latest[hashKey(record.Key)] = offset
+				}
+				offset++
+			})
+		}
+		c.end = pieces[i].End.Index
+	}
+	c.copying = err == nil && (len(pieces) == 0 || len(c.latest) >= c.maxKeys)
+	return err
+}
+
+// judgeIn decides and counts the records of one batch. The base's last stays even if it is a ripe tombstone, since Kafka's consumers
+// reach a partition's end only by a record.
+func (c *compactor) judgeIn(batch packs.Item) func(wire.Offset, *wire.RawRecord) wire.Cause {
+	return func(offset wire.Offset, record *wire.RawRecord) wire.Cause {
+		if cause := c.causeAt(offset); cause != wire.Live {
+			return cause
+		}
+		isLast := batch.End.Index == c.end && offset+1 == batch.End.Offset
+		isTombstone := record.Key != nil && record.Value == nil && !isLast
+		if record.Key != nil && c.latest[hashKey(record.Key)] > offset || isTombstone && offset < c.ripe {
+			return wire.CauseSuperseded
+		}
+		if c.rebase.Records++; isTombstone {
+			c.rebase.Tombstones++
+		}
+		return wire.Live
+	}
+}
+
+// next reads a step's worth of the items that end after one index, and by another.
+func (c *compactor) next(source index.Source, after, by wire.Index) ([]piece, error) {
+	const leastItemBytes = 128
+	var items []packs.Item
+	budget, walker := stepPacks*c.writer.PackBytes, packs.Walker{Source: source}
+	err := walker.Walk(&c.view, func(end index.Place) bool { return end.Index > after }, func(item packs.Item) bool {
+		if item.End.Index > by {
+			return false
+		}
+		if cause := c.causeOf(item.FirstOffset, item.End.Offset); !item.IsGap() && cause != wire.Live {
+			item = item.Removed(cause)
+		}
+		items, budget = append(items, item), budget-max(int(item.Length), leastItemBytes)
+		return budget > 0 && item.End.Index < by
+	})
+	if err != nil {
+		return nil, err
+	}
+	return fetch(source, items)
+}

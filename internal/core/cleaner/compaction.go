@@ -1,0 +1,132 @@
+package cleaner
+
+import (
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/topicconfig"
+	"tideline/internal/core/wire"
+)
+
+// compaction goes round the compacted partitions, and has one pass at a time.
+type compaction struct {
+	slot, partition int
+	resumeAt        time.Duration
+	// dueAt is, for partitions that have enough new records, how much of the log must have aged before enough of those have.
+	dueAt   map[string]wire.Index
+	probing bool
+	pass    *pass
+	terms   wire.Compaction // The pass's.
+}
+
+func (m *compaction) advance(c *Cleaner) {
+	if m.pass != nil {
+		topic, _, _ := wire.StreamPartition(m.pass.head.Stream)
+		switch m.pass.advance(c) {
+		case rebased:
+			c.Board.Trace(notice.StreamCompacted)
+		case underWay:
+			if !m.terms.Compacts || m.terms == c.State.Policy(topic).Compaction {
+				return
+			}
+		}
+		m.pass = nil
+	}
+	switch awaited := c.collection.awaitedBase; {
+	case m.probing || c.State.Mark.End < c.State.Cleaning.Collection.Began:
+	case awaited != "":
+		m.begin(c, awaited, topicconfig.Policy{})
+	case c.now >= m.resumeAt && c.State.HasCompactedTopics():
+		m.sweep(c)
+	}
+}
+
+func (m *compaction) sweep(c *Cleaner) {
+	m.resumeAt = c.now + slicePause
+	for rows := 0; rows < sliceRows; rows++ {
+		name, partitions, policy, found := c.State.PolicyAt(m.slot)
+		if !found {
+			m.slot, m.resumeAt = 0, c.now+c.config.period()
+			return
+		}
+		for ; policy.Compacted && m.partition < partitions; rows++ {
+			if rows >= sliceRows || m.pass != nil || m.probing {
+				return
+			}
+			m.consider(c, wire.PartitionStream(name, m.partition), policy)
+			m.partition++
+		}
+		m.slot, m.partition = m.slot+1, 0
+	}
+}
+
+// aged is how many of the log's entries are old enough to be compacted.
+func (c *Cleaner) aged(policy topicconfig.Policy) wire.Index {
+	return c.savedBefore(max(policy.Compaction.LagMillis, min(policy.SettleMillis, c.config.Pause.Milliseconds())))
+}
+
+// isRipe reports whether a base's oldest tombstones have had their time. A milestone with more entries than the log had at a rebase was
+// taken after it.
+func (c *Cleaner) isRipe(base packs.Base, terms wire.Compaction) bool {
+	return terms.Compacts && c.savedBefore(terms.TombstoneMillis) > base.RipeningSince
+}
+
+// consider counts records where Kafka counts bytes, since that is what bounds a restore by its keys, and tombstones weigh nothing.
+func (m *compaction) consider(c *Cleaner, stream string, policy topicconfig.Policy) {
+	base, aged := c.State.Base(stream), c.aged(policy)
+	clean := max(base.Tree.End.Offset, c.State.Start(stream))
+	kept := min(base.Records, uint64(clean-c.State.Start(stream)))
+	needed := max(1, kept*uint64(policy.DirtyPermille)/uint64(max(1000-policy.DirtyPermille, 1)))
+	dueAt, isKnown := m.dueAt[stream]
+	switch {
+	case aged == 0 || aged < base.CompactedAt || c.Room() < 2*int64(base.Bytes):
+	case c.isRipe(base, policy.Compaction) && base.Tombstones > 0 && 2*base.Tombstones >= needed:
+		m.begin(c, stream, policy)
+	case uint64(c.State.EndOffset(stream)-clean) < needed:
+		delete(m.dueAt, stream)
+	case !isKnown:
+		m.probe(c, stream, clean+wire.Offset(needed))
+	case aged >= dueAt:
+		m.begin(c, stream, policy)
+	}
+}
+
+// probe finds where in the log a stream reached an offset.
+func (m *compaction) probe(c *Cleaner, stream string, offset wire.Offset) {
+	view, reached := c.State.View(stream), wire.Index(0)
+	m.probing = true
+	c.read(func(reader *store.Reader) error {
+		walker := packs.Walker{Source: reader}
+		return walker.Walk(&view, func(end index.Place) bool { return end.Offset >= offset }, func(item packs.Item) bool {
+			reached = item.End.Index
+			return false
+		})
+	}, func(err error) {
+		if m.dueAt == nil || len(m.dueAt) >= wire.MaxAllPartitions { // Deleted topics leave theirs behind.
+			m.dueAt = make(map[string]wire.Index)
+		}
+		if m.probing = false; err == nil {
+			m.dueAt[stream] = reached
+		}
+	})
+}
+
+// begin starts a pass. With the zero policy that only moves the base to the log's end.
+func (m *compaction) begin(c *Cleaner, stream string, policy topicconfig.Policy) {
+	delete(m.dueAt, stream)
+	m.pass, m.terms = c.newPass(stream, c.State.Mark.End), policy.Compaction
+	base, view := c.State.Base(stream), c.State.View(stream)
+	job := &compactor{
+		view: view, removals: removals{view.Start, packs.RangesOf(c.State.Cleaning.Erasures.Pending, stream)},
+		writer: &m.pass.writer, rebase: wire.Rebase{Terms: m.terms, Ripened: c.isRipe(base, m.terms)},
+		aged: c.aged(policy), maxKeys: c.config.Keys, latest: make(map[keyHash]wire.Offset),
+		copying: !m.terms.Compacts, end: base.Tree.End.Index,
+	}
+	if job.rebase.Ripened {
+		job.ripe = base.RipeningBefore
+	}
+	m.pass.step = func(reader *store.Reader) error { return job.step(reader) }
+}

@@ -1,0 +1,98 @@
+package cleaner
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/wire"
+)
+
+// leading is the leader's side, for one term.
+type leading struct {
+	term             wire.Term
+	worker           wire.NodeID
+	heardAt, orderAt time.Duration
+	applied          wire.Position // At the last order.
+	sealBefore       wire.Segment
+	offered          *wire.Pack
+	// proposedTo is where the last pack's frame ends. Only one is in flight, so the state alone can judge the next.
+	proposedTo wire.Position
+}
+
+func (c *Cleaner) lead() {
+	if c.Node.Role() != wire.Leader {
+		c.leading = nil
+		return
+	}
+	if c.leading == nil || c.leading.term != c.Node.Term() {
+		c.leading = &leading{term: c.Node.Term(), worker: c.State.Cleaning.Collection.Worker, heardAt: c.now}
+	}
+	l := c.leading
+	if c.now < l.orderAt {
+		return
+	}
+	followers := c.Node.InTouch()
+	if l.worker == 0 || c.now-l.heardAt > leasePeriods*c.config.period() || l.worker == c.config.Node && len(followers) > 0 && c.collection.pass == nil {
+		if len(followers) == 0 {
+			followers = []wire.NodeID{c.config.Node}
+		}
+		l.worker, l.heardAt = followers[(slices.Index(followers, l.worker)+1)%len(followers)], c.now
+	}
+	c.tell(l.worker, &wire.CleanOrder{Present: c.Present(), Applied: l.applied})
+	l.orderAt, l.applied = c.now+c.config.period(), c.State.Mark.End
+}
+
+// SealIsDue reports whether the leader should end the open segment now.
+func (c *Cleaner) SealIsDue() bool {
+	return c.leading != nil && c.Node.Log().Last().End.Segment() < c.leading.sealBefore
+}
+
+// WantedRoom is the room on disk of the next pack's frame, or 0 if there is none.
+func (c *Cleaner) WantedRoom() int {
+	if c.leading == nil || c.leading.offered == nil {
+		return 0
+	}
+	const blockBytes = 2 << 10
+	return wire.WholeBlocks(wire.StampBytes + wire.FrameHeaderBytes + c.leading.offered.Size() + blockBytes)
+}
+
+// Propose has the next pack proposed in a frame of its own, if there is one that is still right. It reports whether there was.
+func (c *Cleaner) Propose(planner *state.Planner, propose func(*wire.Pack)) bool {
+	l := c.leading
+	if l == nil || l.offered == nil || l.term != c.Node.Term() || c.State.Mark.End < l.proposedTo {
+		return false
+	}
+	pack, cleaning := *l.offered, &c.State.Cleaning
+	if l.offered = nil; !c.admits(&pack, planner) {
+		return false
+	}
+	if tree := &cleaning.PassOf(pack.Stream).Tree; pack.Number > 0 && tree.Loose() >= packs.Fanout {
+		pack.Block = tree.Pack(packs.Fanout)
+	}
+	if pack.Stream == "" && pack.Number == 0 && pack.Erasures > cleaning.Erasures.Collected {
+		pack.Began = (c.Node.Log().Last().End.Segment() + wire.Segment(c.config.TaintedSegments)).Start()
+	}
+	propose(&pack)
+	l.proposedTo = c.Node.Log().Last().End
+	return true
+}
+
+func (c *Cleaner) admits(pack *wire.Pack, planner *state.Planner) bool {
+	cleaning := &c.State.Cleaning
+	room, isKnown := c.Node.Headroom()
+	switch {
+	case cleaning.IsStale(pack, c.State.Base(pack.Stream), c.State.Deleted) || cleaning.Has(pack):
+		return false
+	case isKnown && room < int64(c.config.SegmentBytes):
+		return false // The last of the room is for appends.
+	case pack.Rebase == nil:
+		return true
+	case pack.Stream == "":
+		// The archive stays one run of segments, whose last shows whose folder it is.
+		return !c.config.HasArchive && c.State.ArchiveID == 0 || c.State.Archived > pack.Began.Segment()
+	}
+	topic, _, _ := wire.StreamPartition(pack.Stream)
+	return !pack.Rebase.Terms.Compacts || pack.Rebase.Terms == state.PolicyOf(planner, topic).Compaction
+}

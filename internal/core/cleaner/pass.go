@@ -1,0 +1,145 @@
+package cleaner
+
+import (
+	"time"
+
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// pass is the cleaner's side of the making of a base. While a job runs, only that may touch the writer.
+type pass struct {
+	head   wire.Pack // The writer's template, as of the next pack to be committed.
+	writer packs.Writer
+	// step reads on, and writes packs. Its last call finishes with a rebase. It is nil while the pass waits for something else.
+	step     func(*store.Reader) error
+	busy     bool
+	failures int // Of jobs, in a row.
+	sendAt   time.Duration
+	readAt   time.Duration
+}
+
+type outcome uint8
+
+const (
+	underWay outcome = iota
+	rebased
+	abandoned
+)
+
+func (c *Cleaner) newPass(stream string, began wire.Position) *pass {
+	head := wire.Pack{Stream: stream, Worker: c.config.Node, Pass: c.Random.Uint64() | 1, Began: began, Previous: c.State.Base(stream).Began}
+	head.Erasures = c.State.Cleaning.Erasures.Count()
+	return &pass{head: head, writer: packs.Writer{Template: head, PackBytes: c.config.PackBytes}}
+}
+
+func (p *pass) advance(c *Cleaner) outcome {
+	const mostFailures = 8
+	cleaning, base := &c.State.Cleaning, c.State.Base(p.head.Stream)
+	switch {
+	case p.busy:
+		return underWay
+	case base.Pass == p.head.Pass:
+		return rebased
+	case cleaning.Has(&p.head):
+		p.writer.Ready[0] = nil
+		p.writer.Ready, p.sendAt = p.writer.Ready[1:], 0
+		p.head.Number++
+		p.head.Began = cleaning.PassOf(p.head.Stream).Began // The leader may have moved a cut.
+		p.writer.Template.Began = p.head.Began
+	}
+	switch {
+	case cleaning.IsStale(&p.head, base, c.State.Deleted):
+		return abandoned
+	case p.failures == mostFailures:
+		c.unfitUntil = c.now + 2*leasePeriods*c.config.period()
+		return abandoned
+	case len(p.writer.Ready) > 0:
+		if c.now >= p.sendAt {
+			p.sendAt = c.now + c.config.period()
+			c.tell(c.Node.Leader(), p.writer.Ready[0])
+		}
+	case p.step != nil && c.now >= p.readAt:
+		began := c.now
+		p.busy = true
+		c.read(p.step, func(err error) {
+			p.busy, p.readAt = false, c.now+min(c.now-began, 2*slicePause) // It leaves a disk free for half of the time.
+			if p.failures++; err == nil {
+				p.failures = 0
+			} else {
+				p.readAt += c.config.period()
+			}
+		})
+	}
+	return underWay
+}
+
+// removals is what the committed log had taken from one stream, when a pass looked.
+type removals struct {
+	start  wire.Offset
+	erased wire.OffsetRanges
+}
+
+func (r *removals) causeAt(offset wire.Offset) wire.Cause { return r.causeOf(offset, offset+1) }
+
+// causeOf is Live unless one cause has taken all of [from, until).
+func (r *removals) causeOf(from, until wire.Offset) wire.Cause {
+	switch {
+	case until <= r.start:
+		return wire.CauseTrimmed
+	case r.erased.Cover(from, until):
+		return wire.CauseErased
+	}
+	return wire.Live
+}
+
+// touch reports whether they take any entry of a batch.
+func (r *removals) touch(item packs.Item) bool {
+	return item.FirstOffset < r.start || len(r.erased.Within(item.FirstOffset, item.End.Offset)) > 0
+}
+
+// piece is an item with its bytes.
+type piece struct {
+	packs.Item
+	data []byte
+}
+
+// cut appends what judge makes of a batch.
+func cut(pieces []piece, whole piece, judge func(wire.Offset, *wire.RawRecord) wire.Cause) ([]piece, error) {
+	err := wire.Batch(whole.data).Cut(judge, func(section wire.Section) {
+		part := whole.Part(section.Skip, section.Count)
+		if section.Cause != wire.Live {
+			part = part.Removed(section.Cause)
+		}
+		pieces = append(pieces, piece{part, section.Batch})
+	})
+	return pieces, err
+}
+
+// fetch reads what some items lead to.
+func fetch(source index.Source, items []packs.Item) ([]piece, error) {
+	var pointers []index.Pointer
+	for _, item := range items {
+		if !item.IsGap() {
+			pointers = append(pointers, item.Pointer)
+		}
+	}
+	data, err := index.FetchUnordered(source, pointers, func(p index.Pointer, data []byte) bool {
+		if p.LeadsToBlock() {
+			return index.IsBlock(p, data)
+		}
+		return index.IsBatch(p, data)
+	})
+	if err != nil {
+		return nil, err
+	}
+	pieces := make([]piece, len(items))
+	for i, item := range items {
+		if pieces[i].Item = item; !item.IsGap() {
+			pieces[i].data, data = data[0], data[1:]
+		}
+	}
+	return pieces, nil
+}

@@ -1,0 +1,146 @@
+package cleaner
+
+import (
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// samples is how many places a sampling reads in the segments, and how many in the whole log's base.
+const samples = 16
+
+// weight is the live and the dead bytes of a part of the log.
+type weight struct{ live, dead int64 }
+
+func (w *weight) add(more weight) { w.live, w.dead = w.live+more.live, w.dead+more.dead }
+
+// scaledTo has the same proportions. What shows neither kind is neither worth freeing nor a cost to copy.
+func (w weight) scaledTo(bytes int64) weight {
+	const precision = 1 << 10
+	if w == (weight{}) {
+		return w
+	}
+	dead := bytes / precision * (w.dead * precision / (w.live + w.dead))
+	return weight{bytes - dead, dead}
+}
+
+// sampling is the job that estimates how much of the log is dead. To count instead would be work for every append, or every trim.
+type sampling struct {
+	fates     map[string]fate
+	cleaning  packs.Cleaning
+	stretches []stretch
+	readBytes int // For each of them.
+
+	base weight
+}
+
+// stretch is some segments, which are judged by the start of one.
+type stretch struct {
+	sampled, until wire.Segment
+	bytes          int64
+	end            wire.Position // Of the log.
+	weight
+}
+
+func (s *sampling) run(reader *store.Reader) error {
+	for i := range s.stretches {
+		one, seen := &s.stretches[i], weight{}
+		at, budget := one.sampled.Start(), s.readBytes
+		for budget > 0 && at < min(one.until.Start(), one.end) {
+			frames, err := store.Scanner{Reader: reader, ChunkBytes: budget}.Frames(at)
+			if err != nil {
+				return err
+			}
+			for _, frame := range frames {
+				seen.add(s.weighFrame(frame))
+				at, budget = frame.End(), budget-frame.SlotBytes()
+			}
+		}
+		one.weight = seen.scaledTo(one.bytes)
+	}
+	return s.weighBase(reader)
+}
+
+func (s *sampling) weighFrame(frame wire.Frame) (w weight) {
+	_ = frame.Walk(func(d wire.Delivery) { // A committed frame parses.
+		w.add(s.weighBatch(d.Stream, d.Batch.Offset(), d.Batch.Count(), int64(len(d.Batch))))
+	}, func(command wire.Command) {
+		pack, isPack := command.(*wire.Pack)
+		if !isPack {
+			return
+		}
+		base := s.fates[pack.Stream].base
+		if base != nil && pack.Pass == base.Pass || pack.Pass == s.cleaning.Whole.Pass || pack.Pass == s.cleaning.Compaction.Pass {
+			w.live += int64(len(pack.Data))
+		} else {
+			w.dead += int64(len(pack.Data))
+		}
+	})
+	return w
+}
+
+func (s *sampling) weighBatch(stream string, first wire.Offset, count int, bytes int64) weight {
+	switch fate := s.fates[stream]; {
+	case fate.causeOf(first, first+wire.Offset(count)) != wire.Live:
+		return weight{dead: bytes}
+	case first < fate.compactedTo() && fate.start < fate.compactedTo():
+		spanned := int64(fate.compactedTo() - fate.start)
+		live := bytes * min(int64(fate.base.Records), spanned) / spanned
+		return weight{live, bytes - live}
+	}
+	return weight{live: bytes}
+}
+
+func (s *sampling) weighBase(source index.Source) error {
+	whole, seen, reached := &s.cleaning.Whole, weight{}, wire.Index(0)
+	for i := wire.Index(0); i < samples && reached < whole.Tree.End.Index; i++ {
+		var pack index.Pointer
+		from := max(reached, whole.Tree.End.Index/samples*i)
+		err := whole.Tree.Walk(index.Walk{
+			Source: source, Wanted: func(end index.Place) bool { return end.Index > from },
+			Visit: func(p index.Pointer) bool {
+				pack, reached = p, p.End.Index
+				return false
+			},
+		})
+		if err != nil {
+			return err
+		}
+		items, err := packs.ReadDirectory(source, pack)
+		if err != nil {
+			return err
+		}
+		for _, item := range items {
+			// What outlived one compaction is likely to outlive the next, so only trims count here.
+			if item.End.Offset <= s.fates[item.Stream].start {
+				seen.dead += int64(item.Length)
+			} else {
+				seen.live += int64(item.Length)
+			}
+		}
+	}
+	s.base = seen.scaledTo(int64(whole.Bytes))
+	return nil
+}
+
+// bestCut is where a collection frees the most beyond what it copies, and its weight. The cut is 0 if none frees more than it copies. So
+// each byte that is removed pays for at most one that is copied.
+func (s *sampling) bestCut() (cut wire.Segment, best weight) {
+	sum := s.base
+	for _, one := range s.stretches {
+		if sum.add(one.weight); sum.dead-sum.live > best.dead-best.live && one.until.Start() <= one.end {
+			cut, best = one.until, sum
+		}
+	}
+	return cut, best
+}
+
+// total is the whole log's weight.
+func (s *sampling) total() weight {
+	sum := s.base
+	for _, one := range s.stretches {
+		sum.add(one.weight)
+	}
+	return sum
+}

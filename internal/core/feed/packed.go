@@ -1,0 +1,154 @@
+package feed
+
+import (
+	"slices"
+
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/wire"
+)
+
+// A pull that may meet entries which the cleaner has copied goes by views. Any other goes by the trees alone, and pays nothing for this.
+
+// One look reads about lookDirectories of packs, and passes at most lookGaps in each stream.
+const lookDirectories, lookGaps = 64, 1 << 14
+
+// errStripeInPacks makes a client read on without stripes. A node that is behind may have whole a batch that is cut in pieces here, and
+// its stripe would leave all of that to this one.
+var errStripeInPacks = wire.Result{Code: wire.Invalid, Detail: "a cleaned part of the log is not read in stripes"}
+
+// addViews follows the inclusion of all of a pull's streams.
+func (p *pull) addViews(log *state.State) {
+	if log.Cleaning.LastRemoval == 0 {
+		return
+	}
+	reaches := func(stream string) bool {
+		end := log.Base(stream).Tree.End
+		switch {
+		case p.origin == wire.FromIndex:
+			return end.Index > wire.Index(p.from)
+		case p.origin == wire.FromOffset && stream != "":
+			return end.Offset > wire.Offset(p.from)
+		}
+		return end.Index > 0
+	}
+	if !reaches("") && !slices.ContainsFunc(p.streams, reaches) {
+		return
+	}
+	for _, stream := range p.streams {
+		p.views = append(p.views, log.View(stream))
+	}
+	if p.stripe {
+		p.refusal = new(errStripeInPacks)
+	}
+}
+
+func (p *pull) newWalker(source index.Source) *packs.Walker {
+	return &packs.Walker{Source: source, Blocks: p.blocks, StandIns: p.standIns}
+}
+
+// locateInViews is locate. A read that begins in a gap begins with all of it, and so is told of it.
+func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) {
+	start = p.end
+	var first packs.Item
+	for i := range p.views {
+		view, offset := &p.views[i], wire.Offset(0)
+		wanted := func(end index.Place) bool { return end.Offset > offset }
+		switch p.origin {
+		case wire.FromOffset:
+			offset = wire.Offset(p.from)
+		case wire.FromOldest:
+			offset = view.Start
+		default:
+			wanted = func(end index.Place) bool { return end.Time >= int64(p.from) }
+		}
+		err := p.newWalker(source).Walk(view, wanted, func(item packs.Item) bool {
+			switch first = item; {
+			case item.Cause == wire.CauseDeleted:
+				return p.origin == wire.FromOldest
+			case item.IsGap() && p.wholeLog && p.origin == wire.FromTime:
+				start = item.End.Index - 1 // Only its last entry is sure not to be too early.
+			default:
+				start = min(start, item.First+wire.Index(max(offset, item.FirstOffset)-item.FirstOffset))
+			}
+			return false
+		})
+		if err != nil {
+			return 0, err
+		}
+		if first.Cause == wire.CauseDeleted && p.origin != wire.FromOldest {
+			return 0, errGone
+		}
+	}
+	if p.origin == wire.FromTime && p.wholeLog && start < p.end && start >= p.views[0].Base.End.Index {
+		return p.locateInFrame(source, first.Pointer)
+	}
+	return start, nil
+}
+
+// walkView is walkKept. If it stops for want of time, it lowers the pull's end.
+func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, visit func(packs.Item) bool) (err error) {
+	walker, gaps, open := p.newWalker(source), 0, -1 // The removal that the last item is in.
+	leaps, isGone := false, false
+	note := func(gap packs.Item) {
+		if open < 0 || p.removed[open].Cause != gap.Cause {
+			open, p.removed = len(p.removed), append(p.removed, wire.Removal{Stream: view.Stream, From: max(from, gap.First), Cause: gap.Cause})
+		}
+		p.removed[open].Until, p.removed[open].Next = gap.End.Index, gap.End.Offset
+	}
+	step := func(item packs.Item) bool {
+		switch {
+		case item.Cause == wire.CauseDeleted:
+			isGone = true
+			return false
+		case item.End.Offset <= view.Start:
+			note(item.Removed(wire.CauseTrimmed))
+			leaps = p.skipsRemoved
+			return false
+		case item.IsGap():
+			if gaps++; view.Stream != "" || item.Losers.Concern(p.filter) {
+				note(item)
+			} else {
+				open = -1
+			}
+		default:
+			if open = -1; !visit(item) {
+				return false
+			}
+		}
+		if gaps > lookGaps || walker.Directories > 2+lookDirectories/len(p.views) || item.End.Index >= min(p.until, p.end) {
+			p.end = min(p.end, item.End.Index)
+			return false
+		}
+		return true
+	}
+	err = walker.Walk(view, func(end index.Place) bool { return from < end.Index }, step)
+	if trimmed := open; leaps {
+		p.removed[trimmed].Until, p.removed[trimmed].Next = view.Tree.End.Index, 0
+		err = walker.Walk(view, func(end index.Place) bool { return end.Offset > view.Start }, func(item packs.Item) bool {
+			p.removed[trimmed].Until = min(p.removed[trimmed].Until, item.First)
+			return step(item)
+		})
+	}
+	if p.work += gaps; isGone {
+		return errGone
+	}
+	return err
+}
+
+// gatherCollected is gather for the collected part of the whole log. That has no frames, so the pull goes on as one of named streams.
+func (p *pull) gatherCollected(source index.Source, from wire.Index) (matches []found, next wire.Index, err error) {
+	p.end, p.wholeLog, p.streams = min(p.end, p.views[0].Base.End.Index), false, nil
+	size := 0
+	err = p.walkView(source, &p.views[0], from, func(item packs.Item) bool {
+		p.streams = append(p.streams, item.Stream)
+		matches = append(matches, found{item.Pointer, len(matches)})
+		if size += p.cost(matches[len(matches)-1]); size >= p.budget {
+			p.end = item.End.Index
+		}
+		return size < p.budget
+	})
+	p.work += len(matches)
+	return matches, min(p.until, p.end), err
+}

@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"tideline/internal/core/cleaner"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+func newCleaner(p *parts, random *rand.Rand) *cleaner.Cleaner {
+	limits := p.config.Limits
+	// A deposed leader's log can be ahead by what is uncommitted, and a segment may end when it is half full.
+	uncommitted := 2*limits.UncommittedBytes/limits.SegmentBytes + 1
+	return cleaner.New(cleaner.Config{
+		Node: p.config.Node, HasArchive: p.config.HasArchive, Pause: p.config.Timing.CleanPause,
+		SegmentBytes: limits.SegmentBytes, PackBytes: limits.PackBytes, Keys: limits.CleanerKeys,
+		TaintedSegments: 1 + store.MostReused + uncommitted,
+	}, cleaner.Parts{
+		Node: p.node, State: p.state, Disk: p.upkeep, Jobs: &p.jobs, Board: &p.board, Random: random, Present: p.keeper.Present,
+		Room: func() int64 {
+			if p.config.HasArchive && p.diskShare.retentionKeepsUp() {
+				return math.MaxInt64
+			}
+			return p.store.FreeFiles() * int64(limits.SegmentBytes)
+		},
+	})
+}
+
+// sealPack gives the cleaner's next pack a frame, and reports whether there was one.
+func (r *router) sealPack(reserved int) bool {
+	wanted := r.cleaner.WantedRoom()
+	return wanted > 0 && wanted <= reserved && r.cleaner.Propose(r.writes.planner, func(pack *wire.Pack) {
+		next := r.writes.newRound()
+		next.flight = r.writes.window.Begin(r.now)
+		next.plan.Commands = append(next.plan.Commands, pack)
+		r.propose(next)
+	})
+}

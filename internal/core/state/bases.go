@@ -1,0 +1,79 @@
+package state
+
+import (
+	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/topicconfig"
+	"tideline/internal/core/wire"
+)
+
+// baseBytes is about what a base adds to its stream's row of trims.
+const baseBytes = 256
+
+// Base is a stream's, or with the empty name the whole log's.
+func (s *State) Base(stream string) packs.Base {
+	if stream == "" {
+		return s.Cleaning.Whole
+	}
+	if row := s.trims.get(stream); row != nil {
+		return row.base
+	}
+	return packs.Base{}
+}
+
+// View is Stream, with what has been copied and removed.
+func (s *State) View(stream string) packs.View {
+	return packs.View{
+		Stream: stream, Tree: s.Stream(stream), Base: s.Base(stream).Tree, Whole: s.Cleaning.Whole.Tree, Start: s.Start(stream),
+		Floor: s.Cleaning.Expired.Start(), Moved: s.Deleted.Start(),
+	}
+}
+
+// TrimmedAt describes the row in a slot of the streams that have lost entries, or reports that the slot is past the last.
+func (s *State) TrimmedAt(slot int) (stream string, start wire.Offset, base packs.Base, found bool) {
+	if slot >= s.trims.used {
+		return "", 0, base, false
+	}
+	row := s.trims.at(slot)
+	if stream, start = row.name, row.value.start; row.value.base.Began > 0 {
+		base = s.Base(stream) // The memory of that row's lists is used again.
+	}
+	return stream, start, base, true
+}
+
+func applyPack(s *State, pack *wire.Pack, frame wire.Frame) {
+	c := &s.Cleaning
+	if c.Add(pack, frame); pack.Rebase == nil {
+		return
+	}
+	base := c.Finish(pack, s.Base(pack.Stream), frame.EndIndex())
+	if pack.Stream == "" {
+		c.Whole, s.Deleted = base, max(s.Deleted, pack.Began.Segment())
+		c.Erasures.Collected = max(c.Erasures.Collected, pack.Erasures)
+		c.Expire(c.Expired) // The operator's rule may have passed the cut.
+		return
+	}
+	row, created := s.trims.create(pack.Stream)
+	charge := usage{}
+	if created {
+		charge[stateBytes] = trimRowBytes + int64(len(pack.Stream))
+	}
+	if row.base.Began == 0 {
+		charge[stateBytes] += baseBytes
+	}
+	if row.base = base; pack.Rebase.Terms.Compacts {
+		c.LastRemoval = frame.Address()
+	}
+	name, _, _ := wire.StreamPartition(pack.Stream)
+	s.accounts.charge(s.topics.get(name).account, charge)
+}
+
+// Policy is a topic's.
+func (s *State) Policy(topic string) topicconfig.Policy {
+	if stored := s.topics.get(topic); stored != nil {
+		return stored.policy
+	}
+	return topicconfig.PolicyOf(nil)
+}
+
+// PolicyOf is a topic's, as it will be once all that a planner has planned is applied.
+func PolicyOf(p *Planner, topic string) topicconfig.Policy { return p.policy(topic) }

@@ -1,0 +1,45 @@
+package state
+
+import "tideline/internal/core/wire"
+
+// maxPendingRanges bounds the unfinished erasures, which every checkpoint holds. Each also counts as rangesPerErasure.
+const maxPendingRanges, rangesPerErasure = 1 << 17, 32
+
+func erasureWeight(erase *wire.Erase) int { return rangesPerErasure + len(erase.Ranges) }
+
+// plannedErasures are those that a planner has decided, and the state has yet to apply.
+type plannedErasures struct {
+	count  uint64 // The number of the last.
+	weight int
+}
+
+// planErasure decides a request to erase. The result's Sequence is the erasure's number.
+func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision {
+	if err := wire.CheckName(request.Name); err != nil {
+		return Decision{Result: refusal(wire.Invalid, "stream: %v", err)}
+	}
+	for i, one := range request.Ranges {
+		if i >= wire.MaxErasedRanges || one.From >= one.Until || i > 0 && one.From < request.Ranges[i-1].Until {
+			return Decision{Result: refusal(wire.Invalid, "an erasure has up to %d ranges of offsets, which rise and are not empty", wire.MaxErasedRanges)}
+		}
+	}
+	if last, end := len(request.Ranges)-1, p.nextOffset(request.Name); last >= 0 && request.Ranges[last].Until > end {
+		return Decision{Result: refusal(wire.BeyondEnd, "stream %q ends at offset %d", request.Name, end)}
+	}
+	erase, applied := &wire.Erase{Stream: request.Name, Ranges: request.Ranges}, &p.state.Cleaning.Erasures
+	weight := p.erasures.weight + erasureWeight(erase)
+	for i := range applied.Pending {
+		weight += erasureWeight(&applied.Pending[i])
+	}
+	switch {
+	case weight > maxPendingRanges:
+		return Decision{Result: refusal(wire.Busy, "too many erasures are unfinished: ask again when some have ended")}
+	case request.DryRun:
+		return Decision{}
+	case !hasRoom:
+		return RefuseFull()
+	}
+	p.erasures.count = max(p.erasures.count, applied.Count()) + 1
+	p.erasures.weight += erasureWeight(erase)
+	return Decision{Command: erase, Result: wire.Result{Sequence: wire.Sequence(p.erasures.count)}}
+}

@@ -1,0 +1,198 @@
+package packs
+
+import (
+	"slices"
+
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/wire"
+)
+
+// Fanout is how many packs a block of a base's tree leads to. Up to so many pointers are in the state for each base.
+const Fanout = 16
+
+// Base is the packs of one pass. It is a value.
+type Base struct {
+	Tree  index.Tree
+	Pass  uint64
+	Began wire.Position // See wire.Pack. It is 0 if there is no base.
+	Bytes uint64
+
+	// The rest is for compaction.
+	Records, Tombstones uint64
+	CompactedAt         wire.Index // The log's entries then.
+	// The time of the tombstones before the offset RipeningBefore began when the log had RipeningSince entries.
+	RipeningBefore wire.Offset
+	RipeningSince  wire.Index
+}
+
+// Fields lists the base's fields for a codec.
+func (b *Base) Fields(c *wire.Codec) {
+	if wire.Uint(c, &b.Began); b.Began == 0 {
+		if c.Decoding() {
+			*b = Base{}
+		}
+		return
+	}
+	b.Tree.Fields(c)
+	wire.Uint(c, &b.Pass)
+	wire.Uint(c, &b.Bytes)
+	wire.Uint(c, &b.Records)
+	wire.Uint(c, &b.Tombstones)
+	wire.Uint(c, &b.CompactedAt)
+	wire.Uint(c, &b.RipeningBefore)
+	wire.Uint(c, &b.RipeningSince)
+}
+
+// Pass is a base that is being made.
+type Pass struct {
+	Base
+	Worker wire.NodeID
+	Packs  uint32
+}
+
+func (p *Pass) code(c *wire.Codec) {
+	p.Base.Fields(c)
+	wire.Uint(c, &p.Worker)
+	wire.Uint(c, &p.Packs)
+}
+
+// Cleaning is all that the state knows of the cleaner's work, apart from the streams' bases. It is a value.
+type Cleaning struct {
+	Whole Base
+	// A long collection must not hold compaction up, so one of each may be under way.
+	Collection, Compaction Pass
+	// Expired is the segment before which the operator's rule has given the log up. Collections delete more, and lose nothing.
+	Expired wire.Segment
+	// Where the latest command lies that removed any entries, and the latest that deleted a topic's.
+	LastRemoval, LastDeletion wire.Position
+	Erasures                  Erasures
+
+	copies []copied // Oldest first.
+}
+
+// copied is the size of the packs of some collections, and the segment of the last.
+type copied struct {
+	last  wire.Segment
+	bytes int64
+}
+
+// PassOf is the pass that a stream's packs belong to.
+func (c *Cleaning) PassOf(stream string) *Pass {
+	if stream == "" {
+		return &c.Collection
+	}
+	return &c.Compaction
+}
+
+// IsStale reports whether a pack's pass can no longer end, given its stream's base and the segment before which the log is deleted.
+func (c *Cleaning) IsStale(pack *wire.Pack, base Base, deleted wire.Segment) bool {
+	switch {
+	case pack.Previous != base.Began || pack.Began <= base.Began || pack.Number > 0 && pack.Pass != c.PassOf(pack.Stream).Pass:
+		return true
+	case pack.Stream == "":
+		return false
+	}
+	// A collection moves the bases that it finds before its cut, and would miss one that came later.
+	return pack.Began < max(deleted.Start(), c.Collection.Began)
+}
+
+// Has reports whether a pack of a pass that is under way has been applied.
+func (c *Cleaning) Has(pack *wire.Pack) bool {
+	pass := c.PassOf(pack.Stream)
+	return pass.Pass == pack.Pass && pass.Packs > pack.Number
+}
+
+// Add applies a pack that lies in a frame.
+func (c *Cleaning) Add(pack *wire.Pack, frame wire.Frame) {
+	pass := c.PassOf(pack.Stream)
+	if pack.Number == 0 {
+		*pass = Pass{Base: Base{Pass: pack.Pass, Began: pack.Began}, Worker: pack.Worker}
+	}
+	pass.Packs++
+	pass.Bytes += uint64(len(pack.Data))
+	if len(pack.Block) > 0 {
+		pass.Tree.Absorb(pack.Block, frame.Address()+wire.Position(pack.BlockAt))
+	}
+	if data := pack.Data[:pack.DirectoryBytes]; len(data) > 0 {
+		p := index.Pointer{At: frame.Address() + wire.Position(pack.DataAt), Length: uint32(len(data)), Digest: wire.Checksum(data), Count: 1}
+		var head wire.Codec
+		head.StartDecoding(data)
+		p.End.Fields(&head)
+		pass.Tree.AddPointer(p)
+	}
+	if pack.Stream == "" && pack.Erasures > c.Erasures.Collected {
+		c.Erasures.Cut = max(c.Erasures.Cut, pack.Began.Segment())
+	}
+	if pack.Stream == "" {
+		c.countCopy(copied{frame.Start().Segment(), int64(frame.SlotBytes())}, pack.Number == 0)
+	}
+}
+
+func (c *Cleaning) countCopy(latest copied, isNewPass bool) {
+	const mostCounts = 32
+	c.copies = slices.Clone(c.copies)
+	if last := len(c.copies) - 1; last >= 0 && !isNewPass {
+		latest.bytes, c.copies = latest.bytes+c.copies[last].bytes, c.copies[:last]
+	}
+	if c.copies = append(c.copies, latest); len(c.copies) <= mostCounts {
+		return
+	}
+	gapAfter, nearest := func(i int) wire.Segment { return c.copies[i+1].last - c.copies[i].last }, 0
+	for i := range mostCounts {
+		if gapAfter(i) < gapAfter(nearest) {
+			nearest = i
+		}
+	}
+	c.copies[nearest+1].bytes += c.copies[nearest].bytes
+	c.copies = slices.Delete(c.copies, nearest, nearest+1)
+}
+
+// CopiedBytes is at least what collections have added to the part of the log that has not expired. A rule that keeps so many bytes of the
+// log must not count those, or a collection would push entries out.
+func (c *Cleaning) CopiedBytes() (bytes int64) {
+	for _, some := range c.copies {
+		bytes += some.bytes
+	}
+	return bytes
+}
+
+// Finish follows the Add of a pass's last pack, in a log with so many entries. It returns the base that replaces the old one.
+func (c *Cleaning) Finish(pack *wire.Pack, old Base, entries wire.Index) Base {
+	pass, rebase := c.PassOf(pack.Stream), pack.Rebase
+	base := pass.Base
+	*pass = Pass{}
+	base.Records, base.Tombstones = rebase.Records, rebase.Tombstones
+	base.CompactedAt, base.RipeningBefore, base.RipeningSince = old.CompactedAt, old.RipeningBefore, old.RipeningSince
+	if rebase.Terms.Compacts {
+		base.CompactedAt = entries
+	}
+	if rebase.Ripened || old.Tombstones == 0 {
+		base.RipeningBefore, base.RipeningSince = base.Tree.End.Offset, entries
+	}
+	return base
+}
+
+// Expire applies a deletion by the operator's rule.
+func (c *Cleaning) Expire(before wire.Segment) {
+	if c.Expired = max(c.Expired, before); c.Expired >= c.Whole.Began.Segment() {
+		c.Whole = Base{}
+	}
+	for len(c.copies) > 0 && c.copies[0].last < c.Expired {
+		c.copies = c.copies[1:]
+	}
+}
+
+// Fields lists the fields for a codec.
+func (c *Cleaning) Fields(codec *wire.Codec) {
+	c.Whole.Fields(codec)
+	c.Collection.code(codec)
+	c.Compaction.code(codec)
+	wire.Uint(codec, &c.Expired)
+	wire.Uint(codec, &c.LastRemoval)
+	wire.Uint(codec, &c.LastDeletion)
+	c.Erasures.code(codec)
+	wire.Each(codec, &c.copies, func(codec *wire.Codec, some *copied) {
+		wire.Uint(codec, &some.last)
+		wire.Int(codec, &some.bytes)
+	})
+}

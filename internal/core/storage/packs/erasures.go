@@ -1,0 +1,75 @@
+package packs
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"tideline/internal/core/wire"
+)
+
+// Erasures is how far the log's erasures have come. They pass each stage in the order of their numbers. It is a value.
+type Erasures struct {
+	// Pending are those after the Erased. Readers are kept from their entries by this list.
+	Pending           []wire.Erase
+	Collected, Erased uint64 // See wire.ErasureStatus.
+	// Cut is that of the latest collection for any. No file of an earlier segment may be used again.
+	Cut wire.Segment
+}
+
+// Count is how many there have been.
+func (e *Erasures) Count() uint64 { return e.Erased + uint64(len(e.Pending)) }
+
+// Add applies an Erase.
+func (e *Erasures) Add(erase wire.Erase) {
+	erase.Stream = strings.Clone(erase.Stream) // It may point into the frame.
+	e.Pending = append(slices.Clip(e.Pending), erase)
+}
+
+// UpTo is the pending erasures up to a number.
+func (e *Erasures) UpTo(count uint64) []wire.Erase { return e.Pending[:count-e.Erased] }
+
+// Finish applies an Erased.
+func (e *Erasures) Finish(count uint64) {
+	if count > e.Erased {
+		e.Pending, e.Erased = e.Pending[count-e.Erased:], count
+	}
+}
+
+// RangesOf is what some erasures take from a stream.
+func RangesOf(erasures []wire.Erase, stream string) (ranges wire.OffsetRanges) {
+	var all wire.OffsetRanges
+	for i := range erasures {
+		if erasures[i].Stream == stream {
+			all = append(all, erasures[i].Ranges...)
+		}
+	}
+	slices.SortFunc(all, func(a, b wire.OffsetRange) int { return cmp.Compare(a.From, b.From) })
+	for _, next := range all {
+		if last := len(ranges) - 1; last >= 0 && next.From <= ranges[last].Until {
+			ranges[last].Until = max(ranges[last].Until, next.Until)
+		} else {
+			ranges = append(ranges, next)
+		}
+	}
+	return ranges
+}
+
+// ByStream is RangesOf for every stream that has any.
+func ByStream(erasures []wire.Erase) map[string]wire.OffsetRanges {
+	byStream := make(map[string]wire.OffsetRanges)
+	for _, one := range erasures {
+		if len(one.Ranges) > 0 && byStream[one.Stream] == nil {
+			byStream[one.Stream] = RangesOf(erasures, one.Stream)
+		}
+	}
+	return byStream
+}
+
+func (e *Erasures) code(c *wire.Codec) {
+	wire.List(c, &e.Pending)
+	wire.Uint(c, &e.Collected)
+	wire.Uint(c, &e.Erased)
+	wire.Uint(c, &e.Cut)
+	c.Require(e.Erased <= e.Collected && e.Collected <= e.Count())
+}

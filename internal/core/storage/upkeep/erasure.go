@@ -1,0 +1,105 @@
+package upkeep
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// erasing sees erasures through, once a collection has deleted the segments with their bytes. Each node wipes its disk, and tells the
+// leader. When every member has, none can upload those segments again. Only then is the archive purged for the last time.
+type erasing struct {
+	wanted          collected // What this node is to wipe next.
+	wiped           uint64
+	retryAt, tellAt time.Duration
+
+	// The rest is the leader's, for one term.
+	term     wire.Term
+	told     map[wire.NodeID]uint64
+	purging  collected
+	recorded uint64
+}
+
+// collected is a number of erasures, and a segment that their bytes all lie before.
+type collected struct {
+	count  uint64
+	before wire.Segment
+}
+
+// ErasureStatus describes a replica's erasures.
+func ErasureStatus(u *Upkeep) wire.ErasureStatus {
+	log := &u.State.Cleaning.Erasures
+	return wire.ErasureStatus{Hidden: log.Count(), Collected: log.Collected, Wiped: u.erasing.wiped, Erased: log.Erased}
+}
+
+func (e *erasing) advance(u *Upkeep) {
+	log := &u.State.Cleaning.Erasures
+	if e.wanted.count <= e.wiped {
+		e.wanted = collected{log.Collected, u.State.Deleted}
+	}
+	if e.wanted.count > e.wiped && u.now >= e.retryAt && e.mayWipe(u) {
+		e.wipe(u)
+	}
+	if leader := u.Node.Leader(); e.wiped > log.Erased && u.now >= e.tellAt && leader != 0 && !u.config.Node.IsRelay() {
+		e.tellAt = u.now + u.config.Retry
+		u.tell(leader, &wire.Wiped{Count: e.wiped})
+	}
+}
+
+// mayWipe reports whether the segments are dropped for good, and no job is left that could write one.
+func (e *erasing) mayWipe(u *Upkeep) bool {
+	before := e.wanted.before
+	return u.Store.Saved().First >= before && u.spareFileFree() &&
+		!slices.ContainsFunc(u.archiving.uploading, func(segment wire.Segment) bool { return segment < before }) &&
+		!slices.ContainsFunc(u.repairer.fillers, func(w *filler) bool { return w.busy && w.rest.From.Segment() < before })
+}
+
+func (e *erasing) wipe(u *Upkeep) {
+	wanted, checkpoint := e.wanted, u.Store.Manifest().Checkpoint
+	u.checkpoints.writing = true
+	store.Start(u.Jobs, store.JobRemove, func(devices store.Devices) (struct{}, error) {
+		return struct{}{}, store.Wipe(devices.Disk, wanted.before, checkpoint)
+	}, func(_ struct{}, err error) {
+		u.checkpoints.writing, e.retryAt = false, u.now+u.config.Retry
+		if errors.Is(err, store.ErrSetAside) {
+			if e.retryAt = u.now + complaintPause*u.config.Retry; wanted.count > u.State.Cleaning.Erasures.Erased {
+				u.Board.Warn(notice.DeletionRefused, "erasure %d cannot end: %v", wanted.count, err)
+			}
+		} else if u.Store.Check(err) {
+			e.wiped = wanted.count
+		}
+	})
+}
+
+func (e *erasing) receive(u *Upkeep, from wire.NodeID, count uint64) {
+	if e.term != u.Node.Term() || e.told == nil {
+		e.term, e.told, e.purging, e.recorded = u.Node.Term(), make(map[wire.NodeID]uint64), collected{}, 0
+	}
+	e.told[from] = max(e.told[from], count)
+}
+
+// record is what the leader should propose.
+func (e *erasing) record(u *Upkeep) []wire.Command {
+	log := &u.State.Cleaning.Erasures
+	if log.Collected <= max(log.Erased, e.recorded) || e.term != u.Node.Term() || !u.leadsExpiry() {
+		return nil
+	}
+	if e.purging.count <= e.recorded {
+		members := slices.Concat(u.State.Membership.Members, u.Node.Log().Membership().Members)
+		if u.expiry.purging || slices.ContainsFunc(members, func(m wire.Member) bool { return e.told[m.ID] < log.Collected }) {
+			return nil
+		}
+		e.purging = collected{log.Collected, u.State.Deleted}
+		u.expiry.purgedBefore, u.expiry.purge = 0, purge{before: u.State.Deleted, at: u.State.Mark.End}
+	}
+	if u.State.ArchiveID != 0 && u.expiry.purgedBefore < e.purging.before {
+		return nil
+	}
+	e.recorded = e.purging.count
+	u.Board.Info(notice.ErasureFinished, "the bytes of the erasures up to number %d have left every replica and the archive", e.recorded)
+	return []wire.Command{&wire.Erased{Count: e.recorded}}
+}

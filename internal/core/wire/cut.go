@@ -1,0 +1,83 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"tideline/internal/core/base/compression"
+)
+
+// Cause is why an entry is no longer served.
+type Cause uint8
+
+const (
+	// Live entries are.
+	Live Cause = iota
+	// CauseTrimmed is a Trim. It also stands for any cause in a collected part of the whole log, which no longer tells them apart.
+	CauseTrimmed
+	// CauseSuperseded is compaction. Every read passes over such entries.
+	CauseSuperseded
+	// CauseErased is an Erase.
+	CauseErased
+	// CauseDeleted is the operator's rule for old segments. No read passes over such entries.
+	CauseDeleted
+)
+
+// Section is consecutive records of a batch that share a fate.
+type Section struct {
+	Skip, Count int // How many of the batch's records come before them, and how many they are.
+	Cause       Cause
+	Batch       Batch // Of those alone, if they are Live.
+}
+
+// Cut divides a batch of the log by what judge makes of each record. Kafka would keep one batch with gaps in its offsets. Here every
+// batch stays dense, so that an entry's index and offset follow from its place in it.
+//
+// A batch that loses nothing is given as it is. Any other's sections name no producer, and are in gzip if it was compressed.
+func (b Batch) Cut(judge func(Offset, *RawRecord) Cause, visit func(Section)) error {
+	records, err := b.Expand()
+	if err != nil {
+		return err
+	}
+	causes, isWhole := make([]Cause, 0, min(b.Count(), records.Size())), true
+	err = records.Scan(func(record RawRecord) {
+		cause := judge(b.Offset()+Offset(len(causes)), &record)
+		causes, isWhole = append(causes, cause), isWhole && cause == Live
+	})
+	if err != nil {
+		return err
+	}
+	if isWhole {
+		visit(Section{Count: len(causes), Batch: b})
+		return nil
+	}
+	var section Section
+	var builder *BatchBuilder
+	return records.Scan(func(record RawRecord) {
+		if section.Cause = causes[section.Skip]; section.Cause == Live {
+			if section.Count == 0 {
+				builder = NewBatchBuilder(BatchHeaderBytes + record.Size() + recordFramingEstimate)
+			}
+			builder.copy(&record, nil)
+		}
+		section.Count++
+		if next := section.Skip + section.Count; next == len(causes) || causes[next] != section.Cause {
+			if section.Cause == Live {
+				section.Batch = builder.finishLike(b)
+				section.Batch.Place(b.Offset()+Offset(section.Skip), b.Epoch())
+			}
+			visit(section)
+			section = Section{Skip: next}
+		}
+	})
+}
+
+// finishLike compresses the batch if its original was, unless it is too short for that to pay.
+func (b *BatchBuilder) finishLike(original Batch) Batch {
+	const leastBytes = 512
+	if !original.Compressed() || b.Size() < leastBytes {
+		return b.Finish()
+	}
+	b.batch = compression.AppendGzip(make([]byte, BatchHeaderBytes), b.batch[BatchHeaderBytes:])
+	binary.BigEndian.PutUint16(b.batch[batchAttributesAt:], uint16(compression.Gzip))
+	return b.Finish()
+}

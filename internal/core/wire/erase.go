@@ -1,0 +1,72 @@
+package wire
+
+import "sort"
+
+// MaxErasedRanges bounds the ranges of one erasure.
+const MaxErasedRanges = 512
+
+// Erase is the command that hides some of a stream's entries at once, and has every copy of their bytes destroyed. So are those of
+// all entries that had been removed before it, and for that it needs no range. Erasures are numbered from 1.
+type Erase struct {
+	Stream string
+	Ranges OffsetRanges
+}
+
+// Erased records that the bytes of the first so many erasures have left every member's disk and the archive.
+type Erased struct{ Count uint64 }
+
+// Wiped tells the leader that they have left the sender's disk.
+type Wiped struct{ Count uint64 }
+
+// ErasureStatus counts the erasures that have reached each stage, as far as one node knows.
+type ErasureStatus struct {
+	Hidden    uint64
+	Collected uint64 // The log has given up the segments that have their bytes.
+	Wiped     uint64 // Those have left this node's disk.
+	Erased    uint64 // See Erased.
+}
+
+// OffsetRange is the offsets in [From, Until).
+type OffsetRange struct{ From, Until Offset }
+
+// OffsetRanges rise, and do not overlap.
+type OffsetRanges []OffsetRange
+
+// Within is those that have any offset in [from, until).
+func (rs OffsetRanges) Within(from, until Offset) OffsetRanges {
+	rs = rs[sort.Search(len(rs), func(i int) bool { return rs[i].Until > from }):]
+	return rs[:sort.Search(len(rs), func(i int) bool { return rs[i].From >= until })]
+}
+
+// Has reports whether an offset is in a range.
+func (rs OffsetRanges) Has(offset Offset) bool { return len(rs.Within(offset, offset+1)) > 0 }
+
+// Cover reports whether one range has all of [from, until).
+func (rs OffsetRanges) Cover(from, until Offset) bool {
+	rs = rs.Within(from, until)
+	return len(rs) > 0 && rs[0].From <= from && rs[0].Until >= until
+}
+
+func (*Erase) commandTag() uint8  { return tagErase }
+func (*Erased) commandTag() uint8 { return tagErased }
+func (*Wiped) bodyTag() uint8     { return tagWiped }
+
+func (e *Erase) Fields(c *Codec) {
+	c.Text(&e.Stream)
+	List(c, (*[]OffsetRange)(&e.Ranges))
+}
+
+func (r *OffsetRange) Fields(c *Codec) {
+	Uint(c, &r.From)
+	Uint(c, &r.Until)
+}
+
+func (s *ErasureStatus) Fields(c *Codec) {
+	Uint(c, &s.Hidden)
+	Uint(c, &s.Collected)
+	Uint(c, &s.Wiped)
+	Uint(c, &s.Erased)
+}
+
+func (e *Erased) Fields(c *Codec) { Uint(c, &e.Count) }
+func (w *Wiped) Fields(c *Codec)  { Uint(c, &w.Count) }

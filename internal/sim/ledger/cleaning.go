@@ -1,0 +1,260 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/failure"
+)
+
+// Cleaning judges each pass of the cleaner by what its packs hold, against the full log, the settings and the true time. It takes from
+// the product only the format of a pack's directory.
+type Cleaning struct {
+	ledger *Ledger
+	passes map[uint64]*pass
+	copies []*sealed // The collections' frames.
+	// HasRebased says that some pass has ended.
+	HasRebased bool
+
+	asked    map[string][]wire.OffsetRange
+	erasures [][][]byte // The values that each has taken.
+	// Erased is how many of them the log calls complete.
+	Erased int
+	// MostCut is the furthest that any frame, committed or not, has collected the log.
+	MostCut wire.Segment
+}
+
+// pass is what the committed packs of one have held so far.
+type pass struct {
+	firstAt wire.Position
+	end     wire.Offset
+	entries map[wire.Index]bool   // Of the trimmed topic.
+	batches map[wire.Index]uint32 // The digests of the others.
+}
+
+// Erasures is how many are committed.
+func (c *Cleaning) Erasures() int { return len(c.erasures) }
+
+// ErasedValues lists what the first so many erasures must have destroyed: their own entries, and all that were removed before them.
+func (c *Cleaning) ErasedValues(count int) [][]byte { return slices.Concat(c.erasures[:count]...) }
+
+func (c *Cleaning) noteSealed(command wire.Command) {
+	removals := &c.ledger.removals
+	switch command := command.(type) {
+	case *wire.Erase:
+		removals.partition(command.Stream).sealedGaps = append(removals.partition(command.Stream).sealedGaps, command.Ranges...)
+	case *wire.Pack:
+		if command.Stream == "" {
+			c.MostCut = max(c.MostCut, command.Began.Segment())
+			return
+		}
+		items, _ := packs.Items(command, 0)
+		for _, item := range items {
+			if p := removals.partition(command.Stream); item.IsGap() {
+				p.sealedGaps = append(p.sealedGaps, wire.OffsetRange{From: item.FirstOffset, Until: item.End.Offset})
+			}
+		}
+	}
+}
+
+func (c *Cleaning) erase(command *wire.Erase, frame *sealed) {
+	l := c.ledger
+	for _, one := range command.Ranges {
+		if !slices.Contains(c.asked[command.Stream], one) {
+			l.fail(failure.DeletedByRule, "the frame %v erases %v of %q", frame.Mark(), one, command.Stream)
+		}
+	}
+	var values [][]byte
+	for stream, p := range l.removals.partitions {
+		start := l.Start(stream, frame.Start())
+		for i := range p.entries {
+			entry := &p.entries[i]
+			if stream == command.Stream && command.Ranges.Has(entry.Offset) && entry.erasedBy == 0 {
+				entry.erasedBy, entry.erasedAfter = frame.End(), frame.EndIndex()
+			}
+			if entry.erasure == 0 && (entry.erasedBy > 0 || entry.superseded || entry.Offset < start) {
+				entry.erasure, values = len(c.erasures)+1, append(values, entry.Value)
+			}
+		}
+	}
+	slices.SortFunc(values, bytes.Compare)
+	c.erasures = append(c.erasures, values)
+}
+
+func (c *Cleaning) add(pack *wire.Pack, frame *sealed) {
+	l := c.ledger
+	if pack.Number == 0 {
+		c.passes[pack.Pass] = &pass{firstAt: frame.Start(), entries: map[wire.Index]bool{}, batches: map[wire.Index]uint32{}}
+	}
+	sofar := c.passes[pack.Pass]
+	items, err := packs.Items(pack, -wire.Position(pack.DataAt))
+	if err != nil || sofar == nil {
+		l.fail(failure.CleanedTruly, "the pack in the frame %v is malformed, or belongs to no pass: %v", frame.Mark(), err)
+		return
+	}
+	for _, item := range items {
+		if sofar.end = item.End.Offset; !item.IsGap() && !item.IsBlock() {
+			c.addBatch(sofar, wire.Delivery{Stream: pack.Stream + item.Stream, Index: item.First, Batch: pack.Data[item.At:][:item.Length]})
+		}
+	}
+	if pack.Stream == "" {
+		c.copies = append(c.copies, frame)
+	}
+	if pack.Rebase == nil {
+		return
+	}
+	if delete(c.passes, pack.Pass); pack.Stream == "" {
+		c.collect(pack, sofar, frame)
+	} else {
+		c.compact(pack, sofar, frame)
+	}
+	c.HasRebased = true
+}
+
+func (c *Cleaning) addBatch(sofar *pass, copied wire.Delivery) {
+	l, offset := c.ledger, copied.Batch.Offset()
+	if !copied.Batch.Intact() {
+		l.fail(failure.CleanedTruly, "the copy of index %d is damaged", copied.Index)
+	}
+	if !IsTrimmable(copied.Stream) {
+		sofar.batches[copied.Index] = copied.Batch.Digest()
+		return
+	}
+	entries := l.removals.partition(copied.Stream).entries
+	_ = copied.Batch.Records(func(record wire.Record) { // Any that does not parse is then missed.
+		if int(offset) >= len(entries) || entries[offset].Index != copied.Index || !reflect.DeepEqual(entries[offset].Record, record) {
+			l.fail(failure.CleanedTruly, "the copy of index %d is not its original", copied.Index)
+		}
+		sofar.entries[copied.Index] = true
+		copied.Index, offset = copied.Index+1, offset+1
+	})
+}
+
+// compact requires a cause for each absence, and the same table of keys as the full log gives, with each key once.
+func (c *Cleaning) compact(pack *wire.Pack, sofar *pass, frame *sealed) {
+	l := c.ledger
+	p, settings := l.removals.partition(pack.Stream), l.removals.settings
+	hasLasted := func(since time.Duration, setting, otherwise string) bool {
+		millis, _ := strconv.ParseInt(cmp.Or(settings[setting], otherwise), 10, 64)
+		return (l.Now() - since + l.misdating() + 2*time.Millisecond).Milliseconds() >= millis
+	}
+	start, oldest, later := l.Start(pack.Stream, frame.End()), l.Oldest(), map[string]*savedEntry{}
+	for offset := range slices.Backward(p.entries[:min(int(sofar.end), len(p.entries))]) {
+		entry := &p.entries[offset]
+		newer, isKept := later[string(entry.Key)], sofar.entries[entry.Index]
+		switch {
+		case isKept && (entry.superseded || newer != nil && sofar.entries[newer.Index]):
+			l.fail(failure.CleanedTruly, "the frame %v keeps index %d, which is superseded", frame.Mark(), entry.Index)
+		case isKept:
+			entry.coveredAt = cmp.Or(entry.coveredAt, l.Now())
+		case entry.superseded || entry.erasedBy > 0 || entry.Offset < start || entry.Index < oldest:
+		case !strings.Contains(settings["cleanup.policy"], "compact") || !hasLasted(entry.savedAt, "min.compaction.lag.ms", "0") && entry.coveredAt == 0:
+			l.fail(failure.DeletedByRule, "the frame %v drops index %d, under the settings %v", frame.Mark(), entry.Index, settings)
+		case newer != nil:
+		case entry.Key == nil || entry.Value != nil:
+			l.fail(failure.DeletedByRule, "the frame %v drops index %d, the last of its key", frame.Mark(), entry.Index)
+		case entry.coveredAt == 0 || !hasLasted(entry.coveredAt, "delete.retention.ms", "86400000"):
+			l.fail(failure.DeletedByRule, "the frame %v drops the tombstone at index %d early, under %v", frame.Mark(), entry.Index, settings)
+		}
+		if entry.Key != nil && !entry.superseded && (newer == nil || isKept) {
+			later[string(entry.Key)] = entry
+		}
+		entry.superseded = !isKept
+	}
+	if sofar.end < p.baseEnd {
+		l.fail(failure.CleanedTruly, "the frame %v takes the base of %q back to offset %d", frame.Mark(), pack.Stream, sofar.end)
+	}
+	p.baseAt, p.baseEnd = sofar.firstAt, sofar.end
+}
+
+// collect requires a copy of all that is live before the cut, and that no base is left there.
+func (c *Cleaning) collect(pack *wire.Pack, sofar *pass, frame *sealed) {
+	l := c.ledger
+	oldest, end := l.Oldest(), l.IndexAt(pack.Began)
+	for _, b := range l.batches {
+		if digest, isKept := sofar.batches[b.index]; oldest <= b.index && b.index < end && !IsTrimmable(b.stream) && (!isKept || digest != b.digest) {
+			l.fail(failure.CleanedTruly, "the frame %v collects the log without the batch at index %d", frame.Mark(), b.index)
+		}
+	}
+	for number := range TrimmedPartitions {
+		stream := wire.PartitionStream(TrimmedTopic, number)
+		p, start := l.removals.partition(stream), l.Start(stream, frame.End())
+		if p.baseEnd > 0 && p.baseAt < pack.Began {
+			l.fail(failure.CleanedTruly, "the frame %v frees the base of %q", frame.Mark(), stream)
+		}
+		for _, entry := range p.entries[start:] {
+			if oldest <= entry.Index && entry.Index < end && !entry.superseded && entry.erasedBy == 0 && !sofar.entries[entry.Index] {
+				l.fail(failure.CleanedTruly, "the frame %v collects the log without index %d", frame.Mark(), entry.Index)
+			}
+		}
+	}
+	l.deleted, l.deletions = max(l.deleted, pack.Began.Segment()), append(l.deletions, deletion{pack.Began.Segment(), frame.Start().Segment()})
+}
+
+// IsErased reports whether the log up to a position has erased any entry of a batch.
+func (c *Cleaning) IsErased(batch wire.Delivery, asOf wire.Position) bool {
+	p := c.ledger.removals.partitions[batch.Stream]
+	return p != nil && slices.ContainsFunc(p.entries[batch.Batch.Offset():][:batch.Batch.Count()], func(entry savedEntry) bool {
+		return entry.erasedBy > 0 && entry.erasedBy <= asOf
+	})
+}
+
+// RescuedFate says what a log that was rescued with at least so many entries, and perhaps an uncommitted tail, may make of an entry.
+func (c *Cleaning) RescuedFate(stream string, offset wire.Offset, entries wire.Index) (mayLack, mustLack bool) {
+	p := c.ledger.removals.partitions[stream]
+	if p == nil {
+		return false, false
+	}
+	mustLack = p.entries[offset].erasedBy > 0 && p.entries[offset].erasedAfter < entries ||
+		slices.ContainsFunc(p.trims, func(trim committedTrim) bool { return trim.after < entries && offset < trim.start })
+	isInGap := func(gap wire.OffsetRange) bool { return gap.From <= offset && offset < gap.Until }
+	return offset < p.sealed || slices.ContainsFunc(p.sealedGaps, isInGap), mustLack
+}
+
+// RetainedFrom is Ledger.RetainedFrom, where the collections' copies do not count toward what is kept.
+func (c *Cleaning) RetainedFrom(end wire.Position) wire.Segment {
+	if c.ledger.rules.RetainBytes == 0 {
+		return 0
+	}
+	return c.ledger.holding(c.ledger.rules.RetainBytes+c.copiedIn(0, end), end)
+}
+
+// checkExpiry sees that the collections' copies have pushed nothing out of the log.
+func (c *Cleaning) checkExpiry(before wire.Segment, frame *sealed) {
+	l := c.ledger
+	kept := l.rules.ArchiveBytes
+	if l.rules.DeleteOld {
+		kept = l.rules.RetainBytes
+	}
+	if before > l.holding(kept+c.copiedIn(before.Start(), frame.Start().Segment().Start()), frame.Start()) {
+		l.fail(failure.DeletedByRule, "the frame %v counts copies toward what is kept", frame.Mark())
+	}
+}
+
+func (c *Cleaning) copiedIn(from, until wire.Position) (bytes int64) {
+	for _, frame := range c.copies {
+		if from <= frame.Start() && frame.Start() < until {
+			bytes += int64(wire.WholeBlocks(wire.StampBytes + frame.length))
+		}
+	}
+	return bytes
+}
+
+// GapStart goes back from an offset over removed entries, but not before an index. A pack does not say where each entry of a gap was, so
+// a read that begins in one may be told of some before its start.
+func (c *Cleaning) GapStart(stream string, offset wire.Offset, least wire.Index) wire.Offset {
+	p, start := c.ledger.removals.partitions[stream], c.ledger.Start(stream, c.ledger.End())
+	for ; c.HasRebased && p != nil && offset > 0 && int(offset) <= len(p.entries); offset-- {
+		if before := &p.entries[offset-1]; before.Index < least || !before.superseded && before.erasedBy == 0 && before.Offset >= start {
+			break
+		}
+	}
+	return offset
+}

@@ -1,0 +1,48 @@
+# Compaction, space and erasure: copy what lives, and delete the rest
+
+2027-01-08
+
+**Problem.** A trim only hid entries, and a compacted topic kept every value. All streams share each segment, so no segment is ever wholly dead.
+
+## One mechanism or two
+
+The plan ([frame-format](frame-format.md#thinning-and-erasure)) had packs for compaction, and thinned objects for space and erasure. Only the last row was built. The others were judged by reading the code that they would touch.
+
+| option | for | against |
+| --- | --- | --- |
+| Thinned objects in the archive | An erasure rewrites only the segments that it touches. | A second kind of object for the hash tree, the scrubber, fill, mend and each rescue, any of which could put the old one back. It does nothing without an archive. |
+| Zeros in place, and holes | Every pointer stays valid. | A slot is 4 KiB, so a log of small frames frees nothing. Replicas' copies of one frame would differ. |
+| Pack each stream, and delete the segments | No forwarding. | One erasure would end all reads of the whole log's past. Each stream would need two more trees in the state. |
+| **Copy the live entries in the log's order, and delete the segments** | `Deleted` already stops repair, upload and restore, and has the archive purged. The copies are ordinary log. | An erasure copies all that is live. |
+
+That last cost is the design's limit: it suits a live log of terabytes, and not one of petabytes. For space it does not matter, since a collection runs only when it frees more than it copies.
+
+## Smaller decisions
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| A batch that loses records | Dense pieces, each with a header of 61 bytes. | Kafka's sparse batches. Every door and client takes an entry's index from its place in its batch. |
+| Pointers into deleted segments | Forwarded as they are met, by index. Live index blocks are copied too. | Rebuilding every stream's tree, which is work on the turn for each batch. |
+| How much is dead | A sample of 16 places, a minute after a removal. | Counting bytes in each append or trim. Counting entries is wrong when sizes differ. |
+| When to compact | By records. | By bytes, as Kafka does. Tombstones weigh nothing, so a table that is emptied would never shrink. |
+| Pace | One pack of 256 KiB in flight. The worker sees its commit in its own state, so there is no reply to lose. | A configured rate. |
+| Reused files, which keep old bytes anywhere in them | An erasure's cut lies eleven segments ahead, past every file that exists. The leader seals up to it, and none of those files is reused. | Writing zeros into the open and the spare segments, beside the live log's writes. |
+
+## Wrong guesses
+
+- The cut was first fixed in the `Erase` command. A pass that had begun earlier could then copy the erased entry beyond it. The cut is now fixed by the collection's first pack, which ends all earlier passes.
+- `retain_mb` under `delete_old` counted the copies, so one erasure would have pushed the whole log out. The state now counts them apart.
+- A stripe leaves a batch that began before it to the stripe before. If that one's node has the batch in pieces and this one's has it whole, a piece is lost. Cleaned parts are not read in stripes.
+- Found by the simulator: a gap in the whole log did not say whose entries it had, so a read by prefix failed at other streams' removals. Each pack now lists up to 64 names or prefixes.
+- Found by the simulator: an entry that was both trimmed and erased was reported twice.
+
+## The judge
+
+`sim/ledger/cleaning.go` compares each pack with the full log. Every absence needs a cause, by the settings and the true time. A base has each key once, and none lies before a cut.
+`sim/erasure.go` searches a disk when its node calls it wiped, and the archive when the log calls the erasure done. Rescued logs are read back entry by entry.
+
+## Limits
+
+- A collection reads what it frees, in one job at a time. From a distant archive that is far slower than a log can grow.
+- It begins again when its follower restarts, and its packs so far are garbage until the next.
+- It does not pass a part of the log that was given up. A lost directory of a pack is not rebuilt, as a lost index block is.
