@@ -47,6 +47,7 @@ type loop struct {
 	identity
 
 	turns     turns
+	workers   workers
 	inbox     inbox
 	devices   devices
 	anchor    *anchor.File
@@ -66,6 +67,7 @@ type loop struct {
 	notices               *noticeLog
 	alarm                 *poll.Alarm
 	alarmAt               time.Duration
+	load                  load
 	hasHalted             bool
 	urgent, data, clients []replica.Event // What was last taken from the inbox.
 }
@@ -78,6 +80,7 @@ func newLoop(core *replica.Replica, machine *machine) (*loop, error) {
 	}
 	l.turns.turn = l.turn
 	l.turns.bell = l.inbox.bell
+	l.workers.run, l.workers.jobs = l.runJob, make(chan *store.Job)
 	var err error
 	l.alarm, err = poll.NewAlarm(l.turns.attend)
 	return l, err
@@ -87,9 +90,14 @@ func newLoop(core *replica.Replica, machine *machine) (*loop, error) {
 func (l *loop) run(ctx context.Context) error {
 	defer l.inbox.shut()
 	defer l.alarm.Close()
+	defer l.workers.stop()
 	defer l.turns.stop()
 	for {
+		began := stage.Now()
 		more := l.turns.try()
+		if l.turns.paced.Load() {
+			poll.Nap(turnPeriod - (stage.Now() - began))
+		}
 		if more && ctx.Err() == nil {
 			continue
 		}
@@ -114,6 +122,8 @@ func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
 	}
 	defer turnStage.Since(stage.Now())
 	l.clients = l.inbox.clients.Take(l.clients)
+	l.load.observe(stage.Now(), l.clients)
+	l.turns.paced.Store(l.load.isHeavy)
 	l.step(l.clients)
 	l.urgent = l.inbox.urgent.Take(l.urgent)
 	l.data = l.inbox.data.Take(l.data)
@@ -132,7 +142,7 @@ func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
 		return unflushed, false
 	}
 	now := l.now().Steady
-	if effects.WakeAt <= now {
+	if effects.WakeAt <= now || l.load.isHeavy {
 		return unflushed, true
 	}
 	l.setAlarm(now, effects.WakeAt)
@@ -162,7 +172,7 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 		l.mark.Record(&effects.MemoryMark)
 	}
 	for _, job := range effects.Jobs {
-		go l.runJob(job)
+		l.workers.start(job)
 	}
 	if l.anchor != nil {
 		l.anchor.Set(effects.Anchor)
@@ -177,6 +187,11 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 	l.mesh.Follow(l.replica.Leader(), l.replica.Removed())
 	l.publishIdentity()
 	unflushed := l.mesh.Enqueue(effects.ToPeers...)
+	if !l.replica.Leads() && (len(effects.ToClients) > 0 || effects.ToFanout != nil) {
+		// A thread that is woken for readers often takes this one's core, and an acknowledgement must not wait for that.
+		unflushed.Flush()
+		unflushed = nil
+	}
 	if len(effects.ToClients) > 0 {
 		l.courier.send(effects.ToClients)
 	}

@@ -14,19 +14,19 @@ import (
 
 // turns decides which goroutine runs the replica's next turn. Whoever brings an event runs the turn itself if none is
 // running, since to wake a thread costs more than most turns do. It runs only one, and leaves any more to the loop's own
-// goroutine. Nobody ever waits for a turn to end.
+// goroutine. Nobody ever waits for a turn to end. While they are paced, that goroutine runs them all.
 type turns struct {
 	turn func() (unflushed peer.Unflushed, hasWorkLeft bool)
 	bell queue.Bell // Wakes the loop's own goroutine.
 
 	running sync.Mutex
 	wanted  atomic.Bool // Something has happened since the latest turn began.
+	paced   atomic.Bool
 }
 
 // attend sees to it that a turn begins after this call does.
 func (t *turns) attend() {
-	more := t.try()
-	if more {
+	if t.paced.Load() || t.try() {
 		t.bell.Ring()
 	}
 }
