@@ -155,6 +155,9 @@ func (m *madeStamps) lacks(stamp wire.Stamp) bool {
 	if stamp.At < m.since {
 		return false
 	}
+	if isRecent(m.latest, stamp) {
+		return false
+	}
 	first, _ := slices.BinarySearchFunc(m.latest, stamp.At, func(made wire.Stamp, at uint64) int { return cmp.Compare(made.At, at) })
 	return !slices.Contains(m.latest[first:], stamp)
 }
@@ -174,7 +177,16 @@ func (t *sendingTimes) add(now time.Duration, remembered int) {
 
 // lacks reports whether a time is missing, although it is too recent to have been dropped.
 func (t sendingTimes) lacks(sentAt uint64, remembered int) bool {
+	if isRecent(t, time.Duration(sentAt)) {
+		return false
+	}
 	at, found := slices.BinarySearch(t, time.Duration(sentAt))
 	isTooOld := at == 0 && len(t) >= remembered
 	return sentAt != 0 && !found && !isTooOld
+}
+
+// isRecent looks at the end of a list, where nearly every echo is found. A search of it all would miss the processor's cache at each step.
+func isRecent[T comparable](list []T, wanted T) bool {
+	const recent = 32
+	return slices.Contains(list[max(len(list)-recent, 0):], wanted)
 }

@@ -90,13 +90,7 @@ func (r *router) sendResults(to stretch, result wire.Result, places []state.Outc
 	switch {
 	case to.bundle.Door != nil:
 		answer.AtLeader = r.writes.planner != nil
-		previous := uint64(0)
-		for _, sender := range to.bundle.Senders[to.from:to.to] {
-			if sender.Connection != previous {
-				r.owner.preface(Connection(sender.Connection), &answer.Result)
-			}
-			previous = sender.Connection
-		}
+		r.owner.prefaceAll(to.bundle.Senders[to.from:to.to], &answer.Result)
 		r.replies = append(r.replies, ToClient{Answer: answer})
 	case to.isLocal():
 		for i := to.from; i < to.to; i++ {

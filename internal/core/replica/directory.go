@@ -94,6 +94,9 @@ func (r *Replica) welcome(connection Connection) {
 // Leader is the replica that is known to lead, or 0.
 func (r *Replica) Leader() wire.NodeID { return r.node.Leader() }
 
+// Leads reports whether this replica is the one.
+func (r *Replica) Leads() bool { return r.node.Role() == wire.Leader }
+
 // Founding is that of this replica's log, or 0 if it does not know yet.
 func (r *Replica) Founding() wire.Founding { return r.node.Founding() }
 

@@ -59,6 +59,7 @@ type Replica struct {
 
 	sessions         map[Connection]*session
 	rejectedSessions int
+	excuses          excuses
 
 	announced     news
 	lagAnnounceAt time.Duration

@@ -21,5 +21,5 @@ type routerOwner interface {
 	catchUp()
 	applyAll()
 	send(Connection, wire.Message)
-	preface(Connection, wire.Message)
+	prefaceAll([]wire.Sender, *wire.Result)
 }

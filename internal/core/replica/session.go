@@ -92,6 +92,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 		r.feed.Catalog(s.reader, r.config.Cluster, r.config.Node, request)
 	case *wire.Ping:
 		s.wantsProofs = request.Witness
+		r.excuses.withdraw(connection)
 		r.feed.SetWantsProofs(s.reader, request.Witness)
 		r.hearWitness(connection, request.Proof)
 		if s.rejected {
@@ -113,14 +114,15 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	}
 }
 
-// fromDoor queues a bundle whole, unless some write of it needs a look of its own.
+// fromDoor queues a bundle's plain appends together, unless each needs a look of its own.
 func (r *Replica) fromDoor(bundle *wire.UserBundle) {
-	all := r.router.arrive(bundle, proxy.Run{})
-	if bundle.IsPlain() && r.rejectedSessions == 0 && !r.router.recallsAppends() {
-		r.router.writes.queue.push(all)
-		return
-	}
-	for w := range all.singly {
+	isUsual := r.rejectedSessions == 0 && !r.router.recallsAppends()
+	for rest := r.router.arrive(bundle, proxy.Run{}); rest.len() > 0; {
+		if isUsual && rest.whole(0) == nil {
+			r.router.writes.queue.push(rest.cutPlain())
+			continue
+		}
+		w := rest.cut(1)
 		if s := r.sessions[w.origin().connection]; s != nil && !s.rejected {
 			r.router.takeWrite(s, w)
 		}

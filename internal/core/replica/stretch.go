@@ -67,6 +67,18 @@ func (s *stretch) cut(count int) stretch {
 	return first
 }
 
+// cutPlain takes off the plain appends with which the stretch begins.
+func (s *stretch) cutPlain() stretch {
+	if s.bundle.IsPlain() {
+		return s.cut(s.len())
+	}
+	count := 0
+	for count < s.len() && s.whole(count) == nil {
+		count++
+	}
+	return s.cut(count)
+}
+
 // singly yields each write as a stretch of its own.
 func (s stretch) singly(yield func(stretch) bool) {
 	for s.len() > 0 && yield(s.cut(1)) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math/bits"
 	"time"
 
 	"tideline/internal/core/raft"
@@ -40,6 +41,50 @@ func (r *Replica) offerProof(s *session, connection Connection, reply wire.Messa
 	s.proved = proof.Commit()
 	s.nextProofAt = r.now + time.Duration(len(r.sessions))*proofSpacing
 	r.replies = append(r.replies, ToClient{Connection: connection, Message: &wire.Committed{Proof: proof}})
+}
+
+// excuses lists sessions that need no preface for now. To look at a session takes three misses in the processor's cache, which for
+// each answer was an eighth of the leader's turn. Connections are numbered in order, so few share a place.
+type excuses struct {
+	term     wire.Term
+	founding wire.Founding
+	places   []excuse // Their number is 0 or a power of two.
+}
+
+type excuse struct {
+	connection Connection
+	until      time.Duration
+}
+
+func (e *excuses) placeOf(connection Connection) *excuse {
+	return &e.places[int(connection)&(len(e.places)-1)]
+}
+
+func (e *excuses) withdraw(connection Connection) {
+	if len(e.places) > 0 {
+		*e.placeOf(connection) = excuse{}
+	}
+}
+
+// prefaceAll is preface for the senders of some writes that have one result.
+func (r *Replica) prefaceAll(senders []wire.Sender, result *wire.Result) {
+	e, term, founding := &r.excuses, r.node.Term(), r.node.Founding()
+	if e.term != term || e.founding != founding || len(e.places) <= len(r.sessions) {
+		*e = excuses{term, founding, make([]excuse, 2<<bits.Len(uint(len(r.sessions))))}
+	}
+	for _, sender := range senders {
+		connection := Connection(sender.Connection)
+		place := e.placeOf(connection)
+		if place.connection == connection && r.now < place.until {
+			continue
+		}
+		r.preface(connection, result)
+		if s := r.sessions[connection]; s == nil || !s.wantsProofs {
+			*place = excuse{connection, never}
+		} else if s.owed && s.toldFounding == founding {
+			*place = excuse{connection, s.nextProofAt}
+		}
+	}
 }
 
 // tellsOfCommit leaves out pongs and the like. A client that merely called on a replica with a lost history has seen nothing
