@@ -11,13 +11,13 @@ import (
 // connections. Each user's own writes are shared out in user_queue.go.
 type queue struct {
 	turnBytes   int
-	sparseBytes int                   // The largest write that may join a front line.
+	sparseBytes int                   // The largest write that may join a shared line.
 	users       map[string]*userQueue // Those with writes waiting.
 	turns       []*userQueue          // The same, with the one being served first.
 	spare       []*userQueue
 	count       int
 	bytes       int
-	frontBytes  int // In all users' front lines.
+	newest      stretch // The last that was pushed.
 }
 
 func newQueue(turnBytes int) queue {
@@ -33,7 +33,11 @@ func (q *queue) push(s stretch) {
 	}
 	q.count += s.len()
 	q.bytes += s.size
-	q.frontBytes += u.push(s)
+	if s.serial = q.newest.serial; !q.newest.continuesWith(s) {
+		s.serial++
+	}
+	q.newest = s
+	u.push(s)
 }
 
 func (q *queue) addUser(name string) *userQueue {
@@ -44,7 +48,7 @@ func (q *queue) addUser(name string) *userQueue {
 	} else {
 		u = newUserQueue(q.turnBytes, q.sparseBytes)
 	}
-	u.name = name
+	u.name, u.loads = name, nil
 	u.credit = q.turnBytes
 	q.users[name] = u
 	q.turns = append(q.turns, u)
@@ -92,8 +96,8 @@ func (q *queue) firstAdmitted(g gate, from int) (at int, l *line) {
 		if l = u.nextLine(); g.Admits(l.first().firstSize()) {
 			return at, l
 		}
-		if !u.front.empty() && g.Admits(u.front.first().firstSize()) {
-			return at, &u.front
+		if l = u.nextShared(); !l.empty() && g.Admits(l.first().firstSize()) {
+			return at, l
 		}
 	}
 	return at, nil
@@ -107,7 +111,11 @@ func (q *queue) bytesAdmittedBy(g gate) int {
 	if g.Admits(math.MaxInt) {
 		return q.bytes
 	}
-	return q.frontBytes
+	small := 0
+	for _, u := range q.turns {
+		small += u.sharedBytes()
+	}
+	return small
 }
 
 // turnOf is how many bytes may be served at once from the line that next has just returned. Its first write may be, in any case.
@@ -116,8 +124,8 @@ func (q *queue) turnOf(l *line) int {
 	if len(q.turns) > 1 {
 		bytes = u.credit
 	}
-	if isAlone := len(u.turns) == 0 || len(u.turns) == 1 && u.front.empty(); !isAlone {
-		bytes = min(bytes, l.credit)
+	if l.bytes < u.bytes {
+		bytes = min(bytes, stretchTurns*u.turnBytes)
 	}
 	return bytes
 }
@@ -127,26 +135,23 @@ func (q *queue) pop(l *line, count int) stretch {
 	u := l.user
 	w := u.serve(l, count)
 	u.credit = max(0, u.credit-w.size)
-	q.noteLeft(w, l == &u.front)
+	q.noteLeft(w)
 	if u.empty() {
 		q.removeUser(u)
 	}
 	return w
 }
 
-func (q *queue) noteLeft(w stretch, wasInFront bool) {
+func (q *queue) noteLeft(w stretch) {
 	q.count -= w.len()
 	q.bytes -= w.size
-	if wasInFront {
-		q.frontBytes -= w.size
-	}
 }
 
 // expire takes out every write that arrived by a moment, each connection's in order.
 func (q *queue) expire(arrivedBy time.Duration, expired func(stretch)) {
 	for _, u := range slices.Clone(q.turns) {
-		u.expire(arrivedBy, func(w stretch, wasInFront bool) {
-			q.noteLeft(w, wasInFront)
+		u.expire(arrivedBy, func(w stretch) {
+			q.noteLeft(w)
 			expired(w)
 		})
 		if u.empty() {
@@ -155,11 +160,9 @@ func (q *queue) expire(arrivedBy time.Duration, expired func(stretch)) {
 	}
 }
 
-// thin moves the backlogs out of each front line whose first write arrived by a moment.
-func (q *queue) thin(arrivedBy time.Duration) {
+// watch finds the users who are overloaded: those whose small writes have been waiting since a moment.
+func (q *queue) watch(arrivedBy time.Duration) {
 	for _, u := range q.turns {
-		if !u.front.empty() && u.front.first().arrivedAt <= arrivedBy {
-			q.frontBytes -= u.thinFront()
-		}
+		u.watch(arrivedBy)
 	}
 }

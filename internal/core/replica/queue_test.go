@@ -36,11 +36,9 @@ func TestAConnectionKeepsItsOrderAcrossTheFrontLine(t *testing.T) {
 func TestAFloodDelaysAnotherClientByOneTurn(t *testing.T) {
 	t.Parallel()
 	q, flood, huge, small := newQueue(1000), origin{connection: 1}, origin{connection: 2}, origin{connection: 3}
-	for range frontTurns { // This fills the front line.
-		q.push(queued(origin{connection: 4}, 1000, 0))
-	}
-	for i := range 100 {
+	for i := range 1000 {
 		q.push(queued(flood, 100, i))
+		q.watch(never)
 	}
 	q.push(queued(huge, 5000, 0))
 	q.push(queued(small, 100, 0))
@@ -56,7 +54,9 @@ func TestAFloodDelaysAnotherClientByOneTurn(t *testing.T) {
 			flooded++
 		}
 	}
-	if flooded != 100 || servedAfter[small] != 10 || servedAfter[huge] != 50 || q.bytes != 0 || len(q.users) != 0 {
+	// The huge write waits for the flood's part of the shared lines, and then for as many bytes as its own.
+	const shared = lightWrites + backlogTurns*10
+	if flooded != 1000 || servedAfter[small] != lightWrites || servedAfter[huge] != shared+50 || q.bytes != 0 || len(q.users) != 0 {
 		t.Errorf("%d of the flood served; the others after %v; %d bytes left", flooded, servedAfter, q.bytes)
 	}
 }
@@ -69,7 +69,7 @@ func TestASparseWriteOvertakesBacklogsButCannotStarveThem(t *testing.T) {
 	}
 	imported, sparse := 0, 0
 	for connection := Connection(2); imported < 10; connection++ {
-		if q.frontBytes == 0 {
+		if q.bytesAdmittedBy(admitsUpTo(1000)) == 0 {
 			q.push(queued(origin{connection: connection}, 1000, 0))
 		}
 		if originOf(q.popNext()) != importer {
@@ -90,7 +90,7 @@ func TestEveryConnectionKeepsItsOrderWhateverTheSizes(t *testing.T) {
 	for step := range 200_000 {
 		filling := step/500%2 == 0
 		if random.IntN(50) == 0 {
-			q.thin(never)
+			q.watch(never)
 		}
 		if q.empty() || random.IntN(3) > 0 == filling {
 			c := random.IntN(len(pushed))
@@ -113,11 +113,11 @@ func TestALightWriterOvertakesBacklogsThatStandInTheFrontLine(t *testing.T) {
 	for i := range heavy * each {
 		q.push(queued(origin{connection: Connection(i % heavy)}, 1000, i/heavy))
 	}
-	q.thin(0)
+	q.watch(0)
 	q.push(queued(light, 1000, 0))
 	for served := 0; originOf(q.popNext()) != light; served++ {
-		if served > heavy {
-			t.Fatal("the light writer waits for more than one write of each of the others")
+		if served > lightWrites*heavy {
+			t.Fatal("the light writer waits for more than a few writes of each of the others")
 		}
 	}
 }
@@ -143,9 +143,9 @@ func TestBundlesOfManyConnectionsKeepEachOnesOrder(t *testing.T) {
 	var pushed, popped [8]wire.RequestID
 	for step := range 50_000 {
 		if random.IntN(50) == 0 {
-			q.thin(never)
+			q.watch(never)
 		} else if random.IntN(10) == 0 {
-			q.promote(never)
+			q.watch(-1)
 		}
 		if filling := step/500%2 == 0; q.empty() || random.IntN(3) > 0 == filling {
 			connections := make([]Connection, 1+random.IntN(6))
@@ -172,8 +172,8 @@ func TestBundlesOfManyConnectionsKeepEachOnesOrder(t *testing.T) {
 	for !q.empty() {
 		q.popNext()
 	}
-	if q.bytes != 0 || q.frontBytes != 0 || len(q.users) != 0 {
-		t.Errorf("%d bytes are left, %d of them in front", q.bytes, q.frontBytes)
+	if q.bytes != 0 || len(q.users) != 0 {
+		t.Errorf("%d bytes are left", q.bytes)
 	}
 }
 
@@ -185,11 +185,19 @@ func TestALightWriterIsPickedOutOfABacklogThatStaysInBundles(t *testing.T) {
 		q.push(bundled("", 0, 1000, 1, 2, 3, 4))
 	}
 	q.push(bundled("", 1, 1000, 1, light, 2))
-	q.promote(0)
-	if first := originOf(q.popNext()); first.connection != light {
-		t.Errorf("connection %d goes first", first.connection)
-	}
-	if stretches := len(q.next(wideOpen).waiting()); stretches != bundles+2 {
+	q.watch(0)
+	if stretches := len(q.turns[0].backlog.waiting()); stretches > bundles {
 		t.Errorf("%d bundles have become %d stretches", bundles+1, stretches)
+	}
+	for range lightWrites * 4 {
+		q.popNext()
+	}
+	// From now on the others have backlogs, and it waits for none of their writes.
+	for range 10 {
+		if first := originOf(q.popNext()); first.connection != light {
+			t.Fatalf("connection %d goes first", first.connection)
+		}
+		q.popNext()
+		q.push(bundled("", 2, 1000, 1, light, 2))
 	}
 }

@@ -14,9 +14,7 @@ func (q *queue) shed(limit int, refuse func(stretch)) {
 	if q.bytes <= limit {
 		return
 	}
-	for _, u := range q.turns {
-		q.frontBytes -= u.thinFront()
-	}
+	q.watch(never)
 	for target := limit - limit/16; ; {
 		u := slices.MaxFunc(q.turns, func(a, b *userQueue) int { return cmp.Compare(a.bytes, b.bytes) })
 		l := u.heaviestLine()
@@ -25,7 +23,7 @@ func (q *queue) shed(limit int, refuse func(stretch)) {
 				return
 			}
 			w := u.dropLast(l)
-			q.noteLeft(w, l == &u.front)
+			q.noteLeft(w)
 			refuse(w)
 		}
 		if u.empty() {
@@ -34,12 +32,22 @@ func (q *queue) shed(limit int, refuse func(stretch)) {
 	}
 }
 
-// heaviestLine is the front line only if there is no other. That has just been thinned, so it has one write of each connection.
+// heaviestLine holds the heaviest connection's newest write, or else that of one with a backlog. It is the front line only if
+// there is no other.
 func (u *userQueue) heaviestLine() *line {
-	if len(u.turns) == 0 {
+	if len(u.turns) > 0 {
+		own := slices.MaxFunc(u.turns, func(a, b *line) int { return cmp.Compare(a.bytes, b.bytes) })
+		if u.backlog.empty() {
+			return own
+		}
+		if newest := u.backlog.last(); own.bytes+u.loads[own.origin].backlogBytes >= u.loads[newest.origin()].backlogBytes {
+			return own
+		}
+	}
+	if u.backlog.empty() {
 		return &u.front
 	}
-	return slices.MaxFunc(u.turns, func(a, b *line) int { return cmp.Compare(a.bytes, b.bytes) })
+	return &u.backlog
 }
 
 // dropLast takes the newest write out of a line.
@@ -50,10 +58,9 @@ func (u *userQueue) dropLast(l *line) stretch {
 	} else {
 		l.writes = slices.Delete(l.writes, len(l.writes)-1, len(l.writes))
 	}
-	l.joined--
 	l.bytes -= w.size
 	u.noteLeft(l, w)
-	if l != &u.front && l.empty() {
+	if !l.isShared() && l.empty() {
 		u.turns = slices.DeleteFunc(u.turns, (*line).empty)
 	}
 	return w

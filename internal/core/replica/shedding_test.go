@@ -28,8 +28,8 @@ func TestAFullQueueShedsTheNewestOfItsHeaviestConnection(t *testing.T) {
 	for !q.empty() {
 		q.popNext()
 	}
-	if q.bytes != 0 || q.frontBytes != 0 || len(q.users) != 0 {
-		t.Errorf("%d bytes are unaccounted for, %d of them in front", q.bytes, q.frontBytes)
+	if q.bytes != 0 || len(q.users) != 0 {
+		t.Errorf("%d bytes are unaccounted for", q.bytes)
 	}
 }
 

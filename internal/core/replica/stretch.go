@@ -14,6 +14,7 @@ type stretch struct {
 	from, to  int
 	size      int // The sum of their weights.
 	arrivedAt time.Duration
+	serial    uint64    // Its place in the order of arrival, which the queue gives it.
 	via       proxy.Run // Zero if they came from this node's own clients.
 }
 

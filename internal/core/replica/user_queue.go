@@ -5,11 +5,14 @@ import (
 	"time"
 )
 
-// userQueue holds one user's waiting writes. It keeps each connection's in order, and shares the rest fairly, much as
-// Linux's fq_codel does.
+// userQueue holds one user's waiting writes. It keeps each connection's in order, and holds back the heaviest first:
 //
-// A small write from a connection with no backlog is sparse. It joins the front line, which is served first and is all
-// that there is under a normal load. In an overload backlogs are moved out of it. Any other write waits in a line of its connection's own, and those lines take turns.
+//	the front line   is all that there is under a normal load. In an overload a connection may have only a few writes there.
+//	the backlog      takes the rest. It is one line, so that bundles stay whole, and an overload makes no append cost more.
+//	its own line     takes a connection's large writes, or its flood. Those lines take turns (deficit round robin).
+//
+// Each of the three has up to half of the service that those above it leave. A write is placed once, as it arrives.
+// journal/heaviest-first.md has the alternatives.
 type userQueue struct {
 	name        string
 	turnBytes   int
@@ -17,32 +20,27 @@ type userQueue struct {
 	credit      int // Bytes that the user may be served before its turn ends.
 	bytes       int
 
-	front line
-	lines map[origin]*line // Those with writes waiting.
-	turns []*line          // The same, with the one being served first.
-	spare []*line
+	front, backlog line
+	lines          map[origin]*line // Those with writes waiting.
+	turns          []*line          // The same, with the one being served first.
+	spare          []*line
+
+	// loads is nil unless the user is overloaded, so that a normal load pays nothing for it.
+	loads map[origin]load
 }
 
-type line struct {
-	user   *userQueue
-	origin origin // Unless it is the front line.
-	writes []stretch
-	head   int // Stretches before this have left.
-	// How many writes have ever joined it and left it.
-	joined, served int
-	bytes          int
-	credit         int // Bytes that it may be served before its turn ends.
-	// afterFront is how many writes the front line must have served before this line is.
-	afterFront int
-}
+// load is what a connection has in the shared lines.
+type load struct{ frontWrites, backlogBytes int }
 
 const (
-	// frontTurns is the most that the front line holds, in turns. It must hold all that a leader's sessions let in.
-	frontTurns = 32 << 10
-	// stretchTurns is the most that the front line is served at a stretch while other lines wait. It earns that back as
-	// they are served, so it cannot starve them.
+	// lightWrites is how many a connection may have in the front line in an overload. A light writer's come in clumps by chance.
+	lightWrites = 3
+	// backlogTurns is the most that it may have in the backlog, in turns.
+	backlogTurns = 64
+	// stretchTurns is the most that a line is served at a stretch while others wait. A shared line earns that back as those
+	// below it are served, so it cannot starve them.
 	stretchTurns = 64
-	// sparseTurns is the largest write that may join the front line, in turns, unless the queue is told otherwise.
+	// sparseTurns is the largest write that may join a shared line, in turns, unless the queue is told otherwise.
 	sparseTurns = 4
 	// maxSpareWrites keeps a line that once held a flood from holding that memory for ever.
 	maxSpareWrites = 1024
@@ -50,33 +48,50 @@ const (
 
 func newUserQueue(turnBytes, sparseBytes int) *userQueue {
 	u := &userQueue{turnBytes: turnBytes, sparseBytes: sparseBytes, lines: make(map[origin]*line)}
-	u.front.user = u
+	u.front.user, u.backlog.user = u, u
 	return u
 }
 
-func (u *userQueue) empty() bool { return u.front.empty() && len(u.turns) == 0 }
+func (u *userQueue) empty() bool { return u.front.empty() && u.backlog.empty() && len(u.turns) == 0 }
 
-// push returns how many bytes have joined the front line.
-func (u *userQueue) push(s stretch) (inFront int) {
+func (u *userQueue) sharedBytes() int { return u.front.bytes + u.backlog.bytes }
+
+func (u *userQueue) push(s stretch) {
 	u.bytes += s.size
-	frontBytes, frontLimit := u.front.bytes, frontTurns*u.turnBytes
 	if len(u.turns) == 0 {
+		u.backlog.credit = stretchTurns * u.turnBytes
+	}
+	if len(u.turns) == 0 && u.loads == nil {
 		u.front.credit = stretchTurns * u.turnBytes
-		if s.bundle.Heaviest <= u.sparseBytes && u.front.bytes+s.size <= frontLimit {
+		if s.bundle.Heaviest <= u.sparseBytes {
 			u.front.push(s)
-			return s.size
+			return
 		}
 	}
 	for w := range s.singly {
-		l := u.lines[w.origin()]
-		if sparse := l == nil && w.size <= u.sparseBytes; sparse && u.front.bytes+w.size <= frontLimit {
-			l = &u.front
-		} else if l == nil {
-			l = u.openLine(w.origin())
+		from := w.origin()
+		if own := u.lines[from]; own != nil {
+			own.push(w)
+		} else if has := u.loads[from]; w.size > u.sparseBytes || has.backlogBytes >= backlogTurns*u.turnBytes {
+			u.openLine(from).push(w)
+		} else {
+			u.share(w, has)
 		}
-		l.push(w)
 	}
-	return u.front.bytes - frontBytes
+}
+
+// share puts one write in a shared line.
+func (u *userQueue) share(w stretch, has load) {
+	if has.backlogBytes == 0 && has.frontWrites < lightWrites {
+		has.frontWrites++
+		u.front.push(w)
+	} else {
+		has.backlogBytes += w.size
+		u.backlog.push(w)
+	}
+	if u.loads != nil {
+		u.loads[w.origin()] = has
+	}
 }
 
 func (u *userQueue) openLine(from origin) *line {
@@ -89,69 +104,68 @@ func (u *userQueue) openLine(from origin) *line {
 	}
 	l.origin = from
 	l.credit = u.turnBytes
-	l.afterFront = u.front.joined
 	u.lines[from] = l
 	u.turns = append(u.turns, l)
 	return l
 }
 
-// thinFront moves backlogs out of a front line that has stood still, since a light writer would wait behind them all. Each
-// connection keeps its first write there, and the rest go to the head of its own line. It returns the bytes that were moved.
-func (u *userQueue) thinFront() (moved int) {
-	waiting := u.front.waiting()
-	u.front.writes, u.front.head, u.front.joined, u.front.bytes = nil, 0, u.front.served, 0
-	places := make(map[origin]int) // Of each connection's first write, counted from 1.
-	backlogs := make(map[origin][]stretch)
-	for _, s := range waiting {
-		for w := range s.singly {
-			from := w.origin()
-			if places[from] == 0 {
-				u.front.push(w)
-				places[from] = u.front.joined - u.front.served
-				continue
+// watch begins an overload if the front line's first write arrived by a moment. It ends one that has left no backlog.
+func (u *userQueue) watch(arrivedBy time.Duration) {
+	stands := !u.front.empty() && u.front.first().arrivedAt <= arrivedBy
+	switch {
+	case stands && u.loads == nil:
+		u.loads = make(map[origin]load)
+		waiting := u.front.waiting()
+		u.front.writes, u.front.head, u.front.bytes = nil, 0, 0
+		for _, s := range waiting {
+			for w := range s.singly {
+				u.share(w, u.loads[w.origin()])
 			}
-			if u.lines[from] == nil {
-				u.openLine(from)
-			}
-			backlogs[from] = append(backlogs[from], w)
-			u.lines[from].bytes += w.size
-			moved += w.size
 		}
+	case !stands && u.backlog.empty():
+		u.loads = nil
 	}
-	for _, l := range u.turns {
-		if backlog := backlogs[l.origin]; backlog != nil {
-			l.writes, l.head = append(backlog, l.waiting()...), 0
-		}
-		l.afterFront = u.front.served + places[l.origin]
+}
+
+// nextShared is the shared line whose turn it is. It is empty if both are.
+func (u *userQueue) nextShared() *line {
+	if u.front.goesBefore(&u.backlog) {
+		return &u.front
 	}
-	return moved
+	return &u.backlog
 }
 
 // nextLine is the line whose turn it is. The user must have a write waiting.
 func (u *userQueue) nextLine() *line {
-	if !u.front.empty() && (u.front.credit > 0 || len(u.turns) == 0) {
-		return &u.front
+	if len(u.turns) == 0 {
+		return u.nextShared()
 	}
 	for len(u.turns) > 1 && u.turns[0].first().firstSize() > u.turns[0].credit {
 		l := u.turns[0]
 		l.credit += u.turnBytes
 		u.turns = append(u.turns[1:], l)
 	}
-	// A connection's writes in the front line are older than those in its own line, and must go first.
-	if u.turns[0].afterFront > u.front.served {
-		return &u.front
+	if own := u.turns[0]; !u.front.goesBefore(own) && !u.backlog.goesBefore(own) {
+		return own
 	}
-	return u.turns[0]
+	return u.nextShared()
 }
 
-// serve takes the first writes of the front line, or of the line whose turn it is.
+// serve takes the first writes of the line whose turn it is. A connection may overdraw its turn, and then misses the next few.
 func (u *userQueue) serve(l *line, count int) stretch {
 	w := u.leave(l, count)
-	l.credit = max(0, l.credit-w.size)
+	l.credit -= w.size
+	if l.isShared() || len(u.turns) == 1 {
+		l.credit = max(l.credit, 0)
+	}
 	if l == &u.front {
 		return w
 	}
 	u.front.credit = min(u.front.credit+w.size, stretchTurns*u.turnBytes)
+	if l == &u.backlog {
+		return w
+	}
+	u.backlog.credit = min(u.backlog.credit+w.size, stretchTurns*u.turnBytes)
 	if l.empty() {
 		u.turns = u.turns[1:]
 		if cap(l.writes) <= maxSpareWrites {
@@ -168,56 +182,35 @@ func (u *userQueue) leave(l *line, count int) stretch {
 	return w
 }
 
-func (u *userQueue) noteLeft(l *line, w stretch) {
-	u.bytes -= w.size
-	if l != &u.front && l.empty() {
+func (u *userQueue) noteLeft(l *line, s stretch) {
+	u.bytes -= s.size
+	if !l.isShared() && l.empty() {
 		delete(u.lines, l.origin)
 	}
-}
-
-func (u *userQueue) expire(arrivedBy time.Duration, expired func(w stretch, wasInFront bool)) {
-	drain := func(l *line) {
-		for !l.empty() && l.first().arrivedAt <= arrivedBy {
-			expired(u.leave(l, l.first().len()), l == &u.front)
-		}
-	}
-	drain(&u.front)
-	for _, l := range u.turns {
-		drain(l)
-	}
-	u.turns = slices.DeleteFunc(u.turns, (*line).empty)
-}
-
-func (l *line) first() *stretch { return &l.writes[l.head] }
-
-func (l *line) empty() bool { return l.head == len(l.writes) }
-
-func (l *line) waiting() []stretch { return l.writes[l.head:] }
-
-func (l *line) push(w stretch) {
-	l.joined += w.len()
-	l.bytes += w.size
-	if last := len(l.writes) - 1; last >= l.head && l.writes[last].bundle == w.bundle && l.writes[last].to == w.from {
-		l.writes[last].to = w.to
-		l.writes[last].size += w.size
+	if !l.isShared() || u.loads == nil {
 		return
 	}
-	if l.head > len(l.writes)/2 {
-		kept := copy(l.writes, l.waiting())
-		clear(l.writes[kept:])
-		l.writes, l.head = l.writes[:kept], 0
+	for _, sender := range s.bundle.Senders[s.from:s.to] {
+		from := origin{Connection(sender.Connection), s.via}
+		has := u.loads[from]
+		if l == &u.front {
+			has.frontWrites = max(has.frontWrites-1, 0)
+		} else {
+			has.backlogBytes -= sender.Weight
+		}
+		if has == (load{}) {
+			delete(u.loads, from)
+		} else {
+			u.loads[from] = has
+		}
 	}
-	l.writes = append(l.writes, w)
 }
 
-func (l *line) pop(count int) stretch {
-	first := l.first()
-	w := first.cut(count)
-	if first.len() == 0 {
-		*first = stretch{}
-		l.head++
+func (u *userQueue) expire(arrivedBy time.Duration, expired func(stretch)) {
+	for _, l := range append([]*line{&u.front, &u.backlog}, u.turns...) {
+		for !l.empty() && l.first().arrivedAt <= arrivedBy {
+			expired(u.leave(l, l.first().len()))
+		}
 	}
-	l.served += count
-	l.bytes -= w.size
-	return w
+	u.turns = slices.DeleteFunc(u.turns, (*line).empty)
 }

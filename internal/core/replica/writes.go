@@ -37,7 +37,6 @@ type writes struct {
 	ledUntil  time.Duration // When its last term of leading ended.
 
 	expireAt  time.Duration
-	thinAt    time.Duration
 	reofferAt time.Duration // If not 0, when to make a piece again that was refused.
 	choresAt  time.Duration
 	ageAt     time.Duration
@@ -129,31 +128,15 @@ func (r *router) advanceWrites() {
 	r.holdBackHeaviest()
 }
 
-const (
-	// longestFrontWait is how long small writes are served in the order that they came.
-	longestFrontWait = 50 * time.Millisecond
-	// longestWholeWait is how long a leader keeps its bundles whole. It is longer than any backlog that a full turn leaves.
-	longestWholeWait = time.Second
-)
+// longestFrontWait is how long small writes are served in the order that they came. That gives the shortest tail after a brief stall.
+const longestFrontWait = 30 * time.Millisecond
 
 // holdBackHeaviest is all that a node does about overload. Once its queue has stood for a while, light connections go ahead of
-// backlogs. Once it is full, the largest backlogs are refused.
-//
-// For connections to take turns, bundles must be taken apart. That costs a leader half as much again for each append, so a short
-// backlog would never drain. It therefore only picks out the light writes at first (journal/heaviest-first.md).
+// backlogs. Once it is full, the largest backlogs are refused. Go clients send less long before that, since each result says how
+// long its write waited.
 func (r *router) holdBackHeaviest() {
 	w := &r.writes
-	if !w.queue.empty() && r.now >= w.thinAt {
-		const restPerWrite = time.Microsecond // So looking at the queue takes a bounded share of the turn.
-		w.thinAt = r.now + max(longestFrontWait/4, time.Duration(w.queue.count)*restPerWrite)
-		// Behind full links the turn has time to spare, and a client cannot move to a proxy until its writes here are answered.
-		if w.planner != nil && r.now-w.decidedAt < longestWholeWait && !w.offload.BackedUp() {
-			w.queue.thin(r.now - longestWholeWait)
-			w.queue.promote(r.now - longestFrontWait)
-		} else {
-			w.queue.thin(r.now - longestFrontWait)
-		}
-	}
+	w.queue.watch(r.now - longestFrontWait)
 	w.queue.shed(r.config.Limits.QueueBytes, func(excess stretch) {
 		r.answer(excess, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
 	})
