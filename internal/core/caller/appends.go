@@ -21,6 +21,10 @@ import (
 //
 // Numbers that the user chose are never changed, so only the first rule applies to them.
 type appends struct {
+	*clock
+	config *Config
+	caller *Caller
+
 	// probe is scratch space for checking an append. A local variable would be garbage, once for every append.
 	probe wire.AppendRequest
 
@@ -65,10 +69,10 @@ func (c *Caller) HasRoom(request *wire.AppendRequest) bool {
 	return c.stopped || c.appends.bytes == 0 || c.appends.bytes+sizeOf(request) <= c.config.BufferBytes
 }
 
-func (c *Caller) submitAppend(call *Call) {
-	a, request := &c.appends, call.Request.(*wire.AppendRequest)
-	if refusal := c.checkAppend(request); refusal != nil {
-		c.fail(call, Answered, refusal)
+func (a *appends) submit(call *Call) {
+	request := call.Request.(*wire.AppendRequest)
+	if refusal := a.check(request); refusal != nil {
+		a.caller.fail(call, Answered, refusal)
 		return
 	}
 	call.write.size, call.write.sequence = sizeOf(request), request.Sequence
@@ -76,16 +80,16 @@ func (c *Caller) submitAppend(call *Call) {
 	a.queue.push(call)
 }
 
-// checkAppend refuses here what the leader would, since a refusal in mid-pipeline is costly.
-func (c *Caller) checkAppend(request *wire.AppendRequest) *wire.Result {
-	a, wanted := &c.appends, byCaller
+// check refuses here what the leader would, since a refusal in mid-pipeline is costly.
+func (a *appends) check(request *wire.AppendRequest) *wire.Result {
+	wanted := byCaller
 	probe := &a.probe
 	*probe = wire.AppendRequest{Append: wire.Append{Batches: request.Batches}, Conditions: request.Conditions, Targets: request.Targets}
 	probe.Rider = request.Rider
 	defer func() { *probe = wire.AppendRequest{} }()
 	if request.Sequence != 0 {
-		wanted, probe.Client, probe.Sequence = byUser, c.config.ClientID, request.Sequence
-	} else if c.config.Unnumbered {
+		wanted, probe.Client, probe.Sequence = byUser, a.config.ClientID, request.Sequence
+	} else if a.config.Unnumbered {
 		wanted = byNobody
 	}
 	if refusal := probe.Check(); refusal != nil {
@@ -99,8 +103,7 @@ func (c *Caller) checkAppend(request *wire.AppendRequest) *wire.Result {
 }
 
 // settle takes an append out of the pipeline.
-func (c *Caller) settle(call *Call) {
-	a := &c.appends
+func (a *appends) settle(call *Call) {
 	call.write.settled = true
 	a.bytes, a.litter = a.bytes-call.write.size, a.litter+call.write.size
 	if call.write.sequence > a.lastSaved {
@@ -127,23 +130,24 @@ func (a *appends) sweep() {
 	a.queue.truncate(a.sent + len(kept))
 }
 
-func (c *Caller) sendAppends() {
-	a := &c.appends
+func (a *appends) send() {
 	most := wire.MaxKeep
-	if c.route.pause != 0 {
+	if a.caller.route.pause != 0 {
 		most = 1 // Until the leader takes one, sending the rest would only add to its trouble.
 	}
-	c.route.window.pressed = false
-	for !a.halted && a.sent < min(a.queue.len(), most) && c.windowOpen() {
+	window := &a.caller.route.window
+	window.pressed = window.pressed && a.sent < a.queue.len()
+	// Unnumbered appends are not held back: they are never sent twice.
+	for !a.halted && a.sent < min(a.queue.len(), most) && (a.config.Unnumbered || window.open()) {
 		call := a.queue.items()[a.sent]
 		if call.write.settled {
 			a.sent++
 			continue
 		}
-		if c.stopBehindFailure(call) || c.shed(call) {
+		if a.stopBehindFailure(call) || a.shed(call) {
 			continue
 		}
-		if c.awaitsThoseAhead(call) || a.outrunsFront(call) {
+		if a.awaitsThoseAhead(call) || a.outrunsFront(call) {
 			return
 		}
 		if call.write.sequence == 0 && a.numbering == byCaller {
@@ -156,7 +160,7 @@ func (c *Caller) sendAppends() {
 		original := call.Request.(*wire.AppendRequest)
 		// By numbers and not by places in the queue, from which answered appends may have been swept.
 		unanswered := int(call.write.sequence-a.queue.items()[0].write.sequence) + 1
-		keep := min(max(unanswered, c.config.Keep, wire.MinKeep), wire.MaxKeep)
+		keep := min(max(unanswered, a.config.Keep, wire.MinKeep), wire.MaxKeep)
 		call.write.first = a.sent == 0
 		a.sent, a.inFlight = a.sent+1, a.inFlight+1
 		request := &call.write.firstTry
@@ -166,7 +170,7 @@ func (c *Caller) sendAppends() {
 		request.Append, request.Conditions = original.Append, original.Conditions
 		request.Targets = original.Targets
 		request.Client, request.Sequence, request.Keep = a.client, call.write.sequence, uint16(keep)
-		c.sendTry(call, request)
+		a.caller.route.send(call, request)
 	}
 }
 
@@ -177,32 +181,31 @@ func (a *appends) outrunsFront(call *Call) bool {
 	return front != 0 && sequence > front && sequence-front >= wire.MaxKeep
 }
 
-func (c *Caller) appendAnswered(call *Call, result *wire.Result, again bool) {
-	a := &c.appends
+func (a *appends) answered(call *Call, result *wire.Result, again bool) {
 	a.inFlight--
 	switch {
-	case again || (result.Code == wire.SequenceGap && !c.gapIsReal(call)):
+	case again || (result.Code == wire.SequenceGap && !a.gapIsReal(call)):
 		a.halted = true
 	case a.numbering == byCaller && unexpected(call, result):
-		c.spend(call, result)
+		a.spend(call, result)
 	case result.Code.Saved():
 		a.lastSaved = max(a.lastSaved, call.write.sequence)
-		c.end(call, Outcome{Verdict: Succeeded, Result: result})
-		c.settle(call)
+		a.caller.end(call, Outcome{Verdict: Succeeded, Result: result})
+		a.settle(call)
 	case mayBeSavedBefore(call, result):
 		// The user chose the number, so this call may repeat one that this client never saw.
 		call.write.inDoubt = true
 		if result.Code == wire.Unchecked {
 			a.lastSaved = max(a.lastSaved, call.write.sequence) // The number is taken, so those behind it can go on.
 		}
-		c.fail(call, Answered, result)
-		c.settle(call)
+		a.caller.fail(call, Answered, result)
+		a.settle(call)
 	default:
 		if a.numbering == byCaller && call.write.inDoubt {
 			a.spent = result
 		}
-		c.fail(call, Answered, result)
-		c.settle(call)
+		a.caller.fail(call, Answered, result)
+		a.settle(call)
 	}
 }
 
@@ -212,8 +215,7 @@ func mayBeSavedBefore(call *Call, result *wire.Result) bool {
 }
 
 // gapIsReal tells a number that skips ahead from one that only arrived before, or without, its predecessor.
-func (c *Caller) gapIsReal(call *Call) bool {
-	a := &c.appends
+func (a *appends) gapIsReal(call *Call) bool {
 	return call.write.first ||
 		(a.numbering == byUser && call == a.queue.items()[0] && call.write.sequence != a.lastSaved+1)
 }

@@ -101,7 +101,7 @@ func (c *Caller) end(call *Call, outcome Outcome) {
 	outcome.Retried = call.write.inDoubt
 	call.Outcome = outcome
 	if call.link != nil {
-		c.noteOutcome(call.link, &outcome)
+		c.appends.noteOutcome(call.link, &outcome)
 	}
 	if isStripe := call.query != nil && call.query.stripe != nil; !isStripe {
 		c.effects.Done = append(c.effects.Done, call)

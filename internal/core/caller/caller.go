@@ -94,7 +94,7 @@ type Caller struct {
 	config Config
 	random *rand.Rand
 	salt   uint64 // Gives this client its own order of nodes for writes.
-	now    time.Duration
+	clock
 
 	effects Effects
 	flushed bool // The driver has had the effects.
@@ -115,7 +115,6 @@ type Caller struct {
 
 	writer  bool // It has had something to write, so it cares who leads.
 	route   route
-	reigns  reigns
 	appends appends
 	errands []*Call // Writes other than appends.
 
@@ -138,6 +137,8 @@ func New(config Config, seed [2]uint64) *Caller {
 	c := &Caller{config: config, random: rand.New(rand.NewPCG(seed[0], seed[1])), nextExpiry: Never, searchedAt: longAgo}
 	c.appends.client, c.binding.final = config.ClientID, config.Cluster != 0
 	c.binding.founding = config.Founding
+	c.appends.clock, c.appends.config, c.appends.caller = &c.clock, &c.config, c
+	c.route = route{clock: &c.clock, config: &c.config, caller: c, window: window{first: config.FlightBytes}}
 	c.fixedWindow = fixedWindow
 	c.patientUntil = longAgo
 	c.lag = lagWatch{least: Never, formerLeast: Never}
@@ -161,7 +162,7 @@ func (c *Caller) Submit(now time.Duration, call *Call) {
 	}
 	switch call.Request.(type) {
 	case *wire.AppendRequest:
-		c.submitAppend(call)
+		c.appends.submit(call)
 	case wire.Write:
 		c.errands = append(c.errands, call)
 	default:
@@ -244,10 +245,10 @@ func (c *Caller) Closed(now time.Duration, link Link, reason string) {
 // Flush decides what to do about everything reported so far, and returns all effects since the last Flush.
 func (c *Caller) Flush(now time.Duration) *Effects {
 	c.begin(now)
-	if now-lateAfter > c.effects.WakeAt {
-		c.excuseSilence(now - c.effects.WakeAt)
+	if now-lateAfter > c.wakeAt {
+		c.excuseSilence(now - c.wakeAt)
 	}
-	c.effects.WakeAt = Never
+	c.wakeAt = Never
 	if !c.stopped {
 		c.expireWrites()
 		c.dropSilentLinks()
@@ -258,7 +259,7 @@ func (c *Caller) Flush(now time.Duration) *Effects {
 		}
 		c.tendLinks()
 	}
-	c.flushed = true
+	c.flushed, c.effects.WakeAt = true, c.wakeAt
 	return &c.effects
 }
 
@@ -308,13 +309,13 @@ func (c *Caller) abort(call *Call, cause Cause, result *wire.Result) {
 		c.stopStriping(call)
 		c.withdraw(call)
 	} else if _, isAppend := call.Request.(*wire.AppendRequest); isAppend && !call.write.inDoubt {
-		c.settle(call)
+		c.appends.settle(call)
 	}
 }
 
 func (c *Caller) abortAll(cause Cause, result *wire.Result) {
 	if c.appends.opening != nil {
-		c.stopOpening()
+		c.appends.stopOpening()
 	}
 	for _, call := range slices.Concat(c.appends.queue.items(), c.errands, c.queries) {
 		c.abort(call, cause, result)

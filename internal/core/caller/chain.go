@@ -74,24 +74,24 @@ type chain struct {
 
 // Chain makes a conditional append depend on the chained ones that share a stream with its conditions, and whose outcomes
 // the user has yet to be told. A driver calls it as soon as the user submits the append, before any wait for room.
-func (c *Caller) Chain(call *Call) { c.addLink(call, false) }
+func (c *Caller) Chain(call *Call) { c.appends.addLink(call, false) }
 
 // ChainLast is Chain for an append whose user waits for the outcome. Its own failure stops no other.
-func (c *Caller) ChainLast(call *Call) { c.addLink(call, true) }
+func (c *Caller) ChainLast(call *Call) { c.appends.addLink(call, true) }
 
-func (c *Caller) addLink(call *Call, alone bool) {
+func (a *appends) addLink(call *Call, alone bool) {
 	request := call.Request.(*wire.AppendRequest)
 	requires := slices.Concat(request.Conditions, cursorConditions(request))
 	if len(requires) == 0 {
 		return
 	}
-	c.appends.chained++
-	link := &chainLink{order: c.appends.chained, alone: alone, requires: requires, moves: movedBy(request)}
+	a.chained++
+	link := &chainLink{order: a.chained, alone: alone, requires: requires, moves: movedBy(request)}
 	for _, condition := range requires {
-		link.dependOn(c.chainOf(condition.Stream))
+		link.dependOn(a.chainOf(condition.Stream))
 		link.streams = append(link.streams, condition.Stream)
 		if topic, partition, ok := wire.StreamPartition(condition.Stream); ok && partition > 0 {
-			link.dependOn(c.chainOf(anyPartition(topic)))
+			link.dependOn(a.chainOf(anyPartition(topic)))
 			link.topics = append(link.topics, anyPartition(topic))
 		}
 	}
@@ -103,7 +103,7 @@ func (c *Caller) addLink(call *Call, alone bool) {
 	}
 	if !alone {
 		for _, stream := range link.streams {
-			c.chainOf(stream).open++
+			a.chainOf(stream).open++
 		}
 	}
 	call.link = link
@@ -121,8 +121,7 @@ func (link *chainLink) dependOn(chain *chain) {
 	}
 }
 
-func (c *Caller) chainOf(stream string) *chain {
-	a := &c.appends
+func (a *appends) chainOf(stream string) *chain {
 	if a.chains == nil {
 		a.chains = make(map[string]*chain)
 	}
@@ -135,7 +134,7 @@ func (c *Caller) chainOf(stream string) *chain {
 // Abandon says that an append which was given to Chain will never be submitted.
 func (c *Caller) Abandon(call *Call) {
 	if call.link != nil {
-		c.noteOutcome(call.link, &Outcome{Verdict: Refused, Result: &wire.Result{Code: wire.Busy}})
+		c.appends.noteOutcome(call.link, &Outcome{Verdict: Refused, Result: &wire.Result{Code: wire.Busy}})
 	}
 }
 
@@ -168,24 +167,24 @@ func (c *Caller) Unchain(call *Call) {
 }
 
 // noteOutcome passes a failure on to the later appends that have a condition on any of this one's streams.
-func (c *Caller) noteOutcome(link *chainLink, outcome *Outcome) {
+func (a *appends) noteOutcome(link *chainLink, outcome *Outcome) {
 	link.ended = true
 	if link.alone {
 		return
 	}
 	for _, stream := range link.streams {
-		c.chainOf(stream).open--
+		a.chainOf(stream).open--
 	}
 	if outcome.Verdict == Succeeded {
 		return
 	}
 	// The log saves nothing more under a retired ID, and only it can say whether an earlier process used a later number.
-	if c.appends.numbering == byUser && outcome.Result.Code == wire.ClientRetired {
+	if a.numbering == byUser && outcome.Result.Code == wire.ClientRetired {
 		return
 	}
 	link.failure = new(*outcome.Result)
 	for _, stream := range link.streams {
-		chain := c.chainOf(stream)
+		chain := a.chainOf(stream)
 		chain.failed = append(chain.failed, link)
 		for at := len(chain.waiting) - 1; at >= 0 && chain.waiting[at].order > link.order; at-- {
 			if later := chain.waiting[at]; !later.isRivalOf(link) {
@@ -198,20 +197,20 @@ func (c *Caller) noteOutcome(link *chainLink, outcome *Outcome) {
 
 // awaitsThoseAhead holds an append back under a named ID. Another process may have that name too, and may save something
 // else under the number before this one's. No gap would then stop it.
-func (c *Caller) awaitsThoseAhead(call *Call) bool {
-	return c.config.ClientID != "" && call.link != nil && call.link.follows && c.appends.inFlight > 0
+func (a *appends) awaitsThoseAhead(call *Call) bool {
+	return a.config.ClientID != "" && call.link != nil && call.link.follows && a.inFlight > 0
 }
 
 // stopBehindFailure refuses an append that is due to be sent if one that it depends on has failed, and reports whether it
 // did. A try that is already on its way needs no stopping: its ID is an issued one, and its number follows one that is not saved.
-func (c *Caller) stopBehindFailure(call *Call) bool {
+func (a *appends) stopBehindFailure(call *Call) bool {
 	if call.link == nil || call.link.ended || call.write.inDoubt {
 		return false
 	}
 	if call.link.stopper != nil {
 		result := *call.link.stopper
 		result.Detail = fmt.Sprintf("a conditional append before it was not saved (%v)", result.Code)
-		c.abort(call, Stopped, &result)
+		a.caller.abort(call, Stopped, &result)
 		return true
 	}
 	return false

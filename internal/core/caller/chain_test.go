@@ -11,7 +11,7 @@ import (
 
 // The scripts and the simulator submit an append at once. A real driver may first wait for room, or report late.
 func TestAConditionalAppendDependsOnWhatItsUserHasNotBeenTold(t *testing.T) {
-	c := new(Caller)
+	c := New(Config{Seeds: []string{addrOf(1)}}, [2]uint64{1, 1})
 	chained := func(stream string) *Call {
 		call := &Call{Request: &wire.AppendRequest{Conditions: []wire.Condition{{Stream: stream}}}}
 		c.Chain(call)
@@ -20,17 +20,17 @@ func TestAConditionalAppendDependsOnWhatItsUserHasNotBeenTold(t *testing.T) {
 	first := chained("s")
 	c.fail(first, Answered, &wire.Result{Code: wire.ConditionFailed})
 	second, elsewhere := chained("s"), chained("t")
-	if !c.stopBehindFailure(second) || second.Outcome.Verdict != Refused || second.Outcome.Result.Code != wire.ConditionFailed {
+	if !c.appends.stopBehindFailure(second) || second.Outcome.Verdict != Refused || second.Outcome.Result.Code != wire.ConditionFailed {
 		t.Errorf("the append behind a refused one got %+v", second.Outcome)
 	}
 	c.Unchain(first)
 	third := chained("s")
-	if !c.stopBehindFailure(third) || c.stopBehindFailure(elsewhere) {
+	if !c.appends.stopBehindFailure(third) || c.appends.stopBehindFailure(elsewhere) {
 		t.Error("a failure must pass down its own stream's chain, and no other")
 	}
 	c.Unchain(second)
 	c.Unchain(third)
-	if c.stopBehindFailure(chained("s")) {
+	if c.appends.stopBehindFailure(chained("s")) {
 		t.Error("an append is stopped by failures that its user already knew of")
 	}
 }
@@ -44,7 +44,7 @@ func TestAnAppendIsStoppedExactlyAsSubmitSays(t *testing.T) {
 		told             bool
 	}
 	for seed := range uint64(2000) {
-		c, random := new(Caller), rand.New(rand.NewPCG(seed, 0))
+		c, random := New(Config{Seeds: []string{addrOf(1)}}, [2]uint64{1, 1}), rand.New(rand.NewPCG(seed, 0))
 		stream := func() string { return string(rune('a' + random.IntN(4))) }
 		var all []*entry
 		submit := func() {
@@ -75,7 +75,7 @@ func TestAnAppendIsStoppedExactlyAsSubmitSays(t *testing.T) {
 			case e.call.ended():
 				c.Unchain(e.call)
 				e.told = true
-			case c.stopBehindFailure(e.call) != wanted:
+			case c.appends.stopBehindFailure(e.call) != wanted:
 				t.Fatalf("seed %d: append %d should be stopped: %v", seed, slices.Index(all, e), wanted)
 			case random.IntN(3) == 0:
 				c.fail(e.call, Answered, &wire.Result{Code: wire.ConditionFailed})
@@ -99,7 +99,7 @@ func TestAnAppendIsStoppedExactlyAsSubmitSays(t *testing.T) {
 }
 
 func TestAFailedAppendToATopicStopsThoseThatRequireAnyOfItsPartitions(t *testing.T) {
-	c := new(Caller)
+	c := New(Config{Seeds: []string{addrOf(1)}}, [2]uint64{1, 1})
 	var calls []*Call
 	chained := func(required string, written wire.Address) *Call {
 		request := &wire.AppendRequest{Conditions: []wire.Condition{{Stream: required}}}
@@ -112,11 +112,11 @@ func TestAFailedAppendToATopicStopsThoseThatRequireAnyOfItsPartitions(t *testing
 	elsewhere := wire.Address{Name: "elsewhere"}
 	first, early := chained("lock", wire.Address{Name: "t", Addressing: wire.AsTopic}), chained("t#1", elsewhere)
 	c.fail(first, Answered, &wire.Result{Code: wire.ConditionFailed})
-	if !c.stopBehindFailure(early) || !c.stopBehindFailure(chained("t#2", elsewhere)) {
+	if !c.appends.stopBehindFailure(early) || !c.appends.stopBehindFailure(chained("t#2", elsewhere)) {
 		t.Error("an append may be saved though it counts on one that failed")
 	}
 	c.Unchain(first)
-	if c.stopBehindFailure(chained("t#3", elsewhere)) {
+	if c.appends.stopBehindFailure(chained("t#3", elsewhere)) {
 		t.Error("a failure in one partition stops an append to another")
 	}
 	for _, call := range calls[1:] {

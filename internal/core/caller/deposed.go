@@ -19,34 +19,34 @@ type reigns struct {
 	deposedAt       time.Duration
 }
 
-func (c *Caller) noteLeader(pong *wire.Pong) {
-	r := &c.reigns
-	if pong.Term <= r.term {
+func (r *route) noteLeader(pong *wire.Pong) {
+	last := &r.reigns
+	if pong.Term <= last.term {
 		return
 	}
-	if pong.Leader != r.leader {
-		r.deposed, r.deposedAt = r.leader, c.now
-		c.pardon(pong.Leader)
+	if pong.Leader != last.leader {
+		last.deposed, last.deposedAt = last.leader, r.now
+		r.pardon(pong.Leader)
 	}
-	r.term, r.leader = pong.Term, pong.Leader
+	last.term, last.leader = pong.Term, pong.Leader
 }
 
 // pardon forgets that a new leader was slow as a proxy. Under a slow leader every node is, and a client that went on avoiding
 // them all could come to rest on the very node that was replaced.
-func (c *Caller) pardon(leader wire.NodeID) {
-	for _, p := range c.peers {
+func (r *route) pardon(leader wire.NodeID) {
+	for _, p := range r.caller.peers {
 		if p.node == leader {
-			p.avoidUntil = min(p.avoidUntil, c.now)
+			p.avoidUntil = min(p.avoidUntil, r.now)
 		}
 	}
 }
 
 // justDeposed reports whether a node has just stopped leading, and its link shows why. It is then no way out of a route that has
 // found the new leader.
-func (c *Caller) justDeposed(p *peer) bool {
-	r := &c.reigns
-	if r.deposed == 0 || p.node != r.deposed || c.now >= r.deposedAt+deposedFor {
+func (r *route) justDeposed(p *peer) bool {
+	last := &r.reigns
+	if last.deposed == 0 || p.node != last.deposed || r.now >= last.deposedAt+deposedFor {
 		return false
 	}
-	return p.roundTrip > c.route.peer.roundTrip+slowLeaderLink && c.takesWrites(c.route.peer)
+	return p.roundTrip > r.peer.roundTrip+slowLeaderLink && r.takesWrites(r.peer)
 }

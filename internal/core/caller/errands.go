@@ -11,7 +11,7 @@ import (
 func (c *Caller) sendErrands() {
 	for _, call := range c.errands {
 		if !call.write.inFlight && !call.ended() {
-			c.sendTry(call, c.copyErrand(call))
+			c.route.send(call, c.copyErrand(call))
 		}
 	}
 }
@@ -53,7 +53,7 @@ func (c *Caller) copyErrand(call *Call) wire.Write {
 func (c *Caller) errandAnswered(call *Call, result *wire.Result) {
 	switch {
 	case call == c.appends.opening:
-		c.opened(result)
+		c.appends.opened(result)
 	case result.Code.Saved():
 		c.end(call, Outcome{Verdict: Succeeded, Result: result})
 	default:

@@ -7,25 +7,24 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// tidyAppends regroups a halted pipeline, and sees that waiting appends get a client ID that they can use.
-func (c *Caller) tidyAppends() {
-	a := &c.appends
+// tidy regroups a halted pipeline, and sees that waiting appends get a client ID that they can use.
+func (a *appends) tidy() {
 	if a.numbering == byNobody {
-		c.abandonDoubtful()
+		a.abandonDoubtful()
 	}
 	if a.halted && a.inFlight == 0 {
-		c.regroup()
-	} else if a.litter > c.config.BufferBytes {
+		a.regroup()
+	} else if a.litter > a.config.BufferBytes {
 		a.sweep()
 	}
 	if a.spent != nil && !a.halted && a.queue.len() > 0 && a.queue.items()[0].write.sequence == 0 {
-		if c.config.ClientID == "" {
+		if a.config.ClientID == "" {
 			if a.hasStrays && !isGone(a.spent) {
 				a.retiring = a.client
 			}
 			a.client, a.next, a.lastSaved, a.spent, a.hasStrays = "", 0, 0, nil, false
 		} else {
-			c.refuseWaiting(c.strandedBy(a.spent))
+			a.refuseWaiting(a.strandedBy(a.spent))
 		}
 	}
 	switch wanted := a.numbering == byCaller && a.next == 0 && a.queue.len() > 0; {
@@ -37,37 +36,36 @@ func (c *Caller) tidyAppends() {
 			request = &wire.ClientRequest{Action: wire.LastSequence, Client: a.client}
 		}
 		a.opening = &Call{Request: request, deadline: Never}
-		c.errands = append(c.errands, a.opening)
+		a.caller.errands = append(a.caller.errands, a.opening)
 	case !wanted && a.opening != nil:
-		c.stopOpening()
+		a.stopOpening()
 	}
 }
 
 // abandonDoubtful ends the unnumbered appends that another try could save twice.
-func (c *Caller) abandonDoubtful() {
-	for _, call := range slices.Clone(c.appends.queue.items()) {
+func (a *appends) abandonDoubtful() {
+	for _, call := range slices.Clone(a.queue.items()) {
 		if call.write.inDoubt && !call.write.inFlight && !call.write.settled {
-			c.fail(call, Answered, &wire.Result{Code: wire.Unknown, Detail: "the leader was lost while the append was in " +
+			a.caller.fail(call, Answered, &wire.Result{Code: wire.Unknown, Detail: "the leader was lost while the append was in " +
 				"flight, and without a client ID and sequence number it cannot safely be sent again"})
-			c.settle(call)
+			a.settle(call)
 		}
 	}
 }
 
 // stopOpening ends the errand without a word to the driver, which never knew of it.
-func (c *Caller) stopOpening() {
-	c.appends.opening.Outcome.Verdict = Refused
-	c.appends.opening = nil
+func (a *appends) stopOpening() {
+	a.opening.Outcome.Verdict = Refused
+	a.opening = nil
 }
 
-func (c *Caller) opened(result *wire.Result) {
-	a := &c.appends
-	c.stopOpening()
+func (a *appends) opened(result *wire.Result) {
+	a.stopOpening()
 	switch {
 	case a.retiring != "" && (result.Code.Saved() || isGone(result)):
 		a.retiring = ""
 	case !result.Code.Saved():
-		c.refuseWaiting(Answered, result)
+		a.refuseWaiting(Answered, result)
 	case a.client == "":
 		a.client, a.next = result.Client, 1
 	default:
@@ -76,17 +74,16 @@ func (c *Caller) opened(result *wire.Result) {
 }
 
 // refuseWaiting refuses the whole queue, none of which holds a number.
-func (c *Caller) refuseWaiting(cause Cause, result *wire.Result) {
-	for _, call := range slices.Clone(c.appends.queue.items()) {
-		c.abort(call, cause, result)
+func (a *appends) refuseWaiting(cause Cause, result *wire.Result) {
+	for _, call := range slices.Clone(a.queue.items()) {
+		a.caller.abort(call, cause, result)
 	}
 }
 
 // regroup prepares to send the queue again from its front. It runs only with no try in flight.
-func (c *Caller) regroup() {
-	a := &c.appends
+func (a *appends) regroup() {
 	if a.numbering == byCaller && a.next != 0 {
-		c.renumber()
+		a.renumber()
 	}
 	a.halted, a.sent = false, 0
 	a.sweep()
@@ -94,8 +91,7 @@ func (c *Caller) regroup() {
 
 // renumber leaves their numbers to the appends that follow the last saved one without a gap, and takes them from the
 // rest. One of those that is in doubt cannot give its number up, and cannot be saved under it either.
-func (c *Caller) renumber() {
-	a := &c.appends
+func (a *appends) renumber() {
 	a.next = a.lastSaved + 1
 	var stranded []*Call
 	for _, call := range a.queue.items() {
@@ -114,9 +110,9 @@ func (c *Caller) renumber() {
 			detail := fmt.Sprintf("append %d is in doubt, and append %d before it failed", call.write.sequence, a.next)
 			a.spent = &wire.Result{Code: wire.SequenceGap, Sequence: a.lastSaved, Detail: detail}
 		}
-		cause, result := c.strandedBy(a.spent)
-		c.fail(call, cause, result)
-		c.settle(call)
+		cause, result := a.strandedBy(a.spent)
+		a.caller.fail(call, cause, result)
+		a.settle(call)
 	}
 }
 
@@ -135,17 +131,16 @@ func unexpected(call *Call, result *wire.Result) bool {
 }
 
 // spend gives up the ID after an unexpected answer. An append that is not in doubt waits for the next ID, if any.
-func (c *Caller) spend(call *Call, result *wire.Result) {
-	a := &c.appends
+func (a *appends) spend(call *Call, result *wire.Result) {
 	if result.Code.Saved() {
 		detail := fmt.Sprintf("another process has used number %d", call.write.sequence)
 		result = &wire.Result{Code: wire.Invalid, Detail: detail}
 	}
 	a.spent, a.halted = result, true
-	if call.write.inDoubt || c.config.ClientID != "" {
-		cause, result := c.strandedBy(result)
-		c.fail(call, cause, result)
-		c.settle(call)
+	if call.write.inDoubt || a.config.ClientID != "" {
+		cause, result := a.strandedBy(result)
+		a.caller.fail(call, cause, result)
+		a.settle(call)
 	} else {
 		call.write.sequence = 0
 	}
@@ -157,11 +152,11 @@ func isGone(result *wire.Result) bool {
 }
 
 // strandedBy explains the end of an append whose client ID was spent by this answer.
-func (c *Caller) strandedBy(result *wire.Result) (Cause, *wire.Result) {
+func (a *appends) strandedBy(result *wire.Result) (Cause, *wire.Result) {
 	if isGone(result) {
 		return Answered, result
 	}
 	detail := fmt.Sprintf("client ID %q cannot safely number any more appends (%v: %s)",
-		c.appends.client, result.Code, result.Detail)
-	return Stranded, &wire.Result{Code: wire.SequenceGap, Sequence: c.appends.lastSaved, Detail: detail}
+		a.client, result.Code, result.Detail)
+	return Stranded, &wire.Result{Code: wire.SequenceGap, Sequence: a.lastSaved, Detail: detail}
 }

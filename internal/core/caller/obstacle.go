@@ -49,7 +49,7 @@ func (c *Caller) describeWait(call *Call) string {
 		return fmt.Sprintf("replica %d has not answered", call.query.peer.node) + unreachable
 	case call.query != nil:
 		return "no replica is ready to answer readers" + unreachable
-	case c.takesWrites(c.route.peer):
+	case c.route.takesWrites(c.route.peer):
 		return "the leader has not answered, and may have lost its majority" + unreachable
 	}
 	return "no leader was found, and electing one takes a majority of the replicas" + unreachable

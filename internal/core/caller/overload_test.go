@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -103,9 +102,9 @@ func TestAWayThatStaysLongGetsALargerWindowInTheEnd(t *testing.T) {
 // heavyWriter is a client that always has a backlog, and whose first answer took this long.
 func heavyWriter(first time.Duration) *Caller {
 	c := New(Config{Seeds: []string{addrOf(1)}}, [2]uint64{1, 1})
-	c.appends.bytes, c.route.window.pressed = heavyBacklog, true
+	c.route.window.pressed = true
 	c.now = queueMemory
-	c.adaptWindow(1000, first, false, new(wire.Result))
+	c.route.timeSuccess(1000, first, new(wire.Result))
 	return c
 }
 
@@ -114,7 +113,7 @@ func (c *Caller) windowBytes() int { return DefaultFlightBytes + c.route.window.
 // answerNext lets one append's share of a round trip pass, and answers it.
 func (c *Caller) answerNext(took time.Duration) {
 	c.now += took / time.Duration(c.windowBytes()/1000)
-	c.adaptWindow(1000, took, false, new(wire.Result))
+	c.route.timeSuccess(1000, took, new(wire.Result))
 }
 
 // growsWithin reports whether the window reaches 1 MiB in time, on a way of 450 ms that varies a little.
@@ -133,11 +132,15 @@ func TestAWayThatStaysLongGetsItsWholeWindowInTheEnd(t *testing.T) {
 }
 
 func TestALateSuccessDoesNotMakeTheWaySeemShort(t *testing.T) {
-	c := heavyWriter(time.Second)
-	c.route.window.lately = lately{current: 450 * time.Millisecond, previous: 450 * time.Millisecond, unqueued: time.Second, halfBegan: c.now}
-	c.adaptWindow(1000, time.Millisecond, true, new(wire.Result))
-	if !c.growsWithin(5 * time.Second) {
-		t.Errorf("the window is %d bytes", c.windowBytes())
+	c := heavyWriter(450 * time.Millisecond)
+	call := &Call{Request: new(wire.HandoverRequest)}
+	c.route.givenUp = []try{{id: 1, call: call}}
+	c.route.tries.push(try{id: 2, call: call, sentAt: c.now})
+	if !c.writeAnswered(c.peers[0], &wire.Result{ID: 1, Code: wire.OK}) {
+		t.Fatal("the late success was ignored")
+	}
+	if !c.growsWithin(5*time.Second) || c.route.window.way.grewAt != 0 {
+		t.Errorf("the window is %d bytes, and the way is %+v", c.windowBytes(), c.route.window.way)
 	}
 }
 
@@ -191,9 +194,9 @@ func TestAClientsOwnSteadyQueueIsNotTakenForALongerWay(t *testing.T) {
 	for end := c.now + queueMemory/2; c.now < end; {
 		w.inFlight = min(400_000, c.windowBytes())
 		c.now += time.Millisecond
-		c.adaptWindow(1000, time.Duration(w.inFlight)*time.Microsecond, false, new(wire.Result))
-		if w.quickest > 100*time.Millisecond {
-			t.Fatalf("the way is taken to be %v long", w.quickest)
+		c.route.timeSuccess(1000, time.Duration(w.inFlight)*time.Microsecond, new(wire.Result))
+		if w.way.length > 100*time.Millisecond {
+			t.Fatalf("the way is taken to be %v long", w.way.length)
 		}
 	}
 }
@@ -203,20 +206,19 @@ func TestASharedQueueIsNotTakenForALongerWayTwice(t *testing.T) {
 	const first = 400 * time.Millisecond
 	c := heavyWriter(10 * time.Millisecond)
 	w := &c.route.window
-	c.answerFor(queueMemory/2, func() time.Duration { return first + min(w.lately.current, w.lately.previous)/first*first })
-	if w.quickest > first+toleratedQueue {
-		t.Errorf("the way is taken to be %v long", w.quickest)
+	c.answerFor(queueMemory/2, func() time.Duration { return first + w.way.length/first*first })
+	if w.way.length > first+toleratedQueue {
+		t.Errorf("the way is taken to be %v long", w.way.length)
 	}
 }
 
 // The delay has nothing to do with what the client sends. If it stood still, the window would be 1 MiB within 4 s.
 func TestALongerWayWhoseDelayVariesIsSoonNoticed(t *testing.T) {
-	bug := knownbug.Expect(t, "H27")
 	c := heavyWriter(10 * time.Millisecond)
 	varying := func() time.Duration { return 300*time.Millisecond + c.now%time.Second/10 }
 	c.answerFor(8*time.Second, varying)
 	if window := c.windowBytes(); window <= 8*DefaultFlightBytes {
-		bug.Errorf("after 8 s on a way of 300 to 400 ms, the window is %d bytes", window)
+		t.Errorf("after 8 s on a way of 300 to 400 ms, the window is %d bytes", window)
 	}
 	if largest := c.answerFor(2*queueMemory, varying); largest < 1<<20 {
 		t.Errorf("in the end the window reached only %d bytes", largest)

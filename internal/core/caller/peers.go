@@ -264,8 +264,8 @@ func (c *Caller) ponged(p *peer, pong *wire.Pong) {
 	}
 	c.dropFalseProof(p, pong)
 	c.leaveIfCrowded(p, pong)
-	if pong.Lossy && !c.avoids(p) {
-		c.avoid(p)
+	if pong.Lossy && !c.route.avoids(p) {
+		c.route.avoid(p)
 		c.route.rethinkAt = c.now
 	}
 	if p.asking && pong.ID != 0 {
@@ -275,13 +275,13 @@ func (c *Caller) ponged(p *peer, pong *wire.Pong) {
 	p.view, p.asking = pong, false
 	p.viewAt = c.now
 	if pong.UseProxy { // Only a result clears it, since an idle node may be out of date.
-		c.setUseProxy(true)
+		c.route.setUseProxy(true)
 	}
 	c.noteClock(p, pong.Clock)
 	p.failure, p.rejection, p.redialAfter = "", nil, 0
 	if pong.Leader != 0 {
 		c.learn(pong.Leader, pong.LeaderAddr)
-		c.noteLeader(pong)
+		c.route.noteLeader(pong)
 	}
 }
 
@@ -347,7 +347,7 @@ func (c *Caller) hangUp(p *peer) {
 	p.link, p.welcome, p.view, p.asking = 0, nil, nil, false
 	c.noteWaste(p)
 	if c.route.peer == p {
-		c.loseRoute()
+		c.route.lose()
 	}
 	p.trickleUntil = longAgo
 	if c.source.peer == p {

@@ -96,7 +96,7 @@ func TestGatewaysTakeTheWritersAndLeaveTheRelaysToReaders(t *testing.T) {
 		if slices.ContainsFunc(w.connected(), wire.NodeID.IsGateway) {
 			t.Fatalf("seed %d: a reader is connected to %v", seed, w.connected())
 		}
-		writers[w.caller.firstNode(func(p *peer) bool { return p.node != 1 }).node]++
+		writers[w.caller.route.firstNode(func(p *peer) bool { return p.node != 1 }).node]++
 	}
 	for _, node := range []wire.NodeID{2, 3, 4, 5, wire.FirstRelay, wire.FirstRelay + 1} {
 		if readers[node] < clients/6*6/10 {

@@ -11,6 +11,11 @@ import (
 // route is the node that writes are sent to. All tries in flight are on it, so it changes only once they have been
 // answered or given up.
 type route struct {
+	*clock
+	config *Config
+	caller *Caller
+
+	reigns    reigns
 	peer      *peer
 	takenAt   time.Duration
 	latency   latency
@@ -61,7 +66,7 @@ type writeState struct {
 
 func (c *Caller) flushWrites() {
 	r := &c.route
-	c.tidyAppends()
+	c.appends.tidy()
 	c.errands = slices.DeleteFunc(c.errands, (*Call).ended)
 	if c.appends.queue.len() == 0 && len(c.errands) == 0 {
 		r.busy, r.givenUp, c.nextExpiry = false, nil, Never
@@ -72,39 +77,36 @@ func (c *Caller) flushWrites() {
 		r.lostWrite = false
 	}
 	c.due(c.nextExpiry)
-	if !c.steer() || !c.due(r.resumeAt) {
+	if !c.route.steer() || !c.due(r.resumeAt) {
 		return
 	}
-	c.tidyAppends() // Steering may have given up some tries.
+	c.appends.tidy() // Steering may have given up some tries.
 	c.sendErrands()
-	c.sendAppends()
+	c.appends.send()
 }
 
-func (c *Caller) sendTry(call *Call, request wire.Write) {
-	r := &c.route
+func (r *route) send(call *Call, request wire.Write) {
 	if !r.peer.watched {
-		c.ping(r.peer)
+		r.caller.ping(r.peer)
 	}
-	id := c.newRequestID()
+	id := r.caller.newRequestID()
 	*request.Routing() = wire.Route{ID: id}
 	call.write.inFlight = true
-	r.tries.push(try{id, call, c.now})
+	r.tries.push(try{id, call, r.now})
 	r.largest = max(r.largest, call.write.size)
 	r.window.inFlight += call.write.size
-	c.send(r.peer, request)
+	r.caller.send(r.peer, request)
 }
 
-func (c *Caller) loseRoute() {
-	r := &c.route
-	c.giveUpTries()
+func (r *route) lose() {
+	r.giveUpTries()
 	r.peer = nil
 }
 
 // giveUpTries puts every try in flight in doubt.
-func (c *Caller) giveUpTries() {
-	r := &c.route
-	c.noteWastedRoute()
-	r.givenUp = slices.DeleteFunc(r.givenUp, func(old try) bool { return old.call.ended() || c.now-old.sentAt > hangUpAfter })
+func (r *route) giveUpTries() {
+	r.noteWaste()
+	r.givenUp = slices.DeleteFunc(r.givenUp, func(old try) bool { return old.call.ended() || r.now-old.sentAt > hangUpAfter })
 	for _, lost := range r.tries.items() {
 		if lost.call != nil {
 			r.givenUp = append(r.givenUp, lost)
@@ -113,7 +115,7 @@ func (c *Caller) giveUpTries() {
 	}
 	r.tries.truncate(0)
 	r.largest, r.window.inFlight = 0, 0
-	c.appends.inFlight, c.appends.halted = 0, true
+	r.caller.appends.inFlight, r.caller.appends.halted = 0, true
 }
 
 func findTry(tries []try, id wire.RequestID) (at int, found bool) {
@@ -148,20 +150,16 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 	}
 	tries := r.tries.items()
 	call := tries[at].call
-	if result.Held {
-		result.LeaderTime = max(result.LeaderTime, c.now-tries[at].sentAt) // No proxy could have spared it that wait.
-	}
 	r.window.inFlight -= call.write.size
 	if result.Code.Saved() {
-		c.adaptWindow(call.write.size, c.now-tries[at].sentAt, result.ID != tries[at].id, result)
 		if result.UseProxy && !r.useProxy {
 			c.visit(p) // A node tells of new relays when it is pinged, and they may be the reason.
 		}
-		c.setUseProxy(result.UseProxy)
+		c.route.setUseProxy(result.UseProxy)
 	}
 	// A late success from another node says nothing of this one's latency.
 	if result.Code.Saved() && result.ID == tries[at].id {
-		r.latency.observe(c.now, c.now-tries[at].sentAt, result.LeaderTime)
+		r.timeSuccess(call.write.size, c.now-tries[at].sentAt, result)
 	}
 	tries[at].call = nil
 	for r.tries.len() > 0 && r.tries.items()[0].call == nil {
@@ -182,29 +180,38 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 	again := result.Code.Retriable() || (result.Code == wire.DiskFull && isAppend && call.write.inDoubt)
 	if again {
 		call.obstacle = result
-		c.setBack(result)
+		c.route.setBack(result)
 	} else if at == 0 && result.Code != wire.SequenceGap {
 		r.progressAt, r.pause = c.now, 0
 		r.lostWrite = false
 	}
 	if isAppend {
-		c.appendAnswered(call, result, again)
+		c.appends.answered(call, result, again)
 	} else if !again {
 		c.errandAnswered(call, result)
 	}
 	return true
 }
 
+// timeSuccess takes in how long a write of this size took to be saved.
+func (r *route) timeSuccess(size int, took time.Duration, result *wire.Result) {
+	if inSocket := took - result.LeaderTime; result.Held && inSocket > 0 {
+		result.LeaderTime, result.QueueTime = took, result.QueueTime+inSocket // No proxy could have spared it that wait.
+	}
+	r.slowest = max(took, r.slowest-r.slowest/8)
+	r.window.adapt(r.now, size, took, result)
+	r.latency.observe(r.now, took, result.LeaderTime)
+}
+
 // setBack reacts to an answer that calls for another try.
-func (c *Caller) setBack(result *wire.Result) {
-	r := &c.route
-	if c.now >= r.resumeAt {
-		r.pause = c.longerPause(r.pause)
-		r.resumeAt = c.now + r.pause
+func (r *route) setBack(result *wire.Result) {
+	if r.now >= r.resumeAt {
+		r.pause = r.caller.longerPause(r.pause)
+		r.resumeAt = r.now + r.pause
 	}
 	if result.Code == wire.Unavailable { // The node is shutting down, or is a relay that may not pass the write on.
-		c.avoid(r.peer)
-		r.rethinkAt = c.now
+		r.avoid(r.peer)
+		r.rethinkAt = r.now
 	}
 	if result.Code == wire.Unknown {
 		r.lostWrite = true
@@ -216,7 +223,7 @@ func (c *Caller) setBack(result *wire.Result) {
 		view.Forwards = false // Until it says so again.
 		r.peer.view = &view
 		if result.Leader != 0 {
-			c.learn(result.Leader, result.LeaderAddr)
+			r.caller.learn(result.Leader, result.LeaderAddr)
 		}
 	}
 }

@@ -21,26 +21,25 @@ func (r *route) noteSlowDisks(result *wire.Result) {
 }
 
 // patientLeader returns the leader, if writes must go to it and it is answering pings. Otherwise the usual rules apply.
-func (c *Caller) patientLeader() *peer {
-	r := &c.route
+func (r *route) patientLeader() *peer {
 	if !r.outlastsProxies || r.peer == nil {
 		return nil
 	}
 	leader := r.peer
 	if !leader.leads() {
-		leader = c.firstNode(func(p *peer) bool { return p.node != 0 && p.node == r.peer.namedLeader() && c.mayAnswer(p) })
+		leader = r.firstNode(func(p *peer) bool { return p.node != 0 && p.node == r.peer.namedLeader() && r.mayAnswer(p) })
 	}
 	if leader == nil {
 		return nil
 	}
-	if !c.hasFreshView(leader) {
-		c.visit(leader)
+	if !r.hasFreshView(leader) {
+		r.caller.visit(leader)
 	}
-	if !leader.leads() || !c.takesWrites(leader) || !c.responsive(leader) {
+	if !leader.leads() || !r.takesWrites(leader) || !r.caller.responsive(leader) {
 		return nil
 	}
 	if leader.view.WriteLatency < slowLeader {
-		r.outlastsProxies = !c.hasFreshView(leader) // An old view may be from before the disks became slow.
+		r.outlastsProxies = !r.hasFreshView(leader) // An old view may be from before the disks became slow.
 		return nil
 	}
 	return leader

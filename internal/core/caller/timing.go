@@ -51,8 +51,6 @@ const (
 	learnEvery = 5 * time.Second
 	// toleranceHalfLife is how quickly a client forgets that other nodes were no faster.
 	toleranceHalfLife = 5 * time.Second
-	// toleratedQueue is how much longer than the quickest an answer may take before the window shrinks.
-	toleratedQueue = 200 * time.Millisecond
 	// The pause after a refusal doubles between these.
 	firstPause, longestPause = 4 * time.Millisecond, 100 * time.Millisecond
 
@@ -92,11 +90,14 @@ const (
 	expiryGrain = 5 * time.Millisecond
 )
 
+// clock is the time of the present call, and the alarm that the caller's parts share.
+type clock struct{ now, wakeAt time.Duration }
+
 // due reports whether the moment has come, and asks to be woken for it if not. Every timer is a call to due that
 // Flush makes again each time, so none can be left running or forgotten.
-func (c *Caller) due(moment time.Duration) bool {
+func (c *clock) due(moment time.Duration) bool {
 	if moment > c.now {
-		c.effects.WakeAt = min(c.effects.WakeAt, moment)
+		c.wakeAt = min(c.wakeAt, moment)
 	}
 	return moment <= c.now
 }

@@ -49,21 +49,20 @@ func (c *Caller) noteWaste(p *peer) {
 	c.patientUntil = c.now + patientFor
 }
 
-// noteWastedRoute is called when the tries on the route are given up.
-func (c *Caller) noteWastedRoute() {
-	r := &c.route
-	c.noteWaste(r.peer)
-	if r.tries.len() > 0 && r.peer != nil && c.now < r.peer.trickleUntil {
-		c.wastedRoutes++
+// noteWaste is called when the tries on the route are given up.
+func (r *route) noteWaste() {
+	r.caller.noteWaste(r.peer)
+	if r.tries.len() > 0 && r.peer != nil && r.now < r.peer.trickleUntil {
+		r.caller.wastedRoutes++
 	}
 }
 
-// routeExcusedUntil is excusedUntil for writes.
-func (c *Caller) routeExcusedUntil() time.Duration {
-	if c.wastedRoutes < slowMinority {
+// excusedUntil is Caller.excusedUntil for writes.
+func (r *route) excusedUntil() time.Duration {
+	if r.caller.wastedRoutes < slowMinority {
 		return longAgo
 	}
-	return c.excusedUntil(c.route.peer)
+	return r.caller.excusedUntil(r.peer)
 }
 
 // excusedUntil is how long a trickle excuses the lateness of a node's answers.

@@ -55,6 +55,7 @@ func (r *router) answerPlaced(s stretch, result wire.Result, places []state.Outc
 
 // passOn gives a write the result that its proxy has for it.
 func (r *router) passOn(s stretch, result wire.Result) {
+	result.ProxyQueueTime += s.waited
 	r.deliver(s, result, nil)
 	r.writes.spend(s)
 }

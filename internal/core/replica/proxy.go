@@ -99,7 +99,8 @@ func (r *router) sendBundles() {
 				continue
 			}
 			filled = true
-			p.NoteQueued(r.now, r.now-w.arrivedAt)
+			w.waited = r.now - w.arrivedAt
+			p.NoteQueued(r.now, w.waited)
 			p.Add(r.now, w, w.bundle, w.from)
 		}
 		if filled {

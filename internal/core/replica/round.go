@@ -347,7 +347,7 @@ func (r *router) finishRounds() {
 			} else if d.rare != nil {
 				result = d.rare.Result
 			}
-			result.CommitTime = diskTime
+			result.CommitTime, result.QueueTime = diskTime, done.flight.SentAt-d.arrivedAt
 			r.answerPlaced(d.stretch, result, d.places)
 		}
 		// Only now, since a retry applies frames, and rounds must be settled in order.

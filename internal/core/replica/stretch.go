@@ -14,8 +14,9 @@ type stretch struct {
 	from, to  int
 	size      int // The sum of their weights.
 	arrivedAt time.Duration
-	serial    uint64    // Its place in the order of arrival, which the queue gives it.
-	via       proxy.Run // Zero if they came from this node's own clients.
+	waited    time.Duration // Before it was forwarded.
+	serial    uint64        // Its place in the order of arrival, which the queue gives it.
+	via       proxy.Run     // Zero if they came from this node's own clients.
 }
 
 // origin is a client's connection to this node, or if via is set, to that run of a proxy.

@@ -113,6 +113,8 @@ type Result struct {
 	// CommitTime is the part of that which a majority's disks explain, and which sending less would not shorten.
 	// With Unknown it is zero, unless a proxy gave up while those disks made commits longer than it may wait.
 	CommitTime time.Duration
+	// QueueTime is the part that it spent waiting its turn, and ProxyQueueTime is how long it did so at the nodes that forwarded it.
+	QueueTime, ProxyQueueTime time.Duration
 	// Held says that the leader has lately stopped reading the connection, for its backlog. So a wait beyond LeaderTime is no fault of the path.
 	Held bool
 	// UseProxy says that the leader is busy, and asks the client to write through another node.
@@ -134,12 +136,14 @@ func (r *Result) Fields(c *Codec) {
 	Int(c, &r.LeaderTime)
 	c.Bool(&r.UseProxy)
 	if c.decoding {
-		r.CommitTime, r.Digest = 0, 0
+		r.CommitTime, r.QueueTime, r.ProxyQueueTime, r.Digest = 0, 0, 0, 0
 	}
 	if r.ID == 0 {
 		return // This may refuse an older version, which can read no more fields than these.
 	}
 	Int(c, &r.CommitTime)
+	Int(c, &r.QueueTime)
+	Int(c, &r.ProxyQueueTime)
 	if !r.Code.Saved() {
 		r.Digest.Fields(c)
 	}

@@ -130,7 +130,9 @@ func (b *bundle) reply(answer *replica.Answer) {
 				answer.Reply(at, result)
 				request := s.pending.settle(result.ID)
 				if answer.AtLeader {
-					result.LeaderTime = max(result.LeaderTime, now-request.since)
+					atDoor := max(now-request.since-result.LeaderTime, 0)
+					result.LeaderTime += atDoor
+					result.QueueTime += atDoor
 					result.Held = s.wasHeld(now)
 				}
 				s.unanswered -= request.size

@@ -9,8 +9,10 @@ func (w *Window) Measure(now time.Duration, flight Flight) {
 	w.reviseBaseline(s.latency, (flight.Ahead+w.all.inFlight)/2)
 
 	// A long path may have half as much again in its queue, as it needs to ride out its own jitter.
-	onLongPath := max(w.baseline, w.pathTime) * 3 / 2
-	w.all.adapt(s, flight.Bytes, max(onLongPath, generousDelay), w.smallest(), w.most)
+	onLongPath := w.baseline * 3 / 2
+	// A disk that is slow for others' reasons is no quicker for being sent less, so its time is not counted as a queue.
+	w.all.adapt(s, flight.Bytes, max(onLongPath, w.pathTime*3/2, w.pathTime+generousDelay), w.smallest(), w.most)
+	// Large writes lengthen the syncs themselves, so the path's time is no guide for them.
 	w.large.adapt(s, flight.largeBytes, max(onLongPath, w.baseline+largeWriteDelay), w.usual, w.most)
 }
 
