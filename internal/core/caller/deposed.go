@@ -17,6 +17,7 @@ type reigns struct {
 	term            wire.Term
 	leader, deposed wire.NodeID
 	deposedAt       time.Duration
+	unvisited       bool // The change has ended an outage, and the client has yet to try the new leader.
 }
 
 func (r *route) noteLeader(pong *wire.Pong) {
@@ -27,8 +28,25 @@ func (r *route) noteLeader(pong *wire.Pong) {
 	if pong.Leader != last.leader {
 		last.deposed, last.deposedAt = last.leader, r.now
 		r.pardon(pong.Leader)
+		last.unvisited = r.busy && !r.flowing()
 	}
 	last.term, last.leader = pong.Term, pong.Leader
+}
+
+// newLeader returns the leader whose election has just ended an outage, once it answers. The client may have come to rest on a
+// proxy meanwhile, and so have all the others. Their backlogs would cost every node far more that way.
+func (r *route) newLeader() *peer {
+	last := &r.reigns
+	if r.useProxy || last.deposed == 0 || r.now >= last.deposedAt+deposedFor || r.peer != nil && r.peer.node == last.leader {
+		last.unvisited = false
+	}
+	if !last.unvisited {
+		return nil
+	}
+	if leader := r.caller.reach(last.leader); r.takesWrites(leader) && !r.avoids(leader) {
+		return leader
+	}
+	return nil
 }
 
 // pardon forgets that a new leader was slow as a proxy. Under a slow leader every node is, and a client that went on avoiding

@@ -15,6 +15,7 @@ type overload struct {
 	story    string
 	appends  int
 	answered map[string]bool
+	way      time.Duration // The part of each answer's time that is no queue.
 }
 
 var triesSent = regexp.MustCompile(`to \d: (a\d+) as`)
@@ -39,7 +40,7 @@ func (o *overload) round(took time.Duration) (count int) {
 	for _, try := range tries {
 		if name := try[1]; !o.answered[name] {
 			o.answered[name] = true
-			o.story += fmt.Sprintf("> answer %s ok at-leader=%v\n", name, took)
+			o.story += fmt.Sprintf("> answer %s ok at-leader=%v replicating=%v\n", name, took, o.way)
 			count++
 		}
 	}
@@ -90,6 +91,7 @@ func TestAStandingQueueIsNotTakenForALongerWay(t *testing.T) {
 func TestAWayThatStaysLongGetsALargerWindowInTheEnd(t *testing.T) {
 	const latency, least = 450 * time.Millisecond, 4 * DefaultFlightBytes / 1000
 	o := newOverload(latency)
+	o.way = latency
 	o.submit(2000, time.Minute)
 	for range 20 * time.Second / latency {
 		if o.round(latency) > least {

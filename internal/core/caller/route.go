@@ -160,6 +160,8 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 	// A late success from another node says nothing of this one's latency.
 	if result.Code.Saved() && result.ID == tries[at].id {
 		r.timeSuccess(call.write.size, c.now-tries[at].sentAt, result)
+	} else if result.Code.Saved() {
+		r.window.adapt(call.write.size, result)
 	}
 	tries[at].call = nil
 	for r.tries.len() > 0 && r.tries.items()[0].call == nil {
@@ -199,7 +201,8 @@ func (r *route) timeSuccess(size int, took time.Duration, result *wire.Result) {
 		result.LeaderTime, result.QueueTime = took, result.QueueTime+inSocket // No proxy could have spared it that wait.
 	}
 	r.slowest = max(took, r.slowest-r.slowest/8)
-	r.window.adapt(r.now, size, took, result)
+	r.window.measureWay(r.now, took, result)
+	r.window.adapt(size, result)
 	r.latency.observe(r.now, took, result.LeaderTime)
 }
 

@@ -240,7 +240,7 @@ func (s *script) answer(name, code string) {
 	result.LeaderTime = s.span("at-leader")
 	result.Held = s.number("held", 0) == 1
 	result.CommitTime = s.span("committing")
-	result.QueueTime = max(result.LeaderTime-result.CommitTime, 0)
+	result.QueueTime = max(result.LeaderTime-result.CommitTime-s.span("replicating"), 0)
 	if node, connected := s.links[s.tries[name].link]; connected {
 		result.UseProxy = s.replicas[node].view.UseProxy
 	}

@@ -94,6 +94,9 @@ func (r *route) condition() condition {
 
 // betterNode returns the node to move to, or nil.
 func (r *route) betterNode(condition condition) *peer {
+	if leader := r.newLeader(); leader != nil {
+		return leader
+	}
 	switch leader := r.patientLeader(); {
 	case leader != nil && leader == r.peer:
 		return nil
@@ -103,8 +106,9 @@ func (r *route) betterNode(condition condition) *peer {
 	case r.peer == nil:
 		r.probe(1, r.worthProbing)
 		return r.firstNode(r.takesWrites)
-	case r.peer.leads() && condition == slow && r.latency.overhead > slowLeaderLink:
-		return r.fasterNode(condition) // The delay is on this client's own way to the leader, which a proxy may avoid.
+	case r.peer.leads() && condition == slow && r.latency.overhead > slowLeaderLink && !r.window.crowded:
+		// The delay is on this client's own way to the leader, which a proxy may avoid. In an overload to ask would only add to it.
+		return r.fasterNode(condition)
 	case r.peer.leads() && condition != stalled:
 		// A proxy's writes go through the leader too, so none is faster. The leader says when clients should leave it.
 		return r.preferredNode()
@@ -229,7 +233,11 @@ func (r *route) preferredNode() *peer {
 	if r.takesWrites(first) && !muchSlower {
 		return first
 	}
-	first.avoidUntil = r.now + avoidUnreadyFor
+	if first.leads() {
+		r.avoid(first) // It may only have been slow to answer because every client was calling.
+	} else {
+		first.avoidUntil = r.now + avoidUnreadyFor
+	}
 	return nil
 }
 
@@ -434,7 +442,7 @@ func (r *route) limitDraining() {
 	if r.config.Unnumbered {
 		return // Such an append cannot be sent again, so nothing is gained by giving it up.
 	}
-	unwanted := r.avoids(r.peer) || r.peer.leads() && r.useProxy
+	unwanted := r.avoids(r.peer) || r.peer.leads() && r.useProxy || r.reigns.unvisited
 	if !unwanted {
 		// There is no hurry to leave a node that is working well. If the tries take long, the move is called off.
 		if r.due(r.leavingAt + r.stallAfter()) {

@@ -22,12 +22,16 @@ type window struct {
 	// forCommits is what slow disks have earned it. They are as slow by any route.
 	forCommits int
 
-	way way
+	way       way
+	congested bool // The last answer that could be timed met a queue in the network.
 }
 
 const (
 	// wantedQueue is long enough that a short stall holds back nobody. Light writers do not wait in it.
 	wantedQueue = 100 * time.Millisecond
+	// leastInQueue times the first window may be in flight however slow the nodes are. With less, a new append would wait
+	// many long round trips behind a modest backlog.
+	leastInQueue = 4
 	// For each slowCommit that the disks take beyond the first, up to slowestCommits, the least window grows.
 	slowCommit, slowestCommits = 200 * time.Millisecond, 10
 )
@@ -44,11 +48,15 @@ func (w *window) open() bool {
 	return !w.pressed
 }
 
-// adapt takes in how long an append of this size took to be saved.
-func (w *window) adapt(now time.Duration, size int, took time.Duration, result *wire.Result) {
-	const smallWindows = 4
+// measureWay takes in how long an append took to be saved.
+func (w *window) measureWay(now, took time.Duration, result *wire.Result) {
 	onWay := max(took-result.LeaderTime-result.ProxyQueueTime, 0)
-	if w.way.observe(now, onWay, took, w.size() <= smallWindows*w.first) > toleratedQueue {
+	w.congested = w.way.observe(now, onWay, took, w.size() <= leastInQueue*w.first) > toleratedQueue
+}
+
+// adapt takes in the success of an append of this size.
+func (w *window) adapt(size int, result *wire.Result) {
+	if w.congested {
 		w.earned, w.forCommits, w.crowded = max(w.earned-size/2, 0), 0, false
 		return
 	}
@@ -59,7 +67,7 @@ func (w *window) adapt(now time.Duration, size int, took time.Duration, result *
 	w.forCommits = 16 * w.first * int(min(max(result.CommitTime/slowCommit-1, 0), slowestCommits))
 	least := w.forCommits
 	if w.crowded || result.CommitTime > slowCommit {
-		least += w.first * 3 / 2 // Or a new append would wait many long round trips behind a modest backlog.
+		least += (leastInQueue - 1) * w.first
 	}
 	if w.pressed || queued > wanted {
 		w.earned += int(int64(size) * (wanted - queued).Microseconds() / max(wanted, queued).Microseconds())
