@@ -38,13 +38,16 @@ const (
 
 func (w *window) size() int { return w.first + w.earned }
 
-// open lets an append of any size go while there is room. In an overload a full window first waits for half of its room. The
-// queue hides that wait, and appends that travel together cost the cluster far less.
+// open lets an append of any size go while there is room. In an overload it lets them go in clumps, around the same mean. The
+// queue hides the wait for that, and appends that travel together cost the cluster far less.
 func (w *window) open() bool {
-	if w.pressed && w.crowded && w.inFlight > w.size()/2 {
-		return false
+	limit := w.size()
+	if w.crowded && w.pressed {
+		limit -= w.first
+	} else if w.crowded {
+		limit += w.first
 	}
-	w.pressed = w.inFlight >= w.size()
+	w.pressed = w.inFlight >= limit
 	return !w.pressed
 }
 
