@@ -79,4 +79,4 @@ func (w *window) adapt(size int, result *wire.Result) {
 }
 
 // restart is for a new route after an outage, when every client is about to send its backlog.
-func (w *window) restart() { w.earned = w.forCommits }
+func (w *window) restart() { w.earned, w.crowded = w.forCommits, false }
