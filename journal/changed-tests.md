@@ -1218,3 +1218,13 @@ All of these are as before until a pass of the cleaner has ended, or an entry is
 - A reported range of one stream may hold no entry, and a read may be refused ahead of its next entry, if that is removed. A read from an offset in a gap may be told of the whole gap. The places of removed entries are freed with them.
 - `retention.bytes` may count a header for each piece of a cut batch. `delete_old` is not expected to count a collection's copies, and a new check forbids it to.
 - The trimmed topic's writer has many keys and tombstones, and its administrator erases. So those seeds take other courses.
+## The backlog's line, and a window that follows the reported queue
+
+| test | change, and why |
+| --- | --- |
+| `TestAFloodDelaysAnotherClientByOneTurn` | It made lines by filling the front line, which has no limit now. It starts an overload instead. The small write waits for 3 of the flood, not 10. The huge one also waits for the flood's part of the shared backlog. |
+| `TestALightWriterOvertakesBacklogsThatStandInTheFrontLine` | Looser: as an overload begins, each connection keeps three writes in front, not one. |
+| `TestALightWriterIsPickedOutOfABacklogThatStaysInBundles` | The same at that moment. Stricter after it: each later light write goes first as it arrives, with no further look at the queue. |
+| `window.txt` | In a queue the window now swings around its least, so appends leave in pairs there. |
+| `TestAWayThatStaysLongGetsALargerWindowInTheEnd` | Its answers now say that their time was no queue. They were the same as a standing queue's, which no longer opens the window. |
+| `TestALateSuccessDoesNotMakeTheWaySeemShort` | It set fields that are gone. It now delivers a real late success. |
