@@ -39,6 +39,20 @@ func missesLastStep(t *testing.T, bug *knownbug.Bug, seeds uint64, check failure
 	}
 }
 
+// passesUnder runs a plan under its first few seeds, and any that it names.
+func passesUnder(t *testing.T, seeds uint64, script string) {
+	t.Helper()
+	written, err := plan.Parse(script)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, seed := range firstSeedsAnd(seeds, written.Seed) {
+		if got := sim.Run(written.WithSeed(seed), nil); got.Failure != nil {
+			t.Errorf("seed %d ended at step %d with %v", seed, got.Step, got.Failure)
+		}
+	}
+}
+
 // firstSeedsAnd adds a seed that is known to show a rare bug. A short run has only seed 0.
 func firstSeedsAnd(count, known uint64) (seeds []uint64) {
 	if testing.Short() {
@@ -232,11 +246,10 @@ func TestAHeavyWriterKeepsUpWhenEveryLinkBecomesLong(t *testing.T) {
 	}
 }
 
-// All of the delay is at the leader, so the writer cannot tell it from the leader's queue until it has lasted.
+// All of the delay is at the leader, which says that it is no queue.
 func TestAHeavyWriterKeepsUpWhenEveryFollowerBecomesDistant(t *testing.T) {
 	t.Parallel()
-	missesLastStep(t, knownbug.Sometimes(t, "H27"), 1, failure.Expected,
-		heavyWriterIsDelayed("hand over to 1\nwait 1s\ndelay 2,3,4,5 by 200ms\nwait 2s"))
+	passesUnder(t, 1, heavyWriterIsDelayed("hand over to 1\nwait 1s\ndelay 2,3,4,5 by 200ms\nwait 2s"))
 }
 
 // The leader's frames in flight take just over 250 ms to commit, which is how long clients wait before they look for another node.
