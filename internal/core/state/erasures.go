@@ -3,7 +3,7 @@ package state
 import "tideline/internal/core/wire"
 
 // maxPendingRanges bounds the unfinished erasures, which every checkpoint holds. Each also counts as rangesPerErasure.
-const maxPendingRanges, rangesPerErasure = 1 << 17, 32
+const maxPendingRanges, rangesPerErasure = 1 << 16, 8
 
 func erasureWeight(erase *wire.Erase) int { return rangesPerErasure + len(erase.Ranges) }
 

@@ -3,7 +3,7 @@ package wire
 import "sort"
 
 // MaxErasedRanges bounds the ranges of one erasure.
-const MaxErasedRanges = 512
+const MaxErasedRanges = 64
 
 // Erase is the command that hides some of a stream's entries at once, and has every copy of their bytes destroyed. So are those of
 // all entries that had been removed before it, and for that it needs no range. Erasures are numbered from 1.

@@ -96,6 +96,9 @@ func Alarms() []Name {
 	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck, DiskUnnamed}
 }
 
+// OfCleaner lists the names that only a log with removals reaches, as the default plans' logs do not.
+func OfCleaner() []Name { return []Name{StreamCompacted, LogCollected, ErasureFinished} }
+
 // All lists every other name.
 func All() []Name {
 	return []Name{
@@ -113,6 +116,6 @@ func All() []Name {
 		SnapshotSourceChanged,
 		SnapshotSent, SnapshotInstalled, SnapshotOverConflict, SnapshotNotNeeded, FilledFromDisk, FilledFromPeer,
 		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, DeletionRefused, ReadFromDisk, ReadFromArchive,
-		ConvoyFormed, ReadAhead, ArchivePurged, StreamCompacted, LogCollected, ErasureFinished,
+		ConvoyFormed, ReadAhead, ArchivePurged,
 	}
 }

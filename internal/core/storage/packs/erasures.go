@@ -37,13 +37,17 @@ func (e *Erasures) Finish(count uint64) {
 }
 
 // RangesOf is what some erasures take from a stream.
-func RangesOf(erasures []wire.Erase, stream string) (ranges wire.OffsetRanges) {
+func RangesOf(erasures []wire.Erase, stream string) wire.OffsetRanges {
 	var all wire.OffsetRanges
 	for i := range erasures {
 		if erasures[i].Stream == stream {
 			all = append(all, erasures[i].Ranges...)
 		}
 	}
+	return union(all)
+}
+
+func union(all wire.OffsetRanges) (ranges wire.OffsetRanges) {
 	slices.SortFunc(all, func(a, b wire.OffsetRange) int { return cmp.Compare(a.From, b.From) })
 	for _, next := range all {
 		if last := len(ranges) - 1; last >= 0 && next.From <= ranges[last].Until {
@@ -58,10 +62,18 @@ func RangesOf(erasures []wire.Erase, stream string) (ranges wire.OffsetRanges) {
 // ByStream is RangesOf for every stream that has any.
 func ByStream(erasures []wire.Erase) map[string]wire.OffsetRanges {
 	byStream := make(map[string]wire.OffsetRanges)
+	var streams []string
 	for _, one := range erasures {
-		if len(one.Ranges) > 0 && byStream[one.Stream] == nil {
-			byStream[one.Stream] = RangesOf(erasures, one.Stream)
+		if len(one.Ranges) == 0 {
+			continue
 		}
+		if byStream[one.Stream] == nil {
+			streams = append(streams, one.Stream)
+		}
+		byStream[one.Stream] = append(byStream[one.Stream], one.Ranges...)
+	}
+	for _, stream := range streams {
+		byStream[stream] = union(byStream[stream])
 	}
 	return byStream
 }
