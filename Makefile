@@ -5,7 +5,7 @@
 # share the machine with a sweep. Those that have no real time to keep are the exception: see side-by-side.
 .NOTPARALLEL:
 
-.PHONY: build test quick tools client-tools browser-tools deploy-tools lint unit race sweep clients browser deploy dist installs
+.PHONY: build test quick tools client-tools browser-tools deploy-tools lint unit race sweep clients ecosystem browser deploy dist installs
 .PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs promises side-by-side compile-real
 
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
@@ -142,6 +142,12 @@ clients: client-tools
 	go test -tags clients -count 1 -timeout 15m -run '^TestClient' ./test/kafka
 	go test -tags clients -count 1 -run '^TestClientsOfOtherLanguages' ./test/security
 	go test -tags clients -count 1 -run '^TestReadme' ./test
+
+# Debezium on PostgreSQL, the guide to moving from Kafka, and the same jobs on Apache Kafka. They take minutes, so `test` leaves them out.
+ecosystem: client-tools
+	@test/need 'ls /usr/lib/postgresql/*/bin/initdb' postgresql
+	test/kafka/ecosystem/install
+	go test -tags clients -count 1 -timeout 20m -run '^TestEcosystem' ./test/kafka
 
 # The archive against a real S3 server, which is killed under load. It needs micromamba, and is no part of `make test`.
 .PHONY: s3

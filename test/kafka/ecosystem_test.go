@@ -1,0 +1,205 @@
+//go:build clients
+
+// These need Apache Kafka's broker, Debezium and PostgreSQL, and take some minutes. `make ecosystem` runs them.
+
+package kafka
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"tideline/internal/tools/local/localtest"
+)
+
+func startApacheKafka(t *testing.T) *site {
+	s := newSite(&cluster{t: t})
+	broker, controller := s.nextAddress(), s.nextAddress()
+	settings := s.writeFile("kafka.properties", "process.roles=broker,controller", "node.id=1", "controller.quorum.voters=1@"+controller,
+		"listeners=PLAINTEXT://"+broker+",CONTROLLER://"+controller, "controller.listener.names=CONTROLLER", "log.dirs="+s.dir+"/data",
+		"offsets.topic.replication.factor=1", "transaction.state.log.replication.factor=1", "transaction.state.log.min.isr=1")
+	server := java("-cp", installed("broker")+"/*:"+installed("java")+"/*")
+	s.run(slices.Concat(server, []string{"kafka.tools.StorageTool", "format", "-t", "AAAAAAAAAAAAAAAAAAAAAg", "-c", settings})...)
+	s.launch(slices.Concat(server, []string{"kafka.Kafka", settings})...)
+	s.brokers = []string{broker}
+	probe := s.franz()
+	s.await("Kafka answers", func() bool { return probe.Ping(s.ctx) == nil })
+	return s
+}
+
+func (s *site) run(words ...string) string { return localtest.Get(execute(s.ctx, nil, words...))(s.t) }
+
+func TestEcosystemJobsGiveTheSameOnApacheKafka(t *testing.T) {
+	t.Parallel()
+	for name, job := range map[string]func(*site){"streams": countWindows, "connect": copyFile, "debezium": captureChanges} {
+		t.Run(name, func(t *testing.T) { job(startApacheKafka(t)) })
+	}
+}
+
+// startPostgres returns the server's port, and a way to run statements.
+func (s *site) startPostgres() (port string, sql func(string) string) {
+	programs := localtest.Get(filepath.Glob("/usr/lib/postgresql/*/bin/initdb"))(s.t)
+	if len(programs) == 0 {
+		s.t.Fatal("PostgreSQL is not installed: run `make ecosystem`")
+	}
+	bin, dir := filepath.Dir(programs[0]), localtest.Get(os.MkdirTemp("/tmp", "postgres"))(s.t)
+	var asOwner []string
+	if os.Getuid() == 0 { // It refuses to run as root.
+		s.run("chown", "postgres", dir)
+		asOwner = []string{"setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups"}
+	}
+	_, port, _ = strings.Cut(s.nextAddress(), ":")
+	control := slices.Concat(asOwner, []string{bin + "/pg_ctl", "-D", dir})
+	s.run(slices.Concat(asOwner, []string{bin + "/initdb", "--no-sync", "-U", "postgres", "-A", "trust", dir})...)
+	s.run(slices.Concat(control, []string{"-l", dir + "/log", "-o", "-c wal_level=logical -h 127.0.0.1 -k " + dir + " -p " + port, "start"})...)
+	s.t.Cleanup(func() {
+		execute(context.Background(), nil, slices.Concat(control, []string{"-m", "immediate", "stop"})...)
+		os.RemoveAll(dir)
+	})
+	return port, func(statement string) string {
+		return s.run(bin+"/psql", "-h", "127.0.0.1", "-p", port, "-U", "postgres", "-Atc", statement)
+	}
+}
+
+func TestEcosystemDebeziumFollowsPostgreSQL(t *testing.T) { captureChanges(newSite(startCluster(t))) }
+
+func captureChanges(s *site) {
+	const converter = ".converter=org.apache.kafka.connect.json.JsonConverter"
+	port, sql := s.startPostgres()
+	sql("create table accounts (id int primary key, balance int); insert into accounts select n, 0 from generate_series(1, 500) n")
+	workers := &connect{site: s, settings: []string{"key" + converter, "value" + converter, "plugin.path=" + installed("plugins")}}
+	workers.addWorker()
+	workers.addWorker()
+	workers.create("bank", map[string]string{
+		"connector.class": "io.debezium.connector.postgresql.PostgresConnector", "plugin.name": "pgoutput", "topic.prefix": "bank",
+		"database.hostname": "127.0.0.1", "database.port": port, "database.user": "postgres", "database.dbname": "postgres",
+	})
+	changes := s.followerOf("bank.public.accounts")
+	awaitTable := func() {
+		want := strings.Fields(sql("select id || '=' || balance from accounts"))
+		s.await("the topic gives the same table", func() bool {
+			table := map[int]string{}
+			for _, record := range changes() {
+				var key struct{ Payload struct{ ID int } }
+				var value struct {
+					Payload struct{ After *struct{ Balance int } }
+				}
+				localtest.Must(s.t, json.Unmarshal(record.Key, &key))
+				if delete(table, key.Payload.ID); json.Unmarshal(record.Value, &value) == nil && value.Payload.After != nil {
+					table[key.Payload.ID] = fmt.Sprintf("%d=%d", key.Payload.ID, value.Payload.After.Balance)
+				}
+			}
+			return slices.Equal(slices.Sorted(maps.Values(table)), slices.Sorted(slices.Values(want)))
+		})
+	}
+	change := func(round int) {
+		sql(fmt.Sprintf("update accounts set balance = balance + id where id %% 3 = %d; delete from accounts where id %% 50 = %[1]d; "+
+			"insert into accounts values (1000 + %[1]d, 7)", round))
+	}
+	awaitTable()
+	change(0)
+	awaitTable()
+	// Without a saved offset Debezium takes a new snapshot, which cannot show deletions.
+	s.await("an offset is saved", func() bool { return strings.Contains(workers.call("GET", "/connectors/bank/offsets", ""), "lsn_proc") })
+	change(1)
+	s.killLeader()
+	workers.killWorkerOf("bank")
+	change(2)
+	awaitTable()
+}
+
+// guideSteps makes each block of commands in the guide a script, with Kafka's launchers on its path.
+func (s *site) guideSteps(source *site) (scripts []string) {
+	for name, class := range map[string]string{
+		"connect-mirror-maker.sh": "connect.mirror.MirrorMaker", "kafka-get-offsets.sh": "tools.GetOffsetShell",
+		"kafka-consumer-groups.sh": "tools.consumer.group.ConsumerGroupCommand",
+	} {
+		s.writeFile(name, "#!/bin/sh -f", "exec "+strings.Join(java("org.apache.kafka."+class), " ")+` "$@"`)
+	}
+	guide := localtest.Get(os.ReadFile("../../docs/from-kafka.md"))(s.t)
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)([^\n]*)\n```").FindAllStringSubmatch(string(guide), -1) {
+		setting := fmt.Sprintf("cd %s; PATH=$PWD:$PATH KAFKA=%s TIDELINE=%s", s.dir, source.bootstrap(), s.bootstrap())
+		scripts = append(scripts, s.writeFile(fmt.Sprint("step-", len(scripts)), setting, block[1]+"exec "+block[2]))
+	}
+	return scripts
+}
+
+func TestEcosystemTheGuideMovesTopicsAndGroupsFromKafka(t *testing.T) {
+	const partitions, each = 3, 3000
+	s := newSite(startCluster(t))
+	old := startApacheKafka(t)
+	settings := map[string]*string{"retention.ms": new("604800000"), "compression.type": new("lz4")}
+	localtest.Get(old.admin().CreateTopic(s.ctx, partitions, 1, settings, "orders"))(t)
+	producer, produced := old.franz(), 0
+	produce := func() {
+		var records []*kgo.Record
+		for range each {
+			records = append(records, &kgo.Record{Topic: "orders", Key: fmt.Append(nil, produced), Value: fmt.Append(nil, "order-", produced)})
+			produced++
+		}
+		localtest.Must(t, producer.ProduceSync(s.ctx, records...).FirstErr())
+	}
+	consume := func(from *site, count int) []*kgo.Record {
+		consumer := from.franz(kgo.ConsumerGroup("billing"), kgo.ConsumeTopics("orders"))
+		defer consumer.Close()
+		records := from.poll(consumer, count)
+		localtest.Must(t, consumer.CommitRecords(s.ctx, records...))
+		return records
+	}
+	produce()
+	consume(old, each)
+	var trimmed kadm.Offsets // So that the two clusters' offsets differ.
+	trimmed.AddOffset("orders", 0, 100, -1)
+	localtest.Get(old.admin().DeleteRecords(s.ctx, trimmed))(t)
+
+	steps, copied := s.guideSteps(old), s.followerOf("orders")
+	awaitCopy := func() {
+		s.await("every record is copied", func() bool {
+			distinct := map[string]bool{}
+			for _, record := range copied() {
+				distinct[string(record.Value)] = true
+			}
+			return len(distinct) == produced-100
+		})
+	}
+	kill := s.launch("sh", steps[0])
+	awaitCopy()
+	produce()
+	s.killLeader()
+	kill()
+	kill = s.launch("sh", steps[0])
+	produce()
+	awaitCopy()
+	if ends := s.run("sh", steps[1]); len(strings.Fields(ends)) != partitions {
+		t.Fatal("the offsets are", ends)
+	}
+	consume(old, 2*each)
+	noLag := regexp.MustCompile(`billing +orders +\d+ +\d+ +\d+ +0 `)
+	s.await("the group has no lag", func() bool {
+		described, _ := execute(s.ctx, nil, "sh", steps[2])
+		return len(noLag.FindAllString(described, -1)) == partitions
+	})
+	kill()
+
+	producer = s.franz()
+	produce()
+	for _, record := range consume(s, each) {
+		if number := localtest.Get(strconv.Atoi(string(record.Key)))(t); number < produced-each {
+			t.Fatalf("the group was given order %d again", number)
+		}
+	}
+	if topic := localtest.Get(s.native.Topic(s.ctx, "orders"))(t); topic.Settings["retention.ms"] != *settings["retention.ms"] {
+		t.Errorf("the topic's settings are %v", topic.Settings)
+	}
+}
