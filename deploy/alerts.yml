@@ -39,6 +39,13 @@ groups:
         annotations:
           summary: "Only {{ $value }} replicas of {{ $labels.job }} count. Restart nothing until another is back."
 
+      - alert: TidelineRelayLags
+        expr: tideline_relay_lag_seconds > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} s behind. If it is a standby, a disaster would lose that much."
+
       - alert: TidelineResumedUnconfirmed
         # The count is in the log, so it outlasts the restarts that such a resume follows.
         expr: |

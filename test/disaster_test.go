@@ -51,9 +51,10 @@ func (c cluster) hasLines(count int) {
 
 // salvaged is what restore or force-restart made and said.
 type salvaged struct {
-	seed    string
-	cluster wire.ClusterID
-	kept    int
+	seed      string
+	cluster   wire.ClusterID
+	kept      int
+	uncertain int // Of those, how many may never have been acknowledged.
 }
 
 func (c cluster) salvage(node *local.Node, command ...string) (s salvaged) {
@@ -63,11 +64,10 @@ func (c cluster) salvage(node *local.Node, command ...string) (s salvaged) {
 	c.t.Log(said)
 	found := regexp.MustCompile(`(?s)the first (\d+) entries.*cluster = "(\w+)"`).FindStringSubmatch(said)
 	fmt.Sscan(found[1], &s.kept)
-	uncertain := 0
 	if tail := regexp.MustCompile(`The last (\d+) of them may never`).FindStringSubmatch(said); tail != nil {
-		fmt.Sscan(tail[1], &uncertain)
+		fmt.Sscan(tail[1], &s.uncertain)
 	}
-	if lost := fmt.Sprintf("every entry from index %d on", s.kept-uncertain); !strings.Contains(said, lost) {
+	if lost := fmt.Sprintf("every entry from index %d on", s.kept-s.uncertain); !strings.Contains(said, lost) {
 		c.t.Errorf("the report does not give %q as lost", lost)
 	}
 	must(c.t, s.cluster.UnmarshalText([]byte(found[2])))

@@ -24,7 +24,10 @@ const defaultPort, peerOffset, kafkaOffset, httpOffset = 7100, 20, 40, 60
 const defaultDataDir, defaultAnchorDir = "/var/lib/tideline", "/var/lib/tideline-anchor"
 
 // setup is the directory in which an operator keeps a cluster's authority, users and configurations.
-type setup struct{ dir, dataDir, anchorDir string }
+type setup struct {
+	dir, dataDir, anchorDir string
+	zones                   map[wire.NodeID]string
+}
 
 func (s *setup) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&s.dir, "dir", "tideline-setup", "where the cluster's files are kept")
@@ -56,16 +59,17 @@ func (s *setup) explainAnchors() string {
 }
 
 func newInitCommand() *cobra.Command {
-	var s setup
+	s := setup{zones: map[wire.NodeID]string{}}
 	var relays []string
 	command := &cobra.Command{
-		Use:   "init HOST[:PORT]... [--relays HOST[:PORT],...] [--dir D]",
+		Use:   "init HOST[:PORT][@ZONE]... [--relays HOST,...] [--dir D]",
 		Short: "Write the configurations, certificates and first user of a new cluster",
 		Long: `Write the configurations, certificates and first user of a new cluster, and say what to do with them.
 It touches no host. Five hosts survive the loss of two.
 
 Give each host by the name or address at which clients and the other replicas will reach it. Native clients use PORT,
-which is 7100 unless given, replicas PORT+20, Kafka clients PORT+40 and HTTP clients PORT+60.`,
+which is 7100 unless given, replicas PORT+20, Kafka clients PORT+40 and HTTP clients PORT+60.
+If the hosts are in several zones, name each one's after an @.`,
 		Example: `  tideline init 10.0.0.1 10.0.0.2 10.0.0.3 10.0.0.4 10.0.0.5
   tideline init localhost:7100 localhost:7101 localhost:7102 --dir trial --data-dir .`,
 		Args: cobra.RangeArgs(1, wire.MaxMembers),
@@ -80,10 +84,10 @@ which is 7100 unless given, replicas PORT+20, Kafka clients PORT+40 and HTTP cli
 }
 
 func newAddHostCommand() *cobra.Command {
-	var s setup
+	s := setup{zones: map[wire.NodeID]string{}}
 	var relay, gateway bool
 	command := &cobra.Command{
-		Use:     "add-host HOST[:PORT] [--relay] [--dir D]",
+		Use:     "add-host HOST[:PORT][@ZONE] [--relay] [--dir D]",
 		Short:   "Write the configuration and certificate of one more replica or relay, where init wrote the others",
 		Example: "  tideline add-host 10.0.0.6\n  tideline add-host 10.0.1.1 --relay",
 		Args:    cobra.ExactArgs(1),
@@ -133,7 +137,9 @@ func newCertifyCommand() *cobra.Command {
 	return command
 }
 
-func memberOn(host string, id wire.NodeID) (config.Member, error) {
+// memberOn also notes the host's zone.
+func (s *setup) memberOn(host string, id wire.NodeID) (config.Member, error) {
+	host, s.zones[id], _ = strings.Cut(host, "@")
 	port := defaultPort
 	if name, number, err := net.SplitHostPort(host); err == nil {
 		if port, err = strconv.Atoi(number); err != nil {
@@ -150,7 +156,7 @@ func nodeName(id wire.NodeID) string { return fmt.Sprintf("node-%d", id) }
 // settle gives one replica the cluster's common settings.
 func (s *setup) settle(common config.Config, member config.Member) config.Config {
 	common.Member, common.DataDir = member, filepath.Join(s.dataDir, nodeName(member.ID))
-	common.AnchorFile = s.anchorFile(member.ID)
+	common.AnchorFile, common.Zone = s.anchorFile(member.ID), s.zones[member.ID]
 	return common
 }
 
@@ -161,7 +167,7 @@ func (s *setup) init(hosts, relayHosts []string, out io.Writer) error {
 		if i >= len(hosts) {
 			id = wire.FirstRelay + wire.NodeID(i-len(hosts))
 		}
-		member, err := memberOn(host, id)
+		member, err := s.memberOn(host, id)
 		if err != nil {
 			return err
 		}
@@ -188,6 +194,13 @@ func (s *setup) init(hosts, relayHosts []string, out io.Writer) error {
 		if err := security.Enrol(s.dir, nodeName(member.ID), s.settle(common, member)); err != nil {
 			return err
 		}
+	}
+	var zones []string
+	for _, voter := range common.Members {
+		zones = append(zones, s.zones[voter.ID])
+	}
+	if warning := placementWarning(zones); warning != "" {
+		fmt.Fprintf(out, "%s\n\n", warning)
 	}
 	return s.explainInit(common, everyone, out)
 }
@@ -259,7 +272,7 @@ func (s *setup) addHost(host string, first wire.NodeID, out io.Writer) error {
 	}
 	slices.SortFunc(known, func(a, b config.Config) int { return cmp.Compare(b.ID, a.ID) })
 	common := known[0]
-	member, err := memberOn(host, id)
+	member, err := s.memberOn(host, id)
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ func newForceRestartCommand() *cobra.Command {
 		Use:   "force-restart --config FILE --seed FILE --" + risk,
 		Short: "Begin a new cluster from the best survivor of one that has lost a majority of its disks",
 		Long: "Begin a new cluster from the best survivor of one that has lost a majority of its disks. Run it on that\n" +
-			"survivor, with every replica stopped. Appends that only the lost disks held are lost.\n\n" +
+			"survivor, which may be a relay, with every replica stopped. Appends that only the lost disks held are lost.\n\n" +
 			"Damage on the survivor is mended from the archive, and from any directory given by --with. If whole entries\n" +
 			"lie beyond damage that remains, no seed is written until --set-aside names a file to save them in." + seedHelp,
 		Example: "  tideline force-restart --config /etc/tideline.toml --seed new.seed --" + risk,
@@ -220,6 +220,9 @@ func describeLoss(out io.Writer, salvage *rescue.Salvage, options host.Rescue) {
 	// A later leader may have replaced the survivor's uncommitted tail, so the histories can part where that begins.
 	parting := log.Entries() - wire.Index(salvage.Uncertain)
 	fmt.Fprintf(out, "LOST     every entry from index %d on, if there were any, even those that were acknowledged and read.\n", parting)
+	if salvage.LastTime != 0 && salvage.Uncertain == 0 {
+		fmt.Fprintf(out, "         Those were appended from %s on, by the old leader's clock.\n", time.UnixMilli(salvage.LastTime).UTC().Format(time.RFC3339Nano))
+	}
 	if salvage.Uncertain > 0 {
 		fmt.Fprintf(out, "         The only exceptions are any that are among those last %d, which nothing here can tell.\n", salvage.Uncertain)
 	}
@@ -231,7 +234,7 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 		fmt.Fprintln(out, "         One that has had so many appends given up that this number is not remembered is retired.")
 	}
 	for _, node := range salvage.Holders() {
-		fmt.Fprintf(out, "NEEDED   is the directory of replica %d. Keep it until 'tideline status' shows nothing to fill in.\n", node)
+		fmt.Fprintf(out, "NEEDED   is the directory of %s. Keep it until 'tideline status' shows nothing to fill in.\n", rescue.Name(node))
 	}
 	if log.Archived > log.Deleted && !options.ReadArchive {
 		fmt.Fprintln(out, "UNREAD   are the archive's older segments, of which only the newest 32,768 are sure to have been listed. --read-archive checks them.")
@@ -303,7 +306,11 @@ func describeNextSteps(out io.Writer, path string, seed *rescue.Seed, predecesso
 	}
 	fmt.Fprintf(out, "\nNo replica has changed yet. To go on, copy %s to each of\n\n", path)
 	for _, member := range settings.Members {
-		fmt.Fprintf(out, "  replica %d at %s\n", member.ID, member.Addr)
+		fmt.Fprintf(out, "  replica %d at %s", member.ID, member.Addr)
+		if relay := seed.RelayOf(member.ID, settings.WireMembers()); relay != 0 {
+			fmt.Fprintf(out, ", whose data_dir must be the directory of relay %d", relay)
+		}
+		fmt.Fprintln(out)
 	}
 	var certify string
 	if settings.Security != nil {

@@ -20,11 +20,12 @@ type workloadFlags struct {
 	settings              []string
 	relays, gateways      int
 	seconds, warmup, rate float64
-	noReaders             bool
+	noReaders, zones      bool
+	standbys              int
 }
 
 // workloadOnlyFlags mean nothing without --workload.
-var workloadOnlyFlags = []string{"profile", "set", "relays", "gateways", "seconds", "warmup", "rate", "no-readers"}
+var workloadOnlyFlags = []string{"profile", "set", "relays", "gateways", "zones", "standbys", "seconds", "warmup", "rate", "no-readers"}
 
 func (f *workloadFlags) addTo(command *cobra.Command) {
 	set := command.Flags()
@@ -36,6 +37,9 @@ func (f *workloadFlags) addTo(command *cobra.Command) {
 	// by default, as in a new cluster. Use them to size a large one. See journal/gateways.md.
 	set.IntVar(&f.relays, "relays", 0, "with --workload: add this many relays")
 	set.IntVar(&f.gateways, "gateways", 0, "with --workload: add this many gateways")
+	// Off, as in a new cluster. Use it with a profile of several sites. journal/zones.md has what it gains.
+	set.BoolVar(&f.zones, "zones", false, "with --workload: tell each node and client its site, as its zone")
+	set.IntVar(&f.standbys, "standbys", 0, "with --workload: add this many relays in a distant region")
 	set.Float64Var(&f.seconds, "seconds", 0, "with --workload: measure for this long instead, and drop the later faults")
 	set.Float64Var(&f.warmup, "warmup", 0, "with --workload: warm up for this many seconds instead")
 	set.Float64Var(&f.rate, "rate", 0, "with --workload: scale the producers' rates to this many entries a second in all")
@@ -73,6 +77,9 @@ func (f *workloadFlags) options(command *cobra.Command) (options perf.Options, e
 		return options, fmt.Errorf("--gateways must be from 0 to %d", wire.MaxRelays)
 	}
 	options = perf.Options{Workload: w, Name: filepath.Base(f.path), Relays: f.relays, Gateways: f.gateways, Seed: 1}
+	if options.Zones, options.Standbys = f.zones, f.standbys; f.standbys < 0 || f.relays+f.standbys > wire.MaxRelays {
+		return options, fmt.Errorf("--standbys must be from 0 to %d", wire.MaxRelays-f.relays)
+	}
 	options.ProfileName = strings.Join(append([]string{f.profile}, f.settings...), ", ")
 	options.Profile, err = perf.LoadProfile(f.profile, f.settings...)
 	return options, err

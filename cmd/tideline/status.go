@@ -75,6 +75,9 @@ func printStatus(output io.Writer, status client.Status) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
+	if warning := placementOf(status); warning != "" {
+		fmt.Fprintf(output, "\n%s\n", warning)
+	}
 	printArchive(output, status)
 	return printSharedAnchors(output, status)
 }
@@ -94,10 +97,16 @@ func printSharedAnchors(output io.Writer, status client.Status) (err error) {
 
 func notesOn(node client.Node, cluster client.Status) string {
 	var notes []string
+	if node.Status.Zone != "" {
+		notes = append(notes, "zone "+node.Status.Zone)
+	}
 	if wire.NodeID(node.ID).IsGateway() {
 		notes = append(notes, "gateway: keeps no log")
 	} else if node.Status.Source != 0 {
 		notes = append(notes, fmt.Sprintf("follows %d", node.Status.Source))
+	}
+	if isRelay(node) && node.Status.Standing == wire.Proven.String() {
+		notes = append(notes, fmt.Sprintf("lags by up to %.1f s", node.Status.Lag.Seconds()))
 	}
 	if node.Status.Leader == 0 && isRelay(node) {
 		notes = append(notes, "not keeping up with a leader")
@@ -177,7 +186,8 @@ type statusJSON struct {
 	Nodes   []nodeJSON `json:"nodes"`
 	Waiting *waitJSON  `json:"waiting,omitempty"`
 
-	Archive client.ArchiveStatus `json:"archive"`
+	Archive   client.ArchiveStatus `json:"archive"`
+	Placement string               `json:"placement_warning,omitempty"`
 }
 
 type waitJSON struct {
@@ -208,22 +218,25 @@ type nodeJSON struct {
 
 // reportJSON is left out for a replica that did not answer.
 type reportJSON struct {
-	Standing     string `json:"standing"`
-	Term         uint64 `json:"term"`
-	Leader       int    `json:"leader"`
-	Source       int    `json:"source,omitempty"`
-	Entries      uint64 `json:"entries"`
-	Streams      uint64 `json:"streams"`
-	Clients      uint64 `json:"clients"`
-	MissingBytes uint64 `json:"missing_bytes"`
-	FirstLocal   uint64 `json:"first_local_segment"`
-	Archived     uint64 `json:"archived_segments"`
-	ArchiveStall string `json:"archive_stall,omitempty"`
-	DiskFull     bool   `json:"disk_full"`
-	Unconfirmed  uint64 `json:"unconfirmed_resumes"`
-	UsersDigest  uint32 `json:"users_digest,omitempty"`
-	SharedAnchor bool   `json:"anchor_shares_device"`
-	NoMemoryMark bool   `json:"no_memory_mark"`
+	Standing     string  `json:"standing"`
+	Term         uint64  `json:"term"`
+	Leader       int     `json:"leader"`
+	Source       int     `json:"source,omitempty"`
+	Depth        int     `json:"depth,omitempty"`
+	Lag          float64 `json:"lag_seconds,omitempty"`
+	Zone         string  `json:"zone,omitempty"`
+	Entries      uint64  `json:"entries"`
+	Streams      uint64  `json:"streams"`
+	Clients      uint64  `json:"clients"`
+	MissingBytes uint64  `json:"missing_bytes"`
+	FirstLocal   uint64  `json:"first_local_segment"`
+	Archived     uint64  `json:"archived_segments"`
+	ArchiveStall string  `json:"archive_stall,omitempty"`
+	DiskFull     bool    `json:"disk_full"`
+	Unconfirmed  uint64  `json:"unconfirmed_resumes"`
+	UsersDigest  uint32  `json:"users_digest,omitempty"`
+	SharedAnchor bool    `json:"anchor_shares_device"`
+	NoMemoryMark bool    `json:"no_memory_mark"`
 
 	Absent  []int     `json:"absent_voters,omitempty"`
 	Waiting *waitJSON `json:"waiting,omitempty"`
@@ -231,7 +244,7 @@ type reportJSON struct {
 
 func statusAsJSON(status client.Status) statusJSON {
 	object := statusJSON{Cluster: status.Cluster, Log: status.Log, Leader: status.Leader, Nodes: []nodeJSON{}, Waiting: waitAsJSON(status.Wait)}
-	object.Archive = status.Archive
+	object.Archive, object.Placement = status.Archive, placementOf(status)
 	for _, node := range status.Nodes {
 		row := nodeJSON{
 			ID: node.ID, Role: unreachable, Addr: node.Addr, Peer: node.Peer, Kafka: node.Kafka, HTTP: node.HTTP,
@@ -243,7 +256,7 @@ func statusAsJSON(status client.Status) statusJSON {
 				Clients: s.Clients, MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived,
 				DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed, Source: s.Source, UsersDigest: s.UsersDigest,
 				SharedAnchor: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark, Absent: s.Absent, Waiting: waitAsJSON(s.Wait),
-				ArchiveStall: s.Archive.Stall,
+				ArchiveStall: s.Archive.Stall, Depth: s.Depth, Lag: s.Lag.Seconds(), Zone: s.Zone,
 			}
 		} else {
 			row.Error = node.Err.Error()

@@ -103,7 +103,7 @@ func (c *Caller) stripeNodes(nodes []*peer, wanted int) []*peer {
 	awaited := 0
 	take := func(p *peer) {
 		switch {
-		case len(nodes)+awaited >= wanted:
+		case len(nodes)+awaited >= wanted, p.far && len(nodes)+awaited >= minStripeNodes:
 		case c.rank(p) == following:
 			nodes = append(nodes, p)
 		case !c.mayBecomeSource(p):

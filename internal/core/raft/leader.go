@@ -176,6 +176,7 @@ func (l *leader) advance() {
 		l.admit()
 	}
 	l.passOnAfterDeposal()
+	l.yieldToPreferredZone()
 	l.advanceHandover()
 	if l.Accepting() {
 		l.advanceMembership()

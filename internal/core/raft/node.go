@@ -22,6 +22,7 @@ type Config struct {
 	Seeds          []wire.NodeID
 	StrictRecovery bool
 	Tree           relay.Config
+	LeaderZones    []string // See zones.go.
 
 	SegmentBytes int
 	// FileBytes is the room that a disk reserves for a segment.
@@ -109,6 +110,7 @@ type Node struct {
 	surroundings
 	ambition
 	tree     *relay.Tree
+	homing   homing
 	reads    reads
 	joinedAt wire.Position // Where the latest snapshot that replaced the log ends, or 0.
 	request  snapshotRequest

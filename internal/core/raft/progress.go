@@ -9,6 +9,8 @@ import (
 
 // progress is what a leader knows of one run of one member.
 type progress struct {
+	fitSince time.Duration // When it was last unfit to lead. See zones.go.
+
 	id       wire.NodeID
 	boot     wire.Boot
 	voter    bool

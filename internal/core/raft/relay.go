@@ -10,8 +10,9 @@ import (
 // has chosen, so it never truncates, and nothing that it forgets matters to anyone. Its roster is empty, and no replica's holds it.
 type copier struct {
 	*Node
-	uplink *relay.Uplink
-	early  earlyFrames
+	uplink  *relay.Uplink
+	early   earlyFrames
+	strands strands
 	// newsAfter, if not 0, is how far a snapshot from newsFrom must reach. See news.go.
 	newsAfter wire.Position
 	newsFrom  wire.NodeID
@@ -32,8 +33,7 @@ func (r *copier) receive(_ *peer, envelope *wire.Envelope) {
 	case *wire.Replicate:
 		if fromSource {
 			r.keepProof(body.Proof)
-			r.early.release(r.Node, r.receiveFrames)
-			r.early.receiveOrHold(r.Node, body, r.receiveFrames)
+			r.receiveInOrder(body)
 		}
 	case *wire.SnapshotChunk:
 		if fromSource {
@@ -74,6 +74,15 @@ func (r *copier) stopIfForked(sourceCommit wire.Tip) bool {
 	return forked
 }
 
+func (r *copier) receiveInOrder(message *wire.Replicate) {
+	r.early.release(r.Node, r.receiveFrames)
+	if r.uplink.IsDistant() && message.After.End > r.log.Last().End {
+		r.strands.hold(r.now, message, 2*relay.DistantWindows*r.config.WindowBytes)
+	} else {
+		r.early.receiveOrHold(r.Node, message, r.receiveFrames)
+	}
+}
+
 func (r *copier) receiveFrames(message *wire.Replicate) {
 	if !r.log.Passes(message.After) {
 		if !r.awaitsFile() {
@@ -101,6 +110,7 @@ func (r *copier) receiveFrames(message *wire.Replicate) {
 
 func (r *copier) advance() {
 	r.early.release(r.Node, r.receiveFrames)
+	r.takeStrands()
 	source := r.uplink.Source()
 	willSoonHaveRoom := r.Conditions.Rationed && !r.Conditions.DiskHung
 	r.uplink.Advance(relay.Conditions{
@@ -108,7 +118,7 @@ func (r *copier) advance() {
 		HasGap: r.Conditions.HasGap, Waiting: r.reads.answered < r.reads.wanted, Readers: r.Conditions.Readers,
 	})
 	if r.uplink.Source() != source {
-		r.early = earlyFrames{}
+		r.early, r.strands = earlyFrames{}, strands{}
 		r.reads.askAgain()
 	}
 	if !r.config.ID.IsGateway() && r.hard.Standing != wire.Proven && r.ReadsReady() >= r.admission {

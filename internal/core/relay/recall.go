@@ -10,6 +10,9 @@ import (
 // A relay finds the cluster by calling on the replicas that it knows. If all of those are replaced while it is away, it has nobody to
 // ask. So replicas remember where relays were, and pass that on in their pulses, and the leader calls on those that are absent.
 // The driver keeps the list for the next run, in case all replicas are down at once.
+//
+// Every replica also calls on the absent relays of a standby region. If a new cluster has been made from one of those, it
+// answers at that address that it carries on from this one, and the replica stops.
 
 const (
 	// The leader calls on so many at a time, in turn, since most of those that it does not see are only further down the tree.
@@ -32,9 +35,20 @@ type recall struct {
 }
 
 type rememberedRelay struct {
-	id     wire.NodeID
-	peer   string
-	seenAt time.Duration // By any replica. It may be before this run began.
+	id      wire.NodeID
+	peer    string
+	seenAt  time.Duration // By any replica. It may be before this run began.
+	standby bool
+}
+
+// isStandby is for a relay in a zone with no replica. One that has just started may yet settle out of the replicas' sight.
+func (t *Tree) isStandby(visit *wire.Visit) bool {
+	hasReplica := slices.ContainsFunc(t.census, func(cohort wire.Cohort) bool { return cohort.Tier == wire.ReplicaTier && cohort.Zone == visit.Zone })
+	return !hasReplica && visit.Zone != "" && !visit.Self.ID.IsGateway() && (isTop(visit) || visit.Source != 0 && t.HasFewRelays() || t.wasStandby(visit.Self.ID))
+}
+
+func (t *Tree) wasStandby(id wire.NodeID) bool {
+	return slices.ContainsFunc(t.remembered, func(old rememberedRelay) bool { return old.id == id && old.standby })
 }
 
 // remember keeps the latest news of a relay. If there are too many, the one that has been away longest is forgotten.
@@ -57,7 +71,7 @@ func (t *Tree) remember(relay rememberedRelay) {
 		}
 	}
 	if relay.seenAt > list[at].seenAt {
-		if relay.id != list[at].id || relay.peer != list[at].peer {
+		if relay.id != list[at].id || relay.peer != list[at].peer || relay.standby != list[at].standby {
 			t.saveAt = t.now
 		}
 		list[at] = relay
@@ -83,7 +97,7 @@ func (t *Tree) ToSave() []wire.RelaySeen {
 
 func (t *Tree) rememberedRelays() (list []wire.RelaySeen) {
 	for _, relay := range t.remembered {
-		list = append(list, wire.RelaySeen{ID: relay.id, Peer: relay.peer, Ago: t.now - relay.seenAt})
+		list = append(list, wire.RelaySeen{ID: relay.id, Peer: relay.peer, Ago: t.now - relay.seenAt, Standby: relay.standby})
 	}
 	return list
 }
@@ -92,7 +106,7 @@ func (t *Tree) hearOfRelays(list []wire.RelaySeen) {
 	for _, relay := range list {
 		// A second is added for the journey, or news that goes back and forth would never age.
 		if ago := relay.Ago + time.Second; relay.ID.IsRelay() {
-			t.remember(rememberedRelay{id: relay.ID, peer: relay.Peer, seenAt: t.now - ago})
+			t.remember(rememberedRelay{id: relay.ID, peer: relay.Peer, seenAt: t.now - ago, standby: relay.Standby})
 		}
 	}
 }
@@ -110,16 +124,17 @@ func (t *Tree) callOnAbsentRelays() {
 
 // chooseAbsentRelays picks those to call on next. Until some replica has been removed, every relay knows one that is still there.
 func (t *Tree) chooseAbsentRelays() {
-	if t.now < t.callAt || t.host.Leader() != t.id() || len(t.host.Removed()) == 0 {
+	if t.now < t.callAt {
 		return
 	}
+	callsOnAll := t.host.Leader() == t.id() && len(t.host.Removed()) > 0
 	t.callAt, t.called = t.now+callPause, nil
 	for range t.remembered {
 		if len(t.called) == callsAtOnce {
 			break
 		}
 		t.nextCalled = (t.nextCalled + 1) % len(t.remembered)
-		if relay := t.remembered[t.nextCalled]; t.visitor(relay.id) == nil {
+		if relay := t.remembered[t.nextCalled]; (callsOnAll || relay.standby) && t.visitor(relay.id) == nil {
 			t.called = append(t.called, wire.Contact{ID: relay.id, Peer: relay.peer})
 			t.callsOwed, t.contactsChanged = true, true
 		}

@@ -13,8 +13,8 @@ const (
 	// maxVisitors bounds the relays that a node keeps track of. A further one is answered and referred all the same.
 	maxVisitors = 256
 	maxQueries  = 64
-	// distantWindows is how many of the usual windows a distant relay gets. Four carry 600 MB/s over a round trip of 80 ms.
-	distantWindows = 4
+	// DistantWindows is how many of the usual windows a distant relay gets. Four carry 600 MB/s over a round trip of 80 ms.
+	DistantWindows = 4
 )
 
 // visitor is the latest known run of a relay.
@@ -24,6 +24,7 @@ type visitor struct {
 	heardAt    time.Duration
 	next       wire.Mark // Frames up to here have been sent.
 	probeOwed  bool
+	strand     uint8
 	queries    []query
 
 	showedFalseProof bool // In its latest visit.
@@ -64,7 +65,7 @@ func (t *Tree) ReceiveVisit(envelope *wire.Envelope, visit *wire.Visit) {
 	if v == nil {
 		v = t.enrol(visit)
 	}
-	t.remember(rememberedRelay{id: visit.Self.ID, peer: visit.Self.Peer, seenAt: t.now})
+	t.remember(rememberedRelay{id: visit.Self.ID, peer: visit.Self.Peer, seenAt: t.now, standby: t.isStandby(visit)})
 	t.update(v, envelope.FromBoot, *visit)
 	// What has committed in a later term than the relay's last frame extends all that the relay rightly has. Without a
 	// later term, this node may itself be the one from a lost history, so it speaks only if the relay chose it as source.
@@ -180,14 +181,19 @@ func (t *Tree) sendCommitted(v *visitor) {
 	}
 	window := t.config.WindowBytes
 	if v.Distant {
-		window *= distantWindows
+		window *= DistantWindows
 	}
 	for v.Taken.End >= t.host.CacheStart() && t.host.BytesBetween(v.Taken.End, v.next.End) < window {
 		frames := t.host.FramesAfter(v.next)
 		if len(frames) == 0 {
 			break
 		}
-		t.host.SendTo(v.Self.ID, v.boot, &wire.Replicate{Attempt: v.Attempt, After: v.next, Proof: t.host.CommitProof(), Frames: frames})
+		message := &wire.Replicate{Attempt: v.Attempt, After: v.next, Proof: t.host.CommitProof(), Frames: frames}
+		if v.Distant {
+			v.strand = (v.strand + 1) % wire.MaxStrands
+			message.Strand = v.strand
+		}
+		t.host.SendTo(v.Self.ID, v.boot, message)
 		v.next = frames[len(frames)-1].Mark()
 	}
 	if v.probeOwed && v.next != v.Taken.Mark {

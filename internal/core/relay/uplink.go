@@ -251,7 +251,7 @@ func (u *Uplink) visitTo(p *prospect, taken wire.Tip, touring bool) *wire.Visit 
 	admitted := t.host.Standing() == wire.Proven
 	visit := &wire.Visit{
 		Self: t.config.Self, Zone: t.config.Zone, SentAt: t.now, Taken: taken, Proof: t.host.CommitProof(),
-		Source: u.Source(), Attempt: u.attempt, Pinned: p.ID == t.config.Follow, Distant: p.roundTrip > distantRoundTrip,
+		Source: u.Source(), Attempt: u.attempt, Pinned: p.ID == t.config.Follow, Distant: u.isDistant(p),
 		Seeking: p == u.lead || p == u.source || !u.fit(u.source), Urgent: admitted || t.now-u.contentAt > newcomersPatience,
 		Reading: admitted && u.Leader() != 0, Subtree: wire.Subtree{Nodes: 1},
 	}
@@ -270,6 +270,21 @@ func (u *Uplink) visitTo(p *prospect, taken wire.Tip, touring bool) *wire.Visit 
 
 // distantRoundTrip is where one connection, with Linux's default buffers, begins to carry less than a busy log.
 const distantRoundTrip = 10 * time.Millisecond
+
+func (u *Uplink) isDistant(p *prospect) bool {
+	return p != nil && p.roundTrip > distantRoundTrip && p.zone != u.tree.config.Zone
+}
+
+// IsDistant reports whether the source sends by several connections, so that its messages come out of order.
+func (u *Uplink) IsDistant() bool { return u.isDistant(u.source) }
+
+// RoundTrip is the least that the source has taken to answer, or 0.
+func (u *Uplink) RoundTrip() time.Duration {
+	if u.source == nil {
+		return 0
+	}
+	return u.source.roundTrip
+}
 
 // InTouch lists the nodes with which messages have lately passed both ways.
 func (u *Uplink) InTouch() (ids []wire.NodeID) {

@@ -21,6 +21,8 @@ type Config struct {
 	Follow wire.NodeID
 	// Zone is where the node stands. Bytes cost more between zones than within one, and a whole zone may fail.
 	Zone string
+	// LeaderZones are where the leader should be, the best first.
+	LeaderZones []string
 	// Relays is the last Effects.Relays of an earlier run, if the driver has kept that.
 	Relays []wire.RelaySeen
 	// StrictRecovery waits, instead of resuming, when the replicas in touch cannot rule out a rolled-back disk.

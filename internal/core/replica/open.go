@@ -99,7 +99,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Legacy: config.MemoryMark.legacyFor(manifest), Disk: diskIDOf(r.anchor),
 		JoinedAt: manifest.JoinedAt, ProofKey: r.savedProofKey(), Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
-		Sponsor:      r.state.Sponsor,
+		LeaderZones: config.LeaderZones, Sponsor: r.state.Sponsor,
 		FoundingLeap: wire.Term(random.Int64N(raft.MaxFoundingLeap)),
 		Timers:       timing.ForAtLeast, LoadBytes: limits.loadBytes(),
 	}, hard, manifest.Sightings, log, r.store, &r.board, random)

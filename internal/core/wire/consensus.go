@@ -161,6 +161,8 @@ type Replicate struct {
 	Frames      []Frame
 	// Compact takes the place of Frames on the way. Package frameref restores them before Raft sees the message.
 	Compact []CompactFrame
+	// Strand, which is not encoded, says which of the lane's connections to use. It is 0 but for a distant relay.
+	Strand uint8
 }
 
 // Ack says that the follower's log matches the leader's, on disk, up to a position.

@@ -54,6 +54,17 @@ func (e *Envelope) Lane() Lane {
 	return ControlLane
 }
 
+// MaxStrands is how many connections the data lane to a distant relay has. With Linux's default buffers, each carries about 40 MB/s at 80 ms.
+const MaxStrands = 16
+
+// Strand is which of its lane's connections the envelope belongs on.
+func (e *Envelope) Strand() uint8 {
+	if frames, isReplicate := e.Body.(*Replicate); isReplicate {
+		return frames.Strand
+	}
+	return 0
+}
+
 // EstimateSize is about how much memory the envelope holds, for bounding queues.
 func (e *Envelope) EstimateSize() int {
 	const resultBytes = 160

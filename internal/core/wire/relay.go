@@ -65,12 +65,15 @@ type RelaySeen struct {
 	ID   NodeID
 	Peer string
 	Ago  time.Duration
+	// Standby says that its zone has no replica. After a disaster, a cluster that carries on from this one may be found there.
+	Standby bool
 }
 
 func (r *RelaySeen) Fields(c *Codec) {
 	Uint(c, &r.ID)
 	c.Text(&r.Peer)
 	Int(c, &r.Ago)
+	c.Bool(&r.Standby)
 }
 
 // Beacon answers a Visit, or announces that the leader or the path has changed. One that is addressed to no run invites a Visit.

@@ -35,6 +35,9 @@ type Config struct {
 	// Zone is where the node stands. With zones the log enters each once, and readers stay in their own. It is unset because only
 	// the operator knows it. Set it on every node of a cluster that spans zones or regions. See journal/zones.md.
 	Zone string `toml:"zone,omitempty"`
+	// LeaderZones are where the leader should be, the best first. That saves the writers there a hop. It is unset because each
+	// return is a handover. Set it, on every voter, if most writers are in one zone. See journal/zones.md.
+	LeaderZones []string `toml:"leader_zones,omitempty"`
 	// Follow is the source that a relay prefers. Unset, the relay chooses, which needs no upkeep. Set it where links differ in
 	// ways that zones do not tell. See journal/relays.md.
 	Follow wire.NodeID `toml:"follow,omitempty"`
@@ -235,6 +238,7 @@ func (c Config) Replica() replica.Config {
 		Node:               c.ID,
 		Self:               c.Wire(),
 		Follow:             c.Follow,
+		LeaderZones:        c.LeaderZones,
 		Zone:               c.Zone,
 		StrictRecovery:     c.StrictRecovery,
 		ProofKeyGeneration: c.ProofKeyGeneration,
@@ -285,6 +289,8 @@ func (c Config) Check() error {
 			wire.FirstRelay)
 	case len(c.Zone) > wire.MaxZoneBytes:
 		return fmt.Errorf("the name of a zone has at most %d bytes", wire.MaxZoneBytes)
+	case len(c.LeaderZones) > 0 && c.Zone == "":
+		return errors.New("leader_zones needs the key zone, on every voter")
 	case c.ID.IsGateway() && c.Kafka != "":
 		return fmt.Errorf("an id from %d makes this a gateway, which keeps no log and so cannot answer Kafka's clients: "+
 			"remove the key kafka, or give a relay an id from %d", wire.FirstGateway, wire.FirstRelay)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/net/queue"
 )
 
 // A relay calls on many nodes on its way to a place in the tree. If those connections stayed, every replica would keep some for
@@ -16,10 +17,37 @@ const sweepPause = 2 * time.Second
 
 // route is the links to one node.
 type route struct {
-	lanes [wire.LaneCount]*link
-	close context.CancelFunc
-	used  bool // Since the last sweep.
-	kept  bool // By the last sweep.
+	lanes   [wire.LaneCount]*link
+	strands [wire.MaxStrands]*link // Further connections of the data lane, made when they are first used.
+	ctx     context.Context
+	close   context.CancelFunc
+	used    bool // Since the last sweep.
+	kept    bool // By the last sweep.
+}
+
+func (r *route) linkFor(envelope *wire.Envelope) *link {
+	strand, usual := envelope.Strand(), r.lanes[envelope.Lane()]
+	if strand == 0 {
+		return usual
+	}
+	if m := usual.mesh; r.strands[strand] == nil {
+		waiting := queue.New[*wire.Envelope](max(m.WindowBytes/2, wire.MaxMessageBytes), nil)
+		made := &link{mesh: m, node: usual.node, lane: usual.lane, bell: queue.NewBell(), waiting: waiting}
+		r.strands[strand], m.unsent = made, append(m.unsent, &made.unsent)
+		go made.run(r.ctx)
+	}
+	return r.strands[strand]
+}
+
+// forget stops counting the frames in a link that has been closed.
+func (m *Mesh) forget(closed *link) {
+	if closed == nil {
+		return
+	}
+	for _, frame := range closed.unsent.frames[:closed.unsent.evicted] {
+		m.evicted.release(frame.frameID)
+	}
+	m.unsent = slices.DeleteFunc(m.unsent, func(u *unsent) bool { return u == &closed.unsent })
 }
 
 // caller is a relay that has connections to this node.
@@ -41,10 +69,9 @@ func (m *Mesh) sweep() {
 		case !route.used && data.waiting.Bytes() == 0:
 			route.close()
 			delete(m.routes, node)
-			for _, frame := range data.unsent.frames[:data.unsent.evicted] {
-				m.evicted.release(frame.frameID)
+			for _, closed := range append(route.strands[:], data) {
+				m.forget(closed)
 			}
-			m.unsent = slices.DeleteFunc(m.unsent, func(u *unsent) bool { return u == &data.unsent })
 		case route.kept && m.Node.IsRelay() != node.IsRelay():
 			data.bell.Ring() // Writes to a new leader, and their results, should not wait for a dial.
 		}

@@ -140,7 +140,7 @@ func (m *Mesh) Enqueue(envelopes ...*wire.Envelope) Unflushed {
 			m.routes[envelope.To] = route
 		}
 		route.used = true
-		link := route.lanes[envelope.Lane()]
+		link := route.linkFor(envelope)
 		if link.lane == wire.DataLane {
 			link.offerCounted(envelope)
 		} else {
@@ -183,7 +183,7 @@ func (m *Mesh) connect(node wire.NodeID) *route {
 		wire.CopyLane: m.WindowBytes / 2,
 	}
 	ctx, cancel := context.WithCancel(m.ctx)
-	made := &route{close: cancel}
+	made := &route{ctx: ctx, close: cancel}
 	lanes := &made.lanes
 	for lane := range wire.LaneCount {
 		waiting := queue.New[*wire.Envelope](limits[lane], nil)

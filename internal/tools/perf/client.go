@@ -51,6 +51,7 @@ func (r *run) newClient(readAheadBytes int) *client {
 	r.clientsMade++
 	// Producers bound their own unanswered bytes.
 	config := caller.Config{Seeds: slices.Clone(r.addrs), BufferBytes: 1 << 30, WindowBytes: readAheadBytes, Witness: true}
+	config.Zone = r.zoneOf(c.machine)
 	c.caller = caller.New(config, [2]uint64{r.random.Uint64(), r.random.Uint64()})
 	c.alarm = r.newAlarm(c.flush)
 	return c

@@ -36,6 +36,9 @@ func (r *run) startCluster() {
 	for i, machine := range relays[r.options.Relays:] {
 		r.addNode(wire.FirstGateway+wire.NodeID(i), machine)
 	}
+	for i := range r.options.Standbys {
+		r.addNode(wire.FirstRelay+wire.NodeID(r.options.Relays+i), r.network.NewMachine(hardware.StandbySite, sizes.RelayCores, 0))
+	}
 	r.loadMachines = r.network.NewMachines(sizes.LoadMachines, sizes.LoadCores)
 	for _, n := range r.nodes {
 		n.start()
@@ -49,6 +52,7 @@ func (r *run) startCluster() {
 func (r *run) addNode(id wire.NodeID, machine *hardware.Machine) {
 	settings := config.Default()
 	settings.Cluster, settings.Member = clusterID, memberOf(id)
+	settings.Zone = r.zoneOf(machine)
 	for voter := range wire.NodeID(voters) {
 		settings.Members = append(settings.Members, memberOf(voter+1))
 	}
@@ -69,9 +73,21 @@ func (r *run) addNode(id wire.NodeID, machine *hardware.Machine) {
 	r.nodes = append(r.nodes, n)
 	r.nodeByID[id] = n
 	r.nodeByAddr[settings.Addr] = n
-	if !id.IsRelay() || r.options.Relays+r.options.Gateways <= mostSeededRelays {
+	if !id.IsRelay() || r.options.Relays+r.options.Gateways <= mostSeededRelays && machine.Site != hardware.StandbySite {
 		r.addrs = append(r.addrs, settings.Addr)
 	}
+}
+
+func (r *run) zoneOf(machine *hardware.Machine) string {
+	switch {
+	case machine.Site == hardware.StandbySite:
+		return "standby"
+	case r.options.Zones:
+		return fmt.Sprint("site-", machine.Site+1)
+	case r.options.Standbys > 0:
+		return "main"
+	}
+	return ""
 }
 
 func memberOf(id wire.NodeID) config.Member {
@@ -85,7 +101,7 @@ func (r *run) clusterReady() bool {
 		if p == nil || p.status.Leader == 0 {
 			return false
 		}
-		if !n.id.IsRelay() && (p.status.Standing != wire.Proven || int(p.status.Population) < r.options.Relays+r.options.Gateways) {
+		if !n.id.IsRelay() && (p.status.Standing != wire.Proven || int(p.status.Population) < len(r.nodes)-voters) {
 			return false
 		}
 	}

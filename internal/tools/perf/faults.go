@@ -47,7 +47,9 @@ func (r *run) planFaults() {
 // candidates are the nodes that a new fault may be done to.
 func (r *run) candidates() (c workload.Candidates) {
 	leader := r.leader()
+	c.Sites = map[wire.NodeID]int{}
 	for _, n := range r.nodes {
+		c.Sites[n.id] = n.machine.Site
 		down := slices.ContainsFunc(r.faults, func(f *fault) bool {
 			return f.active() && f.TakesDown() && slices.Contains(f.targets, n.id)
 		})

@@ -31,6 +31,7 @@ func (r *run) figures() *report.Figures {
 	f.DiskCeiling = r.profile.Disk.MBPerS * 1e6 / r.workload.MeanEntryBytes()
 	f.Replicas = r.watch.replicas
 	f.Simulated = &report.Simulated{
+		AcrossSitesMBPerS: r.watch.acrossSites, ToStandbyMBPerS: r.watch.toStandby, StandbyLag: r.watch.standbyLag.Seconds(),
 		Profile:  r.options.ProfileName,
 		About:    r.profile.About,
 		Nodes:    r.watch.usage[:len(r.nodes)],

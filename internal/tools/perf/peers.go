@@ -1,6 +1,9 @@
 package perf
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"tideline/internal/core/raft/health"
@@ -19,8 +22,9 @@ const (
 const lossSampleInterval = 80 * time.Millisecond
 
 type peerLane struct {
-	to   wire.NodeID
-	lane wire.Lane
+	to     wire.NodeID
+	lane   wire.Lane
+	strand uint8
 }
 
 // peerLink is one lane from one process to another.
@@ -33,7 +37,7 @@ type peerLink struct {
 }
 
 func (p *process) sendToPeer(envelope *wire.Envelope) {
-	key := peerLane{envelope.To, envelope.Lane()}
+	key := peerLane{envelope.To, envelope.Lane(), envelope.Strand()}
 	link := p.peers[key]
 	if link == nil {
 		link = p.dialPeer(key)
@@ -96,22 +100,27 @@ func (p *process) hearRefusal(by *node) {
 
 // dropPeerLinks ends the connections to and from a process that has died. Its peers dial again at once.
 func (p *process) dropPeerLinks() {
+	for _, key := range p.lanes() {
+		p.peers[key].stream.Abort()
+	}
 	for _, other := range p.run.nodes {
-		for lane := range wire.LaneCount {
-			if outgoing := p.peers[peerLane{other.id, lane}]; outgoing != nil {
-				outgoing.stream.Abort()
-			}
-			if other.process == nil {
-				continue
-			}
-			key := peerLane{p.id, lane}
-			if incoming := other.process.peers[key]; incoming != nil {
-				incoming.stream.Break()
+		if other.process == nil {
+			continue
+		}
+		for _, key := range other.process.lanes() {
+			if key.to == p.id {
+				other.process.peers[key].stream.Break()
 				delete(other.process.peers, key)
 				other.process.dialPeer(key)
 			}
 		}
 	}
+}
+
+func (p *process) lanes() []peerLane {
+	return slices.SortedFunc(maps.Keys(p.peers), func(a, b peerLane) int {
+		return cmp.Or(cmp.Compare(a.to, b.to), cmp.Compare(a.lane, b.lane), cmp.Compare(a.strand, b.strand))
+	})
 }
 
 func (l *peerLink) Admits(int) bool {

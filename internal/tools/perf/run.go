@@ -52,6 +52,8 @@ type Options struct {
 	ProfileName string
 	Relays      int
 	Gateways    int
+	Standbys    int  // Further relays, in a distant region.
+	Zones       bool // Nodes and clients are told their sites. Standbys always are.
 	Seed        uint64
 	// AlwaysProxy keeps writers off the leader even when it could serve them.
 	// It is off because it lost: append p50 was 22 and 51 ms, against 9.3 to 18.4 under the present rule. Turn it on only to

@@ -23,6 +23,9 @@ type watch struct {
 	ends      []wire.Index    // The end of the log at each survey.
 	replicas  []report.Replica
 	usage     []report.Usage // Of each node, and then of each load machine.
+
+	acrossSites, toStandby float64 // MB a second.
+	standbyLag             time.Duration
 }
 
 func (r *run) noteStatus(status *wire.Status) {
@@ -50,6 +53,12 @@ func (r *run) startWatching() {
 		var writes int64
 		for i, after := range meters {
 			r.watch.usage = append(r.watch.usage, after.since(before[i], r.measured.Until-r.measured.From))
+			crossed := float64(after.fromAfar-before[i].fromAfar) / 1e6 / (r.measured.Until - r.measured.From).Seconds()
+			if after.isStandby {
+				r.watch.toStandby += crossed
+			} else {
+				r.watch.acrossSites += crossed
+			}
 			writes += after.writes - before[i].writes
 		}
 		for i := range r.watch.replicas {
@@ -97,6 +106,9 @@ func (r *run) noteLags(end wire.Index) {
 		if p == nil || n.id.IsGateway() {
 			continue
 		}
+		if n.machine.Site == hardware.StandbySite {
+			w.standbyLag = max(w.standbyLag, p.status.Lag)
+		}
 		figures := &w.replicas[i]
 		figures.GreatestLag = max(figures.GreatestLag, uint64(end-p.status.Entries))
 		figures.MissingBytes = max(figures.MissingBytes, p.status.MissingBytes)
@@ -114,6 +126,8 @@ type meter struct {
 	thread, workers, disk  time.Duration
 	stolen                 time.Duration
 	clients                int
+	fromAfar               int64
+	isStandby              bool
 	nodeCounts
 }
 
@@ -141,7 +155,7 @@ func (r *run) readMeters() (meters []meter) {
 func (r *run) readMeter(name string, m *hardware.Machine) meter {
 	now := r.now()
 	return meter{
-		name: name, sent: m.Sent, received: m.Received, stolen: m.Stolen,
+		name: name, sent: m.Sent, received: m.Received, stolen: m.Stolen, fromAfar: m.FromAfar, isStandby: m.Site == hardware.StandbySite,
 		linkOut: m.LinkOut.Worked(now), linkIn: m.LinkIn.Worked(now), stack: m.Stack.Worked(now),
 		thread: m.Thread.Worked(now), workers: m.Workers.Worked(now), disk: m.Disk.Worked(now),
 	}

@@ -25,10 +25,60 @@ func (h *holder) Fields(c *wire.Codec) {
 	wire.Uint(c, &h.last)
 }
 
+// heirOf is the member of the new cluster that must be founded on a holder's directory, or 0. A replica keeps its ID. The relays'
+// directories go, in order, to the members with the lowest IDs that have no directory of their own to keep.
+func heirOf(h holder, holders []holder, members []wire.Member) wire.NodeID {
+	if !h.node.IsRelay() {
+		return h.node
+	}
+	free := slices.Sorted(slices.Values(wire.Membership{Members: members}.Voters()))
+	rank := 0
+	for _, other := range holders {
+		free = slices.DeleteFunc(free, func(id wire.NodeID) bool { return id == other.node })
+		if other.node.IsRelay() && other.node < h.node {
+			rank++
+		}
+	}
+	if rank >= len(free) {
+		return 0
+	}
+	return free[rank]
+}
+
+// holderFor is the survivor on whose directory a member must be founded, if there is one.
+func (s *Seed) holderFor(node wire.NodeID, members []wire.Member) (h holder, found bool) {
+	at := slices.IndexFunc(s.holders, func(h holder) bool { return heirOf(h, s.holders, members) == node })
+	if at < 0 {
+		return holder{}, false
+	}
+	return s.holders[at], true
+}
+
+// RelayOf is the relay on whose directory a member must be founded, or 0.
+func (s *Seed) RelayOf(node wire.NodeID, members []wire.Member) wire.NodeID {
+	if h, _ := s.holderFor(node, members); h.node.IsRelay() {
+		return h.node
+	}
+	return 0
+}
+
+// Name says what kind of node a survivor was.
+func Name(node wire.NodeID) string {
+	if node.IsRelay() {
+		return fmt.Sprint("relay ", node)
+	}
+	return fmt.Sprint("replica ", node)
+}
+
 // CheckHoldersStay returns an error if the new cluster would leave out a survivor that it needs.
 func (s *Salvage) CheckHoldersStay(members []wire.Member) error {
 	for _, h := range s.holders {
-		if !slices.ContainsFunc(members, func(member wire.Member) bool { return member.ID == h.node }) {
+		heir := heirOf(h, s.holders, members)
+		if heir == 0 {
+			return fmt.Errorf("some of the entries that are kept are only in the directory of relay %d, so [[members]] needs "+
+				"one more replica, to be founded on that", h.node)
+		}
+		if !slices.ContainsFunc(members, func(member wire.Member) bool { return member.ID == heir }) {
 			return fmt.Errorf("some of the entries that are kept are only in the directory of replica %d, so it must be among "+
 				"the [[members]]. Replace it later, once the others have filled in", h.node)
 		}

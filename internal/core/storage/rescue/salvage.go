@@ -20,6 +20,8 @@ type Salvage struct {
 	// Uncertain is how many of the last entries were not known to be committed. They are kept, since any of them may
 	// have been acknowledged, and none can have been refused.
 	Uncertain int
+	// LastTime is the date of the last frame that is kept, in milliseconds since 1970, or 0 if that frame was not read.
+	LastTime int64
 	// Damage lists what should have been there and was not. Each means a loss beyond the one that is expected.
 	Damage []string
 	// InDoubt is the entries that are kept from frames which their survivor did not know to be the committed ones, and

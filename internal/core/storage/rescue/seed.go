@@ -90,7 +90,7 @@ func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
 	s.State.Succeed(cluster, wire.Membership{Members: members})
 	s.State.Predecessors = s.Predecessors
 	if s.recordedAs.number == 0 && len(s.holders) > 0 {
-		s.State.Sponsor = s.holders[len(s.holders)-1].node
+		s.State.Sponsor = heirOf(s.holders[len(s.holders)-1], s.holders, members)
 	}
 	seed := &Seed{
 		version: SeedVersion, Cluster: cluster, Dead: s.Cluster, state: s.State.Freeze().Encode(),
@@ -166,8 +166,8 @@ func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) 
 	if err != nil {
 		return err
 	}
-	isNeeded := slices.ContainsFunc(s.holders, func(h holder) bool { return h.node == owner.Node }) &&
-		!slices.Contains(s.contradicted, owner.Node)
+	held, isHolder := s.holderFor(owner.Node, seeded.Members)
+	isNeeded := isHolder && !slices.Contains(s.contradicted, held.node)
 	succeed := func() error {
 		return store.Succeed(disk, owner, s.Dead, wire.Tip{Mark: first.Mark, Digest: first.Digest}, s.state, from.committed.End, isNeeded)
 	}
@@ -210,11 +210,11 @@ func (s *Seed) seal(to survivor) error {
 
 // checkHoldsItsPart keeps a survivor that the seed relies on from being founded on any directory but its own.
 func (s *Seed) checkHoldsItsPart(from *survivor, node wire.NodeID, first *state.State) (err error) {
-	at := slices.IndexFunc(s.holders, func(h holder) bool { return h.node == node })
-	if at < 0 {
+	held, isHolder := s.holderFor(node, first.Membership.Members)
+	if !isHolder {
 		return nil
 	}
-	last := s.holders[at].last
+	last := held.last
 	isHeld := from != nil && s.isUnsealed(last)
 	if from != nil && !isHeld {
 		_, err = from.Scan(from.disk, store.Range{From: last, To: first.Mark.End}, 1, func(frame wire.Frame, _ bool) bool {
@@ -225,8 +225,8 @@ func (s *Seed) checkHoldsItsPart(from *survivor, node wire.NodeID, first *state.
 	if err != nil || isHeld {
 		return err
 	}
-	return fmt.Errorf("%w: the seed was made from replica %d's, and some of the entries that it keeps are nowhere else. "+
-		"Point data_dir at that directory. If it is lost, make a new seed from what is left", ErrNotTheSurvivor, node)
+	return fmt.Errorf("%w: the seed was made from %s's, and some of the entries that it keeps are nowhere else. "+
+		"Point data_dir at that directory. If it is lost, make a new seed from what is left", ErrNotTheSurvivor, Name(held.node))
 }
 
 func (s *Seed) isUnsealed(start wire.Position) bool {

@@ -38,6 +38,9 @@ type survivor struct {
 }
 
 func newSurvivor(survey *store.Survey, disk store.Disk) (survivor, error) {
+	if survey.Manifest.Node.IsRelay() {
+		survey.Commit = max(survey.Commit, survey.Last.End) // It took only committed frames.
+	}
 	own, err := outlineOf(survey)
 	if err != nil {
 		return survivor{}, err
@@ -133,7 +136,7 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	start.UndoSeed(w.Cluster)
 	var sources []string
 	for _, s := range survivors {
-		sources = append(sources, fmt.Sprintf("the disk of replica %d", s.Manifest.Node))
+		sources = append(sources, "the disk of "+Name(s.Manifest.Node))
 	}
 	known, err := w.logForLineage(start, survivors)
 	if err != nil {
@@ -330,6 +333,7 @@ func follow(survivors []survivor, log *state.State, extend func(copyOf) bool) (*
 	}
 	start, hasState := log.Mark.End, slices.ContainsFunc(survivors, survivor.hasState)
 	var from origins
+	var lastTime int64
 	var tail []wire.Frame // Not known to be committed.
 	_, err := walk(survivors, store.Range{From: log.Mark.End, To: ^wire.Position(0)}, func(found copyOf) bool {
 		frame := found.frame
@@ -338,7 +342,7 @@ func follow(survivors []survivor, log *state.State, extend func(copyOf) bool) (*
 		if frame.After() != log.Mark || isLeftover || !extend(found) {
 			return false
 		}
-		from.finisher = found.from.Survey
+		from.finisher, lastTime = found.from.Survey, frame.Time()
 		ownCommit = max(ownCommit, frame.Commit())
 		for commit, tail = max(commit, frame.Commit()), append(tail, frame); len(tail) > 0 && tail[0].End() <= commit; {
 			certain, tail = tail[0].EndIndex(), tail[1:]
@@ -347,6 +351,7 @@ func follow(survivors []survivor, log *state.State, extend func(copyOf) bool) (*
 	})
 	return &Salvage{
 		State: log, Uncertain: int(log.Entries() - certain), commit: min(ownCommit, log.Mark.End), replayed: start, origins: from,
+		LastTime: lastTime,
 	}, err
 }
 

@@ -12,6 +12,10 @@ type Simulated struct {
 	About    string  `json:"about,omitempty"`
 	Nodes    []Usage `json:"nodes"` // In the order of Figures.Replicas.
 	LoadSide []Usage `json:"load_machines"`
+
+	AcrossSitesMBPerS float64 `json:"across_sites_mb_s"` // Clients' bytes too, but not the standby region's.
+	ToStandbyMBPerS   float64 `json:"to_standby_mb_s,omitempty"`
+	StandbyLag        float64 `json:"standby_lag_s,omitempty"` // The most that any relay there reported.
 }
 
 // Usage is a machine's mean over the measured time. The shares are from 0 to 1, and leave out what was Stolen.
@@ -55,6 +59,12 @@ func (r *Report) usageTable() (t table) {
 	u := slices.MaxFunc(r.Simulated.LoadSide, func(a, b Usage) int { return cmp.Compare(a.busiest(), b.busiest()) })
 	t.row("busiest load", "", "", "", whole(u.InMBPerS), whole(u.OutMBPerS), "", whole(u.PacketsPerS),
 		percent(u.LinkBusy), percent(u.StackBusy), "", percent(u.WorkersBusy), percent(u.Stolen))
+	if s := r.Simulated; s.AcrossSitesMBPerS > 0 {
+		t.row("across sites", "", "", "", "", whole(s.AcrossSitesMBPerS))
+	}
+	if s := r.Simulated; s.ToStandbyMBPerS > 0 {
+		t.row("standby", "", fmt.Sprintf("%.2f s", s.StandbyLag), "", whole(s.ToStandbyMBPerS))
+	}
 	return t
 }
 

@@ -122,7 +122,8 @@ func (g *Consumers) check(c *complaints, w *Workload) {
 func (f *Fault) check(c *complaints, w *Workload) {
 	c.require(0 <= f.At && f.At < w.Seconds, "at_s must be within the run")
 	oneOf(c, "do", f.Do, Kill, Pause, Isolate, Handover, Wipe, OldDisk, SlowDisk, SlowNetwork, SlowCPU)
-	oneOf(c, "target", f.Target, Leader, Follower, TwoFollowers, LeaderAndFollower, All, Relay, TwoRelays, FollowerAndRelay)
+	oneOf(c, "target", f.Target, Leader, Follower, TwoFollowers, LeaderAndFollower, All, Relay, TwoRelays, FollowerAndRelay,
+		TenthOfRelays, LeadersZone, OtherZone)
 	c.require(f.Do != Handover || f.Target.relays() == 0, "a relay cannot be handed leadership")
 	c.require(f.For == nil || *f.For >= 0, "for_s must be 0 or more")
 	c.require((f.Do == SlowDisk) == (f.FsyncMS > 0), "slow_disk and an fsync_ms above 0 go together")

@@ -54,6 +54,9 @@ const (
 	Relay             Target = "relay"
 	TwoRelays         Target = "two_relays"
 	FollowerAndRelay  Target = "follower_and_relay"
+	TenthOfRelays     Target = "tenth_of_relays"
+	LeadersZone       Target = "leaders_zone" // With its relays. Only the simulator has zones.
+	OtherZone         Target = "other_zone"
 )
 
 // LosesDisk reports whether the fault takes away what its target had saved.
@@ -98,16 +101,25 @@ func (t Target) followers() int {
 	return map[Target]int{Follower: 1, TwoFollowers: 2, LeaderAndFollower: 1, FollowerAndRelay: 1}[t]
 }
 
-func (t Target) relays() int { return map[Target]int{Relay: 1, TwoRelays: 2, FollowerAndRelay: 1}[t] }
+func (t Target) relays() int {
+	return map[Target]int{Relay: 1, TwoRelays: 2, TenthOfRelays: 1, FollowerAndRelay: 1}[t]
+}
 
 // Candidates are the nodes that no other fault has taken down. Leader is 0 while there is none.
 type Candidates struct {
 	Leader            wire.NodeID
 	Followers, Relays []wire.NodeID
+	Sites             map[wire.NodeID]int
 }
 
 // Choose draws the nodes that a fault is done to, with the leader first. It reports false if there are not enough.
 func (t Target) Choose(from Candidates, random *rand.Rand) (chosen []wire.NodeID, found bool) {
+	if t == LeadersZone || t == OtherZone {
+		return from.zone(t == LeadersZone)
+	}
+	if t == TenthOfRelays {
+		return draw(from.Relays, (len(from.Relays)+9)/10, random), len(from.Relays) > 0
+	}
 	followers := t.followers()
 	if t == All {
 		followers = len(from.Followers)
@@ -121,6 +133,17 @@ func (t Target) Choose(from Candidates, random *rand.Rand) (chosen []wire.NodeID
 	}
 	chosen = append(chosen, draw(from.Followers, followers, random)...)
 	return append(chosen, draw(from.Relays, t.relays(), random)...), true
+}
+
+// zone is the nodes of the leader's site, or of the first follower's that is another.
+func (c Candidates) zone(leaders bool) (chosen []wire.NodeID, found bool) {
+	all := slices.Concat([]wire.NodeID{c.Leader}, c.Followers, c.Relays)
+	first := slices.IndexFunc(all, func(id wire.NodeID) bool { return leaders == (c.Sites[id] == c.Sites[c.Leader]) })
+	if c.Leader == 0 || c.Sites == nil || first < 0 {
+		return nil, false
+	}
+	site := c.Sites[all[first]]
+	return slices.DeleteFunc(all, func(id wire.NodeID) bool { return c.Sites[id] != site }), true
 }
 
 func draw(ids []wire.NodeID, count int, random *rand.Rand) []wire.NodeID {

@@ -56,6 +56,9 @@ type Impairment struct {
 // Traffic counts one direction of a machine's network.
 type Traffic struct{ Bytes, Packets int64 }
 
+// StandbySite is a region of its own, which is StandbyRoundTripMS from all other sites.
+const StandbySite, StandbyRoundTripMS = -1, 80
+
 // Machine is one computer.
 type Machine struct {
 	Site  int
@@ -68,6 +71,7 @@ type Machine struct {
 	Disk                   Resource
 
 	Sent, Received Traffic
+	FromAfar       int64 // Bytes that other sites have sent it.
 	// Stolen is the time for which the host has withheld the whole machine.
 	Stolen     time.Duration
 	Impairment Impairment
@@ -192,6 +196,9 @@ func (n *Network) Latency(from, to *Machine) time.Duration {
 	roundTrip := n.Profile.Network.RoundTripMS
 	if from.Site != to.Site {
 		roundTrip = n.Profile.Network.SiteRoundTripMS
+	}
+	if (from.Site == StandbySite) != (to.Site == StandbySite) {
+		roundTrip = StandbyRoundTripMS
 	}
 	jitter := n.random.ExpFloat64() * n.Profile.Network.JitterMS
 	return Milliseconds(roundTrip/2+jitter) + from.Impairment.Delay

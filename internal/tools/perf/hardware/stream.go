@@ -233,6 +233,9 @@ func (s *Stream) sendSegment(now time.Duration) {
 	s.sent += int64(size)
 	s.nextSendAt = now + Transfer(size, n.Profile.Network.ConnectionMBPerS*1e6)
 	s.departsAt = s.from.Transmit(size)
+	if s.from.Site != s.to.Site {
+		s.to.FromAfar += int64(size)
+	}
 
 	arrivesAt := s.departsAt + n.Latency(s.from, s.to)
 	s.Packets += n.Profile.Network.packets(size)
