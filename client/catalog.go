@@ -43,10 +43,15 @@ type CommittedOffset struct {
 	Lag       uint64 `json:"lag"` // The entries that lie beyond it.
 }
 
-// Streams yields the streams that the user may see, oldest first. Like the other listings it is linearizable, and an error
-// is the last thing that it yields.
+// Streams yields the streams that the user may see, in the order of their names. Like the other listings it is linearizable,
+// and an error is the last thing that it yields.
 func (c *Client) Streams(ctx context.Context) iter.Seq2[Stream, error] {
-	return listPages(ctx, c, wire.CatalogRequest{ListStreams: true}, func(page *wire.Catalog) (streams []Stream, _ error) {
+	return c.StreamsWithPrefix(ctx, "")
+}
+
+// StreamsWithPrefix is Streams for the names that begin in one way. What it costs follows what it yields, however many streams there are.
+func (c *Client) StreamsWithPrefix(ctx context.Context, prefix string) iter.Seq2[Stream, error] {
+	return listPages(ctx, c, wire.CatalogRequest{ListStreams: true, Prefix: prefix}, func(page *wire.Catalog) (streams []Stream, _ error) {
 		for _, view := range page.Topics {
 			streams = append(streams, Stream{view.Name, uint64(view.Ends[0])})
 		}
@@ -140,7 +145,7 @@ func listPages[T any](ctx context.Context, c *Client, first wire.CatalogRequest,
 					return
 				}
 			}
-			if request.From = page.Next; page.Next == 0 {
+			if request.From, request.FromName = page.Next, page.NextName; page.Next == 0 && page.NextName == "" {
 				return
 			}
 		}

@@ -30,6 +30,7 @@ var (
 	ErrInvalid         = errors.New("the request is invalid")
 	ErrBeyondEnd       = errors.New("the read starts beyond the end") // See Error.End.
 	ErrGone            = errors.New("the entries have been deleted")
+	ErrStreamEnded     = errors.New("the stream is closed, or the condition is on one that was deleted") // See Error.Stream.
 	ErrNoTopic         = errors.New("there is no such topic or partition")
 	ErrNoCursor        = errors.New("there is no such cursor")
 	ErrCursorChanged   = errors.New("the cursor is not as expected") // See Error.Cursor.
@@ -66,7 +67,7 @@ type Error struct {
 	ClientID string
 	Sequence uint64
 
-	Stream       string // With ErrConditionFailed, the stream
+	Stream       string // With ErrConditionFailed and ErrStreamEnded, the stream
 	NextOffset   uint64 // and its true next offset.
 	LastSequence uint64 // With ErrSequenceGap, the last number saved.
 	End          uint64 // With ErrBeyondEnd, the number of entries in the log.
@@ -114,6 +115,7 @@ var reasons = map[wire.Code]error{
 	wire.ConditionFailed:  ErrConditionFailed,
 	wire.SequenceGap:      ErrSequenceGap,
 	wire.SequenceConflict: ErrSequenceConflict,
+	wire.StreamEnded:      ErrStreamEnded,
 	wire.OverQuota:        ErrOverQuota,
 	wire.ClientRetired:    ErrClientRetired,
 	wire.TooLarge:         ErrTooLarge,

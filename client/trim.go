@@ -34,3 +34,17 @@ func (c *Client) trim(ctx context.Context, request *wire.TopicRequest, before ui
 	}
 	return uint64(call.Outcome.Result.Offset), nil
 }
+
+// CloseStream makes a stream refuse all further appends with ErrStreamEnded, for good. It can still be read, and no longer counts toward
+// its user's quota of streams. The call fails with ErrConditionFailed unless the stream ends at nextOffset. Repeating it does no harm.
+func (c *Client) CloseStream(ctx context.Context, stream string, nextOffset uint64) error {
+	_, err := c.trim(ctx, &wire.TopicRequest{Action: wire.CloseStream, Name: stream}, nextOffset)
+	return err
+}
+
+// DeleteStream removes a stream and all of its entries, on the same condition. After that every condition on the stream fails with
+// ErrStreamEnded. Unless it is also closed, an append with none begins it again, at nextOffset.
+func (c *Client) DeleteStream(ctx context.Context, stream string, nextOffset uint64) error {
+	_, err := c.trim(ctx, &wire.TopicRequest{Action: wire.DeleteStream, Name: stream}, nextOffset)
+	return err
+}

@@ -1228,3 +1228,11 @@ All of these are as before until a pass of the cleaner has ended, or an entry is
 | `window.txt` | In a queue the window now swings around its least, so appends leave in pairs there. |
 | `TestAWayThatStaysLongGetsALargerWindowInTheEnd` | Its answers now say that their time was no queue. They were the same as a standing queue's, which no longer opens the window. |
 | `TestALateSuccessDoesNotMakeTheWaySeemShort` | It set fields that are gone. It now delivers a real late success. |
+
+## Streams' rows in files
+
+| test | change, and why |
+| --- | --- |
+| `TestGreedyUsersLeaveRoomAndTheSnapshotStaysWithinTheTotal` | Streams have a pool of their own now. The same total is split between the two pools, and the bounds on the snapshot are unchanged. |
+| the simulator's check that a user is refused only at its quota of streams | Streams can now expire between a refusal and its answer, so it goes by the most that the user has had, as it did for client IDs. |
+| the simulator's check of what leaves the archive | It allowed only deleted segments' objects. A file of rows may go too, if a replay of the archived log does not name it. |

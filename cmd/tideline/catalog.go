@@ -72,8 +72,12 @@ func (l listing[T]) print(output io.Writer, items iter.Seq2[T, error], asJSON, i
 }
 
 func newStreamsCommand() *cobra.Command {
-	return listing[client.Stream]{
-		noun: "streams", heading: "STREAM\tNEXT OFFSET", all: (*client.Client).Streams,
+	var prefix string
+	command := listing[client.Stream]{
+		noun: "streams", heading: "STREAM\tNEXT OFFSET",
+		all: func(log *client.Client, ctx context.Context) iter.Seq2[client.Stream, error] {
+			return log.StreamsWithPrefix(ctx, prefix)
+		},
 		one: func(log *client.Client, ctx context.Context, name string) (client.Stream, error) {
 			end, err := log.End(ctx, name)
 			if err != nil {
@@ -86,6 +90,8 @@ func newStreamsCommand() *cobra.Command {
 		},
 		row: func(stream client.Stream) string { return fmt.Sprintf("%s\t%d", stream.Name, stream.NextOffset) },
 	}.command("List the streams, or say where one ends")
+	command.Flags().StringVar(&prefix, "prefix", "", "list only those whose names begin with this")
+	return command
 }
 
 func errNeverWritten(stream string) error {

@@ -14,6 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 	_ "golang.org/x/crypto/x509roots/fallback" // The image has no other authorities by which to trust an S3 store.
+
+	"tideline/client"
 )
 
 func newRootCommand() *cobra.Command {
@@ -40,6 +42,8 @@ func newRootCommand() *cobra.Command {
 		newConfigureCommand(),
 		newTrimCommand(),
 		newEraseCommand(),
+		newEndStreamCommand("close", "Make a stream refuse all further appends, for good", (*client.Client).CloseStream),
+		newEndStreamCommand("delete", "Remove a stream and all of its entries, for good", (*client.Client).DeleteStream),
 		newStatusCommand(),
 		newVerifyCommand(),
 		newHandoverCommand(),

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -59,5 +60,23 @@ func newTrimCommand() *cobra.Command {
 	cluster.addFlags(command, "how long to wait for the answer")
 	command.Flags().Uint64Var(&before, "before", 0, "the offset of the first entry to keep")
 	command.Flags().IntVar(&partition, "partition", 0, "the partition, if NAME is a topic")
+	return command
+}
+
+func newEndStreamCommand(verb, short string, end func(*client.Client, context.Context, string, uint64) error) *cobra.Command {
+	var cluster connection
+	var next uint64
+	command := &cobra.Command{
+		Use: verb + " STREAM --next-offset OFFSET", Short: short, Args: cobra.ExactArgs(1),
+		Example: fmt.Sprintf("  tideline %s shipment/4711 --next-offset 20", verb),
+		RunE: func(command *cobra.Command, names []string) error {
+			if !command.Flags().Changed("next-offset") {
+				return usageErrorf("--next-offset is required: where the stream ends, which 'tideline streams %s' shows", names[0])
+			}
+			return cluster.with(func(log *client.Client) error { return end(log, command.Context(), names[0], next) })
+		},
+	}
+	cluster.addFlags(command, "how long to wait for the answer")
+	command.Flags().Uint64Var(&next, "next-offset", 0, "do it only if the stream ends at this offset")
 	return command
 }

@@ -101,7 +101,7 @@ func (w *world) audit() {
 	if !verdict.OK() {
 		panic(verdict.Err())
 	}
-	if int(verdict.Saved+verdict.Unknown)+len(history.Sightings) <= smallHistory && w.plan.KafkaClients == 0 && !w.plan.Trims && !w.plan.Workers {
+	if int(verdict.Saved+verdict.Unknown)+len(history.Sightings) <= smallHistory && w.plan.KafkaClients == 0 && !w.plan.Trims && !w.plan.Traffic.Shipments && !w.plan.Workers {
 		var log []audit.Entry
 		w.ledger.Entries(func(entry *audit.Entry) { log = append(log, *entry) })
 		linearizable, decided := opinion.Within(longestSearch, history, log)

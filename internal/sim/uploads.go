@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"path"
 	"slices"
 	"strings"
 
+	"tideline/internal/core/storage/rowfile"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
@@ -46,7 +48,9 @@ func (w *world) checkPurged() {
 		return
 	}
 	for _, name := range archive.Removed {
-		if segment, isNumbered := store.NumberOf(name); !isNumbered || segment >= w.ledger.DeletedInArchive() {
+		if number, isRows := rowfile.NumberOf(path.Base(name)); isRows {
+			w.ledger.RowsRemoved(number)
+		} else if segment, isNumbered := store.NumberOf(name); !isNumbered || segment >= w.ledger.DeletedInArchive() {
 			failure.Raise(failure.DeletedByRule, "%s is removed, and the archived log is deleted only before segment %d", name, w.ledger.DeletedInArchive())
 		}
 	}

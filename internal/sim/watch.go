@@ -222,7 +222,7 @@ func (w *world) checkClientRecord(n *node, q question, result *wire.Result) {
 // restOnTheLog are the results that only a leader which knows that it still leads may give.
 var restOnTheLog = []wire.Code{
 	wire.OK, wire.Duplicate, wire.SequenceGap, wire.SequenceConflict, wire.ClientRetired, wire.ConditionFailed, wire.OverQuota,
-	wire.Unchecked, wire.NotIssued, wire.CursorChanged, wire.NoTxn,
+	wire.Unchecked, wire.NotIssued, wire.CursorChanged, wire.NoTxn, wire.StreamEnded,
 }
 
 // votesAlone covers a leader that has just removed the last other voter, in a frame that the ledger has yet to see.

@@ -17,10 +17,10 @@ var layers = [][]string{
 	{"core/base"},
 	{"core/wire", "core/raft/health", "core/write/flow"}, // So health cannot see a term, a vote or a log.
 	{"core/storage/index", "core/storage/hashtree", "core/access", "core/topicconfig", "core/caller", "core/relay"},
-	{"core/storage/packs"},
+	{"core/storage/packs", "core/storage/rowfile"},
 	{"core/raft", "core/state", "core/write/proxy", "core/write/frameref"},
 	{"core/storage/store"},
-	{"core/storage/scrub"},
+	{"core/storage/scrub", "core/storage/coldrows"},
 	{"core/feed", "core/cleaner", "core/retention", "core/storage/upkeep", "core/storage/rescue"},
 	{"core/kafka/protocol"},
 	{"core/kafka/quirks"},

@@ -65,6 +65,15 @@ func (r *Rights) sees(stream string) bool {
 	return r.Read.Cover(stream) || r.Append.Cover(stream) || r.Admin.Cover(stream)
 }
 
+// Visible is the prefixes of the streams that the user may know of, or nil for all.
+func (r *Rights) Visible() []string {
+	visible := append(Prefixes{}, slices.Concat(r.Read, r.Append, r.Admin)...)
+	if visible.CoverEverything() {
+		return nil
+	}
+	return visible
+}
+
 // SeesTopic reports whether the user may know of a topic, and of what groups have done with it.
 func (r *Rights) SeesTopic(topic string) bool {
 	if topic == wire.WholeLogTopic {

@@ -17,6 +17,7 @@ import (
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/state"
+	"tideline/internal/core/storage/coldrows"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
@@ -58,6 +59,7 @@ type Parts struct {
 	Node   *raft.Node
 	State  *state.State
 	Disk   Disk
+	Rows   *coldrows.Finder
 	Jobs   *store.Jobs
 	Board  *notice.Board
 	Random *rand.Rand
@@ -81,6 +83,7 @@ type Cleaner struct {
 	complainAt time.Duration
 	compaction compaction
 	collection collection
+	starts     starts
 }
 
 // New makes a cleaner.
@@ -127,7 +130,7 @@ func (c *Cleaner) Advance(now time.Duration) {
 		c.collection.advance(c)
 		c.compaction.advance(c)
 	} else if now > c.leaseEndsAt+keptPeriods*c.config.period() {
-		c.compaction, c.collection = compaction{}, collection{}
+		c.compaction, c.collection, c.starts.found = compaction{}, collection{}, nil
 	}
 }
 

@@ -3,6 +3,7 @@ package cleaner
 import (
 	"cmp"
 
+	"tideline/internal/core/state"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/storage/store"
@@ -13,6 +14,21 @@ import (
 type fate struct {
 	removals
 	base *packs.Base // Nil if it has none.
+}
+
+// fates is those of all streams.
+type fates struct {
+	special map[string]fate // Those with a base or an erasure.
+	starts  state.Starts
+}
+
+func newFates() *fates { return &fates{special: make(map[string]fate)} }
+
+func (f *fates) of(stream string) fate {
+	if found, isSpecial := f.special[stream]; isSpecial {
+		return found
+	}
+	return fate{removals: removals{start: f.starts[stream]}}
 }
 
 func (f *fate) compactedTo() wire.Offset {
@@ -31,7 +47,7 @@ func (f *fate) needsBlock(end wire.Offset) bool { return end > max(f.start, f.co
 // It judges each stream by one snapshot throughout. With a later one it could keep a value, and then drop that value's tombstone.
 type collector struct {
 	view   packs.View
-	fates  map[string]fate
+	fates  *fates
 	writer *packs.Writer
 	cut    wire.Position
 
@@ -73,7 +89,7 @@ func (c *collector) copyPack(source index.Source) error {
 		return err
 	}
 	for i, item := range items {
-		if fate := c.fates[item.Stream]; item.Was < c.view.Floor {
+		if fate := c.fates.of(item.Stream); item.Was < c.view.Floor {
 			items[i] = item.Removed(wire.CauseDeleted)
 		} else if !item.IsGap() && !item.IsBlock() && fate.causeOf(item.FirstOffset, item.End.Offset) != wire.Live {
 			items[i] = item.Removed(wire.CauseTrimmed)
@@ -160,7 +176,7 @@ func piecesOf(frame wire.Frame, time, latest int64) (pieces []piece, err error) 
 func (c *collector) write(source index.Source, pieces []piece) (err error) {
 	var kept []piece
 	for _, one := range pieces {
-		switch fate := c.fates[one.Stream]; {
+		switch fate := c.fates.of(one.Stream); {
 		case one.IsBlock() && !fate.needsBlock(one.End.Offset):
 		case one.IsGap() || one.IsBlock() || !fate.touch(one.Item) && one.FirstOffset >= fate.compactedTo():
 			kept = append(kept, one)

@@ -26,11 +26,12 @@ const (
 type collection struct {
 	stage    stage
 	resumeAt time.Duration
+	fatesAt  time.Duration // When it began to gather them.
 	// sampleAt is the earliest for a sampling that no erasure needs. The last was of a log that ended at sampledTo.
 	sampleAt  time.Duration
 	sampledTo wire.Position
 
-	fates       map[string]fate
+	fates       *fates
 	slot        int    // The next to gather.
 	awaitedBase string // The stream in that slot, if its base must move first.
 	sealBefore  wire.Segment
@@ -51,12 +52,12 @@ func (k *collection) advance(c *Cleaner) {
 	switch {
 	case c.now < k.resumeAt:
 	case k.stage == resting && k.isDue(c):
-		k.stage, k.fates, k.slot = surveying, make(map[string]fate), 0
+		k.stage, k.fates, k.slot, k.fatesAt = surveying, newFates(), 0, c.now
 		k.sampleAt, k.sampledTo = c.now+c.config.Pause, c.State.Mark.End
 	case k.stage == surveying && k.gatherFates(c, 0):
 		k.sample(c)
 	case k.stage == opening && k.pass.head.Number > 0:
-		k.stage, k.fates, k.slot = movingBases, make(map[string]fate), 0
+		k.stage, k.fates, k.slot, k.fatesAt = movingBases, newFates(), 0, c.now
 		if k.sealBefore = k.pass.head.Began.Segment(); c.config.HasArchive {
 			k.sealBefore++ // See admits.
 		}
@@ -74,7 +75,7 @@ func (k *collection) isDue(c *Cleaner) bool {
 	if k.sampleAt == 0 && hasNews {
 		k.sampleAt = c.now + c.config.Pause
 	}
-	return cleaning.Erasures.Count() > cleaning.Erasures.Collected || cleaning.LastRemoval > 0 && hasNews && c.now >= k.sampleAt
+	return cleaning.Erasures.Count() > cleaning.Erasures.Collected || cleaning.LastRemoval > 0 && hasNews && c.now >= max(k.sampleAt, c.starts.restUntil)
 }
 
 // gatherFates goes on through the streams that have lost entries, and reports whether it has them all. It waits at any whose base may
@@ -82,19 +83,18 @@ func (k *collection) isDue(c *Cleaner) bool {
 func (k *collection) gatherFates(c *Cleaner, cut wire.Position) bool {
 	k.resumeAt, k.awaitedBase = c.now+slicePause, ""
 	for range sliceRows {
-		stream, start, base, found := c.State.TrimmedAt(k.slot)
-		one := fate{removals: removals{start: start}}
+		stream, base, found := c.State.BaseAt(k.slot)
 		switch {
-		case !found:
+		case !found && c.hasStartsSince(k.fatesAt):
+			k.fates.starts, c.starts.found = c.starts.found, nil
 			return true
-		case base.Began == 0:
+		case !found:
+			return false
 		case base.Began < cut:
 			k.resumeAt, k.awaitedBase = 0, stream
 			return false
-		default:
-			one.base = new(base)
 		}
-		k.fates[stream] = one
+		k.fates.special[stream] = fate{removals{start: c.State.Start(stream)}, &base}
 		k.slot++
 	}
 	return false
@@ -160,10 +160,11 @@ func (k *collection) copy(c *Cleaner) {
 	erasures := c.State.Cleaning.Erasures.UpTo(k.pass.head.Erasures)
 	byStream := packs.ByStream(erasures)
 	for _, one := range erasures {
-		fate := k.fates[one.Stream]
+		fate := k.fates.of(one.Stream)
 		fate.erased = byStream[one.Stream]
-		k.fates[one.Stream] = fate
+		k.fates.special[one.Stream] = fate
 	}
 	job := &collector{view: c.State.View(""), fates: k.fates, writer: &k.pass.writer, cut: k.pass.head.Began, at: c.State.Deleted.Start()}
+	c.starts.from = c.starts.next
 	k.stage, k.fates, k.pass.step = copying, nil, job.step
 }

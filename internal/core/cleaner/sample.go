@@ -27,7 +27,7 @@ func (w weight) scaledTo(bytes int64) weight {
 
 // sampling is the job that estimates how much of the log is dead. To count instead would be work for every append, or every trim.
 type sampling struct {
-	fates     map[string]fate
+	fates     *fates
 	cleaning  packs.Cleaning
 	stretches []stretch
 	readBytes int // For each of them.
@@ -70,7 +70,7 @@ func (s *sampling) weighFrame(frame wire.Frame) (w weight) {
 		if !isPack {
 			return
 		}
-		base := s.fates[pack.Stream].base
+		base := s.fates.of(pack.Stream).base
 		if base != nil && pack.Pass == base.Pass || pack.Pass == s.cleaning.Whole.Pass || pack.Pass == s.cleaning.Compaction.Pass {
 			w.live += int64(len(pack.Data))
 		} else {
@@ -81,7 +81,7 @@ func (s *sampling) weighFrame(frame wire.Frame) (w weight) {
 }
 
 func (s *sampling) weighBatch(stream string, first wire.Offset, count int, bytes int64) weight {
-	switch fate := s.fates[stream]; {
+	switch fate := s.fates.of(stream); {
 	case fate.causeOf(first, first+wire.Offset(count)) != wire.Live:
 		return weight{dead: bytes}
 	case first < fate.compactedTo() && fate.start < fate.compactedTo():
@@ -113,7 +113,7 @@ func (s *sampling) weighBase(source index.Source) error {
 		}
 		for _, item := range items {
 			// What outlived one compaction is likely to outlive the next, so only trims count here.
-			if item.End.Offset <= s.fates[item.Stream].start {
+			if item.End.Offset <= s.fates.of(item.Stream).start {
 				seen.dead += int64(item.Length)
 			} else {
 				seen.live += int64(item.Length)

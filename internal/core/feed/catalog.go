@@ -28,8 +28,9 @@ func (f *Feed) Catalog(reader *Reader, cluster wire.ClusterID, self wire.NodeID,
 	f.admitQuery(reader, request.ID, request.Linearizable, Footprint(request), func(q *query) {
 		// The term is noted at the barrier. A later one would vouch for changes that this replica may not have applied.
 		term, leader := f.node.Term(), f.node.Leader()
+		listing := newListing(request)
 		q.start = func() builder {
-			b := &catalogBuilder{Feed: f, self: self, user: reader.User, request: request, slot: request.From}
+			b := &catalogBuilder{Feed: f, self: self, user: reader.User, request: request, slot: request.From, query: q, listing: listing}
 			b.catalog = &wire.Catalog{
 				ID: request.ID, Cluster: cluster, Term: term, Leader: leader, Listing: request.ListTopics || request.ListStreams,
 				Founding: f.node.Founding(),
@@ -45,6 +46,8 @@ func checkCatalogRequest(request *wire.CatalogRequest) *wire.Result {
 		return &wire.Result{Code: wire.TooLarge, Detail: fmt.Sprintf("a request names at most %d topics", wire.MaxCatalogTopics)}
 	case request.ListTxns && (request.ListTopics || request.ListGroups || request.ListStreams || request.ListCursors || len(request.Txns) > 0):
 		return &wire.Result{Code: wire.Invalid, Detail: "a listing of transactions goes with no other, and names none"}
+	case len(request.Prefix) > wire.MaxNameBytes || len(request.FromName) > wire.MaxNameBytes:
+		return &wire.Result{Code: wire.Invalid, Detail: fmt.Sprintf("a listing's prefix and page have at most %d bytes, as names do", wire.MaxNameBytes)}
 	case request.ListTopics && request.ListGroups:
 		return &wire.Result{Code: wire.Invalid, Detail: "a request lists topics or groups, but not both"}
 	case request.ListStreams && (request.ListTopics || len(request.Topics) > 0), request.ListGroups && request.Group != "":
@@ -60,6 +63,8 @@ type catalogBuilder struct {
 	user    string
 	request *wire.CatalogRequest
 	catalog *wire.Catalog
+	query   *query
+	listing *listing
 
 	topicsDone, groupsDone, cursorsDone, txnsDone bool
 
@@ -73,11 +78,13 @@ func (b *catalogBuilder) step() (work int, reply wire.Message) {
 	switch request := b.request; {
 	case b.offsets > wire.MaxCatalogOffsets:
 		return 0, &wire.Result{ID: request.ID, Code: wire.TooLarge, Detail: "those topics have too many partitions: name fewer at a time"}
-	case !b.topicsDone && request.ListTopics:
-		return b.listTopic(), nil
-	case !b.topicsDone && request.ListStreams:
-		return b.listStream(), nil
+	case !b.topicsDone && b.listing != nil:
+		return b.listStream()
 	case !b.topicsDone:
+		if rest := request.Topics[len(b.catalog.Topics):]; len(rest) > 0 && !b.state.Knows(rest[0]) {
+			rowGate{b.Feed}.lacks(b.query, b.user, request.Topics)
+			return len(request.Topics), awaitsRows
+		}
 		return b.describeTopic(), nil
 	case !b.groupsDone && request.ListGroups:
 		return b.listGroup(), nil
@@ -88,6 +95,9 @@ func (b *catalogBuilder) step() (work int, reply wire.Message) {
 	case !b.cursorsDone && request.ListCursors:
 		return b.listCursor(), nil
 	case !b.groupsDone && request.Group != "":
+		if (rowGate{b.Feed}).lacks(b.query, b.user, b.state.Rows().UnknownTopics(request.Group)) {
+			return 0, awaitsRows
+		}
 		work = b.describeGroup()
 	}
 	return work + b.describeCursors() + b.describeCluster(), b.catalog
@@ -114,43 +124,6 @@ func (b *catalogBuilder) describeTopic() (work int) {
 	catalog.Topics = append(catalog.Topics, view)
 	b.offsets += view.Offsets() + view.Settings.Size()/8
 	return topicWork + work
-}
-
-// listTopic leaves out the topic of the whole log, which is served only by name. Some clients match their patterns against
-// internal topics too, and would get every record twice.
-func (b *catalogBuilder) listTopic() (work int) {
-	catalog := b.catalog
-	name, found := b.state.StreamAt(b.slot)
-	if !found || b.endPageIfFull() {
-		b.topicsDone = true
-		return 0
-	}
-	b.slot++
-	view := b.state.Topic(name)
-	if name != wire.WholeLogTopic && view.Partitions > 0 {
-		catalog.Topics = append(catalog.Topics, view)
-		b.pageBytes += len(name) + 8*view.Offsets() + view.Settings.Size()
-	}
-	return topicWork + len(view.Ends)
-}
-
-// listStream describes streams, whatever their names, as topics of one partition.
-func (b *catalogBuilder) listStream() (work int) {
-	catalog, slot, isPaged := b.catalog, uint64(len(b.catalog.Topics)), !b.request.ListGroups
-	if isPaged {
-		slot += b.request.From
-	}
-	name, found := b.state.StreamAt(slot)
-	if !found || len(catalog.Topics) == wire.SampledStreams {
-		if found && isPaged {
-			catalog.Next = slot
-		}
-		b.topicsDone = true
-		return 0
-	}
-	ends := []wire.Offset{b.state.Stream(name).End.Offset}
-	catalog.Topics = append(catalog.Topics, wire.TopicView{Name: name, Topic: wire.Topic{Partitions: 1}, Ends: ends})
-	return topicWork
 }
 
 func (b *catalogBuilder) listGroup() (work int) {

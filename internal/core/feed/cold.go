@@ -146,6 +146,10 @@ func (f *Feed) chunksPerTurn(l *lane) int {
 }
 
 func (f *Feed) startCold(r *read, l *lane) {
+	if (rowGate{f}).holdsPull(r) {
+		r.archiveTurns++ // It no longer waits for the archive.
+		return
+	}
 	e := &errand{read: r, lane: l, began: f.now}
 	pull, chunkBytes, source := f.plan(r, f.chunksPerTurn(l)), f.config.ChunkBytes, &tracker{old: *r.ownTrail()}
 	batches := max(1, f.roundBatches()/(len(l.waiting)+1))
@@ -233,6 +237,9 @@ func (f *Feed) startParcels(e *errand, own pull, parcels []parcel, slots []*resu
 func (f *Feed) sendResults(e *errand) {
 	for len(e.results) > 0 && e.results[0] != nil {
 		first := e.results[0]
+		if gate := (rowGate{f}); !e.closed && gate.holds(e.read, gate.unknownToSend(&first.entries), func() { f.sendResults(e) }) {
+			return
+		}
 		e.results = e.results[1:]
 		if len(e.results) == 0 || first.err != nil || e.closed {
 			e.results = nil

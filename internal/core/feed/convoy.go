@@ -67,7 +67,7 @@ func (f *Feed) expectUsage(r *read) {
 	const entries = 1024
 	var own int64
 	for _, s := range r.subscriptions {
-		if s.stream != "" || r.wholeLog {
+		if (s.stream != "" || r.wholeLog) && f.state.Knows(s.stream) {
 			own += int64(f.state.Stream(s.stream).End.Offset)
 		}
 	}

@@ -58,6 +58,9 @@ type Archives interface {
 
 // Feed serves all of one replica's readers.
 type Feed struct {
+	// Rows must be set before the first request.
+	Rows Rows
+
 	config   Config
 	node     *raft.Node
 	state    *state.State
@@ -71,6 +74,7 @@ type Feed struct {
 	heldByUser map[string]int
 	barriers   []barrier
 	queries    queryQueues
+	resumed    []func() // See rowGate.
 
 	// waitlists has, for each stream, the head of a list of the subscriptions that wait for it to grow.
 	waitlists map[string]*subscription
@@ -120,6 +124,7 @@ func (f *Feed) Leapt() {
 // Advance sends what is due. The state must have applied everything that is committed.
 func (f *Feed) Advance() {
 	followErasures(f)
+	rowGate{f}.resume()
 	f.passBarriers()
 	f.answerQueries()
 	f.serveQueue(&f.live, maxTurnScale)
@@ -132,7 +137,7 @@ func (f *Feed) Advance() {
 
 // WakeAt is when Advance next has work to do, if that is before the limit.
 func (f *Feed) WakeAt(limit time.Duration) time.Duration {
-	if len(f.live) > 0 || len(f.backlogged) > 0 || f.queries.waiting() || f.barrierDue() || f.replayIsDue() {
+	if len(f.live) > 0 || len(f.backlogged) > 0 || f.queries.waiting() || f.barrierDue() || f.replayIsDue() || len(f.resumed) > 0 {
 		return f.now
 	}
 	return limit
@@ -190,6 +195,9 @@ func (f *Feed) serveQueue(queue *[]*read, maxChunks int) {
 }
 
 func (f *Feed) serveFromMemory(r *read) (bytes, work int) {
+	if (rowGate{f}).holdsPull(r) {
+		return 0, 0
+	}
 	pull := f.plan(r, 1)
 	pull.workspace = f.workspace
 	recent := cache{log: f.node.Log()}
@@ -254,6 +262,10 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 			code = wire.Busy
 		}
 		f.fail(r, &wire.Result{Code: code, Detail: err.Error()})
+		return
+	}
+	if unknown := (rowGate{f}).unknownToSend(&entries); len(unknown) > 0 {
+		rowGate{f}.deliverAfter(unknown, r, entries)
 		return
 	}
 	caughtUp := entries.Next >= r.plannedEnd

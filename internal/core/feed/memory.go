@@ -34,7 +34,8 @@ func Footprint(request wire.Message) int {
 	case *wire.EndRequest:
 		return queryBytes + namesBytes(request.Streams, nameBytes)
 	case *wire.CatalogRequest:
-		return queryBytes + len(request.Group) + namesBytes(request.Txns, nameBytes) + namesBytes(request.Topics, nameBytes) + namesBytes(request.Cursors, nameBytes)
+		return queryBytes + len(request.Group) + len(request.Prefix) + len(request.FromName) +
+			namesBytes(request.Txns, nameBytes) + namesBytes(request.Topics, nameBytes) + namesBytes(request.Cursors, nameBytes)
 	}
 	return 0
 }

@@ -12,7 +12,9 @@ const (
 // query is a request that has one reply: an EndRequest or a CatalogRequest.
 type query struct {
 	bytes int // The memory that is reserved for it.
+	id    wire.RequestID
 	start func() builder
+	fetch func(then func(ok bool)) // See awaitsRows.
 }
 
 // builder adds the next item to a reply, and says how much work that was. It returns the reply once it is whole.
@@ -35,16 +37,19 @@ func (f *Feed) End(reader *Reader, request *wire.EndRequest) {
 		reader.refuse(request.ID, &wire.Result{Code: wire.Invalid, Detail: err.Error()})
 		return
 	}
-	build := func() (int, wire.Message) { // In one step, since its figures are from one instant.
+	build := func(q *query) (int, wire.Message) { // In one step, since its figures are from one instant.
+		if (rowGate{f}).lacks(q, reader.User, request.Streams) {
+			return len(request.Streams), awaitsRows
+		}
 		end := &wire.End{ID: request.ID, Index: f.state.Entries()}
 		for _, stream := range request.Streams {
-			end.Offsets = append(end.Offsets, f.state.Stream(stream).End.Offset)
+			end.Offsets = append(end.Offsets, f.state.EndOffset(stream))
 			end.Partitions = append(end.Partitions, uint32(f.state.Partitions(stream)))
 		}
 		return len(request.Streams), end
 	}
 	f.admitQuery(reader, request.ID, request.Linearizable, Footprint(request), func(q *query) {
-		q.start = func() builder { return build }
+		q.start = func() builder { return func() (int, wire.Message) { return build(q) } }
 	})
 }
 
@@ -62,7 +67,7 @@ func (f *Feed) admitQuery(reader *Reader, id wire.RequestID, linearizable bool, 
 			f.free(reader, bytes)
 			reader.refuse(id, refusal)
 		default:
-			q := &query{bytes: bytes}
+			q := &query{bytes: bytes, id: id}
 			prepare(q)
 			reader.queries = append(reader.queries, q)
 			f.scheduleQueries(reader)
@@ -130,6 +135,10 @@ func build(next builder, budget int) (spent int, reply wire.Message) {
 }
 
 func (f *Feed) finishQuery(reader *Reader, reply wire.Message) {
+	if reply == awaitsRows {
+		rowGate{f}.fetchFor(reader)
+		return
+	}
 	f.free(reader, reader.queries[0].bytes)
 	reader.queries[0] = nil
 	reader.queries = reader.queries[1:]

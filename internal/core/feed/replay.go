@@ -45,6 +45,7 @@ type replay struct {
 	partBytes  int        // Well within the reader's credit.
 	looking    bool
 	hashing    bool
+	awaitsRows bool
 	hashedTo   wire.Segment // Block lists have been asked for before this.
 	ending     bool         // There will be no more looks.
 	dropped    bool
@@ -129,7 +130,7 @@ func (f *Feed) dropReplay(p *replay) {
 }
 
 func (p *replay) maySend() bool {
-	return !p.dropped && !p.closed && p.started > 0 && p.parts[0].ready && p.credit > 0 && !p.reader.clogged && !p.reader.fading[p.id]
+	return !p.dropped && !p.closed && !p.awaitsRows && p.started > 0 && p.parts[0].ready && p.credit > 0 && !p.reader.clogged && !p.reader.fading[p.id]
 }
 
 // takeHead cuts off as much of a part as passes a credit by only its last batch, unless that is all of it. A reader need not
@@ -153,7 +154,10 @@ func (f *Feed) replayIsDue() bool { return slices.ContainsFunc(f.replays.running
 
 func (f *Feed) sendParts(p *replay) {
 	for bytes := 0; bytes < maxBulkChunks*f.config.ChunkBytes && p.maySend(); {
-		first := p.parts[0]
+		first, gate := p.parts[0], rowGate{f}
+		if p.awaitsRows = gate.holds(p.read, gate.unknownToSend(&first.entries), func() { p.awaitsRows = false }); p.awaitsRows {
+			return
+		}
 		first.entries.Distant = first.distant
 		if head, isCut := first.takeHead(p.credit); isCut {
 			bytes, p.sentAt = bytes+head.Size(), f.now
@@ -237,6 +241,10 @@ func (f *Feed) isDistant(began time.Duration) bool { return f.now-began > f.conf
 
 // lookAhead finds the next parts.
 func (f *Feed) lookAhead(p *replay) {
+	gate := rowGate{f}
+	if p.looking = gate.holds(p.read, gate.unknownToPlan(p.read), func() { p.looking = false }); p.looking {
+		return
+	}
 	search, chunk, partBytes := f.plan(p.read, 1), f.config.ChunkBytes, p.partBytes
 	search.from, search.budget, search.standIns = uint64(p.next), p.lookWeight, f.rebuilding.standIns
 	search.leastCost = search.budget / min(max(p.lookWeight/p.eachWeight, leastStride), mostLookBatches)

@@ -96,6 +96,7 @@ type read struct {
 
 	// mayBeEarly marks a read back that began while a gap was being filled. Unavailable would have the door fail a batch for good.
 	mayBeEarly bool
+	isReadBack bool
 
 	skipsErased  bool
 	inPacks      bool   // Its last pull went by views, and a convoy's stretch has none.
@@ -150,29 +151,31 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 		},
 		skipsErased: request.SkipErased,
 	}
-	r.mayBeEarly = request.ReadBack != nil && f.archives.IsFilling()
+	r.isReadBack = request.ReadBack != nil
+	r.mayBeEarly = r.isReadBack && f.archives.IsFilling()
 	r.subscriptions = newSubscriptions(r, addressesOf(request))
 	reader.add(r)
 	f.recount(reader)
-	// A start that seems beyond the end may only be beyond this replica's copy, so find out before refusing it. So may a
-	// time, and a read that began at the end of a stale copy would be given entries from long before it.
-	unreached := r.origin == wire.FromTime && f.state.Stream(r.firstStream()).End.Time < int64(r.from)
-	f.whenCurrent(reader, request.Linearizable || f.beyondEnd(r) || unreached || f.lacksPartition(r), func(refusal *wire.Result) {
-		switch {
-		case r.closed:
-		case refusal != nil:
-			f.fail(r, refusal)
-		case f.beyondEnd(r):
-			f.fail(r, &wire.Result{Code: wire.BeyondEnd, Index: f.state.Entries(), Offset: f.state.Stream(r.firstStream()).End.Offset,
-				Detail: fmt.Sprintf("the read starts at %d, which is beyond the end: the log has %d entries", r.from, f.state.Entries())})
-		default:
-			f.begin(r)
-		}
+	rowGate{f}.whenKnown(r, func() {
+		// A start that seems beyond the end may only be beyond this replica's copy, so find out before refusing it. So may a
+		// time, and a read that began at the end of a stale copy would be given entries from long before it.
+		unreached := r.origin == wire.FromTime && f.state.Stream(r.firstStream()).End.Time < int64(r.from)
+		f.whenCurrent(reader, request.Linearizable || f.beyondEnd(r) || unreached || f.lacksPartition(r), func(refusal *wire.Result) {
+			if refusal != nil {
+				f.fail(r, refusal)
+			}
+			rowGate{f}.whenKnown(r, func() { f.begin(r) })
+		})
 	})
 }
 
 func (f *Feed) begin(r *read) {
 	end := f.state.Entries()
+	if f.beyondEnd(r) {
+		f.fail(r, &wire.Result{Code: wire.BeyondEnd, Index: end, Offset: f.state.Stream(r.firstStream()).End.Offset,
+			Detail: fmt.Sprintf("the read starts at %d, which is beyond the end: the log has %d entries", r.from, end)})
+		return
+	}
 	if r.origin == wire.FromEnd {
 		r.origin, r.from = wire.FromIndex, uint64(end)
 	}

@@ -34,7 +34,7 @@ func (h treeHost) receive(envelope *wire.Envelope) bool {
 	switch body := envelope.Body.(type) {
 	case *wire.ReadQuery:
 		h.tree.ReceiveQuery(envelope, body.Number)
-	case *wire.Fetch:
+	case *wire.Fetch, *wire.RowsFetch:
 		return h.tree.IsVisitedBy(envelope.From)
 	case *wire.SnapshotAck:
 		if body.IsRequest() {
@@ -49,7 +49,7 @@ func (h treeHost) receive(envelope *wire.Envelope) bool {
 			r.keepProof(body.Proof)
 		}
 		return isRelay
-	case *wire.Beacon, *wire.Replicate, *wire.ReadAnswer, *wire.Expel, *wire.SnapshotChunk, *wire.Fetched:
+	case *wire.Beacon, *wire.Replicate, *wire.ReadAnswer, *wire.Expel, *wire.SnapshotChunk, *wire.Fetched, *wire.RowsFetched:
 		if isRelay && r.uplink.Visits(envelope.From) {
 			r.receive(nil, envelope)
 			return true

@@ -38,7 +38,7 @@ func onWritePath(event Event) bool {
 	case FromDoor, SegmentsSent, PartArrived, FromFanout:
 		return true
 	case JobDone:
-		return event.Job.Kind == store.JobFlush || event.Job.Kind == store.JobSeal
+		return event.Job.Kind == store.JobFlush || event.Job.Kind == store.JobSeal || event.Job.Kind == store.JobFind
 	}
 	return false
 }

@@ -18,7 +18,7 @@ func newCleaner(p *parts, random *rand.Rand) *cleaner.Cleaner {
 		SegmentBytes: limits.SegmentBytes, PackBytes: limits.PackBytes, Keys: limits.CleanerKeys,
 		TaintedSegments: 1 + store.MostReused + uncommitted,
 	}, cleaner.Parts{
-		Node: p.node, State: p.state, Disk: p.upkeep, Jobs: &p.jobs, Board: &p.board, Random: random, Present: p.keeper.Present,
+		Node: p.node, State: p.state, Disk: p.upkeep, Rows: p.rows.Finder, Jobs: &p.jobs, Board: &p.board, Random: random, Present: p.keeper.Present,
 		Room: func() int64 {
 			if p.config.HasArchive && p.diskShare.retentionKeepsUp() {
 				return math.MaxInt64

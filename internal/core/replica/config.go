@@ -134,6 +134,10 @@ type Limits struct {
 	IndexFanout       int // Postings in one block of a stream's index.
 	LoosePostings     int // Postings held in memory, beyond three for each stream, before they are written out early.
 	CachedRows        int // Rows of each of the state's tables that are kept decoded. 0 leaves that to the state.
+	GenerationBytes   int // Streams' rows in memory are two generations of this size. With 0 none ever leaves.
+	RowFileBytes      int // A file of the rows that have left, as merges make it.
+	RowCacheBytes     int // For those files' filters and links, which take about 2.3 bytes a row.
+	FetchedRows       int // Rows from the files that are remembered, at least.
 	IssuedClients     int // Issued client IDs kept before those that have been idle for minutes expire.
 
 	Tree relay.Shape
@@ -180,6 +184,10 @@ func DefaultLimits() Limits {
 		CleanerKeys:       1 << 20,
 		IndexFanout:       128,
 		LoosePostings:     256 << 10,
+		GenerationBytes:   48 << 20,
+		RowFileBytes:      32 << 20,
+		RowCacheBytes:     320 << 20,
+		FetchedRows:       32 << 10,
 		IssuedClients:     1 << 20,
 	}
 }

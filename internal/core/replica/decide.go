@@ -9,6 +9,19 @@ import (
 
 // decideAppends adds ordinary appends to a round.
 func (r *router) decideAppends(open *round, appends stretch, hasRoom, beyondShare bool) {
+	if r.state.Cold.Generation == 0 {
+		r.decideSifted(open, appends, hasRoom, beyondShare)
+		return
+	}
+	if cold := r.writes.planner.Cold(); cold.MustSift() && appends.len() > 1 {
+		cold.Prefetch(&appends.bundle.AppendBundle, appends.from, appends.to)
+	}
+	for appends.len() > 0 {
+		r.decideSifted(open, r.sift(&appends, hasRoom && !beyondShare), hasRoom, beyondShare)
+	}
+}
+
+func (r *router) decideSifted(open *round, appends stretch, hasRoom, beyondShare bool) {
 	before := len(open.plan.Outcomes)
 	r.writes.planner.BundlePart(&appends.bundle.AppendBundle, appends.from, appends.to, hasRoom && !beyondShare, &open.plan)
 	for outcomes := open.plan.Outcomes[before:]; appends.len() > 0; {
@@ -29,6 +42,11 @@ func (r *router) decideAppends(open *round, appends stretch, hasRoom, beyondShar
 // decideAlone adds any other write to a round.
 func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, frameBytes int) {
 	hasRoom = hasRoom && !beyondShare
+	if r.state.Cold.Generation > 0 {
+		if w = r.sift(&w, hasRoom); w.len() == 0 {
+			return
+		}
+	}
 	var decision state.Decision
 	switch request := w.request().(type) {
 	case *wire.AppendRequest:

@@ -13,6 +13,7 @@ func openFeed(r *Replica) {
 		SegmentBytes: limits.SegmentBytes, ChunkBytes: limits.ChunkBytes, ConvoyReads: limits.ConvoyReads,
 		Pause: timing.DeliveryPause, Patience: 3 * timing.ElectionTimeout,
 	}, r.node, r.state, r.upkeep, &r.jobs, &r.board)
+	r.feed.Rows = r.rows.Finder
 	if r.ownFanout.wakeAt = never; !r.config.DrivesFanout {
 		r.ownFanout.Stage = NewFanout(r.config)
 	}

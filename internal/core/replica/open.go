@@ -114,7 +114,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Retry: timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
 		ReserveAtStart: config.ReserveAtStart, RationShortLog: config.RationShortLog, SealAfter: config.SealAfter,
 	}, upkeep.Parts{
-		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random,
+		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random, Rows: openRows(r),
 		Leapt: func() { r.feed.Leapt() },
 	}, recovered.Segments)
 	openFeed(r)

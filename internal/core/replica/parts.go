@@ -8,6 +8,7 @@ import (
 	"tideline/internal/core/raft"
 	"tideline/internal/core/retention"
 	"tideline/internal/core/state"
+	"tideline/internal/core/storage/coldrows"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/storage/upkeep"
 	"tideline/internal/core/wire"
@@ -24,6 +25,7 @@ type parts struct {
 	node       *raft.Node
 	store      *store.Store
 	state      *state.State
+	rows       *coldrows.Keeper
 	upkeep     *upkeep.Upkeep
 	keeper     *retention.Keeper
 	cleaner    *cleaner.Cleaner

@@ -158,6 +158,7 @@ func (r *Replica) toRaft(envelope *wire.Envelope) {
 		r.router.proxying.Receive(r.now, proxy.Run{Node: envelope.From, Boot: envelope.FromBoot}, body.Results)
 	default:
 		r.upkeep.Receive(envelope)
+		r.rows.Receive(envelope)
 		r.keeper.Receive(envelope, r.wall)
 		r.cleaner.Receive(envelope.From, body)
 	}
@@ -187,7 +188,9 @@ func (r *Replica) Flush(now Now) *Effects {
 			r.upkeep.Advance()
 			r.keeper.Advance(r.now)
 			r.cleaner.Advance(r.now)
+			r.rows.Advance()
 		}
+		r.rows.Finder.Advance()
 		r.advanceLeaving()
 		r.store.Widen(r.node.WantedRoom())
 		r.store.MatchFiles(r.node.LeadersFileBytes())
@@ -231,7 +234,7 @@ func (r *Replica) Missing() store.Ranges { return r.store.Manifest().Missing }
 
 // wakeAt polls every timer at half the heartbeat's interval. Only readers and the write path need finer timing.
 func (r *Replica) wakeAt() time.Duration {
-	hasWork := r.lags() || len(r.applying.deferred.events) > 0
+	hasWork := r.lags() || len(r.applying.deferred.events) > 0 || r.router.writes.sidings.hasReady
 	if hasWork || r.node.ReadsReady() != r.router.writes.readsSeen { // A lone voter confirms reads as it emits.
 		return r.now
 	}
@@ -247,6 +250,7 @@ func (r *Replica) setTime(now Now) {
 	r.node.SetTime(r.now)
 	r.feed.SetTime(r.now)
 	r.upkeep.SetTime(r.now)
+	r.rows.SetTime(r.now)
 	checkVMGeneration(r, now.VMGeneration)
 }
 

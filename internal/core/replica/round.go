@@ -59,7 +59,7 @@ func (r *router) sealRounds() {
 	}
 	mostInFlight := w.window.InFlight() + r.config.Limits.UsualFlightBytes/4
 	// A new leader first hears what became of the writes that it had forwarded, or later ones could overtake them.
-	for r.node.Accepting() && r.proxying.Idle() && r.logHasRoom() {
+	for r.node.Accepting() && r.proxying.Idle() && r.logHasRoom() && !w.planner.Cold().IsTurning() {
 		if w.placing != nil {
 			r.placeSlice()
 			return
@@ -125,7 +125,7 @@ func (r *router) sealRound() bool {
 		return true
 	}
 	reserved := r.node.RoomForWrites()
-	if hasRoom && r.sealPack(reserved) {
+	if hasRoom && (r.sealPack(reserved) || reserved > 0 && r.turnRows()) {
 		return true
 	}
 	chores, size := r.chores(hasRoom && reserved > 0), 0
@@ -154,7 +154,9 @@ func (r *router) sealRound() bool {
 		w.decidedAt = r.now
 		beyondShare := hasRoom && isShared && r.state.Spending.HasUsedShare(spenderOf(head), sharedRoom)
 		if hasRoom && !beyondShare && r.isWide(head) {
-			r.beginPlacing(w.queue.pop(served, 1))
+			if wide := r.sift(new(w.queue.pop(served, 1)), true); wide.len() > 0 {
+				r.beginPlacing(wide)
+			}
 			break
 		}
 		w.window.Add(&next.flight, head.firstSize())
@@ -256,6 +258,11 @@ func (r *router) ageLog(hasRoom bool) {
 
 // propose sends a round on its way.
 func (r *router) propose(next *round) {
+	if len(next.plan.Commands)+len(next.decided) == 0 && len(r.writes.sidings.all) > 0 {
+		r.writes.window.Release(next.flight)
+		r.writes.retire(next)
+		return
+	}
 	if len(next.plan.Commands) > 0 {
 		frame := r.node.Propose(next.plan.Commands, next.plan.Entries)
 		r.compressSealed(frame, next.plan.Commands)
@@ -309,7 +316,7 @@ func (r *router) chores(hasRoom bool) (commands []wire.Command) {
 		commands = append(commands, w.planner.Expiries(r.config.Limits.FrameBytes/4)...)
 		commands = append(commands, w.planner.TxnExpiries(r.now, r.config.Limits.FrameBytes/8)...)
 	}
-	return append(commands, w.planner.IndexBlocks(r.config.Limits.FrameBytes/4)...)
+	return r.rowChores(append(commands, w.planner.IndexBlocks(r.config.Limits.FrameBytes/4)...))
 }
 
 // finishRounds answers the rounds that have committed. It goes by marks, never by positions alone: after a change of

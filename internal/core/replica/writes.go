@@ -15,6 +15,7 @@ import (
 // commits. Any other node forwards it (proxy.go).
 type writes struct {
 	queue   queue
+	sidings sidings
 	bundles proxy.Dedup
 	latency latency
 	recalls recalls
@@ -46,7 +47,7 @@ type writes struct {
 }
 
 func (w *writes) idle() bool {
-	return w.queue.empty() && w.placing == nil && len(w.rounds) == 0 && len(w.recalls.waiting) == 0
+	return w.queue.empty() && len(w.sidings.all) == 0 && w.placing == nil && len(w.rounds) == 0 && len(w.recalls.waiting) == 0
 }
 
 // maxWriteBytes is more than any valid write's weight. A write of that size still fits in a frame, and in a message that
@@ -116,11 +117,12 @@ func (r *router) advanceWrites() {
 		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
 			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,
 			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(), Quotas: r.config.Quotas, WideBatches: limits.WideBatches,
-			WholeTxnBytes: limits.WholeTxnBytes,
-			DeleteOld:     r.config.DeleteOld, LeastAgeMillis: r.keeper.LeastAge().Milliseconds(),
+			WholeTxnBytes: limits.WholeTxnBytes, GenerationBytes: limits.GenerationBytes, RowFileBytes: limits.RowFileBytes,
+			DeleteOld: r.config.DeleteOld, LeastAgeMillis: r.keeper.LeastAge().Milliseconds(),
 		}, &r.board)
 	}
 	w.offload.Advance(r.now, r.node.Log().Commit().End, w.planner != nil)
+	r.advanceSidings()
 	r.advanceProxy()
 	r.queuePiece()
 	r.sealRounds()

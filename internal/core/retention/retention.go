@@ -171,7 +171,7 @@ func (k *Keeper) startSurveys(now time.Duration, surveys []*survey) {
 		k.Readers.Review(reader)
 		for _, one := range surveys {
 			s.progress[one.stream] = one.progress
-			if one.before > k.State.Start(one.stream) {
+			if k.State.Knows(one.stream) && one.before > k.State.Start(one.stream) {
 				s.trims = append(s.trims, one)
 			}
 			if one.err != nil && now >= s.complainAt {

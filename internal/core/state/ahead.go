@@ -8,7 +8,7 @@ import "tideline/internal/core/base/prefetch"
 type ahead[T any, N ~uint64] struct {
 	lookUp    func(key) (slot int, row T, exists bool)
 	bySlot    []*[shelfRows]N // In pieces, each made when it is first needed, so that it never grows by a large copy.
-	newcomers map[string]N    // For names that had no row when they were planned.
+	newcomers map[string]*N   // For names that had no row when they were planned.
 }
 
 // spot is a name's place in an ahead, until the table next changes.
@@ -21,13 +21,15 @@ type spot[T any, N ~uint64] struct {
 }
 
 func newAhead[T any, N ~uint64](lookUp func(key) (slot int, row T, exists bool)) ahead[T, N] {
-	return ahead[T, N]{lookUp: lookUp, newcomers: make(map[string]N)}
+	return ahead[T, N]{lookUp: lookUp, newcomers: make(map[string]*N)}
 }
 
 func (a *ahead[T, N]) find(name string) spot[T, N] {
-	found := spot[T, N]{name: name, planned: a.newcomers[name]}
+	found := spot[T, N]{name: name}
 	if found.slot, found.row, found.exists = a.lookUp(keyOf(name)); found.exists {
 		found.planned = *a.cell(name, found.slot)
+	} else if planned := a.newcomers[name]; planned != nil {
+		found.planned = *planned
 	}
 	return found
 }
@@ -39,7 +41,19 @@ func (a *ahead[T, N]) cell(name string, slot int) *N {
 		planned = a.makePiece(slot)
 	}
 	if len(a.newcomers) > 0 {
-		*planned = max(*planned, a.newcomers[name])
+		if earlier := a.newcomers[name]; earlier != nil {
+			*planned = max(*planned, *earlier)
+		}
+	}
+	return planned
+}
+
+// newcomer is cell, for a name that has no row.
+func (a *ahead[T, N]) newcomer(name string) *N {
+	planned := a.newcomers[name]
+	if planned == nil {
+		planned = new(N)
+		a.newcomers[name] = planned
 	}
 	return planned
 }
@@ -74,7 +88,7 @@ func (a *ahead[T, N]) set(at spot[T, N], planned N) {
 	if at.exists {
 		*a.at(at.slot) = planned
 	} else {
-		a.newcomers[at.name] = planned
+		*a.newcomer(at.name) = planned
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// baseBytes is about what a base adds to its stream's row of trims.
+// baseBytes is about what a base's row takes. A stream that has one never goes cold.
 const baseBytes = 256
 
 // Base is a stream's, or with the empty name the whole log's.
@@ -14,8 +14,8 @@ func (s *State) Base(stream string) packs.Base {
 	if stream == "" {
 		return s.Cleaning.Whole
 	}
-	if row := s.trims.get(stream); row != nil {
-		return row.base
+	if row := s.bases.get(stream); row != nil {
+		return *row
 	}
 	return packs.Base{}
 }
@@ -28,16 +28,13 @@ func (s *State) View(stream string) packs.View {
 	}
 }
 
-// TrimmedAt describes the row in a slot of the streams that have lost entries, or reports that the slot is past the last.
-func (s *State) TrimmedAt(slot int) (stream string, start wire.Offset, base packs.Base, found bool) {
-	if slot >= s.trims.used {
-		return "", 0, base, false
+// BaseAt describes the stream in a slot of those that have bases, or reports that the slot is past the last.
+func (s *State) BaseAt(slot int) (stream string, base packs.Base, found bool) {
+	if slot >= s.bases.used {
+		return "", base, false
 	}
-	row := s.trims.at(slot)
-	if stream, start = row.name, row.value.start; row.value.base.Began > 0 {
-		base = s.Base(stream) // The memory of that row's lists is used again.
-	}
-	return stream, start, base, true
+	stream = s.bases.at(slot).name
+	return stream, s.Base(stream), true // The memory of that row's lists is used again.
 }
 
 func applyPack(s *State, pack *wire.Pack, frame wire.Frame) {
@@ -52,15 +49,12 @@ func applyPack(s *State, pack *wire.Pack, frame wire.Frame) {
 		c.Expire(c.Expired) // The operator's rule may have passed the cut.
 		return
 	}
-	row, created := s.trims.create(pack.Stream)
+	row, created := s.bases.create(pack.Stream)
 	charge := usage{}
 	if created {
-		charge[stateBytes] = trimRowBytes + int64(len(pack.Stream))
+		charge[stateBytes] = baseBytes + int64(len(pack.Stream))
 	}
-	if row.base.Began == 0 {
-		charge[stateBytes] += baseBytes
-	}
-	if row.base = base; pack.Rebase.Terms.Compacts {
+	if *row = base; pack.Rebase.Terms.Compacts {
 		c.LastRemoval = frame.Address()
 	}
 	name, _, _ := wire.StreamPartition(pack.Stream)

@@ -86,12 +86,8 @@ func (p *Planner) saveUsual(rows wire.Rows, client key, streams []key, plan *Pla
 		if p.mayBeScreened(stream.name) || row.IsKeyedBareName() && p.hasPartitions(stream.name) {
 			return false
 		}
-		slot, head, exists := p.state.streamHead(stream)
-		if !exists {
-			return false
-		}
-		planned := p.offsets.cell(stream.name, slot)
-		if row.IsConditional() && row.Offset() != max(*planned, head.Offset) {
+		planned, head := p.Cold().usualCell(stream)
+		if planned == nil || row.IsConditional() && row.Offset() != max(*planned, head.Offset) {
 			return false
 		}
 		found[i].planned, found[i].head = planned, head

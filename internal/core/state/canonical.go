@@ -35,6 +35,8 @@ type gist struct{ *Snapshot }
 func (g gist) Fields(c *wire.Codec) {
 	g.code(c, oldestVersion)
 	g.streams.encode(c)
+	g.older.encode(c)
+	g.Cold.Fields(c)
 }
 
 func (f frozen[T]) encodeByName(c *wire.Codec) {

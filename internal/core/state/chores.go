@@ -92,14 +92,26 @@ func (p *Planner) IndexBlocks(maxBytes int) []wire.Command {
 		p.placed -= batches
 	}
 	var blocks []wire.Command
-	for ; len(p.due) > 0 && maxBytes > 0; p.due = p.due[1:] {
-		if len(blocks)%PrefetchGroup == 0 {
+	for looked := 0; len(p.due) > 0 && maxBytes > 0; p.due, looked = p.due[1:], looked+1 {
+		if looked%PrefetchGroup == 0 {
 			p.state.prefetchNames(p.due[:min(len(p.due), PrefetchGroup)])
 		}
 		block := &wire.IndexBlock{Stream: p.due[0], Data: p.state.packStream(p.due[0], p.maxBlockPointers())}
+		if block.Data == nil {
+			delete(p.packing, block.Stream)
+			delete(p.behind, block.Stream)
+			continue
+		}
 		blocks, maxBytes = append(blocks, block), maxBytes-wire.EstimateSize(block)
 	}
 	return blocks
+}
+
+// settleBlock lets a stream have its next block.
+func (p *Planner) settleBlock(stream string) {
+	delete(p.packing, stream)
+	_, head, _ := p.state.streamHead(keyOf(stream)) // The whole log has no row, and IndexBlocks sees to it.
+	p.notePointers(stream, head)
 }
 
 // sweepStreams finds the streams that have gone quiet with a surplus.
@@ -107,7 +119,7 @@ func (p *Planner) sweepStreams(rows int) {
 	streams := &p.state.streams
 	for range min(streams.used, rows) {
 		p.streamCursor = (p.streamCursor + 1) % streams.used
-		if stream := streams.at(p.streamCursor); surplusPointers(&stream.value) > 0 {
+		if stream := streams.at(p.streamCursor); surplusPointers(&stream.value.Tree) > 0 {
 			p.schedule(stream.name)
 		}
 	}

@@ -61,6 +61,23 @@ func (g *group) fieldsV2(c *wire.Codec) {
 	g.change(whole)
 }
 
+// UnknownTopics lists those that must be fetched before Bookmarks is asked about a group.
+func (r Rows) UnknownTopics(group string) (names []string) {
+	g, last := r.groups.get(group), ""
+	if g == nil || len(r.Cold.Runs) == 0 {
+		return nil
+	}
+	for _, chunk := range g.bookmarks {
+		for _, bookmark := range chunk {
+			if bookmark.Topic != last && !r.Knows(bookmark.Topic) {
+				names = append(names, bookmark.Topic)
+			}
+			last = bookmark.Topic
+		}
+	}
+	return names
+}
+
 // Bookmarks is a group's committed offsets, but for those in partitions that do not exist.
 func (s *State) Bookmarks(name string) (bookmarks []wire.Bookmark) {
 	g := s.groups.get(name)

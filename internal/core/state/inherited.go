@@ -47,8 +47,8 @@ func (p *Planner) mayBePostdated(producerID uint64, stream string, time int64) b
 	if i := p.inherited(); producerID > i.issued || time <= i.until || time > i.latest {
 		return false
 	}
-	_, head, exists := p.state.streamHead(keyOf(stream))
-	return exists && time <= head.Time
+	_, head, _ := p.state.Rows().headOf(keyOf(stream))
+	return head.Offset > 0 && time <= head.Time
 }
 
 func (i *inherited) Fields(c *wire.Codec) {

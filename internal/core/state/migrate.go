@@ -1,7 +1,6 @@
 package state
 
 import (
-	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
 
@@ -15,12 +14,21 @@ func (s decoded) migrateTables(c *wire.Codec) {
 		return
 	}
 	s.accounts.decode(c)
-	requireAccount := func(id accountID) { c.Require(int(id) < len(s.accounts.list)) }
-	s.streams.convert(c, (*index.Tree).Fields, func(_ string, tree *index.Tree) { s.surplusPointers += surplusPointers(tree) })
-	s.clients.convert(c, (*client).Fields, func(_ string, row *client) { requireAccount(row.account) })
-	s.topics.convert(c, (*topic).Fields, func(_ string, row *topic) { requireAccount(row.account) })
-	s.producers.convert(c, (*producer).fieldsV3, func(_ string, row *producer) { requireAccount(row.account) })
-	s.groups.convert(c, (*group).Fields, func(_ string, row *group) { requireAccount(row.account) })
+	// Streams were charged as stateBytes, and do not say to whom. So each user's are what the other rows leave over.
+	for id := range s.accounts.list {
+		held := s.accounts.list[id].used[stateBytes] - accountCharge(s.accounts.list[id].user)[stateBytes]
+		s.accounts.charge(accountID(id), usage{stateBytes: -held, streamBytes: held})
+	}
+	explain := func(id accountID, charge usage) {
+		if c.Require(int(id) < len(s.accounts.list)); !c.Failed() {
+			s.accounts.charge(id, usage{stateBytes: charge[stateBytes], streamBytes: -charge[stateBytes]})
+		}
+	}
+	s.streams.convert(c, (*stream).fieldsV4, func(_ string, row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
+	s.clients.convert(c, (*client).Fields, func(id string, row *client) { explain(row.account, row.charge(id)) })
+	s.topics.convert(c, (*topic).Fields, func(name string, row *topic) { explain(row.account, topicCharge(name, row.Topic)) })
+	s.producers.convert(c, (*producer).fieldsV3, func(key string, row *producer) { explain(row.account, producerCharge(key)) })
+	s.groups.convert(c, (*group).Fields, func(name string, row *group) { explain(row.account, row.charge(name)) })
 	if s.version == 4 && len(c.Rest()) > 0 { // It is left out if there was no upgrade.
 		s.inherited.Fields(c)
 	}
@@ -28,8 +36,8 @@ func (s decoded) migrateTables(c *wire.Codec) {
 
 // convertTables reads the tables of version 2, which had no accounts. Only issued IDs and producers name their users.
 func (s decoded) convertTables(c *wire.Codec) {
-	s.streams.convert(c, (*index.Tree).Fields, func(name string, tree *index.Tree) {
-		s.surplusPointers += surplusPointers(tree)
+	s.streams.convert(c, (*stream).fieldsV4, func(name string, row *stream) {
+		s.surplusPointers += surplusPointers(&row.Tree)
 		s.accounts.charge(anonymous, streamCharge(name))
 	})
 	s.clients.convert(c, (*client).fieldsV2, func(id string, row *client) {

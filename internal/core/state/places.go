@@ -53,8 +53,9 @@ func (p *places[T]) search(k key) uint32 {
 
 // guess is nearly always the row that find would give, or nil, and does not look at it.
 func (p *places[T]) guess(k key) *row[T] {
-	for at := p.wrap(k.tag()); ; at = p.wrap(at + 1) {
-		if entry := &p.entries[at]; entry.row == nil || entry.tag == k.tag() {
+	tag, mask := k.tag(), uint32(len(p.entries)-1)
+	for at := tag & mask; ; at = (at + 1) & mask {
+		if entry := &p.entries[at]; entry.row == nil || entry.tag == tag {
 			return entry.row
 		}
 	}

@@ -43,6 +43,7 @@ type Planner struct {
 	spareOrders  []wire.Order
 
 	chores
+	plannedRows
 }
 
 // PlanLimits say what a planner refuses, and when it does its housekeeping.
@@ -54,6 +55,8 @@ type PlanLimits struct {
 	Quotas           Quotas
 	WideBatches      int // An append with more needs a Placement, unless this is 0.
 	WholeTxnBytes    int // A larger transaction is published in pieces.
+	// GenerationBytes is the memory at which the young rows of streams become the older, or 0 for never. Files have about RowFileBytes.
+	GenerationBytes, RowFileBytes int
 	// DeleteOld says that this replica is set to delete old segments, once they have reached LeastAgeMillis.
 	DeleteOld      bool
 	LeastAgeMillis int64
@@ -80,14 +83,15 @@ type Decision struct {
 func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.Board) *Planner {
 	return &Planner{
 		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
-		offsets: newAhead[index.Head, wire.Offset](state.streamHead), sequences: newAhead[clientHead, wire.Sequence](state.clientHead),
+		offsets: newAhead[index.Head, wire.Offset](state.Rows().headOf), sequences: newAhead[clientHead, wire.Sequence](state.clientHead),
 		retiring: make(map[string]bool), opening: make(map[string]bool), settledIssued: state.Issued,
 		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state),
-		trims:    make(map[string]*wire.Trim),
-		reserved: newReservations(),
-		cursors:  newPlannedCursors(state),
-		txns:     newPlannedTxns(state),
-		chores:   chores{packing: make(map[string]bool), behind: make(map[string]bool)},
+		trims:       make(map[string]*wire.Trim),
+		reserved:    newReservations(),
+		cursors:     newPlannedCursors(state),
+		txns:        newPlannedTxns(state),
+		plannedRows: plannedRows{expiring: make(map[string]bool)},
+		chores:      chores{packing: make(map[string]bool), behind: make(map[string]bool)},
 	}
 }
 
@@ -123,7 +127,7 @@ func (p *Planner) append(request *wire.AppendRequest, hasRoom bool, charge usage
 		charge.add(clientCharge(request.Client))
 	}
 	first := p.offsets.find(request.Batches[0].Stream)
-	if len(request.Batches) > 1 || !first.exists {
+	if len(request.Batches) > 1 || !first.exists || p.Cold().mayHaveEnded() {
 		p.chargeNewStreams(request.Batches, make(map[string]bool), &charge)
 	}
 	if refusal := p.admit(reservation{command: &request.Append, user: request.Owner, charge: charge}); refusal != nil {
@@ -164,9 +168,11 @@ func (p *Planner) checkSequenceAndConditions(request *wire.AppendRequest, hasRoo
 		return c, new(RefuseFull())
 	}
 	for _, condition := range request.Conditions {
+		if refusal := p.Cold().refuseDeleted(condition.Stream); refusal != nil {
+			return c, &Decision{Result: *refusal}
+		}
 		if next := p.nextOffset(condition.Stream); next != condition.NextOffset {
-			return c, &Decision{Result: wire.Result{Code: wire.ConditionFailed, Stream: condition.Stream, Offset: next,
-				Detail: fmt.Sprintf("the next offset of stream %q is %d, not %d", condition.Stream, next, condition.NextOffset)}}
+			return c, new(refuseCondition(condition, next))
 		}
 	}
 	if request.Rider != nil {
@@ -175,6 +181,11 @@ func (p *Planner) checkSequenceAndConditions(request *wire.AppendRequest, hasRoo
 		}
 	}
 	return c, nil
+}
+
+func refuseCondition(condition wire.Condition, next wire.Offset) Decision {
+	return Decision{Result: wire.Result{Code: wire.ConditionFailed, Stream: condition.Stream, Offset: next,
+		Detail: fmt.Sprintf("the next offset of stream %q is %d, not %d", condition.Stream, next, condition.NextOffset)}}
 }
 
 // finishAppend follows the placing of all of an append's batches.
@@ -202,10 +213,10 @@ func (p *Planner) chargeNewStreams(batches []wire.StreamBatch, charged map[strin
 	}
 }
 
-// isNewStream reports whether a stream has no row, and none is planned.
+// isNewStream reports whether a stream has no row or a vacant one, and nothing is planned that would change that.
 func (p *Planner) isNewStream(name string) bool {
 	stream := p.offsets.find(name)
-	return !stream.exists && stream.planned == 0 && p.topics[name].command == nil
+	return offsetAt(stream) == 0 && !p.Cold().hasRow(stream) && p.topics[name].command == nil || p.Cold().isVacant(name)
 }
 
 func (p *Planner) place(part wire.StreamBatch, stream spot[index.Head, wire.Offset]) {
@@ -270,7 +281,12 @@ func (p *Planner) openClient(user string, hasRoom bool) Decision {
 func (p *Planner) Settle(command wire.Command) {
 	p.producers.settle(command, p.state.Entries(), &p.reserved)
 	p.reserved.settle(command)
+	if len(p.arrivals) > 0 {
+		p.Cold().settleArrivals()
+	}
 	switch command := command.(type) {
+	case *wire.TurnRows, *wire.LoadRows, *wire.ExpireStreams:
+		p.Cold().settle(command)
 	case *wire.Append:
 		if len(p.sequences.newcomers)+len(p.offsets.newcomers) == 0 {
 			return // As is usual. Even to look at the command would cost a miss in the processor's cache.
@@ -295,9 +311,7 @@ func (p *Planner) Settle(command wire.Command) {
 			delete(p.trims, command.Stream)
 		}
 	case *wire.IndexBlock:
-		delete(p.packing, command.Stream)
-		_, head, _ := p.state.streamHead(keyOf(command.Stream)) // The whole log has no row, and IndexBlocks sees to it.
-		p.notePointers(command.Stream, head)
+		p.settleBlock(command.Stream)
 	}
 }
 

@@ -77,6 +77,9 @@ func (p *Planner) mayBeScreened(stream string) bool {
 
 // checkPolicies returns the refusal of the first of these batches of a request that its topic's settings forbid, or nil.
 func (p *Planner) checkPolicies(request *wire.AppendRequest, batches []wire.StreamBatch) *wire.Result {
+	if refusal := p.Cold().refuseClosed(batches); refusal != nil {
+		return refusal
+	}
 	if p.state.policies.screening == 0 && len(p.topics) == 0 || request.IsPiece() {
 		return nil
 	}

@@ -2,7 +2,6 @@ package state
 
 import (
 	"tideline/internal/core/base/prefetch"
-	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
 
@@ -75,7 +74,7 @@ func (f *prefetcher[T]) finish(t *table[T], bytes int) {
 type rowKeys struct {
 	clients  prefetcher[client] // A client that sends several in a row is here once.
 	clientOf [PrefetchGroup]uint8
-	streams  prefetcher[index.Tree]
+	streams  prefetcher[stream]
 }
 
 func (k *rowKeys) client(row int) key { return k.clients.keys[k.clientOf[row]] }
@@ -155,10 +154,25 @@ func (s *State) prefetchNames(names []string) {
 	streams.finish(&s.streams, quietRowBytes)
 }
 
+// prefetchGenerations is prefetchNames, but also looks in the older generation.
+func (s *State) prefetchGenerations(names []string) {
+	s.prefetchNames(names)
+	young, older := &s.scratch.streams, &s.scratch.older
+	older.count = 0
+	for i, k := range young.keys[:young.count] {
+		if young.slots[i] < 0 {
+			older.add(&s.older, k.name)
+		}
+	}
+	older.finish(&s.older, bytesToRead)
+}
+
 // scratch is too large to clear for each use.
 type scratch struct {
+	row       []byte
 	rows      rowKeys
-	streams   prefetcher[index.Tree]
+	older     prefetcher[stream]
+	streams   prefetcher[stream]
 	producers prefetcher[producer]
 
 	producerKeys [PrefetchGroup]key

@@ -24,15 +24,17 @@ type Quotas struct {
 	// TotalBytes bounds all users together, unless it is zero. A replica that is far behind must be sent the whole state
 	// before it can acknowledge anything, so this is what keeps that within promise 5.
 	TotalBytes int64
+	// TotalStreamBytes is the same for streams, whose rows take disk. Their part of a snapshot has a bound of its own.
+	TotalStreamBytes int64
 }
 
-// DefaultQuotas let one user have a million streams and a million client IDs.
+// DefaultQuotas let one user have a hundred million streams and a million client IDs.
 func DefaultQuotas() Quotas {
 	return Quotas{
 		Default: Quota{
-			Streams: 2_000_000, ClientIDs: 2_000_000, Groups: 10_000, Offsets: 250_000, Partitions: 65_536, GroupBytes: 32 << 20,
+			Streams: 200_000_000, ClientIDs: 2_000_000, Groups: 10_000, Offsets: 250_000, Partitions: 65_536, GroupBytes: 32 << 20,
 		},
-		TotalBytes: 192 << 20,
+		TotalBytes: 192 << 20, TotalStreamBytes: 16 << 30,
 	}
 }
 
@@ -159,15 +161,24 @@ func (p *Planner) checkQuota(user string, charge usage) *wire.Result {
 		{groupBytes, quota.GroupBytes, "bytes in consumer groups", "group_state_mb"},
 		{stateBytes, quota.StateBytes, "bytes of lasting state", "state_mb"},
 	} {
-		more := charge[rule.what]
-		if more > 0 && rule.limit > 0 && used[rule.what]+more > rule.limit {
+		held, more := used[rule.what], charge[rule.what]
+		if rule.what == stateBytes {
+			held, more = held+used[streamBytes], more+charge[streamBytes]
+		}
+		if more > 0 && rule.limit > 0 && held+more > rule.limit {
 			return new(refusal(wire.OverQuota, "%s has %d %s, and %d more would pass the quota of %d: use the ones that exist, "+
-				"or ask the operator to raise quotas.%s", describeUser(user), used[rule.what], rule.noun, more, rule.limit, rule.key))
+				"or ask the operator to raise quotas.%s", describeUser(user), held, rule.noun, more, rule.limit, rule.key))
+		}
+	}
+	if pool, more := p.limits.Quotas.TotalStreamBytes, charge[streamBytes]; pool > 0 && more > 0 {
+		if all := p.usedByAll(streamBytes); more > shareLeft(used[streamBytes], all, pool) {
+			return new(refusal(wire.OverQuota, "the streams of %s take %d bytes, which is all of its share: all users' take %d of the %d "+
+				"that quotas.total_stream_mb allows. Use the streams that exist, or ask the operator", describeUser(user), used[streamBytes], all, pool))
 		}
 	}
 	if more := charge[stateBytes]; more > 0 && more > p.sharedBytesLeft(used) {
 		return new(refusal(wire.OverQuota, "%s has %d bytes of lasting state, which is all of its share: all users have %d of "+
-			"the %d that quotas.total_state_mb allows. Use the streams, client IDs and groups that exist, or ask the operator",
+			"the %d that quotas.total_state_mb allows. Use the client IDs and groups that exist, or ask the operator",
 			describeUser(user), used[stateBytes], p.usedByAll(stateBytes), p.limits.Quotas.TotalBytes))
 	}
 	return nil
@@ -195,7 +206,7 @@ func (p *Planner) underPressure(user string) bool {
 	quota, used := p.limits.Quotas.of(user), p.usedBy(user)
 	bytesLeft := p.sharedBytesLeft(used)
 	if quota.StateBytes > 0 {
-		bytesLeft = min(bytesLeft, quota.StateBytes-used[stateBytes])
+		bytesLeft = min(bytesLeft, quota.StateBytes-used[stateBytes]-used[streamBytes])
 	}
 	shortOfBytes := used[expirableBytes] > max(bytesLeft, 0)
 	shortOfIDs := quota.ClientIDs > 0 && used[issuedCount] > max(quota.ClientIDs-used[clientCount], 0)

@@ -112,7 +112,7 @@ func TestAUserAtItsQuotasGoesOnUsingWhatItHas(t *testing.T) {
 
 func TestGreedyUsersLeaveRoomAndTheSnapshotStaysWithinTheTotal(t *testing.T) {
 	const total = 4 << 20
-	l := limited(t, Quotas{TotalBytes: total})
+	l := limited(t, Quotas{TotalBytes: total / 2, TotalStreamBytes: total / 2})
 	for _, user := range []string{"ann", "bob"} {
 		for n := 0; l.decide(appendAs(user, fmt.Sprintf("%s%0200d", user, n), fmt.Sprintf("%0200d", n))).Code == wire.OK; n++ {
 			if n%100 == 0 {

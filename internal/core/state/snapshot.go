@@ -5,15 +5,15 @@ import (
 	"fmt"
 
 	"tideline/internal/core/base/assert"
-	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/wire"
 )
 
 // Version is the version of the encoded state, which is both a checkpoint's content and what a snapshot sends:
 //
-//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+-------+---------+------+
-//	| CRC | version | summary | accounts | streams | clients | topics | producers | groups | trims | cursors | txns |
-//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+-------+---------+------+
+//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+---------------+-------+---------+------+
+//	| CRC | version | summary | accounts | streams | clients | topics | producers | groups | older streams | bases | cursors | txns |
+//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+---------------+-------+---------+------+
 //
 // The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file.
 const Version = 5
@@ -23,12 +23,13 @@ const headerBytes = 8
 // Snapshot is the state as it once was. Any thread may use it while the state moves on.
 type Snapshot struct {
 	Summary
-	streams   frozen[index.Tree]
+	streams   frozen[stream]
 	clients   frozen[client]
 	topics    frozen[topic]
 	producers frozen[producer]
 	groups    frozen[group]
-	trims     frozen[trimmed]
+	older     frozen[stream]
+	bases     frozen[packs.Base]
 	cursors   frozen[cursor]
 	txns      frozen[txn]
 	accounts  []account
@@ -39,15 +40,15 @@ func (s *State) Freeze() *Snapshot {
 	assert.That(!s.IsHalfApplied(), "a snapshot holds only whole frames")
 	return &Snapshot{
 		Summary: s.Summary, accounts: s.accounts.freeze(), streams: s.streams.freeze(), clients: s.clients.freeze(),
-		topics: s.topics.freeze(), producers: s.producers.freeze(), groups: s.groups.freeze(), trims: s.trims.freeze(),
-		cursors: s.cursors.freeze(), txns: s.txns.freeze(),
+		topics: s.topics.freeze(), producers: s.producers.freeze(), groups: s.groups.freeze(), older: s.older.freeze(),
+		bases: s.bases.freeze(), cursors: s.cursors.freeze(), txns: s.txns.freeze(),
 	}
 }
 
 // Encode takes time in proportion to the state, so it belongs in a job.
 func (s *Snapshot) Encode() []byte {
-	size := s.streams.size() + s.clients.size() + s.topics.size() + s.producers.size() + s.groups.size() + s.trims.size()
-	size += s.cursors.size() + s.txns.size()
+	size := s.streams.size() + s.clients.size() + s.topics.size() + s.producers.size() + s.groups.size() + s.older.size()
+	size += s.bases.size() + s.cursors.size() + s.txns.size()
 	data := wire.Marshal(make([]byte, headerBytes, headerBytes+size+size/8), s)
 	binary.LittleEndian.PutUint32(data[4:], Version)
 	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
@@ -83,7 +84,8 @@ func (s *Snapshot) Fields(c *wire.Codec) {
 	s.topics.encode(c)
 	s.producers.encode(c)
 	s.groups.encode(c)
-	s.trims.encode(c)
+	s.older.encode(c)
+	s.bases.encode(c)
 	s.cursors.encode(c)
 	s.txns.encode(c)
 	s.inherited.Fields(c)
@@ -103,7 +105,7 @@ func (s decoded) Fields(c *wire.Codec) {
 	}
 	s.accounts.decode(c)
 	requireAccount := func(id accountID) { c.Require(int(id) < len(s.accounts.list)) }
-	s.streams.decode(c, func(tree *index.Tree) { s.surplusPointers += surplusPointers(tree) })
+	s.streams.decode(c, func(row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
 	s.clients.decode(c, func(row *client) { requireAccount(row.account) })
 	s.topics.decode(c, func(row *topic) {
 		requireAccount(row.account)
@@ -111,7 +113,8 @@ func (s decoded) Fields(c *wire.Codec) {
 	})
 	s.producers.decode(c, func(row *producer) { requireAccount(row.account) })
 	s.groups.decode(c, func(row *group) { requireAccount(row.account) })
-	s.trims.decode(c, func(*trimmed) {})
+	s.older.decode(c, func(*stream) {})
+	s.bases.decode(c, func(*packs.Base) {})
 	s.cursors.decode(c, func(row *cursor) { requireAccount(row.account) })
 	s.decodeTxns(c)
 	s.inherited.Fields(c)
@@ -158,6 +161,7 @@ func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 	wire.Uint(c, &s.cursorChanges)
 	wire.Uint(c, &s.txnChanges)
 	s.Cleaning.Fields(c)
+	s.Cold.Fields(c)
 }
 
 func (cl *client) Fields(c *wire.Codec) {

@@ -7,7 +7,8 @@
 // Every row is charged to a user (usage.go), and the planner refuses what would pass a quota (quota.go).
 //
 // Nothing that an append does may grow with the number of rows. So the tables keep their rows encoded, out of the
-// collector's sight, and a [Snapshot] shares them (table.go). Idle rows expire by the log's clock (clock.go).
+// collector's sight, and a [Snapshot] shares them (table.go). Idle rows expire by the log's clock (clock.go), and quiet streams'
+// move to files (generations.go).
 package state
 
 import (
@@ -44,6 +45,7 @@ type Summary struct {
 	Succession
 	Milestones Milestones
 	Cleaning   packs.Cleaning
+	Cold       Cold
 
 	GivenUp wire.Spans // The parts of the log of which no copy is left. Never changed in place.
 
@@ -63,9 +65,12 @@ func (s *Summary) Entries() wire.Index { return s.Whole.End.Index }
 // State is everything that the log implies, as of a committed mark.
 type State struct {
 	Summary
-	streams table[index.Tree]
+	streams table[stream] // The young generation. See generations.go.
+	older   table[stream]
+	fetched fetchedRows
+	sorted  sortedSlots
 	clients table[client]
-	trims   table[trimmed]
+	bases   table[packs.Base]
 	cursors table[cursor]
 
 	// What only the Kafka door needs.
@@ -148,9 +153,10 @@ func New(membership wire.Membership) *State {
 	return &State{
 		Summary:   Summary{Membership: membership},
 		accounts:  newAccounts(),
-		streams:   newTable((*index.Tree).Fields),
+		streams:   newTable((*stream).Fields),
+		older:     newTable((*stream).Fields),
 		clients:   newTable((*client).Fields),
-		trims:     newTable((*trimmed).Fields),
+		bases:     newTable((*packs.Base).Fields),
 		cursors:   newTable((*cursor).Fields),
 		txns:      newTable((*txn).Fields),
 		topics:    newTable((*topic).Fields),
@@ -163,7 +169,7 @@ func New(membership wire.Membership) *State {
 func (s *State) LimitCaches(rows int) {
 	if rows > 0 {
 		s.streams.cacheRows, s.clients.cacheRows, s.topics.cacheRows = rows, rows, rows
-		s.producers.cacheRows, s.groups.cacheRows, s.trims.cacheRows = rows, rows, rows
+		s.producers.cacheRows, s.groups.cacheRows, s.bases.cacheRows = rows, rows, rows
 		s.cursors.cacheRows, s.txns.cacheRows = rows, rows
 	}
 }
@@ -176,24 +182,10 @@ func (s *State) Replace(other *State) {
 	*s = *other
 }
 
-// Stream is a snapshot of a stream's index. The empty name is the whole log.
-func (s *State) Stream(name string) index.Tree {
-	assert.That(!s.IsHalfApplied(), "no reader sees a part of an append")
-	return s.stream(name)
+// Counts is the number of streams that have not ended, and of remembered client IDs.
+func (s *State) Counts() (streams, clients int) {
+	return int(s.accounts.total[streamCount]), s.clients.count()
 }
-
-func (s *State) stream(name string) index.Tree {
-	if name == "" {
-		return s.Whole
-	}
-	if tree := s.streams.get(name); tree != nil {
-		return *tree
-	}
-	return index.Tree{}
-}
-
-// Counts is the number of streams and of remembered client IDs.
-func (s *State) Counts() (streams, clients int) { return s.streams.count(), s.clients.count() }
 
 // AddArchived notes that the archive holds a segment with this hash, or zero if it has none. A repeat changes nothing.
 func (s *Summary) AddArchived(segment wire.Segment, hash wire.Hash) {
@@ -204,15 +196,6 @@ func (s *Summary) AddArchived(segment wire.Segment, hash wire.Hash) {
 	if !hash.IsZero() {
 		s.Hashes.Add(segment, hash)
 	}
-}
-
-// editStream charges the user if the stream is new.
-func (s *State) editStream(stream key, user string) *index.Tree {
-	tree, created := s.streams.createKey(stream)
-	if created {
-		s.accounts.charge(s.accounts.open(user), streamCharge(stream.name))
-	}
-	return tree
 }
 
 // editClient charges the user if the client ID is new.
@@ -289,6 +272,16 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.absorbBlock(command, frame.Address()+wire.Position(command.At))
 	case *wire.SetTopic:
 		s.setTopic(command)
+	case *wire.LoadRows:
+		s.Rows().load(command)
+	case *wire.TurnRows:
+		s.Rows().turn(command)
+	case *wire.ExpireStreams:
+		s.Rows().expire(command)
+	case *wire.AdoptRows:
+		s.adoptRows(command, frame)
+	case *wire.MergeRuns:
+		s.Cold.merge(command)
 	case *wire.Milestone:
 		s.Milestones = s.Milestones.with(*command)
 	case *wire.Pack:

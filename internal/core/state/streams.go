@@ -10,15 +10,31 @@ import (
 // the cache would cost more than the append, and push out a row that earns its place. So the write path works on such a row
 // where it lies (table.findQuiet). A busy stream's row soon grows too large for that, and is then cached.
 
-// streamHead describes a stream, if it has a row.
+// Knows reports whether a stream can be looked up without a search of the files. If not, nothing may be asked about it.
+func (s *State) Knows(name string) bool { return len(s.Cold.Runs) == 0 || s.Rows().knows(keyOf(name)) }
+
+// Stream is a snapshot of a known stream's index. The empty name is the whole log.
+func (s *State) Stream(name string) index.Tree {
+	assert.That(!s.IsHalfApplied(), "no reader sees a part of an append")
+	if name == "" {
+		return s.Whole
+	}
+	return s.Rows().treeOf(keyOf(name))
+}
+
+// streamHead describes a stream, if it has a row in the young generation.
 func (s *State) streamHead(stream key) (slot int, head index.Head, exists bool) {
-	if slot, encoded := s.streams.findQuiet(stream); encoded != nil {
-		return slot, index.Encoded(encoded).Head(), true
+	if entry := s.streams.places.find(stream); entry != nil {
+		return entry.row.slot, entry.row.value.Head(), true
 	}
-	if row := s.streams.findKey(stream); row != nil {
-		return row.slot, row.value.Head(), true
+	switch slot, encoded, found := s.streams.findSlot(stream); {
+	case !found:
+		return 0, index.Head{}, false
+	case len(encoded) > quietRowBytes:
+		return slot, s.streams.findKey(stream).value.Head(), true
+	default:
+		return slot, encodedStream(encoded).head(), true
 	}
-	return 0, index.Head{}, false
 }
 
 // addition is what a stream's index is told of a batch.
@@ -32,14 +48,18 @@ type addition struct {
 
 func (s *State) addToStream(stream key, owner string, offset wire.Offset, added *addition) {
 	var before index.Head
-	if slot, encoded := s.streams.findQuiet(stream); encoded != nil {
-		row := s.streams.startRow(stream.name)
-		row, before = index.Encoded(encoded).Add(row, added.first, added.count, added.maxTime, added.at, added.length, added.digest)
+	if slot, encoded := s.Rows().editQuiet(stream, owner); encoded != nil {
+		life, tree := encoded.split()
+		row := append(s.streams.startRow(stream.name), life...)
+		row, before = tree.Add(row, added.first, added.count, added.maxTime, added.at, added.length, added.digest)
 		s.streams.putRow(slot, row)
 	} else {
-		tree := s.editStream(stream, owner)
-		before = tree.Head()
-		tree.Add(added.first, added.count, added.maxTime, added.at, added.length, added.digest)
+		row := s.Rows().edit(stream, owner)
+		if row.deleted || row.expired {
+			s.Rows().changeLife(stream.name, row, life{owner: owner, start: row.start, tally: row.tally})
+		}
+		before = row.Head()
+		row.Add(added.first, added.count, added.maxTime, added.at, added.length, added.digest)
 	}
 	assert.That(offset == before.Offset, "offsets are dense")
 	if before.Loose >= rowPointers {
@@ -47,12 +67,70 @@ func (s *State) addToStream(stream key, owner string, offset wire.Offset, added 
 	}
 }
 
-// packStream makes a stream's next index block. The empty name is the whole log.
-func (s *State) packStream(name string, limit int) []byte {
-	if quiet := s.streams.decodeQuiet(keyOf(name)); quiet != nil {
-		return quiet.value.Pack(limit)
+// edit returns a row for changing. One that is not in memory is new, since the leader would have loaded it.
+func (r Rows) edit(k key, user string) *stream {
+	row, created := r.streams.createKey(k)
+	if !created {
+		return row
 	}
-	tree := s.stream(name)
+	if value := r.leaveOlder(k); value != nil {
+		r.streams.decodeValue(value, row)
+	} else {
+		row.life = r.begin(k.name, user)
+	}
+	return row
+}
+
+// editQuiet is edit for a row that is best extended where it lies. Otherwise it returns nil.
+func (r Rows) editQuiet(k key, user string) (slot int, value encodedStream) {
+	if r.streams.allCached() || r.streams.places.find(k) != nil {
+		return 0, nil
+	}
+	slot, value, found := r.streams.findSlot(k)
+	if !found {
+		if value = r.leaveOlder(k); value == nil {
+			fresh := stream{life: r.begin(k.name, user)}
+			r.streams.codec.StartEncoding(r.scratch.row[:0])
+			fresh.Fields(&r.streams.codec)
+			value, r.scratch.row = r.streams.codec.Encoded(), r.streams.codec.Encoded()
+		}
+		slot = r.streams.addEncoded(k, value)
+	}
+	if len(value) > quietRowBytes || value[0]&(isDeleted|isExpired) != 0 {
+		return 0, nil
+	}
+	return slot, value
+}
+
+// leaveOlder returns the value with which a row joins the young generation, or nil if the stream is new.
+func (r Rows) leaveOlder(k key) encodedStream {
+	value := r.inOlder(k)
+	r.surplusPointers += max(value.head().Loose-rowPointers, 0)
+	return value
+}
+
+// begin charges a user for a new stream.
+func (r Rows) begin(name, user string) life {
+	r.accounts.charge(r.accounts.open(user), streamCharge(name))
+	if !r.applying.frame.IsLinked() { // A replica that has such a frame only in its checkpoint cannot know the user.
+		return life{}
+	}
+	return life{owner: user}
+}
+
+// packStream makes a stream's next index block, or nil if it has none to make. The empty name is the whole log.
+func (s *State) packStream(name string, limit int) []byte {
+	tree := s.Whole
+	if quiet := s.streams.decodeQuiet(keyOf(name)); quiet != nil {
+		tree = quiet.value.Tree
+	} else if s.Rows().inMemory(keyOf(name)) {
+		tree = s.Rows().treeOf(keyOf(name))
+	} else if name != "" {
+		return nil
+	}
+	if tree.Loose() == 0 {
+		return nil
+	}
 	return tree.Pack(limit)
 }
 
@@ -65,9 +143,9 @@ func (s *State) absorbBlock(block *wire.IndexBlock, at wire.Position) {
 	if block.Stream == "" {
 		s.Whole.Absorb(block.Data, at)
 	} else if quiet := s.streams.decodeQuiet(keyOf(block.Stream)); quiet != nil {
-		absorb(&quiet.value)
+		absorb(&quiet.value.Tree)
 		s.streams.writeBack(quiet)
 	} else {
-		absorb(s.streams.edit(block.Stream))
+		absorb(&s.Rows().edit(keyOf(block.Stream), "").Tree)
 	}
 }

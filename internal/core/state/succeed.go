@@ -38,6 +38,7 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 	// The new replicas have settings of their own, and may have been given a copy of the archive.
 	s.ArchiveID, s.Consents, s.ArchiveTerms = 0, nil, nil
 	s.Scrub = wire.Scrub{}
+	s.Cold.Retired = nil // Only a restore of the dead cluster could need them.
 }
 
 // GiveUpTail gives up the log from a position, whose first entry has this index, to its end. A client's retry of an append there

@@ -96,6 +96,9 @@ func (t *table[T]) edit(name string) *T {
 func (t *table[T]) create(name string) (value *T, created bool) { return t.createKey(keyOf(name)) }
 
 func (t *table[T]) createKey(k key) (value *T, created bool) {
+	if cached := t.places.entries[t.places.search(k)].row; cached != nil && cached.dirty && cached.epoch == t.pages.epoch {
+		return &cached.value, false
+	}
 	entry := t.load(k)
 	if created = entry == nil; created {
 		entry = t.add(k)
@@ -200,6 +203,29 @@ func (t *table[T]) add(k key) *placed[T] {
 	t.writeBack(entry.row)
 	t.slots.Add(k.hash, slot)
 	return entry
+}
+
+// addEncoded makes a row in a table that has no free slots, and leaves it out of the cache.
+func (t *table[T]) addEncoded(k key, value []byte) (slot int) {
+	assert.That(k.name != "", "a row has a name")
+	t.putRow(t.used, append(t.startRow(k.name), value...))
+	t.slots.Add(k.hash, t.used)
+	t.used++
+	return t.used - 1
+}
+
+// drain empties the table, and returns its rows as one that has nothing cached. That must never be changed, so any thread may read its pages.
+func (t *table[T]) drain() table[T] {
+	for _, cached := range t.cache {
+		if cached != nil && cached.dirty {
+			t.writeBack(cached)
+		}
+	}
+	full, empty := newTable(t.fields), newTable(t.fields)
+	full.pages, full.slots, full.used = t.pages, t.slots, t.used
+	empty.cacheRows = t.cacheRows
+	*t = empty
+	return full
 }
 
 // admit puts a row with a zero value in the cache, in place of the oldest if that is full.

@@ -51,10 +51,14 @@ func (s *State) topic(name string) wire.Topic {
 	if name == wire.WholeLogTopic {
 		return wire.Topic{Partitions: 1}
 	}
-	return implied(name, s.storedTopic(name), s.Stream(name).End.Offset)
+	topic := s.storedTopic(name)
+	if topic.Partitions > 0 || s.Cold.ended > 0 && s.Rows().lifeOf(keyOf(name)).deleted {
+		return topic
+	}
+	return implied(name, topic, s.EndOffset(name))
 }
 
-// Topic describes a topic. One that does not exist has no partitions.
+// Topic describes a topic whose name is known. One that does not exist has no partitions.
 func (s *State) Topic(name string) wire.TopicView {
 	view := wire.TopicView{Name: name, Topic: s.withTrims(name, s.topic(name))}
 	if name == wire.WholeLogTopic {
@@ -62,18 +66,9 @@ func (s *State) Topic(name string) wire.TopicView {
 		return view
 	}
 	for partition := range int(view.Partitions) {
-		view.Ends = append(view.Ends, s.Stream(wire.PartitionStream(name, partition)).End.Offset)
+		view.Ends = append(view.Ends, s.EndOffset(wire.PartitionStream(name, partition)))
 	}
 	return view
-}
-
-// StreamAt names the stream in a slot, or reports that the slot is past the last. Every topic has the stream of its name,
-// and streams are never removed, so a pass over the slots misses no topic that existed throughout.
-func (s *State) StreamAt(slot uint64) (name string, found bool) {
-	if slot >= uint64(s.streams.used) {
-		return "", false
-	}
-	return s.streams.at(int(slot)).name, true
 }
 
 func (s *State) setTopic(command *wire.SetTopic) {
@@ -88,7 +83,10 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	row.Topic, row.policy = command.Topic, topicconfig.PolicyOf(command.Settings)
 	s.policies.count(row.policy, 1)
 	s.accounts.charge(row.account, topicCharge(command.Name, row.Topic))
-	s.editStream(keyOf(command.Name), command.Owner) // So that listing the streams finds an empty topic too.
+	stream := keyOf(command.Name) // It gets a row, so that listing the streams finds an empty topic too.
+	if _, quiet := s.Rows().editQuiet(stream, command.Owner); quiet == nil {
+		s.Rows().edit(stream, command.Owner)
+	}
 	removalBefore := s.Cleaning.LastRemoval
 	for partition := range int(command.Trimmed) {
 		s.trim(&wire.Trim{Stream: wire.PartitionStream(command.Name, partition), Before: command.Start(partition), Owner: command.Owner})
@@ -115,7 +113,7 @@ func (p *Planner) topic(name string) wire.Topic {
 }
 
 func (p *Planner) topicOfRow(name string, topic wire.Topic) wire.Topic {
-	if topic.Partitions > 0 {
+	if topic.Partitions > 0 || p.Cold().mayHaveEnded() && p.Cold().lifeOf(keyOf(name)).deleted {
 		return topic
 	}
 	return implied(name, topic, p.nextOffset(name))
@@ -128,6 +126,9 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	}
 	if request.Action == wire.TrimStream {
 		return p.trimStream(request, hasRoom)
+	}
+	if request.Action == wire.CloseStream || request.Action == wire.DeleteStream {
+		return p.Cold().endStream(request, hasRoom)
 	}
 	old, oldUser, exists := p.topicRow(request.Name)
 	topic := p.topicOfRow(request.Name, old)
@@ -190,7 +191,7 @@ func (p *Planner) topicGrowth(command *wire.SetTopic, old wire.Topic, oldUser st
 	if exists && growth.user == oldUser {
 		growth.charge = growth.charge.minus(topicCharge(command.Name, old))
 	}
-	if p.isNewStream(command.Name) {
+	if !exists && p.isNewStream(command.Name) {
 		growth.charge.add(streamCharge(command.Name))
 	}
 	return growth

@@ -4,66 +4,50 @@ import (
 	"slices"
 
 	"tideline/internal/core/base/assert"
-	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
 
-// trimmed is the row of a stream that has been trimmed or compacted. It is apart from the stream's own row, which every append
-// rewrites, so streams that are never trimmed pay nothing for it.
-type trimmed struct {
-	start wire.Offset
-	tally wire.Tally
-	base  packs.Base
-}
-
-func (t *trimmed) Fields(c *wire.Codec) {
-	wire.Uint(c, &t.start)
-	t.tally.Fields(c)
-	t.base.Fields(c)
-}
-
 // HasTrims reports whether any stream has been trimmed.
-func (s *State) HasTrims() bool { return s.trims.count() > 0 }
+func (s *State) HasTrims() bool { return s.Cold.trimmed > 0 }
 
-// Start is the offset of a stream's first entry that has not been trimmed.
+// KnowsStarts reports whether Start may be asked about any stream, known or not.
+func (s *State) KnowsStarts() bool { return !s.Cold.filesHaveTrims }
+
+// Start is the offset of a known stream's first entry that has not been trimmed.
 func (s *State) Start(stream string) wire.Offset {
-	if !s.HasTrims() {
+	if !s.HasTrims() || s.KnowsStarts() && !s.Knows(stream) {
 		return 0
 	}
-	if row := s.trims.get(stream); row != nil {
-		return row.start
-	}
-	return 0
+	return s.Rows().lifeOf(keyOf(stream)).start
 }
 
-// Tally is the latest count of a stream's bytes that the log has.
-func (s *State) Tally(stream string) wire.Tally {
-	if row := s.trims.get(stream); row != nil {
-		return row.tally
-	}
-	return wire.Tally{}
-}
+// Tally is the latest count of a known stream's bytes that the log has.
+func (s *State) Tally(stream string) wire.Tally { return s.Rows().lifeOf(keyOf(stream)).tally }
 
-// EndOffset is a stream's next offset. Unlike Stream it leaves a quiet stream's row out of the cache.
+// EndOffset is a known stream's next offset. Unlike Stream it leaves a quiet stream's row out of the cache.
 func (s *State) EndOffset(stream string) wire.Offset {
-	_, head, _ := s.streamHead(keyOf(stream))
+	_, head, _ := s.Rows().headOf(keyOf(stream))
 	return head.Offset
 }
 
-// trim charges for a new row, but that is never refused: a stream has only one, and a user must always be able to delete.
 func (s *State) trim(command *wire.Trim) {
-	if command.Before <= s.Start(command.Stream) {
-		return
+	if command.Before == 0 && !command.Closes {
+		return // It may have no row.
 	}
-	assert.That(command.Before <= s.EndOffset(command.Stream), "only entries that exist are trimmed")
-	row, created := s.trims.create(command.Stream)
-	row.start, s.Cleaning.LastRemoval = command.Before, s.Mark.End+wire.StampBytes
-	if command.Tally != (wire.Tally{}) {
-		row.tally = command.Tally
+	row := s.Rows().edit(keyOf(command.Stream), command.Owner)
+	assert.That(row.End.Offset > 0 && command.Before <= row.End.Offset, "only entries that exist are trimmed")
+	if command.Before > row.start {
+		if s.Cleaning.LastRemoval = s.Mark.End + wire.StampBytes; row.start == 0 {
+			s.Cold.trimmed++
+		}
+		if row.start = command.Before; command.Tally != (wire.Tally{}) {
+			row.tally = command.Tally
+		}
 	}
-	if created {
-		s.accounts.charge(s.accounts.open(command.Owner), usage{stateBytes: trimRowBytes + int64(len(command.Stream))})
+	if next := row.life; command.Closes || command.Deletes {
+		next.closed, next.deleted = next.closed || command.Closes, next.deleted || command.Deletes
+		s.Rows().changeLife(command.Stream, row, next)
 	}
 }
 
@@ -115,7 +99,7 @@ func (p *Planner) trim(stream string, request *wire.TopicRequest) Decision {
 	before := min(request.Before, end)
 	decision := Decision{Result: wire.Result{Offset: max(start, before)}}
 	if before > start && !request.DryRun {
-		p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: request.Owner}
+		p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: request.Owner, Closes: p.Cold().lifeOf(keyOf(stream)).closed}
 		decision.Command = p.trims[stream]
 	}
 	return decision
@@ -124,10 +108,37 @@ func (p *Planner) trim(stream string, request *wire.TopicRequest) Decision {
 // Expire plans a trim that a topic's policy calls for. It returns nil if that policy no longer holds, or the trim would change nothing.
 func (p *Planner) Expire(stream string, before wire.Offset, tally wire.Tally, policy topicconfig.Policy) *wire.Trim {
 	name, _, _ := wire.StreamPartition(stream)
-	if p.policy(name) != policy || before <= p.start(stream) {
+	if p.policy(name) != policy || !p.state.Rows().isPinned(stream) || before <= p.start(stream) {
 		return nil
 	}
 	_, user, _ := p.topicRow(name)
-	p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: user, Tally: tally}
+	p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: user, Tally: tally, Closes: p.Cold().lifeOf(keyOf(stream)).closed}
 	return p.trims[stream]
+}
+
+// Starts has some of the trimmed streams. Starts only rise, so their rows may be noted in any order.
+type Starts map[string]wire.Offset
+
+// Note takes a row from the files.
+func (s Starts) Note(name, value []byte) {
+	if value[0]&(hasStart|isExpired) == hasStart {
+		s[string(name)] = max(s[string(name)], encodedStream(value).life().start)
+	}
+}
+
+// StartsInMemory returns the work of noting the rows that are in memory now, for any thread to do.
+func (r Rows) StartsInMemory() func(Starts) {
+	generations := [...]frozen[stream]{r.older.freeze(), r.streams.freeze()}
+	return func(starts Starts) {
+		for _, rows := range generations {
+			for slot := range rows.used {
+				starts.Note(splitRow(rows.pages.row(slot)))
+			}
+			for _, cached := range rows.cache {
+				if cached != nil && cached.value.start > 0 {
+					starts[cached.name] = cached.value.start
+				}
+			}
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"tideline/internal/core/wire"
@@ -97,7 +98,7 @@ func (p *Planner) judgeCommit(row *txn) *wire.Result {
 func (p *Planner) checkPublishable(row *txn) *wire.Result {
 	for _, stream := range row.streams {
 		if stream.records > 0 {
-			if refusal := p.checkPartition(stream.name); refusal != nil {
+			if refusal := cmp.Or(p.checkPartition(stream.name), p.Cold().refuseClosed([]wire.StreamBatch{{Stream: stream.name}})); refusal != nil {
 				return refusal
 			}
 		}

@@ -24,6 +24,7 @@ const (
 	expirableBytes // The part of stateBytes that issued IDs and producers take.
 	extraResults   // Results that are remembered beyond each client's first wire.MinKeep.
 
+	streamBytes // Streams' rows, which are no part of stateBytes. State version 5 added it.
 	resources
 )
 
@@ -32,16 +33,16 @@ type usage [resources]int64
 
 // add and minus are written out, since the compiler unrolls no loop, and each new row takes some ten of them.
 func (u *usage) add(m usage) {
-	*u = [11]int64{
+	*u = [12]int64{
 		u[0] + m[0], u[1] + m[1], u[2] + m[2], u[3] + m[3], u[4] + m[4], u[5] + m[5],
-		u[6] + m[6], u[7] + m[7], u[8] + m[8], u[9] + m[9], u[10] + m[10],
+		u[6] + m[6], u[7] + m[7], u[8] + m[8], u[9] + m[9], u[10] + m[10], u[11] + m[11],
 	}
 }
 
 func (u usage) minus(m usage) usage {
-	return [11]int64{
+	return [12]int64{
 		u[0] - m[0], u[1] - m[1], u[2] - m[2], u[3] - m[3], u[4] - m[4], u[5] - m[5],
-		u[6] - m[6], u[7] - m[7], u[8] - m[8], u[9] - m[9], u[10] - m[10],
+		u[6] - m[6], u[7] - m[7], u[8] - m[8], u[9] - m[9], u[10] - m[10], u[11] - m[11],
 	}
 }
 
@@ -50,19 +51,26 @@ func (u usage) negated() usage { return usage{}.minus(u) }
 // A row is charged for its name and for about what the rest of it takes in a snapshot once it is in steady use. So a row
 // is paid for when it is made, and using it is never refused.
 const (
-	streamRowBytes   = 48
-	clientRowBytes   = 64
-	producerRowBytes = 96
-	topicRowBytes    = 16
-	trimRowBytes     = 24
-	partitionBytes   = 8
-	groupRowBytes    = 16
-	bookmarkRowBytes = 32
-	accountRowBytes  = 64
+	streamRowBytes     = 48
+	clientRowBytes     = 64
+	producerRowBytes   = 96
+	topicRowBytes      = 16
+	expiredStreamBytes = 32
+	partitionBytes     = 8
+	groupRowBytes      = 16
+	bookmarkRowBytes   = 32
+	accountRowBytes    = 64
 )
 
 func streamCharge(name string) usage {
-	return usage{streamCount: 1, stateBytes: streamRowBytes + int64(len(name))}
+	return usage{streamCount: 1, streamBytes: streamRowBytes + int64(len(name))}
+}
+
+func accountCharge(user string) usage {
+	if user == "" {
+		return usage{}
+	}
+	return usage{stateBytes: accountRowBytes + int64(len(user))}
 }
 
 func clientCharge(id string) usage {
@@ -108,7 +116,7 @@ func bookmarkCharge(bookmark wire.Bookmark) usage {
 // SnapshotBytes is about what the rows take in a snapshot, going by their charges.
 func (s *State) SnapshotBytes() int {
 	const resultBytes = 16
-	return int(s.accounts.total[stateBytes] + resultBytes*s.accounts.total[extraResults])
+	return s.streams.pages.bytes + s.older.pages.bytes + int(s.accounts.total[stateBytes]+resultBytes*s.accounts.total[extraResults])
 }
 
 // HasSeveralUsers reports whether more than one named user has had a row.
@@ -144,7 +152,7 @@ func (a *accounts) open(user string) accountID {
 		id = accountID(len(a.list))
 		a.list = append(a.list, account{user: user})
 		a.byUser[user] = id
-		a.charge(id, usage{stateBytes: accountRowBytes + int64(len(user))})
+		a.charge(id, accountCharge(user))
 	}
 	return id
 }
@@ -178,7 +186,9 @@ func (a *accounts) decode(c *wire.Codec) {
 func (a *account) Fields(c *wire.Codec) {
 	c.Text(&a.user)
 	for i := range a.used {
-		wire.Int(c, &a.used[i])
+		if resource(i) < streamBytes || c.Since(5) {
+			wire.Int(c, &a.used[i])
+		}
 	}
 	wire.Int(c, &a.forgotten.until)
 	wire.Uint(c, &a.forgotten.misdatedID)

@@ -14,11 +14,14 @@ type CatalogRequest struct {
 	ID           RequestID
 	Linearizable bool
 	Topics       []string
-	// ListTopics asks for a page of all topics instead, beginning at From. The first page begins at 0.
+	// ListTopics asks for a page of all topics instead, in the order of their names.
 	ListTopics bool
-	From       uint64
-	Group      string // If not empty, asks for this group's bookmarks, but for those in deleted topics.
-	ListGroups bool   // Asks for a page of whole groups instead, beginning at From. It cannot go with ListTopics.
+	// A listing of topics or streams has those with a Prefix, and begins at FromName. Any other begins at From. Both are zero for the first page.
+	Prefix, FromName string
+	From             uint64
+	visible          []string // Not encoded.
+	Group            string   // If not empty, asks for this group's bookmarks, but for those in deleted topics.
+	ListGroups       bool     // Asks for a page of whole groups instead, beginning at From. It cannot go with ListTopics.
 	// ListStreams asks for a page of SampledStreams streams instead of topics, each shown as a topic of one partition.
 	// With ListGroups it is only the first page.
 	ListStreams bool
@@ -30,6 +33,17 @@ type CatalogRequest struct {
 	WithStaged, ListTxns bool
 	// LongLapsed makes Catalog.Lapsed reach further back.
 	LongLapsed bool
+}
+
+// SetVisible keeps a listing to the streams with these prefixes, unless they are nil.
+func (r *CatalogRequest) SetVisible(prefixes []string) { r.visible = prefixes }
+
+// Visible is the prefixes of the streams that a listing may look at.
+func (r *CatalogRequest) Visible() []string {
+	if r.visible == nil {
+		return []string{""}
+	}
+	return r.visible
 }
 
 // Catalog answers a CatalogRequest. A large one is put together over some milliseconds: the figures of each topic and
@@ -47,13 +61,14 @@ type Catalog struct {
 	Readers  []NodeID // Followers and relays that are fit to take readers, each as often as its weight. Only the leader knows them.
 	Trimmed  bool     // The retention rule has deleted entries, so a partition may begin later than its start.
 
-	Listing bool        // It answers ListTopics.
-	Topics  []TopicView // One for each that was named, in order, whether it exists or not.
-	Next    uint64      // Where the next page of a listing begins, or 0 after the last.
-	Groups  []GroupView
-	Cursors []Cursor // One for each that was named, in order, whether it exists or not.
-	Txns    []TxnView
-	Entries Index // Of the log, and no less than any of those cursors' positions.
+	Listing  bool        // It answers ListTopics.
+	Topics   []TopicView // One for each that was named, in order, whether it exists or not.
+	Next     uint64      // Where the next page of a listing begins, or 0 after the last.
+	NextName string      // The same, for topics and streams.
+	Groups   []GroupView
+	Cursors  []Cursor // One for each that was named, in order, whether it exists or not.
+	Txns     []TxnView
+	Entries  Index // Of the log, and no less than any of those cursors' positions.
 }
 
 // Size is about how much memory the catalog takes, and no less than its encoding.
@@ -129,6 +144,8 @@ func (r *CatalogRequest) Fields(c *Codec) {
 	Each(c, &r.Cursors, (*Codec).Text)
 	c.Flags(&r.ListCursors, &r.WithStaged, &r.ListTxns, &r.LongLapsed)
 	Each(c, &r.Txns, (*Codec).Text)
+	c.Text(&r.Prefix)
+	c.Text(&r.FromName)
 }
 
 func (catalog *Catalog) Fields(c *Codec) {
@@ -150,6 +167,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	List(c, &catalog.Cursors)
 	List(c, &catalog.Txns)
 	Uint(c, &catalog.Entries)
+	c.Text(&catalog.NextName)
 }
 
 func (v *TopicView) Fields(c *Codec) {

@@ -125,7 +125,7 @@ func newRemovalCommand(tag uint8) Command {
 	case tagErased:
 		return new(Erased)
 	}
-	return nil
+	return freshRowsCommand(tag)
 }
 
 // EstimateSize is about how many bytes the command takes in a frame. It is never too low.
@@ -139,6 +139,8 @@ func EstimateSize(command Command) int {
 		}
 		return size
 	case *Order:
+		return command.size()
+	case *LoadRows:
 		return command.size()
 	case *IndexBlock:
 		return framing + len(command.Stream) + len(command.Data)

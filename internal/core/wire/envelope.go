@@ -48,7 +48,7 @@ func (e *Envelope) Lane() Lane {
 		return DataLane
 	case *BundleCopy:
 		return CopyLane
-	case *SnapshotChunk, *Fetched, *Loan, *Pack:
+	case *SnapshotChunk, *Fetched, *Loan, *Pack, *RowsFetched:
 		return BulkLane
 	}
 	return ControlLane
@@ -85,6 +85,8 @@ func (e *Envelope) EstimateSize() int {
 		size += len(body.Data)
 	case *Pack:
 		size += body.Size()
+	case *RowsFetched:
+		size += len(body.Data)
 	case *Ballast:
 		size += len(body.Padding)
 	case *Forward:
@@ -247,7 +249,7 @@ func freshRetentionBody(tag uint8) Body {
 	case tagClockReading:
 		return new(ClockReading)
 	}
-	return nil
+	return freshRowsBody(tag)
 }
 
 func (*Pulse) bodyTag() uint8          { return tagPulse }

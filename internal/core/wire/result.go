@@ -73,13 +73,16 @@ const (
 	CursorChanged
 	// NoTxn refuses a step for which a transaction is not open, or has ended the other way.
 	NoTxn
+	// StreamEnded refuses an append to a closed stream, or a condition on a deleted one. Result.Stream and Result.Offset give its end.
+	StreamEnded
 )
 
 func (c Code) String() string {
 	return nameOf(c, "ok", "duplicate", "unknown", "not leader", "busy", "unavailable", "disk full", "sequence gap",
 		"client retired", "condition failed", "too large", "invalid", "beyond the end", "gone", "wrong cluster",
 		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch", "unauthenticated", "denied", "superseded",
-		"sequence conflict", "over quota", "unchecked", "not issued", "bad setting", "cursor changed", "no transaction")
+		"sequence conflict", "over quota", "unchecked", "not issued", "bad setting", "cursor changed", "no transaction",
+		"stream ended")
 }
 
 // Saved reports whether a write with this code is in the log.

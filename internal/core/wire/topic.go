@@ -36,6 +36,9 @@ func PartitionStream(topic string, partition int) string {
 	return topic + partitionMark + strconv.Itoa(partition)
 }
 
+// MayBeLaterPartition is a quick test that every partition's stream passes, but for partition 0's.
+func MayBeLaterPartition(stream string) bool { return strings.Contains(stream, partitionMark) }
+
 // StreamPartition undoes PartitionStream, and reports whether that could have made the name.
 func StreamPartition(stream string) (topic string, partition int, ok bool) {
 	topic, number, marked := strings.Cut(stream, partitionMark)
@@ -107,6 +110,10 @@ const (
 	TrimStream
 	// EraseStream erases the Ranges of the stream of any Name. Result.Sequence is the erasure's number.
 	EraseStream
+	// CloseStream makes a stream refuse all further appends, provided that its next offset is Before.
+	CloseStream
+	// DeleteStream removes a stream and its entries, on the same condition.
+	DeleteStream
 )
 
 // ToEnd, as a TopicRequest's Before, removes all of a partition.

@@ -10,6 +10,8 @@ type Trim struct {
 	Owner  string // The user who asked, or whose topic's retention it is, if there is security.
 	// Tally, unless it is zero, replaces the stream's. It spares the next leader from counting for retention.bytes again.
 	Tally Tally
+	// Closes makes the stream refuse all later appends. Deletes ends it until the next, and Before is then its end.
+	Closes, Deletes bool
 }
 
 // Tally is the size of a stream's batches with offsets in [From, Until).
@@ -68,6 +70,7 @@ func (t *Trim) Fields(c *Codec) {
 	Uint(c, &t.Before)
 	c.Text(&t.Owner)
 	t.Tally.Fields(c)
+	c.Flags(&t.Closes, &t.Deletes)
 }
 
 func (t *Tally) Fields(c *Codec) {

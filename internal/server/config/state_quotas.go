@@ -11,9 +11,10 @@ import (
 
 // StateQuotas bound what users make the log remember. They are part of [quotas], and the leader's are the ones that count.
 type StateQuotas struct {
-	StateQuota                         // For every user. Zero stands for the default.
-	TotalStateMB int64                 `toml:"total_state_mb,omitempty"`
-	Users        map[string]StateQuota `toml:"users,omitempty"` // Zero stands for what every user gets.
+	StateQuota                          // For every user. Zero stands for the default.
+	TotalStateMB  int64                 `toml:"total_state_mb,omitempty"`
+	TotalStreamMB int64                 `toml:"total_stream_mb,omitempty"`
+	Users         map[string]StateQuota `toml:"users,omitempty"` // Zero stands for what every user gets.
 }
 
 // StateQuota is for one user.
@@ -33,6 +34,7 @@ func (q StateQuotas) resolve() state.Quotas {
 	quotas := state.DefaultQuotas()
 	quotas.Default = q.StateQuota.over(quotas.Default)
 	quotas.TotalBytes = cmp.Or(q.TotalStateMB*mebibyte, quotas.TotalBytes)
+	quotas.TotalStreamBytes = cmp.Or(q.TotalStreamMB*mebibyte, quotas.TotalStreamBytes)
 	quotas.Users = make(map[string]state.Quota, len(q.Users))
 	for user, quota := range q.Users {
 		quotas.Users[user] = quota.over(quotas.Default)
@@ -53,7 +55,7 @@ func (q StateQuota) over(base state.Quota) state.Quota {
 }
 
 func (q StateQuotas) checkState() error {
-	values := append(q.values(), q.TotalStateMB)
+	values := append(q.values(), q.TotalStateMB, q.TotalStreamMB)
 	for user, quota := range q.Users {
 		if err := wire.CheckOwner(user); err != nil {
 			return fmt.Errorf("[quotas.users]: %w", err)

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// openFiles is how many files are kept open. A log of 2 TB has 30,000.
-const openFiles = 128
+// openFiles is how many files are kept open. A log of 2 TB has 30,000, and the rows of 100 million streams take 250, all in use.
+const openFiles = 512
 
 // fileCache keeps recently used files open. Its mutex is never held during a system call, so that a slow open or
 // close of an old segment cannot delay a write to the newest.

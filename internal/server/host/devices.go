@@ -40,7 +40,7 @@ func (d *devices) wrapDisk(wrap func(store.Disk) store.Disk) {
 // forJob holds back all work that can wait for the log. A snapshot cannot, since a majority may need its receiver.
 func (d *devices) forJob(kind store.JobKind) store.Devices {
 	switch kind {
-	case store.JobFill, store.JobFetch:
+	case store.JobFill, store.JobFetch, store.JobRows:
 		return d.yielding[disk.CatchUp]
 	case store.JobArchive:
 		return d.yielding[disk.Archiving]

@@ -20,6 +20,9 @@ func (s *Session) permitted(messages []wire.Message) []wire.Message {
 	}
 	s.allowed = s.allowed[:0]
 	for _, message := range messages {
+		if request, isCatalog := message.(*wire.CatalogRequest); isCatalog && isListing(request) {
+			request.SetVisible(s.user.Visible())
+		}
 		if refusal := s.user.Judge(s.user.Name, message); refusal != nil {
 			s.refuse(refusal)
 		} else {

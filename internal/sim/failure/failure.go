@@ -26,6 +26,8 @@ const (
 	CleanedTruly     Check = "the cleaner copies every live entry as it was, and nothing superseded"
 	ErasedForGood    Check = "an erasure ends, and then no disk or object has its bytes"
 	SettingsHold     Check = "a topic takes no record that its settings forbid"
+	StreamsHold      Check = "a stream goes on from where it ended, wherever its row has been, and not once it is closed"
+	RowsSynced       Check = "a file of rows is synced on a majority of disks when the log adopts it"
 	CursorsHold      Check = "a cursor moves only from where it is, and no generation comes back"
 	TransactionsHold Check = "a transaction is in the log whole, once and as its producer was told, and counts each input once"
 	Numbered         Check = "a client's numbers enter the log densely, and none after it is retired"

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
@@ -15,6 +16,8 @@ type implied struct {
 	holdings holdings
 	removals removals
 	cursors  cursors
+	streams  map[string]*stream
+	restored *state.State // See RowsRemoved.
 	expiries map[wire.ForgetProducer]int
 	learners place.Set
 	removed  place.Set
@@ -109,7 +112,7 @@ func (l *Ledger) apply(frame *sealed) {
 			}
 			for _, part := range command.Batches {
 				l.produce(part, command.Owner)
-				l.useStream(part.Stream, command.Owner, frame)
+				l.useStream(part, command.Owner, frame)
 				l.addBatch(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				l.saveTrimmable(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				index += wire.Index(part.Batch.Count())
@@ -122,12 +125,17 @@ func (l *Ledger) apply(frame *sealed) {
 			l.setTopic(command, frame)
 		case *wire.Trim:
 			l.trim(command, frame)
+			l.endStream(command, frame)
 		case *wire.Pack:
 			l.Cleaning.add(command, frame)
 		case *wire.Erase:
 			l.Cleaning.erase(command, frame)
 		case *wire.Erased:
 			l.Cleaning.Erased = int(command.Count)
+		case *wire.ExpireStreams:
+			l.expireStreams(command, frame)
+		case *wire.AdoptRows:
+			l.checkAdopted(&command.File, frame)
 		case *wire.OpenClient:
 			l.open(command.Owner, frame)
 		case *wire.RetireClient:

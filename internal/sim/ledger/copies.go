@@ -211,6 +211,7 @@ func (l *Ledger) CacheLost(where place.Place) {
 
 // Harm applies a fault to a disk, and forgives the copies that it destroys.
 func (l *Ledger) Harm(where place.Place, fault func()) {
+	l.everHarmed |= place.SetOf(where)
 	var held []*sealed
 	for _, frame := range l.sealed {
 		if l.holds(where, frame) {

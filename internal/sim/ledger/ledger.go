@@ -44,7 +44,8 @@ type Ledger struct {
 	Cleaning  Cleaning
 
 	// Impaired are the disks that a fault has wiped, rolled back or damaged, and that have not yet been made whole.
-	Impaired place.Set
+	Impaired   place.Set
+	everHarmed place.Set
 	// RolledBack are those among them that could pass for intact.
 	RolledBack place.Set
 	// Retiring are the client IDs that their users have asked to retire.

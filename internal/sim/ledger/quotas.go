@@ -7,14 +7,14 @@ import (
 
 // holdings is what the committed log has given to the users who have quotas.
 type holdings struct {
-	streams map[string]bool // Of all users.
-	byUser  map[string]*holding
+	byUser map[string]*holding
 }
 
 type holding struct {
-	streams   int64
-	clientIDs int64
-	mostIDs   int64 // That it has had at once.
+	streams     int64
+	mostStreams int64
+	clientIDs   int64
+	mostIDs     int64 // That it has had at once.
 }
 
 // holdingOf is nil for a user who has no quota.
@@ -31,16 +31,11 @@ func (l *Ledger) holdingOf(user string) *holding {
 	return l.holdings.byUser[user]
 }
 
-func (l *Ledger) useStream(stream, user string, frame *sealed) {
-	if l.holdings.streams[stream] {
-		return
-	}
-	if l.holdings.streams == nil {
-		l.holdings.streams = map[string]bool{}
-	}
-	l.holdings.streams[stream] = true
+// countStream notes that a user has begun a stream, or with -1 that it has ended.
+func (l *Ledger) countStream(user string, change int64, frame *sealed) {
 	if held := l.holdingOf(user); held != nil {
-		held.streams++
+		held.streams += change
+		held.mostStreams = max(held.mostStreams, held.streams)
 		if held.streams > l.rules.Quotas[user].Streams {
 			l.fail(failure.WithinQuota, "the frame %v gives user %s stream number %d", frame.Mark(), user, held.streams)
 		}
@@ -61,7 +56,7 @@ func (l *Ledger) countClientID(id string, change int64, frame *sealed) {
 	}
 }
 
-// MayBeOverQuota reports whether a user can rightly be refused a write with so many batches. IDs may have expired
+// MayBeOverQuota reports whether a user can rightly be refused a write with so many batches. Streams and IDs may have expired
 // since the leader decided, so they are judged by the most that the user has had.
 func (l *Ledger) MayBeOverQuota(user string, batches int) bool {
 	held, quota := l.holdingOf(user), l.rules.Quotas[user]
@@ -71,7 +66,7 @@ func (l *Ledger) MayBeOverQuota(user string, batches int) bool {
 	case l.forked:
 		return true
 	case batches > 0:
-		return held.streams+int64(batches) > quota.Streams
+		return held.mostStreams+int64(batches) > quota.Streams
 	}
 	return held.mostIDs >= quota.ClientIDs
 }

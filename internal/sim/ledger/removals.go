@@ -19,8 +19,10 @@ const TrimmedTopic = "trimmed"
 // TrimmedPartitions is how many it has.
 const TrimmedPartitions = 2
 
-// IsTrimmable reports whether a stream is a partition of that topic.
-func IsTrimmable(stream string) bool { return strings.HasPrefix(stream, TrimmedTopic) }
+// IsTrimmable reports whether a stream is a partition of that topic, or a shipment.
+func IsTrimmable(stream string) bool {
+	return strings.HasPrefix(stream, TrimmedTopic) || isShipment(stream)
+}
 
 // removals derives what may be removed from what users asked, the settings and the true time. It ignores the log's milestones and tallies.
 type removals struct {
@@ -74,7 +76,11 @@ func (r *removals) partition(stream string) *partition {
 func (l *Ledger) Requested(request *wire.TopicRequest) {
 	l.removals.deletable = l.removals.deletable || request.Action == wire.DeleteTopic
 	l.Cleaning.asked[request.Name] = append(l.Cleaning.asked[request.Name], request.Ranges...)
-	if request.Action == wire.TrimTopic {
+	if request.Action == wire.CloseStream || request.Action == wire.DeleteStream {
+		s := l.stream(request.Name)
+		s.asked = append(s.asked, ending{request.Action, request.Before})
+	}
+	if request.Action == wire.TrimTopic || request.Action == wire.TrimStream || request.Action == wire.DeleteStream {
 		p := l.removals.partition(wire.PartitionStream(request.Name, int(request.Partition)))
 		p.asked = max(p.asked, request.Before)
 	}
@@ -153,8 +159,10 @@ func (l *Ledger) setTopic(command *wire.SetTopic, frame *sealed) {
 	if command.Partitions > 0 {
 		return
 	}
-	for _, p := range l.removals.partitions { // Whatever the command says of them.
-		p.trims = append(p.trims, committedTrim{frame.End(), frame.EndIndex(), wire.Offset(len(p.entries))})
+	for stream, p := range l.removals.partitions { // Whatever the command says of them.
+		if !isShipment(stream) {
+			p.trims = append(p.trims, committedTrim{frame.End(), frame.EndIndex(), wire.Offset(len(p.entries))})
+		}
 	}
 }
 

@@ -28,6 +28,7 @@ func Draw(seed uint64) *Plan {
 		d.Replica.SealAfter = chance.Scale(age, 20*time.Millisecond, 2*time.Second)
 	}
 	d.drawExpiry()
+	rows := chance.New(seed, "damage to rows", 0)
 	d.pace = chance.Scale(d.random, 60*time.Millisecond, 800*time.Millisecond)
 	d.aimPercent = chance.Pick(d.random, 0, 30, 60, 90)
 
@@ -54,6 +55,7 @@ func Draw(seed uint64) *Plan {
 		d.note = "Faults."
 		d.weather()
 		d.upsetRelay()
+		d.damageRows(rows)
 		d.splitArchive(archives)
 		d.resumeAfterPowerCut(resumes)
 		for range chance.Scale(d.random, 3, 16) {
@@ -230,8 +232,10 @@ func drawSettings(seed uint64) Settings {
 	// A heavier load would make each seed longer without making it stranger.
 	const leastPausePerAppend = 5 * time.Millisecond
 	s.Traffic.Pause = max(s.Traffic.Pause, time.Duration(s.Traffic.Writers*s.Traffic.Burst)*leastPausePerAppend)
+	s.drawRows()
 	if r.OneIn(16) { // A history small enough for a second opinion.
 		s.Traffic.Writers, s.Traffic.Burst, s.Traffic.Pause = 3, 1, 150*time.Millisecond
+		s.Traffic.Shipments = false
 	}
 	config, timing := &s.Replica, &s.Replica.Timing
 	timing.Checkpoint = chance.Scale(r, 100*time.Millisecond, timing.Checkpoint)

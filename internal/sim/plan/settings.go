@@ -160,6 +160,8 @@ func (s *Settings) list() []setting {
 		{"convoy-reads", &limits.ConvoyReads}, {"upload-bytes", &limits.UploadBytes},
 		{"served-fetches", &limits.ServedFetches}, {"missing-ranges", &limits.MissingRanges}, {"slice-bytes", &limits.SliceBytes},
 		{"index-fanout", &limits.IndexFanout}, {"loose-postings", &limits.LoosePostings}, {"cached-rows", &limits.CachedRows},
+		{"generation-bytes", &limits.GenerationBytes}, {"row-file-bytes", &limits.RowFileBytes},
+		{"row-cache-bytes", &limits.RowCacheBytes}, {"fetched-rows", &limits.FetchedRows},
 		{"issued-clients", &limits.IssuedClients}, {"wide-batches", &limits.WideBatches},
 
 		{"round-trip", &timing.RoundTrip}, {"distance", &s.Distance},
@@ -181,7 +183,7 @@ func (s *Settings) list() []setting {
 		{"hoarder-streams", &mix.HoarderStreams}, {"hoarder-ids", &mix.HoarderIDs},
 		{"alike", &mix.Alike}, {"miser", &mix.Miser}, {"witnesses", &mix.Witnesses}, {"kafka-clients", &s.KafkaClients},
 		{"topic-user", &s.TopicUser}, {"workers", &s.Workers}, {"transactions", &s.Transactions},
-		{"striped-reads", &mix.StripedReads}, {"trims", &s.Trims},
+		{"striped-reads", &mix.StripedReads}, {"trims", &s.Trims}, {"shipments", &mix.Shipments},
 
 		{"producers", &mix.Load.Producers}, {"entries-a-second", &mix.Load.EntriesPerSecond},
 		{"entries-per-append", &mix.Load.EntriesPerAppend}, {"entry-bytes", &mix.Load.EntryBytes},

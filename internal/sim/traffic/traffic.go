@@ -32,6 +32,8 @@ type Mix struct {
 	Witnesses bool
 	// Miser has the first follower grant one byte of credit at a time, so that it stops if any is lost on either side.
 	Miser bool
+	// Shipments adds a user who makes many short streams, comes back to old ones, and closes, deletes and lists them.
+	Shipments bool
 	// StripedReads makes even light reads spread over several nodes.
 	StripedReads bool
 	// HoarderStreams and HoarderIDs are the quota of the user Hoarder, who takes part only if they are set.
@@ -109,6 +111,9 @@ func Start(setting Setting, mix Mix) *Traffic {
 		w.rest()
 	}
 	t.startProducers()
+	if mix.Shipments {
+		t.startShipper()
+	}
 	if mix.HoarderStreams > 0 {
 		t.startHoarder()
 	}

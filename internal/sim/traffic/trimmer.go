@@ -37,13 +37,13 @@ func (t *Traffic) StartTrimmer() {
 	u.keys, u.erases, u.compacts = chance.Scale(u.admin.random, 2, 100), u.admin.random.OneIn(2), u.admin.random.OneIn(2)
 	u.writer.restart("")
 	u.admin.restart("")
-	u.repeat(u.writer, 3, u.write)
-	u.repeat(u.admin, 20, u.administer)
-	u.repeat(u.reader.client, 8, u.read)
+	repeat(u.writer, 3, u.write)
+	repeat(u.admin, 20, u.administer)
+	repeat(u.reader.client, 8, u.read)
 }
 
 // repeat does one thing at a time, with about so many of the usual pauses between.
-func (u *trimmer) repeat(c *client, pauses time.Duration, do func(then func())) {
+func repeat(c *client, pauses time.Duration, do func(then func())) {
 	var next func()
 	next = func() {
 		c.Timeline.After(c.random.Latency(pauses*c.mix.Pause), func() {

@@ -89,11 +89,23 @@ const (
 	ArchivePurged         Name = "archive.purged"
 	ReadAhead             Name = "read.ahead"
 	ReadFromArchive       Name = "read.from-archive"
+
+	RowsTurned     Name = "rows.turned"
+	RowsAdopted    Name = "rows.adopted"
+	RowsMerged     Name = "rows.merged"
+	RowsLoaded     Name = "rows.loaded"
+	RowsBorrowed   Name = "rows.borrowed"
+	RowsCopied     Name = "rows.copied"
+	RowsDamaged    Name = "rows.damaged"
+	RowsLackRoom   Name = "rows.lack-room"
+	RowsDiffer     Name = "rows.differ"
+	RowsLost       Name = "rows.lost"
+	StreamsExpired Name = "streams.expired"
 )
 
 // Alarms lists the names that report lost or missing entries, or a configuration that could lose some. A sweep need not reach them.
 func Alarms() []Name {
-	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck, DiskUnnamed}
+	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck, DiskUnnamed, RowsDiffer, RowsLost}
 }
 
 // OfCleaner lists the names that only a log with removals reaches, as the default plans' logs do not.
@@ -117,5 +129,7 @@ func All() []Name {
 		SnapshotSent, SnapshotInstalled, SnapshotOverConflict, SnapshotNotNeeded, FilledFromDisk, FilledFromPeer,
 		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, DeletionRefused, ReadFromDisk, ReadFromArchive,
 		ConvoyFormed, ReadAhead, ArchivePurged,
+
+		RowsTurned, RowsAdopted, RowsMerged, RowsLoaded, RowsBorrowed, RowsCopied, RowsDamaged, RowsLackRoom, StreamsExpired,
 	}
 }

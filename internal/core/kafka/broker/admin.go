@@ -71,8 +71,8 @@ func (c *Conversation) describeLogDirs(x *exchange, request *kmsg.DescribeLogDir
 				response.Dirs[0].Topics = append(response.Dirs[0].Topics, topic)
 			}
 		}
-		if catalog.Next != 0 {
-			c.consult(x, &wire.CatalogRequest{ListTopics: true, From: catalog.Next}, add)
+		if catalog.NextName != "" {
+			c.consult(x, &wire.CatalogRequest{ListTopics: true, FromName: catalog.NextName}, add)
 		}
 	}
 	c.consult(x, first, add)

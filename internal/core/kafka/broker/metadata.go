@@ -102,8 +102,8 @@ func (c *Conversation) listTopics(x *exchange, page *wire.CatalogRequest, leader
 			leader = c.partitionLeader(catalog, nil)
 		}
 		c.describe(x, catalog, leader, protocol.None)
-		if catalog.Next != 0 {
-			c.listTopics(x, &wire.CatalogRequest{ListTopics: true, From: catalog.Next}, leader)
+		if catalog.NextName != "" {
+			c.listTopics(x, &wire.CatalogRequest{ListTopics: true, FromName: catalog.NextName}, leader)
 		}
 	})
 }

@@ -78,7 +78,7 @@ func (e *ending) published(result *wire.Result) {
 	case wire.OK:
 		next := e.txn.Producer.Next()
 		e.answer(&wire.Result{Index: wire.Index(next.ID), Offset: wire.Offset(next.Epoch)})
-	case wire.NoTopic, wire.Invalid, wire.TooLarge, wire.Denied: // Its topic was deleted, or its settings or rights have changed.
+	case wire.NoTopic, wire.Invalid, wire.TooLarge, wire.Denied, wire.StreamEnded: // Its topic was deleted, or its settings or rights have changed.
 		e.ask(wire.FailTxn)
 	default:
 		e.ask(wire.CommitTxn)

@@ -98,7 +98,7 @@ func ProduceCode(result *wire.Result, batch wire.Batch) Code {
 		return TopicAuthorizationFailed
 	case wire.SequenceConflict:
 		return InvalidRecord // No client retries this, and it fails only that batch.
-	case wire.OverQuota:
+	case wire.OverQuota, wire.StreamEnded:
 		return PolicyViolation
 	case wire.TooLarge:
 		return MessageTooLarge

@@ -79,6 +79,21 @@ func (p Place) after(first wire.Index, count int, maxTime int64) Place {
 	return Place{first + wire.Index(count), p.Offset + wire.Offset(count), max(p.Time, maxTime)}
 }
 
+// LiesBefore reports whether the tree has entries, and they and its blocks all lie before a position.
+func (t *Tree) LiesBefore(at wire.Position) bool { return t.End.Offset > 0 && t.lastAt() < at }
+
+func (t *Tree) lastAt() (at wire.Position) {
+	for _, pointers := range [...][]Pointer{t.roots, t.loose} {
+		if len(pointers) > 0 {
+			at = max(at, pointers[len(pointers)-1].At)
+		}
+	}
+	return at
+}
+
+// Collapse shrinks a tree that lies before the log's floor to one pointer. Any walk finds just what it would have.
+func (t *Tree) Collapse() { *t = Tree{End: t.End, blocks: 1, roots: []Pointer{{End: t.End}}} }
+
 // adoptedRoots is how many roots the next block takes as its children.
 func (t *Tree) adoptedRoots() int { return bits.TrailingZeros64(t.blocks + 1) }
 

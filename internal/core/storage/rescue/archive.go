@@ -67,7 +67,7 @@ func fromArchive(archive store.Archive, cluster wire.ClusterID, window wire.Segm
 	if err != nil {
 		return nil, err
 	}
-	if err := s.findHoles(salvage); err != nil {
+	if err := cmp.Or(s.findHoles(salvage), salvage.findRows(nil, s)); err != nil {
 		return nil, err
 	}
 	s.nameDamagedStates(salvage)

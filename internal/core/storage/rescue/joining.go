@@ -99,12 +99,14 @@ func followFrom(survivors []survivor, start []byte, strayed []*store.Survey) (*S
 			return nil, err
 		}
 		j, before := joiner{strayed: slices.Clone(strayed), compared: map[*store.Survey]int{}, unproven: unproven}, len(misfits)
+		recipes := make(map[uint64]state.Recipe)
 		salvage, err := follow(survivors, log, func(found copyOf) bool {
 			isMisfit := slices.ContainsFunc(misfits, func(misfit copyOf) bool { return misfit.frame.Tip() == found.frame.Tip() })
 			if len(misfits) > before || isMisfit || !j.admits(found) {
 				return false
 			}
 			recordSkipped(log, found.frame, survivors)
+			noteRecipes(log, recipes)
 			if applyUntrusted(log, found.frame) != nil {
 				misfits = append(misfits, found)
 				return false
@@ -124,7 +126,7 @@ func followFrom(survivors []survivor, start []byte, strayed []*store.Survey) (*S
 				salvage.untiedEnd = max(salvage.untiedEnd, start)
 			}
 		}
-		salvage.unproven = j.unproven
+		salvage.unproven, salvage.recipes = j.unproven, recipes
 		return salvage, nil
 	}
 }

@@ -51,6 +51,7 @@ func (s *Salvage) ReadArchive(archive store.Archive, how Reading) error {
 			how.Progress(segment, log.Archived, len(finder.unexpected(log)) == 0 && log.GivenUp.Skip(finder.next) >= segment.Start())
 		}
 	}
+	s.readArchivedRows(archive)
 	finder.skipTo(log.Archived.Start(), nil)
 	for _, g := range finder.unexpected(log) {
 		s.damaged("%s is damaged or absent in the archive", g.describe(log))

@@ -58,6 +58,7 @@ type Seed struct {
 	prints fingerprints
 
 	recordedAs recording
+	rebuilt    []rebuiltRows
 
 	// The rest is not encoded. It is set by whoever plants the seed.
 
@@ -83,6 +84,9 @@ func (s *Seed) Fields(c *wire.Codec) {
 	wire.List(c, (*[]stretch)(&s.prints))
 	wire.Uint(c, &s.recordedAs.archive)
 	wire.Uint(c, &s.recordedAs.number)
+	if len(s.rebuilt) > 0 || c.Decoding() && len(c.Rest()) > 0 {
+		wire.List(c, &s.rebuilt)
+	}
 }
 
 // Seed uses up the salvage to make the seed of a new cluster, whose ID must be fresh entropy.
@@ -95,7 +99,7 @@ func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
 	seed := &Seed{
 		version: SeedVersion, Cluster: cluster, Dead: s.Cluster, state: s.State.Freeze().Encode(),
 		commit: s.commit, setAside: s.setAside, holders: s.holders, contradicted: s.contradicted,
-		prints: s.prints, recordedAs: s.recordedAs,
+		prints: s.prints, recordedAs: s.recordedAs, rebuilt: s.rebuilt,
 	}
 	for _, frame := range s.unsealed {
 		seed.unsealed = append(seed.unsealed, frame)
@@ -169,6 +173,9 @@ func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) 
 	held, isHolder := s.holderFor(owner.Node, seeded.Members)
 	isNeeded := isHolder && !slices.Contains(s.contradicted, held.node)
 	succeed := func() error {
+		if err := s.saveRebuilt(disk, survey); err != nil {
+			return err
+		}
 		return store.Succeed(disk, owner, s.Dead, wire.Tip{Mark: first.Mark, Digest: first.Digest}, s.state, from.committed.End, isNeeded)
 	}
 	if !isRecorded || survey != nil && survey.Manifest.Cluster != s.Dead { // A directory that will be refused must claim nothing.

@@ -87,7 +87,7 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 	}
 	err = errors.Join(err, best.roots.confirm(survivors, best.State.History), best.findGaps(survivors, shelf),
 		best.checkOneSide(survivors), shelf.reportOtherFrames(best, survivors),
-		best.findStranded(survivors, wreck.SetAside))
+		best.findStranded(survivors, wreck.SetAside), best.findRows(survivors, shelf))
 	if err != nil {
 		return nil, err
 	}

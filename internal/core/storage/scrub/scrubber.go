@@ -34,6 +34,9 @@ type Config struct {
 
 // Parts are the other parts of the replica.
 type Parts struct {
+	// UploadRows returns the work of archiving the files that the present state names.
+	UploadRows func() func(store.Devices) error
+
 	Node   *raft.Node
 	State  *state.State
 	Jobs   *store.Jobs

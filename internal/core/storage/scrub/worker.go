@@ -121,7 +121,11 @@ func (w *worker) readState(from wire.NodeID, order wire.ScrubOrder) {
 
 func (w *worker) replaceState(from wire.NodeID, order wire.ScrubOrder) {
 	snapshot, chunkBytes := w.State.Freeze(), readChunks*w.ChunkBytes
+	uploadRows := w.UploadRows()
 	w.start(from, order.ID, nil, func(devices store.Devices) (wire.ScrubReport, error) {
+		if err := uploadRows(devices); err != nil {
+			return wire.ScrubReport{}, err
+		}
 		uploaded, err := store.Upload{
 			History: snapshot.History, State: snapshot.EncodeCanonical(), StateEnd: snapshot.Mark.End, StateIsNeeded: true,
 			ChunkBytes: chunkBytes,

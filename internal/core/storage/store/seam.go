@@ -103,11 +103,13 @@ const (
 	JobFormat
 	JobFetch // Reads old log for another replica.
 	JobSeal
+	JobFind // Reads a few blocks of streams' rows, for which an append or a read is waiting.
+	JobRows // Any other work on the files of rows.
 )
 
 func (k JobKind) String() string {
 	return [...]string{
-		"flush", "prepare", "checkpoint", "snapshot", "read", "fill", "scrub", "archive", "remove", "format", "fetch", "seal",
+		"flush", "prepare", "checkpoint", "snapshot", "read", "fill", "scrub", "archive", "remove", "format", "fetch", "seal", "find", "rows",
 	}[k]
 }
 

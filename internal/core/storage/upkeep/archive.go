@@ -134,7 +134,11 @@ func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 		snapshot = u.State.Freeze()
 		upload.StateIsNeeded = upload.LeavesOut() || segment > 0 && segment == u.State.Deleted
 	}
+	uploadRows := u.Rows.UploadBefore(segment, snapshot != nil)
 	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (wire.ArchivedSegment, error) {
+		if err := uploadRows(devices); err != nil {
+			return wire.ArchivedSegment{Segment: segment}, err
+		}
 		if snapshot != nil {
 			upload.State = snapshot.EncodeCanonical()
 			upload.StateEnd = snapshot.Mark.End

@@ -30,12 +30,15 @@ func (s *shared) MissingBytes() (total uint64) {
 	for _, r := range s.missing() {
 		total += uint64(r.Bytes(s.config.SegmentBytes))
 	}
-	return total
+	return total + s.Rows.MissingBytes()
 }
 
 // LacksUnarchived reports whether this replica misses any of the log that rests on the replicas' disks alone: what the archive
 // has yet to take, or is known to have damaged. Until it has that, it cannot stand in for a disk that was lost.
 func (s *shared) LacksUnarchived() bool {
+	if s.Rows.LacksUnarchived() {
+		return true
+	}
 	missing := s.missing()
 	if len(missing) == 0 || !s.config.HasArchive {
 		return len(missing) > 0

@@ -26,6 +26,7 @@ import (
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/state"
+	"tideline/internal/core/storage/coldrows"
 	"tideline/internal/core/storage/scrub"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -74,6 +75,7 @@ type Parts struct {
 	Board  *notice.Board
 	Random *rand.Rand
 	Ages   Ages
+	Rows   *coldrows.Keeper
 	// Leapt is called when a snapshot has replaced the content of State.
 	Leapt func()
 }
@@ -121,7 +123,8 @@ func New(config Config, parts Parts, found []wire.Segment) *Upkeep {
 		Retry: config.Retry, Pause: config.ScrubPause,
 	}, scrub.Parts{
 		Node: parts.Node, State: parts.State, Jobs: parts.Jobs, Board: parts.Board, Random: parts.Random,
-		Tell: u.tell, NewReader: u.archiveReader, Fetched: u.keepHashObjects,
+		UploadRows: func() func(store.Devices) error { return parts.Rows.UploadBefore(parts.State.Archived, true) },
+		Tell:       u.tell, NewReader: u.archiveReader, Fetched: u.keepHashObjects,
 	})
 	return u
 }

@@ -205,7 +205,9 @@ func (v *visit) startAtCursor(request *wire.ReadRequest) (*move, error) {
 }
 
 func (v *visit) listStreams() error {
-	page, err := v.catalog(wire.CatalogRequest{ListStreams: true, From: orZero(optional(v, "page", asNumber))})
+	page, err := v.catalog(wire.CatalogRequest{
+		ListStreams: true, Prefix: orZero(optional(v, "prefix", asText)), FromName: orZero(optional(v, "page", asText)),
+	})
 	if err != nil {
 		return err
 	}
@@ -215,6 +217,6 @@ func (v *visit) listStreams() error {
 	}
 	return v.reply(struct {
 		Offsets map[string]wire.Offset `json:"next_offsets"`
-		Next    uint64                 `json:"next_page,omitempty"`
-	}{offsets, page.Next})
+		Next    string                 `json:"next_page,omitempty"`
+	}{offsets, page.NextName})
 }

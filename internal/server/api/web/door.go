@@ -82,6 +82,8 @@ func routes() []route {
 		{"POST /v1/append/{stream}", users, (*visit).appendToStream, takesEntries},
 		{"POST /v1/topics/{topic}", users, (*visit).appendToTopic, takesEntries},
 		{"PATCH /v1/topics/{topic}", users, (*visit).configure, answersJSON},
+		{"POST /v1/close/{name}", users, (*visit).closeStream, answersJSON},
+		{"POST /v1/delete/{name}", users, (*visit).deleteStream, answersJSON},
 		{"POST /v1/trim/{name}", users, (*visit).trim, answersJSON},
 		{"POST /v1/clients", users, (*visit).issueClient, answersJSON},
 		{"GET /v1/clients/{id}", users, (*visit).lastSequence, answersJSON},

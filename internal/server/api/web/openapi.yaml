@@ -92,6 +92,27 @@ paths:
           content: {application/json: {schema: {type: object, required: [outcome, first_offset]}}}
         "504": {$ref: "#/components/responses/Unknown"}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/close/{name}:
+    post:
+      operationId: closeStream
+      summary: Make a stream refuse all further appends, for good
+      parameters: &endParameters
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: next_offset, in: query, required: true, schema: {$ref: "#/components/schemas/Number"}, description: Where it must end.}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses: &endResponses
+        "200":
+          description: It is done.
+          content: {application/json: {schema: {type: object, required: [outcome]}}}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/delete/{name}:
+    post:
+      operationId: deleteStream
+      summary: Remove a stream and all of its entries. No condition on it holds until an append with none begins it again
+      parameters: *endParameters
+      responses: *endResponses
   /v1/topics/{topic}:
     patch:
       operationId: configure
@@ -228,8 +249,12 @@ paths:
   /v1/streams:
     get:
       operationId: listStreams
-      summary: A page of the streams that the user may see, with their next offsets, linearizably
-      parameters: *pageParameters
+      summary: A page of the streams that the user may see, in the order of their names, with their next offsets, linearizably
+      parameters:
+        - {name: prefix, in: query, schema: {type: string}, description: How their names begin.}
+        - {name: page, in: query, schema: {type: string}, description: "The next_page of the last answer, which is a name."}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
       responses:
         "200":
           description: The streams, and next_page unless this is the last.
@@ -566,7 +591,7 @@ components:
           enum: [invalid, unauthenticated, denied, forbidden, over_quota,
                  sequence_gap, sequence_conflict, wrong_cluster, client_retired, gone, condition_failed, too_large,
                  not_issued, beyond_the_end, busy, unavailable, disk_full,
-                 no_topic, no_cursor, cursor_changed, bad_setting, not_found, unsupported, idempotency_key_reused]
+                 no_topic, no_cursor, cursor_changed, stream_ended, bad_setting, not_found, unsupported, idempotency_key_reused]
         detail: {type: string, description: For people.}
         stream: {type: string, description: With condition_failed.}
         next_offset: {$ref: "#/components/schemas/Number"}

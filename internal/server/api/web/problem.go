@@ -44,6 +44,7 @@ var refusalStatuses = map[wire.Code]int{
 	wire.NotIssued:        http.StatusBadRequest,
 	wire.Unauthenticated:  http.StatusUnauthorized,
 	wire.Denied:           http.StatusForbidden,
+	wire.StreamEnded:      http.StatusConflict,
 	wire.OverQuota:        http.StatusForbidden,
 	wire.NoTopic:          http.StatusNotFound,
 	wire.SequenceGap:      http.StatusConflict,
@@ -81,7 +82,7 @@ func refusalOf(result *wire.Result) *problem {
 		Outcome: refused, Reason: strings.ReplaceAll(result.Code.String(), " ", "_"), Detail: result.Detail,
 	}
 	switch result.Code {
-	case wire.ConditionFailed:
+	case wire.ConditionFailed, wire.StreamEnded:
 		p.Stream, p.NextOffset = result.Stream, &result.Offset
 	case wire.CursorChanged:
 		p.Cursor, p.Position, p.Generation = result.Stream, &result.Index, &result.Sequence

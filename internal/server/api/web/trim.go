@@ -40,3 +40,21 @@ func (v *visit) trim() error {
 	}
 	return v.reply(trimReply{saved, e.Outcome.Result.Offset})
 }
+
+func (v *visit) closeStream() error  { return v.endStream(wire.CloseStream) }
+func (v *visit) deleteStream() error { return v.endStream(wire.DeleteStream) }
+
+func (v *visit) endStream(action wire.TopicAction) error {
+	request := &wire.TopicRequest{Action: action, Name: v.request.PathValue("name")}
+	next := optional(v, "next_offset", asNumber)
+	if next == nil {
+		v.note(errors.New("next_offset is required: where the stream ends, so that a late copy of this request cannot touch later entries"))
+	}
+	request.SetBefore(orZero(next))
+	var e exchange
+	e.Request = request
+	if err := v.carry(&e); err != nil {
+		return err
+	}
+	return v.reply(map[string]string{"outcome": saved})
+}

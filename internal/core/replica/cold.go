@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/coldrows"
+	"tideline/internal/core/wire"
+)
+
+// The turn never waits for a disk. A write that needs a row from the files steps aside while a job fetches that, and so do its connection's
+// later writes, which must not overtake it. Everybody else's go on. They then return to the head of the queue, and are sifted again.
+
+// fetchedRowsLife is the least time between two agings of the rows that have been fetched, so that each lasts until it is used.
+const fetchedRowsLife = 250 * time.Millisecond
+
+// sidings is the writes that have stepped aside.
+type sidings struct {
+	byOrigin map[origin]*siding
+	all      []*siding
+	hasReady bool
+	unknown  []string
+	ageAt    time.Duration
+}
+
+// siding is one connection's.
+type siding struct {
+	writes   []stretch
+	openedAt time.Duration
+	// It waits for the fetches that were asked for as it opened. Later ones only get a start, or a deep pipeline would never return.
+	fetches int
+	wanted  []string
+	failed  bool
+	// crowdedIn is one more than the generation whose end it waits for, or 0.
+	crowdedIn uint64
+}
+
+func openRows(r *Replica) *coldrows.Keeper {
+	limits, timing := r.config.Limits, r.config.Timing
+	r.rows = coldrows.New(coldrows.Config{
+		Cluster: r.config.Cluster, Node: r.config.Node, HasArchive: r.config.HasArchive,
+		FileBytes: limits.RowFileBytes, CacheBytes: limits.RowCacheBytes, ChunkBytes: limits.ChunkBytes,
+		Retry: timing.ElectionTimeout * 2 / 3, Patience: 5 * timing.ElectionTimeout, ScrubPause: timing.ScrubPause,
+	}, coldrows.Parts{Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board})
+	return r.rows
+}
+
+// sift cuts from some writes the first that can be decided together now, which may be none, and sets aside any before those.
+func (r *router) sift(writes *stretch, hasRoom bool) (ready stretch) {
+	s, plan := &r.writes.sidings, r.writes.planner.Cold()
+	if len(s.all) == 0 && !plan.MustSift() {
+		return writes.cut(writes.len())
+	}
+	for at := writes.from; at < writes.to; at++ {
+		s.unknown = s.unknown[:0]
+		obstacle := plan.Sift(&writes.bundle.AppendBundle, at, hasRoom, &s.unknown)
+		if obstacle == state.NoObstacle && s.byOrigin[origin{Connection(writes.bundle.Senders[at].Connection), writes.via}] == nil {
+			continue
+		}
+		ready = writes.cut(at - writes.from)
+		if r.setAside(writes.cut(1), obstacle, hasRoom); ready.len() > 0 {
+			return ready
+		}
+	}
+	return writes.cut(writes.len())
+}
+
+func (r *router) setAside(w stretch, obstacle state.Obstacle, hasRoom bool) {
+	s := &r.writes.sidings
+	aside := s.byOrigin[w.origin()]
+	if aside == nil {
+		if s.byOrigin == nil {
+			s.byOrigin = make(map[origin]*siding)
+		}
+		aside = &siding{openedAt: r.now}
+		s.byOrigin[w.origin()], s.all = aside, append(s.all, aside)
+		if obstacle == state.Crowded {
+			aside.crowdedIn = r.state.Cold.Generation + 1
+		}
+		s.hasReady = s.hasReady || obstacle == state.Unloaded
+	}
+	switch aside.writes = append(aside.writes, w); {
+	case len(s.unknown) == 0:
+	case aside.openedAt < r.now:
+		r.rows.Finder.Await(w.user(), s.unknown, nil)
+	default:
+		if aside.fetches++; hasRoom {
+			aside.wanted = append(aside.wanted, s.unknown...)
+		}
+		r.rows.Finder.Await(w.user(), s.unknown, aside.fetched)
+	}
+}
+
+func (s *siding) fetched(ok bool) {
+	s.fetches--
+	s.failed = s.failed || !ok
+}
+
+// advanceSidings puts back in the queue the writes that have waited long enough, or all of them if this replica no longer leads.
+func (r *router) advanceSidings() {
+	w, s := &r.writes, &r.writes.sidings
+	if len(s.all) == 0 && r.state.Cold.Generation == 0 {
+		return
+	}
+	if r.now >= s.ageAt && w.placing == nil && r.state.Rows().AgeFetched(r.config.Limits.FetchedRows) {
+		s.ageAt = r.now + fetchedRowsLife
+	}
+	s.hasReady = false
+	kept := len(s.all)
+	for _, aside := range slices.Backward(s.all) { // Each goes in front of the last, and neighbours in a bundle join up again.
+		if r.keepsAside(aside) {
+			kept--
+			s.all[kept] = aside
+			continue
+		}
+		delete(s.byOrigin, aside.writes[0].origin())
+	}
+	s.all = slices.Delete(s.all, 0, kept)
+}
+
+func (r *router) keepsAside(aside *siding) bool {
+	var refusal string
+	switch planner, isCrowded := r.writes.planner, aside.crowdedIn == r.state.Cold.Generation+1; {
+	case planner == nil:
+	case aside.failed:
+		refusal = "a stream's row cannot be read from any replica now"
+	case aside.fetches == 0 && !isCrowded:
+		planner.Cold().Load(aside.wanted)
+	case r.now-aside.openedAt < r.overloadWait():
+		return true
+	case isCrowded:
+		refusal = "too many streams are in use at once, and the replicas' disks are not taking their rows"
+	default:
+		refusal = "the leader's disk is slow to give a stream's row"
+	}
+	for i := range aside.writes {
+		if refusal == "" {
+			r.writes.queue.pushFront(aside.writes[len(aside.writes)-1-i])
+		} else {
+			r.answer(aside.writes[i], wire.Result{Code: wire.Busy, Detail: refusal})
+		}
+	}
+	return false
+}
+
+// pushFront puts back some writes that have left the queue, ahead of all of their user's.
+func (q *queue) pushFront(s stretch) {
+	u := q.users[s.user()]
+	if u == nil {
+		u = q.addUser(s.user())
+	}
+	front := &u.front
+	q.count, q.bytes, u.bytes, front.bytes = q.count+s.len(), q.bytes+s.size, u.bytes+s.size, front.bytes+s.size
+	if s.serial = 0; !front.empty() && s.continuesWith(*front.first()) {
+		front.first().from, front.first().size = s.from, front.first().size+s.size
+		return
+	}
+	if front.head == 0 {
+		front.head = len(front.writes)/2 + 1
+		front.writes = slices.Insert(front.writes, 0, make([]stretch, front.head)...)
+	}
+	front.head--
+	front.writes[front.head] = s
+}
+
+// turnRows gives a new generation a round of its own, if one is due.
+func (r *router) turnRows() bool {
+	turn := r.writes.planner.Cold().Turn()
+	if turn == nil {
+		return false
+	}
+	r.board.Trace(notice.RowsTurned)
+	next := r.writes.newRound()
+	next.flight = r.writes.window.Begin(r.now)
+	next.plan.Commands = append(next.plan.Commands, turn)
+	r.propose(next)
+	return true
+}
+
+// rowChores ends with the rows that this round's writes need.
+func (r *router) rowChores(commands []wire.Command) []wire.Command {
+	if r.state.Cold.Generation == 0 && r.state.Cleaning.Expired == 0 {
+		return commands
+	}
+	commands = append(commands, r.rows.Commands(r.writes.planner)...)
+	if loads := r.writes.planner.Cold().Loads(r.config.Limits.FrameBytes / 2); loads != nil {
+		r.board.Trace(notice.RowsLoaded)
+		commands = append(commands, loads)
+	}
+	return commands
+}

@@ -1,0 +1,273 @@
+package state
+
+import (
+	"iter"
+	"slices"
+
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/wire"
+)
+
+// ColdPlan is the part of a Planner that moves streams' rows into memory and out of it. No write may be decided until Sift has passed it.
+type ColdPlan struct{ *Planner }
+
+// Cold is cheap.
+func (p *Planner) Cold() ColdPlan { return ColdPlan{p} }
+
+// plannedRows is what a planner knows of streams' rows beyond the state.
+type plannedRows struct {
+	isTurning bool
+	toLoad    []string
+	arrivals  []arrival // In order.
+	expiring  map[string]bool
+	sweptSlot int
+}
+
+// arrival is a stream that an order will have brought into the young generation once the log has so many entries.
+type arrival struct {
+	name    string
+	entries wire.Index
+}
+
+// Obstacle is why a write cannot be decided yet. Of several, the highest counts.
+type Obstacle uint8
+
+// The obstacles.
+const (
+	NoObstacle Obstacle = iota
+	// Unloaded ends once Loads has been called often enough.
+	Unloaded
+	// Unfetched ends once the files have been searched.
+	Unfetched
+	// Crowded ends with the generation: memory is full, and the rows in it cannot be written out.
+	Crowded
+)
+
+const (
+	// mostRuns stops the turning while merges are far behind, since each search looks at every run.
+	mostRuns = 48
+	// leastCrowdedBytes keeps a generation that is set very small from refusing what one wide append brings.
+	leastCrowdedBytes = 1 << 20
+)
+
+func (c ColdPlan) isCrowded() bool {
+	return c.limits.GenerationBytes > 0 && c.state.Rows().YoungBytes() > max(c.limits.GenerationBytes*3/2, leastCrowdedBytes)
+}
+
+// MustSift is false while every row is in memory, and there is room for more.
+func (c ColdPlan) MustSift() bool {
+	return c.state.Cold.Generation > 0 && (len(c.state.Cold.Runs) > 0 || c.isCrowded())
+}
+
+// Sift says why a write cannot be decided yet, and adds its unknown names to a list. Without room nothing will be saved, so rows
+// need only be known.
+func (c ColdPlan) Sift(bundle *wire.AppendBundle, at int, hasRoom bool, unknown *[]string) (worst Obstacle) {
+	check := func(name string) {
+		obstacle := c.obstacleTo(name, hasRoom)
+		if worst = max(worst, obstacle); obstacle == Unfetched {
+			*unknown = append(*unknown, name)
+		}
+	}
+	if whole := bundle.WholeAt(at); whole != nil {
+		c.eachName(whole, check)
+		return worst
+	}
+	for name := range streamsOf(bundle, at, at+1) {
+		c.withTopic(name, check)
+	}
+	return worst
+}
+
+// streamsOf yields those of some writes' rows.
+func streamsOf(bundle *wire.AppendBundle, from, to int) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		rows, names := bundle.Between(from, to)
+		for i := range rows.Len() {
+			if _, name := rows.At(i).Names(names); !yield(name) {
+				return
+			}
+			names = names[rows.At(i).NameBytes():]
+		}
+	}
+}
+
+// Prefetch prepares to sift some writes.
+func (c ColdPlan) Prefetch(bundle *wire.AppendBundle, from, to int) {
+	group := make([]string, 0, PrefetchGroup)
+	for name := range streamsOf(bundle, from, to) {
+		if group = append(group, name); len(group) == PrefetchGroup {
+			c.state.prefetchGenerations(group)
+			group = group[:0]
+		}
+	}
+	c.state.prefetchGenerations(group)
+}
+
+func (c ColdPlan) obstacleTo(name string, hasRoom bool) Obstacle {
+	rows := c.state.Rows()
+	if name == "" || rows.inMemory(keyOf(name)) || rows.isPinned(name) {
+		return NoObstacle
+	}
+	value, isFetched := rows.fetched.get(name)
+	mustArrive := hasRoom && c.offsets.newcomers[name] == nil
+	switch {
+	case mustArrive && c.isCrowded():
+		return Crowded
+	case !isFetched && len(rows.Cold.Runs) > 0:
+		return Unfetched
+	case mustArrive && value != nil:
+		c.toLoad = append(c.toLoad, name)
+		return Unloaded
+	}
+	return NoObstacle
+}
+
+// eachName visits every stream that deciding a write may look up.
+func (c ColdPlan) eachName(write wire.Write, visit func(string)) {
+	switch request := write.(type) {
+	case *wire.AppendRequest:
+		for i, part := range request.Batches {
+			if c.withTopic(part.Stream, visit); i < len(request.Targets) && request.Targets[i].Addressing == wire.AsTopic {
+				c.unpinnedPartitions(part.Stream, 0, visit)
+			}
+		}
+		for _, condition := range request.Conditions {
+			visit(condition.Stream)
+		}
+		if request.Rider != nil && request.Rider.Txn != nil && !request.Stages() {
+			c.stagedStreams(request.Rider.Txn.Name, request.Owner, visit)
+		}
+	case *wire.TxnRequest:
+		for _, name := range request.Streams {
+			c.withTopic(name, visit)
+		}
+		if request.Action == wire.CommitTxn {
+			c.stagedStreams(request.Name, request.Owner, visit)
+		}
+	case *wire.TopicRequest:
+		visit(request.Name)
+		c.unpinnedPartitions(request.Name, min(request.Partitions, wire.MaxPartitions), visit)
+	}
+}
+
+func (c ColdPlan) stagedStreams(txn, owner string, visit func(string)) {
+	for _, staged := range c.txn(wire.WithOwner(txn, owner)).streams {
+		c.withTopic(staged.name, visit)
+	}
+}
+
+// withTopic also visits partition 0, if the name is of another. A topic that nobody created exists if that has entries.
+func (c ColdPlan) withTopic(name string, visit func(string)) {
+	if visit(name); wire.MayBeLaterPartition(name) {
+		topic, _, _ := wire.StreamPartition(name)
+		visit(topic)
+	}
+}
+
+// unpinnedPartitions visits those that a topic is planned or asked to have, and has not got in the state.
+func (c ColdPlan) unpinnedPartitions(name string, asked uint32, visit func(string)) {
+	planned, _, _ := c.topicRow(name)
+	for partition := c.state.storedTopic(name).Partitions; partition < max(asked, planned.Partitions); partition++ {
+		visit(wire.PartitionStream(name, int(partition)))
+	}
+}
+
+// Load asks for some rows that have just been fetched to be loaded, which spares their writes a round.
+func (c ColdPlan) Load(names []string) { c.toLoad = append(c.toLoad, names...) }
+
+// Loads plans the loading of up to about maxBytes of the rows that writes are waiting for. It returns nil if there are none.
+func (c ColdPlan) Loads(maxBytes int) *wire.LoadRows {
+	var loaded []wire.LoadedRow
+	rows, done := c.state.Rows(), 0
+	for ; done < len(c.toLoad) && maxBytes > 0; done++ {
+		name := c.toLoad[done]
+		if value, _ := rows.fetched.get(name); value != nil && c.offsets.newcomers[name] == nil && !rows.inMemory(keyOf(name)) {
+			c.offsets.newcomer(name)
+			loaded = append(loaded, wire.LoadedRow{Name: name, Value: value})
+			maxBytes -= loaded[len(loaded)-1].Size()
+		}
+	}
+	if c.toLoad = slices.Delete(c.toLoad, 0, done); loaded == nil {
+		return nil
+	}
+	return &wire.LoadRows{Rows: loaded}
+}
+
+// usualCell is where the next offset of a stream is planned, or nil if an append to it could be refused or would be charged.
+func (c ColdPlan) usualCell(stream key) (planned *wire.Offset, head index.Head) {
+	slot, head, isYoung := c.state.streamHead(stream)
+	if isYoung && c.state.Cold.ended == 0 && len(c.trims)+len(c.expiring) == 0 {
+		return c.offsets.cell(stream.name, slot), head
+	} else if !isYoung {
+		head = c.state.Rows().beyondYoung(stream).head()
+	}
+	if c.mayHaveEnded() {
+		if life := c.lifeOf(stream); life.hasEnded() {
+			return nil, head
+		}
+	}
+	switch {
+	case isYoung:
+		return c.offsets.cell(stream.name, slot), head
+	case head.Offset == 0:
+		return nil, head
+	}
+	if c.offsets.newcomers[stream.name] == nil {
+		c.arrivals = append(c.arrivals, arrival{stream.name, c.entries + 1})
+	}
+	return c.offsets.newcomer(stream.name), head
+}
+
+// Turn plans a new generation, if one is due. Rows change their slots and some leave memory, so nothing more may be planned
+// until it has been applied.
+func (c ColdPlan) Turn() *wire.TurnRows {
+	cold := &c.state.Cold
+	if !c.WantsToTurn() || cold.flushing != 0 || len(cold.Runs) > mostRuns {
+		return nil
+	}
+	c.isTurning = true
+	return &wire.TurnRows{FileBytes: uint64(c.limits.RowFileBytes)}
+}
+
+// WantsToTurn reports whether the young generation is full.
+func (c ColdPlan) WantsToTurn() bool {
+	return c.limits.GenerationBytes > 0 && c.state.Rows().YoungBytes() >= c.limits.GenerationBytes
+}
+
+// IsTurning reports whether a turn is planned and not yet applied.
+func (c ColdPlan) IsTurning() bool { return c.isTurning }
+
+func (c ColdPlan) settleArrivals() {
+	for ; len(c.arrivals) > 0 && c.arrivals[0].entries <= c.state.Entries(); c.arrivals = c.arrivals[1:] {
+		name := c.arrivals[0].name
+		c.offsets.settle(name)
+		// If it is still there, that append was refused after all. A later one may have been planned.
+		if planned := c.offsets.newcomers[name]; planned != nil && *planned > 0 {
+			c.arrivals = append(c.arrivals, arrival{name, c.entries})
+		} else {
+			delete(c.offsets.newcomers, name)
+		}
+	}
+}
+
+func (c ColdPlan) settle(command wire.Command) {
+	switch command := command.(type) {
+	case *wire.TurnRows:
+		c.isTurning, c.offsets.bySlot, c.arrivals = false, nil, nil
+		clear(c.offsets.newcomers)
+	case *wire.LoadRows:
+		for _, row := range command.Rows {
+			c.offsets.settle(row.Name)
+			c.notePointers(row.Name, encodedStream(row.Value).head()) // No block could be made while it was not in memory.
+		}
+	case *wire.ExpireStreams:
+		for _, name := range command.Names {
+			delete(c.expiring, name)
+			c.settleBlock(name)
+		}
+	}
+}
+
+func (c ColdPlan) hasRow(stream spot[index.Head, wire.Offset]) bool {
+	return stream.exists || c.state.Rows().beyondYoung(keyOf(stream.name)) != nil
+}

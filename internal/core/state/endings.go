@@ -1,0 +1,182 @@
+package state
+
+import (
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/wire"
+)
+
+// A stream ends when a user closes or deletes it, or when retention has deleted all of its entries. It then counts for nobody's quota of
+// streams, and its row leaves memory like any quiet one. But the files keep its name and its end for good: nothing smaller can tell a
+// name that was never used, where a condition on offset 0 must hold, from one that was, where it must fail.
+
+// changeLife moves the row's charge along with it.
+func (r Rows) changeLife(name string, row *stream, next life) {
+	account, refund := r.accounts.open(row.owner), row.charge(name)
+	for i, held := range r.accounts.list[account].used {
+		refund[i] = min(refund[i], held) // It may never have been charged. See life.owner.
+	}
+	r.accounts.refund(account, refund)
+	r.accounts.charge(r.accounts.open(next.owner), next.charge(name))
+	if row.hasEnded() {
+		r.Cold.ended--
+	}
+	if row.life = next; row.hasEnded() {
+		r.Cold.ended++
+	}
+}
+
+func (r Rows) expire(command *wire.ExpireStreams) {
+	for _, name := range command.Names {
+		row := r.edit(keyOf(name), "")
+		assert.That(row.hasOutlived(r.Cleaning.Expired.Start()), "a stream expires only once all of its index is deleted")
+		r.surplusPointers -= surplusPointers(&row.Tree)
+		row.Collapse()
+		next := row.life
+		next.expired = true
+		r.changeLife(name, row, next)
+	}
+}
+
+func (s *stream) hasOutlived(floor wire.Position) bool { return !s.expired && s.LiesBefore(floor) }
+
+func (c ColdPlan) mayHaveEnded() bool {
+	return c.state.Cold.ended > 0 || len(c.trims)+len(c.expiring) > 0
+}
+
+// lifeOf is a known stream's, but for its start, once all that is planned has been applied.
+func (c ColdPlan) lifeOf(k key) life {
+	l, trim := c.state.Rows().lifeOf(k), c.trims[k.name]
+	if l.expired = l.expired || c.expiring[k.name]; !l.isVacant() && trim == nil {
+		return l
+	}
+	at := c.offsets.find(k.name)
+	if at.planned > at.row.Offset {
+		l.deleted, l.expired = false, false
+	}
+	if trim != nil {
+		l.closed, l.deleted = l.closed || trim.Closes, l.deleted || trim.Deletes && trim.Before == offsetAt(at)
+	}
+	return l
+}
+
+func (c ColdPlan) isVacant(name string) bool {
+	if !c.mayHaveEnded() {
+		return false
+	}
+	l := c.lifeOf(keyOf(name))
+	return l.isVacant()
+}
+
+// refuseClosed returns the refusal of an append if one of these batches is for a closed stream, and otherwise nil.
+func (c ColdPlan) refuseClosed(batches []wire.StreamBatch) *wire.Result {
+	for i := 0; i < len(batches) && c.mayHaveEnded(); i++ {
+		if name := batches[i].Stream; c.lifeOf(keyOf(name)).closed {
+			return c.refuseEnded(name, "stream %q is closed, and ends at offset %d")
+		}
+	}
+	return nil
+}
+
+// refuseDeleted returns the refusal of a condition on a deleted stream, and otherwise nil. Whoever set it may not know of the deletion.
+func (c ColdPlan) refuseDeleted(name string) *wire.Result {
+	if !c.mayHaveEnded() || !c.lifeOf(keyOf(name)).deleted {
+		return nil
+	}
+	return c.refuseEnded(name, "stream %q was deleted at offset %d, and only an append with no condition on it can begin it again")
+}
+
+func (c ColdPlan) refuseEnded(name, format string) *wire.Result {
+	result := refusal(wire.StreamEnded, format, name, c.nextOffset(name))
+	result.Stream, result.Offset = name, c.nextOffset(name)
+	return &result
+}
+
+// endStream decides a request to close or delete a stream. It says where the stream ends, so a late copy cannot touch later entries.
+func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
+	name := request.Name
+	if err := wire.CheckName(name); err != nil {
+		return Decision{Result: refusal(wire.Invalid, "stream: %v", err)}
+	}
+	if topic, partition, isPartition := wire.StreamPartition(name); isPartition {
+		if row, _, _ := c.topicRow(topic); partition < int(row.Partitions) {
+			return Decision{Result: refusal(wire.Invalid, "%q is a partition of a topic that was created or configured: trim it, or delete the topic", name)}
+		}
+		if refusal := c.awaitPiecesFor(topic); refusal != nil {
+			return Decision{Result: *refusal}
+		}
+	}
+	end, was := c.nextOffset(name), c.lifeOf(keyOf(name))
+	next := was
+	next.closed, next.deleted = was.closed || request.Action == wire.CloseStream, was.deleted || request.Action == wire.DeleteStream
+	switch {
+	case end != request.Before:
+		return refuseCondition(wire.Condition{Stream: name, NextOffset: request.Before}, end)
+	case end == 0:
+		return Decision{Result: refusal(wire.Invalid, "nothing has ever been appended to stream %q", name)}
+	case next == was || request.DryRun:
+		return Decision{}
+	case !hasRoom:
+		return RefuseFull()
+	}
+	command := &wire.Trim{Stream: name, Before: c.start(name), Owner: request.Owner, Closes: next.closed, Deletes: next.deleted}
+	if next.deleted {
+		command.Before = end
+	}
+	if end == c.state.EndOffset(name) { // Or its owner may be about to change.
+		c.reserved.addExact(reservation{command: command, user: was.owner, charge: next.charge(name).minus(was.charge(name))})
+	}
+	c.trims[name] = command
+	return Decision{Command: command}
+}
+
+// Outlived looks at the next few rows in memory, and returns those that may be due to expire.
+func (c ColdPlan) Outlived(rows int) (names []string) {
+	s := c.state
+	all := s.streams.used + s.older.used
+	for range min(rows, all) {
+		c.sweptSlot = (c.sweptSlot + 1) % all
+		generation, slot := &s.streams, c.sweptSlot
+		if slot >= s.streams.used {
+			generation, slot = &s.older, slot-s.streams.used
+		}
+		if row := generation.at(slot); row.value.hasOutlived(s.Cleaning.Expired.Start()) {
+			names = append(names, row.name)
+		}
+	}
+	return names
+}
+
+// ExpireStreams plans the expiry of those of some streams that are due, which may be none. It also returns those that are to be
+// offered again after the next Loads.
+func (c ColdPlan) ExpireStreams(names []string) (command *wire.ExpireStreams, later []string) {
+	command = new(wire.ExpireStreams)
+	for _, name := range names {
+		rows, k := c.state.Rows(), keyOf(name)
+		if obstacle := c.obstacleTo(name, true); obstacle != NoObstacle {
+			if obstacle == Unloaded {
+				later = append(later, name)
+			}
+			continue
+		}
+		row := stream{rows.treeOf(k), rows.lifeOf(k)}
+		isInUse := c.packing[name] || c.trims[name] != nil || c.nextOffset(name) > row.End.Offset || rows.isPinned(name)
+		if isInUse || !row.hasOutlived(rows.Cleaning.Expired.Start()) {
+			continue
+		}
+		c.expiring[name], c.packing[name] = true, true // A block would be of pointers that are about to go.
+		command.Names = append(command.Names, name)
+		refund := row.charge(name)
+		row.expired = true
+		c.reserved.addExact(reservation{command: command, user: row.owner, charge: row.charge(name).minus(refund)})
+	}
+	return command, later
+}
+
+// HasOutlived reports whether a row from the files is due to expire, in a log that has been deleted up to a position.
+func HasOutlived(value []byte, floor wire.Position) bool {
+	if value[0]&isExpired != 0 {
+		return false
+	}
+	row := encodedStream(value).decode()
+	return row.hasOutlived(floor)
+}

@@ -1,0 +1,151 @@
+package state
+
+import (
+	"slices"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/storage/rowfile"
+	"tideline/internal/core/wire"
+)
+
+// Cold describes the files of streams' rows. Its slices are never changed in place.
+//
+// Which files are due, and their bytes, follow from the state. So each replica builds them for itself, and none crosses the network
+// unless a replica has missed its chance.
+type Cold struct {
+	Generation uint64 // How often the rows in memory have turned.
+	Numbered   uint64 // The highest number that a file has been given, which it gets when it falls due.
+	Runs       rowfile.Runs
+	Retired    []RetiredFile // Oldest first.
+
+	flushing  uint64 // The number of the file that is due for the older generation, or 0.
+	fileBytes uint64
+	// trimmed and ended count rows, wherever they are, so that a log with none pays nothing for them.
+	trimmed, ended uint64
+	filesHaveTrims bool
+}
+
+// RetiredFile has been merged into others. A restore that ends before that still needs it from the archive.
+type RetiredFile struct {
+	rowfile.File
+	In wire.Segment
+}
+
+// retiredSegments is how far the archive must be beyond a file's retirement before that is forgotten. A restore ends earlier than the
+// archive only for damage since the latest state, and there are several states in so many segments.
+const retiredSegments = 1024
+
+func (c *Cold) nextNumber() uint64 {
+	c.Numbered++
+	return c.Numbered
+}
+
+// Due lists the numbers of the files that are to be built, the most urgent first.
+func (c *Cold) Due() (numbers []uint64) {
+	if c.flushing != 0 {
+		numbers = append(numbers, c.flushing)
+	}
+	for _, run := range c.Runs {
+		if run.Absorbs > 0 {
+			numbers = append(numbers, run.Due)
+		}
+	}
+	return numbers
+}
+
+// IsFlush reports whether a file that is due is made from memory.
+func (c *Cold) IsFlush(number uint64) bool { return number == c.flushing }
+
+func (c *Cold) mergeOf(number uint64) int {
+	return slices.IndexFunc(c.Runs, func(run rowfile.Run) bool { return run.Absorbs > 0 && run.Due == number })
+}
+
+func (c *Cold) merge(command *wire.MergeRuns) {
+	var begun bool
+	if c.Runs, begun = c.Runs.WithMerge(command, c.Numbered+1); begun {
+		c.nextNumber()
+	}
+}
+
+func (s *Summary) adoptRows(command *wire.AdoptRows, frame wire.Frame) {
+	c := &s.Cold
+	file := rowfile.File{RowFile: command.File, Cluster: frame.Cluster(), Segment: frame.Start().Segment()}
+	c.filesHaveTrims = c.filesHaveTrims || file.HasTrims
+	if c.flushing != 0 && file.Number == c.flushing {
+		c.Runs, c.flushing = slices.Concat(rowfile.Runs{{Files: []rowfile.File{file}}}, c.Runs), 0
+		return
+	}
+	at := c.mergeOf(file.Number)
+	assert.That(at >= 0, "only a file that is due is adopted")
+	var passed []rowfile.File
+	c.Runs, passed = c.Runs.WithMerged(at, file, c.nextNumber())
+	for len(c.Retired) > 0 && (c.Retired[0].In < s.Deleted || c.Retired[0].In+retiredSegments < s.Archived) {
+		c.Retired = c.Retired[1:]
+	}
+	for i := 0; i < len(passed) && command.Archives; i++ {
+		c.Retired = append(slices.Clip(c.Retired), RetiredFile{passed[i], file.Segment})
+	}
+}
+
+// NextMerge is the merge that should begin, if its count of runs is not 0.
+func (r Rows) NextMerge() wire.MergeRuns {
+	return r.Cold.Runs.NextMerge(uint64(r.accounts.total[streamCount]) + r.Cold.ended)
+}
+
+// Recipe builds a file. It gives no bytes if the reader lacks a block. Any thread may call it, while the state moves on.
+type Recipe func(*rowfile.Reader) (wire.RowFile, []byte)
+
+// RecipeOf returns nil unless the file is due.
+func (r Rows) RecipeOf(number uint64) Recipe {
+	if at := r.Cold.mergeOf(number); at >= 0 {
+		inputs, from, bytes := r.Cold.Runs.Inputs(at), r.Cold.Runs[at].Beyond(), int(r.Cold.Runs[at].FileBytes)
+		return func(reader *rowfile.Reader) (wire.RowFile, []byte) {
+			w := streamWriter{Writer: rowfile.NewWriter(bytes, bytes)}
+			if !reader.Scan(inputs, from, func(name, value []byte) bool { return w.add(name, value) < bytes }) {
+				return wire.RowFile{}, nil
+			}
+			return w.finish(number)
+		}
+	}
+	if number == 0 || number != r.Cold.flushing {
+		return nil
+	}
+	older, rows, bytes := r.older.pages, r.older.used, int(r.Cold.fileBytes)
+	return func(*rowfile.Reader) (wire.RowFile, []byte) {
+		w := streamWriter{Writer: rowfile.NewWriter(bytes, older.bytes)}
+		for _, slot := range older.sortSlots(nil, rows) {
+			w.add(splitRow(older.row(int(slot))))
+		}
+		return w.finish(number)
+	}
+}
+
+type streamWriter struct {
+	*rowfile.Writer
+	flags byte // Of all its rows together.
+}
+
+func (w *streamWriter) add(name, value []byte) (bytes int) {
+	w.Add(name, value)
+	w.flags |= value[0]
+	return w.Bytes()
+}
+
+func (w *streamWriter) finish(number uint64) (wire.RowFile, []byte) {
+	file, data := w.Finish()
+	file.Number, file.HasTrims = number, w.flags&hasStart != 0
+	return file, data
+}
+
+// Fields lists the fields for a codec.
+func (c *Cold) Fields(codec *wire.Codec) {
+	for _, number := range [...]*uint64{&c.Generation, &c.Numbered, &c.flushing, &c.fileBytes, &c.trimmed, &c.ended} {
+		wire.Uint(codec, number)
+	}
+	codec.Bool(&c.filesHaveTrims)
+	c.Runs.Fields(codec)
+	wire.Each(codec, &c.Retired, func(codec *wire.Codec, retired *RetiredFile) {
+		retired.File.Fields(codec)
+		wire.Uint(codec, &retired.In)
+	})
+}

@@ -1,0 +1,177 @@
+package state
+
+import (
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/wire"
+)
+
+// Memory has two generations of streams' rows. Any change moves a row to the young one. The older one never changes, and every replica
+// writes it to a file (files.go). Once that is adopted and the young one is full, a wire.TurnRows drops the older, and the young takes
+// its place. So nothing is evicted row by row, and all replicas have the same rows in memory.
+//
+// A row that is only in the files is cold. The leader fetches it and logs it ahead of any command that needs it (cold_plan.go), so to
+// apply a frame takes no disk. Readers fetch rows too. What has been fetched differs between replicas, and no frame's applying reads it.
+//
+// The partitions of topics that were created never go cold. There are at most wire.MaxAllPartitions.
+
+// Rows is the part of a State that says where streams' rows are.
+type Rows struct{ *State }
+
+// Rows is cheap.
+func (s *State) Rows() Rows { return Rows{s} }
+
+// fetchedRows is the results of searches of the files, with nil for a name that they lack. A search is for a name that was not in memory
+// when it was asked for. Any later change is in memory for the rest of that generation and all of the next, so its result lasts as long.
+type fetchedRows struct{ newer, older map[string]encodedStream }
+
+func (f *fetchedRows) get(name string) (value encodedStream, found bool) {
+	if value, found = f.newer[name]; !found {
+		value, found = f.older[name]
+	}
+	return value, found
+}
+
+func (f *fetchedRows) age() {
+	clear(f.older)
+	f.newer, f.older = f.older, f.newer
+}
+
+// Fetched takes the result of a search that was asked for in a generation. It drops one that may be out of date.
+func (r Rows) Fetched(generation uint64, name string, value []byte) {
+	if r.fetched.newer == nil {
+		r.fetched = fetchedRows{make(map[string]encodedStream), make(map[string]encodedStream)}
+	}
+	switch r.Cold.Generation {
+	case generation:
+		r.fetched.newer[name] = value
+	case generation + 1:
+		r.fetched.older[name] = value
+	}
+}
+
+// AgeFetched forgets the older half of what has been fetched if the newer has so many rows, and reports whether it did.
+// It must not be called during a Placement.
+func (r Rows) AgeFetched(rows int) bool {
+	isFull := len(r.fetched.newer) >= rows
+	if isFull {
+		r.fetched.age()
+	}
+	return isFull
+}
+
+func (r Rows) inOlder(k key) encodedStream {
+	if r.older.used == 0 {
+		return nil
+	}
+	if _, value, found := r.older.findSlot(k); found {
+		return value
+	}
+	return nil
+}
+
+func (r Rows) isYoung(k key) bool {
+	if r.streams.places.find(k) != nil {
+		return true
+	}
+	_, _, found := r.streams.findSlot(k)
+	return found
+}
+
+func (r Rows) inMemory(k key) bool { return r.isYoung(k) || r.inOlder(k) != nil }
+
+func (r Rows) isPinned(name string) bool {
+	if r.topics.count() == 0 {
+		return false
+	}
+	topic, partition, isPartition := wire.StreamPartition(name)
+	return isPartition && (partition < int(r.storedTopic(topic).Partitions) || r.bases.count() > 0 && r.bases.get(name) != nil)
+}
+
+func (r Rows) knows(k key) bool {
+	if r.inMemory(k) || k.name == "" {
+		return true
+	}
+	_, isFetched := r.fetched.get(k.name)
+	return isFetched || r.isPinned(k.name)
+}
+
+// beyondYoung is the row of a known stream that is not in the young generation.
+func (r Rows) beyondYoung(k key) encodedStream {
+	if r.Cold.Generation == 0 {
+		return nil
+	}
+	if value := r.inOlder(k); value != nil {
+		return value
+	}
+	value, isFetched := r.fetched.get(k.name)
+	assert.That(isFetched || len(r.Cold.Runs) == 0 || k.name == "" || r.isPinned(k.name), "a row that may be cold is never taken to be absent")
+	return value
+}
+
+// headOf is streamHead, but also describes a known stream that is not young.
+func (r Rows) headOf(k key) (slot int, head index.Head, isYoung bool) {
+	if slot, head, isYoung = r.streamHead(k); !isYoung {
+		head = r.beyondYoung(k).head()
+	}
+	return slot, head, isYoung
+}
+
+func (r Rows) treeOf(k key) index.Tree {
+	if row := r.streams.findKey(k); row != nil {
+		return row.value.Tree
+	}
+	return r.beyondYoung(k).decode().Tree
+}
+
+func (r Rows) lifeOf(k key) life {
+	if entry := r.streams.places.find(k); entry != nil {
+		return entry.row.value.life
+	}
+	if _, value, found := r.streams.findSlot(k); found {
+		return encodedStream(value).life()
+	}
+	return r.beyondYoung(k).life()
+}
+
+// YoungBytes is about the memory that the young generation takes.
+func (r Rows) YoungBytes() int {
+	const bytesPerSlot = 24
+	return r.streams.pages.bytes + bytesPerSlot*r.streams.used
+}
+
+func (r Rows) load(command *wire.LoadRows) {
+	for _, row := range command.Rows {
+		k := keyOf(row.Name)
+		assert.That(!r.inMemory(k), "only a cold row is loaded")
+		r.streams.decodeValue(row.Value, &r.streams.scratch.value)
+		r.surplusPointers += surplusPointers(&r.streams.scratch.value.Tree)
+		r.streams.addEncoded(k, row.Value)
+	}
+}
+
+func (r Rows) turn(command *wire.TurnRows) {
+	cold := &r.Cold
+	assert.That(cold.flushing == 0, "rows leave memory only once a file has them")
+	keep := func(name string) {
+		if k := keyOf(name); !r.isYoung(k) && r.inOlder(k) != nil {
+			r.streams.addEncoded(k, r.inOlder(k))
+		}
+	}
+	for slot := range r.topics.used {
+		topic := r.topics.at(slot)
+		for partition := range int(topic.value.Partitions) {
+			keep(wire.PartitionStream(topic.name, partition))
+		}
+	}
+	for slot := range r.bases.used {
+		keep(r.bases.at(slot).name)
+	}
+	r.older = r.streams.drain()
+	r.surplusPointers = 0
+	r.sorted = sortedSlots{older: r.sorted.young}
+	r.fetched.age()
+	if cold.Generation++; r.older.used > 0 {
+		cold.flushing, cold.fileBytes = cold.nextNumber(), command.FileBytes
+	}
+}

@@ -1,0 +1,230 @@
+package coldrows
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/rowfile"
+	"tideline/internal/core/storage/store"
+)
+
+// A job reads one block at a time, so many run at once with a few names each. While all are busy, the next ones take more.
+const mostSearches, usualNames, mostNames = 32, 8, 64
+
+// Finder searches the files. Each caller gives a function that is called once, on the replica's thread, and is told whether the search
+// succeeded. That may be while the state lags or is half applied.
+type Finder struct {
+	*shared
+	shelf    *shelf
+	borrower borrower
+
+	byName  map[string]*search
+	lines   []*line // Users take turns.
+	running int
+	stalled []*search
+}
+
+// line is one user's searches that are waiting for a job.
+type line struct {
+	user     string
+	searches []*search
+}
+
+type search struct {
+	user string
+	// It is either for some names, which were not in memory in this generation,
+	names      []string
+	generation uint64
+	// or it is this, which reports whether it lacked nothing.
+	scan func(*rowfile.Reader) bool
+
+	waiters []*waiter
+
+	// These are set once it has lacked a block.
+	borrowed          map[rowfile.Sum][]byte
+	loans             []*loan
+	retryAt, deadline time.Duration
+}
+
+type waiter struct {
+	searches int
+	failed   bool
+	then     func(ok bool)
+}
+
+func newFinder(s *shelf) *Finder {
+	return &Finder{shared: s.shared, shelf: s, borrower: newBorrower(s.shared), byName: make(map[string]*search)}
+}
+
+// Await has the state told about some streams that it does not know. It may forget them again before long, so the caller must then ask
+// State.Knows again. Then may be nil, and is called at once if there is nothing to fetch.
+func (f *Finder) Await(user string, names []string, then func(ok bool)) {
+	w := &waiter{then: then}
+	for _, name := range names {
+		if f.State.Knows(name) { // The files may have an older row than memory has.
+			continue
+		}
+		s := f.byName[name]
+		if s == nil {
+			s = f.openSearch(user)
+			s.names, f.byName[name] = append(s.names, name), s
+		}
+		if last := len(s.waiters) - 1; then != nil && (last < 0 || s.waiters[last] != w) {
+			s.waiters = append(s.waiters, w)
+			w.searches++
+		}
+	}
+	if then != nil && w.searches == 0 {
+		then(true)
+	}
+}
+
+func (f *Finder) openSearch(user string) *search {
+	l, room := f.lineOf(user), usualNames
+	if f.running+len(l.searches) > mostSearches {
+		room = mostNames
+	}
+	if count := len(l.searches); count > 0 {
+		last := l.searches[count-1]
+		if last.scan == nil && last.deadline == 0 && last.generation == f.State.Cold.Generation && len(last.names) < room {
+			return last
+		}
+	}
+	fresh := &search{user: user, generation: f.State.Cold.Generation, names: make([]string, 0, usualNames)}
+	l.searches = append(l.searches, fresh)
+	return fresh
+}
+
+func (f *Finder) lineOf(user string) *line {
+	for _, l := range f.lines {
+		if l.user == user {
+			return l
+		}
+	}
+	f.lines = append(f.lines, &line{user: user})
+	return f.lines[len(f.lines)-1]
+}
+
+func (f *Finder) queue(s *search) {
+	l := f.lineOf(s.user)
+	l.searches = append(l.searches, s)
+}
+
+func (f *Finder) scan(user string, scan func(*rowfile.Reader) bool, then func(ok bool)) {
+	f.queue(&search{user: user, scan: scan, waiters: []*waiter{{searches: 1, then: then}}})
+}
+
+// List finds a page of streams, or gives nil. Then may be called at once.
+func (f *Finder) List(user, prefix, from string, count int, then func(*state.Page)) {
+	list := func() {
+		page := f.State.Rows().List(prefix, from, count)
+		if !page.NeedsFiles() {
+			then(page)
+			return
+		}
+		f.scan(user, page.Finish, func(ok bool) {
+			if !ok {
+				page = nil
+			}
+			then(page)
+		})
+	}
+	sort, keep := f.State.Rows().Sorting()
+	if sort == nil {
+		list()
+		return
+	}
+	f.scan(user, func(*rowfile.Reader) bool { sort(); return true }, func(bool) { keep(); list() })
+}
+
+// Advance starts the searches that have been asked for.
+func (f *Finder) Advance() {
+	if len(f.stalled) > 0 {
+		f.resumeStalled()
+	}
+	for f.running < mostSearches && len(f.lines) > 0 {
+		l := f.lines[0]
+		f.start(l.searches[0])
+		if f.lines, l.searches = slices.Delete(f.lines, 0, 1), l.searches[1:]; len(l.searches) > 0 {
+			f.lines = append(f.lines, l)
+		}
+	}
+}
+
+func (f *Finder) start(s *search) {
+	f.running++
+	reader, runs := &rowfile.Reader{Cache: f.cache, Borrowed: s.borrowed}, f.State.Cold.Runs
+	values := make([][]byte, len(s.names))
+	store.Start(f.Jobs, store.JobFind, func(devices store.Devices) (isDone bool, _ error) {
+		if reader.Source = OnDisk(devices.Disk); s.scan != nil {
+			return s.scan(reader), nil
+		}
+		isDone = true
+		for i, name := range s.names {
+			var isKnown bool
+			values[i], isKnown = reader.Find(runs, name)
+			isDone = isDone && isKnown
+		}
+		return isDone, nil
+	}, func(isDone bool, _ error) {
+		f.running--
+		if f.cache = f.cache.With(reader, f.config.CacheBytes); !isDone {
+			f.stall(s, reader.Lacks)
+			return
+		}
+		for i, name := range s.names {
+			f.State.Rows().Fetched(s.generation, name, values[i])
+		}
+		f.finish(s, true)
+	})
+}
+
+func (f *Finder) finish(s *search, ok bool) {
+	for _, name := range s.names {
+		delete(f.byName, name)
+	}
+	for _, w := range s.waiters {
+		w.failed = w.failed || !ok
+		if w.searches--; w.searches == 0 {
+			w.then(!w.failed)
+		}
+	}
+}
+
+func (f *Finder) stall(s *search, lacks []rowfile.Lack) {
+	if s.deadline == 0 {
+		s.deadline, s.borrowed = f.now+f.config.Patience, make(map[rowfile.Sum][]byte)
+	}
+	for _, lack := range lacks {
+		f.shelf.suspect(lack.File)
+		s.loans = append(s.loans, f.borrower.ask(lack))
+	}
+	s.retryAt = f.now + f.config.Retry
+	f.stalled = append(f.stalled, s)
+}
+
+// resumeStalled also tries again without the blocks, since their files may meanwhile have come, or been merged into others.
+func (f *Finder) resumeStalled() {
+	stalled := f.stalled
+	f.stalled = nil
+	for _, s := range stalled {
+		s.loans = slices.DeleteFunc(s.loans, func(l *loan) bool {
+			if l.data != nil {
+				f.Board.Trace(notice.RowsBorrowed)
+				s.borrowed[l.Sum], s.deadline = l.data, f.now+f.config.Patience
+			}
+			return l.data != nil
+		})
+		switch {
+		case f.now >= s.deadline:
+			f.finish(s, false)
+		case f.now >= s.retryAt || len(s.loans) == 0:
+			s.loans = nil
+			f.queue(s)
+		default:
+			f.stalled = append(f.stalled, s)
+		}
+	}
+}

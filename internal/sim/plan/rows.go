@@ -1,0 +1,24 @@
+package plan
+
+import (
+	"time"
+
+	"tideline/internal/sim/chance"
+)
+
+// drawRows leaves room in memory for only a few streams' rows, so that each seed writes, merges and searches their files.
+func (s *Settings) drawRows() {
+	random, limits := chance.New(s.Seed, "rows", 0), &s.Replica.Limits
+	limits.GenerationBytes = chance.Scale(random, 60, 200) * (s.Traffic.Streams + 8)
+	limits.RowFileBytes = chance.Scale(random, 512, 8<<10)
+	limits.RowCacheBytes = chance.Pick(random, 0, 2<<10, 1<<20, 1<<20)
+	limits.FetchedRows = chance.Pick(random, 1, 4, 1000)
+	s.Traffic.Shipments = !random.OneIn(4)
+}
+
+func (d *drawing) damageRows(random *chance.Stream) {
+	if random.OneIn(4) {
+		d.wait(chance.Scale(random, 100*time.Millisecond, 2*time.Second))
+		d.add(Step{Verb: chance.Pick(random, FlipBit, FlipBit, Misdirect, Spoil), Who: chance.Pick(random, Leader, Leader, Follower), What: "rows", N: 1 + random.Below(1000)})
+	}
+}

@@ -1,0 +1,32 @@
+# A hundred million streams: rows in sorted files
+
+2027-01-08
+
+**The problem.** Every stream's row was in memory, in every checkpoint and in every snapshot. An independent review measured 2 GB and a join of 11 s at 10 million,
+which breaks promise 5, and computed 15 GB at 100 million.
+
+    go test ./test/streams -run - -bench Carrier -benchtime 1x -timeout 1h -streams 100000000
+
+## Where the cold rows live
+
+Weighed on paper. Only the last was built.
+
+| option | for | against |
+| --- | --- | --- |
+| an embedded store, such as Pebble or bbolt | years of tuning | It has goroutines, clocks and files of its own, so no seed could drive it. Its bytes differ between replicas, so a peer cannot mend a block, the log cannot name a hash, and a replica that joins needs all of it before it counts |
+| runs in the log, as [index blocks](stream-index.md) are | replication, repair, the archive and rescues come free | Every merge would cross the leader's links and stay in the archive for good. All rows would have to be written again each time that retention turns the log over. An emptied replica would have its rows only with the whole log |
+| one replica builds each file, and the others fetch it | no builder need be deterministic | the same traffic, four times over |
+| **every replica builds the same files, and the log names their hashes** | Nothing crosses the network as a rule. Any copy mends any other, and a majority checks each builder | needs its own repair, archiving and rescue: 1,300 lines |
+
+## The decisions
+
+- **Applying never reads.** The leader logs a cold row (`LoadRows`) ahead of the write that needs it. That costs about 100 bytes of log, and spares every follower, relay and restore
+  a read. The alternative was for each to prefetch from the frames that it holds, and one slow disk would then stall its replica's readers.
+- **Two generations, and no eviction.** A change moves a row to the young table. The older table never changes, so it is a file's content, and a replica that joins by snapshot
+  can still build that. To drop it is one assignment. The price is that a busy row is written again with each generation, and that the leader decides nothing for one commit while they turn.
+- **A write is sifted as it is decided,** and not as it arrives, since the generations may turn in between. Its connection's later writes stand aside with it.
+  A look-up of a row that is not known fails an assertion, so a path that forgets to sift stops the process rather than begin a stream again.
+- **Merges are tiered, four runs at a time, and logged file by file.** Levels would read less, but would write each row some 25 times at this size, against 5. With filters a search reads one leaf either way.
+- **A search borrows blocks.** To copy 7 GB before leading would break promise 5. Hashes down from the state make any peer's bytes as good as the disk's.
+- **A file is archived ahead of the segment that adopts it,** so a restore needs no change to its replay. To wait for the archive before adopting would have let its outage fill memory.
+- **The partitions of created topics are pinned.** Retention, the cleaner and transactions look them up in the middle of a turn, and there are at most 262,144.
