@@ -40,3 +40,5 @@ func birthOf(descriptor int) (birth, error) {
 	err := unix.Fstat(descriptor, &status)
 	return birth{inode: status.Ino, seconds: status.Btim.Sec, nanoseconds: status.Btim.Nsec}, err
 }
+
+func adviseHugePages([]byte) {}

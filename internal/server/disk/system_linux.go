@@ -110,3 +110,5 @@ func birthOf(descriptor int) (birth, error) {
 	}
 	return born, nil
 }
+
+func adviseHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }

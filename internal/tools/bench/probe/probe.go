@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"tideline/internal/core/wire"
 	"tideline/internal/server/disk"
@@ -38,12 +37,12 @@ type Disk struct {
 
 // MeasureDisk takes about a second, and leaves nothing in the directory.
 func MeasureDisk(ctx context.Context, dir string) (result Disk, err error) {
-	// Mapped memory is aligned as direct writes need. Random bytes defeat a device that compresses.
-	data, err := unix.Mmap(-1, 0, writeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	// It is the kind of memory that replicas write from. Random bytes defeat a device that compresses.
+	data, unmap, err := disk.MapBuffer(writeBytes)
 	if err != nil {
 		return result, err
 	}
-	defer func() { _ = unix.Munmap(data) }()
+	defer unmap()
 	rand.Read(data)
 	var files [Writers]*disk.Bare
 	for i := range files {
