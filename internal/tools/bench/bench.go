@@ -198,6 +198,9 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 		machine.WriteMBPerS = max(machine.WriteMBPerS, after.BytesPerSecond/1e6)
 	}
 	result.Figures = r.figures(machine)
+	if r.processes != nil && !options.Keep && r.diskFellBehind(result.Figures) {
+		r.measureSustained(ctx, result.Figures)
+	}
 	return nil
 }
 
