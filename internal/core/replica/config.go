@@ -178,7 +178,7 @@ func DefaultLimits() Limits {
 		ChunkBytes:        1 << 20,
 		ConvoyReads:       4,
 		ServedFetches:     8,
-		UploadBytes:       320 << 20,
+		UploadBytes:       384 << 20,
 		MissingRanges:     store.MaxRanges,
 		PackBytes:         256 << 10,
 		CleanerKeys:       1 << 20,

@@ -8,7 +8,7 @@ import (
 )
 
 // readBackLanes is how many parts of a large object are read back at once. One request's rate is far below a store's.
-const readBackLanes = 8
+const readBackLanes = 16
 
 type object struct {
 	name    string
