@@ -119,6 +119,8 @@ type Effects struct {
 	Anchor store.Anchor
 	// MemoryMark is the exception to "any order": it must be recorded before anything is sent.
 	MemoryMark MemoryMark
+	// ArchiveIsLate says that jobs of the archive should no longer yield to the log.
+	ArchiveIsLate bool
 	// WakeAt is when to call Flush again if nothing else happens first.
 	WakeAt time.Duration
 	// Halt, if set, is why the replica has stopped. It will do nothing more, and the process should exit.

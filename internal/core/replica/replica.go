@@ -208,6 +208,7 @@ func (r *Replica) Flush(now Now) *Effects {
 	r.replies, r.router.writes.spent = r.replies[:0], r.router.writes.spent[:0]
 	if r.halt == nil {
 		r.effects.ToPeers, r.effects.Jobs = r.emit(), r.jobs.Take()
+		r.effects.ArchiveIsLate = r.upkeep.ArchiveIsLate()
 		r.effects.WakeAt = r.origin + r.wakeAt()
 	}
 	if r.isReverted {

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tideline/internal/core/storage/store"
@@ -48,6 +49,9 @@ type Scheduler struct {
 
 	logBytes  int // In flight.
 	logUsedAt time.Time
+
+	archiveIsLate atomic.Bool
+	hurriedBytes  int // In flight outside the window.
 }
 
 // classQueue takes its turns by start-time fair queueing: the class with the lowest tag goes next.
@@ -74,8 +78,13 @@ func (l Lane) stepBytes() int {
 	if l.scheduler == nil {
 		return largeBytes
 	}
+	if l.isHurried() {
+		return l.scheduler.hurriedStepBytes()
+	}
 	return stepBytes
 }
+
+func (l Lane) isHurried() bool { return l.class == Archiving && l.scheduler.archiveIsLate.Load() }
 
 // pass runs a step of so many bytes when its turn comes. The steps of one lane go in the order that they came.
 func (l Lane) pass(bytes int, step func() error) error {
@@ -83,9 +92,45 @@ func (l Lane) pass(bytes int, step func() error) error {
 		return step()
 	}
 	cost := max(bytes, leastCost)
+	if l.isHurried() && l.scheduler.tryToHurry(cost) {
+		defer l.scheduler.endHurry(cost)
+		return step()
+	}
 	<-l.scheduler.join(l.class, cost)
 	defer l.scheduler.leave(cost)
 	return step()
+}
+
+// SetArchiveLate lets the archive have as many bytes in flight as the log has, so that it keeps the log's pace on any device.
+// Yielding any longer would cost the log more: with nothing to drop, it would write to fresh blocks until the disk was full.
+func (s *Scheduler) SetArchiveLate(isLate bool) {
+	if s.archiveIsLate.Load() != isLate { // Every turn calls this.
+		s.archiveIsLate.Store(isLate)
+	}
+}
+
+// hurriedStepBytes is about the size of the log's own writes, since an upload has only one step in flight.
+func (s *Scheduler) hurriedStepBytes() int {
+	const stepsInFlight = 4
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return min(max(s.logBytes/stepsInFlight/stepBytes, 1)*stepBytes, largeBytes)
+}
+
+func (s *Scheduler) tryToHurry(cost int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hurriedBytes+cost > s.logBytes {
+		return false
+	}
+	s.hurriedBytes += cost
+	return true
+}
+
+func (s *Scheduler) endHurry(cost int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hurriedBytes -= cost
 }
 
 // join returns a channel that is closed once the step may run.

@@ -120,3 +120,35 @@ func TestAReadThatWaitsForItsTurnHoldsNoBuffer(t *testing.T) {
 		readers.Wait()
 	})
 }
+
+func TestOnlyALateArchiveHasAsMuchInFlightAsTheLog(t *testing.T) {
+	const logBytes = 2 * backlogBytes
+	for _, test := range []struct {
+		class       Class
+		isLate      bool
+		least, most int64
+	}{
+		{Archiving, false, stepBytes, stepBytes},
+		{Archiving, true, logBytes, logBytes * 5 / 4},
+		{Replay, true, stepBytes, stepBytes},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			scheduler, release := &Scheduler{logBytes: logBytes}, make(chan struct{})
+			scheduler.SetArchiveLate(test.isLate)
+			lane := scheduler.Lane(test.class)
+			var inFlight atomic.Int64
+			for range 100 {
+				go lane.pass(lane.stepBytes(), func() error {
+					inFlight.Add(int64(lane.stepBytes()))
+					<-release
+					return nil
+				})
+			}
+			synctest.Wait()
+			if got := inFlight.Load(); got < test.least || got > test.most {
+				t.Errorf("%+v: %d bytes are in flight", test, got)
+			}
+			close(release)
+		})
+	}
+}

@@ -11,19 +11,20 @@ import (
 
 // devices is the ways to the same disk and archive. They differ in what they wait for.
 type devices struct {
-	prompt   store.Devices
-	yielding [disk.Classes]store.Devices
+	scheduler *disk.Scheduler
+	prompt    store.Devices
+	yielding  [disk.Classes]store.Devices
 }
 
 func openDevices(directory *disk.Disk, settings config.Config) (d devices, err error) {
-	scheduler := new(disk.Scheduler)
+	d.scheduler = new(disk.Scheduler)
 	open := func(way store.Disk, lane disk.Lane) (store.Devices, error) {
 		objects, err := archive.Open(settings.Archive, disk.ObjectsBeside(settings.DataDir, lane))
 		return store.Devices{Disk: way, Archive: objects, Together: together}, err
 	}
-	d.prompt, err = open(directory.ForLog(scheduler), disk.Lane{})
+	d.prompt, err = open(directory.ForLog(d.scheduler), disk.Lane{})
 	for class := disk.Class(0); class < disk.Classes && err == nil; class++ {
-		lane := scheduler.Lane(class)
+		lane := d.scheduler.Lane(class)
 		d.yielding[class], err = open(directory.Yielding(lane), lane)
 	}
 	return d, err

@@ -171,6 +171,7 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 	if l.mark != nil {
 		l.mark.Record(&effects.MemoryMark)
 	}
+	l.devices.scheduler.SetArchiveLate(effects.ArchiveIsLate)
 	for _, job := range effects.Jobs {
 		l.workers.start(job)
 	}

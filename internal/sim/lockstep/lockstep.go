@@ -5,6 +5,7 @@ package lockstep
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tideline/internal/core/base/notice"
@@ -43,10 +44,14 @@ type parcel struct {
 // Member is a replica with one client.
 type Member struct {
 	*replica.Replica
-	IsHung bool          // No job that it starts ever ends.
-	Skew   time.Duration // How far its date is ahead.
-	Posted map[notice.Name]bool
-	Boot   wire.Boot // As its envelopes give it.
+	IsHung        bool          // No job that it starts ever ends.
+	Skew          time.Duration // How far its date is ahead.
+	Posted        map[notice.Name]bool
+	Boot          wire.Boot // As its envelopes give it.
+	ArchiveIsLate bool      // As its last effects had it.
+	// JobTime is how long the job that is being run takes. A device's hook may add to it.
+	JobTime time.Duration
+	running []runningJob
 
 	id      wire.NodeID
 	devices store.Devices
@@ -121,13 +126,15 @@ func (c *Cluster) round() error {
 		for _, posted := range effects.Notices {
 			m.Posted[posted.Name] = true
 		}
+		m.ArchiveIsLate = effects.ArchiveIsLate
 		if m.IsHung {
 			effects.Jobs = nil
 		}
 		for _, job := range effects.Jobs {
 			job.Run(m.devices)
-			m.inbox = append(m.inbox, replica.JobDone{Job: job})
+			m.running, m.JobTime = append(m.running, runningJob{job, c.now + m.JobTime}), 0
 		}
+		m.finishJobs(c.now)
 		for _, envelope := range effects.ToPeers {
 			m.Boot = envelope.FromBoot
 			if c.Alter != nil {
@@ -143,6 +150,21 @@ func (c *Cluster) round() error {
 		}
 	}
 	return nil
+}
+
+// runningJob has had its effects, and takes its time to say so.
+type runningJob struct {
+	*store.Job
+	endsAt time.Duration
+}
+
+func (m *Member) finishJobs(now time.Duration) {
+	m.running = slices.DeleteFunc(m.running, func(job runningJob) bool {
+		if job.endsAt <= now {
+			m.inbox = append(m.inbox, replica.JobDone{Job: job.Job})
+		}
+		return job.endsAt <= now
+	})
 }
 
 // resumeIfWaiting uses a connection of its own, whose replies are dropped.

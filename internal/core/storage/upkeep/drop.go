@@ -231,14 +231,17 @@ func (d *dropper) checkWhenDue(p *pendingDrop, backlog bool) {
 // one, or nobody has had the time to. To take over from it would have all five read everything, just when the archive is overloaded.
 func (d *dropper) isBeingRead(p *pendingDrop) bool {
 	waited, longest := d.now-p.since, checkLife/2*d.config.Retry
-	if d.config.SegmentBytes < largeSegmentBytes || waited >= longest || d.Store.Full() {
+	if d.config.SegmentBytes < largeSegmentBytes || d.Store.Full() {
 		return false
 	}
 	reader := d.turnOf(p.segment)
 	isNear := func(v vouch) bool {
 		return v.from == reader && d.now < v.until && v.segment < p.segment+checkWindow && p.segment < v.segment+checkWindow
 	}
-	return slices.ContainsFunc(d.vouched, isNear) || d.now-d.beganAt < longest
+	// A reader that is working off a backlog is awaited for as long as it advances.
+	isProgress := func(v vouch) bool { return isNear(v) && v.segment < p.segment && d.now < v.until-longest }
+	return slices.ContainsFunc(d.vouched, isProgress) ||
+		waited < longest && (slices.ContainsFunc(d.vouched, isNear) || d.now-d.beganAt < longest)
 }
 
 func (d *dropper) check(p *pendingDrop, read store.Ranges) {

@@ -106,6 +106,15 @@ func (u *Upkeep) uploadCanWait(segment wire.Segment) bool {
 	return u.now < u.archiving.pressedUntil && !u.Node.OutOfRoom() && int64(u.State.Mark.End.Segment()-segment) < slack
 }
 
+// ArchiveIsLate reports whether the archive has yielded for as long as it may: its lag is at the limit, or it is about to keep
+// this replica from dropping old segments.
+func (u *Upkeep) ArchiveIsLate() bool {
+	const longestLag, usualPendingDrops = 30 * time.Second, 2
+	unarchived := int64(len(u.lag.waiting)) * int64(u.config.SegmentBytes)
+	return u.lag.longest(u.now) >= longestLag || len(u.dropper.pending) > usualPendingDrops ||
+		u.config.RetainBytes > 0 && 2*unarchived > u.config.RetainBytes
+}
+
 func (u *Upkeep) receiveReport(from wire.NodeID, report *wire.ArchiveReport) {
 	for _, o := range u.archiving.orders {
 		switch {
