@@ -1,9 +1,11 @@
 package upkeep
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/base/timing"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/store"
@@ -44,7 +46,9 @@ func TestAFetchFromAGapThatWasFilledMeanwhileIsNotDamage(t *testing.T) {
 	for _, wasMissing := range []bool{true, false} {
 		end := wire.Mark{End: wire.Segment(5).Start()}
 		u := assemble(Config{ServedFetches: 1}, Parts{})
-		u.Board, u.Jobs, u.Node = &notice.Board{}, &store.Jobs{}, &raft.Node{}
+		u.Board, u.Jobs = &notice.Board{}, &store.Jobs{}
+		u.Node = raft.New(raft.Config{ID: 1, Timers: timing.For}, raft.HardState{Standing: wire.Lost}, nil,
+			raft.NewLog(raft.Base{}, nil, 0), nil, u.Board, rand.New(rand.NewPCG(1, 1)))
 		u.State = state.New(wire.Membership{})
 		u.State.Mark = end
 		recovered := &store.Recovered{}
