@@ -33,6 +33,7 @@ That last cost is the design's limit: it suits a live log of terabytes, and not 
 - The cut was first fixed in the `Erase` command. A pass that had begun earlier could then copy the erased entry beyond it. The cut is now fixed by the collection's first pack, which ends all earlier passes.
 - `retain_mb` under `delete_old` counted the copies, so one erasure would have pushed the whole log out. The state now counts them apart.
 - A stripe leaves a batch that began before it to the stripe before. If that one's node has the batch in pieces and this one's has it whole, a piece is lost. Cleaned parts are not read in stripes.
+- Counting only records let a thousand tiny updates copy a gigabyte, each minute. A pass now also waits for a 16th of its base's bytes, or an hour, and is charged to the topic's user.
 - Found by the simulator: a gap in the whole log did not say whose entries it had, so a read by prefix failed at other streams' removals. Each pack now lists up to 64 names or prefixes.
 - Found by the simulator: an entry that was both trimmed and erased was reported twice.
 

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tideline/client"
+	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/storage/rescue"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -32,7 +33,7 @@ It exits with 1 if anything that was synced is damaged. A torn tail is not damag
 replica knows of and was filling in.
 
 With --entries it prints each entry that it can read as 'tideline read --json' does, with "committed" added, and the
-report goes to standard error.
+report goes to standard error. The cleaner's copies of earlier entries come where they lie, with "copy" added.
 
 Given a file that ends in .set-aside in place of a directory, it prints that file's entries. The replica may be running.`,
 		Example: `  tideline inspect /var/lib/tideline
@@ -86,7 +87,7 @@ func printSetAside(out io.Writer, file string, from uint64) error {
 func printFrame(out io.Writer, frame wire.Frame, committed bool, from uint64) (failure error) {
 	encoder := json.NewEncoder(out)
 	encoder.SetEscapeHTML(false)
-	err := frame.Batches(func(delivery wire.Delivery) {
+	printBatch := func(delivery wire.Delivery, isCopy bool) {
 		entry := client.Entry{Index: uint64(delivery.Index), Offset: uint64(delivery.Batch.Offset())}
 		err := delivery.Batch.Records(func(record wire.Record) {
 			entry.Record = client.Record{
@@ -99,11 +100,18 @@ func printFrame(out io.Writer, frame wire.Frame, committed bool, from uint64) (f
 				failure = encoder.Encode(struct {
 					entryJSON
 					Committed bool `json:"committed"`
-				}{entryAsJSON(entry), committed})
+					Copy      bool `json:"copy,omitempty"`
+				}{entryAsJSON(entry), committed, isCopy})
 			}
 			entry.Index, entry.Offset = entry.Index+1, entry.Offset+1
 		})
 		failure = cmp.Or(failure, err)
+	}
+	err := frame.Walk(func(delivery wire.Delivery) { printBatch(delivery, false) }, func(command wire.Command) {
+		if pack, isPack := command.(*wire.Pack); isPack {
+			err := packs.Batches(pack, func(delivery wire.Delivery) { printBatch(delivery, true) })
+			failure = cmp.Or(failure, err)
+		}
 	})
 	return cmp.Or(failure, err)
 }

@@ -11,15 +11,25 @@ import (
 	"tideline/internal/core/wire"
 )
 
+// A pass copies the whole base. So that a few small records cannot cause that again and again, it waits for new bytes of a
+// mostAmplification-th of the base, or else for unpaidPauses.
+const mostAmplification, unpaidPauses = 16, 60
+
+// due is how much of the log must have aged before a partition has enough new records that have, and enough new bytes too.
+type due struct {
+	byRecords, byBytes wire.Index
+	// probeAt, unless it is 0, says that the bytes were too few, and how many new records make it worth counting again.
+	probeAt wire.Offset
+}
+
 // compaction goes round the compacted partitions, and has one pass at a time.
 type compaction struct {
 	slot, partition int
 	resumeAt        time.Duration
-	// dueAt is, for partitions that have enough new records, how much of the log must have aged before enough of those have.
-	dueAt   map[string]wire.Index
-	probing bool
-	pass    *pass
-	terms   wire.Compaction // The pass's.
+	dueAt           map[string]due // Of the partitions that have enough new records.
+	probing         bool
+	pass            *pass
+	terms           wire.Compaction // The pass's.
 }
 
 func (m *compaction) advance(c *Cleaner) {
@@ -87,26 +97,32 @@ func (m *compaction) consider(c *Cleaner, stream string, policy topicconfig.Poli
 		m.begin(c, stream, policy)
 	case uint64(c.State.EndOffset(stream)-clean) < needed:
 		delete(m.dueAt, stream)
-	case !isKnown:
-		m.probe(c, stream, clean+wire.Offset(needed))
-	case aged >= dueAt:
+	case !isKnown || dueAt.probeAt > 0 && c.State.EndOffset(stream)-clean >= dueAt.probeAt:
+		m.probe(c, stream, wire.OffsetRange{From: clean, Until: clean + wire.Offset(needed)}, int64(base.Bytes)/mostAmplification)
+	case aged >= dueAt.byBytes, aged >= dueAt.byRecords && c.savedBefore(unpaidPauses*c.config.Pause.Milliseconds()) >= dueAt.byRecords:
 		m.begin(c, stream, policy)
 	}
 }
 
-// probe finds where in the log a stream reached an offset.
-func (m *compaction) probe(c *Cleaner, stream string, offset wire.Offset) {
-	view, reached := c.State.View(stream), wire.Index(0)
+// probe finds where in the log a stream had gained some records, and where also so many bytes.
+func (m *compaction) probe(c *Cleaner, stream string, records wire.OffsetRange, bytes int64) {
+	view := c.State.View(stream)
+	reached := due{byRecords: wire.Forever, byBytes: wire.Forever, probeAt: (view.Tree.End.Offset-records.From)*5/4 + 1}
 	m.probing = true
 	c.read(func(reader *store.Reader) error {
 		walker := packs.Walker{Source: reader}
-		return walker.Walk(&view, func(end index.Place) bool { return end.Offset >= offset }, func(item packs.Item) bool {
-			reached = item.End.Index
-			return false
+		return walker.Walk(&view, func(end index.Place) bool { return end.Offset > records.From }, func(item packs.Item) bool {
+			if bytes -= int64(item.Length); item.End.Offset < records.Until {
+				return true
+			}
+			if reached.byRecords = min(reached.byRecords, item.End.Index); bytes <= 0 {
+				reached.byBytes, reached.probeAt = item.End.Index, 0
+			}
+			return bytes > 0
 		})
 	}, func(err error) {
 		if m.dueAt == nil || len(m.dueAt) >= wire.MaxAllPartitions { // Deleted topics leave theirs behind.
-			m.dueAt = make(map[string]wire.Index)
+			m.dueAt = make(map[string]due)
 		}
 		if m.probing = false; err == nil {
 			m.dueAt[stream] = reached

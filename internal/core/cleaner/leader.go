@@ -74,6 +74,9 @@ func (c *Cleaner) Propose(planner *state.Planner, propose func(*wire.Pack)) bool
 	if pack.Stream == "" && pack.Number == 0 && pack.Erasures > cleaning.Erasures.Collected {
 		pack.Began = (c.Node.Log().Last().End.Segment() + wire.Segment(c.config.TaintedSegments)).Start()
 	}
+	if topic, _, isPartition := wire.StreamPartition(pack.Stream); isPartition {
+		pack.Owner = state.OwnerOf(planner, topic)
+	}
 	propose(&pack)
 	l.proposedTo = c.Node.Log().Last().End
 	return true

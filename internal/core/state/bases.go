@@ -71,3 +71,9 @@ func (s *State) Policy(topic string) topicconfig.Policy {
 
 // PolicyOf is a topic's, as it will be once all that a planner has planned is applied.
 func PolicyOf(p *Planner, topic string) topicconfig.Policy { return p.policy(topic) }
+
+// OwnerOf is the user who is charged for a topic.
+func OwnerOf(p *Planner, topic string) string {
+	_, user, _ := p.topicRow(topic)
+	return user
+}

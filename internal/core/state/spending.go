@@ -112,6 +112,8 @@ func spenderOf(command wire.Command) Spender {
 		return Spender{User: command.Owner}
 	case *wire.SetTopic:
 		return Spender{User: command.Owner}
+	case *wire.Pack:
+		return Spender{User: command.Owner}
 	case *wire.Trim:
 		return Spender{User: command.Owner}
 	case *wire.ChangeTxn:

@@ -30,7 +30,7 @@ func (f *filler) fill(v reflect.Value) {
 		return
 	case Pack:
 		v.Set(reflect.ValueOf(Pack{
-			Stream: "s", Worker: 1, Pass: 2, Number: 3, Began: 4, Previous: 5, Erasures: 6, DirectoryBytes: 1,
+			Stream: "s", Worker: 1, Owner: "u", Pass: 2, Number: 3, Began: 4, Previous: 5, Erasures: 6, DirectoryBytes: 1,
 			Data: []byte("data"), Block: []byte("block"), Rebase: filled(new(Rebase)),
 		}))
 		return

@@ -19,6 +19,7 @@ type Pack struct {
 	Data           []byte // A directory, and then what that lists.
 	DirectoryBytes uint32
 	Block          []byte // The leader may add a block of the index of the pass's earlier packs.
+	Owner          string // The leader names the topic's user, whose share of the disks it takes.
 	Rebase         *Rebase
 
 	DataAt, BlockAt int // Set by decoding: where those lie in the frame.
@@ -52,7 +53,7 @@ type CleanReport struct {
 // Size is no less than the encoding.
 func (p *Pack) Size() int {
 	const framing = 128
-	return framing + len(p.Stream) + len(p.Data) + len(p.Block)
+	return framing + len(p.Stream) + len(p.Owner) + len(p.Data) + len(p.Block)
 }
 
 func (*Pack) commandTag() uint8     { return tagPackCommand }
@@ -62,6 +63,7 @@ func (*CleanReport) bodyTag() uint8 { return tagCleanReport }
 
 func (p *Pack) Fields(c *Codec) {
 	c.Text(&p.Stream)
+	c.Text(&p.Owner)
 	Uint(c, &p.Worker)
 	Uint(c, &p.Pass)
 	Uint(c, &p.Number)

@@ -55,7 +55,7 @@ func (c *Cleaning) noteSealed(command wire.Command) {
 			c.MostCut = max(c.MostCut, command.Began.Segment())
 			return
 		}
-		items, _ := packs.Items(command, 0)
+		items, _ := packs.Items(command)
 		for _, item := range items {
 			if p := removals.partition(command.Stream); item.IsGap() {
 				p.sealedGaps = append(p.sealedGaps, wire.OffsetRange{From: item.FirstOffset, Until: item.End.Offset})
@@ -94,16 +94,15 @@ func (c *Cleaning) add(pack *wire.Pack, frame *sealed) {
 		c.passes[pack.Pass] = &pass{firstAt: frame.Start(), entries: map[wire.Index]bool{}, batches: map[wire.Index]uint32{}}
 	}
 	sofar := c.passes[pack.Pass]
-	items, err := packs.Items(pack, -wire.Position(pack.DataAt))
+	items, err := packs.Items(pack)
 	if err != nil || sofar == nil {
 		l.fail(failure.CleanedTruly, "the pack in the frame %v is malformed, or belongs to no pass: %v", frame.Mark(), err)
 		return
 	}
-	for _, item := range items {
-		if sofar.end = item.End.Offset; !item.IsGap() && !item.IsBlock() {
-			c.addBatch(sofar, wire.Delivery{Stream: pack.Stream + item.Stream, Index: item.First, Batch: pack.Data[item.At:][:item.Length]})
-		}
+	if len(items) > 0 {
+		sofar.end = items[len(items)-1].End.Offset
 	}
+	_ = packs.Batches(pack, func(copied wire.Delivery) { c.addBatch(sofar, copied) })
 	if pack.Stream == "" {
 		c.copies = append(c.copies, frame)
 	}

@@ -92,9 +92,20 @@ func codeAfter[T ~uint64](c *wire.Codec, field *T, base T) {
 	*field = base + distance
 }
 
-// Items lists a pack that lies in a frame at an address.
-func Items(pack *wire.Pack, frame wire.Position) ([]Item, error) {
-	return parseDirectory(pack.Data[:pack.DirectoryBytes], frame+wire.Position(pack.DataAt))
+// Items lists a pack. Their positions are in its data.
+func Items(pack *wire.Pack) ([]Item, error) {
+	return parseDirectory(pack.Data[:pack.DirectoryBytes], 0)
+}
+
+// Batches calls visit for each batch of a pack.
+func Batches(pack *wire.Pack, visit func(wire.Delivery)) error {
+	items, err := Items(pack)
+	for _, item := range items {
+		if !item.IsGap() && !item.IsBlock() {
+			visit(wire.Delivery{Stream: pack.Stream + item.Stream, Index: item.First, Batch: pack.Data[item.At:][:item.Length]})
+		}
+	}
+	return err
 }
 
 // ReadDirectory lists the pack that a pointer of a base's tree leads to.

@@ -38,6 +38,9 @@ func ErasureStatus(u *Upkeep) wire.ErasureStatus {
 
 func (e *erasing) advance(u *Upkeep) {
 	log := &u.State.Cleaning.Erasures
+	if log.Collected == 0 {
+		return
+	}
 	if e.wanted.count <= e.wiped {
 		e.wanted = collected{log.Collected, u.State.Deleted}
 	}
