@@ -66,3 +66,25 @@ func TestTrimmedEntriesGiveTheirRoomBackAmongLiveOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletedTopicLeavesASmallLogWithinMinutes(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t, nil)
+	c.restart(0, 1, 2)
+	_, err := c.Write(lockstep.Append("", 0, "kept", make([]byte, 1000)), lockstep.Append("", 0, "topic", []byte("personal")))
+	check(t, err)
+	c.mustWrite(func() wire.Write {
+		return &wire.TopicRequest{Action: wire.TrimStream, Name: "topic", Before: wire.ToEnd}
+	})
+	c.mustWrite(func() wire.Write { return &wire.TopicRequest{Action: wire.CreateTopic, Name: "topic", Partitions: 1} })
+	c.mustWrite(func() wire.Write { return &wire.TopicRequest{Action: wire.DeleteTopic, Name: "topic"} })
+	check(t, c.Wait(70*time.Second))
+	for _, name := range c.disks[0].Names() {
+		if bytes.Contains(c.disks[0].Visible(name, 0, int(c.disks[0].Size(name))), []byte("personal")) {
+			t.Error("its entry is in", name)
+		}
+	}
+	if batches, err := c.Read(c.Members[0], "kept"); err != nil || len(batches) != 1 {
+		t.Errorf("the other stream has %d batches: %v", len(batches), err)
+	}
+}

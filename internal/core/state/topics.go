@@ -87,12 +87,11 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	if _, quiet := s.Rows().editQuiet(stream, command.Owner); quiet == nil {
 		s.Rows().edit(stream, command.Owner)
 	}
-	removalBefore := s.Cleaning.LastRemoval
 	for partition := range int(command.Trimmed) {
 		s.trim(&wire.Trim{Stream: wire.PartitionStream(command.Name, partition), Before: command.Start(partition), Owner: command.Owner})
-	}
-	if s.Cleaning.LastRemoval != removalBefore {
-		s.Cleaning.LastDeletion = s.Cleaning.LastRemoval
+		if at := s.Mark.End + wire.StampBytes; command.Start(partition) > 0 { // Even if it was all trimmed before.
+			s.Cleaning.LastRemoval, s.Cleaning.LastDeletion = at, at
+		}
 	}
 }
 

@@ -120,7 +120,8 @@ func (c *Cleaning) Add(pack *wire.Pack, frame wire.Frame) {
 		p.End.Fields(&head)
 		pass.Tree.AddPointer(p)
 	}
-	if pack.Stream == "" && pack.Erasures > c.Erasures.Collected {
+	hasDeletedTopic := c.LastDeletion > c.Whole.Began
+if pack.Stream == "" && (pack.Erasures > c.Erasures.Collected || hasDeletedTopic) {
 		c.Erasures.Cut = max(c.Erasures.Cut, pack.Began.Segment())
 	}
 	if pack.Stream == "" {

@@ -13,7 +13,7 @@ type Erasures struct {
 	// Pending are those after the Erased. Readers are kept from their entries by this list.
 	Pending           []wire.Erase
 	Collected, Erased uint64 // See wire.ErasureStatus.
-	// Cut is that of the latest collection for any. No file of an earlier segment may be used again.
+	// Cut is that of the latest collection for any, or for a deleted topic. No file of an earlier segment may be used again.
 	Cut wire.Segment
 }
 
