@@ -44,6 +44,20 @@ That last cost is the design's limit: it suits a live log of terabytes, and not 
 
 ## Limits
 
-- A collection reads what it frees, in one job at a time. From a distant archive that is far slower than a log can grow.
+- A collection reads what it frees. From the archive it reads a segment at a time, in 16 requests at once. That rate was not measured.
 - It begins again when its follower restarts, and its packs so far are garbage until the next.
 - It does not pass a part of the log that was given up. A lost directory of a pack is not rebuilt, as a lost index block is.
+
+## Real tools
+
+Each ran against five replicas while the leader and a worker were killed. `make clients` runs the first two, and `make ecosystem` the next two.
+
+| tool | result | on Apache Kafka 4.4 |
+| --- | --- | --- |
+| Streams 4.4, a windowed count, exactly once | Exact counts, after a restore from the compacted changelog on another worker. | the same |
+| Connect 4.4, two workers | Every line arrived, and none with a saved offset was sent again. | the same |
+| Debezium 3.7 on PostgreSQL 15 | The topic gave the same table as the database. | the same |
+| MirrorMaker 2 from Kafka, by [the guide](../docs/from-kafka.md) | Every record arrived, and the group went on with no repeat. | |
+| Karapace, once and by hand | 20 Avro schemas kept their IDs. Its Protobuf library could not be built, and was left unloaded. | not run |
+
+The tests shorten four of the tools' timers. With `-stock-timers` the first three passed once, in 100 to 140 s each.

@@ -52,7 +52,8 @@ type collector struct {
 	cut    wire.Position
 
 	copied  index.Place   // Of the old base's last pack that has been read.
-	at      wire.Position // The next frame to read.
+	at      wire.Position // The next frame to copy.
+	ahead   []wire.Frame  // Those from there on that have been read.
 	end     index.Place   // Of what has been written.
 	finders map[string]*packs.Finder
 }
@@ -106,10 +107,13 @@ func (c *collector) copyPack(source index.Source) error {
 }
 
 func (c *collector) copyFrames(reader *store.Reader) error {
-	frames, err := store.Scanner{Reader: reader, ChunkBytes: stepPacks * c.writer.PackBytes}.Frames(c.at)
-	if err != nil {
-		return err
+	var err error
+	if len(c.ahead) == 0 {
+		if c.ahead, err = readFrames(reader, c.at, stepPacks*c.writer.PackBytes); err != nil {
+			return err
+		}
 	}
+	frames := c.ahead
 	if frames[0].Start() != c.at {
 		return index.ErrLost
 	}
@@ -135,7 +139,7 @@ func (c *collector) copyFrames(reader *store.Reader) error {
 			err = c.write(reader, pieces)
 		}
 		if err == nil {
-			c.at = frames[i].End()
+			c.at, c.ahead = frames[i].End(), frames[i+1:]
 		}
 	}
 	return err

@@ -76,7 +76,6 @@ func TestADeletedTopicLeavesASmallLogWithinMinutes(t *testing.T) {
 	c.mustWrite(func() wire.Write {
 		return &wire.TopicRequest{Action: wire.TrimStream, Name: "topic", Before: wire.ToEnd}
 	})
-	c.mustWrite(func() wire.Write { return &wire.TopicRequest{Action: wire.CreateTopic, Name: "topic", Partitions: 1} })
 	c.mustWrite(func() wire.Write { return &wire.TopicRequest{Action: wire.DeleteTopic, Name: "topic"} })
 	check(t, c.Wait(70*time.Second))
 	for _, name := range c.disks[0].Names() {
