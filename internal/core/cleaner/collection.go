@@ -161,6 +161,7 @@ func (k *collection) copy(c *Cleaner) {
 	byStream := packs.ByStream(erasures)
 	for _, one := range erasures {
 		fate := k.fates.of(one.Stream)
+		fate.start = max(fate.start, one.Start)
 		fate.erased = byStream[one.Stream]
 		k.fates.special[one.Stream] = fate
 	}

@@ -26,7 +26,7 @@ func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision 
 	if last, end := len(request.Ranges)-1, p.nextOffset(request.Name); last >= 0 && request.Ranges[last].Until > end {
 		return Decision{Result: refusal(wire.BeyondEnd, "stream %q ends at offset %d", request.Name, end)}
 	}
-	erase, applied := &wire.Erase{Stream: request.Name, Ranges: request.Ranges}, &p.state.Cleaning.Erasures
+	erase, applied := &wire.Erase{Stream: request.Name, Ranges: request.Ranges, Start: p.start(request.Name)}, &p.state.Cleaning.Erasures
 	weight := p.erasures.weight + erasureWeight(erase)
 	for i := range applied.Pending {
 		weight += erasureWeight(&applied.Pending[i])

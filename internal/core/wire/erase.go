@@ -10,6 +10,7 @@ const MaxErasedRanges = 64
 type Erase struct {
 	Stream string
 	Ranges OffsetRanges
+	Start  Offset // The stream's. Of very many trimmed streams a collection may know only some, and it must know this one.
 }
 
 // Erased records that the bytes of the first so many erasures have left every member's disk and the archive.
@@ -53,6 +54,7 @@ func (*Wiped) bodyTag() uint8     { return tagWiped }
 
 func (e *Erase) Fields(c *Codec) {
 	c.Text(&e.Stream)
+	Uint(c, &e.Start)
 	List(c, (*[]OffsetRange)(&e.Ranges))
 }
 

@@ -121,7 +121,7 @@ func (c *Cleaning) Add(pack *wire.Pack, frame wire.Frame) {
 		pass.Tree.AddPointer(p)
 	}
 	hasDeletedTopic := c.LastDeletion > c.Whole.Began
-if pack.Stream == "" && (pack.Erasures > c.Erasures.Collected || hasDeletedTopic) {
+	if pack.Stream == "" && (pack.Erasures > c.Erasures.Collected || hasDeletedTopic) {
 		c.Erasures.Cut = max(c.Erasures.Cut, pack.Began.Segment())
 	}
 	if pack.Stream == "" {
