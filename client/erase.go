@@ -30,7 +30,7 @@ type ErasureStatus struct {
 	Erased    uint64 // They have left every replica and the archive.
 }
 
-// Erase hides entries from every reader, and has their bytes destroyed, along with those of all entries that were removed before. It
+// Erase hides entries from every reader, and has their bytes destroyed, along with those that their streams had lost before. It
 // returns the erasure's number, for AwaitErasure, and how many offsets it covers. Repeating the call does no harm.
 //
 // A key is looked for by reading, so that it is not written to the log again. In a compacted topic that takes a read of the whole log.

@@ -1218,6 +1218,7 @@ All of these are as before until a pass of the cleaner has ended, or an entry is
 - A reported range of one stream may hold no entry, and a read may be refused ahead of its next entry, if that is removed. A read from an offset in a gap may be told of the whole gap. The places of removed entries are freed with them.
 - `retention.bytes` may count a header for each piece of a cut batch. `delete_old` is not expected to count a collection's copies, and a new check forbids it to.
 - The trimmed topic's writer has many keys and tombstones, and its administrator erases. So those seeds take other courses.
+- The new check that no erased entry is sent panicked at a batch that its leader had committed in the same round, before the ledger saw it. It now passes over such a batch.
 ## The backlog's line, and a window that follows the reported queue
 
 | test | change, and why |

@@ -200,7 +200,10 @@ func (c *Cleaning) collect(pack *wire.Pack, sofar *pass, frame *sealed) {
 // IsErased reports whether the log up to a position has erased any entry of a batch.
 func (c *Cleaning) IsErased(batch wire.Delivery, asOf wire.Position) bool {
 	p := c.ledger.removals.partitions[batch.Stream]
-	return p != nil && slices.ContainsFunc(p.entries[batch.Batch.Offset():][:batch.Batch.Count()], func(entry savedEntry) bool {
+	if p == nil || int(batch.Batch.Offset()) >= len(p.entries) {
+		return false // A leader may send what it has committed in this very round.
+	}
+	return slices.ContainsFunc(p.entries[batch.Batch.Offset():][:batch.Batch.Count()], func(entry savedEntry) bool {
 		return entry.erasedBy > 0 && entry.erasedBy <= asOf
 	})
 }
