@@ -21,12 +21,21 @@ type jsonText string
 
 func (t *jsonText) UnmarshalJSON(data []byte) error {
 	if data[0] == '"' {
-		return json.Unmarshal(data, (*string)(t))
+		return unquote(data, (*string)(t))
 	}
 	var compact bytes.Buffer
 	err := json.Compact(&compact, data)
 	*t = jsonText(compact.String())
 	return err
+}
+
+// unquote takes a string that a decoder has already scanned. To start another decoder for each was a third of an append's decoding.
+func unquote(quoted []byte, into *string) error {
+	if bytes.IndexByte(quoted, '\\') >= 0 || !utf8.Valid(quoted) {
+		return json.Unmarshal(quoted, into)
+	}
+	*into = string(quoted[1 : len(quoted)-1])
+	return nil
 }
 
 // holdJSON checks that the text can be decoded without replacing any of it, and charges for the values that it has.
@@ -108,7 +117,7 @@ func repeatedField(data []byte) (name string, found bool) {
 			}
 			lastString = data[start : at+1]
 		case next == ':' && usersDepth == 0:
-			json.Unmarshal(lastString, &name)
+			unquote(lastString, &name)
 			fields := &open[len(open)-1]
 			// The decoder ignores case.
 			if slices.ContainsFunc(*fields, func(field string) bool { return strings.EqualFold(field, name) }) {
