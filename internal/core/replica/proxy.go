@@ -185,17 +185,19 @@ func isMostlyWaste(bundle wire.Bundle, parts []*wire.UserBundle) bool {
 // results gathers what this Flush has for each proxy, so that it goes in one message.
 type results struct {
 	byProxy map[proxy.Run]*wire.Forwarded
+	usual   int // How many the latest message has.
 }
 
 // newResultsVia adds results for the caller to fill in.
 func (r *router) newResultsVia(to proxy.Run, count int) []wire.Result {
 	message := r.results.byProxy[to]
 	if message == nil || len(message.Results)+count > wire.MaxBundledWrites {
-		message = new(wire.Forwarded)
+		message = &wire.Forwarded{Results: make([]wire.Result, 0, max(count, r.results.usual))}
 		r.results.byProxy[to] = message
 		r.node.SendTo(to.Node, to.Boot, message) // It stays in Raft's outbox until the end of this Flush.
 	}
 	message.Results = append(message.Results, make([]wire.Result, count)...)
+	r.results.usual = len(message.Results)
 	message.Proof = r.node.CommitProof()
 	return message.Results[len(message.Results)-count:]
 }

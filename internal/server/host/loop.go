@@ -120,15 +120,17 @@ func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
 	if l.hasHalted {
 		return nil, false
 	}
-	defer turnStage.Since(stage.Now())
+	began := stage.Now()
+	defer turnStage.Since(began)
 	l.clients = l.inbox.clients.Take(l.clients)
-	l.load.observe(stage.Now(), l.clients)
-	l.turns.paced.Store(l.load.isHeavy)
 	l.step(l.clients)
 	l.urgent = l.inbox.urgent.Take(l.urgent)
 	l.data = l.inbox.data.Take(l.data)
 	l.step(l.urgent)
 	l.step(l.data)
+	l.load.observe(began, l.clients)
+	l.load.observe(began, l.data)
+	l.turns.paced.Store(l.load.isHeavy)
 	l.replica.NoteUnsent(l.mesh.EvictedBytes(l.replica.Log().CacheStart()))
 	flushedAt := l.now()
 	effects := l.replica.Flush(flushedAt)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
 )
 
 // A turn costs some 50 µs however little it has to do, mostly in fetching the replica from whichever core ran the last one. So
@@ -15,7 +16,7 @@ const (
 	loadWindow   = 10 * time.Millisecond
 )
 
-// load measures how fast this node's own clients append.
+// load measures how fast appends come to this node, from its own clients and from proxies.
 type load struct {
 	isHeavy  bool
 	appends  int
@@ -24,8 +25,15 @@ type load struct {
 
 func (l *load) observe(now time.Duration, events []replica.Event) {
 	for _, event := range events {
-		if door, isBundle := event.(replica.FromDoor); isBundle {
-			l.appends += door.Bundle.Len()
+		switch event := event.(type) {
+		case replica.FromDoor:
+			l.appends += event.Bundle.Len()
+		case replica.FromPeer:
+			if forward, isForward := event.Envelope.Body.(*wire.Forward); isForward {
+				for _, part := range forward.Open(event.Envelope.From).Parts {
+					l.appends += part.Len()
+				}
+			}
 		}
 	}
 	if elapsed := now - l.windowAt; elapsed >= loadWindow {
