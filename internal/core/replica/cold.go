@@ -13,16 +13,13 @@ import (
 // The turn never waits for a disk. A write that needs a row from the files steps aside while a job fetches that, and so do its connection's
 // later writes, which must not overtake it. Everybody else's go on. They then return to the head of the queue, and are sifted again.
 
-// fetchedRowsLife is the least time between two agings of the rows that have been fetched, so that each lasts until it is used.
-const fetchedRowsLife = 250 * time.Millisecond
-
 // sidings is the writes that have stepped aside.
 type sidings struct {
 	byOrigin map[origin]*siding
 	all      []*siding
 	hasReady bool
 	unknown  []string
-	ageAt    time.Duration
+	spare    []*siding
 }
 
 // siding is one connection's.
@@ -33,6 +30,7 @@ type siding struct {
 	fetches int
 	wanted  []string
 	failed  bool
+	fetched func(ok bool)
 	// crowdedIn is one more than the generation whose end it waits for, or 0.
 	crowdedIn uint64
 }
@@ -41,7 +39,7 @@ func openRows(r *Replica) *coldrows.Keeper {
 	limits, timing := r.config.Limits, r.config.Timing
 	r.rows = coldrows.New(coldrows.Config{
 		Cluster: r.config.Cluster, Node: r.config.Node, HasArchive: r.config.HasArchive,
-		FileBytes: limits.RowFileBytes, CacheBytes: limits.RowCacheBytes, ChunkBytes: limits.ChunkBytes,
+		FileBytes: limits.RowFileBytes, CacheBytes: limits.RowCacheBytes, ChunkBytes: limits.ChunkBytes, FetchedRows: limits.FetchedRows,
 		Retry: timing.ElectionTimeout * 2 / 3, Patience: 5 * timing.ElectionTimeout, ScrubPause: timing.ScrubPause,
 	}, coldrows.Parts{Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board})
 	return r.rows
@@ -74,7 +72,7 @@ func (r *router) setAside(w stretch, obstacle state.Obstacle, hasRoom bool) {
 		if s.byOrigin == nil {
 			s.byOrigin = make(map[origin]*siding)
 		}
-		aside = &siding{openedAt: r.now}
+		aside = s.open(r.now)
 		s.byOrigin[w.origin()], s.all = aside, append(s.all, aside)
 		if obstacle == state.Crowded {
 			aside.crowdedIn = r.state.Cold.Generation + 1
@@ -93,9 +91,27 @@ func (r *router) setAside(w stretch, obstacle state.Obstacle, hasRoom bool) {
 	}
 }
 
-func (s *siding) fetched(ok bool) {
-	s.fetches--
-	s.failed = s.failed || !ok
+func (s *sidings) open(now time.Duration) (aside *siding) {
+	if last := len(s.spare) - 1; last >= 0 {
+		aside, s.spare = s.spare[last], s.spare[:last]
+	} else {
+		fresh := new(siding)
+		fresh.fetched = func(ok bool) { fresh.fetches, fresh.failed = fresh.fetches-1, fresh.failed || !ok }
+		aside = fresh
+	}
+	aside.openedAt = now
+	return aside
+}
+
+func (s *sidings) close(aside *siding) {
+	const mostSpare, mostRoom = 1024, 8
+	delete(s.byOrigin, aside.writes[0].origin())
+	if aside.fetches == 0 && len(s.spare) < mostSpare && max(cap(aside.writes), cap(aside.wanted)) <= mostRoom {
+		clear(aside.writes)
+		clear(aside.wanted)
+		*aside = siding{writes: aside.writes[:0], wanted: aside.wanted[:0], fetched: aside.fetched}
+		s.spare = append(s.spare, aside)
+	}
 }
 
 // advanceSidings puts back in the queue the writes that have waited long enough, or all of them if this replica no longer leads.
@@ -104,8 +120,8 @@ func (r *router) advanceSidings() {
 	if len(s.all) == 0 && r.state.Cold.Generation == 0 {
 		return
 	}
-	if r.now >= s.ageAt && w.placing == nil && r.state.Rows().AgeFetched(r.config.Limits.FetchedRows) {
-		s.ageAt = r.now + fetchedRowsLife
+	if w.placing == nil {
+		r.rows.Finder.ForgetOld()
 	}
 	s.hasReady = false
 	kept := len(s.all)
@@ -113,9 +129,9 @@ func (r *router) advanceSidings() {
 		if r.keepsAside(aside) {
 			kept--
 			s.all[kept] = aside
-			continue
+		} else {
+			s.close(aside)
 		}
-		delete(s.byOrigin, aside.writes[0].origin())
 	}
 	s.all = slices.Delete(s.all, 0, kept)
 }

@@ -187,7 +187,7 @@ func DefaultLimits() Limits {
 		GenerationBytes:   48 << 20,
 		RowFileBytes:      32 << 20,
 		RowCacheBytes:     320 << 20,
-		FetchedRows:       32 << 10,
+		FetchedRows:       4 << 10,
 		IssuedClients:     1 << 20,
 	}
 }

@@ -96,11 +96,13 @@ func (c ColdPlan) Prefetch(bundle *wire.AppendBundle, from, to int) {
 	group := make([]string, 0, PrefetchGroup)
 	for name := range streamsOf(bundle, from, to) {
 		if group = append(group, name); len(group) == PrefetchGroup {
-			c.state.prefetchGenerations(group)
+			c.state.prefetchNames(group)
+			c.state.prefetchOlder()
 			group = group[:0]
 		}
 	}
-	c.state.prefetchGenerations(group)
+	c.state.prefetchNames(group)
+	c.state.prefetchOlder()
 }
 
 func (c ColdPlan) obstacleTo(name string, hasRoom bool) Obstacle {
@@ -127,6 +129,10 @@ func (c ColdPlan) eachName(write wire.Write, visit func(string)) {
 	switch request := write.(type) {
 	case *wire.AppendRequest:
 		for i, part := range request.Batches {
+			if rest := request.Batches[i:]; i%PrefetchGroup == 0 && len(rest) > 1 {
+				c.prefetchStreams(rest[:min(len(rest), PrefetchGroup)])
+				c.state.prefetchOlder()
+			}
 			if c.withTopic(part.Stream, visit); i < len(request.Targets) && request.Targets[i].Addressing == wire.AsTopic {
 				c.unpinnedPartitions(part.Stream, 0, visit)
 			}

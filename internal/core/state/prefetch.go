@@ -154,9 +154,8 @@ func (s *State) prefetchNames(names []string) {
 	streams.finish(&s.streams, quietRowBytes)
 }
 
-// prefetchGenerations is prefetchNames, but also looks in the older generation.
-func (s *State) prefetchGenerations(names []string) {
-	s.prefetchNames(names)
+// prefetchOlder follows prefetchNames, for those of its streams that are not young.
+func (s *State) prefetchOlder() {
 	young, older := &s.scratch.streams, &s.scratch.older
 	older.count = 0
 	for i, k := range young.keys[:young.count] {

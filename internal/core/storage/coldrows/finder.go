@@ -13,6 +13,10 @@ import (
 // A job reads one block at a time, so many run at once with a few names each. While all are busy, the next ones take more.
 const mostSearches, usualNames, mostNames = 32, 8, 64
 
+// Fetched rows are forgotten half at a time, so they stay in the processor's cache. Those that a caller has waited for last for
+// fetchedGrace after the last of them has come, unless that takes longer than mostFetchedLife.
+const fetchedGrace, mostFetchedLife = 50 * time.Millisecond, 5 * time.Second
+
 // Finder searches the files. Each caller gives a function that is called once, on the replica's thread, and is told whether the search
 // succeeded. That may be while the state lags or is half applied.
 type Finder struct {
@@ -24,6 +28,11 @@ type Finder struct {
 	lines   []*line // Users take turns.
 	running int
 	stalled []*search
+
+	// waiting counts the callers that have begun since rows were last forgotten, and earlier those from before that.
+	waiting, earlier   int
+	forgettings        int
+	forgotAt, forgetAt time.Duration
 }
 
 // line is one user's searches that are waiting for a job.
@@ -49,9 +58,10 @@ type search struct {
 }
 
 type waiter struct {
-	searches int
-	failed   bool
-	then     func(ok bool)
+	searches    int
+	forgettings int // The finder's, as it began.
+	failed      bool
+	then        func(ok bool)
 }
 
 func newFinder(s *shelf) *Finder {
@@ -61,7 +71,7 @@ func newFinder(s *shelf) *Finder {
 // Await has the state told about some streams that it does not know. It may forget them again before long, so the caller must then ask
 // State.Knows again. Then may be nil, and is called at once if there is nothing to fetch.
 func (f *Finder) Await(user string, names []string, then func(ok bool)) {
-	w := &waiter{then: then}
+	w := &waiter{then: then, forgettings: f.forgettings}
 	for _, name := range names {
 		if f.State.Knows(name) { // The files may have an older row than memory has.
 			continue
@@ -76,8 +86,19 @@ func (f *Finder) Await(user string, names []string, then func(ok bool)) {
 			w.searches++
 		}
 	}
-	if then != nil && w.searches == 0 {
+	if w.searches > 0 {
+		f.waiting++
+	} else if then != nil {
 		then(true)
+	}
+}
+
+// ForgetOld bounds the rows that the state has been told of. It must not be called during a state.Placement.
+func (f *Finder) ForgetOld() {
+	isDue := f.earlier == 0 && f.now >= f.forgetAt || f.now-f.forgotAt > mostFetchedLife
+	if isDue && f.State.Rows().AgeFetched(f.config.FetchedRows) {
+		f.waiting, f.earlier, f.forgotAt, f.forgetAt = 0, f.earlier+f.waiting, f.now, f.now+fetchedGrace
+		f.forgettings++
 	}
 }
 
@@ -113,7 +134,8 @@ func (f *Finder) queue(s *search) {
 }
 
 func (f *Finder) scan(user string, scan func(*rowfile.Reader) bool, then func(ok bool)) {
-	f.queue(&search{user: user, scan: scan, waiters: []*waiter{{searches: 1, then: then}}})
+	f.waiting++
+	f.queue(&search{user: user, scan: scan, waiters: []*waiter{{searches: 1, forgettings: f.forgettings, then: then}}})
 }
 
 // List finds a page of streams, or gives nil. Then may be called at once.
@@ -187,9 +209,15 @@ func (f *Finder) finish(s *search, ok bool) {
 	}
 	for _, w := range s.waiters {
 		w.failed = w.failed || !ok
-		if w.searches--; w.searches == 0 {
-			w.then(!w.failed)
+		if w.searches--; w.searches > 0 {
+			continue
 		}
+		if w.forgettings == f.forgettings {
+			f.waiting--
+		} else {
+			f.earlier, f.forgetAt = f.earlier-1, f.now+fetchedGrace
+		}
+		w.then(!w.failed)
 	}
 }
 

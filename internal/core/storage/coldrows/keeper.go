@@ -26,9 +26,10 @@ type Config struct {
 	Node       wire.NodeID
 	HasArchive bool
 
-	FileBytes  int
-	CacheBytes int // For the files' roots and sections.
-	ChunkBytes int
+	FileBytes   int
+	CacheBytes  int // For the files' roots and sections.
+	ChunkBytes  int
+	FetchedRows int // That the state remembers, at least.
 
 	Retry      time.Duration // How long to wait for a peer before asking again.
 	Patience   time.Duration // How long a search may lack a block.

@@ -1,7 +1,7 @@
 package rowfile
 
 import (
-	"fmt"
+	"encoding/hex"
 	"iter"
 	"slices"
 	"sort"
@@ -15,7 +15,11 @@ import (
 const Prefix = "rows-"
 
 // Name is what a file is called in a data directory.
-func Name(id wire.RowFileID) string { return fmt.Sprintf("%s%010d-%x", Prefix, id.Number, id.Hash[:8]) }
+func Name(id wire.RowFileID) string {
+	const digits = "0000000000"
+	number := strconv.FormatUint(id.Number, 10)
+	return Prefix + digits[min(len(number), len(digits)):] + number + "-" + hex.EncodeToString(id.Hash[:8])
+}
 
 // NumberOf reads the number from a name that begins as Name's do.
 func NumberOf(name string) (number uint64, isRows bool) {
