@@ -1,6 +1,7 @@
 package streams_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"tideline/client"
+	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
 )
 
@@ -22,6 +24,7 @@ var (
 	rate        = flag.Int("rate", 150_000, "its appends a second")
 	newPercent  = flag.Int("new", 10, "the share of those that begin a stream, in percent")
 	valueBytes  = flag.Int("bytes", 1000, "the size of each")
+	archiveDir  = flag.String("archive", "", "a folder for the archive, which needs a device of its own")
 	duration    = flag.Duration("for", 15*time.Second, "how long they are timed, after a warm-up")
 )
 
@@ -29,7 +32,9 @@ var (
 func BenchmarkCarrier(b *testing.B) {
 	const warmUp, probes, probeEntries = 3 * time.Second, 400, 20
 	appends := int(float64(*rate) * (*duration + warmUp).Seconds())
-	c := newCarrier(b, 2*probes+*streamCount+appends+farBehind, local.Options{RetainMB: 4000})
+	c := newCarrier(b, 2*probes+*streamCount+appends+farBehind, local.Options{RetainMB: 4000, Configure: func(settings *config.Config) {
+		settings.Archive.Dir = cmp.Or(*archiveDir, settings.Archive.Dir)
+	}})
 	log, began := c.connect(), time.Now()
 	c.begin(*streamCount)
 	fmt.Printf("%d streams begun in %.0f s\n", *streamCount, time.Since(began).Seconds())
@@ -56,7 +61,11 @@ func BenchmarkCarrier(b *testing.B) {
 		}
 		return nil
 	})
-	fmt.Printf("p50/p99/max in ms: appends %s, conditions %s, reads %s, pages %s; replicas' cores %.1f\n",
+	fmt.Print("each second's p99:")
+	for second := range slices.Chunk(waits, *rate) {
+		fmt.Print(" ", strings.Split(spread(second), "/")[1])
+	}
+	fmt.Printf("\np50/p99/max in ms: appends %s, conditions %s, reads %s, pages %s; replicas' cores %.1f\n",
 		spread(waits), spread(conditions), spread(reads), spread(pages), cores)
 	c.timeFaults(log)
 	c.audit(log, 100_000)

@@ -17,7 +17,7 @@ func (s *Settings) drawRows() {
 }
 
 func (d *drawing) damageRows(random *chance.Stream) {
-	if random.OneIn(4) {
+	if random.OneIn(2) {
 		d.wait(chance.Scale(random, 100*time.Millisecond, 2*time.Second))
 		d.add(Step{Verb: chance.Pick(random, FlipBit, FlipBit, Misdirect, Spoil), Who: chance.Pick(random, Leader, Leader, Follower), What: "rows", N: 1 + random.Below(1000)})
 	}

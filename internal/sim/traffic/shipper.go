@@ -86,6 +86,8 @@ func (s *shipper) read(then func()) {
 	request := &wire.ReadRequest{Streams: []string{name}, SkipRemoved: r.random.OneIn(2), Origin: chance.Pick(r.random, wire.FromOldest, wire.FromIndex, wire.FromOffset)}
 	if request.Origin == wire.FromOffset {
 		request.From = uint64(r.random.Below(int(s.ends[name]) + 1))
+	} else if r.random.OneIn(4) {
+		request.Streams, request.Until = nil, wire.Index(1+r.random.Below(min(int(r.end), 400)+1))
 	} else if other := chance.Pick(r.random, s.names...); other != name {
 		request.Streams = append(request.Streams, other)
 	}
