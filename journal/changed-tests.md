@@ -1237,3 +1237,4 @@ All of these are as before until a pass of the cleaner has ended, or an entry is
 | `TestGreedyUsersLeaveRoomAndTheSnapshotStaysWithinTheTotal` | Streams have a pool of their own now. The same total is split between the two pools, and the bounds on the snapshot are unchanged. |
 | the simulator's check that a user is refused only at its quota of streams | Streams can now expire between a refusal and its answer, so it goes by the most that the user has had, as it did for client IDs. |
 | the simulator's check of what leaves the archive | It allowed only deleted segments' objects. A file of rows may go too, if a replay of the archived log does not name it. |
+| the simulator's comparison of a checkpoint's client IDs with the log | It cannot recall the results of an ID that is shelved. It still counts those, and their retries are judged as they are answered. |

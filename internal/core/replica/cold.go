@@ -33,6 +33,7 @@ type siding struct {
 	fetched func(ok bool)
 	// crowdedIn is one more than the generation whose end it waits for, or 0.
 	crowdedIn uint64
+	awaited   wire.Position // The state must have come this far.
 }
 
 func openRows(r *Replica) *coldrows.Keeper {
@@ -76,6 +77,9 @@ func (r *router) setAside(w stretch, obstacle state.Obstacle, hasRoom bool) {
 		s.byOrigin[w.origin()], s.all = aside, append(s.all, aside)
 		if obstacle == state.Crowded {
 			aside.crowdedIn = r.state.Cold.Generation + 1
+		}
+		if obstacle == state.Unapplied {
+			aside.awaited = r.state.Mark.End + 1
 		}
 		s.hasReady = s.hasReady || obstacle == state.Unloaded
 	}
@@ -142,12 +146,12 @@ func (r *router) keepsAside(aside *siding) bool {
 	case planner == nil:
 	case aside.failed:
 		refusal = "a stream's row cannot be read from any replica now"
-	case aside.fetches == 0 && !isCrowded:
+	case aside.fetches == 0 && !isCrowded && r.state.Mark.End >= aside.awaited:
 		planner.Cold().Load(aside.wanted)
 	case r.now-aside.openedAt < r.overloadWait():
 		return true
 	case isCrowded:
-		refusal = "too many streams are in use at once, and the replicas' disks are not taking their rows"
+		refusal = "too many streams or client IDs are in use at once, and the replicas' disks are not taking their rows"
 	default:
 		refusal = "the leader's disk is slow to give a stream's row"
 	}
@@ -197,7 +201,7 @@ func (r *router) turnRows() bool {
 
 // rowChores ends with the rows that this round's writes need.
 func (r *router) rowChores(commands []wire.Command) []wire.Command {
-	if r.state.Cold.Generation == 0 && r.state.Cleaning.Expired == 0 {
+	if r.state.Cold.Generation+r.state.Cold.Shelved == 0 && r.state.Cleaning.Expired == 0 {
 		return commands
 	}
 	commands = append(commands, r.rows.Commands(r.writes.planner)...)

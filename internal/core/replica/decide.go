@@ -9,11 +9,12 @@ import (
 
 // decideAppends adds ordinary appends to a round.
 func (r *router) decideAppends(open *round, appends stretch, hasRoom, beyondShare bool) {
-	if r.state.Cold.Generation == 0 {
+	cold := r.writes.planner.Cold()
+	if !cold.MustSift() && len(r.writes.sidings.all) == 0 {
 		r.decideSifted(open, appends, hasRoom, beyondShare)
 		return
 	}
-	if cold := r.writes.planner.Cold(); cold.MustSift() && appends.len() > 1 {
+	if appends.len() > 1 {
 		cold.Prefetch(&appends.bundle.AppendBundle, appends.from, appends.to)
 	}
 	for appends.len() > 0 {
@@ -42,10 +43,8 @@ func (r *router) decideSifted(open *round, appends stretch, hasRoom, beyondShare
 // decideAlone adds any other write to a round.
 func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, frameBytes int) {
 	hasRoom = hasRoom && !beyondShare
-	if r.state.Cold.Generation > 0 {
-		if w = r.sift(&w, hasRoom); w.len() == 0 {
-			return
-		}
+	if w = r.sift(&w, hasRoom); w.len() == 0 {
+		return
 	}
 	var decision state.Decision
 	switch request := w.request().(type) {

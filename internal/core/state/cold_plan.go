@@ -1,8 +1,10 @@
 package state
 
 import (
+	"cmp"
 	"iter"
 	"slices"
+	"strings"
 
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
@@ -20,7 +22,9 @@ type plannedRows struct {
 	toLoad    []string
 	arrivals  []arrival // In order.
 	expiring  map[string]bool
-	sweptSlot int
+	moving    map[string]bool // Client IDs on their way to the shelf, or back.
+
+	sweptSlot, shelvedSlot int
 }
 
 // arrival is a stream that an order will have brought into the young generation once the log has so many entries.
@@ -35,6 +39,8 @@ type Obstacle uint8
 // The obstacles.
 const (
 	NoObstacle Obstacle = iota
+	// Unapplied ends once more of the log has been applied.
+	Unapplied
 	// Unloaded ends once Loads has been called often enough.
 	Unloaded
 	// Unfetched ends once the files have been searched.
@@ -56,7 +62,8 @@ func (c ColdPlan) isCrowded() bool {
 
 // MustSift is false while every row is in memory, and there is room for more.
 func (c ColdPlan) MustSift() bool {
-	return c.state.Cold.Generation > 0 && (len(c.state.Cold.Runs) > 0 || c.isCrowded())
+	cold := &c.state.Cold
+	return cold.Generation > 0 && (len(cold.Runs) > 0 || c.isCrowded()) || cold.Shelved > 0 || len(c.moving) > 0
 }
 
 // Sift says why a write cannot be decided yet, and adds its unknown names to a list. Without room nothing will be saved, so rows
@@ -68,24 +75,29 @@ func (c ColdPlan) Sift(bundle *wire.AppendBundle, at int, hasRoom bool, unknown 
 			*unknown = append(*unknown, name)
 		}
 	}
-	if whole := bundle.WholeAt(at); whole != nil {
+	client := ""
+	switch whole := bundle.WholeAt(at).(type) {
+	case nil:
+		for id, name := range namesOf(bundle, at, at+1) {
+			client = cmp.Or(client, id)
+			c.withTopic(name, check)
+		}
+	case *wire.ClientRequest:
+		client = whole.Client
+	case *wire.AppendRequest:
+		client = whole.Client
 		c.eachName(whole, check)
-		return worst
+	default:
+		c.eachName(whole, check)
 	}
-	for name := range streamsOf(bundle, at, at+1) {
-		c.withTopic(name, check)
-	}
-	return worst
+	return max(worst, c.obstacleToClient(client, hasRoom, unknown))
 }
 
-// streamsOf yields those of some writes' rows.
-func streamsOf(bundle *wire.AppendBundle, from, to int) iter.Seq[string] {
-	return func(yield func(string) bool) {
+// namesOf yields the client ID and the stream of each of some writes' rows.
+func namesOf(bundle *wire.AppendBundle, from, to int) iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
 		rows, names := bundle.Between(from, to)
-		for i := range rows.Len() {
-			if _, name := rows.At(i).Names(names); !yield(name) {
-				return
-			}
+		for i := 0; i < rows.Len() && yield(rows.At(i).Names(names)); i++ {
 			names = names[rows.At(i).NameBytes():]
 		}
 	}
@@ -94,7 +106,7 @@ func streamsOf(bundle *wire.AppendBundle, from, to int) iter.Seq[string] {
 // Prefetch prepares to sift some writes.
 func (c ColdPlan) Prefetch(bundle *wire.AppendBundle, from, to int) {
 	group := make([]string, 0, PrefetchGroup)
-	for name := range streamsOf(bundle, from, to) {
+	for _, name := range namesOf(bundle, from, to) {
 		if group = append(group, name); len(group) == PrefetchGroup {
 			c.state.prefetchNames(group)
 			c.state.prefetchOlder()
@@ -107,7 +119,7 @@ func (c ColdPlan) Prefetch(bundle *wire.AppendBundle, from, to int) {
 
 func (c ColdPlan) obstacleTo(name string, hasRoom bool) Obstacle {
 	rows := c.state.Rows()
-	if name == "" || rows.inMemory(keyOf(name)) || rows.isPinned(name) {
+	if name == "" || strings.HasPrefix(name, shelfMark) || rows.inMemory(keyOf(name)) || rows.isPinned(name) {
 		return NoObstacle
 	}
 	value, isFetched := rows.fetched.get(name)
@@ -184,11 +196,10 @@ func (c ColdPlan) Load(names []string) { c.toLoad = append(c.toLoad, names...) }
 // Loads plans the loading of up to about maxBytes of the rows that writes are waiting for. It returns nil if there are none.
 func (c ColdPlan) Loads(maxBytes int) *wire.LoadRows {
 	var loaded []wire.LoadedRow
-	rows, done := c.state.Rows(), 0
+	done := 0
 	for ; done < len(c.toLoad) && maxBytes > 0; done++ {
 		name := c.toLoad[done]
-		if value, _ := rows.fetched.get(name); value != nil && c.offsets.newcomers[name] == nil && !rows.inMemory(keyOf(name)) {
-			c.offsets.newcomer(name)
+		if value := c.rowToLoad(name); value != nil {
 			loaded = append(loaded, wire.LoadedRow{Name: name, Value: value})
 			maxBytes -= loaded[len(loaded)-1].Size()
 		}
@@ -263,8 +274,16 @@ func (c ColdPlan) settle(command wire.Command) {
 		clear(c.offsets.newcomers)
 	case *wire.LoadRows:
 		for _, row := range command.Rows {
+			if id, isClient := strings.CutPrefix(row.Name, shelfMark); isClient {
+				delete(c.moving, id)
+				continue
+			}
 			c.offsets.settle(row.Name)
 			c.notePointers(row.Name, encodedStream(row.Value).head()) // No block could be made while it was not in memory.
+		}
+	case *wire.ShelveClients:
+		for _, row := range command.Rows {
+			delete(c.moving, strings.TrimPrefix(row.Name, shelfMark))
 		}
 	case *wire.ExpireStreams:
 		for _, name := range command.Names {

@@ -15,6 +15,7 @@ import (
 type Cold struct {
 	Generation uint64 // How often the rows in memory have turned.
 	Numbered   uint64 // The highest number that a file has been given, which it gets when it falls due.
+	Shelved    uint64 // How many client IDs are.
 	Runs       rowfile.Runs
 	Retired    []RetiredFile // Oldest first.
 
@@ -23,6 +24,7 @@ type Cold struct {
 	// trimmed and ended count rows, wherever they are, so that a log with none pays nothing for them.
 	trimmed, ended uint64
 	filesHaveTrims bool
+	lost           []lostEntries
 }
 
 // RetiredFile has been merged into others. A restore that ends before that still needs it from the archive.
@@ -89,7 +91,7 @@ func (s *Summary) adoptRows(command *wire.AdoptRows, frame wire.Frame) {
 
 // NextMerge is the merge that should begin, if its count of runs is not 0.
 func (r Rows) NextMerge() wire.MergeRuns {
-	return r.Cold.Runs.NextMerge(uint64(r.accounts.total[streamCount]) + r.Cold.ended)
+	return r.Cold.Runs.NextMerge(uint64(r.accounts.total[streamCount]+r.accounts.total[clientCount]) + r.Cold.ended)
 }
 
 // Recipe builds a file. It gives no bytes if the reader lacks a block. Any thread may call it, while the state moves on.
@@ -139,11 +141,12 @@ func (w *streamWriter) finish(number uint64) (wire.RowFile, []byte) {
 
 // Fields lists the fields for a codec.
 func (c *Cold) Fields(codec *wire.Codec) {
-	for _, number := range [...]*uint64{&c.Generation, &c.Numbered, &c.flushing, &c.fileBytes, &c.trimmed, &c.ended} {
+	for _, number := range [...]*uint64{&c.Generation, &c.Numbered, &c.Shelved, &c.flushing, &c.fileBytes, &c.trimmed, &c.ended} {
 		wire.Uint(codec, number)
 	}
 	codec.Bool(&c.filesHaveTrims)
 	c.Runs.Fields(codec)
+	wire.List(codec, &c.lost)
 	wire.Each(codec, &c.Retired, func(codec *wire.Codec, retired *RetiredFile) {
 		retired.File.Fields(codec)
 		wire.Uint(codec, &retired.In)

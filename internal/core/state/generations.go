@@ -1,6 +1,8 @@
 package state
 
 import (
+	"strings"
+
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
@@ -142,6 +144,10 @@ func (r Rows) YoungBytes() int {
 
 func (r Rows) load(command *wire.LoadRows) {
 	for _, row := range command.Rows {
+		if id, isClient := strings.CutPrefix(row.Name, shelfMark); isClient {
+			r.unshelve(id, row.Value)
+			continue
+		}
 		k := keyOf(row.Name)
 		assert.That(!r.inMemory(k), "only a cold row is loaded")
 		r.streams.decodeValue(row.Value, &r.streams.scratch.value)

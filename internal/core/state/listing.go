@@ -78,7 +78,8 @@ type Page struct {
 
 // List begins a page with the rows in memory. If it NeedsFiles, Finish must follow.
 func (r Rows) List(prefix, from string, count int) *Page {
-	p := &Page{prefix: prefix, from: max(from, prefix), count: count + 1, runs: r.Cold.Runs}
+	const leastName = " " // Any before it is no stream's.
+	p := &Page{prefix: prefix, from: max(from, prefix, leastName), count: count + 1, runs: r.Cold.Runs}
 	p.Streams = p.join(p.within(&r.streams, r.sorted.young), p.within(&r.older, r.sorted.older))
 	return p
 }

@@ -90,7 +90,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		reserved:    newReservations(),
 		cursors:     newPlannedCursors(state),
 		txns:        newPlannedTxns(state),
-		plannedRows: plannedRows{expiring: make(map[string]bool)},
+		plannedRows: plannedRows{expiring: make(map[string]bool), moving: make(map[string]bool)},
 		chores:      chores{packing: make(map[string]bool), behind: make(map[string]bool)},
 	}
 }
@@ -285,7 +285,7 @@ func (p *Planner) Settle(command wire.Command) {
 		p.Cold().settleArrivals()
 	}
 	switch command := command.(type) {
-	case *wire.TurnRows, *wire.LoadRows, *wire.ExpireStreams:
+	case *wire.TurnRows, *wire.LoadRows, *wire.ExpireStreams, *wire.ShelveClients:
 		p.Cold().settle(command)
 	case *wire.Append:
 		if len(p.sequences.newcomers)+len(p.offsets.newcomers) == 0 {

@@ -28,11 +28,11 @@ type Quotas struct {
 	TotalStreamBytes int64
 }
 
-// DefaultQuotas let one user have a hundred million streams and a million client IDs.
+// DefaultQuotas let one user have a hundred million streams or named client IDs, and a million IDs in use.
 func DefaultQuotas() Quotas {
 	return Quotas{
 		Default: Quota{
-			Streams: 200_000_000, ClientIDs: 2_000_000, Groups: 10_000, Offsets: 250_000, Partitions: 65_536, GroupBytes: 32 << 20,
+			Streams: 200_000_000, ClientIDs: 200_000_000, Groups: 10_000, Offsets: 250_000, Partitions: 65_536, GroupBytes: 32 << 20,
 		},
 		TotalBytes: 192 << 20, TotalStreamBytes: 16 << 30,
 	}

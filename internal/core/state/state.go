@@ -184,7 +184,7 @@ func (s *State) Replace(other *State) {
 
 // Counts is the number of streams that have not ended, and of remembered client IDs.
 func (s *State) Counts() (streams, clients int) {
-	return int(s.accounts.total[streamCount]), s.clients.count()
+	return int(s.accounts.total[streamCount]), s.clients.count() + int(s.Cold.Shelved)
 }
 
 // AddArchived notes that the archive holds a segment with this hash, or zero if it has none. A repeat changes nothing.
@@ -272,6 +272,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.setTopic(command)
 	case *wire.LoadRows:
 		s.Rows().load(command)
+	case *wire.ShelveClients:
+		s.Rows().shelve(command)
 	case *wire.TurnRows:
 		s.Rows().turn(command)
 	case *wire.ExpireStreams:
@@ -344,6 +346,9 @@ func unchecked(id string, sequence wire.Sequence) wire.Result {
 
 // AnswerRetry answers an append whose sequence number is known to be committed. It says saved only if the digests agree.
 func (s *State) AnswerRetry(retry *wire.Append) wire.Result {
+	if s.Rows().MayBeShelved(retry.Client) {
+		return refusal(wire.Busy, "client ID %q has just left memory: send this again", retry.Client)
+	}
 	original, _ := s.findSaved(retry.Client, retry.Sequence)
 	if original.digest == 0 {
 		return unchecked(retry.Client, retry.Sequence)
@@ -372,7 +377,7 @@ func (s *State) IsUnused(id string) bool {
 
 // LastSequence is the last committed number of a named client ID, unless that is retired or not allowed.
 func (s *State) LastSequence(id string) (last wire.Sequence, known bool) {
-	if wire.CheckName(id) != nil || wire.IsIssued(id) {
+	if wire.CheckName(id) != nil || wire.IsIssued(id) || s.Rows().MayBeShelved(id) {
 		return 0, false
 	}
 	if c := s.clients.get(id); c != nil {

@@ -24,6 +24,8 @@ type life struct {
 	// The next append clears these two.
 	deleted bool // A user has removed all of its entries, and no condition on it holds.
 	expired bool // Retention has, and its index is forgotten.
+
+	shelved string // If it is not empty, the row is no stream's. See shelved.go.
 }
 
 // The flags with which an encoded row begins.
@@ -33,6 +35,7 @@ const (
 	isExpired
 	hasOwner
 	hasStart
+	isShelf
 )
 
 func (s *stream) Fields(c *wire.Codec) {
@@ -55,6 +58,9 @@ func (l *life) Fields(c *wire.Codec) {
 	if flags&hasOwner != 0 {
 		c.Text(&l.owner)
 	}
+	if flags&isShelf != 0 {
+		c.Text(&l.shelved)
+	}
 	if flags&hasStart != 0 {
 		wire.Uint(c, &l.start)
 		l.tally.Fields(c)
@@ -65,7 +71,7 @@ func (l *life) flags() (flags uint8) {
 	if *l == (life{}) {
 		return 0
 	}
-	for bit, isSet := range [...]bool{l.closed, l.deleted, l.expired, l.owner != "", l.start > 0} {
+	for bit, isSet := range [...]bool{l.closed, l.deleted, l.expired, l.owner != "", l.start > 0, l.shelved != ""} {
 		if isSet {
 			flags |= 1 << bit
 		}
@@ -95,7 +101,7 @@ type encodedStream []byte
 // split returns the encoded life and index.
 func (e encodedStream) split() ([]byte, index.Encoded) {
 	at := 1
-	if e[0]&hasStart != 0 {
+	if e[0]&(hasStart|isShelf) != 0 {
 		var c wire.Codec
 		c.StartDecoding(e)
 		new(life).Fields(&c)

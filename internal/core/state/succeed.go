@@ -48,6 +48,9 @@ func (s *State) GiveUpTail(from wire.Position, first wire.Index) {
 	if first == s.Entries() {
 		return
 	}
+	if s.Cold.Shelved > 0 {
+		s.Cold.lost = append(slices.Clip(s.Cold.lost), lostEntries{first, s.Entries()})
+	}
 	for slot := range s.clients.used {
 		if id := s.clients.at(slot).name; id != "" && !wire.IsIssued(id) {
 			s.forgetAppendsFrom(id, first)

@@ -100,6 +100,7 @@ const (
 	RowsLackRoom   Name = "rows.lack-room"
 	RowsDiffer     Name = "rows.differ"
 	RowsLost       Name = "rows.lost"
+	ClientsShelved Name = "clients.shelved"
 	StreamsExpired Name = "streams.expired"
 )
 
@@ -130,6 +131,6 @@ func All() []Name {
 		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, DeletionRefused, ReadFromDisk, ReadFromArchive,
 		ConvoyFormed, ReadAhead, ArchivePurged,
 
-		RowsTurned, RowsAdopted, RowsMerged, RowsLoaded, RowsBorrowed, RowsCopied, RowsDamaged, RowsLackRoom, StreamsExpired,
+		RowsTurned, RowsAdopted, RowsMerged, RowsLoaded, RowsBorrowed, RowsCopied, RowsDamaged, RowsLackRoom, StreamsExpired, ClientsShelved,
 	}
 }

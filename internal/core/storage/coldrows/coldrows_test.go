@@ -240,3 +240,30 @@ func TestAListingHasEachVisibleStreamOnceAndNamesNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleNamedIDsLeaveMemoryAndStillKnowTheirRetries(t *testing.T) {
+	const ids = 200
+	s := newSite(t, 1, func(c *replica.Config) {
+		c.Limits.IssuedClients, c.Timing.ClientIdle, c.Quotas.TotalBytes = 16, time.Minute, 2000 // Under thirty fit.
+	})
+	job := func(id int, sequence wire.Sequence) wire.Write {
+		return lockstep.Append(fmt.Sprint("job", id), sequence, "busy", nil)
+	}
+	for id := range ids {
+		s.expect(wire.OK, job(id, 1))
+		s.must(s.Wait(20 * time.Millisecond))
+	}
+	s.expect(wire.OK, &wire.ClientRequest{Action: wire.RetireID, Client: "job0"})
+	for id := 1; id < ids; id++ {
+		if retry := s.expect(wire.OK, job(id, 1)); !retry.Repeat || retry.Offset != wire.Offset(id) {
+			t.Fatalf("the retry of ID %d gave %+v", id, retry)
+		}
+		s.expect(wire.OK, job(id, 2))
+		s.must(s.Wait(20 * time.Millisecond))
+	}
+	s.expect(wire.ClientRetired, job(0, 2))
+	s.expect(wire.Invalid, &wire.TopicRequest{Name: "\x01job1", Partitions: 1})
+	if last := s.expect(wire.OK, &wire.ClientRequest{Action: wire.LastSequence, Client: "job1"}); last.Sequence != 2 || s.Members[0].Status().Clients != ids {
+		t.Errorf("an ID is at %d, and there are %d", last.Sequence, s.Members[0].Status().Clients)
+	}
+}
