@@ -380,6 +380,9 @@ func (w *writes) transit(now time.Duration) time.Duration {
 // settleRounds has the planner forget what the state now knows.
 func (r *router) settleRounds() {
 	w := &r.writes
+	if r.node.Term() != w.term {
+		return // The state may have another leader's frames in their places, and the planner is about to go.
+	}
 	for len(w.answered) > 0 && w.answered[0].mark.End <= r.state.Mark.End {
 		w.settle(w.answered[0])
 		w.retire(w.answered[0])
