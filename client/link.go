@@ -143,7 +143,7 @@ func (l *link) receive(messages []wire.Message) {
 				message = new(*result)
 			}
 			if welcome, ok := message.(*wire.Welcome); ok && l.client.avoidRelays {
-				welcome.Relays = nil
+				welcome.Relays, welcome.Layout.Edges = nil, nil
 			}
 			l.client.caller.Received(now, l.id, message)
 		}

@@ -130,6 +130,7 @@ type Reader struct {
 // Open begins a read, and returns once its starting point is fixed: a read from AtEnd will then miss nothing that is
 // appended afterwards. The context limits only the opening. The reader must be closed.
 func (c *Client) Open(ctx context.Context, query Query) (*Reader, error) {
+	c.locate(ctx, query.Node)
 	if err := checkNodeIDs(query.Node); err != nil {
 		return nil, err
 	}

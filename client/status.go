@@ -56,6 +56,7 @@ type ReplicaStatus struct {
 
 // ReplicaStatus asks one replica about itself, or with 0, the first to answer that knows the members.
 func (c *Client) ReplicaStatus(ctx context.Context, id int) (*ReplicaStatus, error) {
+	c.locate(ctx, id)
 	call := &caller.Call{Request: &wire.StatusRequest{}, Node: wire.NodeID(id)}
 	if err := c.do(ctx, call); err != nil {
 		return nil, err
@@ -148,6 +149,24 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	slices.SortFunc(status.Nodes, func(a, b Node) int { return a.ID - b.ID })
 	status.Wait = status.clusterWait()
 	return status, nil
+}
+
+// locate finds the address of a relay that a call names. A client is told of no edge, and in a large cluster of few relays. If
+// this fails, so does the call, and says why.
+func (c *Client) locate(ctx context.Context, id int) {
+	isKnown := func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.caller.Knows(wire.NodeID(id))
+	}
+	if !wire.NodeID(id).IsRelay() || c.avoidRelays || isKnown() {
+		return
+	}
+	brief, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	if first, err := c.ReplicaStatus(brief, 0); err == nil && first.Population > 0 && !isKnown() {
+		c.Status(ctx)
+	}
 }
 
 // walkTree adds to some relays, which have been asked, all that they lead to, and asks those too.

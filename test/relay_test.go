@@ -166,3 +166,28 @@ func TestARelayLeavesThePreferredSourceOnceThatHasStoppedCopying(t *testing.T) {
 	}
 	until(t, relay, "has every entry", func(s *wire.Status) bool { return s.Entries >= 40 })
 }
+
+func TestAFollowerGetsEveryEntryThroughAnEdgeWhoseSourceDies(t *testing.T) {
+	t.Parallel()
+	c := cluster{localtest.Start(t, local.Options{Replicas: 3}), t}
+	relay, edge := c.addRelays(1)[0], localtest.Get(c.AddRelay())(t)
+	edge.Config.ID, edge.Config.Kafka = wire.FirstEdge, ""
+	must(t, edge.Config.Save(edge.ConfigPath))
+	c.start(edge)
+	until(t, edge, "follows the relay", func(s *wire.Status) bool { return s.Leader != 0 && s.Source == relay.ID() })
+	c.appendLines(1, 3).done()
+	query := client.Query{Streams: []string{"s"}, Follow: true, Linearizable: true, Node: int(edge.ID())}
+	reader, writer := localtest.Get(c.client(client.Config{}).Open(t.Context(), query))(t), c.client(client.Config{})
+	for offset := range uint64(300) {
+		if offset == 150 {
+			relay.Kill()
+		}
+		localtest.Get(writer.Append(patient(t), client.Record{Stream: "other"}, client.Record{Stream: "s"}))(t)
+		if entry := localtest.Get(reader.Next(patient(t)))(t); entry.Stream != "s" || entry.Offset != offset {
+			t.Fatalf("entry %d was %d of %q", offset, entry.Offset, entry.Stream)
+		}
+	}
+	if got := fetch(t, patient(t), "GET", edge, "/v1/read?stream=other&linearizable=true", ""); !strings.Contains(got, `"offset":299`) {
+		t.Errorf("its HTTP door gave %.300s", got)
+	}
+}

@@ -46,6 +46,7 @@ func newBenchCommand() *cobra.Command {
 	// Relays take readers off the replicas. None by default, since here they share the one machine. Use it to try a workload
 	// with relays. See journal/relays.md.
 	flags.IntVar(&b.Relays, "relays", 0, "start this many relays too")
+	flags.StringVar(&b.Zone, "zone", "", "with --addr: the zone that the clients are in")
 	// Gives figures that compare with Kafka's own. Off, since the native protocol is the usual one. Use it for Kafka's
 	// clients or servers. The flag has no gain to measure. See journal/kafka-speed.md.
 	flags.BoolVar(&b.Kafka, "kafka", false, "use the Kafka protocol; --addr may then name any server that speaks it")

@@ -85,7 +85,7 @@ If the hosts are in several zones, name each one's after an @.`,
 
 func newAddHostCommand() *cobra.Command {
 	s := setup{zones: map[wire.NodeID]string{}}
-	var relay, gateway bool
+	var relay, gateway, edge bool
 	command := &cobra.Command{
 		Use:     "add-host HOST[:PORT][@ZONE] [--relay] [--dir D]",
 		Short:   "Write the configuration and certificate of one more replica or relay, where init wrote the others",
@@ -94,6 +94,8 @@ func newAddHostCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, hosts []string) error {
 			first := wire.NodeID(1)
 			switch {
+			case edge:
+				first = wire.FirstEdge
 			case gateway:
 				first = wire.FirstGateway
 			case relay:
@@ -109,7 +111,10 @@ func newAddHostCommand() *cobra.Command {
 	// ms with three relays and five gateways, and 120 to 145 with eight relays. Off, since it keeps no copy. Use it when
 	// writes fill the relays' links. See journal/gateways.md.
 	command.Flags().BoolVar(&gateway, "gateway", false, "make it a gateway, which takes writes and keeps no log")
-	command.MarkFlagsMutuallyExclusive("relay", "gateway")
+	// An edge takes in only its readers' streams, and needs no disk. Off, since it needs a relay above it. Use it when there are
+	// more readers than a few dozen relays can serve. See journal/edges.md.
+	command.Flags().BoolVar(&edge, "edge", false, "make it an edge, which serves readers with only their streams and keeps no log")
+	command.MarkFlagsMutuallyExclusive("relay", "gateway", "edge")
 	s.addFlags(command)
 	return command
 }
@@ -260,7 +265,7 @@ func (s *setup) addHost(host string, first wire.NodeID, out io.Writer) error {
 		if err != nil {
 			return err
 		}
-		if settings.ID.IsRelay() == first.IsRelay() && settings.ID.IsGateway() == first.IsGateway() {
+		if settings.ID.IsRelay() == first.IsRelay() && settings.ID.IsGateway() == first.IsGateway() && settings.ID.IsEdge() == first.IsEdge() {
 			id = max(id, settings.ID+1)
 		}
 		if !settings.ID.IsRelay() {
@@ -301,6 +306,9 @@ func (s *setup) explainHost(member config.Member, clusterAddr string, out io.Wri
 	}
 	if member.ID.IsGateway() {
 		kind, last = "gateway", "That is all. It finds the leader, and writers find it."
+	}
+	if member.ID.IsEdge() {
+		kind, last = "edge", "That is all. It finds a relay, and that relay's readers find it."
 	}
 	_, err := fmt.Fprintf(out, `Wrote the files of %s %d.
 

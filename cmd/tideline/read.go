@@ -57,9 +57,6 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 			}
 			cluster.trustRelays = cluster.trustRelays || wire.NodeID(query.Node).IsRelay() // To name one is to choose it.
 			return cluster.with(func(log *client.Client) error {
-				if err := locate(command.Context(), log, query.Node); err != nil {
-					return err
-				}
 				if command.Flags().Changed("last") {
 					if err := aimAtLast(command.Context(), log, &query, span.last); err != nil {
 						return err

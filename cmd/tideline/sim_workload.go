@@ -21,11 +21,11 @@ type workloadFlags struct {
 	relays, gateways      int
 	seconds, warmup, rate float64
 	noReaders, zones      bool
-	standbys              int
+	standbys, edges       int
 }
 
 // workloadOnlyFlags mean nothing without --workload.
-var workloadOnlyFlags = []string{"profile", "set", "relays", "gateways", "zones", "standbys", "seconds", "warmup", "rate", "no-readers"}
+var workloadOnlyFlags = []string{"profile", "set", "relays", "gateways", "edges", "zones", "standbys", "seconds", "warmup", "rate", "no-readers"}
 
 func (f *workloadFlags) addTo(command *cobra.Command) {
 	set := command.Flags()
@@ -39,6 +39,7 @@ func (f *workloadFlags) addTo(command *cobra.Command) {
 	set.IntVar(&f.gateways, "gateways", 0, "with --workload: add this many gateways")
 	// Off, as in a new cluster. Use it with a profile of several sites. journal/zones.md has what it gains.
 	set.BoolVar(&f.zones, "zones", false, "with --workload: tell each node and client its site, as its zone")
+	set.IntVar(&f.edges, "edges", 0, "with --workload: add this many edges")
 	set.IntVar(&f.standbys, "standbys", 0, "with --workload: add this many relays in a distant region")
 	set.Float64Var(&f.seconds, "seconds", 0, "with --workload: measure for this long instead, and drop the later faults")
 	set.Float64Var(&f.warmup, "warmup", 0, "with --workload: warm up for this many seconds instead")
@@ -73,10 +74,10 @@ func (f *workloadFlags) options(command *cobra.Command) (options perf.Options, e
 	if f.relays < w.RelaysNeeded() || f.relays > wire.MaxRelays {
 		return options, fmt.Errorf("for this workload, --relays must be from %d to %d", w.RelaysNeeded(), wire.MaxRelays)
 	}
-	if f.gateways < 0 || f.gateways > wire.MaxRelays {
-		return options, fmt.Errorf("--gateways must be from 0 to %d", wire.MaxRelays)
+	if min(f.gateways, f.edges) < 0 || max(f.gateways, f.edges) > wire.MaxRelays {
+		return options, fmt.Errorf("--gateways and --edges must be from 0 to %d", wire.MaxRelays)
 	}
-	options = perf.Options{Workload: w, Name: filepath.Base(f.path), Relays: f.relays, Gateways: f.gateways, Seed: 1}
+	options = perf.Options{Workload: w, Name: filepath.Base(f.path), Relays: f.relays, Gateways: f.gateways, Edges: f.edges, Seed: 1}
 	if options.Zones, options.Standbys = f.zones, f.standbys; f.standbys < 0 || f.relays+f.standbys > wire.MaxRelays {
 		return options, fmt.Errorf("--standbys must be from 0 to %d", wire.MaxRelays-f.relays)
 	}

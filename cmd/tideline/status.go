@@ -100,7 +100,9 @@ func notesOn(node client.Node, cluster client.Status) string {
 	if node.Status.Zone != "" {
 		notes = append(notes, "zone "+node.Status.Zone)
 	}
-	if wire.NodeID(node.ID).IsGateway() {
+	if wire.NodeID(node.ID).IsEdge() {
+		notes = append(notes, fmt.Sprintf("edge of %d", node.Status.Source))
+	} else if wire.NodeID(node.ID).IsGateway() {
 		notes = append(notes, "gateway: keeps no log")
 	} else if node.Status.Source != 0 {
 		notes = append(notes, fmt.Sprintf("follows %d", node.Status.Source))
@@ -161,18 +163,6 @@ func allRelays(ctx context.Context, log *client.Client, one *client.ReplicaStatu
 		}
 	}
 	return relays, err
-}
-
-// locate lets a client name a node, which it may otherwise not have heard of.
-func locate(ctx context.Context, log *client.Client, node int) error {
-	if !wire.NodeID(node).IsRelay() {
-		return nil
-	}
-	status, err := log.ReplicaStatus(ctx, 0)
-	if err == nil {
-		_, err = allRelays(ctx, log, status)
-	}
-	return err
 }
 
 func isRelay(node client.Node) bool { return wire.NodeID(node.ID).IsRelay() }

@@ -60,6 +60,13 @@ func (w *world) checkRelay(n *node, before *wire.Status, events []replica.Event,
 		failure.Raise(failure.Candid, "relay %v has had no beacon for %v", n.Place, silence)
 	}
 	for _, out := range effects.ToClients {
+		switch out.Message.(type) {
+		case *wire.Entries, *wire.End:
+			if n.Place == place.Edge { // Its source has confirmed the read, and the clients judge what it says.
+				delete(n.asked, request{out.Connection, wire.ReplyID(out.Message)})
+				continue
+			}
+		}
 		if q, asked := n.asked[request{out.Connection, wire.ReplyID(out.Message)}]; asked && q.at > n.confirmedAt {
 			switch out.Message.(type) {
 			case *wire.Entries, *wire.End:

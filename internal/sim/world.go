@@ -127,6 +127,9 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	if p.Gateway {
 		gateways = place.SetOf(place.Gateway)
 	}
+	if p.Edge {
+		gateways |= place.SetOf(place.Edge)
+	}
 	w.traffic = traffic.Start(traffic.Setting{
 		Timeline: &w.timeline, Network: w.network, Ledger: w.ledger, Seed: p.Seed, Machines: firstMachines(everyMachine),
 		Relays: firstRelays(p.Relays), Gateways: gateways,
@@ -151,7 +154,7 @@ func firstMachines(count int) place.Set { return (1<<(count+1) - 1) & place.Mach
 
 func memberAt(where place.Place) wire.Member {
 	member := wire.Member{ID: where.Node(), Addr: where.Addr(), Peer: where.Addr()}
-	if where != place.Gateway {
+	if !member.ID.IsGateway() {
 		member.Kafka = where.Addr() + ":9092"
 	}
 	return member

@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"core/storage/store"},
 	{"core/storage/scrub", "core/storage/coldrows"},
 	{"core/feed", "core/cleaner", "core/retention", "core/storage/upkeep", "core/storage/rescue"},
-	{"core/kafka/protocol"},
+	{"core/edge", "core/kafka/protocol"},
 	{"core/kafka/quirks"},
 	{"core/replica", "core/kafka/broker", "core/kafka/group"},
 	{"check"},

@@ -34,6 +34,7 @@ type queryState struct {
 	// starvedSince is when it last got something or had reason to hope: see expireStarvedRead.
 	starvedSince time.Duration
 
+	edge     edgeChoice
 	striping *striping // Set while the read is striped. It is then with no replica itself.
 	stripe   *stripe   // Set if this is one stripe of another read.
 }
@@ -130,7 +131,7 @@ func (c *Caller) targetOf(call *Call) *peer {
 	case call.query.stripe != nil:
 		return c.stripeTarget(call.query.stripe)
 	case usesSource(call):
-		return c.source.peer
+		return call.query.edge.target(c, call)
 	case call.query.peer != nil:
 		return call.query.peer
 	case call.Node != 0:

@@ -25,7 +25,8 @@ func (c *Caller) learnRelays(welcome *wire.Welcome) {
 	}
 	c.source.sparing = wire.SparesReplicas(replicas, len(welcome.Relays))
 	c.source.onlyGateways = wire.SparesReplicas(replicas, gateways)
-	c.source.sparingReads = wire.RelaysTakeAllReaders(replicas, len(welcome.Relays)-gateways)
+	relays, edges := len(welcome.Relays)-gateways, int(min(welcome.Layout.AllEdges, wire.MaxMembers))
+	c.source.sparingReads = relays > 0 && wire.RelaysTakeAllReaders(replicas, relays+edges*wire.FollowerWeight) // Edges do nothing else.
 	c.addRelays(welcome)
 	c.source.sampled = welcome.Layout.Partial
 	isNear := func(p *peer) bool { return !p.far && p.node != 0 && !p.node.IsGateway() }
@@ -54,6 +55,11 @@ func (c *Caller) addRelays(welcome *wire.Welcome) {
 		c.peers = slices.Concat(known, slices.DeleteFunc(c.peers, func(p *peer) bool { return slices.Contains(known, p) }))
 	}
 	c.noteLayout(&welcome.Layout, welcome.Relays)
+}
+
+// Knows reports whether the caller has an address for a node.
+func (c *Caller) Knows(node wire.NodeID) bool {
+	return c.introduced[node] != "" || c.connectedTo(node) != nil
 }
 
 // Introduce gives a relay's address, for calls that name it. In a large cluster the client is otherwise told of only a few.

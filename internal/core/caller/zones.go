@@ -6,18 +6,17 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// noteLayout takes a Welcome's word for where nodes stand.
+// noteLayout takes a Welcome's word for where nodes stand. To a client in no zone of the cluster's, only a standby region is far.
 func (c *Caller) noteLayout(layout *wire.Layout, relays []wire.Member) {
+	inKnownZone := slices.ContainsFunc(layout.Zones, func(zone wire.ZoneNodes) bool { return zone.Zone == c.config.Zone })
 	for _, p := range c.peers {
 		if slices.Contains(layout.Lower, p.node) {
 			p.lower = true
 		} else if p.lower && slices.ContainsFunc(relays, func(relay wire.Member) bool { return relay.ID == p.node }) {
 			p.lower = false
 		}
-		for _, zone := range layout.Zones {
-			if c.config.Zone != "" && slices.Contains(zone.Nodes, p.node) {
-				p.far = zone.Zone != c.config.Zone
-			}
+		if zone := layout.Zones.Of(p.node); zone != "" {
+			p.far = zone != c.config.Zone && (inKnownZone || !layout.Zones.HasReplica(zone))
 		}
 	}
 	putNearFirst(c.peers)

@@ -166,6 +166,7 @@ func (b *catalogBuilder) describeCluster() (work int) {
 	for _, relay := range relays {
 		catalog.Alive = append(catalog.Alive, relay.ID)
 	}
+	catalog.Zones = b.node.Tree().Zones()
 	catalog.Stalled = b.node.Stalled()
 	catalog.Readers = b.node.Readers()
 	catalog.Entries = b.state.Entries()

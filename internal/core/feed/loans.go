@@ -15,7 +15,7 @@ type loans struct {
 
 // mayLend reports whether a read has been sent all that the state has, and could be sent more.
 func (f *Feed) mayLend(r *read) bool {
-	return wire.Index(r.from) >= f.state.Entries() && r.credit > 0 && !r.reader.clogged && !f.hasTopicNews(r)
+	return wire.Index(r.from) >= f.state.Entries() && r.credit > 0 && !r.reader.clogged && !r.reader.IsEdge && !f.hasTopicNews(r)
 }
 
 func (f *Feed) lend(r *read, justSent int) {

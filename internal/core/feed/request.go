@@ -14,6 +14,8 @@ import (
 // Reader is one connection's reads and queries.
 type Reader struct {
 	User string // Users take turns. It is empty without security.
+	// IsEdge marks an edge's tunnel, which the fan-out stage cannot reach, so its reads are never lent.
+	IsEdge bool
 
 	connection uint64
 	send       func(wire.Message)

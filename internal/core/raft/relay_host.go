@@ -42,6 +42,14 @@ func (h treeHost) receive(envelope *wire.Envelope) bool {
 			return false
 		}
 		return h.tree.IsVisitedBy(envelope.From)
+	case *wire.Tunnel:
+		if !h.config.ID.IsEdge() {
+			return h.tree.FeedsEdge(envelope.From)
+		}
+		if envelope.From == h.Source() && body.Proof.Supersedes(h.proofs.latest) {
+			h.proofs.latest = body.Proof // Only for its readers. It holds nothing that it must prove after a restart.
+		}
+		return true
 	case *wire.Forward:
 		return !isRelay
 	case *wire.Forwarded:

@@ -11,7 +11,7 @@ import (
 const (
 	// sampleSize is how many nodes a cohort names.
 	sampleSize = usualFew
-	// maxCohorts is enough for 16 zones. Nodes in further ones are fed, but clients are not told of them.
+	// maxCohorts is enough for 12 zones. Nodes in further ones are fed, but clients are not told of them.
 	maxCohorts = 64
 	// maxCount bounds what is believed of any count, so that no sum overflows.
 	maxCount = 1 << 20
@@ -26,6 +26,8 @@ type survey struct {
 	spansZones bool        // The replicas are not all in one zone.
 	below      wire.Census // Of a relay's subtree.
 	neighbours []wire.Member
+	zones      wire.Zones
+	edges      []wire.Member
 
 	replicaZones []replicaZone
 
@@ -102,6 +104,31 @@ func (t *Tree) listNeighbours() {
 		nodes = append(nodes, t.census.Named(wire.LowerTier)...)
 	}
 	t.neighbours = wire.DistinctMembers(nodes)
+	t.listZones()
+}
+
+// Zones covers the nodes that the census names, and the Neighbours. The caller must not change it.
+func (t *Tree) Zones() wire.Zones { return t.zones }
+
+func (t *Tree) listZones() {
+	t.zones = nil
+	add := func(zone string, id wire.NodeID) {
+		at := slices.IndexFunc(t.zones, func(listed wire.ZoneNodes) bool { return listed.Zone == zone })
+		if at < 0 && zone != "" {
+			t.zones = append(t.zones, wire.ZoneNodes{Zone: zone, Nodes: []wire.NodeID{id}})
+		} else if at >= 0 && !slices.Contains(t.zones[at].Nodes, id) {
+			t.zones[at].Nodes = append(t.zones[at].Nodes, id)
+		}
+	}
+	for _, cohort := range t.census {
+		for _, node := range cohort.Sample {
+			add(cohort.Zone, node.ID)
+		}
+	}
+	add(t.config.Zone, t.id())
+	for _, v := range t.visitors {
+		add(v.Zone, v.Self.ID)
+	}
 }
 
 // censusUnless is for a curious relay. A replica draws afresh for each, so that the subtrees' clients hear of different relays.
@@ -124,7 +151,9 @@ func (t *Tree) counts(v *visitor) bool {
 func (t *Tree) draw() (census wire.Census) {
 	var parts []wire.Cohort
 	one := func(zone string, tier wire.Tier, node wire.Member) {
-		parts = append(parts, wire.Cohort{Zone: zone, Tier: tier, Count: 1, Sample: []wire.Member{node}})
+		if parts = append(parts, wire.Cohort{Zone: zone, Tier: tier, Count: 1}); tier != wire.EdgeTier {
+			parts[len(parts)-1].Sample = []wire.Member{node}
+		}
 	}
 	if t.uplink == nil {
 		one(t.config.Zone, wire.ReplicaTier, wire.Member{ID: t.id()})
@@ -154,6 +183,8 @@ func (t *Tree) draw() (census wire.Census) {
 
 func (v *visitor) tier() wire.Tier {
 	switch {
+	case v.Self.ID.IsEdge():
+		return wire.EdgeTier
 	case !isTop(&v.Visit):
 		return wire.LowerTier
 	case v.Self.ID.IsGateway():
@@ -203,7 +234,7 @@ func vetted(census wire.Census, highest wire.Tier) wire.Census {
 			}
 			return !isPlausible(node)
 		}
-		return cohort.Tier < highest || cohort.Tier > wire.LowerTier || len(cohort.Zone) > wire.MaxZoneBytes || cohort.Count > maxCount/maxCohorts ||
+		return cohort.Tier < highest || cohort.Tier > wire.EdgeTier || len(cohort.Zone) > wire.MaxZoneBytes || cohort.Count > maxCount/maxCohorts ||
 			len(cohort.Sample) > min(sampleSize, int(cohort.Count)) || slices.ContainsFunc(cohort.Sample, isMisplaced)
 	}
 	if len(census) > maxCohorts || slices.ContainsFunc(census, isBad) {

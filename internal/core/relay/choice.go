@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
 )
 
@@ -18,6 +19,7 @@ type choice struct {
 	leadUntil time.Duration
 	heard     bool          // A beacon has come since the last choice.
 	rethinkAt time.Duration // When next to choose, even if none has.
+	warnAt    time.Duration
 	contentAt time.Duration // When it last had a fit source.
 	sparedAt  time.Duration // When it last had a node other than the leader in view.
 
@@ -38,7 +40,7 @@ const (
 	referred           // The tree wants this relay there.
 	nearFollower       // In the relay's zone, as are the next two.
 	nearRelay
-	zonesOnlyVoter // It leads, and feeds one relay so that the log need not enter the zone again.
+	nearVoter // A leader, or any voter to an edge. It is burdened so that the log need not enter the zone again.
 	farFollower
 	farRelay
 	leading
@@ -62,7 +64,7 @@ func (u *Uplink) grade(p *prospect) grade {
 	case p == u.lead:
 		return referred
 	case p.leads() && home && u.tree.spansZones && !u.isGateway():
-		return zonesOnlyVoter
+		return nearVoter
 	case p.leads():
 		return leading
 	case home && p.ID.IsRelay():
@@ -71,6 +73,8 @@ func (u *Uplink) grade(p *prospect) grade {
 		return nearFollower
 	case p.ID.IsRelay():
 		return farRelay
+	case u.family().edges && p.zone == u.tree.config.Zone:
+		return nearVoter
 	}
 	return farFollower
 }
@@ -150,6 +154,7 @@ func (u *Uplink) findSource() {
 		}
 	}
 	if offer == nil {
+		u.warnIfAllAreFull()
 		return
 	}
 	// Those who are near answer first, but only by a little.
@@ -165,14 +170,24 @@ func (u *Uplink) findSource() {
 	}
 }
 
+func (u *Uplink) warnIfAllAreFull() {
+	t := u.tree
+	if t.now-u.contentAt > 5*newcomersPatience && t.now >= u.warnAt && slices.ContainsFunc(u.prospects, func(p *prospect) bool { return u.fit(p) && p.full }) {
+		u.warnAt = t.now + time.Minute
+		t.board.Warn(notice.NoPlace, "every node that this one has asked to feed it is full. A relay feeds up to %d edges: add a relay",
+			edgesPerPlace*t.config.Fanout)
+	}
+}
+
 // improveSource moves a relay that is being fed. It goes to another relay only if it is sent there, or two might choose each other.
+// An edge has no children, so it may.
 func (u *Uplink) improveSource() {
 	if u.lead == nil {
 		u.pursue(u.source)
 	}
 	mustLeave := u.lead != nil
 	isChoice := func(p *prospect) bool {
-		return u.open(p) && (u.grade(p) <= referred || !p.ID.IsRelay() && u.tree.now >= p.steadyAt)
+		return u.open(p) && (u.grade(p) <= referred || p.ID.IsRelay() && u.family().edges || !p.ID.IsRelay() && u.tree.now >= p.steadyAt)
 	}
 	isVacancy := func(p *prospect) bool { return isChoice(p) && !p.ID.IsRelay() && p.vacant && p != u.source }
 	best, vacancy := u.first(isChoice), u.first(isVacancy)

@@ -25,13 +25,16 @@ type placement struct {
 	lightest uint32
 }
 
-// family is the nodes that compete for the same places: the relays of one zone, or all gateways, which take no frames.
+// family is the nodes that compete for the same places: the relays of one zone, its edges, or all gateways, which take no frames.
 type family struct {
-	gateways bool
-	zone     string
+	gateways, edges bool
+	zone            string
 }
 
 func familyOf(id wire.NodeID, zone string) family {
+	if id.IsEdge() {
+		return family{edges: true, zone: zone}
+	}
 	if id.IsGateway() {
 		return family{gateways: true}
 	}
@@ -40,6 +43,9 @@ func familyOf(id wire.NodeID, zone string) family {
 
 // isHome reports whether a family belongs below a node.
 func (f family) isHome(id wire.NodeID, zone string) bool {
+	if f.edges {
+		return id.IsRelay() && !id.IsGateway() && zone == f.zone
+	}
 	return f == familyOf(id, zone) || f.gateways && !id.IsRelay()
 }
 
@@ -77,6 +83,10 @@ func (t *Tree) children(f family) (children []*visitor) {
 
 // place decides whether a visitor is fed here, or would be, and where it had better go.
 func (t *Tree) place(v *visitor) {
+	if v.Self.ID.IsEdge() {
+		t.placeEdge(v)
+		return
+	}
 	usual, children := t.usualPlaces(v.family()), t.children(v.family())
 	entrance := t.entranceFor(v)
 	hasRoom := v.Pinned || len(children) < usual && entrance == nil || v.Urgent && len(children) < usual+extraPlaces
@@ -142,4 +152,37 @@ func (t *Tree) entranceFor(v *visitor) (entrance *visitor) {
 		}
 	}
 	return entrance
+}
+
+// edgesPerPlace is how many edges a relay feeds for each relay that it does. A replica feeds a quarter as many.
+const edgesPerPlace = 8
+
+// placeEdge refers nobody. An edge has no children, and draws relays from the census until one has room.
+func (t *Tree) placeEdge(v *visitor) {
+	places := edgesPerPlace * t.config.Fanout
+	if t.uplink == nil {
+		places /= 4
+	}
+	v.full = !v.seated && (len(t.listEdges()) >= places || v.untracked || t.id().IsGateway())
+	if !v.seated && !v.full && v.Source == t.id() {
+		v.seated = true
+	}
+}
+
+// FeedsEdge reports whether an edge has a place at this node.
+func (t *Tree) FeedsEdge(id wire.NodeID) bool {
+	v := t.visitor(id)
+	return v != nil && id.IsEdge() && t.isChild(v)
+}
+
+// Edges lists those that have lately had one, as clients are told of them. The caller must not change it.
+func (t *Tree) Edges() []wire.Member { return t.edges }
+
+func (t *Tree) listEdges() (edges []wire.Member) {
+	for _, v := range t.visitors {
+		if v.Self.ID.IsEdge() && t.isChild(v) {
+			edges = append(edges, wire.Member{ID: v.Self.ID, Addr: v.Self.Addr})
+		}
+	}
+	return wire.DistinctMembers(edges)
 }

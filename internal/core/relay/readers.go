@@ -12,7 +12,7 @@ func (t *Tree) takesReaders(v *visitor) bool { return v.Reading && t.now-v.heard
 func (t *Tree) WithRelays(followers []wire.NodeID, seats int) []wire.NodeID {
 	var ids []wire.NodeID
 	for _, v := range t.visitors {
-		if t.takesReaders(v) {
+		if t.takesReaders(v) && (v.Zone == "" || t.zones.HasReplica(v.Zone)) {
 			ids = append(ids, v.Self.ID)
 		}
 	}
@@ -51,7 +51,7 @@ func (t *Tree) meanReaders(zone string, least uint64) uint64 {
 // subtree adds this relay's children to its own part. Readers are counted only within a zone.
 func (t *Tree) subtree(sum wire.Subtree) wire.Subtree {
 	for _, v := range t.visitors {
-		if !t.isChild(v) {
+		if !t.isChild(v) || v.Self.ID.IsEdge() {
 			continue
 		}
 		if sum.Nodes += v.weight(); v.Zone == t.config.Zone {

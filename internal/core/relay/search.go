@@ -72,7 +72,8 @@ func (u *Uplink) wantReplicas() {
 
 func (u *Uplink) reviseProspects() {
 	t := u.tree
-	if needsOthers := !u.fit(u.source) || u.conditions.HasGap && !t.HasFewRelays(); needsOthers && t.now >= u.searchAt {
+	needsOthers := !u.fit(u.source) || u.family().edges && !u.isHome(u.source) || u.conditions.HasGap && !t.HasFewRelays()
+	if needsOthers && t.now >= u.searchAt {
 		u.searchAt = t.now + t.tourPause()
 		u.widenSearch()
 	}
@@ -108,7 +109,7 @@ func (u *Uplink) widenSearch() {
 	t := u.tree
 	tours := int((t.now - u.contentAt) / t.tourPause())
 	orphaned := u.source == nil || t.now < u.source.shunnedUntil
-	if !t.HasFewRelays() && (u.inTouch(u.lead) || !orphaned && !u.conditions.HasGap) && tours < toursOfAnElection {
+	if !t.HasFewRelays() && (u.inTouch(u.lead) || !orphaned && !u.fit(u.source)) && tours < toursOfAnElection {
 		return
 	}
 	// However many search, the replicas hear from about the same number. The rest learn from those.
@@ -124,7 +125,7 @@ func (u *Uplink) widenSearch() {
 	if callsOnReplicas {
 		u.wantReplicas()
 	}
-	if tours > 0 || !callsOnReplicas {
+	if tours > 0 || !callsOnReplicas || u.family().edges {
 		u.wantStrangers(tours > 0)
 	}
 }
@@ -137,7 +138,7 @@ func (u *Uplink) wantStrangers(anyFamily bool) {
 		for _, node := range cohort.Sample {
 			switch contact := (wire.Contact{ID: node.ID, Peer: node.Peer}); {
 			case !node.ID.IsRelay() || node.ID == t.id():
-			case familyOf(node.ID, cohort.Zone) == u.family():
+			case u.family().isHome(node.ID, cohort.Zone):
 				kin = append(kin, contact)
 			case anyFamily && !node.ID.IsGateway():
 				others = append(others, contact)

@@ -114,6 +114,7 @@ func (t *Tree) Advance() {
 		t.stale, t.contactsChanged = true, true
 	}
 	t.reviseCensus()
+	t.edges = t.listEdges()
 	t.chooseAbsentRelays()
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/relay"
 	"tideline/internal/core/wire"
 )
 
@@ -27,9 +28,9 @@ const sampleLife = 30 * time.Second
 // replica while all the others are replaced would otherwise know no address that still works when this one goes too.
 func (r *Replica) reviseDirectory() (everyone []wire.Member) {
 	tree := r.node.Tree()
-	if census, digest := tree.Census(); digest != r.censusDigest && r.now >= r.relaysAt {
+	if census, digest := tree.Census(); r.now >= r.relaysAt && (digest != r.censusDigest || !slices.Equal(tree.Edges(), r.layout.Edges)) {
 		r.censusDigest, r.relaysAt = digest, r.now+r.config.Timing.ElectionTimeout
-		r.list(census, tree.HasFewRelays(), &r.config)
+		r.list(census, tree)
 	}
 	members, contacts := r.node.Members(), tree.Contacts()
 	if contacts != nil {
@@ -49,25 +50,20 @@ func (r *Replica) reviseDirectory() (everyone []wire.Member) {
 }
 
 // list works out what clients are told of a census.
-func (d *directory) list(census wire.Census, hasFewRelays bool, own *Config) {
+func (d *directory) list(census wire.Census, tree *relay.Tree) {
 	var relays []wire.Member
 	for _, relay := range census.Named(wire.TopRelayTier, wire.TopGatewayTier, wire.LowerTier) {
 		relays = append(relays, wire.Member{ID: relay.ID, Addr: relay.Addr})
 	}
-	layout := wire.Layout{Partial: census.IsPartial()}
-	if _, named := (wire.Membership{Members: relays}).Find(own.Node); own.Node.IsRelay() && !named {
-		census = append(slices.Clip(census), wire.Cohort{Zone: own.Zone, Tier: wire.LowerTier, Sample: []wire.Member{{ID: own.Node}}})
-	}
+	layout := wire.Layout{Zones: tree.Zones(), Partial: census.IsPartial(), Edges: tree.Edges()}
 	for _, cohort := range census {
-		zone := wire.ZoneNodes{Zone: cohort.Zone}
-		for _, node := range cohort.Sample {
-			zone.Nodes = append(zone.Nodes, node.ID)
+		if cohort.Tier == wire.EdgeTier {
+			layout.AllEdges += uint64(cohort.Count)
 		}
-		if zone.Zone != "" {
-			layout.Zones = append(layout.Zones, zone)
-		}
-		if cohort.Tier == wire.LowerTier && !hasFewRelays {
-			layout.Lower = append(layout.Lower, zone.Nodes...)
+	}
+	if !tree.HasFewRelays() {
+		for _, lower := range census.Named(wire.LowerTier) {
+			layout.Lower = append(layout.Lower, lower.ID)
 		}
 	}
 	if !slices.Equal(relays, d.relays) || !bytes.Equal(wire.Marshal(nil, &layout), wire.Marshal(nil, &d.layout)) {
@@ -78,7 +74,7 @@ func (d *directory) list(census wire.Census, hasFewRelays bool, own *Config) {
 
 // hasNewsFor reports whether a session should be told of the relays again.
 func (d *directory) hasNewsFor(s *session, now time.Duration) bool {
-	return s.toldEdition != d.edition && (!s.told.Layout.Partial || now-s.toldAt >= sampleLife)
+	return s.toldEdition != d.edition && (!s.told.Layout.Partial || now-s.toldAt >= sampleLife || !slices.Equal(s.told.Layout.Edges, d.layout.Edges))
 }
 
 func (r *Replica) welcome(connection Connection) {

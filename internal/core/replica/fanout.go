@@ -14,6 +14,7 @@ func openFeed(r *Replica) {
 		Pause: timing.DeliveryPause, Patience: 3 * timing.ElectionTimeout,
 	}, r.node, r.state, r.upkeep, &r.jobs, &r.board)
 	r.feed.Rows = r.rows.Finder
+	openEdges(r)
 	if r.ownFanout.wakeAt = never; !r.config.DrivesFanout {
 		r.ownFanout.Stage = NewFanout(r.config)
 	}
@@ -50,10 +51,10 @@ type ownFanout struct {
 
 // advanceFanout returns the orders for the driver's stage, or else carries them out.
 func advanceFanout(r *Replica) *fanout.Orders {
-	orders := r.feed.TakeOrders()
+	orders := r.lender.TakeOrders()
 	if orders != nil {
 		orders.Stamp.Proof = r.node.CommitProof()
-		orders.Stamp.ProofSpacing = time.Duration(max(len(r.sessions), r.feed.Lent())) * proofSpacing
+		orders.Stamp.ProofSpacing = time.Duration(max(len(r.sessions), r.lender.Lent())) * proofSpacing
 	}
 	own := &r.ownFanout
 	if own.Stage == nil {
@@ -66,7 +67,7 @@ func advanceFanout(r *Replica) *fanout.Orders {
 		effects := own.Flush(r.now)
 		r.replies = AppendFanned(r.replies, effects.Messages)
 		if own.wakeAt = effects.WakeAt; effects.Report != nil {
-			r.feed.Reported(effects.Report)
+			r.lender.Reported(effects.Report)
 			own.wakeAt = r.now
 		}
 		if effects.WakeAt > r.now {

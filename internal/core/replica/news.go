@@ -28,7 +28,8 @@ func (r *Replica) pong(connection Connection, id wire.RequestID) {
 		Lossy:    r.node.LosesPackets(),
 		Saving:   r.router.writes.latency.savedLately(r.now),
 		Forwards: r.router.proxying.hasUpstream && !r.node.UnheardByLeader(), UseProxy: r.router.wantsProxies(),
-		Reading: r.node.Standing() == wire.Proven, Behind: r.behind(), Stalled: r.node.Stalled(),
+		Reading: r.node.Standing() == wire.Proven || r.edges.own != nil && r.edges.own.Ready(),
+		Behind:  r.behind(), Stalled: r.node.Stalled(),
 		Crowded: r.crowded(r.sessions[connection]), Clock: r.feed.Clock(),
 		FalseProof: id != 0 && r.sessions[connection].showedFalseProof,
 	})

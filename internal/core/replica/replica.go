@@ -50,6 +50,8 @@ type Replica struct {
 	router    router
 	feed      *feed.Feed
 	ownFanout ownFanout
+	edges     edges
+	lender    lender
 	anchor    store.Anchor
 
 	// The parts count time from the replica's first call, which came at origin on the driver's clock.
@@ -98,6 +100,7 @@ func (r *Replica) handle(event Event) {
 		r.applying.deferred.add(event)
 		return
 	}
+	r.edges.note(event)
 	switch event := event.(type) {
 	case FromPeer:
 		r.fromPeer(event.Envelope)
@@ -112,7 +115,7 @@ func (r *Replica) handle(event Event) {
 			r.feed.SetClogged(s.reader, event.Clogged)
 		}
 	case FromFanout:
-		r.feed.Reported(event.Report)
+		r.lender.Reported(event.Report)
 	case SegmentsSent:
 		r.node.CountSegments(event.To, event.Packets)
 	case PartArrived:
@@ -156,6 +159,8 @@ func (r *Replica) toRaft(envelope *wire.Envelope) {
 		r.router.receiveForward(envelope, body)
 	case *wire.Forwarded:
 		r.router.proxying.Receive(r.now, proxy.Run{Node: envelope.From, Boot: envelope.FromBoot}, body.Results)
+	case *wire.Tunnel:
+		r.edges.receive(r.now, envelope, body)
 	default:
 		r.upkeep.Receive(envelope)
 		r.rows.Receive(envelope)
@@ -185,6 +190,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.announceLeader()
 		if r.announceLag(); current {
 			r.feed.Advance()
+			r.edges.advance(&r.parts)
 			r.upkeep.Advance()
 			r.keeper.Advance(r.now)
 			r.cleaner.Advance(r.now)
@@ -239,7 +245,7 @@ func (r *Replica) wakeAt() time.Duration {
 	if hasWork || r.node.ReadsReady() != r.router.writes.readsSeen { // A lone voter confirms reads as it emits.
 		return r.now
 	}
-	return r.feed.WakeAt(min(r.now+r.config.Timing.Heartbeat/2, r.router.writes.sealAt, r.router.proxying.wakeAt, r.expander.WakeAt(), r.ownFanout.wakeAt))
+	return r.feed.WakeAt(min(r.now+r.config.Timing.Heartbeat/2, r.router.writes.sealAt, r.router.proxying.wakeAt, r.expander.WakeAt(), r.ownFanout.wakeAt, r.edges.wakeAt))
 }
 
 func (r *Replica) setTime(now Now) {
@@ -249,7 +255,9 @@ func (r *Replica) setTime(now Now) {
 	r.now = now.Steady - r.origin
 	r.wall = now.Wall
 	r.node.SetTime(r.now)
-	r.feed.SetTime(r.now)
+	if r.feed.SetTime(r.now); r.edges.own != nil {
+		r.edges.own.SetTime(r.now)
+	}
 	r.upkeep.SetTime(r.now)
 	r.rows.SetTime(r.now)
 	checkVMGeneration(r, now.VMGeneration)

@@ -65,7 +65,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 		r.greet(connection, message)
 		return
 	}
-	if s.rejected {
+	if s.rejected || r.edges.own != nil && r.edges.own.Take(uint64(connection), s.reader.User, message) {
 		return
 	}
 	switch request := message.(type) {

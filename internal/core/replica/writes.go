@@ -98,7 +98,7 @@ func (r *router) wantsProxies() bool {
 }
 
 func (r *router) hasRelaysEnough() bool {
-	return wire.SparesReplicas(len(r.members), int(r.population))
+	return wire.SparesReplicas(len(r.members), len(r.relays))
 }
 
 func (r *router) advanceWrites() {

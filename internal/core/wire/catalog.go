@@ -57,6 +57,7 @@ type Catalog struct {
 	Stalled  bool     // As in a Pong, so the ends below are stale.
 	Members  []Member // And after them, the relays.
 	Alive    []NodeID // This replica, those that it is in touch with, and the relays.
+	Zones    Zones
 	Lapsed   []NodeID // Replicas that it was in touch with until a few seconds ago.
 	Readers  []NodeID // Followers and relays that are fit to take readers, each as often as its weight. Only the leader knows them.
 	Trimmed  bool     // The retention rule has deleted entries, so a partition may begin later than its start.
@@ -156,6 +157,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	c.Bool(&catalog.Stalled)
 	List(c, &catalog.Members)
 	Each(c, &catalog.Alive, Uint)
+	catalog.Zones.Fields(c)
 	Each(c, &catalog.Lapsed, Uint)
 	Each(c, &catalog.Readers, Uint)
 	c.Bool(&catalog.Trimmed)

@@ -27,7 +27,8 @@ const (
 	ReplicaTier    Tier = iota // Its sample has only IDs.
 	TopRelayTier               // A replica feeds these.
 	TopGatewayTier             // And these take their news from one.
-	LowerTier                  // All the rest.
+	LowerTier                  // All other relays and gateways.
+	EdgeTier                   // It has no sample. Only an edge's source tells clients of it.
 )
 
 // Population counts the nodes that are not replicas.
@@ -40,9 +41,9 @@ func (s Census) Population() (count int) {
 	return count
 }
 
-// IsPartial reports whether some nodes are counted and not named.
+// IsPartial reports whether some relays or gateways are counted and not named.
 func (s Census) IsPartial() bool {
-	return slices.ContainsFunc(s, func(cohort Cohort) bool { return int(cohort.Count) > len(cohort.Sample) })
+	return slices.ContainsFunc(s, func(cohort Cohort) bool { return cohort.Tier != EdgeTier && int(cohort.Count) > len(cohort.Sample) })
 }
 
 // Named returns a new list of the named nodes of some tiers, in order of ID.
@@ -85,12 +86,36 @@ func (h *Cohort) Fields(c *Codec) {
 
 // Layout is what a client needs to know of the nodes in a Welcome, beyond their addresses.
 type Layout struct {
-	Zones []ZoneNodes
+	Zones Zones
 	// Lower are relays that are not in touch with the replicas until they are given a write.
 	Lower []NodeID
 	// Partial says that the Welcome names only a sample of the relays, and another one would name others.
-	Partial bool
+	Partial  bool
+	Edges    []Member // Those that this node feeds, with only their IDs and native addresses.
+	AllEdges uint64   // How many the cluster has.
 }
+
+// Zones says where some nodes are. A zone may come more than once.
+type Zones []ZoneNodes
+
+// Of is a node's zone, or "".
+func (z Zones) Of(id NodeID) string {
+	for _, zone := range z {
+		if slices.Contains(zone.Nodes, id) {
+			return zone.Zone
+		}
+	}
+	return ""
+}
+
+// HasReplica reports whether some replica is in a zone.
+func (z Zones) HasReplica(name string) bool {
+	return slices.ContainsFunc(z, func(zone ZoneNodes) bool {
+		return zone.Zone == name && slices.ContainsFunc(zone.Nodes, func(id NodeID) bool { return !id.IsRelay() })
+	})
+}
+
+func (z *Zones) Fields(c *Codec) { List(c, (*[]ZoneNodes)(z)) }
 
 // ZoneNodes is some of the nodes in a zone.
 type ZoneNodes struct {
@@ -99,9 +124,11 @@ type ZoneNodes struct {
 }
 
 func (l *Layout) Fields(c *Codec) {
-	List(c, &l.Zones)
+	l.Zones.Fields(c)
 	Each(c, &l.Lower, Uint)
 	c.Bool(&l.Partial)
+	List(c, &l.Edges)
+	Uint(c, &l.AllEdges)
 }
 
 func (z *ZoneNodes) Fields(c *Codec) {

@@ -36,6 +36,10 @@ func (f *filler) fill(v reflect.Value) {
 		return
 	case ReadRequest:
 		defer v.FieldByName("SkipErased").SetBool(false) // It is never encoded.
+	case Replicate:
+		defer v.FieldByName("Strand").SetUint(0) // It is never encoded.
+	case Tunnel:
+		defer v.FieldByName("Messages").Set(reflect.ValueOf([]Message{filled(new(ReadRequest)), filled(new(End))}))
 	case CompactFrame:
 		compact := CompactFrame{Literal: SealFrame(FrameHeader{Term: Term(f.next)}, nil)}
 		f.fill(reflect.ValueOf(&compact.Bundles).Elem())

@@ -39,7 +39,7 @@ type Body interface {
 // Lane is the connection that the envelope belongs on.
 func (e *Envelope) Lane() Lane {
 	switch body := e.Body.(type) {
-	case *Replicate, *Repair, *Forward, *Ballast:
+	case *Replicate, *Repair, *Forward, *Ballast, *Tunnel:
 		return DataLane
 	case *Forwarded:
 		if body.overtakes {
@@ -87,6 +87,8 @@ func (e *Envelope) EstimateSize() int {
 		size += body.Size()
 	case *RowsFetched:
 		size += len(body.Data)
+	case *Tunnel:
+		size += body.Size()
 	case *Ballast:
 		size += len(body.Padding)
 	case *Forward:
@@ -199,6 +201,8 @@ func freshBody(tag uint8) Body {
 		return new(Ballast)
 	case tagBallastAck:
 		return new(BallastAck)
+	case tagTunnel:
+		return new(Tunnel)
 	case tagVisit:
 		return new(Visit)
 	case tagBeacon:

@@ -30,8 +30,14 @@ func (id NodeID) IsRelay() bool { return id >= FirstRelay }
 // FirstGateway is the lowest ID of a gateway.
 const FirstGateway NodeID = 9001
 
-// IsGateway reports whether a relay only takes writes. It keeps no log and serves no readers, so nobody sends it copies.
+// IsGateway reports whether a relay keeps no log, so that nobody sends it copies. Unless it is an edge, it only takes writes.
 func (id NodeID) IsGateway() bool { return id >= FirstGateway }
+
+// FirstEdge is the lowest ID of an edge.
+const FirstEdge NodeID = 100_001
+
+// IsEdge reports whether a gateway also serves readers, with only their streams, which it takes from a relay.
+func (id NodeID) IsEdge() bool { return id >= FirstEdge }
 
 // Boot is a random number that a replica draws each time it starts. It is never zero.
 type Boot uint64

@@ -292,7 +292,7 @@ func (c Config) Check() error {
 	case len(c.LeaderZones) > 0 && c.Zone == "":
 		return errors.New("leader_zones needs the key zone, on every voter")
 	case c.ID.IsGateway() && c.Kafka != "":
-		return fmt.Errorf("an id from %d makes this a gateway, which keeps no log and so cannot answer Kafka's clients: "+
+		return fmt.Errorf("an id from %d makes this a gateway or an edge, which keeps no log and so cannot answer Kafka's clients: "+
 			"remove the key kafka, or give a relay an id from %d", wire.FirstGateway, wire.FirstRelay)
 	case c.RoundTripMS < 0 || c.RoundTripMS > timing.MaxRoundTrip.Milliseconds():
 		return fmt.Errorf("round_trip_ms is from 0 to %d, not %d", timing.MaxRoundTrip.Milliseconds(), c.RoundTripMS)

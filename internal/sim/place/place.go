@@ -19,13 +19,17 @@ const (
 	East        Place = 14
 	West        Place = 15
 	FirstRelay  Place = 16
-	Gateway     Place = 20 // It counts as one of the relays.
+	Gateway     Place = 20 // It counts as one of the relays, as does the next.
+	Edge        Place = 21
 	// Limit is one more than the last place.
-	Limit = 21
+	Limit = 22
 )
 
 // Node is the replica or relay at a machine's place.
 func (p Place) Node() wire.NodeID {
+	if p == Edge {
+		return wire.FirstEdge
+	}
 	if p == Gateway {
 		return wire.FirstGateway
 	}
@@ -37,6 +41,9 @@ func (p Place) Node() wire.NodeID {
 
 // Of undoes Node.
 func Of(node wire.NodeID) Place {
+	if node == wire.FirstEdge {
+		return Edge
+	}
 	if node == wire.FirstGateway {
 		return Gateway
 	}

@@ -62,6 +62,9 @@ func (d *drawing) one() Target {
 }
 
 func (d *drawing) relay() Target {
+	if d.Edge && d.random.OneIn(3) {
+		return Target(strconv.Itoa(int(wire.FirstEdge)))
+	}
 	if d.Gateway && d.random.OneIn(2) {
 		return Target(strconv.Itoa(int(wire.FirstGateway)))
 	}

@@ -20,7 +20,7 @@ func DrawMistakes(seed uint64) *Plan {
 	if mixed := chance.New(seed, "strictness", 0); !d.Replica.StrictRecovery && mixed.OneIn(4) {
 		d.StrictReplicas = chance.Between(mixed, 1, d.Replicas-1)
 	}
-	d.Relays, d.Gateway = 0, false
+	d.Relays, d.Gateway, d.Edge = 0, false, false
 	d.Traffic.Witnesses = d.random.OneIn(4) // They would hide most mistakes of the replicas.
 	d.Traffic.Followers, d.Traffic.Miser = 0, false
 	d.pace, d.aimPercent = chance.Scale(d.random, 30*time.Millisecond, 400*time.Millisecond), chance.Pick(d.random, 0, 30, 60)

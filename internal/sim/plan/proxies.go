@@ -75,5 +75,6 @@ func (s *Settings) drawTree(seed uint64) {
 	if s.Relays > 0 {
 		s.Unpinned = tree.OneIn(2)
 		s.Replica.Limits.Tree.Fanout, s.Replica.Limits.Tree.Few = chance.Pick(tree, 0, 1), chance.Pick(tree, 0, 1)
+		s.Edge = tree.OneIn(2)
 	}
 }

@@ -27,7 +27,7 @@ func (d *drawing) rollBackUnwitnessed(random *chance.Stream) {
 	switch random.Below(4) {
 	case 0: // Only clients and relays know, if there are any that keep proofs.
 		if random.OneIn(2) { // Clients' proofs would hide whether the relays' work.
-			d.Relays, d.Gateway, d.Traffic.Witnesses = max(d.Relays, 1), false, false
+			d.Relays, d.Gateway, d.Edge, d.Traffic.Witnesses = max(d.Relays, 1), false, false, false
 		}
 		d.add(Step{Verb: CutPower, Who: Relays, For: 10 * millisecond}, start)
 	case 1: // One replica hears a holder for a moment, and later restarts.

@@ -26,6 +26,8 @@ type Settings struct {
 	// Gateway tests writes through a node that keeps no log. It is off, as in a new cluster. Turn it on in a plan about the
 	// way that writes take. See journal/gateways.md.
 	Gateway bool // There is also one, numbered 9001.
+	// Edge adds one, numbered 100001. It is off, as in a new cluster. Turn it on in a plan about reads. See journal/edges.md.
+	Edge bool
 	// Replica is every replica's configuration, but for its identity.
 	Replica replica.Config
 	// Keeper, unless it is 0, is a replica that is set to keep everything, whatever the others are.
@@ -141,7 +143,7 @@ func (s *Settings) list() []setting {
 	config, limits, timing, mix := &s.Replica, &s.Replica.Limits, &s.Replica.Timing, &s.Traffic
 	return []setting{
 		{"seed", &s.Seed}, {"replicas", &s.Replicas}, {"relays", &s.Relays}, {"gateway", &s.Gateway},
-		{"zones", &s.Zones}, {"unpinned", &s.Unpinned}, {"relay-fanout", &limits.Tree.Fanout}, {"few-relays", &limits.Tree.Few},
+		{"edge", &s.Edge}, {"zones", &s.Zones}, {"unpinned", &s.Unpinned}, {"relay-fanout", &limits.Tree.Fanout}, {"few-relays", &limits.Tree.Few},
 		{"may-lose", &s.MayLose}, {"may-halt", &s.MayHalt},
 		{"rehearse", &s.Rehearse}, {"by-reference", &s.ByReference}, {"whole-copies", &s.WholeCopies},
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},

@@ -74,6 +74,7 @@ func (c *client) restart(clientID string) {
 	}
 	c.tries = newTries()
 	c.caller, c.links = caller.New(config, [2]uint64{c.random.Uint64(), c.random.Uint64()}), nil
+	c.caller.Introduce(wire.FirstEdge, place.Edge.Addr()) // The Go client finds that out for a call that names it.
 }
 
 func (c *client) submit(call *caller.Call, on handlers) {

@@ -43,7 +43,7 @@ func (f *follower) begin() {
 // Behind names a follower that has not been given all of the committed log, if there is one, and how far it has come.
 func (t *Traffic) Behind() (name string, reached wire.Index) {
 	for _, f := range t.followers {
-		if r := f.current; f.replica&^t.Ledger.Voters()&^t.Relays != 0 {
+		if r := f.current; f.replica&^t.Ledger.Voters()&^t.Relays&^t.Gateways != 0 {
 			continue
 		} else if r.record == nil {
 			return f.name, 0

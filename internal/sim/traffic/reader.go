@@ -10,6 +10,7 @@ import (
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/machine"
+	"tideline/internal/sim/place"
 )
 
 // reader makes reads of every kind, a few at a time.
@@ -42,6 +43,9 @@ func (r *reader) begin() {
 		for machine := range r.Servers().Nth(r.random.Below(r.Servers().Count())).All() {
 			call.Node = machine.Node()
 		}
+	}
+	if r.Gateways.Has(place.Edge) && r.random.OneIn(2) {
+		call.Node = wire.FirstEdge
 	}
 	r.open++
 	if r.random.OneIn(2) {

@@ -50,7 +50,7 @@ type Setting struct {
 	Seed     uint64
 	Machines place.Set // Every machine that there will ever be.
 	Relays   place.Set // Clients are not told of these, and must find them.
-	Gateways place.Set // Nor of these, which serve no reads.
+	Gateways place.Set // Nor of these, which keep no log. Of these only the edge serves reads.
 }
 
 // Timing counts some appends, and those of them that were saved within a limit.
@@ -127,6 +127,9 @@ func Start(setting Setting, mix Mix) *Traffic {
 		t.followers = append(t.followers, f)
 		if f.random.OneIn(2) {
 			f.replica = t.Servers().Nth(f.random.Below(t.Servers().Count()))
+		}
+		if t.Gateways.Has(place.Edge) && f.random.OneIn(2) {
+			f.replica = place.SetOf(place.Edge)
 		}
 		f.window, f.stepwise = max(f.window, longReadWindowBytes), f.random.OneIn(3)
 		if mix.Miser && number == 0 {

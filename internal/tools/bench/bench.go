@@ -56,6 +56,8 @@ type Options struct {
 	TLS bool
 	// Relays is how many relays the run starts beside its own replicas.
 	Relays int
+	// Zone is that of the native clients.
+	Zone string
 	// Kafka drives the load through the Kafka protocol. Addrs may then be those of any server that speaks it.
 	Kafka bool
 	// Peer, if set, is the way to drive the cluster at Addrs, which is some other log.
@@ -215,7 +217,7 @@ func (r *run) dial(
 		r.system = r.peer
 		return func() {}, nil
 	}
-	system, err := dialNative(ctx, addrs, credentials)
+	system, err := dialNative(ctx, addrs, credentials, options.Zone)
 	if err != nil {
 		return nil, err
 	}

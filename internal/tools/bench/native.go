@@ -23,8 +23,8 @@ type native struct {
 	admin     *client.Client
 }
 
-func dialNative(ctx context.Context, addrs []string, proof socket.Credentials) (*native, error) {
-	config := client.Config{Addrs: addrs, TLS: proof.TLS, User: proof.User, Password: proof.Password}
+func dialNative(ctx context.Context, addrs []string, proof socket.Credentials, zone string) (*native, error) {
+	config := client.Config{Addrs: addrs, TLS: proof.TLS, User: proof.User, Password: proof.Password, Zone: zone}
 	admin, err := client.New(config)
 	if err != nil {
 		return nil, err

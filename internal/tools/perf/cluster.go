@@ -36,6 +36,9 @@ func (r *run) startCluster() {
 	for i, machine := range relays[r.options.Relays:] {
 		r.addNode(wire.FirstGateway+wire.NodeID(i), machine)
 	}
+	for i, machine := range r.network.NewMachines(r.options.Edges, sizes.RelayCores) {
+		r.addNode(wire.FirstEdge+wire.NodeID(i), machine)
+	}
 	for i := range r.options.Standbys {
 		r.addNode(wire.FirstRelay+wire.NodeID(r.options.Relays+i), r.network.NewMachine(hardware.StandbySite, sizes.RelayCores, 0))
 	}
@@ -73,7 +76,7 @@ func (r *run) addNode(id wire.NodeID, machine *hardware.Machine) {
 	r.nodes = append(r.nodes, n)
 	r.nodeByID[id] = n
 	r.nodeByAddr[settings.Addr] = n
-	if !id.IsRelay() || r.options.Relays+r.options.Gateways <= mostSeededRelays && machine.Site != hardware.StandbySite {
+	if !id.IsRelay() || r.options.Relays+r.options.Gateways <= mostSeededRelays && machine.Site != hardware.StandbySite && !id.IsEdge() {
 		r.addrs = append(r.addrs, settings.Addr)
 	}
 }
@@ -98,7 +101,7 @@ func memberOf(id wire.NodeID) config.Member {
 func (r *run) clusterReady() bool {
 	for _, n := range r.nodes {
 		p := n.serving()
-		if p == nil || p.status.Leader == 0 {
+		if p == nil || p.status.Leader == 0 || n.id.IsEdge() && r.options.Relays > 0 && r.now() < patience/10 && !p.status.Source.IsRelay() {
 			return false
 		}
 		if !n.id.IsRelay() && (p.status.Standing != wire.Proven || int(p.status.Population) < len(r.nodes)-voters) {

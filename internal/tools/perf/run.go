@@ -52,6 +52,7 @@ type Options struct {
 	ProfileName string
 	Relays      int
 	Gateways    int
+	Edges       int
 	Standbys    int  // Further relays, in a distant region.
 	Zones       bool // Nodes and clients are told their sites. Standbys always are.
 	Seed        uint64

@@ -140,6 +140,9 @@ func (r *run) readMeters() (meters []meter) {
 		if n.id.IsGateway() {
 			reading.name = fmt.Sprint("gateway ", n.id)
 		}
+		if n.id.IsEdge() {
+			reading.name = fmt.Sprint("edge ", n.id)
+		}
 		reading.nodeCounts = n.counts
 		if p := n.serving(); p != nil {
 			reading.clients = len(p.sessions.open)

@@ -8,6 +8,8 @@ const (
 	ElectionUnconfirmed Name = "election.unconfirmed"
 	BetterLogAwaited    Name = "election.better-log-awaited"
 	LeaderFound         Name = "leader.found"
+	NoPlace             Name = "relay.no-place"
+	ReadShared          Name = "edge.read-shared"
 	SourceFound         Name = "relay.source-found"
 	LeaderLostQuorum    Name = "leader.lost-quorum"
 	LeaderStuck         Name = "leader.stuck"
@@ -106,7 +108,7 @@ const (
 
 // Alarms lists the names that report lost or missing entries, or a configuration that could lose some. A sweep need not reach them.
 func Alarms() []Name {
-	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck, DiskUnnamed, RowsDiffer, RowsLost}
+	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck, NoPlace, DiskUnnamed, RowsDiffer, RowsLost}
 }
 
 // OfCleaner lists the names that only a log with removals reaches, as the default plans' logs do not.
@@ -117,7 +119,7 @@ func All() []Name {
 	return []Name{
 		ElectionStarted, ElectionWon, ElectionWonByAll, ElectionUnconfirmed, BetterLogAwaited, Waiting, ResumeOrdered, LeaderFound,
 		LeaderLostQuorum, LeaderStuck, LeaderChallenged, HandoverStarted, HandoverAbandoned,
-		MembershipChanged, MembershipUndone, SourceFound,
+		MembershipChanged, MembershipUndone, SourceFound, ReadShared,
 
 		SuffixTruncated, TruncatedWhileWriting, CommittedAheadOfDisk, RetryMetUncommitted, RetryMetCommitted,
 		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired,

@@ -85,6 +85,8 @@ func (s *Stage) Step(now time.Duration, orders *Orders) {
 		switch order := order.(type) {
 		case Committed:
 			s.spread(order.Frame)
+		case Excerpt:
+			s.spreadExcerpt(order)
 		case *Read:
 			s.borrow(order)
 		case Credit:
@@ -192,6 +194,14 @@ func (s *Stage) spread(frame wire.Frame) {
 		s.firstUntil = wire.Forever
 		s.wake(s.bounded)
 	}
+}
+
+func (s *Stage) spreadExcerpt(excerpt Excerpt) {
+	assert.That(len(s.reads) == 0 || excerpt.From == s.end, "the stage sees every excerpt while it has a read")
+	for _, batch := range excerpt.Batches {
+		s.spreadBatch(batch)
+	}
+	s.end = excerpt.Next
 }
 
 func (s *Stage) spreadBatch(delivery wire.Delivery) {
@@ -318,7 +328,7 @@ func (s *Stage) gather(r *read) (batches []wire.Delivery, fits bool) {
 
 // within is those of one stream's batches that begin in the read's range.
 func (r *read) within(batches []wire.Delivery) []wire.Delivery {
-	if r.Until == wire.Forever && !r.Stripe {
+	if len(batches) == 0 || r.Until == wire.Forever && batches[0].Index >= r.From {
 		return batches
 	}
 	startingFrom := func(index wire.Index) int {

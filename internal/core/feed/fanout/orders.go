@@ -19,6 +19,8 @@ func (o *Orders) Bytes() int {
 	for _, order := range o.List {
 		if committed, isFrame := order.(Committed); isFrame {
 			bytes += len(committed.Frame)
+		} else if excerpt, isExcerpt := order.(Excerpt); isExcerpt {
+			bytes += excerpt.Bytes
 		}
 	}
 	return bytes
@@ -35,11 +37,18 @@ type Stamp struct {
 	ProofSpacing time.Duration
 }
 
-// Order is one of Committed, *Read, Credit, Recall and Noted.
+// Order is one of Committed, Excerpt, *Read, Credit, Recall and Noted.
 type Order interface{ isOrder() }
 
 // Committed is the log's next frame. While no read is on loan, frames are left out.
 type Committed struct{ Frame wire.Frame }
+
+// Excerpt takes the place of Committed on an edge. It has the batches in [From, Next) of every stream that a lent read follows.
+type Excerpt struct {
+	From, Next wire.Index
+	Batches    []wire.Delivery
+	Bytes      int
+}
 
 // Loan names one stay of a read with the stage. The feed counts them from 1.
 type Loan uint64
@@ -54,7 +63,7 @@ type Read struct {
 	Filter     wire.Filter
 
 	End         wire.Index
-	From, Until wire.Index // From is beyond End only for a stripe.
+	From, Until wire.Index // From is beyond End only for a stripe, or on an edge.
 	Told        wire.Index // The Next of its last message.
 	Stripe      bool
 	Credit      int64
@@ -76,6 +85,7 @@ type Recall struct{ Loan Loan }
 type Noted struct{ Bytes int }
 
 func (Committed) isOrder() {}
+func (Excerpt) isOrder()   {}
 func (*Read) isOrder()     {}
 func (Credit) isOrder()    {}
 func (Recall) isOrder()    {}

@@ -174,7 +174,7 @@ func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, leader wire.
 // told of, and fail if one is missing.
 func findBroker(catalog *wire.Catalog, id wire.NodeID) (kmsg.MetadataResponseBroker, bool) {
 	member, _ := wire.Membership{Members: catalog.Members}.Find(id)
-	broker, listens := brokerOf(member)
+	broker, listens := brokerOf(catalog, member)
 	return broker, listens && isUp(catalog, id)
 }
 
@@ -182,13 +182,17 @@ func isUp(catalog *wire.Catalog, id wire.NodeID) bool {
 	return id == catalog.Leader || slices.Contains(catalog.Alive, id)
 }
 
-func brokerOf(member wire.Member) (broker kmsg.MetadataResponseBroker, listens bool) {
+func brokerOf(catalog *wire.Catalog, member wire.Member) (broker kmsg.MetadataResponseBroker, listens bool) {
 	colon := strings.LastIndexByte(member.Kafka, ':')
 	if colon < 0 {
 		return kmsg.MetadataResponseBroker{}, false
 	}
 	port, err := strconv.ParseUint(member.Kafka[colon+1:], 10, 16)
+	if zone := catalog.Zones.Of(member.ID); zone != "" {
+		broker.Rack = &zone
+	}
 	return kmsg.MetadataResponseBroker{
+		Rack:   broker.Rack,
 		NodeID: int32(member.ID),
 		Host:   strings.Trim(member.Kafka[:colon], "[]"),
 		Port:   int32(port),
@@ -206,9 +210,9 @@ func (c *Conversation) describeCluster(x *exchange, request *kmsg.DescribeCluste
 		response.ClusterID, response.ControllerID = catalog.Log().String(), int32(catalog.Leader)
 		for _, member := range catalog.Members {
 			fenced := !isUp(catalog, member.ID)
-			if broker, listens := brokerOf(member); listens && (!fenced || request.IncludeFencedBrokers) {
+			if broker, listens := brokerOf(catalog, member); listens && (!fenced || request.IncludeFencedBrokers) {
 				response.Brokers = append(response.Brokers,
-					kmsg.DescribeClusterResponseBroker{NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port, IsFenced: fenced})
+					kmsg.DescribeClusterResponseBroker{NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port, Rack: broker.Rack, IsFenced: fenced})
 			}
 		}
 		if request.IncludeClusterAuthorizedOperations {

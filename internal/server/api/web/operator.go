@@ -28,7 +28,7 @@ func (v *visit) readiness() error {
 		return err
 	case pong.Wait.Cause != wire.NotWaiting:
 		return refuse(wire.Unavailable, "%v", pong.Wait)
-	case !pong.Reading && !v.Node.IsGateway():
+	case !pong.Reading && (!v.Node.IsGateway() || v.Node.IsEdge()):
 		return refuse(wire.Unavailable, "this replica has not caught up since it started")
 	case pong.Leader == 0:
 		return refuse(wire.Unavailable, "this replica is not in touch with a leader")

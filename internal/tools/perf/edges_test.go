@@ -1,0 +1,27 @@
+package perf_test
+
+import "testing"
+
+func TestEdgesTakeInTheLogOnceBetweenThemAndServeAllOfTheReaders(t *testing.T) {
+	t.Parallel()
+	const load = "seconds = 1\nwarmup_seconds = 2\n[streams]\ncount = 40\n[[producers]]\ncount = 10\nrate = 1000\nsizes = [[5000, 1]]\n" +
+		"[[consumers]]\ncount = 400\nstreams = 1\n"
+	const logMBPerS, readMBPerS = 5, 50
+	run := options(t, parse(t, load), 1, "rack")
+	run.Edges = 8
+	var in, out float64
+	for _, edge := range passes(t, run).Simulated.Nodes[6:] {
+		in, out = in+edge.InMBPerS, out+edge.OutMBPerS
+	}
+	within(t, "the copies of the log that the edges take in", in/logMBPerS, 0.9, 1.3)
+	within(t, "their share of what is read", out/readMBPerS, 0.9, 1.3)
+}
+
+func TestReadersGoOnWhenATenthOfALargeClusterIsCutOff(t *testing.T) {
+	t.Parallel()
+	const load = "seconds = 3\nwarmup_seconds = 3\n[streams]\ncount = 10\n[[producers]]\ncount = 10\nrate = 100\n" +
+		"[[consumers]]\ncount = 500\nstreams = 1\n[[faults]]\nat_s = 0.5\ndo = 'isolate'\ntarget = 'tenth_of_relays'\n"
+	run := options(t, parse(t, load), 60, "rack")
+	run.Edges = 60
+	within(t, "the longest delivery", passes(t, run).Deliveries.Worst, 0, 1500)
+}
