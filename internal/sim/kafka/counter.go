@@ -131,6 +131,10 @@ func (c *counter) restart() {
 }
 
 func (c *counter) join() {
+	if c.all.reconciles {
+		c.enrol()
+		return
+	}
 	request := &kmsg.JoinGroupRequest{
 		Version: 3, Group: counterGroup, MemberID: c.member, ProtocolType: "consumer",
 		Protocols:            []kmsg.JoinGroupRequestProtocol{{Name: "deal", Metadata: new(kmsg.ConsumerMemberMetadata).AppendTo(nil)}},
@@ -189,18 +193,24 @@ func (c *counter) resume() {
 
 // poll does not always learn of a rebalance before its next transaction.
 func (c *counter) poll() {
+	if c.all.reconciles {
+		c.reconcile()
+		return
+	}
 	request := &kmsg.HeartbeatRequest{Version: 3, Group: counterGroup, MemberID: c.member, Generation: c.generation}
 	codeOf := func(response *kmsg.HeartbeatResponse) protocol.Code { return response.ErrorCode }
-	insist(c, request, codeOf, func(_ *kmsg.HeartbeatResponse, code protocol.Code, _ bool) {
-		switch {
-		case code != protocol.None && !c.random.OneIn(4):
-			c.later(c.join)
-		case c.Paused():
-			c.Timeline.After(counterSession/2, c.poll)
-		default:
-			c.later(c.begin)
-		}
-	})
+	insist(c, request, codeOf, func(_ *kmsg.HeartbeatResponse, code protocol.Code, _ bool) { c.goOnAfterHeartbeat(code) })
+}
+
+func (c *counter) goOnAfterHeartbeat(code protocol.Code) {
+	switch {
+	case code != protocol.None && !c.random.OneIn(4):
+		c.later(c.join)
+	case c.Paused():
+		c.Timeline.After(counterSession/2, c.poll)
+	default:
+		c.later(c.begin)
+	}
 }
 
 func (c *counter) begin() {

@@ -115,6 +115,7 @@ func (k *Clients) Host(m *machine.Machine) {
 	}
 	if c == nil && m.Listening() {
 		c = &coordinator{Coordinator: group.NewCoordinator(m.Place.Node())}
+		c.ConsumerSession = counterSession
 		c.session = m.Open(func(reply wire.Message) {
 			c.FromReplica(k.now(), reply)
 			c.flush()

@@ -35,6 +35,10 @@ type Transactions struct {
 	counters int
 	all      []*transaction
 
+	reconciles bool // See reconciled.go.
+	enrolled   int
+	granted    [counterTasks]grant // The latest for each task.
+
 	counts  [counterTasks]int64 // The changelogs' latest values,
 	scanned int                 // in so many frames.
 }
@@ -57,7 +61,7 @@ type txnRecord struct {
 
 // StartTransactions sets its clients going.
 func (k *Clients) StartTransactions() *Transactions {
-	all := &Transactions{Clients: k}
+	all := &Transactions{Clients: k, reconciles: chance.New(k.Seed, "consumer protocol", 0).OneIn(2)}
 	for slot := range counterSlots {
 		all.newCounter(slot).start()
 	}

@@ -84,6 +84,7 @@ type Conversation struct {
 	producerIDs producerIDs
 	steering    steering
 	txns        knownTxns
+	subscriber  subscriber
 
 	exchangeBytes int // The sum of the exchanges' bytes.
 
@@ -150,7 +151,7 @@ func (c *Conversation) Full() bool { return len(c.exchanges) >= maxExchanges || 
 
 // Held is about how much memory the conversation holds. A response counts until Flush has returned it.
 func (c *Conversation) Held() int {
-	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.client.Bytes()
+	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.client.Bytes() + c.subscriber.bytes
 }
 
 func (c *Conversation) grow(x *exchange, bytes int) {
@@ -174,6 +175,8 @@ func Laborious(request protocol.Request) bool {
 			partitions += len(topic.Partitions)
 			return topic.Topic == wire.WholeLogTopic || partitions > manyPartitions
 		})
+	case *kmsg.ConsumerGroupHeartbeatRequest:
+		return true // Its member may have a pattern, to be tried on every topic.
 	case *kmsg.EndTxnRequest:
 		return request.Commit
 	case *kmsg.ListOffsetsRequest:
@@ -256,6 +259,11 @@ func (c *Conversation) begin(x *exchange) {
 		c.deleteBookmarks(x, request)
 	case *kmsg.OffsetCommitRequest:
 		c.commit(x, request)
+	case *kmsg.ConsumerGroupHeartbeatRequest:
+		c.consumerHeartbeat(x, request)
+	case *kmsg.ShareGroupHeartbeatRequest:
+		response := x.response.(*kmsg.ShareGroupHeartbeatResponse)
+		response.ErrorCode, response.ErrorMessage = protocol.UnsupportedVersion, new(noShareGroups)
 	case *kmsg.SASLHandshakeRequest: // A login is over before a conversation begins, if there is one at all.
 		x.response.(*kmsg.SASLHandshakeResponse).ErrorCode = protocol.IllegalSASLState
 	case *kmsg.SASLAuthenticateRequest:

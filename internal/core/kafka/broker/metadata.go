@@ -14,6 +14,8 @@ import (
 // partitionBytes is about what one partition takes in a metadata response, built and then encoded.
 const partitionBytes = 160
 
+const noShareGroups = "Tideline has no share groups: use a consumer group"
+
 // metadata is linearizable. So it never misses a topic that was just created, and during an election it waits instead
 // of using up the client's retries. The controller is Raft's leader. The partitions' leader is chosen in steering.go.
 func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
@@ -22,6 +24,16 @@ func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
 		c.listTopics(x, &wire.CatalogRequest{Linearizable: true, ListTopics: true}, 0)
 		return
 	}
+	unnamed := make(map[[16]byte]**string)
+	for i, topic := range request.Topics {
+		if protocol.Text(topic.Topic) == "" && request.Version >= 10 {
+			unnamed[topic.TopicID] = &request.Topics[i].Topic
+		}
+	}
+	c.nameTopics(x, unnamed, func() { c.namedMetadata(x, request) })
+}
+
+func (c *Conversation) namedMetadata(x *exchange, request *kmsg.MetadataRequest) {
 	var names []string
 	for _, topic := range request.Topics {
 		if name := protocol.Text(topic.Topic); name != "" || request.Version < 10 {
@@ -29,7 +41,7 @@ func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
 			continue
 		}
 		response, unknown := x.response.(*kmsg.MetadataResponse), kmsg.NewMetadataResponseTopic()
-		unknown.Topic, unknown.TopicID, unknown.ErrorCode = topic.Topic, topic.TopicID, protocol.UnknownTopicID // Topics have no IDs.
+		unknown.Topic, unknown.TopicID, unknown.ErrorCode = topic.Topic, topic.TopicID, protocol.UnknownTopicID
 		response.Topics = append(response.Topics, unknown)
 	}
 	slices.Sort(names)
@@ -156,7 +168,7 @@ func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, leader wire.
 		}
 		switch {
 		case view.Partitions > 0:
-			if request.IncludeTopicAuthorizedOperations {
+			if topic.TopicID = protocol.TopicID(view.Name); request.IncludeTopicAuthorizedOperations {
 				topic.AuthorizedOperations = topicOperations(c.config.Rights, view.Name)
 			}
 		case view.Denied:
@@ -234,7 +246,7 @@ func (c *Conversation) findCoordinator(x *exchange, request *kmsg.FindCoordinato
 	const ofTransactions = 1
 	if request.CoordinatorType != 0 && request.CoordinatorType != ofTransactions {
 		answer(kmsg.FindCoordinatorResponseCoordinator{
-			NodeID: -1, ErrorCode: protocol.InvalidRequest, ErrorMessage: new("Tideline has no share groups"),
+			NodeID: -1, ErrorCode: protocol.InvalidRequest, ErrorMessage: new(noShareGroups),
 		})
 		return
 	}

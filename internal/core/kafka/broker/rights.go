@@ -87,6 +87,21 @@ func (c *Conversation) screen(x *exchange, barred func(group string) bool) bool 
 		x.response.(*kmsg.OffsetDeleteResponse).ErrorCode = refusal
 		return !barred(request.Group)
 	case *kmsg.OffsetCommitRequest, *kmsg.TxnOffsetCommitRequest: // Its partitions have been screened.
+	case *protocol.ResolvedHeartbeat: // So has this.
+	case *kmsg.ConsumerGroupDescribeRequest:
+		addRefusals := withhold(&request.Groups, barred, func(name string) {
+			response, group := x.response.(*kmsg.ConsumerGroupDescribeResponse), kmsg.NewConsumerGroupDescribeResponseGroup()
+			group.Group, group.ErrorCode = name, refusal
+			response.Groups = append(response.Groups, group)
+		})
+		x.amend = func() {
+			groups := x.response.(*kmsg.ConsumerGroupDescribeResponse).Groups
+			c.censorConsumers(groups)
+			for i := 0; request.IncludeAuthorizedOperations && i < len(groups); i++ {
+				groups[i].AuthorizedOperations = groupOperations(c.config.Rights, groups[i].Group)
+			}
+			addRefusals()
+		}
 	case *kmsg.ListGroupsRequest:
 		x.amend = func() {
 			groups := &x.response.(*kmsg.ListGroupsResponse).Groups

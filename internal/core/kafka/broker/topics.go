@@ -48,6 +48,7 @@ func (c *Conversation) createTopics(x *exchange, request *kmsg.CreateTopicsReque
 				if code != protocol.None {
 					return
 				}
+				answer.TopicID = protocol.TopicID(a.Name)
 				answer.NumPartitions, answer.ReplicationFactor, answer.Configs = int32(a.Partitions), factor, defaults
 				if len(a.Changes) > 0 {
 					answer.Configs = c.createdSettings(x, catalog, a.Changes)
@@ -88,6 +89,18 @@ func (c *Conversation) growTopics(x *exchange, request *kmsg.CreatePartitionsReq
 }
 
 func (c *Conversation) deleteTopics(x *exchange, request *kmsg.DeleteTopicsRequest) {
+	unnamed := make(map[[16]byte]**string)
+	names := make([]*string, len(request.Topics)+len(request.TopicNames))
+	for i, topic := range request.Topics {
+		if topic.Topic == nil {
+			unnamed[topic.TopicID] = &names[i]
+		}
+	}
+	c.nameTopics(x, unnamed, func() { c.deleteNamedTopics(x, request, names) })
+}
+
+// deleteNamedTopics is given the names of the topics for which the request has only IDs.
+func (c *Conversation) deleteNamedTopics(x *exchange, request *kmsg.DeleteTopicsRequest, namesByID []*string) {
 	response := x.response.(*kmsg.DeleteTopicsResponse)
 	topics := append(request.Topics, mapped(request.TopicNames, func(name string) kmsg.DeleteTopicsRequestTopic {
 		return kmsg.DeleteTopicsRequestTopic{Topic: &name} // Before version 6.
@@ -96,11 +109,12 @@ func (c *Conversation) deleteTopics(x *exchange, request *kmsg.DeleteTopicsReque
 	mentioned := make(map[string]bool)
 	for i, topic := range topics {
 		answer := &response.Topics[i]
+		topic.Topic = cmp.Or(topic.Topic, namesByID[i])
 		if answer.Topic, answer.TopicID = topic.Topic, topic.TopicID; topic.Topic == nil {
 			answer.ErrorCode = protocol.UnknownTopicID
 			continue
 		}
-		if topic.TopicID != [16]byte{} {
+		if topic.TopicID != [16]byte{} && namesByID[i] == nil {
 			answer.ErrorCode, answer.ErrorMessage = protocol.InvalidRequest, new("a topic is given by its name or by its ID, not both")
 			continue
 		}

@@ -9,8 +9,22 @@ import (
 	"tideline/internal/core/kafka/protocol"
 )
 
-// classic is Kafka's name for the one group protocol that is served.
-const classic = "classic"
+// protocolName is Kafka's.
+func (g *group) protocolName() string {
+	if g.isReconciled {
+		return "consumer"
+	}
+	return "classic"
+}
+
+// filter passes what a list has, in any case, or everything if that is empty.
+func filter(wanted []string) (passes func(string) bool) {
+	set := make(map[string]bool, len(wanted))
+	for _, value := range wanted {
+		set[strings.ToLower(value)] = true
+	}
+	return func(value string) bool { return len(set) == 0 || set[strings.ToLower(value)] }
+}
 
 func (c *Coordinator) describe(call Call, request *kmsg.DescribeGroupsRequest) {
 	response := request.ResponseKind().(*kmsg.DescribeGroupsResponse)
@@ -29,7 +43,7 @@ func (c *Coordinator) describe(call Call, request *kmsg.DescribeGroupsRequest) {
 				subscription, _ := m.subscription(g.strategy)
 				answer.Members = append(answer.Members, kmsg.DescribeGroupsResponseGroupMember{
 					MemberID: m.id, InstanceID: protocol.Nullable(m.instance), ClientID: m.client, ClientHost: m.host,
-					ProtocolMetadata: subscription, MemberAssignment: m.assignment,
+					ProtocolMetadata: subscription, MemberAssignment: m.holding(),
 				})
 			}
 		}
@@ -44,18 +58,11 @@ func (c *Coordinator) list(call Call, request *kmsg.ListGroupsRequest) {
 	if c.groups == nil && (c.leader == c.node || c.leader == 0) {
 		response.ErrorCode = protocol.CoordinatorLoadInProgress
 	}
-	passes := func(filter []string, value string) bool {
-		return len(filter) == 0 ||
-			slices.ContainsFunc(filter, func(wanted string) bool { return strings.EqualFold(wanted, value) })
-	}
-	var listed [stable + 1]bool
-	for p := range listed {
-		listed[p] = passes(request.StatesFilter, phase(p).String()) && passes(request.TypesFilter, classic)
-	}
+	passesState, passesType := filter(request.StatesFilter), filter(request.TypesFilter)
 	for _, g := range c.sorted() {
-		if listed[g.phase] {
+		if state := g.state(); passesState(state) && passesType(g.protocolName()) {
 			response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{
-				Group: g.name, ProtocolType: g.kind, GroupState: g.phase.String(), GroupType: classic,
+				Group: g.name, ProtocolType: g.kind, GroupState: state, GroupType: g.protocolName(),
 			})
 		}
 	}

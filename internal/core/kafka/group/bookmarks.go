@@ -50,7 +50,7 @@ func (c *Coordinator) committer(request *kmsg.OffsetCommitRequest) (*group, prot
 		}
 		return g, code
 	}
-	g, _, code := c.hear(request.Group, request.MemberID, request.InstanceID, request.Generation)
+	g, code := c.hearCommitter(request.Group, request.MemberID, request.InstanceID, request.Generation, protocol.StaleMemberEpoch)
 	if code == protocol.None && g.phase == assigning {
 		code = protocol.RebalanceInProgress
 	}

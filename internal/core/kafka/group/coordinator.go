@@ -1,7 +1,8 @@
-// Package group coordinates Kafka's classic consumer groups. It is pure: requests, the replica's replies and the time
+// Package group coordinates Kafka's consumer groups. It is pure: requests, the replica's replies and the time
 // go in, and messages for the replica come out.
 //
-// The leader coordinates every group. A group goes round these phases, and each round is a generation:
+// The leader coordinates every group. One with the protocol of KIP-848 is in reconcile.go. A classic one goes round
+// these phases, and each round is a generation:
 //
 //	empty ──> gathering ──> assigning ──> stable
 //	  ^        │  ^  every      │  one        │
@@ -46,7 +47,9 @@ type Call struct {
 type Coordinator struct {
 	// UserBytes bounds the memory that one user's groups and members hold.
 	UserBytes int
-	usage     map[string]int
+	// ConsumerSession is how long a member of a KIP-848 group may be silent.
+	ConsumerSession time.Duration
+	usage           map[string]int
 
 	node wire.NodeID
 	now  time.Duration
@@ -69,7 +72,7 @@ type Coordinator struct {
 // NewCoordinator makes the coordinator of a replica.
 func NewCoordinator(node wire.NodeID) *Coordinator {
 	return &Coordinator{
-		UserBytes: DefaultUserBytes, usage: make(map[string]int),
+		UserBytes: DefaultUserBytes, ConsumerSession: DefaultConsumerSession, usage: make(map[string]int),
 		node: node, questions: make(map[wire.RequestID]func(wire.Message)),
 		toReplica: []wire.Message{&wire.Hello{Version: wire.ProtocolVersion}},
 	}
@@ -139,6 +142,10 @@ func (c *Coordinator) FromClient(now time.Duration, call Call) {
 		c.sync(call, request)
 	case *kmsg.HeartbeatRequest:
 		c.heartbeat(call, request)
+	case *protocol.ResolvedHeartbeat:
+		c.consumerHeartbeat(call, request)
+	case *kmsg.ConsumerGroupDescribeRequest:
+		c.describeConsumers(call, request)
 	case *kmsg.LeaveGroupRequest:
 		c.leave(call, request)
 	case *kmsg.OffsetCommitRequest:

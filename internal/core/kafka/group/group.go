@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,6 +34,7 @@ type group struct {
 	creator     string // The user who is charged for the group. Empty if it was loaded, since the log then knows.
 	name        string
 	roster
+	reconciliation
 	logged       loggedRoster
 	departures   departures
 	phase        phase
@@ -41,6 +43,17 @@ type group struct {
 	saving       bool          // This generation's assignments are on their way to the log.
 	invited      []invitation
 	hasBookmarks bool
+}
+
+// isIdle reports whether the group has no members, and no roster is still to be written, which would revive it.
+func (g *group) isIdle() bool { return g.phase == empty && len(g.departures.next) == 0 && !g.isSaving }
+
+// state is Kafka's name for where the group stands.
+func (g *group) state() string {
+	if g.isReconciled && slices.ContainsFunc(g.members, func(m *member) bool { return g.held == nil || !m.isSettled() }) {
+		return "Reconciling"
+	}
+	return g.phase.String()
 }
 
 // invitation is a member ID that was handed out, and that has not yet been used to join.
@@ -52,13 +65,15 @@ type invitation struct {
 
 // roster is what the log keeps of a generation.
 type roster struct {
-	generation int
-	kind       string    // Of client: "consumer", nearly always.
-	strategy   string    // The way of assigning that the members agreed on.
-	members    []*member // The first assigns for all.
+	generation   int       // With KIP-848, the latest epoch of any member.
+	isReconciled bool      // It has that protocol.
+	kind         string    // Of client: "consumer", nearly always.
+	strategy     string    // The way of assigning that the members agreed on.
+	members      []*member // The first assigns for all.
 }
 
 type member struct {
+	*consumer               // Nil in a classic group.
 	id, instance     string // An instance is a name that a member keeps across its restarts.
 	client, host     string
 	sessionTimeout   time.Duration
@@ -77,7 +92,12 @@ type member struct {
 }
 
 func (r *roster) Fields(c *wire.Codec) {
-	wire.Int(c, &r.generation)
+	signed := r.generation // Its complement marks the newer protocol, so a classic roster is as it always was.
+	if r.isReconciled {
+		signed = ^signed
+	}
+	wire.Int(c, &signed)
+	r.generation, r.isReconciled = max(signed, ^signed), signed < 0
 	c.Text(&r.kind)
 	c.Text(&r.strategy)
 	wire.Each(c, &r.members, func(c *wire.Codec, slot **member) {
@@ -96,6 +116,10 @@ func (r *roster) Fields(c *wire.Codec) {
 			c.Bytes(&strategy.Metadata)
 		})
 		c.Bytes(&m.assignment)
+		if r.isReconciled {
+			m.consumer = cmp.Or(m.consumer, new(consumer))
+			m.consumer.Fields(c)
+		}
 	})
 }
 
@@ -112,6 +136,12 @@ func (m *member) subscription(strategy string) (metadata []byte, offered bool) {
 // topics is what the member subscribes to under a strategy, if it speaks as consumers do. It reads no further than the
 // topics, with which every version of a subscription begins.
 func (m *member) topics(strategy string) (names []string, known bool) {
+	if m.consumer != nil {
+		for _, topic := range m.matches {
+			names = append(names, topic.Name)
+		}
+		return names, true
+	}
 	metadata, _ := m.subscription(strategy)
 	reader := kbin.Reader{Src: metadata}
 	reader.Int16() // The version.
@@ -172,7 +202,7 @@ func (c *Coordinator) hear(name, id string, instance *string, generation int32) 
 	switch {
 	case m == nil:
 		return nil, nil, code
-	case m.id != id:
+	case m.id != id || g.isReconciled:
 		return nil, nil, protocol.UnknownMemberID
 	case int(generation) != g.generation:
 		return nil, nil, protocol.IllegalGeneration
@@ -222,10 +252,11 @@ func (g *group) expire() {
 	g.invited = slices.DeleteFunc(g.invited, func(i invitation) bool { return c.now > i.until })
 	late := c.now > g.deadline && (g.phase == gathering || g.phase == assigning && !g.saving)
 	g.dismiss(protocol.UnknownMemberID, func(m *member) bool {
-		return m.joining == nil && m.syncing == nil && (late || c.now-m.heardAt > m.sessionTimeout)
+		clings := g.isReconciled && len(m.revoking) > 0 && c.now > m.revokeBy
+		return m.joining == nil && m.syncing == nil && (late || clings || c.now-m.heardAt > m.sessionTimeout)
 	})
 	g.saveSilences()
-	if g.phase == empty && c.now > g.deadline && !g.hasBookmarks && len(g.invited) == 0 {
+	if g.isIdle() && c.now > g.deadline && !g.hasBookmarks && len(g.invited) == 0 {
 		g.delete(func(protocol.Code) {})
 	}
 }

@@ -34,6 +34,9 @@ func (c *Coordinator) recount(groups []*group) {
 		for _, waiting := range slices.Concat(g.departures.saving, g.departures.next) {
 			c.usage[waiting.call.User] += waiting.call.Bytes
 		}
+		for _, answer := range g.waiting {
+			c.usage[answer.call.User] += answer.call.Bytes
+		}
 		for _, m := range g.members {
 			c.usage[m.user] += m.size()
 			if m.syncing != nil {
@@ -45,7 +48,12 @@ func (c *Coordinator) recount(groups []*group) {
 
 // size is about how much memory the member holds. Its subscriptions point into its JoinGroup request, and so keep all
 // of that. A member that was loaded from the log counts for little, since the log has charged for it.
-func (m *member) size() int { return memberBytes + m.requestBytes + len(m.assignment) }
+func (m *member) size() int {
+	if m.consumer != nil {
+		return memberBytes + m.requestBytes + partitionBytes*len(m.target)
+	}
+	return memberBytes + m.requestBytes + len(m.assignment)
+}
 
 // offeredBytes is the sum of offerBytes, for all members but one.
 func (g *group) offeredBytes(but *member) (bytes int) {
@@ -60,6 +68,9 @@ func (g *group) offeredBytes(but *member) (bytes int) {
 // offerBytes is about what the member adds to its group's roster when it joins.
 func (m *member) offerBytes() int {
 	bytes := len(m.id) + len(m.instance) + len(m.client)
+	if m.consumer != nil {
+		bytes += m.requestBytes
+	}
 	for _, offer := range m.strategies {
 		bytes += len(offer.Name) + len(offer.Metadata)
 	}

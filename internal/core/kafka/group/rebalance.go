@@ -56,6 +56,8 @@ func (g *group) admit(joiner *member, request *kmsg.JoinGroupRequest) protocol.C
 	switch {
 	case joiner.sessionTimeout < minSession || joiner.sessionTimeout > maxSession:
 		return protocol.InvalidSessionTimeout
+	case g.isReconciled && !g.isIdle():
+		return protocol.InconsistentGroupProtocol
 	case request.ProtocolType == "" || len(g.members) > 0 && request.ProtocolType != g.kind || len(g.commonStrategies(joiner, known)) == 0:
 		return protocol.InconsistentGroupProtocol
 	case g.offeredBytes(known)+joiner.offerBytes() > wire.MaxGroupBytes:
@@ -84,7 +86,7 @@ func (g *group) admit(joiner *member, request *kmsg.JoinGroupRequest) protocol.C
 	if !c.reserve(joiner.user, more) {
 		return protocol.GroupMaxSizeReached
 	}
-	g.kind = request.ProtocolType
+	g.kind, g.isReconciled = request.ProtocolType, false
 	if known == nil {
 		g.members = append(g.members, joiner)
 		g.rebalance()
@@ -185,6 +187,10 @@ func (g *group) electStrategy() (winner string) {
 
 // rebalance has every member join again, and begins the next generation once all have.
 func (g *group) rebalance() {
+	if g.isReconciled {
+		g.regroup()
+		return
+	}
 	if c := g.coordinator; g.phase == empty {
 		g.heldUntil, c.held = c.now+firstGathering, append(c.held, g)
 	}

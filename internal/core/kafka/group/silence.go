@@ -83,6 +83,9 @@ func (g *group) restore(saved wire.Group) {
 		g.phase = stable
 		m.heardAt = g.coordinator.now - g.logged.silences[m.id]
 		m.unheard = true
+		if g.isReconciled {
+			m.target, m.revokeBy = m.assigned, g.coordinator.now+m.rebalanceTimeout
+		}
 		m.restored = true
 		m.scrutiny = newPartitions // It may have restarted, and been answered by the last coordinator.
 	}

@@ -28,7 +28,7 @@ func (c *Coordinator) stageOffsets(call Call, request *kmsg.TxnOffsetCommitReque
 	var g *group
 	var code protocol.Code
 	if request.MemberID != "" {
-		g, _, code = c.hear(request.Group, request.MemberID, request.InstanceID, request.Generation)
+		g, code = c.hearCommitter(request.Group, request.MemberID, request.InstanceID, request.Generation, protocol.IllegalGeneration)
 		batch.txn.Member = wire.HashOfMember(request.MemberID)
 	} else if g, code = c.findOrCreate(request.Group); g != nil && len(batch.bookmarks) > 0 {
 		// Older clients do not say who they are, even as members.
@@ -44,7 +44,7 @@ func (c *Coordinator) stageOffsets(call Call, request *kmsg.TxnOffsetCommitReque
 func (r *roster) holders() (holders wire.Holders) {
 	held, members := newDeal(), make([]wire.MemberHash, len(r.members))
 	for i, m := range r.members {
-		if members[i] = wire.HashOfMember(m.id); r.kind != "consumer" || !held.add(i, m.assignment) {
+		if members[i] = wire.HashOfMember(m.id); r.kind != "consumer" || !held.add(i, m.holding()) {
 			return nil
 		}
 	}

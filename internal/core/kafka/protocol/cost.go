@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
@@ -110,6 +111,10 @@ func countGroupItems(request kmsg.Request) int {
 		return len(r.Members)
 	case *kmsg.DescribeGroupsRequest:
 		return len(r.Groups)
+	case *kmsg.ConsumerGroupHeartbeatRequest:
+		return countHeartbeatItems(r)
+	case *kmsg.ConsumerGroupDescribeRequest:
+		return len(r.Groups)
 	case *kmsg.DeleteGroupsRequest:
 		return len(r.Groups)
 	case *kmsg.ListGroupsRequest:
@@ -136,6 +141,19 @@ func GroupResponseBytes(response kmsg.Response) (bytes int) {
 		}
 	case *kmsg.SyncGroupResponse:
 		bytes = len(r.MemberAssignment)
+	case *HeartbeatAnswer:
+		for i := 0; r.Assignment != nil && i < len(r.Assignment.Topics); i++ {
+			bytes += itemBytes + 8*len(r.Assignment.Topics[i].Partitions)
+		}
+	case *kmsg.ConsumerGroupDescribeResponse:
+		for _, group := range r.Groups {
+			for _, m := range group.Members {
+				bytes += itemBytes*(1+len(m.SubscribedTopics)) + len(m.ClientID)
+				for _, topic := range slices.Concat(m.Assignment.TopicPartitions, m.TargetAssignment.TopicPartitions) {
+					bytes += itemBytes + 8*len(topic.Partitions)
+				}
+			}
+		}
 	case *kmsg.ListGroupsResponse:
 		for _, group := range r.Groups {
 			bytes += itemBytes + len(group.Group) + len(group.ProtocolType)

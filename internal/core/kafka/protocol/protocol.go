@@ -50,6 +50,7 @@ func served() []kmsg.ApiVersionsResponseApiKey {
 		api(kmsg.DescribeACLs, 0, 3), api(kmsg.ListPartitionReassignments, 0, 0), api(kmsg.DescribeClientQuotas, 0, 1),
 		api(kmsg.AddPartitionsToTxn, 0, 3), api(kmsg.AddOffsetsToTxn, 0, 4), api(kmsg.TxnOffsetCommit, 0, 5), api(kmsg.EndTxn, 0, 5),
 		api(kmsg.ListTransactions, 0, 0), api(kmsg.DescribeTransactions, 0, 0), api(kmsg.DescribeProducers, 0, 0),
+		api(kmsg.ConsumerGroupHeartbeat, 0, 1), api(kmsg.ConsumerGroupDescribe, 0, 1),
 	}
 }
 
@@ -61,7 +62,8 @@ func serves(key, version int16) bool {
 			return api.MinVersion <= version && version <= api.MaxVersion
 		}
 	}
-	return false
+	// This is not advertised. It is read only to tell a client that sends it all the same why it cannot be served.
+	return kmsg.Key(key) == kmsg.ShareGroupHeartbeat && (version == 0 || version == 1)
 }
 
 // Versions answers an ApiVersions request. One that is too new gets the oldest form, which any client can read.

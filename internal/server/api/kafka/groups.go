@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/core/kafka/group"
+	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/queue"
 	"tideline/internal/server/session"
@@ -89,7 +90,7 @@ func newGroups(hub *session.Hub, node wire.NodeID, userBytes int, now func() tim
 func (g *groups) call(call group.Call) bool {
 	lanes := g.lanesOf(call.User)
 	lane := lanes.others
-	if _, isHeartbeat := call.Body.(*kmsg.HeartbeatRequest); isHeartbeat {
+	if isHeartbeat(call.Body) {
 		lane = lanes.heartbeats
 	}
 	if lanes.heartbeats.Bytes()+lanes.others.Bytes() > queuedCallBytes {
@@ -97,6 +98,15 @@ func (g *groups) call(call group.Call) bool {
 	}
 	lane.Put(queue.Weighed[group.Call]{Item: call, Bytes: call.Bytes, Work: 1 + call.Bytes/callWorkBytes})
 	return true
+}
+
+// isHeartbeat is false of one that joins, leaves or subscribes, which waits for the log as a JoinGroup does.
+func isHeartbeat(request kmsg.Request) bool {
+	if resolved, isOfConsumer := request.(*protocol.ResolvedHeartbeat); isOfConsumer {
+		return resolved.MemberEpoch > 0 && resolved.SubscribedTopicNames == nil && resolved.SubscribedTopicRegex == nil &&
+			resolved.ServerAssignor == nil
+	}
+	return request.Key() == kmsg.Heartbeat.Int16()
 }
 
 func (g *groups) lanesOf(user string) *userLanes {

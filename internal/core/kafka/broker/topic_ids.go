@@ -1,0 +1,39 @@
+package broker
+
+import (
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+// eachTopic visits the topics that the user may see, a page at a time, until there are no more or the visitor wants none.
+func (c *Conversation) eachTopic(x *exchange, from uint64, then func(), visit func(*wire.TopicView) (more bool)) {
+	c.consult(x, &wire.CatalogRequest{Linearizable: from == 0, ListTopics: true, From: from}, func(page *wire.Catalog) {
+		c.grow(x, -page.Size()) // It is not kept.
+		more := true
+		for i := 0; more && i < len(page.Topics); i++ {
+			more = visit(&page.Topics[i])
+		}
+		if more && page.Next != 0 {
+			c.eachTopic(x, page.Next, then, visit)
+		} else {
+			then()
+		}
+	})
+}
+
+// nameTopics fills in the names of those of some topics that exist. Each is where a request has no name, by the ID that it has instead.
+func (c *Conversation) nameTopics(x *exchange, unnamed map[[16]byte]**string, then func()) {
+	name := func(view *wire.TopicView) (more bool) {
+		id := protocol.TopicID(view.Name)
+		if slot := unnamed[id]; slot != nil {
+			*slot = new(view.Name)
+			delete(unnamed, id)
+		}
+		return len(unnamed) > 0
+	}
+	if len(unnamed) > 0 && name(&wire.TopicView{Name: wire.WholeLogTopic}) {
+		c.eachTopic(x, 0, then, name)
+	} else {
+		then()
+	}
+}
