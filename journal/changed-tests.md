@@ -1209,6 +1209,8 @@ and are still ignored by their receiver. The search, whose clock stands still, n
 | --- | --- | --- |
 | `TestAProducerLeavesASlowNode` | It made producers until one was referred to a follower, which [no longer happens](kafka-rows.md#who-takes-the-produces). It now hands the leadership away from its producer's node. | The fault, and what must follow, are the same. |
 | `TestATransactionThatIsTooLargeIsRefusedAndCanBeAborted` | It fills the new limit, and not 8 MiB. | It still passes the limit by one record. |
+| The simulator's check of a restored cluster | Its first append may follow the rest of a transaction that had been decided. | Any other entry, or any gap, before that append still fails it. |
+| franz-go's own suite | `Test848RegexBrokerResolves` is left out, since it needs `__consumer_offsets`. | It skipped itself before. Its other tests of KIP-848 now run. |
 | The simulator's audit of transactions | One of ten records or more need not be contiguous, and a run may end between its pieces. | Smaller ones must still be contiguous. All must form no cycle, none may follow one that is half published, and each wait for convergence now waits for the last piece. |
 ## The simulator's checks, once entries can be compacted and erased
 

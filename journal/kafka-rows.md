@@ -24,3 +24,10 @@ With rows, the profile showed that only a fifth of the produces arrived at the l
 
 Metadata cannot tell a producer from a consumer. So only a client that is recent enough to follow `PreferredReadReplica` is referred to the leader, and a leader that wants proxies
 sends its producers away as a slow node does. The price is that the leader's death now breaks every such producer's connection, and not a fifth of them.
+
+## Two doubled batches that were not the rows' fault
+
+Soon after the rows landed, two seeds of `sim --kafka` saved a batch twice, and the rows were the suspect. In both, every decision had been made by the full rules. A connection had counted five failures.
+The next batch was saved through another connection, its answer was lost, its producer was forgotten, and its retry came on the first connection, whose count vouched for it.
+A count lapses after five minutes, and no row expires sooner, but the simulator's expire in a second or two. A count now also vouches for nothing once an expired row shows a later epoch.
+A leader that has restarted since has no such row, so the simulator can still meet this, and a real cluster still rests on the five minutes.

@@ -15,6 +15,7 @@ import (
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
+	"tideline/internal/sim/kafka"
 	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/lockstep"
 	"tideline/internal/sim/place"
@@ -224,7 +225,7 @@ func (w *world) copyArchive() store.Archive {
 // to serve them all. Those that are owed must be the committed ones. The rest may never have been committed.
 func (w *world) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed wire.Index) error {
 	results, err := next.Write(lockstep.Append("", 0, "afterwards", nil))
-	if err != nil || results[0].Code != wire.OK || results[0].Index != kept {
+	if err != nil || results[0].Code != wire.OK || results[0].Index < kept {
 		return fmt.Errorf("%d entries are kept, and the next append gave %+v: %v", kept, results, err)
 	}
 	for _, member := range next.Members {
@@ -235,12 +236,25 @@ func (w *world) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed wire.I
 		if err != nil {
 			return err
 		}
+		if end := endOfPieces(batches, kept); results[0].Index != end {
+			return fmt.Errorf("%d entries are kept, pieces follow up to %d, and the next append gave %+v", kept, end, *results[0])
+		}
 		lacking := w.compareServed(batches, oldest, owed)
 		if lacking != nil {
 			return fmt.Errorf("the new replica %d %w", member.Status().Node, lacking)
 		}
 	}
 	return nil
+}
+
+// endOfPieces passes over what a new cluster appends by itself from an index on: the rest of a transaction that had been decided.
+func endOfPieces(batches []wire.Delivery, from wire.Index) wire.Index {
+	for _, served := range batches {
+		if served.Index == from && kafka.Transacts(served.Stream) {
+			from += wire.Index(served.Batch.Count())
+		}
+	}
+	return from
 }
 
 // compareServed checks a rescued log's batches against the committed ones. Only those of the trimmed topic may have been cut.

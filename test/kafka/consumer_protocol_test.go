@@ -43,13 +43,13 @@ func TestAGroupWithTheConsumerProtocolSharesItsPartitionsAndKeepsThemThroughAnEl
 
 	c.leader().Kill()
 	producer := c.franz(kgo.RecordPartitioner(kgo.ManualPartitioner()))
-	for partition := range int32(4) {
-		localtest.Must(t, producer.ProduceSync(c.ctx, &kgo.Record{Topic: "in-a", Partition: partition}).FirstErr())
+	for i := range int32(6) {
+		localtest.Must(t, producer.ProduceSync(c.ctx, &kgo.Record{Topic: []string{"in-a", "in-b"}[i/4], Partition: i % 4}).FirstErr())
 	}
 	var reading sync.WaitGroup
 	for _, member := range []*kgo.Client{first, second} {
 		reading.Go(func() {
-			if err := member.CommitRecords(c.ctx, c.poll(member, 2)...); err != nil {
+			if err := member.CommitRecords(c.ctx, c.poll(member, 3)...); err != nil {
 				t.Error(err)
 			}
 		})

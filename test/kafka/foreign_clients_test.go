@@ -120,6 +120,9 @@ func TestClientKafkasOwnTools(t *testing.T) {
 		"20000 records sent",
 	)
 	tool("ConsumerPerformance", "", "--topic orders --group speed --num-records 20003 --timeout 120000", ", 20003, ")
+	tool("consumer.ConsoleConsumer", "", "--topic orders --group modern --from-beginning --max-messages 3 --command-property group.protocol=consumer")
+	tool(groups, "", "--list --type consumer", `modern\s+Consumer`)
+	tool(groups, "", "--describe --group modern --state", `uniform\s+Empty`)
 	tool(groups, "", "--list", "billing", "speed")
 	tool(groups, "", "--group billing --topic orders --reset-offsets --to-earliest --execute", `billing\s+orders\s+2\s+0`)
 	tool(groups, "", "--describe --group billing", `billing\s+orders\s+2\s+0\s+\d+`)
@@ -131,11 +134,12 @@ func TestClientKafkasOwnTools(t *testing.T) {
 }
 
 // TestClientFranzGosOwnSuite runs all of it but the tests that need what Tideline does not have. Those of share groups
-// and of the new group protocol skip themselves.
+// skip themselves.
 func TestClientFranzGosOwnSuite(t *testing.T) {
 	c := startCluster(t)
 	leftOut := []string{
 		"TestConsumeRegex",                           // A topic named __consumer_offsets.
+		"Test848RegexBrokerResolves",                 // The same.
 		"TestIssueFetchLargerThanBrokerMaxReadBytes", // A record of 5 MiB.
 	}
 	out, err := execute(c.ctx, nil, "env", "-C", installed("franz-go/source"),

@@ -97,6 +97,11 @@ func (p *Planner) believed(request *wire.AppendRequest, sender *producer) wire.P
 	if sender.known() && sender.epoch > shown.DoubtedSince {
 		shown.PastDoubts = false // A batch has been saved since, which may be this one.
 	}
+	if part := request.Batches[0]; shown.PastDoubts {
+		mark, _ := part.Batch.Producer()
+		// The same, where that batch has been forgotten too.
+		shown.PastDoubts = p.state.latestEpoch(producerKey(mark.ID, request.Owner, part.Stream)) <= shown.DoubtedSince
+	}
 	if p.mayHaveExpiredSince(shown.DoubtedAt) {
 		shown.PastDoubts = false // The request comes so late that a retry of it may have been saved and forgotten.
 	}

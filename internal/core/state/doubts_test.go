@@ -191,6 +191,15 @@ func TestFailuresVouchForNothingThatWasSavedSince(t *testing.T) {
 	l.expect(wire.OK, persisting(batchOf(12, 0, "new", 0), wire.Persistence{PastDoubts: true, DoubtedSince: 7}))
 }
 
+func TestFailuresVouchForNothingThatWasSavedAndForgottenSince(t *testing.T) {
+	l := producing(t, 1)
+	l.pass(2 * testIdle)
+	l.expect(wire.OK, persisting(batchOf(1, 0, "new", 0), wire.Persistence{PastDoubts: true}))
+	l.commit()
+	l.pass(2 * testIdle)
+	l.expect(wire.Unchecked, persisting(batchOf(1, 0, "new", 0), wire.Persistence{PastDoubts: true, DoubtedAt: l.state.AgeInMinutes()}))
+}
+
 // A node that was frozen can hand on requests after any time. These were sent before the batch was renumbered.
 func TestARequestThatOutlastsItsProducersRowIsNotSavedTwice(t *testing.T) {
 	keepsTimes := wire.Persistence{KeepsTimes: true}

@@ -58,6 +58,13 @@ func (s *State) mayRepeatForgottenRow(k key, mark wire.Producer, maxTime int64) 
 	return s.expiredRows.newer[k.name].covers(mark, maxTime) || s.expiredRows.older[k.name].covers(mark, maxTime)
 }
 
+// latestEpoch is the highest in which a producer is known to have had a batch saved, in its stored row or an expired one.
+func (s *State) latestEpoch(key string) uint16 {
+	var row producer
+	s.readProducer(keyOf(key), &row)
+	return max(row.epoch, s.expiredRows.newer[key].epoch, s.expiredRows.older[key].epoch)
+}
+
 // mayRepeatMissingRow reports whether a batch can have been saved in a forgotten row that is not among the expired ones.
 func (p *Planner) mayRepeatMissingRow(user string, id uint64, stream string, maxTime int64) bool {
 	return id <= p.state.expiredRows.missingID && (p.forgottenOf(user, id).mayInclude(id, maxTime) || p.mayBePostdated(id, stream, maxTime))
