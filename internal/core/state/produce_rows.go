@@ -47,15 +47,19 @@ func (s *State) prefetchProducers(rows wire.Rows, names string) (keys []key, res
 	return keys, names
 }
 
-// readProducer gives a zero row if there is none.
-func (s *State) readProducer(k key, row *producer) {
-	if _, encoded := s.producers.findQuiet(k); encoded != nil {
+// readProducer gives a zero row if there is none. It leaves the table's cache as it is, and says whether the row is there.
+func (s *State) readProducer(k key, row *producer) (slot int, found, isCached bool) {
+	if entry := s.producers.places.find(k); entry != nil {
+		*row = entry.row.value
+		return entry.row.slot, true, true
+	}
+	slot, encoded, found := s.producers.findSlot(k)
+	if found {
 		row.decode(encoded)
-	} else if cached := s.producers.findKey(k); cached != nil {
-		*row = cached.value
 	} else {
 		*row = producer{}
 	}
+	return slot, found, false
 }
 
 // saveUsualProduce is saveUsual for a produce: its partition exists, and the batch is its producer's next in the same epoch, or
@@ -118,12 +122,11 @@ func (s *State) applyProducers(order *wire.Order) {
 }
 
 func (s *State) rememberProducer(k key, owner string, batch produced) {
-	var quiet producer
-	p, created := &quiet, false
-	slot, encoded := s.producers.findQuiet(k)
-	if encoded != nil {
-		p.decode(encoded)
-	} else if p, created = s.producers.createKey(k); created {
+	var p producer
+	slot, found, isCached := s.readProducer(k, &p)
+	created := !found
+	if created {
+		slot = s.producers.newSlot(k)
 		p.account = s.accounts.open(owner)
 		s.accounts.charge(p.account, producerCharge(k.name))
 	}
@@ -134,7 +137,9 @@ func (s *State) rememberProducer(k key, owner string, batch produced) {
 	assert.That(p.expects(batch.mark) || mayBeForgotten || p.isLatest(batch.mark) && batch.maxTime > p.newest,
 		"a producer's batches enter the log once each, in order")
 	p.add(&batch)
-	if p.usedAt = s.clock.age; encoded != nil {
+	if p.usedAt = s.clock.age; isCached {
+		*s.producers.edit(k.name) = p
+	} else {
 		s.producers.putRow(slot, p.appendTo(s.producers.startRow(k.name)))
 	}
 }

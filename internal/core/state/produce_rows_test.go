@@ -51,7 +51,7 @@ func (w *mixedProducer) write(era int, date int64) wire.Write {
 	flip := func() bool { return random.IntN(3) == 0 }
 	request.Persistence = wire.Persistence{
 		Established: random.IntN(10) > 0, ConnectedAt: wire.Sequence(random.IntN(3)),
-		KeepsTimes: !flip(), OpensAlone: flip(), HeardOpening: flip(), Rebatches: flip(), MayStartAgain: flip(), MayReorder: flip() && flip(),
+		KeepsTimes: !flip(), OpensAlone: flip(), HeardOpening: flip(), Rebatches: flip(), MayStartAgain: flip(), MayReorder: random.IntN(9) == 0,
 	}
 	request.Check()
 	return request

@@ -191,6 +191,13 @@ func (t *table[T]) putRow(slot int, encoded []byte) {
 
 // add makes a row. It goes into its page at once, so that its name can be found from its slot.
 func (t *table[T]) add(k key) *placed[T] {
+	entry := t.admit(k, t.newSlot(k))
+	t.writeBack(entry.row)
+	return entry
+}
+
+// newSlot gives a name that has no row a slot, in which the caller must put one.
+func (t *table[T]) newSlot(k key) int {
 	assert.That(k.name != "", "a row has a name")
 	slot := t.used
 	if last := len(t.free) - 1; last >= 0 {
@@ -199,10 +206,8 @@ func (t *table[T]) add(k key) *placed[T] {
 	} else {
 		t.used++
 	}
-	entry := t.admit(k, slot)
-	t.writeBack(entry.row)
 	t.slots.Add(k.hash, slot)
-	return entry
+	return slot
 }
 
 // addEncoded makes a row in a table that has no free slots, and leaves it out of the cache.
