@@ -261,7 +261,7 @@ func TestWhatIsLeftOutIsNotAdvertised(t *testing.T) {
 	c := startCluster(t)
 	var advertised []kmsg.Key
 	for _, api := range c.dial(c.leader()).ask(new(kmsg.ApiVersionsRequest)).(*kmsg.ApiVersionsResponse).ApiKeys {
-		if key := kmsg.Key(api.ApiKey); key == kmsg.ShareFetch || key == kmsg.ConsumerGroupHeartbeat || key == kmsg.Produce {
+		if key := kmsg.Key(api.ApiKey); key == kmsg.ShareFetch || key == kmsg.ShareGroupHeartbeat || key == kmsg.StreamsGroupHeartbeat || key == kmsg.Produce {
 			advertised = append(advertised, key)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 var pureImports = []string{
 	"bytes", "cmp", "container/heap", "container/list", "crypto/hmac", "crypto/sha256",
 	"encoding/binary", "encoding/hex", "errors", "fmt",
-	"hash/crc32", "hash/fnv", "iter", "maps", "math", "math/bits", "math/rand/v2", "slices", "sort", "strconv",
+	"hash/crc32", "hash/fnv", "iter", "maps", "math", "math/bits", "math/rand/v2", "regexp", "regexp/syntax", "slices", "sort", "strconv",
 	"strings", "time", "unicode", "unicode/utf8", "unicode/utf16",
 	"github.com/twmb/franz-go/pkg/kbin", "github.com/twmb/franz-go/pkg/kmsg", // Kafka's messages, and nothing else.
 	"github.com/zeebo/xxh3",
