@@ -80,6 +80,7 @@ func (t *Tree) reviseCensus() {
 }
 
 func (t *Tree) setCensus(census wire.Census) {
+	t.contactsChanged = t.contactsChanged || !slices.Equal(census.Named(wire.TopRelayTier), t.census.Named(wire.TopRelayTier))
 	t.census, t.digest = census, census.Digest()
 	zones := 0
 	for _, cohort := range census {
@@ -270,6 +271,9 @@ func (t *Tree) Contacts() []wire.Member {
 	if t.uplink != nil {
 		for _, p := range t.uplink.prospects {
 			add(p.Contact)
+		}
+		for _, top := range t.census.Named(wire.TopRelayTier) { // For copies of bundles.
+			add(wire.Contact{ID: top.ID, Peer: top.Peer})
 		}
 	}
 	return wire.DistinctMembers(contacts)

@@ -22,7 +22,7 @@ func startWithRelays(t *testing.T, voters int, firstRelay wire.NodeID, relays in
 	}
 	start := func(id wire.NodeID) {
 		config := replica.Config{Cluster: 1, Node: id, Seeds: ids, Self: wire.Member{ID: id}, Limits: replica.DefaultLimits(), Timing: replica.DefaultTiming()}
-		config.Limits.SegmentBytes = 1 << 20
+		config.Limits.SegmentBytes, config.Self.Peer = 1<<20, "somewhere"
 		directory := disk.New(uint64(id))
 		if !id.IsRelay() {
 			config.Seeds = nil
@@ -87,6 +87,13 @@ func TestNoNodeSendsMoreForEachRelayAndTheTreeMendsItself(t *testing.T) {
 			t.Errorf("node %d sent the append %d times", node, copies)
 		}
 	}
+
+	// A relay at the top can send copies to the others too.
+	follower := proxy
+	proxy = c.Members[slices.IndexFunc(c.Members, func(m *lockstep.Member) bool { return m.Status().Depth == 1 })]
+	sent = map[wire.NodeID]int{}
+	appendAndSpread(100 * time.Millisecond)
+	proxy = follower
 
 	// A tenth of the relays die, and each of them has others below it.
 	c.Alter = nil

@@ -57,6 +57,9 @@ type Member struct {
 	devices store.Devices
 	inbox   []replica.Event
 	replies []wire.Message
+	// A host can send only to the relays whose addresses the replica has given it, and to those that have called.
+	listed  []wire.Member
+	callers map[wire.NodeID]bool
 
 	connection replica.Connection
 }
@@ -69,7 +72,7 @@ func (c *Cluster) Start(config replica.Config, devices store.Devices) error {
 	if err != nil {
 		return err
 	}
-	m := &Member{Replica: opened, Posted: map[notice.Name]bool{}, id: config.Node, devices: devices}
+	m := &Member{Replica: opened, Posted: map[notice.Name]bool{}, id: config.Node, devices: devices, callers: map[wire.NodeID]bool{}}
 	m.Connect()
 	c.Members = append(c.Members, m)
 	return nil
@@ -135,12 +138,17 @@ func (c *Cluster) round() error {
 			m.running, m.JobTime = append(m.running, runningJob{job, c.now + m.JobTime}), 0
 		}
 		m.finishJobs(c.now)
+		if effects.Members != nil {
+			m.listed = effects.Members
+		}
 		for _, envelope := range effects.ToPeers {
 			m.Boot = envelope.FromBoot
 			if c.Alter != nil {
 				c.Alter(envelope)
 			}
-			c.inTransit = append(c.inTransit, parcel{envelope, c.now + c.Transit})
+			if _, listed := (wire.Membership{Members: m.listed}).Find(envelope.To); listed || m.callers[envelope.To] || !envelope.To.IsRelay() {
+				c.inTransit = append(c.inTransit, parcel{envelope, c.now + c.Transit})
+			}
 		}
 		c.deliver()
 		for _, reply := range effects.ToClients {
@@ -181,6 +189,7 @@ func (c *Cluster) deliver() {
 		for _, to := range c.Members {
 			if envelope := c.inTransit[0].envelope; to.id == envelope.To {
 				to.inbox = append(to.inbox, replica.FromPeer{Envelope: envelope})
+				to.callers[envelope.From] = true
 			}
 		}
 	}

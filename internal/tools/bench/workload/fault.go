@@ -135,10 +135,10 @@ func (t Target) Choose(from Candidates, random *rand.Rand) (chosen []wire.NodeID
 	return append(chosen, draw(from.Relays, t.relays(), random)...), true
 }
 
-// zone is the nodes of the leader's site, or of the first follower's that is another.
+// zone is the nodes of the leader's site, or of another. That is never the first, which has the first load machine.
 func (c Candidates) zone(leaders bool) (chosen []wire.NodeID, found bool) {
 	all := slices.Concat([]wire.NodeID{c.Leader}, c.Followers, c.Relays)
-	first := slices.IndexFunc(all, func(id wire.NodeID) bool { return leaders == (c.Sites[id] == c.Sites[c.Leader]) })
+	first := slices.IndexFunc(all, func(id wire.NodeID) bool { return leaders || c.Sites[id] != c.Sites[c.Leader] && c.Sites[id] != 0 })
 	if c.Leader == 0 || c.Sites == nil || first < 0 {
 		return nil, false
 	}
