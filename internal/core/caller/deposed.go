@@ -17,7 +17,7 @@ type reigns struct {
 	term            wire.Term
 	leader, deposed wire.NodeID
 	deposedAt       time.Duration
-	unvisited       bool // The change has ended an outage, and the client has yet to try the new leader.
+	unvisited       bool // The client should go to the new leader at once, and has yet to.
 }
 
 func (r *route) noteLeader(pong *wire.Pong) {
@@ -28,7 +28,9 @@ func (r *route) noteLeader(pong *wire.Pong) {
 	if pong.Leader != last.leader {
 		last.deposed, last.deposedAt = last.leader, r.now
 		r.pardon(pong.Leader)
-		last.unvisited = r.busy && !r.flowing()
+		// After a handover the clients that have yet to dial the new leader do so one by one, within rethinkEvery.
+		last.unvisited = r.busy && !r.flowing() || r.caller.connectedTo(pong.Leader) != nil
+		r.standby.reviewAt = 0
 	}
 	last.term, last.leader = pong.Term, pong.Leader
 }

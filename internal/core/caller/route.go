@@ -27,6 +27,8 @@ type route struct {
 	// outlastsProxies says that commits take longer than a proxy waits: see slow_disks.go.
 	outlastsProxies bool
 
+	standby standby
+
 	tries   queue[try] // In the order sent. The first is unanswered.
 	largest int        // The size of the largest append among them.
 	givenUp []try      // Lately, in the order sent.
@@ -155,7 +157,8 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 		if result.UseProxy && !r.useProxy {
 			c.visit(p) // A node tells of new relays when it is pinged, and they may be the reason.
 		}
-		c.route.setUseProxy(result.UseProxy)
+		r.setUseProxy(result.UseProxy)
+		r.tendStandby()
 	}
 	// A late success from another node says nothing of this one's latency.
 	if result.Code.Saved() && result.ID == tries[at].id {

@@ -103,6 +103,8 @@ func (r *route) betterNode(condition condition) *peer {
 	case leader != nil:
 		r.avoid(r.peer) // Its tries are not worth waiting for.
 		return leader
+	case r.peer == nil && r.takesWrites(r.standby.peer) && !r.avoids(r.standby.peer):
+		return r.standby.peer
 	case r.peer == nil:
 		r.probe(1, r.worthProbing)
 		return r.firstNode(r.takesWrites)

@@ -93,7 +93,7 @@ func (f *follower) hear(leader *peer) {
 		*f = follower{Node: f.Node, leader: leader.id, leaderBoot: leader.boot, judgedAt: f.now}
 		f.monitor.Follow(f.now)
 		f.trial = nil
-		f.standAt = f.after(f.timers.CampaignDelay)
+		f.standAt = f.after(f.campaignDelay())
 		leader.awaitedAt = f.firstInStall(leader.awaitedAt)
 		f.reads.askAgain()
 		if f.hard.Vote == 0 {
@@ -243,7 +243,7 @@ func (f *follower) advance() {
 	case f.trustsLeader():
 		f.vacantAt = f.now
 		f.reported = false
-		f.standAt = f.after(f.timers.CampaignDelay)
+		f.standAt = f.after(f.campaignDelay())
 	case f.ballotUnsent():
 		f.vacantAt = f.now + f.timers.ElectionTimeout
 		f.postpone()

@@ -73,11 +73,23 @@ func (l *leader) chooseSuccessor() *progress {
 		if !l.couldSucceed(p) || l.isDistant(p) {
 			continue
 		}
-		if best == nil || l.seenRoomBy(p) && !l.seenRoomBy(best) || l.seenRoomBy(p) == l.seenRoomBy(best) && p.match > best.match {
+		if best == nil || l.seenRoomBy(p) && !l.seenRoomBy(best) || l.seenRoomBy(p) == l.seenRoomBy(best) && l.succeedsBefore(p, best) {
 			best = p
 		}
 	}
 	return best
+}
+
+// succeedsBefore prefers the next in line among those that keep up, and otherwise the longer log.
+func (l *leader) succeedsBefore(p, other *progress) bool {
+	keepsUp := func(p *progress) bool {
+		lacks := l.log.bytesFrom(max(min(p.match, l.log.Commit().End), l.log.base.End)) - l.log.bytesFrom(l.log.Commit().End)
+		return l.sound(l.enrol(p.id)) && lacks <= l.config.WindowBytes/8
+	}
+	if keepsUp(p) && keepsUp(other) {
+		return p.id.PlaceAfter(l.config.ID) < other.id.PlaceAfter(l.config.ID)
+	}
+	return p.match > other.match
 }
 
 func (l *leader) seenRoomBy(p *progress) bool { return l.enrol(p.id).pulse.SeesRoom }

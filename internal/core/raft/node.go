@@ -308,7 +308,7 @@ func (n *Node) Advance() {
 	n.tree.Advance()
 	n.advanceTrial()
 	n.advanceSnapshotRequest()
-	if !n.majorityInTouch() {
+	if !n.MajorityInTouch() {
 		n.quorateSince, n.stalledSince = n.now, n.now
 	}
 }

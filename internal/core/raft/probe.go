@@ -95,7 +95,7 @@ func (l *leader) hasServed(p probe) bool {
 // yet to allocate the next segment or widen this one. Since the others have committed all that it did seal, it would
 // otherwise look merely idle.
 func (l *leader) open() bool {
-	if !l.majorityInTouch() && l.RoomForWrites() < l.config.FileBytes {
+	if !l.MajorityInTouch() && l.RoomForWrites() < l.config.FileBytes {
 		return false // Only pulses could tell it of more room.
 	}
 	return l.Accepting() && !l.OutOfRoom() && l.storage.HasRoom(l.log.Last().End) && !l.Conditions.NoReserve && !l.isLastToWiden()

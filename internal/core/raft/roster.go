@@ -305,7 +305,8 @@ func (n *Node) majorityAmong(test func(*peer) bool) bool {
 	return count >= majority(seats)
 }
 
-func (n *Node) majorityInTouch() bool { return n.majorityAmong(func(*peer) bool { return true }) }
+// MajorityInTouch reports whether messages have lately passed both ways between this replica and a majority.
+func (n *Node) MajorityInTouch() bool { return n.majorityAmong(func(*peer) bool { return true }) }
 
 func (n *Node) seesRoom() bool {
 	return !n.Conditions.DiskFull && n.majorityAmong(func(p *peer) bool {

@@ -53,7 +53,7 @@ func (n *Node) diskIsHung() bool {
 		isOnlyIdle := p.pulse.SyncTime == 0 && n.disksWereSlowWithin(idleDiskMemory)
 		return n.inTouch(p) && !isOnlyIdle && 2*time.Duration(p.pulse.SyncTime) < n.Conditions.SyncTime
 	}
-	return slices.ContainsFunc(n.peers, isQuicker) || !n.majorityInTouch()
+	return slices.ContainsFunc(n.peers, isQuicker) || !n.MajorityInTouch()
 }
 
 // electionAwaitsDisks reports whether this term's election may only be waiting for flushes. A candidate asks for no vote until it has

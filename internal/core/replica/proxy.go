@@ -37,6 +37,7 @@ func (r *router) advanceProxy() {
 	p.SetCommitsWaiting(r.now, r.node.CommitsWaitForSlowLinks())
 	p.Expire(r.now)
 	p.hasUpstream = upstream.Node != 0
+	r.refuseLeftovers(upstream.Node)
 	if p.hasUpstream {
 		ready := p.Redirect(r.now, upstream, r.node.Reaches(p.Upstream().Node))
 		if ready && upstream.Node != r.config.Node && r.leaving == nil {

@@ -19,6 +19,7 @@ type writes struct {
 	bundles proxy.Dedup
 	latency latency
 	recalls recalls
+	leftovers leftovers
 	offload proxy.Offload
 
 	planner   *state.Planner // Nil unless this replica has led and committed in term.
