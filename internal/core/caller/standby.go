@@ -20,6 +20,8 @@ const (
 	busyWrites = 4
 	// The first review under a leader is within these, so that clients do not dial together, or while a backlog drains.
 	firstReviewFrom, firstReviewUntil = 1500 * time.Millisecond, 4 * time.Second
+	// electionAllowance is the extra time that a standby has to save a write. With two stalls, it covers a silent leader's replacement.
+	electionAllowance = 200 * time.Millisecond
 )
 
 // tendStandby is called for each saved write. An unused connection lingers for longer than the time between reviews.
@@ -39,6 +41,16 @@ func (r *route) tendStandby() {
 	if s.peer != nil {
 		r.caller.visit(s.peer)
 	}
+}
+
+func (r *route) hasStandby() bool { return r.takesWrites(r.standby.peer) && !r.avoids(r.standby.peer) }
+
+// fallBack leaves a leader that has failed this client for the standby, and dials nobody.
+func (r *route) fallBack() *peer {
+	if r.peer != nil {
+		r.avoid(r.peer)
+	}
+	return r.standby.peer
 }
 
 // nextInLine is the voter that would stand first if the leader failed, as far as this client can tell.

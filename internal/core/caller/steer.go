@@ -26,6 +26,7 @@ func (r *route) steer() bool {
 		r.next = r.betterNode(condition)
 		r.leavingAt = r.now
 	}
+	fallsBack := r.next != nil && r.next == r.standby.peer
 	if r.next != nil {
 		r.moveWhenDrained()
 	}
@@ -33,6 +34,7 @@ func (r *route) steer() bool {
 		r.caller.searchRelays()
 	}
 	switch {
+	case fallsBack && r.peer != nil:
 	case r.peer == nil:
 		r.caller.search(r.caller.stepSince(r.progressAt))
 	case condition == stalled || r.full != nil:
@@ -103,8 +105,8 @@ func (r *route) betterNode(condition condition) *peer {
 	case leader != nil:
 		r.avoid(r.peer) // Its tries are not worth waiting for.
 		return leader
-	case r.peer == nil && r.takesWrites(r.standby.peer) && !r.avoids(r.standby.peer):
-		return r.standby.peer
+	case (r.peer == nil || condition == stalled) && r.hasStandby():
+		return r.fallBack()
 	case r.peer == nil:
 		r.probe(1, r.worthProbing)
 		return r.firstNode(r.takesWrites)
@@ -425,13 +427,17 @@ func (r *route) moveWhenDrained() {
 	}
 	// After an outage every client sends its backlog at once, so each starts with a small window. Otherwise a heavy writer
 	// keeps its own, or it would fall behind with every move.
-	if !r.flowing() {
+	if r.takenAt != 0 && !r.flowing() {
 		r.window.restart()
 	}
 	r.peer, r.next = r.next, nil
 	r.takenAt = r.now
 	r.latency = latency{}
 	r.pause, r.resumeAt = 0, 0
+	if r.peer == r.standby.peer && !r.peer.leads() {
+		r.rethinkAt, r.takenAt = r.now+rethinkEvery, r.now+electionAllowance
+	}
+	r.standby.peer = nil
 }
 
 // flowing reports whether the present node is getting this client's writes saved, however slowly.

@@ -19,6 +19,7 @@ type window struct {
 	inFlight int
 	pressed  bool // An append is waiting for room.
 	crowded  bool // The last one to be saved had stood in a queue.
+	untried  bool // Nothing has been saved since the restart.
 	// forCommits is what slow disks have earned it. They are as slow by any route.
 	forCommits int
 
@@ -42,9 +43,12 @@ func (w *window) size() int { return w.first + w.earned }
 // queue hides the wait for that, and appends that travel together cost the cluster far less.
 func (w *window) open() bool {
 	limit := w.size()
-	if w.crowded && w.pressed {
+	switch {
+	case w.untried:
+		limit = max(limit/8, 1)
+	case w.crowded && w.pressed:
 		limit -= w.first
-	} else if w.crowded {
+	case w.crowded:
 		limit += w.first
 	}
 	w.pressed = w.inFlight >= limit
@@ -59,6 +63,7 @@ func (w *window) measureWay(now, took time.Duration, result *wire.Result) {
 
 // adapt takes in the success of an append of this size.
 func (w *window) adapt(size int, result *wire.Result) {
+	w.untried = false
 	if w.congested {
 		w.earned, w.forCommits, w.crowded = max(w.earned-size/2, 0), 0, false
 		return
@@ -78,5 +83,6 @@ func (w *window) adapt(size int, result *wire.Result) {
 	w.earned = max(w.earned, least)
 }
 
-// restart is for a new route after an outage, when every client is about to send its backlog.
-func (w *window) restart() { w.earned, w.crowded = w.forCommits, false }
+// restart is for a new route after an outage, when every client is about to send its backlog. Until something is saved it sends
+// next to nothing, since the outage may not be over, and all that it sends then reaches the next leader twice.
+func (w *window) restart() { w.earned, w.untried = w.forCommits, true }

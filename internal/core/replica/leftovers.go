@@ -15,7 +15,7 @@ const leftoversLast = 150 * time.Millisecond
 
 type leftovers struct {
 	ledAt time.Duration // When this replica last led with a majority in touch, or 0 once it has followed another.
-	until    time.Duration
+	until time.Duration
 }
 
 func (r *router) refuseLeftovers(upstream wire.NodeID) {

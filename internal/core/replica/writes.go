@@ -14,13 +14,13 @@ import (
 // to it and it can still be refused. On the leader it is then decided and joins a round, which is answered when its frame
 // commits. Any other node forwards it (proxy.go).
 type writes struct {
-	queue   queue
-	sidings sidings
-	bundles proxy.Dedup
-	latency latency
-	recalls recalls
+	queue     queue
+	sidings   sidings
+	bundles   proxy.Dedup
+	latency   latency
+	recalls   recalls
 	leftovers leftovers
-	offload proxy.Offload
+	offload   proxy.Offload
 
 	planner   *state.Planner // Nil unless this replica has led and committed in term.
 	term      wire.Term

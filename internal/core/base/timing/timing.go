@@ -35,7 +35,7 @@ type Timers struct {
 	QuorumTimeout time.Duration // A leader that no majority has answered for this long steps down (check-quorum).
 
 	CampaignDelay Range         // From losing trust in a leader to the first pre-vote.
-	HeadStart time.Duration // The part of that in which only the voter that is next in line stands.
+	HeadStart     time.Duration // The part of that in which only the voter that is next in line stands.
 	PreVoteRetry  Range         // Between pre-votes. A late answer to one counts for the next.
 	VoteTimeout   Range         // From sending requests for votes to giving up on the election.
 	IdleTimeout   Range         // From starting, or voting, to a pre-vote, if no leader is heard.
@@ -79,7 +79,7 @@ func For(roundTrip time.Duration) Timers {
 		QuorumTimeout: 1000*millisecond + 2*r,
 
 		CampaignDelay: Range{5 * millisecond, min(35*millisecond+2*r, 90*millisecond)},
-		HeadStart: 18 * millisecond,
+		HeadStart:     18 * millisecond,
 		PreVoteRetry:  Range{50 * millisecond, 110 * millisecond},
 		VoteTimeout:   Range{150*millisecond + r, 300*millisecond + r},
 		IdleTimeout:   Range{300*millisecond + r, 500*millisecond + r},
