@@ -20,15 +20,15 @@ const (
 	busyWrites = 4
 	// The first review under a leader is within these, so that clients do not dial together, or while a backlog drains.
 	firstReviewFrom, firstReviewUntil = 1500 * time.Millisecond, 4 * time.Second
-	// electionAllowance is the extra time that a standby has to save a write. With two stalls, it covers a silent leader's replacement.
-	electionAllowance = 200 * time.Millisecond
+	// electionAllowance and shortestStall together cover the replacement of a silent leader.
+	electionAllowance = 400 * time.Millisecond
 )
 
 // tendStandby is called for each saved write. An unused connection lingers for longer than the time between reviews.
 func (r *route) tendStandby() {
 	s := &r.standby
 	if s.reviewAt == 0 {
-		s.reviewAt = r.now + firstReviewFrom + time.Duration(r.caller.random.Int64N(int64(firstReviewUntil-firstReviewFrom)))
+		s.reviewAt = r.now + firstReviewFrom + time.Duration(r.caller.writeRank("")%uint64(firstReviewUntil-firstReviewFrom))
 	}
 	if s.saved++; r.now < s.reviewAt {
 		return
@@ -44,14 +44,6 @@ func (r *route) tendStandby() {
 }
 
 func (r *route) hasStandby() bool { return r.takesWrites(r.standby.peer) && !r.avoids(r.standby.peer) }
-
-// fallBack leaves a leader that has failed this client for the standby, and dials nobody.
-func (r *route) fallBack() *peer {
-	if r.peer != nil {
-		r.avoid(r.peer)
-	}
-	return r.standby.peer
-}
 
 // nextInLine is the voter that would stand first if the leader failed, as far as this client can tell.
 func (r *route) nextInLine() (next *peer) {

@@ -26,7 +26,6 @@ func (r *route) steer() bool {
 		r.next = r.betterNode(condition)
 		r.leavingAt = r.now
 	}
-	fallsBack := r.next != nil && r.next == r.standby.peer
 	if r.next != nil {
 		r.moveWhenDrained()
 	}
@@ -34,7 +33,6 @@ func (r *route) steer() bool {
 		r.caller.searchRelays()
 	}
 	switch {
-	case fallsBack && r.peer != nil:
 	case r.peer == nil:
 		r.caller.search(r.caller.stepSince(r.progressAt))
 	case condition == stalled || r.full != nil:
@@ -80,6 +78,8 @@ func (r *route) condition() condition {
 	if overdue && r.peer != nil && !r.hasFreshView(r.peer) {
 		r.caller.visit(r.peer)
 	}
+	// An overloaded leader is slow to answer that ping. If it has failed instead, the standby will soon say so.
+	overdue = overdue && (!r.hasStandby() || r.due(since+r.stallAfter()+sending+electionAllowance))
 	switch {
 	case overdue && r.caller.responsive(r.peer) && r.mayBeQueued() && r.takesWrites(r.peer):
 		r.due(r.peer.viewAt + viewLife)
@@ -105,8 +105,8 @@ func (r *route) betterNode(condition condition) *peer {
 	case leader != nil:
 		r.avoid(r.peer) // Its tries are not worth waiting for.
 		return leader
-	case (r.peer == nil || condition == stalled) && r.hasStandby():
-		return r.fallBack()
+	case r.peer == nil && r.hasStandby():
+		return r.standby.peer
 	case r.peer == nil:
 		r.probe(1, r.worthProbing)
 		return r.firstNode(r.takesWrites)
@@ -313,7 +313,7 @@ func (r *route) stuck() bool {
 // mayBeQueued reports whether a queue could explain a lack of progress. A node that saves other writes may still lose this
 // client's, and once one has been lost there is no point in waiting for it.
 func (r *route) mayBeQueued() bool {
-	return r.peer != nil && r.peer.view.Saving && !r.lostWrite
+	return r.peer != nil && (r.peer.view.Saving || r.peer.asking && r.window.crowded) && !r.lostWrite
 }
 
 // losesWrites reports whether the node has lost one of this client's writes, saves nobody's, and blames its own link.
@@ -427,7 +427,7 @@ func (r *route) moveWhenDrained() {
 	}
 	// After an outage every client sends its backlog at once, so each starts with a small window. Otherwise a heavy writer
 	// keeps its own, or it would fall behind with every move.
-	if r.takenAt != 0 && !r.flowing() {
+	if !r.flowing() {
 		r.window.restart()
 	}
 	r.peer, r.next = r.next, nil
@@ -435,7 +435,7 @@ func (r *route) moveWhenDrained() {
 	r.latency = latency{}
 	r.pause, r.resumeAt = 0, 0
 	if r.peer == r.standby.peer && !r.peer.leads() {
-		r.rethinkAt, r.takenAt = r.now+rethinkEvery, r.now+electionAllowance
+		r.rethinkAt += rethinkEvery // It is likely to lead before then.
 	}
 	r.standby.peer = nil
 }
