@@ -85,4 +85,4 @@ func (w *window) adapt(size int, result *wire.Result) {
 
 // restart is for a new route after an outage, when every client is about to send its backlog. Until something is saved it sends
 // next to nothing, since the outage may not be over, and all that it sends then reaches the next leader twice.
-func (w *window) restart() { w.earned, w.untried = w.forCommits, w.way.known }
+func (w *window) restart() { w.earned, w.crowded, w.untried = w.forCommits, false, w.way.known }
