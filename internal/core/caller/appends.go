@@ -136,7 +136,10 @@ func (a *appends) send() {
 		most = 1 // Until the leader takes one, sending the rest would only add to its trouble.
 	}
 	window := &a.caller.route.window
-	window.pressed = window.pressed && a.sent < a.queue.len()
+	if a.sent < a.queue.len() && !a.config.Unnumbered && !a.due(window.gathersUntil(a.now)) {
+		return
+	}
+	window.pressed = false
 	// Unnumbered appends are not held back: they are never sent twice.
 	for !a.halted && a.sent < min(a.queue.len(), most) && (a.config.Unnumbered || window.open()) {
 		call := a.queue.items()[a.sent]

@@ -97,6 +97,7 @@ func (r *route) send(call *Call, request wire.Write) {
 	r.tries.push(try{id, call, r.now})
 	r.largest = max(r.largest, call.write.size)
 	r.window.inFlight += call.write.size
+	r.window.sentAt = r.now
 	r.caller.send(r.peer, request)
 }
 

@@ -23,13 +23,17 @@ type window struct {
 	// forCommits is what slow disks have earned it. They are as slow by any route.
 	forCommits int
 
-	way       way
-	congested bool // The last answer that could be timed met a queue in the network.
+	way way
+	// How long the last append to be saved had waited in the network, and in all queues together.
+	onWay, queued time.Duration
+	sentAt        time.Duration
 }
 
 const (
 	// wantedQueue is long enough that a short stall holds back nobody. Light writers do not wait in it.
 	wantedQueue = 100 * time.Millisecond
+	// briefQueue is not worth gathering for.
+	briefQueue = 10 * time.Millisecond
 	// leastInQueue times the first window may be in flight however slow the nodes are. With less, a new append would wait
 	// many long round trips behind a modest backlog.
 	leastInQueue = 4
@@ -39,17 +43,20 @@ const (
 
 func (w *window) size() int { return w.first + w.earned }
 
-// open lets an append of any size go while there is room. In an overload it lets them go in clumps, around the same mean. The
-// queue hides the wait for that, and appends that travel together cost the cluster far less.
+// gathersUntil is when more may be sent. Appends gather for half as long as they are waiting in queues anyway, since those that
+// travel together cost both ends far less. So a cluster that falls behind becomes faster.
+func (w *window) gathersUntil(now time.Duration) time.Duration {
+	if w.inFlight == 0 || w.sentAt == now || w.queued < briefQueue {
+		return now
+	}
+	return w.sentAt + min(w.queued, wantedQueue)/2
+}
+
+// open lets an append of any size go while there is room.
 func (w *window) open() bool {
 	limit := w.size()
-	switch {
-	case w.untried:
+	if w.untried {
 		limit = max(limit/8, 1)
-	case w.crowded && w.pressed:
-		limit -= w.first
-	case w.crowded:
-		limit += w.first
 	}
 	w.pressed = w.inFlight >= limit
 	return !w.pressed
@@ -58,17 +65,18 @@ func (w *window) open() bool {
 // measureWay takes in how long an append took to be saved.
 func (w *window) measureWay(now, took time.Duration, result *wire.Result) {
 	onWay := max(took-result.LeaderTime-result.ProxyQueueTime, 0)
-	w.congested = w.way.observe(now, onWay, took, w.size() <= leastInQueue*w.first) > toleratedQueue
+	w.onWay = w.way.observe(now, onWay, took, w.size() <= leastInQueue*w.first)
 }
 
 // adapt takes in the success of an append of this size.
 func (w *window) adapt(size int, result *wire.Result) {
 	w.untried = false
-	if w.congested {
+	queued := result.QueueTime + result.ProxyQueueTime
+	w.queued = queued + w.onWay
+	if w.onWay > toleratedQueue {
 		w.earned, w.forCommits, w.crowded = max(w.earned-size/2, 0), 0, false
 		return
 	}
-	queued := result.QueueTime + result.ProxyQueueTime
 	wanted := max(wantedQueue, result.CommitTime) // A write may have to wait for the commit before its own.
 	w.crowded = queued > wanted/2
 	// With such disks there is no time to double the window with each round trip.

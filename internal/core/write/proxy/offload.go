@@ -13,7 +13,8 @@ const (
 	// queueMargin is added to twice the time that a write takes with no queue. A write that takes longer is late.
 	queueMargin = 20 * time.Millisecond
 	// transitMargin is how much longer than a round trip frames take to reach any follower, if the links are to blame.
-	transitMargin = 5 * time.Millisecond
+	// A follower that is short of processors adds up to 10 ms, and proxies would only add to its work.
+	transitMargin = 20 * time.Millisecond
 
 	// The leader takes its clients back once the load has been within its reach for a while. That wait grows each time,
 	// since a load that is only just within reach backs it up again.
