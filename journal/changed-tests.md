@@ -1226,9 +1226,9 @@ All of these are as before until a pass of the cleaner has ended, or an entry is
 | test | change, and why |
 | --- | --- |
 | `TestAFloodDelaysAnotherClientByOneTurn` | It made lines by filling the front line, which has no limit now. It starts an overload instead. The small write waits for 3 of the flood, not 10. The huge one also waits for the flood's part of the shared backlog. |
-| `TestALightWriterOvertakesBacklogsThatStandInTheFrontLine` | Looser: as an overload begins, each connection keeps three writes in front, not one. |
-| `TestALightWriterIsPickedOutOfABacklogThatStaysInBundles` | The same at that moment. Stricter after it: each later light write goes first as it arrives, with no further look at the queue. |
-| `window.txt` | In a queue the window now swings around its least, so appends leave in pairs there. |
+| `TestALightWriterOvertakesBacklogsThatStandInTheFrontLine` | The same bound, for a front line that has stood for 100 ms. From 30 ms until then each connection keeps three writes there. |
+| `TestALightWriterIsPickedOutOfABacklogThatStaysInBundles` | Looser as the overload begins, by those three writes. Stricter after that: each later light write goes first as it arrives, with no further look at the queue. |
+| `window.txt` | After a lost connection one append is sent again, not two, until something is saved. |
 | `TestAWayThatStaysLongGetsALargerWindowInTheEnd` | Its answers now say that their time was no queue. They were the same as a standing queue's, which no longer opens the window. |
 | `TestALateSuccessDoesNotMakeTheWaySeemShort` | It set fields that are gone. It now delivers a real late success. |
 

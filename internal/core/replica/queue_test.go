@@ -38,7 +38,7 @@ func TestAFloodDelaysAnotherClientByOneTurn(t *testing.T) {
 	q, flood, huge, small := newQueue(1000), origin{connection: 1}, origin{connection: 2}, origin{connection: 3}
 	for i := range 1000 {
 		q.push(queued(flood, 100, i))
-		q.watch(never)
+		q.watch(0)
 	}
 	q.push(queued(huge, 5000, 0))
 	q.push(queued(small, 100, 0))
@@ -113,11 +113,11 @@ func TestALightWriterOvertakesBacklogsThatStandInTheFrontLine(t *testing.T) {
 	for i := range heavy * each {
 		q.push(queued(origin{connection: Connection(i % heavy)}, 1000, i/heavy))
 	}
-	q.watch(0)
+	q.watch(jammedAfter)
 	q.push(queued(light, 1000, 0))
 	for served := 0; originOf(q.popNext()) != light; served++ {
-		if served > lightWrites*heavy {
-			t.Fatal("the light writer waits for more than a few writes of each of the others")
+		if served > heavy {
+			t.Fatal("the light writer waits for more than one write of each of the others")
 		}
 	}
 }

@@ -27,6 +27,7 @@ type userQueue struct {
 
 	// loads is nil unless the user is overloaded, so that a normal load pays nothing for it.
 	loads map[origin]load
+	jammed bool // The front line is slow even so, and a connection may have only one write there.
 }
 
 // load is what a connection has in the shared lines.
@@ -35,6 +36,8 @@ type load struct{ frontWrites, backlogBytes int }
 const (
 	// lightWrites is how many a connection may have in the front line in an overload. A light writer's come in clumps by chance.
 	lightWrites = 3
+	// jammedAfter more of a wait, the front line is no better a place than the backlog.
+	jammedAfter = 70 * time.Millisecond
 	// backlogTurns is the most that it may have in the backlog, in turns.
 	backlogTurns = 64
 	// stretchTurns is the most that a line is served at a stretch while others wait. A shared line earns that back as those
@@ -82,7 +85,7 @@ func (u *userQueue) push(s stretch) {
 
 // share puts one write in a shared line.
 func (u *userQueue) share(w stretch, has load) {
-	if has.backlogBytes == 0 && has.frontWrites < lightWrites {
+	if has.backlogBytes == 0 && (has.frontWrites == 0 || has.frontWrites < lightWrites && !u.jammed) {
 		has.frontWrites++
 		u.front.push(w)
 	} else {
@@ -112,6 +115,7 @@ func (u *userQueue) openLine(from origin) *line {
 // watch begins an overload if the front line's first write arrived by a moment. It ends one that has left no backlog.
 func (u *userQueue) watch(arrivedBy time.Duration) {
 	stands := !u.front.empty() && u.front.first().arrivedAt <= arrivedBy
+	u.jammed = stands && u.front.first().arrivedAt <= arrivedBy-jammedAfter
 	switch {
 	case stands && u.loads == nil:
 		u.loads = make(map[origin]load)
