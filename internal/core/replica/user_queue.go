@@ -26,7 +26,7 @@ type userQueue struct {
 	spare          []*line
 
 	// loads is nil unless the user is overloaded, so that a normal load pays nothing for it.
-	loads map[origin]load
+	loads  map[origin]load
 	jammed bool // The front line is slow even so, and a connection may have only one write there.
 }
 
