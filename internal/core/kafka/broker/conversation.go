@@ -63,7 +63,8 @@ type Config struct {
 	Crowded bool
 	// Rights are the user's. Nil allows all.
 	Rights *access.Rights
-	// ShortOfMemory says whether the user's replies are piling up, so that nothing should be read ahead. Nil is never.
+	// ShortOfMemory says whether the user's replies are piling up, so that nothing should be read ahead, and little kept.
+	// Nil is never.
 	ShortOfMemory func() bool
 }
 
@@ -152,6 +153,10 @@ func (c *Conversation) Full() bool { return len(c.exchanges) >= maxExchanges || 
 // Held is about how much memory the conversation holds. A response counts until Flush has returned it.
 func (c *Conversation) Held() int {
 	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.client.Bytes() + c.subscriber.bytes
+}
+
+func (c *Conversation) isShortOfMemory() bool {
+	return c.config.ShortOfMemory != nil && c.config.ShortOfMemory()
 }
 
 func (c *Conversation) grow(x *exchange, bytes int) {

@@ -371,7 +371,7 @@ func (f *fetcher) fill(part polled, room int, must bool) (size int) {
 	part.Batches, size = r.take(room, must)
 	f.held += r.waitingBytes
 	part.End = max(part.End, int64(r.end))
-	if f.config.ShortOfMemory == nil || !f.config.ShortOfMemory() {
+	if !f.isShortOfMemory() {
 		f.returnCredit(r) // Otherwise the next fetch does, and nothing is held while the client works through this one.
 	}
 	return size

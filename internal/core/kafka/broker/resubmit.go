@@ -98,6 +98,10 @@ func (c *Conversation) conclude(s *submission, result *wire.Result) {
 		result.Repeat = false // The client sent it once.
 	}
 	s.then(c.client.Conclude(&s.Batch, code, result), result)
+	// Thousands of producers of hundreds of partitions would otherwise use up their user's memory, and be disconnected for it.
+	if c.client.CanForget() && c.isShortOfMemory() {
+		c.client.Forget()
+	}
 }
 
 func (c *Conversation) shouldResubmit(s *submission, code wire.Code) bool {

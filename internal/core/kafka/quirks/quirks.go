@@ -161,3 +161,20 @@ func (c *Client) FurthestMatch(stream string) wire.Offset {
 
 // KeepsMatching reports whether to stop comparing a stream's batches with saved ones.
 func (c *Client) KeepsMatching(stream string) bool { return c.receipts.keepsMatching(stream) }
+
+// modestStreams is how many a connection may always remember.
+const modestStreams = 32
+
+// CanForget reports whether Forget would free much.
+func (c *Client) CanForget() bool {
+	return len(c.receipts.byStream)-len(c.receipts.troubled) > modestStreams || len(c.sightings.byStream) > modestStreams && !c.sightings.asked
+}
+
+// Forget drops what the connection remembers of its successes, which leaves it as a new one would be. After a failure its client may
+// then have more batches read back, or fail as unknown. What it remembers of failures stays, since that is what prevents a doubled record.
+func (c *Client) Forget() {
+	c.receipts.forget()
+	if !c.sightings.asked {
+		c.sightings = sightings{}
+	}
+}

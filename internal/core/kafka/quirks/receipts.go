@@ -10,6 +10,9 @@ import (
 // maxMatches is how often a stream's batches may be taken for redated retries on one connection. See keepsMatching.
 const maxMatches = 5
 
+// receiptBytes is about what a receipt takes in its map.
+const receiptBytes = 192
+
 // receipts has, by stream, the latest batches that this connection has acknowledged to a client that may rebatch.
 //
 // librdkafka raises its epoch for all partitions when a batch fails in one. Were its next batch then doubted in each, those
@@ -17,6 +20,7 @@ const maxMatches = 5
 // request and kept the connection. But a client sends records in order, so a batch that has none of the latest is new.
 type receipts struct {
 	byStream map[streamKey]receipt
+	troubled []streamKey // Those that have had a failure.
 	bytes    int
 	// repeats says that two saved records were equal, times and all. To doubt each match would then fail most of this producer's
 	// batches for good, so its acknowledgements are taken to have been heard.
@@ -28,7 +32,8 @@ type receipts struct {
 type receipt struct {
 	until wire.Offset // The end of the last batch that was acknowledged with no failed one before it.
 	// failed is the first batch that has failed and not been acknowledged since. It may be saved all the same. Its ID is 0 if none has.
-	failed wire.Producer
+	failed     wire.Producer
+	isTroubled bool
 
 	latest samples       // Of consecutive batches that end at until, oldest first.
 	next   wire.Producer // The mark that would follow them.
@@ -64,7 +69,6 @@ func (r *receipt) add(sent *Batch, offset wire.Offset) (repeats, repeatsContents
 }
 
 func (r *receipts) note(code protocol.Code, sent *Batch, offset wire.Offset) {
-	const bytesEach = 192
 	last, found := r.byStream[keyOf(sent.Stream)]
 	if !found && len(r.byStream) == maxOpenings {
 		return
@@ -73,7 +77,7 @@ func (r *receipts) note(code protocol.Code, sent *Batch, offset wire.Offset) {
 		r.byStream = make(map[streamKey]receipt)
 	}
 	if !found {
-		r.bytes += bytesEach
+		r.bytes += receiptBytes
 	}
 	followsAFailure := last.failed.ID == sent.Mark.ID && last.failed.Epoch == sent.Mark.Epoch && last.failed != sent.Mark
 	switch {
@@ -85,9 +89,21 @@ func (r *receipts) note(code protocol.Code, sent *Batch, offset wire.Offset) {
 		r.repeats = r.repeats || repeats
 		r.repeatsContents = r.repeatsContents || repeatsContents
 	default:
-		last.failed = sent.Mark
+		if !last.isTroubled {
+			r.troubled = append(r.troubled, keyOf(sent.Stream))
+		}
+		last.failed, last.isTroubled = sent.Mark, true
 	}
 	r.byStream[keyOf(sent.Stream)] = last
+}
+
+func (r *receipts) forget() {
+	all := r.byStream
+	r.byStream, r.bytes = make(map[streamKey]receipt, len(r.troubled)+modestStreams+1), 0
+	for _, key := range r.troubled {
+		r.byStream[key] = all[key]
+		r.bytes += receiptBytes + 8*cap(all[key].latest)
+	}
 }
 
 // noteMatch follows the note of the batch's failure.

@@ -29,3 +29,22 @@ func TestNoReceiptCoversABatchThatFailed(t *testing.T) {
 		}
 	}
 }
+
+func TestForgettingFreesMemoryAndKeepsFailures(t *testing.T) {
+	var c Client
+	note := func(stream string, sequence uint32, code protocol.Code) {
+		sent := sentBatch{Stream: stream, Mark: wire.Producer{ID: 1, Sequence: sequence}}
+		c.receipts.note(code, &Batch{sentBatch: sent, Records: wire.NewBatch(wire.Record{})}, wire.Offset(sequence))
+	}
+	note("failing", 0, protocol.RequestTimedOut)
+	for partition := range 100 {
+		note(wire.PartitionStream("t", partition), 0, protocol.None)
+	}
+	if !c.CanForget() {
+		t.Fatal("it has nothing to forget")
+	}
+	c.Forget()
+	if note("failing", 1, protocol.None); c.CanForget() || c.Bytes() != receiptBytes || c.receipts.heardUntil("failing") != 0 {
+		t.Errorf("it keeps %d bytes: %+v", c.Bytes(), c.receipts)
+	}
+}
