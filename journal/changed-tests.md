@@ -1211,6 +1211,8 @@ and are still ignored by their receiver. The search, whose clock stands still, n
 | `TestATransactionThatIsTooLargeIsRefusedAndCanBeAborted` | It fills the new limit, and not 8 MiB. | It still passes the limit by one record. |
 | The simulator's check of a restored cluster | Its first append may follow the rest of a transaction that had been decided. | Any other entry, or any gap, before that append still fails it. |
 | franz-go's own suite | `Test848RegexBrokerResolves` is left out, since it needs `__consumer_offsets`. | It skipped itself before. Its other tests of KIP-848 now run. |
+| `TestFailuresVouchForNoRequestThatComesMinutesLater` | Its second count claimed to begin in epoch 1, after a batch of epoch 6 was saved, which no client can do. Each count now has its own failure's epoch. | The first is of epoch 6, so that only its age can refuse the late request. |
+| `TestWhatIsLeftOutIsNotAdvertised` | It looks for the heartbeats of share and streams groups, in place of KIP-848's. | That one is served now. |
 | The simulator's audit of transactions | One of ten records or more need not be contiguous, and a run may end between its pieces. | Smaller ones must still be contiguous. All must form no cycle, none may follow one that is half published, and each wait for convergence now waits for the last piece. |
 ## The simulator's checks, once entries can be compacted and erased
 

@@ -225,16 +225,16 @@ func TestAProducerThatKeepsItsNumbersGoesOnOverAnOldConnection(t *testing.T) {
 func TestFailuresVouchForNoRequestThatComesMinutesLater(t *testing.T) {
 	l := producing(t, 1)
 	l.pass(2 * testIdle)
-	vouched := func() wire.Persistence {
-		fifth := l.expect(wire.Unchecked, batchOf(5, 0, "fifth", 0))
-		return wire.Persistence{PastDoubts: true, DoubtedSince: 1, DoubtedAt: fifth.Sequence}
+	vouched := func(epoch int) wire.Persistence {
+		fifth := l.expect(wire.Unchecked, batchOf(epoch, 0, "fifth", 0))
+		return wire.Persistence{PastDoubts: true, DoubtedSince: uint16(epoch), DoubtedAt: fifth.Sequence}
 	}
-	shown := vouched()
+	shown := vouched(6)
 	l.expect(wire.OK, persisting(batchOf(6, 0, "sixth", 0), shown))
 	l.commit()
 	l.pass(24 * 60 * 60_000 / PressedIdleDivisor)
 	l.expect(wire.Unchecked, persisting(batchOf(6, 0, "sixth", 0), shown))
-	l.expect(wire.OK, persisting(batchOf(12, 0, "new", 0), vouched()))
+	l.expect(wire.OK, persisting(batchOf(12, 0, "new", 0), vouched(7)))
 }
 
 // When one partition of a send fails, kafkajs takes back the numbers of all, and so reuses some that are saved.

@@ -29,14 +29,15 @@ type Planner struct {
 	opening       map[string]bool
 	settledIssued uint64
 
-	topics    map[string]plannedTopic
-	trims     map[string]*wire.Trim // The latest of each stream.
-	producers plannedProducers
-	doubts    doubts
-	erasures  plannedErasures
-	cursors   plannedCursors
-	txns      plannedTxns
-	reserved  reservations
+	topics     map[string]plannedTopic
+	trims      map[string]*wire.Trim // The latest of each stream.
+	producers  plannedProducers
+	partitions *knownPartitions
+	doubts     doubts
+	erasures   plannedErasures
+	cursors    plannedCursors
+	txns       plannedTxns
+	reserved   reservations
 
 	order        openOrder
 	spareOffsets []wire.Offset

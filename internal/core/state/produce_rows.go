@@ -1,6 +1,8 @@
 package state
 
 import (
+	"strings"
+
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/wire"
 )
@@ -62,11 +64,29 @@ func (s *State) readProducer(k key, row *producer) (slot int, found, isCached bo
 	return slot, found, false
 }
 
+// knownPartitions has some partitions of topics that were created, each in the place that its hash gives. Any deletion clears it.
+type knownPartitions [2048]string
+
+func (p *Planner) isPartition(stream key) bool {
+	if p.partitions == nil {
+		p.partitions = new(knownPartitions)
+	}
+	known := &p.partitions[stream.tag()%uint32(len(p.partitions))]
+	if *known == stream.name {
+		return true
+	}
+	name, partition, isPartition := wire.StreamPartition(stream.name)
+	if row, _, _ := p.topicRow(name); isPartition && partition < int(row.Partitions) {
+		*known = strings.Clone(stream.name)
+		return true
+	}
+	return isPartition && partition < int(p.topic(name).Partitions)
+}
+
 // saveUsualProduce is saveUsual for a produce: its partition exists, and the batch is its producer's next in the same epoch, or
 // the first of one that cannot have been forgotten. Anything else is left to produce, which has all the rules.
 func (p *Planner) saveUsualProduce(row *wire.Row, user string, producers []key, at int, stream key, plan *Plan) (saved bool) {
-	name, partition, isPartition := wire.StreamPartition(stream.name)
-	if !isPartition || partition >= int(p.topic(name).Partitions) {
+	if !p.isPartition(stream) {
 		return false
 	}
 	if !row.HasProducer() {

@@ -155,6 +155,7 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		if refusal := p.awaitPiecesFor(request.Name); refusal != nil {
 			return Decision{Result: *refusal}
 		}
+		p.partitions = nil
 		starts := make([]wire.Offset, max(len(topic.Starts), int(topic.Partitions)))
 		copy(starts, topic.Starts)
 		for partition := range int(topic.Partitions) {
