@@ -101,6 +101,7 @@ type read struct {
 	isReadBack bool
 
 	skipsErased  bool
+	polled       bool
 	inPacks      bool   // Its last pull went by views, and a convoy's stretch has none.
 	coldSince    uint64 // The erasures that had been collected when its latest turn in a lane began.
 	started      bool
@@ -151,7 +152,7 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 			wholeLog: len(request.Streams) == 0, stripe: request.Stripe, origin: request.Origin, from: request.From, until: request.Until,
 			skipsRemoved: request.SkipsRemoved(),
 		},
-		skipsErased: request.SkipErased,
+		skipsErased: request.SkipErased, polled: request.Polled,
 	}
 	r.isReadBack = request.ReadBack != nil
 	r.mayBeEarly = r.isReadBack && f.archives.IsFilling()

@@ -35,6 +35,7 @@ func (f *filler) fill(v reflect.Value) {
 		}))
 		return
 	case ReadRequest:
+		defer v.FieldByName("Polled").SetBool(false)     // It is never encoded.
 		defer v.FieldByName("SkipErased").SetBool(false) // It is never encoded.
 	case Replicate:
 		defer v.FieldByName("Strand").SetUint(0) // It is never encoded.

@@ -51,6 +51,8 @@ type ReadRequest struct {
 	SkipRemoved bool
 	// SkipErased does so for erased entries alone. It is never encoded: Kafka's consumers have no other way past them.
 	SkipErased bool
+	// Polled says that its client must ask for each message, as Kafka's do. It is never encoded.
+	Polled bool
 	// ReadBack, if not nil, has the replica choose the stream and the start. It is never encoded, so only a door can set it.
 	ReadBack *ReadBack
 }

@@ -66,6 +66,7 @@ type Read struct {
 	From, Until wire.Index // From is beyond End only for a stripe, or on an edge.
 	Told        wire.Index // The Next of its last message.
 	Stripe      bool
+	Polled      bool
 	Credit      int64
 	WantsProofs bool
 	// JustSent is the size of a message that it has had in this turn, which earns it a rest.

@@ -18,6 +18,9 @@ const (
 	ticksPerPause = 4
 	// After each message a read rests for this fraction of the pause, whether or not there are turns to spare.
 	restsPerPause = 16
+	// A message to a client that polls is followed by its next request, and the two cost three times what one message does. So it takes that
+	// many turns, and may be held for that many pauses. See journal/kafka-rows.md.
+	turnsPerPoll = 3
 	// A read that gathers this fraction of a chunk in a pause is heavy, and for heavyPauses takes no turns. To hold it would save
 	// next to nothing, and it might outgrow a message. A stripe is part of such a read.
 	heavyPerChunk, heavyPauses = 4, 4
@@ -78,8 +81,11 @@ func (p *pace) hold(now time.Duration, r *read) (held bool) {
 	}
 	longest := p.pause - p.pause/restsPerPause
 	turns, spacing := r.pacing.turns, p.pause*time.Duration(len(p.users))/turnsPerPause
-	turn := max(turns.next, now-savedPauses*p.pause)
-	turns.next = min(turn+spacing, now+longest)
+	if r.Polled {
+		longest, spacing = turnsPerPoll*longest, turnsPerPoll*spacing
+	}
+	turn := min(max(turns.next, now-savedPauses*p.pause), now+longest)
+	turns.next = max(turns.next, min(turn+spacing, now+longest))
 	until := turn.Truncate(p.pause / ticksPerPause)
 	if until > now {
 		p.held.add(r, until)

@@ -245,7 +245,7 @@ func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 		f.credit += r.window
 		read := &wire.ReadRequest{
 			ID: r.read, Streams: at.streams(), Origin: wire.FromOffset, From: uint64(offset),
-			Until: wire.Forever, Credit: uint32(window), SkipErased: true,
+			Until: wire.Forever, Credit: uint32(window), SkipErased: true, Polled: true,
 		}
 		if at.isWholeLog() {
 			read.Origin, read.SkipRemoved = wire.FromIndex, true
