@@ -35,6 +35,8 @@ That last cost is the design's limit: it suits a live log of terabytes, and not 
 - A stripe leaves a batch that began before it to the stripe before. If that one's node has the batch in pieces and this one's has it whole, a piece is lost. Cleaned parts are not read in stripes.
 - Counting only records let a thousand tiny updates copy a gigabyte, each minute. A pass now also waits for a 16th of its base's bytes, or an hour, and is charged to the topic's user.
 - Found by the simulator: a gap in the whole log did not say whose entries it had, so a read by prefix failed at other streams' removals. Each pack now lists up to 64 names or prefixes.
+- Found by the simulator: a collection's delayed first pack was taken after a later collection had ended and its base had expired. The worker then panicked.
+- Found by an independent trial's script: a topic that was trimmed whole and then deleted started no collection. Its bytes now leave the disks in about a minute, and the archive in eleven.
 - Found by the simulator: an entry that was both trimmed and erased was reported twice.
 
 ## The judge

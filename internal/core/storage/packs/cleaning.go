@@ -90,7 +90,8 @@ func (c *Cleaning) IsStale(pack *wire.Pack, base Base, deleted wire.Segment) boo
 	case pack.Previous != base.Began || pack.Began <= base.Began || pack.Number > 0 && pack.Pass != c.PassOf(pack.Stream).Pass:
 		return true
 	case pack.Stream == "":
-		return false
+		// Previous does not show a collection that has come between, if the operator's rule has since deleted its base.
+		return pack.Erasures < c.Erasures.Collected
 	}
 	// A collection moves the bases that it finds before its cut, and would miss one that came later.
 	return pack.Began < max(deleted.Start(), c.Collection.Began)
