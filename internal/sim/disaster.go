@@ -132,6 +132,9 @@ func (d *disaster) forceFromBest() error {
 		salvages = append(salvages, salvage)
 	}
 	best := slices.MaxFunc(salvages, func(a, b *rescue.Salvage) int { return a.State.Mark.Compare(b.State.Mark) })
+	if d.strandsOnlyATornTail(best) {
+		return d.setAside()
+	}
 	return d.carryOnUndamaged(best, d.furthest(d.ledger.Archived().Start()))
 }
 
@@ -140,7 +143,21 @@ func (d *disaster) forceFromAll() error {
 	if err != nil {
 		return err
 	}
+	if d.strandsOnlyATornTail(salvage) {
+		return d.setAside()
+	}
 	return d.carryOnUndamaged(salvage, d.together())
+}
+
+// strandsOnlyATornTail reports whether a sole survivor has all that it wrote, and stopped when one flush had landed ahead of another. The
+// lost replicas may have committed both, so the later one must be set aside.
+func (d *disaster) strandsOnlyATornTail(salvage *rescue.Salvage) bool {
+	if len(d.surviving) != 1 || salvage.Stranded == 0 || len(salvage.Damage) != 1 {
+		return false
+	}
+	isTorn := false
+	d.each(d.survivors, func(n *node) { isTorn = n.written.End != 0 && salvage.State.Mark.End >= n.written.End })
+	return isTorn
 }
 
 // setAside requires that the log is kept up to the damage, and that every committed frame beyond it is handed over.

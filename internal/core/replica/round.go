@@ -95,7 +95,8 @@ func (r *router) logHasRoom() bool {
 	frames, bytes := log.Uncommitted()
 	// Writes never outrun the reserve, which must hold the records that free room. Without room they are decided as refusals.
 	diskKeepsUp := r.store.HasRoom(log.Last().End) && r.store.HasReserve() || r.node.OutOfRoom()
-	worthAFrame := frames < limits.FramesInFlight || r.writes.queue.bytes >= limits.FrameBytes
+	// However much is waiting, a full window lets in only what the last commit freed. Small frames would stay small for good.
+	worthAFrame := frames < limits.FramesInFlight || min(r.writes.queue.bytes, r.writes.window.Room()) >= limits.FrameBytes
 	return bytes < limits.UncommittedBytes && len(r.writes.rounds) < maxRounds && diskKeepsUp && worthAFrame
 }
 

@@ -66,6 +66,9 @@ func NewWindow(usualBytes, mostBytes int) Window {
 // InFlight is the bytes that have been sent and not released.
 func (w *Window) InFlight() int { return w.all.inFlight }
 
+// Room is how many more bytes of small writes it admits.
+func (w *Window) Room() int { return max(w.all.size-w.all.inFlight+w.hugeInFlight, 0) }
+
 // Latency is how long an answer has lately taken.
 func (w *Window) Latency() time.Duration { return w.latency }
 
