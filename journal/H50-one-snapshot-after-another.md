@@ -12,6 +12,6 @@ Given more time, both runs saved the append within about 6 s. But nothing bounds
 Several simpler plans that aimed at it, with 24 to 40 seeds each, did not show it. One more, with syncs of 20 ms and a window of 12 KiB, missed promise 5 in 4 of 40 seeds, at `e42393b` too.
 It also missed with a large cache, and in the one run that was looked at a sound leader had been committing for over 3 s. So that seems to be [the overload of H7](H7-what-is-left.md). All 40 saved the append within 20 s.
 
-**No fix was tried.** A follower could stop sparing its leader from its second snapshot in a row. Under a load that only a sound leader's other followers keep up with, that could depose one leader after another.
+**Tried, and not kept.** A follower stopped sparing its leader from its second snapshot in a row. The same seed of 150 failed, and the follower still refused every pre-vote, probably because its lag passes for load. Under a load that only a sound leader's other followers keep up with, that could depose one leader after another.
 
 **Test.** `TestABrokenLeaderIsReplacedThoughAFollowerNeedsOneSnapshotAfterAnother`, which is expected to fail.

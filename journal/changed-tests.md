@@ -1242,3 +1242,9 @@ All of these are as before until a pass of the cleaner has ended, or an entry is
 | the simulator's check that a user is refused only at its quota of streams | Streams can now expire between a refusal and its answer, so it goes by the most that the user has had, as it did for client IDs. |
 | the simulator's check of what leaves the archive | It allowed only deleted segments' objects. A file of rows may go too, if a replay of the archived log does not name it. |
 | the simulator's comparison of a checkpoint's client IDs with the log | It cannot recall the results of an ID that is shelved. It still counts those, and their retries are judged as they are answered. |
+
+## A forced restart from a survivor with a torn tail
+
+`forced-restart-no-checkpoint` failed 3 of 80 seeds at `a84026cb`, none of them among the ten that the test runs, until a change of timing moved one there. The survivor had stopped with one flush landed ahead of another.
+`force-restart` reports the later frame as stranded, which is right: the lost replicas may have committed both. The check allowed no such report. If a sole survivor's log is kept as far as it had written,
+it now applies the check for stranded frames instead, which owes the same log and also requires that they are set aside.

@@ -6,6 +6,7 @@ import (
 	"tideline/internal/check/audit"
 	"tideline/internal/check/knownbug"
 	"tideline/internal/sim/failure"
+	"tideline/internal/sim/sweep"
 )
 
 // The leader's links flap, so it ends with the only log that can win. The others cannot elect without it, and yet make it wait its turn.
@@ -29,5 +30,8 @@ func TestAppendsResumeThoughALossyReplicaWinsTwice(t *testing.T) {
 // Two restarted voters hold the whole log, but count only once a frame that names them commits, and that waits for a slow voter.
 func TestAppendsResumeThoughAnAdmissionWaitsForASlowVoter(t *testing.T) {
 	t.Parallel()
-	replaysMiss(t, knownbug.Sometimes(t, "H52"), failure.Check(audit.Resumes), "admission-behind-a-slow-voter")
+	written := loadPlan(t, "admission-behind-a-slow-voter")
+	for _, seed := range []uint64{written.Seed, 24, 77, 94} {
+		mustPass(t, sweep.Options{First: seed, Last: seed, Plan: written.WithSeed, Workers: 1})
+	}
 }

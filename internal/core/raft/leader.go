@@ -254,7 +254,12 @@ func (l *leader) admissible(p *progress) bool {
 }
 
 // wantsAdmissionFrame reports whether a new run has been sent no frame by which it could show that it is alive.
+// Late envelopes of an old run make the present one look new each time, so these frames must not outrun the commits.
 func (l *leader) wantsAdmissionFrame() bool {
+	const mostUncommitted = 4
+	if frames, _ := l.log.Uncommitted(); frames >= mostUncommitted {
+		return false
+	}
 	return l.storage.HasRoom(l.log.Last().End) && slices.ContainsFunc(l.members, func(p *progress) bool {
 		return p.boot != 0 && p.standing != wire.Proven && p.greetedAt == l.log.Last().End
 	})
