@@ -52,7 +52,9 @@ With the writers' own links throttled, two runs saved within 1% of what they did
 **Review.** An independent review read this fix too, and found no fault. It changes only the size of the window, so no outcome can be wrong. Two slow answers on either side of an idle spell can pass for a steady run,
 but the next quick answer undoes that. `TestASteadyDelayIsSoonTakenForALongerWay` fails without the fix.
 
-## What is left
+## What was left
+
+Both were [fixed on 2027-01-08](queueing-delay.md).
 
 When only the followers become distant, the answers are just those of a leader with a steady queue, so the window stays at its least for about 7 s, as it did at `ae7ce19`.
 A longer way whose delay varies by over 50 ms still takes 10 to 20 s. A cure would have the leader say how long its commits take when nothing is queued,

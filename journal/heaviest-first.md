@@ -73,3 +73,21 @@ The whole harrowgate.toml fell behind once the log's writes took over 100 ms. Th
 | that, with both | all, with a median of 170 to 200 ms |
 
 Neither was adopted. Both lengthen the queue that light writers share when the disk's rate is the limit, and that was not measured.
+
+## Placing each write once
+
+2027-01-08, later. Picking out light writes was profiled at last. In an overload it took over a third of the leader's turn, so it was one more remedy that added load. overload.toml drained at 161,000 a second.
+
+A user now has three kinds of line (`replica/user_queue.go`). Once the front line has stood for 30 ms, a connection may have three writes there. The rest join one shared backlog, and beyond 256 KiB a line of their own.
+A heavier line is never served ahead of an older write in a lighter one, which keeps each connection's order with no other bookkeeping. That replaced promotion, thinning, their timer and the rule for when to use which.
+In a profile at twice Harrowgate's rate, placing writes took about a tenth of the leader's turn.
+
+On paper, and not built:
+
+- *A calendar of rounds, as in approximate fair queueing.* It is one mechanism, and exactly fair. But connections at different rates land in different rounds, so bundles fall apart, which was the first collapse.
+- *One line, kept to 10 ms by tiny windows.* 1,500 clients would have two appends each in flight, so nothing could be batched, and each brief stall would push the busiest writers' backlogs out to their clients.
+- *Two bundles at the door, light and heavy.* It would split none, but the simulator and the proxies would not run it.
+
+**The price.** Connections in the backlog share by their windows. In the scenario `relays-behind-a-long-queue`, where a new client must get past such a queue, appends resume after a median of 904 ms and at worst 3,338, against 664 and 2,050 before (100 seeds).
+Lines for everyone gave 799, so the shared line is only a part of that. It was about 1,200 until a front line that has stood for 100 ms was held to one write a connection, and clients gathered.
+The clients' side is in [queueing-delay.md](queueing-delay.md), with the measurements of both.
