@@ -17,4 +17,4 @@ Members learn of a new topic one by one, up to 5 s apart for a pattern. The firs
 A group cannot have members of both protocols at once, so it must be stopped to be switched.
 
 **What has judged it.** A model of four members, with lost answers, lost writes and elections, never has two holders for a partition. In half of the simulator's runs with transactions, its model of Streams uses this protocol.
-franz-go's own tests of it pass, but for one that needs `__consumer_offsets`, and so do Kafka's console consumer and group tool.
+franz-go's own tests of it pass, but for one that needs `__consumer_offsets`, and so do Kafka's console consumer and group tool, and a static member of librdkafka's through a leader's death.

@@ -28,6 +28,22 @@ command far larger than its request. The price is that each batch is checked twi
 an order among transactions that share a partition, and a new leader to finish the work. As it is, an election cannot fall in the middle of a commit.
 That is the next step if Flink's checkpoints are to be larger.
 
+## Pieces
+
+That step followed. Over 8 MiB a command decides the transaction, and its batches are then appended half a MiB at a time.
+
+| who appends the pieces | verdict |
+| --- | --- |
+| The door that took the EndTxn | If it and its client die, a half-published transaction stays so. |
+| The planner, as a chore | Chores are small, and wait for no room on the disks, no window and no user's turn. One batch can have 8 MiB. |
+| **The leader, as a client of its own queue** | Chosen. A piece names the row's version, so one that a former leader forwards is harmless, and a new leader finds the work in the state. |
+
+Between the decision and the last piece, Streams' trap is open again: a new owner could restore half of a transaction. It cannot be aborted any more, so the roster is refused until it ends.
+Commits that share a partition or an offset wait too, which keeps the one order. The simulator publishes every transaction of ten records in pieces. It caught four planted bugs within 22 seeds,
+and showed what I had not thought of: a restored cluster goes on publishing by itself, before any client has written.
+
+Staged bytes are still in every replica's memory, so all open transactions have about 170 MiB by default. To go beyond that needs the second option of the table above.
+
 ## The trap in Streams
 
 Streams restores a store up to its changelog's end, and only then waits for its input offsets. Here the old owner's open transaction is invisible, and could commit between the two.
@@ -56,3 +72,21 @@ ends only that number. A connection that does not know it is told to ask again, 
   Its driver is in the `test-fixtures` jar of `kafka-streams`, and needs that of `kafka-clients`. It is not in the CI.
 - Flink, Connect and Java 3 have not been run. A test commits from another connection after every replica has restarted, as Flink would.
 - Speed has not been measured on a quiet machine, nor against Kafka. `compare/kafka/transactions/run` is meant for that. Only its load program has been run, and only against Tideline.
+
+Since then `make clients` has gained two tests. A Flink 2.0 job, with Java's client 3.9, dies once a checkpoint of about 25 MB is complete and before its commit, and resumes while three leaders are killed.
+`StreamsSmokeTest` runs with `exactly_once_v2` while two leaders and an instance are killed. Both passed at their first run.
+
+## Against Apache Kafka
+
+`compare/kafka/transactions/run`, once each on a 32-core EPYC VM, with five replicas that sync every write on one disk. Kafka is 4.4. Waits are p50 / p99 in ms.
+
+| producers, records of 1 KB | a second | Kafka's | whole | Kafka's | commit | Kafka's |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, 1 | 224 | 29 | 4.4 / 6.8 | 33 / 54 | 2.2 / 3.4 | 5.6 / 13 |
+| 32, 4 | 4,076 | 68; 22 when cold | 7.5 / 14 | 60 / 5,130 | 3.8 / 7.6 | 7.3 / 25 |
+| 8, 1,000 | 38 | 37 | 205 / 293 | 131 / 4,972 | **96 / 167** | 9.7 / 20 |
+
+Some of Kafka's transactions stalled for 5 s, which looks like franz-go's wait for fresh metadata and was not traced. By its medians it would have had about 530 and 61 a second in the last two rows.
+
+**The target is met for small transactions, and missed for large ones.** Staging writes each byte twice, and the commit is the second time, where Kafka's writes only markers. That disk sustains about 460 MB/s,
+which over five replicas and two copies allows 46 a second. On tmpfs, on a crowded Xeon, the same load had 379 a second and a commit of 8.9 / 20. A commit that points at the staged bytes would close the gap, and needs an index whose positions need not rise.

@@ -123,6 +123,34 @@ func TestACrowdOfQuietStreamsHasItsEntriesJoinedButAHeavyReadIsNotHeld(t *testin
 	}
 }
 
+func TestACrowdThatPollsGetsAThirdOfTheMessagesAndDelaysNoOtherRead(t *testing.T) {
+	const readers, frames, spacing = 1000, 400, 500 * time.Microsecond
+	r := newRig()
+	pushed := r.lend("", "hot")
+	for range readers {
+		r.loans++
+		r.order(&fanout.Read{Loan: r.loans, Connection: uint64(r.loans), Streams: []string{"hot"}, Until: wire.Forever, Credit: 1 << 40, Polled: true})
+	}
+	next, messages := make([]wire.Index, r.loans+1), 0
+	for range frames {
+		r.commit(entry("hot", 10))
+		r.order(fanout.Noted{Bytes: r.unnoted})
+		r.unnoted = 0
+		r.pass(spacing)
+		for _, sent := range r.sent {
+			next[sent.Connection] = sent.Message.(*wire.Entries).Next
+		}
+		messages, r.sent = messages+len(r.sent), nil
+		waited := func(at wire.Index) time.Duration { return time.Duration(r.end-at) * spacing }
+		if own, longest := waited(next[pushed]), waited(slices.Min(next[1:])); own > pause+spacing || longest > 3*pause {
+			t.Fatalf("an entry has waited for %v, and for the read that does not poll for %v", longest, own)
+		}
+	}
+	if most := readers * (int(frames*spacing/pause)/3 + 3); messages > most {
+		t.Errorf("there were %d messages, and %d would have done", messages, most)
+	}
+}
+
 func TestAUserWithOneReadIsServedAheadOfAnothersCrowd(t *testing.T) {
 	r := newRig()
 	for range 5000 {
