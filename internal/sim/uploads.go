@@ -25,6 +25,9 @@ func (w *world) checkUploadsAhead(n *node, before *wire.Status) {
 		n.Status.Commit.Segment() < n.Status.Archived+store.UploadsAhead || n.Status.Commit.Segment() == before.Commit.Segment() {
 		return
 	}
+	if w.plan.LongLog && n.Status.Commit.Segment()%ledger.LongLogStride != 0 {
+		return
+	}
 	// A note can land beneath a mount point, and its segment in the archive.
 	if w.ledger.Forked() || w.plans(plan.Unmount) {
 		return

@@ -102,7 +102,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	rules.Quotas = p.Quotas().Users
 	if p.Replica.HasArchive {
 		w.site.AddArchive()
-		rules.Archive = w.site.Archive.Archive
+		rules.Archive, rules.LongLog = w.site.Archive.Archive, p.LongLog
 	}
 	w.site.MemoryMarks = p.MemoryMarks
 	if p.Replica.HasArchive && p.MirrorsAnchors {

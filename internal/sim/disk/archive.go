@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 
@@ -22,6 +23,7 @@ type Archive struct {
 
 	random  *rand.Rand
 	objects map[string][]byte
+	folders map[string]bool  // Any that an object has ever been in, with its slash.
 	spoilt  map[string]int64 // A byte of each of these objects cannot be read.
 }
 
@@ -34,12 +36,12 @@ func NewArchive(seed uint64) *Archive {
 
 // NewBareArchive returns a place with no object at all, such as a mount point.
 func NewBareArchive(seed uint64) *Archive {
-	return &Archive{random: rand.New(rand.NewPCG(seed, 1)), objects: map[string][]byte{}, spoilt: map[string]int64{}}
+	return &Archive{random: rand.New(rand.NewPCG(seed, 1)), objects: map[string][]byte{}, folders: map[string]bool{}, spoilt: map[string]int64{}}
 }
 
 // Direct is the same objects, without the hooks or the wrong bytes.
 func (a *Archive) Direct() *Archive {
-	return &Archive{random: rand.New(rand.NewPCG(0, 1)), objects: a.objects, spoilt: a.spoilt}
+	return &Archive{random: rand.New(rand.NewPCG(0, 1)), objects: a.objects, folders: a.folders, spoilt: a.spoilt}
 }
 
 // Put implements store.Archive.
@@ -51,18 +53,23 @@ func (a *Archive) Put(name string, parts ...[]byte) error {
 	if _, found := a.objects[name]; !found && a.WrongPercent > 0 && a.random.IntN(100) < a.WrongPercent {
 		switch at := a.random.IntN(len(data)); a.random.IntN(3) {
 		case 0:
-			a.objects[name] = slices.Clone(data[:at])
+			a.keep(name, slices.Clone(data[:at]))
 		case 1:
 			data[at] ^= 1 << a.random.IntN(8)
-			a.objects[name] = data
+			a.keep(name, data)
 		}
 		return failure
 	}
 	if failure == nil || a.random.IntN(2) == 0 {
-		a.objects[name] = data
+		a.keep(name, data)
 		delete(a.spoilt, name)
 	}
 	return failure
+}
+
+func (a *Archive) keep(name string, data []byte) {
+	folder, _ := path.Split(name)
+	a.objects[name], a.folders[folder] = data, true
 }
 
 // Create implements store.Archive. One that fails may have taken effect.
@@ -74,7 +81,7 @@ func (a *Archive) Create(name string, data []byte) error {
 		return cmp.Or(failure, fmt.Errorf("%s: %w", name, store.ErrExists))
 	}
 	if failure == nil || a.random.IntN(2) == 0 {
-		a.objects[name] = slices.Clone(data)
+		a.keep(name, slices.Clone(data))
 	}
 	return failure
 }
@@ -131,6 +138,16 @@ func (a *Archive) ListAfter(prefix, after string, most int) ([]string, error) {
 
 // Names lists every object, without the hooks.
 func (a *Archive) Names() []string { return sortedKeys(a.objects) }
+
+// Find names the first object that has a base name, in any folder.
+func (a *Archive) Find(base string) (name string, found bool) {
+	for _, folder := range sortedKeys(a.folders) {
+		if _, found := a.objects[folder+base]; found {
+			return folder + base, true
+		}
+	}
+	return "", false
+}
 
 // Stored is Get without the hooks or the wrong bytes. It returns the object's own memory.
 func (a *Archive) Stored(name string, offset int64, length int) []byte {

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-	"strings"
 
 	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
@@ -158,19 +156,25 @@ func (l *Ledger) apply(frame *sealed) {
 	})
 }
 
+// LongLogStride is how many segments of a long log pass between two checks of the whole archive.
+const LongLogStride = 1024
+
 func (l *Ledger) checkArchive(before wire.Segment) {
 	archive := l.rules.Archive
 	if archive == nil {
 		failure.Raise(failure.ArchivedIntact, "the log says segments before %d are in an archive, but there is none", before)
 	}
-	names := archive.Names()
-	for _, frame := range l.committed[l.find(l.kept()):] {
+	from := l.kept()
+	if l.rules.LongLog && before/LongLogStride == l.archived/LongLogStride {
+		from = max(from, l.archived.Start())
+	}
+	for _, frame := range l.committed[l.find(from):] {
 		segment := frame.Start().Segment()
 		if segment >= before {
 			break
 		}
-		at := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, l.nameOf(segment)) })
-		if at < 0 || !frame.is(archive.Stored(names[at], frame.Address().Within(), frame.length)) {
+		name, found := archive.Find(l.nameOf(segment))
+		if !found || !frame.is(archive.Stored(name, frame.Address().Within(), frame.length)) {
 			l.fail(failure.ArchivedIntact, "the archive lacks the frame %v", frame.Mark())
 		}
 	}

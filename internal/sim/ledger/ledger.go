@@ -27,6 +27,7 @@ type Rules struct {
 	Founders       place.Set
 	StrictRecovery bool
 	DeleteOld      bool
+	LongLog        bool          // See plan.Settings.
 	RetainBytes    int64         // The least that is kept before the newest segment. Zero keeps everything.
 	ArchiveBytes   int64         // The same, of the archive.
 	Keepers        place.Set     // These keep everything, so nothing may be deleted while one of them votes.

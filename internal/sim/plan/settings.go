@@ -88,6 +88,9 @@ type Settings struct {
 	// MemoryMarks gives machines a place for the memory mark, so that a majority of restarted processes resumes at once. It is off
 	// so that a written plan tests recovery without that help. Most seeds turn it on. See journal/memory-mark.md.
 	MemoryMarks bool
+	// LongLog checks each segment as it is archived, and the whole archive only now and then, which would otherwise take hours.
+	// It is off since it checks less. Turn it on for thousands of segments. See journal/early-admission.md.
+	LongLog bool
 }
 
 // Defaults are the settings that a plan's text leaves out: five replicas, light traffic, and limits small enough for a
@@ -149,7 +152,7 @@ func (s *Settings) list() []setting {
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
 		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld}, {"format", &config.Format},
 		{"keeper", &s.Keeper}, {"by-outcome", &s.ByOutcome}, {"uneven", &s.Uneven}, {"mirror-anchors", &s.MirrorsAnchors},
-		{"strict-replicas", &s.StrictReplicas}, {"memory-marks", &s.MemoryMarks},
+		{"strict-replicas", &s.StrictReplicas}, {"memory-marks", &s.MemoryMarks}, {"long-log", &s.LongLog},
 		{"reserve-at-start", &config.ReserveAtStart}, {"ration-short-log", &config.RationShortLog},
 
 		{"segment-bytes", &limits.SegmentBytes}, {"frame-bytes", &limits.FrameBytes},
