@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tideline/internal/core/storage/hashtree"
+	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
 
@@ -62,6 +63,28 @@ type ArchiveReader struct {
 // Medium is the archive's segments. It returns only bytes that match their hashes, so an edited block reads as the end
 // of the object. Segments that were archived without hashes are protected by their CRCs alone, until they are given one.
 func (r *ArchiveReader) Medium(archive Archive) Medium {
+	return r.medium(archive, hashtree.BlockList.Verified)
+}
+
+// mediumFor is Medium for a reader that uses only what some pointers lead to, which are in order. The gaps between them are
+// fetched to save requests, and are not checked. Hashing them would be most of the work of a stream's replay.
+func (r *ArchiveReader) mediumFor(archive Archive, pointers []index.Pointer) Medium {
+	return r.medium(archive, func(list hashtree.BlockList, offset int64, data []byte) int {
+		var reached int
+		for _, p := range pointers {
+			from, to := list.Enclose(p.At.Within(), int(p.Length))
+			start, end := max(reached, int(from-offset)), max(reached, int(to-offset))
+			if start > end || end > len(data) || list.Verified(offset+int64(start), data[start:end]) < end-start {
+				break
+			}
+			reached = end
+		}
+		return reached
+	})
+}
+
+// medium cuts off each read where verify says that its good bytes end.
+func (r *ArchiveReader) medium(archive Archive, verify func(list hashtree.BlockList, offset int64, data []byte) int) Medium {
 	return func(at wire.Position, length int) ([]byte, error) {
 		segment := at.Segment()
 		if !r.Hashes.Covers(segment) {
@@ -79,7 +102,7 @@ func (r *ArchiveReader) Medium(archive Archive) Medium {
 		if err != nil {
 			return nil, err
 		}
-		verified := data[:list.Verified(from, data)]
+		verified := data[:verify(list, from, data)]
 		wanted := verified[min(len(verified), int(at.Within()-from)):]
 		return wanted[:min(len(wanted), length)], nil
 	}

@@ -112,7 +112,7 @@ func (r *Reader) getTogether(spans []span, check index.Check) {
 		spans[0].err = err
 		return
 	}
-	r.withOwnReaders(len(spans), func(i int, reader *ArchiveReader) { spans[i].get(reader.Medium(r.Devices.Archive), check) })
+	r.withOwnReaders(len(spans), func(i int, reader *ArchiveReader) { spans[i].getArchived(reader, r.Devices.Archive, check) })
 }
 
 // withOwnReaders makes calls at the same time. They may share nothing, so each gets its own copy of the ArchiveReader.
@@ -207,10 +207,10 @@ func (r *Reader) fetchSpan(s *span, check index.Check) error {
 	}
 	r.UsedArchive = true
 	if !s.tried {
-		s.get(r.Archive.Medium(r.Devices.Archive), check)
+		s.getArchived(&r.Archive, r.Devices.Archive, check)
 	}
 	for try := 1; try < archiveTries && s.gotWrongBytes(); try++ {
-		s.get(r.Archive.Medium(r.Devices.Archive), check)
+		s.getArchived(&r.Archive, r.Devices.Archive, check)
 	}
 	if s.pieces != nil {
 		return nil
@@ -265,6 +265,10 @@ func (s Scanner) Frames(from wire.Position) (frames []wire.Frame, err error) {
 		return nil, wrongPlace
 	}
 	return nil, s.lose(segment, err)
+}
+
+func (s *span) getArchived(reader *ArchiveReader, archive Archive, check index.Check) {
+	s.get(reader.mediumFor(archive, s.pointers), check)
 }
 
 func (s *span) get(read Medium, check index.Check) {

@@ -109,3 +109,23 @@ func TestAReadAsksAgainWhenTheArchiveGivesWrongBytes(t *testing.T) {
 		t.Errorf("got %d pieces and %v, and took %v for damaged", len(pieces), err, reader.ArchiveDamaged)
 	}
 }
+
+// An editor can mend a CRC, so here the pointers' own check passes anything.
+func TestAReadOfTheArchiveChecksTheHashOfEveryBlockThatItUses(t *testing.T) {
+	r, archive := writeSlowly(t), disk.NewArchive(1)
+	devices := store.Devices{Disk: r.disk, Archive: archive}
+	record, err := store.Upload{History: historyOf(r.log), ChunkBytes: segmentBytes}.RunUnidentified(devices)
+	r.must(err)
+	const block = wire.BlockBytes
+	pointers := []index.Pointer{{At: 10, Length: 10}, {At: 30, Length: 10}, {At: 3*block - 5, Length: 10}}
+	for edited, isUsed := range []bool{true, false, true, true} {
+		reader := &store.Reader{Devices: devices, Archive: store.ArchiveReader{History: historyOf(r.log)}, First: 1, Archived: 1}
+		reader.Archive.Hashes.Add(0, record.Hash)
+		flip := func() { archive.FlipBit(store.ArchiveName(historyOf(r.log), 0), int64(edited*block), 0) }
+		flip()
+		if _, err := reader.Fetch(pointers, func(index.Pointer, []byte) bool { return true }); errors.Is(err, store.ErrDamaged) != isUsed {
+			t.Errorf("with block %d edited, the read gave %v", edited, err)
+		}
+		flip()
+	}
+}
