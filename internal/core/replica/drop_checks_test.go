@@ -51,7 +51,7 @@ func TestOneFollowerReadsEachSegmentBackFromASlowArchive(t *testing.T) {
 	}
 }
 
-func TestTheArchiveIsLateOnlyOnceItsLagOrRetentionCannotWait(t *testing.T) {
+func TestTheArchiveIsLateOnlyOnceItsLagOrTheDiskCannotWait(t *testing.T) {
 	t.Parallel()
 	archive, isDown := disk.NewArchive(1), false
 	archive.Before = func(disk.Operation) (err error) {
@@ -61,22 +61,23 @@ func TestTheArchiveIsLateOnlyOnceItsLagOrRetentionCannotWait(t *testing.T) {
 		return err
 	}
 	c := newTrio(t, archive)
-	c.retain(10, false, 0)
+	c.retain(10, false, 0, 1, 2)
 	c.restart(0, 1, 2)
-	expect := func(when string, withRetention, without bool) {
+	expect := func(when string, onASmallDisk, onALargeOne bool) {
 		t.Helper()
-		if got := [2]bool{c.Members[0].ArchiveIsLate, c.Members[1].ArchiveIsLate}; got != [2]bool{withRetention, without} {
-			t.Errorf("%s, whether it is late with retention and without: %v", when, got)
+		if got := [2]bool{c.Members[0].ArchiveIsLate, c.Members[1].ArchiveIsLate}; got != [2]bool{onASmallDisk, onALargeOne} {
+			t.Errorf("%s, whether it is late on the small disk and on a large one: %v", when, got)
 		}
 	}
 	c.grow(20)
 	expect("while it keeps up", false, false)
 	isDown = true
-	c.grow(26)
-	expect("with over half of what is retained unarchived", true, false)
+	c.disks[0].Capacity = c.disks[0].Used() + 40*tinySegment
+	c.grow(30)
+	expect("after ten segments and 15 s", true, false)
 	check(t, c.Wait(20*time.Second))
 	expect("after half a minute", true, true)
-	isDown = false
-	check(t, c.Wait(10*time.Second))
+	isDown, c.disks[0].Capacity = false, 0
+	c.grow(35)
 	expect("once it has caught up", false, false)
 }
