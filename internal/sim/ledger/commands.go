@@ -1,7 +1,6 @@
 package ledger
 
 import (
-
 	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
