@@ -49,7 +49,7 @@ func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
 		describe: func(sender *row[producer]) (accountID, int64, bool) {
 			return sender.value.account, sender.value.usedAt, sender.name != ""
 		},
-		inUse:  func(key string) bool { return p.producers.latest[key] != nil },
+		inUse:  func(key string) bool { return *p.producers.link(keyOf(key)) != nil },
 		expire: func(key string) bool { return plan(p.forgetProducer(key)) },
 	})
 	return commands

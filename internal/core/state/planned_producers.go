@@ -4,15 +4,19 @@ import "tideline/internal/core/wire"
 
 // plannedProducers is the rows that a planner has changed, as they will be, until the state has applied those changes.
 type plannedProducers struct {
-	latest         map[string]*producerChange
+	// buckets has each row's latest change, by the hash that its key came with. A Go map would hash and compare the key three more times.
+	buckets        []*producerChange
+	count          int
 	oldest, newest *producerChange // A list, in the log's order.
 	spare          *producerChange // A list of those to be used again.
 }
 
 // producerChange is a row as one batch or command leaves it.
 type producerChange struct {
-	key string
-	row producer
+	key      key
+	sibling  *producerChange // In its bucket.
+	isLatest bool
+	row      producer
 	// It has been applied once this command is settled. If that is nil, it has once the state has the entry at this index.
 	command wire.Command
 	index   wire.Index
@@ -23,29 +27,69 @@ type producerChange struct {
 }
 
 func newPlannedProducers() plannedProducers {
-	return plannedProducers{latest: make(map[string]*producerChange)}
+	return plannedProducers{buckets: make([]*producerChange, 4)}
+}
+
+func (p *plannedProducers) bucket(k key) **producerChange {
+	return &p.buckets[int(k.tag())&(len(p.buckets)-1)]
+}
+
+// link points to a row's latest change, or to the nil that ends its bucket.
+func (p *plannedProducers) link(k key) **producerChange {
+	link := p.bucket(k)
+	for *link != nil && ((*link).key.hash != k.hash || (*link).key.name != k.name) {
+		link = &(*link).sibling
+	}
+	return link
+}
+
+func (p *plannedProducers) insert(change *producerChange) {
+	bucket := p.bucket(change.key)
+	*bucket, change.sibling, change.isLatest = change, *bucket, true
+	p.count++
+}
+
+func (p *plannedProducers) remove(k key) {
+	if link := p.link(k); *link != nil {
+		change := *link
+		*link, change.isLatest = change.sibling, false
+		p.count--
+	}
+}
+
+func (p *plannedProducers) grow() {
+	p.buckets, p.count = make([]*producerChange, 2*len(p.buckets)), 0
+	for change := p.oldest; change != nil; change = change.next {
+		if change.isLatest {
+			p.insert(change)
+		}
+	}
 }
 
 // add returns the change, for the caller to say what makes it.
-func (p *plannedProducers) add(key string, row *producer) *producerChange {
+func (p *plannedProducers) add(k key, row *producer) *producerChange {
+	if p.remove(k); 4*p.count >= len(p.buckets) {
+		p.grow()
+	}
 	if p.spare == nil {
 		p.spare = new(producerChange)
 	}
 	change := p.spare
 	p.spare, change.next = change.next, nil
-	change.key, change.row = key, *row
+	change.key, change.row = k, *row
 	if p.oldest == nil {
 		p.oldest = change
 	} else {
 		p.newest.next = change
 	}
-	p.newest, p.latest[key] = change, change
+	p.newest = change
+	p.insert(change)
 	return change
 }
 
 // producer reads a row as it will be. It is zero if there will be none.
 func (p *Planner) producer(k key, row *producer) {
-	if change := p.producers.latest[k.name]; change != nil {
+	if change := *p.producers.link(k); change != nil {
 		*row = change.row
 	} else {
 		p.state.readProducer(k, row)
@@ -58,13 +102,13 @@ func (p *plannedProducers) settle(command wire.Command, applied wire.Index, rese
 		if change.command != command && (change.command != nil || change.index >= applied) {
 			return
 		}
-		if p.latest[change.key] == change {
-			delete(p.latest, change.key)
+		if change.isLatest {
+			p.remove(change.key)
 		}
 		if change.reserves {
-			reserved.count(reservation{user: change.user}, producerCharge(change.key).negated())
+			reserved.count(reservation{user: change.user}, producerCharge(change.key.name).negated())
 		}
-		change.key, change.command, change.reserves = "", nil, false
+		change.key, change.command, change.reserves = key{}, nil, false
 		p.oldest, change.next, p.spare = change.next, p.spare, change
 	}
 }

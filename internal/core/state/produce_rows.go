@@ -118,7 +118,7 @@ func (p *Planner) saveUsualProduce(row *wire.Row, user string, producers []key, 
 	placed := plan.Outcomes[len(plan.Outcomes)-1]
 	batch.offset = placed.Offset
 	sender.add(&batch)
-	change := p.producers.add(k.name, &sender)
+	change := p.producers.add(k, &sender)
 	if change.index = placed.Index; isNew {
 		change.reserves, change.user = true, user
 		p.reserved.count(reservation{user: user}, producerCharge(k.name))

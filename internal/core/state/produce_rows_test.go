@@ -99,7 +99,7 @@ func TestProducesAreDecidedAndAppliedAsRowsAsTheyWouldBeWhole(t *testing.T) {
 			if !bytes.Equal(encodedProducers(bundled.state), encodedProducers(single.state)) || bundled.state.accounts.total != single.state.accounts.total {
 				t.Fatalf("seed %d, round %d: the producers' rows or their charges differ", seed, round)
 			}
-			if planner := bundled.planner; len(planner.producers.latest) > 0 || planner.reserved.total != (usage{}) {
+			if planner := bundled.planner; planner.producers.count > 0 || planner.reserved.total != (usage{}) {
 				t.Fatalf("seed %d, round %d: the planner keeps what has been applied", seed, round)
 			}
 		}

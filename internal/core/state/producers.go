@@ -264,7 +264,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	}
 	command := &wire.DoubtProducer{ID: mark.ID, Owner: request.Owner, Stream: part.Stream}
 	sender.doubted = true
-	p.producers.add(key, &sender).command = command
+	p.producers.add(keyOf(key), &sender).command = command
 	return Decision{Command: command, Result: result}
 }
 
@@ -278,7 +278,7 @@ func (p *Planner) saveBatch(request *wire.AppendRequest, key string, sender prod
 		return decision
 	}
 	sender.add(new(producedBatch(request.Batches[0].Batch, request.Digest)))
-	p.producers.add(key, &sender).index = decision.Result.Index
+	p.producers.add(keyOf(key), &sender).index = decision.Result.Index
 	return decision
 }
 
@@ -288,7 +288,7 @@ func (p *Planner) forgetProducer(key string) wire.Command {
 	forgotten.add(command.ID, p.state.producers.get(key), p.state.clock.date)
 	p.doubts.planned[command.Owner] = forgotten
 	p.doubts.highestID = max(p.doubts.highestID, command.ID)
-	p.producers.add(key, new(producer)).command = command
+	p.producers.add(keyOf(key), new(producer)).command = command
 	return command
 }
 
