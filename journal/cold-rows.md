@@ -30,3 +30,5 @@ Weighed on paper. Only the last was built.
 - **A search borrows blocks.** To copy 7 GB before leading would break promise 5. Hashes down from the state make any peer's bytes as good as the disk's.
 - **A file is archived ahead of the segment that adopts it,** so a restore needs no change to its replay. To wait for the archive before adopting would have let its outage fill memory.
 - **The partitions of created topics are pinned.** Retention, the cleaner and transactions look them up in the middle of a turn, and there are at most 262,144.
+- **A named client ID that has been idle for a generation is shelved in the same files,** under a key that no stream can have. The leader logs the row's bytes,
+  since replicas that were upgraded at different times can disagree on parts of it that no decision reads. A `Hello` for an unknown name waits for a search, as an append does.
