@@ -30,14 +30,16 @@ var (
 
 // BenchmarkCarrier prints its figures, so run it with -benchtime 1x.
 func BenchmarkCarrier(b *testing.B) {
-	const warmUp, probes, probeEntries = 3 * time.Second, 400, 20
+	const warmUp, probes, probeEntries, reportEvery = 3 * time.Second, 400, 20, 10_000_000
 	appends := int(float64(*rate) * (*duration + warmUp).Seconds())
-	c := newCarrier(b, 2*probes+*streamCount+appends+farBehind, local.Options{RetainMB: 4000, Configure: func(settings *config.Config) {
+	c := newCarrier(b, 2*probes+*streamCount+appends+farBehind, local.Options{RetainMB: 1000, Configure: func(settings *config.Config) {
 		settings.Archive.Dir = cmp.Or(*archiveDir, settings.Archive.Dir)
 	}})
 	log, began := c.connect(), time.Now()
-	c.begin(*streamCount)
-	fmt.Printf("%d streams begun in %.0f s\n", *streamCount, time.Since(began).Seconds())
+	for left := *streamCount; left > 0; left -= reportEvery {
+		c.begin(min(left, reportEvery))
+		fmt.Printf("%d streams after %.0f s: largest replica %d MiB\n", c.begun.Load(), time.Since(began).Seconds(), c.usage().PeakBytes>>20)
+	}
 
 	// Nothing else touches these streams, so they go cold under the load.
 	firstProbe := int(c.begun.Add(2*probes)) - 2*probes
