@@ -60,10 +60,10 @@ func (c ColdPlan) isCrowded() bool {
 	return c.limits.GenerationBytes > 0 && c.state.Rows().YoungBytes() > max(c.limits.GenerationBytes*3/2, leastCrowdedBytes)
 }
 
-// MustSift is false while every row is in memory, and there is room for more.
+// MustSift is false until the first rows are on their way out of memory.
 func (c ColdPlan) MustSift() bool {
 	cold := &c.state.Cold
-	return cold.Generation > 0 && (len(cold.Runs) > 0 || c.isCrowded()) || cold.Shelved > 0 || len(c.moving) > 0
+	return cold.Generation > 0 || cold.Shelved > 0 || len(c.moving) > 0
 }
 
 // Sift says why a write cannot be decided yet, and adds its unknown names to a list. Without room nothing will be saved, so rows
@@ -119,12 +119,18 @@ func (c ColdPlan) Prefetch(bundle *wire.AppendBundle, from, to int) {
 
 func (c ColdPlan) obstacleTo(name string, hasRoom bool) Obstacle {
 	rows := c.state.Rows()
-	if name == "" || strings.HasPrefix(name, shelfMark) || rows.inMemory(keyOf(name)) || rows.isPinned(name) {
+	if name == "" || strings.HasPrefix(name, shelfMark) || rows.inMemory(keyOf(name)) {
 		return NoObstacle
 	}
 	value, isFetched := rows.fetched.get(name)
+	isPinned := rows.isPinned(name)
+	if !isFetched && rows.Cold.Generation > 0 && (isPinned || len(rows.Cold.Runs) == 0) {
+		// It has no row. A Placement must still know that once the first file has been adopted, or the topic deleted.
+		rows.Fetched(rows.Cold.Generation, name, nil)
+	}
 	mustArrive := hasRoom && c.offsets.newcomers[name] == nil
 	switch {
+	case isPinned:
 	case mustArrive && c.isCrowded():
 		return Crowded
 	case !isFetched && len(rows.Cold.Runs) > 0:
