@@ -30,5 +30,20 @@ Weighed on paper. Only the last was built.
 - **A search borrows blocks.** To copy 7 GB before leading would break promise 5. Hashes down from the state make any peer's bytes as good as the disk's.
 - **A file is archived ahead of the segment that adopts it,** so a restore needs no change to its replay. To wait for the archive before adopting would have let its outage fill memory.
 - **The partitions of created topics are pinned.** Retention, the cleaner and transactions look them up in the middle of a turn, and there are at most 262,144.
-- **A named client ID that has been idle for a generation is shelved in the same files,** under a key that no stream can have. The leader logs the row's bytes,
-  since replicas that were upgraded at different times can disagree on parts of it that no decision reads. A `Hello` for an unknown name waits for a search, as an append does.
+- **A named client ID that is idle is shelved in the same files,** under a name that no stream can have, once memory has 65,536 of them. The leader logs the row's bytes,
+  since replicas that were upgraded at different times can disagree on parts of it that no decision reads. A write under an unknown ID waits for a search.
+
+## What went wrong on the way
+
+- A listing's cursor was the last name looked at, which would have shown a user names that it has no right to.
+- The results of searches were kept in maps of 32,768 rows, which missed the processor's cache. They now hold 4,096. That change, prefetching for wide appends and a pool of sidings were not timed apart.
+- A leader that had been deposed settled rounds of its old term, and failed an assertion. The simulator found it.
+- A wide append is sifted once and decided over several turns. If the first file was adopted in between, its new streams were no longer known to be new, and the leader failed the assertion above. The simulator found that too.
+- Sifting first cost every append some statements. `test/cost`'s crowd ran 913 in the state, and 801 once a cluster with no second generation skipped it.
+
+## Not built
+
+- Kafka's producers, issued client IDs and groups' offsets stay in memory, within their quotas.
+- A checkpoint still has both generations whole. That is bounded, at about 100 MB, but is more than what changed.
+- An ended stream's name stays for good. `total_stream_mb` bounds those, and 15 million a day use up its default within three weeks.
+- Nothing gives up a file that is lost from every replica and backup. Its range of names stays refused.

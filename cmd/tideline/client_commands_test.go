@@ -169,7 +169,7 @@ func TestReadingAPartAndListing(t *testing.T) {
 	offsets.AddOffset("s", 0, 1, -1)
 	localtest.Must(t, kadm.NewClient(kafka).CommitAllOffsets(ctx, "g", offsets))
 	sh.prints("", "groups g --json", `{"name":"g","offsets":[{"topic":"s","partition":0,"offset":1,"lag":1}]}`+"\n")
-	sh.prints("", "topics", "TOPIC  PARTITIONS  ENTRIES  SETTINGS\nt      12          7        \ns      1           2        \n")
+	sh.prints("", "topics", "TOPIC  PARTITIONS  ENTRIES  SETTINGS\ns      1           2        \nt      12          7        \n")
 	sh.prints("", "streams s --json", `{"name":"s","next_offset":2}`+"\n")
 	for _, noun := range []string{"streams", "topics", "groups"} {
 		sh.ends("", noun+" typo", "", exitRefused, `"typo"`)
