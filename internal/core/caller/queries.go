@@ -70,6 +70,7 @@ func (c *Caller) flushQueries() {
 		}
 		if q.peer != nil {
 			c.watch(q.peer)
+			c.responsive(q.edge.edge) // For the alarm, as below.
 			c.grantCredit(call)
 		}
 		if !q.open && q.peer != nil {

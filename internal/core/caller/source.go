@@ -74,6 +74,7 @@ func (c *Caller) chooseSource() {
 	case rank == following:
 		s.seeking = false
 	case s.sampled && rank == outOfTouch && best.node.IsRelay() && !c.due(s.since+crowdsPatience):
+	case s.sampled && rank == useless && c.hopesForRelay():
 	case rank == useless:
 		c.search(c.stepSince(s.since))
 	case rank == outOfTouch || c.now-s.since < quickFor:
@@ -97,8 +98,8 @@ func (c *Caller) mayBecomeSource(p *peer) bool {
 func (c *Caller) preferEarlier() {
 	s := &c.source
 	content := c.rank(s.peer) == following && !c.sparedReads(s.peer)
-	if s.sampled && c.rank(s.peer) == outOfTouch && !c.due(s.since+crowdsPatience) {
-		return
+	if s.sampled && (content && !s.peer.far && !s.peer.view.Crowded || c.rank(s.peer) == outOfTouch && !c.due(s.since+crowdsPatience)) {
+		return // In a large cluster only crowding spreads readers. There is always an earlier relay to dial.
 	}
 	for _, p := range c.peers {
 		if p == s.peer && content {
@@ -110,6 +111,9 @@ func (c *Caller) preferEarlier() {
 		}
 		fresh := p.view != nil && c.now < p.viewAt+pingWhenStale
 		switch {
+		case s.sampled && p.link == 0 && c.rank(s.peer) == useless && !c.mayDial():
+			c.due(c.now + quickStep)
+			return
 		case !fresh:
 			c.visit(p)
 			return

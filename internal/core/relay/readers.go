@@ -32,17 +32,17 @@ func (t *Tree) shareIn(zone string) uint64 {
 	case t.uplink != nil && zone == t.config.Zone:
 		return t.uplink.beacon.Share
 	case t.HasFewRelays():
-		return t.meanReaders(zone, t.meanReaders(zone, 0)/4)
+		return t.meanReaders(zone, t.meanReaders(zone, 0, 0)/4, 0)
 	}
-	return t.meanReaders(zone, 0) * 5 / 4
+	return t.meanReaders(zone, 0, 1) * 5 / 4 // Readers leave the top of a large tree to the writers.
 }
 
-// meanReaders is over the subtrees whose relays have at least so many each.
-func (t *Tree) meanReaders(zone string, least uint64) uint64 {
+// meanReaders is over the subtrees whose relays have at least so many each. Some relays of each larger subtree are not counted.
+func (t *Tree) meanReaders(zone string, least uint64, spared uint32) uint64 {
 	var readers, relays uint64
 	for _, v := range t.visitors {
 		if sum := v.Subtree; t.counts(v) && t.takesReaders(v) && v.Zone == zone && uint64(sum.Readers) >= least*uint64(sum.Reading) {
-			readers, relays = readers+uint64(sum.Readers), relays+uint64(sum.Reading)
+			readers, relays = readers+uint64(sum.Readers), relays+uint64(max(sum.Reading, spared+1)-spared)
 		}
 	}
 	return readers / max(relays, 1)
