@@ -81,7 +81,7 @@ These are the chief costs of the fixes since `ae7ce19`:
 
 ## Separate machines
 
-Five 8-core VMs hold the replicas, eight 4-core VMs are three relays and five [gateways](../docs/runbook.md#gateways), and ten more make the load. A VM's traffic passes
+Five 8-core VMs hold the replicas, eight 4-core VMs are three relays and five [gateways](../docs/relays.md), and ten more make the load. A VM's traffic passes
 through a tunnel in software, which carries 450 to 600 MB/s in and out together. Every audit passed.
 
 **harrowgate.toml** on a good set, in turn with the floor, whose runs took 8 to 20 s. The floor's figures are the median of its ten load machines. The code is that of

@@ -118,8 +118,7 @@ type Caller struct {
 	appends appends
 	errands []*Call // Writes other than appends.
 
-	source      source
-	lag         lagWatch
+	reading     readSide
 	fixedWindow bool    // The user has chosen the size of reads' windows.
 	queries     []*Call // Reads, and end and status requests.
 
@@ -141,7 +140,7 @@ func New(config Config, seed [2]uint64) *Caller {
 	c.route = route{clock: &c.clock, config: &c.config, caller: c, window: window{first: config.FlightBytes}}
 	c.fixedWindow = fixedWindow
 	c.patientUntil = longAgo
-	c.lag = lagWatch{least: Never, formerLeast: Never}
+	c.reading = readSide{clock: &c.clock, config: &c.config, caller: c, lag: lagWatch{least: Never, formerLeast: Never}}
 	c.salt = seed[0] ^ seed[1]<<1
 	for _, addr := range config.Seeds {
 		c.learn(0, addr)
@@ -306,7 +305,7 @@ func (c *Caller) abort(call *Call, cause Cause, result *wire.Result) {
 	}
 	c.fail(call, cause, result)
 	if call.query != nil {
-		c.stopStriping(call)
+		c.reading.stopStriping(call)
 		c.withdraw(call)
 	} else if _, isAppend := call.Request.(*wire.AppendRequest); isAppend && !call.write.inDoubt {
 		c.appends.settle(call)

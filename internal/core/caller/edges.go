@@ -25,7 +25,7 @@ func suitsAnEdge(call *Call) (*wire.ReadRequest, bool) {
 
 // target is the node that should have a query which names none.
 func (e *edgeChoice) target(c *Caller, call *Call) *peer {
-	source := c.source.peer
+	source := c.reading.source.peer
 	request, suits := suitsAnEdge(call)
 	if !suits {
 		return source
@@ -40,12 +40,12 @@ func (e *edgeChoice) target(c *Caller, call *Call) *peer {
 		c.visit(source) // Nothing else would, and it tells of its edges when it is pinged.
 	}
 	switch p := e.edge; {
-	case c.rank(p) == following:
+	case c.reading.rank(p) == following:
 		return p
-	case p == call.query.peer && c.rank(p) == outOfTouch && c.due(cmp.Or(source, p).viewAt+viewLife):
+	case p == call.query.peer && c.reading.rank(p) == outOfTouch && c.due(cmp.Or(source, p).viewAt+viewLife):
 		c.visit(cmp.Or(source, p)) // In an election the source has lost the leader too, and could not take the readers of all its edges.
 		return p
-	case p == call.query.peer && c.rank(p) == outOfTouch && c.rank(source) <= outOfTouch:
+	case p == call.query.peer && c.reading.rank(p) == outOfTouch && c.reading.rank(source) <= outOfTouch:
 		return p
 	case c.now >= p.demotedUntil && c.due(p.askedAt+rethinkEvery):
 		c.visit(p)

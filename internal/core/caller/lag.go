@@ -54,58 +54,58 @@ func (w *lagWatch) learnUsual(lag, span time.Duration) {
 }
 
 // noteClock takes in a node's reading of the leader's clock.
-func (c *Caller) noteClock(p *peer, clock int64) {
+func (r *readSide) noteClock(p *peer, clock int64) {
 	if clock == 0 {
 		p.lagAt = longAgo
 		return
 	}
-	w := &c.lag
-	span := c.now - p.lagAt
-	p.lag = c.now - time.Duration(clock)*time.Millisecond
+	w := &r.lag
+	span := r.now - p.lagAt
+	p.lag = r.now - time.Duration(clock)*time.Millisecond
 	if p.node.IsRelay() {
 		p.lag -= relayAllowance
 	}
-	p.lagAt = c.now
+	p.lagAt = r.now
 	if p.view != nil && p.view.Term > w.term { // Another leader has another clock.
 		w.term = p.view.Term
 		w.least, w.formerLeast = Never, Never
 	}
-	if c.now >= w.periodEndsAt {
+	if r.now >= w.periodEndsAt {
 		w.least, w.formerLeast = Never, w.least
-		w.periodEndsAt = c.now + lagPeriod
+		w.periodEndsAt = r.now + lagPeriod
 	}
 	w.least = min(w.least, p.lag)
-	if p == c.source.peer {
+	if p == r.source.peer {
 		w.learnUsual(p.lag, span)
 	}
 }
 
 // isLaterThanSource reports whether a node is known to be a worse source than the present one.
-func (c *Caller) isLaterThanSource(p *peer) bool {
-	own := c.source.peer.lag
-	if c.source.peer.lagAt == longAgo {
-		own = c.lag.floor()
+func (r *readSide) isLaterThanSource(p *peer) bool {
+	own := r.source.peer.lag
+	if r.source.peer.lagAt == longAgo {
+		own = r.lag.floor()
 	}
 	return p.lagAt != longAgo && p.lag-leastLagGain/2 > own
 }
 
 // watchLag moves the comparison on.
-func (c *Caller) watchLag() {
-	w := &c.lag
-	if slices.ContainsFunc(c.queries, isStriped) {
+func (r *readSide) watchLag() {
+	w := &r.lag
+	if slices.ContainsFunc(r.caller.queries, isStriped) {
 		w.suspect, w.rival = nil, nil
 		return // Its lag is mostly of its own making, and striping.go finds the slow nodes.
 	}
-	if w.suspect != c.source.peer {
+	if w.suspect != r.source.peer {
 		w.suspect, w.rival = nil, nil
 	}
 	if w.suspect == nil {
-		c.suspectSource()
+		r.suspectSource()
 	}
-	if w.suspect == nil || !c.due(w.roundAt) {
+	if w.suspect == nil || !r.due(w.roundAt) {
 		return
 	}
-	if w.rival.link == 0 && c.now < w.routineAt && !w.isUnusual(w.suspect.lag) {
+	if w.rival.link == 0 && r.now < w.routineAt && !w.isUnusual(w.suspect.lag) {
 		w.suspect, w.rival = nil, nil // It was a hiccup. Every reader felt that, and their handshakes would cause the next.
 		return
 	}
@@ -114,74 +114,74 @@ func (c *Caller) watchLag() {
 	for _, p := range []*peer{w.suspect, w.rival} {
 		if p.lagAt < w.roundAt {
 			answered = false
-			c.visit(p)
+			r.caller.visit(p)
 		}
 	}
 	if answered {
-		c.judgeRound()
-	} else if c.due(w.roundAt + longestRound) {
-		c.rivalLost()
+		r.judgeRound()
+	} else if r.due(w.roundAt + longestRound) {
+		r.rivalLost()
 	}
 }
 
 // suspectSource begins a comparison if one is called for.
-func (c *Caller) suspectSource() {
-	w, suspect := &c.lag, c.source.peer
-	if suspect == nil || suspect.lagAt == longAgo || c.now < w.restUntil {
+func (r *readSide) suspectSource() {
+	w, suspect := &r.lag, r.source.peer
+	if suspect == nil || suspect.lagAt == longAgo || r.now < w.restUntil {
 		return
 	}
 	if w.routineAt == 0 {
-		w.routineAt = c.now + c.jittered(routineEvery)
+		w.routineAt = r.now + r.caller.jittered(routineEvery)
 	}
-	if !w.isUnusual(suspect.lag) && c.now < w.routineAt {
+	if !w.isUnusual(suspect.lag) && r.now < w.routineAt {
 		w.losses = 0
 		return
 	}
-	w.rival = c.spareSource(w.losses)
+	w.rival = r.spareSource(w.losses)
 	if w.rival == nil {
 		w.routineAt = 0
-		c.rivalLost()
+		r.rivalLost()
 		return
 	}
 	w.suspect = suspect
 	w.wins = 0
 	// The wait lets a hiccup pass, and spreads the dials of all who felt it.
-	w.roundAt = c.now + c.jittered(roundEvery/2)
+	w.roundAt = r.now + r.caller.jittered(roundEvery/2)
 }
 
-func (c *Caller) judgeRound() {
-	w := &c.lag
+func (r *readSide) judgeRound() {
+	w := &r.lag
 	gain, excess := w.suspect.lag-w.rival.lag, w.suspect.lag-w.floor()
-	if c.rank(w.rival) != following || gain < max(leastLagGain, excess*2/3) {
-		c.rivalLost()
+	if r.rank(w.rival) != following || gain < max(leastLagGain, excess*2/3) {
+		r.rivalLost()
 		return
 	}
 	w.wins++
 	// For a small gain only some leave in each round, since the rest may then be served in time.
-	convinced := w.wins >= 2 && time.Duration(c.random.Int64N(int64(sureLagGain))) < gain
+	convinced := w.wins >= 2 && time.Duration(r.caller.random.Int64N(int64(sureLagGain))) < gain
 	if !convinced && gain < urgentLagGain {
-		w.roundAt = c.now + roundEvery
-		c.due(w.roundAt)
+		w.roundAt = r.now + roundEvery
+		r.due(w.roundAt)
 		return
 	}
-	w.suspect.slowUntil = c.now + c.jittered(avoidSlowFor)
-	c.source.peer = w.rival
+	w.suspect.slowUntil = r.now + r.caller.jittered(avoidSlowFor)
+	r.source.peer = w.rival
 	w.suspect, w.rival = nil, nil
-	w.restUntil = max(w.restUntil, c.now+roundEvery)
+	w.restUntil = max(w.restUntil, r.now+roundEvery)
 }
 
-func (c *Caller) rivalLost() {
-	w := &c.lag
+func (r *readSide) rivalLost() {
+	w := &r.lag
 	w.suspect, w.rival = nil, nil
-	w.restUntil = c.now + c.jittered(min(roundEvery<<min(w.losses, 8), longestLagBackoff))
+	w.restUntil = r.now + r.caller.jittered(min(roundEvery<<min(w.losses, 8), longestLagBackoff))
 	w.losses++
 }
 
 // spareSource returns a node that might be read from and is not: the first in this client's order, after skipping some.
-func (c *Caller) spareSource(skip int) *peer {
+func (r *readSide) spareSource(skip int) *peer {
 	var spare []*peer
-	for _, p := range c.peers {
-		if p != c.source.peer && c.mayBecomeSource(p) {
+	for _, p := range r.caller.peers {
+		if p != r.source.peer && r.mayBecomeSource(p) {
 			spare = append(spare, p)
 		}
 	}

@@ -99,7 +99,7 @@ func TestAHiccupThatHasPassedCostsNoConnection(t *testing.T) {
 	for seed := range uint64(20) {
 		r := newQuietReader(seed)
 		r.wait(2 * linger)
-		dials, source := r.dials, r.caller.source.peer
+		dials, source := r.dials, r.caller.reading.source.peer
 		usual := source.lag
 		for _, excess := range []time.Duration{40 * time.Millisecond, 0} {
 			clock := (r.now - usual - excess).Milliseconds()
@@ -161,7 +161,7 @@ func TestAReadsWindowGrowsWithItsRateAndTheRoundTrip(t *testing.T) {
 	} {
 		r := newQuietReader(1)
 		r.caller.config.StripeRate = 1 << 30
-		call, source := r.caller.queries[0], r.caller.source.peer
+		call, source := r.caller.queries[0], r.caller.reading.source.peer
 		source.leastRoundTrip = test.roundTrip
 		data := make([]byte, megabyte)
 		for index := range wire.Index(time.Second / test.megabyteEvery) {
@@ -184,13 +184,13 @@ func TestARivalThatHasBeenForgottenIsNotDialled(t *testing.T) {
 	c := r.caller
 	r.wait(2 * linger)
 	r.replicas[r.source].lag = 100 * time.Millisecond
-	for step := 0; c.lag.rival == nil; step++ {
+	for step := 0; c.reading.lag.rival == nil; step++ {
 		if step == 10_000 {
 			t.Fatal("no comparison began")
 		}
 		r.wait(time.Millisecond)
 	}
-	rival := c.lag.rival
+	rival := c.reading.lag.rival
 	if rival.link != 0 {
 		t.Fatal("the rival is connected already")
 	}

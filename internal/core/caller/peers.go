@@ -132,7 +132,7 @@ func (c *Caller) identify(p *peer, node wire.NodeID) {
 
 // weight is the same for all once gateways take the writes, since a relay's link is then as free as a follower's.
 func (c *Caller) weight(p *peer) int {
-	if p.node.IsRelay() || c.source.onlyGateways {
+	if p.node.IsRelay() || c.reading.source.onlyGateways {
 		return 1
 	}
 	return wire.FollowerWeight
@@ -245,10 +245,10 @@ func (c *Caller) welcomed(p *peer, welcome *wire.Welcome) {
 	for _, member := range welcome.Members {
 		c.learn(member.ID, member.Addr)
 	}
-	if c.source.peer == nil {
-		c.learnRelays(welcome)
+	if c.reading.source.peer == nil {
+		c.reading.learnRelays(welcome)
 	} else {
-		c.addRelays(welcome)
+		c.reading.addRelays(welcome)
 	}
 	if welcome.Leader == welcome.Node {
 		c.peers = slices.DeleteFunc(c.peers, func(old *peer) bool {
@@ -263,7 +263,7 @@ func (c *Caller) ponged(p *peer, pong *wire.Pong) {
 		return
 	}
 	c.dropFalseProof(p, pong)
-	c.leaveIfCrowded(p, pong)
+	c.reading.leaveIfCrowded(p, pong)
 	if pong.Lossy && !c.route.avoids(p) {
 		c.route.avoid(p)
 		c.route.rethinkAt = c.now
@@ -277,7 +277,7 @@ func (c *Caller) ponged(p *peer, pong *wire.Pong) {
 	if pong.UseProxy { // Only a result clears it, since an idle node may be out of date.
 		c.route.setUseProxy(true)
 	}
-	c.noteClock(p, pong.Clock)
+	c.reading.noteClock(p, pong.Clock)
 	p.failure, p.rejection, p.redialAfter = "", nil, 0
 	if pong.Leader != 0 {
 		c.learn(pong.Leader, pong.LeaderAddr)
@@ -350,8 +350,8 @@ func (c *Caller) hangUp(p *peer) {
 		c.route.lose()
 	}
 	p.trickleUntil = longAgo
-	if c.source.peer == p {
-		c.source.peer = nil
+	if c.reading.source.peer == p {
+		c.reading.source.peer = nil
 	}
 	for _, call := range c.queries {
 		if call.query.peer == p {
@@ -392,7 +392,7 @@ func (c *Caller) tendLinks() {
 			c.hangUp(p)
 		} else if p.asking {
 			c.due(c.hangUpAt(p))
-		} else if p.link != 0 && p != c.route.peer && p != c.source.peer && c.due(p.usedAt+linger) {
+		} else if p.link != 0 && p != c.route.peer && p != c.reading.source.peer && c.due(p.usedAt+linger) {
 			c.hangUp(p)
 		}
 	}

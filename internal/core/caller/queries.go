@@ -54,13 +54,13 @@ func (c *Caller) expireQueries() {
 
 func (c *Caller) flushQueries() {
 	if slices.ContainsFunc(c.queries, usesSource) {
-		c.chooseSource()
-		c.heedSource()
-		c.preferEarlier()
-		c.watchLag()
-		c.advanceStriping()
+		c.reading.chooseSource()
+		c.reading.heedSource()
+		c.reading.preferEarlier()
+		c.reading.watchLag()
+		c.reading.advanceStriping()
 	} else {
-		c.source.seeking = false
+		c.reading.source.seeking = false
 	}
 	for _, call := range c.queries {
 		q, target := call.query, c.targetOf(call)
@@ -78,7 +78,7 @@ func (c *Caller) flushQueries() {
 		}
 	}
 	if len(c.queries) > 0 {
-		c.responsive(c.source.peer) // For the alarm: a ping may just have been sent.
+		c.responsive(c.reading.source.peer) // For the alarm: a ping may just have been sent.
 	}
 }
 
@@ -114,7 +114,7 @@ func (c *Caller) expireQuery(call *Call) {
 		c.abort(call, TimedOut, nil)
 	case q.peer != nil && c.now >= c.overdueAt(q):
 		q.patience = min(2*q.patience, longestReplyWithin)
-		c.demote(q.peer)
+		c.reading.demote(q.peer)
 		c.withdraw(call)
 	}
 }
@@ -130,7 +130,7 @@ func (c *Caller) targetOf(call *Call) *peer {
 	case call.query.striping != nil:
 		return nil
 	case call.query.stripe != nil:
-		return c.stripeTarget(call.query.stripe)
+		return c.reading.stripeTarget(call.query.stripe)
 	case usesSource(call):
 		return call.query.edge.target(c, call)
 	case call.query.peer != nil:
@@ -230,7 +230,7 @@ func (c *Caller) queryRefused(p *peer, result *wire.Result) {
 		c.fail(call, Answered, result)
 		return
 	}
-	c.demote(p)
+	c.reading.demote(p)
 	q := call.query
 	q.pause = c.longerPause(q.pause)
 	q.resumeAt, call.obstacle = c.now+q.pause, result

@@ -25,17 +25,17 @@ func (c *Caller) entriesArrived(p *peer, entries *wire.Entries) {
 	}
 	q := call.query
 	if q.begun && (entries.From != q.next || entries.Next < entries.From) {
-		c.demote(p)
+		c.reading.demote(p)
 		c.lose(p, "it sent entries out of order")
 		return
 	}
-	c.noteClock(p, entries.Clock)
+	c.reading.noteClock(p, entries.Clock)
 	q.advanced = q.advanced || entries.Next > entries.From
 	if q.stripe != nil && !q.open {
 		q.stripe.whole.query.striping.noteReplyTime(c.now - q.sentAt)
 	}
 	if entries.Distant {
-		c.noteDistant(call)
+		c.reading.noteDistant(call)
 	}
 	q.open = true
 	q.credit -= len(entries.Data)
@@ -51,12 +51,12 @@ func (c *Caller) deliver(call *Call, entries *wire.Entries) {
 	q.begun, q.next, q.until = true, entries.Next, entries.Until
 	q.held += len(entries.Data)
 	if entries.Done() {
-		c.stopStriping(call)
+		c.reading.stopStriping(call)
 		c.detach(call)
 		c.end(call, Outcome{Verdict: Succeeded})
 	}
 	if q.stripe != nil {
-		c.stripeArrived(call, entries)
+		c.reading.stripeArrived(call, entries)
 		return
 	}
 	c.effects.Deliveries = append(c.effects.Deliveries, Delivery{call, entries})

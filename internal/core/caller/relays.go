@@ -9,12 +9,12 @@ import (
 
 // learnRelays takes a Welcome's word for which relays there are. Each takes a random place in the order, so that when
 // one is added, its share of the readers find it before their present source.
-func (c *Caller) learnRelays(welcome *wire.Welcome) {
-	if c.source.heeded = welcome; len(welcome.Members) == 0 {
+func (r *readSide) learnRelays(welcome *wire.Welcome) {
+	if r.source.heeded = welcome; len(welcome.Members) == 0 {
 		return // An empty directory knows of nobody.
 	}
-	c.peers = slices.DeleteFunc(c.peers, func(old *peer) bool {
-		return old.node.IsRelay() && old.link == 0 && !c.isSeed(old) &&
+	r.caller.peers = slices.DeleteFunc(r.caller.peers, func(old *peer) bool {
+		return old.node.IsRelay() && old.link == 0 && !r.caller.isSeed(old) &&
 			!slices.ContainsFunc(welcome.Relays, func(relay wire.Member) bool { return relay.Addr == old.addr })
 	})
 	replicas, gateways := len(welcome.Members), 0
@@ -23,38 +23,38 @@ func (c *Caller) learnRelays(welcome *wire.Welcome) {
 			gateways++
 		}
 	}
-	c.source.sparing = wire.SparesReplicas(replicas, len(welcome.Relays))
-	c.source.onlyGateways = wire.SparesReplicas(replicas, gateways)
+	r.source.sparing = wire.SparesReplicas(replicas, len(welcome.Relays))
+	r.source.onlyGateways = wire.SparesReplicas(replicas, gateways)
 	relays, edges := len(welcome.Relays)-gateways, int(min(welcome.Layout.AllEdges, wire.MaxMembers))
-	c.source.sparingReads = relays > 0 && wire.RelaysTakeAllReaders(replicas, relays+edges*wire.FollowerWeight) // Edges do nothing else.
-	c.addRelays(welcome)
-	c.source.sampled = welcome.Layout.Partial
+	r.source.sparingReads = relays > 0 && wire.RelaysTakeAllReaders(replicas, relays+edges*wire.FollowerWeight) // Edges do nothing else.
+	r.addRelays(welcome)
+	r.source.sampled = welcome.Layout.Partial
 	isNear := func(p *peer) bool { return !p.far && p.node != 0 && !p.node.IsGateway() }
-	if slices.ContainsFunc(c.peers, isNear) && !slices.ContainsFunc(c.peers, func(p *peer) bool { return isNear(p) && p.node.IsRelay() }) {
-		c.source.sparingReads = false // The relays are all in other zones.
+	if slices.ContainsFunc(r.caller.peers, isNear) && !slices.ContainsFunc(r.caller.peers, func(p *peer) bool { return isNear(p) && p.node.IsRelay() }) {
+		r.source.sparingReads = false // The relays are all in other zones.
 	}
 	lower := 0
-	for _, p := range c.peers {
-		if p.lower && !p.node.IsGateway() && p.far == c.peers[0].far {
+	for _, p := range r.caller.peers {
+		if p.lower && !p.node.IsGateway() && p.far == r.caller.peers[0].far {
 			lower++
 		}
 	}
-	c.source.sparingTop = c.source.sampled && wire.RelaysTakeAllReaders(replicas, lower)
+	r.source.sparingTop = r.source.sampled && wire.RelaysTakeAllReaders(replicas, lower)
 }
 
 // addRelays puts those of a later sample last. Every node has another sample, so a reader would otherwise move for ever.
-func (c *Caller) addRelays(welcome *wire.Welcome) {
+func (r *readSide) addRelays(welcome *wire.Welcome) {
 	var known []*peer
-	if c.source.sampled {
-		known = slices.Clone(c.peers)
+	if r.source.sampled {
+		known = slices.Clone(r.caller.peers)
 	}
 	for _, relay := range welcome.Relays {
-		c.learn(relay.ID, relay.Addr)
+		r.caller.learn(relay.ID, relay.Addr)
 	}
 	if known != nil {
-		c.peers = slices.Concat(known, slices.DeleteFunc(c.peers, func(p *peer) bool { return slices.Contains(known, p) }))
+		r.caller.peers = slices.Concat(known, slices.DeleteFunc(r.caller.peers, func(p *peer) bool { return slices.Contains(known, p) }))
 	}
-	c.noteLayout(&welcome.Layout, welcome.Relays)
+	r.noteLayout(&welcome.Layout, welcome.Relays)
 }
 
 // Knows reports whether the caller has an address for a node.
@@ -104,35 +104,35 @@ func (c *Caller) searchRelays() {
 func (c *Caller) aside(p *peer) bool { return p.node.IsRelay() && p.link == 0 && !c.isSeed(p) }
 
 // spared reports whether others are there to take the writes in a peer's place: enough gateways, or else enough relays.
-func (c *Caller) spared(p *peer) bool {
-	if c.source.onlyGateways {
+func (r *readSide) spared(p *peer) bool {
+	if r.source.onlyGateways {
 		return !p.node.IsGateway()
 	}
-	return c.source.sparing && !p.node.IsRelay()
+	return r.source.sparing && !p.node.IsRelay()
 }
 
 // sparedReads is the same for reads, which a gateway never takes. The top of a large tree is left to the writers.
-func (c *Caller) sparedReads(p *peer) bool {
-	return p.node.IsGateway() || c.source.sparingReads && (!p.node.IsRelay() || c.source.sparingTop && !p.lower)
+func (r *readSide) sparedReads(p *peer) bool {
+	return p.node.IsGateway() || r.source.sparingReads && (!p.node.IsRelay() || r.source.sparingTop && !p.lower)
 }
 
 // heedSource keeps the list of relays up to date. Only the source's list is, since only the source is pinged.
-func (c *Caller) heedSource() {
-	if s := &c.source; s.peer != nil && s.peer.welcome != nil && s.peer.welcome != s.heeded {
-		c.learnRelays(s.peer.welcome)
+func (r *readSide) heedSource() {
+	if s := &r.source; s.peer != nil && s.peer.welcome != nil && s.peer.welcome != s.heeded {
+		r.learnRelays(s.peer.welcome)
 	}
 }
 
 // hopesForRelay keeps a reader off the replicas for a moment. Otherwise a relay's hiccup would send them its whole load.
-func (c *Caller) hopesForRelay() bool {
+func (r *readSide) hopesForRelay() bool {
 	mayServe := func(p *peer) bool { return p.node.IsRelay() && !p.node.IsGateway() && p.failure == "" }
-	return slices.ContainsFunc(c.peers, mayServe) && !c.due(c.source.since+quickFor)
+	return slices.ContainsFunc(r.caller.peers, mayServe) && !r.due(r.source.since+quickFor)
 }
 
 // leaveIfCrowded passes over a relay that has more than its share of readers, and asks this one to go.
-func (c *Caller) leaveIfCrowded(p *peer, pong *wire.Pong) {
-	if p == c.source.peer && p.node.IsRelay() && pong.Crowded {
-		c.passOver(p)
-		putNearFirst(c.peers)
+func (r *readSide) leaveIfCrowded(p *peer, pong *wire.Pong) {
+	if p == r.source.peer && p.node.IsRelay() && pong.Crowded {
+		r.caller.passOver(p)
+		putNearFirst(r.caller.peers)
 	}
 }

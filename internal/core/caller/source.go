@@ -6,6 +6,16 @@ import (
 	"tideline/internal/core/wire"
 )
 
+// readSide is a Caller's choice of the nodes to read from.
+type readSide struct {
+	*clock
+	config *Config
+	caller *Caller
+
+	source source
+	lag    lagWatch
+}
+
 // source is the replica or relay that answers this client's reads, unless they name one.
 type source struct {
 	peer         *peer
@@ -32,94 +42,94 @@ const (
 	following
 )
 
-func (c *Caller) rank(p *peer) rank {
+func (r *readSide) rank(p *peer) rank {
 	switch {
-	case !c.responsive(p) || !p.view.Reading:
+	case !r.caller.responsive(p) || !p.view.Reading:
 		return useless
 	case p.view.Leader == 0 || p.view.Stalled:
 		return outOfTouch
-	case c.now < p.demotedUntil:
+	case r.now < p.demotedUntil:
 		return demoted
 	case p.leads():
 		return leading
-	case p.view.Behind || c.now < p.slowUntil:
+	case p.view.Behind || r.now < p.slowUntil:
 		return behind
 	}
 	return following
 }
 
 // chooseSource stays with a healthy follower, and otherwise looks for something better than what it has.
-func (c *Caller) chooseSource() {
-	s := &c.source
-	if c.rank(s.peer) == following {
+func (r *readSide) chooseSource() {
+	s := &r.source
+	if r.rank(s.peer) == following {
 		s.seeking = false
 		return
 	}
 	if !s.seeking {
-		s.seeking, s.since = true, c.now
+		s.seeking, s.since = true, r.now
 	}
 	// Taking whoever answers first would crowd every reader onto the one address that they were all given.
-	if p := c.favourite(); p != nil && p.view == nil && !c.due(s.since+favouriteFor) {
-		c.visit(p)
+	if p := r.favourite(); p != nil && p.view == nil && !r.due(s.since+favouriteFor) {
+		r.caller.visit(p)
 		return
 	}
 	best := s.peer
-	for _, p := range c.peers {
-		if c.rank(p) > c.rank(best) && !(c.sparedReads(p) && c.hopesForRelay()) {
+	for _, p := range r.caller.peers {
+		if r.rank(p) > r.rank(best) && !(r.sparedReads(p) && r.hopesForRelay()) {
 			best = p
 		}
 	}
 	s.peer = best
-	switch rank := c.rank(best); {
+	switch rank := r.rank(best); {
 	case rank == following:
 		s.seeking = false
-	case s.sampled && rank == outOfTouch && best.node.IsRelay() && !c.due(s.since+crowdsPatience):
-	case s.sampled && rank == useless && c.hopesForRelay():
+	case s.sampled && rank == outOfTouch && best.node.IsRelay() && !r.due(s.since+crowdsPatience):
+	case s.sampled && rank == useless && r.hopesForRelay():
 	case rank == useless:
-		c.search(c.stepSince(s.since))
-	case rank == outOfTouch || c.now-s.since < quickFor:
-		c.search(slowStep)
+		r.caller.search(r.caller.stepSince(s.since))
+	case rank == outOfTouch || r.now-s.since < quickFor:
+		r.caller.search(slowStep)
 	default:
-		c.search(idleStep)
+		r.caller.search(idleStep)
 	}
 }
 
 // mayBecomeSource reports whether nothing that is known speaks against reading from a node.
-func (c *Caller) mayBecomeSource(p *peer) bool {
-	failedLately := p.failure != "" && c.now < p.askedAt+demoteFor
-	silent := p.asking && c.due(p.silentSince()+suspectAfter)
-	avoided := c.now < max(p.demotedUntil, p.slowUntil)
-	return !failedLately && !silent && !avoided && !c.sparedReads(p) && !c.saidToLead(p)
+func (r *readSide) mayBecomeSource(p *peer) bool {
+	failedLately := p.failure != "" && r.now < p.askedAt+demoteFor
+	silent := p.asking && r.due(p.silentSince()+suspectAfter)
+	avoided := r.now < max(p.demotedUntil, p.slowUntil)
+	return !failedLately && !silent && !avoided && !r.sparedReads(p) && !r.caller.saidToLead(p)
 }
 
 // preferEarlier moves to the first fit node in this client's order, unless its source comes before that and is as good.
 // That is how readers find relays, and how they spread out again over nodes that have recovered. It calls on one node at a
 // time, and reading goes on meanwhile.
-func (c *Caller) preferEarlier() {
-	s := &c.source
-	content := c.rank(s.peer) == following && !c.sparedReads(s.peer)
-	if s.sampled && (content && !s.peer.far && !s.peer.view.Crowded || c.rank(s.peer) == outOfTouch && !c.due(s.since+crowdsPatience)) {
+func (r *readSide) preferEarlier() {
+	s := &r.source
+	content := r.rank(s.peer) == following && !r.sparedReads(s.peer)
+	if s.sampled && (content && !s.peer.far && !s.peer.view.Crowded || r.rank(s.peer) == outOfTouch && !r.due(s.since+crowdsPatience)) {
 		return // In a large cluster only crowding spreads readers. There is always an earlier relay to dial.
 	}
-	for _, p := range c.peers {
+	for _, p := range r.caller.peers {
 		if p == s.peer && content {
 			return
 		}
 		// Without a good source, chooseSource is looking among the replicas, at a pace that suits a cluster in trouble.
-		if p == s.peer || !content && !p.node.IsRelay() || !c.mayBecomeSource(p) {
+		if p == s.peer || !content && !p.node.IsRelay() || !r.mayBecomeSource(p) {
 			continue
 		}
-		fresh := p.view != nil && c.now < p.viewAt+pingWhenStale
+		fresh := p.view != nil && r.now < p.viewAt+pingWhenStale
 		switch {
-		case s.sampled && p.link == 0 && c.rank(s.peer) == useless && !c.mayDial():
-			c.due(c.now + quickStep)
+		case s.sampled && p.link == 0 && r.rank(s.peer) == useless && !r.caller.mayDial():
+			r.due(r.now + quickStep)
 			return
 		case !fresh:
-			c.visit(p)
+			r.caller.visit(p)
 			return
-		case c.rank(p) != following:
-		case content && c.isLaterThanSource(p):
-			p.slowUntil = c.now + c.jittered(demoteFor)
+		case r.rank(p) != following:
+		case content && r.isLaterThanSource(p):
+			p.slowUntil = r.now + r.caller.jittered(demoteFor)
 		default:
 			s.peer = p
 			return
@@ -129,9 +139,9 @@ func (c *Caller) preferEarlier() {
 
 // favourite is the first replica in this client's order that is not known to be down or to lead. The present
 // source, which is being left, does not count.
-func (c *Caller) favourite() *peer {
-	for _, p := range c.peers {
-		if p != c.source.peer && p.failure == "" && c.now >= p.slowUntil && !c.saidToLead(p) && !c.sparedReads(p) {
+func (r *readSide) favourite() *peer {
+	for _, p := range r.caller.peers {
+		if p != r.source.peer && p.failure == "" && r.now >= p.slowUntil && !r.caller.saidToLead(p) && !r.sparedReads(p) {
 			return p
 		}
 	}
@@ -148,11 +158,11 @@ func (c *Caller) saidToLead(p *peer) bool {
 }
 
 // demote sends readers elsewhere for a while, if there is anywhere else.
-func (c *Caller) demote(p *peer) {
-	p.demotedUntil = c.now + demoteFor
-	c.passOver(p)
-	if c.source.peer == p {
-		c.source.peer = nil
-		c.source.seeking = false
+func (r *readSide) demote(p *peer) {
+	p.demotedUntil = r.now + demoteFor
+	r.caller.passOver(p)
+	if r.source.peer == p {
+		r.source.peer = nil
+		r.source.seeking = false
 	}
 }

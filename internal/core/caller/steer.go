@@ -156,7 +156,7 @@ func (r *route) fasterNode(condition condition) *peer {
 		// The time at the leader cannot be gained, though it may have fallen since this client measured it.
 		gain := min(own-p.expectedLatency(), overhead-p.roundTrip)
 		needed := overhead / 2
-		if condition == queued || condition == slow && r.caller.spared(p) && !r.caller.spared(r.peer) {
+		if condition == queued || condition == slow && r.caller.reading.spared(p) && !r.caller.reading.spared(r.peer) {
 			needed = overhead * 3 / 4 // Waits in a queue vary widely, and a follower's load delays every commit.
 		}
 		return !r.takesWrites(r.peer) || gain > max(needed, leastGain)
@@ -334,11 +334,11 @@ func (r *route) tier(p *peer) int {
 		return 6
 	case p.lower:
 		return 5
-	case p.far && r.caller.spared(p):
+	case p.far && r.caller.reading.spared(p):
 		return 4
 	case p.far:
 		return 3
-	case r.caller.spared(p):
+	case r.caller.reading.spared(p):
 		return 2
 	}
 	return 1

@@ -48,8 +48,8 @@ type stripe struct {
 
 // nodesWanted is how many nodes a read's recent rate calls for. A read that its connections hold back uses each of
 // them for more than the stripe rate, and so asks for one more.
-func (c *Caller) nodesWanted(q *queryState) int {
-	bytesPerNode := max(1, c.config.StripeRate/int(time.Second/meterPeriod))
+func (r *readSide) nodesWanted(q *queryState) int {
+	bytesPerNode := max(1, r.config.StripeRate/int(time.Second/meterPeriod))
 	if q.window < bytesPerNode {
 		return 1 // Its stripes would be tiny.
 	}
@@ -57,69 +57,69 @@ func (c *Caller) nodesWanted(q *queryState) int {
 }
 
 // noteDistant keeps a read whole for a while. Each stripe would wait for the archive by itself, where one node can read ahead.
-func (c *Caller) noteDistant(call *Call) {
+func (r *readSide) noteDistant(call *Call) {
 	const keptWholeFor = 3 * time.Second
 	if call.query.stripe != nil {
 		call = call.query.stripe.whole
 	}
-	call.query.wholeUntil = c.now + keptWholeFor
+	call.query.wholeUntil = r.now + keptWholeFor
 }
 
 func isStriped(call *Call) bool { return call.query.striping != nil }
 
 // advanceStriping starts, feeds and stops the striping of each heavy read.
-func (c *Caller) advanceStriping() {
+func (r *readSide) advanceStriping() {
 	anyStriped := false
-	for _, call := range c.queries { // New stripes are appended, and are not visited.
+	for _, call := range r.caller.queries { // New stripes are appended, and are not visited.
 		q := call.query
-		mayStripe := q.open && q.stripe == nil && call.Node == 0 && !c.config.OnlySeed && c.now >= q.wholeUntil
-		if mayStripe && c.nodesWanted(q) > 1 {
-			c.startStriping(call)
+		mayStripe := q.open && q.stripe == nil && call.Node == 0 && !r.config.OnlySeed && r.now >= q.wholeUntil
+		if mayStripe && r.nodesWanted(q) > 1 {
+			r.startStriping(call)
 		}
 		if isStriped(call) {
 			anyStriped = true
-			c.tendStripes(call)
+			r.tendStripes(call)
 		}
 	}
 	if anyStriped {
-		c.queries = slices.DeleteFunc(c.queries, (*Call).ended)
+		r.caller.queries = slices.DeleteFunc(r.caller.queries, (*Call).ended)
 	}
 }
 
 // startStriping waits until there are nodes to share the read.
-func (c *Caller) startStriping(whole *Call) {
+func (r *readSide) startStriping(whole *Call) {
 	q := whole.query
-	nodes := c.stripeNodes(nil, c.nodesWanted(q))
+	nodes := r.stripeNodes(nil, r.nodesWanted(q))
 	if len(nodes) < minStripeNodes {
 		return
 	}
-	c.withdraw(whole)
+	r.caller.withdraw(whole)
 	whole.deadline = Never // It is not without a replica. If it stalls it is no longer striped.
-	q.striping = &striping{nodes: nodes, end: q.next, progressAt: c.now, blockedAt: Never, timeout: shortestStripeTimeout}
+	q.striping = &striping{nodes: nodes, end: q.next, progressAt: r.now, blockedAt: Never, timeout: shortestStripeTimeout}
 }
 
 // stripeNodes fills a list with the first fit nodes in this client's order. It calls on those that it knows nothing of.
-func (c *Caller) stripeNodes(nodes []*peer, wanted int) []*peer {
+func (r *readSide) stripeNodes(nodes []*peer, wanted int) []*peer {
 	awaited := 0
 	take := func(p *peer) {
 		switch {
 		case len(nodes)+awaited >= wanted, p.far && len(nodes)+awaited >= minStripeNodes:
-		case c.rank(p) == following:
+		case r.rank(p) == following:
 			nodes = append(nodes, p)
-		case !c.mayBecomeSource(p):
-		case p.view == nil || c.due(p.viewAt+viewLife):
-			c.visit(p)
+		case !r.mayBecomeSource(p):
+		case p.view == nil || r.due(p.viewAt+viewLife):
+			r.caller.visit(p)
 			awaited++
 		}
 	}
-	for _, p := range c.peers {
-		if c.now >= p.lateUntil && !c.sparedReads(p) {
+	for _, p := range r.caller.peers {
+		if r.now >= p.lateUntil && !r.sparedReads(p) {
 			take(p)
 		}
 	}
 	wanted = minStripeNodes
-	for _, p := range c.peers {
-		if c.now < p.lateUntil && p != c.source.lastLate {
+	for _, p := range r.caller.peers {
+		if r.now < p.lateUntil && p != r.source.lastLate {
 			take(p)
 		}
 	}
@@ -128,24 +128,24 @@ func (c *Caller) stripeNodes(nodes []*peer, wanted int) []*peer {
 
 // tendStripes opens as many stripes as the window allows. It gives up striping if the entries have slowed to a trickle, or
 // if a stripe has failed: the read will then meet that failure itself, at the right place.
-func (c *Caller) tendStripes(whole *Call) {
+func (r *readSide) tendStripes(whole *Call) {
 	q := whole.query
 	s := q.striping
 	failed := slices.ContainsFunc(s.stripes, func(call *Call) bool { return call.Outcome.Verdict == Refused })
-	if failed || c.now < q.wholeUntil || c.due(s.progressAt+stripeWithin) {
-		c.stopStriping(whole)
+	if failed || r.now < q.wholeUntil || r.due(s.progressAt+stripeWithin) {
+		r.stopStriping(whole)
 		q.meter = meter{}
 		return
 	}
-	c.dropLateNode(s)
+	r.dropLateNode(s)
 	// The list does not shrink with the rate, because a pause in the log is usually followed by a burst.
-	s.nodes = c.stripeNodes(s.nodes[:0], max(c.nodesWanted(q), len(s.nodes), minStripeNodes))
+	s.nodes = r.stripeNodes(s.nodes[:0], max(r.nodesWanted(q), len(s.nodes), minStripeNodes))
 	for q.hasRoomFor(len(s.stripes)+1) && s.end < q.until {
-		c.openStripe(whole)
+		r.openStripe(whole)
 	}
 }
 
-func (c *Caller) openStripe(whole *Call) {
+func (r *readSide) openStripe(whole *Call) {
 	q := whole.query
 	s := q.striping
 	// A stripe should fit within its first credit, with some to spare.
@@ -157,35 +157,35 @@ func (c *Caller) openStripe(whole *Call) {
 	call := &Call{Request: request, deadline: Never}
 	call.query = &queryState{
 		patience: replyWithin, begun: true, next: s.end, until: until, window: q.stripeWindow(),
-		stripe: &stripe{whole: whole, assigned: c.leastBusyNode(s)},
+		stripe: &stripe{whole: whole, assigned: r.leastBusyNode(s)},
 	}
 	s.stripes = append(s.stripes, call)
 	s.end = until
-	c.queries = append(c.queries, call)
+	r.caller.queries = append(r.caller.queries, call)
 }
 
 // dropLateNode leaves out the first stripe's node, if that has held up the others for too long.
-func (c *Caller) dropLateNode(s *striping) {
-	if c.now >= s.relaxAt {
+func (r *readSide) dropLateNode(s *striping) {
+	if r.now >= s.relaxAt {
 		s.timeout = max(s.timeout/2, shortestStripeTimeout)
-		s.relaxAt = c.now + relaxStripeTimeoutEvery
+		s.relaxAt = r.now + relaxStripeTimeoutEvery
 	}
 	if s.blockedAt == Never {
 		return
 	}
 	first := s.stripes[0].query
 	if first.peer == nil || first.open && first.credit <= 0 {
-		s.blockedAt = c.now // It is waiting for this client, and not for a node.
+		s.blockedAt = r.now // It is waiting for this client, and not for a node.
 		return
 	}
-	if !c.due(s.blockedAt + s.timeout) {
+	if !r.due(s.blockedAt + s.timeout) {
 		return
 	}
-	c.source.lastLate = first.peer
-	first.peer.lateUntil = c.now + c.jittered(avoidLateFor)
-	s.blockedAt = c.now
+	r.source.lastLate = first.peer
+	first.peer.lateUntil = r.now + r.caller.jittered(avoidLateFor)
+	s.blockedAt = r.now
 	s.timeout *= 2
-	s.relaxAt = c.now + relaxStripeTimeoutEvery
+	s.relaxAt = r.now + relaxStripeTimeoutEvery
 }
 
 func (q *queryState) stripeWindow() int { return max(1, q.window/wire.MaxStripes) }
@@ -196,8 +196,8 @@ func (q *queryState) hasRoomFor(stripes int) bool {
 }
 
 // leastBusyNode is the node with the fewest of a read's unfinished stripes. So a slower one gets fewer.
-func (c *Caller) leastBusyNode(s *striping) *peer {
-	best, bestLoad := c.source.peer, wire.MaxStripes+1
+func (r *readSide) leastBusyNode(s *striping) *peer {
+	best, bestLoad := r.source.peer, wire.MaxStripes+1
 	for _, p := range s.nodes {
 		load := 0
 		for _, call := range s.stripes {
@@ -213,42 +213,42 @@ func (c *Caller) leastBusyNode(s *striping) *peer {
 }
 
 // stripeTarget keeps a stripe with its node for as long as the read uses that node.
-func (c *Caller) stripeTarget(one *stripe) *peer {
+func (r *readSide) stripeTarget(one *stripe) *peer {
 	s := one.whole.query.striping
 	if !slices.Contains(s.nodes, one.assigned) {
-		one.assigned = c.leastBusyNode(s)
+		one.assigned = r.leastBusyNode(s)
 	}
 	return one.assigned
 }
 
 // stripeArrived passes on a stripe's entries if it is their turn, and then all that waited for them.
-func (c *Caller) stripeArrived(call *Call, entries *wire.Entries) {
+func (r *readSide) stripeArrived(call *Call, entries *wire.Entries) {
 	s := call.query.stripe.whole.query.striping
 	if call == s.stripes[0] {
-		c.passOn(call, entries)
+		r.passOn(call, entries)
 	} else if entries.Next > entries.From {
 		kept := *entries
 		kept.Removed = slices.Clone(entries.Removed)
-		kept.Data = c.stripeBuffers.clone(entries.Data)
+		kept.Data = r.caller.stripeBuffers.clone(entries.Data)
 		call.query.stripe.early = append(call.query.stripe.early, &kept)
 	}
 	for len(s.stripes) > 0 && s.stripes[0].Outcome.Verdict == Succeeded {
 		s.stripes = s.stripes[1:]
-		s.progressAt = c.now
+		s.progressAt = r.now
 		s.blockedAt = Never
 		if len(s.stripes) > 0 {
 			first := s.stripes[0]
 			for _, early := range first.query.stripe.early {
-				c.passOn(first, early)
-				if c.config.LendsEntries {
-					c.stripeBuffers.noteDelivered(early.Data)
+				r.passOn(first, early)
+				if r.config.LendsEntries {
+					r.caller.stripeBuffers.noteDelivered(early.Data)
 				}
 			}
 			first.query.stripe.early = nil
 		}
 	}
 	if s.blockedAt == Never && s.isBlocked() {
-		s.blockedAt = c.now
+		s.blockedAt = r.now
 	}
 }
 
@@ -261,25 +261,25 @@ func (s *striping) isBlocked() bool {
 }
 
 // passOn makes a stripe's message the read's next. An earlier stripe's last batch may have reached into this one.
-func (c *Caller) passOn(call *Call, entries *wire.Entries) {
+func (r *readSide) passOn(call *Call, entries *wire.Entries) {
 	whole := call.query.stripe.whole
 	q := whole.query
 	call.query.held -= len(entries.Data)
 	if next := min(entries.Next, q.until); next > q.next {
-		c.deliver(whole, &wire.Entries{From: q.next, Next: next, Until: q.until, Data: entries.Data, Removed: entries.Removed.Within(q.next, next)})
+		r.caller.deliver(whole, &wire.Entries{From: q.next, Next: next, Until: q.until, Data: entries.Data, Removed: entries.Removed.Within(q.next, next)})
 	}
 }
 
 // stopStriping drops a read's stripes, with what they hold. The read goes on from where its user has been brought to.
-func (c *Caller) stopStriping(whole *Call) {
+func (r *readSide) stopStriping(whole *Call) {
 	q := whole.query
 	if q.striping == nil {
 		return
 	}
 	for _, call := range q.striping.stripes {
-		c.abort(call, Cancelled, nil)
+		r.caller.abort(call, Cancelled, nil)
 	}
 	q.striping = nil
-	c.stripeBuffers = stripeBuffers{}
-	c.restartClock(whole)
+	r.caller.stripeBuffers = stripeBuffers{}
+	r.caller.restartClock(whole)
 }

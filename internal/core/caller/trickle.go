@@ -75,7 +75,7 @@ func (c *Caller) excusedUntil(p *peer) time.Duration {
 
 // tricklesInVain reports whether a link is busy with work that was given up, which would crowd out its own retry.
 func (c *Caller) tricklesInVain(p *peer) bool {
-	if c.now >= p.trickleUntil || p == c.route.peer || p == c.source.peer {
+	if c.now >= p.trickleUntil || p == c.route.peer || p == c.reading.source.peer {
 		return false
 	}
 	return !slices.ContainsFunc(c.queries, func(call *Call) bool { return call.query.peer == p })
