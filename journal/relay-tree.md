@@ -2,6 +2,8 @@
 
 2027-01-08
 
+## Copies
+
 **The problem.** Relays already formed a tree that mends itself ([relays.md](relays.md)), but it carried only references. Every proxy sent each bundle to every relay.
 An independent review measured 12,783 connections and 128 bytes sent for each appended, with 100 relays. Every relay was also sent the list of all 2.5 times a second.
 And of 300 nodes, 44 never became ready, with no word of why.
@@ -15,13 +17,43 @@ And of 300 nodes, 44 never became ready, with no word of why.
 Both ends work that out from their own list of relays. While two lists differ, a frame needs a repair or a copy is wasted.
 
 With three voters and 60 relays in virtual time, no node sends an append more than 10 times, where its proxy used to send it 62. When six relays with others below them die,
-all the rest have the next append within 2 s (`TestNoNodeSendsMoreForEachRelayAndTheTreeMendsItself`). None of this has run on real processes.
+all the rest have the next append within 2 s (`TestNoNodeSendsMoreForEachRelayAndTheTreeMendsItself`).
 
-A visit now gives the digest of the list that the relay has, and gets the list only if it differs. A node beyond the limit is answered, and both ends log `relay.too-many`.
+## A tree that no node knows whole
 
-**The limit stays at 256,** because these still grow with the cluster:
+That left a limit of 256. Every relay visited every voter, every node and client held the list of all, and each relay worked the tree out from that list. So one death renumbered everyone after it.
 
-- Every relay visits every voter, with a connection for that, and a voter takes 1,024.
-- Each client is told of every relay.
-- While no replica is fit, a relay visits all of those before it.
-- Every relay takes the whole log.
+These were compared by argument, and only the last was built.
+
+| option | verdict |
+| --- | --- |
+| the leader keeps the tree, or the log does | The leader's load grows with the cluster, and nothing mends during an election. |
+| a parent follows from the ID | It needs no messages, but it needs dense IDs and everyone's address, and knows nothing of zones. |
+| gossip over a random graph, pruned to a tree | It mends well, but bounds neither depth nor a node's bytes, and frames would come twice while it mends. |
+| **sources have a few places, and refer the rest** | Chosen. Package `relay` describes it. |
+
+One field, the referral, places newcomers, sheds orphans that were let in, lifts heavy subtrees, and joins a zone's two entrances. A relay that is referred keeps its source until the next has answered.
+
+Clients get a sample, drawn in proportion to the subtrees' sizes, as in RanSub. Having them walk down the tree would be exactly even, but cost five connections each, most of them near the top. They now take two.
+
+With only the tree's own code, in virtual time, and all relays starting at once (`TestNoNodesCostsGrowWithTheCluster`, once with 3,000 added):
+
+| relays | 10 | 100 | 1,000 | 3,000 |
+| --- | --- | --- | --- | --- |
+| depth | 1 | 3 | 5 | 6 |
+| nodes that a voter, and a relay, sends to | 10, 5 | 16, 9 | 16, 9 | 16, 9 |
+| their bytes a second, when idle | 2,300, 1,700 | 6,900, 8,300 | 6,900, 10,500 | 7,000, 10,600 |
+
+When a tenth of 1,000 lose power, 124 to 213 live relays are below a dead one, and pause for up to 430 ms. So a death does pause more than that relay's own readers. Only a second source for every relay could prevent that, at twice the bytes.
+[test/tree](../test/tree/README.md) has the figures for real processes. With 100 relays they hold about 920 connections, where there were 12,783.
+
+## Wrong guesses
+
+- I gave the driver only the addresses of the nodes that a relay visits. Its copies to the other relays at the top were dropped, and each frame waited 40 ms for a repair. No simulator had addresses, so only real processes showed it: delivery p50 was 44 ms, and then 7.
+- A relay's share of readers counted the relays at the top, which readers leave to writers. With under about 80 relays all the others would then count as crowded. That was found by arithmetic.
+- A reader used to move to any relay that came earlier in its order. With samples there is always one. On a starved machine 2,000 readers then spent most of their time dialling. They now move only when asked to, or for lag.
+
+## What only real machines can answer
+
+Does the delivery p99 of 100,000 consumers stay within three times that of 3,000, when each of four hops is a small machine whose host steals time? The simulator models no cost for a connection's start, and on one machine all hops share the same stalls.
+And how long do readers pause when a tenth of the machines lose power, so that nothing refuses a connection and TCP backs off?

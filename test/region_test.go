@@ -9,6 +9,7 @@ import (
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
+	"tideline/internal/server/fault"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
@@ -98,4 +99,16 @@ func TestInitWarnsOfAZoneThatHasAMajority(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestADistantRelayPutsTogetherWhatComesByManyConnections(t *testing.T) {
+	t.Parallel()
+	c := cluster{localtest.Start(t, local.Options{Replicas: 1, SlowNetworks: true, Configure: inRegions}), t}
+	must(t, c.Node(1).SlowNetwork(fault.Slowness{Delay: 40 * time.Millisecond}))
+	standby := c.addRelays(1)[0]
+	for first := 1; first < 60; first += 20 {
+		c.appendLines(first, first+19).done()
+	}
+	c.relayHas(standby, 60)
+	until(t, standby, "is level", func(s *wire.Status) bool { return s.Lag >= 40*time.Millisecond && s.Lag < time.Second })
 }

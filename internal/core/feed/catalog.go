@@ -156,7 +156,8 @@ func (b *catalogBuilder) endPageIfFull() bool {
 }
 
 func (b *catalogBuilder) describeCluster() (work int) {
-	catalog, relays := b.catalog, b.node.Tree().Neighbours()
+	catalog, relays := b.catalog, slices.Clone(b.node.Tree().Neighbours())
+	relays = slices.DeleteFunc(relays, func(relay wire.Member) bool { return relay.ID.IsEdge() }) // They have no Kafka door.
 	catalog.Members = slices.Concat(b.node.Log().Membership().Members, relays)
 	catalog.Alive = append(b.node.InTouch(), b.self)
 	catalog.Lapsed = b.node.LapsedWithin(lapsedFor)

@@ -137,7 +137,7 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 	*f.poll = poll{exchange: x, request: request, parts: f.poll.parts[:0], began: f.now, until: f.now + wait}
 	evicted := !f.admit()
 	readFrom := int32(-1)
-	if f.steerAt == Never && !f.config.Crowded {
+	if f.steerAt == Never && !f.config.Crowded && (request.Rack == "" || len(f.catalog.Zones) == 0) {
 		f.steerAt = f.now + steerEvery
 	} else if f.steerAt == Never || f.now >= f.steerAt {
 		readFrom, f.steerAt = f.steer(request), f.now+steerEvery
@@ -219,7 +219,7 @@ func (f *fetcher) steer(request *kmsg.FetchRequest) int32 {
 	if !quirks.MayBeSentOn(request) {
 		return -1
 	}
-	sources := f.steering.rack.sourcesFor(request.Rack, f.now, f.config.Node, f.catalog, f.betterSources(f.catalog))
+	sources := sourcesInRack(request.Rack, f.config.Node, f.catalog, f.betterSources(f.catalog))
 	for range sources {
 		f.steered++
 		id := sources[(f.config.Spread+f.steered)%len(sources)]

@@ -2,22 +2,14 @@ package broker
 
 import (
 	"slices"
-	"time"
 
 	"tideline/internal/core/wire"
 )
 
 // A zone is Kafka's rack. A consumer that sets client.rack is sent on to a node there (KIP-392).
 
-// rackSteering counts the times that a consumer has been sent to its rack. One that keeps coming back cannot use the nodes
-// there, and is served elsewhere for a while.
-type rackSteering struct {
-	tries      int
-	countUntil time.Duration
-}
-
-// sourcesFor narrows the usual choice of nodes for a consumer to those of its rack. Nil means this node.
-func (s *rackSteering) sourcesFor(rack string, now time.Duration, self wire.NodeID, catalog *wire.Catalog, usual []wire.NodeID) []wire.NodeID {
+// sourcesInRack narrows the usual choice of nodes for a consumer to those of its rack. Nil means this node.
+func sourcesInRack(rack string, self wire.NodeID, catalog *wire.Catalog, usual []wire.NodeID) []wire.NodeID {
 	isElsewhere := func(id wire.NodeID) bool {
 		_, listed := findBroker(catalog, id)
 		return !listed || catalog.Zones.Of(id) != rack
@@ -35,10 +27,7 @@ func (s *rackSteering) sourcesFor(rack string, now time.Duration, self wire.Node
 			near = append(near, member.ID)
 		}
 	}
-	if now >= s.countUntil {
-		*s = rackSteering{countUntil: now + time.Minute}
-	}
-	if s.tries++; len(near) == 0 || s.tries > len(near)+2 {
+	if len(near) == 0 {
 		return usual
 	}
 	return near

@@ -3,12 +3,11 @@ package broker
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"tideline/internal/core/wire"
 )
 
-func TestAConsumerIsSentToItsRackUntilThatFails(t *testing.T) {
+func TestAConsumerIsSentToItsRack(t *testing.T) {
 	type ids = []wire.NodeID
 	catalog := &wire.Catalog{Leader: 1, Alive: ids{1, 2, 3, 1001, 1002}, Zones: wire.Zones{
 		{Zone: "a", Nodes: ids{1}}, {Zone: "b", Nodes: ids{2, 4, 1001}}, {Zone: "c", Nodes: ids{3}}, {Zone: "standby", Nodes: ids{1002}},
@@ -29,16 +28,9 @@ func TestAConsumerIsSentToItsRackUntilThatFails(t *testing.T) {
 		{"unknown", 1, ids{2, 3}, ids{2, 3}},
 		{"", 1, ids{2, 3}, ids{2, 3}},
 	} {
-		if got := new(rackSteering).sourcesFor(c.rack, 0, c.self, catalog, c.usual); !slices.Equal(got, c.want) {
+		if got := sourcesInRack(c.rack, c.self, catalog, c.usual); !slices.Equal(got, c.want) {
 			t.Errorf("%+v: got %v", c, got)
 		}
-	}
-	var s rackSteering
-	for range 3 {
-		s.sourcesFor("c", 0, 2, catalog, nil)
-	}
-	if soon, later := s.sourcesFor("c", time.Second, 2, catalog, nil), s.sourcesFor("c", time.Minute, 2, catalog, nil); soon != nil || len(later) != 1 {
-		t.Errorf("a consumer that kept coming back was sent to %v, and a minute later to %v", soon, later)
 	}
 	if serving := servingNodes(catalog); slices.Contains(serving, 1002) {
 		t.Errorf("clients are spread over %v, which has the standby", serving)

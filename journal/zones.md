@@ -1,0 +1,58 @@
+# Zones
+
+2027-01-08
+
+**The problem.** Nothing knew of zones. An independent review measured 5.6 bytes across them for each appended, between nodes alone, and computed 5.9 more for clients. The least for three zones is 2.
+
+**Where a zone is kept.** A field in the membership would be known for a dead voter too, but needs a change of members to correct, and a new stored format. So each node
+has it in its config, and tells it in its pulses and visits. The price is that `status` judges the placement only while every voter answers.
+
+## One crossing for each zone
+
+The options for a proxy's copies were compared by arithmetic, for voters placed 2, 2 and 1. Only the last was built.
+
+| a proxy sends its bundle to | crossings, before framing |
+| --- | --- |
+| every voter and every relay at the top, as in one zone | 3.3, and 0.67 for each relay |
+| the leader, and one follower in each zone, which passes it on | up to 2.67 |
+| the same, but the leader passes it on in its own zone | 2, but the leader writes offsets into a bundle, so it would have to copy each first |
+| **the same, but the leader sends whole frames to the follower beside it** | 2. The leader's link carries one copy of the log |
+
+Relays then get no copies, so each costs its source the whole log, and a follower feeds two and not four. A leader that is alone in its zone feeds one.
+
+These are simulated, with Harrowgate's 154 MB/s of payload, six relays and one seed. [relays.md](../docs/relays.md#figures) has the command.
+
+| | MB/s across zones | for each byte | append p50, p99 | delivery p99 |
+| --- | --- | --- | --- | --- |
+| no zones | 2,429 | 15.8 | 7.0, 8.2 ms | 15.2 ms |
+| zones for nodes and clients | 603 | 3.9 | 5.8, 6.6 | 13.4 |
+| and stripes kept in the zone | 392 | 2.5 | 5.7, 6.6 | 13.4 |
+
+The cost falls on the followers, which sent 550 to 720 MB/s in the second row and 440 to 540 in the first. The nodes' part and the clients' were not measured apart.
+
+**A wrong guess** was that putting a client's own zone first in its order would be enough. The two readers of everything striped their reads over up to eight nodes, and so over all zones.
+A zone is still only an order and no filter, since a reader whose one near node is slow must be able to leave.
+
+## Losing a zone
+
+At Harrowgate's rate, simulated, with the fault's targets `other_zone` and `leaders_zone`:
+
+| cut off | producers' pause | consumers' pause |
+| --- | --- | --- |
+| a zone with two followers, and all clients in another | 10 ms | 17 ms |
+| the same, with clients in every zone, the lost one too | 0.62 s | 1.69 s |
+| the leader's zone, with clients in every zone | 0.65 s | 0.94 s |
+
+A reader in the lost zone tries each of that zone's nodes before any other, which is probably the 1.69 s.
+
+## Preferred zones
+
+A bias in elections would have entered every sum behind promise 5. A handover afterwards does not. A preferred voter that fails each time that it leads would set off an election
+every 10 s, so each replica doubles its wait with each such handover.
+
+## Not done
+
+- Below the rate at which writers leave the leader, and with fewer than four relays, the leader sends whole frames to every follower: about four crossings.
+- Kafka's metadata request has no rack, so its producers go anywhere.
+- Kafka's groups still all have the leader as coordinator. That rests on one writer for each term, whose changes enter the log in order. A coordinator elsewhere would write through a proxy,
+  where a change of unknown outcome can land after a later one. It needs an epoch and a sequence number for each share of the groups, in the log.
