@@ -38,6 +38,7 @@ type relayRun struct {
 	boot     wire.Boot
 	owed     wire.Position // Where the log ended when it started.
 	beaconAt time.Duration // When it last heard one, by its own clock.
+	beaconed place.Set     // Those who have sent this run one.
 	// When it last had a read confirmed, by an answer that was meant for this run.
 	confirmed   bool
 	confirmedAt conduct.Moment
@@ -83,12 +84,16 @@ func (w *world) followRelay(n *node, events []replica.Event, effects *replica.Ef
 			switch from.Envelope.Body.(type) {
 			case *wire.Beacon:
 				n.beaconAt = n.Clock.Steady()
+				n.beaconed |= place.SetOf(place.Of(from.Envelope.From))
 			case *wire.ReadAnswer:
 				n.confirmed, n.confirmedAt = true, w.conduct.Now()
 			}
 		}
 	}
-	if len(effects.ToPeers) > 0 {
-		n.boot = effects.ToPeers[0].FromBoot
+	for _, sent := range effects.ToPeers {
+		n.boot = sent.FromBoot
+		if _, isVisit := sent.Body.(*wire.Visit); isVisit && sent.ToBoot != 0 && !n.beaconed.Has(place.Of(sent.To)) {
+			failure.Raise(failure.Candid, "relay %v takes %d to have answered it, and only an earlier run was answered", n.Place, sent.To)
+		}
 	}
 }

@@ -72,10 +72,8 @@ func (s sink) status(status *wire.Status) {
 	}
 	s.gauge("relays", "The relays that have lately been heard of.", status.Population, nil)
 	s.gauge("relay_source", "The ID of the node that a relay copies from, or 0.", uint64(status.Source), nil)
-	if status.Node.IsRelay() && !status.Node.IsGateway() {
-		lag := describe("relay_lag_seconds", "The relay has all that was committed until this long ago.", nil)
-		s <- prometheus.MustNewConstMetric(lag, prometheus.GaugeValue, status.Lag.Seconds())
-	}
+	lag := describe("relay_lag_seconds", "A relay has all that was committed until this long ago. 0 on a replica.", nil)
+	s <- prometheus.MustNewConstMetric(lag, prometheus.GaugeValue, status.Lag.Seconds())
 	if !status.Node.IsGateway() { // It would seem to be behind.
 		s.gauge("entries", "Committed entries that the replica knows of.", uint64(status.Entries), nil)
 	}
