@@ -81,6 +81,15 @@ func (s *stretch) cutPlain() stretch {
 	return s.cut(count)
 }
 
+// cutConnection takes off the first write, and those behind it that its connection sent.
+func (s *stretch) cutConnection() stretch {
+	senders, count := s.bundle.Senders[s.from:s.to], 1
+	for count < len(senders) && senders[count].Connection == senders[0].Connection {
+		count++
+	}
+	return s.cut(count)
+}
+
 // singly yields each write as a stretch of its own.
 func (s stretch) singly(yield func(stretch) bool) {
 	for s.len() > 0 && yield(s.cut(1)) {

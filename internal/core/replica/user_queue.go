@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -71,29 +72,40 @@ func (u *userQueue) push(s stretch) {
 			return
 		}
 	}
-	for w := range s.singly {
-		from := w.origin()
-		if own := u.lines[from]; own != nil {
-			own.push(w)
-		} else if has := u.loads[from]; w.size > u.sparseBytes || has.backlogBytes >= backlogTurns*u.turnBytes {
-			u.openLine(from).push(w)
-		} else {
-			u.share(w, has)
+	for s.len() > 0 {
+		run := s.cutConnection()
+		own := u.lines[run.origin()]
+		if own == nil {
+			if u.share(&run, u.sparseBytes, backlogTurns*u.turnBytes); run.len() == 0 {
+				continue
+			}
+			own = u.openLine(run.origin())
 		}
+		own.push(run)
 	}
 }
 
-// share puts one write in a shared line.
-func (u *userQueue) share(w stretch, has load) {
-	if has.backlogBytes == 0 && (has.frontWrites == 0 || has.frontWrites < lightWrites && !u.jammed) {
-		has.frontWrites++
-		u.front.push(w)
-	} else {
-		has.backlogBytes += w.size
-		u.backlog.push(w)
+// share moves one connection's writes to the shared lines, until one is too large or the connection's backlog is full.
+func (u *userQueue) share(run *stretch, largest, fullBacklog int) {
+	from := run.origin()
+	has := u.loads[from]
+	for run.len() > 0 && run.firstSize() <= largest && has.backlogBytes < fullBacklog {
+		if w := run.cut(1); u.loads == nil || has.backlogBytes == 0 && (has.frontWrites == 0 || has.frontWrites < lightWrites && !u.jammed) {
+			has.frontWrites++
+			u.front.push(w)
+		} else {
+			has.backlogBytes += w.size
+			u.backlog.push(w)
+		}
 	}
-	if u.loads != nil {
-		u.loads[w.origin()] = has
+	u.setLoad(from, has)
+}
+
+func (u *userQueue) setLoad(from origin, has load) {
+	if has == (load{}) {
+		delete(u.loads, from)
+	} else if u.loads != nil {
+		u.loads[from] = has
 	}
 }
 
@@ -122,8 +134,8 @@ func (u *userQueue) watch(arrivedBy time.Duration) {
 		waiting := u.front.waiting()
 		u.front.writes, u.front.head, u.front.bytes = nil, 0, 0
 		for _, s := range waiting {
-			for w := range s.singly {
-				u.share(w, u.loads[w.origin()])
+			for s.len() > 0 {
+				u.share(new(s.cutConnection()), math.MaxInt, math.MaxInt)
 			}
 		}
 	case !stands && u.backlog.empty():
@@ -194,19 +206,15 @@ func (u *userQueue) noteLeft(l *line, s stretch) {
 	if !l.isShared() || u.loads == nil {
 		return
 	}
-	for _, sender := range s.bundle.Senders[s.from:s.to] {
-		from := origin{Connection(sender.Connection), s.via}
-		has := u.loads[from]
+	for s.len() > 0 {
+		run := s.cutConnection()
+		has := u.loads[run.origin()]
 		if l == &u.front {
-			has.frontWrites = max(has.frontWrites-1, 0)
+			has.frontWrites = max(has.frontWrites-run.len(), 0)
 		} else {
-			has.backlogBytes -= sender.Weight
+			has.backlogBytes -= run.size
 		}
-		if has == (load{}) {
-			delete(u.loads, from)
-		} else {
-			u.loads[from] = has
-		}
+		u.setLoad(run.origin(), has)
 	}
 }
 

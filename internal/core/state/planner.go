@@ -82,6 +82,7 @@ type Decision struct {
 
 // NewPlanner makes a planner for a term.
 func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.Board) *Planner {
+	state.plannedIn = term
 	return &Planner{
 		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
 		offsets: newAhead[index.Head, wire.Offset](state.Rows().headOf), sequences: newAhead[clientHead, wire.Sequence](state.clientHead),

@@ -90,6 +90,7 @@ func newTurnRun(b *testing.B, shape turnShape) *turnRun {
 		offsets: make([]wire.Offset, shape.streams),
 		sent:    make([]wire.Sequence, shape.clients), bundles: make([]wire.AppendBundle, shape.bundlesPerFrame),
 	}
+	run.state.plannedIn = drawnTerm
 	for range shape.clients {
 		run.clients = append(run.clients, run.openID(""))
 	}

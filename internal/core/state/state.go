@@ -81,6 +81,7 @@ type State struct {
 	txnIndex  txnIndex
 
 	applying        applying
+	plannedIn       wire.Term    // That of its latest planner.
 	arriving        []ownedBatch // Empty between frames.
 	scratch         scratch
 	surplusPointers int // In all named streams. See rowPointers.

@@ -137,7 +137,11 @@ func (s *State) packStream(name string, limit int) []byte {
 func (s *State) absorbBlock(block *wire.IndexBlock, at wire.Position) {
 	absorb := func(tree *index.Tree) {
 		s.surplusPointers -= surplusPointers(tree)
-		tree.Absorb(block.Data, at)
+		if s.applying.frame.Term() == s.plannedIn {
+			tree.AbsorbOwn(block.Data, at)
+		} else {
+			tree.Absorb(block.Data, at)
+		}
 		s.surplusPointers += surplusPointers(tree)
 	}
 	if block.Stream == "" {

@@ -106,8 +106,16 @@ func (t *Tree) Pack(limit int) []byte {
 func (t *Tree) children() []Pointer { return t.roots[len(t.roots)-t.adoptedRoots():] }
 
 // Absorb takes note that the block which Pack made now lies in the log at a position.
-func (t *Tree) Absorb(data []byte, at wire.Position) {
-	count := t.packedIn(data)
+func (t *Tree) Absorb(data []byte, at wire.Position) { t.absorb(data, at, t.packedIn(data)) }
+
+// AbsorbOwn is Absorb on the replica that packed the block, which would learn nothing from packing it again.
+func (t *Tree) AbsorbOwn(data []byte, at wire.Position) {
+	rest, _ := cutPointers(data, t.children())
+	count, _ := binary.Uvarint(rest)
+	t.absorb(data, at, int(count))
+}
+
+func (t *Tree) absorb(data []byte, at wire.Position, count int) {
 	assert.That(count > 0, "an index block holds what this replica would have packed")
 	root := Pointer{End: t.loose[count-1].End, At: at, Length: uint32(len(data)), Digest: wire.Checksum(data)}
 	kept := len(t.roots) - t.adoptedRoots()
