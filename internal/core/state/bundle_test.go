@@ -219,3 +219,20 @@ func TestOrdersBehindAWideAppendAreAppliedAfterIt(t *testing.T) {
 		t.Errorf("%d rows took the stream to %+v", rows, l.state.Stream("s").End)
 	}
 }
+
+func TestAFrameIsSettledWhileAWideAppendHasPlacedAStreamThatARefusedRowNamed(t *testing.T) {
+	l := leaderWithStream(t, "s")
+	l.commands = append(l.commands, &wire.TurnRows{FileBytes: 1 << 20})
+	l.commit()
+	refused, wide := appendTo("s", "", 0, wire.Record{}), appendTo("s", "", 0, wire.Record{})
+	refused.Conditions = []wire.Condition{{Stream: "s", NextOffset: 7}}
+	l.planOne(refused, true)
+	l.planOne(appendTo("other", "", 0, wire.Record{}), true)
+	wide.Batches = append(wide.Batches, wire.StreamBatch{Stream: "other", Batch: wire.NewBatch(wire.Record{})})
+	for placement := l.planner.BeginPlacement(wide); len(placement.unplaced) != 1; {
+		placement.Continue(1)
+	}
+	if l.commit(); l.planner.nextOffset("s") != 2 || len(l.planner.arrivals) != 1 {
+		t.Errorf("the stream is planned to %d, and %v are yet to arrive", l.planner.nextOffset("s"), l.planner.arrivals)
+	}
+}

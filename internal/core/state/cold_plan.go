@@ -264,9 +264,9 @@ func (c ColdPlan) settleArrivals() {
 	for ; len(c.arrivals) > 0 && c.arrivals[0].entries <= c.state.Entries(); c.arrivals = c.arrivals[1:] {
 		name := c.arrivals[0].name
 		c.offsets.settle(name)
-		// If it is still there, that append was refused after all. A later one may have been planned.
+		// If it is still there, that append was refused after all. A later one may have been planned, or be half placed.
 		if planned := c.offsets.newcomers[name]; planned != nil && *planned > 0 {
-			c.arrivals = append(c.arrivals, arrival{name, c.entries})
+			c.arrivals = append(c.arrivals, arrival{name, c.entries + 1})
 		} else {
 			delete(c.offsets.newcomers, name)
 		}
