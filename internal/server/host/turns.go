@@ -26,9 +26,13 @@ type turns struct {
 
 // attend sees to it that a turn begins after this call does.
 func (t *turns) attend() {
-	if t.paced.Load() || t.try() {
-		t.bell.Ring()
+	const callersTurns = 3
+	for taken := 0; taken < callersTurns && !t.paced.Load(); taken++ {
+		if more := t.try(); !more {
+			return
+		}
 	}
+	t.bell.Ring()
 }
 
 // try runs a turn, and reports whether the caller must see to another. If a turn is running already, that duty falls to the
