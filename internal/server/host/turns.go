@@ -26,13 +26,9 @@ type turns struct {
 
 // attend sees to it that a turn begins after this call does.
 func (t *turns) attend() {
-	const callersTurns = 3
-	for taken := 0; taken < callersTurns && !t.paced.Load(); taken++ {
-		if more := t.try(); !more {
-			return
-		}
+	if t.paced.Load() || t.try() {
+		t.bell.Ring()
 	}
-	t.bell.Ring()
 }
 
 // try runs a turn, and reports whether the caller must see to another. If a turn is running already, that duty falls to the
