@@ -26,5 +26,55 @@ Locking the thread adds nothing. To leave the socket writes to the links' gorout
 
 ## What was kept
 
-While a node's own clients append over 40,000 times a second, one goroutine runs its turns, at most every 250 µs (`host/pace.go`). Below that nothing changes, since each pause would
+While a node's clients and proxies append over 40,000 times a second, one goroutine runs its turns, at most every 250 µs (`host/pace.go`). Below that nothing changes, since each pause would
 lower the rate of clients that wait for their answers. It counts appends, and not events or entries: a lone client on a fast disk makes 18,000 events a second, and may have a thousand entries in an append.
+Counting only a node's own clients was a mistake: behind four relays the leader never paced, and was 72% busy at 90,000 appends a second.
+
+A follower spent 16% of its time in waking threads for readers, often losing its core to them, and only then sent its acknowledgement. That now goes first. Jobs run on goroutines that are kept. Neither was timed alone.
+
+As landed, one quiet run had **3.1 µs, 14.5 cores and 12 / 56 ms.** The loop went round only 1,300 times a second: a turn took 350 µs, and its socket writes and the waits for a core took as long again.
+With six to eight cores withheld it still fell behind in every run.
+
+## What each append costs
+
+From `perf` on a Xeon, before and after each change, in ns of processor time. The runs' rates differed, so the first row is only a guide.
+
+| change | before | after |
+| --- | --- | --- |
+| Whether a proof is due is kept in a dense table, and not in the session (`replica/witness.go`). What is left is the 5,000 proofs a second themselves. | 104, with few commits | 60, and 39 for signing each commit |
+| A remembered result is charged to one resource, and not by adding up eleven twice. | 73 | not seen |
+| A frame's rows are put together in memory that is used again. | 16 to 20 | not seen |
+| The leader does not encode its own index blocks again to check them. | 41 | not profiled |
+| In an overload the queue looks a connection up once for each run of its appends. | 190 | not profiled |
+
+## The roofline, and why 0.5 µs is missed
+
+At Harrowgate's load on that Xeon the turn has 2.24 µs of processor time, and 2.84 by the clock.
+
+| | ns | what it could be |
+| --- | --- | --- |
+| for each turn, frame and acknowledgement | 850 | It falls with the number of turns, and so trades against waiting. |
+| sealing | 470 | 240 to copy a KiB that another core wrote, and 40 to hash it |
+| applying | 380 | about 100, by the model in [rows-and-orders](rows-and-orders.md) |
+| deciding, and packing index blocks | 410 | about 100 |
+| answering | 130 | next to nothing |
+
+So the copy and a tenth of the fixed work would already use most of 0.5. It takes applying and sealing on other threads, and neither was built:
+
+- **Sealing beside applying,** within one turn, is safe, since they share no memory. But a frame has about 75 appends, which is 35 µs of sealing, and to wake a thread takes longer.
+- **Applying as a stage** needs a planner that reads no state. Today it reads each row's head, whether a stream is cold or closed, and the loose pointers for each block.
+
+positions.toml needs less than 1 µs by the clock. Its best run carried 840,000 a second at 1.19 µs, and others 570,000 to 700,000. All fell behind, and a backlog made each append dearer.
+The load generator took 13 cores on the EPYC, and was itself over 100 ms late.
+
+## Also tried
+
+| | with it | without it | |
+| --- | --- | --- | --- |
+| Turns every 500 µs, frames gathered for a third of the latency and not an eighth, slices of 256 KiB, and three turns for a caller | 2.7 µs; 14.4 cores; 11 / 41 | 3.1; 14.5; 12 / 56 | One pair. The runs of each alone were lost to a busy host. |
+| Only the gathering, for 64 clients that wait for each answer | 22,500 a second | 20,500 | Worth trying again. |
+| A lone client's median on tmpfs, if the caller runs three turns | 0.47; 0.50; 0.55; 0.51 ms | 0.52; 0.38; 0.61; 0.55 | Noise. It is the commit "Try three turns on the goroutine that brought the event". |
+| That, and the poller runs the turn for its own bundle | 0.46; 0.48; 0.55; 0.48 | the same | Noise. |
+| Making room once for a pointer's seven varints | 37 ns to pack | 38; 41 | Not kept. |
+
+**A lone client's median stays at 1.55 ms on the EPYC,** where the floor has 1.0. Its path has four turns of 60 to 100 µs, and three wake-ups that the floor lacks. A locked thread gave 1.61.

@@ -90,3 +90,29 @@ of its own. Why the first survives was not found. They are not in the catalogue,
 
 Applying is the largest part, and no decision needs most of it. The planner wants only each stream's next offset and each client's last number.
 Pointers, blocks and remembered results could belong to a stage of their own, which would take about 40% off the leader's turn and most of a follower's.
+
+## Rows for conditions, and for several streams
+
+An append now has a row for each batch, up to 32 rows and 32 KiB. Later rows have no client, so applying did not change at all. A condition on one of the append's own streams lies in that row's offset,
+which is the offset that it will get. In `BenchmarkTurn` on a Xeon, a conditional append of 1 KB went from 2,766 ns to 1,113, where a plain one took 1,172 and 1,035. One to four streams takes 2,637, or 660 a batch.
+
+The other design was a list of further streams behind one row. That needs a second loop in applying, sealing and verifying.
+
+What still rides whole: an append to a topic whose partition the leader chooses, one with a rider or a condition on another stream, and larger ones.
+
+It brought one bug to light. A row can now be refused after its stream was looked up, and if a wide append then placed that stream, the leader spun for ever in `settleArrivals`. One seed in 400 met it.
+
+## The other ways in and out
+
+`go test -run - -bench Ways ./test`, with five replicas and the callers on four cores of a Xeon, on tmpfs. Entries have 100 bytes. Single runs of half a second.
+
+| | one caller, ms | 64 callers, a second |
+| --- | --- | --- |
+| an append; with a condition; to four streams | 0.54; 0.56; 0.55 | 34,900; 32,100; 23,000 |
+| to 100 streams; to 5,000 | 1.05; 16 | 4,600; 79 |
+| a stream's end; a linearizable read | 0.48; 0.55 | 46,800; 31,400 |
+| HTTP: an append; with an idempotency key; a linearizable read | 0.91; 0.97; 0.60 | 12,500; 11,300; 6,400 |
+| HTTP, 1,000 entries: as lines; as JSON; read | 2.9; 7.4; 4.7 | 460 to 1,400; 560; 450 to 1,430 |
+
+JSON was the worst for each entry. Two fifths of its decoding went on starting a decoder for every string, which is gone. A small HTTP append's profile is flat, and the listener is a third of it.
+A wide append costs the leader's turn about 1 µs a batch, and its listener twice that.

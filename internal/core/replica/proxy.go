@@ -151,12 +151,8 @@ func (r *router) receiveForward(envelope *wire.Envelope, forward *wire.Forward) 
 	}
 	wasteful := envelope.From.IsRelay() && isMostlyWaste(forward.Bundle, opened.Parts)
 	for _, part := range opened.Parts {
-		all := r.arrive(part, from)
-		if part.IsPlain() && part.Refusals == nil && !wasteful && !r.recallsAppends() {
-			r.writes.queue.push(all)
-			continue
-		}
-		for w := range all.singly {
+		isUsual := part.Refusals == nil && !wasteful && !r.recallsAppends()
+		for w := range r.take(part, from, isUsual) {
 			switch {
 			case part.Refusals != nil && part.Refusals[w.from] != nil:
 				r.answer(w, *part.Refusals[w.from])

@@ -117,12 +117,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 // fromDoor queues a bundle's plain appends together, unless each needs a look of its own.
 func (r *Replica) fromDoor(bundle *wire.UserBundle) {
 	isUsual := r.rejectedSessions == 0 && !r.router.recallsAppends()
-	for rest := r.router.arrive(bundle, proxy.Run{}); rest.len() > 0; {
-		if isUsual && rest.whole(0) == nil {
-			r.router.writes.queue.push(rest.cutPlain())
-			continue
-		}
-		w := rest.cut(1)
+	for w := range r.router.take(bundle, proxy.Run{}, isUsual) {
 		if s := r.sessions[w.origin().connection]; s != nil && !s.rejected {
 			r.router.takeWrite(s, w)
 		}

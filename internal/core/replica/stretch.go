@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"time"
 
 	"tideline/internal/core/wire"
@@ -30,6 +31,19 @@ func (r *router) arrive(bundle *wire.UserBundle, via proxy.Run) stretch {
 	bundle.Prefetch()
 	bundle.Unspent = bundle.Len()
 	return stretch{bundle: bundle, to: bundle.Len(), size: bundle.Weight, arrivedAt: r.now, via: via}
+}
+
+// take queues a bundle's plain appends as they lie together, if all is as usual. It yields each other write in its place.
+func (r *router) take(bundle *wire.UserBundle, via proxy.Run, isUsual bool) iter.Seq[stretch] {
+	return func(yield func(stretch) bool) {
+		for rest := r.arrive(bundle, via); rest.len() > 0; {
+			if isUsual && rest.whole(0) == nil {
+				r.writes.queue.push(rest.cutPlain())
+			} else if !yield(rest.cut(1)) {
+				return
+			}
+		}
+	}
 }
 
 func (s *stretch) len() int { return s.to - s.from }
@@ -88,12 +102,6 @@ func (s *stretch) cutConnection() stretch {
 		count++
 	}
 	return s.cut(count)
-}
-
-// singly yields each write as a stretch of its own.
-func (s stretch) singly(yield func(stretch) bool) {
-	for s.len() > 0 && yield(s.cut(1)) {
-	}
 }
 
 // spend gives a door its bundle back once no write of it is needed. One that is never spent is merely collected.

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -118,4 +119,35 @@ func TestAReplicaSaysThatAProofIsFalse(t *testing.T) {
 	if pong, isPong := replies[len(replies)-1].Message.(*wire.Pong); !isPong || !pong.FalseProof {
 		t.Errorf("it answered %+v", replies[len(replies)-1].Message)
 	}
+}
+
+func TestABundlesAnswerFollowsAProofWhenOneIsAskedForOrDueOrTheTermIsNew(t *testing.T) {
+	t.Parallel()
+	s := newProofSite(t)
+	s.restart(0)
+	door := s.Members[0]
+	const sessions, writer = 25_000, 100 // So each may have a proof every five seconds.
+	for i := range replica.Connection(sessions) {
+		door.Step(replica.Now{Steady: s.Now()}, replica.FromClient{Connection: writer + i, Message: &wire.Hello{Version: wire.ProtocolVersion}})
+	}
+	expect := func(when string, proofs ...bool) {
+		for i, want := range proofs {
+			bundle := wire.BundleOf(writer, lockstep.Append("", 0, "s", nil))
+			bundle.Door = t
+			door.Step(replica.Now{Steady: s.Now()}, replica.FromDoor{Bundle: bundle})
+			check(t, s.Wait(200*time.Millisecond))
+			isProof := func(reply wire.Message) bool { _, is := reply.(*wire.Committed); return is }
+			if got := slices.ContainsFunc(door.Replies(), isProof); got != want {
+				t.Errorf("%s, that answer %d has a proof is %v", when, i, got)
+			}
+		}
+	}
+	expect("before it asks", false, false)
+	door.Step(replica.Now{Steady: s.Now()}, replica.FromClient{Connection: writer, Message: &wire.Ping{ID: 1, Witness: true}})
+	expect("once it has asked", true, false, false)
+	check(t, s.Wait(5*time.Second))
+	expect("after a while", true, false, false)
+	_, err := s.Write(new(wire.HandoverRequest))
+	check(t, err)
+	expect("in a new term", true, false)
 }
