@@ -1203,6 +1203,7 @@ and are still ignored by their receiver. The search, whose clock stands still, n
 | `TestARelayBeyondTheLimitIsToldWhyAndGetsTheNextFreePlace` | Deleted with the limit of 256. `TestNoNodesCostsGrowWithTheCluster` requires that 1,000 all get a place. |
 | `TestNoNodeSendsMoreForEachRelayAndTheTreeMendsItself` | It forbade sending the list of all relays twice. That list is gone. It now allows each node one bounded sample in its second. Its faults and limits are unchanged. |
 | `TestARelayOnASlowLinkStopsMovingOnFromTransfersThatAdvance`, `TestARelayKeepsItsUpstreamWhileAnotherFollowerComesAndGoes` | Moved to package `relay` with their code, with the same steps and bounds. |
+| `TestARelayThatSurvivesItsRegionFoundsAClusterWhichStopsTheOldOne` | It failed once because an old replica was stopped before it had finished starting. Each must still end with the same error, and now with no peer running. |
 ## Kafka's producers at the leader, and large transactions
 
 | test | change | why it is as strict |

@@ -26,6 +26,17 @@ Two things were not obvious:
 **Wrong guesses.** Readers preferred followers to one relay, as they do without edges, and eight edges took in four times the log. Edges now count toward sparing the followers, and they take it once.
 A client also set its alarm only for a silent source, and not for a silent edge. When a tenth of 995 nodes were cut off, in the simulator, readers paused for 2.36 s, and then for 0.66.
 
+## 1,000 nodes, simulated
+
+Five voters, 60 relays and 935 edges in three zones ran `test/tree/crowd.toml`, cut to 5 s and 500 appends a second, with the fault at 2 s. That is a 300th of Harrowgate's rate, and took seven minutes of a core.
+
+| consumers | delivery p99 before the fault | longest pause when a tenth are cut off |
+| --- | --- | --- |
+| 3,000 | 8.7 ms | 0.66 s |
+| 100,000 | 8.8 ms | 1.42 s |
+
+Both passed the audit. In the second, some appends also waited 0.3 s, probably those of writers whose relay was cut off.
+
 ## Not done
 
 - Reads of a whole topic, a prefix or the whole log are not shared, and Kafka's consumers use no edge.

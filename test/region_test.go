@@ -58,9 +58,12 @@ func TestARelayThatSurvivesItsRegionFoundsAClusterWhichStopsTheOldOne(t *testing
 	}
 
 	// The old region comes back, and knows no address of the new cluster but the relay's.
-	c.start(old...)
 	for _, node := range old {
-		if err := node.Wait(patient(t)); err == nil || !strings.Contains(err.Error(), replica.ErrSuperseded.Error()) {
+		err := node.Start()
+		if err == nil { // It may be stopped before it has finished starting.
+			err = node.Wait(patient(t))
+		}
+		if err == nil || !strings.Contains(err.Error(), replica.ErrSuperseded.Error()) {
 			t.Errorf("%v ended with %v", node, err)
 		}
 	}
