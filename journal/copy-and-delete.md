@@ -37,12 +37,25 @@ That last cost is the design's limit: it suits a live log of terabytes, and not 
 - Found by the simulator: a gap in the whole log did not say whose entries it had, so a read by prefix failed at other streams' removals. Each pack now lists up to 64 names or prefixes.
 - Found by the simulator: a collection's delayed first pack was taken after a later collection had ended and its base had expired. The worker then panicked.
 - Found by an independent trial's script: a topic that was trimmed whole and then deleted started no collection. Its bytes now leave the disks in about a minute, and the archive in eleven.
+- Found by the simulator, in one seed of some 1,400: a stripe that stopped at an erased entry just beyond its end counted as complete. The reader missed the rest of that batch, and was not told. A stripe that must stop now sends nothing.
 - Found by the simulator: an entry that was both trimmed and erased was reported twice.
 
 ## The judge
 
 `sim/ledger/cleaning.go` compares each pack with the full log. Every absence needs a cause, by the settings and the true time. A base has each key once, and none lies before a cut.
 `sim/erasure.go` searches a disk when its node calls it wiped, and the archive when the log calls the erasure done. Rescued logs are read back entry by entry.
+
+## Cost
+
+Append p99 in ms, on 32 EPYC cores. Each run is 14 s of Harrowgate's load with the archive on tmpfs, beside 3 MB/s to a topic of 10,000 keys. They took turns.
+
+| that topic | run 1 | run 2 |
+| --- | --- | --- |
+| is not compacted | 1,742, while the host withheld its cores | 38.7 |
+| is compacted, with `segment.ms=1` and a dirty ratio of 0.2 | 39.1 | 39.2 |
+| the same, and an erasure has the whole log copied | 52.8 | 39.9 |
+
+The aim was under a quarter more. A collection missed that in one run of the two, and neither collection had ended when its run did. The runs did not count compaction's passes.
 
 ## Limits
 

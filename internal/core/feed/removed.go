@@ -87,6 +87,11 @@ func joinByStream(removals wire.Removals) wire.Removals {
 }
 
 func endBeforeRemoved(r *read, entries *wire.Entries) *wire.Result {
+	if r.stripe {
+		// The entry may lie in its last batch, beyond its end. If it reached that end it would count as complete, and the next stripe
+		// leaves that batch out.
+		entries.Next = entries.From
+	}
 	for _, removal := range entries.Removed {
 		if r.stopsAt(removal) {
 			entries.Next = min(entries.Next, removal.From)
