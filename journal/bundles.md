@@ -40,7 +40,7 @@ The turn's time is by the clock, so it includes waits for a core and the fixed w
 | that, with every turn on one locked thread | all; 28 / 71 and 23 / 66; 3.6 µs; 106,000 with twelve cores stolen | all 800,000; 12 / 31; 1.13 µs |
 
 **The locked thread was not kept.** To try it, have `turns.attend` only ring the bell, and call `runtime.LockOSThread` in `loop.run`. It made the turn about a sixth cheaper in harrowgate.toml, but no pair of quiet runs
-showed a shorter wait, and at 600,000 small appends it had 8.5 / 26 against 6.9 / 16. It also puts a wake-up before every turn of a lone client. Doing so only under load is untried.
+showed a shorter wait, and at 600,000 small appends it had 8.5 / 26 against 6.9 / 16. It also puts a wake-up before every turn of a lone client. Doing so only under load came later: see [paced-turns](paced-turns.md).
 
 **The target of 0.5 µs is missed.** At 600,000 small appends a second `perf` gave the turn 1.0 µs of processor for each: applying 0.36, deciding 0.22, sealing 0.11, index blocks 0.04, answering 0.05,
 taking events in 0.07, and the rest for the queue and Raft. So applying, which no answer waits for, is the largest part. In harrowgate.toml the leader's pollers take 4 cores, half of their processor time in system calls, since nearly every

@@ -47,6 +47,9 @@ From `perf` on a Xeon, before and after each change, in ns of processor time. Th
 | The leader does not encode its own index blocks again to check them. | 41 | not profiled |
 | In an overload the queue looks a connection up once for each run of its appends. | 190 | not profiled |
 
+Counting statements found what the flat profile hid: each turn searched the log's whole cache dozens of times, reading a frame's header at each step. Searching back from the newest frame took a lone append
+from 75,500 statements to 68,600. In three pairs of runs the leader's turns took 174, 191 and 188 µs an append against 180, 211 and 215.
+
 ## The roofline, and why 0.5 µs is missed
 
 At Harrowgate's load on that Xeon the turn has 2.24 µs of processor time, and 2.84 by the clock.
@@ -73,7 +76,7 @@ The load generator took 13 cores on the EPYC, and was itself over 100 ms late.
 | --- | --- | --- | --- |
 | Turns every 500 µs, frames gathered for a third of the latency and not an eighth, slices of 256 KiB, and three turns for a caller | 2.7 µs; 14.4 cores; 11 / 41 | 3.1; 14.5; 12 / 56 | One pair. The runs of each alone were lost to a busy host. |
 | Only the gathering, for 64 clients that wait for each answer | 22,500 a second | 20,500 | Worth trying again. |
-| A lone client's median on tmpfs, if the caller runs three turns | 0.47; 0.50; 0.55; 0.51 ms | 0.52; 0.38; 0.61; 0.55 | Noise. It is the commit "Try three turns on the goroutine that brought the event". |
+| A lone client's median on tmpfs, if the caller runs three turns | 0.47; 0.50; 0.55; 0.51 ms | 0.52; 0.38; 0.61; 0.55 | Noise. It is `931a1ef2`. |
 | That, and the poller runs the turn for its own bundle | 0.46; 0.48; 0.55; 0.48 | the same | Noise. |
 | Making room once for a pointer's seven varints | 37 ns to pack | 38; 41 | Not kept. |
 

@@ -23,8 +23,8 @@ type work struct{ statements, allocations, syncs float64 }
 // budgets are a little above what was last counted. Raise one only for something that is worth what it costs every append.
 var budgets = map[string]work{
 	"crowd": {statements: 9_900, allocations: 23.3, syncs: 0.2},
-	"small": {statements: 3_980, allocations: 3.3, syncs: 0.052},
-	"lone":  {statements: 76_000, allocations: 195, syncs: 6.5}, // One for each replica, and the seals in the background.
+	"small": {statements: 3_800, allocations: 3.3, syncs: 0.052},
+	"lone":  {statements: 72_000, allocations: 195, syncs: 6.5}, // One for each replica, and the seals in the background.
 }
 
 func TestAnAppendTakesNoMoreWorkThanItDid(t *testing.T) {
@@ -32,7 +32,7 @@ func TestAnAppendTakesNoMoreWorkThanItDid(t *testing.T) {
 		t.Skip("it runs a program of its own, to which the race detector would add nothing")
 	}
 	t.Parallel()
-	os.ReadDir("steady") // For the cache again.
+	dependOn("steady", "../../internal/core")
 	program := filepath.Join(t.TempDir(), "steady")
 	goTool(t, "build", "-cover", "-covermode=atomic", "-coverpkg=tideline/internal/core/...,./steady", "-o", program, "./steady")
 	for name, budget := range budgets {
@@ -45,6 +45,13 @@ func TestAnAppendTakesNoMoreWorkThanItDid(t *testing.T) {
 				t.Errorf("that is over the budget of %+v", budget)
 			}
 		})
+	}
+}
+
+// dependOn keeps Go from reusing a result once a file in these trees has changed. The linker drops the imported code that is not called.
+func dependOn(trees ...string) {
+	for _, tree := range trees {
+		filepath.Walk(tree, func(string, os.FileInfo, error) error { return nil })
 	}
 }
 

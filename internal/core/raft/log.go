@@ -173,9 +173,14 @@ func (l *Log) framesFrom(position wire.Position) (frames []wire.Frame) {
 	return frames
 }
 
-// search counts the cached frames that end by the position.
+// search counts the cached frames that end by the position. It works back from the newest in doubling steps, since a turn
+// asks dozens of times about the last few, and each older frame that it looks at is a miss in the processor's cache.
 func (l *Log) search(position wire.Position) int {
-	return sort.Search(len(l.frames), func(i int) bool { return l.frames[i].End() > position })
+	from, to := len(l.frames), len(l.frames)
+	for step := 1; from > 0 && l.frames[from-1].End() > position; step *= 2 {
+		from, to = max(from-step, 0), from-1
+	}
+	return from + sort.Search(to-from, func(i int) bool { return l.frames[from+i].End() > position })
 }
 
 func (l *Log) markBefore(at int) wire.Mark {
