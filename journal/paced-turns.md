@@ -44,8 +44,8 @@ From `perf` on a Xeon, before and after each change, in ns of processor time. Th
 | Whether a proof is due is kept in a dense table, and not in the session (`replica/witness.go`). What is left is the 5,000 proofs a second themselves. | 104, with few commits | 60, and 39 for signing each commit |
 | A remembered result is charged to one resource, and not by adding up eleven twice. | 73 | not seen |
 | A frame's rows are put together in memory that is used again. | 16 to 20 | not seen |
-| The leader does not encode its own index blocks again to check them. | 41 | not profiled |
-| In an overload the queue looks a connection up once for each run of its appends. | 190 | not profiled |
+| The leader does not encode its own index blocks again to check them. | 59 to absorb | 21 |
+| In an overload the queue looks a connection up once for each run of its appends. | 190 | under 35 |
 
 Counting statements found what the flat profile hid: each turn searched the log's whole cache dozens of times, reading a frame's header at each step. Searching back from the newest frame took a lone append
 from 75,500 statements to 68,600. In three pairs of runs the leader's turns took 174, 191 and 188 µs an append against 180, 211 and 215.
@@ -69,6 +69,9 @@ So the copy and a tenth of the fixed work would already use most of 0.5. It take
 
 positions.toml needs less than 1 µs by the clock. Its best run carried 840,000 a second at 1.19 µs, and others 570,000 to 700,000. All fell behind, and a backlog made each append dearer.
 The load generator took 13 cores on the EPYC, and was itself over 100 ms late.
+
+With the last two changes of the table, and that search, the Xeon went from 673,000 a second to **864,000,** on tmpfs and 24 shared cores. Offered 800,000, it carried all at 11 / 47 ms. These are single runs of 4 s.
+The turn then had 0.73 µs of processor time for an append, and 1.08 by the clock. Where that third goes is not known. The suspect is the threads that it wakes, which may take its core.
 
 ## Also tried
 
