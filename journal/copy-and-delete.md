@@ -37,7 +37,8 @@ That last cost is the design's limit: it suits a live log of terabytes, and not 
 - Found by the simulator: a gap in the whole log did not say whose entries it had, so a read by prefix failed at other streams' removals. Each pack now lists up to 64 names or prefixes.
 - Found by the simulator: a collection's delayed first pack was taken after a later collection had ended and its base had expired. The worker then panicked.
 - Found by an independent trial's script: a topic that was trimmed whole and then deleted started no collection. Its bytes now leave the disks in about a minute, and the archive in eleven.
-- Found by the simulator, in one seed of some 1,400: a stripe that stopped at an erased entry just beyond its end counted as complete. The reader missed the rest of that batch, and was not told. A stripe that must stop now sends nothing.
+- Found by the simulator, in one seed of some 1,400: a read stopped in the middle of a batch, at an erased entry, and its client began to stripe before it had seen the refusal. The first stripe left that batch out, so the reader missed its rest and was not told. A first stripe now keeps it.
+  The first guess was a stripe that stops just beyond its end and so counts as complete. That can happen too, by reasoning, and such a stripe now sends nothing.
 - Found by the simulator: an entry that was both trimmed and erased was reported twice.
 
 ## The judge

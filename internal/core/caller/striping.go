@@ -154,6 +154,7 @@ func (r *readSide) openStripe(whole *Call) {
 	asked := whole.Request.(*wire.ReadRequest)
 	request := &wire.ReadRequest{Streams: asked.Streams, Addressing: asked.Addressing, Stripe: true, SkipRemoved: asked.SkipsRemoved()}
 	request.Filter = asked.Filter
+	request.FirstStripe = len(s.stripes) == 0
 	call := &Call{Request: request, deadline: Never}
 	call.query = &queryState{
 		patience: replyWithin, begun: true, next: s.end, until: until, window: q.stripeWindow(),

@@ -26,6 +26,7 @@ const maxMerges = 8
 type cursor struct {
 	wholeLog     bool
 	stripe       bool // See wire.ReadRequest.Stripe.
+	firstStripe  bool
 	skipsRemoved bool
 	origin       wire.Origin
 	from         uint64
@@ -125,7 +126,7 @@ func (p *pull) look(source index.Source) (whole parcel, err error) {
 func (p *pull) fetch(source index.Source, one parcel) (wire.Entries, error) {
 	deliveries, err := p.assemble(source, one.matches, one.from, one.next)
 	entries := wire.Entries{From: one.from, Next: one.next, Until: p.until}
-	if p.stripe && len(deliveries) > 0 && deliveries[0].Index < one.from {
+	if p.stripe && !p.firstStripe && len(deliveries) > 0 && deliveries[0].Index < one.from {
 		deliveries = deliveries[1:]
 	}
 	if p.stripe && len(deliveries) > 0 {

@@ -150,7 +150,7 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 		reader: reader, id: request.ID, bytes: bytes, credit: max(1, int64(request.Credit)), queued: true, filter: request.Filter,
 		cursor: cursor{
 			wholeLog: len(request.Streams) == 0, stripe: request.Stripe, origin: request.Origin, from: request.From, until: request.Until,
-			skipsRemoved: request.SkipsRemoved(),
+			skipsRemoved: request.SkipsRemoved(), firstStripe: request.FirstStripe,
 		},
 		skipsErased: request.SkipErased, polled: request.Polled,
 	}

@@ -47,6 +47,8 @@ type ReadRequest struct {
 	// the batches that begin in its range, so that none is sent twice, and its last Next is where the last of them ends. If
 	// it starts beyond the end of the log, it waits.
 	Stripe bool
+	// FirstStripe has none before it, so it is also sent a batch that began earlier. A removal can leave a read in the middle of one.
+	FirstStripe bool
 	// SkipRemoved has entries that were trimmed or erased reported in Entries.Removed. Otherwise the read ends as Gone at the first.
 	SkipRemoved bool
 	// SkipErased does so for erased entries alone. It is never encoded: Kafka's consumers have no other way past them.
@@ -228,7 +230,7 @@ func (r *ReadRequest) Fields(c *Codec) {
 	Uint(c, &r.Until)
 	c.Bool(&r.Linearizable)
 	Uint(c, &r.Credit)
-	c.Flags(&r.Stripe, &r.SkipRemoved)
+	c.Flags(&r.Stripe, &r.SkipRemoved, &r.FirstStripe)
 	Each(c, &r.Addressing, Uint)
 	r.Filter.Fields(c)
 }
