@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/caller"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/poll"
@@ -36,6 +37,7 @@ type link struct {
 	unreported int // Bytes that have come since the caller last heard of any.
 	// unfinishedAt is when a message was found unfinished, or was last reported as trickling. It is zero between messages.
 	unfinishedAt time.Time
+	footprintAt  time.Duration
 }
 
 func (c *Client) openLink(dial caller.Dial) *link {
@@ -147,7 +149,23 @@ func (l *link) receive(messages []wire.Message) {
 			}
 			l.client.caller.Received(now, l.id, message)
 		}
+		l.noteFootprint(now)
 	})
+}
+
+// noteFootprint now and then tells the poller, if there is one, where this client's memory is.
+func (l *link) noteFootprint(now time.Duration) {
+	if now < l.footprintAt {
+		return
+	}
+	l.footprintAt = now + time.Second
+	if footprint := poll.FootprintOf(l.conn); footprint != nil {
+		*footprint = prefetch.Footprint{}
+		prefetch.Include(footprint, l)
+		prefetch.Include(footprint, l.duty)
+		prefetch.Include(footprint, l.client)
+		l.client.caller.Footprint(footprint)
+	}
 }
 
 // Read reads the connection, and tells the caller when a long message is still arriving.

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"tideline/internal/core/base/prefetch"
 )
 
 // turnBytes is how much of one connection a poller reads before it attends to the others.
@@ -37,6 +39,8 @@ type Conn struct {
 	writeError error
 	backlogged atomic.Bool
 	hasty      atomic.Bool // See NeverWait.
+
+	footprint prefetch.Footprint
 }
 
 // side is the reading or the writing half of a connection.
@@ -44,6 +48,7 @@ type side struct {
 	conn     *Conn
 	bell     chan struct{}
 	step     atomic.Pointer[func() bool] // Not nil while the side is lent.
+	lent     func() bool                 // What step points to.
 	queued   atomic.Bool
 	returned func() // Is called on the poller's thread when the loan ends.
 
@@ -71,7 +76,8 @@ func (c *Conn) wake(s *side) {
 
 func (c *Conn) lend(s *side, step func() bool, returned func()) {
 	s.returned = returned
-	s.step.Store(&step)
+	s.lent = step
+	s.step.Store(&s.lent)
 	c.wake(s)
 }
 

@@ -14,6 +14,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"tideline/internal/core/base/prefetch"
 )
 
 // ErrWouldBlock ends a read on a poller's thread that has found nothing more. The connection is still good.
@@ -57,6 +59,16 @@ func LeaveReads(connection net.Conn, step func() (more bool), resume func()) (le
 		c.lend(&c.in, step, func() { go resume() })
 	}
 	return c != nil
+}
+
+// FootprintOf is the memory that the poller asks for just before it serves the connection, or nil if there is no poller.
+// Each of thousands of connections is cold by the time of its next message. Once either side has been lent, only the
+// poller's thread may use it.
+func FootprintOf(connection net.Conn) *prefetch.Footprint {
+	if c := beneath(connection); c != nil {
+		return &c.footprint
+	}
+	return nil
 }
 
 // NeverWait has every write keep what does not fit, as those on a poller's thread do, for the next [Duty.Run] to wait for.

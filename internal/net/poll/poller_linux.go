@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tideline/internal/core/base/prefetch"
 	"tideline/internal/net/stage"
 )
 
@@ -147,6 +148,11 @@ func (p *poller) serveDue() int {
 	p.mutex.Lock()
 	p.spent, p.due = p.due, p.spent[:0]
 	p.mutex.Unlock()
+	for _, s := range p.spent {
+		if s != nil {
+			prefetch.Value(s.conn)
+		}
+	}
 	for i, s := range p.spent {
 		if p.spent[i] = nil; s != nil {
 			p.turns.add(s)
@@ -189,6 +195,7 @@ func (p *poller) await(events []unix.EpollEvent, conns []*Conn, until time.Time)
 	p.asleep = false
 	for i, event := range events[:count] {
 		conns[i] = p.conns[event.Fd]
+		prefetch.Value(conns[i])
 	}
 	return count
 }

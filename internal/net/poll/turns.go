@@ -57,6 +57,7 @@ func (t *turns) serve(clock func() time.Duration, serve func(*side)) (served int
 		b := t.waiting[0]
 		b.credit = min(b.credit+userSlice, userSlice)
 		for b.credit > 0 && b.served < len(b.sides) {
+			b.lookAhead()
 			serve(b.sides[b.served])
 			b.served++
 			served++
@@ -73,6 +74,16 @@ func (t *turns) serve(clock func() time.Duration, serve func(*side)) (served int
 		}
 	}
 	return served
+}
+
+// lookAhead has the next side's memory arrive while this one is served.
+func (b *backlog) lookAhead() {
+	if b.served == 0 {
+		b.sides[0].conn.footprint.Load()
+	}
+	if b.served+1 < len(b.sides) {
+		b.sides[b.served+1].conn.footprint.Load()
+	}
 }
 
 func (b *backlog) dropServed() {

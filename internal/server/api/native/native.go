@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/poll"
 	"tideline/internal/net/socket"
@@ -41,9 +42,6 @@ func converse(connection net.Conn, reader *socket.Reader, user *security.User, h
 	poll.NeverWait(connection)
 	replies := &outlet{connection: connection, client: client, duty: poll.NewDuty(), ended: make(chan struct{})}
 	client.OnReply(replies.duty.Ring)
-	if !replies.leave() {
-		go replies.run()
-	}
 	requests := &intake{connection: connection, reader: reader, client: client, ended: func(err error) {
 		client.End(complaintTo(user, err))
 		reader.Close()
@@ -53,6 +51,15 @@ func converse(connection net.Conn, reader *socket.Reader, user *security.User, h
 		done()
 	}}
 	reader.OnTrickle(requests.trickled)
+	if footprint := poll.FootprintOf(connection); footprint != nil {
+		prefetch.Include(footprint, client)
+		prefetch.Include(footprint, requests)
+		prefetch.Include(footprint, replies)
+		prefetch.Include(footprint, replies.duty)
+	}
+	if !replies.leave() {
+		go replies.run()
+	}
 	requests.run()
 }
 
