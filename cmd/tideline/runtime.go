@@ -8,6 +8,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"tideline/internal/net/sched"
 	"tideline/internal/server/heap"
 )
 
@@ -21,6 +22,7 @@ func tuneRuntime(log *slog.Logger) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > enoughProcessors {
 		runtime.GOMAXPROCS(enoughProcessors)
 	}
+	sched.BePrompt()
 	heap.PreferHugePages(1 << 30)
 	// The rest of a container's memory is for the program's code, the kernel's socket buffers and the watchdog.
 	const heapShare = 0.8

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tideline/internal/core/base/prefetch"
+	"tideline/internal/net/sched"
 	"tideline/internal/net/stage"
 )
 
@@ -115,10 +116,11 @@ func (p *poller) schedule(s *side) {
 
 func (p *poller) run() {
 	var (
-		events  [roundEvents]unix.EpollEvent
-		conns   [roundEvents]*Conn
-		choreAt time.Time
-		pacer   = Pacer{Period: roundPeriod}
+		events   [roundEvents]unix.EpollEvent
+		conns    [roundEvents]*Conn
+		choreAt  time.Time
+		pacer    = Pacer{Period: roundPeriod}
+		patience sched.Loop
 	)
 	for {
 		count := p.await(events[:], conns[:], choreAt)
@@ -133,6 +135,7 @@ func (p *poller) run() {
 			served += p.serveDue()
 		}
 		if chore := p.chore.Load(); chore != nil {
+			p.round.Hurry()
 			choreAt, pacer.Period = chore.serve(), chore.period
 			served += p.serveDue()
 		}
@@ -140,7 +143,8 @@ func (p *poller) run() {
 		if count < roundEvents && !p.behind {
 			pacer.Rest(served)
 		}
-		p.behind = false
+		patience.EndRound(began, served, p.round.hurried)
+		p.behind, p.round.hurried = false, false
 	}
 }
 

@@ -11,8 +11,9 @@ type Round struct {
 	// Gatherer is for the poller's thread alone. It may be nil.
 	Gatherer interface{ HandOver() }
 
-	poller *poller
-	spent  []func()
+	poller  *poller
+	spent   []func()
+	hurried bool
 
 	mutex  sync.Mutex
 	posted []func()
@@ -25,6 +26,10 @@ func RoundOf(connection net.Conn) *Round {
 	}
 	return nil
 }
+
+// Hurry says that an append is passing through. It is for the poller's thread. A busy poller that has had none lately lets
+// other threads go first.
+func (r *Round) Hurry() { r.hurried = true }
 
 // Post has the poller do a task soon, after those posted earlier. The task must not block.
 func (r *Round) Post(task func()) {

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"tideline/internal/core/storage/store"
+	"tideline/internal/net/sched"
 	"tideline/internal/server/archive"
 	"tideline/internal/server/config"
 	"tideline/internal/server/disk"
@@ -27,6 +28,9 @@ func openDevices(directory *disk.Disk, settings config.Config) (d devices, err e
 		lane := d.scheduler.Lane(class)
 		d.yielding[class], err = open(directory.Yielding(lane), lane)
 	}
+	d.yielding[disk.Archiving].Together = func(count int, task func(int)) {
+		together(count, func(i int) { sched.Patiently(func() { task(i) }) })
+	}
 	return d, err
 }
 
@@ -35,6 +39,16 @@ func (d *devices) wrapDisk(wrap func(store.Disk) store.Disk) {
 	d.prompt.Disk = wrap(d.prompt.Disk)
 	for class := range d.yielding {
 		d.yielding[class].Disk = wrap(d.yielding[class].Disk)
+	}
+}
+
+// run lets other threads go first during the jobs that compute for long, and that nobody is waiting for.
+func (d *devices) run(job *store.Job) {
+	switch job.Kind {
+	case store.JobArchive, store.JobScrub, store.JobCheckpoint, store.JobRows:
+		sched.Patiently(func() { job.Run(d.forJob(job.Kind)) })
+	default:
+		job.Run(d.forJob(job.Kind))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"tideline/internal/core/replica"
 	"tideline/internal/net/poll"
 	"tideline/internal/net/queue"
+	"tideline/internal/net/sched"
 	"tideline/internal/net/stage"
 )
 
@@ -53,6 +54,7 @@ func (f *fanoutLoop) run(ctx context.Context) {
 	began, alarm := time.Now(), time.NewTimer(fanout.Never)
 	defer alarm.Stop()
 	pacer := poll.Pacer{Period: fanoutPeriod}
+	var patience sched.Loop
 	var given []fencedOrders
 	var replies []replica.ToClient
 	for served := 0; ctx.Err() == nil; {
@@ -74,6 +76,7 @@ func (f *fanoutLoop) run(ctx context.Context) {
 			f.reports.Insist(replica.FromFanout{Report: effects.Report})
 		}
 		fanoutStage.Since(roundAt)
+		patience.EndRound(roundAt, len(replies), false)
 		if served += len(replies); effects.WakeAt > time.Since(began) {
 			pacer.Rest(served)
 			served = 0

@@ -210,7 +210,7 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 
 func (l *loop) runJob(job *store.Job) {
 	began := stage.Now()
-	job.Run(l.devices.forJob(job.Kind))
+	l.devices.run(job)
 	stage.Named(job.Kind.String()).Since(began)
 	if job.Kind == store.JobFlush {
 		l.monitor.TimeLogWrite(stage.Now() - began)

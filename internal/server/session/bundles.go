@@ -84,6 +84,9 @@ func (g *gatherer) HandOver() {
 func (g *gatherer) handOver(at int) {
 	b := g.open[at]
 	g.open = slices.Delete(g.open, at, at+1)
+	if g.round != nil {
+		g.round.Hurry()
+	}
 	b.holds.Store(int64(b.Len()) + 1)
 	b.account.addUnanswered(b.cost)
 	// Plain appends cost next to nothing to queue. So a backlog of them waits in the replica's queue, where connections take turns.

@@ -35,6 +35,7 @@ import (
 	"time"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/net/sched"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/bench/probe"
@@ -170,6 +171,7 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 	}
 	r.warnOfFewSockets()
 	r.setMemoryAside(ctx)
+	sched.BePrompt()
 	addrs, credentials := options.Addrs, options.Credentials
 	if len(addrs) == 0 {
 		if r.processes, err = r.startCluster(ctx, abort, options); err != nil {

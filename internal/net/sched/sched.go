@@ -1,0 +1,65 @@
+// Package sched tells the kernel which threads an append is waiting for.
+//
+// On a busy machine Linux stops looking for an idle core when a thread wakes, so each of an append's dozen hops waits behind
+// whatever is running, for up to that thread's slice of 3 ms. A thread that asks for a shorter slice gets an earlier deadline, and
+// goes first. So all threads do, except those that serve readers or the archive.
+//
+// That takes no privilege, and changes no thread's share of the processors. Kernels before 6.12 ignore the slices, and other
+// systems all of it. See journal/the-slowest-percent.md.
+package sched
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+const promptSlice, patientSlice = 300 * time.Microsecond, 3 * time.Millisecond
+
+var isPrompt atomic.Bool
+
+// BePrompt applies to the whole process, unless the operator has given it another policy than the usual one. Without it
+// the rest of the package does nothing.
+func BePrompt() { isPrompt.Store(makeAllPrompt()) }
+
+// setPatient changes the calling goroutine, which has a thread to itself while it is patient.
+func setPatient(patient bool) {
+	if patient {
+		runtime.LockOSThread()
+	} else {
+		defer runtime.UnlockOSThread()
+	}
+	setThread(0, patient)
+}
+
+// Patiently does some work that no append is waiting for.
+func Patiently(work func()) {
+	if isPrompt.Load() {
+		setPatient(true)
+		defer setPatient(false)
+	}
+	work()
+}
+
+// Loop makes one goroutine patient while it is busy and nothing hurries it. A quiet one delays nobody, and would be slower to
+// wake on a thread of its own.
+type Loop struct {
+	patient, hurried bool
+	handled          int
+	reviewAt         time.Duration
+}
+
+// EndRound takes how many things a round handled, and whether an append was waiting for any.
+func (l *Loop) EndRound(now time.Duration, handled int, hurried bool) {
+	const reviewEvery, busyCount = 100 * time.Millisecond, 200
+	l.handled, l.hurried = l.handled+handled, l.hurried || hurried
+	patient := l.patient && !hurried
+	if now >= l.reviewAt {
+		patient = l.handled >= busyCount && !l.hurried && isPrompt.Load()
+		l.handled, l.hurried, l.reviewAt = 0, false, now+reviewEvery
+	}
+	if patient != l.patient {
+		l.patient = patient
+		setPatient(patient)
+	}
+}

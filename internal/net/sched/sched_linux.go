@@ -1,0 +1,36 @@
+package sched
+
+import (
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// makeAllPrompt looks twice. A new thread takes after the one that starts it, which the first look may not have reached.
+func makeAllPrompt() bool {
+	if own, err := unix.SchedGetAttr(0, 0); err != nil || own.Policy != unix.SCHED_NORMAL {
+		return false
+	}
+	for range 2 {
+		threads, _ := os.ReadDir("/proc/self/task")
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			setThread(id, false)
+		}
+	}
+	return true
+}
+
+// setThread takes 0 for the calling thread. It is only advice, so a refusal is no error.
+func setThread(id int, patient bool) {
+	settings, err := unix.SchedGetAttr(id, 0)
+	if err != nil {
+		return
+	}
+	settings.Policy, settings.Runtime = unix.SCHED_NORMAL, uint64(promptSlice)
+	if patient {
+		settings.Policy, settings.Runtime = unix.SCHED_BATCH, uint64(patientSlice) // Its waking then interrupts nobody.
+	}
+	_ = unix.SchedSetAttr(id, settings, 0)
+}

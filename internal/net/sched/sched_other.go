@@ -1,0 +1,6 @@
+//go:build !linux
+
+package sched
+
+func makeAllPrompt() bool { return false }
+func setThread(int, bool) {}
