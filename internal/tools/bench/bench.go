@@ -170,7 +170,6 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 		return fmt.Errorf("measuring the machine: %w", err)
 	}
 	r.warnOfFewSockets()
-	r.setMemoryAside(ctx)
 	sched.BePrompt()
 	addrs, credentials := options.Addrs, options.Credentials
 	if len(addrs) == 0 {

@@ -27,7 +27,10 @@ const (
 // setMemoryAside keeps the generator's heap from disturbing the waits, until the context ends. One process stands for
 // thousands, so a collection delays every client at once, which real clients never suffer, and a virtual machine can
 // take milliseconds to supply fresh memory. So the heap is touched beforehand, with room for the whole run.
+//
+// Its collection must be the last before the load. After another, the runtime would give the touched memory back.
 func (r *run) setMemoryAside(ctx context.Context) {
+	defer runtime.GC()
 	// Either variable saves that memory, by an amount that was not measured. They are unset because collections then show in
 	// the waits: against a server that answers at once, append p99 was 5.1 to 12.8 ms without this step, and 3.0 with it.
 	// Set one on a machine that is short of memory. See journal/cheap-clients.md.
@@ -45,15 +48,17 @@ func (r *run) setMemoryAside(ctx context.Context) {
 	room := int64(baseBytes + clientBytes*r.workload.Clients()/r.part.count())
 	// A collection begins when the heap is about three quarters full.
 	ready := min((room+growth)*4/3, mostTouchedBytes, max(room, availableMemory()/8))
-	touch(ready)
-	debug.SetMemoryLimit(ready + ready/8)
 	debug.SetGCPercent(-1)
-	runtime.GC()
+	touch(ready)
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	limit := int64(stats.Sys-stats.HeapReleased) + ready/8
+	debug.SetMemoryLimit(limit)
 	go func() {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 		ticker := time.NewTicker(100 * time.Millisecond)
 		defer ticker.Stop()
-		for limit := ready + ready/8; ctx.Err() == nil; <-ticker.C {
+		for ; ctx.Err() == nil; <-ticker.C {
 			metrics.Read(live)
 			// Setting the limit stops the world, so it moves seldom and in large steps.
 			if held := int64(live[0].Value.Uint64() + live[1].Value.Uint64()); held+max(held/4, room/2) > limit {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -176,7 +175,7 @@ func (r *run) load(ctx context.Context) error {
 	if err := r.setUp(ctx); err != nil {
 		return err
 	}
-	runtime.GC() // Of what connecting left behind.
+	r.setMemoryAside(ctx)
 	if err := r.meeting.inStep(ctx, func() error { return r.awaitStart(ctx) }); err != nil {
 		return err
 	}
