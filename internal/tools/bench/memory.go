@@ -20,6 +20,8 @@ const (
 	historyBytes = 72
 	// The garbage that is left: a client's pings and streams' names for each second, and a linearizable read's.
 	clientGarbageBytes, readGarbageBytes = 3 << 10, 24 << 10
+	// renewalBytes is the garbage of one short-lived client, with its TLS handshakes.
+	renewalBytes = 200 << 10
 	// mostTouchedBytes bounds what is made ready, as does an eighth of what is free. A longer run collects now and then.
 	mostTouchedBytes = 4 << 30
 )
@@ -40,6 +42,9 @@ func (r *run) setMemoryAside(ctx context.Context) {
 	perSecond := float64(clientGarbageBytes * r.workload.Clients())
 	for _, g := range r.workload.Producers {
 		perSecond += g.Rate / float64(g.EntriesPerAppend) * historyBytes
+		if g.Lifetime > 0 {
+			perSecond += float64(g.Count) / float64(g.Lifetime) * renewalBytes
+		}
 	}
 	for _, g := range r.workload.Consumers {
 		perSecond += float64(g.Count) * g.Linearizable * readGarbageBytes
