@@ -125,6 +125,7 @@ type Limits struct {
 	WideBatches       int // An append with more batches is decided and applied in slices of this many.
 	CheckpointBytes   int // Log between checkpoints, which bounds the work of a restart.
 	ChunkBytes        int // One message of a snapshot, of old log, or of entries for a reader.
+	DeliveryTurns     int // How many messages the reads that are keeping up may get in one DeliveryPause, before they are held.
 	ConvoyReads       int // The fewest reads, waiting for the same part of the disk, that it is read whole for.
 	ServedFetches     int // Requests for old log that are read at once. Relays may take half of them.
 	UploadBytes       int // Segments that one replica uploads at once, which it holds in memory. It may always have two.
@@ -148,7 +149,7 @@ type Timing struct {
 	// Timers are those for the configured round trip. Elections use longer ones if they measure a longer round trip.
 	timing.Timers
 
-	DeliveryPause time.Duration // Longest rest between messages to a reader that is keeping up.
+	DeliveryPause time.Duration // How long entries may be held for a crowd of readers that are keeping up.
 	Checkpoint    time.Duration // A quiet log is checkpointed this long after it last was.
 	ScrubPause    time.Duration // Between chunks that the scrub checks.
 	PurgeWait     time.Duration // A quiet log keeps the objects of deleted segments this long, and is then sealed to be rid of them.
@@ -176,6 +177,7 @@ func DefaultLimits() Limits {
 		WideBatches:       2048,
 		CheckpointBytes:   128 << 20,
 		ChunkBytes:        1 << 20,
+		DeliveryTurns:     256,
 		ConvoyReads:       4,
 		ServedFetches:     8,
 		UploadBytes:       384 << 20,

@@ -23,7 +23,7 @@ func openFeed(r *Replica) {
 // NewFanout makes the stage that a driver with Config.DrivesFanout runs beside the replica. The driver gives it each
 // Effects.ToFanout, in order, and not before the ToClients of that Flush are on their way. Its reports come back as FromFanout.
 func NewFanout(config Config) *fanout.Stage {
-	return fanout.New(fanout.Config{ChunkBytes: config.Limits.ChunkBytes, Pause: config.Timing.DeliveryPause})
+	return fanout.New(fanout.Config{ChunkBytes: config.Limits.ChunkBytes, Pause: config.Timing.DeliveryPause, Turns: config.Limits.DeliveryTurns})
 }
 
 // AppendFanned adds the stage's messages to a list.

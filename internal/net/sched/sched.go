@@ -41,6 +41,27 @@ func Patiently(work func()) {
 	work()
 }
 
+// Precedence gives one goroutine most of any core that it shares. It is for a stage that has one thread, whose fair half of a
+// core would halve the rate of the whole process. The kernel allows it only with CAP_SYS_NICE or RLIMIT_NICE.
+type Precedence struct{ wanted, granted bool }
+
+// Set is cheap unless it changes something.
+func (p *Precedence) Set(wanted bool) {
+	const niceSteps = 8 // Six times the usual weight.
+	if wanted == p.wanted || !isPrompt.Load() {
+		return
+	}
+	if p.wanted = wanted; wanted {
+		runtime.LockOSThread()
+		p.granted = addNice(-niceSteps)
+		return
+	}
+	if p.granted {
+		addNice(niceSteps)
+	}
+	runtime.UnlockOSThread()
+}
+
 // Loop makes one goroutine patient while it is busy and nothing hurries it. A quiet one delays nobody, and would be slower to
 // wake on a thread of its own.
 type Loop struct {

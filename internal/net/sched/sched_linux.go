@@ -34,3 +34,14 @@ func setThread(id int, patient bool) {
 	}
 	_ = unix.SchedSetAttr(id, settings, 0)
 }
+
+// addNice changes the calling thread, and reports whether it could.
+func addNice(steps int32) bool {
+	settings, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return false
+	}
+	const leastNice = -20
+	settings.Nice += steps
+	return settings.Nice >= leastNice && unix.SchedSetAttr(0, settings, 0) == nil
+}

@@ -38,7 +38,13 @@ func TestOnlyThePatientGoroutineIsPatientAndOnlyMeanwhile(t *testing.T) {
 			}
 		}
 	})
-	if policy := settings().Policy; policy != usual.Policy {
-		t.Errorf("the thread is left with policy %d", policy)
+	var precedence Precedence
+	precedence.Set(true)
+	if raised := settings().Nice < usual.Nice; raised != precedence.granted {
+		t.Errorf("it has %+v with %+v", settings(), precedence)
+	}
+	precedence.Set(false)
+	if own := settings(); own.Policy != usual.Policy || own.Nice != usual.Nice {
+		t.Errorf("the thread is left with %+v", own)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"tideline/internal/core/storage/store"
 	"tideline/internal/net/poll"
 	"tideline/internal/net/queue"
+	"tideline/internal/net/sched"
 	"tideline/internal/net/stage"
 	"tideline/internal/server/anchor"
 	"tideline/internal/server/mark"
@@ -92,7 +93,10 @@ func (l *loop) run(ctx context.Context) error {
 	defer l.alarm.Close()
 	defer l.workers.stop()
 	defer l.turns.stop()
+	var precedence sched.Precedence
+	defer precedence.Set(false)
 	for {
+		precedence.Set(l.turns.paced.Load())
 		began := stage.Now()
 		more := l.turns.try()
 		if l.turns.paced.Load() {

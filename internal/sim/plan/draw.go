@@ -213,6 +213,7 @@ func drawSettings(seed uint64) Settings {
 	s.MemoryMarks = !chance.New(seed, "memory marks", 0).OneIn(4)
 	s.Traffic.Witnesses = !chance.New(seed, "witnesses", 0).OneIn(3)
 	s.Replica.Limits.ConvoyReads = chance.Pick(chance.New(seed, "convoys", 0), 1, 2, 16)
+	s.Replica.Limits.DeliveryTurns = chance.Pick(chance.New(seed, "delivery turns", 0), 1, 256, 256)
 	s.Replica.Limits.UploadBytes = s.Replica.Limits.SegmentBytes * chance.Pick(chance.New(seed, "uploads", 0), 2, 5, 12)
 	s.Replica.FillRate = int64(s.Replica.Limits.ChunkBytes * chance.Pick(chance.New(seed, "fill rate", 0), 0, 0, 0, 400, 2000))
 	s.Traffic.StripedReads = !s.Traffic.Miser && chance.New(seed, "stripes", 0).OneIn(4)

@@ -31,6 +31,8 @@ type Config struct {
 	// Pause is the longest that an entry is held back. It trades a little delay for far fewer messages when the log and
 	// the readers are busy, and costs nothing when they are not. See pace.go.
 	Pause time.Duration
+	// Turns bounds the messages in one Pause, until there are so many reads that each is held for the whole of it.
+	Turns int
 }
 
 // Stage serves the reads that have been lent to it. Only one thread may call it.

@@ -26,7 +26,7 @@ type rig struct {
 }
 
 func newRig() *rig {
-	return &rig{stage: fanout.New(fanout.Config{ChunkBytes: chunkBytes, Pause: pause})}
+	return &rig{stage: fanout.New(fanout.Config{ChunkBytes: chunkBytes, Pause: pause, Turns: 256})}
 }
 
 func (r *rig) order(orders ...fanout.Order) { r.stage.Step(r.now, &fanout.Orders{List: orders}) }
@@ -74,8 +74,15 @@ func (r *rig) pass(length time.Duration) {
 }
 
 func TestNoEntryWaitsMuchLongerThanThePauseAndACrowdGetsFewMessages(t *testing.T) {
+	for waitedPercent, stretched := range map[int]time.Duration{0: pause, 200: 2 * pause, 10_000: pause * 5 / 2} {
+		t.Run(fmt.Sprint(waitedPercent), func(t *testing.T) { checkCrowd(t, waitedPercent, stretched) })
+	}
+}
+
+func checkCrowd(t *testing.T, waitedPercent int, pause time.Duration) {
 	const readers, frames, spacing = 1000, 200, 500 * time.Microsecond
 	r := newRig()
+	r.stage.Stretch(waitedPercent)
 	for range readers {
 		r.lend("", "hot")
 	}

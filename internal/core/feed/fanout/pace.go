@@ -10,8 +10,6 @@ import (
 // therefore take turns, and one that has something to be sent is held until its turn, but never for longer than Config.Pause.
 // Each user has an equal share of the turns, so one's crowd does not hold another's few reads. See journal/fanout-stage.md.
 const (
-	// turnsPerPause bounds the rate of messages, until there are so many reads that each is held for the whole pause.
-	turnsPerPause = 256
 	// The unused turns of savedPauses are kept, so that a burst to a quiet crowd leaves at once.
 	savedPauses = 2
 	// Holds end together, ticksPerPause times in a pause, so that each waking of a poller serves many.
@@ -28,10 +26,10 @@ const (
 
 // pace decides when each read may be sent its next message.
 type pace struct {
-	pause         time.Duration
-	heavyBytes    int
-	users         map[string]*userTurns
-	resting, held waitingReads
+	pause             time.Duration
+	turns, heavyBytes int
+	users             map[string]*userTurns
+	resting, held     waitingReads
 }
 
 // pacing is a read's part of that.
@@ -46,7 +44,7 @@ type userTurns struct {
 }
 
 func newPace(config Config) pace {
-	return pace{pause: config.Pause, heavyBytes: config.ChunkBytes / heavyPerChunk, users: make(map[string]*userTurns)}
+	return pace{pause: config.Pause, turns: config.Turns, heavyBytes: config.ChunkBytes / heavyPerChunk, users: make(map[string]*userTurns)}
 }
 
 func (p *pace) join(r *read) {
@@ -80,7 +78,7 @@ func (p *pace) hold(now time.Duration, r *read) (held bool) {
 		return false
 	}
 	longest := p.pause - p.pause/restsPerPause
-	turns, spacing := r.pacing.turns, p.pause*time.Duration(len(p.users))/turnsPerPause
+	turns, spacing := r.pacing.turns, p.pause*time.Duration(len(p.users))/time.Duration(p.turns)
 	if r.Polled {
 		longest, spacing = turnsPerPoll*longest, turnsPerPoll*spacing
 	}
