@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"fmt"
 	"os"
 	"strconv"
 
@@ -44,4 +45,10 @@ func addNice(steps int32) bool {
 	const leastNice = -20
 	settings.Nice += steps
 	return settings.Nice >= leastNice && unix.SchedSetAttr(0, settings, 0) == nil
+}
+
+func threadUsage() (total usage) {
+	text, _ := os.ReadFile("/proc/thread-self/schedstat")
+	_, _ = fmt.Sscan(string(text), &total.ran, &total.waited)
+	return total
 }

@@ -77,6 +77,7 @@ func (f *fanoutLoop) run(ctx context.Context) {
 		}
 		fanoutStage.Since(roundAt)
 		patience.EndRound(roundAt, len(replies), false)
+		f.stage.Stretch(patience.WaitedPercent())
 		if served += len(replies); effects.WakeAt > time.Since(began) {
 			pacer.Rest(served)
 			served = 0

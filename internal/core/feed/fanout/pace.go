@@ -47,6 +47,13 @@ func newPace(config Config) pace {
 	return pace{pause: config.Pause, turns: config.Turns, heavyBytes: config.ChunkBytes / heavyPerChunk, users: make(map[string]*userTurns)}
 }
 
+// Stretch lengthens the pause on a machine that is short of processors, where fewer messages leave more for the appends.
+// The driver says for how long its thread has lately waited for one, as a percentage of the time that it had one.
+func (s *Stage) Stretch(waitedPercent int) {
+	const mostPercent = 250
+	s.pace.pause = s.config.Pause * time.Duration(min(max(waitedPercent, 100), mostPercent)) / 100
+}
+
 func (p *pace) join(r *read) {
 	if p.users[r.User] == nil {
 		p.users[r.User] = &userTurns{next: -savedPauses * p.pause}
