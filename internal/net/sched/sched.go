@@ -4,7 +4,7 @@
 // whatever is running, for up to that thread's slice of 3 ms. A thread that asks for a shorter slice gets an earlier deadline, and
 // goes first. So all threads do, except those that serve readers or the archive.
 //
-// That takes no privilege, and changes no thread's share of the processors. Kernels before 6.12 ignore the slices, and other
+// The slices take no privilege, and change no thread's share of the processors. Kernels before 6.12 ignore the slices, and other
 // systems all of it. See journal/the-slowest-percent.md.
 package sched
 

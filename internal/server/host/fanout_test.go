@@ -18,7 +18,7 @@ func TestTheFanoutStageNeverOvertakesTheCourier(t *testing.T) {
 		const crowd = 4 * fewMessages
 		hub := &slowHub{random: rand.New(rand.NewPCG(1, 1))}
 		c := startCourier(t.Context(), hub)
-		f := startFanout(t.Context(), fanout.New(fanout.Config{ChunkBytes: 1 << 20}), c, queue.New[replica.Event](1, nil))
+		f := startFanout(t.Context(), fanout.New(fanout.Config{Turns: 256, ChunkBytes: 1 << 20}), c, queue.New[replica.Event](1, nil))
 		var messages []replica.ToClient
 		for id := range wire.RequestID(crowd) {
 			messages = append(messages, replica.ToClient{Connection: 1, Message: &wire.Entries{ID: id}})
