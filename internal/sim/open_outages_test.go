@@ -71,7 +71,7 @@ func firstSeedsAnd(count, known uint64) (seeds []uint64) {
 // The limits are tiny, so that a few writers are an overload.
 func TestALightWriterIsServedDuringAnOverload(t *testing.T) {
 	t.Parallel()
-	missesLastStep(t, knownbug.Sometimes(t, "H7"), 6, failure.Expected, `
+	passesUnder(t, 6, `
 set readers 0
 set writers 8
 set burst 8

@@ -243,7 +243,7 @@ func (f *follower) advance() {
 	case f.trustsLeader():
 		f.vacantAt = f.now
 		f.reported = false
-		f.standAt = f.after(f.campaignDelay())
+		f.putOffStanding()
 	case f.ballotUnsent():
 		f.vacantAt = f.now + f.timers.ElectionTimeout
 		f.postpone()

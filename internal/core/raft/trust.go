@@ -196,8 +196,15 @@ func (n *Node) trustsLeader() bool {
 // leaderIsSilent reports whether nothing at all comes from the leader, while this replica's links to a majority are good. Then
 // it is frozen or cut off. A leader that is only loaded still sends heartbeats and pulses, on a connection of their own.
 func (f *follower) leaderIsSilent() bool {
+	return f.replaceable && f.untilSilence() <= 0
+}
+
+func (f *follower) untilSilence() time.Duration {
 	leader := f.find(f.leader)
-	return leader != nil && f.replaceable && f.now-max(leader.heardAt, f.partArrivedAt) >= f.timers.Silence
+	if leader == nil {
+		return f.timers.Silence
+	}
+	return max(leader.heardAt, f.partArrivedAt) + f.timers.Silence - f.now
 }
 
 // distrustsLeader reports whether this replica has a leader, and has judged it unhealthy.

@@ -245,7 +245,7 @@ func (r *Replica) wakeAt() time.Duration {
 	if hasWork || r.node.ReadsReady() != r.router.writes.readsSeen { // A lone voter confirms reads as it emits.
 		return r.now
 	}
-	return r.feed.WakeAt(min(r.now+r.config.Timing.Heartbeat/2, r.router.writes.sealAt, r.router.proxying.wakeAt, r.expander.WakeAt(), r.ownFanout.wakeAt, r.edges.wakeAt))
+	return r.feed.WakeAt(min(r.node.WakeAt(r.now+r.config.Timing.Heartbeat/2), r.router.writes.sealAt, r.router.proxying.wakeAt, r.expander.WakeAt(), r.ownFanout.wakeAt, r.edges.wakeAt))
 }
 
 func (r *Replica) setTime(now Now) {
