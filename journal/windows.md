@@ -66,3 +66,17 @@ the sync under way and then for its own. Admission alone cannot shorten that.
 
 The simulator does not show the fault: its rack gives 16 ms with and without that commit, with the importers at 85% and more, and `vms-good-day` went from 35 ms to 42. With a 400 MB/s disk its p99 stayed
 over 22 ms even with one write in flight, because its background jobs take the disk 2 MB at a time.
+
+## Importers again, with one write to a commit
+
+2027-01-08. neighbours.toml for 3 s on 24 cores of a shared Xeon, with five replicas on one disk. Each row is one run.
+
+| the window for large writes | small appends' p50 / p99, in ms | importers, thousands a second |
+| --- | --- | --- |
+| the baseline and 5 ms, without the path's time (kept) | 20 / 35; 18 / 33 | 197; 218 |
+| fixed at 2 MiB | 7.8 / 17 | 168 |
+| fixed at 1 MiB, in a run in which the disk stalled | 5.5 / 182 | 106 |
+| a baseline under 25 ms fades in 3 s, until it is measured again | 14 / 25 | 211 |
+
+A fixed window would hold any path of 12 ms to 170 MB/s, and an open-loop mix of sizes would then fall behind for good. The fading ("Let a short path's baseline fade", removed by the next commit) cost such a path 11% of its rate in the
+package's model, and 25% when it faded in 1 s. **The target of twice the small writers' own p99 is still missed.** They share the log with the importers, so they wait for whatever keeps its disk busy.

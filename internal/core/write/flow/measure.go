@@ -6,8 +6,7 @@ import "time"
 func (w *Window) Measure(now time.Duration, flight Flight) {
 	s := sample{latency: now - flight.SentAt, inFlight: flight.Ahead + flight.Bytes}
 	w.latency = smooth(w.latency, s.latency)
-	w.reviseBaseline(s.latency, now-w.measuredAt, (flight.Ahead+w.all.inFlight)/2)
-	w.measuredAt = now
+	w.reviseBaseline(s.latency, (flight.Ahead+w.all.inFlight)/2)
 
 	// A long path may have half as much again in its queue, as it needs to ride out its own jitter.
 	onLongPath := w.baseline * 3 / 2
@@ -46,7 +45,7 @@ func (l *limit) adapt(s sample, bytes int, wanted time.Duration, least, most int
 
 // reviseBaseline learns only from flights that had little company. A baseline that included much of this sender's own queue
 // would let the window creep up.
-func (w *Window) reviseBaseline(latency, elapsed time.Duration, company int) {
+func (w *Window) reviseBaseline(latency time.Duration, company int) {
 	long := latency >= generousDelay
 	switch {
 	case w.baseline == 0, long && company <= 2*w.smallest():
@@ -55,12 +54,6 @@ func (w *Window) reviseBaseline(latency, elapsed time.Duration, company int) {
 		w.baseline = smooth(w.baseline, latency)
 	default:
 		w.baseline = min(w.baseline, max(w.latency, latency))
-		// One that was learned in a bad moment would otherwise last for good. So on a short path it fades, until the window is
-		// small enough to measure it again. On a long one that would cost too much of the rate.
-		const shortPath, fadesIn = 25 * time.Millisecond, 3 * time.Second
-		if w.baseline < shortPath {
-			w.baseline -= w.baseline * min(elapsed, shortPath) / fadesIn
-		}
 	}
 }
 

@@ -37,7 +37,7 @@ type Window struct {
 	all, large   limit
 	hugeInFlight int
 
-	lastSentAt, lastSmallAt, measuredAt time.Duration
+	lastSentAt, lastSmallAt time.Duration
 
 	latency  time.Duration // Smoothed.
 	baseline time.Duration // The same, for flights that were not behind a queue of this sender's own making.
