@@ -313,7 +313,13 @@ func (r *route) stuck() bool {
 // mayBeQueued reports whether a queue could explain a lack of progress. A node that saves other writes may still lose this
 // client's, and once one has been lost there is no point in waiting for it.
 func (r *route) mayBeQueued() bool {
-	return r.peer != nil && (r.peer.view.Saving || r.peer.asking && r.window.crowded) && !r.lostWrite
+	if r.peer == nil || r.lostWrite {
+		return false
+	}
+	// A proxy with a slow clock takes far too long to say that it has lost one.
+	waited := r.now - max(r.progressAt, r.takenAt) - time.Duration(r.largest)*timePerByte
+	isForgotten := !r.peer.leads() && waited > max(quickFor, 4*r.peer.view.WriteLatency)
+	return (r.peer.view.Saving || r.peer.asking && r.window.crowded) && !isForgotten
 }
 
 // losesWrites reports whether the node has lost one of this client's writes, saves nobody's, and blames its own link.
