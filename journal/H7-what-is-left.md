@@ -49,3 +49,12 @@ itself. With its warm-up of 2 s the busiest link is 91% to 97% full in 12 seeds,
 prefix, so those entries must first cross that replica's link. No protocol can resume sooner without losing them. Tideline sends each follower its own copy, so it takes up to three times that least time.
 
 **A power cut on a crowded machine** (7.5 s). For 2.7 s of that a process of the majority was still starting, and so was not connected. That leaves 4.8 s.
+
+## Later
+
+2027-01-08. With [the new queue](heaviest-first.md#placing-each-write-once) and [window](queueing-delay.md), the light writer's plan passes 400 seeds of 400, and its test is an ordinary one. The backlogs after faults miss in 1 of 400.
+A proxy with a slow clock was traced in one run. It had lost a write, and needed seconds to time that out, while it said that it was saving others in 0.1 s. Its client took that for a queue. A client now stops doing so
+after a second and four times the proxy's own figure. H49 still misses in 3 of 100 seeds, H50 in 1 of 150, and H51 in none of 100, as before. Nothing was done for H49, H51, H5 or H62.
+
+**A soak** of 30 minutes at `a84026cb` had 550 appends a second and a fault every 20 s, with everything on one core. Its audit passed. Each replica's resident memory rose steadily from about 200 to 540 MiB.
+In the one that was profiled only 88 MB was live after 26 minutes, and 95 after 29. The collector lets so small a heap grow fivefold. Nearly all of it was messages from peers, as the caches of frames and bundles hold them, and the archive's hashes.
