@@ -14,7 +14,9 @@ func (q *queue) shed(limit int, refuse func(stretch)) {
 	if q.bytes <= limit {
 		return
 	}
-	q.watch(never)
+	for _, u := range q.turns {
+		u.beginOverload()
+	}
 	for target := limit - limit/16; ; {
 		u := slices.MaxFunc(q.turns, func(a, b *userQueue) int { return cmp.Compare(a.bytes, b.bytes) })
 		l := u.heaviestLine()

@@ -128,18 +128,24 @@ func (u *userQueue) openLine(from origin) *line {
 func (u *userQueue) watch(arrivedBy time.Duration) {
 	stands := !u.front.empty() && u.front.first().arrivedAt <= arrivedBy
 	u.jammed = stands && u.front.first().arrivedAt <= arrivedBy-jammedAfter
-	switch {
-	case stands && u.loads == nil:
-		u.loads = make(map[origin]load)
-		waiting := u.front.waiting()
-		u.front.writes, u.front.head, u.front.bytes = nil, 0, 0
-		for _, s := range waiting {
-			for s.len() > 0 {
-				u.share(new(s.cutConnection()), math.MaxInt, math.MaxInt)
-			}
-		}
-	case !stands && u.backlog.empty():
+	if stands {
+		u.beginOverload()
+	} else if u.backlog.empty() {
 		u.loads = nil
+	}
+}
+
+func (u *userQueue) beginOverload() {
+	if u.loads != nil {
+		return
+	}
+	u.loads = make(map[origin]load)
+	waiting := u.front.waiting()
+	u.front.writes, u.front.head, u.front.bytes = nil, 0, 0
+	for _, s := range waiting {
+		for s.len() > 0 {
+			u.share(new(s.cutConnection()), math.MaxInt, math.MaxInt)
+		}
 	}
 }
 
