@@ -35,5 +35,16 @@ Those then made the whole log five times slower. The prefetch judged how far to 
 **Planted bugs.** A skipped entry and ignored credit were each caught in five seeds. One that sent a message before its job was back was not caught in four minutes, and was taken out. I infer that the client
 finds it out of order and reads elsewhere, which no check minds.
 
-**Left.** Streams denser than about 1/128 are read as the whole log is, so they replay at five times their rate and not ten. A rare stream still fetches a whole block list for each entry.
+**Later,** with 12 GiB of log. These are the MB/s fetched in each second once under way, from single runs. The node had 24 cores in the last two rows, and the mock four.
+
+| | whole log | 1/64 |
+| --- | --- | --- |
+| as above, on four cores | 740-810 | 540-990, with 59% of the node's time in SHA-256 |
+| only the blocks that hold wanted entries are hashed | | 910-1,250 |
+| more cores | 1,200-1,670, but 360 in two seconds of six | 1,570-1,910, but 600 in two of six |
+| looks three times as long, which end those stalls but for the first | 940-1,110 | 1,450-1,590 |
+
+I take the whole log's lower figure in the last row for the busy machine. The first 6 s now go to the index: the client asks again three times during the first walk, and each try starts from the root.
+
+**Left.** Streams denser than about 1/128 are read as the whole log is, so they replay at nine times their rate and not ten. Ten is 14 Gbit/s into one node. A rare stream still fetches a whole block list for each entry.
 More than eight replays on one node take turns, or share the convoy, which reads only 16 MiB at a time.

@@ -20,7 +20,7 @@ const (
 	requestsPerChunk = 2
 	// A look in the index takes two round trips for each level of a binary tree, so only a long one keeps up. The first finds
 	// aheadWeight, and each lookGrowth times the last, up to mostLookWeight chunks or mostLookBatches.
-	lookGrowth, mostLookWeight, mostLookBatches = 8, 4096, 32768
+	lookGrowth, mostLookWeight, mostLookBatches = 8, 8192, 96 << 10
 	// The block lists of hashesAhead segments are loaded ahead of the jobs, or each job would fetch them for itself.
 	hashesAhead = 24
 )

@@ -8,7 +8,7 @@ import (
 )
 
 // One Prefetch reads at most maxPrefetchBytes of blocks, and pathBytes more for each tree. That is enough to reach a leaf.
-const maxPrefetchBytes, pathBytes = 1 << 20, 4 << 10
+const maxPrefetchBytes, pathBytes = 3 << 20, 4 << 10
 
 // Prefetch reads the blocks that walks of some trees are about to need, for a Source that remembers them.
 //
