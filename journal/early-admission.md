@@ -35,3 +35,10 @@ Its first alarm, in seed 11, was the check's own: the frame had been damaged unn
 | 30,000 | 0.12 s, 63 MiB | 0.08 s, 47 MiB | 17 s | 1.4 s, 57 MiB |
 
 A restart follows the log since the last checkpoint, which was longer in the first row. At full size and load the vote should wait for the archive's lag, of some ten segments: a few seconds, by arithmetic.
+
+With Harrowgate's full load and 1,000 MiB retained it was whole after [4.2 s](what-the-disk-rewards.md#floods-replays-and-catching-up).
+
+**2 TB in the simulator** is out of reach in bytes. The 92 GB of `catchup`, with its cut of ten minutes, take 15 minutes of a core and 9 GB, so it would need six hours and 200 GB.
+`tideline sim --scenario thirty-thousand-segments` has the count instead, and takes four minutes. Both passed, in one seed each. With 51,114 segments, a replica that was some 2,400 behind joined 43 ms after its return, and an emptied one voted after 91 ms.
+The ledger had checked the whole archive at each record, by a search of all names for each frame. With `long-log` it does so once in 1,024 segments, and checks only the new ones between.
+That plan retains everything, because each drop lists the directory, which took half of the run's time. A real replica does that too, 2.6 times a second at Harrowgate's load.

@@ -39,3 +39,6 @@ The S3 client did lose its copy of each segment, which had doubled the memory.
 
 At the true speeds on a quiet 32-core machine, a backlog of 120 segments drained at 492 MB/s, in one run. That is 2.8 times the live rate and short of 3, though its 16 s include about 2 in which the first uploads have yet to finish.
 With four lanes and the slow mock it was 476, over 80 segments. The 45 failures in each of those runs are from the time for which the mock was frozen to build the backlog.
+
+**Six uploads for each follower, and sixteen lanes,** compute to 716 MB/s and then 767. With the slow mock, 60 segments drained at the equal of 598 MB/s, or 3.4 times the live rate, start included.
+That is one run, in which the leader uploaded too, since the frozen mock had made the followers fail.

@@ -38,4 +38,4 @@ A directory archive needs a device of its own.
 
 **A runaway, once segments are dropped.** All of the runs above ended before that. One replica reads each segment back before a drop, and the others took over after 1.2 to 5 s. So an overloaded device got five
 readers in place of one. They now wait up to 10 s for a replica that has lately read a segment nearby. With a mock at 12 MB/s a request and 55 s of load, one run each, the store served 152 segments
-for 29 uploads and 22 drops before, and 83 for 29 and 25 after. The rule applies only to segments of 8 MiB or more, which no drawn seed has, and no test holds it. It did not stop the benchmark's collapse on such a device.
+for 29 uploads and 22 drops before, and 83 for 29 and 25 after. The rule applies only to segments of 8 MiB or more, which no drawn seed has, so `TestOneFollowerReadsEachSegmentBackFromASlowArchive` holds it. It did not stop the benchmark's collapse on such a device.

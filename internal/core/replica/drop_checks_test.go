@@ -51,7 +51,7 @@ func TestOneFollowerReadsEachSegmentBackFromASlowArchive(t *testing.T) {
 	}
 }
 
-func TestTheArchiveIsLateOnlyOnceItsLagOrTheDiskCannotWait(t *testing.T) {
+func TestTheArchiveIsLateOnlyOnceItsLagOrRetentionCannotWait(t *testing.T) {
 	t.Parallel()
 	archive, isDown := disk.NewArchive(1), false
 	archive.Before = func(disk.Operation) (err error) {
@@ -61,23 +61,49 @@ func TestTheArchiveIsLateOnlyOnceItsLagOrTheDiskCannotWait(t *testing.T) {
 		return err
 	}
 	c := newTrio(t, archive)
-	c.retain(10, false, 0, 1, 2)
+	c.retain(10, false, 0)
 	c.restart(0, 1, 2)
-	expect := func(when string, onASmallDisk, onALargeOne bool) {
+	expect := func(when string, withRetention, without bool) {
 		t.Helper()
-		if got := [2]bool{c.Members[0].ArchiveIsLate, c.Members[1].ArchiveIsLate}; got != [2]bool{onASmallDisk, onALargeOne} {
-			t.Errorf("%s, whether it is late on the small disk and on a large one: %v", when, got)
+		if got := [2]bool{c.Members[0].ArchiveIsLate, c.Members[1].ArchiveIsLate}; got != [2]bool{withRetention, without} {
+			t.Errorf("%s, whether it is late with retention and without: %v", when, got)
 		}
 	}
 	c.grow(20)
 	expect("while it keeps up", false, false)
 	isDown = true
-	c.disks[0].Capacity = c.disks[0].Used() + 40*tinySegment
-	c.grow(30)
-	expect("after ten segments and 15 s", true, false)
+	c.grow(26)
+	expect("with over half of what is retained unarchived", true, false)
 	check(t, c.Wait(20*time.Second))
 	expect("after half a minute", true, true)
-	isDown, c.disks[0].Capacity = false, 0
-	c.grow(35)
+	isDown = false
+	check(t, c.Wait(10*time.Second))
 	expect("once it has caught up", false, false)
+}
+
+func TestAReturningReplicaWaitsForNoPeerThatHasDroppedTheSegment(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t, disk.NewArchive(1))
+	for i := range c.configs {
+		c.configs[i].Limits.SegmentBytes, c.configs[i].SealAfter, c.configs[i].RetainBytes = 8<<20, 50*time.Millisecond, 40*wire.BlockBytes
+	}
+	sealSome := func(segments int) {
+		for range segments {
+			_, err := c.Write(lockstep.Append("", 0, "s", nil))
+			check(t, err)
+			check(t, c.Wait(200*time.Millisecond))
+		}
+	}
+	c.restart(0, 1, 2)
+	sealSome(5)
+	all := c.Members
+	c.Members = slices.Clone(all)
+	away := slices.IndexFunc(all, func(m *lockstep.Member) bool { return m.Status().Role == wire.Follower })
+	c.Members = slices.Delete(c.Members, away, away+1)
+	sealSome(40)
+	c.Members = all
+	check(t, c.Wait(2*time.Second))
+	if status := all[away].Status(); status.FirstLocal < 10 || status.MissingBytes > 0 {
+		t.Errorf("it has dropped %d segments, and lacks %d bytes", status.FirstLocal, status.MissingBytes)
+	}
 }

@@ -209,7 +209,8 @@ func (d *dropper) checkWhenDue(p *pendingDrop, backlog bool) {
 	if !backlog {
 		patience = max(patience, turnPatience*d.config.Retry)
 	}
-	isDue := p.failed || d.turnOf(p.segment) == d.config.Node || d.now-p.since >= patience && !d.isBeingRead(p)
+	reader := d.turnOf(p.segment)
+	isDue := p.failed || reader == d.config.Node || d.hasDropped(reader, p.segment) || d.now-p.since >= patience && !d.isBeingRead(p)
 	switch {
 	case !d.config.HasArchive:
 		p.failed, p.retryAt = true, d.now+complaintPause*d.config.Retry
@@ -225,6 +226,11 @@ func (d *dropper) checkWhenDue(p *pendingDrop, backlog bool) {
 	case isDue:
 		d.check(p, d.held(p.segment))
 	}
+}
+
+// hasDropped is true of every peer for a replica that has been away. None of them will read its old segments back again.
+func (d *dropper) hasDropped(id wire.NodeID, segment wire.Segment) bool {
+	return slices.ContainsFunc(d.State.Scrub.Disks, func(disk wire.DiskRange) bool { return disk.Node == id && disk.Oldest > segment })
 }
 
 // isBeingRead reports whether the replica whose turn it is seems only slow: it has lately read back a segment shortly before this

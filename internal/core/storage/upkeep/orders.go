@@ -106,12 +106,13 @@ func (u *Upkeep) uploadCanWait(segment wire.Segment) bool {
 	return u.now < u.archiving.pressedUntil && !u.Node.OutOfRoom() && int64(u.State.Mark.End.Segment()-segment) < slack
 }
 
-// ArchiveIsLate reports whether the archive has yielded to the log for as long as it may: uploads or drops are far behind, or the
-// disk will soon need the room. A burst, or the backlog of a failover, is over before that.
+// ArchiveIsLate reports whether the archive has yielded to the log for as long as it may: its lag is near the limit, or it is about to
+// keep this replica from reusing old segments' files. See journal/what-the-disk-rewards.md.
 func (u *Upkeep) ArchiveIsLate() bool {
-	const longestLag, leastFreeFiles = 25 * time.Second, 32
-	return u.lag.longest(u.now) >= longestLag || len(u.dropper.pending) == checkWindow ||
-		u.config.RetainBytes > 0 && u.Store.FreeFiles() < leastFreeFiles
+	const longestLag, usualPendingDrops = 25 * time.Second, 2
+	unarchived := int64(len(u.lag.waiting)) * int64(u.config.SegmentBytes)
+	return u.lag.longest(u.now) >= longestLag || len(u.dropper.pending) > usualPendingDrops ||
+		u.config.RetainBytes > 0 && 2*unarchived > u.config.RetainBytes
 }
 
 func (u *Upkeep) receiveReport(from wire.NodeID, report *wire.ArchiveReport) {
