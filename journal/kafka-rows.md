@@ -35,7 +35,7 @@ At the full rate it still collapsed, with the turn only 78% busy. The clients' e
 
 A pushed message is one send and one receive. A fetch is two of each, and a request to encode and decode. The fan-out stage gave both the same pace, so the followers' pollers and the generator's consumers took about half of all the cores in use.
 A polled read now takes three turns for each message, and in a crowd may be held for 24 ms instead of 8. A few consumers are not held at all. Two and four turns were not tried.
-The generator's own code was left nearly as it was: over a third of its time is in the kernel, and none of its functions has over 3%.
+The generator's own code was left nearly as it was: over a third of its time is in the kernel, and the rest is spread thinly.
 
 ## Each change
 
