@@ -5,6 +5,8 @@
 **The problem.** `harrowgate.toml --kafka` collapsed at 67,000 appends a second, with 14 µs of the leader's turn for each. A produce rode whole, in a bundle of its own,
 the turn looked at each to date it, and its producer's row was decoded into a cache that it would leave unused.
 
+**The result.** A 32-core EPYC VM now saves about 122,000 a second, with 7.2 µs of the turn for each. **The target of 150,000 is missed there.** One run on a Xeon carried it.
+
 ## The design
 
 - **A produce is a `wire.Row`** once its connection has had a new batch saved. It has no client ID, so those fields hold the producer's mark and what the door knows of its library.
@@ -67,6 +69,23 @@ harrowgate.toml with `--kafka`, on 24 cores of that Xeon, which other work share
 **The roofline and the profile.** 150,000 a second allow the turn 6.7 µs. In the fourth row it had about 3.5 µs of processor: producers' rows 1.3, sealing 0.5, the queue 0.45, streams 0.45, and the rest in small parts. The other 2.2 were spent
 waiting for a core, I infer, since a trace showed it blocked on nothing. So there is little room, and a backlog drains slowly or not at all. The leader's pollers took 15 µs for each produce, a quarter of it in system calls, and in an overload it allocates
 about 8 KB for each. Next would be to move the applying of producers' rows to a stage of its own, and to use requests' buffers again.
+
+## On the EPYC, beside Apache Kafka
+
+Five replicas and the load on one VM and one disk, with the archive on tmpfs. Kafka is 4.4 without fsync, by `compare/kafka/against`. Each figure is one run, and the two systems were not run in turn.
+
+| | saved | append p50 / p99, ms |
+| --- | --- | --- |
+| steady.toml, at `c4422743` | 150,000 | 5.0 / 10.5; 5.0 / 9.8 |
+| Kafka | 143,000; 149,000 | 270 / 490; 312 / 489 |
+| harrowgate.toml for 20 s and for 10 s, at `1cb23dc2` | 123,000; 122,000 | 312 / 18,186; 532 / 9,814 |
+| the same at 105,000, for 8 s | all, working off a backlog from its start | 86 / 2,583 |
+| the native protocol, on that VM | 150,000, with 3.1 µs of the turn | 16 / 62 |
+| Kafka, for 10 s | next to nothing in time | 19,530 / 23,003 |
+| before the receipts were forgotten: producers on all nodes with 11 cores stolen; on the leader with 5 | 46,000; 72,000 | |
+
+Kafka was at its limit in steady.toml, and its page cache was fresh memory, [which these VMs are slow to supply](kafka-speed.md#kafkas-settings). So that ratio flatters us.
+In harrowgate.toml the leader's turn was 89% busy and the machine had about 26 cores in use. The turn was not profiled there.
 
 ## Pauses
 
