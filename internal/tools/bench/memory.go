@@ -30,14 +30,14 @@ const (
 // thousands, so a collection delays every client at once, which real clients never suffer, and a virtual machine can
 // take milliseconds to supply fresh memory. So the heap is touched beforehand, with room for the whole run.
 //
-// Its collection must be the last before the load. After another, the runtime would give the touched memory back.
-func (r *run) setMemoryAside(ctx context.Context) {
-	defer runtime.GC()
+// That must come before the clients connect, since it would stall them. The result frees the memory for their use, and its
+// collection must be the last before the load. After another, the runtime would give the memory back.
+func (r *run) setMemoryAside(ctx context.Context) (release func()) {
 	// Either variable saves that memory, by an amount that was not measured. They are unset because collections then show in
 	// the waits: against a server that answers at once, append p99 was 5.1 to 12.8 ms without this step, and 3.0 with it.
 	// Set one on a machine that is short of memory. See journal/cheap-clients.md.
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
-		return
+		return runtime.GC
 	}
 	perSecond := float64(clientGarbageBytes * r.workload.Clients())
 	for _, g := range r.workload.Producers {
@@ -53,11 +53,20 @@ func (r *run) setMemoryAside(ctx context.Context) {
 	room := int64(baseBytes + clientBytes*r.workload.Clients()/r.part.count())
 	// A collection begins when the heap is about three quarters full.
 	ready := min((room+growth)*4/3, mostTouchedBytes, max(room, availableMemory()/8))
+	touched := touch(ready)
+	return func() {
+		clear(touched)
+		collectOnlyWhenFull(ctx, ready/8, room)
+		runtime.GC()
+	}
+}
+
+// collectOnlyWhenFull limits the process to a little more memory than it has. It raises that to keep some room for garbage.
+func collectOnlyWhenFull(ctx context.Context, slack, room int64) {
 	debug.SetGCPercent(-1)
-	touch(ready)
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
-	limit := int64(stats.Sys-stats.HeapReleased) + ready/8
+	limit := int64(stats.Sys-stats.HeapReleased) + slack
 	debug.SetMemoryLimit(limit)
 	go func() {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
@@ -74,7 +83,7 @@ func (r *run) setMemoryAside(ctx context.Context) {
 	}()
 }
 
-func touch(bytes int64) {
+func touch(bytes int64) [][]byte {
 	rooms := make([][]byte, runtime.GOMAXPROCS(0))
 	var touching sync.WaitGroup
 	for i := range rooms {
@@ -86,6 +95,7 @@ func touch(bytes int64) {
 		})
 	}
 	touching.Wait()
+	return rooms
 }
 
 // collections counts those that this process has finished.

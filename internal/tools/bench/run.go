@@ -172,10 +172,11 @@ func (r *run) play(ctx context.Context) (audit.Verdict, error) {
 func (r *run) load(ctx context.Context) error {
 	defer r.eachShard(ctx, func(_ context.Context, s *shard) error { s.stop(); return nil })
 	defer r.eachConsumer(ctx, func(_ context.Context, c *consumer) error { c.client.Close(); return nil })
+	releaseMemory := r.setMemoryAside(ctx)
 	if err := r.setUp(ctx); err != nil {
 		return err
 	}
-	r.setMemoryAside(ctx)
+	releaseMemory()
 	if err := r.meeting.inStep(ctx, func() error { return r.awaitStart(ctx) }); err != nil {
 		return err
 	}
