@@ -33,6 +33,33 @@ Weighed on paper. Only the last was built.
 - **A named client ID that is idle is shelved in the same files,** under a name that no stream can have, once memory has 65,536 of them. The leader logs the row's bytes,
   since replicas that were upgraded at different times can disagree on parts of it that no decision reads. A write under an unknown ID waits for a search.
 
+## Measured
+
+Five real replicas on one busy Xeon, with their data on tmpfs. Each figure is from one run. **100 million was not reached.**
+
+| millions of streams begun | 10 | 20 | 40 | 60 | 80 |
+| --- | --- | --- | --- | --- | --- |
+| the largest replica's peak, MiB | 988 | 1,039 | 1,061 | 1,095 | 1,117 |
+| that of an earlier run | 1,062 | 1,062 | 1,138 | 1,138 | |
+| seconds, on four cores for everything | 68 | 127 | 276 | 430 | 664 |
+
+Both runs were stopped when tmpfs had taken too much of the machine's memory, so neither was timed under load or audited. In the longer one the archive's files
+of rows were deleted as they came, 15 GiB of them: the archive keeps a merged file for 1,024 segments, which so thin a log never reaches. On 32 EPYC cores the streams had not all begun after 400 s.
+
+With 6 million streams, on 24 cores, under 100,000 appends a second of 300 bytes, of which a tenth began a stream:
+
+| | p50 / p99 / max, ms |
+| --- | --- |
+| appends | 3.7 / 15.0 / 48 |
+| a condition on a cold stream | 2.7 / 5.8 / 7 |
+| reading a cold stream's 20 entries | 2.8 / 7.3 / 8 |
+| a page of a listing | 1.5 / 1.9 / 390 |
+
+The largest replica took 1,094 MiB. A restarted one served after 0.65 s, appends that needed one that was far behind resumed after 1.16 s, and the audit passed.
+
+`shipments.toml` still misses its aim of 1.25 times the p99 on 500 streams: 19.1 ms against 5.6, with equal deliveries. That is 3.4 times, and was [3.3](measurements-before-bundles.md).
+The leader's turn takes 6.9 µs an append against 3.8. In its profile a quarter is planning and absorbing index blocks, and under a tenth is prefetching rows.
+
 ## What went wrong on the way
 
 - A listing's cursor was the last name looked at, which would have shown a user names that it has no right to.
