@@ -37,8 +37,8 @@ func (c Credentials) Over(dial Dialer) Dialer {
 			settings.ServerName, _, _ = net.SplitHostPort(address)
 		}
 		settings.DynamicRecordSizingDisabled = true // A message is of no use until all of it has arrived.
-		secured, err := handshake(ctx, connection, settings)
-		if err == nil && c.User != "" {
+		secured := tls.Client(&Cork{Conn: connection}, settings)
+		if err = secured.HandshakeContext(ctx); err == nil && c.User != "" {
 			err = Write(secured, &wire.Login{User: c.User, Password: c.Password})
 		}
 		if err != nil {
