@@ -66,8 +66,21 @@ Pollers also prefetch a connection's scattered memory before they serve it. That
 
 ## TLS, short jobs and large entries
 
-TLS connections already had the pollers, bundles and fan-out. On the Xeon `--tls` costs 3 more cores, and carried the load at 5.8 / 18.5. On the EPYC it saved 142,000 a second and fell behind,
-with the generator up to 0.8 s late. I suspect thousands of handshakes in one process, for writers' standby connections and readers' comparisons. That was not traced.
+TLS connections already had the pollers, bundles and fan-out. On the Xeon `--tls` costs 2 to 3 more cores, and in one run carried the load at 5.8 / 18.5. On the EPYC it saved 142,000 a second and fell behind,
+with the generator up to 0.8 s late.
+
+A busier Xeon showed a storm of dials. Clients that find a node late try others, each try is a handshake, and the handshakes make every node late: 5,000 connections became 19,800.
+Part of that was my own doing. The generator had begun to touch its memory after connecting, which stalled every client just before the start. **The EPYC's runs of `--tls` and of the kept settings had that fault.**
+These are without it, on a machine so crowded that only the connections mean much:
+
+| | connections after 4 s | append |
+| --- | --- | --- |
+| nothing more | 16,700; 17,400 | 24 / 206; 18 / 102 |
+| readers spread their dials over 700 ms | 16,700 | cut short |
+| an eighth, or a quarter, of a process's cores for its handshakes | 9,200; 9,900 | 42 / 175; 54 / 258 |
+| both | 9,800 | 179 / 3,074 |
+
+Neither was kept, so **the storm remains.** The second is the commit "Bound the cores that a process's TLS handshakes take". With it short-jobs.toml had a p99 of 457. It deserves a quiet machine.
 
 short-jobs.toml had 1.8 / 5.5, and 2.9 / 13 with `--tls`. documents.toml had 1.6 / 4.4. Those are 2 or 3 s on the Xeon with tmpfs, and their profiles showed nothing to mend.
 
