@@ -293,11 +293,11 @@ func (f *Feed) send(r *read, entries wire.Entries) {
 	entries.Clock = f.Clock()
 	r.applyFilter(&entries)
 	gone := f.withholdRemoved(r, &entries)
-	if entries.Size() > 0 || len(entries.Removed) > 0 || !r.started && gone == nil || entries.Done() {
+	if entries.Size() > 0 || len(entries.Removed) > 0 || !r.started && gone == nil || entries.Done() || gone == nil && r.owesProgress(f.now, entries.Next) {
 		if r.started {
 			entries.From = r.told
 		}
-		r.started = true
+		r.started, r.silentSince = true, 0
 		r.told = entries.Next
 		r.credit -= int64(entries.Size())
 		f.noteUsage(r, int64(entries.Size()), int64(entries.LentBatches()), entries.Next-entries.From)

@@ -106,6 +106,7 @@ type read struct {
 	coldSince    uint64 // The erasures that had been collected when its latest turn in a lane began.
 	started      bool
 	told         wire.Index    // The Next of the last message. The cursor moves on silently over other streams' entries.
+	silentSince  time.Duration // See owesProgress.
 	plannedEnd   wire.Index    // The end of the log when its entries were last pulled.
 	plannedAt    wire.Position // The same, as a position.
 	queued       bool          // It is waiting for something other than entries or credit.
