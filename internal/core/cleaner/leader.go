@@ -34,6 +34,9 @@ func (c *Cleaner) lead() {
 		return
 	}
 	followers := c.Node.InTouch()
+	if !slices.ContainsFunc(followers, c.isMember) {
+		followers = nil // A replica that waits to be added takes no order, and may wait for ever.
+	}
 	if l.worker == 0 || c.now-l.heardAt > leasePeriods*c.config.period() || l.worker == c.config.Node && len(followers) > 0 && c.collection.pass == nil {
 		if len(followers) == 0 {
 			followers = []wire.NodeID{c.config.Node}
@@ -42,6 +45,11 @@ func (c *Cleaner) lead() {
 	}
 	c.tell(l.worker, &wire.CleanOrder{Present: c.Present(), Applied: l.applied})
 	l.orderAt, l.applied = c.now+c.config.period(), c.State.Mark.End
+}
+
+func (c *Cleaner) isMember(id wire.NodeID) bool {
+	_, found := c.Node.Log().Membership().Find(id)
+	return found
 }
 
 // SealIsDue reports whether the leader should end the open segment now.
