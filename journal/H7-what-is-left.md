@@ -58,3 +58,5 @@ after a second and four times the proxy's own figure. H49 still misses in 3 of 1
 
 **A soak** of 30 minutes at `a84026cb` had 550 appends a second and a fault every 20 s, with everything on one core. Its audit passed. Each replica's resident memory rose steadily from about 200 to 540 MiB.
 In the one that was profiled only 88 MB was live after 26 minutes, and 95 after 29. The collector lets so small a heap grow fivefold. Nearly all of it was messages from peers, as the caches of frames and bundles hold them, and the archive's hashes.
+A second, with standbys, passed its audit too, and had no election without a fault. Its longest pause was 3.7 s, on a core that other work shared. The replicas' live heaps were 42 to 48 MiB after 3 minutes, and 70 to 83 at the end.
+Those caches are bounded, and may only have been filling. **But neither run levelled off, so a slow leak is not ruled out.**

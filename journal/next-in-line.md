@@ -27,7 +27,9 @@ Harrowgate's whole load on 24 cores of a shared Xeon and a RAM disk. Each row is
 
 In the last freeze another voter won, so the clients had to dial. A trace of the clients showed what the second row lacked: on losing the leader they went to the standby, and at once dialled others too, to spread themselves.
 
-Of a kill's pause, 50 ms passes while the kernel closes the dead process's 2,000 sockets. The peers' port is closed last, and only its refusal tells the followers.
+On a 32-core EPYC, deep-pipelines.toml met every target: 38, 72, 600 and, cut off, 647 ms. failover.toml [met none there](queueing-delay.md#measured). harrowgate.toml had a p99 of 30 ms, and 28 with neither standbys nor gathering, in one run each.
+
+Of a kill's pause, 50 ms passes while the kernel closes the dead process's 2,000 sockets. The peers' port seems to be closed last, and only its refusal tells the followers.
 
 ## Cost
 

@@ -16,6 +16,23 @@ and could not when the followers became distant ([H27](H27-a-longer-way.md)). At
 - **A leader sends its clients to proxies** only when frames take 20 ms to arrive, not 5. On a busy machine they take 2 to 5 ms on average with no link to fill, and proxies cost every node more.
   The price, not measured: beside small writes, large ones that fill a fast link keep its queue shorter than that, and so stay on the leader.
 
+## Measured
+
+Single runs on 32-core EPYC VMs, with the archive on tmpfs. Other work on the turn and the sockets also lies between the first column and the rest. The last two columns differ only in the gathering. Waits are the p99 in ms.
+
+| | `a84026cb` | `29d246e8` | that, without gathering |
+| --- | --- | --- | --- |
+| bursts.toml | 172 | 102 | 117 |
+| overload.toml: everyone | 5,382 | 4,960 | 5,030 |
+| its light writers | 183, in an earlier run | 115 | 97 |
+| neighbours.toml: the small writers | not reported apart; 83 with the importers | 24; 79 with them | |
+| failover.toml | 7,045 at 0.7 of its rate | 9,093 at all of it, with 3.4 cores stolen | |
+
+**So the gathering's own gain is not shown,** and the targets for these rows are missed. In the overload the generator itself ran 1.4 to 1.9 s late. In failover.toml the backlog drained too slowly, so each fault
+added to the last. What limits both is the processor time of an append and its deliveries, in the generator as much as in the replicas. On 24 cores of a Xeon, with a RAM disk, the light writers had 69 ms, bursts.toml 59, and a freeze at the full load was made up in 1.6 s.
+There slow-follower.toml had an append p99 of 19 ms, and of 13 to 28 while a follower was slow, with no long wait after it recovered. At half of Harrowgate's rate with `--kafka`, producers paused for 49, 97 and 1,499 ms at a handover, a kill and a freeze,
+and some consumers for 5.5 s. Neither long pause was traced.
+
 ## What failed
 
 - A least window of 20 KiB, so that 2,000 full ones would stay within a user's 64 MiB. The end of a burst was then refused in a test where it had been saved.
@@ -23,6 +40,8 @@ and could not when the followers became distant ([H27](H27-a-longer-way.md)). At
 - Ignoring late successes, which cannot be timed. A client that kept moving then never left its first window.
 
 ## What is left
+
+In an overload up to 7% of appends still go through proxies. A trace suggests clients whose own process is late, and which take that for a slow way to the leader.
 
 Equal windows put a whole shortfall on the busiest writers. After a pause of 0.7 s at Harrowgate's load they wait 1.3 to 1.7 s, where one line for all would make everyone wait 0.7.
 A window that grows with the age of its client's backlog would share that out. It would also favour whoever causes an overload, and was not built.
