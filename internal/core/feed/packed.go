@@ -63,7 +63,9 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 		default:
 			wanted = func(end index.Place) bool { return end.Time >= int64(p.from) }
 		}
-		err := p.newWalker(source).Walk(view, wanted, func(item packs.Item) bool {
+		walker := p.newWalker(source)
+		walker.SkipsDeleted = p.origin == wire.FromOldest
+		err := walker.Walk(view, wanted, func(item packs.Item) bool {
 			switch first = item; {
 			case item.Cause == wire.CauseDeleted:
 				return p.origin == wire.FromOldest

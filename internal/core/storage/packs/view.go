@@ -25,6 +25,8 @@ type Walker struct {
 	Source   index.Source
 	Blocks   *index.BlockCache
 	StandIns map[wire.Position]index.StandIn
+	// SkipsDeleted passes over, unread, the whole log's packs that have only deleted entries.
+	SkipsDeleted bool
 	// Directories counts those that it has read.
 	Directories int
 
@@ -80,7 +82,11 @@ func (t *traversal) offer(item Item) (more bool) {
 func (t *traversal) throughBase() error {
 	var trouble error
 	err := t.Base.Walk(index.Walk{
-		Source: t.Source, Wanted: t.wanted, MovedBefore: t.Moved,
+		Source: t.Source, MovedBefore: t.Moved,
+		Wanted: func(end index.Place) bool {
+			isSkipped := t.SkipsDeleted && t.Stream == "" && wire.Position(end.Offset) < t.Floor // See directory.end.
+			return !isSkipped && t.wanted(end)
+		},
 		Forward: func(p index.Pointer, after index.Place) (index.Pointer, bool, error) { // Only the rule deletes a base's packs.
 			return index.Pointer{}, t.offer(gapOver(p, after)), nil
 		},
