@@ -140,3 +140,21 @@ func TestAHeavyReadIsSharedByTheFollowersAndLeavesOutASlowOne(t *testing.T) {
 		}
 	}
 }
+
+// The read may stand in the middle of a batch, whose rest only a first stripe is sent.
+func TestTheStripeThatTakesOverAReadIsMarkedAsTheFirst(t *testing.T) {
+	r := newHeavyReader(time.Millisecond, 200e6, 0)
+	stripes := 0
+	r.sent = func(send Send) {
+		if request, isRead := send.Message.(*wire.ReadRequest); isRead && request.Stripe {
+			stripes++
+			if takesOver := wire.Index(request.From) == r.call.query.next; request.FirstStripe != takesOver {
+				t.Fatalf("the read is at %d, and asks for %+v", r.call.query.next, request)
+			}
+		}
+		r.serve(send)
+	}
+	if r.run(time.Second); stripes < 2 {
+		t.Errorf("it asked for %d stripes", stripes)
+	}
+}
