@@ -277,8 +277,12 @@ func endOfPieces(batches []wire.Delivery, from wire.Index) wire.Index {
 // compareServed checks a rescued log's batches against the committed ones. Only those of the trimmed topic may have been cut.
 func (w *world) compareServed(batches []wire.Delivery, oldest, owed wire.Index) (wrong error) {
 	whole, records := map[wire.Index]wire.Batch{}, map[wire.Index]wire.Record{}
+	var next wire.Index
 	for _, served := range batches {
-		whole[served.Index] = served.Batch
+		if served.Index < next {
+			return fmt.Errorf("serves index %d twice, or out of order", served.Index)
+		}
+		whole[served.Index], next = served.Batch, served.Index+wire.Index(served.Batch.Count())
 		if index := served.Index; ledger.IsTrimmable(served.Stream) {
 			wrong = cmp.Or(wrong, served.Batch.Records(func(record wire.Record) {
 				if index >= served.FirstKept() {
