@@ -1011,6 +1011,7 @@ and the first failed, since it waited for its two absent voters. The setting now
 | That check allows the archive's round trips for an entry in a gap of the replica's disk too (`liesInGap`) | It allowed them only before the replica's first segment. A replica now serves readers while it fills in, and reads such an entry from the archive just the same (`--kafka`, seed 33). The limits are unchanged. |
 | `TestALargeFrameIsNotCopiedIntoTheSpool` drives `writeInPlace`, with and without a layer above the spool | The writer that it tested is gone. The limit of 64 KiB is the same, and does not count the frame's own memory. |
 | The planted bugs `rest-overslept`, `whole-log-unstirred` and `bounded-read-never-ends` are in the stage | That is where such reads are now woken. In the feed they survived 600 seeds. |
+
 ## A majority of an outgrown membership
 
 The simulator's `mayWait` held a strict cluster to promise 5 if those who could prove that they were current were a majority of *any* membership that some replica might still go by.
@@ -1038,8 +1039,8 @@ election in the tests of `internal/core`, with the test's name.
 All 95 written plans that gained a line gained only `set strict-recovery false`, and have no memory marks, so they run as before. The review missed that in three of them [a later line undid it](#settings-before-set-as-in-production). Their twins must lose nothing and recover once healed,
 but they skip the originals' other expectations, and run 2 seeds where those run 10. Raft's scripts, six tests of `replica` and the real clusters' tests have twins too.
 
-These still have none: the three plans with producers; the 11 in `internal/sim/testdata` and the three inline ones; three tests of `rescue`, in which four or three of five start on the way to something else; and
-Raft's tests of a bet's own machinery, such as its leap of terms. Other plans now run only under the default. Drawn plans are lax in three seeds of eight, where they were in six, and three in four have memory marks.
+The three plans with producers, the 11 in `internal/sim/testdata`, three inline ones and three tests of `rescue` [got theirs later](#the-last-twins).
+Raft's tests of a bet's own machinery, such as its leap of terms, have none. Other plans now run only under the default. Drawn plans are lax in three seeds of eight, where they were in six, and three in four have memory marks.
 So a sweep of one size makes fewer bets than it did.
 
 ### The rest
@@ -1090,6 +1091,7 @@ The review changed these itself, and [another has checked them](#a-second-review
 
 It required that a lost replica be missing nothing when admitted. That stands with no archive. With one, the ledger now looks on the disk for every committed
 frame that is not archived, unless the plan has damaged a block there. A disk also counts as rebuilt from then on, so plans destroy others sooner. See [early-admission.md](early-admission.md).
+
 ## Shorter failovers
 
 | change | why |
@@ -1131,6 +1133,7 @@ They are no longer refused, so the tests of that refusal changed.
 | `test/cost`, for CreateTopics (apart from transactions) | Its budget was raised by a quarter for a short while, and is as it was again. 128,000 creations took 97% of it before writes went by bundles, and 129% after. Fewer encodings and look-ups, and sums without loops, brought that to 98%. |
 | franz-go's own suite | It now runs `TestTxnEtl` too. |
 | The planted `retry-after-later-writes` now lets later flushes count past a refused one | Frames no longer have an order of writing. Its first port, a refused manifest that goes behind later ones, survived 300 seeds. `TestAManifestThatFindsNoRoomStaysAheadOfLaterOnes` covers that. |
+
 ## The simulator beside the archive's retention
 
 Four checks now allow for segments that the log has deleted, and change nothing in a plan without `archive-bytes`: a replica may drop them (`checkRetained`), no disk need be kept for them
@@ -1204,6 +1207,7 @@ and are still ignored by their receiver. The search, whose clock stands still, n
 | `TestNoNodeSendsMoreForEachRelayAndTheTreeMendsItself` | It forbade sending the list of all relays twice. That list is gone. It now allows each node one bounded sample in its second. Its faults and limits are unchanged. |
 | `TestARelayOnASlowLinkStopsMovingOnFromTransfersThatAdvance`, `TestARelayKeepsItsUpstreamWhileAnotherFollowerComesAndGoes` | Moved to package `relay` with their code, with the same steps and bounds. |
 | `TestARelayThatSurvivesItsRegionFoundsAClusterWhichStopsTheOldOne` | It failed once because an old replica was stopped before it had finished starting. Each must still end with the same error, and now with no peer running. |
+
 ## Kafka's producers at the leader, and large transactions
 
 | test | change | why it is as strict |
@@ -1215,6 +1219,7 @@ and are still ignored by their receiver. The search, whose clock stands still, n
 | `TestFailuresVouchForNoRequestThatComesMinutesLater` | Its second count claimed to begin in epoch 1, after a batch of epoch 6 was saved, which no client can do. Each count now has its own failure's epoch. | The first is of epoch 6, so that only its age can refuse the late request. |
 | `TestWhatIsLeftOutIsNotAdvertised` | It looks for the heartbeats of share and streams groups, in place of KIP-848's. | That one is served now. |
 | The simulator's audit of transactions | One of ten records or more need not be contiguous, and a run may end between its pieces. | Smaller ones must still be contiguous. All must form no cycle, none may follow one that is half published, and each wait for convergence now waits for the last piece. |
+
 ## The simulator's checks, once entries can be compacted and erased
 
 All of these are as before until a pass of the cleaner has ended, or an entry is erased.
@@ -1224,6 +1229,7 @@ All of these are as before until a pass of the cleaner has ended, or an entry is
 - `retention.bytes` may count a header for each piece of a cut batch. `delete_old` is not expected to count a collection's copies, and a new check forbids it to.
 - The trimmed topic's writer has many keys and tombstones, and its administrator erases. So those seeds take other courses.
 - The new check that no erased entry is sent panicked at a batch that its leader had committed in the same round, before the ledger saw it. It now passes over such a batch.
+
 ## The backlog's line, and a window that follows the reported queue
 
 | test | change, and why |
@@ -1250,3 +1256,37 @@ All of these are as before until a pass of the cleaner has ended, or an entry is
 `forced-restart-no-checkpoint` failed 3 of 80 seeds at `a84026cb`, none of them among the ten that the test runs, until a change of timing moved one there. The survivor had stopped with one flush landed ahead of another.
 `force-restart` reports the later frame as stranded, which is right: the lost replicas may have committed both. The check allowed no such report. If a sole survivor's log is kept as far as it had written,
 it now applies the check for stranded frames instead, which owes the same log and also requires that they are set aside.
+
+## An independent review of the changes from a84026cb to 84f9eefd
+
+It read every change to an existing test, plan, check, planted bug and budget, and did not go by the lists above. No existing plan changed, no planted bug was withdrawn, and no test of a cluster under faults had
+its limits, timing or seeds eased. The planted bugs were read, and not run.
+
+| change | verdict |
+| --- | --- |
+| A rescued log is compared entry by entry | **Looser, and restored.** The batches went into maps, so one that was served twice or out of order passed. That fails again. The causes that it allows for an absence are fair, since each committed pack is judged by itself. |
+| Gaps and empty ranges | Fair. An empty range passes over no entry, and a read must still be given every live one. The allowance begins at any pass of the cleaner, and not only at one of that stream. |
+| `retention.bytes` | As strict where nothing is superseded or erased. Elsewhere it allows more than is said above: a whole batch more if the trim ends beside a cut, and removed entries' bytes still count. So it could miss a cleaned partition being trimmed too far. Not tightened. |
+| `delete_old` | Stricter on what may go. On what must go it allows for every copy ever made, even those since deleted, so after many collections it asks little. Not tightened. |
+| `forced-restart-no-checkpoint` | Fair. Its plan and seeds are the same, and so is the log that is owed. The change is to every forced restart from one survivor, whose report of a stranded frame beyond its durable end is now believed. A false one would cost the operator a step, and no entry. |
+| `test/cost` | Stricter. Two budgets fell, none rose, and a stale result is no longer reused. |
+| `TestAFloodDelaysAnotherClientByOneTurn` | **Looser for the huge write,** which waits for 693 of the flood and not 50. The small one waits for 3 and not 10. Both are exact, and are what the shared backlog costs and gains. |
+| `TestALightWriterOvertakesBacklogsThatStandInTheFrontLine`, `TestALightWriterIsPickedOutOfABacklogThatStaysInBundles` | **Looser** by 70 ms and by three writes for each connection, as their author says. They test a mechanism that was replaced. The test of the outcome, `TestALightWriterIsServedDuringAnOverload`, was allowed to fail and now must pass, with the same plan and seeds. |
+| `TestFailuresVouchForNoRequestThatComesMinutesLater` | Fair. What it used to accept is now refused as unchecked, by the fix for a doubled batch. |
+| `TestAConsumerIsSentToItsRackUntilThatFails` | **Looser, and not listed.** 5f81b3c3 deleted the fallback for a consumer that cannot use its rack, with its assertion. Both were newer than a84026cb. |
+| The second opinion on small histories | Not listed. It is left out for plans with shipments. The seeds that are drawn for it have none, so that is fair. |
+| The lint of pure imports | Not listed. It allows `regexp`, which is deterministic. Fair. |
+| The others above | Fair, or as strict. |
+
+Two wrong answers were found in that time. Each of these tests was seen to fail with the fixes taken out.
+
+| wrong answer | tests |
+| --- | --- |
+| [A doubled batch](kafka-rows.md#two-doubled-batches-that-were-not-the-rows-fault) | `TestFailuresVouchForNothingThatWasSavedAndForgottenSince` |
+| A striped read skipped the rest of a batch with an erased entry | It had none. Now `TestOnlyAFirstStripeIsSentTheRestOfTheBatchThatItBeginsIn`, `TestTheStripeThatTakesOverAReadIsMarkedAsTheFirst` and `TestAStripeWhoseBatchHasAnErasedEntryIsRefusedBeforeItsEnd`. |
+
+### The last twins
+
+`TestOtherWrittenPlansUnderTheDefault` has the plans in `testdata` and the inline ones. The three scenarios with producers have twins at a fiftieth of their rate, since a twin expects no rate.
+`rescue` runs again, with an operator, the five tests that start three or four of five. A trace of the unconfirmed elections in the short tests of `raft` and `replica` found two more stories with no twin,
+which joined `TestStoriesOfABetWaitUnderTheDefault`. None of these found a fault.

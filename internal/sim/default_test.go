@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -37,23 +38,50 @@ func TestScenariosUnderTheDefault(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if written.Replica.StrictRecovery || written.Traffic.Load.Producers > 0 {
-			continue
-		}
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			withAndWithoutMarks := func(seed uint64) *plan.Plan {
-				twin := underTheDefault(written).WithSeed(seed)
-				twin.MemoryMarks = seed%2 == 1
-				return twin
-			}
-			options := sweep.Options{Last: 1, Plan: withAndWithoutMarks, Workers: 1}
-			if testing.Short() {
-				options.Last = 0
-			}
-			if report := mustPass(t, options); report.Excused > 0 {
-				t.Error("acknowledged entries were lost")
-			}
-		})
+		runTwin(t, name, written)
 	}
+}
+
+func TestOtherWrittenPlansUnderTheDefault(t *testing.T) {
+	t.Parallel()
+	paths, _ := filepath.Glob("testdata/*.plan")
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".plan")
+		runTwin(t, name, loadPlan(t, name))
+	}
+	runTwin(t, "slow outsiders", distantOutsiders(t, "400ms"))
+	runTwin(t, "near outsiders", distantOutsiders(t, "80ms"))
+	for name, script := range map[string]string{"a gateway": outsidersBehindAGateway, "a revert": revertInOneNanosecond} {
+		written, err := plan.Parse(script)
+		if err != nil {
+			t.Fatal(err)
+		}
+		runTwin(t, name, written)
+	}
+}
+
+// runTwin does nothing for a plan that has the default already.
+func runTwin(t *testing.T, name string, written *plan.Plan) {
+	if written.Replica.StrictRecovery {
+		return
+	}
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		if written.Traffic.Load.Producers > 0 { // The twin expects no rate, and the full one needs gigabytes.
+			written = abridge(t, written)
+			written.Traffic.Load.EntriesPerSecond /= 50
+		}
+		withAndWithoutMarks := func(seed uint64) *plan.Plan {
+			twin := underTheDefault(written).WithSeed(seed)
+			twin.MemoryMarks = seed%2 == 1
+			return twin
+		}
+		options := sweep.Options{Last: 1, Plan: withAndWithoutMarks, Workers: 1}
+		if testing.Short() {
+			options.Last = 0
+		}
+		if report := mustPass(t, options); report.Excused > 0 {
+			t.Error("acknowledged entries were lost")
+		}
+	})
 }

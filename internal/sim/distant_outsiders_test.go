@@ -76,7 +76,10 @@ func TestAppendsResumeThoughTwoOutsidersLeadInTurn(t *testing.T) {
 // About one seed in four misses promise 5.
 func TestAppendsResumeThroughAGatewayThoughTwoOutsidersLeadInTurn(t *testing.T) {
 	t.Parallel()
-	missesLastStep(t, knownbug.Sometimes(t, "H31"), 30, failure.Check(audit.Resumes), `
+	missesLastStep(t, knownbug.Sometimes(t, "H31"), 30, failure.Check(audit.Resumes), outsidersBehindAGateway)
+}
+
+const outsidersBehindAGateway = `
 set strict-recovery false
 set gateway true
 set distance 75ms
@@ -92,5 +95,4 @@ wait 500ms
 rescue a majority without 1,2 behind 9001
 start 1,2
 drop Forwarded from 1,2
-expect appends to resume`)
-}
+expect appends to resume`

@@ -38,7 +38,14 @@ func TestAnAnswerMadeBeforeTheForgottenEnvelopeWasReadStopsNobody(t *testing.T) 
 
 // W47: a leader sends envelopes at the very time of a snapshot, and others at that same time once it has been reverted.
 func TestARevertIsNoticedThoughTheRunSendsAgainInTheSameNanosecond(t *testing.T) {
-	written, err := plan.Parse(`set replicas 3
+	written, err := plan.Parse(revertInOneNanosecond)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mustPass(t, sweep.Options{First: 1, Last: 100, Plan: written.WithSeed, Workers: 1})
+}
+
+const revertInOneNanosecond = `set replicas 3
 set may-lose true
 set strict-recovery false
 set by-outcome true
@@ -48,12 +55,7 @@ wait 500ms
 snapshot the machines
 shut down leader for 1ms
 revert 3 at 1
-wait 1s`)
-	if err != nil {
-		t.Fatal(err)
-	}
-	mustPass(t, sweep.Options{First: 1, Last: 100, Plan: written.WithSeed, Workers: 1})
-}
+wait 1s`
 
 // W47: a peer has had only what the run sent after its revert, at the same time as envelopes that were lost.
 func TestAnEnvelopeIsNotTakenForAForgottenOneOfTheSameNanosecond(t *testing.T) {

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -16,14 +17,18 @@ func TestStoriesOfABetWaitUnderTheDefault(t *testing.T) {
 		"a stale tail": "cluster 5; elect 1; wait 100ms; partition 1 3; propose 1; image 3; kill 1; partition 2 4 5; wait 1s; " +
 			"image 4; lose Pulse Heartbeat Ack; stand 2; lose Pulse Heartbeat; kill 2 3 4 5; lose; heal; start 1 2 3; wait 2s; kill 2; rollback 4",
 		"a short quorum": "cluster 5; elect 1; wait 100ms; partition 1 2 5 | 3 4; propose 1; partition 1 2 | 3 4 5; propose 1; kill 1; start 3 5; heal",
+		"a holder that is cut off": "cluster 5; elect 1; image 3; partition 1 2 3 | 4 5; propose 1 1; kill 2 3; partition 1 | 3 4 5; " +
+			"rollback 3; wait 320ms; stand 4; wait 1500ms; kill 1; heal",
+		"two intact disks of three": "cluster 3; elect 1; propose 1; wait 100ms; kill 1; start 2 3",
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := &cluster{t: t}
-			c.run(strings.Replace(story, "cluster 5", "cluster 5 strict", 1) + "; wait 2s; stand 3; wait 5s; stand 3; wait 200ms")
-			if c.machine("3").Accepting() {
+			c.run(strings.Replace(story, ";", " strict;", 1) + "; wait 2s; stand 3; wait 5s; stand 3; wait 200ms")
+			if slices.ContainsFunc(c.machines, func(m *machine) bool { return m.Node != nil && m.Accepting() }) {
 				t.Fatalf("%s\nthey resumed without every voter", &c.output)
 			}
-			if c.run("start 1 2 3 4 5"); !c.resumes("1", "2", "3", "4", "5") {
+			all := []string{"1", "2", "3", "4", "5"}[:len(c.machines)]
+			if c.run("start " + strings.Join(all, " ")); !c.resumes(all...) {
 				t.Errorf("%s\nevery voter is back, and nobody leads", &c.output)
 			}
 		})

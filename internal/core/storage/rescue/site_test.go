@@ -60,6 +60,7 @@ func (s *site) devices(i int) store.Devices {
 }
 
 func (s *site) start(which ...int) {
+	s.Attended = isUnderTheDefault(s.T)
 	for _, i := range which {
 		config := replica.Config{
 			Cluster: s.id, Node: members[i].ID, HasArchive: s.archive != nil,
