@@ -1288,5 +1288,9 @@ Two wrong answers were found in that time. Each of these tests was seen to fail 
 ### The last twins
 
 `TestOtherWrittenPlansUnderTheDefault` has the plans in `testdata` and the inline ones. The three scenarios with producers have twins at a fiftieth of their rate, since a twin expects no rate.
-`rescue` runs again, with an operator, the five tests that start three or four of five. A trace of the unconfirmed elections in the short tests of `raft` and `replica` found two more stories with no twin,
-which joined `TestStoriesOfABetWaitUnderTheDefault`. None of these found a fault.
+A trace of the unconfirmed elections in the core's short tests found more than had been listed: five tests of `rescue` and its random stories, which now run again with an operator, and two stories of `raft`,
+which joined `TestStoriesOfABetWaitUnderTheDefault`.
+
+One twin fails, and is kept as L72. In story 36 a survivor loses the stamp of its last frame, which is committed, and `force-restart` leaves that frame out with no report of damage. It had no entries, but could have had.
+By reading, a sealed frame needs no stamp, and an unsealed one without its stamp passes for a torn write. That is the [known cost](../docs/recovery.md#written-and-sealed) of acknowledging before the seal, but here the bytes are
+still on the disk, and a rescue could set them aside. No fix was tried. The stories had never run under the default, and only the usual ones have now.

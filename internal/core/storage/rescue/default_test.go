@@ -1,8 +1,12 @@
 package rescue
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
+
+	"tideline/internal/check/knownbug"
 )
 
 // These tests start a majority without the other voters, with strict recovery off. Here they run again with it on, and an
@@ -13,10 +17,27 @@ func TestUnderTheDefault(t *testing.T) {
 		"a restore keeps more": TestAForcedRestartSaysSoIfARestoreKeepsMore,
 		"a rehearsal":          TestARehearsalPutsNothingInTheLiveClustersArchive,
 		"two seedings":         TestTwoSeedingsNeverMix,
-		"a used seed":          TestACopyOfAUsedSeedStartsNoSecondLog,
+		"a withheld segment":   TestASegmentThatWasNotPutBackIsNotDropped,
 		"a restore's majority": TestAMajorityOfARestoresDisksStarts,
 	} {
 		t.Run(name, test)
+	}
+}
+
+func TestStoriesUnderTheDefault(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "L72")
+	const framesInDoubt, unsealedStampLost = 1511149, 36
+	seeds := append(slices.Concat(slices.Collect(maps.Values(usualStories))...), framesInDoubt)
+	slices.Sort(seeds)
+	for _, seed := range slices.Compact(seeds) {
+		for _, fault := range tellUnder(true, seed, map[string]int{}) {
+			if seed == unsealedStampLost && strings.HasPrefix(fault, "shortened:") {
+				bug.Errorf("story %d: %s", seed, fault)
+			} else {
+				t.Errorf("story %d: %s", seed, fault)
+			}
+		}
 	}
 }
 

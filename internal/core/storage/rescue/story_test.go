@@ -80,6 +80,7 @@ const (
 
 // story is what all the tellings of one seed share.
 type story struct {
+	strict bool // Recovery is as by default, and an operator resumes.
 	seed   uint64
 	frames tree
 	ghosts map[int]*ghost // By the step at which each parts from the main telling.
@@ -128,20 +129,23 @@ type world struct {
 // theEnd unwinds a telling.
 type theEnd struct{}
 
-func tell(seed uint64, counts map[string]int) []string {
-	s := &story{seed: seed, ghosts: map[int]*ghost{}, counts: counts}
+func tell(seed uint64, counts map[string]int) []string { return tellUnder(false, seed, counts) }
+
+func tellUnder(strict bool, seed uint64, counts map[string]int) []string {
+	s := &story{seed: seed, strict: strict, ghosts: map[int]*ghost{}, counts: counts}
 	s.tell(0)
 	if !s.hasTwins {
 		return s.faults
 	}
 	// The oracle knows a frame by its bytes, so it could not judge the rest. Twins need clocks that agree to the millisecond.
-	again := &story{seed: seed, ghosts: map[int]*ghost{}, counts: counts, ghostsLag: 7 * time.Millisecond}
+	again := &story{seed: seed, strict: strict, ghosts: map[int]*ghost{}, counts: counts, ghostsLag: 7 * time.Millisecond}
 	again.tell(0)
 	return append(s.faults, again.faults...)
 }
 
 func (s *story) tell(partsAt int) {
 	w := &world{story: s, partsAt: partsAt, Rand: rand.New(rand.NewPCG(s.seed, 0))}
+	w.Attended = s.strict
 	defer func() {
 		if cause := recover(); cause != nil && cause != (theEnd{}) {
 			w.trace("FAULT panic: %v", cause)
