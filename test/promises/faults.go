@@ -45,6 +45,7 @@ func (c *cluster) powerOff(nodes ...*node) {
 		<-n.exited
 		n.loseMemory()
 		for _, d := range n.disks() {
+			d.check(images[d])
 			d.use(images[d])
 		}
 	}

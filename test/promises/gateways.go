@@ -9,7 +9,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -23,9 +22,7 @@ import (
 
 // newGateway is not among the cluster's nodes, since those are all expected to serve reads.
 func (c *cluster) newGateway(i int) *node {
-	n := &node{id: firstGatewayID + i, slot: 110 + i, revive: nothing, program: c.program, gone: context.Background()}
-	n.ip = fmt.Sprintf("10.77.%d.2", n.slot)
-	c.equip(n)
+	n := c.newOutsider(firstGatewayID+i, 110+i)
 	if c.plan.secure {
 		c.mustCommand("add-host", n.ip, "--gateway", "--dir", "setup")
 	}

@@ -38,6 +38,8 @@ type History struct {
 
 	Topics     *TopicRecord
 	Bank       *Ledger
+	Parcels    []*Parcel
+	Store      *Store
 	Handshakes []Handshakes
 	Peaks      []Peak
 	Replays    []Replay

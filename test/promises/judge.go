@@ -125,6 +125,8 @@ func judgeOf(h *History) *Verdict {
 	}
 	j.topics()
 	j.bank()
+	j.store()
+	j.parcels()
 	j.timing()
 	j.handshakes()
 	for _, peak := range h.Peaks {

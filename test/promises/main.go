@@ -202,6 +202,9 @@ func playInside(r *round) {
 	v := &Verdict{Round: r.name, Seed: options.seed}
 	why, ready := attempt(func() { c.setUp(); c.startLoad() })
 	if ready {
+		if r.collected {
+			go c.collectForEver()
+		}
 		var played bool
 		if why, played = attempt(func() { r.play(c) }); played && r.fork == "" && r.diskMB == 0 {
 			why, played = attempt(func() { c.settle() })

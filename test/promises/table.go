@@ -16,6 +16,8 @@ type round struct {
 	secure        bool
 	twins         bool // Adds writers that share an ID and number their own appends.
 	defaultKafka  bool // Holds franz-go with its default timeouts to P5 too.
+	newGroups     bool // The group billing uses the consumer protocol of KIP-848.
+	collected     bool // Its log is collected again and again.
 	crowd         int
 	founders      int
 	diskMB        int
@@ -52,7 +54,7 @@ const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
 var telling = strings.Fields(`uploads catchup doctored mix-default power-default power cuts disks votes-default restored retention waits heirs blackout crash members
 	bank overload topics cursors handover recreate renumbering backups pipelines twins restore unsealed bit-power-default copies mark scrubber`)
 
-var rounds = withTwins([]*round{
+var rounds = withCollections(withTwins([]*round{
 	{name: "producers", about: "idle Kafka producers are forgotten under a quota, which takes six minutes, and then retry", play: forgottenProducers, settings: small, tables: fewIDs, waits: true},
 	{name: "crash", about: "SIGKILL and SIGSTOP of the leader, of two, of three and of all", play: crash, settings: small},
 	{name: "cuts", about: "cuts both ways and one way, a bridge, no majority, a leader hidden from clients", play: cuts, settings: small},
@@ -159,5 +161,13 @@ var rounds = withTwins([]*round{
 	{name: "overload", about: "far more is written at every node than the disks take, through elections; followers fall behind and catch up", play: overload, settings: "segment_mb = 32"},
 	{name: "unsealed", about: "the last write is damaged on two of its three disks, after a power cut and before their seal", play: unsealed, settings: small, markApart: true, light: true},
 	{name: "unsealed-resume", about: "the same, and the operator resumes without the third", play: unsealed, settings: small, markApart: true, light: true, fork: "unsealed"},
+	{name: "cleaning", about: "compaction, erasures and their collections through faults; a search of every file, and a restore", play: (*cluster).flood, after: cleaning(cleaningFaults), settings: "segment_mb = 1\nretain_mb = 8\nsegment_seconds = 2", archive: true},
+	{name: "cleaning-local", about: "the same with no archive", play: (*cluster).flood, after: cleaning(cleaningFaults), settings: "segment_mb = 2"},
+	{name: "shipments", about: "streams and client IDs leave memory, and are closed, deleted and begun again, through faults and a restore", play: (*cluster).short, after: shipments, settings: small + "\nretain_mb = 64\nsegment_seconds = 2", archive: true},
+	{name: "shipments-expire", about: "the same under delete_old, so that streams expire", play: (*cluster).short, after: shipments, settings: "segment_mb = 2\nretain_mb = 48\ndelete_old = true"},
+	{name: "pieces", about: "the leader fails while it publishes a transaction of over 8 MiB", play: (*cluster).short, after: pieces, settings: small},
+	{name: "edges", about: "readers at a chain of relays and at edges, while those and the replicas fail", play: edges, settings: small},
+	{name: "standby", about: "every replica is lost, and a cluster is founded from the relay", play: failovers, after: standby, settings: retaining, archive: true},
+	{name: "consumers", about: "the group uses KIP-848, and every client TLS, through faults", play: topicFaults, settings: small, secure: true, newGroups: true},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true, twin: unattended, reboots: true},
-})
+}))

@@ -38,10 +38,12 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`conditions that depend on a failed one;callbacks;AtEnd and Position;reasons and repeats;AvoidRelays;waiting after reboots;`+
 	`restarts with no reboot;a power cut, and all return;restored machines;copied configs and seeds;addressing topics;trims;retention by age;idempotency keys;`+
 	`the scrubber;sealing by age;replaced machines, signalled reverts;honoured or refused;the least age;processing exactly once;`+
-	`a transaction is whole;an aborted one is never seen;offsets in a transaction;uploads that overtake;early admission;the archive's retention;an overload`, ";")
+	`a transaction is whole;an aborted one is never seen;offsets in a transaction;uploads that overtake;early admission;the archive's retention;an overload;`+
+	`compaction;a collection keeps what is live;erasure;rows on disk;streams that end;listing streams;edges and trees of relays;`+
+	`a standby takes over;a transaction in pieces;the consumer protocol;streams expire;zones`, ";")
 
 // unreached are the promises that no round tries. The first two are withdrawn.
-var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157")
+var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157 P177")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
@@ -55,6 +57,11 @@ var specialCases = []struct{ promise, rounds, older string }{
 	{"P148", "copies", "P1 P2 P11"},
 	{"P163", "uploads", "P1 P2 P18 P27"},
 	{"P165", "overload", "P4 P8 P12 P13 P29"},
+	{"P167", "cleaning cleaning-local", "P2 P11 P13 P17 P30"},
+	{"P172", "edges", "P2 P3 P6 P11 P13 P17 P29"},
+	{"P173", "standby", "P30"},
+	{"P174", "pieces", "P2 P4 P8"},
+	{"P175", "consumers", "P1 P4 P16 P29"},
 	{"P40", "unwinnable", "P1 P1/N1 P2"},
 	{"P40", "forged", "P5 P18"},
 	{"P41", "machine", "P21"},

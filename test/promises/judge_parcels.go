@@ -1,0 +1,93 @@
+package main
+
+// The part of the judge that replays each parcel's calls against streams.md.
+
+import "slices"
+
+// parcelState is a stream and its client ID, as the confirmed calls have left them.
+type parcelState struct {
+	entries         []int // The step that appended each.
+	start           int64
+	closed, deleted bool
+
+	sequence, numberedOffset int64 // Of the last numbered append.
+	numberedStep             int
+}
+
+func (p *parcelState) next() int64 { return int64(len(p.entries)) }
+
+func (p *parcelState) apply(number int, step *Step) {
+	if step.Answer != "ok" {
+		return
+	}
+	switch step.Kind {
+	case "append":
+		if step.Door != "kafka" {
+			p.sequence, p.numberedOffset, p.numberedStep = p.sequence+1, p.next(), number
+		}
+		p.entries, p.deleted = append(p.entries, number), false
+	case "close":
+		p.closed = true
+	case "delete":
+		p.start, p.deleted = p.next(), true
+	}
+}
+
+// allows names the promise that a step's answer rests on, and says whether the answer is right.
+func (p *parcelState) allows(step *Step, mayExpire bool) (promise string, isRight bool) {
+	told := func(answer string, number int64) bool { return step.Answer == answer && step.Number == number }
+	isStale := step.If >= 0 && step.If != p.next()
+	failed := isStale && told("condition_failed", p.next())
+	switch step.Kind {
+	case "append":
+		if p.closed || p.deleted && step.If >= 0 {
+			return "P170", step.Answer == "stream_ended" || failed && !p.deleted
+		}
+		return "P169", failed || !isStale && told("ok", p.next())
+	case "close", "delete":
+		return "P170", failed || !isStale && step.Answer == "ok"
+	case "repeat":
+		return "P169", told("ok", p.numberedOffset)
+	case "end":
+		return "P169", told("ok", p.next())
+	case "last":
+		return "P169", told("ok", p.sequence)
+	case "list":
+		return "P171", !p.deleted && told("ok", p.next()) || (p.deleted || mayExpire) && told("ok", -1)
+	}
+	from := p.next() - int64(len(step.Got))
+	isRight = step.Answer == "ok" && (from == p.start || mayExpire && from > p.start)
+	for i, g := range step.Got {
+		isRight = isRight && g.Offset == from+int64(i) && g.Put == p.entries[g.Offset]
+	}
+	return "P169", isRight
+}
+
+func (j *judge) parcels() {
+	for _, p := range j.Parcels {
+		var state parcelState
+		hasExpired := false
+		for number, step := range p.Steps {
+			if !j.hold("P18", step.Answer != "", "%s had no certain answer in a minute: %+v", p.Name, *step) {
+				break
+			}
+			promise, isRight := state.allows(step, p.MayExpire)
+			if j.Counts["calls for parcels at "+step.Door]++; hasExpired {
+				promise = "P176"
+			}
+			if !j.hold(promise, isRight, "%s was %+v, and its step %d was %+v", p.Name, state, number, *step) {
+				break
+			}
+			isVacant := step.Kind == "list" && step.Number < 0 || step.Kind == "read" && len(step.Got) == 0
+			hasExpired = hasExpired || isVacant && !state.deleted
+			state.apply(number, step)
+		}
+	}
+}
+
+// stepOf is for the self-test.
+func stepOf(h *History, kind, answer string) *Step {
+	fits := func(s *Step) bool { return s.Kind == kind && s.Answer == answer && (kind != "read" || len(s.Got) > 0) }
+	p := late(h.Parcels, func(p *Parcel) bool { return slices.ContainsFunc(p.Steps, fits) })
+	return p.Steps[slices.IndexFunc(p.Steps, fits)]
+}
