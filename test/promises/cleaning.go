@@ -1,6 +1,6 @@
 package main
 
-// Compaction, collections and erasure, and transactions that are published in pieces. Like those of topics.go, these clients
+// Compaction, collections and erasure. Like those of topics.go, these clients
 // start once the final log has been read, and keep a record of their own.
 
 import (
@@ -147,20 +147,24 @@ func (c *cluster) createPair(topic string, settings ...string) {
 	must(kerr.ErrorForCode(c.askKafka(admin, request).(*kmsg.CreateTopicsResponse).Topics[0].ErrorCode))
 }
 
+func (c *cluster) underStore(faults func(*cluster)) {
+	c.Store = &Store{Streams: cleanedStreams}
+	c.createPair(keptTopic)
+	c.createPair(compactedTopic, "cleanup.policy=compact", "segment.ms=1000", "min.cleanable.dirty.ratio=0.1", fmt.Sprint("delete.retention.ms=", tombstoneLife.Milliseconds()))
+	c.underClients(func(l *load) {
+		for _, door := range []string{"native", "http", "kafka"} {
+			l.write("store-"+door, 3, func(a *actor) { a.storeItems(door) })
+			l.write("look-"+door, 2, func(a *actor) { a.looks(door, 60) })
+		}
+		l.write("store-transaction", 1, (*actor).storeInTransactions)
+		l.write("reread", 3, (*actor).reread)
+	}, faults)
+}
+
 // cleaning erases all the time, so one collection follows another, and each copies the final log too.
 func cleaning(faults func(*cluster)) func(*cluster) {
 	return func(c *cluster) {
-		c.Store = &Store{Streams: cleanedStreams}
-		c.createPair(keptTopic)
-		c.createPair(compactedTopic, "cleanup.policy=compact", "segment.ms=1000", "min.cleanable.dirty.ratio=0.1", fmt.Sprint("delete.retention.ms=", tombstoneLife.Milliseconds()))
-		c.underClients(func(l *load) {
-			for _, door := range []string{"native", "http", "kafka"} {
-				l.write("store-"+door, 3, func(a *actor) { a.storeItems(door) })
-				l.write("look-"+door, 2, func(a *actor) { a.looks(door, 60) })
-			}
-			l.write("erase", 1, (*actor).erase)
-			l.write("reread", 3, (*actor).reread)
-		}, faults)
+		c.underStore(func(c *cluster) { c.clients.write("erase", 1, (*actor).erase); faults(c) })
 		c.awaitErasures()
 		c.lastLooks()
 		if c.plan.archive {
@@ -238,6 +242,27 @@ func (a *actor) storeItems(door string) {
 	}
 }
 
+// storeInTransactions leaves a second copy of each item, the staged one, for an erasure to overlook.
+func (a *actor) storeInTransactions() {
+	for a.pace(30) {
+		kafka := a.franz(a.name, time.Second, kgo.TransactionalID(a.name), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.NoCompression()))
+		life := time.AfterFunc(10*time.Second, kafka.Close)
+		for a.pace(30) && kafka.BeginTransaction() == nil {
+			var staged []*Item
+			items := a.drawItems("kafka")
+			produceItems(kafka, items, func(i *Item, _ int64) { record(a.History, &staged, i) })
+			if a.pace(30); len(staged) < len(items) || kafka.EndTransaction(context.Background(), kgo.TryCommit) != nil {
+				break
+			}
+			for _, i := range items {
+				i.Outcome, i.End = Saved, a.now()
+			}
+		}
+		life.Stop()
+		kafka.Close()
+	}
+}
+
 func produceItems(kafka *kgo.Client, items []*Item, taken func(*Item, int64)) {
 	var pending sync.WaitGroup
 	for _, i := range items {
@@ -312,7 +337,9 @@ func (a *actor) erase() {
 			what.Key = []byte(e.Key)
 		} else {
 			e.From = a.dice.Int64N(int64(end.Offsets[0]) - 10)
-			e.Until = e.From + 1 + a.dice.Int64N(10)
+			if e.Until = e.From + 1 + a.dice.Int64N(10); a.chance(0.2) { // That is a trim too.
+				e.From, e.Until = 0, 1+e.Until/8
+			}
 			what.From, what.Until = uint64(e.From), uint64(e.Until)
 		}
 		e.Begin = a.now()
@@ -385,12 +412,15 @@ func (a *actor) looks(door string, every float64) {
 	}
 }
 
-func (c *cluster) lastLooks() {
+func (c *cluster) lastLooks() { c.lastLooksBy("native", "http") }
+
+// lastLooksBy reads every stream at every node by these doors, and each partition by Kafka's too.
+func (c *cluster) lastLooksBy(doors ...string) {
 	web, log := c.web(), c.connect("", 10*time.Second)
 	defer log.Close()
 	for _, stream := range append([]string{""}, c.Store.Streams...) {
 		for _, n := range slices.DeleteFunc(c.everyone(), func(n *node) bool { return !n.running() }) {
-			for _, door := range []string{"native", "http"} {
+			for _, door := range doors {
 				c.look(&Look{Stream: stream, Door: door, Linearizable: true, IsLast: true}, n, log, web)
 			}
 		}
@@ -491,63 +521,4 @@ func (c *cluster) lookKafka(ctx context.Context, l *Look, log *client.Client) er
 		err = fetches.Err()
 	}
 	return err
-}
-
-// pieces has transactions of over 8 MiB meet faults while they are being published.
-func pieces(c *cluster) {
-	c.Store = &Store{Streams: piecedStreams}
-	c.createPair(piecedTopic)
-	c.underClients(func(l *load) {
-		l.write("look-native", 1, func(a *actor) { a.looks("native", 1000) })
-		l.write("between", 2, func(a *actor) {
-			kafka := a.franz(a.name, 500*time.Millisecond, kgo.RecordPartitioner(kgo.ManualPartitioner()))
-			context.AfterFunc(a.ctx, func() { time.AfterFunc(3*time.Second, kafka.Close) })
-			for a.pace(3) {
-				item := a.newItem(&Item{Stream: pick(a, piecedStreams), Key: "plain", Door: "kafka"})
-				produceItems(kafka, []*Item{item}, func(i *Item, offset int64) { i.Outcome, i.Offset, i.End = Saved, offset, a.now() })
-			}
-		})
-	}, func(c *cluster) {
-		faults := []func(n []*node){
-			func(n []*node) { c.during(c.down(n[0]), c.short) },
-			func(n []*node) { c.during(c.freeze(n[0]), func() { c.sleep(1, 2) }) },
-			func(n []*node) { c.during(c.isolate(n[0], n[1]), func() { c.sleep(1, 2) }) },
-			func(n []*node) { c.during(c.down(n[0]), wipe(c, n[0])) },
-			func(n []*node) { c.powerOff(n...); c.start(n...) },
-		}
-		for number := 1; number <= 12; number++ {
-			n := c.ranked()
-			ended := c.endLarge(number, number%6 != 0)
-			c.sleep(0, 0.08)
-			faults[number%len(faults)](n)
-			ended()
-			c.settle()
-		}
-	})
-	c.lastLooks()
-}
-
-// endLarge stages 10 MB, begins to commit or abort them, and gives what waits for the outcome.
-func (c *cluster) endLarge(number int, commits bool) (wait func()) {
-	kafka := c.franz("large", 2*time.Second, kgo.TransactionalID("large"), kgo.TransactionTimeout(time.Minute), kgo.RecordPartitioner(kgo.ManualPartitioner()))
-	var items, staged []*Item
-	for k := range 500 {
-		items = append(items, c.newItem(&Item{Stream: piecedStreams[k%2], Key: "staged", Door: "kafka", Size: 20_000, Transaction: number, Outcome: Refused}))
-	}
-	must(kafka.BeginTransaction())
-	if produceItems(kafka, items, func(i *Item, _ int64) { record(c.History, &staged, i) }); len(staged) < len(items) {
-		panic(unstaged("a sound cluster did not stage a large transaction"))
-	}
-	var ending sync.WaitGroup
-	ending.Go(func() {
-		defer kafka.Close()
-		err := kafka.EndTransaction(context.Background(), kgo.TransactionEndTry(commits))
-		c.note("transaction %d, commit %v: %v", number, commits, err)
-		for _, i := range items {
-			if i.End = c.now(); commits {
-				i.Outcome = outcomeOf(err)
-			}
-		}
-	})
-	return ending.Wait
 }

@@ -2,8 +2,6 @@ package main
 
 // The part of the judge that replays each parcel's calls against streams.md.
 
-import "slices"
-
 // parcelState is a stream and its client ID, as the confirmed calls have left them.
 type parcelState struct {
 	entries         []int // The step that appended each.
@@ -83,11 +81,4 @@ func (j *judge) parcels() {
 			state.apply(number, step)
 		}
 	}
-}
-
-// stepOf is for the self-test.
-func stepOf(h *History, kind, answer string) *Step {
-	fits := func(s *Step) bool { return s.Kind == kind && s.Answer == answer && (kind != "read" || len(s.Got) > 0) }
-	p := late(h.Parcels, func(p *Parcel) bool { return slices.ContainsFunc(p.Steps, fits) })
-	return p.Steps[slices.IndexFunc(p.Steps, fits)]
 }

@@ -54,7 +54,7 @@ type shipper struct {
 func shipments(c *cluster) {
 	var ids, streams atomic.Int64
 	c.underClients(func(l *load) {
-		l.write("id", 64, func(a *actor) { a.floodIDs(&ids) })
+		l.write("id", 256, func(a *actor) { a.floodIDs(&ids) })
 		l.write("name", 2, func(a *actor) { a.floodNames(&streams) })
 		l.write("parcel", 12, (*actor).ship)
 	}, func(c *cluster) {
@@ -91,7 +91,7 @@ func damageRows(c *cluster, n *node) func() {
 }
 
 func (a *actor) floodIDs(made *atomic.Int64) {
-	for web, n, i := a.web(), pick(a, a.replicas()), 0; a.ctx.Err() == nil && (made.Load() < floodIDs || a.pace(100)); i++ {
+	for web, n, i := a.web(), pick(a, a.replicas()), 0; a.ctx.Err() == nil && (made.Load() < floodIDs || a.pace(500)); i++ {
 		body := fmt.Appendf(nil, `{"client": "%s-%d", "sequence": 1, "entries": [{"stream": "bulk"}]}`, a.name, i)
 		if code, _ := web.json(n, time.Second, "POST", "/v1/append", body, new(any)); code == 200 {
 			made.Add(1)
@@ -249,10 +249,7 @@ func (s *shipper) byGo(p *Parcel, step *Step) {
 }
 
 func (s *shipper) byHTTP(p *Parcel, step *Step) {
-	var answer struct {
-		webAnswer
-		Streams []client.Stream
-	}
+	var answer webAnswer
 	code := 0
 	ask := func(method, path string, body []byte) {
 		code, _ = s.web.json(pick(s.actor, s.everyone()), 1200*time.Millisecond, method, path+"timeout=1s", body, &answer)
@@ -277,8 +274,8 @@ func (s *shipper) byHTTP(p *Parcel, step *Step) {
 		ask("GET", "/v1/clients/"+p.Name+"?", nil)
 		step.Number = answer.LastSequence
 	case "list":
-		if ask("GET", "/v1/streams?prefix="+p.Name+"&", nil); len(answer.Streams) > 0 {
-			step.Number = int64(answer.Streams[0].NextOffset)
+		if ask("GET", "/v1/streams?prefix="+p.Name+"&", nil); len(answer.NextOffsets) > 0 {
+			step.Number = answer.NextOffsets[p.Name]
 		}
 	case "read":
 		ask("GET", "/v1/read?linearizable=true&stream="+p.Name+"&", nil)

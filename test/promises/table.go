@@ -51,7 +51,7 @@ func (r *round) jobs() int {
 const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
 
 // telling are the rounds that have most often shown a loss or a wrong answer, longest first. See README.md.
-var telling = strings.Fields(`uploads catchup doctored mix-default power-default power cuts disks votes-default restored retention waits heirs blackout crash members
+var telling = strings.Fields(`shipments cleaning mix-collected edges uploads catchup doctored mix-default power-default power cuts disks votes-default restored retention waits heirs blackout crash members
 	bank overload topics cursors handover recreate renumbering backups pipelines twins restore unsealed bit-power-default copies mark scrubber`)
 
 var rounds = withCollections(withTwins([]*round{
@@ -163,6 +163,7 @@ var rounds = withCollections(withTwins([]*round{
 	{name: "unsealed-resume", about: "the same, and the operator resumes without the third", play: unsealed, settings: small, markApart: true, light: true, fork: "unsealed"},
 	{name: "cleaning", about: "compaction, erasures and their collections through faults; a search of every file, and a restore", play: (*cluster).flood, after: cleaning(cleaningFaults), settings: "segment_mb = 1\nretain_mb = 8\nsegment_seconds = 2", archive: true},
 	{name: "cleaning-local", about: "the same with no archive", play: (*cluster).flood, after: cleaning(cleaningFaults), settings: "segment_mb = 2"},
+	{name: "reclaim", about: "trimmed entries give their room back, twice, beside compaction and faults", play: (*cluster).flood, after: reclaim, settings: "segment_mb = 4", waits: true},
 	{name: "shipments", about: "streams and client IDs leave memory, and are closed, deleted and begun again, through faults and a restore", play: (*cluster).short, after: shipments, settings: small + "\nretain_mb = 64\nsegment_seconds = 2", archive: true},
 	{name: "shipments-expire", about: "the same under delete_old, so that streams expire", play: (*cluster).short, after: shipments, settings: "segment_mb = 2\nretain_mb = 48\ndelete_old = true"},
 	{name: "pieces", about: "the leader fails while it publishes a transaction of over 8 MiB", play: (*cluster).short, after: pieces, settings: small},

@@ -40,7 +40,7 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`the scrubber;sealing by age;replaced machines, signalled reverts;honoured or refused;the least age;processing exactly once;`+
 	`a transaction is whole;an aborted one is never seen;offsets in a transaction;uploads that overtake;early admission;the archive's retention;an overload;`+
 	`compaction;a collection keeps what is live;erasure;rows on disk;streams that end;listing streams;edges and trees of relays;`+
-	`a standby takes over;a transaction in pieces;the consumer protocol;streams expire;zones`, ";")
+	`a standby takes over;a transaction in pieces;the consumer protocol;streams expire;zones;room comes back`, ";")
 
 // unreached are the promises that no round tries. The first two are withdrawn.
 var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157 P177")
@@ -57,7 +57,7 @@ var specialCases = []struct{ promise, rounds, older string }{
 	{"P148", "copies", "P1 P2 P11"},
 	{"P163", "uploads", "P1 P2 P18 P27"},
 	{"P165", "overload", "P4 P8 P12 P13 P29"},
-	{"P167", "cleaning cleaning-local", "P2 P11 P13 P17 P30"},
+	{"P167", "cleaning cleaning-local reclaim", "P2 P11 P13 P17 P30"},
 	{"P172", "edges", "P2 P3 P6 P11 P13 P17 P29"},
 	{"P173", "standby", "P30"},
 	{"P174", "pieces", "P2 P4 P8"},
