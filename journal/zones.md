@@ -45,6 +45,11 @@ At Harrowgate's rate, simulated, with the fault's targets `other_zone` and `lead
 
 A reader in the lost zone tries each of that zone's nodes before any other, which is probably the 1.69 s.
 
+## A rack that a Kafka consumer cannot reach
+
+A node serves a consumer for a second after sending it on, which seemed fallback enough. It is not when the dial takes longer than that to fail: franz-go was sent back each time, and read nothing in 30 s.
+A connection now tries each node of its rack and one more, and is then served elsewhere for two minutes. A consumer that comes back for new partitions counts too, which costs only traffic across zones.
+
 ## Preferred zones
 
 A bias in elections would have entered every sum behind promise 5. A handover afterwards does not. A preferred voter that fails each time that it leads would set off an election

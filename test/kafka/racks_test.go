@@ -1,10 +1,14 @@
 package kafka
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -40,4 +44,26 @@ func TestAConsumerFetchesInItsOwnRack(t *testing.T) {
 			t.Errorf("a consumer in %s was served elsewhere", rack)
 		}
 	}
+}
+
+// Each dial takes longer to fail than the second for which a node serves a consumer that it has just sent on.
+func TestAConsumerThatCannotReachItsRackIsServedElsewhere(t *testing.T) {
+	c := startCluster(t, func(settings *config.Config) { settings.Zone = fmt.Sprint("zone-", settings.ID) })
+	c.createTopic("t", 1)
+	leader := c.leader()
+	c.produceOne(c.tracedProducer(leader))
+	silent := c.follower().Config
+	consumer := localtest.Get(kgo.NewClient(kgo.SeedBrokers(leader.Config.Kafka), kgo.ConsumeTopics("t"), kgo.Rack(silent.Zone),
+		kgo.MetadataMinAge(100*time.Millisecond), kgo.RetryBackoffFn(func(int) time.Duration { return 10 * time.Millisecond }),
+		kgo.Dialer(func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if addr == silent.Kafka {
+				time.Sleep(1100 * time.Millisecond)
+				return nil, &net.OpError{Op: "dial", Net: network, Err: os.ErrDeadlineExceeded}
+			}
+			return new(net.Dialer).DialContext(ctx, network, addr)
+		})))(t)
+	t.Cleanup(consumer.Close)
+	ctx, cancel := context.WithTimeout(c.ctx, 30*time.Second)
+	defer cancel()
+	localtest.Must(t, consumer.PollFetches(ctx).Err())
 }

@@ -219,7 +219,7 @@ func (f *fetcher) steer(request *kmsg.FetchRequest) int32 {
 	if !quirks.MayBeSentOn(request) {
 		return -1
 	}
-	sources := sourcesInRack(request.Rack, f.config.Node, f.catalog, f.betterSources(f.catalog))
+	sources := f.steering.rack.sourcesFor(request.Rack, f.now, f.config.Node, f.catalog, f.betterSources(f.catalog))
 	for range sources {
 		f.steered++
 		id := sources[(f.config.Spread+f.steered)%len(sources)]

@@ -2,14 +2,22 @@ package broker
 
 import (
 	"slices"
+	"time"
 
 	"tideline/internal/core/wire"
 )
 
 // A zone is Kafka's rack. A consumer that sets client.rack is sent on to a node there (KIP-392).
 
-// sourcesInRack narrows the usual choice of nodes for a consumer to those of its rack. Nil means this node.
-func sourcesInRack(rack string, self wire.NodeID, catalog *wire.Catalog, usual []wire.NodeID) []wire.NodeID {
+// rackSteering counts the times that a consumer has been sent to its rack. One that keeps coming back cannot use the nodes
+// there, and is served elsewhere for a while.
+type rackSteering struct {
+	tries  int
+	sentAt time.Duration // The last time. Each try can cost it a timeout, so the count runs from here.
+}
+
+// sourcesFor narrows the usual choice of nodes for a consumer to those of its rack. Nil means this node.
+func (s *rackSteering) sourcesFor(rack string, now time.Duration, self wire.NodeID, catalog *wire.Catalog, usual []wire.NodeID) []wire.NodeID {
 	isElsewhere := func(id wire.NodeID) bool {
 		_, listed := findBroker(catalog, id)
 		return !listed || catalog.Zones.Of(id) != rack
@@ -27,9 +35,13 @@ func sourcesInRack(rack string, self wire.NodeID, catalog *wire.Catalog, usual [
 			near = append(near, member.ID)
 		}
 	}
-	if len(near) == 0 {
+	if now-s.sentAt >= RoutineRefresh {
+		s.tries = 0
+	}
+	if len(near) == 0 || s.tries > len(near) {
 		return usual
 	}
+	s.tries, s.sentAt = s.tries+1, now
 	return near
 }
 

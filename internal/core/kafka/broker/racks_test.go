@@ -3,11 +3,12 @@ package broker
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tideline/internal/core/wire"
 )
 
-func TestAConsumerIsSentToItsRack(t *testing.T) {
+func TestAConsumerIsSentToItsRackUntilThatFails(t *testing.T) {
 	type ids = []wire.NodeID
 	catalog := &wire.Catalog{Leader: 1, Alive: ids{1, 2, 3, 1001, 1002}, Zones: wire.Zones{
 		{Zone: "a", Nodes: ids{1}}, {Zone: "b", Nodes: ids{2, 4, 1001}}, {Zone: "c", Nodes: ids{3}}, {Zone: "standby", Nodes: ids{1002}},
@@ -28,8 +29,14 @@ func TestAConsumerIsSentToItsRack(t *testing.T) {
 		{"unknown", 1, ids{2, 3}, ids{2, 3}},
 		{"", 1, ids{2, 3}, ids{2, 3}},
 	} {
-		if got := sourcesInRack(c.rack, c.self, catalog, c.usual); !slices.Equal(got, c.want) {
+		if got := new(rackSteering).sourcesFor(c.rack, 0, c.self, catalog, c.usual); !slices.Equal(got, c.want) {
 			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+	var s rackSteering
+	for minute, want := range []ids{{3}, {3}, nil, {3}} {
+		if got := s.sourcesFor("c", time.Duration(minute)*time.Minute, 2, catalog, nil); !slices.Equal(got, want) {
+			t.Errorf("in minute %d a consumer that kept coming back was sent to %v", minute, got)
 		}
 	}
 	if serving := servingNodes(catalog); slices.Contains(serving, 1002) {

@@ -42,6 +42,7 @@ type steering struct {
 	toldAt time.Duration // When it was first given that answer for these topics.
 	topics uint32        // A checksum of their names.
 	pinned bool
+	rack   rackSteering
 	// These are as of the replica's latest Pong.
 	writesDirectly, leads bool
 	// suitsLeader says that the client's consumers would not stay there.
