@@ -221,7 +221,7 @@ func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
 			return err
 		}
 	}
-	if err := d.checkSuccessor(&next, oldest, kept, d.ledger.IndexAt(owed)); err != nil {
+	if err := d.checkSuccessor(&next, oldest, kept, d.ledger.IndexAt(owed), salvage.State.Mark.End); err != nil {
 		return err
 	}
 	return cmp.Or(d.checkAbandonedSeed(&next), d.checkCopiedSeed(seed))
@@ -240,7 +240,7 @@ func (w *world) copyArchive() store.Archive {
 
 // checkSuccessor requires the new cluster to append right after the entries that were kept, and each replica to come
 // to serve them all. Those that are owed must be the committed ones. The rest may never have been committed.
-func (w *world) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed wire.Index) error {
+func (w *world) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed wire.Index, end wire.Position) error {
 	results, err := next.Write(lockstep.Append("", 0, "afterwards", nil))
 	if err != nil || results[0].Code != wire.OK || results[0].Index < kept {
 		return fmt.Errorf("%d entries are kept, and the next append gave %+v: %v", kept, results, err)
@@ -256,7 +256,7 @@ func (w *world) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed wire.I
 		if end := endOfPieces(batches, kept); results[0].Index != end {
 			return fmt.Errorf("%d entries are kept, pieces follow up to %d, and the next append gave %+v", kept, end, *results[0])
 		}
-		lacking := w.compareServed(batches, oldest, owed)
+		lacking := w.compareServed(batches, oldest, owed, end)
 		if lacking != nil {
 			return fmt.Errorf("the new replica %d %w", member.Status().Node, lacking)
 		}
@@ -275,7 +275,7 @@ func endOfPieces(batches []wire.Delivery, from wire.Index) wire.Index {
 }
 
 // compareServed checks a rescued log's batches against the committed ones. Only those of the trimmed topic may have been cut.
-func (w *world) compareServed(batches []wire.Delivery, oldest, owed wire.Index) (wrong error) {
+func (w *world) compareServed(batches []wire.Delivery, oldest, owed wire.Index, end wire.Position) (wrong error) {
 	whole, records := map[wire.Index]wire.Batch{}, map[wire.Index]wire.Record{}
 	var next wire.Index
 	for _, served := range batches {
@@ -299,6 +299,7 @@ func (w *world) compareServed(batches []wire.Delivery, oldest, owed wire.Index) 
 		case ledger.IsTrimmable(want.Stream):
 			_ = want.Batch.Records(func(record wire.Record) { // It was parsed as it committed.
 				mayLack, mustLack := w.ledger.Cleaning.RescuedFate(want.Stream, offset, owed)
+				mayLack = mayLack || w.ledger.IsOverSizeAt(want.Stream, offset, end)
 				if served, isServed := records[index]; isServed && mustLack {
 					wrong = fmt.Errorf("has brought back index %d", index)
 				} else if index < owed && (isServed || !mayLack) && (!isServed || !reflect.DeepEqual(served, record)) {

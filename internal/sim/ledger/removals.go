@@ -28,6 +28,7 @@ func IsTrimmable(stream string) bool {
 type removals struct {
 	partitions map[string]*partition
 	settings   map[string]string
+	past       []pastSettings
 	deletable  bool // A user has asked to delete the topic.
 	// The furthest that each machine's date has been ahead of the truth, and behind it.
 	ahead, behind [place.Limit]time.Duration
@@ -156,6 +157,7 @@ func (l *Ledger) setTopic(command *wire.SetTopic, frame *sealed) {
 	for _, setting := range command.Settings {
 		l.removals.settings[setting.Name] = setting.Value
 	}
+	l.removals.past = append(l.removals.past, pastSettings{frame.End(), l.removals.settings})
 	if command.Partitions > 0 {
 		return
 	}
