@@ -3,7 +3,7 @@
 //
 // It sees committed frames, and neither the state nor the index. The feed lends it a read once that has been sent the whole
 // log. It returns the read as soon as anything else is called for: the read lacks the credit for what has gathered, a stream
-// of its has been trimmed, or its topic has changed. The feed then goes on from the read's last message.
+// of its has lost entries, or its topic has changed. The feed then goes on from the read's last message.
 package fanout
 
 import (
@@ -229,10 +229,12 @@ func (s *Stage) heed(command wire.Command) {
 		}
 	case *wire.Trim:
 		s.withhold(command.Stream)
+	case *wire.Erase:
+		s.withhold(command.Stream)
 	}
 }
 
-// withhold returns the reads that have yet to be sent entries of a stream that has been trimmed.
+// withhold returns the reads that have yet to be sent entries of a stream that has lost some.
 func (s *Stage) withhold(name string) {
 	for _, trimmed := range [...]*stream{s.streams[name], s.wholeLog} {
 		for trimmed != nil && trimmed.awake > 0 {

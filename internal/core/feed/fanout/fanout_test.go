@@ -197,6 +197,7 @@ func TestReadsAreReturnedUnservedWhenTheirStreamsChange(t *testing.T) {
 		returned []fanout.Loan
 	}{
 		{&wire.Trim{Stream: "other", Before: 1}, []fanout.Loan{3, 4}},
+		{&wire.Erase{Stream: "other", Ranges: wire.OffsetRanges{{Until: 1}}}, []fanout.Loan{3, 4}},
 		{&wire.SetTopic{Name: "topic", Topic: wire.Topic{Partitions: 3}}, []fanout.Loan{1}},
 		{&wire.SetTopic{Name: "topic", Trimmed: 2}, []fanout.Loan{1, 2, 4}},
 	} {
