@@ -42,6 +42,9 @@ Between the decision and the last piece, Streams' trap is open again: a new owne
 Commits that share a partition or an offset wait too, which keeps the one order. The simulator publishes every transaction of ten records in pieces. It caught four planted bugs within 22 seeds,
 and showed what I had not thought of: a restored cluster goes on publishing by itself, before any client has written.
 
+A sweep of 3,200 seeds then found a wrong answer. The door waits for the last piece by asking again. One answer was held up while a new producer took the ID and ended transactions of its own, so the next
+said "fenced" of a commit that was in the log. The log now says whose transaction it is publishing, and the door remembers that.
+
 Staged bytes are still in every replica's memory, so all open transactions have about 170 MiB by default. To go beyond that needs the second option of the table above.
 
 ## The trap in Streams

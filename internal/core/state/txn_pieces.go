@@ -51,6 +51,15 @@ func stillPublishing() *wire.Result {
 	return &wire.Result{Code: wire.Busy, Offset: wire.AwaitsPieces, Detail: "a large transaction is being published: ask again"}
 }
 
+// answerWhilePublishing also tells a request to commit this very transaction that it has been decided.
+func (t *txn) answerWhilePublishing(request *wire.TxnRequest) wire.Result {
+	result := *stillPublishing()
+	if request.Action == wire.CommitTxn && request.Producer == t.Producer && t.checkNumber(&request.TxnRef) == nil {
+		result.Index = wire.Index(t.Producer.ID)
+	}
+	return result
+}
+
 func (s *State) publishingTxns() (keys []string) {
 	for _, key := range s.txnIndex.open {
 		if s.txn(key).Publishing {

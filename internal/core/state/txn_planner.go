@@ -88,7 +88,7 @@ func (p *Planner) Txn(request *wire.TxnRequest, hasRoom bool) Decision {
 	key := wire.WithOwner(request.Name, request.Owner)
 	row := p.txn(key)
 	if row.Publishing {
-		return Decision{Result: *stillPublishing()}
+		return Decision{Result: row.answerWhilePublishing(request)}
 	}
 	change := &wire.ChangeTxn{Action: request.Action, Name: request.Name, Owner: request.Owner}
 	var answer *wire.Result
@@ -110,7 +110,7 @@ func (p *Planner) Txn(request *wire.TxnRequest, hasRoom bool) Decision {
 	decision := p.changeTxn(change, hasRoom)
 	if change.Action == wire.DecideTxn && decision.Command != nil {
 		p.txns.publishing = append(p.txns.publishing, publication{key: key})
-		decision.Result = *stillPublishing()
+		decision.Result = row.answerWhilePublishing(request)
 	}
 	return decision
 }

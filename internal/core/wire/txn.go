@@ -135,7 +135,8 @@ const (
 	PublishTxn
 )
 
-// AwaitsPieces is the Offset of a Busy that lasts until a transaction's last piece is saved.
+// AwaitsPieces is the Offset of a Busy that lasts until a transaction's last piece is saved. Its Index is the producer's ID if that
+// transaction is the one that the request asks to commit.
 const AwaitsPieces Offset = 1
 
 // TxnRequest takes one step. A success gives the producer to go on with as Result.Index and Result.Offset, and the number of the

@@ -335,10 +335,12 @@ func (c *counter) end(t *transaction) {
 	}
 	c.earlier = append(c.earlier, request)
 	t.mayCommit = request.Commit && (c.successor == nil || c.successor.initAt == 0)
+	mayHaveExpired := c.Ledger.TimeIdleness()
 	codeOf := func(response *kmsg.EndTxnResponse) protocol.Code { return response.ErrorCode }
 	insist(c, request, codeOf, func(response *kmsg.EndTxnResponse, code protocol.Code, doubted bool) {
-		// Once another has the ID, the log may no longer know what became of a try.
-		isForgettable := doubted && (c.successor != nil || c.initDoubt)
+		// Once another has the ID, or it has expired, the log may no longer know what became of a try.
+		hasExpired := code == protocol.InvalidProducerIDMapping && mayHaveExpired()
+		isForgettable := doubted && (c.successor != nil || c.initDoubt || hasExpired)
 		t.committed, t.mayCommit = request.Commit && code == protocol.None, t.mayCommit && (code == protocol.None || isForgettable)
 		for _, task := range c.tasks {
 			if t.committed {

@@ -174,3 +174,10 @@ func (l *Ledger) Implies(saved *state.State) error {
 	}
 	return l.impliesCursors(saved)
 }
+
+// TimeIdleness returns what reports whether a transactional ID that is used now could have expired since.
+func (l *Ledger) TimeIdleness() (mayHaveExpired func() bool) {
+	const idleTimes = 7
+	usedAt := l.elapsed
+	return func() bool { return l.elapsed-usedAt > idleTimes*l.rules.ClientIdle.Milliseconds() }
+}

@@ -37,6 +37,8 @@ type ending struct {
 	x     *exchange
 	txn   wire.TxnRef
 	tries int
+
+	isDecided bool // The log has said that the transaction commits, in pieces.
 }
 
 func (c *Conversation) endTxn(x *exchange, request *kmsg.EndTxnRequest) {
@@ -90,10 +92,14 @@ func (e *ending) ask(action wire.TxnAction) {
 	e.stepTxn(e.x, wire.TxnRequest{Action: action, TxnRef: e.txn}, 1, func(result *wire.Result) {
 		switch {
 		case result.Code == wire.Busy && result.Offset == wire.AwaitsPieces:
+			e.isDecided = e.isDecided || result.Index != 0
 			if waited := e.now - e.x.arrivedAt; waited < patience/2 { // Then the client is told to ask again.
 				e.pause(e.x, max(waited/16, time.Millisecond), func() { e.ask(action) })
 				return
 			}
+		case e.isDecided && (result.Code == wire.StaleEpoch || result.Code == wire.NotIssued || result.Code == wire.NoTxn):
+			// The ID has moved on since the last look, which it can only do after the last piece.
+			result = &wire.Result{Index: wire.Index(e.txn.Producer.ID), Offset: wire.Offset(e.txn.Producer.Epoch)}
 		case result.Code == wire.NoTopic && action == wire.CommitTxn:
 			e.ask(wire.FailTxn)
 			return
