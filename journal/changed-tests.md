@@ -1218,7 +1218,7 @@ and are still ignored by their receiver. The search, whose clock stands still, n
 | franz-go's own suite | `Test848RegexBrokerResolves` is left out, since it needs `__consumer_offsets`. | It skipped itself before. Its other tests of KIP-848 now run. |
 | `TestFailuresVouchForNoRequestThatComesMinutesLater` | Its second count claimed to begin in epoch 1, after a batch of epoch 6 was saved, which no client can do. Each count now has its own failure's epoch. | The first is of epoch 6, so that only its age can refuse the late request. |
 | `TestWhatIsLeftOutIsNotAdvertised` | It looks for the heartbeats of share and streams groups, in place of KIP-848's. | That one is served now. |
-| The simulator's transactional client | It took `INVALID_PRODUCER_ID_MAPPING` to mean that no try had committed. In one seed a client came back after 13 s, which was over the drawn life of an idle ID, so the log could not know. | Only a retry is excused, and only once the ledger's own clock shows that the ID's whole life has passed since the first try. |
+| The simulator's transactional client | It took `INVALID_PRODUCER_ID_MAPPING` to mean that no try had committed. In one seed a client came back after 13 s, which was over the drawn life of an idle ID, so the log could not know. | Only a retry is excused, and only once the ledger's own clock shows that the ID's whole life has passed since the first try. An independent review read it, and found it fair: only that answer becomes unknown. The earlier expiry for a user short of quota is not excused, and could raise a false alarm. |
 | The simulator's audit of transactions | One of ten records or more need not be contiguous, and a run may end between its pieces. | Smaller ones must still be contiguous. All must form no cycle, none may follow one that is half published, and each wait for convergence now waits for the last piece. |
 
 ## The simulator's checks, once entries can be compacted and erased
