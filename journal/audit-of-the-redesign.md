@@ -1,6 +1,6 @@
 # The audit of the redesign
 
-Strict recovery, memory marks, trims, bundles and the one-write commit had had no independent check on real processes. [docs/testing.md](../docs/testing.md) had the verdicts
+Strict recovery, memory marks, trims, bundles and the one-write commit had had no independent check on real processes. [The table below](#verdicts) has the verdicts
 of seeds 1101 to 1111, and [changed-tests.md](changed-tests.md#strict-recovery-the-scrubber-identities-frame-v2-and-trims) has the review of the tests.
 
 ## Judging a log from which entries are removed
@@ -27,3 +27,21 @@ Six passed once their staging took a new step, such as `mark-archive`. One (H17)
 
 `abuse`, `authority`, `backlog`, `bounded`, `crowded`, `distant`, `elections`, `expiry`, `far-holder-default`, `gateways`, `hoarders`, `kept-frames`, `laggard`, `last-places`, `lone-holder-default`,
 `long`, `renewals`, `saturated`, `slow`, `sluggish`, `thin` and `upgrade-last`. Most judge time or memory, which the machine was too busy for. Some may still expect what c9658bc did.
+
+## Verdicts
+
+Two independent reviews ran the check on 2027-01-08, on an overloaded machine, so its pauses say little. `make promises ROUNDS='telling --jobs 6 --load 0.5'` saved 1.45 million appends through 580 faults, in the second row.
+The rows below that had `--load 0.3` on four cores as the write path changed: 95 of the 121 rounds, 3.9 million appends and 2,000 faults.
+
+| commit | seed | rounds | verdict |
+| --- | --- | --- | --- |
+| b00fc098 | 489763 | 6 | Nothing broke in `uploads`, `cure`, `bank`, `overload`, `waits` and `retention`. |
+| 81072b89 | 935842 | 32 | No loss, wrong answer or break of promise 5. **`mix-default` failed** (P29, P32): the check's own power cut tore an ext4 superblock, so one replica could not be started again. |
+| 0238a863 | 1111 | 4 | No loss or wrong answer. In `mix` all writers paused for 5.5 s, in a wait after two reboots that [the guarantees](../docs/guarantees.md#restarts) allow. |
+| 42299566 | 1110 | 33 | No loss or wrong answer. **Promise 5 broke** once: a Kafka writer paused for 5.3 s in `gateways-default`. |
+| 84c84145 | 1107, 1108 | 28 | **`unsealed-resume` lost an acknowledged entry,** with three disks intact: [a resume beside disks that lost an unsealed write](../docs/guarantees.md#the-fault-model). **Promise 5 broke** once: a Kafka writer paused for 6.0 s in `power`. |
+| 2bbc35ff | 1104, 1105 | 37 | No loss. **A user got 301 connections with a quota of 300,** and a committer of offsets paused for 5.1 s in `shares`. Neither was traced. |
+| 1e0e0477, bf0d05b4 | 1101 to 1103 | 66 | `machine` lost 1,020 appends, as `strict_recovery = false` allows. **`heirs` waited with no reboot,** for a bug that is fixed. |
+
+Seven rounds first failed on an expectation of their own, and [were corrected](changed-tests.md#the-black-box-check). The self-test rejected all 90 doctored histories.
+Nothing was checked at Harrowgate's load, on separate machines or against S3. Shedding was reached only [with a smaller queue](breaking-transactions-and-the-archive.md#overload).
