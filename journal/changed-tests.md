@@ -1300,3 +1300,4 @@ still on the disk, and a rescue could set them aside. No fix was tried. The stor
 
 `--kafka` seed 2054 at `b92e020b` said that a restored replica lacked an entry. The restore had kept it, and the new leader then trimmed it, as the archived log's `retention.bytes = 0` asks. The original never did, since a
 frame beyond the archive made the topic a compacted one first. The check excused only the original's trims. It now also excuses an entry that the size limit gives up, by the ledger's own settings and sizes as of where the rescued log ends.
+An independent review read that change, without running the seed, and found it fair: it excuses no more than the ledger already allows a live cluster. `retention.ms` has no such excuse, so a seed could still fail falsely.
