@@ -1292,7 +1292,7 @@ Two wrong answers were found in that time. Each of these tests was seen to fail 
 A trace of the unconfirmed elections in the core's short tests found more than had been listed: five tests of `rescue` and its random stories, which now run again with an operator, and two stories of `raft`,
 which joined `TestStoriesOfABetWaitUnderTheDefault`.
 
-One twin fails, and is kept as L72. In story 36 a survivor loses the stamp of its last frame, which is committed, and `force-restart` leaves that frame out with no report of damage. It had no entries, but could have had.
+One twin failed, as L72. In story 36 a survivor loses the stamp of its last frame, which is committed, and `force-restart` leaves that frame out with no report of damage. It had no entries, but could have had.
 By reading, a sealed frame needs no stamp, and an unsealed one without its stamp passes for a torn write. That is the [known cost](../docs/recovery.md#written-and-sealed) of acknowledging before the seal, but here the bytes are
 still on the disk, and a rescue could set them aside. No fix was tried. The stories had never run under the default, and only the usual ones have now.
 
@@ -1301,3 +1301,4 @@ still on the disk, and a rescue could set them aside. No fix was tried. The stor
 `--kafka` seed 2054 at `b92e020b` said that a restored replica lacked an entry. The restore had kept it, and the new leader then trimmed it, as the archived log's `retention.bytes = 0` asks. The original never did, since a
 frame beyond the archive made the topic a compacted one first. The check excused only the original's trims. It now also excuses an entry that the size limit gives up, by the ledger's own settings and sizes as of where the rescued log ends.
 An independent review read that change, without running the seed, and found it fair: it excuses no more than the ledger already allows a live cluster. `retention.ms` has no such excuse, so a seed could still fail falsely.
+still on the disk, so a rescue now keeps such a frame if its link names the one before (`Survey.TakeUnstamped`). The twin is an ordinary test. The stories had never run under the default, and only the usual ones have now.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"tideline/internal/check/knownbug"
 )
 
 // These tests start a majority without the other voters, with strict recovery off. Here they run again with it on, and an
@@ -26,17 +24,12 @@ func TestUnderTheDefault(t *testing.T) {
 
 func TestStoriesUnderTheDefault(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "L72")
 	const framesInDoubt, unsealedStampLost = 1511149, 36
-	seeds := append(slices.Concat(slices.Collect(maps.Values(usualStories))...), framesInDoubt)
+	seeds := append(slices.Concat(slices.Collect(maps.Values(usualStories))...), framesInDoubt, unsealedStampLost)
 	slices.Sort(seeds)
 	for _, seed := range slices.Compact(seeds) {
 		for _, fault := range tellUnder(true, seed, map[string]int{}) {
-			if seed == unsealedStampLost && strings.HasPrefix(fault, "shortened:") {
-				bug.Errorf("story %d: %s", seed, fault)
-			} else {
-				t.Errorf("story %d: %s", seed, fault)
-			}
+			t.Errorf("story %d: %s", seed, fault)
 		}
 	}
 }

@@ -38,6 +38,9 @@ type survivor struct {
 }
 
 func newSurvivor(survey *store.Survey, disk store.Disk) (survivor, error) {
+	if err := takeUnstamped(survey, disk); err != nil {
+		return survivor{}, err
+	}
 	if survey.Manifest.Node.IsRelay() {
 		survey.Commit = max(survey.Commit, survey.Last.End) // It took only committed frames.
 	}
@@ -50,6 +53,17 @@ func newSurvivor(survey *store.Survey, disk store.Disk) (survivor, error) {
 	// The manifest lags behind the frames, and what they show to be committed is in no doubt.
 	s.Manifest.SureTo = max(s.Manifest.SureTo, s.committed.End)
 	return s, err
+}
+
+func takeUnstamped(survey *store.Survey, disk store.Disk) error {
+	if count := len(survey.Frames); count > 0 {
+		return survey.TakeUnstamped(disk, survey.Frames[count-1].Digest())
+	}
+	saved, err := checkpointed(survey)
+	if err != nil {
+		return err
+	}
+	return survey.TakeUnstamped(disk, saved.Digest)
 }
 
 func (s survivor) hasState() bool { return s.State != nil }

@@ -10,6 +10,32 @@ import (
 // has ended its log at the damage, and only its standing still tells of that.
 func (s *Survey) CutShort() bool { return s.Damage != nil || s.Manifest.Hard.Standing == wire.Lost }
 
+// TakeUnstamped extends the log, whose last frame has this digest, over whole frames whose stamps are damaged. Recovery takes such a
+// frame for a torn write, and a peer has it if it was acknowledged. A rescue may have no other copy. The link shows that it is no leftover.
+func (s *Survey) TakeUnstamped(disk Disk, digest wire.Digest128) error {
+	m := &s.Manifest
+	if !m.AcknowledgedUnsealed || s.CutShort() || !digest.IsLinked() {
+		return nil
+	}
+	accept := func(frame wire.Frame, slot []byte) bool {
+		found, valid := parseStamp(slot, m.Salt, frame.Start())
+		wasCut := valid && (found.generation < m.Cut || found.generation > m.Generation)
+		if wasCut || frame.Cluster() != m.Cluster || frame.Previous() != (wire.Tip{Mark: s.Last, Digest: digest}) {
+			return false
+		}
+		s.Frames, s.Last, s.Commit, digest = append(s.Frames, frame), frame.Mark(), max(s.Commit, frame.Commit()), frame.Digest()
+		return true
+	}
+	for {
+		_, err := OnDisk(disk).Scan(Range{s.Last.End, ^wire.Position(0)}, surveyBytes, accept)
+		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrUnreadable) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
 // CheckpointMark is where the manifest's checkpoint ends, even if that cannot be read.
 func (s *Survey) CheckpointMark() wire.Mark { return s.checkpoint.Mark }
 
