@@ -64,6 +64,14 @@ of 220 and 430 (p99 3 s, 4 cores stolen), and of 23 to 84 without (p99 500, 2 st
 
 Pollers also prefetch a connection's scattered memory before they serve it. That too was not shown to gain: the runs that were to tell were the void ones.
 
+## The whole minute
+
+Three runs each of `a84026cb` and `b92e020b`, in turn on a quiet EPYC with the archive on tmpfs, **all fell behind**. Their append p99s were 44, 42 and 31 s, and 16, 24 and 26 s. The rates overlap:
+129,000 to 143,000 a second, and 135,000 to 142,000. `a84026cb` had once held for the minute on another such VM, at 18 / 100.
+
+This was not a wait for cores: 22 were in use, and the leader's turn was 50% busy (3.4 to 3.7 µs an append, from 5.0 to 5.8). Writes of the log had a p99 of 128 to 181 ms, so I infer the disk. The floor ran
+for only 8 s, and so does not show whether that disk can hold the logs for a minute. In the last run some client paused for 8 s, which was not traced.
+
 ## TLS, short jobs and large entries
 
 TLS connections already had the pollers, bundles and fan-out. On the Xeon `--tls` costs 2 to 3 more cores, and in one run carried the load at 5.8 / 18.5. On the EPYC it saved 142,000 a second and fell behind,
