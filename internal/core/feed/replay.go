@@ -92,7 +92,7 @@ func (f *Feed) advanceReplays() {
 	f.replays.running = slices.DeleteFunc(f.replays.running, func(p *replay) bool {
 		f.sendParts(p)
 		p.ending = p.ending || !f.hasRoomForReplays()
-		if p.awaitsLongLook(f.now, patience/2) {
+		if p.awaitsLongLook(f.now, f.config.Patience, f.vigil.patience) {
 			p.dropped, p.lookLimit = true, max(p.lookWeight/lookGrowth, aheadWeight*f.config.ChunkBytes)
 		}
 		isDrained := p.started == 0 && (len(p.parts) == 0 && !p.looking || !f.hasRoomForReplays())
@@ -112,7 +112,10 @@ func (f *Feed) advanceReplays() {
 
 // awaitsLongLook reports whether the reader has had all that was found, and has long waited for a look that was made larger
 // than the last. A look's time usually grows with the index's depth, but with small blocks it grows with the look.
-func (p *replay) awaitsLongLook(now, patience time.Duration) bool {
+//
+// The node's patience with the archive stays long after one slow turn, so it counts only as far as this replay's own look bears it out.
+func (p *replay) awaitsLongLook(now, leastPatience, nodesPatience time.Duration) bool {
+	patience := max(leastPatience, min(nodesPatience, 4*p.lookTook))
 	return p.looking && len(p.parts) == 0 && p.credit > 0 && p.lookTook > 0 && now-p.sentAt > max(patience, 2*p.lookTook)
 }
 
