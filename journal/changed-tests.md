@@ -1250,6 +1250,7 @@ All of these are as before until a pass of the cleaner has ended, or an entry is
 | the simulator's check that a user is refused only at its quota of streams | Streams can now expire between a refusal and its answer, so it goes by the most that the user has had, as it did for client IDs. |
 | the simulator's check of what leaves the archive | It allowed only deleted segments' objects. A file of rows may go too, if a replay of the archived log does not name it. |
 | the simulator's comparison of a checkpoint's client IDs with the log | It cannot recall the results of an ID that is shelved. It still counts those, and their retries are judged as they are answered. |
+| the simulator's check that an adopted file of rows is on a majority | A sound, synced copy on a replica's second machine now counts for that replica, once. It counted for none, which failed 9 of the first 200 `--mistakes` seeds. |
 | `TestReadingAPartAndListing` | It expects topics in the order of their names, as streams are now listed. |
 
 ## A forced restart from a survivor with a torn tail

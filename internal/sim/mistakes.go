@@ -74,6 +74,7 @@ func (w *world) double(first *node, a action) bool {
 	}
 	w.doubled = place.SetOf(first.Place)
 	w.ledger.Impaired |= w.doubled
+	w.ledger.TwinOf[twinPlace] = w.doubled
 	w.network.Double(twinPlace, first.Place, place.Everywhere)
 	w.start(twin)
 	return true

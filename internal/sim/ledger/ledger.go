@@ -47,6 +47,8 @@ type Ledger struct {
 	// Impaired are the disks that a fault has wiped, rolled back or damaged, and that have not yet been made whole.
 	Impaired   place.Set
 	everHarmed place.Set
+	// TwinOf is the replica that a second machine runs as.
+	TwinOf [place.Limit]place.Set
 	// RolledBack are those among them that could pass for intact.
 	RolledBack place.Set
 	// Retiring are the client IDs that their users have asked to retire.

@@ -106,7 +106,7 @@ func (l *Ledger) checkAdopted(file *wire.RowFile, frame *sealed) {
 	holders := l.everHarmed
 	for where := range l.present.All() {
 		if rowfile.IsSound(file, l.disks[where].Durable(rowfile.Name(file.RowFileID), 0, int(file.Bytes))) {
-			holders |= place.SetOf(where)
+			holders |= place.SetOf(where) | l.TwinOf[where]
 		}
 	}
 	if !frame.sides.HaveMajorityIn(holders) && frame.whole().Membership() == nil {
