@@ -24,8 +24,8 @@ func TestUnderTheDefault(t *testing.T) {
 
 func TestStoriesUnderTheDefault(t *testing.T) {
 	t.Parallel()
-	const framesInDoubt, unsealedStampLost = 1511149, 36
-	seeds := append(slices.Concat(slices.Collect(maps.Values(usualStories))...), framesInDoubt, unsealedStampLost)
+	const framesInDoubt, unsealedStampLost, unsealedFrameLost = 1511149, 36, 144
+	seeds := append(slices.Concat(slices.Collect(maps.Values(usualStories))...), framesInDoubt, unsealedStampLost, unsealedFrameLost)
 	slices.Sort(seeds)
 	for _, seed := range slices.Compact(seeds) {
 		for _, fault := range tellUnder(true, seed, map[string]int{}) {

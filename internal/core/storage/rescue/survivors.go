@@ -462,12 +462,31 @@ func (s *Salvage) findStranded(survivors []survivor, setAside func(wire.Frame)) 
 	return nil
 }
 
+// strandedInTornTail is for damage to an unsealed write, which looks like a tear. It visits the frames beyond that only if they
+// show that some of their entries were committed.
+func (s survivor) strandedInTornTail(log *state.State, visit func(wire.Frame)) error {
+	asDamaged := *s.Survey
+	asDamaged.Damage, s.Survey = store.ErrDamaged, &asDamaged
+	var frames []wire.Frame
+	var commit wire.Position
+	err := s.stranded(log, func(frame wire.Frame) { frames, commit = append(frames, frame), max(commit, frame.Commit()) })
+	if slices.ContainsFunc(frames, func(frame wire.Frame) bool { return frame.Entries() > 0 && frame.End() <= commit }) {
+		for _, frame := range frames {
+			visit(frame)
+		}
+	}
+	return err
+}
+
 // stranded visits the whole frames that lie beyond damage, and that a log neither holds nor has overruled.
 //
 // Raft's election rule ensures that a log with a later term has every committed frame of earlier terms, so a frame that
 // such a log lacks was never acknowledged. An unconfirmed election may have broken that rule. After one, the terms say
 // nothing, and every frame that the log lacks is counted.
 func (s survivor) stranded(log *state.State, visit func(wire.Frame)) error {
+	if !s.CutShort() && s.Torn && s.Manifest.AcknowledgedUnsealed {
+		return s.strandedInTornTail(log, visit)
+	}
 	return s.Remains(s.disk, unarchived(log), func(frame wire.Frame) {
 		held := frame.End() <= log.Mark.End && log.History.Holds(frame)
 		overruled := log.Unconfirmed == 0 && frame.Mark().Compare(log.Mark) <= 0
