@@ -1303,3 +1303,5 @@ still on the disk, and a rescue could set them aside. No fix was tried. The stor
 frame beyond the archive made the topic a compacted one first. The check excused only the original's trims. It now also excuses an entry that the size limit gives up, by the ledger's own settings and sizes as of where the rescued log ends.
 An independent review read that change, without running the seed, and found it fair: it excuses no more than the ledger already allows a live cluster. `retention.ms` has no such excuse, so a seed could still fail falsely.
 still on the disk, so a rescue now keeps such a frame if its link names the one before (`Survey.TakeUnstamped`). The twin is an ordinary test. Of 80 fresh stories, 144 then had committed entries behind a lost unsealed frame, which now count as stranded. The stories had never run under the default, and only the usual ones have now.
+
+An independent review read the change that counts a second machine's file of rows (050750d6), and found it fair.
