@@ -119,7 +119,7 @@ func audit(t *testing.T, options local.Options, mishaps []mishap) {
 		t.Error(example)
 	}
 	if min(report.Refused, report.Unknown, report.MultiStream, report.Conditional, report.Repeated,
-		report.Linearizable, report.AfterRestart, report.Bookmarks) == 0 {
+		report.Linearizable, report.AfterRestart, report.CommittedOffsets) == 0 {
 		t.Error("some kind of call never happened, so its rules were not tried")
 	}
 	for _, node := range cluster.Everyone() {

@@ -100,16 +100,16 @@ func (c *Client) Groups(ctx context.Context) iter.Seq2[Group, error] {
 		topics := map[string]*wire.TopicView{}
 		for _, view := range page.Groups {
 			group := Group{view.Name, []CommittedOffset{}}
-			for _, bookmark := range view.Bookmarks {
-				if topics[bookmark.Topic] == nil {
-					catalog, err := c.catalog(ctx, wire.CatalogRequest{Topics: []string{bookmark.Topic}})
+			for _, committedOffset := range view.CommittedOffsets {
+				if topics[committedOffset.Topic] == nil {
+					catalog, err := c.catalog(ctx, wire.CatalogRequest{Topics: []string{committedOffset.Topic}})
 					if err != nil {
 						return nil, err
 					}
-					topics[bookmark.Topic] = &catalog.Topics[0]
+					topics[committedOffset.Topic] = &catalog.Topics[0]
 				}
-				if lag, exists := topics[bookmark.Topic].Lag(bookmark); exists {
-					group.Offsets = append(group.Offsets, CommittedOffset{bookmark.Topic, int(bookmark.Partition), bookmark.Offset, lag})
+				if lag, exists := topics[committedOffset.Topic].Lag(committedOffset); exists {
+					group.Offsets = append(group.Offsets, CommittedOffset{committedOffset.Topic, int(committedOffset.Partition), committedOffset.Offset, lag})
 				}
 			}
 			groups = append(groups, group)

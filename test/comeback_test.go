@@ -76,7 +76,7 @@ func TestSpoiledDiskCountsOnlyOnceRebuilt(t *testing.T) {
 		},
 		"witnessed rollback": {cluster.rollBack, notice.DiskRolledBack},
 		"damaged frame": {func(c cluster, victim *local.Node, _ string) {
-			at := c.inspect(victim).Manifest.Checkpoint.Mark.End
+			at := c.inspect(victim).Manifest.Checkpoint.LogID.End
 			c.scribble(segmentPath(victim, at.Segment()), at.Within())
 			run(c.t, "", "inspect", victim.Config.DataDir).fails(1, "is damaged")
 		}, notice.DiskDamaged},

@@ -69,7 +69,7 @@ func TestBadMessagesAreExplainedAndHarmNobody(t *testing.T) {
 		"an unknown kind":  {slices.Concat(hello, framed(1, []byte{127})), wire.Invalid},
 		"large nonsense":   {slices.Concat(hello, framed(1<<20, bytes.Repeat([]byte{8}, 1<<20))), wire.Invalid},
 		"no hello":         {wire.Encode(nil, &wire.Ping{ID: 1}), wire.Invalid},
-		"a forged vote":    {wire.Encode(slices.Clone(hello), &wire.Envelope{Body: new(wire.Ballot)}), wire.Invalid},
+		"a forged vote":    {wire.Encode(slices.Clone(hello), &wire.Envelope{Body: new(wire.VoteResponse)}), wire.Invalid},
 		"a later version":  {wire.Encode(nil, &wire.Hello{Version: 99}), wire.WrongVersion},
 	} {
 		for _, node := range load.Nodes() {

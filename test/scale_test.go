@@ -227,7 +227,7 @@ func (l lone) checkpoint() {
 		began := time.Now()
 		snapshot := log.Freeze()
 		freezing += time.Since(began)
-		_, err := survey.Manifest.Checkpoint.WriteNext(directory, snapshot.Mark, snapshot.Encode())
+		_, err := survey.Manifest.Checkpoint.WriteNext(directory, snapshot.LogID, snapshot.Encode())
 		must(l, err)
 	}
 	l.ReportMetric(freezing.Seconds()*1000/float64(l.N), "ms-paused")

@@ -108,7 +108,7 @@ func (c *checker) checkFates() {
 
 // checkRealTime requires an append to follow all that were acknowledged before it was first sent.
 func (c *checker) checkRealTime(a history.Append) {
-	if a.Outcome != history.Saved || a.Kind == history.Retried || a.Kind == history.Bookmark {
+	if a.Outcome != history.Saved || a.Kind == history.Retried || a.Kind == history.CommittedOffset {
 		return
 	}
 	a = c.withIndex(a)

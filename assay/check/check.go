@@ -48,7 +48,7 @@ type Report struct {
 	Forbidden                          int
 	LogEntries, EntriesRead            int
 	Linearizable, AfterRestart         int // Reads that were held to promises 3 and 6.
-	Bookmarks                          int
+	CommittedOffsets                   int
 	Doors                              map[string]Traffic
 	ByReplica                          map[uint32]int // Entries that were read from each one's own copy.
 	Faults                             map[string]int
@@ -87,8 +87,8 @@ func History(dir string, faults []Fault, skew time.Duration) (Report, error) {
 	c.surveyLog()
 	pace := newPace(faults)
 	err := history.EachAppend(dir, func(a history.Append) {
-		if a.Kind == history.Bookmark {
-			c.checkBookmark(a)
+		if a.Kind == history.CommittedOffset {
+			c.checkCommittedOffset(a)
 			return
 		}
 		a = c.withIndex(a)

@@ -206,7 +206,7 @@ var doctorings = map[string]struct {
 		s.reads[2].Entries, s.reads[2].From, s.reads[2].Position = nil, entries/2+1, entries/2+1
 	}},
 	"Kafka: a committed offset is lost": {Lost, func(s *story) {
-		s.appends = append(s.appends, history.Append{Door: history.Kafka, Kind: history.Bookmark, Outcome: history.Denied})
+		s.appends = append(s.appends, history.Append{Door: history.Kafka, Kind: history.CommittedOffset, Outcome: history.Denied})
 	}},
 	"no reader saw the first entry": {Unwitnessed, func(s *story) {
 		for i := range 2 {

@@ -65,8 +65,8 @@ func (c *checker) indexOf(stream uint16, offset uint64) uint64 {
 	return indexes[at]
 }
 
-func (c *checker) checkBookmark(a history.Append) {
-	if c.Bookmarks++; a.Outcome == history.Denied {
+func (c *checker) checkCommittedOffset(a history.Append) {
+	if c.CommittedOffsets++; a.Outcome == history.Denied {
 		c.broke(Lost, "a group's committed offset: %+v", a)
 	}
 }

@@ -49,7 +49,7 @@ const (
 	Forgotten         // Saved, but too long ago for the log to say where.
 	Refused
 	Unknown
-	Denied // The log said that this sequence number or bookmark was never saved, after it had said that it was.
+	Denied // The log said that this sequence number or committed offset was never saved, after it had said that it was.
 )
 
 // Kind is what else is expected of an append.
@@ -57,12 +57,12 @@ type Kind uint8
 
 // The kinds.
 const (
-	Steady      Kind = iota // Its writer never stops trying and waits long, so a gap in its successes is a pause.
-	Hasty                   // Its timeout is short.
-	Retried                 // It may be called many times under one sequence number.
-	Conditional             // It may be saved only at the offset Condition.
-	Forbidden               // It skips a sequence number or uses a retired ID, so it may never be saved.
-	Bookmark                // A Kafka group's committed offset, which takes no index, was asked for again.
+	Steady          Kind = iota // Its writer never stops trying and waits long, so a gap in its successes is a pause.
+	Hasty                       // Its timeout is short.
+	Retried                     // It may be called many times under one sequence number.
+	Conditional                 // It may be saved only at the offset Condition.
+	Forbidden                   // It skips a sequence number or uses a retired ID, so it may never be saved.
+	CommittedOffset             // A Kafka group's committed offset, which takes no index, was asked for again.
 )
 
 // Append is one call.

@@ -23,7 +23,7 @@ const (
 )
 
 var kafkaRoles = []role{writers(producers, (*actor).produce), writers(3, (*actor).produceOnce),
-	writers(1, (*actor).bookmark), readers(4, (*actor).consume), readers(3, (*actor).fetch),
+	writers(1, (*actor).committedOffset), readers(4, (*actor).consume), readers(3, (*actor).fetch),
 	writers(extra, (*actor).produce)}
 
 var codecs = []kgo.CompressionCodec{kgo.NoCompression(), kgo.Lz4Compression(), kgo.ZstdCompression(),
@@ -107,9 +107,9 @@ func produceRequest(record client.Record, timeout time.Duration) *kmsg.ProduceRe
 	return request
 }
 
-// bookmark commits offsets, and asks for them again, at once and long after. Each has a group of its own, so that a
+// committedOffset commits offsets, and asks for them again, at once and long after. Each has a group of its own, so that a
 // commit in doubt cannot overwrite a later one.
-func (a *actor) bookmark(ctx context.Context) {
+func (a *actor) committedOffset(ctx context.Context) {
 	kafka := kadm.NewClient(a.kafkaClient())
 	defer kafka.Close()
 	group := func(serial uint32) string { return fmt.Sprint("assay-", a.number, "-", serial) }
@@ -122,7 +122,7 @@ func (a *actor) bookmark(ctx context.Context) {
 		}
 		if len(committed) > 0 {
 			back := a.random.IntN(min(len(committed), 1<<a.random.IntN(16)))
-			call := a.begin(committed[len(committed)-1-back], history.Bookmark, 0)
+			call := a.begin(committed[len(committed)-1-back], history.CommittedOffset, 0)
 			if got, err := kafka.FetchOffsets(limit, group(call.Serial)); err == nil && got.Ok() {
 				if offset, _ := got.Lookup(streamNames[0], 0); offset.At != int64(call.Serial) {
 					call.Outcome = history.Denied

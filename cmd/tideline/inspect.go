@@ -149,7 +149,7 @@ func inspectionOf(r *rescue.Report) inspection {
 	}
 	if m := r.Manifest; m != nil {
 		i.Cluster, i.Node, i.Standing, i.Term, i.Vote = m.Cluster, m.Node, m.Hard.Standing.String(), m.Hard.Term, m.Hard.Vote
-		i.Checkpoint = fmt.Sprintf("%d bytes, as of %v", m.Checkpoint.Length, m.Checkpoint.Mark.End)
+		i.Checkpoint = fmt.Sprintf("%d bytes, as of %v", m.Checkpoint.Length, m.Checkpoint.LogID.End)
 		for _, gap := range m.Missing {
 			i.Gaps = append(i.Gaps, fmt.Sprintf("from %v to %v", gap.From, gap.To))
 		}
@@ -157,8 +157,8 @@ func inspectionOf(r *rescue.Report) inspection {
 	for _, member := range r.Members {
 		i.Members = append(i.Members, member.ID)
 	}
-	for _, reign := range r.History {
-		i.History = append(i.History, fmt.Sprintf("term %d of cluster %v, from %v", reign.Term, reign.Cluster, reign.Start))
+	for _, termStart := range r.History {
+		i.History = append(i.History, fmt.Sprintf("term %d of cluster %v, from %v", termStart.Term, termStart.Cluster, termStart.Start))
 	}
 	return i
 }

@@ -204,9 +204,9 @@ func describeLoss(out io.Writer, salvage *rescue.Salvage, options host.Rescue) {
 	log := salvage.State
 	fmt.Fprintf(out, "Cluster %v was read from %s.\n\n", salvage.Cluster, salvage.Source)
 	kept, end := salvage.Kept()
-	term := log.Mark.Term
+	term := log.LogID.Term
 	if salvage.Tail != nil {
-		term = log.History.ReignEnding(end).Term
+		term = log.History.TermStartBefore(end).Term
 	}
 	fmt.Fprintf(out, "KEPT     the first %d entries, to term %d and position %v.\n", kept, term, end)
 	if salvage.Uncertain > 0 {

@@ -26,7 +26,7 @@ func (w *world) checkAnchor(n *node, effects *replica.Effects) {
 		if acked.Term == envelope.Term && acked.Compare(anchored) > 0 {
 			failure.Raise(failure.LossNoticed, "replica %v acknowledges %v, and its anchor is at %v", n.Place, acked, anchored)
 		}
-		synced, sealed := n.SyncedAnchor().Furthest(), w.sealedPart(n, wire.Mark{Term: envelope.Term, End: ack.Match})
+		synced, sealed := n.SyncedAnchor().Furthest(), w.sealedPart(n, wire.LogID{Term: envelope.Term, End: ack.Match})
 		acked = w.ledger.MarkAt(envelope.Term, sealed.End)
 		if acked.Term == envelope.Term && envelope.Standing == wire.Proven && acked.Compare(synced) > 0 {
 			failure.Raise(failure.LossNoticed, "replica %v acknowledges %v, and its anchor is synced to %v", n.Place, acked, synced)
@@ -39,8 +39,8 @@ func (n *node) checkVoteAnchored(envelope *wire.Envelope) {
 	var voted wire.Term
 	if request, asks := envelope.Body.(*wire.VoteRequest); asks && !request.Trial {
 		voted = request.Term
-	} else if ballot, answers := envelope.Body.(*wire.Ballot); answers && ballot.Granted && !ballot.Trial {
-		voted = ballot.Term
+	} else if voteResponse, answers := envelope.Body.(*wire.VoteResponse); answers && voteResponse.Granted && !voteResponse.Trial {
+		voted = voteResponse.Term
 	}
 	mayCount := envelope.Standing != wire.Lost && n.Status.Standing != wire.Lost
 	if synced := n.SyncedAnchor().Voted; mayCount && voted > synced {

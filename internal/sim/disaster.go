@@ -131,7 +131,7 @@ func (d *disaster) forceFromBest() error {
 		}
 		salvages = append(salvages, salvage)
 	}
-	best := slices.MaxFunc(salvages, func(a, b *rescue.Salvage) int { return a.State.Mark.Compare(b.State.Mark) })
+	best := slices.MaxFunc(salvages, func(a, b *rescue.Salvage) int { return a.State.LogID.Compare(b.State.LogID) })
 	if d.strandsOnlyATornTail(best) {
 		return d.setAside()
 	}
@@ -156,7 +156,7 @@ func (d *disaster) strandsOnlyATornTail(salvage *rescue.Salvage) bool {
 		return false
 	}
 	isTorn := false
-	d.each(d.survivors, func(n *node) { isTorn = n.written.End != 0 && salvage.State.Mark.End >= n.written.End })
+	d.each(d.survivors, func(n *node) { isTorn = n.written.End != 0 && salvage.State.LogID.End >= n.written.End })
 	return isTorn
 }
 
@@ -172,7 +172,7 @@ func (d *disaster) setAside() error {
 	}
 	for where := range d.survivors.All() {
 		for _, slot := range d.ledger.HeldBy(where, d.ledger.End()) {
-			if slot >= salvage.State.Mark.End && !aside[slot] {
+			if slot >= salvage.State.LogID.End && !aside[slot] {
 				return fmt.Errorf("the frame at %v is whole on %v, and is neither kept nor set aside", slot, where)
 			}
 		}
@@ -189,14 +189,14 @@ func (d *disaster) setAside() error {
 
 func (d *disaster) carryOnUndamaged(salvage *rescue.Salvage, owed wire.Position) error {
 	if salvage.Damage != nil {
-		return fmt.Errorf("%s has the log to %v, with damage: %q", salvage.Source, salvage.State.Mark, salvage.Damage)
+		return fmt.Errorf("%s has the log to %v, with damage: %q", salvage.Source, salvage.State.LogID, salvage.Damage)
 	}
 	return d.carryOn(salvage, owed)
 }
 
 func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
-	if salvage.State.Mark.End < owed {
-		return fmt.Errorf("%s has the log to %v, and %v is owed", salvage.Source, salvage.State.Mark, owed)
+	if salvage.State.LogID.End < owed {
+		return fmt.Errorf("%s has the log to %v, and %v is owed", salvage.Source, salvage.State.LogID, owed)
 	}
 	if err := salvage.Record(d.archive, successor, 1); err != nil {
 		return err
@@ -221,7 +221,7 @@ func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
 			return err
 		}
 	}
-	if err := d.checkSuccessor(&next, oldest, kept, d.ledger.IndexAt(owed), salvage.State.Mark.End); err != nil {
+	if err := d.checkSuccessor(&next, oldest, kept, d.ledger.IndexAt(owed), salvage.State.LogID.End); err != nil {
 		return err
 	}
 	return cmp.Or(d.checkAbandonedSeed(&next), d.checkCopiedSeed(seed))

@@ -17,14 +17,14 @@ const savedWithin = 2 * time.Second
 
 // hearing is what a replica knows of commits, beyond what the ledger keeps.
 type hearing struct {
-	proofKey wire.ProofKey // From its latest pulse.
+	proofKey wire.ProofKey // From its latest peer status.
 	// It must remember saved after a restart. It knew saving at savingSince.
 	saved, saving memory
 	savingSince   time.Duration
 }
 
 type memory struct {
-	commit   wire.Mark
+	commit   wire.LogID
 	proofKey wire.ProofKey
 }
 
@@ -66,7 +66,7 @@ func (w *world) noteEnvelope(n *node, envelope *wire.Envelope) {
 		return
 	}
 	switch body := envelope.Body.(type) {
-	case *wire.Pulse:
+	case *wire.PeerStatus:
 		w.ledger.HeardCommit(n.Place, body.Commit)
 		w.ledger.HeardCommit(n.Place, body.Evidence.Commit)
 	case *wire.Heartbeat:
@@ -79,7 +79,7 @@ func (w *world) noteEnvelope(n *node, envelope *wire.Envelope) {
 		w.noteWitness(n, body.Proof)
 		// A relay must be able to prove all that it holds, to any replica that has the key.
 		if !n.hearing.proofKey.IsZero() && !w.ledger.Impaired.Has(place.Of(envelope.From)) {
-			w.ledger.HeardCommit(n.Place, body.Taken.Mark)
+			w.ledger.HeardCommit(n.Place, body.Taken.LogID)
 		}
 	case *wire.VoteRequest:
 		w.ledger.HeardCommit(n.Place, body.Commit)
@@ -100,7 +100,7 @@ func (w *world) noteWitness(n *node, proof wire.CommitProof) {
 func (w *world) checkElections(n *node, round conduct.Round) {
 	for _, envelope := range round.Sent {
 		switch body := envelope.Body.(type) {
-		case *wire.Pulse:
+		case *wire.PeerStatus:
 			n.hearing.proofKey = cmp.Or(body.ProofKey, n.hearing.proofKey)
 			w.ledger.HeardCommit(n.Place, body.Commit)
 			w.ledger.PassesOn(n.Place, body.Evidence.Commit)
@@ -109,7 +109,7 @@ func (w *world) checkElections(n *node, round conduct.Round) {
 				w.ledger.AskedToVote(n.Place, body.Term)
 				w.ledger.Granted(n.Place, body.Term)
 			}
-		case *wire.Ballot:
+		case *wire.VoteResponse:
 			if body.Granted && !body.Trial {
 				w.ledger.Granted(n.Place, body.Term)
 			}
@@ -123,12 +123,12 @@ func (w *world) checkElections(n *node, round conduct.Round) {
 // it would pass that on, and the ledger would see it.
 func (w *world) showFalseProofs(n *node) {
 	key, known := n.hearing.proofKey, w.ledger.Heard(n.Place)
-	outline := func(commit wire.Mark) *wire.Outline {
-		return &wire.Outline{Last: commit, Commit: commit, Reigns: wire.History{{Term: commit.Term}}}
+	logSummary := func(commit wire.LogID) *wire.LogSummary {
+		return &wire.LogSummary{Last: commit, Commit: commit, TermStarts: wire.History{{Term: commit.Term}}}
 	}
-	future := outline(wire.Mark{Term: known.Term, End: (known.End.Segment() + 1000).Start()})
+	future := logSummary(wire.LogID{Term: known.Term, End: (known.End.Segment() + 1000).Start()})
 	const macBytes = 16
-	genuine, foreign := key.Prove(cluster, outline(known)), key.Prove(successor, future)
+	genuine, foreign := key.Prove(cluster, logSummary(known)), key.Prove(successor, future)
 	w.traffic.ShowProofs(n.Place,
 		foreign, // As if the key had been kept through a forced restart.
 		foreign[:len(foreign)-macBytes]+genuine[len(genuine)-macBytes:],

@@ -35,12 +35,12 @@ type acknowledger struct {
 
 // election is one term's.
 type election struct {
-	log           wire.Outline // The candidate's.
+	log           wire.LogSummary // The candidate's.
 	voters        place.Set
 	oldVoters     []wire.NodeID
 	heard         wire.Position // The furthest commit that a voter had heard of. Until the fork there is one log that it can be in.
 	isUnconfirmed bool
-	inReach       []wire.Outline // The logs of the intact voters that could have won instead.
+	inReach       []wire.LogSummary // The logs of the intact voters that could have won instead.
 }
 
 func newExcuses() excuses {
@@ -60,17 +60,17 @@ func (w *world) noteExcuses(n *node, before *wire.Status, effects *replica.Effec
 	}
 	for _, envelope := range effects.ToPeers {
 		switch body := envelope.Body.(type) {
-		case *wire.Pulse:
-			n.past.log, n.past.proofKey = body.Outline, body.ProofKey
+		case *wire.PeerStatus:
+			n.past.log, n.past.proofKey = body.LogSummary, body.ProofKey
 		case *wire.Ack:
 			counts = true
 			w.noteAcknowledged(n.ID(), envelope.Term, body.Match)
 		case *wire.VoteRequest:
 			if !body.Trial {
 				counts = true
-				w.noteVote(n, body.Term, n.past.heard, isOld).log = body.Outline
+				w.noteVote(n, body.Term, n.past.heard, isOld).log = body.LogSummary
 			}
-		case *wire.Ballot:
+		case *wire.VoteResponse:
 			if body.Granted && !body.Trial {
 				counts = true
 				w.noteVote(n, body.Term, n.past.heardWhenAsked, isOld)
@@ -123,7 +123,7 @@ func (w *world) noteHearsay(n *node, events []replica.Event) {
 			continue
 		}
 		switch body := from.Envelope.Body.(type) {
-		case *wire.Pulse:
+		case *wire.PeerStatus:
 			p.heard = max(p.heard, body.Commit.End, body.Evidence.Commit.End)
 			p.wasAccused = p.wasAccused || slices.ContainsFunc(body.Sightings, func(s wire.Sighting) bool {
 				return s.Node == n.ID() && s.Reached.Compare(p.began) > 0
@@ -144,7 +144,7 @@ func (w *world) noteHearsay(n *node, events []replica.Event) {
 }
 
 // hasAcknowledged may err toward yes, since a position says nothing of the history that it is in.
-func (e *excuses) hasAcknowledged(id wire.NodeID, frame wire.Mark, exceptIn wire.Term) bool {
+func (e *excuses) hasAcknowledged(id wire.NodeID, frame wire.LogID, exceptIn wire.Term) bool {
 	for by, match := range e.acknowledged {
 		if by.id == id && by.term != exceptIn && by.term >= frame.Term && match >= frame.End {
 			return true
@@ -154,19 +154,19 @@ func (e *excuses) hasAcknowledged(id wire.NodeID, frame wire.Mark, exceptIn wire
 }
 
 // explainsLoss reports whether an election may have lost a frame in favour of another.
-func (e *excuses) explainsLoss(term wire.Term, lost, kept wire.Mark, wasCommittedFirst bool) bool {
+func (e *excuses) explainsLoss(term wire.Term, lost, kept wire.LogID, wasCommittedFirst bool) bool {
 	if term < min(lost.Term, kept.Term) {
 		return false // Both were sealed in later terms. Its log lacks them, as it lacks all that came after.
 	}
 	won := e.elections[term]
 	tookOtherSide := lost.Term != term && won.log.Lacks(lost) && (kept.Term >= term || !won.log.Lacks(kept))
 	wasForgotten := slices.ContainsFunc(won.oldVoters, func(id wire.NodeID) bool { return e.hasAcknowledged(id, lost, term) })
-	wasKnown := won.heard >= lost.End || slices.ContainsFunc(won.inReach, func(log wire.Outline) bool { return !log.Lacks(lost) })
+	wasKnown := won.heard >= lost.End || slices.ContainsFunc(won.inReach, func(log wire.LogSummary) bool { return !log.Lacks(lost) })
 	return won.isUnconfirmed && tookOtherSide && wasForgotten && !(wasCommittedFirst && wasKnown)
 }
 
 // excusingTerm is the latest term that excuses two committed frames in one place, or 0. The rival was committed first.
-func (e *excuses) excusingTerm(frame, rival wire.Mark) (latest wire.Term) {
+func (e *excuses) excusingTerm(frame, rival wire.LogID) (latest wire.Term) {
 	for term := range e.elections {
 		if e.explainsLoss(term, rival, frame, true) || e.explainsLoss(term, frame, rival, false) {
 			latest = max(latest, term)

@@ -33,7 +33,7 @@ type harms struct {
 	// Where the latest write to the log ends, and the latest that was synced.
 	batchEnd, syncedEnd wire.Position
 	// written is the term and the durable position, as of the last round. A fault does not free the replica from it, as from its promises.
-	written     wire.Mark
+	written     wire.LogID
 	afterFrames bool // The manifest has not been synced since the log was.
 }
 
@@ -84,7 +84,7 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 	if needsBackup && n.backup == nil {
 		return false
 	}
-	if a.Verb == plan.RollBackVolumes && (n.HasRebooted() || n.Mark().AnchorID != n.backupAnchor.ID) {
+	if a.Verb == plan.RollBackVolumes && (n.HasRebooted() || n.MemoryMark().AnchorID != n.backupAnchor.ID) {
 		a.Verb = plan.RollBackDisk
 	}
 	switch a.Verb {
@@ -201,7 +201,7 @@ func (w *world) damageOldFrame(n *node, a action) bool {
 		return false
 	}
 	random := chance.New(w.plan.Seed, "scatter", a.N*int(place.Limit)+int(n.Place))
-	slots := w.ledger.HeldBy(n.Place, found.Manifest.Checkpoint.Mark.End)
+	slots := w.ledger.HeldBy(n.Place, found.Manifest.Checkpoint.LogID.End)
 	slots = slices.DeleteFunc(slots, func(slot wire.Position) bool {
 		return w.those(w.machines, func(other *node) bool {
 			return slices.ContainsFunc(other.scattered, func(d damage) bool { return d.block == blockAt(slot) })

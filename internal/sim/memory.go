@@ -11,16 +11,16 @@ import (
 
 // aftermath is what one run has done since a snapshot that could give away a revert to it.
 type aftermath struct {
-	boot wire.Boot
+	boot wire.Incarnation
 	sent map[wire.Stamp]bool // Its envelopes.
-	// times are when those were made, less any at which it has sent a pulse since the revert. The echo of a pulse is only a time.
+	// times are when those were made, less any at which it has sent a peer status since the revert. The echo of a peer status is only a time.
 	times map[uint64]bool
 	// hearers are the runs that have had any of those. Each comes with the time of its last envelope that may be from before that.
-	hearers map[wire.Boot]uint64
+	hearers map[wire.Incarnation]uint64
 }
 
-func newAftermath(boot wire.Boot) *aftermath {
-	return &aftermath{boot: boot, sent: map[wire.Stamp]bool{}, times: map[uint64]bool{}, hearers: map[wire.Boot]uint64{}}
+func newAftermath(boot wire.Incarnation) *aftermath {
+	return &aftermath{boot: boot, sent: map[wire.Stamp]bool{}, times: map[uint64]bool{}, hearers: map[wire.Incarnation]uint64{}}
 }
 
 // madeAt is when an envelope was made, by its sender's clock, or 0 if it does not say.
@@ -31,7 +31,7 @@ func awaitsDisk(envelope *wire.Envelope) bool {
 	switch body := envelope.Body.(type) {
 	case *wire.VoteRequest:
 		return !body.Trial
-	case *wire.Ballot:
+	case *wire.VoteResponse:
 		return !body.Trial
 	}
 	return false
@@ -46,8 +46,8 @@ func passesCompact(envelope *wire.Envelope) bool {
 	return false
 }
 
-func (a *aftermath) noteHeard(hearer wire.Boot, spokeAt uint64, envelope *wire.Envelope) {
-	if a == nil || envelope.FromBoot != a.boot || !a.sent[envelope.Reminder.Stamp] {
+func (a *aftermath) noteHeard(hearer wire.Incarnation, spokeAt uint64, envelope *wire.Envelope) {
+	if a == nil || envelope.FromIncarnation != a.boot || !a.sent[envelope.Reminder.Stamp] {
 		return
 	}
 	if _, hasHeard := a.hearers[hearer]; !hasHeard {
@@ -56,7 +56,7 @@ func (a *aftermath) noteHeard(hearer wire.Boot, spokeAt uint64, envelope *wire.E
 }
 
 // dropHearer is for a run that has itself been reverted.
-func (a *aftermath) dropHearer(boot wire.Boot) {
+func (a *aftermath) dropHearer(boot wire.Incarnation) {
 	if a != nil {
 		delete(a.hearers, boot)
 	}
@@ -92,19 +92,19 @@ func (w *world) followMemory(n *node, events []replica.Event, effects *replica.E
 		spokeAt := max(p.spokeAt, answeredEarlierAt(from.Envelope.From, events[:i], effects))
 		sender.since.noteHeard(p.boot, spokeAt, from.Envelope)
 		sender.forgotten.noteHeard(p.boot, spokeAt, from.Envelope)
-		if p.isReverted && from.Envelope.ToBoot == p.boot && effects.Halt == nil {
+		if p.isReverted && from.Envelope.ToIncarnation == p.boot && effects.Halt == nil {
 			n.checkRevertNoticed(from.Envelope)
 		}
 	}
 	before := p.spokeAt
 	for _, envelope := range effects.ToPeers {
-		p.boot = envelope.FromBoot
+		p.boot = envelope.FromIncarnation
 		at := madeAt(envelope)
 		p.spokeAt = max(p.spokeAt, at)
 		if p.since != nil && p.since.boot == p.boot && at > before && !awaitsDisk(envelope) {
 			p.since.sent[envelope.Reminder.Stamp], p.since.times[at] = true, true
 		}
-		if _, isPulse := envelope.Body.(*wire.Pulse); isPulse && p.isReverted {
+		if _, isPeerStatus := envelope.Body.(*wire.PeerStatus); isPeerStatus && p.isReverted {
 			delete(p.forgotten.times, at)
 		}
 	}
@@ -113,7 +113,7 @@ func (w *world) followMemory(n *node, events []replica.Event, effects *replica.E
 // checkRevertNoticed goes by what the sender has heard, if the envelope shows that it was made after that, and else by its echoes.
 func (n *node) checkRevertNoticed(envelope *wire.Envelope) {
 	forgotten := n.past.forgotten
-	heardAfter, hasHeard := forgotten.hearers[envelope.FromBoot]
+	heardAfter, hasHeard := forgotten.hearers[envelope.FromIncarnation]
 	isForgotten := func(stamp wire.Stamp) bool { return forgotten.sent[stamp] }
 	echoesForgotten := forgotten.times[envelope.Echo] || slices.ContainsFunc(envelope.Reminder.Echoes, isForgotten)
 	knowsBetter := echoesForgotten || hasHeard && madeAt(envelope) > heardAfter && !awaitsDisk(envelope)

@@ -19,34 +19,34 @@ import (
 // disks, and the clients' history bears that log out. See excuses.go for the forks that are excused.
 //
 // Two checks keep those narrow. A machine that starts behind the archive's copy of its anchor must be Lost, and a reverted run must
-// stop at the first envelope from a replica that has had a pulse which it has forgotten.
+// stop at the first envelope from a replica that has had a peer status which it has forgotten.
 
 // outcomes is what such a run has seen of all machines.
 type outcomes struct {
 	excuses
-	furthest    wire.Mark // The latest term, and the longest log.
-	resealers   place.Set // Those that went on leading after a revert.
-	isContested bool      // The cluster has stopped for two frames under one mark.
+	furthest    wire.LogID // The latest term, and the longest log.
+	resealers   place.Set  // Those that went on leading after a revert.
+	isContested bool       // The cluster has stopped for two frames under one mark.
 }
 
 // past is what it has seen of one.
 type past struct {
-	boot      wire.Boot
+	boot      wire.Incarnation
 	spokeAt   uint64        // When it made its latest envelope.
 	wasProven bool          // In this run.
 	checked   wire.Position // The run's commits have been compared up to here.
 	// owed is how far the cluster had come when the machine was last impaired. It is whole again once it is beyond that.
-	owed wire.Mark
+	owed wire.LogID
 
-	log      wire.Outline  // As of its latest pulse.
-	proofKey wire.ProofKey // The same.
+	log      wire.LogSummary // As of its latest peer status.
+	proofKey wire.ProofKey   // The same.
 	// heard is the furthest commit that this run has been told of. So was heardWhenAsked, as it was asked to vote in a term.
 	heard, heardWhenAsked wire.Position
 	askedIn               wire.Term
 
-	began       wire.Mark // The term and the end of the log, as this run started.
-	wasAccused  bool      // This run has been shown a sighting of its disk beyond that.
-	wasReplaced bool      // It has been told that another run counts instead, and has not been whole since.
+	began       wire.LogID // The term and the end of the log, as this run started.
+	wasAccused  bool       // This run has been shown a sighting of its disk beyond that.
+	wasReplaced bool       // It has been told that another run counts instead, and has not been whole since.
 
 	since      *aftermath // Of the last snapshot, or nil.
 	isReverted bool
@@ -85,11 +85,11 @@ func (w outcomeWatcher) Flushed(m *machine.Machine, before *wire.Status, events 
 		n.past.hasRevertedMark = !m.HasRebooted() && (n.past.hasRevertedMark || n.past.isReverted && !n.past.wasTold)
 		n.past.isReverted, n.past.checked, n.past.spokeAt = false, 0, 0
 		n.past.heard, n.past.askedIn, n.troubledAt = 0, 0, w.now()
-		n.past.began, n.past.wasAccused = wire.Mark{Term: n.Status.Term, End: n.Log().Last().End}, false
+		n.past.began, n.past.wasAccused = wire.LogID{Term: n.Status.Term, End: n.Log().Last().End}, false
 		n.past.owed, n.past.proofKey = w.furthest, wire.ProofKey{}
 		n.checkRecalled()
 	}
-	w.furthest = wire.Mark{Term: max(w.furthest.Term, n.Status.Term), End: max(w.furthest.End, n.Log().Last().End)}
+	w.furthest = wire.LogID{Term: max(w.furthest.Term, n.Status.Term), End: max(w.furthest.End, n.Log().Last().End)}
 	n.past.wasProven = n.past.wasProven && before != nil || n.Status.Standing == wire.Proven
 	n.past.hasRevertedMark = n.past.hasRevertedMark && (before == nil || before.Standing == wire.Unproven)
 	w.followMemory(n, handled(events, effects), effects)
@@ -127,7 +127,7 @@ func (w *world) checkCommits(n *node) {
 			continue
 		}
 		if rival, conflicts := w.ledger.Commits(n.Place, frame); conflicts {
-			w.judgeFork(n, frame.Mark(), rival)
+			w.judgeFork(n, frame.LogID(), rival)
 		}
 		at = frame.End()
 	}
@@ -143,12 +143,12 @@ func (n *node) frameOnDisk(at wire.Position) wire.Frame {
 		failure.Raise(failure.CommitIsReal, "replica %v is the first to commit beyond %v, and has no frame there: %v", n.Place, at, err)
 	}
 	if frame.Start() != at {
-		failure.Raise(failure.CommitIsReal, "replica %v is the first to commit beyond %v, and has the frame %v there", n.Place, at, frame.Mark())
+		failure.Raise(failure.CommitIsReal, "replica %v is the first to commit beyond %v, and has the frame %v there", n.Place, at, frame.LogID())
 	}
 	return frame
 }
 
-func (w *world) judgeFork(n *node, frame, rival wire.Mark) {
+func (w *world) judgeFork(n *node, frame, rival wire.LogID) {
 	term := w.excusingTerm(frame, rival)
 	if term == 0 {
 		failure.Raise(failure.OneFrame, "replica %v commits %v, in a log that lacks the committed frame %v\n%s", n.Place, frame, rival, w.describe())
@@ -232,13 +232,13 @@ func (w *world) expectRecovery() {
 
 // logsDifferUnderOneMark is the known outage L22, which only a forced restart may end.
 func (w *world) logsDifferUnderOneMark() (differ bool) {
-	digests := map[wire.Mark]wire.Digest128{}
+	digests := map[wire.LogID]wire.Digest128{}
 	w.each(w.those(w.machines, (*node).Listening), func(n *node) {
 		log := n.Log()
 		for frame := log.FrameAt(log.CacheStart()); frame != nil; frame = log.FrameAt(frame.End()) {
-			other, seen := digests[frame.Mark()]
+			other, seen := digests[frame.LogID()]
 			differ = differ || seen && other != frame.Digest()
-			digests[frame.Mark()] = frame.Digest()
+			digests[frame.LogID()] = frame.Digest()
 		}
 	})
 	return differ

@@ -14,22 +14,22 @@ import (
 
 // promises are what a replica has told the others, and so what its disk must keep.
 type promises struct {
-	acked wire.Mark // The term of its latest acknowledgement, and the position.
+	acked wire.LogID // The term of its latest acknowledgement, and the position.
 	// sealed is as much of that as must be missed even after a reboot. Without strict recovery it is all.
-	sealed   wire.Mark
+	sealed   wire.LogID
 	unsealed lag
 	voted    candidacy
-	// The sightings in its latest pulse, those as it was last asked to shut down, and those once it had done so.
+	// The sightings in its latest peer status, those as it was last asked to shut down, and those once it had done so.
 	told, parting, bequeathed []wire.Sighting
 
 	judged store.Checkpoint // The latest that a rehearsal has read.
 
-	scarred       bool       // A block has been damaged, so a rehearsal could be right to find fault.
-	forgetful     bool       // It is empty, a copy or Lost by its own word, and has not been admitted since.
-	onlyMarkTells bool       // It is forgetful, and no start has yet had the time to save what its memory mark shows.
-	admitted      bool       // In this run.
-	leavesHeir    bool       // See checkInheritance.
-	rolledBackTo  *wire.Mark // A sighting beyond this must give it away.
+	scarred       bool        // A block has been damaged, so a rehearsal could be right to find fault.
+	forgetful     bool        // It is empty, a copy or Lost by its own word, and has not been admitted since.
+	onlyMarkTells bool        // It is forgetful, and no start has yet had the time to save what its memory mark shows.
+	admitted      bool        // In this run.
+	leavesHeir    bool        // See checkInheritance.
+	rolledBackTo  *wire.LogID // A sighting beyond this must give it away.
 }
 
 type candidacy struct {
@@ -46,7 +46,7 @@ func (w *world) replaced(n *node, how plan.Verb) {
 	if how == plan.RollBackDisk {
 		n.forgetful = n.isBehind(n.Anchor())
 	} else if how == plan.RollBackVolumes {
-		n.forgetful = n.isBehind(store.Anchor{Reached: n.Mark().Reached, Held: n.Mark().Held})
+		n.forgetful = n.isBehind(store.Anchor{Reached: n.MemoryMark().Reached, Held: n.MemoryMark().Held})
 		n.onlyMarkTells = n.forgetful && !n.isBehind(n.SyncedAnchor())
 	}
 	if (how == plan.RollBack || how == plan.RollBackDisk) && !n.scarred {
@@ -65,15 +65,15 @@ func (w *world) checkPromises(n *node, round conduct.Round) {
 	for _, envelope := range round.Sent {
 		switch body := envelope.Body.(type) {
 		case *wire.Ack:
-			if acked := (wire.Mark{Term: envelope.Term, End: body.Match}); acked.Compare(n.acked) > 0 {
+			if acked := (wire.LogID{Term: envelope.Term, End: body.Match}); acked.Compare(n.acked) > 0 {
 				n.acked = acked
 			}
 			n.forgetful = envelope.Standing == wire.Lost && !n.admitted
 			if w.plan.Rehearse && !w.ledger.Synced(n.Place, envelope.Term, body.Match) { // It may have a snapshot instead.
 				w.rehearse(n)
 			}
-		case *wire.Pulse:
-			if has := (wire.Mark{Term: envelope.Term, End: body.Last.End}); has.Compare(n.acked) < 0 {
+		case *wire.PeerStatus:
+			if has := (wire.LogID{Term: envelope.Term, End: body.Last.End}); has.Compare(n.acked) < 0 {
 				failure.Raise(failure.KeepsAcked, "replica %v acknowledged %v, and is back at %v", n.Place, n.acked, has)
 			}
 			w.checkMemory(n, body)
@@ -82,7 +82,7 @@ func (w *world) checkPromises(n *node, round conduct.Round) {
 				n.voted, w.candidacies[own] = own, body.Last
 				w.rehearse(n)
 			}
-		case *wire.Ballot:
+		case *wire.VoteResponse:
 			if body.Granted && !body.Trial {
 				n.voted = candidacy{body.Term, envelope.To}
 				w.checkVotersLog(n, envelope.Standing, w.rehearse(n))
@@ -102,8 +102,8 @@ func (w *world) checkNoticed(n *node, round conduct.Round) {
 		n.told, n.parting, n.onlyMarkTells = nil, nil, false
 		// Two damaged blocks can hide each other, as the two copies of a manifest do.
 		excused := status.Standing == wire.Lost || w.ledger.RolledBack.Has(n.Place) || len(n.damage) > 1
-		if has := (wire.Mark{Term: status.Term, End: status.Durable}); excused {
-			n.acked, n.sealed, n.voted = wire.Mark{}, wire.Mark{}, candidacy{}
+		if has := (wire.LogID{Term: status.Term, End: status.Durable}); excused {
+			n.acked, n.sealed, n.voted = wire.LogID{}, wire.LogID{}, candidacy{}
 		} else if w.lostOnlyUnsealed(n, round) {
 			n.acked = n.sealed
 			w.ledger.RolledBack |= place.SetOf(n.Place)
@@ -116,9 +116,9 @@ func (w *world) checkNoticed(n *node, round conduct.Round) {
 		failure.Raise(failure.LossNoticed, "replica %v trusts a directory that was empty, a copy, behind its anchor, without one, or Lost", n.Place)
 	}
 	for i := 0; n.rolledBackTo != nil && !round.Halted && i < len(round.Heard); i++ {
-		pulse, isPulse := round.Heard[i].Body.(*wire.Pulse)
-		if isPulse && w.ledger.Steady().Has(place.Place(round.Heard[i].From)) {
-			for _, sighting := range pulse.Sightings {
+		peerStatus, isPeerStatus := round.Heard[i].Body.(*wire.PeerStatus)
+		if isPeerStatus && w.ledger.Steady().Has(place.Place(round.Heard[i].From)) {
+			for _, sighting := range peerStatus.Sightings {
 				if sighting.Node == status.Node && sighting.Reached.Compare(*n.rolledBackTo) > 0 {
 					failure.Raise(failure.LossNoticed, "replica %v was rolled back to %v, and ignores a sighting at %v",
 						n.Place, *n.rolledBackTo, sighting.Reached)
@@ -129,31 +129,31 @@ func (w *world) checkNoticed(n *node, round conduct.Round) {
 }
 
 // checkMemory sees that a witness still knows what it did before an orderly shutdown.
-func (w *world) checkMemory(n *node, pulse *wire.Pulse) {
+func (w *world) checkMemory(n *node, peerStatus *wire.PeerStatus) {
 	for _, old := range n.bequeathed {
 		kept := func(s wire.Sighting) bool { return s.Node == old.Node && s.Reached.Compare(old.Reached) >= 0 }
-		if !n.scarred && w.ledger.Steady().Has(place.Place(old.Node)) && !slices.ContainsFunc(pulse.Sightings, kept) {
+		if !n.scarred && w.ledger.Steady().Has(place.Place(old.Node)) && !slices.ContainsFunc(peerStatus.Sightings, kept) {
 			failure.Raise(failure.Witnessed, "replica %v has forgotten that %d reached %v", n.Place, old.Node, old.Reached)
 		}
 	}
-	n.told, n.bequeathed = pulse.Sightings, nil
+	n.told, n.bequeathed = peerStatus.Sightings, nil
 }
 
-// checkVotersLog compares logs as a ballot leaves. Only a snapshot, or a leader of the new term, can have changed the
+// checkVotersLog compares logs as a vote response leaves. Only a snapshot, or a leader of the new term, can have changed the
 // voter's since it decided.
 func (w *world) checkVotersLog(n *node, standing wire.Standing, saved *store.Manifest) {
 	if saved == nil || standing == wire.Lost || n.Status.Role == wire.Learner || w.ledger.LeaderOf(n.voted.term) != 0 {
 		return
 	}
 	last := w.candidacies[n.voted]
-	if saved.Floor != saved.Checkpoint.Mark && saved.Floor.Compare(last) > 0 && !w.ledger.Overrules(last, saved.Floor) {
+	if saved.Floor != saved.Checkpoint.LogID && saved.Floor.Compare(last) > 0 && !w.ledger.Overrules(last, saved.Floor) {
 		failure.Raise(failure.VotesForLog, "replica %v, with its log at %v, voted for %d at %v",
 			n.Place, saved.Floor, n.voted.candidate, last)
 	}
 }
 
-func (p *promises) keptBy(m *store.Manifest, acked wire.Mark) error {
-	switch hard, has := m.Hard, (wire.Mark{Term: m.Hard.Term, End: m.Floor.End}); {
+func (p *promises) keptBy(m *store.Manifest, acked wire.LogID) error {
+	switch hard, has := m.Hard, (wire.LogID{Term: m.Hard.Term, End: m.Floor.End}); {
 	case p.forgetful && !p.onlyMarkTells && hard.Standing != wire.Lost:
 		return fmt.Errorf("it is Lost, and would be %v", hard.Standing)
 	case has.Compare(acked) < 0:

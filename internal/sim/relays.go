@@ -35,7 +35,7 @@ func (w *world) firstSource() (source place.Set) {
 
 // relayRun is what is known of a relay's present process.
 type relayRun struct {
-	boot     wire.Boot
+	boot     wire.Incarnation
 	owed     wire.Position // Where the log ended when it started.
 	beaconAt time.Duration // When it last heard one, by its own clock.
 	beaconed place.Set     // Those who have sent this run one.
@@ -80,19 +80,19 @@ func (w *world) checkRelay(n *node, before *wire.Status, events []replica.Event,
 
 func (w *world) followRelay(n *node, events []replica.Event, effects *replica.Effects) {
 	for _, event := range events {
-		if from, isPeer := event.(replica.FromPeer); isPeer && from.Envelope.ToBoot == n.boot {
+		if from, isPeer := event.(replica.FromPeer); isPeer && from.Envelope.ToIncarnation == n.boot {
 			switch from.Envelope.Body.(type) {
 			case *wire.Beacon:
 				n.beaconAt = n.Clock.Steady()
 				n.beaconed |= place.SetOf(place.Of(from.Envelope.From))
-			case *wire.ReadAnswer:
+			case *wire.ReadIndexResponse:
 				n.confirmed, n.confirmedAt = true, w.conduct.Now()
 			}
 		}
 	}
 	for _, sent := range effects.ToPeers {
-		n.boot = sent.FromBoot
-		if _, isVisit := sent.Body.(*wire.Visit); isVisit && sent.ToBoot != 0 && !n.beaconed.Has(place.Of(sent.To)) {
+		n.boot = sent.FromIncarnation
+		if _, isVisit := sent.Body.(*wire.Visit); isVisit && sent.ToIncarnation != 0 && !n.beaconed.Has(place.Of(sent.To)) {
 			failure.Raise(failure.Candid, "relay %v takes %d to have answered it, and only an earlier run was answered", n.Place, sent.To)
 		}
 	}

@@ -15,14 +15,14 @@ import (
 
 // lag is the oldest acknowledgement that is not sealed, and for how many rounds' time the replica has gone on acknowledging since.
 type lag struct {
-	acked    wire.Mark
+	acked    wire.LogID
 	lasted   time.Duration
 	lastAt   time.Duration
-	previous wire.Mark
+	previous wire.LogID
 }
 
 // sealedPart is how much of an acknowledgement must be missed even after a reboot.
-func (w *world) sealedPart(n *node, acked wire.Mark) wire.Mark {
+func (w *world) sealedPart(n *node, acked wire.LogID) wire.LogID {
 	if sealed := n.Sealed(); w.isStrict(n.ID()) && sealed.Compare(acked) < 0 {
 		return sealed
 	}
@@ -32,7 +32,7 @@ func (w *world) sealedPart(n *node, acked wire.Mark) wire.Mark {
 // checkSealing sees that acknowledgements do not run far ahead of the seals. One seal may be under way, and then comes the next.
 func (w *world) checkSealing(n *node, round conduct.Round) {
 	const longestLag, longestRound = 2*store.MaxSealLag + 200*time.Millisecond, 50 * time.Millisecond
-	n.sealed, n.written = w.sealedPart(n, n.acked), wire.Mark{Term: round.After.Term, End: round.After.Durable}
+	n.sealed, n.written = w.sealedPart(n, n.acked), wire.LogID{Term: round.After.Term, End: round.After.Durable}
 	l := &n.unsealed
 	if round.Before == nil || n.sealed.Compare(l.acked) >= 0 {
 		*l = lag{acked: n.acked, lastAt: round.Clock, previous: n.acked}
@@ -49,7 +49,7 @@ func (w *world) checkSealing(n *node, round conduct.Round) {
 
 // lostOnlyUnsealed reports whether a replica starts with less than it had, and could not know.
 func (w *world) lostOnlyUnsealed(n *node, round conduct.Round) bool {
-	has := wire.Mark{Term: round.After.Term, End: round.After.Durable}
+	has := wire.LogID{Term: round.After.Term, End: round.After.Durable}
 	mayBeUnnoticed := w.isStrict(n.ID()) && round.Rebooted && w.ledger.Impaired.Has(n.Place)
 	return mayBeUnnoticed && has.Compare(n.sealed) >= 0 && (has.Compare(n.acked) < 0 || has.End < n.written.End)
 }

@@ -12,32 +12,32 @@ import (
 
 // logEnds is what the checker needs to see that strict recovery stops for a good reason.
 type logEnds struct {
-	best    wire.Mark // The best that any log is known to have been.
-	present map[*node]wire.Mark
+	best    wire.LogID // The best that any log is known to have been.
+	present map[*node]wire.LogID
 }
 
 func (w *world) noteLogEnds(n *node, effects *replica.Effects) {
 	if w.ends.present == nil {
-		w.ends.present = map[*node]wire.Mark{}
+		w.ends.present = map[*node]wire.LogID{}
 	}
-	note := func(mark wire.Mark) {
+	note := func(mark wire.LogID) {
 		if mark.Compare(w.ends.best) > 0 {
 			w.ends.best = mark
 		}
 	}
 	if n.Status.Role == wire.Leader {
-		note(wire.Mark{Term: n.Status.Term, End: n.Status.Durable})
+		note(wire.LogID{Term: n.Status.Term, End: n.Status.Durable})
 	}
 	for _, envelope := range effects.ToPeers {
 		switch body := envelope.Body.(type) {
-		case *wire.Pulse:
+		case *wire.PeerStatus:
 			w.ends.present[n] = body.Last
 		case *wire.Replicate:
 			for _, frame := range body.Frames {
-				note(frame.Mark())
+				note(frame.LogID())
 			}
 			for _, compact := range body.Compact {
-				note(compact.Whole.Mark())
+				note(compact.Whole.LogID())
 			}
 		}
 	}

@@ -53,7 +53,7 @@ type world struct {
 	heard       []*wire.Envelope // Only to spare each round an allocation.
 	rehearsals  *chance.Stream
 	scratch     disk.Scratch // What each rehearsal reads into.
-	candidacies map[candidacy]wire.Mark
+	candidacies map[candidacy]wire.LogID
 
 	script
 	leadership
@@ -115,7 +115,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	w.ledger.Now = w.now
 	w.ledger.OnFork, w.ledger.InReach = w.endHistory, w.inReach
 	w.conduct = conduct.New(w.ledger, w.timers.Grace, w.timers.ElectionTimeout, w.timers.RoundTrip)
-	w.rehearsals, w.candidacies = chance.New(p.Seed, "rehearsals", 0), map[candidacy]wire.Mark{}
+	w.rehearsals, w.candidacies = chance.New(p.Seed, "rehearsals", 0), map[candidacy]wire.LogID{}
 
 	everyMachine := p.Replicas
 	for _, step := range p.Steps {

@@ -102,7 +102,7 @@ func FuzzKafkaRequests(f *testing.F) {
 // kafkaDoor is one connection and the coordinator, on the rig's connections 1 and 2.
 type kafkaDoor struct {
 	*rig
-	conversation *broker.Conversation
+	conversation *broker.Conn
 	coordinator  *group.Coordinator
 }
 

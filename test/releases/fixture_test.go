@@ -90,7 +90,7 @@ func moveDisk(t *testing.T, node *local.Node) {
 	files := localtest.Get(disk.OpenToRead(dir))(t)
 	defer files.Close()
 	survey := localtest.Get(store.TakeSurvey(files))(t)
-	if m := survey.Manifest; survey.Damage != nil || m.First == 0 || m.Checkpoint.Mark.End == 0 || len(survey.Frames) == 0 {
+	if m := survey.Manifest; survey.Damage != nil || m.First == 0 || m.Checkpoint.LogID.End == 0 || len(survey.Frames) == 0 {
 		t.Fatalf("%v should have dropped segments, a checkpoint and frames after it: %+v, %v", node, m, survey.Damage)
 	}
 	recorded := map[string]uint64{"manifest": survey.Manifest.Identity}

@@ -122,7 +122,7 @@ func TestNativeDoorEnforcesRights(t *testing.T) {
 		&wire.GroupRequest{ChangeGroup: wire.ChangeGroup{Name: "a.group", Delete: true}},
 		&wire.CatalogRequest{ID: 1, Group: "b.group"},
 		&wire.TopicRequest{Action: wire.DeleteTopic, Name: "a.1"},
-		&wire.Envelope{From: 2, To: 1, Body: new(wire.Pulse)},
+		&wire.Envelope{From: 2, To: 1, Body: new(wire.PeerStatus)},
 		&wire.PeerHello{Version: wire.ProtocolVersion, From: 2, To: 1},
 	} {
 		if result := c.ask("alice", request); result.Code != wire.Denied {

@@ -273,7 +273,7 @@ func TestARemovedReplicasKeyOpensNothing(t *testing.T) {
 	c.eventually("the HTTP door turns the key away", func() bool { return status() == http.StatusUnauthorized })
 
 	hello := &wire.PeerHello{Version: wire.ProtocolVersion, Cluster: c.files().ID, From: 3, To: 1, Lane: wire.CopyLane}
-	envelope := &wire.Envelope{From: 3, FromBoot: 1, To: 1, Body: new(wire.Pulse)}
+	envelope := &wire.Envelope{From: 3, FromIncarnation: 1, To: 1, Body: new(wire.PeerStatus)}
 	result := c.dial(c.Node(1).Config.Peer, socket.Credentials{TLS: c.presenting(removed.Config)}, hello, envelope).result()
 	if result.Code != wire.Denied {
 		t.Errorf("the peer port answered %+v", result)

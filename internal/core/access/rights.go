@@ -95,13 +95,13 @@ func (r *Rights) Censor(catalog *wire.Catalog) {
 	}
 	catalog.Groups = slices.DeleteFunc(catalog.Groups, func(view wire.GroupView) bool { return !r.Groups.Cover(view.Name) })
 	catalog.Cursors = slices.DeleteFunc(catalog.Cursors, func(cursor wire.Cursor) bool { return !r.Groups.Cover(cursor.Name) })
-	hidden := func(bookmark wire.Bookmark) bool { return !r.SeesTopic(bookmark.Topic) }
+	hidden := func(committedOffset wire.CommittedOffset) bool { return !r.SeesTopic(committedOffset.Topic) }
 	for i := range catalog.Groups {
 		view := &catalog.Groups[i]
 		view.Pending = slices.DeleteFunc(view.Pending, hidden)
 		view.Roster = nil // It names its members' topics, and only the coordinator needs it.
-		if view.Censored = slices.ContainsFunc(view.Bookmarks, hidden); view.Censored {
-			view.Bookmarks = slices.DeleteFunc(slices.Clone(view.Bookmarks), hidden)
+		if view.Censored = slices.ContainsFunc(view.CommittedOffsets, hidden); view.Censored {
+			view.CommittedOffsets = slices.DeleteFunc(slices.Clone(view.CommittedOffsets), hidden)
 		}
 	}
 }

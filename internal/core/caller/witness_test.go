@@ -6,8 +6,8 @@ import (
 	"tideline/internal/core/wire"
 )
 
-func proofOf(commit wire.Mark, reigns ...wire.Reign) wire.CommitProof {
-	return wire.ProofKey{1}.Prove(7, &wire.Outline{Last: commit, Commit: commit, Reigns: reigns})
+func proofOf(commit wire.LogID, termStarts ...wire.TermStart) wire.CommitProof {
+	return wire.ProofKey{1}.Prove(7, &wire.LogSummary{Last: commit, Commit: commit, TermStarts: termStarts})
 }
 
 // dialledWitness is a caller that has begun to call on a node, and the link to that node.
@@ -22,9 +22,9 @@ func dialledWitness(node wire.NodeID) (*Caller, Link) {
 // A relay cannot check proofs, so only the client can see that it is being served from another history.
 func TestAWitnessBelievesNoNodeWithAnotherHistory(t *testing.T) {
 	c, link := dialledWitness(wire.FirstRelay)
-	seen := proofOf(wire.Mark{Term: 1, End: 900}, wire.Reign{Term: 1})
+	seen := proofOf(wire.LogID{Term: 1, End: 900}, wire.TermStart{Term: 1})
 	c.Received(0, link, &wire.Committed{Proof: seen})
-	forked := proofOf(wire.Mark{Term: 70, End: 1000}, wire.Reign{Term: 1}, wire.Reign{Term: 70, Start: 800})
+	forked := proofOf(wire.LogID{Term: 70, End: 1000}, wire.TermStart{Term: 1}, wire.TermStart{Term: 70, Start: 800})
 	c.Received(0, link, &wire.Committed{Proof: forked})
 	if c.proof != seen || c.peerOn(link) != nil {
 		t.Errorf("it keeps the proof of %v, and still has its link: %t", c.proof.Commit(), c.peerOn(link) != nil)
@@ -34,7 +34,7 @@ func TestAWitnessBelievesNoNodeWithAnotherHistory(t *testing.T) {
 func TestOnlyAReplicaCanMakeAWitnessDropItsProof(t *testing.T) {
 	for _, node := range []wire.NodeID{1, wire.FirstRelay} {
 		c, link := dialledWitness(node)
-		c.Received(0, link, &wire.Committed{Proof: proofOf(wire.Mark{Term: 1, End: 900}, wire.Reign{Term: 1})})
+		c.Received(0, link, &wire.Committed{Proof: proofOf(wire.LogID{Term: 1, End: 900}, wire.TermStart{Term: 1})})
 		c.Received(0, link, &wire.Pong{ID: 1, FalseProof: true})
 		if kept := c.proof != ""; kept != node.IsRelay() {
 			t.Errorf("on the word of node %d, the proof is kept: %t", node, kept)

@@ -93,7 +93,7 @@ func New(config Config, parts Parts) *Cleaner { return &Cleaner{Parts: parts, co
 func (c *Cleaner) Receive(from wire.NodeID, body wire.Body) {
 	switch body := body.(type) {
 	case *wire.CleanOrder:
-		if from == c.Node.Leader() && c.now >= c.unfitUntil && c.State.Mark.End >= body.Applied && !c.Disk.IsFilling() {
+		if from == c.Node.Leader() && c.now >= c.unfitUntil && c.State.LogID.End >= body.Applied && !c.Disk.IsFilling() {
 			c.order, c.leaseEndsAt = *body, c.now+leasePeriods*c.config.period()
 			c.report()
 		}

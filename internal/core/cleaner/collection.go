@@ -53,7 +53,7 @@ func (k *collection) advance(c *Cleaner) {
 	case c.now < k.resumeAt:
 	case k.stage == resting && k.isDue(c):
 		k.stage, k.fates, k.slot, k.fatesAt = surveying, newFates(), 0, c.now
-		k.sampleAt, k.sampledTo = c.now+c.config.Pause, c.State.Mark.End
+		k.sampleAt, k.sampledTo = c.now+c.config.Pause, c.State.LogID.End
 	case k.stage == surveying && k.gatherFates(c, 0):
 		k.sample(c)
 	case k.stage == opening && k.pass.head.Number > 0:
@@ -62,7 +62,7 @@ func (k *collection) advance(c *Cleaner) {
 			k.sealBefore++ // See admits.
 		}
 		c.report()
-	case k.stage == movingBases && c.State.Mark.End >= k.pass.head.Began && k.gatherFates(c, k.pass.head.Began):
+	case k.stage == movingBases && c.State.LogID.End >= k.pass.head.Began && k.gatherFates(c, k.pass.head.Began):
 		k.copy(c)
 	}
 }
@@ -71,7 +71,7 @@ func (k *collection) advance(c *Cleaner) {
 func (k *collection) isDue(c *Cleaner) bool {
 	cleaning := &c.State.Cleaning
 	removedIn := cleaning.LastRemoval.Segment()
-	hasNews := cleaning.LastRemoval > k.sampledTo || removedIn == k.sampledTo.Segment() && removedIn < c.State.Mark.End.Segment()
+	hasNews := cleaning.LastRemoval > k.sampledTo || removedIn == k.sampledTo.Segment() && removedIn < c.State.LogID.End.Segment()
 	if k.sampleAt == 0 && hasNews {
 		k.sampleAt = c.now + c.config.Pause
 	}
@@ -102,17 +102,17 @@ func (k *collection) gatherFates(c *Cleaner, cut wire.Position) bool {
 
 func (k *collection) sample(c *Cleaner) {
 	log := &c.State.Summary
-	from, count := log.Deleted, log.Mark.End.Segment()-log.Deleted
+	from, count := log.Deleted, log.LogID.End.Segment()-log.Deleted
 	job, stretches := &sampling{fates: k.fates, cleaning: log.Cleaning}, min(count, samples)
 	for i := range stretches {
 		until := log.Deleted + count*(i+1)/stretches
 		job.stretches = append(job.stretches, stretch{
 			sampled: from + wire.Segment(c.Random.Uint32N(uint32(until-from))), until: until,
-			bytes: log.BytesIn(from, until, c.config.SegmentBytes), end: log.Mark.End,
+			bytes: log.BytesIn(from, until, c.config.SegmentBytes), end: log.LogID.End,
 		})
 		from = until
 	}
-	job.stretches = append(job.stretches, stretch{sampled: from, until: from + 1, bytes: log.Mark.End.Within(), end: log.Mark.End})
+	job.stretches = append(job.stretches, stretch{sampled: from, until: from + 1, bytes: log.LogID.End.Within(), end: log.LogID.End})
 	job.readBytes = 4 * stepPacks * c.config.PackBytes / len(job.stretches)
 	k.stage, k.fates = weighing, nil
 	c.read(job.run, func(err error) {
@@ -136,7 +136,7 @@ func (k *collection) chooseCut(c *Cleaner, sampled *sampling) wire.Segment {
 	cut, weight := sampled.bestCut()
 	switch all := sampled.total(); {
 	case log.Cleaning.Erasures.Count() > log.Cleaning.Erasures.Collected:
-		cut, weight = log.Mark.End.Segment()+1, all
+		cut, weight = log.LogID.End.Segment()+1, all
 	case len(log.Consents) > 0:
 		return 0 // Under delete_old the log's size is bounded as it is.
 	case log.Cleaning.LastDeletion > log.Deleted.Start() && all.live <= smallLogSegments*segmentBytes:

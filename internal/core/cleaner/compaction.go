@@ -46,7 +46,7 @@ func (m *compaction) advance(c *Cleaner) {
 		m.pass = nil
 	}
 	switch awaited := c.collection.awaitedBase; {
-	case m.probing || c.State.Mark.End < c.State.Cleaning.Collection.Began:
+	case m.probing || c.State.LogID.End < c.State.Cleaning.Collection.Began:
 	case awaited != "":
 		m.begin(c, awaited, topicconfig.Policy{})
 	case c.now >= m.resumeAt && c.State.HasCompactedTopics():
@@ -133,7 +133,7 @@ func (m *compaction) probe(c *Cleaner, stream string, records wire.OffsetRange, 
 // begin starts a pass. With the zero policy that only moves the base to the log's end.
 func (m *compaction) begin(c *Cleaner, stream string, policy topicconfig.Policy) {
 	delete(m.dueAt, stream)
-	m.pass, m.terms = c.newPass(stream, c.State.Mark.End), policy.Compaction
+	m.pass, m.terms = c.newPass(stream, c.State.LogID.End), policy.Compaction
 	base, view := c.State.Base(stream), c.State.View(stream)
 	job := &compactor{
 		view: view, removals: removals{view.Start, packs.RangesOf(c.State.Cleaning.Erasures.Pending, stream)},

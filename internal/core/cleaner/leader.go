@@ -44,7 +44,7 @@ func (c *Cleaner) lead() {
 		l.worker, l.heardAt = followers[(slices.Index(followers, l.worker)+1)%len(followers)], c.now
 	}
 	c.tell(l.worker, &wire.CleanOrder{Present: c.Present(), Applied: l.applied})
-	l.orderAt, l.applied = c.now+c.config.period(), c.State.Mark.End
+	l.orderAt, l.applied = c.now+c.config.period(), c.State.LogID.End
 }
 
 func (c *Cleaner) isMember(id wire.NodeID) bool {
@@ -69,7 +69,7 @@ func (c *Cleaner) WantedRoom() int {
 // Propose has the next pack proposed in a frame of its own, if there is one that is still right. It reports whether there was.
 func (c *Cleaner) Propose(planner *state.Planner, propose func(*wire.Pack)) bool {
 	l := c.leading
-	if l == nil || l.offered == nil || l.term != c.Node.Term() || c.State.Mark.End < l.proposedTo {
+	if l == nil || l.offered == nil || l.term != c.Node.Term() || c.State.LogID.End < l.proposedTo {
 		return false
 	}
 	pack, cleaning := *l.offered, &c.State.Cleaning

@@ -35,7 +35,7 @@ const (
 type Config struct {
 	ChunkBytes  int           // About the largest message to a reader.
 	WindowBytes int           // What a source sends an edge before it hears back. The shelf keeps no more.
-	Pulse       time.Duration // Between messages in a quiet tunnel.
+	PeerStatus  time.Duration // Between messages in a quiet tunnel.
 	Patience    time.Duration // The silence that ends one.
 	Pause       time.Duration // The least time between a source's messages to one edge.
 }
@@ -44,7 +44,7 @@ type Config struct {
 type Node interface {
 	Source() wire.NodeID
 	Send(wire.NodeID, wire.Body)
-	SendTo(wire.NodeID, wire.Boot, wire.Body)
+	SendTo(wire.NodeID, wire.Incarnation, wire.Body)
 }
 
 // Edge takes the place of the feed.

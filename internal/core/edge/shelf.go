@@ -14,8 +14,8 @@ import (
 const (
 	// shelfLife is how long entries stay on the shelf. A read needs about a round trip of that to change over.
 	shelfLife = time.Second
-	// Each change of the shelf's streams holds up all of its readers for a round trip, so changes are gathered for this many pulses.
-	pulsesPerChange = 3
+	// Each change of the shelf's streams holds up all of its readers for a round trip, so changes are gathered for this many peer statuses.
+	peerStatusesPerChange = 3
 )
 
 // shelf is one read of the source, for all the streams that the edge's readers follow, and the last moments of what that has brought.
@@ -111,7 +111,7 @@ func (e *Edge) tendShelf() {
 		s.excerpts[0], s.excerpts = excerpt{}, s.excerpts[1:]
 	}
 	mustChange := s.changed && e.now >= s.changeAt && !s.levelling
-	switch isLevel := e.now-s.heardAt < e.config.Pulse || s.end >= e.tunnel.sourceEnd; {
+	switch isLevel := e.now-s.heardAt < e.config.PeerStatus || s.end >= e.tunnel.sourceEnd; {
 	case !e.Ready():
 	case mustChange && (isLevel || !s.begun || len(s.streams) == 0):
 		e.changeStreams()
@@ -124,7 +124,7 @@ func (e *Edge) tendShelf() {
 
 func (e *Edge) changeStreams() {
 	s := &e.shelf
-	s.changed, s.changeAt, s.askedFor = false, e.now+pulsesPerChange*e.config.Pulse, wire.ReadRequest{}
+	s.changed, s.changeAt, s.askedFor = false, e.now+peerStatusesPerChange*e.config.PeerStatus, wire.ReadRequest{}
 	if len(s.streams) == 0 {
 		e.clearShelf()
 		return
@@ -165,7 +165,7 @@ func (e *Edge) clearShelf() {
 	if e.shelf.askedAs != 0 {
 		e.tunnel.ask(&wire.Cancel{ID: e.shelf.askedAs})
 	}
-	e.shelf = shelf{streams: map[string]*stock{}, changeAt: e.now + pulsesPerChange*e.config.Pulse}
+	e.shelf = shelf{streams: map[string]*stock{}, changeAt: e.now + peerStatusesPerChange*e.config.PeerStatus}
 	for _, r := range e.allReads() {
 		r.shelved = false
 		e.recall(r)

@@ -20,7 +20,7 @@ type Supplier struct {
 // mouth is one session.
 type mouth struct {
 	edge           wire.NodeID
-	boot           wire.Boot
+	incarnation    wire.Incarnation
 	session        uint64
 	reader         *feed.Reader
 	sent, received uint64 // Numbers of messages.
@@ -42,7 +42,7 @@ func (s *Supplier) Receive(now time.Duration, envelope *wire.Envelope, message *
 	if at := slices.IndexFunc(s.mouths, func(m *mouth) bool { return m.edge == envelope.From }); at >= 0 {
 		m = s.mouths[at]
 	}
-	isSameRun := m != nil && m.boot == envelope.FromBoot
+	isSameRun := m != nil && m.incarnation == envelope.FromIncarnation
 	switch isSame := isSameRun && m.session == message.Session; {
 	case isSameRun && message.Session < m.session, isSame && message.Number <= m.received, len(message.Messages) > wire.MaxTunnelled:
 		return
@@ -50,7 +50,7 @@ func (s *Supplier) Receive(now time.Duration, envelope *wire.Envelope, message *
 		s.close(m)
 		m = s.open(envelope, message.Session)
 	case !isSame || message.Number > m.received+1:
-		s.node.SendTo(envelope.From, envelope.FromBoot, &wire.Tunnel{Session: message.Session})
+		s.node.SendTo(envelope.From, envelope.FromIncarnation, &wire.Tunnel{Session: message.Session})
 		return
 	}
 	m.received, m.taken, m.heardAt = message.Number, message.Taken, now
@@ -69,7 +69,7 @@ func (s *Supplier) Receive(now time.Duration, envelope *wire.Envelope, message *
 }
 
 func (s *Supplier) open(envelope *wire.Envelope, session uint64) *mouth {
-	m := &mouth{edge: envelope.From, boot: envelope.FromBoot, session: session}
+	m := &mouth{edge: envelope.From, incarnation: envelope.FromIncarnation, session: session}
 	m.reader = feed.NewReader(0, func(reply wire.Message) {
 		if entries, ok := reply.(*wire.Entries); ok {
 			entries.Settle() // Or a slow edge would keep whole frames in memory for a few of their bytes.
@@ -93,17 +93,17 @@ func (s *Supplier) HasEdges() bool { return len(s.mouths) > 0 }
 
 // Advance sends what the feed has just replied, with the end of the log and the latest proof. It returns when it must next be called.
 func (s *Supplier) Advance(now time.Duration, end wire.Index, proof wire.CommitProof) (wakeAt time.Duration) {
-	wakeAt = now + s.config.Pulse
+	wakeAt = now + s.config.PeerStatus
 	for _, m := range slices.Backward(s.mouths) {
 		if now-m.heardAt > s.config.Patience {
 			s.close(m)
 			continue
 		}
-		if len(m.replies) > 0 || m.sent == 0 || now-m.sentAt >= s.config.Pulse {
+		if len(m.replies) > 0 || m.sent == 0 || now-m.sentAt >= s.config.PeerStatus {
 			inParts(m.replies, s.config.ChunkBytes, func(part []wire.Message) {
 				message := &wire.Tunnel{Session: m.session, Number: m.sent + 1, End: end, Proof: proof, Messages: part}
 				m.sent, m.given = message.Number, m.given+uint64(message.Size())
-				s.node.SendTo(m.edge, m.boot, message)
+				s.node.SendTo(m.edge, m.incarnation, message)
 			})
 			m.replies, m.sentAt = nil, now
 		}

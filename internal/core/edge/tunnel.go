@@ -39,7 +39,7 @@ func (t *tunnel) owe(read wire.RequestID, bytes int) {
 
 // flush sends a message now and then even with nothing in it, by which the source can tell that the last was lost.
 func (t *tunnel) flush(now time.Duration, config Config) {
-	isDue := len(t.requests) > 0 || t.sent == 0 || now-t.sentAt >= config.Pulse || t.taken-t.toldTaken >= uint64(config.WindowBytes/4)
+	isDue := len(t.requests) > 0 || t.sent == 0 || now-t.sentAt >= config.PeerStatus || t.taken-t.toldTaken >= uint64(config.WindowBytes/4)
 	if t.source == 0 || !isDue {
 		t.requests = nil
 		return

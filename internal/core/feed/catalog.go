@@ -137,13 +137,13 @@ func (b *catalogBuilder) listGroup() (work int) {
 		b.catalog.Groups = append(b.catalog.Groups, view)
 		b.pageBytes += view.Size()
 	}
-	return len(view.Bookmarks)
+	return len(view.CommittedOffsets)
 }
 
 func (b *catalogBuilder) describeGroup() (work int) {
-	bookmarks, pending := b.state.Bookmarks(b.request.Group), b.state.PendingBookmarks(b.request.Group)
-	b.catalog.Groups = []wire.GroupView{{Name: b.request.Group, Group: wire.Group{Bookmarks: bookmarks}, Pending: pending}}
-	return len(bookmarks) + len(pending)
+	committedOffsets, pending := b.state.CommittedOffsets(b.request.Group), b.state.PendingCommittedOffsets(b.request.Group)
+	b.catalog.Groups = []wire.GroupView{{Name: b.request.Group, Group: wire.Group{CommittedOffsets: committedOffsets}, Pending: pending}}
+	return len(committedOffsets) + len(pending)
 }
 
 // endPageIfFull notes where the next page begins if this one is full, and reports whether it is.

@@ -86,7 +86,7 @@ func (r *read) demand(entryBytes int64) int64 {
 
 // meanEntryBytes is how much log there is for each entry.
 func (f *Feed) meanEntryBytes() int64 {
-	end := f.state.Mark.End
+	end := f.state.LogID.End
 	logBytes := int64(end.Segment())*int64(f.config.SegmentBytes) + end.Within()
 	return max(1, logBytes/max(1, int64(f.state.Entries())))
 }

@@ -241,7 +241,7 @@ func (f *Feed) plan(r *read, chunks int) *pull {
 	r.active = stillActive
 	p.addViews(f.state)
 	r.inPacks, p.filter = len(p.views) > 0, r.filter
-	r.plannedEnd, r.plannedAt = p.end, f.state.Mark.End
+	r.plannedEnd, r.plannedAt = p.end, f.state.LogID.End
 	return p
 }
 

@@ -64,7 +64,7 @@ func (f *Feed) trackTopics(r *read) *wire.Result {
 // hasTopicNews reports whether a topic that the read names may have changed since its last pull was planned, as one can
 // during a job. The fan-out stage would not know.
 func (f *Feed) hasTopicNews(r *read) bool {
-	return r.plannedAt != f.state.Mark.End && slices.ContainsFunc(r.active, func(s *subscription) bool { return s.addressing != wire.AsStream })
+	return r.plannedAt != f.state.LogID.End && slices.ContainsFunc(r.active, func(s *subscription) bool { return s.addressing != wire.AsStream })
 }
 
 // lacksPartition reports whether a new read names a topic or a partition that this replica does not know, or not yet.

@@ -29,7 +29,7 @@ func (n *Node) unheardMembers() []wire.NodeID {
 	}
 	return slices.DeleteFunc(n.listedMembers(), func(id wire.NodeID) bool {
 		p := n.find(id)
-		return p != nil && p.pulsed
+		return p != nil && p.hasStatus
 	})
 }
 

@@ -24,7 +24,7 @@ func (n *Node) borrow() {
 		if !n.heardWithin(p, n.timers.Grace) || n.now < p.borrowAt || n.now >= n.borrowingEnd(p) {
 			continue
 		}
-		if after, isBetter := n.sharedWith(p); isBetter && p.pulse.CacheStart <= after.End {
+		if after, isBetter := n.sharedWith(p); isBetter && p.peerStatus.CacheStart <= after.End {
 			p.borrowAt = n.now + n.timers.Grace
 			n.send(p, &wire.Borrow{After: after})
 		}
@@ -33,16 +33,16 @@ func (n *Node) borrow() {
 
 // sharedWith is the last mark that this log shares with a peer's, if that is a better one to borrow from. A Lost
 // replica's may extend this log, but replaces none of it.
-func (n *Node) sharedWith(p *peer) (shared wire.Mark, isBetter bool) {
+func (n *Node) sharedWith(p *peer) (shared wire.LogID, isBetter bool) {
 	shared = n.log.Commit()
-	if p.pulse.Last.Compare(n.log.Last()) <= 0 || p.pulse.Lacks(shared) {
+	if p.peerStatus.Last.Compare(n.log.Last()) <= 0 || p.peerStatus.Lacks(shared) {
 		return shared, false
 	}
 	for _, frame := range n.log.framesFrom(shared.End) {
-		if p.pulse.Lacks(frame.Mark()) {
+		if p.peerStatus.Lacks(frame.LogID()) {
 			return shared, p.standing != wire.Lost
 		}
-		shared = frame.Mark()
+		shared = frame.LogID()
 	}
 	return shared, true
 }
@@ -53,8 +53,8 @@ func (n *Node) mayBorrow() bool {
 	if !stalled || n.config.ID.IsRelay() || !n.mayStand() || n.hasProvenMajority() {
 		return false
 	}
-	if n.ballotUnsent() {
-		return false // The ballot speaks for the log as it is.
+	if n.voteResponseUnsent() {
+		return false // The vote response speaks for the log as it is.
 	}
 	_, stands := n.role.(*candidate)
 	return !stands || n.trial != nil // Until an election has timed out, its voters are judging the log as it is.
@@ -87,7 +87,7 @@ func (n *Node) hasProvenMajority() bool {
 	return count >= majority(len(n.log.seats))
 }
 
-func (n *Node) lend(to *peer, after wire.Mark) {
+func (n *Node) lend(to *peer, after wire.LogID) {
 	isCached := after.End >= n.log.base.End && after.End < n.log.Last().End
 	if isCached && n.log.Passes(after) && n.Role() != wire.Leader {
 		frames := n.log.batch(after.End, n.log.Last().End, n.config.MessageBytes)
@@ -100,11 +100,11 @@ func (n *Node) takeLoan(from *peer, loan *wire.Loan) {
 		return
 	}
 	// Frames that extend another log would hide the difference for good, since a leader compares only the last digest.
-	if _, found := n.findReusedMark(wire.Tip{Mark: loan.Frames[0].After(), Digest: loan.AfterDigest}, loan.Frames); found {
+	if _, found := n.findReusedMark(wire.Tip{LogID: loan.Frames[0].After(), Digest: loan.AfterDigest}, loan.Frames); found {
 		return
 	}
 	for _, frame := range loan.Frames {
-		if !n.log.Passes(frame.Mark()) && !n.takeLent(from, frame) {
+		if !n.log.Passes(frame.LogID()) && !n.takeLent(from, frame) {
 			return
 		}
 	}
@@ -137,10 +137,10 @@ func (n *Node) takeLent(from *peer, frame wire.Frame) bool {
 func (n *Node) makeWayFor(from *peer, frame wire.Frame) bool {
 	n.commitByEvidence()
 	shared, isBetter := n.sharedWith(from)
-	if !isBetter || shared != frame.After() || from.pulse.Lacks(frame.Mark()) {
+	if !isBetter || shared != frame.After() || from.peerStatus.Lacks(frame.LogID()) {
 		return false
 	}
-	n.enterTerm(max(n.hard.Term+1, from.pulse.Last.Term), 0)
+	n.enterTerm(max(n.hard.Term+1, from.peerStatus.Last.Term), 0)
 	n.becomeFollowerKeepingDeadline()
 	n.setAside(n.log.framesFrom(frame.Start()), frame.Term(), recordsUnconfirmed(frame))
 	n.board.Info(notice.SuffixTruncated, "dropping uncommitted frames from %v to %v", frame.After(), n.log.Last())

@@ -14,7 +14,7 @@ import (
 const leastTermLeap, termLeapSpread = 64, 1 << 32
 
 // ambition is a replica's wish to lead. A trial changes nothing, so it is no role: it runs while the replica goes on
-// following a leader that it means to replace, or waits for the late ballots of its last election.
+// following a leader that it means to replace, or waits for the late vote responses of its last election.
 type ambition struct {
 	trial   *poll
 	standAt time.Duration // When to begin the next trial, unless there is a good leader.
@@ -142,8 +142,8 @@ func (p *poll) countRivalsAhead(won mandate) int {
 }
 
 func (p *poll) standsFirst(rival *peer, won mandate) bool {
-	own := p.log.outline()
-	if rival.pulse.Outranks(&own) {
+	own := p.log.logSummary()
+	if rival.peerStatus.Outranks(&own) {
 		return won != unconfirmed // Otherwise it has had the whole wait for a better log, and has not stood.
 	}
 	// One that is far away would not be heard in time anyway, and late in a stall the wait cannot be spared.
@@ -168,7 +168,7 @@ func (n *Node) standForElection(term wire.Term, transfer bool) {
 
 func (c *candidate) receive(from *peer, envelope *wire.Envelope) {
 	switch body := envelope.Body.(type) {
-	case *wire.Ballot:
+	case *wire.VoteResponse:
 		c.count(envelope, body)
 	case *wire.Heartbeat, *wire.Replicate:
 		c.becomeFollower()

@@ -29,8 +29,8 @@ func (p *platter) damage() {
 	if len(p.frames) == 0 {
 		return
 	}
-	last := p.frames[len(p.frames)-1].Mark()
-	hadForgotten := p.hard.Standing == wire.Lost && p.hard.Held == wire.Mark{}
+	last := p.frames[len(p.frames)-1].LogID()
+	hadForgotten := p.hard.Standing == wire.Lost && p.hard.Held == wire.LogID{}
 	p.hard = p.hard.Restarted(last)
 	if !hadForgotten && last.Compare(p.hard.Held) > 0 {
 		p.hard.Held = last
@@ -62,7 +62,7 @@ func (s *fakeStorage) Skipped() []wire.Span         { return nil }
 
 func (s *fakeStorage) Erase(frames []wire.Frame) { s.erased = append(s.erased, frames...) }
 
-func (s *fakeStorage) Truncate(to wire.Mark) {
+func (s *fakeStorage) Truncate(to wire.LogID) {
 	s.asked.frames = slices.Clone(s.asked.frames[:frameCount(to.End)])
 	s.durable, s.unsaved = min(s.durable, to.End), true
 }
@@ -84,7 +84,7 @@ func frameCount(end wire.Position) int { return int(end / wire.BlockBytes) }
 type machine struct {
 	*Node
 	id           wire.NodeID
-	boot         wire.Boot
+	incarnation  wire.Incarnation
 	disk         *fakeStorage
 	image        platter
 	notices      notice.Board
@@ -93,8 +93,8 @@ type machine struct {
 	paused       bool
 	strict       bool
 	hasGap       bool
-	anchor       wire.Mark // It outlives damage and an emptied disk, but not the rollback of the whole machine.
-	imagedAnchor wire.Mark
+	anchor       wire.LogID // It outlives damage and an emptied disk, but not the rollback of the whole machine.
+	imagedAnchor wire.LogID
 	key          wire.ProofKey // As it would be saved.
 	side         int
 	checked      int  // Committed frames of this run that have been compared with the others'.
@@ -119,14 +119,14 @@ type cluster struct {
 	t      *testing.T
 	output strings.Builder
 	lost   []string    // The kinds of body that the network drops.
-	deaf   wire.NodeID // The node, if any, that hears no pulses.
+	deaf   wire.NodeID // The node, if any, that hears no peer statuses.
 	quiet  bool
 
 	now       time.Duration
 	founders  wire.Membership
 	machines  []*machine
 	ghosts    []*machine // Machines that were taken for dead and replaced, and still run.
-	boots     wire.Boot
+	boots     wire.Incarnation
 	committed []wire.Frame     // By anyone, ever.
 	witnessed wire.CommitProof // What a relay has been given.
 	forked    bool             // The script has lost a frame on purpose.
@@ -146,9 +146,9 @@ func (c *cluster) start(m *machine) {
 	m.disk = &fakeStorage{asked: platter{saved.hard.Restarted(log.Last()), slices.Clone(saved.frames)}, unsaved: true}
 	m.disk.flush()
 	c.boots++
-	m.checked, m.boot = 0, c.boots
+	m.checked, m.incarnation = 0, c.boots
 	m.Node, m.startAt, m.inbox, m.paused, m.ticket = New(Config{
-		Cluster: 1, ID: m.id, Boot: c.boots, Disk: wire.DiskID(m.id)<<32 + m.predecessors, StrictRecovery: m.strict, Anchored: m.anchor,
+		Cluster: 1, ID: m.id, Incarnation: c.boots, Disk: wire.DiskID(m.id)<<32 + m.predecessors, StrictRecovery: m.strict, Anchored: m.anchor,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 20, MessageBytes: wire.BlockBytes,
 		Timers: scriptTimers, LoadBytes: 1 << 20, FoundingLeap: c.leapPerBoot * wire.Term(c.boots),
 		ProofKey: m.key, FreshProofKey: wire.ProofKey{byte(c.boots), 1},
@@ -208,7 +208,7 @@ func (c *cluster) deliver(envelope *wire.Envelope) bool {
 	}
 	from, to := c.machines[envelope.From-1], c.machines[envelope.To-1]
 	for _, ghost := range c.ghosts {
-		if ghost.boot == envelope.FromBoot {
+		if ghost.incarnation == envelope.FromIncarnation {
 			from = ghost
 		}
 	}
@@ -221,7 +221,7 @@ func (c *cluster) deliver(envelope *wire.Envelope) bool {
 		slices.Contains(c.lost, reflect.TypeOf(envelope.Body).Elem().Name()) {
 		return false
 	}
-	if _, isPulse := envelope.Body.(*wire.Pulse); isPulse && to.id == c.deaf {
+	if _, isPeerStatus := envelope.Body.(*wire.PeerStatus); isPeerStatus && to.id == c.deaf {
 		return false
 	}
 	to.inbox = append(to.inbox, envelope)

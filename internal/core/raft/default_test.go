@@ -15,7 +15,7 @@ func TestStoriesOfABetWaitUnderTheDefault(t *testing.T) {
 		"a holder with a hung disk":  missedCommit + "; start 2; stall 2; rollback 3",
 		"a holder with a full disk":  missedCommit + "; start 2; cram 2; rollback 3",
 		"a stale tail": "cluster 5; elect 1; wait 100ms; partition 1 3; propose 1; image 3; kill 1; partition 2 4 5; wait 1s; " +
-			"image 4; lose Pulse Heartbeat Ack; stand 2; lose Pulse Heartbeat; kill 2 3 4 5; lose; heal; start 1 2 3; wait 2s; kill 2; rollback 4",
+			"image 4; lose PeerStatus Heartbeat Ack; stand 2; lose PeerStatus Heartbeat; kill 2 3 4 5; lose; heal; start 1 2 3; wait 2s; kill 2; rollback 4",
 		"a short quorum": "cluster 5; elect 1; wait 100ms; partition 1 2 5 | 3 4; propose 1; partition 1 2 | 3 4 5; propose 1; kill 1; start 3 5; heal",
 		"a holder that is cut off": "cluster 5; elect 1; image 3; partition 1 2 3 | 4 5; propose 1 1; kill 2 3; partition 1 | 3 4 5; " +
 			"rollback 3; wait 320ms; stand 4; wait 1500ms; kill 1; heal",

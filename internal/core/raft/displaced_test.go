@@ -35,7 +35,7 @@ func TestALostElectionCastsNoDoubtOnALaterRun(t *testing.T) {
 func TestALateEnvelopeOfAnEndedRunStallsNoBareMajority(t *testing.T) {
 	c := &cluster{t: t}
 	c.run("cluster 5; elect 1; partition 1 2 3 4; start 5")
-	late := c.machine("5").envelope(2, 0, &wire.Pulse{})
+	late := c.machine("5").envelope(2, 0, &wire.PeerStatus{})
 	c.run("heal; start 5; wait 1s; kill 1; partition 2 3 4; wait 1s; lose Replicate Heartbeat")
 	c.machine("2").Receive(late)
 	c.run("stand 2; kill 2; heal; lose")

@@ -4,7 +4,7 @@
 //
 // # The log
 //
-// An entry is a wire.Frame, and its index is its byte position, so a wire.Mark stands wherever the paper has a (term,
+// An entry is a wire.Frame, and its index is its byte position, so a wire.LogID stands wherever the paper has a (term,
 // index) pair. A leader sends frames while its own disk writes them. Every copy, the leader's too, counts only once
 // Storage says that it is durable. The leader replicates from memory alone: a follower that has fallen out of the
 // cache gets a snapshot from a peer of its own choosing (snapshot.go), which brings it to the live tail. Package

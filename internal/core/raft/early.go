@@ -25,7 +25,7 @@ func (n *Node) awaitsFile() bool {
 
 // mustWait reports whether a message that has just been looked at has frames that may fit once a file is allocated.
 func (n *Node) mustWait(message *wire.Replicate) bool {
-	return len(message.Frames) > 0 && n.awaitsFile() && !n.log.Passes(message.Frames[len(message.Frames)-1].Mark())
+	return len(message.Frames) > 0 && n.awaitsFile() && !n.log.Passes(message.Frames[len(message.Frames)-1].LogID())
 }
 
 // receiveOrHold gives a message to receive, unless earlier ones wait. It holds it if any of its frames must wait. Call release first.
@@ -65,7 +65,7 @@ func (f *follower) takeEarlyFrames() {
 		return
 	}
 	leader := f.find(f.leader)
-	if leader == nil || f.Leader() == 0 || leader.boot != f.leaderBoot || leader.isDoubtedIn(f.hard.Term) {
+	if leader == nil || f.Leader() == 0 || leader.incarnation != f.leaderBoot || leader.isDoubtedIn(f.hard.Term) {
 		f.early = earlyFrames{} // They might not be accepted if they arrived now.
 	}
 	f.early.release(f.Node, func(message *wire.Replicate) { f.receiveFrames(leader, message) })

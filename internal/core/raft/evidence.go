@@ -8,9 +8,9 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Pulses, requests for votes and a leader's messages say how far their sender knows the log to be committed. So do the proofs
+// Peer statuses, requests for votes and a leader's messages say how far their sender knows the log to be committed. So do the proofs
 // that clients and relays show (see witness.go). That is evidence, and it stays true whatever becomes of the sender. A replica
-// keeps the furthest evidence that it has heard, passes it on in its own pulses, and saves it with its sightings.
+// keeps the furthest evidence that it has heard, passes it on in its own peer statuses, and saves it with its sightings.
 //
 // In plain Raft this would add nothing, because a candidate that lacks a committed frame cannot get a majority. After a
 // rollback it can. So no replica votes for, leads with or follows a log that lacks a frame which the evidence covers.
@@ -19,18 +19,18 @@ import (
 // alarmInterval is how often a warning about evidence is repeated while its cause lasts.
 const alarmInterval = time.Minute
 
-// Evidence outlines the longest committed log that this replica has heard of. It is zero if the replica's own commit
+// Evidence log summaries the longest committed log that this replica has heard of. It is zero if the replica's own commit
 // position has reached that. The caller must not change it.
-func (n *Node) Evidence() wire.Outline { return n.evidence }
+func (n *Node) Evidence() wire.LogSummary { return n.evidence }
 
 // EvidenceIsUrgent reports whether the evidence should be saved at once, because it may be all that keeps this replica from
-// electing a log that lacks committed frames. Under a leader it changes with every pulse, and is saved only now and then.
+// electing a log that lacks committed frames. Under a leader it changes with every peer status, and is saved only now and then.
 func (n *Node) EvidenceIsUrgent() bool {
 	return n.Leader() == 0 && n.lacksCommittedFrames()
 }
 
 // RecordEvidence takes note of how far another log is known to be committed.
-func (n *Node) RecordEvidence(other *wire.Outline) {
+func (n *Node) RecordEvidence(other *wire.LogSummary) {
 	if n.hasForkedFrom(other) {
 		n.reportFork(other.Commit)
 		return
@@ -41,7 +41,7 @@ func (n *Node) RecordEvidence(other *wire.Outline) {
 }
 
 // hasForkedFrom reports whether this log and another have committed different frames at the same position.
-func (n *Node) hasForkedFrom(other *wire.Outline) bool {
+func (n *Node) hasForkedFrom(other *wire.LogSummary) bool {
 	if other.Commit.End <= n.log.Commit().End {
 		return !n.log.Passes(other.Commit)
 	}
@@ -50,7 +50,7 @@ func (n *Node) hasForkedFrom(other *wire.Outline) bool {
 
 // reportFork raises the alarm for evidence that has come too late. The cluster goes on, and its leader tells the bearer
 // of the evidence to stop (see receiveReject).
-func (n *Node) reportFork(other wire.Mark) {
+func (n *Node) reportFork(other wire.LogID) {
 	n.proofs.latest = "" // It may be of the other history.
 	if n.now < n.nextForkAlarmAt {
 		return
@@ -69,9 +69,9 @@ func (n *Node) expireEvidence() {
 	evidence := n.evidence
 	if n.hasForkedFrom(&evidence) {
 		n.reportFork(evidence.Commit)
-		n.evidence = wire.Outline{}
+		n.evidence = wire.LogSummary{}
 	} else if evidence.Commit.End <= n.log.Commit().End {
-		n.evidence = wire.Outline{}
+		n.evidence = wire.LogSummary{}
 	}
 }
 
@@ -95,7 +95,7 @@ func (n *Node) reportMissingHolder() {
 
 // evidenceRulesOut reports whether a candidate's log lacks a frame that is known to be committed. If that log has
 // committed something else in its place, the cluster has already resumed without the frame, and must go on.
-func (n *Node) evidenceRulesOut(candidate *wire.Outline) bool {
+func (n *Node) evidenceRulesOut(candidate *wire.LogSummary) bool {
 	return candidate.Lacks(n.evidence.Commit) && !n.evidence.Lacks(candidate.Commit)
 }
 
@@ -106,7 +106,7 @@ func (n *Node) lacksCommittedFrames() bool {
 
 // evidenceContradicts reports whether some other frame is known to be committed at this one's position.
 func (n *Node) evidenceContradicts(frame wire.Frame) bool {
-	return frame.Start() < n.evidence.Commit.End && n.evidence.Lacks(frame.Mark())
+	return frame.Start() < n.evidence.Commit.End && n.evidence.Lacks(frame.LogID())
 }
 
 // evidenceContradictsPrefix reports whether this log, up to a position, has parted from one that is known to be committed.
@@ -124,7 +124,7 @@ func (n *Node) evidenceContradictsPrefix(end wire.Position) bool {
 // so that a replica never discards what it knows to be committed.
 func (n *Node) commitByEvidence() {
 	for _, frame := range n.log.framesFrom(n.log.Commit().End) {
-		if n.evidence.Reigns.Passes(frame.Mark(), n.evidence.Commit.End) {
+		if n.evidence.TermStarts.Passes(frame.LogID(), n.evidence.Commit.End) {
 			n.log.commitTo(frame.End())
 		}
 	}
@@ -162,14 +162,16 @@ func recordsUnconfirmed(frame wire.Frame) (found bool) {
 func (n *Node) endsAtSnapshot() bool { return n.joinedAt != 0 && n.joinedAt == n.log.Last().End }
 
 // wantedCommit is the committed log that this replica needs some other to hold, if there is one.
-func (n *Node) wantedCommit() (commit wire.Mark, wanted bool) {
+func (n *Node) wantedCommit() (commit wire.LogID, wanted bool) {
 	if n.lacksCommittedFrames() {
 		return n.evidence.Commit, true
 	}
 	return n.log.Commit(), n.endsAtSnapshot()
 }
 
-func holds(p *peer, commit wire.Mark) bool { return !p.pulse.AtSnapshot && !p.pulse.Lacks(commit) }
+func holds(p *peer, commit wire.LogID) bool {
+	return !p.peerStatus.AtSnapshot && !p.peerStatus.Lacks(commit)
+}
 
 // isSoleHolder reports whether this replica lacks committed frames that only one replica in touch has. Any majority of
 // intact disks must then include that replica.
@@ -195,8 +197,8 @@ func (n *Node) noteSoleHolder() {
 		n.wantedSince = n.now
 	}
 	stalled := n.now-n.stalledSince > n.timers.Grace
-	// A pulse may be late, and older than the commit. It shows a lack only if it was sent after we knew of that commit.
-	lacks := func(p *peer) bool { return p.pulseSentAfter > n.wantedSince && !holds(p, commit) }
+	// A peer status may be late, and older than the commit. It shows a lack only if it was sent after we knew of that commit.
+	lacks := func(p *peer) bool { return p.peerStatusSentAfter > n.wantedSince && !holds(p, commit) }
 	var others []*peer
 	for _, p := range n.peers {
 		if holds(p, commit) && n.isSoleHolder(p) {

@@ -17,19 +17,19 @@ func (c *cluster) run(script string) {
 	}
 }
 
-// A majority that is seen to lack committed frames waits for their holder without limit. A late pulse from an ended run
+// A majority that is seen to lack committed frames waits for their holder without limit. A late peer status from an ended run
 // must not pass for such a sighting, or three intact disks would wait for ever for a replica that is no use.
 func TestALatePulseDoesNotShowAShortQuorum(t *testing.T) {
 	c := &cluster{t: t}
 	run := c.run
 	run("cluster 5; elect 1; wait 100ms")
 	n4, n5 := c.machine("4"), c.machine("5")
-	late := n5.envelope(n4.id, n4.config.Boot, n5.pulseFor(n5.find(n4.id)))
+	late := n5.envelope(n4.id, n4.config.Incarnation, n5.peerStatusFor(n5.find(n4.id)))
 
 	// n1, n2 and n5 commit a frame. n2 takes one more, so it has the best log, but it never stands.
 	run("partition 1 2 5 | 3 4; propose 1; partition 1 2 | 3 4 5; propose 1; kill 1; start 3 5; heal; wait 2s")
 
-	// For a moment the late pulse is the last that n4 has from n5.
+	// For a moment the late peer status is the last that n4 has from n5.
 	run("pause 5")
 	n4.inbox = append(n4.inbox, late)
 	run("wait 100ms; resume 5; stand 5; wait 4s")
@@ -46,12 +46,12 @@ func TestAnUnconfirmedElectionAlwaysSkipsTerms(t *testing.T) {
 	// n4 seals a frame that reaches only n5, and loses its quorum. A pre-vote that n1 grants it is held up in the network.
 	c.run("cluster 5; elect 4; image 3; partition 1 2 3 | 4 5; propose 4; wait 600ms")
 	n1, n4 := c.machine("1"), c.machine("4")
-	late := n1.envelope(n4.id, n4.config.Boot, &wire.Ballot{Term: 2, Trial: true, Granted: true})
+	late := n1.envelope(n4.id, n4.config.Incarnation, &wire.VoteResponse{Term: 2, Trial: true, Granted: true})
 
 	// The other three commit a frame in term 2, and only n1 knows it. Then n3 is rolled back with no witness.
-	c.run("lose Pulse Heartbeat; stand 1; kill 1 2; lose; heal; rollback 3; expect-loss; wait 400ms; stall 4; stand 4")
+	c.run("lose PeerStatus Heartbeat; stand 1; kill 1 2; lose; heal; rollback 3; expect-loss; wait 400ms; stall 4; stand 4")
 
-	// The late ballot wins the pre-vote. By the time that n4 has saved its term, the grace period is over.
+	// The late vote response wins the pre-vote. By the time that n4 has saved its term, the grace period is over.
 	n4.inbox = append(n4.inbox, late)
 	c.run("wait 1300ms; unstall 4; wait 2s")
 	if n4.Role() != wire.Leader || n4.Term() < leastTermLeap {
@@ -69,7 +69,7 @@ func TestAnUnconfirmedElectionAlwaysSkipsTerms(t *testing.T) {
 // marks, and nothing would show the fork. Among this many, a spread of 16,384 terms is all but sure to repeat one.
 func TestUnconfirmedElectionsFromOneStateDrawDifferentTerms(t *testing.T) {
 	drawn := map[wire.Term]bool{}
-	for life := range wire.Boot(600) {
+	for life := range wire.Incarnation(600) {
 		c := &cluster{t: t, boots: 10 * life}
 		c.run("cluster 5; elect 1; kill 4 5; start 1 2 3; wait 320ms; stand 2; wait 1200ms")
 		n2 := c.machine("2")
@@ -120,9 +120,9 @@ func TestASnapshotFromAFormerLeaderIsNotAcknowledged(t *testing.T) {
 		t.Fatalf("%s\nn5 does not follow n4", &c.output)
 	}
 
-	snapshot := Base{Mark: holder.log.Commit(), History: holder.log.history, Membership: c.founders}
+	snapshot := Base{LogID: holder.log.Commit(), History: holder.log.history, Membership: c.founders}
 	follower.Join(snapshot, follower.Term())
-	follower.disk.durable = snapshot.Mark.End
+	follower.disk.durable = snapshot.LogID.End
 	for _, envelope := range follower.Emit() {
 		if ack, isAck := envelope.Body.(*wire.Ack); isAck && ack.Match != 0 {
 			t.Errorf("n5 tells n4 that it has its log to %v", ack.Match)
@@ -144,12 +144,12 @@ func TestAForgottenKeyGenerationIsReported(t *testing.T) {
 func TestDamagedLogsElectOnlyALogAsGoodAsTheyWere(t *testing.T) {
 	for holders, wantsLeader := range map[string]bool{"1 2 3": false, "1 2 3 4": true} {
 		c := &cluster{t: t}
-		c.run("cluster 5; elect 1; wait 100ms; lose Pulse Heartbeat; partition " + holders + "; propose 1; kill 1 2 3; lose; heal")
+		c.run("cluster 5; elect 1; wait 100ms; lose PeerStatus Heartbeat; partition " + holders + "; propose 1; kill 1 2 3; lose; heal")
 		for _, m := range c.machines[:3] {
 			disk := &m.disk.saved
 			last := len(disk.frames) - 1
-			disk.hard = disk.hard.Restarted(disk.frames[last].Mark())
-			disk.hard.Standing, disk.hard.Held = wire.Lost, disk.frames[last].Mark()
+			disk.hard = disk.hard.Restarted(disk.frames[last].LogID())
+			disk.hard.Standing, disk.hard.Held = wire.Lost, disk.frames[last].LogID()
 			disk.frames, m.damaged = disk.frames[:last], true
 		}
 		c.run("start 1 2 3; wait 2s; stand 4; wait 2s")

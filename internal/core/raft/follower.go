@@ -12,8 +12,8 @@ import (
 // follower copies one leader's log, or waits for a leader.
 type follower struct {
 	*Node
-	leader        wire.NodeID // 0 until one is heard in this term.
-	leaderBoot    wire.Boot   // A leader keeps one run for its whole term, whatever late envelopes of its earlier runs say.
+	leader        wire.NodeID      // 0 until one is heard in this term.
+	leaderBoot    wire.Incarnation // A leader keeps one run for its whole term, whatever late envelopes of its earlier runs say.
 	heardAt       time.Duration
 	partArrivedAt time.Duration // When more of a long message last came from it.
 	gone          bool          // The leader is known to have died or stepped down.
@@ -74,12 +74,12 @@ func (f *follower) receive(from *peer, envelope *wire.Envelope) {
 		if from.id == f.leader {
 			f.probeAnswered(body.Probe)
 		}
-	case *wire.ReadAnswer:
+	case *wire.ReadIndexResponse:
 		f.reads.answer(*body)
 		f.learnCommit(body.Commit.End)
 	case *wire.BallastAck:
 		f.race.receiveAck(f.now, from.id, body)
-	case *wire.TakeOver:
+	case *wire.TimeoutNow:
 		if f.mayLead() {
 			f.standForElection(f.hard.Term+1, true)
 		}
@@ -90,7 +90,7 @@ func (f *follower) hear(leader *peer) {
 	if f.leader != leader.id {
 		f.board.Info(notice.LeaderFound, "following replica %d in term %d", leader.id, f.hard.Term)
 		// Two leaders can share a term only if a rolled-back disk voted twice, so trust nothing from the other.
-		*f = follower{Node: f.Node, leader: leader.id, leaderBoot: leader.boot, judgedAt: f.now}
+		*f = follower{Node: f.Node, leader: leader.id, leaderBoot: leader.incarnation, judgedAt: f.now}
 		f.monitor.Follow(f.now)
 		f.trial = nil
 		f.standAt = f.after(f.campaignDelay())
@@ -135,7 +135,7 @@ func (f *follower) receiveFrames(leader *peer, message *wire.Replicate) {
 		}
 		return
 	}
-	after := wire.Tip{Mark: message.After, Digest: message.AfterDigest}
+	after := wire.Tip{LogID: message.After, Digest: message.AfterDigest}
 	reused, found := f.findReusedMark(after, message.Frames)
 	if found {
 		leader.compared.noteReused(f.hard.Term, reused)
@@ -150,12 +150,12 @@ func (f *follower) receiveFrames(leader *peer, message *wire.Replicate) {
 }
 
 // extend takes the leader's frames after a mark that the log passes through.
-func (f *follower) extend(matched wire.Mark, frames []wire.Frame) {
+func (f *follower) extend(matched wire.LogID, frames []wire.Frame) {
 	for _, frame := range frames {
-		if frame.After() != matched || !f.log.Passes(frame.Mark()) && !f.take(frame) {
+		if frame.After() != matched || !f.log.Passes(frame.LogID()) && !f.take(frame) {
 			break
 		}
-		matched = frame.Mark()
+		matched = frame.LogID()
 	}
 	f.ackOwed = f.ackOwed || matched.End <= f.acked // The leader is asking again, so an Ack was lost.
 	f.matched = max(f.matched, matched.End)
@@ -244,7 +244,7 @@ func (f *follower) advance() {
 		f.vacantAt = f.now
 		f.reported = false
 		f.putOffStanding()
-	case f.ballotUnsent():
+	case f.voteResponseUnsent():
 		f.vacantAt = f.now + f.timers.ElectionTimeout
 		f.postpone()
 	case f.now >= f.standAt && f.mayStand():
@@ -272,51 +272,51 @@ func (f *follower) emit() {
 // in which case the caller must at once tell Storage. It decides now, not when the base was sent, since the log may have
 // moved in between.
 func (n *Node) Join(base Base, term wire.Term) (replaced bool) {
-	assert.That(base.Mark.Term <= term, "a base is no newer than its sender's term")
+	assert.That(base.LogID.Term <= term, "a base is no newer than its sender's term")
 	if term > n.hard.Term {
 		assert.That(!n.config.ID.IsRelay(), "a relay takes a snapshot only in its own term")
 		n.enterTerm(term, 0)
 		n.becomeFollowerKeepingDeadline()
 	}
-	if !n.log.Passes(base.Mark) && n.Role() != wire.Leader {
+	if !n.log.Passes(base.LogID) && n.Role() != wire.Leader {
 		n.commitByEvidence()
 	}
 	switch commit := n.log.Commit(); {
-	case n.log.hasOtherFrameAt(wire.Tip{Mark: base.Mark, Digest: base.Digest}):
-		if base.Mark.End > commit.End {
-			n.rival = &Rival{Mark: base.Mark}
+	case n.log.hasOtherFrameAt(wire.Tip{LogID: base.LogID, Digest: base.Digest}):
+		if base.LogID.End > commit.End {
+			n.rival = &Rival{LogID: base.LogID}
 		}
 		n.expelled = &wire.Expel{}
 		return false
-	case n.log.Passes(base.Mark):
+	case n.log.Passes(base.LogID):
 		n.board.Trace(notice.SnapshotNotNeeded)
-	case !base.History.Passes(commit, base.Mark.End) || n.Role() == wire.Leader:
+	case !base.History.Passes(commit, base.LogID.End) || n.Role() == wire.Leader:
 		n.expelled = &wire.Expel{}
 		return false
 	default:
-		if !base.History.Passes(n.log.Last(), base.Mark.End) {
+		if !base.History.Passes(n.log.Last(), base.LogID.End) {
 			n.board.Trace(notice.SnapshotOverConflict)
 			dropped := slices.DeleteFunc(n.log.framesFrom(commit.End), func(frame wire.Frame) bool {
-				return base.History.Passes(frame.Mark(), base.Mark.End)
+				return base.History.Passes(frame.LogID(), base.LogID.End)
 			})
-			n.setAside(dropped, base.Mark.Term, base.NewlyUnconfirmed)
+			n.setAside(dropped, base.LogID.Term, base.NewlyUnconfirmed)
 		}
-		n.leaveContradictedTerm(base.Mark)
+		n.leaveContradictedTerm(base.LogID)
 		*n.log, replaced = *NewLog(base, nil, 0), true
-		n.joinedAt = base.Mark.End
+		n.joinedAt = base.LogID.End
 		if _, standing := n.role.(*candidate); standing {
 			n.becomeFollower()
 		}
 	}
 	if f, following := n.role.(*follower); following && f.leader != 0 {
-		f.joined(base.Mark, replaced)
+		f.joined(base.LogID, replaced)
 	}
 	return replaced
 }
 
 // leaveContradictedTerm is for a snapshot of an earlier term that replaces frames of this one, whose leader must have been elected
 // after a rollback. What a replica acknowledges in a term stays in its log for that term, or its anchor would accuse an intact disk.
-func (n *Node) leaveContradictedTerm(base wire.Mark) {
+func (n *Node) leaveContradictedTerm(base wire.LogID) {
 	if n.log.Last().Term == n.hard.Term && base.Term < n.hard.Term && !n.config.ID.IsRelay() {
 		n.enterTerm(n.hard.Term+1, 0)
 		n.becomeFollowerKeepingDeadline()
@@ -327,9 +327,9 @@ func (n *Node) leaveContradictedTerm(base wire.Mark) {
 // finds out where this log now ends.
 //
 // It is not enough that the leader sent it. That replica may since have stepped down, and taken a snapshot of another history.
-func (f *follower) joined(base wire.Mark, replaced bool) {
-	leaderLog := &f.enrol(f.leader).pulse.Outline
-	inLeaderLog := leaderLog.Last.Term == f.hard.Term && leaderLog.Reigns.Passes(base, leaderLog.Last.End)
+func (f *follower) joined(base wire.LogID, replaced bool) {
+	leaderLog := &f.enrol(f.leader).peerStatus.LogSummary
+	inLeaderLog := leaderLog.Last.Term == f.hard.Term && leaderLog.TermStarts.Passes(base, leaderLog.Last.End)
 	if inLeaderLog || base.Term == f.hard.Term {
 		f.matched = max(f.matched, base.End)
 		f.ackOwed = true

@@ -15,14 +15,14 @@ import (
 // treat it like a holder that is down: they resume unconfirmed, or under strict recovery they wait for the operator.
 
 // furthestHeld is the furthest that this replica's log is known to have reached, on this disk or an earlier one.
-func (n *Node) furthestHeld() wire.Mark {
-	marks := []wire.Mark{n.log.Last(), n.hard.Held, n.config.Anchored, n.sightingOf(n.config.ID)}
-	return slices.MaxFunc(marks, wire.Mark.Compare)
+func (n *Node) furthestHeld() wire.LogID {
+	marks := []wire.LogID{n.log.Last(), n.hard.Held, n.config.Anchored, n.sightingOf(n.config.ID)}
+	return slices.MaxFunc(marks, wire.LogID.Compare)
 }
 
 // heldMoreThan reports whether this replica is Lost, and has held a better log than one which ends here. It does not matter if
 // what is left of its log calls it a learner: its promotion may be among the frames that it has lost.
-func (n *Node) heldMoreThan(last wire.Mark) bool {
+func (n *Node) heldMoreThan(last wire.LogID) bool {
 	return n.hard.Standing == wire.Lost && n.furthestHeld().Compare(last) > 0
 }
 
@@ -34,13 +34,13 @@ func (n *Node) reportForgottenFrames() {
 		patience += n.timers.Grace + n.timers.BetterLogWait + n.timers.ExtraLogWait
 	}
 	stalled := n.Leader() == 0 && n.now-n.stalledSince > patience
-	if !stalled || n.now < n.nextForgottenAlarmAt || !n.heldMoreThan(wire.Mark{}) {
+	if !stalled || n.now < n.nextForgottenAlarmAt || !n.heldMoreThan(wire.LogID{}) {
 		return
 	}
 	mayYetWin := func(p *peer) bool {
-		isGoodEnough := p.standing != wire.Lost && !n.heldMoreThan(p.pulse.Last)
+		isGoodEnough := p.standing != wire.Lost && !n.heldMoreThan(p.peerStatus.Last)
 		// What is left of this log may list voters that have since been removed.
-		isRemoved := slices.ContainsFunc(n.peers, func(other *peer) bool { return slices.Contains(other.pulse.Removed, p.id) })
+		isRemoved := slices.ContainsFunc(n.peers, func(other *peer) bool { return slices.Contains(other.peerStatus.Removed, p.id) })
 		return n.log.Membership().IsVoter(p.id) && !isRemoved && (!n.inTouch(p) || isGoodEnough)
 	}
 	if slices.ContainsFunc(n.peers, mayYetWin) {
@@ -63,11 +63,11 @@ func (n *Node) refusesIntactMajority() bool {
 		if !n.inTouch(p) || p.standing == wire.Lost {
 			continue
 		}
-		if !n.heldMoreThan(p.pulse.Last) {
+		if !n.heldMoreThan(p.peerStatus.Last) {
 			return false
 		}
 		refused++
-		seats = max(seats, int(p.pulse.Seats))
+		seats = max(seats, int(p.peerStatus.Seats))
 	}
 	return refused >= majority(seats)
 }

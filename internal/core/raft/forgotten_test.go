@@ -30,7 +30,7 @@ func TestALostVoterAcceptsALogWithAllThatItEverHeld(t *testing.T) {
 	held := c.machine("2").log.Last()
 	// 2 is elected and brings 3 level. It will lose power before its own first frame has reached any disk.
 	c.intercept = func(envelope *wire.Envelope) {
-		if ballot, isBallot := envelope.Body.(*wire.Ballot); isBallot && !ballot.Trial {
+		if voteResponse, isVoteResponse := envelope.Body.(*wire.VoteResponse); isVoteResponse && !voteResponse.Trial {
 			c.machine("2").disk.stalled = true
 		}
 		if message, isFrames := envelope.Body.(*wire.Replicate); isFrames && envelope.From == 1 ||

@@ -61,7 +61,7 @@ func (n *Node) isOfOtherFounding(envelope *wire.Envelope) bool {
 	return true
 }
 
-func isBlank(reigns wire.History) bool { return len(reigns) == 0 }
+func isBlank(termStarts wire.History) bool { return len(termStarts) == 0 }
 
 // founders lists the voters while the log is blank, and is nil afterwards.
 func (n *Node) founders() []wire.NodeID {
@@ -88,10 +88,10 @@ func (n *Node) checkFoundedInTime(envelope *wire.Envelope) {
 
 func showsFrames(envelope *wire.Envelope) bool {
 	switch body := envelope.Body.(type) {
-	case *wire.Pulse:
-		return !isBlank(body.Reigns) || !isBlank(body.Evidence.Reigns)
+	case *wire.PeerStatus:
+		return !isBlank(body.TermStarts) || !isBlank(body.Evidence.TermStarts)
 	case *wire.VoteRequest:
-		return !isBlank(body.Reigns)
+		return !isBlank(body.TermStarts)
 	case *wire.Heartbeat, *wire.Replicate:
 		return true
 	}
@@ -100,7 +100,7 @@ func showsFrames(envelope *wire.Envelope) bool {
 
 // refusesToFound reports whether a candidate asks for a first election in which this replica must have no part.
 func (n *Node) refusesToFound(request *wire.VoteRequest) bool {
-	if !isBlank(request.Reigns) {
+	if !isBlank(request.TermStarts) {
 		return false
 	}
 	return n.hard.Standing == wire.Lost || !isBlank(n.log.history) || !slices.Equal(request.Founders, n.founders())

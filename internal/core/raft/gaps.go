@@ -11,7 +11,7 @@ import (
 // taken one more frame, it meets any evidence of them and may stand (see endsAtSnapshot). So the sole holder of some frames
 // could bring a rolled-back quorum that far and then fail, and the quorum would resume with those frames on none of its disks.
 //
-// Each ballot therefore lists what the voter lacks, and an unconfirmed election is not won while the candidate has a gap that
+// Each vote response therefore lists what the voter lacks, and an unconfirmed election is not won while the candidate has a gap that
 // none of its voters can fill. That costs promise 5 nothing, since three intact disks hold every committed frame between them.
 //
 // A gap here is only what a snapshot skipped. The store's list of missing ranges would not do. It also has frames that are
@@ -21,7 +21,7 @@ import (
 func (l *Log) SharedWith(other wire.History, end wire.Position) wire.Position {
 	shared := l.commit.End
 	for _, frame := range l.framesFrom(shared) {
-		if !other.Passes(frame.Mark(), end) {
+		if !other.Passes(frame.LogID(), end) {
 			break
 		}
 		shared = frame.End()
@@ -30,10 +30,10 @@ func (l *Log) SharedWith(other wire.History, end wire.Position) wire.Position {
 }
 
 // lackedOf lists the parts of a candidate's log that this replica does not hold.
-func (n *Node) lackedOf(candidate *wire.Outline) []wire.Span {
+func (n *Node) lackedOf(candidate *wire.LogSummary) []wire.Span {
 	shared := n.log.Commit().End
 	for _, frame := range n.log.framesFrom(shared) {
-		if candidate.Lacks(frame.Mark()) {
+		if candidate.Lacks(frame.LogID()) {
 			break
 		}
 		shared = frame.End()

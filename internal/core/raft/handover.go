@@ -92,7 +92,7 @@ func (l *leader) succeedsBefore(p, other *progress) bool {
 	return p.match > other.match
 }
 
-func (l *leader) seenRoomBy(p *progress) bool { return l.enrol(p.id).pulse.SeesRoom }
+func (l *leader) seenRoomBy(p *progress) bool { return l.enrol(p.id).peerStatus.SeesRoom }
 
 // offerHandover starts a handover to the best placed replica, unless one has been tried lately.
 func (l *leader) offerHandover(reason string) {
@@ -140,6 +140,6 @@ func (l *leader) advanceHandover() {
 		l.handover = nil
 	case l.log.Commit() == last && successor.match == last.End && l.now >= h.remindAt:
 		h.remindAt = l.now + l.timers.Heartbeat
-		l.SendTo(successor.id, successor.boot, &wire.TakeOver{})
+		l.SendTo(successor.id, successor.incarnation, &wire.TimeoutNow{})
 	}
 }

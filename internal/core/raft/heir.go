@@ -16,12 +16,12 @@ import (
 // Legacy is what a run leaves to its heir. The zero one leaves nothing.
 type Legacy struct {
 	// Name is the run that was last admitted: this one once it is Proven, and until then the one that it is the heir of.
-	Name wire.Boot
+	Name wire.Incarnation
 	// Backers are never saved to disk, so a run that counts as Proven must get them from here. See noteBackers.
 	Backers []wire.Backer
 	// Acknowledged is the last frame that the run acknowledged in that frame's term, whatever its standing was. A disk that lacks
 	// it may be from before the admission.
-	Acknowledged wire.Mark
+	Acknowledged wire.LogID
 }
 
 // Fields lists the legacy's fields for a codec.
@@ -36,7 +36,7 @@ func (l *Legacy) Fields(c *wire.Codec) {
 func (n *Node) Legacy() Legacy {
 	name := n.heirOf
 	if n.hard.Standing == wire.Proven && !n.stillLost {
-		name = n.config.Boot
+		name = n.config.Incarnation
 	}
 	if name == 0 {
 		return Legacy{}
@@ -58,24 +58,24 @@ func (l Legacy) passTo(heir *Node) {
 type claim struct {
 	wire.Run
 	standing wire.Standing
-	heirOf   wire.Boot
+	heirOf   wire.Incarnation
 	disk     wire.DiskID
 }
 
 func claimIn(envelope *wire.Envelope) claim {
-	return claim{wire.Run{Node: envelope.From, Boot: envelope.FromBoot}, envelope.Standing, envelope.HeirOf, envelope.Disk}
+	return claim{wire.Run{Node: envelope.From, Incarnation: envelope.FromIncarnation}, envelope.Standing, envelope.HeirOf, envelope.Disk}
 }
 
 func (n *Node) claim() claim {
-	return claim{wire.Run{Node: n.config.ID, Boot: n.config.Boot}, n.hard.Standing, n.heirOf, n.config.Disk}
+	return claim{wire.Run{Node: n.config.ID, Incarnation: n.config.Incarnation}, n.hard.Standing, n.heirOf, n.config.Disk}
 }
 
 func (p *peer) claim() claim {
-	return claim{wire.Run{Node: p.id, Boot: p.boot}, p.standing, p.heirOf, p.disk}
+	return claim{wire.Run{Node: p.id, Incarnation: p.incarnation}, p.standing, p.heirOf, p.disk}
 }
 
 func (p *progress) claim() claim {
-	return claim{wire.Run{Node: p.id, Boot: p.boot}, p.standing, p.heirOf, p.disk}
+	return claim{wire.Run{Node: p.id, Incarnation: p.incarnation}, p.standing, p.heirOf, p.disk}
 }
 
 // isHeirIn reports whether a restarted run counts in the name of an earlier one.
@@ -90,7 +90,7 @@ func (c claim) standingIn(log *Log) wire.Standing {
 		return wire.Lost
 	case c.isHeirIn(log):
 		return wire.Proven
-	case c.standing == wire.Proven && !log.runs.Has(c.Node, c.Boot):
+	case c.standing == wire.Proven && !log.runs.Has(c.Node, c.Incarnation):
 		return wire.Lost
 	}
 	return c.standing
@@ -100,7 +100,7 @@ func (c claim) standingIn(log *Log) wire.Standing {
 func (l *leader) dropInheritedNames() {
 	isSpent := func(run wire.Run) bool {
 		p := l.progressOf(run.Node)
-		return p != nil && p.boot != run.Boot && p.standing == wire.Proven && p.boot == l.namedRun(p.id)
+		return p != nil && p.incarnation != run.Incarnation && p.standing == wire.Proven && p.incarnation == l.namedRun(p.id)
 	}
 	if slices.ContainsFunc(l.log.runs, isSpent) && l.storage.HasRoom(l.log.Last().End) {
 		runs := slices.DeleteFunc(slices.Clone(l.log.runs), isSpent)

@@ -16,7 +16,7 @@ func passesOverALateHolder(t *testing.T, mode string) bool {
 	c.run(strings.Replace(missedCommit, "cluster 5", "cluster 5 "+mode, 1))
 	saved := c.committed[1]
 	c.run("lose Loan; start 2; rollback 3; wait 2s; stand 3; wait 5s; stand 3; wait 200ms")
-	return c.machine("3").Accepting() && !c.machine("3").log.Passes(saved.Mark())
+	return c.machine("3").Accepting() && !c.machine("3").log.Passes(saved.LogID())
 }
 
 func TestAHolderThatCannotDeliverInTimeLosesNothing(t *testing.T) {
@@ -39,7 +39,7 @@ func TestAFrameWhoseHoldersAreAllRolledBackIsLost(t *testing.T) {
 	c.run("cluster 3 strict; elect 1; wait 100ms; partition 1 2; image 1 2; propose 1; kill 1 2 3; heal")
 	saved := c.committed[1]
 	c.run("rollback 1 2; start 3; wait 2s; stand 3; wait 200ms")
-	if n3 := c.machine("3"); n3.Accepting() && !n3.log.Passes(saved.Mark()) {
+	if n3 := c.machine("3"); n3.Accepting() && !n3.log.Passes(saved.LogID()) {
 		limit.Errorf("the cluster resumed without a committed frame")
 	}
 }

@@ -42,7 +42,7 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 	n.lastLed = n.hard.Term
 	n.reads.askAgain()
 	n.ensureProofKey()
-	n.pulseAt = n.now // Followers learn the key from it, and the outline of this log.
+	n.peerStatusAt = n.now // Followers learn the key from it, and the log summary of this log.
 	backers := slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return !v.granted || v.standing == wire.Lost })
 	patient := slices.DeleteFunc(slices.Clone(backers), func(v vote) bool { return !v.waited })
 
@@ -66,9 +66,9 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 		opening = append(opening, l.bet(patient))
 	}
 	l.reviseMembers()
-	l.resumeFromPulses()
+	l.resumeFromPeerStatuses()
 	l.proposeNaming(opening, func(p *progress) bool {
-		voted := slices.ContainsFunc(votes, func(v vote) bool { return v.from == p.id && v.boot == p.boot })
+		voted := slices.ContainsFunc(votes, func(v vote) bool { return v.from == p.id && v.incarnation == p.incarnation })
 		return voted && p.standing != wire.Proven && !p.claim().isRetiredIn(l.log)
 	})
 }
@@ -108,7 +108,7 @@ func (n *Node) EndSegment() {
 func (n *Node) seal(commands []wire.Command, entries int, endsSegment bool) wire.Frame {
 	last := n.log.lastTip()
 	frame := wire.SealFrame(wire.FrameHeader{
-		Cluster: n.config.Cluster, Term: n.hard.Term, After: last.Mark, AfterDigest: last.Digest, Commit: n.log.Commit().End,
+		Cluster: n.config.Cluster, Term: n.hard.Term, After: last.LogID, AfterDigest: last.Digest, Commit: n.log.Commit().End,
 		FirstIndex: n.log.entries(), Entries: entries, Time: n.Conditions.Wall, EndsSegment: endsSegment,
 	}, commands)
 	n.log.append(frame)
@@ -141,8 +141,8 @@ func (l *leader) receive(from *peer, envelope *wire.Envelope) {
 		}
 	case *wire.Forward:
 		l.receiveProbe(p, body.Probe)
-	case *wire.ReadQuery:
-		l.receiveQuery(from.id, from.boot, body.Number)
+	case *wire.ReadIndexRequest:
+		l.receiveQuery(from.id, from.incarnation, body.Number)
 	}
 }
 
@@ -244,7 +244,7 @@ func quorumValue[T ~uint64 | ~int64](l *leader, value func(*progress) T) T {
 // counts reports whether a member's word can be relied on in this term.
 func (l *leader) counts(p *progress) bool {
 	return p.claim().standingIn(l.log) == wire.Proven || slices.ContainsFunc(l.vouched, func(v vote) bool {
-		return v.from == p.id && v.boot == p.boot && (p.standing == wire.Unproven || v.remembers)
+		return v.from == p.id && v.incarnation == p.incarnation && (p.standing == wire.Unproven || v.remembers)
 	})
 }
 
@@ -261,7 +261,7 @@ func (l *leader) wantsAdmissionFrame() bool {
 		return false
 	}
 	return l.storage.HasRoom(l.log.Last().End) && slices.ContainsFunc(l.members, func(p *progress) bool {
-		return p.boot != 0 && p.standing != wire.Proven && p.greetedAt == l.log.Last().End
+		return p.incarnation != 0 && p.standing != wire.Proven && p.greetedAt == l.log.Last().End
 	})
 }
 
@@ -275,7 +275,7 @@ func (l *leader) emit() {
 		l.answerQueries() // A lone voter confirms itself.
 	}
 	for _, p := range l.members {
-		if p.id == l.config.ID || p.boot == 0 {
+		if p.id == l.config.ID || p.incarnation == 0 {
 			continue
 		}
 		l.replicate(p)
@@ -284,7 +284,7 @@ func (l *leader) emit() {
 		commitIsNews := p.toldCommit < min(l.log.Commit().End, p.next.End) && l.log.Commit() == l.log.Last()
 		if round != 0 || admit != p.toldAdmit || commitIsNews {
 			p.toldCommit, p.toldAdmit = l.log.Commit().End, admit
-			l.SendTo(p.id, p.boot, &wire.Heartbeat{
+			l.SendTo(p.id, p.incarnation, &wire.Heartbeat{
 				Commit: p.toldCommit, Proof: l.CommitProof(), Last: l.log.Last().End, Round: round,
 				ReplicatedBytes: l.replicatedBytes, DiskLag: uint64(l.diskLag.latest), Yielding: l.handover != nil,
 				SnapshotAfter: l.snapshotAfter(p), Admit: admit, Reached: l.sightingOf(p.id), Receiving: p.largeArriving,

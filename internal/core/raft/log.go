@@ -10,7 +10,7 @@ import (
 
 // Base is a committed prefix of the log, summed up.
 type Base struct {
-	Mark       wire.Mark
+	LogID      wire.LogID
 	Digest     wire.Digest128 // Of the frame that ends at the mark, or 0 if that is not known.
 	Entries    wire.Index
 	History    wire.History
@@ -23,12 +23,12 @@ type Base struct {
 
 // Log is the newest part of the log, in memory: every frame that is not committed, and a cache of some that are.
 type Log struct {
-	base        wire.Mark      // Where frames[0] starts.
+	base        wire.LogID     // Where frames[0] starts.
 	baseDigest  wire.Digest128 // Of the frame that ends there, or 0 if that is not known.
 	baseEntries wire.Index     // The index that it starts at.
 	frames      []cached
 	total       int // Bytes of all frames ever added and not truncated.
-	commit      wire.Mark
+	commit      wire.LogID
 	history     wire.History
 
 	committedMembership wire.Membership
@@ -50,7 +50,7 @@ type cached struct {
 // NewLog makes a log from a committed base and the frames after it, which are committed up to a position.
 func NewLog(base Base, frames []wire.Frame, commit wire.Position) *Log {
 	l := &Log{
-		base: base.Mark, baseEntries: base.Entries, commit: base.Mark, history: slices.Clone(base.History),
+		base: base.LogID, baseEntries: base.Entries, commit: base.LogID, history: slices.Clone(base.History),
 		committedMembership: base.Membership, baseDigest: base.Digest, committedRuns: base.Runs, runs: base.Runs,
 		committedDisks: base.Disks, disks: base.Disks,
 	}
@@ -63,25 +63,25 @@ func NewLog(base Base, frames []wire.Frame, commit wire.Position) *Log {
 }
 
 // Last is the whole log.
-func (l *Log) Last() wire.Mark { return l.markBefore(len(l.frames)) }
+func (l *Log) Last() wire.LogID { return l.markBefore(len(l.frames)) }
 
 // Commit is the part that is known to be committed.
-func (l *Log) Commit() wire.Mark { return l.commit }
+func (l *Log) Commit() wire.LogID { return l.commit }
 
 // Membership is the one in force, committed or not.
 func (l *Log) Membership() wire.Membership { return l.membership }
 
 // Passes reports whether the log passes through the mark.
-func (l *Log) Passes(mark wire.Mark) bool { return l.history.Passes(mark, l.Last().End) }
+func (l *Log) Passes(mark wire.LogID) bool { return l.history.Passes(mark, l.Last().End) }
 
 // commitTip identifies the committed part of the log.
 func (l *Log) commitTip() wire.Tip {
-	return wire.Tip{Mark: l.commit, Digest: l.digestEnding(l.commit.End)}
+	return wire.Tip{LogID: l.commit, Digest: l.digestEnding(l.commit.End)}
 }
 
 // lastTip identifies the whole log.
 func (l *Log) lastTip() wire.Tip {
-	return wire.Tip{Mark: l.Last(), Digest: l.digestEnding(l.Last().End)}
+	return wire.Tip{LogID: l.Last(), Digest: l.digestEnding(l.Last().End)}
 }
 
 // contradicts reports whether the committed part of the log reaches as far as another committed log's tip, and differs
@@ -90,18 +90,18 @@ func (l *Log) contradicts(tip wire.Tip) bool {
 	if tip.End > l.commit.End {
 		return false
 	}
-	return !l.Passes(tip.Mark) || l.differsAt(tip)
+	return !l.Passes(tip.LogID) || l.differsAt(tip)
 }
 
 // hasOtherFrameAt reports whether the log passes through a tip's mark, and yet has some other frame there. See reverted.go.
-func (l *Log) hasOtherFrameAt(tip wire.Tip) bool { return l.Passes(tip.Mark) && l.differsAt(tip) }
+func (l *Log) hasOtherFrameAt(tip wire.Tip) bool { return l.Passes(tip.LogID) && l.differsAt(tip) }
 
 // differsAt reports whether the log, which passes through a tip's mark, has some other frame there.
 func (l *Log) differsAt(tip wire.Tip) bool {
 	if tip.End < l.base.End {
 		return false // The frame has left the cache, so there is only its term to go by.
 	}
-	if l.markBefore(l.search(tip.End)) != tip.Mark {
+	if l.markBefore(l.search(tip.End)) != tip.LogID {
 		return true // No frame ends there.
 	}
 	return l.digestEnding(tip.End).Contradicts(tip.Digest)
@@ -118,10 +118,10 @@ func (l *Log) digestEnding(end wire.Position) wire.Digest128 {
 	return l.baseDigest
 }
 
-// outline has enough of the history for a voter to see where two logs part, unless that was long ago.
-func (l *Log) outline() wire.Outline {
+// logSummary has enough of the history for a voter to see where two logs part, unless that was long ago.
+func (l *Log) logSummary() wire.LogSummary {
 	const most = 16
-	return wire.Outline{Last: l.Last(), Commit: l.commit, Reigns: slices.Clone(l.history[max(0, len(l.history)-most):])}
+	return wire.LogSummary{Last: l.Last(), Commit: l.commit, TermStarts: slices.Clone(l.history[max(0, len(l.history)-most):])}
 }
 
 // CacheStart is where the oldest frame in memory starts.
@@ -147,7 +147,7 @@ func (l *Log) BytesBetween(from, to wire.Position) int { return l.bytesFrom(from
 func (l *Log) Evict(limit wire.Position, keepBytes int) {
 	limit = min(limit, l.commit.End)
 	for len(l.frames) > 0 && l.frames[0].End() <= limit && l.total-l.frames[0].before > keepBytes {
-		l.base, l.baseEntries = l.frames[0].Mark(), l.frames[0].EndIndex()
+		l.base, l.baseEntries = l.frames[0].LogID(), l.frames[0].EndIndex()
 		l.baseDigest = l.frames[0].Digest()
 		l.frames[0] = cached{}
 		l.frames = l.frames[1:]
@@ -183,15 +183,15 @@ func (l *Log) search(position wire.Position) int {
 	return from + sort.Search(to-from, func(i int) bool { return l.frames[from+i].End() > position })
 }
 
-func (l *Log) markBefore(at int) wire.Mark {
+func (l *Log) markBefore(at int) wire.LogID {
 	if at == 0 {
 		return l.base
 	}
-	return l.frames[at-1].Mark()
+	return l.frames[at-1].LogID()
 }
 
-func (l *Log) markAt(end wire.Position) wire.Mark {
-	return wire.Mark{Term: l.history.ReignEnding(end).Term, End: end}
+func (l *Log) markAt(end wire.Position) wire.LogID {
+	return wire.LogID{Term: l.history.TermStartBefore(end).Term, End: end}
 }
 
 func (l *Log) bytesFrom(position wire.Position) int {
@@ -234,7 +234,7 @@ func (l *Log) setMembership(membership wire.Membership, end wire.Position) {
 	l.membership, l.membershipEnd, l.seats = membership, end, membership.Seats()
 }
 
-func (l *Log) truncate(to wire.Mark) {
+func (l *Log) truncate(to wire.LogID) {
 	keep := l.search(to.End)
 	assert.That(to.End >= l.commit.End && l.markBefore(keep) == to, "only whole, uncommitted frames are truncated")
 	l.total = l.frames[keep].before
@@ -262,7 +262,7 @@ func (l *Log) commitTo(end wire.Position) {
 		if disks := frame.Disks(); disks != nil {
 			l.committedDisks = *disks
 		}
-		l.commit = frame.Mark()
+		l.commit = frame.LogID()
 	}
 	assert.That(l.commit.End == end, "the commit position is the end of a frame in the log")
 }

@@ -17,7 +17,7 @@ import (
 type Config struct {
 	Cluster        wire.ClusterID
 	ID             wire.NodeID
-	Boot           wire.Boot
+	Incarnation    wire.Incarnation
 	Disk           wire.DiskID
 	Seeds          []wire.NodeID
 	StrictRecovery bool
@@ -32,7 +32,7 @@ type Config struct {
 	// JoinedAt is where the latest snapshot that replaced the log ends, or 0. It comes from the disk.
 	JoinedAt wire.Position
 	// Anchored is the last frame that an earlier run is known to have acknowledged. It does not come from the data disk.
-	Anchored wire.Mark
+	Anchored wire.LogID
 	// Legacy comes from the memory mark. See heir.go.
 	Legacy Legacy
 	// MayBeOld says that the disk could not have noticed a backup being copied over it.
@@ -94,15 +94,15 @@ type Node struct {
 	// power cut must not turn it back into a Lost one.
 	stillLost bool
 	// These two are for the anchor. See Acknowledged and Counted.
-	acknowledged wire.Mark
-	counted      wire.Mark
-	admittedAt   wire.Mark     // A committed log that names this run, once it is Proven. See runs.go.
+	acknowledged wire.LogID
+	counted      wire.LogID
+	admittedAt   wire.LogID    // A committed log that names this run, once it is Proven. See runs.go.
 	tooSlowIn    wire.Term     // The last term in which a majority deposed it as too slow.
 	backers      []wire.Backer // See noteBackers.
 	ownBackers   []wire.Run    // Those of them that only its own elections have listed.
 	// These two are for the Legacy. heirOf is 0 unless the run is Unproven.
-	heirOf           wire.Boot
-	lastAcknowledged wire.Mark
+	heirOf           wire.Incarnation
+	lastAcknowledged wire.LogID
 
 	roster
 	memory
@@ -117,10 +117,10 @@ type Node struct {
 	word     operatorsWord
 	waiting  waiting
 
-	evidence wire.Outline // See evidence.go.
+	evidence wire.LogSummary // See evidence.go.
 	proofs   proofs
 	// wanted is the latest result of wantedCommit, and wantedSince when it last changed.
-	wanted      wire.Mark
+	wanted      wire.LogID
 	wantedSince time.Duration
 	// shortQuorum is the peers that, with this replica, were seen at shortQuorumAt to be a majority that lacks committed frames.
 	shortQuorum       []wire.NodeID
@@ -186,7 +186,7 @@ func (n *Node) SetTime(now time.Duration) {
 // Receive takes in an envelope. It reports whether the envelope was meant for this run of this replica, in which
 // case the caller may act on the bodies that are not Raft's.
 func (n *Node) Receive(envelope *wire.Envelope) bool {
-	if envelope.To != n.config.ID || envelope.From == n.config.ID || envelope.FromBoot == 0 || n.parting != nil {
+	if envelope.To != n.config.ID || envelope.From == n.config.ID || envelope.FromIncarnation == 0 || n.parting != nil {
 		return false
 	}
 	if n.isOfOtherFounding(envelope) {
@@ -199,7 +199,7 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 	if from == nil || n.settleFork(from, envelope) {
 		return false
 	}
-	if n.echoesForgottenPulse(envelope) || n.showsForgottenAck(envelope) || n.showsForgottenFrame(envelope) {
+	if n.echoesForgottenPeerStatus(envelope) || n.showsForgottenAck(envelope) || n.showsForgottenFrame(envelope) {
 		n.endRevertedRun(from.id)
 		return false
 	}
@@ -215,18 +215,18 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 		n.enterTerm(envelope.Term, 0)
 		n.becomeFollower()
 	}
-	if pulse, ok := envelope.Body.(*wire.Pulse); ok {
-		if !pulse.Leads && envelope.Term > n.hard.Term {
+	if peerStatus, ok := envelope.Body.(*wire.PeerStatus); ok {
+		if !peerStatus.Leads && envelope.Term > n.hard.Term {
 			n.awaitSuccessor(from.id)
 		}
-		if !pulse.Leads && envelope.Term >= n.hard.Term {
+		if !peerStatus.Leads && envelope.Term >= n.hard.Term {
 			n.leaderGone(from.id)
 		}
-		n.noteSilenceToldOf(from, envelope, pulse)
-		n.receivePulse(from, pulse, envelope.ToBoot == n.config.Boot)
+		n.noteSilenceToldOf(from, envelope, peerStatus)
+		n.receivePeerStatus(from, peerStatus, envelope.ToIncarnation == n.config.Incarnation)
 		return false
 	}
-	if envelope.ToBoot != n.config.Boot {
+	if envelope.ToIncarnation != n.config.Incarnation {
 		return false
 	}
 	switch body := envelope.Body.(type) {
@@ -243,7 +243,7 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 			n.send(from, &wire.HeartbeatReply{}) // Its term tells a deposed leader the news.
 		}
 		n.receiveInTerm(from, envelope)
-	case *wire.Ballot, *wire.Ack, *wire.Reject, *wire.HeartbeatReply, *wire.TakeOver, *wire.ReadQuery, *wire.ReadAnswer:
+	case *wire.VoteResponse, *wire.Ack, *wire.Reject, *wire.HeartbeatReply, *wire.TimeoutNow, *wire.ReadIndexRequest, *wire.ReadIndexResponse:
 		n.receiveInTerm(from, envelope)
 	case *wire.Ballast:
 		n.send(from, &wire.BallastAck{SentAt: body.SentAt})
@@ -267,11 +267,11 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 }
 
 func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
-	if ballot, ok := envelope.Body.(*wire.Ballot); ok && ballot.Trial {
+	if voteResponse, ok := envelope.Body.(*wire.VoteResponse); ok && voteResponse.Trial {
 		if n.trial != nil {
-			n.trial.count(envelope, ballot)
+			n.trial.count(envelope, voteResponse)
 		}
-		if ballot.Granted {
+		if voteResponse.Granted {
 			return // A replica that would vote for us has no leader, whatever its term, and a trial changes nobody's term.
 		}
 	}
@@ -297,7 +297,7 @@ func (n *Node) Advance() {
 		return
 	}
 	if n.stillLost && n.storage.StateSaved() {
-		n.stillLost, n.pulseAt = false, n.now
+		n.stillLost, n.peerStatusAt = false, n.now
 	}
 	n.expireEvidence()
 	n.reportMissingHolder()
@@ -322,7 +322,7 @@ func (n *Node) Emit() []*wire.Envelope {
 	n.role.emit()
 	n.tree.Emit()
 	if !n.config.ID.IsRelay() {
-		n.pulse()
+		n.peerStatus()
 	}
 	if n.storage.StateSaved() {
 		n.outbox = append(n.outbox, n.held...)
@@ -344,46 +344,46 @@ func (n *Node) enterTerm(term wire.Term, vote wire.NodeID) {
 }
 
 // SendTo sends a body to one run of a replica.
-func (n *Node) SendTo(id wire.NodeID, boot wire.Boot, body wire.Body) {
-	n.outbox = append(n.outbox, n.envelope(id, boot, body))
+func (n *Node) SendTo(id wire.NodeID, incarnation wire.Incarnation, body wire.Body) {
+	n.outbox = append(n.outbox, n.envelope(id, incarnation, body))
 }
 
 // Send sends a body to a replica's latest known run, if any is known.
 func (n *Node) Send(id wire.NodeID, body wire.Body) {
 	if to := n.find(id); to != nil {
 		n.send(to, body)
-	} else if boot := n.tree.Boot(id); boot != 0 {
-		n.SendTo(id, boot, body)
+	} else if incarnation := n.tree.Incarnation(id); incarnation != 0 {
+		n.SendTo(id, incarnation, body)
 	}
 }
 
 func (n *Node) send(to *peer, body wire.Body) {
-	if to.boot != 0 {
-		n.SendTo(to.id, to.boot, body)
+	if to.incarnation != 0 {
+		n.SendTo(to.id, to.incarnation, body)
 	}
 }
 
 // sendOnceSaved holds a body back until the term and vote that it rests on are durable.
 func (n *Node) sendOnceSaved(to *peer, body wire.Body) {
-	if to.boot != 0 && len(n.held) < 4*maxPeers {
-		n.held = append(n.held, n.envelope(to.id, to.boot, body))
+	if to.incarnation != 0 && len(n.held) < 4*maxPeers {
+		n.held = append(n.held, n.envelope(to.id, to.incarnation, body))
 	}
 }
 
-func (n *Node) envelope(to wire.NodeID, boot wire.Boot, body wire.Body) *wire.Envelope {
+func (n *Node) envelope(to wire.NodeID, incarnation wire.Incarnation, body wire.Body) *wire.Envelope {
 	standing := n.hard.Standing
 	if n.stillLost {
 		standing = wire.Lost
 	}
 	envelope := &wire.Envelope{
-		From: n.config.ID, FromBoot: n.config.Boot, To: to, ToBoot: boot,
+		From: n.config.ID, FromIncarnation: n.config.Incarnation, To: to, ToIncarnation: incarnation,
 		Term: n.hard.Term, Standing: standing, HeirOf: n.heirOf, Founding: n.Founding(), Body: body,
 	}
 	if standing != wire.Proven {
 		envelope.Disk = n.config.Disk
 	}
 	if p := n.find(to); p != nil {
-		if p.boot == boot {
+		if p.incarnation == incarnation {
 			envelope.Echo = p.echo
 		}
 		n.remind(p, envelope)

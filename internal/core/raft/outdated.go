@@ -9,8 +9,8 @@ import "tideline/internal/core/wire"
 // settleFork reports whether to ignore an envelope because it comes from another history, with other voters.
 func (n *Node) settleFork(from *peer, envelope *wire.Envelope) bool {
 	switch body := envelope.Body.(type) {
-	case *wire.Pulse:
-		if !n.hasForkedFrom(&body.Outline) {
+	case *wire.PeerStatus:
+		if !n.hasForkedFrom(&body.LogSummary) {
 			break
 		}
 		switch own := n.log.committedMembership.Age(); {
@@ -21,11 +21,11 @@ func (n *Node) settleFork(from *peer, envelope *wire.Envelope) bool {
 			n.reportFork(body.Commit)
 			from.outdated = true
 			from.touchUntil, from.countsUntil = 0, 0
-			from.pulse = wire.Pulse{}
+			from.peerStatus = wire.PeerStatus{}
 			n.leaderGone(from.id)
 		}
 	case *wire.Expel:
-		// It can overtake the pulse that would show the fork.
+		// It can overtake the peer status that would show the fork.
 		return from.outdated || !body.Removed && body.MembershipAge < n.log.committedMembership.Age()
 	}
 	return from.outdated

@@ -32,12 +32,12 @@ type poll struct {
 func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *poll {
 	n.askForVotes(request, send)
 	learners := decisiveLearners(n.log.Membership())
-	own := vote{from: n.config.ID, boot: n.config.Boot, heirOf: n.heirOf, granted: true}
+	own := vote{from: n.config.ID, incarnation: n.config.Incarnation, heirOf: n.heirOf, granted: true}
 	own.standing = n.claim().standingIn(n.log)
 	own.vouched = diagnosis{n}.isVouched()
-	own.waitedAt = n.betterLogWaitEnd(n.config.ID, &request.Outline)
+	own.waitedAt = n.betterLogWaitEnd(n.config.ID, &request.LogSummary)
 	if request.Trial {
-		own.waitedAt -= n.baseline.RoundTrip // Its own vote is not needed until the ballots are back.
+		own.waitedAt -= n.baseline.RoundTrip // Its own vote is not needed until the vote responses are back.
 	}
 	if n.isUselessToBetOn() || n.needsOperatorsWord() {
 		own.waitedAt = never
@@ -55,7 +55,7 @@ func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *
 }
 
 func (n *Node) askForVotes(request *wire.VoteRequest, send func(*peer, wire.Body)) {
-	request.Outline = n.log.outline()
+	request.LogSummary = n.log.logSummary()
 	request.Founders = n.founders()
 	if !request.Trial {
 		request.Restarted = n.restartedVoters()
@@ -82,17 +82,17 @@ func (p *poll) countWaitsEndedBy(moment time.Duration) {
 }
 
 // waitedAt is from when a request for a vote would reach a voter after its wait for a better log.
-func (p *poll) waitedAt(voter wire.NodeID, ballot *wire.Ballot) time.Duration {
+func (p *poll) waitedAt(voter wire.NodeID, voteResponse *wire.VoteResponse) time.Duration {
 	switch {
-	case ballot.Waited:
+	case voteResponse.Waited:
 		return 0
-	case !ballot.Trial || ballot.WaitLeft == 0:
+	case !voteResponse.Trial || voteResponse.WaitLeft == 0:
 		return never
 	}
-	// The ballot has taken half a round trip, and the request will take the other half. To come too early would lose the
+	// The vote response has taken half a round trip, and the request will take the other half. To come too early would lose the
 	// election, so some of that is left as a margin.
 	travelTime := p.enrol(voter).link.RoundTrip() * 7 / 8
-	return p.now + time.Duration(min(ballot.WaitLeft, uint64(never))) - travelTime
+	return p.now + time.Duration(min(voteResponse.WaitLeft, uint64(never))) - travelTime
 }
 
 // decisiveLearners lists the learners that could be the only intact holder of a committed frame. One more voter makes
@@ -107,8 +107,8 @@ func decisiveLearners(membership wire.Membership) (ids []wire.NodeID) {
 	return ids
 }
 
-func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
-	if ballot.Term != p.term || ballot.Trial != p.isTrial {
+func (p *poll) count(envelope *wire.Envelope, voteResponse *wire.VoteResponse) {
+	if voteResponse.Term != p.term || voteResponse.Trial != p.isTrial {
 		return
 	}
 	from := envelope.From
@@ -121,25 +121,25 @@ func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
 	switch {
 	case p.answered(from):
 	case p.log.Membership().IsVoter(from):
-		granted := ballot.Granted
-		if granted && standing != wire.Lost && p.mayLackFrameOf(ballot.Last) {
+		granted := voteResponse.Granted
+		if granted && standing != wire.Lost && p.mayLackFrameOf(voteResponse.Last) {
 			granted, p.isContested = false, true
-			p.reportContest(from, ballot.Last)
+			p.reportContest(from, voteResponse.Last)
 		}
 		p.votes = append(p.votes, vote{
-			from: from, boot: envelope.FromBoot, heirOf: envelope.HeirOf, standing: standing,
-			granted: granted, waited: ballot.Waited, waitedAt: p.waitedAt(from, ballot),
-			remembers: ballot.Remembers && !claimIn(envelope).isOnOtherDiskIn(p.log),
-			vouched:   ballot.Vouched,
+			from: from, incarnation: envelope.FromIncarnation, heirOf: envelope.HeirOf, standing: standing,
+			granted: granted, waited: voteResponse.Waited, waitedAt: p.waitedAt(from, voteResponse),
+			remembers: voteResponse.Remembers && !claimIn(envelope).isOnOtherDiskIn(p.log),
+			vouched:   voteResponse.Vouched,
 		})
-		p.addBackers(ballot.Backers)
+		p.addBackers(voteResponse.Backers)
 		if granted && standing != wire.Lost {
-			p.unheld = intersect(p.unheld, ballot.Lacks)
+			p.unheld = intersect(p.unheld, voteResponse.Lacks)
 		}
-	case ballot.Granted:
+	case voteResponse.Granted:
 		p.learners = slices.DeleteFunc(p.learners, func(id wire.NodeID) bool { return id == from })
-		if p.word.runs.Has(from, envelope.FromBoot) && (standing == wire.Lost || !p.mayLackFrameOf(ballot.Last)) {
-			p.outsiders = append(p.outsiders, wire.Run{Node: from, Boot: envelope.FromBoot})
+		if p.word.runs.Has(from, envelope.FromIncarnation) && (standing == wire.Lost || !p.mayLackFrameOf(voteResponse.Last)) {
+			p.outsiders = append(p.outsiders, wire.Run{Node: from, Incarnation: envelope.FromIncarnation})
 		}
 	}
 }
@@ -185,7 +185,7 @@ func (p *poll) diskTime() time.Duration {
 
 // mandate settles for an unconfirmed one only when the replicas in touch have had time to make it a better one.
 func (p *poll) mandate() mandate {
-	awaited := p.now-p.askedAt < p.timers.BallotWait+2*p.diskTime() && p.awaitsAnswer()
+	awaited := p.now-p.askedAt < p.timers.VoteResponseWait+2*p.diskTime() && p.awaitsAnswer()
 	switch won := p.tally(p.votes); {
 	case awaited && (won == unconfirmed || won == resumed || won == byProven && p.needsEveryone()):
 		return noMandate

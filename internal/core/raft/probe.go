@@ -23,7 +23,7 @@ func (f *follower) sendProbe() {
 	if f.leader == 0 || f.now < f.probeAt {
 		return
 	}
-	f.probeAt = f.now + f.timers.Pulse
+	f.probeAt = f.now + f.timers.PeerStatus
 	f.Send(f.leader, &wire.Forward{Probe: uint64(f.now)})
 }
 
@@ -32,7 +32,7 @@ func (l *leader) probeSelf() {
 	if l.now < l.probeAt {
 		return
 	}
-	l.probeAt = l.now + l.timers.Pulse
+	l.probeAt = l.now + l.timers.PeerStatus
 	l.receiveProbe(l.progressOf(l.config.ID), uint64(l.now))
 }
 
@@ -59,7 +59,7 @@ func (n *Node) WritesUnreadable(from wire.NodeID) {
 	}
 }
 
-func (l *leader) probesPerPatience() int { return int(l.timers.Patience / l.timers.Pulse) }
+func (l *leader) probesPerPatience() int { return int(l.timers.Patience / l.timers.PeerStatus) }
 
 // justFailedToRead reports whether a member's writes have arrived malformed since its latest probe. When that is so of a
 // majority the fault is the leader's, and it steps down by itself, since under load they would excuse the ignored probes.
@@ -82,7 +82,7 @@ func (l *leader) answerProbes() {
 		if p.id == l.config.ID {
 			l.probeAnswered(sentAt)
 		} else {
-			l.SendTo(p.id, p.boot, &wire.Forwarded{Probe: sentAt})
+			l.SendTo(p.id, p.incarnation, &wire.Forwarded{Probe: sentAt})
 		}
 	}
 }
@@ -96,7 +96,7 @@ func (l *leader) hasServed(p probe) bool {
 // otherwise look merely idle.
 func (l *leader) open() bool {
 	if !l.MajorityInTouch() && l.RoomForWrites() < l.config.FileBytes {
-		return false // Only pulses could tell it of more room.
+		return false // Only peer statuses could tell it of more room.
 	}
 	return l.Accepting() && !l.OutOfRoom() && l.storage.HasRoom(l.log.Last().End) && !l.Conditions.NoReserve && !l.isLastToWiden()
 }

@@ -11,12 +11,12 @@ import (
 type progress struct {
 	fitSince time.Duration // When it was last unfit to lead. See zones.go.
 
-	id       wire.NodeID
-	boot     wire.Boot
-	voter    bool
-	standing wire.Standing
-	heirOf   wire.Boot
-	disk     wire.DiskID
+	id          wire.NodeID
+	incarnation wire.Incarnation
+	voter       bool
+	standing    wire.Standing
+	heirOf      wire.Incarnation
+	disk        wire.DiskID
 	// greetedAt is where the log ended when this run was first seen.
 	greetedAt wire.Position
 	seenAt    time.Duration
@@ -25,7 +25,7 @@ type progress struct {
 
 	match       wire.Position // It has the leader's log, on disk, up to here.
 	matchedAt   time.Duration // When that last rose.
-	next        wire.Mark     // Frames up to here have been sent.
+	next        wire.LogID    // Frames up to here have been sent.
 	windowStart wire.Position // Frames from here to next are in flight.
 	attempt     uint64        // Rises each time sending starts over, so that one loss causes one rewind.
 	probeAt     time.Duration // When to ask whether it has what was sent.
@@ -69,9 +69,9 @@ func (l *leader) reviseMembers() {
 			p = &progress{id: member.ID, repliedAt: l.now}
 			l.members = append(l.members, p)
 		}
-		if last := l.log.Last(); p.boot != run.Boot {
+		if last := l.log.Last(); p.incarnation != run.Incarnation {
 			*p = progress{
-				id: p.id, boot: run.Boot, heirOf: run.heirOf, disk: run.disk, greetedAt: last.End, next: last, windowStart: last.End,
+				id: p.id, incarnation: run.Incarnation, heirOf: run.heirOf, disk: run.disk, greetedAt: last.End, next: last, windowStart: last.End,
 				seenAt: l.now, attempt: p.attempt + 1, repliedAt: p.repliedAt,
 			}
 			l.awaitNextRound(p)
@@ -80,15 +80,15 @@ func (l *leader) reviseMembers() {
 	}
 }
 
-// resumeFromPulses starts a new leader's sending where each follower last said that its log ended. Otherwise a follower that
+// resumeFromPeerStatuses starts a new leader's sending where each follower last said that its log ended. Otherwise a follower that
 // is behind would reject the first frame, and get the better log a whole round trip later.
-func (l *leader) resumeFromPulses() {
+func (l *leader) resumeFromPeerStatuses() {
 	for _, p := range l.members {
 		known := l.find(p.id)
-		if known == nil || !known.pulsed || !l.inTouch(known) {
+		if known == nil || !known.hasStatus || !l.inTouch(known) {
 			continue
 		}
-		if last := known.pulse.Last; last.End >= l.log.base.End && l.log.Passes(last) {
+		if last := known.peerStatus.Last; last.End >= l.log.base.End && l.log.Passes(last) {
 			p.next, p.windowStart = last, last.End
 		}
 	}
@@ -124,7 +124,7 @@ func (l *leader) receiveReject(p *progress, reject *wire.Reject) {
 	case l.log.Passes(reject.Commit):
 		p.next = reject.Commit
 	case l.established():
-		l.SendTo(p.id, p.boot, &wire.Expel{MembershipAge: l.log.committedMembership.Age()})
+		l.SendTo(p.id, p.incarnation, &wire.Expel{MembershipAge: l.log.committedMembership.Age()})
 		return
 	default: // The histories have forked, and this one may be the one that comes to nothing.
 		return
@@ -152,7 +152,7 @@ func (l *leader) replicate(p *progress) {
 		if l.straggles(p) {
 			after = l.log.Last() // Draws a Reject, which says where the follower stands now.
 		}
-		l.SendTo(p.id, p.boot, l.replicateAfter(p, after))
+		l.SendTo(p.id, p.incarnation, l.replicateAfter(p, after))
 	}
 }
 
@@ -193,11 +193,11 @@ func (l *leader) sendFrames(p *progress) {
 	}
 	message := l.replicateAfter(p, p.next)
 	message.Frames = l.log.batch(p.next.End, l.log.Last().End, l.config.MessageBytes)
-	p.next = message.Frames[len(message.Frames)-1].Mark()
-	l.SendTo(p.id, p.boot, message)
+	p.next = message.Frames[len(message.Frames)-1].LogID()
+	l.SendTo(p.id, p.incarnation, message)
 }
 
-func (l *leader) replicateAfter(p *progress, after wire.Mark) *wire.Replicate {
+func (l *leader) replicateAfter(p *progress, after wire.LogID) *wire.Replicate {
 	p.toldCommit = l.log.Commit().End
 	return &wire.Replicate{
 		Attempt: p.attempt, After: after, AfterDigest: l.log.digestEnding(after.End), Commit: p.toldCommit, Proof: l.CommitProof(),
@@ -213,8 +213,8 @@ func (n *Node) Needed() wire.Position {
 			case known == nil || !n.inTouch(known):
 			case !l.straggles(p):
 				needed = min(needed, p.next.End)
-			case known.pulse.SnapshotAfter != 0:
-				needed = min(needed, known.pulse.SnapshotAfter) // It will need all that follows its snapshot.
+			case known.peerStatus.SnapshotAfter != 0:
+				needed = min(needed, known.peerStatus.SnapshotAfter) // It will need all that follows its snapshot.
 			}
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // While one slow message holds up its probes, a follower cannot tell a leader on a slow link from a network that is slow
-// everywhere. The first must be replaced, and in the second an election only starts the transfer again. Pulses are too small to
+// everywhere. The first must be replaced, and in the second an election only starts the transfer again. Peer statuses are too small to
 // show the difference. So the follower races the leader: it sends the other followers twice as much ballast as the leader's
 // link carries in a moment. Unless a majority has it by the end of that moment, the leader's arriving bytes count as service.
 
@@ -54,7 +54,7 @@ func rateToBeat(rate uint64, large bool) uint64 {
 func (f *follower) advanceRace() {
 	r := &f.race
 	underWay := f.slowMessageIsUnderWay()
-	unserved := f.now-f.stalledSince > 2*f.timers.Pulse
+	unserved := f.now-f.stalledSince > 2*f.timers.PeerStatus
 	pause := max(racePause, 2*(r.endsAt-r.startedAt)) // A link that is as slow as the leader's has then carried the ballast.
 	// A busy leader is excused anyway, and ballast would take much of the links that its load has filled.
 	if underWay && unserved && !f.monitor.Busy() && (r.startedAt == 0 || f.now >= r.startedAt+pause) {
@@ -72,13 +72,13 @@ func (f *follower) advanceRace() {
 		r.lostUntil, r.sparedUntil = f.now, f.now
 	case r.lost:
 		r.lostUntil = f.now
-	case r.slowAt > r.lostUntil+f.timers.Pulse:
+	case r.slowAt > r.lostUntil+f.timers.PeerStatus:
 		r.sparedUntil = 0 // The other links have recovered and the leader's has not. It gets no fresh patience.
 	}
 }
 
 func (f *follower) slowMessageIsUnderWay() bool {
-	return f.race.slowAt != 0 && f.now-f.race.slowAt < f.timers.Pulse
+	return f.race.slowAt != 0 && f.now-f.race.slowAt < f.timers.PeerStatus
 }
 
 // CommitsWaitForSlowLinks reports whether the leader can commit nothing until a slow message has arrived, so that a write would
@@ -88,7 +88,7 @@ func (n *Node) CommitsWaitForSlowLinks() bool {
 	if !following || !f.slowMessageIsUnderWay() || !f.race.lost {
 		return false
 	}
-	return f.report.Last > f.leaderCommit && f.now-f.leaderCommitAt > 2*f.timers.Pulse
+	return f.report.Last > f.leaderCommit && f.now-f.leaderCommitAt > 2*f.timers.PeerStatus
 }
 
 func (f *follower) startRace() {

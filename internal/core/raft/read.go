@@ -21,7 +21,7 @@ type reads struct {
 	answered ReadTicket
 	ready    ReadTicket
 	retryAt  time.Duration
-	answers  []wire.ReadAnswer
+	answers  []wire.ReadIndexResponse
 	dates    sendingTimes // Its queries' numbers. They follow the clock, so a reverted run does not use one again.
 }
 
@@ -43,7 +43,7 @@ func (n *Node) ReadsReady() ReadTicket {
 	return r.ready
 }
 
-func (r *reads) answer(answer wire.ReadAnswer) {
+func (r *reads) answer(answer wire.ReadIndexResponse) {
 	if r.dates.lacks(answer.Number, rememberedStamps) {
 		return // It is for a query that a revert has made this run forget, and may be older than the reads that wait now.
 	}
@@ -64,23 +64,23 @@ func (n *Node) askForReads() {
 	r.dates.add(time.Duration(r.asked), rememberedStamps)
 	r.retryAt = n.now + n.timers.Resend
 	if l, leads := n.role.(*leader); leads {
-		l.receiveQuery(n.config.ID, n.config.Boot, uint64(r.asked))
+		l.receiveQuery(n.config.ID, n.config.Incarnation, uint64(r.asked))
 	} else {
-		n.Send(source, &wire.ReadQuery{Number: uint64(r.asked)})
+		n.Send(source, &wire.ReadIndexRequest{Number: uint64(r.asked)})
 	}
 }
 
 // query waits at the leader for a round of heartbeats that was sent after it arrived.
 type query struct {
-	from   wire.NodeID
-	boot   wire.Boot
-	number uint64
-	round  uint64
+	from        wire.NodeID
+	incarnation wire.Incarnation
+	number      uint64
+	round       uint64
 }
 
-func (l *leader) receiveQuery(from wire.NodeID, boot wire.Boot, number uint64) {
+func (l *leader) receiveQuery(from wire.NodeID, incarnation wire.Incarnation, number uint64) {
 	if len(l.queries) < maxAnswers*len(l.members) {
-		l.queries = append(l.queries, query{from, boot, number, l.round + 1})
+		l.queries = append(l.queries, query{from, incarnation, number, l.round + 1})
 	}
 }
 
@@ -137,11 +137,11 @@ func (l *leader) answerQueries() {
 	}
 	for confirmed := l.readableRound(); len(l.queries) > 0 && l.queries[0].round <= confirmed; l.queries = l.queries[1:] {
 		q := l.queries[0]
-		answer := wire.ReadAnswer{Number: q.number, Commit: l.log.commitTip()}
+		answer := wire.ReadIndexResponse{Number: q.number, Commit: l.log.commitTip()}
 		if q.from == l.config.ID {
 			l.reads.answer(answer)
 		} else {
-			l.SendTo(q.from, q.boot, &answer)
+			l.SendTo(q.from, q.incarnation, &answer)
 		}
 	}
 }

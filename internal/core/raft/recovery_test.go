@@ -11,7 +11,7 @@ import (
 )
 
 // missedCommit has 1, 2 and 3 save a frame, and crash before 2 hears that it is committed. 3 has an image from before.
-const missedCommit = "cluster 5; elect 1; wait 100ms; image 3; partition 1 2 3; lose Pulse Heartbeat; propose 1; kill 1 2 3; lose; heal"
+const missedCommit = "cluster 5; elect 1; wait 100ms; image 3; partition 1 2 3; lose PeerStatus Heartbeat; propose 1; kill 1 2 3; lose; heal"
 
 // 3 is rolled back with no witness, and 2 is too slow to stand.
 func TestAHolderThatMissedTheCommitIsWaitedFor(t *testing.T) {
@@ -29,7 +29,7 @@ func TestAHolderThatMissedTheCommitIsWaitedFor(t *testing.T) {
 				holder += "; rollback 3"
 			}
 			c.run(holder + "; wait 2s; stand 3; wait 5s; stand 3; wait 200ms")
-			if n3 := c.machine("3"); !n3.Accepting() || !n3.log.Passes(saved.Mark()) {
+			if n3 := c.machine("3"); !n3.Accepting() || !n3.log.Passes(saved.LogID()) {
 				t.Errorf("%s\nthe others did not resume with the committed frame", &c.output)
 			}
 		})
@@ -40,10 +40,10 @@ func TestAHolderThatMissedTheCommitIsWaitedFor(t *testing.T) {
 func TestAHoldersLogIsFetchedOverAStaleTail(t *testing.T) {
 	c := &cluster{t: t}
 	c.run("cluster 5; elect 1; wait 100ms; partition 1 3; propose 1; image 3; kill 1; partition 2 4 5; wait 1s")
-	c.run("image 4; lose Pulse Heartbeat Ack; stand 2; lose Pulse Heartbeat; kill 2 3 4 5; lose; heal")
+	c.run("image 4; lose PeerStatus Heartbeat Ack; stand 2; lose PeerStatus Heartbeat; kill 2 3 4 5; lose; heal")
 	better := c.machine("2").disk.saved.frames[1]
 	c.run("start 1 2 3; wait 2s; kill 2; rollback 4; wait 1s; stand 3; wait 5s; stand 3; wait 200ms")
-	if n3 := c.machine("3"); !n3.Accepting() || !n3.log.Passes(better.Mark()) {
+	if n3 := c.machine("3"); !n3.Accepting() || !n3.log.Passes(better.LogID()) {
 		t.Errorf("%s\nthe others did not resume with the better log", &c.output)
 	}
 }
@@ -93,7 +93,7 @@ func TestALostReplicaSaysWhyItStopsAStrictMajority(t *testing.T) {
 // 4 cannot tell these two runs apart. In the second, to resume would lose a frame that 5 is about to bring back.
 func TestThreeDamagedLogsWaitForAVoterThatIsDown(t *testing.T) {
 	const start = "cluster 5; elect 1; propose 1; wait 100ms; image 1 2; partition 1 2 5; "
-	var ends []wire.Mark
+	var ends []wire.LogID
 	for _, story := range []string{
 		"kill 5; damage 1 2 3",
 		"propose 1; kill 5; rollback 1 2; damage 1 2 3",
@@ -106,7 +106,7 @@ func TestThreeDamagedLogsWaitForAVoterThatIsDown(t *testing.T) {
 		ends = append(ends, c.machine("1").furthestHeld())
 		saved := c.committed[len(c.committed)-1]
 		c.run("start 5; wait 2s; stand 5; wait 2s")
-		leadsAll := func(m *machine) bool { return m.Accepting() && m.log.Passes(saved.Mark()) }
+		leadsAll := func(m *machine) bool { return m.Accepting() && m.log.Passes(saved.LogID()) }
 		if !slices.ContainsFunc(c.machines, leadsAll) {
 			t.Errorf("%s\nnobody leads the whole log with every voter up", &c.output)
 		}
@@ -116,18 +116,18 @@ func TestThreeDamagedLogsWaitForAVoterThatIsDown(t *testing.T) {
 	}
 }
 
-// 4 has voted for 3, and its disk holds the ballot back. A better log comes meanwhile.
+// 4 has voted for 3, and its disk holds the vote response back. A better log comes meanwhile.
 func TestAVoterBorrowsNothingWhileItsBallotWaits(t *testing.T) {
 	c := &cluster{t: t}
 	c.run("cluster 5; elect 1; wait 100ms; partition 1; propose 1; kill 1 2 3 4 5; heal; start 2 3 4; wait 2s; stall 4; stand 3")
 	voter := c.machine("4")
-	if !voter.ballotUnsent() {
-		t.Fatalf("%s\nno ballot is waiting", &c.output)
+	if !voter.voteResponseUnsent() {
+		t.Fatalf("%s\nno vote response is waiting", &c.output)
 	}
 	votedWith := voter.log.Last()
 	c.run("lose VoteRequest; start 1; wait 500ms")
 	if voter.log.Last() != votedWith {
-		t.Errorf("it voted with its log at %v, and the ballot will leave with that at %v", votedWith, voter.log.Last())
+		t.Errorf("it voted with its log at %v, and the vote response will leave with that at %v", votedWith, voter.log.Last())
 	}
 }
 
@@ -176,7 +176,7 @@ func TestSlowDisksAreCountedBySeat(t *testing.T) {
 		conditions := &c.machine(id).Conditions
 		conditions.DiskHung, conditions.SyncTime = true, 5*time.Second
 	}
-	c.run("stall 4 5 6; wait 2s; stall 3; stand 2; wait 100ms; lose Ballot; unstall 3; wait 2s; lose")
+	c.run("stall 4 5 6; wait 2s; stall 3; stand 2; wait 100ms; lose VoteResponse; unstall 3; wait 2s; lose")
 	if voter := c.machine("3"); voter.Term() != 2 || voter.Leader() != 0 || len(voter.log.Membership().Voters()) != 6 {
 		t.Fatalf("%s\nno election has failed during the replacement", &c.output)
 	}

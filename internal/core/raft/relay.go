@@ -40,7 +40,7 @@ func (r *copier) receive(_ *peer, envelope *wire.Envelope) {
 			r.keepProof(body.Proof)
 			r.uplink.Supplied()
 		}
-	case *wire.ReadAnswer:
+	case *wire.ReadIndexResponse:
 		if r.stopIfForked(body.Commit) {
 			return
 		}

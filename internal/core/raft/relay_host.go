@@ -25,20 +25,20 @@ func (h treeHost) receive(envelope *wire.Envelope) bool {
 		return false
 	}
 	r, isRelay := h.role.(*copier)
-	if _, isBeacon := envelope.Body.(*wire.Beacon); isBeacon && isRelay && envelope.ToBoot == 0 && !envelope.From.IsRelay() {
+	if _, isBeacon := envelope.Body.(*wire.Beacon); isBeacon && isRelay && envelope.ToIncarnation == 0 && !envelope.From.IsRelay() {
 		r.uplink.Called(envelope.From)
 	}
-	if forThisRun := envelope.ToBoot == h.config.Boot; !forThisRun {
+	if forThisRun := envelope.ToIncarnation == h.config.Incarnation; !forThisRun {
 		return false
 	}
 	switch body := envelope.Body.(type) {
-	case *wire.ReadQuery:
+	case *wire.ReadIndexRequest:
 		h.tree.ReceiveQuery(envelope, body.Number)
 	case *wire.Fetch, *wire.RowsFetch:
 		return h.tree.IsVisitedBy(envelope.From)
 	case *wire.SnapshotAck:
 		if body.IsRequest() {
-			h.tree.AskedForNews(envelope.From, body.Mark.End)
+			h.tree.AskedForNews(envelope.From, body.LogID.End)
 			return false
 		}
 		return h.tree.IsVisitedBy(envelope.From)
@@ -57,7 +57,7 @@ func (h treeHost) receive(envelope *wire.Envelope) bool {
 			r.keepProof(body.Proof)
 		}
 		return isRelay
-	case *wire.Beacon, *wire.Replicate, *wire.ReadAnswer, *wire.Expel, *wire.SnapshotChunk, *wire.Fetched, *wire.RowsFetched:
+	case *wire.Beacon, *wire.Replicate, *wire.ReadIndexResponse, *wire.Expel, *wire.SnapshotChunk, *wire.Fetched, *wire.RowsFetched:
 		if isRelay && r.uplink.Visits(envelope.From) {
 			r.receive(nil, envelope)
 			return true
@@ -101,12 +101,12 @@ func (h treeHost) Contradicts(tip wire.Tip) bool         { return h.log.contradi
 
 func (h treeHost) BytesBetween(from, to wire.Position) int { return h.log.BytesBetween(from, to) }
 
-func (h treeHost) Supersedes(mark wire.Mark) bool {
+func (h treeHost) Supersedes(mark wire.LogID) bool {
 	commit := h.log.Commit()
 	return commit.Term > mark.Term && !h.log.history.Passes(mark, commit.End)
 }
 
-func (h treeHost) FramesAfter(mark wire.Mark) []wire.Frame {
+func (h treeHost) FramesAfter(mark wire.LogID) []wire.Frame {
 	until := h.log.Commit().End
 	if mark.End >= until || !h.log.Passes(mark) {
 		return nil
@@ -139,12 +139,12 @@ func (n *Node) Source() wire.NodeID {
 }
 
 // leaderBoot is the run of the leader that this node knows of, or 0.
-func (n *Node) leaderBoot() wire.Boot {
+func (n *Node) leaderBoot() wire.Incarnation {
 	switch role := n.role.(type) {
 	case *copier:
 		return role.uplink.Beacon().LeaderBoot
 	case *leader:
-		return n.config.Boot
+		return n.config.Incarnation
 	case *follower:
 		if n.Leader() != 0 {
 			return role.leaderBoot

@@ -8,14 +8,14 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// The one echo of reverted.go shows only a forgotten pulse, and only until a later pulse replaces it. Reminders cover the rest.
+// The one echo of reverted.go shows only a forgotten peer status, and only until a later peer status replaces it. Reminders cover the rest.
 //
 // An envelope is stamped with the time at which it was made, and a digest of its contents. Its receiver keeps the stamp, and
 // echoes all that it keeps in every envelope to that run. It drops a stamp only for a later one whose sender is known to have
 // remembered it. A run that has forgotten the first has then forgotten the second too. That is known in two ways:
 //
 //   - the later envelope names the stamp as its previous one, which is the usual case; or
-//   - after a loss, it is a pulse that answers one of this replica's which echoed the stamp.
+//   - after a loss, it is a peer status that answers one of this replica's which echoed the stamp.
 //
 // Nothing here can accuse a sound run, however envelopes are lost, delayed or repeated. A stamp goes back only to the run
 // that made it, and that run had recorded it before it was sent.
@@ -23,7 +23,7 @@ import (
 const (
 	// rememberedStamps covers minutes on a quiet log, and about a second at full load. An echo from before them is taken on trust.
 	rememberedStamps = 1 << 14
-	// maxKeptStamps is reached only if many envelopes are lost, while no pulse gets through in the other direction.
+	// maxKeptStamps is reached only if many envelopes are lost, while no peer status gets through in the other direction.
 	maxKeptStamps = 32
 	// maxAcquaintances is how many runs of one peer are remembered. All but one have ended, and are heard only in late envelopes.
 	maxAcquaintances = 8
@@ -34,10 +34,10 @@ const frameChain, chains = int(wire.LaneCount), int(wire.LaneCount) + 1
 
 // acquaintance is what this replica has had from one run of a peer, and has sent to it.
 type acquaintance struct {
-	boot     wire.Boot
-	kept     []keptStamp
-	lastSent [chains]wire.Stamp
-	// unremindedAt is when that peer was last sent a pulse without these echoes. This run may have had it all the same.
+	incarnation wire.Incarnation
+	kept        []keptStamp
+	lastSent    [chains]wire.Stamp
+	// unremindedAt is when that peer was last sent a peer status without these echoes. This run may have had it all the same.
 	unremindedAt time.Duration
 }
 
@@ -46,9 +46,9 @@ type keptStamp struct {
 	heardAt time.Duration
 }
 
-func (p *peer) acquaintanceOf(boot wire.Boot) *acquaintance {
+func (p *peer) acquaintanceOf(incarnation wire.Incarnation) *acquaintance {
 	for _, a := range p.acquaintances {
-		if a.boot == boot {
+		if a.incarnation == incarnation {
 			return a
 		}
 	}
@@ -56,10 +56,10 @@ func (p *peer) acquaintanceOf(boot wire.Boot) *acquaintance {
 }
 
 // acquaint finds or adds a run, and puts it first.
-func (p *peer) acquaint(boot wire.Boot) *acquaintance {
-	a := p.acquaintanceOf(boot)
+func (p *peer) acquaint(incarnation wire.Incarnation) *acquaintance {
+	a := p.acquaintanceOf(incarnation)
 	if a == nil {
-		a = &acquaintance{boot: boot}
+		a = &acquaintance{incarnation: incarnation}
 	} else if a == p.acquaintances[0] {
 		return a
 	}
@@ -70,11 +70,11 @@ func (p *peer) acquaint(boot wire.Boot) *acquaintance {
 
 // keepStamp is called for each envelope from a peer.
 func (n *Node) keepStamp(from *peer, envelope *wire.Envelope) {
-	a := from.acquaint(envelope.FromBoot)
+	a := from.acquaint(envelope.FromIncarnation)
 	stamp := envelope.Reminder.Stamp
 	var checkedUntil time.Duration
-	if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
-		if answered := time.Duration(pulse.Echo); envelope.ToBoot == n.config.Boot && answered > a.unremindedAt {
+	if peerStatus, isPeerStatus := envelope.Body.(*wire.PeerStatus); isPeerStatus {
+		if answered := time.Duration(peerStatus.Echo); envelope.ToIncarnation == n.config.Incarnation && answered > a.unremindedAt {
 			checkedUntil = answered
 		}
 	}
@@ -90,20 +90,20 @@ func (n *Node) keepStamp(from *peer, envelope *wire.Envelope) {
 	a.kept = append(a.kept, keptStamp{stamp: stamp, heardAt: n.now})
 }
 
-// remind stamps an envelope and gives it its echoes. To a run that has not been heard, only a pulse is stamped.
+// remind stamps an envelope and gives it its echoes. To a run that has not been heard, only a peer status is stamped.
 func (n *Node) remind(to *peer, envelope *wire.Envelope) {
 	n.stampTimes.add(n.now, rememberedStamps)
-	_, isPulse := envelope.Body.(*wire.Pulse)
-	if isPulse {
+	_, isPeerStatus := envelope.Body.(*wire.PeerStatus)
+	if isPeerStatus {
 		for _, a := range to.acquaintances {
-			if a.boot != envelope.ToBoot {
+			if a.incarnation != envelope.ToIncarnation {
 				a.unremindedAt = n.now
 			}
 		}
 	}
-	a := to.acquaintanceOf(envelope.ToBoot)
+	a := to.acquaintanceOf(envelope.ToIncarnation)
 	if a == nil {
-		if isPulse {
+		if isPeerStatus {
 			envelope.Reminder.Stamp = n.stamps.add(n.now, envelope)
 		}
 		return

@@ -12,13 +12,13 @@ import (
 func (m *machine) say(to *machine, body wire.Body) *wire.Envelope {
 	m.SetTime(m.now + time.Nanosecond)
 	m.startAt -= time.Nanosecond
-	if _, isPulse := body.(*wire.Pulse); isPulse {
+	if _, isPeerStatus := body.(*wire.PeerStatus); isPeerStatus {
 		p := m.find(to.id)
-		p.pulsesSent++
-		m.notePulseSent()
-		body = m.pulseFor(p)
+		p.peerStatusesSent++
+		m.notePeerStatusSent()
+		body = m.peerStatusFor(p)
 	}
-	return m.envelope(to.id, to.boot, body)
+	return m.envelope(to.id, to.incarnation, body)
 }
 
 // 1 and 2 commit a frame. 3 is sent only a heartbeat, and then confirms 1, which has forgotten both.
@@ -26,7 +26,7 @@ func TestAFollowerThatHadOnlyAHeartbeatConfirmsNoStaleRead(t *testing.T) {
 	c := &cluster{t: t}
 	revert := c.snapshot("cluster 3; elect 1; wait 100ms", "1")
 	c.machine("3").Receive(c.machine("1").say(c.machine("3"), &wire.Heartbeat{}))
-	c.run("partition 1 2; lose Pulse; wait 1ms; propose 1; partition 1 3")
+	c.run("partition 1 2; lose PeerStatus; wait 1ms; propose 1; partition 1 3")
 	revert(true)
 	c.run("read 1; wait 20ms")
 	c.requireRebuilt("1")
@@ -53,20 +53,20 @@ func TestAReadDoesNotWaitForAFrameThatCannotCommit(t *testing.T) {
 	}
 }
 
-// 1 has a forgotten pulse late, and next a new one with the number that follows it, which answers a pulse from before the revert.
+// 1 has a forgotten peer status late, and next a new one with the number that follows it, which answers a peer status from before the revert.
 func TestANewPulseThatSeemsToFollowAForgottenOneHidesNothing(t *testing.T) {
 	c := &cluster{t: t}
 	revert := c.snapshot("cluster 3 strict; elect 3; wait 100ms", "2")
 	one := c.machine("1")
-	forgotten := c.machine("2").say(one, &wire.Pulse{})
+	forgotten := c.machine("2").say(one, &wire.PeerStatus{})
 	revert(true)
 	two := c.machine("2")
 	two.SetTime(two.now + time.Millisecond)
-	two.say(one, &wire.Pulse{}) // It is lost.
-	two.Receive(one.say(two, &wire.Pulse{}))
+	two.say(one, &wire.PeerStatus{}) // It is lost.
+	two.Receive(one.say(two, &wire.PeerStatus{}))
 	one.Receive(forgotten)
-	one.Receive(two.say(one, &wire.Pulse{}))
-	if two.Receive(one.say(two, &wire.Pulse{})); !two.Reverted() {
+	one.Receive(two.say(one, &wire.PeerStatus{}))
+	if two.Receive(one.say(two, &wire.PeerStatus{})); !two.Reverted() {
 		t.Error("it has not stopped")
 	}
 }
@@ -114,7 +114,7 @@ func (s *revertStory) tell() {
 func (s *revertStory) step(isAfterRevert bool) {
 	from := s.random.IntN(2)
 	sender, receiver := s.ends[from], s.ends[1-from]
-	bodies := []wire.Body{&wire.Pulse{}, &wire.Pulse{}, &wire.HeartbeatReply{}, &wire.Ballast{}}
+	bodies := []wire.Body{&wire.PeerStatus{}, &wire.PeerStatus{}, &wire.HeartbeatReply{}, &wire.Ballast{}}
 	made := sender.say(receiver, bodies[s.random.IntN(len(bodies))])
 	s.forgotten[made], s.knowing[made] = from == 1 && s.isForgetting, from == 0 && s.hasHeard
 	s.sent[from] = append(s.sent[from], made)
@@ -138,12 +138,12 @@ func TestAStampShowsARevertThoughItsTimeIsUsedAgain(t *testing.T) {
 		return &wire.Replicate{Frames: []wire.Frame{wire.SealFrame(wire.FrameHeader{Time: time}, nil)}}
 	}
 	for name, bodies := range map[string][2]wire.Body{
-		"a field":                                {&wire.HeartbeatReply{Round: 1}, &wire.HeartbeatReply{Round: 2}},
-		"a frame":                                {frames(1), frames(2)},
-		"a bundle":                               {&wire.Forward{Bundle: wire.Bundle{1}}, &wire.Forward{Bundle: wire.Bundle{2}}},
-		"a copy, or none":                        {&wire.HeartbeatReply{}, &wire.BundleCopy{}},
-		"a pulse":                                {&wire.Pulse{Whole: 1}, &wire.Pulse{Whole: 2}},
-		"a pulse to a run that it has not heard": {&wire.Pulse{Whole: 1}, &wire.Pulse{Whole: 2}},
+		"a field":         {&wire.HeartbeatReply{Round: 1}, &wire.HeartbeatReply{Round: 2}},
+		"a frame":         {frames(1), frames(2)},
+		"a bundle":        {&wire.Forward{Bundle: wire.Bundle{1}}, &wire.Forward{Bundle: wire.Bundle{2}}},
+		"a copy, or none": {&wire.HeartbeatReply{}, &wire.BundleCopy{}},
+		"a peer status":   {&wire.PeerStatus{Whole: 1}, &wire.PeerStatus{Whole: 2}},
+		"a peer status to a run that it has not heard": {&wire.PeerStatus{Whole: 1}, &wire.PeerStatus{Whole: 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := &cluster{t: t}
@@ -151,11 +151,11 @@ func TestAStampShowsARevertThoughItsTimeIsUsedAgain(t *testing.T) {
 			one, at := c.machine("1"), c.machine("2").now+time.Nanosecond
 			sayAt := func(two *machine, body wire.Body) *wire.Envelope {
 				two.SetTime(at)
-				to := one.boot
-				if pulse, isPulse := body.(*wire.Pulse); isPulse {
-					two.notePulseSent()
-					pulse.SentAt = uint64(at)
-					if name != "a pulse" {
+				to := one.incarnation
+				if peerStatus, isPeerStatus := body.(*wire.PeerStatus); isPeerStatus {
+					two.notePeerStatusSent()
+					peerStatus.SentAt = uint64(at)
+					if name != "a peer status" {
 						to = 0
 					}
 				}
@@ -179,7 +179,7 @@ func TestAStampOfALongRoundAccusesNobody(t *testing.T) {
 	one, two := c.machine("1"), c.machine("2")
 	one.Receive(two.say(one, &wire.HeartbeatReply{}))
 	for round := range uint64(3 * rememberedStamps) {
-		two.envelope(one.id, one.boot, &wire.HeartbeatReply{Round: round})
+		two.envelope(one.id, one.incarnation, &wire.HeartbeatReply{Round: round})
 	}
 	if two.Receive(one.say(two, &wire.HeartbeatReply{})); two.Reverted() {
 		t.Error("a sound replica has stopped")
@@ -205,7 +205,7 @@ func TestFewStampsAreKept(t *testing.T) {
 		t.Errorf("%d stamps are echoed", count)
 	}
 	if c.run("wait 300ms"); kept() > chains {
-		t.Errorf("%d stamps are still echoed after an exchange of pulses", kept())
+		t.Errorf("%d stamps are still echoed after an exchange of peer statuses", kept())
 	}
 }
 

@@ -20,7 +20,7 @@ type reserve struct {
 func (l *leader) callOnReserve() {
 	ready := slices.ContainsFunc(l.reserve.votes, func(v vote) bool {
 		p := l.progressOf(v.from)
-		return p != nil && p.boot == v.boot && p.standing == wire.Unproven && p.match > l.termStart
+		return p != nil && p.incarnation == v.incarnation && p.standing == wire.Unproven && p.match > l.termStart
 	})
 	switch {
 	case l.established():

@@ -31,7 +31,7 @@ var ErrOtherRun = errors.New("this replica has restarted since it was named: ask
 
 // Resume takes the operator's word that none of these runs is on a restored machine. A replica that has a working leader ignores it.
 func (n *Node) Resume(runs wire.Runs) error {
-	if !runs.Has(n.config.ID, n.config.Boot) {
+	if !runs.Has(n.config.ID, n.config.Incarnation) {
 		return ErrOtherRun
 	}
 	d := diagnosis{n}
@@ -54,7 +54,7 @@ func (w operatorsWord) elects(votes []vote, outsiders wire.Runs, seats []wire.Se
 		if slices.Contains(outsiders, run) {
 			continue
 		}
-		at := slices.IndexFunc(votes, func(v vote) bool { return v.from == run.Node && v.boot == run.Boot && v.granted })
+		at := slices.IndexFunc(votes, func(v vote) bool { return v.from == run.Node && v.incarnation == run.Incarnation && v.granted })
 		if at < 0 {
 			return false
 		}
@@ -66,7 +66,7 @@ func (w operatorsWord) elects(votes []vote, outsiders wire.Runs, seats []wire.Se
 }
 
 func (w operatorsWord) counts(v vote) bool {
-	return v.granted && v.vouched && v.standing != wire.Lost && w.runs.Has(v.from, v.boot)
+	return v.granted && v.vouched && v.standing != wire.Lost && w.runs.Has(v.from, v.incarnation)
 }
 
 func fillMajority(ids []wire.NodeID, seats []wire.Seat) bool {

@@ -22,7 +22,7 @@ func TestAResumeElectsOnlyOnItsTerms(t *testing.T) {
 	}{
 		"no word":                  {"start 1 2 3; wait 2s", false},
 		"a majority":               {"start 1 2 3; wait 2s; vouch 1 2 3", true},
-		"after a failed election":  {"start 1 2 3; wait 2s; vouch 1 2 3; stall 2; stand 1; lose Ballot; unstall 2; wait 2s; lose", true},
+		"after a failed election":  {"start 1 2 3; wait 2s; vouch 1 2 3; stall 2; stand 1; lose VoteResponse; unstall 2; wait 2s; lose", true},
 		"a minority":               {"start 1 2 3; wait 2s; vouch 1 2", false},
 		"a named run is silent":    {"start 1 2 3 4; wait 2s; vouch 1 2 3 4; pause 4; wait 5s", false},
 		"a named run has ended":    {"start 1 2 3; wait 2s; vouch 1 2 3; rollback 3; wait 2s", false},

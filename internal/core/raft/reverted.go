@@ -11,50 +11,50 @@ import (
 // A virtual machine can be reverted together with its memory. Its replica does not restart, so it stays Proven although it has
 // forgotten votes and acknowledgements. If it led, it goes on to seal other frames under marks that it has used before.
 //
-// Only a peer can know. So every envelope echoes the time of the last pulse that its sender had from the receiver. A replica that
-// does not remember sending that pulse has been reverted. It checks that first, so it acts on no word of a peer that knows better.
+// Only a peer can know. So every envelope echoes the time of the last peer status that its sender had from the receiver. A replica that
+// does not remember sending that peer status has been reverted. It checks that first, so it acts on no word of a peer that knows better.
 // Times are in nanoseconds, so it is caught whether its clock went back with it, has since caught up, or leapt ahead.
 // A peer that has restarted has nothing to echo, but it has saved its sightings, and those are checked too.
 // Other envelopes are echoed too (reminder.go). And since a replica may restart before anyone can tell it, frames are compared by digests.
 
-// rememberedPulses covers several minutes. An echo from before them is taken on trust.
-const rememberedPulses = 4096
+// rememberedPeerStatuses covers several minutes. An echo from before them is taken on trust.
+const rememberedPeerStatuses = 4096
 
 // memory is a node's part in that.
 type memory struct {
-	pulseTimes  sendingTimes
-	stampTimes  sendingTimes // See reminder.go.
-	stamps      madeStamps
-	lastLed     wire.Term // The latest term that this run has led.
-	furthestAck wire.Mark // The term and position of its furthest acknowledgement.
-	isReverted  bool
+	peerStatusTimes sendingTimes
+	stampTimes      sendingTimes // See reminder.go.
+	stamps          madeStamps
+	lastLed         wire.Term  // The latest term that this run has led.
+	furthestAck     wire.LogID // The term and position of its furthest acknowledgement.
+	isReverted      bool
 }
 
 // recollection is what a replica knows that a peer may have forgotten.
 type recollection struct {
-	echo uint64 // The SentAt of one of the peer's pulses.
+	echo uint64 // The SentAt of one of the peer's peer statuses.
 	// silentSince is when a silence began in which the peer may have been reverted, until it has seen the echo. Otherwise it is 0.
 	silentSince time.Duration
 	doubtedTerm wire.Term // The last that it had led by then.
 }
 
-func (n *Node) notePulseSent() { n.pulseTimes.add(n.now, rememberedPulses) }
+func (n *Node) notePeerStatusSent() { n.peerStatusTimes.add(n.now, rememberedPeerStatuses) }
 
 // noteSilence is called as a peer is heard, and before that is recorded.
 func (n *Node) noteSilence(p *peer) {
 	if n.now-p.heardAt <= n.timers.Patience {
 		return
 	}
-	if p.pulsed && p.silentSince == 0 {
+	if p.hasStatus && p.silentSince == 0 {
 		p.silentSince, p.doubtedTerm = p.heardAt, p.ledTerm
 	}
 	n.noteReturn(p)
 }
 
-// noteSilenceToldOf looks whether a pulse's sender has just had a silence of this replica's, which a reverted clock would hide.
-// Such a sender has no recent pulse to echo, or is keeping its old echo.
-func (n *Node) noteSilenceToldOf(from *peer, envelope *wire.Envelope, pulse *wire.Pulse) {
-	if time.Duration(pulse.EchoHeld) > n.timers.Patience || envelope.Echo != pulse.Echo {
+// noteSilenceToldOf looks whether a peer status's sender has just had a silence of this replica's, which a reverted clock would hide.
+// Such a sender has no recent peer status to echo, or is keeping its old echo.
+func (n *Node) noteSilenceToldOf(from *peer, envelope *wire.Envelope, peerStatus *wire.PeerStatus) {
+	if time.Duration(peerStatus.EchoHeld) > n.timers.Patience || envelope.Echo != peerStatus.Echo {
 		n.noteReturn(from)
 	}
 }
@@ -81,22 +81,22 @@ func (l *leader) hasAnswered(round uint64) bool {
 	return l.countSeats(l.log.seats, func(p *progress) bool { return p.round >= round }) >= majority(len(l.log.seats))
 }
 
-// noteLapse keeps the old echo if a new pulse remembers less than the last one did. Its sender may have been reverted too briefly
-// for a silence, and this pulse would otherwise replace the echo that shows it.
-func (n *Node) noteLapse(from *peer, pulse *wire.Pulse, knowsThisRun bool) {
-	const firstPulses = 3 // A sender forgets this run, and counts from 1 again, whenever it hears a late envelope of an earlier one.
-	last := &from.pulse
-	isNew := pulse.SentAt > last.SentAt && pulse.Number > firstPulses
-	hasForgotten := !knowsThisRun || pulse.Echo < last.Echo || pulse.Echo == last.Echo && pulse.Number <= last.Number
+// noteLapse keeps the old echo if a new peer status remembers less than the last one did. Its sender may have been reverted too briefly
+// for a silence, and this peer status would otherwise replace the echo that shows it.
+func (n *Node) noteLapse(from *peer, peerStatus *wire.PeerStatus, knowsThisRun bool) {
+	const firstPeerStatuses = 3 // A sender forgets this run, and counts from 1 again, whenever it hears a late envelope of an earlier one.
+	last := &from.peerStatus
+	isNew := peerStatus.SentAt > last.SentAt && peerStatus.Number > firstPeerStatuses
+	hasForgotten := !knowsThisRun || peerStatus.Echo < last.Echo || peerStatus.Echo == last.Echo && peerStatus.Number <= last.Number
 	if isNew && hasForgotten && from.silentSince == 0 {
 		from.silentSince, from.doubtedTerm = n.now, from.ledTerm
 	}
 }
 
-// advanceEcho takes a new pulse. After a silence the old echo stays until the peer shows that it has had a pulse that carried it.
-func (r *recollection) advanceEcho(pulse *wire.Pulse) {
-	if r.silentSince == 0 || time.Duration(pulse.Echo) > r.silentSince {
-		*r = recollection{echo: pulse.SentAt}
+// advanceEcho takes a new peer status. After a silence the old echo stays until the peer shows that it has had a peer status that carried it.
+func (r *recollection) advanceEcho(peerStatus *wire.PeerStatus) {
+	if r.silentSince == 0 || time.Duration(peerStatus.Echo) > r.silentSince {
+		*r = recollection{echo: peerStatus.SentAt}
 	}
 }
 
@@ -111,21 +111,21 @@ func (r *recollection) isDoubtedIn(term wire.Term) bool {
 	return r.silentSince != 0 && term == r.doubtedTerm
 }
 
-// echoesForgottenPulse reports whether an envelope shows that this run has been reverted.
-func (n *Node) echoesForgottenPulse(envelope *wire.Envelope) bool {
-	isForThisRun := envelope.ToBoot == n.config.Boot
-	pulse, isPulse := envelope.Body.(*wire.Pulse) // Its own echo is the latest, even while the envelope keeps an old one.
-	return isForThisRun && (n.hasForgottenPulse(envelope.Echo) || isPulse && n.hasForgottenPulse(pulse.Echo) ||
+// echoesForgottenPeerStatus reports whether an envelope shows that this run has been reverted.
+func (n *Node) echoesForgottenPeerStatus(envelope *wire.Envelope) bool {
+	isForThisRun := envelope.ToIncarnation == n.config.Incarnation
+	peerStatus, isPeerStatus := envelope.Body.(*wire.PeerStatus) // Its own echo is the latest, even while the envelope keeps an old one.
+	return isForThisRun && (n.hasForgottenPeerStatus(envelope.Echo) || isPeerStatus && n.hasForgottenPeerStatus(peerStatus.Echo) ||
 		slices.ContainsFunc(envelope.Reminder.Echoes, n.hasForgottenStamp))
 }
 
-func (n *Node) hasForgottenPulse(sentAt uint64) bool {
-	return n.pulseTimes.lacks(sentAt, rememberedPulses)
+func (n *Node) hasForgottenPeerStatus(sentAt uint64) bool {
+	return n.peerStatusTimes.lacks(sentAt, rememberedPeerStatuses)
 }
 
 // showsForgottenAck reports whether an envelope says that this Proven run has acknowledged more than it remembers.
 func (n *Node) showsForgottenAck(envelope *wire.Envelope) bool {
-	isForAnotherRun := envelope.ToBoot != 0 && envelope.ToBoot != n.config.Boot
+	isForAnotherRun := envelope.ToIncarnation != 0 && envelope.ToIncarnation != n.config.Incarnation
 	if isForAnotherRun || n.hard.Standing != wire.Proven {
 		return false
 	}
@@ -135,9 +135,9 @@ func (n *Node) showsForgottenAck(envelope *wire.Envelope) bool {
 		return isOfThisRun && s.Reached.Compare(n.furthestAck) > 0 && s.Reached.Compare(n.sightingOf(s.Node)) > 0
 	}
 	switch body := envelope.Body.(type) {
-	case *wire.Pulse:
+	case *wire.PeerStatus:
 		return slices.ContainsFunc(body.Sightings, isForgotten)
-	case *wire.Heartbeat: // Once its sighting is recorded, the same one in a pulse is no news.
+	case *wire.Heartbeat: // Once its sighting is recorded, the same one in a peer status is no news.
 		return isForgotten(wire.Sighting{Node: n.config.ID, Reached: body.Reached})
 	}
 	return false
@@ -148,31 +148,31 @@ func (n *Node) showsForgottenFrame(envelope *wire.Envelope) bool {
 	if _, leads := n.role.(*leader); !leads {
 		return false
 	}
-	var held wire.Mark
+	var held wire.LogID
 	switch body := envelope.Body.(type) {
-	case *wire.Pulse:
+	case *wire.PeerStatus:
 		held = body.Last
 	case *wire.Ack:
-		held = wire.Mark{Term: envelope.Term, End: body.Match}
+		held = wire.LogID{Term: envelope.Term, End: body.Match}
 	}
 	return held.Term == n.hard.Term && held.End > n.log.Last().End
 }
 
 // findReusedMark looks among some frames, and the one that they follow, for one that is not this log's own of the same term.
-func (n *Node) findReusedMark(after wire.Tip, frames []wire.Frame) (reused wire.Mark, found bool) {
+func (n *Node) findReusedMark(after wire.Tip, frames []wire.Frame) (reused wire.LogID, found bool) {
 	if !after.Digest.IsZero() && n.log.hasOtherFrameAt(after) {
-		return after.Mark, true
+		return after.LogID, true
 	}
 	for _, frame := range frames {
 		if previous := frame.Previous(); !previous.Digest.IsZero() && n.log.hasOtherFrameAt(previous) {
-			return previous.Mark, true
+			return previous.LogID, true
 		}
 		own := n.log.FrameAt(frame.Start())
 		if own != nil && own.Term() == frame.Term() && own.Digest() != frame.Digest() {
-			return frame.Mark(), true
+			return frame.LogID(), true
 		}
 	}
-	return wire.Mark{}, false
+	return wire.LogID{}, false
 }
 
 // mayLackFrameOf reports whether a voter's log ends in another frame than this log has under that mark. The voter granted its
@@ -187,32 +187,32 @@ func (n *Node) reportContest(voter wire.NodeID, tip wire.Tip) {
 	}
 	n.nextHolderAlarmAt = n.now + alarmInterval
 	n.board.Warn(notice.HolderAwaited, "replica %d has another frame than this one at %v, and either may be committed. The leader "+
-		"of that term was reverted with its memory: see 'Two frames under one mark' in the runbook", voter, tip.Mark)
+		"of that term was reverted with its memory: see 'Two frames under one mark' in the runbook", voter, tip.LogID)
 }
 
 // reusedMarkIn finds, in a follower's answer, a mark of this log where that follower has another frame.
-func (l *leader) reusedMarkIn(body wire.Body) (reused wire.Mark, found bool) {
+func (l *leader) reusedMarkIn(body wire.Body) (reused wire.LogID, found bool) {
 	switch body := body.(type) {
 	case *wire.Reject:
 		return body.Reused, body.Reused.End != 0
 	case *wire.Ack:
 		if !body.Digest.IsZero() && body.Match <= l.log.Last().End {
 			reused = l.log.markAt(body.Match)
-			return reused, l.log.differsAt(wire.Tip{Mark: reused, Digest: body.Digest})
+			return reused, l.log.differsAt(wire.Tip{LogID: reused, Digest: body.Digest})
 		}
 	}
-	return wire.Mark{}, false
+	return wire.LogID{}, false
 }
 
 // settleReusedMark stops this leader if it sealed both frames. If an earlier one did, it stops the follower (see rival.go).
-func (l *leader) settleReusedMark(p *progress, reused wire.Mark, answer wire.Body) {
+func (l *leader) settleReusedMark(p *progress, reused wire.LogID, answer wire.Body) {
 	switch reject, isReject := answer.(*wire.Reject); {
 	case reused.Term == l.hard.Term:
 		l.endRevertedRun(p.id)
 	case isReject && l.mustCompareCommit(p, reject):
-		l.SendTo(p.id, p.boot, l.replicateAfter(p, reject.Commit))
+		l.SendTo(p.id, p.incarnation, l.replicateAfter(p, reject.Commit))
 	case l.established():
-		l.SendTo(p.id, p.boot, &wire.Expel{MembershipAge: l.log.committedMembership.Age()})
+		l.SendTo(p.id, p.incarnation, &wire.Expel{MembershipAge: l.log.committedMembership.Age()})
 	}
 }
 

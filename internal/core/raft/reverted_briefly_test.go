@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// 3 is back before anyone misses it, and its new pulses are the first messages to pass.
+// 3 is back before anyone misses it, and its new peer statuses are the first messages to pass.
 func TestANewPulseDoesNotReplaceTheEchoThatShowsARevert(t *testing.T) {
 	c := &cluster{t: t}
 	revert := c.snapshot("cluster 3 strict; elect 1; wait 100ms", "3")
@@ -15,7 +15,7 @@ func TestANewPulseDoesNotReplaceTheEchoThatShowsARevert(t *testing.T) {
 	c.requireRebuilt("3")
 }
 
-// The same, but 2 has restarted since the snapshot, so the new pulses are for its earlier run.
+// The same, but 2 has restarted since the snapshot, so the new peer statuses are for its earlier run.
 func TestAPulseForAnEarlierRunDoesNotReplaceTheEchoThatShowsARevert(t *testing.T) {
 	c := &cluster{t: t}
 	revert := c.snapshot("cluster 3 strict; elect 1; wait 500ms", "3")
@@ -25,34 +25,34 @@ func TestAPulseForAnEarlierRunDoesNotReplaceTheEchoThatShowsARevert(t *testing.T
 	c.requireRebuilt("3")
 }
 
-// 3 forgets an acknowledgement and no pulse. The leader's heartbeat tells it of that before any pulse does.
+// 3 forgets an acknowledgement and no peer status. The leader's heartbeat tells it of that before any peer status does.
 func TestAHeartbeatGivesAwayAForgottenAcknowledgement(t *testing.T) {
 	c := &cluster{t: t}
 	revert := c.snapshot("cluster 3 strict; elect 1; wait 100ms", "3")
 	c.run("propose 1")
 	revert(false)
-	c.run("lose Pulse; wait 200ms; lose; wait 300ms")
+	c.run("lose PeerStatus; wait 200ms; lose; wait 300ms")
 	c.requireRebuilt("3")
 }
 
-// 3 was back from a silence, so that 1 still kept its old echo, when 1 had the pulse that 3 then forgets.
+// 3 was back from a silence, so that 1 still kept its old echo, when 1 had the peer status that 3 then forgets.
 func TestAnEchoThatIsKeptHidesNoLaterPulse(t *testing.T) {
 	c := &cluster{t: t}
 	revert := c.snapshot("cluster 3 strict; elect 1; wait 100ms; kill 2; partition 1; wait 1s", "3")
 	returned := c.machine("3")
 	returned.SetTime(returned.now + time.Nanosecond)
-	returned.pulseAt = 0
+	returned.peerStatusAt = 0
 	for _, envelope := range returned.Emit() {
 		c.machine("1").Receive(envelope)
 	}
 	c.run("kill 3; heal")
 	revert(false)
-	c.machine("3").pulseAt += time.Second // So it hears before it speaks.
+	c.machine("3").peerStatusAt += time.Second // So it hears before it speaks.
 	c.run("wait 200ms")
 	c.requireRebuilt("3")
 }
 
-// withForgetfulLeader leaves 1 reverted to before a frame that it has committed with 2, and no pulse. 3 is down, so nobody replaces it.
+// withForgetfulLeader leaves 1 reverted to before a frame that it has committed with 2, and no peer status. 3 is down, so nobody replaces it.
 func withForgetfulLeader(t *testing.T, absence string) *cluster {
 	c := &cluster{t: t}
 	revert := c.snapshot("cluster 3; elect 1; wait 100ms; kill 3", "1")
@@ -74,7 +74,7 @@ func TestALeaderThatForgotNoPulseServesNoStaleRead(t *testing.T) {
 	old.Conditions.Wall = int64(time.Hour) // So that the frames differ.
 	ticket := old.BeginRead()
 	c.commandNode("propose", old)
-	c.run("lose Pulse; wait 200ms")
+	c.run("lose PeerStatus; wait 200ms")
 	if old.Node != nil && old.ReadsReady() >= ticket && old.log.Commit().End < c.committed[len(c.committed)-1].End() {
 		t.Errorf("a linearizable read lacks a committed frame")
 	}
@@ -85,25 +85,25 @@ func TestAnEndedRunsEchoShowsARevert(t *testing.T) {
 	c := &cluster{t: t}
 	c.run("cluster 3; elect 1; wait 200ms")
 	ended := c.machine("2")
-	late := ended.envelope(3, c.machine("3").boot, ended.pulseFor(ended.find(3)))
+	late := ended.envelope(3, c.machine("3").incarnation, ended.peerStatusFor(ended.find(3)))
 	c.run("start 2; wait 500ms")
 
 	c.machine("3").Receive(late)
 	if c.machine("3").Reverted() {
-		t.Fatal("a late pulse stops a replica that has forgotten nothing")
+		t.Fatal("a late peer status stops a replica that has forgotten nothing")
 	}
-	late.Echo++ // A pulse that 3 does not remember.
+	late.Echo++ // A peer status that 3 does not remember.
 	c.machine("3").reverted = true
 	c.machine("3").Receive(late)
 	c.run("wait 20ms")
 	c.requireRebuilt("3")
 }
 
-// 2 forgets a vote for 1 and no pulse. 1 has had that ballot, and its pulses say nothing of it.
+// 2 forgets a vote for 1 and no peer status. 1 has had that vote response, and its peer statuses say nothing of it.
 func TestAReplicaThatForgotOnlyAVoteDoesNotVoteAgain(t *testing.T) {
 	c := &cluster{t: t}
 	revert := c.snapshot("cluster 3 strict; elect 3; wait 100ms; partition 1 2; wait 1s", "2")
-	c.run("lose Pulse Replicate Heartbeat; stand 1")
+	c.run("lose PeerStatus Replicate Heartbeat; stand 1")
 	revert(false)
 	c.run("lose Replicate Heartbeat; wait 400ms; partition 2 3; wait 400ms")
 	one, three := c.machine("1"), c.machine("3")
@@ -131,12 +131,12 @@ func TestALeaderThatForgotOnlyACommitServesNoStaleRead(t *testing.T) {
 	}
 }
 
-// 2 forgets a vote for 1, and pulses that 1 has had. But 1 drops its echo when a late pulse of 2's earlier run arrives.
+// 2 forgets a vote for 1, and peer statuses that 1 has had. But 1 drops its echo when a late peer status of 2's earlier run arrives.
 func TestALatePulseOfAnEarlierRunHidesNoRevert(t *testing.T) {
 	earlier := &cluster{t: t}
 	earlier.run("cluster 3 strict")
 	ended := earlier.machine("2")
-	late := ended.envelope(1, earlier.machine("1").boot, ended.pulseFor(ended.enrol(1)))
+	late := ended.envelope(1, earlier.machine("1").incarnation, ended.peerStatusFor(ended.enrol(1)))
 
 	for _, arrives := range []bool{false, true} {
 		c := &cluster{t: t}
@@ -160,25 +160,25 @@ func TestALatePulseOfAnEarlierRunHidesNoRevert(t *testing.T) {
 	}
 }
 
-// 2 forgets a vote for 1, and a pulse that 1 has had. An older pulse of 1's is still on its way, and 2's next one echoes that, as
+// 2 forgets a vote for 1, and a peer status that 1 has had. An older peer status of 1's is still on its way, and 2's next one echoes that, as
 // it would if nothing had happened. So 1 replaces the echo that shows the revert.
 func TestAPulseThatOutlastsABriefRevertDoesNotHideIt(t *testing.T) {
 	for _, arrives := range []bool{false, true} {
 		c := &cluster{t: t}
 		revert := c.snapshot("cluster 3 strict; elect 3; wait 100ms; partition 1 2; wait 1s", "2")
 		one, three := c.machine("1"), c.machine("3")
-		c.run("lose Pulse; wait 20ms")
-		onItsWay := one.envelope(2, c.machine("2").boot, one.pulseFor(one.find(2)))
-		one.notePulseSent()
-		c.machine("2").pulseTo(one)
-		c.run("lose Pulse Replicate Heartbeat; stand 1; kill 2; wait 20ms")
+		c.run("lose PeerStatus; wait 20ms")
+		onItsWay := one.envelope(2, c.machine("2").incarnation, one.peerStatusFor(one.find(2)))
+		one.notePeerStatusSent()
+		c.machine("2").peerStatusTo(one)
+		c.run("lose PeerStatus Replicate Heartbeat; stand 1; kill 2; wait 20ms")
 		revert(true)
 		two := c.machine("2")
 		two.SetTime(c.now - two.startAt)
 		if arrives {
 			two.Receive(onItsWay)
 		}
-		two.pulseTo(one)
+		two.peerStatusTo(one)
 		c.run("lose Replicate Heartbeat; wait 400ms; partition 2 3; wait 400ms")
 		if !arrives || two.Node == nil {
 			c.requireRebuilt("2")
@@ -192,9 +192,9 @@ func TestAPulseThatOutlastsABriefRevertDoesNotHideIt(t *testing.T) {
 	}
 }
 
-// pulseTo sends its next pulse now, and only one peer gets it.
-func (m *machine) pulseTo(peer *machine) {
-	m.pulseAt = 0
+// peerStatusTo sends its next peer status now, and only one peer gets it.
+func (m *machine) peerStatusTo(peer *machine) {
+	m.peerStatusAt = 0
 	for _, envelope := range m.Emit() {
 		if envelope.To == peer.id {
 			peer.Receive(envelope)

@@ -100,7 +100,7 @@ func TestAMachineRevertedWithItsMemoryAndNoWitnessCanLoseAFrame(t *testing.T) {
 	saved := c.committed[1]
 	revert(false)
 	c.run("heal; wait 1s; stand 4; wait 1s")
-	if n4 := c.machine("4"); n4.Accepting() && !n4.log.Passes(saved.Mark()) {
+	if n4 := c.machine("4"); n4.Accepting() && !n4.log.Passes(saved.LogID()) {
 		limit.Errorf("the others resumed without a committed frame")
 	}
 }
@@ -128,11 +128,11 @@ func TestARevertedLeaderLeavesNoFrameWithAPeerThatKnowsNothing(t *testing.T) {
 	}
 }
 
-// 1 forgets a frame that it has committed, and no pulse. So no echo gives it away.
+// 1 forgets a frame that it has committed, and no peer status. So no echo gives it away.
 func TestALeaderThatIsRevertedBetweenTwoPulsesCommitsNothing(t *testing.T) {
 	for name, sequel := range map[string]string{
 		"its frame arrives": "propose 1",
-		"its frame is lost": "lose Replicate Pulse; propose 1; lose Pulse; propose 1",
+		"its frame is lost": "lose Replicate PeerStatus; propose 1; lose PeerStatus; propose 1",
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := &cluster{t: t}
@@ -153,7 +153,7 @@ func TestARevertedLeaderCountsNoAcknowledgementOfAnotherFrame(t *testing.T) {
 	c.run("stall 2 3; propose 1")
 	revert(true)
 	c.machine("1").Conditions.Wall = int64(time.Hour)
-	c.run("lose Replicate Pulse; propose 1; unstall 2 3; wait 20ms")
+	c.run("lose Replicate PeerStatus; propose 1; unstall 2 3; wait 20ms")
 	c.requireRebuilt("1")
 }
 
@@ -179,7 +179,7 @@ func TestAFrameUnderAReusedMarkIsNeverTakenForTheCommittedOne(t *testing.T) {
 func withReusedMark(t *testing.T) *cluster {
 	c := &cluster{t: t}
 	revert := c.snapshot("cluster 5 strict; elect 1; wait 100ms", "1")
-	c.run("partition 1 2 3; lose Heartbeat Pulse; propose 1; kill 1; lose; partition 2 3 4 5; wait 1s")
+	c.run("partition 1 2 3; lose Heartbeat PeerStatus; propose 1; kill 1; lose; partition 2 3 4 5; wait 1s")
 	revert(false)
 	c.machine("1").Conditions.Wall = int64(time.Hour)
 	c.run("propose 1; start 1")
@@ -213,7 +213,7 @@ func TestAppendsResumeBesideAFrameUnderAReusedMark(t *testing.T) {
 func TestALoanExtendsNoLogWithAnotherFrame(t *testing.T) {
 	c := &cluster{t: t}
 	revert := c.snapshot("cluster 3 strict; elect 1; wait 100ms", "1")
-	c.run("lose Pulse; propose 1; stall 1; propose 1; kill 1 3; lose; partition 2; start 2")
+	c.run("lose PeerStatus; propose 1; stall 1; propose 1; kill 1 3; lose; partition 2; start 2")
 	revert(false)
 	c.machine("1").Conditions.Wall = int64(time.Hour)
 	c.run("propose 1; start 1; heal; wait 3s")
@@ -228,9 +228,9 @@ func TestAFollowerTakesNoFrameThatLinksToAnotherLog(t *testing.T) {
 	one, two := c.machine("1"), c.machine("2")
 	last := two.log.lastTip()
 	for _, link := range []wire.Digest128{{15: 1}, last.Digest} {
-		frame := wire.SealFrame(wire.FrameHeader{Term: last.Term, After: last.Mark, AfterDigest: link, FirstIndex: two.log.entries()}, nil)
-		two.Receive(one.say(two, &wire.Replicate{After: last.Mark, Frames: []wire.Frame{frame}}))
-		if isTaken := two.log.Last() != last.Mark; isTaken != (link == last.Digest) {
+		frame := wire.SealFrame(wire.FrameHeader{Term: last.Term, After: last.LogID, AfterDigest: link, FirstIndex: two.log.entries()}, nil)
+		two.Receive(one.say(two, &wire.Replicate{After: last.LogID, Frames: []wire.Frame{frame}}))
+		if isTaken := two.log.Last() != last.LogID; isTaken != (link == last.Digest) {
 			t.Errorf("after %x, a frame with the link %x is taken: %t", last.Digest, link, isTaken)
 		}
 	}
@@ -241,7 +241,7 @@ func TestASnapshotCommitsNoOtherFrameUnderItsMark(t *testing.T) {
 	c := withReusedMark(t)
 	old, holder := c.machine("1"), c.machine("2").log
 	tip := holder.lastTip()
-	old.Join(Base{Mark: tip.Mark, Digest: tip.Digest, History: holder.history, Membership: holder.membership}, tip.Term)
+	old.Join(Base{LogID: tip.LogID, Digest: tip.Digest, History: holder.history, Membership: holder.membership}, tip.Term)
 	if old.Expelled() == nil {
 		t.Error("it takes its own frame for the snapshot's last")
 	}

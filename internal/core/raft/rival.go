@@ -9,7 +9,7 @@ import "tideline/internal/core/wire"
 
 // Rival is a frame of this log that is not known to be committed, under a mark where a committed history has another.
 type Rival struct {
-	Mark wire.Mark
+	LogID wire.LogID
 	// CommitAgrees says that this log's last committed frame is in that history. Otherwise the two could not be compared.
 	CommitAgrees bool
 }
@@ -17,14 +17,14 @@ type Rival struct {
 // comparison is what a follower has found out about the log that a peer leads in one term, once the two have differed.
 type comparison struct {
 	term     wire.Term
-	reused   wire.Mark     // The earliest where they are known to differ.
+	reused   wire.LogID    // The earliest where they are known to differ.
 	agreedTo wire.Position // They are known to have the same frame that ends here.
 }
 
 // Rival is not nil if that, and no committed frame, is why the replica must stop.
 func (n *Node) Rival() *Rival { return n.rival }
 
-func (c *comparison) noteReused(term wire.Term, reused wire.Mark) {
+func (c *comparison) noteReused(term wire.Term, reused wire.LogID) {
 	if c.term != term {
 		*c = comparison{term: term, reused: reused}
 	}
@@ -43,10 +43,10 @@ func (f *follower) noteAgreement(c *comparison, tip wire.Tip) {
 // rivalOf explains an order to stop that a peer gave in a term. It is nil if committed frames differ.
 func (n *Node) rivalOf(leader *peer, term wire.Term) *Rival {
 	c, commit := leader.compared, n.log.Commit()
-	if c.term != term || c.reused.End <= commit.End || n.hasForkedFrom(&leader.pulse.Outline) {
+	if c.term != term || c.reused.End <= commit.End || n.hasForkedFrom(&leader.peerStatus.LogSummary) {
 		return nil
 	}
-	return &Rival{Mark: c.reused, CommitAgrees: c.agreedTo >= commit.End}
+	return &Rival{LogID: c.reused, CommitAgrees: c.agreedTo >= commit.End}
 }
 
 // mustCompareCommit reports whether a follower has found a reused mark only beyond its commit position, and can still be shown

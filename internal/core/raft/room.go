@@ -22,7 +22,7 @@ func (n *Node) RoomForWrites() int {
 		if p.id == l.config.ID {
 			return own
 		}
-		return l.largestFrameIn(l.enrol(p.id).pulse.Room)
+		return l.largestFrameIn(l.enrol(p.id).peerStatus.Room)
 	})))
 }
 
@@ -65,10 +65,10 @@ func (l *leader) filesBefore(p *progress) int64 {
 	room, free, isFull := l.Conditions.Room, l.Conditions.FreeFiles, l.Conditions.DiskFull
 	if p.id != l.config.ID {
 		peer := l.enrol(p.id)
-		if !l.inTouch(peer) || l.straggles(p) || l.isTooSmall(peer.pulse.Room) {
+		if !l.inTouch(peer) || l.straggles(p) || l.isTooSmall(peer.peerStatus.Room) {
 			return 0
 		}
-		room, free, isFull = peer.pulse.Room, int64(peer.pulse.FreeFiles), peer.pulse.DiskFull
+		room, free, isFull = peer.peerStatus.Room, int64(peer.peerStatus.FreeFiles), peer.peerStatus.DiskFull
 	}
 	switch {
 	case isFull || free == 0:
@@ -82,8 +82,8 @@ func (l *leader) filesBefore(p *progress) int64 {
 // OthersHaveRoom reports whether no replica in touch has said that it has few files free, and enough for a majority with this one
 // have said that they have many.
 func (n *Node) OthersHaveRoom() bool {
-	hasMany := func(p *peer) bool { return p.pulse.FreeFiles >= wire.ManyFiles }
-	isShort := func(p *peer) bool { return p.pulsed && !hasMany(p) && n.inTouch(p) }
+	hasMany := func(p *peer) bool { return p.peerStatus.FreeFiles >= wire.ManyFiles }
+	isShort := func(p *peer) bool { return p.hasStatus && !hasMany(p) && n.inTouch(p) }
 	return !slices.ContainsFunc(n.peers, isShort) && n.majorityAmong(hasMany)
 }
 
@@ -94,15 +94,15 @@ func (n *Node) isTooSmall(room wire.Room) bool {
 
 // OutgrowsFiles reports whether files that are too small for this replica's segments stand between it and a majority.
 func (n *Node) OutgrowsFiles() bool {
-	isShort := func(p *peer) bool { return n.isTooSmall(p.pulse.Room) }
+	isShort := func(p *peer) bool { return n.isTooSmall(p.peerStatus.Room) }
 	isFit := func(p *peer) bool { return !isShort(p) && n.log.Membership().IsVoter(p.id) }
 	return slices.ContainsFunc(n.peers, isShort) && !n.majorityAmong(isFit)
 }
 
 // LeadersFileBytes is the size of the files of the leader that this node follows, or 0.
 func (n *Node) LeadersFileBytes() int {
-	if p := n.find(n.Leader()); p != nil && n.inTouch(p) && p.pulse.Leads {
-		return int(p.pulse.Room.FileBytes)
+	if p := n.find(n.Leader()); p != nil && n.inTouch(p) && p.peerStatus.Leads {
+		return int(p.peerStatus.Room.FileBytes)
 	}
 	return 0
 }
@@ -122,7 +122,7 @@ func (n *Node) AskForRoom(frameBytes int) {
 	if wanted != l.wantedRoom {
 		l.wantedRoom = wanted
 		for _, p := range n.peers {
-			p.owedPulse = true
+			p.owedPeerStatus = true
 		}
 	}
 }
@@ -137,7 +137,7 @@ func (l *leader) isLastToWiden() bool {
 		if p.id == l.config.ID {
 			return l.wantedRoom
 		}
-		return l.enrol(p.id).pulse.Room.Widened
+		return l.enrol(p.id).peerStatus.Room.Widened
 	})
 }
 
@@ -146,8 +146,8 @@ func (n *Node) WantedRoom() wire.Position {
 	if l, leads := n.role.(*leader); leads {
 		return l.wantedRoom
 	}
-	if p := n.find(n.Leader()); p != nil && n.inTouch(p) && p.pulse.Leads {
-		return p.pulse.WantedRoom
+	if p := n.find(n.Leader()); p != nil && n.inTouch(p) && p.peerStatus.Leads {
+		return p.peerStatus.WantedRoom
 	}
 	return 0
 }
@@ -159,6 +159,6 @@ func (n *Node) reportRoom() {
 	}
 	n.toldRoom = n.Conditions.Room
 	if p := n.find(n.Leader()); p != nil {
-		p.owedPulse = true
+		p.owedPeerStatus = true
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Pulses are how a leader learns of its followers' room. One that hears none seals no writes, though all else reaches it.
+// Peer statuses are how a leader learns of its followers' room. One that hears none seals no writes, though all else reaches it.
 func TestALeaderThatCannotLearnOfRoomIsDistrusted(t *testing.T) {
 	c := &cluster{t: t}
 	c.run("cluster 3; elect 1; wait 100ms")
@@ -25,8 +25,8 @@ func TestALeaderThatCannotLearnOfRoomIsDistrusted(t *testing.T) {
 
 func TestHeadroomIsWhatAMajorityHas(t *testing.T) {
 	const fileBytes, reserved, unknown = 1 << 20, 1 + wire.SpareSegments, -1
-	has := func(files uint16) wire.Pulse {
-		return wire.Pulse{Room: wire.Room{Before: reserved, FileBytes: fileBytes}, FreeFiles: files}
+	has := func(files uint16) wire.PeerStatus {
+		return wire.PeerStatus{Room: wire.Room{Before: reserved, FileBytes: fileBytes}, FreeFiles: files}
 	}
 	full, absurd, stale, smallFiles := has(50), has(math.MaxUint16), has(1), has(50)
 	full.DiskFull = true
@@ -35,7 +35,7 @@ func TestHeadroomIsWhatAMajorityHas(t *testing.T) {
 	smallFiles.Room.FileBytes /= 2
 	for name, row := range map[string]struct {
 		own        int64
-		two, three wire.Pulse
+		two, three wire.PeerStatus
 		want       int64
 	}{
 		"the leader has most":     {wire.ManyFiles, has(5), has(7), 7},
@@ -53,7 +53,7 @@ func TestHeadroomIsWhatAMajorityHas(t *testing.T) {
 		leader := c.machine("1")
 		leader.config.FileBytes = fileBytes
 		leader.Conditions.Room.Before, leader.Conditions.FreeFiles = reserved, row.own
-		leader.find(2).pulse, leader.find(3).pulse = row.two, row.three
+		leader.find(2).peerStatus, leader.find(3).peerStatus = row.two, row.three
 		files := int64(unknown)
 		if bytes, known := leader.Headroom(); known {
 			files = (bytes + leader.log.Last().End.Within()) / fileBytes

@@ -13,43 +13,43 @@ const maxPeers = 4 * wire.MaxMembers
 
 // roster is what a replica knows of the others, whoever leads.
 type roster struct {
-	peers     []*peer
-	sightings []wire.Sighting
-	pulseAt   time.Duration
-	// pulsedLast is where the log ended at the last two pulses, the older first.
-	pulsedLast [2]wire.Mark
-	toldWhole  wire.Position
-	toldRoom   wire.Room
+	peers        []*peer
+	sightings    []wire.Sighting
+	peerStatusAt time.Duration
+	// reportedLast is where the log ended at the last two peer statuses, the older first.
+	reportedLast [2]wire.LogID
+	toldWhole    wire.Position
+	toldRoom     wire.Room
 }
 
 // peer describes the latest known run of another replica.
 type peer struct {
-	id       wire.NodeID
-	boot     wire.Boot // 0 until it is first heard.
-	standing wire.Standing
-	heirOf   wire.Boot   // See heir.go.
-	disk     wire.DiskID // 0 if it was Proven when it was first heard.
+	id          wire.NodeID
+	incarnation wire.Incarnation // 0 until it is first heard.
+	standing    wire.Standing
+	heirOf      wire.Incarnation // See heir.go.
+	disk        wire.DiskID      // 0 if it was Proven when it was first heard.
 	// replacedBoot is another run, which is known to have been replaced.
-	replacedBoot wire.Boot
+	replacedBoot wire.Incarnation
 	heardAt      time.Duration
 	// namedWhenHeard is the run that this log named for it at that time.
-	namedWhenHeard wire.Boot
+	namedWhenHeard wire.Incarnation
 	// provenBoot is the last run of this replica that was heard to be Proven, and provenAt when that was first heard.
-	provenBoot wire.Boot
+	provenBoot wire.Incarnation
 	provenAt   time.Duration
 	// touchUntil is how long it may be assumed that messages pass both ways.
 	touchUntil time.Duration
 	// countsUntil is the same for any of its runs that was not Lost.
-	countsUntil time.Duration
-	pulse       wire.Pulse // Its latest.
-	pulsed      bool
-	knewThisRun bool // Some pulse of its has been addressed to this run.
-	pulsedAt    time.Duration
-	link        health.Link
-	owedPulse   bool
-	pulsesSent  uint64
-	// pulseSentAfter is a time, by this run's clock, that is known to come before its latest pulse was sent.
-	pulseSentAfter time.Duration
+	countsUntil      time.Duration
+	peerStatus       wire.PeerStatus // Its latest.
+	hasStatus        bool
+	knewThisRun      bool // Some peer status of its has been addressed to this run.
+	statusAt         time.Duration
+	link             health.Link
+	owedPeerStatus   bool
+	peerStatusesSent uint64
+	// peerStatusSentAfter is a time, by this run's clock, that is known to come before its latest peer status was sent.
+	peerStatusSentAfter time.Duration
 	// preVotedAt is when the latest pre-vote that this replica granted it begins to count, which may be a moment from now.
 	preVotedAt     time.Duration
 	preVoteAskedAt time.Duration // When it last asked for one.
@@ -66,7 +66,7 @@ type peer struct {
 	compared              comparison      // See rival.go.
 	acquaintances         []*acquaintance // Its runs, the last heard first. See reminder.go.
 	recollection                          // See reverted.go.
-	reign                                 // See turns.go.
+	termStart                             // See turns.go.
 }
 
 func (n *Node) find(id wire.NodeID) *peer {
@@ -91,7 +91,7 @@ func (n *Node) enrol(id wire.NodeID) *peer {
 func (n *Node) meet(envelope *wire.Envelope) *peer {
 	if slices.Contains(n.log.committedMembership.Removed, envelope.From) {
 		if _, isExpel := envelope.Body.(*wire.Expel); !isExpel {
-			n.SendTo(envelope.From, envelope.FromBoot, &wire.Expel{Removed: true})
+			n.SendTo(envelope.From, envelope.FromIncarnation, &wire.Expel{Removed: true})
 		}
 		return nil
 	}
@@ -102,11 +102,11 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 	if n.turnsAwayReplaced(p, envelope) {
 		return nil
 	}
-	if p.boot != envelope.FromBoot {
-		// Boot numbers have no order, so a late envelope can bring back an ended run. That costs only a moment, so long as
+	if p.incarnation != envelope.FromIncarnation {
+		// Incarnation numbers have no order, so a late envelope can bring back an ended run. That costs only a moment, so long as
 		// the replica goes on counting toward a majority in touch: a break in that would begin the grace period again.
 		*p = peer{
-			id: p.id, boot: envelope.FromBoot, standing: envelope.Standing, heirOf: envelope.HeirOf, disk: envelope.Disk, owedPulse: true,
+			id: p.id, incarnation: envelope.FromIncarnation, standing: envelope.Standing, heirOf: envelope.HeirOf, disk: envelope.Disk, owedPeerStatus: true,
 			awaitedAt: p.awaitedAt, countsUntil: p.countsUntil, replacedBoot: p.replacedBoot, acquaintances: p.acquaintances,
 			provenAt: p.provenAt, provenBoot: p.provenBoot,
 		}
@@ -116,62 +116,62 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 		p.standing = envelope.Standing
 	}
 	n.keepStamp(p, envelope)
-	if p.standing == wire.Proven && p.provenBoot != p.boot {
-		p.provenBoot, p.provenAt = p.boot, n.now
+	if p.standing == wire.Proven && p.provenBoot != p.incarnation {
+		p.provenBoot, p.provenAt = p.incarnation, n.now
 	}
 	n.noteSilence(p)
 	p.heardAt, p.namedWhenHeard = n.now, n.namedRun(p.id)
 	return p
 }
 
-func (n *Node) receivePulse(from *peer, pulse *wire.Pulse, knowsThisRun bool) {
-	for _, sighting := range pulse.Sightings {
+func (n *Node) receivePeerStatus(from *peer, peerStatus *wire.PeerStatus, knowsThisRun bool) {
+	for _, sighting := range peerStatus.Sightings {
 		n.recordSighting(sighting)
 	}
-	n.tree.HearReplica(from.id, pulse.Zone, pulse.Relays)
-	n.RecordEvidence(&pulse.Outline)
-	if pulse.KeyGeneration == n.config.KeyGeneration {
-		n.RecordEvidence(&pulse.Evidence)
-		n.learnProofKey(pulse.ProofKey)
+	n.tree.HearReplica(from.id, peerStatus.Zone, peerStatus.Relays)
+	n.RecordEvidence(&peerStatus.LogSummary)
+	if peerStatus.KeyGeneration == n.config.KeyGeneration {
+		n.RecordEvidence(&peerStatus.Evidence)
+		n.learnProofKey(peerStatus.ProofKey)
 	} else {
-		n.reportOtherGeneration(from.id, pulse.KeyGeneration)
+		n.reportOtherGeneration(from.id, peerStatus.KeyGeneration)
 	}
-	if pulse.SentAt < from.pulse.SentAt {
+	if peerStatus.SentAt < from.peerStatus.SentAt {
 		return // It was overtaken, and its news is old.
 	}
 	if knowsThisRun {
-		from.link.CountPulse(pulse.Number, health.Packets{Total: pulse.Packets, Lost: pulse.Lost})
+		from.link.CountPeerStatus(peerStatus.Number, health.Packets{Total: peerStatus.Packets, Lost: peerStatus.Lost})
 	}
-	if knowsThisRun && pulse.Echo != 0 {
-		from.pulseSentAfter = time.Duration(pulse.Echo)
-		from.link.Pulse(n.now, &n.timers, time.Duration(pulse.Echo), time.Duration(pulse.EchoHeld))
+	if knowsThisRun && peerStatus.Echo != 0 {
+		from.peerStatusSentAfter = time.Duration(peerStatus.Echo)
+		from.link.PeerStatus(n.now, &n.timers, time.Duration(peerStatus.Echo), time.Duration(peerStatus.EchoHeld))
 	}
 	if from.knewThisRun {
-		n.noteLapse(from, pulse, knowsThisRun)
+		n.noteLapse(from, peerStatus, knowsThisRun)
 	}
 	from.knewThisRun = from.knewThisRun || knowsThisRun
-	from.pulse, from.pulsed, from.pulsedAt = *pulse, true, n.now
+	from.peerStatus, from.hasStatus, from.statusAt = *peerStatus, true, n.now
 	if knowsThisRun || !from.knewThisRun || from.silentSince == 0 { // Otherwise it echoes the clock of an earlier run.
-		from.advanceEcho(pulse)
+		from.advanceEcho(peerStatus)
 	}
-	if pulse.Leads {
-		n.noteLeading(from, &pulse.Outline)
+	if peerStatus.Leads {
+		n.noteLeading(from, &peerStatus.LogSummary)
 	}
-	if knowsThisRun && pulse.HearsYou {
-		from.owedPulse = from.owedPulse || !n.inTouch(from)
+	if knowsThisRun && peerStatus.HearsYou {
+		from.owedPeerStatus = from.owedPeerStatus || !n.inTouch(from)
 		if from.touchUntil = n.now + n.timers.ElectionTimeout; from.standing != wire.Lost {
 			from.countsUntil = from.touchUntil
 		}
 	}
 }
 
-func (n *Node) pulse() {
+func (n *Node) peerStatus() {
 	// The next change of voters may be waiting to hear that this replica holds the last.
-	due := n.now >= n.pulseAt || n.toldWhole < n.log.membershipEnd && n.whole() >= n.log.membershipEnd
+	due := n.now >= n.peerStatusAt || n.toldWhole < n.log.membershipEnd && n.whole() >= n.log.membershipEnd
 	if due {
-		n.pulseAt = n.now + n.timers.Pulse
+		n.peerStatusAt = n.now + n.timers.PeerStatus
 		n.toldWhole = n.whole()
-		n.pulsedLast = [2]wire.Mark{n.pulsedLast[1], n.log.Last()}
+		n.reportedLast = [2]wire.LogID{n.reportedLast[1], n.log.Last()}
 		n.reviseRoster()
 		n.survey()
 		n.noteSoleHolder()
@@ -179,44 +179,44 @@ func (n *Node) pulse() {
 	}
 	n.reportRoom()
 	for _, p := range n.peers {
-		if due || p.owedPulse {
-			p.owedPulse = false
-			p.pulsesSent++
-			n.notePulseSent()
-			n.SendTo(p.id, p.boot, n.pulseFor(p))
+		if due || p.owedPeerStatus {
+			p.owedPeerStatus = false
+			p.peerStatusesSent++
+			n.notePeerStatusSent()
+			n.SendTo(p.id, p.incarnation, n.peerStatusFor(p))
 		}
 	}
 }
 
-func (n *Node) pulseFor(p *peer) *wire.Pulse {
-	pulse := &wire.Pulse{
-		Outline: n.log.outline(), Whole: n.whole(), Seats: uint64(len(n.log.seats)),
+func (n *Node) peerStatusFor(p *peer) *wire.PeerStatus {
+	peerStatus := &wire.PeerStatus{
+		LogSummary: n.log.logSummary(), Whole: n.whole(), Seats: uint64(len(n.log.seats)),
 		MembershipAge: n.log.committedMembership.Age(),
-		Number:        p.pulsesSent, Packets: p.link.Own().Total, Lost: p.link.Own().Lost,
+		Number:        p.peerStatusesSent, Packets: p.link.Own().Total, Lost: p.link.Own().Lost,
 		RoundTrip: uint64(n.baseline.RoundTrip), QuorumSync: uint64(n.baseline.Sync), LossRate: uint64(n.lossRate),
-		SentAt: uint64(n.now), Echo: p.pulse.SentAt, EchoHeld: uint64(n.now - p.pulsedAt),
+		SentAt: uint64(n.now), Echo: p.peerStatus.SentAt, EchoHeld: uint64(n.now - p.statusAt),
 		HearsYou: n.heardWithin(p, n.timers.ElectionTimeout), Leads: n.Role() == wire.Leader,
 		SyncTime: uint64(n.Conditions.SyncTime), DiskFull: n.Conditions.DiskFull, SeesRoom: n.seesRoom(),
 		CacheStart: n.log.CacheStart(), StateBytes: n.Conditions.StateBytes,
 		AtSnapshot: n.endsAtSnapshot(),
 		Sightings:  n.Sightings(), Evidence: n.evidence, ProofKey: n.proofs.key, KeyGeneration: n.config.KeyGeneration,
 	}
-	pulse.SnapshotFrom, pulse.SnapshotAfter = n.snapshotAsked()
-	pulse.AdmittedAt = n.admittedAt
-	pulse.Room, pulse.FreeFiles = n.Conditions.Room, uint16(n.Conditions.FreeFiles)
-	if pulse.Leads {
-		pulse.WantedRoom = n.WantedRoom()
+	peerStatus.SnapshotFrom, peerStatus.SnapshotAfter = n.snapshotAsked()
+	peerStatus.AdmittedAt = n.admittedAt
+	peerStatus.Room, peerStatus.FreeFiles = n.Conditions.Room, uint16(n.Conditions.FreeFiles)
+	if peerStatus.Leads {
+		peerStatus.WantedRoom = n.WantedRoom()
 	}
 	if n.hard.Standing == wire.Lost {
-		pulse.OnceHeld = n.furthestHeld()
+		peerStatus.OnceHeld = n.furthestHeld()
 	}
-	pulse.Served = diagnosis{n}.isServed()
-	pulse.Removed = n.Removed()
-	pulse.Zone, pulse.Relays = n.tree.Zone(), n.tree.ToTell(p.pulsesSent, p.standing != wire.Proven)
+	peerStatus.Served = diagnosis{n}.isServed()
+	peerStatus.Removed = n.Removed()
+	peerStatus.Zone, peerStatus.Relays = n.tree.Zone(), n.tree.ToTell(p.peerStatusesSent, p.standing != wire.Proven)
 	if n.distrustsLeader() {
-		pulse.Distrusts = n.hard.Term
+		peerStatus.Distrusts = n.hard.Term
 	}
-	return pulse
+	return peerStatus
 }
 
 // reviseRoster lists every member, and forgets others once they fall silent.
@@ -288,7 +288,7 @@ func (n *Node) LapsedWithin(period time.Duration) []wire.NodeID {
 func (n *Node) inTouch(p *peer) bool { return n.now < p.touchUntil }
 
 func (n *Node) heardWithin(p *peer, period time.Duration) bool {
-	return p.boot != 0 && n.now-p.heardAt < period
+	return p.incarnation != 0 && n.now-p.heardAt < period
 }
 
 // majorityAmong reports whether this replica and the peers in touch that pass the test are as many as a majority.
@@ -297,8 +297,8 @@ func (n *Node) majorityAmong(test func(*peer) bool) bool {
 	count, seats := 1, len(n.log.seats)
 	for _, p := range n.peers {
 		if n.now < p.countsUntil && test(p) {
-			if count++; p.pulse.Last.Compare(n.log.Last()) > 0 {
-				seats = min(seats, int(p.pulse.Seats))
+			if count++; p.peerStatus.Last.Compare(n.log.Last()) > 0 {
+				seats = min(seats, int(p.peerStatus.Seats))
 			}
 		}
 	}
@@ -310,13 +310,13 @@ func (n *Node) MajorityInTouch() bool { return n.majorityAmong(func(*peer) bool 
 
 func (n *Node) seesRoom() bool {
 	return !n.Conditions.DiskFull && n.majorityAmong(func(p *peer) bool {
-		return !p.pulse.DiskFull && n.log.Membership().IsVoter(p.id)
+		return !p.peerStatus.DiskFull && n.log.Membership().IsVoter(p.id)
 	})
 }
 
 // OutOfRoom reports whether full disks stand between this replica and a majority.
 func (n *Node) OutOfRoom() bool {
 	someFull := n.Conditions.DiskFull ||
-		slices.ContainsFunc(n.peers, func(p *peer) bool { return n.inTouch(p) && p.pulse.DiskFull })
+		slices.ContainsFunc(n.peers, func(p *peer) bool { return n.inTouch(p) && p.peerStatus.DiskFull })
 	return someFull && !n.seesRoom()
 }

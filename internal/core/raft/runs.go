@@ -15,7 +15,7 @@ import (
 // The disk of a run that has been replaced lacks all that the other acknowledges from then on, and its anchor does not show that.
 // So the run records that it is Lost before it stops. Its supervisor would otherwise restart it as an intact voter.
 //
-// A leader names a run only on a sign of life that is newer than its own first sight of that run: a ballot in its election, or
+// A leader names a run only on a sign of life that is newer than its own first sight of that run: a vote response in its election, or
 // the acknowledgement of a later frame. Otherwise a late envelope from a run that has ended could retire the living one.
 
 // isProven reports whether a member has been admitted in its own name.
@@ -42,9 +42,9 @@ func (l *leader) proposeNaming(commands []wire.Command, test func(*progress) boo
 	var named []*progress
 	for _, p := range l.members {
 		if test(p) {
-			runs = runs.With(wire.Run{Node: p.id, Boot: p.boot})
+			runs = runs.With(wire.Run{Node: p.id, Incarnation: p.incarnation})
 			if p.claim().isHeirIn(l.log) { // It counts in the old name until it is admitted in the new.
-				runs = append(runs, wire.Run{Node: p.id, Boot: p.heirOf})
+				runs = append(runs, wire.Run{Node: p.id, Incarnation: p.heirOf})
 			}
 			named = append(named, p)
 		}
@@ -59,7 +59,7 @@ func (l *leader) proposeNaming(commands []wire.Command, test func(*progress) boo
 	for _, p := range named {
 		p.namedAt = frame.End()
 		// A run that counted only because it elected this leader is retired too.
-		isReplaced := func(v vote) bool { return v.from == p.id && v.boot != p.boot }
+		isReplaced := func(v vote) bool { return v.from == p.id && v.incarnation != p.incarnation }
 		l.vouched = slices.DeleteFunc(l.vouched, isReplaced)
 		l.reserve.votes = slices.DeleteFunc(l.reserve.votes, isReplaced)
 	}
@@ -71,7 +71,7 @@ func (l *leader) proposeNaming(commands []wire.Command, test func(*progress) boo
 // while its memory mark lasts, and they are in that.
 
 // restartedVoters lists the runs that a request for votes is addressed to, and this one, unless they are Proven. One that is
-// Lost may count too, if it remembers where its log ended, and only its ballot will say so.
+// Lost may count too, if it remembers where its log ended, and only its vote response will say so.
 func (n *Node) restartedVoters() (runs wire.Runs) {
 	for _, id := range n.log.Membership().Voters() {
 		run := n.claim()
@@ -82,7 +82,7 @@ func (n *Node) restartedVoters() (runs wire.Runs) {
 			}
 			run = known.claim()
 		}
-		if run.standing != wire.Proven && run.Boot != 0 && !run.isHeirIn(n.log) && !run.isOnOtherDiskIn(n.log) {
+		if run.standing != wire.Proven && run.Incarnation != 0 && !run.isHeirIn(n.log) && !run.isOnOtherDiskIn(n.log) {
 			runs = append(runs, run.Run)
 		}
 	}
@@ -93,32 +93,32 @@ func (n *Node) restartedVoters() (runs wire.Runs) {
 // since named another, or it has echoed nothing since a Proven one was heard, so its envelopes may only be late. Such a run is not
 // asked for its vote. If it were, it would have to be listed, and the voters would then doubt the living one.
 func (n *Node) isOutlived(p *peer) bool {
-	isSilent := p.boot != 0 && !n.heardWithin(p, n.timers.ElectionTimeout)
+	isSilent := p.incarnation != 0 && !n.heardWithin(p, n.timers.ElectionTimeout)
 	named := n.namedRun(p.id)
-	mayBeLate := named != 0 && (!p.knewThisRun || p.pulseSentAfter < p.provenAt)
-	return p.standing != wire.Proven && named != p.boot && (isSilent && named != p.namedWhenHeard || mayBeLate)
+	mayBeLate := named != 0 && (!p.knewThisRun || p.peerStatusSentAfter < p.provenAt)
+	return p.standing != wire.Proven && named != p.incarnation && (isSilent && named != p.namedWhenHeard || mayBeLate)
 }
 
-func (n *Node) namedRun(id wire.NodeID) wire.Boot {
+func (n *Node) namedRun(id wire.NodeID) wire.Incarnation {
 	for _, run := range n.log.runs {
 		if run.Node == id {
-			return run.Boot
+			return run.Incarnation
 		}
 	}
 	return 0
 }
 
 // noteBackers remembers the restarted runs of an election that this replica votes in. It forgets those of terms that its log has
-// reached, since that log names them. It makes a new list, because ballots share the old one.
+// reached, since that log names them. It makes a new list, because vote responses share the old one.
 func (n *Node) noteBackers(request *wire.VoteRequest) {
 	n.backers = slices.DeleteFunc(slices.Clone(n.backers), func(b wire.Backer) bool {
-		return b.Term <= n.log.Last().Term || request.Restarted.Has(b.Node, b.Boot)
+		return b.Term <= n.log.Last().Term || request.Restarted.Has(b.Node, b.Incarnation)
 	})
 	for _, run := range request.Restarted {
 		n.backers = append(n.backers, wire.Backer{Run: run, Term: request.Term})
 	}
 	n.ownBackers = slices.DeleteFunc(n.ownBackers, func(run wire.Run) bool {
-		return !n.hasBacker(run) || request.Restarted.Has(run.Node, run.Boot)
+		return !n.hasBacker(run) || request.Restarted.Has(run.Node, run.Incarnation)
 	})
 }
 
@@ -141,7 +141,7 @@ func (n *Node) hasBacker(run wire.Run) bool {
 func (n *Node) backersToTell() []wire.Backer {
 	return slices.DeleteFunc(slices.Clone(n.backers), func(b wire.Backer) bool {
 		living := n.find(b.Node)
-		castsDoubt := living != nil && living.boot != b.Boot && living.standing == wire.Proven
+		castsDoubt := living != nil && living.incarnation != b.Incarnation && living.standing == wire.Proven
 		return castsDoubt && b.Term > n.log.Last().Term && slices.Contains(n.ownBackers, b.Run)
 	})
 }
@@ -160,7 +160,7 @@ func (p *poll) doubtDisplaced(votes []vote) []vote {
 	votes = slices.Clone(votes)
 	for i, v := range votes {
 		displaces := func(b wire.Backer) bool {
-			isOwn := b.Boot == v.boot || b.Boot == v.heirOf // An heir has all that its forebear promised.
+			isOwn := b.Incarnation == v.incarnation || b.Incarnation == v.heirOf // An heir has all that its forebear promised.
 			return b.Node == v.from && !isOwn && b.Term > p.log.Last().Term
 		}
 		if slices.ContainsFunc(p.earlierBackers, displaces) {
@@ -174,7 +174,7 @@ func (p *poll) doubtDisplaced(votes []vote) []vote {
 
 // checkOwnRun stops this run once the committed log names a later one in its place.
 func (n *Node) checkOwnRun() {
-	isNamed := n.log.committedRuns.Has(n.config.ID, n.config.Boot)
+	isNamed := n.log.committedRuns.Has(n.config.ID, n.config.Incarnation)
 	isMember := !slices.Contains(n.log.committedMembership.Removed, n.config.ID)
 	switch {
 	case n.hard.Standing != wire.Proven:
@@ -197,19 +197,19 @@ func (n *Node) receiveExpel(from *peer, term wire.Term, expel *wire.Expel) {
 // turnsAwayReplaced reports whether an envelope is from a run that the committed log named once, and names no longer. It tells
 // that run to stop. Such a run must also be kept out of the roster, where it would displace the one that counts.
 func (n *Node) turnsAwayReplaced(from *peer, envelope *wire.Envelope) bool {
-	pulse, isPulse := envelope.Body.(*wire.Pulse)
-	if isPulse && n.hasReplaced(from.id, envelope.FromBoot, pulse.AdmittedAt) {
-		from.replacedBoot = envelope.FromBoot
+	peerStatus, isPeerStatus := envelope.Body.(*wire.PeerStatus)
+	if isPeerStatus && n.hasReplaced(from.id, envelope.FromIncarnation, peerStatus.AdmittedAt) {
+		from.replacedBoot = envelope.FromIncarnation
 	}
-	isReplaced := envelope.FromBoot == from.replacedBoot || from.mustStop(n, envelope)
-	if isReplaced && isPulse {
-		n.SendTo(from.id, envelope.FromBoot, &wire.Expel{Replaced: true, MembershipAge: n.log.committedMembership.Age()})
+	isReplaced := envelope.FromIncarnation == from.replacedBoot || from.mustStop(n, envelope)
+	if isReplaced && isPeerStatus {
+		n.SendTo(from.id, envelope.FromIncarnation, &wire.Expel{Replaced: true, MembershipAge: n.log.committedMembership.Age()})
 	}
 	// What it heard of this run, and saw of this disk, is still true, and it may be the only one that knows.
-	if isReplaced && n.echoesForgottenPulse(envelope) {
+	if isReplaced && n.echoesForgottenPeerStatus(envelope) {
 		n.endRevertedRun(from.id)
-	} else if isReplaced && isPulse {
-		for _, sighting := range pulse.Sightings {
+	} else if isReplaced && isPeerStatus {
+		for _, sighting := range peerStatus.Sightings {
 			if sighting.Node == n.config.ID {
 				n.recordSighting(sighting)
 			}
@@ -218,7 +218,7 @@ func (n *Node) turnsAwayReplaced(from *peer, envelope *wire.Envelope) bool {
 	return isReplaced
 }
 
-func (n *Node) hasReplaced(id wire.NodeID, boot wire.Boot, admittedAt wire.Mark) bool {
+func (n *Node) hasReplaced(id wire.NodeID, incarnation wire.Incarnation, admittedAt wire.LogID) bool {
 	knowsOfAdmission := admittedAt.End != 0 && admittedAt.End <= n.log.Commit().End && n.log.Passes(admittedAt)
-	return knowsOfAdmission && !n.log.committedRuns.Has(id, boot)
+	return knowsOfAdmission && !n.log.committedRuns.Has(id, incarnation)
 }

@@ -80,8 +80,8 @@ func (c *cluster) command(verb string, args []string) {
 		c.committed = c.committed[:len(c.committed)-1]
 		c.forked = true
 	case "relay-claims": // TERM FRAMES: a relay tells every running node that its log ends there, with a proof of its own making.
-		claim := wire.Mark{Term: wire.Term(c.number(args[0])), End: wire.Position(c.number(args[1]) * wire.BlockBytes)}
-		c.visit(c.machines, claim, wire.ProofKey{1}.Prove(1, &wire.Outline{Last: claim, Commit: claim}))
+		claim := wire.LogID{Term: wire.Term(c.number(args[0])), End: wire.Position(c.number(args[1]) * wire.BlockBytes)}
+		c.visit(c.machines, claim, wire.ProofKey{1}.Prove(1, &wire.LogSummary{Last: claim, Commit: claim}))
 	case "relay-copies": // NODE: a relay takes that node's committed log, with its proof.
 		c.witnessed = c.machine(args[0]).CommitProof()
 	case "relay-visits": // NODE: it tells that node what it has.
@@ -89,7 +89,7 @@ func (c *cluster) command(verb string, args []string) {
 	case "vouch": // NODE...: `tideline resume` names their present runs.
 		var runs wire.Runs
 		for _, name := range args {
-			runs = append(runs, wire.Run{Node: c.machine(name).id, Boot: c.machine(name).config.Boot})
+			runs = append(runs, wire.Run{Node: c.machine(name).id, Incarnation: c.machine(name).config.Incarnation})
 		}
 		for _, name := range args {
 			c.require(c.machine(name).Resume(runs))
@@ -119,11 +119,11 @@ func (c *cluster) foundNewcomers(names []string) {
 	}
 }
 
-func (c *cluster) visit(machines []*machine, taken wire.Mark, proof wire.CommitProof) {
-	visit := &wire.Visit{Self: wire.Member{ID: wire.FirstRelay}, Taken: wire.Tip{Mark: taken}, Proof: proof}
+func (c *cluster) visit(machines []*machine, taken wire.LogID, proof wire.CommitProof) {
+	visit := &wire.Visit{Self: wire.Member{ID: wire.FirstRelay}, Taken: wire.Tip{LogID: taken}, Proof: proof}
 	for _, m := range machines {
 		if m.Node != nil {
-			m.inbox = append(m.inbox, &wire.Envelope{From: wire.FirstRelay, FromBoot: 1, To: m.id, Body: visit})
+			m.inbox = append(m.inbox, &wire.Envelope{From: wire.FirstRelay, FromIncarnation: 1, To: m.id, Body: visit})
 		}
 	}
 }
@@ -172,7 +172,7 @@ func (c *cluster) commandNode(verb string, m *machine) {
 		m.disk.full = verb == "cram"
 	case "gap", "fill":
 		m.hasGap = verb == "gap"
-	case "deafen": // It hears no pulses, so as a leader it does not learn that it is distrusted.
+	case "deafen": // It hears no peer statuses, so as a leader it does not learn that it is distrusted.
 		c.deaf = m.id
 	case "strict": // From its next start.
 		m.strict = true

@@ -36,7 +36,7 @@ func (n *Node) flushesVerySlowly(id wire.NodeID) bool {
 		return n.Conditions.SyncTime >= verySlowFlush
 	}
 	p := n.find(id)
-	return p != nil && n.now < p.countsUntil && !p.pulse.DiskFull && time.Duration(p.pulse.SyncTime) >= verySlowFlush
+	return p != nil && n.now < p.countsUntil && !p.peerStatus.DiskFull && time.Duration(p.peerStatus.SyncTime) >= verySlowFlush
 }
 
 func (n *Node) disksWereSlowWithin(span time.Duration) bool {
@@ -50,8 +50,8 @@ func (n *Node) diskIsHung() bool {
 		return false
 	}
 	isQuicker := func(p *peer) bool {
-		isOnlyIdle := p.pulse.SyncTime == 0 && n.disksWereSlowWithin(idleDiskMemory)
-		return n.inTouch(p) && !isOnlyIdle && 2*time.Duration(p.pulse.SyncTime) < n.Conditions.SyncTime
+		isOnlyIdle := p.peerStatus.SyncTime == 0 && n.disksWereSlowWithin(idleDiskMemory)
+		return n.inTouch(p) && !isOnlyIdle && 2*time.Duration(p.peerStatus.SyncTime) < n.Conditions.SyncTime
 	}
 	return slices.ContainsFunc(n.peers, isQuicker) || !n.MajorityInTouch()
 }
@@ -62,6 +62,6 @@ func (n *Node) electionAwaitsDisks() bool {
 	if !n.disksWereSlowWithin(stragglerWait) || n.Leader() != 0 || n.log.Last().Term == n.hard.Term {
 		return false
 	}
-	isFlushing := func(p *peer) bool { return n.inTouch(p) && time.Duration(p.pulse.SyncTime) >= verySlowFlush }
+	isFlushing := func(p *peer) bool { return n.inTouch(p) && time.Duration(p.peerStatus.SyncTime) >= verySlowFlush }
 	return !n.storage.StateSaved() || slices.ContainsFunc(n.peers, isFlushing)
 }

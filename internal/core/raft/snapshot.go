@@ -11,7 +11,7 @@ import (
 
 // A replica that has fallen out of the others' caches needs a snapshot of the state. A snapshot holds only what is
 // committed, so any replica can send it, and no change of leader makes it useless. The replica that needs one therefore
-// chooses the sender, and names it in its pulses. Package upkeep moves the bytes.
+// chooses the sender, and names it in its peer statuses. Package upkeep moves the bytes.
 
 const (
 	// A source is expected to encode and to send the state at least this fast, and is given up for the next if it does not.
@@ -95,11 +95,11 @@ func (n *Node) advanceSnapshotRequest() {
 		n.board.Trace(notice.SnapshotSourceChanged)
 	}
 	r.source = source.id
-	r.creditUntil = n.now + time.Duration(source.pulse.StateBytes)*time.Second/encodedBytesPerSecond
+	r.creditUntil = n.now + time.Duration(source.peerStatus.StateBytes)*time.Second/encodedBytesPerSecond
 	if r.givenUp >= mostSlowSources {
 		r.creditUntil += slowEncoding // Its state may have grown far beyond its checkpoint.
 	}
-	n.pulseAt = n.now
+	n.peerStatusAt = n.now
 }
 
 // snapshotNeededAfter is where the leader's cache starts if this log ends before that, and otherwise 0. While there is no
@@ -112,8 +112,8 @@ func (n *Node) snapshotNeededAfter() wire.Position {
 	var needed wire.Position
 	if n.Leader() != 0 {
 		needed = f.report.SnapshotAfter
-	} else if best := n.bestPeer(); best != nil && best.pulse.CacheStart > n.log.Last().End {
-		needed = best.pulse.CacheStart
+	} else if best := n.bestPeer(); best != nil && best.peerStatus.CacheStart > n.log.Last().End {
+		needed = best.peerStatus.CacheStart
 	}
 	if needed <= n.log.Commit().End {
 		return 0
@@ -124,7 +124,7 @@ func (n *Node) snapshotNeededAfter() wire.Position {
 // bestPeer is the peer in touch that is most likely to lead next, or nil.
 func (n *Node) bestPeer() (best *peer) {
 	for _, p := range n.peers {
-		if n.now < p.countsUntil && (best == nil || p.pulse.Outranks(&best.pulse.Outline)) {
+		if n.now < p.countsUntil && (best == nil || p.peerStatus.Outranks(&best.peerStatus.LogSummary)) {
 			best = p
 		}
 	}
@@ -162,8 +162,8 @@ func (n *Node) canSendSnapshot(p *peer) bool {
 	if p.id == n.Leader() {
 		return true // Even if its history has forked from this one. The snapshot then shows that, and this replica stops.
 	}
-	forked := n.hasForkedFrom(&p.pulse.Outline) || n.isDisputed(p)
-	return n.inTouch(p) && p.pulse.Commit.End >= n.request.after && !forked
+	forked := n.hasForkedFrom(&p.peerStatus.LogSummary) || n.isDisputed(p)
+	return n.inTouch(p) && p.peerStatus.Commit.End >= n.request.after && !forked
 }
 
 // isDisputed reports whether a peer's committed log contradicts the leader's, or with no leader, that of any peer in touch.
@@ -172,7 +172,7 @@ func (n *Node) isDisputed(p *peer) bool {
 	leader := n.Leader()
 	return slices.ContainsFunc(n.peers, func(other *peer) bool {
 		judges := other.id == leader || leader == 0 && n.inTouch(other)
-		return judges && p.pulse.HasForkedFrom(&other.pulse.Outline)
+		return judges && p.peerStatus.HasForkedFrom(&other.peerStatus.LogSummary)
 	})
 }
 
@@ -189,8 +189,8 @@ func (n *Node) SnapshotsWanted() (wanted []SnapshotWanted) {
 		wanted = append(wanted, SnapshotWanted{Node: id, After: after})
 	}
 	for _, p := range n.peers {
-		if p.pulse.SnapshotFrom == n.config.ID && n.heardWithin(p, n.timers.ElectionTimeout) {
-			wanted = append(wanted, SnapshotWanted{Node: p.id, After: p.pulse.SnapshotAfter})
+		if p.peerStatus.SnapshotFrom == n.config.ID && n.heardWithin(p, n.timers.ElectionTimeout) {
+			wanted = append(wanted, SnapshotWanted{Node: p.id, After: p.peerStatus.SnapshotAfter})
 		}
 	}
 	return wanted

@@ -12,13 +12,13 @@ import (
 // Sightings is a copy of how far each replica's disk is known to have come. It is worth saving, though not urgently.
 func (n *Node) Sightings() []wire.Sighting { return slices.Clone(n.sightings) }
 
-func (n *Node) sightingOf(id wire.NodeID) wire.Mark {
+func (n *Node) sightingOf(id wire.NodeID) wire.LogID {
 	for _, sighting := range n.sightings {
 		if sighting.Node == id {
 			return sighting.Reached
 		}
 	}
-	return wire.Mark{}
+	return wire.LogID{}
 }
 
 // recordSighting keeps the furthest sighting of each member, and holds any of this replica against its disk.
@@ -42,15 +42,15 @@ func (n *Node) recordSighting(sighting wire.Sighting) {
 
 // Acknowledged is the replica's sighting of its own disk: the last frame that it acknowledged while it was Proven, in that
 // frame's own term. An intact disk has reached that at every later start. It is zero until this run has made one.
-func (n *Node) Acknowledged() wire.Mark { return n.acknowledged }
+func (n *Node) Acknowledged() wire.LogID { return n.acknowledged }
 
 // Counted is the same, but also from before this run was admitted, unless it is known to have forgotten something. The leader
 // that it elected counts it at once.
-func (n *Node) Counted() wire.Mark { return n.counted }
+func (n *Node) Counted() wire.LogID { return n.counted }
 
 // noteAcknowledged must be called only while the hard state is durable.
 func (n *Node) noteAcknowledged(match wire.Position) {
-	mark := wire.Mark{Term: n.hard.Term, End: match}
+	mark := wire.LogID{Term: n.hard.Term, End: match}
 	if match != 0 && mark.Compare(n.furthestAck) > 0 {
 		n.furthestAck = mark
 	}
@@ -88,24 +88,24 @@ func (n *Node) admit() {
 	n.board.Info(notice.Admitted, "caught up in term %d: this disk was %v and now counts", n.hard.Term, n.hard.Standing)
 	n.stillLost = n.hard.Standing == wire.Lost
 	n.setStanding(wire.Proven)
-	n.pulseAt = n.now
+	n.peerStatusAt = n.now
 }
 
 func (n *Node) setStanding(standing wire.Standing) {
 	n.heirOf = 0
 	n.hard.Standing = standing
-	n.hard.Held = wire.Mark{}
+	n.hard.Held = wire.LogID{}
 	n.storage.SaveState(n.hard)
 }
 
 // isUnaccused reports whether this run has yet to be admitted, and knows of nothing that shows its disk to be old.
 func (n *Node) isUnaccused() bool {
-	return n.hard.Standing == wire.Unproven || n.hard.Held != wire.Mark{}
+	return n.hard.Standing == wire.Unproven || n.hard.Held != wire.LogID{}
 }
 
 // remembersNoMoreThan reports whether this replica's log is damaged, and a candidate's is as good as it ever was.
-func (n *Node) remembersNoMoreThan(last wire.Mark) bool {
-	return n.hard.Held != wire.Mark{} && n.hard.Held.Compare(last) <= 0 && n.log.Last().Compare(last) <= 0
+func (n *Node) remembersNoMoreThan(last wire.LogID) bool {
+	return n.hard.Held != wire.LogID{} && n.hard.Held.Compare(last) <= 0 && n.log.Last().Compare(last) <= 0
 }
 
 // mayVote holds back an Unproven replica until the peers it can reach have had their chance to accuse it. A sole
@@ -115,14 +115,14 @@ func (n *Node) mayVote() bool {
 		return false
 	}
 	return !n.isUnaccused() || n.now >= n.timers.ElectionTimeout ||
-		len(n.log.seats) > 1 && !slices.ContainsFunc(n.peers, func(p *peer) bool { return !p.pulsed })
+		len(n.log.seats) > 1 && !slices.ContainsFunc(n.peers, func(p *peer) bool { return !p.hasStatus })
 }
 
 // never is a moment that does not come.
 const never = time.Duration(math.MaxInt64 / 2)
 
 // waitEnd is when this replica gives up on hearing of a better log than the candidate's.
-func (n *Node) waitEnd(candidate wire.NodeID, log *wire.Outline) time.Duration {
+func (n *Node) waitEnd(candidate wire.NodeID, log *wire.LogSummary) time.Duration {
 	if n.config.StrictRecovery || n.isUselessToBetOn() || n.needsOperatorsWord() {
 		return never
 	}
@@ -154,7 +154,7 @@ func (n *Node) needsOperatorsWord() bool {
 //
 // The wait is bounded, because such a replica may be one of the two that promise 5 allows to be useless. What is known
 // to be committed is protected without any bound (see evidence.go).
-func (n *Node) betterLogWaitEnd(candidate wire.NodeID, log *wire.Outline) time.Duration {
+func (n *Node) betterLogWaitEnd(candidate wire.NodeID, log *wire.LogSummary) time.Duration {
 	n.comparedAt = n.firstInStall(n.comparedAt)
 	sharedEnd := max(n.comparedAt, n.quorateSince+n.timers.Grace) + n.timers.BetterLogWait
 	end := sharedEnd
@@ -164,7 +164,7 @@ func (n *Node) betterLogWaitEnd(candidate wire.NodeID, log *wire.Outline) time.D
 			continue
 		}
 		p.awaitedAt = n.firstInStall(p.awaitedAt)
-		if p.pulse.Outranks(log) {
+		if p.peerStatus.Outranks(log) {
 			better = append(better, p)
 			end = max(end, p.awaitedAt+n.timers.LateLogWait)
 		}
@@ -215,7 +215,7 @@ func (n *Node) deliveryTurnEnd(p *peer, sharedEnd time.Duration) (end time.Durat
 // of no use, and the next the one intact holder, which must not be left to race against logs that lack its entries.
 func (n *Node) laterTurns(better []*peer) (owed time.Duration) {
 	for _, p := range better {
-		waits := func(other *peer) bool { return other.pulse.Outranks(&p.pulse.Outline) }
+		waits := func(other *peer) bool { return other.peerStatus.Outranks(&p.peerStatus.LogSummary) }
 		if n.sound(p) && slices.ContainsFunc(better, waits) {
 			owed += n.timers.NextLogWait
 		}

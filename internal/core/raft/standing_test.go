@@ -16,12 +16,12 @@ func TestABetterLogKeepsItsTurnWhileASoleHolderLeads(t *testing.T) {
 		c.command(command[0], command[1:])
 		c.settle()
 	}
-	voter, better, worse := c.machine("3"), c.machine("2").log.outline(), c.machine("4").log.outline()
+	voter, better, worse := c.machine("3"), c.machine("2").log.logSummary(), c.machine("4").log.logSummary()
 	voter.quorateSince, voter.stalledSince, voter.comparedAt = 0, 0, time.Second
 	voter.find(1).neededAt, voter.find(1).deliveredAt = time.Second, 0
 	voter.find(1).awaitedAt, voter.find(2).awaitedAt = time.Second, time.Second
 
-	request := &wire.VoteRequest{Term: voter.Term() + 1, Outline: better, Trial: true}
+	request := &wire.VoteRequest{Term: voter.Term() + 1, LogSummary: better, Trial: true}
 	if !voter.defendsLeader(request) || voter.waitEnd(4, &worse) > voter.now {
 		t.Fatal("the voter should trust its leader, and have waited long enough")
 	}

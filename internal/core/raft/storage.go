@@ -10,7 +10,7 @@ type Storage interface {
 	// Append adds a frame at the end of the log.
 	Append(wire.Frame)
 	// Truncate cuts the log back to a mark. Durable falls to it at once.
-	Truncate(wire.Mark)
+	Truncate(wire.LogID)
 	// Erase destroys the last frames of the log, which must then be truncated.
 	Erase([]wire.Frame)
 	// SaveProof replaces a relay's proof.
@@ -37,16 +37,16 @@ type HardState struct {
 	Standing wire.Standing
 	// Reached is the term and the end of the log when the disk was last Proven. Peers' sightings are held against it.
 	// It stands still while the disk is Unproven, so an old disk cannot outgrow the evidence against it.
-	Reached wire.Mark
+	Reached wire.LogID
 	// Held is where the log ended, on a disk that is Lost only because some of it was damaged. Such a disk has forgotten no
 	// term and no vote, and can still tell whether another log has all that it acknowledged. Otherwise it is zero.
-	Held wire.Mark
+	Held wire.LogID
 }
 
 // Restarted is the state to begin a new run with, given where the recovered log ends.
-func (h HardState) Restarted(last wire.Mark) HardState {
+func (h HardState) Restarted(last wire.LogID) HardState {
 	if h.Standing == wire.Proven {
-		h.Standing, h.Reached = wire.Unproven, wire.Mark{Term: h.Term, End: last.End}
+		h.Standing, h.Reached = wire.Unproven, wire.LogID{Term: h.Term, End: last.End}
 	}
 	h.Term = max(h.Term, last.Term)
 	return h

@@ -12,7 +12,7 @@ import (
 // This file connects package health to the protocol. A replica that trusts its leader neither stands against it nor
 // grants a pre-vote, so it takes a majority's distrust to replace a leader. Nothing else depends on health.
 
-// surroundings is what the latest pulses say about the cluster as a whole.
+// surroundings is what the latest peer statuses say about the cluster as a whole.
 type surroundings struct {
 	baseline health.Baseline
 	// replaceable says that this replica has reliable links to a majority that could commit for another leader.
@@ -35,12 +35,12 @@ func (n *Node) survey() {
 	recentLossRates := []health.LossRate{0}
 	for _, p := range n.peers {
 		p.link.Sample()
-		if n.now < p.countsUntil && !p.pulse.DiskFull {
+		if n.now < p.countsUntil && !p.peerStatus.DiskFull {
 			roundTrips = append(roundTrips, p.link.RoundTrip())
 			usualRoundTrips = append(usualRoundTrips, p.link.UsualRoundTrip())
 			lossRates = append(lossRates, p.link.UsualLossRate())
 			recentLossRates = append(recentLossRates, p.link.RecentLossRate())
-			syncs = append(syncs, time.Duration(p.pulse.SyncTime))
+			syncs = append(syncs, time.Duration(p.peerStatus.SyncTime))
 		}
 	}
 	slices.Sort(roundTrips)
@@ -58,28 +58,30 @@ func (n *Node) survey() {
 
 	n.lossRate = max(lossRates[last], recentLossRates[last])
 	leader := n.find(n.Leader())
-	if leader == nil || !leader.link.RecentLossRate().IsFarAbove(health.LossRate(leader.pulse.LossRate)) {
+	if leader == nil || !leader.link.RecentLossRate().IsFarAbove(health.LossRate(leader.peerStatus.LossRate)) {
 		n.losslessAt = n.now
 	}
 }
 
 // LosesPackets reports whether this follower's own link is at fault for losing packets, so that its clients would do better elsewhere.
 func (n *Node) LosesPackets() bool {
-	const pulsesToBeSure = 6 // Longer than a few chance losses can count.
+	const peerStatusesToBeSure = 6 // Longer than a few chance losses can count.
 	_, following := n.role.(*follower)
-	return following && n.now-n.losslessAt > pulsesToBeSure*n.timers.Pulse
+	return following && n.now-n.losslessAt > peerStatusesToBeSure*n.timers.PeerStatus
 }
 
-// reliable reports whether a peer has room on disk, and the last several pulses have all passed both ways.
-func (n *Node) reliable(p *peer) bool { return !p.pulse.DiskFull && p.link.Reliable(n.now, &n.timers) }
+// reliable reports whether a peer has room on disk, and the last several peer statuses have all passed both ways.
+func (n *Node) reliable(p *peer) bool {
+	return !p.peerStatus.DiskFull && p.link.Reliable(n.now, &n.timers)
+}
 
 // canAcknowledge reports whether a peer could help another leader to commit. One that is waiting for a snapshot could not.
-func (n *Node) canAcknowledge(p *peer) bool { return n.reliable(p) && p.pulse.SnapshotFrom == 0 }
+func (n *Node) canAcknowledge(p *peer) bool { return n.reliable(p) && p.peerStatus.SnapshotFrom == 0 }
 
 // sound reports whether a peer is reliable, and not much slower than the majority.
 func (n *Node) sound(p *peer) bool {
 	near := !n.baseline.IsDistant(p.link.UsualRoundTrip())
-	quick := p.link.RoundTrip()+time.Duration(p.pulse.SyncTime) <= n.baseline.Limit()
+	quick := p.link.RoundTrip()+time.Duration(p.peerStatus.SyncTime) <= n.baseline.Limit()
 	return n.reliable(p) && near && quick
 }
 
@@ -107,12 +109,12 @@ func (f *follower) judgeLeader() {
 		Starting:        !established,
 		Dispensable:     !established && f.canDoWithout(leader),
 		SparedUntil:     f.race.sparedUntil,
-		Full:            leader.pulse.DiskFull,
+		Full:            leader.peerStatus.DiskFull,
 		UsualRoundTrip:  leader.link.UsualRoundTrip(),
 		Lossy:           !leader.link.Reliable(f.now, &f.timers),
 		LossRate:        leader.link.RecentLossRate(),
-		QuorumRoundTrip: time.Duration(leader.pulse.RoundTrip),
-		QuorumSync:      time.Duration(leader.pulse.QuorumSync),
+		QuorumRoundTrip: time.Duration(leader.peerStatus.RoundTrip),
+		QuorumSync:      time.Duration(leader.peerStatus.QuorumSync),
 		DiskLag:         time.Duration(f.report.DiskLag),
 		ReplicatedBytes: f.report.ReplicatedBytes,
 		LogEnd:          uint64(f.report.Last),
@@ -132,7 +134,7 @@ func (f *follower) canDoWithout(leader *peer) bool {
 
 // isFar reports whether a peer is beyond doubt much further away than a majority.
 func (n *Node) isFar(p *peer) bool {
-	const beyondNoise = 150 * time.Millisecond // A busy processor does not add this much to every pulse.
+	const beyondNoise = 150 * time.Millisecond // A busy processor does not add this much to every peer status.
 	roundTrip := p.link.RoundTrip()
 	return n.baseline.IsDistant(roundTrip) && roundTrip > n.baseline.RoundTrip+beyondNoise
 }
@@ -194,7 +196,7 @@ func (n *Node) trustsLeader() bool {
 }
 
 // leaderIsSilent reports whether nothing at all comes from the leader, while this replica's links to a majority are good. Then
-// it is frozen or cut off. A leader that is only loaded still sends heartbeats and pulses, on a connection of their own.
+// it is frozen or cut off. A leader that is only loaded still sends heartbeats and peer statuses, on a connection of their own.
 func (f *follower) leaderIsSilent() bool {
 	return f.replaceable && f.untilSilence() <= 0
 }
@@ -244,14 +246,14 @@ func (l *leader) distrusts(p *progress) bool {
 		return !l.monitor.Trusted()
 	}
 	known := l.enrol(p.id)
-	return known.pulse.Distrusts == l.hard.Term && l.heardWithin(known, l.timers.ElectionTimeout)
+	return known.peerStatus.Distrusts == l.hard.Term && l.heardWithin(known, l.timers.ElectionTimeout)
 }
 
 // takesNoNewWrites reports whether this follower is one of a majority that distrusts the leader, which is about to step down.
 // Frames that then reached only some voters would cost its successor the election. The log that it won with is always taken.
 func (f *follower) takesNoNewWrites() bool {
 	return f.distrustsLeader() && f.stallIsLong() && f.log.Last().Term == f.hard.Term && f.majorityAmong(func(p *peer) bool {
-		return p.pulse.Distrusts == f.hard.Term && f.log.Membership().IsVoter(p.id)
+		return p.peerStatus.Distrusts == f.hard.Term && f.log.Membership().IsVoter(p.id)
 	})
 }
 

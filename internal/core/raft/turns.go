@@ -22,8 +22,8 @@ type turn struct {
 	until time.Duration
 }
 
-// reign is what a peer has said about leading.
-type reign struct {
+// termStart is what a peer has said about leading.
+type termStart struct {
 	ledTerm wire.Term
 	ledAt   time.Duration
 	// distrustedTerm is the latest in which this replica has distrusted it as its leader.
@@ -32,11 +32,11 @@ type reign struct {
 	spentAt time.Duration
 }
 
-// noteLeading takes note of a leader's pulse.
+// noteLeading takes note of a leader's peer status.
 //
 // A leader that has committed in its term knows which of its frames are committed, and that evidence protects them. So no entry
 // depends on its winning again. One that has not may be the only holder of older entries, and gets a second term to deliver them.
-func (n *Node) noteLeading(p *peer, log *wire.Outline) {
+func (n *Node) noteLeading(p *peer, log *wire.LogSummary) {
 	hasCommitted := log.Commit.Term == log.Last.Term
 	isSecondTerm := p.ledAt > n.stalledSince && p.ledTerm != log.Last.Term
 	if hasCommitted || isSecondTerm || p.spentAt > n.stalledSince {
@@ -75,7 +75,7 @@ func (n *Node) noteFailedElection(candidate *peer, request *wire.VoteRequest) {
 }
 
 // hasTurn reports whether all who are ahead of a candidate have had time for a trial.
-func (n *Node) hasTurn(candidate *peer, log *wire.Outline) bool {
+func (n *Node) hasTurn(candidate *peer, log *wire.LogSummary) bool {
 	ahead, since := 0, n.vacantAt
 	for i, t := range n.recent {
 		if t.id == candidate.id && n.now-t.until < n.timers.TurnMemory {
@@ -94,7 +94,7 @@ func (n *Node) hasTurn(candidate *peer, log *wire.Outline) bool {
 
 	// Restarted replicas cannot use a turn until their wait for a better log has ended.
 	othersComeFirst := hasFailed || isUnsound && n.soundLogIsAsGood(candidate, log)
-	own := n.log.outline()
+	own := n.log.logSummary()
 	if othersComeFirst {
 		if waitEnd := n.waitEnd(n.config.ID, &own); waitEnd != never {
 			since = max(since, waitEnd)
@@ -113,10 +113,10 @@ func (n *Node) hasFailedAsLeader(candidate *peer) bool {
 }
 
 // soundLogIsAsGood reports whether this replica or a sound peer could stand with a log as good as a candidate's.
-func (n *Node) soundLogIsAsGood(candidate *peer, log *wire.Outline) bool {
-	own := n.log.outline()
+func (n *Node) soundLogIsAsGood(candidate *peer, log *wire.LogSummary) bool {
+	own := n.log.logSummary()
 	isAsGood := func(p *peer) bool {
-		return p != candidate && n.sound(p) && !p.pulse.AtSnapshot && !log.Outranks(&p.pulse.Outline)
+		return p != candidate && n.sound(p) && !p.peerStatus.AtSnapshot && !log.Outranks(&p.peerStatus.LogSummary)
 	}
 	return n.mayStand() && !log.Outranks(&own) || slices.ContainsFunc(n.peers, isAsGood)
 }

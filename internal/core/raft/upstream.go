@@ -9,7 +9,7 @@ import (
 
 // Upstream is the node that this one should send its clients' writes to, or 0 if there is none.
 // For a replica that is the leader. For a relay, see relay.Uplink.Upstream.
-func (n *Node) Upstream(attempt int, kept wire.NodeID) (wire.NodeID, wire.Boot) {
+func (n *Node) Upstream(attempt int, kept wire.NodeID) (wire.NodeID, wire.Incarnation) {
 	if uplink := n.tree.Uplink(); uplink != nil {
 		return uplink.Upstream(n.KnownLeader(), attempt, kept)
 	}
@@ -19,7 +19,7 @@ func (n *Node) Upstream(attempt int, kept wire.NodeID) (wire.NodeID, wire.Boot) 
 // UnheardByLeader reports whether this replica follows a leader which says that nothing from it arrives.
 func (n *Node) UnheardByLeader() bool {
 	leader := n.find(n.Leader())
-	return leader != nil && !n.config.ID.IsRelay() && leader.pulse.Echo != 0 && !leader.pulse.HearsYou
+	return leader != nil && !n.config.ID.IsRelay() && leader.peerStatus.Echo != 0 && !leader.peerStatus.HearsYou
 }
 
 // KnownLeader is Leader, except that a relay names one even while its own copy of the log lags. Writes do not need that copy.
@@ -31,7 +31,7 @@ func (n *Node) KnownLeader() wire.NodeID {
 }
 
 // WriteTime is about how long a write through this node takes when nothing is queued: a round trip to the leader, one from
-// there to a majority, and a sync. It comes from the pulses, so it is known even while there are no writes.
+// there to a majority, and a sync. It comes from the peer statuses, so it is known even while there are no writes.
 func (n *Node) WriteTime() time.Duration {
 	switch role := n.role.(type) {
 	case *copier:
@@ -57,7 +57,7 @@ func (n *Node) Reaches(id wire.NodeID) bool {
 // MayFeed reports whether this node might take the frames in an envelope. No other Replicate may wait for its bundles,
 // since it would hold up those of the true leader or source.
 func (n *Node) MayFeed(envelope *wire.Envelope) bool {
-	forThisRun := envelope.ToBoot == n.config.Boot && !envelope.Founding.Contradicts(n.Founding())
+	forThisRun := envelope.ToIncarnation == n.config.Incarnation && !envelope.Founding.Contradicts(n.Founding())
 	if n.config.ID.IsRelay() {
 		return forThisRun && envelope.From == n.Source()
 	}

@@ -7,17 +7,17 @@ import (
 )
 
 func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
-	ballot := &wire.Ballot{Term: request.Term, Trial: request.Trial}
+	voteResponse := &wire.VoteResponse{Term: request.Term, Trial: request.Trial}
 	if n.defendsLeader(request) {
 		n.keepTurnOf(from)
 	}
 	if n.defendsLeader(request) || !n.mayVote() || n.diskIsHung() || n.refusesToFound(request) {
 		if request.Trial {
-			n.send(from, ballot)
+			n.send(from, voteResponse)
 		}
 		return
 	}
-	waitEnd := n.waitEnd(from.id, &request.Outline)
+	waitEnd := n.waitEnd(from.id, &request.LogSummary)
 	if !n.accepts(request) && n.now >= n.vacantAt {
 		n.hasten() // The candidate may be unable to win without this log, and this replica's own timer may be slow.
 	}
@@ -26,19 +26,19 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		return
 	}
 
-	ballot.Waited = n.now >= waitEnd
+	voteResponse.Waited = n.now >= waitEnd
 	if request.Term > n.hard.Term {
 		n.enterTerm(request.Term, 0)
 		n.becomeFollowerKeepingDeadline()
 	}
 	// A vote is never granted twice, even to the same candidate: it may have forgotten that it won.
 	if request.Term == n.hard.Term && n.hard.Vote == 0 && n.accepts(request) {
-		ballot.Granted = true
-		ballot.Lacks = n.lackedOf(&request.Outline)
-		ballot.Remembers = n.remembersNoMoreThan(request.Last)
-		ballot.Backers = n.backersToTell()
-		ballot.Last = n.log.lastTip()
-		ballot.Vouched = diagnosis{n}.isVouched()
+		voteResponse.Granted = true
+		voteResponse.Lacks = n.lackedOf(&request.LogSummary)
+		voteResponse.Remembers = n.remembersNoMoreThan(request.Last)
+		voteResponse.Backers = n.backersToTell()
+		voteResponse.Last = n.log.lastTip()
+		voteResponse.Vouched = diagnosis{n}.isVouched()
 		n.noteBackers(request)
 		n.hard.Vote = from.id
 		n.storage.SaveState(n.hard)
@@ -46,7 +46,7 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		n.vacantAt = n.now + n.timers.ElectionTimeout
 		n.becomeFollower()
 	}
-	n.sendOnceSaved(from, ballot)
+	n.sendOnceSaved(from, voteResponse)
 }
 
 // answerPreVote says whether this replica would vote for a candidate. If its wait for a better log is nearly over it says
@@ -55,44 +55,44 @@ func (n *Node) answerPreVote(candidate *peer, request *wire.VoteRequest, waitEnd
 	candidate.preVoteAskedAt = n.now
 	n.chargeUnseenElection(candidate, request)
 	n.noteFailedElection(candidate, request)
-	ballot := &wire.Ballot{Term: request.Term, Trial: true}
-	ballot.Granted = request.Term > n.hard.Term && n.wouldSupport(candidate, request)
-	if ballot.Granted {
-		ballot.Lacks = n.lackedOf(&request.Outline)
-		ballot.Remembers = n.remembersNoMoreThan(request.Last)
-		ballot.Backers = n.backersToTell()
-		ballot.Last = n.log.lastTip()
-		ballot.Vouched = diagnosis{n}.isVouched()
+	voteResponse := &wire.VoteResponse{Term: request.Term, Trial: true}
+	voteResponse.Granted = request.Term > n.hard.Term && n.wouldSupport(candidate, request)
+	if voteResponse.Granted {
+		voteResponse.Lacks = n.lackedOf(&request.LogSummary)
+		voteResponse.Remembers = n.remembersNoMoreThan(request.Last)
+		voteResponse.Backers = n.backersToTell()
+		voteResponse.Last = n.log.lastTip()
+		voteResponse.Vouched = diagnosis{n}.isVouched()
 	}
 
 	waitLeft := max(waitEnd-n.now, 0)
 	endsSoon := waitLeft <= n.timers.PreVoteLead
-	ballot.Waited = waitLeft == 0
+	voteResponse.Waited = waitLeft == 0
 	if endsSoon {
-		ballot.WaitLeft = uint64(waitLeft)
+		voteResponse.WaitLeft = uint64(waitLeft)
 	}
 	switch {
-	case ballot.Granted && (n.hard.Standing == wire.Proven || n.heirOf != 0):
+	case voteResponse.Granted && (n.hard.Standing == wire.Proven || n.heirOf != 0):
 		candidate.preVotedAt = n.now
-	case ballot.Granted && endsSoon:
+	case voteResponse.Granted && endsSoon:
 		candidate.preVotedAt = n.now + waitLeft
 	}
-	n.send(candidate, ballot)
+	n.send(candidate, voteResponse)
 }
 
 // wouldSupport answers a pre-vote. While a leader lives the logs grow, and a request is out of date when it arrives, so it
 // need only be as good as this log was a moment ago. The election stops the logs growing, and if it fails, the best of them
 // wins the next.
 func (n *Node) wouldSupport(candidate *peer, request *wire.VoteRequest) bool {
-	if n.ballotUnsent() || n.electionAwaitsDisks() {
+	if n.voteResponseUnsent() || n.electionAwaitsDisks() {
 		return false
 	}
-	keptUp := n.Leader() != 0 && request.Last.Compare(n.pulsedLast[0]) >= 0
-	return (keptUp || n.accepts(request)) && n.hasTurn(candidate, &request.Outline)
+	keptUp := n.Leader() != 0 && request.Last.Compare(n.reportedLast[0]) >= 0
+	return (keptUp || n.accepts(request)) && n.hasTurn(candidate, &request.LogSummary)
 }
 
-// ballotUnsent reports whether an election is still waiting for this disk, and should not be overtaken by another.
-func (n *Node) ballotUnsent() bool {
+// voteResponseUnsent reports whether an election is still waiting for this disk, and should not be overtaken by another.
+func (n *Node) voteResponseUnsent() bool {
 	return n.hard.Vote != 0 && n.Leader() == 0 && !n.storage.StateSaved()
 }
 
@@ -105,7 +105,7 @@ func (n *Node) ballotUnsent() bool {
 func (n *Node) accepts(request *wire.VoteRequest) bool {
 	self, _ := n.log.Membership().Find(n.config.ID)
 	switch last := request.Last; {
-	case n.evidenceRulesOut(&request.Outline):
+	case n.evidenceRulesOut(&request.LogSummary):
 		return false
 	case request.Lacks(n.log.Commit()):
 		return false
@@ -133,14 +133,14 @@ const (
 
 // vote is one voter's answer in one round.
 type vote struct {
-	from      wire.NodeID
-	boot      wire.Boot
-	heirOf    wire.Boot
-	standing  wire.Standing
-	granted   bool
-	waited    bool
-	remembers bool // See wire.Ballot.
-	vouched   bool // The same.
+	from        wire.NodeID
+	incarnation wire.Incarnation
+	heirOf      wire.Incarnation
+	standing    wire.Standing
+	granted     bool
+	waited      bool
+	remembers   bool // See wire.VoteResponse.
+	vouched     bool // The same.
 	// waitedAt is when waited becomes true. In a pre-vote, it is from when a request for the real vote would find it so.
 	waitedAt time.Duration
 }

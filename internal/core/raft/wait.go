@@ -8,7 +8,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// waiting is what a replica tells operators and clients about a stall. It is revised at each pulse, and no election depends on it.
+// waiting is what a replica tells operators and clients about a stall. It is revised at each peer status, and no election depends on it.
 type waiting struct {
 	wait     wire.Wait
 	absent   []wire.NodeID
@@ -19,7 +19,7 @@ type waiting struct {
 // Wait is why the cluster saves nothing, if this replica knows, and which voters it is not in touch with. The caller must change neither.
 func (n *Node) Wait() (wait wire.Wait, absent []wire.NodeID) { return n.waiting.wait, n.waiting.absent }
 
-// diagnosis works those out from the latest pulses.
+// diagnosis works those out from the latest peer statuses.
 type diagnosis struct{ *Node }
 
 // census sorts the replicas that an election by all needs.
@@ -29,8 +29,8 @@ type census struct {
 	unsound      []wire.NodeID // The same: those whose votes may never arrive.
 	able         []wire.NodeID // Among the intact: those that count already, and can write.
 	anyUnproven  bool
-	runs         wire.Runs // Of the intact.
-	best         wire.Mark // The end of their best log.
+	runs         wire.Runs  // Of the intact.
+	best         wire.LogID // The end of their best log.
 }
 
 func (d diagnosis) isServed() bool { return d.Leader() != 0 && d.log.Commit().Term == d.hard.Term }
@@ -42,7 +42,7 @@ func (d diagnosis) isVouched() bool {
 
 func (d diagnosis) revise() {
 	// A replica that is far behind, or cut off from the leader alone, must not take its own trouble for the cluster's.
-	if d.isServed() || slices.ContainsFunc(d.peers, func(p *peer) bool { return d.inTouch(p) && p.pulse.Served }) {
+	if d.isServed() || slices.ContainsFunc(d.peers, func(p *peer) bool { return d.inTouch(p) && p.peerStatus.Served }) {
 		d.waiting.servedAt = d.now
 	}
 	if d.isServed() && d.log.Commit().End > d.word.commit {
@@ -69,7 +69,7 @@ func (d diagnosis) revise() {
 func (d diagnosis) takeCensus() (c census) {
 	membership := d.log.Membership()
 	for _, id := range slices.Sorted(slices.Values(append(membership.Voters(), decisiveLearners(membership)...))) {
-		boot, standing, last, isFull := d.config.Boot, d.standingOf(d.claim()), d.log.Last(), d.Conditions.DiskFull
+		incarnation, standing, last, isFull := d.config.Incarnation, d.standingOf(d.claim()), d.log.Last(), d.Conditions.DiskFull
 		isSound := !d.diskIsHung()
 		if id != d.config.ID {
 			p := d.find(id)
@@ -77,7 +77,7 @@ func (d diagnosis) takeCensus() (c census) {
 				c.absent = append(c.absent, id)
 				continue
 			}
-			boot, standing, last, isFull = p.boot, d.standingOf(p.claim()), p.pulse.Last, p.pulse.DiskFull
+			incarnation, standing, last, isFull = p.incarnation, d.standingOf(p.claim()), p.peerStatus.Last, p.peerStatus.DiskFull
 			isSound = d.sound(p)
 		}
 		if !isSound {
@@ -92,7 +92,7 @@ func (d diagnosis) takeCensus() (c census) {
 		case !isFull:
 			c.able = append(c.able, id)
 		}
-		c.intact, c.runs = append(c.intact, id), append(c.runs, wire.Run{Node: id, Boot: boot})
+		c.intact, c.runs = append(c.intact, id), append(c.runs, wire.Run{Node: id, Incarnation: incarnation})
 		if last.Compare(c.best) > 0 {
 			c.best = last
 		}
@@ -138,17 +138,17 @@ func (d diagnosis) explain(c *census) (wire.WaitCause, []wire.NodeID) {
 		return wire.VoterAway, c.absent
 	case needsAll && len(objectors) > 0:
 		return wire.LostDiskHeldMore, objectors
-	case c.anyUnproven && stalled >= longestElection: // Some voter sends pulses, and is of no other use.
+	case c.anyUnproven && stalled >= longestElection: // Some voter sends peer statuses, and is of no other use.
 		return wire.VoterAway, slices.Concat(c.absent, c.unsound)
 	}
 	return wire.NotWaiting, nil
 }
 
-func (d diagnosis) onceHeld(lost wire.NodeID) wire.Mark {
+func (d diagnosis) onceHeld(lost wire.NodeID) wire.LogID {
 	if lost == d.config.ID {
 		return d.furthestHeld()
 	}
-	return d.find(lost).pulse.OnceHeld
+	return d.find(lost).peerStatus.OnceHeld
 }
 
 // lacksHolder reports whether some frames are known to be committed, and no replica in touch has them.

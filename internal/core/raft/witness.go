@@ -12,7 +12,7 @@ import (
 // whatever they tell of a commit. Its holder is a witness, and shows it to every replica that it calls on. A proof that
 // verifies is evidence like any other (see evidence.go), and one that does not is ignored.
 //
-// The first leader makes the key. Replicas pass it on in their pulses and save it in their anchors. It is never in the
+// The first leader makes the key. Replicas pass it on in their peer statuses and save it in their anchors. It is never in the
 // data directory, because relays and backups have that. journal/witnesses.md has the reasons.
 //
 // A thief of the key could plant false evidence. So the operator can raise Config.KeyGeneration, and replicas then take neither
@@ -56,8 +56,8 @@ func (n *Node) ensureProofKey() {
 func (n *Node) CommitProof() wire.CommitProof {
 	isStale := n.log.Commit().End > n.proofs.latest.Commit().End
 	if isStale && !n.proofs.key.IsZero() {
-		outline := n.log.outline()
-		n.proofs.latest = n.proofs.key.Prove(n.config.Cluster, &outline)
+		logSummary := n.log.logSummary()
+		n.proofs.latest = n.proofs.key.Prove(n.config.Cluster, &logSummary)
 	}
 	return n.proofs.latest
 }
@@ -76,7 +76,7 @@ func (n *Node) TakeEvidence(envelope *wire.Envelope) {
 	case *wire.Forwarded:
 		n.trustProof(body.Proof)
 	case *wire.VoteRequest:
-		n.RecordEvidence(&body.Outline)
+		n.RecordEvidence(&body.LogSummary)
 	}
 }
 
@@ -86,8 +86,8 @@ func (n *Node) trustProof(proof wire.CommitProof) {
 		n.proofs.latest = proof
 	}
 	if proof.Commit().End > max(n.log.Commit().End, n.evidence.Commit.End) {
-		outline := proof.Outline()
-		n.RecordEvidence(&outline)
+		logSummary := proof.LogSummary()
+		n.RecordEvidence(&logSummary)
 	}
 }
 
@@ -126,9 +126,9 @@ func (n *Node) HearWitness(proof wire.CommitProof) Testimony {
 		}
 		return Heard
 	}
-	outline := proof.Outline()
-	n.RecordEvidence(&outline)
-	if n.hasForkedFrom(&outline) {
+	logSummary := proof.LogSummary()
+	n.RecordEvidence(&logSummary)
+	if n.hasForkedFrom(&logSummary) {
 		return Forked
 	}
 	return Heard

@@ -37,7 +37,7 @@ func (l *leader) yieldToPreferredZone() {
 	for _, p := range l.members {
 		if p.fitSince == 0 || !l.couldSucceed(p) || l.isDistant(p) || !l.seenRoomBy(p) || !l.sound(l.enrol(p.id)) {
 			p.fitSince = l.now
-		} else if rank := l.zoneRank(l.enrol(p.id).pulse.Zone); rank < bestRank && l.now-p.fitSince >= l.homing.wait {
+		} else if rank := l.zoneRank(l.enrol(p.id).peerStatus.Zone); rank < bestRank && l.now-p.fitSince >= l.homing.wait {
 			best, bestRank = p, rank
 		}
 	}

@@ -41,7 +41,7 @@ type replicaZone struct {
 	zone string
 }
 
-// HearReplica takes in what another replica's pulse says of its zone and of relays.
+// HearReplica takes in what another replica's peer status says of its zone and of relays.
 func (t *Tree) HearReplica(id wire.NodeID, zone string, relays []wire.RelaySeen) {
 	t.hearOfRelays(relays)
 	if !slices.Contains(t.replicaZones, replicaZone{id, zone}) {

@@ -143,8 +143,8 @@ func (p *plant) flush() {
 	p.longestPause = max(p.longestPause, p.now-p.grewAt)
 }
 
-func (p *plant) SendTo(id wire.NodeID, _ wire.Boot, body wire.Body) {
-	data, envelope := wire.Marshal(nil, &wire.Envelope{From: p.id(), FromBoot: 1, To: id, Standing: p.standing, Body: body}), new(wire.Envelope)
+func (p *plant) SendTo(id wire.NodeID, _ wire.Incarnation, body wire.Body) {
+	data, envelope := wire.Marshal(nil, &wire.Envelope{From: p.id(), FromIncarnation: 1, To: id, Standing: p.standing, Body: body}), new(wire.Envelope)
 	if err := wire.Unmarshal(data, envelope); err != nil {
 		p.forest.t.Fatal(err)
 	}
@@ -167,7 +167,7 @@ func (p *plant) Beacon() *wire.Beacon {
 	return beacon
 }
 
-func (p *plant) Commit() wire.Tip                  { return wire.Tip{Mark: wire.Mark{End: p.commit}} }
+func (p *plant) Commit() wire.Tip                  { return wire.Tip{LogID: wire.LogID{End: p.commit}} }
 func (p *plant) Members() []wire.Member            { return p.forest.voters }
 func (p *plant) Standing() wire.Standing           { return p.standing }
 func (*plant) Removed() []wire.NodeID              { return nil }
@@ -177,6 +177,6 @@ func (*plant) BeginQuery() uint64                  { return 0 }
 func (*plant) QueriesReady() uint64                { return 0 }
 func (*plant) CacheStart() wire.Position           { return 0 }
 func (*plant) Contradicts(wire.Tip) bool           { return false }
-func (*plant) Supersedes(wire.Mark) bool           { return false }
-func (*plant) FramesAfter(wire.Mark) []wire.Frame  { return nil }
+func (*plant) Supersedes(wire.LogID) bool          { return false }
+func (*plant) FramesAfter(wire.LogID) []wire.Frame { return nil }
 func (*plant) BytesBetween(_, _ wire.Position) int { return 0 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A relay finds the cluster by calling on the replicas that it knows. If all of those are replaced while it is away, it has nobody to
-// ask. So replicas remember where relays were, and pass that on in their pulses, and the leader calls on those that are absent.
+// ask. So replicas remember where relays were, and pass that on in their peer statuses, and the leader calls on those that are absent.
 // The driver keeps the list for the next run, in case all replicas are down at once.
 //
 // Every replica also calls on the absent relays of a standby region. If a new cluster has been made from one of those, it
@@ -18,8 +18,8 @@ const (
 	// The leader calls on so many at a time, in turn, since most of those that it does not see are only further down the tree.
 	callPause, callsAtOnce = time.Second, 16
 	maxRemembered          = 256
-	// pulsesPerRelayList keeps the list out of most pulses, since it can be long.
-	pulsesPerRelayList = 16
+	// peerStatusesPerRelayList keeps the list out of most peer statuses, since it can be long.
+	peerStatusesPerRelayList = 16
 	// relaySavePause is how often the list is saved though no address has changed, so that its ages stay about right.
 	relaySavePause = time.Hour
 )
@@ -78,9 +78,9 @@ func (t *Tree) remember(relay rememberedRelay) {
 	}
 }
 
-// ToTell is for a replica's nth pulse to another. One that is joining gets the list at once, since this one may be about to leave.
-func (t *Tree) ToTell(pulse uint64, isJoining bool) []wire.RelaySeen {
-	if !isJoining && pulse%pulsesPerRelayList != 0 {
+// ToTell is for a replica's nth peer status to another. One that is joining gets the list at once, since this one may be about to leave.
+func (t *Tree) ToTell(peerStatus uint64, isJoining bool) []wire.RelaySeen {
+	if !isJoining && peerStatus%peerStatusesPerRelayList != 0 {
 		return nil
 	}
 	return t.rememberedRelays()

@@ -19,13 +19,13 @@ const (
 
 // visitor is the latest known run of a relay.
 type visitor struct {
-	wire.Visit // Its latest, but with the Below of the latest that had one.
-	boot       wire.Boot
-	heardAt    time.Duration
-	next       wire.Mark // Frames up to here have been sent.
-	probeOwed  bool
-	strand     uint8
-	queries    []query
+	wire.Visit  // Its latest, but with the Below of the latest that had one.
+	incarnation wire.Incarnation
+	heardAt     time.Duration
+	next        wire.LogID // Frames up to here have been sent.
+	probeOwed   bool
+	strand      uint8
+	queries     []query
 
 	showedFalseProof bool // In its latest visit.
 
@@ -66,11 +66,11 @@ func (t *Tree) ReceiveVisit(envelope *wire.Envelope, visit *wire.Visit) {
 		v = t.enrol(visit)
 	}
 	t.remember(rememberedRelay{id: visit.Self.ID, peer: visit.Self.Peer, seenAt: t.now, standby: t.isStandby(visit)})
-	t.update(v, envelope.FromBoot, *visit)
+	t.update(v, envelope.FromIncarnation, *visit)
 	// What has committed in a later term than the relay's last frame extends all that the relay rightly has. Without a
 	// later term, this node may itself be the one from a lost history, so it speaks only if the relay chose it as source.
-	if t.host.Supersedes(visit.Taken.Mark) || visit.Source == t.id() && t.host.Contradicts(visit.Taken) {
-		t.host.SendTo(envelope.From, envelope.FromBoot, &wire.Expel{})
+	if t.host.Supersedes(visit.Taken.LogID) || visit.Source == t.id() && t.host.Contradicts(visit.Taken) {
+		t.host.SendTo(envelope.From, envelope.FromIncarnation, &wire.Expel{})
 		return
 	}
 	v.showedFalseProof = isFalse
@@ -82,7 +82,7 @@ func (t *Tree) ReceiveVisit(envelope *wire.Envelope, visit *wire.Visit) {
 	if visit.Curious && v.Self.ID.IsGateway() {
 		beacon.Members = t.host.Members()
 	}
-	t.host.SendTo(v.Self.ID, v.boot, beacon)
+	t.host.SendTo(v.Self.ID, v.incarnation, beacon)
 }
 
 // enrol makes a visitor. When there are too many, as when thousands start at once, it is kept only if it belongs at this
@@ -102,7 +102,7 @@ func (t *Tree) enrol(visit *wire.Visit) *visitor {
 
 func isTop(visit *wire.Visit) bool { return visit.Source != 0 && !visit.Source.IsRelay() }
 
-func (t *Tree) update(v *visitor, boot wire.Boot, visit wire.Visit) {
+func (t *Tree) update(v *visitor, incarnation wire.Incarnation, visit wire.Visit) {
 	if visit.Lists {
 		visit.Below = vetted(visit.Below, wire.LowerTier)
 	} else {
@@ -112,14 +112,14 @@ func (t *Tree) update(v *visitor, boot wire.Boot, visit wire.Visit) {
 		t.contactsChanged = t.contactsChanged || moved
 		t.stale = t.stale || moved || v.Source != visit.Source || v.Zone != visit.Zone || visit.Lists && !sameCensus(v.Below, visit.Below)
 	}
-	if v.boot != boot || visit.Attempt > v.Attempt {
-		*v = visitor{Visit: visit, boot: boot, next: visit.Taken.Mark, placement: v.placement, heardAt: v.heardAt}
+	if v.incarnation != incarnation || visit.Attempt > v.Attempt {
+		*v = visitor{Visit: visit, incarnation: incarnation, next: visit.Taken.LogID, placement: v.placement, heardAt: v.heardAt}
 	} else if visit.Attempt == v.Attempt && visit.Taken.End >= v.Taken.End {
 		v.Visit, v.probeOwed = visit, visit.Taken == v.Taken
 	}
 	v.seated = t.isChild(v) // A silence has given its place away.
 	if v.heardAt = t.now; v.Taken.End > v.next.End {
-		v.next = v.Taken.Mark
+		v.next = v.Taken.LogID
 	}
 }
 
@@ -142,14 +142,14 @@ func (t *Tree) announce() {
 	t.announcedLeader, t.announcedPath = t.host.Leader(), t.path()
 	for _, v := range t.visitors {
 		if t.now-v.heardAt < 2*t.tourPause() {
-			t.host.SendTo(v.Self.ID, v.boot, t.beaconFor(v))
+			t.host.SendTo(v.Self.ID, v.incarnation, t.beaconFor(v))
 		}
 	}
 }
 
 // ReceiveQuery treats a relay's linearizable read as one of this node's own.
 func (t *Tree) ReceiveQuery(envelope *wire.Envelope, number uint64) {
-	if v := t.visitor(envelope.From); v != nil && v.boot == envelope.FromBoot {
+	if v := t.visitor(envelope.From); v != nil && v.incarnation == envelope.FromIncarnation {
 		// An answer covers every earlier query, so when there are too many the latest takes the last place.
 		v.queries = append(v.queries[:min(len(v.queries), maxQueries)], query{number, t.host.BeginQuery()})
 	}
@@ -161,7 +161,7 @@ func (t *Tree) answerQueries(v *visitor) {
 		number = max(number, v.queries[0].number)
 	}
 	if number != 0 {
-		t.host.SendTo(v.Self.ID, v.boot, &wire.ReadAnswer{Number: number, Commit: t.host.Commit()})
+		t.host.SendTo(v.Self.ID, v.incarnation, &wire.ReadIndexResponse{Number: number, Commit: t.host.Commit()})
 	}
 }
 
@@ -193,11 +193,11 @@ func (t *Tree) sendCommitted(v *visitor) {
 			v.strand = (v.strand + 1) % wire.MaxStrands
 			message.Strand = v.strand
 		}
-		t.host.SendTo(v.Self.ID, v.boot, message)
-		v.next = frames[len(frames)-1].Mark()
+		t.host.SendTo(v.Self.ID, v.incarnation, message)
+		v.next = frames[len(frames)-1].LogID()
 	}
-	if v.probeOwed && v.next != v.Taken.Mark {
-		t.host.SendTo(v.Self.ID, v.boot, &wire.Replicate{Attempt: v.Attempt, After: v.next})
+	if v.probeOwed && v.next != v.Taken.LogID {
+		t.host.SendTo(v.Self.ID, v.incarnation, &wire.Replicate{Attempt: v.Attempt, After: v.next})
 	}
 	v.probeOwed = false
 }

@@ -39,7 +39,7 @@ const (
 
 // Host is the node of which a Tree is a part.
 type Host interface {
-	SendTo(id wire.NodeID, boot wire.Boot, body wire.Body)
+	SendTo(id wire.NodeID, incarnation wire.Incarnation, body wire.Body)
 	// Beacon says what this node knows of the log and the leader.
 	Beacon() *wire.Beacon
 	Leader() wire.NodeID
@@ -60,9 +60,9 @@ type Host interface {
 	// Contradicts reports whether the committed log reaches a tip and differs from it. Supersedes reports whether it has
 	// gone on to a later term without passing a mark.
 	Contradicts(wire.Tip) bool
-	Supersedes(wire.Mark) bool
+	Supersedes(wire.LogID) bool
 	// FramesAfter is one message's worth of cached, committed frames, or none if the log does not pass the mark.
-	FramesAfter(wire.Mark) []wire.Frame
+	FramesAfter(wire.LogID) []wire.Frame
 	BytesBetween(from, to wire.Position) int
 }
 
@@ -128,15 +128,15 @@ func (t *Tree) Emit() {
 	t.callOnAbsentRelays()
 }
 
-// Boot is the latest known run of a node that visits this one or is visited by it, or 0.
-func (t *Tree) Boot(id wire.NodeID) wire.Boot {
+// Incarnation is the latest known run of a node that visits this one or is visited by it, or 0.
+func (t *Tree) Incarnation(id wire.NodeID) wire.Incarnation {
 	if t.uplink != nil {
-		if p := t.uplink.find(id); p != nil && p.boot != 0 {
-			return p.boot
+		if p := t.uplink.find(id); p != nil && p.incarnation != 0 {
+			return p.incarnation
 		}
 	}
 	if v := t.visitor(id); v != nil {
-		return v.boot
+		return v.incarnation
 	}
 	return 0
 }

@@ -195,7 +195,7 @@ func TestARelayCannotForgeReplicasOrTheTopOfTheTree(t *testing.T) {
 	} {
 		id := wire.FirstRelay + wire.NodeID(i)
 		visit := &wire.Visit{Self: wire.Member{ID: id}, Source: 1, Lists: true, Below: wire.Census{cohort}}
-		f.nodes[0].ReceiveVisit(&wire.Envelope{From: id, FromBoot: 1}, visit)
+		f.nodes[0].ReceiveVisit(&wire.Envelope{From: id, FromIncarnation: 1}, visit)
 		f.run(100 * time.Millisecond)
 		if census, _ := f.nodes[0].Census(); census.Population() != i+1 || f.nodes[0].SpansZones() {
 			t.Errorf("%+v was believed: %+v", cohort, census)

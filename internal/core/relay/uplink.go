@@ -55,7 +55,7 @@ type chased struct {
 // prospect is a node that the relay visits, and what that last said.
 type prospect struct {
 	wire.Contact
-	boot        wire.Boot // 0 until it is first heard.
+	incarnation wire.Incarnation // 0 until it is first heard.
 	wantedUntil time.Duration
 	heardAt     time.Duration
 	touchUntil  time.Duration // How long it may be assumed that messages pass both ways.
@@ -174,10 +174,10 @@ func (u *Uplink) noteProspect(p *prospect, envelope *wire.Envelope, beacon *wire
 	if beacon.Behind || !u.inTouch(p) {
 		p.steadyAt = t.now + 3*t.tourPause()/2
 	}
-	if p.boot != envelope.FromBoot {
+	if p.incarnation != envelope.FromIncarnation {
 		p.listAt = 0
 	}
-	if p.boot, p.touchUntil = envelope.FromBoot, t.now+5*t.tourPause()/2; p == u.source {
+	if p.incarnation, p.touchUntil = envelope.FromIncarnation, t.now+5*t.tourPause()/2; p == u.source {
 		p.touchUntil = t.now + t.timers.ElectionTimeout
 	}
 	if took := t.now - beacon.Echo; took > 0 && (p.roundTrip == 0 || took < p.roundTrip) {
@@ -240,7 +240,7 @@ func (u *Uplink) Emit() (touring bool) {
 		if p.visitOwed = false; follows {
 			u.told, u.visitAt = taken.End, t.now+2*t.timers.Heartbeat
 		}
-		t.host.SendTo(p.ID, p.boot, u.visitTo(p, taken, touring))
+		t.host.SendTo(p.ID, p.incarnation, u.visitTo(p, taken, touring))
 	}
 	u.belowChanged = false
 	return touring
@@ -299,7 +299,7 @@ func (u *Uplink) InTouch() (ids []wire.NodeID) {
 // LapsedWithin lists those that are not in touch, but were heard within a period.
 func (u *Uplink) LapsedWithin(period time.Duration) (ids []wire.NodeID) {
 	for _, p := range u.prospects {
-		if !u.inTouch(p) && p.boot != 0 && u.tree.now-p.heardAt < period {
+		if !u.inTouch(p) && p.incarnation != 0 && u.tree.now-p.heardAt < period {
 			ids = append(ids, p.ID)
 		}
 	}
@@ -335,10 +335,10 @@ func (u *Uplink) Informant(kept wire.NodeID) wire.NodeID {
 //
 // Each move loses the writes in flight. So it stays with kept, the last choice of the same attempt, while that is fit. Otherwise a
 // follower that came and went would shift the others' places each time.
-func (u *Uplink) Upstream(leader wire.NodeID, attempt int, kept wire.NodeID) (wire.NodeID, wire.Boot) {
+func (u *Uplink) Upstream(leader wire.NodeID, attempt int, kept wire.NodeID) (wire.NodeID, wire.Incarnation) {
 	reachesLeader := u.Reaches(leader)
 	if reachesLeader && attempt == 0 {
-		return leader, u.find(leader).boot
+		return leader, u.find(leader).incarnation
 	}
 	var choices []wire.NodeID
 	for _, p := range u.prospects {
@@ -356,5 +356,5 @@ func (u *Uplink) Upstream(leader wire.NodeID, attempt int, kept wire.NodeID) (wi
 	if !slices.Contains(choices, kept) {
 		kept = choices[max(attempt-1, 0)%len(choices)]
 	}
-	return kept, u.find(kept).boot
+	return kept, u.find(kept).incarnation
 }

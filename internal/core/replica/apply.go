@@ -32,7 +32,7 @@ func onWritePath(event Event) bool {
 	case FromPeer:
 		switch event.Envelope.Body.(type) {
 		case *wire.Replicate, *wire.BundleCopy, *wire.RepairRequest, *wire.Repair, *wire.Forward, *wire.Forwarded,
-			*wire.Ack, *wire.Heartbeat, *wire.HeartbeatReply, *wire.ReadQuery, *wire.ReadAnswer:
+			*wire.Ack, *wire.Heartbeat, *wire.HeartbeatReply, *wire.ReadIndexRequest, *wire.ReadIndexResponse:
 			return true
 		}
 	case FromDoor, SegmentsSent, PartArrived, FromFanout:
@@ -47,7 +47,7 @@ func onWritePath(event Event) bool {
 func (r *Replica) applySome() bool {
 	a, slice := &r.applying, r.config.Limits.SliceBytes
 	switch {
-	case r.now >= a.dueAt || r.node.Log().BytesBetween(r.state.Mark.End, r.node.Log().Commit().End) <= slice:
+	case r.now >= a.dueAt || r.node.Log().BytesBetween(r.state.LogID.End, r.node.Log().Commit().End) <= slice:
 		r.catchUp()
 	case !a.pressed:
 		r.apply(slice)
@@ -77,7 +77,7 @@ func (r *Replica) applyAll() {
 func (r *Replica) apply(bytes int) {
 	r.state.Spending.FileBytes = int(r.store.Room().FileBytes)
 	for bytes > 0 && r.lags() && !r.state.IsHalfApplied() {
-		frame := r.node.Log().FrameAt(r.state.Mark.End)
+		frame := r.node.Log().FrameAt(r.state.LogID.End)
 		bytes -= frame.SlotBytes()
 		wideBatches := r.config.Limits.WideBatches
 		if r.applying.hasSliced {

@@ -33,7 +33,7 @@ func TestANodeThatIsBehindHangsUpOnAForgottenProducerOnlyOnce(t *testing.T) {
 	produce := func() wire.Code {
 		batch := wire.NewBatch(wire.Record{Time: f.Now().Milliseconds()})
 		batch.Mark(mark)
-		request := &wire.AppendRequest{ToTopic: true, Persistence: wire.Persistence{KeepsTimes: true}}
+		request := &wire.AppendRequest{ToTopic: true, RetryHints: wire.RetryHints{KeepsTimes: true}}
 		request.ID, request.Batches = 1, []wire.StreamBatch{{Stream: "t", Batch: batch}}
 		behind.Submit(request)
 		check(t, f.Until(func() bool {

@@ -79,7 +79,7 @@ func (r *router) setAside(w stretch, obstacle state.Obstacle, hasRoom bool) {
 			aside.crowdedIn = r.state.Cold.Generation + 1
 		}
 		if obstacle == state.Unapplied {
-			aside.awaited = r.state.Mark.End + 1
+			aside.awaited = r.state.LogID.End + 1
 		}
 		s.hasReady = s.hasReady || obstacle == state.Unloaded
 	}
@@ -146,7 +146,7 @@ func (r *router) keepsAside(aside *siding) bool {
 	case planner == nil:
 	case aside.failed:
 		refusal = "a stream's row cannot be read from any replica now"
-	case aside.fetches == 0 && !isCrowded && r.state.Mark.End >= aside.awaited:
+	case aside.fetches == 0 && !isCrowded && r.state.LogID.End >= aside.awaited:
 		planner.Cold().Load(aside.wanted)
 	case r.now-aside.openedAt < r.overloadWait():
 		return true

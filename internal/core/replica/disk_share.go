@@ -47,7 +47,7 @@ func (d *diskShare) room() (room int64, isShared bool) {
 // files would give back more than was charged, so that users who outrun a slow archive were never refused.
 func (d *diskShare) refundDropped() {
 	first := d.store.Manifest().First
-	held := max(int64(d.state.Mark.End.Segment())-int64(first), 0)
+	held := max(int64(d.state.LogID.End.Segment())-int64(first), 0)
 	// Others can be short while this replica's retention keeps up, if its retain_mb is larger. A follower may come to lead them.
 	if !d.begun || d.retentionKeepsUp() && d.node.OthersHaveRoom() {
 		d.state.Spending.Forgive()
@@ -61,7 +61,7 @@ func (d *diskShare) refundDropped() {
 
 // retentionKeepsUp reports whether the disk holds no more than the operator has made room for.
 func (d *diskShare) retentionKeepsUp() bool {
-	held := int64(d.state.Mark.End.Segment() - d.store.Manifest().First)
+	held := int64(d.state.LogID.End.Segment() - d.store.Manifest().First)
 	return d.config.retains() && (held <= int64(d.config.retainedSegments()) || d.fitsLargestRetention(held))
 }
 

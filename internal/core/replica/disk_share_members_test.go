@@ -30,7 +30,7 @@ func TestALearnersRoomForgivesNoShare(t *testing.T) {
 	check(t, c.Start(learner, store.Devices{Disk: disk.New(4), Archive: c.archive}))
 	check(t, c.Wait(3*time.Second))
 	c.Alter = func(envelope *wire.Envelope) { // It gets no frames, and so no vote.
-		if _, isPulse := envelope.Body.(*wire.Pulse); envelope.To == 4 && !isPulse {
+		if _, isPeerStatus := envelope.Body.(*wire.PeerStatus); envelope.To == 4 && !isPeerStatus {
 			envelope.To = 2
 		}
 	}

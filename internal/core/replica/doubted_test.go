@@ -245,7 +245,7 @@ func TestALastCopyThatIsInDoubtIsReadWhileAVoterIsDown(t *testing.T) {
 	c.requireCommittedFrameIsRead()
 }
 
-// Such a peer goes on pulsing, and never finishes a search.
+// Such a peer goes on sending its status, and never finishes a search.
 func TestAPeerWithAHungDiskKeepsNoLastCopyInDoubtForGood(t *testing.T) {
 	t.Parallel()
 	c := newTail(t, "right")

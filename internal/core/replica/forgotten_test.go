@@ -24,7 +24,7 @@ import (
 type forgetful struct {
 	lockstep.Cluster
 	t       *testing.T
-	door    *broker.Conversation
+	door    *broker.Conn
 	id      uint64
 	epoch   uint16
 	version int16

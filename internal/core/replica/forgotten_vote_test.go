@@ -48,7 +48,7 @@ func (c *anchored) start(ids ...wire.NodeID) {
 		config := configFor(id)
 		config.Anchor = new(c.anchors[id])
 		config.Timing.Checkpoint = cmp.Or(c.checkpointPause, config.Timing.Checkpoint)
-		hold := func(frame wire.Mark, voted wire.Term) func() error {
+		hold := func(frame wire.LogID, voted wire.Term) func() error {
 			c.anchors[id] = c.anchors[id].Holding(frame).Voting(voted)
 			return func() error { return nil }
 		}

@@ -43,7 +43,7 @@ func TestAFormerLeaderDoesNotAddAProxysTimeoutToALongWait(t *testing.T) {
 	c.Alter = func(envelope *wire.Envelope) {
 		const nobody = 9
 		switch body := envelope.Body.(type) {
-		case *wire.TakeOver:
+		case *wire.TimeoutNow:
 			isDeaf = true
 		case *wire.Heartbeat:
 			isDeaf = isDeaf && envelope.From == former

@@ -33,9 +33,9 @@ func (r *Replica) intercept(envelope *wire.Envelope) bool {
 }
 
 func (r *Replica) repair(envelope *wire.Envelope, request *wire.RepairRequest) {
-	repair := r.compressor.Repair(envelope.From, envelope.FromBoot, request)
+	repair := r.compressor.Repair(envelope.From, envelope.FromIncarnation, request)
 	if repair != nil {
-		r.node.SendTo(envelope.From, envelope.FromBoot, repair)
+		r.node.SendTo(envelope.From, envelope.FromIncarnation, repair)
 	}
 }
 

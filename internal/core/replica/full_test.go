@@ -151,7 +151,7 @@ func TestGroupsGoOnWhileDisksAreFullAndLeaveRoomForTheCure(t *testing.T) {
 		return count
 	}
 	segment := c.leader().Commit.Segment()
-	offsets, rosters := saved(wire.Group{Bookmarks: []wire.Bookmark{{Topic: "s"}}}), saved(wire.Group{Roster: []byte("r")})
+	offsets, rosters := saved(wire.Group{CommittedOffsets: []wire.CommittedOffset{{Topic: "s"}}}), saved(wire.Group{Roster: []byte("r")})
 	if end := c.leader().Commit; offsets == 0 || rosters == 0 || end.Segment() != segment {
 		t.Errorf("%d offsets and then %d rosters were saved, from segment %d to %v", offsets, rosters, segment, end)
 	}

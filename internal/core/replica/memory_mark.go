@@ -15,7 +15,7 @@ type MemoryMark struct {
 	Legacy raft.Legacy
 	// These four are the anchor's, as of this round. The anchor's own file may be rolled back together with the disk.
 	AnchorID      uint64
-	Reached, Held wire.Mark
+	Reached, Held wire.LogID
 	Removed       bool
 
 	Term         wire.Term // The latest that is on disk.

@@ -89,10 +89,10 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		NeverAcknowledges:    config.Node.IsRelay(),
 	}, &r.jobs, &r.board)
 	log := raft.NewLog(upkeep.Base(r.state), recovered.Frames, manifest.Commit)
-	boot := wire.Boot(random.Uint64() | 1)
-	r.run = uint32(boot >> 32)
+	incarnation := wire.Incarnation(random.Uint64() | 1)
+	r.run = uint32(incarnation >> 32)
 	r.node = raft.New(raft.Config{
-		Cluster: config.Cluster, ID: config.Node, Boot: boot, Seeds: config.Seeds, StrictRecovery: config.StrictRecovery,
+		Cluster: config.Cluster, ID: config.Node, Incarnation: incarnation, Seeds: config.Seeds, StrictRecovery: config.StrictRecovery,
 		Tree:         relay.Config{Self: config.Self, Zone: config.Zone, Follow: config.Follow, Remembered: config.Relays, Shape: limits.Tree},
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
 		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld, AcknowledgedUnsealed: manifest.AcknowledgedUnsealed,

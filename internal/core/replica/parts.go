@@ -40,7 +40,7 @@ type parts struct {
 }
 
 // lags reports whether some committed frame has yet to be applied.
-func (p *parts) lags() bool { return p.state.Mark.End < p.node.Log().Commit().End }
+func (p *parts) lags() bool { return p.state.LogID.End < p.node.Log().Commit().End }
 
 // leader is the member that leads, as far as this replica knows. Its ID is 0 if it knows of none.
 func (p *parts) leader() wire.Member {

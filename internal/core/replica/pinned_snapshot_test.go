@@ -16,12 +16,12 @@ func (c *cramped) asksForAnySnapshot() { c.asksForAnySnapshotAs(wire.FirstRelay)
 func (c *cramped) asksForAnySnapshotAs(thief wire.NodeID) {
 	for _, m := range c.Members {
 		now := replica.Now{Steady: c.Now(), Wall: c.Now().Milliseconds()}
-		tell := func(boot wire.Boot, body wire.Body) {
-			envelope := &wire.Envelope{From: thief, FromBoot: 1, To: m.Status().Node, ToBoot: boot, Body: body}
+		tell := func(incarnation wire.Incarnation, body wire.Body) {
+			envelope := &wire.Envelope{From: thief, FromIncarnation: 1, To: m.Status().Node, ToIncarnation: incarnation, Body: body}
 			m.Step(now, replica.FromPeer{Envelope: envelope})
 		}
 		tell(0, &wire.Visit{Self: wire.Member{ID: thief}})
-		tell(m.Boot, wire.RequestSnapshot(1))
+		tell(m.Incarnation, wire.RequestSnapshot(1))
 	}
 	check(c.T, c.Wait(100*time.Millisecond))
 }

@@ -70,9 +70,9 @@ func (r *router) chooseUpstream() proxy.Run {
 	if p.attemptAt == r.now {
 		p.chosen = 0
 	}
-	node, boot := r.node.Upstream(p.attempt, p.chosen)
+	node, incarnation := r.node.Upstream(p.attempt, p.chosen)
 	p.chosen = node
-	return proxy.Run{Node: node, Boot: boot}
+	return proxy.Run{Node: node, Incarnation: incarnation}
 }
 
 func (r *router) sendBundles() {
@@ -127,7 +127,7 @@ func (r *router) sendBundle(forward *wire.Forward) {
 	}
 	forward.Copied = len(forward.Bundle) >= leastCopied && upstream.Node == r.node.KnownLeader()
 	r.board.Trace(notice.WriteForwarded)
-	r.node.SendTo(upstream.Node, upstream.Boot, forward)
+	r.node.SendTo(upstream.Node, upstream.Incarnation, forward)
 	if !forward.Copied {
 		return
 	}
@@ -141,7 +141,7 @@ func (r *router) sendBundle(forward *wire.Forward) {
 // them in its turn: a follower for a relay, or a former leader during a handover. They cannot go round in a circle, because
 // each further replica that they reach has led in a later term.
 func (r *router) receiveForward(envelope *wire.Envelope, forward *wire.Forward) {
-	from := proxy.Run{Node: envelope.From, Boot: envelope.FromBoot}
+	from := proxy.Run{Node: envelope.From, Incarnation: envelope.FromIncarnation}
 	if !r.writes.bundles.Admit(from, forward.Number) {
 		return
 	}
@@ -191,7 +191,7 @@ func (r *router) newResultsVia(to proxy.Run, count int) []wire.Result {
 	if message == nil || len(message.Results)+count > wire.MaxBundledWrites {
 		message = &wire.Forwarded{Results: make([]wire.Result, 0, max(count, r.results.usual))}
 		r.results.byProxy[to] = message
-		r.node.SendTo(to.Node, to.Boot, message) // It stays in Raft's outbox until the end of this Flush.
+		r.node.SendTo(to.Node, to.Incarnation, message) // It stays in Raft's outbox until the end of this Flush.
 	}
 	message.Results = append(message.Results, make([]wire.Result, count)...)
 	r.results.usual = len(message.Results)

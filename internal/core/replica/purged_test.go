@@ -36,7 +36,7 @@ func TestOnlyAConnectionThatIsOlderThanAProducersNewRowHasItsLateEventsPutOff(t 
 
 	opening := wire.NewBatch(dated(f.Now().Milliseconds(), "new 0")...) // It comes another way.
 	opening.Mark(wire.Producer{ID: f.id})
-	request := &wire.AppendRequest{ToTopic: true, Persistence: wire.Persistence{KeepsTimes: true}}
+	request := &wire.AppendRequest{ToTopic: true, RetryHints: wire.RetryHints{KeepsTimes: true}}
 	request.Batches = []wire.StreamBatch{{Stream: "t", Batch: opening}}
 	if results, err = f.Write(request); err != nil || results[0].Code != wire.OK {
 		t.Fatalf("the first batch after the purge got %+v, %v", results[0], err)
@@ -54,7 +54,7 @@ func TestAMalformedBatchThatAsksForASightingIsRefused(t *testing.T) {
 	t.Parallel()
 	f := newForgetful(t, 9)
 	request := &wire.AppendRequest{ToTopic: true}
-	request.Persistence.MayStartAgain, request.Persistence.Sighted = true, wire.SightedOnConnecting
+	request.RetryHints.MayStartAgain, request.RetryHints.Sighted = true, wire.SightedOnConnecting
 	if results, err := f.Write(request); err != nil || results[0].Code != wire.Invalid {
 		t.Errorf("it got %+v, %v", results, err)
 	}

@@ -41,7 +41,7 @@ func (r *router) noteRepeat(open *round) {
 // isLoneOpening reports whether a batch is a number 0 that would be no retry if a later batch were saved.
 func isLoneOpening(request *wire.AppendRequest) bool {
 	mark, _ := request.Batches[0].Batch.Producer()
-	return mark.Sequence == 0 && request.Persistence.OpensAlone
+	return mark.Sequence == 0 && request.RetryHints.OpensAlone
 }
 
 // dropRepeatsOf is for the oldest round, which is about to answer its own writes.

@@ -70,7 +70,7 @@ func TestALeaderThatIsCutOffDoesNotCallFranzGosNumberZeroSaved(t *testing.T) {
 	leader := c.Members[c.Members[0].Status().Leader-1]
 	isCalledSaved := func() bool {
 		request := lockstep.Append("", 0, "t", nil)
-		request.ToTopic, request.Persistence.OpensAlone = true, true
+		request.ToTopic, request.RetryHints.OpensAlone = true, true
 		request.Batches[0].Batch.Mark(wire.Producer{ID: uint64(state.ProducerID(results[0].Client))})
 		leader.Submit(request)
 		check(t, c.Wait(time.Second))

@@ -158,7 +158,7 @@ func (r *Replica) toRaft(envelope *wire.Envelope) {
 	case *wire.Forward:
 		r.router.receiveForward(envelope, body)
 	case *wire.Forwarded:
-		r.router.proxying.Receive(r.now, proxy.Run{Node: envelope.From, Boot: envelope.FromBoot}, body.Results)
+		r.router.proxying.Receive(r.now, proxy.Run{Node: envelope.From, Incarnation: envelope.FromIncarnation}, body.Results)
 	case *wire.Tunnel:
 		r.edges.receive(r.now, envelope, body)
 	default:
@@ -294,14 +294,14 @@ func (r *Replica) checkHalt() {
 	}
 }
 
-func explainRival(rival *raft.Rival, commit wire.Mark) error {
+func explainRival(rival *raft.Rival, commit wire.LogID) error {
 	committed := "All that it knows to be committed is in the cluster's log"
 	if !rival.CommitAgrees {
 		committed = "What it knows to be committed could not be compared, and the cluster may have lost some of that"
 	}
 	return fmt.Errorf("%w: its log is committed to %v, and differs at %v, as when a leader was reverted with its memory. %s. "+
 		"See 'A replica with other frames' in the runbook before you append anything again, or empty this directory",
-		ErrRivalFrames, commit, rival.Mark, committed)
+		ErrRivalFrames, commit, rival.LogID, committed)
 }
 
 // leaving is the course of a shutdown.

@@ -15,7 +15,7 @@ import (
 // are held until that has committed. A new frame's commit also shows that the decisions were made by the true leader.
 // A round that adds no frame gets that assurance as a linearizable read does.
 type round struct {
-	mark    wire.Mark
+	mark    wire.LogID
 	ticket  raft.ReadTicket
 	flight  flow.Flight
 	plan    state.Plan
@@ -49,7 +49,7 @@ func (r *round) hasRetry() bool {
 }
 
 // sealRounds decides as many of the waiting writes as should be sent now. It works off a backlog over several Flushes, since
-// a leader that is slow to answer pulses is taken for distant.
+// a leader that is slow to answer peer statuses is taken for distant.
 func (r *router) sealRounds() {
 	w := &r.writes
 	w.sealAt = never
@@ -110,7 +110,7 @@ func (g leaderGate) Admits(bytes int) bool {
 	w := &g.router.writes
 	// Without room the index cannot catch up, and writes are decided as refusals.
 	waitsForIndex := w.planner.IndexIsBehind() && !w.window.IsSmall(bytes) && !g.router.node.OutOfRoom()
-	waitsForState := w.window.IsHuge(bytes) && g.router.state.Mark.End < w.wideEnd
+	waitsForState := w.window.IsHuge(bytes) && g.router.state.LogID.End < w.wideEnd
 	return !waitsForIndex && !waitsForState && w.window.Admits(bytes)
 }
 
@@ -384,14 +384,14 @@ func (r *router) settleRounds() {
 	if r.node.Term() != w.term {
 		return // The state may have another leader's frames in their places, and the planner is about to go.
 	}
-	for len(w.answered) > 0 && w.answered[0].mark.End <= r.state.Mark.End {
+	for len(w.answered) > 0 && w.answered[0].mark.End <= r.state.LogID.End {
 		w.settle(w.answered[0])
 		w.retire(w.answered[0])
 		w.answered[0], w.answered = nil, w.answered[1:]
 	}
 	// A round can be applied before it is answered, if one before it is still waiting to have its reads confirmed.
 	for _, unanswered := range w.rounds {
-		if unanswered.mark.End > r.state.Mark.End {
+		if unanswered.mark.End > r.state.LogID.End {
 			break
 		}
 		w.settle(unanswered)

@@ -19,7 +19,7 @@ type session struct {
 
 	reader   *feed.Reader
 	openedAt time.Duration
-	// logAge is in minutes, as of then. See wire.Persistence.ConnectedAt.
+	// logAge is in minutes, as of then. See wire.RetryHints.ConnectedAt.
 	logAge wire.Sequence
 	// logEnd is how far this node had applied the log by then.
 	logEnd wire.Position
@@ -34,7 +34,7 @@ type session struct {
 	witness
 }
 
-func (s *session) date(shown *wire.Persistence) {
+func (s *session) date(shown *wire.RetryHints) {
 	if shown.Established {
 		return
 	}
@@ -47,12 +47,12 @@ func (s *session) date(shown *wire.Persistence) {
 
 // fillInSighting replaces wire.SightedOnConnecting.
 func (r *router) fillInSighting(s *session, request *wire.AppendRequest) {
-	if request.Persistence.Sighted != wire.SightedOnConnecting {
+	if request.RetryHints.Sighted != wire.SightedOnConnecting {
 		return
 	}
 	part := request.Batches[0]
 	mark, _ := part.Batch.Producer()
-	request.Persistence.Sighted = r.state.EndOfRowBegunBy(mark.ID, request.Owner, part.Stream, s.logEnd)
+	request.RetryHints.Sighted = r.state.EndOfRowBegunBy(mark.ID, request.Owner, part.Stream, s.logEnd)
 }
 
 func (r *Replica) fromClient(connection Connection, message wire.Message) {
@@ -60,7 +60,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	if s == nil {
 		s = &session{openedAt: r.now, reader: feed.NewReader(uint64(connection), func(reply wire.Message) { r.send(connection, reply) })}
 		s.logAge = max(r.state.AgeInMinutes(), r.router.leadersAge)
-		s.logEnd = r.state.Mark.End
+		s.logEnd = r.state.LogID.End
 		r.sessions[connection] = s
 		r.greet(connection, message)
 		return

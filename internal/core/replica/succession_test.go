@@ -121,10 +121,10 @@ func TestARemovedReplicaGainsNothingBySpeakingFirst(t *testing.T) {
 				s.disks[0] = disk.New(6)
 			}
 			check(t, s.Start(configFor(1), store.Devices{Disk: s.disks[0]}))
-			lie := &wire.Pulse{Outline: wire.Outline{Last: falseCommit, Commit: falseCommit}, Removed: []wire.NodeID{2, 4, 5}}
+			lie := &wire.PeerStatus{LogSummary: wire.LogSummary{Last: falseCommit, Commit: falseCommit}, Removed: []wire.NodeID{2, 4, 5}}
 			lieFor := func(length time.Duration) {
 				for end := s.Now() + length; s.Now() < end; check(t, s.Wait(50*time.Millisecond)) {
-					s.Members[0].Step(replica.Now{Steady: s.Now()}, replica.FromPeer{Envelope: &wire.Envelope{From: 3, FromBoot: 1, To: 1, Body: lie}})
+					s.Members[0].Step(replica.Now{Steady: s.Now()}, replica.FromPeer{Envelope: &wire.Envelope{From: 3, FromIncarnation: 1, To: 1, Body: lie}})
 				}
 			}
 			lieFor(example.head)
@@ -156,23 +156,23 @@ func TestARemovedReplicaPlantsNoEvidenceThroughANodeThatIsCutOff(t *testing.T) {
 	check(t, s.Wait(5*time.Second))
 	s.lieAsRemoved()
 	for _, sent := range s.Members[0].Flush(replica.Now{Steady: s.Now() + time.Second}).ToPeers {
-		if pulse, isPulse := sent.Body.(*wire.Pulse); isPulse && sent.To == 2 && pulse.Evidence.Commit == falseCommit {
+		if peerStatus, isPeerStatus := sent.Body.(*wire.PeerStatus); isPeerStatus && sent.To == 2 && peerStatus.Evidence.Commit == falseCommit {
 			bug.Errorf("it passes on the false evidence")
 		}
 	}
 }
 
-var falseCommit = wire.Mark{Term: 1, End: 1 << 50}
+var falseCommit = wire.LogID{Term: 1, End: 1 << 50}
 
 // lieAsRemoved tells replica 1, in the name of replica 3, of a commit that never happened.
 func (s *proofSite) lieAsRemoved() {
-	var boot wire.Boot
-	for _, sent := range s.tell(replica.FromPeer{Envelope: &wire.Envelope{From: 3, FromBoot: 1, To: 1, Body: &wire.Pulse{}}}).ToPeers {
-		boot = sent.FromBoot
+	var incarnation wire.Incarnation
+	for _, sent := range s.tell(replica.FromPeer{Envelope: &wire.Envelope{From: 3, FromIncarnation: 1, To: 1, Body: &wire.PeerStatus{}}}).ToPeers {
+		incarnation = sent.FromIncarnation
 	}
-	proof := wire.ProofKey{1}.Prove(forkedCluster, &wire.Outline{Last: falseCommit, Commit: falseCommit})
+	proof := wire.ProofKey{1}.Prove(forkedCluster, &wire.LogSummary{Last: falseCommit, Commit: falseCommit})
 	s.tell(replica.FromPeer{Envelope: &wire.Envelope{
-		From: 3, FromBoot: 1, To: 1, ToBoot: boot, Term: 1 << 40, Body: &wire.Replicate{Proof: proof},
+		From: 3, FromIncarnation: 1, To: 1, ToIncarnation: incarnation, Term: 1 << 40, Body: &wire.Replicate{Proof: proof},
 	}})
 	check(s.t, s.Wait(3*time.Second))
 }

@@ -11,7 +11,7 @@ import (
 // A removed replica's key may be in a thief's hands. A node turns it away by the list of removals in its own log, but until this run
 // has been admitted that log may be empty or old. Whatever the node took from the thief, it would pass on as its own word.
 //
-// So until then it goes by its peers' lists, which they send with each pulse and beacon. It heeds a replica only when more of the
+// So until then it goes by its peers' lists, which they send with each peer status and beacon. It heeds a replica only when more of the
 // others speak for it than against it. The thief gains nothing by speaking first, nor by saying that the others were removed.
 //
 // There may be nobody else to ask. A node then heeds a replica if it has heard from all that it knows of. One that is not Lost
@@ -35,10 +35,10 @@ type referee struct {
 	removed []wire.NodeID
 	isEmpty bool           // It has no log, and so knows of no removal.
 	heeded  bool           // It has been, and need not wait again.
-	held    *wire.Envelope // Its latest pulse or beacon, while it is not heeded.
+	held    *wire.Envelope // Its latest peer status or beacon, while it is not heeded.
 }
 
-// vet reports whether to handle an envelope now. Any but a pulse or a beacon is otherwise dropped, as the network might drop it.
+// vet reports whether to handle an envelope now. Any but a peer status or a beacon is otherwise dropped, as the network might drop it.
 func (r *Replica) vet(envelope *wire.Envelope) bool {
 	isTurnedAwayLater := slices.Contains(r.node.Removed(), envelope.From) || envelope.Founding.Contradicts(r.node.Founding())
 	if r.node.Standing() == wire.Proven || envelope.From.IsRelay() || isTurnedAwayLater {
@@ -67,7 +67,7 @@ func (r *Replica) noteReference(envelope *wire.Envelope) (from *referee, isRefer
 	var removed []wire.NodeID
 	var isEmpty bool
 	switch body := envelope.Body.(type) {
-	case *wire.Pulse:
+	case *wire.PeerStatus:
 		removed, isEmpty = body.Removed, envelope.Standing == wire.Lost && body.Last.End == 0
 	case *wire.Beacon:
 		removed, isEmpty = body.Removed, envelope.Standing == wire.Lost && body.Commit.End == 0

@@ -38,6 +38,6 @@ func (m *MemoryMark) accuseIfReverted(now VMGeneration, manifest *store.Manifest
 	if m.isFromSnapshot(now) {
 		board.Warn(notice.DiskRolledBack, "the hypervisor says that this machine was loaded from a snapshot of its memory; "+
 			"it will not vote or answer readers until it is rebuilt")
-		manifest.Hard.Standing, manifest.Hard.Held = wire.Lost, wire.Mark{}
+		manifest.Hard.Standing, manifest.Hard.Held = wire.Lost, wire.LogID{}
 	}
 }

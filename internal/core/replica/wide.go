@@ -9,7 +9,7 @@ import (
 )
 
 // An append can have over 100,000 batches, each for another stream. To decide it or to apply it takes some tenths of a
-// second, and a replica that answered no pulse for so long would be taken for slow or dead. So an append with more than
+// second, and a replica that answered no peer status for so long would be taken for slow or dead. So an append with more than
 // Limits.WideBatches batches is wide, and both are done in slices of that many batches, one slice in each Flush.
 //
 // While the leader is deciding one, it decides nothing else. While a replica is applying one, Raft and the write path go on,
@@ -115,7 +115,7 @@ func leavesStateAlone(event Event) bool {
 		return event.Job.Kind == store.JobFetch
 	case FromPeer:
 		switch event.Envelope.Body.(type) {
-		case *wire.Pulse, *wire.VoteRequest, *wire.Ballot, *wire.Reject, *wire.TakeOver, *wire.Visit, *wire.Beacon,
+		case *wire.PeerStatus, *wire.VoteRequest, *wire.VoteResponse, *wire.Reject, *wire.TimeoutNow, *wire.Visit, *wire.Beacon,
 			*wire.Ballast, *wire.BallastAck:
 			return true
 		}
@@ -148,7 +148,7 @@ func (r *Replica) resumeApplying() {
 }
 
 func (r *Replica) applySlice(batches int) {
-	frame := r.node.Log().FrameAt(r.state.Mark.End)
+	frame := r.node.Log().FrameAt(r.state.LogID.End)
 	r.state.ContinueApplying(batches, func(stream string) {
 		r.feed.Grew(stream)
 		if r.router.writes.planner != nil {

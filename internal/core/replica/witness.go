@@ -19,7 +19,7 @@ const proofSpacing = 200 * time.Microsecond
 type witness struct {
 	wantsProofs bool
 	owed        bool // It has been told of a commit since its last proof.
-	proved      wire.Mark
+	proved      wire.LogID
 	nextProofAt time.Duration
 	// showedFalseProof is for the pong that answers its ping.
 	showedFalseProof bool

@@ -65,8 +65,8 @@ func TestANewKeyGenerationUndoesAForgedProof(t *testing.T) {
 	s.anchored = true
 	s.restart(0)
 	stolen := s.Members[2].Anchor()
-	lie := wire.Mark{Term: 1, End: 1 << 50}
-	forged := stolen.ProofKey.Prove(forkedCluster, &wire.Outline{Last: lie, Commit: lie})
+	lie := wire.LogID{Term: 1, End: 1 << 50}
+	forged := stolen.ProofKey.Prove(forkedCluster, &wire.LogSummary{Last: lie, Commit: lie})
 
 	s.show(forged)
 	if s.restart(0) {
@@ -89,7 +89,7 @@ func TestABackupHoldsNothingThatForgesAProof(t *testing.T) {
 	s.restart(0)
 	manifest, err := s.disks[2].Read("manifest", 0, 4*wire.BlockBytes)
 	check(t, err)
-	lie := wire.Mark{Term: s.Members[0].Status().Term, End: 1 << 50}
+	lie := wire.LogID{Term: s.Members[0].Status().Term, End: 1 << 50}
 	tried := map[wire.ProofKey]bool{}
 	const connection = 3
 	first, now := s.Members[0], replica.Now{Steady: s.Now()}
@@ -97,7 +97,7 @@ func TestABackupHoldsNothingThatForgesAProof(t *testing.T) {
 	for ; len(manifest) >= len(wire.ProofKey{}); manifest = manifest[1:] {
 		if key := wire.ProofKey(manifest); !tried[key] {
 			tried[key] = true
-			forged := key.Prove(forkedCluster, &wire.Outline{Last: lie, Commit: lie})
+			forged := key.Prove(forkedCluster, &wire.LogSummary{Last: lie, Commit: lie})
 			first.Step(now, replica.FromClient{Connection: connection, Message: &wire.Ping{ID: 1, Proof: forged}})
 		}
 	}
@@ -111,8 +111,8 @@ func TestAReplicaSaysThatAProofIsFalse(t *testing.T) {
 	t.Parallel()
 	s := newProofSite(t)
 	s.restart(0)
-	lie := wire.Mark{Term: 1, End: 1 << 50}
-	forged := wire.ProofKey{1}.Prove(forkedCluster, &wire.Outline{Last: lie, Commit: lie})
+	lie := wire.LogID{Term: 1, End: 1 << 50}
+	forged := wire.ProofKey{1}.Prove(forkedCluster, &wire.LogSummary{Last: lie, Commit: lie})
 	now, first := replica.Now{Steady: s.Now()}, s.Members[0]
 	first.Step(now, replica.FromClient{Connection: 1, Message: &wire.Ping{ID: 1, Proof: forged}})
 	replies := first.Flush(now).ToClients

@@ -57,7 +57,7 @@ const maxWriteBytes = wire.MaxEncodedAppendBytes + 1<<20
 
 func (r *router) takeWrite(s *session, w stretch) {
 	if request, isAppend := w.whole(0).(*wire.AppendRequest); isAppend && request.ToTopic {
-		s.date(&request.Persistence)
+		s.date(&request.RetryHints)
 		r.fillInSighting(s, request)
 		if r.answerRetry(s, w, request) {
 			return

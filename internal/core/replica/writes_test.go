@@ -59,7 +59,7 @@ func TestAnAppendOfManyTinyBatchesFillsAWindow(t *testing.T) {
 	}
 }
 
-// Several in one turn kept the leader from answering pulses, and its followers then took it for distant.
+// Several in one turn kept the leader from answering peer statuses, and its followers then took it for distant.
 func TestAnAppendToAThousandStreamsNearlyFillsAWindowByItself(t *testing.T) {
 	t.Parallel()
 	request := new(wire.AppendRequest)

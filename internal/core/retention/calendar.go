@@ -64,7 +64,7 @@ func (k *Keeper) readClocks(now time.Duration) {
 	c.askedAt = now
 	c.poll = &poll{
 		id: uint64(now), awaited: slices.Clone(voters), majority: len(voters)/2 + 1,
-		reached: wire.Milestone{Entries: k.State.Entries(), Segment: k.State.Mark.End.Segment()},
+		reached: wire.Milestone{Entries: k.State.Entries(), Segment: k.State.LogID.End.Segment()},
 	}
 	for _, voter := range voters {
 		if voter == k.config.Node {
@@ -112,7 +112,7 @@ func (k *Keeper) LeastAge() time.Duration {
 // AgedBefore is the first segment that may be younger than LeastAge.
 func (k *Keeper) AgedBefore() wire.Segment {
 	if k.LeastAge() == 0 {
-		return k.State.Mark.End.Segment()
+		return k.State.LogID.End.Segment()
 	}
 	return k.reached(k.LeastAge().Milliseconds()).Segment
 }

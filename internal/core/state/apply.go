@@ -58,7 +58,7 @@ func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(strea
 }
 
 // Tip identifies the log that has been applied.
-func (s *Summary) Tip() wire.Tip { return wire.Tip{Mark: s.Mark, Digest: s.Digest} }
+func (s *Summary) Tip() wire.Tip { return wire.Tip{LogID: s.LogID, Digest: s.Digest} }
 
 // postpone copies an append or an order, since Frame.Stored decodes the next one over it.
 func (a *applying) postpone(command wire.Command) {
@@ -73,7 +73,7 @@ func (a *applying) postpone(command wire.Command) {
 	a.postponed = append(a.postponed, command)
 }
 
-// IsHalfApplied reports whether only some of a frame's batches are in the state. Its Mark and Entries are still those from
+// IsHalfApplied reports whether only some of a frame's batches are in the state. Its LogID and Entries are still those from
 // before that frame. A planner may use it, since it takes whichever is later of what it has planned and what is applied.
 func (s *State) IsHalfApplied() bool { return len(s.applying.postponed) > 0 }
 
@@ -169,7 +169,7 @@ func (s *State) finishFrame() {
 	if frame.Entries() > 0 {
 		s.Whole.Add(frame.FirstIndex(), frame.Entries(), s.applying.maxTime, frame.Address(), len(frame), frame.Checksum())
 	}
-	s.Mark = frame.Mark()
+	s.LogID = frame.LogID()
 	s.History = s.History.Extend(frame)
 	s.Digest = frame.Digest()
 	// Only a6f969f's frames come before any Runs. A replica that had no checkpoint would otherwise list sizes that the others lack.

@@ -209,7 +209,7 @@ func TestOrdersBehindAWideAppendAreAppliedAfterIt(t *testing.T) {
 		request.Owner = user
 		l.planOne(request, true)
 	}
-	header := wire.FrameHeader{Term: drawnTerm, After: l.state.Mark, FirstIndex: l.state.Entries(), Entries: l.entries}
+	header := wire.FrameHeader{Term: drawnTerm, After: l.state.LogID, FirstIndex: l.state.Entries(), Entries: l.entries}
 	frame := wire.SealFrame(header, l.commands)
 	l.state.BeginApplying(frame, 1, func(string) {})
 	for l.state.IsHalfApplied() {

@@ -37,7 +37,7 @@ func TestAReplicaThatHasRestartedArchivesTheSameBytes(t *testing.T) {
 func TestReplicasThatKnowDifferentSizesArchiveTheSameBytes(t *testing.T) {
 	encode := func(totals ...uint64) []byte {
 		s := New(wire.Membership{})
-		s.Mark.End, s.Sizes = wire.Segment(3).Start(), Sizes{totals: totals}
+		s.LogID.End, s.Sizes = wire.Segment(3).Start(), Sizes{totals: totals}
 		return s.Freeze().EncodeCanonical()
 	}
 	if !bytes.Equal(encode(1<<20), encode(1<<20, 2<<20)) {

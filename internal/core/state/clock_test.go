@@ -13,7 +13,7 @@ func TestALeapOfTheWallClockExpiresNobody(t *testing.T) {
 	s := New(wire.Membership{})
 	planner := NewPlanner(s, 1, PlanLimits{IssuedClients: 10, ClientIdleMillis: minute}, new(notice.Board))
 	apply := func(date int64, commands ...wire.Command) {
-		s.Apply(wire.SealFrame(wire.FrameHeader{Term: 1, After: s.Mark, Time: date}, commands), func(string) {})
+		s.Apply(wire.SealFrame(wire.FrameHeader{Term: 1, After: s.LogID, Time: date}, commands), func(string) {})
 	}
 	apply(year, new(wire.OpenClient))
 	for _, date := range []int64{2 * year, 0, year} {

@@ -19,7 +19,7 @@ func (row *cursor) Fields(c *wire.Codec) {
 
 // cursorCharge counts a cursor as a committed offset. It covers a worker's name, so that no claim is refused for that.
 func cursorCharge(name string) usage {
-	charge := groupDataCharge(bookmarkRowBytes + wire.MaxWorkerBytes + len(name))
+	charge := groupDataCharge(committedOffsetRowBytes + wire.MaxWorkerBytes + len(name))
 	charge[offsetCount] = 1
 	return charge
 }

@@ -12,7 +12,7 @@ import (
 // To save such a batch could double it in silence, and to refuse all would stop the producer for ever. But most retries keep
 // their records' times, so a batch that is dated after all that could be its original is new. And a producer has only a few
 // batches in doubt, so once that many different ones have failed, its next one is new too. The door counts those:
-// see wire.Persistence.
+// see wire.RetryHints.
 type doubts struct {
 	highestID   uint64                      // Summary.Forgotten, with what is planned.
 	planned     map[string]forgottenBatches // By user: what this leader has planned to forget.
@@ -73,7 +73,7 @@ func (p *Planner) forgottenOf(user string, producerID uint64) forgottenBatches {
 
 // mayBeRedated reports whether a batch may be the retry of a producer's very first, dated anew. A client that does that
 // never raises its epoch, and has one batch in doubt. So once that has failed, another under its number is new.
-func mayBeRedated(mark wire.Producer, shown wire.Persistence) bool {
+func mayBeRedated(mark wire.Producer, shown wire.RetryHints) bool {
 	return mark.Epoch == 0 && mark.Sequence == 0 && !shown.KeepsTimes && !shown.KeepsNumbers
 }
 
@@ -89,8 +89,8 @@ func (p *Planner) mayHaveExpiredSince(age wire.Sequence) bool {
 }
 
 // believed is what the door has shown, less the counts of failures that do not vouch for this batch.
-func (p *Planner) believed(request *wire.AppendRequest, sender *producer) wire.Persistence {
-	shown := request.Persistence
+func (p *Planner) believed(request *wire.AppendRequest, sender *producer) wire.RetryHints {
+	shown := request.RetryHints
 	if shown.Doubted == request.Digest {
 		shown.PastDoubts, shown.KeepsNumbers = false, false // To be sent again makes it no less doubtful.
 	}

@@ -28,8 +28,8 @@ func batchOf(epoch, sequence int, value string, time int) *wire.AppendRequest {
 	return produceTo("t", "", mark, wire.Record{Value: []byte(value), Time: int64(time)})
 }
 
-func persisting(request *wire.AppendRequest, shown wire.Persistence) *wire.AppendRequest {
-	request.Persistence = shown
+func persisting(request *wire.AppendRequest, shown wire.RetryHints) *wire.AppendRequest {
+	request.RetryHints = shown
 	return request
 }
 
@@ -61,7 +61,7 @@ func TestTheSameContentsInATopicThatWasCreatedAgainAreNotARepeat(t *testing.T) {
 }
 
 func TestTheSameContentsAtAnotherTimeAreARepeatOnlyFromAClientThatRedates(t *testing.T) {
-	l, keepsTimes := producing(t, 1), wire.Persistence{KeepsTimes: true}
+	l, keepsTimes := producing(t, 1), wire.RetryHints{KeepsTimes: true}
 	l.expect(wire.Duplicate, batchOf(0, 0, "old 0", 100))
 	l.expect(wire.Duplicate, persisting(batchOf(0, 0, "old 0", 0), keepsTimes))
 	again := persisting(batchOf(0, 0, "old 0", 100), keepsTimes)
@@ -91,8 +91,8 @@ func TestBatchesThatAreRenumberedAfterAnUncheckedOneAreNotSavedTwice(t *testing.
 func TestAForgottenProducerIsNeitherDoubledNorStuck(t *testing.T) {
 	for name, goesOn := range map[string]*wire.AppendRequest{
 		"under a new epoch":  batchOf(1, 0, "new", 100),
-		"with its numbers":   persisting(batchOf(0, 2, "new", 100), wire.Persistence{KeepsNumbers: true}),
-		"with earlier dates": persisting(batchOf(5, 0, "new", 0), wire.Persistence{PastDoubts: true}),
+		"with its numbers":   persisting(batchOf(0, 2, "new", 100), wire.RetryHints{KeepsNumbers: true}),
+		"with earlier dates": persisting(batchOf(5, 0, "new", 0), wire.RetryHints{PastDoubts: true}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := producing(t, 2)
@@ -123,7 +123,7 @@ func TestALateCopyOfABatchThatWasRenumberedIsNotSavedBesideIt(t *testing.T) {
 	}
 	l.commands = l.planner.Expiries(64 << 10)
 	// This comes from a dead connection, and the log has forgotten that it refused it.
-	l.expect(wire.OK, persisting(batchOf(0, 0, "new", 100), wire.Persistence{KeepsTimes: true}))
+	l.expect(wire.OK, persisting(batchOf(0, 0, "new", 100), wire.RetryHints{KeepsTimes: true}))
 	for range 2 {
 		l.expect(wire.Unchecked, batchOf(1, 0, "new", 100))
 		l = l.succeeded()
@@ -148,7 +148,7 @@ func TestALateCopyOfARenumberedBatchIsNotSavedBehindAnother(t *testing.T) {
 		l.expect(wire.OK, produceTo("t", "", wire.Producer{ID: 2}, wire.Record{Time: 1})) // If it expires, all lower IDs may have.
 		l.pass(c.idle)
 		send := func(epoch, sequence int, value string) *wire.AppendRequest {
-			return persisting(batchOf(epoch, sequence, value, 100), wire.Persistence{KeepsTimes: true})
+			return persisting(batchOf(epoch, sequence, value, 100), wire.RetryHints{KeepsTimes: true})
 		}
 		l.expect(c.renumbering, send(0, c.first+1, "behind"))
 		l.decide(send(0, c.first, "given up"))
@@ -167,7 +167,7 @@ func TestWhatIsLeftOfABatchIsNotSavedAgainInAnother(t *testing.T) {
 		for _, time := range times {
 			records = append(records, wire.Record{Value: fmt.Append(nil, time), Time: time})
 		}
-		request := persisting(batchOf(0, 0, "", 0), wire.Persistence{KeepsTimes: true, Rebatches: true})
+		request := persisting(batchOf(0, 0, "", 0), wire.RetryHints{KeepsTimes: true, Rebatches: true})
 		request.Batches[0].Batch = wire.NewBatch(records...)
 		request.Batches[0].Batch.Mark(wire.Producer{ID: 1, Epoch: epoch, Sequence: sequence})
 		return request
@@ -186,23 +186,23 @@ func TestWhatIsLeftOfABatchIsNotSavedAgainInAnother(t *testing.T) {
 func TestFailuresVouchForNothingThatWasSavedSince(t *testing.T) {
 	l := producing(t, 1)
 	l.pass(2 * testIdle)
-	l.expect(wire.OK, persisting(batchOf(6, 0, "new", 0), wire.Persistence{PastDoubts: true, DoubtedSince: 1}))
-	l.expect(wire.Unchecked, persisting(batchOf(7, 0, "new", 0), wire.Persistence{PastDoubts: true, DoubtedSince: 1}))
-	l.expect(wire.OK, persisting(batchOf(12, 0, "new", 0), wire.Persistence{PastDoubts: true, DoubtedSince: 7}))
+	l.expect(wire.OK, persisting(batchOf(6, 0, "new", 0), wire.RetryHints{PastDoubts: true, DoubtedSince: 1}))
+	l.expect(wire.Unchecked, persisting(batchOf(7, 0, "new", 0), wire.RetryHints{PastDoubts: true, DoubtedSince: 1}))
+	l.expect(wire.OK, persisting(batchOf(12, 0, "new", 0), wire.RetryHints{PastDoubts: true, DoubtedSince: 7}))
 }
 
 func TestFailuresVouchForNothingThatWasSavedAndForgottenSince(t *testing.T) {
 	l := producing(t, 1)
 	l.pass(2 * testIdle)
-	l.expect(wire.OK, persisting(batchOf(1, 0, "new", 0), wire.Persistence{PastDoubts: true}))
+	l.expect(wire.OK, persisting(batchOf(1, 0, "new", 0), wire.RetryHints{PastDoubts: true}))
 	l.commit()
 	l.pass(2 * testIdle)
-	l.expect(wire.Unchecked, persisting(batchOf(1, 0, "new", 0), wire.Persistence{PastDoubts: true, DoubtedAt: l.state.AgeInMinutes()}))
+	l.expect(wire.Unchecked, persisting(batchOf(1, 0, "new", 0), wire.RetryHints{PastDoubts: true, DoubtedAt: l.state.AgeInMinutes()}))
 }
 
 // A node that was frozen can hand on requests after any time. These were sent before the batch was renumbered.
 func TestARequestThatOutlastsItsProducersRowIsNotSavedTwice(t *testing.T) {
-	keepsTimes := wire.Persistence{KeepsTimes: true}
+	keepsTimes := wire.RetryHints{KeepsTimes: true}
 	l := producing(t, 0)
 	l.expect(wire.OK, persisting(batchOf(1, 0, "renumbered", 50), keepsTimes))
 	l.commit()
@@ -211,7 +211,7 @@ func TestARequestThatOutlastsItsProducersRowIsNotSavedTwice(t *testing.T) {
 	if l.decide(persisting(batchOf(0, 1, "renumbered", 50), keepsTimes)).Code == wire.OK {
 		t.Error("a batch was saved again behind one with a later date")
 	}
-	l.expect(wire.OK, persisting(batchOf(2, 0, "new", 101), wire.Persistence{KeepsTimes: true, ConnectedAt: l.state.AgeInMinutes()}))
+	l.expect(wire.OK, persisting(batchOf(2, 0, "new", 101), wire.RetryHints{KeepsTimes: true, ConnectedAt: l.state.AgeInMinutes()}))
 }
 
 // Its failures count on one connection only, so to be sent to another would stop it.
@@ -219,15 +219,15 @@ func TestAProducerThatKeepsItsNumbersGoesOnOverAnOldConnection(t *testing.T) {
 	l := producing(t, 1)
 	l.pass(24 * 60 * 60_000 / PressedIdleDivisor)
 	l.expect(wire.ClientRetired, batchOf(0, 1, "new", 100))
-	l.expect(wire.OK, persisting(batchOf(0, 1, "next", 101), wire.Persistence{KeepsNumbers: true}))
+	l.expect(wire.OK, persisting(batchOf(0, 1, "next", 101), wire.RetryHints{KeepsNumbers: true}))
 }
 
 func TestFailuresVouchForNoRequestThatComesMinutesLater(t *testing.T) {
 	l := producing(t, 1)
 	l.pass(2 * testIdle)
-	vouched := func(epoch int) wire.Persistence {
+	vouched := func(epoch int) wire.RetryHints {
 		fifth := l.expect(wire.Unchecked, batchOf(epoch, 0, "fifth", 0))
-		return wire.Persistence{PastDoubts: true, DoubtedSince: uint16(epoch), DoubtedAt: fifth.Sequence}
+		return wire.RetryHints{PastDoubts: true, DoubtedSince: uint16(epoch), DoubtedAt: fifth.Sequence}
 	}
 	shown := vouched(6)
 	l.expect(wire.OK, persisting(batchOf(6, 0, "sixth", 0), shown))
@@ -239,7 +239,7 @@ func TestFailuresVouchForNoRequestThatComesMinutesLater(t *testing.T) {
 
 // When one partition of a send fails, kafkajs takes back the numbers of all, and so reuses some that are saved.
 func TestAProducerThatReusesANumberIsNeitherDoubledNorStuck(t *testing.T) {
-	l, reuses := producing(t, 2), wire.Persistence{ReusesNumbers: true}
+	l, reuses := producing(t, 2), wire.RetryHints{ReusesNumbers: true}
 	l.expect(wire.SequenceConflict, batchOf(0, 1, "new", 100))
 	l.expect(wire.Duplicate, persisting(batchOf(0, 1, "old 1", 100), reuses))
 	l.expect(wire.OK, persisting(batchOf(0, 1, "new", 101), reuses))
@@ -270,7 +270,7 @@ func TestARedatedRetryOfAForgottenFirstBatchIsNotSavedTwice(t *testing.T) {
 }
 
 func TestAnOldProducerStillOpensAPartition(t *testing.T) {
-	for name, shown := range map[string]wire.Persistence{
+	for name, shown := range map[string]wire.RetryHints{
 		"at once if it keeps its times":     {KeepsTimes: true},
 		"with its second batch":             {KeepsNumbers: true},
 		"with its sixth, if they are alike": {PastDoubts: true},
@@ -293,18 +293,18 @@ func TestOneUsersForgottenProducersPutNoOthersInDoubt(t *testing.T) {
 }
 
 func TestAnExactCopyIsNoRetryOnceItsProducerHasHadTheAnswer(t *testing.T) {
-	opensAlone := wire.Persistence{KeepsTimes: true, OpensAlone: true}
-	heard := wire.Persistence{KeepsTimes: true, OpensAlone: true, HeardOpening: true}
+	opensAlone := wire.RetryHints{KeepsTimes: true, OpensAlone: true}
+	heard := wire.RetryHints{KeepsTimes: true, OpensAlone: true, HeardOpening: true}
 	for _, c := range []struct {
 		saved, sequence int
-		shown           wire.Persistence
+		shown           wire.RetryHints
 		want            wire.Code
 	}{
 		{1, 0, opensAlone, wire.Duplicate},
 		{1, 0, heard, wire.Unchecked},
 		{2, 0, opensAlone, wire.Unchecked},
 		{3, 1, opensAlone, wire.Duplicate},
-		{2, 0, wire.Persistence{KeepsTimes: true}, wire.Duplicate}, // Java does not wait for the first answer.
+		{2, 0, wire.RetryHints{KeepsTimes: true}, wire.Duplicate}, // Java does not wait for the first answer.
 	} {
 		l := producing(t, c.saved).succeeded()
 		again := persisting(batchOf(0, c.sequence, fmt.Sprint("old ", c.sequence), c.sequence), c.shown)

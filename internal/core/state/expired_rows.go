@@ -75,7 +75,7 @@ func (p *Planner) mayRepeatMissingRow(user string, id uint64, stream string, max
 func (p *Planner) askForSighting(request *wire.AppendRequest, sender *producer) *wire.Result {
 	part := request.Batches[0]
 	mark, _ := part.Batch.Producer()
-	shown := &request.Persistence
+	shown := &request.RetryHints
 	if !shown.MayStartAgain || sender.hasBatchEndingAt(shown.Sighted) {
 		return nil
 	}

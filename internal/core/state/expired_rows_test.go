@@ -19,7 +19,7 @@ func expiring(t *testing.T) *leader {
 }
 
 func fromFranz(sequence int, value string, time int) *wire.AppendRequest {
-	return persisting(batchOf(0, sequence, value, time), wire.Persistence{KeepsTimes: true})
+	return persisting(batchOf(0, sequence, value, time), wire.RetryHints{KeepsTimes: true})
 }
 
 func TestALateCopyIsNotSavedAfterItsForgottenProducerStartsAgain(t *testing.T) {
@@ -61,7 +61,7 @@ func TestOnlyTheLatestExpiredRowsAreKept(t *testing.T) {
 
 // sighted is a batch from a door that can be asked what its connection has seen.
 func sighted(end wire.Offset, request *wire.AppendRequest) *wire.AppendRequest {
-	request.Persistence.MayStartAgain, request.Persistence.Sighted = true, end
+	request.RetryHints.MayStartAgain, request.RetryHints.Sighted = true, end
 	return request
 }
 
@@ -130,9 +130,9 @@ func TestAnExpiredRowDoesNotStopAProducerThatKeepsItsEpoch(t *testing.T) {
 	first := fromFranz(1, "backdated", 1)
 	l.expect(wire.Unchecked, first)
 
-	vouched := wire.Persistence{PastDoubts: true, DoubtedAt: now, Doubted: first.Digest}
+	vouched := wire.RetryHints{PastDoubts: true, DoubtedAt: now, Doubted: first.Digest}
 	l.expect(wire.Unchecked, persisting(batchOf(0, 1, "backdated", 1), vouched))
-	l.expect(wire.Unchecked, persisting(batchOf(0, 1, "old 1", 1), wire.Persistence{PastDoubts: true, DoubtedAt: now - vouchMinutes}))
+	l.expect(wire.Unchecked, persisting(batchOf(0, 1, "old 1", 1), wire.RetryHints{PastDoubts: true, DoubtedAt: now - vouchMinutes}))
 	l.expect(wire.OK, persisting(batchOf(0, 1, "the sixth", 1), vouched))
 }
 

@@ -8,10 +8,10 @@ import (
 
 // group is what the log remembers of a Kafka consumer group.
 type group struct {
-	roster    []byte
-	bookmarks bookmarkSet
-	contents  usage     // The charge for those two.
-	account   accountID // Of the user who created it.
+	roster           []byte
+	committedOffsets committedOffsetSet
+	contents         usage     // The charge for those two.
+	account          accountID // Of the user who created it.
 }
 
 func (g *group) charge(name string) usage {
@@ -20,9 +20,9 @@ func (g *group) charge(name string) usage {
 	return charge
 }
 
-// growth is what a new roster, unless it is empty, and some sorted bookmarks would add to the group's charge.
-func (g *group) growth(roster []byte, bookmarks []wire.Bookmark) usage {
-	growth := g.bookmarks.growth(bookmarks)
+// growth is what a new roster, unless it is empty, and some sorted committed offsets would add to the group's charge.
+func (g *group) growth(roster []byte, committedOffsets []wire.CommittedOffset) usage {
+	growth := g.committedOffsets.growth(committedOffsets)
 	if len(roster) > 0 {
 		growth.add(groupDataCharge(len(roster) - len(g.roster)))
 	}
@@ -30,19 +30,21 @@ func (g *group) growth(roster []byte, bookmarks []wire.Bookmark) usage {
 }
 
 func (g *group) change(change wire.Group) (growth usage) {
-	bookmarks := latestInOrder(change.Bookmarks)
-	growth = g.growth(change.Roster, bookmarks)
+	committedOffsets := latestInOrder(change.CommittedOffsets)
+	growth = g.growth(change.Roster, committedOffsets)
 	g.contents.add(growth)
 	if len(change.Roster) > 0 {
 		g.roster = bytes.Clone(change.Roster) // Or it would keep its whole frame in memory.
 	}
-	if len(bookmarks) > 0 {
-		g.bookmarks = g.bookmarks.with(bookmarks)
+	if len(committedOffsets) > 0 {
+		g.committedOffsets = g.committedOffsets.with(committedOffsets)
 	}
 	return growth
 }
 
-func (g *group) whole() wire.Group { return wire.Group{Roster: g.roster, Bookmarks: g.bookmarks.all()} }
+func (g *group) whole() wire.Group {
+	return wire.Group{Roster: g.roster, CommittedOffsets: g.committedOffsets.all()}
+}
 
 func (g *group) Fields(c *wire.Codec) {
 	g.fieldsV2(c)
@@ -61,43 +63,43 @@ func (g *group) fieldsV2(c *wire.Codec) {
 	g.change(whole)
 }
 
-// UnknownTopics lists those that must be fetched before Bookmarks is asked about a group.
+// UnknownTopics lists those that must be fetched before CommittedOffsets is asked about a group.
 func (r Rows) UnknownTopics(group string) (names []string) {
 	g, last := r.groups.get(group), ""
 	if g == nil || len(r.Cold.Runs) == 0 {
 		return nil
 	}
-	for _, chunk := range g.bookmarks {
-		for _, bookmark := range chunk {
-			if bookmark.Topic != last && !r.Knows(bookmark.Topic) {
-				names = append(names, bookmark.Topic)
+	for _, chunk := range g.committedOffsets {
+		for _, committedOffset := range chunk {
+			if committedOffset.Topic != last && !r.Knows(committedOffset.Topic) {
+				names = append(names, committedOffset.Topic)
 			}
-			last = bookmark.Topic
+			last = committedOffset.Topic
 		}
 	}
 	return names
 }
 
-// Bookmarks is a group's committed offsets, but for those in partitions that do not exist.
-func (s *State) Bookmarks(name string) (bookmarks []wire.Bookmark) {
+// CommittedOffsets is a group's committed offsets, but for those in partitions that do not exist.
+func (s *State) CommittedOffsets(name string) (committedOffsets []wire.CommittedOffset) {
 	g := s.groups.get(name)
 	if g == nil {
 		return nil
 	}
 	var topic string
 	var partitions uint32
-	for _, chunk := range g.bookmarks {
-		for _, bookmark := range chunk {
-			if bookmark.Topic != topic {
-				topic = bookmark.Topic
+	for _, chunk := range g.committedOffsets {
+		for _, committedOffset := range chunk {
+			if committedOffset.Topic != topic {
+				topic = committedOffset.Topic
 				partitions = s.topic(topic).Partitions
 			}
-			if bookmark.Partition < partitions {
-				bookmarks = append(bookmarks, bookmark)
+			if committedOffset.Partition < partitions {
+				committedOffsets = append(committedOffsets, committedOffset)
 			}
 		}
 	}
-	return bookmarks
+	return committedOffsets
 }
 
 // GroupAt returns the group in a slot, or reports that the slot is past the last. A free slot's group has no name.
@@ -106,7 +108,7 @@ func (s *State) GroupAt(slot uint64) (view wire.GroupView, found bool) {
 		return wire.GroupView{}, false
 	}
 	group := s.groups.at(int(slot))
-	return wire.GroupView{Name: group.name, Group: group.value.whole(), Pending: s.PendingBookmarks(group.name)}, true
+	return wire.GroupView{Name: group.name, Group: group.value.whole(), Pending: s.PendingCommittedOffsets(group.name)}, true
 }
 
 func (s *State) changeGroup(change *wire.ChangeGroup) {
@@ -137,7 +139,7 @@ func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 		return Decision{Result: refusal(wire.Invalid, "group: %v", err)}
 	case change.Owner != "" && wire.CheckOwner(change.Owner) != nil:
 		return Decision{Result: refusal(wire.Invalid, "the group's owner is not a user")}
-	case wire.EstimateSize(change)-change.Txn.Size() > wire.MaxGroupBytes || len(change.Bookmarks) > wire.MaxGroupOffsets:
+	case wire.EstimateSize(change)-change.Txn.Size() > wire.MaxGroupBytes || len(change.CommittedOffsets) > wire.MaxGroupOffsets:
 		return Decision{Result: refuseLargeGroup()}
 	case !hasRoom:
 		return RefuseFull()
@@ -179,7 +181,7 @@ func (p *Planner) groupGrowth(change *wire.ChangeGroup) (reservation, *wire.Resu
 		current = stored
 		user = p.state.accounts.list[stored.account].user
 	}
-	growth := current.growth(change.Roster, latestInOrder(change.Bookmarks))
+	growth := current.growth(change.Roster, latestInOrder(change.CommittedOffsets))
 
 	after := p.reserved.byGroup[change.Name]
 	isNew := stored == nil && after[groupCount] == 0

@@ -67,8 +67,8 @@ func (l *leader) expect(want wire.Code, write wire.Write) wire.Result {
 }
 
 func (l *leader) commit() wire.Frame {
-	term := cmp.Or(l.state.Mark.Term, drawnTerm)
-	header := wire.FrameHeader{Term: term, After: l.state.Mark, FirstIndex: l.state.Entries(), Entries: l.entries, Time: l.date}
+	term := cmp.Or(l.state.LogID.Term, drawnTerm)
+	header := wire.FrameHeader{Term: term, After: l.state.LogID, FirstIndex: l.state.Entries(), Entries: l.entries, Time: l.date}
 	frame := wire.SealFrame(header, l.commands)
 	l.state.Apply(frame, func(string) {})
 	for _, command := range l.commands {

@@ -104,11 +104,11 @@ func (p *Planner) saveUsualProduce(row *wire.Row, user string, producers []key, 
 		if mark.ID <= p.doubts.highestID || p.checkQuota(user, producerCharge(k.name)) != nil {
 			return false
 		}
-	case mark.Epoch != sender.epoch || sender.isEarlyInEpoch(mark) && row.Persistence().MayReorder:
+	case mark.Epoch != sender.epoch || sender.isEarlyInEpoch(mark) && row.RetryHints().MayReorder:
 		return false
 	case mark.ID <= p.doubts.highestID:
 		if p.state.mayRepeatForgottenRow(k, mark, batch.maxTime) ||
-			row.Persistence().MayStartAgain && p.mayRepeatMissingRow(user, mark.ID, stream.name, batch.maxTime) {
+			row.RetryHints().MayStartAgain && p.mayRepeatMissingRow(user, mark.ID, stream.name, batch.maxTime) {
 			return false
 		}
 	}
@@ -152,7 +152,7 @@ func (s *State) rememberProducer(k key, owner string, batch produced) {
 	}
 	mayBeForgotten := created && batch.mark.ID <= s.Forgotten
 	if mayBeForgotten {
-		s.beginnings.add(k.name, s.Mark.End+1) // The mark is still that of the frame before.
+		s.beginnings.add(k.name, s.LogID.End+1) // The mark is still that of the frame before.
 	}
 	assert.That(p.expects(batch.mark) || mayBeForgotten || p.isLatest(batch.mark) && batch.maxTime > p.newest,
 		"a producer's batches enter the log once each, in order")

@@ -49,7 +49,7 @@ func (w *mixedProducer) write(era int, date int64) wire.Write {
 	}
 	request := produceTo(stream, "ann", mark, wire.Record{Value: []byte{byte(random.IntN(2))}, Time: date})
 	flip := func() bool { return random.IntN(3) == 0 }
-	request.Persistence = wire.Persistence{
+	request.RetryHints = wire.RetryHints{
 		Established: random.IntN(10) > 0, ConnectedAt: wire.Sequence(random.IntN(3)),
 		KeepsTimes: !flip(), OpensAlone: flip(), HeardOpening: flip(), Rebatches: flip(), MayStartAgain: flip(), MayReorder: random.IntN(9) == 0,
 	}

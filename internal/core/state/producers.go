@@ -76,7 +76,7 @@ func (p *producer) hasUndatedBatch() bool {
 // mayHoldCopyOf is asked of the first batch of a new epoch. A client renumbers a batch that was refused, but a late copy from a
 // dead connection may have been saved since.
 func (p *producer) mayHoldCopyOf(request *wire.AppendRequest) bool {
-	if shown := request.Persistence; p.known() && shown.Rebatches {
+	if shown := request.RetryHints; p.known() && shown.Rebatches {
 		// The digests rule nothing out, since the records may be in another batch now. Only the door has compared the records.
 		return !p.wasHeard(shown)
 	}
@@ -84,7 +84,7 @@ func (p *producer) mayHoldCopyOf(request *wire.AppendRequest) bool {
 }
 
 // wasHeard reports whether the door's receipt reaches the end of the last batch saved.
-func (p *producer) wasHeard(shown wire.Persistence) bool {
+func (p *producer) wasHeard(shown wire.RetryHints) bool {
 	return shown.HeardUntil == p.end()
 }
 
@@ -145,12 +145,12 @@ func (p *producer) judge(mark wire.Producer, request *wire.AppendRequest, start 
 			return refusal(wire.SequenceConflict, "number %d of producer %d was saved at offset %d with other contents",
 				mark.Sequence, mark.ID, p.offsets[i])
 		}
-		if startsAgain && request.Persistence.KeepsTimes {
+		if startsAgain && request.RetryHints.KeepsTimes {
 			// Most likely new records with the same contents. But to have them renumbered would double a redated retry.
 			return refusal(wire.Unchecked, "number 0 of producer %d was saved at offset %d with the same contents and other times: "+
 				"this batch may be that one or not, and nothing was added", mark.ID, p.offsets[i])
 		}
-		if shown := request.Persistence; mark.Sequence == 0 && (shown.HeardOpening || shown.OpensAlone && i > 0) {
+		if shown := request.RetryHints; mark.Sequence == 0 && (shown.HeardOpening || shown.OpensAlone && i > 0) {
 			// Unless it comes late from a dead connection, it is new. Only the client can know, so it must not renumber.
 			return refusal(wire.Unchecked, "producer %d was told already that number 0 is saved at offset %d: "+
 				"this copy may be a new batch, and nothing was added", mark.ID, p.offsets[i])
@@ -243,12 +243,12 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 			return Decision{Result: *refusal}
 		}
 	}
-	if request.Persistence.MayReorder && sender.expects(mark) && sender.isEarlyInEpoch(mark) {
+	if request.RetryHints.MayReorder && sender.expects(mark) && sender.isEarlyInEpoch(mark) {
 		return Decision{Result: *askToReadBack(request, &sender)}
 	}
 	// Such a client would otherwise be refused for ever. The date rules out a late copy of the batch that it gave up on.
 	// A client that reuses numbers never raises its epoch. One that has may have rebuilt the saved batch with more records or fewer.
-	reuses := request.Persistence.ReusesNumbers && mark.Epoch == 0 && sender.isLatest(mark) &&
+	reuses := request.RetryHints.ReusesNumbers && mark.Epoch == 0 && sender.isLatest(mark) &&
 		request.Digest != sender.digests[0] && part.Batch.MaxTime() > sender.newest
 	if mayBeForgotten || reuses || sender.expects(mark) {
 		return p.saveBatch(request, key, sender, hasRoom)

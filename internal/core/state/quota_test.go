@@ -23,8 +23,8 @@ func appendAs(user, stream, client string) *wire.AppendRequest {
 	return request
 }
 
-func commitAs(user, group string, bookmarks ...wire.Bookmark) *wire.GroupRequest {
-	return &wire.GroupRequest{ChangeGroup: wire.ChangeGroup{Name: group, Owner: user, Group: wire.Group{Bookmarks: bookmarks}}}
+func commitAs(user, group string, committedOffsets ...wire.CommittedOffset) *wire.GroupRequest {
+	return &wire.GroupRequest{ChangeGroup: wire.ChangeGroup{Name: group, Owner: user, Group: wire.Group{CommittedOffsets: committedOffsets}}}
 }
 
 // Each way to make a row is refused at the quota, whether the rows before it are applied, only planned, or were loaded from
@@ -52,13 +52,13 @@ func TestEveryKindOfRowHasAQuota(t *testing.T) {
 			return &wire.ClientRequest{Owner: user, Action: wire.RetireID, Client: wire.WithOwner(fmt.Sprint(n), user)}
 		}},
 		"groups": {Quota{Groups: 3}, "groups", func(user string, n int) wire.Write {
-			return commitAs(user, fmt.Sprint(user, n), wire.Bookmark{Topic: "t"})
+			return commitAs(user, fmt.Sprint(user, n), wire.CommittedOffset{Topic: "t"})
 		}},
 		"offsets": {Quota{Offsets: 3}, "offsets", func(user string, n int) wire.Write {
-			return commitAs(user, user, wire.Bookmark{Topic: "t", Partition: uint32(n)})
+			return commitAs(user, user, wire.CommittedOffset{Topic: "t", Partition: uint32(n)})
 		}},
 		"notes": {Quota{GroupBytes: 3500}, "group_state_mb", func(user string, n int) wire.Write {
-			return commitAs(user, user, wire.Bookmark{Topic: "t", Partition: uint32(n), Note: longNote})
+			return commitAs(user, user, wire.CommittedOffset{Topic: "t", Partition: uint32(n), Note: longNote})
 		}},
 		"partitions": {Quota{Partitions: 30}, "partitions", func(user string, n int) wire.Write {
 			return &wire.TopicRequest{Owner: user, Name: fmt.Sprint(user, n), Partitions: 10}
@@ -90,7 +90,7 @@ func TestAUserAtItsQuotasGoesOnUsingWhatItHas(t *testing.T) {
 	l := limited(t, Quotas{Default: Quota{Streams: 2, ClientIDs: 1, Groups: 1, Offsets: 1, Partitions: 1}})
 	l.expect(wire.OK, appendAs("ann", "s", "job"))
 	l.expect(wire.OK, &wire.TopicRequest{Owner: "ann", Name: "t", Partitions: 1})
-	l.expect(wire.OK, commitAs("ann", "g", wire.Bookmark{Topic: "t", Offset: 1}))
+	l.expect(wire.OK, commitAs("ann", "g", wire.CommittedOffset{Topic: "t", Offset: 1}))
 	l.commit()
 
 	refused := appendAs("ann", "new", "job")
@@ -99,7 +99,7 @@ func TestAUserAtItsQuotasGoesOnUsingWhatItHas(t *testing.T) {
 	next := appendAs("ann", "s", "job")
 	next.Sequence = 2 // The refusal did not use it up.
 	l.expect(wire.OK, next)
-	l.expect(wire.OK, commitAs("ann", "g", wire.Bookmark{Topic: "t", Offset: 2}))
+	l.expect(wire.OK, commitAs("ann", "g", wire.CommittedOffset{Topic: "t", Offset: 2}))
 	l.expect(wire.OK, &wire.ClientRequest{Owner: "ann", Action: wire.RetireID, Client: "job@ann"})
 
 	// To delete gives the quota back.
@@ -107,7 +107,7 @@ func TestAUserAtItsQuotasGoesOnUsingWhatItHas(t *testing.T) {
 	l.expect(wire.OK, &wire.GroupRequest{ChangeGroup: wire.ChangeGroup{Name: "g", Delete: true}})
 	l.commit()
 	l.expect(wire.OK, &wire.TopicRequest{Owner: "ann", Name: "t", Partitions: 1})
-	l.expect(wire.OK, commitAs("ann", "h", wire.Bookmark{Topic: "t"}))
+	l.expect(wire.OK, commitAs("ann", "h", wire.CommittedOffset{Topic: "t"}))
 }
 
 func TestGreedyUsersLeaveRoomAndTheSnapshotStaysWithinTheTotal(t *testing.T) {
@@ -178,7 +178,7 @@ func TestAHalfAppliedAppendCountsOnceTowardItsQuota(t *testing.T) {
 		wide.Batches = append(wide.Batches, wire.StreamBatch{Stream: stream, Batch: wire.NewBatch(wire.Record{})})
 	}
 	l.expect(wire.OK, wide)
-	frame := wire.SealFrame(wire.FrameHeader{Term: 1, After: l.state.Mark, Entries: l.entries}, l.commands)
+	frame := wire.SealFrame(wire.FrameHeader{Term: 1, After: l.state.LogID, Entries: l.entries}, l.commands)
 	l.state.BeginApplying(frame, 1, func(string) {})
 	l.state.ContinueApplying(2, func(string) {})
 	l.expect(wire.OK, appendTo("d", "", 0, wire.Record{}))

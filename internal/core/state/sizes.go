@@ -56,7 +56,7 @@ func (s *Summary) RetainedFrom(bytes int64, usualBytes int) wire.Segment {
 
 // SizeOf is how many bytes a sealed segment holds, if it is listed.
 func (s *Summary) SizeOf(segment wire.Segment) (bytes int64, isListed bool) {
-	if segment < s.segmentsBack(int64(len(s.Sizes.totals))) || segment >= s.Mark.End.Segment() {
+	if segment < s.segmentsBack(int64(len(s.Sizes.totals))) || segment >= s.LogID.End.Segment() {
 		return 0, false
 	}
 	return s.BytesIn(segment, segment+1, 0), true
@@ -64,7 +64,7 @@ func (s *Summary) SizeOf(segment wire.Segment) (bytes int64, isListed bool) {
 
 // BytesIn is what the sealed segments from one up to another hold. Those that are not listed are taken to have the usual size.
 func (s *Summary) BytesIn(from, to wire.Segment, usualBytes int) int64 {
-	first, end := s.segmentsBack(int64(len(s.Sizes.totals))), s.Mark.End.Segment()
+	first, end := s.segmentsBack(int64(len(s.Sizes.totals))), s.LogID.End.Segment()
 	listedFrom, listedTo := min(max(from, first), end), min(max(to, first), end)
 	listed := s.Sizes.totalBefore(int(listedTo-first)) - s.Sizes.totalBefore(int(listedFrom-first))
 	return int64(listed) + int64(to-from-(listedTo-listedFrom))*int64(usualBytes)
@@ -98,7 +98,7 @@ func (s *Summary) DeletableBefore(bytes int64, usualBytes int, measured ...int64
 func segmentsFor(bytes, each int64) int64 { return (max(bytes, 0) + each - 1) / each }
 
 func (s *Summary) segmentsBack(count int64) wire.Segment {
-	return wire.Segment(max(0, int64(s.Mark.End.Segment())-count))
+	return wire.Segment(max(0, int64(s.LogID.End.Segment())-count))
 }
 
 // cover is how many of the newest listed segments it takes to hold so many bytes, and by how much all of them fall short.

@@ -10,7 +10,7 @@ import (
 func TestDeletionDoesNotGuessTheSizeOfASegment(t *testing.T) {
 	const mebibyte = 1 << 20
 	var s Summary
-	s.Mark.End = wire.Segment(33).Start()
+	s.LogID.End = wire.Segment(33).Start()
 	if got := s.DeletableBefore(64*mebibyte, 16*mebibyte); got != 0 {
 		t.Errorf("of 33 segments that may hold 33 MiB, %d may be deleted to keep 64 MiB", got)
 	}
@@ -26,8 +26,8 @@ func TestDeletionDoesNotGuessTheSizeOfASegment(t *testing.T) {
 // A replica with no checkpoint replays all that a6f969f wrote. It must come to the same list as one that replays none of it.
 func TestSizesBeginWithTheFirstFrameOfALaterRelease(t *testing.T) {
 	s := New(wire.Membership{})
-	for _, commands := range [][]wire.Command{nil, nil, {&wire.Runs{{Node: 1, Boot: 1}}}, nil} {
-		s.Apply(wire.SealFrame(wire.FrameHeader{Term: 1, After: s.Mark, EndsSegment: true}, commands), func(string) {})
+	for _, commands := range [][]wire.Command{nil, nil, {&wire.Runs{{Node: 1, Incarnation: 1}}}, nil} {
+		s.Apply(wire.SealFrame(wire.FrameHeader{Term: 1, After: s.LogID, EndsSegment: true}, commands), func(string) {})
 	}
 	if got := s.SizedFrom(); got != 2 {
 		t.Errorf("the sizes begin at segment %d, and not 2", got)

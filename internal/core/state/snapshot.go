@@ -71,7 +71,7 @@ func Decode(data []byte) (*State, error) {
 	if version < 4 {
 		s.inherit(false)
 	}
-	s.expiredRows.missingID, s.beginnings.othersBy = s.Forgotten, s.Mark.End
+	s.expiredRows.missingID, s.beginnings.othersBy = s.Forgotten, s.LogID.End
 	return s, nil
 }
 
@@ -121,8 +121,8 @@ func (s decoded) Fields(c *wire.Codec) {
 }
 
 func (s *Summary) code(c *wire.Codec, version uint32) {
-	s.Mark.Fields(c)
-	wire.List(c, (*[]wire.Reign)(&s.History))
+	s.LogID.Fields(c)
+	wire.List(c, (*[]wire.TermStart)(&s.History))
 	s.Membership.Fields(c)
 	s.Whole.Fields(c)
 	wire.Uint(c, &s.Issued)

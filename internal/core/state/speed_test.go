@@ -121,7 +121,7 @@ func (r *turnRun) nextAppend(record wire.Record) *wire.AppendRequest {
 		sent := &r.sent[client*r.shape.streams+stream]
 		*sent++
 		mark := wire.Producer{ID: uint64(client + 1), Sequence: uint32(*sent - 1)}
-		return persisting(produceTo(fmt.Sprint("stream-", stream), "", mark, record), wire.Persistence{Established: true})
+		return persisting(produceTo(fmt.Sprint("stream-", stream), "", mark, record), wire.RetryHints{Established: true})
 	}
 	r.sent[client]++
 	request := appendTo(fmt.Sprint("stream-", stream), r.clients[client], r.sent[client], record)
@@ -184,7 +184,7 @@ func (r *turnRun) turn(between func()) {
 		r.planner.Bundle(&r.bundles[i], 0, true, plan)
 	}
 	lap(1)
-	header := wire.FrameHeader{Term: drawnTerm, After: r.state.Mark, FirstIndex: r.state.Entries(), Entries: plan.Entries}
+	header := wire.FrameHeader{Term: drawnTerm, After: r.state.LogID, FirstIndex: r.state.Entries(), Entries: plan.Entries}
 	frame := wire.SealFrame(header, plan.Commands)
 	lap(2)
 	between()

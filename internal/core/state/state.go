@@ -24,7 +24,7 @@ import (
 
 // Summary is the part of the state whose size does not depend on streams or clients.
 type Summary struct {
-	Mark       wire.Mark // The last frame applied.
+	LogID      wire.LogID // The last frame applied.
 	History    wire.History
 	Membership wire.Membership
 	Runs       wire.Runs

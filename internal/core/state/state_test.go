@@ -19,7 +19,7 @@ type pipeline struct {
 	state    *State
 	planner  *Planner
 	term     wire.Term
-	last     wire.Mark
+	last     wire.LogID
 	entries  wire.Index
 	inFlight []sealed
 	frames   []wire.Frame // Applied.
@@ -41,7 +41,7 @@ type sealed struct {
 // elect loses the frames in flight, as a new leader may.
 func (p *pipeline) elect() {
 	p.term++
-	p.inFlight, p.last, p.entries = nil, p.state.Mark, p.state.Entries()
+	p.inFlight, p.last, p.entries = nil, p.state.LogID, p.state.Entries()
 	limits := PlanLimits{IndexFanout: 2, LoosePointers: 3, IssuedClients: 2, ClientIdleMillis: 50}
 	p.planner = NewPlanner(p.state, p.term, limits, new(notice.Board))
 }
@@ -82,7 +82,7 @@ func (p *pipeline) seal() {
 	}
 	next.frame = wire.SealFrame(wire.FrameHeader{Term: p.term, After: p.last, FirstIndex: p.entries, Entries: entries, Time: now},
 		next.commands)
-	p.inFlight, p.last, p.entries = append(p.inFlight, next), next.frame.Mark(), next.frame.EndIndex()
+	p.inFlight, p.last, p.entries = append(p.inFlight, next), next.frame.LogID(), next.frame.EndIndex()
 }
 
 func (p *pipeline) commit() {

@@ -44,7 +44,7 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 // GiveUpTail gives up the log from a position, whose first entry has this index, to its end. A client's retry of an append there
 // must not be told that it is saved. So each ID goes back to its last number that is kept, or is retired if that is not remembered.
 func (s *State) GiveUpTail(from wire.Position, first wire.Index) {
-	s.GivenUp = append(slices.Clip(s.GivenUp), wire.Span{From: from, To: s.Mark.End})
+	s.GivenUp = append(slices.Clip(s.GivenUp), wire.Span{From: from, To: s.LogID.End})
 	if first == s.Entries() {
 		return
 	}
@@ -76,7 +76,7 @@ func (s *State) forgetAppendsFrom(id string, first wire.Index) {
 func leapOf(cluster wire.ClusterID) uint64 { return leastIssuedLeap + uint64(cluster)%leapSpread }
 
 // lastWriter is the cluster that wrote the last frame, or 0 if the log is empty.
-func (s *State) lastWriter() wire.ClusterID { return s.History.ReignEnding(s.Mark.End).Cluster }
+func (s *State) lastWriter() wire.ClusterID { return s.History.TermStartBefore(s.LogID.End).Cluster }
 
 // Replay is Apply for a log that may pass from one cluster to the next. No frame records what the next one's seed did.
 func (s *State) Replay(frame wire.Frame) {

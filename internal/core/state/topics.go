@@ -90,7 +90,7 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	}
 	for partition := range int(command.Trimmed) {
 		s.trim(&wire.Trim{Stream: wire.PartitionStream(command.Name, partition), Before: command.Start(partition), Owner: command.Owner})
-		if at := s.Mark.End + wire.StampBytes; command.Start(partition) > 0 { // Even if it was all trimmed before.
+		if at := s.LogID.End + wire.StampBytes; command.Start(partition) > 0 { // Even if it was all trimmed before.
 			s.Cleaning.LastRemoval, s.Cleaning.LastDeletion = at, at
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // Kafka's transactions are staged. A batch is logged when it arrives, but only into its transaction's row, and takes no index.
-// The commit is one ordinary append of all those batches, whose rider also moves the bookmarks. So no reader meets an aborted
+// The commit is one ordinary append of all those batches, whose rider also moves the committed offsets. So no reader meets an aborted
 // record or waits for an open transaction, and transactions have one order. journal/transactions.md has the reasons.
 // A large one is published by several appends (txn_pieces.go).
 
@@ -44,15 +44,15 @@ type stagedBatch struct {
 	older *stagedBatch
 }
 
-// txnOffset is a bookmark that waits for the commit.
+// txnOffset is a committed offset that waits for the commit.
 type txnOffset struct {
 	group string
-	wire.Bookmark
+	wire.CommittedOffset
 	member wire.MemberHash
 }
 
 func (o txnOffset) compare(other txnOffset) int {
-	return cmp.Or(cmp.Compare(o.group, other.group), o.Compare(other.Bookmark))
+	return cmp.Or(cmp.Compare(o.group, other.group), o.Compare(other.CommittedOffset))
 }
 
 const (
@@ -178,8 +178,8 @@ func (t *txn) stage(name string, staged wire.StagedBatch) {
 func (t *txn) stageOffsets(change *wire.ChangeGroup, step txnStep) {
 	t.open(step)
 	var offsets []txnOffset
-	for _, bookmark := range latestInOrder(change.Bookmarks) {
-		offsets = append(offsets, txnOffset{change.Name, bookmark, change.Txn.Member})
+	for _, committedOffset := range latestInOrder(change.CommittedOffsets) {
+		offsets = append(offsets, txnOffset{change.Name, committedOffset, change.Txn.Member})
 	}
 	offsets = append(offsets, t.offsets...)
 	slices.SortStableFunc(offsets, txnOffset.compare)
@@ -190,7 +190,7 @@ func (t *txn) stageOffsets(change *wire.ChangeGroup, step txnStep) {
 
 func offsetsBytes(offsets []txnOffset) (bytes int64) {
 	for _, offset := range offsets {
-		bytes += bookmarkRowBytes + int64(len(offset.group)+len(offset.Topic)+len(offset.Note))
+		bytes += committedOffsetRowBytes + int64(len(offset.group)+len(offset.Topic)+len(offset.Note))
 	}
 	return bytes
 }
@@ -236,13 +236,13 @@ func (t *txn) groups() (groups []string) {
 	return groups
 }
 
-func (t *txn) bookmarksOf(group string) (bookmarks []wire.Bookmark) {
+func (t *txn) committedOffsetsOf(group string) (committedOffsets []wire.CommittedOffset) {
 	for _, offset := range t.offsets {
 		if offset.group == group {
-			bookmarks = append(bookmarks, offset.Bookmark)
+			committedOffsets = append(committedOffsets, offset.CommittedOffset)
 		}
 	}
-	return bookmarks
+	return committedOffsets
 }
 
 // losesInputTo reports whether a roster gives another member a partition for which the transaction has an offset.
@@ -266,7 +266,7 @@ func (t *txn) Fields(c *wire.Codec) {
 	})
 	wire.Each(c, &t.offsets, func(c *wire.Codec, offset *txnOffset) {
 		c.Text(&offset.group)
-		offset.Bookmark.Fields(c)
+		offset.CommittedOffset.Fields(c)
 		wire.Uint(c, &offset.member)
 	})
 	wire.Each(c, &t.unpublished, func(c *wire.Codec, part *wire.StreamBatch) {

@@ -71,7 +71,7 @@ func (s *txnStream) judgeRetry(mark wire.Producer, digest wire.Digest) *wire.Res
 	return new(refusal(wire.SequenceGap, "producer %d sent number %d, but its next is %d", mark.ID, mark.Sequence, s.next))
 }
 
-// stageOffsets decides a coordinator's request to put bookmarks in a transaction.
+// stageOffsets decides a coordinator's request to put committed offsets in a transaction.
 func (p *Planner) stageOffsets(change *wire.ChangeGroup) *wire.Result {
 	staging := change.Txn
 	key := wire.WithOwner(staging.Name, staging.TxnOwner)
@@ -86,7 +86,7 @@ func (p *Planner) stageOffsets(change *wire.ChangeGroup) *wire.Result {
 		return new(refusal(wire.TooLarge, "a transaction has at most %d offsets", wire.MaxTxnOffsets))
 	}
 	// The commit cannot be refused for the group's limits and quotas, so they are applied now, to all that it would bring.
-	whole := wire.ChangeGroup{Name: change.Name, Owner: change.Owner, Group: wire.Group{Bookmarks: row.bookmarksOf(change.Name)}}
+	whole := wire.ChangeGroup{Name: change.Name, Owner: change.Owner, Group: wire.Group{CommittedOffsets: row.committedOffsetsOf(change.Name)}}
 	growth, refused := p.groupGrowth(&whole)
 	if refused == nil {
 		refused = p.checkQuota(growth.user, growth.charge)

@@ -81,7 +81,7 @@ func (s *State) changeTxn(command *wire.ChangeTxn) {
 	committed := s.txn(key)
 	if change.Action == wire.CommitTxn || change.Action == wire.PublishTxn && change.Published == len(committed.unpublished) {
 		for _, group := range committed.groups() {
-			s.changeGroup(&wire.ChangeGroup{Name: group, Owner: change.Owner, Group: wire.Group{Bookmarks: committed.bookmarksOf(group)}})
+			s.changeGroup(&wire.ChangeGroup{Name: group, Owner: change.Owner, Group: wire.Group{CommittedOffsets: committed.committedOffsetsOf(group)}})
 		}
 	}
 	s.editTxn(key, change.Owner, func(row *txn, step txnStep) { row.apply(&change, step) })
@@ -113,12 +113,12 @@ func (s *State) changeGroupWithTxn(change *wire.ChangeGroup) {
 	s.changeGroup(&plain)
 }
 
-// PendingBookmarks are those that open transactions have staged for a group, in order, with one for each partition.
-func (s *State) PendingBookmarks(group string) (pending []wire.Bookmark) {
+// PendingCommittedOffsets are those that open transactions have staged for a group, in order, with one for each partition.
+func (s *State) PendingCommittedOffsets(group string) (pending []wire.CommittedOffset) {
 	for _, key := range s.txnIndex.byGroup[group] {
 		row := s.txn(key)
-		for _, bookmark := range row.bookmarksOf(group) {
-			pending = append(pending, wire.Bookmark{Topic: bookmark.Topic, Partition: bookmark.Partition})
+		for _, committedOffset := range row.committedOffsetsOf(group) {
+			pending = append(pending, wire.CommittedOffset{Topic: committedOffset.Topic, Partition: committedOffset.Partition})
 		}
 	}
 	if pending == nil {

@@ -35,7 +35,7 @@ func TestStatesAndFramesOfTheOlderVersionsAreRead(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if frame.After() == s.Mark {
+			if frame.After() == s.LogID {
 				s.Apply(frame, func(string) {}) // It asserts that the old index blocks are what it would have packed.
 			}
 			rest = rest[len(frame):]
@@ -44,8 +44,8 @@ func TestStatesAndFramesOfTheOlderVersionsAreRead(t *testing.T) {
 		if gists[s.Freeze().Gist()] = true; len(gists) > 1 {
 			t.Errorf("from %q the state has another gist", start)
 		}
-		if s.Entries() != 6 || len(s.Bookmarks("g")) != 2 || s.topic("t").Partitions != 2 {
-			t.Errorf("from %q: %d entries, offsets %v, topic %v", start, s.Entries(), s.Bookmarks("g"), s.topic("t"))
+		if s.Entries() != 6 || len(s.CommittedOffsets("g")) != 2 || s.topic("t").Partitions != 2 {
+			t.Errorf("from %q: %d entries, offsets %v, topic %v", start, s.Entries(), s.CommittedOffsets("g"), s.topic("t"))
 		}
 		if used := s.accounts.total; used[streamCount] != 2 || used[clientCount] != 2 || used[offsetCount] != 2 || used[producerCount] != 1 {
 			t.Errorf("from %q the accounts add up to %v", start, used)
@@ -73,7 +73,7 @@ func TestBatchesInFlightAtAnUpgradeAreNotSavedTwice(t *testing.T) {
 	l.expect(wire.Unchecked, batch(1))
 	l = l.succeeded()
 	l.expect(wire.Unchecked, batch(2))
-	l.expect(wire.OK, persisting(batch(5), wire.Persistence{PastDoubts: true}))
+	l.expect(wire.OK, persisting(batch(5), wire.RetryHints{PastDoubts: true}))
 	l.expect(wire.Unchecked, batch(6)) // It may be the one that was just saved.
 	l.expect(wire.OK, produceTo("t", "ann", wire.Producer{ID: 1, Epoch: 6}, wire.Record{Value: []byte("other"), Time: 1}))
 }
@@ -95,7 +95,7 @@ func TestARetryOfWhatTheOlderVersionForgotIsNotSavedTwice(t *testing.T) {
 	}
 	upgradedAt := old.clock.date
 	batch := func(mark wire.Producer, time int64) *wire.AppendRequest {
-		return persisting(produceTo("t#1", "bob", mark, wire.Record{Time: time}), wire.Persistence{KeepsTimes: true})
+		return persisting(produceTo("t#1", "bob", mark, wire.Record{Time: time}), wire.RetryHints{KeepsTimes: true})
 	}
 	l := newLeader(t, old, roomyLimits())
 	for range 3 { // Before the first new append, after it, and later.
@@ -116,7 +116,7 @@ func TestARetryOfWhatWasForgottenTwoVersionsAgoIsNotSavedTwice(t *testing.T) {
 		t.Fatal(err)
 	}
 	batch := func(time int64) *wire.AppendRequest {
-		return persisting(produceTo("t", "ann", wire.Producer{ID: 1}, wire.Record{Time: time}), wire.Persistence{KeepsTimes: true})
+		return persisting(produceTo("t", "ann", wire.Producer{ID: 1}, wire.Record{Time: time}), wire.RetryHints{KeepsTimes: true})
 	}
 	sentAt := old.clock.date - 1000
 	newLeader(t, reloaded(t, old), roomyLimits()).expect(wire.Unchecked, batch(sentAt))
@@ -177,7 +177,7 @@ func TestAnUpgradePutsNoLaterProducerInDoubt(t *testing.T) {
 		t.Fatal("ann's producer was not forgotten")
 	}
 	l.expect(wire.OK, produceTo("t", "bob", bobs, wire.Record{Time: l.date}))
-	l.expect(wire.OK, persisting(produceTo("t#1", "bob", bobs, wire.Record{Time: 1}), wire.Persistence{KeepsTimes: true}))
+	l.expect(wire.OK, persisting(produceTo("t#1", "bob", bobs, wire.Record{Time: 1}), wire.RetryHints{KeepsTimes: true}))
 }
 
 // Such a producer may write too seldom to fail five times in a row.
@@ -222,7 +222,7 @@ func TestWhatTheOlderVersionSavedWithALaterDateIsNotSavedTwice(t *testing.T) {
 		old.inherit(false)
 		batch := func(stream string, time int64) *wire.AppendRequest {
 			request := produceTo(stream, "ann", wire.Producer{ID: 1, Epoch: 1}, wire.Record{Time: time})
-			return persisting(request, wire.Persistence{KeepsTimes: true})
+			return persisting(request, wire.RetryHints{KeepsTimes: true})
 		}
 		l := newLeader(t, old, roomyLimits())
 		l.expect(wire.Unchecked, batch("t", ahead))
@@ -306,5 +306,5 @@ func replayedWithALaterDate(t *testing.T) (*State, *wire.AppendRequest) {
 	l := newLeader(t, s, roomyLimits())
 	l.commands, l.entries = []wire.Command{&old}, 1
 	l.commit()
-	return s, persisting(batch(), wire.Persistence{KeepsTimes: true})
+	return s, persisting(batch(), wire.RetryHints{KeepsTimes: true})
 }

@@ -51,15 +51,15 @@ func (u usage) negated() usage { return usage{}.minus(u) }
 // A row is charged for its name and for about what the rest of it takes in a snapshot once it is in steady use. So a row
 // is paid for when it is made, and using it is never refused.
 const (
-	streamRowBytes     = 48
-	clientRowBytes     = 64
-	producerRowBytes   = 96
-	topicRowBytes      = 16
-	expiredStreamBytes = 32
-	partitionBytes     = 8
-	groupRowBytes      = 16
-	bookmarkRowBytes   = 32
-	accountRowBytes    = 64
+	streamRowBytes          = 48
+	clientRowBytes          = 64
+	producerRowBytes        = 96
+	topicRowBytes           = 16
+	expiredStreamBytes      = 32
+	partitionBytes          = 8
+	groupRowBytes           = 16
+	committedOffsetRowBytes = 32
+	accountRowBytes         = 64
 )
 
 func streamCharge(name string) usage {
@@ -103,12 +103,12 @@ func emptyGroupCharge(name string) usage {
 	return charge
 }
 
-// bookmarkCharge is nothing for a bookmark that only removes another.
-func bookmarkCharge(bookmark wire.Bookmark) usage {
-	if bookmark.IsEmpty() {
+// committedOffsetCharge is nothing for a committed offset that only removes another.
+func committedOffsetCharge(committedOffset wire.CommittedOffset) usage {
+	if committedOffset.IsEmpty() {
 		return usage{}
 	}
-	charge := groupDataCharge(bookmarkRowBytes + len(bookmark.Topic) + len(bookmark.Note))
+	charge := groupDataCharge(committedOffsetRowBytes + len(committedOffset.Topic) + len(committedOffset.Note))
 	charge[offsetCount] = 1
 	return charge
 }

@@ -11,7 +11,7 @@ type Status struct {
 	Cluster    ClusterID
 	Founding   Founding
 	Node       NodeID
-	Run        uint32 // Changes when the process restarts. It is only half of the Boot, which peers use as a nonce.
+	Run        uint32 // Changes when the process restarts. It is only half of the Incarnation, which peers use as a nonce.
 	Role       Role
 	Standing   Standing
 	Term       Term

@@ -146,7 +146,7 @@ func (b *AppendBundle) Write(i int) Write {
 		checked: true,
 	}
 	if first.IsProduce() {
-		request.Sequence, request.Keep, request.ToTopic, request.Persistence = 0, 0, true, first.Persistence()
+		request.Sequence, request.Keep, request.ToTopic, request.RetryHints = 0, 0, true, first.RetryHints()
 	}
 	request.Batches = make([]StreamBatch, rows.Len())
 	for j := range request.Batches {

@@ -20,7 +20,7 @@ type CatalogRequest struct {
 	Prefix, FromName string
 	From             uint64
 	visible          []string // Not encoded.
-	Group            string   // If not empty, asks for this group's bookmarks, but for those in deleted topics.
+	Group            string   // If not empty, asks for this group's committed offsets, but for those in deleted topics.
 	ListGroups       bool     // Asks for a page of whole groups instead, beginning at From. It cannot go with ListTopics.
 	// ListStreams asks for a page of SampledStreams streams instead of topics, each shown as a topic of one partition.
 	// With ListGroups it is only the first page.
@@ -107,14 +107,14 @@ type TopicView struct {
 // Has reports whether the topic exists and has the partition.
 func (v *TopicView) Has(partition int) bool { return 0 <= partition && partition < int(v.Partitions) }
 
-// Lag is how many entries lie beyond a bookmark in this topic, if the topic has its partition.
-func (v *TopicView) Lag(bookmark Bookmark) (lag uint64, exists bool) {
-	partition := int(bookmark.Partition)
+// Lag is how many entries lie beyond a committed offset in this topic, if the topic has its partition.
+func (v *TopicView) Lag(committedOffset CommittedOffset) (lag uint64, exists bool) {
+	partition := int(committedOffset.Partition)
 	if !v.Has(partition) {
 		return 0, false
 	}
 	end := v.Ends[partition]
-	return uint64(end - min(end, max(Offset(max(bookmark.Offset, 0)), v.Start(partition)))), true
+	return uint64(end - min(end, max(Offset(max(committedOffset.Offset, 0)), v.Start(partition)))), true
 }
 
 // Offsets is how many starts and ends the view holds.
@@ -124,13 +124,13 @@ func (v *TopicView) Offsets() int { return len(v.Starts) + len(v.Ends) }
 type GroupView struct {
 	Name string
 	Group
-	Pending  []Bookmark // The partitions for which open transactions have staged one, in order.
-	Censored bool       // It has more bookmarks, of topics that the user may not see.
+	Pending  []CommittedOffset // The partitions for which open transactions have staged one, in order.
+	Censored bool              // It has more committed offsets, of topics that the user may not see.
 }
 
 // Size is about how much memory the view takes.
 func (v *GroupView) Size() int {
-	return viewBytes + len(v.Name) + v.size() + (&Group{Bookmarks: v.Pending}).size()
+	return viewBytes + len(v.Name) + v.size() + (&Group{CommittedOffsets: v.Pending}).size()
 }
 
 func (r *CatalogRequest) Fields(c *Codec) {

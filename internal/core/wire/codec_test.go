@@ -247,13 +247,13 @@ func FuzzFrame(f *testing.F) {
 func TestNoCommandIsLargerThanItsEstimate(t *testing.T) {
 	name := strings.Repeat("n", MaxNameBytes)
 	starts := slices.Repeat([]Offset{ToEnd}, MaxPartitions)
-	bookmark := Bookmark{Topic: name, Partition: 1<<32 - 1, Offset: -1 << 63, Epoch: -1 << 63, Note: name}
+	committedOffset := CommittedOffset{Topic: name, Partition: 1<<32 - 1, Offset: -1 << 63, Epoch: -1 << 63, Note: name}
 	bundle, _ := mixedBundle()
 	for _, command := range append(everyCommand(),
 		new(bundle.Order(0, 1, []Offset{ToEnd})),
 		&Append{Client: name, Sequence: 1<<64 - 1, Keep: 1<<16 - 1, Owner: name, Digest: 1<<32 - 1},
 		&SetTopic{Name: name, Owner: name, Topic: Topic{Starts: starts}},
-		&ChangeGroup{Name: name, Owner: name, Group: Group{Bookmarks: slices.Repeat([]Bookmark{bookmark}, 100)}},
+		&ChangeGroup{Name: name, Owner: name, Group: Group{CommittedOffsets: slices.Repeat([]CommittedOffset{committedOffset}, 100)}},
 		&ForgetProducer{Owner: name, Stream: name}, &DoubtProducer{Owner: name, Stream: name},
 		&RetireClient{Client: name, Owner: name},
 	) {

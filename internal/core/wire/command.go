@@ -37,7 +37,7 @@ const tagArchivedSegment = 32
 
 const tagRuns = 40
 
-// tagChangeGroup replaces tagChangeGroupV2, in which every negative offset removes its bookmark.
+// tagChangeGroup replaces tagChangeGroupV2, in which every negative offset removes its committed offset.
 const tagChangeGroup = 112
 
 func codeCommand(c *Codec, command *Command) {

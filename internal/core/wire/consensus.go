@@ -2,18 +2,18 @@ package wire
 
 // The bodies in this file belong to package raft, which explains how they are used.
 
-// Pulse goes from every replica to every other a few times a second, whoever leads.
-type Pulse struct {
-	Outline                // Of the sender's log.
+// PeerStatus goes from every replica to every other a few times a second, whoever leads.
+type PeerStatus struct {
+	LogSummary             // Of the sender's log.
 	Whole         Position // It has synced the committed log up to here, with no gap. 0 while it has any.
 	Seats         uint64   // How many votes there are, by that log.
 	MembershipAge uint64   // Of its committed membership.
-	Number        uint64   // Counts the pulses to this run of the receiver, so that a lost one is noticed.
+	Number        uint64   // Counts the peer statuses to this run of the receiver, so that a lost one is noticed.
 	Packets       uint64   // How many the sender has counted on its link with the receiver,
 	Lost          uint64   // and how many of those were lost.
 	SentAt        uint64   // By the sender's clock.
-	Echo          uint64   // The SentAt of the latest pulse from the receiver.
-	EchoHeld      uint64   // How long ago that pulse arrived.
+	Echo          uint64   // The SentAt of the latest peer status from the receiver.
+	EchoHeld      uint64   // How long ago that peer status arrived.
 	RoundTrip     uint64   // The sender's, to the nearest majority.
 	QuorumSync    uint64   // The longest sync in the quickest majority that the sender is in touch with.
 	LossRate      uint64   // The packets in a million that the sender's links to the best majority are losing.
@@ -31,9 +31,9 @@ type Pulse struct {
 	Removed       []NodeID // By the sender's committed log.
 	Zone          string
 	Relays        []RelaySeen // Only now and then.
-	AdmittedAt    Mark        // A committed log that names the sender's run, if that is Proven.
+	AdmittedAt    LogID       // A committed log that names the sender's run, if that is Proven.
 
-	OnceHeld   Mark     // If the sender is Lost, the furthest that its log is known to have reached.
+	OnceHeld   LogID    // If the sender is Lost, the furthest that its log is known to have reached.
 	CacheStart Position // The sender could feed a follower from here on, if it led.
 	StateBytes uint64   // About how large a snapshot from it would be.
 	AtSnapshot bool     // The sender's log ends with a snapshot, so it will not stand for election.
@@ -41,7 +41,7 @@ type Pulse struct {
 	SnapshotAfter Position
 	SnapshotFrom  NodeID
 
-	Evidence Outline // The longest committed log that the sender has heard of, if that is beyond its own commit.
+	Evidence LogSummary // The longest committed log that the sender has heard of, if that is beyond its own commit.
 	ProofKey ProofKey
 	// KeyGeneration is from the sender's configuration. The key and the evidence count only under the same one.
 	KeyGeneration uint32
@@ -61,42 +61,42 @@ const SpareSegments = 2
 // ManyFiles stands for that many free files or more.
 const ManyFiles = 512
 
-// Outline is enough of a log to rank it against another.
-type Outline struct {
-	Last   Mark
-	Commit Mark    // How much of it its holder knows to be committed.
-	Reigns History // The last few.
+// LogSummary is enough of a log to rank it against another.
+type LogSummary struct {
+	Last       LogID
+	Commit     LogID   // How much of it its holder knows to be committed.
+	TermStarts History // The last few.
 }
 
-// Lacks reports whether the outline shows that the log does not pass through a mark.
-func (o *Outline) Lacks(mark Mark) bool {
+// Lacks reports whether the log summary shows that the log does not pass through a mark.
+func (o *LogSummary) Lacks(mark LogID) bool {
 	if mark.End > o.Last.End {
 		return true
 	}
-	if len(o.Reigns) == 0 || mark.End == 0 {
+	if len(o.TermStarts) == 0 || mark.End == 0 {
 		return false
 	}
-	if oldest := o.Reigns[0]; mark.End <= oldest.Start {
-		return mark.Term >= oldest.Term // The outline does not reach back so far, but terms only rise along a log.
+	if oldest := o.TermStarts[0]; mark.End <= oldest.Start {
+		return mark.Term >= oldest.Term // The log summary does not reach back so far, but terms only rise along a log.
 	}
-	return !o.Reigns.Passes(mark, o.Last.End)
+	return !o.TermStarts.Passes(mark, o.Last.End)
 }
 
 // HasForkedFrom reports whether two logs have committed different frames at the same position.
-func (o *Outline) HasForkedFrom(other *Outline) bool {
+func (o *LogSummary) HasForkedFrom(other *LogSummary) bool {
 	if other.Commit.End <= o.Commit.End {
 		return o.Lacks(other.Commit)
 	}
 	return other.Lacks(o.Commit)
 }
 
-// Committed outlines the committed part of the log.
-func (o *Outline) Committed() Outline {
-	return Outline{Last: o.Commit, Commit: o.Commit, Reigns: o.Reigns.Before(o.Commit.End)}
+// Committed log summaries the committed part of the log.
+func (o *LogSummary) Committed() LogSummary {
+	return LogSummary{Last: o.Commit, Commit: o.Commit, TermStarts: o.TermStarts.Before(o.Commit.End)}
 }
 
 // Outranks reports whether this is the better log to go on from. What is known to be committed comes before terms.
-func (o *Outline) Outranks(other *Outline) bool {
+func (o *LogSummary) Outranks(other *LogSummary) bool {
 	if overrules := other.Lacks(o.Commit); overrules != o.Lacks(other.Commit) {
 		return overrules
 	}
@@ -107,24 +107,24 @@ func (o *Outline) Outranks(other *Outline) bool {
 // frame's own term, not the leader's, or a Lost replica would hold out for a log that never existed.
 type Sighting struct {
 	Node    NodeID
-	Reached Mark
+	Reached LogID
 }
 
 // VoteRequest asks for a vote in a term.
 type VoteRequest struct {
-	Term     Term
-	Outline       // Of the candidate's log.
-	Trial    bool // A pre-vote: would you? It changes nothing.
-	Transfer bool // The leader asked for this election, so trust in it is no reason to refuse.
-	Again    bool // The candidate stood in the term before, and has not won.
+	Term       Term
+	LogSummary      // Of the candidate's log.
+	Trial      bool // A pre-vote: would you? It changes nothing.
+	Transfer   bool // The leader asked for this election, so trust in it is no reason to refuse.
+	Again      bool // The candidate stood in the term before, and has not won.
 
 	Founders []NodeID // In a cluster's first election, the voters that the candidate was founded with, in order.
 	// Restarted are the runs that the candidate is asking, its own included, which are not Proven.
 	Restarted Runs
 }
 
-// Ballot answers a VoteRequest. A granted ballot from a Lost replica is an abstention.
-type Ballot struct {
+// VoteResponse answers a VoteRequest. A granted vote response from a Lost replica is an abstention.
+type VoteResponse struct {
 	Term    Term
 	Trial   bool
 	Granted bool
@@ -153,7 +153,7 @@ type Span struct{ From, To Position }
 // Replicate extends a follower's log. With no frames it only asks whether the log passes through After.
 type Replicate struct {
 	Attempt uint64
-	After   Mark
+	After   LogID
 	// AfterDigest is that of the frame which ends at After, or 0 if it is not known.
 	AfterDigest Digest128
 	Commit      Position
@@ -176,10 +176,10 @@ type Ack struct {
 // Reject says that the follower's log does not pass through a Replicate's After.
 type Reject struct {
 	Attempt uint64
-	Last    Mark
-	Commit  Mark
+	Last    LogID
+	Commit  LogID
 	// Reused, if it is not zero, is a mark of the leader's where the follower has another frame of the same term.
-	Reused Mark
+	Reused LogID
 }
 
 // Heartbeat tells followers that the leader is alive, and what is committed.
@@ -198,21 +198,21 @@ type Heartbeat struct {
 	Receiving bool
 	// SlowArrivalRate, if not 0, is the bytes a second at which some message of this follower's has long been arriving.
 	SlowArrivalRate uint64
-	Admit           bool // The receiver has caught up enough to become Proven.
-	Reached         Mark // The leader's sighting of the receiver.
+	Admit           bool  // The receiver has caught up enough to become Proven.
+	Reached         LogID // The leader's sighting of the receiver.
 }
 
 // HeartbeatReply echoes a heartbeat's round.
 type HeartbeatReply struct{ Round uint64 }
 
-// TakeOver tells a follower that has the whole log to start an election at once.
-type TakeOver struct{}
+// TimeoutNow tells a follower that has the whole log to start an election at once.
+type TimeoutNow struct{}
 
-// ReadQuery asks the leader how far the log must be read to be current.
-type ReadQuery struct{ Number uint64 }
+// ReadIndexRequest asks the leader how far the log must be read to be current.
+type ReadIndexRequest struct{ Number uint64 }
 
-// ReadAnswer answers a ReadQuery after a majority has confirmed the leader.
-type ReadAnswer struct {
+// ReadIndexResponse answers a ReadIndexRequest after a majority has confirmed the leader.
+type ReadIndexResponse struct {
 	Number uint64
 	Commit Tip
 }
@@ -224,14 +224,14 @@ type Expel struct {
 	MembershipAge uint64 // For a fork: that of the sender's committed membership.
 }
 
-func (o *Outline) Fields(c *Codec) {
+func (o *LogSummary) Fields(c *Codec) {
 	o.Last.Fields(c)
 	o.Commit.Fields(c)
-	List(c, (*[]Reign)(&o.Reigns))
+	List(c, (*[]TermStart)(&o.TermStarts))
 }
 
-func (p *Pulse) Fields(c *Codec) {
-	p.Outline.Fields(c)
+func (p *PeerStatus) Fields(c *Codec) {
+	p.LogSummary.Fields(c)
 	Uint(c, &p.Whole)
 	Uint(c, &p.Seats)
 	Uint(c, &p.MembershipAge)
@@ -274,7 +274,7 @@ func (s *Sighting) Fields(c *Codec) {
 
 func (r *VoteRequest) Fields(c *Codec) {
 	Uint(c, &r.Term)
-	r.Outline.Fields(c)
+	r.LogSummary.Fields(c)
 	c.Bool(&r.Trial)
 	c.Bool(&r.Transfer)
 	c.Bool(&r.Again)
@@ -282,7 +282,7 @@ func (r *VoteRequest) Fields(c *Codec) {
 	r.Restarted.Fields(c)
 }
 
-func (b *Ballot) Fields(c *Codec) {
+func (b *VoteResponse) Fields(c *Codec) {
 	Uint(c, &b.Term)
 	c.Bool(&b.Trial)
 	c.Bool(&b.Granted)
@@ -351,14 +351,14 @@ func (h *Heartbeat) Fields(c *Codec) {
 	h.Reached.Fields(c)
 }
 
-func (a *ReadAnswer) Fields(c *Codec) {
+func (a *ReadIndexResponse) Fields(c *Codec) {
 	Uint(c, &a.Number)
 	a.Commit.Fields(c)
 }
 
-func (r *HeartbeatReply) Fields(c *Codec) { Uint(c, &r.Round) }
-func (*TakeOver) Fields(*Codec)           {}
-func (q *ReadQuery) Fields(c *Codec)      { Uint(c, &q.Number) }
+func (r *HeartbeatReply) Fields(c *Codec)   { Uint(c, &r.Round) }
+func (*TimeoutNow) Fields(*Codec)           {}
+func (q *ReadIndexRequest) Fields(c *Codec) { Uint(c, &q.Number) }
 
 func (e *Expel) Fields(c *Codec) {
 	c.Bool(&e.Removed)

@@ -15,16 +15,16 @@ const (
 
 // Envelope carries a Body from one run of a replica to one run of another.
 type Envelope struct {
-	From     NodeID
-	FromBoot Boot
-	To       NodeID
-	ToBoot   Boot // Only a Pulse, a Visit, a Beacon or a BundleCopy may be addressed to a run that has ended, or to none.
-	Term     Term
-	Standing Standing // The sender's.
-	HeirOf   Boot     // The run whose memory mark an Unproven sender started with, or 0.
-	Disk     DiskID   // The sender's, until it is Proven.
-	Founding Founding // Of the sender's log.
-	// Echo is the SentAt of a pulse from the run ToBoot, or 0. A receiver that does not remember that pulse has been reverted.
+	From            NodeID
+	FromIncarnation Incarnation
+	To              NodeID
+	ToIncarnation   Incarnation // Only a PeerStatus, a Visit, a Beacon or a BundleCopy may be addressed to a run that has ended, or to none.
+	Term            Term
+	Standing        Standing    // The sender's.
+	HeirOf          Incarnation // The run whose memory mark an Unproven sender started with, or 0.
+	Disk            DiskID      // The sender's, until it is Proven.
+	Founding        Founding    // Of the sender's log.
+	// Echo is the SentAt of a peer status from the run ToIncarnation, or 0. A receiver that does not remember that peer status has been reverted.
 	Echo     uint64
 	Reminder Reminder
 	Body     Body
@@ -115,9 +115,9 @@ func (e *Envelope) Fields(c *Codec) {
 
 func (e *Envelope) codeHead(c *Codec) {
 	Uint(c, &e.From)
-	Uint(c, &e.FromBoot)
+	Uint(c, &e.FromIncarnation)
 	Uint(c, &e.To)
-	Uint(c, &e.ToBoot)
+	Uint(c, &e.ToIncarnation)
 	Uint(c, &e.Term)
 	Uint(c, &e.Standing)
 	Uint(c, &e.HeirOf)
@@ -128,17 +128,17 @@ func (e *Envelope) codeHead(c *Codec) {
 }
 
 const (
-	tagPulse = iota + 1
+	tagPeerStatus = iota + 1
 	tagVoteRequest
-	tagBallot
+	tagVoteResponse
 	tagReplicate
 	tagAck
 	tagReject
 	tagHeartbeat
 	tagHeartbeatReply
-	tagTakeOver
-	tagReadQuery
-	tagReadAnswer
+	tagTimeoutNow
+	tagReadIndexRequest
+	tagReadIndexResponse
 	tagExpel
 	tagSnapshotChunk
 	tagSnapshotAck
@@ -157,12 +157,12 @@ const (
 
 func freshBody(tag uint8) Body {
 	switch tag {
-	case tagPulse:
-		return new(Pulse)
+	case tagPeerStatus:
+		return new(PeerStatus)
 	case tagVoteRequest:
 		return new(VoteRequest)
-	case tagBallot:
-		return new(Ballot)
+	case tagVoteResponse:
+		return new(VoteResponse)
 	case tagReplicate:
 		return new(Replicate)
 	case tagAck:
@@ -173,12 +173,12 @@ func freshBody(tag uint8) Body {
 		return new(Heartbeat)
 	case tagHeartbeatReply:
 		return new(HeartbeatReply)
-	case tagTakeOver:
-		return new(TakeOver)
-	case tagReadQuery:
-		return new(ReadQuery)
-	case tagReadAnswer:
-		return new(ReadAnswer)
+	case tagTimeoutNow:
+		return new(TimeoutNow)
+	case tagReadIndexRequest:
+		return new(ReadIndexRequest)
+	case tagReadIndexResponse:
+		return new(ReadIndexResponse)
 	case tagExpel:
 		return new(Expel)
 	case tagSnapshotChunk:
@@ -256,28 +256,28 @@ func freshRetentionBody(tag uint8) Body {
 	return freshRowsBody(tag)
 }
 
-func (*Pulse) bodyTag() uint8          { return tagPulse }
-func (*VoteRequest) bodyTag() uint8    { return tagVoteRequest }
-func (*Ballot) bodyTag() uint8         { return tagBallot }
-func (*Replicate) bodyTag() uint8      { return tagReplicate }
-func (*Ack) bodyTag() uint8            { return tagAck }
-func (*Reject) bodyTag() uint8         { return tagReject }
-func (*Heartbeat) bodyTag() uint8      { return tagHeartbeat }
-func (*HeartbeatReply) bodyTag() uint8 { return tagHeartbeatReply }
-func (*TakeOver) bodyTag() uint8       { return tagTakeOver }
-func (*ReadQuery) bodyTag() uint8      { return tagReadQuery }
-func (*ReadAnswer) bodyTag() uint8     { return tagReadAnswer }
-func (*Expel) bodyTag() uint8          { return tagExpel }
-func (*SnapshotChunk) bodyTag() uint8  { return tagSnapshotChunk }
-func (*SnapshotAck) bodyTag() uint8    { return tagSnapshotAck }
-func (*Fetch) bodyTag() uint8          { return tagFetch }
-func (*Fetched) bodyTag() uint8        { return tagFetched }
-func (*Forward) bodyTag() uint8        { return tagForward }
-func (*Forwarded) bodyTag() uint8      { return tagForwarded }
-func (*ArchiveOrder) bodyTag() uint8   { return tagArchiveOrder }
-func (*ArchiveReport) bodyTag() uint8  { return tagArchiveReport }
-func (*Visit) bodyTag() uint8          { return tagVisit }
-func (*Beacon) bodyTag() uint8         { return tagBeacon }
-func (*BundleCopy) bodyTag() uint8     { return tagBundleCopy }
-func (*RepairRequest) bodyTag() uint8  { return tagRepairRequest }
-func (*Repair) bodyTag() uint8         { return tagRepair }
+func (*PeerStatus) bodyTag() uint8        { return tagPeerStatus }
+func (*VoteRequest) bodyTag() uint8       { return tagVoteRequest }
+func (*VoteResponse) bodyTag() uint8      { return tagVoteResponse }
+func (*Replicate) bodyTag() uint8         { return tagReplicate }
+func (*Ack) bodyTag() uint8               { return tagAck }
+func (*Reject) bodyTag() uint8            { return tagReject }
+func (*Heartbeat) bodyTag() uint8         { return tagHeartbeat }
+func (*HeartbeatReply) bodyTag() uint8    { return tagHeartbeatReply }
+func (*TimeoutNow) bodyTag() uint8        { return tagTimeoutNow }
+func (*ReadIndexRequest) bodyTag() uint8  { return tagReadIndexRequest }
+func (*ReadIndexResponse) bodyTag() uint8 { return tagReadIndexResponse }
+func (*Expel) bodyTag() uint8             { return tagExpel }
+func (*SnapshotChunk) bodyTag() uint8     { return tagSnapshotChunk }
+func (*SnapshotAck) bodyTag() uint8       { return tagSnapshotAck }
+func (*Fetch) bodyTag() uint8             { return tagFetch }
+func (*Fetched) bodyTag() uint8           { return tagFetched }
+func (*Forward) bodyTag() uint8           { return tagForward }
+func (*Forwarded) bodyTag() uint8         { return tagForwarded }
+func (*ArchiveOrder) bodyTag() uint8      { return tagArchiveOrder }
+func (*ArchiveReport) bodyTag() uint8     { return tagArchiveReport }
+func (*Visit) bodyTag() uint8             { return tagVisit }
+func (*Beacon) bodyTag() uint8            { return tagBeacon }
+func (*BundleCopy) bodyTag() uint8        { return tagBundleCopy }
+func (*RepairRequest) bodyTag() uint8     { return tagRepairRequest }
+func (*Repair) bodyTag() uint8            { return tagRepair }

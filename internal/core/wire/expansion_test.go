@@ -64,7 +64,7 @@ func TestPiecesHoldOneCompressedBatchEachAndLeaveNoGap(t *testing.T) {
 
 // The replies and the peers' messages have lists of lists, which take a hundred times more memory decoded than written.
 func TestOnlyRequestsAreDecodedForAClient(t *testing.T) {
-	for _, message := range []wire.Message{new(wire.Catalog), new(wire.Status), &wire.Envelope{Body: new(wire.Pulse)}} {
+	for _, message := range []wire.Message{new(wire.Catalog), new(wire.Status), &wire.Envelope{Body: new(wire.PeerStatus)}} {
 		if _, err := wire.CheckRequest(wire.Encode(nil, message)); err != wire.ErrNotARequest {
 			t.Errorf("%T: got %v", message, err)
 		}

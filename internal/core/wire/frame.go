@@ -72,7 +72,7 @@ const (
 type FrameHeader struct {
 	Cluster     ClusterID
 	Term        Term
-	After       Mark      // The log that the frame extends.
+	After       LogID     // The log that the frame extends.
 	AfterDigest Digest128 // Of the frame that ends there, or 0 if that is not known.
 	Commit      Position  // The leader's commit position when it sealed the frame.
 	FirstIndex  Index
@@ -235,15 +235,15 @@ func (f Frame) Digest() Digest128 {
 // Previous is the log that the frame extends, with its digest unless that is not known.
 func (f Frame) Previous() Tip {
 	if !f.IsLinked() {
-		return Tip{Mark: f.After()}
+		return Tip{LogID: f.After()}
 	}
-	return Tip{Mark: f.After(), Digest: *f.digestAt(frameLinkAt)}
+	return Tip{LogID: f.After(), Digest: *f.digestAt(frameLinkAt)}
 }
 
 // Follows reports whether the frame extends a log, as far as their digests are known.
 func (f Frame) Follows(log Tip) bool {
 	previous := f.Previous()
-	return previous.Mark == log.Mark && !previous.Digest.Contradicts(log.Digest)
+	return previous.LogID == log.LogID && !previous.Digest.Contradicts(log.Digest)
 }
 
 // Cluster is the history that the frame was sealed in.
@@ -273,13 +273,13 @@ func (f Frame) endWithLength(length int) Position {
 }
 
 // After is the log that the frame extends.
-func (f Frame) After() Mark { return Mark{Term: Term(f.number(framePreviousTermAt)), End: f.Start()} }
+func (f Frame) After() LogID { return LogID{Term: Term(f.number(framePreviousTermAt)), End: f.Start()} }
 
-// Mark is the log that ends with the frame.
-func (f Frame) Mark() Mark { return Mark{Term: f.Term(), End: f.End()} }
+// LogID is the log that ends with the frame.
+func (f Frame) LogID() LogID { return LogID{Term: f.Term(), End: f.End()} }
 
 // Tip is the frame's mark and its digest.
-func (f Frame) Tip() Tip { return Tip{Mark: f.Mark(), Digest: f.Digest()} }
+func (f Frame) Tip() Tip { return Tip{LogID: f.LogID(), Digest: f.Digest()} }
 
 // Commit is a position at or before Start that was committed when the frame was sealed.
 func (f Frame) Commit() Position { return Position(f.number(frameCommitAt)) }

@@ -29,7 +29,7 @@ type Reference struct {
 
 // RepairRequest asks the sender of a CompactFrame for that frame again, without references to bundles that never came.
 type RepairRequest struct {
-	Frame   Mark
+	Frame   LogID
 	Missing []BundleID
 }
 
@@ -43,10 +43,10 @@ const BatchPlacedBytes = batchMagicAt
 // Header is the bytes of the frame's header. They have not been verified.
 func (f *CompactFrame) Header() []byte { return f.Literal[:min(len(f.Literal), FrameHeaderBytes)] }
 
-// Mark is the whole frame's, going by the length that its header claims.
-func (f *CompactFrame) Mark() Mark {
+// LogID is the whole frame's, going by the length that its header claims.
+func (f *CompactFrame) LogID() LogID {
 	header := Frame(f.Header())
-	return Mark{Term: header.Term(), End: header.endWithLength(FrameLength(header))}
+	return LogID{Term: header.Term(), End: header.endWithLength(FrameLength(header))}
 }
 
 // Size is about how many bytes the compact frame takes in a message.

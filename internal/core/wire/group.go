@@ -15,12 +15,12 @@ const (
 
 // Group is what the log remembers of a Kafka consumer group. Its slices are never changed in place.
 type Group struct {
-	Roster    []byte     // The members and their assignments, as package kafka/group encodes them.
-	Bookmarks []Bookmark // In order.
+	Roster           []byte            // The members and their assignments, as package kafka/group encodes them.
+	CommittedOffsets []CommittedOffset // In order.
 }
 
-// Bookmark is a committed offset: where a group will go on reading a partition.
-type Bookmark struct {
+// CommittedOffset is a committed offset: where a group will go on reading a partition.
+type CommittedOffset struct {
 	Topic     string
 	Partition uint32
 	Offset    int64 // It may be negative: clients commit -2 for "the earliest". See IsEmpty.
@@ -28,18 +28,18 @@ type Bookmark struct {
 	Note      string
 }
 
-// NoOffset is what a client is told of a partition that has no bookmark.
+// NoOffset is what a client is told of a partition that has no committed offset.
 const NoOffset = -1
 
-// IsEmpty reports whether the bookmark says no more than its absence would. To save such a one removes the partition's.
-func (b Bookmark) IsEmpty() bool { return b.Offset == NoOffset && b.Note == "" }
+// IsEmpty reports whether the committed offset says no more than its absence would. To save such a one removes the partition's.
+func (b CommittedOffset) IsEmpty() bool { return b.Offset == NoOffset && b.Note == "" }
 
-// Compare orders bookmarks by their partitions.
-func (b Bookmark) Compare(other Bookmark) int {
+// Compare orders committed offsets by their partitions.
+func (b CommittedOffset) Compare(other CommittedOffset) int {
 	return cmp.Or(cmp.Compare(b.Topic, other.Topic), cmp.Compare(b.Partition, other.Partition))
 }
 
-// ChangeGroup is the command that deletes a group, or else replaces its roster, if one is given, and some bookmarks.
+// ChangeGroup is the command that deletes a group, or else replaces its roster, if one is given, and some committed offsets.
 type ChangeGroup struct {
 	Name   string
 	Delete bool
@@ -48,19 +48,19 @@ type ChangeGroup struct {
 	Txn   *GroupTxn // Nil in most.
 
 	v1 bool // It was read from the log under the older tag, which has no owner.
-	// negativesRemove says that it was read under a tag for which any negative offset removes its bookmark.
+	// negativesRemove says that it was read under a tag for which any negative offset removes its committed offset.
 	negativesRemove bool
 }
 
-// Changes is the roster and bookmarks to apply, in today's meaning whichever tag the command had.
+// Changes is the roster and committed offsets to apply, in today's meaning whichever tag the command had.
 func (g *ChangeGroup) Changes() Group {
 	if !g.negativesRemove {
 		return g.Group
 	}
-	changes := Group{Roster: g.Roster, Bookmarks: slices.Clone(g.Bookmarks)}
-	for i, old := range changes.Bookmarks {
+	changes := Group{Roster: g.Roster, CommittedOffsets: slices.Clone(g.CommittedOffsets)}
+	for i, old := range changes.CommittedOffsets {
 		if old.Offset < 0 {
-			changes.Bookmarks[i] = Bookmark{Topic: old.Topic, Partition: old.Partition, Offset: NoOffset}
+			changes.CommittedOffsets[i] = CommittedOffset{Topic: old.Topic, Partition: old.Partition, Offset: NoOffset}
 		}
 	}
 	return changes
@@ -77,18 +77,18 @@ type GroupRequest struct {
 func (g *Group) size() int {
 	const framing = 32
 	size := len(g.Roster)
-	for _, bookmark := range g.Bookmarks {
-		size += framing + len(bookmark.Topic) + len(bookmark.Note)
+	for _, committedOffset := range g.CommittedOffsets {
+		size += framing + len(committedOffset.Topic) + len(committedOffset.Note)
 	}
 	return size
 }
 
 func (g *Group) Fields(c *Codec) {
 	c.Bytes(&g.Roster)
-	List(c, &g.Bookmarks)
+	List(c, &g.CommittedOffsets)
 }
 
-func (b *Bookmark) Fields(c *Codec) {
+func (b *CommittedOffset) Fields(c *Codec) {
 	c.Text(&b.Topic)
 	Uint(c, &b.Partition)
 	Int(c, &b.Offset)

@@ -7,11 +7,11 @@ import (
 
 // History says which leader wrote each stretch of a log. One leader writes at most one frame at a position, so the
 // history decides whether any frame, found anywhere, belongs to the log. It grows with elections, not with entries.
-type History []Reign
+type History []TermStart
 
-// Reign is the stretch of the log that one leader wrote, from Start to the next reign's.
-type Reign struct {
-	Cluster ClusterID // Earlier reigns may belong to the cluster that this one was restored from.
+// TermStart is the stretch of the log that one leader wrote, from Start to the next term's.
+type TermStart struct {
+	Cluster ClusterID // Earlier terms may belong to the cluster that this one was restored from.
 	Term    Term
 	Start   Position
 }
@@ -21,7 +21,7 @@ func (h History) Extend(frame Frame) History {
 	if len(h) > 0 && h[len(h)-1].Term == frame.Term() {
 		return h
 	}
-	return append(h, Reign{Cluster: frame.Cluster(), Term: frame.Term(), Start: frame.Start()})
+	return append(h, TermStart{Cluster: frame.Cluster(), Term: frame.Term(), Start: frame.Start()})
 }
 
 // Before is the history of the log cut off at a position.
@@ -30,23 +30,23 @@ func (h History) Before(end Position) History {
 	return h[:count:count]
 }
 
-// ReignEnding is the reign that wrote the last frame before a position. It is zero for the empty log.
-func (h History) ReignEnding(end Position) Reign {
+// TermStartBefore is the term that wrote the last frame before a position. It is zero for the empty log.
+func (h History) TermStartBefore(end Position) TermStart {
 	if before := h.Before(end); len(before) > 0 {
 		return before[len(before)-1]
 	}
-	return Reign{}
+	return TermStart{}
 }
 
 // Passes reports whether a log with this history, ending at end, passes through the mark.
-func (h History) Passes(mark Mark, end Position) bool {
-	return mark.End <= end && h.ReignEnding(mark.End).Term == mark.Term
+func (h History) Passes(mark LogID, end Position) bool {
+	return mark.End <= end && h.TermStartBefore(mark.End).Term == mark.Term
 }
 
 // Holds reports whether the frame is the log's own. The log must reach beyond the frame's start.
 func (h History) Holds(frame Frame) bool {
-	reign := h.ReignEnding(frame.Start() + 1)
-	return reign.Term == frame.Term() && reign.Cluster == frame.Cluster()
+	termStart := h.TermStartBefore(frame.Start() + 1)
+	return termStart.Term == frame.Term() && termStart.Cluster == frame.Cluster()
 }
 
 // Founding tells apart logs that were founded under one cluster ID. It is the term of the cluster's first committed frame, which
@@ -58,9 +58,9 @@ func (f Founding) Contradicts(other Founding) bool { return f != 0 && other != 0
 
 // Founding is that of a cluster whose committed log has this history.
 func (h History) Founding(cluster ClusterID) Founding {
-	for _, reign := range h {
-		if reign.Cluster == cluster {
-			return Founding(reign.Term)
+	for _, termStart := range h {
+		if termStart.Cluster == cluster {
+			return Founding(termStart.Term)
 		}
 	}
 	return 0
@@ -76,16 +76,16 @@ func (h History) MayBeUpgraded() bool { return len(h) > 0 && h[0].Term < earlyTe
 
 // Forebears lists the dead clusters that a cluster with this history carries on from.
 func (h History) Forebears(cluster ClusterID) (dead []ClusterID) {
-	for _, reign := range h {
-		if reign.Cluster == cluster {
+	for _, termStart := range h {
+		if termStart.Cluster == cluster {
 			break
 		}
-		dead = append(dead, reign.Cluster)
+		dead = append(dead, termStart.Cluster)
 	}
 	return slices.Compact(dead)
 }
 
-func (r *Reign) Fields(c *Codec) {
+func (r *TermStart) Fields(c *Codec) {
 	Uint(c, &r.Cluster)
 	Uint(c, &r.Term)
 	Uint(c, &r.Start)

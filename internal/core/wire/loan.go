@@ -1,7 +1,7 @@
 package wire
 
 // Borrow asks a replica with a better log for the frames that follow a mark, while there is no leader to send them.
-type Borrow struct{ After Mark }
+type Borrow struct{ After LogID }
 
 // Loan answers a Borrow. Its frames may or may not be committed.
 type Loan struct {

@@ -8,8 +8,8 @@ import (
 // A Kafka produce has no client ID, so its Row uses those fields for its producer:
 //
 //	sequence  the producer's epoch, above the batch's sequence number
-//	keep      the flags of its Persistence
-//	offset    Persistence.ConnectedAt, until the row is sealed
+//	keep      the flags of its RetryHints
+//	offset    RetryHints.ConnectedAt, until the row is sealed
 //	client    the start of the producer's key in the state, which the stream's name completes
 
 // AppendProducerPrefix appends the start of the keys of a producer's rows. The owner is in it, so that to borrow another user's
@@ -31,28 +31,28 @@ func (r *AppendRequest) producerPrefix(buffer *[maxProducerPrefixBytes]byte) []b
 }
 
 // rowFlags are those that a client's library can set on every batch. The others follow a failure.
-func (p *Persistence) rowFlags() [6]*bool {
+func (p *RetryHints) rowFlags() [6]*bool {
 	return [...]*bool{&p.KeepsTimes, &p.OpensAlone, &p.HeardOpening, &p.Rebatches, &p.MayStartAgain, &p.MayReorder}
 }
 
 // fitsRow reports whether a row can say all of it, and the door's replica has nothing to add or look up.
-func (p Persistence) fitsRow() bool {
+func (p RetryHints) fitsRow() bool {
 	for _, flag := range p.rowFlags() {
 		*flag = false
 	}
-	return p == Persistence{Established: true, ConnectedAt: p.ConnectedAt}
+	return p == RetryHints{Established: true, ConnectedAt: p.ConnectedAt}
 }
 
 func (r *AppendRequest) describeProduce(row *Row) {
 	row[rowFlagsAt] |= rowProduce
 	var flags uint16
-	for i, flag := range r.Persistence.rowFlags() {
+	for i, flag := range r.RetryHints.rowFlags() {
 		if *flag {
 			flags |= 1 << i
 		}
 	}
 	binary.LittleEndian.PutUint16(row[rowKeepAt:], flags)
-	binary.LittleEndian.PutUint64(row[rowOffsetAt:], uint64(r.Persistence.ConnectedAt))
+	binary.LittleEndian.PutUint64(row[rowOffsetAt:], uint64(r.RetryHints.ConnectedAt))
 	if mark, marked := r.Batches[0].Batch.Producer(); marked {
 		binary.LittleEndian.PutUint64(row[:], uint64(mark.Epoch)<<32|uint64(mark.Sequence))
 		row[rowClientAt] = uint8(len(r.producerPrefix(new([maxProducerPrefixBytes]byte))))
@@ -74,9 +74,9 @@ func (r *Row) Producer(key string) Producer {
 	return mark
 }
 
-// Persistence is that of a produce whose row has not been sealed.
-func (r *Row) Persistence() Persistence {
-	shown := Persistence{Established: true, ConnectedAt: Sequence(r.Offset())}
+// RetryHints is that of a produce whose row has not been sealed.
+func (r *Row) RetryHints() RetryHints {
+	shown := RetryHints{Established: true, ConnectedAt: Sequence(r.Offset())}
 	flags := binary.LittleEndian.Uint16(r[rowKeepAt:])
 	for i, flag := range shown.rowFlags() {
 		*flag = flags&(1<<i) != 0

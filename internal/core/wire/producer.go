@@ -52,10 +52,10 @@ func (*BoundForgotten) Fields(*Codec) {}
 // ProducerWindow is how many batches a Kafka producer may have in flight to one partition.
 const ProducerWindow = 5
 
-// Undated is a door's Persistence.ConnectedAt for a batch that may have been sent before its connection was accepted.
+// Undated is a door's RetryHints.ConnectedAt for a batch that may have been sent before its connection was accepted.
 const Undated Sequence = 1 << 31
 
-// SightedOnConnecting is a door's Persistence.Sighted that has its own replica fill in the end of the producer's row,
+// SightedOnConnecting is a door's RetryHints.Sighted that has its own replica fill in the end of the producer's row,
 // if that row is older than the connection. It goes no further than that replica.
 const SightedOnConnecting = ^Offset(0)
 
@@ -70,9 +70,9 @@ type ReadBack struct {
 	Back     int // 0 is the last batch.
 }
 
-// Persistence is what a door knows of a producer, for the batches whose bytes cannot show whether they are retries.
+// RetryHints is what a door knows of a producer, for the batches whose bytes cannot show whether they are retries.
 // Package kafka/quirks works it out, and says which clients have each habit.
-type Persistence struct {
+type RetryHints struct {
 	// PastDoubts says that it has been told of as many failures as it can have had batches in doubt. So this one is new.
 	PastDoubts bool
 	// DoubtedSince is the epoch of the first of those failures. They say nothing of what was saved under a later one.
@@ -117,9 +117,9 @@ type Persistence struct {
 	Doubted Digest
 }
 
-func (p *Persistence) code(c *Codec) {
+func (p *RetryHints) code(c *Codec) {
 	if c.decoding {
-		*p = Persistence{}
+		*p = RetryHints{}
 	}
 	c.Flags(&p.PastDoubts, &p.KeepsNumbers, &p.ReusesNumbers, &p.KeepsTimes, &p.OpensAlone, &p.HeardOpening, &p.Rebatches)
 	c.Flags(&p.MayRedate, &p.MayReorder, &p.MayStartAgain, &p.Established)

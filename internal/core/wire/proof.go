@@ -12,7 +12,7 @@ import (
 //
 //	0      8     16
 //	+------+-----+------------------------------+-----+
-//	| term | end | the last reigns, as a List   | MAC |
+//	| term | end | the last terms, as a List   | MAC |
 //	+------+-----+------------------------------+-----+
 //
 // The MAC is the first 16 bytes of an HMAC-SHA-256 of the cluster's ID and all that precedes it. The empty proof proves nothing.
@@ -33,15 +33,15 @@ func (k ProofKey) IsZero() bool { return k == ProofKey{} }
 func (k ProofKey) String() string { return "(secret)" }
 
 // Prove makes a proof of the committed part of a log.
-func (k ProofKey) Prove(cluster ClusterID, log *Outline) CommitProof {
-	var reigns provenReigns
-	for _, reign := range log.Reigns.Before(log.Commit.End) {
-		reigns = append(reigns, Reign{Term: reign.Term, Start: reign.Start}) // Nothing needs its cluster, which is long.
+func (k ProofKey) Prove(cluster ClusterID, log *LogSummary) CommitProof {
+	var termStarts provenTermStarts
+	for _, termStart := range log.TermStarts.Before(log.Commit.End) {
+		termStarts = append(termStarts, TermStart{Term: termStart.Term, Start: termStart.Start}) // Nothing needs its cluster, which is long.
 	}
 	statement := make([]byte, 0, MaxCommitProofBytes)
 	statement = binary.LittleEndian.AppendUint64(statement, uint64(log.Commit.Term))
 	statement = binary.LittleEndian.AppendUint64(statement, uint64(log.Commit.End))
-	statement = Marshal(statement, &reigns)
+	statement = Marshal(statement, &termStarts)
 	return CommitProof(append(statement, k.mac(cluster, statement)...))
 }
 
@@ -64,11 +64,11 @@ func (k ProofKey) mac(cluster ClusterID, statement []byte) []byte {
 func (p CommitProof) hasAllParts() bool { return len(p) > proofMarkBytes+proofMACBytes }
 
 // Commit is the mark that the proof claims. It is zero for the empty proof.
-func (p CommitProof) Commit() Mark {
+func (p CommitProof) Commit() LogID {
 	if !p.hasAllParts() {
-		return Mark{}
+		return LogID{}
 	}
-	return Mark{
+	return LogID{
 		Term: Term(binary.LittleEndian.Uint64([]byte(p[:8]))),
 		End:  Position(binary.LittleEndian.Uint64([]byte(p[8:proofMarkBytes]))),
 	}
@@ -88,24 +88,24 @@ func (p CommitProof) Contradicts(other CommitProof) bool {
 	if p.Commit().Term == other.Commit().Term {
 		return false // One leader wrote both.
 	}
-	one, another := p.Outline(), other.Outline()
+	one, another := p.LogSummary(), other.LogSummary()
 	return one.HasForkedFrom(&another)
 }
 
-// Outline is the committed log that the proof claims. It is zero if the proof is malformed.
-func (p CommitProof) Outline() Outline {
+// LogSummary is the committed log that the proof claims. It is zero if the proof is malformed.
+func (p CommitProof) LogSummary() LogSummary {
 	if !p.hasAllParts() {
-		return Outline{}
+		return LogSummary{}
 	}
-	var reigns provenReigns
-	err := Unmarshal([]byte(p[proofMarkBytes:len(p)-proofMACBytes]), &reigns)
+	var termStarts provenTermStarts
+	err := Unmarshal([]byte(p[proofMarkBytes:len(p)-proofMACBytes]), &termStarts)
 	if err != nil {
-		return Outline{}
+		return LogSummary{}
 	}
-	return Outline{Last: p.Commit(), Commit: p.Commit(), Reigns: History(reigns)}
+	return LogSummary{Last: p.Commit(), Commit: p.Commit(), TermStarts: History(termStarts)}
 }
 
-type provenReigns []Reign
+type provenTermStarts []TermStart
 
 // Committed gives a client a proof of what it is being told, if a Ping asked for that. It answers no request.
 type Committed struct{ Proof CommitProof }
@@ -114,8 +114,8 @@ const tagCommitted = 65
 
 func (*Committed) messageTag() uint8 { return tagCommitted }
 
-func (m *Committed) Fields(c *Codec)    { m.Proof.Fields(c) }
-func (r *provenReigns) Fields(c *Codec) { List(c, (*[]Reign)(r)) }
+func (m *Committed) Fields(c *Codec)        { m.Proof.Fields(c) }
+func (r *provenTermStarts) Fields(c *Codec) { List(c, (*[]TermStart)(r)) }
 
 func (p *CommitProof) Fields(c *Codec) {
 	c.Text((*string)(p))

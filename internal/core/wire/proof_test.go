@@ -9,14 +9,14 @@ import (
 func TestAProofVerifiesOnlyAsItWasMade(t *testing.T) {
 	const cluster = 7
 	key := ProofKey{1, 2, 3}
-	commit := Mark{Term: 5, End: 3 * BlockBytes}
-	log := Outline{
-		Last: Mark{Term: 6, End: 4 * BlockBytes}, Commit: commit,
-		Reigns: History{{Term: 1}, {Term: 5, Start: BlockBytes}, {Term: 6, Start: commit.End}},
+	commit := LogID{Term: 5, End: 3 * BlockBytes}
+	log := LogSummary{
+		Last: LogID{Term: 6, End: 4 * BlockBytes}, Commit: commit,
+		TermStarts: History{{Term: 1}, {Term: 5, Start: BlockBytes}, {Term: 6, Start: commit.End}},
 	}
 	proof := key.Prove(cluster, &log)
-	if !key.Verifies(cluster, proof) || !reflect.DeepEqual(proof.Outline(), log.Committed()) {
-		t.Fatalf("a true proof was refused, or says %+v", proof.Outline())
+	if !key.Verifies(cluster, proof) || !reflect.DeepEqual(proof.LogSummary(), log.Committed()) {
+		t.Fatalf("a true proof was refused, or says %+v", proof.LogSummary())
 	}
 	if key.Verifies(cluster+1, proof) || (ProofKey{9}).Verifies(cluster, proof) {
 		t.Error("a proof holds for another cluster, or another key")
@@ -35,29 +35,29 @@ func TestAProofVerifiesOnlyAsItWasMade(t *testing.T) {
 }
 
 func TestTheLargestProofIsWithinTheLimit(t *testing.T) {
-	const reignsInAnOutline = 16
-	log := Outline{Commit: Mark{Term: math.MaxUint64, End: math.MaxUint64}}
-	for range reignsInAnOutline {
-		log.Reigns = append(log.Reigns, Reign{Cluster: math.MaxUint64, Term: math.MaxUint64, Start: math.MaxUint64 - 1})
+	const termsInASummary = 16
+	log := LogSummary{Commit: LogID{Term: math.MaxUint64, End: math.MaxUint64}}
+	for range termsInASummary {
+		log.TermStarts = append(log.TermStarts, TermStart{Cluster: math.MaxUint64, Term: math.MaxUint64, Start: math.MaxUint64 - 1})
 	}
 	if size := len(ProofKey{1}.Prove(1, &log)); size > MaxCommitProofBytes {
 		t.Errorf("it has %d bytes", size)
 	}
 }
 
-// An outline has only the last few reigns. Evidence from a lost history must still be seen to contradict a log that parted
+// A log summary has only the last few terms. Evidence from a lost history must still be seen to contradict a log that parted
 // from it before those, or the cluster would wait for it for ever.
 func TestAnOutlineLacksALaterTermBeforeItsReigns(t *testing.T) {
-	end := Mark{Term: 30, End: 9 * BlockBytes}
-	lost := Outline{Last: end, Commit: end, Reigns: History{{Term: 30, Start: 8 * BlockBytes}}}
-	if !lost.Lacks(Mark{Term: 5000, End: 2 * BlockBytes}) || lost.Lacks(Mark{Term: 29, End: 2 * BlockBytes}) {
+	end := LogID{Term: 30, End: 9 * BlockBytes}
+	lost := LogSummary{Last: end, Commit: end, TermStarts: History{{Term: 30, Start: 8 * BlockBytes}}}
+	if !lost.Lacks(LogID{Term: 5000, End: 2 * BlockBytes}) || lost.Lacks(LogID{Term: 29, End: 2 * BlockBytes}) {
 		t.Error("it should lack a later term, and may have an earlier one")
 	}
 }
 
 func BenchmarkProve(b *testing.B) {
-	end := Mark{Term: 30, End: 9 * BlockBytes}
-	log := Outline{Last: end, Commit: end, Reigns: History{{Term: 1}, {Term: 30, Start: 8 * BlockBytes}}}
+	end := LogID{Term: 30, End: 9 * BlockBytes}
+	log := LogSummary{Last: end, Commit: end, TermStarts: History{{Term: 1}, {Term: 30, Start: 8 * BlockBytes}}}
 	for b.Loop() {
 		ProofKey{1}.Prove(1, &log)
 	}

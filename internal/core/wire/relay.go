@@ -7,12 +7,12 @@ import "time"
 // Tip identifies the end of a committed log, so that another node can tell whether its own log passes through it.
 // The mark is enough as long as no term is used twice. The digest also covers disks that forgot a term altogether.
 type Tip struct {
-	Mark
+	LogID
 	Digest Digest128 // Of the frame that ends at the mark, or 0 if that is not known.
 }
 
 func (t *Tip) Fields(c *Codec) {
-	t.Mark.Fields(c)
+	t.LogID.Fields(c)
 	t.Digest.Fields(c)
 }
 
@@ -82,7 +82,7 @@ type Beacon struct {
 	Proof      CommitProof // The sender's latest, if the relay follows it.
 	FalseProof bool        // The proof in the visit does not verify.
 	Leader     NodeID      // 0 unless the sender is in touch with one, or is a relay that keeps up with a source which is.
-	LeaderBoot Boot
+	LeaderBoot Incarnation
 	Behind     bool   // The sender lags, or has a gap to fill.
 	Share      uint64 // How many readers a fit relay in the receiver's zone should have.
 	// WriteTime is the least that a write takes by way of the sender. A relay has no way to measure that for itself.

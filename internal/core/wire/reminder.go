@@ -4,7 +4,7 @@ package wire
 type Reminder struct {
 	// Stamp is the envelope's own, or zero. Previous is an earlier stamp of the sender's, or zero.
 	Stamp, Previous Stamp
-	// Echoes are stamps of the run ToBoot. A receiver that does not remember one of them has been reverted.
+	// Echoes are stamps of the run ToIncarnation. A receiver that does not remember one of them has been reverted.
 	Echoes []Stamp
 	// Acked, beside a HeartbeatReply, is how far the sender has acknowledged this leader's log.
 	Acked Position
@@ -54,12 +54,12 @@ func (d *Digester) Digest(envelope *Envelope) Digest128 {
 		rest := *body
 		rest.Bundle = nil
 		rest.Fields(c)
-		bundle := quickDigest(body.Bundle, uint64(envelope.FromBoot))
+		bundle := quickDigest(body.Bundle, uint64(envelope.FromIncarnation))
 		bundle.Fields(c)
 	default:
 		body.Fields(c)
 	}
-	digest := quickDigest(c.data, uint64(envelope.FromBoot))
+	digest := quickDigest(c.data, uint64(envelope.FromIncarnation))
 	if cap(c.data) > keptBytes {
 		c.data = nil
 	}

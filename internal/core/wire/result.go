@@ -99,12 +99,12 @@ type Result struct {
 	ID       RequestID
 	Code     Code
 	Index    Index    // Of a saved append's first entry. The others follow it without a gap.
-	Offset   Offset   // Of that same entry. If not 0, it asks a Kafka door for a ReadBack with Unchecked, and for Persistence.Sighted with Busy.
-	Sequence Sequence // The client's last saved sequence number, where that was asked or is the trouble. Or the log's age: see Persistence.
+	Offset   Offset   // Of that same entry. If not 0, it asks a Kafka door for a ReadBack with Unchecked, and for RetryHints.Sighted with Busy.
+	Sequence Sequence // The client's last saved sequence number, where that was asked or is the trouble. Or the log's age: see RetryHints.
 	Repeat   bool     // With success: an earlier try saved the append, and this one added nothing.
 	NoRow    bool     // With Unchecked or Busy: the log remembers nothing of what this Kafka producer sent to the stream.
 	Client   string   // A newly issued client ID.
-	Digest   Digest   // With Unchecked and ClientRetired, of a Kafka producer's batch. See Persistence.Doubted.
+	Digest   Digest   // With Unchecked and ClientRetired, of a Kafka producer's batch. See RetryHints.Doubted.
 	Stream   string   // With success, unless it is a Repeat: the partition that the leader chose for the first entry, if it did.
 	Detail   string   // For people: what happened and what to do.
 

@@ -44,7 +44,7 @@ const MaxPlainBatches = 32
 
 // isPlain reports whether a request that has passed its Check says nothing that rows cannot.
 func (r *AppendRequest) isPlain() bool {
-	if r.Rider != nil || len(r.Batches) > MaxPlainBatches || r.ToTopic && (len(r.Conditions) > 0 || !r.Persistence.fitsRow()) {
+	if r.Rider != nil || len(r.Batches) > MaxPlainBatches || r.ToTopic && (len(r.Conditions) > 0 || !r.RetryHints.fitsRow()) {
 		return false
 	}
 	for _, target := range r.Targets {

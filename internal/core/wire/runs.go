@@ -4,8 +4,8 @@ import "slices"
 
 // Run is one life of a replica's process.
 type Run struct {
-	Node NodeID
-	Boot Boot
+	Node        NodeID
+	Incarnation Incarnation
 }
 
 // Runs names, for each member, the one run that may count toward a quorum. As a command it takes effect when it enters a
@@ -13,7 +13,9 @@ type Run struct {
 type Runs []Run
 
 // Has reports whether this is the run that is named for its replica.
-func (r Runs) Has(node NodeID, boot Boot) bool { return slices.Contains(r, Run{node, boot}) }
+func (r Runs) Has(node NodeID, incarnation Incarnation) bool {
+	return slices.Contains(r, Run{node, incarnation})
+}
 
 // With names a run, in place of any other of its replica.
 func (r Runs) With(run Run) Runs {
@@ -43,5 +45,5 @@ func (r *Runs) Fields(c *Codec) { List(c, (*[]Run)(r)) }
 
 func (r *Run) Fields(c *Codec) {
 	Uint(c, &r.Node)
-	Uint(c, &r.Boot)
+	Uint(c, &r.Incarnation)
 }

@@ -53,7 +53,7 @@ type Welcome struct {
 	Layout  Layout
 	// Forebears are the dead clusters that this one carries on from. Some of their replicas may still be running.
 	Forebears []ClusterID
-	// LogAge is in minutes, as of the Hello. See Persistence.ConnectedAt.
+	// LogAge is in minutes, as of the Hello. See RetryHints.ConnectedAt.
 	LogAge Sequence
 }
 

@@ -4,7 +4,7 @@ package wire
 
 // SnapshotChunk is part of the encoded state as of a committed mark.
 type SnapshotChunk struct {
-	Mark  Mark
+	LogID LogID
 	Total uint64
 	At    uint64
 	Data  []byte
@@ -13,16 +13,16 @@ type SnapshotChunk struct {
 
 // SnapshotAck says how much of a snapshot has arrived without a gap.
 type SnapshotAck struct {
-	Mark     Mark
+	LogID    LogID
 	Received uint64
 }
 
 // RequestSnapshot is how a relay asks for a snapshot that reaches a position. No snapshot's mark has term 0, so a release
 // that does not know this request ignores it.
-func RequestSnapshot(after Position) *SnapshotAck { return &SnapshotAck{Mark: Mark{End: after}} }
+func RequestSnapshot(after Position) *SnapshotAck { return &SnapshotAck{LogID: LogID{End: after}} }
 
 // IsRequest reports whether this came from RequestSnapshot.
-func (a *SnapshotAck) IsRequest() bool { return a.Mark.Term == 0 }
+func (a *SnapshotAck) IsRequest() bool { return a.LogID.Term == 0 }
 
 // Fetch asks any replica for committed frames in [From, To), as many as make about MaxBytes.
 type Fetch struct {
@@ -53,7 +53,7 @@ type ArchiveReport struct {
 }
 
 func (s *SnapshotChunk) Fields(c *Codec) {
-	s.Mark.Fields(c)
+	s.LogID.Fields(c)
 	Uint(c, &s.Total)
 	Uint(c, &s.At)
 	c.Bytes(&s.Data)
@@ -61,7 +61,7 @@ func (s *SnapshotChunk) Fields(c *Codec) {
 }
 
 func (a *SnapshotAck) Fields(c *Codec) {
-	a.Mark.Fields(c)
+	a.LogID.Fields(c)
 	Uint(c, &a.Received)
 }
 

@@ -39,8 +39,8 @@ const FirstEdge NodeID = 100_001
 // IsEdge reports whether a gateway also serves readers, with only their streams, which it takes from a relay.
 func (id NodeID) IsEdge() bool { return id >= FirstEdge }
 
-// Boot is a random number that a replica draws each time it starts. It is never zero.
-type Boot uint64
+// Incarnation is a random number that a replica draws each time it starts. It is never zero.
+type Incarnation uint64
 
 // ClusterID names one history. Restoring or forcing a cluster gives it a new one.
 type ClusterID uint64
@@ -85,22 +85,22 @@ func (p Position) Within() int64 { return int64(uint32(p)) }
 
 func (p Position) String() string { return fmt.Sprintf("%d+%d", p.Segment(), p.Within()) }
 
-// Mark names a prefix of the log by where it ends and by the term of its last frame. Two logs that pass through
-// one mark are identical up to it. The zero Mark is the empty log.
-type Mark struct {
+// LogID names a prefix of the log by where it ends and by the term of its last frame. Two logs that pass through
+// one mark are identical up to it. The zero LogID is the empty log.
+type LogID struct {
 	Term Term
 	End  Position
 }
 
 // Compare orders marks as Raft orders logs: by term, then by length.
-func (m Mark) Compare(other Mark) int {
+func (m LogID) Compare(other LogID) int {
 	return cmp.Or(cmp.Compare(m.Term, other.Term), cmp.Compare(m.End, other.End))
 }
 
-func (m Mark) String() string { return fmt.Sprintf("%v@%d", m.End, m.Term) }
+func (m LogID) String() string { return fmt.Sprintf("%v@%d", m.End, m.Term) }
 
 // Fields lists the mark's fields for a codec.
-func (m *Mark) Fields(c *Codec) {
+func (m *LogID) Fields(c *Codec) {
 	Uint(c, &m.Term)
 	Uint(c, &m.End)
 }

@@ -35,8 +35,8 @@ type AppendRequest struct {
 	ToTopic bool
 	// Keyless says that some record has no key. Check sets it, so that the leader need not look at the records.
 	Keyless bool
-	// Persistence is what the Kafka door has seen of a producer.
-	Persistence Persistence
+	// RetryHints is what the Kafka door has seen of a producer.
+	RetryHints RetryHints
 
 	checked       bool
 	expandedBytes int // Of the records in compressed batches.
@@ -221,9 +221,9 @@ func (r *AppendRequest) Fields(c *Codec) {
 	c.Flags(&r.ToTopic, &r.Keyless, &hasRider)
 	codeIf(c, &r.Rider, hasRider)
 	if r.ToTopic {
-		r.Persistence.code(c)
+		r.RetryHints.code(c)
 	} else if c.decoding {
-		r.Persistence = Persistence{}
+		r.RetryHints = RetryHints{}
 	}
 }
 

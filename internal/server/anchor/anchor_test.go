@@ -46,7 +46,7 @@ func open(t *testing.T, settings config.Config) *File {
 }
 
 func at(end wire.Position) store.Anchor {
-	return store.Anchor{ID: 99, Reached: wire.Mark{Term: 1, End: end}}
+	return store.Anchor{ID: 99, Reached: wire.LogID{Term: 1, End: end}}
 }
 
 // A power cut may tear every block that has been written since the last sync.
@@ -166,7 +166,7 @@ func TestAFlushIsInTheAnchorBeforeItEnds(t *testing.T) {
 func TestAVoteIsInTheAnchorBeforeItsFlushEnds(t *testing.T) {
 	settings := settingsIn(t)
 	f := open(t, settings)
-	must(t, f.Hold(wire.Mark{}, 7)())
+	must(t, f.Hold(wire.LogID{}, 7)())
 	if f.syncedSerial == 0 || f.syncedSerial != f.latest.serial {
 		t.Error("the wait has ended before the sync")
 	}
@@ -215,7 +215,7 @@ func TestTheLogWaitsForAnAnchorWhoseDeviceIsHungOrFull(t *testing.T) {
 			go func() {
 				for ctx.Err() == nil {
 					time.Sleep(flushTime)
-					if f.Hold(wire.Mark{Term: 1, End: wire.Position(flushes.Load() + 1)}, 0)() == nil {
+					if f.Hold(wire.LogID{Term: 1, End: wire.Position(flushes.Load() + 1)}, 0)() == nil {
 						f.Set(at(wire.Position(flushes.Add(1))))
 					}
 				}

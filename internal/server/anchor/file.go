@@ -93,7 +93,7 @@ type File struct {
 	mutex   sync.Mutex
 	latest  record
 	bells   []chan struct{} // Of the goroutines that write it.
-	flushed wire.Mark       // The last frame that Hold was given.
+	flushed wire.LogID      // The last frame that Hold was given.
 	voted   wire.Term       // The last vote.
 
 	syncing      chan struct{} // Holds a token for the whole of a synced write.
@@ -211,7 +211,7 @@ func (f *File) Sync() error {
 }
 
 // Hold is store.Devices.Anchor. While the device is hung or full its wait lasts, and the log soon stands still as on a hung disk.
-func (f *File) Hold(frame wire.Mark, voted wire.Term) (wait func() error) {
+func (f *File) Hold(frame wire.LogID, voted wire.Term) (wait func() error) {
 	f.mutex.Lock()
 	frame, voted = cmp.Or(frame, f.flushed), cmp.Or(voted, f.voted)
 	isNews := frame != f.flushed || voted != f.voted

@@ -86,7 +86,7 @@ func InspectAnchor(settings config.Config) (Anchoring, error) {
 		return Anchoring{}, err
 	}
 	defer file.Close()
-	anchoring.HasServed = file.Found.Reached != wire.Mark{} || file.Found.Removed
+	anchoring.HasServed = file.Found.Reached != wire.LogID{} || file.Found.Removed
 	return anchoring, nil
 }
 

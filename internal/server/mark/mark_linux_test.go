@@ -34,8 +34,8 @@ func newReplica(t testing.TB) config.Config {
 }
 
 func markOf(term wire.Term) replica.MemoryMark {
-	frame := wire.Mark{Term: term, End: 4096}
-	backers := []wire.Backer{{Run: wire.Run{Node: 2, Boot: 5}, Term: term}}
+	frame := wire.LogID{Term: term, End: 4096}
+	backers := []wire.Backer{{Run: wire.Run{Node: 2, Incarnation: 5}, Term: term}}
 	return replica.MemoryMark{
 		Legacy: raft.Legacy{Name: 9, Backers: backers, Acknowledged: frame}, AnchorID: 3, Reached: frame, Held: frame, Term: term,
 	}

@@ -84,7 +84,7 @@ func reach(t *testing.T, from, to *station, term wire.Term, body wire.Body) {
 
 func TestEveryLaneCarriesAndStrangersAreAnswered(t *testing.T) {
 	one, two := startPair(t)
-	for term, body := range []wire.Body{new(wire.Pulse), new(wire.Replicate), new(wire.Fetched)} {
+	for term, body := range []wire.Body{new(wire.PeerStatus), new(wire.Replicate), new(wire.Fetched)} {
 		reach(t, one, two, wire.Term(term), body)
 		reach(t, two, one, wire.Term(term), body)
 	}
@@ -97,17 +97,17 @@ func TestAReplicaIsFoundAtEitherTheLogsAddressOrTheConfigs(t *testing.T) {
 		one := startStation(t, 1, "127.0.0.1:0")
 		one.Configured = []wire.Member{{ID: 2, Peer: addresses[1]}}
 		one.Learn([]wire.Member{{ID: 2, Peer: addresses[0]}})
-		reach(t, one, two, wire.Term(term), new(wire.Pulse))
+		reach(t, one, two, wire.Term(term), new(wire.PeerStatus))
 		one.stop()
 	}
 }
 
 func TestDeathIsNoticedWithNothingToSend(t *testing.T) {
 	one, two := startPair(t)
-	reach(t, one, two, 1, new(wire.Pulse))
+	reach(t, one, two, 1, new(wire.PeerStatus))
 	two.stop()
 	one.await(t, func() {}, func(event replica.Event) bool { return event == replica.PeerGone{Node: 2} })
-	reach(t, one, startStation(t, 2, two.Address), 2, new(wire.Pulse))
+	reach(t, one, startStation(t, 2, two.Address), 2, new(wire.PeerStatus))
 }
 
 // Far more is sent than any queue and socket can hold. Send must drop it, and the lane must work afterwards.
@@ -164,7 +164,7 @@ func TestWrongCallersAreTurnedAway(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer connection.Close()
-		socket.Write[wire.Message](connection, example.first, &wire.Envelope{From: 1, To: 2, Body: new(wire.Pulse)})
+		socket.Write[wire.Message](connection, example.first, &wire.Envelope{From: 1, To: 2, Body: new(wire.PeerStatus)})
 		reply, err := socket.NewReader(connection, nil).Next()
 		if result, ok := reply.(*wire.Result); !ok || result.Code != example.want || result.Detail == "" {
 			t.Errorf("%s: got %+v, %v", name, reply, err)
@@ -205,10 +205,10 @@ func TestSmallAndLargeEnvelopesKeepTheirOrder(t *testing.T) {
 // The caller's own writes must be held up by a partition as the link's are, but without blocking the caller.
 func TestAnIsolatedSenderNeitherBlocksNorGetsThrough(t *testing.T) {
 	one, two := startPair(t)
-	reach(t, one, two, 1, new(wire.Pulse))
+	reach(t, one, two, 1, new(wire.PeerStatus))
 	one.faults.Inject(fault.Set{Isolated: true})
 	for range 100 {
-		one.Send(&wire.Envelope{From: 1, To: 2, Term: 2, Body: new(wire.Pulse)})
+		one.Send(&wire.Envelope{From: 1, To: 2, Term: 2, Body: new(wire.PeerStatus)})
 	}
 	isHeldUp := func(event replica.Event) bool {
 		arrival, ok := event.(replica.FromPeer)
@@ -227,7 +227,7 @@ func TestALinkReportsItsSegmentsThroughTheSpool(t *testing.T) {
 		t.Skip("only Linux counts segments")
 	}
 	one, _ := startPair(t)
-	one.await(t, func() { one.Send(&wire.Envelope{From: 1, To: 2, Body: new(wire.Pulse)}) }, func(event replica.Event) bool {
+	one.await(t, func() { one.Send(&wire.Envelope{From: 1, To: 2, Body: new(wire.PeerStatus)}) }, func(event replica.Event) bool {
 		report, ok := event.(replica.SegmentsSent)
 		return ok && report.Packets.Total > 0
 	})

@@ -105,7 +105,7 @@ func (m *Mesh) receive(connection net.Conn) *wire.Result {
 // turnAwayRemoved passes on nothing of a removed replica's message but which run sent it, so that the run is told to stop.
 func (m *Mesh) turnAwayRemoved(from wire.NodeID, message wire.Message) *wire.Result {
 	if envelope, ok := message.(*wire.Envelope); ok {
-		bare := &wire.Envelope{From: from, FromBoot: envelope.FromBoot, To: m.Node, Body: new(wire.Pulse)}
+		bare := &wire.Envelope{From: from, FromIncarnation: envelope.FromIncarnation, To: m.Node, Body: new(wire.PeerStatus)}
 		m.Urgent.PutAndCall(m.Arrived, bare.EstimateSize(), replica.FromPeer{Envelope: bare})
 	}
 	return refuse(wire.Denied, "replica %d was removed from the cluster", from)

@@ -10,7 +10,7 @@ import (
 func TestEvictedFramesAreCountedOnceUntilTheirLinksLetGo(t *testing.T) {
 	one, _ := startPair(t) // Nobody knows where node 3 is, so what it is sent is dropped.
 	first := wire.SealFrame(wire.FrameHeader{Term: 1}, nil)
-	second := wire.SealFrame(wire.FrameHeader{Term: 1, After: first.Mark()}, nil)
+	second := wire.SealFrame(wire.FrameHeader{Term: 1, After: first.LogID()}, nil)
 	unflushed := one.Enqueue(
 		&wire.Envelope{From: 1, To: 2, Body: new(wire.Replicate)},
 		&wire.Envelope{From: 1, To: 2, Body: &wire.Replicate{Frames: []wire.Frame{first}}},

@@ -79,7 +79,7 @@ func workOf(request wire.Message) int {
 	case *wire.CursorRequest:
 		items = request.Rows()
 	case *wire.GroupRequest:
-		items = len(request.Bookmarks)
+		items = len(request.CommittedOffsets)
 	case *wire.ReadRequest:
 		items = len(request.Streams)
 	case *wire.EndRequest:

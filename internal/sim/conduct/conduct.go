@@ -21,7 +21,7 @@ type Monitor struct {
 	configuredRoundTrip time.Duration
 
 	runs   [place.Limit]*run // The latest of each replica.
-	byBoot map[wire.Boot]*run
+	byBoot map[wire.Incarnation]*run
 	terms  map[wire.Term]*term
 	acks   map[wire.Sighting]bool // Every acknowledgement that was sent.
 	votes  [place.Limit]map[wire.Term]wire.NodeID
@@ -34,41 +34,41 @@ type Monitor struct {
 // run is one process of a replica.
 type run struct {
 	place     place.Place
-	boot      wire.Boot
+	boot      wire.Incarnation
 	startedAt time.Duration // By its own clock.
 	before    int           // How many frames the ledger had seen when it started.
 	admitted  bool
 	proven    bool // By its own word.
 	isHeir    bool // The same, though checkHeir has judged that.
 	// name is the run that an heir of this one may count as, or 0.
-	name      wire.Boot
+	name      wire.Incarnation
 	acked     wire.Position
-	addressed place.Set // Those that have sent this very run something other than a pulse.
+	addressed place.Set // Those that have sent this very run something other than a peer status.
 	peers     [place.Limit]peer
 
 	answeredAt time.Duration // While it leads: when another replica last answered a heartbeat, or else when it began to lead.
 
-	longestRoundTrip time.Duration // That any pulse to it has shown.
-	roundTrip        time.Duration // To a majority, by its own latest pulse, as far as that can be true.
+	longestRoundTrip time.Duration // That any peer status to it has shown.
+	roundTrip        time.Duration // To a majority, by its own latest peer status, as far as that can be true.
 }
 
 // peer is what a run has heard from another replica.
 type peer struct {
-	boot wire.Boot
-	// The latest pulse, and when that came.
-	last     wire.Mark
-	pulsedAt time.Duration
+	boot wire.Incarnation
+	// The latest peer status, and when that came.
+	last     wire.LogID
+	statusAt time.Duration
 	lost     bool
 	// The latest acknowledgement, and the latest that makes this run a witness.
-	acked, witnessed wire.Mark
+	acked, witnessed wire.LogID
 }
 
 // term is what was said in one term.
 type term struct {
-	ballots []ballot
-	judged  bool // Its election has been checked.
-	byAll   bool // Every voter granted or abstained.
-	acked   map[*run]wire.Position
+	voteResponses []voteResponse
+	judged        bool // Its election has been checked.
+	byAll         bool // Every voter granted or abstained.
+	acked         map[*run]wire.Position
 
 	stoodWith [place.Limit]wire.Term // The term of each candidate's last frame.
 }
@@ -90,7 +90,7 @@ type Round struct {
 func New(ledger *ledger.Ledger, grace, hearing, configuredRoundTrip time.Duration) *Monitor {
 	return &Monitor{
 		ledger: ledger, grace: grace, hearing: hearing, configuredRoundTrip: configuredRoundTrip,
-		byBoot: map[wire.Boot]*run{}, terms: map[wire.Term]*term{},
+		byBoot: map[wire.Incarnation]*run{}, terms: map[wire.Term]*term{},
 		acks: map[wire.Sighting]bool{}, answers: map[forwarded]bool{},
 	}
 }
@@ -113,7 +113,7 @@ func (m *Monitor) Check(round Round) {
 	}
 	r := m.runs[where]
 	if r.boot == 0 && len(round.Sent) > 0 {
-		r.boot = round.Sent[0].FromBoot
+		r.boot = round.Sent[0].FromIncarnation
 		m.byBoot[r.boot] = r
 	}
 	for _, envelope := range round.Heard {
@@ -139,17 +139,17 @@ func (m *Monitor) Check(round Round) {
 
 func (m *Monitor) hear(r *run, envelope *wire.Envelope, round Round) {
 	from := &r.peers[envelope.From]
-	if from.boot != envelope.FromBoot {
-		from.boot, from.last = envelope.FromBoot, wire.Mark{}
+	if from.boot != envelope.FromIncarnation {
+		from.boot, from.last = envelope.FromIncarnation, wire.LogID{}
 	}
 	from.lost = from.lost || envelope.Standing == wire.Lost
-	if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
-		from.last, from.pulsedAt = pulse.Last, round.Clock
-		if envelope.ToBoot == r.boot && pulse.Echo != 0 {
-			roundTrip := round.Clock - time.Duration(pulse.Echo+pulse.EchoHeld)
+	if peerStatus, isPeerStatus := envelope.Body.(*wire.PeerStatus); isPeerStatus {
+		from.last, from.statusAt = peerStatus.Last, round.Clock
+		if envelope.ToIncarnation == r.boot && peerStatus.Echo != 0 {
+			roundTrip := round.Clock - time.Duration(peerStatus.Echo+peerStatus.EchoHeld)
 			r.longestRoundTrip = max(r.longestRoundTrip, roundTrip)
 		}
-	} else if envelope.ToBoot == r.boot {
+	} else if envelope.ToIncarnation == r.boot {
 		r.addressed |= place.SetOf(envelope.From)
 		m.witness(from, envelope, round)
 	}
@@ -157,18 +157,18 @@ func (m *Monitor) hear(r *run, envelope *wire.Envelope, round Round) {
 
 func (m *Monitor) checkSent(r *run, envelope *wire.Envelope, round Round) {
 	switch body := envelope.Body.(type) {
-	case *wire.Pulse:
+	case *wire.PeerStatus:
 		r.roundTrip = min(time.Duration(body.RoundTrip), r.longestRoundTrip)
 		m.checkMembers(body, round.After)
 		m.checkSightings(r, envelope, body, round.After)
 	case *wire.VoteRequest:
 		m.stand(r, envelope, body)
-	case *wire.Ballot:
+	case *wire.VoteResponse:
 		if r.checkAddressed(envelope); body.Granted {
 			m.checkHeardWitnesses(r, round)
 		}
 		if body.Granted && !body.Trial {
-			m.ballot(r, envelope, body)
+			m.voteResponse(r, envelope, body)
 		} else if body.Granted && body.Waited {
 			m.checkWaited(r, envelope, round)
 		}
@@ -178,7 +178,7 @@ func (m *Monitor) checkSent(r *run, envelope *wire.Envelope, round Round) {
 	case *wire.HeartbeatReply:
 		m.answer(r, envelope)
 	case *wire.Heartbeat:
-		if admitted := m.byBoot[envelope.ToBoot]; body.Admit && admitted != nil {
+		if admitted := m.byBoot[envelope.ToIncarnation]; body.Admit && admitted != nil {
 			m.checkCaughtUp(admitted)
 		}
 	case *wire.Forwarded:

@@ -10,8 +10,8 @@ import (
 	"tideline/internal/sim/place"
 )
 
-// ballot is a vote that was granted in an election, or from a Lost replica, an abstention.
-type ballot struct {
+// voteResponse is a vote that was granted in an election, or from a Lost replica, an abstention.
+type voteResponse struct {
 	from      *run
 	to        wire.NodeID
 	standing  wire.Standing
@@ -35,11 +35,11 @@ func (m *Monitor) stand(r *run, envelope *wire.Envelope, request *wire.VoteReque
 	}
 }
 
-func (m *Monitor) ballot(r *run, envelope *wire.Envelope, granted *wire.Ballot) {
+func (m *Monitor) voteResponse(r *run, envelope *wire.Envelope, granted *wire.VoteResponse) {
 	number := granted.Term
 	m.vote(r, number, envelope.To)
 	t := m.term(number)
-	t.ballots = append(t.ballots, ballot{r, envelope.To, envelope.Standing, granted.Remembers})
+	t.voteResponses = append(t.voteResponses, voteResponse{r, envelope.To, envelope.Standing, granted.Remembers})
 }
 
 // checkMandate judges an election once the leader's first frame shows who the voters are, and what it claims.
@@ -52,7 +52,7 @@ func (m *Monitor) checkMandate(leader *run, status *wire.Status) {
 	t.judged = true
 	voters := sides[0] | sides[1]
 	var heard, intact, proven, remembering place.Set
-	for _, b := range append(slices.Clip(t.ballots), ballot{leader, status.Node, status.Standing, false}) {
+	for _, b := range append(slices.Clip(t.voteResponses), voteResponse{leader, status.Node, status.Standing, false}) {
 		if from := place.SetOf(b.from.place) & voters; b.to == status.Node {
 			if heard |= from; b.standing != wire.Lost {
 				intact |= from
@@ -80,8 +80,8 @@ func (m *Monitor) checkMandate(leader *run, status *wire.Status) {
 // checkWord sees that every run which some resume named has voted for a leader.
 func (m *Monitor) checkWord(leader *run, status *wire.Status) {
 	withheld := func(named wire.Run) bool {
-		granted := func(b ballot) bool { return b.from.boot == named.Boot && b.to == status.Node }
-		return named.Boot != leader.boot && !slices.ContainsFunc(m.term(status.Term).ballots, granted)
+		granted := func(b voteResponse) bool { return b.from.boot == named.Incarnation && b.to == status.Node }
+		return named.Incarnation != leader.boot && !slices.ContainsFunc(m.term(status.Term).voteResponses, granted)
 	}
 	if !slices.ContainsFunc(m.ledger.Words, func(word wire.Runs) bool { return !slices.ContainsFunc(word, withheld) }) {
 		failure.Raise(failure.StrictWaits, "replica %v leads term %d without the vote of some run that the operator named", leader.place, status.Term)
@@ -90,17 +90,17 @@ func (m *Monitor) checkWord(leader *run, status *wire.Status) {
 
 // checkWaited judges a voter's word, in a trial, that no better log has come forward. It knows only that the wait
 // began no sooner than the run.
-func (m *Monitor) checkWaited(r *run, ballot *wire.Envelope, round Round) {
+func (m *Monitor) checkWaited(r *run, voteResponse *wire.Envelope, round Round) {
 	running := round.Clock - r.startedAt
 	if running < m.grace {
 		failure.Raise(failure.Patient, "replica %v says that it has waited, and has run for %v", r.place, running)
 	}
-	if running >= m.grace+m.betterLogWait(r) || len(round.Heard) != 1 { // In a longer round, a pulse may have come after the request.
+	if running >= m.grace+m.betterLogWait(r) || len(round.Heard) != 1 { // In a longer round, a peer status may have come after the request.
 		return
 	}
 	request, asked := round.Heard[0].Body.(*wire.VoteRequest)
-	for other := range (place.Machines &^ place.SetOf(ballot.To) &^ m.ledger.Removed()).All() {
-		if p := &r.peers[other]; asked && !p.lost && round.Clock-p.pulsedAt < m.grace &&
+	for other := range (place.Machines &^ place.SetOf(voteResponse.To) &^ m.ledger.Removed()).All() {
+		if p := &r.peers[other]; asked && !p.lost && round.Clock-p.statusAt < m.grace &&
 			p.last.Compare(request.Last) > 0 && !m.ledger.Overrules(request.Commit, p.last) {
 			failure.Raise(failure.Patient, "replica %v would settle for a log at %v, and has just heard of %v from replica %v",
 				r.place, request.Last, p.last, other)
@@ -136,11 +136,11 @@ func (m *Monitor) checkAnswered(leader *run, round Round) {
 }
 
 // checkMembers sees that a replica goes by the latest membership in its log.
-func (m *Monitor) checkMembers(pulse *wire.Pulse, status *wire.Status) {
+func (m *Monitor) checkMembers(peerStatus *wire.PeerStatus, status *wire.Status) {
 	voters, learners := ledger.SplitMembers(status.Members)
-	wantVoters, wantLearners, seen := m.ledger.MembersAt(pulse.Last)
+	wantVoters, wantLearners, seen := m.ledger.MembersAt(peerStatus.Last)
 	if seen && (voters != wantVoters || learners != wantLearners) {
 		failure.Raise(failure.MembersByLog, "replica %d has voters {%v} and learners {%v}, and its log, at %v, {%v} and {%v}",
-			status.Node, voters, learners, pulse.Last, wantVoters, wantLearners)
+			status.Node, voters, learners, peerStatus.Last, wantVoters, wantLearners)
 	}
 }

@@ -49,8 +49,8 @@ func (m *Monitor) checkAck(r *run, envelope *wire.Envelope, match wire.Position)
 
 // markAt is the mark at a position in the log of a term's leader. An older frame can be acknowledged before the ledger has seen
 // any of that term, and is then found in the log that the leader stood with.
-func (m *Monitor) markAt(number wire.Term, end wire.Position) wire.Mark {
-	if mark := m.ledger.MarkAt(number, end); mark != (wire.Mark{}) {
+func (m *Monitor) markAt(number wire.Term, end wire.Position) wire.LogID {
+	if mark := m.ledger.MarkAt(number, end); mark != (wire.LogID{}) {
 		return mark
 	}
 	return m.ledger.MarkAt(m.term(number).stoodWith[m.ledger.LeaderOf(number)], end)
@@ -68,10 +68,10 @@ func (m *Monitor) checkCommit(leader *run, round Round) {
 	t, counted := m.term(after.Term), place.SetOf(leader.place)
 	vouched := t.byAll || m.ledger.UnconfirmedBy(after.Term, after.Commit)
 	for r, acked := range t.acked {
-		elected := func(b ballot) bool {
+		elected := func(b voteResponse) bool {
 			return vouched && b.from == r && (b.standing != wire.Lost || t.byAll && b.remembers)
 		}
-		if acked >= after.Commit && (r.proven || r.isHeir || slices.ContainsFunc(t.ballots, elected)) {
+		if acked >= after.Commit && (r.proven || r.isHeir || slices.ContainsFunc(t.voteResponses, elected)) {
 			counted |= place.SetOf(r.place)
 		}
 	}
@@ -83,13 +83,13 @@ func (m *Monitor) checkCommit(leader *run, round Round) {
 
 // forwarded names a write that a follower passed on.
 type forwarded struct {
-	by, via wire.Boot
+	by, via wire.Incarnation
 	id      wire.RequestID
 }
 
 func (m *Monitor) checkAnsweredOnce(envelope *wire.Envelope, answer *wire.Forwarded) {
 	for _, result := range answer.Results {
-		write := forwarded{envelope.FromBoot, envelope.ToBoot, result.ID}
+		write := forwarded{envelope.FromIncarnation, envelope.ToIncarnation, result.ID}
 		if m.answers[write] {
 			failure.Raise(failure.DecidedOnce, "replica %d answered write %d of proxy %d twice", envelope.From, write.id, envelope.To)
 		}

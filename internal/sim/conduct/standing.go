@@ -45,7 +45,7 @@ func (m *Monitor) checkHeardWitnesses(r *run, round Round) {
 	}
 	voters, _ := ledger.SplitMembers(round.After.Members)
 	for witness := range (voters & m.ledger.Steady() &^ place.SetOf(r.place)).All() {
-		if r.peers[witness].pulsedAt == 0 {
+		if r.peers[witness].statusAt == 0 {
 			failure.Raise(failure.LossNoticed, "replica %v votes %v after it started, and has not heard from %v",
 				r.place, round.Clock-r.startedAt, witness)
 		}
@@ -58,7 +58,7 @@ func (m *Monitor) witness(from *peer, envelope *wire.Envelope, round Round) {
 	if !isAck {
 		return
 	}
-	if reached := (wire.Mark{Term: envelope.Term, End: ack.Match}); reached.Compare(from.acked) > 0 {
+	if reached := (wire.LogID{Term: envelope.Term, End: ack.Match}); reached.Compare(from.acked) > 0 {
 		from.acked = reached
 		if envelope.Standing == wire.Proven && round.After.Role == wire.Leader && round.After.Term == envelope.Term {
 			from.witnessed = m.markAt(reached.Term, reached.End)
@@ -66,11 +66,11 @@ func (m *Monitor) witness(from *peer, envelope *wire.Envelope, round Round) {
 	}
 }
 
-// checkSightings sees that a pulse tells its receiver how far it was seen to come: no less, and nothing made up.
-func (m *Monitor) checkSightings(r *run, envelope *wire.Envelope, pulse *wire.Pulse, status *wire.Status) {
+// checkSightings sees that a peer status tells its receiver how far it was seen to come: no less, and nothing made up.
+func (m *Monitor) checkSightings(r *run, envelope *wire.Envelope, peerStatus *wire.PeerStatus, status *wire.Status) {
 	sighting, to := wire.Sighting{Node: envelope.To}, place.Place(envelope.To)
-	if at := slices.IndexFunc(pulse.Sightings, func(s wire.Sighting) bool { return s.Node == envelope.To }); at >= 0 {
-		if sighting = pulse.Sightings[at]; !m.acks[sighting] && m.ledger.LeaderOf(sighting.Reached.Term) != to {
+	if at := slices.IndexFunc(peerStatus.Sightings, func(s wire.Sighting) bool { return s.Node == envelope.To }); at >= 0 {
+		if sighting = peerStatus.Sightings[at]; !m.acks[sighting] && m.ledger.LeaderOf(sighting.Reached.Term) != to {
 			failure.Raise(failure.Witnessed, "replica %v says that %v acknowledged %v, which it never did",
 				r.place, to, sighting.Reached)
 		}
@@ -83,7 +83,7 @@ func (m *Monitor) checkSightings(r *run, envelope *wire.Envelope, pulse *wire.Pu
 }
 
 // unheardRun stands for the boot number of a sole voter that has had nobody to send it to. Real ones are odd.
-const unheardRun wire.Boot = 2
+const unheardRun wire.Incarnation = 2
 
 // checkHeir sees that a run claims only the name of the last one that was admitted on its machine, with no reboot or verdict of
 // Lost since.

@@ -123,8 +123,8 @@ func TestARunIsExploredInBrowser(t *testing.T) {
 	b := open(t, load(t, "power-loss"))
 	b.expect(`element("verdict").textContent === "PASSED" && view.from <= 0 && view.until >= run.end`)
 
-	b.do(chromedp.SendKeys(chromedp.CSS("#search"), "Ballot\r"))
-	b.expect(`view.focus.label === "Ballot" && stage.bright.every(item => item.first.label === "Ballot")`)
+	b.do(chromedp.SendKeys(chromedp.CSS("#search"), "VoteResponse\r"))
+	b.expect(`view.focus.label === "VoteResponse" && stage.bright.every(item => item.first.label === "VoteResponse")`)
 
 	x, y := b.centreOnSelected()
 	b.do(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseWheel, x, y, func(wheel *input.DispatchMouseEventParams) {
@@ -134,7 +134,7 @@ func TestARunIsExploredInBrowser(t *testing.T) {
 
 	x, y = b.centreOnSelected()
 	b.do(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, x, y))
-	b.expect(`!element("tip").hidden && /Ballot.*\n.*arrived after/.test(element("tip").textContent)`)
+	b.expect(`!element("tip").hidden && /VoteResponse.*\n.*arrived after/.test(element("tip").textContent)`)
 
 	b.do(chromedp.MouseClickXY(x, y))
 	b.expect(`view.focus.kind === "delivered" && element("chain").textContent.includes("VoteRequest")`)

@@ -123,7 +123,7 @@ func (k *situations) judge(g *group, claimant *state) verdict {
 // learnsRightly tells a follower of its leader's claim. The search goes on from the state that has not been told.
 func (k *situations) learnsRightly(follower, leader *state) bool {
 	heartbeat := k.letter(&wire.Envelope{
-		From: leader.id, FromBoot: follower.runs[leader.id], To: follower.id, ToBoot: follower.runs[follower.id],
+		From: leader.id, FromIncarnation: follower.runs[leader.id], To: follower.id, ToIncarnation: follower.runs[follower.id],
 		Term: leader.claim.term, Standing: wire.Unproven, Body: &wire.Heartbeat{Commit: leader.claim.end},
 	})
 	told := k.move(follower, event{arrive, heartbeat}).to

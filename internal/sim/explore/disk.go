@@ -18,14 +18,14 @@ type disk struct {
 type write struct {
 	hard  *raft.HardState
 	frame wire.Frame
-	cut   *wire.Mark
+	cut   *wire.LogID
 }
 
 func foundingDisk() disk { return disk{hard: raft.HardState{Standing: wire.Unproven}} }
 
 func (d *disk) SaveState(hard raft.HardState) { d.pending = append(d.pending, write{hard: &hard}) }
 func (d *disk) Append(frame wire.Frame)       { d.pending = append(d.pending, write{frame: frame}) }
-func (d *disk) Truncate(to wire.Mark)         { d.pending = append(d.pending, write{cut: &to}) }
+func (d *disk) Truncate(to wire.LogID)        { d.pending = append(d.pending, write{cut: &to}) }
 func (d *disk) HasRoom(wire.Position) bool    { return true }
 func (d *disk) HasRoomFor(wire.Frame) bool    { return true }
 
@@ -48,18 +48,18 @@ func (d *disk) repeats() (count int) {
 	for _, w := range d.pending {
 		latest := d.pending[len(d.pending)-1]
 		if w.hard != nil && latest.hard != nil && *w.hard == *latest.hard ||
-			w.frame != nil && latest.frame != nil && w.frame.Mark() == latest.frame.Mark() {
+			w.frame != nil && latest.frame != nil && w.frame.LogID() == latest.frame.LogID() {
 			count++
 		}
 	}
 	return count
 }
 
-func (d *disk) last() wire.Mark {
+func (d *disk) last() wire.LogID {
 	if len(d.frames) == 0 {
-		return wire.Mark{}
+		return wire.LogID{}
 	}
-	return d.frames[len(d.frames)-1].Mark()
+	return d.frames[len(d.frames)-1].LogID()
 }
 
 func (d *disk) finishWrite() {

@@ -41,7 +41,7 @@ type replica struct {
 	node *raft.Node
 	disk disk
 	// runs has this replica's boot number, and the newest that it has heard of each peer. They count from 1.
-	runs [replicas + 1]wire.Boot
+	runs [replicas + 1]wire.Incarnation
 	// said is what it has sent in this run and term. The network keeps everything, so a repeat is no news.
 	said []*letter
 
@@ -74,7 +74,7 @@ func (r *replica) start() {
 	}
 	r.said, r.disk.pending, r.disk.hard = nil, nil, r.disk.hard.Restarted(r.disk.last())
 	config := raft.Config{
-		Cluster: 1, ID: r.id, Boot: r.runs[r.id], StrictRecovery: true,
+		Cluster: 1, ID: r.id, Incarnation: r.runs[r.id], StrictRecovery: true,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 30, MessageBytes: 1, // One frame a message, so that each can be lost alone.
 		Timers: timing.For,
 	}
@@ -93,9 +93,9 @@ func (r *replica) peers() [replicas - 1]wire.NodeID {
 	return [...]wire.NodeID{r.id%replicas + 1, (r.id+1)%replicas + 1}
 }
 
-// greeting is a pulse that says nothing but its sender's boot number and standing.
-func greeting(from wire.NodeID, boot wire.Boot, to wire.NodeID, standing wire.Standing) *wire.Envelope {
-	return &wire.Envelope{From: from, FromBoot: boot, To: to, Standing: standing, Body: &wire.Pulse{}}
+// greeting is a peer status that says nothing but its sender's boot number and standing.
+func greeting(from wire.NodeID, boot wire.Incarnation, to wire.NodeID, standing wire.Standing) *wire.Envelope {
+	return &wire.Envelope{From: from, FromIncarnation: boot, To: to, Standing: standing, Body: &wire.PeerStatus{}}
 }
 
 // apply carries out an event, and returns what the real code sends. It panics if the replica breaks a rule by itself.
@@ -103,16 +103,16 @@ func (r *replica) apply(e event) (sent []*wire.Envelope) {
 	term, led := r.node.Term(), r.node.Role() == wire.Leader
 	switch e.kind {
 	case arrive:
-		if from, boot := e.envelope.From, e.envelope.FromBoot; boot > r.runs[from] {
+		if from, boot := e.envelope.From, e.envelope.FromIncarnation; boot > r.runs[from] {
 			r.runs[from] = boot
 			r.node.Receive(greeting(from, boot, r.id, wire.Unproven)) // Without it, all that differs is that votes wait.
 		}
 		r.node.Receive(e.envelope.Envelope)
 	case stand:
 		// An order to take over starts an election at once. A candidate takes orders only after a leader's heartbeat.
-		for _, body := range []wire.Body{&wire.Heartbeat{}, &wire.TakeOver{}} {
+		for _, body := range []wire.Body{&wire.Heartbeat{}, &wire.TimeoutNow{}} {
 			order := greeting(r.peers()[0], r.runs[r.peers()[0]], r.id, wire.Unproven)
-			order.ToBoot, order.Term, order.Body = r.runs[r.id], term, body
+			order.ToIncarnation, order.Term, order.Body = r.runs[r.id], term, body
 			r.node.Receive(order)
 		}
 	case propose:
@@ -167,9 +167,9 @@ func (r *replica) frames() (frames []wire.Frame) {
 func (r *replica) offers(sent []*wire.Envelope, restarted bool) (offers []*wire.Envelope) {
 	for _, envelope := range sent {
 		switch body := envelope.Body.(type) {
-		case *wire.Pulse, *wire.HeartbeatReply, *wire.Reject, *wire.Forward, *wire.Forwarded:
+		case *wire.PeerStatus, *wire.HeartbeatReply, *wire.Reject, *wire.Forward, *wire.Forwarded:
 			continue // They serve timers, reads and resending.
-		case *wire.Ballot:
+		case *wire.VoteResponse:
 			if !body.Granted {
 				continue // A refusal can only stop what would happen if it were lost.
 			}
@@ -200,7 +200,7 @@ func (r *replica) offers(sent []*wire.Envelope, restarted bool) (offers []*wire.
 		}
 		for _, body := range bodies {
 			envelope := greeting(r.id, r.runs[r.id], peer, r.node.Standing())
-			envelope.ToBoot, envelope.Term, envelope.Body = r.runs[peer], r.node.Term(), body
+			envelope.ToIncarnation, envelope.Term, envelope.Body = r.runs[peer], r.node.Term(), body
 			offers = append(offers, envelope)
 		}
 	}
@@ -248,7 +248,7 @@ type view struct {
 	role      wire.Role
 	term      wire.Term
 	accepting bool
-	runs      [replicas + 1]wire.Boot
+	runs      [replicas + 1]wire.Incarnation
 	writing   bool
 	led       uint64
 
@@ -269,7 +269,7 @@ func (r *replica) view() view {
 func (v *view) allows(e event) bool {
 	switch e.kind {
 	case arrive:
-		return e.envelope.FromBoot >= v.runs[e.envelope.From] && (e.envelope.ToBoot == 0 || e.envelope.ToBoot == v.runs[v.id])
+		return e.envelope.FromIncarnation >= v.runs[e.envelope.From] && (e.envelope.ToIncarnation == 0 || e.envelope.ToIncarnation == v.runs[v.id])
 	case sync:
 		return v.writing
 	case propose:

@@ -87,7 +87,7 @@ func (k *situations) isSpent(l *letter, g *group) bool {
 	if !known {
 		spent = !slices.ContainsFunc(g.states, func(s *state) bool {
 			e := event{arrive, l}
-			return s.allows(e) && (l.Term >= s.term && l.ToBoot != 0 || k.move(s, e) != move{event: e, to: s})
+			return s.allows(e) && (l.Term >= s.term && l.ToIncarnation != 0 || k.move(s, e) != move{event: e, to: s})
 		})
 		if g.spent == nil {
 			g.spent = map[*letter]bool{}

@@ -120,7 +120,7 @@ func send[Response kmsg.Response](c *client, to place.Place, request kmsg.Reques
 type connection struct {
 	*client
 	to           place.Place
-	conversation *broker.Conversation
+	conversation *broker.Conn
 	network      *network.Connection
 	alarm        *timeline.Alarm
 

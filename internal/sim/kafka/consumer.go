@@ -18,17 +18,17 @@ const session = 1500 * time.Millisecond
 // stalls for longer than its session, and then carries on as if it still owned its partitions.
 type consumer struct {
 	*client
-	id          string
-	instance    *string // Not nil if it is a static member, which now and then restarts.
-	joining     bool    // It has yet to be given its partitions.
-	generation  int32
-	owned       []byte // Partitions.
-	positions   [partitions]int64
-	bookmarks   [partitions]int64 // What it knows to be committed.
-	heartbeatAt time.Duration
-	source      place.Place // The follower that it was steered to, if any.
-	appetite    int32       // The limit of a fetch. It stays until one brings something, since a real client's never grows.
-	hops        bool        // It is no member of the group: see hopper.go.
+	id               string
+	instance         *string // Not nil if it is a static member, which now and then restarts.
+	joining          bool    // It has yet to be given its partitions.
+	generation       int32
+	owned            []byte // Partitions.
+	positions        [partitions]int64
+	committedOffsets [partitions]int64 // What it knows to be committed.
+	heartbeatAt      time.Duration
+	source           place.Place // The follower that it was steered to, if any.
+	appetite         int32       // The limit of a fetch. It stays until one brings something, since a real client's never grows.
+	hops             bool        // It is no member of the group: see hopper.go.
 }
 
 // coordinate sends a request to the coordinator, and deals with the codes that every request about a group can get.
@@ -110,21 +110,21 @@ func (c *consumer) sync(joined *kmsg.JoinGroupResponse) {
 
 // resume finds where the group had got to.
 func (c *consumer) resume() {
-	request, judge := c.askBookmarks()
+	request, judge := c.askCommittedOffsets()
 	codeOf := func(response *kmsg.OffsetFetchResponse) protocol.Code { return response.ErrorCode }
 	coordinate(c, request, c.timeout(), c.resume, codeOf, func(response *kmsg.OffsetFetchResponse) {
 		judge(response)
 		for _, part := range response.Topics[0].Partitions {
 			c.positions[part.Partition] = max(0, part.Offset)
 		}
-		c.bookmarks = c.positions
+		c.committedOffsets = c.positions
 		c.step()
 	})
 }
 
-// watchBookmarks asks any broker, as a monitor with an old idea of the coordinator would.
-func (c *consumer) watchBookmarks() {
-	request, judge := c.askBookmarks()
+// watchCommittedOffsets asks any broker, as a monitor with an old idea of the coordinator would.
+func (c *consumer) watchCommittedOffsets() {
+	request, judge := c.askCommittedOffsets()
 	send(c.client, c.anyBroker(), request, c.readTimeout(), func(response *kmsg.OffsetFetchResponse) {
 		if c.later(c.step); response != nil && response.ErrorCode == protocol.None {
 			judge(response)
@@ -132,7 +132,7 @@ func (c *consumer) watchBookmarks() {
 	})
 }
 
-func (c *consumer) askBookmarks() (request *kmsg.OffsetFetchRequest, judge func(*kmsg.OffsetFetchResponse)) {
+func (c *consumer) askCommittedOffsets() (request *kmsg.OffsetFetchRequest, judge func(*kmsg.OffsetFetchResponse)) {
 	asked, began := kmsg.OffsetFetchRequestTopic{Topic: topic}, c.now()
 	for partition := range int32(partitions) {
 		asked.Partitions = append(asked.Partitions, partition)
@@ -170,12 +170,12 @@ func (c *consumer) step() {
 			func(response *kmsg.HeartbeatResponse) protocol.Code { return response.ErrorCode },
 			func(*kmsg.HeartbeatResponse) { c.later(c.step) },
 		)
-	case c.random.OneIn(3) && c.positions[c.owned[0]] > c.bookmarks[c.owned[0]]:
+	case c.random.OneIn(3) && c.positions[c.owned[0]] > c.committedOffsets[c.owned[0]]:
 		c.withLeader(func() { c.commit(int(c.owned[0])) })
 	case c.random.OneIn(8):
 		c.listOffset(c.random.Below(partitions), -1, func(int64) {})
 	case c.random.OneIn(12):
-		c.watchBookmarks()
+		c.watchCommittedOffsets()
 	default:
 		c.withLeader(c.fetch)
 	}
@@ -203,7 +203,7 @@ func (c *consumer) commit(partition int) {
 		c.committed(sent, code)
 		return code
 	}, func(*kmsg.OffsetCommitResponse) {
-		c.bookmarks[partition] = sent.offset
+		c.committedOffsets[partition] = sent.offset
 		c.later(c.step)
 	})
 }

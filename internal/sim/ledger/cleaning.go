@@ -68,7 +68,7 @@ func (c *Cleaning) erase(command *wire.Erase, frame *sealed) {
 	l := c.ledger
 	for _, one := range command.Ranges {
 		if !slices.Contains(c.asked[command.Stream], one) {
-			l.fail(failure.DeletedByRule, "the frame %v erases %v of %q", frame.Mark(), one, command.Stream)
+			l.fail(failure.DeletedByRule, "the frame %v erases %v of %q", frame.LogID(), one, command.Stream)
 		}
 	}
 	var values [][]byte
@@ -96,7 +96,7 @@ func (c *Cleaning) add(pack *wire.Pack, frame *sealed) {
 	sofar := c.passes[pack.Pass]
 	items, err := packs.Items(pack)
 	if err != nil || sofar == nil {
-		l.fail(failure.CleanedTruly, "the pack in the frame %v is malformed, or belongs to no pass: %v", frame.Mark(), err)
+		l.fail(failure.CleanedTruly, "the pack in the frame %v is malformed, or belongs to no pass: %v", frame.LogID(), err)
 		return
 	}
 	if len(items) > 0 {
@@ -150,17 +150,17 @@ func (c *Cleaning) compact(pack *wire.Pack, sofar *pass, frame *sealed) {
 		newer, isKept := later[string(entry.Key)], sofar.entries[entry.Index]
 		switch {
 		case isKept && (entry.superseded || newer != nil && sofar.entries[newer.Index]):
-			l.fail(failure.CleanedTruly, "the frame %v keeps index %d, which is superseded", frame.Mark(), entry.Index)
+			l.fail(failure.CleanedTruly, "the frame %v keeps index %d, which is superseded", frame.LogID(), entry.Index)
 		case isKept:
 			entry.coveredAt = cmp.Or(entry.coveredAt, l.Now())
 		case entry.superseded || entry.erasedBy > 0 || entry.Offset < start || entry.Index < oldest:
 		case !strings.Contains(settings["cleanup.policy"], "compact") || !hasLasted(entry.savedAt, "min.compaction.lag.ms", "0") && entry.coveredAt == 0:
-			l.fail(failure.DeletedByRule, "the frame %v drops index %d, under the settings %v", frame.Mark(), entry.Index, settings)
+			l.fail(failure.DeletedByRule, "the frame %v drops index %d, under the settings %v", frame.LogID(), entry.Index, settings)
 		case newer != nil:
 		case entry.Key == nil || entry.Value != nil:
-			l.fail(failure.DeletedByRule, "the frame %v drops index %d, the last of its key", frame.Mark(), entry.Index)
+			l.fail(failure.DeletedByRule, "the frame %v drops index %d, the last of its key", frame.LogID(), entry.Index)
 		case entry.coveredAt == 0 || !hasLasted(entry.coveredAt, "delete.retention.ms", "86400000"):
-			l.fail(failure.DeletedByRule, "the frame %v drops the tombstone at index %d early, under %v", frame.Mark(), entry.Index, settings)
+			l.fail(failure.DeletedByRule, "the frame %v drops the tombstone at index %d early, under %v", frame.LogID(), entry.Index, settings)
 		}
 		if entry.Key != nil && !entry.superseded && (newer == nil || isKept) {
 			later[string(entry.Key)] = entry
@@ -168,7 +168,7 @@ func (c *Cleaning) compact(pack *wire.Pack, sofar *pass, frame *sealed) {
 		entry.superseded = !isKept
 	}
 	if sofar.end < p.baseEnd {
-		l.fail(failure.CleanedTruly, "the frame %v takes the base of %q back to offset %d", frame.Mark(), pack.Stream, sofar.end)
+		l.fail(failure.CleanedTruly, "the frame %v takes the base of %q back to offset %d", frame.LogID(), pack.Stream, sofar.end)
 	}
 	p.baseAt, p.baseEnd = sofar.firstAt, sofar.end
 }
@@ -179,18 +179,18 @@ func (c *Cleaning) collect(pack *wire.Pack, sofar *pass, frame *sealed) {
 	oldest, end := l.Oldest(), l.IndexAt(pack.Began)
 	for _, b := range l.batches {
 		if digest, isKept := sofar.batches[b.index]; oldest <= b.index && b.index < end && !IsTrimmable(b.stream) && (!isKept || digest != b.digest) {
-			l.fail(failure.CleanedTruly, "the frame %v collects the log without the batch at index %d", frame.Mark(), b.index)
+			l.fail(failure.CleanedTruly, "the frame %v collects the log without the batch at index %d", frame.LogID(), b.index)
 		}
 	}
 	for number := range TrimmedPartitions {
 		stream := wire.PartitionStream(TrimmedTopic, number)
 		p, start := l.removals.partition(stream), l.Start(stream, frame.End())
 		if p.baseEnd > 0 && p.baseAt < pack.Began {
-			l.fail(failure.CleanedTruly, "the frame %v frees the base of %q", frame.Mark(), stream)
+			l.fail(failure.CleanedTruly, "the frame %v frees the base of %q", frame.LogID(), stream)
 		}
 		for _, entry := range p.entries[start:] {
 			if oldest <= entry.Index && entry.Index < end && !entry.superseded && entry.erasedBy == 0 && !sofar.entries[entry.Index] {
-				l.fail(failure.CleanedTruly, "the frame %v collects the log without index %d", frame.Mark(), entry.Index)
+				l.fail(failure.CleanedTruly, "the frame %v collects the log without index %d", frame.LogID(), entry.Index)
 			}
 		}
 	}
@@ -236,7 +236,7 @@ func (c *Cleaning) checkExpiry(before wire.Segment, frame *sealed) {
 		kept = l.rules.RetainBytes
 	}
 	if before > l.holding(kept+c.copiedIn(before.Start(), frame.Start().Segment().Start()), frame.Start()) {
-		l.fail(failure.DeletedByRule, "the frame %v counts copies toward what is kept", frame.Mark())
+		l.fail(failure.DeletedByRule, "the frame %v counts copies toward what is kept", frame.LogID())
 	}
 }
 

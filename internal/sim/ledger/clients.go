@@ -61,7 +61,7 @@ func (l *Ledger) produce(part wire.StreamBatch, owner string) {
 func (l *Ledger) forget(producer wire.ForgetProducer, frame *sealed) {
 	usedAt, crowded := l.producers[producer], frame.Commit() < l.producersCrowdedUntil
 	if !l.idleSince(usedAt) && !(crowded && l.outOfUse(usedAt)) {
-		l.fail(failure.DeletedByRule, "the frame %v forgets the active producer %d", frame.Mark(), producer.ID)
+		l.fail(failure.DeletedByRule, "the frame %v forgets the active producer %d", frame.LogID(), producer.ID)
 	}
 	delete(l.producers, producer)
 	l.expiries[producer]++
@@ -120,7 +120,7 @@ func (l *Ledger) retire(id string, frame *sealed) {
 		l.countClientID(id, -1, frame)
 	}
 	if l.use(id, frame).retired = frame.End(); !mayExpire && !slices.Contains(l.Retiring, id) {
-		l.fail(failure.DeletedByRule, "the frame %v retires the client ID %q", frame.Mark(), id)
+		l.fail(failure.DeletedByRule, "the frame %v retires the client ID %q", frame.LogID(), id)
 	}
 }
 
@@ -153,7 +153,7 @@ func (l *Ledger) Remembers(id string, sequence wire.Sequence) bool {
 // Implies compares a checkpoint's record of clients with the log as of its mark. Otherwise a mistake in it would show
 // only if its replica restarted, came to lead, and met the right retry.
 func (l *Ledger) Implies(saved *state.State) error {
-	end, rows := saved.Mark.End, 0
+	end, rows := saved.LogID.End, 0
 	for _, c := range l.known {
 		ended := c.retired != 0 && c.retired <= end
 		if c.named > end || ended && wire.IsIssued(c.id) {
@@ -165,12 +165,12 @@ func (l *Ledger) Implies(saved *state.State) error {
 			got := saved.Recall(c.id, wire.Sequence(number))
 			if recalled := got.Code == wire.OK; recalled != (number <= last) || recalled && got.Index != c.saved[number-1] {
 				return fmt.Errorf("its checkpoint at %v, where client %q had saved %d appends, says of number %d: %v at index %d",
-					saved.Mark, c.id, last, number, got.Code, got.Index)
+					saved.LogID, c.id, last, number, got.Code, got.Index)
 			}
 		}
 	}
 	if _, count := saved.Counts(); count != rows {
-		return fmt.Errorf("its checkpoint at %v has %d client IDs, and the log then had %d", saved.Mark, count, rows)
+		return fmt.Errorf("its checkpoint at %v has %d client IDs, and the log then had %d", saved.LogID, count, rows)
 	}
 	return l.impliesCursors(saved)
 }

@@ -61,7 +61,7 @@ func (l *Ledger) visit(frame *sealed, visit func(wire.Command)) {
 func (l *Ledger) indexCommands(frame *sealed) {
 	_ = frame.Stored(func(command wire.Command) { // If it does not parse, visit says so.
 		if order, isOrder := command.(*wire.Order); isOrder && !order.IsTrue() {
-			l.fail(failure.Checksummed, "a row in the frame %v does not match its batch", frame.Mark())
+			l.fail(failure.Checksummed, "a row in the frame %v does not match its batch", frame.LogID())
 		}
 	})
 	index := frame.FirstIndex()
@@ -148,7 +148,7 @@ func (l *Ledger) apply(frame *sealed) {
 			l.expired = max(l.expired, command.Before)
 			wasAsked := l.rules.DeleteOld || l.rules.ArchiveBytes > 0
 			if !wasAsked || frame.voters&l.rules.Keepers != 0 || command.Before > l.DeletableBefore(frame.Start()) {
-				l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d", frame.Mark(), command.Before)
+				l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d", frame.LogID(), command.Before)
 			}
 			l.Cleaning.checkExpiry(command.Before, frame)
 		}
@@ -174,7 +174,7 @@ func (l *Ledger) checkArchive(before wire.Segment) {
 		}
 		name, found := archive.Find(l.nameOf(segment))
 		if !found || !frame.is(archive.Stored(name, frame.Address().Within(), frame.length)) {
-			l.fail(failure.ArchivedIntact, "the archive lacks the frame %v", frame.Mark())
+			l.fail(failure.ArchivedIntact, "the archive lacks the frame %v", frame.LogID())
 		}
 	}
 	l.archived = max(l.archived, before)

@@ -87,7 +87,7 @@ func (l *Ledger) onMajority(frame *sealed) bool {
 
 func (l *Ledger) describeCopies(frame *sealed) string {
 	return fmt.Sprintf("the frame %v at %v is synced on {%v}, was destroyed by faults on {%v}, and the voters are {%v}",
-		frame.Mark(), frame.Start(), frame.holders, frame.destroyed, frame.voters)
+		frame.LogID(), frame.Start(), frame.holders, frame.destroyed, frame.voters)
 }
 
 // Operated is told of every disk operation, once it has had its effect.
@@ -136,15 +136,15 @@ func (l *Ledger) readFrames(where place.Place, write disk.Operation) {
 
 // sawWritten keeps a frame whose write has overtaken its parent's. A sole voter sends it to nobody, so it is not seen again.
 func (l *Ledger) sawWritten(frame wire.Frame) {
-	if l.Saw(frame); l.byMark[frame.Mark()] == nil {
+	if l.Saw(frame); l.byMark[frame.LogID()] == nil {
 		l.early[frame.After()] = frame
 	}
 }
 
 // seeEarlyChild follows the first sight of a frame.
 func (l *Ledger) seeEarlyChild(parent wire.Frame) {
-	if child := l.early[parent.Mark()]; child != nil && child.Follows(parent.Tip()) {
-		delete(l.early, parent.Mark())
+	if child := l.early[parent.LogID()]; child != nil && child.Follows(parent.Tip()) {
+		delete(l.early, parent.LogID())
 		l.Saw(child)
 	}
 }
@@ -239,21 +239,21 @@ func (l *Ledger) HeldBy(where place.Place, before wire.Position) (slots []wire.P
 }
 
 // Lacks samples the committed frames in a range, evenly, and returns one that a disk has not synced.
-func (l *Ledger) Lacks(d *disk.Disk, from, to wire.Position) (frame wire.Mark, found bool) {
+func (l *Ledger) Lacks(d *disk.Disk, from, to wire.Position) (frame wire.LogID, found bool) {
 	const samples = 32
 	first, end := l.find(from), l.find(to)
 	for at := first; at < end; at += 1 + (end-first)/samples {
 		frame := l.committed[at]
 		if synced, _ := l.lookOn(d, frame); !synced {
-			return frame.Mark(), true
+			return frame.LogID(), true
 		}
 	}
-	return wire.Mark{}, false
+	return wire.LogID{}, false
 }
 
 // Synced reports whether a replica has synced the frame that ends at a position in the log of a term's leader.
 func (l *Ledger) Synced(where place.Place, term wire.Term, end wire.Position) bool {
-	frame := l.byMark[wire.Mark{Term: term, End: end}]
+	frame := l.byMark[wire.LogID{Term: term, End: end}]
 	if frame == nil {
 		frame = l.latest[term].endingBy(end)
 	}

@@ -42,7 +42,7 @@ func (l *Ledger) cursorAt(name string, end wire.Position) wire.Cursor {
 
 func (l *Ledger) putCursor(changed wire.Cursor, entries wire.Index, frame *sealed) {
 	if changed.Position > entries {
-		l.fail(failure.CursorsHold, "the frame %v puts %+v beyond the log's %d entries", frame.Mark(), changed, entries)
+		l.fail(failure.CursorsHold, "the frame %v puts %+v beyond the log's %d entries", frame.LogID(), changed, entries)
 	}
 	if l.cursors.histories == nil {
 		l.cursors.histories = map[string][]cursorVersion{}
@@ -54,7 +54,7 @@ func (l *Ledger) moveCursors(moves []wire.Move, entries wire.Index, frame *seale
 	for _, move := range moves {
 		cursor := l.cursorAt(move.Cursor, frame.End())
 		if cursor.Generation != move.Generation || cursor.Position != move.From {
-			l.fail(failure.CursorsHold, "the frame %v makes the move %+v of %+v", frame.Mark(), move, cursor)
+			l.fail(failure.CursorsHold, "the frame %v makes the move %+v of %+v", frame.LogID(), move, cursor)
 		}
 		cursor.Position = move.To
 		l.putCursor(cursor, entries, frame)
@@ -70,7 +70,7 @@ func (l *Ledger) changeCursors(command *wire.ChangeCursors, entries wire.Index, 
 		advanced.Position = max(was.Position, changed.Position)
 		changesHands := was.Generation != 0 && changed.Generation != 0 && changed.Worker != was.Worker
 		if changed.Generation != 0 && changed != advanced && changed.Generation <= used || changesHands && changed.Position != was.Position {
-			l.fail(failure.CursorsHold, "the frame %v changes %+v to %+v", frame.Mark(), was, changed)
+			l.fail(failure.CursorsHold, "the frame %v changes %+v to %+v", frame.LogID(), was, changed)
 		}
 		l.cursors.lastGeneration = max(l.cursors.lastGeneration, changed.Generation)
 		l.putCursor(changed, entries, frame)
@@ -79,8 +79,8 @@ func (l *Ledger) changeCursors(command *wire.ChangeCursors, entries wire.Index, 
 
 func (l *Ledger) impliesCursors(saved *state.State) error {
 	for _, name := range slices.Sorted(maps.Keys(l.cursors.histories)) {
-		if has, want := saved.Cursor(name), l.cursorAt(name, saved.Mark.End); has != want {
-			return fmt.Errorf("its checkpoint at %v has the cursor %+v, and the log then had %+v", saved.Mark, has, want)
+		if has, want := saved.Cursor(name), l.cursorAt(name, saved.LogID.End); has != want {
+			return fmt.Errorf("its checkpoint at %v has the cursor %+v, and the log then had %+v", saved.LogID, has, want)
 		}
 	}
 	return nil

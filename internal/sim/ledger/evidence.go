@@ -13,7 +13,7 @@ import (
 type knowledge struct {
 	evidence [place.Limit]*sealed // The furthest frame that each has been told is committed.
 	runs     [place.Limit]int     // How many times each has started.
-	votes    map[vote]ballot
+	votes    map[vote]voteResponse
 	granted  map[wire.Term]place.Set
 
 	established map[wire.Term]bool // Its leader has committed.
@@ -26,15 +26,15 @@ type vote struct {
 	voter place.Place
 }
 
-// ballot is what a replica knew when it was asked for its vote.
-type ballot struct {
+// voteResponse is what a replica knew when it was asked for its vote.
+type voteResponse struct {
 	run   int
 	heard *sealed
 }
 
 func newKnowledge() knowledge {
 	return knowledge{
-		votes: map[vote]ballot{}, granted: map[wire.Term]place.Set{},
+		votes: map[vote]voteResponse{}, granted: map[wire.Term]place.Set{},
 		established: map[wire.Term]bool{},
 	}
 }
@@ -62,7 +62,7 @@ func (l *Ledger) Started(replica place.Place, logEnd wire.Position) {
 }
 
 // HeardCommit notes that a replica has been told that the log is committed up to a mark.
-func (l *Ledger) HeardCommit(replica place.Place, commit wire.Mark) {
+func (l *Ledger) HeardCommit(replica place.Place, commit wire.LogID) {
 	if known := l.evidence[replica]; known != nil && known.End() >= commit.End {
 		return
 	}
@@ -72,15 +72,15 @@ func (l *Ledger) HeardCommit(replica place.Place, commit wire.Mark) {
 }
 
 // Heard is the furthest commit that a replica has been told of.
-func (l *Ledger) Heard(replica place.Place) wire.Mark {
+func (l *Ledger) Heard(replica place.Place) wire.LogID {
 	if frame := l.evidence[replica]; frame != nil {
-		return frame.Mark()
+		return frame.LogID()
 	}
-	return wire.Mark{}
+	return wire.LogID{}
 }
 
 // PassesOn checks the evidence that a replica gives to others. No lie may get in among it.
-func (l *Ledger) PassesOn(replica place.Place, commit wire.Mark) {
+func (l *Ledger) PassesOn(replica place.Place, commit wire.LogID) {
 	if frame := l.byMark[commit]; commit.End != 0 && (frame == nil || !frame.committed) {
 		l.fail(failure.CommitIsReal, "replica %v passes on evidence that %v is committed", replica, commit)
 	}
@@ -92,7 +92,7 @@ func (l *Ledger) AskedToVote(voter place.Place, term wire.Term) {
 	if asked && earlier.run == l.runs[voter] {
 		return
 	}
-	l.votes[vote{term, voter}] = ballot{run: l.runs[voter], heard: l.evidence[voter]}
+	l.votes[vote{term, voter}] = voteResponse{run: l.runs[voter], heard: l.evidence[voter]}
 }
 
 // Granted notes that a replica has voted in a term, for another or for itself.
@@ -130,7 +130,7 @@ func (l *Ledger) checkHeedsEvidence(replica place.Place, last *sealed, action st
 	heard := l.evidence[replica]
 	if !l.resumed && heard != nil && heard.committed && last.conflictsWith(heard) {
 		failure.Raise(failure.HeedsEvidence, "replica %v %s a log that ends at %v, and had heard that %v is committed",
-			replica, action, last.Mark(), heard.Mark())
+			replica, action, last.LogID(), heard.LogID())
 	}
 }
 

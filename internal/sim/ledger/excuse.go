@@ -61,7 +61,7 @@ func (l *Ledger) passedOverHolder(election *sealed, voters place.Set) bool {
 		for holder := range inReach.All() {
 			if l.holds(holder, frame) {
 				l.refusal = fmt.Sprintf("\nno loss is excused by term %d: replica %v held the frame %v, within reach of {%v}",
-					election.Term(), holder, frame.Mark(), voters)
+					election.Term(), holder, frame.LogID(), voters)
 				return true
 			}
 		}
@@ -75,7 +75,7 @@ func (l *Ledger) UnconfirmedBy(term wire.Term, end wire.Position) bool {
 }
 
 func (l *Ledger) excuse(lost *sealed) bool {
-	return l.excuseIf(fmt.Sprintf("the loss of the frame %v", lost.Mark()), func(election tainted) bool {
+	return l.excuseIf(fmt.Sprintf("the loss of the frame %v", lost.LogID()), func(election tainted) bool {
 		opening := election.opening
 		later := opening.order > lost.order || opening.Term() >= lost.Term()
 		if !later || opening.extends(lost) || lost.extends(opening) {
@@ -93,7 +93,7 @@ func (l *Ledger) excuse(lost *sealed) bool {
 func (l *Ledger) wasForgotten(frame *sealed, election tainted) bool {
 	if frame.forgottenBy&election.rolledBack == 0 {
 		l.refusal = fmt.Sprintf("\nno loss is excused by term %d: none of {%v} forgot the frame %v",
-			election.opening.Term(), election.voters, frame.Mark())
+			election.opening.Term(), election.voters, frame.LogID())
 		return false
 	}
 	return true
@@ -105,7 +105,7 @@ func (l *Ledger) wasKnownCommitted(frame *sealed, election tainted) bool {
 		heard := l.votes[vote{election.opening.Term(), voter}].heard
 		if heard.extends(frame) {
 			l.refusal = fmt.Sprintf("\nno loss is excused by term %d: replica %v had heard that the log is committed to %v",
-				election.opening.Term(), voter, heard.Mark())
+				election.opening.Term(), voter, heard.LogID())
 			return true
 		}
 	}

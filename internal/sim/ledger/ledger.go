@@ -65,8 +65,8 @@ type Ledger struct {
 
 	sealed      []*sealed // In the order seen.
 	seen        map[identity]bool
-	byMark      map[wire.Mark]*sealed
-	early       map[wire.Mark]wire.Frame // Written ahead of their parents, by the mark that they follow.
+	byMark      map[wire.LogID]*sealed
+	early       map[wire.LogID]wire.Frame // Written ahead of their parents, by the mark that they follow.
 	latest      map[wire.Term]*sealed
 	byContent   map[Content][]placement
 	memberships []*sealed
@@ -113,8 +113,8 @@ func New(rules Rules, recorder *trace.Recorder) *Ledger {
 		knowledge: newKnowledge(),
 		implied:   implied{expiries: map[wire.ForgetProducer]int{}},
 		clients:   clients{byID: map[string]*client{}, producers: map[wire.ForgetProducer]int64{}},
-		byMark:    map[wire.Mark]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
-		early:   map[wire.Mark]wire.Frame{},
+		byMark:    map[wire.LogID]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
+		early:   map[wire.LogID]wire.Frame{},
 		leaders: map[wire.Term]place.Place{}, seen: map[identity]bool{}, electorates: []Sides{{rules.Founders, rules.Founders}},
 	}
 	l.Cleaning = Cleaning{ledger: l, passes: map[uint64]*pass{}, asked: map[string][]wire.OffsetRange{}}
@@ -123,9 +123,9 @@ func New(rules Rules, recorder *trace.Recorder) *Ledger {
 
 // Saw takes in a frame from the wire or a disk.
 func (l *Ledger) Saw(frame wire.Frame) {
-	if known := l.byMark[frame.Mark()]; known != nil {
+	if known := l.byMark[frame.LogID()]; known != nil {
 		if !known.is(frame) && !l.forked {
-			l.fail(failure.OneFrame, "two frames end at %v", frame.Mark())
+			l.fail(failure.OneFrame, "two frames end at %v", frame.LogID())
 		}
 		return
 	}
@@ -136,7 +136,7 @@ func (l *Ledger) Saw(frame wire.Frame) {
 	} else if frame.Start() != 0 {
 		return // It has overtaken its parent. It cannot commit without being seen again, on a disk that has both.
 	}
-	fresh.stored = stored{Frame: frame, mark: frame.Mark(), length: len(frame), blob: l.pool.Share(frame)}
+	fresh.stored = stored{Frame: frame, mark: frame.LogID(), length: len(frame), blob: l.pool.Share(frame)}
 	if membership := frame.Membership(); membership != nil {
 		fresh.voters, fresh.learners = SplitMembers(membership.Members)
 		l.memberships = append(l.memberships, fresh)
@@ -146,7 +146,7 @@ func (l *Ledger) Saw(frame wire.Frame) {
 		}
 	}
 	l.checkChange(fresh)
-	l.sealed, l.byMark[frame.Mark()] = append(l.sealed, fresh), fresh
+	l.sealed, l.byMark[frame.LogID()] = append(l.sealed, fresh), fresh
 	l.seen[identify(frame)] = true
 	if latest := l.latest[frame.Term()]; latest == nil || latest.End() < frame.End() {
 		l.latest[frame.Term()] = fresh
@@ -176,7 +176,7 @@ func (l *Ledger) Believes(replica place.Place, commit wire.Position, led wire.Te
 	switch frame := l.latest[led].endingBy(commit); {
 	case frame != nil && frame.End() == commit:
 		if commit > l.End() && frame.Term() != led {
-			l.fail(failure.CommitsOwnTerm, "replica %v, in term %d, committed up to %v", replica, led, frame.Mark())
+			l.fail(failure.CommitsOwnTerm, "replica %v, in term %d, committed up to %v", replica, led, frame.LogID())
 		}
 		l.commit(frame)
 	case commit > l.End():
@@ -185,15 +185,15 @@ func (l *Ledger) Believes(replica place.Place, commit wire.Position, led wire.Te
 }
 
 // MarkAt is the mark at a position in the log of a term's leader. It is zero if no frame is known to end there.
-func (l *Ledger) MarkAt(term wire.Term, end wire.Position) wire.Mark {
-	frame := l.byMark[wire.Mark{Term: term, End: end}]
+func (l *Ledger) MarkAt(term wire.Term, end wire.Position) wire.LogID {
+	frame := l.byMark[wire.LogID{Term: term, End: end}]
 	if frame == nil {
 		frame = l.latest[term].endingBy(end)
 	}
 	if frame == nil || frame.End() != end {
-		return wire.Mark{}
+		return wire.LogID{}
 	}
-	return frame.Mark()
+	return frame.LogID()
 }
 
 // endingBy is the last frame on the way to this one that ends by a position, or nil.
@@ -213,7 +213,7 @@ func (l *Ledger) commit(last *sealed) {
 		if frame.Start() < l.End() {
 			rival := l.committed[l.find(frame.Start())]
 			if !l.excuse(rival) && !l.excuse(frame) {
-				l.fail(failure.OneFrame, "both %v and %v are committed at %v", rival.Mark(), frame.Mark(), frame.Start())
+				l.fail(failure.OneFrame, "both %v and %v are committed at %v", rival.LogID(), frame.LogID(), frame.Start())
 			}
 			return
 		}

@@ -84,7 +84,7 @@ func (c *cluster) forget(rolledBack place.Set) {
 	c.Started(2, 0)
 	c.Started(3, 0)
 	c.AskedToVote(2, 2) // It stands. What 3 hears after that still counts.
-	c.HeardCommit(c.told, first(1, numbered(1)).Mark())
+	c.HeardCommit(c.told, first(1, numbered(1)).LogID())
 	c.AskedToVote(3, 2)
 	c.commit(first(2, &wire.Unconfirmed{Voters: []wire.NodeID{2, 3}}), 2, 3)
 }
@@ -93,7 +93,7 @@ func (c *cluster) forget(rolledBack place.Set) {
 func bet(term wire.Term, after wire.Frame) wire.Frame {
 	header := wire.FrameHeader{Term: term}
 	if after != nil {
-		header.After, header.FirstIndex = after.Mark(), after.EndIndex()
+		header.After, header.FirstIndex = after.LogID(), after.EndIndex()
 	}
 	return wire.SealFrame(header, []wire.Command{&wire.Unconfirmed{Voters: []wire.NodeID{2, 3}}})
 }
@@ -133,7 +133,7 @@ func (c *cluster) hearAfterVoting() {
 	c.rollBack(empty, 0)
 	c.AskedToVote(3, 2)
 	c.save(bet(2, nil), 2, 3)
-	c.HeardCommit(3, frame.Mark())
+	c.HeardCommit(3, frame.LogID())
 	c.Acknowledges(3, 2, bet(2, nil).End())
 }
 

@@ -13,20 +13,20 @@ import (
 // told only of frames that a replica commits, and sees that they make one log.
 
 // Commits takes in a frame that a replica has committed. If another is committed there, it returns that one's mark.
-func (l *Ledger) Commits(replica place.Place, frame wire.Frame) (rival wire.Mark, conflicts bool) {
+func (l *Ledger) Commits(replica place.Place, frame wire.Frame) (rival wire.LogID, conflicts bool) {
 	if frame.Start() < l.End() {
 		known := l.committed[l.find(frame.Start())]
-		return known.Mark(), identify(known.Frame) != identify(frame)
+		return known.LogID(), identify(known.Frame) != identify(frame)
 	}
 	if frame.Start() > l.End() {
-		l.fail(failure.CommitIsReal, "replica %v commits %v, but the log ends at %v", replica, frame.Mark(), l.End())
+		l.fail(failure.CommitIsReal, "replica %v commits %v, but the log ends at %v", replica, frame.LogID(), l.End())
 	}
-	if last := len(l.committed) - 1; last >= 0 && l.committed[last].Mark() != frame.After() {
-		return l.committed[last].Mark(), true
+	if last := len(l.committed) - 1; last >= 0 && l.committed[last].LogID() != frame.After() {
+		return l.committed[last].LogID(), true
 	}
 	l.Saw(frame)
-	l.record(l.byMark[frame.Mark()])
-	return wire.Mark{}, false
+	l.record(l.byMark[frame.LogID()])
+	return wire.LogID{}, false
 }
 
 // Excuse ends the history, for a reason that the caller has checked.

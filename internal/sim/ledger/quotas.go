@@ -37,7 +37,7 @@ func (l *Ledger) countStream(user string, change int64, frame *sealed) {
 		held.streams += change
 		held.mostStreams = max(held.mostStreams, held.streams)
 		if held.streams > l.rules.Quotas[user].Streams {
-			l.fail(failure.WithinQuota, "the frame %v gives user %s stream number %d", frame.Mark(), user, held.streams)
+			l.fail(failure.WithinQuota, "the frame %v gives user %s stream number %d", frame.LogID(), user, held.streams)
 		}
 	}
 }
@@ -52,7 +52,7 @@ func (l *Ledger) countClientID(id string, change int64, frame *sealed) {
 	held.clientIDs += change
 	held.mostIDs = max(held.mostIDs, held.clientIDs)
 	if quota := l.rules.Quotas[user].ClientIDs; quota > 0 && held.clientIDs > quota {
-		l.fail(failure.WithinQuota, "the frame %v gives user %s client ID number %d", frame.Mark(), user, held.clientIDs)
+		l.fail(failure.WithinQuota, "the frame %v gives user %s client ID number %d", frame.LogID(), user, held.clientIDs)
 	}
 }
 

@@ -148,7 +148,7 @@ func (p *partition) bytesAfter(entry savedEntry) int {
 
 func (l *Ledger) setTopic(command *wire.SetTopic, frame *sealed) {
 	if command.Trimmed > 0 && (command.Name != TrimmedTopic || !l.removals.deletable || command.Partitions > 0) {
-		l.fail(failure.DeletedByRule, "the frame %v removes the records of topic %q", frame.Mark(), command.Name)
+		l.fail(failure.DeletedByRule, "the frame %v removes the records of topic %q", frame.LogID(), command.Name)
 	}
 	if command.Name != TrimmedTopic {
 		return
@@ -175,7 +175,7 @@ func (l *Ledger) trim(command *wire.Trim, frame *sealed) {
 	}
 	if command.Before > wire.Offset(len(p.entries)) || command.Before > p.asked && !l.hasExpired(p, p.entries[command.Before-1]) {
 		l.fail(failure.DeletedByRule, "the frame %v trims %q to offset %d, under the settings %v",
-			frame.Mark(), command.Stream, command.Before, l.removals.settings)
+			frame.LogID(), command.Stream, command.Before, l.removals.settings)
 		return
 	}
 	p.trims = append(p.trims, committedTrim{frame.End(), frame.EndIndex(), command.Before})

@@ -13,13 +13,13 @@ import (
 // stored is a frame's bytes. The blob has them all, and is the very one that the disks hold.
 type stored struct {
 	wire.Frame // Only its header, once it has committed.
-	mark       wire.Mark
+	mark       wire.LogID
 	length     int
 	blob       blob.Blob
 }
 
-// Mark and End stand in for the frame's own, which need its length.
-func (s *stored) Mark() wire.Mark    { return s.mark }
+// LogID and End stand in for the frame's own, which need its length.
+func (s *stored) LogID() wire.LogID  { return s.mark }
 func (s *stored) End() wire.Position { return s.mark.End }
 
 func (s *stored) shed() { s.Frame = slices.Clone(s.Frame[:wire.FrameHeaderBytes]) }

@@ -59,12 +59,12 @@ func (l *Ledger) Stream(name string) Stream { return l.stream(name).Stream }
 func (l *Ledger) useStream(part wire.StreamBatch, user string, frame *sealed) {
 	s := l.stream(part.Stream)
 	if part.Batch.Offset() != s.End || s.Closed {
-		l.fail(failure.StreamsHold, "the frame %v appends to %q at offset %d, and that is %+v", frame.Mark(), part.Stream, part.Batch.Offset(), s.Stream)
+		l.fail(failure.StreamsHold, "the frame %v appends to %q at offset %d, and that is %+v", frame.LogID(), part.Stream, part.Batch.Offset(), s.Stream)
 	}
 	if isShipment(part.Stream) {
 		_ = part.Batch.Records(func(record wire.Record) { // addBatch says so if it does not parse.
 			if string(record.Key) == ConditionKey && (s.deleted || string(record.Value) != strconv.Itoa(int(s.End))) {
-				l.fail(failure.StreamsHold, "the frame %v passes the condition %s on %q, which is %+v", frame.Mark(), record.Value, part.Stream, s.Stream)
+				l.fail(failure.StreamsHold, "the frame %v passes the condition %s on %q, which is %+v", frame.LogID(), record.Value, part.Stream, s.Stream)
 			}
 		})
 	}
@@ -79,7 +79,7 @@ func (l *Ledger) endStream(command *wire.Trim, frame *sealed) {
 	s := l.stream(command.Stream)
 	closes, deletes := command.Closes && !s.Closed, command.Deletes && !s.deleted
 	if closes && !slices.Contains(s.asked, ending{wire.CloseStream, s.End}) || deletes && !slices.Contains(s.asked, ending{wire.DeleteStream, s.End}) {
-		l.fail(failure.StreamsHold, "the frame %v has %+v for a stream that ends at %d, and users asked for %v", frame.Mark(), command, s.End, s.asked)
+		l.fail(failure.StreamsHold, "the frame %v has %+v for a stream that ends at %d, and users asked for %v", frame.LogID(), command, s.End, s.asked)
 	}
 	if s.Closed = s.Closed || closes; deletes {
 		s.deleted, s.Vacant = true, true
@@ -91,7 +91,7 @@ func (l *Ledger) expireStreams(command *wire.ExpireStreams, frame *sealed) {
 	for _, name := range command.Names {
 		s := l.stream(name)
 		if s.lastAt >= l.expired.Start() {
-			l.fail(failure.DeletedByRule, "the frame %v has %q expire, which has an entry at %v", frame.Mark(), name, s.lastAt)
+			l.fail(failure.DeletedByRule, "the frame %v has %q expire, which has an entry at %v", frame.LogID(), name, s.lastAt)
 		}
 		if !s.Vacant {
 			l.countStream(s.owner, -1, frame)
@@ -110,7 +110,7 @@ func (l *Ledger) checkAdopted(file *wire.RowFile, frame *sealed) {
 		}
 	}
 	if !frame.sides.HaveMajorityIn(holders) && frame.whole().Membership() == nil {
-		l.fail(failure.RowsSynced, "the frame %v adopts file %d, which is on {%v}", frame.Mark(), file.Number, holders)
+		l.fail(failure.RowsSynced, "the frame %v adopts file %d, which is on {%v}", frame.LogID(), file.Number, holders)
 	}
 }
 
@@ -119,8 +119,8 @@ func (l *Ledger) RowsRemoved(number uint64) {
 	if l.restored == nil {
 		l.restored = state.New(wire.Membership{})
 	}
-	for l.restored.Mark.End < l.archived.Start() {
-		l.restored.Replay(l.committed[l.find(l.restored.Mark.End)].whole())
+	for l.restored.LogID.End < l.archived.Start() {
+		l.restored.Replay(l.committed[l.find(l.restored.LogID.End)].whole())
 	}
 	cold := &l.restored.Cold
 	isNeeded := number > cold.Numbered || slices.Contains(cold.Due(), number)

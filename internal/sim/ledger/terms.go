@@ -32,7 +32,7 @@ func (l *Ledger) checkChange(fresh *sealed) {
 	settled := max(fresh.opening.End(), fresh.changedAt)
 	if (fresh.sides[0]^parent.sides[1]).Count() > 1 || fresh.Commit() < settled {
 		l.fail(failure.OneChange, "the frame %v changes {%v} to {%v}, and the log is committed to %v",
-			fresh.Mark(), parent.voters, fresh.voters, fresh.Commit())
+			fresh.LogID(), parent.voters, fresh.voters, fresh.Commit())
 	}
 	if fresh.changedAt = fresh.End(); !slices.Contains(l.electorates, fresh.sides) {
 		l.electorates = append(l.electorates, fresh.sides)
@@ -65,7 +65,7 @@ func (l *Ledger) Opening(term wire.Term) (sides Sides, unconfirmed, seen bool) {
 }
 
 // MembersAt are the members in a log that ends at the mark, if its last frame has been seen.
-func (l *Ledger) MembersAt(mark wire.Mark) (voters, learners place.Set, seen bool) {
+func (l *Ledger) MembersAt(mark wire.LogID) (voters, learners place.Set, seen bool) {
 	if frame := l.byMark[mark]; frame != nil {
 		return frame.voters, frame.learners, true
 	}
@@ -73,7 +73,7 @@ func (l *Ledger) MembersAt(mark wire.Mark) (voters, learners place.Set, seen boo
 }
 
 // Overrules reports whether two logs part, and the first goes on from there with a committed frame.
-func (l *Ledger) Overrules(one, other wire.Mark) bool {
+func (l *Ledger) Overrules(one, other wire.LogID) bool {
 	frame, rival := l.byMark[one], l.byMark[other]
 	for frame != nil && !frame.committed {
 		frame = frame.parent

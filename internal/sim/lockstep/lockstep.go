@@ -47,8 +47,8 @@ type Member struct {
 	IsHung        bool          // No job that it starts ever ends.
 	Skew          time.Duration // How far its date is ahead.
 	Posted        map[notice.Name]bool
-	Boot          wire.Boot // As its envelopes give it.
-	ArchiveIsLate bool      // As its last effects had it.
+	Incarnation   wire.Incarnation // As its envelopes give it.
+	ArchiveIsLate bool             // As its last effects had it.
 	// JobTime is how long the job that is being run takes. A device's hook may add to it.
 	JobTime time.Duration
 	running []runningJob
@@ -142,7 +142,7 @@ func (c *Cluster) round() error {
 			m.listed = effects.Members
 		}
 		for _, envelope := range effects.ToPeers {
-			m.Boot = envelope.FromBoot
+			m.Incarnation = envelope.FromIncarnation
 			if c.Alter != nil {
 				c.Alter(envelope)
 			}

@@ -27,11 +27,11 @@ func TestARelayCannotMarkDataAsDamaged(t *testing.T) {
 
 	// The relay visits, to learn the replica's boot, and then asks for the log from a place where no frame starts.
 	m, now := c.Members[0], replica.Now{Steady: c.now, Wall: c.now.Milliseconds()}
-	tell := func(boot wire.Boot, body wire.Body) *replica.Effects {
-		m.Step(now, replica.FromPeer{Envelope: &wire.Envelope{From: wire.FirstRelay, FromBoot: 7, To: 1, ToBoot: boot, Body: body}})
+	tell := func(boot wire.Incarnation, body wire.Body) *replica.Effects {
+		m.Step(now, replica.FromPeer{Envelope: &wire.Envelope{From: wire.FirstRelay, FromIncarnation: 7, To: 1, ToIncarnation: boot, Body: body}})
 		return m.Flush(now)
 	}
-	boot := tell(0, &wire.Visit{Self: wire.Member{ID: wire.FirstRelay}}).ToPeers[0].FromBoot
+	boot := tell(0, &wire.Visit{Self: wire.Member{ID: wire.FirstRelay}}).ToPeers[0].FromIncarnation
 	jobs := tell(boot, &wire.Fetch{From: 1, To: 1 << 40, MaxBytes: 1 << 20}).Jobs
 	if len(jobs) == 0 {
 		t.Fatal("the fetch was not served")

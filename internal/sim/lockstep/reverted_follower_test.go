@@ -30,12 +30,12 @@ func withFollowerLast(t *testing.T) *Cluster {
 	if c.Members[3].Status().Role == wire.Leader {
 		c.Members[0], c.Members[3] = c.Members[3], c.Members[0]
 	}
-	// Just after a pulse, so that the revert makes it forget none.
-	isItsPulse := func(p parcel) bool {
-		_, isPulse := p.envelope.Body.(*wire.Pulse)
-		return isPulse && p.envelope.From == c.Members[3].id
+	// Just after a peer status, so that the revert makes it forget none.
+	isItsPeerStatus := func(p parcel) bool {
+		_, isPeerStatus := p.envelope.Body.(*wire.PeerStatus)
+		return isPeerStatus && p.envelope.From == c.Members[3].id
 	}
-	require(t, c.Until(func() bool { return slices.ContainsFunc(c.inTransit, isItsPulse) }))
+	require(t, c.Until(func() bool { return slices.ContainsFunc(c.inTransit, isItsPeerStatus) }))
 	return c
 }
 
@@ -68,7 +68,7 @@ func TestARevertedFollowerTakesNoForgottenResultForANewWrite(t *testing.T) {
 func TestARevertedFollowerTakesNoForgottenAnswerForANewRead(t *testing.T) {
 	withRevertedFollower(t, func(t *testing.T, c *Cluster, reverted *Member) error {
 		c.Members[3].Tell(&wire.ReadRequest{ID: 1, Linearizable: true, Credit: 1 << 30})
-		late := stopLastBefore[*wire.ReadAnswer](t, c)
+		late := stopLastBefore[*wire.ReadIndexResponse](t, c)
 		_, err := c.Write(Append("", 0, "s", []byte("second")))
 		require(t, err)
 

@@ -84,7 +84,7 @@ func TestARevertedRelayTakesNoForgottenResultForANewWrite(t *testing.T) {
 func TestARevertedRelayTakesNoForgottenAnswerForANewRead(t *testing.T) {
 	c, reverted := withRelay(t, wire.FirstRelay), withRelay(t, wire.FirstRelay).Members[3]
 	c.Members[3].Tell(&wire.ReadRequest{ID: 1, Linearizable: true, Credit: 1 << 30})
-	late := stopLastBefore[*wire.ReadAnswer](t, c)
+	late := stopLastBefore[*wire.ReadIndexResponse](t, c)
 	_, err := c.Write(Append("", 0, "s", []byte("second")))
 	require(t, err)
 	require(t, c.Wait(10*time.Millisecond))

@@ -13,9 +13,9 @@ import (
 type anchorFile struct {
 	written, synced store.Anchor
 	syncing         bool
-	flushed         wire.Mark // By the present process.
-	voted           wire.Term // The same.
-	used            []uint64  // The IDs of all that have been here, in the order in which they first came.
+	flushed         wire.LogID // By the present process.
+	voted           wire.Term  // The same.
+	used            []uint64   // The IDs of all that have been here, in the order in which they first came.
 }
 
 // Anchor is what a replica that started now would find.
@@ -25,10 +25,10 @@ func (m *Machine) Anchor() store.Anchor { return m.anchor.written }
 func (m *Machine) SyncedAnchor() store.Anchor { return m.anchor.synced }
 
 // Sealed is the running replica's.
-func (m *Machine) Sealed() wire.Mark { return m.process.replica.Sealed() }
+func (m *Machine) Sealed() wire.LogID { return m.process.replica.Sealed() }
 
 // holdAnchor is store.Devices.Anchor.
-func (m *Machine) holdAnchor(frame wire.Mark, voted wire.Term) (wait func() error) {
+func (m *Machine) holdAnchor(frame wire.LogID, voted wire.Term) (wait func() error) {
 	file := &m.anchor
 	file.flushed, file.voted = cmp.Or(frame, file.flushed), cmp.Or(voted, file.voted)
 	file.written = file.written.Holding(frame).Voting(voted)
@@ -40,7 +40,7 @@ func (m *Machine) holdAnchor(frame wire.Mark, voted wire.Term) (wait func() erro
 
 // SetAnchor replaces the anchor, durably. The zero one is missing.
 func (m *Machine) SetAnchor(anchor store.Anchor) {
-	m.anchor.written, m.anchor.synced, m.anchor.flushed, m.anchor.voted = anchor, anchor, wire.Mark{}, 0
+	m.anchor.written, m.anchor.synced, m.anchor.flushed, m.anchor.voted = anchor, anchor, wire.LogID{}, 0
 	if anchor.ID != 0 && !slices.Contains(m.anchor.used, anchor.ID) {
 		m.anchor.used = append(m.anchor.used, anchor.ID)
 	}

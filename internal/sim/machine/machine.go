@@ -157,8 +157,8 @@ func (m *Machine) CutPower() {
 	m.anchor.written = m.anchor.synced
 }
 
-// Mark is the memory mark of the last round that was carried out. It means nothing if the machine HasRebooted.
-func (m *Machine) Mark() replica.MemoryMark { return m.mark }
+// MemoryMark is the memory mark of the last round that was carried out. It means nothing if the machine HasRebooted.
+func (m *Machine) MemoryMark() replica.MemoryMark { return m.mark }
 
 // HasRebooted reports whether no round has been carried out since the machine last lost its memory mark.
 func (m *Machine) HasRebooted() bool { return !m.hasMark }

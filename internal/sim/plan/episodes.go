@@ -97,8 +97,8 @@ func (d *drawing) choose() {
 	}
 }
 
-const peerMessages = "Pulse VoteRequest Ballot Replicate Ack Reject Heartbeat HeartbeatReply TakeOver ReadQuery " +
-	"ReadAnswer SnapshotChunk SnapshotAck Fetch Fetched Forward Forwarded ArchiveOrder ArchiveReport " +
+const peerMessages = "PeerStatus VoteRequest VoteResponse Replicate Ack Reject Heartbeat HeartbeatReply TimeoutNow ReadIndexRequest " +
+	"ReadIndexResponse SnapshotChunk SnapshotAck Fetch Fetched Forward Forwarded ArchiveOrder ArchiveReport " +
 	"BundleCopy RepairRequest Repair"
 
 // aim makes the next victim whoever meets an await, at that instant or a few operations later.

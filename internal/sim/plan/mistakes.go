@@ -169,7 +169,7 @@ func (d *drawing) revertWithMemory() {
 	if d.random.OneIn(2) { // A revert takes time.
 		d.add(Step{Verb: CutPower, Who: victim}, Step{Verb: Wait, Time: d.phase()})
 	}
-	if d.random.OneIn(3) { // The others forget its pulses.
+	if d.random.OneIn(3) { // The others forget its peer statuses.
 		d.add(Step{Verb: chance.Pick(d.random, Crash, CutPower), Who: d.side(victim), For: 10 * time.Millisecond})
 	}
 	sign := chance.Pick(chance.New(d.Seed, "hypervisor", len(d.Steps)), 0, 0, Signalled)

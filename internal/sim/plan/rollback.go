@@ -43,7 +43,7 @@ func (d *drawing) rollBackUnwitnessed(random *chance.Stream) {
 			Step{Verb: Cut, Who: Clients + "," + Relays, Whom: All}, start,
 			Step{Verb: Hold, What: chance.Pick(random, "Ack", "Replicate"), Who: "3,4,5", Time: 200 * millisecond},
 			Step{Verb: AwaitNotice, What: string(notice.ElectionUnconfirmed), Time: 3 * time.Second},
-			Step{Verb: Filter, What: "Pulse", Who: hearer, For: 250 * millisecond},
+			Step{Verb: Filter, What: "PeerStatus", Who: hearer, For: 250 * millisecond},
 			Step{Verb: Cut, Who: "2", Whom: without("3,4,5", hearer)}, Step{Verb: Start, Who: "2"},
 		)
 	case 3: // A holder gives them a snapshot, and fails before they have filled their gaps.

@@ -15,7 +15,7 @@ import (
 func (d *drawing) handOver() {
 	d.add(Step{Verb: HandOver, Who: chance.Pick(d.random, d.one(), Follower)})
 	if d.random.OneIn(2) {
-		d.aim(AwaitMessage, pickWord(d.random, "TakeOver TakeOver VoteRequest Ballot"), d.pace)
+		d.aim(AwaitMessage, pickWord(d.random, "TimeoutNow TimeoutNow VoteRequest VoteResponse"), d.pace)
 		chance.Pick(d.random, d.strike, d.mute)()
 	}
 }
@@ -27,10 +27,10 @@ func (d *drawing) takeOverLate() {
 	d.note = "An order to take over comes late, to a replica that has fallen behind."
 	d.add(
 		Step{Verb: Wait, Time: time.Second},
-		Step{Verb: Hold, What: "TakeOver", Who: Leader, Time: 1200 * millisecond, For: time.Second},
-		Step{Verb: HandOver, Who: Follower}, Step{Verb: AwaitMessage, What: "TakeOver", Time: time.Second},
+		Step{Verb: Hold, What: "TimeoutNow", Who: Leader, Time: 1200 * millisecond, For: time.Second},
+		Step{Verb: HandOver, Who: Follower}, Step{Verb: AwaitMessage, What: "TimeoutNow", Time: time.Second},
 		Step{Verb: Wait, Time: 1100 * millisecond},
-		Step{Verb: Filter, What: "Pulse", Who: All, For: 200 * millisecond},
+		Step{Verb: Filter, What: "PeerStatus", Who: All, For: 200 * millisecond},
 		Step{Verb: Mute, Who: Leader, Whom: Other, For: 99 * millisecond}, Step{Verb: Wait, Time: 90 * millisecond},
 		Step{Verb: Filter, What: "Replicate", Who: Leader, For: 50 * millisecond},
 		Step{Verb: Filter, What: "Heartbeat", Who: Leader, For: 50 * millisecond},
@@ -305,7 +305,7 @@ func (d *drawing) resumeBesideOutsiders(faultsEach []int) {
 var disabling = []Verb{Crash, CutPower, Freeze, HangDisk, FillDisk, Wipe, Cut}
 
 func (d *drawing) lastingFault(who Target) Step {
-	const vital = "Replicate Ack Heartbeat Ballot TakeOver Forwarded SnapshotChunk"
+	const vital = "Replicate Ack Heartbeat VoteResponse TimeoutNow Forwarded SnapshotChunk"
 	whom := chance.Pick(d.random, All, Clients, d.one(), d.one()+","+d.one(), d.one()+","+d.one()+","+Clients)
 	return chance.Pick(d.random,
 		Step{Verb: chance.Pick(d.random, Crash, CutPower, Freeze), Who: who},

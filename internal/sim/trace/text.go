@@ -87,7 +87,7 @@ func describeFields(value any) string {
 	case *wire.Fetched:
 		return fmt.Sprintf("{From:%v %s}", v.From, describeFrames(v.Frames...))
 	case *wire.SnapshotChunk:
-		return fmt.Sprintf("{Mark:%v At:%d+%d Total:%d}", v.Mark, v.At, len(v.Data), v.Total)
+		return fmt.Sprintf("{LogID:%v At:%d+%d Total:%d}", v.LogID, v.At, len(v.Data), v.Total)
 	case *wire.Forward:
 		return fmt.Sprintf("{Number:%d Copied:%t Bytes:%d}", v.Number, v.Copied, len(v.Bundle))
 	case *wire.AppendRequest:
@@ -103,7 +103,7 @@ func describeFrames(frames ...wire.Frame) string {
 	if len(frames) == 0 {
 		return "no frames"
 	}
-	return fmt.Sprintf("frames %v..%v", frames[0].Start(), frames[len(frames)-1].Mark())
+	return fmt.Sprintf("frames %v..%v", frames[0].Start(), frames[len(frames)-1].LogID())
 }
 
 func describeCompact(frames ...wire.CompactFrame) string {
@@ -111,5 +111,5 @@ func describeCompact(frames ...wire.CompactFrame) string {
 	for _, frame := range frames {
 		references += len(frame.References)
 	}
-	return fmt.Sprintf("Compact:%d until %v, with %d references", len(frames), frames[len(frames)-1].Mark(), references)
+	return fmt.Sprintf("Compact:%d until %v, with %d references", len(frames), frames[len(frames)-1].LogID(), references)
 }

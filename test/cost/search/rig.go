@@ -62,7 +62,7 @@ func (r *rig) furnish() {
 	}
 	offsets := &wire.GroupRequest{Term: r.replica.Status().Term, ChangeGroup: wire.ChangeGroup{Name: crowdedGroup}}
 	for partition := range uint32(widePartitions) {
-		offsets.Bookmarks = append(offsets.Bookmarks, wire.Bookmark{Topic: wideTopic, Partition: partition})
+		offsets.CommittedOffsets = append(offsets.CommittedOffsets, wire.CommittedOffset{Topic: wideTopic, Partition: partition})
 	}
 	s := r.open()
 	defer s.Close()

@@ -22,9 +22,9 @@ type Timers struct {
 	// RoundTrip is how long a replica needs to hear back from a majority. The rest follow from it.
 	RoundTrip time.Duration
 
-	Heartbeat time.Duration // Between a leader's heartbeats.
-	Pulse     time.Duration // Between the pulses of every replica, and between a follower's probes of its leader.
-	Resend    time.Duration // How long an unanswered request waits before it is sent again.
+	Heartbeat  time.Duration // Between a leader's heartbeats.
+	PeerStatus time.Duration // Between the peer statuses of every replica, and between a follower's probes of its leader.
+	Resend     time.Duration // How long an unanswered request waits before it is sent again.
 	// ElectionTimeout is the silence after which a replica is out of touch. One that has restarted also listens this long
 	// for witnesses before it votes.
 	ElectionTimeout time.Duration
@@ -34,18 +34,18 @@ type Timers struct {
 	SlowPatience  time.Duration // And for one that serves, but much more slowly than another replica could.
 	QuorumTimeout time.Duration // A leader that no majority has answered for this long steps down (check-quorum).
 
-	CampaignDelay Range         // From losing trust in a leader to the first pre-vote.
-	HeadStart     time.Duration // The part of that in which only the voter that is next in line stands.
-	PreVoteRetry  Range         // Between pre-votes. A late answer to one counts for the next.
-	VoteTimeout   Range         // From sending requests for votes to giving up on the election.
-	IdleTimeout   Range         // From starting, or voting, to a pre-vote, if no leader is heard.
-	BallotWait    time.Duration // How long a candidate that could win unconfirmed waits for the remaining ballots.
-	RivalWait     time.Duration // How long one that has won a pre-vote waits for each rival that is to stand first.
-	PreVoteLead   time.Duration // How long before the end of a voter's grace period it grants a pre-vote that will count then.
-	MaxSyncGuess  time.Duration // The longest that a candidate expects a voter's disk to take.
-	TurnDelay     time.Duration // The head start over a candidate that has been tried lately.
-	TurnMemory    time.Duration // How long "lately" is. It outlasts the five seconds of promise 5.
-	ReserveDelay  time.Duration // How long a new leader waits for a commit before it counts restarted voters.
+	CampaignDelay    Range         // From losing trust in a leader to the first pre-vote.
+	HeadStart        time.Duration // The part of that in which only the voter that is next in line stands.
+	PreVoteRetry     Range         // Between pre-votes. A late answer to one counts for the next.
+	VoteTimeout      Range         // From sending requests for votes to giving up on the election.
+	IdleTimeout      Range         // From starting, or voting, to a pre-vote, if no leader is heard.
+	VoteResponseWait time.Duration // How long a candidate that could win unconfirmed waits for the remaining vote responses.
+	RivalWait        time.Duration // How long one that has won a pre-vote waits for each rival that is to stand first.
+	PreVoteLead      time.Duration // How long before the end of a voter's grace period it grants a pre-vote that will count then.
+	MaxSyncGuess     time.Duration // The longest that a candidate expects a voter's disk to take.
+	TurnDelay        time.Duration // The head start over a candidate that has been tried lately.
+	TurnMemory       time.Duration // How long "lately" is. It outlasts the five seconds of promise 5.
+	ReserveDelay     time.Duration // How long a new leader waits for a commit before it counts restarted voters.
 
 	ProxyTimeout    time.Duration // The least that a proxy waits for the leader's result before it answers "unknown".
 	HandoverTimeout time.Duration // How long a leader holds writes back for a successor.
@@ -69,7 +69,7 @@ func For(roundTrip time.Duration) Timers {
 		RoundTrip: r,
 
 		Heartbeat:       40 * millisecond,
-		Pulse:           80 * millisecond,
+		PeerStatus:      80 * millisecond,
 		Resend:          80*millisecond + r,
 		ElectionTimeout: 300*millisecond + 2*r, // TCP may need two round trips to repair a loss.
 
@@ -78,18 +78,18 @@ func For(roundTrip time.Duration) Timers {
 		SlowPatience:  1000 * millisecond,
 		QuorumTimeout: 1000*millisecond + 2*r,
 
-		CampaignDelay: Range{5 * millisecond, min(35*millisecond+2*r, 90*millisecond)},
-		HeadStart:     18 * millisecond,
-		PreVoteRetry:  Range{50 * millisecond, 110 * millisecond},
-		VoteTimeout:   Range{150*millisecond + r, 300*millisecond + r},
-		IdleTimeout:   Range{300*millisecond + r, 500*millisecond + r},
-		BallotWait:    40*millisecond + r + r/4,
-		RivalWait:     r + 3*r/4,
-		PreVoteLead:   150*millisecond + 2*r + r/4,
-		MaxSyncGuess:  200 * millisecond,
-		TurnDelay:     200*millisecond + r,
-		TurnMemory:    6500 * millisecond,
-		ReserveDelay:  80*millisecond + r,
+		CampaignDelay:    Range{5 * millisecond, min(35*millisecond+2*r, 90*millisecond)},
+		HeadStart:        18 * millisecond,
+		PreVoteRetry:     Range{50 * millisecond, 110 * millisecond},
+		VoteTimeout:      Range{150*millisecond + r, 300*millisecond + r},
+		IdleTimeout:      Range{300*millisecond + r, 500*millisecond + r},
+		VoteResponseWait: 40*millisecond + r + r/4,
+		RivalWait:        r + 3*r/4,
+		PreVoteLead:      150*millisecond + 2*r + r/4,
+		MaxSyncGuess:     200 * millisecond,
+		TurnDelay:        200*millisecond + r,
+		TurnMemory:       6500 * millisecond,
+		ReserveDelay:     80*millisecond + r,
 
 		ProxyTimeout:    600*millisecond + 2*r,
 		HandoverTimeout: 500*millisecond + r/4, // Less than Patience, or a failed handover would depose the leader.

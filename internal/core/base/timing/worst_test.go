@@ -21,19 +21,19 @@ type step struct {
 func worstCase(t Timers, sync time.Duration) []step {
 	const clientSearch = 100 * millisecond
 	r := t.RoundTrip
-	vote := sync + t.BallotWait + 2*sync
+	vote := sync + t.VoteResponseWait + 2*sync
 	write := 3*r + sync // From a client to a relay, to the leader, to a majority, and back.
 	return []step{
-		{"the three hear each other (`Pulse`)", 2*t.Pulse + r},
+		{"the three hear each other (`PeerStatus`)", 2*t.PeerStatus + r},
 		{"they wait for the silent (`Grace`)", t.Grace},
 		{"they wait for the first outsider's better log (`BetterLogWait`)", t.BetterLogWait},
 		{"it seems to be delivering that (`ExtraLogWait`)", t.ExtraLogWait},
 		// Its pre-vote has run during the waits, and its requests for votes arrive as they end.
-		{"the second outsider wins an election (`BallotWait`)", vote - r*3/8},
+		{"the second outsider wins an election (`VoteResponseWait`)", vote - r*3/8},
 		{"it serves nobody (`Patience`)", r/2 + t.Patience + 2*sync},
 		// No rival is waited for. One outsider has had the wait for its log, and the other its turn.
-		{"one of the three wins a pre-vote (`CampaignDelay`, `BallotWait`)", t.CampaignDelay.Max + t.BallotWait},
-		{"and an election (`BallotWait`)", vote},
+		{"one of the three wins a pre-vote (`CampaignDelay`, `VoteResponseWait`)", t.CampaignDelay.Max + t.VoteResponseWait},
+		{"and an election (`VoteResponseWait`)", vote},
 		{"it levels the logs and commits its first frame", 2*r + sync},
 		{"a new client, behind a relay, gets an ID and saves an append", clientSearch + 2*write},
 	}

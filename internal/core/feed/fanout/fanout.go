@@ -68,7 +68,7 @@ type read struct {
 	queued, returned bool
 	pacing           pacing
 	bytes, batches   int64
-	proved           wire.Mark
+	proved           wire.LogID
 	nextProofAt      time.Duration
 }
 

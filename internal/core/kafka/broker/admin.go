@@ -10,7 +10,7 @@ import (
 )
 
 // administer serves the requests that manage topics or describe the cluster to tools, and reports whether this was one.
-func (c *Conversation) administer(x *exchange) bool {
+func (c *Conn) administer(x *exchange) bool {
 	switch request := x.Body.(type) {
 	case *kmsg.CreateTopicsRequest:
 		c.createTopics(x, request)
@@ -44,7 +44,7 @@ func (c *Conversation) administer(x *exchange) bool {
 const unknownSize = -1
 
 // describeLogDirs shows one directory, which has every partition.
-func (c *Conversation) describeLogDirs(x *exchange, request *kmsg.DescribeLogDirsRequest) {
+func (c *Conn) describeLogDirs(x *exchange, request *kmsg.DescribeLogDirsRequest) {
 	response := x.response.(*kmsg.DescribeLogDirsResponse)
 	response.Dirs = []kmsg.DescribeLogDirsResponseDir{{Dir: "/tideline", TotalBytes: unknownSize, UsableBytes: unknownSize}}
 	first, wanted := current(nil), make(map[partition]bool)

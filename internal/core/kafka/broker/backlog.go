@@ -21,7 +21,7 @@ type backlog struct {
 }
 
 // drainBacklog reports whether the lull has come. If not, it arranges to be asked again or hangs up.
-func (c *Conversation) drainBacklog() bool {
+func (c *Conn) drainBacklog() bool {
 	switch end := c.backlog.lastArrival + lull; {
 	case c.backlog.drained:
 	case c.Full():

@@ -35,7 +35,7 @@ const (
 
 // fetcher serves a connection's fetches, one at a time.
 type fetcher struct {
-	*Conversation
+	*Conn
 	poll       *poll // The fetch that is waiting for entries.
 	latestPoll poll  // Its memory.
 	polls      int   // How many there have been.
@@ -70,9 +70,9 @@ type polled struct {
 	maxBytes int
 }
 
-func newFetcher(c *Conversation) fetcher {
+func newFetcher(c *Conn) fetcher {
 	return fetcher{
-		Conversation: c, adriftAt: Never, steerAt: Never,
+		Conn: c, adriftAt: Never, steerAt: Never,
 		byPartition: make(map[partition]*cursor), byRead: make(map[wire.RequestID]*cursor),
 	}
 }

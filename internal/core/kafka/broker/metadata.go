@@ -18,7 +18,7 @@ const noShareGroups = "Tideline has no share groups: use a consumer group"
 
 // metadata is linearizable. So it never misses a topic that was just created, and during an election it waits instead
 // of using up the client's retries. The controller is Raft's leader. The partitions' leader is chosen in steering.go.
-func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
+func (c *Conn) metadata(x *exchange, request *kmsg.MetadataRequest) {
 	c.prepareReferral(request)
 	if request.Topics == nil || request.Version == 0 && len(request.Topics) == 0 {
 		c.listTopics(x, &wire.CatalogRequest{Linearizable: true, ListTopics: true}, 0)
@@ -33,7 +33,7 @@ func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
 	c.nameTopics(x, unnamed, func() { c.namedMetadata(x, request) })
 }
 
-func (c *Conversation) namedMetadata(x *exchange, request *kmsg.MetadataRequest) {
+func (c *Conn) namedMetadata(x *exchange, request *kmsg.MetadataRequest) {
 	var names []string
 	for _, topic := range request.Topics {
 		if name := protocol.Text(topic.Topic); name != "" || request.Version < 10 {
@@ -72,7 +72,7 @@ func (c *Conversation) namedMetadata(x *exchange, request *kmsg.MetadataRequest)
 	})
 }
 
-func (c *Conversation) describeNamed(x *exchange, catalog *wire.Catalog, names []string, ifMissing protocol.Code) {
+func (c *Conn) describeNamed(x *exchange, catalog *wire.Catalog, names []string, ifMissing protocol.Code) {
 	leader := catalog.Leader
 	if len(names) > 0 { // A request for the brokers alone must not use up a turn.
 		leader = c.partitionLeader(catalog, names)
@@ -87,7 +87,7 @@ func (c *Conversation) describeNamed(x *exchange, catalog *wire.Catalog, names [
 // excuse answers a metadata request with "no leader" where the conversation would otherwise hang up, and reports whether
 // it has. Behind a proxy the client would see an orderly close. In place of a connection's first answer, that makes franz-go
 // fail its buffered records. Without a proxy it is better to hang up, since the client then asks another node at once.
-func (c *Conversation) excuse(x *exchange, topics []string) bool {
+func (c *Conn) excuse(x *exchange, topics []string) bool {
 	response, isMetadata := x.response.(*kmsg.MetadataResponse)
 	if !isMetadata || len(topics) == 0 || !c.config.MayBeProxied || c.served || c.welcome == nil || len(c.welcome.Members) == 0 {
 		return false
@@ -103,12 +103,12 @@ func (c *Conversation) excuse(x *exchange, topics []string) bool {
 	return len(response.Brokers) > 0
 }
 
-func (c *Conversation) mayCreate(request *kmsg.MetadataRequest) bool {
+func (c *Conn) mayCreate(request *kmsg.MetadataRequest) bool {
 	return c.config.CreateTopics && (request.AllowAutoTopicCreation || request.Version < 4)
 }
 
 // listTopics describes every topic, a page at a time. The leader is 0 until the first page has chosen it.
-func (c *Conversation) listTopics(x *exchange, page *wire.CatalogRequest, leader wire.NodeID) {
+func (c *Conn) listTopics(x *exchange, page *wire.CatalogRequest, leader wire.NodeID) {
 	c.consult(x, page, func(catalog *wire.Catalog) {
 		if leader == 0 {
 			leader = c.partitionLeader(catalog, nil)
@@ -121,7 +121,7 @@ func (c *Conversation) listTopics(x *exchange, page *wire.CatalogRequest, leader
 }
 
 // describe adds the catalog's topics to a metadata response. Every partition has the same leader and replicas.
-func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, leader wire.NodeID, ifMissing protocol.Code) {
+func (c *Conn) describe(x *exchange, catalog *wire.Catalog, leader wire.NodeID, ifMissing protocol.Code) {
 	request, response := x.Body.(*kmsg.MetadataRequest), x.response.(*kmsg.MetadataResponse)
 	if request.IncludeClusterAuthorizedOperations {
 		response.AuthorizedOperations = clusterOperations(c.config.Rights)
@@ -211,7 +211,7 @@ func brokerOf(catalog *wire.Catalog, member wire.Member) (broker kmsg.MetadataRe
 	}, err == nil
 }
 
-func (c *Conversation) describeCluster(x *exchange, request *kmsg.DescribeClusterRequest) {
+func (c *Conn) describeCluster(x *exchange, request *kmsg.DescribeClusterRequest) {
 	const brokerEndpoints = 1
 	response := x.response.(*kmsg.DescribeClusterResponse)
 	if request.Version > 0 && request.EndpointType != brokerEndpoints {
@@ -234,7 +234,7 @@ func (c *Conversation) describeCluster(x *exchange, request *kmsg.DescribeCluste
 }
 
 // findCoordinator names the leader, which coordinates every group.
-func (c *Conversation) findCoordinator(x *exchange, request *kmsg.FindCoordinatorRequest) {
+func (c *Conn) findCoordinator(x *exchange, request *kmsg.FindCoordinatorRequest) {
 	response := x.response.(*kmsg.FindCoordinatorResponse)
 	answer := func(found kmsg.FindCoordinatorResponseCoordinator) {
 		response.NodeID, response.Host, response.Port = found.NodeID, found.Host, found.Port

@@ -14,7 +14,7 @@ const (
 )
 
 // listOffsets is linearizable, so to read up to the latest offset is to read every record acknowledged before.
-func (c *Conversation) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest) {
+func (c *Conn) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest) {
 	response := x.response.(*kmsg.ListOffsetsResponse)
 	names := mapped(request.Topics, func(topic kmsg.ListOffsetsRequestTopic) string { return topic.Topic })
 	c.consult(x, current(names), func(catalog *wire.Catalog) {
@@ -63,7 +63,7 @@ func asksEnds(x *exchange) bool {
 
 // epochEnds is how a consumer checks, after a change of leader, that what it has read is still in the log. Only
 // committed entries are ever served, so the present end is a safe answer for any epoch.
-func (c *Conversation) epochEnds(x *exchange, request *kmsg.OffsetForLeaderEpochRequest) {
+func (c *Conn) epochEnds(x *exchange, request *kmsg.OffsetForLeaderEpochRequest) {
 	response := x.response.(*kmsg.OffsetForLeaderEpochResponse)
 	names := mapped(request.Topics, func(topic kmsg.OffsetForLeaderEpochRequestTopic) string { return topic.Topic })
 	c.consult(x, current(names), func(catalog *wire.Catalog) {

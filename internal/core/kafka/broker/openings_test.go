@@ -21,11 +21,11 @@ func TestTheLogIsToldThatAConnectionHasHadTheAnswerToNumberZero(t *testing.T) {
 				Topics: []kmsg.ProduceRequestTopic{{Topic: "t", Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch}}}},
 			}})
 			request := c.Flush(0).ToReplica[0].(*wire.AppendRequest)
-			if got := request.Persistence; got.OpensAlone != isFranzGo || got.HeardOpening != (heard && isFranzGo) {
+			if got := request.RetryHints; got.OpensAlone != isFranzGo || got.HeardOpening != (heard && isFranzGo) {
 				t.Errorf("%s, %s: the log is told %+v", software, when, got)
 			}
-			if request.Persistence.Rebatches != (software == "librdkafka" || software == "") {
-				t.Errorf("%s: the log is told %+v", software, request.Persistence)
+			if request.RetryHints.Rebatches != (software == "librdkafka" || software == "") {
+				t.Errorf("%s: the log is told %+v", software, request.RetryHints)
 			}
 			c.FromReplica(0, &wire.Result{ID: request.ID, Code: answer})
 			c.Flush(0)

@@ -15,7 +15,7 @@ const repeatMessage = "repeat: an earlier try saved this batch"
 
 // produce makes each partition's batch an append of its own, since Kafka lets them fail apart. Whatever acks says,
 // a success means that a majority has the batch on disk.
-func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
+func (c *Conn) produce(x *exchange, request *kmsg.ProduceRequest) {
 	answers := make([]kmsg.ProduceResponseTopic, len(request.Topics))
 	answer := func(part *kmsg.ProduceResponseTopicPartition, code protocol.Code, detail string) {
 		part.ErrorCode, part.ErrorMessage = code, protocol.Nullable(detail)
@@ -77,7 +77,7 @@ func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
 }
 
 // produceMore takes in the next piece of a long produce. Each batch is timed from its own arrival.
-func (c *Conversation) produceMore(x *exchange, piece protocol.Request) {
+func (c *Conn) produceMore(x *exchange, piece protocol.Request) {
 	x.Request, x.inPieces, x.arrivedAt, x.deadline = piece, true, c.now, c.now+patience
 	c.grow(x, piece.Bytes)
 	c.produce(x, piece.Body.(*kmsg.ProduceRequest))

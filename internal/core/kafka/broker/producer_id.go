@@ -26,7 +26,7 @@ type producerIDs struct {
 	until   time.Duration
 }
 
-func (c *Conversation) initProducer(x *exchange, request *kmsg.InitProducerIDRequest) {
+func (c *Conn) initProducer(x *exchange, request *kmsg.InitProducerIDRequest) {
 	if request.TransactionalID != nil {
 		c.initTxn(x, request)
 		return

@@ -30,7 +30,7 @@ func newPurging(t *testing.T, software string) *purging {
 	return p
 }
 
-func (p *purging) dial() *broker.Conversation {
+func (p *purging) dial() *broker.Conn {
 	p.connect()
 	return p.live.door
 }
@@ -41,14 +41,14 @@ func (p *purging) forgetAndRestart() {
 }
 
 // expect sends batches of one record without waiting for an answer, and checks that each gets the code.
-func (p *purging) expect(want protocol.Code, door *broker.Conversation, sequence uint32, values ...string) {
+func (p *purging) expect(want protocol.Code, door *broker.Conn, sequence uint32, values ...string) {
 	p.t.Helper()
 	if codes := p.produce(door, sequence, values...); slices.ContainsFunc(codes, func(code protocol.Code) bool { return code != want }) {
 		p.t.Fatalf("%q got the codes %v, and not %d", values, codes, want)
 	}
 }
 
-func (p *purging) produce(door *broker.Conversation, sequence uint32, values ...string) (codes []protocol.Code) {
+func (p *purging) produce(door *broker.Conn, sequence uint32, values ...string) (codes []protocol.Code) {
 	for _, value := range values {
 		record := wire.Record{Value: []byte(value), Time: longAgo}
 		if sequence == 0 {
@@ -83,8 +83,8 @@ func (p *purging) decide(sent *wire.AppendRequest) *wire.Result {
 	}
 	request := decoded.(*wire.AppendRequest)
 	request.Check()
-	if request.Persistence.Sighted == wire.SightedOnConnecting {
-		request.Persistence.Sighted = 0 // As a replica does that is behind, or knows the connection to be old.
+	if request.RetryHints.Sighted == wire.SightedOnConnecting {
+		request.RetryHints.Sighted = 0 // As a replica does that is behind, or knows the connection to be old.
 	}
 	decision := p.planner.Append(request, true)
 	p.commit(decision)

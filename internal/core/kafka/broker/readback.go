@@ -17,7 +17,7 @@ const furtherBatches, furtherMillis = 10, 60_000
 // If a client sends records again in their order, that is all that can be in doubt. A retry may be anywhere in its new batch.
 // sarama 1.43 can let newer records overtake a retry. The log keeps no window of the epochs before, so the door then looks further.
 type comparison struct {
-	*Conversation
+	*Conn
 	sent    *submission
 	refusal wire.Result // Its Offset is where the producer's last batch ends.
 	records []uint64    // The fingerprints of the batch's records without their times, in order of value.
@@ -29,7 +29,7 @@ type comparison struct {
 }
 
 // readBack makes one comparison at a time, since a request may have thousands of batches and each read holds one in memory.
-func (c *Conversation) readBack(sent *submission, refusal wire.Result) {
+func (c *Conn) readBack(sent *submission, refusal wire.Result) {
 	if sent.tries == maxTries {
 		// The refusal itself would fail for good a batch that nothing speaks against.
 		c.conclude(sent, &wire.Result{Code: wire.Busy, Detail: "this batch has yet to be compared with the producer's last ones"})
@@ -41,7 +41,7 @@ func (c *Conversation) readBack(sent *submission, refusal wire.Result) {
 	}
 	sent.exchange.awaited++
 	c.grow(sent.exchange, len(sent.Records)) // The session stopped counting it at the refusal.
-	c.comparisons = append(c.comparisons, &comparison{Conversation: c, sent: sent, refusal: refusal})
+	c.comparisons = append(c.comparisons, &comparison{Conn: c, sent: sent, refusal: refusal})
 	if len(c.comparisons) == 1 {
 		c.comparisons[0].start()
 	}
@@ -69,7 +69,7 @@ func (c *comparison) read() {
 // readFurther is an ordinary read, for which the user needs the right. Out here a batch with the same producer ID may be
 // another user's, and the answer would tell what is in it.
 func (c *comparison) readFurther() {
-	if !c.sent.Persistence.MayReorder || c.further == furtherBatches || c.reached == 0 {
+	if !c.sent.RetryHints.MayReorder || c.further == furtherBatches || c.reached == 0 {
 		c.vouch()
 		return
 	}
@@ -170,13 +170,13 @@ func (c *comparison) mayBeIn(saved wire.Batch) (found bool) {
 // yields reports whether five failures outweigh what the comparison has found. One saved batch can come back in more pieces than
 // five, but each of those matches further on in the log than the one before. That must end, so the producer is not stuck.
 func (c *comparison) yields() bool {
-	shown := c.sent.Persistence
+	shown := c.sent.RetryHints
 	return shown.PastDoubts && shown.MayReorder && c.matched <= c.client.FurthestMatch(c.sent.Stream)
 }
 
 // resubmitOnItsCount gives no receipt, since only the log knows whether a batch has been saved since those failures.
 func (c *comparison) resubmitOnItsCount() {
-	c.sent.Persistence.MayReorder = false
+	c.sent.RetryHints.MayReorder = false
 	c.resubmit(c.sent)
 	c.next()
 }
@@ -191,8 +191,8 @@ func (c *comparison) refuse() {
 
 // resubmitAsNew says that a batch repeats nothing up to an offset. If the producer has had another saved meanwhile, the log sees that
 // this falls short.
-func (c *Conversation) resubmitAsNew(sent *submission, until wire.Offset) {
-	shown := &sent.Persistence
+func (c *Conn) resubmitAsNew(sent *submission, until wire.Offset) {
+	shown := &sent.RetryHints
 	shown.HeardUntil, shown.MayRedate, shown.MayReorder = until, true, false
 	c.resubmit(sent)
 }

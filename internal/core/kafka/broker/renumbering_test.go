@@ -58,7 +58,7 @@ type record struct {
 
 // link is a connection. What its door has forwarded may outlive it.
 type link struct {
-	door      *broker.Conversation
+	door      *broker.Conn
 	forwarded []forwarded
 	unread    []*record
 	answers   []kmsg.ProduceResponseTopicPartition
@@ -141,7 +141,7 @@ func (s *story) commit(decision state.Decision) {
 		commands = append(commands, decision.Command)
 	}
 	const term = 1 << 20 // As in a new log. See wire.History.MayBeUpgraded.
-	header := wire.FrameHeader{Term: term, After: s.state.Mark, FirstIndex: s.state.Entries(), Entries: decision.Entries, Time: s.date}
+	header := wire.FrameHeader{Term: term, After: s.state.LogID, FirstIndex: s.state.Entries(), Entries: decision.Entries, Time: s.date}
 	s.state.Apply(wire.SealFrame(header, commands), func(string) {})
 	for _, command := range commands {
 		s.planner.Settle(command)
@@ -155,7 +155,7 @@ func (s *story) forget() {
 		return
 	}
 	for _, l := range s.links {
-		if s.backdates || slices.ContainsFunc(l.forwarded, func(f forwarded) bool { return f.Persistence.PastDoubts }) {
+		if s.backdates || slices.ContainsFunc(l.forwarded, func(f forwarded) bool { return f.RetryHints.PastDoubts }) {
 			l.forwarded = nil
 		}
 	}
@@ -283,7 +283,7 @@ func (s *story) deliverFrom(l *link) {
 	mark, _ := sent.Batches[0].Batch.Producer()
 	decision := s.planner.Append(sent.AppendRequest, true)
 	s.tell("connection %d: batch %d (%s at %d) as %d:%d, past doubts %v: %v", slices.Index(s.links, l)+1, sent.record.name,
-		sent.record.Value, sent.record.Time, mark.Epoch, mark.Sequence, sent.Persistence.PastDoubts, decision.Result.Code)
+		sent.record.Value, sent.record.Time, mark.Epoch, mark.Sequence, sent.RetryHints.PastDoubts, decision.Result.Code)
 	s.commit(decision)
 	if decision.Entries > 0 {
 		if slices.Contains(s.log, sent.record) {

@@ -32,24 +32,24 @@ type submission struct {
 }
 
 // save calls then once, with what the client is to be told.
-func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then func(protocol.Code, *wire.Result)) {
+func (c *Conn) save(x *exchange, stream string, batch wire.Batch, then func(protocol.Code, *wire.Result)) {
 	x.produce.Version = x.Body.GetVersion()
 	s := &submission{Batch: x.produce.NewBatch(stream, batch, x.arrivedAt), exchange: x, then: then}
 	c.client.Arrive(&s.Batch, c.backlog.drained)
 	c.submit(s)
 }
 
-func (c *Conversation) submit(s *submission) {
+func (c *Conn) submit(s *submission) {
 	s.tries++
 	s.resubmittedBefore = c.resubmitted
-	request := &wire.AppendRequest{ToTopic: true, Persistence: c.client.Try(&s.Batch)}
-	c.date(&request.Persistence)
+	request := &wire.AppendRequest{ToTopic: true, RetryHints: c.client.Try(&s.Batch)}
+	c.date(&request.RetryHints)
 	request.Batches = []wire.StreamBatch{{Stream: s.Stream, Batch: s.Records}}
 	c.write(s.exchange, request, func(result *wire.Result) { c.takeResult(s, result) })
 }
 
 // date does for an established connection what its replica does for a new one. The batch can then travel as a wire.Row.
-func (c *Conversation) date(shown *wire.Persistence) {
+func (c *Conn) date(shown *wire.RetryHints) {
 	if !c.hasSaved || c.welcome == nil {
 		return
 	}
@@ -60,12 +60,12 @@ func (c *Conversation) date(shown *wire.Persistence) {
 	}
 }
 
-func (c *Conversation) takeResult(s *submission, result *wire.Result) {
+func (c *Conn) takeResult(s *submission, result *wire.Result) {
 	c.hasSaved = c.hasSaved || result.Code == wire.OK && !result.Repeat
-	if mayBeLate := result.Code == wire.Busy && result.NoRow; mayBeLate && s.Persistence.ConnectedAt == wire.Undated {
+	if mayBeLate := result.Code == wire.Busy && result.NoRow; mayBeLate && s.RetryHints.ConnectedAt == wire.Undated {
 		s.exchange.awaitsLull = true
 	} else if mayBeLate {
-		// No error code would make the client leave this connection. See wire.Persistence.ConnectedAt.
+		// No error code would make the client leave this connection. See wire.RetryHints.ConnectedAt.
 		c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, result.Detail))
 	}
 	c.observeWrite(s.ArrivedAt, result)
@@ -82,14 +82,14 @@ func (c *Conversation) takeResult(s *submission, result *wire.Result) {
 	}
 }
 
-func (c *Conversation) resubmit(s *submission) {
+func (c *Conn) resubmit(s *submission) {
 	c.resubmitted++
 	s.Records = slices.Clone(s.Records) // A leader writes into a batch, and may still hold the last try's.
 	c.submit(s)
 }
 
 // conclude tells the client of a batch's last try.
-func (c *Conversation) conclude(s *submission, result *wire.Result) {
+func (c *Conn) conclude(s *submission, result *wire.Result) {
 	code := protocol.ProduceCode(result, s.Records)
 	switch {
 	case s.inDoubt && !result.Code.Saved() && result.Code != wire.Unchecked:
@@ -104,7 +104,7 @@ func (c *Conversation) conclude(s *submission, result *wire.Result) {
 	}
 }
 
-func (c *Conversation) shouldResubmit(s *submission, code wire.Code) bool {
+func (c *Conn) shouldResubmit(s *submission, code wire.Code) bool {
 	if !s.Idempotent || s.tries == maxTries || c.now-s.ArrivedAt >= resubmitFor {
 		return false
 	}

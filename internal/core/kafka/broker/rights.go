@@ -21,24 +21,24 @@ func absent(view *wire.TopicView) protocol.Code {
 
 // coordinate passes on a request about groups, or as much of it as the user has a right to. These are the only
 // requests that do not reach the replica through the user's session, so they are judged here.
-func (c *Conversation) coordinate(x *exchange) {
+func (c *Conn) coordinate(x *exchange) {
 	if c.screen(x, c.barred) {
 		x.awaited++
 		x.deadline, c.effects.ToCoordinator = Never, &x.Request
 	}
 }
 
-func (c *Conversation) barred(group string) bool {
+func (c *Conn) barred(group string) bool {
 	return !c.config.Rights.Groups.Cover(group)
 }
 
-func (c *Conversation) hidden(topic string) bool {
+func (c *Conn) hidden(topic string) bool {
 	return !c.config.Rights.SeesTopic(topic)
 }
 
 // censorMembers leaves out the subscription and assignment of each member that has a topic which the user may not see.
 // A user who may see the whole log is also shown those that cannot be read as a consumer's.
-func (c *Conversation) censorMembers(groups []kmsg.DescribeGroupsResponseGroup) {
+func (c *Conn) censorMembers(groups []kmsg.DescribeGroupsResponseGroup) {
 	if !c.hidden(wire.WholeLogTopic) {
 		return
 	}
@@ -53,7 +53,7 @@ func (c *Conversation) censorMembers(groups []kmsg.DescribeGroupsResponseGroup) 
 }
 
 // namesHiddenTopic reads the topics with which a subscription or an assignment begins. The latter gives each one's partitions.
-func (c *Conversation) namesHiddenTopic(encoded []byte, withPartitions bool) bool {
+func (c *Conn) namesHiddenTopic(encoded []byte, withPartitions bool) bool {
 	reader := kbin.Reader{Src: encoded}
 	reader.Int16() // The version.
 	for count := reader.ArrayLen(); count > 0 && reader.Ok(); count-- {
@@ -68,7 +68,7 @@ func (c *Conversation) namesHiddenTopic(encoded []byte, withPartitions bool) boo
 }
 
 // screen reports whether anything is left for the coordinator. If not, it has made the response a refusal.
-func (c *Conversation) screen(x *exchange, barred func(group string) bool) bool {
+func (c *Conn) screen(x *exchange, barred func(group string) bool) bool {
 	const refusal = protocol.GroupAuthorizationFailed
 	switch request := x.Body.(type) {
 	case *kmsg.JoinGroupRequest:

@@ -25,7 +25,7 @@ type Progress interface {
 // The index knows only the latest time so far, deleted records included. One batch is enough if that leads to a record that is
 // still visible. If it does not, the index can say no more, and the partition is read on from its start.
 type search struct {
-	*Conversation
+	*Conn
 	exchange *exchange
 	at       partition
 	start    wire.Offset
@@ -34,7 +34,7 @@ type search struct {
 	answer   *kmsg.ListOffsetsResponseTopicPartition
 }
 
-func (c *Conversation) search(
+func (c *Conn) search(
 	x *exchange, view *wire.TopicView, at partition, time int64, answer *kmsg.ListOffsetsResponseTopicPartition,
 ) {
 	s := &search{c, x, at, view.Start(at.number), time, c.now + searchLimit, answer}

@@ -35,7 +35,7 @@ func (s setting) source() kmsg.ConfigSource {
 
 // topicSettings fills in the defaults. Under delete_old the log keeps its newest bytes whichever topics they belong to.
 // The size is then a limit that all topics share, and no time at all is guaranteed.
-func (c *Conversation) topicSettings(catalog *wire.Catalog, own wire.Settings) []setting {
+func (c *Conn) topicSettings(catalog *wire.Catalog, own wire.Settings) []setting {
 	return mapped(topicconfig.Keys(), func(key topicconfig.Key) setting {
 		switch deletesOld := c.config.DeleteBeyondBytes > 0; {
 		case key.Name == topicconfig.MinInSyncReplicas:
@@ -49,7 +49,7 @@ func (c *Conversation) topicSettings(catalog *wire.Catalog, own wire.Settings) [
 	})
 }
 
-func (c *Conversation) brokerSettings(catalog *wire.Catalog) []setting {
+func (c *Conn) brokerSettings(catalog *wire.Catalog) []setting {
 	return mapped([]topicconfig.Key{
 		{Name: "auto.create.topics.enable", Type: topicconfig.Boolean, Default: strconv.FormatBool(c.config.CreateTopics)},
 		{Name: "default.replication.factor", Type: topicconfig.Int, Default: strconv.Itoa(replicationFactor(catalog))},
@@ -59,7 +59,7 @@ func (c *Conversation) brokerSettings(catalog *wire.Catalog) []setting {
 	}, func(key topicconfig.Key) setting { return setting{Key: key} })
 }
 
-func (c *Conversation) describeConfigs(x *exchange, request *kmsg.DescribeConfigsRequest) {
+func (c *Conn) describeConfigs(x *exchange, request *kmsg.DescribeConfigsRequest) {
 	response := x.response.(*kmsg.DescribeConfigsResponse)
 	names := mapped(request.Resources, func(asked kmsg.DescribeConfigsRequestResource) string { return asked.ResourceName })
 	c.consult(x, current(names), func(catalog *wire.Catalog) {
@@ -147,7 +147,7 @@ func newAlteration(action wire.TopicAction, kind kmsg.ConfigResourceType, name s
 	return a
 }
 
-func (c *Conversation) alterConfigs(x *exchange, request *kmsg.AlterConfigsRequest) {
+func (c *Conn) alterConfigs(x *exchange, request *kmsg.AlterConfigsRequest) {
 	response := x.response.(*kmsg.AlterConfigsResponse)
 	response.Resources = make([]kmsg.AlterConfigsResponseResource, len(request.Resources))
 	c.alter(x, mapped(request.Resources, func(asked kmsg.AlterConfigsRequestResource) *alteration {
@@ -164,7 +164,7 @@ func (c *Conversation) alterConfigs(x *exchange, request *kmsg.AlterConfigsReque
 	})
 }
 
-func (c *Conversation) alterConfigsIncrementally(x *exchange, request *kmsg.IncrementalAlterConfigsRequest) {
+func (c *Conn) alterConfigsIncrementally(x *exchange, request *kmsg.IncrementalAlterConfigsRequest) {
 	response := x.response.(*kmsg.IncrementalAlterConfigsResponse)
 	response.Resources = make([]kmsg.IncrementalAlterConfigsResponseResource, len(request.Resources))
 	c.alter(x, mapped(request.Resources, func(asked kmsg.IncrementalAlterConfigsRequestResource) *alteration {
@@ -181,7 +181,7 @@ func (c *Conversation) alterConfigsIncrementally(x *exchange, request *kmsg.Incr
 	})
 }
 
-func (c *Conversation) alter(x *exchange, alterations []*alteration, answer func(i int, code protocol.Code, detail *string)) {
+func (c *Conn) alter(x *exchange, alterations []*alteration, answer func(i int, code protocol.Code, detail *string)) {
 	refuseRepeats(alterations)
 	c.consult(x, new(wire.CatalogRequest), func(catalog *wire.Catalog) {
 		for i, a := range alterations {
@@ -204,7 +204,7 @@ func refuseRepeats(alterations []*alteration) {
 
 // submitAlteration has the leader decide. One with a flaw becomes a dry run, since a client must first be told that it has no
 // right to the topic, or that the topic exists: tools create theirs at every start, and go on only after that answer.
-func (c *Conversation) submitAlteration(x *exchange, catalog *wire.Catalog, a *alteration, answer func(protocol.Code, *string)) {
+func (c *Conn) submitAlteration(x *exchange, catalog *wire.Catalog, a *alteration, answer func(protocol.Code, *string)) {
 	if a.flaw.code == protocol.InvalidRequest {
 		answer(a.flaw.code, &a.flaw.detail)
 		return

@@ -56,14 +56,14 @@ type steering struct {
 }
 
 // prepareReferral goes before a metadata request's catalog, so that the replica has said by then where writes should go.
-func (c *Conversation) prepareReferral(request *kmsg.MetadataRequest) {
+func (c *Conn) prepareReferral(request *kmsg.MetadataRequest) {
 	if c.steering.suitsLeader = c.client.LeavesTheLeader(request); c.steering.suitsLeader {
 		c.tell(&wire.Ping{ID: c.nextID()})
 	}
 }
 
 // partitionLeader answers a metadata request for some topics. It returns 0 if the cluster has no leader.
-func (c *Conversation) partitionLeader(catalog *wire.Catalog, topics []string) wire.NodeID {
+func (c *Conn) partitionLeader(catalog *wire.Catalog, topics []string) wire.NodeID {
 	if catalog.Leader == 0 {
 		return 0
 	}
@@ -94,7 +94,7 @@ func (c *Conversation) partitionLeader(catalog *wire.Catalog, topics []string) w
 }
 
 // refer chooses among the nodes that serve clients.
-func (c *Conversation) refer(nodes []wire.NodeID, leader wire.NodeID) wire.NodeID {
+func (c *Conn) refer(nodes []wire.NodeID, leader wire.NodeID) wire.NodeID {
 	switch at := slices.Index(nodes, leader); {
 	case at < 0 || !c.steering.suitsLeader:
 		return c.nextInTurn(nodes)
@@ -129,7 +129,7 @@ func servingNodes(catalog *wire.Catalog) []wire.NodeID {
 
 // nextInTurn spreads successive calls evenly over some nodes, or returns 0 if there are none. Each door starts at a
 // different one.
-func (c *Conversation) nextInTurn(nodes []wire.NodeID) wire.NodeID {
+func (c *Conn) nextInTurn(nodes []wire.NodeID) wire.NodeID {
 	if len(nodes) == 0 {
 		return 0
 	}
@@ -151,7 +151,7 @@ func scatter(turn, count int) int {
 
 // betterSources lists the nodes that this connection's consumer should fetch from instead of this one, if any. Metadata
 // cannot tell a consumer from a producer, so consumers come to the relays too, which pass most of them on.
-func (c *Conversation) betterSources(catalog *wire.Catalog) []wire.NodeID {
+func (c *Conn) betterSources(catalog *wire.Catalog) []wire.NodeID {
 	if !c.config.Node.IsRelay() {
 		return catalog.Readers // Empty unless this is the leader.
 	}
@@ -174,7 +174,7 @@ func (c *Conversation) betterSources(catalog *wire.Catalog) []wire.NodeID {
 }
 
 // admit is called for each produce and fetch, and reports whether to serve it.
-func (c *Conversation) admit() bool {
+func (c *Conn) admit() bool {
 	s := &c.steering
 	if s.refusedUntil == Never {
 		s.refusedUntil = c.now + MoveTime
@@ -191,7 +191,7 @@ func (c *Conversation) admit() bool {
 }
 
 // observeWrite takes in the result of a batch that arrived at the given time.
-func (c *Conversation) observeWrite(arrivedAt time.Duration, result *wire.Result) {
+func (c *Conn) observeWrite(arrivedAt time.Duration, result *wire.Result) {
 	s := &c.steering
 	if !s.watching {
 		s.watching = true
@@ -204,7 +204,7 @@ func (c *Conversation) observeWrite(arrivedAt time.Duration, result *wire.Result
 }
 
 // observePong takes in a Pong. One that comes unasked says that the leader has changed, or that this node is behind.
-func (c *Conversation) observePong(pong *wire.Pong) {
+func (c *Conn) observePong(pong *wire.Pong) {
 	c.steering.writesDirectly, c.steering.leads = !pong.UseProxy, pong.Leader == c.config.Node
 	if pong.ID != 0 {
 		return
@@ -219,7 +219,7 @@ func (c *Conversation) observePong(pong *wire.Pong) {
 
 // considerEviction asks where else the client could go. The catalog is linearizable, so if the delay was an election,
 // the news of the new leader arrives first and cancels the question.
-func (c *Conversation) considerEviction() {
+func (c *Conn) considerEviction() {
 	s := &c.steering
 	if s.pinned || c.now < s.refusedUntil || s.catalogID != 0 {
 		return
@@ -229,7 +229,7 @@ func (c *Conversation) considerEviction() {
 }
 
 // evict takes in the reply to considerEviction's question.
-func (c *Conversation) evict(reply wire.Message) {
+func (c *Conn) evict(reply wire.Message) {
 	s := &c.steering
 	s.catalogID = 0
 	catalog, ok := reply.(*wire.Catalog)

@@ -41,7 +41,7 @@ func newFakeNode(t *testing.T, id wire.NodeID, relays int) *fakeNode {
 // fakeClient is one connection to a fakeNode.
 type fakeClient struct {
 	*fakeNode
-	conversation *Conversation
+	conversation *Conn
 	modern       bool             // Its consumers can be sent on.
 	appends      int              // How many have reached the replica.
 	opening      []wire.RequestID // Its requests for producer IDs, which are not answered.

@@ -6,7 +6,7 @@ import (
 )
 
 // eachTopic visits the topics that the user may see, a page at a time, until there are no more or the visitor wants none.
-func (c *Conversation) eachTopic(x *exchange, from uint64, then func(), visit func(*wire.TopicView) (more bool)) {
+func (c *Conn) eachTopic(x *exchange, from uint64, then func(), visit func(*wire.TopicView) (more bool)) {
 	c.consult(x, &wire.CatalogRequest{Linearizable: from == 0, ListTopics: true, From: from}, func(page *wire.Catalog) {
 		c.grow(x, -page.Size()) // It is not kept.
 		more := true
@@ -22,7 +22,7 @@ func (c *Conversation) eachTopic(x *exchange, from uint64, then func(), visit fu
 }
 
 // nameTopics fills in the names of those of some topics that exist. Each is where a request has no name, by the ID that it has instead.
-func (c *Conversation) nameTopics(x *exchange, unnamed map[[16]byte]**string, then func()) {
+func (c *Conn) nameTopics(x *exchange, unnamed map[[16]byte]**string, then func()) {
 	name := func(view *wire.TopicView) (more bool) {
 		id := protocol.TopicID(view.Name)
 		if slot := unnamed[id]; slot != nil {

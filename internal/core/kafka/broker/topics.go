@@ -13,7 +13,7 @@ import (
 const namedTwice = "the request names this topic twice"
 
 // changeTopic puts the outcome of a request about a topic in its place in a response.
-func (c *Conversation) changeTopic(x *exchange, request *wire.TopicRequest, then func(protocol.Code, *string, wire.Offset)) {
+func (c *Conn) changeTopic(x *exchange, request *wire.TopicRequest, then func(protocol.Code, *string, wire.Offset)) {
 	if !wire.IsTopicName(request.Name) {
 		then(protocol.InvalidTopic, new("a topic's name has up to 249 letters, digits, '.', '_' and '-', and is not _all"), 0)
 		return
@@ -23,7 +23,7 @@ func (c *Conversation) changeTopic(x *exchange, request *wire.TopicRequest, then
 	})
 }
 
-func (c *Conversation) createTopics(x *exchange, request *kmsg.CreateTopicsRequest) {
+func (c *Conn) createTopics(x *exchange, request *kmsg.CreateTopicsRequest) {
 	response := x.response.(*kmsg.CreateTopicsResponse)
 	response.Topics = make([]kmsg.CreateTopicsResponseTopic, len(request.Topics))
 	c.consult(x, new(wire.CatalogRequest), func(catalog *wire.Catalog) {
@@ -58,7 +58,7 @@ func (c *Conversation) createTopics(x *exchange, request *kmsg.CreateTopicsReque
 	})
 }
 
-func (c *Conversation) createdSettings(
+func (c *Conn) createdSettings(
 	x *exchange, catalog *wire.Catalog, accepted []wire.SettingChange,
 ) []kmsg.CreateTopicsResponseTopicConfig {
 	own, _ := topicconfig.Change(nil, accepted)
@@ -69,7 +69,7 @@ func (c *Conversation) createdSettings(
 	})
 }
 
-func (c *Conversation) growTopics(x *exchange, request *kmsg.CreatePartitionsRequest) {
+func (c *Conn) growTopics(x *exchange, request *kmsg.CreatePartitionsRequest) {
 	response := x.response.(*kmsg.CreatePartitionsResponse)
 	response.Topics = make([]kmsg.CreatePartitionsResponseTopic, len(request.Topics))
 	names := mapped(request.Topics, func(topic kmsg.CreatePartitionsRequestTopic) string { return topic.Topic })
@@ -88,7 +88,7 @@ func (c *Conversation) growTopics(x *exchange, request *kmsg.CreatePartitionsReq
 	})
 }
 
-func (c *Conversation) deleteTopics(x *exchange, request *kmsg.DeleteTopicsRequest) {
+func (c *Conn) deleteTopics(x *exchange, request *kmsg.DeleteTopicsRequest) {
 	unnamed := make(map[[16]byte]**string)
 	names := make([]*string, len(request.Topics)+len(request.TopicNames))
 	for i, topic := range request.Topics {
@@ -100,7 +100,7 @@ func (c *Conversation) deleteTopics(x *exchange, request *kmsg.DeleteTopicsReque
 }
 
 // deleteNamedTopics is given the names of the topics for which the request has only IDs.
-func (c *Conversation) deleteNamedTopics(x *exchange, request *kmsg.DeleteTopicsRequest, namesByID []*string) {
+func (c *Conn) deleteNamedTopics(x *exchange, request *kmsg.DeleteTopicsRequest, namesByID []*string) {
 	response := x.response.(*kmsg.DeleteTopicsResponse)
 	topics := append(request.Topics, mapped(request.TopicNames, func(name string) kmsg.DeleteTopicsRequestTopic {
 		return kmsg.DeleteTopicsRequestTopic{Topic: &name} // Before version 6.
@@ -131,7 +131,7 @@ func (c *Conversation) deleteNamedTopics(x *exchange, request *kmsg.DeleteTopics
 	}
 }
 
-func (c *Conversation) trimTopics(x *exchange, request *kmsg.DeleteRecordsRequest) {
+func (c *Conn) trimTopics(x *exchange, request *kmsg.DeleteRecordsRequest) {
 	response := x.response.(*kmsg.DeleteRecordsResponse)
 	for _, topic := range request.Topics {
 		parts := make([]kmsg.DeleteRecordsResponseTopicPartition, len(topic.Partitions))

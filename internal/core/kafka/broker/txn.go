@@ -13,7 +13,7 @@ import (
 // Every decision about a transaction is the leader's planner's, so a conversation on any node can serve one.
 
 // transact serves the requests about transactions, and reports whether this was one.
-func (c *Conversation) transact(x *exchange) bool {
+func (c *Conn) transact(x *exchange) bool {
 	switch request := x.Body.(type) {
 	case *kmsg.AddPartitionsToTxnRequest:
 		c.addPartitions(x, request)
@@ -36,12 +36,12 @@ func (c *Conversation) transact(x *exchange) bool {
 }
 
 // mayRepeat reports whether to send a write again because its leader was lost, as shouldResubmit does for other batches.
-func (c *Conversation) mayRepeat(x *exchange, result *wire.Result, tries int) bool {
+func (c *Conn) mayRepeat(x *exchange, result *wire.Result, tries int) bool {
 	return (result.Code == wire.Unknown || result.Code == wire.NotLeader) && tries < maxTries && c.now-x.arrivedAt < resubmitFor
 }
 
 // stepTxn sends a request that does no harm if it is repeated.
-func (c *Conversation) stepTxn(x *exchange, request wire.TxnRequest, tries int, then func(*wire.Result)) {
+func (c *Conn) stepTxn(x *exchange, request wire.TxnRequest, tries int, then func(*wire.Result)) {
 	c.write(x, new(request), func(result *wire.Result) {
 		if c.mayRepeat(x, result, tries) {
 			c.stepTxn(x, request, tries+1, then)
@@ -51,7 +51,7 @@ func (c *Conversation) stepTxn(x *exchange, request wire.TxnRequest, tries int, 
 	})
 }
 
-func (c *Conversation) initTxn(x *exchange, request *kmsg.InitProducerIDRequest) {
+func (c *Conn) initTxn(x *exchange, request *kmsg.InitProducerIDRequest) {
 	response := x.response.(*kmsg.InitProducerIDResponse)
 	response.ProducerID, response.ProducerEpoch = -1, -1
 	asked := &wire.TxnRequest{
@@ -70,7 +70,7 @@ func (c *Conversation) initTxn(x *exchange, request *kmsg.InitProducerIDRequest)
 }
 
 // extendTxn is for producers that keep one epoch for many transactions.
-func (c *Conversation) extendTxn(x *exchange, name string, producer wire.TxnProducer, streams []string, then func(protocol.Code, *wire.Result)) {
+func (c *Conn) extendTxn(x *exchange, name string, producer wire.TxnProducer, streams []string, then func(protocol.Code, *wire.Result)) {
 	request := wire.TxnRequest{Action: wire.ExtendTxn, TxnRef: wire.TxnRef{Name: name, Producer: producer}, Streams: streams}
 	c.stepTxn(x, request, 1, func(result *wire.Result) {
 		if result.Code == wire.OK {
@@ -80,7 +80,7 @@ func (c *Conversation) extendTxn(x *exchange, name string, producer wire.TxnProd
 	})
 }
 
-func (c *Conversation) addGroup(x *exchange, request *kmsg.AddOffsetsToTxnRequest) {
+func (c *Conn) addGroup(x *exchange, request *kmsg.AddOffsetsToTxnRequest) {
 	response := x.response.(*kmsg.AddOffsetsToTxnResponse)
 	if c.barred(request.Group) {
 		response.ErrorCode = protocol.GroupAuthorizationFailed
@@ -91,7 +91,7 @@ func (c *Conversation) addGroup(x *exchange, request *kmsg.AddOffsetsToTxnReques
 }
 
 // addPartitions adds all or none.
-func (c *Conversation) addPartitions(x *exchange, request *kmsg.AddPartitionsToTxnRequest) {
+func (c *Conn) addPartitions(x *exchange, request *kmsg.AddPartitionsToTxnRequest) {
 	response := x.response.(*kmsg.AddPartitionsToTxnResponse)
 	var streams []string
 	var codes []*protocol.Code
@@ -124,7 +124,7 @@ func (c *Conversation) addPartitions(x *exchange, request *kmsg.AddPartitionsToT
 }
 
 // stage is save for a batch of a transaction. The offset of a success is a forecast.
-func (c *Conversation) stage(x *exchange, request *kmsg.ProduceRequest, part wire.StreamBatch, then func(protocol.Code, *wire.Result)) {
+func (c *Conn) stage(x *exchange, request *kmsg.ProduceRequest, part wire.StreamBatch, then func(protocol.Code, *wire.Result)) {
 	if !part.Batch.ClearTransactional() {
 		refusal := &wire.Result{Code: wire.Invalid, Detail: "a request with a transactional ID needs intact, transactional batches"}
 		then(protocol.ProduceCode(refusal, part.Batch), refusal)
@@ -157,7 +157,7 @@ func (c *Conversation) stage(x *exchange, request *kmsg.ProduceRequest, part wir
 }
 
 // stageOffsets gives the coordinator all of the offsets, or none if any is of a partition that the user cannot see.
-func (c *Conversation) stageOffsets(x *exchange, request *kmsg.TxnOffsetCommitRequest) {
+func (c *Conn) stageOffsets(x *exchange, request *kmsg.TxnOffsetCommitRequest) {
 	names := mapped(request.Topics, func(topic kmsg.TxnOffsetCommitRequestTopic) string { return topic.Topic })
 	response := x.response.(*kmsg.TxnOffsetCommitResponse)
 	refusalBy := func(catalog *wire.Catalog) protocol.Code {

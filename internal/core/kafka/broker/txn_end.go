@@ -33,7 +33,7 @@ func (k *knownTxns) note(name string, number uint64, since time.Duration) {
 
 // ending is an EndTxn in progress.
 type ending struct {
-	*Conversation
+	*Conn
 	x     *exchange
 	txn   wire.TxnRef
 	tries int
@@ -41,8 +41,8 @@ type ending struct {
 	isDecided bool // The log has said that the transaction commits, in pieces.
 }
 
-func (c *Conversation) endTxn(x *exchange, request *kmsg.EndTxnRequest) {
-	e := &ending{Conversation: c, x: x, txn: wire.TxnRef{
+func (c *Conn) endTxn(x *exchange, request *kmsg.EndTxnRequest) {
+	e := &ending{Conn: c, x: x, txn: wire.TxnRef{
 		Name: request.TransactionalID, Producer: protocol.TxnProducer(request.ProducerID, request.ProducerEpoch), OwnEpoch: request.Version >= 5,
 	}}
 	if known := c.txns[e.txn.Name]; x.arrivedAt > known.since {

@@ -153,7 +153,7 @@ func (c *Coordinator) FromClient(now time.Duration, call Call) {
 	case *kmsg.TxnOffsetCommitRequest:
 		c.stageOffsets(call, request)
 	case *kmsg.OffsetDeleteRequest:
-		c.deleteBookmarks(call, request)
+		c.deleteCommittedOffsets(call, request)
 	case *kmsg.DescribeGroupsRequest:
 		c.describe(call, request)
 	case *kmsg.ListGroupsRequest:
@@ -203,7 +203,7 @@ func (c *Coordinator) load(term wire.Term, from uint64, loaded []wire.GroupView)
 		for _, saved := range loaded {
 			g := c.create(saved.Name)
 			g.restore(saved.Group)
-			g.hasBookmarks = g.hasBookmarks || len(saved.Pending) > 0
+			g.hasCommittedOffsets = g.hasCommittedOffsets || len(saved.Pending) > 0
 		}
 	})
 }

@@ -35,14 +35,14 @@ type group struct {
 	name        string
 	roster
 	reconciliation
-	logged       loggedRoster
-	departures   departures
-	phase        phase
-	deadline     time.Duration // When the phase has lasted too long.
-	heldUntil    time.Duration // If not 0, when its first gathering may end.
-	saving       bool          // This generation's assignments are on their way to the log.
-	invited      []invitation
-	hasBookmarks bool
+	logged              loggedRoster
+	departures          departures
+	phase               phase
+	deadline            time.Duration // When the phase has lasted too long.
+	heldUntil           time.Duration // If not 0, when its first gathering may end.
+	saving              bool          // This generation's assignments are on their way to the log.
+	invited             []invitation
+	hasCommittedOffsets bool
 }
 
 // isIdle reports whether the group has no members, and no roster is still to be written, which would revive it.
@@ -256,20 +256,20 @@ func (g *group) expire() {
 		return m.joining == nil && m.syncing == nil && (late || clings || c.now-m.heardAt > m.sessionTimeout)
 	})
 	g.saveSilences()
-	if g.isIdle() && c.now > g.deadline && !g.hasBookmarks && len(g.invited) == 0 {
+	if g.isIdle() && c.now > g.deadline && !g.hasCommittedOffsets && len(g.invited) == 0 {
 		g.delete(func(protocol.Code) {})
 	}
 }
 
 // delete leaves the group in memory until the log has dropped it, so that a failure can be retried.
 func (g *group) delete(then func(protocol.Code)) {
-	c, had := g.coordinator, g.hasBookmarks
-	g.hasBookmarks, g.deadline = false, c.now+emptyLife
+	c, had := g.coordinator, g.hasCommittedOffsets
+	g.hasCommittedOffsets, g.deadline = false, c.now+emptyLife
 	c.save(wire.ChangeGroup{Name: g.name, Delete: true}, func(code protocol.Code) {
 		switch {
 		case code != protocol.None:
-			g.hasBookmarks = g.hasBookmarks || had
-		case c.groups[g.name] == g && g.phase == empty && !g.hasBookmarks && len(g.invited) == 0:
+			g.hasCommittedOffsets = g.hasCommittedOffsets || had
+		case c.groups[g.name] == g && g.phase == empty && !g.hasCommittedOffsets && len(g.invited) == 0:
 			delete(c.groups, g.name)
 		}
 		then(code)

@@ -13,8 +13,8 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// reign is a coordinator and its log, whose writes wait until they are told to end.
-type reign struct {
+// termStart is a coordinator and its log, whose writes wait until they are told to end.
+type termStart struct {
 	*Coordinator
 	term    wire.Term
 	clock   time.Duration
@@ -22,7 +22,7 @@ type reign struct {
 	writing []*wire.GroupRequest
 }
 
-func (r *reign) elect() {
+func (r *termStart) elect() {
 	if r.Coordinator != nil {
 		r.Abandon()
 	}
@@ -33,7 +33,7 @@ func (r *reign) elect() {
 	r.serve()
 }
 
-func (r *reign) serve() {
+func (r *termStart) serve() {
 	for messages := r.Flush(); len(messages) > 0; messages = r.Flush() {
 		for _, message := range messages {
 			switch request := message.(type) {
@@ -49,7 +49,7 @@ func (r *reign) serve() {
 	}
 }
 
-func (r *reign) endWrite(isSaved bool, code wire.Code) {
+func (r *termStart) endWrite(isSaved bool, code wire.Code) {
 	if len(r.writing) == 0 {
 		return
 	}
@@ -68,7 +68,7 @@ type modelConsumer struct {
 	waiting bool
 }
 
-func (m *modelConsumer) beat(r *reign, partitions uint32, hears bool) {
+func (m *modelConsumer) beat(r *termStart, partitions uint32, hears bool) {
 	if m.waiting {
 		return
 	}
@@ -94,7 +94,7 @@ func (m *modelConsumer) beat(r *reign, partitions uint32, hears bool) {
 
 func TestNoPartitionHasTwoConsumersAndAllAreSharedInTheEnd(t *testing.T) {
 	for seed := range uint64(200) {
-		random, r, partitions := rand.New(rand.NewPCG(seed, 0)), new(reign), uint32(5)
+		random, r, partitions := rand.New(rand.NewPCG(seed, 0)), new(termStart), uint32(5)
 		r.elect()
 		members := make([]modelConsumer, 4)
 		for i := range members {

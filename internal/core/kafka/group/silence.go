@@ -69,7 +69,7 @@ func (s *savedRoster) Fields(c *wire.Codec) {
 
 // restore loads a group that an earlier coordinator saved.
 func (g *group) restore(saved wire.Group) {
-	g.hasBookmarks = len(saved.Bookmarks) > 0
+	g.hasCommittedOffsets = len(saved.CommittedOffsets) > 0
 	decoded := savedRoster{roster: &g.roster}
 	if wire.Unmarshal(saved.Roster, &decoded) != nil {
 		g.roster = roster{} // A group that has only ever committed offsets has none.

@@ -7,11 +7,11 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// stageOffsets puts bookmarks in a transaction. They go to the log in one order with the rosters, so a member's offsets
+// stageOffsets puts committed offsets in a transaction. They go to the log in one order with the rosters, so a member's offsets
 // either precede the roster that takes its partitions away, which then aborts them, or are refused here.
 func (c *Coordinator) stageOffsets(call Call, request *kmsg.TxnOffsetCommitRequest) {
 	response := request.ResponseKind().(*kmsg.TxnOffsetCommitResponse)
-	batch := bookmarking{txn: &wire.GroupTxn{TxnOwner: call.User, TxnRef: wire.TxnRef{
+	batch := committingOffsets{txn: &wire.GroupTxn{TxnOwner: call.User, TxnRef: wire.TxnRef{
 		Name: request.TransactionalID, Producer: protocol.TxnProducer(request.ProducerID, request.ProducerEpoch), OwnEpoch: request.Version >= 5,
 	}}}
 	for _, topic := range request.Topics {
@@ -19,7 +19,7 @@ func (c *Coordinator) stageOffsets(call Call, request *kmsg.TxnOffsetCommitReque
 		response.Topics = append(response.Topics, kmsg.TxnOffsetCommitResponseTopic{Topic: topic.Topic, Partitions: parts})
 		for i, part := range topic.Partitions {
 			parts[i].Partition = part.Partition
-			batch.add(&parts[i].ErrorCode, wire.Bookmark{
+			batch.add(&parts[i].ErrorCode, wire.CommittedOffset{
 				Topic: topic.Topic, Partition: uint32(part.Partition), Offset: part.Offset,
 				Epoch: int64(part.LeaderEpoch), Note: protocol.Text(part.Metadata),
 			})
@@ -30,12 +30,12 @@ func (c *Coordinator) stageOffsets(call Call, request *kmsg.TxnOffsetCommitReque
 	if request.MemberID != "" {
 		g, code = c.hearCommitter(request.Group, request.MemberID, request.InstanceID, request.Generation, protocol.IllegalGeneration)
 		batch.txn.Member = wire.HashOfMember(request.MemberID)
-	} else if g, code = c.findOrCreate(request.Group); g != nil && len(batch.bookmarks) > 0 {
+	} else if g, code = c.findOrCreate(request.Group); g != nil && len(batch.committedOffsets) > 0 {
 		// Older clients do not say who they are, even as members.
-		batch.txn.Member = g.logged.holders.Of(batch.bookmarks[0].Topic, batch.bookmarks[0].Partition)
+		batch.txn.Member = g.logged.holders.Of(batch.committedOffsets[0].Topic, batch.committedOffsets[0].Partition)
 	}
 	if code == protocol.None {
-		g.hasBookmarks = true
+		g.hasCommittedOffsets = true
 	}
 	batch.save(g, code, func() { call.Answer(response) })
 }

@@ -1,7 +1,7 @@
 // Package quirks holds the guesses about Kafka's clients: which library one is, what that library does after a failure, and
 // so whether a batch is new or a retry where its bytes cannot tell. It is pure.
 //
-// The log hears only the conclusions, as a wire.Persistence, and knows no library. The guesses cannot be made complete, and each
+// The log hears only the conclusions, as a wire.RetryHints, and knows no library. The guesses cannot be made complete, and each
 // one can fail a sound batch, so add no more: see journal/kafka-rules-in-full.md.
 package quirks
 
@@ -58,9 +58,9 @@ type sentBatch struct {
 // Batch is one batch, from its arrival until the client is told of it.
 type Batch struct {
 	sentBatch
-	Records     wire.Batch
-	Idempotent  bool
-	Persistence wire.Persistence // As of its arrival.
+	Records    wire.Batch
+	Idempotent bool
+	RetryHints wire.RetryHints // As of its arrival.
 
 	request   *Produce
 	checksum  uint32
@@ -75,7 +75,7 @@ func (p *Produce) NewBatch(stream string, records wire.Batch, arrivedAt time.Dur
 	return Batch{sentBatch: sentBatch{Stream: stream, ArrivedAt: arrivedAt}, Records: records, request: p}
 }
 
-// Arrive takes in a new batch, and works out its Persistence. drained says that it cannot be older than the connection.
+// Arrive takes in a new batch, and works out its RetryHints. drained says that it cannot be older than the connection.
 func (c *Client) Arrive(b *Batch, drained bool) {
 	c.batches++
 	b.ordinal = c.batches
@@ -84,8 +84,8 @@ func (c *Client) Arrive(b *Batch, drained bool) {
 	}
 	b.Mark, b.Idempotent = b.Records.Producer()
 	b.checksum = b.Records.Digest()
-	shown := &b.Persistence
-	*shown = c.streaks.persistence(b)
+	shown := &b.RetryHints
+	*shown = c.streaks.retryHints(b)
 	shown.KeepsTimes = c.library.keepsTimes(b.request.Version)
 	shown.ReusesNumbers = shown.ReusesNumbers && c.reuse.allows(b.sentBatch) || c.reuse.wasFreed(b)
 	shown.OpensAlone = c.library.opensAlone()
@@ -109,8 +109,8 @@ func (c *Client) Arrive(b *Batch, drained bool) {
 }
 
 // Try returns what to tell the log with a batch's next try.
-func (c *Client) Try(b *Batch) wire.Persistence {
-	shown := b.Persistence
+func (c *Client) Try(b *Batch) wire.RetryHints {
+	shown := b.RetryHints
 	if b.Idempotent && b.Mark.Sequence != 0 && c.library.mayStartAgain() {
 		b.sighted = c.sightings.before(b.sentBatch)
 		shown.MayStartAgain, shown.Sighted = true, b.sighted
@@ -130,14 +130,14 @@ func (c *Client) Conclude(b *Batch, code protocol.Code, result *wire.Result) pro
 	if b.Idempotent && b.Mark.Epoch == 0 { // The log lets no later epoch reuse a number.
 		c.reuse.note(code, b.sentBatch)
 		c.reuse.share(code, b)
-		if code == protocol.None && !b.Persistence.KeepsTimes {
-			b.request.saved = append(b.request.saved, savedBatch{b.sentBatch, b.Records.MaxTime(), b.Persistence.ReusesNumbers})
+		if code == protocol.None && !b.RetryHints.KeepsTimes {
+			b.request.saved = append(b.request.saved, savedBatch{b.sentBatch, b.Records.MaxTime(), b.RetryHints.ReusesNumbers})
 		}
 	}
-	if b.Persistence.OpensAlone && b.Idempotent {
+	if b.RetryHints.OpensAlone && b.Idempotent {
 		c.openings.note(code, b.sentBatch)
 	}
-	if b.Persistence.Rebatches && b.Idempotent {
+	if b.RetryHints.Rebatches && b.Idempotent {
 		c.receipts.note(code, b, result.Offset)
 	}
 	if b.Idempotent && c.library.mayStartAgain() {

@@ -80,7 +80,7 @@ func (r *reuse) wasFreed(next *Batch) bool {
 
 // isShared reports whether a batch may be from kafkajs. The others are spared the cost.
 func (r *reuse) isShared(s *Batch) bool {
-	return r.shared != nil && s.Idempotent && s.Mark.Epoch == 0 && !s.Persistence.KeepsTimes
+	return r.shared != nil && s.Idempotent && s.Mark.Epoch == 0 && !s.RetryHints.KeepsTimes
 }
 
 // note takes in the verdict on one batch.

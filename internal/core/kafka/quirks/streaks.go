@@ -123,7 +123,7 @@ func (run *streak) countUnchecked(batch doubtedBatch, sent *Batch) {
 	if run.unchecked.hasTry(batch) || run.unchecked.hasRecords(batch.records) {
 		return
 	}
-	if sent.Persistence.PastDoubts && run.unchecked.isFull() {
+	if sent.RetryHints.PastDoubts && run.unchecked.isFull() {
 		run.unchecked = nil // The count fell short: a batch may have been saved after it began, or have come back in pieces.
 	}
 	run.unchecked.add(batch)
@@ -143,8 +143,8 @@ func (s *streaks) hasEqualBatches(stream string) bool {
 	return false
 }
 
-// persistence takes in a batch that has just arrived.
-func (s *streaks) persistence(next *Batch) (shown wire.Persistence) {
+// retryHints takes in a batch that has just arrived.
+func (s *streaks) retryHints(next *Batch) (shown wire.RetryHints) {
 	if next.Stream == s.failed.stream && next.Mark == s.failed.mark && next.checksum != s.failed.checksum {
 		s.reuser = next.Mark.ID
 	}

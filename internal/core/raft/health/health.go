@@ -73,7 +73,7 @@ type Observation struct {
 	SparedUntil time.Duration
 	// Full says that the leader's disk is full. It may still be busy with groups' offsets and with refusals, but that is no load.
 	Full bool
-	// UsualRoundTrip is that of the pulses to the leader, and Lossy says that some have lately been late or lost.
+	// UsualRoundTrip is that of the peer statuses to the leader, and Lossy says that some have lately been late or lost.
 	UsualRoundTrip time.Duration
 	Lossy          bool
 	// LossRate is the share of packets that the link to the leader is known to be losing.
@@ -151,10 +151,10 @@ func (m *Monitor) Observe(now time.Duration, timers *timing.Timers, o Observatio
 	m.throughput.observe(now, o.ReplicatedBytes)
 	diskBound := o.Baseline.Sync >= slowSync && now-m.throughput.movedAt < patience
 	loaded := !o.Full && (diskBound || !o.Starting && m.throughput.nearPeak(m.loadBytes, o.Lossy))
-	r.busy = loaded && now-m.throughput.movedAt < 2*timers.Pulse
+	r.busy = loaded && now-m.throughput.movedAt < 2*timers.PeerStatus
 
 	// A probe's delay is expected to reach this just before the next answer comes.
-	expected := timers.Pulse + o.Baseline.Limit()
+	expected := timers.PeerStatus + o.Baseline.Limit()
 	if loaded {
 		r.excusedAt = max(r.excusedAt, r.answeredAt)
 		if now-r.answeredAt > expected && r.waitsInQueue(o) {
@@ -171,7 +171,7 @@ func (m *Monitor) Observe(now time.Duration, timers *timing.Timers, o Observatio
 		expected += unexplainedMargin + 2*o.Baseline.RoundTrip
 	}
 	slow := !loaded && now-max(r.servedAsOf, o.SparedUntil) > expected
-	// Pulses have a connection of their own, and every replica writes the same bytes. So load explains none of the rest.
+	// Peer statuses have a connection of their own, and every replica writes the same bytes. So load explains none of the rest.
 	distant := o.Baseline.IsDistant(max(o.UsualRoundTrip, o.QuorumRoundTrip))
 	losing := o.LossRate.IsFarAbove(o.Baseline.LossRate)
 	slowDisk := max(o.DiskLag, o.QuorumSync) > o.Baseline.Limit()+diskMargin

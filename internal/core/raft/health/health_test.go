@@ -43,7 +43,7 @@ func (f *follower) follow(l leader) time.Duration {
 	began := f.now
 	for f.now-began < never {
 		f.now += tick
-		if f.now%timers.Pulse == 0 {
+		if f.now%timers.PeerStatus == 0 {
 			f.probes = append(f.probes, f.now)
 		}
 		for len(f.probes) > 0 && !l.ignores && f.now-f.probes[0] >= l.latency {

@@ -7,32 +7,32 @@ import (
 	"tideline/internal/core/base/timing"
 )
 
-// doubtPulses is how many pulses must pass both ways after a lapse before a link is reliable again.
-const doubtPulses = 8
+// doubtPeerStatuses is how many peer statuses must pass both ways after a lapse before a link is reliable again.
+const doubtPeerStatuses = 8
 
-// clockSlack is far more than two sound clocks drift apart between pulses.
+// clockSlack is far more than two sound clocks drift apart between peer statuses.
 const clockSlack = 5 * time.Millisecond
 
-// Link is what the pulses between two replicas show about the path between them.
+// Link is what the peer statuses between two replicas show about the path between them.
 type Link struct {
 	roundTrips [5]time.Duration // The latest, in no order.
 	samples    int
 
-	pulsedAt     time.Duration
-	wasReliable  bool // The first pulses between two runs cannot echo each other, and are no lapse.
+	statusAt     time.Duration
+	wasReliable  bool // The first peer statuses between two runs cannot echo each other, and are no lapse.
 	doubtedUntil time.Duration
-	// fastClockUntil is until when the peer's word on how long it held a pulse is not believed.
+	// fastClockUntil is until when the peer's word on how long it held a peer status is not believed.
 	fastClockUntil time.Duration
 
 	Losses
 }
 
-// Pulse takes note of a pulse that echoes one of this replica's. That one was sent at a moment, and the peer had held it
+// PeerStatus takes note of a peer status that echoes one of this replica's. That one was sent at a moment, and the peer had held it
 // for a while before it replied.
-func (l *Link) Pulse(now time.Duration, timers *timing.Timers, sentAt, held time.Duration) {
+func (l *Link) PeerStatus(now time.Duration, timers *timing.Timers, sentAt, held time.Duration) {
 	elapsed := now - sentAt
 	if held > elapsed+clockSlack {
-		l.fastClockUntil = now + doubtPulses*timers.Pulse
+		l.fastClockUntil = now + doubtPeerStatuses*timers.PeerStatus
 	}
 	roundTrip := elapsed - held
 	if now < l.fastClockUntil {
@@ -41,17 +41,17 @@ func (l *Link) Pulse(now time.Duration, timers *timing.Timers, sentAt, held time
 	l.roundTrips[l.samples%len(l.roundTrips)] = max(roundTrip, 0)
 	l.samples++
 
-	lapsed := now-l.pulsedAt > longestGap(timers) || held > longestGap(timers)
-	l.pulsedAt = now
+	lapsed := now-l.statusAt > longestGap(timers) || held > longestGap(timers)
+	l.statusAt = now
 	if !lapsed {
 		l.wasReliable = true
 	} else if l.wasReliable {
-		l.doubtedUntil = now + doubtPulses*timers.Pulse
+		l.doubtedUntil = now + doubtPeerStatuses*timers.PeerStatus
 	}
 }
 
-// longestGap is the longest time between two pulses that does not mean that one was lost.
-func longestGap(timers *timing.Timers) time.Duration { return timers.Pulse * 7 / 4 }
+// longestGap is the longest time between two peer statuses that does not mean that one was lost.
+func longestGap(timers *timing.Timers) time.Duration { return timers.PeerStatus * 7 / 4 }
 
 // RoundTrip is the least of the latest round trips, which leaves out time spent in queues. It is 0 until one is measured.
 func (l *Link) RoundTrip() time.Duration {
@@ -68,7 +68,7 @@ func (l *Link) UsualRoundTrip() time.Duration {
 	return sorted[len(sorted)/2]
 }
 
-// Reliable reports whether the last several pulses have all passed, both ways.
+// Reliable reports whether the last several peer statuses have all passed, both ways.
 func (l *Link) Reliable(now time.Duration, timers *timing.Timers) bool {
-	return l.wasReliable && now-l.pulsedAt <= longestGap(timers) && now >= l.doubtedUntil
+	return l.wasReliable && now-l.statusAt <= longestGap(timers) && now >= l.doubtedUntil
 }

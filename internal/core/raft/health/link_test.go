@@ -8,7 +8,7 @@ import (
 	"tideline/internal/core/base/timing"
 )
 
-// exchange lets one pulse's time pass on a link that sends this many segments, and loses them at random.
+// exchange lets one peer status's time pass on a link that sends this many segments, and loses them at random.
 func exchange(l *Losses, random *rand.Rand, segments uint64, rate LossRate) {
 	sent := Packets{Total: segments}
 	for range segments {
@@ -21,19 +21,19 @@ func exchange(l *Losses, random *rand.Rand, segments uint64, rate LossRate) {
 }
 
 // shareOfTimeLosing is the percentage of five minutes for which the leader's link seems worse than another.
-func shareOfTimeLosing(segmentsPerPulse uint64, leaders, others LossRate) int {
-	const pulses = 3750
+func shareOfTimeLosing(segmentsPerPeerStatus uint64, leaders, others LossRate) int {
+	const peerStatuses = 3750
 	random := rand.New(rand.NewPCG(1, 2))
 	var toLeader, toOther Losses
 	losing := 0
-	for range pulses {
-		exchange(&toLeader, random, segmentsPerPulse, leaders)
-		exchange(&toOther, random, segmentsPerPulse/2, others)
+	for range peerStatuses {
+		exchange(&toLeader, random, segmentsPerPeerStatus, leaders)
+		exchange(&toOther, random, segmentsPerPeerStatus/2, others)
 		if toLeader.RecentLossRate().IsFarAbove(toOther.UsualLossRate()) {
 			losing++
 		}
 	}
-	return 100 * losing / pulses
+	return 100 * losing / peerStatuses
 }
 
 func TestALossyLinkIsToldFromChance(t *testing.T) {
@@ -42,18 +42,18 @@ func TestALossyLinkIsToldFromChance(t *testing.T) {
 		t.Errorf("a busy link that alone loses 2%% is found out %d%% of the time", share)
 	}
 	// A leader is distrusted only if it is late for over a fifth of the time.
-	for _, segmentsPerPulse := range []uint64{6, 20, 200} {
-		if share := shareOfTimeLosing(segmentsPerPulse, percent/2, percent/2); share > 3 {
-			t.Errorf("at %d segments a pulse, a link like all others is blamed %d%% of the time", segmentsPerPulse, share)
+	for _, segmentsPerPeerStatus := range []uint64{6, 20, 200} {
+		if share := shareOfTimeLosing(segmentsPerPeerStatus, percent/2, percent/2); share > 3 {
+			t.Errorf("at %d segments a peer status, a link like all others is blamed %d%% of the time", segmentsPerPeerStatus, share)
 		}
 	}
 }
 
 func TestLossInOneDirectionIsNotDilutedByTheOther(t *testing.T) {
 	var l Losses
-	for pulse := range uint64(2 * recentPulses) {
+	for peerStatus := range uint64(2 * recentPeerStatuses) {
 		l.CountSegments(Packets{Total: 400})
-		l.CountPulse(pulse+1, Packets{Total: 100 * pulse, Lost: 2 * pulse})
+		l.CountPeerStatus(peerStatus+1, Packets{Total: 100 * peerStatus, Lost: 2 * peerStatus})
 		l.Sample()
 	}
 	if rate := l.RecentLossRate(); !rate.IsFarAbove(0) {
@@ -64,13 +64,13 @@ func TestLossInOneDirectionIsNotDilutedByTheOther(t *testing.T) {
 func TestOneBurstOfLossesIsNoLossyLink(t *testing.T) {
 	var l Losses
 	for _, number := range []uint64{1, 2, 3, 6, 8, 9, 10} {
-		l.CountPulse(number, Packets{})
+		l.CountPeerStatus(number, Packets{})
 		l.Sample()
 	}
 	if rate := l.RecentLossRate(); rate != 0 {
 		t.Errorf("after one burst the rate is %d", rate)
 	}
-	l.CountPulse(12, Packets{})
+	l.CountPeerStatus(12, Packets{})
 	l.Sample()
 	if l.RecentLossRate() == 0 {
 		t.Error("a second loss is not counted")
@@ -81,7 +81,7 @@ func TestLossesThatAreMostOfASecondApartCount(t *testing.T) {
 	var l Losses
 	for number := uint64(1); number <= 15; number++ {
 		if number != 3 && number != 14 {
-			l.CountPulse(number, Packets{})
+			l.CountPeerStatus(number, Packets{})
 		}
 		l.Sample()
 	}
@@ -96,8 +96,8 @@ func TestAPeerWithAFastClockDoesNotSeemNear(t *testing.T) {
 	var l Link
 	now := time.Second
 	for _, held := range []time.Duration{40 * ms, 10 * ms, 60 * ms, 5 * ms, 15 * ms} {
-		now += timers.Pulse
-		l.Pulse(now, &timers, now-roundTrip-held, speed*held)
+		now += timers.PeerStatus
+		l.PeerStatus(now, &timers, now-roundTrip-held, speed*held)
 	}
 	if l.RoundTrip() < roundTrip {
 		t.Errorf("the round trip is put at %v", l.RoundTrip())

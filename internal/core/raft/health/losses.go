@@ -1,20 +1,20 @@
 package health
 
 const (
-	// A link's losses are summed over three spans, which are counted in pulses. The short one shows whether it is losing
+	// A link's losses are summed over three spans, which are counted in peer statuses. The short one shows whether it is losing
 	// packets now. The others show what is usual, and so whether another leader could do better. The longest is for a quiet
 	// link, on which a second may well pass without a loss by chance.
-	recentPulses, usualPulses, historyPulses = 8, 16, 400
-	// Losses that are fewer pulses apart than this may be one mishap, such as a process that was frozen.
-	burstPulses = 3
+	recentPeerStatuses, usualPeerStatuses, historyPeerStatuses = 8, 16, 400
+	// Losses that are fewer peer statuses apart than this may be one mishap, such as a process that was frozen.
+	burstPeerStatuses = 3
 	// manyLosses are enough to give a rate for one direction alone.
 	manyLosses = 4
 
 	// A link is losing if it loses this share of its packets, and also this many times the share that is usual.
 	leastLossRate, lossFactor = million / 100, 6
 
-	// A gap of this many pulses is an outage. The leader's silence shows that, and it says nothing of the link afterwards.
-	outagePulses = 4
+	// A gap of this many peer statuses is an outage. The leader's silence shows that, and it says nothing of the link afterwards.
+	outagePeerStatuses = 4
 )
 
 // LossRate is how many packets in a million are lost.
@@ -44,14 +44,14 @@ func (p Packets) lossRate() LossRate { return LossRate(million * p.Lost / max(p.
 // Losses measures the loss of packets on a link, in both directions.
 //
 // Delay is a poor sign of loss: most messages are on time, and a late one may only have waited for a busy processor. So each
-// end counts the segments that its TCP has had to send again, and the pulses and heartbeats that never came, and tells the other.
+// end counts the segments that its TCP has had to send again, and the peer statuses and heartbeats that never came, and tells the other.
 type Losses struct {
-	own, peers Packets
-	lastPulse  uint64
+	own, peers     Packets
+	lastPeerStatus uint64
 
-	samples    [usualPulses + 1]Packets // Of both ends together, the newest first.
-	ownSamples [usualPulses + 1]Packets // This end's part of them.
-	history    Packets                  // It fades over historyPulses, and so is kept in thousandths of a packet.
+	samples    [usualPeerStatuses + 1]Packets // Of both ends together, the newest first.
+	ownSamples [usualPeerStatuses + 1]Packets // This end's part of them.
+	history    Packets                        // It fades over historyPeerStatuses, and so is kept in thousandths of a packet.
 }
 
 // Own is what this end has counted.
@@ -60,60 +60,60 @@ func (l *Losses) Own() Packets { return l.own }
 // CountSegments adds segments that this end has sent.
 func (l *Losses) CountSegments(sent Packets) { l.own = l.own.plus(sent) }
 
-// CountPulse takes a pulse's number, and what its sender has counted.
-func (l *Losses) CountPulse(number uint64, peers Packets) {
-	if number <= l.lastPulse {
+// CountPeerStatus takes a peer status's number, and what its sender has counted.
+func (l *Losses) CountPeerStatus(number uint64, peers Packets) {
+	if number <= l.lastPeerStatus {
 		return
 	}
-	l.CountNumbered(l.lastPulse, number)
+	l.CountNumbered(l.lastPeerStatus, number)
 	l.peers = peers
-	l.lastPulse = number
+	l.lastPeerStatus = number
 }
 
 // CountNumbered takes a message of a numbered series, and the number of the one before it, or 0 if it is the first.
 func (l *Losses) CountNumbered(previous, number uint64) {
 	missed := number - previous - 1
-	if previous == 0 || missed >= outagePulses {
+	if previous == 0 || missed >= outagePeerStatuses {
 		missed = 0
 	}
 	l.own = l.own.plus(Packets{Total: 1 + missed, Lost: missed})
 }
 
-// Sample must be called once for each of this replica's regular pulses.
+// Sample must be called once for each of this replica's regular peer statuses.
 func (l *Losses) Sample() {
 	copy(l.samples[1:], l.samples[:])
 	l.samples[0] = l.own.plus(l.peers)
 	copy(l.ownSamples[1:], l.ownSamples[:])
 	l.ownSamples[0] = l.own
 	added := l.samples[0].since(l.samples[1])
-	l.history.Total += thousandths*added.Total - l.history.Total/historyPulses
-	l.history.Lost += thousandths*added.Lost - l.history.Lost/historyPulses
+	l.history.Total += thousandths*added.Total - l.history.Total/historyPeerStatuses
+	l.history.Lost += thousandths*added.Lost - l.history.Lost/historyPeerStatuses
 }
 
 // RecentLossRate is the share of packets that the link is losing now. It is 0 if they were lost in one burst.
 func (l *Losses) RecentLossRate() LossRate {
-	const freshPulses = 5
-	rate := l.lossRateOver(recentPulses)
-	// With only pulses to go by, half a second often has too few losses. So a fresh one is taken together with older ones.
-	if l.samples[0].Lost > l.samples[freshPulses].Lost {
-		rate = max(rate, l.lossRateOver(usualPulses))
+	const freshPeerStatuses = 5
+	rate := l.lossRateOver(recentPeerStatuses)
+	// With only peer statuses to go by, half a second often has too few losses. So a fresh one is taken together with older ones.
+	if l.samples[0].Lost > l.samples[freshPeerStatuses].Lost {
+		rate = max(rate, l.lossRateOver(usualPeerStatuses))
 	}
 	return rate
 }
 
-func (l *Losses) lossRateOver(pulses int) LossRate {
-	newest, oldest := pulses, 0
-	for age := range pulses {
+func (l *Losses) lossRateOver(peerStatuses int) LossRate {
+	newest, oldest := peerStatuses, 0
+	for age := range peerStatuses {
 		if l.samples[age].Lost > l.samples[age+1].Lost {
 			newest = min(newest, age)
 			oldest = age
 		}
 	}
-	if oldest-newest < burstPulses {
+	if oldest-newest < burstPeerStatuses {
 		return 0
 	}
-	both := l.samples[0].since(l.samples[pulses])
-	own := l.ownSamples[0].since(l.ownSamples[pulses])
+	both := l.samples[0].since(l.samples[peerStatuses])
+	own := l.ownSamples[0].since(l.ownSamples[peerStatuses])
 	rate := both.lossRate()
 	// A link may lose in one direction only, and the other's packets would then dilute that.
 	for _, oneWay := range []Packets{own, both.since(own)} {
@@ -126,7 +126,7 @@ func (l *Losses) lossRateOver(pulses int) LossRate {
 
 // UsualLossRate is the share that the link may be expected to lose.
 func (l *Losses) UsualLossRate() LossRate {
-	lately := l.samples[0].since(l.samples[usualPulses]).lossRate()
+	lately := l.samples[0].since(l.samples[usualPeerStatuses]).lossRate()
 	// A few packets without a loss prove little, so a quarter of a loss is added to those that were seen.
 	longRun := l.history.plus(Packets{Total: thousandths, Lost: thousandths / 4}).lossRate()
 	// The long run is needed only for a rate too low to show lately. A higher one is a fault that has ended.

@@ -123,7 +123,7 @@ func (s *shelf) review() {
 // removeUnwanted keeps each file until the checkpoint has no use for it either, since a rescue may get no further than that.
 func (s *shelf) removeUnwanted() {
 	for _, name := range s.unwanted {
-		if s.Store.Saved().Checkpoint.Mark.End < s.held[name].unwantedAt {
+		if s.Store.Saved().Checkpoint.LogID.End < s.held[name].unwantedAt {
 			continue
 		}
 		number, _ := rowfile.NumberOf(name)

@@ -23,7 +23,7 @@ type Tail struct {
 }
 
 // salvageAhead returns nil unless a state that is ahead of the archive keeps segments which a replay to this mark cannot reach.
-func (s *shelf) salvageAhead(cluster wire.ClusterID, reached wire.Mark) (*Salvage, error) {
+func (s *shelf) salvageAhead(cluster wire.ClusterID, reached wire.LogID) (*Salvage, error) {
 	for _, name := range slices.Backward(s.names) {
 		if !isStateOf(name, cluster) || slices.Contains(s.rejectedStates, name) {
 			continue
@@ -49,7 +49,7 @@ func (s *shelf) compareWithRestore(forced *Salvage) error {
 		return nil
 	}
 	trial := *s // What that attempt rules out must not count for the forced restart.
-	ahead, err := trial.salvageAhead(forced.Cluster, wire.Mark{})
+	ahead, err := trial.salvageAhead(forced.Cluster, wire.LogID{})
 	if err != nil {
 		return err
 	}
@@ -81,12 +81,12 @@ func (s *shelf) describeDamagedStates(from wire.Segment) string {
 var errNotCutOff = errors.New("nothing was deleted or given up beyond the replay's end")
 
 // attemptAhead returns nil if the state is damaged, or keeps no more than the replay.
-func (s *shelf) attemptAhead(cluster wire.ClusterID, name string, reached wire.Mark) (*Salvage, error) {
+func (s *shelf) attemptAhead(cluster wire.ClusterID, name string, reached wire.LogID) (*Salvage, error) {
 	log, hash, err := s.readState(name)
 	if log == nil {
 		return nil, err
 	}
-	if !isCutOff(log, reached.End, log.Mark.End) {
+	if !isCutOff(log, reached.End, log.LogID.End) {
 		return nil, errNotCutOff
 	}
 	r := &replay{
@@ -103,7 +103,7 @@ func (s *shelf) attemptAhead(cluster wire.ClusterID, name string, reached wire.M
 		delete(r.unrecorded, end-1)
 	}
 	keepsMore := end > log.Deleted && end.Start() > reached.End && isCutOff(log, reached.End, end.Start())
-	if !keepsMore || !log.History.Passes(reached, log.Mark.End) {
+	if !keepsMore || !log.History.Passes(reached, log.LogID.End) {
 		return nil, nil
 	}
 	if err := r.recordSegmentsBefore(end); err != nil {
@@ -126,7 +126,7 @@ func (r *replay) giveUpTail() error {
 	if err != nil {
 		return err
 	}
-	tail := &Tail{wire.Span{From: log.Archived.Start(), To: log.Mark.End}, Entries{first, log.Entries()}}
+	tail := &Tail{wire.Span{From: log.Archived.Start(), To: log.LogID.End}, Entries{first, log.Entries()}}
 	log.GiveUpTail(tail.From, first)
 	r.salvage.Tail = tail
 	r.salvage.damaged("the segments after a deletion or a give-up can be kept only with a state that is ahead of them. The log "+
@@ -158,7 +158,7 @@ func checkNotInTail(from survivor, first *state.State) error {
 		return err
 	}
 	for _, span := range first.GivenUp {
-		if span.To == first.Mark.End && from.Last.End > span.From && !slices.Contains(saved.GivenUp, span) {
+		if span.To == first.LogID.End && from.Last.End > span.From && !slices.Contains(saved.GivenUp, span) {
 			return fmt.Errorf("the data directory is a better survivor: its log reaches %v, and the seed gives up all from %v. Make "+
 				"the seed here instead, with `tideline force-restart`, or move this directory away to give up what it holds",
 				from.Last, span.From)

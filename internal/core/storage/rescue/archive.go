@@ -45,7 +45,7 @@ type shelf struct {
 // suspect is a state that is not the one which the log records, in a log whose replicas could upload different true ones.
 type suspect struct {
 	name string
-	mark wire.Mark
+	mark wire.LogID
 	gist wire.Hash
 }
 
@@ -83,9 +83,9 @@ func fromArchive(archive store.Archive, cluster wire.ClusterID, window wire.Segm
 // salvageAll turns to a state that is ahead of the archive, if a replay leaves segments out.
 func (s *shelf) salvageAll(cluster wire.ClusterID) (*Salvage, error) {
 	replayed, replayErr := s.salvage(cluster)
-	var reached wire.Mark
+	var reached wire.LogID
 	if replayErr == nil {
-		reached = replayed.State.Mark
+		reached = replayed.State.LogID
 	} else if !errors.Is(replayErr, ErrNothingArchived) {
 		return nil, replayErr
 	}
@@ -147,7 +147,7 @@ func (s *shelf) salvage(cluster wire.ClusterID) (*Salvage, error) {
 				"replicas of an earlier release uploaded different bytes for it; it was not used", suspect.name)
 		}
 	}
-	if salvage.State.Mark.End == 0 && len(salvage.Damage) == 0 {
+	if salvage.State.LogID.End == 0 && len(salvage.Damage) == 0 {
 		return nil, fmt.Errorf("%w, %v; it has objects of %v", ErrNothingArchived, cluster, s.clusters())
 	}
 	return salvage, nil
@@ -199,8 +199,8 @@ func (s *shelf) readStateFrom(object, name string) (*state.State, wire.Hash, err
 		}
 		found, err := state.Decode(data)
 		if err == nil {
-			end := found.Mark.End // A whole state under another's name is wrong bytes too.
-			if name == store.StateName(found.History.ReignEnding(end).Cluster, (end-1).Segment()) {
+			end := found.LogID.End // A whole state under another's name is wrong bytes too.
+			if name == store.StateName(found.History.TermStartBefore(end).Cluster, (end-1).Segment()) {
 				return found, wire.HashOf(data), nil
 			}
 		} else if !errors.Is(err, wire.ErrMalformed) {
@@ -239,12 +239,12 @@ func (s *shelf) end() (end wire.Segment) {
 // readSegment returns all of a segment's frames, which must each pass the check, and form a chain but for what was given up.
 func (s *shelf) readSegment(segment wire.Segment, givenUp wire.Spans, check func(wire.Frame) bool) (frames []wire.Frame, err error) {
 	read, rest := store.UnverifiedArchive(s.archive, s.lineage), store.WholeSegment(segment)
-	sealer := s.lineage.ReignEnding(rest.To).Cluster
+	sealer := s.lineage.TermStartBefore(rest.To).Cluster
 	for failures := 0; givenUp.Skip(rest.From) < rest.To; {
 		rest.From = givenUp.Skip(rest.From)
 		before := rest.From
 		rest.From, err = read.Scan(rest, chunkBytes, func(frame wire.Frame, _ []byte) bool {
-			follows := len(frames) == 0 || frame.After() == frames[len(frames)-1].Mark() ||
+			follows := len(frames) == 0 || frame.After() == frames[len(frames)-1].LogID() ||
 				givenUp.Overlaps(frame.Start()-1, frame.Start())
 			good := check(frame) && follows && (frame.Cluster() == sealer || s.lineage.Holds(frame))
 			if good {

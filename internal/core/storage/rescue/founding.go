@@ -15,8 +15,8 @@ import (
 // ErrOtherFounding refuses to mix two logs that were founded apart.
 var ErrOtherFounding = errors.New("the cluster was founded twice")
 
-// outlineOf is the log that one disk has by itself.
-func outlineOf(survey *store.Survey) (*wire.Outline, error) {
+// logSummaryOf is the log that one disk has by itself.
+func logSummaryOf(survey *store.Survey) (*wire.LogSummary, error) {
 	own, err := checkpointed(survey)
 	if err != nil {
 		return nil, err
@@ -24,12 +24,12 @@ func outlineOf(survey *store.Survey) (*wire.Outline, error) {
 	for _, frame := range survey.Frames {
 		own.Apply(frame, func(string) {})
 	}
-	return outline(own, survey.Commit), nil
+	return logSummary(own, survey.Commit), nil
 }
 
 // foundingOf goes by what is committed, since a first leader's frames may have come to nothing.
-func foundingOf(log *wire.Outline, cluster wire.ClusterID) wire.Founding {
-	return log.Reigns.Before(log.Commit.End).Founding(cluster)
+func foundingOf(log *wire.LogSummary, cluster wire.ClusterID) wire.Founding {
+	return log.TermStarts.Before(log.Commit.End).Founding(cluster)
 }
 
 func checkOneFounding(survivors []survivor) error {
@@ -46,7 +46,7 @@ func checkOneFounding(survivors []survivor) error {
 
 // checkSameFounding protects a directory whose log has nothing to do with the seed's.
 func (s *Seed) checkSameFounding(from survivor, first *state.State) error {
-	if !foundingOf(from.own, s.Dead).Contradicts(foundingOf(outline(first, s.commit), s.Dead)) {
+	if !foundingOf(from.own, s.Dead).Contradicts(foundingOf(logSummary(first, s.commit), s.Dead)) {
 		return nil
 	}
 	return fmt.Errorf("%w, and the data directory has the other log. Make the seed here instead, with `tideline force-restart`, "+
@@ -56,9 +56,9 @@ func (s *Seed) checkSameFounding(from survivor, first *state.State) error {
 // checkArchiveAgrees keeps the archive from overruling what a survivor knows to be committed.
 func checkArchiveAgrees(archived *state.State, survivors []survivor) error {
 	for _, s := range survivors {
-		theirs, checkpoint := outline(archived, archived.Mark.End), s.CheckpointMark()
+		theirs, checkpoint := logSummary(archived, archived.LogID.End), s.CheckpointMark()
 		// That mark is all that a survivor with a damaged checkpoint knows to be committed.
-		if s.own.HasForkedFrom(theirs) || checkpoint.End <= archived.Mark.End && theirs.Lacks(checkpoint) {
+		if s.own.HasForkedFrom(theirs) || checkpoint.End <= archived.LogID.End && theirs.Lacks(checkpoint) {
 			return errOtherArchive(s)
 		}
 	}
@@ -70,7 +70,7 @@ func checkArchiveAgrees(archived *state.State, survivors []survivor) error {
 func (w Wreck) checkArchiveHasTheirFrames(salvage *Salvage, survivors []survivor) error {
 	archived := salvage.State
 	for _, s := range survivors {
-		shared := min(s.committed.End, archived.Mark.End)
+		shared := min(s.committed.End, archived.LogID.End)
 		if shared == 0 {
 			continue
 		}

@@ -139,7 +139,7 @@ func (g gap) describe(log *state.State) string {
 	switch {
 	case g.after != nil:
 		end = fmt.Sprintf("before index %d", g.after.FirstIndex())
-	case g.To == log.Mark.End:
+	case g.To == log.LogID.End:
 		end = fmt.Sprintf("before index %d", log.Entries())
 	}
 	return fmt.Sprintf("the log from %v to %v, which held the entries %s%s,", g.From, g.To, first, end)
@@ -195,7 +195,7 @@ func (s *Salvage) findGaps(survivors []survivor, shelf *shelf) (err error) {
 	spares := spares{shelf: shelf}
 	// A directory that has never been started has no key, and could not seal a spare frame.
 	keeper := slices.IndexFunc(survivors, func(from survivor) bool { return from.Manifest.Key != 0 })
-	for rest := (store.Range{From: finder.next, To: log.Mark.End}); rest.From < rest.To; {
+	for rest := (store.Range{From: finder.next, To: log.LogID.End}); rest.From < rest.To; {
 		rest.From, err = walk(survivors, rest, func(found copyOf) bool {
 			if !log.History.Holds(found.frame) || !s.weighDoubt(found, survivors) {
 				return false
@@ -238,10 +238,10 @@ func (s *Salvage) findGaps(survivors []survivor, shelf *shelf) (err error) {
 		}
 		rest.From = search.To
 	}
-	finder.meet(log.Mark.End, log.Entries())
+	finder.meet(log.LogID.End, log.Entries())
 	s.reportSeams(finder.seams)
 	s.untiedEnd = max(s.untiedEnd, finder.unlinked)
-	finder.skipTo(log.Mark.End, nil)
+	finder.skipTo(log.LogID.End, nil)
 	for _, g := range finder.unexpected(log) {
 		s.damaged("%s is whole neither here nor in the archive; it cannot be read unless another survivor brings it",
 			g.describe(log))
@@ -274,7 +274,7 @@ func (p *spares) frameAt(rest store.Range, salvage *Salvage, survivors []survivo
 	if p.next <= segment {
 		p.next = segment + 1
 		p.frames, err = p.shelf.readSegment(segment, log.GivenUp, func(frame wire.Frame) bool {
-			return frame.Start() >= log.Mark.End || log.History.Holds(frame) && !isOverruled(frame, survivors)
+			return frame.Start() >= log.LogID.End || log.History.Holds(frame) && !isOverruled(frame, survivors)
 		})
 		if err != nil && !errors.Is(err, store.ErrDamaged) {
 			return nil, err
@@ -401,7 +401,7 @@ func (s *shelf) hasOtherFramesBesideAHole(log *state.State, survivors []survivor
 // of a commit, and such a segment shows that frames with these marks were committed.
 func (s *shelf) lastThatFollows(salvage *Salvage) (wire.Segment, error) {
 	log := salvage.State
-	for segment := log.Mark.End.Segment(); segment.Start() > salvage.committed(); segment-- {
+	for segment := log.LogID.End.Segment(); segment.Start() > salvage.committed(); segment-- {
 		if !s.hasSegment(segment) {
 			continue
 		}
@@ -409,7 +409,7 @@ func (s *shelf) lastThatFollows(salvage *Salvage) (wire.Segment, error) {
 		if err != nil && !errors.Is(err, store.ErrDamaged) {
 			return 0, err
 		}
-		if len(frames) > 0 && log.History.Passes(frames[0].After(), log.Mark.End) {
+		if len(frames) > 0 && log.History.Passes(frames[0].After(), log.LogID.End) {
 			return segment, nil
 		}
 	}

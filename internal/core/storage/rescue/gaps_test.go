@@ -137,7 +137,7 @@ func TestASuccessorNeverOverwritesTheDeadClustersSegment(t *testing.T) {
 	s.die(1, 2, 3, 4)
 	salvage, name := s.fromSurvivor(0), s.objectOf(next)
 	shared.Before = nil
-	header := wire.FrameHeader{Cluster: s.id, Term: 77, After: wire.Mark{Term: 1, End: next.Start()}, EndsSegment: true}
+	header := wire.FrameHeader{Cluster: s.id, Term: 77, After: wire.LogID{Term: 1, End: next.Start()}, EndsSegment: true}
 	theirs := make([]byte, wire.BlockBytes)
 	copy(theirs[wire.StampBytes:], wire.SealFrame(header, nil))
 	must(t, shared.Put(name, theirs))
@@ -174,9 +174,9 @@ func TestAClusterThatWasRescuedCanBeRescuedAgain(t *testing.T) {
 		s.archive = s.copyArchive(1, func(name string) bool { return !isState(name) || !strings.HasPrefix(name, s.id.String()) })
 		_, replayed, err := s.wreck(s.id).fromArchive(survivor)
 		must(t, err)
-		if got := replayed.State; got.Mark != want.Mark || got.Issued != want.Issued || replayed.Damage != nil {
+		if got := replayed.State; got.LogID != want.LogID || got.Issued != want.Issued || replayed.Damage != nil {
 			t.Errorf("the replay ends at %v with %d IDs issued, and not at %v with %d: %q",
-				got.Mark, got.Issued, want.Mark, want.Issued, replayed.Damage)
+				got.LogID, got.Issued, want.LogID, want.Issued, replayed.Damage)
 		}
 	}
 }

@@ -17,7 +17,7 @@ type Report struct {
 	History  wire.History
 	GivenUp  wire.Spans
 
-	Last      wire.Mark
+	Last      wire.LogID
 	Commit    wire.Position
 	Entries   wire.Index // Up to Last.
 	Committed wire.Index // Up to Commit.

@@ -38,7 +38,7 @@ func TestInspectFindsDamageToAnyFrameAndReadsPastIt(t *testing.T) {
 		name, at := store.SegmentName(frame.Start().Segment()), frame.Address().Within()+int64(len(frame))/2
 		d.FlipBit(name, at, 3)
 		want := i // Without its history, nothing can vouch for what follows damage after the checkpoint.
-		if frame.End() <= clean.Manifest.Checkpoint.Mark.End {
+		if frame.End() <= clean.Manifest.Checkpoint.LogID.End {
 			want = len(frames) - 1
 		}
 		if report, read := inspect(t, d); len(report.Damage) != 1 || len(read) != want {

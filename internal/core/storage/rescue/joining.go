@@ -62,13 +62,13 @@ func (s survivor) has(frame wire.Frame) (has bool) {
 
 // strayedBeneath lists the survivors whose tails can be shown to have parted from a log before the state that it goes on from.
 func strayedBeneath(start *state.State, survivors []survivor) (strayed []*store.Survey, err error) {
-	judge := &Salvage{State: start, replayed: start.Mark.End}
+	judge := &Salvage{State: start, replayed: start.LogID.End}
 	for _, from := range survivors {
 		hasStrayed := false
 		check := func(frame wire.Frame) {
 			switch joinedAt := from.Manifest.JoinedAt; {
-			case hasStrayed || frame.Start() >= start.Mark.End || !start.History.Holds(frame):
-			case frame.End() >= start.Mark.End && !start.Digest.IsZero() && joinedAt != start.Mark.End:
+			case hasStrayed || frame.Start() >= start.LogID.End || !start.History.Holds(frame):
+			case frame.End() >= start.LogID.End && !start.Digest.IsZero() && joinedAt != start.LogID.End:
 				hasStrayed = frame.Digest() != start.Digest
 			case frame.Start() >= joinedAt:
 				isRight, isKnown := judge.checkDoubt(copyOf{frame: frame, from: from}, survivors)

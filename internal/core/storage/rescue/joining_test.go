@@ -53,7 +53,7 @@ func withRevertedLeader(t *testing.T, committed, own []string) (s *site, followe
 	s.die()
 	s.disks[leader] = twin.disks[leader]
 	right, wrong := s.framesOf(follower)[4], s.framesOf(leader)[4]
-	if right.Mark() != wrong.Mark() || right.Digest() == wrong.Digest() {
+	if right.LogID() != wrong.LogID() || right.Digest() == wrong.Digest() {
 		t.Fatal("there are not two frames under one mark, so this tests nothing")
 	}
 	for at := range int64(wire.FrameHeaderBytes) {

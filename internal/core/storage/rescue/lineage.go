@@ -39,7 +39,7 @@ func (s *shelf) traceLineage(cluster wire.ClusterID) error {
 	for _, frame := range frames {
 		lineage = lineage.Extend(frame)
 	}
-	if end := (first + 1).Start(); lineage.ReignEnding(end).Cluster == cluster {
+	if end := (first + 1).Start(); lineage.TermStartBefore(end).Cluster == cluster {
 		s.lineage, s.tracedFrom = lineage, end
 	}
 	return nil
@@ -70,7 +70,7 @@ func (s *shelf) folderEndingBefore(next wire.Frame) (found wire.ClusterID, err e
 		if frames == nil {
 			continue
 		}
-		if last := frames[len(frames)-1]; last.Mark() != next.After() || last.EndIndex() != next.FirstIndex() {
+		if last := frames[len(frames)-1]; last.LogID() != next.After() || last.EndIndex() != next.FirstIndex() {
 			continue
 		}
 		if found != 0 {

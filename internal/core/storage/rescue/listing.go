@@ -103,8 +103,8 @@ func (l *listing) under(prefix string) []string {
 // skipUnlisted takes a loop over a log's segments from within those that were not listed to the last of them.
 func (l *listing) skipUnlisted(history wire.History, segment wire.Segment) wire.Segment {
 	for _, u := range l.unlisted {
-		if u.from < segment && segment < u.to && history.ReignEnding((segment+1).Start()).Cluster == u.cluster &&
-			history.ReignEnding(u.to.Start()).Cluster == u.cluster {
+		if u.from < segment && segment < u.to && history.TermStartBefore((segment+1).Start()).Cluster == u.cluster &&
+			history.TermStartBefore(u.to.Start()).Cluster == u.cluster {
 			return u.to - 1
 		}
 	}

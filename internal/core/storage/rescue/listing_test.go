@@ -67,8 +67,8 @@ func TestARescueThatListsOnlyTheEndsKeepsAsMuch(t *testing.T) {
 		s.archive.Lose(name)
 		got, err := fromArchive(s.archive, s.id, window)
 		must(t, err)
-		if got.State.Mark != whole.State.Mark || (got.Damage != nil) != (lost == late) {
-			t.Errorf("without segment %d the log ends at %v, and not %v: %q", lost, got.State.Mark, whole.State.Mark, got.Damage)
+		if got.State.LogID != whole.State.LogID || (got.Damage != nil) != (lost == late) {
+			t.Errorf("without segment %d the log ends at %v, and not %v: %q", lost, got.State.LogID, whole.State.LogID, got.Damage)
 		}
 		got.Damage = nil
 		must(t, got.ReadArchive(s.archive, Reading{Together: func(count int, task func(int)) {

@@ -65,7 +65,7 @@ func (m *Mender) Owed() (segments []wire.Segment) {
 
 // Mend reads a segment back, and replaces it if it is damaged. Calls may run at the same time.
 func (m *Mender) Mend(segment wire.Segment) (wasDamaged bool, err error) {
-	if segment < m.first || segment >= m.log.Mark.End.Segment() {
+	if segment < m.first || segment >= m.log.LogID.End.Segment() {
 		return false, errors.New("this disk does not have that segment")
 	}
 	if err := store.CheckIdentity(m.devices.Archive, m.log.ArchiveID); err != nil {

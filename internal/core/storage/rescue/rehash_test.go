@@ -97,7 +97,7 @@ func TestAnOldSegmentIsHashedFromAReplicasOwnCopy(t *testing.T) {
 func TestAForcedRestartTakesNoNewHashOnTheArchivesWord(t *testing.T) {
 	s := newSite(t, disk.NewArchive(1), 40)
 	own, archived := s.fromArchive().State, s.fromArchive().State
-	archived.Mark.End += wire.BlockBytes
+	archived.LogID.End += wire.BlockBytes
 	must(t, s.wreck(s.id).checkHashes(archived, own))
 	archived.Hashes.Except(hashtree.Exception{Segment: 1, Actual: wire.HashOf([]byte("forged"))})
 	if s.wreck(s.id).checkHashes(archived, own) == nil {

@@ -52,14 +52,14 @@ func (s *shelf) attempt(cluster wire.ClusterID) (*Salvage, error) {
 	if !r.startIsRecorded {
 		r.salvage.roots.state = hashed{r.startName, r.startHash}
 	}
-	return r.salvage, r.recordSegmentsBefore(r.salvage.State.Mark.End.Segment())
+	return r.salvage, r.recordSegmentsBefore(r.salvage.State.LogID.End.Segment())
 }
 
 // findStart looks for the newest state whose log is all in the archive. A state is put there ahead of its last
 // segments, so the newest of all is often of no use.
 func (r *replay) findStart() error {
 	for after := r.end(); after > 0; after-- {
-		sealer := r.lineage.ReignEnding(after.Start()).Cluster
+		sealer := r.lineage.TermStartBefore(after.Start()).Cluster
 		name := store.StateName(sealer, after-1)
 		if !r.has(name) || slices.Contains(r.rejectedStates, name) {
 			continue
@@ -77,9 +77,9 @@ func (r *replay) findStart() error {
 		}
 		r.salvage.State = start
 		r.salvage.Source = "the archive, replayed from its " + name
-		r.startName, r.startHash, r.startEnd = name, hash, start.Mark.End
+		r.startName, r.startHash, r.startEnd = name, hash, start.LogID.End
 		if r.lineage.MayBeUpgraded() {
-			r.asSuspect = suspect{name, start.Mark, start.Freeze().Gist()}
+			r.asSuspect = suspect{name, start.LogID, start.Freeze().Gist()}
 		}
 		r.clearSuspects()
 		return err
@@ -91,7 +91,7 @@ func (r *replay) findStart() error {
 func (r *replay) clearSuspects() {
 	log := r.salvage.State
 	for _, suspect := range r.suspects {
-		if suspect.mark == log.Mark && suspect.gist == log.Freeze().Gist() {
+		if suspect.mark == log.LogID && suspect.gist == log.Freeze().Gist() {
 			r.salvage.OtherCopies = append(r.salvage.OtherCopies, suspect.name)
 		}
 	}
@@ -99,7 +99,7 @@ func (r *replay) clearSuspects() {
 
 // bearsOut reads the segments that a state rests on and does not itself record as archived.
 func (r *replay) bearsOut(start *state.State) error {
-	last := (start.Mark.End - 1).Segment()
+	last := (start.LogID.End - 1).Segment()
 	// After a fork within a term, only digests tell the state's own frames from the other side's.
 	digests := map[wire.Position]uint32{}
 	for _, p := range start.Whole.LoosePointers() {
@@ -108,15 +108,15 @@ func (r *replay) bearsOut(start *state.State) error {
 	for segment := max(start.Archived, start.Deleted); segment <= last; segment++ {
 		frames, err := r.readSegment(segment, start.GivenUp, func(frame wire.Frame) bool {
 			digest, isKnown := digests[frame.Address()]
-			if frame.Mark() == start.Mark && frame.Digest().Contradicts(start.Digest) {
+			if frame.LogID() == start.LogID && frame.Digest().Contradicts(start.Digest) {
 				return false
 			}
-			return frame.Start() >= start.Mark.End || start.History.Holds(frame) && (!isKnown || digest == frame.Checksum())
+			return frame.Start() >= start.LogID.End || start.History.Holds(frame) && (!isKnown || digest == frame.Checksum())
 		})
 		if err != nil {
 			return err
 		}
-		if segment == last && !slices.ContainsFunc(frames, func(f wire.Frame) bool { return f.Mark() == start.Mark }) {
+		if segment == last && !slices.ContainsFunc(frames, func(f wire.Frame) bool { return f.LogID() == start.LogID }) {
 			return store.ErrDamaged
 		}
 		r.unrecorded[segment] = store.HashOfSegment(frames)
@@ -126,12 +126,12 @@ func (r *replay) bearsOut(start *state.State) error {
 
 // applySegments applies whole segments only. The new cluster's log must be all in the archive, where a part cannot be.
 func (r *replay) applySegments() error {
-	for log := r.salvage.State; r.hasSegment(log.Mark.End.Segment()); {
-		segment := log.Mark.End.Segment()
+	for log := r.salvage.State; r.hasSegment(log.LogID.End.Segment()); {
+		segment := log.LogID.End.Segment()
 		frames, err := r.readSegment(segment, log.GivenUp, func(frame wire.Frame) bool {
-			return frame.Start() != log.Mark.End || frame.After() == log.Mark
+			return frame.Start() != log.LogID.End || frame.After() == log.LogID
 		})
-		if errors.Is(err, store.ErrDamaged) && log.Mark.End == segment.Start() {
+		if errors.Is(err, store.ErrDamaged) && log.LogID.End == segment.Start() {
 			r.salvage.damaged("%s is damaged, so the log ends before it: %v", store.ArchiveName(r.lineage, segment), err)
 			r.salvage.haltedBy = r.salvage.Damage[len(r.salvage.Damage)-1]
 			break
@@ -140,7 +140,7 @@ func (r *replay) applySegments() error {
 		}
 		r.unrecorded[segment] = store.HashOfSegment(frames)
 		for _, frame := range frames {
-			if frame.Start() != log.Mark.End {
+			if frame.Start() != log.LogID.End {
 				continue
 			}
 			if err := r.apply(frame); err != nil {

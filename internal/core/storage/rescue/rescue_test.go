@@ -152,8 +152,8 @@ func TestRestoreNamesWhatTheArchiveLacks(t *testing.T) {
 			s.archive.FlipBit(s.objectOf(row.damaged), wire.BlockBytes+50, 0)
 		}
 		got := s.fromArchive()
-		if got.State.Mark.End != row.kept.Start() || len(got.Damage) != 1 || !strings.Contains(got.Damage[0], row.complaint) {
-			t.Errorf("%+v: the log ends at %v: %q", row, got.State.Mark, got.Damage)
+		if got.State.LogID.End != row.kept.Start() || len(got.Damage) != 1 || !strings.Contains(got.Damage[0], row.complaint) {
+			t.Errorf("%+v: the log ends at %v: %q", row, got.State.LogID, got.Damage)
 		}
 	}
 	if _, err := FromArchive(intact, 7); !errors.Is(err, ErrNothingArchived) || !strings.Contains(err.Error(), s.id.String()) {

@@ -28,7 +28,7 @@ func (s survivor) firstOtherFrame(checkpoint, seed *state.State) (start wire.Pos
 	latest := seed.Whole.LoosePointers()
 	at := slices.IndexFunc(latest, func(p index.Pointer) bool {
 		digest, isKnown := digests[p.At]
-		return isKnown && digest != p.Digest && s.own.Reigns.ReignEnding(p.At) == seed.History.ReignEnding(p.At)
+		return isKnown && digest != p.Digest && s.own.TermStarts.TermStartBefore(p.At) == seed.History.TermStartBefore(p.At)
 	})
 	if at < 0 {
 		return 0, false

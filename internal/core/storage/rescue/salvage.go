@@ -86,7 +86,7 @@ func (s *Salvage) Kept() (wire.Index, wire.Position) {
 	if s.Tail != nil {
 		return s.Tail.Entries.From, s.Tail.From
 	}
-	return s.State.Entries(), s.State.Mark.End
+	return s.State.Entries(), s.State.LogID.End
 }
 
 // IsSetAside reports whether the stranded entries were handed over to be kept.

@@ -138,7 +138,7 @@ func (s survivor) compareWith(log *state.State, from wire.Segment, unarchived fi
 // framesLike reads the survivor's frames in a segment that have the log's terms, whatever damage lies between them.
 func (s survivor) framesLike(log *state.State, segment wire.Segment) (frames []wire.Frame, err error) {
 	rest := store.WholeSegment(segment)
-	rest.To = min(rest.To, log.Mark.End)
+	rest.To = min(rest.To, log.LogID.End)
 	for rest.From < rest.To && err == nil {
 		before := rest.From
 		rest.From, err = s.Scan(s.disk, rest, chunkBytes, func(frame wire.Frame, _ bool) bool {
@@ -191,13 +191,13 @@ func archivedPrints(reader *store.ArchiveReader, archive store.Archive, log *sta
 // committedMark is the last mark that the survivor knows to be committed. Damage, even to its checkpoint, does not undo that knowledge.
 // Nor does a restart since, after which the frames behind the damage still say what their leader knew.
 // It also returns an early and a late mark of each term before that, since two elections can have been held for one term.
-func (s survivor) committedMark() (mark wire.Mark, earlier []wire.Mark, err error) {
-	for _, reign := range s.own.Reigns.Before(s.own.Commit.End) {
-		before := wire.Mark{Term: s.own.Reigns.ReignEnding(reign.Start).Term, End: reign.Start}
-		earlier = append(earlier, before, wire.Mark{Term: reign.Term, End: reign.Start + 1})
+func (s survivor) committedMark() (mark wire.LogID, earlier []wire.LogID, err error) {
+	for _, termStart := range s.own.TermStarts.Before(s.own.Commit.End) {
+		before := wire.LogID{Term: s.own.TermStarts.TermStartBefore(termStart.Start).Term, End: termStart.Start}
+		earlier = append(earlier, before, wire.LogID{Term: termStart.Term, End: termStart.Start + 1})
 	}
 	mark = s.own.Commit
-	raise := func(to wire.Mark) {
+	raise := func(to wire.LogID) {
 		if to.End <= mark.End {
 			return
 		}
@@ -207,12 +207,12 @@ func (s survivor) committedMark() (mark wire.Mark, earlier []wire.Mark, err erro
 		mark = to
 	}
 	raise(s.CheckpointMark())
-	var chain []wire.Mark // Those that the latest frame is known to follow, from the last that is committed.
+	var chain []wire.LogID // Those that the latest frame is known to follow, from the last that is committed.
 	err = s.Remains(s.disk, mark.End, func(frame wire.Frame) {
 		if len(chain) == 0 || chain[len(chain)-1] != frame.After() {
-			chain = []wire.Mark{frame.After()}
+			chain = []wire.LogID{frame.After()}
 		}
-		chain = append(chain, frame.Mark())
+		chain = append(chain, frame.LogID())
 		commit := frame.Commit()
 		if !s.doubts(frame.Start()) {
 			commit = frame.End()
@@ -231,12 +231,12 @@ func (s survivor) committedMark() (mark wire.Mark, earlier []wire.Mark, err erro
 func (s survivor) checkPassesThrough(log *state.State, commit wire.Position) error {
 	committed := s.committed
 	// Then the survivor may only have gone further, or have overruled a tail that was never committed. Other checks decide on it.
-	mayExtend := committed.End > max(commit, log.Archived.Start()) && committed.Compare(log.Mark) > 0
-	kept := outline(log, commit)
+	mayExtend := committed.End > max(commit, log.Archived.Start()) && committed.Compare(log.LogID) > 0
+	kept := logSummary(log, commit)
 	// Nothing has replaced the leftovers in a part that was given up, and a disk without its checkpoint takes them for committed.
-	lacks := func(mark wire.Mark) bool { return mark.End > 0 && kept.Lacks(mark) && !isGivenUp(log, mark) }
+	lacks := func(mark wire.LogID) bool { return mark.End > 0 && kept.Lacks(mark) && !isGivenUp(log, mark) }
 	// Even one that has gone further must agree with what the log has committed, and terms only rise along a log.
-	contradicts := func(mark wire.Mark) bool {
+	contradicts := func(mark wire.LogID) bool {
 		return lacks(mark) && (mark.End <= commit || mark.Term < kept.Commit.Term)
 	}
 	hasForked := s.own.HasForkedFrom(kept) && !isGivenUp(log, s.own.Commit) || slices.ContainsFunc(s.earlier, contradicts)
@@ -260,8 +260,8 @@ func (s survivor) checkCheckpointAgrees(log *state.State, prints fingerprints) e
 		}
 	}
 	// The index lists no frame without entries, but the checkpoint has the digest of its last. Other terms are compared by marks.
-	tip := wire.Tip{Mark: saved.Mark, Digest: saved.Digest}
-	if !tip.Digest.IsZero() && log.History.ReignEnding(tip.End).Term == tip.Term && prints.contradicts(tip) {
+	tip := wire.Tip{LogID: saved.LogID, Digest: saved.Digest}
+	if !tip.Digest.IsZero() && log.History.TermStartBefore(tip.End).Term == tip.Term && prints.contradicts(tip) {
 		return fmt.Errorf("%w: the checkpoint of replica %d ends in another frame at %v than the seed", ErrForked, s.Manifest.Node, tip.End)
 	}
 	return nil
@@ -390,7 +390,7 @@ func (s *shelf) reportOtherFrames(salvage *Salvage, survivors []survivor) error 
 	if s == nil {
 		return nil
 	}
-	at, found, err := s.firstOtherFrame(salvage, survivors, salvage.State.Mark.End)
+	at, found, err := s.firstOtherFrame(salvage, survivors, salvage.State.LogID.End)
 	if found {
 		salvage.damaged("the archive has another frame at %v than the survivors, and that one was committed. It cannot be kept without "+
 			"segment %d. Put that back from a backup, or add another survivor with --with", at, unarchived(salvage.State).Segment())

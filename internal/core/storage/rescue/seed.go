@@ -176,7 +176,7 @@ func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) 
 		if err := s.saveRebuilt(disk, survey); err != nil {
 			return err
 		}
-		return store.Succeed(disk, owner, s.Dead, wire.Tip{Mark: first.Mark, Digest: first.Digest}, s.state, from.committed.End, isNeeded)
+		return store.Succeed(disk, owner, s.Dead, wire.Tip{LogID: first.LogID, Digest: first.Digest}, s.state, from.committed.End, isNeeded)
 	}
 	if !isRecorded || survey != nil && survey.Manifest.Cluster != s.Dead { // A directory that will be refused must claim nothing.
 		return succeed()
@@ -224,7 +224,7 @@ func (s *Seed) checkHoldsItsPart(from *survivor, node wire.NodeID, first *state.
 	last := held.last
 	isHeld := from != nil && s.isUnsealed(last)
 	if from != nil && !isHeld {
-		_, err = from.Scan(from.disk, store.Range{From: last, To: first.Mark.End}, 1, func(frame wire.Frame, _ bool) bool {
+		_, err = from.Scan(from.disk, store.Range{From: last, To: first.LogID.End}, 1, func(frame wire.Frame, _ bool) bool {
 			isHeld = first.History.Holds(frame)
 			return false
 		})
@@ -246,7 +246,7 @@ func (s *Seed) checkNoBetter(from survivor, first *state.State) error {
 	if err != nil {
 		return err
 	}
-	isBetter := from.own.Outranks(outline(first, s.commit))
+	isBetter := from.own.Outranks(logSummary(first, s.commit))
 	if start, found := from.firstOtherFrame(saved, first); found {
 		return s.checkOtherFrame(from.Survey, start, isBetter)
 	}
@@ -255,7 +255,7 @@ func (s *Seed) checkNoBetter(from survivor, first *state.State) error {
 	}
 	return fmt.Errorf("the data directory is a better survivor: its log reaches %v, and the seed's only %v. Make the "+
 		"seed here instead, with `tideline force-restart`, or move this directory away to give up what it holds",
-		from.Last, first.Mark)
+		from.Last, first.LogID)
 }
 
 // checkNothingStranded protects a survivor that was passed over because damage made its log look short.

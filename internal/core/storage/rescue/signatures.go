@@ -63,7 +63,7 @@ func (s *Salvage) CheckSignatures(verify Verify) error {
 		return err
 	}
 	// A lineage that was traced is the cluster's own word only if the log goes on to the segment that it was traced from.
-	if s.State.Mark.End < shelf.tracedFrom {
+	if s.State.LogID.End < shelf.tracedFrom {
 		signers = []wire.ClusterID{s.Cluster}
 	}
 	s.Unsigned = nil

@@ -102,7 +102,7 @@ func TestRestoreNoticesAnEditOfAnySegmentThatItReads(t *testing.T) {
 		s.editKeepingCRCs(segment)
 		got := s.fromArchive()
 		unsigned := s.unsigned(got, authority)
-		if got.State.Mark.End == segment.Start() { // An index block in it gave the edit away, so it was not kept.
+		if got.State.LogID.End == segment.Start() { // An index block in it gave the edit away, so it was not kept.
 			unsigned = got.Damage
 		}
 		if len(unsigned) != 1 || !strings.HasPrefix(unsigned[0], s.objectOf(segment)) {
@@ -117,7 +117,7 @@ func TestRestoreNoticesAForgedStateThatNoSegmentRecords(t *testing.T) {
 	s.die(0, 1, 2, 3, 4)
 	found := s.fromArchive().State
 	found.Hashes = hashtree.Forest{}
-	name := store.StateName(s.id, (found.Mark.End - 1).Segment())
+	name := store.StateName(s.id, (found.LogID.End - 1).Segment())
 	must(t, s.archive.Put(name, found.Freeze().Encode()))
 	if unsigned := s.unsigned(s.fromArchive(), authority); len(unsigned) != 1 || !strings.HasPrefix(unsigned[0], name) {
 		t.Errorf("with %s forged, the check found %q", name, unsigned)
@@ -146,9 +146,9 @@ func TestAnotherClustersTrueArchiveDoesNotPassForAForebears(t *testing.T) {
 	found := s.fromArchive().State
 	s.id += 1 << 32
 	last := len(found.History) - 1
-	found.History = append(found.History, wire.Reign{Cluster: s.id, Term: found.History[last].Term + 1, Start: found.Mark.End})
-	found.Mark = wire.Mark{Term: found.History[last+1].Term, End: found.Mark.End + wire.BlockBytes}
-	must(t, s.archive.Put(store.StateName(s.id, found.Mark.End.Segment()), found.Freeze().Encode()))
+	found.History = append(found.History, wire.TermStart{Cluster: s.id, Term: found.History[last].Term + 1, Start: found.LogID.End})
+	found.LogID = wire.LogID{Term: found.History[last+1].Term, End: found.LogID.End + wire.BlockBytes}
+	must(t, s.archive.Put(store.StateName(s.id, found.LogID.End.Segment()), found.Freeze().Encode()))
 	if got := s.fromArchive(); got.State.Entries() == 0 || s.unsigned(got, authority) == nil {
 		t.Errorf("%d entries of the other cluster are kept, and pass", got.State.Entries())
 	}

@@ -94,10 +94,10 @@ func TestAnUploadThatIsCutShortUnsignsNothing(t *testing.T) {
 	s, authority := newSecureSite(t, 100)
 	s.die()
 	intact := s.fromArchive().State
-	name := store.StateName(s.id, (intact.Mark.End - 1).Segment())
+	name := store.StateName(s.id, (intact.LogID.End - 1).Segment())
 	upload := store.Upload{
 		Segment: intact.Archived - 1, History: intact.History, ChunkBytes: chunkBytes,
-		State: intact.Freeze().Encode(), StateEnd: intact.Mark.End,
+		State: intact.Freeze().Encode(), StateEnd: intact.LogID.End,
 	}
 	devices := store.Devices{Disk: s.disks[0], Archive: s.archive, Signer: authority.Keyring(1)}
 	_, err := upload.RunUnidentified(devices)

@@ -69,7 +69,7 @@ func (t *tree) watch(d *disk.Disk, strays func(*sealed)) {
 		for _, frame := range framesIn(d.Visible(o.Name, o.Offset, o.Length)) {
 			var parent *sealed
 			for _, before := range t.byEnd[frame.Start()] {
-				if before.Mark() == frame.After() && (parent == nil || before.isOn(d)) {
+				if before.LogID() == frame.After() && (parent == nil || before.isOn(d)) {
 					parent = before
 				}
 			}
@@ -239,9 +239,9 @@ func (w *world) judgeReport(r *attempt) {
 		case slices.Contains(r.kept, f) || segment < log.Deleted:
 		case !onDisks[f] && !archived[f]:
 			isBroken = true
-		case f.Start() < log.Mark.End && !known[f] && !archived[f]:
+		case f.Start() < log.LogID.End && !known[f] && !archived[f]:
 			isBroken = true // Of two frames that nobody knows to be committed, an election too may choose either.
-		case !isBroken && isSilent && f.Start() < log.Mark.End && w.seed%3 != plain && !showParting(r, truth, onDisks, archived):
+		case !isBroken && isSilent && f.Start() < log.LogID.End && w.seed%3 != plain && !showParting(r, truth, onDisks, archived):
 			w.end("damage hides where two logs parted")
 		case !isBroken && onDisks[f] && w.seed%3 == plain:
 			w.fail("shortened: %v is committed, follows what is kept, and is on a disk", f)
@@ -289,7 +289,7 @@ func (w *world) excuseStandIn(lost *sealed, given []*disk.Disk, archive *disk.Ar
 			w.vouched && slices.ContainsFunc(report.Damage, func(damage string) bool { return namesGapAt(damage, lost) })
 	}
 	// A report says nothing of frames that were sealed after it.
-	toldEarlier := func(report *Salvage) bool { return lost.Start() < report.State.Mark.End && tells(report) }
+	toldEarlier := func(report *Salvage) bool { return lost.Start() < report.State.LogID.End && tells(report) }
 	if hasRival && (tells(report) || slices.ContainsFunc(w.reports, toldEarlier)) {
 		w.end("a reverted leader's frame stands in for a lost one")
 	}

@@ -189,12 +189,12 @@ func (w *world) salvage(r *attempt) {
 	}
 	w.must(err)
 	log := r.report.State
-	tip := w.frames.find(wire.Tip{Mark: log.Mark, Digest: log.Digest})
+	tip := w.frames.find(wire.Tip{LogID: log.LogID, Digest: log.Digest})
 	w.trace("from %v of %v: kept %v, archived %d, deleted %d, %d uncertain, %d put back, %d stranded, doubted %v, holders %v, damage %q; %s",
 		r.given, slices.Sorted(maps.Keys(r.disks)), tip, log.Archived, log.Deleted, r.report.Uncertain, r.report.PutBack,
 		r.report.Stranded, r.report.InDoubt, r.report.Holders(), r.report.Damage, r.report.Source)
-	if tip == nil && log.Mark.End > 0 {
-		w.fail("invented: no frame ends the log at %v", log.Mark)
+	if tip == nil && log.LogID.End > 0 {
+		w.fail("invented: no frame ends the log at %v", log.LogID)
 	}
 	r.kept = tip.log()
 	if r.archive != nil {
@@ -205,7 +205,7 @@ func (w *world) salvage(r *attempt) {
 		for _, name := range w.archive.Names() {
 			stored := r.archive.Stored(name, 0, 1<<30)
 			if strings.HasSuffix(name, ".segment") && !slices.Contains(before, name) && bytes.Equal(stored, w.archive.Stored(name, 0, 1<<30)) {
-				isBeyond := func(frame wire.Frame) bool { return frame.Start() >= log.Mark.End }
+				isBeyond := func(frame wire.Frame) bool { return frame.Start() >= log.LogID.End }
 				w.judgeFrames(name, slices.DeleteFunc(framesIn(stored), isBeyond), r.kept, mayDiffer)
 				before = append(before, name)
 			}
@@ -224,7 +224,7 @@ func (w *world) hasOverruled(r *attempt) bool {
 // lacksAFrame reports whether a part of the reported log is on none of the given devices, as when a survivor was still filling in.
 func (w *world) lacksAFrame(r *attempt, report *Salvage) bool {
 	return slices.ContainsFunc(w.committed.log(), func(f *sealed) bool {
-		isWanted := f.Start() >= report.State.Deleted.Start() && f.End() <= report.State.Mark.End
+		isWanted := f.Start() >= report.State.Deleted.Start() && f.End() <= report.State.LogID.End
 		return isWanted && !isInObject(r.archive, f) && !slices.ContainsFunc(r.given, func(id wire.NodeID) bool { return f.isOn(r.disks[id]) })
 	})
 }
@@ -248,7 +248,7 @@ func (w *world) forceRestart(r *attempt, wreck Wreck, judged *[]string) (*Salvag
 		default:
 			if w.count("survivors left out"); r.archive != nil {
 				log := w.committed.log()
-				if tip := w.frames.find(wire.Tip{Mark: report.State.Mark, Digest: report.State.Digest}); w.seed%3 == withForks {
+				if tip := w.frames.find(wire.Tip{LogID: report.State.LogID, Digest: report.State.Digest}); w.seed%3 == withForks {
 					log = tip.log() // Every survivor may be of the other side.
 				}
 				w.judgeUploads(r.archive, *judged, log, func(*sealed) bool { return false })
@@ -368,7 +368,7 @@ func (w *world) carryOn(r *attempt) {
 	w.reports = append(w.reports, r.report)
 	w.vouched, w.wasHarmed = w.vouched || r.isVouched, w.wasHarmed || r.isHarmed
 	dropped := slices.DeleteFunc(w.committed.log(), func(f *sealed) bool { return slices.Contains(r.kept, f) })
-	if len(dropped) > 0 && dropped[0].Start() < r.report.State.Mark.End {
+	if len(dropped) > 0 && dropped[0].Start() < r.report.State.LogID.End {
 		w.overruled = append(w.overruled, dropped...)
 	}
 	w.nextID, w.committed = max(w.nextID, slices.Max(r.voters)), nil

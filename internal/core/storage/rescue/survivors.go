@@ -31,10 +31,10 @@ type Wreck struct {
 type survivor struct {
 	*store.Survey
 	disk store.Disk
-	own  *wire.Outline
+	own  *wire.LogSummary
 	// committed and earlier are marks that it knows to be committed. See committedMark.
-	committed wire.Mark
-	earlier   []wire.Mark
+	committed wire.LogID
+	earlier   []wire.LogID
 }
 
 func newSurvivor(survey *store.Survey, disk store.Disk) (survivor, error) {
@@ -44,7 +44,7 @@ func newSurvivor(survey *store.Survey, disk store.Disk) (survivor, error) {
 	if survey.Manifest.Node.IsRelay() {
 		survey.Commit = max(survey.Commit, survey.Last.End) // It took only committed frames.
 	}
-	own, err := outlineOf(survey)
+	own, err := logSummaryOf(survey)
 	if err != nil {
 		return survivor{}, err
 	}
@@ -84,7 +84,7 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 	if err != nil {
 		return nil, err
 	}
-	if log := best.State; !slices.ContainsFunc(survivors, survivor.hasState) && log.History.ReignEnding(log.Mark.End).Cluster != wreck.Cluster {
+	if log := best.State; !slices.ContainsFunc(survivors, survivor.hasState) && log.History.TermStartBefore(log.LogID.End).Cluster != wreck.Cluster {
 		// Nothing then says where the cluster's seed ended, nor under which earlier cluster the archive has the rest.
 		best.damaged("no survivor has a checkpoint, and what is kept does not reach this cluster's first frame. The archive or " +
 			"another survivor may have more: add that with --with, or compare what `tideline restore` keeps")
@@ -131,7 +131,7 @@ func (w Wreck) mendedLog(survivors []survivor) (*Salvage, *shelf, error) {
 		if err != nil || best.PutBack == earlier.PutBack {
 			return best, shelf, err
 		}
-		if best.PutBack > int(best.State.Mark.End.Segment()) {
+		if best.PutBack > int(best.State.LogID.End.Segment()) {
 			return nil, nil, errors.New("the archive does not list the segments that were put back in it")
 		}
 		earlier = best
@@ -141,7 +141,7 @@ func (w Wreck) mendedLog(survivors []survivor) (*Salvage, *shelf, error) {
 // longestLog also returns the archive's shelf, unless the archive could not be used.
 func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	starter := slices.MaxFunc(survivors, func(a, b survivor) int {
-		return a.Manifest.Checkpoint.Mark.Compare(b.Manifest.Checkpoint.Mark)
+		return a.Manifest.Checkpoint.LogID.Compare(b.Manifest.Checkpoint.LogID)
 	}).Survey
 	start, err := checkpointed(starter)
 	if err != nil {
@@ -162,7 +162,7 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 			w.checkArchiveHasTheirFrames(archived, survivors))
 	}
 	var taken roots
-	if archiveErr == nil && archived != nil && archived.State.Mark.End > start.Mark.End {
+	if archiveErr == nil && archived != nil && archived.State.LogID.End > start.LogID.End {
 		start, sources, taken = archived.State, append(sources, archived.Source), archived.roots
 		starter = nil
 	}
@@ -171,7 +171,7 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 		return nil, nil, err
 	}
 	best.Cluster, best.Source, best.roots = w.Cluster, strings.Join(sources, " and "), taken
-	best.origins.start, best.origins.starter = wire.Tip{Mark: start.Mark, Digest: start.Digest}, starter
+	best.origins.start, best.origins.starter = wire.Tip{LogID: start.LogID, Digest: start.Digest}, starter
 	best.origins.finisher = cmp.Or(best.origins.finisher, starter)
 	if archiveErr == nil && archived != nil {
 		archiveErr = w.checkHashes(archived.State, best.State)
@@ -181,8 +181,8 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	case archiveErr == nil && archived != nil:
 		shelf.excuseGivenUp(archived, log)
 		best.Damage, best.OtherCopies = append(best.Damage, archived.Damage...), archived.OtherCopies
-		if end := archived.State.Mark.End; starter == nil || archived.State.Archived > log.Archived {
-			best.origins.archived = wire.Tip{Mark: archived.State.Mark, Digest: archived.State.Digest}
+		if end := archived.State.LogID.End; starter == nil || archived.State.Archived > log.Archived {
+			best.origins.archived = wire.Tip{LogID: archived.State.LogID, Digest: archived.State.Digest}
 			best.origins.archivedHash = archived.roots.segments[(end - 1).Segment()]
 		}
 		if archived.State.Archived > log.Archived {
@@ -235,7 +235,7 @@ func (w Wreck) logForLineage(start *state.State, survivors []survivor) (*state.S
 	if err != nil {
 		return nil, err
 	}
-	if log := followed.State; log.History.ReignEnding(log.Mark.End).Cluster == w.Cluster {
+	if log := followed.State; log.History.TermStartBefore(log.LogID.End).Cluster == w.Cluster {
 		return log, nil
 	}
 	return start, nil
@@ -245,7 +245,7 @@ func (w Wreck) fromArchive(known *state.State) (*shelf, *Salvage, error) {
 	if w.Archive == nil {
 		return nil, nil, nil
 	}
-	lineage := append(slices.Clone(known.History), wire.Reign{Cluster: w.Cluster, Start: known.Mark.End})
+	lineage := append(slices.Clone(known.History), wire.TermStart{Cluster: w.Cluster, Start: known.LogID.End})
 	s, err := openShelf(w.Archive, w.Cluster, lineage, cmp.Or(w.window, usualWindow))
 	if err != nil {
 		return nil, nil, err
@@ -263,7 +263,7 @@ func (w Wreck) checkHashes(archived, own *state.State) error {
 	if err := w.checkTree(archived, &archived.Hashes.Tree, own.Hashes.Tree, own.Deleted); err != nil {
 		return err
 	}
-	if archived.Mark.End <= own.Mark.End {
+	if archived.LogID.End <= own.LogID.End {
 		return nil // Only that tree is taken from it.
 	}
 	for _, exception := range archived.Hashes.Exceptions {
@@ -331,7 +331,7 @@ func followEach(survivors []survivor, start *state.State) (best *Salvage, err er
 		if err != nil {
 			return nil, err
 		}
-		if best == nil || outline(found.State, found.commit).Outranks(outline(best.State, best.commit)) {
+		if best == nil || logSummary(found.State, found.commit).Outranks(logSummary(best.State, best.commit)) {
 			best = found
 		}
 	}
@@ -345,15 +345,15 @@ func follow(survivors []survivor, log *state.State, extend func(copyOf) bool) (*
 	for _, s := range survivors {
 		commit = max(commit, s.Commit)
 	}
-	start, hasState := log.Mark.End, slices.ContainsFunc(survivors, survivor.hasState)
+	start, hasState := log.LogID.End, slices.ContainsFunc(survivors, survivor.hasState)
 	var from origins
 	var lastTime int64
 	var tail []wire.Frame // Not known to be committed.
-	_, err := walk(survivors, store.Range{From: log.Mark.End, To: ^wire.Position(0)}, func(found copyOf) bool {
+	_, err := walk(survivors, store.Range{From: log.LogID.End, To: ^wire.Position(0)}, func(found copyOf) bool {
 		frame := found.frame
 		// Any survivor's state already has all that is kept of the clusters before. Without one, their frames are replayed too.
 		isLeftover := frame.Cluster() != found.from.Manifest.Cluster && (hasState || !found.from.MayBeItsLogs(frame))
-		if frame.After() != log.Mark || isLeftover || !extend(found) {
+		if frame.After() != log.LogID || isLeftover || !extend(found) {
 			return false
 		}
 		from.finisher, lastTime = found.from.Survey, frame.Time()
@@ -364,15 +364,15 @@ func follow(survivors []survivor, log *state.State, extend func(copyOf) bool) (*
 		return true
 	})
 	return &Salvage{
-		State: log, Uncertain: int(log.Entries() - certain), commit: min(ownCommit, log.Mark.End), replayed: start, origins: from,
+		State: log, Uncertain: int(log.Entries() - certain), commit: min(ownCommit, log.LogID.End), replayed: start, origins: from,
 		LastTime: lastTime,
 	}, err
 }
 
-// outline ranks a log as an election would. After two unconfirmed ones, the higher term may be that of a stray frame.
-func outline(log *state.State, commit wire.Position) *wire.Outline {
-	return &wire.Outline{
-		Last: log.Mark, Commit: wire.Mark{Term: log.History.ReignEnding(commit).Term, End: commit}, Reigns: log.History,
+// logSummary ranks a log as an election would. After two unconfirmed ones, the higher term may be that of a stray frame.
+func logSummary(log *state.State, commit wire.Position) *wire.LogSummary {
+	return &wire.LogSummary{
+		Last: log.LogID, Commit: wire.LogID{Term: log.History.TermStartBefore(commit).Term, End: commit}, TermStarts: log.History,
 	}
 }
 
@@ -435,14 +435,14 @@ func unarchived(log *state.State) wire.Position { return max(log.Archived, log.D
 
 // findStranded reports each survivor's damage, unless the log that was found goes past all that the survivor had.
 func (s *Salvage) findStranded(survivors []survivor, setAside func(wire.Frame)) error {
-	kept, counted := s.State.Mark, map[wire.Mark]bool{}
+	kept, counted := s.State.LogID, map[wire.LogID]bool{}
 	for _, from := range survivors {
 		node, beyond := from.Manifest.Node, false
 		err := from.stranded(s.State, func(frame wire.Frame) {
-			if beyond = true; counted[frame.Mark()] {
+			if beyond = true; counted[frame.LogID()] {
 				return
 			}
-			counted[frame.Mark()], s.Stranded = true, s.Stranded+frame.Entries()
+			counted[frame.LogID()], s.Stranded = true, s.Stranded+frame.Entries()
 			if setAside != nil {
 				setAside(frame)
 			}
@@ -488,8 +488,8 @@ func (s survivor) stranded(log *state.State, visit func(wire.Frame)) error {
 		return s.strandedInTornTail(log, visit)
 	}
 	return s.Remains(s.disk, unarchived(log), func(frame wire.Frame) {
-		held := frame.End() <= log.Mark.End && log.History.Holds(frame)
-		overruled := log.Unconfirmed == 0 && frame.Mark().Compare(log.Mark) <= 0
+		held := frame.End() <= log.LogID.End && log.History.Holds(frame)
+		overruled := log.Unconfirmed == 0 && frame.LogID().Compare(log.LogID) <= 0
 		if !held && !overruled {
 			visit(frame)
 		}

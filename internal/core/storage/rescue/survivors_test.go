@@ -151,7 +151,7 @@ func TestALaterTermDoesNotOverruleEntriesAfterAnUnconfirmedElection(t *testing.T
 	if log.Entries() != lost.FirstIndex() {
 		t.Fatalf("the damage lies before the checkpoint: %d entries are kept", log.Entries())
 	}
-	header := wire.FrameHeader{Cluster: s.id, Term: log.Mark.Term + 5, After: log.Mark, FirstIndex: log.Entries()}
+	header := wire.FrameHeader{Cluster: s.id, Term: log.LogID.Term + 5, After: log.LogID, FirstIndex: log.Entries()}
 	log.Apply(wire.SealFrame(header, []wire.Command{&wire.Unconfirmed{Voters: []wire.NodeID{3, 4, 5}}}), func(string) {})
 
 	survivors, err := s.wreck(s.id, 0).survey()

@@ -135,8 +135,8 @@ func TestRestoreKeepsNoEditedSegment(t *testing.T) {
 			s.removeObjects(isHashes)
 		}
 		got := s.fromArchive()
-		if got.State.Mark.End != segment.Start() || len(got.Damage) != 1 || !strings.Contains(got.Damage[0], "edited") {
-			t.Errorf("with segment %d edited, the log ends at %v: %q", segment, got.State.Mark, got.Damage)
+		if got.State.LogID.End != segment.Start() || len(got.Damage) != 1 || !strings.Contains(got.Damage[0], "edited") {
+			t.Errorf("with segment %d edited, the log ends at %v: %q", segment, got.State.LogID, got.Damage)
 		}
 	}
 }
@@ -150,7 +150,7 @@ func TestRestoreDoesNotStartFromAnEditedState(t *testing.T) {
 	edited.Issued++
 	must(t, s.archive.Put(name, edited.Freeze().Encode()))
 	got := s.fromArchive()
-	if got.State.Issued != want.State.Issued || got.State.Mark != want.State.Mark || len(got.Damage) != 1 {
+	if got.State.Issued != want.State.Issued || got.State.LogID != want.State.LogID || len(got.Damage) != 1 {
 		t.Errorf("%s gave %d issued IDs: %q", got.Source, got.State.Issued, got.Damage)
 	}
 }
@@ -165,8 +165,8 @@ func TestACraftedFrameEndsARestoreWithAnExplanation(t *testing.T) {
 	wire.Frame(frame).Rehash()
 	must(t, s.archive.Put(s.objectOf(segment), object))
 	got := s.fromArchive()
-	if got.State.Mark.End != segment.Start() || len(got.Damage) != 1 || !strings.Contains(got.Damage[0], "no leader could") {
-		t.Errorf("the log ends at %v: %q", got.State.Mark, got.Damage)
+	if got.State.LogID.End != segment.Start() || len(got.Damage) != 1 || !strings.Contains(got.Damage[0], "no leader could") {
+		t.Errorf("the log ends at %v: %q", got.State.LogID, got.Damage)
 	}
 }
 

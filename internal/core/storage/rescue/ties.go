@@ -62,7 +62,7 @@ func (s *Salvage) findTies(survivors []survivor) (ties, error) {
 		}
 	}
 	proofs := slices.DeleteFunc(slices.Clone(links), func(l link) bool { return s.mayHideFork(l, survivors) })
-	found := ties{s.origins.finisher: s.State.Mark.End}
+	found := ties{s.origins.finisher: s.State.LogID.End}
 	for range survivors { // No path is longer.
 		for _, l := range proofs {
 			found[l.one] = max(found[l.one], min(found[l.other], l.end))
@@ -110,7 +110,7 @@ func (s survivor) lastFrame(log *state.State, before wire.Position, test func(wi
 // lastInCommon is the end of one survivor's latest frame that the other has too, or has an index block for.
 func (s *Salvage) lastInCommon(one, other survivor) (wire.Position, error) {
 	loose := s.State.Whole.LoosePointers() // Those may be from the very frames that are in question.
-	frame, err := one.lastFrame(s.State, s.State.Mark.End, func(frame wire.Frame) bool {
+	frame, err := one.lastFrame(s.State, s.State.LogID.End, func(frame wire.Frame) bool {
 		if !other.Manifest.Doubted.Overlaps(placeOf(frame)) && other.has(frame) {
 			return true
 		}
@@ -147,7 +147,7 @@ func (s survivor) passesThrough(log *state.State, tip wire.Tip) bool {
 	if tip.Digest.IsZero() {
 		return false // The log is empty, or the state is of a release that kept no digest.
 	}
-	if s.Manifest.Checkpoint.Mark == tip.Mark {
+	if s.Manifest.Checkpoint.LogID == tip.LogID {
 		saved, err := checkpointed(s.Survey)
 		return err == nil && saved.Digest == tip.Digest
 	}
@@ -162,7 +162,7 @@ func (s *Salvage) hasLastArchived(from survivor) bool {
 	if len(frames) > 0 && store.HashOfSegment(frames) == s.origins.archivedHash {
 		return true
 	}
-	frame, _ := from.lastFrame(s.State, s.State.Mark.End, func(frame wire.Frame) (has bool) {
+	frame, _ := from.lastFrame(s.State, s.State.LogID.End, func(frame wire.Frame) (has bool) {
 		_ = frame.Commands(func(command wire.Command) {
 			record, isRecord := command.(*wire.ArchivedSegment)
 			has = has || isRecord && record.Segment == last && record.Hash == s.origins.archivedHash

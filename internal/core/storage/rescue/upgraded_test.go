@@ -25,12 +25,12 @@ const upgradedCluster = 0xa << 56
 
 func newUpgradedLog(t *testing.T) *upgradedLog {
 	l := &upgradedLog{t: t, archive: disk.NewArchive(1), state: state.New(wire.Membership{})}
-	l.seal(&wire.Runs{{Node: 1, Boot: 1}})
+	l.seal(&wire.Runs{{Node: 1, Incarnation: 1}})
 	return l
 }
 
 func (l *upgradedLog) seal(commands ...wire.Command) {
-	header := wire.FrameHeader{Cluster: upgradedCluster, Term: 1, After: l.state.Mark, EndsSegment: true}
+	header := wire.FrameHeader{Cluster: upgradedCluster, Term: 1, After: l.state.LogID, EndsSegment: true}
 	l.frames = append(l.frames, wire.SealFrame(header, commands))
 	l.state.Apply(l.frames[len(l.frames)-1], func(string) {})
 }
@@ -47,7 +47,7 @@ func (l *upgradedLog) encoded(hasSizes bool) []byte {
 func (l *upgradedLog) upload(segment wire.Segment, encoded []byte) *wire.ArchivedSegment {
 	record, err := store.Upload{
 		Segment: segment, History: l.state.History, Cached: l.frames[segment : segment+1], ChunkBytes: 1 << 20,
-		State: encoded, StateEnd: l.state.Mark.End,
+		State: encoded, StateEnd: l.state.LogID.End,
 	}.RunUnidentified(store.Devices{Archive: l.archive})
 	must(l.t, err)
 	return &record
@@ -59,8 +59,8 @@ func (l *upgradedLog) restore(records ...wire.Command) *Salvage {
 	l.upload(wire.Segment(len(l.frames)-1), nil)
 	got, err := FromArchive(l.archive, upgradedCluster)
 	must(l.t, err)
-	if got.State.Mark != l.state.Mark || got.State.Issued != l.state.Issued {
-		l.t.Errorf("%s ends at %v, with %d issued IDs", got.Source, got.State.Mark, got.State.Issued)
+	if got.State.LogID != l.state.LogID || got.State.Issued != l.state.Issued {
+		l.t.Errorf("%s ends at %v, with %d issued IDs", got.Source, got.State.LogID, got.State.Issued)
 	}
 	return got
 }
@@ -176,10 +176,10 @@ func TestAnOverwrittenStateOfADeadClusterIsReported(t *testing.T) {
 		l.archive.Lose(store.ArchiveName(l.state.History, 0))
 		got, err := FromArchive(l.archive, upgradedCluster)
 		switch must(t, err); {
-		case !isOverwritten && got.State.Mark == l.state.Mark:
+		case !isOverwritten && got.State.LogID == l.state.LogID:
 		case isOverwritten && strings.Contains(strings.Join(got.Damage, " "), name):
 		default:
-			t.Errorf("overwritten %t: the restore ends at %v, with the damage %q", isOverwritten, got.State.Mark, got.Damage)
+			t.Errorf("overwritten %t: the restore ends at %v, with the damage %q", isOverwritten, got.State.LogID, got.Damage)
 		}
 	}
 }

@@ -26,7 +26,7 @@ type Reader struct {
 	// Lacks lists the blocks for want of which anything has failed.
 	Lacks []Lack
 
-	loaded []*outline // What it has added to the cache's.
+	loaded []*logSummary // What it has added to the cache's.
 	name   []byte
 }
 
@@ -66,7 +66,7 @@ func (r *Reader) Find(runs Runs, name string) (value []byte, isKnown bool) {
 }
 
 func (r *Reader) findIn(file *File, name string, hash uint64) (value []byte, isSound bool) {
-	known := r.outline(file)
+	known := r.logSummary(file)
 	if known == nil {
 		return nil, false
 	}
@@ -166,7 +166,7 @@ func (c *cursor) advance() (isSound bool) {
 			}
 		case len(c.files) > 0:
 			c.file, c.files, c.ahead = &c.files[0], c.files[1:], nil
-			known := c.reader.outline(c.file)
+			known := c.reader.logSummary(c.file)
 			if isSound = known != nil; isSound {
 				c.sections = known.links[reaching(known.links, c.from):]
 			}

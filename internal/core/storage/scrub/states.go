@@ -54,7 +54,7 @@ func (l *leader) guardState() {
 func (l *leader) hasArchived() bool {
 	log := l.State
 	return log.Archived > log.Deleted &&
-		log.History.ReignEnding(log.Archived.Start()).Cluster == log.History.ReignEnding(log.Mark.End).Cluster
+		log.History.TermStartBefore(log.Archived.Start()).Cluster == log.History.TermStartBefore(log.LogID.End).Cluster
 }
 
 func (l *leader) noteState(uploaded wire.ArchivedState) {

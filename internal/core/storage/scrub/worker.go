@@ -43,12 +43,12 @@ func (w *worker) receive(from wire.NodeID, order wire.ScrubOrder) {
 		w.Tell(from, &wire.ScrubReport{ID: order.ID})
 	case !w.HasArchive:
 		w.Tell(from, &wire.ScrubReport{ID: order.ID, Outcome: wire.ScrubFailed})
-	case len(w.running) >= maxJobs || w.State.ArchiveID == 0 || w.State.Mark.End <= order.State.End:
+	case len(w.running) >= maxJobs || w.State.ArchiveID == 0 || w.State.LogID.End <= order.State.End:
 	case order.Action == wire.ReadSegment && order.From.Segment() < w.State.Archived:
 		w.readSegment(from, order)
 	case order.Action == wire.ReadState:
 		w.readState(from, order)
-	case order.Action == wire.ReplaceState && w.State.Mark.End.Segment() >= w.Node.LeaderCommit().Segment():
+	case order.Action == wire.ReplaceState && w.State.LogID.End.Segment() >= w.Node.LeaderCommit().Segment():
 		w.replaceState(from, order)
 	}
 }
@@ -112,7 +112,7 @@ func (w *worker) readState(from wire.NodeID, order wire.ScrubOrder) {
 		}
 		// States are named by segment, so uploads that work off a backlog replace each other's.
 		found, err := state.Decode(other)
-		if err == nil && found.Mark.End != order.State.End && store.StateNameAt(found.History, found.Mark.End) == name {
+		if err == nil && found.LogID.End != order.State.End && store.StateNameAt(found.History, found.LogID.End) == name {
 			return wire.ScrubReport{Outcome: wire.ScrubSuperseded}, nil
 		}
 		return wire.ScrubReport{Outcome: wire.ScrubDamaged}, nil
@@ -127,7 +127,7 @@ func (w *worker) replaceState(from wire.NodeID, order wire.ScrubOrder) {
 			return wire.ScrubReport{}, err
 		}
 		uploaded, err := store.Upload{
-			History: snapshot.History, State: snapshot.EncodeCanonical(), StateEnd: snapshot.Mark.End, StateIsNeeded: true,
+			History: snapshot.History, State: snapshot.EncodeCanonical(), StateEnd: snapshot.LogID.End, StateIsNeeded: true,
 			ChunkBytes: chunkBytes,
 		}.PutState(devices)
 		return wire.ScrubReport{Outcome: wire.ScrubSound, State: uploaded}, err

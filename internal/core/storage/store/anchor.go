@@ -21,10 +21,10 @@ type Anchor struct {
 	// yet, does not speak for the old disk. It is 0 only in the anchor that is missing.
 	ID uint64
 	// Reached is the last frame that the replica acknowledged while it was Proven, in the frame's own term. Commits rest on those.
-	Reached wire.Mark
+	Reached wire.LogID
 	// Held is the same for any run whose acknowledgements may count. Those of a restarted voter do as soon as it has elected
 	// the leader, and it may never hear of its admission. The driver also raises it for each seal: see Devices.Anchor.
-	Held wire.Mark
+	Held wire.LogID
 	// Voted is the term of the replica's latest vote, which the driver records for each seal as it does Held.
 	Voted wire.Term
 	// Archived is the state's. From the archive's copy, a restore learns how many segments it should find.
@@ -50,7 +50,7 @@ func (a *Anchor) Fields(c *wire.Codec) {
 }
 
 // Holding is the anchor with Held at least at a frame.
-func (a Anchor) Holding(frame wire.Mark) Anchor {
+func (a Anchor) Holding(frame wire.LogID) Anchor {
 	if frame.Compare(a.Held) > 0 {
 		a.Held = frame
 	}
@@ -85,7 +85,7 @@ func (a Anchor) Accuses(m *Manifest) bool {
 }
 
 // Furthest is the last frame that the replica is known to have acknowledged.
-func (a Anchor) Furthest() wire.Mark {
+func (a Anchor) Furthest() wire.LogID {
 	if a.Held.Compare(a.Reached) > 0 {
 		return a.Held
 	}
@@ -129,7 +129,7 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 		m.FallBehind("anchor", anchor.Furthest(), board)
 	case m.Hard.Standing == wire.Lost:
 		if m.AnchorID != anchor.ID {
-			m.Hard.Held = wire.Mark{} // It may be old as well as damaged.
+			m.Hard.Held = wire.LogID{} // It may be old as well as damaged.
 		}
 	case m.AnchorID != 0 && m.AnchorID != anchor.ID:
 		board.Warn(notice.AnchorMissing, "this disk's anchor is missing, so the disk may be old; it will not vote or answer "+
@@ -145,12 +145,12 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 
 // FallBehind makes a disk Lost for having less than some witness of it. One that is damaged may be old as well, so it no longer
 // knows how far its log went.
-func (m *Manifest) FallBehind(witness string, reached wire.Mark, board *notice.Board) {
+func (m *Manifest) FallBehind(witness string, reached wire.LogID, board *notice.Board) {
 	if m.Hard.Standing != wire.Lost {
 		board.Warn(notice.DiskRolledBack, "this disk was rolled back: it holds the log to %v, but its %s is at %v; "+
 			"it will not vote or answer readers until it is rebuilt", m.Floor, witness, reached)
 	}
-	m.Hard.Standing, m.Hard.Held = wire.Lost, wire.Mark{}
+	m.Hard.Standing, m.Hard.Held = wire.Lost, wire.LogID{}
 }
 
 // recallVote moves a disk that has forgotten a vote into that term. A vote is a promise to help no earlier term, and an unconfirmed
@@ -179,7 +179,7 @@ func (r *Recovered) CheckOtherAnchor(other Anchor, board *notice.Board) {
 	if !other.Removed && !other.Accuses(m) {
 		return
 	}
-	m.Hard.Held = wire.Mark{}
+	m.Hard.Held = wire.LogID{}
 	if r.Standing() == wire.Lost {
 		return
 	}
@@ -190,8 +190,8 @@ func (r *Recovered) CheckOtherAnchor(other Anchor, board *notice.Board) {
 }
 
 // furthestHeld is the furthest that the log is known to have reached, before any cut or damage, or since.
-func (m *Manifest) furthestHeld() wire.Mark {
-	return slices.MaxFunc([]wire.Mark{m.Floor, m.CutFrom, m.Hard.Held}, wire.Mark.Compare)
+func (m *Manifest) furthestHeld() wire.LogID {
+	return slices.MaxFunc([]wire.LogID{m.Floor, m.CutFrom, m.Hard.Held}, wire.LogID.Compare)
 }
 
 // Standing is the one that the replica starts with.

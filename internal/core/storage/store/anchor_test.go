@@ -13,23 +13,23 @@ import (
 
 func TestWhatAnAnchorMakesOfADisk(t *testing.T) {
 	const id = 41
-	acknowledged := wire.Mark{Term: 5, End: 800}
+	acknowledged := wire.LogID{Term: 5, End: 800}
 	anchor := store.Anchor{ID: id, Reached: acknowledged}
 	for name, row := range map[string]struct {
 		term   wire.Term
-		last   wire.Mark
+		last   wire.LogID
 		named  uint64
 		anchor store.Anchor
 		want   wire.Standing
 	}{
 		"level with it":                   {5, acknowledged, id, anchor, wire.Unproven},
-		"ahead of it":                     {5, wire.Mark{Term: 5, End: 900}, id, anchor, wire.Unproven},
-		"cut short by a later leader":     {6, wire.Mark{Term: 4, End: 100}, id, anchor, wire.Unproven},
+		"ahead of it":                     {5, wire.LogID{Term: 5, End: 900}, id, anchor, wire.Unproven},
+		"cut short by a later leader":     {6, wire.LogID{Term: 4, End: 100}, id, anchor, wire.Unproven},
 		"from a release without anchors":  {5, acknowledged, 0, store.Anchor{}, wire.Unproven},
-		"behind in position":              {5, wire.Mark{Term: 5, End: 700}, id, anchor, wire.Lost},
-		"behind in term":                  {4, wire.Mark{Term: 4, End: 900}, id, anchor, wire.Lost},
-		"with a longer tail that was cut": {5, wire.Mark{Term: 4, End: 900}, id, anchor, wire.Lost},
-		"from before the upgrade":         {4, wire.Mark{Term: 4, End: 100}, 0, anchor, wire.Lost},
+		"behind in position":              {5, wire.LogID{Term: 5, End: 700}, id, anchor, wire.Lost},
+		"behind in term":                  {4, wire.LogID{Term: 4, End: 900}, id, anchor, wire.Lost},
+		"with a longer tail that was cut": {5, wire.LogID{Term: 4, End: 900}, id, anchor, wire.Lost},
+		"from before the upgrade":         {4, wire.LogID{Term: 4, End: 100}, 0, anchor, wire.Lost},
 		"whose anchor is missing":         {5, acknowledged, id, store.Anchor{}, wire.Lost},
 		"whose anchor has been made anew": {5, acknowledged, id, store.Anchor{ID: id + 2}, wire.Lost},
 	} {

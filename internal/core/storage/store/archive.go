@@ -13,7 +13,7 @@ import (
 // ArchiveName is the name of a sealed segment's object, which is filed under the cluster that sealed it. The object is
 // the segment with its stamps zeroed, so every replica would write the same bytes.
 func ArchiveName(history wire.History, segment wire.Segment) string {
-	return history.ReignEnding((segment + 1).Start()).Cluster.String() + "/" + SegmentName(segment)
+	return history.TermStartBefore((segment + 1).Start()).Cluster.String() + "/" + SegmentName(segment)
 }
 
 // StateSuffix ends the name of every state in the archive.
@@ -26,7 +26,7 @@ func StateName(cluster wire.ClusterID, segment wire.Segment) string {
 
 // StateNameAt is the name of the archived state whose log ends at a position.
 func StateNameAt(history wire.History, end wire.Position) string {
-	return StateName(history.ReignEnding(end).Cluster, (end - 1).Segment())
+	return StateName(history.TermStartBefore(end).Cluster, (end - 1).Segment())
 }
 
 // StateCopyName is the name of a state's second copy, which no other bytes can replace.
@@ -43,7 +43,7 @@ const HashesSuffix = ".hashes"
 // HashesName is the name of a block list or a page. It is filed with the last segment that it covers.
 func HashesName(history wire.History, node hashtree.Node) string {
 	last := node.LastSegment()
-	return fmt.Sprintf("%v/%010d.%d%s", history.ReignEnding((last + 1).Start()).Cluster, last, node.Level, HashesSuffix)
+	return fmt.Sprintf("%v/%010d.%d%s", history.TermStartBefore((last + 1).Start()).Cluster, last, node.Level, HashesSuffix)
 }
 
 // ErrOwnCopy wraps the reason that a replica could not read a segment which it meant to archive.

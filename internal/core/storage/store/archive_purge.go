@@ -57,7 +57,7 @@ func (p Purge) expiredIn(archive Archive, cluster wire.ClusterID) (expired []str
 				return expired, true, nil
 			}
 			// A forebear's folder may also have a history that its successor left behind.
-			isOurs := isNumbered && p.History.ReignEnding((segment+1).Start()).Cluster == cluster
+			isOurs := isNumbered && p.History.TermStartBefore((segment+1).Start()).Cluster == cluster
 			if isOurs && mayWrite(archive, name) && !p.keepsHashes(name, segment) {
 				expired = append(expired, name)
 			}

@@ -10,7 +10,7 @@ import (
 // Checkpoint describes a file that holds the encoded state, followed by padding and leftovers. The zero Checkpoint is
 // the empty log, and has no file.
 type Checkpoint struct {
-	Mark   wire.Mark
+	LogID  wire.LogID
 	File   uint8 // 0 or 1.
 	Length uint64
 	Digest uint32
@@ -18,7 +18,7 @@ type Checkpoint struct {
 
 // Fields lists the checkpoint's fields for a codec.
 func (k *Checkpoint) Fields(c *wire.Codec) {
-	k.Mark.Fields(c)
+	k.LogID.Fields(c)
 	wire.Uint(c, &k.File)
 	wire.Uint(c, &k.Length)
 	wire.Uint(c, &k.Digest)
@@ -30,8 +30,8 @@ func (k Checkpoint) name() string { return fmt.Sprintf("checkpoint-%d", k.File) 
 func (k Checkpoint) spare() Checkpoint { return Checkpoint{File: 1 - k.File} }
 
 // WriteNext saves the state as of a mark in the file that this checkpoint does not use.
-func (k Checkpoint) WriteNext(disk Disk, mark wire.Mark, data []byte) (Checkpoint, error) {
-	next := Checkpoint{Mark: mark, File: k.spare().File, Length: uint64(len(data)), Digest: wire.Checksum(data)}
+func (k Checkpoint) WriteNext(disk Disk, mark wire.LogID, data []byte) (Checkpoint, error) {
+	next := Checkpoint{LogID: mark, File: k.spare().File, Length: uint64(len(data)), Digest: wire.Checksum(data)}
 	size := wire.WholeBlocks(len(data))
 	if err := disk.Allocate(next.name(), int64(size)); err != nil {
 		return next, err

@@ -30,7 +30,7 @@ func (r *rig) life() {
 
 	// A snapshot lands in the middle of a longer suffix, which it replaces.
 	committed := lastOf(r.log).End
-	r.store.SaveHints(committed, nil, wire.Outline{})
+	r.store.SaveHints(committed, nil, wire.LogSummary{})
 	r.append(1, 1, 1)
 	finish = r.begin()
 	r.append(1, 2)
@@ -46,7 +46,7 @@ func (r *rig) life() {
 		r.must(store.Fill(r.disk, r.store.Manifest().Key, []wire.Frame{frame}, segmentBytes))
 		r.store.SetMissing(r.store.Manifest().Missing.Without(store.Range{From: frame.Start(), To: frame.End()}))
 	}
-	r.store.Drop(r.store.Manifest().Checkpoint.Mark.End.Segment())
+	r.store.Drop(r.store.Manifest().Checkpoint.LogID.End.Segment())
 	r.append(5, 1)
 	r.drain()
 }

@@ -19,7 +19,7 @@ func writeSlowly(t *testing.T) *rig {
 	r := newRig(t, 1)
 	r.enterTerm()
 	r.append(1, 2, 1, 1)
-	r.store.SaveHints(0, nil, wire.Outline{})
+	r.store.SaveHints(0, nil, wire.LogSummary{})
 	for _, blocks := range []int{1, 2, 1, 3, 1} {
 		r.append(blocks)
 		r.drain()
@@ -47,8 +47,8 @@ func TestDamageToAnyBlockIsHarmlessOrNoticed(t *testing.T) {
 				m := recovered.Manifest
 				if m.Hard.Standing == wire.Lost && name != "manifest" {
 					noticed++
-				} else if m.Hard.Standing != wire.Unproven || m.Floor != last.Mark() || m.Hard.Term != r.term {
-					t.Errorf("harm %d to %s at %d: came back %v with the log at %v of %v", i, name, at, m.Hard.Standing, m.Floor, last.Mark())
+				} else if m.Hard.Standing != wire.Unproven || m.Floor != last.LogID() || m.Hard.Term != r.term {
+					t.Errorf("harm %d to %s at %d: came back %v with the log at %v of %v", i, name, at, m.Hard.Standing, m.Floor, last.LogID())
 				}
 				if !follows(r.log, recovered) {
 					t.Errorf("harm %d to %s at %d: recovered frames that are not the log's", i, name, at)
@@ -326,7 +326,7 @@ func TestOnlyADiskThatIsMerelyDamagedRemembersItsEnd(t *testing.T) {
 		"and restarted":      {also: func(r *rig) { r.open() }, remembers: true},
 		"and copied":         {also: func(r *rig) { r.open(); r.disk.CopyFrom(r.disk.Image()) }},
 		"of an old version":  {also: makeOld},
-		"behind its anchor":  {also: func(*rig) {}, anchor: store.Anchor{Reached: wire.Mark{Term: 9}}},
+		"behind its anchor":  {also: func(*rig) {}, anchor: store.Anchor{Reached: wire.LogID{Term: 9}}},
 		"without its anchor": {also: func(*rig) {}, anchor: store.Anchor{ID: 6}},
 	} {
 		r := newRig(t, 1)
@@ -340,7 +340,7 @@ func TestOnlyADiskThatIsMerelyDamagedRemembersItsEnd(t *testing.T) {
 		row.also(r)
 		recovered = r.open()
 		recovered.CheckAnchor(row.anchor, 5, &r.board)
-		var want wire.Mark
+		var want wire.LogID
 		if row.remembers {
 			want = lastOf(r.log)
 		}

@@ -50,7 +50,7 @@ func (s *Store) startFlushes(now time.Duration) {
 			if isTooMuch || next.after >= barrier || next.Start().Segment() != first.Start().Segment() {
 				break
 			}
-			f.frames, f.reach = append(f.frames, next.Frame), progress{end, next.Mark()}
+			f.frames, f.reach = append(f.frames, next.Frame), progress{end, next.LogID()}
 		}
 		s.frames = slices.Delete(s.frames, 0, len(f.frames))
 		s.flushes = append(s.flushes, f)

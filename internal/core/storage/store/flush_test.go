@@ -79,7 +79,7 @@ func TestAFlushThatOvertakesOthersCountsForNothingAndAccusesNobody(t *testing.T)
 
 func TestFramesOvertakeHintsAndWaitForAVote(t *testing.T) {
 	r := newLeadingRig(t)
-	r.store.SaveHints(0, nil, wire.Outline{})
+	r.store.SaveHints(0, nil, wire.LogSummary{})
 	r.append(1)
 	seals := r.take(store.JobSeal, 0)
 	r.enterTerm()
@@ -126,7 +126,7 @@ func TestADamagedDiskRemembersItsUnsealedFramesOrNothing(t *testing.T) {
 		want := lastOf(r.log)
 		if r.disk.FlipBit(store.SegmentName(0), wire.StampBytes, 0); alsoUnsealed {
 			r.disk.FlipBit(store.SegmentName(0), wire.BlockBytes+wire.StampBytes, 0)
-			want = wire.Mark{}
+			want = wire.LogID{}
 		}
 		if hard := r.open().Manifest.Hard; len(r.promised) != 3 || hard.Standing != wire.Lost || hard.Held != want {
 			t.Errorf("with %d frames promised it is %v, and held %v, not %v", len(r.promised), hard.Standing, hard.Held, want)

@@ -31,7 +31,7 @@ func blockOf(m *Manifest) []byte {
 
 func largestManifest() *Manifest {
 	const most = math.MaxUint64
-	mark := wire.Mark{Term: most, End: most}
+	mark := wire.LogID{Term: most, End: most}
 	m := &Manifest{
 		Generation: most, Cluster: most, Node: math.MaxUint32, Identity: most, Salt: most,
 		Hard:  raft.HardState{Term: most, Vote: math.MaxUint32, Standing: wire.Proven, Reached: mark},
@@ -49,9 +49,9 @@ func largestManifest() *Manifest {
 	m.Doubted, m.SureTo = m.Missing[:MaxDoubted], most
 	m.KeyGeneration = math.MaxUint32
 	m.Skipped = m.Missing[:MaxSkipped]
-	m.Evidence = wire.Outline{Last: mark, Commit: mark}
+	m.Evidence = wire.LogSummary{Last: mark, Commit: mark}
 	for range 16 {
-		m.Evidence.Reigns = append(m.Evidence.Reigns, wire.Reign{Cluster: most, Term: most, Start: most})
+		m.Evidence.TermStarts = append(m.Evidence.TermStarts, wire.TermStart{Cluster: most, Term: most, Start: most})
 	}
 	return m
 }
@@ -59,7 +59,7 @@ func largestManifest() *Manifest {
 // A relay keeps a proof, and has no sightings or evidence.
 func TestTheLargestManifestOfARelayFitsItsBlock(t *testing.T) {
 	m := largestManifest()
-	m.Sightings, m.Evidence = nil, wire.Outline{}
+	m.Sightings, m.Evidence = nil, wire.LogSummary{}
 	m.Proof = wire.CommitProof(make([]byte, wire.MaxCommitProofBytes))
 	if got, err := parseManifest(blockOf(m)); err != nil || !reflect.DeepEqual(got, m) {
 		t.Errorf("got %+v, %v", got, err)
@@ -92,7 +92,7 @@ func FuzzManifest(f *testing.F) {
 
 func FuzzSegment(f *testing.F) {
 	first := wire.SealFrame(wire.FrameHeader{Term: 1}, nil)
-	second := wire.SealFrame(wire.FrameHeader{Term: 1, After: first.Mark()}, nil)
+	second := wire.SealFrame(wire.FrameHeader{Term: 1, After: first.LogID()}, nil)
 	var segment []byte
 	for _, part := range slotParts([]wire.Frame{first, second}, unsigned) {
 		segment = append(segment, part...)

@@ -13,7 +13,7 @@ import (
 // The log never recorded the object, so nobody looked there before the frames were given up.
 func TestAnUploadNeverReplacesFramesThatItHasGivenUp(t *testing.T) {
 	first := wire.SealFrame(wire.FrameHeader{Cluster: 1, Term: 1}, nil)
-	last := wire.SealFrame(wire.FrameHeader{Cluster: 1, Term: 1, After: first.Mark(), EndsSegment: true}, nil)
+	last := wire.SealFrame(wire.FrameHeader{Cluster: 1, Term: 1, After: first.LogID(), EndsSegment: true}, nil)
 	for _, from := range []wire.Position{0, last.Start()} {
 		archive, history := disk.NewArchive(1), wire.History{{Cluster: 1, Term: 1}}
 		devices := store.Devices{Disk: disk.New(1), Archive: archive}

@@ -11,7 +11,7 @@ func TestAFrameThatLinksToAnotherThanTheOneBeforeItIsDamage(t *testing.T) {
 	r := newRig(t, 1)
 	r.enterTerm()
 	seal := func(after wire.Tip, time int64) wire.Frame {
-		return wire.SealFrame(wire.FrameHeader{Cluster: owner.Cluster, Term: r.term, After: after.Mark, AfterDigest: after.Digest, Time: time}, nil)
+		return wire.SealFrame(wire.FrameHeader{Cluster: owner.Cluster, Term: r.term, After: after.LogID, AfterDigest: after.Digest, Time: time}, nil)
 	}
 	r.store.Append(seal(wire.Tip{}, 1))
 	r.store.Append(seal(seal(wire.Tip{}, 2).Tip(), 3))

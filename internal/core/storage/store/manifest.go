@@ -56,19 +56,19 @@ type Manifest struct {
 
 	Hard      raft.HardState
 	Sightings []wire.Sighting
-	Evidence  wire.Outline // A committed log that the replica has heard of, beyond Commit.
+	Evidence  wire.LogSummary // A committed log that the replica has heard of, beyond Commit.
 	// KeyGeneration is that of the key of the proofs under which the evidence was heard. The key itself is in the anchor.
 	KeyGeneration uint32
 	Proof         wire.CommitProof // A relay's latest.
 
 	// Floor is where the log had been written to when this generation was. It may have gone further since.
-	Floor wire.Mark
+	Floor wire.LogID
 	// Cut is the last generation that shortened the log. Beyond Floor, slots stamped before it are leftovers.
 	Cut    uint64
 	Commit wire.Position // Committed, and not beyond Floor.
 	// CutFrom is the furthest that the log had reached before any cut. See Anchor.Accuses. Version 3 lacks it, and gets no
 	// benefit of the doubt: an old disk that is believed can lose entries, and an intact one that is not is only rebuilt.
-	CutFrom wire.Mark
+	CutFrom wire.LogID
 
 	Checkpoint Checkpoint
 	JoinedAt   wire.Position // Where the latest snapshot that replaced the log ends, or 0.
@@ -98,7 +98,7 @@ func (m *Manifest) noteDamage() {
 func (m *Manifest) EnterKeyGeneration(generation uint32) {
 	if m.KeyGeneration != generation {
 		m.KeyGeneration = generation
-		m.Evidence = wire.Outline{}
+		m.Evidence = wire.LogSummary{}
 	}
 }
 

@@ -89,7 +89,7 @@ func RecoverAgainst(accuse func(*Manifest), disk Disk, owner Owner, salt uint64,
 	case survey.Copied:
 		board.Warn(notice.DiskCopied, "the data directory is a copy and may be old; this replica will not vote or answer "+
 			"readers until it is rebuilt")
-		m.Missing = m.Missing.With(Range{m.First.Start(), m.Checkpoint.Mark.End})
+		m.Missing = m.Missing.With(Range{m.First.Start(), m.Checkpoint.LogID.End})
 		m.Hard.Standing, m.Salt = wire.Lost, salt
 	case errors.Is(survey.Damage, ErrUnreadable):
 		board.Warn(notice.DiskDamaged, "%v; this replica will not vote or answer readers until it is repaired, which "+
@@ -135,10 +135,10 @@ func (s *Survey) hardState() raft.HardState {
 	}
 	// Only a generation file shows that the manifest is the latest, and so that no later cut or seal is forgotten.
 	isLatest := !s.Copied && s.generationFiles.own != 0 && !m.MayBeOld && !errors.Is(s.Damage, ErrUnreadable)
-	hadForgotten := m.Hard.Standing == wire.Lost && m.Hard.Held == wire.Mark{}
-	if !isLatest || hadForgotten || s.formerEnd == (wire.Mark{}) {
+	hadForgotten := m.Hard.Standing == wire.Lost && m.Hard.Held == wire.LogID{}
+	if !isLatest || hadForgotten || s.formerEnd == (wire.LogID{}) {
 		hard := m.Hard.Restarted(s.Last)
-		hard.Held = wire.Mark{}
+		hard.Held = wire.LogID{}
 		return hard
 	}
 	hard := m.Hard.Restarted(s.formerEnd)
@@ -192,7 +192,7 @@ func Found(disk Disk, owner Owner, state []byte) (err error) {
 		Generation: 1, Cluster: owner.Cluster, Node: owner.Node,
 		Hard: raft.HardState{Standing: wire.Unproven},
 	}
-	if m.Checkpoint, err = m.Checkpoint.WriteNext(disk, wire.Mark{}, state); err != nil {
+	if m.Checkpoint, err = m.Checkpoint.WriteNext(disk, wire.LogID{}, state); err != nil {
 		return err
 	}
 	return m.createFirst(disk)

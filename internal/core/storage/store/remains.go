@@ -20,10 +20,10 @@ func (s *Survey) TakeUnstamped(disk Disk, digest wire.Digest128) error {
 	accept := func(frame wire.Frame, slot []byte) bool {
 		found, valid := parseStamp(slot, m.Salt, frame.Start())
 		wasCut := valid && (found.generation < m.Cut || found.generation > m.Generation)
-		if wasCut || frame.Cluster() != m.Cluster || frame.Previous() != (wire.Tip{Mark: s.Last, Digest: digest}) {
+		if wasCut || frame.Cluster() != m.Cluster || frame.Previous() != (wire.Tip{LogID: s.Last, Digest: digest}) {
 			return false
 		}
-		s.Frames, s.Last, s.Commit, digest = append(s.Frames, frame), frame.Mark(), max(s.Commit, frame.Commit()), frame.Digest()
+		s.Frames, s.Last, s.Commit, digest = append(s.Frames, frame), frame.LogID(), max(s.Commit, frame.Commit()), frame.Digest()
 		return true
 	}
 	for {
@@ -37,7 +37,7 @@ func (s *Survey) TakeUnstamped(disk Disk, digest wire.Digest128) error {
 }
 
 // CheckpointMark is where the manifest's checkpoint ends, even if that cannot be read.
-func (s *Survey) CheckpointMark() wire.Mark { return s.checkpoint.Mark }
+func (s *Survey) CheckpointMark() wire.LogID { return s.checkpoint.LogID }
 
 // Doubted is where the disk's frames are not known to be committed, so that another disk may have others under their marks.
 func (s *Survey) Doubted() Ranges {
@@ -74,7 +74,7 @@ func (s *Survey) needsNoSeal(frame wire.Frame) bool {
 	if frame.End() > s.Last.End || frame.Start().Segment() < m.First {
 		return false
 	}
-	return frame.Start() >= m.Checkpoint.Mark.End || !m.Missing.Overlaps(Range{frame.Start(), frame.End()})
+	return frame.Start() >= m.Checkpoint.LogID.End || !m.Missing.Overlaps(Range{frame.Start(), frame.End()})
 }
 
 // NextFrame is Holdings.NextFrame over what Scan may reach.

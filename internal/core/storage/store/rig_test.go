@@ -40,12 +40,12 @@ type rig struct {
 
 func newRig(t *testing.T, seed uint64) *rig {
 	r := &rig{t: t, disk: disk.New(seed), random: rand.New(rand.NewPCG(seed, 1))}
-	r.must(store.Found(r.disk, owner, stateAt(wire.Mark{})))
+	r.must(store.Found(r.disk, owner, stateAt(wire.LogID{})))
 	r.open()
 	return r
 }
 
-func stateAt(mark wire.Mark) []byte { return []byte("the state at " + mark.String()) }
+func stateAt(mark wire.LogID) []byte { return []byte("the state at " + mark.String()) }
 
 func (r *rig) must(err error) {
 	if r.t.Helper(); err != nil {
@@ -65,11 +65,11 @@ func (r *rig) open() *store.Recovered {
 	return recovered
 }
 
-func lastOf(log []wire.Frame) wire.Mark {
+func lastOf(log []wire.Frame) wire.LogID {
 	if len(log) == 0 {
-		return wire.Mark{}
+		return wire.LogID{}
 	}
-	return log[len(log)-1].Mark()
+	return log[len(log)-1].LogID()
 }
 
 func historyOf(log []wire.Frame) (history wire.History) {
@@ -154,9 +154,9 @@ func (r *rig) notePromises() {
 
 // follows reports whether the log passes through the recovered checkpoint and then through every recovered frame.
 func follows(log []wire.Frame, recovered *store.Recovered) bool {
-	base := recovered.Manifest.Checkpoint.Mark
-	at := slices.IndexFunc(log, func(frame wire.Frame) bool { return frame.Mark() == base }) + 1
-	return (at > 0 || base == wire.Mark{}) && len(recovered.Frames) <= len(log)-at &&
+	base := recovered.Manifest.Checkpoint.LogID
+	at := slices.IndexFunc(log, func(frame wire.Frame) bool { return frame.LogID() == base }) + 1
+	return (at > 0 || base == wire.LogID{}) && len(recovered.Frames) <= len(log)-at &&
 		slices.EqualFunc(log[at:at+len(recovered.Frames)], recovered.Frames, slices.Equal)
 }
 
@@ -171,9 +171,9 @@ func (r *rig) checkIntact(recovered *store.Recovered) {
 		r.t.Fatalf("an intact disk came back %v: %v", m.Hard.Standing, r.board.Take())
 	case m.Hard.Term < r.savedTerm:
 		r.t.Fatalf("term %d was saved, and %d came back", r.savedTerm, m.Hard.Term)
-	case !bytes.Equal(recovered.State, stateAt(m.Checkpoint.Mark)):
-		r.t.Fatalf("the checkpoint at %v holds %q", m.Checkpoint.Mark, recovered.State)
-	case at < 0 && m.Floor != wire.Mark{} || m.Floor.End < lastOf(r.promised).End:
+	case !bytes.Equal(recovered.State, stateAt(m.Checkpoint.LogID)):
+		r.t.Fatalf("the checkpoint at %v holds %q", m.Checkpoint.LogID, recovered.State)
+	case at < 0 && m.Floor != wire.LogID{} || m.Floor.End < lastOf(r.promised).End:
 		r.t.Fatalf("the log to %v never existed, or lacks the promised %v", m.Floor, lastOf(r.promised))
 	}
 	// The model carries on from what came back, all of which must be readable unless it is listed as absent.

@@ -160,7 +160,7 @@ func (f *seal) anchor(devices Devices) (wait func() error) {
 	if devices.Anchor == nil || m == nil || m.countsForNothing() {
 		return func() error { return nil }
 	}
-	var frame wire.Mark
+	var frame wire.LogID
 	if m.Floor.Term == m.Hard.Term {
 		frame = m.Floor
 	}

@@ -83,7 +83,7 @@ type Devices struct {
 	Together func(count int, task func(int))
 	// Anchor, if set, begins to raise the durable Anchor.Held to a frame that is synced, and to record the term of a vote that is.
 	// Either may be zero. The function that it returns waits for that.
-	Anchor func(frame wire.Mark, voted wire.Term) (wait func() error)
+	Anchor func(frame wire.LogID, voted wire.Term) (wait func() error)
 }
 
 // JobKind tells a driver what a job is for, so that it can schedule, measure or sabotage it.

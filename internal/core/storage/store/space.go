@@ -74,7 +74,7 @@ func (s *Store) reaches(to wire.Position) bool {
 // DropsCouldClearQueue reports whether the segments before the saved checkpoint would make room for the longest queue of frames.
 // filesIn is how many whole files some segments amount to, since those that were sealed early have been shrunk.
 func (s *Store) DropsCouldClearQueue(filesIn func(from, to wire.Segment) int64) bool {
-	first, before := s.saved.First, s.saved.Checkpoint.Mark.End.Segment()
+	first, before := s.saved.First, s.saved.Checkpoint.LogID.End.Segment()
 	held := filesIn(first, max(first, before))
 	for _, gap := range s.manifest.Missing {
 		if from, to := max(gap.From.Segment(), first), min(gap.To.Segment()+1, before); from < to {
@@ -193,7 +193,7 @@ func (s *Store) allocate(now time.Duration, segment wire.Segment, size int, done
 
 // Drop queues giving up the segments before one. Their files go only once the manifest says so.
 func (s *Store) Drop(before wire.Segment) {
-	assert.That(before <= s.manifest.Checkpoint.Mark.End.Segment(), "recovery needs every frame after the checkpoint")
+	assert.That(before <= s.manifest.Checkpoint.LogID.End.Segment(), "recovery needs every frame after the checkpoint")
 	s.board.Trace(notice.SegmentsDropped)
 	s.manifest.First = before
 	s.SetMissing(s.manifest.Missing)
@@ -205,7 +205,7 @@ func (s *Store) Drop(before wire.Segment) {
 //
 // The drop goes in a copy of the manifest on disk, which promises nothing new. Those that are queued move up a generation.
 func (s *Store) dropAhead() {
-	first := min(s.manifest.First, s.saved.Checkpoint.Mark.End.Segment())
+	first := min(s.manifest.First, s.saved.Checkpoint.LogID.End.Segment())
 	manifestIsNext := len(s.changes) > 0 && s.changes[0].manifest != nil && s.changes[0].after <= s.written.bytes
 	if first <= s.saved.First || manifestIsNext || s.sealing.running != nil {
 		return

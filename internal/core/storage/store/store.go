@@ -71,8 +71,8 @@ const noCeiling = ^wire.Position(0)
 
 // progress is a point in the queue. Positions cannot order those, since a cut takes them back.
 type progress struct {
-	bytes int64     // Of all the slots that this run had appended.
-	mark  wire.Mark // Where the log then ended.
+	bytes int64      // Of all the slots that this run had appended.
+	mark  wire.LogID // Where the log then ended.
 }
 
 func (p progress) orLater(other progress) progress {
@@ -118,13 +118,13 @@ func (s *Store) SaveState(hard raft.HardState) {
 func (s *Store) Append(frame wire.Frame) {
 	assert.That(frame.After() == s.end.mark, "the store's log has no holes")
 	s.frames = append(s.frames, queuedFrame{frame, s.end.bytes})
-	s.end = progress{s.end.bytes + int64(frame.SlotBytes()), frame.Mark()}
+	s.end = progress{s.end.bytes + int64(frame.SlotBytes()), frame.LogID()}
 }
 
 // Truncate queues a cut. It is made durable before any later frame is written, so that no mixture of old and new
 // frames can ever be recovered.
-func (s *Store) Truncate(to wire.Mark) {
-	assert.That(to.End >= s.manifest.Commit && to.End >= s.manifest.Checkpoint.Mark.End, "nothing committed is truncated")
+func (s *Store) Truncate(to wire.LogID) {
+	assert.That(to.End >= s.manifest.Commit && to.End >= s.manifest.Checkpoint.LogID.End, "nothing committed is truncated")
 	if len(s.flushes) > 0 && s.flushes[len(s.flushes)-1].reach.mark.End > to.End {
 		s.board.Trace(notice.TruncatedWhileWriting)
 	}
@@ -142,17 +142,17 @@ func (s *Store) Erase(frames []wire.Frame) {
 func (s *Store) Join(checkpoint Checkpoint, committed, shared wire.Position) {
 	m := &s.manifest
 	if !s.limits.NeverAcknowledges { // A relay is sent only committed frames.
-		m.Doubted = m.Doubted.With(Range{max(committed, m.SureTo), checkpoint.Mark.End}).bounded(MaxDoubted)
+		m.Doubted = m.Doubted.With(Range{max(committed, m.SureTo), checkpoint.LogID.End}).bounded(MaxDoubted)
 	}
-	m.Skipped = m.Skipped.With(Range{min(shared, s.Durable()), checkpoint.Mark.End})
+	m.Skipped = m.Skipped.With(Range{min(shared, s.Durable()), checkpoint.LogID.End})
 	m.Skipped = m.Skipped[max(0, len(m.Skipped)-MaxSkipped):]
-	m.Checkpoint, m.Commit = checkpoint, checkpoint.Mark.End
-	m.JoinedAt = checkpoint.Mark.End
-	m.Missing = m.Missing.With(Range{max(committed, m.First.Start()), checkpoint.Mark.End})
-	s.restartAt(checkpoint.Mark, committed)
+	m.Checkpoint, m.Commit = checkpoint, checkpoint.LogID.End
+	m.JoinedAt = checkpoint.LogID.End
+	m.Missing = m.Missing.With(Range{max(committed, m.First.Start()), checkpoint.LogID.End})
+	s.restartAt(checkpoint.LogID, committed)
 }
 
-func (s *Store) restartAt(end wire.Mark, kept wire.Position) {
+func (s *Store) restartAt(end wire.LogID, kept wire.Position) {
 	if last := s.end.mark; last.Compare(end) > 0 && last.Compare(s.manifest.CutFrom) > 0 {
 		s.manifest.CutFrom = last
 	}
@@ -163,7 +163,7 @@ func (s *Store) restartAt(end wire.Mark, kept wire.Position) {
 
 // SetCheckpoint queues the switch to a newer checkpoint within the log.
 func (s *Store) SetCheckpoint(checkpoint Checkpoint) {
-	assert.That(checkpoint.Mark.End <= s.end.mark.End, "a checkpoint lies within the log")
+	assert.That(checkpoint.LogID.End <= s.end.mark.End, "a checkpoint lies within the log")
 	s.manifest.Checkpoint = checkpoint
 	s.queueManifest(false)
 }
@@ -202,7 +202,7 @@ func (s *Store) SaveProof(proof wire.CommitProof) {
 }
 
 // SaveHints queues a manifest with facts that no reply waits for. Like any manifest, it also raises the floor.
-func (s *Store) SaveHints(commit wire.Position, sightings []wire.Sighting, evidence wire.Outline) {
+func (s *Store) SaveHints(commit wire.Position, sightings []wire.Sighting, evidence wire.LogSummary) {
 	s.manifest.Commit = commit
 	s.manifest.Sightings = sightings
 	s.manifest.Evidence = evidence

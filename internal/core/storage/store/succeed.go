@@ -18,7 +18,7 @@ func Succeed(disk Disk, owner Owner, dead wire.ClusterID, last wire.Tip, state [
 	if err != nil {
 		return err
 	}
-	mark, old := last.Mark, new(Manifest)
+	mark, old := last.LogID, new(Manifest)
 	var doubted Ranges
 	switch {
 	case survey == nil:

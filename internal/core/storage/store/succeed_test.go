@@ -11,11 +11,11 @@ import (
 
 // A seeded cluster starts with a majority, so only the anchor tells a second founding from the first.
 func TestADirectoryThatIsFoundedAgainFromASeedIsLost(t *testing.T) {
-	seed := wire.Mark{Term: 3, End: 8 * wire.BlockBytes}
-	served := store.Anchor{ID: 1, Reached: wire.Mark{Term: 4, End: seed.End + wire.BlockBytes}}
+	seed := wire.LogID{Term: 3, End: 8 * wire.BlockBytes}
+	served := store.Anchor{ID: 1, Reached: wire.LogID{Term: 4, End: seed.End + wire.BlockBytes}}
 	for anchor, want := range map[store.Anchor]wire.Standing{{}: wire.Unproven, served: wire.Lost} {
 		directory, board := disk.New(1), new(notice.Board)
-		if err := store.Succeed(directory, owner, owner.Cluster+1, wire.Tip{Mark: seed}, stateAt(seed), 0, false); err != nil {
+		if err := store.Succeed(directory, owner, owner.Cluster+1, wire.Tip{LogID: seed}, stateAt(seed), 0, false); err != nil {
 			t.Fatal(err)
 		}
 		recovered, err := store.Recover(directory, owner, 1, board)

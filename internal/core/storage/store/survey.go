@@ -15,7 +15,7 @@ type Survey struct {
 	Manifest Manifest
 	State    []byte       // The checkpoint's content. Nil for the empty log.
 	Frames   []wire.Frame // The whole frames after the checkpoint.
-	Last     wire.Mark
+	Last     wire.LogID
 	Commit   wire.Position
 	// Torn says that unsynced bytes lie after the last frame.
 	Torn bool
@@ -28,7 +28,7 @@ type Survey struct {
 	generationFiles generationFiles
 	checkpoint      Checkpoint // The manifest's, even if it is damaged.
 	// formerEnd is where the log ended before damage below the floor, or zero if that cannot be told.
-	formerEnd wire.Mark
+	formerEnd wire.LogID
 }
 
 // TakeSurvey reads a directory without changing it. It returns nil if there is no readable manifest.
@@ -70,11 +70,11 @@ func TakeSurvey(disk Disk) (*Survey, error) {
 }
 
 func surveyFrom(m *Manifest, disk Disk) (_ *Survey, err error) {
-	s := &Survey{Manifest: *m, checkpoint: m.Checkpoint, Last: m.Checkpoint.Mark, Commit: m.Checkpoint.Mark.End}
+	s := &Survey{Manifest: *m, checkpoint: m.Checkpoint, Last: m.Checkpoint.LogID, Commit: m.Checkpoint.LogID.End}
 	if s.State, err = m.Checkpoint.Read(disk); errors.Is(err, ErrDamaged) {
 		// Frames are no use without the state that they build on, though a rebuild can take them up again.
 		s.Manifest.Checkpoint, s.Manifest.First = Checkpoint{}, 0
-		s.Last, s.Commit, s.Damage = wire.Mark{}, 0, err
+		s.Last, s.Commit, s.Damage = wire.LogID{}, 0, err
 		return s, nil
 	} else if err != nil {
 		return nil, err
@@ -96,14 +96,14 @@ func surveyFrom(m *Manifest, disk Disk) (_ *Survey, err error) {
 }
 
 // endBeyondFloor follows the frames that were written after the last seal. It returns zero if those are damaged too.
-func endBeyondFloor(m *Manifest, disk Disk) (wire.Mark, error) {
+func endBeyondFloor(m *Manifest, disk Disk) (wire.LogID, error) {
 	tail := &Survey{Manifest: *m, Last: m.Floor}
 	_, err := tail.readFrames(disk)
 	if err == nil {
 		err = tail.examineTail(disk)
 	}
 	if tail.Damage != nil || errors.Is(err, ErrUnreadable) {
-		return wire.Mark{}, nil
+		return wire.LogID{}, nil
 	}
 	return tail.Last, err
 }
@@ -131,10 +131,10 @@ func (s *Survey) readFrames(disk Disk) (reachedFloor bool, err error) {
 			if found, valid := parseStamp(slot, m.Salt, frame.Start()); !valid || found.generation < m.Cut || found.generation > m.Generation {
 				return false
 			}
-		} else if frame.End() >= m.Floor.End && frame.Mark() != m.Floor {
+		} else if frame.End() >= m.Floor.End && frame.LogID() != m.Floor {
 			return false
 		}
-		s.Frames, s.Last, s.Commit = append(s.Frames, frame), frame.Mark(), max(s.Commit, frame.Commit())
+		s.Frames, s.Last, s.Commit = append(s.Frames, frame), frame.LogID(), max(s.Commit, frame.Commit())
 		reachedFloor = reachedFloor || s.Last == m.Floor
 		return true
 	}

@@ -26,7 +26,7 @@ func (r *rig) wantAfterPowerLoss(frames []wire.Frame) {
 
 func TestAFoundedDirectorySurvivesAPowerLoss(t *testing.T) {
 	founded := disk.New(1)
-	if err := store.Found(founded, owner, stateAt(wire.Mark{})); err != nil {
+	if err := store.Found(founded, owner, stateAt(wire.LogID{})); err != nil {
 		t.Fatal(err)
 	}
 	founded.LoseUnsynced()
@@ -37,7 +37,7 @@ func TestAFoundedDirectorySurvivesAPowerLoss(t *testing.T) {
 
 func TestAManifestThatASurveyBelievesIsDurable(t *testing.T) {
 	founded := disk.New(1)
-	if err := store.Found(neverSyncs{founded}, owner, stateAt(wire.Mark{})); err != nil {
+	if err := store.Found(neverSyncs{founded}, owner, stateAt(wire.LogID{})); err != nil {
 		t.Fatal(err)
 	}
 	for _, when := range []string{"before", "after"} {

@@ -51,7 +51,7 @@ func TestAWholeManifestWithUnknownFieldsIsRefusedAndNotTakenForNone(t *testing.T
 
 // version3 is the manifest of a disk in term 6, whose log ends in term 4.
 func version3(t *testing.T) *Manifest {
-	old := &Manifest{Floor: wire.Mark{Term: 4, End: 100}}
+	old := &Manifest{Floor: wire.LogID{Term: 4, End: 100}}
 	old.Hard.Term = 6
 	block := blockOf(old)
 	length := uint32(manifestHeaderBytes)
@@ -71,7 +71,7 @@ func version3(t *testing.T) *Manifest {
 // 373dcb2 may have stopped just after a leader of term 6 cut off a frame that is in its anchor.
 func TestAManifestOfVersion3MayHaveBeenCutInAnyEarlierTerm(t *testing.T) {
 	bug := knownbug.Expect(t, "L25")
-	if (Anchor{Held: wire.Mark{Term: 5, End: 800}}).Accuses(version3(t)) {
+	if (Anchor{Held: wire.LogID{Term: 5, End: 800}}).Accuses(version3(t)) {
 		bug.Errorf("an intact disk counts as lost")
 	}
 }
@@ -83,7 +83,7 @@ func TestALaterTermExcusesNoManifestOfVersion3(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for held, want := range map[wire.Mark]bool{m.Floor: false, {Term: 5, End: 800}: true, {Term: 6, End: 800}: true} {
+	for held, want := range map[wire.LogID]bool{m.Floor: false, {Term: 5, End: 800}: true, {Term: 6, End: 800}: true} {
 		if anchor := (Anchor{Held: held}); anchor.Accuses(m) != want || anchor.Accuses(next) != want {
 			t.Errorf("an anchor at %v accuses it: %t, and the next manifest: %t", held, anchor.Accuses(m), anchor.Accuses(next))
 		}

@@ -77,8 +77,8 @@ func (u *Upkeep) folderIsUnchecked(segment wire.Segment) bool {
 	if u.State.Archived <= u.State.Deleted {
 		return true
 	}
-	lastArchived := u.State.History.ReignEnding(u.State.Archived.Start())
-	sealer := u.State.History.ReignEnding((segment + 1).Start())
+	lastArchived := u.State.History.TermStartBefore(u.State.Archived.Start())
+	sealer := u.State.History.TermStartBefore((segment + 1).Start())
 	return segment >= u.State.Archived && sealer.Cluster != lastArchived.Cluster
 }
 
@@ -141,7 +141,7 @@ func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 		}
 		if snapshot != nil {
 			upload.State = snapshot.EncodeCanonical()
-			upload.StateEnd = snapshot.Mark.End
+			upload.StateEnd = snapshot.LogID.End
 		}
 		return upload.Run(devices)
 	}, func(record wire.ArchivedSegment, err error) {
@@ -225,7 +225,7 @@ func (u *Upkeep) stateGoesWith(segment wire.Segment) bool {
 	if segment >= u.State.Archived && u.State.GivenUp.Overlaps(segment.Start(), (segment+1).Start()) {
 		return true // No replay can pass what was given up.
 	}
-	before, sealer := u.State.History.ReignEnding(segment.Start()), u.State.History.ReignEnding((segment + 1).Start())
+	before, sealer := u.State.History.TermStartBefore(segment.Start()), u.State.History.TermStartBefore((segment + 1).Start())
 	return segment >= u.State.Archived && (segment%stride == 0 && !u.stateIsRecent(segment) || segment == u.State.Deleted || before.Cluster != sealer.Cluster)
 }
 

@@ -37,7 +37,7 @@ func (u *Upkeep) spareFileFree() bool {
 
 func (u *Upkeep) checkpointDue() bool {
 	k, current := &u.checkpoints, u.Store.Manifest().Checkpoint
-	replayed := store.Range{From: current.Mark.End, To: u.State.Mark.End}
+	replayed := store.Range{From: current.LogID.End, To: u.State.LogID.End}
 	pause := u.config.Checkpoint * time.Duration(1+current.Length>>23)
 	if current.Length > 0 && u.now-k.lastAt >= renewalPauses*pause {
 		return true
@@ -69,7 +69,7 @@ func (u *Upkeep) logOutgrew(current store.Checkpoint) bool {
 	cycleOf := func(position wire.Position) int64 {
 		return (store.Range{To: position}.Bytes(u.config.SegmentBytes) + phase) / cycle
 	}
-	return cycleOf(u.State.Mark.End) > cycleOf(current.Mark.End)
+	return cycleOf(u.State.LogID.End) > cycleOf(current.LogID.End)
 }
 
 func (u *Upkeep) checkpoint() {
@@ -80,7 +80,7 @@ func (u *Upkeep) checkpoint() {
 	snapshot, current := u.State.Freeze(), u.Store.Manifest().Checkpoint
 	k.writing = true
 	store.Start(u.Jobs, store.JobCheckpoint, func(devices store.Devices) (store.Checkpoint, error) {
-		return current.WriteNext(devices.Disk, snapshot.Mark, snapshot.Encode())
+		return current.WriteNext(devices.Disk, snapshot.LogID, snapshot.Encode())
 	}, func(written store.Checkpoint, err error) {
 		if k.writing = false; !u.Store.Check(err) {
 			k.retryAt = u.now + 4*u.config.Retry
@@ -122,7 +122,7 @@ func (u *Upkeep) reserveCheckpoint() {
 func (u *Upkeep) saveHints() {
 	saved := u.Store.Latest()
 	evidenceChanged := saved.Evidence.Commit != u.Node.Evidence().Commit
-	if saved.Commit == u.State.Mark.End {
+	if saved.Commit == u.State.LogID.End {
 		u.checkpoints.savedRemovals = len(u.State.Membership.Removed)
 	}
 	// A replica that restarted without knowing that a removal is committed would trust the removed key again.
@@ -132,7 +132,7 @@ func (u *Upkeep) saveHints() {
 		return
 	}
 	u.checkpoints.hintsAt = u.now + hintInterval
-	if !u.Store.ManifestWaits() && (saved.Commit != u.State.Mark.End ||
+	if !u.Store.ManifestWaits() && (saved.Commit != u.State.LogID.End ||
 		saved.Floor != u.Node.Log().Last() || !slices.Equal(saved.Missing, u.missing()) ||
 		!slices.Equal(saved.Sightings, u.Node.Sightings()) || evidenceChanged) {
 		u.SaveHints()
@@ -142,5 +142,5 @@ func (u *Upkeep) saveHints() {
 // SaveHints brings the manifest up to date now.
 func (u *Upkeep) SaveHints() {
 	u.checkpoints.savedRemovals = len(u.State.Membership.Removed)
-	u.Store.SaveHints(u.State.Mark.End, u.Node.Sightings(), u.Node.Evidence())
+	u.Store.SaveHints(u.State.LogID.End, u.Node.Sightings(), u.Node.Evidence())
 }

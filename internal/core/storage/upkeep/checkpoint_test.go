@@ -17,14 +17,14 @@ func TestReplicasTakeTheirCheckpointsInTurn(t *testing.T) {
 			u.State = state.New(wire.Membership{})
 			current, taken := store.Checkpoint{Length: stateBytes}, 0
 			for segment := range wire.Segment(segments + 1) {
-				u.State.Mark.End = segment.Start()
+				u.State.LogID.End = segment.Start()
 				if !u.logOutgrew(current) {
 					continue
 				}
 				if other := takenAt[segment]; other != 0 {
 					t.Errorf("replicas %d and %d both save a state of %d bytes at segment %d", other, node, stateBytes, segment)
 				}
-				takenAt[segment], current.Mark = node, u.State.Mark
+				takenAt[segment], current.LogID = node, u.State.LogID
 				taken++
 			}
 			if taken != wantEach {

@@ -76,7 +76,7 @@ func (f *repairer) mayBelieve(d *doubt) bool {
 	// No majority of this cluster ever held a frame that came with its seed. If the seed does not vouch for this disk, then
 	// some other survivor has the true one, and may be the last to start.
 	m := f.Store.Manifest()
-	mayBeOnOneDisk := m.Unneeded && f.State.History.ReignEnding(d.frame.End).Cluster != m.Cluster
+	mayBeOnOneDisk := m.Unneeded && f.State.History.TermStartBefore(d.frame.End).Cluster != m.Cluster
 	hasWaited := d.rounds >= searchRounds && !f.config.StrictRecovery && !mayBeOnOneDisk
 	return heard == len(voters) || hasWaited && 2*heard > len(voters)
 }

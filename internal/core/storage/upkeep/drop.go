@@ -66,7 +66,7 @@ type vouch struct {
 // snapshot, so it would never make room if it went only by what it has applied.
 func (d *dropper) furthestKnown() *state.Summary {
 	unsaved := &d.unsaved
-	if unsaved.Mark.End > d.State.Mark.End && unsaved.History.Passes(d.State.Mark, unsaved.Mark.End) {
+	if unsaved.LogID.End > d.State.LogID.End && unsaved.History.Passes(d.State.LogID, unsaved.LogID.End) {
 		return unsaved
 	}
 	return &d.State.Summary
@@ -88,7 +88,7 @@ func (d *dropper) droppable() wire.Segment {
 
 func (d *dropper) dropOld() {
 	m := d.Store.Manifest()
-	wanted := min(d.droppable(), m.Checkpoint.Mark.End.Segment())
+	wanted := min(d.droppable(), m.Checkpoint.LogID.End.Segment())
 	before := m.First
 	for before < wanted && d.mayDrop(before) {
 		if before++; len(d.held(before-1)) == 0 {

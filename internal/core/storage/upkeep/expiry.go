@@ -131,7 +131,7 @@ func (u *Upkeep) purgeArchive() {
 		return
 	}
 	if p.before == 0 {
-		*p = purge{before: u.State.Deleted, at: u.State.Mark.End, dueAt: u.now + u.config.PurgeWait}
+		*p = purge{before: u.State.Deleted, at: u.State.LogID.End, dueAt: u.now + u.config.PurgeWait}
 	}
 	if latest := u.State.Scrub.State.End; p.stateEnd == 0 && latest >= p.at {
 		p.stateEnd = latest

@@ -30,7 +30,7 @@ type adoption struct {
 
 // needsArchiveID reports whether the log has a sealed segment, and has adopted no archive.
 func (u *Upkeep) needsArchiveID() bool {
-	return u.State.ArchiveID == 0 && u.State.Deleted < u.State.Mark.End.Segment()
+	return u.State.ArchiveID == 0 && u.State.Deleted < u.State.LogID.End.Segment()
 }
 
 func (u *Upkeep) lookForMarker() {

@@ -16,9 +16,9 @@ const maxReservedBytes = 1 << 30
 // receiving is a snapshot that a follower is gathering or installing.
 type receiving struct {
 	from       wire.NodeID
-	fromBoot   wire.Boot
+	fromBoot   wire.Incarnation
 	term       wire.Term // The sender's, when it began.
-	mark       wire.Mark
+	mark       wire.LogID
 	total      uint64
 	data       []byte
 	installing bool
@@ -26,28 +26,28 @@ type receiving struct {
 }
 
 func (u *Upkeep) receiveChunk(envelope *wire.Envelope, chunk *wire.SnapshotChunk) {
-	if envelope.From != u.Node.SnapshotSource() || chunk.Mark.End <= u.Node.Log().Commit().End {
+	if envelope.From != u.Node.SnapshotSource() || chunk.LogID.End <= u.Node.Log().Commit().End {
 		return
 	}
 	if u.config.Node.IsRelay() && envelope.Term != u.Node.Term() {
 		return
 	}
 	r := u.receiving
-	sameSender := r != nil && r.fromBoot == envelope.FromBoot
-	if r == nil || !r.installing && (!sameSender || r.mark.End < chunk.Mark.End) {
-		r = &receiving{from: envelope.From, fromBoot: envelope.FromBoot, term: envelope.Term, mark: chunk.Mark, total: chunk.Total}
+	sameSender := r != nil && r.fromBoot == envelope.FromIncarnation
+	if r == nil || !r.installing && (!sameSender || r.mark.End < chunk.LogID.End) {
+		r = &receiving{from: envelope.From, fromBoot: envelope.FromIncarnation, term: envelope.Term, mark: chunk.LogID, total: chunk.Total}
 		r.data = make([]byte, 0, min(r.total, maxReservedBytes)) // Growing it would copy on the replica's own thread.
 		r.isNews = u.Node.WantsOnlyNews()
 		u.receiving = r
 	}
-	if r.mark != chunk.Mark || r.fromBoot != envelope.FromBoot || r.total != chunk.Total {
+	if r.mark != chunk.LogID || r.fromBoot != envelope.FromIncarnation || r.total != chunk.Total {
 		return
 	}
 	if chunk.At == uint64(len(r.data)) && chunk.At+uint64(len(chunk.Data)) <= r.total {
 		r.data = append(r.data, chunk.Data...)
 		u.Node.SnapshotArriving(len(chunk.Data))
 	}
-	u.Node.Send(envelope.From, &wire.SnapshotAck{Mark: r.mark, Received: uint64(len(r.data))})
+	u.Node.Send(envelope.From, &wire.SnapshotAck{LogID: r.mark, Received: uint64(len(r.data))})
 }
 
 // installed is a snapshot that is safely in the spare checkpoint file.
@@ -82,7 +82,7 @@ func (u *Upkeep) install() {
 	r.installing, k.writing = true, true
 	current, data, mark := u.Store.Manifest().Checkpoint, r.data, r.mark
 	store.Start(u.Jobs, store.JobSnapshot, func(devices store.Devices) (result installed, err error) {
-		if result.state, err = state.Decode(data); err != nil || result.state.Mark != mark {
+		if result.state, err = state.Decode(data); err != nil || result.state.LogID != mark {
 			return result, wire.ErrMalformed
 		}
 		if isStuck {
@@ -107,7 +107,7 @@ func (u *Upkeep) install() {
 func (u *Upkeep) join(snapshot installed, r *receiving) {
 	committed := u.Node.Log().Commit().End
 	base := Base(snapshot.state)
-	shared := u.Node.Log().SharedWith(base.History, base.Mark.End)
+	shared := u.Node.Log().SharedWith(base.History, base.LogID.End)
 	base.NewlyUnconfirmed = snapshot.state.Unconfirmed > u.State.Unconfirmed
 	if !u.Node.Join(base, r.term) {
 		return
@@ -118,7 +118,7 @@ func (u *Upkeep) join(snapshot installed, r *receiving) {
 	u.dropper.dropOld()
 	u.Node.Conditions.HasGap, u.Node.Conditions.LacksUnarchived = u.HasGap(), u.LacksUnarchived()
 	u.Board.Info(notice.SnapshotInstalled, "joined the live log at %v, entry %d; about %d MB of older log to fill in",
-		u.State.Mark, u.State.Entries(), u.MissingBytes()>>20)
+		u.State.LogID, u.State.Entries(), u.MissingBytes()>>20)
 	if u.config.HasArchive {
 		u.lag.noteUnseen(&u.State.Summary, u.now)
 	}
@@ -128,6 +128,6 @@ func (u *Upkeep) join(snapshot installed, r *receiving) {
 // Base is the state as the start of a Raft log.
 func Base(s *state.State) raft.Base {
 	return raft.Base{
-		Mark: s.Mark, Digest: s.Digest, Entries: s.Entries(), History: s.History, Membership: s.Membership, Runs: s.Runs, Disks: s.Disks,
+		LogID: s.LogID, Digest: s.Digest, Entries: s.Entries(), History: s.History, Membership: s.Membership, Runs: s.Runs, Disks: s.Disks,
 	}
 }

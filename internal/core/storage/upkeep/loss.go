@@ -77,7 +77,7 @@ func (f *repairer) measureLoss(w *filler) {
 // forgetGivenUp stops waiting for what was given up. A gap after the checkpoint stays listed, since it forces a new one.
 func (f *repairer) forgetGivenUp() {
 	for _, span := range f.State.GivenUp {
-		lost := store.Range{From: span.From, To: min(span.To, f.Store.Manifest().Checkpoint.Mark.End)}
+		lost := store.Range{From: span.From, To: min(span.To, f.Store.Manifest().Checkpoint.LogID.End)}
 		if f.missing().Overlaps(lost) {
 			f.Store.SetMissing(f.missing().Without(lost))
 		}

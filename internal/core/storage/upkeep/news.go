@@ -29,14 +29,14 @@ func (u *Upkeep) askForNews() {
 		n.waitingSince = u.now
 	}
 	pause := newsPause * u.config.Retry * time.Duration(1+u.Store.Manifest().Checkpoint.Length/newsPauseBytes)
-	switch known := u.dropper.furthestKnown().Mark.End; {
+	switch known := u.dropper.furthestKnown().LogID.End; {
 	case u.config.RetainBytes == 0 || leaderCommit <= known || u.now-n.waitingSince < pause:
 		u.Node.AskForNews(0)
 	case isOutOfRoom:
 		u.Node.AskForNews(known + 1)
 	}
 
-	hasCaughtUp := u.Node.Role() == wire.Leader || leaderCommit != 0 && u.State.Mark.End >= leaderCommit
+	hasCaughtUp := u.Node.Role() == wire.Leader || leaderCommit != 0 && u.State.LogID.End >= leaderCommit
 	n.rationed = n.rationed && !hasCaughtUp
 	u.Store.Ration(n.rationed || u.couldOutrunDrops())
 }
@@ -61,7 +61,7 @@ func (u *Upkeep) readNews(r *receiving) {
 	data, mark := r.data, r.mark
 	store.Start(u.Jobs, store.JobSnapshot, func(store.Devices) (state.Summary, error) {
 		snapshot, err := state.Decode(data)
-		if err != nil || snapshot.Mark != mark {
+		if err != nil || snapshot.LogID != mark {
 			return state.Summary{}, wire.ErrMalformed
 		}
 		return snapshot.Summary, nil

@@ -46,7 +46,7 @@ func (u *Upkeep) orderUploads() {
 	}
 	for u.State.ArchiveID != 0 && len(a.orders) < store.MostUploadsAhead {
 		next := a.recordedArchived + wire.Segment(len(a.orders))
-		if next >= u.State.Mark.End.Segment() || u.uploadCanWait(next) {
+		if next >= u.State.LogID.End.Segment() || u.uploadCanWait(next) {
 			break
 		}
 		a.orders = append(a.orders, &order{segment: next})
@@ -103,7 +103,7 @@ func (u *Upkeep) uploadCanWait(segment wire.Segment) bool {
 	if u.config.RetainBytes > 0 {
 		slack = min(slack, u.config.RetainBytes/int64(u.config.SegmentBytes)*3/4)
 	}
-	return u.now < u.archiving.pressedUntil && !u.Node.OutOfRoom() && int64(u.State.Mark.End.Segment()-segment) < slack
+	return u.now < u.archiving.pressedUntil && !u.Node.OutOfRoom() && int64(u.State.LogID.End.Segment()-segment) < slack
 }
 
 // ArchiveIsLate reports whether the archive has yielded to the log for as long as it may: its lag is near the limit, or it is about to

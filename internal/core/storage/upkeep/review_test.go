@@ -24,11 +24,11 @@ func TestAReadOfAGapIsNotTakenForDamage(t *testing.T) {
 		"the segment was missing when the read began": {gap, false},
 		"the segment was whole":                       {nil, true},
 	} {
-		end := wire.Mark{End: (segment + 2).Start()}
+		end := wire.LogID{End: (segment + 2).Start()}
 		u := assemble(Config{}, Parts{})
 		u.Board = &notice.Board{}
 		u.State = state.New(wire.Membership{})
-		u.State.Mark = end
+		u.State.LogID = end
 		recovered := &store.Recovered{}
 		recovered.Manifest.Floor = end
 		u.Store = store.New(recovered, store.Limits{MissingRanges: store.MaxRanges}, nil, u.Board)
@@ -44,13 +44,13 @@ func TestAReadOfAGapIsNotTakenForDamage(t *testing.T) {
 func TestAFetchFromAGapThatWasFilledMeanwhileIsNotDamage(t *testing.T) {
 	whole := store.WholeSegment(3)
 	for _, wasMissing := range []bool{true, false} {
-		end := wire.Mark{End: wire.Segment(5).Start()}
+		end := wire.LogID{End: wire.Segment(5).Start()}
 		u := assemble(Config{ServedFetches: 1}, Parts{})
 		u.Board, u.Jobs = &notice.Board{}, &store.Jobs{}
 		u.Node = raft.New(raft.Config{ID: 1, Timers: timing.For}, raft.HardState{Standing: wire.Lost}, nil,
 			raft.NewLog(raft.Base{}, nil, 0), nil, u.Board, rand.New(rand.NewPCG(1, 1)))
 		u.State = state.New(wire.Membership{})
-		u.State.Mark = end
+		u.State.LogID = end
 		recovered := &store.Recovered{}
 		recovered.Manifest.Floor = end
 		u.Store = store.New(recovered, store.Limits{MissingRanges: store.MaxRanges}, nil, u.Board)

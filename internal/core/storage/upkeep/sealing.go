@@ -30,7 +30,7 @@ func (l *archiveLag) note(segment wire.Segment, now time.Duration) {
 // noteUnseen is for a state whose frames were not seen, so that its last segment may have entries.
 func (l *archiveLag) noteUnseen(log *state.Summary, now time.Duration) {
 	if log.Entries() > 0 {
-		l.note((log.Mark.End - 1).Segment(), now)
+		l.note((log.LogID.End - 1).Segment(), now)
 	}
 }
 

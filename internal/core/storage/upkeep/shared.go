@@ -16,7 +16,7 @@ type shared struct {
 }
 
 // settled is how far the log is both committed and on this disk. The live log's writes are done with that part.
-func (s *shared) settled() wire.Position { return min(s.State.Mark.End, s.Store.Durable()) }
+func (s *shared) settled() wire.Position { return min(s.State.LogID.End, s.Store.Durable()) }
 
 func (s *shared) fillable() wire.Position { return min(s.settled(), s.Store.Saved().Floor.End) }
 

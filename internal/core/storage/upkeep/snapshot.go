@@ -27,7 +27,7 @@ type snapshotSender struct {
 
 // sending is this node's snapshot, shared by all the nodes that want one from it.
 type sending struct {
-	mark      wire.Mark
+	mark      wire.LogID
 	data      []byte // Nil while it is being encoded.
 	receivers []*receiver
 	takenAt   time.Duration
@@ -50,17 +50,17 @@ func (n *snapshotSender) sendSnapshots() {
 		n.expireSnapshot()
 		return
 	}
-	servedBy := func(mark wire.Mark) []raft.SnapshotWanted {
+	servedBy := func(mark wire.LogID) []raft.SnapshotWanted {
 		return slices.DeleteFunc(slices.Clone(wanted), func(w raft.SnapshotWanted) bool { return w.After > mark.End })
 	}
 	// A snapshot that is of use to anyone is kept, since a new one would make that receiver start again. But a relay can ask for
 	// ever, so relays alone keep a replica from a newer one only for a while.
-	servesReplica := func(mark wire.Mark) bool {
+	servesReplica := func(mark wire.LogID) bool {
 		return slices.ContainsFunc(servedBy(mark), func(w raft.SnapshotWanted) bool { return !w.Node.IsRelay() })
 	}
-	givesWay := s != nil && n.now-s.takenAt > relaysTurn*n.config.Retry && !servesReplica(s.mark) && servesReplica(n.State.Mark)
+	givesWay := s != nil && n.now-s.takenAt > relaysTurn*n.config.Retry && !servesReplica(s.mark) && servesReplica(n.State.LogID)
 	if s == nil || len(servedBy(s.mark)) == 0 || givesWay {
-		if len(servedBy(n.State.Mark)) > 0 {
+		if len(servedBy(n.State.LogID)) > 0 {
 			n.takeSnapshot()
 		}
 		return
@@ -94,7 +94,7 @@ func (n *snapshotSender) expireSnapshot() {
 
 func (n *snapshotSender) takeSnapshot() {
 	snapshot := n.State.Freeze()
-	s := &sending{mark: snapshot.Mark, takenAt: n.now}
+	s := &sending{mark: snapshot.LogID, takenAt: n.now}
 	n.sending = s
 	store.Start(n.Jobs, store.JobSnapshot,
 		func(store.Devices) ([]byte, error) { return snapshot.Encode(), nil },
@@ -114,7 +114,7 @@ func (n *snapshotSender) sendChunks(r *receiver) {
 	s, chunkBytes := n.sending, uint64(n.config.ChunkBytes)
 	total := uint64(len(s.data))
 	send := func(from, to uint64) {
-		n.Node.Send(r.id, &wire.SnapshotChunk{Mark: s.mark, Total: total, At: from, Data: s.data[from:to], Proof: n.Node.CommitProof()})
+		n.Node.Send(r.id, &wire.SnapshotChunk{LogID: s.mark, Total: total, At: from, Data: s.data[from:to], Proof: n.Node.CommitProof()})
 	}
 	if n.now >= r.retryAt {
 		if r.sent, r.retryAt = r.received, n.now+n.config.Retry; r.received == total {
@@ -129,7 +129,7 @@ func (n *snapshotSender) sendChunks(r *receiver) {
 }
 
 func (n *snapshotSender) receiveChunkAck(from wire.NodeID, ack *wire.SnapshotAck) {
-	if s := n.sending; s != nil && s.mark == ack.Mark && ack.Received <= uint64(len(s.data)) && s.find(from) != nil {
+	if s := n.sending; s != nil && s.mark == ack.LogID && ack.Received <= uint64(len(s.data)) && s.find(from) != nil {
 		r := s.find(from)
 		if ack.Received > r.received {
 			r.retryAt = n.now + n.config.Retry

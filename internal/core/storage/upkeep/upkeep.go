@@ -272,7 +272,7 @@ func (u *Upkeep) NewReader() *store.Reader {
 		GivenUp:   u.State.GivenUp,
 		ArchiveID: u.State.ArchiveID,
 	}
-	for at := max(u.Store.Durable(), u.Node.Log().CacheStart()); at < u.State.Mark.End; {
+	for at := max(u.Store.Durable(), u.Node.Log().CacheStart()); at < u.State.LogID.End; {
 		frame := u.Node.Log().FrameAt(at)
 		reader.Unsynced, at = append(reader.Unsynced, frame), frame.End()
 	}

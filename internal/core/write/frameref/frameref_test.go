@@ -17,8 +17,8 @@ const (
 	repairDelay   = 5 * time.Millisecond
 	repairTimeout = 300 * time.Millisecond
 
-	leaderID, followerID wire.NodeID = 1, 2
-	boot                 wire.Boot   = 7
+	leaderID, followerID wire.NodeID      = 1, 2
+	incarnation          wire.Incarnation = 7
 )
 
 // pair is a leader's sender and a follower's receiver. All that passes between them is encoded.
@@ -26,7 +26,7 @@ type pair struct {
 	now      time.Duration
 	sender   *Sender
 	receiver *Receiver
-	last     wire.Mark
+	last     wire.LogID
 	requests []*wire.RepairRequest
 	taken    []wire.Frame // By the follower's Raft.
 }
@@ -43,7 +43,7 @@ func newPair(cacheBytes int) *pair {
 	return p
 }
 
-func (p *pair) SendTo(_ wire.NodeID, _ wire.Boot, body wire.Body) {
+func (p *pair) SendTo(_ wire.NodeID, _ wire.Incarnation, body wire.Body) {
 	p.requests = append(p.requests, body.(*wire.RepairRequest))
 }
 
@@ -67,7 +67,7 @@ func (p *pair) seal(bundles ...wire.Bundle) wire.Frame {
 		commands = append(commands, saved)
 	}
 	frame := wire.SealFrame(wire.FrameHeader{Term: 1, After: p.last}, commands)
-	p.last = frame.Mark()
+	p.last = frame.LogID()
 	p.sender.Remember(Frame(frame, commands))
 	return frame
 }
@@ -75,7 +75,7 @@ func (p *pair) seal(bundles ...wire.Bundle) wire.Frame {
 func (p *pair) store(bundle wire.Bundle) { p.receiver.Store(bundle.ID(), bundle) }
 
 func carry(body wire.Body) *wire.Envelope {
-	message, err := wire.Decode(wire.Encode(nil, &wire.Envelope{From: leaderID, FromBoot: boot, Term: 1, Body: body}))
+	message, err := wire.Decode(wire.Encode(nil, &wire.Envelope{From: leaderID, FromIncarnation: incarnation, Term: 1, Body: body}))
 	if err != nil {
 		panic(err)
 	}
@@ -83,7 +83,7 @@ func carry(body wire.Body) *wire.Envelope {
 }
 
 func (p *pair) compress(frame wire.Frame) *wire.Envelope {
-	envelope := &wire.Envelope{To: followerID, ToBoot: boot, Body: &wire.Replicate{After: frame.After(), Frames: []wire.Frame{frame}}}
+	envelope := &wire.Envelope{To: followerID, ToIncarnation: incarnation, Body: &wire.Replicate{After: frame.After(), Frames: []wire.Frame{frame}}}
 	p.sender.Compress(envelope)
 	return carry(envelope.Body)
 }
@@ -115,7 +115,7 @@ func (p *pair) wait(span time.Duration) {
 // repair answers the requests so far, and returns how many bytes that took.
 func (p *pair) repair() (size int) {
 	for _, request := range p.requests {
-		if repair := p.sender.Repair(followerID, boot, request); repair != nil {
+		if repair := p.sender.Repair(followerID, incarnation, request); repair != nil {
 			size += repair.Frame.Size()
 			envelope := carry(repair)
 			p.receiver.Repaired(0, envelope, envelope.Body.(*wire.Repair))
@@ -254,12 +254,12 @@ func TestEachNodeGetsOneRepairOfEachFrameThatItWasSent(t *testing.T) {
 	p, lost := newPair(1<<20), bundleOf("lost")
 	sent, unsent := p.seal(lost), p.seal(lost)
 	p.send(sent)
-	asks := func(node wire.NodeID, run wire.Boot, frame wire.Frame) bool {
-		return p.sender.Repair(node, run, &wire.RepairRequest{Frame: frame.Mark(), Missing: []wire.BundleID{lost.ID()}}) != nil
+	asks := func(node wire.NodeID, run wire.Incarnation, frame wire.Frame) bool {
+		return p.sender.Repair(node, run, &wire.RepairRequest{Frame: frame.LogID(), Missing: []wire.BundleID{lost.ID()}}) != nil
 	}
 	got := []bool{
-		asks(wire.FirstRelay, boot, sent), asks(followerID, boot+1, sent), asks(followerID, boot, unsent),
-		asks(followerID, boot, sent), asks(followerID, boot, sent),
+		asks(wire.FirstRelay, incarnation, sent), asks(followerID, incarnation+1, sent), asks(followerID, incarnation, unsent),
+		asks(followerID, incarnation, sent), asks(followerID, incarnation, sent),
 	}
 	if want := []bool{false, false, false, true, false}; !slices.Equal(got, want) {
 		t.Errorf("the requests were granted as %v, not %v", got, want)
@@ -421,7 +421,7 @@ func FuzzBundle(f *testing.F) {
 func TestARelayThatWasOnlyVisitingIsSentCompactFrames(t *testing.T) {
 	p := newPair(1 << 20)
 	p.sender = NewSender(1 << 20)
-	p.sender.Compress(&wire.Envelope{To: followerID, ToBoot: boot, Body: new(wire.Beacon)})
+	p.sender.Compress(&wire.Envelope{To: followerID, ToIncarnation: incarnation, Body: new(wire.Beacon)})
 	bundle := bundleOf("copied")
 	p.store(bundle)
 	frame := p.seal(bundle)

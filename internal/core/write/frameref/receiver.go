@@ -24,7 +24,7 @@ type Config struct {
 
 // Outbox sends a body to one run of a node.
 type Outbox interface {
-	SendTo(wire.NodeID, wire.Boot, wire.Body)
+	SendTo(wire.NodeID, wire.Incarnation, wire.Body)
 }
 
 // Receiver expands the Replicate messages that a node receives, and keeps them in order.
@@ -44,7 +44,7 @@ type Receiver struct {
 	wakeAt     time.Duration
 
 	// newest is the last compact frame that was queued, and newestFrom is the envelope that it came in, less its body.
-	newest     wire.Mark
+	newest     wire.LogID
 	newestFrom wire.Envelope
 
 	// longCommitted is how much of the log was known to be committed at least CommittedRepairDelay ago. nextCommitted takes
@@ -112,8 +112,8 @@ func (r *Receiver) Hold(now time.Duration, envelope *wire.Envelope, message *wir
 	r.commit = max(r.commit, message.Commit)
 	r.ageCommit(now)
 	if count := len(message.Compact); count > 0 {
-		r.newest = message.Compact[count-1].Mark()
-		r.newestFrom = wire.Envelope{From: envelope.From, FromBoot: envelope.FromBoot, Term: envelope.Term}
+		r.newest = message.Compact[count-1].LogID()
+		r.newestFrom = wire.Envelope{From: envelope.From, FromIncarnation: envelope.FromIncarnation, Term: envelope.Term}
 	}
 	return true
 }
@@ -125,11 +125,11 @@ func (r *Receiver) isStale(envelope *wire.Envelope, message *wire.Replicate) boo
 	if count == 0 || !sameSender(&r.newestFrom, envelope) {
 		return false
 	}
-	return message.Compact[count-1].Mark().Compare(r.newest) <= 0
+	return message.Compact[count-1].LogID().Compare(r.newest) <= 0
 }
 
 func sameSender(a, b *wire.Envelope) bool {
-	return a.From == b.From && a.FromBoot == b.FromBoot && a.Term == b.Term
+	return a.From == b.From && a.FromIncarnation == b.FromIncarnation && a.Term == b.Term
 }
 
 func wholeBytes(message *wire.Replicate) int {
@@ -152,7 +152,7 @@ func (r *Receiver) dropQueue() {
 // Repaired puts a repair in the place of the frame that it was asked for.
 func (r *Receiver) Repaired(now time.Duration, envelope *wire.Envelope, repair *wire.Repair) {
 	for _, w := range r.queue {
-		if !w.asked || w.envelope.From != envelope.From || w.envelope.FromBoot != envelope.FromBoot {
+		if !w.asked || w.envelope.From != envelope.From || w.envelope.FromIncarnation != envelope.FromIncarnation {
 			continue
 		}
 		for i := range w.message.Compact {

@@ -48,7 +48,7 @@ func (r *Receiver) repairIsOverdue(now time.Duration, w *waiting) bool {
 }
 
 // noteBacklog keeps a repair from timing out behind the frames that were sent before it. On a full link those can take seconds,
-// and to drop them would have them all sent again. The envelope echoes the latest pulse that the sender had from this node. If that
+// and to drop them would have them all sent again. The envelope echoes the latest peer status that the sender had from this node. If that
 // is older than the request, the repair may well be still to come.
 func (r *Receiver) noteBacklog(now time.Duration, envelope *wire.Envelope, message *wire.Replicate) {
 	if len(r.queue) == 0 || len(message.Frames)+len(message.Compact) == 0 {
@@ -120,6 +120,6 @@ func (r *Receiver) ask(w *waiting) {
 		// The references are not yet checked, and the repair's timeout must not grow with a false length.
 		w.repairBytes = min(w.repairBytes, w.bytes)
 		r.board.Trace(notice.RepairRequested)
-		r.outbox.SendTo(w.envelope.From, w.envelope.FromBoot, &wire.RepairRequest{Frame: frame.Mark(), Missing: missing})
+		r.outbox.SendTo(w.envelope.From, w.envelope.FromIncarnation, &wire.RepairRequest{Frame: frame.LogID(), Missing: missing})
 	}
 }

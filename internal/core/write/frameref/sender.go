@@ -4,16 +4,16 @@ import "tideline/internal/core/wire"
 
 // Sender compresses the frames that a node sends to its followers or relays.
 type Sender struct {
-	frames cache[wire.Mark, *wire.CompactFrame]
-	newest wire.Mark
+	frames cache[wire.LogID, *wire.CompactFrame]
+	newest wire.LogID
 	sent   map[wire.NodeID]sentTo
 }
 
 // sentTo is how far frames have been sent to one run of a node.
 type sentTo struct {
-	boot     wire.Boot
-	until    wire.Mark
-	repaired wire.Mark // The latest frame that it has been sent a repair of.
+	incarnation wire.Incarnation
+	until       wire.LogID
+	repaired    wire.LogID // The latest frame that it has been sent a repair of.
 
 	// A node that cannot get its repairs loses a timeout on each compact frame. So if frames must be sent again time after
 	// time, ever more of the next ones go whole.
@@ -22,8 +22,8 @@ type sentTo struct {
 	nextWholes int
 
 	// A node that missed the proxies' copies would wait for them, and then for a repair, with each window of its backlog.
-	repairsInARow int       // Of frames that follow one another.
-	backlogEnd    wire.Mark // Frames up to here go whole.
+	repairsInARow int        // Of frames that follow one another.
+	backlogEnd    wire.LogID // Frames up to here go whole.
 
 	// strain rises by two for each small frame that is repaired, and falls by one for each frame that may go compact.
 	strain int
@@ -40,7 +40,7 @@ const repairsOfABacklog = 3
 const leastWholeFrames, mostWholeFrames = 16, 256
 
 // mayCompress takes note of a frame that is being sent, and reports whether it may go compact.
-func (s *sentTo) mayCompress(frame wire.Mark) bool {
+func (s *sentTo) mayCompress(frame wire.LogID) bool {
 	if frame.Compare(s.until) <= 0 {
 		// Raft is sending it again, perhaps because its compact form could not be expanded.
 		if !s.resending {
@@ -66,12 +66,12 @@ func (s *sentTo) mayCompress(frame wire.Mark) bool {
 
 // NewSender makes a sender that can compress the latest frames, up to this many bytes of them.
 func NewSender(cacheBytes int) *Sender {
-	return &Sender{frames: newCache[wire.Mark, *wire.CompactFrame](cacheBytes), sent: make(map[wire.NodeID]sentTo)}
+	return &Sender{frames: newCache[wire.LogID, *wire.CompactFrame](cacheBytes), sent: make(map[wire.NodeID]sentTo)}
 }
 
 // Remember keeps the compact form of a frame that this node has sealed or expanded.
 func (s *Sender) Remember(frame *wire.CompactFrame) {
-	s.newest = frame.Whole.Mark()
+	s.newest = frame.Whole.LogID()
 	s.frames.add(s.newest, frame, len(frame.Whole)+frame.Size())
 }
 
@@ -88,7 +88,7 @@ func (s *Sender) Compress(envelope *wire.Envelope) {
 	compacted, smaller := make([]wire.CompactFrame, len(message.Frames)), false
 	for i, frame := range message.Frames {
 		compacted[i] = wire.CompactFrame{Literal: frame, Whole: frame}
-		if !sent.mayCompress(frame.Mark()) {
+		if !sent.mayCompress(frame.LogID()) {
 			continue
 		}
 		if known := s.find(frame); known != nil {
@@ -105,15 +105,15 @@ func (s *Sender) Compress(envelope *wire.Envelope) {
 
 // sentSoFar takes it that a run which is met for the first time has none of the bundles of the frames so far.
 func (s *Sender) sentSoFar(envelope *wire.Envelope) sentTo {
-	if sent := s.sent[envelope.To]; sent.boot == envelope.ToBoot {
+	if sent := s.sent[envelope.To]; sent.incarnation == envelope.ToIncarnation {
 		return sent
 	}
-	return sentTo{boot: envelope.ToBoot, until: s.newest, repaired: s.newest, resending: true}
+	return sentTo{incarnation: envelope.ToIncarnation, until: s.newest, repaired: s.newest, resending: true}
 }
 
 // find compares addresses, so that it cannot confuse two frames that a fork has given the same mark.
 func (s *Sender) find(frame wire.Frame) *wire.CompactFrame {
-	known, found := s.frames.get(frame.Mark())
+	known, found := s.frames.get(frame.LogID())
 	if !found || &known.Whole[0] != &frame[0] {
 		return nil
 	}
@@ -124,9 +124,9 @@ func (s *Sender) find(frame wire.Frame) *wire.CompactFrame {
 //
 // A request is tiny and its answer may be megabytes. So a node gets a repair only of a frame that it was sent, and only
 // once. A receiver asks in the log's order, so one mark is enough to remember that.
-func (s *Sender) Repair(node wire.NodeID, boot wire.Boot, request *wire.RepairRequest) *wire.Repair {
+func (s *Sender) Repair(node wire.NodeID, incarnation wire.Incarnation, request *wire.RepairRequest) *wire.Repair {
 	sent := s.sent[node]
-	wasSent := sent.boot == boot && request.Frame.Compare(sent.until) <= 0
+	wasSent := sent.incarnation == incarnation && request.Frame.Compare(sent.until) <= 0
 	if !wasSent || request.Frame.Compare(sent.repaired) <= 0 {
 		return nil
 	}

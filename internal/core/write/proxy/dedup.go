@@ -9,8 +9,8 @@ type Dedup struct {
 }
 
 type seenRun struct {
-	boot   wire.Boot
-	number uint64
+	incarnation wire.Incarnation
+	number      uint64
 }
 
 // runsPerNode is far more than a node can go through while an envelope of an earlier run is still on its way. The bound
@@ -21,7 +21,7 @@ const runsPerNode = 64
 func (d *Dedup) Admit(from Run, number uint64) bool {
 	runs := d.runs[from.Node]
 	for i := len(runs) - 1; i >= 0; i-- {
-		if runs[i].boot == from.Boot {
+		if runs[i].incarnation == from.Incarnation {
 			isNew := number > runs[i].number
 			runs[i].number = max(runs[i].number, number)
 			return isNew
@@ -33,6 +33,6 @@ func (d *Dedup) Admit(from Run, number uint64) bool {
 	if len(runs) == runsPerNode {
 		runs = runs[1:]
 	}
-	d.runs[from.Node] = append(runs, seenRun{from.Boot, number})
+	d.runs[from.Node] = append(runs, seenRun{from.Incarnation, number})
 	return true
 }

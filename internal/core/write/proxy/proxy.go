@@ -27,8 +27,8 @@ func (c Config) newWindow() flow.Window { return flow.NewWindow(c.UsualWindowByt
 
 // Run is one run of a node, from its start to its end. The zero value is nobody.
 type Run struct {
-	Node wire.NodeID
-	Boot wire.Boot
+	Node        wire.NodeID
+	Incarnation wire.Incarnation
 }
 
 // Proxy tracks the writes that a node has forwarded. A Ticket is whatever the node needs to deliver a result.

@@ -14,7 +14,7 @@ const (
 	grace   = 80 * time.Millisecond
 )
 
-var leader, successor = Run{Node: 1, Boot: 10}, Run{Node: 2, Boot: 20}
+var leader, successor = Run{Node: 1, Incarnation: 10}, Run{Node: 2, Incarnation: 20}
 
 // bench is a proxy whose tickets are the numbers 0, 1, 2 and so on.
 type bench struct {
@@ -105,7 +105,7 @@ func TestOnlyTheUpstreamsOwnRunIsBelieved(t *testing.T) {
 	b := newBench()
 	b.send(10)
 	b.answer(successor, wire.NotLeader, 0)
-	b.answer(Run{Node: leader.Node, Boot: 11}, wire.NotLeader, 0)
+	b.answer(Run{Node: leader.Node, Incarnation: 11}, wire.NotLeader, 0)
 	b.expect(t, "[[]]")
 }
 
@@ -143,7 +143,7 @@ func TestALateResultLengthensTheTimeoutUpToALimit(t *testing.T) {
 // A relay leaves an upstream at the first timeout, and so gets the late result only when it has another.
 func TestTheLeadersQueueIsAllowedForByEveryRoute(t *testing.T) {
 	const queue = 2 * timeout
-	follower := Run{Node: 3, Boot: 30}
+	follower := Run{Node: 3, Incarnation: 30}
 	for name, test := range map[string]struct {
 		meanwhile func(*bench)
 		want      string
@@ -268,7 +268,7 @@ func TestABundleIsBoundedUnlessItHasOneWrite(t *testing.T) {
 
 func TestDedupAdmitsABundleOnce(t *testing.T) {
 	var d Dedup
-	restarted := Run{Node: leader.Node, Boot: 5}
+	restarted := Run{Node: leader.Node, Incarnation: 5}
 	got := []bool{
 		d.Admit(leader, 1), d.Admit(leader, 1), d.Admit(leader, 3), d.Admit(leader, 2), d.Admit(leader, 3),
 		d.Admit(restarted, 1), d.Admit(leader, 3), d.Admit(restarted, 1),
@@ -281,8 +281,8 @@ func TestDedupAdmitsABundleOnce(t *testing.T) {
 func TestOneNodeCannotMakeDedupForgetAnotherOrGrow(t *testing.T) {
 	var d Dedup
 	d.Admit(leader, 1)
-	for boot := range wire.Boot(10_000) {
-		d.Admit(Run{Node: wire.FirstRelay, Boot: boot}, 1)
+	for incarnation := range wire.Incarnation(10_000) {
+		d.Admit(Run{Node: wire.FirstRelay, Incarnation: incarnation}, 1)
 	}
 	if d.Admit(leader, 1) || len(d.runs[wire.FirstRelay]) > runsPerNode {
 		t.Errorf("it forgot the leader's bundle, or remembers too many runs: %d", len(d.runs[wire.FirstRelay]))

@@ -61,7 +61,7 @@ type connection struct {
 
 	mutex                       sync.Mutex
 	eased                       sync.Cond // Signalled whenever there may be room for a request.
-	conversation                *broker.Conversation
+	conversation                *broker.Conn
 	responses                   []protocol.Response // Not yet taken by the writing side.
 	responseBytes, writingBytes int                 // Of those, and of the ones that it is sending.
 	held                        int                 // What the session was last told that the connection holds.
@@ -143,7 +143,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 
 // greet waits until the replica has dated the connection, and reports whether it has. The client gets neither the end of its
 // login nor its ApiVersions before that. So whenever this node freezes, a client that waits for them sends no produce that is
-// older than the date. See wire.Persistence.ConnectedAt.
+// older than the date. See wire.RetryHints.ConnectedAt.
 func (c *connection) greet() bool {
 	c.interject(func(time.Duration) {}) // The conversation begins with its Hello.
 	timeout := time.AfterFunc(greetingTimeout, func() {

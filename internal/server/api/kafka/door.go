@@ -1,6 +1,6 @@
 // Package kafka is the door for unchanged Kafka clients. docs/kafka.md says what they get.
 //
-//	socket ── connection ── broker.Conversation ── session ──┐
+//	socket ── connection ── broker.Conn ── session ──┐
 //	              │                                          ├── replica
 //	              └──────── group.Coordinator ──── session ──┘
 //
@@ -8,7 +8,7 @@
 // the simulator drives too: protocol, broker and group, and in the core, state.
 //
 // With security, a connection gets its session only after a SASL login. The session then enforces the user's rights,
-// as it does for every door, and a Conversation only puts its refusals into Kafka's words.
+// as it does for every door, and a Conn only puts its refusals into Kafka's words.
 package kafka
 
 import (

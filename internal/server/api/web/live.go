@@ -177,9 +177,9 @@ func (v *visit) lagsOf(groups []wire.GroupView) ([]groupLag, error) {
 func (v *visit) topicsOf(groups []wire.GroupView) (map[string]wire.TopicView, error) {
 	topics := map[string]wire.TopicView{}
 	for _, group := range groups {
-		for _, bookmark := range group.Bookmarks {
+		for _, committedOffset := range group.CommittedOffsets {
 			if len(topics) < shownTopics {
-				topics[bookmark.Topic] = wire.TopicView{}
+				topics[committedOffset.Topic] = wire.TopicView{}
 			}
 		}
 	}
@@ -198,12 +198,12 @@ func (v *visit) topicsOf(groups []wire.GroupView) (map[string]wire.TopicView, er
 
 func lagOf(group wire.GroupView, topics map[string]wire.TopicView) groupLag {
 	row, lag, known := groupLag{Name: group.Name, Topics: []string{}}, uint64(0), !group.Censored
-	for _, bookmark := range group.Bookmarks {
-		topic, asked := topics[bookmark.Topic]
+	for _, committedOffset := range group.CommittedOffsets {
+		topic, asked := topics[committedOffset.Topic]
 		known = known && asked && !topic.Denied
-		if behind, exists := topic.Lag(bookmark); exists {
+		if behind, exists := topic.Lag(committedOffset); exists {
 			lag += behind
-			row.Topics = append(row.Topics, bookmark.Topic)
+			row.Topics = append(row.Topics, committedOffset.Topic)
 		}
 	}
 	if row.Topics = slices.Compact(row.Topics); known {

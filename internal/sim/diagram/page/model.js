@@ -5,8 +5,8 @@ const EAST = 14, WEST = 15, FIRST_RELAY = 16, LIMIT = 20; // As in package place
 const FAMILIES = {
   frames: { colour: "#58a6ff", labels: ["Replicate", "Fetch", "Fetched", "SnapshotChunk"] },
   acks: { colour: "#4fd1a1", labels: ["Ack", "Reject", "SnapshotAck"] },
-  votes: { colour: "#d58cff", labels: ["VoteRequest", "Ballot", "TakeOver", "Expel"] },
-  heartbeats: { colour: "#66758a", labels: ["Heartbeat", "HeartbeatReply", "Pulse", "Ping", "Pong"] },
+  votes: { colour: "#d58cff", labels: ["VoteRequest", "VoteResponse", "TimeoutNow", "Expel"] },
+  heartbeats: { colour: "#66758a", labels: ["Heartbeat", "HeartbeatReply", "PeerStatus", "Ping", "Pong"] },
   requests: { colour: "#e8d9b0", labels: [] }, // Every other message.
   fsyncs: { colour: "#ffb224", labels: ["sync", "sync-directory"] },
   "other I/O": { colour: "#8794a7", labels: [] },

@@ -47,7 +47,7 @@ type Config struct {
 	// The host sets it for a replica with `bind` and no security. Elsewhere it is off, since to hang up moves the client
 	// sooner. See journal/kafka-default-clients.md.
 	MayBeProxied bool
-	// Spread is any number. Conversations with different ones send their consumers to different followers.
+	// Spread is any number. Conns with different ones send their consumers to different followers.
 	Spread int
 	// NextTurn counts from 0, for all of a door's conversations together. It spreads clients over the nodes.
 	NextTurn func() int
@@ -68,8 +68,8 @@ type Config struct {
 	ShortOfMemory func() bool
 }
 
-// Conversation is the state of one connection. Only one thread may call it at a time.
-type Conversation struct {
+// Conn is the state of one connection. Only one thread may call it at a time.
+type Conn struct {
 	config Config
 	now    time.Duration
 
@@ -134,12 +134,12 @@ type question struct {
 }
 
 // New begins a conversation.
-func New(config Config) *Conversation {
+func New(config Config) *Conn {
 	config.TopicPartitions = max(1, config.TopicPartitions)
 	if config.Rights == nil {
 		config.Rights = new(access.All())
 	}
-	c := &Conversation{config: config, questions: make(map[wire.RequestID]question)}
+	c := &Conn{config: config, questions: make(map[wire.RequestID]question)}
 	c.fetcher = newFetcher(c)
 	c.client = quirks.NewClient(config.Contests)
 	c.client.Recognize(config.Software)
@@ -148,18 +148,18 @@ func New(config Config) *Conversation {
 }
 
 // Full reports that the connection should not be read for now. So a produce that is read begins at once.
-func (c *Conversation) Full() bool { return len(c.exchanges) >= maxExchanges || c.unbegun > 0 }
+func (c *Conn) Full() bool { return len(c.exchanges) >= maxExchanges || c.unbegun > 0 }
 
 // Held is about how much memory the conversation holds. A response counts until Flush has returned it.
-func (c *Conversation) Held() int {
+func (c *Conn) Held() int {
 	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.client.Bytes() + c.subscriber.bytes
 }
 
-func (c *Conversation) isShortOfMemory() bool {
+func (c *Conn) isShortOfMemory() bool {
 	return c.config.ShortOfMemory != nil && c.config.ShortOfMemory()
 }
 
-func (c *Conversation) grow(x *exchange, bytes int) {
+func (c *Conn) grow(x *exchange, bytes int) {
 	x.bytes += bytes
 	c.exchangeBytes += bytes
 }
@@ -204,7 +204,7 @@ func hasRaisedEpoch(batch wire.Batch) bool {
 }
 
 // FromClient takes in a request.
-func (c *Conversation) FromClient(now time.Duration, request protocol.Request) {
+func (c *Conn) FromClient(now time.Duration, request protocol.Request) {
 	c.now, c.backlog.lastArrival = now, now
 	if last := len(c.exchanges) - 1; last >= 0 && c.exchanges[last].Unfinished {
 		c.produceMore(c.exchanges[last], request)
@@ -218,7 +218,7 @@ func (c *Conversation) FromClient(now time.Duration, request protocol.Request) {
 }
 
 // beginEarly lets no request overtake an earlier one's beginning.
-func (c *Conversation) beginEarly() {
+func (c *Conn) beginEarly() {
 	for c.unbegun > 0 {
 		at := len(c.exchanges) - c.unbegun
 		x := c.exchanges[at]
@@ -232,7 +232,7 @@ func (c *Conversation) beginEarly() {
 func isProduce(x *exchange) bool { return x.Body.Key() == kmsg.Produce.Int16() }
 
 // begin is the one place that every request passes before it has any effect.
-func (c *Conversation) begin(x *exchange) {
+func (c *Conn) begin(x *exchange) {
 	c.unbegun--
 	x.begun, x.deadline = true, c.now+patience
 	if fetch, isFetch := x.Body.(*kmsg.FetchRequest); isFetch {
@@ -259,9 +259,9 @@ func (c *Conversation) begin(x *exchange) {
 	case *kmsg.OffsetForLeaderEpochRequest:
 		c.epochEnds(x, request)
 	case *kmsg.OffsetFetchRequest:
-		c.bookmarks(x, request)
+		c.committedOffsets(x, request)
 	case *kmsg.OffsetDeleteRequest:
-		c.deleteBookmarks(x, request)
+		c.deleteCommittedOffsets(x, request)
 	case *kmsg.OffsetCommitRequest:
 		c.commit(x, request)
 	case *kmsg.ConsumerGroupHeartbeatRequest:
@@ -281,7 +281,7 @@ func (c *Conversation) begin(x *exchange) {
 }
 
 // FromCoordinator takes in the response to the last ToCoordinator.
-func (c *Conversation) FromCoordinator(response kmsg.Response) {
+func (c *Conn) FromCoordinator(response kmsg.Response) {
 	x := c.exchanges[0]
 	x.response = response
 	x.awaited = 0
@@ -292,7 +292,7 @@ func (c *Conversation) FromCoordinator(response kmsg.Response) {
 }
 
 // FromReplica takes in a reply, whose entries may be only lent: then the next Flush's responses are too.
-func (c *Conversation) FromReplica(now time.Duration, reply wire.Message) {
+func (c *Conn) FromReplica(now time.Duration, reply wire.Message) {
 	c.now = now
 	id := wire.ReplyID(reply)
 	if result, ok := reply.(*wire.Result); ok && id == 0 {
@@ -319,7 +319,7 @@ func (c *Conversation) FromReplica(now time.Duration, reply wire.Message) {
 }
 
 // settle deals with the reply to a question, if that is still open.
-func (c *Conversation) settle(id wire.RequestID, reply wire.Message) bool {
+func (c *Conn) settle(id wire.RequestID, reply wire.Message) bool {
 	asked, open := c.questions[id]
 	if open {
 		delete(c.questions, id)
@@ -330,7 +330,7 @@ func (c *Conversation) settle(id wire.RequestID, reply wire.Message) bool {
 }
 
 // Flush returns all effects since the last Flush.
-func (c *Conversation) Flush(now time.Duration) Effects {
+func (c *Conn) Flush(now time.Duration) Effects {
 	c.now, c.effects.WakeAt = now, Never
 	for len(c.exchanges) > 0 && c.effects.HangUp == nil {
 		x := c.exchanges[0]
@@ -367,36 +367,36 @@ func (c *Conversation) Flush(now time.Duration) Effects {
 	return effects
 }
 
-func (c *Conversation) hangUp(reason error) {
+func (c *Conn) hangUp(reason error) {
 	if c.effects.HangUp == nil {
 		c.effects.HangUp = reason
 	}
 }
 
-func (c *Conversation) tell(message wire.Message) {
+func (c *Conn) tell(message wire.Message) {
 	c.effects.ToReplica = append(c.effects.ToReplica, message)
 }
 
-func (c *Conversation) nextID() wire.RequestID {
+func (c *Conn) nextID() wire.RequestID {
 	c.lastID++
 	return c.lastID
 }
 
 // ask sends a message, whose ID it sets, and holds the exchange until the first reply has been dealt with.
-func (c *Conversation) ask(x *exchange, message wire.Message, id *wire.RequestID, then func(wire.Message)) {
+func (c *Conn) ask(x *exchange, message wire.Message, id *wire.RequestID, then func(wire.Message)) {
 	*id = c.nextID()
 	c.await(x, *id, then)
 	c.tell(message)
 }
 
 // await holds the exchange until the next reply with this ID has been dealt with.
-func (c *Conversation) await(x *exchange, id wire.RequestID, then func(wire.Message)) {
+func (c *Conn) await(x *exchange, id wire.RequestID, then func(wire.Message)) {
 	c.questions[id] = question{x, then}
 	x.awaited++
 }
 
 // pause holds the oldest exchange for a time.
-func (c *Conversation) pause(x *exchange, length time.Duration, then func()) {
+func (c *Conn) pause(x *exchange, length time.Duration, then func()) {
 	x.resume, x.resumeAt = then, c.now+length
 	x.awaited++
 }
@@ -416,7 +416,7 @@ func (x *exchange) resumeIfDue(now time.Duration) (wakeAt time.Duration) {
 
 // consult asks for a catalog. A replica that cannot give one is cut off or catching up. It hangs up, because after
 // any error code that would fit, clients ask the same broker again.
-func (c *Conversation) consult(x *exchange, request *wire.CatalogRequest, then func(*wire.Catalog)) {
+func (c *Conn) consult(x *exchange, request *wire.CatalogRequest, then func(*wire.Catalog)) {
 	request.LongLapsed = c.client.NeedsDeadBrokersListed()
 	c.ask(x, request, &request.ID, func(reply wire.Message) {
 		if catalog, ok := reply.(*wire.Catalog); ok {
@@ -442,6 +442,6 @@ func mapped[From, To any](from []From, convert func(From) To) []To {
 }
 
 // write has the leader decide a write. This node forwards it if need be, and always answers.
-func (c *Conversation) write(x *exchange, request wire.Write, then func(*wire.Result)) {
+func (c *Conn) write(x *exchange, request wire.Write, then func(*wire.Result)) {
 	c.ask(x, request, &request.Routing().ID, func(reply wire.Message) { then(reply.(*wire.Result)) })
 }

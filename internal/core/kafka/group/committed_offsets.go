@@ -21,13 +21,13 @@ func noteLength(note string) (units int) {
 
 func (c *Coordinator) commit(call Call, request *kmsg.OffsetCommitRequest) {
 	response := request.ResponseKind().(*kmsg.OffsetCommitResponse)
-	var batch bookmarking
+	var batch committingOffsets
 	for _, topic := range request.Topics {
 		parts := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
 		response.Topics = append(response.Topics, kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: parts})
 		for i, part := range topic.Partitions {
 			parts[i].Partition = part.Partition
-			batch.add(&parts[i].ErrorCode, wire.Bookmark{
+			batch.add(&parts[i].ErrorCode, wire.CommittedOffset{
 				Topic: topic.Topic, Partition: uint32(part.Partition), Offset: part.Offset,
 				Epoch: int64(part.LeaderEpoch), Note: protocol.Text(part.Metadata),
 			})
@@ -35,7 +35,7 @@ func (c *Coordinator) commit(call Call, request *kmsg.OffsetCommitRequest) {
 	}
 	g, code := c.committer(request)
 	if code == protocol.None {
-		g.hasBookmarks = true
+		g.hasCommittedOffsets = true
 	}
 	batch.save(g, code, func() { call.Answer(response) })
 }
@@ -57,14 +57,14 @@ func (c *Coordinator) committer(request *kmsg.OffsetCommitRequest) (*group, prot
 	return g, code
 }
 
-func (c *Coordinator) deleteBookmarks(call Call, request *kmsg.OffsetDeleteRequest) {
+func (c *Coordinator) deleteCommittedOffsets(call Call, request *kmsg.OffsetDeleteRequest) {
 	response := request.ResponseKind().(*kmsg.OffsetDeleteResponse)
 	g, code := c.find(request.Group, protocol.GroupIDNotFound)
 	if response.ErrorCode = code; g == nil {
 		call.Answer(response)
 		return
 	}
-	var batch bookmarking
+	var batch committingOffsets
 	subscribed := g.subscribed(request.Topics)
 	for _, topic := range request.Topics {
 		parts := make([]kmsg.OffsetDeleteResponseTopicPartition, len(topic.Partitions))
@@ -74,7 +74,7 @@ func (c *Coordinator) deleteBookmarks(call Call, request *kmsg.OffsetDeleteReque
 			if parts[i].Partition = part.Partition; inUse {
 				parts[i].ErrorCode = protocol.GroupSubscribedToTopic
 			} else {
-				batch.add(&parts[i].ErrorCode, wire.Bookmark{Topic: topic.Topic, Partition: uint32(part.Partition), Offset: wire.NoOffset})
+				batch.add(&parts[i].ErrorCode, wire.CommittedOffset{Topic: topic.Topic, Partition: uint32(part.Partition), Offset: wire.NoOffset})
 			}
 		}
 	}
@@ -102,35 +102,35 @@ func (g *group) subscribed(topics []kmsg.OffsetDeleteRequestTopic) func(topic st
 	return func(topic string) bool { return inUse[topic] }
 }
 
-// bookmarking is the bookmarks of one request, and where the response wants each one's outcome.
-type bookmarking struct {
-	bookmarks []wire.Bookmark
-	outcomes  []*protocol.Code
-	txn       *wire.GroupTxn // If they are to wait for its commit.
+// committingOffsets is the committed offsets of one request, and where the response wants each one's outcome.
+type committingOffsets struct {
+	committedOffsets []wire.CommittedOffset
+	outcomes         []*protocol.Code
+	txn              *wire.GroupTxn // If they are to wait for its commit.
 }
 
-func (b *bookmarking) add(outcome *protocol.Code, bookmark wire.Bookmark) {
+func (b *committingOffsets) add(outcome *protocol.Code, committedOffset wire.CommittedOffset) {
 	switch {
-	case noteLength(bookmark.Note) > maxNoteLength:
+	case noteLength(committedOffset.Note) > maxNoteLength:
 		*outcome = protocol.OffsetMetadataTooLarge
-	case bookmark.Partition >= wire.MaxPartitions || !wire.IsTopicName(bookmark.Topic) && bookmark.Topic != wire.WholeLogTopic:
+	case committedOffset.Partition >= wire.MaxPartitions || !wire.IsTopicName(committedOffset.Topic) && committedOffset.Topic != wire.WholeLogTopic:
 		*outcome = protocol.UnknownTopicOrPartition
 	default:
-		b.bookmarks, b.outcomes = append(b.bookmarks, bookmark), append(b.outcomes, outcome)
+		b.committedOffsets, b.outcomes = append(b.committedOffsets, committedOffset), append(b.outcomes, outcome)
 	}
 }
 
-// save writes the bookmarks to the log, unless there is a refusal for them all.
-func (b *bookmarking) save(g *group, refusal protocol.Code, then func()) {
+// save writes the committed offsets to the log, unless there is a refusal for them all.
+func (b *committingOffsets) save(g *group, refusal protocol.Code, then func()) {
 	finish := func(code protocol.Code) {
 		for _, outcome := range b.outcomes {
 			*outcome = code
 		}
 		then()
 	}
-	if refusal != protocol.None || len(b.bookmarks) == 0 {
+	if refusal != protocol.None || len(b.committedOffsets) == 0 {
 		finish(refusal)
 		return
 	}
-	g.coordinator.save(wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{Bookmarks: b.bookmarks}, Txn: b.txn}, finish)
+	g.coordinator.save(wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{CommittedOffsets: b.committedOffsets}, Txn: b.txn}, finish)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // commit refuses the offsets of partitions that the user cannot see, and gives the rest to the coordinator.
-func (c *Conversation) commit(x *exchange, request *kmsg.OffsetCommitRequest) {
+func (c *Conn) commit(x *exchange, request *kmsg.OffsetCommitRequest) {
 	names := mapped(request.Topics, func(topic kmsg.OffsetCommitRequestTopic) string { return topic.Topic })
 	c.consult(x, current(names), func(catalog *wire.Catalog) {
 		barred, refused := c.barred(request.Group), make([][]kmsg.OffsetCommitResponseTopicPartition, len(names))
@@ -43,8 +43,8 @@ func (c *Conversation) commit(x *exchange, request *kmsg.OffsetCommitRequest) {
 	})
 }
 
-// deleteBookmarks refuses the topics that the user has no right to, and gives the rest to the coordinator.
-func (c *Conversation) deleteBookmarks(x *exchange, request *kmsg.OffsetDeleteRequest) {
+// deleteCommittedOffsets refuses the topics that the user has no right to, and gives the rest to the coordinator.
+func (c *Conn) deleteCommittedOffsets(x *exchange, request *kmsg.OffsetDeleteRequest) {
 	names := mapped(request.Topics, func(topic kmsg.OffsetDeleteRequestTopic) string { return topic.Topic })
 	c.consult(x, &wire.CatalogRequest{Topics: names}, func(catalog *wire.Catalog) {
 		passed := *request
@@ -69,11 +69,11 @@ func (c *Conversation) deleteBookmarks(x *exchange, request *kmsg.OffsetDeleteRe
 	})
 }
 
-// bookmarks reads groups' committed offsets. They are in the log, so it needs no coordinator.
-func (c *Conversation) bookmarks(x *exchange, request *kmsg.OffsetFetchRequest) {
+// committedOffsets reads groups' committed offsets. They are in the log, so it needs no coordinator.
+func (c *Conn) committedOffsets(x *exchange, request *kmsg.OffsetFetchRequest) {
 	response := x.response.(*kmsg.OffsetFetchResponse)
 	if request.Version < 8 {
-		c.groupBookmarks(x, &wire.CatalogRequest{Linearizable: true, Group: request.Group}, request.Topics,
+		c.groupCommittedOffsets(x, &wire.CatalogRequest{Linearizable: true, Group: request.Group}, request.Topics,
 			func(code protocol.Code, topics []kmsg.OffsetFetchResponseTopic) {
 				response.ErrorCode, response.Topics = code, topics
 			})
@@ -81,7 +81,7 @@ func (c *Conversation) bookmarks(x *exchange, request *kmsg.OffsetFetchRequest) 
 	}
 	c.consult(x, current(nil), func(*wire.Catalog) { // One confirmation does for all the groups.
 		for _, group := range mergeGroups(request.Groups) {
-			c.groupBookmarks(x, &wire.CatalogRequest{Group: group.Group}, unbatched(group.Topics),
+			c.groupCommittedOffsets(x, &wire.CatalogRequest{Group: group.Group}, unbatched(group.Topics),
 				func(code protocol.Code, topics []kmsg.OffsetFetchResponseTopic) {
 					response.Groups = append(response.Groups,
 						kmsg.OffsetFetchResponseGroup{Group: group.Group, ErrorCode: code, Topics: mapped(topics, batched)})
@@ -125,26 +125,26 @@ func batched(topic kmsg.OffsetFetchResponseTopic) kmsg.OffsetFetchResponseGroupT
 	return answer
 }
 
-// groupBookmarks puts a refusal in each partition too, since the oldest version has no code for the whole response.
-func (c *Conversation) groupBookmarks(
+// groupCommittedOffsets puts a refusal in each partition too, since the oldest version has no code for the whole response.
+func (c *Conn) groupCommittedOffsets(
 	x *exchange, request *wire.CatalogRequest, asked []kmsg.OffsetFetchRequestTopic,
 	then func(protocol.Code, []kmsg.OffsetFetchResponseTopic),
 ) {
 	if c.barred(request.Group) {
-		then(protocol.GroupAuthorizationFailed, chooseBookmarks(nil, asked, protocol.GroupAuthorizationFailed))
+		then(protocol.GroupAuthorizationFailed, chooseCommittedOffsets(nil, asked, protocol.GroupAuthorizationFailed))
 		return
 	}
 	c.consult(x, request, func(catalog *wire.Catalog) {
-		var saved, pending []wire.Bookmark
+		var saved, pending []wire.CommittedOffset
 		for _, group := range catalog.Groups {
-			saved, pending = group.Bookmarks, group.Pending
+			saved, pending = group.CommittedOffsets, group.Pending
 		}
-		topics := chooseBookmarks(saved, asked, protocol.None)
+		topics := chooseCommittedOffsets(saved, asked, protocol.None)
 		if x.Body.(*kmsg.OffsetFetchRequest).RequireStable {
 			withholdPending(topics, pending)
 		}
 		for _, topic := range topics {
-			if c.hidden(topic.Topic) { // The session took its bookmarks out, and it must not seem to have none.
+			if c.hidden(topic.Topic) { // The session took its committed offsets out, and it must not seem to have none.
 				for i := range topic.Partitions {
 					topic.Partitions[i].ErrorCode = protocol.TopicAuthorizationFailed
 				}
@@ -155,41 +155,41 @@ func (c *Conversation) groupBookmarks(
 }
 
 // withholdPending has a consumer ask again for the offsets that an open transaction may yet change.
-func withholdPending(topics []kmsg.OffsetFetchResponseTopic, pending []wire.Bookmark) {
+func withholdPending(topics []kmsg.OffsetFetchResponseTopic, pending []wire.CommittedOffset) {
 	for _, topic := range topics {
 		for i, part := range topic.Partitions {
-			asked := wire.Bookmark{Topic: topic.Topic, Partition: uint32(part.Partition)}
-			if _, found := slices.BinarySearchFunc(pending, asked, wire.Bookmark.Compare); found {
+			asked := wire.CommittedOffset{Topic: topic.Topic, Partition: uint32(part.Partition)}
+			if _, found := slices.BinarySearchFunc(pending, asked, wire.CommittedOffset.Compare); found {
 				topic.Partitions[i].Offset, topic.Partitions[i].ErrorCode = wire.NoOffset, protocol.UnstableOffsetCommit
 			}
 		}
 	}
 }
 
-func chooseBookmarks(
-	saved []wire.Bookmark, asked []kmsg.OffsetFetchRequestTopic, code protocol.Code,
+func chooseCommittedOffsets(
+	saved []wire.CommittedOffset, asked []kmsg.OffsetFetchRequestTopic, code protocol.Code,
 ) (topics []kmsg.OffsetFetchResponseTopic) {
-	add := func(bookmark wire.Bookmark) {
-		if last := len(topics) - 1; last < 0 || topics[last].Topic != bookmark.Topic {
-			topics = append(topics, kmsg.OffsetFetchResponseTopic{Topic: bookmark.Topic})
+	add := func(committedOffset wire.CommittedOffset) {
+		if last := len(topics) - 1; last < 0 || topics[last].Topic != committedOffset.Topic {
+			topics = append(topics, kmsg.OffsetFetchResponseTopic{Topic: committedOffset.Topic})
 		}
 		topic := &topics[len(topics)-1]
 		topic.Partitions = append(topic.Partitions, kmsg.OffsetFetchResponseTopicPartition{
-			Partition: int32(bookmark.Partition), Offset: bookmark.Offset,
-			LeaderEpoch: int32(bookmark.Epoch), Metadata: &bookmark.Note, ErrorCode: code,
+			Partition: int32(committedOffset.Partition), Offset: committedOffset.Offset,
+			LeaderEpoch: int32(committedOffset.Epoch), Metadata: &committedOffset.Note, ErrorCode: code,
 		})
 	}
 	if asked == nil {
-		for _, bookmark := range saved {
-			add(bookmark)
+		for _, committedOffset := range saved {
+			add(committedOffset)
 		}
 	}
 	given := make([]bool, len(saved)) // Or a small request could ask for one long note without end.
 	for _, topic := range asked {
 		for _, number := range topic.Partitions {
-			bookmark := wire.Bookmark{Topic: topic.Topic, Partition: uint32(number), Offset: wire.NoOffset, Epoch: -1}
-			if at, found := slices.BinarySearchFunc(saved, bookmark, wire.Bookmark.Compare); !found {
-				add(bookmark)
+			committedOffset := wire.CommittedOffset{Topic: topic.Topic, Partition: uint32(number), Offset: wire.NoOffset, Epoch: -1}
+			if at, found := slices.BinarySearchFunc(saved, committedOffset, wire.CommittedOffset.Compare); !found {
+				add(committedOffset)
 			} else if !given[at] {
 				given[at] = true
 				add(saved[at])
