@@ -33,7 +33,7 @@ func (c *Cleaner) lead() {
 	if c.now < l.orderAt {
 		return
 	}
-	followers := c.Node.InTouch()
+	followers := c.Node.Roster.InTouch()
 	if !slices.ContainsFunc(followers, c.isMember) {
 		followers = nil // A replica that waits to be added takes no order, and may wait for ever.
 	}
@@ -92,7 +92,7 @@ func (c *Cleaner) Propose(planner *state.Planner, propose func(*wire.Pack)) bool
 
 func (c *Cleaner) admits(pack *wire.Pack, planner *state.Planner) bool {
 	cleaning := &c.State.Cleaning
-	room, isKnown := c.Node.Headroom()
+	room, isKnown := c.Node.Space.Headroom()
 	switch {
 	case cleaning.IsStale(pack, c.State.Base(pack.Stream), c.State.Deleted) || cleaning.Has(pack):
 		return false

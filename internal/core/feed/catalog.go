@@ -159,10 +159,10 @@ func (b *catalogBuilder) describeCluster() (work int) {
 	catalog, relays := b.catalog, slices.Clone(b.node.Tree().Neighbours())
 	relays = slices.DeleteFunc(relays, func(relay wire.Member) bool { return relay.ID.IsEdge() }) // They have no Kafka door.
 	catalog.Members = slices.Concat(b.node.Log().Membership().Members, relays)
-	catalog.Alive = append(b.node.InTouch(), b.self)
-	catalog.Lapsed = b.node.LapsedWithin(lapsedFor)
+	catalog.Alive = append(b.node.Roster.InTouch(), b.self)
+	catalog.Lapsed = b.node.Roster.LapsedWithin(lapsedFor)
 	if b.request.LongLapsed {
-		catalog.Lapsed = b.node.LapsedWithin(longLapsedFor)
+		catalog.Lapsed = b.node.Roster.LapsedWithin(longLapsedFor)
 	}
 	for _, relay := range relays {
 		catalog.Alive = append(catalog.Alive, relay.ID)

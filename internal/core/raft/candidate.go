@@ -13,9 +13,10 @@ import (
 // skipped none cannot be won unconfirmed. The chance of sharing one is that of a checksum missing damage.
 const leastTermLeap, termLeapSpread = 64, 1 << 32
 
-// ambition is a replica's wish to lead. A trial changes nothing, so it is no role: it runs while the replica goes on
+// elector stands for election, and votes. A trial, or pre-vote, changes nothing, so it is no role: it runs while the replica goes on
 // following a leader that it means to replace, or waits for the late vote responses of its last election.
-type ambition struct {
+type elector struct {
+	*Node
 	trial   *poll
 	standAt time.Duration // When to begin the next trial, unless there is a good leader.
 }
@@ -27,48 +28,48 @@ type candidate struct {
 }
 
 // mayStand reports whether this replica may begin an election without being asked to.
-func (n *Node) mayStand() bool { return n.mayLead() && !n.endsAtSnapshot() }
+func (e *elector) mayStand() bool { return e.mayLead() && !e.endsAtSnapshot() }
 
-func (n *Node) mayLead() bool {
-	return n.hard.Standing != wire.Lost && n.mayVote() && n.log.Membership().IsVoter(n.config.ID) &&
-		!n.stillLost && !n.Conditions.Leaving && !n.diskIsHung() && !n.lacksCommittedFrames() && !n.claim().isOnOtherDiskIn(n.log)
+func (e *elector) mayLead() bool {
+	return e.hard.Standing != wire.Lost && e.mayVote() && e.log.Membership().IsVoter(e.config.ID) &&
+		!e.disk.stillLost && !e.Conditions.Leaving && !e.judge.diskIsHung() && !e.Evidence.lacksCommittedFrames() && !e.claim().isOnOtherDiskIn(e.log)
 }
 
-func (n *Node) postpone() {
-	n.standAt = n.after(n.timers.IdleTimeout)
+func (e *elector) postpone() {
+	e.standAt = e.after(e.timers.IdleTimeout)
 }
 
-func (n *Node) hasten() { n.standAt = min(n.standAt, n.after(n.timers.CampaignDelay)) }
+func (e *elector) hasten() { e.standAt = min(e.standAt, e.after(e.timers.CampaignDelay)) }
 
-func (n *Node) standForTrial() {
-	n.standAt = n.after(n.timers.PreVoteRetry)
-	_, again := n.role.(*candidate)
-	request := &wire.VoteRequest{Term: n.hard.Term + 1, Trial: true, Again: again}
-	if n.trial != nil && n.trial.isWon {
+func (e *elector) standForTrial() {
+	e.standAt = e.after(e.timers.PreVoteRetry)
+	_, again := e.role.(*candidate)
+	request := &wire.VoteRequest{Term: e.hard.Term + 1, Trial: true, Again: again}
+	if e.trial != nil && e.trial.isWon {
 		// It is waiting to stand. A voter that has meanwhile voted for another must get the chance to say so.
-		n.askForVotes(request, n.send)
+		e.askForVotes(request, e.send)
 		return
 	}
-	n.trial = n.canvass(request, n.send)
+	e.trial = e.canvass(request, e.send)
 }
 
 // advanceTrial turns a trial that is won into an election.
-func (n *Node) advanceTrial() {
-	if !n.mayStand() {
-		n.trial = nil
+func (e *elector) advanceTrial() {
+	if !e.mayStand() {
+		e.trial = nil
 	}
-	if n.trial == nil {
+	if e.trial == nil {
 		return
 	}
-	t := n.trial
-	t.countWaitsEndedBy(n.now + n.timers.PreVoteLead)
+	t := e.trial
+	t.countWaitsEndedBy(e.now + e.timers.PreVoteLead)
 	t.isWon = t.tally(t.votes) != noMandate
 	if !t.isWon {
 		t.reportUnheldGap()
 		t.reportMissingFounders()
 		return
 	}
-	t.countWaitsEndedBy(n.now)
+	t.countWaitsEndedBy(e.now)
 	won := t.mandate()
 	if won == noMandate {
 		return
@@ -79,13 +80,13 @@ func (n *Node) advanceTrial() {
 	}
 	term := t.term
 	// Nobody could tell a sole voter that it has forgotten a term.
-	mayHaveForgotten := n.restartedAlone() && n.hard.Term > 0
+	mayHaveForgotten := e.disk.restartedAlone() && e.hard.Term > 0
 	if mayHaveForgotten || won == unconfirmed || won == hedged || bySoundVoters == unconfirmed || t.mayEndUnconfirmed() {
-		term += leastTermLeap + wire.Term(n.random.Int64N(termLeapSpread))
-	} else if n.log.history.Founding(n.config.Cluster) == 0 {
-		term += n.config.FoundingLeap
+		term += leastTermLeap + wire.Term(e.random.Int64N(termLeapSpread))
+	} else if e.log.history.Founding(e.config.Cluster) == 0 {
+		term += e.config.FoundingLeap
 	}
-	n.standForElection(term, false)
+	e.standForElection(term, false)
 }
 
 // mayEndUnconfirmed reports whether a pre-vote that promises a safe election could become an unconfirmed one, should a voter
@@ -100,7 +101,7 @@ func (p *poll) mayEndUnconfirmed() bool {
 // soundVotes leaves out the voters that are slow or poorly connected.
 func (p *poll) soundVotes() []vote {
 	return slices.DeleteFunc(slices.Clone(p.votes), func(v vote) bool {
-		return v.from != p.config.ID && !p.sound(p.enrol(v.from))
+		return v.from != p.config.ID && !p.judge.sound(p.Roster.enrol(v.from))
 	})
 }
 
@@ -111,7 +112,7 @@ func (p *poll) awaitsSoundVoters() bool {
 	if p.heldAt == 0 {
 		p.heldAt = p.now
 	}
-	return p.majorityAmong(p.sound) && p.now < p.heldAt+2*p.timers.TurnDelay
+	return p.Roster.majorityAmong(p.judge.sound) && p.now < p.heldAt+2*p.timers.TurnDelay
 }
 
 // awaitsRivals reports whether to let other replicas that are winning their pre-votes stand first. Random timeouts alone do
@@ -122,14 +123,14 @@ func (p *poll) awaitsRivals(won mandate) bool {
 		p.wonAt = p.now
 		p.rivalsAhead = p.countRivalsAhead(won)
 	}
-	return p.now < p.wonAt+time.Duration(p.rivalsAhead)*(p.timers.RivalWait+2*p.baseline.Sync)
+	return p.now < p.wonAt+time.Duration(p.rivalsAhead)*(p.timers.RivalWait+2*p.judge.baseline.Sync)
 }
 
 // countRivalsAhead is 0 unless this replica has granted a pre-vote to one that stands first. It then counts those that it has
 // refused too. Others may have granted them theirs, and two replicas that count the same number would stand together.
 func (p *poll) countRivalsAhead(won mandate) int {
 	asking, anyGranted := 0, false
-	for _, rival := range p.peers {
+	for _, rival := range p.Roster.peers {
 		if p.isRecent(rival.preVoteAskedAt) && p.standsFirst(rival, won) {
 			asking++
 			anyGranted = anyGranted || p.isRecent(rival.preVotedAt) && rival.preVotedAt < p.now+p.timers.RivalWait
@@ -147,7 +148,7 @@ func (p *poll) standsFirst(rival *peer, won mandate) bool {
 		return won != unconfirmed // Otherwise it has had the whole wait for a better log, and has not stood.
 	}
 	// One that is far away would not be heard in time anyway, and late in a stall the wait cannot be spared.
-	return rival.id < p.config.ID && !(p.stallIsLong() && p.isFar(rival))
+	return rival.id < p.config.ID && !(p.judge.stallIsLong() && p.judge.isFar(rival))
 }
 
 // isRecent reports whether a pre-vote at this moment belongs to a trial that is still going on.
@@ -155,15 +156,15 @@ func (p *poll) isRecent(moment time.Duration) bool {
 	return moment != 0 && p.now-moment < p.timers.PreVoteRetry.Max+p.timers.RoundTrip
 }
 
-func (n *Node) standForElection(term wire.Term, transfer bool) {
-	n.board.Info(notice.ElectionStarted, "standing for term %d with the log at %v (in a handover: %t)",
-		term, n.log.Last(), transfer)
-	leapt := term >= n.hard.Term+leastTermLeap
-	n.enterTerm(term, n.config.ID)
-	election := n.canvass(&wire.VoteRequest{Term: term, Transfer: transfer}, n.sendOnceSaved)
+func (e *elector) standForElection(term wire.Term, transfer bool) {
+	e.board.Info(notice.ElectionStarted, "standing for term %d with the log at %v (in a handover: %t)",
+		term, e.log.Last(), transfer)
+	leapt := term >= e.hard.Term+leastTermLeap
+	e.enterTerm(term, e.config.ID)
+	election := e.canvass(&wire.VoteRequest{Term: term, Transfer: transfer}, e.sendOnceSaved)
 	election.leapt = leapt
-	n.role = &candidate{poll: election}
-	n.role.advance()
+	e.role = &candidate{poll: election}
+	e.role.advance()
 }
 
 func (c *candidate) receive(from *peer, envelope *wire.Envelope) {
@@ -177,14 +178,14 @@ func (c *candidate) receive(from *peer, envelope *wire.Envelope) {
 }
 
 func (c *candidate) advance() {
-	if c.lacksCommittedFrames() {
+	if c.Evidence.lacksCommittedFrames() {
 		c.becomeFollower()
 		return
 	}
 	if !c.storage.StateSaved() {
 		c.askedAt = c.now
-		c.standAt = c.after(c.timers.VoteTimeout)
-		c.vacantAt = c.standAt + 3*c.diskTime()
+		c.elector.standAt = c.after(c.timers.VoteTimeout)
+		c.turns.vacantAt = c.elector.standAt + 3*c.diskTime()
 		return
 	}
 	c.countWaitsEndedBy(c.now)
@@ -192,13 +193,13 @@ func (c *candidate) advance() {
 	case won != noMandate:
 		c.becomeLeader(won, c.votes)
 	case c.tally(c.votes) != noMandate: // It is only waiting for a better mandate.
-		c.trial = nil
+		c.elector.trial = nil
 	case !c.split && len(c.votes) >= majority(len(c.log.seats)) && !c.awaitsAnswer():
-		c.split, c.vacantAt = true, c.now
-		c.hasten()
-	case c.now < c.standAt+3*c.diskTime(): // A rival may be winning, and be as slow to hear of it.
-	case c.mayStand():
-		c.standForTrial()
+		c.split, c.turns.vacantAt = true, c.now
+		c.elector.hasten()
+	case c.now < c.elector.standAt+3*c.diskTime(): // A rival may be winning, and be as slow to hear of it.
+	case c.elector.mayStand():
+		c.elector.standForTrial()
 	default:
 		c.becomeFollower()
 	}

@@ -183,8 +183,8 @@ func (c *cluster) turn(m *machine) (busy bool) {
 		m.Receive(envelope)
 	}
 	busy, m.inbox = len(m.inbox) > 0, nil
-	if _, following := m.role.(*follower); following && m.trial == nil && c.intercept == nil {
-		m.standAt = math.MaxInt64
+	if _, following := m.role.(*follower); following && m.elector.trial == nil && c.intercept == nil {
+		m.elector.standAt = math.MaxInt64
 	}
 	m.Advance()
 	for _, envelope := range m.Emit() {
@@ -194,7 +194,7 @@ func (c *cluster) turn(m *machine) (busy bool) {
 			busy = c.deliver(envelope) || busy
 		}
 	}
-	m.key = m.ProofKey()
+	m.key = m.Proofs.Key()
 	m.anchor = cmp.Or(m.Counted(), m.anchor)
 	m.damaged = m.damaged && (m.disk.saved.hard.Standing != wire.Proven)
 	c.report(m)

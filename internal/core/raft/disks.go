@@ -41,6 +41,6 @@ func (from *peer) mustStop(n *Node, envelope *wire.Envelope) bool {
 	if !n.log.committedDisks.Retires(from.id, envelope.Disk) {
 		return false
 	}
-	successorIsHeard := !from.claim().isRetiredIn(n.log) && n.heardWithin(from, n.timers.ElectionTimeout)
+	successorIsHeard := !from.claim().isRetiredIn(n.log) && n.Roster.heardWithin(from, n.timers.ElectionTimeout)
 	return successorIsHeard || n.Leader() != 0 && n.hard.Standing == wire.Proven
 }

@@ -23,7 +23,7 @@ func TestALostElectionCastsNoDoubtOnALaterRun(t *testing.T) {
 	for _, mode := range []string{"", " strict"} {
 		c := &cluster{t: t}
 		c.run("cluster 5" + mode + "; elect 1; partition 1 3 4 | 2 5; start 5; wait 200ms; partition 1 3 4")
-		c.machine("2").standForElection(c.machine("2").Term()+1, false) // The pre-votes came just before the split.
+		c.machine("2").elector.standForElection(c.machine("2").Term()+1, false) // The pre-votes came just before the split.
 		c.run("partition 1 3 4 5; start 5; wait 1s; kill 1 4; heal")
 		if !c.resumes("3", "5") {
 			t.Errorf("%s\nthree sound replicas elect nobody", &c.output)

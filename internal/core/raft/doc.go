@@ -19,7 +19,7 @@
 // # Disks that forget
 //
 // Raft assumes that a disk keeps what it has synced. Here a replica may come back with an old or empty disk, having
-// forgotten votes and acknowledgements, and it may not know. So each run of a replica has a random boot number and a
+// forgotten votes and acknowledgements, and it may not know. So each run of a replica has a random incarnation and a
 // wire.Standing, and only Proven replicas count toward a commit, a read or the leader's quorum.
 //
 //	restart ──> Unproven ──── admitted by a leader ────> Proven
@@ -28,7 +28,7 @@
 //	               v                                       │
 //	empty, copied or damaged disk ──────> Lost ────────────┘
 //
-// A leader admits a replica once it holds a frame that names its boot number (runs.go), and
+// A leader admits a replica once it holds a frame that names its incarnation (runs.go), and
 // that frame has committed without it. Whatever the replica once acknowledged lies before that frame. Any candidate it
 // once voted for lacks the frame, so the majority that holds it will refuse that candidate.
 //

@@ -64,8 +64,8 @@ func (f *follower) takeEarlyFrames() {
 	if len(f.early.messages) == 0 {
 		return
 	}
-	leader := f.find(f.leader)
-	if leader == nil || f.Leader() == 0 || leader.incarnation != f.leaderBoot || leader.isDoubtedIn(f.hard.Term) {
+	leader := f.Roster.find(f.leader)
+	if leader == nil || f.Leader() == 0 || leader.incarnation != f.leaderRun || leader.isDoubtedIn(f.hard.Term) {
 		f.early = earlyFrames{} // They might not be accepted if they arrived now.
 	}
 	f.early.release(f.Node, func(message *wire.Replicate) { f.receiveFrames(leader, message) })

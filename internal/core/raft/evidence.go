@@ -19,113 +19,127 @@ import (
 // alarmInterval is how often a warning about evidence is repeated while its cause lasts.
 const alarmInterval = time.Minute
 
-// Evidence log summaries the longest committed log that this replica has heard of. It is zero if the replica's own commit
-// position has reached that. The caller must not change it.
-func (n *Node) Evidence() wire.LogSummary { return n.evidence }
-
-// EvidenceIsUrgent reports whether the evidence should be saved at once, because it may be all that keeps this replica from
-// electing a log that lacks committed frames. Under a leader it changes with every peer status, and is saved only now and then.
-func (n *Node) EvidenceIsUrgent() bool {
-	return n.Leader() == 0 && n.lacksCommittedFrames()
+// Evidence is what this replica has heard of commits beyond its own, and of who holds them.
+type Evidence struct {
+	*Node
+	furthest wire.LogSummary
+	// wanted is the latest result of wantedCommit, and wantedSince when it last changed.
+	wanted      wire.LogID
+	wantedSince time.Duration
+	// shortQuorum is the peers that, with this replica, were seen at shortQuorumAt to be a majority that lacks committed frames.
+	shortQuorum       []wire.NodeID
+	shortQuorumAt     time.Duration
+	nextForkAlarmAt   time.Duration
+	nextHolderAlarmAt time.Duration
 }
 
-// RecordEvidence takes note of how far another log is known to be committed.
-func (n *Node) RecordEvidence(other *wire.LogSummary) {
-	if n.hasForkedFrom(other) {
-		n.reportFork(other.Commit)
+// Furthest describes the longest committed log that this replica has heard of. It is zero if the replica's own commit
+// position has reached that. The caller must not change it.
+func (e *Evidence) Furthest() wire.LogSummary { return e.furthest }
+
+// IsUrgent reports whether the evidence should be saved at once, because it may be all that keeps this replica from
+// electing a log that lacks committed frames. Under a leader it changes with every peer status, and is saved only now and then.
+func (e *Evidence) IsUrgent() bool {
+	return e.Leader() == 0 && e.lacksCommittedFrames()
+}
+
+// Record takes note of how far another log is known to be committed.
+func (e *Evidence) Record(other *wire.LogSummary) {
+	if e.hasForkedFrom(other) {
+		e.reportFork(other.Commit)
 		return
 	}
-	if other.Commit.End > max(n.evidence.Commit.End, n.log.Commit().End) {
-		n.evidence = other.Committed()
+	if other.Commit.End > max(e.furthest.Commit.End, e.log.Commit().End) {
+		e.furthest = other.Committed()
 	}
 }
 
 // hasForkedFrom reports whether this log and another have committed different frames at the same position.
-func (n *Node) hasForkedFrom(other *wire.LogSummary) bool {
-	if other.Commit.End <= n.log.Commit().End {
-		return !n.log.Passes(other.Commit)
+func (e *Evidence) hasForkedFrom(other *wire.LogSummary) bool {
+	if other.Commit.End <= e.log.Commit().End {
+		return !e.log.Passes(other.Commit)
 	}
-	return other.Lacks(n.log.Commit())
+	return other.Lacks(e.log.Commit())
 }
 
 // reportFork raises the alarm for evidence that has come too late. The cluster goes on, and its leader tells the bearer
 // of the evidence to stop (see receiveReject).
-func (n *Node) reportFork(other wire.LogID) {
-	n.proofs.latest = "" // It may be of the other history.
-	if n.now < n.nextForkAlarmAt {
+func (e *Evidence) reportFork(other wire.LogID) {
+	e.Proofs.latest = "" // It may be of the other history.
+	if e.now < e.nextForkAlarmAt {
 		return
 	}
-	n.nextForkAlarmAt = n.now + alarmInterval
-	n.board.Warn(notice.HistoryForked, "acknowledged entries have been lost: this log is committed to %v, and a different "+
+	e.nextForkAlarmAt = e.now + alarmInterval
+	e.board.Warn(notice.HistoryForked, "acknowledged entries have been lost: this log is committed to %v, and a different "+
 		"one to %v. The cluster resumed unconfirmed while a disk was rolled back. See 'A forked replica' in the runbook",
-		n.log.Commit(), other)
+		e.log.Commit(), other)
 }
 
-// expireEvidence drops evidence that this replica's own commit position has reached, or has contradicted.
-func (n *Node) expireEvidence() {
-	if n.evidence.Commit.End == 0 {
+// expire drops evidence that this replica's own commit position has reached, or has contradicted.
+func (e *Evidence) expire() {
+	if e.furthest.Commit.End == 0 {
 		return
 	}
-	evidence := n.evidence
-	if n.hasForkedFrom(&evidence) {
-		n.reportFork(evidence.Commit)
-		n.evidence = wire.LogSummary{}
-	} else if evidence.Commit.End <= n.log.Commit().End {
-		n.evidence = wire.LogSummary{}
+	evidence := e.furthest
+	if e.hasForkedFrom(&evidence) {
+		e.reportFork(evidence.Commit)
+		e.furthest = wire.LogSummary{}
+	} else if evidence.Commit.End <= e.log.Commit().End {
+		e.furthest = wire.LogSummary{}
 	}
 }
 
 // reportMissingHolder tells the operator why a connected majority elects nobody.
-func (n *Node) reportMissingHolder() {
-	if n.config.ID.IsRelay() {
+func (e *Evidence) reportMissingHolder() {
+	if e.config.ID.IsRelay() {
 		return // It elects nobody, though beside a sole voter it counts itself a majority.
 	}
-	stalled := n.now-n.stalledSince > n.timers.Grace
-	if !stalled || n.now < n.nextHolderAlarmAt {
+	stalled := e.now-e.stalledSince > e.timers.Grace
+	if !stalled || e.now < e.nextHolderAlarmAt {
 		return
 	}
-	if !(diagnosis{n}).lacksHolder() {
+	if !(diagnosis{e.Node}).lacksHolder() {
 		return
 	}
-	commit, _ := n.wantedCommit()
-	n.nextHolderAlarmAt = n.now + alarmInterval
-	n.board.Warn(notice.HolderAwaited, "the log is known to be committed to %v, and no replica in touch has that much. "+
+	commit, _ := e.wantedCommit()
+	e.nextHolderAlarmAt = e.now + alarmInterval
+	e.board.Warn(notice.HolderAwaited, "the log is known to be committed to %v, and no replica in touch has that much. "+
 		"Waiting for one that does: see 'Waiting for a holder' in the runbook", commit)
 }
 
-// evidenceRulesOut reports whether a candidate's log lacks a frame that is known to be committed. If that log has
+// rulesOut reports whether a candidate's log lacks a frame that is known to be committed. If that log has
 // committed something else in its place, the cluster has already resumed without the frame, and must go on.
-func (n *Node) evidenceRulesOut(candidate *wire.LogSummary) bool {
-	return candidate.Lacks(n.evidence.Commit) && !n.evidence.Lacks(candidate.Commit)
+func (e *Evidence) rulesOut(candidate *wire.LogSummary) bool {
+	return candidate.Lacks(e.furthest.Commit) && !e.furthest.Lacks(candidate.Commit)
 }
 
 // lacksCommittedFrames is evidenceRulesOut for this replica's own log.
-func (n *Node) lacksCommittedFrames() bool {
-	return !n.log.Passes(n.evidence.Commit) && !n.hasForkedFrom(&n.evidence)
+func (e *Evidence) lacksCommittedFrames() bool {
+	return !e.log.Passes(e.furthest.Commit) && !e.hasForkedFrom(&e.furthest)
 }
 
-// evidenceContradicts reports whether some other frame is known to be committed at this one's position.
-func (n *Node) evidenceContradicts(frame wire.Frame) bool {
-	return frame.Start() < n.evidence.Commit.End && n.evidence.Lacks(frame.LogID())
+// contradicts reports whether some other frame is known to be committed at this one's position.
+func (e *Evidence) contradicts(frame wire.Frame) bool {
+	return frame.Start() < e.furthest.Commit.End && e.furthest.Lacks(frame.LogID())
 }
 
-// evidenceContradictsPrefix reports whether this log, up to a position, has parted from one that is known to be committed.
-func (n *Node) evidenceContradictsPrefix(end wire.Position) bool {
-	if end <= n.log.Commit().End {
+// contradictsPrefix reports whether this log, up to a position, has parted from one that is known to be committed.
+func (e *Evidence) contradictsPrefix(end wire.Position) bool {
+	if end <= e.log.Commit().End {
 		return false
 	}
-	if end >= n.evidence.Commit.End {
-		return !n.log.Passes(n.evidence.Commit)
+	if end >= e.furthest.Commit.End {
+		return !e.log.Passes(e.furthest.Commit)
 	}
-	return n.evidence.Lacks(n.log.markAt(end))
+	return e.furthest.Lacks(e.log.markAt(end))
 }
 
-// commitByEvidence commits the frames of this log that the evidence covers. It is called before any frame is dropped,
+// commitCovered commits the frames of this log that the evidence covers. It is called before any frame is dropped,
 // so that a replica never discards what it knows to be committed.
-func (n *Node) commitByEvidence() {
-	for _, frame := range n.log.framesFrom(n.log.Commit().End) {
-		if n.evidence.TermStarts.Passes(frame.LogID(), n.evidence.Commit.End) {
-			n.log.commitTo(frame.End())
+func (e *Evidence) commitCovered() {
+	for _, frame := range e.log.framesFrom(e.log.Commit().End) {
+		if e.furthest.TermStarts.Passes(frame.LogID(), e.furthest.Commit.End) {
+			e.log.commitTo(frame.End())
 		}
 	}
 }
@@ -162,11 +176,11 @@ func recordsUnconfirmed(frame wire.Frame) (found bool) {
 func (n *Node) endsAtSnapshot() bool { return n.joinedAt != 0 && n.joinedAt == n.log.Last().End }
 
 // wantedCommit is the committed log that this replica needs some other to hold, if there is one.
-func (n *Node) wantedCommit() (commit wire.LogID, wanted bool) {
-	if n.lacksCommittedFrames() {
-		return n.evidence.Commit, true
+func (e *Evidence) wantedCommit() (commit wire.LogID, wanted bool) {
+	if e.lacksCommittedFrames() {
+		return e.furthest.Commit, true
 	}
-	return n.log.Commit(), n.endsAtSnapshot()
+	return e.log.Commit(), e.endsAtSnapshot()
 }
 
 func holds(p *peer, commit wire.LogID) bool {
@@ -175,10 +189,10 @@ func holds(p *peer, commit wire.LogID) bool {
 
 // isSoleHolder reports whether this replica lacks committed frames that only one replica in touch has. Any majority of
 // intact disks must then include that replica.
-func (n *Node) isSoleHolder(holder *peer) bool {
-	commit, wanted := n.wantedCommit()
-	return wanted && !slices.ContainsFunc(n.peers, func(p *peer) bool {
-		return p != holder && n.heardWithin(p, n.timers.Grace) && holds(p, commit)
+func (e *Evidence) isSoleHolder(holder *peer) bool {
+	commit, wanted := e.wantedCommit()
+	return wanted && !slices.ContainsFunc(e.Roster.peers, func(p *peer) bool {
+		return p != holder && e.Roster.heardWithin(p, e.timers.Grace) && holds(p, commit)
 	})
 }
 
@@ -187,41 +201,59 @@ func (n *Node) isSoleHolder(holder *peer) bool {
 // If a whole majority has been seen to lack committed frames, one of its disks was rolled back. Promise 5 then owes that
 // majority nothing, even once it has been sent those frames. So their holder keeps its turn for the rest of its log, until
 // some other replica is heard.
-func (n *Node) noteSoleHolder() {
-	if n.shortQuorumAt <= n.stalledSince {
-		n.shortQuorum = nil
+func (e *Evidence) noteSoleHolder() {
+	if e.shortQuorumAt <= e.stalledSince {
+		e.shortQuorum = nil
 	}
-	commit, _ := n.wantedCommit()
-	if commit != n.wanted {
-		n.wanted = commit
-		n.wantedSince = n.now
+	commit, _ := e.wantedCommit()
+	if commit != e.wanted {
+		e.wanted = commit
+		e.wantedSince = e.now
 	}
-	stalled := n.now-n.stalledSince > n.timers.Grace
+	stalled := e.now-e.stalledSince > e.timers.Grace
 	// A peer status may be late, and older than the commit. It shows a lack only if it was sent after we knew of that commit.
-	lacks := func(p *peer) bool { return p.peerStatusSentAfter > n.wantedSince && !holds(p, commit) }
+	lacks := func(p *peer) bool { return p.peerStatusSentAfter > e.wantedSince && !holds(p, commit) }
 	var others []*peer
-	for _, p := range n.peers {
-		if holds(p, commit) && n.isSoleHolder(p) {
-			p.neededAt = n.now
-			if stalled && n.majorityAmong(lacks) {
-				n.noteShortQuorum(p)
+	for _, p := range e.Roster.peers {
+		if holds(p, commit) && e.isSoleHolder(p) {
+			p.neededAt = e.now
+			if stalled && e.Roster.majorityAmong(lacks) {
+				e.noteShortQuorum(p)
 			}
 		}
-		if n.heardWithin(p, n.timers.Grace) && !slices.Contains(n.shortQuorum, p.id) {
+		if e.Roster.heardWithin(p, e.timers.Grace) && !slices.Contains(e.shortQuorum, p.id) {
 			others = append(others, p)
 		}
 	}
-	if n.shortQuorum != nil && len(others) == 1 {
-		others[0].neededAt = n.now
+	if e.shortQuorum != nil && len(others) == 1 {
+		others[0].neededAt = e.now
 	}
 }
 
-func (n *Node) noteShortQuorum(holder *peer) {
-	n.shortQuorumAt = n.now
-	n.shortQuorum = nil
-	for _, p := range n.peers {
-		if p != holder && n.now < p.countsUntil {
-			n.shortQuorum = append(n.shortQuorum, p.id)
+func (e *Evidence) noteShortQuorum(holder *peer) {
+	e.shortQuorumAt = e.now
+	e.shortQuorum = nil
+	for _, p := range e.Roster.peers {
+		if p != holder && e.now < p.countsUntil {
+			e.shortQuorum = append(e.shortQuorum, p.id)
 		}
+	}
+}
+
+// Take takes in whatever a message from another replica says of commits. That is true whichever run or term the
+// message was meant for. Receive calls it, so it is needed only for an envelope that is held back.
+func (e *Evidence) Take(envelope *wire.Envelope) {
+	if envelope.From.IsRelay() || e.config.ID.IsRelay() {
+		return
+	}
+	switch body := envelope.Body.(type) {
+	case *wire.Heartbeat:
+		e.Proofs.trust(body.Proof)
+	case *wire.Replicate:
+		e.Proofs.trust(body.Proof)
+	case *wire.Forwarded:
+		e.Proofs.trust(body.Proof)
+	case *wire.VoteRequest:
+		e.Record(&body.LogSummary)
 	}
 }

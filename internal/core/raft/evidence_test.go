@@ -24,7 +24,7 @@ func TestALatePulseDoesNotShowAShortQuorum(t *testing.T) {
 	run := c.run
 	run("cluster 5; elect 1; wait 100ms")
 	n4, n5 := c.machine("4"), c.machine("5")
-	late := n5.envelope(n4.id, n4.config.Incarnation, n5.peerStatusFor(n5.find(n4.id)))
+	late := n5.envelope(n4.id, n4.config.Incarnation, n5.Roster.statusFor(n5.Roster.find(n4.id)))
 
 	// n1, n2 and n5 commit a frame. n2 takes one more, so it has the best log, but it never stands.
 	run("partition 1 2 5 | 3 4; propose 1; partition 1 2 | 3 4 5; propose 1; kill 1; start 3 5; heal; wait 2s")
@@ -99,11 +99,11 @@ func TestNoSnapshotIsTakenFromAForkedReplica(t *testing.T) {
 		c.run("lose Expel; heal; wipe 2")
 		for range 100 {
 			c.run("wait 20ms")
-			if c.machine("2").SnapshotSource() == 1 {
+			if c.machine("2").Snapshots.Sender() == 1 {
 				t.Fatalf("with a leader: %t. n2 asks n1, whose history has been lost", withLeader)
 			}
 		}
-		if withLeader && c.machine("2").SnapshotSource() == 0 {
+		if withLeader && c.machine("2").Snapshots.Sender() == 0 {
 			t.Error("n2 asks nobody for a snapshot")
 		}
 	}

@@ -13,7 +13,7 @@ import (
 type follower struct {
 	*Node
 	leader        wire.NodeID      // 0 until one is heard in this term.
-	leaderBoot    wire.Incarnation // A leader keeps one run for its whole term, whatever late envelopes of its earlier runs say.
+	leaderRun     wire.Incarnation // A leader keeps one run for its whole term, whatever late envelopes of its earlier runs say.
 	heardAt       time.Duration
 	partArrivedAt time.Duration // When more of a long message last came from it.
 	gone          bool          // The leader is known to have died or stepped down.
@@ -49,16 +49,16 @@ type debt struct {
 }
 
 func (n *Node) becomeFollower() {
-	n.role, n.trial = &follower{Node: n}, nil
-	n.postpone()
+	n.role, n.elector.trial = &follower{Node: n}, nil
+	n.elector.postpone()
 }
 
 // becomeFollowerKeepingDeadline is for a new term that brings no leader. A candidate that cannot win must not keep
 // putting off those that can.
 func (n *Node) becomeFollowerKeepingDeadline() {
-	standAt, led := n.standAt, n.Role() == wire.Leader
+	standAt, led := n.elector.standAt, n.Role() == wire.Leader
 	if n.becomeFollower(); !led {
-		n.standAt = standAt
+		n.elector.standAt = standAt
 	}
 }
 
@@ -80,8 +80,8 @@ func (f *follower) receive(from *peer, envelope *wire.Envelope) {
 	case *wire.BallastAck:
 		f.race.receiveAck(f.now, from.id, body)
 	case *wire.TimeoutNow:
-		if f.mayLead() {
-			f.standForElection(f.hard.Term+1, true)
+		if f.elector.mayLead() {
+			f.elector.standForElection(f.hard.Term+1, true)
 		}
 	}
 }
@@ -90,11 +90,11 @@ func (f *follower) hear(leader *peer) {
 	if f.leader != leader.id {
 		f.board.Info(notice.LeaderFound, "following replica %d in term %d", leader.id, f.hard.Term)
 		// Two leaders can share a term only if a rolled-back disk voted twice, so trust nothing from the other.
-		*f = follower{Node: f.Node, leader: leader.id, leaderBoot: leader.incarnation, judgedAt: f.now}
-		f.monitor.Follow(f.now)
-		f.trial = nil
-		f.standAt = f.after(f.campaignDelay())
-		leader.awaitedAt = f.firstInStall(leader.awaitedAt)
+		*f = follower{Node: f.Node, leader: leader.id, leaderRun: leader.incarnation, judgedAt: f.now}
+		f.judge.monitor.Follow(f.now)
+		f.elector.trial = nil
+		f.elector.standAt = f.after(f.campaignDelay())
+		leader.awaitedAt = f.bet.firstInStall(leader.awaitedAt)
 		f.reads.askAgain()
 		if f.hard.Vote == 0 {
 			// This disk may have forgotten a vote in this term. The next run starts Unproven, so this need not be saved.
@@ -105,7 +105,7 @@ func (f *follower) hear(leader *peer) {
 }
 
 func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
-	f.recordSighting(wire.Sighting{Node: f.config.ID, Reached: heartbeat.Reached})
+	f.disk.recordSighting(wire.Sighting{Node: f.config.ID, Reached: heartbeat.Reached})
 	f.learnCommit(heartbeat.Commit)
 	if f.log.Last().End >= f.tailed.end {
 		f.tailed = debt{end: heartbeat.Last, at: f.now}
@@ -116,11 +116,11 @@ func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
 		f.largeUnderWay = f.largeUnderWay || heartbeat.Receiving
 		f.race.noteSlowMessage(f.now, heartbeat.SlowArrivalRate)
 	}
-	if f.trustsLeader() {
-		f.trial = nil
+	if f.judge.trustsLeader() {
+		f.elector.trial = nil
 	}
 	if heartbeat.Admit {
-		f.admit()
+		f.disk.admit()
 	}
 	if heartbeat.Round != 0 {
 		f.send(leader, &wire.HeartbeatReply{Round: heartbeat.Round})
@@ -136,7 +136,7 @@ func (f *follower) receiveFrames(leader *peer, message *wire.Replicate) {
 		return
 	}
 	after := wire.Tip{LogID: message.After, Digest: message.AfterDigest}
-	reused, found := f.findReusedMark(after, message.Frames)
+	reused, found := f.memory.findReusedMark(after, message.Frames)
 	if found {
 		leader.compared.noteReused(f.hard.Term, reused)
 	}
@@ -164,12 +164,12 @@ func (f *follower) extend(matched wire.LogID, frames []wire.Frame) {
 // take puts a frame in the log, in place of anything that is there.
 func (f *follower) take(frame wire.Frame) bool {
 	if frame.Start() < f.log.Last().End {
-		f.commitByEvidence()
+		f.Evidence.commitCovered()
 	}
 	if frame.Start() < f.log.Commit().End {
 		return false // The histories have forked. The leader's next probe shows it that.
 	}
-	if f.evidenceContradicts(frame) && frame.End() > f.leaderCommit {
+	if f.Evidence.contradicts(frame) && frame.End() > f.leaderCommit {
 		return false // There is still time to keep this leader from committing a fork.
 	}
 	if !f.storage.HasRoom(frame.Start()) {
@@ -237,17 +237,17 @@ func (f *follower) advance() {
 		f.judgeLeader()
 	}
 	if f.Leader() != 0 {
-		f.giveTurn(f.leader)
+		f.turns.give(f.leader)
 	}
 	switch {
-	case f.trustsLeader():
-		f.vacantAt = f.now
+	case f.judge.trustsLeader():
+		f.turns.vacantAt = f.now
 		f.reported = false
 		f.putOffStanding()
-	case f.voteResponseUnsent():
-		f.vacantAt = f.now + f.timers.ElectionTimeout
-		f.postpone()
-	case f.now >= f.standAt && f.mayStand():
+	case f.elector.voteUnsent():
+		f.turns.vacantAt = f.now + f.timers.ElectionTimeout
+		f.elector.postpone()
+	case f.now >= f.elector.standAt && f.elector.mayStand():
 		f.challenge()
 	}
 }
@@ -256,7 +256,7 @@ func (f *follower) advance() {
 func (f *follower) emit() {
 	f.sendProbe()
 	match := min(f.matched, f.storage.Durable())
-	if f.evidenceContradictsPrefix(match) {
+	if f.Evidence.contradictsPrefix(match) {
 		return // It took some of these frames before the evidence came. An acknowledgement could commit a fork.
 	}
 	if f.leader != 0 && f.storage.StateSaved() && (match > f.acked || f.ackOwed) {
@@ -264,7 +264,7 @@ func (f *follower) emit() {
 		f.Send(f.leader, &wire.Ack{Match: match, Digest: f.log.digestEnding(match), Arrived: f.matched})
 	}
 	if f.storage.StateSaved() {
-		f.noteAcknowledged(f.acked) // It may have been admitted since.
+		f.disk.noteAcknowledged(f.acked) // It may have been admitted since.
 	}
 }
 
@@ -279,7 +279,7 @@ func (n *Node) Join(base Base, term wire.Term) (replaced bool) {
 		n.becomeFollowerKeepingDeadline()
 	}
 	if !n.log.Passes(base.LogID) && n.Role() != wire.Leader {
-		n.commitByEvidence()
+		n.Evidence.commitCovered()
 	}
 	switch commit := n.log.Commit(); {
 	case n.log.hasOtherFrameAt(wire.Tip{LogID: base.LogID, Digest: base.Digest}):
@@ -328,7 +328,7 @@ func (n *Node) leaveContradictedTerm(base wire.LogID) {
 //
 // It is not enough that the leader sent it. That replica may since have stepped down, and taken a snapshot of another history.
 func (f *follower) joined(base wire.LogID, replaced bool) {
-	leaderLog := &f.enrol(f.leader).peerStatus.LogSummary
+	leaderLog := &f.Roster.enrol(f.leader).peerStatus.LogSummary
 	inLeaderLog := leaderLog.Last.Term == f.hard.Term && leaderLog.TermStarts.Passes(base, leaderLog.Last.End)
 	if inLeaderLog || base.Term == f.hard.Term {
 		f.matched = max(f.matched, base.End)

@@ -15,55 +15,55 @@ import (
 // treat it like a holder that is down: they resume unconfirmed, or under strict recovery they wait for the operator.
 
 // furthestHeld is the furthest that this replica's log is known to have reached, on this disk or an earlier one.
-func (n *Node) furthestHeld() wire.LogID {
-	marks := []wire.LogID{n.log.Last(), n.hard.Held, n.config.Anchored, n.sightingOf(n.config.ID)}
+func (d *ownDisk) furthestHeld() wire.LogID {
+	marks := []wire.LogID{d.log.Last(), d.hard.Held, d.config.Anchored, d.sightingOf(d.config.ID)}
 	return slices.MaxFunc(marks, wire.LogID.Compare)
 }
 
 // heldMoreThan reports whether this replica is Lost, and has held a better log than one which ends here. It does not matter if
 // what is left of its log calls it a learner: its promotion may be among the frames that it has lost.
-func (n *Node) heldMoreThan(last wire.LogID) bool {
-	return n.hard.Standing == wire.Lost && n.furthestHeld().Compare(last) > 0
+func (d *ownDisk) heldMoreThan(last wire.LogID) bool {
+	return d.hard.Standing == wire.Lost && d.furthestHeld().Compare(last) > 0
 }
 
 // reportForgottenFrames tells the operator why strict recovery elects nobody, although every voter is there.
-func (n *Node) reportForgottenFrames() {
-	patience := n.timers.Grace
-	if !n.config.StrictRecovery {
+func (d *ownDisk) reportForgottenFrames() {
+	patience := d.timers.Grace
+	if !d.config.StrictRecovery {
 		// It cannot see whether the others have the setting. Without it they would have resumed unconfirmed by then.
-		patience += n.timers.Grace + n.timers.BetterLogWait + n.timers.ExtraLogWait
+		patience += d.timers.Grace + d.timers.BetterLogWait + d.timers.ExtraLogWait
 	}
-	stalled := n.Leader() == 0 && n.now-n.stalledSince > patience
-	if !stalled || n.now < n.nextForgottenAlarmAt || !n.heldMoreThan(wire.LogID{}) {
+	stalled := d.Leader() == 0 && d.now-d.stalledSince > patience
+	if !stalled || d.now < d.nextAlarmAt || !d.heldMoreThan(wire.LogID{}) {
 		return
 	}
 	mayYetWin := func(p *peer) bool {
-		isGoodEnough := p.standing != wire.Lost && !n.heldMoreThan(p.peerStatus.Last)
+		isGoodEnough := p.standing != wire.Lost && !d.heldMoreThan(p.peerStatus.Last)
 		// What is left of this log may list voters that have since been removed.
-		isRemoved := slices.ContainsFunc(n.peers, func(other *peer) bool { return slices.Contains(other.peerStatus.Removed, p.id) })
-		return n.log.Membership().IsVoter(p.id) && !isRemoved && (!n.inTouch(p) || isGoodEnough)
+		isRemoved := slices.ContainsFunc(d.Roster.peers, func(other *peer) bool { return slices.Contains(other.peerStatus.Removed, p.id) })
+		return d.log.Membership().IsVoter(p.id) && !isRemoved && (!d.Roster.inTouch(p) || isGoodEnough)
 	}
-	if slices.ContainsFunc(n.peers, mayYetWin) {
+	if slices.ContainsFunc(d.Roster.peers, mayYetWin) {
 		return
 	}
 	// An empty log lists no voters to wait for. And without the setting, a stall shows nothing unless the others could have ended it.
-	if (len(n.log.seats) == 0 || !n.config.StrictRecovery) && !n.refusesIntactMajority() {
+	if (len(d.log.seats) == 0 || !d.config.StrictRecovery) && !d.refusesIntactMajority() {
 		return
 	}
-	n.nextForgottenAlarmAt = n.now + alarmInterval
-	n.board.Warn(notice.FramesForgotten, "this replica once held the log to %v, and no intact replica has that much. If another "+
+	d.nextAlarmAt = d.now + alarmInterval
+	d.board.Warn(notice.FramesForgotten, "this replica once held the log to %v, and no intact replica has that much. If another "+
 		"machine was rolled back, those entries may have been acknowledged. See 'Entries that only a lost disk had' in the runbook",
-		n.furthestHeld())
+		d.furthestHeld())
 }
 
 // refusesIntactMajority reports whether the intact replicas in touch are a majority, by their own logs, and this one has held more than each.
-func (n *Node) refusesIntactMajority() bool {
+func (d *ownDisk) refusesIntactMajority() bool {
 	refused, seats := 0, 0
-	for _, p := range n.peers {
-		if !n.inTouch(p) || p.standing == wire.Lost {
+	for _, p := range d.Roster.peers {
+		if !d.Roster.inTouch(p) || p.standing == wire.Lost {
 			continue
 		}
-		if !n.heldMoreThan(p.peerStatus.Last) {
+		if !d.heldMoreThan(p.peerStatus.Last) {
 			return false
 		}
 		refused++

@@ -48,7 +48,7 @@ func TestALostVoterAcceptsALogWithAllThatItEverHeld(t *testing.T) {
 	if candidate := c.machine("1"); !candidate.log.Passes(held) {
 		t.Fatalf("%s\n1 lacks some of what 3 held", &c.output)
 	} else if !candidate.Accepting() {
-		t.Errorf("nobody is elected: 3 held the log to %v, and takes it for %v", held, c.machine("3").furthestHeld())
+		t.Errorf("nobody is elected: 3 held the log to %v, and takes it for %v", held, c.machine("3").Node.disk.furthestHeld())
 	}
 }
 

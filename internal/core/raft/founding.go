@@ -30,10 +30,12 @@ const MaxFoundingLeap = 1 << 30
 
 // founding is which log a node belongs to.
 type founding struct {
+	*Node
 	own wire.Founding // From its committed log, once that has a frame of this cluster.
 	// Until then it keeps to the first that a replica tells it of. It would otherwise carry terms and evidence from one to the other.
-	heard       wire.Founding
-	nextAlarmAt time.Duration
+	heard              wire.Founding
+	nextAlarmAt        time.Duration
+	nextFounderAlarmAt time.Duration
 }
 
 // Founding is that of the log which this node belongs to, or 0 if it does not know yet.
@@ -44,19 +46,19 @@ func (n *Node) Founding() wire.Founding {
 	return cmp.Or(n.founding.own, n.founding.heard)
 }
 
-// isOfOtherFounding reports whether to ignore an envelope because its sender has another log under this cluster's ID.
-func (n *Node) isOfOtherFounding(envelope *wire.Envelope) bool {
-	if n.Founding() == 0 && !envelope.From.IsRelay() {
-		n.founding.heard = envelope.Founding
+// isOther reports whether to ignore an envelope because its sender has another log under this cluster's ID.
+func (f *founding) isOther(envelope *wire.Envelope) bool {
+	if f.Founding() == 0 && !envelope.From.IsRelay() {
+		f.heard = envelope.Founding
 	}
-	if !envelope.Founding.Contradicts(n.Founding()) {
+	if !envelope.Founding.Contradicts(f.Founding()) {
 		return false
 	}
-	if n.now >= n.founding.nextAlarmAt {
-		n.founding.nextAlarmAt = n.now + alarmInterval
-		n.board.Warn(notice.FoundedTwice, "cluster %v has been founded twice: this log began in term %d, and that of node %d in "+
+	if f.now >= f.nextAlarmAt {
+		f.nextAlarmAt = f.now + alarmInterval
+		f.board.Warn(notice.FoundedTwice, "cluster %v has been founded twice: this log began in term %d, and that of node %d in "+
 			"term %d. Each ignores the other. See 'A cluster that was founded twice' in the runbook",
-			n.config.Cluster, n.Founding(), envelope.From, envelope.Founding)
+			f.config.Cluster, f.Founding(), envelope.From, envelope.Founding)
 	}
 	return true
 }
@@ -64,26 +66,26 @@ func (n *Node) isOfOtherFounding(envelope *wire.Envelope) bool {
 func isBlank(termStarts wire.History) bool { return len(termStarts) == 0 }
 
 // founders lists the voters while the log is blank, and is nil afterwards.
-func (n *Node) founders() []wire.NodeID {
-	if !isBlank(n.log.history) {
+func (f *founding) founders() []wire.NodeID {
+	if !isBlank(f.log.history) {
 		return nil
 	}
-	return slices.Sorted(slices.Values(n.log.Membership().Voters()))
+	return slices.Sorted(slices.Values(f.log.Membership().Voters()))
 }
 
-// isNewlyFounded reports whether this disk was founded, and has taken part in no election since.
-func (n *Node) isNewlyFounded() bool {
-	return n.hard.Standing == wire.Unproven && isBlank(n.log.history) && n.hard.Term == 0
+// isNew reports whether this disk was founded, and has taken part in no election since.
+func (f *founding) isNew() bool {
+	return f.hard.Standing == wire.Unproven && isBlank(f.log.history) && f.hard.Term == 0
 }
 
-// checkFoundedInTime makes a newly founded disk Lost if an envelope shows that the cluster already has a log.
-func (n *Node) checkFoundedInTime(envelope *wire.Envelope) {
-	if !n.isNewlyFounded() || !showsFrames(envelope) {
+// checkInTime makes a newly founded disk Lost if an envelope shows that the cluster already has a log.
+func (f *founding) checkInTime(envelope *wire.Envelope) {
+	if !f.isNew() || !showsFrames(envelope) {
 		return
 	}
-	n.board.Warn(notice.FoundedTooLate, "this directory was founded, but replica %d shows that the cluster already has a log; "+
+	f.board.Warn(notice.FoundedTooLate, "this directory was founded, but replica %d shows that the cluster already has a log; "+
 		"this replica will not vote or answer readers until the others have rebuilt it", envelope.From)
-	n.becomeLost()
+	f.becomeLost()
 }
 
 func showsFrames(envelope *wire.Envelope) bool {
@@ -98,12 +100,12 @@ func showsFrames(envelope *wire.Envelope) bool {
 	return false
 }
 
-// refusesToFound reports whether a candidate asks for a first election in which this replica must have no part.
-func (n *Node) refusesToFound(request *wire.VoteRequest) bool {
+// refuses reports whether a candidate asks for a first election in which this replica must have no part.
+func (f *founding) refuses(request *wire.VoteRequest) bool {
 	if !isBlank(request.TermStarts) {
 		return false
 	}
-	return n.hard.Standing == wire.Lost || !isBlank(n.log.history) || !slices.Equal(request.Founders, n.founders())
+	return f.hard.Standing == wire.Lost || !isBlank(f.log.history) || !slices.Equal(request.Founders, f.founders())
 }
 
 // lacksSponsor reports whether these votes could all come from disks that were founded from a copy of a used seed.
@@ -115,21 +117,21 @@ func (p *poll) lacksSponsor(votes []vote) bool {
 
 // reportMissingFounders tells the operator what a first election is waiting for.
 func (p *poll) reportMissingFounders() {
-	if p.now < 2*p.timers.Grace || p.now < p.nextFounderAlarmAt || p.awaitsAnswer() {
+	if p.now < 2*p.timers.Grace || p.now < p.founding.nextFounderAlarmAt || p.awaitsAnswer() {
 		return
 	}
 	if p.lacksSponsor(p.votes) {
-		p.nextFounderAlarmAt = p.now + alarmInterval
+		p.founding.nextFounderAlarmAt = p.now + alarmInterval
 		p.board.Warn(notice.FoundersAwaited, "this cluster starts only with replica %d, on the disk that its seed was made from: see "+
 			"'Waiting for founders' in the runbook", p.config.Sponsor)
 	}
 	if !isBlank(p.log.history) {
 		return
 	}
-	missing := slices.DeleteFunc(p.founders(), func(id wire.NodeID) bool {
+	missing := slices.DeleteFunc(p.founding.founders(), func(id wire.NodeID) bool {
 		return slices.ContainsFunc(p.votes, func(v vote) bool { return v.from == id && v.granted })
 	})
-	p.nextFounderAlarmAt = p.now + alarmInterval
+	p.founding.nextFounderAlarmAt = p.now + alarmInterval
 	p.board.Warn(notice.FoundersAwaited, "a new cluster starts only when all of %v are founded with that list of members, and "+
-		"running. Waiting for %v: see 'Waiting for founders' in the runbook", p.founders(), missing)
+		"running. Waiting for %v: see 'Waiting for founders' in the runbook", p.founding.founders(), missing)
 }

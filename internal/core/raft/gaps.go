@@ -56,7 +56,7 @@ func intersect(these, those []wire.Span) (both []wire.Span) {
 
 // reportUnheldGap tells the operator that a majority supports this candidate, and none of them can fill its gap.
 func (p *poll) reportUnheldGap() {
-	if len(p.unheld) == 0 || p.now < p.nextHolderAlarmAt {
+	if len(p.unheld) == 0 || p.now < p.Evidence.nextHolderAlarmAt {
 		return
 	}
 	granted := 0
@@ -69,7 +69,7 @@ func (p *poll) reportUnheldGap() {
 	if justStarted || p.awaitsAnswer() || granted < majority(len(p.log.seats)) {
 		return
 	}
-	p.nextHolderAlarmAt = p.now + alarmInterval
+	p.Evidence.nextHolderAlarmAt = p.now + alarmInterval
 	p.board.Warn(notice.HolderAwaited, "the log is committed from %v to %v, and none of the replicas that would elect this one "+
 		"holds that part. Waiting for one that does: see 'Waiting for a holder' in the runbook", p.unheld[0].From, p.unheld[0].To)
 }

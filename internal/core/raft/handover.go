@@ -42,7 +42,7 @@ func (n *Node) HandOver(to wire.NodeID) error {
 
 // FailedAsLeaderSince reports whether a replica has led in this term or a later one, and has lost this replica's trust there.
 func (n *Node) FailedAsLeaderSince(id wire.NodeID, term wire.Term) bool {
-	known := n.find(id)
+	known := n.Roster.find(id)
 	return known != nil && known.distrustedTerm >= term
 }
 
@@ -59,12 +59,12 @@ func (l *leader) couldSucceed(p *progress) bool {
 }
 
 func (l *leader) isDistant(p *progress) bool {
-	return l.baseline.IsDistant(l.enrol(p.id).link.RoundTrip())
+	return l.judge.baseline.IsDistant(l.Roster.enrol(p.id).link.RoundTrip())
 }
 
 // healthy reports whether a member is Proven, in touch, and able to follow the live tail.
 func (l *leader) healthy(p *progress) bool {
-	return l.isProven(p) && (p.id == l.config.ID || l.inTouch(l.enrol(p.id)) && !l.straggles(p))
+	return l.isProven(p) && (p.id == l.config.ID || l.Roster.inTouch(l.Roster.enrol(p.id)) && !l.straggles(p))
 }
 
 func (l *leader) chooseSuccessor() *progress {
@@ -84,7 +84,7 @@ func (l *leader) chooseSuccessor() *progress {
 func (l *leader) succeedsBefore(p, other *progress) bool {
 	keepsUp := func(p *progress) bool {
 		lacks := l.log.bytesFrom(max(min(p.match, l.log.Commit().End), l.log.base.End)) - l.log.bytesFrom(l.log.Commit().End)
-		return l.sound(l.enrol(p.id)) && lacks <= l.config.WindowBytes/8
+		return l.judge.sound(l.Roster.enrol(p.id)) && lacks <= l.config.WindowBytes/8
 	}
 	if keepsUp(p) && keepsUp(other) {
 		return p.id.PlaceAfter(l.config.ID) < other.id.PlaceAfter(l.config.ID)
@@ -92,7 +92,7 @@ func (l *leader) succeedsBefore(p, other *progress) bool {
 	return p.match > other.match
 }
 
-func (l *leader) seenRoomBy(p *progress) bool { return l.enrol(p.id).peerStatus.SeesRoom }
+func (l *leader) seenRoomBy(p *progress) bool { return l.Roster.enrol(p.id).peerStatus.SeesRoom }
 
 // offerHandover starts a handover to the best placed replica, unless one has been tried lately.
 func (l *leader) offerHandover(reason string) {
@@ -124,7 +124,7 @@ func (l *leader) startHandover(to *progress, reason string) {
 // ask for votes until its disk has that term, and would otherwise be overtaken.
 func (n *Node) awaitSuccessor(from wire.NodeID) {
 	if f, following := n.role.(*follower); following && f.leader == from && f.report.Yielding && !f.gone {
-		f.postpone()
+		f.elector.postpone()
 	}
 }
 

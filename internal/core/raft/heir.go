@@ -7,8 +7,8 @@ import (
 )
 
 // A process that restarts under the same kernel can show, by the memory mark, that its disk has all that an earlier run promised.
-// It is that run's heir. It starts Unproven like any other, so peers can accuse it, it serves no reader, and it is admitted under a
-// boot number of its own. Until then its votes and acknowledgements count as the earlier run's would after a pause: only where the
+// It is that run's heir. It starts Unproven like any other, so peers can accuse it, it serves no reader, and it is admitted under an
+// incarnation of its own. Until then its votes and acknowledgements count as the earlier run's would after a pause: only where the
 // counter's log names that run. A machine that was replaced meanwhile has a mark too, and only the log knows better.
 //
 // journal/memory-mark.md has the argument.
@@ -35,20 +35,20 @@ func (l *Legacy) Fields(c *wire.Codec) {
 // Lost, since saving that verdict may take any time.
 func (n *Node) Legacy() Legacy {
 	name := n.heirOf
-	if n.hard.Standing == wire.Proven && !n.stillLost {
+	if n.hard.Standing == wire.Proven && !n.disk.stillLost {
 		name = n.config.Incarnation
 	}
 	if name == 0 {
 		return Legacy{}
 	}
-	return Legacy{Name: name, Backers: n.backers, Acknowledged: n.lastAcknowledged}
+	return Legacy{Name: name, Backers: n.runs.backers, Acknowledged: n.disk.lastAcknowledged}
 }
 
 func (l Legacy) passTo(heir *Node) {
 	if l.Name == 0 || heir.hard.Standing != wire.Unproven {
 		return
 	}
-	heir.heirOf, heir.backers, heir.lastAcknowledged = l.Name, l.Backers, l.Acknowledged
+	heir.heirOf, heir.runs.backers, heir.disk.lastAcknowledged = l.Name, l.Backers, l.Acknowledged
 	if heir.hard.Vote == 0 {
 		heir.hard.Vote = heir.config.ID // The run before may have spent it without saving that. See follower.hear.
 	}
@@ -100,7 +100,7 @@ func (c claim) standingIn(log *Log) wire.Standing {
 func (l *leader) dropInheritedNames() {
 	isSpent := func(run wire.Run) bool {
 		p := l.progressOf(run.Node)
-		return p != nil && p.incarnation != run.Incarnation && p.standing == wire.Proven && p.incarnation == l.namedRun(p.id)
+		return p != nil && p.incarnation != run.Incarnation && p.standing == wire.Proven && p.incarnation == l.runs.named(p.id)
 	}
 	if slices.ContainsFunc(l.log.runs, isSpent) && l.storage.HasRoom(l.log.Last().End) {
 		runs := slices.DeleteFunc(slices.Clone(l.log.runs), isSpent)

@@ -59,7 +59,7 @@ func TestAVerdictOfLostEndsTheLegacyBeforeItIsSaved(t *testing.T) {
 	if heir.Legacy().Name == 0 {
 		t.Fatal("it is no heir")
 	}
-	heir.recordSighting(wire.Sighting{Node: 3, Reached: wire.LogID{Term: heir.Term() + 1, End: wire.BlockBytes}})
+	heir.Node.disk.recordSighting(wire.Sighting{Node: 3, Reached: wire.LogID{Term: heir.Term() + 1, End: wire.BlockBytes}})
 	if heir.disk.StateSaved() || heir.Legacy().Name != 0 {
 		t.Errorf("it leaves %+v", heir.Legacy())
 	}
@@ -70,7 +70,7 @@ func TestAnHeirIsNotDisplacedByItsOwnForebear(t *testing.T) {
 	c := &cluster{t: t}
 	c.run("cluster 3 strict; elect 1; wait 100ms; kill 1")
 	voter := c.machine("2")
-	voter.backers = []wire.Backer{{Run: wire.Run{Node: 3, Incarnation: c.machine("3").config.Incarnation}, Term: voter.Term() + 1}}
+	voter.runs.backers = []wire.Backer{{Run: wire.Run{Node: 3, Incarnation: c.machine("3").config.Incarnation}, Term: voter.Term() + 1}}
 	if c.restartWithMark("3"); !c.resumes("2", "3") {
 		t.Errorf("%s\na proven replica and an heir elect nobody", &c.output)
 	}

@@ -36,13 +36,13 @@ type leader struct {
 
 func (n *Node) becomeLeader(won mandate, votes []vote) {
 	l := &leader{Node: n, termStart: n.log.Last().End}
-	l.caretaker = n.tooSlowIn != 0 && n.tooSlowIn == n.log.Last().Term
-	n.monitor.Follow(n.now)
-	n.role, n.trial = l, nil
-	n.lastLed = n.hard.Term
+	l.caretaker = n.judge.tooSlowIn != 0 && n.judge.tooSlowIn == n.log.Last().Term
+	n.judge.monitor.Follow(n.now)
+	n.role, n.elector.trial = l, nil
+	n.memory.lastLed = n.hard.Term
 	n.reads.askAgain()
-	n.ensureProofKey()
-	n.peerStatusAt = n.now // Followers learn the key from it, and the log summary of this log.
+	n.Proofs.ensureKey()
+	n.Roster.statusDueAt = n.now // Followers learn the key from it, and the log summary of this log.
 	backers := slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return !v.granted || v.standing == wire.Lost })
 	patient := slices.DeleteFunc(slices.Clone(backers), func(v vote) bool { return !v.waited })
 
@@ -147,9 +147,9 @@ func (l *leader) receive(from *peer, envelope *wire.Envelope) {
 }
 
 func (l *leader) advance() {
-	if !l.established() && l.lacksCommittedFrames() {
+	if !l.established() && l.Evidence.lacksCommittedFrames() {
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: another log is committed to %v, and this one lacks that",
-			l.hard.Term, l.evidence.Commit)
+			l.hard.Term, l.Evidence.furthest.Commit)
 		l.becomeFollower()
 		return
 	}
@@ -158,7 +158,7 @@ func (l *leader) advance() {
 	self.round, self.repliedAt = l.round, l.now
 	if l.storage.StateSaved() {
 		l.receiveAck(self, l.storage.Durable(), l.hard.Standing)
-		l.noteAcknowledged(self.match)
+		l.disk.noteAcknowledged(self.match)
 	}
 	l.advanceCommit()
 	l.callOnReserve()
@@ -173,7 +173,7 @@ func (l *leader) advance() {
 		l.offerHandover("this replica is shutting down")
 	}
 	if l.admissible(self) {
-		l.admit()
+		l.disk.admit()
 	}
 	l.passOnAfterDeposal()
 	l.yieldToPreferredZone()
@@ -209,8 +209,8 @@ func (l *leader) countReplicated(held wire.Position) {
 	}
 	if l.quorumHeld != 0 && !l.levelsInVain() {
 		l.replicatedBytes += uint64(l.log.BytesBetween(l.quorumHeld, held))
-		if !l.established() && l.mayCatchUp(0) {
-			l.monitor.CatchingUp(l.now)
+		if !l.established() && l.judge.mayCatchUp(0) {
+			l.judge.monitor.CatchingUp(l.now)
 		}
 	}
 	l.quorumHeld = held
@@ -219,7 +219,7 @@ func (l *leader) countReplicated(held wire.Position) {
 // levelsInVain reports whether a new leader has used up its time on a laggard, while restarted voters that do not count would
 // complete a majority for its first frame. An election would count them, so its followers must not take that for progress.
 func (l *leader) levelsInVain() bool {
-	if l.established() || l.mayCatchUp(0) {
+	if l.established() || l.judge.mayCatchUp(0) {
 		return false
 	}
 	isLevel := func(p *progress) bool { return p.standing != wire.Lost && p.match > l.termStart }
@@ -285,9 +285,9 @@ func (l *leader) emit() {
 		if round != 0 || admit != p.toldAdmit || commitIsNews {
 			p.toldCommit, p.toldAdmit = l.log.Commit().End, admit
 			l.SendTo(p.id, p.incarnation, &wire.Heartbeat{
-				Commit: p.toldCommit, Proof: l.CommitProof(), Last: l.log.Last().End, Round: round,
+				Commit: p.toldCommit, Proof: l.Proofs.Latest(), Last: l.log.Last().End, Round: round,
 				ReplicatedBytes: l.replicatedBytes, DiskLag: uint64(l.diskLag.latest), Yielding: l.handover != nil,
-				SnapshotAfter: l.snapshotAfter(p), Admit: admit, Reached: l.sightingOf(p.id), Receiving: p.largeArriving,
+				SnapshotAfter: l.snapshotAfter(p), Admit: admit, Reached: l.disk.sightingOf(p.id), Receiving: p.largeArriving,
 				SlowArrivalRate: p.slowArrivalRate,
 			})
 			if round != 0 {

@@ -154,7 +154,7 @@ func (l *leader) countSeats(seats []wire.Seat, test func(*progress) bool) (count
 }
 
 func (l *leader) audible(p *progress) bool {
-	return p.id == l.config.ID || l.heardWithin(l.enrol(p.id), l.timers.ElectionTimeout)
+	return p.id == l.config.ID || l.Roster.heardWithin(l.Roster.enrol(p.id), l.timers.ElectionTimeout)
 }
 
 // writes reports whether a member has room, and has lately synced a frame. One whose disk has hung goes on sending its status. A change
@@ -167,7 +167,7 @@ func (l *leader) hasRoom(p *progress) bool {
 	if p.id == l.config.ID {
 		return !l.Conditions.DiskFull
 	}
-	return !l.enrol(p.id).peerStatus.DiskFull
+	return !l.Roster.enrol(p.id).peerStatus.DiskFull
 }
 
 // awaitWriters puts a change off. If the log has merely been quiet, it gives the voters a frame to write.
@@ -184,7 +184,7 @@ func (l *leader) awaitWriters(seats []wire.Seat) error {
 func (l *leader) inherited(p *progress) bool {
 	whole := l.whole()
 	if p.id != l.config.ID {
-		whole = l.enrol(p.id).peerStatus.Whole
+		whole = l.Roster.enrol(p.id).peerStatus.Whole
 	}
 	return l.healthy(p) && whole >= l.log.membershipEnd
 }

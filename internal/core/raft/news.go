@@ -20,8 +20,8 @@ func (n *Node) LeaderCommit() wire.Position {
 }
 
 // AskForNews asks the leader for a snapshot that reaches a position. 0 withdraws the request, and so does a change of leader.
-func (n *Node) AskForNews(after wire.Position) {
-	switch role := n.role.(type) {
+func (s *Snapshots) AskForNews(after wire.Position) {
+	switch role := s.role.(type) {
 	case *follower:
 		role.newsAfter = after
 	case *copier:
@@ -32,18 +32,18 @@ func (n *Node) AskForNews(after wire.Position) {
 }
 
 // WantsOnlyNews reports whether the snapshot that this node asks for is only to be read. One that it needs comes first.
-func (n *Node) WantsOnlyNews() bool {
-	if r, isRelay := n.role.(*copier); isRelay {
+func (s *Snapshots) WantsOnlyNews() bool {
+	if r, isRelay := s.role.(*copier); isRelay {
 		return r.newsFrom != 0
 	}
-	f, following := n.role.(*follower)
-	return following && f.newsAfter != 0 && n.request.after == 0
+	f, following := s.role.(*follower)
+	return following && f.newsAfter != 0 && s.request.after == 0
 }
 
-// snapshotAsked is the replica that this one asks for a snapshot, and how far that must reach.
-func (n *Node) snapshotAsked() (source wire.NodeID, after wire.Position) {
-	if n.WantsOnlyNews() {
-		return n.Leader(), n.role.(*follower).newsAfter
+// asked is the replica that this one asks for a snapshot, and how far that must reach.
+func (s *Snapshots) asked() (source wire.NodeID, after wire.Position) {
+	if s.WantsOnlyNews() {
+		return s.Leader(), s.role.(*follower).newsAfter
 	}
-	return n.request.source, n.request.after
+	return s.request.source, s.request.after
 }

@@ -2,7 +2,6 @@ package raft
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"tideline/internal/core/base/assert"
@@ -75,6 +74,8 @@ type Conditions struct {
 
 // Node is one replica's part in the protocol. Call SetTime and Receive for what has happened, then Advance, then
 // Propose if it leads, and last Emit.
+//
+// It holds the state of the Raft paper. Each other concern is a part with state of its own, and a pointer back to the node.
 type Node struct {
 	Conditions Conditions
 
@@ -82,67 +83,36 @@ type Node struct {
 	storage Storage
 	board   *notice.Board
 	random  *rand.Rand
-
 	timers  timing.Timers
-	monitor health.Monitor // Of the present leader, which may be this node.
 
-	now  time.Duration
-	hard HardState
-	log  *Log
-	role role
-	// stillLost holds back the news of an admission until it is durable. Others come to rely on a Proven replica, and a
-	// power cut must not turn it back into a Lost one.
-	stillLost bool
-	// These two are for the anchor. See Acknowledged and Counted.
-	acknowledged wire.LogID
-	counted      wire.LogID
-	admittedAt   wire.LogID    // A committed log that names this run, once it is Proven. See runs.go.
-	tooSlowIn    wire.Term     // The last term in which a majority deposed it as too slow.
-	backers      []wire.Backer // See noteBackers.
-	ownBackers   []wire.Run    // Those of them that only its own elections have listed.
-	// These two are for the Legacy. heirOf is 0 unless the run is Unproven.
-	heirOf           wire.Incarnation
-	lastAcknowledged wire.LogID
-
-	roster
-	memory
-	turns
-	surroundings
-	ambition
-	tree     *relay.Tree
-	homing   homing
-	reads    reads
+	now      time.Duration
+	hard     HardState
+	log      *Log
+	role     role
 	joinedAt wire.Position // Where the latest snapshot that replaced the log ends, or 0.
-	request  snapshotRequest
-	word     operatorsWord
-	waiting  waiting
 
-	evidence wire.LogSummary // See evidence.go.
-	proofs   proofs
-	// wanted is the latest result of wantedCommit, and wantedSince when it last changed.
-	wanted      wire.LogID
-	wantedSince time.Duration
-	// shortQuorum is the peers that, with this replica, were seen at shortQuorumAt to be a majority that lacks committed frames.
-	shortQuorum       []wire.NodeID
-	shortQuorumAt     time.Duration
-	nextForkAlarmAt   time.Duration
-	nextHolderAlarmAt time.Duration
-	nextAloneAlarmAt  time.Duration
-	nextKeyAlarmAt    time.Duration
+	Roster    Roster
+	Snapshots Snapshots
+	Space     Space
+	elector   elector
+	reads     reads
+	tree      *relay.Tree
 
-	founding             founding
-	nextFounderAlarmAt   time.Duration
-	nextForgottenAlarmAt time.Duration
+	// These choose among the replicas that could safely lead.
+	judge  judge
+	turns  turns
+	homing homing
+
+	defences
 
 	quorateSince time.Duration // When this replica last lacked a majority to elect a leader.
 	stalledSince time.Duration // The same, or if that is later, when a leader last served.
-	comparedAt   time.Duration // When it first looked for a better log than a candidate's, if that is since the stall began.
+	waiting      waiting
 
 	outbox   []*wire.Envelope
 	held     []*wire.Envelope // Waiting for the hard state to be durable.
 	expelled *wire.Expel
 	parting  *wire.Expel // See stopAsLost.
-	rival    *Rival
 }
 
 // role is the part of a node's state that exists only while it follows, stands or leads.
@@ -162,11 +132,10 @@ func New(config Config, hard HardState, sightings []wire.Sighting, log *Log, sto
 	assert.That(hard.Standing != wire.Proven, "a replica is never Proven when it starts")
 	assert.That(hard.Term >= log.Last().Term, "the term is at least that of the last frame")
 	n := &Node{config: config, storage: storage, board: board, random: random, hard: hard, log: log}
-	n.monitor = health.NewMonitor(config.LoadBytes)
-	n.joinedAt = config.JoinedAt
-	n.proofs = proofs{key: config.ProofKey, latest: config.Proof}
-	n.timers = config.Timers(0)
-	n.sightings = slices.Clone(sightings) // They are changed in place, and the caller may be writing its own to disk.
+	n.joinedAt, n.timers = config.JoinedAt, config.Timers(0)
+	n.Roster.Node, n.Snapshots.Node, n.Space.Node, n.elector.Node, n.turns.Node = n, n, n, n, n
+	n.judge = judge{Node: n, monitor: health.NewMonitor(config.LoadBytes)}
+	n.defences = newDefences(n, sightings)
 	config.Tree.Self.ID, config.Tree.Seeds, config.Tree.WindowBytes = config.ID, config.Seeds, config.WindowBytes
 	n.tree = relay.New(config.Tree, treeHost{n}, &n.timers, board, random)
 	config.Legacy.passTo(n)
@@ -189,26 +158,16 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 	if envelope.To != n.config.ID || envelope.From == n.config.ID || envelope.FromIncarnation == 0 || n.parting != nil {
 		return false
 	}
-	if n.isOfOtherFounding(envelope) {
+	if n.founding.isOther(envelope) {
 		return false
 	}
 	if envelope.From.IsRelay() || envelope.To.IsRelay() {
 		return treeHost{n}.receive(envelope)
 	}
-	from := n.meet(envelope)
-	if from == nil || n.settleFork(from, envelope) {
+	from := n.Roster.meet(envelope)
+	if from == nil || !n.screen(from, envelope) {
 		return false
 	}
-	if n.echoesForgottenPeerStatus(envelope) || n.showsForgottenAck(envelope) || n.showsForgottenFrame(envelope) {
-		n.endRevertedRun(from.id)
-		return false
-	}
-	if from.mayReuseMarks(envelope) {
-		n.TakeEvidence(envelope)
-		return false
-	}
-	n.checkFoundedInTime(envelope)
-	n.TakeEvidence(envelope)
 	// Any envelope tells of its sender's standing. If a later leader made it Proven, then what it acknowledged in this
 	// term while it was not would begin to count, so no leader outlasts news of a later term, however it comes.
 	if _, leads := n.role.(*leader); leads && envelope.Term > n.hard.Term {
@@ -222,8 +181,8 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 		if !peerStatus.Leads && envelope.Term >= n.hard.Term {
 			n.leaderGone(from.id)
 		}
-		n.noteSilenceToldOf(from, envelope, peerStatus)
-		n.receivePeerStatus(from, peerStatus, envelope.ToIncarnation == n.config.Incarnation)
+		n.memory.noteSilenceToldOf(from, envelope, peerStatus)
+		n.Roster.receiveStatus(from, peerStatus, envelope.ToIncarnation == n.config.Incarnation)
 		return false
 	}
 	if envelope.ToIncarnation != n.config.Incarnation {
@@ -233,11 +192,11 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 	case *wire.Expel:
 		n.receiveExpel(from, envelope.Term, body)
 	case *wire.VoteRequest:
-		n.receiveVoteRequest(from, body)
+		n.elector.receiveRequest(from, body)
 	case *wire.Borrow:
-		n.lend(from, body.After)
+		n.loans.lend(from, body.After)
 	case *wire.Loan:
-		n.takeLoan(from, body)
+		n.loans.take(from, body)
 	case *wire.Heartbeat, *wire.Replicate:
 		if envelope.Term < n.hard.Term {
 			n.send(from, &wire.HeartbeatReply{}) // Its term tells a deposed leader the news.
@@ -260,7 +219,7 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 			return false
 		}
 		if from.id == n.Leader() {
-			n.monitor.Replied(n.now)
+			n.judge.monitor.Replied(n.now)
 		}
 	}
 	return true
@@ -268,14 +227,14 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 
 func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
 	if voteResponse, ok := envelope.Body.(*wire.VoteResponse); ok && voteResponse.Trial {
-		if n.trial != nil {
-			n.trial.count(envelope, voteResponse)
+		if n.elector.trial != nil {
+			n.elector.trial.count(envelope, voteResponse)
 		}
 		if voteResponse.Granted {
 			return // A replica that would vote for us has no leader, whatever its term, and a trial changes nobody's term.
 		}
 	}
-	if n.isNewlyFounded() {
+	if n.founding.isNew() {
 		return // Its first term comes from a first election, or it could not tell that it was founded too late.
 	}
 	if envelope.Term > n.hard.Term {
@@ -289,26 +248,26 @@ func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
 
 // Advance acts on the time and on what the disk has finished.
 func (n *Node) Advance() {
-	n.checkOwnRun()
+	n.runs.checkOwn()
 	if n.parting != nil {
 		if n.storage.StateSaved() {
 			n.expelled = n.parting
 		}
 		return
 	}
-	if n.stillLost && n.storage.StateSaved() {
-		n.stillLost, n.peerStatusAt = false, n.now
+	if n.disk.stillLost && n.storage.StateSaved() {
+		n.disk.stillLost, n.Roster.statusDueAt = false, n.now
 	}
-	n.expireEvidence()
-	n.reportMissingHolder()
-	n.reportUnheardMembers()
-	n.reportForgottenFrames()
-	n.borrow()
+	n.Evidence.expire()
+	n.Evidence.reportMissingHolder()
+	n.disk.reportUnheardMembers()
+	n.disk.reportForgottenFrames()
+	n.loans.borrow()
 	n.role.advance()
 	n.tree.Advance()
-	n.advanceTrial()
-	n.advanceSnapshotRequest()
-	if !n.MajorityInTouch() {
+	n.elector.advanceTrial()
+	n.Snapshots.advance()
+	if !n.Roster.MajorityInTouch() {
 		n.quorateSince, n.stalledSince = n.now, n.now
 	}
 }
@@ -322,7 +281,7 @@ func (n *Node) Emit() []*wire.Envelope {
 	n.role.emit()
 	n.tree.Emit()
 	if !n.config.ID.IsRelay() {
-		n.peerStatus()
+		n.Roster.sendStatuses()
 	}
 	if n.storage.StateSaved() {
 		n.outbox = append(n.outbox, n.held...)
@@ -339,7 +298,7 @@ func (n *Node) Emit() []*wire.Envelope {
 func (n *Node) enterTerm(term wire.Term, vote wire.NodeID) {
 	assert.That(term > n.hard.Term, "terms only rise")
 	n.hard.Term, n.hard.Vote = term, vote
-	n.held, n.trial = nil, nil // They speak of a term that is over.
+	n.held, n.elector.trial = nil, nil // They speak of a term that is over.
 	n.storage.SaveState(n.hard)
 }
 
@@ -350,7 +309,7 @@ func (n *Node) SendTo(id wire.NodeID, incarnation wire.Incarnation, body wire.Bo
 
 // Send sends a body to a replica's latest known run, if any is known.
 func (n *Node) Send(id wire.NodeID, body wire.Body) {
-	if to := n.find(id); to != nil {
+	if to := n.Roster.find(id); to != nil {
 		n.send(to, body)
 	} else if incarnation := n.tree.Incarnation(id); incarnation != 0 {
 		n.SendTo(id, incarnation, body)
@@ -372,7 +331,7 @@ func (n *Node) sendOnceSaved(to *peer, body wire.Body) {
 
 func (n *Node) envelope(to wire.NodeID, incarnation wire.Incarnation, body wire.Body) *wire.Envelope {
 	standing := n.hard.Standing
-	if n.stillLost {
+	if n.disk.stillLost {
 		standing = wire.Lost
 	}
 	envelope := &wire.Envelope{
@@ -382,11 +341,11 @@ func (n *Node) envelope(to wire.NodeID, incarnation wire.Incarnation, body wire.
 	if standing != wire.Proven {
 		envelope.Disk = n.config.Disk
 	}
-	if p := n.find(to); p != nil {
+	if p := n.Roster.find(to); p != nil {
 		if p.incarnation == incarnation {
 			envelope.Echo = p.echo
 		}
-		n.remind(p, envelope)
+		n.memory.remind(p, envelope)
 	}
 	return envelope
 }
@@ -409,7 +368,7 @@ func (n *Node) Standing() wire.Standing { return n.hard.Standing }
 func (n *Node) Expelled() *wire.Expel { return n.expelled }
 
 // Reverted reports whether the replica must stop because its machine was reverted together with its memory.
-func (n *Node) Reverted() bool { return n.isReverted }
+func (n *Node) Reverted() bool { return n.memory.isReverted }
 
 // Role is what the node is doing.
 func (n *Node) Role() wire.Role {
@@ -421,7 +380,7 @@ func (n *Node) Role() wire.Role {
 	case *copier:
 		return wire.Relay
 	}
-	if n.trial != nil && n.Leader() == 0 {
+	if n.elector.trial != nil && n.Leader() == 0 {
 		return wire.Candidate
 	}
 	if !n.log.Membership().IsVoter(n.config.ID) {

@@ -7,26 +7,26 @@ import "tideline/internal/core/wire"
 // with the later voters goes on, and the other stops. Between equal ones the rule of evidence.go holds.
 
 // settleFork reports whether to ignore an envelope because it comes from another history, with other voters.
-func (n *Node) settleFork(from *peer, envelope *wire.Envelope) bool {
+func (e *Evidence) settleFork(from *peer, envelope *wire.Envelope) bool {
 	switch body := envelope.Body.(type) {
 	case *wire.PeerStatus:
-		if !n.hasForkedFrom(&body.LogSummary) {
+		if !e.hasForkedFrom(&body.LogSummary) {
 			break
 		}
-		switch own := n.log.committedMembership.Age(); {
+		switch own := e.log.committedMembership.Age(); {
 		case body.MembershipAge > own:
-			n.expelled = &wire.Expel{MembershipAge: body.MembershipAge}
+			e.expelled = &wire.Expel{MembershipAge: body.MembershipAge}
 			return true
 		case body.MembershipAge < own:
-			n.reportFork(body.Commit)
+			e.reportFork(body.Commit)
 			from.outdated = true
 			from.touchUntil, from.countsUntil = 0, 0
 			from.peerStatus = wire.PeerStatus{}
-			n.leaderGone(from.id)
+			e.leaderGone(from.id)
 		}
 	case *wire.Expel:
 		// It can overtake the peer status that would show the fork.
-		return from.outdated || !body.Removed && body.MembershipAge < n.log.committedMembership.Age()
+		return from.outdated || !body.Removed && body.MembershipAge < e.log.committedMembership.Age()
 	}
 	return from.outdated
 }

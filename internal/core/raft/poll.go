@@ -29,47 +29,47 @@ type poll struct {
 
 // canvass addresses every request at one instant, to the runs known at that instant, and an election never repeats one. A mandate
 // by all depends on that: it shows that all the runs that answer were alive together.
-func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *poll {
-	n.askForVotes(request, send)
-	learners := decisiveLearners(n.log.Membership())
-	own := vote{from: n.config.ID, incarnation: n.config.Incarnation, heirOf: n.heirOf, granted: true}
-	own.standing = n.claim().standingIn(n.log)
-	own.vouched = diagnosis{n}.isVouched()
-	own.waitedAt = n.betterLogWaitEnd(n.config.ID, &request.LogSummary)
+func (e *elector) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *poll {
+	e.askForVotes(request, send)
+	learners := decisiveLearners(e.log.Membership())
+	own := vote{from: e.config.ID, incarnation: e.config.Incarnation, heirOf: e.heirOf, granted: true}
+	own.standing = e.claim().standingIn(e.log)
+	own.vouched = diagnosis{e.Node}.isVouched()
+	own.waitedAt = e.bet.betterLogWaitEnd(e.config.ID, &request.LogSummary)
 	if request.Trial {
-		own.waitedAt -= n.baseline.RoundTrip // Its own vote is not needed until the vote responses are back.
+		own.waitedAt -= e.judge.baseline.RoundTrip // Its own vote is not needed until the vote responses are back.
 	}
-	if n.isUselessToBetOn() || n.needsOperatorsWord() {
+	if e.bet.isUseless() || e.bet.needsOperatorsWord() {
 		own.waitedAt = never
 	}
 	p := &poll{
-		Node: n, term: request.Term, isTrial: request.Trial, learners: learners, unheld: n.storage.Skipped(),
-		startedAt: n.now, askedAt: n.now, votes: []vote{own},
+		Node: e.Node, term: request.Term, isTrial: request.Trial, learners: learners, unheld: e.storage.Skipped(),
+		startedAt: e.now, askedAt: e.now, votes: []vote{own},
 	}
-	p.earlierBackers = n.backersToTell()
+	p.earlierBackers = e.runs.backersToTell()
 	if !request.Trial {
-		n.noteOwnBackers(request)
+		e.runs.noteOwnBackers(request)
 	}
-	p.countWaitsEndedBy(n.now)
+	p.countWaitsEndedBy(e.now)
 	return p
 }
 
-func (n *Node) askForVotes(request *wire.VoteRequest, send func(*peer, wire.Body)) {
-	request.LogSummary = n.log.logSummary()
-	request.Founders = n.founders()
+func (e *elector) askForVotes(request *wire.VoteRequest, send func(*peer, wire.Body)) {
+	request.LogSummary = e.log.logSummary()
+	request.Founders = e.founding.founders()
 	if !request.Trial {
-		request.Restarted = n.restartedVoters()
+		request.Restarted = e.runs.restartedVoters()
 	}
-	asked := slices.Concat(n.log.Membership().Voters(), decisiveLearners(n.log.Membership()))
-	for _, run := range n.word.runs {
+	asked := slices.Concat(e.log.Membership().Voters(), decisiveLearners(e.log.Membership()))
+	for _, run := range e.word.runs {
 		// This log may end in a removal that the replica which named the runs had not heard of.
-		if !slices.Contains(asked, run.Node) && n.find(run.Node) != nil {
+		if !slices.Contains(asked, run.Node) && e.Roster.find(run.Node) != nil {
 			asked = append(asked, run.Node)
 		}
 	}
 	for _, id := range asked {
-		if id != n.config.ID && (request.Trial || !n.isOutlived(n.enrol(id))) {
-			send(n.enrol(id), request)
+		if id != e.config.ID && (request.Trial || !e.runs.isOutlived(e.Roster.enrol(id))) {
+			send(e.Roster.enrol(id), request)
 		}
 	}
 }
@@ -91,7 +91,7 @@ func (p *poll) waitedAt(voter wire.NodeID, voteResponse *wire.VoteResponse) time
 	}
 	// The vote response has taken half a round trip, and the request will take the other half. To come too early would lose the
 	// election, so some of that is left as a margin.
-	travelTime := p.enrol(voter).link.RoundTrip() * 7 / 8
+	travelTime := p.Roster.enrol(voter).link.RoundTrip() * 7 / 8
 	return p.now + time.Duration(min(voteResponse.WaitLeft, uint64(never))) - travelTime
 }
 
@@ -122,9 +122,9 @@ func (p *poll) count(envelope *wire.Envelope, voteResponse *wire.VoteResponse) {
 	case p.answered(from):
 	case p.log.Membership().IsVoter(from):
 		granted := voteResponse.Granted
-		if granted && standing != wire.Lost && p.mayLackFrameOf(voteResponse.Last) {
+		if granted && standing != wire.Lost && p.memory.mayLackFrameOf(voteResponse.Last) {
 			granted, p.isContested = false, true
-			p.reportContest(from, voteResponse.Last)
+			p.memory.reportContest(from, voteResponse.Last)
 		}
 		p.votes = append(p.votes, vote{
 			from: from, incarnation: envelope.FromIncarnation, heirOf: envelope.HeirOf, standing: standing,
@@ -138,7 +138,7 @@ func (p *poll) count(envelope *wire.Envelope, voteResponse *wire.VoteResponse) {
 		}
 	case voteResponse.Granted:
 		p.learners = slices.DeleteFunc(p.learners, func(id wire.NodeID) bool { return id == from })
-		if p.word.runs.Has(from, envelope.FromIncarnation) && (standing == wire.Lost || !p.mayLackFrameOf(voteResponse.Last)) {
+		if p.word.runs.Has(from, envelope.FromIncarnation) && (standing == wire.Lost || !p.memory.mayLackFrameOf(voteResponse.Last)) {
 			p.outsiders = append(p.outsiders, wire.Run{Node: from, Incarnation: envelope.FromIncarnation})
 		}
 	}
@@ -200,9 +200,9 @@ func (p *poll) mandate() mandate {
 }
 
 func (p *poll) awaitsAnswer() bool {
-	return slices.ContainsFunc(p.peers, func(other *peer) bool {
+	return slices.ContainsFunc(p.Roster.peers, func(other *peer) bool {
 		id := other.id
-		return p.inTouch(other) && (p.log.Membership().IsVoter(id) && !p.answered(id) || slices.Contains(p.learners, id))
+		return p.Roster.inTouch(other) && (p.log.Membership().IsVoter(id) && !p.answered(id) || slices.Contains(p.learners, id))
 	})
 }
 

@@ -64,7 +64,7 @@ func (l *leader) probesPerPatience() int { return int(l.timers.Patience / l.time
 // justFailedToRead reports whether a member's writes have arrived malformed since its latest probe. When that is so of a
 // majority the fault is the leader's, and it steps down by itself, since under load they would excuse the ignored probes.
 func (l *leader) justFailedToRead(p *progress) bool {
-	return p.probesToIgnore >= l.probesPerPatience() && l.heardWithin(l.enrol(p.id), l.timers.ElectionTimeout)
+	return p.probesToIgnore >= l.probesPerPatience() && l.Roster.heardWithin(l.Roster.enrol(p.id), l.timers.ElectionTimeout)
 }
 
 // answerProbes answers, for each member, the latest probe that has nothing left to wait for.
@@ -95,16 +95,16 @@ func (l *leader) hasServed(p probe) bool {
 // yet to allocate the next segment or widen this one. Since the others have committed all that it did seal, it would
 // otherwise look merely idle.
 func (l *leader) open() bool {
-	if !l.MajorityInTouch() && l.RoomForWrites() < l.config.FileBytes {
+	if !l.Roster.MajorityInTouch() && l.Space.ForWrites() < l.config.FileBytes {
 		return false // Only peer statuses could tell it of more room.
 	}
-	return l.Accepting() && !l.OutOfRoom() && l.storage.HasRoom(l.log.Last().End) && !l.Conditions.NoReserve && !l.isLastToWiden()
+	return l.Accepting() && !l.Space.IsExhausted() && l.storage.HasRoom(l.log.Last().End) && !l.Conditions.NoReserve && !l.isLastToWiden()
 }
 
 func (n *Node) probeAnswered(sentAt uint64) {
-	n.monitor.Answered(n.now, time.Duration(sentAt))
+	n.judge.monitor.Answered(n.now, time.Duration(sentAt))
 	// Only good service ends a stall. Otherwise a poor leader would keep restarting the waits for a better log.
-	if n.monitor.Trusted() && !n.monitor.Late() {
+	if n.judge.monitor.Trusted() && !n.judge.monitor.Late() {
 		n.stalledSince = n.now
 	}
 }

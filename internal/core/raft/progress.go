@@ -62,7 +62,7 @@ func (l *leader) reviseMembers() {
 		member := &membership.Members[i]
 		run := l.claim()
 		if member.ID != l.config.ID {
-			run = l.enrol(member.ID).claim()
+			run = l.Roster.enrol(member.ID).claim()
 		}
 		p := l.progressOf(member.ID)
 		if p == nil {
@@ -84,8 +84,8 @@ func (l *leader) reviseMembers() {
 // is behind would reject the first frame, and get the better log a whole round trip later.
 func (l *leader) resumeFromPeerStatuses() {
 	for _, p := range l.members {
-		known := l.find(p.id)
-		if known == nil || !known.hasStatus || !l.inTouch(known) {
+		known := l.Roster.find(p.id)
+		if known == nil || !known.hasStatus || !l.Roster.inTouch(known) {
 			continue
 		}
 		if last := known.peerStatus.Last; last.End >= l.log.base.End && l.log.Passes(last) {
@@ -108,7 +108,7 @@ func (l *leader) receiveAck(p *progress, match wire.Position, standing wire.Stan
 
 func (l *leader) witness(id wire.NodeID, match wire.Position, standing wire.Standing) {
 	if standing == wire.Proven {
-		l.recordSighting(wire.Sighting{Node: id, Reached: l.log.markAt(match)})
+		l.disk.recordSighting(wire.Sighting{Node: id, Reached: l.log.markAt(match)})
 	}
 }
 
@@ -200,7 +200,7 @@ func (l *leader) sendFrames(p *progress) {
 func (l *leader) replicateAfter(p *progress, after wire.LogID) *wire.Replicate {
 	p.toldCommit = l.log.Commit().End
 	return &wire.Replicate{
-		Attempt: p.attempt, After: after, AfterDigest: l.log.digestEnding(after.End), Commit: p.toldCommit, Proof: l.CommitProof(),
+		Attempt: p.attempt, After: after, AfterDigest: l.log.digestEnding(after.End), Commit: p.toldCommit, Proof: l.Proofs.Latest(),
 	}
 }
 
@@ -209,8 +209,8 @@ func (n *Node) Needed() wire.Position {
 	needed := n.tree.Needed(n.log.Last().End)
 	if l, leads := n.role.(*leader); leads {
 		for _, p := range l.members {
-			switch known := n.find(p.id); {
-			case known == nil || !n.inTouch(known):
+			switch known := n.Roster.find(p.id); {
+			case known == nil || !n.Roster.inTouch(known):
 			case !l.straggles(p):
 				needed = min(needed, p.next.End)
 			case known.peerStatus.SnapshotAfter != 0:

@@ -57,14 +57,14 @@ func (f *follower) advanceRace() {
 	unserved := f.now-f.stalledSince > 2*f.timers.PeerStatus
 	pause := max(racePause, 2*(r.endsAt-r.startedAt)) // A link that is as slow as the leader's has then carried the ballast.
 	// A busy leader is excused anyway, and ballast would take much of the links that its load has filled.
-	if underWay && unserved && !f.monitor.Busy() && (r.startedAt == 0 || f.now >= r.startedAt+pause) {
+	if underWay && unserved && !f.judge.monitor.Busy() && (r.startedAt == 0 || f.now >= r.startedAt+pause) {
 		f.startRace()
 	}
 	switch {
 	case r.startedAt == 0:
-	case f.majorityAmong(func(p *peer) bool { return slices.Contains(r.reached, p.id) }):
+	case f.Roster.majorityAmong(func(p *peer) bool { return slices.Contains(r.reached, p.id) }):
 		r.lost = false
-	case f.now >= r.startedAt+raceTime+f.baseline.RoundTrip:
+	case f.now >= r.startedAt+raceTime+f.judge.baseline.RoundTrip:
 		r.lost = true // Between distant sites it may yet be won.
 	}
 	switch {
@@ -93,13 +93,13 @@ func (n *Node) CommitsWaitForSlowLinks() bool {
 
 func (f *follower) startRace() {
 	const slowStartRoundTrips = 4 // An idle TCP connection needs them to gain speed.
-	allowed := raceTime + slowStartRoundTrips*f.baseline.RoundTrip
+	allowed := raceTime + slowStartRoundTrips*f.judge.baseline.RoundTrip
 	r := &f.race
 	r.startedAt, r.endsAt, r.reached = f.now, f.now+allowed, nil
 	bytes := min(2*min(r.slowRate, 1<<30)*uint64(allowed.Milliseconds())/1000, maxBallastBytes)
 	ballast := &wire.Ballast{SentAt: uint64(f.now), Padding: make([]byte, bytes)}
-	for _, p := range f.peers {
-		if p.id != f.leader && f.inTouch(p) && f.log.Membership().IsVoter(p.id) {
+	for _, p := range f.Roster.peers {
+		if p.id != f.leader && f.Roster.inTouch(p) && f.log.Membership().IsVoter(p.id) {
 			f.send(p, ballast)
 		}
 	}

@@ -244,7 +244,7 @@ func (s *storm) checkResumes() {
 	s.calm = true
 	s.pass(5 * time.Second)
 	if s.count(func(m *machine) bool {
-		return m.Node != nil && m.Role() == wire.Leader && m.Accepting() && m.trustsLeader()
+		return m.Node != nil && m.Role() == wire.Leader && m.Accepting() && m.judge.trustsLeader()
 	}) != 1 {
 		s.status()
 		s.t.Fatalf("%s\nno leader after 5 seconds", &s.output)

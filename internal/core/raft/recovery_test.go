@@ -103,7 +103,7 @@ func TestThreeDamagedLogsWaitForAVoterThatIsDown(t *testing.T) {
 		if c.machine("4").Role() == wire.Leader {
 			t.Fatalf("%s\n4 is elected without 5", &c.output)
 		}
-		ends = append(ends, c.machine("1").furthestHeld())
+		ends = append(ends, c.machine("1").Node.disk.furthestHeld())
 		saved := c.committed[len(c.committed)-1]
 		c.run("start 5; wait 2s; stand 5; wait 2s")
 		leadsAll := func(m *machine) bool { return m.Accepting() && m.log.Passes(saved.LogID()) }
@@ -121,7 +121,7 @@ func TestAVoterBorrowsNothingWhileItsBallotWaits(t *testing.T) {
 	c := &cluster{t: t}
 	c.run("cluster 5; elect 1; wait 100ms; partition 1; propose 1; kill 1 2 3 4 5; heal; start 2 3 4; wait 2s; stall 4; stand 3")
 	voter := c.machine("4")
-	if !voter.voteResponseUnsent() {
+	if !voter.elector.voteUnsent() {
 		t.Fatalf("%s\nno vote response is waiting", &c.output)
 	}
 	votedWith := voter.log.Last()

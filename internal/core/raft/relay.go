@@ -54,7 +54,7 @@ func (r *copier) receive(_ *peer, envelope *wire.Envelope) {
 func (r *copier) receiveBeacon(envelope *wire.Envelope, beacon *wire.Beacon) {
 	r.uplink.ReceiveBeacon(envelope, beacon)
 	if beacon.FalseProof && !envelope.From.IsRelay() {
-		r.proofs.latest = "" // The source's next message replaces it, on the disk too.
+		r.Proofs.latest = "" // The source's next message replaces it, on the disk too.
 	}
 	if beacon.Leader != 0 && envelope.Term > r.hard.Term {
 		r.enterTerm(envelope.Term, 0)
@@ -123,7 +123,7 @@ func (r *copier) advance() {
 	}
 	if !r.config.ID.IsGateway() && r.hard.Standing != wire.Proven && r.ReadsReady() >= r.admission {
 		r.board.Info(notice.Admitted, "caught up at %v: this relay now answers readers", r.log.Commit())
-		r.setStanding(wire.Proven)
+		r.disk.setStanding(wire.Proven)
 		r.uplink.Admitted()
 	}
 }

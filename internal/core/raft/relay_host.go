@@ -46,8 +46,8 @@ func (h treeHost) receive(envelope *wire.Envelope) bool {
 		if !h.config.ID.IsEdge() {
 			return h.tree.FeedsEdge(envelope.From)
 		}
-		if envelope.From == h.Source() && body.Proof.Supersedes(h.proofs.latest) {
-			h.proofs.latest = body.Proof // Only for its readers. It holds nothing that it must prove after a restart.
+		if envelope.From == h.Source() && body.Proof.Supersedes(h.Proofs.latest) {
+			h.Proofs.latest = body.Proof // Only for its readers. It holds nothing that it must prove after a restart.
 		}
 		return true
 	case *wire.Forward:
@@ -68,11 +68,11 @@ func (h treeHost) receive(envelope *wire.Envelope) bool {
 
 func (h treeHost) Beacon() *wire.Beacon {
 	beacon := &wire.Beacon{
-		Commit: h.log.commitTip(), Leader: h.Leader(), LeaderBoot: h.leaderBoot(), Behind: h.Behind() || h.Conditions.HasGap,
+		Commit: h.log.commitTip(), Leader: h.Leader(), LeaderRun: h.leaderRun(), Behind: h.Behind() || h.Conditions.HasGap,
 		WriteTime: h.WriteTime(), Lag: h.lag(), Removed: h.Removed(),
 	}
 	if h.Stalled() {
-		beacon.Leader, beacon.LeaderBoot = 0, 0 // Or a relay that is level with this log would take itself to be current.
+		beacon.Leader, beacon.LeaderRun = 0, 0 // Or a relay that is level with this log would take itself to be current.
 	}
 	return beacon
 }
@@ -92,7 +92,8 @@ func (h treeHost) lag() time.Duration {
 	return h.now
 }
 
-func (h treeHost) HearProof(proof wire.CommitProof) bool { return h.HearWitness(proof) == False }
+func (h treeHost) CommitProof() wire.CommitProof         { return h.Proofs.Latest() }
+func (h treeHost) HearProof(proof wire.CommitProof) bool { return h.Proofs.HearWitness(proof) == False }
 func (h treeHost) BeginQuery() uint64                    { return uint64(h.BeginRead()) }
 func (h treeHost) QueriesReady() uint64                  { return uint64(h.ReadsReady()) }
 func (h treeHost) Commit() wire.Tip                      { return h.log.commitTip() }
@@ -138,16 +139,16 @@ func (n *Node) Source() wire.NodeID {
 	return n.Leader()
 }
 
-// leaderBoot is the run of the leader that this node knows of, or 0.
-func (n *Node) leaderBoot() wire.Incarnation {
+// leaderRun is the run of the leader that this node knows of, or 0.
+func (n *Node) leaderRun() wire.Incarnation {
 	switch role := n.role.(type) {
 	case *copier:
-		return role.uplink.Beacon().LeaderBoot
+		return role.uplink.Beacon().LeaderRun
 	case *leader:
 		return n.config.Incarnation
 	case *follower:
 		if n.Leader() != 0 {
-			return role.leaderBoot
+			return role.leaderRun
 		}
 	}
 	return 0

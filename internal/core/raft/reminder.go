@@ -69,12 +69,12 @@ func (p *peer) acquaint(incarnation wire.Incarnation) *acquaintance {
 }
 
 // keepStamp is called for each envelope from a peer.
-func (n *Node) keepStamp(from *peer, envelope *wire.Envelope) {
+func (m *memory) keepStamp(from *peer, envelope *wire.Envelope) {
 	a := from.acquaint(envelope.FromIncarnation)
 	stamp := envelope.Reminder.Stamp
 	var checkedUntil time.Duration
 	if peerStatus, isPeerStatus := envelope.Body.(*wire.PeerStatus); isPeerStatus {
-		if answered := time.Duration(peerStatus.Echo); envelope.ToIncarnation == n.config.Incarnation && answered > a.unremindedAt {
+		if answered := time.Duration(peerStatus.Echo); envelope.ToIncarnation == m.config.Incarnation && answered > a.unremindedAt {
 			checkedUntil = answered
 		}
 	}
@@ -87,24 +87,24 @@ func (n *Node) keepStamp(from *peer, envelope *wire.Envelope) {
 	if len(a.kept) == maxKeptStamps {
 		a.kept = slices.Delete(a.kept, maxKeptStamps/2, maxKeptStamps/2+1) // The earliest and the latest stay.
 	}
-	a.kept = append(a.kept, keptStamp{stamp: stamp, heardAt: n.now})
+	a.kept = append(a.kept, keptStamp{stamp: stamp, heardAt: m.now})
 }
 
 // remind stamps an envelope and gives it its echoes. To a run that has not been heard, only a peer status is stamped.
-func (n *Node) remind(to *peer, envelope *wire.Envelope) {
-	n.stampTimes.add(n.now, rememberedStamps)
+func (m *memory) remind(to *peer, envelope *wire.Envelope) {
+	m.stampTimes.add(m.now, rememberedStamps)
 	_, isPeerStatus := envelope.Body.(*wire.PeerStatus)
 	if isPeerStatus {
 		for _, a := range to.acquaintances {
 			if a.incarnation != envelope.ToIncarnation {
-				a.unremindedAt = n.now
+				a.unremindedAt = m.now
 			}
 		}
 	}
 	a := to.acquaintanceOf(envelope.ToIncarnation)
 	if a == nil {
 		if isPeerStatus {
-			envelope.Reminder.Stamp = n.stamps.add(n.now, envelope)
+			envelope.Reminder.Stamp = m.stamps.add(m.now, envelope)
 		}
 		return
 	}
@@ -115,7 +115,7 @@ func (n *Node) remind(to *peer, envelope *wire.Envelope) {
 	case *wire.Replicate:
 		chain = frameChain
 	case *wire.HeartbeatReply:
-		if f, following := n.role.(*follower); following && f.leader == to.id {
+		if f, following := m.role.(*follower); following && f.leader == to.id {
 			reminder.Acked = f.acked
 		}
 	}
@@ -124,12 +124,12 @@ func (n *Node) remind(to *peer, envelope *wire.Envelope) {
 	for i, k := range a.kept {
 		reminder.Echoes[i] = k.stamp
 	}
-	reminder.Stamp = n.stamps.add(n.now, envelope)
+	reminder.Stamp = m.stamps.add(m.now, envelope)
 	a.lastSent[chain] = reminder.Stamp
 }
 
-func (n *Node) hasForgottenStamp(stamp wire.Stamp) bool {
-	return n.stampTimes.lacks(stamp.At, rememberedStamps) || n.stamps.lacks(stamp)
+func (m *memory) hasForgottenStamp(stamp wire.Stamp) bool {
+	return m.stampTimes.lacks(stamp.At, rememberedStamps) || m.stamps.lacks(stamp)
 }
 
 // madeStamps are a run's latest stamps, in order of time. A round makes several, so they reach less far back than the times do.

@@ -13,10 +13,10 @@ func (m *machine) say(to *machine, body wire.Body) *wire.Envelope {
 	m.SetTime(m.now + time.Nanosecond)
 	m.startAt -= time.Nanosecond
 	if _, isPeerStatus := body.(*wire.PeerStatus); isPeerStatus {
-		p := m.find(to.id)
+		p := m.Roster.find(to.id)
 		p.peerStatusesSent++
-		m.notePeerStatusSent()
-		body = m.peerStatusFor(p)
+		m.memory.noteStatusSent()
+		body = m.Roster.statusFor(p)
 	}
 	return m.envelope(to.id, to.incarnation, body)
 }
@@ -153,7 +153,7 @@ func TestAStampShowsARevertThoughItsTimeIsUsedAgain(t *testing.T) {
 				two.SetTime(at)
 				to := one.incarnation
 				if peerStatus, isPeerStatus := body.(*wire.PeerStatus); isPeerStatus {
-					two.notePeerStatusSent()
+					two.memory.noteStatusSent()
 					peerStatus.SentAt = uint64(at)
 					if name != "a peer status" {
 						to = 0
@@ -161,10 +161,10 @@ func TestAStampShowsARevertThoughItsTimeIsUsedAgain(t *testing.T) {
 				}
 				return two.envelope(one.id, to, body)
 			}
-			one.keepStamp(one.find(2), sayAt(c.machine("2"), bodies[0]))
+			one.memory.keepStamp(one.Roster.find(2), sayAt(c.machine("2"), bodies[0]))
 			revert(true)
 			two := c.machine("2")
-			one.keepStamp(one.find(2), sayAt(two, bodies[1]))
+			one.memory.keepStamp(one.Roster.find(2), sayAt(two, bodies[1]))
 			if two.Receive(one.say(two, &wire.HeartbeatReply{})); !two.Reverted() {
 				t.Error("it has not stopped")
 			}

@@ -20,14 +20,15 @@ import (
 // rememberedPeerStatuses covers several minutes. An echo from before them is taken on trust.
 const rememberedPeerStatuses = 4096
 
-// memory is a node's part in that.
+// memory is what this run remembers having sent.
 type memory struct {
-	peerStatusTimes sendingTimes
-	stampTimes      sendingTimes // See reminder.go.
-	stamps          madeStamps
-	lastLed         wire.Term  // The latest term that this run has led.
-	furthestAck     wire.LogID // The term and position of its furthest acknowledgement.
-	isReverted      bool
+	*Node
+	statusTimes sendingTimes
+	stampTimes  sendingTimes // See reminder.go.
+	stamps      madeStamps
+	lastLed     wire.Term  // The latest term that this run has led.
+	furthestAck wire.LogID // The term and position of its furthest acknowledgement.
+	isReverted  bool
 }
 
 // recollection is what a replica knows that a peer may have forgotten.
@@ -38,31 +39,31 @@ type recollection struct {
 	doubtedTerm wire.Term // The last that it had led by then.
 }
 
-func (n *Node) notePeerStatusSent() { n.peerStatusTimes.add(n.now, rememberedPeerStatuses) }
+func (m *memory) noteStatusSent() { m.statusTimes.add(m.now, rememberedPeerStatuses) }
 
 // noteSilence is called as a peer is heard, and before that is recorded.
-func (n *Node) noteSilence(p *peer) {
-	if n.now-p.heardAt <= n.timers.Patience {
+func (m *memory) noteSilence(p *peer) {
+	if m.now-p.heardAt <= m.timers.Patience {
 		return
 	}
 	if p.hasStatus && p.silentSince == 0 {
 		p.silentSince, p.doubtedTerm = p.heardAt, p.ledTerm
 	}
-	n.noteReturn(p)
+	m.noteReturn(p)
 }
 
 // noteSilenceToldOf looks whether a peer status's sender has just had a silence of this replica's, which a reverted clock would hide.
 // Such a sender has no recent peer status to echo, or is keeping its old echo.
-func (n *Node) noteSilenceToldOf(from *peer, envelope *wire.Envelope, peerStatus *wire.PeerStatus) {
-	if time.Duration(peerStatus.EchoHeld) > n.timers.Patience || envelope.Echo != peerStatus.Echo {
-		n.noteReturn(from)
+func (m *memory) noteSilenceToldOf(from *peer, envelope *wire.Envelope, peerStatus *wire.PeerStatus) {
+	if time.Duration(peerStatus.EchoHeld) > m.timers.Patience || envelope.Echo != peerStatus.Echo {
+		m.noteReturn(from)
 	}
 }
 
 // noteReturn is for a peer that has been out of touch, and so could not tell if this leader has been reverted meanwhile.
 // It gets no frames until a majority has had the chance to.
-func (n *Node) noteReturn(returned *peer) {
-	if l, leads := n.role.(*leader); leads {
+func (m *memory) noteReturn(returned *peer) {
+	if l, leads := m.role.(*leader); leads {
 		if p := l.progressOf(returned.id); p != nil {
 			l.awaitNextRound(p)
 		}
@@ -83,13 +84,13 @@ func (l *leader) hasAnswered(round uint64) bool {
 
 // noteLapse keeps the old echo if a new peer status remembers less than the last one did. Its sender may have been reverted too briefly
 // for a silence, and this peer status would otherwise replace the echo that shows it.
-func (n *Node) noteLapse(from *peer, peerStatus *wire.PeerStatus, knowsThisRun bool) {
+func (m *memory) noteLapse(from *peer, peerStatus *wire.PeerStatus, knowsThisRun bool) {
 	const firstPeerStatuses = 3 // A sender forgets this run, and counts from 1 again, whenever it hears a late envelope of an earlier one.
 	last := &from.peerStatus
 	isNew := peerStatus.SentAt > last.SentAt && peerStatus.Number > firstPeerStatuses
 	hasForgotten := !knowsThisRun || peerStatus.Echo < last.Echo || peerStatus.Echo == last.Echo && peerStatus.Number <= last.Number
 	if isNew && hasForgotten && from.silentSince == 0 {
-		from.silentSince, from.doubtedTerm = n.now, from.ledTerm
+		from.silentSince, from.doubtedTerm = m.now, from.ledTerm
 	}
 }
 
@@ -111,41 +112,41 @@ func (r *recollection) isDoubtedIn(term wire.Term) bool {
 	return r.silentSince != 0 && term == r.doubtedTerm
 }
 
-// echoesForgottenPeerStatus reports whether an envelope shows that this run has been reverted.
-func (n *Node) echoesForgottenPeerStatus(envelope *wire.Envelope) bool {
-	isForThisRun := envelope.ToIncarnation == n.config.Incarnation
+// echoesForgottenStatus reports whether an envelope shows that this run has been reverted.
+func (m *memory) echoesForgottenStatus(envelope *wire.Envelope) bool {
+	isForThisRun := envelope.ToIncarnation == m.config.Incarnation
 	peerStatus, isPeerStatus := envelope.Body.(*wire.PeerStatus) // Its own echo is the latest, even while the envelope keeps an old one.
-	return isForThisRun && (n.hasForgottenPeerStatus(envelope.Echo) || isPeerStatus && n.hasForgottenPeerStatus(peerStatus.Echo) ||
-		slices.ContainsFunc(envelope.Reminder.Echoes, n.hasForgottenStamp))
+	return isForThisRun && (m.hasForgottenStatus(envelope.Echo) || isPeerStatus && m.hasForgottenStatus(peerStatus.Echo) ||
+		slices.ContainsFunc(envelope.Reminder.Echoes, m.hasForgottenStamp))
 }
 
-func (n *Node) hasForgottenPeerStatus(sentAt uint64) bool {
-	return n.peerStatusTimes.lacks(sentAt, rememberedPeerStatuses)
+func (m *memory) hasForgottenStatus(sentAt uint64) bool {
+	return m.statusTimes.lacks(sentAt, rememberedPeerStatuses)
 }
 
 // showsForgottenAck reports whether an envelope says that this Proven run has acknowledged more than it remembers.
-func (n *Node) showsForgottenAck(envelope *wire.Envelope) bool {
-	isForAnotherRun := envelope.ToIncarnation != 0 && envelope.ToIncarnation != n.config.Incarnation
-	if isForAnotherRun || n.hard.Standing != wire.Proven {
+func (m *memory) showsForgottenAck(envelope *wire.Envelope) bool {
+	isForAnotherRun := envelope.ToIncarnation != 0 && envelope.ToIncarnation != m.config.Incarnation
+	if isForAnotherRun || m.hard.Standing != wire.Proven {
 		return false
 	}
 	isForgotten := func(s wire.Sighting) bool {
 		// Beyond a leap, it may be a sighting of an earlier run, in a history that has come to nothing.
-		isOfThisRun := s.Node == n.config.ID && s.Reached.Term < n.hard.Term+leastTermLeap
-		return isOfThisRun && s.Reached.Compare(n.furthestAck) > 0 && s.Reached.Compare(n.sightingOf(s.Node)) > 0
+		isOfThisRun := s.Node == m.config.ID && s.Reached.Term < m.hard.Term+leastTermLeap
+		return isOfThisRun && s.Reached.Compare(m.furthestAck) > 0 && s.Reached.Compare(m.disk.sightingOf(s.Node)) > 0
 	}
 	switch body := envelope.Body.(type) {
 	case *wire.PeerStatus:
 		return slices.ContainsFunc(body.Sightings, isForgotten)
 	case *wire.Heartbeat: // Once its sighting is recorded, the same one in a peer status is no news.
-		return isForgotten(wire.Sighting{Node: n.config.ID, Reached: body.Reached})
+		return isForgotten(wire.Sighting{Node: m.config.ID, Reached: body.Reached})
 	}
 	return false
 }
 
 // showsForgottenFrame reports whether a peer has a frame of this leader's own term, beyond the end of its log.
-func (n *Node) showsForgottenFrame(envelope *wire.Envelope) bool {
-	if _, leads := n.role.(*leader); !leads {
+func (m *memory) showsForgottenFrame(envelope *wire.Envelope) bool {
+	if _, leads := m.role.(*leader); !leads {
 		return false
 	}
 	var held wire.LogID
@@ -155,19 +156,19 @@ func (n *Node) showsForgottenFrame(envelope *wire.Envelope) bool {
 	case *wire.Ack:
 		held = wire.LogID{Term: envelope.Term, End: body.Match}
 	}
-	return held.Term == n.hard.Term && held.End > n.log.Last().End
+	return held.Term == m.hard.Term && held.End > m.log.Last().End
 }
 
 // findReusedMark looks among some frames, and the one that they follow, for one that is not this log's own of the same term.
-func (n *Node) findReusedMark(after wire.Tip, frames []wire.Frame) (reused wire.LogID, found bool) {
-	if !after.Digest.IsZero() && n.log.hasOtherFrameAt(after) {
+func (m *memory) findReusedMark(after wire.Tip, frames []wire.Frame) (reused wire.LogID, found bool) {
+	if !after.Digest.IsZero() && m.log.hasOtherFrameAt(after) {
 		return after.LogID, true
 	}
 	for _, frame := range frames {
-		if previous := frame.Previous(); !previous.Digest.IsZero() && n.log.hasOtherFrameAt(previous) {
+		if previous := frame.Previous(); !previous.Digest.IsZero() && m.log.hasOtherFrameAt(previous) {
 			return previous.LogID, true
 		}
-		own := n.log.FrameAt(frame.Start())
+		own := m.log.FrameAt(frame.Start())
 		if own != nil && own.Term() == frame.Term() && own.Digest() != frame.Digest() {
 			return frame.LogID(), true
 		}
@@ -177,16 +178,16 @@ func (n *Node) findReusedMark(after wire.Tip, frames []wire.Frame) (reused wire.
 
 // mayLackFrameOf reports whether a voter's log ends in another frame than this log has under that mark. The voter granted its
 // vote by the marks alone, and its frame may be the committed one, unless this log's is known to be.
-func (n *Node) mayLackFrameOf(voter wire.Tip) bool {
-	return voter.End > n.log.Commit().End && n.log.hasOtherFrameAt(voter)
+func (m *memory) mayLackFrameOf(voter wire.Tip) bool {
+	return voter.End > m.log.Commit().End && m.log.hasOtherFrameAt(voter)
 }
 
-func (n *Node) reportContest(voter wire.NodeID, tip wire.Tip) {
-	if n.now < n.nextHolderAlarmAt {
+func (m *memory) reportContest(voter wire.NodeID, tip wire.Tip) {
+	if m.now < m.Evidence.nextHolderAlarmAt {
 		return
 	}
-	n.nextHolderAlarmAt = n.now + alarmInterval
-	n.board.Warn(notice.HolderAwaited, "replica %d has another frame than this one at %v, and either may be committed. The leader "+
+	m.Evidence.nextHolderAlarmAt = m.now + alarmInterval
+	m.board.Warn(notice.HolderAwaited, "replica %d has another frame than this one at %v, and either may be committed. The leader "+
 		"of that term was reverted with its memory: see 'Two frames under one mark' in the runbook", voter, tip.LogID)
 }
 
@@ -208,7 +209,7 @@ func (l *leader) reusedMarkIn(body wire.Body) (reused wire.LogID, found bool) {
 func (l *leader) settleReusedMark(p *progress, reused wire.LogID, answer wire.Body) {
 	switch reject, isReject := answer.(*wire.Reject); {
 	case reused.Term == l.hard.Term:
-		l.endRevertedRun(p.id)
+		l.memory.endRevertedRun(p.id)
 	case isReject && l.mustCompareCommit(p, reject):
 		l.SendTo(p.id, p.incarnation, l.replicateAfter(p, reject.Commit))
 	case l.established():
@@ -216,19 +217,19 @@ func (l *leader) settleReusedMark(p *progress, reused wire.LogID, answer wire.Bo
 	}
 }
 
-func (n *Node) endRevertedRun(witness wire.NodeID) {
+func (m *memory) endRevertedRun(witness wire.NodeID) {
 	// A sighting names no run, so that of a machine which has replaced this one looks the same as a forgotten one.
-	n.board.Warn(notice.DiskRolledBack, "this machine was reverted together with its memory, or another process has been admitted "+
+	m.board.Warn(notice.DiskRolledBack, "this machine was reverted together with its memory, or another process has been admitted "+
 		"as this replica: replica %d has had a message in its name that it does not remember sending. It will stop", witness)
-	n.StopAsReverted()
+	m.StopAsReverted()
 }
 
 // StopAsReverted makes the disk Lost and ends the run. It takes back the frames that it has sealed under marks which may have been used.
 func (n *Node) StopAsReverted() {
-	n.isReverted = true
+	n.memory.isReverted = true
 	n.stopAsLost(&wire.Expel{})
 	// What it has sealed since would pass for the frames that it had sealed before.
-	if commit := n.log.Commit(); n.log.Last().Term == n.lastLed && n.log.Last() != commit {
+	if commit := n.log.Commit(); n.log.Last().Term == n.memory.lastLed && n.log.Last() != commit {
 		n.storage.Erase(n.log.framesFrom(commit.End))
 		n.log.truncate(commit)
 		n.storage.Truncate(commit)

@@ -41,13 +41,13 @@ func TestAnEchoThatIsKeptHidesNoLaterPulse(t *testing.T) {
 	revert := c.snapshot("cluster 3 strict; elect 1; wait 100ms; kill 2; partition 1; wait 1s", "3")
 	returned := c.machine("3")
 	returned.SetTime(returned.now + time.Nanosecond)
-	returned.peerStatusAt = 0
+	returned.Roster.statusDueAt = 0
 	for _, envelope := range returned.Emit() {
 		c.machine("1").Receive(envelope)
 	}
 	c.run("kill 3; heal")
 	revert(false)
-	c.machine("3").peerStatusAt += time.Second // So it hears before it speaks.
+	c.machine("3").Roster.statusDueAt += time.Second // So it hears before it speaks.
 	c.run("wait 200ms")
 	c.requireRebuilt("3")
 }
@@ -85,7 +85,7 @@ func TestAnEndedRunsEchoShowsARevert(t *testing.T) {
 	c := &cluster{t: t}
 	c.run("cluster 3; elect 1; wait 200ms")
 	ended := c.machine("2")
-	late := ended.envelope(3, c.machine("3").incarnation, ended.peerStatusFor(ended.find(3)))
+	late := ended.envelope(3, c.machine("3").incarnation, ended.Roster.statusFor(ended.Roster.find(3)))
 	c.run("start 2; wait 500ms")
 
 	c.machine("3").Receive(late)
@@ -110,9 +110,9 @@ func TestAReplicaThatForgotOnlyAVoteDoesNotVoteAgain(t *testing.T) {
 	if c.machine("2").Node == nil {
 		return
 	}
-	three.standForElection(one.Term(), false)
+	three.elector.standForElection(one.Term(), false)
 	c.settle()
-	if one.lastLed != 0 && one.lastLed == three.lastLed {
+	if one.memory.lastLed != 0 && one.memory.lastLed == three.memory.lastLed {
 		t.Errorf("two replicas have led one term")
 	}
 }
@@ -136,7 +136,7 @@ func TestALatePulseOfAnEarlierRunHidesNoRevert(t *testing.T) {
 	earlier := &cluster{t: t}
 	earlier.run("cluster 3 strict")
 	ended := earlier.machine("2")
-	late := ended.envelope(1, earlier.machine("1").incarnation, ended.peerStatusFor(ended.enrol(1)))
+	late := ended.envelope(1, earlier.machine("1").incarnation, ended.Roster.statusFor(ended.Roster.enrol(1)))
 
 	for _, arrives := range []bool{false, true} {
 		c := &cluster{t: t}
@@ -152,9 +152,9 @@ func TestALatePulseOfAnEarlierRunHidesNoRevert(t *testing.T) {
 			c.requireRebuilt("2")
 			continue
 		}
-		three.standForElection(one.Term(), false)
+		three.elector.standForElection(one.Term(), false)
 		c.settle()
-		if one.lastLed != 0 && one.lastLed == three.lastLed {
+		if one.memory.lastLed != 0 && one.memory.lastLed == three.memory.lastLed {
 			t.Errorf("the reverted replica voted again, and two replicas have led one term")
 		}
 	}
@@ -168,8 +168,8 @@ func TestAPulseThatOutlastsABriefRevertDoesNotHideIt(t *testing.T) {
 		revert := c.snapshot("cluster 3 strict; elect 3; wait 100ms; partition 1 2; wait 1s", "2")
 		one, three := c.machine("1"), c.machine("3")
 		c.run("lose PeerStatus; wait 20ms")
-		onItsWay := one.envelope(2, c.machine("2").incarnation, one.peerStatusFor(one.find(2)))
-		one.notePeerStatusSent()
+		onItsWay := one.envelope(2, c.machine("2").incarnation, one.Roster.statusFor(one.Roster.find(2)))
+		one.memory.noteStatusSent()
 		c.machine("2").peerStatusTo(one)
 		c.run("lose PeerStatus Replicate Heartbeat; stand 1; kill 2; wait 20ms")
 		revert(true)
@@ -184,9 +184,9 @@ func TestAPulseThatOutlastsABriefRevertDoesNotHideIt(t *testing.T) {
 			c.requireRebuilt("2")
 			continue
 		}
-		three.standForElection(one.Term(), false)
+		three.elector.standForElection(one.Term(), false)
 		c.settle()
-		if one.lastLed != 0 && one.lastLed == three.lastLed {
+		if one.memory.lastLed != 0 && one.memory.lastLed == three.memory.lastLed {
 			t.Errorf("the reverted replica voted again, and two replicas have led one term")
 		}
 	}
@@ -194,7 +194,7 @@ func TestAPulseThatOutlastsABriefRevertDoesNotHideIt(t *testing.T) {
 
 // peerStatusTo sends its next peer status now, and only one peer gets it.
 func (m *machine) peerStatusTo(peer *machine) {
-	m.peerStatusAt = 0
+	m.Roster.statusDueAt = 0
 	for _, envelope := range m.Emit() {
 		if envelope.To == peer.id {
 			peer.Receive(envelope)

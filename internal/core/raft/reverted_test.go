@@ -65,7 +65,7 @@ func TestARevertedLeaderIsGivenAwayByASighting(t *testing.T) {
 	c.run("propose 1; wait 200ms; kill 1 3")
 	saved := c.machine("2").Sightings()
 	c.run("start 2")
-	c.machine("2").sightings = saved
+	c.machine("2").Node.disk.sightings = saved
 	revert(false)
 	c.run("propose 1; wait 100ms")
 	c.requireRebuilt("1")

@@ -43,7 +43,7 @@ func (f *follower) noteAgreement(c *comparison, tip wire.Tip) {
 // rivalOf explains an order to stop that a peer gave in a term. It is nil if committed frames differ.
 func (n *Node) rivalOf(leader *peer, term wire.Term) *Rival {
 	c, commit := leader.compared, n.log.Commit()
-	if c.term != term || c.reused.End <= commit.End || n.hasForkedFrom(&leader.peerStatus.LogSummary) {
+	if c.term != term || c.reused.End <= commit.End || n.Evidence.hasForkedFrom(&leader.peerStatus.LogSummary) {
 		return nil
 	}
 	return &Rival{LogID: c.reused, CommitAgrees: c.agreedTo >= commit.End}

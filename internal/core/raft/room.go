@@ -11,29 +11,35 @@ import (
 // disk and those of a majority have reserved room for it, and for a whole segment besides. It cannot wait to hear that they
 // are full: a burst is sealed before any follower has seen a frame of it.
 
-// RoomForWrites is the size of the largest frame of writes that a leader may seal now.
-func (n *Node) RoomForWrites() int {
-	l, leads := n.role.(*leader)
+// Space works out, from the peers' statuses, what room a majority of disks has.
+type Space struct {
+	*Node
+	told wire.Room // As this replica last reported its own.
+}
+
+// ForWrites is the size of the largest frame of writes that a leader may seal now.
+func (s *Space) ForWrites() int {
+	l, leads := s.role.(*leader)
 	if !leads {
 		return 0
 	}
-	own := l.largestFrameIn(n.Conditions.Room)
+	own := l.largestFrameIn(s.Conditions.Room)
 	return int(min(own, quorumValue(l, func(p *progress) int64 {
 		if p.id == l.config.ID {
 			return own
 		}
-		return l.largestFrameIn(l.enrol(p.id).peerStatus.Room)
+		return l.largestFrameIn(l.Roster.enrol(p.id).peerStatus.Room)
 	})))
 }
 
 // HasRoomForAFile reports whether a leader could go on in the next segment, and still have one in reserve.
-func (n *Node) HasRoomForAFile() bool { return n.RoomForWrites() >= n.config.FileBytes }
+func (s *Space) HasRoomForAFile() bool { return s.ForWrites() >= s.config.FileBytes }
 
 // largestFrameIn follows Propose, which moves a frame that overruns its file to the next segment, unless no file would hold it.
 func (l *leader) largestFrameIn(room wire.Room) int64 {
 	end, fileBytes := l.log.Last().End, int64(l.config.FileBytes)
 	switch {
-	case room.Before <= end.Segment()+1 || l.isTooSmall(room):
+	case room.Before <= end.Segment()+1 || l.Space.isTooSmall(room):
 		return 0
 	case room.Before == end.Segment()+2:
 		return max(0, fileBytes-end.Within())
@@ -45,8 +51,8 @@ func (l *leader) largestFrameIn(room wire.Room) int64 {
 
 // Headroom is about how far the log can grow before a majority has allocated the last file for which it has room.
 // It is not known if this node does not lead, if a majority has many files free, or if no majority has any.
-func (n *Node) Headroom() (bytes int64, known bool) {
-	l, leads := n.role.(*leader)
+func (s *Space) Headroom() (bytes int64, known bool) {
+	l, leads := s.role.(*leader)
 	if !leads {
 		return 0, false
 	}
@@ -64,8 +70,8 @@ func (n *Node) Headroom() (bytes int64, known bool) {
 func (l *leader) filesBefore(p *progress) int64 {
 	room, free, isFull := l.Conditions.Room, l.Conditions.FreeFiles, l.Conditions.DiskFull
 	if p.id != l.config.ID {
-		peer := l.enrol(p.id)
-		if !l.inTouch(peer) || l.straggles(p) || l.isTooSmall(peer.peerStatus.Room) {
+		peer := l.Roster.enrol(p.id)
+		if !l.Roster.inTouch(peer) || l.straggles(p) || l.Space.isTooSmall(peer.peerStatus.Room) {
 			return 0
 		}
 		room, free, isFull = peer.peerStatus.Room, int64(peer.peerStatus.FreeFiles), peer.peerStatus.DiskFull
@@ -81,47 +87,47 @@ func (l *leader) filesBefore(p *progress) int64 {
 
 // OthersHaveRoom reports whether no replica in touch has said that it has few files free, and enough for a majority with this one
 // have said that they have many.
-func (n *Node) OthersHaveRoom() bool {
+func (s *Space) OthersHaveRoom() bool {
 	hasMany := func(p *peer) bool { return p.peerStatus.FreeFiles >= wire.ManyFiles }
-	isShort := func(p *peer) bool { return p.hasStatus && !hasMany(p) && n.inTouch(p) }
-	return !slices.ContainsFunc(n.peers, isShort) && n.majorityAmong(hasMany)
+	isShort := func(p *peer) bool { return p.hasStatus && !hasMany(p) && s.Roster.inTouch(p) }
+	return !slices.ContainsFunc(s.Roster.peers, isShort) && s.Roster.majorityAmong(hasMany)
 }
 
 // isTooSmall reports whether a disk's files would not hold this replica's segments. One that has yet to say has no room anyway.
-func (n *Node) isTooSmall(room wire.Room) bool {
-	return room.FileBytes != 0 && int(room.FileBytes) < n.config.FileBytes
+func (s *Space) isTooSmall(room wire.Room) bool {
+	return room.FileBytes != 0 && int(room.FileBytes) < s.config.FileBytes
 }
 
 // OutgrowsFiles reports whether files that are too small for this replica's segments stand between it and a majority.
-func (n *Node) OutgrowsFiles() bool {
-	isShort := func(p *peer) bool { return n.isTooSmall(p.peerStatus.Room) }
-	isFit := func(p *peer) bool { return !isShort(p) && n.log.Membership().IsVoter(p.id) }
-	return slices.ContainsFunc(n.peers, isShort) && !n.majorityAmong(isFit)
+func (s *Space) OutgrowsFiles() bool {
+	isShort := func(p *peer) bool { return s.isTooSmall(p.peerStatus.Room) }
+	isFit := func(p *peer) bool { return !isShort(p) && s.log.Membership().IsVoter(p.id) }
+	return slices.ContainsFunc(s.Roster.peers, isShort) && !s.Roster.majorityAmong(isFit)
 }
 
 // LeadersFileBytes is the size of the files of the leader that this node follows, or 0.
-func (n *Node) LeadersFileBytes() int {
-	if p := n.find(n.Leader()); p != nil && n.inTouch(p) && p.peerStatus.Leads {
+func (s *Space) LeadersFileBytes() int {
+	if p := s.Roster.find(s.Leader()); p != nil && s.Roster.inTouch(p) && p.peerStatus.Leads {
 		return int(p.peerStatus.Room.FileBytes)
 	}
 	return 0
 }
 
-// AskForRoom has every disk widen the current segment for a frame of this size, if no ordinary file would hold it.
+// AskFor has every disk widen the current segment for a frame of this size, if no ordinary file would hold it.
 // Any smaller size withdraws the request.
-func (n *Node) AskForRoom(frameBytes int) {
+func (s *Space) AskFor(frameBytes int) {
 	const slack = 4 * wire.BlockBytes // For the leader's own small frames meanwhile.
-	l, leads := n.role.(*leader)
+	l, leads := s.role.(*leader)
 	if !leads {
 		return
 	}
 	var wanted wire.Position
-	if frameBytes > n.config.FileBytes {
-		wanted = n.log.Last().End + wire.Position(wire.WholeBlocks(frameBytes)+slack)
+	if frameBytes > s.config.FileBytes {
+		wanted = s.log.Last().End + wire.Position(wire.WholeBlocks(frameBytes)+slack)
 	}
 	if wanted != l.wantedRoom {
 		l.wantedRoom = wanted
-		for _, p := range n.peers {
+		for _, p := range s.Roster.peers {
 			p.owedPeerStatus = true
 		}
 	}
@@ -137,28 +143,41 @@ func (l *leader) isLastToWiden() bool {
 		if p.id == l.config.ID {
 			return l.wantedRoom
 		}
-		return l.enrol(p.id).peerStatus.Room.Widened
+		return l.Roster.enrol(p.id).peerStatus.Room.Widened
 	})
 }
 
-// WantedRoom is how far the leader wants a segment's file to reach, or 0.
-func (n *Node) WantedRoom() wire.Position {
-	if l, leads := n.role.(*leader); leads {
+// Wanted is how far the leader wants a segment's file to reach, or 0.
+func (s *Space) Wanted() wire.Position {
+	if l, leads := s.role.(*leader); leads {
 		return l.wantedRoom
 	}
-	if p := n.find(n.Leader()); p != nil && n.inTouch(p) && p.peerStatus.Leads {
+	if p := s.Roster.find(s.Leader()); p != nil && s.Roster.inTouch(p) && p.peerStatus.Leads {
 		return p.peerStatus.WantedRoom
 	}
 	return 0
 }
 
-// reportRoom tells the leader at once of room that it may be waiting for.
-func (n *Node) reportRoom() {
-	if n.toldRoom == n.Conditions.Room {
+// report tells the leader at once of room that it may be waiting for.
+func (s *Space) report() {
+	if s.told == s.Conditions.Room {
 		return
 	}
-	n.toldRoom = n.Conditions.Room
-	if p := n.find(n.Leader()); p != nil {
+	s.told = s.Conditions.Room
+	if p := s.Roster.find(s.Leader()); p != nil {
 		p.owedPeerStatus = true
 	}
+}
+
+func (s *Space) seesRoom() bool {
+	return !s.Conditions.DiskFull && s.Roster.majorityAmong(func(p *peer) bool {
+		return !p.peerStatus.DiskFull && s.log.Membership().IsVoter(p.id)
+	})
+}
+
+// IsExhausted reports whether full disks stand between this replica and a majority.
+func (s *Space) IsExhausted() bool {
+	someFull := s.Conditions.DiskFull ||
+		slices.ContainsFunc(s.Roster.peers, func(p *peer) bool { return s.Roster.inTouch(p) && p.peerStatus.DiskFull })
+	return someFull && !s.seesRoom()
 }

@@ -15,10 +15,10 @@ func TestALeaderThatCannotLearnOfRoomIsDistrusted(t *testing.T) {
 	leader.config.FileBytes = 1 << 20
 	leader.Conditions.Room.Before = 10
 	c.run("deafen 1; wait 2s")
-	if leader.RoomForWrites() != 0 {
+	if leader.Space.ForWrites() != 0 {
 		t.Fatal("the leader knows of room")
 	}
-	if c.machine("2").trustsLeader() {
+	if c.machine("2").judge.trustsLeader() {
 		t.Errorf("%s\n2 trusts a leader that can save nothing", &c.output)
 	}
 }
@@ -53,9 +53,9 @@ func TestHeadroomIsWhatAMajorityHas(t *testing.T) {
 		leader := c.machine("1")
 		leader.config.FileBytes = fileBytes
 		leader.Conditions.Room.Before, leader.Conditions.FreeFiles = reserved, row.own
-		leader.find(2).peerStatus, leader.find(3).peerStatus = row.two, row.three
+		leader.Roster.find(2).peerStatus, leader.Roster.find(3).peerStatus = row.two, row.three
 		files := int64(unknown)
-		if bytes, known := leader.Headroom(); known {
+		if bytes, known := leader.Space.Headroom(); known {
 			files = (bytes + leader.log.Last().End.Within()) / fileBytes
 		}
 		if files != row.want {

@@ -11,15 +11,14 @@ import (
 // maxPeers bounds the roster, which also holds replicas that this one does not yet, or no longer, know as members.
 const maxPeers = 4 * wire.MaxMembers
 
-// roster is what a replica knows of the others, whoever leads.
-type roster struct {
-	peers        []*peer
-	sightings    []wire.Sighting
-	peerStatusAt time.Duration
-	// reportedLast is where the log ended at the last two peer statuses, the older first.
+// Roster is what a replica knows of the others, whoever leads. They keep it up to date by sending each other their status.
+type Roster struct {
+	*Node
+	peers       []*peer
+	statusDueAt time.Duration
+	// reportedLast is where the log ended at the last two statuses, the older first.
 	reportedLast [2]wire.LogID
 	toldWhole    wire.Position
-	toldRoom     wire.Room
 }
 
 // peer describes the latest known run of another replica.
@@ -29,14 +28,14 @@ type peer struct {
 	standing    wire.Standing
 	heirOf      wire.Incarnation // See heir.go.
 	disk        wire.DiskID      // 0 if it was Proven when it was first heard.
-	// replacedBoot is another run, which is known to have been replaced.
-	replacedBoot wire.Incarnation
-	heardAt      time.Duration
+	// replacedRun is another run, which is known to have been replaced.
+	replacedRun wire.Incarnation
+	heardAt     time.Duration
 	// namedWhenHeard is the run that this log named for it at that time.
 	namedWhenHeard wire.Incarnation
-	// provenBoot is the last run of this replica that was heard to be Proven, and provenAt when that was first heard.
-	provenBoot wire.Incarnation
-	provenAt   time.Duration
+	// provenRun is the last run of this replica that was heard to be Proven, and provenAt when that was first heard.
+	provenRun wire.Incarnation
+	provenAt  time.Duration
 	// touchUntil is how long it may be assumed that messages pass both ways.
 	touchUntil time.Duration
 	// countsUntil is the same for any of its runs that was not Lost.
@@ -69,8 +68,8 @@ type peer struct {
 	termStart                             // See turns.go.
 }
 
-func (n *Node) find(id wire.NodeID) *peer {
-	for _, p := range n.peers {
+func (r *Roster) find(id wire.NodeID) *peer {
+	for _, p := range r.peers {
 		if p.id == id {
 			return p
 		}
@@ -78,28 +77,28 @@ func (n *Node) find(id wire.NodeID) *peer {
 	return nil
 }
 
-func (n *Node) enrol(id wire.NodeID) *peer {
-	p := n.find(id)
+func (r *Roster) enrol(id wire.NodeID) *peer {
+	p := r.find(id)
 	if p == nil {
 		p = &peer{id: id}
-		n.peers = append(n.peers, p)
+		r.peers = append(r.peers, p)
 	}
 	return p
 }
 
 // meet notes who sent an envelope. It returns nil for a sender that must be ignored.
-func (n *Node) meet(envelope *wire.Envelope) *peer {
-	if slices.Contains(n.log.committedMembership.Removed, envelope.From) {
+func (r *Roster) meet(envelope *wire.Envelope) *peer {
+	if slices.Contains(r.log.committedMembership.Removed, envelope.From) {
 		if _, isExpel := envelope.Body.(*wire.Expel); !isExpel {
-			n.SendTo(envelope.From, envelope.FromIncarnation, &wire.Expel{Removed: true})
+			r.SendTo(envelope.From, envelope.FromIncarnation, &wire.Expel{Removed: true})
 		}
 		return nil
 	}
-	if len(n.peers) >= maxPeers && n.find(envelope.From) == nil {
+	if len(r.peers) >= maxPeers && r.find(envelope.From) == nil {
 		return nil
 	}
-	p := n.enrol(envelope.From)
-	if n.turnsAwayReplaced(p, envelope) {
+	p := r.enrol(envelope.From)
+	if r.runs.turnsAwayReplaced(p, envelope) {
 		return nil
 	}
 	if p.incarnation != envelope.FromIncarnation {
@@ -107,34 +106,34 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 		// the replica goes on counting toward a majority in touch: a break in that would begin the grace period again.
 		*p = peer{
 			id: p.id, incarnation: envelope.FromIncarnation, standing: envelope.Standing, heirOf: envelope.HeirOf, disk: envelope.Disk, owedPeerStatus: true,
-			awaitedAt: p.awaitedAt, countsUntil: p.countsUntil, replacedBoot: p.replacedBoot, acquaintances: p.acquaintances,
-			provenAt: p.provenAt, provenBoot: p.provenBoot,
+			awaitedAt: p.awaitedAt, countsUntil: p.countsUntil, replacedRun: p.replacedRun, acquaintances: p.acquaintances,
+			provenAt: p.provenAt, provenRun: p.provenRun,
 		}
 	}
 	// Within a run Unproven is never regained and Proven is never lost, whatever order envelopes arrive in.
 	if p.standing != wire.Proven && envelope.Standing != wire.Unproven {
 		p.standing = envelope.Standing
 	}
-	n.keepStamp(p, envelope)
-	if p.standing == wire.Proven && p.provenBoot != p.incarnation {
-		p.provenBoot, p.provenAt = p.incarnation, n.now
+	r.memory.keepStamp(p, envelope)
+	if p.standing == wire.Proven && p.provenRun != p.incarnation {
+		p.provenRun, p.provenAt = p.incarnation, r.now
 	}
-	n.noteSilence(p)
-	p.heardAt, p.namedWhenHeard = n.now, n.namedRun(p.id)
+	r.memory.noteSilence(p)
+	p.heardAt, p.namedWhenHeard = r.now, r.runs.named(p.id)
 	return p
 }
 
-func (n *Node) receivePeerStatus(from *peer, peerStatus *wire.PeerStatus, knowsThisRun bool) {
+func (r *Roster) receiveStatus(from *peer, peerStatus *wire.PeerStatus, knowsThisRun bool) {
 	for _, sighting := range peerStatus.Sightings {
-		n.recordSighting(sighting)
+		r.disk.recordSighting(sighting)
 	}
-	n.tree.HearReplica(from.id, peerStatus.Zone, peerStatus.Relays)
-	n.RecordEvidence(&peerStatus.LogSummary)
-	if peerStatus.KeyGeneration == n.config.KeyGeneration {
-		n.RecordEvidence(&peerStatus.Evidence)
-		n.learnProofKey(peerStatus.ProofKey)
+	r.tree.HearReplica(from.id, peerStatus.Zone, peerStatus.Relays)
+	r.Evidence.Record(&peerStatus.LogSummary)
+	if peerStatus.KeyGeneration == r.config.KeyGeneration {
+		r.Evidence.Record(&peerStatus.Evidence)
+		r.Proofs.learnKey(peerStatus.ProofKey)
 	} else {
-		n.reportOtherGeneration(from.id, peerStatus.KeyGeneration)
+		r.Proofs.reportOtherGeneration(from.id, peerStatus.KeyGeneration)
 	}
 	if peerStatus.SentAt < from.peerStatus.SentAt {
 		return // It was overtaken, and its news is old.
@@ -144,106 +143,106 @@ func (n *Node) receivePeerStatus(from *peer, peerStatus *wire.PeerStatus, knowsT
 	}
 	if knowsThisRun && peerStatus.Echo != 0 {
 		from.peerStatusSentAfter = time.Duration(peerStatus.Echo)
-		from.link.PeerStatus(n.now, &n.timers, time.Duration(peerStatus.Echo), time.Duration(peerStatus.EchoHeld))
+		from.link.PeerStatus(r.now, &r.timers, time.Duration(peerStatus.Echo), time.Duration(peerStatus.EchoHeld))
 	}
 	if from.knewThisRun {
-		n.noteLapse(from, peerStatus, knowsThisRun)
+		r.memory.noteLapse(from, peerStatus, knowsThisRun)
 	}
 	from.knewThisRun = from.knewThisRun || knowsThisRun
-	from.peerStatus, from.hasStatus, from.statusAt = *peerStatus, true, n.now
+	from.peerStatus, from.hasStatus, from.statusAt = *peerStatus, true, r.now
 	if knowsThisRun || !from.knewThisRun || from.silentSince == 0 { // Otherwise it echoes the clock of an earlier run.
 		from.advanceEcho(peerStatus)
 	}
 	if peerStatus.Leads {
-		n.noteLeading(from, &peerStatus.LogSummary)
+		r.turns.noteLeading(from, &peerStatus.LogSummary)
 	}
 	if knowsThisRun && peerStatus.HearsYou {
-		from.owedPeerStatus = from.owedPeerStatus || !n.inTouch(from)
-		if from.touchUntil = n.now + n.timers.ElectionTimeout; from.standing != wire.Lost {
+		from.owedPeerStatus = from.owedPeerStatus || !r.inTouch(from)
+		if from.touchUntil = r.now + r.timers.ElectionTimeout; from.standing != wire.Lost {
 			from.countsUntil = from.touchUntil
 		}
 	}
 }
 
-func (n *Node) peerStatus() {
+func (r *Roster) sendStatuses() {
 	// The next change of voters may be waiting to hear that this replica holds the last.
-	due := n.now >= n.peerStatusAt || n.toldWhole < n.log.membershipEnd && n.whole() >= n.log.membershipEnd
+	due := r.now >= r.statusDueAt || r.toldWhole < r.log.membershipEnd && r.whole() >= r.log.membershipEnd
 	if due {
-		n.peerStatusAt = n.now + n.timers.PeerStatus
-		n.toldWhole = n.whole()
-		n.reportedLast = [2]wire.LogID{n.reportedLast[1], n.log.Last()}
-		n.reviseRoster()
-		n.survey()
-		n.noteSoleHolder()
-		diagnosis{n}.revise()
+		r.statusDueAt = r.now + r.timers.PeerStatus
+		r.toldWhole = r.whole()
+		r.reportedLast = [2]wire.LogID{r.reportedLast[1], r.log.Last()}
+		r.revise()
+		r.judge.survey()
+		r.Evidence.noteSoleHolder()
+		diagnosis{r.Node}.revise()
 	}
-	n.reportRoom()
-	for _, p := range n.peers {
+	r.Space.report()
+	for _, p := range r.peers {
 		if due || p.owedPeerStatus {
 			p.owedPeerStatus = false
 			p.peerStatusesSent++
-			n.notePeerStatusSent()
-			n.SendTo(p.id, p.incarnation, n.peerStatusFor(p))
+			r.memory.noteStatusSent()
+			r.SendTo(p.id, p.incarnation, r.statusFor(p))
 		}
 	}
 }
 
-func (n *Node) peerStatusFor(p *peer) *wire.PeerStatus {
+func (r *Roster) statusFor(p *peer) *wire.PeerStatus {
 	peerStatus := &wire.PeerStatus{
-		LogSummary: n.log.logSummary(), Whole: n.whole(), Seats: uint64(len(n.log.seats)),
-		MembershipAge: n.log.committedMembership.Age(),
+		LogSummary: r.log.logSummary(), Whole: r.whole(), Seats: uint64(len(r.log.seats)),
+		MembershipAge: r.log.committedMembership.Age(),
 		Number:        p.peerStatusesSent, Packets: p.link.Own().Total, Lost: p.link.Own().Lost,
-		RoundTrip: uint64(n.baseline.RoundTrip), QuorumSync: uint64(n.baseline.Sync), LossRate: uint64(n.lossRate),
-		SentAt: uint64(n.now), Echo: p.peerStatus.SentAt, EchoHeld: uint64(n.now - p.statusAt),
-		HearsYou: n.heardWithin(p, n.timers.ElectionTimeout), Leads: n.Role() == wire.Leader,
-		SyncTime: uint64(n.Conditions.SyncTime), DiskFull: n.Conditions.DiskFull, SeesRoom: n.seesRoom(),
-		CacheStart: n.log.CacheStart(), StateBytes: n.Conditions.StateBytes,
-		AtSnapshot: n.endsAtSnapshot(),
-		Sightings:  n.Sightings(), Evidence: n.evidence, ProofKey: n.proofs.key, KeyGeneration: n.config.KeyGeneration,
+		RoundTrip: uint64(r.judge.baseline.RoundTrip), QuorumSync: uint64(r.judge.baseline.Sync), LossRate: uint64(r.judge.lossRate),
+		SentAt: uint64(r.now), Echo: p.peerStatus.SentAt, EchoHeld: uint64(r.now - p.statusAt),
+		HearsYou: r.heardWithin(p, r.timers.ElectionTimeout), Leads: r.Role() == wire.Leader,
+		SyncTime: uint64(r.Conditions.SyncTime), DiskFull: r.Conditions.DiskFull, SeesRoom: r.Space.seesRoom(),
+		CacheStart: r.log.CacheStart(), StateBytes: r.Conditions.StateBytes,
+		AtSnapshot: r.endsAtSnapshot(),
+		Sightings:  r.Sightings(), Evidence: r.Evidence.furthest, ProofKey: r.Proofs.key, KeyGeneration: r.config.KeyGeneration,
 	}
-	peerStatus.SnapshotFrom, peerStatus.SnapshotAfter = n.snapshotAsked()
-	peerStatus.AdmittedAt = n.admittedAt
-	peerStatus.Room, peerStatus.FreeFiles = n.Conditions.Room, uint16(n.Conditions.FreeFiles)
+	peerStatus.SnapshotFrom, peerStatus.SnapshotAfter = r.Snapshots.asked()
+	peerStatus.AdmittedAt = r.runs.admittedAt
+	peerStatus.Room, peerStatus.FreeFiles = r.Conditions.Room, uint16(r.Conditions.FreeFiles)
 	if peerStatus.Leads {
-		peerStatus.WantedRoom = n.WantedRoom()
+		peerStatus.WantedRoom = r.Space.Wanted()
 	}
-	if n.hard.Standing == wire.Lost {
-		peerStatus.OnceHeld = n.furthestHeld()
+	if r.hard.Standing == wire.Lost {
+		peerStatus.OnceHeld = r.disk.furthestHeld()
 	}
-	peerStatus.Served = diagnosis{n}.isServed()
-	peerStatus.Removed = n.Removed()
-	peerStatus.Zone, peerStatus.Relays = n.tree.Zone(), n.tree.ToTell(p.peerStatusesSent, p.standing != wire.Proven)
-	if n.distrustsLeader() {
-		peerStatus.Distrusts = n.hard.Term
+	peerStatus.Served = diagnosis{r.Node}.isServed()
+	peerStatus.Removed = r.Removed()
+	peerStatus.Zone, peerStatus.Relays = r.tree.Zone(), r.tree.ToTell(p.peerStatusesSent, p.standing != wire.Proven)
+	if r.judge.distrustsLeader() {
+		peerStatus.Distrusts = r.hard.Term
 	}
 	return peerStatus
 }
 
-// reviseRoster lists every member, and forgets others once they fall silent.
-func (n *Node) reviseRoster() {
-	wanted := slices.Clone(n.config.Seeds)
-	if members := n.log.Membership().Members; len(members) > 0 {
+// revise lists every member, and forgets others once they fall silent.
+func (r *Roster) revise() {
+	wanted := slices.Clone(r.config.Seeds)
+	if members := r.log.Membership().Members; len(members) > 0 {
 		wanted = wanted[:0]
 		for _, member := range members {
 			wanted = append(wanted, member.ID)
 		}
 	}
-	if n.restartedAlone() {
-		wanted = append(wanted, n.listedMembers()...)
+	if r.disk.restartedAlone() {
+		wanted = append(wanted, r.disk.listedMembers()...)
 	}
-	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool {
-		return !slices.Contains(wanted, p.id) && !n.heardWithin(p, 2*n.timers.Grace)
+	r.peers = slices.DeleteFunc(r.peers, func(p *peer) bool {
+		return !slices.Contains(wanted, p.id) && !r.heardWithin(p, 2*r.timers.Grace)
 	})
 	for _, id := range wanted {
-		if id != n.config.ID {
-			n.enrol(id)
+		if id != r.config.ID {
+			r.enrol(id)
 		}
 	}
 }
 
 // PeerGone takes the hint that a replica's process has died.
 func (n *Node) PeerGone(id wire.NodeID) {
-	if p := n.find(id); p != nil {
+	if p := n.Roster.find(id); p != nil {
 		p.touchUntil, p.countsUntil = 0, 0
 	}
 	n.tree.PeerGone(id)
@@ -251,20 +250,20 @@ func (n *Node) PeerGone(id wire.NodeID) {
 }
 
 // CountSegments takes note of TCP segments that were sent to a peer, and of how many of them had to be sent again.
-func (n *Node) CountSegments(to wire.NodeID, sent health.Packets) {
-	if p := n.find(to); p != nil {
+func (r *Roster) CountSegments(to wire.NodeID, sent health.Packets) {
+	if p := r.find(to); p != nil {
 		p.link.CountSegments(sent)
 	}
 }
 
 // InTouch lists the replicas with which messages have lately passed both ways.
-func (n *Node) InTouch() []wire.NodeID {
-	if uplink := n.tree.Uplink(); uplink != nil {
+func (r *Roster) InTouch() []wire.NodeID {
+	if uplink := r.tree.Uplink(); uplink != nil {
 		return uplink.InTouch()
 	}
 	var ids []wire.NodeID
-	for _, p := range n.peers {
-		if n.inTouch(p) {
+	for _, p := range r.peers {
+		if r.inTouch(p) {
 			ids = append(ids, p.id)
 		}
 	}
@@ -272,32 +271,32 @@ func (n *Node) InTouch() []wire.NodeID {
 }
 
 // LapsedWithin lists the replicas that are not in touch, but were heard within a period.
-func (n *Node) LapsedWithin(period time.Duration) []wire.NodeID {
-	if uplink := n.tree.Uplink(); uplink != nil {
+func (r *Roster) LapsedWithin(period time.Duration) []wire.NodeID {
+	if uplink := r.tree.Uplink(); uplink != nil {
 		return uplink.LapsedWithin(period)
 	}
 	var ids []wire.NodeID
-	for _, p := range n.peers {
-		if !n.inTouch(p) && n.heardWithin(p, period) {
+	for _, p := range r.peers {
+		if !r.inTouch(p) && r.heardWithin(p, period) {
 			ids = append(ids, p.id)
 		}
 	}
 	return ids
 }
 
-func (n *Node) inTouch(p *peer) bool { return n.now < p.touchUntil }
+func (r *Roster) inTouch(p *peer) bool { return r.now < p.touchUntil }
 
-func (n *Node) heardWithin(p *peer, period time.Duration) bool {
-	return p.incarnation != 0 && n.now-p.heardAt < period
+func (r *Roster) heardWithin(p *peer, period time.Duration) bool {
+	return p.incarnation != 0 && r.now-p.heardAt < period
 }
 
 // majorityAmong reports whether this replica and the peers in touch that pass the test are as many as a majority.
 // This replica's idea of the voters may be out of date, so it ignores who they are, and lets a better log lower the count.
-func (n *Node) majorityAmong(test func(*peer) bool) bool {
-	count, seats := 1, len(n.log.seats)
-	for _, p := range n.peers {
-		if n.now < p.countsUntil && test(p) {
-			if count++; p.peerStatus.Last.Compare(n.log.Last()) > 0 {
+func (r *Roster) majorityAmong(test func(*peer) bool) bool {
+	count, seats := 1, len(r.log.seats)
+	for _, p := range r.peers {
+		if r.now < p.countsUntil && test(p) {
+			if count++; p.peerStatus.Last.Compare(r.log.Last()) > 0 {
 				seats = min(seats, int(p.peerStatus.Seats))
 			}
 		}
@@ -306,17 +305,26 @@ func (n *Node) majorityAmong(test func(*peer) bool) bool {
 }
 
 // MajorityInTouch reports whether messages have lately passed both ways between this replica and a majority.
-func (n *Node) MajorityInTouch() bool { return n.majorityAmong(func(*peer) bool { return true }) }
+func (r *Roster) MajorityInTouch() bool { return r.majorityAmong(func(*peer) bool { return true }) }
 
-func (n *Node) seesRoom() bool {
-	return !n.Conditions.DiskFull && n.majorityAmong(func(p *peer) bool {
-		return !p.peerStatus.DiskFull && n.log.Membership().IsVoter(p.id)
-	})
+func (r *Roster) hasProvenMajority() bool {
+	count := 0
+	if r.hard.Standing == wire.Proven || r.claim().isHeirIn(r.log) {
+		count++
+	}
+	for _, p := range r.peers {
+		if r.inTouch(p) && (p.standing == wire.Proven || p.claim().isHeirIn(r.log)) && r.log.Membership().IsVoter(p.id) {
+			count++
+		}
+	}
+	return count >= majority(len(r.log.seats))
 }
 
-// OutOfRoom reports whether full disks stand between this replica and a majority.
-func (n *Node) OutOfRoom() bool {
-	someFull := n.Conditions.DiskFull ||
-		slices.ContainsFunc(n.peers, func(p *peer) bool { return n.inTouch(p) && p.peerStatus.DiskFull })
-	return someFull && !n.seesRoom()
+// Reaches reports whether messages have lately passed both ways between this node and another.
+func (r *Roster) Reaches(id wire.NodeID) bool {
+	if uplink := r.tree.Uplink(); uplink != nil {
+		return uplink.Reaches(id)
+	}
+	p := r.find(id)
+	return p != nil && r.inTouch(p)
 }

@@ -18,6 +18,14 @@ import (
 // A leader names a run only on a sign of life that is newer than its own first sight of that run: a vote response in its election, or
 // the acknowledgement of a later frame. Otherwise a late envelope from a run that has ended could retire the living one.
 
+// runs is what this replica knows, beyond its log, of which runs count.
+type runs struct {
+	*Node
+	admittedAt wire.LogID    // A committed log that names this run, once it is Proven.
+	backers    []wire.Backer // See noteBackers.
+	ownBackers []wire.Run    // Those of them that only its own elections have listed.
+}
+
 // isProven reports whether a member has been admitted in its own name.
 func (l *leader) isProven(p *progress) bool {
 	return p.standing == wire.Proven && p.claim().standingIn(l.log) == wire.Proven
@@ -72,17 +80,17 @@ func (l *leader) proposeNaming(commands []wire.Command, test func(*progress) boo
 
 // restartedVoters lists the runs that a request for votes is addressed to, and this one, unless they are Proven. One that is
 // Lost may count too, if it remembers where its log ended, and only its vote response will say so.
-func (n *Node) restartedVoters() (runs wire.Runs) {
-	for _, id := range n.log.Membership().Voters() {
-		run := n.claim()
-		if id != n.config.ID {
-			known := n.enrol(id)
-			if n.isOutlived(known) {
+func (r *runs) restartedVoters() (runs wire.Runs) {
+	for _, id := range r.log.Membership().Voters() {
+		run := r.claim()
+		if id != r.config.ID {
+			known := r.Roster.enrol(id)
+			if r.isOutlived(known) {
 				continue
 			}
 			run = known.claim()
 		}
-		if run.standing != wire.Proven && run.Incarnation != 0 && !run.isHeirIn(n.log) && !run.isOnOtherDiskIn(n.log) {
+		if run.standing != wire.Proven && run.Incarnation != 0 && !run.isHeirIn(r.log) && !run.isOnOtherDiskIn(r.log) {
 			runs = append(runs, run.Run)
 		}
 	}
@@ -92,15 +100,15 @@ func (n *Node) restartedVoters() (runs wire.Runs) {
 // isOutlived reports whether a restarted run may have ended before the one that counts began. It has fallen silent and the log has
 // since named another, or it has echoed nothing since a Proven one was heard, so its envelopes may only be late. Such a run is not
 // asked for its vote. If it were, it would have to be listed, and the voters would then doubt the living one.
-func (n *Node) isOutlived(p *peer) bool {
-	isSilent := p.incarnation != 0 && !n.heardWithin(p, n.timers.ElectionTimeout)
-	named := n.namedRun(p.id)
+func (r *runs) isOutlived(p *peer) bool {
+	isSilent := p.incarnation != 0 && !r.Roster.heardWithin(p, r.timers.ElectionTimeout)
+	named := r.named(p.id)
 	mayBeLate := named != 0 && (!p.knewThisRun || p.peerStatusSentAfter < p.provenAt)
 	return p.standing != wire.Proven && named != p.incarnation && (isSilent && named != p.namedWhenHeard || mayBeLate)
 }
 
-func (n *Node) namedRun(id wire.NodeID) wire.Incarnation {
-	for _, run := range n.log.runs {
+func (r *runs) named(id wire.NodeID) wire.Incarnation {
+	for _, run := range r.log.runs {
 		if run.Node == id {
 			return run.Incarnation
 		}
@@ -110,39 +118,39 @@ func (n *Node) namedRun(id wire.NodeID) wire.Incarnation {
 
 // noteBackers remembers the restarted runs of an election that this replica votes in. It forgets those of terms that its log has
 // reached, since that log names them. It makes a new list, because vote responses share the old one.
-func (n *Node) noteBackers(request *wire.VoteRequest) {
-	n.backers = slices.DeleteFunc(slices.Clone(n.backers), func(b wire.Backer) bool {
-		return b.Term <= n.log.Last().Term || request.Restarted.Has(b.Node, b.Incarnation)
+func (r *runs) noteBackers(request *wire.VoteRequest) {
+	r.backers = slices.DeleteFunc(slices.Clone(r.backers), func(b wire.Backer) bool {
+		return b.Term <= r.log.Last().Term || request.Restarted.Has(b.Node, b.Incarnation)
 	})
 	for _, run := range request.Restarted {
-		n.backers = append(n.backers, wire.Backer{Run: run, Term: request.Term})
+		r.backers = append(r.backers, wire.Backer{Run: run, Term: request.Term})
 	}
-	n.ownBackers = slices.DeleteFunc(n.ownBackers, func(run wire.Run) bool {
-		return !n.hasBacker(run) || request.Restarted.Has(run.Node, run.Incarnation)
+	r.ownBackers = slices.DeleteFunc(r.ownBackers, func(run wire.Run) bool {
+		return !r.hasBacker(run) || request.Restarted.Has(run.Node, run.Incarnation)
 	})
 }
 
 // noteOwnBackers is noteBackers for an election that this replica stands in.
-func (n *Node) noteOwnBackers(request *wire.VoteRequest) {
+func (r *runs) noteOwnBackers(request *wire.VoteRequest) {
 	own := slices.DeleteFunc(slices.Clone(request.Restarted), func(run wire.Run) bool {
-		return n.hasBacker(run) && !slices.Contains(n.ownBackers, run)
+		return r.hasBacker(run) && !slices.Contains(r.ownBackers, run)
 	})
-	n.noteBackers(request)
-	n.ownBackers = append(n.ownBackers, own...)
+	r.noteBackers(request)
+	r.ownBackers = append(r.ownBackers, own...)
 }
 
 // hasBacker reports whether a run is remembered from a term that this log lacks.
-func (n *Node) hasBacker(run wire.Run) bool {
-	return slices.ContainsFunc(n.backers, func(b wire.Backer) bool { return b.Run == run && b.Term > n.log.Last().Term })
+func (r *runs) hasBacker(run wire.Run) bool {
+	return slices.ContainsFunc(r.backers, func(b wire.Backer) bool { return b.Run == run && b.Term > r.log.Last().Term })
 }
 
 // backersToTell leaves out a run that would cast doubt on a Proven one, if only this replica's own elections have listed it.
 // Had it won, its log would have reached that term. So the run has counted for nothing.
-func (n *Node) backersToTell() []wire.Backer {
-	return slices.DeleteFunc(slices.Clone(n.backers), func(b wire.Backer) bool {
-		living := n.find(b.Node)
+func (r *runs) backersToTell() []wire.Backer {
+	return slices.DeleteFunc(slices.Clone(r.backers), func(b wire.Backer) bool {
+		living := r.Roster.find(b.Node)
 		castsDoubt := living != nil && living.incarnation != b.Incarnation && living.standing == wire.Proven
-		return castsDoubt && b.Term > n.log.Last().Term && slices.Contains(n.ownBackers, b.Run)
+		return castsDoubt && b.Term > r.log.Last().Term && slices.Contains(r.ownBackers, b.Run)
 	})
 }
 
@@ -172,16 +180,16 @@ func (p *poll) doubtDisplaced(votes []vote) []vote {
 	return votes
 }
 
-// checkOwnRun stops this run once the committed log names a later one in its place.
-func (n *Node) checkOwnRun() {
-	isNamed := n.log.committedRuns.Has(n.config.ID, n.config.Incarnation)
-	isMember := !slices.Contains(n.log.committedMembership.Removed, n.config.ID)
+// checkOwn stops this run once the committed log names a later one in its place.
+func (r *runs) checkOwn() {
+	isNamed := r.log.committedRuns.Has(r.config.ID, r.config.Incarnation)
+	isMember := !slices.Contains(r.log.committedMembership.Removed, r.config.ID)
 	switch {
-	case n.hard.Standing != wire.Proven:
-	case isNamed && n.admittedAt.End == 0:
-		n.admittedAt = n.log.Commit()
-	case !isNamed && n.admittedAt.End != 0 && isMember:
-		n.stopAsLost(&wire.Expel{Replaced: true})
+	case r.hard.Standing != wire.Proven:
+	case isNamed && r.admittedAt.End == 0:
+		r.admittedAt = r.log.Commit()
+	case !isNamed && r.admittedAt.End != 0 && isMember:
+		r.stopAsLost(&wire.Expel{Replaced: true})
 	}
 }
 
@@ -196,29 +204,29 @@ func (n *Node) receiveExpel(from *peer, term wire.Term, expel *wire.Expel) {
 
 // turnsAwayReplaced reports whether an envelope is from a run that the committed log named once, and names no longer. It tells
 // that run to stop. Such a run must also be kept out of the roster, where it would displace the one that counts.
-func (n *Node) turnsAwayReplaced(from *peer, envelope *wire.Envelope) bool {
+func (r *runs) turnsAwayReplaced(from *peer, envelope *wire.Envelope) bool {
 	peerStatus, isPeerStatus := envelope.Body.(*wire.PeerStatus)
-	if isPeerStatus && n.hasReplaced(from.id, envelope.FromIncarnation, peerStatus.AdmittedAt) {
-		from.replacedBoot = envelope.FromIncarnation
+	if isPeerStatus && r.hasReplaced(from.id, envelope.FromIncarnation, peerStatus.AdmittedAt) {
+		from.replacedRun = envelope.FromIncarnation
 	}
-	isReplaced := envelope.FromIncarnation == from.replacedBoot || from.mustStop(n, envelope)
+	isReplaced := envelope.FromIncarnation == from.replacedRun || from.mustStop(r.Node, envelope)
 	if isReplaced && isPeerStatus {
-		n.SendTo(from.id, envelope.FromIncarnation, &wire.Expel{Replaced: true, MembershipAge: n.log.committedMembership.Age()})
+		r.SendTo(from.id, envelope.FromIncarnation, &wire.Expel{Replaced: true, MembershipAge: r.log.committedMembership.Age()})
 	}
 	// What it heard of this run, and saw of this disk, is still true, and it may be the only one that knows.
-	if isReplaced && n.echoesForgottenPeerStatus(envelope) {
-		n.endRevertedRun(from.id)
+	if isReplaced && r.memory.echoesForgottenStatus(envelope) {
+		r.memory.endRevertedRun(from.id)
 	} else if isReplaced && isPeerStatus {
 		for _, sighting := range peerStatus.Sightings {
-			if sighting.Node == n.config.ID {
-				n.recordSighting(sighting)
+			if sighting.Node == r.config.ID {
+				r.disk.recordSighting(sighting)
 			}
 		}
 	}
 	return isReplaced
 }
 
-func (n *Node) hasReplaced(id wire.NodeID, incarnation wire.Incarnation, admittedAt wire.LogID) bool {
-	knowsOfAdmission := admittedAt.End != 0 && admittedAt.End <= n.log.Commit().End && n.log.Passes(admittedAt)
-	return knowsOfAdmission && !n.log.committedRuns.Has(id, incarnation)
+func (r *runs) hasReplaced(id wire.NodeID, incarnation wire.Incarnation, admittedAt wire.LogID) bool {
+	knowsOfAdmission := admittedAt.End != 0 && admittedAt.End <= r.log.Commit().End && r.log.Passes(admittedAt)
+	return knowsOfAdmission && !r.log.committedRuns.Has(id, incarnation)
 }

@@ -83,7 +83,7 @@ func (c *cluster) command(verb string, args []string) {
 		claim := wire.LogID{Term: wire.Term(c.number(args[0])), End: wire.Position(c.number(args[1]) * wire.BlockBytes)}
 		c.visit(c.machines, claim, wire.ProofKey{1}.Prove(1, &wire.LogSummary{Last: claim, Commit: claim}))
 	case "relay-copies": // NODE: a relay takes that node's committed log, with its proof.
-		c.witnessed = c.machine(args[0]).CommitProof()
+		c.witnessed = c.machine(args[0]).Proofs.Latest()
 	case "relay-visits": // NODE: it tells that node what it has.
 		c.visit([]*machine{c.machine(args[0])}, c.witnessed.Commit(), c.witnessed)
 	case "vouch": // NODE...: `tideline resume` names their present runs.
@@ -159,7 +159,7 @@ func (c *cluster) administer(verb string, leader *machine, args []string) {
 func (c *cluster) commandNode(verb string, m *machine) {
 	switch verb {
 	case "stand":
-		m.standForTrial()
+		m.elector.standForTrial()
 	case "propose":
 		m.Propose([]wire.Command{&wire.OpenClient{}}, 0)
 	case "read":

@@ -19,49 +19,51 @@ const (
 )
 
 // noteSlowDisks counts seats, not disks. A slow minority must never hold up the rest, even with a learner or a removed replica beside it.
-func (n *Node) noteSlowDisks() {
+func (j *judge) noteSlowDisks() {
 	slowSeats := 0
-	for _, seat := range n.log.seats {
-		if n.flushesVerySlowly(seat[0]) || n.flushesVerySlowly(seat[1]) {
+	for _, seat := range j.log.seats {
+		if j.flushesVerySlowly(seat[0]) || j.flushesVerySlowly(seat[1]) {
 			slowSeats++
 		}
 	}
-	if slowSeats >= majority(len(n.log.seats)) {
-		n.disksSlowAt = n.now
+	if slowSeats >= majority(len(j.log.seats)) {
+		j.disksSlowAt = j.now
 	}
 }
 
-func (n *Node) flushesVerySlowly(id wire.NodeID) bool {
-	if id == n.config.ID {
-		return n.Conditions.SyncTime >= verySlowFlush
+func (j *judge) flushesVerySlowly(id wire.NodeID) bool {
+	if id == j.config.ID {
+		return j.Conditions.SyncTime >= verySlowFlush
 	}
-	p := n.find(id)
-	return p != nil && n.now < p.countsUntil && !p.peerStatus.DiskFull && time.Duration(p.peerStatus.SyncTime) >= verySlowFlush
+	p := j.Roster.find(id)
+	return p != nil && j.now < p.countsUntil && !p.peerStatus.DiskFull && time.Duration(p.peerStatus.SyncTime) >= verySlowFlush
 }
 
-func (n *Node) disksWereSlowWithin(span time.Duration) bool {
-	return n.disksSlowAt != 0 && n.now-n.disksSlowAt < span
+func (j *judge) disksWereSlowWithin(span time.Duration) bool {
+	return j.disksSlowAt != 0 && j.now-j.disksSlowAt < span
 }
 
 // diskIsHung excuses a late flush while every other disk in touch is about as slow. A flush and its seal are three syncs in a row, so
 // disks that are merely slow can all be late at once, and then nobody would stand or vote.
-func (n *Node) diskIsHung() bool {
-	if !n.Conditions.DiskHung {
+func (j *judge) diskIsHung() bool {
+	if !j.Conditions.DiskHung {
 		return false
 	}
 	isQuicker := func(p *peer) bool {
-		isOnlyIdle := p.peerStatus.SyncTime == 0 && n.disksWereSlowWithin(idleDiskMemory)
-		return n.inTouch(p) && !isOnlyIdle && 2*time.Duration(p.peerStatus.SyncTime) < n.Conditions.SyncTime
+		isOnlyIdle := p.peerStatus.SyncTime == 0 && j.disksWereSlowWithin(idleDiskMemory)
+		return j.Roster.inTouch(p) && !isOnlyIdle && 2*time.Duration(p.peerStatus.SyncTime) < j.Conditions.SyncTime
 	}
-	return slices.ContainsFunc(n.peers, isQuicker) || !n.MajorityInTouch()
+	return slices.ContainsFunc(j.Roster.peers, isQuicker) || !j.Roster.MajorityInTouch()
 }
 
 // electionAwaitsDisks reports whether this term's election may only be waiting for flushes. A candidate asks for no vote until it has
 // saved its own, so its voters cannot tell. A later term would undo that work, and be just as slow.
-func (n *Node) electionAwaitsDisks() bool {
-	if !n.disksWereSlowWithin(stragglerWait) || n.Leader() != 0 || n.log.Last().Term == n.hard.Term {
+func (j *judge) electionAwaitsDisks() bool {
+	if !j.disksWereSlowWithin(stragglerWait) || j.Leader() != 0 || j.log.Last().Term == j.hard.Term {
 		return false
 	}
-	isFlushing := func(p *peer) bool { return n.inTouch(p) && time.Duration(p.peerStatus.SyncTime) >= verySlowFlush }
-	return !n.storage.StateSaved() || slices.ContainsFunc(n.peers, isFlushing)
+	isFlushing := func(p *peer) bool {
+		return j.Roster.inTouch(p) && time.Duration(p.peerStatus.SyncTime) >= verySlowFlush
+	}
+	return !j.storage.StateSaved() || slices.ContainsFunc(j.Roster.peers, isFlushing)
 }

@@ -24,6 +24,12 @@ const (
 	slowEncoding = 500 * time.Millisecond
 )
 
+// Snapshots decides who sends a snapshot to whom.
+type Snapshots struct {
+	*Node
+	request snapshotRequest
+}
+
 // snapshotRequest is a replica's wish for a snapshot. It is zero while there is none.
 type snapshotRequest struct {
 	after    wire.Position // The snapshot must reach this far, which is where the leader's cache starts.
@@ -35,50 +41,50 @@ type snapshotRequest struct {
 	givenUp     int
 }
 
-// SnapshotSource is the node from which this one takes a snapshot, or 0.
-func (n *Node) SnapshotSource() wire.NodeID {
-	if r, isRelay := n.role.(*copier); isRelay {
+// Sender is the node from which this one takes a snapshot, or 0.
+func (s *Snapshots) Sender() wire.NodeID {
+	if r, isRelay := s.role.(*copier); isRelay {
 		return cmp.Or(r.newsFrom, r.uplink.Source())
 	}
-	source, _ := n.snapshotAsked()
+	source, _ := s.asked()
 	return source
 }
 
-// SnapshotArriving tells the node that its source has delivered more of a snapshot.
-func (n *Node) SnapshotArriving(bytes int) {
-	r := &n.request
+// Arriving tells the node that its source has delivered more of a snapshot.
+func (s *Snapshots) Arriving(bytes int) {
+	r := &s.request
 	// A few chunks are in flight at once, so over a long path each is worth a share of the round trip, whatever its size.
-	earned := max(time.Duration(bytes)*time.Second/sentBytesPerSecond, n.baseline.RoundTrip/4)
-	r.creditUntil = min(r.creditUntil+earned, n.now)
+	earned := max(time.Duration(bytes)*time.Second/sentBytesPerSecond, s.judge.baseline.RoundTrip/4)
+	r.creditUntil = min(r.creditUntil+earned, s.now)
 	if r.givenUp >= mostSlowSources {
-		r.creditUntil = n.now + n.timers.ElectionTimeout
+		r.creditUntil = s.now + s.timers.ElectionTimeout
 	}
 	r.arriving = true
-	n.NoteDelivery(r.source)
+	s.NoteDelivery(r.source)
 }
 
-// SnapshotInstalling tells the node that the whole snapshot has arrived, so the source is no longer to blame for the wait.
-func (n *Node) SnapshotInstalling() { n.request.creditUntil = n.now }
+// Installing tells the node that the whole snapshot has arrived, so the source is no longer to blame for the wait.
+func (s *Snapshots) Installing() { s.request.creditUntil = s.now }
 
-// expectsSnapshot reports whether this replica waits for a snapshot that is likely to come. If its only source never sends
+// expectsOne reports whether this replica waits for a snapshot that is likely to come. If its only source never sends
 // one, another leader may be just what it needs.
-func (n *Node) expectsSnapshot() bool {
-	r := &n.request
+func (s *Snapshots) expectsOne() bool {
+	r := &s.request
 	return r.source != 0 && (r.arriving || r.givenUp < mostSlowSources)
 }
 
-func (n *Node) advanceSnapshotRequest() {
-	r := &n.request
-	if r.after != 0 && (r.after <= n.log.Commit().End || n.Role() == wire.Leader) {
+func (s *Snapshots) advance() {
+	r := &s.request
+	if r.after != 0 && (r.after <= s.log.Commit().End || s.Role() == wire.Leader) {
 		*r = snapshotRequest{}
 	}
 	// The need may have come from a replica that is no use, and that alone could meet it. A lesser need then replaces it.
-	needed := n.snapshotNeededAfter()
+	needed := s.neededAfter()
 	if r.after == 0 || needed != 0 && needed < r.after && !r.arriving {
 		*r = snapshotRequest{after: needed}
 	}
-	sourceDelivers := r.source != 0 && n.now < r.creditUntil+n.timers.ElectionTimeout
-	if r.after == 0 || sourceDelivers && !n.isDisputed(n.enrol(r.source)) {
+	sourceDelivers := r.source != 0 && s.now < r.creditUntil+s.timers.ElectionTimeout
+	if r.after == 0 || sourceDelivers && !s.isDisputed(s.Roster.enrol(r.source)) {
 		return
 	}
 	if r.source != 0 {
@@ -87,55 +93,55 @@ func (n *Node) advanceSnapshotRequest() {
 	}
 	r.source = 0
 	r.arriving = false
-	source := n.chooseSnapshotSource()
+	source := s.chooseSource()
 	if source == nil {
 		return
 	}
 	if len(r.tried) > 0 {
-		n.board.Trace(notice.SnapshotSourceChanged)
+		s.board.Trace(notice.SnapshotSourceChanged)
 	}
 	r.source = source.id
-	r.creditUntil = n.now + time.Duration(source.peerStatus.StateBytes)*time.Second/encodedBytesPerSecond
+	r.creditUntil = s.now + time.Duration(source.peerStatus.StateBytes)*time.Second/encodedBytesPerSecond
 	if r.givenUp >= mostSlowSources {
 		r.creditUntil += slowEncoding // Its state may have grown far beyond its checkpoint.
 	}
-	n.peerStatusAt = n.now
+	s.Roster.statusDueAt = s.now
 }
 
-// snapshotNeededAfter is where the leader's cache starts if this log ends before that, and otherwise 0. While there is no
+// neededAfter is where the leader's cache starts if this log ends before that, and otherwise 0. While there is no
 // leader it goes by the best log in touch, so that the transfer can run during the wait for an election.
-func (n *Node) snapshotNeededAfter() wire.Position {
-	f, following := n.role.(*follower)
+func (s *Snapshots) neededAfter() wire.Position {
+	f, following := s.role.(*follower)
 	if !following {
 		return 0
 	}
 	var needed wire.Position
-	if n.Leader() != 0 {
+	if s.Leader() != 0 {
 		needed = f.report.SnapshotAfter
-	} else if best := n.bestPeer(); best != nil && best.peerStatus.CacheStart > n.log.Last().End {
+	} else if best := s.bestPeer(); best != nil && best.peerStatus.CacheStart > s.log.Last().End {
 		needed = best.peerStatus.CacheStart
 	}
-	if needed <= n.log.Commit().End {
+	if needed <= s.log.Commit().End {
 		return 0
 	}
 	return needed
 }
 
 // bestPeer is the peer in touch that is most likely to lead next, or nil.
-func (n *Node) bestPeer() (best *peer) {
-	for _, p := range n.peers {
-		if n.now < p.countsUntil && (best == nil || p.peerStatus.Outranks(&best.peerStatus.LogSummary)) {
+func (s *Snapshots) bestPeer() (best *peer) {
+	for _, p := range s.Roster.peers {
+		if s.now < p.countsUntil && (best == nil || p.peerStatus.Outranks(&best.peerStatus.LogSummary)) {
 			best = p
 		}
 	}
 	return best
 }
 
-// chooseSnapshotSource tries each peer that has enough of the log in turn. It prefers sound ones, then spares the leader,
+// chooseSource tries each peer that has enough of the log in turn. It prefers sound ones, then spares the leader,
 // and then takes the nearest.
-func (n *Node) chooseSnapshotSource() *peer {
-	r := &n.request
-	able := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return !n.canSendSnapshot(p) })
+func (s *Snapshots) chooseSource() *peer {
+	r := &s.request
+	able := slices.DeleteFunc(slices.Clone(s.Roster.peers), func(p *peer) bool { return !s.canSend(p) })
 	untried := slices.DeleteFunc(slices.Clone(able), func(p *peer) bool { return slices.Contains(r.tried, p.id) })
 	if len(untried) == 0 {
 		r.tried = nil
@@ -146,9 +152,9 @@ func (n *Node) chooseSnapshotSource() *peer {
 	}
 	rank := func(p *peer) int {
 		switch {
-		case !n.sound(p):
+		case !s.judge.sound(p):
 			return 2
-		case p.id == n.Leader():
+		case p.id == s.Leader():
 			return 1
 		}
 		return 0
@@ -158,20 +164,20 @@ func (n *Node) chooseSnapshotSource() *peer {
 	})
 }
 
-func (n *Node) canSendSnapshot(p *peer) bool {
-	if p.id == n.Leader() {
+func (s *Snapshots) canSend(p *peer) bool {
+	if p.id == s.Leader() {
 		return true // Even if its history has forked from this one. The snapshot then shows that, and this replica stops.
 	}
-	forked := n.hasForkedFrom(&p.peerStatus.LogSummary) || n.isDisputed(p)
-	return n.inTouch(p) && p.peerStatus.Commit.End >= n.request.after && !forked
+	forked := s.Evidence.hasForkedFrom(&p.peerStatus.LogSummary) || s.isDisputed(p)
+	return s.Roster.inTouch(p) && p.peerStatus.Commit.End >= s.request.after && !forked
 }
 
 // isDisputed reports whether a peer's committed log contradicts the leader's, or with no leader, that of any peer in touch.
 // It may then hold a lost history, and a replica that took its snapshot would be stopped along with it.
-func (n *Node) isDisputed(p *peer) bool {
-	leader := n.Leader()
-	return slices.ContainsFunc(n.peers, func(other *peer) bool {
-		judges := other.id == leader || leader == 0 && n.inTouch(other)
+func (s *Snapshots) isDisputed(p *peer) bool {
+	leader := s.Leader()
+	return slices.ContainsFunc(s.Roster.peers, func(other *peer) bool {
+		judges := other.id == leader || leader == 0 && s.Roster.inTouch(other)
 		return judges && p.peerStatus.HasForkedFrom(&other.peerStatus.LogSummary)
 	})
 }
@@ -182,14 +188,14 @@ type SnapshotWanted struct {
 	After wire.Position // The snapshot must reach this far.
 }
 
-// SnapshotsWanted lists the replicas that have chosen this node as their source, its relays that have fallen out of
+// Wanted lists the replicas that have chosen this node as their source, its relays that have fallen out of
 // its cache, and those that ask for news.
-func (n *Node) SnapshotsWanted() (wanted []SnapshotWanted) {
-	for id, after := range n.tree.SnapshotsWanted {
+func (s *Snapshots) Wanted() (wanted []SnapshotWanted) {
+	for id, after := range s.tree.SnapshotsWanted {
 		wanted = append(wanted, SnapshotWanted{Node: id, After: after})
 	}
-	for _, p := range n.peers {
-		if p.peerStatus.SnapshotFrom == n.config.ID && n.heardWithin(p, n.timers.ElectionTimeout) {
+	for _, p := range s.Roster.peers {
+		if p.peerStatus.SnapshotFrom == s.config.ID && s.Roster.heardWithin(p, s.timers.ElectionTimeout) {
 			wanted = append(wanted, SnapshotWanted{Node: p.id, After: p.peerStatus.SnapshotAfter})
 		}
 	}

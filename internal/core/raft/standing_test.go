@@ -17,16 +17,16 @@ func TestABetterLogKeepsItsTurnWhileASoleHolderLeads(t *testing.T) {
 		c.settle()
 	}
 	voter, better, worse := c.machine("3"), c.machine("2").log.logSummary(), c.machine("4").log.logSummary()
-	voter.quorateSince, voter.stalledSince, voter.comparedAt = 0, 0, time.Second
-	voter.find(1).neededAt, voter.find(1).deliveredAt = time.Second, 0
-	voter.find(1).awaitedAt, voter.find(2).awaitedAt = time.Second, time.Second
+	voter.quorateSince, voter.stalledSince, voter.bet.comparedAt = 0, 0, time.Second
+	voter.Roster.find(1).neededAt, voter.Roster.find(1).deliveredAt = time.Second, 0
+	voter.Roster.find(1).awaitedAt, voter.Roster.find(2).awaitedAt = time.Second, time.Second
 
 	request := &wire.VoteRequest{Term: voter.Term() + 1, LogSummary: better, Trial: true}
-	if !voter.defendsLeader(request) || voter.waitEnd(4, &worse) > voter.now {
+	if !voter.judge.defendsLeader(request) || voter.bet.waitEnd(4, &worse) > voter.now {
 		t.Fatal("the voter should trust its leader, and have waited long enough")
 	}
-	voter.receiveVoteRequest(voter.find(2), request)
-	if left := voter.waitEnd(4, &worse) - voter.now; left < voter.timers.LateLogWait {
+	voter.elector.receiveRequest(voter.Roster.find(2), request)
+	if left := voter.bet.waitEnd(4, &worse) - voter.now; left < voter.timers.LateLogWait {
 		t.Errorf("the better log has %v left of its turn", left)
 	}
 }

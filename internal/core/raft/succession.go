@@ -10,17 +10,17 @@ import (
 // putOffStanding is for a follower that trusts its leader. If that has nearly been silent for too long, the delay counts from when
 // it will have been. That is the same moment for all followers, so none asks the others before they can agree.
 func (f *follower) putOffStanding() {
-	f.standAt = f.after(f.campaignDelay())
+	f.elector.standAt = f.after(f.campaignDelay())
 	if left := f.untilSilence(); 0 < left && left <= f.timers.Heartbeat {
-		f.standAt += left
+		f.elector.standAt += left
 	}
 }
 
 // WakeAt brings a driver's next call forward, if this follower is about to stand against a leader that it has lost.
 func (n *Node) WakeAt(planned time.Duration) time.Duration {
 	f, following := n.role.(*follower)
-	if following && n.standAt > n.now && (f.gone || f.untilSilence() <= n.timers.Heartbeat) {
-		return min(planned, n.standAt)
+	if following && n.elector.standAt > n.now && (f.gone || f.untilSilence() <= n.timers.Heartbeat) {
+		return min(planned, n.elector.standAt)
 	}
 	return planned
 }
@@ -31,7 +31,7 @@ func (f *follower) campaignDelay() timing.Range {
 	isAhead := func(p *peer) bool {
 		return p.id != f.leader && p.id.PlaceAfter(f.leader) < own && f.now < p.countsUntil
 	}
-	if slices.ContainsFunc(f.peers, isAhead) {
+	if slices.ContainsFunc(f.Roster.peers, isAhead) {
 		return timing.Range{Min: delay.Min + f.timers.HeadStart, Max: delay.Max}
 	}
 	return timing.Range{Min: delay.Min, Max: delay.Min + f.timers.HeadStart/8}

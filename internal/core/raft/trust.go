@@ -12,9 +12,12 @@ import (
 // This file connects package health to the protocol. A replica that trusts its leader neither stands against it nor
 // grants a pre-vote, so it takes a majority's distrust to replace a leader. Nothing else depends on health.
 
-// surroundings is what the latest peer statuses say about the cluster as a whole.
-type surroundings struct {
-	baseline health.Baseline
+// judge weighs the leader and the peers against what the latest statuses say about the cluster as a whole.
+type judge struct {
+	*Node
+	monitor   health.Monitor // Of the present leader, which may be this node.
+	tooSlowIn wire.Term      // The last term in which a majority deposed this node as too slow.
+	baseline  health.Baseline
 	// replaceable says that this replica has reliable links to a majority that could commit for another leader.
 	replaceable bool
 	// lossRate is that of the links to the best majority. Unlike the baseline's, it rises as soon as they begin to lose packets.
@@ -25,17 +28,17 @@ type surroundings struct {
 	disksSlowAt time.Duration
 }
 
-// survey works out the surroundings, and the timers that suit them. Two replicas that are far away or have slow disks
+// survey works out the baseline, and the timers that suit it. Two replicas that are far away or have slow disks
 // change neither, since only the nearest majority counts.
-func (n *Node) survey() {
+func (j *judge) survey() {
 	roundTrips := []time.Duration{0}
 	usualRoundTrips := []time.Duration{0}
-	syncs := []time.Duration{n.Conditions.SyncTime}
+	syncs := []time.Duration{j.Conditions.SyncTime}
 	lossRates := []health.LossRate{0}
 	recentLossRates := []health.LossRate{0}
-	for _, p := range n.peers {
+	for _, p := range j.Roster.peers {
 		p.link.Sample()
-		if n.now < p.countsUntil && !p.peerStatus.DiskFull {
+		if j.now < p.countsUntil && !p.peerStatus.DiskFull {
 			roundTrips = append(roundTrips, p.link.RoundTrip())
 			usualRoundTrips = append(usualRoundTrips, p.link.UsualRoundTrip())
 			lossRates = append(lossRates, p.link.UsualLossRate())
@@ -48,18 +51,18 @@ func (n *Node) survey() {
 	slices.Sort(syncs)
 	slices.Sort(lossRates)
 	slices.Sort(recentLossRates)
-	last := min(majority(len(n.log.seats)), len(roundTrips)) - 1
-	n.baseline = health.Baseline{
+	last := min(majority(len(j.log.seats)), len(roundTrips)) - 1
+	j.baseline = health.Baseline{
 		RoundTrip: roundTrips[last], UsualRoundTrip: usualRoundTrips[last], Sync: syncs[last], LossRate: lossRates[last],
 	}
-	n.noteSlowDisks()
-	n.replaceable = !n.Conditions.DiskFull && !n.expectsSnapshot() && n.majorityAmong(n.canAcknowledge)
-	n.timers = n.config.Timers(n.baseline.RoundTrip)
+	j.noteSlowDisks()
+	j.replaceable = !j.Conditions.DiskFull && !j.Snapshots.expectsOne() && j.Roster.majorityAmong(j.canAcknowledge)
+	j.timers = j.config.Timers(j.baseline.RoundTrip)
 
-	n.lossRate = max(lossRates[last], recentLossRates[last])
-	leader := n.find(n.Leader())
+	j.lossRate = max(lossRates[last], recentLossRates[last])
+	leader := j.Roster.find(j.Leader())
 	if leader == nil || !leader.link.RecentLossRate().IsFarAbove(health.LossRate(leader.peerStatus.LossRate)) {
-		n.losslessAt = n.now
+		j.losslessAt = j.now
 	}
 }
 
@@ -67,45 +70,45 @@ func (n *Node) survey() {
 func (n *Node) LosesPackets() bool {
 	const peerStatusesToBeSure = 6 // Longer than a few chance losses can count.
 	_, following := n.role.(*follower)
-	return following && n.now-n.losslessAt > peerStatusesToBeSure*n.timers.PeerStatus
+	return following && n.now-n.judge.losslessAt > peerStatusesToBeSure*n.timers.PeerStatus
 }
 
 // reliable reports whether a peer has room on disk, and the last several peer statuses have all passed both ways.
-func (n *Node) reliable(p *peer) bool {
-	return !p.peerStatus.DiskFull && p.link.Reliable(n.now, &n.timers)
+func (j *judge) reliable(p *peer) bool {
+	return !p.peerStatus.DiskFull && p.link.Reliable(j.now, &j.timers)
 }
 
 // canAcknowledge reports whether a peer could help another leader to commit. One that is waiting for a snapshot could not.
-func (n *Node) canAcknowledge(p *peer) bool { return n.reliable(p) && p.peerStatus.SnapshotFrom == 0 }
+func (j *judge) canAcknowledge(p *peer) bool { return j.reliable(p) && p.peerStatus.SnapshotFrom == 0 }
 
 // sound reports whether a peer is reliable, and not much slower than the majority.
-func (n *Node) sound(p *peer) bool {
-	near := !n.baseline.IsDistant(p.link.UsualRoundTrip())
-	quick := p.link.RoundTrip()+time.Duration(p.peerStatus.SyncTime) <= n.baseline.Limit()
-	return n.reliable(p) && near && quick
+func (j *judge) sound(p *peer) bool {
+	near := !j.baseline.IsDistant(p.link.UsualRoundTrip())
+	quick := p.link.RoundTrip()+time.Duration(p.peerStatus.SyncTime) <= j.baseline.Limit()
+	return j.reliable(p) && near && quick
 }
 
 // judgeLeader brings a follower's opinion of its leader up to date.
 func (f *follower) judgeLeader() {
-	leader := f.enrol(f.leader)
+	leader := f.Roster.enrol(f.leader)
 	established := f.log.Commit().Term == f.hard.Term
 	delivered := leader.deliveredAt > f.judgedAt || f.report.ReplicatedBytes > f.judgedBytes || f.arriving
 	// A new leader answers nothing until it has levelled the logs, and no leader does while a large append is ahead of the probes.
 	advancing := !established && delivered || f.largeUnderWay
 	// An election would throw that work away. It is worth it only to be rid of a leader that a majority can do without.
-	needed := !f.majorityAmong(func(p *peer) bool { return p != leader })
-	if advancing && (needed || f.mayCatchUp(leader.neededAt)) {
-		f.monitor.CatchingUp(f.now)
+	needed := !f.Roster.majorityAmong(func(p *peer) bool { return p != leader })
+	if advancing && (needed || f.judge.mayCatchUp(leader.neededAt)) {
+		f.judge.monitor.CatchingUp(f.now)
 	}
 	f.advanceRace()
 	f.arriving, f.largeUnderWay = false, false
 	f.judgedAt = f.now
 	f.judgedBytes = f.report.ReplicatedBytes
 
-	indispensable := !established && f.isSoleHolder(leader)
-	f.monitor.Observe(f.now, &f.timers, health.Observation{
-		Baseline:        f.baseline,
-		Replaceable:     f.replaceable && !indispensable,
+	indispensable := !established && f.Evidence.isSoleHolder(leader)
+	f.judge.monitor.Observe(f.now, &f.timers, health.Observation{
+		Baseline:        f.judge.baseline,
+		Replaceable:     f.judge.replaceable && !indispensable,
 		Starting:        !established,
 		Dispensable:     !established && f.canDoWithout(leader),
 		SparedUntil:     f.race.sparedUntil,
@@ -120,7 +123,7 @@ func (f *follower) judgeLeader() {
 		LogEnd:          uint64(f.report.Last),
 		Settled:         uint64(f.log.Commit().End),
 	})
-	if !f.monitor.Trusted() {
+	if !f.judge.monitor.Trusted() {
 		leader.distrustedTerm = f.hard.Term
 	}
 }
@@ -129,18 +132,18 @@ func (f *follower) judgeLeader() {
 // A majority that thinks so holds every entry that it brought, so replacing it at once shortens no wait for a better log.
 func (f *follower) canDoWithout(leader *peer) bool {
 	hasItsLog := f.log.Last().Term == f.hard.Term
-	return f.isFar(leader) && hasItsLog && f.stallIsLong() && f.majorityAmong(f.sound)
+	return f.judge.isFar(leader) && hasItsLog && f.judge.stallIsLong() && f.Roster.majorityAmong(f.judge.sound)
 }
 
 // isFar reports whether a peer is beyond doubt much further away than a majority.
-func (n *Node) isFar(p *peer) bool {
+func (j *judge) isFar(p *peer) bool {
 	const beyondNoise = 150 * time.Millisecond // A busy processor does not add this much to every peer status.
 	roundTrip := p.link.RoundTrip()
-	return n.baseline.IsDistant(roundTrip) && roundTrip > n.baseline.RoundTrip+beyondNoise
+	return j.baseline.IsDistant(roundTrip) && roundTrip > j.baseline.RoundTrip+beyondNoise
 }
 
 // stallIsLong reports whether more has gone wrong than the failure of one leader, so that promise 5 is running short of time.
-func (n *Node) stallIsLong() bool { return n.now-n.stalledSince >= n.timers.Grace }
+func (j *judge) stallIsLong() bool { return j.now-j.stalledSince >= j.timers.Grace }
 
 // PartArrived tells the node that more of a long message has come from a peer.
 func (n *Node) PartArrived(from wire.NodeID, part health.Arrival) {
@@ -165,9 +168,9 @@ func (n *Node) PartArrived(from wire.NodeID, part health.Arrival) {
 // judgeSelf brings a leader's opinion of itself up to date.
 func (l *leader) judgeSelf() {
 	l.diskLag.observe(l.now, l.log, l.storage.Durable())
-	l.monitor.Observe(l.now, &l.timers, health.Observation{
-		Baseline:        l.baseline,
-		Replaceable:     l.replaceable,
+	l.judge.monitor.Observe(l.now, &l.timers, health.Observation{
+		Baseline:        l.judge.baseline,
+		Replaceable:     l.judge.replaceable,
 		Starting:        !l.established(),
 		DiskLag:         l.diskLag.latest,
 		ReplicatedBytes: l.replicatedBytes,
@@ -178,19 +181,19 @@ func (l *leader) judgeSelf() {
 
 // mayCatchUp reports whether a new leader's progress in delivering its log still counts as service. It gets as long as a
 // better log is waited for. The moment is when it last had committed frames that nobody else had.
-func (n *Node) mayCatchUp(neededAt time.Duration) bool {
-	t := &n.timers
-	return n.now < max(n.stalledSince, neededAt)+t.Grace+t.BetterLogWait+t.ExtraLogWait
+func (j *judge) mayCatchUp(neededAt time.Duration) bool {
+	t := &j.timers
+	return j.now < max(j.stalledSince, neededAt)+t.Grace+t.BetterLogWait+t.ExtraLogWait
 }
 
 // trustsLeader reports whether this replica stands by a leader, which may be itself.
-func (n *Node) trustsLeader() bool {
-	switch role := n.role.(type) {
+func (j *judge) trustsLeader() bool {
+	switch role := j.role.(type) {
 	case *leader:
-		return n.monitor.Trusted()
+		return j.monitor.Trusted()
 	case *follower:
-		alive := role.leader != 0 && !role.gone && n.now-role.heardAt < n.timers.Patience
-		return alive && !role.leaderIsSilent() && n.monitor.Trusted()
+		alive := role.leader != 0 && !role.gone && j.now-role.heardAt < j.timers.Patience
+		return alive && !role.leaderIsSilent() && j.monitor.Trusted()
 	}
 	return false
 }
@@ -198,11 +201,11 @@ func (n *Node) trustsLeader() bool {
 // leaderIsSilent reports whether nothing at all comes from the leader, while this replica's links to a majority are good. Then
 // it is frozen or cut off. A leader that is only loaded still sends heartbeats and peer statuses, on a connection of their own.
 func (f *follower) leaderIsSilent() bool {
-	return f.replaceable && f.untilSilence() <= 0
+	return f.judge.replaceable && f.untilSilence() <= 0
 }
 
 func (f *follower) untilSilence() time.Duration {
-	leader := f.find(f.leader)
+	leader := f.Roster.find(f.leader)
 	if leader == nil {
 		return f.timers.Silence
 	}
@@ -210,16 +213,16 @@ func (f *follower) untilSilence() time.Duration {
 }
 
 // distrustsLeader reports whether this replica has a leader, and has judged it unhealthy.
-func (n *Node) distrustsLeader() bool { return n.Leader() != 0 && !n.monitor.Trusted() }
+func (j *judge) distrustsLeader() bool { return j.Leader() != 0 && !j.monitor.Trusted() }
 
 // defendsLeader reports whether to ignore a candidate for the sake of the present leader (see section 4.2.3 of the Raft
 // dissertation). A request that follows a pre-vote shows that a majority wants an election. A follower then takes part
 // unless its leader is serving well, since the winner can count a restarted replica at once only if it has voted.
-func (n *Node) defendsLeader(request *wire.VoteRequest) bool {
-	if request.Transfer || !n.trustsLeader() {
+func (j *judge) defendsLeader(request *wire.VoteRequest) bool {
+	if request.Transfer || !j.trustsLeader() {
 		return false
 	}
-	return request.Trial || !n.monitor.Late()
+	return request.Trial || !j.monitor.Late()
 }
 
 // stepDownIfDeposed makes a leader give way when no majority answers it, or a majority distrusts it. Followers do not wait
@@ -231,7 +234,7 @@ func (l *leader) stepDownIfDeposed() bool {
 		l.board.Warn(notice.LeaderLostQuorum, "giving up term %d: no majority of trusted replicas answers", l.hard.Term)
 	case l.countSeats(l.log.seats, l.distrusts) >= majority(len(l.log.seats)):
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: a majority finds that writes are saved too slowly", l.hard.Term)
-		l.tooSlowIn = l.hard.Term
+		l.judge.tooSlowIn = l.hard.Term
 	case l.countSeats(l.log.seats, l.justFailedToRead) >= majority(len(l.log.seats)):
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: the writes that a majority forwards arrive malformed", l.hard.Term)
 	default:
@@ -243,16 +246,16 @@ func (l *leader) stepDownIfDeposed() bool {
 
 func (l *leader) distrusts(p *progress) bool {
 	if p.id == l.config.ID {
-		return !l.monitor.Trusted()
+		return !l.judge.monitor.Trusted()
 	}
-	known := l.enrol(p.id)
-	return known.peerStatus.Distrusts == l.hard.Term && l.heardWithin(known, l.timers.ElectionTimeout)
+	known := l.Roster.enrol(p.id)
+	return known.peerStatus.Distrusts == l.hard.Term && l.Roster.heardWithin(known, l.timers.ElectionTimeout)
 }
 
 // takesNoNewWrites reports whether this follower is one of a majority that distrusts the leader, which is about to step down.
 // Frames that then reached only some voters would cost its successor the election. The log that it won with is always taken.
 func (f *follower) takesNoNewWrites() bool {
-	return f.distrustsLeader() && f.stallIsLong() && f.log.Last().Term == f.hard.Term && f.majorityAmong(func(p *peer) bool {
+	return f.judge.distrustsLeader() && f.judge.stallIsLong() && f.log.Last().Term == f.hard.Term && f.Roster.majorityAmong(func(p *peer) bool {
 		return p.peerStatus.Distrusts == f.hard.Term && f.log.Membership().IsVoter(p.id)
 	})
 }
@@ -264,7 +267,7 @@ func (f *follower) challenge() {
 		f.board.Warn(notice.LeaderChallenged, "standing against replica %d, which saves writes much more slowly than "+
 			"another replica could, or not at all", f.leader)
 	}
-	f.standForTrial()
+	f.elector.standForTrial()
 }
 
 // leaderGone spares the wait for a leader that is known not to lead.

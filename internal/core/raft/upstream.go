@@ -13,12 +13,12 @@ func (n *Node) Upstream(attempt int, kept wire.NodeID) (wire.NodeID, wire.Incarn
 	if uplink := n.tree.Uplink(); uplink != nil {
 		return uplink.Upstream(n.KnownLeader(), attempt, kept)
 	}
-	return n.Leader(), n.leaderBoot()
+	return n.Leader(), n.leaderRun()
 }
 
 // UnheardByLeader reports whether this replica follows a leader which says that nothing from it arrives.
 func (n *Node) UnheardByLeader() bool {
-	leader := n.find(n.Leader())
+	leader := n.Roster.find(n.Leader())
 	return leader != nil && !n.config.ID.IsRelay() && leader.peerStatus.Echo != 0 && !leader.peerStatus.HearsYou
 }
 
@@ -37,22 +37,13 @@ func (n *Node) WriteTime() time.Duration {
 	case *copier:
 		return role.uplink.Beacon().WriteTime
 	case *leader:
-		return n.baseline.RoundTrip + n.baseline.Sync
+		return n.judge.baseline.RoundTrip + n.judge.baseline.Sync
 	}
-	return 2*n.baseline.RoundTrip + n.baseline.Sync
+	return 2*n.judge.baseline.RoundTrip + n.judge.baseline.Sync
 }
 
 // Baseline is what it has lately taken this replica to get a write onto a majority.
-func (n *Node) Baseline() health.Baseline { return n.baseline }
-
-// Reaches reports whether messages have lately passed both ways between this node and another.
-func (n *Node) Reaches(id wire.NodeID) bool {
-	if uplink := n.tree.Uplink(); uplink != nil {
-		return uplink.Reaches(id)
-	}
-	p := n.find(id)
-	return p != nil && n.inTouch(p)
-}
+func (n *Node) Baseline() health.Baseline { return n.judge.baseline }
 
 // MayFeed reports whether this node might take the frames in an envelope. No other Replicate may wait for its bundles,
 // since it would hold up those of the true leader or source.

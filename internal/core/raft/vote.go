@@ -6,94 +6,94 @@ import (
 	"tideline/internal/core/wire"
 )
 
-func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
+func (e *elector) receiveRequest(from *peer, request *wire.VoteRequest) {
 	voteResponse := &wire.VoteResponse{Term: request.Term, Trial: request.Trial}
-	if n.defendsLeader(request) {
-		n.keepTurnOf(from)
+	if e.judge.defendsLeader(request) {
+		e.bet.keepTurnOf(from)
 	}
-	if n.defendsLeader(request) || !n.mayVote() || n.diskIsHung() || n.refusesToFound(request) {
+	if e.judge.defendsLeader(request) || !e.mayVote() || e.judge.diskIsHung() || e.founding.refuses(request) {
 		if request.Trial {
-			n.send(from, voteResponse)
+			e.send(from, voteResponse)
 		}
 		return
 	}
-	waitEnd := n.waitEnd(from.id, &request.LogSummary)
-	if !n.accepts(request) && n.now >= n.vacantAt {
-		n.hasten() // The candidate may be unable to win without this log, and this replica's own timer may be slow.
+	waitEnd := e.bet.waitEnd(from.id, &request.LogSummary)
+	if !e.accepts(request) && e.now >= e.turns.vacantAt {
+		e.hasten() // The candidate may be unable to win without this log, and this replica's own timer may be slow.
 	}
 	if request.Trial {
-		n.answerPreVote(from, request, waitEnd)
+		e.answerPreVote(from, request, waitEnd)
 		return
 	}
 
-	voteResponse.Waited = n.now >= waitEnd
-	if request.Term > n.hard.Term {
-		n.enterTerm(request.Term, 0)
-		n.becomeFollowerKeepingDeadline()
+	voteResponse.Waited = e.now >= waitEnd
+	if request.Term > e.hard.Term {
+		e.enterTerm(request.Term, 0)
+		e.becomeFollowerKeepingDeadline()
 	}
 	// A vote is never granted twice, even to the same candidate: it may have forgotten that it won.
-	if request.Term == n.hard.Term && n.hard.Vote == 0 && n.accepts(request) {
+	if request.Term == e.hard.Term && e.hard.Vote == 0 && e.accepts(request) {
 		voteResponse.Granted = true
-		voteResponse.Lacks = n.lackedOf(&request.LogSummary)
-		voteResponse.Remembers = n.remembersNoMoreThan(request.Last)
-		voteResponse.Backers = n.backersToTell()
-		voteResponse.Last = n.log.lastTip()
-		voteResponse.Vouched = diagnosis{n}.isVouched()
-		n.noteBackers(request)
-		n.hard.Vote = from.id
-		n.storage.SaveState(n.hard)
-		n.giveTurn(from.id)
-		n.vacantAt = n.now + n.timers.ElectionTimeout
-		n.becomeFollower()
+		voteResponse.Lacks = e.lackedOf(&request.LogSummary)
+		voteResponse.Remembers = e.disk.remembersNoMoreThan(request.Last)
+		voteResponse.Backers = e.runs.backersToTell()
+		voteResponse.Last = e.log.lastTip()
+		voteResponse.Vouched = diagnosis{e.Node}.isVouched()
+		e.runs.noteBackers(request)
+		e.hard.Vote = from.id
+		e.storage.SaveState(e.hard)
+		e.turns.give(from.id)
+		e.turns.vacantAt = e.now + e.timers.ElectionTimeout
+		e.becomeFollower()
 	}
-	n.sendOnceSaved(from, voteResponse)
+	e.sendOnceSaved(from, voteResponse)
 }
 
 // answerPreVote says whether this replica would vote for a candidate. If its wait for a better log is nearly over it says
 // when that will be. The pre-vote then runs during the wait, and the election can begin as the wait ends.
-func (n *Node) answerPreVote(candidate *peer, request *wire.VoteRequest, waitEnd time.Duration) {
-	candidate.preVoteAskedAt = n.now
-	n.chargeUnseenElection(candidate, request)
-	n.noteFailedElection(candidate, request)
+func (e *elector) answerPreVote(candidate *peer, request *wire.VoteRequest, waitEnd time.Duration) {
+	candidate.preVoteAskedAt = e.now
+	e.turns.chargeUnseenElection(candidate, request)
+	e.turns.noteFailedElection(candidate, request)
 	voteResponse := &wire.VoteResponse{Term: request.Term, Trial: true}
-	voteResponse.Granted = request.Term > n.hard.Term && n.wouldSupport(candidate, request)
+	voteResponse.Granted = request.Term > e.hard.Term && e.wouldSupport(candidate, request)
 	if voteResponse.Granted {
-		voteResponse.Lacks = n.lackedOf(&request.LogSummary)
-		voteResponse.Remembers = n.remembersNoMoreThan(request.Last)
-		voteResponse.Backers = n.backersToTell()
-		voteResponse.Last = n.log.lastTip()
-		voteResponse.Vouched = diagnosis{n}.isVouched()
+		voteResponse.Lacks = e.lackedOf(&request.LogSummary)
+		voteResponse.Remembers = e.disk.remembersNoMoreThan(request.Last)
+		voteResponse.Backers = e.runs.backersToTell()
+		voteResponse.Last = e.log.lastTip()
+		voteResponse.Vouched = diagnosis{e.Node}.isVouched()
 	}
 
-	waitLeft := max(waitEnd-n.now, 0)
-	endsSoon := waitLeft <= n.timers.PreVoteLead
+	waitLeft := max(waitEnd-e.now, 0)
+	endsSoon := waitLeft <= e.timers.PreVoteLead
 	voteResponse.Waited = waitLeft == 0
 	if endsSoon {
 		voteResponse.WaitLeft = uint64(waitLeft)
 	}
 	switch {
-	case voteResponse.Granted && (n.hard.Standing == wire.Proven || n.heirOf != 0):
-		candidate.preVotedAt = n.now
+	case voteResponse.Granted && (e.hard.Standing == wire.Proven || e.heirOf != 0):
+		candidate.preVotedAt = e.now
 	case voteResponse.Granted && endsSoon:
-		candidate.preVotedAt = n.now + waitLeft
+		candidate.preVotedAt = e.now + waitLeft
 	}
-	n.send(candidate, voteResponse)
+	e.send(candidate, voteResponse)
 }
 
 // wouldSupport answers a pre-vote. While a leader lives the logs grow, and a request is out of date when it arrives, so it
 // need only be as good as this log was a moment ago. The election stops the logs growing, and if it fails, the best of them
 // wins the next.
-func (n *Node) wouldSupport(candidate *peer, request *wire.VoteRequest) bool {
-	if n.voteResponseUnsent() || n.electionAwaitsDisks() {
+func (e *elector) wouldSupport(candidate *peer, request *wire.VoteRequest) bool {
+	if e.voteUnsent() || e.judge.electionAwaitsDisks() {
 		return false
 	}
-	keptUp := n.Leader() != 0 && request.Last.Compare(n.reportedLast[0]) >= 0
-	return (keptUp || n.accepts(request)) && n.hasTurn(candidate, &request.LogSummary)
+	keptUp := e.Leader() != 0 && request.Last.Compare(e.Roster.reportedLast[0]) >= 0
+	return (keptUp || e.accepts(request)) && e.turns.hasTurn(candidate, &request.LogSummary)
 }
 
-// voteResponseUnsent reports whether an election is still waiting for this disk, and should not be overtaken by another.
-func (n *Node) voteResponseUnsent() bool {
-	return n.hard.Vote != 0 && n.Leader() == 0 && !n.storage.StateSaved()
+// voteUnsent reports whether an election is still waiting for this disk, and should not be overtaken by another.
+func (e *elector) voteUnsent() bool {
+	return e.hard.Vote != 0 && e.Leader() == 0 && !e.storage.StateSaved()
 }
 
 // accepts reports whether a candidate's log is good enough. A Lost replica has no opinion unless it knows that it held more
@@ -102,20 +102,20 @@ func (n *Node) voteResponseUnsent() bool {
 //
 // What is known to be committed comes before terms. After a rollback, the later of two histories may have the lower
 // term. Every holder of an entry that it has saved knows that its first frame is committed, and so keeps the other out.
-func (n *Node) accepts(request *wire.VoteRequest) bool {
-	self, _ := n.log.Membership().Find(n.config.ID)
+func (e *elector) accepts(request *wire.VoteRequest) bool {
+	self, _ := e.log.Membership().Find(e.config.ID)
 	switch last := request.Last; {
-	case n.evidenceRulesOut(&request.LogSummary):
+	case e.Evidence.rulesOut(&request.LogSummary):
 		return false
-	case request.Lacks(n.log.Commit()):
+	case request.Lacks(e.log.Commit()):
 		return false
-	case n.heldMoreThan(last):
+	case e.disk.heldMoreThan(last):
 		return false
-	case n.hard.Standing == wire.Lost || self.Learner:
+	case e.hard.Standing == wire.Lost || self.Learner:
 		return true
 	default:
 		// Where this log parts from a committed one, the rest of it can never commit, whatever its term.
-		return last.Compare(n.log.Last()) >= 0 || !n.log.Passes(request.Commit)
+		return last.Compare(e.log.Last()) >= 0 || !e.log.Passes(request.Commit)
 	}
 }
 

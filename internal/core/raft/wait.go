@@ -37,12 +37,12 @@ func (d diagnosis) isServed() bool { return d.Leader() != 0 && d.log.Commit().Te
 
 // isVouched reports whether this run counts on the operator's word.
 func (d diagnosis) isVouched() bool {
-	return d.word.isGiven() && !d.isUselessToBetOn() && !d.isUnsafeToBetOn()
+	return d.word.isGiven() && !d.bet.isUseless() && !d.bet.isUnsafe()
 }
 
 func (d diagnosis) revise() {
 	// A replica that is far behind, or cut off from the leader alone, must not take its own trouble for the cluster's.
-	if d.isServed() || slices.ContainsFunc(d.peers, func(p *peer) bool { return d.inTouch(p) && p.peerStatus.Served }) {
+	if d.isServed() || slices.ContainsFunc(d.Roster.peers, func(p *peer) bool { return d.Roster.inTouch(p) && p.peerStatus.Served }) {
 		d.waiting.servedAt = d.now
 	}
 	if d.isServed() && d.log.Commit().End > d.word.commit {
@@ -70,15 +70,15 @@ func (d diagnosis) takeCensus() (c census) {
 	membership := d.log.Membership()
 	for _, id := range slices.Sorted(slices.Values(append(membership.Voters(), decisiveLearners(membership)...))) {
 		incarnation, standing, last, isFull := d.config.Incarnation, d.standingOf(d.claim()), d.log.Last(), d.Conditions.DiskFull
-		isSound := !d.diskIsHung()
+		isSound := !d.judge.diskIsHung()
 		if id != d.config.ID {
-			p := d.find(id)
-			if p == nil || !d.inTouch(p) {
+			p := d.Roster.find(id)
+			if p == nil || !d.Roster.inTouch(p) {
 				c.absent = append(c.absent, id)
 				continue
 			}
 			incarnation, standing, last, isFull = p.incarnation, d.standingOf(p.claim()), p.peerStatus.Last, p.peerStatus.DiskFull
-			isSound = d.sound(p)
+			isSound = d.judge.sound(p)
 		}
 		if !isSound {
 			c.unsound = append(c.unsound, id)
@@ -146,13 +146,13 @@ func (d diagnosis) explain(c *census) (wire.WaitCause, []wire.NodeID) {
 
 func (d diagnosis) onceHeld(lost wire.NodeID) wire.LogID {
 	if lost == d.config.ID {
-		return d.furthestHeld()
+		return d.disk.furthestHeld()
 	}
-	return d.find(lost).peerStatus.OnceHeld
+	return d.Roster.find(lost).peerStatus.OnceHeld
 }
 
 // lacksHolder reports whether some frames are known to be committed, and no replica in touch has them.
 func (d diagnosis) lacksHolder() bool {
-	commit, wanted := d.wantedCommit()
-	return wanted && !slices.ContainsFunc(d.peers, func(p *peer) bool { return d.inTouch(p) && holds(p, commit) })
+	commit, wanted := d.Evidence.wantedCommit()
+	return wanted && !slices.ContainsFunc(d.Roster.peers, func(p *peer) bool { return d.Roster.inTouch(p) && holds(p, commit) })
 }

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"bytes"
+	"time"
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
@@ -18,84 +19,68 @@ import (
 // A thief of the key could plant false evidence. So the operator can raise Config.KeyGeneration, and replicas then take neither
 // a key nor passed-on evidence from any other generation.
 
-// proofs is a node's part in that.
-type proofs struct {
-	key    wire.ProofKey // Zero on a relay, and on a replica that has not heard it yet.
-	latest wire.CommitProof
+// Proofs makes and checks them.
+type Proofs struct {
+	*Node
+	key         wire.ProofKey // Zero on a relay, and on a replica that has not heard it yet.
+	latest      wire.CommitProof
+	nextAlarmAt time.Duration
 }
 
-// ProofKey is the key that this replica should save.
-func (n *Node) ProofKey() wire.ProofKey { return n.proofs.key }
+// Key is the key that this replica should save.
+func (p *Proofs) Key() wire.ProofKey { return p.key }
 
-// learnProofKey takes a peer's key. Two leaders may each have made one before hearing of the other's, and the lower prevails.
-func (n *Node) learnProofKey(key wire.ProofKey) {
-	isLower := bytes.Compare(key[:], n.proofs.key[:]) < 0
-	if !key.IsZero() && (n.proofs.key.IsZero() || isLower) {
-		n.proofs = proofs{key: key}
+// learnKey takes a peer's key. Two leaders may each have made one before hearing of the other's, and the lower prevails.
+func (p *Proofs) learnKey(key wire.ProofKey) {
+	isLower := bytes.Compare(key[:], p.key[:]) < 0
+	if !key.IsZero() && (p.key.IsZero() || isLower) {
+		p.key, p.latest = key, ""
 	}
 }
 
-func (n *Node) reportOtherGeneration(peer wire.NodeID, generation uint32) {
-	if n.now < n.nextKeyAlarmAt {
+func (p *Proofs) reportOtherGeneration(peer wire.NodeID, generation uint32) {
+	if p.now < p.nextAlarmAt {
 		return
 	}
-	n.nextKeyAlarmAt = n.now + alarmInterval
-	n.board.Warn(notice.KeysDiffer, "proof_key_generation is %d here and %d on replica %d. Until they agree, each ignores the "+
+	p.nextAlarmAt = p.now + alarmInterval
+	p.board.Warn(notice.KeysDiffer, "proof_key_generation is %d here and %d on replica %d. Until they agree, each ignores the "+
 		"other's witnesses. Set the higher number on every replica, and restart those that had the lower",
-		n.config.KeyGeneration, generation, peer)
+		p.config.KeyGeneration, generation, peer)
 }
 
-// ensureProofKey gives a new leader a key if no replica has told it of one.
-func (n *Node) ensureProofKey() {
-	if n.proofs.key.IsZero() {
-		n.proofs.key = n.config.FreshProofKey
-	}
-}
-
-// CommitProof is the latest proof that this node has or can make. A replica makes at most one for each commit position.
-func (n *Node) CommitProof() wire.CommitProof {
-	isStale := n.log.Commit().End > n.proofs.latest.Commit().End
-	if isStale && !n.proofs.key.IsZero() {
-		logSummary := n.log.logSummary()
-		n.proofs.latest = n.proofs.key.Prove(n.config.Cluster, &logSummary)
-	}
-	return n.proofs.latest
-}
-
-// TakeEvidence takes in whatever a message from another replica says of commits. That is true whichever run or term the
-// message was meant for. Receive calls it, so it is needed only for an envelope that is held back.
-func (n *Node) TakeEvidence(envelope *wire.Envelope) {
-	if envelope.From.IsRelay() || n.config.ID.IsRelay() {
-		return
-	}
-	switch body := envelope.Body.(type) {
-	case *wire.Heartbeat:
-		n.trustProof(body.Proof)
-	case *wire.Replicate:
-		n.trustProof(body.Proof)
-	case *wire.Forwarded:
-		n.trustProof(body.Proof)
-	case *wire.VoteRequest:
-		n.RecordEvidence(&body.LogSummary)
+// ensureKey gives a new leader a key if no replica has told it of one.
+func (p *Proofs) ensureKey() {
+	if p.key.IsZero() {
+		p.key = p.config.FreshProofKey
 	}
 }
 
-// trustProof takes in a proof from another replica, which needs no checking.
-func (n *Node) trustProof(proof wire.CommitProof) {
-	if proof.Supersedes(n.proofs.latest) {
-		n.proofs.latest = proof
+// Latest is the latest proof that this node has or can make. A replica makes at most one for each commit position.
+func (p *Proofs) Latest() wire.CommitProof {
+	isStale := p.log.Commit().End > p.latest.Commit().End
+	if isStale && !p.key.IsZero() {
+		logSummary := p.log.logSummary()
+		p.latest = p.key.Prove(p.config.Cluster, &logSummary)
 	}
-	if proof.Commit().End > max(n.log.Commit().End, n.evidence.Commit.End) {
+	return p.latest
+}
+
+// trust takes in a proof from another replica, which needs no checking.
+func (p *Proofs) trust(proof wire.CommitProof) {
+	if proof.Supersedes(p.latest) {
+		p.latest = proof
+	}
+	if proof.Commit().End > max(p.log.Commit().End, p.Evidence.furthest.Commit.End) {
 		logSummary := proof.LogSummary()
-		n.RecordEvidence(&logSummary)
+		p.Evidence.Record(&logSummary)
 	}
 }
 
 // keepProof takes in a proof from a replica or from the relay's source. It must come before the frames that it covers are
 // stored, so that after a power cut the relay can prove all that it holds.
 func (r *copier) keepProof(proof wire.CommitProof) {
-	if proof.Supersedes(r.proofs.latest) {
-		r.proofs.latest = proof
+	if proof.Supersedes(r.Proofs.latest) {
+		r.Proofs.latest = proof
 		r.storage.SaveProof(proof)
 	}
 }
@@ -113,22 +98,22 @@ const (
 )
 
 // HearWitness takes in a proof from a client or a relay.
-func (n *Node) HearWitness(proof wire.CommitProof) Testimony {
+func (p *Proofs) HearWitness(proof wire.CommitProof) Testimony {
 	claim := proof.Commit()
-	if claim.End <= n.log.Commit().End && n.log.Passes(claim) {
+	if claim.End <= p.log.Commit().End && p.log.Passes(claim) {
 		return Heard
 	}
-	if !n.proofs.key.Verifies(n.config.Cluster, proof) {
+	if !p.key.Verifies(p.config.Cluster, proof) {
 		// A replica that has not been admitted may have a key that has since been replaced.
-		hasCurrentKey := !n.proofs.key.IsZero() && n.hard.Standing == wire.Proven && n.Leader() != 0
+		hasCurrentKey := !p.key.IsZero() && p.hard.Standing == wire.Proven && p.Leader() != 0
 		if hasCurrentKey {
 			return False
 		}
 		return Heard
 	}
 	logSummary := proof.LogSummary()
-	n.RecordEvidence(&logSummary)
-	if n.hasForkedFrom(&logSummary) {
+	p.Evidence.Record(&logSummary)
+	if p.Evidence.hasForkedFrom(&logSummary) {
 		return Forked
 	}
 	return Heard

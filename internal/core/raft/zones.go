@@ -35,9 +35,9 @@ func (l *leader) yieldToPreferredZone() {
 	}
 	var best *progress
 	for _, p := range l.members {
-		if p.fitSince == 0 || !l.couldSucceed(p) || l.isDistant(p) || !l.seenRoomBy(p) || !l.sound(l.enrol(p.id)) {
+		if p.fitSince == 0 || !l.couldSucceed(p) || l.isDistant(p) || !l.seenRoomBy(p) || !l.judge.sound(l.Roster.enrol(p.id)) {
 			p.fitSince = l.now
-		} else if rank := l.zoneRank(l.enrol(p.id).peerStatus.Zone); rank < bestRank && l.now-p.fitSince >= l.homing.wait {
+		} else if rank := l.zoneRank(l.Roster.enrol(p.id).peerStatus.Zone); rank < bestRank && l.now-p.fitSince >= l.homing.wait {
 			best, bestRank = p, rank
 		}
 	}

@@ -26,7 +26,7 @@ func (r *Replica) advanceAnchor() {
 	if counted := r.node.Counted(); counted.Compare(r.anchor.Held) > 0 {
 		r.anchor.Held = counted
 	}
-	r.anchor.ProofKey, r.anchor.KeyGeneration = r.node.ProofKey(), r.config.ProofKeyGeneration
+	r.anchor.ProofKey, r.anchor.KeyGeneration = r.node.Proofs.Key(), r.config.ProofKeyGeneration
 	if expelled := r.node.Expelled(); expelled != nil && expelled.Removed {
 		r.anchor.Removed = true
 	}

@@ -33,7 +33,7 @@ func (c *copies) send(now time.Duration, bundle wire.Bundle) {
 	tree, leader := c.node.Tree(), c.node.KnownLeader()
 	census, _ := tree.Census()
 	// A relay that is still catching up may not know the members yet, but it is in touch with them.
-	followers := slices.DeleteFunc(c.node.InTouch(), func(id wire.NodeID) bool {
+	followers := slices.DeleteFunc(c.node.Roster.InTouch(), func(id wire.NodeID) bool {
 		return id == leader || id.IsRelay() || c.isFedWhole(id, leader)
 	})
 	c.turn++
@@ -64,7 +64,7 @@ func (c *copies) passOn(received *wire.BundleCopy) {
 		return
 	}
 	census, _ := c.node.Tree().Census()
-	for _, id := range c.node.InTouch() {
+	for _, id := range c.node.Roster.InTouch() {
 		if id != c.node.Leader() && census.ZoneOf(id) == c.node.Tree().Zone() {
 			c.node.SendTo(id, 0, &wire.BundleCopy{Bundle: received.Bundle})
 		}

@@ -97,5 +97,5 @@ func (r *router) reserveAdmits(change *wire.ChangeGroup, frameBytes int) bool {
 	}
 	end := r.node.Log().Last().End
 	fits := int(end.Within())+frameBytes+wire.EstimateSize(change) <= limit
-	return fits && r.store.HasRoom(end) && !r.node.OutgrowsFiles()
+	return fits && r.store.HasRoom(end) && !r.node.Space.OutgrowsFiles()
 }

@@ -34,7 +34,7 @@ func spenderOf(w *stretch) state.Spender {
 // room is the room that is left, if that is so little that a user who has used its share must be refused. A write's size
 // plays no part, or a producer's small batches would be saved ahead of a large one that it is about to send again.
 func (d *diskShare) room() (room int64, isShared bool) {
-	room, known := d.node.Headroom()
+	room, known := d.node.Space.Headroom()
 	if !known || room > sharedSegments*int64(d.config.Limits.SegmentBytes) {
 		return 0, false
 	}
@@ -49,7 +49,7 @@ func (d *diskShare) refundDropped() {
 	first := d.store.Manifest().First
 	held := max(int64(d.state.LogID.End.Segment())-int64(first), 0)
 	// Others can be short while this replica's retention keeps up, if its retain_mb is larger. A follower may come to lead them.
-	if !d.begun || d.retentionKeepsUp() && d.node.OthersHaveRoom() {
+	if !d.begun || d.retentionKeepsUp() && d.node.Space.OthersHaveRoom() {
 		d.state.Spending.Forgive()
 		d.begun, d.leastHeld = true, held
 	} else if first > d.first {

@@ -53,7 +53,7 @@ type ownFanout struct {
 func advanceFanout(r *Replica) *fanout.Orders {
 	orders := r.lender.TakeOrders()
 	if orders != nil {
-		orders.Stamp.Proof = r.node.CommitProof()
+		orders.Stamp.Proof = r.node.Proofs.Latest()
 		orders.Stamp.ProofSpacing = time.Duration(max(len(r.sessions), r.lender.Lent())) * proofSpacing
 	}
 	own := &r.ownFanout

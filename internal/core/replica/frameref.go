@@ -20,7 +20,7 @@ func (r *Replica) intercept(envelope *wire.Envelope) bool {
 		if !r.node.MayFeed(envelope) {
 			return false
 		}
-		r.node.TakeEvidence(envelope)
+		r.node.Evidence.Take(envelope)
 		return r.expander.Hold(r.now, envelope, body)
 	case *wire.RepairRequest:
 		r.repair(envelope, body)

@@ -20,7 +20,7 @@ type leftovers struct {
 
 func (r *router) refuseLeftovers(upstream wire.NodeID) {
 	l := &r.writes.leftovers
-	if upstream == r.config.Node && r.node.MajorityInTouch() {
+	if upstream == r.config.Node && r.node.Roster.MajorityInTouch() {
 		l.ledAt = r.now
 	}
 	if upstream == 0 || upstream == r.config.Node {

@@ -103,7 +103,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		FoundingLeap: wire.Term(random.Int64N(raft.MaxFoundingLeap)),
 		Timers:       timing.ForAtLeast, LoadBytes: limits.loadBytes(),
 	}, hard, manifest.Sightings, log, r.store, &r.board, random)
-	r.node.RecordEvidence(&manifest.Evidence)
+	r.node.Evidence.Record(&manifest.Evidence)
 	r.upkeep = upkeep.New(upkeep.Config{
 		Cluster: config.Cluster,
 		Node:    config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,

@@ -39,7 +39,7 @@ func (r *router) advanceProxy() {
 	p.hasUpstream = upstream.Node != 0
 	r.refuseLeftovers(upstream.Node)
 	if p.hasUpstream {
-		ready := p.Redirect(r.now, upstream, r.node.Reaches(p.Upstream().Node))
+		ready := p.Redirect(r.now, upstream, r.node.Roster.Reaches(p.Upstream().Node))
 		if ready && upstream.Node != r.config.Node && r.leaving == nil {
 			r.sendBundles()
 		}
@@ -59,7 +59,7 @@ func (r *router) chooseUpstream() proxy.Run {
 		p.attempt = 0
 		p.attemptAt = r.now
 		p.leader = leader
-	case p.attempt == 0 && p.Upstream().Node == leader && leader != 0 && !r.node.Reaches(leader):
+	case p.attempt == 0 && p.Upstream().Node == leader && leader != 0 && !r.node.Roster.Reaches(leader):
 		// The link may come and go, and each move would lose the writes in flight. So it stays with a follower for a while.
 		p.attempt++
 		p.attemptAt = r.now
@@ -195,6 +195,6 @@ func (r *router) newResultsVia(to proxy.Run, count int) []wire.Result {
 	}
 	message.Results = append(message.Results, make([]wire.Result, count)...)
 	r.results.usual = len(message.Results)
-	message.Proof = r.node.CommitProof()
+	message.Proof = r.node.Proofs.Latest()
 	return message.Results[len(message.Results)-count:]
 }

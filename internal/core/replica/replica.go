@@ -117,7 +117,7 @@ func (r *Replica) handle(event Event) {
 	case FromFanout:
 		r.lender.Reported(event.Report)
 	case SegmentsSent:
-		r.node.CountSegments(event.To, event.Packets)
+		r.node.Roster.CountSegments(event.To, event.Packets)
 	case PartArrived:
 		r.node.PartArrived(event.From, event.Arrival)
 	case PeerGone:
@@ -198,8 +198,8 @@ func (r *Replica) Flush(now Now) *Effects {
 		}
 		r.rows.Finder.Advance()
 		r.advanceLeaving()
-		r.store.Widen(r.node.WantedRoom())
-		r.store.MatchFiles(r.node.LeadersFileBytes())
+		r.store.Widen(r.node.Space.Wanted())
+		r.store.MatchFiles(r.node.Space.LeadersFileBytes())
 		r.store.Taint(r.state.Cleaning.Erasures.Cut)
 		r.store.Advance(r.now)
 		r.diskShare.watchShortDisk()
@@ -315,7 +315,7 @@ func (r *Replica) advanceLeaving() {
 	if r.leaving == nil {
 		return
 	}
-	mayStop := len(r.node.InTouch()) == 0 || r.node.Role() != wire.Leader
+	mayStop := len(r.node.Roster.InTouch()) == 0 || r.node.Role() != wire.Leader
 	switch l := r.leaving; {
 	case l.lastManifest != 0:
 		if r.store.Saved().Generation >= l.lastManifest || r.store.Provisional() {

@@ -55,7 +55,7 @@ func (r *router) sealRounds() {
 	w.sealAt = never
 	w.window.SetPathTime(r.node.WriteTime())
 	if w.queue.empty() {
-		r.node.AskForRoom(r.cleaner.WantedRoom())
+		r.node.Space.AskFor(r.cleaner.WantedRoom())
 	}
 	mostInFlight := w.window.InFlight() + r.config.Limits.UsualFlightBytes/4
 	// A new leader first hears what became of the writes that it had forwarded, or later ones could overtake them.
@@ -75,7 +75,7 @@ func (r *router) sealRounds() {
 			return
 		}
 		sealed := r.sealRound()
-		indexing := w.planner.HasIndexBacklog() && !r.node.OutOfRoom() && r.node.RoomForWrites() > 0
+		indexing := w.planner.HasIndexBacklog() && !r.node.Space.IsExhausted() && r.node.Space.ForWrites() > 0
 		if indexing || w.window.InFlight() >= mostInFlight {
 			w.sealAt = r.now
 			if w.queue.next(&w.window) != nil {
@@ -94,7 +94,7 @@ func (r *router) logHasRoom() bool {
 	limits, log := r.config.Limits, r.node.Log()
 	frames, bytes := log.Uncommitted()
 	// Writes never outrun the reserve, which must hold the records that free room. Without room they are decided as refusals.
-	diskKeepsUp := r.store.HasRoom(log.Last().End) && r.store.HasReserve() || r.node.OutOfRoom()
+	diskKeepsUp := r.store.HasRoom(log.Last().End) && r.store.HasReserve() || r.node.Space.IsExhausted()
 	// However much is waiting, a full window lets in only what the last commit freed. Small frames would stay small for good.
 	worthAFrame := frames < limits.FramesInFlight || min(r.writes.queue.bytes, r.writes.window.Room()) >= limits.FrameBytes
 	return bytes < limits.UncommittedBytes && len(r.writes.rounds) < maxRounds && diskKeepsUp && worthAFrame
@@ -109,7 +109,7 @@ type leaderGate struct{ router *router }
 func (g leaderGate) Admits(bytes int) bool {
 	w := &g.router.writes
 	// Without room the index cannot catch up, and writes are decided as refusals.
-	waitsForIndex := w.planner.IndexIsBehind() && !w.window.IsSmall(bytes) && !g.router.node.OutOfRoom()
+	waitsForIndex := w.planner.IndexIsBehind() && !w.window.IsSmall(bytes) && !g.router.node.Space.IsExhausted()
 	waitsForState := w.window.IsHuge(bytes) && g.router.state.LogID.End < w.wideEnd
 	return !waitsForIndex && !waitsForState && w.window.Admits(bytes)
 }
@@ -119,13 +119,13 @@ const maxCommandGrowth = 16 << 10
 
 // sealRound decides up to a frame's worth of writes. It reports whether there was anything to do.
 func (r *router) sealRound() bool {
-	w, hasRoom := &r.writes, !r.node.OutOfRoom()
+	w, hasRoom := &r.writes, !r.node.Space.IsExhausted()
 	// Only while a whole file is free beyond the reserve, which an early end would otherwise use up.
-	if (r.upkeep.SealIsDue() || r.cleaner.SealIsDue()) && hasRoom && r.store.HasSpareRoom() && r.node.HasRoomForAFile() {
+	if (r.upkeep.SealIsDue() || r.cleaner.SealIsDue()) && hasRoom && r.store.HasSpareRoom() && r.node.Space.HasRoomForAFile() {
 		r.node.EndSegment()
 		return true
 	}
-	reserved := r.node.RoomForWrites()
+	reserved := r.node.Space.ForWrites()
 	if hasRoom && (r.sealPack(reserved) || reserved > 0 && r.turnRows()) {
 		return true
 	}
@@ -215,10 +215,10 @@ func (r *router) hasWriteToDecide(hasRoom bool, reserved int) bool {
 		return false
 	}
 	if needed := slotFor(served.first(), wire.FrameHeaderBytes); hasRoom && needed > reserved {
-		r.node.AskForRoom(needed)
+		r.node.Space.AskFor(needed)
 		return false
 	}
-	r.node.AskForRoom(0)
+	r.node.Space.AskFor(0)
 	return true
 }
 

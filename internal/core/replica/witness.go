@@ -34,7 +34,7 @@ func (r *Replica) offerProof(s *session, connection Connection, reply wire.Messa
 		return
 	}
 	s.owed = false
-	proof := r.node.CommitProof()
+	proof := r.node.Proofs.Latest()
 	if proof.Commit() == s.proved {
 		return
 	}
@@ -102,7 +102,7 @@ func tellsOfCommit(reply wire.Message) bool {
 // hearWitness takes in the proof in a ping, and turns the client away if that is of another history. This replica may be the one
 // with the lost history, but the client gives up only once most replicas agree.
 func (r *Replica) hearWitness(connection Connection, proof wire.CommitProof) {
-	testimony := r.node.HearWitness(proof)
+	testimony := r.node.Proofs.HearWitness(proof)
 	r.sessions[connection].showedFalseProof = testimony == raft.False
 	if testimony == raft.Forked {
 		r.reject(connection, wire.WrongCluster, fmt.Sprintf("entries have been lost: this client was told that the log is "+

@@ -178,7 +178,7 @@ func (r *router) queueLimit() (longestWait time.Duration, refusal wire.Result) {
 	switch {
 	case leads && r.now-r.writes.decidedAt < overloadWait:
 		return never, refusal // The proxies' windows bound its queue.
-	case leads && r.node.OutOfRoom():
+	case leads && r.node.Space.IsExhausted():
 		return overloadWait, state.RefuseFull().Result
 	case leads:
 		return overloadWait, wire.Result{Code: wire.Busy, Detail: "the leader is not getting anything saved"}

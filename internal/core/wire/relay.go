@@ -82,7 +82,7 @@ type Beacon struct {
 	Proof      CommitProof // The sender's latest, if the relay follows it.
 	FalseProof bool        // The proof in the visit does not verify.
 	Leader     NodeID      // 0 unless the sender is in touch with one, or is a relay that keeps up with a source which is.
-	LeaderBoot Incarnation
+	LeaderRun  Incarnation
 	Behind     bool   // The sender lags, or has a gap to fill.
 	Share      uint64 // How many readers a fit relay in the receiver's zone should have.
 	// WriteTime is the least that a write takes by way of the sender. A relay has no way to measure that for itself.
@@ -125,7 +125,7 @@ func (b *Beacon) Fields(c *Codec) {
 	b.Proof.Fields(c)
 	c.Flags(&b.FalseProof, &b.Behind, &b.Full)
 	Uint(c, &b.Leader)
-	Uint(c, &b.LeaderBoot)
+	Uint(c, &b.LeaderRun)
 	Uint(c, &b.Share)
 	Int(c, &b.WriteTime)
 	Int(c, &b.Echo)

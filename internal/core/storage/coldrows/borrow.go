@@ -53,7 +53,7 @@ func (b *borrower) ask(lack rowfile.Lack) *loan {
 		l.Lack, l.fetch = lack, &wire.RowsFetch{ID: l.fetch.ID, File: lack.File.RowFileID, At: uint64(lack.At), Length: l.fetch.Length}
 		b.askArchive(l)
 	}
-	peers := b.Node.InTouch()
+	peers := b.Node.Roster.InTouch()
 	for _, peer := range peers {
 		b.Node.Send(peer, l.fetch)
 	}

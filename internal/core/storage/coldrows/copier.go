@@ -82,7 +82,7 @@ func (c *copier) advance() {
 
 // sourcesOf spares the leader if any other replica will do. The archive comes last, since a job that it keeps waiting cannot be given up.
 func (c *copier) sourcesOf(file *rowfile.File) []wire.NodeID {
-	leader, peers := c.Node.Leader(), c.Node.InTouch()
+	leader, peers := c.Node.Leader(), c.Node.Roster.InTouch()
 	others := slices.DeleteFunc(slices.Clone(peers), func(id wire.NodeID) bool { return id == leader })
 	turn := (int(file.Number) + c.failureOf(file).rounds) % max(1, len(others))
 	sources := slices.Concat([]wire.NodeID{c.config.Node}, others[turn:], others[:turn])

@@ -111,7 +111,7 @@ func (l *leader) isReady(t *tally) bool {
 	if t.majorityAt == 0 {
 		t.majorityAt = l.now
 	}
-	late := slices.DeleteFunc(append(l.Node.InTouch(), l.config.Node), func(id wire.NodeID) bool { return has(id) || !membership.IsVoter(id) })
+	late := slices.DeleteFunc(append(l.Node.Roster.InTouch(), l.config.Node), func(id wire.NodeID) bool { return has(id) || !membership.IsVoter(id) })
 	wait := l.config.Retry / 2
 	if slices.ContainsFunc(late, func(id wire.NodeID) bool { return !slices.Contains(l.laggards, id) }) {
 		wait = laggardRetries * l.config.Retry

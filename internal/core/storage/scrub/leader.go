@@ -85,7 +85,7 @@ func (l *leader) advance() {
 }
 
 func (l *leader) addRecord(commands []wire.Command) []wire.Command {
-	isDue := l.recordAt != 0 && l.now >= l.recordAt && !l.Node.OutOfRoom()
+	isDue := l.recordAt != 0 && l.now >= l.recordAt && !l.Node.Space.IsExhausted()
 	for _, command := range commands {
 		if archived, isUpload := command.(*wire.ArchivedSegment); isUpload {
 			isDue = true // There is a frame to share.
@@ -189,7 +189,7 @@ func (l *leader) conclude(t *task) bool {
 	}
 	l.Board.Warn(notice.ArchiveDamaged, "the archive's %s is damaged, edited or missing at %v. A replica that has the segment "+
 		"will mend it; if this goes on, see `tideline status`", store.ArchiveName(l.State.History, t.segment()), t.report.Damage.From)
-	for _, id := range append(l.Node.InTouch(), l.Self) {
+	for _, id := range append(l.Node.Roster.InTouch(), l.Self) {
 		l.Tell(id, &wire.ArchiveOrder{Segment: t.segment()})
 	}
 	return l.record.note(t.segment(), t.report)

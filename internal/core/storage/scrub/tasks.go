@@ -72,7 +72,7 @@ func (d *dispatcher) advance() {
 
 // assign reports whether any replica had room. The leader takes a turn only after a follower has failed, or if it is alone.
 func (d *dispatcher) assign(t *task) bool {
-	candidates := d.Node.InTouch()
+	candidates := d.Node.Roster.InTouch()
 	if t.tries > 0 || len(candidates) == 0 {
 		candidates = append(candidates, d.Self)
 	}

@@ -249,7 +249,7 @@ func (u *Upkeep) reportArchiveDamage(segment wire.Segment) {
 	u.Board.Warn(notice.ArchiveDamaged, "the archive's copy of segment %d is damaged, edited or missing; "+
 		"unless a replica still has it, restore the object from the archive's own backup", segment)
 	u.scrubber.Suspect(segment)
-	for _, id := range append(u.Node.InTouch(), u.config.Node) {
+	for _, id := range append(u.Node.Roster.InTouch(), u.config.Node) {
 		u.tell(id, &wire.ArchiveOrder{Segment: segment})
 	}
 }

@@ -121,13 +121,13 @@ func (u *Upkeep) reserveCheckpoint() {
 
 func (u *Upkeep) saveHints() {
 	saved := u.Store.Latest()
-	evidenceChanged := saved.Evidence.Commit != u.Node.Evidence().Commit
+	evidenceChanged := saved.Evidence.Commit != u.Node.Evidence.Furthest().Commit
 	if saved.Commit == u.State.LogID.End {
 		u.checkpoints.savedRemovals = len(u.State.Membership.Removed)
 	}
 	// A replica that restarted without knowing that a removal is committed would trust the removed key again.
 	hasNewRemoval := len(u.State.Membership.Removed) > u.checkpoints.savedRemovals
-	urgent := hasNewRemoval || evidenceChanged && u.Node.EvidenceIsUrgent()
+	urgent := hasNewRemoval || evidenceChanged && u.Node.Evidence.IsUrgent()
 	if u.now < u.checkpoints.hintsAt && !urgent {
 		return
 	}
@@ -142,5 +142,5 @@ func (u *Upkeep) saveHints() {
 // SaveHints brings the manifest up to date now.
 func (u *Upkeep) SaveHints() {
 	u.checkpoints.savedRemovals = len(u.State.Membership.Removed)
-	u.Store.SaveHints(u.State.LogID.End, u.Node.Sightings(), u.Node.Evidence())
+	u.Store.SaveHints(u.State.LogID.End, u.Node.Sightings(), u.Node.Evidence.Furthest())
 }

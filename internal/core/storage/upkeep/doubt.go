@@ -68,7 +68,7 @@ func (d *doubt) hear(from wire.NodeID, fetched *wire.Fetched) {
 // mayBelieve reports whether the others have had their say. Without every voter's, it rests on the majority that is there.
 func (f *repairer) mayBelieve(d *doubt) bool {
 	isUnheard := func(id wire.NodeID) bool { return id != f.config.Node && !slices.Contains(d.agreed, id) }
-	if d.isContested || slices.ContainsFunc(f.Node.InTouch(), d.awaits) {
+	if d.isContested || slices.ContainsFunc(f.Node.Roster.InTouch(), d.awaits) {
 		return false
 	}
 	voters := f.Node.Log().Membership().Voters()

@@ -276,7 +276,7 @@ func (d *dropper) check(p *pendingDrop, read store.Ranges) {
 		p.passedUntil = d.now + checkLife*d.config.Retry
 		if isWhole {
 			d.readTime = min(d.now-began, checkLife/4/turnReads*d.config.Retry)
-			for _, id := range d.Node.InTouch() {
+			for _, id := range d.Node.Roster.InTouch() {
 				d.Node.Send(id, &wire.ArchiveChecked{Segment: p.segment})
 			}
 		}

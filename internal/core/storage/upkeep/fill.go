@@ -127,7 +127,7 @@ func (f *repairer) fill() {
 
 // sourcesFor lists where to look for a segment, sparing the leader if anything else will do.
 func (f *repairer) sourcesFor(segment wire.Segment) []source {
-	leader, peers := f.Node.Leader(), f.Node.InTouch()
+	leader, peers := f.Node.Leader(), f.Node.Roster.InTouch()
 	others := slices.DeleteFunc(slices.Clone(peers), func(id wire.NodeID) bool { return id == leader })
 	turn := int(segment) % max(1, len(others))
 	sources := slices.Concat([]source{f.config.Node}, others[turn:], others[:turn])

@@ -26,7 +26,7 @@ type receiving struct {
 }
 
 func (u *Upkeep) receiveChunk(envelope *wire.Envelope, chunk *wire.SnapshotChunk) {
-	if envelope.From != u.Node.SnapshotSource() || chunk.LogID.End <= u.Node.Log().Commit().End {
+	if envelope.From != u.Node.Snapshots.Sender() || chunk.LogID.End <= u.Node.Log().Commit().End {
 		return
 	}
 	if u.config.Node.IsRelay() && envelope.Term != u.Node.Term() {
@@ -37,7 +37,7 @@ func (u *Upkeep) receiveChunk(envelope *wire.Envelope, chunk *wire.SnapshotChunk
 	if r == nil || !r.installing && (!sameSender || r.mark.End < chunk.LogID.End) {
 		r = &receiving{from: envelope.From, fromBoot: envelope.FromIncarnation, term: envelope.Term, mark: chunk.LogID, total: chunk.Total}
 		r.data = make([]byte, 0, min(r.total, maxReservedBytes)) // Growing it would copy on the replica's own thread.
-		r.isNews = u.Node.WantsOnlyNews()
+		r.isNews = u.Node.Snapshots.WantsOnlyNews()
 		u.receiving = r
 	}
 	if r.mark != chunk.LogID || r.fromBoot != envelope.FromIncarnation || r.total != chunk.Total {
@@ -45,7 +45,7 @@ func (u *Upkeep) receiveChunk(envelope *wire.Envelope, chunk *wire.SnapshotChunk
 	}
 	if chunk.At == uint64(len(r.data)) && chunk.At+uint64(len(chunk.Data)) <= r.total {
 		r.data = append(r.data, chunk.Data...)
-		u.Node.SnapshotArriving(len(chunk.Data))
+		u.Node.Snapshots.Arriving(len(chunk.Data))
 	}
 	u.Node.Send(envelope.From, &wire.SnapshotAck{LogID: r.mark, Received: uint64(len(r.data))})
 }
@@ -61,7 +61,7 @@ type installed struct {
 func (u *Upkeep) install() {
 	r, k := u.receiving, &u.checkpoints
 	if r != nil && uint64(len(r.data)) == r.total {
-		u.Node.SnapshotInstalling()
+		u.Node.Snapshots.Installing()
 	}
 	if r == nil || r.installing {
 		return

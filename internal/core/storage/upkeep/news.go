@@ -31,9 +31,9 @@ func (u *Upkeep) askForNews() {
 	pause := newsPause * u.config.Retry * time.Duration(1+u.Store.Manifest().Checkpoint.Length/newsPauseBytes)
 	switch known := u.dropper.furthestKnown().LogID.End; {
 	case u.config.RetainBytes == 0 || leaderCommit <= known || u.now-n.waitingSince < pause:
-		u.Node.AskForNews(0)
+		u.Node.Snapshots.AskForNews(0)
 	case isOutOfRoom:
-		u.Node.AskForNews(known + 1)
+		u.Node.Snapshots.AskForNews(known + 1)
 	}
 
 	hasCaughtUp := u.Node.Role() == wire.Leader || leaderCommit != 0 && u.State.LogID.End >= leaderCommit

@@ -70,7 +70,7 @@ func (u *Upkeep) orderUploads() {
 
 // assign reports whether any replica had room. The leader takes a turn only after a follower has failed, or if it is alone.
 func (u *Upkeep) assign(o *order) bool {
-	a, candidates := &u.archiving, u.Node.InTouch()
+	a, candidates := &u.archiving, u.Node.Roster.InTouch()
 	if o.givenAt != 0 || len(candidates) == 0 {
 		candidates = append(candidates, u.config.Node)
 	}
@@ -103,7 +103,7 @@ func (u *Upkeep) uploadCanWait(segment wire.Segment) bool {
 	if u.config.RetainBytes > 0 {
 		slack = min(slack, u.config.RetainBytes/int64(u.config.SegmentBytes)*3/4)
 	}
-	return u.now < u.archiving.pressedUntil && !u.Node.OutOfRoom() && int64(u.State.LogID.End.Segment()-segment) < slack
+	return u.now < u.archiving.pressedUntil && !u.Node.Space.IsExhausted() && int64(u.State.LogID.End.Segment()-segment) < slack
 }
 
 // ArchiveIsLate reports whether the archive has yielded to the log for as long as it may: its lag is near the limit, or it is about to

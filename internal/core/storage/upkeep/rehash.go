@@ -63,7 +63,7 @@ func (u *Upkeep) hashEarlier() {
 // othersLack reports whether every replica in touch has said that it has no copy of a segment, and asks those that have not.
 func (u *Upkeep) othersLack(segment wire.Segment) bool {
 	r := &u.rehashing
-	unheard := slices.DeleteFunc(u.Node.InTouch(), func(id wire.NodeID) bool { return slices.Contains(r.lacking, id) })
+	unheard := slices.DeleteFunc(u.Node.Roster.InTouch(), func(id wire.NodeID) bool { return slices.Contains(r.lacking, id) })
 	if u.now >= r.askAt {
 		r.askAt = u.now + u.config.Retry
 		for _, id := range unheard {

@@ -74,7 +74,7 @@ func (s *shared) holdings() store.Holdings {
 
 // turnOf is the replica that should read a segment back. It is the leader only if there is no other, since every append waits for that.
 func (s *shared) turnOf(segment wire.Segment) wire.NodeID {
-	replicas := append(s.Node.InTouch(), s.config.Node)
+	replicas := append(s.Node.Roster.InTouch(), s.config.Node)
 	if len(replicas) > 1 {
 		replicas = slices.DeleteFunc(replicas, func(id wire.NodeID) bool { return id == s.Node.Leader() })
 	}

@@ -42,7 +42,7 @@ type receiver struct {
 }
 
 func (n *snapshotSender) sendSnapshots() {
-	wanted, s := n.Node.SnapshotsWanted(), n.sending
+	wanted, s := n.Node.Snapshots.Wanted(), n.sending
 	if s != nil && s.data == nil {
 		return
 	}
@@ -114,7 +114,7 @@ func (n *snapshotSender) sendChunks(r *receiver) {
 	s, chunkBytes := n.sending, uint64(n.config.ChunkBytes)
 	total := uint64(len(s.data))
 	send := func(from, to uint64) {
-		n.Node.Send(r.id, &wire.SnapshotChunk{LogID: s.mark, Total: total, At: from, Data: s.data[from:to], Proof: n.Node.CommitProof()})
+		n.Node.Send(r.id, &wire.SnapshotChunk{LogID: s.mark, Total: total, At: from, Data: s.data[from:to], Proof: n.Node.Proofs.Latest()})
 	}
 	if n.now >= r.retryAt {
 		if r.sent, r.retryAt = r.received, n.now+n.config.Retry; r.received == total {
