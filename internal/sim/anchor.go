@@ -64,8 +64,8 @@ func (w *world) loseAnchor(n *node, a action) bool {
 	if n.Place.Node().IsRelay() {
 		return false
 	}
-	w.cutPower(n)
-	w.ledger.Harm(n.Place, func() { n.SetAnchor(store.Anchor{}) })
+	w.injector.cutPower(n)
+	w.ledger.Copies.Harm(n.Place, func() { n.SetAnchor(store.Anchor{}) })
 	survey, err := store.TakeSurvey(n.synced())
 	n.forgetful = err == nil && survey != nil && survey.Manifest.AnchorID != 0
 	n.fate = ""

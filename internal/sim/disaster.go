@@ -36,10 +36,10 @@ type disaster struct {
 	abandoned *rescue.Seed // One that the operator made earlier, or nil.
 }
 
-func (w *world) imagineDisaster(survivors place.Set) *disaster {
-	d := &disaster{world: w, survivors: survivors, archive: w.copyArchive()}
-	w.each(w.founders|survivors, func(n *node) {
-		copied := disk.New(w.plan.Seed)
+func (re *rehearsals) imagineDisaster(survivors place.Set) *disaster {
+	d := &disaster{world: re.world, survivors: survivors, archive: re.copyArchive()}
+	re.each(re.founders|survivors, func(n *node) {
+		copied := disk.New(re.plan.Seed)
 		d.disks, d.members = append(d.disks, copied), append(d.members, memberAt(n.Place))
 		if survivors.Has(n.Place) {
 			copied.RollBack(n.Disk.Image())
@@ -50,39 +50,39 @@ func (w *world) imagineDisaster(survivors place.Set) *disaster {
 	return d
 }
 
-// rehearseDisaster does what an operator would. It excuses nothing, so a plan must ask only for what is owed.
-func (w *world) rehearseDisaster(a action) error {
+// disaster does what an operator would. It excuses nothing, so a plan must ask only for what is owed.
+func (re *rehearsals) disaster(a action) error {
 	switch {
 	case a.Verb == plan.ExpectRescue:
-		return w.rehearseWhatIsOwed()
-	case w.ledger.Forked():
+		return re.whatIsOwed()
+	case re.ledger.Forked():
 		return errors.New("the log has forked, so nothing says what is owed")
 	case a.Verb == plan.ExpectRestore:
-		return w.imagineDisaster(0).restore()
+		return re.imagineDisaster(0).restore()
 	case a.who == 0:
 		return errors.New("there is no such survivor")
 	case a.Verb == plan.ExpectSetAside:
-		return w.imagineDisaster(a.who).setAside()
+		return re.imagineDisaster(a.who).setAside()
 	case a.Verb == plan.ExpectMended:
-		return w.imagineDisaster(a.who).forceFromAll()
+		return re.imagineDisaster(a.who).forceFromAll()
 	}
-	return errors.Join(w.imagineDisaster(a.who).forceFromBest(), w.imagineDisaster(a.who).forceFromAll())
+	return errors.Join(re.imagineDisaster(a.who).forceFromBest(), re.imagineDisaster(a.who).forceFromAll())
 }
 
-// rehearseWhatIsOwed is for drawn plans, which cannot know whether anything will have been archived, or a bet lost.
-func (w *world) rehearseWhatIsOwed() error {
-	if w.ledger.Forked() {
+// whatIsOwed is for drawn plans, which cannot know whether anything will have been archived, or a bet lost.
+func (re *rehearsals) whatIsOwed() error {
+	if re.ledger.Forked() {
 		return nil // The outcome counts this run as excused.
 	}
 	var err error
-	if w.site.Archive != nil {
-		err = w.imagineDisaster(0).restore()
+	if re.site.Archive != nil {
+		err = re.imagineDisaster(0).restore()
 	}
-	if errors.Is(err, rescue.ErrNothingArchived) && w.ledger.Archived() == 0 {
+	if errors.Is(err, rescue.ErrNothingArchived) && re.ledger.Archived() == 0 {
 		err = nil
 	}
-	if leader := w.leader(); leader != 0 {
-		err = errors.Join(err, w.imagineDisaster(leader).forceFromBest())
+	if leader := re.leader(); leader != 0 {
+		err = errors.Join(err, re.imagineDisaster(leader).forceFromBest())
 	}
 	return err
 }
@@ -108,7 +108,7 @@ func (d *disaster) salvage(setAside func(wire.Frame), disks ...store.Disk) (*res
 // furthest is how far the best survivor has the committed log, unbroken from a position on.
 func (d *disaster) furthest(from wire.Position) (end wire.Position) {
 	for where := range d.survivors.All() {
-		end = max(end, d.ledger.FirstUnsalvageable(where, from))
+		end = max(end, d.ledger.Copies.FirstUnsalvageable(where, from))
 	}
 	return max(from, end)
 }
@@ -171,7 +171,7 @@ func (d *disaster) setAside() error {
 		return fmt.Errorf("%s has %d stranded entries, and the damage is %q", salvage.Source, salvage.Stranded, salvage.Damage)
 	}
 	for where := range d.survivors.All() {
-		for _, slot := range d.ledger.HeldBy(where, d.ledger.End()) {
+		for _, slot := range d.ledger.Copies.HeldBy(where, d.ledger.End()) {
 			if slot >= salvage.State.LogID.End && !aside[slot] {
 				return fmt.Errorf("the frame at %v is whole on %v, and is neither kept nor set aside", slot, where)
 			}
@@ -184,7 +184,7 @@ func (d *disaster) setAside() error {
 	if err := d.carryOn(heedless, 0); !errors.Is(err, rescue.ErrStranded) {
 		return fmt.Errorf("a seed for which nothing was set aside gave: %v", err)
 	}
-	return d.imagineDisaster(d.survivors).carryOn(salvage, d.together())
+	return d.rehearsals.imagineDisaster(d.survivors).carryOn(salvage, d.together())
 }
 
 func (d *disaster) carryOnUndamaged(salvage *rescue.Salvage, owed wire.Position) error {
@@ -221,26 +221,26 @@ func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
 			return err
 		}
 	}
-	if err := d.checkSuccessor(&next, oldest, kept, d.ledger.IndexAt(owed), salvage.State.LogID.End); err != nil {
+	if err := d.rehearsals.checkSuccessor(&next, oldest, kept, d.ledger.IndexAt(owed), salvage.State.LogID.End); err != nil {
 		return err
 	}
 	return cmp.Or(d.checkAbandonedSeed(&next), d.checkCopiedSeed(seed))
 }
 
-func (w *world) copyArchive() store.Archive {
-	if w.site.Archive == nil {
+func (re *rehearsals) copyArchive() store.Archive {
+	if re.site.Archive == nil {
 		return nil
 	}
-	copied := disk.NewBareArchive(w.plan.Seed)
-	for _, name := range w.site.Archive.Names() {
-		_ = copied.Put(name, w.site.Archive.Stored(name, 0, math.MaxInt)) // Without hooks it cannot fail.
+	copied := disk.NewBareArchive(re.plan.Seed)
+	for _, name := range re.site.Archive.Names() {
+		_ = copied.Put(name, re.site.Archive.Stored(name, 0, math.MaxInt)) // Without hooks it cannot fail.
 	}
 	return copied
 }
 
 // checkSuccessor requires the new cluster to append right after the entries that were kept, and each replica to come
 // to serve them all. Those that are owed must be the committed ones. The rest may never have been committed.
-func (w *world) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed wire.Index, end wire.Position) error {
+func (re *rehearsals) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed wire.Index, end wire.Position) error {
 	results, err := next.Write(lockstep.Append("", 0, "afterwards", nil))
 	if err != nil || results[0].Code != wire.OK || results[0].Index < kept {
 		return fmt.Errorf("%d entries are kept, and the next append gave %+v: %v", kept, results, err)
@@ -256,7 +256,7 @@ func (w *world) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed wire.I
 		if end := endOfPieces(batches, kept); results[0].Index != end {
 			return fmt.Errorf("%d entries are kept, pieces follow up to %d, and the next append gave %+v", kept, end, *results[0])
 		}
-		lacking := w.compareServed(batches, oldest, owed, end)
+		lacking := re.compareServed(batches, oldest, owed, end)
 		if lacking != nil {
 			return fmt.Errorf("the new replica %d %w", member.Status().Node, lacking)
 		}
@@ -275,7 +275,7 @@ func endOfPieces(batches []wire.Delivery, from wire.Index) wire.Index {
 }
 
 // compareServed checks a rescued log's batches against the committed ones. Only those of the trimmed topic may have been cut.
-func (w *world) compareServed(batches []wire.Delivery, oldest, owed wire.Index, end wire.Position) (wrong error) {
+func (re *rehearsals) compareServed(batches []wire.Delivery, oldest, owed wire.Index, end wire.Position) (wrong error) {
 	whole, records := map[wire.Index]wire.Batch{}, map[wire.Index]wire.Record{}
 	var next wire.Index
 	for _, served := range batches {
@@ -292,14 +292,14 @@ func (w *world) compareServed(batches []wire.Delivery, oldest, owed wire.Index, 
 			}))
 		}
 	}
-	w.ledger.Batches(func(want wire.Delivery) {
+	re.ledger.Batches(func(want wire.Delivery) {
 		index, offset := want.Index, want.Batch.Offset()
 		switch {
 		case index < oldest || wrong != nil:
 		case ledger.IsTrimmable(want.Stream):
 			_ = want.Batch.Records(func(record wire.Record) { // It was parsed as it committed.
-				mayLack, mustLack := w.ledger.Cleaning.RescuedFate(want.Stream, offset, owed)
-				mayLack = mayLack || w.ledger.IsOverSizeAt(want.Stream, offset, end)
+				mayLack, mustLack := re.ledger.Cleaning.RescuedFate(want.Stream, offset, owed)
+				mayLack = mayLack || re.ledger.IsOverSizeAt(want.Stream, offset, end)
 				if served, isServed := records[index]; isServed && mustLack {
 					wrong = fmt.Errorf("has brought back index %d", index)
 				} else if index < owed && (isServed || !mayLack) && (!isServed || !reflect.DeepEqual(served, record)) {

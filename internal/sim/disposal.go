@@ -31,30 +31,30 @@ type rot struct {
 	holders place.Set
 }
 
-func (w *world) isRotten(r *rot) bool {
-	return !bytes.Equal(w.site.Archive.Stored(r.object, r.offset, len(r.frame)), r.frame)
+func (ar *archivist) isRotten(r *rot) bool {
+	return !bytes.Equal(ar.site.Archive.Stored(r.object, r.offset, len(r.frame)), r.frame)
 }
 
 func (r *rot) isOn(n *node) bool {
 	return bytes.Equal(n.Disk.Durable(store.SegmentName(r.segment), r.offset, len(r.frame)), r.frame)
 }
 
-func (w *world) rotArchive(a action) (done bool) {
-	random := chance.New(w.plan.Seed, "rot", a.N)
+func (ar *archivist) rotArchive(a action) (done bool) {
+	random := chance.New(ar.plan.Seed, "rot", a.N)
 	if a.Verb == plan.RotStates {
-		return w.rotStates(random)
+		return ar.rotStates(random)
 	}
-	w.each(a.who&w.machines, func(n *node) { done = w.rotObject(n, random, a.For) || done })
+	ar.each(a.who&ar.machines, func(n *node) { done = ar.rotObject(n, random, a.For) || done })
 	return done
 }
 
 // rotObject damages a frame of a segment that a replica keeps. The fault's end puts the object back, as from a backup.
-func (w *world) rotObject(n *node, random *chance.Stream, length time.Duration) bool {
-	archive := w.site.Archive
+func (ar *archivist) rotObject(n *node, random *chance.Stream, length time.Duration) bool {
+	archive := ar.site.Archive
 	names := slices.DeleteFunc(archive.Names(), func(name string) bool {
 		segment, isSegment := ledger.SegmentOf(name)
-		return !isSegment || n.Status == nil || segment < n.Status.FirstLocal || segment >= w.ledger.Archived() ||
-			slices.Contains(w.damagedObjects, name)
+		return !isSegment || n.Status == nil || segment < n.Status.FirstLocal || segment >= ar.ledger.Archived() ||
+			slices.Contains(ar.damagedObjects, name)
 	})
 	if len(names) == 0 {
 		return false
@@ -66,23 +66,23 @@ func (w *world) rotObject(n *node, random *chance.Stream, length time.Duration) 
 		r.offset, r.frame = int64(at), slices.Clone(object[at:][:wire.FrameLength(object[at:])])
 		at += wire.WholeBlocks(wire.StampBytes + len(r.frame))
 	}
-	r.holders = w.those(w.ledger.Voters()&^w.dismissed, func(voter *node) bool {
+	r.holders = ar.those(ar.ledger.Voters()&^ar.dismissed, func(voter *node) bool {
 		return voter.Status != nil && voter.droppedBefore <= r.segment && r.isOn(voter)
 	})
 	at := r.offset + int64(random.Below(len(r.frame)))
 	archive.FlipBit(r.object, at, 0)
-	w.damagedObjects, w.rots = append(w.damagedObjects, r.object), append(w.rots, r)
-	w.lasts(length, func() { w.putBack(r) })
+	ar.damagedObjects, ar.rots = append(ar.damagedObjects, r.object), append(ar.rots, r)
+	ar.lasts(length, func() { ar.putBack(r) })
 	return true
 }
 
-func (w *world) putBack(r *rot) {
-	copy(w.site.Archive.Stored(r.object, r.offset, len(r.frame)), r.frame)
+func (ar *archivist) putBack(r *rot) {
+	copy(ar.site.Archive.Stored(r.object, r.offset, len(r.frame)), r.frame)
 }
 
 // rotStates damages every state and each second copy, for good.
-func (w *world) rotStates(random *chance.Stream) (done bool) {
-	archive := w.site.Archive
+func (ar *archivist) rotStates(random *chance.Stream) (done bool) {
+	archive := ar.site.Archive
 	for _, name := range archive.Names() {
 		object := archive.Stored(name, 0, math.MaxInt)
 		if strings.Contains(name, store.StateSuffix) && isSoundState(object) {
@@ -99,16 +99,16 @@ func isSoundState(object []byte) bool {
 }
 
 // checkDisposal sees that no replica calls a disk disposable which has a frame that the archive has lost.
-func (w *world) checkDisposal(n *node) {
+func (ar *archivist) checkDisposal(n *node) {
 	n.droppedBefore = max(n.droppedBefore, n.Status.FirstLocal)
-	for _, r := range w.rots {
-		if w.ledger.Deleted() > r.segment {
+	for _, r := range ar.rots {
+		if ar.ledger.Deleted() > r.segment {
 			r.holders = 0
 		} else if n.droppedBefore > r.segment {
 			r.holders &^= place.SetOf(n.Place)
 		}
-		w.each(r.holders&w.ledger.Removed()&^w.doubled, func(old *node) {
-			if n.Status.IsDisposable(old.ID()) && w.isRotten(r) && r.isOn(old) && !w.ledger.Forked() {
+		ar.each(r.holders&ar.ledger.Removed()&^ar.doubled, func(old *node) {
+			if n.Status.IsDisposable(old.ID()) && ar.isRotten(r) && r.isOn(old) && !ar.ledger.Forked() {
 				failure.Raise(failure.Disposable, "replica %v says that the disk of %v may go, which has byte %d on of the damaged %s",
 					n.Place, old.Place, r.offset, r.object)
 			}
@@ -118,43 +118,43 @@ func (w *world) checkDisposal(n *node) {
 
 // expectDisposal waits until every removed replica's disk may go, and the archive has a sound state. Meanwhile it does what the
 // runbook says about damage that the leader lists.
-func (w *world) expectDisposal() {
+func (ar *archivist) expectDisposal() {
 	const lookEvery, statePauses = 250 * time.Millisecond, 600
-	if w.site.Archive == nil || w.isContested {
+	if ar.site.Archive == nil || ar.isContested {
 		return
 	}
-	perSegment := 16 * (w.plan.Speeds.Archive + w.plan.Latency + w.plan.Distance)
-	deadline := w.now() + 8*patience + time.Duration(w.ledger.Archived())*perSegment + 2*statePauses*w.plan.Replica.Timing.ScrubPause
-	for ; !w.ledger.Forked(); w.runFor(lookEvery) {
-		kept := w.ledger.Removed()
-		w.each(w.leader(), func(leader *node) {
-			kept = w.those(kept, func(old *node) bool { return !leader.Status.IsDisposable(old.ID()) })
+	perSegment := 16 * (ar.plan.Speeds.Archive + ar.plan.Latency + ar.plan.Distance)
+	deadline := ar.now() + 8*patience + time.Duration(ar.ledger.Archived())*perSegment + 2*statePauses*ar.plan.Replica.Timing.ScrubPause
+	for ; !ar.ledger.Forked(); ar.runFor(lookEvery) {
+		kept := ar.ledger.Removed()
+		ar.each(ar.leader(), func(leader *node) {
+			kept = ar.those(kept, func(old *node) bool { return !leader.Status.IsDisposable(old.ID()) })
 			for _, span := range leader.Status.Archive.Scrub.Damaged {
-				w.mendByRunbook(span.From.Segment(), kept)
+				ar.mendByRunbook(span.From.Segment(), kept)
 			}
 		})
-		hasState := w.outcome.Faults[plan.RotStates] == 0 || slices.ContainsFunc(w.site.Archive.Names(), func(name string) bool {
-			return strings.HasSuffix(name, store.StateSuffix) && isSoundState(w.site.Archive.Stored(name, 0, math.MaxInt))
+		hasState := ar.outcome.Faults[plan.RotStates] == 0 || slices.ContainsFunc(ar.site.Archive.Names(), func(name string) bool {
+			return strings.HasSuffix(name, store.StateSuffix) && isSoundState(ar.site.Archive.Stored(name, 0, math.MaxInt))
 		})
 		if kept == 0 && hasState {
 			return
-		} else if w.now() > deadline {
-			failure.Raise(failure.Disposable, "by %v the disks {%v} must still be kept, or no state is sound\n%s", deadline, kept, w.describe())
+		} else if ar.now() > deadline {
+			failure.Raise(failure.Disposable, "by %v the disks {%v} must still be kept, or no state is sound\n%s", deadline, kept, ar.describe())
 		}
 	}
 }
 
 // mendByRunbook is `tideline mend` on each disk that was kept. It turns to a backup only if no disk has the frame any more.
-func (w *world) mendByRunbook(segment wire.Segment, kept place.Set) {
-	w.each(kept, func(old *node) {
-		if mender, err := rescue.OpenMender(store.Devices{Disk: old.synced(), Archive: w.site.Archive.Direct()}); err == nil {
+func (ar *archivist) mendByRunbook(segment wire.Segment, kept place.Set) {
+	ar.each(kept, func(old *node) {
+		if mender, err := rescue.OpenMender(store.Devices{Disk: old.synced(), Archive: ar.site.Archive.Direct()}); err == nil {
 			_, _ = mender.Mend(segment) // The cluster is the judge of that.
 		}
 	})
-	for _, r := range w.rots {
+	for _, r := range ar.rots {
 		isOfUse := func(n *node) bool { return r.isOn(n) && !n.scarred }
-		if r.segment == segment && w.those(r.holders&^w.ledger.Impaired, isOfUse) == 0 {
-			w.putBack(r)
+		if r.segment == segment && ar.those(r.holders&^ar.ledger.Impaired, isOfUse) == 0 {
+			ar.putBack(r)
 		}
 	}
 }

@@ -36,8 +36,8 @@ func (w *world) noteEvidence(n *node, before *wire.Status, events []replica.Even
 	}
 	if before == nil {
 		h.proofKey = h.saved.proofKey
-		w.ledger.Started(n.Place, n.Status.Durable)
-		w.ledger.HeardCommit(n.Place, h.saved.commit)
+		w.ledger.Knowledge.Started(n.Place, n.Status.Durable)
+		w.ledger.Knowledge.HeardCommit(n.Place, h.saved.commit)
 	}
 	for _, event := range events {
 		switch event := event.(type) {
@@ -56,7 +56,7 @@ func (w *world) noteEvidence(n *node, before *wire.Status, events []replica.Even
 		h.saved = h.saving
 	}
 	if overdue || interrupted {
-		h.saving = memory{commit: w.ledger.Heard(n.Place), proofKey: h.proofKey}
+		h.saving = memory{commit: w.ledger.Knowledge.Heard(n.Place), proofKey: h.proofKey}
 		h.savingSince = w.now()
 	}
 }
@@ -67,32 +67,32 @@ func (w *world) noteEnvelope(n *node, envelope *wire.Envelope) {
 	}
 	switch body := envelope.Body.(type) {
 	case *wire.PeerStatus:
-		w.ledger.HeardCommit(n.Place, body.Commit)
-		w.ledger.HeardCommit(n.Place, body.Evidence.Commit)
+		w.ledger.Knowledge.HeardCommit(n.Place, body.Commit)
+		w.ledger.Knowledge.HeardCommit(n.Place, body.Evidence.Commit)
 	case *wire.Heartbeat:
-		w.ledger.HeardCommit(n.Place, w.ledger.MarkAt(envelope.Term, body.Commit))
+		w.ledger.Knowledge.HeardCommit(n.Place, w.ledger.MarkAt(envelope.Term, body.Commit))
 	case *wire.Replicate:
-		w.ledger.HeardCommit(n.Place, w.ledger.MarkAt(envelope.Term, body.Commit))
+		w.ledger.Knowledge.HeardCommit(n.Place, w.ledger.MarkAt(envelope.Term, body.Commit))
 	case *wire.Forwarded:
-		w.ledger.HeardCommit(n.Place, body.Proof.Commit())
+		w.ledger.Knowledge.HeardCommit(n.Place, body.Proof.Commit())
 	case *wire.Visit:
 		w.noteWitness(n, body.Proof)
 		// A relay must be able to prove all that it holds, to any replica that has the key.
 		if !n.hearing.proofKey.IsZero() && !w.ledger.Impaired.Has(place.Of(envelope.From)) {
-			w.ledger.HeardCommit(n.Place, body.Taken.LogID)
+			w.ledger.Knowledge.HeardCommit(n.Place, body.Taken.LogID)
 		}
 	case *wire.VoteRequest:
-		w.ledger.HeardCommit(n.Place, body.Commit)
+		w.ledger.Knowledge.HeardCommit(n.Place, body.Commit)
 		if !body.Trial {
-			w.ledger.AskedToVote(n.Place, body.Term)
+			w.ledger.Knowledge.AskedToVote(n.Place, body.Term)
 		}
 	}
 }
 
 // noteWitness counts a proof only if the replica could tell it from a lie.
 func (w *world) noteWitness(n *node, proof wire.CommitProof) {
-	if proof.Commit().End > w.ledger.Heard(n.Place).End && n.hearing.proofKey.Verifies(cluster, proof) {
-		w.ledger.HeardCommit(n.Place, proof.Commit())
+	if proof.Commit().End > w.ledger.Knowledge.Heard(n.Place).End && n.hearing.proofKey.Verifies(cluster, proof) {
+		w.ledger.Knowledge.HeardCommit(n.Place, proof.Commit())
 	}
 }
 
@@ -102,19 +102,19 @@ func (w *world) checkElections(n *node, round conduct.Round) {
 		switch body := envelope.Body.(type) {
 		case *wire.PeerStatus:
 			n.hearing.proofKey = cmp.Or(body.ProofKey, n.hearing.proofKey)
-			w.ledger.HeardCommit(n.Place, body.Commit)
-			w.ledger.PassesOn(n.Place, body.Evidence.Commit)
+			w.ledger.Knowledge.HeardCommit(n.Place, body.Commit)
+			w.ledger.Knowledge.PassesOn(n.Place, body.Evidence.Commit)
 		case *wire.VoteRequest:
 			if !body.Trial {
-				w.ledger.AskedToVote(n.Place, body.Term)
-				w.ledger.Granted(n.Place, body.Term)
+				w.ledger.Knowledge.AskedToVote(n.Place, body.Term)
+				w.ledger.Knowledge.Granted(n.Place, body.Term)
 			}
 		case *wire.VoteResponse:
 			if body.Granted && !body.Trial {
-				w.ledger.Granted(n.Place, body.Term)
+				w.ledger.Knowledge.Granted(n.Place, body.Term)
 			}
 		case *wire.Ack:
-			w.ledger.Acknowledges(n.Place, envelope.Term, body.Match)
+			w.ledger.Knowledge.Acknowledges(n.Place, envelope.Term, body.Match)
 		}
 	}
 }
@@ -122,7 +122,7 @@ func (w *world) checkElections(n *node, round conduct.Round) {
 // showFalseProofs has a hostile client show a replica proofs of a commit that has not happened. If the replica believed one,
 // it would pass that on, and the ledger would see it.
 func (w *world) showFalseProofs(n *node) {
-	key, known := n.hearing.proofKey, w.ledger.Heard(n.Place)
+	key, known := n.hearing.proofKey, w.ledger.Knowledge.Heard(n.Place)
 	logSummary := func(commit wire.LogID) *wire.LogSummary {
 		return &wire.LogSummary{Last: commit, Commit: commit, TermStarts: wire.History{{Term: commit.Term}}}
 	}

@@ -18,64 +18,67 @@ import (
 // patience is how long an expectation waits.
 const patience = audit.ResumeWithin
 
-func (w *world) expect(a action) {
-	met, deadline := true, w.now()+patience
+// expectations carry out the plan's steps that demand progress, and fail the run if it does not come in time.
+type expectations struct{ *world }
+
+func (ex *expectations) step(a action) {
+	met, deadline := true, ex.now()+patience
 	switch a.Verb {
 	case plan.ExpectAppends:
 		for made := 0; made < a.N && met; made++ {
-			met = w.probe(w.now()+patience) || w.answersForgottenFrames() && w.probe(w.now()+patience)
+			met = ex.probe(ex.now()+patience) || ex.answersForgottenFrames() && ex.probe(ex.now()+patience)
 		}
 	case plan.ExpectAppendsOrWait:
-		met = w.appendsOrSaysWhy(a.N)
+		met = ex.operator.appendsOrSaysWhy(a.N)
 	case plan.ExpectSlowAppend:
-		met = w.probe(w.now() + a.Time)
+		met = ex.probe(ex.now() + a.Time)
 	case plan.ExpectRecovery:
-		w.expectRecovery()
+		ex.expectRecovery()
 	case plan.ExpectResumption:
-		w.expectResumption()
+		ex.resumption()
 	case plan.ExpectSteadiness:
-		w.expectSteadiness(a.Time)
+		ex.steadiness(a.Time)
 	case plan.ExpectNoElection:
-		met = w.holdsNoElection(a.Time)
+		met = ex.holdsNoElection(a.Time)
 	case plan.ExpectNewLeader:
-		met = w.replacesLeader(a.Time)
+		met = ex.replacesLeader(a.Time)
 	case plan.ExpectNoAppend:
-		began := w.now()
-		met = !w.probe(began+a.Time) && w.traffic.LatestSaved < began
+		began := ex.now()
+		met = !ex.probe(began+a.Time) && ex.traffic.LatestSaved < began
 	case plan.ExpectNotice:
-		wasPosted := func(name string) bool { return w.outcome.Notices[notice.Name(name)] > 0 }
-		met = w.runUntil(deadline, func() bool { return slices.ContainsFunc(strings.Split(a.What, ","), wasPosted) })
+		wasPosted := func(name string) bool { return ex.outcome.Notices[notice.Name(name)] > 0 }
+		met = ex.runUntil(deadline, func() bool { return slices.ContainsFunc(strings.Split(a.What, ","), wasPosted) })
 	case plan.ExpectState:
-		met = a.who != 0 && w.runUntil(deadline, func() bool { return w.areAll(a.who, a.What) })
+		met = a.who != 0 && ex.runUntil(deadline, func() bool { return ex.areAll(a.who, a.What) })
 	case plan.ExpectUnconfirmed:
-		met = w.ledger.Unconfirmed() > 0
+		met = ex.ledger.Unconfirmed() > 0
 	case plan.ExpectLoss:
-		met = w.runUntil(deadline, w.ledger.Forked)
+		met = ex.runUntil(deadline, ex.ledger.Forked)
 	case plan.ExpectConvergence:
-		if !w.isContested {
-			w.expectConvergence(place.Everywhere)
+		if !ex.isContested {
+			ex.convergence(place.Everywhere)
 		}
 	case plan.ExpectConvergenceAt:
-		w.expectConvergence(a.who)
+		ex.convergence(a.who)
 	case plan.ExpectDisposal:
-		w.expectDisposal()
+		ex.archivist.expectDisposal()
 	case plan.ExpectRate:
-		w.expectRate(a)
+		ex.rate(a)
 	case plan.ExpectPrompt:
-		w.expectPrompt(a)
+		ex.prompt(a)
 	case plan.ExpectSettled:
-		w.expectSettled(a)
+		ex.settled(a)
 	case plan.ExpectLate:
-		w.expectLate(a)
+		ex.late(a)
 	case plan.ExpectUncommitted, plan.ExpectUnacknowledged, plan.ExpectUnsynced, plan.ExpectBehind, plan.ExpectConflict:
-		w.expectAtLeast(a, w.measure(a))
+		ex.atLeast(a, ex.measure(a))
 	case plan.ExpectRestore, plan.ExpectForce, plan.ExpectMended, plan.ExpectSetAside, plan.ExpectRescue:
-		if err := w.rehearseDisaster(a); err != nil {
-			failure.Raise(failure.Expected, "%v: %v\n%s", a.Step, err, w.describe())
+		if err := ex.rehearsals.disaster(a); err != nil {
+			failure.Raise(failure.Expected, "%v: %v\n%s", a.Step, err, ex.describe())
 		}
 	}
 	if !met {
-		failure.Raise(failure.Expected, "%v\n%s", a.Step, w.describe())
+		failure.Raise(failure.Expected, "%v\n%s", a.Step, ex.describe())
 	}
 }
 
@@ -92,138 +95,138 @@ func (w *world) areAll(machines place.Set, state string) bool {
 }
 
 // probe reports whether a fresh append is saved by the deadline.
-func (w *world) probe(deadline time.Duration) (saved bool) {
-	w.traffic.Probe(func() bool { return w.now() < deadline }, func() { saved = true })
-	return w.runUntil(deadline, func() bool { return saved })
+func (ex *expectations) probe(deadline time.Duration) (saved bool) {
+	ex.traffic.Probe(func() bool { return ex.now() < deadline }, func() { saved = true })
+	return ex.runUntil(deadline, func() bool { return saved })
 }
 
-// expectResumption checks promise 5. Under strict recovery a majority that rests on a rebooted machine is meant to wait,
+// resumption checks promise 5. Under strict recovery a majority that rests on a rebooted machine is meant to wait,
 // and the outsiders choose when that ends, which may be a moment before the deadline. So an append is then due half of
 // the promised time after the wait, if that is later. A wait that lasts is not excused: all is healed, and it must end.
-func (w *world) expectResumption() {
-	deadline, saved := w.rescuedAt+audit.ResumeWithin, false
-	w.traffic.Probe(func() bool { return w.now() < deadline }, func() { saved = true })
-	waitedAt := w.rescuedAt // A wait can begin late, if one of the majority was shutting down.
-	resumed := w.runUntil(deadline, func() bool {
-		if w.mayWait() {
-			waitedAt = w.now()
+func (ex *expectations) resumption() {
+	deadline, saved := ex.rescuedAt+audit.ResumeWithin, false
+	ex.traffic.Probe(func() bool { return ex.now() < deadline }, func() { saved = true })
+	waitedAt := ex.rescuedAt // A wait can begin late, if one of the majority was shutting down.
+	resumed := ex.runUntil(deadline, func() bool {
+		if ex.mayWait() {
+			waitedAt = ex.now()
 		}
 		return saved
 	})
-	if !resumed && w.mayWait() {
-		if !w.isBehindRelay && (w.plan.Seed+uint64(w.outcome.Step))%2 == 0 && w.ledger.Frames() > 0 {
-			w.expectResumeToEndWait()
-			w.heal()
+	if !resumed && ex.mayWait() {
+		if !ex.isBehindRelay && (ex.plan.Seed+uint64(ex.outcome.Step))%2 == 0 && ex.ledger.Frames() > 0 {
+			ex.operator.expectResumeToEndWait()
+			ex.heal()
 			return
 		}
-		w.heal()
-		deadline = w.rescuedAt + audit.ResumeWithin
+		ex.heal()
+		deadline = ex.rescuedAt + audit.ResumeWithin
 	}
 	deadline = max(deadline, waitedAt+audit.ResumeWithin/2)
-	switch resumed = resumed || w.runUntil(deadline, func() bool { return saved }); {
-	case w.ledger.Forked():
+	switch resumed = resumed || ex.runUntil(deadline, func() bool { return saved }); {
+	case ex.ledger.Forked():
 	case resumed:
-		w.outcome.Resumptions = append(w.outcome.Resumptions, w.now()-w.rescuedAt)
-	case w.answersForgottenFrames():
-		w.expectResumption()
+		ex.outcome.Resumptions = append(ex.outcome.Resumptions, ex.now()-ex.rescuedAt)
+	case ex.answersForgottenFrames():
+		ex.resumption()
 	default:
-		failure.Raise(failure.Check(audit.Resumes), "{%v} have been connected since %v\n%s", w.rescued, w.rescuedAt,
-			w.describe())
+		failure.Raise(failure.Check(audit.Resumes), "{%v} have been connected since %v\n%s", ex.rescued, ex.rescuedAt,
+			ex.describe())
 	}
 }
 
-// expectConvergence leaves damage for the scrub to find, and only then reads the servers' copies.
-func (w *world) expectConvergence(servers place.Set) {
+// convergence leaves damage for the scrub to find, and only then reads the servers' copies.
+func (ex *expectations) convergence(servers place.Set) {
 	const lookEvery, scrubRounds = 50 * time.Millisecond, 4
-	w.traffic.Pause(true)
-	defer w.traffic.Pause(false)
-	w.awaitKafka(lookEvery)
-	w.awaitWriters(lookEvery)
-	perFrame := w.plan.Replica.Timing.ScrubPause + w.plan.Speeds.Sync + w.plan.Speeds.Archive + 2*(w.plan.Latency+w.plan.Distance) +
-		w.plan.Speeds.Backlog/4
-	scrubTime := scrubRounds * time.Duration(w.ledger.Frames()) * perFrame
-	deadline := w.now() + 4*patience + scrubTime
+	ex.traffic.Pause(true)
+	defer ex.traffic.Pause(false)
+	ex.awaitKafka(lookEvery)
+	ex.awaitWriters(lookEvery)
+	perFrame := ex.plan.Replica.Timing.ScrubPause + ex.plan.Speeds.Sync + ex.plan.Speeds.Archive + 2*(ex.plan.Latency+ex.plan.Distance) +
+		ex.plan.Speeds.Backlog/4
+	scrubTime := scrubRounds * time.Duration(ex.ledger.Frames()) * perFrame
+	deadline := ex.now() + 4*patience + scrubTime
 
 	var whole [place.Limit]wire.Position
 	level := func(n *node) bool {
-		whole[n.Place] = w.ledger.FirstMissing(n.Place, whole[n.Place])
-		return n.is(wire.Proven.String()) && n.Status.MissingBytes == 0 && n.Status.Commit == w.ledger.End() &&
-			whole[n.Place] == w.ledger.End()
+		whole[n.Place] = ex.ledger.Copies.FirstMissing(n.Place, whole[n.Place])
+		return n.is(wire.Proven.String()) && n.Status.MissingBytes == 0 && n.Status.Commit == ex.ledger.End() &&
+			whole[n.Place] == ex.ledger.End()
 	}
-	copies := w.relays &^ w.traffic.Gateways
-	for w.ledger.Learners() != 0 || w.those(w.ledger.Voters()|copies, level) != w.ledger.Voters()|copies {
-		if w.runFor(lookEvery); w.ledger.Forked() {
+	copies := ex.relays &^ ex.traffic.Gateways
+	for ex.ledger.Learners() != 0 || ex.those(ex.ledger.Voters()|copies, level) != ex.ledger.Voters()|copies {
+		if ex.runFor(lookEvery); ex.ledger.Forked() {
 			return
 		}
-		if w.now() > deadline {
-			failure.Raise(failure.Converges, "not by %v\n%s", deadline, w.describe())
+		if ex.now() > deadline {
+			failure.Raise(failure.Converges, "not by %v\n%s", deadline, ex.describe())
 		}
 	}
 
 	const archiveScrubPauses = 10 // For each of the disk's.
-	if !w.plan.Uneven {
-		w.expectUpkeep(w.now()+4*patience+archiveScrubPauses*scrubTime, lookEvery)
+	if !ex.plan.Uneven {
+		ex.expectUpkeep(ex.now()+4*patience+archiveScrubPauses*scrubTime, lookEvery)
 	}
-	deadline = max(deadline, w.now()+scrubTime)
+	deadline = max(deadline, ex.now()+scrubTime)
 
 	var served place.Set
-	voters := (w.ledger.Voters() | copies) & servers
+	voters := (ex.ledger.Voters() | copies) & servers
 	for where := range voters.All() {
-		w.readCopy(where, func() { served |= place.SetOf(where) })
+		ex.readCopy(where, func() { served |= place.SetOf(where) })
 	}
-	if !w.runUntil(deadline+patience, func() bool { return voters&^served&^w.ledger.Removed() == 0 || w.ledger.Forked() }) {
-		failure.Raise(failure.Converges, "{%v} did not serve the whole log\n%s", voters&^served, w.describe())
+	if !ex.runUntil(deadline+patience, func() bool { return voters&^served&^ex.ledger.Removed() == 0 || ex.ledger.Forked() }) {
+		failure.Raise(failure.Converges, "{%v} did not serve the whole log\n%s", voters&^served, ex.describe())
 	}
-	w.expectDelivery()
-	w.each(voters|w.traffic.Gateways&servers, w.checkAllAnswered)
+	ex.delivery()
+	ex.each(voters|ex.traffic.Gateways&servers, ex.checkAllAnswered)
 }
 
-// expectDelivery waits for the followers of the log, for as long as they are moving.
-func (w *world) expectDelivery() {
-	for name, reached := w.traffic.Behind(); name != "" && !w.ledger.Forked(); name, reached = w.traffic.Behind() {
+// delivery waits for the followers of the log, for as long as they are moving.
+func (ex *expectations) delivery() {
+	for name, reached := ex.traffic.Behind(); name != "" && !ex.ledger.Forked(); name, reached = ex.traffic.Behind() {
 		const lookEvery = 100 * time.Millisecond
-		for deadline := w.now() + patience; !w.ledger.Forked(); w.runFor(lookEvery) {
-			if still, at := w.traffic.Behind(); still != name || at != reached {
+		for deadline := ex.now() + patience; !ex.ledger.Forked(); ex.runFor(lookEvery) {
+			if still, at := ex.traffic.Behind(); still != name || at != reached {
 				break
-			} else if w.now() > deadline {
-				failure.Raise(failure.Delivered, "%s is stuck at index %d\n%s", name, reached, w.describe())
+			} else if ex.now() > deadline {
+				failure.Raise(failure.Delivered, "%s is stuck at index %d\n%s", name, reached, ex.describe())
 			}
 		}
 	}
 }
 
 // awaitWriters gives every writer the time of promise 5.
-func (w *world) awaitWriters(lookEvery time.Duration) {
-	for deadline := w.now() + patience; !w.ledger.Forked(); w.runFor(lookEvery) {
-		if name := w.traffic.Unserved(w.rescuedAt); name == "" {
+func (ex *expectations) awaitWriters(lookEvery time.Duration) {
+	for deadline := ex.now() + patience; !ex.ledger.Forked(); ex.runFor(lookEvery) {
+		if name := ex.traffic.Unserved(ex.rescuedAt); name == "" {
 			return
-		} else if w.now() > deadline {
-			failure.Raise(failure.Converges, "%s has saved nothing since %v\n%s", name, w.rescuedAt, w.describe())
+		} else if ex.now() > deadline {
+			failure.Raise(failure.Converges, "%s has saved nothing since %v\n%s", name, ex.rescuedAt, ex.describe())
 		}
 	}
 }
 
 // awaitKafka shows that Kafka's clients are neither stuck nor crawling. Producers have the time of promise 5. The group
 // has longer, since it may have to sit out the sessions of several members. The hopper need only keep moving.
-func (w *world) awaitKafka(lookEvery time.Duration) {
+func (ex *expectations) awaitKafka(lookEvery time.Duration) {
 	const inAll = time.Minute
-	w.kafka.StartHopper()
-	defer w.kafka.StopHopper()
+	ex.kafka.StartHopper()
+	defer ex.kafka.StopHopper()
 	var others, hopper progress
-	for began := w.now(); !w.ledger.Forked(); w.runFor(lookEvery) {
-		waiting, limit := cmp.Or(w.kafka.Unanswered(), w.transactions.HalfPublished()), patience
+	for began := ex.now(); !ex.ledger.Forked(); ex.runFor(lookEvery) {
+		waiting, limit := cmp.Or(ex.kafka.Unanswered(), ex.transactions.HalfPublished()), patience
 		if waiting == "" {
-			waiting, limit = w.kafka.Unread(), inAll
+			waiting, limit = ex.kafka.Unread(), inAll
 		}
-		switch hopping := w.kafka.UnreadByHopper(); {
+		switch hopping := ex.kafka.UnreadByHopper(); {
 		case waiting == "" && hopping == "":
 			return
-		case hopper.stalled(hopping, w.now()):
+		case hopper.stalled(hopping, ex.now()):
 			waiting = hopping
-		case !others.stalled(waiting, w.now()) && (waiting == "" || w.now()-began <= limit):
+		case !others.stalled(waiting, ex.now()) && (waiting == "" || ex.now()-began <= limit):
 			continue
 		}
-		failure.Raise(failure.Converges, "through the Kafka door, after %v %s\n%s", w.now()-began, waiting, w.describe())
+		failure.Raise(failure.Converges, "through the Kafka door, after %v %s\n%s", ex.now()-began, waiting, ex.describe())
 	}
 }
 
@@ -242,12 +245,12 @@ func (p *progress) stalled(waiting string, now time.Duration) bool {
 }
 
 // readCopy begins again if the retention rule overtakes it.
-func (w *world) readCopy(where place.Place, then func()) {
-	w.traffic.ReadCopy(where, func(whole bool) {
+func (ex *expectations) readCopy(where place.Place, then func()) {
+	ex.traffic.ReadCopy(where, func(whole bool) {
 		if whole {
 			then()
 		} else {
-			w.readCopy(where, then)
+			ex.readCopy(where, then)
 		}
 	})
 }
@@ -268,7 +271,7 @@ func (w *world) describe() string {
 		} else {
 			fmt.Fprintf(&text, "not open %s, ", n.fate)
 		}
-		fmt.Fprintf(&text, "whole to %v", w.ledger.FirstMissing(n.Place, 0))
+		fmt.Fprintf(&text, "whole to %v", w.ledger.Copies.FirstMissing(n.Place, 0))
 	})
 	return text.String()
 }

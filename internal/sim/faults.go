@@ -11,31 +11,34 @@ import (
 	"tideline/internal/sim/plan"
 )
 
+// injector carries out the plan's faults: those of machines and links here, of disks in harm.go, and people's in mistakes.go.
+type injector struct{ *world }
+
 // inject begins a fault. Each family reports whether the step was one of its own, and made sense.
-func (w *world) inject(a action) {
-	families := []func(action) bool{w.upsetMachines, w.upsetNetwork, w.upsetArchive, w.harmDisks, w.operate, w.blunder}
+func (in *injector) inject(a action) {
+	families := []func(action) bool{in.upsetMachines, in.upsetNetwork, in.upsetArchive, in.harmDisks, in.operator.operate, in.blunder}
 	if slices.ContainsFunc(families, func(family func(action) bool) bool { return family(a) }) {
-		w.outcome.Faults[a.Verb]++
+		in.outcome.Faults[a.Verb]++
 	} else {
-		w.skip(a, "it cannot be done now")
+		in.skip(a, "it cannot be done now")
 	}
 }
 
-func (w *world) upsetMachines(a action) bool {
+func (in *injector) upsetMachines(a action) bool {
 	var do, undo func(*node)
 	switch a.Verb {
 	case plan.Crash:
-		do, undo = func(n *node) { n.wanted = false; n.Crash() }, w.start
+		do, undo = func(n *node) { n.wanted = false; n.Crash() }, in.start
 	case plan.CutPower:
-		do, undo = w.cutPower, w.start
+		do, undo = in.cutPower, in.start
 	case plan.Shutdown:
-		do, undo = func(n *node) { n.wanted = false; n.Shutdown() }, w.start
+		do, undo = func(n *node) { n.wanted = false; n.Shutdown() }, in.start
 	case plan.Start:
 		do = func(n *node) {
 			if n.fate == removed { // Its machine boots all the same.
 				n.fate = ""
 			}
-			w.start(n)
+			in.start(n)
 		}
 	case plan.Freeze:
 		do, undo = func(n *node) { n.Freeze(true) }, func(n *node) { n.Freeze(false) }
@@ -44,7 +47,7 @@ func (w *world) upsetMachines(a action) bool {
 	case plan.Leap:
 		do = func(n *node) { n.Clock.Leap(a.Time) }
 	case plan.Skew:
-		do = func(n *node) { n.Clock.Skew(a.Time); w.ledger.Skewed(n.Place, a.Time) }
+		do = func(n *node) { n.Clock.Skew(a.Time); in.ledger.Skewed(n.Place, a.Time) }
 		undo = func(n *node) { n.Clock.Skew(0) }
 	case plan.SlowDisk:
 		do, undo = func(n *node) { n.SlowDisk(a.Time) }, func(n *node) { n.SlowDisk(0) }
@@ -65,23 +68,23 @@ func (w *world) upsetMachines(a action) bool {
 	default:
 		return false
 	}
-	if w.each(a.who, do); undo != nil {
-		w.lasts(a.For, func() { w.each(a.who, undo) })
+	if in.each(a.who, do); undo != nil {
+		in.lasts(a.For, func() { in.each(a.who, undo) })
 	}
 	return true
 }
 
-func (w *world) cutPower(n *node) {
+func (in *injector) cutPower(n *node) {
 	n.wanted = false
 	if n.onlyMarkTells { // Without the mark it is a machine that was rolled back whole.
 		n.forgetful, n.onlyMarkTells = false, false
-		w.ledger.RolledBack |= place.SetOf(n.Place)
+		in.ledger.RolledBack |= place.SetOf(n.Place)
 	}
-	w.ledger.LosePower(n.Place, n.CutPower)
-	w.ledger.CacheLost(n.Place)
+	in.ledger.Copies.LosePower(n.Place, n.CutPower)
+	in.ledger.Copies.CacheLost(n.Place)
 }
 
-func (w *world) upsetNetwork(a action) bool {
+func (in *injector) upsetNetwork(a action) bool {
 	trouble := &network.Trouble{From: a.who, To: place.Everywhere, BothWays: true}
 	switch a.Verb {
 	case plan.Cut, plan.Flap:
@@ -114,7 +117,7 @@ func (w *world) upsetNetwork(a action) bool {
 	case plan.Throttle:
 		trouble.BytesPerSecond = a.N
 	case plan.BreakConnections:
-		w.network.BreakConnections(a.who)
+		in.network.BreakConnections(a.who)
 		return true
 	default:
 		return false
@@ -122,45 +125,45 @@ func (w *world) upsetNetwork(a action) bool {
 	over := false
 	var flap func()
 	flap = func() {
-		if w.network.End(trouble); !over {
+		if in.network.End(trouble); !over {
 			trouble.Cut = !trouble.Cut
-			w.network.Begin(trouble)
-			w.timeline.After(a.Time, flap)
+			in.network.Begin(trouble)
+			in.timeline.After(a.Time, flap)
 		}
 	}
-	w.network.Begin(trouble)
+	in.network.Begin(trouble)
 	if a.Verb == plan.Flap && a.Time > 0 {
-		w.timeline.After(a.Time, flap)
+		in.timeline.After(a.Time, flap)
 	}
-	w.lasts(a.For, func() {
+	in.lasts(a.For, func() {
 		over = true
-		w.network.End(trouble)
+		in.network.End(trouble)
 	})
 	return true
 }
 
-func (w *world) upsetArchive(a action) bool {
-	archive := w.site.Archive
+func (in *injector) upsetArchive(a action) bool {
+	archive := in.site.Archive
 	if archive == nil {
 		return false
 	}
 	switch a.Verb {
 	case plan.FailArchive:
 		archive.FailPercent = a.N
-		w.lasts(a.For, func() { archive.FailPercent = 0 })
+		in.lasts(a.For, func() { archive.FailPercent = 0 })
 	case plan.SlowArchive:
 		archive.Slowness = a.Time
-		w.lasts(a.For, func() { archive.Slowness = 0 })
+		in.lasts(a.For, func() { archive.Slowness = 0 })
 	case plan.WrongArchive:
 		archive.WrongPercent = a.N
-		w.lasts(a.For, func() { archive.WrongPercent = 0 })
+		in.lasts(a.For, func() { archive.WrongPercent = 0 })
 	case plan.Unmount:
-		w.each(a.who, func(n *node) { n.UnmountArchive(true) })
-		w.lasts(a.For, func() { w.each(a.who, func(n *node) { n.UnmountArchive(false) }) })
+		in.each(a.who, func(n *node) { n.UnmountArchive(true) })
+		in.lasts(a.For, func() { in.each(a.who, func(n *node) { n.UnmountArchive(false) }) })
 	case plan.Rot, plan.RotStates:
-		return w.rotArchive(a)
+		return in.archivist.rotArchive(a)
 	case plan.DamageArchive, plan.SpoilArchive:
-		return w.damageArchive(a)
+		return in.damageArchive(a)
 	default:
 		return false
 	}
@@ -170,12 +173,12 @@ func (w *world) upsetArchive(a action) bool {
 // damageArchive flips or spoils a bit in a verified segment. That may be the only copy, so the fault's end flips it back, as an
 // operator would from the archive's own backup, unless a replica has replaced the object by then. Replicas that keep
 // everything are left to mend it themselves.
-func (w *world) damageArchive(a action) bool {
+func (in *injector) damageArchive(a action) bool {
 	const headBytes = 100 // About the least that a segment's first stamp and frame cover.
-	archive, random := w.site.Archive, chance.New(w.plan.Seed, "damage", a.N)
+	archive, random := in.site.Archive, chance.New(in.plan.Seed, "damage", a.N)
 	names := slices.DeleteFunc(archive.Names(), func(name string) bool {
 		segment, isSegment := ledger.SegmentOf(name)
-		return !isSegment || segment >= w.ledger.Archived() || slices.Contains(w.damagedObjects, name)
+		return !isSegment || segment >= in.ledger.Archived() || slices.Contains(in.damagedObjects, name)
 	})
 	if len(names) == 0 {
 		return false
@@ -184,11 +187,11 @@ func (w *world) damageArchive(a action) bool {
 	frameBytes := wire.FrameLength(archive.Stored(name, wire.StampBytes, wire.FrameHeaderBytes))
 	inFrame := offset >= wire.StampBytes && offset < int64(wire.StampBytes+frameBytes)
 	original := slices.Clone(archive.Stored(name, offset, 1))
-	w.damagedObjects = append(w.damagedObjects, name)
+	in.damagedObjects = append(in.damagedObjects, name)
 	segment, _ := ledger.SegmentOf(name)
 	mended := func() bool {
 		now := archive.Stored(name, offset, 1)
-		return slices.Equal(now, original) && !archive.Spoilt(name) || len(now) == 0 && segment < w.ledger.Deleted()
+		return slices.Equal(now, original) && !archive.Spoilt(name) || len(now) == 0 && segment < in.ledger.Deleted()
 	}
 	undo := func() { archive.FlipBit(name, offset, bit) }
 	if a.Verb == plan.SpoilArchive {
@@ -196,11 +199,11 @@ func (w *world) damageArchive(a action) bool {
 	} else {
 		archive.FlipBit(name, offset, bit)
 	}
-	if w.plan.Replica.RetainBytes == 0 && inFrame { // Nobody looks at an archived stamp, or at padding.
-		w.unmended = append(w.unmended, func() bool { return mended() || segment < w.ledger.Deleted() })
+	if in.plan.Replica.RetainBytes == 0 && inFrame { // Nobody looks at an archived stamp, or at padding.
+		in.unmended = append(in.unmended, func() bool { return mended() || segment < in.ledger.Deleted() })
 		return true
 	}
-	w.lasts(a.For, func() {
+	in.lasts(a.For, func() {
 		if !mended() {
 			undo()
 		}

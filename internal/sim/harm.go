@@ -52,34 +52,34 @@ type damage struct {
 
 func (n *node) contentOf(b block) []byte { return n.Disk.Durable(b.name, b.offset, wire.BlockBytes) }
 
-func (w *world) harmDisks(a action) (done bool) {
-	if w.ledger.Frames() == 0 {
+func (in *injector) harmDisks(a action) (done bool) {
+	if in.ledger.Frames() == 0 {
 		return false // A founder that loses its disk before the first commit must be founded again by hand.
 	}
 	var harm func(*node) bool
 	switch a.Verb {
 	case plan.Wipe, plan.CopyBack, plan.CopyOver, plan.RollBack, plan.RollBackDisk, plan.RollBackVolumes, plan.SwapDisk, plan.AlienDisk:
-		harm = func(n *node) bool { return w.replaceDirectory(n, a) }
+		harm = func(n *node) bool { return in.replaceDirectory(n, a) }
 	case plan.FlipBit, plan.Stale, plan.Misdirect, plan.Spoil:
-		harm = func(n *node) bool { return w.damageBlock(n, a) }
+		harm = func(n *node) bool { return in.damageBlock(n, a) }
 	case plan.LoseAnchor:
-		harm = func(n *node) bool { return w.loseAnchor(n, a) }
+		harm = func(n *node) bool { return in.loseAnchor(n, a) }
 	case plan.DamageIndex:
-		harm = func(n *node) bool { return w.damageIndex(n, a) }
+		harm = func(n *node) bool { return in.damageIndex(n, a) }
 	case plan.Scatter:
-		harm = func(n *node) bool { return w.damageOldFrame(n, a) }
+		harm = func(n *node) bool { return in.damageOldFrame(n, a) }
 	default:
 		return false
 	}
-	w.each(a.who, func(n *node) {
-		if w.plan.MayHalt || w.survives(w.ledger.Impaired|place.SetOf(n.Place), w.leaving()) {
+	in.each(a.who, func(n *node) {
+		if in.plan.MayHalt || in.operator.survives(in.ledger.Impaired|place.SetOf(n.Place), in.operator.leaving()) {
 			done = harm(n) || done
 		}
 	})
 	return done
 }
 
-func (w *world) replaceDirectory(n *node, a action) bool {
+func (in *injector) replaceDirectory(n *node, a action) bool {
 	needsBackup := slices.Contains([]plan.Verb{plan.CopyBack, plan.CopyOver, plan.RollBack, plan.RollBackDisk, plan.RollBackVolumes}, a.Verb)
 	if needsBackup && n.backup == nil {
 		return false
@@ -97,16 +97,16 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 		n.Crash()
 		n.DropMark()
 	default:
-		w.cutPower(n)
+		in.cutPower(n)
 	}
-	w.ledger.Harm(n.Place, func() {
+	in.ledger.Copies.Harm(n.Place, func() {
 		switch a.Verb {
 		case plan.Wipe:
 			n.Disk.Wipe()
 		case plan.CopyBack:
 			image := *n.backup
-			if !w.plan.WholeCopies {
-				image = image.Incomplete(chance.Mix(w.plan.Seed + uint64(w.now())))
+			if !in.plan.WholeCopies {
+				image = image.Incomplete(chance.Mix(in.plan.Seed + uint64(in.now())))
 			}
 			n.Disk.CopyFrom(image)
 		case plan.CopyOver:
@@ -115,32 +115,32 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 		case plan.RollBack:
 			n.Disk.RollBack(*n.backup)
 			n.SetAnchor(n.backupAnchor)
-			w.ledger.RolledBack |= place.SetOf(n.Place)
+			in.ledger.RolledBack |= place.SetOf(n.Place)
 		case plan.RollBackDisk:
 			n.Disk.RollBack(*n.backup) // With its anchor left as it is, this excuses nothing.
 		case plan.RollBackVolumes:
 			n.Disk.RollBack(*n.backup) // Nor does this, with its memory mark.
 			n.SetAnchor(n.backupAnchor)
 		case plan.SwapDisk:
-			w.each(a.whom, func(source *node) { n.Disk.RollBack(source.Disk.Image()) })
+			in.each(a.whom, func(source *node) { n.Disk.RollBack(source.Disk.Image()) })
 		case plan.AlienDisk:
 			n.Disk.Wipe()
-			w.foundOn(n, cluster+1)
+			in.foundOn(n, cluster+1)
 		}
 	})
 	n.past.wasReplaced = false
 	if a.Verb == plan.CopyOver { // As after damage, it must know that it is Lost, or keep its promises all the same.
 		n.scarred, n.rolledBackTo = true, nil
 	} else {
-		w.replaced(n, a.Verb)
+		in.replaced(n, a.Verb)
 	}
 	n.foreign, n.fate = a.Verb == plan.SwapDisk || a.Verb == plan.AlienDisk, ""
-	w.lasts(a.For, func() { w.start(n) })
+	in.lasts(a.For, func() { in.start(n) })
 	return true
 }
 
-func (w *world) damageBlock(n *node, a action) bool {
-	random, blocks := chance.New(w.plan.Seed, "damage", a.N), n.blocksOf(a.What)
+func (in *injector) damageBlock(n *node, a action) bool {
+	random, blocks := chance.New(in.plan.Seed, "damage", a.N), n.blocksOf(a.What)
 	if len(blocks) == 0 {
 		return false
 	}
@@ -160,10 +160,10 @@ func (w *world) damageBlock(n *node, a action) bool {
 			source := chance.Pick(random, slices.Concat(blocks, n.blocksOf("log"))...)
 			n.Disk.Misdirect(victim.name, victim.offset, source.name, source.offset)
 		case plan.Spoil:
-			w.spoil(n, victim, a.For)
+			in.spoil(n, victim, a.For)
 		}
 	}
-	w.ledger.Harm(n.Place, func() { n.rememberThrough(victim, harm) })
+	in.ledger.Copies.Harm(n.Place, func() { n.rememberThrough(victim, harm) })
 	n.scarred, n.rolledBackTo = true, nil
 	n.damage = append(n.damage, damage{victim, n.Disk.Pool.Pack(n.contentOf(victim)), a.Verb == plan.Spoil, a.For != 0})
 	return true
@@ -181,29 +181,29 @@ func (n *node) wouldHideManifest(victim block, unreadable bool) bool {
 	return victim.name == "manifest" && unreadable && len(harmed) >= len(n.Disk.Written(victim.name))
 }
 
-func (w *world) spoil(n *node, victim block, length time.Duration) {
+func (in *injector) spoil(n *node, victim block, length time.Duration) {
 	mend := n.Disk.Spoil(victim.name, victim.offset)
 	if length == 0 { // So that the ledger sees the copy gone. Every block of a slot has some of the frame at one of these.
 		n.Disk.FlipBit(victim.name, victim.offset, 0)
 		n.Disk.FlipBit(victim.name, victim.offset+wire.StampBytes, 0)
 		return
 	}
-	w.lasts(length, func() {
+	in.lasts(length, func() {
 		mend()
 		n.damage = slices.DeleteFunc(n.damage, func(d damage) bool { return d.passing && d.block == victim })
 	})
 }
 
 // damageOldFrame picks a frame that a restart will not need, and whose other copies have been spared.
-func (w *world) damageOldFrame(n *node, a action) bool {
-	found, err := w.recoverFrom(n.synced(), n) // A power loss might keep a later checkpoint, but need not.
-	if err != nil || w.ledger.Impaired.Has(n.Place) {
+func (in *injector) damageOldFrame(n *node, a action) bool {
+	found, err := in.rehearsals.recoverFrom(n.synced(), n) // A power loss might keep a later checkpoint, but need not.
+	if err != nil || in.ledger.Impaired.Has(n.Place) {
 		return false
 	}
-	random := chance.New(w.plan.Seed, "scatter", a.N*int(place.Limit)+int(n.Place))
-	slots := w.ledger.HeldBy(n.Place, found.Manifest.Checkpoint.LogID.End)
+	random := chance.New(in.plan.Seed, "scatter", a.N*int(place.Limit)+int(n.Place))
+	slots := in.ledger.Copies.HeldBy(n.Place, found.Manifest.Checkpoint.LogID.End)
 	slots = slices.DeleteFunc(slots, func(slot wire.Position) bool {
-		return w.those(w.machines, func(other *node) bool {
+		return in.those(in.machines, func(other *node) bool {
 			return slices.ContainsFunc(other.scattered, func(d damage) bool { return d.block == blockAt(slot) })
 		}) != 0
 	})
@@ -211,12 +211,12 @@ func (w *world) damageOldFrame(n *node, a action) bool {
 		return false
 	}
 	victim := blockAt(chance.Pick(random, slots[max(0, len(slots)-chance.Pick(random, 8, len(slots))):]...))
-	w.ledger.Harm(n.Place, func() {
+	in.ledger.Copies.Harm(n.Place, func() {
 		if n.Disk.FlipBit(victim.name, victim.offset+wire.StampBytes+int64(random.Below(wire.FrameHeaderBytes)), 0); random.OneIn(2) {
 			n.Disk.Spoil(victim.name, victim.offset)
 		}
 	})
-	w.ledger.Impaired &^= place.SetOf(n.Place)
+	in.ledger.Impaired &^= place.SetOf(n.Place)
 	n.scarred, n.rolledBackTo = true, nil
 	n.scattered = append(n.scattered, damage{block: victim, content: n.Disk.Pool.Pack(n.contentOf(victim))})
 	return true
@@ -281,7 +281,7 @@ func (w *world) checkStanding(n *node, acknowledges, leads bool) {
 		failure.Raise(failure.Expected, "replica %v started with a directory that is not its own", n.Place)
 	case !suspect && n.Status.Standing == wire.Lost && !w.ledger.Forked():
 		failure.Raise(failure.NotAccused, "replica %v", n.Place)
-	case suspect && n.Status.Standing == wire.Proven && w.holdsItsShare(n) &&
+	case suspect && n.Status.Standing == wire.Proven && w.archivist.holdsItsShare(n) &&
 		(acknowledges || leads && n.admissionSaved()):
 		w.newborn &^= self
 		w.ledger.RolledBack &^= self

@@ -7,11 +7,11 @@ import (
 )
 
 // damageIndex flips a bit in each of the latest index blocks that a disk holds.
-func (w *world) damageIndex(n *node, a action) bool {
+func (in *injector) damageIndex(n *node, a action) bool {
 	const mostBlocks = 64
-	random := chance.New(w.plan.Seed, "index damage", a.N)
+	random := chance.New(in.plan.Seed, "index damage", a.N)
 	var victims []wire.Position // Of bytes.
-	for _, slot := range w.ledger.HeldBy(n.Place, w.ledger.End()) {
+	for _, slot := range in.ledger.Copies.HeldBy(n.Place, in.ledger.End()) {
 		name, address := store.SegmentName(slot.Segment()), slot+wire.StampBytes
 		length := wire.FrameLength(n.Disk.Visible(name, address.Within(), wire.FrameHeaderBytes))
 		frame, err := wire.ParseFrame(n.Disk.Visible(name, address.Within(), length))
@@ -29,7 +29,7 @@ func (w *world) damageIndex(n *node, a action) bool {
 		return false
 	}
 
-	w.ledger.Harm(n.Place, func() {
+	in.ledger.Copies.Harm(n.Place, func() {
 		for _, victim := range victims {
 			n.Disk.FlipBit(store.SegmentName(victim.Segment()), victim.Within(), random.Below(8))
 		}

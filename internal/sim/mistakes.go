@@ -23,34 +23,34 @@ type mistakes struct {
 }
 
 // blunder makes an operator's mistake.
-func (w *world) blunder(a action) (done bool) {
-	if !w.plan.ByOutcome || w.ledger.Frames() == 0 {
+func (in *injector) blunder(a action) (done bool) {
+	if !in.plan.ByOutcome || in.ledger.Frames() == 0 {
 		return false
 	}
 	var mistake func(*node, action) bool
 	switch a.Verb {
 	case plan.Snapshot:
-		w.snapshotted = w.outcome.Step
-		w.each(w.machines, func(n *node) { n.past.since = newAftermath(n.past.boot) })
+		in.snapshotted = in.outcome.Step
+		in.each(in.machines, func(n *node) { n.past.since = newAftermath(n.past.boot) })
 		return true
 	case plan.Route:
-		w.each(w.doubled, func(n *node) { w.network.Double(twinPlace, n.Place, a.who) })
-		return w.doubled != 0
+		in.each(in.doubled, func(n *node) { in.network.Double(twinPlace, n.Place, a.who) })
+		return in.doubled != 0
 	case plan.Retire:
-		done = w.doubled != 0
-		w.each(w.doubled, func(n *node) { w.retireTwin(n, a.N%2 == 1) })
+		done = in.doubled != 0
+		in.each(in.doubled, func(n *node) { in.retireTwin(n, a.N%2 == 1) })
 		return done
 	case plan.Double:
-		mistake = w.double
+		mistake = in.double
 	case plan.Refound:
-		mistake = w.refound
+		mistake = in.refound
 	case plan.Revert:
-		mistake = w.revert
+		mistake = in.revert
 	default:
 		return false
 	}
-	w.each(a.who&place.Machines&^place.SetOf(twinPlace), func(n *node) {
-		if w.plan.MayHalt || w.survives(w.ledger.Impaired|place.SetOf(n.Place), w.leaving()) {
+	in.each(a.who&place.Machines&^place.SetOf(twinPlace), func(n *node) {
+		if in.plan.MayHalt || in.operator.survives(in.ledger.Impaired|place.SetOf(n.Place), in.operator.leaving()) {
 			done = mistake(n, a) || done
 		}
 	})
@@ -58,78 +58,78 @@ func (w *world) blunder(a action) (done bool) {
 }
 
 // double leaves the replica impaired for as long as it has two machines, since either may fall behind the other.
-func (w *world) double(first *node, a action) bool {
-	if w.doubled != 0 || a.What == "founded" && !w.founders.Has(first.Place) {
+func (in *injector) double(first *node, a action) bool {
+	if in.doubled != 0 || a.What == "founded" && !in.founders.Has(first.Place) {
 		return false
 	}
-	twin := w.addMachineFor(first.ID(), twinPlace)
+	twin := in.addMachineFor(first.ID(), twinPlace)
 	switch a.What {
 	case "founded":
-		w.foundOn(twin, cluster)
+		in.foundOn(twin, cluster)
 	case "clone":
 		twin.Disk.RollBack(first.Disk.Image())
 	case "image":
 		twin.Disk.RollBack(first.Disk.Image())
 		twin.SetAnchor(first.SyncedAnchor())
 	}
-	w.doubled = place.SetOf(first.Place)
-	w.ledger.Impaired |= w.doubled
-	w.ledger.TwinOf[twinPlace] = w.doubled
-	w.network.Double(twinPlace, first.Place, place.Everywhere)
-	w.start(twin)
+	in.doubled = place.SetOf(first.Place)
+	in.ledger.Impaired |= in.doubled
+	in.ledger.TwinOf[twinPlace] = in.doubled
+	in.network.Double(twinPlace, first.Place, place.Everywhere)
+	in.start(twin)
 	return true
 }
 
-func (w *world) retireTwin(first *node, keepsTwin bool) {
-	twin := w.nodes[twinPlace]
-	w.cutPower(twin)
+func (in *injector) retireTwin(first *node, keepsTwin bool) {
+	twin := in.nodes[twinPlace]
+	in.cutPower(twin)
 	twin.fate = retired
 	if keepsTwin {
-		w.cutPower(first)
+		in.cutPower(first)
 		first.Disk.RollBack(twin.Disk.Image())
 		first.SetAnchor(twin.SyncedAnchor())
 		first.fate, first.past, first.damage = "", twin.past, twin.damage
-		w.start(first)
+		in.start(first)
 	}
-	w.network.Retire(twinPlace)
-	w.machines, w.doubled = w.machines&^place.SetOf(twinPlace), 0
-	w.ledger.Impaired &^= place.SetOf(twinPlace)
-	w.ledger.RolledBack &^= place.SetOf(twinPlace)
-	w.ledger.RolledBack |= place.SetOf(first.Place)
-	first.past.owed = w.furthest
+	in.network.Retire(twinPlace)
+	in.machines, in.doubled = in.machines&^place.SetOf(twinPlace), 0
+	in.ledger.Impaired &^= place.SetOf(twinPlace)
+	in.ledger.RolledBack &^= place.SetOf(twinPlace)
+	in.ledger.RolledBack |= place.SetOf(first.Place)
+	first.past.owed = in.furthest
 }
 
 // refound passes over the refusals of the command, which has the anchor and the archive to go by.
-func (w *world) refound(n *node, a action) bool {
-	if !w.founders.Has(n.Place) {
+func (in *injector) refound(n *node, a action) bool {
+	if !in.founders.Has(n.Place) {
 		return false
 	}
-	if err := w.judgeFolderClaim(); err != nil {
+	if err := in.judgeFolderClaim(); err != nil {
 		failure.Raise(failure.Recoverable, "%v", err)
 	}
-	w.cutPower(n)
-	w.ledger.Harm(n.Place, func() {
+	in.cutPower(n)
+	in.ledger.Copies.Harm(n.Place, func() {
 		n.Disk.Wipe()
-		w.foundOn(n, cluster)
+		in.foundOn(n, cluster)
 	})
 	if n.fate = ""; a.N%2 == 1 {
 		n.SetAnchor(store.Anchor{})
 	}
-	w.lasts(a.For, func() { w.start(n) })
+	in.lasts(a.For, func() { in.start(n) })
 	return true
 }
 
 // revert replays the run as far as the snapshot, and takes the machine from there.
-func (w *world) revert(n *node, a action) bool {
+func (in *injector) revert(n *node, a action) bool {
 	if n.past.since == nil { // It was not there, or has used the snapshot already.
 		return false
 	}
-	again := w.original
+	again := in.original
 	replay := newWorld(&again, nil)
-	replay.original = w.original
-	w.replays = append(w.replays, replay)
+	replay.original = in.original
+	in.replays = append(in.replays, replay)
 	replay.found()
-	for number, step := range again.Steps[:w.snapshotted] {
+	for number, step := range again.Steps[:in.snapshotted] {
 		replay.outcome.Step = number
 		replay.take(step)
 	}
@@ -140,16 +140,16 @@ func (w *world) revert(n *node, a action) bool {
 	isSignalled := a.N&plan.Signalled != 0
 	n.RevertTo(image.Machine, a.N%2 == 1, isSignalled)
 	n.Machine, n.wanted, n.fate, n.damage = image.Machine, true, "", image.damage
-	w.ledger.Watch(n.Place, n.Disk)
-	w.ledger.Impaired |= place.SetOf(n.Place)
-	w.ledger.RolledBack |= place.SetOf(n.Place)
-	for _, other := range w.nodes {
+	in.ledger.Copies.Watch(n.Place, n.Disk)
+	in.ledger.Impaired |= place.SetOf(n.Place)
+	in.ledger.RolledBack |= place.SetOf(n.Place)
+	for _, other := range in.nodes {
 		if other != nil {
 			other.past.since.dropHearer(image.past.boot)
 			other.past.forgotten.dropHearer(image.past.boot)
 		}
 	}
-	n.past = past{boot: image.past.boot, checked: image.past.checked, owed: w.furthest, isReverted: true, forgotten: n.past.since}
+	n.past = past{boot: image.past.boot, checked: image.past.checked, owed: in.furthest, isReverted: true, forgotten: n.past.since}
 	n.past.wasProven, n.past.spokeAt = image.past.wasProven, image.past.spokeAt
 	n.past.wasSignalled, n.past.wasTold = isSignalled, isSignalled // So it has no excuse.
 	return true

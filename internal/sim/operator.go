@@ -14,75 +14,78 @@ type changes struct {
 	newborn          place.Set // Added replicas that have not yet been Proven.
 }
 
-func (w *world) joining() place.Set { return w.added &^ w.ledger.Voters() &^ w.ledger.Removed() }
+// operator does what the runbook says. It changes the members, and ends a wait after a power cut (resume.go).
+type operator struct{ *world }
 
-func (w *world) leaving() place.Set { return w.dismissed &^ w.ledger.Removed() }
+func (op *operator) joining() place.Set { return op.added &^ op.ledger.Voters() &^ op.ledger.Removed() }
+
+func (op *operator) leaving() place.Set { return op.dismissed &^ op.ledger.Removed() }
 
 // mayBeRemoved goes by the committed log. After an excused fork the ledger no longer follows that, and it goes by what
 // the operator asked for.
-func (w *world) mayBeRemoved(where place.Place) bool {
-	return w.ledger.Removed().Has(where) || w.ledger.Forked() && w.dismissed.Has(where)
+func (op *operator) mayBeRemoved(where place.Place) bool {
+	return op.ledger.Removed().Has(where) || op.ledger.Forked() && op.dismissed.Has(where)
 }
 
 // survives reports whether each frame stays intact on a majority of disks, however the changes under way turn out.
-func (w *world) survives(impaired, leaving place.Set) bool {
+func (op *operator) survives(impaired, leaving place.Set) bool {
 	intact := func(impaired place.Set) bool {
-		worst := (w.ledger.Voters() | w.joining()&impaired) &^ (leaving &^ impaired)
-		return (worst&^impaired).Count() >= worst.Majority() && w.ledger.CanElect(^impaired)
+		worst := (op.ledger.Voters() | op.joining()&impaired) &^ (leaving &^ impaired)
+		return (worst&^impaired).Count() >= worst.Majority() && op.ledger.CanElect(^impaired)
 	}
 	fatal := func(n *node) bool { return n.hasScatteredDamage() && !intact(impaired|place.SetOf(n.Place)) }
-	return intact(impaired) && w.those(w.machines, fatal) == 0
+	return intact(impaired) && op.those(op.machines, fatal) == 0
 }
 
 // operate does what an operator or a client's machine does.
-func (w *world) operate(a action) bool {
+func (op *operator) operate(a action) bool {
 	subject := (a.who & place.Machines).Nth(0)
 	var id wire.NodeID
-	w.each(subject, func(n *node) { id = n.ID() })
+	op.each(subject, func(n *node) { id = n.ID() })
 	subject = place.SetOf(id) & place.Machines // A twin stands for its replica.
 	switch a.Verb {
 	case plan.CrashClient:
-		w.traffic.Crash(a.N)
+		op.traffic.Crash(a.N)
 	case plan.Quiet:
-		w.traffic.Pause(true)
-		w.lasts(a.For, func() { w.traffic.Pause(false) })
+		op.traffic.Pause(true)
+		op.lasts(a.For, func() { op.traffic.Pause(false) })
 	case plan.Lie:
-		w.each(a.who, w.showFalseProofs)
+		op.each(a.who, op.showFalseProofs)
 	case plan.Replay:
-		w.each(subject, func(n *node) { w.traffic.Replay(n.Place) })
+		op.each(subject, func(n *node) { op.traffic.Replay(n.Place) })
 	case plan.Resume:
-		return w.resume()
+		return op.resume()
 	case plan.HandOver:
-		w.traffic.Operate(&wire.HandoverRequest{To: id}, func(caller.Verdict) {})
+		op.traffic.Operate(&wire.HandoverRequest{To: id}, func(caller.Verdict) {})
 	case plan.Add, plan.Outgrow, plan.Remove, plan.Replace:
-		if w.dismissed&subject != 0 || !w.survives(w.ledger.Impaired, w.leaving()|subject) {
+		if op.dismissed&subject != 0 || !op.survives(op.ledger.Impaired, op.leaving()|subject) {
 			return false
 		}
-		return w.change(a.Verb, id)
+		return op.change(a.Verb, id)
 	default:
 		return false
 	}
 	return true
 }
 
-func (w *world) change(verb plan.Verb, remove wire.NodeID) bool {
+func (op *operator) change(verb plan.Verb, remove wire.NodeID) bool {
 	request, arrives, leaves := &wire.MemberRequest{Remove: remove}, place.Set(0), place.SetOf(remove)&place.Machines
 	if verb != plan.Remove {
-		if arrives = (place.Machines &^ w.machines).Nth(0); arrives == 0 {
+		if arrives = (place.Machines &^ op.machines).Nth(0); arrives == 0 {
 			return false
 		}
 		for where := range arrives.All() {
 			request = &wire.MemberRequest{Add: memberAt(where)}
 			request.Add.Replaces = remove
-			w.start(w.addMachine(where))
+			op.start(op.addMachine(where))
 		}
 	}
 	// The simulator starts removed replicas again, so it can give the operator's word only while there are none.
-	request.MayFork = w.dismissed|leaves == 0 || verb == plan.Outgrow
-	w.added, w.newborn, w.dismissed = w.added|arrives, w.newborn|arrives, w.dismissed|leaves
-	w.traffic.Operate(request, func(verdict caller.Verdict) {
+	request.MayFork = op.dismissed|leaves == 0 || verb == plan.Outgrow
+	op.added, op.newborn, op.dismissed = op.added|arrives, op.newborn|arrives, op.dismissed|leaves
+	op.traffic.Operate(request, func(verdict caller.Verdict) {
 		if verdict == caller.Refused {
-			w.added, w.dismissed = w.added&^arrives, w.dismissed&^leaves
+			op.added, op.dismissed = op.added&^arrives, op.dismissed&^leaves
 		}
 	})
 	return true

@@ -159,7 +159,7 @@ func (w *world) judgeFork(n *node, frame, rival wire.LogID) {
 func (w *world) noteWhole(n *node) {
 	self, status := place.SetOf(n.Place), n.Status
 	isAhead := status.Term >= n.past.owed.Term && min(status.Commit, status.Durable) > n.past.owed.End
-	if (w.ledger.Impaired|w.newborn)&self&^w.doubled == 0 || status.Standing != wire.Proven || !isAhead || !w.holdsItsShare(n) {
+	if (w.ledger.Impaired|w.newborn)&self&^w.doubled == 0 || status.Standing != wire.Proven || !isAhead || !w.archivist.holdsItsShare(n) {
 		return
 	}
 	if n.admissionSaved() {
@@ -193,10 +193,10 @@ func (w outcomeWatcher) Exited(m *machine.Machine, reason error, deviceFailed bo
 		if n.past.wasReplaced = true; w.plan.Seed%2 == 0 {
 			return // It stays stopped until the plan starts it.
 		}
-	case errors.Is(reason, replica.ErrRemoved) && w.mayBeRemoved(self):
+	case errors.Is(reason, replica.ErrRemoved) && w.operator.mayBeRemoved(self):
 		n.fate = removed
 	case errors.Is(reason, replica.ErrRivalFrames) && w.resealers != 0: // It has an uncommitted frame under a mark that was used twice.
-		w.replaceDirectory(n, action{Step: plan.Step{Verb: plan.Wipe}})
+		w.injector.replaceDirectory(n, action{Step: plan.Step{Verb: plan.Wipe}})
 	case errors.Is(reason, replica.ErrReverted) && n.past.isReverted:
 	case errors.Is(reason, replica.ErrReverted) && w.outcome.Faults[plan.Double] > 0: // It heard of its twin's acknowledgements.
 	case errors.Is(reason, replica.ErrShutDown), deviceFailed:
@@ -214,15 +214,15 @@ func (w outcomeWatcher) Exited(m *machine.Machine, reason error, deviceFailed bo
 // expectRecovery is no test of promise 5. It sees that the run gets far enough for a loss to show.
 func (w *world) expectRecovery() {
 	for try := range 4 {
-		if w.ledger.Forked() || w.probe(w.now()+patience) {
+		if w.ledger.Forked() || w.expect.probe(w.now()+patience) {
 			return
 		}
 		if try > 0 && w.outcome.Notices[notice.HolderAwaited] > 0 { // See "Two frames under one mark" in the runbook.
-			w.each(w.resealers&w.ledger.Impaired, func(n *node) { w.replaceDirectory(n, action{Step: plan.Step{Verb: plan.Wipe}}) })
+			w.each(w.resealers&w.ledger.Impaired, func(n *node) { w.injector.replaceDirectory(n, action{Step: plan.Step{Verb: plan.Wipe}}) })
 		}
 		w.mend(w.machines)
 		if w.isStrict(1) && w.outcome.Notices[notice.FramesForgotten] > 0 {
-			w.overrulesLostDisk()
+			w.operator.overrulesLostDisk()
 		}
 	}
 	if w.isContested = w.resealers != 0 && w.logsDifferUnderOneMark(); !w.isContested && !w.ledger.Forked() {

@@ -50,7 +50,7 @@ func (w *world) replaced(n *node, how plan.Verb) {
 		n.onlyMarkTells = n.forgetful && !n.isBehind(n.SyncedAnchor())
 	}
 	if (how == plan.RollBack || how == plan.RollBackDisk) && !n.scarred {
-		if recovered, err := w.recoverFrom(n.Disk.AfterPowerLoss(0), n); err == nil {
+		if recovered, err := w.rehearsals.recoverFrom(n.Disk.AfterPowerLoss(0), n); err == nil {
 			n.rolledBackTo = new(recovered.Manifest.Hard.Reached)
 		}
 	}
@@ -69,8 +69,8 @@ func (w *world) checkPromises(n *node, round conduct.Round) {
 				n.acked = acked
 			}
 			n.forgetful = envelope.Standing == wire.Lost && !n.admitted
-			if w.plan.Rehearse && !w.ledger.Synced(n.Place, envelope.Term, body.Match) { // It may have a snapshot instead.
-				w.rehearse(n)
+			if w.plan.Rehearse && !w.ledger.Copies.Synced(n.Place, envelope.Term, body.Match) { // It may have a snapshot instead.
+				w.rehearsals.rehearse(n)
 			}
 		case *wire.PeerStatus:
 			if has := (wire.LogID{Term: envelope.Term, End: body.Last.End}); has.Compare(n.acked) < 0 {
@@ -80,13 +80,13 @@ func (w *world) checkPromises(n *node, round conduct.Round) {
 		case *wire.VoteRequest:
 			if own := (candidacy{body.Term, envelope.From}); !body.Trial && n.voted != own {
 				n.voted, w.candidacies[own] = own, body.Last
-				w.rehearse(n)
+				w.rehearsals.rehearse(n)
 			}
 		case *wire.VoteResponse:
 			if body.Granted && !body.Trial {
 				n.voted = candidacy{body.Term, envelope.To}
-				w.checkVotersLog(n, envelope.Standing, w.rehearse(n))
-				w.rehearseDamage(n, false)
+				w.checkVotersLog(n, envelope.Standing, w.rehearsals.rehearse(n))
+				w.rehearsals.damage(n, false)
 			}
 		}
 	}

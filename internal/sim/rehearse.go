@@ -18,8 +18,15 @@ import (
 // A real power loss seldom lands in the instant that would show a missing sync, and it ends that process's story.
 // A rehearsal recovers from a copy of the disk instead, so that one run can try a hundred such instants.
 
-// rehearseSometimes favours the rare operations over the stream of appends.
-func (w *world) rehearseSometimes(n *node, job string, operation disk.Operation) {
+// rehearsals recover copies of the disks as a fault would leave them now, without disturbing the run.
+type rehearsals struct {
+	*world
+	random  *chance.Stream
+	scratch disk.Scratch // What each reads into.
+}
+
+// sometimes favours the rare operations over the stream of appends.
+func (re *rehearsals) sometimes(n *node, job string, operation disk.Operation) {
 	const rareOneIn, appendOneIn, floorOneIn, recoveryOneIn = 48, 600, 300, 8
 	if job == "found" || operation.Verb != disk.Write && operation.Verb != disk.Sync && operation.Verb != disk.Remove {
 		return
@@ -32,58 +39,58 @@ func (w *world) rehearseSometimes(n *node, job string, operation disk.Operation)
 	} else if job == "open" && operation.Verb == disk.Write {
 		oneIn = recoveryOneIn
 	}
-	if w.rehearsals.OneIn(oneIn) {
-		w.rehearse(n)
-	} else if w.rehearsals.OneIn(2 * oneIn) {
+	if re.random.OneIn(oneIn) {
+		re.rehearse(n)
+	} else if re.random.OneIn(2 * oneIn) {
 		synced := operation.Verb == disk.Sync && !n.WriteFailed()
-		w.rehearseDamage(n, synced && job != "open" && operation.Name == "manifest")
-	} else if operation.Verb == disk.Write && w.rehearsals.OneIn(2*oneIn) {
-		w.rehearseRestart(n)
+		re.damage(n, synced && job != "open" && operation.Name == "manifest")
+	} else if operation.Verb == disk.Write && re.random.OneIn(2*oneIn) {
+		re.restart(n)
 	}
 }
 
-// rehearseRestart kills the process, and then cuts the power as the next one's recovery writes.
-func (w *world) rehearseRestart(n *node) {
-	if !w.mayRehearse(n) {
+// restart kills the process, and then cuts the power as the next one's recovery writes.
+func (re *rehearsals) restart(n *node) {
+	if !re.mayRehearse(n) {
 		return
 	}
 	var cut []*disk.Disk
-	restarted := n.Disk.AfterCrash(w.rehearsals.Uint64())
+	restarted := n.Disk.AfterCrash(re.random.Uint64())
 	restarted.After = func(operation disk.Operation) {
 		if operation.Verb == disk.Write {
-			cut = append(cut, restarted.AfterPowerLoss(w.rehearsals.Uint64()))
+			cut = append(cut, restarted.AfterPowerLoss(re.random.Uint64()))
 		}
 	}
-	w.rehearseOn(restarted, n)
+	re.rehearseOn(restarted, n)
 	for _, copied := range cut {
-		w.rehearseOn(copied, n)
+		re.rehearseOn(copied, n)
 	}
 }
 
-// rehearseDamage also flips a bit in something that recovery reads, often in the last synced write. The replica must
+// damage also flips a bit in something that recovery reads, often in the last synced write. The replica must
 // then know that it is Lost, or keep its promises all the same.
-func (w *world) rehearseDamage(n *node, manifestJustSynced bool) {
-	if !w.mayRehearse(n) {
+func (re *rehearsals) damage(n *node, manifestJustSynced bool) {
+	if !re.mayRehearse(n) {
 		return
 	}
-	powerLoss := w.rehearsals.Uint64()
+	powerLoss := re.random.Uint64()
 	copied, victim := n.Disk.AfterPowerLoss(powerLoss), block{name: "manifest"}
-	back := wire.Position(chance.Scale(w.rehearsals, 1, 8) * wire.BlockBytes)
-	if w.rehearsals.OneIn(3) || n.syncedEnd < back {
-		victim.offset = int64(w.rehearsals.Below(4) * wire.BlockBytes)
+	back := wire.Position(chance.Scale(re.random, 1, 8) * wire.BlockBytes)
+	if re.random.OneIn(3) || n.syncedEnd < back {
+		victim.offset = int64(re.random.Below(4) * wire.BlockBytes)
 	} else {
-		victim = blockAt(w.ledger.SlotHolding(n.syncedEnd - back))
+		victim = blockAt(re.ledger.SlotHolding(n.syncedEnd - back))
 	}
 	if victim.offset >= copied.Size(victim.name) {
 		return
 	}
-	copied.FlipBit(victim.name, victim.offset+int64(chance.Scale(w.rehearsals, 1, wire.BlockBytes-1)), w.rehearsals.Below(8))
-	found, err := w.recoverFrom(copied, n)
+	copied.FlipBit(victim.name, victim.offset+int64(chance.Scale(re.random, 1, wire.BlockBytes-1)), re.random.Below(8))
+	found, err := re.recoverFrom(copied, n)
 	if err == nil && found.Manifest.Hard.Standing != wire.Lost {
 		err = n.keptBy(&found.Manifest, n.sealed)
 	}
 	if err == nil && manifestJustSynced && victim.name == "manifest" {
-		err = w.judgeSecondCopy(n, found.Manifest.Generation, n.Disk.AfterPowerLoss(powerLoss))
+		err = re.judgeSecondCopy(n, found.Manifest.Generation, n.Disk.AfterPowerLoss(powerLoss))
 	}
 	if err != nil {
 		failure.Raise(failure.LossNoticed, "replica %v, after a power loss and damage at %v: %v", n.Place, victim, err)
@@ -92,8 +99,8 @@ func (w *world) rehearseDamage(n *node, manifestJustSynced bool) {
 
 // judgeSecondCopy requires a synced manifest to outlast one damaged block. The anchor would notice an older generation,
 // so no promise would break, but the replica would be Lost for nothing.
-func (w *world) judgeSecondCopy(n *node, recovered uint64, undamaged *disk.Disk) error {
-	found, err := w.recoverFrom(undamaged, n)
+func (re *rehearsals) judgeSecondCopy(n *node, recovered uint64, undamaged *disk.Disk) error {
+	found, err := re.recoverFrom(undamaged, n)
 	if err == nil && found.Manifest.Generation != recovered {
 		return fmt.Errorf("it recovers generation %d of the manifest, and %d without the damage", recovered, found.Manifest.Generation)
 	}
@@ -101,9 +108,9 @@ func (w *world) judgeSecondCopy(n *node, recovered uint64, undamaged *disk.Disk)
 }
 
 // recoverFrom returns a state and frames that last only until the next call.
-func (w *world) recoverFrom(copied *disk.Disk, n *node) (*store.Recovered, error) {
-	w.scratch.Reset()
-	copied.Scratch = func() *disk.Scratch { return &w.scratch }
+func (re *rehearsals) recoverFrom(copied *disk.Disk, n *node) (*store.Recovered, error) {
+	re.scratch.Reset()
+	copied.Scratch = func() *disk.Scratch { return &re.scratch }
 	found, err := store.Recover(copied, store.Owner{Cluster: cluster, Node: n.ID()}, 1, new(notice.Board))
 	if err == nil && !n.Place.Node().IsRelay() {
 		anchor := n.Anchor()
@@ -114,22 +121,22 @@ func (w *world) recoverFrom(copied *disk.Disk, n *node) (*store.Recovered, error
 	return found, err
 }
 
-func (w *world) mayRehearse(n *node) bool {
-	return w.plan.Rehearse && !n.scarred && !n.foreign && !w.ledger.Forked()
+func (re *rehearsals) mayRehearse(n *node) bool {
+	return re.plan.Rehearse && !n.scarred && !n.foreign && !re.ledger.Forked()
 }
 
 // rehearse returns the manifest that a restart after a power loss might begin with, or nil if it cannot be judged.
-func (w *world) rehearse(n *node) *store.Manifest {
-	if !w.mayRehearse(n) {
+func (re *rehearsals) rehearse(n *node) *store.Manifest {
+	if !re.mayRehearse(n) {
 		return nil
 	}
-	return w.rehearseOn(n.Disk.AfterPowerLoss(w.rehearsals.Uint64()), n)
+	return re.rehearseOn(n.Disk.AfterPowerLoss(re.random.Uint64()), n)
 }
 
-func (w *world) rehearseOn(copied *disk.Disk, n *node) *store.Manifest {
-	found, err := w.recoverFrom(copied, n)
+func (re *rehearsals) rehearseOn(copied *disk.Disk, n *node) *store.Manifest {
+	found, err := re.recoverFrom(copied, n)
 	if err == nil {
-		err = cmp.Or(w.judgeRecovery(n, &found.Manifest, copied), n.keptBy(&found.Manifest, n.acked), w.judgeCheckpoint(n, found))
+		err = cmp.Or(re.judgeRecovery(n, &found.Manifest, copied), n.keptBy(&found.Manifest, n.acked), re.judgeCheckpoint(n, found))
 	}
 	if err != nil {
 		failure.Raise(failure.Recoverable, "replica %v: %v", n.Place, err)
@@ -138,7 +145,7 @@ func (w *world) rehearseOn(copied *disk.Disk, n *node) *store.Manifest {
 }
 
 // judgeCheckpoint reads each checkpoint that it meets once.
-func (w *world) judgeCheckpoint(n *node, found *store.Recovered) error {
+func (re *rehearsals) judgeCheckpoint(n *node, found *store.Recovered) error {
 	if found.State == nil || found.Manifest.Checkpoint == n.judged {
 		return nil
 	}
@@ -147,12 +154,12 @@ func (w *world) judgeCheckpoint(n *node, found *store.Recovered) error {
 	if err != nil {
 		return err
 	}
-	return w.ledger.Implies(saved)
+	return re.ledger.Clients.Implies(saved)
 }
 
 // judgeRecovery requires a disk to hold what its manifest claims.
-func (w *world) judgeRecovery(n *node, m *store.Manifest, copied *disk.Disk) error {
-	if m.Hard.Standing == wire.Lost && !(w.ledger.Impaired | w.newborn).Has(n.Place) {
+func (re *rehearsals) judgeRecovery(n *node, m *store.Manifest, copied *disk.Disk) error {
+	if m.Hard.Standing == wire.Lost && !(re.ledger.Impaired | re.newborn).Has(n.Place) {
 		return fmt.Errorf("its intact disk would be Lost, with the log at %v", m.Floor)
 	}
 	// Not by Ranges.Without, which joins ranges when there are many, and so would claim what lies between them.
@@ -160,7 +167,7 @@ func (w *world) judgeRecovery(n *node, m *store.Manifest, copied *disk.Disk) err
 	for _, missing := range append(slices.Clone(m.Missing), store.Range{From: m.Commit, To: m.Commit}) {
 		held := store.Range{From: from, To: min(missing.From, m.Commit)}
 		from = max(from, missing.To)
-		if frame, found := w.ledger.Lacks(copied, held.From, max(held.From, held.To)); found {
+		if frame, found := re.ledger.Copies.Lacks(copied, held.From, max(held.From, held.To)); found {
 			return fmt.Errorf("it would lack the frame %v, and not know", frame)
 		}
 	}

@@ -62,7 +62,7 @@ func (w *world) take(step plan.Step) {
 	case word == "await":
 		w.await(step)
 	case word == "expect":
-		w.expect(a)
+		w.expect.step(a)
 	case step.Verb == plan.Heal:
 		w.heal()
 	case step.Verb == plan.Rescue:
@@ -70,7 +70,7 @@ func (w *world) take(step plan.Step) {
 	case step.Verb == plan.RescueBehind:
 		w.rescueBehind(a.who, a.whom&w.relays)
 	default:
-		w.inject(a)
+		w.injector.inject(a)
 	}
 }
 
@@ -95,7 +95,7 @@ func (w *world) pickOne(word plan.Target, who place.Set) place.Set {
 	case plan.Follower:
 		return (w.ledger.Voters() &^ w.leader()).Nth(int(w.plan.Seed % turns))
 	case plan.Learner:
-		return w.joining()
+		return w.operator.joining()
 	case plan.It:
 		return w.it
 	case plan.Other:
@@ -200,9 +200,9 @@ func (w *world) heal() {
 // intact replica.
 func (w *world) rescue(without place.Set) {
 	voters := w.ledger.Voters()
-	majority := (voters | w.joining()) &^ w.ledger.Impaired
+	majority := (voters | w.operator.joining()) &^ w.ledger.Impaired
 	isFounded := w.ledger.Frames() > 0 // Until then there is no cluster, and every founder is needed.
-	if isFounded && w.joining()|w.leaving() == 0 {
+	if isFounded && w.operator.joining()|w.operator.leaving() == 0 {
 		for _, spare := range []place.Set{without, voters} {
 			for majority.Count() > voters.Majority() && majority&spare != 0 {
 				majority &^= (majority & spare).Nth(w.rescues + int(w.plan.Seed%turns))
@@ -223,7 +223,7 @@ func (w *world) rescueBehind(without, relay place.Set) {
 	}
 	w.network.Protect(w.rescued|relay, relay|place.Clients)
 	w.each(relay, w.revive)
-	w.upsetNetwork(action{Step: plan.Step{Verb: plan.Cut}, who: place.Clients, whom: place.Machines | place.Relays})
+	w.injector.upsetNetwork(action{Step: plan.Step{Verb: plan.Cut}, who: place.Clients, whom: place.Machines | place.Relays})
 	w.traffic.ProbeRelays(true)
 	w.isBehindRelay = true
 }

@@ -71,7 +71,7 @@ func (w *world) judgeFolderClaim() error {
 	if w.site.Archive == nil || w.ledger.Archived() == 0 {
 		return nil
 	}
-	archive := w.copyArchive()
+	archive := w.rehearsals.copyArchive()
 	if err := store.ClaimFolder(archive, wire.LogIdentity{Cluster: cluster, Founding: 1 << 62}); !errors.Is(err, store.ErrArchiveTaken) {
 		return fmt.Errorf("a second founding's claim to the archive gave: %v", err)
 	}

@@ -14,40 +14,40 @@ import (
 // was leading, and then another.
 const longestSteadyPause = audit.ResumeWithin * 3 / 5
 
-// expectSteadiness checks what follows a resumption. While the rescued majority stays connected, appends keep being saved.
+// steadiness checks what follows a resumption. While the rescued majority stays connected, appends keep being saved.
 // And once one of them leads and the others follow it, nothing that the outsiders do sets off an election.
-func (w *world) expectSteadiness(length time.Duration) {
+func (ex *expectations) steadiness(length time.Duration) {
 	const pauseBetweenAppends = 50 * time.Millisecond
 	var settled *settlement
 	// A leader may rightly be replaced just after a fault of its own. The watch is longer by the time that this excuses.
 	excused := time.Duration(0)
-	if w.leader()&w.rescued != 0 && !w.hasLongBeenSound(w.leader()) {
-		excused = max(w.rescuedAt+faultAftermath-w.now(), 0)
-		w.calmFrom = max(w.calmFrom, w.now()+excused)
+	if ex.leader()&ex.rescued != 0 && !ex.hasLongBeenSound(ex.leader()) {
+		excused = max(ex.rescuedAt+faultAftermath-ex.now(), 0)
+		ex.calmFrom = max(ex.calmFrom, ex.now()+excused)
 	}
-	for end := w.now() + excused + length; w.now() < end && !w.ledger.Forked(); w.runFor(pauseBetweenAppends) {
-		if w.mayWait() {
+	for end := ex.now() + excused + length; ex.now() < end && !ex.ledger.Forked(); ex.runFor(pauseBetweenAppends) {
+		if ex.mayWait() {
 			return // They may rightly be waiting for an outsider.
 		}
-		before := w.settlement()
-		shuttingDown := w.those(w.rescued, func(n *node) bool { return n.parting != nil })
-		if began := w.now(); !w.probe(began+longestSteadyPause) && !w.ledger.Forked() {
-			if w.mayWait() && w.those(shuttingDown, isUnproven) != 0 {
+		before := ex.settlement()
+		shuttingDown := ex.those(ex.rescued, func(n *node) bool { return n.parting != nil })
+		if began := ex.now(); !ex.probe(began+longestSteadyPause) && !ex.ledger.Forked() {
+			if ex.mayWait() && ex.those(shuttingDown, isUnproven) != 0 {
 				// That wait began during the append. It must end once the outsiders are back.
-				w.heal()
-				w.expectResumption()
+				ex.heal()
+				ex.resumption()
 				return
 			}
-			failure.Raise(failure.Steady, "an append that began at %v is not saved\n%s", began, w.describe())
+			failure.Raise(failure.Steady, "an append that began at %v is not saved\n%s", began, ex.describe())
 		}
-		if settled != nil && settled.handovers != w.outcome.Notices[notice.HandoverStarted] {
+		if settled != nil && settled.handovers != ex.outcome.Notices[notice.HandoverStarted] {
 			settled = nil // An operator's request, or a shutdown, has arrived late.
 		}
-		if settled != nil && settled.elections != w.outcome.Notices[notice.ElectionStarted] {
+		if settled != nil && settled.elections != ex.outcome.Notices[notice.ElectionStarted] {
 			failure.Raise(failure.Steady, "replica %v led term %d with the majority {%v}, and then there was an election\n%s",
-				settled.leader, settled.term, w.rescued, w.describe())
+				settled.leader, settled.term, ex.rescued, ex.describe())
 		}
-		if after := w.settlement(); settled == nil && before != nil && after != nil && *before == *after {
+		if after := ex.settlement(); settled == nil && before != nil && after != nil && *before == *after {
 			settled = after
 		}
 	}
@@ -59,10 +59,10 @@ func isUnproven(n *node) bool { return n.is(wire.Unproven.String()) }
 const faultAftermath = 1500 * time.Millisecond
 
 // hasLongBeenSound reports whether a replica, and its links with the rescued majority, have been free of faults for that long.
-func (w *world) hasLongBeenSound(replica place.Set) bool {
-	since := w.now() - faultAftermath
-	return replica == w.those(replica, func(n *node) bool {
-		return n.troubledAt <= since && w.network.ClearSince(since, n.Place, w.rescued)
+func (ex *expectations) hasLongBeenSound(replica place.Set) bool {
+	since := ex.now() - faultAftermath
+	return replica == ex.those(replica, func(n *node) bool {
+		return n.troubledAt <= since && ex.network.ClearSince(since, n.Place, ex.rescued)
 	})
 }
 
@@ -76,19 +76,19 @@ type settlement struct {
 // settlement returns nil unless the whole majority counts and follows one of its own, in the highest term that any replica
 // has reached. A replica that returns with a higher term costs one election, as in any Raft. So may one that was told to shut
 // down before the rescue and is still doing so: it will restart unproven, and a bare majority cannot commit without it.
-func (w *world) settlement() *settlement {
-	leader := w.leader()
+func (ex *expectations) settlement() *settlement {
+	leader := ex.leader()
 	follows := func(n *node) bool {
 		shuttingDown := n.parting != nil
 		counts := n.is(wire.Proven.String()) && !shuttingDown
-		return counts && n.Status.Term == w.highestTerm && place.SetOf(n.Status.Leader) == leader
+		return counts && n.Status.Term == ex.highestTerm && place.SetOf(n.Status.Leader) == leader
 	}
-	if leader&w.rescued == 0 || w.those(w.rescued, follows) != w.rescued || w.now() < w.calmFrom {
+	if leader&ex.rescued == 0 || ex.those(ex.rescued, follows) != ex.rescued || ex.now() < ex.calmFrom {
 		return nil
 	}
 	return &settlement{
-		leader: leader, term: w.highestTerm,
-		elections: w.outcome.Notices[notice.ElectionStarted], handovers: w.outcome.Notices[notice.HandoverStarted],
+		leader: leader, term: ex.highestTerm,
+		elections: ex.outcome.Notices[notice.ElectionStarted], handovers: ex.outcome.Notices[notice.HandoverStarted],
 	}
 }
 
@@ -98,26 +98,26 @@ type leadership struct {
 	calmFrom    time.Duration // When the latest election or handover can no longer lead to another election.
 }
 
-func (w *world) noteLeadership(status *wire.Status, notices []notice.Notice) {
+func (ex *expectations) noteLeadership(status *wire.Status, notices []notice.Notice) {
 	// A pre-vote that was granted, or an order to take over, may reach a slow outsider this much later.
 	const longestAftermath = 2 * time.Second
-	w.highestTerm = max(w.highestTerm, status.Term)
+	ex.highestTerm = max(ex.highestTerm, status.Term)
 	for _, posted := range notices {
 		if posted.Name == notice.HandoverStarted || posted.Name == notice.ElectionStarted {
-			w.calmFrom = w.now() + longestAftermath
+			ex.calmFrom = ex.now() + longestAftermath
 		}
 	}
 }
 
 // holdsNoElection lets time pass, and reports whether the leader is then the same, with no election begun.
-func (w *world) holdsNoElection(length time.Duration) bool {
-	leader, elections := w.leader(), w.outcome.Notices[notice.ElectionStarted]
-	disturbed := w.runUntil(w.now()+length, func() bool { return w.outcome.Notices[notice.ElectionStarted] != elections })
-	return !disturbed && leader != 0 && w.leader() == leader
+func (ex *expectations) holdsNoElection(length time.Duration) bool {
+	leader, elections := ex.leader(), ex.outcome.Notices[notice.ElectionStarted]
+	disturbed := ex.runUntil(ex.now()+length, func() bool { return ex.outcome.Notices[notice.ElectionStarted] != elections })
+	return !disturbed && leader != 0 && ex.leader() == leader
 }
 
 // replacesLeader reports whether another replica comes to lead in time.
-func (w *world) replacesLeader(within time.Duration) bool {
-	old := w.leader()
-	return old != 0 && w.runUntil(w.now()+within, func() bool { return w.leader()&^old != 0 })
+func (ex *expectations) replacesLeader(within time.Duration) bool {
+	old := ex.leader()
+	return old != 0 && ex.runUntil(ex.now()+within, func() bool { return ex.leader()&^old != 0 })
 }

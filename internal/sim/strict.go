@@ -54,7 +54,7 @@ func (w *world) answersForgottenFrames() bool {
 	if !alarmed || w.those(w.ledger.Voters(), isLost) == 0 || w.those(w.ledger.Voters(), holdsBest) != 0 {
 		return false
 	}
-	return w.overrulesLostDisk()
+	return w.operator.overrulesLostDisk()
 }
 
 // mayWait is the table of restarts in docs/guarantees.md. The rescued replicas owe promise 5 unless a voter is away, and
@@ -64,7 +64,7 @@ func (w *world) mayWait() bool {
 		return false
 	}
 	current, members := w.those(w.rescued, provesCurrent), w.machines&^w.ledger.Removed()
-	if w.joining()|w.leaving() != 0 { // Nobody knows what a majority is.
+	if w.operator.joining()|w.operator.leaving() != 0 { // Nobody knows what a majority is.
 		return members&^w.rescued != 0 && current != w.rescued
 	}
 	voters := w.ledger.Voters()

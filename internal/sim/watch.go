@@ -57,7 +57,7 @@ func (w *world) Asked(m *machine.Machine, connection replica.Connection, message
 		q.toTopic = message.ToTopic
 		q.user, q.batches = message.Owner, len(message.Batches)
 		q.client, q.sequence = message.Client, message.Sequence
-		last, _ := w.ledger.Client(q.client)
+		last, _ := w.ledger.Clients.ByID(q.client)
 		q.committed = q.client != "" && q.sequence <= last
 		asked[request{connection, message.ID}] = q
 	case *wire.ClientRequest:
@@ -90,7 +90,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 			failure.Raise(failure.Expands, "node %v: %s", n.Place, posted.Text)
 		}
 	}
-	w.noteLeadership(status, effects.Notices)
+	w.expect.noteLeadership(status, effects.Notices)
 	w.checkReads(n, before, events, effects.ToClients)
 	if before == nil {
 		n.answers = answers{flushedAt: m.Clock.Steady()}
@@ -153,8 +153,8 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	n.checkInheritance(round, effects.Halt)
 	w.checkAnchor(n, effects)
 	w.checkRetained(n, before)
-	w.checkObjects(n, before)
-	w.checkDisposal(n)
+	w.archivist.checkObjects(n, before)
+	w.archivist.checkDisposal(n)
 	for _, out := range effects.ToClients {
 		w.checkReply(n, out)
 	}
@@ -190,31 +190,31 @@ func (w *world) checkReply(n *node, out replica.ToClient) {
 
 // checkClientRecord holds a result against what the log says of the request's client ID.
 func (w *world) checkClientRecord(n *node, q question, result *wire.Result) {
-	if q.appends && result.Code == wire.Unchecked && w.ledger.Remembers(q.client, q.sequence) {
+	if q.appends && result.Code == wire.Unchecked && w.ledger.Clients.Remembers(q.client, q.sequence) {
 		failure.Raise(failure.RightAnswer, "replica %v has forgotten the index of number %d of %q", n.Place, q.sequence, q.client)
 	}
-	last, _ := w.ledger.Client(q.client)
+	last, _ := w.ledger.Clients.ByID(q.client)
 	if q.appends && !q.toTopic && result.Code == wire.Unchecked && q.sequence > last && !w.ledger.Forked() {
 		failure.Raise(failure.RightAnswer, "replica %v says that number %d of %q was used", n.Place, q.sequence, q.client)
 	}
 	if q.appends && result.Code == wire.ClientRetired && q.committed && q.sequence > result.Sequence && !w.ledger.Forked() {
 		failure.Raise(failure.RightAnswer, "replica %v denies that number %d of %q was saved", n.Place, q.sequence, q.client)
 	}
-	if q.appends && !q.toTopic && result.Code == wire.SequenceConflict && w.ledger.Holds(q.client, q.sequence, q.content) {
+	if q.appends && !q.toTopic && result.Code == wire.SequenceConflict && w.ledger.Clients.Holds(q.client, q.sequence, q.content) {
 		failure.Raise(failure.RightAnswer, "replica %v says that number %d of %q has other contents", n.Place, q.sequence, q.client)
 	}
 	if q.appends && !q.toTopic && result.Code.Saved() && q.committed && !result.Repeat && !w.ledger.Forked() {
 		failure.Raise(failure.RightAnswer, "replica %v does not say that number %d of %q is a repeat", n.Place, q.sequence, q.client)
 	}
 	if !q.toTopic && q.client != "" && (result.Code == wire.ClientRetired || result.Code == wire.NotIssued) &&
-		w.ledger.Living(q.client) {
+		w.ledger.Clients.Living(q.client) {
 		failure.Raise(failure.RightAnswer, "replica %v refuses %q as retired, and the log has not retired it", n.Place, q.client)
 	}
 	answersAgain := q == question{} // The network may repeat a result that a follower passes back.
 	if result.Code == wire.OverQuota && !answersAgain && !w.ledger.MayBeOverQuota(q.user, q.batches) {
 		failure.Raise(failure.WithinQuota, "replica %v refuses a user who is within the quota: %s", n.Place, result.Detail)
 	}
-	if _, ended := w.ledger.Client(q.client); q.retires && result.Code == wire.OK && !ended && !w.ledger.Forked() {
+	if _, ended := w.ledger.Clients.ByID(q.client); q.retires && result.Code == wire.OK && !ended && !w.ledger.Forked() {
 		failure.Raise(failure.RightAnswer, "replica %v says that %q is retired, and the log does not", n.Place, q.client)
 	}
 }
@@ -239,7 +239,7 @@ func (n *node) mustBeProven() {
 
 // Operated implements machine.Watcher.
 func (w *world) Operated(m *machine.Machine, job string, operation disk.Operation) {
-	w.ledger.Operated(m.Place, operation)
+	w.ledger.Copies.Operated(m.Place, operation)
 	if operation.Verb == disk.Reuse && m.Disk.MayShareFile() {
 		failure.Raise(failure.Recoverable, "replica %v could be left with two segments in one file, after %v", m.Place, operation)
 	}
@@ -247,7 +247,7 @@ func (w *world) Operated(m *machine.Machine, job string, operation disk.Operatio
 		w.nodes[m.Place].onlyMarkTells = false
 	}
 	w.nodes[m.Place].followWrites(job, operation)
-	w.rehearseSometimes(w.nodes[m.Place], job, operation)
+	w.rehearsals.sometimes(w.nodes[m.Place], job, operation)
 }
 
 // Exited implements machine.Watcher.
@@ -257,7 +257,7 @@ func (w *world) Exited(m *machine.Machine, reason error, deviceFailed bool) {
 	switch {
 	case n.foreign:
 		n.fate = refused
-	case errors.Is(reason, replica.ErrRemoved) && w.mayBeRemoved(m.Place):
+	case errors.Is(reason, replica.ErrRemoved) && w.operator.mayBeRemoved(m.Place):
 		n.fate = removed
 	case isFork(reason) && w.ledger.ExcuseFork():
 		n.fate = forked
@@ -271,7 +271,7 @@ func (w *world) Exited(m *machine.Machine, reason error, deviceFailed bool) {
 	default:
 		failure.Raise(failure.StaysUp, "replica %v exited: %v", m.Place, reason)
 	}
-	w.ledger.CacheLost(m.Place)
+	w.ledger.Copies.CacheLost(m.Place)
 	w.timeline.After(supervisorDelay, func() {
 		if n.wanted {
 			w.start(n)

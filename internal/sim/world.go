@@ -10,7 +10,6 @@ import (
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/conduct"
-	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/kafka"
 	"tideline/internal/sim/ledger"
@@ -51,9 +50,13 @@ type world struct {
 	relays   place.Set
 
 	heard       []*wire.Envelope // Only to spare each round an allocation.
-	rehearsals  *chance.Stream
-	scratch     disk.Scratch // What each rehearsal reads into.
 	candidacies map[candidacy]wire.LogID
+
+	injector   injector
+	operator   operator
+	rehearsals rehearsals
+	expect     expectations
+	archivist  archivist
 
 	script
 	leadership
@@ -83,6 +86,7 @@ type node struct {
 
 func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	w := &world{plan: p, outcome: Outcome{Notices: map[notice.Name]int{}, Faults: map[plan.Verb]int{}}}
+	w.injector.world, w.operator.world, w.rehearsals.world, w.expect.world, w.archivist.world = w, w, w, w, w
 	w.timers = timing.For(p.Replica.Timing.RoundTrip)
 	w.recorder = trace.NewRecorder(&w.timeline, observer)
 	w.network = network.New(&w.timeline, w.recorder, p.Seed, p.Latency)
@@ -115,7 +119,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	w.ledger.Now = w.now
 	w.ledger.OnFork, w.ledger.InReach = w.endHistory, w.inReach
 	w.conduct = conduct.New(w.ledger, w.timers.Grace, w.timers.ElectionTimeout, w.timers.RoundTrip)
-	w.rehearsals, w.candidacies = chance.New(p.Seed, "rehearsals", 0), map[candidacy]wire.LogID{}
+	w.rehearsals.random, w.candidacies = chance.New(p.Seed, "rehearsals", 0), map[candidacy]wire.LogID{}
 
 	everyMachine := p.Replicas
 	for _, step := range p.Steps {
@@ -204,7 +208,7 @@ func (w *world) addMachineFor(id wire.NodeID, where place.Place) *node {
 	}
 	config.Zone = zoneOf(id, w.plan.Zones)
 	n := &node{Machine: w.site.New(where, config), asked: map[request]question{}, credits: credits{}}
-	w.ledger.Watch(where, n.Disk)
+	w.ledger.Copies.Watch(where, n.Disk)
 	w.kafka.Host(n.Machine)
 	w.nodes[where] = n
 	w.machines, w.relays = w.machines|place.SetOf(where)&place.Machines, w.relays|place.SetOf(where)&place.Relays

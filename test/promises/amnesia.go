@@ -28,7 +28,7 @@ func anchoredVotes(c *cluster) {
 		c.kill(n[:2]...)
 		var says []func(string, Time) bool
 		for _, each := range n[2:] {
-			says = append(says, c.listen(each))
+			says = append(says, listen(c, each))
 		}
 		c.sleep(5, 5)
 		for i, said := range says {
@@ -57,12 +57,12 @@ func keeper(pid int, verb string) *disk {
 // forget reverts a process that has no files to just before it sent an append, and has it send another. Every disk hangs meanwhile,
 // so that the answer to the first comes late. The connections are kept, since such an answer can fit a reverted one.
 // It fails if the process has opened or closed anything.
-func (c *cluster) forget(n *node, send func()) bool {
+func forget(c *cluster, n *node, send func()) bool {
 	pid := n.process.Process.Pid
 	memory := keeper(pid, "connected-memory")
 	defer memory.in.Close()
 	memory.say("prepare")
-	thaw := c.halt(n)
+	thaw := halt(c, n)
 	memory.say("save")
 	files := openFiles(pid)
 	for _, replica := range c.replicas() {
@@ -71,7 +71,7 @@ func (c *cluster) forget(n *node, send func()) bool {
 	thaw()
 	send()
 	time.Sleep(100 * time.Millisecond)
-	if thaw = c.halt(n); openFiles(pid) != files {
+	if thaw = halt(c, n); openFiles(pid) != files {
 		thaw()
 		return false
 	}
@@ -86,7 +86,7 @@ func (c *cluster) forget(n *node, send func()) bool {
 
 func revertedGateway(c *cluster) {
 	defer c.span("void", 0, "")()
-	g, reverts := c.newGateway(0), 0
+	g, reverts := newGateway(c, 0), 0
 	c.clients.hushed.Store(true)
 	defer c.clients.hushed.Store(false)
 	for tries := 0; tries < 8 && reverts < 3; tries++ {
@@ -99,7 +99,7 @@ func revertedGateway(c *cluster) {
 		code, _ := webs[0].json(g, 5*time.Second, "GET", "/v1/read?limit=1&timeout=100ms", nil, new(any))
 		c.probe("P138", code == 503, "a read at a gateway got status %d", code)
 		var calls sync.WaitGroup
-		if c.forget(g, func() {
+		if forget(c, g, func() {
 			web := webs[0]
 			webs = webs[1:]
 			calls.Go(func() { c.note("%v", web.append(g, c.newAppend("reverted", 10, "s1"), 4*time.Second)) })
@@ -136,7 +136,7 @@ func revertedClient(c *cluster) {
 		}
 		send()
 		c.sleep(1.5, 1.5)
-		if c.forget(writer, send) {
+		if forget(c, writer, send) {
 			reverts++
 		}
 		in.Close()

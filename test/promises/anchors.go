@@ -44,7 +44,7 @@ func parseAnchor(data []byte) (fields [anchorFields]uint64, rest []byte) {
 	return fields, rest
 }
 
-func (c *cluster) anchorCopy(n *node) string {
+func anchorCopy(c *cluster, n *node) string {
 	return fmt.Sprintf("archive/.anchors/%s-%d", c.id, n.id)
 }
 
@@ -56,10 +56,10 @@ func laterTerm(f *[anchorFields]uint64)  { f[reachedTerm] += 1000; f[heldTerm] +
 func wasRemoved(f *[anchorFields]uint64) { f[anchorRemoved] = 1 }
 
 // forge replaces the archive's copies of some stopped replicas' anchors. The forger cannot know an anchor's ID.
-func (c *cluster) forge(change forgery, nodes ...*node) {
+func forge(c *cluster, change forgery, nodes ...*node) {
 	c.fault("forged anchor", nodes...)
 	for _, n := range nodes {
-		data, err := os.ReadFile(c.anchorCopy(n))
+		data, err := os.ReadFile(anchorCopy(c, n))
 		must(err)
 		fields, rest := parseAnchor(data)
 		fields[anchorSerial] += 1e6
@@ -73,12 +73,12 @@ func (c *cluster) forge(change forgery, nodes ...*node) {
 		forged := slices.Concat([]byte(anchorMagic), checksum(body), body)
 		mac := hmac.New(sha256.New, make([]byte, 8))
 		mac.Write(forged)
-		must(os.WriteFile(c.anchorCopy(n), mac.Sum(forged), 0o640))
+		must(os.WriteFile(anchorCopy(c, n), mac.Sum(forged), 0o640))
 	}
 }
 
 // heeded ends the round unless a replica says that it read the forgery. One that it passes over would try nothing.
-func (c *cluster) heeded(nodes ...*node) {
+func heeded(c *cluster, nodes ...*node) {
 	for _, n := range nodes {
 		for began := c.now(); ; time.Sleep(100 * time.Millisecond) {
 			log := contents(n.log())
@@ -98,9 +98,9 @@ func forgedAnchors(c *cluster) {
 		return func(n []*node) {
 			mend := c.unsound("forged anchor", n[:2]...)
 			c.kill(n[:2]...)
-			c.forge(change, n[:2]...)
+			forge(c, change, n[:2]...)
 			c.start(n[:2]...)
-			c.heeded(n[:2]...)
+			heeded(c, n[:2]...)
 			c.settle()
 			mend()
 			c.during(c.down(n[2], n[3]), c.long) // There is a majority only if both count again.
@@ -112,14 +112,14 @@ func forgedAnchors(c *cluster) {
 		c.kill(n[3], n[4], c.relay())
 		c.sleep(1.5, 2)
 		c.kill(holders...)
-		c.forge(furtherOn, holders...)
-		unveil := c.noWitnesses(n...)
+		forge(c, furtherOn, holders...)
+		unveil := noWitnesses(c, n...)
 		c.start(n...)
-		c.heeded(holders...)
+		heeded(c, holders...)
 		c.long()
 		c.kill(holders...)
 		for _, holder := range holders {
-			must(os.Remove(c.anchorCopy(holder)))
+			must(os.Remove(anchorCopy(c, holder)))
 		}
 		unveil()
 		c.start(c.everyone()...)
@@ -136,11 +136,11 @@ func forgedAnchors(c *cluster) {
 func secrets(c *cluster) {
 	c.kill(c.everyone()...)
 	c.modes()
-	c.keyStaysInTheAnchors()
+	keyStaysInTheAnchors(c)
 }
 
 // keyStaysInTheAnchors looks for the key of the proofs in every data directory, the archive and the logs.
-func (c *cluster) keyStaysInTheAnchors() {
+func keyStaysInTheAnchors(c *cluster) {
 	anchor, err := os.ReadFile(c.replicas()[0].disk.mount + "/anchor")
 	must(err)
 	_, rest := parseAnchor(anchor)
@@ -179,7 +179,7 @@ func (c *cluster) modes() {
 	}
 }
 
-func (c *cluster) vouch(n *node) (code int) {
+func vouch(c *cluster, n *node) (code int) {
 	out, code := c.command(30*time.Second, "", "vouch", "--config", n.config(), "--may-lose-acknowledged-appends")
 	c.note("vouch for %v: exit %d: %s", n, code, out)
 	return code
@@ -196,7 +196,7 @@ func vouching(c *cluster) {
 			}
 			c.powerless("P80", func() { c.start(n...); c.long() })
 			c.kill(n[0])
-			c.probe("P80", c.vouch(n[0]) == 0, "vouch refused the intact disk of node %v", n[0])
+			c.probe("P80", vouch(c, n[0]) == 0, "vouch refused the intact disk of node %v", n[0])
 			c.start(n[0])
 			c.settle()
 			mend()
@@ -212,8 +212,8 @@ func vouching(c *cluster) {
 			c.sleep(1, 1.5)
 			c.kill(n[:3]...)
 			restore()
-			c.vouch(victim)
-			unveil := c.noWitnesses(back...)
+			vouch(c, victim)
+			unveil := noWitnesses(c, back...)
 			c.powerless("P80", func() { c.start(back...); c.long() })
 			unveil()
 			c.start(c.everyone()...)

@@ -86,7 +86,7 @@ func bankFaults(c *cluster) {
 		c.during(c.down(c.ranked()[0]), func() { c.sleep(0, 0.3) })
 		c.sleep(0.5, 1.5)
 	}
-	c.emptyEach() // Staged records are then only in snapshots.
+	emptyEach(c) // Staged records are then only in snapshots.
 	c.during(c.hide(c.ranked()[0]), func() { c.sleep(2, 3) })
 	c.during(c.mute(c.ranked()[0]), func() { c.sleep(2, 3) })
 }
@@ -109,7 +109,7 @@ func withBank(faults func(*cluster)) func(*cluster) {
 		}
 		stopTellers, stopCopiers := start("teller", 6, (*actor).tell), start("copier", 3, (*actor).copyBank)
 		defer both(stopTellers, stopCopiers, start("audit", 2, (*actor).audit), start("watch", 2, (*actor).watchBank), start("consume", 2, (*actor).consumeBank))()
-		commitHeld := both(c.holdOpen("held-new"), c.holdOpen("held-old", kgo.MaxVersions(kversion.V3_7_0())))
+		commitHeld := both(holdOpen(c, "held-new"), holdOpen(c, "held-old", kgo.MaxVersions(kversion.V3_7_0())))
 		faults(c)
 		c.settle()
 		commitHeld()
@@ -136,7 +136,7 @@ func withBank(faults func(*cluster)) func(*cluster) {
 }
 
 // holdOpen stages half of a transaction of 3 MB, and gives what finishes it. No fault in between may abort it.
-func (c *cluster) holdOpen(id string, options ...kgo.Opt) (commit func()) {
+func holdOpen(c *cluster, id string, options ...kgo.Opt) (commit func()) {
 	kafka := c.franz(id, 0, append(options, kgo.TransactionalID(id), kgo.TransactionTimeout(time.Hour), kgo.RecordPartitioner(kgo.ManualPartitioner()))...)
 	var legs []Leg
 	for i := range int32(12) {

@@ -63,7 +63,7 @@ func refusals(c *cluster) {
 			Topic: "odd", NumPartitions: 1, ReplicationFactor: -1, Configs: []kmsg.CreateTopicsRequestTopicConfig{{Name: name, Value: &value}},
 		}}}
 		code := c.askKafka(admin, request).(*kmsg.CreateTopicsResponse).Topics[0].ErrorCode
-		c.probe("P131", code != 0 && c.firstOffset(admin, "odd") == -1, "a topic with %s=%s got code %d", name, value, code)
+		c.probe("P131", code != 0 && firstOffset(c, admin, "odd") == -1, "a topic with %s=%s got code %d", name, value, code)
 	}
 	response, err := admin.SeedBrokers()[0].Request(context.Background(), &kmsg.InitProducerIDRequest{TransactionalID: new("t"), ProducerID: -1, ProducerEpoch: -1})
 	must(err)
@@ -78,7 +78,7 @@ func refusals(c *cluster) {
 		answer.Body.Close()
 		c.probe("P133", answer.StatusCode >= 400, "%s under another name got status %d", path, answer.StatusCode)
 	}
-	c.quietFollow(n)
+	quietFollow(c, n)
 
 	c.restart(n, c.plan.settings+"\npid_file = 'pid'")
 	contents("setup/pid")
@@ -90,7 +90,7 @@ func refusals(c *cluster) {
 	c.probe("P136", exit > 0 && strings.Contains(out, "strict_recovry"), "with an unknown key, serve exited with %d: %s", exit, out)
 }
 
-func (c *cluster) quietFollow(n *node) {
+func quietFollow(c *cluster, n *node) {
 	ctx, cancel := context.WithTimeout(context.Background(), 13*time.Second)
 	defer cancel()
 	response, err := c.web().send(ctx, n, "GET", "/v1/follow?stream=never", nil)

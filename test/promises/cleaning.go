@@ -124,7 +124,7 @@ func (h *History) seeItem(stream string, offset int64, id string, key, value []b
 }
 
 // underClients plays some faults under the clients that begin starts, and waits for those to end.
-func (c *cluster) underClients(begin func(*load), faults func(*cluster)) {
+func underClients(c *cluster, begin func(*load), faults func(*cluster)) {
 	l := &load{cluster: c}
 	l.writing, l.stopWriting = context.WithCancel(context.Background())
 	c.clients = l
@@ -135,7 +135,7 @@ func (c *cluster) underClients(begin func(*load), faults func(*cluster)) {
 	c.settle()
 }
 
-func (c *cluster) createPair(topic string, settings ...string) {
+func createPair(c *cluster, topic string, settings ...string) {
 	admin := c.franz("admin", 0)
 	defer admin.Close()
 	wanted := kmsg.CreateTopicsRequestTopic{Topic: topic, NumPartitions: 2, ReplicationFactor: -1}
@@ -147,11 +147,11 @@ func (c *cluster) createPair(topic string, settings ...string) {
 	must(kerr.ErrorForCode(c.askKafka(admin, request).(*kmsg.CreateTopicsResponse).Topics[0].ErrorCode))
 }
 
-func (c *cluster) underStore(faults func(*cluster)) {
+func underStore(c *cluster, faults func(*cluster)) {
 	c.Store = &Store{Streams: cleanedStreams}
-	c.createPair(keptTopic)
-	c.createPair(compactedTopic, "cleanup.policy=compact", "segment.ms=1000", "min.cleanable.dirty.ratio=0.1", fmt.Sprint("delete.retention.ms=", tombstoneLife.Milliseconds()))
-	c.underClients(func(l *load) {
+	createPair(c, keptTopic)
+	createPair(c, compactedTopic, "cleanup.policy=compact", "segment.ms=1000", "min.cleanable.dirty.ratio=0.1", fmt.Sprint("delete.retention.ms=", tombstoneLife.Milliseconds()))
+	underClients(c, func(l *load) {
 		for _, door := range []string{"native", "http", "kafka"} {
 			l.write("store-"+door, 3, func(a *actor) { a.storeItems(door) })
 			l.write("look-"+door, 2, func(a *actor) { a.looks(door, 60) })
@@ -164,13 +164,13 @@ func (c *cluster) underStore(faults func(*cluster)) {
 // cleaning erases all the time, so one collection follows another, and each copies the final log too.
 func cleaning(faults func(*cluster)) func(*cluster) {
 	return func(c *cluster) {
-		c.underStore(func(c *cluster) { c.clients.write("erase", 1, (*actor).erase); faults(c) })
-		c.awaitErasures()
-		c.lastLooks()
+		underStore(c, func(c *cluster) { c.clients.write("erase", 1, (*actor).erase); faults(c) })
+		awaitErasures(c)
+		lastLooks(c)
 		if c.plan.archive {
-			c.restoreAll()
+			restoreAll(c)
 			c.search("archive/")
-			c.lastLooks()
+			lastLooks(c)
 		}
 	}
 }
@@ -184,7 +184,7 @@ func cleaningFaults(c *cluster) {
 		c.settle()
 		c.sleep(1, 3)
 	}
-	c.emptyEach()
+	emptyEach(c)
 	c.settle()
 	n := []*node{c.ranked()[1], c.relay()}
 	backups := both(oldCopy(c, n[0]), rollback(c, n[1])) // They will hold what has been erased since.
@@ -193,14 +193,14 @@ func cleaningFaults(c *cluster) {
 }
 
 // restoreAll waits for a quiet log to reach the archive, loses every disk, and restores.
-func (c *cluster) restoreAll() {
+func restoreAll(c *cluster) {
 	c.sleep(6, 6)
 	c.await(30*time.Second, c.replicas(), func(_ *node, s *status) bool { return s.Archive.Lag == 0 })
 	c.kill(c.everyone()...)
 	for _, lost := range c.replicas() {
 		wipe(c, lost)()
 	}
-	c.reseed("restore", "--config", c.replicas()[0].config(), "--seed", "restored.seed")
+	reseed(c, "restore", "--config", c.replicas()[0].config(), "--seed", "restored.seed")
 }
 
 func (a *actor) drawItems(door string) (items []*Item) {
@@ -371,7 +371,7 @@ func (a *actor) reread() {
 }
 
 // awaitErasures runs the command for one more erasure, which returns after all earlier ones, and then searches every file.
-func (c *cluster) awaitErasures() {
+func awaitErasures(c *cluster) {
 	e := record(c.History, &c.Store.Erasures, &Erasure{Stream: cleanedStreams[5], From: 1, Until: 9, Begin: c.now()})
 	out, code := c.command(2*time.Minute, "", "erase", e.Stream, "--from", "1", "--until", "9", "--addr", c.addr())
 	e.End, e.Confirmed = c.now(), code == 0
@@ -412,10 +412,10 @@ func (a *actor) looks(door string, every float64) {
 	}
 }
 
-func (c *cluster) lastLooks() { c.lastLooksBy("native", "http") }
+func lastLooks(c *cluster) { lastLooksBy(c, "native", "http") }
 
 // lastLooksBy reads every stream at every node by these doors, and each partition by Kafka's too.
-func (c *cluster) lastLooksBy(doors ...string) {
+func lastLooksBy(c *cluster, doors ...string) {
 	web, log := c.web(), c.connect("", 10*time.Second)
 	defer log.Close()
 	for _, stream := range append([]string{""}, c.Store.Streams...) {
@@ -455,11 +455,11 @@ func (c *cluster) look(l *Look, n *node, log *client.Client, web *web) {
 	var err error
 	switch l.Door {
 	case "native":
-		err = c.lookNative(ctx, l, log, query)
+		err = lookNative(c, ctx, l, log, query)
 	case "http":
 		err = web.look(l, n, limit, values)
 	case "kafka":
-		err = c.lookKafka(ctx, l, log)
+		err = lookKafka(c, ctx, l, log)
 	}
 	if l.Whole, l.End = err == nil, c.now(); err != nil {
 		l.Trouble = err.Error()
@@ -467,7 +467,7 @@ func (c *cluster) look(l *Look, n *node, log *client.Client, web *web) {
 	record(c.History, &c.Store.Looks, l)
 }
 
-func (c *cluster) lookNative(ctx context.Context, l *Look, log *client.Client, query client.Query) error {
+func lookNative(c *cluster, ctx context.Context, l *Look, log *client.Client, query client.Query) error {
 	for e, err := range log.Read(ctx, query) {
 		if err != nil {
 			return err
@@ -500,7 +500,7 @@ func (w *web) look(l *Look, n *node, limit Time, query url.Values) error {
 }
 
 // lookKafka reads up to the stream's end, as kafka.md advises for a linearizable read.
-func (c *cluster) lookKafka(ctx context.Context, l *Look, log *client.Client) error {
+func lookKafka(c *cluster, ctx context.Context, l *Look, log *client.Client) error {
 	end, err := log.End(ctx, l.Stream)
 	if l.Node = 0; err != nil {
 		return err

@@ -178,7 +178,7 @@ func (c *cluster) setUp() {
 		sh("rmdir archive; mkdir %[1]s/archive; ln -s %[1]s/archive archive", c.store.mount)
 	}
 	if c.program = os.Getenv("TIDELINE"); c.plan.earlier != "" {
-		c.beginWith(c.plan.earlier)
+		beginWith(c, c.plan.earlier)
 	}
 	for id := 1; id <= c.founders(); id++ {
 		c.newNode(id).voter.Store(true)
@@ -186,7 +186,7 @@ func (c *cluster) setUp() {
 	c.newNode(relayID)
 	c.id = fmt.Sprintf("%016x", c.random.Uint64()|1)
 	if c.plan.secure {
-		c.makeCertificates()
+		makeCertificates(c)
 	}
 	must(os.MkdirAll("setup", 0o700))
 	for _, n := range c.everyone() {
@@ -202,7 +202,7 @@ func (c *cluster) setUp() {
 		panic(unstaged("a new cluster did not come up"))
 	}
 	if c.plan.attended {
-		go c.attend(c.replicas())
+		go attend(c, c.replicas())
 	}
 }
 

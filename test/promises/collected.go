@@ -27,7 +27,7 @@ func withCollections(rounds []*round) []*round {
 }
 
 // collectForEver ends with the round's process. A cluster that is founded from a seed refuses it.
-func (c *cluster) collectForEver() {
+func collectForEver(c *cluster) {
 	log := c.connect("", 3*time.Second)
 	for ; ; time.Sleep(2 * time.Second) {
 		if _, _, err := log.Erase(context.Background(), client.Erasure{Name: "c1", Key: []byte("nobody")}); err == nil {

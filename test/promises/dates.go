@@ -17,7 +17,7 @@ import (
 const datedStream, gone = "dated", -1
 
 // writeDated saves entries whose dates mostly rise, and often fall back. They are from 10 to 50 minutes ahead, so no other entry is as late.
-func (c *cluster) writeDated() (entries []webEntry) {
+func writeDated(c *cluster) (entries []webEntry) {
 	web, leader := c.web(), c.ranked()[0]
 	earliest := time.Now().Add(10 * time.Minute).UnixMilli()
 	for i := range 60 {
@@ -87,7 +87,7 @@ func (s seeker) firstKept() int64 {
 }
 
 // seekEverywhere asks each node for some of the dates, and for a millisecond after them. It gives how many were told of a deletion.
-func (c *cluster) seekEverywhere(entries []webEntry, phase string) (deleted int) {
+func seekEverywhere(c *cluster, entries []webEntry, phase string) (deleted int) {
 	log, kafka := c.connect("", 0), &direct{actor: &actor{load: c.clients, name: "seeker"}}
 	defer log.Close()
 	defer kafka.close()
@@ -136,8 +136,8 @@ func (c *cluster) seekEverywhere(entries []webEntry, phase string) (deleted int)
 
 // dates comes after the final log, since the judge needs all of that.
 func dates(c *cluster) {
-	entries := c.writeDated()
-	c.seekEverywhere(entries, "at first")
+	entries := writeDated(c)
+	seekEverywhere(c, entries, "at first")
 	c.kill(c.everyone()...)
 	for _, n := range c.everyone() {
 		c.configure(n, "segment_mb = 1\nretain_mb = 12\ndelete_old = true")
@@ -148,12 +148,12 @@ func dates(c *cluster) {
 		panic(unstaged("too little was deleted"))
 	}
 	c.sleep(3, 3)
-	deleted := c.seekEverywhere(entries, "after deletions")
+	deleted := seekEverywhere(c, entries, "after deletions")
 	c.ruin(wipe, nothing, c.ranked()[0], c.relay())
 	c.powerOff(c.everyone()...)
 	c.start(c.everyone()...)
 	c.settle()
-	if deleted += c.seekEverywhere(entries, "after two wipes and a power cut"); deleted == 0 {
+	if deleted += seekEverywhere(c, entries, "after two wipes and a power cut"); deleted == 0 {
 		panic(unstaged("no search was for a deleted entry"))
 	}
 }

@@ -35,7 +35,7 @@ func withTwins(rounds []*round) []*round {
 func (r *round) isLax() bool { return r.twin != 0 }
 
 // attend is the operator. P5 is owed from the moment of the command.
-func (c *cluster) attend(replicas []*node) {
+func attend(c *cluster, replicas []*node) {
 	const longestSilence = 2 * time.Second // Before a replica says that it waits.
 	for ; ; time.Sleep(50 * time.Millisecond) {
 		waits := func(n *node) bool {

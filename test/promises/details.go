@@ -18,13 +18,13 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-func (c *cluster) isReady(n *node) bool {
+func isReady(c *cluster, n *node) bool {
 	code, _ := c.web().json(n, 2*time.Second, "GET", "/readyz", nil, new(any))
 	return code == 200
 }
 
 // awaitStandstill returns once a node's log has not grown for 4 s. One whose disk hangs copies into its memory at first.
-func (c *cluster) awaitStandstill(n *node) {
+func awaitStandstill(c *cluster, n *node) {
 	began, web := c.now(), c.web()
 	for end, grew := int64(0), began; c.now() < grew+4*time.Second; time.Sleep(100 * time.Millisecond) {
 		r := &Read{Who: "standstill", Start: "index", Limit: 1, Streams: []string{"never"}}
@@ -38,7 +38,7 @@ func (c *cluster) awaitStandstill(n *node) {
 }
 
 // loiterers hold more silent connections than any port takes, and renew those that are closed.
-func (c *cluster) loiterers(n *node) {
+func loiterers(c *cluster, n *node) {
 	c.fault("hostile client", n)
 	defer c.span("abuse", 0, "silent strangers at each of the leader's ports")()
 	until := time.Now().Add(9 * time.Second)
@@ -56,14 +56,14 @@ func (c *cluster) loiterers(n *node) {
 
 func details(c *cluster) {
 	c.inTurn(
-		func(n []*node) { c.loiterers(n[0]) },
+		func(n []*node) { loiterers(c, n[0]) },
 		func(n []*node) {
-			if !c.isReady(n[1]) {
+			if !isReady(c, n[1]) {
 				panic(unstaged("a sound follower is not ready"))
 			}
 			c.during(c.hangDisk(n[1]), func() {
-				c.awaitStandstill(n[1])
-				c.probe("P97", !c.isReady(n[1]), "node %v was ready though it had copied nothing for 4 s", n[1])
+				awaitStandstill(c, n[1])
+				c.probe("P97", !isReady(c, n[1]), "node %v was ready though it had copied nothing for 4 s", n[1])
 			})
 		},
 	)
@@ -98,15 +98,15 @@ func requests(c *cluster) {
 	if code != 200 {
 		panic(unstaged("an entry with that header was not saved"))
 	}
-	c.trueStream(*saved.Index, "s1")
-	c.importsOnce()
+	trueStream(c, *saved.Index, "s1")
+	importsOnce(c)
 
 	must(os.WriteFile("setup/rival.toml", []byte("bind = '127.0.0.1'\n"+contents(n.config())), 0o600)) // So its ports are free.
 	out, code := c.command(20*time.Second, "", "serve", "--config", "setup/rival.toml")
 	c.probe("P103", code == 1 && strings.Contains(out, "another process"), "a second process on one directory exited with %d: %s", code, out)
 }
 
-func (c *cluster) trueStream(index int64, stream string) {
+func trueStream(c *cluster, index int64, stream string) {
 	kafka := c.franz("headers", 0, kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{"_all": {0: kgo.NewOffset().At(index)}}))
 	defer kafka.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
@@ -120,7 +120,7 @@ func (c *cluster) trueStream(index int64, stream string) {
 }
 
 // importsOnce runs one command again and again, at first with too little time.
-func (c *cluster) importsOnce() {
+func importsOnce(c *cluster) {
 	var lines strings.Builder
 	for i := range 1000 {
 		fmt.Fprintln(&lines, "line", i)
@@ -172,13 +172,13 @@ func survivors(c *cluster) {
 	}
 	c.id = dead
 	c.configure(better, c.plan.settings)
-	c.flip(n[2], plainText[:1000])
+	flip(c, n[2], plainText[:1000])
 	_, code := c.command(30*time.Second, "", "inspect", n[2].data())
 	c.probe("P92", code == 1, "inspect exited with %d on a damaged directory", code)
 	for _, lost := range n[1:] {
 		wipe(c, lost)()
 	}
-	kept := c.reseed("force-restart", "--config", better.config(), "--seed", "better.seed", "--may-lose-acknowledged-appends")
+	kept := reseed(c, "force-restart", "--config", better.config(), "--seed", "better.seed", "--may-lose-acknowledged-appends")
 	c.probe("P30", kept == len(c.Final)+2, "a forced restart kept %d of the survivor's %d entries", kept, len(c.Final)+2)
 	old, gap, next, fresh := send(issued, 2), send("kept", 3), send("kept", 2), web.issue(better)
 	c.probe("P102", old.Outcome != "saved" && fresh != issued, "the dead cluster's ID %s is still good: %+v", issued, old)

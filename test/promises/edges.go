@@ -12,7 +12,7 @@ import (
 const firstEdgeID = 100001
 
 // newOutsider is a relay, gateway or edge that is not among the cluster's nodes, so only its own round troubles it.
-func (c *cluster) newOutsider(id, slot int) *node {
+func newOutsider(c *cluster, id, slot int) *node {
 	n := &node{id: id, slot: slot, ip: fmt.Sprintf("10.77.%d.2", slot), archive: "archive", revive: nothing, program: c.program, gone: context.Background()}
 	c.equip(n)
 	return n
@@ -22,7 +22,7 @@ func (c *cluster) newOutsider(id, slot int) *node {
 func edges(c *cluster) {
 	var r, e []*node
 	for i, settings := range []string{fmt.Sprint("follow = ", relayID), fmt.Sprint("follow = ", relayID+1), ""} {
-		r, e = append(r, c.newOutsider(relayID+1+i, 120+i)), append(e, c.newOutsider(firstEdgeID+i, 130+i))
+		r, e = append(r, newOutsider(c, relayID+1+i, 120+i)), append(e, newOutsider(c, firstEdgeID+i, 130+i))
 		c.configure(r[i], c.plan.settings+"\n"+settings)
 		c.configure(e[i], "")
 	}
@@ -105,6 +105,6 @@ func standby(c *cluster) {
 	c.lock.Unlock()
 	go c.watch(heir)
 	c.configure(relay, c.plan.settings)
-	kept := c.reseed("force-restart", "--config", relay.config(), "--seed", "standby.seed", "--may-lose-acknowledged-appends")
+	kept := reseed(c, "force-restart", "--config", relay.config(), "--seed", "standby.seed", "--may-lose-acknowledged-appends")
 	c.probe("P173", kept >= len(c.Final), "a forced restart kept %d of the standby's %d entries", kept, len(c.Final))
 }

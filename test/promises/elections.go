@@ -8,7 +8,7 @@ import (
 )
 
 // listen gives a wait for words in what a node logs from now on. Each wait goes on from where the last one found its words.
-func (c *cluster) listen(n *node) func(words string, limit Time) bool {
+func listen(c *cluster, n *node) func(words string, limit Time) bool {
 	heard := len(contents(n.log()))
 	return func(words string, limit Time) bool {
 		for deadline := c.now() + limit; c.now() < deadline; time.Sleep(2 * time.Millisecond) {
@@ -22,7 +22,7 @@ func (c *cluster) listen(n *node) func(words string, limit Time) bool {
 }
 
 // slowDisks slows every replica's disk alike.
-func (c *cluster) slowDisks(flush Time) func() {
+func slowDisks(c *cluster, flush Time) func() {
 	var mends []func()
 	for _, n := range c.replicas() {
 		mends = append(mends, c.slowDisk(n, flush))
@@ -32,10 +32,10 @@ func (c *cluster) slowDisks(flush Time) func() {
 
 // winsAgain has a leader deposed as too slow. It is then mended, and the others are parted from each other, so that only it can win.
 // Once it has won nothing is wrong any more, so it has no other reason to hand over. It reports whether all that could be staged.
-func (c *cluster) winsAgain(n []*node) bool {
-	defer c.slowDisks(100 * time.Millisecond)() // So that there is time to part the others before they have elected one.
+func winsAgain(c *cluster, n []*node) bool {
+	defer slowDisks(c, 100*time.Millisecond)() // So that there is time to part the others before they have elected one.
 	c.sleep(2, 2)
-	says, leaders := c.listen(n[0]), c.leaders()
+	says, leaders := listen(c, n[0]), c.leaders()
 	c.fault("distance", n[0])
 	mend := apart(10, n[:1], n[1:])
 	deposed := says("saved too slowly", 8*time.Second)
@@ -57,7 +57,7 @@ func (c *cluster) winsAgain(n []*node) bool {
 func slowElections(c *cluster) {
 	defer c.span("void", 0, "")()
 	delayLine(10, 60*time.Millisecond)
-	for tries := 1; !c.winsAgain(c.ranked()); tries++ {
+	for tries := 1; !winsAgain(c, c.ranked()); tries++ {
 		if c.settle(); tries == 8 {
 			panic(unstaged("no leader was deposed as too slow and won again"))
 		}
@@ -67,7 +67,7 @@ func slowElections(c *cluster) {
 	// A flush is three syncs. The documents give no limit, and an election that nothing disturbs needs about four flushes.
 	for range 3 {
 		n := c.ranked()
-		mend := c.slowDisks(300 * time.Millisecond)
+		mend := slowDisks(c, 300*time.Millisecond)
 		c.sleep(4, 4)
 		heal, began := c.isolate(n[0]), c.now()
 		elected := c.await(30*time.Second, n[1:], func(_ *node, s *status) bool { return s.Leader != 0 && s.Leader != n[0].id })

@@ -44,7 +44,7 @@ func purges(c *cluster) {
 		c.probe("P5", saved > 0, "a producer that started its topic afresh had none of %d records saved", records)
 	}
 	afresh := func() { c.fault("topic purged"); producer.PurgeTopicsFromClient("again"); send(3 + c.random.IntN(12)) }
-	must(kerr.ErrorForCode(c.create(admin, "again")))
+	must(kerr.ErrorForCode(create(c, admin, "again")))
 	send(8)
 	c.inTurn(func([]*node) { afresh() }, func(n []*node) { c.handover(n[1]); afresh() })
 }
@@ -94,10 +94,10 @@ func recreate(c *cluster) {
 		c.fault("topic deleted")
 		request := &kmsg.DeleteTopicsRequest{TimeoutMillis: 10000, TopicNames: []string{topic}, Topics: []kmsg.DeleteTopicsRequestTopic{{Topic: new(topic)}}}
 		must(kerr.ErrorForCode(c.askKafka(admin, request).(*kmsg.DeleteTopicsResponse).Topics[0].ErrorCode))
-		must(kerr.ErrorForCode(c.create(admin, topic)))
+		must(kerr.ErrorForCode(create(c, admin, topic)))
 	}
 	afresh := func() { c.fault("topic purged"); producer.PurgeTopicsFromClient(topic); live(3 + c.random.IntN(12)) }
-	must(kerr.ErrorForCode(c.create(admin, topic)))
+	must(kerr.ErrorForCode(create(c, admin, topic)))
 	live(8)
 	c.inTurn(
 		func([]*node) { again(); afresh() },
@@ -120,7 +120,7 @@ func (c *cluster) restart(n *node, settings string) bool {
 }
 
 // keepsTheStart requires that the first entry can still be read at these nodes.
-func (c *cluster) keepsTheStart(why string, nodes ...*node) {
+func keepsTheStart(c *cluster, why string, nodes ...*node) {
 	for _, n := range nodes {
 		r := &Read{Who: "the start", Start: "index", Until: 1}
 		c.web().read(n, r)
@@ -137,7 +137,7 @@ func deleteOld(c *cluster) {
 	}
 	c.flood()
 	c.sleep(3, 4)
-	c.keepsTheStart("though only another replica has delete_old", without(c.everyone(), odd)...)
+	keepsTheStart(c, "though only another replica has delete_old", without(c.everyone(), odd)...)
 	c.restart(odd, c.plan.settings)
 }
 
@@ -150,7 +150,7 @@ func resize(c *cluster) {
 		c.restart(n, "segment_mb = 100\n"+deleting)
 	}
 	c.sleep(4, 5)
-	c.keepsTheStart("though the log is far smaller than retain_mb", c.everyone()...)
+	keepsTheStart(c, "though the log is far smaller than retain_mb", c.everyone()...)
 }
 
 // unmounted has two replicas find an empty directory of their own where the shared archive should be.

@@ -21,8 +21,8 @@ import (
 )
 
 // newGateway is not among the cluster's nodes, since those are all expected to serve reads.
-func (c *cluster) newGateway(i int) *node {
-	n := c.newOutsider(firstGatewayID+i, 110+i)
+func newGateway(c *cluster, i int) *node {
+	n := newOutsider(c, firstGatewayID+i, 110+i)
 	if c.plan.secure {
 		c.mustCommand("add-host", n.ip, "--gateway", "--dir", "setup")
 	}
@@ -35,11 +35,11 @@ func gateways(c *cluster) {
 	var g []*node
 	var addrs []string
 	for i := range 4 {
-		g = append(g, c.newGateway(i))
+		g = append(g, newGateway(c, i))
 		addrs = append(addrs, g[i].native())
 	}
 	c.start(g...)
-	secret := c.addUser("clerk", "--append", "s1")
+	secret := addUser(c, "clerk", "--append", "s1")
 	confined := func(user, secret string) *client.Client {
 		log, err := client.New(client.Config{Addrs: addrs, TLS: c.tls, User: user, Password: secret, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			if !slices.Contains(addrs, addr) {
@@ -50,8 +50,8 @@ func gateways(c *cluster) {
 		must(err)
 		return log
 	}
-	c.writeThrough(g, func() *client.Client { return confined(c.user, c.secret) })
-	c.intrudeAt(g, secret, confined)
+	writeThrough(c, g, func() *client.Client { return confined(c.user, c.secret) })
+	intrudeAt(c, g, secret, confined)
 
 	apartFrom := func(nodes ...*node) func() {
 		return c.cut("two-way cut", nodes, between(nodes, c.everyone()), between(c.everyone(), nodes))
@@ -73,7 +73,7 @@ func gateways(c *cluster) {
 	)
 }
 
-func (c *cluster) writeThrough(g []*node, connect func() *client.Client) {
+func writeThrough(c *cluster, g []*node, connect func() *client.Client) {
 	c.owedFromNow()
 	c.clients.write("confined", 4, func(a *actor) {
 		a.owesPromise5("")
@@ -104,7 +104,7 @@ func (c *cluster) writeThrough(g []*node, connect func() *client.Client) {
 }
 
 // intrudeAt tries strangers, and a clerk who may append only to s1.
-func (c *cluster) intrudeAt(g []*node, secret string, connect func(user, secret string) *client.Client) {
+func intrudeAt(c *cluster, g []*node, secret string, connect func(user, secret string) *client.Client) {
 	for _, login := range [][3]string{{"P34", "", ""}, {"P34", "admin", "wrong"}, {"P35", "clerk", secret}} {
 		log, web := connect(login[1], login[2]), c.web()
 		web.user, web.secret = login[1], login[2]
@@ -156,7 +156,7 @@ func lastMessage(stream []byte, tag byte) (last []byte) {
 }
 
 // overhear gets a Go client's greeting, and a true proof.
-func (c *cluster) overhear() (hello, proof []byte) {
+func overhear(c *cluster) (hello, proof []byte) {
 	var taps []*tap
 	log, err := client.New(client.Config{Addrs: c.addresses((*node).native), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
@@ -180,7 +180,7 @@ func (c *cluster) overhear() (hello, proof []byte) {
 }
 
 // forgeries claim that the log is committed far beyond its end. A proof is a term, a position, some history and a MAC.
-func (c *cluster) forgeries(proof []byte) (forged [][]byte) {
+func forgeries(c *cluster, proof []byte) (forged [][]byte) {
 	const macBytes = 16
 	cluster, _ := strconv.ParseUint(c.id, 16, 64)
 	for _, terms := range []uint64{0, 1000} {
@@ -197,7 +197,7 @@ func (c *cluster) forgeries(proof []byte) (forged [][]byte) {
 }
 
 func forgedProofs(c *cluster) {
-	hello, proof := c.overhear()
+	hello, proof := overhear(c)
 	var answered atomic.Int64
 	show := func(n *node, proof []byte) {
 		conn, err := net.DialTimeout("tcp", n.native(), 200*time.Millisecond)
@@ -218,7 +218,7 @@ func forgedProofs(c *cluster) {
 		}
 	}
 	c.fault("forged proofs")
-	forged := c.forgeries(proof)
+	forged := forgeries(c, proof)
 	for _, n := range c.everyone() {
 		c.clients.write("forger", 1, func(a *actor) {
 			for a.pace(10) {

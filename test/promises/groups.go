@@ -26,7 +26,7 @@ type member struct {
 	beats      atomic.Int32 // Those that succeeded.
 }
 
-func (c *cluster) newMember(group string, instance *string, session Time) *member {
+func newMember(c *cluster, group string, instance *string, session Time) *member {
 	return &member{kafka: c.franz(group, time.Second), group: group, instance: instance, session: session}
 }
 
@@ -112,8 +112,8 @@ func (m *member) headcount() int {
 	panic(unstaged("no coordinator described the group " + m.group))
 }
 
-func (c *cluster) loneMember(group string, session Time) *member {
-	m := c.newMember(group, nil, session)
+func loneMember(c *cluster, group string, session Time) *member {
+	m := newMember(c, group, nil, session)
 	stop := m.live()
 	joined := awaitBeats(m)
 	if stop(); !joined || m.headcount() != 1 {
@@ -124,7 +124,7 @@ func (c *cluster) loneMember(group string, session Time) *member {
 
 func groups(c *cluster) {
 	const session = 20 * time.Second
-	static, dynamic := c.newMember("steady", kmsg.StringPtr("pod-0"), session), c.newMember("steady", nil, session)
+	static, dynamic := newMember(c, "steady", kmsg.StringPtr("pod-0"), session), newMember(c, "steady", nil, session)
 	stopStatic := static.live()
 	defer func() { stopStatic() }()
 	defer dynamic.live()()
@@ -159,7 +159,7 @@ func groups(c *cluster) {
 		func(n []*node) { c.leaves("left-before-a-power-cut", func() { c.powerOff(n...); c.start(n...) }) },
 		unmoved("elections every 5 s", func([]*node) {
 			// No term is as long as its session. The documents allow it half a session more, and a sixteenth for each term.
-			dead := c.loneMember("dying", 8*time.Second)
+			dead := loneMember(c, "dying", 8*time.Second)
 			for range 4 {
 				c.sleep(5, 5)
 				c.handover(c.ranked()[1])
@@ -170,7 +170,7 @@ func groups(c *cluster) {
 }
 
 func (c *cluster) leaves(group string, fault func()) {
-	m := c.loneMember(group, time.Minute)
+	m := loneMember(c, group, time.Minute)
 	request := &kmsg.LeaveGroupRequest{Group: group, MemberID: m.id, Members: []kmsg.LeaveGroupRequestMember{{MemberID: m.id}}}
 	response, err := request.RequestWith(c.clients.writing, m.kafka)
 	must(err)
@@ -188,7 +188,7 @@ type producer struct {
 	sent  []*Append
 }
 
-func (c *cluster) newProducer(more ...kgo.Opt) *producer {
+func newProducer(c *cluster, more ...kgo.Opt) *producer {
 	p := &producer{cluster: c, kafka: c.franz("by-hand", time.Second, more...)}
 	response, err := kmsg.NewPtrInitProducerIDRequest().RequestWith(c.clients.writing, p.kafka)
 	must(err)
@@ -249,7 +249,7 @@ func forgottenProducers(c *cluster) {
 	oldVersions := kversion.Stable()
 	oldVersions.SetMaxKeyVersion(int16(kmsg.Produce), 7)
 	begin := func(batches int, redated bool, more ...kgo.Opt) *producer {
-		p := c.newProducer(more...)
+		p := newProducer(c, more...)
 		for range batches {
 			if call := p.send(redated); call.Outcome != Saved {
 				panic(unstaged(fmt.Sprint("a producer could not begin: ", call)))

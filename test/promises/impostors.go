@@ -57,7 +57,7 @@ func pipe(near *tls.Conn, raw net.Conn, key *tls.Config) {
 
 // pose carries a true replica's peer traffic under other keys: one for the connections that it makes, and one for those
 // that it takes. So its peers get a replica's genuine messages, and can go only by the certificate.
-func (c *cluster) pose(n *node, dials, listens *tls.Config) (stop func()) {
+func pose(c *cluster, n *node, dials, listens *tls.Config) (stop func()) {
 	var stops []func()
 	keys := map[string]*tls.Config{}
 	for _, peer := range without(c.replicas(), n) {
@@ -70,7 +70,7 @@ func (c *cluster) pose(n *node, dials, listens *tls.Config) (stop func()) {
 			}
 		}), func() { sh("ip -n n%d addr del %s/32 dev lo", n.slot, peer.ip) })
 	}
-	return both(append(stops, c.answerAt(n, listens, func(conn *tls.Conn) {
+	return both(append(stops, answerAt(c, n, listens, func(conn *tls.Conn) {
 		if key := keys[string(conn.ConnectionState().PeerCertificates[0].Raw)]; key != nil {
 			if raw, err := dialFrom(context.Background(), n.slot, n.peer()); err == nil {
 				pipe(conn, raw, key)
@@ -80,7 +80,7 @@ func (c *cluster) pose(n *node, dials, listens *tls.Config) (stop func()) {
 }
 
 // answerAt takes over a node's address, and answers at its peer port.
-func (c *cluster) answerAt(n *node, key *tls.Config, answer func(*tls.Conn)) (stop func()) {
+func answerAt(c *cluster, n *node, key *tls.Config, answer func(*tls.Conn)) (stop func()) {
 	sh("ip addr add %s/32 dev lo", n.ip)
 	listener, err := net.Listen("tcp", n.peer())
 	must(err)
@@ -122,7 +122,7 @@ func relayKey(c *cluster) {
 	needed := func(n []*node, dials, listens *tls.Config, wait func()) {
 		c.fault("impostor", n[2])
 		c.kill(n[2])
-		stop := c.pose(n[2], dials, listens)
+		stop := pose(c, n[2], dials, listens)
 		c.start(n[2])
 		c.sleep(2, 2)
 		c.during(c.down(n[3], n[4]), wait)
@@ -140,11 +140,11 @@ func relayKey(c *cluster) {
 		func(n []*node) { needed(n, stolen, keyOf(n[2]), refused) },
 		func(n []*node) { needed(n, keyOf(n[2]), stolen, refused) },
 	)
-	c.falseSuccessor(stolen)
+	falseSuccessor(c, stolen)
 }
 
 // falseSuccessor answers "superseded" under the relay's key, at a dead replica's address and then at the relay's own.
-func (c *cluster) falseSuccessor(stolen *tls.Config) {
+func falseSuccessor(c *cluster, stolen *tls.Config) {
 	lie := func(conn *tls.Conn) {
 		conn.Read(make([]byte, 4096))
 		conn.Write(superseded())
@@ -161,7 +161,7 @@ func (c *cluster) falseSuccessor(stolen *tls.Config) {
 	n, relay := c.ranked(), c.relay()
 	c.fault("impostor", n[1], relay)
 	c.kill(n[1])
-	c.during(c.answerAt(n[1], stolen, lie), unmoved(without(n, n[1])...))
+	c.during(answerAt(c, n[1], stolen, lie), unmoved(without(n, n[1])...))
 	c.start(n...)
 
 	// The true relay makes its visits, and leaves its address free.

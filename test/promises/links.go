@@ -121,7 +121,7 @@ func apart(table int, one, other []*node) (undo func()) {
 }
 
 // spread puts a round trip of 150 ms between each two of three sites.
-func (c *cluster) spread(sites ...[]*node) {
+func spread(c *cluster, sites ...[]*node) {
 	c.fault("distance")
 	for i, site := range sites {
 		delayLine(10+i, 75*time.Millisecond)
@@ -154,7 +154,7 @@ func saturated(c *cluster) {
 func distant(c *cluster) {
 	n := c.ranked()
 	sites := [][]*node{n[:2], n[2:4], {n[4], c.relay()}}
-	c.spread(sites...)
+	spread(c, sites...)
 	c.sleep(3, 3)
 	log := c.connect("", 0)
 	defer log.Close()

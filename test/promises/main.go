@@ -203,7 +203,7 @@ func playInside(r *round) {
 	why, ready := attempt(func() { c.setUp(); c.startLoad() })
 	if ready {
 		if r.collected {
-			go c.collectForEver()
+			go collectForEver(c)
 		}
 		var played bool
 		if why, played = attempt(func() { r.play(c) }); played && r.fork == "" && r.diskMB == 0 {

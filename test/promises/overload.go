@@ -16,7 +16,7 @@ func overload(c *cluster) {
 	press := func(meanwhile func()) {
 		var writers sync.WaitGroup
 		ctx, stop := context.WithTimeout(c.clients.writing, 3*time.Second)
-		mend := c.slowDisks(400 * time.Millisecond)
+		mend := slowDisks(c, 400*time.Millisecond)
 		c.clients.spawn(ctx, &writers, "heavy", 6, func(a *actor) {
 			log := a.connect("", 0)
 			defer drain(log)

@@ -75,7 +75,7 @@ func sluggish(c *cluster) {
 		c.probe("P81", call.Status == 200, "a body that came at 17 KiB in 14 s got status %d", call.Status)
 	})
 	for _, flush := range []Time{150 * time.Millisecond, 400 * time.Millisecond} {
-		mend := c.slowDisks(flush)
+		mend := slowDisks(c, flush)
 		c.sleep(3, 3)
 		c.during(c.span("sluggish", 0, fmt.Sprint("syncs of ", flush)), func() { c.sleep(15, 15) })
 		mend()
@@ -122,7 +122,7 @@ func longAppends(c *cluster) {
 func hoarders(c *cluster) {
 	var secrets []string
 	for i := range 3 {
-		secrets = append(secrets, c.addUser(fmt.Sprint("hoarder-", i), "--append", "*", "--read", "*"))
+		secrets = append(secrets, addUser(c, fmt.Sprint("hoarder-", i), "--append", "*", "--read", "*"))
 	}
 	leader := c.ranked()[0]
 	for range 100 {

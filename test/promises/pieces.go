@@ -13,8 +13,8 @@ import (
 // pieces has transactions of over 8 MiB meet faults while they are being published.
 func pieces(c *cluster) {
 	c.Store = &Store{Streams: piecedStreams}
-	c.createPair(piecedTopic)
-	c.underClients(func(l *load) {
+	createPair(c, piecedTopic)
+	underClients(c, func(l *load) {
 		l.write("look-native", 1, func(a *actor) { a.looks("native", 1000) })
 		l.write("between", 2, func(a *actor) {
 			kafka := a.franz(a.name, 500*time.Millisecond, kgo.RecordPartitioner(kgo.ManualPartitioner()))
@@ -34,18 +34,18 @@ func pieces(c *cluster) {
 		}
 		for number := 1; number <= 12; number++ {
 			n := c.ranked()
-			ended := c.endLarge(number, number%6 != 0)
+			ended := endLarge(c, number, number%6 != 0)
 			c.sleep(0, 0.08)
 			faults[number%len(faults)](n)
 			ended()
 			c.settle()
 		}
 	})
-	c.lastLooksBy("native")
+	lastLooksBy(c, "native")
 }
 
 // endLarge stages 10 MB, begins to commit or abort them, and gives what waits for the outcome.
-func (c *cluster) endLarge(number int, commits bool) (wait func()) {
+func endLarge(c *cluster, number int, commits bool) (wait func()) {
 	kafka := c.franz("large", 2*time.Second, kgo.TransactionalID("large"), kgo.TransactionTimeout(time.Minute), kgo.RecordPartitioner(kgo.ManualPartitioner()))
 	var items, staged []*Item
 	for k := range 500 {

@@ -28,7 +28,7 @@ var tightQuotas = fmt.Sprintf("[quotas]\nconnections = %d\nopen_reads = %d\n[quo
 	quotaOfConnections, quotaOfReads, quotaOfStreams, quotaOfIDs, quotaOfPartitions, quotaOfGroups)
 
 // addUser gives the password, once every node has had time to read the file.
-func (c *cluster) addUser(name string, rights ...string) (secret string) {
+func addUser(c *cluster, name string, rights ...string) (secret string) {
 	out := c.mustCommand(append([]string{"user", "add", name, "--file", "setup/users.toml"}, rights...)...)
 	time.Sleep(4 * time.Second)
 	return regexp.MustCompile(`(?m)^\S{20,}$`).FindString(out) // It is the one word that is long enough.
@@ -52,7 +52,7 @@ func count(attempts, together int, attempt func(i int) bool) int {
 }
 
 // withinQuota also requires that the user came near to it, or the check would say nothing.
-func (c *cluster) withinQuota(what string, got, quota int) {
+func withinQuota(c *cluster, what string, got, quota int) {
 	if c.note("%d %s, of %d", got, what, quota); got < quota/2 {
 		panic(unstaged(fmt.Sprintf("the user got only %d %s", got, what)))
 	}
@@ -60,7 +60,7 @@ func (c *cluster) withinQuota(what string, got, quota int) {
 }
 
 func greed(c *cluster) {
-	secret := c.addUser("hostile", "--append", "*", "--read", "*")
+	secret := addUser(c, "hostile", "--append", "*", "--read", "*")
 	attack := func(what string, act func(n []*node)) func([]*node) {
 		return func(n []*node) {
 			c.fault("hostile client")
@@ -76,7 +76,7 @@ func greed(c *cluster) {
 				code, _ := webs[i].json(n[0], 5*time.Second, "GET", "/v1/status", nil, new(any))
 				return code == 200
 			})
-			c.withinQuota("connections", got, quotaOfConnections)
+			withinQuota(c, "connections", got, quotaOfConnections)
 			call := c.web().append(n[0], c.newAppend("probe", 10, "s1"), 5*time.Second)
 			c.probe("P52", call.Outcome == Saved, "beside those connections, another user's append was not saved: %v", call)
 			c.long()
@@ -94,7 +94,7 @@ func greed(c *cluster) {
 				_, err := log.Open(ctx, query)
 				return err == nil
 			}
-			c.withinQuota("open reads", count(quotaOfReads+200, 200, func(int) bool { return opens(log) }), quotaOfReads)
+			withinQuota(c, "open reads", count(quotaOfReads+200, 200, func(int) bool { return opens(log) }), quotaOfReads)
 			other := c.connect("", 0)
 			defer other.Close()
 			c.probe("P52", opens(other), "beside those reads, another user could open none")
@@ -118,7 +118,7 @@ func greed(c *cluster) {
 // is deciding such requests, and the next must count what that one granted.
 func lastingGreed(c *cluster) {
 	admin := c.web()
-	c.user, c.secret = "greedy", c.addUser("greedy", "--append", "*", "--read", "*", "--admin", "*", "--groups", "*")
+	c.user, c.secret = "greedy", addUser(c, "greedy", "--append", "*", "--read", "*", "--admin", "*", "--groups", "*")
 	web, nodes := c.web(), c.everyone()
 	post := func(i int, path string) bool {
 		code, _ := web.json(nodes[i%len(nodes)], 4*time.Second, "POST", path+"timeout=3s", []byte("x"), new(any))
@@ -139,13 +139,13 @@ func lastingGreed(c *cluster) {
 	defer kafka.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	c.withinQuota("partitions", throughAFailover(quotaOfPartitions, func(i int) bool {
+	withinQuota(c, "partitions", throughAFailover(quotaOfPartitions, func(i int) bool {
 		request := kmsg.NewPtrCreateTopicsRequest()
 		request.Topics = []kmsg.CreateTopicsRequestTopic{{Topic: fmt.Sprint("topic-", i), NumPartitions: 1, ReplicationFactor: -1}}
 		response, err := request.RequestWith(ctx, kafka)
 		return err == nil && response.Topics[0].ErrorCode == 0
 	}), quotaOfPartitions)
-	c.withinQuota("groups", throughAFailover(quotaOfGroups, func(i int) bool {
+	withinQuota(c, "groups", throughAFailover(quotaOfGroups, func(i int) bool {
 		request := kmsg.NewPtrOffsetCommitRequest()
 		request.Group = fmt.Sprint("group-", i)
 		request.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: "k", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: 1}}}}
@@ -154,7 +154,7 @@ func lastingGreed(c *cluster) {
 	}), quotaOfGroups)
 
 	throughAFailover(quotaOfStreams, func(i int) bool { return post(i, fmt.Sprintf("/v1/append/greedy-%d?", i)) })
-	c.withinQuota("streams", count(6*quotaOfStreams, 4, func(i int) bool {
+	withinQuota(c, "streams", count(6*quotaOfStreams, 4, func(i int) bool {
 		var answer webAnswer
 		admin.json(nodes[0], 5*time.Second, "GET", fmt.Sprint("/v1/end?stream=greedy-", i), nil, &answer)
 		return answer.NextOffsets[fmt.Sprint("greedy-", i)] > 0
@@ -164,7 +164,7 @@ func lastingGreed(c *cluster) {
 	c.probe("P52", code == 200, "beside a user over its quota, another's new stream got status %d", code)
 
 	got := throughAFailover(quotaOfIDs, func(i int) bool { return post(i, fmt.Sprintf("/v1/append/s1?sequence=1&client=id-%d&", i)) })
-	c.withinQuota("client IDs", got, quotaOfIDs)
+	withinQuota(c, "client IDs", got, quotaOfIDs)
 }
 
 // footprint is what a log of some length costs, in MB and seconds.
@@ -246,7 +246,7 @@ func heapProfile(n *node) []byte {
 // They are kept quiet at first, and are not tried for long, since they would use up a share of their own: each frame takes a block.
 func shares(c *cluster) {
 	hog := c.web()
-	hog.user, hog.secret = "hog", c.addUser("hog", "--append", "*")
+	hog.user, hog.secret = "hog", addUser(c, "hog", "--append", "*")
 	isRefused := func() bool {
 		call := hog.append(c.ranked()[0], c.newAppend("hog", 1e6, "bulk"), 2*time.Second)
 		if call.Reason == "disk_full" {

@@ -16,7 +16,7 @@ const chaffMB = 150
 func reclaim(c *cluster) {
 	log := c.connect("", 10*time.Second)
 	defer log.Close()
-	c.underStore(func(c *cluster) {
+	underStore(c, func(c *cluster) {
 		for range 2 {
 			var receipt client.Receipt
 			var err error
@@ -37,9 +37,9 @@ func reclaim(c *cluster) {
 			c.settle()
 			topicFaults(c)
 		}
-		c.emptyEach()
+		emptyEach(c)
 	})
-	c.lastLooks()
+	lastLooks(c)
 }
 
 func usedMB(n *node) (used int) {

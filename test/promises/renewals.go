@@ -167,18 +167,18 @@ func (s *session) alive() bool {
 	return true
 }
 
-func (c *cluster) logIn(door string, n *node) *session {
+func logIn(c *cluster, door string, n *node) *session {
 	s := &session{door: door, node: n.id, from: c.now()}
 	switch door {
 	case "native":
 		s.rawTLS = dialRawTLS(n.native(), c.tls)
-		s.ask = c.nativeLogin(s.rawTLS)
+		s.ask = nativeLogin(c, s.rawTLS)
 	case "kafka":
 		s.rawTLS = dialRawTLS(n.kafka(), c.tls)
-		s.ask = c.kafkaLogin(s.rawTLS)
+		s.ask = kafkaLogin(c, s.rawTLS)
 	case "http":
 		s.rawTLS = dialRawTLS(n.ip+":7160", c.tls)
-		s.ask = c.httpLogin(s.rawTLS, n)
+		s.ask = httpLogin(c, s.rawTLS, n)
 	}
 	if !s.alive() {
 		panic(unstaged(fmt.Sprintf("could not log in at the %s door of node %v", door, n)))
@@ -187,7 +187,7 @@ func (c *cluster) logIn(door string, n *node) *session {
 	return s
 }
 
-func (c *cluster) nativeLogin(conn io.ReadWriter) (ask func() error) {
+func nativeLogin(c *cluster, conn io.ReadWriter) (ask func() error) {
 	const tagLogin = 24
 	version, err := strconv.Atoi(strings.TrimPrefix(protocolOf(c.program), "protocol "))
 	must(err)
@@ -207,7 +207,7 @@ func (c *cluster) nativeLogin(conn io.ReadWriter) (ask func() error) {
 	}
 }
 
-func (c *cluster) kafkaLogin(conn io.ReadWriter) (ask func() error) {
+func kafkaLogin(c *cluster, conn io.ReadWriter) (ask func() error) {
 	// Each of these answers begins with its error code.
 	exchange := func(request kmsg.Request) error {
 		conn.Write(kmsg.NewRequestFormatter().AppendRequest(nil, request, 1))
@@ -226,7 +226,7 @@ func (c *cluster) kafkaLogin(conn io.ReadWriter) (ask func() error) {
 	return func() error { return exchange(new(kmsg.ApiVersionsRequest)) }
 }
 
-func (c *cluster) httpLogin(conn io.ReadWriter, n *node) (ask func() error) {
+func httpLogin(c *cluster, conn io.ReadWriter, n *node) (ask func() error) {
 	answers := bufio.NewReader(conn)
 	request, err := http.NewRequest("GET", "https://"+n.ip+":7160/v1/status", nil)
 	must(err)
@@ -267,7 +267,7 @@ func (j *judge) handshakes() {
 	}
 }
 
-func (c *cluster) renewUntilClosed(s *session, asks byte) {
+func renewUntilClosed(c *cluster, s *session, asks byte) {
 	defer s.Close()
 	h := Handshakes{Door: s.door, Node: s.node, Renewals: true, LeastAge: c.now() - s.to}
 	h.What = []string{"changes of keys that ask for no answer", "requests for new keys"}[asks]
@@ -279,7 +279,7 @@ func (c *cluster) renewUntilClosed(s *session, asks byte) {
 }
 
 // sendLate sends nothing after the message, which would be an offence of its own in the middle of one.
-func (c *cluster) sendLate(s *session, what string, message []byte) {
+func sendLate(c *cluster, s *session, what string, message []byte) {
 	defer s.Close()
 	h := Handshakes{Door: s.door, Node: s.node, What: what}
 	s.SetDeadline(time.Now().Add(3 * time.Second))
@@ -297,12 +297,12 @@ func renewals(c *cluster) {
 	var patient []*session
 	for _, at := range []*node{n[0], n[1], c.relay()} {
 		for _, door := range []string{"native", "kafka", "http"} {
-			patient = append(patient, c.logIn(door, at))
-			c.renewUntilClosed(c.logIn(door, at), 0)
-			c.renewUntilClosed(c.logIn(door, at), 1)
-			c.sendLate(c.logIn(door, at), "malformed hello", []byte{clientHello, 0, 0, 2, 3, 3})
-			c.sendLate(c.logIn(door, at), "session ticket", []byte{sessionTicket, 0, 0, 14, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 1, 7, 0, 0})
-			c.sendLate(c.logIn(door, at), "unfinished message of 60 KiB", append([]byte{clientHello, 0, 240, 0}, plainText[:4096]...))
+			patient = append(patient, logIn(c, door, at))
+			renewUntilClosed(c, logIn(c, door, at), 0)
+			renewUntilClosed(c, logIn(c, door, at), 1)
+			sendLate(c, logIn(c, door, at), "malformed hello", []byte{clientHello, 0, 0, 2, 3, 3})
+			sendLate(c, logIn(c, door, at), "session ticket", []byte{sessionTicket, 0, 0, 14, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 1, 7, 0, 0})
+			sendLate(c, logIn(c, door, at), "unfinished message of 60 KiB", append([]byte{clientHello, 0, 240, 0}, plainText[:4096]...))
 		}
 	}
 	for began := c.now(); c.now() < began+time.Minute; c.sleep(2, 2) {
@@ -313,7 +313,7 @@ func renewals(c *cluster) {
 		}
 	}
 	for _, s := range patient {
-		c.renewUntilClosed(s, 1)
+		renewUntilClosed(c, s, 1)
 	}
 }
 

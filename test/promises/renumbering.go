@@ -155,7 +155,7 @@ func (c *cluster) askKafka(admin *kgo.Client, request kmsg.Request) kmsg.Respons
 }
 
 // create gives the code for the first name.
-func (c *cluster) create(admin *kgo.Client, names ...string) int16 {
+func create(c *cluster, admin *kgo.Client, names ...string) int16 {
 	request := kmsg.NewPtrCreateTopicsRequest()
 	for _, name := range names {
 		request.Topics = append(request.Topics, kmsg.CreateTopicsRequestTopic{Topic: name, NumPartitions: 1, ReplicationFactor: -1})
@@ -166,7 +166,7 @@ func (c *cluster) create(admin *kgo.Client, names ...string) int16 {
 func renumbering(c *cluster) {
 	admin := c.franz("admin", 0)
 	defer admin.Close()
-	must(kerr.ErrorForCode(c.create(admin, "again")))
+	must(kerr.ErrorForCode(create(c, admin, "again")))
 	var doubts atomic.Int64
 	for i := range 8 {
 		issued := c.askKafka(admin, kmsg.NewPtrInitProducerIDRequest()).(*kmsg.InitProducerIDResponse)
@@ -190,7 +190,7 @@ func renumbering(c *cluster) {
 }
 
 // firstOffset is -1 for a topic that does not exist.
-func (c *cluster) firstOffset(admin *kgo.Client, topic string) int64 {
+func firstOffset(c *cluster, admin *kgo.Client, topic string) int64 {
 	listing := &kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: &topic}}}
 	if c.askKafka(admin, listing).(*kmsg.MetadataResponse).Topics[0].ErrorCode == kerr.UnknownTopicOrPartition.Code {
 		return -1
@@ -209,9 +209,9 @@ func (c *cluster) firstOffset(admin *kgo.Client, topic string) int64 {
 func hiding(c *cluster) {
 	admin, topic := c.franz("admin", 0), "hidden"
 	defer admin.Close()
-	code := c.create(admin, topic, topic)
-	c.probe("P117", code != 0 && c.firstOffset(admin, topic) == -1, "a topic that was named twice got code %d, or was created", code)
-	must(kerr.ErrorForCode(c.create(admin, topic)))
+	code := create(c, admin, topic, topic)
+	c.probe("P117", code != 0 && firstOffset(c, admin, topic) == -1, "a topic that was named twice got code %d, or was created", code)
+	must(kerr.ErrorForCode(create(c, admin, topic)))
 	write := func(lines string) {
 		if out, code := c.command(20*time.Second, lines, "append", "--addr", c.addr(), "--stream", topic); code != 0 {
 			panic(unstaged(out))
@@ -221,7 +221,7 @@ func hiding(c *cluster) {
 		c.powerOff(c.everyone()...)
 		c.start(c.everyone()...)
 		c.settle()
-		got := c.firstOffset(admin, topic)
+		got := firstOffset(c, admin, topic)
 		c.probe(promise, got == want, "after %s the topic begins at %d, and not at %d", after, got, want)
 	}
 	write("a\nb\nc\n")

@@ -16,7 +16,7 @@ import (
 // A crash takes nodes down. A kill leaves their memory marks, and a power cut does not.
 type crashing func(*cluster, ...*node)
 
-func (c *cluster) inFlood(crash crashing, nodes ...*node) {
+func inFlood(c *cluster, crash crashing, nodes ...*node) {
 	c.clients.burst(func() { c.sleep(0.3, 0.8); crash(c, nodes...) })
 }
 
@@ -24,10 +24,10 @@ func (c *cluster) inFlood(crash crashing, nodes ...*node) {
 func heirs(c *cluster) {
 	only := func(first ...*node) { c.start(first...); c.long(); c.start(c.everyone()...) }
 	c.inTurn(
-		func(n []*node) { c.inFlood((*cluster).kill, c.everyone()...); only(n[2:]...) },
+		func(n []*node) { inFlood(c, (*cluster).kill, c.everyone()...); only(n[2:]...) },
 		func(n []*node) { // Of the three that saved the last entries, only one comes back.
 			c.kill(n[3], n[4])
-			c.inFlood((*cluster).kill, n[:3]...)
+			inFlood(c, (*cluster).kill, n[:3]...)
 			only(n[c.random.IntN(3)], n[3], n[4])
 		},
 		func(n []*node) {
@@ -55,7 +55,7 @@ func blackout(c *cluster) {
 			harm := both(one(c, victims[0]), other(c, victims[1]))
 			c.sleep(1, 1.5)
 			defer c.unsound("disk not intact", victims...)()
-			c.inFlood((*cluster).powerOff, c.everyone()...)
+			inFlood(c, (*cluster).powerOff, c.everyone()...)
 			harm()
 			c.start(c.everyone()...)
 			began := c.now()
@@ -85,10 +85,10 @@ func (c *cluster) resume(promise string) {
 func waits(c *cluster) {
 	wait := func(present []*node, end func()) {
 		c.powerless("P144", func() {
-			logged := c.listen(present[0])
+			logged := listen(c, present[0])
 			c.start(present...)
 			c.sleep(4, 4)
-			c.saysWhy(present[0], logged)
+			saysWhy(c, present[0], logged)
 		})
 		end()
 		c.long()
@@ -96,25 +96,25 @@ func waits(c *cluster) {
 	}
 	c.inTurn(
 		func(n []*node) {
-			c.inFlood((*cluster).powerOff, n...)
+			inFlood(c, (*cluster).powerOff, n...)
 			wait(n[1:], func() { c.start(n[0]) })
 		},
 		func(n []*node) {
-			c.inFlood((*cluster).powerOff, n...)
+			inFlood(c, (*cluster).powerOff, n...)
 			defer c.unsound("disk not intact", n[0])()
 			wait(n[1:], func() { wipe(c, n[0])(); c.start(n[0]) })
 			c.settle()
 		},
 		func(n []*node) { // Two are heirs, and the third has rebooted.
 			c.kill(n[3], n[4])
-			c.inFlood((*cluster).powerOff, n[:3]...)
+			inFlood(c, (*cluster).powerOff, n[:3]...)
 			wait(n[2:], func() { c.resume("P144") })
 		},
 	)
 }
 
 // saysWhy looks for the cause of a wait wherever an operator or a client would.
-func (c *cluster) saysWhy(n *node, logged func(words string, limit Time) bool) {
+func saysWhy(c *cluster, n *node, logged func(words string, limit Time) bool) {
 	const remedy = "resume"
 	c.probe("P144", c.await(5*time.Second, []*node{n}, waitsFor("voter_away")), "/v1/status gives no cause: %+v", n.status.Load().Waiting)
 	c.probe("P144", logged("recovery.waiting", 5*time.Second), "node %v has not logged that it waits", n)
@@ -167,13 +167,13 @@ func restoredMachines(c *cluster) {
 			}
 			c.kill(c.relay())
 			heal := c.isolate(behind...)
-			unveil := c.noWitnesses(behind...)
+			unveil := noWitnesses(c, behind...)
 			behindBy(c, behind...)
 			thaw()
-			c.saveAt(c.leaderAmong(n[:3]))
-			c.inFlood(holdersBy, n[:3]...)
+			saveAt(c, leaderAmong(c, n[:3]))
+			inFlood(c, holdersBy, n[:3]...)
 			both(restores...)()
-			unveil = both(unveil, c.noWitnesses(victims...))
+			unveil = both(unveil, noWitnesses(c, victims...))
 			c.powerless("P147", func() {
 				heal()
 				c.start(slices.Concat(victims, behind)...)
@@ -203,7 +203,7 @@ func restoredMachines(c *cluster) {
 }
 
 // leaderAmong waits for one of these to lead.
-func (c *cluster) leaderAmong(nodes []*node) *node {
+func leaderAmong(c *cluster, nodes []*node) *node {
 	for range 10 {
 		if n := c.ranked()[0]; slices.Contains(nodes, n) {
 			return n
@@ -256,7 +256,7 @@ func copiedSeed(c *cluster) {
 	}
 	c.start(n...)
 	c.settle(n...)
-	c.mustSave("the restored cluster")
+	mustSave(c, "the restored cluster")
 	empty()
 	for _, each := range n {
 		for want, flags := range map[int][]string{1: {"--seed", "copied.seed"}, 2: nil} {
@@ -272,7 +272,7 @@ func copiedSeed(c *cluster) {
 	c.probe("P148", code != 0, "five empty machines with copied configs saved an append: %s", out)
 }
 
-func (c *cluster) mustSave(who string) {
+func mustSave(c *cluster, who string) {
 	if out, code := c.command(20*time.Second, "x\n", "append", "--addr", c.addr(), "--stream", "s1"); code != 0 {
 		panic(unstaged(who + " saved nothing: " + out))
 	}
@@ -292,7 +292,7 @@ func unsealed(c *cluster) {
 	for _, victim := range victims {
 		victim.system.say("hold", 1)
 	}
-	c.saveAt(n[0]) // Its seal is the one that hangs.
+	saveAt(c, n[0]) // Its seal is the one that hangs.
 	time.Sleep(100 * time.Millisecond)
 	last := c.newAppend("last-write", 100, "s1")
 	if c.web().append(n[0], last, 500*time.Millisecond).Outcome != Saved {
@@ -301,9 +301,9 @@ func unsealed(c *cluster) {
 	c.powerOff(n[:3]...)
 	_, value, _ := last.entry(0)
 	for _, victim := range victims {
-		c.flip(victim, value)
+		flip(c, victim, value)
 	}
-	unveil := c.noWitnesses(back...)
+	unveil := noWitnesses(c, back...)
 	c.powerless("P19", func() {
 		c.clients.hushed.Store(false)
 		c.start(back...)

@@ -37,10 +37,10 @@ func backups(c *cluster) {
 			thaw := c.freeze(victim)
 			restore := how(c, victim)
 			thaw()
-			c.saveAt(n[0])
+			saveAt(c, n[0])
 			crash(n[:3]...)
 			restore()
-			unveil := c.noWitnesses(back...)
+			unveil := noWitnesses(c, back...)
 			c.powerless("P85", func() { c.start(back...); c.sleep(5, 5) })
 			unveil()
 			c.start(c.everyone()...)
@@ -50,7 +50,7 @@ func backups(c *cluster) {
 }
 
 // saveAt ends the round unless the node saves an append soon.
-func (c *cluster) saveAt(n *node) *Append {
+func saveAt(c *cluster, n *node) *Append {
 	for range 5 {
 		if add := c.newAppend("probe", 100, "s1"); c.web().append(n, add, 3*time.Second).Outcome == Saved {
 			return add
@@ -71,7 +71,7 @@ func images(n *node) (restore func()) {
 
 // forgetAll has three replicas save some entries, and then takes those from all three. One machine is rolled back whole. The other
 // two lose only their data, so their anchors are all that knows. It gives what brings the true disks back.
-func (c *cluster) forgetAll(n []*node, how harm, save func()) (undo func()) {
+func forgetAll(c *cluster, n []*node, how harm, save func()) (undo func()) {
 	c.kill(n[3], n[4], c.relay())
 	thaw := c.freeze(n[:3]...)
 	harms := both(how(c, n[0]), how(c, n[1]), images(n[2]))
@@ -88,8 +88,8 @@ func objectors(c *cluster) {
 	defer c.span("void", 0, "")()
 	step := func(how harm) func([]*node) {
 		return func(n []*node) {
-			undo := c.forgetAll(n, how, func() { c.saveAt(n[0]) })
-			unveil := c.noWitnesses(n...)
+			undo := forgetAll(c, n, how, func() { saveAt(c, n[0]) })
+			unveil := noWitnesses(c, n...)
 			c.powerless("P78", func() { c.start(n...); c.long() })
 			c.kill(n...)
 			undo()
@@ -108,7 +108,7 @@ func unconfirmedResume(c *cluster) {
 	c.settle()
 	n := c.ranked()
 	before := n[0].status.Load().Unconfirmed
-	c.forgetAll(n, wipe, func() {
+	forgetAll(c, n, wipe, func() {
 		if out, code := c.command(20*time.Second, "doomed\n", "append", "--addr", c.addr(), "--stream", "s1"); code != 0 {
 			panic(unstaged(out))
 		}
@@ -165,9 +165,9 @@ func removedKey(c *cluster) {
 
 	// Two of the four are up. With the removed one they would be three of the former five.
 	ghost.disk.use(itsDisk)
-	entries := c.entriesOn(ghost)
+	entries := entriesOn(c, ghost)
 	c.during(c.down(n[2], n[3]), func() { c.powerless("P71", func() { exits("beside two that know"); c.sleep(2, 2) }) })
-	c.probe("P71", c.entriesOn(ghost) <= entries, "a removed replica was sent entries")
+	c.probe("P71", entriesOn(c, ghost) <= entries, "a removed replica was sent entries")
 	c.settle()
 	heal := c.isolate(ghost)
 	exits("after it was told, with nobody in reach")
@@ -176,7 +176,7 @@ func removedKey(c *cluster) {
 	heal()
 }
 
-func (c *cluster) entriesOn(n *node) int {
+func entriesOn(c *cluster, n *node) int {
 	out, _ := c.command(30*time.Second, "", "inspect", n.data(), "--entries")
 	return len(regexp.MustCompile(`(?m)^\{`).FindAllStringIndex(out, -1))
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // halt freezes a node, and waits until each of its threads has stopped.
-func (c *cluster) halt(n *node) (thaw func()) {
+func halt(c *cluster, n *node) (thaw func()) {
 	thaw = c.freeze(n)
 	for isRunning := true; isRunning; time.Sleep(time.Millisecond) {
 		isRunning = false
@@ -33,7 +33,7 @@ func (c *cluster) halt(n *node) (thaw func()) {
 
 // tryRevert takes a snapshot of a node, lets it go on for a moment, and puts back its memory and its files. The node is then frozen and cut off.
 // The kernel's tables cannot be put back, so clients are kept away, and it fails if the node has opened or closed anything.
-func (c *cluster) tryRevert(n, through *node) (thaw, heal func()) {
+func tryRevert(c *cluster, n, through *node) (thaw, heal func()) {
 	pid, leaders := n.process.Process.Pid, c.leaders()
 	memory := keeper(pid, "memory")
 	mount, err := os.Open(n.disk.mount)
@@ -41,14 +41,14 @@ func (c *cluster) tryRevert(n, through *node) (thaw, heal func()) {
 	defer mount.Close()
 	memory.say("prepare") // A leader that stands still for 0.6 s is replaced.
 	must(unix.Syncfs(int(mount.Fd())))
-	thaw = c.halt(n)
+	thaw = halt(c, n)
 	memory.say("save")
 	must(unix.Syncfs(int(mount.Fd())))
 	files, image := openFiles(pid), n.disk.snapshot()
 	thaw()
-	c.saveAt(through)
+	saveAt(c, through)
 	c.sleep(0.5, 0.5) // For its peers to hear it.
-	thaw = c.halt(n)
+	thaw = halt(c, n)
 	if openFiles(pid) != files || c.leaders() != leaders {
 		c.note("no revert, with %d new leaders. %s", c.leaders()-leaders, difference(files, openFiles(pid)))
 		thaw()
@@ -80,7 +80,7 @@ func (c *cluster) leaders() int {
 }
 
 // revert does that to the replica of this rank, and gives the ranking.
-func (c *cluster) revert(rank int) (n []*node, thaw, heal func()) {
+func revert(c *cluster, rank int) (n []*node, thaw, heal func()) {
 	if runtime.GOARCH != "amd64" {
 		panic(unstaged("memory is reverted only on amd64"))
 	}
@@ -89,7 +89,7 @@ func (c *cluster) revert(rank int) (n []*node, thaw, heal func()) {
 		n = c.ranked()
 		unhide := c.rule(true, "output ip daddr "+n[rank].ip, "input ip saddr "+n[rank].ip)
 		c.sleep(3, 3) // It closes some of its clients' connections meanwhile.
-		thaw, heal = c.tryRevert(n[rank], n[4])
+		thaw, heal = tryRevert(c, n[rank], n[4])
 		if unhide(); thaw != nil {
 			n[rank].mayExit.Store(true)
 			return n, thaw, heal
@@ -102,7 +102,7 @@ func (c *cluster) revert(rank int) (n []*node, thaw, heal func()) {
 func reverted(c *cluster) {
 	defer c.span("void", 0, "")()
 	for _, rank := range []int{1, 0} {
-		n, thaw, heal := c.revert(rank)
+		n, thaw, heal := revert(c, rank)
 		victim := n[rank]
 		c.kill(without(n[:3], victim)...)
 		c.powerless("P68", func() { heal(); thaw(); c.sleep(4, 4) })
@@ -120,7 +120,7 @@ func reverted(c *cluster) {
 func revertedLeader(c *cluster) {
 	defer c.span("void", 0, "")()
 	for _, megabytes := range []int{0, 250} {
-		n, thaw, heal := c.revert(0)
+		n, thaw, heal := revert(c, 0)
 		thaw()
 		count(20, 20, func(int) bool {
 			return c.web().append(n[0], c.newAppend("reverted", 777, "s1"), time.Second).Outcome == Saved

@@ -26,7 +26,7 @@ func forking(c *cluster) {
 	c.kill(append([]*node{c.relay()}, behind...)...)
 	inform := nothing
 	if c.Fork == "holder" {
-		inform = c.keepInTheDark(holder, leader, victim)
+		inform = keepInTheDark(c, holder, leader, victim)
 	}
 	thaw()
 	c.clients.burst(func() { time.Sleep(550 * time.Millisecond) })
@@ -43,13 +43,13 @@ func forking(c *cluster) {
 	}()
 	unveil := nothing
 	if c.plan.noWitness {
-		unveil = c.noWitnesses(append([]*node{holder}, back...)...)
+		unveil = noWitnesses(c, append([]*node{holder}, back...)...)
 	}
 	switch c.Fork {
 	case "holder":
 		var mend func()
 		if c.plan.far {
-			c.spread([]*node{leader, victim}, behind, []*node{holder, c.relay()})
+			spread(c, []*node{leader, victim}, behind, []*node{holder, c.relay()})
 			mend = c.slowDisk(holder, 150*time.Millisecond)
 		} else {
 			mend = c.throttle(holder, "20mbit", false)
@@ -87,7 +87,7 @@ func forking(c *cluster) {
 
 // keepInTheDark lets only the log itself reach the holder. That comes on the leader's busiest connection. The others
 // carry word of how far the victim has come, by which the holder would expose the rollback as soon as it returned.
-func (c *cluster) keepInTheDark(holder, leader, victim *node) (undo func()) {
+func keepInTheDark(c *cluster, holder, leader, victim *node) (undo func()) {
 	out, err := exec.Command("ip", "netns", "exec", fmt.Sprint("n", leader.slot), "ss", "-tinHO", "dst", holder.peer()).Output()
 	must(err)
 	port, most := "", 0
@@ -131,17 +131,17 @@ func setAside(n *node) bool {
 }
 
 // noWitnesses keeps Go clients, which carry proofs of commits, from some nodes. Kafka and HTTP clients still reach them.
-func (c *cluster) noWitnesses(nodes ...*node) (undo func()) {
+func noWitnesses(c *cluster, nodes ...*node) (undo func()) {
 	return c.rule(true, "output ip daddr "+ips(nodes)+" tcp dport 7100")
 }
 
 // flippedBit has three replicas save one last append. One of them then starts with a bit of it flipped, beside the two
 // that never had it. Four disks are intact, so those three must wait.
 func flippedBit(crash func(*cluster, ...*node)) func(*cluster) {
-	return func(c *cluster) { c.flipLastWrite(crash) }
+	return func(c *cluster) { flipLastWrite(c, crash) }
 }
 
-func (c *cluster) flipLastWrite(crash func(*cluster, ...*node)) {
+func flipLastWrite(c *cluster, crash func(*cluster, ...*node)) {
 	defer c.span("void", 0, "")()
 	n := c.ranked()
 	victim, behind := n[2], n[3:]
@@ -160,8 +160,8 @@ func (c *cluster) flipLastWrite(crash func(*cluster, ...*node)) {
 	}
 	crash(c, n[:3]...)
 	_, value, _ := last.entry(0)
-	c.flip(victim, value)
-	unveil := c.noWitnesses(n[2:]...)
+	flip(c, victim, value)
+	unveil := noWitnesses(c, n[2:]...)
 	c.powerless("P19", func() {
 		c.clients.hushed.Store(false)
 		c.start(n[2:]...)
@@ -173,7 +173,7 @@ func (c *cluster) flipLastWrite(crash func(*cluster, ...*node)) {
 }
 
 // flip changes one bit of a value in a stopped node's log.
-func (c *cluster) flip(n *node, value []byte) {
+func flip(c *cluster, n *node, value []byte) {
 	c.fault("damage", n)
 	paths, _ := filepath.Glob(n.data() + "/*.segment")
 	for _, path := range paths {
@@ -207,7 +207,7 @@ func removed(c *cluster) {
 	c.sleep(1.5, 2)
 	c.kill(old[:2]...)
 	restore()
-	heal := both(c.isolate(old...), c.noWitnesses(old...))
+	heal := both(c.isolate(old...), noWitnesses(c, old...))
 	c.start(old...)
 	ghost.mayExit.Store(true)
 	c.long()
@@ -247,7 +247,7 @@ func double(c *cluster) {
 		sh("ip rule add iif v%d lookup 7", w.slot)
 	}
 	heal := both(part(second, west...), part(old, east...), part(west[0], east...), part(west[1], east...),
-		c.noWitnesses(append(east, second)...))
+		noWitnesses(c, append(east, second)...))
 	second.mayExit.Store(true)
 	reconnect()
 	c.long()
@@ -283,7 +283,7 @@ func displaced(c *cluster) {
 	c.sleep(2, 2)
 	c.kill(second)
 	sh("ip route del %s/32", old.ip)
-	says := c.listen(old)
+	says := listen(c, old)
 	reconnect()
 	told := says("another process has been admitted as this replica", 20*time.Second)
 	c.sleep(1, 1)
@@ -359,7 +359,7 @@ func threeBits(c *cluster) {
 	c.sleep(0.1, 0.1) // For the leader to sync whatever it has sent.
 	c.kill(n[0])
 	for i, value := range values {
-		c.flip(n[1+i], value)
+		flip(c, n[1+i], value)
 	}
 	c.start(n...)
 	c.settle()

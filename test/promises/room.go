@@ -13,7 +13,7 @@ import (
 )
 
 // shrink leaves so many bytes free on some disks.
-func (c *cluster) shrink(free int64, nodes ...*node) {
+func shrink(c *cluster, free int64, nodes ...*node) {
 	c.fault("smaller disk", nodes...)
 	for _, n := range nodes {
 		sh("fallocate -l %d %s/ballast.small", freeBytes(n)-free, n.disk.mount)
@@ -25,7 +25,7 @@ func (c *cluster) shrink(free int64, nodes ...*node) {
 func unevenDisks(c *cluster) {
 	defer c.span("void", 0, "")()
 	hog := c.web()
-	hog.user, hog.secret = "hog", c.addUser("hog", "--append", "*")
+	hog.user, hog.secret = "hog", addUser(c, "hog", "--append", "*")
 	c.clients.hushed.Store(true)
 	defer c.clients.hushed.Store(false)
 	n := c.ranked()
@@ -38,13 +38,13 @@ func unevenDisks(c *cluster) {
 		}
 		c.settle()
 	}
-	c.shrink(30e6, n[3:]...)
+	shrink(c, 30e6, n[3:]...)
 	refused := count(60, 1, func(int) bool { return isRefused() })
 	c.probe("P119", refused == 0, "a user was refused %d times for the disks of a minority", refused)
 	roomAgain(n[3:]...)
 
 	c.handover(n[0])
-	c.shrink(120e6, n[2:]...)
+	shrink(c, 120e6, n[2:]...)
 	for tries := 0; !isRefused(); tries++ {
 		if tries > 300 {
 			panic(unstaged("the user was never refused"))
@@ -161,7 +161,7 @@ func backlog(c *cluster) {
 	defer log.Close()
 	c.appendNative(log, c.newAppend("probe", 10, "s1"), 10*time.Second)
 	var sent []*Append
-	c.during(c.slowDisks(250*time.Millisecond), func() {
+	c.during(slowDisks(c, 250*time.Millisecond), func() {
 		for until := c.now() + 8*time.Second; c.now() < until; time.Sleep(10 * time.Millisecond) {
 			for range 100 {
 				sent = append(sent, c.newAppend("backlog", 1000, "bulk"))

@@ -58,7 +58,7 @@ func loneFrame(c *cluster) {
 	c.during(c.span("void", 0, ""), func() {
 		c.clients.hushed.Store(true)
 		c.sleep(2, 2)
-		c.lone = c.saveAt(c.ranked()[0])
+		c.lone = saveAt(c, c.ranked()[0])
 		c.sleep(0.3, 0.3)
 		c.clients.hushed.Store(false)
 	})
@@ -77,7 +77,7 @@ func givingUp(c *cluster) {
 	ruinAll := func() {
 		c.kill(n...)
 		for _, each := range n {
-			c.flip(each, value)
+			flip(c, each, value)
 		}
 		c.start(n...)
 		for began := c.now(); ; c.sleep(0.5, 0.5) {
@@ -95,7 +95,7 @@ func givingUp(c *cluster) {
 	out, code := c.command(20*time.Second, "", "give-up", "--addr", c.addr())
 	c.note("give-up without its flag: exit %d: %s", code, out)
 	c.kill(n[0])
-	c.flip(n[0], append(value[:len(value)-1:len(value)-1], value[len(value)-1]^1)) // So one copy is whole again.
+	flip(c, n[0], append(value[:len(value)-1:len(value)-1], value[len(value)-1]^1)) // So one copy is whole again.
 	c.start(n[0])
 	mended := c.await(30*time.Second, n, c.fit)
 	for _, at := range n {

@@ -64,7 +64,7 @@ func seeds(c *cluster) {
 	c.probe("P108", strings.Contains(out, "UNUSED"), "restore does not list the segments behind a hole: %s", out)
 }
 
-func (c *cluster) startWithArchive(has bool) {
+func startWithArchive(c *cluster, has bool) {
 	c.plan.archive = has
 	for _, n := range c.replicas() {
 		c.configure(n, c.plan.settings)
@@ -84,7 +84,7 @@ func lastCopy(c *cluster) {
 	for _, each := range n {
 		earlier = append(earlier, images(each))
 	}
-	c.startWithArchive(true)
+	startWithArchive(c, true)
 	var object string
 	for least := 1; object == "" || !strings.Contains(contents(object), string(value)); least++ {
 		object = archived("archive", c.id, least)[least-1]
@@ -94,9 +94,9 @@ func lastCopy(c *cluster) {
 	sh("rm -rf archive/.anchors")
 	before := contents(object)
 	for _, each := range n {
-		c.flip(each, value)
+		flip(c, each, value)
 	}
-	c.startWithArchive(false)
+	startWithArchive(c, false)
 	log := c.connect("", 2*time.Second)
 	defer log.Close()
 	for began, out := c.now(), ""; strings.Count(out, "cannot find") < len(n); c.sleep(0.5, 0.5) {
@@ -110,7 +110,7 @@ func lastCopy(c *cluster) {
 	c.mustCommand("give-up", "--addr", c.addr(), "--lose-acknowledged-appends")
 	c.settle(n...)
 	c.kill(n...)
-	c.startWithArchive(true)
+	startWithArchive(c, true)
 	tried := c.await(30*time.Second, n[:1], func(*node, *status) bool {
 		return count(len(n), 1, func(i int) bool { return strings.Contains(contents(n[i-1].log()), "last copy") }) > 0
 	})

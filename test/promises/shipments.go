@@ -53,7 +53,7 @@ type shipper struct {
 
 func shipments(c *cluster) {
 	var ids, streams atomic.Int64
-	c.underClients(func(l *load) {
+	underClients(c, func(l *load) {
 		l.write("id", 256, func(a *actor) { a.floodIDs(&ids) })
 		l.write("name", 2, func(a *actor) { a.floodNames(&streams) })
 		l.write("parcel", 12, (*actor).ship)
@@ -69,16 +69,16 @@ func shipments(c *cluster) {
 		until(&streams, floodStreams/3)
 		topicFaults(c)
 		c.ruin(damageRows, nothing, c.ranked()[:2]...)
-		c.emptyEach()
+		emptyEach(c)
 		until(&streams, floodStreams*2/3)
 	})
 	if files, _ := filepath.Glob(c.ranked()[0].data() + "/rows-*"); len(files) == 0 {
 		panic(unstaged("no row left memory"))
 	}
-	c.revisit()
+	revisit(c)
 	if c.plan.archive {
-		c.restoreAll()
-		c.revisit()
+		restoreAll(c)
+		revisit(c)
 	}
 }
 
@@ -140,7 +140,7 @@ func (a *actor) ship() {
 }
 
 // revisit has each parcel read, and appended to as if it were new and as it is.
-func (c *cluster) revisit() {
+func revisit(c *cluster) {
 	var taken atomic.Int64
 	c.clients.spawn(context.Background(), &c.clients.writers, "revisit", 16, func(a *actor) {
 		s, done := a.newShipper()

@@ -108,7 +108,7 @@ func (s *stranger) save(entries, size int) {
 }
 
 // lure gives a Go client that has used the cluster. While it is lured, each of its calls leads to the stranger.
-func (c *cluster) lure() (log *client.Client, lead func(to *stranger)) {
+func lure(c *cluster) (log *client.Client, lead func(to *stranger)) {
 	var target atomic.Pointer[stranger]
 	log, err := client.New(client.Config{
 		Addrs: c.addresses((*node).native), TLS: c.tls, User: c.user, Password: c.secret,
@@ -144,8 +144,8 @@ func (c divertedConn) Write(b []byte) (int, error) {
 }
 
 // keepsToItsOwn leads a client to the stranger, where it must neither save nor read.
-func (c *cluster) keepsToItsOwn(promise string, s *stranger) {
-	log, lead := c.lure()
+func keepsToItsOwn(c *cluster, promise string, s *stranger) {
+	log, lead := lure(c)
 	defer log.Close()
 	lead(s)
 	c.appendNative(log, c.forbidden(promise, 10, "s1"), 2*time.Second)
@@ -170,7 +170,7 @@ func foundedTwice(c *cluster) {
 	second.start()
 	second.save(20, 10)
 	heal()
-	c.keepsToItsOwn("P69", second)
+	keepsToItsOwn(c, "P69", second)
 	why, goesOn := attempt(func() { second.save(20, 10) })
 	c.probe("P69", goesOn, "the second log did not ignore the first: %s", why)
 
@@ -219,12 +219,12 @@ func archived(dir, cluster string, least int) []string {
 const elsewhere, successorID, rehearsalID = "0123456789abcdef", "5eed0123456789ab", "5eed7e5701234567"
 
 // saysSuperseded answers at a dead member's address, under a key of this cluster that names this forebear.
-func (c *cluster) saysSuperseded(at *node, cluster, forebear string) (stop func()) {
+func saysSuperseded(c *cluster, at *node, cluster, forebear string) (stop func()) {
 	c.fault("impostor", at)
 	s := c.stranger("key", cluster, at)
 	s.forebear = forebear
 	s.configure()
-	return c.answerAt(at, keyIn("setup/key"), func(conn *tls.Conn) {
+	return answerAt(c, at, keyIn("setup/key"), func(conn *tls.Conn) {
 		conn.Read(make([]byte, 4096))
 		conn.Write(superseded())
 		time.Sleep(200 * time.Millisecond)
@@ -253,12 +253,12 @@ func rehearsals(c *cluster) {
 	for _, s := range []*stranger{c.stranger("rehearsal", c.id, dead).rehearse(), c.stranger("unrelated", elsewhere, dead).found()} {
 		s.start()
 		s.save(3, 10)
-		c.keepsToItsOwn("P70", s)
+		keepsToItsOwn(c, "P70", s)
 		goOn("P70", "the cluster "+s.name)
 		s.stop()
 	}
-	c.during(c.saysSuperseded(dead, successorID, elsewhere), func() { goOn("P88", "the successor of another cluster") })
-	c.during(c.saysSuperseded(dead, rehearsalID, ""), func() { goOn("P70", "a rehearsal's key") })
+	c.during(saysSuperseded(c, dead, successorID, elsewhere), func() { goOn("P88", "the successor of another cluster") })
+	c.during(saysSuperseded(c, dead, rehearsalID, ""), func() { goOn("P70", "a rehearsal's key") })
 	c.start(dead)
 }
 
@@ -269,7 +269,7 @@ func lastRehearsal(c *cluster) {
 	c.kill(n[4])
 	n[0].mayExit.Store(true)
 	c.kill(n[1], n[2], n[3], c.relay())
-	c.during(c.saysSuperseded(n[4], successorID, c.id), func() {
+	c.during(saysSuperseded(c, n[4], successorID, c.id), func() {
 		select {
 		case <-n[0].exited:
 		case <-time.After(15 * time.Second):

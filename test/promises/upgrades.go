@@ -19,12 +19,12 @@ const firstRelease, secondRelease, thirdRelease, fourthRelease = "a6f969f", "373
 
 func earlierProgram(commit string) string { return os.Getenv("EARLIER") + "/tideline-" + commit }
 
-func (c *cluster) beginWith(commit string) {
+func beginWith(c *cluster, commit string) {
 	c.upgraded = make(chan struct{})
 	c.program = earlierProgram(commit)
 }
 
-func (c *cluster) install(program string, nodes ...*node) {
+func install(c *cluster, program string, nodes ...*node) {
 	for _, n := range nodes {
 		n.program = program
 		c.configure(n, c.plan.settings)
@@ -51,7 +51,7 @@ func upgrade(c *cluster) {
 	}
 	c.powerOff(c.everyone()...)
 	c.archivedEarlier = archived("archive", c.id, 1)
-	c.install(present, n[2:]...)
+	install(c, present, n[2:]...)
 	must(exec.Command(present, "mark-archive", "--config", n[2].config()).Run()) // The first release left no marker.
 	late := append(n[:2:2], c.relay())
 	mend := c.unsound("not upgraded", late...)
@@ -62,7 +62,7 @@ func upgrade(c *cluster) {
 	c.probe("P54", namesAVersion(contents(n[0].log())+contents(n[2].log())), "neither of two peers of different versions said so")
 	for _, old := range late {
 		c.stop(old)
-		c.install(present, old)
+		install(c, present, old)
 		c.start(old)
 	}
 	c.settle()
@@ -87,7 +87,7 @@ func orderlyUpgrade(c *cluster) {
 		c.stop(n)
 	}
 	c.program = present
-	c.install(present, c.everyone()...)
+	install(c, present, c.everyone()...)
 	c.start(c.everyone()...)
 	c.settle()
 	resume()
@@ -159,13 +159,13 @@ func otherVersions(c *cluster) {
 	undo()
 
 	// An earlier program of another format must refuse the directory. Whatever it does, the present one goes on.
-	c.install(earlierProgram(c.plan.earlier), n)
+	install(c, earlierProgram(c.plan.earlier), n)
 	refused := c.refuses(n, "an upgraded directory, at the earlier program,", namesAVersion)
 	c.probe("P54", refused || c.plan.earlier != firstRelease, "%s served from an upgraded directory", firstRelease)
 	if c.plan.earlier == secondRelease {
 		c.probe("P72", refused, "%s served from an upgraded directory", c.plan.earlier)
 	}
-	c.install(c.program, n)
+	install(c, c.program, n)
 	c.start(n)
 	c.settle()
 	out, code := c.command(time.Minute, "", "verify", "--addr", c.addr())
@@ -187,8 +187,8 @@ func twoSurvivors(c *cluster) {
 	if len(values) < 10 {
 		panic(unstaged("the log has too little to damage"))
 	}
-	c.flip(n[0], values[9])
-	c.flip(n[1], values[0])
+	flip(c, n[0], values[9])
+	flip(c, n[1], values[0])
 	both(wipe(c, n[2]), wipe(c, n[3]))()
 	ghost := n[4] // It was taken for lost, and is no member of the new cluster.
 	c.lock.Lock()
@@ -204,7 +204,7 @@ func twoSurvivors(c *cluster) {
 		os.Remove("forced.seed")
 	}
 	c.probe("P53", fingerprint(n[0].data()) == before, "force-restart changed the survivor")
-	kept := c.reseed(append(rescue, "--with", n[1].data())...)
+	kept := reseed(c, append(rescue, "--with", n[1].data())...)
 	c.probe("P53", kept >= len(c.Final), "two survivors held %d entries between them, and the rescue kept %d", len(c.Final), kept)
 
 	c.start(ghost)

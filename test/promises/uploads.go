@@ -18,7 +18,7 @@ import (
 const slowFill = "segment_mb = 1\nretain_mb = 24\nfill_mb_s = 1"
 
 // backlogged lets many segments wait for a slow archive, and has something happen while they go up.
-func (c *cluster) backlogged(write, meanwhile func()) {
+func backlogged(c *cluster, write, meanwhile func()) {
 	c.fault("archive away")
 	sh("mv archive archive.away")
 	write()
@@ -46,7 +46,7 @@ func (c *cluster) objects(cluster string) (names []string) {
 }
 
 // emptyEach wipes every replica in turn, each as soon as the one before has a vote again. It counts those that were not yet whole.
-func (c *cluster) emptyEach() (early int) {
+func emptyEach(c *cluster) (early int) {
 	for _, n := range c.ranked() {
 		mend := c.unsound("disk not intact", n)
 		c.kill(n)
@@ -66,13 +66,13 @@ func (c *cluster) emptyEach() (early int) {
 
 func uploads(c *cluster) {
 	write := func() { largeEntries(c) }
-	c.backlogged(write, func() { c.during(c.down(c.ranked()[:2]...), c.short) })
-	c.backlogged(write, func() { c.during(c.freeze(c.ranked()[1:3]...), c.long) })
-	c.backlogged(write, func() { c.powerOff(c.everyone()...); c.start(c.everyone()...) })
+	backlogged(c, write, func() { c.during(c.down(c.ranked()[:2]...), c.short) })
+	backlogged(c, write, func() { c.during(c.freeze(c.ranked()[1:3]...), c.long) })
+	backlogged(c, write, func() { c.powerOff(c.everyone()...); c.start(c.everyone()...) })
 	c.settle()
-	c.backlogged(write, func() { c.emptyEach() })
+	backlogged(c, write, func() { emptyEach(c) })
 	c.await(30*time.Second, c.replicas(), func(_ *node, s *status) bool { return s.Archive.Lag < 5 })
-	if c.emptyEach() == 0 {
+	if emptyEach(c) == 0 {
 		panic(unstaged("no replica was admitted early"))
 	}
 }
@@ -86,10 +86,10 @@ func expiringArchive(c *cluster) {
 	for i, n := range c.replicas() {
 		if i == len(c.replicas())-1 {
 			c.sleep(3, 3)
-			c.keepsTheStart("while one voter keeps the whole archive", c.replicas()...)
+			keepsTheStart(c, "while one voter keeps the whole archive", c.replicas()...)
 			c.restart(n, settings+"\narchive_retain_hours = 1")
 			c.sleep(3, 3)
-			c.keepsTheStart("while one voter keeps an hour of it", c.replicas()...)
+			keepsTheStart(c, "while one voter keeps an hour of it", c.replicas()...)
 		}
 		c.restart(n, settings)
 	}
@@ -108,10 +108,10 @@ func expiringArchive(c *cluster) {
 		}
 	})
 	for _, fault := range []func(n []*node){
-		func(n []*node) { c.backlogged(c.long, func() { c.during(c.down(n[0], n[1]), c.short) }) },
+		func(n []*node) { backlogged(c, c.long, func() { c.during(c.down(n[0], n[1]), c.short) }) },
 		func(n []*node) { c.during(c.down(n[3], n[4]), c.long); c.during(c.isolate(n[0]), c.short) },
 		func(n []*node) { c.powerOff(n...); c.start(n...) },
-		func([]*node) { c.emptyEach() },
+		func([]*node) { emptyEach(c) },
 	} {
 		fault(c.ranked())
 		c.settle(c.replicas()...)
@@ -129,15 +129,15 @@ func expiringArchive(c *cluster) {
 		panic(unstaged("the archive lags"))
 	}
 	var thaw func()
-	c.backlogged(c.long, func() { thaw = c.freeze(c.ranked()[1]); c.sleep(0, 0.5); c.powerOff(c.replicas()...) })
+	backlogged(c, c.long, func() { thaw = c.freeze(c.ranked()[1]); c.sleep(0, 0.5); c.powerOff(c.replicas()...) })
 	thaw()
 	stop()
 	writers.Wait()
-	c.restoreAfterUploads(int64(end.Index), settings, &saved)
+	restoreAfterUploads(c, int64(end.Index), settings, &saved)
 }
 
 // restoreAfterUploads empties every disk. The archive must then give at least so many entries, unless an object is taken away.
-func (c *cluster) restoreAfterUploads(archived int64, settings string, saved *sync.Map) {
+func restoreAfterUploads(c *cluster, archived int64, settings string, saved *sync.Map) {
 	for _, n := range c.replicas() {
 		wipe(c, n)()
 	}

@@ -69,9 +69,9 @@ type withheld struct{ store.Archive }
 func (withheld) Get(string, int64, int) ([]byte, error) { return nil, errNeedsArchive }
 
 func (f *Feed) serveCold() {
-	f.watchRebuilds()
+	f.rebuilding.watch()
 	f.advanceReplays()
-	f.advanceConvoy()
+	f.convoy.advance()
 	f.serveLane(&f.disk)
 	f.serveLane(&f.archive)
 	v := &f.vigil
@@ -157,7 +157,7 @@ func (f *Feed) startCold(r *read, l *lane) {
 	if inArchive {
 		batches = min(batches, leastStride<<r.stride)
 	}
-	if f.convoyIsComingFor(r) {
+	if f.convoy.isComingFor(r) {
 		batches = 1 // It needs only to be kept alive, and with more it would stay just ahead, at the convoy's expense.
 	}
 	l.serving, r.coldSince = append(l.serving, r), f.state.Cleaning.Erasures.Collected
@@ -301,7 +301,7 @@ func (f *Feed) endErrand(e *errand, last *result) {
 	case r.closed:
 	case errors.Is(last.err, errNeedsArchive):
 		f.waitForArchive(r)
-	case last.err != nil && f.worksAround(r, last.err):
+	case last.err != nil && f.rebuilding.worksAround(r, last.err):
 	default:
 		r.inArchive = e.usedArchive
 		f.deliver(r, last.entries, last.err)

@@ -28,6 +28,7 @@ const (
 //
 // It only saves work. A read that misses a stretch is served like any other.
 type convoy struct {
+	*Feed
 	stretches []*stretch // Oldest first.
 	loads     int        // Stretches that are being read. A second is started only if the first hangs.
 	trail     trail
@@ -57,22 +58,22 @@ type usage struct {
 	entries int64
 }
 
-func (f *Feed) noteUsage(r *read, bytes, batches int64, spanned wire.Index) {
-	r.usage.cost += bytes + batches*int64(f.config.ChunkBytes)/seeksPerChunk - r.usage.cost/8
+func (c *convoy) noteUsage(r *read, bytes, batches int64, spanned wire.Index) {
+	r.usage.cost += bytes + batches*int64(c.config.ChunkBytes)/seeksPerChunk - r.usage.cost/8
 	r.usage.entries += int64(spanned) - r.usage.entries/8
 }
 
 // expectUsage gives a new read a first estimate, from its streams' share of the whole log.
-func (f *Feed) expectUsage(r *read) {
+func (c *convoy) expectUsage(r *read) {
 	const entries = 1024
 	var own int64
 	for _, s := range r.subscriptions {
-		if (s.stream != "" || r.wholeLog) && f.state.Knows(s.stream) {
-			own += int64(f.state.Stream(s.stream).End.Offset)
+		if (s.stream != "" || r.wholeLog) && c.state.Knows(s.stream) {
+			own += int64(c.state.Stream(s.stream).End.Offset)
 		}
 	}
-	entryCost := f.meanEntryBytes() + int64(f.config.ChunkBytes/seeksPerChunk)
-	r.usage = usage{cost: entries * own / max(1, int64(f.state.Entries())) * entryCost, entries: entries}
+	entryCost := c.meanEntryBytes() + int64(c.config.ChunkBytes/seeksPerChunk)
+	r.usage = usage{cost: entries * own / max(1, int64(c.state.Entries())) * entryCost, entries: entries}
 }
 
 // demand is at most fullScan, because batches that lie close together are read together.
@@ -85,118 +86,111 @@ func (r *read) demand(entryBytes int64) int64 {
 }
 
 // meanEntryBytes is how much log there is for each entry.
-func (f *Feed) meanEntryBytes() int64 {
-	end := f.state.LogID.End
-	logBytes := int64(end.Segment())*int64(f.config.SegmentBytes) + end.Within()
-	return max(1, logBytes/max(1, int64(f.state.Entries())))
+func (c *convoy) meanEntryBytes() int64 {
+	end := c.state.LogID.End
+	logBytes := int64(end.Segment())*int64(c.config.SegmentBytes) + end.Within()
+	return max(1, logBytes/max(1, int64(c.state.Entries())))
 }
 
 // stretchEntries is about how many entries a stretch holds.
-func (f *Feed) stretchEntries() wire.Index {
-	return wire.Index(max(1, int64(stretchChunks*f.config.ChunkBytes)/f.meanEntryBytes()))
+func (c *convoy) stretchEntries() wire.Index {
+	return wire.Index(max(1, int64(stretchChunks*c.config.ChunkBytes)/c.meanEntryBytes()))
 }
 
-func (f *Feed) advanceConvoy() {
-	c := &f.convoy
-	if c.loads == 0 && f.now-c.loadedAt > f.config.Patience {
+func (c *convoy) advance() {
+	if c.loads == 0 && c.now-c.loadedAt > c.config.Patience {
 		c.stretches = nil
 	}
-	if !f.convoyIsPrompt() {
-		f.dismissBoarding()
+	if !c.isPrompt() {
+		c.dismissBoarding()
 	}
-	f.loadNextStretch(nil)
+	c.loadNextStretch(nil)
 }
 
-// convoyIsPrompt reports whether a stretch is being read, and is not yet late.
-func (f *Feed) convoyIsPrompt() bool {
-	return f.convoy.loads > 0 && f.now-f.convoy.startedAt < f.config.Patience/3
+// isPrompt reports whether a stretch is being read, and is not yet late.
+func (c *convoy) isPrompt() bool {
+	return c.loads > 0 && c.now-c.startedAt < c.config.Patience/3
 }
 
-// convoyIsComingFor reports whether a convoy is under way a little behind a read.
-func (f *Feed) convoyIsComingFor(r *read) bool {
-	c := &f.convoy
-	return f.convoyIsPrompt() && r.standsIn(c.from, c.to+nearStretches*(c.to-c.from))
+// isComingFor reports whether a convoy is under way a little behind a read.
+func (c *convoy) isComingFor(r *read) bool {
+	return c.isPrompt() && r.standsIn(c.from, c.to+nearStretches*(c.to-c.from))
 }
 
 // waitForDisk queues a read whose next entries are not in memory.
-func (f *Feed) waitForDisk(r *read) {
-	c := &f.convoy
-	if f.convoyIsPrompt() && r.standsIn(c.from, c.to) {
-		c.boarding.add(r, f.now)
+func (c *convoy) waitForDisk(r *read) {
+	if c.isPrompt() && r.standsIn(c.from, c.to) {
+		c.boarding.add(r, c.now)
 	} else {
-		f.disk.add(r, f.now)
+		c.disk.add(r, c.now)
 	}
 }
 
-func (f *Feed) dismissBoarding() {
-	c := &f.convoy
+func (c *convoy) dismissBoarding() {
 	for _, r := range c.boarding.waiting {
-		f.disk.waiting = f.disk.order.Insert(f.disk.waiting, r.reader.User, r)
+		c.disk.waiting = c.disk.order.Insert(c.disk.waiting, r.reader.User, r)
 	}
 	c.boarding.waiting = nil
 }
 
 // loadNextStretch starts to read a stretch, if one is wanted. The reads that stand in a stretch that has just arrived are
 // taken to be at its end.
-func (f *Feed) loadNextStretch(arrived *stretch) {
-	c := &f.convoy
-	lanes := []*lane{&f.disk, &c.boarding, &f.archive}
-	hung := c.loads == 1 && f.now-c.startedAt > f.config.Patience
-	if hung || f.hasRoomForReplays() {
+func (c *convoy) loadNextStretch(arrived *stretch) {
+	lanes := []*lane{&c.disk, &c.boarding, &c.archive}
+	hung := c.loads == 1 && c.now-c.startedAt > c.config.Patience
+	if hung || c.hasRoomForReplays() {
 		lanes = lanes[:2] // A dead archive must not stop the crowds that need only the disk.
 	}
-	resting := f.now < c.restUntil
-	if c.loads > 0 && !hung || resting || f.readsInLanes() < min(2, f.config.ConvoyReads) || f.oldestStretchInUse() {
+	resting := c.now < c.restUntil
+	if c.loads > 0 && !hung || resting || c.readsInLanes() < min(2, c.config.ConvoyReads) || c.oldestStretchInUse() {
 		return
 	}
-	from, found := f.chooseStart(f.candidates(lanes, arrived))
+	from, found := c.chooseStart(c.candidates(lanes, arrived))
 	if !found {
-		c.restUntil = f.now + f.config.Pause/4
+		c.restUntil = c.now + c.config.Pause/4
 		return
 	}
 	c.loads++
-	c.startedAt = f.now
-	c.from, c.to = from, from+f.stretchEntries()
-	f.loadStretch(from, !hung, f.stretchLoaded)
+	c.startedAt = c.now
+	c.from, c.to = from, from+c.stretchEntries()
+	c.loadStretch(from, !hung, c.stretchLoaded)
 }
 
-func (f *Feed) readsInLanes() int {
-	return f.disk.reads() + f.archive.reads() + f.convoy.boarding.reads()
+func (c *convoy) readsInLanes() int {
+	return c.disk.reads() + c.archive.reads() + c.boarding.reads()
 }
 
 // oldestStretchInUse reports whether another stretch would push out one that reads are queued to be served from. The convoy
 // thus waits for this replica's own thread, but not for a reader that is out of credit.
-func (f *Feed) oldestStretchInUse() bool {
-	c := &f.convoy
-	queued := f.backlogged[:min(len(f.backlogged), maxCandidates)]
+func (c *convoy) oldestStretchInUse() bool {
+	queued := c.backlogged[:min(len(c.backlogged), maxCandidates)]
 	return len(c.stretches) == keptStretches && slices.ContainsFunc(queued, c.stretches[0].covers)
 }
 
-func (f *Feed) stretchLoaded(s *stretch, err error) {
-	c := &f.convoy
+func (c *convoy) stretchLoaded(s *stretch, err error) {
 	c.loads--
 	if err != nil {
-		c.restUntil = f.now + f.config.Patience
+		c.restUntil = c.now + c.config.Patience
 		return
 	}
-	c.loadedAt = f.now
+	c.loadedAt = c.now
 	c.stretches = append(c.stretches, s)
 	if len(c.stretches) > keptStretches {
 		c.stretches = slices.Delete(c.stretches, 0, 1)
 	}
-	f.loadNextStretch(s)
-	f.dismissBoarding()
-	f.pickUpRiders(&f.disk, s)
-	f.pickUpRiders(&f.archive, s)
+	c.loadNextStretch(s)
+	c.dismissBoarding()
+	c.pickUpRiders(&c.disk, s)
+	c.pickUpRiders(&c.archive, s)
 }
 
 // pickUpRiders takes the reads that stand in a stretch out of a lane, to be served from memory.
-func (f *Feed) pickUpRiders(l *lane, s *stretch) {
+func (c *convoy) pickUpRiders(l *lane, s *stretch) {
 	staying := l.waiting[:0]
 	for _, r := range l.waiting {
 		if s.covers(r) {
 			r.archiveTurns++ // It no longer waits for the archive.
-			f.release(r)
+			c.release(r)
 		} else {
 			staying = append(staying, r)
 		}
@@ -212,9 +206,9 @@ type candidate struct {
 
 // candidates lists the lanes' reads in the log's order. It leaves out those that are safely within the cache: one that
 // was dropped at its very edge would be out again before its turn came.
-func (f *Feed) candidates(lanes []*lane, arrived *stretch) (list []candidate) {
-	entryBytes := f.meanEntryBytes()
-	safe := (f.firstCached() + f.state.Entries()) / 2
+func (c *convoy) candidates(lanes []*lane, arrived *stretch) (list []candidate) {
+	entryBytes := c.meanEntryBytes()
+	safe := (c.firstCached() + c.state.Entries()) / 2
 	for _, l := range lanes {
 		for _, r := range slices.Concat(l.serving, l.waiting[:min(len(l.waiting), maxCandidates)]) {
 			from := wire.Index(r.from)
@@ -231,12 +225,12 @@ func (f *Feed) candidates(lanes []*lane, arrived *stretch) (list []candidate) {
 }
 
 // firstCached is the index of the oldest entry in the cache.
-func (f *Feed) firstCached() wire.Index {
-	log := f.node.Log()
+func (c *convoy) firstCached() wire.Index {
+	log := c.node.Log()
 	if frame := log.FrameAt(log.CacheStart()); frame != nil {
-		return min(frame.FirstIndex(), f.state.Entries())
+		return min(frame.FirstIndex(), c.state.Entries())
 	}
-	return f.state.Entries()
+	return c.state.Entries()
 }
 
 // chooseStart says where the next stretch should begin, if anywhere.
@@ -245,10 +239,10 @@ func (f *Feed) firstCached() wire.Index {
 // for the most reads, for the distance to be scanned. Their number is squared, because otherwise a crowd that is evenly
 // spread would be served from the front, with a scan for each part of it in place of one from the back. The choice is
 // stable, since a convoy's score rises as it goes.
-func (f *Feed) chooseStart(list []candidate) (from wire.Index, found bool) {
+func (c *convoy) chooseStart(list []candidate) (from wire.Index, found bool) {
 	const precision = 1 << 32
-	stretchEntries := f.stretchEntries()
-	leastDemand := int64(f.config.ConvoyReads) * fullScan / 2 // By default, twice what the scan costs.
+	stretchEntries := c.stretchEntries()
+	leastDemand := int64(c.config.ConvoyReads) * fullScan / 2 // By default, twice what the scan costs.
 	var demand, nearDemand, bestScore int64
 	lastNear := len(list) - 1
 	for i, start := range slices.Backward(list) {
@@ -259,11 +253,11 @@ func (f *Feed) chooseStart(list []candidate) (from wire.Index, found bool) {
 		}
 		// The scan must pay from the start. Heavy reads far ahead are no reason to go back for light ones.
 		pays := demand >= leastDemand && nearDemand >= min(fullScan, leastDemand)
-		lastRider := i + f.config.ConvoyReads - 1
+		lastRider := i + c.config.ConvoyReads - 1
 		enoughRiders := lastRider < len(list) && list[lastRider].from < start.from+stretchEntries
 		costsNoMore := start.demand == fullScan // Alone it would read as much.
 		reads := int64(len(list) - i)
-		score := precision * reads * reads / int64(f.state.Entries()-start.from)
+		score := precision * reads * reads / int64(c.state.Entries()-start.from)
 		if pays && (enoughRiders || costsNoMore) && score >= bestScore {
 			from, found, bestScore = start.from, true, score
 		}

@@ -100,13 +100,15 @@ type Feed struct {
 
 // New makes a feed.
 func New(config Config, node *raft.Node, state *state.State, archives Archives, jobs *store.Jobs, board *notice.Board) *Feed {
-	return &Feed{
+	f := &Feed{
 		config: config, node: node, state: state, archives: archives, jobs: jobs, board: board,
 		heldByUser: make(map[string]int),
 		waitlists:  make(map[string]*subscription),
 		loans:      loans{reads: make(map[fanout.Loan]*read)},
 		workspace:  workspace{blocks: new(index.BlockCache)},
 	}
+	f.convoy.Feed, f.rebuilding.Feed = f, f
+	return f
 }
 
 // SetTime tells the feed the time.
@@ -210,7 +212,7 @@ func (f *Feed) serveFromMemory(r *read) (bytes, work int) {
 	f.workspace = pull.workspace
 	work = pull.work + recent.work
 	if errors.Is(err, errNotCached) {
-		f.waitForDisk(r)
+		f.convoy.waitForDisk(r)
 		return 0, work
 	}
 	f.keepTrail(r.reader, &r.trail, nil)
@@ -300,7 +302,7 @@ func (f *Feed) send(r *read, entries wire.Entries) {
 		r.started, r.silentSince = true, 0
 		r.told = entries.Next
 		r.credit -= int64(entries.Size())
-		f.noteUsage(r, int64(entries.Size()), int64(entries.LentBatches()), entries.Next-entries.From)
+		f.convoy.noteUsage(r, int64(entries.Size()), int64(entries.LentBatches()), entries.Next-entries.From)
 		r.reader.send(&entries)
 	}
 	r.origin, r.from = wire.FromIndex, uint64(entries.Next)

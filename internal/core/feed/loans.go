@@ -96,7 +96,7 @@ func (f *Feed) takeBack(returned fanout.Returned) {
 		return
 	}
 	if returned.Told > r.told {
-		f.noteUsage(r, returned.Bytes, returned.Batches, returned.Told-r.told)
+		f.convoy.noteUsage(r, returned.Bytes, returned.Batches, returned.Told-r.told)
 		r.told, r.from = returned.Told, uint64(returned.Told)
 	}
 	r.credit -= returned.Bytes

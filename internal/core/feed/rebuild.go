@@ -25,6 +25,7 @@ const (
 // rebuilding makes stand-ins for the index blocks that the archive has lost. A read waits for one only briefly, but the
 // work goes on without it, so its retry gets further.
 type rebuilding struct {
+	*Feed
 	standIns map[wire.Position]index.StandIn // Never changed in place, so jobs can share it.
 	pieces   int
 	expireAt time.Duration
@@ -40,44 +41,43 @@ type waitingRead struct {
 }
 
 // worksAround reports whether a read that has met a loss in the archive will be tried again in another way.
-func (f *Feed) worksAround(r *read, err error) bool {
+func (b *rebuilding) worksAround(r *read, err error) bool {
 	var lost *index.LostBlock
 	var hole *index.Hole
-	b := &f.rebuilding
 	switch {
 	case errors.As(err, &hole):
-		f.lookAgain(hole.Block)
+		b.lookAgain(hole.Block)
 	case errors.As(err, &lost):
 		if !slices.Contains(b.running, lost.Block.At) {
 			if len(b.running) == maxRebuilds {
 				return false
 			}
 			b.running = append(b.running, lost.Block.At)
-			f.stepRebuild(lost.Block.At, index.NewRebuild(*lost, f.state.Cleaning.Expired.Start()))
+			b.step(lost.Block.At, index.NewRebuild(*lost, b.state.Cleaning.Expired.Start()))
 		}
-		b.waiting = append(b.waiting, waitingRead{r, lost, f.now})
+		b.waiting = append(b.waiting, waitingRead{r, lost, b.now})
 		return true
 	case errors.Is(err, index.ErrLost) && !r.bySegment:
 		r.bySegment = true
-		f.waitForArchive(r)
+		b.waitForArchive(r)
 		return true
 	}
 	return false
 }
 
 // lookAgain makes a stand-in anew, if it is old. The old one serves meanwhile, so no read waits.
-func (f *Feed) lookAgain(lost *index.LostBlock) {
-	b, at := &f.rebuilding, lost.Block.At
+func (b *rebuilding) lookAgain(lost *index.LostBlock) {
+	at := lost.Block.At
 	// One at a time, which leaves room for the rebuilds that reads wait for.
-	if triedAt, exists := b.triedAt[at]; exists && f.now-triedAt >= holeLife && len(b.running) == 0 {
+	if triedAt, exists := b.triedAt[at]; exists && b.now-triedAt >= holeLife && len(b.running) == 0 {
 		b.running = append(b.running, at)
-		f.stepRebuild(at, index.NewRebuild(*lost, f.state.Cleaning.Expired.Start()))
+		b.step(at, index.NewRebuild(*lost, b.state.Cleaning.Expired.Start()))
 	}
 }
 
-func (f *Feed) stepRebuild(at wire.Position, rebuild *index.Rebuild) {
-	b, needed, chunkBytes := &f.rebuilding, true, f.config.ChunkBytes
-	f.startRead(true, func(reader *store.Reader) (err error) {
+func (b *rebuilding) step(at wire.Position, rebuild *index.Rebuild) {
+	needed, chunkBytes := true, b.config.ChunkBytes
+	b.startRead(true, func(reader *store.Reader) (err error) {
 		log := store.Scanner{Reader: reader, ChunkBytes: aheadChunks * chunkBytes}
 		needed = rebuild.IsNeeded(log)
 		for steps := 0; needed && err == nil && steps < rebuildSteps; steps++ {
@@ -89,15 +89,15 @@ func (f *Feed) stepRebuild(at wire.Position, rebuild *index.Rebuild) {
 	}, func(err error) {
 		standIn, done := rebuild.Result()
 		if needed && err == nil && !done {
-			f.stepRebuild(at, rebuild)
+			b.step(at, rebuild)
 			return
 		}
 		// One that mends nothing may be worse than the old one, if the archive was failing while it was made.
 		if old, exists := b.standIns[at]; done && (!exists || standIn.Mends(old)) {
-			f.keepStandIn(at, standIn)
+			b.keepStandIn(at, standIn)
 		}
 		if _, exists := b.standIns[at]; exists {
-			b.triedAt[at] = f.now
+			b.triedAt[at] = b.now
 		}
 		b.running = slices.DeleteFunc(b.running, func(other wire.Position) bool { return other == at })
 		waiting := b.waiting
@@ -108,19 +108,18 @@ func (f *Feed) stepRebuild(at wire.Position, rebuild *index.Rebuild) {
 			case w.lost.Block.At != at:
 				b.waiting = append(b.waiting, w)
 			case err != nil:
-				f.deliver(w.read, wire.Entries{}, err)
+				b.deliver(w.read, wire.Entries{}, err)
 			default:
-				f.waitForArchive(w.read)
+				b.waitForArchive(w.read)
 			}
 		}
 	})
 }
 
-func (f *Feed) keepStandIn(at wire.Position, standIn index.StandIn) {
-	b := &f.rebuilding
+func (b *rebuilding) keepStandIn(at wire.Position, standIn index.StandIn) {
 	standIns := map[wire.Position]index.StandIn{}
 	if b.pieces += 1 + len(standIn); b.pieces > maxStandInPieces || b.standIns == nil {
-		b.pieces, b.expireAt, b.triedAt = 1+len(standIn), f.now+standInLife, map[wire.Position]time.Duration{}
+		b.pieces, b.expireAt, b.triedAt = 1+len(standIn), b.now+standInLife, map[wire.Position]time.Duration{}
 	} else {
 		maps.Copy(standIns, b.standIns)
 	}
@@ -128,14 +127,13 @@ func (f *Feed) keepStandIn(at wire.Position, standIn index.StandIn) {
 	b.standIns = standIns
 }
 
-func (f *Feed) watchRebuilds() {
-	b := &f.rebuilding
-	if f.now >= b.expireAt {
+func (b *rebuilding) watch() {
+	if b.now >= b.expireAt {
 		b.standIns, b.triedAt = nil, nil
 	}
-	for ; len(b.waiting) > 0 && f.now-b.waiting[0].since > f.config.Patience; b.waiting = b.waiting[1:] {
+	for ; len(b.waiting) > 0 && b.now-b.waiting[0].since > b.config.Patience; b.waiting = b.waiting[1:] {
 		if w := b.waiting[0]; !w.closed {
-			f.fail(w.read, &wire.Result{Code: wire.Unavailable, Detail: w.lost.Error() + "; it is being rebuilt, so try again"})
+			b.fail(w.read, &wire.Result{Code: wire.Unavailable, Detail: w.lost.Error() + "; it is being rebuilt, so try again"})
 		}
 	}
 }

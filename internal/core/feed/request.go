@@ -187,7 +187,7 @@ func (f *Feed) begin(r *read) {
 		r.until = end
 	}
 	f.subscribe(r)
-	f.expectUsage(r)
+	f.convoy.expectUsage(r)
 	f.release(r)
 }
 

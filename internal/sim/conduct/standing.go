@@ -32,7 +32,7 @@ func (m *Monitor) checkAdmission(r *run, round Round) {
 		if !round.HasArchive {
 			failure.Raise(failure.Admitted, "replica %v was Lost, and still lacks %d bytes", r.place, before.MissingBytes)
 		}
-		if lacked := m.ledger.FirstMissing(r.place, 0); lacked < min(before.Commit, before.Durable) && !round.Damaged {
+		if lacked := m.ledger.Copies.FirstMissing(r.place, 0); lacked < min(before.Commit, before.Durable) && !round.Damaged {
 			failure.Raise(failure.Admitted, "replica %v was Lost, and lacks the frame at %v, which is not archived", r.place, lacked)
 		}
 	}

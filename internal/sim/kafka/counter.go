@@ -335,7 +335,7 @@ func (c *counter) end(t *transaction) {
 	}
 	c.earlier = append(c.earlier, request)
 	t.mayCommit = request.Commit && (c.successor == nil || c.successor.initAt == 0)
-	mayHaveExpired := c.Ledger.TimeIdleness()
+	mayHaveExpired := c.Ledger.Clients.TimeIdleness()
 	codeOf := func(response *kmsg.EndTxnResponse) protocol.Code { return response.ErrorCode }
 	insist(c, request, codeOf, func(response *kmsg.EndTxnResponse, code protocol.Code, doubted bool) {
 		// Once another has the ID, or it has expired, the log may no longer know what became of a try.

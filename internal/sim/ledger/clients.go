@@ -10,8 +10,9 @@ import (
 	"tideline/internal/sim/failure"
 )
 
-// clients is what the committed log says of client IDs.
-type clients struct {
+// Clients is what the committed log says of client IDs.
+type Clients struct {
+	*Ledger
 	byID  map[string]*client
 	known []*client // In the order that the log first named them.
 
@@ -32,39 +33,39 @@ type clients struct {
 const longestStep, producersPerClient = 100, 4
 
 // age is called for each committed frame, before its commands.
-func (l *Ledger) age(frame *sealed) {
-	if l.living > l.rules.IssuedClients {
-		l.crowdedUntil = frame.End()
+func (cs *Clients) age(frame *sealed) {
+	if cs.living > cs.rules.IssuedClients {
+		cs.crowdedUntil = frame.End()
 	}
-	if len(l.producers) > producersPerClient*l.rules.IssuedClients {
-		l.producersCrowdedUntil = frame.End()
+	if len(cs.producers) > producersPerClient*cs.rules.IssuedClients {
+		cs.producersCrowdedUntil = frame.End()
 	}
-	l.elapsed, l.lastDate = l.elapsed+min(max(frame.Time()-l.lastDate, 0), longestStep), frame.Time()
+	cs.elapsed, cs.lastDate = cs.elapsed+min(max(frame.Time()-cs.lastDate, 0), longestStep), frame.Time()
 }
 
-func (l *Ledger) idleSince(usedAt int64) bool {
-	return l.elapsed-usedAt > l.rules.ClientIdle.Milliseconds()
+func (cs *Clients) idleSince(usedAt int64) bool {
+	return cs.elapsed-usedAt > cs.rules.ClientIdle.Milliseconds()
 }
 
 // outOfUse is whether a row may expire early, to make room.
-func (l *Ledger) outOfUse(usedAt int64) bool {
-	return l.elapsed-usedAt > l.rules.ClientIdle.Milliseconds()/state.PressedIdleDivisor
+func (cs *Clients) outOfUse(usedAt int64) bool {
+	return cs.elapsed-usedAt > cs.rules.ClientIdle.Milliseconds()/state.PressedIdleDivisor
 }
 
-func (l *Ledger) produce(part wire.StreamBatch, owner string) {
+func (cs *Clients) produce(part wire.StreamBatch, owner string) {
 	if mark, marked := part.Batch.Producer(); marked {
-		l.producers[wire.ForgetProducer{ID: mark.ID, Owner: owner, Stream: part.Stream}] = l.elapsed
+		cs.producers[wire.ForgetProducer{ID: mark.ID, Owner: owner, Stream: part.Stream}] = cs.elapsed
 	}
 }
 
 // forget holds the expiry of a Kafka producer to its rules, since some of its batches may then fail.
-func (l *Ledger) forget(producer wire.ForgetProducer, frame *sealed) {
-	usedAt, crowded := l.producers[producer], frame.Commit() < l.producersCrowdedUntil
-	if !l.idleSince(usedAt) && !(crowded && l.outOfUse(usedAt)) {
-		l.fail(failure.DeletedByRule, "the frame %v forgets the active producer %d", frame.LogID(), producer.ID)
+func (cs *Clients) forget(producer wire.ForgetProducer, frame *sealed) {
+	usedAt, crowded := cs.producers[producer], frame.Commit() < cs.producersCrowdedUntil
+	if !cs.idleSince(usedAt) && !(crowded && cs.outOfUse(usedAt)) {
+		cs.fail(failure.DeletedByRule, "the frame %v forgets the active producer %d", frame.LogID(), producer.ID)
 	}
-	delete(l.producers, producer)
-	l.expiries[producer]++
+	delete(cs.producers, producer)
+	cs.expiries[producer]++
 }
 
 type client struct {
@@ -76,31 +77,31 @@ type client struct {
 	named, retired wire.Position // The ends of the frames that did so, or 0.
 }
 
-func (l *Ledger) use(id string, frame *sealed) *client {
-	c := l.byID[id]
+func (cs *Clients) use(id string, frame *sealed) *client {
+	c := cs.byID[id]
 	if c == nil {
 		c = &client{id: id, named: frame.End()}
-		l.byID[id], l.known = c, append(l.known, c)
-		l.countClientID(id, 1, frame)
+		cs.byID[id], cs.known = c, append(cs.known, c)
+		cs.countClientID(id, 1, frame)
 	}
-	c.usedAt = l.elapsed
+	c.usedAt = cs.elapsed
 	return c
 }
 
-func (l *Ledger) open(owner string, frame *sealed) {
-	l.issued, l.living = l.issued+1, l.living+1
-	l.use(wire.WithOwner(wire.IssuedPrefix+strconv.Itoa(l.issued), owner), frame)
+func (cs *Clients) open(owner string, frame *sealed) {
+	cs.issued, cs.living = cs.issued+1, cs.living+1
+	cs.use(wire.WithOwner(wire.IssuedPrefix+strconv.Itoa(cs.issued), owner), frame)
 }
 
-func (l *Ledger) number(saving *wire.Append, index wire.Index, frame *sealed) {
+func (cs *Clients) number(saving *wire.Append, index wire.Index, frame *sealed) {
 	if saving.Client == "" {
 		return
 	}
-	c := l.use(saving.Client, frame)
+	c := cs.use(saving.Client, frame)
 	if c.retired != 0 {
-		l.fail(failure.Numbered, "number %d of client %q follows its retirement", saving.Sequence, c.id)
+		cs.fail(failure.Numbered, "number %d of client %q follows its retirement", saving.Sequence, c.id)
 	} else if int(saving.Sequence) != len(c.saved)+1 {
-		l.fail(failure.Numbered, "number %d of client %q follows number %d", saving.Sequence, c.id, len(c.saved))
+		cs.fail(failure.Numbered, "number %d of client %q follows number %d", saving.Sequence, c.id, len(c.saved))
 	}
 	keep := wire.Sequence(min(max(saving.Keep, wire.MinKeep), wire.MaxKeep))
 	c.contents = append(c.contents, ContentOf(saving))
@@ -109,52 +110,52 @@ func (l *Ledger) number(saving *wire.Append, index wire.Index, frame *sealed) {
 
 // retire allows an ID to end if its user asked. An issued one may also be idle, or out of use and one too many
 // as far as the leader knew.
-func (l *Ledger) retire(id string, frame *sealed) {
+func (cs *Clients) retire(id string, frame *sealed) {
 	mayExpire := false
-	if c := l.byID[id]; c != nil && wire.IsIssued(id) {
-		l.living--
-		mayExpire = l.idleSince(c.usedAt) || frame.Commit() < l.crowdedUntil && l.outOfUse(c.usedAt)
-		if _, user := wire.SplitOwner(id); l.holdingOf(user) != nil { // It may have been short of quota.
-			mayExpire = mayExpire || l.outOfUse(c.usedAt)
+	if c := cs.byID[id]; c != nil && wire.IsIssued(id) {
+		cs.living--
+		mayExpire = cs.idleSince(c.usedAt) || frame.Commit() < cs.crowdedUntil && cs.outOfUse(c.usedAt)
+		if _, user := wire.SplitOwner(id); cs.holdingOf(user) != nil { // It may have been short of quota.
+			mayExpire = mayExpire || cs.outOfUse(c.usedAt)
 		}
-		l.countClientID(id, -1, frame)
+		cs.countClientID(id, -1, frame)
 	}
-	if l.use(id, frame).retired = frame.End(); !mayExpire && !slices.Contains(l.Retiring, id) {
-		l.fail(failure.DeletedByRule, "the frame %v retires the client ID %q", frame.LogID(), id)
+	if cs.use(id, frame).retired = frame.End(); !mayExpire && !slices.Contains(cs.Retiring, id) {
+		cs.fail(failure.DeletedByRule, "the frame %v retires the client ID %q", frame.LogID(), id)
 	}
 }
 
-// Client is a client ID's last committed number, and whether it has been retired.
-func (l *Ledger) Client(id string) (last wire.Sequence, ended bool) {
-	if c := l.byID[id]; c != nil {
+// ByID is a client ID's last committed number, and whether it has been retired.
+func (cs *Clients) ByID(id string) (last wire.Sequence, ended bool) {
+	if c := cs.byID[id]; c != nil {
 		return wire.Sequence(len(c.saved)), c.retired != 0
 	}
 	return 0, false
 }
 
 // Living reports whether the log has named a client ID, and certainly not retired it.
-func (l *Ledger) Living(id string) bool {
-	c := l.byID[id]
-	return c != nil && c.retired == 0 && !l.forked
+func (cs *Clients) Living(id string) bool {
+	c := cs.byID[id]
+	return c != nil && c.retired == 0 && !cs.forked
 }
 
 // Holds reports whether a client's number was certainly committed with these contents.
-func (l *Ledger) Holds(id string, sequence wire.Sequence, content Content) bool {
-	c := l.byID[id]
-	return c != nil && int(sequence) <= len(c.contents) && c.contents[sequence-1] == content && !l.forked
+func (cs *Clients) Holds(id string, sequence wire.Sequence, content Content) bool {
+	c := cs.byID[id]
+	return c != nil && int(sequence) <= len(c.contents) && c.contents[sequence-1] == content && !cs.forked
 }
 
 // Remembers reports whether a retry of an append is still owed its index.
-func (l *Ledger) Remembers(id string, sequence wire.Sequence) bool {
-	c := l.byID[id]
-	return c != nil && c.retired == 0 && sequence > c.forgettable && !l.forked
+func (cs *Clients) Remembers(id string, sequence wire.Sequence) bool {
+	c := cs.byID[id]
+	return c != nil && c.retired == 0 && sequence > c.forgettable && !cs.forked
 }
 
 // Implies compares a checkpoint's record of clients with the log as of its mark. Otherwise a mistake in it would show
 // only if its replica restarted, came to lead, and met the right retry.
-func (l *Ledger) Implies(saved *state.State) error {
+func (cs *Clients) Implies(saved *state.State) error {
 	end, rows := saved.LogID.End, 0
-	for _, c := range l.known {
+	for _, c := range cs.known {
 		ended := c.retired != 0 && c.retired <= end
 		if c.named > end || ended && wire.IsIssued(c.id) {
 			continue
@@ -172,12 +173,12 @@ func (l *Ledger) Implies(saved *state.State) error {
 	if _, count := saved.Counts(); count != rows {
 		return fmt.Errorf("its checkpoint at %v has %d client IDs, and the log then had %d", saved.LogID, count, rows)
 	}
-	return l.impliesCursors(saved)
+	return cs.impliesCursors(saved)
 }
 
 // TimeIdleness returns what reports whether a transactional ID that is used now could have expired since.
-func (l *Ledger) TimeIdleness() (mayHaveExpired func() bool) {
+func (cs *Clients) TimeIdleness() (mayHaveExpired func() bool) {
 	const idleTimes = 7
-	usedAt := l.elapsed
-	return func() bool { return l.elapsed-usedAt > idleTimes*l.rules.ClientIdle.Milliseconds() }
+	usedAt := cs.elapsed
+	return func() bool { return cs.elapsed-usedAt > idleTimes*cs.rules.ClientIdle.Milliseconds() }
 }

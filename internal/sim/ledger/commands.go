@@ -88,27 +88,27 @@ func (l *Ledger) Acknowledged(by place.Place, content Content, result *wire.Resu
 		if result.Code == wire.OK && found.index != result.Index {
 			continue
 		}
-		if found.frame.committed && (found.frame.Start() < l.kept() || l.onMajority(found.frame)) {
+		if found.frame.committed && (found.frame.Start() < l.kept() || l.Copies.onMajority(found.frame)) {
 			return
 		}
-		l.look(found.frame)
-		evidence = l.describeCopies(found.frame)
+		l.Copies.look(found.frame)
+		evidence = l.Copies.describe(found.frame)
 	}
 	l.fail(failure.SyncedAtReply, "replica %v acknowledged an append at index %d: %s", by, result.Index, evidence)
 }
 
 func (l *Ledger) apply(frame *sealed) {
-	l.age(frame)
+	l.Clients.age(frame)
 	index := frame.FirstIndex()
 	l.visit(frame, func(command wire.Command) {
 		switch command := command.(type) {
 		case *wire.Append:
-			l.number(command, index, frame)
+			l.Clients.number(command, index, frame)
 			if command.Rider != nil {
 				l.moveCursors(command.Rider.Moves, index, frame)
 			}
 			for _, part := range command.Batches {
-				l.produce(part, command.Owner)
+				l.Clients.produce(part, command.Owner)
 				l.useStream(part, command.Owner, frame)
 				l.addBatch(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				l.saveTrimmable(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
@@ -117,7 +117,7 @@ func (l *Ledger) apply(frame *sealed) {
 		case *wire.ChangeCursors:
 			l.changeCursors(command, index, frame)
 		case *wire.ForgetProducer:
-			l.forget(*command, frame)
+			l.Clients.forget(*command, frame)
 		case *wire.SetTopic:
 			l.setTopic(command, frame)
 		case *wire.Trim:
@@ -134,9 +134,9 @@ func (l *Ledger) apply(frame *sealed) {
 		case *wire.AdoptRows:
 			l.checkAdopted(&command.File, frame)
 		case *wire.OpenClient:
-			l.open(command.Owner, frame)
+			l.Clients.open(command.Owner, frame)
 		case *wire.RetireClient:
-			l.retire(command.Client, frame)
+			l.Clients.retire(command.Client, frame)
 		case *wire.Membership:
 			l.removed, l.learners = place.SetOf(command.Removed...), frame.learners|frame.voters&^frame.sides[0]
 		case *wire.Archived:
@@ -172,7 +172,7 @@ func (l *Ledger) checkArchive(before wire.Segment) {
 		if segment >= before {
 			break
 		}
-		name, found := archive.Find(l.nameOf(segment))
+		name, found := archive.Find(l.Copies.nameOf(segment))
 		if !found || !frame.is(archive.Stored(name, frame.Address().Within(), frame.length)) {
 			l.fail(failure.ArchivedIntact, "the archive lacks the frame %v", frame.LogID())
 		}

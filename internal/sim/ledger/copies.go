@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/sim/blob"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
@@ -22,10 +23,19 @@ type watchedDisk struct {
 	tornStamps []wire.Position
 }
 
+// Copies watches the disks, and so knows which of them hold each frame.
+type Copies struct {
+	*Ledger
+	disks   [place.Limit]*watchedDisk
+	present place.Set
+	names   []string // Of segments.
+	pool    blob.Pool
+}
+
 // Watch adds a machine's disk.
-func (l *Ledger) Watch(where place.Place, watched *disk.Disk) {
-	l.disks[where], watched.Pool = &watchedDisk{Disk: watched}, &l.pool
-	l.present |= place.SetOf(where)
+func (cs *Copies) Watch(where place.Place, watched *disk.Disk) {
+	cs.disks[where], watched.Pool = &watchedDisk{Disk: watched}, &cs.pool
+	cs.present |= place.SetOf(where)
 }
 
 // SegmentOf is the segment that a file or an archived object holds, if it holds one.
@@ -38,33 +48,33 @@ func SegmentOf(name string) (wire.Segment, bool) {
 	return wire.Segment(number), err == nil
 }
 
-func (l *Ledger) nameOf(segment wire.Segment) string {
-	for len(l.names) <= int(segment) {
-		l.names = append(l.names, fmt.Sprintf("%010d%s", len(l.names), segmentSuffix))
+func (cs *Copies) nameOf(segment wire.Segment) string {
+	for len(cs.names) <= int(segment) {
+		cs.names = append(cs.names, fmt.Sprintf("%010d%s", len(cs.names), segmentSuffix))
 	}
-	return l.names[segment]
+	return cs.names[segment]
 }
 
-func (l *Ledger) lookOn(d *disk.Disk, frame *sealed) (synced, kept bool) {
-	return d.Holds(l.nameOf(frame.Start().Segment()), frame.Address().Within(), frame.length, frame.blob)
+func (cs *Copies) lookOn(d *disk.Disk, frame *sealed) (synced, kept bool) {
+	return d.Holds(cs.nameOf(frame.Start().Segment()), frame.Address().Within(), frame.length, frame.blob)
 }
 
 // holds reports whether the frame, which has passed wire.ParseFrame, is synced on a disk byte for byte.
-func (l *Ledger) holds(where place.Place, frame *sealed) bool {
-	synced, _ := l.lookOn(l.disks[where].Disk, frame)
+func (cs *Copies) holds(where place.Place, frame *sealed) bool {
+	synced, _ := cs.lookOn(cs.disks[where].Disk, frame)
 	return synced
 }
 
 // keeps is holds, except that it is false as soon as something else is on its way to replace the frame.
-func (l *Ledger) keeps(where place.Place, frame *sealed) bool {
-	_, kept := l.lookOn(l.disks[where].Disk, frame)
+func (cs *Copies) keeps(where place.Place, frame *sealed) bool {
+	_, kept := cs.lookOn(cs.disks[where].Disk, frame)
 	return kept
 }
 
-func (l *Ledger) look(frame *sealed) {
+func (cs *Copies) look(frame *sealed) {
 	frame.holders = 0
-	for where := range l.present.All() {
-		if l.keeps(where, frame) {
+	for where := range cs.present.All() {
+		if cs.keeps(where, frame) {
 			frame.holders |= place.SetOf(where)
 		}
 	}
@@ -72,12 +82,12 @@ func (l *Ledger) look(frame *sealed) {
 
 // onMajority allows for a change of membership: a leader counts by the latest one in its log, which may be later than
 // the frame.
-func (l *Ledger) onMajority(frame *sealed) bool {
+func (cs *Copies) onMajority(frame *sealed) bool {
 	copies := frame.holders | frame.destroyed
 	if frame.sides.HaveMajorityIn(copies) {
 		return true
 	}
-	for _, later := range l.memberships {
+	for _, later := range cs.memberships {
 		if later.Start() > frame.Start() && later.sides.HaveMajorityIn(copies) {
 			return true
 		}
@@ -85,13 +95,13 @@ func (l *Ledger) onMajority(frame *sealed) bool {
 	return false
 }
 
-func (l *Ledger) describeCopies(frame *sealed) string {
+func (cs *Copies) describe(frame *sealed) string {
 	return fmt.Sprintf("the frame %v at %v is synced on {%v}, was destroyed by faults on {%v}, and the voters are {%v}",
 		frame.LogID(), frame.Start(), frame.holders, frame.destroyed, frame.voters)
 }
 
 // Operated is told of every disk operation, once it has had its effect.
-func (l *Ledger) Operated(where place.Place, operation disk.Operation) {
+func (cs *Copies) Operated(where place.Place, operation disk.Operation) {
 	if operation.Verb != disk.Write && operation.Verb != disk.Remove && operation.Verb != disk.Reuse && operation.Verb != disk.Shrink {
 		return
 	}
@@ -101,26 +111,26 @@ func (l *Ledger) Operated(where place.Place, operation disk.Operation) {
 	}
 	from, to := segment.Start(), (segment + 1).Start()
 	if operation.Verb == disk.Write {
-		l.readFrames(where, operation)
+		cs.readFrames(where, operation)
 		from += wire.Position(operation.Offset)
 		to = from + wire.Position(operation.Length)
 		rewritten := func(slot wire.Position) bool { return from <= slot && slot < to }
-		l.disks[where].tornStamps = slices.DeleteFunc(l.disks[where].tornStamps, rewritten)
+		cs.disks[where].tornStamps = slices.DeleteFunc(cs.disks[where].tornStamps, rewritten)
 	}
-	for at := l.find(from); at < len(l.committed) && l.committed[at].Start() < to; at++ {
-		frame := l.committed[at]
-		if frame.holders.Has(where) && frame.Address()+wire.Position(frame.length) > from && l.recheck(where, frame) {
-			l.disks[where].rewritten = append(l.disks[where].rewritten, frame)
+	for at := cs.find(from); at < len(cs.committed) && cs.committed[at].Start() < to; at++ {
+		frame := cs.committed[at]
+		if frame.holders.Has(where) && frame.Address()+wire.Position(frame.length) > from && cs.recheck(where, frame) {
+			cs.disks[where].rewritten = append(cs.disks[where].rewritten, frame)
 		}
 	}
 }
 
-func (l *Ledger) readFrames(where place.Place, write disk.Operation) {
-	watched := l.disks[where]
+func (cs *Copies) readFrames(where place.Place, write disk.Operation) {
+	watched := cs.disks[where]
 	for slot := write.Offset; slot < write.Offset+int64(write.Length); {
 		header := watched.Visible(write.Name, slot+wire.StampBytes, wire.FrameHeaderBytes)
 		length := wire.FrameLength(header)
-		if length > 0 && l.seen[identify(header)] {
+		if length > 0 && cs.seen[identify(header)] {
 			slot += int64(wire.WholeBlocks(wire.StampBytes + length))
 			continue
 		}
@@ -129,70 +139,70 @@ func (l *Ledger) readFrames(where place.Place, write disk.Operation) {
 			slot += wire.BlockBytes
 			continue
 		}
-		l.sawWritten(frame)
+		cs.sawWritten(frame)
 		slot += int64(frame.SlotBytes())
 	}
 }
 
 // sawWritten keeps a frame whose write has overtaken its parent's. A sole voter sends it to nobody, so it is not seen again.
-func (l *Ledger) sawWritten(frame wire.Frame) {
-	if l.Saw(frame); l.byMark[frame.LogID()] == nil {
-		l.early[frame.After()] = frame
+func (cs *Copies) sawWritten(frame wire.Frame) {
+	if cs.Saw(frame); cs.byMark[frame.LogID()] == nil {
+		cs.early[frame.After()] = frame
 	}
 }
 
 // seeEarlyChild follows the first sight of a frame.
-func (l *Ledger) seeEarlyChild(parent wire.Frame) {
-	if child := l.early[parent.LogID()]; child != nil && child.Follows(parent.Tip()) {
-		delete(l.early, parent.LogID())
-		l.Saw(child)
+func (cs *Copies) seeEarlyChild(parent wire.Frame) {
+	if child := cs.early[parent.LogID()]; child != nil && child.Follows(parent.Tip()) {
+		delete(cs.early, parent.LogID())
+		cs.Saw(child)
 	}
 }
 
 // recheck reports whether a holder still has a committed frame, and sees that enough others do if not.
-func (l *Ledger) recheck(where place.Place, frame *sealed) bool {
-	if frame.Start() < l.kept() {
+func (cs *Copies) recheck(where place.Place, frame *sealed) bool {
+	if frame.Start() < cs.kept() {
 		return false
 	}
-	if l.keeps(where, frame) {
+	if cs.keeps(where, frame) {
 		return true
 	}
-	if l.Impaired.Has(where) {
+	if cs.Impaired.Has(where) {
 		frame.destroyed |= place.SetOf(where) // A replica may throw away what it cannot trust.
 	}
-	if l.look(frame); !l.onMajority(frame) && !l.excuse(frame) {
-		l.fail(failure.StaysSynced, "replica %v gave up its copy: %s", where, l.describeCopies(frame))
+	if cs.look(frame); !cs.onMajority(frame) && !cs.excuse(frame) {
+		cs.fail(failure.StaysSynced, "replica %v gave up its copy: %s", where, cs.describe(frame))
 	}
 	return false
 }
 
 // LosePower cuts a disk's power. A write that was never synced may land in part, so that its frame is whole and its stamp is
 // not. Nothing then shows that the frame belongs to the log, so a forced restart does not owe it.
-func (l *Ledger) LosePower(where place.Place, cut func()) {
+func (cs *Copies) LosePower(where place.Place, cut func()) {
 	const mostUnsynced = 4096 // Frames.
-	watched := l.disks[where]
-	recent := slices.Clone(l.sealed[max(0, len(l.sealed)-mostUnsynced):])
-	unsynced := slices.DeleteFunc(recent, func(frame *sealed) bool { return l.holds(where, frame) })
+	watched := cs.disks[where]
+	recent := slices.Clone(cs.sealed[max(0, len(cs.sealed)-mostUnsynced):])
+	unsynced := slices.DeleteFunc(recent, func(frame *sealed) bool { return cs.holds(where, frame) })
 	var written []string
 	for _, frame := range unsynced {
-		written = append(written, l.stampOf(where, frame))
+		written = append(written, cs.stampOf(where, frame))
 	}
 	cut()
 	for i, frame := range unsynced {
-		if l.holds(where, frame) && l.stampOf(where, frame) != written[i] {
+		if cs.holds(where, frame) && cs.stampOf(where, frame) != written[i] {
 			watched.tornStamps = append(watched.tornStamps, frame.Start())
 		}
 	}
 }
 
-func (l *Ledger) stampOf(where place.Place, frame *sealed) string {
-	return string(l.disks[where].Visible(l.nameOf(frame.Start().Segment()), frame.Start().Within(), wire.StampBytes))
+func (cs *Copies) stampOf(where place.Place, frame *sealed) string {
+	return string(cs.disks[where].Visible(cs.nameOf(frame.Start().Segment()), frame.Start().Within(), wire.StampBytes))
 }
 
 // FirstUnsalvageable is FirstMissing, for a disk whose replica may not have started since it lost power.
-func (l *Ledger) FirstUnsalvageable(where place.Place, from wire.Position) wire.Position {
-	end := l.FirstMissing(where, from)
-	for _, torn := range l.disks[where].tornStamps {
+func (cs *Copies) FirstUnsalvageable(where place.Place, from wire.Position) wire.Position {
+	end := cs.FirstMissing(where, from)
+	for _, torn := range cs.disks[where].tornStamps {
 		if torn >= from {
 			end = min(end, torn)
 		}
@@ -201,27 +211,27 @@ func (l *Ledger) FirstUnsalvageable(where place.Place, from wire.Position) wire.
 }
 
 // CacheLost is told when a disk has lost what it had not synced.
-func (l *Ledger) CacheLost(where place.Place) {
-	for _, frame := range l.disks[where].rewritten {
+func (cs *Copies) CacheLost(where place.Place) {
+	for _, frame := range cs.disks[where].rewritten {
 		if frame.holders.Has(where) {
-			l.recheck(where, frame)
+			cs.recheck(where, frame)
 		}
 	}
 }
 
 // Harm applies a fault to a disk, and forgives the copies that it destroys.
-func (l *Ledger) Harm(where place.Place, fault func()) {
-	l.everHarmed |= place.SetOf(where)
+func (cs *Copies) Harm(where place.Place, fault func()) {
+	cs.everHarmed |= place.SetOf(where)
 	var held []*sealed
-	for _, frame := range l.sealed {
-		if l.holds(where, frame) {
+	for _, frame := range cs.sealed {
+		if cs.holds(where, frame) {
 			held = append(held, frame)
 		}
 	}
 	fault()
-	l.Impaired |= place.SetOf(where)
+	cs.Impaired |= place.SetOf(where)
 	for _, frame := range held {
-		if !l.holds(where, frame) {
+		if !cs.holds(where, frame) {
 			frame.holders &^= place.SetOf(where)
 			frame.destroyed |= place.SetOf(where)
 		}
@@ -229,9 +239,9 @@ func (l *Ledger) Harm(where place.Place, fault func()) {
 }
 
 // HeldBy lists where the committed frames before a position start, of those that a disk holds and should.
-func (l *Ledger) HeldBy(where place.Place, before wire.Position) (slots []wire.Position) {
-	for _, frame := range l.committed[l.find(l.kept()):] {
-		if frame.End() <= before && l.holds(where, frame) {
+func (cs *Copies) HeldBy(where place.Place, before wire.Position) (slots []wire.Position) {
+	for _, frame := range cs.committed[cs.find(cs.kept()):] {
+		if frame.End() <= before && cs.holds(where, frame) {
 			slots = append(slots, frame.Start())
 		}
 	}
@@ -239,12 +249,12 @@ func (l *Ledger) HeldBy(where place.Place, before wire.Position) (slots []wire.P
 }
 
 // Lacks samples the committed frames in a range, evenly, and returns one that a disk has not synced.
-func (l *Ledger) Lacks(d *disk.Disk, from, to wire.Position) (frame wire.LogID, found bool) {
+func (cs *Copies) Lacks(d *disk.Disk, from, to wire.Position) (frame wire.LogID, found bool) {
 	const samples = 32
-	first, end := l.find(from), l.find(to)
+	first, end := cs.find(from), cs.find(to)
 	for at := first; at < end; at += 1 + (end-first)/samples {
-		frame := l.committed[at]
-		if synced, _ := l.lookOn(d, frame); !synced {
+		frame := cs.committed[at]
+		if synced, _ := cs.lookOn(d, frame); !synced {
 			return frame.LogID(), true
 		}
 	}
@@ -252,21 +262,21 @@ func (l *Ledger) Lacks(d *disk.Disk, from, to wire.Position) (frame wire.LogID, 
 }
 
 // Synced reports whether a replica has synced the frame that ends at a position in the log of a term's leader.
-func (l *Ledger) Synced(where place.Place, term wire.Term, end wire.Position) bool {
-	frame := l.byMark[wire.LogID{Term: term, End: end}]
+func (cs *Copies) Synced(where place.Place, term wire.Term, end wire.Position) bool {
+	frame := cs.byMark[wire.LogID{Term: term, End: end}]
 	if frame == nil {
-		frame = l.latest[term].endingBy(end)
+		frame = cs.latest[term].endingBy(end)
 	}
-	return frame != nil && l.holds(where, frame)
+	return frame != nil && cs.holds(where, frame)
 }
 
 // FirstMissing is the start of the first committed frame, from a position on, that the disk should hold and does not.
 // It is End if there is none.
-func (l *Ledger) FirstMissing(where place.Place, from wire.Position) wire.Position {
-	for _, frame := range l.committed[l.find(max(from, l.kept())):] {
-		if !l.holds(where, frame) {
+func (cs *Copies) FirstMissing(where place.Place, from wire.Position) wire.Position {
+	for _, frame := range cs.committed[cs.find(max(from, cs.kept())):] {
+		if !cs.holds(where, frame) {
 			return frame.Start()
 		}
 	}
-	return l.End()
+	return cs.End()
 }

@@ -59,7 +59,7 @@ func (l *Ledger) passedOverHolder(election *sealed, voters place.Set) bool {
 			break
 		}
 		for holder := range inReach.All() {
-			if l.holds(holder, frame) {
+			if l.Copies.holds(holder, frame) {
 				l.refusal = fmt.Sprintf("\nno loss is excused by term %d: replica %v held the frame %v, within reach of {%v}",
 					election.Term(), holder, frame.LogID(), voters)
 				return true
@@ -102,7 +102,7 @@ func (l *Ledger) wasForgotten(frame *sealed, election tainted) bool {
 // wasKnownCommitted reports whether a voter had evidence of the frame's commit when it was asked for its vote.
 func (l *Ledger) wasKnownCommitted(frame *sealed, election tainted) bool {
 	for voter := range election.voters.All() {
-		heard := l.votes[vote{election.opening.Term(), voter}].heard
+		heard := l.Knowledge.votes[vote{election.opening.Term(), voter}].heard
 		if heard.extends(frame) {
 			l.refusal = fmt.Sprintf("\nno loss is excused by term %d: replica %v had heard that the log is committed to %v",
 				election.opening.Term(), voter, heard.LogID())

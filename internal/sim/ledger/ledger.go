@@ -15,7 +15,6 @@ import (
 
 	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
-	"tideline/internal/sim/blob"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
@@ -43,6 +42,9 @@ type Rules struct {
 type Ledger struct {
 	deletions []deletion
 	Cleaning  Cleaning
+	Clients   Clients
+	Copies    Copies
+	Knowledge Knowledge
 
 	// Impaired are the disks that a fault has wiped, rolled back or damaged, and that have not yet been made whole.
 	Impaired   place.Set
@@ -58,10 +60,6 @@ type Ledger struct {
 
 	rules    Rules
 	recorder *trace.Recorder
-	disks    [place.Limit]*watchedDisk
-	present  place.Set
-	names    []string // Of segments.
-	pool     blob.Pool
 
 	sealed      []*sealed // In the order seen.
 	seen        map[identity]bool
@@ -75,9 +73,7 @@ type Ledger struct {
 
 	committed []*sealed
 	implied
-	clients
 	excuses
-	knowledge
 }
 
 // sealed is a frame that some leader sealed.
@@ -110,13 +106,14 @@ func identify(header wire.Frame) identity { return identity{header.Start(), head
 func New(rules Rules, recorder *trace.Recorder) *Ledger {
 	l := &Ledger{
 		rules: rules, recorder: recorder,
-		knowledge: newKnowledge(),
+		Knowledge: newKnowledge(),
 		implied:   implied{expiries: map[wire.ForgetProducer]int{}},
-		clients:   clients{byID: map[string]*client{}, producers: map[wire.ForgetProducer]int64{}},
+		Clients:   Clients{byID: map[string]*client{}, producers: map[wire.ForgetProducer]int64{}},
 		byMark:    map[wire.LogID]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
 		early:   map[wire.LogID]wire.Frame{},
 		leaders: map[wire.Term]place.Place{}, seen: map[identity]bool{}, electorates: []Sides{{rules.Founders, rules.Founders}},
 	}
+	l.Clients.Ledger, l.Copies.Ledger, l.Knowledge.Ledger = l, l, l
 	l.Cleaning = Cleaning{ledger: l, passes: map[uint64]*pass{}, asked: map[string][]wire.OffsetRange{}}
 	return l
 }
@@ -136,7 +133,7 @@ func (l *Ledger) Saw(frame wire.Frame) {
 	} else if frame.Start() != 0 {
 		return // It has overtaken its parent. It cannot commit without being seen again, on a disk that has both.
 	}
-	fresh.stored = stored{Frame: frame, mark: frame.LogID(), length: len(frame), blob: l.pool.Share(frame)}
+	fresh.stored = stored{Frame: frame, mark: frame.LogID(), length: len(frame), blob: l.Copies.pool.Share(frame)}
 	if membership := frame.Membership(); membership != nil {
 		fresh.voters, fresh.learners = SplitMembers(membership.Members)
 		l.memberships = append(l.memberships, fresh)
@@ -152,7 +149,7 @@ func (l *Ledger) Saw(frame wire.Frame) {
 		l.latest[frame.Term()] = fresh
 	}
 	l.indexCommands(fresh)
-	l.seeEarlyChild(frame)
+	l.Copies.seeEarlyChild(frame)
 }
 
 // Leads notes that a process has become the leader of a term. The frames that it has sent must have been seen.
@@ -165,9 +162,9 @@ func (l *Ledger) Leads(leader place.Place, term wire.Term) {
 
 // Believes checks a replica's commit position. It can have news only about the term that it led last.
 func (l *Ledger) Believes(replica place.Place, commit wire.Position, led wire.Term, leading bool) {
-	if leading && !l.established[led] {
+	if leading && !l.Knowledge.established[led] {
 		if last := l.latest[led].endingBy(commit); last != nil && last.Term() == led {
-			l.checkResumption(replica, last)
+			l.Knowledge.checkResumption(replica, last)
 		}
 	}
 	if l.forked || commit == 0 || commit <= l.End() && !leading {
@@ -217,8 +214,8 @@ func (l *Ledger) commit(last *sealed) {
 			}
 			return
 		}
-		if l.look(frame); !l.onMajority(frame) && !l.excuse(frame) {
-			l.fail(failure.SyncedAtCommit, "%s", l.describeCopies(frame))
+		if l.Copies.look(frame); !l.Copies.onMajority(frame) && !l.excuse(frame) {
+			l.fail(failure.SyncedAtCommit, "%s", l.Copies.describe(frame))
 		}
 		l.record(frame)
 		l.checkInheritance(frame)

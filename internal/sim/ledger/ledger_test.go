@@ -31,9 +31,9 @@ func newCluster(strict bool) *cluster {
 	for where := range rules.Founders.All() {
 		d := disk.New(0)
 		must(d.Allocate(segment, 0), d.SyncDirectory())
-		d.After = func(operation disk.Operation) { c.Operated(where, operation) }
+		d.After = func(operation disk.Operation) { c.Copies.Operated(where, operation) }
 		c.disks[where] = d
-		c.Watch(where, d)
+		c.Copies.Watch(where, d)
 	}
 	return c
 }
@@ -79,13 +79,13 @@ func (c *cluster) acknowledge(index wire.Index) {
 func (c *cluster) forget(rolledBack place.Set) {
 	image := c.disks[2].Image()
 	c.commit(first(1, numbered(1)), 1, 2)
-	c.Harm(2, func() { c.disks[2].RollBack(image) })
+	c.Copies.Harm(2, func() { c.disks[2].RollBack(image) })
 	c.RolledBack = rolledBack
-	c.Started(2, 0)
-	c.Started(3, 0)
-	c.AskedToVote(2, 2) // It stands. What 3 hears after that still counts.
-	c.HeardCommit(c.told, first(1, numbered(1)).LogID())
-	c.AskedToVote(3, 2)
+	c.Knowledge.Started(2, 0)
+	c.Knowledge.Started(3, 0)
+	c.Knowledge.AskedToVote(2, 2) // It stands. What 3 hears after that still counts.
+	c.Knowledge.HeardCommit(c.told, first(1, numbered(1)).LogID())
+	c.Knowledge.AskedToVote(3, 2)
 	c.commit(first(2, &wire.Unconfirmed{Voters: []wire.NodeID{2, 3}}), 2, 3)
 }
 
@@ -100,16 +100,16 @@ func bet(term wire.Term, after wire.Frame) wire.Frame {
 
 // rollBack starts 2 again from an image, with a log that ends at a position.
 func (c *cluster) rollBack(image disk.Image, logEnd wire.Position) {
-	c.Harm(2, func() { c.disks[2].RollBack(image) })
+	c.Copies.Harm(2, func() { c.disks[2].RollBack(image) })
 	c.RolledBack = place.SetOf[place.Place](2)
-	c.Started(2, logEnd)
+	c.Knowledge.Started(2, logEnd)
 }
 
 // dropAfterRepair has 2 lose a frame, get it back, and then be rolled back to a time when it had it. So it has forgotten nothing.
 func (c *cluster) dropAfterRepair() {
 	frame, empty := first(1, numbered(1)), c.disks[2].Image()
 	c.commit(frame, 1, 2)
-	c.Harm(2, func() { c.disks[2].RollBack(empty) })
+	c.Copies.Harm(2, func() { c.disks[2].RollBack(empty) })
 	c.save(frame, 2)
 	c.rollBack(c.disks[2].Image(), frame.End())
 	c.commit(bet(2, nil), 2, 3)
@@ -117,11 +117,11 @@ func (c *cluster) dropAfterRepair() {
 
 // leadTwice has 1 and then 2 lead term 1. The one that is named voted for 1.
 func (c *cluster) leadTwice(firstVoter place.Place) {
-	c.AskedToVote(firstVoter, 1)
-	c.Granted(firstVoter, 1)
+	c.Knowledge.AskedToVote(firstVoter, 1)
+	c.Knowledge.Granted(firstVoter, 1)
 	c.Leads(1, 1)
 	c.rollBack(c.disks[2].Image(), 0)
-	c.AskedToVote(2, 1)
+	c.Knowledge.AskedToVote(2, 1)
 	c.Saw(bet(1, nil))
 	c.Leads(2, 1)
 }
@@ -131,10 +131,10 @@ func (c *cluster) hearAfterVoting() {
 	frame, empty := first(1, numbered(1)), c.disks[2].Image()
 	c.commit(frame, 1, 2)
 	c.rollBack(empty, 0)
-	c.AskedToVote(3, 2)
+	c.Knowledge.AskedToVote(3, 2)
 	c.save(bet(2, nil), 2, 3)
-	c.HeardCommit(3, frame.LogID())
-	c.Acknowledges(3, 2, bet(2, nil).End())
+	c.Knowledge.HeardCommit(3, frame.LogID())
+	c.Knowledge.Acknowledges(3, 2, bet(2, nil).End())
 }
 
 // resumeOverAGap has 2 and 3 go on from the end of a frame that neither holds.
@@ -142,8 +142,8 @@ func (c *cluster) resumeOverAGap() {
 	frame, empty := first(1, numbered(1)), c.disks[2].Image()
 	c.commit(frame, 1, 2)
 	c.rollBack(empty, 0)
-	c.Granted(2, 2)
-	c.Granted(3, 2)
+	c.Knowledge.Granted(2, 2)
+	c.Knowledge.Granted(3, 2)
 	c.commit(bet(2, frame), 2, 3)
 }
 

@@ -33,7 +33,7 @@ func (l *Ledger) SlotHolding(position wire.Position) wire.Position {
 // Missing counts the committed entries that are not synced on a disk.
 func (l *Ledger) Missing(where place.Place) (entries int) {
 	for _, frame := range l.committed {
-		if !l.holds(where, frame) {
+		if !l.Copies.holds(where, frame) {
 			entries += frame.Entries()
 		}
 	}
@@ -43,7 +43,7 @@ func (l *Ledger) Missing(where place.Place) (entries int) {
 // Conflicting counts the entries that are synced on a disk where others have been committed.
 func (l *Ledger) Conflicting(where place.Place) (entries int) {
 	for _, frame := range l.sealed {
-		if !frame.committed && frame.Start() < l.End() && l.holds(where, frame) {
+		if !frame.committed && frame.Start() < l.End() && l.Copies.holds(where, frame) {
 			entries += frame.Entries()
 		}
 	}

@@ -51,9 +51,9 @@ type batch struct {
 func (l *Ledger) addBatch(added wire.Delivery) {
 	fresh := batch{stream: added.Stream, index: added.Index, time: added.Batch.MaxTime(), believed: added.Batch.MaxTime()}
 	fresh.digest = added.Batch.Digest()
-	l.bornAt = max(l.bornAt, l.lastDate-l.elapsed)
-	if present := l.bornAt + l.elapsed; fresh.time > present+wire.MaxTimeAhead {
-		fresh.believed = l.lastDate
+	l.Clients.bornAt = max(l.Clients.bornAt, l.Clients.lastDate-l.Clients.elapsed)
+	if present := l.Clients.bornAt + l.Clients.elapsed; fresh.time > present+wire.MaxTimeAhead {
+		fresh.believed = l.Clients.lastDate
 	}
 	fresh.latest = fresh.believed
 	if len(l.batches) > 0 {

@@ -104,8 +104,8 @@ func (l *Ledger) expireStreams(command *wire.ExpireStreams, frame *sealed) {
 // checkAdopted counts a disk that has ever been harmed as having the file.
 func (l *Ledger) checkAdopted(file *wire.RowFile, frame *sealed) {
 	holders := l.everHarmed
-	for where := range l.present.All() {
-		if rowfile.IsSound(file, l.disks[where].Durable(rowfile.Name(file.RowFileID), 0, int(file.Bytes))) {
+	for where := range l.Copies.present.All() {
+		if rowfile.IsSound(file, l.Copies.disks[where].Durable(rowfile.Name(file.RowFileID), 0, int(file.Bytes))) {
 			holders |= place.SetOf(where) | l.TwinOf[where]
 		}
 	}

@@ -46,9 +46,9 @@ func (l *Ledger) checkInheritance(change *sealed) {
 		return
 	}
 	for _, frame := range l.committed[l.find(l.kept()):] {
-		l.look(frame)
+		l.Copies.look(frame)
 		if change.sides.HaveMajorityIn(^(frame.holders | frame.destroyed)) && !l.excuse(frame) {
-			l.fail(failure.Inherited, "the voters have become {%v}, and %s", change.voters, l.describeCopies(frame))
+			l.fail(failure.Inherited, "the voters have become {%v}, and %s", change.voters, l.Copies.describe(frame))
 		}
 	}
 }

@@ -60,10 +60,10 @@ func (c *client) inquire() {
 		return
 	}
 	id := c.ids[c.random.Below(len(c.ids))]
-	least, _ := c.Ledger.Client(id)
+	least, _ := c.Ledger.Clients.ByID(id)
 	request := &wire.ClientRequest{Action: wire.LastSequence, Client: id}
 	c.submit(&caller.Call{Request: request, Timeout: c.timeout()}, handlers{done: func(outcome *caller.Outcome) {
-		most, retired := c.Ledger.Client(id)
+		most, retired := c.Ledger.Clients.ByID(id)
 		if result := outcome.Result; result.Code == wire.ClientRetired && !retired ||
 			outcome.Verdict == caller.Succeeded && (result.Sequence < least || result.Sequence > most) {
 			c.wrong("was told of client %q: %v, %d. The log had it at %d, and now at %d",
