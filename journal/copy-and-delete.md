@@ -39,6 +39,8 @@ That last cost is the design's limit: it suits a live log of terabytes, and not 
 - Found by an independent trial's script: a topic that was trimmed whole and then deleted started no collection. Its bytes now leave the disks in about a minute, and the archive in eleven.
 - Found by the simulator, in one seed of some 1,400: a read stopped in the middle of a batch, at an erased entry, and its client began to stripe before it had seen the refusal. The first stripe left that batch out, so the reader missed its rest and was not told. A first stripe now keeps it.
   The first guess was a stripe that stops just beyond its end and so counts as complete. That can happen too, by reasoning, and such a stripe now sends nothing.
+- An edge kept its last second of entries for readers that lag, and served them after their erasure. Its source now tells it the count of erasures, and it drops what it keeps when that rises.
+  Clearing the whole shelf would have been one line, but would send every reader of the edge to the source at each erasure.
 - Found by the simulator: an entry that was both trimmed and erased was reported twice.
 
 ## The judge

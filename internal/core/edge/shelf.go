@@ -173,6 +173,14 @@ func (e *Edge) clearShelf() {
 	}
 }
 
+// dropExcerpts follows an erasure, which may have taken any of their entries. The reads that have yet to be sent some ask the source.
+func (e *Edge) dropExcerpts() {
+	s := &e.shelf
+	if s.start, s.excerpts, s.bytes = s.end, nil, 0; len(e.loans) > 0 {
+		e.orders = append(e.orders, fanout.Withhold{})
+	}
+}
+
 // restock takes in a reply to the shelf's request. A refusal or a removal concerns some of the reads, and the source knows which.
 func (e *Edge) restock(reply wire.Message) {
 	s := &e.shelf

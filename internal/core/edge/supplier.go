@@ -25,6 +25,7 @@ type mouth struct {
 	reader         *feed.Reader
 	sent, received uint64 // Numbers of messages.
 	given, taken   uint64 // Bytes.
+	erasures       uint64 // That the edge has been told of.
 
 	sentAt, heardAt time.Duration
 	clogged         bool
@@ -91,21 +92,27 @@ func (s *Supplier) close(m *mouth) {
 // HasEdges reports whether Advance has anything to do.
 func (s *Supplier) HasEdges() bool { return len(s.mouths) > 0 }
 
-// Advance sends what the feed has just replied, with the end of the log and the latest proof. It returns when it must next be called.
-func (s *Supplier) Advance(now time.Duration, end wire.Index, proof wire.CommitProof) (wakeAt time.Duration) {
+// Advance sends what the feed has just replied, with the log's end, its count of erasures and the latest proof.
+// It returns when it must next be called.
+func (s *Supplier) Advance(now time.Duration, end wire.Index, erasures uint64, proof wire.CommitProof) (wakeAt time.Duration) {
 	wakeAt = now + s.config.PeerStatus
 	for _, m := range slices.Backward(s.mouths) {
 		if now-m.heardAt > s.config.Patience {
 			s.close(m)
 			continue
 		}
+		send := func(part []wire.Message) {
+			message := &wire.Tunnel{Session: m.session, Number: m.sent + 1, End: end, Erasures: m.erasures, Proof: proof, Messages: part}
+			m.sent, m.given, m.sentAt = message.Number, m.given+uint64(message.Size()), now
+			s.node.SendTo(m.edge, m.incarnation, message)
+		}
 		if len(m.replies) > 0 || m.sent == 0 || now-m.sentAt >= s.config.PeerStatus {
-			inParts(m.replies, s.config.ChunkBytes, func(part []wire.Message) {
-				message := &wire.Tunnel{Session: m.session, Number: m.sent + 1, End: end, Proof: proof, Messages: part}
-				m.sent, m.given = message.Number, m.given+uint64(message.Size())
-				s.node.SendTo(m.edge, m.incarnation, message)
-			})
-			m.replies, m.sentAt = nil, now
+			inParts(m.replies, s.config.ChunkBytes, send)
+			m.replies = nil
+		}
+		if m.erasures != erasures { // This follows the replies, which may be older than the erasure.
+			m.erasures = erasures
+			send(nil)
 		}
 		resting := now < m.sentAt+s.config.Pause
 		if resting {

@@ -17,6 +17,7 @@ type tunnel struct {
 	taken, toldTaken uint64
 	sentAt, heardAt  time.Duration
 	sourceEnd        wire.Index
+	erasures         uint64
 
 	requests []wire.Message
 	credit   wire.Credit // The shelf's, which waits for the next message.
@@ -81,6 +82,10 @@ func (e *Edge) Receive(from wire.NodeID, message *wire.Tunnel) {
 	case message.Number == t.received+1:
 		t.received, t.heardAt, t.sourceEnd = message.Number, e.now, message.End
 		t.taken += uint64(message.Size())
+		if message.Erasures > t.erasures {
+			t.erasures = message.Erasures
+			e.dropExcerpts()
+		}
 		for _, reply := range message.Messages {
 			e.answered(reply)
 		}

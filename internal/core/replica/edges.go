@@ -45,7 +45,7 @@ func (e *edges) receive(now time.Duration, envelope *wire.Envelope, message *wir
 
 func (e *edges) advance(p *parts) {
 	if e.wakeAt = never; e.supplier.HasEdges() {
-		e.wakeAt = e.supplier.Advance(p.now, p.state.Entries(), p.node.Proofs.Latest())
+		e.wakeAt = e.supplier.Advance(p.now, p.state.Entries(), p.state.Cleaning.Erasures.Count(), p.node.Proofs.Latest())
 	}
 	if e.own != nil && e.own.Advance() {
 		e.wakeAt = p.now

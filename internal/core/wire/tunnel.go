@@ -7,9 +7,10 @@ type Tunnel struct {
 	Number  uint64 // From the source, 0 says that it does not know the session.
 
 	Taken uint64 // From the edge: the Size of all that it has received in the session.
-	// From the source: where its log ended, and its latest proof.
-	End   Index
-	Proof CommitProof
+	// From the source: where its log ended, how many erasures this and all later messages heed, and its latest proof.
+	End      Index
+	Erasures uint64
+	Proof    CommitProof
 
 	Messages []Message
 }
@@ -53,6 +54,7 @@ func (t *Tunnel) Fields(c *Codec) {
 	Uint(c, &t.Number)
 	Uint(c, &t.Taken)
 	Uint(c, &t.End)
+	Uint(c, &t.Erasures)
 	t.Proof.Fields(c)
 	Each(c, &t.Messages, func(c *Codec, message *Message) { tagged(c, message, Message.messageTag, freshTunnelled) })
 }

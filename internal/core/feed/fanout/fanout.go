@@ -8,6 +8,7 @@ package fanout
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -98,6 +99,10 @@ func (s *Stage) Step(now time.Duration, orders *Orders) {
 		case Recall:
 			if r := s.reads[order.Loan]; r != nil {
 				s.giveBack(r)
+			}
+		case Withhold:
+			for _, name := range slices.Sorted(maps.Keys(s.streams)) {
+				s.withhold(name)
 			}
 		case Noted:
 			s.unnoted -= order.Bytes

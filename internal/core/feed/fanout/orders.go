@@ -37,7 +37,7 @@ type Stamp struct {
 	ProofSpacing time.Duration
 }
 
-// Order is one of Committed, Excerpt, *Read, Credit, Recall and Noted.
+// Order is one of Committed, Excerpt, *Read, Credit, Recall, Withhold and Noted.
 type Order interface{ isOrder() }
 
 // Committed is the log's next frame. While no read is on loan, frames are left out.
@@ -82,6 +82,9 @@ type Credit struct {
 // Recall asks for a read back. It is ignored if the read has been returned.
 type Recall struct{ Loan Loan }
 
+// Withhold asks for every read back that has yet to be sent some entry.
+type Withhold struct{}
+
 // Noted answers Report.Bytes. The recalls of any connections that those bytes clogged have come before it.
 type Noted struct{ Bytes int }
 
@@ -90,6 +93,7 @@ func (Excerpt) isOrder()   {}
 func (*Read) isOrder()     {}
 func (Credit) isOrder()    {}
 func (Recall) isOrder()    {}
+func (Withhold) isOrder()  {}
 func (Noted) isOrder()     {}
 
 // Effects is what the stage wants done. The report must not reach the feed before the messages are on their way, or
