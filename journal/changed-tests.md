@@ -1305,3 +1305,8 @@ An independent review read that change, without running the seed, and found it f
 still on the disk, so a rescue now keeps such a frame if its link names the one before (`Survey.TakeUnstamped`). The twin is an ordinary test. Of 80 fresh stories, 144 then had committed entries behind a lost unsealed frame, which now count as stranded. The stories had never run under the default, and only the usual ones have now.
 
 An independent review read the change that counts a second machine's file of rows (050750d6), and found it fair.
+
+## A predecessor that no device knew
+
+In rescue story 2000354, with no archive, the second rescue had only an empty survivor, kept nothing and reported that. So no device of the third cluster knew of the first. The oracle excused a forgotten predecessor after harm, or
+after damage in this rescue's own report, but not after damage in an earlier one's. It now also excuses just those predecessors that such an earlier report lacked.

@@ -39,3 +39,20 @@ They found no fault. Two failed a new demand, which was [too strong](W21-two-log
 
 **A fourth sweep,** by another independent review, told 3,325 fresh stories, from 1500001 and 1510001 on. About 1,500 of them had the last change for H45, and the narrower excuse for a refusal.
 One failed, 1511149, which is [L61](L61-doubted-frames-beside-the-archives.md) and is now refused.
+
+## Under the default
+
+2027-01-08. All of the above ran with `strict_recovery = false`. By default a replica acknowledges frames before it seals them, and damage to those passes for a tear.
+
+    go test ./internal/core/storage/rescue -run TestStoriesUnderTheDefault -stories 2000001..2000500
+
+Of the first 3,900 stories from 2000001, ten failed.
+
+| stories | what happened | fix |
+| --- | --- | --- |
+| 2000702, 2001141, 2001452, 2001839, 2002020, 2002518, 2003123 | A committed frame lay whole on a survivor, beyond a damaged unsealed one. The rescue left it out, and said nothing. | A disk that acknowledges unsealed frames is always read beyond its log's end, as a damaged one is. |
+| 2000867 | After a fork the replay rejected one archived segment. A later one had a frame that the survivor had lost, and that was given up. | Such an object is used if it is shown to be this log's. |
+| 2002347 | A sound survivor needed `--trust-unchecked`. It was filling in beneath a snapshot, and had no undoubted frame in common with the archive. | Links from the archive's last frame to its checkpoint tie the two. |
+| 2000354 | [The oracle was wrong](changed-tests.md#a-predecessor-that-no-device-knew). | |
+
+The two earlier fixes for the first kind had each looked for a sign of the damage: a torn tail, or a frame that follows the last. A restart wipes out the first sign, and a second fault the other. The wrong guess was that there is always one.

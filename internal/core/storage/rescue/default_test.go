@@ -1,8 +1,6 @@
 package rescue
 
 import (
-	"maps"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -24,14 +22,13 @@ func TestUnderTheDefault(t *testing.T) {
 
 func TestStoriesUnderTheDefault(t *testing.T) {
 	t.Parallel()
-	const framesInDoubt, unsealedStampLost, unsealedFrameLost = 1511149, 36, 144
-	seeds := append(slices.Concat(slices.Collect(maps.Values(usualStories))...), framesInDoubt, unsealedStampLost, unsealedFrameLost)
-	slices.Sort(seeds)
-	for _, seed := range slices.Compact(seeds) {
-		for _, fault := range tellUnder(true, seed, map[string]int{}) {
-			t.Errorf("story %d: %s", seed, fault)
-		}
-	}
+	tellStories(t, true,
+		1511149, // Frames in doubt.
+		36, 144, // An unsealed frame loses its stamp, or is lost.
+		2000702, 2001141, 2001452, 2001839, 2002020, 2002518, // Whole frames lie beyond such damage.
+		2000867, // The archive has a frame beyond a segment that it rejects.
+		2002347, // Only links tie a survivor to the archive.
+	)
 }
 
 // isUnderTheDefault tells a site which of the two runs this is.

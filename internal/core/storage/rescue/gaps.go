@@ -268,7 +268,7 @@ type spares struct {
 // frameAt returns nil unless the archive has all of the segment in which a range starts.
 func (p *spares) frameAt(rest store.Range, salvage *Salvage, survivors []survivor) (_ wire.Frame, err error) {
 	log, segment := salvage.State, rest.From.Segment()
-	if p.shelf == nil || rest.From >= rest.To || !p.shelf.hasSegment(segment) {
+	if p.shelf == nil || rest.From >= rest.To || segment == p.shelf.limit || !p.shelf.has(store.ArchiveName(p.shelf.lineage, segment)) {
 		return nil, nil
 	}
 	if p.next <= segment {
@@ -280,8 +280,13 @@ func (p *spares) frameAt(rest store.Range, salvage *Salvage, survivors []survivo
 			return nil, err
 		}
 		if p.frames != nil {
-			salvage.roots.add(p.shelf, segment, store.HashOfSegment(p.frames))
 			p.tiedTo = salvage.lastKnown(p.frames, survivors)
+		}
+		if segment > p.shelf.limit && p.tiedTo <= rest.From {
+			p.frames = nil // Beyond a segment that the replay rejected, an object must show that it is this log's.
+		}
+		if p.frames != nil {
+			salvage.roots.add(p.shelf, segment, store.HashOfSegment(p.frames))
 		}
 	}
 	at, found := slices.BinarySearchFunc(p.frames, rest.From, func(frame wire.Frame, start wire.Position) int {

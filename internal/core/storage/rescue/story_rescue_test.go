@@ -355,8 +355,10 @@ func (w *world) judgeSuccession(r *attempt) {
 	if r.archive == nil && r.report.State.Sponsor == 0 && len(r.report.Holders()) > 0 {
 		w.fail("copied: the seed is tied to no disk")
 	}
-	for _, earlier := range w.reports {
-		if (r.archive != nil || !w.wasHarmed && !r.isHarmed && len(r.report.Damage) == 0) && !slices.Contains(r.report.Predecessors, earlier.Cluster) {
+	for i, earlier := range w.reports {
+		// With no archive, what one rescue could not learn is on no device of the clusters after it.
+		wasLost := slices.ContainsFunc(w.reports[i:], func(s *Salvage) bool { return len(s.Damage) > 0 && !s.isPredecessor(earlier.Cluster) })
+		if (r.archive != nil || !wasLost && !w.wasHarmed && !r.isHarmed && len(r.report.Damage) == 0) && !slices.Contains(r.report.Predecessors, earlier.Cluster) {
 			w.fail("forgotten: cluster %v is not among the predecessors, %v", earlier.Cluster, r.report.Predecessors)
 		}
 	}

@@ -45,8 +45,11 @@ var usualStories = map[string][]uint64{
 	"W38": {702261},
 }
 
-func TestStories(t *testing.T) {
-	seeds := slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(usualStories))...)))
+func TestStories(t *testing.T) { tellStories(t, false) }
+
+// tellStories tells the usual stories and some more, or else those that the flag names.
+func tellStories(t *testing.T, strict bool, more ...uint64) {
+	seeds := slices.Sorted(slices.Values(append(slices.Concat(slices.Collect(maps.Values(usualStories))...), more...)))
 	if *storySeeds != "" {
 		var first, last uint64
 		_, err := fmt.Sscanf(*storySeeds, "%d..%d", &first, &last)
@@ -57,7 +60,7 @@ func TestStories(t *testing.T) {
 	}
 	counts := map[string]int{}
 	for _, seed := range slices.Compact(seeds) {
-		for _, fault := range tell(seed, counts) {
+		for _, fault := range tellUnder(strict, seed, counts) {
 			t.Errorf("story %d: %s", seed, fault)
 		}
 	}

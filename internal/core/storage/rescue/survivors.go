@@ -462,36 +462,31 @@ func (s *Salvage) findStranded(survivors []survivor, setAside func(wire.Frame)) 
 	return nil
 }
 
-// strandedInTornTail is for damage to an unsealed write, which looks like a tear. It visits the frames beyond that only if they
-// show that some of their entries were committed.
-func (s survivor) strandedInTornTail(log *state.State, visit func(wire.Frame)) error {
-	asDamaged := *s.Survey
-	asDamaged.Damage, s.Survey = store.ErrDamaged, &asDamaged
-	var frames []wire.Frame
-	var commit wire.Position
-	err := s.stranded(log, func(frame wire.Frame) { frames, commit = append(frames, frame), max(commit, frame.Commit()) })
-	if slices.ContainsFunc(frames, func(frame wire.Frame) bool { return frame.Entries() > 0 && frame.End() <= commit }) {
-		for _, frame := range frames {
-			visit(frame)
-		}
-	}
-	return err
-}
-
 // stranded visits the whole frames that lie beyond damage, and that a log neither holds nor has overruled.
 //
 // Raft's election rule ensures that a log with a later term has every committed frame of earlier terms, so a frame that
 // such a log lacks was never acknowledged. An unconfirmed election may have broken that rule. After one, the terms say
 // nothing, and every frame that the log lacks is counted.
+//
+// A power cut leaves such frames beyond a torn write too. So on a disk with no other sign of damage, they count only if they show
+// that some of their entries were committed.
 func (s survivor) stranded(log *state.State, visit func(wire.Frame)) error {
-	if !s.CutShort() && s.Torn && s.Manifest.AcknowledgedUnsealed {
-		return s.strandedInTornTail(log, visit)
-	}
+	var doubtful []wire.Frame
+	isShown, entriesEnd := s.CutShort(), ^wire.Position(0)
 	return s.Remains(s.disk, unarchived(log), func(frame wire.Frame) {
 		held := frame.End() <= log.LogID.End && log.History.Holds(frame)
 		overruled := log.Unconfirmed == 0 && frame.LogID().Compare(log.LogID) <= 0
-		if !held && !overruled {
-			visit(frame)
+		if held || overruled {
+			return
+		}
+		if frame.Entries() > 0 {
+			entriesEnd = min(entriesEnd, frame.End())
+		}
+		if doubtful, isShown = append(doubtful, frame), isShown || entriesEnd <= frame.Commit(); isShown {
+			for _, frame := range doubtful {
+				visit(frame)
+			}
+			doubtful = nil
 		}
 	})
 }

@@ -57,7 +57,8 @@ func (s *Salvage) findTies(survivors []survivor) (ties, error) {
 			}
 			links = append(links, link{one.Survey, s.origins.starter, end})
 		}
-		if archived := s.origins.archived; archived.End > 0 && (one.passesThrough(s.State, archived) || s.hasLastArchived(one)) {
+		archived := s.origins.archived
+		if archived.End > 0 && (one.passesThrough(s.State, archived) || one.goesOnFrom(s.State, archived) || s.hasLastArchived(one)) {
 			links = append(links, link{one.Survey, nil, archived.End})
 		}
 	}
@@ -153,6 +154,25 @@ func (s survivor) passesThrough(log *state.State, tip wire.Tip) bool {
 	}
 	frames, _ := s.ownFrames(log, (tip.End - 1).Segment()) // A disk that cannot be read has none.
 	return slices.ContainsFunc(frames, func(frame wire.Frame) bool { return frame.Tip() == tip })
+}
+
+// goesOnFrom reports whether links lead from a tip to the survivor's checkpoint, or to a frame that it does not doubt. The frames
+// between may be in doubt, as they are while it fills in beneath a snapshot.
+func (s survivor) goesOnFrom(log *state.State, tip wire.Tip) bool {
+	saved, err := checkpointed(s.Survey)
+	for last := (wire.Tip{}); err == nil && tip != last && tip.Digest.IsLinked(); {
+		last = tip
+		frames, _ := s.framesLike(log, tip.End.Segment()) // A disk that cannot be read has none.
+		for _, frame := range frames {
+			if frame.Previous() != tip {
+				continue
+			}
+			if tip = frame.Tip(); tip.Digest == saved.Digest || !s.Manifest.Doubted.Overlaps(placeOf(frame)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // hasLastArchived reports whether the survivor has the archive's last segment, or has its hash in the log, as after dropping it.

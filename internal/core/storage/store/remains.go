@@ -10,6 +10,10 @@ import (
 // has ended its log at the damage, and only its standing still tells of that.
 func (s *Survey) CutShort() bool { return s.Damage != nil || s.Manifest.Hard.Standing == wire.Lost }
 
+// mayGoOn reports whether acknowledged frames may lie beyond Last. Damage to an unsealed frame passes for a tear, and after a
+// restart nothing is left to tell even of that.
+func (s *Survey) mayGoOn() bool { return s.CutShort() || s.Manifest.AcknowledgedUnsealed }
+
 // TakeUnstamped extends the log, whose last frame has this digest, over whole frames whose stamps are damaged. Recovery takes such a
 // frame for a torn write, and a peer has it if it was acknowledged. A rescue may have no other copy. The link shows that it is no leftover.
 func (s *Survey) TakeUnstamped(disk Disk, digest wire.Digest128) error {
@@ -49,10 +53,10 @@ func (s *Survey) Doubted() Ranges {
 }
 
 // Scan is Medium.Scan over the frames that bear the directory's seal, or that the replica itself would believe without it.
-// Unless the log is cut short it stops at Last, since what lies beyond was never synced or has been overruled. To stop at
+// Unless the log may go on it stops at Last, since what lies beyond was never synced or has been overruled. To stop at
 // damage is no error.
 func (s *Survey) Scan(disk Disk, within Range, maxBytes int, accept func(frame wire.Frame, sealed bool) bool) (wire.Position, error) {
-	if !s.CutShort() {
+	if !s.mayGoOn() {
 		within.To = min(within.To, s.Last.End)
 	}
 	if within.From >= within.To {
@@ -80,7 +84,7 @@ func (s *Survey) needsNoSeal(frame wire.Frame) bool {
 // NextFrame is Holdings.NextFrame over what Scan may reach.
 func (s *Survey) NextFrame(disk Disk, history wire.History, within Range) (wire.Position, error) {
 	at, err := Holdings{History: history, Key: s.Manifest.Key}.NextFrame(disk, within)
-	if at >= s.Last.End && !s.CutShort() {
+	if at >= s.Last.End && !s.mayGoOn() {
 		at = within.To
 	}
 	return at, err
@@ -131,7 +135,7 @@ func (s *Survey) MayBeItsLogs(frame wire.Frame) bool {
 
 // Remains visits the whole frames that lie beyond both Last and a position, whatever damage lies between them.
 func (s *Survey) Remains(disk Disk, from wire.Position, visit func(wire.Frame)) error {
-	if !s.CutShort() {
+	if !s.mayGoOn() {
 		return nil
 	}
 	present, err := ListSegments(disk)
