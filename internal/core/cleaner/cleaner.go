@@ -52,6 +52,7 @@ type Disk interface {
 	NewReader() *store.Reader
 	Review(*store.Reader)
 	IsFilling() bool
+	ClearToDelete(before wire.Segment) bool
 }
 
 // Parts are the other parts of the replica.

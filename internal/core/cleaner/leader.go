@@ -102,7 +102,8 @@ func (c *Cleaner) admits(pack *wire.Pack, planner *state.Planner) bool {
 		return true
 	case pack.Stream == "":
 		// The archive stays one run of segments, whose last shows whose folder it is.
-		return !c.config.HasArchive && c.State.ArchiveID == 0 || c.State.Archived > pack.Began.Segment()
+		cut := pack.Began.Segment()
+		return !c.config.HasArchive && c.State.ArchiveID == 0 || c.State.Archived > cut && c.Disk.ClearToDelete(cut)
 	}
 	topic, _, _ := wire.StreamPartition(pack.Stream)
 	return !pack.Rebase.Terms.Compacts || pack.Rebase.Terms == state.PolicyOf(planner, topic).Compaction

@@ -1,15 +1,18 @@
 package replica_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"tideline/internal/core/base/notice"
 	"tideline/internal/core/storage/hashtree"
 	"tideline/internal/core/storage/rescue"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
 )
 
 func newExpiringTrio(t *testing.T, segments int64, age time.Duration, which ...int) (*trio, *disk.Archive) {
@@ -82,5 +85,78 @@ func TestNothingLeavesTheArchiveBeforeItsAge(t *testing.T) {
 	check(t, c.Wait(45*time.Second))
 	if oldest := oldestIn(archive); oldest < 15 {
 		t.Errorf("after %v the archive starts at segment %d", c.Now(), oldest)
+	}
+}
+
+// Nobody checks or mends a deleted segment, so it may be rotten from the moment of its deletion.
+func TestARestoreNeverNeedsADeletedSegment(t *testing.T) {
+	t.Parallel()
+	t.Run("retention", func(t *testing.T) {
+		c, archive := newExpiringTrio(t, 5, 0, 0, 1, 2)
+		c.restoreAtEachDeletion(archive, 30, func() { c.Members[0].Submit(lockstep.Append("", 0, "s", nil)) })
+	})
+	t.Run("collection", func(t *testing.T) {
+		c, archive := newExpiringTrio(t, 0, 0)
+		c.grow(2)
+		c.eraseFirstEntry()
+		c.restoreAtEachDeletion(archive, 1, func() {})
+	})
+}
+
+func (c *trio) eraseFirstEntry() {
+	c.mustWrite(func() wire.Write {
+		return &wire.TopicRequest{Action: wire.EraseStream, Name: "s", Ranges: wire.OffsetRanges{{Until: 1}}}
+	})
+}
+
+func (c *trio) restoreAtEachDeletion(archive *disk.Archive, until wire.Segment, meanwhile func()) {
+	for tried := wire.Segment(0); tried < until; {
+		meanwhile()
+		next := c.Now() + 50*time.Millisecond
+		check(c.T, c.Until(func() bool { return c.Now() >= next || c.deleted() > tried }))
+		if c.Now() > 3*time.Minute {
+			c.Fatal("the log is deleted only before segment", tried)
+		}
+		if c.deleted() == tried {
+			continue
+		}
+		tried = c.deleted()
+		rotten, end := disk.NewBareArchive(1), tried
+		for _, name := range archive.Names() {
+			check(c.T, rotten.Put(name, archive.Stored(name, 0, math.MaxInt)))
+		}
+		for segment := oldestIn(archive); segment < tried; segment++ {
+			rotten.FlipBit(objectOf(segment), wire.StampBytes+40, 0)
+		}
+		for slices.Contains(archive.Names(), objectOf(end)) {
+			end++
+		}
+		salvage, err := rescue.FromArchive(rotten, configFor(1).Cluster)
+		check(c.T, err)
+		if salvage.State.LogID.End != end.Start() {
+			c.Fatalf("the archive has the live segments %d to %d, and a restore ends at %v: %q", tried, end-1, salvage.State.LogID.End, salvage.Damage)
+		}
+	}
+}
+
+// Such a replica looks in the archive for segments that it does not yet know to be deleted.
+func TestAReplicaThatMissedAPurgeReportsNoDamage(t *testing.T) {
+	t.Parallel()
+	c, archive := newExpiringTrio(t, 4, 0, 0, 1, 2)
+	c.retain(1000, false, 2)
+	c.restart(0, 1, 2)
+	c.grow(4)
+	c.restart(0, 1)
+	if c.grow(30); oldestIn(archive) < 10 {
+		t.Fatal("the archive starts at segment", oldestIn(archive))
+	}
+	c.retain(1, false, 2)
+	c.restart(2)
+	check(t, c.Wait(10*time.Second))
+	stale := c.Members[0]
+	c.restart(0, 1)
+	c.Members = append(c.Members, stale)
+	if c.grow(32); stale.Posted[notice.ArchiveDamaged] {
+		t.Error("it warned of damage")
 	}
 }

@@ -42,8 +42,6 @@ func (l *leader) guardState() {
 		order(wire.ReplaceState) // An earlier release's states may not match their hashes, which no state remembers.
 	case latest.End < g.wanted:
 		order(wire.ReplaceState)
-	case latest.End != 0 && latest.End < l.State.Deleted.Start() && l.hasArchived():
-		order(wire.ReplaceState) // A restore from it would replay deleted segments, which nobody checks or can mend.
 	case latest.End != 0 && l.now >= g.readAt:
 		g.readAt = l.now + statePauses*l.Pause*time.Duration(1+l.State.SnapshotBytes()/statePauseBytes)
 		order(wire.ReadState)
@@ -66,6 +64,6 @@ func (l *leader) noteState(uploaded wire.ArchivedState) {
 // WantState has a leader see that the archive gets a state whose log reaches a position.
 func (s *Scrubber) WantState(end wire.Position) {
 	if s.leads() {
-		s.leader.states.wanted = end
+		s.leader.states.wanted = max(s.leader.states.wanted, end)
 	}
 }

@@ -246,8 +246,14 @@ func (u *Upkeep) reportArchiveDamage(segment wire.Segment) {
 		return
 	}
 	u.archiving.mendAt = u.now + 4*u.config.Retry
-	u.Board.Warn(notice.ArchiveDamaged, "the archive's copy of segment %d is damaged, edited or missing; "+
-		"unless a replica still has it, restore the object from the archive's own backup", segment)
+	// A node that is behind may be looking for what has since been deleted and purged. If not, it meets the damage again.
+	isCurrent := u.Node.Leader() != 0 && u.Node.Standing() == wire.Proven && !u.Node.Behind()
+	if isCurrent || u.Store.Full() {
+		u.Board.Warn(notice.ArchiveDamaged, "the archive's copy of segment %d is damaged, edited or missing; "+
+			"unless a replica still has it, restore the object from the archive's own backup", segment)
+	} else {
+		u.Board.Warn(notice.ArchiveFailed, "the archive has no sound copy of segment %d, which may have been deleted while this node was away", segment)
+	}
 	u.scrubber.Suspect(segment)
 	for _, id := range append(u.Node.Roster.InTouch(), u.config.Node) {
 		u.tell(id, &wire.ArchiveOrder{Segment: segment})

@@ -97,7 +97,7 @@ func (e *erasing) record(u *Upkeep) []wire.Command {
 			return nil
 		}
 		e.purging = collected{log.Collected, u.State.Deleted}
-		u.expiry.purgedBefore, u.expiry.purge = 0, purge{before: u.State.Deleted, at: u.State.LogID.End}
+		u.expiry.purgedBefore, u.expiry.purge = 0, purge{u.State.Deleted, restorePoint{at: u.State.LogID.End}}
 	}
 	if u.State.ArchiveID != 0 && u.expiry.purgedBefore < e.purging.before {
 		return nil

@@ -11,8 +11,8 @@ import (
 )
 
 // The archive's own retention has two steps. The log first records a deletion, with every voter's consent, as it does under
-// delete_old. No reader gets those entries after that, and nothing repairs them. The leader removes their objects later, once
-// the archive has the frame that records the deletion and a state from after it. A restore then needs none of them.
+// delete_old, and only of segments that no restore would replay. No reader gets those entries after that, and nothing repairs them.
+// The leader removes their objects later, once a restore would know of the deletion.
 
 type expiry struct {
 	askedTerm wire.Term // Of this replica's last request that its terms be recorded.
@@ -24,18 +24,17 @@ type expiry struct {
 	proposed   state.ArchiveTerms
 	complainAt time.Duration
 
+	clearance    clearance
 	purge        purge
 	purgedBefore wire.Segment
 	purging      bool
+	retryAt      time.Duration
 }
 
 // purge is a deletion whose objects are still in the archive. It is zero if there is none.
 type purge struct {
-	before   wire.Segment
-	at       wire.Position // The log had recorded it by here.
-	stateEnd wire.Position // Of an archived state from no earlier than that, or 0.
-	// A quiet log is given a state and a sealed segment for it at dueAt. A busy one has them sooner.
-	dueAt, retryAt time.Duration
+	before wire.Segment
+	point  restorePoint // From after the deletion.
 }
 
 func (u *Upkeep) ownTerms() wire.ArchiveTerms {
@@ -69,6 +68,8 @@ func (u *Upkeep) leadsExpiry() bool {
 	e := &u.expiry
 	if u.Node.Accepting() && e.term != u.Node.Term() {
 		e.term, e.requests, e.proposed, e.purge, e.purgedBefore = u.Node.Term(), nil, u.State.ArchiveTerms, purge{}, 0
+		e.clearance = clearance{}
+		e.clearance.advance(u)
 	}
 	return u.Node.Role() == wire.Leader && e.term == u.Node.Term()
 }
@@ -121,25 +122,25 @@ func (u *Upkeep) expired() wire.Segment {
 	if kept.Millis > 0 {
 		before = min(before, u.Ages.SegmentAgo(int64(kept.Millis)))
 	}
-	return before
+	if before <= u.State.Deleted {
+		return before // A collection has been there.
+	}
+	return e.clearance.allow(u, before, u.config.PurgeWait)
 }
 
 func (u *Upkeep) purgeArchive() {
 	e, p := &u.expiry, &u.expiry.purge
 	mayHaveDeleted := u.ownTerms().Expires() || u.config.HasArchive && u.State.Cleaning.LastRemoval > 0
-	if !mayHaveDeleted || !u.leadsExpiry() || u.State.ArchiveID == 0 || e.purging || u.State.Deleted <= e.purgedBefore {
+	if !u.leadsExpiry() || u.State.ArchiveID == 0 {
+		return
+	}
+	if e.clearance.advance(u); !mayHaveDeleted || e.purging || u.State.Deleted <= e.purgedBefore {
 		return
 	}
 	if p.before == 0 {
-		*p = purge{before: u.State.Deleted, at: u.State.LogID.End, dueAt: u.now + u.config.PurgeWait}
+		*p = purge{u.State.Deleted, restorePoint{at: u.State.LogID.End, dueAt: u.now + u.config.PurgeWait}}
 	}
-	if latest := u.State.Scrub.State.End; p.stateEnd == 0 && latest >= p.at {
-		p.stateEnd = latest
-	}
-	if p.stateEnd == 0 && u.now >= p.dueAt {
-		u.scrubber.WantState(p.at)
-	}
-	if p.stateEnd == 0 || u.State.Archived.Start() < p.stateEnd || u.now < p.retryAt {
+	if !p.point.advance(u) || u.now < e.retryAt {
 		return
 	}
 	e.purging = true
@@ -147,17 +148,11 @@ func (u *Upkeep) purgeArchive() {
 	store.Start(u.Jobs, store.JobArchive, job.Run, func(isDone bool, err error) {
 		switch e.purging = false; {
 		case err != nil:
-			p.retryAt = u.now + 10*u.config.Retry
+			e.retryAt = u.now + 10*u.config.Retry
 			u.Board.Warn(notice.ArchiveFailed, "could not remove the deleted segments before %d from the archive: %v", job.Before, err)
 		case isDone:
 			u.Board.Trace(notice.ArchivePurged)
 			e.purgedBefore, *p = job.Before, purge{}
 		}
 	})
-}
-
-// purgeAwaitsSeal reports whether only the open segment keeps a deletion's objects in the archive, and has for too long.
-func (u *Upkeep) purgeAwaitsSeal() bool {
-	p := &u.expiry.purge
-	return p.stateEnd > u.Node.Log().Last().End.Segment().Start() && u.now >= p.dueAt && u.expiry.term == u.Node.Term()
 }

@@ -52,7 +52,7 @@ func (l *archiveLag) longest(now time.Duration) time.Duration {
 // archive that is behind or down gains nothing by more segments.
 func (u *Upkeep) SealIsDue() bool {
 	l := &u.lag
-	return u.purgeAwaitsSeal() ||
+	return u.expiry.purge.point.awaitsSeal(u) || u.expiry.clearance.point.awaitsSeal(u) ||
 		u.config.SealAfter > 0 && l.longest(u.now) >= u.config.SealAfter && l.waiting[0].segment == u.Node.Log().Last().End.Segment()
 }
 

@@ -1,0 +1,64 @@
+package upkeep
+
+import (
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// restorePoint is a leader's wait for the archive to have a state from no earlier than some position, and every segment up to that
+// state. A restore can start there, and reads no segment that was archived before the position.
+type restorePoint struct {
+	at       wire.Position
+	stateEnd wire.Position // 0 until there is such a state.
+	// A quiet log is given a state and a sealed segment for it at dueAt. A busy one has them sooner.
+	dueAt time.Duration
+}
+
+const never = time.Duration(1<<63 - 1)
+
+// advance reports whether the wait is over.
+func (r *restorePoint) advance(u *Upkeep) bool {
+	if latest := u.State.Scrub.State.End; r.stateEnd == 0 && latest >= r.at {
+		r.stateEnd = latest
+	}
+	if r.stateEnd == 0 && u.now >= r.dueAt {
+		u.scrubber.WantState(r.at)
+	}
+	return r.stateEnd != 0 && r.stateEnd <= u.State.Archived.Start()
+}
+
+// awaitsSeal reports whether only the open segment is in the way, and has been for too long.
+func (r *restorePoint) awaitsSeal(u *Upkeep) bool {
+	return r.stateEnd > u.Node.Log().Last().End.Segment().Start() && u.now >= r.dueAt && u.expiry.term == u.Node.Term()
+}
+
+// clearance holds every deletion behind a restore point, for one term. Nobody checks or can mend a deleted segment, so a restore that
+// had to replay one could end there, short of the live log. See journal/a-restore-through-deleted-segments.md.
+type clearance struct {
+	before wire.Segment // No restore needs the segments before this.
+	next   wire.Segment // Nor before this, once the point is reached.
+	point  restorePoint
+}
+
+func (c *clearance) advance(u *Upkeep) {
+	if c.point.at == 0 || c.point.advance(u) {
+		*c = clearance{before: c.next, next: u.State.Archived, point: restorePoint{at: u.State.LogID.End, dueAt: never}}
+	}
+}
+
+// allow is how much of a deletion may be proposed now. The rest is seen to within about a wait.
+func (c *clearance) allow(u *Upkeep, before wire.Segment, wait time.Duration) wire.Segment {
+	if before > c.before && c.point.dueAt > u.now+wait {
+		if c.next < before && (c.point.stateEnd == 0 || wait == 0) {
+			c.next, c.point = u.State.Archived, restorePoint{at: u.State.LogID.End}
+		}
+		c.point.dueAt = u.now + wait
+	}
+	return min(before, c.before)
+}
+
+// ClearToDelete reports whether the leader may delete the archived segments before one. If not, it has that made possible at once.
+func (u *Upkeep) ClearToDelete(before wire.Segment) bool {
+	return u.leadsExpiry() && u.expiry.clearance.allow(u, before, 0) == before
+}
