@@ -39,7 +39,10 @@ func (l library) keepsTimes(produceVersion int16) bool {
 func (l library) opensAlone() bool { return l == franzGo }
 
 // Recognize takes in what the client calls its software.
-func (c *Client) Recognize(software string) { c.library = libraryOf(software) }
+func (c *Client) Recognize(software string) {
+	c.fileSuccesses()
+	c.library = libraryOf(software)
+}
 
 // AsksAtRandom reports whether the client asks a broker drawn at random who leads, once it has its first list of all topics.
 func (c *Client) AsksAtRandom() bool { return c.library == sarama }

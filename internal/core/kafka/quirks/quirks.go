@@ -31,13 +31,18 @@ type Client struct {
 	openings  openings
 	receipts  receipts
 	sightings sightings
+
+	unfiled        successes
+	hasManyStreams bool
 }
 
 // NewClient begins a connection. If contests is nil, it shares no waits with the user's other connections.
 func NewClient(contests Contests) Client { return Client{reuse: reuse{shared: contests}} }
 
 // Bytes is about how much memory it holds.
-func (c *Client) Bytes() int { return c.openings.bytes() + c.receipts.bytes + c.sightings.bytes }
+func (c *Client) Bytes() int {
+	return c.openings.bytes() + c.receipts.bytes + c.sightings.bytes + c.unfiled.bytes()
+}
 
 // Produce is what is kept of one produce request until it is answered.
 type Produce struct {
@@ -84,6 +89,9 @@ func (c *Client) Arrive(b *Batch, drained bool) {
 	}
 	b.Mark, b.Idempotent = b.Records.Producer()
 	b.checksum = b.Records.Digest()
+	if b.Mark.Epoch > 0 {
+		c.fileSuccesses()
+	}
 	shown := &b.RetryHints
 	*shown = c.streaks.retryHints(b)
 	shown.KeepsTimes = c.library.keepsTimes(b.request.Version)
@@ -120,7 +128,11 @@ func (c *Client) Try(b *Batch) wire.RetryHints {
 
 // HasMoreToShow takes in the result of a try, and reports whether the log has asked for something that the next can give.
 func (c *Client) HasMoreToShow(b *Batch, result *wire.Result) bool {
-	return asksForSighting(result) && c.sightings.want(b)
+	if !asksForSighting(result) {
+		return false
+	}
+	c.fileSuccesses()
+	return c.sightings.want(b)
 }
 
 // Conclude takes in the result of a batch's last try with its code, and returns the code that the client is to get.
@@ -137,11 +149,8 @@ func (c *Client) Conclude(b *Batch, code protocol.Code, result *wire.Result) pro
 	if b.RetryHints.OpensAlone && b.Idempotent {
 		c.openings.note(code, b.sentBatch)
 	}
-	if b.RetryHints.Rebatches && b.Idempotent {
-		c.receipts.note(code, b, result.Offset)
-	}
-	if b.Idempotent && c.library.mayStartAgain() {
-		c.sightings.note(b, result)
+	if b.Idempotent {
+		c.remember(b, code, result)
 	}
 	return c.gaps.revise(code, b.sentBatch)
 }
@@ -166,13 +175,16 @@ func (c *Client) KeepsMatching(stream string) bool { return c.receipts.keepsMatc
 const modestStreams = 32
 
 // CanForget reports whether Forget would free much.
-func (c *Client) CanForget() bool {
+func (c *Client) CanForget() bool { return len(c.unfiled.list) >= 2*modestStreams || c.hasFiledMany() }
+
+func (c *Client) hasFiledMany() bool {
 	return len(c.receipts.byStream)-len(c.receipts.troubled) > modestStreams || len(c.sightings.byStream) > modestStreams && !c.sightings.asked
 }
 
-// Forget drops what the connection remembers of its successes, which leaves it as a new one would be. After a failure its client may
+// Forget drops what the connection remembers of its older successes, which leaves it as a newer one would be. After a failure its client may
 // then have more batches read back, or fail as unknown. What it remembers of failures stays, since that is what prevents a doubled record.
 func (c *Client) Forget() {
+	c.unfiled.keepLatest(modestStreams)
 	c.receipts.forget()
 	if !c.sightings.asked {
 		c.sightings = sightings{}

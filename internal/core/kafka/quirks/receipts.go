@@ -47,29 +47,29 @@ type receipt struct {
 }
 
 // add reports which kinds of repeat the batch shows.
-func (r *receipt) add(sent *Batch, offset wire.Offset) (repeats, repeatsContents bool) {
-	newest := sampleOf(sent.Records, new([maxSampleWords]uint64))
-	if sent.Mark != r.next && sent.Mark.Epoch <= r.next.Epoch {
+func (r *receipt) add(sent *outcome, newest sample) (repeats, repeatsContents bool) {
+	if sent.mark != r.next && sent.mark.Epoch <= r.next.Epoch {
 		r.latest = r.latest[:0] // It may be a retry of one of them, and that is no repeat.
 	}
 	repeats = r.latest.repeatWith(newest)
 	repeatsContents = r.latest.count(newest.endsLike) > 0
-	if sent.Mark != r.next {
-		r.latest, r.whole = r.latest[:0], sent.Mark.Sequence == 0
+	if sent.mark != r.next {
+		r.latest, r.whole = r.latest[:0], sent.mark.Sequence == 0
 	}
 	if r.latest.fillWindow() {
 		r.latest = slices.Delete(r.latest, 0, len(r.latest.oldest()))
 	}
 	r.latest = append(r.latest, newest...)
 	r.whole = r.whole || r.latest.fillWindow()
-	r.until, r.failed = offset+wire.Offset(sent.Records.Count()), wire.Producer{}
-	r.next = sent.Mark
-	r.next.Sequence += uint32(sent.Records.Count())
+	r.until, r.failed = sent.end(), wire.Producer{}
+	r.next = sent.mark
+	r.next.Sequence += uint32(sent.count)
 	return repeats, repeatsContents
 }
 
-func (r *receipts) note(code protocol.Code, sent *Batch, offset wire.Offset) {
-	last, found := r.byStream[keyOf(sent.Stream)]
+// note needs a sample only of a success.
+func (r *receipts) note(code protocol.Code, sent *outcome, sampled sample) {
+	last, found := r.byStream[sent.stream]
 	if !found && len(r.byStream) == maxOpenings {
 		return
 	}
@@ -79,27 +79,27 @@ func (r *receipts) note(code protocol.Code, sent *Batch, offset wire.Offset) {
 	if !found {
 		r.bytes += receiptBytes
 	}
-	followsAFailure := last.failed.ID == sent.Mark.ID && last.failed.Epoch == sent.Mark.Epoch && last.failed != sent.Mark
+	followsAFailure := last.failed.ID == sent.mark.ID && last.failed.Epoch == sent.mark.Epoch && last.failed != sent.mark
 	switch {
 	case followsAFailure:
 	case code == protocol.None:
 		r.bytes -= 8 * cap(last.latest)
-		repeats, repeatsContents := last.add(sent, offset)
+		repeats, repeatsContents := last.add(sent, sampled)
 		r.bytes += 8 * cap(last.latest)
 		r.repeats = r.repeats || repeats
 		r.repeatsContents = r.repeatsContents || repeatsContents
 	default:
 		if !last.isTroubled {
-			r.troubled = append(r.troubled, keyOf(sent.Stream))
+			r.troubled = append(r.troubled, sent.stream)
 		}
-		last.failed, last.isTroubled = sent.Mark, true
+		last.failed, last.isTroubled = sent.mark, true
 	}
-	r.byStream[keyOf(sent.Stream)] = last
+	r.byStream[sent.stream] = last
 }
 
 func (r *receipts) forget() {
 	all := r.byStream
-	r.byStream, r.bytes = make(map[streamKey]receipt, len(r.troubled)+modestStreams+1), 0
+	r.byStream, r.bytes = make(map[streamKey]receipt, len(r.troubled)), 0
 	for _, key := range r.troubled {
 		r.byStream[key] = all[key]
 		r.bytes += receiptBytes + 8*cap(all[key].latest)
@@ -140,7 +140,7 @@ func (r *receipts) heardUntil(stream string) wire.Offset { return r.byStream[key
 //
 // The batch is not checked or paid for yet. So expandedBytes counts the work for its request, and bounds it.
 func (r *receipts) showNew(next *Batch, client library, expandedBytes *int) bool {
-	if next.Mark.Sequence != 0 {
+	if next.Mark.Sequence != 0 || next.Mark.Epoch == 0 {
 		return false
 	}
 	last := r.byStream[keyOf(next.Stream)]

@@ -7,6 +7,8 @@ import (
 	"tideline/internal/core/wire"
 )
 
+func emptyRecord() sample { return sampleOf(wire.NewBatch(wire.Record{}), new([maxSampleWords]uint64)) }
+
 func TestNoReceiptCoversABatchThatFailed(t *testing.T) {
 	var r receipts
 	for i, step := range []struct {
@@ -23,7 +25,7 @@ func TestNoReceiptCoversABatchThatFailed(t *testing.T) {
 		{1, 0, protocol.None, 13, 14},
 	} {
 		mark := wire.Producer{ID: 1, Epoch: step.epoch, Sequence: step.sequence}
-		r.note(step.code, &Batch{sentBatch: sentBatch{Stream: "t", Mark: mark}, Records: wire.NewBatch(wire.Record{})}, step.offset)
+		r.note(step.code, &outcome{stream: keyOf("t"), mark: mark, offset: step.offset, count: 1}, emptyRecord())
 		if until := r.heardUntil("t"); until != step.until {
 			t.Errorf("after step %d the receipt is up to %d, not %d", i, until, step.until)
 		}
@@ -33,8 +35,8 @@ func TestNoReceiptCoversABatchThatFailed(t *testing.T) {
 func TestForgettingFreesMemoryAndKeepsFailures(t *testing.T) {
 	var c Client
 	note := func(stream string, sequence uint32, code protocol.Code) {
-		sent := sentBatch{Stream: stream, Mark: wire.Producer{ID: 1, Sequence: sequence}}
-		c.receipts.note(code, &Batch{sentBatch: sent, Records: wire.NewBatch(wire.Record{})}, wire.Offset(sequence))
+		mark := wire.Producer{ID: 1, Sequence: sequence}
+		c.receipts.note(code, &outcome{stream: keyOf(stream), mark: mark, offset: wire.Offset(sequence), count: 1}, emptyRecord())
 	}
 	note("failing", 0, protocol.RequestTimedOut)
 	for partition := range 100 {

@@ -28,16 +28,16 @@ type sighting struct {
 func asksForSighting(result *wire.Result) bool { return result.Code == wire.Busy && result.Offset != 0 }
 
 // set drops all sightings if there are too many. That only has their batches put off once more.
-func (s *sightings) set(stream string, seen sighting) {
+func (s *sightings) set(stream streamKey, seen sighting) {
 	const bytesEach = 128
-	if _, found := s.byStream[keyOf(stream)]; !found {
+	if _, found := s.byStream[stream]; !found {
 		if s.byStream == nil || len(s.byStream) == maxOpenings {
 			s.byStream, s.bytes = make(map[streamKey]sighting), 0
 		}
 		s.bytes += bytesEach
 	}
 	s.asked = s.asked || seen.wanted || seen.putOffAt != 0
-	s.byStream[keyOf(stream)] = seen
+	s.byStream[stream] = seen
 }
 
 // arrive takes in a batch from the client.
@@ -46,22 +46,26 @@ func (s *sightings) arrive(next sentBatch) {
 		return
 	}
 	if seen := s.byStream[keyOf(next.Stream)]; seen.putOffAt != 0 && seen.putOff == next.Mark {
-		s.set(next.Stream, sighting{end: seen.putOffAt, from: next.ordinal, wanted: true})
+		s.set(keyOf(next.Stream), sighting{end: seen.putOffAt, from: next.ordinal, wanted: true})
 	}
 }
 
 // note takes in what the client is about to be told. A repeat shows nothing, since a late copy may equal a batch of the new row.
-func (s *sightings) note(sent *Batch, result *wire.Result) {
-	seen := s.byStream[keyOf(sent.Stream)]
+func (s *sightings) note(sent *outcome, result *wire.Result) {
 	switch {
 	case result.Code == wire.OK:
-		seen.end, seen.from = result.Offset+wire.Offset(sent.Records.Count()), sent.ordinal+1
+		s.noteSaved(sent)
 	case asksForSighting(result):
-		seen.putOff, seen.putOffAt = sent.Mark, result.Offset
-	default:
-		return
+		seen := s.byStream[sent.stream]
+		seen.putOff, seen.putOffAt = sent.mark, result.Offset
+		s.set(sent.stream, seen)
 	}
-	s.set(sent.Stream, seen)
+}
+
+func (s *sightings) noteSaved(sent *outcome) {
+	seen := s.byStream[sent.stream]
+	seen.end, seen.from = sent.end(), sent.ordinal+1
+	s.set(sent.stream, seen)
 }
 
 // before returns what to show for a batch.
@@ -85,6 +89,6 @@ func (s *sightings) want(sent *Batch) bool {
 	if seen.end == sent.sighted {
 		seen.end = 0 // The row is another, or has gone on without this connection.
 	}
-	s.set(sent.Stream, seen)
+	s.set(keyOf(sent.Stream), seen)
 	return s.before(sent.sentBatch) != sent.sighted
 }
