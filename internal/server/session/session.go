@@ -42,6 +42,7 @@ type Session struct {
 	unsent     int           // The size of replies, and of those that the last Receive returned.
 	receiving  int           // The second of those parts.
 	held       int           // See Hold.
+	charged    int           // How much of those two the user has been charged.
 	movedAt    time.Duration // When the client last took something, or had nothing to take.
 	borrows    bool          // It is among the hub's borrowers.
 	dawdles    bool          // The replies were there at the last recall.
@@ -95,7 +96,7 @@ func (s *Session) Hold(bytes int) bool {
 		s.movedAt = clock()
 	}
 	s.held = bytes
-	s.chargeReplies(more)
+	s.chargeReplies()
 	if more > 0 {
 		s.evictIfOverdrawn()
 	}
@@ -232,13 +233,13 @@ func (s *Session) Close() {
 	abandoned := s.unanswered
 	s.addUnanswered(-abandoned)
 	s.addUnsent(-s.unsent)
-	s.chargeReplies(-s.held)
 	reads := 0
 	for id, counted := range s.reads {
 		reads += counted
 		s.closeRead(id)
 	}
 	s.pending, s.replies, s.receiving, s.held = pendings{}, nil, 0, 0
+	s.chargeReplies()
 	s.mutex.Unlock()
 	s.unwatch()
 	s.hub.remove(s)
@@ -251,12 +252,16 @@ func (s *Session) Close() {
 
 func (s *Session) addUnsent(bytes int) {
 	s.unsent += bytes
-	s.chargeReplies(bytes)
+	s.chargeReplies()
 	s.updateClogged()
 }
 
-func (s *Session) chargeReplies(bytes int) {
-	if bytes != 0 {
+// chargeReplies brings the user's and the hub's sums up to date. Every poller shares those, so they count only whole steps. What
+// is left out is less than a connection takes in any case.
+func (s *Session) chargeReplies() {
+	const step = 4 << 10
+	bytes := (s.unsent+s.held)/step*step - s.charged
+	if s.charged += bytes; bytes != 0 {
 		s.account.unsent.Add(int64(bytes))
 		s.hub.unsent.Add(int64(bytes))
 	}
