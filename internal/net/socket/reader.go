@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/poll"
 )
@@ -252,4 +253,10 @@ func (r *Reader) fillLarge(length int) error {
 	r.watched.endMessage()
 	r.unread = data
 	return nil
+}
+
+// Footprint adds the memory that every read touches.
+func (r *Reader) Footprint(f *prefetch.Footprint) {
+	prefetch.Include(f, &r.watched)
+	prefetch.Include(f, &r.unread)
 }

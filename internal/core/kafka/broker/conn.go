@@ -76,7 +76,7 @@ type Conn struct {
 	exchanges   []*exchange // In the order of their requests.
 	unbegun     int
 	lastID      wire.RequestID
-	questions   map[wire.RequestID]question
+	questions   questions
 	fetcher     fetcher
 	resubmitted int           // How many times one has been sent again.
 	comparisons []*comparison // The first is under way.
@@ -127,19 +127,13 @@ type exchange struct {
 	produce    quirks.Produce
 }
 
-// question is a message to the replica that awaits its reply.
-type question struct {
-	exchange *exchange
-	then     func(wire.Message)
-}
-
 // New begins a conversation.
 func New(config Config) *Conn {
 	config.TopicPartitions = max(1, config.TopicPartitions)
 	if config.Rights == nil {
 		config.Rights = new(access.All())
 	}
-	c := &Conn{config: config, questions: make(map[wire.RequestID]question)}
+	c := &Conn{config: config}
 	c.fetcher = newFetcher(c)
 	c.client = quirks.NewClient(config.Contests)
 	c.client.Recognize(config.Software)
@@ -320,9 +314,8 @@ func (c *Conn) FromReplica(now time.Duration, reply wire.Message) {
 
 // settle deals with the reply to a question, if that is still open.
 func (c *Conn) settle(id wire.RequestID, reply wire.Message) bool {
-	asked, open := c.questions[id]
+	asked, open := c.questions.take(id)
 	if open {
-		delete(c.questions, id)
 		asked.then(reply)
 		asked.exchange.awaited--
 	}
@@ -391,7 +384,7 @@ func (c *Conn) ask(x *exchange, message wire.Message, id *wire.RequestID, then f
 
 // await holds the exchange until the next reply with this ID has been dealt with.
 func (c *Conn) await(x *exchange, id wire.RequestID, then func(wire.Message)) {
-	c.questions[id] = question{x, then}
+	c.questions.add(question{id, x, then})
 	x.awaited++
 }
 

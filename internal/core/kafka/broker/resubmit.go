@@ -42,10 +42,14 @@ func (c *Conn) save(x *exchange, stream string, batch wire.Batch, then func(prot
 func (c *Conn) submit(s *submission) {
 	s.tries++
 	s.resubmittedBefore = c.resubmitted
-	request := &wire.AppendRequest{ToTopic: true, RetryHints: c.client.Try(&s.Batch)}
+	memory := &struct { // One allocation for both.
+		request wire.AppendRequest
+		batches [1]wire.StreamBatch
+	}{batches: [1]wire.StreamBatch{{Stream: s.Stream, Batch: s.Records}}}
+	request := &memory.request
+	request.ToTopic, request.Batches, request.RetryHints = true, memory.batches[:], c.client.Try(&s.Batch)
 	c.date(&request.RetryHints)
-	request.Batches = []wire.StreamBatch{{Stream: s.Stream, Batch: s.Records}}
-	c.write(s.exchange, request, func(result *wire.Result) { c.takeResult(s, result) })
+	c.ask(s.exchange, request, &request.ID, func(reply wire.Message) { c.takeResult(s, reply.(*wire.Result)) })
 }
 
 // date does for an established connection what its replica does for a new one. The batch can then travel as a wire.Row.

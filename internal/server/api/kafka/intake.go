@@ -27,6 +27,7 @@ type intake struct {
 	// deferred is a request that turned out, once decoded, to be too laborious for a poller.
 	deferred *protocol.Request
 	onPoller bool
+	polled   int  // How many requests have been taken there.
 	timed    bool // The request that is arriving has a deadline.
 }
 
@@ -228,6 +229,7 @@ func (in *intake) takeIn(request protocol.Request) {
 	submit := in.session.Submit
 	if in.onPoller {
 		submit = in.gather
+		in.noteFootprint()
 	}
 	in.interjectBy(submit, func(now time.Duration) { in.conversation.FromClient(now, request) })
 }

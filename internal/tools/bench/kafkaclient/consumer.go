@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/check/audit"
+	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/wire"
 )
 
@@ -211,9 +212,25 @@ func (r *Consumer) arrive(responses chan<- fetched, response fetched) {
 	} else if r.receive(response); r.show(r.visitor) && r.err == nil && !r.moved && r.session.live() {
 		r.fetch(response.source)
 		r.drained = nil
+		r.noteFootprint(response.source)
 	} else {
 		r.visitor = nil
 		responses <- fetched{}
+	}
+}
+
+func (r *Consumer) noteFootprint(from *source) {
+	if f := from.footprint(); f != nil && len(r.response.Topics) > 0 {
+		prefetch.Include(f, r)
+		prefetch.Include(f, from)
+		prefetch.Include(f, r.session)
+		prefetch.IncludeFirst(f, r.next)
+		prefetch.IncludeFirst(f, r.topics)
+		prefetch.IncludeFirst(f, r.entries)
+		prefetch.IncludeFirst(f, from.request.Topics)
+		prefetch.IncludeFirst(f, from.request.Topics[0].Partitions)
+		prefetch.IncludeFirst(f, r.response.Topics)
+		prefetch.IncludeFirst(f, r.response.Topics[0].Partitions)
 	}
 }
 
@@ -256,7 +273,8 @@ func (r *Consumer) spread() {
 
 // fetch names another topic first each time, since a full response leaves out the last ones.
 func (r *Consumer) fetch(from *source) {
-	from.topics = append(from.topics[1:], from.topics[0])
+	first := from.topics[0]
+	from.topics[copy(from.topics, from.topics[1:])] = first
 	for i, topic := range from.topics {
 		asked := &from.request.Topics[i]
 		asked.Topic, asked.Partitions = r.topics[topic], append(asked.Partitions[:0], kmsg.FetchRequestTopicPartition{
