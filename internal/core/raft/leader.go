@@ -83,6 +83,15 @@ func (l *leader) established() bool { return l.log.Commit().End > l.termStart }
 
 // Propose seals the commands, which hold this many entries, as the log's next frame.
 func (n *Node) Propose(commands []wire.Command, entries int) wire.Frame {
+	return n.ProposeDraft(n.draft(commands), commands, entries)
+}
+
+func (n *Node) draft(commands []wire.Command) wire.Draft {
+	return new(wire.Sealer).Draft(commands, n.hard.Term, n.log.LastTip().Digest)
+}
+
+// ProposeDraft is Propose, for commands that have been drafted already.
+func (n *Node) ProposeDraft(draft wire.Draft, commands []wire.Command, entries int) wire.Frame {
 	assert.That(n.Role() == wire.Leader, "only a leader proposes")
 	size := wire.StampBytes + wire.FrameHeaderBytes
 	for _, command := range commands {
@@ -94,23 +103,23 @@ func (n *Node) Propose(commands []wire.Command, entries int) wire.Frame {
 	last := n.log.Last()
 	overruns := int(last.End.Within())+size > n.config.FileBytes
 	if overruns && size > wire.BlockBytes && size <= n.config.FileBytes && last.Term == n.hard.Term {
-		n.seal(nil, 0, true)
+		n.seal(n.draft(nil), 0, true)
 	}
-	return n.seal(commands, entries, int(n.log.Last().End.Within())+size >= n.config.SegmentBytes)
+	return n.seal(draft, entries, int(n.log.Last().End.Within())+size >= n.config.SegmentBytes)
 }
 
 // EndSegment seals an empty frame that ends the open segment.
 func (n *Node) EndSegment() {
 	assert.That(n.Accepting(), "only a leader ends a segment")
-	n.seal(nil, 0, true)
+	n.seal(n.draft(nil), 0, true)
 }
 
-func (n *Node) seal(commands []wire.Command, entries int, endsSegment bool) wire.Frame {
-	last := n.log.lastTip()
-	frame := wire.SealFrame(wire.FrameHeader{
+func (n *Node) seal(draft wire.Draft, entries int, endsSegment bool) wire.Frame {
+	last := n.log.LastTip()
+	frame := draft.Seal(wire.FrameHeader{
 		Cluster: n.config.Cluster, Term: n.hard.Term, After: last.LogID, AfterDigest: last.Digest, Commit: n.log.Commit().End,
 		FirstIndex: n.log.entries(), Entries: entries, Time: n.Conditions.Wall, EndsSegment: endsSegment,
-	}, commands)
+	})
 	n.log.append(frame)
 	n.storage.Append(frame)
 	return frame

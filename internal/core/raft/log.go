@@ -79,8 +79,8 @@ func (l *Log) commitTip() wire.Tip {
 	return wire.Tip{LogID: l.commit, Digest: l.digestEnding(l.commit.End)}
 }
 
-// lastTip identifies the whole log.
-func (l *Log) lastTip() wire.Tip {
+// LastTip identifies the whole log.
+func (l *Log) LastTip() wire.Tip {
 	return wire.Tip{LogID: l.Last(), Digest: l.digestEnding(l.Last().End)}
 }
 
@@ -209,7 +209,7 @@ func (l *Log) entries() wire.Index {
 }
 
 func (l *Log) append(frame wire.Frame) {
-	last := l.lastTip()
+	last := l.LastTip()
 	assert.That(frame.Follows(last) && frame.Term() >= last.Term, "a frame extends the log that it was sealed for")
 	assert.That(frame.FirstIndex() == l.entries(), "indexes are dense")
 	l.frames = append(l.frames, cached{frame, l.total})

@@ -226,7 +226,7 @@ func TestAFollowerTakesNoFrameThatLinksToAnotherLog(t *testing.T) {
 	c := &cluster{t: t}
 	c.run("cluster 3; elect 1; wait 100ms")
 	one, two := c.machine("1"), c.machine("2")
-	last := two.log.lastTip()
+	last := two.log.LastTip()
 	for _, link := range []wire.Digest128{{15: 1}, last.Digest} {
 		frame := wire.SealFrame(wire.FrameHeader{Term: last.Term, After: last.LogID, AfterDigest: link, FirstIndex: two.log.entries()}, nil)
 		two.Receive(one.say(two, &wire.Replicate{After: last.LogID, Frames: []wire.Frame{frame}}))
@@ -240,7 +240,7 @@ func TestAFollowerTakesNoFrameThatLinksToAnotherLog(t *testing.T) {
 func TestASnapshotCommitsNoOtherFrameUnderItsMark(t *testing.T) {
 	c := withReusedMark(t)
 	old, holder := c.machine("1"), c.machine("2").log
-	tip := holder.lastTip()
+	tip := holder.LastTip()
 	old.Join(Base{LogID: tip.LogID, Digest: tip.Digest, History: holder.history, Membership: holder.membership}, tip.Term)
 	if old.Expelled() == nil {
 		t.Error("it takes its own frame for the snapshot's last")

@@ -37,7 +37,7 @@ func (e *elector) receiveRequest(from *peer, request *wire.VoteRequest) {
 		voteResponse.Lacks = e.lackedOf(&request.LogSummary)
 		voteResponse.Remembers = e.disk.remembersNoMoreThan(request.Last)
 		voteResponse.Backers = e.runs.backersToTell()
-		voteResponse.Last = e.log.lastTip()
+		voteResponse.Last = e.log.LastTip()
 		voteResponse.Vouched = diagnosis{e.Node}.isVouched()
 		e.runs.noteBackers(request)
 		e.hard.Vote = from.id
@@ -61,7 +61,7 @@ func (e *elector) answerPreVote(candidate *peer, request *wire.VoteRequest, wait
 		voteResponse.Lacks = e.lackedOf(&request.LogSummary)
 		voteResponse.Remembers = e.disk.remembersNoMoreThan(request.Last)
 		voteResponse.Backers = e.runs.backersToTell()
-		voteResponse.Last = e.log.lastTip()
+		voteResponse.Last = e.log.LastTip()
 		voteResponse.Vouched = diagnosis{e.Node}.isVouched()
 	}
 

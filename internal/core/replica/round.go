@@ -265,7 +265,8 @@ func (r *router) propose(next *round) {
 		return
 	}
 	if len(next.plan.Commands) > 0 {
-		frame := r.node.Propose(next.plan.Commands, next.plan.Entries)
+		draft := r.drafter.draft(r, next.plan.Commands, next.flight.Bytes)
+		frame := r.node.ProposeDraft(draft, next.plan.Commands, next.plan.Entries)
 		r.compressSealed(frame, next.plan.Commands)
 	} else {
 		next.ticket = r.node.BeginRead()

@@ -8,6 +8,7 @@ type router struct {
 	owner routerOwner
 
 	writes    writes
+	drafter   drafter
 	proxying  proxying
 	results   results
 	handovers []pendingHandover
@@ -18,6 +19,7 @@ type router struct {
 
 // routerOwner is all that a router asks of its Replica: to apply frames, and to speak to sessions.
 type routerOwner interface {
+	apply(bytes int)
 	catchUp()
 	applyAll()
 	send(Connection, wire.Message)

@@ -83,7 +83,7 @@ type FrameHeader struct {
 
 // SealFrame makes a frame from a header and commands.
 func SealFrame(header FrameHeader, commands []Command) Frame {
-	return new(Sealer).Seal(header, commands)
+	return new(Sealer).Draft(commands, header.Term, header.AfterDigest).Seal(header)
 }
 
 // Sealer keeps the memory in which frames are put together, so that each allocates only itself.
@@ -92,17 +92,36 @@ type Sealer struct {
 	gathering gathering
 }
 
-// Seal is SealFrame.
-func (s *Sealer) Seal(header FrameHeader, commands []Command) Frame {
-	f := s.encodeCommands(commands, header.Term.Epoch())
+// Draft is a frame's commands, encoded and hashed. That is nearly all of the work of sealing.
+type Draft struct {
+	frame Frame
+	term  Term
+}
+
+// Draft is for a frame of this term that is likely to follow the one with this digest. It only reads the commands.
+func (s *Sealer) Draft(commands []Command, term Term, after Digest128) Draft {
+	f := s.encodeCommands(commands, term.Epoch())
+	if len(commands) > 0 && commands[0].commandTag() == tagMembership {
+		f[frameFlagsAt] |= flagMembership
+	}
+	f.linkTo(after)
+	return Draft{f, term}
+}
+
+func (f Frame) linkTo(after Digest128) {
+	*f.digestAt(frameLinkAt) = after
+	*f.digestAt(frameCommandsDigestAt) = f.hashCommands()
+}
+
+// Seal makes the draft a frame, in the same memory.
+func (d Draft) Seal(header FrameHeader) Frame {
+	f := d.frame
+	assert.That(header.Term == d.term, "a frame's batches have the epoch of its term")
 	assert.That(len(f) <= MaxFrameBytes, "a frame is small enough for every follower to take it")
 	binary.LittleEndian.PutUint32(f[frameLengthAt:], uint32(len(f)))
 	f[frameVersionAt] = FrameVersion
 	if header.EndsSegment {
 		f[frameFlagsAt] |= flagEndsSegment
-	}
-	if len(commands) > 0 && commands[0].commandTag() == tagMembership {
-		f[frameFlagsAt] |= flagMembership
 	}
 	binary.LittleEndian.PutUint32(f[frameEntriesAt:], uint32(header.Entries))
 	binary.LittleEndian.PutUint64(f[frameClusterAt:], uint64(header.Cluster))
@@ -112,8 +131,10 @@ func (s *Sealer) Seal(header FrameHeader, commands []Command) Frame {
 	binary.LittleEndian.PutUint64(f[frameCommitAt:], uint64(header.Commit))
 	binary.LittleEndian.PutUint64(f[frameFirstIndexAt:], uint64(header.FirstIndex))
 	binary.LittleEndian.PutUint64(f[frameTimeAt:], uint64(header.Time))
-	copy(f[frameLinkAt:], header.AfterDigest[:])
-	f.Rehash()
+	if *f.digestAt(frameLinkAt) != header.AfterDigest {
+		f.linkTo(header.AfterDigest)
+	}
+	f.rehashHeader()
 	return f
 }
 
@@ -160,6 +181,10 @@ func (s *Sealer) encodeCommands(commands []Command, epoch LeaderEpoch) Frame {
 // Rehash makes the digests and the CRC fit the frame's other bytes.
 func (f Frame) Rehash() {
 	*f.digestAt(frameCommandsDigestAt) = f.hashCommands()
+	f.rehashHeader()
+}
+
+func (f Frame) rehashHeader() {
 	*f.digestAt(frameDigestAt) = f.hashHeader()
 	binary.LittleEndian.PutUint32(f, Checksum(f[frameLengthAt:FrameHeaderBytes]))
 }

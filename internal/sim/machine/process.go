@@ -77,12 +77,24 @@ func (m *Machine) newProcess() *process {
 				return
 			}
 			p.replica = opened
+			opened.UseHelper(helperOf(seed[0]%2 == 0))
 			m.SetAnchor(opened.Anchor())
 			p.mirrorAnchor(opened.Anchor())
 			p.schedule()
 		},
 	})
 	return p
+}
+
+// helperOf gives a run a helper that always finishes its work before the turn begins its own, or always begins after.
+func helperOf(isPrompt bool) replica.Helper {
+	return func(own, other func()) {
+		if isPrompt {
+			own, other = other, own
+		}
+		own()
+		other()
+	}
 }
 
 func (p *process) post(event replica.Event) {
