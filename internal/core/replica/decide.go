@@ -59,7 +59,7 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 	case *wire.CursorRequest:
 		decision = r.writes.planner.Cursors(request, r.now, hasRoom)
 	case *wire.TxnRequest:
-		decision = r.writes.planner.Txn(request, hasRoom)
+		decision = r.writes.planner.Txns().Decide(request, hasRoom)
 	case *wire.MemberRequest:
 		decision = r.changeMembers(request)
 	case *wire.GiveUpRequest:

@@ -20,9 +20,9 @@ func (r *router) queuePiece() {
 	}
 	if w.reofferAt != 0 && r.now >= w.reofferAt {
 		w.reofferAt = 0
-		w.planner.OfferPiecesAgain()
+		w.planner.Txns().OfferPiecesAgain()
 	}
-	if piece := w.planner.NextPiece(); piece != nil {
+	if piece := w.planner.Txns().NextPiece(); piece != nil {
 		w.queue.push(r.arrive(wire.BundleOf(uint64(ownConnection), piece), proxy.Run{}))
 	}
 }

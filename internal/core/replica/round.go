@@ -316,7 +316,7 @@ func (r *router) chores(hasRoom bool) (commands []wire.Command) {
 	if r.now >= w.choresAt && !r.lags() {
 		w.choresAt = r.now + 2*r.config.Timing.Heartbeat
 		commands = append(commands, w.planner.Expiries(r.config.Limits.FrameBytes/4)...)
-		commands = append(commands, w.planner.TxnExpiries(r.now, r.config.Limits.FrameBytes/8)...)
+		commands = append(commands, w.planner.Txns().Timeouts(r.now, r.config.Limits.FrameBytes/8)...)
 		if shelved := w.planner.Cold().Shelve(r.config.Limits.FrameBytes / 4); shelved != nil {
 			r.board.Trace(notice.ClientsShelved)
 			commands = append(commands, shelved)

@@ -175,7 +175,7 @@ func (c ColdPlan) eachName(write wire.Write, visit func(string)) {
 }
 
 func (c ColdPlan) stagedStreams(txn, owner string, visit func(string)) {
-	for _, staged := range c.txn(wire.WithOwner(txn, owner)).streams {
+	for _, staged := range c.Txns().txn(wire.WithOwner(txn, owner)).streams {
 		c.withTopic(staged.name, visit)
 	}
 }

@@ -147,18 +147,18 @@ func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 		return Decision{Command: change}
 	}
 	if change.Txn != nil && change.Txn.Name == "" {
-		if refusal := p.awaitPieces(func(row *txn) bool { return row.losesInputTo(change) }); refusal != nil {
+		if refusal := p.Txns().awaitPieces(func(row *txn) bool { return row.losesInputTo(change) }); refusal != nil {
 			return Decision{Result: *refusal}
 		}
 	}
 	admit := p.admitGroupChange
 	if change.Txn != nil && change.Txn.Name != "" {
-		admit = p.stageOffsets
+		admit = p.Txns().stageOffsets
 	}
 	if refusal := admit(change); refusal != nil {
 		return Decision{Result: *refusal}
 	}
-	if change.Txn != nil && change.Txn.Name == "" && !p.fenceLosers(change) {
+	if change.Txn != nil && change.Txn.Name == "" && !p.Txns().fenceLosers(change) {
 		change.Txn = nil // The log need not keep the holders.
 	}
 	return Decision{Command: change}

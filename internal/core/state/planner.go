@@ -100,7 +100,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 // Append decides a request that has passed its Check. It writes the offsets into the request's batches.
 func (p *Planner) Append(request *wire.AppendRequest, hasRoom bool) Decision {
 	if request.Stages() {
-		return p.stage(request, hasRoom)
+		return p.Txns().stage(request, hasRoom)
 	}
 	if request.ToTopic {
 		decision := p.produce(request, hasRoom)

@@ -5,7 +5,7 @@ import "tideline/internal/core/wire"
 // checkRider returns the refusal of an append whose rider cannot take effect, or nil.
 func (p *Planner) checkRider(request *wire.AppendRequest) *wire.Result {
 	if request.Rider.Txn != nil {
-		return p.checkCommit(request)
+		return p.Txns().checkCommit(request)
 	}
 	return p.checkMoves(request.Rider.Moves)
 }
@@ -13,7 +13,7 @@ func (p *Planner) checkRider(request *wire.AppendRequest) *wire.Result {
 // planRider follows the acceptance of an append that has one.
 func (p *Planner) planRider(saving *wire.Append) {
 	if saving.Rider.Txn != nil {
-		p.planCommit(saving)
+		p.Txns().planCommit(saving)
 	}
 	p.planMoves(saving.Rider.Moves)
 }

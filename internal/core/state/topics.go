@@ -152,7 +152,7 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		}
 		topic.Settings = settings
 	case wire.DeleteTopic:
-		if refusal := p.awaitPiecesFor(request.Name); refusal != nil {
+		if refusal := p.Txns().awaitPiecesFor(request.Name); refusal != nil {
 			return Decision{Result: *refusal}
 		}
 		p.partitions = nil

@@ -13,11 +13,11 @@ const (
 	txnIdleFactor = 7
 )
 
-// TxnExpiries plans the abort of transactions that have timed out, and the end of idle IDs, up to about maxBytes of commands.
+// Timeouts plans the abort of transactions that have timed out, and the end of idle IDs, up to about maxBytes of commands.
 //
 // The log's own clock stands nearly still in a quiet log, so the leader times each transaction by its own. It starts from what the
 // log's clock shows to have passed, so elections put a timeout off but do not prevent it.
-func (p *Planner) TxnExpiries(now time.Duration, maxBytes int) (commands []wire.Command) {
+func (p TxnPlan) Timeouts(now time.Duration, maxBytes int) (commands []wire.Command) {
 	s, planned := p.state, &p.txns
 	plan := func(key string, row *txn, action wire.TxnAction) {
 		owner := s.accounts.list[row.account].user
@@ -49,7 +49,7 @@ func (p *Planner) TxnExpiries(now time.Duration, maxBytes int) (commands []wire.
 	return commands
 }
 
-func (p *Planner) hasIdledOut(row *txn) bool {
+func (p TxnPlan) hasIdledOut(row *txn) bool {
 	idle, usual := p.state.clock.age-row.usedAt, p.limits.ClientIdleMillis
 	return !row.IsOpen() && (idle > txnIdleFactor*usual || idle > usual/PressedIdleDivisor && p.underPressure(p.state.accounts.list[row.account].user))
 }

@@ -76,7 +76,7 @@ type publication struct {
 }
 
 // awaitPieces returns stillPublishing if a transaction that matches is, and otherwise nil.
-func (p *Planner) awaitPieces(matches func(*txn) bool) *wire.Result {
+func (p TxnPlan) awaitPieces(matches func(*txn) bool) *wire.Result {
 	for _, each := range p.txns.publishing {
 		if row := p.txn(each.key); matches(&row) {
 			return stillPublishing()
@@ -85,7 +85,7 @@ func (p *Planner) awaitPieces(matches func(*txn) bool) *wire.Result {
 	return nil
 }
 
-func (p *Planner) awaitPiecesFor(topic string) *wire.Result {
+func (p TxnPlan) awaitPiecesFor(topic string) *wire.Result {
 	return p.awaitPieces(func(row *txn) bool {
 		return slices.ContainsFunc(row.streams, func(s *txnStream) bool {
 			name, _, _ := wire.StreamPartition(s.name)
@@ -94,17 +94,17 @@ func (p *Planner) awaitPiecesFor(topic string) *wire.Result {
 	})
 }
 
-func (p *Planner) needsPieces(row *txn) bool { return row.weight > p.limits.WholeTxnBytes }
+func (p TxnPlan) needsPieces(row *txn) bool { return row.weight > p.limits.WholeTxnBytes }
 
 // judgeCommit is for a request to commit a transaction that has batches. It returns nil if that request is to decide it.
-func (p *Planner) judgeCommit(row *txn) *wire.Result {
+func (p TxnPlan) judgeCommit(row *txn) *wire.Result {
 	if refusal := p.checkPublishable(row); refusal != nil || p.needsPieces(row) {
 		return refusal
 	}
 	return &wire.Result{Code: wire.Busy, Detail: "the transaction has batches to publish"}
 }
 
-func (p *Planner) checkPublishable(row *txn) *wire.Result {
+func (p TxnPlan) checkPublishable(row *txn) *wire.Result {
 	for _, stream := range row.streams {
 		if stream.records > 0 {
 			if refusal := cmp.Or(p.checkPartition(stream.name), p.Cold().refuseClosed([]wire.StreamBatch{{Stream: stream.name}})); refusal != nil {
@@ -117,7 +117,7 @@ func (p *Planner) checkPublishable(row *txn) *wire.Result {
 
 // NextPiece returns an append that the leader should queue, or nil. It makes one for each transaction, and the next once that has
 // been planned.
-func (p *Planner) NextPiece() *wire.AppendRequest {
+func (p TxnPlan) NextPiece() *wire.AppendRequest {
 	for i := range p.txns.publishing {
 		each := &p.txns.publishing[i]
 		// The batches are taken from the state, since a planned row's may lie in requests whose memory has been used again.
@@ -140,7 +140,7 @@ func (p *Planner) NextPiece() *wire.AppendRequest {
 }
 
 // OfferPiecesAgain follows the refusal of one. Should another still be waiting, only the first of the two is saved.
-func (p *Planner) OfferPiecesAgain() {
+func (p TxnPlan) OfferPiecesAgain() {
 	for i := range p.txns.publishing {
 		p.txns.publishing[i].offered = 0
 	}

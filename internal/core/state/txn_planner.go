@@ -7,6 +7,12 @@ import (
 	"tideline/internal/core/wire"
 )
 
+// TxnPlan is the part of a Planner that decides transactions.
+type TxnPlan struct{ *Planner }
+
+// Txns is cheap.
+func (p *Planner) Txns() TxnPlan { return TxnPlan{p} }
+
 // plannedTxns is what a planner knows of transactions beyond the state.
 type plannedTxns struct {
 	overlay[txn]
@@ -23,7 +29,7 @@ func newPlannedTxns(state *State) plannedTxns {
 	return planned
 }
 
-func (p *Planner) txn(key string) txn {
+func (p TxnPlan) txn(key string) txn {
 	if planned, isPlanned := p.txns.get(key); isPlanned {
 		return planned
 	}
@@ -31,7 +37,7 @@ func (p *Planner) txn(key string) txn {
 }
 
 // planTxn plans a step of a row as part of a command, if the user can afford it and whatever else the command costs.
-func (p *Planner) planTxn(key string, cost reservation, edit func(*txn, txnStep)) (refusal *wire.Result) {
+func (p TxnPlan) planTxn(key string, cost reservation, edit func(*txn, txnStep)) (refusal *wire.Result) {
 	row := p.txn(key)
 	cost.charge = cost.charge.minus(row.charge(key))
 	edit(&row, txnStep{p.txns.planned + 1, &p.state.clock})
@@ -47,7 +53,7 @@ func (p *Planner) planTxn(key string, cost reservation, edit func(*txn, txnStep)
 	return refusal
 }
 
-func (p *Planner) changeTxn(change *wire.ChangeTxn, hasRoom bool) Decision {
+func (p TxnPlan) changeTxn(change *wire.ChangeTxn, hasRoom bool) Decision {
 	if !hasRoom {
 		return RefuseFull()
 	}
@@ -80,8 +86,8 @@ func (t *txn) checkProducer(asked *wire.TxnRef) *wire.Result {
 	return new(refusal(wire.StaleEpoch, "transactional ID %q has moved on from epoch %d", asked.Name, asked.Producer.Epoch))
 }
 
-// Txn decides a request about a transaction.
-func (p *Planner) Txn(request *wire.TxnRequest, hasRoom bool) Decision {
+// Decide decides a request about a transaction.
+func (p TxnPlan) Decide(request *wire.TxnRequest, hasRoom bool) Decision {
 	if err := request.Check(); err != nil {
 		return Decision{Result: refusal(wire.Invalid, "%v", err)}
 	}
@@ -131,7 +137,7 @@ func (t *txn) judgeInit(request *wire.TxnRequest) *wire.Result {
 }
 
 // judgeExtension also returns the streams that are to be added.
-func (p *Planner) judgeExtension(row *txn, request *wire.TxnRequest) (added []string, _ *wire.Result) {
+func (p TxnPlan) judgeExtension(row *txn, request *wire.TxnRequest) (added []string, _ *wire.Result) {
 	if refusal := row.checkProducer(&request.TxnRef); refusal != nil {
 		return nil, refusal
 	}
@@ -160,7 +166,7 @@ func refuseManyStreams() *wire.Result {
 	return new(refusal(wire.Invalid, "a transactional producer writes at most %d partitions in one epoch", wire.MaxTxnStreams))
 }
 
-func (p *Planner) checkPartition(stream string) *wire.Result {
+func (p TxnPlan) checkPartition(stream string) *wire.Result {
 	if name, partition, isPartition := wire.StreamPartition(stream); isPartition && partition < int(p.topic(name).Partitions) {
 		return nil
 	}
@@ -211,7 +217,7 @@ func (t *txn) repeatOutcome(request *wire.TxnRequest) *wire.Result {
 }
 
 // checkCommit is for the append that publishes a transaction.
-func (p *Planner) checkCommit(request *wire.AppendRequest) *wire.Result {
+func (p TxnPlan) checkCommit(request *wire.AppendRequest) *wire.Result {
 	rider := request.Rider.Txn
 	row := p.txn(wire.WithOwner(rider.Name, request.Owner))
 	switch {
@@ -227,7 +233,7 @@ func (p *Planner) checkCommit(request *wire.AppendRequest) *wire.Result {
 	return p.checkPublishable(&row)
 }
 
-func (p *Planner) planCommit(saving *wire.Append) {
+func (p TxnPlan) planCommit(saving *wire.Append) {
 	commit := commitOf(saving)
 	p.planTxn(wire.WithOwner(commit.Name, commit.Owner), reservation{}, func(row *txn, step txnStep) { row.apply(commit, step) })
 }

@@ -8,7 +8,7 @@ import (
 
 // stage decides a batch of a transaction. A row outlives every transaction that it has open, so nothing has to be guessed
 // about retries, as it has for idempotent producers.
-func (p *Planner) stage(request *wire.AppendRequest, hasRoom bool) Decision {
+func (p TxnPlan) stage(request *wire.AppendRequest, hasRoom bool) Decision {
 	rider, part := request.Rider.Txn, request.Batches[0]
 	row := p.txn(wire.WithOwner(rider.Name, request.Owner))
 	stream := row.stream(part.Stream)
@@ -27,7 +27,7 @@ func (p *Planner) stage(request *wire.AppendRequest, hasRoom bool) Decision {
 	return decision
 }
 
-func (p *Planner) judgeBatch(row *txn, stream *txnStream, request *wire.AppendRequest) *wire.Result {
+func (p TxnPlan) judgeBatch(row *txn, stream *txnStream, request *wire.AppendRequest) *wire.Result {
 	rider := request.Rider.Txn
 	mark, _ := request.Batches[0].Batch.Producer()
 	if refusal := row.checkProducer(&rider.TxnRef); refusal != nil {
@@ -72,7 +72,7 @@ func (s *txnStream) judgeRetry(mark wire.Producer, digest wire.Digest) *wire.Res
 }
 
 // stageOffsets decides a coordinator's request to put committed offsets in a transaction.
-func (p *Planner) stageOffsets(change *wire.ChangeGroup) *wire.Result {
+func (p TxnPlan) stageOffsets(change *wire.ChangeGroup) *wire.Result {
 	staging := change.Txn
 	key := wire.WithOwner(staging.Name, staging.TxnOwner)
 	row := p.txn(key)
@@ -102,7 +102,7 @@ func (p *Planner) stageOffsets(change *wire.ChangeGroup) *wire.Result {
 }
 
 // fenceLosers plans the aborts that an admitted roster brings, and reports whether there are any.
-func (p *Planner) fenceLosers(roster *wire.ChangeGroup) (anyLost bool) {
+func (p TxnPlan) fenceLosers(roster *wire.ChangeGroup) (anyLost bool) {
 	candidates := slices.Concat(p.state.txnIndex.byGroup[roster.Name], p.txns.names)
 	slices.Sort(candidates)
 	for _, key := range slices.Compact(candidates) {
