@@ -16,8 +16,13 @@ type Group struct {
 	pollers []*poller
 }
 
+// otherThreads are enough for all else that a replica does.
+const otherThreads = 8
+
 // NewGroup makes a group with as many pollers as suit this machine, up to a limit.
-func NewGroup(most int) *Group { return &Group{most: min(most, max(1, runtime.GOMAXPROCS(0)*3/8))} }
+func NewGroup(most int) *Group {
+	return &Group{most: min(most, max(1, runtime.GOMAXPROCS(0)*3/8, runtime.GOMAXPROCS(0)-otherThreads))}
+}
 
 // Adopt takes a TCP connection over from Go's runtime. If it cannot, it returns the connection as it is.
 func (g *Group) Adopt(connection net.Conn) net.Conn {
