@@ -51,7 +51,7 @@ type Batch struct {
 	// every append or to none.
 	//
 	// A number is saved once. To send it again with the same streams, keys, values, headers and moves gives the first Receipt,
-	// marked as a Repeat; times and conditions may differ. To send it with anything else is ErrSequenceConflict, for as
+	// marked as a Repeat; times, conditions and traces may differ. To send it with anything else is ErrSequenceConflict, for as
 	// long as the log remembers the append (see Config.Remember). After that it is ErrUnchecked, whatever it holds.
 	Sequence uint64
 }
@@ -88,7 +88,7 @@ func (c *Client) AppendBatch(ctx context.Context, batch Batch) (Receipt, error) 
 	if batch.onlyMoves() {
 		return Receipt{}, c.moveCursors(ctx, batch.Moves)
 	}
-	s := newSubmission(&batch)
+	s := newSubmission(ctx, &batch)
 	if len(batch.If)+len(batch.Moves) > 0 {
 		c.mu.Lock()
 		c.caller.ChainLast(&s.call)
@@ -119,14 +119,14 @@ func receiptOf(outcome *caller.Outcome) Receipt {
 }
 
 // encode copies the records into the submission, with one wire batch for each run of them in the same stream.
-func (s *submission) encode(b *Batch) {
+func (s *submission) encode(b *Batch, trace wire.Trace) {
 	now, runs := time.Now().UnixMilli(), 0
 	endsRun := func(i int) bool {
 		to := b.Records[i].address()
 		return i+1 == len(b.Records) || b.Records[i+1].address() != to || !to.SharesBatch(b.Records[i].Key, b.Records[i+1].Key)
 	}
 	for i := range b.Records {
-		if s.records = append(s.records, b.Records[i].encode(now)); endsRun(i) {
+		if s.records = append(s.records, b.Records[i].encode(now, trace)); endsRun(i) {
 			runs++
 		}
 	}
@@ -150,7 +150,7 @@ func (s *submission) encode(b *Batch) {
 	}
 }
 
-func (r *Record) encode(now int64) wire.Record {
+func (r *Record) encode(now int64, trace wire.Trace) wire.Record {
 	record := wire.Record{Time: now, Key: r.Key, Value: r.Value}
 	if !r.Time.IsZero() {
 		record.Time = r.Time.UnixMilli()
@@ -158,5 +158,6 @@ func (r *Record) encode(now int64) wire.Record {
 	for _, header := range r.Headers {
 		record.Headers = append(record.Headers, wire.Header(header))
 	}
+	trace.AddTo(&record)
 	return record
 }

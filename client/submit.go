@@ -25,7 +25,7 @@ import (
 // A client's callbacks run one at a time, on a goroutine of its own, and should be brief. They may start other calls,
 // but must not call Flush or Close.
 func (c *Client) Submit(ctx context.Context, batch Batch, done func(Receipt, error)) {
-	s := newSubmission(&batch)
+	s := newSubmission(ctx, &batch)
 	s.client, s.done, s.call.Tag = c, done, s
 	// The lock is let go only while this append has a place in the line. So no later one is sent before it has been
 	// submitted, or its failure noted.
@@ -75,9 +75,9 @@ type submission struct {
 
 var spareSubmissions = sync.Pool{New: func() any { return new(submission) }}
 
-func newSubmission(batch *Batch) *submission {
+func newSubmission(ctx context.Context, batch *Batch) *submission {
 	s := spareSubmissions.Get().(*submission)
-	s.encode(batch)
+	s.encode(batch, traceOf(ctx))
 	s.call.Request = &s.request
 	return s
 }

@@ -173,6 +173,22 @@ groups:
         annotations:
           summary: "The cursor {{ $labels.cursor }} of {{ $labels.job }} is {{ $value }} entries behind, and losing ground. Look at its workers."
 
+      - alert: TidelineConsumerStalled
+        # It catches a consumer of a quiet topic too, which never falls many entries behind.
+        expr: max by (job, group) (tideline_group_lag_seconds) > 900 or max by (job, cursor) (tideline_cursor_lag_seconds) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An entry has waited {{ $value | humanizeDuration }} for {{ $labels.group }}{{ $labels.cursor }} of {{ $labels.job }}. Start its consumers, or delete it."
+
+      - alert: TidelineClientRefused
+        # No retry mends these.
+        expr: sum by (job, user, protocol, reason) (rate(tideline_errors_total{reason=~"denied|over_quota|too_large|sequence_conflict"}[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.protocol }} requests of user '{{ $labels.user }}' in {{ $labels.job }} keep failing as {{ $labels.reason }}."
+
       - alert: TidelineCertificateExpiring
         expr: tideline_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}

@@ -107,3 +107,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidelineGroupFallingBehind"}', value: 1}
           - {labels: '{alertname="TidelineCursorFallingBehind"}', value: 1}
+
+  - name: a quiet topic's consumer stops, and a user loses a right, while another only loses races
+    interval: 1m
+    input_series:
+      - {series: 'tideline_group_lag_seconds{job="tideline",instance="a",group="stopped"}', values: 0x10 0+60x30}
+      - {series: 'tideline_errors_total{job="tideline",instance="a",user="ann",protocol="kafka",reason="denied"}', values: 0x10 0+60x30}
+      - {series: 'tideline_errors_total{job="tideline",instance="a",user="bob",protocol="http",reason="condition_failed"}', values: 0+600x40}
+    promql_expr_test:
+      - {eval_time: 15m, expr: *firing, exp_samples: []}
+      - eval_time: 35m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="TidelineConsumerStalled"}', value: 1}
+          - {labels: '{alertname="TidelineClientRefused"}', value: 1}

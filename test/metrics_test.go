@@ -53,7 +53,7 @@ func TestMetricsFollowTheConventionsAndTheDocuments(t *testing.T) {
 	rules := read("../deploy/alerts.yml") + read("../deploy/dashboard.json")
 	for _, used := range regexp.MustCompile(`tideline_\w+(\{\w+="[\w.-]+"\})?`).FindAllString(rules, -1) {
 		// This cluster has no consumers. Other tests see their lag served.
-		if used != "tideline_group_lag_entries" && used != "tideline_cursor_lag_entries" && !strings.Contains(metrics, "\n"+used) {
+		if !regexp.MustCompile(`^tideline_(group|cursor)_lag_(entries|seconds)$`).MatchString(used) && !strings.Contains(metrics, "\n"+used) {
 			t.Errorf("an alert or a panel rests on %s, which no replica serves", used)
 		}
 	}
@@ -70,6 +70,7 @@ func TestOperatorsToolsWorkWithSecurity(t *testing.T) {
 	})
 	a.call(node, "GET /v1/end?"+slowly, "").is(200)
 	a.call(node, "GET /live/data/catalog", "").is(200, `"secret":1`)
+	a.call(node, "GET /metrics", "").is(200, `topic="secret"`, `user="admin"`)
 	a.call(node, "GET /debug/pprof/goroutine?debug=1", "").is(200, "host.(*loop).run")
 	said := c.command("", "verify", "--ca", filepath.Join(dir, security.AuthorityFile), "--user", security.Admin,
 		"--password-file", filepath.Join(dir, security.AdminPasswordFile)).done()
@@ -90,6 +91,9 @@ func TestOperatorsToolsWorkWithSecurity(t *testing.T) {
 	eventually(t, "a user without rights gets the metrics", func() bool {
 		return a.call(node, "GET /metrics", "").status == 200
 	})
+	if shown := a.call(node, "GET /metrics", "").body; strings.Contains(shown, `topic="secret"`) || strings.Contains(shown, `user="admin"`) {
+		t.Error("the metrics name a topic or a user that the scraper has no right to see")
+	}
 	a.call(node, "GET /debug/pprof/goroutine", "").is(403)
 	a.call(node, "GET /v1/hash?until=1", "").is(403)
 	a.call(node, "GET /live/data/catalog", "").is(200, `"streams":{}`)

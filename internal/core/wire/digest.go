@@ -32,6 +32,7 @@ func (d *Digest) Fields(c *Codec) {
 //
 // It leaves out the records' times, the conditions, the compression and the division into batches. A client that
 // restarts and repeats an append stamps it with the present time, and may well use another door or another codec.
+// It also leaves out the trace's headers, since each try has a span of its own.
 //
 // It guards against accidents, not attacks. A user's client IDs are private, so a collision would only fool its maker.
 type contentDigest uint64
@@ -69,12 +70,18 @@ func streamDigest(stream string) contentDigest {
 
 func (d *contentDigest) addRecord(stream contentDigest, record *RawRecord) {
 	d.addNumber(uint64(stream))
+	d.addContents(record)
+}
+
+func (d *contentDigest) addContents(record *RawRecord) {
 	d.addBytes(record.Key)
 	d.addBytes(record.Value)
-	d.addNumber(uint64(record.HeaderCount))
+	d.addNumber(uint64(record.HeaderCount - record.traceHeaders))
 	for name, value := range record.Headers() {
-		d.addText(string(name))
-		d.addBytes(value)
+		if !isTraceHeader(name) {
+			d.addText(string(name))
+			d.addBytes(value)
+		}
 	}
 }
 
@@ -85,9 +92,7 @@ func (d contentDigest) sum() Digest { return max(Digest(d), 1) }
 // one without, for a client that dates its retries anew.
 func (r *RawRecord) Fingerprints() (dated, undated uint64) {
 	var digest contentDigest
-	digest.addBytes(r.Key)
-	digest.addBytes(r.Value)
-	digest.addBytes(r.headers)
+	digest.addContents(r)
 	undated = uint64(digest)
 	digest.addNumber(uint64(r.Time))
 	return uint64(digest), undated

@@ -173,6 +173,30 @@ func (e *Entries) Deliveries(visit func(Delivery)) error {
 	return nil
 }
 
+// BatchSizes calls visit with the stream and length of each batch. It reads none of them.
+func (e *Entries) BatchSizes(visit func(stream string, bytes int)) {
+	for i := range e.lent {
+		visit(e.lent[i].Stream, len(e.lent[i].Batch))
+	}
+	var name string
+	for c := (Codec{data: e.Data, decoding: true}); c.remaining() > 0 && !c.failed; {
+		stream, _, batch := takeDelivery(&c)
+		if name != string(stream) {
+			name = string(stream)
+		}
+		visit(name, len(batch))
+	}
+}
+
+// takeDelivery decodes one without copying its stream's name.
+func takeDelivery(c *Codec) (stream []byte, index Index, batch []byte) {
+	c.Bytes(&stream)
+	Uint(c, &index)
+	Uint(c, new(uint32))
+	c.Bytes(&batch)
+	return stream, index, batch
+}
+
 // Pieces cuts a message that has been received after each compressed batch. Any of those may expand ten thousand
 // times, so a reader that decodes one piece at a time needs memory for only one. The pieces share the message's memory.
 // The first has all of its removals.
@@ -181,12 +205,7 @@ func (e *Entries) Pieces(yield func(*Entries) bool) {
 	c := Codec{data: e.Data, decoding: true}
 	for start, afterCompressed := 0, false; c.remaining() > 0; {
 		at := c.at
-		var stream, batch []byte
-		var index Index
-		c.Bytes(&stream)
-		Uint(&c, &index)
-		Uint(&c, new(uint32))
-		c.Bytes(&batch)
+		_, index, batch := takeDelivery(&c)
 		if afterCompressed && !c.failed && rest.From < index && index < rest.Next {
 			if !yield(&Entries{ID: e.ID, From: rest.From, Next: index, Until: e.Until, Data: e.Data[start:at], Removed: rest.Removed}) {
 				return

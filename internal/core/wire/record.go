@@ -35,8 +35,9 @@ type RawRecord struct {
 	Key, Value  []byte
 	HeaderCount int
 
-	headers     []byte
-	headerBytes int // Of their names and values.
+	headers      []byte
+	headerBytes  int // Of their names and values.
+	traceHeaders int
 	// unreadable says that some stock Kafka consumer would fail on the record. One throws at a varint of over five
 	// bytes, unless it is the time, and another at a header's name that is not UTF-8.
 	unreadable bool
@@ -134,13 +135,16 @@ func (r *RawRecord) readFrom(c *Codec, firstTime int64, wantDelta int) {
 	r.HeaderCount = r.readNumber(c)
 	c.Require(delta == wantDelta && r.HeaderCount >= 0)
 	headersAt := c.at
-	r.headerBytes = 0
+	r.headerBytes, r.traceHeaders = 0, 0
 	for i := 0; i < r.HeaderCount && !c.failed; i++ {
 		name := takeNullable(c, r.readNumber(c))
 		c.Require(name != nil)
 		r.unreadable = r.unreadable || !utf8.Valid(name)
 		value := takeNullable(c, r.readNumber(c))
 		r.headerBytes += len(name) + len(value)
+		if isTraceHeader(name) {
+			r.traceHeaders++
+		}
 	}
 	r.headers = c.data[headersAt:c.at]
 	c.Require(c.at-start == length)
@@ -166,7 +170,7 @@ func (r *RawRecord) without(unwanted string) RawRecord {
 	if !found {
 		return *r
 	}
-	rest := RawRecord{Time: r.Time, Key: r.Key, Value: r.Value}
+	rest := RawRecord{Time: r.Time, Key: r.Key, Value: r.Value, traceHeaders: r.traceHeaders}
 	for name, value := range r.Headers() {
 		if !passesFor(name) {
 			rest.headers = appendNullable(appendNullable(rest.headers, name), value)

@@ -94,6 +94,12 @@ func (s sink) tally(tally *session.Tally) {
 		s.counter("appends_total", "Tries of appends that the replica has answered itself, by outcome.", count,
 			prometheus.Labels{"outcome": outcome})
 	}
+	for stage, waited := range map[string]time.Duration{
+		"proxy_queue": tally.InProxyQueues, "leader_queue": tally.InLeaderQueue, "disks": tally.OnDisks,
+	} {
+		s.seconds("append_stage_wait_seconds_total", "How long saved appends have waited at each stage.", waited.Seconds(),
+			prometheus.Labels{"stage": stage})
+	}
 	buckets, within := map[float64]uint64{}, uint64(0)
 	for i, bound := range session.WaitBounds {
 		within += tally.Waits[i]

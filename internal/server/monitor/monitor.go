@@ -38,6 +38,7 @@ type Monitor struct {
 	registry          *prometheus.Registry
 	notices, requests *prometheus.CounterVec
 	logWrites         prometheus.Histogram
+	ages              ages
 
 	mutex sync.Mutex
 	diary []Event
@@ -46,6 +47,7 @@ type Monitor struct {
 // New makes the monitor of one replica.
 func New() *Monitor {
 	m := &Monitor{
+		ages:     ages{timelines: make(map[string]*timeline)},
 		registry: prometheus.NewRegistry(),
 		notices: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "tideline_notices_total", Help: "Log lines about elections, recovery, repair and the archive, by kind.",

@@ -140,7 +140,7 @@ func (b *bundle) reply(answer *replica.Answer) {
 				}
 				s.unanswered -= request.size
 				freed += request.size
-				tally.count(request, result.Code, now)
+				tally.count(request, result, now)
 				s.enqueue(result)
 			}
 		}

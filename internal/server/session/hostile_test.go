@@ -9,6 +9,7 @@ import (
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/security"
+	"tideline/internal/server/traffic"
 )
 
 func TestHangingUpDoesNotFreeTheChargeForWritesThatStillWait(t *testing.T) {
@@ -80,7 +81,7 @@ func TestARequestIsChargedWhileItIsBeingDecoded(t *testing.T) {
 
 func TestTheReplicaIsToldWhoseSessionItIs(t *testing.T) {
 	hub := newHub()
-	hub.Open(security.Peer, func() {}).Submit(&wire.Hello{})
+	hub.Open(security.Peer, traffic.Native, func() {}).Submit(&wire.Hello{})
 	hello := drain(hub)[0].(replica.FromClient).Message.(*wire.Hello)
 	expect(t, hello.User() == security.Peer.Name, "the Hello names the user, so that readers can take turns by user")
 }

@@ -24,6 +24,7 @@ import (
 	"tideline/internal/net/queue"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/security"
+	"tideline/internal/server/traffic"
 )
 
 // Limits bound what sessions hold, in bytes unless they say otherwise. Each User limit is for all the sessions of one
@@ -74,6 +75,8 @@ type Hub struct {
 	OnRelay bool
 	// Keyring must be set then too, if the node has security.
 	Keyring *security.Keyring
+	// Traffic counts the bytes and errors of every session but the internal ones.
+	Traffic traffic.Table
 
 	limits   Limits
 	inbox    *Inbox
@@ -114,8 +117,10 @@ func NewHub(limits Limits, inbox *Inbox) *Hub {
 
 // Open starts a session with a user's rights, which ends if the user's account changes. The function is called once,
 // when the session ends, and must not block.
-func (h *Hub) Open(user *security.User, onEnd func()) *Session {
-	return h.open(accountKey{name: user.Name}, user, onEnd)
+func (h *Hub) Open(user *security.User, protocol traffic.Protocol, onEnd func()) *Session {
+	session := h.open(accountKey{name: user.Name}, user, onEnd)
+	session.protocol, session.meter = protocol, h.Traffic.NewMeter(traffic.Caller{User: user.Name, Protocol: protocol})
+	return session
 }
 
 // OpenInternal starts a session for the named part of the replica, such as its health check. That has an account of

@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/server/traffic"
 )
 
 // pending is a request that waits for its reply.
 type pending struct {
 	id    wire.RequestID
-	size  int           // What it was charged.
-	since time.Duration // When it was submitted, if it is an append. Otherwise 0.
+	size  int            // What it was charged.
+	since time.Duration  // When it was submitted, if it is an append. Otherwise 0.
+	topic *traffic.Topic // An append's.
 }
 
 // pendings are a session's unanswered requests. Every operation takes constant time on average, in whatever order the

@@ -286,7 +286,8 @@ func (s *Session) check(request *wire.AppendRequest) {
 	if s.hub.OnRelay {
 		request.DecompressIfCostly()
 	}
-	if request.Check() != nil {
+	if refusal := request.Check(); refusal != nil {
+		s.countRefusal(request, refusal)
 		request.DropContents() // The replica needs only the verdict.
 	}
 }
@@ -354,8 +355,8 @@ func (s *Session) expectReply(message wire.Message, cost int, now time.Duration)
 		request.id = message.ID
 	case wire.Write:
 		request.id = message.Routing().ID
-		if _, isAppend := message.(*wire.AppendRequest); isAppend {
-			request.since = now
+		if appended, isAppend := message.(*wire.AppendRequest); isAppend {
+			request.since, request.topic = now, s.countRequest(appended)
 		}
 	default:
 		return false
@@ -375,7 +376,7 @@ func (s *Session) settle(reply wire.Message, now time.Duration) {
 		s.addUnanswered(-request.size)
 		if request.since != 0 {
 			var tally Tally
-			tally.count(request, reply.Code, now)
+			tally.count(request, reply, now)
 			s.hub.addToTally(&tally)
 		}
 	case *wire.End, *wire.Catalog:

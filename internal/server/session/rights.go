@@ -24,6 +24,7 @@ func (s *Session) permitted(messages []wire.Message) []wire.Message {
 			request.SetVisible(s.user.Visible())
 		}
 		if refusal := s.user.Judge(s.user.Name, message); refusal != nil {
+			s.countRefusal(message, refusal)
 			s.refuse(refusal)
 		} else {
 			s.allowed = append(s.allowed, access.Own(s.user.Name, message))

@@ -10,6 +10,7 @@ import (
 	"tideline/internal/core/wire"
 	"tideline/internal/net/queue"
 	"tideline/internal/server/security"
+	"tideline/internal/server/traffic"
 )
 
 // Session is one client's conversation with the replica. One goroutine at a time calls Wait, Submit and at last Close.
@@ -19,6 +20,8 @@ type Session struct {
 	account        *account
 	connection     replica.Connection
 	user           *security.User
+	protocol       traffic.Protocol
+	meter          *traffic.Meter
 	unwatch        func() bool
 	onEnd          func()
 	replied, eased queue.Bell
@@ -195,6 +198,7 @@ func (s *Session) Borrow(spent []wire.Message, mostBytes int) (replies []wire.Me
 		s.receiving += replyBytes(reply)
 	}
 	s.mutex.Unlock()
+	s.countReplies(replies)
 	return s.censored(replies), open
 }
 
@@ -242,6 +246,7 @@ func (s *Session) Close() {
 	s.chargeReplies()
 	s.mutex.Unlock()
 	s.unwatch()
+	s.meter.Close()
 	s.hub.remove(s)
 	s.account.lane.Put(queue.Weighed[replica.Event]{
 		Item:  replica.ClientGone{Connection: s.connection},

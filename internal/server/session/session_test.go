@@ -9,6 +9,7 @@ import (
 	"tideline/internal/core/wire"
 	"tideline/internal/net/queue"
 	"tideline/internal/server/security"
+	"tideline/internal/server/traffic"
 )
 
 const kilobyte = 1 << 10
@@ -21,7 +22,7 @@ func newHub() *Hub {
 	}, NewInbox(queue.NewBell()))
 }
 
-func open(hub *Hub) *Session { return hub.Open(security.Anyone, func() {}) }
+func open(hub *Hub) *Session { return hub.Open(security.Anyone, traffic.Native, func() {}) }
 
 func write(route wire.Route, kilobytes int) *wire.AppendRequest {
 	batch := wire.NewBatch(wire.Record{Value: make([]byte, kilobytes*kilobyte)})
@@ -117,7 +118,7 @@ func TestUnreadRepliesAreBounded(t *testing.T) {
 
 func TestReplicaHearsOfTheEndLast(t *testing.T) {
 	hub, ends := newHub(), 0
-	s := hub.Open(security.Anyone, func() { ends++ })
+	s := hub.Open(security.Anyone, traffic.Native, func() { ends++ })
 	s.Submit(new(wire.Hello), write(wire.Route{ID: 1}, 1))
 	hub.Deliver([]replica.ToClient{{Connection: s.connection, Message: new(wire.Result), Close: true}})
 	s.Submit(new(wire.Ping))

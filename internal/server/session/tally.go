@@ -24,6 +24,8 @@ type Tally struct {
 	// Waits counts saved appends by the time from Submit to their result. The last bucket has no upper bound.
 	Waits  [len(WaitBounds) + 1]uint64
 	Waited time.Duration
+	// These are parts of Waited, as the results report them.
+	InProxyQueues, InLeaderQueue, OnDisks time.Duration
 }
 
 var born = time.Now().Add(-1)
@@ -31,13 +33,20 @@ var born = time.Now().Add(-1)
 // clock is never 0.
 func clock() time.Duration { return time.Since(born) }
 
-func (t *Tally) count(write pending, code wire.Code, now time.Duration) {
+func (t *Tally) count(write pending, result *wire.Result, now time.Duration) {
+	code := result.Code
+	if !code.Saved() {
+		write.topic.CountError(code.String())
+	}
 	switch {
 	case write.since == 0:
 	case code.Saved():
 		bucket, _ := slices.BinarySearch(WaitBounds[:], now-write.since)
 		t.Waits[bucket]++
 		t.Saved, t.Waited = t.Saved+1, t.Waited+now-write.since
+		t.InProxyQueues += result.ProxyQueueTime
+		t.InLeaderQueue += result.QueueTime
+		t.OnDisks += result.CommitTime
 	case code == wire.Unknown || code == wire.Unchecked:
 		t.Unknown++
 	default:
@@ -53,6 +62,9 @@ func (h *Hub) addToTally(more *Tally) {
 	t.Refused += more.Refused
 	t.Unknown += more.Unknown
 	t.Waited += more.Waited
+	t.InProxyQueues += more.InProxyQueues
+	t.InLeaderQueue += more.InLeaderQueue
+	t.OnDisks += more.OnDisks
 	for bucket, count := range more.Waits {
 		if count > 0 {
 			t.Waits[bucket] += count

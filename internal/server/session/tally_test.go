@@ -9,11 +9,11 @@ import (
 
 func TestTallyCountsOnlyAppendsAndTimesOnlySavedOnes(t *testing.T) {
 	var got Tally
-	got.count(pending{since: 1}, wire.OK, 1+time.Millisecond)
-	got.count(pending{since: 1}, wire.Duplicate, 1+time.Minute)
-	got.count(pending{since: 1}, wire.Unknown, time.Second)
-	got.count(pending{since: 1}, wire.NotLeader, time.Second)
-	got.count(pending{}, wire.OK, time.Second)
+	got.count(pending{since: 1}, &wire.Result{Code: wire.OK}, 1+time.Millisecond)
+	got.count(pending{since: 1}, &wire.Result{Code: wire.Duplicate}, 1+time.Minute)
+	got.count(pending{since: 1}, &wire.Result{Code: wire.Unknown}, time.Second)
+	got.count(pending{since: 1}, &wire.Result{Code: wire.NotLeader}, time.Second)
+	got.count(pending{}, &wire.Result{Code: wire.OK}, time.Second)
 	want := Tally{Saved: 2, Refused: 1, Unknown: 1, Waited: time.Minute + time.Millisecond}
 	want.Waits[6], want.Waits[len(WaitBounds)] = 1, 1
 	if got != want || WaitBounds[6] != time.Millisecond {
@@ -25,7 +25,7 @@ func TestTallyCountsOnlyAppendsAndTimesOnlySavedOnes(t *testing.T) {
 func BenchmarkTally(b *testing.B) {
 	var tally Tally
 	for i := time.Duration(0); b.Loop(); i++ {
-		tally.count(pending{since: 1}, wire.OK, time.Millisecond+i*7919%(4*time.Millisecond))
+		tally.count(pending{since: 1}, &wire.Result{Code: wire.OK}, time.Millisecond+i*7919%(4*time.Millisecond))
 	}
 }
 

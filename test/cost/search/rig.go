@@ -11,6 +11,7 @@ import (
 	"tideline/internal/net/queue"
 	"tideline/internal/server/security"
 	"tideline/internal/server/session"
+	metered "tideline/internal/server/traffic"
 	"tideline/internal/sim/disk"
 )
 
@@ -80,7 +81,7 @@ func (r *rig) furnish() {
 	})
 }
 
-func (r *rig) open() *session.Session { return r.hub.Open(security.Anyone, func() {}) }
+func (r *rig) open() *session.Session { return r.hub.Open(security.Anyone, metered.Native, func() {}) }
 
 // turn reports whether the replica did anything for a client.
 func (r *rig) turn() (busy bool) {

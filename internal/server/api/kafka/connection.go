@@ -21,6 +21,7 @@ import (
 	"tideline/internal/net/socket"
 	"tideline/internal/server/security"
 	"tideline/internal/server/session"
+	"tideline/internal/server/traffic"
 )
 
 const (
@@ -100,7 +101,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	}
 	c.eased.L = &c.mutex
 	d.spareIDs.start()
-	c.session = d.hub.Open(user, func() {
+	c.session = d.hub.Open(user, traffic.Kafka, func() {
 		client.SetReadDeadline(time.Now())
 		client.SetWriteDeadline(time.Now().Add(partingTimeout))
 	})

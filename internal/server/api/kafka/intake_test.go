@@ -11,6 +11,7 @@ import (
 	"tideline/internal/net/socket"
 	"tideline/internal/server/security"
 	"tideline/internal/server/session"
+	"tideline/internal/server/traffic"
 )
 
 // The request is so short that by its length alone it would pass as small, whatever its user holds.
@@ -21,11 +22,11 @@ func TestAProduceOfManyBatchesWaitsForRoomBeforeItIsDecoded(t *testing.T) {
 	request := &kmsg.ProduceRequest{Version: 8, Acks: -1, Topics: []kmsg.ProduceRequestTopic{topic}}
 	data := new(kmsg.RequestFormatter).AppendRequest(nil, request, 1)
 	in := intake{
-		connection: &connection{session: hub.Open(security.Anyone, func() {}), conversation: broker.New(broker.Config{})},
+		connection: &connection{session: hub.Open(security.Anyone, traffic.Kafka, func() {}), conversation: broker.New(broker.Config{})},
 		reader:     socket.NewReader(bytes.NewReader(data), nil),
 	}
 	takeAllRoom := 2 * limits.UserUnanswered
-	hub.Open(security.Anyone, func() {}).Work(takeAllRoom, func() {
+	hub.Open(security.Anyone, traffic.Kafka, func() {}).Work(takeAllRoom, func() {
 		err := in.takeSmall()
 		unread, _ := in.reader.Peek(0)
 		if err != nil || len(unread) != len(data) {

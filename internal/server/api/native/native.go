@@ -14,6 +14,7 @@ import (
 	"tideline/internal/net/socket"
 	"tideline/internal/server/security"
 	"tideline/internal/server/session"
+	"tideline/internal/server/traffic"
 )
 
 // partingTimeout is how long a client has to take the last replies of a session that has ended.
@@ -33,7 +34,7 @@ func Serve(ctx context.Context, listener net.Listener, keyring *security.Keyring
 
 // converse may return long before it calls done. A connection that a poller serves has no goroutine.
 func converse(connection net.Conn, reader *socket.Reader, user *security.User, hub *session.Hub, done func()) {
-	client := hub.Open(user, func() {
+	client := hub.Open(user, traffic.Native, func() {
 		connection.SetReadDeadline(time.Now())
 		connection.SetWriteDeadline(time.Now().Add(partingTimeout))
 	})

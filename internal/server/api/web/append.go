@@ -177,7 +177,7 @@ func (v *visit) save(request *appendRequest) error {
 	}
 	var message *wire.AppendRequest
 	err = v.work(func() (err error) {
-		message, err = request.encode()
+		message, err = v.encodeTraced(request)
 		return err
 	})
 	if err != nil {
@@ -220,7 +220,7 @@ func (v *visit) numberByKey(request *appendRequest) (bool, error) {
 }
 
 // encode makes one batch of each run of entries that are sure to go to the same stream.
-func (r *appendRequest) encode() (*wire.AppendRequest, error) {
+func (r *appendRequest) encode(trace wire.Trace) (*wire.AppendRequest, error) {
 	switch {
 	case (r.Client == "") != (r.Sequence == 0):
 		return nil, refuse(wire.Invalid, "client and sequence go together, and sequence numbers start at 1")
@@ -236,6 +236,7 @@ func (r *appendRequest) encode() (*wire.AppendRequest, error) {
 		if err != nil {
 			return nil, refuse(wire.Invalid, "entry %d: %v", i, err)
 		}
+		trace.AddTo(&decoded)
 		address := r.Entries[i].address()
 		if len(run) > 0 && (address != to || !to.SharesBatch(run[0].Key, decoded.Key)) {
 			message.AddBatch(to, wire.NewBatch(run...))

@@ -11,6 +11,7 @@ import (
 	"tideline/internal/core/wire"
 	"tideline/internal/server/security"
 	"tideline/internal/server/session"
+	"tideline/internal/server/traffic"
 )
 
 // windowBytes is how far a read may run ahead of its client.
@@ -30,7 +31,7 @@ func (v *visit) open() *line {
 	if v.probe {
 		l.session = v.Hub.OpenInternal("health")
 	} else {
-		l.session = v.Hub.Open(v.user, v.interruptPush)
+		l.session = v.Hub.Open(v.user, traffic.HTTP, v.interruptPush)
 	}
 	context.AfterFunc(ctx, func() { l.session.End(nil) })
 	go func() {

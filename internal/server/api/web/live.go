@@ -112,6 +112,7 @@ type groupLag struct {
 	Name   string   `json:"name"`
 	Topics []string `json:"topics"`
 	Lag    *uint64  `json:"lag"` // Nil if its topics were too many to ask about, or are hidden.
+	places []monitor.Place
 }
 
 // maxGroupPages bounds what one refresh of the page looks at: some 16 MiB of groups.
@@ -203,6 +204,8 @@ func lagOf(group wire.GroupView, topics map[string]wire.TopicView) groupLag {
 		known = known && asked && !topic.Denied
 		if behind, exists := topic.Lag(committedOffset); exists {
 			lag += behind
+			stream, end := wire.PartitionStream(topic.Name, int(committedOffset.Partition)), uint64(topic.Ends[committedOffset.Partition])
+			row.places = append(row.places, monitor.Place{Stream: stream, Position: end - behind, End: end})
 			row.Topics = append(row.Topics, committedOffset.Topic)
 		}
 	}

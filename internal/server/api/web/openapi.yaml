@@ -30,6 +30,7 @@ paths:
         - $ref: "#/components/parameters/sequence"
         - $ref: "#/components/parameters/remember"
         - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/traceparent"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
       requestBody:
@@ -67,6 +68,7 @@ paths:
         - $ref: "#/components/parameters/sequence"
         - $ref: "#/components/parameters/remember"
         - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/traceparent"
         - $ref: "#/components/parameters/if_next_offset"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
@@ -144,6 +146,7 @@ paths:
         - $ref: "#/components/parameters/sequence"
         - $ref: "#/components/parameters/remember"
         - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/traceparent"
         - $ref: "#/components/parameters/if_next_offset"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
@@ -442,6 +445,13 @@ components:
         Makes the request safe to repeat, in place of client and sequence. A user's key is kept for a day, or for five minutes
         if there are too many. With other contents it gets 422.
       schema: {type: string, minLength: 1}
+    traceparent:
+      name: traceparent
+      in: header
+      description: >-
+        Saved, with tracestate, as a header of each entry that has none, unless it is malformed or would take the append over
+        a limit. A repeat may have another.
+      schema: {type: string}
     if_next_offset:
       name: if_next_offset
       in: query

@@ -47,11 +47,11 @@ func (v *visit) metrics() error {
 	if v.Keyring != nil {
 		expiry = v.Keyring.Expiry()
 	}
-	metrics := prometheus.Gatherers{v.Monitor.Metrics(status, v.Hub.Tally(), expiry)}
+	metrics := prometheus.Gatherers{v.Monitor.Metrics(status, v.Hub.Tally(), expiry), monitor.TrafficMetrics(&v.Hub.Traffic, v.user.Name, &v.user.Rights)}
 	if status.Standing == wire.Proven && !v.Node.IsGateway() {
 		// A replica that cannot list its consumers now must still show the rest, which may say why.
 		if cursors, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListCursors: true}); err == nil {
-			metrics = append(metrics, monitor.CursorMetrics(cursors))
+			metrics = append(metrics, v.Monitor.CursorMetrics(cursors))
 		}
 		if groups, err := v.groupMetrics(); err == nil {
 			metrics = append(metrics, groups)
@@ -69,10 +69,10 @@ func (v *visit) groupMetrics() (prometheus.Gatherer, error) {
 	var known []monitor.Lag
 	for _, group := range lags {
 		if group.Lag != nil {
-			known = append(known, monitor.Lag{Name: group.Name, Entries: *group.Lag})
+			known = append(known, monitor.Lag{Name: group.Name, Entries: *group.Lag, Places: group.places})
 		}
 	}
-	return monitor.GroupMetrics(known), err
+	return v.Monitor.GroupMetrics(known), err
 }
 
 func (v *visit) profile() error {

@@ -9,6 +9,7 @@ import (
 
 	"tideline/internal/core/caller"
 	"tideline/internal/core/wire"
+	"tideline/internal/server/traffic"
 )
 
 // The three ways that a request ends.
@@ -128,6 +129,13 @@ func problemOf(err error) *problem {
 
 func (v *visit) fail(err error) {
 	p := problemOf(err)
+	sender := traffic.Caller{Protocol: traffic.HTTP}
+	if v.user != nil {
+		sender.User = v.user.Name
+	}
+	if !v.probe {
+		v.Hub.Traffic.CountError(sender, p.Reason)
+	}
 	if p.status == http.StatusServiceUnavailable {
 		v.response.Header().Set("Retry-After", "1")
 	}
