@@ -32,6 +32,7 @@ var (
 	ErrGone            = errors.New("the entries have been deleted")
 	ErrStreamEnded     = errors.New("the stream is closed, or the condition is on one that was deleted") // See Error.Stream.
 	ErrNoTopic         = errors.New("there is no such topic or partition")
+	ErrTopicExists     = errors.New("the topic exists already")
 	ErrNoCursor        = errors.New("there is no such cursor")
 	ErrCursorChanged   = errors.New("the cursor is not as expected") // See Error.Cursor.
 	ErrWrongCluster    = errors.New("the cluster is not the one that this client expects")
@@ -124,6 +125,7 @@ var reasons = map[wire.Code]error{
 	wire.BeyondEnd:        ErrBeyondEnd,
 	wire.BadSetting:       ErrInvalid,
 	wire.CursorChanged:    ErrCursorChanged,
+	wire.TopicExists:      ErrTopicExists,
 	wire.NoTopic:          ErrNoTopic,
 	wire.Gone:             ErrGone,
 	wire.WrongCluster:     ErrWrongCluster,

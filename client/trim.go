@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math"
 
 	"tideline/internal/core/caller"
 	"tideline/internal/core/wire"
@@ -22,8 +21,7 @@ func (c *Client) Trim(ctx context.Context, stream string, before uint64) (start 
 
 // TrimPartition is Trim for one partition of a topic.
 func (c *Client) TrimPartition(ctx context.Context, topic string, partition int, before uint64) (start uint64, err error) {
-	number := uint32(min(uint64(partition), math.MaxUint32)) // So a number that is out of range stays so.
-	return c.trim(ctx, &wire.TopicRequest{Action: wire.TrimTopic, Name: topic, Partition: number}, before)
+	return c.trim(ctx, &wire.TopicRequest{Action: wire.TrimTopic, Name: topic, Partition: saturated(partition)}, before)
 }
 
 func (c *Client) trim(ctx context.Context, request *wire.TopicRequest, before uint64) (uint64, error) {

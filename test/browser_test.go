@@ -20,6 +20,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"tideline/client"
+	"tideline/internal/server/config"
 	"tideline/internal/tools/demo"
 	"tideline/internal/tools/local"
 )
@@ -72,7 +73,53 @@ func (p page) role(node *local.Node, role string) {
 	p.shows(fmt.Sprintf(`.replica[data-id="%d"] .role`, node.ID()), role)
 }
 
-// commitOffset makes a consumer group that has read so far.
+// click finds and clicks in one step, since the page may replace a row at any moment.
+func (p page) click(selector, pattern string) {
+	p.t.Helper()
+	p.shows(selector+":not(:disabled)", pattern)
+	script := fmt.Sprintf(`[...document.querySelectorAll(%q)].find(e => RegExp(%q).test(e.textContent)).click(), true`, selector, pattern)
+	_, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](script))
+	must(p.t, err)
+}
+
+func inZones(settings *config.Config) { settings.Zone = fmt.Sprintf("eu-1%c", 'a'+rune(settings.ID%3)) }
+
+func TestLivePageBrowses(t *testing.T) {
+	c := startCluster(t, inZones, func(settings *config.Config) { settings.SegmentSeconds = 1 })
+	log, markup := c.client(client.Config{}), `<img src=x>`
+	var records []client.Record
+	for i := range 300 {
+		records = append(records, client.Record{Stream: fmt.Sprintf("parcel/%03d", i)}, client.Record{
+			Stream: "returns", Key: []byte(markup), Value: []byte(markup), Headers: []client.Header{{Name: markup, Value: []byte{0xff}}},
+		})
+	}
+	_, err := log.Append(patient(t), append(records, client.Record{Stream: markup})...)
+	must(t, err)
+	_, err = log.SetCursor(patient(t), markup, 100)
+	must(t, err)
+	c.commitOffset(markup, "returns", 5)
+	p := c.openPage(c.Node(1))
+	p.shows(`.replica[data-id="2"]`, "zone eu-1c")
+	p.shows("#archive", `\d segments, \d+ s behind`)
+
+	p.shows("#streams tr", "^"+markup)
+	p.click("#streams-on", "")
+	p.click("#streams tr", "^returns300")
+	p.shows("#entries tr:first-child", "^599.*returns299")
+	p.click("#older", "")
+	p.shows("#entries tr:first-child", "returns291")
+	must(t, chromedp.Do(p.ctx, chromedp.SendKeys(chromedp.ID("prefix"), "parcel/27")))
+	p.shows("#streams tr:first-child", "^parcel/270")
+
+	p.click("#cursors tr", "^"+markup+"100501$")
+	p.shows("#entries tr:last-child", "^100.*parcel/050")
+	p.click("#groups tr", "^"+markup+"returns295$")
+	p.click("#groups tr", "^returnsat 5295$")
+	p.click("#entries tr:last-child", "^11.*returns5"+markup)
+	p.shows("#entry", "key: "+markup+"\nheader "+markup+`: \(base64\) /w==`+"\n\n"+markup)
+	p.shows("main:not(:has(img))", "")
+}
+
 func pauseForPicture(pause time.Duration) {
 	if *picture != "" {
 		time.Sleep(pause)
@@ -81,7 +128,7 @@ func pauseForPicture(pause time.Duration) {
 
 // The page is opened on the leader itself, so killing that takes away the page's own server too.
 func TestLivePageThroughALeaderKill(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, inZones)
 	log, markup := c.client(client.Config{}), `<img src=x>`
 	for range 12 {
 		_, err := log.Append(patient(t), client.Record{Stream: "returns", Value: []byte(markup)})
@@ -119,6 +166,9 @@ func TestLivePageThroughALeaderKill(t *testing.T) {
 	if *picture != "" {
 		c.commitOffset("billing", "invoices", 200)
 		c.commitOffset("tracking", demo.Stream, 1500)
+		_, err := log.SetCursor(patient(t), "invoicing", 2000)
+		must(t, err)
+		p.click("#groups tr", "^billing")
 		pauseForPicture(20 * time.Second)
 		image, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
 		must(t, err)

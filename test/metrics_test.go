@@ -68,8 +68,9 @@ func TestOperatorsToolsWorkWithSecurity(t *testing.T) {
 	eventually(t, "the page hears from all five", func() bool {
 		return strings.Count(a.call(node, "GET /live/data/cluster", "").is(200).body, `"standing":"proven"`) == 5
 	})
+	a.call(node, "PUT /v1/cursors/private?position=0&"+slowly, "").is(200)
 	a.call(node, "GET /v1/end?"+slowly, "").is(200)
-	a.call(node, "GET /live/data/catalog", "").is(200, `"secret":1`)
+	a.call(node, "GET /live/data/catalog", "").is(200, `"secret":1`, `"private"`)
 	a.call(node, "GET /metrics", "").is(200, `topic="secret"`, `user="admin"`)
 	a.call(node, "GET /debug/pprof/goroutine?debug=1", "").is(200, "host.(*loop).run")
 	said := c.command("", "verify", "--ca", filepath.Join(dir, security.AuthorityFile), "--user", security.Admin,
@@ -96,5 +97,5 @@ func TestOperatorsToolsWorkWithSecurity(t *testing.T) {
 	}
 	a.call(node, "GET /debug/pprof/goroutine", "").is(403)
 	a.call(node, "GET /v1/hash?until=1", "").is(403)
-	a.call(node, "GET /live/data/catalog", "").is(200, `"streams":{}`)
+	a.call(node, "GET /live/data/catalog", "").is(200, `"streams":{}`, `"cursors":[]`)
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -20,87 +19,54 @@ func newCursorsCommand() *cobra.Command {
 }
 
 func newCursorCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "cursor",
-		Short:   "Create, move or delete a cursor",
-		Long:    "Create, move or delete a cursor, which is where a worker goes on reading. 'tideline cursors' lists them.",
-		Example: "  tideline cursor set billing --to 0",
-		Args:    cobra.NoArgs,
-		RunE:    func(*cobra.Command, []string) error { return usageErrorf("say what to do: set or delete") },
-	}
-	command.AddCommand(newSetCursorCommand(), newDeleteCursorCommand())
-	return command
+	return withVerbs(&cobra.Command{
+		Use:   "cursor",
+		Short: "Create, move or delete a cursor",
+		Long:  "Create, move or delete a cursor, which is where a worker goes on reading. 'tideline cursors' lists them.",
+	}, newSetCursorCommand(), newDeleteCursorCommand())
 }
 
 func newSetCursorCommand() *cobra.Command {
-	var cluster connection
-	var position uint64
-	var toEnd, asJSON bool
 	command := &cobra.Command{
 		Use:     "set NAME --to INDEX",
 		Short:   "Create a cursor, or put one anywhere in the log",
 		Long:    "Create a cursor, or put one anywhere in the log. Its workers go on from there, and what they had in hand is not saved.",
 		Example: "  tideline cursor set billing --to 1000\n  tideline cursor set 'shipping#3' --to-end --json",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, names []string) error {
-			if command.Flags().Changed("to") == toEnd {
-				return usageErrorf("give either --to or --to-end")
-			}
-			return cluster.with(func(log *client.Client) error {
-				cursor, err := setCursor(command.Context(), log, names[0], position, toEnd)
-				if err != nil {
-					return err
-				}
-				return printResult(command, asJSON, map[string]any{"name": cursor.Name, "position": cursor.Position, "generation": cursor.Generation},
-					fmt.Sprintf("it is at index %d", cursor.Position))
-			})
-		},
 	}
-	cluster.addFlags(command, "how long to wait for each answer")
-	command.Flags().Uint64Var(&position, "to", 0, "the index to go on from")
-	command.Flags().BoolVar(&toEnd, "to-end", false, "skip all that the log now has")
-	command.Flags().BoolVar(&asJSON, "json", false, "print the result as a JSON object")
-	return command
-}
-
-func setCursor(ctx context.Context, log *client.Client, name string, position uint64, toEnd bool) (client.Cursor, error) {
-	if toEnd {
-		end, err := log.End(ctx)
-		if err != nil {
-			return client.Cursor{}, err
+	position := command.Flags().Uint64("to", 0, "the index to go on from")
+	toEnd := command.Flags().Bool("to-end", false, "skip all that the log now has")
+	return new(connection).changing(command, func(ctx context.Context, log *client.Client, names []string) (changed, error) {
+		if command.Flags().Changed("to") == *toEnd {
+			return changed{}, usageErrorf("give either --to or --to-end")
 		}
-		position = end.Index
-	}
-	return log.SetCursor(ctx, name, position)
+		if *toEnd {
+			end, err := log.End(ctx)
+			if err != nil {
+				return changed{}, err
+			}
+			*position = end.Index
+		}
+		cursor, err := log.SetCursor(ctx, names[0], *position)
+		return changed{
+			fmt.Sprintf("it is at index %d", cursor.Position),
+			map[string]any{"name": cursor.Name, "position": cursor.Position, "generation": cursor.Generation},
+		}, err
+	})
 }
 
 func newDeleteCursorCommand() *cobra.Command {
-	var cluster connection
-	var asJSON bool
-	command := &cobra.Command{
+	return new(connection).changing(&cobra.Command{
 		Use:     "delete NAME",
 		Short:   "Delete a cursor",
 		Long:    "Delete a cursor. Stop its workers first: one that starts afterwards creates it again, and handles old entries a second time.",
 		Example: "  tideline cursor delete billing",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, names []string) error {
-			return cluster.with(func(log *client.Client) error {
-				if err := log.DeleteCursor(command.Context(), names[0]); err != nil {
-					return err
-				}
-				return printResult(command, asJSON, map[string]any{"name": names[0], "deleted": true}, "it is deleted")
-			})
-		},
-	}
-	cluster.addFlags(command, "how long to wait for each answer")
-	command.Flags().BoolVar(&asJSON, "json", false, "print the result as a JSON object")
-	return command
+	}, func(ctx context.Context, log *client.Client, names []string) (changed, error) {
+		return deleted(names[0]), log.DeleteCursor(ctx, names[0])
+	})
 }
 
-func printResult(command *cobra.Command, asJSON bool, object any, text string) error {
-	if asJSON {
-		return json.NewEncoder(command.OutOrStdout()).Encode(object)
-	}
-	_, err := fmt.Fprintln(command.OutOrStdout(), text)
-	return err
+func deleted(name string) changed {
+	return changed{"it is deleted", map[string]any{"name": name, "deleted": true}}
 }

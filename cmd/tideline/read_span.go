@@ -17,9 +17,7 @@ import (
 // readSpan is the flags that say where a read starts and how much it prints.
 type readSpan struct {
 	from, offset, last, count uint64
-	since                     string
-
-	awaited time.Time // That of --since, until an entry has reached it.
+	since                     moment // Zero once an entry has reached it.
 }
 
 func (s *readSpan) addFlags(command *cobra.Command) {
@@ -27,7 +25,7 @@ func (s *readSpan) addFlags(command *cobra.Command) {
 	flags.Uint64Var(&s.from, "from", 0, "the index to start at")
 	flags.Uint64Var(&s.offset, "offset", 0, "the offset to start at, in the one stream or partition")
 	flags.Uint64Var(&s.last, "last", 0, "start with the last `N` entries")
-	flags.StringVar(&s.since, "since", "", "start at the first entry dated so late: a `time` such as 2027-01-08T09:00:00Z, or an age such as 15m")
+	flags.Var(&s.since, "since", "start at the first entry dated so late: a `time` such as 2027-01-08T09:00:00Z, or an age such as 15m")
 	flags.Uint64Var(&s.count, "count", 0, "stop after `N` entries")
 	command.MarkFlagsMutuallyExclusive("from", "offset", "last", "since")
 }
@@ -44,23 +42,18 @@ func (s *readSpan) start(given func(flag string) bool) (start client.Start, err 
 		return client.AtIndex(s.from), nil
 	case given("offset"):
 		return client.AtOffset(s.offset), nil
-	case !given("since"):
-		return start, nil
+	case given("since"):
+		return client.AtTime(s.since.Time), nil
 	}
-	if age, err := time.ParseDuration(s.since); err == nil && age > 0 {
-		s.awaited = time.Now().Add(-age)
-	} else if s.awaited, err = time.Parse(time.RFC3339, s.since); err != nil {
-		return start, usageErrorf("--since is a time with its zone, such as 2027-01-08T09:00:00Z, or an age such as 15m or 48h, unlike %q", s.since)
-	}
-	return client.AtTime(s.awaited), nil
+	return start, nil
 }
 
 // takes reports whether to print an entry, and counts it. A read by time starts with the whole append that reaches the time.
 func (s *readSpan) takes(entry client.Entry) bool {
-	if !s.awaited.IsZero() && entry.Time.Before(s.awaited) {
+	if !s.since.IsZero() && entry.Time.Before(s.since.Time) {
 		return false
 	}
-	s.awaited = time.Time{}
+	s.since = moment{}
 	s.count--
 	return true
 }

@@ -19,8 +19,9 @@ const WholeLog = ""
 
 // Place is how far a consumer has come in one stream, and where that ends.
 type Place struct {
-	Stream        string
-	Position, End uint64
+	Stream   string `json:"stream"`
+	Position uint64 `json:"position"`
+	End      uint64 `json:"end"`
 }
 
 // sighting is when a stream was first seen to have reached an end.

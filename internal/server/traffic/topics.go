@@ -3,6 +3,7 @@ package traffic
 import (
 	"maps"
 	"math"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -109,7 +110,8 @@ func quietest(named map[string]*Topic) (found string) {
 }
 
 func (t *topicTable) add(name string, topic *Topic, direction Direction, bytes uint64) {
-	if total := topic.bytes[direction].Add(bytes); topic == &t.other && total%sampleBytes < bytes {
+	topic.bytes[direction].Add(bytes)
+	if topic == &t.other && rand.Uint64N(sampleBytes) < bytes { // A fixed stride can fall into step with steady traffic.
 		t.sample(name)
 	}
 }

@@ -103,13 +103,13 @@ func routes() []route {
 		{"GET /v1/openapi.yaml", anyone, (*visit).describe, nil},
 		{"GET /healthz", probes, (*visit).health, nil},
 		{"GET /readyz", probes, (*visit).readiness, nil},
-		{"GET /metrics", monitors, (*visit).metrics, nil},
+		{"GET /metrics", monitors, monitored(monitoring.metrics), nil},
 		{"GET /debug/pprof/{name...}", admins, (*visit).profile, nil},
-		{"GET /{$}", users, (*visit).asset, nil},
-		{"GET /live/{name}", users, (*visit).asset, nil},
-		{"GET /live/data/replica", usersAndPeers, (*visit).liveReplica, nil},
-		{"GET /live/data/cluster", users, (*visit).liveCluster, nil},
-		{"GET /live/data/catalog", users, (*visit).liveCatalog, nil},
+		{"GET /{$}", users, monitored(monitoring.asset), nil},
+		{"GET /live/{name}", users, monitored(monitoring.asset), nil},
+		{"GET /live/data/replica", usersAndPeers, monitored(monitoring.liveReplica), nil},
+		{"GET /live/data/cluster", users, monitored(monitoring.liveCluster), nil},
+		{"GET /live/data/catalog", users, monitored(monitoring.liveCatalog), nil},
 	}
 }
 

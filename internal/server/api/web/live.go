@@ -29,7 +29,14 @@ const (
 	shownGroups, shownTopics = 100, 1024
 )
 
-func (v *visit) asset() error {
+// monitoring is a visit to the live page or the metrics.
+type monitoring struct{ *visit }
+
+func monitored(handle func(monitoring) error) func(*visit) error {
+	return func(v *visit) error { return handle(monitoring{v}) }
+}
+
+func (v monitoring) asset() error {
 	v.response.Header().Set("Content-Security-Policy", pagePolicy)
 	return v.leaveTo(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		http.ServeFileFS(response, request, assets, "live/"+cmp.Or(request.PathValue("name"), "index.html"))
@@ -44,7 +51,7 @@ type report struct {
 	Events []monitor.Event `json:"events"`
 }
 
-func (v *visit) ownReport() (*report, error) {
+func (v monitoring) ownReport() (*report, error) {
 	status, err := v.ownStatus()
 	if err != nil {
 		return nil, err
@@ -53,7 +60,7 @@ func (v *visit) ownReport() (*report, error) {
 	return &report{statusOf(status), time.Now().UnixMilli(), tally.Waits[:], v.Monitor.Diary()}, nil
 }
 
-func (v *visit) liveReplica() error {
+func (v monitoring) liveReplica() error {
 	own, err := v.ownReport()
 	if err != nil {
 		return err
@@ -74,7 +81,7 @@ type overviewRow struct {
 
 // liveCluster asks the other replicas, since the browser may have a tunnel to only this one. It shows them this
 // replica's certificate, and never the user's password.
-func (v *visit) liveCluster() error {
+func (v monitoring) liveCluster() error {
 	own, err := v.ownReport()
 	if err != nil {
 		return err
@@ -102,9 +109,12 @@ func (v *visit) liveCluster() error {
 }
 
 type catalogReply struct {
-	Streams    map[string]wire.Offset `json:"streams"`
-	Groups     []groupLag             `json:"groups"`
-	GroupCount int                    `json:"group_count"`
+	Streams     map[string]wire.Offset `json:"streams"`
+	Groups      []groupLag             `json:"groups"`
+	GroupCount  int                    `json:"group_count"`
+	NextPage    string                 `json:"next_page,omitempty"`
+	Cursors     []cursorReply          `json:"cursors"`
+	CursorCount int                    `json:"cursor_count"`
 }
 
 // groupLag is how many entries lie beyond a group's committed offsets.
@@ -112,14 +122,26 @@ type groupLag struct {
 	Name   string   `json:"name"`
 	Topics []string `json:"topics"`
 	Lag    *uint64  `json:"lag"` // Nil if its topics were too many to ask about, or are hidden.
-	places []monitor.Place
+	// Partitions is places, for the one group that the page has open.
+	Partitions []monitor.Place `json:"partitions,omitempty"`
+	places     []monitor.Place
 }
 
-// maxGroupPages bounds what one refresh of the page looks at: some 16 MiB of groups.
+// maxGroupPages bounds what one scrape or refresh looks at: some 16 MiB of groups, and as much of cursors.
 const maxGroupPages = 16
 
-func (v *visit) liveCatalog() error {
-	catalog, err := v.listWithGroups(true)
+func (v monitoring) liveCatalog() error {
+	streams, err := v.page(wire.CatalogRequest{
+		ListStreams: true, Prefix: orZero(optional(v.visit, "prefix", asText)), FromName: orZero(optional(v.visit, "page", asText)),
+	})
+	if err != nil {
+		return err
+	}
+	cursors, err := v.listConsumers(wire.CatalogRequest{ListCursors: true})
+	if err != nil {
+		return err
+	}
+	catalog, err := v.listConsumers(wire.CatalogRequest{ListGroups: true})
 	if err != nil {
 		return err
 	}
@@ -128,7 +150,14 @@ func (v *visit) liveCatalog() error {
 		return err
 	}
 	reply := catalogReply{Streams: map[string]wire.Offset{}, Groups: lags[:min(len(lags), shownGroups)], GroupCount: len(lags)}
-	for _, stream := range catalog.Topics {
+	reply.NextPage, reply.Cursors, reply.CursorCount = streams.NextName, cursorsOf(cursors), len(cursors.Cursors)
+	slices.SortStableFunc(reply.Cursors, func(a, b cursorReply) int { return cmp.Compare(b.Lag, a.Lag) })
+	reply.Cursors = reply.Cursors[:min(len(reply.Cursors), shownGroups)]
+	opened := orZero(optional(v.visit, "group", asText))
+	if at := slices.IndexFunc(reply.Groups, func(group groupLag) bool { return group.Name == opened }); at >= 0 {
+		reply.Groups[at].Partitions = reply.Groups[at].places
+	}
+	for _, stream := range streams.Topics {
 		if stream.Has(0) {
 			reply.Streams[stream.Name] = stream.Ends[0]
 		}
@@ -136,31 +165,34 @@ func (v *visit) liveCatalog() error {
 	return v.reply(reply)
 }
 
-// listWithGroups lists the groups, and perhaps the first streams.
-func (v *visit) listWithGroups(streams bool) (*wire.Catalog, error) {
-	first, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListStreams: streams, ListGroups: true})
+// page is this replica's own view, so it needs no leader.
+func (v monitoring) page(request wire.CatalogRequest) (*wire.Catalog, error) {
+	request.ID = 1
+	page, err := ask[*wire.Catalog](v.visit, &request)
 	if err != nil {
 		return nil, err
 	}
-	if err := v.hold(first.Size()); err != nil {
-		return nil, err
-	}
-	for next, pages := first.Next, 1; next != 0 && pages < maxGroupPages; pages++ {
-		page, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListGroups: true, From: next})
+	return page, v.hold(page.Size())
+}
+
+// listConsumers joins the pages of a listing of groups or cursors.
+func (v monitoring) listConsumers(request wire.CatalogRequest) (*wire.Catalog, error) {
+	all := new(wire.Catalog)
+	for range maxGroupPages {
+		page, err := v.page(request)
 		if err != nil {
 			return nil, err
 		}
-		if err := v.hold(page.Size()); err != nil {
-			return nil, err
+		all.Groups, all.Cursors, all.Entries = append(all.Groups, page.Groups...), append(all.Cursors, page.Cursors...), page.Entries
+		if request.From = page.Next; page.Next == 0 {
+			break
 		}
-		first.Groups = append(first.Groups, page.Groups...)
-		next = page.Next
 	}
-	return first, nil
+	return all, nil
 }
 
 // lagsOf puts the group that is furthest behind first.
-func (v *visit) lagsOf(groups []wire.GroupView) ([]groupLag, error) {
+func (v monitoring) lagsOf(groups []wire.GroupView) ([]groupLag, error) {
 	topics, err := v.topicsOf(groups)
 	if err != nil {
 		return nil, err
@@ -175,7 +207,7 @@ func (v *visit) lagsOf(groups []wire.GroupView) ([]groupLag, error) {
 	return lags, nil
 }
 
-func (v *visit) topicsOf(groups []wire.GroupView) (map[string]wire.TopicView, error) {
+func (v monitoring) topicsOf(groups []wire.GroupView) (map[string]wire.TopicView, error) {
 	topics := map[string]wire.TopicView{}
 	for _, group := range groups {
 		for _, committedOffset := range group.CommittedOffsets {
@@ -184,11 +216,8 @@ func (v *visit) topicsOf(groups []wire.GroupView) (map[string]wire.TopicView, er
 			}
 		}
 	}
-	catalog, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, Topics: slices.Collect(maps.Keys(topics))})
+	catalog, err := v.page(wire.CatalogRequest{Topics: slices.Collect(maps.Keys(topics))})
 	if err != nil {
-		return nil, err
-	}
-	if err := v.hold(catalog.Size()); err != nil {
 		return nil, err
 	}
 	for _, topic := range catalog.Topics {

@@ -665,6 +665,7 @@ components:
         standing: {type: string, enum: [proven, unproven, lost], description: How far its disk is trusted.}
         term: {$ref: "#/components/schemas/Number"}
         leader: {type: integer, description: 0 if it is not in touch with one.}
+        zone: {type: string}
         source: {type: integer, description: "What a relay copies from, or 0."}
         relays: {$ref: "#/components/schemas/Status/properties/members"}
         members:

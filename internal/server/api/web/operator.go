@@ -38,7 +38,7 @@ func (v *visit) readiness() error {
 	return v.send(http.StatusOK, "text/plain", []byte("ready\n"))
 }
 
-func (v *visit) metrics() error {
+func (v monitoring) metrics() error {
 	status, err := v.ownStatus()
 	if err != nil {
 		return err
@@ -50,7 +50,7 @@ func (v *visit) metrics() error {
 	metrics := prometheus.Gatherers{v.Monitor.Metrics(status, v.Hub.Tally(), expiry), monitor.TrafficMetrics(&v.Hub.Traffic, v.user.Name, &v.user.Rights)}
 	if status.Standing == wire.Proven && !v.Node.IsGateway() {
 		// A replica that cannot list its consumers now must still show the rest, which may say why.
-		if cursors, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListCursors: true}); err == nil {
+		if cursors, err := v.listConsumers(wire.CatalogRequest{ListCursors: true}); err == nil {
 			metrics = append(metrics, v.Monitor.CursorMetrics(cursors))
 		}
 		if groups, err := v.groupMetrics(); err == nil {
@@ -60,8 +60,8 @@ func (v *visit) metrics() error {
 	return v.leaveTo(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 }
 
-func (v *visit) groupMetrics() (prometheus.Gatherer, error) {
-	catalog, err := v.listWithGroups(false)
+func (v monitoring) groupMetrics() (prometheus.Gatherer, error) {
+	catalog, err := v.listConsumers(wire.CatalogRequest{ListGroups: true})
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ type statusReply struct {
 	Members  []member       `json:"members"`
 	Relays   []member       `json:"relays"`
 	Source   wire.NodeID    `json:"source"`
+	Zone     string         `json:"zone,omitempty"`
 
 	Entries      wire.Index   `json:"entries"`
 	Streams      uint64       `json:"streams"`
@@ -89,7 +90,7 @@ func (v *visit) status() error {
 func statusOf(s *wire.Status) *statusReply {
 	return &statusReply{
 		Cluster: s.Cluster, ID: s.Node, Role: s.Role.String(), Standing: s.Standing.String(), Term: s.Term,
-		Leader: s.Leader, Members: membersOf(s.Members), Relays: membersOf(s.Relays), Source: s.Source,
+		Leader: s.Leader, Members: membersOf(s.Members), Relays: membersOf(s.Relays), Source: s.Source, Zone: s.Zone,
 		Entries: s.Entries, Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived, DiskFull: s.DiskFull,
 		Unconfirmed: s.Unconfirmed, Absent: s.Absent, Waiting: waitOf(s.Wait), Archive: archiveOf(s),

@@ -1,12 +1,14 @@
 // The live page. It asks the replica that served it about the whole cluster. If that replica dies, the page moves to
 // another, and takes what it has seen along in the address's fragment.
+import { showCatalog } from "./catalog.js";
+import { showEntries } from "./entries.js";
+import { showEvents } from "./events.js";
 import { leaderOf, measure, reportsOf } from "./measure.js";
 import { plot, windowMillis } from "./plot.js";
 import { pronounce, showReplicas } from "./replicas.js";
 import { brief, byID, get, repeat, span, whole } from "./show.js";
-import { showCatalog, showEntries, showEvents } from "./tables.js";
 
-let overview, own;
+let overview;
 const seen = { points: [], events: [], term: 0, ...inherited() };
 
 function inherited() {
@@ -51,8 +53,9 @@ async function refresh() {
     return moveOn();
   }
   document.body.className = "";
-  own = reportsOf(overview).find(({ status }) => status.id === overview.self).status;
+  const own = reportsOf(overview).find(({ status }) => status.id === overview.self).status;
   byID("whence").textContent = `cluster ${own.cluster} · seen from replica ${own.id}`;
+  byID("stream-count").textContent = whole(own.streams);
   const point = before ? measure(before, overview) : { at: Date.now() };
   showReplicas(overview, point.rate ?? Infinity);
   showPlots(point);
@@ -61,5 +64,5 @@ async function refresh() {
 
 await refresh().catch(console.error);
 repeat(500, refresh);
-repeat(1000, () => showEntries(own?.entries ?? 0));
-repeat(2000, () => showCatalog(own?.streams ?? 0));
+repeat(1000, showEntries);
+repeat(2000, showCatalog);

@@ -31,7 +31,7 @@ function card({ id, addr, status, lag, tone, state }) {
   const role = status?.role ?? "unreachable";
   const made = element("article", "replica",
     element("h3", "", `${isRelay ? "Relay" : "Replica"} ${id}`, element("span", "role", role)),
-    element("p", "faint", addr),
+    element("p", "faint", status?.zone ? `${addr} · zone ${status.zone}` : addr),
     element("p", "state", state),
     element("p", "faint", status ? `${basis} · lag ${whole(lag)}` : "\u00a0"));
   Object.assign(made.dataset, { id, role, tone });
@@ -63,6 +63,13 @@ function judge(replicas, leader) {
   return ["wary", "Degraded", `${counted}, so ${spare || "no"} more can fail.`];
 }
 
+function showArchive({ archive }) {
+  const trouble = archive.stall ? `stalled: ${archive.stall}` : archive.damaged_segments.length && `${archive.damaged_segments.length} damaged`;
+  const facts = archive.segments || archive.lag_seconds ? `${whole(archive.segments)} segments, ${whole(archive.lag_seconds)} s behind` : "empty";
+  byID("archive").textContent = `archive: ${facts}${trouble ? `, ${trouble}` : ""}`;
+  byID("archive").className = trouble ? "warning" : "faint";
+}
+
 export function showReplicas(overview, rate) {
   const leader = leaderOf(overview);
   const end = leader?.status.entries ?? Math.max(...reportsOf(overview).map((report) => report.status.entries));
@@ -72,5 +79,6 @@ export function showReplicas(overview, rate) {
     return { ...replica, status, lag, tone, state };
   });
   byID("replicas").replaceChildren(...replicas.map(card));
+  if (leader) showArchive(leader.status);
   pronounce(...judge(replicas, leader));
 }

@@ -17,6 +17,11 @@ export function row(...cells) {
   }));
 }
 
+// choice is a row that a click or the Enter key chooses.
+export function choice(choose, ...cells) {
+  return Object.assign(row(...cells), { tabIndex: 0, onclick: choose, onkeydown: ({ key }) => { if (key === "Enter") choose(); } });
+}
+
 export function fill(id, rows, ifEmpty) {
   const note = Object.assign(element("td", "faint", ifEmpty), { colSpan: 6 });
   const fresh = element("tbody", "", ...(rows.length ? rows : [element("tr", "", note)]));
@@ -38,6 +43,15 @@ export async function get(path) {
   const body = await response.json();
   if (!response.ok) throw new Error(body.detail);
   return body;
+}
+
+// latestOnly makes a refresh that drops its outcome if a later one has begun, so a slow answer never undoes a click.
+export function latestOnly(load, show, fail) {
+  let latest;
+  return () => {
+    const mine = latest = load();
+    return mine.then((loaded) => mine === latest && show(loaded), (error) => mine === latest && fail(error));
+  };
 }
 
 // repeat never overlaps its own runs, and rests while nobody can see the page.
