@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -49,7 +51,10 @@ func (l listing[T]) command(short string) *cobra.Command {
 }
 
 func (l listing[T]) print(output io.Writer, items iter.Seq2[T, error], asJSON, inDetail bool) error {
-	table, encoder := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0), json.NewEncoder(output)
+	const alignedRows = 1000 // A table holds its rows until it is flushed, and there may be millions.
+	buffered, rows := bufio.NewWriter(output), 0
+	defer buffered.Flush() // What came before an error.
+	table, encoder := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0), json.NewEncoder(buffered)
 	encoder.SetEscapeHTML(false)
 	if !asJSON {
 		fmt.Fprintln(table, l.heading)
@@ -63,12 +68,15 @@ func (l listing[T]) print(output io.Writer, items iter.Seq2[T, error], asJSON, i
 			if fmt.Fprintln(table, l.row(item)); inDetail && l.details != nil {
 				l.details(table, item)
 			}
+			if rows++; rows%alignedRows == 0 {
+				err = table.Flush()
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return table.Flush()
+	return cmp.Or(table.Flush(), buffered.Flush())
 }
 
 func newStreamsCommand() *cobra.Command {

@@ -47,9 +47,9 @@ func withVerbs(command *cobra.Command, verbs ...*cobra.Command) *cobra.Command {
 		names = append(names, verb.Name())
 	}
 	command.AddCommand(verbs...)
-	command.Args, command.Example = cobra.NoArgs, verbs[0].Example
+	command.Args, command.Example = cobra.ArbitraryArgs, verbs[0].Example
 	command.RunE = func(*cobra.Command, []string) error {
-		return usageErrorf("say what to do: %s", strings.Join(names, " or "))
+		return usageErrorf("say what to do: %s. 'tideline %ss' lists and describes them", strings.Join(names, " or "), command.Name())
 	}
 	return command
 }

@@ -117,7 +117,7 @@ func adviceFor(err error) string {
 	case errors.Is(err, client.ErrClientRetired):
 		return "A retired ID can never be used again: choose another --client-id."
 	case errors.Is(err, client.ErrBeyondEnd):
-		return fmt.Sprintf("The log has %d entries: choose a smaller --from, --offset or --to.", failure.End)
+		return "Choose a smaller index or offset."
 	case errors.Is(err, client.ErrGone):
 		return "Leave out --from to start at the oldest entry that is kept."
 	case errors.Is(err, client.ErrDiskFull):

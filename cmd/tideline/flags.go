@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -32,5 +34,10 @@ func (s *singleValue) Set(text string) error {
 		return errors.New("it takes one value, and has been given another")
 	}
 	s.given = &text
+	if kind := s.Type(); strings.HasPrefix(kind, "int") || strings.HasPrefix(kind, "uint") {
+		if number, err := strconv.ParseUint(text, 10, 64); err == nil { // The library would take 010 for 8.
+			return s.Value.Set(strconv.FormatUint(number, 10))
+		}
+	}
 	return s.Value.Set(text)
 }

@@ -27,7 +27,7 @@ func newCreateTopicCommand() *cobra.Command {
 	partitions := command.Flags().Int("partitions", 1, "how many it has")
 	return new(connection).changing(command, func(ctx context.Context, log *client.Client, arguments []string) (changed, error) {
 		settings, err := wire.ParseSettings(arguments[1:])
-		if err != nil {
+		if err != nil && len(arguments) > 1 {
 			return changed{}, usageErrorf("%w", err)
 		}
 		return changed{object: map[string]any{"name": arguments[0], "partitions": *partitions, "settings": settings}},

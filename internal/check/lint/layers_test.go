@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"check"},
 	{"sim", "net"}, // So the simulator cannot reach a socket.
 	{"server/config", "input"},
-	{"server/security"},
+	{"server/security", "server/traffic"},
 	{"server/session"},
 	{"server/monitor"},
 	{"server/api/native", "server/api/kafka", "server/api/web"},

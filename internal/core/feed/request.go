@@ -176,8 +176,12 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 func (f *Feed) begin(r *read) {
 	end := f.state.Entries()
 	if f.beyondEnd(r) {
-		f.fail(r, &wire.Result{Code: wire.BeyondEnd, Index: end, Offset: f.state.Stream(r.firstStream()).End.Offset,
-			Detail: fmt.Sprintf("the read starts at %d, which is beyond the end: the log has %d entries", r.from, end)})
+		refusal := &wire.Result{Code: wire.BeyondEnd, Index: end, Offset: f.state.Stream(r.firstStream()).End.Offset}
+		refusal.Detail = fmt.Sprintf("the read starts at %d, which is beyond the end: the log has %d entries", r.from, end)
+		if r.origin == wire.FromOffset {
+			refusal.Detail = fmt.Sprintf("the read starts at offset %d, which is beyond the end: the stream's next is %d", r.from, refusal.Offset)
+		}
+		f.fail(r, refusal)
 		return
 	}
 	if r.origin == wire.FromEnd {

@@ -1,8 +1,8 @@
 package wire
 
 import (
-	"regexp"
 	"slices"
+	"strings"
 )
 
 // The headers of W3C Trace Context, as OpenTelemetry names them in a Kafka record.
@@ -14,7 +14,20 @@ const (
 // maxTraceStateBytes is what the standard asks every system to pass on.
 const maxTraceStateBytes = 512
 
-var traceParentForm = regexp.MustCompile(`^[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}(-[!-~]{0,200})?$`)
+// isTraceParent checks the four fields that every version has. A later version may add more.
+func isTraceParent(text string) bool {
+	if len(text) > maxTraceStateBytes {
+		return false
+	}
+	for _, digits := range [...]int{2, 32, 16, 2} {
+		field, rest, _ := strings.Cut(text, "-")
+		if len(field) != digits || strings.Trim(field, "0123456789abcdef") != "" {
+			return false
+		}
+		text = rest
+	}
+	return true
+}
 
 // isTraceHeader reports whether a header describes one try of an append, and so is no part of its contents.
 func isTraceHeader(name []byte) bool {
@@ -26,7 +39,7 @@ type Trace []Header
 
 // NewTrace is empty if the parent is malformed, which the standard says to pass over.
 func NewTrace(parent, state string) Trace {
-	if parent == "" || !traceParentForm.MatchString(parent) {
+	if !isTraceParent(parent) {
 		return nil
 	}
 	trace := Trace{{TraceParentHeader, []byte(parent)}}

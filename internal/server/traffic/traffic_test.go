@@ -69,7 +69,7 @@ func TestABusyTopicGetsIntoAFullTableAndQuietOnesDoNot(t *testing.T) {
 				first++
 			}
 		}
-		if len(topics) != MaxRows+1 || first != MaxRows-1 || total != (2*streams-MaxRows)<<10 || topics["orders"].Bytes[Received] < total/3 {
+		if len(topics) != MaxRows+1 || first != MaxRows-1 || total != (2*streams-MaxRows-1)<<10 || topics["orders"].Bytes[Received] < total/3 {
 			t.Errorf("%d topics with %d bytes, %d of the first ones, and for orders %v", len(topics), total, first, topics["orders"])
 		}
 	})

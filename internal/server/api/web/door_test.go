@@ -69,7 +69,7 @@ func TestWithoutSecurityOnlyThisMachineGetsProfiles(t *testing.T) {
 	for sender, want := range map[string]int{"127.0.0.1:1": 200, "[::1]:1": 200, "192.0.2.1:1": 403} {
 		response, request := httptest.NewRecorder(), httptest.NewRequest("GET", "/debug/pprof/heap", nil)
 		request.RemoteAddr = sender
-		newDoor(Options{Hosts: testHosts, Monitor: monitor.New()}).handler().ServeHTTP(response, request)
+		newDoor(Options{Hosts: testHosts, Monitor: monitor.New(), Hub: startStandIn(t.Context())}).handler().ServeHTTP(response, request)
 		if response.Code != want {
 			t.Errorf("%s got %d", sender, response.Code)
 		}
