@@ -14,7 +14,14 @@ of the question with millions of streams, and the main job leaves a few hundred 
 
 `go test -bench CountAppend -cpu 1,4 ./internal/server/traffic`, on four cores of a busy Xeon, in nanoseconds of one core for each batch:
 
-BENCH
+| topics that a session goes round | 1 | 200 | 100,000 |
+| --- | --- | --- | --- |
+| one session | 27 to 36 | 61 to 75 | 146 to 158 |
+| four at once, all adding to the counter of `(other)` | 34 | 125 | 620 |
+| four at once, each keeping its part of that until a scrape | 36 | 122 | 130 |
+
+In a profile of Harrowgate at half rate, the meter's own functions have 0.6% of all samples, the generator's included. With every lookup in a map of strings,
+whoever made it, that is 1.2%. None is on the turn. Latency was not compared with and without it. The next step would be to keep the topic's counters beside each interned name.
 
 The first 1,000 topics get in. Names that only pass would then keep a busy topic out for good, and to replace the least recently used
 would make thousands of series a minute. So a full table samples the rest by bytes, at most once a second, and a name that is in 3 of the last 32 samples replaces the quietest.
@@ -43,4 +50,4 @@ A proxy may add a trace unasked, so at HTTP it is left off an append that it wou
 
 Five ways in, at HTTP and the command line, were each given 11 to 41 variants of one file, and misread none. Sixty commands by hand found three faults:
 `--offset 010` meant 8, as did `trim --before 010`; a read beyond a stream's end named the log's end; and `streams` held all rows in memory before it printed one.
-LIST
+With 200,000 streams its first row now takes 28 ms, not 790, and all of them 0.9 s, not 1.6.

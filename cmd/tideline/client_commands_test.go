@@ -114,7 +114,7 @@ func TestAppendAndRead(t *testing.T) {
 	largest := strings.Repeat("x", wire.MaxEntryBytes)
 	sh.ends(largest+"\n"+largest+"x\nnever\n", "append --stream d", "8\n", exitRefused, "line 2: refused: too large")
 	sh.prints("", "read --linearizable --stream d", largest+"\n")
-	sh.ends("", "read --from 10", "", exitRefused, "The log has 9 entries")
+	sh.ends("", "read --from 10", "", exitRefused, "the log has 9 entries")
 	sh.ends("", "read --node 9 --timeout 3s", "", exitRefused, "no replica 9")
 }
 

@@ -200,8 +200,10 @@ func (p *Planner) topicGrowth(command *wire.SetTopic, old wire.Topic, oldUser st
 
 func checkTopicRequest(request *wire.TopicRequest, topic wire.Topic) wire.Result {
 	switch action := request.Action; {
-	case !wire.IsTopicName(request.Name) || action > wire.ReplaceSettings:
-		return refusal(wire.Invalid, "a request about a topic needs a topic's name and a known action")
+	case !wire.IsTopicName(request.Name):
+		return refusal(wire.Invalid, "a topic's name has up to 249 ASCII letters, digits, dots, hyphens and underscores, and is not _all, . or ..")
+	case action > wire.ReplaceSettings:
+		return refusal(wire.Invalid, "unknown action on a topic")
 	case action == wire.CreateTopic && topic.Partitions > 0:
 		return refusal(wire.TopicExists, "topic %q already exists", request.Name)
 	case action != wire.CreateTopic && topic.Partitions == 0:

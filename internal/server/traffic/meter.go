@@ -17,10 +17,12 @@ type Meter struct {
 
 // run is the latest bytes that went one way, all of one topic.
 type run struct {
-	name        string
-	topic       *Topic
-	bytes       uint64
-	callerBytes uint64 // Of earlier runs. Every session of a user shares its counters, so those are seldom touched.
+	name  string
+	topic *Topic
+	bytes uint64
+
+	// These are of earlier runs. All sessions may share the counters that they go to, so they wait for a scrape.
+	callerBytes, otherBytes uint64
 }
 
 // NewMeter returns a meter that must be closed.
@@ -82,10 +84,15 @@ func (m *Meter) add(direction Direction, stream string, bytes int) {
 }
 
 func (m *Meter) endRun(direction Direction) {
-	if ended := &m.runs[direction]; ended.topic != nil {
-		m.table.topics.add(ended.name, ended.topic, direction, ended.bytes)
-		*ended = run{callerBytes: ended.callerBytes + ended.bytes}
+	ended, topics := &m.runs[direction], &m.table.topics
+	if ended.topic == &topics.other {
+		ended.otherBytes += ended.bytes
+		topics.sample(ended.name, ended.bytes)
+	} else if ended.topic != nil {
+		ended.topic.bytes[direction].Add(ended.bytes)
 	}
+	ended.callerBytes += ended.bytes
+	ended.name, ended.topic, ended.bytes = "", nil, 0
 }
 
 func (m *Meter) flush() {
@@ -94,7 +101,8 @@ func (m *Meter) flush() {
 	for direction := range directions {
 		m.endRun(direction)
 		m.caller.bytes[direction].Add(m.runs[direction].callerBytes)
-		m.runs[direction].callerBytes = 0
+		m.table.topics.other.bytes[direction].Add(m.runs[direction].otherBytes)
+		m.runs[direction] = run{}
 	}
 }
 

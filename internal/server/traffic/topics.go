@@ -109,14 +109,11 @@ func quietest(named map[string]*Topic) (found string) {
 	return found
 }
 
-func (t *topicTable) add(name string, topic *Topic, direction Direction, bytes uint64) {
-	topic.bytes[direction].Add(bytes)
-	if topic == &t.other && rand.Uint64N(sampleBytes) < bytes { // A fixed stride can fall into step with steady traffic.
-		t.sample(name)
+// sample is told of bytes that were counted as Other.
+func (t *topicTable) sample(name string, bytes uint64) {
+	if rand.Uint64N(sampleBytes) >= bytes { // A fixed stride can fall into step with steady traffic.
+		return
 	}
-}
-
-func (t *topicTable) sample(name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if time.Since(t.sampledAt) < sampleEvery {
