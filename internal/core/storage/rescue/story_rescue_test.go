@@ -210,7 +210,12 @@ func (w *world) salvage(r *attempt) {
 				before = append(before, name)
 			}
 		}
-		w.judgeUploads(r.archive, before, r.kept, mayDiffer)
+		// Filling a hole can be what shows that the archive is of another side. The upload must then be that side's own.
+		if truth := w.committed.log(); len(r.kept) == 0 && slices.ContainsFunc(r.report.Damage, refusesTheArchive) {
+			w.judgeUploads(r.archive, before, truth, mayDiffer)
+		} else {
+			w.judgeUploads(r.archive, before, r.kept, mayDiffer)
+		}
 	}
 }
 

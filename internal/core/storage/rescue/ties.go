@@ -156,9 +156,12 @@ func (s survivor) passesThrough(log *state.State, tip wire.Tip) bool {
 	return slices.ContainsFunc(frames, func(frame wire.Frame) bool { return frame.Tip() == tip })
 }
 
-// goesOnFrom reports whether links lead from a tip to the survivor's checkpoint, or to a frame that it does not doubt. The frames
-// between may be in doubt, as they are while it fills in beneath a snapshot.
+// goesOnFrom is for a survivor that had yet to fill in the frame which ends at a tip. It reports whether links lead from there to its
+// checkpoint, or to a frame that it does not doubt. One that had the frame and lost it still needs the operator's word.
 func (s survivor) goesOnFrom(log *state.State, tip wire.Tip) bool {
+	if !s.Manifest.Missing.Overlaps(store.Range{From: tip.End - 1, To: tip.End}) {
+		return false
+	}
 	saved, err := checkpointed(s.Survey)
 	for last := (wire.Tip{}); err == nil && tip != last && tip.Digest.IsLinked(); {
 		last = tip
