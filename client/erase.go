@@ -1,13 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"tideline/internal/core/caller"
+	"tideline/internal/core/erasure"
 	"tideline/internal/core/wire"
 )
 
@@ -35,107 +34,52 @@ type ErasureStatus struct {
 //
 // A key is looked for by reading, so that it is not written to the log again. In a compacted topic that takes a read of the whole log.
 func (c *Client) Erase(ctx context.Context, what Erasure) (number, entries uint64, err error) {
-	parts, err := c.partsToErase(ctx, what)
-	for i := 0; err == nil && i < len(parts); i++ {
-		part := parts[i]
-		ranges := wire.OffsetRanges{{From: wire.Offset(what.From), Until: wire.Offset(part.until)}}
-		if what.From >= part.until {
-			ranges = nil
-		} else if what.Key != nil {
-			ranges, err = c.findKey(ctx, what, part)
-		} else if what.From == 0 && part.isPartition {
-			_, err = c.TrimPartition(ctx, what.Name, part.number, part.until)
-		} else if what.From == 0 {
-			_, err = c.Trim(ctx, part.stream, part.until)
-		}
-		for isFirst := true; err == nil && (isFirst || len(ranges) > 0); isFirst = false {
-			some := ranges[:min(len(ranges), wire.MaxErasedRanges)]
-			call := &caller.Call{Request: &wire.TopicRequest{Action: wire.EraseStream, Name: part.stream, Ranges: some}}
-			if err = c.do(ctx, call); err == nil {
-				number, ranges = uint64(call.Outcome.Result.Sequence), ranges[len(some):]
-				for _, one := range some {
-					entries += uint64(one.Until - one.From)
-				}
-			}
-		}
-	}
-	return number, entries, err
+	return erasure.Target(what).Erase(erasedLog{c, ctx})
 }
 
-// erasedPart is one stream of an Erasure.
-type erasedPart struct {
-	stream      string
-	isPartition bool
-	number      int
-	until       uint64
+// erasedLog is an erasure.Log.
+type erasedLog struct {
+	client *Client
+	ctx    context.Context
 }
 
-func (c *Client) partsToErase(ctx context.Context, what Erasure) (parts []erasedPart, err error) {
-	invalid := func(format string, arguments ...any) error {
-		return &Error{reason: ErrInvalid, Detail: fmt.Sprintf(format, arguments...)}
-	}
-	call := &caller.Call{Request: &wire.EndRequest{Streams: []string{what.Name}, Linearizable: true}}
-	if err := c.do(ctx, call); err != nil {
+func (l erasedLog) End(streams []string) (*wire.End, error) {
+	call := &caller.Call{Request: &wire.EndRequest{Streams: streams, Linearizable: true}}
+	if err := l.client.do(l.ctx, call); err != nil {
 		return nil, err
 	}
-	partitions := int(call.Outcome.Reply.(*wire.End).Partitions[0])
-	if slices.ContainsFunc(what.Partitions, func(number int) bool { return number < 0 || number >= partitions }) {
-		return nil, invalid("%q has %d partitions, so not all of %v", what.Name, partitions, what.Partitions)
-	}
-	var streams []string
-	for number := range max(partitions, 1) {
-		if len(what.Partitions) == 0 || slices.Contains(what.Partitions, number) {
-			streams = append(streams, wire.PartitionStream(what.Name, number))
-			parts = append(parts, erasedPart{stream: streams[len(parts)], isPartition: partitions > 0, number: number})
-		}
-	}
-	end, err := c.End(ctx, streams...)
-	switch {
-	case err != nil:
-		return nil, err
-	case partitions == 0 && end.Offsets[0] == 0:
-		return nil, invalid("there is no topic %q, and no stream of that name has ever had an entry", what.Name)
-	case len(parts) > 1 && (what.From > 0 || what.Until > 0):
-		return nil, invalid("each partition of %q has its own offsets, so name one", what.Name)
-	case max(what.From, what.Until) > end.Offsets[0] || what.Until > 0 && what.Until <= what.From:
-		return nil, invalid("stream %q ends at offset %d, and has none from %d until %d", streams[0], end.Offsets[0], what.From, what.Until)
-	}
-	for i := range parts {
-		if parts[i].until = what.Until; what.Until == 0 {
-			parts[i].until = end.Offsets[i]
-		}
-	}
-	return parts, nil
+	return call.Outcome.Reply.(*wire.End), nil
 }
 
-func (c *Client) findKey(ctx context.Context, what Erasure, part erasedPart) (ranges wire.OffsetRanges, err error) {
-	search := func(query Query) (isCompacted bool, err error) {
-		query.Linearizable, ranges = true, nil
-		query.OnRemoved = func(removal Removal) { isCompacted = isCompacted || removal.Superseded }
-		for entry, err := range c.Read(ctx, query) {
-			offset, last := wire.Offset(entry.Offset), len(ranges)-1
-			switch {
-			case err != nil:
-				return false, err
-			case entry.Stream != part.stream || entry.Key == nil || !bytes.Equal(entry.Key, what.Key):
-			case entry.Offset < what.From || entry.Offset >= part.until:
-			case last >= 0 && ranges[last].Until == offset:
-				ranges[last].Until++
-			default:
-				ranges = append(ranges, wire.OffsetRange{From: offset, Until: offset + 1})
-			}
+func (l erasedLog) Write(request *wire.TopicRequest) (*wire.Result, error) {
+	call := &caller.Call{Request: request}
+	if err := l.client.do(l.ctx, call); err != nil {
+		return nil, err
+	}
+	return call.Outcome.Result, nil
+}
+
+func (l erasedLog) Keys(part erasure.Part, fromWholeLog bool, visit func(wire.Offset, []byte)) (isCompacted bool, err error) {
+	query := Query{Streams: []string{part.Stream}}
+	if fromWholeLog {
+		query = Query{Prefix: part.Stream}
+	} else if part.Topic != "" {
+		query = Query{Topics: []string{part.Topic}, Partitions: []int{part.Partition}}
+	}
+	query.Linearizable = true
+	query.OnRemoved = func(removal Removal) { isCompacted = isCompacted || removal.Superseded }
+	for entry, err := range l.client.Read(l.ctx, query) {
+		if err != nil {
+			return false, err
+		} else if entry.Stream == part.Stream {
+			visit(wire.Offset(entry.Offset), entry.Key)
 		}
-		return isCompacted, nil
 	}
-	query := Query{Streams: []string{part.stream}}
-	if part.isPartition {
-		query = Query{Topics: []string{what.Name}, Partitions: []int{part.number}}
-	}
-	isCompacted, err := search(query)
-	if isCompacted { // The whole log shows superseded values until they are collected.
-		_, err = search(Query{Prefix: part.stream})
-	}
-	return ranges, err
+	return isCompacted, nil
+}
+
+func (erasedLog) Invalid(format string, arguments ...any) error {
+	return &Error{reason: ErrInvalid, Detail: fmt.Sprintf(format, arguments...)}
 }
 
 // AwaitErasure returns once the bytes of an erasure have left every replica, the archive, and every relay that the cluster lists. It
@@ -163,7 +107,7 @@ func (c *Client) AwaitErasure(ctx context.Context, number uint64, progress func(
 	}
 }
 
-func (s *Status) awaitedBy(erasure uint64) string {
+func (s *Status) awaitedBy(number uint64) string {
 	var furthest ErasureStatus
 	var unwiped []int
 	for _, node := range s.Nodes {
@@ -174,16 +118,16 @@ func (s *Status) awaitedBy(erasure uint64) string {
 	}
 	for _, node := range s.Nodes {
 		id := wire.NodeID(node.ID)
-		if (id.IsRelay() || furthest.Erased < erasure) && !id.IsGateway() && (node.Status == nil || node.Status.Erasures.Wiped < erasure) {
+		if (id.IsRelay() || furthest.Erased < number) && !id.IsGateway() && (node.Status == nil || node.Status.Erasures.Wiped < number) {
 			unwiped = append(unwiped, node.ID)
 		}
 	}
 	switch {
-	case furthest.Collected < erasure:
+	case furthest.Collected < number:
 		return "the live entries to be copied"
 	case len(unwiped) > 0:
 		return fmt.Sprint("the nodes ", unwiped, " to wipe their disks")
-	case furthest.Erased < erasure:
+	case furthest.Erased < number:
 		return "any archive to be purged"
 	}
 	return ""

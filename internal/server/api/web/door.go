@@ -85,6 +85,8 @@ func routes() []route {
 		{"POST /v1/close/{name}", users, (*visit).closeStream, answersJSON},
 		{"POST /v1/delete/{name}", users, (*visit).deleteStream, answersJSON},
 		{"POST /v1/trim/{name}", users, (*visit).trim, answersJSON},
+		{"POST /v1/erase/{name}", users, erase, answersJSON},
+		{"GET /v1/erasures/{number}", users, describeErasure, answersJSON},
 		{"POST /v1/clients", users, (*visit).issueClient, answersJSON},
 		{"GET /v1/clients/{id}", users, (*visit).lastSequence, answersJSON},
 		{"DELETE /v1/clients/{id}", users, (*visit).retireClient, answersJSON},

@@ -94,6 +94,39 @@ paths:
           content: {application/json: {schema: {type: object, required: [outcome, first_offset]}}}
         "504": {$ref: "#/components/responses/Unknown"}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/erase/{name}:
+    post:
+      operationId: erase
+      summary: Hide entries of a stream or a topic at once, and have their bytes destroyed
+      description: It takes a step for each partition. After any failure some may be done, and it does no harm to ask again.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: all, in: query, schema: {type: boolean}, description: "All that it has so far. Give this, or any of the next three."}
+        - {name: key, in: query, schema: {type: string}, description: Only the entries with this key.}
+        - {name: from_offset, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The first offset to erase.}
+        - {name: until_offset, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The offset to stop before.}
+        - {name: partition, in: query, schema: {type: array, items: {type: integer, minimum: 0}}, description: Only these partitions.}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200":
+          description: So many entries are hidden, and the erasure has this number.
+          content: {application/json: {schema: {type: object, required: [outcome, erasure, entries]}}}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/erasures/{number}:
+    get:
+      operationId: describeErasure
+      summary: See whether an erasure's bytes are gone
+      parameters:
+        - {name: number, in: path, required: true, schema: {$ref: "#/components/schemas/Number"}}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200":
+          description: At the stage `erased` they have left every replica, the archive and this node. Ask each relay too.
+          content: {application/json: {schema: {type: object, required: [stage], properties: {stage: {type: string, enum: [hidden, collected, erased]}}}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/close/{name}:
     post:
       operationId: closeStream

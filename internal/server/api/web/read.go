@@ -19,7 +19,10 @@ var errEnough = errors.New("the read has enough")
 
 // selectInto takes the parameters that name streams, topics and partitions.
 func (v *visit) selectInto(request *wire.ReadRequest) {
-	var partitions []int
+	request.Select(v.all("stream"), v.all("topic"), partitionsOf(v))
+}
+
+func partitionsOf(v *visit) (partitions []int) {
 	for _, text := range v.all("partition") {
 		partition, err := strconv.Atoi(text)
 		if err != nil {
@@ -27,7 +30,7 @@ func (v *visit) selectInto(request *wire.ReadRequest) {
 		}
 		partitions = append(partitions, partition)
 	}
-	request.Select(v.all("stream"), v.all("topic"), partitions)
+	return partitions
 }
 
 // readRequest takes the parameters that say what to read, and from where. It must be the last to take any.

@@ -1,0 +1,135 @@
+// Package erasure turns what a user asks to erase into requests, for the Go client and for HTTP alike.
+//
+// A key is looked for by reading, and only its offsets are sent, so that it is not written to the log again.
+package erasure
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// Target says what to erase. With only a Name, that is all that the stream or the topic has so far.
+type Target struct {
+	Name        string
+	Partitions  []int
+	Key         []byte
+	From, Until uint64 // Offsets. An Until of zero is the end.
+}
+
+// Log is how an erasure reaches the cluster.
+type Log interface {
+	End(streams []string) (*wire.End, error)
+	Write(*wire.TopicRequest) (*wire.Result, error)
+	// Keys visits a stream's entries, linearizably, and reports whether compaction has taken any. Read from the whole log,
+	// those show too until they are collected.
+	Keys(part Part, fromWholeLog bool, visit func(offset wire.Offset, key []byte)) (isCompacted bool, err error)
+	Invalid(format string, arguments ...any) error
+}
+
+// Part is one stream of a Target.
+type Part struct {
+	Stream    string
+	Topic     string // Empty unless the stream is a partition.
+	Partition int
+
+	offsets wire.OffsetRange
+}
+
+// Erase returns the number of the last erasure that it took, and how many offsets they cover.
+func (t Target) Erase(log Log) (number, entries uint64, err error) {
+	parts, err := t.parts(log)
+	if err == nil { // A user who may not erase must not get as far as a trim, or a search of the whole log.
+		_, err = log.Write(&wire.TopicRequest{Action: wire.EraseStream, Name: parts[0].Stream, DryRun: true})
+	}
+	for i := 0; err == nil && i < len(parts); i++ {
+		var ranges wire.OffsetRanges
+		ranges, err = t.prepare(log, parts[i])
+		for isFirst := true; err == nil && (isFirst || len(ranges) > 0); isFirst = false {
+			some := ranges[:min(len(ranges), wire.MaxErasedRanges)]
+			var result *wire.Result
+			if result, err = log.Write(&wire.TopicRequest{Action: wire.EraseStream, Name: parts[i].Stream, Ranges: some}); err == nil {
+				number, ranges = uint64(result.Sequence), ranges[len(some):]
+				for _, one := range some {
+					entries += uint64(one.Until - one.From)
+				}
+			}
+		}
+	}
+	return number, entries, err
+}
+
+func (t Target) parts(log Log) (parts []Part, err error) {
+	end, err := log.End([]string{t.Name})
+	if err != nil {
+		return nil, err
+	}
+	partitions, topic := int(end.Partitions[0]), t.Name
+	if slices.ContainsFunc(t.Partitions, func(number int) bool { return number < 0 || number >= partitions }) {
+		return nil, log.Invalid("%q has %d partitions, so not all of %v", t.Name, partitions, t.Partitions)
+	}
+	if partitions == 0 {
+		topic = ""
+	}
+	var streams []string
+	for number := range max(partitions, 1) {
+		if len(t.Partitions) == 0 || slices.Contains(t.Partitions, number) {
+			streams = append(streams, wire.PartitionStream(t.Name, number))
+			parts = append(parts, Part{Stream: streams[len(parts)], Topic: topic, Partition: number})
+		}
+	}
+	if end, err = log.End(streams); err != nil {
+		return nil, err
+	}
+	from, until := wire.Offset(t.From), wire.Offset(t.Until)
+	switch {
+	case partitions == 0 && end.Offsets[0] == 0:
+		return nil, log.Invalid("there is no topic %q, and no stream of that name has ever had an entry", t.Name)
+	case len(parts) > 1 && (from > 0 || until > 0):
+		return nil, log.Invalid("each partition of %q has its own offsets, so name one", t.Name)
+	case max(from, until) > end.Offsets[0] || until > 0 && until <= from:
+		return nil, log.Invalid("stream %q ends at offset %d, and has none from %d until %d", streams[0], end.Offsets[0], from, until)
+	}
+	for i := range parts {
+		parts[i].offsets = wire.OffsetRange{From: from, Until: cmp.Or(until, end.Offsets[i])}
+	}
+	return parts, nil
+}
+
+// prepare finds a part's offsets. If they are the stream's first, it trims them, so that readers start after them.
+func (t Target) prepare(log Log, part Part) (_ wire.OffsetRanges, err error) {
+	switch {
+	case part.offsets.From >= part.offsets.Until:
+		return nil, nil
+	case t.Key != nil:
+		return t.findKey(log, part)
+	case part.offsets.From == 0:
+		trim := &wire.TopicRequest{Action: wire.TrimStream, Name: part.Stream}
+		if part.Topic != "" {
+			trim = &wire.TopicRequest{Action: wire.TrimTopic, Name: part.Topic, Partition: uint32(part.Partition)}
+		}
+		trim.SetBefore(uint64(part.offsets.Until))
+		_, err = log.Write(trim)
+	}
+	return wire.OffsetRanges{part.offsets}, err
+}
+
+func (t Target) findKey(log Log, part Part) (ranges wire.OffsetRanges, err error) {
+	note := func(offset wire.Offset, key []byte) {
+		switch last := len(ranges) - 1; {
+		case key == nil || !bytes.Equal(key, t.Key) || offset < part.offsets.From || offset >= part.offsets.Until:
+		case last >= 0 && ranges[last].Until == offset:
+			ranges[last].Until++
+		default:
+			ranges = append(ranges, wire.OffsetRange{From: offset, Until: offset + 1})
+		}
+	}
+	isCompacted, err := log.Keys(part, false, note)
+	if isCompacted && err == nil {
+		ranges = nil
+		_, err = log.Keys(part, true, note)
+	}
+	return ranges, err
+}

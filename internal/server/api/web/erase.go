@@ -1,0 +1,95 @@
+package web
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"tideline/internal/core/erasure"
+	"tideline/internal/core/wire"
+)
+
+type eraseReply struct {
+	Outcome string `json:"outcome"`
+	Erasure uint64 `json:"erasure"`
+	Entries uint64 `json:"entries"`
+}
+
+func erase(v *visit) error {
+	key, from, until := optional(v, "key", asText), optional(v, "from_offset", asNumber), optional(v, "until_offset", asNumber)
+	target := erasure.Target{Name: v.request.PathValue("name"), Partitions: partitionsOf(v), From: orZero(from), Until: orZero(until)}
+	if key != nil {
+		target.Key = append([]byte{}, *key...)
+	}
+	if orZero(optional(v, "all", asFlag)) == (key != nil || from != nil || until != nil) {
+		v.note(errors.New("say what to erase: either all, or key, from_offset and until_offset"))
+	}
+	if until != nil && target.Until <= target.From {
+		v.note(errors.New("until_offset must be beyond from_offset"))
+	}
+	number, entries, err := target.Erase(erasedLog{v})
+	if err != nil {
+		return err
+	}
+	return v.reply(eraseReply{saved, number, entries})
+}
+
+func describeErasure(v *visit) error {
+	number, err := strconv.ParseUint(v.request.PathValue("number"), 10, 64)
+	if err != nil {
+		v.note(fmt.Errorf("%q is not the number of an erasure", v.request.PathValue("number")))
+	}
+	if _, err := v.endOf(nil); err != nil { // This node then knows of every erasure that has been acknowledged.
+		return err
+	}
+	status, err := v.ownStatus()
+	if err != nil {
+		return err
+	}
+	stage := "hidden"
+	switch counts := status.Erasures; {
+	case number == 0 || number > counts.Hidden:
+		return refuse(wire.Invalid, "there is no erasure %d: the log has had %d, numbered from 1", number, counts.Hidden)
+	case number <= min(counts.Erased, counts.Wiped):
+		stage = "erased"
+	case number <= counts.Collected:
+		stage = "collected"
+	}
+	return v.reply(map[string]string{"stage": stage})
+}
+
+// erasedLog is an erasure.Log.
+type erasedLog struct{ v *visit }
+
+func (l erasedLog) End(streams []string) (*wire.End, error) { return l.v.endOf(streams) }
+
+func (l erasedLog) Write(request *wire.TopicRequest) (*wire.Result, error) {
+	var e exchange
+	e.Request = request
+	err := l.v.carry(&e)
+	return e.Outcome.Result, err
+}
+
+func (l erasedLog) Keys(part erasure.Part, fromWholeLog bool, visit func(wire.Offset, []byte)) (isCompacted bool, err error) {
+	request := &wire.ReadRequest{Origin: wire.FromOldest, Linearizable: true, SkipRemoved: true, Streams: []string{part.Stream}}
+	if fromWholeLog {
+		request.Streams, request.Filter.Prefix = nil, part.Stream
+	}
+	e := exchange{entries: func(entries *wire.Entries) error {
+		isCompacted = isCompacted || slices.ContainsFunc(entries.Removed, func(gap wire.Removal) bool { return gap.Cause == wire.CauseSuperseded })
+		return l.v.unpack(entries, func(entry *rawEntry) error {
+			if entry.stream == part.Stream {
+				visit(entry.offset, entry.Key)
+			}
+			return nil
+		})
+	}}
+	e.Request = request
+	err = l.v.carry(&e)
+	return isCompacted, err
+}
+
+func (erasedLog) Invalid(format string, arguments ...any) error {
+	return refuse(wire.Invalid, format, arguments...)
+}

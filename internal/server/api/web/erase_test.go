@@ -1,0 +1,46 @@
+package web
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+func TestAKeyARangeAndAStreamAreErased(t *testing.T) {
+	withTrio(t, func(c *trio) {
+		c.changeTopic(wire.CreateTopic, 3)
+		for i := range 6 {
+			c.expect(200, "saved", fmt.Sprint("POST /v1/topics/t?key=customer-", i%3), fmt.Sprint("t", i))
+			c.expect(200, "saved", "POST /v1/append/cart:9", fmt.Sprint("c", i))
+		}
+		left := func(query, want string) {
+			t.Helper()
+			if got := strings.Join(strings.Fields(c.expect(200, "", "GET /v1/read?linearizable&text&"+query, "")), " "); got != want {
+				t.Errorf("%s has %q, and should have %q", query, got, want)
+			}
+		}
+		for query, phrase := range map[string]string{
+			"t": "say what", "t?all&key=a": "say what", "t?kye=a&all": "no parameter", "t?from_offset=1": "name one", "t?all&partition=3": "has 3 partitions",
+			"cart:9?until_offset=0": "must be beyond", "cart:9?until_offset=7": "ends at offset 6", "nobody?all": "there is no topic",
+		} {
+			c.expect(400, phrase, "POST /v1/erase/"+query, "")
+		}
+		c.expect(400, "there is no erasure 1", "GET /v1/erasures/1", "")
+
+		c.expect(200, `"erasure":3,"entries":2`, "POST /v1/erase/t?key=customer-1", "")
+		left("topic=t", "t0 t2 t3 t5")
+		c.expect(200, `"erasure":4,"entries":2`, "POST /v1/erase/cart:9?from_offset=1&until_offset=3", "")
+		left("stream=cart:9", "c0 c3 c4 c5")
+		c.expect(200, `"erasure":5`, "POST /v1/erase/cart:9?all", "")
+		c.expect(200, "hidden", "GET /v1/erasures/5", "")
+		for tries := 0; !strings.Contains(c.expect(200, "", "GET /v1/erasures/5", ""), "erased"); tries++ {
+			if c.idle(time.Second); tries == 60 {
+				t.Fatal("the erasure does not end")
+			}
+		}
+		left("", "t0 t2 t3 t5")
+	})
+}
