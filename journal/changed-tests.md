@@ -1310,3 +1310,14 @@ An independent review read the change that counts a second machine's file of row
 
 In rescue story 2000354, with no archive, the second rescue had only an empty survivor, kept nothing and reported that. So no device of the third cluster knew of the first. The oracle excused a forgotten predecessor after harm, or
 after damage in this rescue's own report, but not after damage in an earlier one's. It now also excuses just those predecessors that such an earlier report lacked.
+
+In story 2006063 a survivor of a fork filled a hole in the archive, beyond which the rescue then saw the other side. It refused the archive, kept nothing, and said so. The oracle wanted every upload to be in the kept log.
+Where nothing is kept and the archive is refused, it now wants them to be in the archive's own log.
+
+## Retention's checks are exact
+
+| check | before | now |
+| --- | --- | --- |
+| `retention.bytes` | Counted removed entries, and a batch more beside a cut. | Counts each batch or piece as the committed packs have it. |
+| What `delete_old` must delete | Allowed for every copy ever made. | Allows for a collection's copies until its last has expired. |
+| A rescued cluster's trims | Excused by size alone, so `retention.ms` could fail a seed falsely. | Judged by the same rule as a live cluster's. |

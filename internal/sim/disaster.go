@@ -256,7 +256,7 @@ func (re *rehearsals) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed 
 		if end := endOfPieces(batches, kept); results[0].Index != end {
 			return fmt.Errorf("%d entries are kept, pieces follow up to %d, and the next append gave %+v", kept, end, *results[0])
 		}
-		lacking := re.compareServed(batches, oldest, owed, end)
+		lacking := re.compareServed(batches, oldest, owed, end, next.Now())
 		if lacking != nil {
 			return fmt.Errorf("the new replica %d %w", member.Status().Node, lacking)
 		}
@@ -275,7 +275,7 @@ func endOfPieces(batches []wire.Delivery, from wire.Index) wire.Index {
 }
 
 // compareServed checks a rescued log's batches against the committed ones. Only those of the trimmed topic may have been cut.
-func (re *rehearsals) compareServed(batches []wire.Delivery, oldest, owed wire.Index, end wire.Position) (wrong error) {
+func (re *rehearsals) compareServed(batches []wire.Delivery, oldest, owed wire.Index, end wire.Position, since time.Duration) (wrong error) {
 	whole, records := map[wire.Index]wire.Batch{}, map[wire.Index]wire.Record{}
 	var next wire.Index
 	for _, served := range batches {
@@ -299,7 +299,7 @@ func (re *rehearsals) compareServed(batches []wire.Delivery, oldest, owed wire.I
 		case ledger.IsTrimmable(want.Stream):
 			_ = want.Batch.Records(func(record wire.Record) { // It was parsed as it committed.
 				mayLack, mustLack := re.ledger.Cleaning.RescuedFate(want.Stream, offset, owed)
-				mayLack = mayLack || re.ledger.IsOverSizeAt(want.Stream, offset, end)
+				mayLack = mayLack || re.ledger.HasExpiredAt(want.Stream, offset, end, since)
 				if served, isServed := records[index]; isServed && mustLack {
 					wrong = fmt.Errorf("has brought back index %d", index)
 				} else if index < owed && (isServed || !mayLack) && (!isServed || !reflect.DeepEqual(served, record)) {

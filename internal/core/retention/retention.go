@@ -100,6 +100,9 @@ func (k *Keeper) Commands(planner *state.Planner, hasRoom bool) (commands []wire
 	for count := 0; hasRoom && len(s.trims) > 0 && count < trimsPerFrame; count++ {
 		found := s.trims[0]
 		s.trims, found.tally.Version = s.trims[1:], found.version
+		if found.policy.RetainBytes != topicconfig.Unlimited && found.version != k.versionOf(found.stream) {
+			continue // It counted bytes that are gone, so its trim would keep too few.
+		}
 		if trim := planner.Expire(found.stream, found.before, found.tally, found.policy); trim != nil {
 			commands = append(commands, trim)
 		} else {
@@ -135,10 +138,15 @@ func (k *Keeper) nextSlice(now time.Duration) (surveys []*survey) {
 	return surveys
 }
 
+// versionOf changes whenever cleaning may have changed the sizes of a stream's batches.
+func (k *Keeper) versionOf(stream string) uint64 {
+	return uint64(k.State.Base(stream).Began) + k.State.Cleaning.Erasures.Collected
+}
+
 // planSurvey returns nil if the last survey of a stream shows that another would find nothing.
 func (k *Keeper) planSurvey(stream string, policy topicconfig.Policy) *survey {
 	known, found := k.sweep.progress[stream]
-	if version := uint64(k.State.Base(stream).Began) + k.State.Cleaning.Erasures.Collected; !found || known.version != version {
+	if version := k.versionOf(stream); !found || known.version != version {
 		known = progress{version: version}
 		if logged := k.State.Tally(stream); logged.Version == version {
 			known.tally = wire.Tally{From: logged.From, Until: logged.Until, Bytes: logged.Bytes}

@@ -20,6 +20,8 @@ type Cleaning struct {
 	ledger *Ledger
 	passes map[uint64]*pass
 	copies []*sealed // The collections' frames.
+	// collections has the first and last of those for each pass, oldest first.
+	collections []wire.Span
 	// HasRebased says that some pass has ended.
 	HasRebased bool
 
@@ -36,6 +38,7 @@ type pass struct {
 	firstAt wire.Position
 	end     wire.Offset
 	entries map[wire.Index]bool   // Of the trimmed topic.
+	sizes   map[wire.Index]int    // Of its batches and pieces.
 	batches map[wire.Index]uint32 // The digests of the others.
 }
 
@@ -91,7 +94,9 @@ func (c *Cleaning) erase(command *wire.Erase, frame *sealed) {
 func (c *Cleaning) add(pack *wire.Pack, frame *sealed) {
 	l := c.ledger
 	if pack.Number == 0 {
-		c.passes[pack.Pass] = &pass{firstAt: frame.Start(), entries: map[wire.Index]bool{}, batches: map[wire.Index]uint32{}}
+		c.passes[pack.Pass] = &pass{
+			firstAt: frame.Start(), entries: map[wire.Index]bool{}, sizes: map[wire.Index]int{}, batches: map[wire.Index]uint32{},
+		}
 	}
 	sofar := c.passes[pack.Pass]
 	items, err := packs.Items(pack)
@@ -104,7 +109,7 @@ func (c *Cleaning) add(pack *wire.Pack, frame *sealed) {
 	}
 	_ = packs.Batches(pack, func(copied wire.Delivery) { c.addBatch(sofar, copied) })
 	if pack.Stream == "" {
-		c.copies = append(c.copies, frame)
+		c.noteCopy(frame, pack.Number == 0)
 	}
 	if pack.Rebase == nil {
 		return
@@ -117,6 +122,25 @@ func (c *Cleaning) add(pack *wire.Pack, frame *sealed) {
 	c.HasRebased = true
 }
 
+// noteCopy allows for a state that counts the copies of only so many collections apart. Beyond that, it may take any two for one.
+func (c *Cleaning) noteCopy(frame *sealed, isNewPass bool) {
+	const countedApart = 32
+	c.collections = slices.DeleteFunc(c.collections, c.hasExpired)
+	if len(c.collections) == 0 || isNewPass {
+		c.collections = append(c.collections, wire.Span{From: frame.Start()})
+	}
+	for i := range c.collections {
+		if len(c.collections) > countedApart || i == len(c.collections)-1 {
+			c.collections[i].To = frame.End()
+		}
+	}
+	c.copies = append(c.copies, frame)
+}
+
+func (c *Cleaning) hasExpired(collection wire.Span) bool {
+	return collection.To <= c.ledger.expired.Start()
+}
+
 func (c *Cleaning) addBatch(sofar *pass, copied wire.Delivery) {
 	l, offset := c.ledger, copied.Batch.Offset()
 	if !copied.Batch.Intact() {
@@ -126,6 +150,7 @@ func (c *Cleaning) addBatch(sofar *pass, copied wire.Delivery) {
 		sofar.batches[copied.Index] = copied.Batch.Digest()
 		return
 	}
+	sofar.sizes[copied.Index] = len(copied.Batch)
 	entries := l.removals.partition(copied.Stream).entries
 	_ = copied.Batch.Records(func(record wire.Record) { // Any that does not parse is then missed.
 		if int(offset) >= len(entries) || entries[offset].Index != copied.Index || !reflect.DeepEqual(entries[offset].Record, record) {
@@ -166,6 +191,7 @@ func (c *Cleaning) compact(pack *wire.Pack, sofar *pass, frame *sealed) {
 			later[string(entry.Key)] = entry
 		}
 		entry.superseded = !isKept
+		entry.resize(frame.End(), sofar.sizes[entry.Index])
 	}
 	if sofar.end < p.baseEnd {
 		l.fail(failure.CleanedTruly, "the frame %v takes the base of %q back to offset %d", frame.LogID(), pack.Stream, sofar.end)
@@ -187,6 +213,9 @@ func (c *Cleaning) collect(pack *wire.Pack, sofar *pass, frame *sealed) {
 		p, start := l.removals.partition(stream), l.Start(stream, frame.End())
 		if p.baseEnd > 0 && p.baseAt < pack.Began {
 			l.fail(failure.CleanedTruly, "the frame %v frees the base of %q", frame.LogID(), stream)
+		}
+		for i := int(p.baseEnd); i < len(p.entries) && p.entries[i].Index < end; i++ {
+			p.entries[i].resize(frame.End(), sofar.sizes[p.entries[i].Index])
 		}
 		for _, entry := range p.entries[start:] {
 			if oldest <= entry.Index && entry.Index < end && !entry.superseded && entry.erasedBy == 0 && !sofar.entries[entry.Index] {
@@ -220,12 +249,18 @@ func (c *Cleaning) RescuedFate(stream string, offset wire.Offset, entries wire.I
 	return offset < p.sealed || slices.ContainsFunc(p.sealedGaps, isInGap), mustLack
 }
 
-// RetainedFrom is Ledger.RetainedFrom, where the collections' copies do not count toward what is kept.
+// RetainedFrom is Ledger.RetainedFrom, where the collections' copies do not count toward what is kept, until the last of each has expired.
 func (c *Cleaning) RetainedFrom(end wire.Position) wire.Segment {
 	if c.ledger.rules.RetainBytes == 0 {
 		return 0
 	}
-	return c.ledger.holding(c.ledger.rules.RetainBytes+c.copiedIn(0, end), end)
+	from := end
+	for _, collection := range c.collections {
+		if !c.hasExpired(collection) {
+			from = min(from, collection.From)
+		}
+	}
+	return c.ledger.holding(c.ledger.rules.RetainBytes+c.copiedIn(from, end), end)
 }
 
 // checkExpiry sees that the collections' copies have pushed nothing out of the log.

@@ -46,10 +46,9 @@ type partition struct {
 
 type savedEntry struct {
 	audit.Entry
-	savedAt   time.Duration
-	bytesUpTo int // Of the partition's batches, up to and with its own.
+	savedAt time.Duration
+	sizes   []size // None while no batch begins at it.
 
-	batchBytes  int
 	coveredAt   time.Duration // When a base first had it.
 	superseded  bool          // A base lacks it.
 	erasedBy    wire.Position // The end of the frame that erased it, and the log's entries by then.
@@ -114,36 +113,44 @@ func (l *Ledger) saveTrimmable(delivery wire.Delivery) {
 		l.fail(failure.SettingsHold, "the batch at index %d has %d bytes, and the limit is %d", delivery.Index, len(delivery.Batch), most)
 	}
 	next := savedEntry{Entry: audit.Entry{Index: delivery.Index, Stream: delivery.Stream}, savedAt: l.Now()}
-	next.bytesUpTo, next.batchBytes = p.bytes()+len(delivery.Batch), len(delivery.Batch)
+	next.resize(0, len(delivery.Batch))
 	_ = slices.Clone(delivery.Batch).Records(func(record wire.Record) { // addBatch has parsed it.
 		if record.Key == nil && strings.Contains(settings["cleanup.policy"], "compact") {
 			l.fail(failure.SettingsHold, "index %d is in a compacted topic, and has no key", next.Index)
 		}
 		next.Offset, next.Record = wire.Offset(len(p.entries)), record
 		p.entries = append(p.entries, next)
-		next.Index++
+		next.Index, next.sizes = next.Index+1, nil
 	})
 }
 
-func (p *partition) bytes() int {
-	if len(p.entries) == 0 {
-		return 0
+// bytesAfter is what the batches after an entry take, as a leader knew them who had committed the log to a position.
+func (p *partition) bytesAfter(entry savedEntry, commit wire.Position) (bytes int) {
+	for _, later := range p.entries[entry.Offset+1:] {
+		bytes += later.bytesAt(commit)
 	}
-	return p.entries[len(p.entries)-1].bytesUpTo
+	return bytes
 }
 
-// bytesAfter is the most that the batches after an entry can take. Where one is cut, each part has a header of its own.
-func (p *partition) bytesAfter(entry savedEntry) int {
-	bytes := p.bytes() - entry.bytesUpTo
-	for i, one := range p.entries[entry.Offset : len(p.entries)-1] {
-		next := p.entries[int(entry.Offset)+i+1]
-		if isCut := one.superseded || one.erasedBy > 0 || next.superseded || next.erasedBy > 0; isCut && i == 0 {
-			bytes += entry.batchBytes
-		} else if isCut && next.bytesUpTo == one.bytesUpTo {
-			bytes += wire.BatchHeaderBytes
+// size is that of the batch, or the piece of one, that begins at an entry, from the end of a frame on.
+type size struct {
+	since wire.Position
+	bytes int
+}
+
+func (e *savedEntry) bytesAt(end wire.Position) (bytes int) {
+	for _, size := range e.sizes {
+		if size.since <= end {
+			bytes = size.bytes
 		}
 	}
 	return bytes
+}
+
+func (e *savedEntry) resize(since wire.Position, bytes int) {
+	if e.bytesAt(since) != bytes {
+		e.sizes = append(e.sizes, size{since, bytes})
+	}
 }
 
 func (l *Ledger) setTopic(command *wire.SetTopic, frame *sealed) {
@@ -173,7 +180,7 @@ func (l *Ledger) trim(command *wire.Trim, frame *sealed) {
 	if command.Before <= start {
 		return
 	}
-	if command.Before > wire.Offset(len(p.entries)) || command.Before > p.asked && !l.hasExpired(p, p.entries[command.Before-1]) {
+	if command.Before > wire.Offset(len(p.entries)) || command.Before > p.asked && !l.hasExpired(p, p.entries[command.Before-1], frame.Commit()) {
 		l.fail(failure.DeletedByRule, "the frame %v trims %q to offset %d, under the settings %v",
 			frame.LogID(), command.Stream, command.Before, l.removals.settings)
 		return
@@ -181,16 +188,20 @@ func (l *Ledger) trim(command *wire.Trim, frame *sealed) {
 	p.trims = append(p.trims, committedTrim{frame.End(), frame.EndIndex(), command.Before})
 }
 
-func (l *Ledger) hasExpired(p *partition, entry savedEntry) bool {
-	settings := l.removals.settings
+func (l *Ledger) hasExpired(p *partition, entry savedEntry, commit wire.Position) bool {
+	return l.givesUp(l.removals.settings, l.Now()-entry.savedAt, p.bytesAfter(entry, commit))
+}
+
+// givesUp reports whether some settings let an entry go at an age, with so many bytes after it.
+func (l *Ledger) givesUp(settings map[string]string, age time.Duration, bytesAfter int) bool {
 	passes := func(name string, value int64) bool {
 		limit, err := strconv.ParseInt(settings[name], 10, 64)
 		return err == nil && limit >= 0 && value >= limit
 	}
 	const rounding = 2 * time.Millisecond
-	age := l.Now() - entry.savedAt + l.misdating() + rounding
+	age += l.misdating() + rounding
 	return settings["cleanup.policy"] != "compact" &&
-		(passes("retention.ms", age.Milliseconds()) || passes("retention.bytes", int64(p.bytesAfter(entry))))
+		(passes("retention.ms", age.Milliseconds()) || passes("retention.bytes", int64(bytesAfter)))
 }
 
 // Start is a stream's first offset that the log up to a position has not removed.

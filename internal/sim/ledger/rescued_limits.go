@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"strconv"
+	"time"
 
 	"tideline/internal/core/wire"
 )
@@ -12,24 +12,20 @@ type pastSettings struct {
 	settings map[string]string
 }
 
-// IsOverSizeAt reports whether retention.bytes gives an entry up, in a log that ends at a position. A cluster that is rescued from
-// there goes by that, though the original may have changed the setting before it got round to the trim.
-func (l *Ledger) IsOverSizeAt(stream string, offset wire.Offset, end wire.Position) bool {
+// HasExpiredAt reports whether retention gives an entry up, in a log that ends at a position and has since run for a while. A cluster
+// that is rescued from there goes by that, though the original may have changed the settings before it got round to the trim.
+func (l *Ledger) HasExpiredAt(stream string, offset wire.Offset, end wire.Position, since time.Duration) bool {
 	var settings map[string]string
 	for _, past := range l.removals.past {
 		if past.since <= end {
 			settings = past.settings
 		}
 	}
-	limit, err := strconv.Atoi(settings["retention.bytes"])
-	if err != nil || limit < 0 || settings["cleanup.policy"] == "compact" || isShipment(stream) {
-		return false
-	}
-	entries, kept := l.removals.partition(stream).entries, l.IndexAt(min(end, l.End()))
-	for _, later := range entries[offset:] {
-		if later.Index < kept && later.bytesUpTo-entries[offset].bytesUpTo >= limit {
-			return true
+	entries, kept, bytes := l.removals.partition(stream).entries, l.IndexAt(min(end, l.End())), 0
+	for _, later := range entries[offset+1:] {
+		if later.Index < kept {
+			bytes += later.bytesAt(end)
 		}
 	}
-	return false
+	return !isShipment(stream) && l.givesUp(settings, l.Now()-entries[offset].savedAt+since, bytes)
 }
