@@ -163,7 +163,7 @@ func (c *carrier) leader() *local.Node {
 
 // Long names fill two generations of memory quickly.
 func TestStreamsThatHaveLeftMemorySurviveAnEmptiedDiskAndARestart(t *testing.T) {
-	const streams, closed, deleted = 400_000, 1, 3
+	const streams, closed, deleted = 520_000, 1, 3
 	c := newCarrier(t, streams, local.Options{Replicas: 3})
 	c.padding = strings.Repeat("-", 230)
 	log := c.connect()

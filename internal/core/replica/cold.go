@@ -16,7 +16,9 @@ import (
 // sidings is the writes that have stepped aside.
 type sidings struct {
 	byOrigin map[origin]*siding
+	counts   [256]int32
 	all      []*siding
+	sieve    sieve
 	hasReady bool
 	unknown  []string
 	spare    []*siding
@@ -46,24 +48,50 @@ func openRows(r *Replica) *coldrows.Keeper {
 	return r.rows
 }
 
-// sift cuts from some writes the first that can be decided together now, which may be none, and sets aside any before those.
-func (r *router) sift(writes *stretch, hasRoom bool) (ready stretch) {
-	s, plan := &r.writes.sidings, r.writes.planner.Cold()
-	if len(s.all) == 0 && !plan.MustSift() {
-		return writes.cut(writes.len())
+// sieve sets aside those of some writes that cannot be decided now.
+type sieve struct {
+	router  *router
+	writes  stretch
+	hasRoom bool
+}
+
+// sieveFor returns nil if no write can have to wait. Its result is good until the next call.
+func (r *router) sieveFor(writes *stretch, hasRoom bool) state.Sieve {
+	s := &r.writes.sidings
+	if len(s.all) == 0 && !r.writes.planner.Cold().MustSift() {
+		return nil
 	}
-	for at := writes.from; at < writes.to; at++ {
-		s.unknown = s.unknown[:0]
-		obstacle := plan.Sift(&writes.bundle.AppendBundle, at, hasRoom, &s.unknown)
-		if obstacle == state.NoObstacle && s.byOrigin[origin{Connection(writes.bundle.Senders[at].Connection), writes.via}] == nil {
-			continue
-		}
-		ready = writes.cut(at - writes.from)
-		if r.setAside(writes.cut(1), obstacle, hasRoom); ready.len() > 0 {
-			return ready
-		}
+	s.sieve = sieve{r, *writes, hasRoom}
+	return &s.sieve
+}
+
+// passes sets one write aside, unless it can be decided now.
+func (r *router) passes(w *stretch, hasRoom bool) bool {
+	sieve := r.sieveFor(w, hasRoom)
+	return sieve == nil || sieve.Passes(w.from)
+}
+
+func (v *sieve) IsBehind(at int) bool {
+	s, connection := &v.router.writes.sidings, Connection(v.writes.bundle.Senders[at].Connection)
+	return *s.countFor(connection) > 0 && s.byOrigin[origin{connection, v.writes.via}] != nil
+}
+
+func (v *sieve) Passes(at int) bool {
+	s, w := &v.router.writes.sidings, v.writes
+	s.unknown = s.unknown[:0]
+	obstacle := v.router.writes.planner.Cold().Sift(&w.bundle.AppendBundle, at, v.hasRoom, &s.unknown)
+	if obstacle == state.NoObstacle && !v.IsBehind(at) {
+		return true
 	}
-	return writes.cut(writes.len())
+	w.from, w.to, w.size = at, at+1, w.bundle.Senders[at].Weight
+	v.router.setAside(w, obstacle, v.hasRoom)
+	return false
+}
+
+// countFor is how many sidings a connection has, together with some others. It spares most writes a search of byOrigin.
+func (s *sidings) countFor(connection Connection) *int32 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	return &s.counts[uint64(connection)*oddMultiplier>>56]
 }
 
 func (r *router) setAside(w stretch, obstacle state.Obstacle, hasRoom bool) {
@@ -75,6 +103,7 @@ func (r *router) setAside(w stretch, obstacle state.Obstacle, hasRoom bool) {
 		}
 		aside = s.open(r.now)
 		s.byOrigin[w.origin()], s.all = aside, append(s.all, aside)
+		*s.countFor(w.origin().connection)++
 		if obstacle == state.Crowded {
 			aside.crowdedIn = r.state.Cold.Generation + 1
 		}
@@ -110,6 +139,7 @@ func (s *sidings) open(now time.Duration) (aside *siding) {
 func (s *sidings) close(aside *siding) {
 	const mostSpare, mostRoom = 1024, 8
 	delete(s.byOrigin, aside.writes[0].origin())
+	*s.countFor(aside.writes[0].origin().connection)--
 	if aside.fetches == 0 && len(s.spare) < mostSpare && max(cap(aside.writes), cap(aside.wanted)) <= mostRoom {
 		clear(aside.writes)
 		clear(aside.wanted)

@@ -135,7 +135,7 @@ type Limits struct {
 	IndexFanout       int // Postings in one block of a stream's index.
 	LoosePostings     int // Postings held in memory, beyond three for each stream, before they are written out early.
 	CachedRows        int // Rows of each of the state's tables that are kept decoded. 0 leaves that to the state.
-	GenerationBytes   int // Streams' rows in memory are two generations of this size. With 0 none ever leaves.
+	GenerationBytes   int // Streams' rows in memory are a generation of this size, and a third of the next. With 0 none ever leaves.
 	RowFileBytes      int // A file of the rows that have left, as merges make it.
 	RowCacheBytes     int // For those files' filters and links, which take about 2.3 bytes a row.
 	FetchedRows       int // Rows from the files that are remembered, at least.
@@ -186,7 +186,7 @@ func DefaultLimits() Limits {
 		CleanerKeys:       1 << 20,
 		IndexFanout:       128,
 		LoosePostings:     256 << 10,
-		GenerationBytes:   48 << 20,
+		GenerationBytes:   96 << 20,
 		RowFileBytes:      32 << 20,
 		RowCacheBytes:     320 << 20,
 		FetchedRows:       4 << 10,

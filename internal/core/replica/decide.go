@@ -9,20 +9,7 @@ import (
 
 // decideAppends adds ordinary appends to a round.
 func (r *router) decideAppends(open *round, appends stretch, hasRoom, beyondShare bool) {
-	cold := r.writes.planner.Cold()
-	if !cold.MustSift() && len(r.writes.sidings.all) == 0 {
-		r.decideSifted(open, appends, hasRoom, beyondShare)
-		return
-	}
-	if appends.len() > 1 {
-		cold.Prefetch(&appends.bundle.AppendBundle, appends.from, appends.to)
-	}
-	for appends.len() > 0 {
-		r.decideSifted(open, r.sift(&appends, hasRoom && !beyondShare), hasRoom, beyondShare)
-	}
-}
-
-func (r *router) decideSifted(open *round, appends stretch, hasRoom, beyondShare bool) {
+	open.plan.Sieve = r.sieveFor(&appends, hasRoom && !beyondShare)
 	before := len(open.plan.Outcomes)
 	r.writes.planner.BundlePart(&appends.bundle.AppendBundle, appends.from, appends.to, hasRoom && !beyondShare, &open.plan)
 	for outcomes := open.plan.Outcomes[before:]; appends.len() > 0; {
@@ -32,7 +19,7 @@ func (r *router) decideSifted(open *round, appends stretch, hasRoom, beyondShare
 		}
 		if saved > 0 {
 			open.decided = append(open.decided, decided{stretch: appends.cut(saved), places: outcomes[:saved]})
-		} else if w := appends.cut(1); r.mustHold(w, outcomes[0].Rare, beyondShare) {
+		} else if w := appends.cut(1); outcomes[0].Rare != state.SetAside && r.mustHold(w, outcomes[0].Rare, beyondShare) {
 			open.decided = append(open.decided, decided{stretch: w, rare: outcomes[0].Rare})
 			r.noteRepeat(open)
 		}
@@ -43,7 +30,7 @@ func (r *router) decideSifted(open *round, appends stretch, hasRoom, beyondShare
 // decideAlone adds any other write to a round.
 func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, frameBytes int) {
 	hasRoom = hasRoom && !beyondShare
-	if w = r.sift(&w, hasRoom); w.len() == 0 {
+	if !r.passes(&w, hasRoom) {
 		return
 	}
 	var decision state.Decision

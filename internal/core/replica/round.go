@@ -155,7 +155,7 @@ func (r *router) sealRound() bool {
 		w.decidedAt = r.now
 		beyondShare := hasRoom && isShared && r.state.Spending.HasUsedShare(spenderOf(head), sharedRoom)
 		if hasRoom && !beyondShare && r.isWide(head) {
-			if wide := r.sift(new(w.queue.pop(served, 1)), true); wide.len() > 0 {
+			if wide := w.queue.pop(served, 1); r.passes(&wide, true) {
 				r.beginPlacing(wide)
 			}
 			break

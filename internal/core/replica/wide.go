@@ -149,12 +149,7 @@ func (r *Replica) resumeApplying() {
 
 func (r *Replica) applySlice(batches int) {
 	frame := r.node.Log().FrameAt(r.state.LogID.End)
-	r.state.ContinueApplying(batches, func(stream string) {
-		r.feed.Grew(stream)
-		if r.router.writes.planner != nil {
-			r.router.writes.planner.SettleStream(stream)
-		}
-	})
+	r.state.ContinueApplying(batches, r.feed.Grew)
 	if !r.state.IsHalfApplied() {
 		r.finishFrame(frame)
 	}

@@ -6,96 +6,105 @@ import "tideline/internal/core/base/prefetch"
 // only grows, so the greater of the planned and the applied one is the truth, and nothing need be undone when a plan is
 // applied. It goes by the rows' slots, which costs an append one search of a map in place of five.
 type ahead[T any, N ~uint64] struct {
-	lookUp    func(key) (slot int, row T, exists bool)
-	bySlot    []*[shelfRows]N // In pieces, each made when it is first needed, so that it never grows by a large copy.
-	newcomers map[string]*N   // For names that had no row when they were planned.
+	lookUp func(key) (slot int, row T, exists bool)
+	bySlot cells[N]
+
+	// These are for names that the table lacks, until it gives them a row.
+	older       *table[stream] // Nil if there is no older generation.
+	byOlderSlot cells[N]
+	newcomers   map[string]*N
+}
+
+// cells has a number for each slot. It is in pieces, each made when it is first needed, so that it never grows by a large copy.
+type cells[N ~uint64] []*[shelfRows]N
+
+// peek is nil if nothing has been planned for a slot or its neighbours.
+func (c cells[N]) peek(slot int) *N {
+	if piece := slot / shelfRows; piece < len(c) && c[piece] != nil {
+		return &c[piece][slot%shelfRows]
+	}
+	return nil
+}
+
+// at is for the caller to read and to raise.
+func (c *cells[N]) at(slot int) *N {
+	if planned := c.peek(slot); planned != nil {
+		return planned
+	}
+	for len(*c) <= slot/shelfRows {
+		*c = append(*c, nil)
+	}
+	(*c)[slot/shelfRows] = new([shelfRows]N)
+	return c.peek(slot)
+}
+
+// prefetch passes over negative slots.
+func (c cells[N]) prefetch(slots []int) {
+	for _, slot := range slots {
+		if slot >= 0 {
+			prefetch.Line(c.peek(slot))
+		}
+	}
 }
 
 // spot is a name's place in an ahead, until the table next changes.
 type spot[T any, N ~uint64] struct {
-	name    string
+	key
 	slot    int
 	exists  bool // It has a row,
 	row     T    // of which this is the head.
 	planned N    // 0 if nothing is.
 }
 
-func newAhead[T any, N ~uint64](lookUp func(key) (slot int, row T, exists bool)) ahead[T, N] {
-	return ahead[T, N]{lookUp: lookUp, newcomers: make(map[string]*N)}
+// follow begins afresh, and has the table tell it of each new row. A table has one follower, which is its latest planner's.
+func (a *ahead[T, N]) follow(added *func(key, int), lookUp func(key) (slot int, row T, exists bool)) {
+	*a = ahead[T, N]{lookUp: lookUp, newcomers: make(map[string]*N)}
+	*added = a.arrive
 }
 
 func (a *ahead[T, N]) find(name string) spot[T, N] {
-	found := spot[T, N]{name: name}
-	if found.slot, found.row, found.exists = a.lookUp(keyOf(name)); found.exists {
-		found.planned = *a.cell(name, found.slot)
-	} else if planned := a.newcomers[name]; planned != nil {
+	found := spot[T, N]{key: keyOf(name)}
+	var planned *N
+	if found.slot, found.row, found.exists = a.lookUp(found.key); found.exists {
+		planned = a.bySlot.peek(found.slot)
+	} else if planned = a.inOlder(found.key); planned == nil {
+		planned = a.newcomers[name]
+	}
+	if planned != nil {
 		found.planned = *planned
 	}
 	return found
 }
 
-// cell is what is planned for a row that exists, for the caller to read and to raise.
-func (a *ahead[T, N]) cell(name string, slot int) *N {
-	planned := a.at(slot)
-	if planned == nil {
-		planned = a.makePiece(slot)
-	}
-	if len(a.newcomers) > 0 {
-		if earlier := a.newcomers[name]; earlier != nil {
-			*planned = max(*planned, *earlier)
+func (a *ahead[T, N]) inOlder(k key) *N {
+	if a.older != nil {
+		if slot, _, found := a.older.findSlot(k); found {
+			return a.byOlderSlot.at(slot)
 		}
-	}
-	return planned
-}
-
-// newcomer is cell, for a name that has no row.
-func (a *ahead[T, N]) newcomer(name string) *N {
-	planned := a.newcomers[name]
-	if planned == nil {
-		planned = new(N)
-		a.newcomers[name] = planned
-	}
-	return planned
-}
-
-func (a *ahead[T, N]) makePiece(slot int) *N {
-	piece := slot / shelfRows
-	for len(a.bySlot) <= piece {
-		a.bySlot = append(a.bySlot, nil)
-	}
-	a.bySlot[piece] = new([shelfRows]N)
-	return a.at(slot)
-}
-
-// at is nil if nothing has been planned for a slot or its neighbours.
-func (a *ahead[T, N]) at(slot int) *N {
-	if piece := slot / shelfRows; piece < len(a.bySlot) && a.bySlot[piece] != nil {
-		return &a.bySlot[piece][slot%shelfRows]
 	}
 	return nil
 }
 
-// prefetch passes over negative slots.
-func (a *ahead[T, N]) prefetch(slots []int) {
-	for _, slot := range slots {
-		if slot >= 0 {
-			prefetch.Line(a.at(slot))
-		}
-	}
-}
-
 func (a *ahead[T, N]) set(at spot[T, N], planned N) {
 	if at.exists {
-		*a.at(at.slot) = planned
+		*a.bySlot.at(at.slot) = planned
+	} else if cell := a.inOlder(at.key); cell != nil {
+		*cell = planned
 	} else {
-		*a.newcomer(at.name) = planned
+		a.newcomers[at.name] = new(planned)
 	}
 }
 
-// settle moves a newcomer to the row that it has just been given.
-func (a *ahead[T, N]) settle(name string) {
-	if _, isNew := a.newcomers[name]; isNew && a.find(name).exists { // To find it puts its number in the row's cell.
-		delete(a.newcomers, name)
+// arrive moves what is planned for a name to the row that it has just been given.
+func (a *ahead[T, N]) arrive(k key, slot int) {
+	planned := a.newcomers[k.name]
+	if planned != nil {
+		delete(a.newcomers, k.name)
+	} else {
+		planned = a.inOlder(k)
+	}
+	if planned != nil {
+		*a.bySlot.at(slot) = *planned
 	}
 }
 

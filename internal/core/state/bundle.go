@@ -10,7 +10,19 @@ type Plan struct {
 	Commands []wire.Command
 	Entries  int
 	Outcomes []Outcome
+	Sieve    Sieve // May be nil, unless ColdPlan.MustSift.
 }
+
+// Sieve takes out of a bundle the appends that must wait for rows. Each has the outcome SetAside.
+type Sieve interface {
+	// IsBehind reports whether an append must wait for an earlier one.
+	IsBehind(at int) bool
+	// Passes is called for each append that is behind, or is not of the usual kind.
+	Passes(at int) bool
+}
+
+// SetAside stands for no decision.
+var SetAside = new(Decision)
 
 // Outcome is what becomes of one of a bundle's appends. Like a Decision, it must be held back until its plan has committed.
 type Outcome struct {
@@ -43,14 +55,19 @@ func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bo
 			at = 0
 		}
 		rows, saved := group[at*wire.RowBytes:][:count*wire.RowBytes], false
-		if first := rows.At(0); hasRoom && first.IsProduce() {
+		mayBeUsual := hasRoom && (plan.Sieve == nil || !plan.Sieve.IsBehind(next))
+		if first := rows.At(0); mayBeUsual && first.IsProduce() {
 			saved = p.saveUsualProduce(first, bundle.Owner(), producers, at, keys.streams.keys[at], plan)
-		} else if hasRoom && first.IsPlain() {
+		} else if mayBeUsual && first.IsPlain() {
 			saved = p.saveUsual(rows, keys.client(at), keys.streams.keys[at:at+count], plan)
 		}
 		if at += count; !saved {
 			p.addOrder(plan, bundle, orderFrom, next)
-			plan.add(p.Append(bundle.Write(next).(*wire.AppendRequest), hasRoom))
+			if plan.Sieve == nil || plan.Sieve.Passes(next) {
+				plan.add(p.Append(bundle.Write(next).(*wire.AppendRequest), hasRoom))
+			} else {
+				plan.Outcomes = append(plan.Outcomes, Outcome{Rare: SetAside})
+			}
 			orderFrom = next + 1
 		}
 	}
@@ -73,10 +90,10 @@ func (p *Planner) saveUsual(rows wire.Rows, client key, streams []key, plan *Pla
 	var sequence *wire.Sequence
 	if row := rows.At(0); client.name != "" {
 		slot, head, exists := p.state.clientHead(client)
-		if !exists || head.retired || len(p.retiring) > 0 && p.retiring[client.name] {
+		if !exists || head.retired || len(p.retiring) > 0 && p.retiring[client.name] || len(p.moving) > 0 && p.moving[client.name] {
 			return false
 		}
-		if sequence = p.sequences.cell(client.name, slot); row.Sequence() != max(*sequence, head.last)+1 {
+		if sequence = p.sequences.bySlot.at(slot); row.Sequence() != max(*sequence, head.last)+1 {
 			return false
 		}
 	}

@@ -10,7 +10,8 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// ColdPlan is the part of a Planner that moves streams' rows into memory and out of it. No write may be decided until Sift has passed it.
+// ColdPlan is the part of a Planner that moves streams' rows into memory and out of it. No write may be decided until Sift has passed it,
+// except by saveUsual, which needs only rows that are at hand.
 type ColdPlan struct{ *Planner }
 
 // Cold is cheap.
@@ -20,17 +21,10 @@ func (p *Planner) Cold() ColdPlan { return ColdPlan{p} }
 type plannedRows struct {
 	isTurning bool
 	toLoad    []string
-	arrivals  []arrival // In order.
 	expiring  map[string]bool
 	moving    map[string]bool // Client IDs on their way to the shelf, or back.
 
 	sweptSlot, shelvedSlot int
-}
-
-// arrival is a stream that an order will have brought into the young generation once the log has so many entries.
-type arrival struct {
-	name    string
-	entries wire.Index
 }
 
 // Obstacle is why a write cannot be decided yet. Of several, the highest counts.
@@ -52,12 +46,14 @@ const (
 const (
 	// mostRuns stops the turning while merges are far behind, since each search looks at every run.
 	mostRuns = 48
+	// The older generation lasts until the young one has this part of its size. By then the busy rows have moved over.
+	olderLastsDivisor = 3
 	// leastCrowdedBytes keeps a generation that is set very small from refusing what one wide append brings.
 	leastCrowdedBytes = 1 << 20
 )
 
 func (c ColdPlan) isCrowded() bool {
-	return c.limits.GenerationBytes > 0 && c.state.Rows().YoungBytes() > max(c.limits.GenerationBytes*3/2, leastCrowdedBytes)
+	return c.limits.GenerationBytes > 0 && c.state.Rows().YoungBytes() > max(c.limits.GenerationBytes*5/4, leastCrowdedBytes)
 }
 
 // MustSift is false until the first rows are on their way out of memory.
@@ -103,20 +99,6 @@ func namesOf(bundle *wire.AppendBundle, from, to int) iter.Seq2[string, string] 
 	}
 }
 
-// Prefetch prepares to sift some writes.
-func (c ColdPlan) Prefetch(bundle *wire.AppendBundle, from, to int) {
-	group := make([]string, 0, PrefetchGroup)
-	for _, name := range namesOf(bundle, from, to) {
-		if group = append(group, name); len(group) == PrefetchGroup {
-			c.state.prefetchNames(group)
-			c.state.prefetchOlder()
-			group = group[:0]
-		}
-	}
-	c.state.prefetchNames(group)
-	c.state.prefetchOlder()
-}
-
 func (c ColdPlan) obstacleTo(name string, hasRoom bool) Obstacle {
 	rows := c.state.Rows()
 	if name == "" || strings.HasPrefix(name, shelfMark) || rows.inMemory(keyOf(name)) {
@@ -149,7 +131,6 @@ func (c ColdPlan) eachName(write wire.Write, visit func(string)) {
 		for i, part := range request.Batches {
 			if rest := request.Batches[i:]; i%PrefetchGroup == 0 && len(rest) > 1 {
 				c.prefetchStreams(rest[:min(len(rest), PrefetchGroup)])
-				c.state.prefetchOlder()
 			}
 			if c.withTopic(part.Stream, visit); i < len(request.Targets) && request.Targets[i].Addressing == wire.AsTopic {
 				c.unpinnedPartitions(part.Stream, 0, visit)
@@ -216,75 +197,69 @@ func (c ColdPlan) Loads(maxBytes int) *wire.LoadRows {
 	return &wire.LoadRows{Rows: loaded}
 }
 
-// usualCell is where the next offset of a stream is planned, or nil if an append to it could be refused or would be charged.
+// usualCell is where the next offset of a stream is planned. It is nil if an append to it could be refused, would be charged, or must be sifted.
 func (c ColdPlan) usualCell(stream key) (planned *wire.Offset, head index.Head) {
 	slot, head, isYoung := c.state.streamHead(stream)
-	if isYoung && c.state.Cold.ended == 0 && len(c.trims)+len(c.expiring) == 0 {
-		return c.offsets.cell(stream.name, slot), head
-	} else if !isYoung {
-		head = c.state.Rows().beyondYoung(stream).head()
+	if isYoung {
+		planned = c.offsets.bySlot.at(slot)
+	} else if planned, head = c.cellBeyondYoung(stream); head.Offset == 0 {
+		return nil, head
 	}
 	if c.mayHaveEnded() {
 		if life := c.lifeOf(stream); life.hasEnded() {
 			return nil, head
 		}
 	}
-	switch {
-	case isYoung:
-		return c.offsets.cell(stream.name, slot), head
-	case head.Offset == 0:
-		return nil, head
-	}
-	if c.offsets.newcomers[stream.name] == nil {
-		c.arrivals = append(c.arrivals, arrival{stream.name, c.entries + 1})
-	}
-	return c.offsets.newcomer(stream.name), head
+	return planned, head
 }
 
-// Turn plans a new generation, if one is due. Rows change their slots and some leave memory, so nothing more may be planned
-// until it has been applied.
+// cellBeyondYoung gives a zero head unless the row is in the older generation, or is being loaded.
+func (c ColdPlan) cellBeyondYoung(stream key) (planned *wire.Offset, head index.Head) {
+	var value encodedStream
+	if slot, inOlder, found := c.state.older.findSlot(stream); found {
+		planned, value = c.offsets.byOlderSlot.at(slot), inOlder
+	} else if planned = c.offsets.newcomers[stream.name]; planned != nil {
+		value, _ = c.state.fetched.get(stream.name)
+	}
+	return planned, value.head()
+}
+
+// Turn plans the end of the older generation, or a new one, if that is due. Rows change their slots and some leave memory, so nothing
+// more may be planned until it has been applied.
 func (c ColdPlan) Turn() *wire.TurnRows {
-	cold := &c.state.Cold
-	if !c.WantsToTurn() || cold.flushing != 0 || len(cold.Runs) > mostRuns {
+	cold, young, full := &c.state.Cold, c.state.Rows().YoungBytes(), c.limits.GenerationBytes
+	if full == 0 || young < full/olderLastsDivisor || cold.flushing != 0 {
+		return nil
+	}
+	keepsYoung := young < full || len(cold.Runs) > mostRuns
+	if keepsYoung && c.state.older.used == 0 {
 		return nil
 	}
 	c.isTurning = true
-	return &wire.TurnRows{FileBytes: uint64(c.limits.RowFileBytes)}
-}
-
-// WantsToTurn reports whether the young generation is full.
-func (c ColdPlan) WantsToTurn() bool {
-	return c.limits.GenerationBytes > 0 && c.state.Rows().YoungBytes() >= c.limits.GenerationBytes
+	return &wire.TurnRows{FileBytes: uint64(c.limits.RowFileBytes), KeepsYoung: keepsYoung}
 }
 
 // IsTurning reports whether a turn is planned and not yet applied.
 func (c ColdPlan) IsTurning() bool { return c.isTurning }
 
-func (c ColdPlan) settleArrivals() {
-	for ; len(c.arrivals) > 0 && c.arrivals[0].entries <= c.state.Entries(); c.arrivals = c.arrivals[1:] {
-		name := c.arrivals[0].name
-		c.offsets.settle(name)
-		// If it is still there, that append was refused after all. A later one may have been planned, or be half placed.
-		if planned := c.offsets.newcomers[name]; planned != nil && *planned > 0 {
-			c.arrivals = append(c.arrivals, arrival{name, c.entries + 1})
-		} else {
-			delete(c.offsets.newcomers, name)
-		}
+// beginGeneration is called when nothing is planned.
+func (c ColdPlan) beginGeneration() {
+	c.isTurning = false
+	if c.offsets.follow(&c.state.streams.added, c.state.Rows().headOf); c.state.older.used > 0 {
+		c.offsets.older = &c.state.older
 	}
 }
 
 func (c ColdPlan) settle(command wire.Command) {
 	switch command := command.(type) {
 	case *wire.TurnRows:
-		c.isTurning, c.offsets.bySlot, c.arrivals = false, nil, nil
-		clear(c.offsets.newcomers)
+		c.beginGeneration()
 	case *wire.LoadRows:
 		for _, row := range command.Rows {
 			if id, isClient := strings.CutPrefix(row.Name, shelfMark); isClient {
 				delete(c.moving, id)
 				continue
 			}
-			c.offsets.settle(row.Name)
 			c.notePointers(row.Name, encodedStream(row.Value).head()) // No block could be made while it was not in memory.
 		}
 	case *wire.ShelveClients:
@@ -300,5 +275,5 @@ func (c ColdPlan) settle(command wire.Command) {
 }
 
 func (c ColdPlan) hasRow(stream spot[index.Head, wire.Offset]) bool {
-	return stream.exists || c.state.Rows().beyondYoung(keyOf(stream.name)) != nil
+	return stream.exists || c.state.Rows().beyondYoung(stream.key) != nil
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // Memory has two generations of streams' rows. Any change moves a row to the young one. The older one never changes, and every replica
-// writes it to a file (files.go). Once that is adopted and the young one is full, a wire.TurnRows drops the older, and the young takes
-// its place. So nothing is evicted row by row, and all replicas have the same rows in memory.
+// writes it to a file (files.go). Once that is adopted, a wire.TurnRows drops it. When the young one is full, another makes that the
+// older. So nothing is evicted row by row, and all replicas have the same rows in memory.
 //
 // A row that is only in the files is cold. The leader fetches it and logs it ahead of any command that needs it (cold_plan.go), so to
 // apply a frame takes no disk. Readers fetch rows too. What has been fetched differs between replicas, and no frame's applying reads it.
@@ -173,11 +173,14 @@ func (r Rows) turn(command *wire.TurnRows) {
 	for slot := range r.bases.used {
 		keep(r.bases.at(slot).name)
 	}
-	r.older = r.streams.drain()
-	r.surplusPointers = 0
-	r.sorted = sortedSlots{older: r.sorted.young}
+	cold.Generation++
 	r.fetched.age()
-	if cold.Generation++; r.older.used > 0 {
+	if command.KeepsYoung {
+		r.older, r.sorted.older = newTable((*stream).Fields), nil
+		return
+	}
+	r.older, r.sorted, r.surplusPointers = r.streams.drain(), sortedSlots{older: r.sorted.young}, 0
+	if r.older.used > 0 {
 		cold.flushing, cold.fileBytes = cold.nextNumber(), command.FileBytes
 	}
 }

@@ -89,7 +89,3 @@ func (w *Placement) placeSlice(batches int) {
 		p.finishAppend(request, p.sequences.find(request.Client), &w.decision)
 	}
 }
-
-// SettleStream does Settle's work for one stream of an append, as soon as the state has applied a batch for it. It is
-// optional, and spreads that work over the slices of a wide append.
-func (p *Planner) SettleStream(name string) { p.offsets.settle(name) }

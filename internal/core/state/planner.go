@@ -83,9 +83,8 @@ type Decision struct {
 // NewPlanner makes a planner for a term.
 func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.Board) *Planner {
 	state.plannedIn = term
-	return &Planner{
+	p := &Planner{
 		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
-		offsets: newAhead[index.Head, wire.Offset](state.Rows().headOf), sequences: newAhead[clientHead, wire.Sequence](state.clientHead),
 		retiring: make(map[string]bool), opening: make(map[string]bool), settledIssued: state.Issued,
 		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state),
 		trims:       make(map[string]*wire.Trim),
@@ -95,6 +94,9 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		plannedRows: plannedRows{expiring: make(map[string]bool), moving: make(map[string]bool)},
 		chores:      chores{packing: make(map[string]bool), behind: make(map[string]bool)},
 	}
+	p.sequences.follow(&state.clients.added, state.clientHead)
+	p.Cold().beginGeneration()
+	return p
 }
 
 // Append decides a request that has passed its Check. It writes the offsets into the request's batches.
@@ -283,20 +285,9 @@ func (p *Planner) openClient(user string, hasRoom bool) Decision {
 func (p *Planner) Settle(command wire.Command) {
 	p.producers.settle(command, p.state.Entries(), &p.reserved)
 	p.reserved.settle(command)
-	if len(p.arrivals) > 0 {
-		p.Cold().settleArrivals()
-	}
 	switch command := command.(type) {
 	case *wire.TurnRows, *wire.LoadRows, *wire.ExpireStreams, *wire.ShelveClients:
 		p.Cold().settle(command)
-	case *wire.Append:
-		if len(p.sequences.newcomers)+len(p.offsets.newcomers) == 0 {
-			return // As is usual. Even to look at the command would cost a miss in the processor's cache.
-		}
-		p.sequences.settle(command.Client)
-		for _, part := range command.Batches {
-			p.offsets.settle(part.Stream)
-		}
 	case *wire.OpenClient:
 		p.settledIssued++
 		delete(p.opening, issuedID(p.settledIssued, command.Owner))

@@ -95,7 +95,9 @@ func (s *State) prefetchRows(keys *rowKeys, rows wire.Rows, names string, bytes 
 	keys.clients.askForRows(&s.clients)
 	keys.streams.askForRows(&s.streams)
 	keys.clients.askForContents(&s.clients, bytesToRead)
-	keys.streams.askForContents(&s.streams, bytes)
+	if keys.streams.askForContents(&s.streams, bytes); s.older.used > 0 {
+		s.prefetchOlder(&keys.streams)
+	}
 	return names
 }
 
@@ -122,8 +124,10 @@ func (p *Planner) prefetchToDecide(keys *rowKeys, bundle *wire.AppendBundle, fro
 	group, rest := rows.Cut(PrefetchGroup)
 	prefetch.Bytes(rest, len(group))
 	prefetch.Text(p.state.prefetchRows(keys, group, names, bytesToRead))
-	p.sequences.prefetch(keys.clients.slots[:keys.clients.count])
-	p.offsets.prefetch(keys.streams.slots[:group.Len()])
+	p.sequences.bySlot.prefetch(keys.clients.slots[:keys.clients.count])
+	if p.offsets.bySlot.prefetch(keys.streams.slots[:group.Len()]); p.offsets.older != nil {
+		p.offsets.byOlderSlot.prefetch(p.state.scratch.older.slots[:p.state.scratch.older.count])
+	}
 	producers, _ = p.state.prefetchProducers(group, names)
 	return group, producers
 }
@@ -151,16 +155,20 @@ func (s *State) prefetchNames(names []string) {
 	for _, name := range names {
 		streams.add(&s.streams, name)
 	}
-	streams.finish(&s.streams, quietRowBytes)
+	if streams.finish(&s.streams, quietRowBytes); s.older.used > 0 {
+		s.prefetchOlder(streams)
+	}
 }
 
-// prefetchOlder follows prefetchNames, for those of its streams that are not young.
-func (s *State) prefetchOlder() {
-	young, older := &s.scratch.streams, &s.scratch.older
+// prefetchOlder follows the last step for some streams, and prepares for those that are not young.
+func (s *State) prefetchOlder(young *prefetcher[stream]) {
+	older := &s.scratch.older
 	older.count = 0
 	for i, k := range young.keys[:young.count] {
 		if young.slots[i] < 0 {
-			older.add(&s.older, k.name)
+			older.keys[older.count] = k
+			older.count++
+			s.older.slots.Prefetch(k.hash)
 		}
 	}
 	older.finish(&s.older, bytesToRead)
@@ -188,7 +196,7 @@ func (p *Planner) prefetchWhole(writes []wire.Write) {
 			batches = append(batches, ownedBatch{StreamBatch: request.Batches[0], owner: request.Owner})
 		}
 	}
-	p.offsets.prefetch(p.state.prefetchBatches(batches, bytesToRead))
+	p.offsets.bySlot.prefetch(p.state.prefetchBatches(batches, bytesToRead))
 }
 
 // prefetchStreams prepares to plan up to PrefetchGroup batches.
@@ -198,5 +206,5 @@ func (p *Planner) prefetchStreams(batches []wire.StreamBatch) {
 		names[i] = batches[i].Stream
 	}
 	p.state.prefetchNames(names[:len(batches)])
-	p.offsets.prefetch(p.state.scratch.streams.slots[:len(batches)])
+	p.offsets.bySlot.prefetch(p.state.scratch.streams.slots[:len(batches)])
 }

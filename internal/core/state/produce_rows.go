@@ -80,7 +80,7 @@ func (p *Planner) isPartition(stream key) bool {
 		*known = strings.Clone(stream.name)
 		return true
 	}
-	return isPartition && partition < int(p.topic(name).Partitions)
+	return isPartition && p.state.Knows(name) && partition < int(p.topic(name).Partitions)
 }
 
 // saveUsualProduce is saveUsual for a produce: its partition exists, and the batch is its producer's next in the same epoch, or

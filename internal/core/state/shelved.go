@@ -128,7 +128,7 @@ func (c ColdPlan) rowToLoad(name string) encodedStream {
 		if value == nil || c.offsets.newcomers[name] != nil || rows.inMemory(keyOf(name)) {
 			return nil
 		}
-		c.offsets.newcomer(name)
+		c.offsets.newcomers[name] = new(wire.Offset)
 		return value
 	}
 	if c.moving[id] || !rows.MayBeShelved(id) || !rows.Knows(name) || c.sharedBytesLeft(usage{}) < 0 {

@@ -24,6 +24,7 @@ type table[T any] struct {
 	slots  slotindex.Index
 	used   int // Slots ever given out.
 	free   []uint32
+	added  func(k key, slot int) // May be nil. See ahead.follow.
 
 	cacheRows int
 	cache     []*row[T] // A ring, with nil where a row was removed.
@@ -206,17 +207,17 @@ func (t *table[T]) newSlot(k key) int {
 	} else {
 		t.used++
 	}
-	t.slots.Add(k.hash, slot)
+	if t.slots.Add(k.hash, slot); t.added != nil {
+		t.added(k, slot)
+	}
 	return slot
 }
 
-// addEncoded makes a row in a table that has no free slots, and leaves it out of the cache.
+// addEncoded makes a row, and leaves it out of the cache.
 func (t *table[T]) addEncoded(k key, value []byte) (slot int) {
-	assert.That(k.name != "", "a row has a name")
-	t.putRow(t.used, append(t.startRow(k.name), value...))
-	t.slots.Add(k.hash, t.used)
-	t.used++
-	return t.used - 1
+	slot = t.newSlot(k)
+	t.putRow(slot, append(t.startRow(k.name), value...))
+	return slot
 }
 
 // drain empties the table, and returns its rows as one that has nothing cached. That must never be changed, so any thread may read its pages.

@@ -31,7 +31,8 @@ type RowFile struct {
 
 // TurnRows drops the older generation of rows from memory, since a file has them, and begins a new one.
 type TurnRows struct {
-	FileBytes uint64 // The usual size of a file. It is in the log because all replicas must build the same bytes.
+	FileBytes  uint64 // The usual size of a file. It is in the log because all replicas must build the same bytes.
+	KeepsYoung bool   // It only drops the older one.
 }
 
 // AdoptRows records that a majority has built a file that was due.
@@ -149,7 +150,10 @@ func (f *RowFile) Fields(c *Codec) {
 	c.Bool(&f.HasTrims)
 }
 
-func (t *TurnRows) Fields(c *Codec) { Uint(c, &t.FileBytes) }
+func (t *TurnRows) Fields(c *Codec) {
+	Uint(c, &t.FileBytes)
+	c.Bool(&t.KeepsYoung)
+}
 
 func (a *AdoptRows) Fields(c *Codec) {
 	a.File.Fields(c)
