@@ -1321,3 +1321,7 @@ Where nothing is kept and the archive is refused, it now wants them to be in the
 | `retention.bytes` | Counted removed entries, and a batch more beside a cut. | Counts each batch or piece as the committed packs have it. |
 | What `delete_old` must delete | Allowed for every copy ever made. | Allows for a collection's copies until its last has expired. |
 | A rescued cluster's trims | Excused by size alone, so `retention.ms` could fail a seed falsely. | Judged by the same rule as a live cluster's. |
+## More streams, since memory holds more
+
+Rows now begin to leave memory at 128 MiB, and not 96. So that they still do before the faults, `TestStreamsThatHaveLeftMemorySurviveAnEmptiedDiskAndARestart` begins 520,000 streams in place of 400,000,
+and the flood of the promises' round of shipments 1,500,000 in place of 1,200,000. No check changed.

@@ -18,8 +18,8 @@ import (
 	"tideline/client"
 )
 
-// Memory keeps 65,536 named IDs, and some 150,000 streams of the flood's names in each generation.
-const floodIDs, floodStreams = 80_000, 1_200_000
+// Memory keeps 65,536 named IDs, and at most 400,000 streams of the flood's names.
+const floodIDs, floodStreams = 80_000, 1_500_000
 
 // Parcel is one stream's calls, in order.
 type Parcel struct {

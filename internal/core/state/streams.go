@@ -121,8 +121,11 @@ func (r Rows) begin(name, user string) life {
 // packStream makes a stream's next index block, or nil if it has none to make. The empty name is the whole log.
 func (s *State) packStream(name string, limit int) []byte {
 	tree := s.Whole
-	if quiet := s.streams.decodeQuiet(keyOf(name)); quiet != nil {
-		tree = quiet.value.Tree
+	if _, quiet := s.streams.findQuiet(keyOf(name)); quiet != nil {
+		if _, encoded := encodedStream(quiet).split(); encoded.Head().Loose > 0 {
+			return encoded.Pack(make([]byte, 0, len(encoded))) // So small a row is within any limit.
+		}
+		return nil
 	} else if s.Rows().inMemory(keyOf(name)) {
 		tree = s.Rows().treeOf(keyOf(name))
 	} else if name != "" {
@@ -146,9 +149,11 @@ func (s *State) absorbBlock(block *wire.IndexBlock, at wire.Position) {
 	}
 	if block.Stream == "" {
 		s.Whole.Absorb(block.Data, at)
-	} else if quiet := s.streams.decodeQuiet(keyOf(block.Stream)); quiet != nil {
-		absorb(&quiet.value.Tree)
-		s.streams.writeBack(quiet)
+	} else if slot, quiet := s.streams.findQuiet(keyOf(block.Stream)); quiet != nil {
+		life, tree := encodedStream(quiet).split()
+		row, before, after := tree.Absorb(append(s.streams.startRow(block.Stream), life...), block.Data, at)
+		s.streams.putRow(slot, row)
+		s.surplusPointers += max(after, rowPointers) - max(before, rowPointers)
 	} else {
 		absorb(&s.Rows().edit(keyOf(block.Stream), "").Tree)
 	}

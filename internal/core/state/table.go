@@ -167,17 +167,6 @@ func (t *table[T]) findQuiet(k key) (slot int, value []byte) {
 	return slot, value
 }
 
-// decodeQuiet is findQuiet, decoded into memory that the next call reuses. To keep a change, call writeBack.
-func (t *table[T]) decodeQuiet(k key) *row[T] {
-	slot, value := t.findQuiet(k)
-	if value == nil {
-		return nil
-	}
-	t.scratch.name, t.scratch.slot = k.name, slot
-	t.decodeValue(value, &t.scratch.value)
-	return &t.scratch
-}
-
 // startRow begins an encoded row. The caller appends the value, and gives the whole to putRow.
 func (t *table[T]) startRow(name string) []byte {
 	t.codec.StartEncoding(t.buffer[:0])

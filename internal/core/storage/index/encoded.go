@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 
@@ -40,15 +41,32 @@ type scanner struct {
 	at   int
 }
 
-func (s *scanner) unsigned() (value uint64) {
-	for shift := 0; ; shift += 7 {
-		next := s.data[s.at]
-		s.at++
-		value |= uint64(next&0x7f) << shift
-		if next < 0x80 {
-			return value
-		}
+const topBits = 0x8080808080808080
+
+// word returns the next eight bytes, of which any beyond the end mean nothing.
+func (s *scanner) word() uint64 {
+	if s.at+8 <= cap(s.data) {
+		return binary.LittleEndian.Uint64(s.data[s.at : s.at+8])
 	}
+	var last [8]byte
+	copy(last[:], s.data[s.at:])
+	return binary.LittleEndian.Uint64(last[:])
+}
+
+// unsigned takes no branch that depends on a usual number's length, since the processor could not predict it.
+func (s *scanner) unsigned() uint64 {
+	word := s.word()
+	ends := ^word & topBits // A number's last byte has its top bit clear.
+	if ends == 0 {
+		value, length := binary.Uvarint(s.data[s.at:])
+		s.at += length
+		return value
+	}
+	s.at += bits.TrailingZeros64(ends)/8 + 1
+	word &= ends ^ (ends - 1)
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x000000000fffffff | word&0x0fffffff00000000>>4
 }
 
 func (s *scanner) signed() int64 {
@@ -57,16 +75,43 @@ func (s *scanner) signed() int64 {
 }
 
 func (s *scanner) skip(numbers int) {
-	const topBits = 0x8080808080808080
-	for ; numbers > 8 && s.at+8 <= len(s.data); s.at += 8 {
-		numbers -= bits.OnesCount64(^binary.LittleEndian.Uint64(s.data[s.at:]) & topBits)
-	}
-	for ; numbers > 0; s.at++ {
-		numbers -= int(^s.data[s.at] >> 7) // A number's last byte has its top bit clear.
+	for numbers > 0 {
+		ends := ^s.word() & topBits
+		if count := bits.OnesCount64(ends); count < numbers {
+			numbers, s.at = numbers-count, s.at+8
+			continue
+		}
+		// Each byte gets the count of the numbers that end by it, and then a top bit if those are enough.
+		const eachByte = topBits >> 7
+		s.at += bits.TrailingZeros64((ends>>7+uint64(0x80-numbers))*eachByte&topBits)/8 + 1
+		return
 	}
 }
 
-// scan stops after the first loose pointer unless it is to find the last.
+// pointers reads so many, and returns the last. Each is coded as its difference from the one before.
+func (s *scanner) pointers(count int, p Pointer) Pointer {
+	for range count {
+		p.End.Index += wire.Index(s.unsigned())
+		p.End.Offset += wire.Offset(s.unsigned())
+		p.End.Time += s.signed()
+		p.At += wire.Position(s.unsigned())
+		p.Length, p.Digest, p.Count = uint32(s.unsigned()), uint32(s.unsigned()), uint32(s.unsigned())
+	}
+	return p
+}
+
+// appendList makes a list of the next so many pointers, which follow another.
+func (s *scanner) appendList(data []byte, count int, before Pointer) []byte {
+	if data = binary.AppendUvarint(data, uint64(count)); count == 0 {
+		return data
+	}
+	first := s.pointers(1, before)
+	from := s.at
+	s.skip(pointerFields * (count - 1))
+	return append(appendPointer(data, &first, new(Pointer)), s.data[from:s.at]...)
+}
+
+// scan finds either LooseSince or the last loose pointer.
 func (e Encoded) scan(findLast bool) (l layout) {
 	s := scanner{data: e}
 	l.End.Index = wire.Index(s.unsigned())
@@ -78,16 +123,20 @@ func (e Encoded) scan(findLast bool) (l layout) {
 	l.looseCountAt = s.at
 	l.Loose = int(s.unsigned())
 	l.looseAt = s.at
-	for i := 0; i < l.Loose && (i == 0 || findLast); i++ {
-		end := wire.Index(s.unsigned())
-		s.skip(2) // The offset and the time.
+	if l.Loose == 0 {
+		return l
+	}
+	end := wire.Index(s.unsigned())
+	if !findLast {
+		s.skip(pointerFields - 2)
+		l.LooseSince = end - wire.Index(s.unsigned())
+		return l
+	}
+	s.skip(2)                                                     // The offset and the time.
+	l.last = Pointer{End: l.End, At: wire.Position(s.unsigned())} // The last loose pointer ends where the stream does.
+	for range l.Loose - 1 {
+		s.skip(pointerFields - 1)
 		l.last.At += wire.Position(s.unsigned())
-		s.skip(2) // The length and the digest.
-		count := wire.Index(s.unsigned())
-		if i == 0 {
-			l.LooseSince = end - count
-			l.last.End = l.End // The last loose pointer ends where the stream does.
-		}
 	}
 	return l
 }
@@ -100,7 +149,7 @@ func (e Encoded) Head() Head {
 
 func (l *layout) head() Head { return Head{l.End.Offset, l.End.Time, l.Loose, l.LooseSince} }
 
-// Add is Tree.Add. It appends the changed tree to a buffer, and also returns the head as it was before.
+// Add is Tree.Add. It appends the changed tree to a buffer, and also returns the head as it was before, but for LooseSince.
 func (e Encoded) Add(
 	buffer []byte, first wire.Index, count int, maxTime int64, at wire.Position, length int, digest uint32,
 ) ([]byte, Head) {
@@ -122,4 +171,52 @@ func appendPlace(buffer []byte, place Place) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(place.Index))
 	buffer = binary.AppendUvarint(buffer, uint64(place.Offset))
 	return binary.AppendVarint(buffer, place.Time)
+}
+
+// keptRoots is those that the next block does not take as its children.
+type keptRoots struct {
+	blocksAt int
+	blocks   uint64
+	count    int
+	encoded  []byte
+	last     Pointer
+}
+
+// beginBlock reads a tree up to its loose pointers, and appends the next block's children to a buffer.
+func (s *scanner) beginBlock(buffer []byte) (_ []byte, kept keptRoots) {
+	s.skip(3)
+	kept.blocksAt = s.at
+	kept.blocks = s.unsigned()
+	children := bits.TrailingZeros64(kept.blocks + 1)
+	kept.count = int(s.unsigned()) - children
+	from := s.at
+	kept.last = s.pointers(kept.count, Pointer{})
+	kept.encoded = s.data[from:s.at]
+	return s.appendList(buffer, children, kept.last), kept
+}
+
+// Pack is Tree.Pack with no limit. It appends the block to a buffer.
+func (e Encoded) Pack(buffer []byte) []byte {
+	s := scanner{data: e}
+	buffer, _ = s.beginBlock(buffer)
+	return append(buffer, e[s.at:]...)
+}
+
+// Absorb is Tree.Absorb. It appends the changed tree to a buffer, and also returns how many pointers were loose and still are.
+func (e Encoded) Absorb(buffer, data []byte, at wire.Position) (changed []byte, before, after int) {
+	s := scanner{data: e}
+	children, kept := s.beginBlock(buffer[len(buffer):])
+	packed, hasChildren := bytes.CutPrefix(data, children)
+	count, countBytes := binary.Uvarint(packed)
+	before = int(s.unsigned())
+	assert.That(hasChildren && count > 0 && count <= uint64(before), "an index block holds what this replica would have packed")
+	from := s.at
+	last := s.pointers(int(count), Pointer{})
+	assert.That(bytes.Equal(packed[countBytes:], e[from:s.at]), "an index block holds what this replica would have packed")
+
+	root := Pointer{End: last.End, At: at, Length: uint32(len(data)), Digest: wire.Checksum(data)}
+	buffer = binary.AppendUvarint(append(buffer, e[:kept.blocksAt]...), kept.blocks+1)
+	buffer = append(binary.AppendUvarint(buffer, uint64(kept.count+1)), kept.encoded...)
+	after = before - int(count)
+	return s.appendList(appendPointer(buffer, &root, &kept.last), after, last), before, after
 }

@@ -13,10 +13,19 @@ func TestAnEncodedTreeChangesAsADecodedOneDoes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var tree Tree
 		var at wire.Position
+		rarity := rapid.SampledFrom([]int{8, 150}).Draw(t, "rarity")
 		for range 200 {
 			at += wire.Position(rapid.Uint64Range(1, 1<<40).Draw(t, "distance"))
-			if tree.Loose() > 0 && rapid.IntRange(0, 150).Draw(t, "pack") < 3 {
-				tree.Absorb(tree.Pack(rapid.IntRange(1, 200).Draw(t, "limit")), at)
+			if tree.Loose() > 0 && rapid.IntRange(0, rarity).Draw(t, "pack") < 3 {
+				encoded, loose := Encoded(wire.Marshal(nil, &tree)), tree.Loose()
+				if block := encoded.Pack(nil); !bytes.Equal(block, tree.Pack(loose)) {
+					t.Fatalf("%+v was packed as %x", tree, block)
+				}
+				block := tree.Pack(rapid.IntRange(1, 200).Draw(t, "limit"))
+				tree.Absorb(block, at)
+				if changed, before, after := encoded.Absorb(nil, block, at); !bytes.Equal(changed, wire.Marshal(nil, &tree)) || before != loose || after != tree.Loose() {
+					t.Fatalf("%+v became %x, with %d and then %d loose pointers", tree, changed, before, after)
+				}
 				continue
 			}
 			first := tree.End.Index + wire.Index(rapid.Uint32().Draw(t, "gap"))
@@ -25,7 +34,7 @@ func TestAnEncodedTreeChangesAsADecodedOneDoes(t *testing.T) {
 
 			encoded := Encoded(wire.Marshal(nil, &tree))
 			changed, before := encoded.Add(nil, first, count, time, at, length, digest)
-			if encoded.Head() != tree.Head() || before != tree.Head() {
+			if before.LooseSince = tree.looseSince; encoded.Head() != tree.Head() || before != tree.Head() {
 				t.Fatalf("the head is %+v and %+v, want %+v", encoded.Head(), before, tree.Head())
 			}
 			tree.Add(first, count, time, at, length, digest)
