@@ -2,6 +2,7 @@ package streams_test
 
 import (
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -20,75 +22,138 @@ import (
 )
 
 var (
-	streamCount = flag.Int("streams", 1_000_000, "how many streams BenchmarkCarrier begins with")
-	rate        = flag.Int("rate", 150_000, "its appends a second")
-	newPercent  = flag.Int("new", 10, "the share of those that begin a stream, in percent")
-	valueBytes  = flag.Int("bytes", 1000, "the size of each")
-	archiveDir  = flag.String("archive", "", "a folder for the archive, which needs a device of its own")
-	duration    = flag.Duration("for", 15*time.Second, "how long they are timed, after a warm-up")
+	millions   = flag.String("millions", "1,10", "the numbers of streams at which BenchmarkCarrier is timed, in rising order")
+	rate       = flag.Int("rate", 150_000, "its appends a second")
+	newPercent = flag.Int("new", 10, "the share of those that begin a stream, in percent")
+	valueBytes = flag.Int("bytes", 512, "the size of each")
+	archiveDir = flag.String("archive", "", "a folder for the archive, which needs a device of its own")
+	duration   = flag.Duration("for", 15*time.Second, "how long they are timed, after a warm-up")
+	pauses     = flag.Bool("pause", false, "wait for a line of input before each timing, so that a shared machine can be made quiet")
 )
 
-// BenchmarkCarrier prints its figures, so run it with -benchtime 1x.
+// BenchmarkCarrier takes one cluster through several numbers of streams, and prints its figures at each. So run it with -benchtime 1x.
 func BenchmarkCarrier(b *testing.B) {
-	const warmUp, probes, probeEntries, reportEvery = 3 * time.Second, 400, 20, 10_000_000
-	appends := int(float64(*rate) * (*duration + warmUp).Seconds())
-	c := newCarrier(b, 2*probes+*streamCount+appends+farBehind, local.Options{RetainMB: 1000, Configure: func(settings *config.Config) {
-		settings.Archive.Dir = cmp.Or(*archiveDir, settings.Archive.Dir)
-	}})
-	log, began := c.connect(), time.Now()
-	for left := *streamCount; left > 0; left -= reportEvery {
-		c.begin(min(left, reportEvery))
-		fmt.Printf("%d streams after %.0f s: largest replica %d MiB\n", c.begun.Load(), time.Since(began).Seconds(), c.usage().PeakBytes>>20)
+	const fewStreams = 500
+	var sizes []int
+	for millions := range strings.SplitSeq(*millions, ",") {
+		count, err := strconv.Atoi(millions)
+		if err != nil {
+			b.Fatal(err)
+		}
+		sizes = append(sizes, count*1_000_000)
 	}
+	archive := cmp.Or(*archiveDir, b.TempDir())
+	c := newCarrier(b, slices.Max(sizes)+len(sizes)*(appendsIn(warmUp+*duration)+farBehind+2*probes), local.Options{
+		RetainMB: 1000, Configure: func(settings *config.Config) { settings.Archive.Dir = archive },
+	})
+	log := c.connect()
+	c.begin(fewStreams)
+	c.timeLoad(0, func() {})
+	for _, size := range sizes {
+		c.fill(size-pushOut, archive)
+		// Nothing else touches these streams, so the rest of the filling pushes them out of memory, unless all streams fit.
+		firstProbe := int(c.begun.Add(2*probes)) - 2*probes
+		for range probeEntries {
+			timeEach(b, 2*probes, 32, func(i int) error { return c.appendIf(log, firstProbe+i, make([]byte, *valueBytes)) })
+		}
+		c.spared = firstProbe
+		c.fill(size, archive)
+		c.timeLoad(*newPercent, func() {
+			conditions := timeEach(b, probes, 4, func(i int) error { return c.appendIf(log, firstProbe+i, nil) })
+			reads := timeEach(b, probes, 4, func(i int) error { return c.read(log, firstProbe+probes+i, 0) })
+			fmt.Printf("cold conditions %s, cold reads %s\n", spread(conditions), spread(reads))
+		})
+		c.timePages(log)
+		peak := c.usage().PeakBytes
+		c.timeFaults(log, firstProbe+2*probes-1)
+		c.audit(log, 100_000)
+		fmt.Printf("audit passed: %t; largest replica %d MiB; files of rows %d MiB\n",
+			!b.Failed(), max(peak, c.usage().PeakBytes)>>20, rowBytes(c.leader())>>20)
+	}
+}
 
-	// Nothing else touches these streams, so they go cold under the load.
-	firstProbe := int(c.begun.Add(2*probes)) - 2*probes
-	for range probeEntries {
-		timeEach(b, 2*probes, 32, func(i int) error { return c.appendIf(log, firstProbe+i, make([]byte, *valueBytes)) })
+const (
+	warmUp               = 3 * time.Second
+	probes, probeEntries = 400, 20
+	pushOut              = 2_000_000 // More streams than memory holds.
+)
+
+func appendsIn(span time.Duration) int { return int(float64(*rate) * span.Seconds()) }
+
+// fill also deletes from the archive the files of rows that have been merged. They would go after 1,024 segments, which so thin a log
+// never reaches, and until then take as much room as all five replicas' files.
+func (c *carrier) fill(streams int, archive string) {
+	const step = 10_000_000
+	for int(c.begun.Load()) < streams && !c.Failed() {
+		began := time.Now()
+		c.begin(min(streams-int(c.begun.Load()), step))
+		fmt.Printf("%dM in %.0f s; ", c.begun.Load()/1e6, time.Since(began).Seconds())
+		archived, _ := filepath.Glob(filepath.Join(archive, "*", "rows-*"))
+		inUse := rowFiles(c.leader())
+		for _, path := range archived {
+			if !slices.ContainsFunc(inUse, func(own string) bool { return filepath.Base(own) == filepath.Base(path) }) {
+				os.Remove(path)
+			}
+		}
 	}
-	var conditions, reads, pages []time.Duration
-	var probing sync.WaitGroup
-	probing.Go(func() {
-		time.Sleep(warmUp + *duration*3/4)
-		conditions = timeEach(b, probes, 4, func(i int) error { return c.appendIf(log, firstProbe+i, nil) })
-		reads = timeEach(b, probes, 4, func(i int) error { return c.read(log, firstProbe+probes+i, 0) })
+}
+
+// timeLoad spreads appends over the streams that have begun, and does something else meanwhile.
+func (c *carrier) timeLoad(newPercent int, meanwhile func()) {
+	c.await("all replicas are whole", func() bool {
+		return !slices.ContainsFunc(c.Nodes(), func(n *local.Node) bool {
+			status, err := n.Status(c.Context())
+			return err != nil || status.MissingBytes > 0
+		})
+	})
+	fmt.Printf("\n%d streams, p50/p99/max in ms:\n", c.begun.Load())
+	if *pauses {
+		fmt.Scanln()
+	}
+	var group sync.WaitGroup
+	group.Go(func() {
+		time.Sleep(warmUp + time.Second)
+		meanwhile()
 	})
 	usedBefore := c.usage()
-	waits := c.load(appends)[int(float64(*rate)*warmUp.Seconds()):]
-	probing.Wait()
+	waits := c.load(appendsIn(warmUp+*duration), newPercent)[appendsIn(warmUp):]
+	group.Wait()
 	cores := (c.usage().CPU - usedBefore.CPU).Seconds() / (*duration + warmUp).Seconds()
-	pages = timeEach(b, probes, 1, func(i int) error {
-		for _, err := range log.StreamsWithPrefix(b.Context(), c.name(i)[:len("shipment/00")]) {
+	var bySecond []string
+	for second := range slices.Chunk(waits, *rate) {
+		bySecond = append(bySecond, strings.Split(spread(second), "/")[1])
+	}
+	fmt.Printf("appends %s on %.1f cores; each second's p99 %v\n", spread(waits), cores, bySecond)
+}
+
+func (c *carrier) timePages(log *client.Client) {
+	fmt.Printf("pages %s; ", spread(timeEach(c, probes, 1, func(i int) error {
+		for _, err := range log.StreamsWithPrefix(c.Context(), c.name(i)[:len("shipment/00")]) {
 			return err
 		}
 		return nil
-	})
-	fmt.Print("each second's p99:")
-	for second := range slices.Chunk(waits, *rate) {
-		fmt.Print(" ", strings.Split(spread(second), "/")[1])
-	}
-	fmt.Printf("\np50/p99/max in ms: appends %s, conditions %s, reads %s, pages %s; replicas' cores %.1f\n",
-		spread(waits), spread(conditions), spread(reads), spread(pages), cores)
-	c.timeFaults(log)
-	c.audit(log, 100_000)
-	fmt.Printf("audit passed: %t; largest replica %d MiB; files of rows %d MiB\n", !b.Failed(), c.usage().PeakBytes>>20, rowBytes(c.leader())>>20)
+	})))
 }
 
 // load sends appends on a schedule, and times each from when it was due. The chance of the nth stream is about 1/n.
-func (c *carrier) load(appends int) []time.Duration {
+func (c *carrier) load(appends, newPercent int) []time.Duration {
 	const senders, clientsEach = 8, 32
 	waits, value, start := make([]time.Duration, appends), make([]byte, *valueBytes), time.Now().Add(time.Second)
+	streams := int(c.begun.Load())
 	var group sync.WaitGroup
 	for sender := range senders {
 		var clients [clientsEach]*client.Client
 		for i := range clients {
 			clients[i] = c.connect()
+			defer clients[i].Close()
 		}
 		group.Go(func() {
 			for i := sender; i < appends; i += senders {
-				due, stream := start.Add(time.Duration(i)*time.Second/time.Duration(*rate)), int(math.Pow(float64(*streamCount+1), rand.Float64()))-1
-				if rand.IntN(100) < *newPercent {
+				due, stream := start.Add(time.Duration(i)*time.Second/time.Duration(*rate)), int(math.Pow(float64(streams+1), rand.Float64()))-1
+				if rand.IntN(100) < newPercent {
 					stream = int(c.begun.Add(1)) - 1
+				} else if c.spared > 0 && stream >= c.spared && stream < c.spared+2*probes {
+					stream += 2 * probes
 				}
 				time.Sleep(time.Until(due))
 				group.Add(1)
@@ -112,17 +177,14 @@ func (c *carrier) load(appends int) []time.Duration {
 const farBehind = 3_000_000
 
 // timeFaults restarts a follower. Then it has the majority need one that is far behind, which is also made to lead.
-func (c *carrier) timeFaults(log *client.Client) {
+func (c *carrier) timeFaults(log *client.Client, cold int) {
 	leader := c.leader()
 	followers := slices.DeleteFunc(c.Nodes(), func(n *local.Node) bool { return n == leader })
-	late, cold := followers[0], *streamCount-1
+	late := followers[0]
 	began := time.Now()
 	c.must(late.Restart())
 	c.must(c.read(log, cold, int(late.ID())))
-	fmt.Printf("a restarted follower serves after %.2f s\n", time.Since(began).Seconds())
-	if *newPercent == 0 {
-		return
-	}
+	fmt.Printf("a restart serves after %.2f s\n", time.Since(began).Seconds())
 	late.Kill()
 	c.begin(farBehind)
 	leader.Kill()
@@ -137,8 +199,9 @@ func (c *carrier) timeFaults(log *client.Client) {
 	})
 	leads := time.Since(began)
 	waits := timeEach(c, 200, 4, func(i int) error { return c.appendIf(log, cold-1-i, nil) })
-	fmt.Printf("with a replica that was far behind, appends resume after %.2f s; it leads after %.2f s, and cold ones take %s\n",
+	fmt.Printf("with one far behind, appends resume after %.2f s; it leads after %.2f s, with cold ones at %s\n",
 		resumed.Seconds(), leads.Seconds(), spread(waits))
+	c.must(errors.Join(leader.Start(), followers[1].Start()))
 }
 
 func timeEach(t testing.TB, count, atOnce int, do func(int) error) []time.Duration {
@@ -174,9 +237,13 @@ func (c *carrier) usage() (all local.Usage) {
 	return all
 }
 
-func rowBytes(node *local.Node) (bytes int64) {
+func rowFiles(node *local.Node) []string {
 	paths, _ := filepath.Glob(filepath.Join(strings.TrimSuffix(node.LogPath(), ".log"), "rows-*"))
-	for _, path := range paths {
+	return paths
+}
+
+func rowBytes(node *local.Node) (bytes int64) {
+	for _, path := range rowFiles(node) {
 		if info, err := os.Stat(path); err == nil {
 			bytes += info.Size()
 		}

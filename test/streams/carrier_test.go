@@ -22,6 +22,7 @@ type carrier struct {
 	testing.TB
 	*local.Cluster
 	padding string // Ends each name.
+	spared  int    // The first of some streams that the load leaves alone, or 0.
 
 	begun   atomic.Int64
 	entries []atomic.Uint32 // By stream, as acknowledged.
