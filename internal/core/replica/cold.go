@@ -112,14 +112,15 @@ func (r *router) setAside(w stretch, obstacle state.Obstacle, hasRoom bool) {
 		}
 		s.hasReady = s.hasReady || obstacle == state.Unloaded
 	}
-	switch aside.writes = append(aside.writes, w); {
+	if aside.writes = append(aside.writes, w); hasRoom {
+		aside.wanted = append(aside.wanted, s.unknown...)
+	}
+	switch {
 	case len(s.unknown) == 0:
 	case aside.openedAt < r.now:
 		r.rows.Finder.Await(w.user(), s.unknown, nil)
 	default:
-		if aside.fetches++; hasRoom {
-			aside.wanted = append(aside.wanted, s.unknown...)
-		}
+		aside.fetches++
 		r.rows.Finder.Await(w.user(), s.unknown, aside.fetched)
 	}
 }

@@ -1,6 +1,9 @@
 package state
 
-import "tideline/internal/core/base/prefetch"
+import (
+	"tideline/internal/core/base/prefetch"
+	"tideline/internal/core/base/slotindex"
+)
 
 // ahead is how far a planner has taken a number that each row of a table has, such as a stream's next offset. The number
 // only grows, so the greater of the planned and the applied one is the truth, and nothing need be undone when a plan is
@@ -12,7 +15,7 @@ type ahead[T any, N ~uint64] struct {
 	// These are for names that the table lacks, until it gives them a row.
 	older       *table[stream] // Nil if there is no older generation.
 	byOlderSlot cells[N]
-	newcomers   map[string]*N
+	newcomers   slotindex.Map[N]
 }
 
 // cells has a number for each slot. It is in pieces, each made when it is first needed, so that it never grows by a large copy.
@@ -58,7 +61,7 @@ type spot[T any, N ~uint64] struct {
 
 // follow begins afresh, and has the table tell it of each new row. A table has one follower, which is its latest planner's.
 func (a *ahead[T, N]) follow(added *func(key, int), lookUp func(key) (slot int, row T, exists bool)) {
-	*a = ahead[T, N]{lookUp: lookUp, newcomers: make(map[string]*N)}
+	*a = ahead[T, N]{lookUp: lookUp}
 	*added = a.arrive
 }
 
@@ -68,7 +71,7 @@ func (a *ahead[T, N]) find(name string) spot[T, N] {
 	if found.slot, found.row, found.exists = a.lookUp(found.key); found.exists {
 		planned = a.bySlot.peek(found.slot)
 	} else if planned = a.inOlder(found.key); planned == nil {
-		planned = a.newcomers[name]
+		planned = a.newcomers.Get(found.hash, name)
 	}
 	if planned != nil {
 		found.planned = *planned
@@ -91,25 +94,22 @@ func (a *ahead[T, N]) set(at spot[T, N], planned N) {
 	} else if cell := a.inOlder(at.key); cell != nil {
 		*cell = planned
 	} else {
-		a.newcomers[at.name] = new(planned)
+		a.newcomers.Put(at.hash, at.name, planned)
 	}
 }
 
 // arrive moves what is planned for a name to the row that it has just been given.
 func (a *ahead[T, N]) arrive(k key, slot int) {
-	planned := a.newcomers[k.name]
-	if planned != nil {
-		delete(a.newcomers, k.name)
-	} else {
-		planned = a.inOlder(k)
-	}
-	if planned != nil {
+	if planned, found := a.newcomers.Remove(k.hash, k.name); found {
+		*a.bySlot.at(slot) = planned
+	} else if planned := a.inOlder(k); planned != nil {
 		*a.bySlot.at(slot) = *planned
 	}
 }
 
 // forget must be called before a row is removed, since another will take its slot.
 func (a *ahead[T, N]) forget(name string) {
-	a.set(a.find(name), 0)
-	delete(a.newcomers, name)
+	at := a.find(name)
+	a.set(at, 0)
+	a.newcomers.Remove(at.hash, name)
 }

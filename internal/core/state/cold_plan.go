@@ -100,17 +100,17 @@ func namesOf(bundle *wire.AppendBundle, from, to int) iter.Seq2[string, string] 
 }
 
 func (c ColdPlan) obstacleTo(name string, hasRoom bool) Obstacle {
-	rows := c.state.Rows()
-	if name == "" || strings.HasPrefix(name, shelfMark) || rows.inMemory(keyOf(name)) {
+	rows, k := c.state.Rows(), keyOf(name)
+	if name == "" || strings.HasPrefix(name, shelfMark) || rows.inMemory(k) {
 		return NoObstacle
 	}
-	value, isFetched := rows.fetched.get(name)
+	value, isFetched := rows.fetched.get(k)
 	isPinned := rows.isPinned(name)
 	if !isFetched && rows.Cold.Generation > 0 && (isPinned || len(rows.Cold.Runs) == 0) {
 		// It has no row. A Placement must still know that once the first file has been adopted, or the topic deleted.
 		rows.Fetched(rows.Cold.Generation, name, nil)
 	}
-	mustArrive := hasRoom && c.offsets.newcomers[name] == nil
+	mustArrive := hasRoom && c.offsets.newcomers.Get(k.hash, name) == nil
 	switch {
 	case isPinned:
 	case mustArrive && c.isCrowded():
@@ -182,7 +182,7 @@ func (c ColdPlan) Load(names []string) { c.toLoad = append(c.toLoad, names...) }
 
 // Loads plans the loading of up to about maxBytes of the rows that writes are waiting for. It returns nil if there are none.
 func (c ColdPlan) Loads(maxBytes int) *wire.LoadRows {
-	var loaded []wire.LoadedRow
+	loaded := make([]wire.LoadedRow, 0, min(len(c.toLoad), backlogRows))
 	done := 0
 	for ; done < len(c.toLoad) && maxBytes > 0; done++ {
 		name := c.toLoad[done]
@@ -191,7 +191,7 @@ func (c ColdPlan) Loads(maxBytes int) *wire.LoadRows {
 			maxBytes -= loaded[len(loaded)-1].Size()
 		}
 	}
-	if c.toLoad = slices.Delete(c.toLoad, 0, done); loaded == nil {
+	if c.toLoad = slices.Delete(c.toLoad, 0, done); len(loaded) == 0 {
 		return nil
 	}
 	return &wire.LoadRows{Rows: loaded}
@@ -218,8 +218,8 @@ func (c ColdPlan) cellBeyondYoung(stream key) (planned *wire.Offset, head index.
 	var value encodedStream
 	if slot, inOlder, found := c.state.older.findSlot(stream); found {
 		planned, value = c.offsets.byOlderSlot.at(slot), inOlder
-	} else if planned = c.offsets.newcomers[stream.name]; planned != nil {
-		value, _ = c.state.fetched.get(stream.name)
+	} else if planned = c.offsets.newcomers.Get(stream.hash, stream.name); planned != nil {
+		value, _ = c.state.fetched.get(stream)
 	}
 	return planned, value.head()
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/base/slotindex"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
@@ -25,37 +26,37 @@ func (s *State) Rows() Rows { return Rows{s} }
 
 // fetchedRows is the results of searches of the files, with nil for a name that they lack. A search is for a name that was not in memory
 // when it was asked for. Any later change is in memory for the rest of that generation and all of the next, so its result lasts as long.
-type fetchedRows struct{ newer, older map[string]encodedStream }
+type fetchedRows struct{ newer, older slotindex.Map[encodedStream] }
 
-func (f *fetchedRows) get(name string) (value encodedStream, found bool) {
-	if value, found = f.newer[name]; !found {
-		value, found = f.older[name]
+func (f *fetchedRows) get(k key) (_ encodedStream, found bool) {
+	value := f.newer.Get(k.hash, k.name)
+	if value == nil {
+		if value = f.older.Get(k.hash, k.name); value == nil {
+			return nil, false
+		}
 	}
-	return value, found
+	return *value, true
 }
 
 func (f *fetchedRows) age() {
-	clear(f.older)
+	f.older.Clear()
 	f.newer, f.older = f.older, f.newer
 }
 
 // Fetched takes the result of a search that was asked for in a generation. It drops one that may be out of date.
 func (r Rows) Fetched(generation uint64, name string, value []byte) {
-	if r.fetched.newer == nil {
-		r.fetched = fetchedRows{make(map[string]encodedStream), make(map[string]encodedStream)}
-	}
 	switch r.Cold.Generation {
 	case generation:
-		r.fetched.newer[name] = value
+		r.fetched.newer.Put(slotindex.Of(name), name, value)
 	case generation + 1:
-		r.fetched.older[name] = value
+		r.fetched.older.Put(slotindex.Of(name), name, value)
 	}
 }
 
 // AgeFetched forgets the older half of what has been fetched if the newer has so many rows, and reports whether it did.
 // It must not be called during a Placement.
 func (r Rows) AgeFetched(rows int) bool {
-	isFull := len(r.fetched.newer) >= rows
+	isFull := r.fetched.newer.Len() >= rows
 	if isFull {
 		r.fetched.age()
 	}
@@ -94,7 +95,7 @@ func (r Rows) knows(k key) bool {
 	if r.inMemory(k) || k.name == "" {
 		return true
 	}
-	_, isFetched := r.fetched.get(k.name)
+	_, isFetched := r.fetched.get(k)
 	return isFetched || r.isPinned(k.name)
 }
 
@@ -106,7 +107,7 @@ func (r Rows) beyondYoung(k key) encodedStream {
 	if value := r.inOlder(k); value != nil {
 		return value
 	}
-	value, isFetched := r.fetched.get(k.name)
+	value, isFetched := r.fetched.get(k)
 	assert.That(isFetched || len(r.Cold.Runs) == 0 || k.name == "" || r.isPinned(k.name), "a row that may be cold is never taken to be absent")
 	return value
 }
@@ -143,15 +144,17 @@ func (r Rows) YoungBytes() int {
 }
 
 func (r Rows) load(command *wire.LoadRows) {
-	for _, row := range command.Rows {
+	for i, row := range command.Rows {
+		if i%PrefetchGroup == 0 {
+			r.prefetchLoaded(command.Rows[i:min(i+PrefetchGroup, len(command.Rows))])
+		}
 		if id, isClient := strings.CutPrefix(row.Name, shelfMark); isClient {
 			r.unshelve(id, row.Value)
 			continue
 		}
 		k := keyOf(row.Name)
 		assert.That(!r.inMemory(k), "only a cold row is loaded")
-		r.streams.decodeValue(row.Value, &r.streams.scratch.value)
-		r.surplusPointers += surplusPointers(&r.streams.scratch.value.Tree)
+		r.surplusPointers += max(encodedStream(row.Value).head().Loose-rowPointers, 0)
 		r.streams.addEncoded(k, row.Value)
 	}
 }

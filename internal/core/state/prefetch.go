@@ -95,7 +95,7 @@ func (s *State) prefetchRows(keys *rowKeys, rows wire.Rows, names string, bytes 
 	keys.clients.askForRows(&s.clients)
 	keys.streams.askForRows(&s.streams)
 	keys.clients.askForContents(&s.clients, bytesToRead)
-	if keys.streams.askForContents(&s.streams, bytes); s.older.used > 0 {
+	if keys.streams.askForContents(&s.streams, bytes); s.Cold.Generation > 0 {
 		s.prefetchOlder(&keys.streams)
 	}
 	return names
@@ -155,9 +155,17 @@ func (s *State) prefetchNames(names []string) {
 	for _, name := range names {
 		streams.add(&s.streams, name)
 	}
-	if streams.finish(&s.streams, quietRowBytes); s.older.used > 0 {
+	if streams.finish(&s.streams, quietRowBytes); s.Cold.Generation > 0 {
 		s.prefetchOlder(streams)
 	}
+}
+
+func (r Rows) prefetchLoaded(rows []wire.LoadedRow) {
+	var names [PrefetchGroup]string
+	for i := range rows {
+		names[i] = rows[i].Name
+	}
+	r.prefetchNames(names[:len(rows)])
 }
 
 // prefetchOlder follows the last step for some streams, and prepares for those that are not young.
@@ -169,9 +177,13 @@ func (s *State) prefetchOlder(young *prefetcher[stream]) {
 			older.keys[older.count] = k
 			older.count++
 			s.older.slots.Prefetch(k.hash)
+			s.fetched.newer.Prefetch(k.hash)
+			s.fetched.older.Prefetch(k.hash)
 		}
 	}
-	older.finish(&s.older, bytesToRead)
+	if s.older.used > 0 {
+		older.finish(&s.older, bytesToRead)
+	}
 }
 
 // scratch is too large to clear for each use.

@@ -124,11 +124,12 @@ func (c ColdPlan) rowToLoad(name string) encodedStream {
 	rows := c.state.Rows()
 	id, isClient := strings.CutPrefix(name, shelfMark)
 	if !isClient {
-		value, _ := rows.fetched.get(name)
-		if value == nil || c.offsets.newcomers[name] != nil || rows.inMemory(keyOf(name)) {
+		k := keyOf(name)
+		value, _ := rows.fetched.get(k)
+		if value == nil || c.offsets.newcomers.Get(k.hash, name) != nil || rows.inMemory(k) {
 			return nil
 		}
-		c.offsets.newcomers[name] = new(wire.Offset)
+		c.offsets.newcomers.Put(k.hash, name, 0)
 		return value
 	}
 	if c.moving[id] || !rows.MayBeShelved(id) || !rows.Knows(name) || c.sharedBytesLeft(usage{}) < 0 {

@@ -137,7 +137,7 @@ func TestPlansApplyAndSurviveASnapshot(t *testing.T) {
 		for len(p.inFlight) > 0 {
 			p.commit()
 		}
-		if held := len(p.planner.offsets.newcomers) + len(p.planner.sequences.newcomers) + len(p.planner.retiring); held != 0 {
+		if held := p.planner.offsets.newcomers.Len() + p.planner.sequences.newcomers.Len() + len(p.planner.retiring); held != 0 {
 			t.Fatalf("with nothing in flight the planner still holds %d names", held)
 		}
 		joined, err := Decode(encoded)

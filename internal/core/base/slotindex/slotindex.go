@@ -88,22 +88,31 @@ func (x *Index) Prefetch(hash Hash) {
 }
 
 // Add files a slot that is not in the index.
-func (x *Index) Add(hash Hash, slot int) {
-	s := x.shardOf(hash)
+func (x *Index) Add(hash Hash, slot int) { x.shardOf(hash).add(newEntry(hash, slot)) }
+
+func (s *shard) add(e entry) {
 	if !s.hasRoomFor(s.count + 1) {
 		s.grow()
 	}
-	s.place(newEntry(hash, slot))
+	s.place(e)
 	s.count++
 }
 
 // Remove takes out a slot that is in the index.
 func (x *Index) Remove(hash Hash, slot int) {
-	s, removed := x.shardOf(hash), newEntry(hash, slot)
-	at := s.home(removed)
-	for s.entries[at] != removed {
+	s := x.shardOf(hash)
+	s.vacate(s.placeOf(newEntry(hash, slot)))
+}
+
+func (s *shard) placeOf(e entry) int {
+	at := s.home(e)
+	for s.entries[at] != e {
 		at = s.after(at)
 	}
+	return at
+}
+
+func (s *shard) vacate(at int) {
 	s.entries[at] = 0
 	s.count--
 	// A search stops at a vacancy, so the entries that follow this one must be placed again.

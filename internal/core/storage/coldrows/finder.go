@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/base/slotindex"
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/rowfile"
 	"tideline/internal/core/storage/store"
@@ -24,7 +25,7 @@ type Finder struct {
 	shelf    *shelf
 	borrower borrower
 
-	byName  map[string]*search
+	byName  slotindex.Map[*search]
 	lines   []*line // Users take turns.
 	running int
 	stalled []*search
@@ -65,7 +66,7 @@ type waiter struct {
 }
 
 func newFinder(s *shelf) *Finder {
-	return &Finder{shared: s.shared, shelf: s, borrower: newBorrower(s.shared), byName: make(map[string]*search)}
+	return &Finder{shared: s.shared, shelf: s, borrower: newBorrower(s.shared)}
 }
 
 // Await has the state told about some streams that it does not know. It may forget them again before long, so the caller must then ask
@@ -76,11 +77,7 @@ func (f *Finder) Await(user string, names []string, then func(ok bool)) {
 		if f.State.Knows(name) { // The files may have an older row than memory has.
 			continue
 		}
-		s := f.byName[name]
-		if s == nil {
-			s = f.openSearch(user)
-			s.names, f.byName[name] = append(s.names, name), s
-		}
+		s := f.searchFor(user, name)
 		if last := len(s.waiters) - 1; then != nil && (last < 0 || s.waiters[last] != w) {
 			s.waiters = append(s.waiters, w)
 			w.searches++
@@ -100,6 +97,17 @@ func (f *Finder) ForgetOld() {
 		f.waiting, f.earlier, f.forgotAt, f.forgetAt = 0, f.earlier+f.waiting, f.now, f.now+fetchedGrace
 		f.forgettings++
 	}
+}
+
+func (f *Finder) searchFor(user, name string) *search {
+	hash := slotindex.Of(name)
+	if running := f.byName.Get(hash, name); running != nil {
+		return *running
+	}
+	s := f.openSearch(user)
+	s.names = append(s.names, name)
+	f.byName.Put(hash, name, s)
+	return s
 }
 
 func (f *Finder) openSearch(user string) *search {
@@ -205,7 +213,7 @@ func (f *Finder) start(s *search) {
 
 func (f *Finder) finish(s *search, ok bool) {
 	for _, name := range s.names {
-		delete(f.byName, name)
+		f.byName.Remove(slotindex.Of(name), name)
 	}
 	for _, w := range s.waiters {
 		w.failed = w.failed || !ok
