@@ -45,7 +45,7 @@ type ReplicaStatus struct {
 	DiskFull     bool
 	Formatting   bool   // It will write out more empty segments while the log is idle, to make appends faster.
 	Unconfirmed  uint64 // How often the cluster has resumed without proof that no disk was rolled back.
-	UsersDigest  uint32 // The same on nodes that have the same file of users. Zero without security.
+	UsersDigest  uint32 // The same on nodes that have the same users. Zero without security.
 
 	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both unnoticed.
 	NoMemoryMark       bool // It has nowhere to keep one, so each of its restarts counts as a reboot.

@@ -38,12 +38,9 @@ func (c credentials) or(other credentials) credentials {
 func (c credentials) read(password string) (loaded socket.Credentials, err error) {
 	loaded.User, loaded.Password = c.user, password
 	if c.passwordFile != "" {
-		text, err := os.ReadFile(c.passwordFile)
-		if err != nil {
-			// The path is left out, in case it is the password itself.
-			return loaded, usageErrorf("cannot read the password file: %v", errors.Unwrap(err))
+		if loaded.Password, err = readSecret(c.passwordFile, "password"); err != nil {
+			return loaded, err
 		}
-		loaded.Password = strings.TrimRight(string(text), "\r\n")
 	}
 	if c.authority != "" {
 		if loaded.TLS, err = security.Trusting(c.authority); err != nil {
@@ -51,4 +48,17 @@ func (c credentials) read(password string) (loaded socket.Credentials, err error
 		}
 	}
 	return loaded, nil
+}
+
+func readSecret(path, kind string) (string, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		// The path is left out, in case it is the secret itself.
+		return "", usageErrorf("cannot read the %s file: %v", kind, errors.Unwrap(err))
+	}
+	secret := strings.TrimRight(string(text), "\r\n")
+	if secret == "" {
+		return "", usageErrorf("the %s file is empty", kind)
+	}
+	return secret, nil
 }

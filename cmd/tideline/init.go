@@ -232,8 +232,8 @@ and its admin.password has every right. Neither belongs on the hosts.
      tideline status --addr %[4]s
    'tideline context add' saves those four under a name.
 
-4. Give each service a user of its own, and copy users.toml to the hosts again:
-     tideline user add billing --file %[2]s/users.toml --append invoices. --read orders.
+4. Give each service a user of its own:
+     tideline user add billing --addr %[4]s --append invoices. --read orders. > billing.password
 
 %[6]s
 `, common.Cluster, dir, placing, common.Members[0].Addr, home, s.explainAnchors())

@@ -2,166 +2,167 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"maps"
-	"slices"
 	"strings"
-	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"tideline/client"
 	"tideline/internal/core/access"
+	"tideline/internal/core/wire"
 	"tideline/internal/server/security"
 )
 
-// userCommand edits a file of users. It never talks to a cluster.
-type userCommand struct {
-	path        string
-	rights      access.Rights
-	newPassword bool
-}
-
 func newUserCommand() *cobra.Command {
-	var u userCommand
 	command := &cobra.Command{
 		Use:   "user",
 		Short: "Add, change, remove or list users",
-		Long: `Edit a file of users. Copy it to every replica and relay afterwards: each takes it in within seconds, and ends
-the connections of users who have changed. 'tideline status --relays' shows any whose users differ.
+		Long: `Add, change, remove or list the users of a running cluster, as an admin. They live in its log, so a change reaches
+every node, and ends the connections of a user whose password or rights have changed.
 
-A right covers the names that begin with one of its prefixes, and '*' covers everything. A password is always drawn
-at random and printed once, alone on standard output. The file keeps only its hashes.`,
+A right covers the names that begin with one of its prefixes. '*' covers everything, and '=orders' that one topic, stream
+or group. A password is drawn at random and printed once, alone on standard output. The cluster keeps only its hashes.`,
 		Example: "  tideline user add billing --append invoices. > billing.password\n  tideline user list",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			return usageErrorf("say what to do: add, change, remove or list")
 		},
 	}
-	command.PersistentFlags().StringVar(&u.path, "file", "tideline-setup/users.toml", "the file of users")
-	add := u.withRights(&cobra.Command{
-		Use: "add NAME", Short: "Add a user, and print the password", Args: cobra.ExactArgs(1), RunE: u.add,
+	command.AddCommand(newAddUserCommand(), newChangeUserCommand(), newRemoveUserCommand(), newListUsersCommand())
+	return command
+}
+
+func newAddUserCommand() *cobra.Command {
+	var flags userFlags
+	var file string
+	command := &cobra.Command{
+		Use: "add NAME", Short: "Add a user, and print the password", Args: cobra.ExactArgs(1),
 		Example: "  tideline user add billing --append invoices. --read orders.,invoices. --groups billing > billing.password",
-	})
-	change := u.withRights(&cobra.Command{
-		Use: "change NAME", Short: "Replace the rights that are given, or the password", Args: cobra.ExactArgs(1),
-		RunE: u.change, Example: "  tideline user change billing --read '*' --groups ''\n" +
-			"  tideline user change billing --new-password > billing.password",
-	})
-	// Shuts out whoever has the old password. Off, so that a change of rights does not lock the user's clients out. Use it
-	// after a leak. No gain to measure. No journal entry covers it.
-	change.Flags().BoolVar(&u.newPassword, "new-password", false, "draw a new password, and print it")
-	command.AddCommand(add, change, &cobra.Command{
-		Use: "remove NAME", Short: "Remove a user", Args: cobra.ExactArgs(1), RunE: u.remove,
-		Example: "  tideline user remove billing",
-	}, &cobra.Command{
-		Use: "list", Short: "List the users and their rights", Args: cobra.NoArgs, RunE: u.list,
-		Example: "  tideline user list --file /etc/tideline/users.toml",
-	})
-	return command
-}
-
-// byFlag names each right.
-func byFlag(rights *access.Rights) map[string]*access.Prefixes {
-	return map[string]*access.Prefixes{
-		"read": &rights.Read, "append": &rights.Append, "admin": &rights.Admin, "groups": &rights.Groups,
+		RunE: func(command *cobra.Command, names []string) error {
+			flags.drawsPassword = !flags.noPassword && !command.Flags().Changed("new-password-file")
+			change, err := flags.change(command)
+			if err != nil {
+				return err
+			}
+			user := client.User{Name: names[0]}
+			if change(&user); command.Flags().Changed("file") {
+				return addFirstUser(command, &flags, file, user)
+			}
+			return flags.save(command, func(log *client.Client) (client.User, error) { return log.AddUser(command.Context(), user) })
+		},
 	}
-}
-
-func (u *userCommand) withRights(command *cobra.Command) *cobra.Command {
-	for flag, help := range map[string]string{
-		"read":   "prefixes of the streams that the user may read",
-		"append": "prefixes of the streams that the user may append to",
-		"admin":  "prefixes of the topics that the user may administer; '*' is the cluster too",
-		"groups": "prefixes of the Kafka consumer groups that the user may use",
-	} {
-		command.Flags().StringSliceVar((*[]string)(byFlag(&u.rights)[flag]), flag, nil, help)
+	flags.addTo(command)
+	command.Flags().StringVar(&file, "file", "", "add it to this file of first users, which a cluster reads only when it is new")
+	for _, other := range []string{"no-password", "append-rate", "read-rate", "addr"} {
+		command.MarkFlagsMutuallyExclusive("file", other)
 	}
 	return command
 }
 
-func (u *userCommand) add(command *cobra.Command, names []string) error {
-	accounts, err := security.LoadAccounts(u.path)
-	if errors.Is(err, fs.ErrNotExist) && command.Flags().Changed("file") {
+func addFirstUser(command *cobra.Command, flags *userFlags, path string, user client.User) error {
+	accounts, err := security.LoadAccounts(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		accounts, err = security.Accounts{}, nil
 	}
-	if err != nil {
+	if _, exists := accounts[user.Name]; exists || err != nil {
+		return cmp.Or(err, usageErrorf("%s has a user %q", path, user.Name))
+	}
+	account := security.Account{Rights: access.Rights{Read: user.Read, Append: user.Append, Admin: user.Admin, Groups: user.Groups}}
+	if err := account.SetPassword(user.NewPassword); err != nil {
 		return err
 	}
-	if _, exists := accounts[names[0]]; exists {
-		return usageErrorf("user %q exists: see 'tideline user change'", names[0])
-	}
-	u.newPassword = true
-	return u.update(command, accounts, names[0])
-}
-
-func (u *userCommand) change(command *cobra.Command, names []string) error {
-	accounts, err := u.loadWith(names[0])
-	if err != nil {
+	accounts[user.Name] = account
+	if err := accounts.Save(path); err != nil {
 		return err
 	}
-	return u.update(command, accounts, names[0])
+	fmt.Fprintln(command.ErrOrStderr(), "Only a cluster that has yet to start gets this user. To add one to a running cluster, leave out --file.")
+	return flags.print(command, user)
 }
 
-func (u *userCommand) remove(command *cobra.Command, names []string) error {
-	accounts, err := u.loadWith(names[0])
-	if err != nil {
-		return err
+func newChangeUserCommand() *cobra.Command {
+	var flags userFlags
+	command := &cobra.Command{
+		Use: "change NAME", Short: "Replace the rights or limits that are given, or the password", Args: cobra.ExactArgs(1),
+		Example: "  tideline user change billing --read '*' --groups '' --append-rate 10MB\n" +
+			"  tideline user change billing --new-password > billing.password",
+		RunE: func(command *cobra.Command, names []string) error {
+			change, err := flags.change(command)
+			if err != nil {
+				return err
+			}
+			return flags.save(command, func(log *client.Client) (client.User, error) {
+				return log.ChangeUser(command.Context(), names[0], change)
+			})
+		},
 	}
-	delete(accounts, names[0])
-	return u.save(command, accounts)
+	flags.addTo(command)
+	// Shuts out whoever has the old password. Off, so that a change of rights does not lock the user's clients out. Use it
+	// after a leak. No gain to measure. See journal/users-in-the-log.md.
+	command.Flags().BoolVar(&flags.drawsPassword, "new-password", false, "draw a new password, and print it")
+	command.MarkFlagsMutuallyExclusive("new-password", "new-password-file", "no-password")
+	command.MarkFlagsOneRequired("read", "append", "admin", "groups", "append-rate", "read-rate", "new-password", "new-password-file", "no-password")
+	return command
 }
 
-func (u *userCommand) loadWith(name string) (security.Accounts, error) {
-	accounts, err := security.LoadAccounts(u.path)
-	if _, exists := accounts[name]; err == nil && !exists {
-		err = usageErrorf("%s has no user %q", u.path, name)
+func newRemoveUserCommand() *cobra.Command {
+	var cluster connection
+	var asJSON bool
+	command := &cobra.Command{
+		Use: "remove NAME", Short: "Remove a user, and end its connections", Args: cobra.ExactArgs(1),
+		Example: "  tideline user remove billing",
+		RunE: func(command *cobra.Command, names []string) error {
+			return cluster.with(func(log *client.Client) error {
+				if err := log.RemoveUser(command.Context(), names[0]); err != nil {
+					return err
+				}
+				awaitSameUsers(command, log)
+				return printResult(command, asJSON, map[string]any{"name": names[0], "removed": true}, "it is removed")
+			})
+		},
 	}
-	return accounts, err
+	cluster.addFlags(command, "how long to wait for the change")
+	command.Flags().BoolVar(&asJSON, "json", false, "print the result as a JSON object")
+	return command
 }
 
-func (u *userCommand) update(command *cobra.Command, accounts security.Accounts, name string) (err error) {
-	account, password := accounts[name], ""
-	for flag, prefixes := range byFlag(&account.Rights) {
-		if command.Flags().Changed(flag) {
-			*prefixes = *byFlag(&u.rights)[flag]
+func newListUsersCommand() *cobra.Command {
+	command := listing[client.User]{
+		noun: "list", heading: "USER\tPASSWORD\tREAD\tAPPEND\tADMIN\tGROUPS\tREAD RATE\tAPPEND RATE", all: (*client.Client).Users, one: (*client.Client).User,
+		row: func(user client.User) string {
+			cells := []string{user.Name, map[bool]string{true: "yes", false: "no"}[user.HasPassword]}
+			for _, prefixes := range [][]string{user.Read, user.Append, user.Admin, user.Groups} {
+				cells = append(cells, cmp.Or(strings.Join(prefixes, ","), "-"))
+			}
+			return strings.Join(append(cells, cmp.Or(byteRate(user.ReadRate).String(), "-"), cmp.Or(byteRate(user.AppendRate).String(), "-")), "\t")
+		},
+	}.command("List the users with their rights and limits, or show one")
+	command.Example = "  tideline user list\n  tideline user list billing --json"
+	return command
+}
+
+// awaitSameUsers waits a little for the nodes that answer to have the leader's users, and names those that may not.
+func awaitSameUsers(command *cobra.Command, log *client.Client) {
+	ctx, cancel := context.WithTimeout(command.Context(), 3*time.Second)
+	defer cancel()
+	var unsure []int
+	for isWaiting := true; isWaiting; time.Sleep(10 * time.Millisecond) {
+		status, err := log.Status(ctx)
+		if err != nil || ctx.Err() != nil {
+			break // An admin who has changed its own password can no longer ask.
+		}
+		unsure, isWaiting = nil, false
+		for _, node := range status.Nodes {
+			differs := node.Status != nil && node.Status.UsersDigest != modelOf(status).Status.UsersDigest
+			if differs || node.Status == nil && !wire.NodeID(node.ID).IsRelay() {
+				unsure, isWaiting = append(unsure, node.ID), isWaiting || differs
+			}
 		}
 	}
-	if u.newPassword {
-		if password, err = account.NewPassword(); err != nil {
-			return err
-		}
+	if len(unsure) > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "The change is saved. Nodes %v have not confirmed it, and take it in once they hear from the cluster.\n", unsure)
 	}
-	accounts[name] = account
-	if err = u.save(command, accounts); err == nil && u.newPassword {
-		_, err = fmt.Fprintln(command.OutOrStdout(), password)
-	}
-	return err
-}
-
-func (u *userCommand) save(command *cobra.Command, accounts security.Accounts) error {
-	if err := accounts.Save(u.path); err != nil {
-		return err
-	}
-	_, err := fmt.Fprintf(command.ErrOrStderr(), "Now copy %s to every replica and relay. 'tideline status --relays' shows any that differs.\n", u.path)
-	return err
-}
-
-func (u *userCommand) list(command *cobra.Command, _ []string) error {
-	accounts, err := security.LoadAccounts(u.path)
-	if err != nil {
-		return err
-	}
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-	io.WriteString(table, "USER\tREAD\tAPPEND\tADMIN\tGROUPS\n")
-	for _, name := range slices.Sorted(maps.Keys(accounts)) {
-		account, cells := accounts[name], []string{name}
-		for _, prefixes := range []access.Prefixes{account.Read, account.Append, account.Admin, account.Groups} {
-			cells = append(cells, cmp.Or(strings.Join(prefixes, ","), "-"))
-		}
-		fmt.Fprintln(table, strings.Join(cells, "\t"))
-	}
-	return table.Flush()
 }

@@ -97,6 +97,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	}
 	w.checkAnswers(n, effects)
 	w.checkBacklog(n)
+	defer checkUsers(w, n, before, effects) // Once the ledger has heard of this round's commits.
 	w.checkFetches(n, before, events, effects)
 	if w.relays.Has(m.Place) {
 		w.checkRelay(n, before, events, effects)

@@ -76,6 +76,7 @@ type node struct {
 	fading     fading
 	service    service
 	answers    answers
+	users      replica.KnownUsers
 	troubledAt time.Duration // When it was last seen unfit to stand for election.
 	relayRun
 	harms
@@ -145,6 +146,9 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	if p.Transactions && p.KafkaClients > 0 {
 		w.transactions = w.kafka.StartTransactions()
 	}
+	if p.Admins {
+		w.traffic.StartAdmins()
+	}
 	if p.Workers {
 		w.workers = w.traffic.StartWorkers()
 	}
@@ -205,6 +209,9 @@ func (w *world) addMachineFor(id wire.NodeID, where place.Place) *node {
 	}
 	if config.Self = memberAt(place.Of(id)); where > place.FirstRelay && where < place.FirstRelay+3 && !w.plan.Unpinned {
 		config.Follow = config.Node - 1
+	}
+	if w.plan.Admins {
+		config.FirstUsers = traffic.FirstUsers()
 	}
 	config.Zone = zoneOf(id, w.plan.Zones)
 	n := &node{Machine: w.site.New(where, config), asked: map[request]question{}, credits: credits{}}

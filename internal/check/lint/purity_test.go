@@ -15,7 +15,7 @@ import (
 
 // pureImports are the only outside packages that pure code may import. impureUse narrows some of them.
 var pureImports = []string{
-	"bytes", "cmp", "container/heap", "container/list", "crypto/hmac", "crypto/sha256",
+	"bytes", "cmp", "container/heap", "container/list", "crypto/hmac", "crypto/sha256", "crypto/sha512", "hash",
 	"encoding/binary", "encoding/hex", "errors", "fmt",
 	"hash/crc32", "hash/fnv", "iter", "maps", "math", "math/bits", "math/rand/v2", "regexp", "regexp/syntax", "slices", "sort", "strconv",
 	"strings", "time", "unicode", "unicode/utf8", "unicode/utf16",

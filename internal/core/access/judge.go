@@ -27,7 +27,9 @@ func (r *Rights) Judge(user string, message wire.Message) *wire.Result {
 			id, lacking = request.ID, "administer the cluster"
 		}
 	case *wire.CatalogRequest:
-		if request.Group != "" && !r.Groups.Cover(request.Group) {
+		if request.ListUsers && !r.Admin.CoverEverything() {
+			id, lacking = request.ID, "administer the cluster"
+		} else if request.Group != "" && !r.Groups.Cover(request.Group) {
 			id, lacking = request.ID, fmt.Sprintf("use group %q", request.Group)
 		} else {
 			id, lacking = request.ID, r.lacksToUseCursors(request.Cursors...)
@@ -43,7 +45,7 @@ func (r *Rights) Judge(user string, message wire.Message) *wire.Result {
 
 func (r *Rights) lacksToRead(request *wire.ReadRequest) string {
 	switch prefix := request.Filter.Prefix; {
-	case len(request.Streams) > 0 || r.Read.Cover(prefix):
+	case len(request.Streams) > 0 || r.Read.coverAllFrom(prefix):
 	case prefix == "":
 		return "read everything: name the streams to read"
 	default:
@@ -90,6 +92,13 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 		}
 	case *wire.CursorRequest:
 		return r.lacksToUseCursors(request.Names()...)
+	case *wire.UsersRequest:
+		if !r.Admin.CoverEverything() {
+			return "administer the cluster"
+		}
+		if request.Change.Imports != 0 {
+			return "speak for a replica's file of users"
+		}
 	case *wire.HandoverRequest, *wire.MemberRequest, *wire.GiveUpRequest:
 		if !r.Admin.CoverEverything() {
 			return "administer the cluster"

@@ -17,13 +17,23 @@ import (
 // that, since it is what a forgotten variable turns into.
 const Everything = "*"
 
+// Exactly, before a name, covers only that stream or group, with the partitions of such a topic or the shards of such a cursor.
+const Exactly = "="
+
 // Prefixes are the names that one right covers.
 type Prefixes []string
 
 // Cover reports whether the right extends to the name.
-func (p Prefixes) Cover(name string) bool {
+func (p Prefixes) Cover(name string) bool { return p.cover(name, true) }
+
+// coverAllFrom reports whether it extends to every name that begins in this way.
+func (p Prefixes) coverAllFrom(start string) bool { return p.cover(start, false) }
+
+func (p Prefixes) cover(name string, isWhole bool) bool {
 	for _, prefix := range p {
-		if prefix == Everything || strings.HasPrefix(name, prefix) {
+		prefix, isExact := strings.CutPrefix(prefix, Exactly)
+		rest, begins := strings.CutPrefix(name, prefix)
+		if prefix == Everything || begins && (!isExact || isWhole && rest == "" || strings.HasPrefix(rest, wire.PartitionMark)) {
 			return true
 		}
 	}
@@ -51,10 +61,14 @@ func All() Rights {
 
 // Check says what is wrong with the prefixes, if anything.
 func (r *Rights) Check() error {
-	for _, prefix := range slices.Concat(r.Read, r.Append, r.Admin, r.Groups) {
-		if wire.CheckName(prefix) != nil || prefix != Everything && strings.Contains(prefix, Everything) {
-			return fmt.Errorf(`%q is not a prefix: write how the names begin, as in "orders.", or "*" alone for everything`,
-				prefix)
+	all := slices.Concat(r.Read, r.Append, r.Admin, r.Groups)
+	if len(all) > maxPrefixes {
+		return fmt.Errorf("a user's rights have at most %d prefixes", maxPrefixes)
+	}
+	for _, prefix := range all {
+		if wire.CheckName(strings.TrimPrefix(prefix, Exactly)) != nil || prefix != Everything && strings.Contains(prefix, Everything) {
+			return fmt.Errorf(`%.300q is not a prefix: write how the names begin, as in "orders.", or "=orders" for one name, `+
+				`or "*" alone for everything`, prefix)
 		}
 	}
 	return nil
@@ -70,6 +84,12 @@ func (r *Rights) Visible() []string {
 	visible := append(Prefixes{}, slices.Concat(r.Read, r.Append, r.Admin)...)
 	if visible.CoverEverything() {
 		return nil
+	}
+	for i, prefix := range visible {
+		if name, isExact := strings.CutPrefix(prefix, Exactly); isExact {
+			visible[i] = name + wire.EndOfName
+			visible = append(visible, name+wire.PartitionMark)
+		}
 	}
 	return visible
 }

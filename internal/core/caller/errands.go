@@ -42,6 +42,8 @@ func (c *Caller) copyErrand(call *Call) wire.Write {
 		return new(*request)
 	case *wire.CursorRequest:
 		return new(*request)
+	case *wire.UsersRequest:
+		return new(*request)
 	case *wire.GiveUpRequest:
 		return new(*request)
 	case *wire.MemberRequest:

@@ -100,7 +100,10 @@ func (b *catalogBuilder) step() (work int, reply wire.Message) {
 		}
 		work = b.describeGroup()
 	}
-	return work + b.describeCursors() + b.describeCluster(), b.catalog
+	if b.request.ListUsers {
+		b.catalog.Users = b.state.Users.WithoutKeys()
+	}
+	return work + len(b.catalog.Users.All) + b.describeCursors() + b.describeCluster(), b.catalog
 }
 
 func (b *catalogBuilder) describeTopic() (work int) {

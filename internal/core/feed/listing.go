@@ -48,9 +48,16 @@ func newListing(request *wire.CatalogRequest) *listing {
 	return l
 }
 
+func (l *listing) prefix() string { return strings.TrimSuffix(l.prefixes[0], wire.EndOfName) }
+
 func (l *listing) take(page *state.Page) {
 	switch l.isAsking = false; {
 	case page == nil:
+	case l.prefix() != l.prefixes[0]:
+		isThere := len(page.Streams) > 0 && page.Streams[0].Name == l.prefix()
+		if l.prefixes = l.prefixes[1:]; isThere {
+			l.found = page.Streams[:1]
+		}
 	case len(page.Streams) > stepStreams:
 		l.found, l.from = page.Streams[:stepStreams], page.Streams[stepStreams].Name
 	default:
@@ -67,7 +74,7 @@ func (l *listing) nextName() string {
 	case len(l.found) > 0:
 		return l.found[0].Name
 	case len(l.prefixes) > 0:
-		return max(l.from, l.prefixes[0])
+		return max(l.from, l.prefix())
 	}
 	return ""
 }
@@ -82,7 +89,7 @@ func (b *catalogBuilder) listStream() (work int, reply wire.Message) {
 	}
 	if len(l.found) == 0 {
 		l.isAsking = true
-		if b.Rows.List(b.user, l.prefixes[0], l.from, stepStreams, l.take); l.isAsking {
+		if b.Rows.List(b.user, l.prefix(), l.from, stepStreams, l.take); l.isAsking {
 			b.query.fetch, reply = func(then func(bool)) { l.then = then }, awaitsRows
 		}
 		return 2 * stepStreams, reply

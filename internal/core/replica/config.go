@@ -45,6 +45,10 @@ type Config struct {
 	Secret string
 	// ProofKeyGeneration is raised to replace that key. See raft/witness.go.
 	ProofKeyGeneration uint32
+	// FirstUsers are those of the node's file, in the order of their names, or nil without security. A leader puts them in a log
+	// that has none, and again whenever UsersGeneration has been raised.
+	FirstUsers      []*wire.User
+	UsersGeneration uint32
 	// DrivesFanout says that the driver runs the fan-out stage (NewFanout), as the host and the simulator do, so that readers
 	// delay no acknowledgement. Otherwise Flush runs it, which suits a driver with one thread. See journal/fanout-stage.md.
 	DrivesFanout bool

@@ -47,6 +47,8 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 		decision = r.writes.planner.Cursors(request, r.now, hasRoom)
 	case *wire.TxnRequest:
 		decision = r.writes.planner.Txns().Decide(request, hasRoom)
+	case *wire.UsersRequest:
+		decision = decideUsers(r, request, hasRoom, frameBytes)
 	case *wire.MemberRequest:
 		decision = r.changeMembers(request)
 	case *wire.GiveUpRequest:
@@ -82,6 +84,11 @@ func (r *router) reserveAdmits(change *wire.ChangeGroup, frameBytes int) bool {
 	if len(change.Roster) > 0 {
 		limit = r.config.Limits.SegmentBytes * 7 / 8
 	}
+	return r.fitsOpenSegment(change, frameBytes, limit)
+}
+
+// fitsOpenSegment reports whether a command would end within so many bytes of the current segment's start.
+func (r *router) fitsOpenSegment(change wire.Command, frameBytes, limit int) bool {
 	end := r.node.Log().Last().End
 	fits := int(end.Within())+frameBytes+wire.EstimateSize(change) <= limit
 	return fits && r.store.HasRoom(end) && !r.node.Space.OutgrowsFiles()

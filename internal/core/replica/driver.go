@@ -113,6 +113,8 @@ type Effects struct {
 	Spent []*wire.UserBundle
 	// Members, with the relays, is not nil when either have changed, and in the first Effects of a replica that knows any.
 	Members []wire.Member
+	// Users is not nil when they have changed. Sessions must be judged by them before any of these replies leaves.
+	Users *KnownUsers
 	// Relays, if it is not nil, should be kept for the next run's Config. Nothing need wait for that.
 	Relays []wire.RelaySeen
 	// Anchor should be saved soon if it has changed, though nothing need wait for that. With Halt it is the last.

@@ -50,6 +50,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	}
 	r := &Replica{parts: parts{config: config, state: state.New(wire.Membership{})}, sessions: make(map[Connection]*session)}
 	r.router, r.diskShare = router{parts: &r.parts, owner: r}, diskShare{parts: &r.parts}
+	r.users.parts = &r.parts
 	if config.Cluster.IsRehearsal() {
 		r.jobs.ConfineTo(config.Cluster)
 	}

@@ -33,6 +33,7 @@ type parts struct {
 	compressor *frameref.Sender
 	expander   *frameref.Receiver
 	diskShare  diskShare
+	users      userFeed
 
 	directory
 	replies []ToClient

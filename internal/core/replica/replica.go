@@ -159,6 +159,8 @@ func (r *Replica) toRaft(envelope *wire.Envelope) {
 		r.router.receiveForward(envelope, body)
 	case *wire.Forwarded:
 		r.router.proxying.Receive(r.now, proxy.Run{Node: envelope.From, Incarnation: envelope.FromIncarnation}, body.Results)
+	case *wire.UsersQuery, *wire.UsersReport:
+		r.users.receive(envelope)
 	case *wire.Tunnel:
 		r.edges.receive(r.now, envelope, body)
 	default:
@@ -197,6 +199,7 @@ func (r *Replica) Flush(now Now) *Effects {
 			r.rows.Advance()
 		}
 		r.rows.Finder.Advance()
+		r.users.advance()
 		r.advanceLeaving()
 		r.store.Widen(r.node.Space.Wanted())
 		r.store.MatchFiles(r.node.Space.LeadersFileBytes())
@@ -220,6 +223,7 @@ func (r *Replica) Flush(now Now) *Effects {
 	if r.isReverted {
 		r.effects.ToPeers, r.effects.ToClients, r.effects.ToFanout = nil, nil, nil
 	}
+	r.effects.Users = r.users.news()
 	r.effects.Relays = r.node.Tree().ToSave()
 	r.effects.Withheld, r.effects.Released = r.vetting.withheld, r.vetting.released
 	r.vetting.withheld, r.vetting.released = nil, nil

@@ -21,6 +21,7 @@ type writes struct {
 	recalls   recalls
 	leftovers leftovers
 	offload   proxy.Offload
+	users     userChanges
 
 	planner   *state.Planner // Nil unless this replica has led and committed in term.
 	term      wire.Term
@@ -56,6 +57,11 @@ func (w *writes) idle() bool {
 const maxWriteBytes = wire.MaxEncodedAppendBytes + 1<<20
 
 func (r *router) takeWrite(s *session, w stretch) {
+	if r.users.mayBeStale() {
+		wait, _ := r.node.Wait()
+		r.answer(w, wire.Result{Code: wire.NotLeader, Detail: wait.String()})
+		return
+	}
 	if request, isAppend := w.whole(0).(*wire.AppendRequest); isAppend && request.ToTopic {
 		s.date(&request.RetryHints)
 		r.fillInSighting(s, request)
@@ -125,6 +131,7 @@ func (r *router) advanceWrites() {
 	w.offload.Advance(r.now, r.node.Log().Commit().End, w.planner != nil)
 	r.advanceSidings()
 	r.advanceProxy()
+	importUsers(r)
 	r.queuePiece()
 	r.sealRounds()
 	r.refuseStuckWrites()

@@ -29,6 +29,7 @@ type Summary struct {
 	Membership wire.Membership
 	Runs       wire.Runs
 	Disks      wire.Disks
+	Users      wire.Users
 	Whole      index.Tree // The index of frames.
 
 	Issued      uint64       // Client IDs handed out so far.
@@ -298,6 +299,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.changeGroup(command)
 	case *wire.ChangeTxn:
 		s.changeTxn(command)
+	case *wire.ChangeUsers:
+		s.Users = s.Users.With(command, frame.LogID())
 	case *wire.ChangeCursors:
 		s.changeCursors(command)
 	case *wire.ForgetProducer:

@@ -41,7 +41,7 @@ type Status struct {
 	DiskFull     bool
 	Formatting   bool   // It will write out more empty segments while the log is idle, to make appends faster.
 	Unconfirmed  uint64 // How many times the cluster has resumed without proof that no disk was rolled back.
-	UsersDigest  uint32 // Of the file of users that the node goes by. Its session fills this in.
+	UsersDigest  uint32 // Of the users that the node goes by. Its session fills this in.
 
 	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both.
 	NoMemoryMark       bool // It has nowhere to keep one, so each of its restarts counts as a reboot.

@@ -31,9 +31,14 @@ type CatalogRequest struct {
 	// Txns are transactional IDs of the user's to describe, WithStaged batches if there is only one. ListTxns asks for a page of them all.
 	Txns                 []string
 	WithStaged, ListTxns bool
+	// ListUsers asks for all users, without their keys.
+	ListUsers bool
 	// LongLapsed makes Catalog.Lapsed reach further back.
 	LongLapsed bool
 }
+
+// EndOfName, which is in no name, ends a visible prefix that stands for one name alone.
+const EndOfName = "\x00"
 
 // SetVisible keeps a listing to the streams with these prefixes, unless they are nil.
 func (r *CatalogRequest) SetVisible(prefixes []string) { r.visible = prefixes }
@@ -69,12 +74,13 @@ type Catalog struct {
 	Groups   []GroupView
 	Cursors  []Cursor // One for each that was named, in order, whether it exists or not.
 	Txns     []TxnView
+	Users    Users
 	Entries  Index // Of the log, and no less than any of those cursors' positions.
 }
 
 // Size is about how much memory the catalog takes, and no less than its encoding.
 func (catalog *Catalog) Size() int {
-	size := 0
+	size := catalog.Users.Size()
 	for _, member := range catalog.Members {
 		size += viewBytes + len(member.Addr) + len(member.Peer) + len(member.Kafka) + len(member.HTTP)
 	}
@@ -143,7 +149,7 @@ func (r *CatalogRequest) Fields(c *Codec) {
 	c.Bool(&r.ListGroups)
 	c.Bool(&r.ListStreams)
 	Each(c, &r.Cursors, (*Codec).Text)
-	c.Flags(&r.ListCursors, &r.WithStaged, &r.ListTxns, &r.LongLapsed)
+	c.Flags(&r.ListCursors, &r.WithStaged, &r.ListTxns, &r.LongLapsed, &r.ListUsers)
 	Each(c, &r.Txns, (*Codec).Text)
 	c.Text(&r.Prefix)
 	c.Text(&r.FromName)
@@ -170,6 +176,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	List(c, &catalog.Txns)
 	Uint(c, &catalog.Entries)
 	c.Text(&catalog.NextName)
+	catalog.Users.Fields(c)
 }
 
 func (v *TopicView) Fields(c *Codec) {

@@ -51,6 +51,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(ChangeTxn)
 		case tagChangeGroupWithTxn:
 			return &ChangeGroup{Txn: new(GroupTxn)}
+		case tagChangeUsers:
+			return new(ChangeUsers)
 		case tagChangeCursors:
 			return new(ChangeCursors)
 		case tagAppendV1:
@@ -152,6 +154,8 @@ func EstimateSize(command Command) int {
 		return framing + len(command.Name) + len(command.Owner) + command.size() + command.Txn.Size()
 	case *SetTopic:
 		return command.size()
+	case *ChangeUsers:
+		return command.Size()
 	case *ChangeTxn:
 		return command.size()
 	}

@@ -46,6 +46,10 @@ func (e *Envelope) Lane() Lane {
 			return CopyLane // A leader sends no copies, so it is free.
 		}
 		return DataLane
+	case *UsersReport:
+		if body.Users.Size() > 16<<10 {
+			return BulkLane
+		}
 	case *BundleCopy:
 		return CopyLane
 	case *SnapshotChunk, *Fetched, *Loan, *Pack, *RowsFetched:
@@ -87,6 +91,8 @@ func (e *Envelope) EstimateSize() int {
 		size += body.Size()
 	case *RowsFetched:
 		size += len(body.Data)
+	case *UsersReport:
+		size += body.Users.Size()
 	case *Tunnel:
 		size += body.Size()
 	case *Ballast:
@@ -201,6 +207,10 @@ func freshBody(tag uint8) Body {
 		return new(Ballast)
 	case tagBallastAck:
 		return new(BallastAck)
+	case tagUsersQuery:
+		return new(UsersQuery)
+	case tagUsersReport:
+		return new(UsersReport)
 	case tagTunnel:
 		return new(Tunnel)
 	case tagVisit:

@@ -114,6 +114,8 @@ func freshMessage(tag uint8) Message {
 		return new(TopicRequest)
 	case tagTxnRequest:
 		return new(TxnRequest)
+	case tagUsersRequest:
+		return new(UsersRequest)
 	case tagCursorRequest:
 		return new(CursorRequest)
 	case tagGroupRequest:
@@ -169,13 +171,18 @@ func CheckRequest(start []byte) (decodedBytes int, err error) {
 	switch start[MessageHeaderBytes] {
 	case tagAppendRequest:
 		return length, nil // Only one that Check refuses takes much more, and that is dropped at once.
-	case tagReadRequest, tagEndRequest, tagCatalogRequest, tagGroupRequest, tagResumeRequest, tagCursorRequest, tagTxnRequest:
+	case tagReadRequest, tagEndRequest, tagCatalogRequest, tagGroupRequest, tagResumeRequest, tagCursorRequest, tagTxnRequest, tagUsersRequest:
 		return min(listFactor*length, length+MaxMessageBytes), nil
 	case tagHello, tagLogin, tagPing, tagCredit, tagCancel, tagStatusRequest,
 		tagClientRequest, tagTopicRequest, tagHandoverRequest, tagMemberRequest, tagGiveUpRequest:
 		return length, nil
 	}
 	return 0, ErrNotARequest
+}
+
+// BeginsAppend reports whether these are the first bytes of an AppendRequest.
+func BeginsAppend(start []byte) bool {
+	return len(start) > MessageHeaderBytes && start[MessageHeaderBytes] == tagAppendRequest
 }
 
 // Coder holds the little memory that coding a message needs, for whoever codes too many to allocate it each time.

@@ -14,8 +14,8 @@ const (
 	MaxAllPartitions = 1 << 18
 
 	maxTopicBytes = 249
-	// partitionMark is not allowed in a topic's name, so no stream belongs to two topics.
-	partitionMark = "#"
+	// PartitionMark is not allowed in a topic's name, so no stream belongs to two topics.
+	PartitionMark = "#"
 )
 
 // IsTopicName reports whether Kafka's rules allow the name, and it is not the whole log's.
@@ -33,15 +33,15 @@ func PartitionStream(topic string, partition int) string {
 	if partition == 0 {
 		return topic
 	}
-	return topic + partitionMark + strconv.Itoa(partition)
+	return topic + PartitionMark + strconv.Itoa(partition)
 }
 
 // MayBeLaterPartition is a quick test that every partition's stream passes, but for partition 0's.
-func MayBeLaterPartition(stream string) bool { return strings.Contains(stream, partitionMark) }
+func MayBeLaterPartition(stream string) bool { return strings.Contains(stream, PartitionMark) }
 
 // StreamPartition undoes PartitionStream, and reports whether that could have made the name.
 func StreamPartition(stream string) (topic string, partition int, ok bool) {
-	topic, number, marked := strings.Cut(stream, partitionMark)
+	topic, number, marked := strings.Cut(stream, PartitionMark)
 	if !marked {
 		return topic, 0, IsTopicName(topic)
 	}

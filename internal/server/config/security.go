@@ -15,6 +15,8 @@ type Security struct {
 	Cert  string `toml:"cert"`
 	Key   string `toml:"key"`
 	Users string `toml:"users"`
+	// UsersGeneration is raised to have the file's users put in the log again, as when every admin's password is lost.
+	UsersGeneration uint32 `toml:"users_generation,omitempty"`
 	// Names are more hosts for the certify command to put in the certificate, such as a load balancer's.
 	Names []string `toml:"names,omitempty"`
 	// Forebears are the dead clusters that this one carries on from. The certify command puts them in the certificate,

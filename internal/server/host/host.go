@@ -63,6 +63,7 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	replicaConfig.Secret = rand.Text()
 	replicaConfig.ReserveAtStart = !settings.ID.IsGateway()
 	replicaConfig.RationShortLog = !settings.ID.IsGateway()
+	replicaConfig.FirstUsers, replicaConfig.UsersGeneration = machine.keyring.FirstUsers()
 	replicaConfig.Relays = machine.relays.read(log)
 	core, err := machine.openReplica(settings, replicaConfig, log)
 	if errors.Is(err, replica.ErrRemoved) {

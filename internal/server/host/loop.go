@@ -14,6 +14,7 @@ import (
 	"tideline/internal/server/mark"
 	"tideline/internal/server/monitor"
 	"tideline/internal/server/peer"
+	"tideline/internal/server/security"
 	"tideline/internal/server/session"
 	"tideline/internal/server/vmclock"
 	"tideline/internal/server/watchdog"
@@ -56,6 +57,7 @@ type loop struct {
 	vmclock   *vmclock.Counter
 	relays    *relayFile
 	mesh      *peer.Mesh
+	keyring   *security.Keyring
 	fallbacks *watchdog.Fallbacks
 	monitor   *monitor.Monitor
 	began     time.Time
@@ -76,7 +78,7 @@ type loop struct {
 func newLoop(core *replica.Replica, machine *machine) (*loop, error) {
 	l := &loop{
 		replica: core, inbox: newInbox(), devices: machine.devices, fallbacks: machine.fallbacks, monitor: monitor.New(),
-		anchor: machine.anchor, mark: machine.mark, vmclock: machine.vmclock,
+		keyring: machine.keyring, anchor: machine.anchor, mark: machine.mark, vmclock: machine.vmclock,
 		relays: machine.relays, began: time.Now(), halted: make(chan error, 1),
 	}
 	l.turns.turn = l.turn
@@ -183,6 +185,9 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 	}
 	if l.anchor != nil {
 		l.anchor.Set(effects.Anchor)
+	}
+	if effects.Users != nil {
+		l.keyring.SetUsers(effects.Users.Users, effects.Users.IsCurrent)
 	}
 	if effects.Relays != nil {
 		l.relays.set(effects.Relays)

@@ -5,14 +5,17 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"tideline/internal/core/access"
 	"tideline/internal/core/wire"
+	"tideline/internal/net/password"
 	"tideline/internal/server/config"
 )
 
@@ -23,24 +26,33 @@ type Account struct {
 	Scram512 Verifier `toml:"scram_sha_512"`
 }
 
-// Accounts is the file of users, by name.
+// Accounts is the file of a cluster's first users, by name.
 type Accounts map[string]Account
 
 // NewPassword gives the account a random password, which it returns and does not keep.
-func (a *Account) NewPassword() (password string, err error) {
-	password = rand.Text()
-	if a.Scram256, err = newVerifier(Scram256, password); err != nil {
-		return "", err
-	}
-	a.Scram512, err = newVerifier(Scram512, password)
-	return password, err
+func (a *Account) NewPassword() (string, error) {
+	drawn := rand.Text()
+	return drawn, a.SetPassword(drawn)
 }
 
-func (a *Account) verifier(mechanism Mechanism) Verifier {
-	if mechanism == Scram512 {
-		return a.Scram512
+// SetPassword keeps only the password's hashes.
+func (a *Account) SetPassword(text string) error {
+	var user wire.User
+	err := password.Set(&user, text)
+	a.Scram256, a.Scram512 = Verifier(user.Scram256), Verifier(user.Scram512)
+	return err
+}
+
+// Users is the accounts as the log has them.
+func (a Accounts) Users() (users []*wire.User) {
+	for _, name := range slices.Sorted(maps.Keys(a)) {
+		account := a[name]
+		users = append(users, &wire.User{
+			Name: name, Read: account.Read, Append: account.Append, Admin: account.Admin, Groups: account.Groups,
+			Scram256: wire.Verifier(account.Scram256), Scram512: wire.Verifier(account.Scram512),
+		})
 	}
-	return a.Scram256
+	return users
 }
 
 // LoadAccounts reads a file of users.
@@ -68,18 +80,16 @@ func (a Accounts) check() error {
 	if len(a) == 0 {
 		return errors.New("there must be at least one user")
 	}
-	for name, account := range a {
-		if err := wire.CheckOwner(name); err != nil {
+	users := a.Users()
+	for _, user := range users {
+		if err := access.CheckUser(user); err != nil {
 			return err
 		}
-		if account.Scram256.Iters == 0 || account.Scram512.Iters == 0 {
-			return fmt.Errorf("user %q has no password: use 'tideline user' to add users", name)
-		}
-		if err := account.Check(); err != nil {
-			return fmt.Errorf("user %q: %w", name, err)
+		if user.Scram256.Iterations == 0 || user.Scram512.Iterations == 0 {
+			return fmt.Errorf("user %q has no password: use 'tideline user' to add users", user.Name)
 		}
 	}
-	return nil
+	return access.CheckSize(wire.Users{All: users})
 }
 
 // Save checks the accounts and writes them to a file.
@@ -87,7 +97,7 @@ func (a Accounts) Save(path string) error {
 	if err := a.check(); err != nil {
 		return err
 	}
-	text := bytes.NewBufferString("# Tideline's users. Every replica needs the same file. See 'tideline user --help'.\n\n")
+	text := bytes.NewBufferString("# The cluster's first users. Once it has started they live in its log, and this file changes nothing.\n# See 'tideline user --help'.\n\n")
 	if err := toml.NewEncoder(text).Encode(a); err != nil {
 		return err
 	}

@@ -4,17 +4,15 @@
 // authority, which names its cluster and its ID. A client has a user's name and password, of which the replicas keep
 // only SCRAM verifiers. What a user may then do is for package access to say.
 //
-// A [Keyring] is one replica's copy of all this, kept up to date with its files.
+// A [Keyring] is one replica's copy of all this, kept up to date with its files and with the log.
 package security
 
 import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -23,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 )
 
@@ -37,6 +36,8 @@ type Keyring struct {
 	self    Identity
 	files   config.Security
 	current atomic.Pointer[contents]
+	users   atomic.Pointer[roll]
+	first   []*wire.User // Those of the file, as it was at the start.
 
 	logins atomic.Uint64 // See Logins.
 
@@ -52,8 +53,6 @@ type contents struct {
 	texts       texts
 	authorities *x509.CertPool
 	certificate tls.Certificate
-	users       map[string]*User
-	usersDigest uint32
 }
 
 // Open reads a replica's files. It returns nil if the replica has no security.
@@ -68,12 +67,23 @@ func Open(settings config.Config) (*Keyring, error) {
 	k.current.Store(new(contents))
 	read, err := k.read()
 	if err == nil {
-		err = k.adopt(read)
+		err = errors.Join(k.adopt(read), k.adoptFirstUsers(read.users))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("[security]: %w", err)
 	}
 	return k, nil
+}
+
+func (k *Keyring) adoptFirstUsers(text string) error {
+	accounts, err := parseAccounts([]byte(text))
+	if err != nil {
+		return fmt.Errorf("%s: %w", k.files.Users, err)
+	}
+	k.first = accounts.Users()
+	k.users.Store(new(roll))
+	k.SetUsers(wire.Users{}, false)
+	return nil
 }
 
 // read gives the last content of a file that cannot be read, so that it holds up no change to the others.
@@ -90,31 +100,15 @@ func (k *Keyring) read() (read texts, err error) {
 	return read, err
 }
 
-// adopt takes the users and the certificates apart from each other, so that a certificate that has expired cannot keep
-// a user from being removed.
 func (k *Keyring) adopt(read texts) error {
-	old := k.current.Load()
-	next := *old
+	next := *k.current.Load()
 	next.texts = read
-	accounts, usersErr := parseAccounts([]byte(read.users))
-	if usersErr == nil {
-		next.users = succeed(old.users, accounts)
-		digest := sha256.Sum256([]byte(read.users))
-		next.usersDigest = binary.BigEndian.Uint32(digest[:])
-	} else {
-		usersErr = fmt.Errorf("%s: %w", k.files.Users, usersErr)
-	}
-	authorities, certificate, certificateErr := k.parseCertificates(read)
-	if certificateErr == nil {
+	authorities, certificate, err := k.parseCertificates(read)
+	if err == nil {
 		next.authorities, next.certificate = authorities, certificate
 	}
 	k.current.Store(&next)
-	for name, user := range old.users {
-		if next.users[name] != user {
-			user.end()
-		}
-	}
-	return errors.Join(usersErr, certificateErr)
+	return err
 }
 
 func (k *Keyring) parseCertificates(read texts) (*x509.CertPool, tls.Certificate, error) {
@@ -167,21 +161,16 @@ func (k *Keyring) Watch(ctx context.Context, log *slog.Logger) {
 }
 
 func (k *Keyring) reload(read texts, changed bool, log *slog.Logger) (good bool) {
+	if read.users != k.current.Load().texts.users {
+		log.Warn("the file of users has changed, WHICH CHANGES NO USER: they live in the log. Use 'tideline user'", "file", k.files.Users)
+	}
 	err := k.adopt(read)
 	if err == nil {
-		log.Info("reloaded the security files", "users", len(k.current.Load().users), "certificate_expires", k.Expiry())
+		log.Info("reloaded the certificates", "certificate_expires", k.Expiry())
 	} else if changed {
 		log.Error("a security file is wrong, so its last good content stays in use", "error", err)
 	}
 	return err == nil
-}
-
-// UsersDigest identifies the file of users that is in use, so that nodes can be compared. Without security it is 0.
-func (k *Keyring) UsersDigest() uint32 {
-	if k == nil {
-		return 0
-	}
-	return k.current.Load().usersDigest
 }
 
 // Expiry is when the replica's certificate runs out.

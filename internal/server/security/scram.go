@@ -2,7 +2,6 @@ package security
 
 import (
 	"context"
-	"crypto/hmac"
 	"crypto/subtle"
 	"encoding/base64"
 	"strings"
@@ -13,6 +12,7 @@ import (
 // scramLogin is one run of RFC 5802: the client's first token, the challenge, the client's proof, and the server's.
 type scramLogin struct {
 	keyring      *Keyring
+	users        *roll
 	mechanism    Mechanism
 	conversation *scram.ServerConversation
 	claimed      *User // Nil if there is no such user.
@@ -22,11 +22,11 @@ type scramLogin struct {
 }
 
 func (k *Keyring) beginScram(mechanism Mechanism) Exchange {
-	l := &scramLogin{keyring: k, mechanism: mechanism}
+	l := &scramLogin{keyring: k, users: k.users.Load(), mechanism: mechanism}
 	server, err := mechanism.hash().NewServer(func(name string) (scram.StoredCredentials, error) {
-		l.claimed = k.current.Load().users[name]
+		l.claimed = l.users.byName[name]
 		l.verifier = k.verifier(l.claimed, name, mechanism)
-		return scram.StoredCredentials(l.verifier), nil
+		return l.verifier.credentials(), nil
 	})
 	if err != nil {
 		return nil
@@ -49,7 +49,7 @@ func (l *scramLogin) step(_ context.Context, token []byte) ([]byte, *User, error
 		answer, proven = l.checkDoubledNonce(string(token))
 	}
 	if actAs := l.conversation.AuthzID(); !proven || l.claimed == nil || actAs != "" && actAs != l.claimed.Name {
-		return nil, nil, ErrStranger
+		return nil, nil, l.users.refusal()
 	}
 	if clientKey, _, valid := l.recoverClientKey(string(token)); valid {
 		l.keyring.noteLogin(l.claimed, clientKey)
@@ -63,14 +63,14 @@ func (l *scramLogin) recoverClientKey(final string) (clientKey []byte, signed st
 	fields := strings.SplitN(l.first, ",", headerFields+1)
 	withoutProof, encoded, _ := strings.Cut(final, ",p=")
 	signed = fields[len(fields)-1] + "," + l.challenge + "," + withoutProof
-	signature := l.mechanism.sign(l.verifier.StoredKey, signed)
+	signature := l.mechanism.sign([]byte(l.verifier.StoredKey), signed)
 	proof, err := base64.StdEncoding.DecodeString(encoded)
 	if err != nil || len(proof) != len(signature) {
 		return nil, "", false
 	}
 	clientKey = make([]byte, len(proof))
 	subtle.XORBytes(clientKey, proof, signature)
-	return clientKey, signed, hmac.Equal(l.mechanism.storedKey(clientKey), l.verifier.StoredKey)
+	return clientKey, signed, l.verifier.hasClientKey(l.mechanism, clientKey)
 }
 
 // checkDoubledNonce checks the proof of librdkafka before 2.6.1, which is in the kcat of today's distributions. It
@@ -85,5 +85,5 @@ func (l *scramLogin) checkDoubledNonce(final string) (answer string, proven bool
 	if !plain || !doubled || !valid {
 		return "", false
 	}
-	return "v=" + base64.StdEncoding.EncodeToString(l.mechanism.sign(l.verifier.ServerKey, signed)), true
+	return "v=" + base64.StdEncoding.EncodeToString(l.mechanism.sign([]byte(l.verifier.ServerKey), signed)), true
 }

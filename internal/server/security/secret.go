@@ -4,21 +4,15 @@ import (
 	"crypto/hmac"
 	"crypto/pbkdf2"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 
-	"github.com/xdg-go/scram"
-)
+	"tideline/internal/core/wire"
 
-const (
-	// iterations is SCRAM's usual count, and the least that Kafka's clients accept. Every SCRAM client pays it for
-	// every connection. It is not what protects a stolen file: that is the 128 random bits of each password.
-	iterations = 4096
-	saltBytes  = 16
+	"github.com/xdg-go/scram"
 )
 
 // Mechanism is a way to prove a password, by its name in SASL.
@@ -39,20 +33,12 @@ func (m Mechanism) hash() scram.HashGeneratorFcn {
 }
 
 // Verifier is what can check a password but not reveal it. Its text is "iterations:salt:stored key:server key".
-type Verifier scram.StoredCredentials
+type Verifier wire.Verifier
 
-// derive takes the password as it is, without SASLprep, as Kafka's clients do.
-func derive(mechanism Mechanism, password string, factors scram.KeyFactors) (Verifier, error) {
-	client, err := mechanism.hash().NewClientUnprepped("", password, "")
-	if err != nil {
-		return Verifier{}, err
+func (v Verifier) credentials() scram.StoredCredentials {
+	return scram.StoredCredentials{
+		KeyFactors: scram.KeyFactors{Salt: v.Salt, Iters: int(v.Iterations)}, StoredKey: []byte(v.StoredKey), ServerKey: []byte(v.ServerKey),
 	}
-	stored, err := client.GetStoredCredentialsWithError(factors)
-	return Verifier(stored), err
-}
-
-func newVerifier(mechanism Mechanism, password string) (Verifier, error) {
-	return derive(mechanism, password, scram.KeyFactors{Salt: string(randomBytes(saltBytes)), Iters: iterations})
 }
 
 func randomBytes(count int) []byte {
@@ -61,11 +47,15 @@ func randomBytes(count int) []byte {
 	return random
 }
 
-// accepts checks a password against a verifier for Scram256. It also returns RFC 5802's ClientKey.
-func (v Verifier) accepts(password string) (clientKey []byte, accepted bool) {
-	salted, err := pbkdf2.Key(sha256.New, password, []byte(v.Salt), v.Iters, sha256.Size)
-	clientKey = Scram256.sign(salted, "Client Key")
-	return clientKey, err == nil && hmac.Equal(Scram256.storedKey(clientKey), v.StoredKey)
+// accepts checks a password. It also returns RFC 5802's ClientKey.
+func (v Verifier) accepts(m Mechanism, password string) (clientKey []byte, accepted bool) {
+	salted, err := pbkdf2.Key(m.hash(), password, []byte(v.Salt), int(v.Iterations), m.hash()().Size())
+	clientKey = m.sign(salted, "Client Key")
+	return clientKey, err == nil && v.hasClientKey(m, clientKey)
+}
+
+func (v Verifier) hasClientKey(m Mechanism, key []byte) bool {
+	return hmac.Equal(m.storedKey(key), []byte(v.StoredKey))
 }
 
 func (m Mechanism) sign(key []byte, message string) []byte {
@@ -83,23 +73,23 @@ func (m Mechanism) storedKey(clientKey []byte) []byte {
 // MarshalText writes the verifier for the file of users.
 func (v Verifier) MarshalText() ([]byte, error) {
 	text := base64.StdEncoding.EncodeToString
-	return fmt.Appendf(nil, "%d:%s:%s:%s", v.Iters, text([]byte(v.Salt)), text(v.StoredKey), text(v.ServerKey)), nil
+	return fmt.Appendf(nil, "%d:%s:%s:%s", v.Iterations, text([]byte(v.Salt)), text([]byte(v.StoredKey)), text([]byte(v.ServerKey))), nil
 }
 
 // UnmarshalText reads what MarshalText wrote. Its error repeats none of the text, which could be a password.
 func (v *Verifier) UnmarshalText(text []byte) error {
 	malformed := errors.New("that is not a hashed password: use 'tideline user' to set one")
 	parts := strings.Split(string(text), ":")
-	count, err := strconv.Atoi(parts[0])
-	if len(parts) != 4 || err != nil || count < iterations || count > 256*iterations {
+	count, err := strconv.ParseUint(parts[0], 10, 32)
+	if len(parts) != 4 || err != nil {
 		return malformed
 	}
 	var decoded [3][]byte
 	for i := range decoded {
-		if decoded[i], err = base64.StdEncoding.DecodeString(parts[i+1]); err != nil || len(decoded[i]) < saltBytes {
+		if decoded[i], err = base64.StdEncoding.DecodeString(parts[i+1]); err != nil {
 			return malformed
 		}
 	}
-	v.Iters, v.Salt, v.StoredKey, v.ServerKey = count, string(decoded[0]), decoded[1], decoded[2]
+	*v = Verifier{Iterations: uint32(count), Salt: string(decoded[0]), StoredKey: string(decoded[1]), ServerKey: string(decoded[2])}
 	return nil
 }

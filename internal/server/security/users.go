@@ -4,22 +4,32 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/base32"
 	"errors"
-	"reflect"
+	"slices"
 	"sync/atomic"
 
-	"github.com/xdg-go/scram"
-
 	"tideline/internal/core/access"
+	"tideline/internal/core/wire"
 )
 
 // ErrStranger is all that is said of a failed login, so that it does not show which users exist.
 var ErrStranger = errors.New("the user or the password is wrong")
 
-// User is an account as it was when someone logged in to it.
+// errUnsure is in the place of ErrStranger while the user may only be too new for this node.
+var errUnsure = errors.New("this node cannot check that login until it has heard from the cluster")
+
+// User is someone who has logged in, with the rights that they then had.
 type User struct {
+	*account
+}
+
+// account is what all of a user's logins share, until its password or its rights change.
+type account struct {
 	Name string
-	Account
+	access.Rights
+	scram256, scram512   wire.Verifier
+	appendRate, readRate atomic.Uint64
 
 	// lifetime ends when the account is changed or removed, and with it every session of this User.
 	lifetime context.Context
@@ -31,16 +41,20 @@ type User struct {
 	clientKey atomic.Pointer[[]byte]
 }
 
+func builtIn(name string, rights access.Rights) *User {
+	return &User{account: &account{Name: name, Rights: rights, lifetime: context.Background()}}
+}
+
 // Anyone is whoever comes to a door of a replica without security, and the replica's own parts. It has no name, and
 // is not judged.
-var Anyone = &User{Account: Account{Rights: access.All()}, lifetime: context.Background()}
+var Anyone = builtIn("", access.All())
 
 // Nobody has no right to anything. It is who asks after a replica's health without logging in.
-var Nobody = &User{lifetime: context.Background()}
+var Nobody = builtIn("", access.Rights{})
 
 // Peer has no right to anything either. It is another replica or a relay that asks for this one's status. No user can
 // have its name.
-var Peer = &User{Name: "(peer)", lifetime: context.Background()}
+var Peer = builtIn("(peer)", access.Rights{})
 
 // OnChange arranges a call for when the account is changed or removed, which may be at once.
 func (u *User) OnChange(call func()) (stop func() bool) { return context.AfterFunc(u.lifetime, call) }
@@ -48,23 +62,75 @@ func (u *User) OnChange(call func()) (stop func() bool) { return context.AfterFu
 // Changed reports whether that has happened.
 func (u *User) Changed() bool { return u.lifetime.Err() != nil }
 
-// succeed makes the users of a new file. Those whose accounts are the same as before keep their sessions.
-func succeed(old map[string]*User, accounts Accounts) map[string]*User {
-	users := make(map[string]*User, len(accounts))
-	for name, account := range accounts {
-		user := old[name]
-		if user == nil || !reflect.DeepEqual(user.Account, account) {
-			user = &User{Name: name, Account: account}
+// AppendRate is the user's limit in bytes a second, or 0. It may change during a session.
+func (a *account) AppendRate() uint64 { return a.appendRate.Load() }
+
+// ReadRate is the same for reads.
+func (a *account) ReadRate() uint64 { return a.readRate.Load() }
+
+func (a *account) isStill(stored *wire.User) bool {
+	return a.scram256 == stored.Scram256 && a.scram512 == stored.Scram512 && slices.Equal(a.Read, stored.Read) &&
+		slices.Equal(a.Append, stored.Append) && slices.Equal(a.Admin, stored.Admin) && slices.Equal(a.Groups, stored.Groups)
+}
+
+// roll is the users that a node goes by. It is never changed in place.
+type roll struct {
+	byName    map[string]*User
+	version   wire.LogID
+	isCurrent bool
+}
+
+func (r *roll) refusal() error {
+	if r.isCurrent {
+		return ErrStranger
+	}
+	return errUnsure
+}
+
+// FirstUsers is the users of the node's file, and that file's generation. Without security there are none.
+func (k *Keyring) FirstUsers() ([]*wire.User, uint32) {
+	if k == nil {
+		return nil, 0
+	}
+	return k.first, k.files.UsersGeneration
+}
+
+// SetUsers takes in the log's users, and ends the sessions of those who have changed. Only one goroutine at a time may call it.
+func (k *Keyring) SetUsers(users wire.Users, isCurrent bool) {
+	if users.Version == (wire.LogID{}) {
+		users.All = k.first
+	}
+	old, next := k.users.Load(), &roll{make(map[string]*User, len(users.All)), users.Version, isCurrent}
+	for _, stored := range users.All {
+		user := old.byName[stored.Name]
+		if user == nil || !user.isStill(stored) {
+			user = &User{account: &account{Name: stored.Name, Rights: access.RightsOf(stored), scram256: stored.Scram256, scram512: stored.Scram512}}
 			user.lifetime, user.end = context.WithCancel(context.Background())
 		}
-		users[name] = user
+		user.appendRate.Store(stored.AppendRate)
+		user.readRate.Store(stored.ReadRate)
+		next.byName[stored.Name] = user
 	}
-	return users
+	k.users.Store(next)
+	for name, user := range old.byName {
+		if next.byName[name] != user {
+			user.end()
+		}
+	}
+}
+
+// UsersDigest identifies the users that are in use, so that nodes can be compared. Without security it is 0.
+func (k *Keyring) UsersDigest() uint32 {
+	if k == nil {
+		return 0
+	}
+	return wire.Checksum(wire.Marshal(nil, new(k.users.Load().version)))
 }
 
 // Authenticate checks a password. It waits its turn to do so until the context ends.
 func (k *Keyring) Authenticate(ctx context.Context, name, password string) (*User, error) {
-	user, digest := k.current.Load().users[name], k.digest("password", password)
+	users := k.users.Load()
+	user, digest := users.byName[name], k.digest("password", password)
 	if user.hasProven(digest) {
 		return user, nil
 	}
@@ -77,13 +143,14 @@ func (k *Keyring) Authenticate(ctx context.Context, name, password string) (*Use
 	if user.hasProven(digest) {
 		return user, nil // One of those that were ahead had the same password.
 	}
-	clientKey, accepted := k.verifier(user, name, Scram256).accepts(password)
-	if !accepted || user == nil {
-		return nil, ErrStranger
+	for _, mechanism := range []Mechanism{Scram256, Scram512} { // Kafka's tools set one at a time.
+		if clientKey, accepted := k.verifier(user, name, mechanism).accepts(mechanism, password); accepted && user != nil {
+			k.noteLogin(user, clientKey)
+			user.proven.Store(&digest)
+			return user, nil
+		}
 	}
-	k.noteLogin(user, clientKey)
-	user.proven.Store(&digest)
-	return user, nil
+	return nil, users.refusal()
 }
 
 func (u *User) hasProven(digest []byte) bool {
@@ -100,14 +167,19 @@ func (k *Keyring) digest(purpose, text string) []byte {
 	return hash.Sum(nil)
 }
 
-// verifier makes one up for a user who does not exist, so that the refusal takes the same steps and the same time.
+func (a *account) verifier(mechanism Mechanism) Verifier {
+	if mechanism == Scram512 {
+		return Verifier(a.scram512)
+	}
+	return Verifier(a.scram256)
+}
+
+// verifier makes one up for a user who does not exist or has none, so that the refusal takes the same steps and the same time.
 func (k *Keyring) verifier(user *User, name string, mechanism Mechanism) Verifier {
-	if user != nil {
+	if user != nil && user.verifier(mechanism).Iterations != 0 {
 		return user.verifier(mechanism)
 	}
-	salt, size := k.digest(string(mechanism), name)[:saltBytes], mechanism.hash()().Size()
-	return Verifier{
-		KeyFactors: scram.KeyFactors{Salt: string(salt), Iters: iterations},
-		StoredKey:  randomBytes(size), ServerKey: randomBytes(size),
-	}
+	const saltLength = 26 // As package password draws them.
+	salt, size := base32.StdEncoding.EncodeToString(k.digest(string(mechanism), name))[:saltLength], mechanism.hash()().Size()
+	return Verifier{Iterations: access.MinIterations, Salt: salt, StoredKey: string(randomBytes(size)), ServerKey: string(randomBytes(size))}
 }

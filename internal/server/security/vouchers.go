@@ -2,8 +2,6 @@ package security
 
 import (
 	"bytes"
-	"crypto/hmac"
-	"crypto/sha256"
 	"crypto/sha512"
 
 	"tideline/internal/core/wire"
@@ -24,7 +22,7 @@ func (k *Keyring) Logins() uint64 { return k.logins.Load() }
 
 // Vouchers has one for each user who has logged in at this relay.
 func (k *Keyring) Vouchers() (vouchers []*wire.Voucher) {
-	for name, user := range k.current.Load().users {
+	for name, user := range k.users.Load().byName {
 		if key := user.clientKey.Load(); key != nil {
 			vouchers = append(vouchers, &wire.Voucher{User: name, Key: *key})
 		}
@@ -41,7 +39,7 @@ type Vouched struct {
 	claims  map[string]*claim
 }
 
-// claim is checked when it is used, since the relay may have had a new file of users before this replica.
+// claim is checked when it is used, since the relay may have heard of a change before this replica.
 type claim struct {
 	key  []byte
 	user *User // Nil until the key has been found good.
@@ -69,15 +67,12 @@ func (v *Vouched) User(name string) *User {
 		return claimed.user
 	}
 	claimed.user = nil
-	if user := v.keyring.current.Load().users[name]; user != nil && user.hasClientKey(claimed.key) {
+	if user := v.keyring.users.Load().byName[name]; user != nil && user.hasClientKey(claimed.key) {
 		claimed.user = user
 	}
 	return claimed.user
 }
 
-func (a *Account) hasClientKey(key []byte) bool {
-	if len(key) == sha256.Size {
-		return hmac.Equal(Scram256.storedKey(key), a.Scram256.StoredKey)
-	}
-	return hmac.Equal(Scram512.storedKey(key), a.Scram512.StoredKey)
+func (a *account) hasClientKey(key []byte) bool {
+	return a.verifier(Scram256).hasClientKey(Scram256, key) || a.verifier(Scram512).hasClientKey(Scram512, key)
 }

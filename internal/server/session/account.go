@@ -31,6 +31,9 @@ type account struct {
 	line  chan struct{}
 	eased queue.Bell
 
+	appended, read meter
+	appendLine     chan struct{} // Holds a token for the session that is next to append.
+
 	unanswered atomic.Int64
 	reserved   atomic.Int64 // For the requests that are in Work, and so not yet counted as unanswered.
 	unsent     atomic.Int64
@@ -44,13 +47,14 @@ type account struct {
 func (h *Hub) newAccount() *account {
 	eased := queue.NewBell()
 	return &account{
-		hub:      h,
-		lane:     h.inbox.NewLane(eased),
-		arriving: h.arriving.Share(h.limits.UserUnanswered),
-		workers:  make(chan struct{}, h.limits.UserWorkers),
-		line:     make(chan struct{}, 1),
-		eased:    eased,
-		sessions: make(map[*Session]struct{}),
+		appendLine: make(chan struct{}, 1),
+		hub:        h,
+		lane:       h.inbox.NewLane(eased),
+		arriving:   h.arriving.Share(h.limits.UserUnanswered),
+		workers:    make(chan struct{}, h.limits.UserWorkers),
+		line:       make(chan struct{}, 1),
+		eased:      eased,
+		sessions:   make(map[*Session]struct{}),
 	}
 }
 

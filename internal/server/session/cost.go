@@ -45,6 +45,8 @@ func Cost(request wire.Message) int {
 		bytes += request.Size()
 	case *wire.CursorRequest:
 		bytes += request.Size()
+	case *wire.UsersRequest:
+		bytes += request.Change.Size()
 	case *wire.ClientRequest:
 		bytes += len(request.Client)
 	case *wire.TopicRequest:
@@ -91,6 +93,8 @@ func workOf(request wire.Message) int {
 		items = wire.MaxMembers + len(request.Topics) + len(request.Cursors) + len(request.Txns)
 	case *wire.TopicRequest:
 		items = wire.MaxPartitions / 16 // Any change rewrites the start of every partition.
+	case *wire.UsersRequest:
+		return TurnWork / 4 // Every change goes through all users.
 	case *wire.Ping:
 		items = len(request.Proof) / proofBytesPerItem
 	case *wire.StatusRequest, *wire.ResumeRequest:
@@ -100,7 +104,7 @@ func workOf(request wire.Message) int {
 }
 
 func isListing(request *wire.CatalogRequest) bool {
-	return request.ListTopics || request.ListGroups || request.ListStreams || request.ListCursors || request.ListTxns
+	return request.ListTopics || request.ListGroups || request.ListStreams || request.ListCursors || request.ListTxns || request.ListUsers
 }
 
 // readsOf is what a read counts toward its user's quota: one for each KiB that it holds, and so one for a few streams.

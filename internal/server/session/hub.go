@@ -162,7 +162,7 @@ func (h *Hub) open(key accountKey, user *security.User, onEnd func()) *Session {
 		clogged: payer.throttled.Load(),
 	}
 	session.announce = session.replied.Ring
-	session.unwatch = user.OnChange(session.revoke)
+	session.unwatch = user.OnChange(session.accountChanged)
 	h.sessions[session.connection] = session
 	if len(payer.sessions) == 0 {
 		h.users.Add(1)

@@ -300,6 +300,9 @@ func (s *Session) admit(message wire.Message, cost int) *wire.Result {
 		return refuseOver(wire.MaxWriteBytes, request.ID, cost)
 	case *wire.TxnRequest:
 		return refuseOver(wire.MaxGroupBytes, request.ID, cost)
+	case *wire.UsersRequest:
+		s.changesUsers.Store(true)
+		return refuseOver(wire.MaxGroupBytes, request.ID, cost)
 	case *wire.CursorRequest:
 		return refuseOver(wire.MaxMoves*wire.MaxSmallWriteBytes, request.ID, cost)
 	case wire.Write:

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"time"
+
 	"tideline/internal/core/access"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/security"
@@ -31,6 +33,15 @@ func (s *Session) permitted(messages []wire.Message) []wire.Message {
 		}
 	}
 	return s.allowed
+}
+
+// accountChanged gives an admin who has changed its own account a moment to be told so. Any further request ends the session.
+func (s *Session) accountChanged() {
+	if s.changesUsers.Load() {
+		time.AfterFunc(500*time.Millisecond, s.revoke)
+	} else {
+		s.revoke()
+	}
 }
 
 func (s *Session) revoke() {

@@ -33,7 +33,8 @@ type Session struct {
 	gathered       *bundle                        // The last that it put an append in, which may still be open.
 	hasBegun       bool                           // Its first message, which must be a Hello, has been submitted.
 
-	heldAt atomic.Int64 // When it last had no room for a request, or 0.
+	changesUsers atomic.Bool  // It has asked to.
+	heldAt       atomic.Int64 // When it last had no room for a request, or 0.
 
 	mutex      sync.Mutex
 	pending    pendings
@@ -51,6 +52,7 @@ type Session struct {
 	dawdles    bool          // The replies were there at the last recall.
 	clogged    bool          // The replica has been told to hold back its reads.
 	ended      bool
+	readAlarm  *time.Timer // For entries that wait for the user's rate.
 }
 
 func (s *Session) deliver(messages []replica.ToClient, now time.Duration) {
@@ -185,11 +187,15 @@ func (s *Session) Borrow(spent []wire.Message, mostBytes int) (replies []wire.Me
 		s.movedAt = clock() // If nothing else is left, the next delivery sets it.
 	}
 	s.addUnsent(-s.receiving)
+	ready := len(s.replies)
+	if s.user.ReadRate() != 0 {
+		ready = s.withinReadRate(mostBytes)
+	}
 	replies, open = s.replies, len(s.replies) > 0 || !s.ended
 	dawdled := s.dawdles
 	s.replies, s.receiving, s.dawdles = spent[:0], 0, false
 	for i, reply := range replies {
-		if s.receiving >= mostBytes {
+		if s.receiving >= mostBytes || i == ready {
 			s.replies = append(s.replies, replies[i:]...)
 			clear(replies[i:])
 			replies, s.dawdles = replies[:i], dawdled

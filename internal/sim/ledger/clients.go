@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -173,7 +174,7 @@ func (cs *Clients) Implies(saved *state.State) error {
 	if _, count := saved.Counts(); count != rows {
 		return fmt.Errorf("its checkpoint at %v has %d client IDs, and the log then had %d", saved.LogID, count, rows)
 	}
-	return cs.impliesCursors(saved)
+	return cmp.Or(cs.impliesCursors(saved), cs.Users.implies(saved.Users, saved.LogID))
 }
 
 // TimeIdleness returns what reports whether a transactional ID that is used now could have expired since.

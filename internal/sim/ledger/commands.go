@@ -13,6 +13,7 @@ type implied struct {
 	holdings holdings
 	removals removals
 	cursors  cursors
+	Users    UsersHistory
 	streams  map[string]*stream
 	restored *state.State // See RowsRemoved.
 	expiries map[wire.ForgetProducer]int
@@ -114,6 +115,8 @@ func (l *Ledger) apply(frame *sealed) {
 				l.saveTrimmable(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				index += wire.Index(part.Batch.Count())
 			}
+		case *wire.ChangeUsers:
+			changeUsers(l, command, frame)
 		case *wire.ChangeCursors:
 			l.changeCursors(command, index, frame)
 		case *wire.ForgetProducer:

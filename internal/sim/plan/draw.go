@@ -163,6 +163,7 @@ func DrawWithKafka(seed uint64) *Plan {
 	p := Draw(seed)
 	p.KafkaClients = chance.Between(chance.New(seed, "kafka", 0), 2, 4)
 	p.TopicUser = chance.New(seed, "topic-user", 0).OneIn(2)
+	p.Admins = chance.New(seed, "admins", 0).OneIn(3)
 	p.Workers = chance.New(seed, "workers", 0).OneIn(2)
 	p.Transactions = chance.New(seed, "transactions", 0).OneIn(2)
 	if trims := chance.New(seed, "trims", 0); trims.OneIn(2) {

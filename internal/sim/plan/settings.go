@@ -45,6 +45,8 @@ type Settings struct {
 	Trims bool
 	// Workers adds clients that read from cursors and move them, as rivals and as a group.
 	Workers bool
+	// Admins gives the nodes a file of users, and adds clients that change the users.
+	Admins bool
 	// Transactions, with KafkaClients, adds a group of transactional producers, with zombies and late requests.
 	Transactions bool
 
@@ -188,7 +190,7 @@ func (s *Settings) list() []setting {
 		{"read-window-bytes", &mix.ReadWindowBytes}, {"longest-read-bytes", &mix.LongestReadBytes},
 		{"hoarder-streams", &mix.HoarderStreams}, {"hoarder-ids", &mix.HoarderIDs},
 		{"alike", &mix.Alike}, {"miser", &mix.Miser}, {"witnesses", &mix.Witnesses}, {"kafka-clients", &s.KafkaClients},
-		{"topic-user", &s.TopicUser}, {"workers", &s.Workers}, {"transactions", &s.Transactions},
+		{"topic-user", &s.TopicUser}, {"workers", &s.Workers}, {"admins", &s.Admins}, {"transactions", &s.Transactions},
 		{"striped-reads", &mix.StripedReads}, {"trims", &s.Trims}, {"shipments", &mix.Shipments},
 
 		{"producers", &mix.Load.Producers}, {"entries-a-second", &mix.Load.EntriesPerSecond},

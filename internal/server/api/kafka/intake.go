@@ -1,9 +1,12 @@
 package kafka
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/core/kafka/broker"
 	"tideline/internal/core/kafka/protocol"
@@ -29,6 +32,8 @@ type intake struct {
 	onPoller bool
 	polled   int  // How many requests have been taken there.
 	timed    bool // The request that is arriving has a deadline.
+	// isLimited says that it must wait for its user's rate.
+	isLimited bool
 }
 
 // trickled is called while a request is slow to arrive.
@@ -82,6 +87,7 @@ func (in *intake) peek() (length, cost int, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
+	in.isLimited = in.session.LimitsAppends() && kmsg.Key(binary.BigEndian.Uint16(prefix[lengthBytes:])) == kmsg.Produce
 	length, err = protocol.RequestLength(prefix)
 	return length, protocol.DecodeCost(prefix, length), err
 }
@@ -101,7 +107,7 @@ func (in *intake) batchesCost(length int) (int, error) {
 func (in *intake) takeSmall() error {
 	for in.deferred == nil && !in.apart.Load() {
 		length, cost, err := in.peek()
-		if err != nil || cost > largeBytes || !in.hasRoom(false) || !in.session.Admits(cost) {
+		if err != nil || cost > largeBytes || in.isLimited || !in.hasRoom(false) || !in.session.Admits(cost) {
 			return err
 		}
 		if !in.reader.Reserve(length) {
@@ -128,7 +134,7 @@ func (in *intake) takeAny() error {
 		in.setApart()
 		return protocol.SplitProduce(timedSource{in}, length, in.takePiece)
 	}
-	if !in.hasRoom(true) || !in.session.Wait(cost) {
+	if !in.hasRoom(true) || !in.session.Wait(cost) || in.isLimited && !in.session.AwaitAppendRate(length, nil) {
 		return net.ErrClosed
 	}
 	if cost > largeBytes {
@@ -162,7 +168,7 @@ func (in *intake) await(length int, costly bool) error {
 // takePiece treats a batch of a long produce as takeAny does a request.
 func (in *intake) takePiece(piece protocol.Piece) error {
 	cost := piece.BatchBytes + session.KafkaBatchBytes
-	if !in.hasRoom(true) || !in.session.Wait(cost) {
+	if !in.hasRoom(true) || !in.session.Wait(cost) || !in.session.AwaitAppendRate(piece.BatchBytes, nil) {
 		return net.ErrClosed
 	}
 	err := in.await(piece.BatchBytes, true)

@@ -111,8 +111,10 @@ func (l *login) takeRequest(data []byte) (user *security.User, err error) {
 			return nil, errNoLogin
 		}
 		answer := response.(*kmsg.SASLAuthenticateResponse)
-		if answer.SASLAuthBytes, user, err = l.exchange(l.ctx, body.SASLAuthBytes); err != nil {
+		if answer.SASLAuthBytes, user, err = l.exchange(l.ctx, body.SASLAuthBytes); errors.Is(err, security.ErrStranger) {
 			answer.ErrorCode, answer.ErrorMessage = protocol.SASLAuthenticationFailed, new(err.Error())
+		} else if err != nil {
+			return nil, err // Clients give up after any code, and try again after a hang-up.
 		}
 	default:
 		return nil, errNoLogin

@@ -35,8 +35,9 @@ type intake struct {
 	// deferred is a request that turned out, once decoded, to be one for the connection's own goroutine.
 	deferred wire.Message
 
-	timed    bool // The request that is arriving has a deadline.
-	watching bool // The client has pinged with Watch.
+	isLimited bool // The request that is arriving must wait for its user's rate.
+	timed     bool // The request that is arriving has a deadline.
+	watching  bool // The client has pinged with Watch.
 }
 
 // trickled is called while a request is slow to arrive.
@@ -99,6 +100,7 @@ func (in *intake) peek() (length, cost int, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
+	in.isLimited = in.client.LimitsAppends() && wire.BeginsAppend(start)
 	cost, err = wire.CheckRequest(start)
 	return length, cost, err
 }
@@ -108,7 +110,7 @@ func (in *intake) takeSmall(more func() bool) error {
 	defer in.submit()
 	for in.deferred == nil && more() {
 		length, cost, err := in.peek()
-		if err != nil || length > largeBytes || !in.client.Admits(in.cost+cost) {
+		if err != nil || length > largeBytes || !in.client.Admits(in.cost+cost) || in.isLimited {
 			return err
 		}
 		if !in.reader.Reserve(length) {
@@ -129,6 +131,9 @@ func (in *intake) takeAny() (open bool, err error) {
 	length, cost, err := in.peek()
 	if err != nil || !in.client.Wait(cost) {
 		return false, err
+	}
+	if in.isLimited && !in.client.AwaitAppendRate(length, in.trickled) {
+		return false, nil
 	}
 	in.timed = length > largeBytes || !in.reader.Reserve(length)
 	if in.timed {

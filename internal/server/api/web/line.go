@@ -116,6 +116,9 @@ func (v *visit) carry(e *exchange) error {
 	if err := v.understood(); err != nil {
 		return err
 	}
+	if err := v.awaitRate(e.Request); err != nil {
+		return err
+	}
 	e.Seeds, e.OnlySeed, e.Cluster, e.WindowBytes = []string{"this replica"}, true, v.expected.Cluster, windowBytes
 	e.Founding = v.expected.Founding
 	e.Node, e.Timeout, e.user = v.Node, v.timeout, v.user
@@ -152,6 +155,21 @@ func (v *visit) carry(e *exchange) error {
 			return err
 		}
 	}
+}
+
+// awaitRate comes before an append's first try, so that one which waits too long is refused, and not left unknown.
+func (v *visit) awaitRate(request wire.Message) error {
+	appending, isAppend := request.(*wire.AppendRequest)
+	if !isAppend || v.user.AppendRate() == 0 {
+		return nil
+	}
+	l := v.open()
+	defer l.close()
+	defer time.AfterFunc(v.timeout, l.hangUp).Stop()
+	if !l.session.AwaitAppendRate(wire.EstimateSize(&appending.Append), nil) {
+		return refuse(wire.Busy, "user %q may append only %d bytes a second here", v.user.Name, v.user.AppendRate())
+	}
+	return nil
 }
 
 func (e *exchange) connect(v *visit, effects *caller.Effects) {

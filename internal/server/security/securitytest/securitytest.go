@@ -61,6 +61,7 @@ func (c Cluster) Enrol(id wire.NodeID) config.Config {
 func (c Cluster) Keyring(id wire.NodeID) *security.Keyring {
 	keyring, err := security.Open(c.Enrol(id))
 	c.must(err)
+	keyring.SetUsers(wire.Users{}, true)
 	return keyring
 }
 

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"reflect"
+
+	"tideline/internal/core/access"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/password"
+)
+
+// User is who may log in, and what they may do. Only a user with the Admin right to "*" may see or change users.
+type User struct {
+	Name string `json:"name"`
+	// Each right is a list of prefixes. "*" is everything, and "=name" is one topic, stream or group. None implies another.
+	Read   []string `json:"read"`
+	Append []string `json:"append"`
+	Admin  []string `json:"admin"`
+	Groups []string `json:"groups"`
+	// AppendRate and ReadRate are in bytes a second at each node, or 0 for no limit.
+	AppendRate uint64 `json:"append_rate"`
+	ReadRate   uint64 `json:"read_rate"`
+	// HasPassword is false for a user who can log in only with a token. ChangeUser takes the password away if it is made false.
+	HasPassword bool `json:"has_password"`
+	// NewPassword, unless it is empty, is what AddUser or ChangeUser sets. Only its salted hashes leave this process.
+	NewPassword string `json:"password,omitempty"`
+}
+
+func userOf(u *wire.User) User {
+	list := func(names []string) []string { return append([]string{}, names...) }
+	return User{
+		Name: u.Name, Read: list(u.Read), Append: list(u.Append), Admin: list(u.Admin), Groups: list(u.Groups),
+		AppendRate: u.AppendRate, ReadRate: u.ReadRate, HasPassword: u.Scram256.Iterations+u.Scram512.Iterations > 0,
+	}
+}
+
+func (u *User) copyTo(stored *wire.User) error {
+	stored.Read, stored.Append, stored.Admin, stored.Groups = u.Read, u.Append, u.Admin, u.Groups
+	stored.AppendRate, stored.ReadRate = u.AppendRate, u.ReadRate
+	if u.NewPassword != "" {
+		return password.Set(stored, u.NewPassword)
+	}
+	if !u.HasPassword {
+		stored.Scram256, stored.Scram512 = wire.Verifier{}, wire.Verifier{}
+	}
+	return nil
+}
+
+// Users yields the cluster's users, in the order of their names.
+func (c *Client) Users(ctx context.Context) iter.Seq2[User, error] {
+	return listPages(ctx, c, wire.CatalogRequest{ListUsers: true}, func(page *wire.Catalog) (users []User, _ error) {
+		for _, user := range page.Users.All {
+			users = append(users, userOf(user))
+		}
+		return users, nil
+	})
+}
+
+// User describes one user, or fails with ErrInvalid.
+func (c *Client) User(ctx context.Context, name string) (User, error) {
+	for user, err := range c.Users(ctx) {
+		if err != nil || user.Name == name {
+			return user, err
+		}
+	}
+	return User{}, noUser(name)
+}
+
+func noUser(name string) error {
+	return &Error{Detail: fmt.Sprintf("there is no user %q", name), reason: ErrInvalid}
+}
+
+// AddUser adds a user, or fails with ErrInvalid if there is one of that name.
+func (c *Client) AddUser(ctx context.Context, user User) (User, error) {
+	added := &wire.User{Name: user.Name}
+	if err := user.copyTo(added); err != nil {
+		return User{}, &Error{Detail: err.Error(), reason: ErrInvalid}
+	}
+	return userOf(added), c.changeUsers(ctx, func(draft *access.Draft, isRetry bool) error {
+		switch found := draft.Users.Find(user.Name); {
+		case found == nil:
+			*draft.Edit(user.Name) = *added
+		case !isRetry || found.Scram256.Salt != added.Scram256.Salt || !reflect.DeepEqual(userOf(found), userOf(added)):
+			return &Error{Detail: fmt.Sprintf("user %q exists", user.Name), reason: ErrInvalid}
+		}
+		return nil
+	})
+}
+
+// ChangeUser has a function change a user, and saves the result. It calls the function again if any user has changed meanwhile,
+// perhaps by this very call. A new password or new rights end the user's connections, and its clients then log in again.
+func (c *Client) ChangeUser(ctx context.Context, name string, change func(*User)) (changed User, err error) {
+	err = c.changeUsers(ctx, func(draft *access.Draft, _ bool) error {
+		if draft.Users.Find(name) == nil {
+			return noUser(name)
+		}
+		stored := draft.Edit(name)
+		user := userOf(stored)
+		if change(&user); user.Name != name {
+			return &Error{Detail: "a user cannot be renamed", reason: ErrInvalid}
+		}
+		if err := user.copyTo(stored); err != nil {
+			return &Error{Detail: err.Error(), reason: ErrInvalid}
+		}
+		changed = userOf(stored)
+		return nil
+	})
+	return changed, err
+}
+
+// RemoveUser removes a user and ends its connections, or fails with ErrInvalid if there is none. What it has written stays.
+func (c *Client) RemoveUser(ctx context.Context, name string) error {
+	return c.changeUsers(ctx, func(draft *access.Draft, isRetry bool) error {
+		if draft.Users.Find(name) != nil {
+			draft.Remove(name)
+		} else if !isRetry {
+			return noUser(name)
+		}
+		return nil
+	})
+}
+
+// changeUsers reads, edits and writes until nothing has come between. What did may be its own try, whose answer was lost.
+func (c *Client) changeUsers(ctx context.Context, edit func(draft *access.Draft, isRetry bool) error) error {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+	}
+	for isRetry := false; ; isRetry = true {
+		catalog, err := c.catalog(ctx, wire.CatalogRequest{ListUsers: true})
+		if err == nil {
+			draft := access.Draft{Users: catalog.Users}
+			if err := edit(&draft, isRetry); err != nil || draft.Request() == nil {
+				return err
+			}
+			call := &caller.Call{Request: draft.Request()}
+			if err = c.do(ctx, call); call.Outcome.Result != nil && call.Outcome.Result.Code == wire.ConditionFailed {
+				continue
+			}
+		}
+		if failure, ok := errors.AsType[*Error](err); ok && isRetry {
+			failure.Unknown = true
+		}
+		return err
+	}
+}

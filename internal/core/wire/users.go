@@ -1,0 +1,199 @@
+package wire
+
+import (
+	"slices"
+	"strings"
+)
+
+// The bounds on Users. The largest table fits in one message.
+const (
+	MaxUsers      = 10_000
+	MaxUsersBytes = 8 << 20
+)
+
+// Verifier can check a password and not reveal it: RFC 5802's stored credentials. It is zero if there is no password.
+type Verifier struct {
+	Iterations uint32
+	Salt       string
+	// The keys are never sent to a client. Anyone who tries to log in is told the rest.
+	StoredKey, ServerKey string
+}
+
+// User is who may log in, and what they may then do. Package access gives the lists their meaning.
+type User struct {
+	Name                        string
+	Read, Append, Admin, Groups []string
+	Scram256, Scram512          Verifier
+	// AppendRate and ReadRate are in bytes a second at each node, or 0 for no limit.
+	AppendRate, ReadRate uint64
+}
+
+// Size is about how much memory the user takes, and no less than its encoding.
+func (u *User) Size() int {
+	const fixed, perName = 256, 16
+	size := fixed + len(u.Name)
+	for _, names := range [...][]string{u.Read, u.Append, u.Admin, u.Groups} {
+		for _, name := range names {
+			size += perName + len(name)
+		}
+	}
+	for _, v := range [...]*Verifier{&u.Scram256, &u.Scram512} {
+		size += len(v.Salt) + len(v.StoredKey) + len(v.ServerKey)
+	}
+	return size
+}
+
+// Users is all of a cluster's users. Neither it nor any of them is ever changed in place.
+type Users struct {
+	Version LogID // Of the frame that last changed them, or zero if the log has none yet.
+	// Imported is the highest ChangeUsers.Imports so far.
+	Imported uint64
+	All      []*User // In the order of their names.
+}
+
+// Find returns nil if there is no such user.
+func (us *Users) Find(name string) *User {
+	if at, found := us.search(name); found {
+		return us.All[at]
+	}
+	return nil
+}
+
+func (us *Users) search(name string) (int, bool) {
+	return slices.BinarySearchFunc(us.All, name, func(u *User, name string) int { return strings.Compare(u.Name, name) })
+}
+
+// With is the users after a change that is in the given frame.
+func (us Users) With(change *ChangeUsers, frame LogID) Users {
+	us.Version, us.Imported, us.All = frame, max(us.Imported, change.Imports), slices.Clone(us.All)
+	for _, name := range change.Remove {
+		if at, found := us.search(name); found {
+			us.All = slices.Delete(us.All, at, at+1)
+		}
+	}
+	for _, user := range change.Put {
+		if at, found := us.search(user.Name); found {
+			us.All[at] = user
+		} else {
+			us.All = slices.Insert(us.All, at, user)
+		}
+	}
+	return us
+}
+
+// WithoutKeys is what an admin may see.
+func (us Users) WithoutKeys() Users {
+	us.All = slices.Clone(us.All)
+	shown := make([]User, len(us.All))
+	for i, user := range us.All {
+		shown[i], us.All[i] = *user, &shown[i]
+		for _, v := range [...]*Verifier{&shown[i].Scram256, &shown[i].Scram512} {
+			v.StoredKey, v.ServerKey = "", ""
+		}
+	}
+	return us
+}
+
+// Size is the sum of the users' sizes.
+func (us *Users) Size() int { return usersSize(us.All) }
+
+func usersSize(users []*User) (size int) {
+	for _, user := range users {
+		size += user.Size()
+	}
+	return size
+}
+
+// ChangeUsers is the command that removes some users, and adds or replaces others.
+type ChangeUsers struct {
+	Put    []*User
+	Remove []string
+	// Imports is 0 unless the users are from the leader's file. It is then one more than that file's generation.
+	Imports uint64
+}
+
+// Size is about how much memory the change takes, and no less than its encoding.
+func (c *ChangeUsers) Size() int {
+	size := 32 + usersSize(c.Put)
+	for _, name := range c.Remove {
+		size += 16 + len(name)
+	}
+	return size
+}
+
+// UsersRequest asks for a change, unless the users are no longer those of a Version, which is ConditionFailed. So a try that
+// arrives late undoes nothing. A verifier without keys stands for the one that the user has.
+type UsersRequest struct {
+	Route
+	Version LogID
+	Change  ChangeUsers
+}
+
+// UsersQuery asks a node's source for its users, now and whenever they change.
+type UsersQuery struct{ Version LogID }
+
+// UsersReport answers a UsersQuery. It leaves out All if the receiver has said that it has this version.
+type UsersReport struct {
+	AsOf  LogID // They are the users of the log that ends here.
+	Users Users
+}
+
+const tagChangeUsers, tagUsersRequest, tagUsersQuery, tagUsersReport = 190, 191, 192, 193
+
+func (*ChangeUsers) commandTag() uint8  { return tagChangeUsers }
+func (*UsersRequest) messageTag() uint8 { return tagUsersRequest }
+func (*UsersQuery) bodyTag() uint8      { return tagUsersQuery }
+func (*UsersReport) bodyTag() uint8     { return tagUsersReport }
+
+func (v *Verifier) Fields(c *Codec) {
+	Uint(c, &v.Iterations)
+	c.Text(&v.Salt)
+	c.Text(&v.StoredKey)
+	c.Text(&v.ServerKey)
+}
+
+func (u *User) Fields(c *Codec) {
+	c.Text(&u.Name)
+	for _, names := range [...]*[]string{&u.Read, &u.Append, &u.Admin, &u.Groups} {
+		Each(c, names, (*Codec).Text)
+	}
+	u.Scram256.Fields(c)
+	u.Scram512.Fields(c)
+	Uint(c, &u.AppendRate)
+	Uint(c, &u.ReadRate)
+}
+
+func codeUsers(c *Codec, users *[]*User) {
+	Each(c, users, func(c *Codec, user **User) {
+		if c.decoding {
+			*user = new(User)
+			c.Require(len(*users) <= MaxUsers)
+		}
+		(*user).Fields(c)
+	})
+}
+
+func (us *Users) Fields(c *Codec) {
+	us.Version.Fields(c)
+	Uint(c, &us.Imported)
+	codeUsers(c, &us.All)
+}
+
+func (c *ChangeUsers) Fields(codec *Codec) {
+	codeUsers(codec, &c.Put)
+	Each(codec, &c.Remove, (*Codec).Text)
+	Uint(codec, &c.Imports)
+}
+
+func (r *UsersRequest) Fields(c *Codec) {
+	r.code(c)
+	r.Version.Fields(c)
+	r.Change.Fields(c)
+}
+
+func (q *UsersQuery) Fields(c *Codec) { q.Version.Fields(c) }
+
+func (r *UsersReport) Fields(c *Codec) {
+	r.AsOf.Fields(c)
+	r.Users.Fields(c)
+}

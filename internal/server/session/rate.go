@@ -1,0 +1,115 @@
+package session
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// A limit on rate looks to a client like a slow link, which every client already copes with: its appends wait in its socket, and
+// its entries wait here. A refusal would have it send a whole pipeline again.
+
+// burstTime is how much unused rate a user can save up.
+const burstTime = time.Second
+
+// meter lets any one message through once the earlier ones are paid for, so none is too large for the rate.
+type meter struct {
+	mutex sync.Mutex
+	debt  float64 // In bytes, as of at.
+	at    time.Duration
+}
+
+// take charges for some bytes and returns 0, or else returns how long to wait before asking again.
+func (m *meter) take(bytes int, rate uint64, now time.Duration) time.Duration {
+	if rate == 0 {
+		return 0
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	perSecond := float64(rate)
+	m.debt, m.at = max(m.debt-perSecond*(now-m.at).Seconds(), -perSecond*burstTime.Seconds()), now
+	if m.debt > 0 {
+		return min(time.Duration(m.debt/perSecond*float64(time.Second))+time.Millisecond, wire.TrickleTime)
+	}
+	m.debt += float64(bytes)
+	return 0
+}
+
+// LimitsAppends reports whether a door must call AwaitAppendRate, and so must not take an append on a poller's thread.
+func (s *Session) LimitsAppends() bool { return s.user.AppendRate() != 0 }
+
+// AwaitAppendRate blocks until the user may append so many bytes, and reports false if the session has ended. The user's
+// sessions take turns. Now and then it calls waiting, unless that is nil.
+func (s *Session) AwaitAppendRate(bytes int, waiting func()) bool {
+	if !s.LimitsAppends() {
+		return true
+	}
+	a, ticks := s.account, time.Tick(wire.TrickleTime)
+	var retry <-chan time.Time
+	for line := a.appendLine; ; {
+		select {
+		case line <- struct{}{}:
+			line = nil
+			defer func() { <-a.appendLine }()
+		case <-retry:
+		case <-ticks:
+			if s.heldAt.Store(int64(clock())); waiting != nil {
+				waiting()
+			}
+			continue
+		case <-s.done:
+			return false
+		}
+		wait := a.appended.take(bytes, s.user.AppendRate(), clock())
+		if wait == 0 {
+			return true
+		}
+		s.heldAt.Store(int64(clock()))
+		retry = time.After(wait)
+	}
+}
+
+// withinReadRate moves the replies that may leave now to the front, and counts them. It stops as Borrow does. Only entries are held
+// back, with the results that end their reads. The caller holds the mutex.
+func (s *Session) withinReadRate(mostBytes int) int {
+	var held []wire.Message
+	var wait time.Duration
+	heldReads, passed, bytes := map[wire.RequestID]bool{}, 0, 0
+	for _, reply := range s.replies {
+		if bytes >= mostBytes {
+			break
+		}
+		if entries, ok := reply.(*wire.Entries); ok {
+			if wait == 0 {
+				wait = s.account.read.take(entries.Size(), s.user.ReadRate(), clock())
+			}
+			heldReads[entries.ID] = wait > 0
+		}
+		if heldReads[wire.ReplyID(reply)] {
+			held = append(held, reply)
+		} else {
+			s.replies[passed] = reply
+			passed, bytes = passed+1, bytes+replyBytes(reply)
+		}
+	}
+	copy(s.replies[passed:], held)
+	switch {
+	case wait == 0:
+	case s.ended:
+		s.replies = slices.Delete(s.replies, passed, len(s.replies)) // Close refunds them.
+	case s.readAlarm == nil:
+		s.readAlarm = time.AfterFunc(wait, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.announce()
+		})
+	default:
+		s.readAlarm.Reset(wait)
+	}
+	if wait > 0 {
+		s.movedAt = clock() // Its client has not stalled.
+	}
+	return passed
+}

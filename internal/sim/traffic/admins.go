@@ -1,0 +1,60 @@
+package traffic
+
+import (
+	"fmt"
+
+	"tideline/internal/core/access"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/ledger"
+)
+
+// FirstUsers is every node's file of users.
+func FirstUsers() []*wire.User {
+	return []*wire.User{{Name: "user0", Admin: []string{access.Everything}, Scram256: verifier(0)}}
+}
+
+func verifier(number int) wire.Verifier {
+	key := fmt.Sprintf("%032d", number)
+	return wire.Verifier{Iterations: access.MinIterations, Salt: fmt.Sprint(number), StoredKey: key, ServerKey: key}
+}
+
+// StartAdmins sets two rivals going, who read the users and then add, change or remove one of a few.
+func (t *Traffic) StartAdmins() {
+	for number := range 2 {
+		admin := t.newClient("admin", number)
+		admin.restart("")
+		repeat(admin, 15, func(then func()) {
+			listing := &caller.Call{Request: &wire.CatalogRequest{ListUsers: true, Linearizable: true}, Timeout: admin.timeout()}
+			admin.submit(listing, handlers{done: func(outcome *caller.Outcome) {
+				if outcome.Verdict != caller.Succeeded || t.stopped {
+					then()
+					return
+				}
+				change := drawChange(admin.random, outcome.Reply.(*wire.Catalog).Users)
+				admin.submit(&caller.Call{Request: change, Timeout: admin.timeout()}, handlers{done: func(*caller.Outcome) { then() }})
+			}})
+		})
+	}
+}
+
+func drawChange(random *chance.Stream, users wire.Users) *wire.UsersRequest {
+	for _, user := range users.All {
+		if user.Scram256.StoredKey+user.Scram256.ServerKey != "" {
+			failure.Raise(failure.UsersHold, "a client was sent the keys of %q", user.Name)
+		}
+	}
+	draft, name := access.Draft{Users: users}, fmt.Sprint("user", random.Below(4))
+	if random.OneIn(4) {
+		draft.Remove(name)
+		return draft.Request()
+	}
+	user := draft.Edit(name)
+	user.ReadRate, user.Admin = ledger.RateFor(users.Version), chance.Pick(random, nil, []string{"s"}, []string{access.Everything})
+	if user.Scram256.Salt == "" || random.OneIn(3) {
+		user.Scram256 = verifier(random.Below(1 << 30))
+	}
+	return draft.Request()
+}

@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/failure"
+)
+
+// checkUsers follows what a node's doors would go by. That must be a version that the log has had, and none older than before.
+// A node must pass on no write until it has heard of the users.
+func checkUsers(w *world, n *node, before *wire.Status, effects *replica.Effects) {
+	if before == nil {
+		n.users = replica.KnownUsers{}
+	}
+	if !w.plan.Admins || w.ledger.Forked() {
+		return
+	}
+	if told := effects.Users; told != nil {
+		if !w.ledger.Users.At(told.Version.End).Is(told.Users) || told.Version.End < n.users.Version.End {
+			failure.Raise(failure.UsersHold, "node %v went from the users of %v to %+v", n.Place, n.users.Version, told.Users)
+		}
+		n.users = *told
+	}
+	if n.users.IsCurrent {
+		return
+	}
+	for _, envelope := range effects.ToPeers {
+		if forward, ok := envelope.Body.(*wire.Forward); ok && forward.Probe == 0 && len(forward.Bundle) > 0 {
+			failure.Raise(failure.UsersHold, "node %v passes a write on before it has heard who the users are", n.Place)
+		}
+	}
+}
+
+// hasLatestUsers is part of what a cluster must come to once its faults have ended.
+func hasLatestUsers(w *world, n *node) bool {
+	return w.ledger.Forked() || n.users.Version == w.ledger.Users.AsOf(w.now()).LogID
+}
