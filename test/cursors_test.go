@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"tideline/client"
-	"tideline/internal/server/security"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
@@ -219,16 +218,12 @@ func TestCursorsAndPrefixesNeedRights(t *testing.T) {
 	c := cluster{localtest.Start(t, local.Options{Secure: true}), t}
 	a, node := c.api(), c.Node(1)
 	a.call(node, "PUT /v1/cursors/theirs?position=0&"+slowly, "").is(200)
-	users := filepath.Join(filepath.Dir(node.ConfigPath), security.UsersFile)
-	accounts, err := security.LoadAccounts(users)
+	a.user.User, a.user.Password = "worker", "the worker's password"
+	_, err := c.client(client.Config{TLS: c.Admin().TLS, User: c.Admin().User, Password: c.Admin().Password}).
+		AddUser(t.Context(), client.User{
+			Name: a.user.User, NewPassword: a.user.Password, Read: []string{"in."}, Append: []string{"out"}, Groups: []string{"mine"},
+		})
 	must(t, err)
-	var account security.Account
-	account.Read, account.Append, account.Groups = []string{"in."}, []string{"out"}, []string{"mine"}
-	a.user.User = "worker"
-	a.user.Password, err = account.NewPassword()
-	must(t, err)
-	accounts[a.user.User] = account
-	must(t, accounts.Save(users))
 	eventually(t, "the user may make its cursor", func() bool { return a.call(node, "PUT /v1/cursors/mine?position=0", "").status == 200 })
 
 	a.call(node, "GET /v1/read?prefix=in.x&cursor=mine", "").is(200)

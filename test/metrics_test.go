@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
+	"tideline/client"
 	"tideline/internal/server/security"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
@@ -79,16 +80,11 @@ func TestOperatorsToolsWorkWithSecurity(t *testing.T) {
 		t.Errorf("verify said %q", said)
 	}
 
-	users := filepath.Join(dir, security.UsersFile)
-	accounts, err := security.LoadAccounts(users)
-	must(t, err)
-	var scraper security.Account
-	a.user.User = "scraper"
-	a.user.Password, err = scraper.NewPassword()
-	must(t, err)
+	a.user.User, a.user.Password = "scraper", "the scraper's password"
 	a.call(node, "GET /metrics", "").is(401)
-	accounts["scraper"] = scraper
-	must(t, accounts.Save(users))
+	_, err := c.client(client.Config{TLS: c.Admin().TLS, User: c.Admin().User, Password: c.Admin().Password}).
+		AddUser(t.Context(), client.User{Name: a.user.User, NewPassword: a.user.Password})
+	must(t, err)
 	eventually(t, "a user without rights gets the metrics", func() bool {
 		return a.call(node, "GET /metrics", "").status == 200
 	})

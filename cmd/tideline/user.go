@@ -109,24 +109,17 @@ func newChangeUserCommand() *cobra.Command {
 }
 
 func newRemoveUserCommand() *cobra.Command {
-	var cluster connection
-	var asJSON bool
 	command := &cobra.Command{
 		Use: "remove NAME", Short: "Remove a user, and end its connections", Args: cobra.ExactArgs(1),
 		Example: "  tideline user remove billing",
-		RunE: func(command *cobra.Command, names []string) error {
-			return cluster.with(func(log *client.Client) error {
-				if err := log.RemoveUser(command.Context(), names[0]); err != nil {
-					return err
-				}
-				awaitSameUsers(command, log)
-				return printResult(command, asJSON, map[string]any{"name": names[0], "removed": true}, "it is removed")
-			})
-		},
 	}
-	cluster.addFlags(command, "how long to wait for the change")
-	command.Flags().BoolVar(&asJSON, "json", false, "print the result as a JSON object")
-	return command
+	return new(connection).changing(command, func(ctx context.Context, log *client.Client, names []string) (changed, error) {
+		err := log.RemoveUser(ctx, names[0])
+		if err == nil {
+			awaitSameUsers(command, log)
+		}
+		return deleted(names[0]), err
+	})
 }
 
 func newListUsersCommand() *cobra.Command {

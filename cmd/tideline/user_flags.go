@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -88,13 +89,16 @@ func (f *userFlags) save(command *cobra.Command, save func(*client.Client) (clie
 	})
 }
 
-func (f *userFlags) print(command *cobra.Command, user client.User) error {
+func (f *userFlags) print(command *cobra.Command, user client.User) (err error) {
 	if user.NewPassword = ""; f.drawsPassword {
 		user.NewPassword = f.given.NewPassword
-	} else if !f.asJSON {
-		return nil
 	}
-	return printResult(command, f.asJSON, user, user.NewPassword)
+	if f.asJSON {
+		err = json.NewEncoder(command.OutOrStdout()).Encode(user)
+	} else if f.drawsPassword {
+		_, err = fmt.Fprintln(command.OutOrStdout(), user.NewPassword)
+	}
+	return err
 }
 
 // byteRate is a flag in bytes a second.

@@ -177,6 +177,7 @@ func (ex *expectations) convergence(servers place.Set) {
 	if !ex.runUntil(deadline+patience, func() bool { return voters&^served&^ex.ledger.Removed() == 0 || ex.ledger.Forked() }) {
 		failure.Raise(failure.Converges, "{%v} did not serve the whole log\n%s", voters&^served, ex.describe())
 	}
+	expectLatestUsers(ex.world, voters|ex.traffic.Gateways&servers)
 	ex.delivery()
 	ex.each(voters|ex.traffic.Gateways&servers, ex.checkAllAnswered)
 }

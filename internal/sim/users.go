@@ -4,6 +4,7 @@ import (
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
 )
 
 // checkUsers follows what a node's doors would go by. That must be a version that the log has had, and none older than before.
@@ -31,7 +32,11 @@ func checkUsers(w *world, n *node, before *wire.Status, effects *replica.Effects
 	}
 }
 
-// hasLatestUsers is part of what a cluster must come to once its faults have ended.
-func hasLatestUsers(w *world, n *node) bool {
-	return w.ledger.Forked() || n.users.Version == w.ledger.Users.AsOf(w.now()).LogID
+// expectLatestUsers is for when the faults have ended.
+func expectLatestUsers(w *world, nodes place.Set) {
+	isBehind := func(n *node) bool { return n.users.Version != w.ledger.Users.AsOf(w.now()).LogID || !n.users.IsCurrent }
+	behind := func() place.Set { return w.those(nodes&^w.ledger.Removed(), isBehind) }
+	if w.plan.Admins && !w.runUntil(w.now()+patience, func() bool { return behind() == 0 || w.ledger.Forked() }) {
+		failure.Raise(failure.UsersHold, "{%v} do not have the latest users", behind())
+	}
 }

@@ -83,13 +83,7 @@ func (w *world) Asked(m *machine.Machine, connection replica.Connection, message
 func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replica.Event, effects *replica.Effects) {
 	n, status := w.nodes[m.Place], m.Status
 	events = handled(events, effects)
-	for _, posted := range effects.Notices {
-		w.outcome.Notices[posted.Name]++
-		unexpandable := posted.Name == notice.CompactFrameDropped && posted.Level == notice.Warning
-		if unexpandable && w.outcome.Faults[plan.Forge] == 0 {
-			failure.Raise(failure.Expands, "node %v: %s", n.Place, posted.Text)
-		}
-	}
+	countNotices(w, n, effects)
 	w.expect.noteLeadership(status, effects.Notices)
 	w.checkReads(n, before, events, effects.ToClients)
 	if before == nil {
@@ -160,6 +154,16 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 		w.checkReply(n, out)
 	}
 	w.checkStanding(n, acknowledges, leading)
+}
+
+func countNotices(w *world, n *node, effects *replica.Effects) {
+	for _, posted := range effects.Notices {
+		w.outcome.Notices[posted.Name]++
+		unexpandable := posted.Name == notice.CompactFrameDropped && posted.Level == notice.Warning
+		if unexpandable && w.outcome.Faults[plan.Forge] == 0 {
+			failure.Raise(failure.Expands, "node %v: %s", n.Place, posted.Text)
+		}
+	}
 }
 
 func (w *world) checkReply(n *node, out replica.ToClient) {

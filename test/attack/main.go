@@ -102,8 +102,8 @@ func main() {
 	defer cluster.Close()
 	addUser := func(name string) socket.Credentials {
 		own := name[:1]
-		add := exec.Command(*binary, "user", "--file", filepath.Join(dir, security.UsersFile),
-			"add", name, "--read", own, "--append", own, "--groups", own)
+		add := exec.Command(*binary, "user", "add", "--file", filepath.Join(dir, security.UsersFile),
+			name, "--read", own, "--append", own, "--groups", own)
 		return socket.Credentials{TLS: cluster.Admin().TLS, User: name, Password: strings.TrimSpace(string(must(add.Output())))}
 	}
 	t := &target{Cluster: cluster, mallory: addUser("mallory"), replies: make(map[string]int)}

@@ -27,9 +27,9 @@ const quotaOfConnections, quotaOfReads, quotaOfStreams, quotaOfIDs, quotaOfParti
 var tightQuotas = fmt.Sprintf("[quotas]\nconnections = %d\nopen_reads = %d\n[quotas.users.greedy]\nstreams = %d\nclient_ids = %d\npartitions = %d\ngroups = %d\n",
 	quotaOfConnections, quotaOfReads, quotaOfStreams, quotaOfIDs, quotaOfPartitions, quotaOfGroups)
 
-// addUser gives the password, once every node has had time to read the file.
+// addUser gives the password, once every node has had time to hear of it.
 func addUser(c *cluster, name string, rights ...string) (secret string) {
-	out := c.mustCommand(append([]string{"user", "add", name, "--file", "setup/users.toml"}, rights...)...)
+	out := c.mustCommand(append([]string{"user", "add", name, "--addr", c.addr()}, rights...)...)
 	time.Sleep(4 * time.Second)
 	return regexp.MustCompile(`(?m)^\S{20,}$`).FindString(out) // It is the one word that is long enough.
 }

@@ -96,7 +96,7 @@ func lastPlaces(c *cluster) {
 	const users = 80
 	var secrets []string
 	for i := range users {
-		out := c.mustCommand("user", "add", fmt.Sprint("user-", i), "--file", "setup/users.toml", "--read", "*")
+		out := c.mustCommand("user", "add", fmt.Sprint("user-", i), "--addr", c.addr(), "--read", "*")
 		secrets = append(secrets, regexp.MustCompile(`(?m)^\S{20,}$`).FindString(out))
 	}
 	defer c.span("void", 0, "")()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,7 +45,6 @@ func startCluster(t *testing.T, changes ...func(*config.Config)) *cluster {
 		own := name[:1] + "."
 		c.passwords[name] = c.user("add", name, "--read", own, "--append", own+",shared", "--groups", own)
 	}
-	c.awaitLogs("users=3")
 	t.Cleanup(c.checkNoSecretIsLogged)
 	return c
 }
@@ -116,7 +116,14 @@ func succeed(t *testing.T, environment []string, arguments ...string) string {
 }
 
 func (c *cluster) user(arguments ...string) string {
-	return succeed(c.t, nil, append([]string{"user", "--file", filepath.Join(c.dir, security.UsersFile)}, arguments...)...)
+	return succeed(c.t, c.environmentOf("admin"), slices.Concat([]string{"user"}, arguments, []string{"--timeout", "2m"})...)
+}
+
+func (c *cluster) environmentOf(user string) []string {
+	return []string{
+		"TIDELINE_ADDR=" + strings.Join(c.Addrs(), ","), "TIDELINE_CA=" + filepath.Join(c.dir, security.AuthorityFile),
+		"TIDELINE_USER=" + user, "TIDELINE_PASSWORD=" + c.passwords[user],
+	}
 }
 
 func (c *cluster) leader() *local.Node { return localtest.Get(c.Settle(c.ctx))(c.t) }

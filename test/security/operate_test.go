@@ -41,16 +41,10 @@ func TestChangesToUsersReachOpenConnections(t *testing.T) {
 	if result := bob.result(); !strings.Contains(result.Detail, "account has changed") {
 		t.Errorf("his connection ended with %+v", result)
 	}
-	for _, node := range c.Nodes() { // One may also have seen two users earlier, while they were being added.
-		c.eventually(node.String()+" has dropped him", func() bool {
-			log := node.Log()
-			return strings.HasPrefix(log[strings.LastIndex(log, "users="):], "users=2 ")
-		})
-	}
 	c.expect("his return", errorOf(c.as("bob", "").End(c.ctx)), client.ErrUnauthenticated)
 
 	localtest.Must(t, os.WriteFile(filepath.Join(c.dir, security.UsersFile), []byte("[broken"), 0o600))
-	c.awaitLogs("a security file is wrong")
+	c.awaitLogs("CHANGES NO USER")
 	c.expect("her append, with the file broken", errorOf(c.as("alice", "").Append(c.ctx, record("a.1", "v"))), nil)
 }
 
@@ -144,4 +138,9 @@ func TestInitAndAddHostMakeAClusterThatWorks(t *testing.T) {
 	if code, _, complaint := run(t, billing, "v\n", "append", "--addr", host(7), "--stream", "invoices.paid", "--timeout", "2m"); code != 0 {
 		t.Errorf("appending at the gateway exits with %d: %s", code, complaint)
 	}
+	succeed(t, admin, "user", "remove", "billing", "--addr", host(1), "--relays", "--timeout", "2m")
+	(&cluster{t: t, ctx: patient(t)}).eventually("the gateway, which has no log, turns a removed user away", func() bool {
+		_, _, complaint := run(t, billing, "", "status", "--addr", host(7))
+		return strings.Contains(complaint, security.ErrStranger.Error())
+	})
 }

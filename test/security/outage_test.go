@@ -6,13 +6,10 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
-	"tideline/internal/server/config"
-	"tideline/internal/server/security"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
@@ -109,33 +106,4 @@ func TestRemovingAUserEndsIdleConnectionsAtEveryDoor(t *testing.T) {
 	for door, connection := range open {
 		c.expect(fmt.Sprint("door ", door), errorOf(io.ReadAll(connection)), nil) // Or else the test's deadline ends it.
 	}
-}
-
-func TestStatusShowsANodeWhoseUsersDiffer(t *testing.T) {
-	c := startCluster(t)
-	relay, stale := localtest.Get(c.AddRelay())(t), filepath.Join(c.dir, "stale-users.toml")
-	localtest.Must(t, os.WriteFile(stale, localtest.Get(os.ReadFile(relay.Config.Security.Users))(t), 0o600))
-	settings := localtest.Get(os.ReadFile(relay.ConfigPath))(t)
-	localtest.Must(t, os.WriteFile(relay.ConfigPath, []byte(strings.Replace(string(settings), security.UsersFile, filepath.Base(stale), 1)), 0o600))
-	if localtest.Get(config.Load(relay.ConfigPath))(t).Security.Users != stale {
-		t.Fatal("the relay has no file of its own")
-	}
-	localtest.Must(t, relay.Start())
-	environment := []string{
-		"TIDELINE_CA=" + filepath.Join(c.dir, security.AuthorityFile), "TIDELINE_USER=admin", "TIDELINE_PASSWORD=" + c.passwords["admin"],
-	}
-	differing := func(want string) func() bool {
-		return func() bool {
-			table, got := succeed(t, environment, "status", "--relays", "--addr", c.Addrs()[0]), ""
-			for line := range strings.Lines(table) {
-				if strings.Contains(line, "users differ") {
-					got += strings.Fields(line)[0]
-				}
-			}
-			return strings.Contains(table, "follows") && got == want
-		}
-	}
-	c.eventually("all have the same users", differing(""))
-	c.user("remove", "bob")
-	c.eventually("only the relay's differ", differing(fmt.Sprint(relay.ID())))
 }

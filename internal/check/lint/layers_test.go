@@ -22,8 +22,8 @@ var layers = [][]string{
 	{"core/storage/store"},
 	{"core/storage/scrub", "core/storage/coldrows"},
 	{"core/feed", "core/cleaner", "core/retention", "core/storage/upkeep", "core/storage/rescue"},
-	{"core/edge", "core/kafka/protocol"},
-	{"core/kafka/quirks"},
+	{"core/edge", "core/kafka/protocol", "core/kafka/quotavalue"},
+	{"core/kafka/quirks", "core/kafka/useradmin"},
 	{"core/replica", "core/kafka/broker", "core/kafka/group"},
 	{"check"},
 	{"sim", "net"}, // So the simulator cannot reach a socket.

@@ -26,7 +26,10 @@ var pureImports = []string{
 // pureFromOutside are the packages that pure code calls and that are not checked. The first is a function of its arguments,
 // around libraries that pool their buffers. The second has no effect that a program can see. The third keys a hash at
 // random, as a Go map does, and gives no way to see the order that results.
-var pureFromOutside = []string{"tideline/internal/core/base/compression", "tideline/internal/core/base/prefetch", "tideline/internal/core/base/slotindex"}
+var pureFromOutside = []string{
+	"tideline/internal/core/base/compression", "tideline/internal/core/base/prefetch", "tideline/internal/core/base/slotindex",
+	"tideline/internal/core/kafka/quotavalue",
+}
 
 // impureUse says why a name from an allowed package is not allowed, or returns "".
 func impureUse(object types.Object) string {

@@ -26,6 +26,9 @@ type Prefixes []string
 // Cover reports whether the right extends to the name.
 func (p Prefixes) Cover(name string) bool { return p.cover(name, true) }
 
+// Include reports whether the right extends to all that one more prefix would cover.
+func (p Prefixes) Include(prefix string) bool { return p.cover(strings.CutPrefix(prefix, Exactly)) }
+
 // coverAllFrom reports whether it extends to every name that begins in this way.
 func (p Prefixes) coverAllFrom(start string) bool { return p.cover(start, false) }
 

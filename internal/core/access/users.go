@@ -80,7 +80,7 @@ func CheckUser(user *wire.User) error {
 		return err
 	}
 	rights := RightsOf(user)
-	err := cmp.Or(rights.Check(), checkVerifier(user.Scram256, sha256Bytes), checkVerifier(user.Scram512, sha512Bytes),
+	err := cmp.Or(rights.Check(), CheckVerifier(user.Scram256, sha256Bytes), CheckVerifier(user.Scram512, sha512Bytes),
 		checkRate(user.AppendRate), checkRate(user.ReadRate))
 	if err != nil {
 		return fmt.Errorf("user %q: %w", user.Name, err)
@@ -88,7 +88,8 @@ func CheckUser(user *wire.User) error {
 	return nil
 }
 
-func checkVerifier(v wire.Verifier, keyBytes int) error {
+// CheckVerifier says what is wrong with a verifier whose hash has so many bytes, if anything.
+func CheckVerifier(v wire.Verifier, keyBytes int) error {
 	switch {
 	case v == wire.Verifier{}:
 	case v.Iterations < MinIterations || v.Iterations > MaxIterations:

@@ -34,7 +34,9 @@ func (h treeHost) receive(envelope *wire.Envelope) bool {
 	switch body := envelope.Body.(type) {
 	case *wire.ReadIndexRequest:
 		h.tree.ReceiveQuery(envelope, body.Number)
-	case *wire.Fetch, *wire.RowsFetch:
+	case *wire.UsersReport:
+		return isRelay
+	case *wire.Fetch, *wire.RowsFetch, *wire.UsersQuery:
 		return h.tree.IsVisitedBy(envelope.From)
 	case *wire.SnapshotAck:
 		if body.IsRequest() {

@@ -22,6 +22,9 @@ func (f *filler) fill(v reflect.Value) {
 	case Batch:
 		v.SetBytes(NewBatch(Record{Time: int64(f.next)}))
 		return
+	case *User:
+		v.Set(reflect.ValueOf(new(User)))
+		f.fill(v.Elem())
 	case Digest128:
 		v.Set(reflect.ValueOf(quickDigest(nil, f.next)))
 		return
@@ -100,7 +103,7 @@ func everyCommand() []Command {
 		filled(new(Pack)), filled(new(Erase)), filled(new(Erased)),
 		filled(new(Trim)), filled(new(Milestone)), filled(new(SetTopic)), filled(new(ChangeGroup)), new(BoundForgotten),
 		filled(new(TurnRows)), filled(new(AdoptRows)), filled(new(MergeRuns)), filled(new(LoadRows)), filled(new(ExpireStreams)),
-		filled(new(ShelveClients)),
+		filled(new(ShelveClients)), filled(new(ChangeUsers)),
 		filled(new(ChangeCursors)), filled(&ChangeGroup{Txn: filled(new(GroupTxn))}),
 		filled(&Append{Rider: filled(&Rider{Txn: filled(new(TxnRider))})}),
 		&ChangeTxn{Action: StageTxn, Name: "t", Streams: []string{"s"}, Staged: *filled(new(StagedBatch))},

@@ -63,7 +63,7 @@ func TestARelayWritesOnlyForThoseWhoLoggedInThere(t *testing.T) {
 	for _, voucher := range relay.Vouchers() {
 		vouched.Add(voucher)
 	}
-	vouched.Add(&wire.Voucher{User: "victim", Key: accounts["victim"].Scram256.StoredKey})
+	vouched.Add(&wire.Voucher{User: "victim", Key: []byte(accounts["victim"].Scram256.StoredKey)})
 
 	appendAs := func(user, client, stream string) wire.Write {
 		batches := []wire.StreamBatch{{Stream: stream, Batch: wire.NewBatch(wire.Record{})}}

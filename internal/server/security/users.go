@@ -41,20 +41,21 @@ type account struct {
 	clientKey atomic.Pointer[[]byte]
 }
 
-func builtIn(name string, rights access.Rights) *User {
+// NewUser makes a user who is not in the log, and never changes.
+func NewUser(name string, rights access.Rights) *User {
 	return &User{account: &account{Name: name, Rights: rights, lifetime: context.Background()}}
 }
 
 // Anyone is whoever comes to a door of a replica without security, and the replica's own parts. It has no name, and
 // is not judged.
-var Anyone = builtIn("", access.All())
+var Anyone = NewUser("", access.All())
 
 // Nobody has no right to anything. It is who asks after a replica's health without logging in.
-var Nobody = builtIn("", access.Rights{})
+var Nobody = NewUser("", access.Rights{})
 
 // Peer has no right to anything either. It is another replica or a relay that asks for this one's status. No user can
 // have its name.
-var Peer = builtIn("(peer)", access.Rights{})
+var Peer = NewUser("(peer)", access.Rights{})
 
 // OnChange arranges a call for when the account is changed or removed, which may be at once.
 func (u *User) OnChange(call func()) (stop func() bool) { return context.AfterFunc(u.lifetime, call) }

@@ -5,11 +5,11 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/kafka/useradmin"
 	"tideline/internal/core/wire"
 )
 
-// administer serves the requests that manage topics or describe the cluster to tools, and reports whether this was one.
+// administer serves the requests that manage topics or users, or describe the cluster to tools, and reports whether this was one.
 func (c *Conn) administer(x *exchange) bool {
 	switch request := x.Body.(type) {
 	case *kmsg.CreateTopicsRequest:
@@ -28,14 +28,12 @@ func (c *Conn) administer(x *exchange) bool {
 		c.alterConfigsIncrementally(x, request)
 	case *kmsg.DescribeLogDirsRequest:
 		c.describeLogDirs(x, request)
-	case *kmsg.DescribeACLsRequest: // MirrorMaker and consoles go on after this code, and after no other.
-		response := x.response.(*kmsg.DescribeACLsResponse)
-		response.ErrorCode, response.ErrorMessage = protocol.SecurityDisabled, new("Tideline has no ACLs: rights are given with 'tideline user'")
 	case *kmsg.ListPartitionReassignmentsRequest: // No partition ever moves.
-	case *kmsg.DescribeClientQuotasRequest: // No client has a limit on its rate. Java cannot read a null list.
-		x.response.(*kmsg.DescribeClientQuotasResponse).Entries = []kmsg.DescribeClientQuotasResponseEntry{}
 	default:
-		return false
+		if !useradmin.Serves(request) {
+			return false
+		}
+		administerUsers(c, x)
 	}
 	return true
 }

@@ -61,6 +61,8 @@ type Config struct {
 	Software string
 	// Crowded sends a consumer elsewhere at its first fetch. Otherwise it is served for a while first.
 	Crowded bool
+	// HasUsers says that the cluster has security.
+	HasUsers bool
 	// Rights are the user's. Nil allows all.
 	Rights *access.Rights
 	// ShortOfMemory says whether the user's replies are piling up, so that nothing should be read ahead, and little kept.
@@ -176,6 +178,8 @@ func Laborious(request protocol.Request) bool {
 		})
 	case *kmsg.ConsumerGroupHeartbeatRequest:
 		return true // Its member may have a pattern, to be tried on every topic.
+	case *kmsg.CreateACLsRequest, *kmsg.DeleteACLsRequest:
+		return true
 	case *kmsg.EndTxnRequest:
 		return request.Commit
 	case *kmsg.ListOffsetsRequest:

@@ -60,6 +60,8 @@ const (
 	FencedInstanceID                   Code = 82
 	GroupSubscribedToTopic             Code = 86
 	InvalidRecord                      Code = 87
+	ResourceNotFound                   Code = 91
+	UnacceptableCredential             Code = 93
 	UnknownTopicID                     Code = 100
 	InconsistentClusterID              Code = 104
 	UnsupportedEndpointType            Code = 115

@@ -88,7 +88,25 @@ func countItems(request kmsg.Request) int {
 		const settings = 7 // Each resource is answered with about this many.
 		return sumOf(r.Resources, func(t *kmsg.DescribeConfigsRequestResource) int { return max(len(t.ConfigNames), settings) })
 	}
-	return countGroupItems(request)
+	return countGroupItems(request) + countUserItems(request)
+}
+
+func countUserItems(request kmsg.Request) int {
+	switch r := request.(type) {
+	case *kmsg.CreateACLsRequest:
+		return len(r.Creations)
+	case *kmsg.DeleteACLsRequest:
+		return len(r.Filters)
+	case *kmsg.DescribeClientQuotasRequest:
+		return len(r.Components)
+	case *kmsg.AlterClientQuotasRequest:
+		return sumOf(r.Entries, func(e *kmsg.AlterClientQuotasRequestEntry) int { return len(e.Entity) + len(e.Ops) })
+	case *kmsg.DescribeUserSCRAMCredentialsRequest:
+		return len(r.Users)
+	case *kmsg.AlterUserSCRAMCredentialsRequest:
+		return len(r.Deletions) + len(r.Upsertions)
+	}
+	return 0
 }
 
 func countFetchItems(r *kmsg.FetchRequest) int {

@@ -48,6 +48,8 @@ func served() []kmsg.ApiVersionsResponseApiKey {
 		api(kmsg.SASLHandshake, 0, 1), api(kmsg.SASLAuthenticate, 0, 2), api(kmsg.DescribeCluster, 0, 2),
 		api(kmsg.AlterConfigs, 0, 2), api(kmsg.IncrementalAlterConfigs, 0, 1), api(kmsg.DescribeLogDirs, 0, 4),
 		api(kmsg.DescribeACLs, 0, 3), api(kmsg.ListPartitionReassignments, 0, 0), api(kmsg.DescribeClientQuotas, 0, 1),
+		api(kmsg.CreateACLs, 0, 3), api(kmsg.DeleteACLs, 0, 3), api(kmsg.AlterClientQuotas, 0, 1),
+		api(kmsg.DescribeUserSCRAMCredentials, 0, 0), api(kmsg.AlterUserSCRAMCredentials, 0, 0),
 		api(kmsg.AddPartitionsToTxn, 0, 3), api(kmsg.AddOffsetsToTxn, 0, 4), api(kmsg.TxnOffsetCommit, 0, 5), api(kmsg.EndTxn, 0, 5),
 		api(kmsg.ListTransactions, 0, 0), api(kmsg.DescribeTransactions, 0, 0), api(kmsg.DescribeProducers, 0, 0),
 		api(kmsg.ConsumerGroupHeartbeat, 0, 1), api(kmsg.ConsumerGroupDescribe, 0, 1),

@@ -112,6 +112,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	config := d.config
 	config.Spread, config.Rights = int(d.connections.Add(1)), &user.Rights
 	config.Software = login.software
+	config.HasUsers = d.keyring != nil
 	config.Contests = d.contestsOf(user.Name)
 	config.ShortOfMemory = c.session.ShortOfMemory
 	config.Crowded = d.open.Add(1) > crowd

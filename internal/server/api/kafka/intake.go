@@ -1,12 +1,9 @@
 package kafka
 
 import (
-	"encoding/binary"
 	"errors"
 	"net"
 	"time"
-
-	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/core/kafka/broker"
 	"tideline/internal/core/kafka/protocol"
@@ -87,7 +84,7 @@ func (in *intake) peek() (length, cost int, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
-	in.isLimited = in.session.LimitsAppends() && kmsg.Key(binary.BigEndian.Uint16(prefix[lengthBytes:])) == kmsg.Produce
+	in.isLimited = in.session.LimitsAppends() && protocol.IsProduce(prefix)
 	length, err = protocol.RequestLength(prefix)
 	return length, protocol.DecodeCost(prefix, length), err
 }

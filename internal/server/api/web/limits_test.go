@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tideline/internal/check/wiretest"
+	"tideline/internal/core/access"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/queue"
 	"tideline/internal/server/monitor"
@@ -43,7 +44,7 @@ func TestOneUserCannotTakeAllOfTheDoor(t *testing.T) {
 	d := newDoor(Options{Hub: startStandIn(t.Context())})
 	as := func(user string) *visit {
 		v := newVisit(d, httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil))
-		v.user = &security.User{Name: user}
+		v.user = security.NewUser(user, access.Rights{})
 		return v
 	}
 	var nest func(*visit) error
@@ -218,7 +219,7 @@ func TestWhileMemoryIsShortAUserMayHoldLessAndIsRefusedSlowly(t *testing.T) {
 		d := newDoor(Options{Hub: hubWith(func(limits *session.Limits) { limits.Short = func() bool { return short } })})
 		holding := func(bytes int, meanwhile func()) error {
 			v := newVisit(d, httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil))
-			v.user = &security.User{Name: "mallory"}
+			v.user = security.NewUser("mallory", access.Rights{})
 			defer v.releaseMemory()
 			return v.handle(route{openTo: users, handle: func(v *visit) error {
 				defer meanwhile()

@@ -1,0 +1,91 @@
+package useradmin
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"crypto/sha512"
+	"fmt"
+	"hash"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/access"
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+// Kafka's numbers for the mechanisms.
+const scram256, scram512 = 1, 2
+
+// verifierOf returns nil for any other mechanism.
+func verifierOf(user *wire.User, mechanism int8) (*wire.Verifier, func() hash.Hash) {
+	switch mechanism {
+	case scram256:
+		return &user.Scram256, sha256.New
+	case scram512:
+		return &user.Scram512, sha512.New
+	}
+	return nil, nil
+}
+
+func describeCredentials(request *kmsg.DescribeUserSCRAMCredentialsRequest, response *kmsg.DescribeUserSCRAMCredentialsResponse, draft *access.Draft) {
+	var users []*wire.User
+	for _, named := range request.Users {
+		users = append(users, draft.Peek(named.Name))
+	}
+	if users == nil {
+		users = draft.Users.All
+	}
+	for _, user := range users {
+		result := kmsg.DescribeUserSCRAMCredentialsResponseResult{User: user.Name}
+		for _, mechanism := range []int8{scram256, scram512} {
+			if verifier, _ := verifierOf(user, mechanism); verifier.Iterations != 0 {
+				result.CredentialInfos = append(result.CredentialInfos,
+					kmsg.DescribeUserSCRAMCredentialsResponseResultCredentialInfo{Mechanism: mechanism, Iterations: int32(verifier.Iterations)})
+			}
+		}
+		if result.CredentialInfos == nil {
+			result.ErrorCode, result.ErrorMessage = protocol.ResourceNotFound, new("that user has no password")
+		}
+		if result.CredentialInfos != nil || len(request.Users) > 0 {
+			response.Results = append(response.Results, result)
+		}
+	}
+}
+
+func alteredUsers(request *kmsg.AlterUserSCRAMCredentialsRequest) (names []string) {
+	for _, deletion := range request.Deletions {
+		names = append(names, deletion.Name)
+	}
+	for _, upsertion := range request.Upsertions {
+		names = append(names, upsertion.Name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func alterCredentials(request *kmsg.AlterUserSCRAMCredentialsRequest, draft *access.Draft) *Refusal {
+	unknown := &Refusal{protocol.UnsupportedSASLMechanism, "the mechanisms are SCRAM-SHA-256 and SCRAM-SHA-512"}
+	for _, deletion := range request.Deletions {
+		verifier, _ := verifierOf(draft.Edit(deletion.Name), deletion.Mechanism)
+		if verifier == nil {
+			return unknown
+		}
+		if verifier.Iterations == 0 {
+			return &Refusal{protocol.ResourceNotFound, fmt.Sprintf("user %.64q has no password for that mechanism", deletion.Name)}
+		}
+		*verifier = wire.Verifier{}
+	}
+	for _, u := range request.Upsertions {
+		verifier, newHash := verifierOf(draft.Edit(u.Name), u.Mechanism)
+		if verifier == nil {
+			return unknown
+		}
+		*verifier = access.NewVerifier(newHash, u.SaltedPassword, string(u.Salt), uint32(u.Iterations))
+		if err := cmp.Or(wire.CheckOwner(u.Name), access.CheckVerifier(*verifier, len(u.SaltedPassword))); err != nil {
+			return &Refusal{protocol.UnacceptableCredential, err.Error()}
+		}
+	}
+	return nil
+}
