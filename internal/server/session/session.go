@@ -204,8 +204,9 @@ func (s *Session) Borrow(spent []wire.Message, mostBytes int) (replies []wire.Me
 		s.receiving += replyBytes(reply)
 	}
 	s.mutex.Unlock()
+	replies = s.censored(replies)
 	s.countReplies(replies)
-	return s.censored(replies), open
+	return replies, open
 }
 
 // OnReply has ring called, in place of waking Receive, when there is something new to Collect. It must not block.

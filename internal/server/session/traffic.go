@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"tideline/internal/core/wire"
 	"tideline/internal/server/traffic"
 )
@@ -33,6 +35,10 @@ func (s *Session) countReplies(replies []wire.Message) {
 		switch reply := reply.(type) {
 		case *wire.Entries:
 			s.meter.CountEntries(reply)
+		case *wire.Catalog: // A Kafka client that is denied a topic's metadata never sends the request that would be refused.
+			if s.protocol == traffic.Kafka && slices.ContainsFunc(reply.Topics, func(topic wire.TopicView) bool { return topic.Denied }) {
+				s.meter.CountError(wire.Denied.String())
+			}
 		case *wire.Result:
 			if !reply.Code.Saved() && s.protocol != traffic.HTTP {
 				s.meter.CountError(reply.Code.String())
