@@ -65,3 +65,16 @@ Allocation in the door was 4%, and decoding 2%. Nothing was plainly wasteful, so
 say nothing, since the machine's load differed between them.
 
 One limit remains by design: a consumer of `_all` fetches over one connection, so it cannot be striped over several nodes.
+
+## Nodes that are cut off
+
+2027-01-08. With two replicas and all four relays cut off from the majority, but not from clients, a franz-go writer had paused for up to 5.8 s, against promise 5. The guess was that it produced to one relay after another.
+A trace of its requests showed that this was the lesser cause.
+
+| cause | in the trace | fix |
+| --- | --- | --- |
+| A node with no leader held each metadata request for 0.9 s, in case an election was under way. | Six in a row, each until the client's timeout of 0.5 s. That pause was 4.3 s. | A replica that is in touch with no majority refuses at once. So does a relay that has had no fit source for 0.9 s. |
+| Sound replicas named the relays as leaders for 3.2 s after their last visit. | Two such referrals, of 0.6 s each, in a pause of 3.4 s. | A relay that has been silent for 1 s is not listed. |
+
+Refusing whenever there is no leader would be simpler, but would use up clients' retries in every election.
+In five such cuts of 7 s, on real processes, the five longest pauses fell from 4.3, 3.7, 3.4, 3.2 and 3.1 s to 2.5, 2.3, 2.3, 2.1 and 1.5. The two fixes were not timed apart.

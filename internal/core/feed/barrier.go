@@ -25,6 +25,8 @@ func (f *Feed) whenCurrent(reader *Reader, linearizable bool, then func(refusal 
 		then(f.notCurrent("this replica has not caught up since it started"))
 	case !linearizable:
 		then(nil)
+	case isCutOff(f):
+		then(f.notCurrent("this replica cannot confirm with a majority that it is current"))
 	default:
 		if refusal := f.reserve(reader, barrierBytes); refusal != nil {
 			then(refusal)
@@ -32,6 +34,15 @@ func (f *Feed) whenCurrent(reader *Reader, linearizable bool, then func(refusal 
 		}
 		f.barriers = append(f.barriers, barrier{reader, f.node.BeginRead(), f.now + f.config.Patience, then})
 	}
+}
+
+// isCutOff reports whether it is no mere election that leaves this node without a leader. To wait would then only keep clients from
+// the nodes that can answer. See journal/kafka-steering.md.
+func isCutOff(f *Feed) bool {
+	if uplink := f.node.Tree().Uplink(); uplink != nil {
+		return uplink.Leader() == 0 && uplink.Lag() > f.config.Patience && !uplink.SourceIsFit()
+	}
+	return f.node.Leader() == 0 && !f.node.Roster.MajorityInTouch()
 }
 
 // barrierDue reports whether the oldest barrier has been confirmed or has timed out.

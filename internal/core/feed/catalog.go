@@ -168,7 +168,11 @@ func (b *catalogBuilder) describeCluster() (work int) {
 		catalog.Lapsed = b.node.Roster.LapsedWithin(longLapsedFor)
 	}
 	for _, relay := range relays {
-		catalog.Alive = append(catalog.Alive, relay.ID)
+		if b.node.Tree().HasFallenSilent(relay.ID) {
+			catalog.Lapsed = append(catalog.Lapsed, relay.ID)
+		} else {
+			catalog.Alive = append(catalog.Alive, relay.ID)
+		}
 	}
 	catalog.Zones = b.node.Tree().Zones()
 	catalog.Stalled = b.node.Stalled()

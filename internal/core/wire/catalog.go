@@ -61,7 +61,7 @@ type Catalog struct {
 	Leader   NodeID
 	Stalled  bool     // As in a Pong, so the ends below are stale.
 	Members  []Member // And after them, the relays.
-	Alive    []NodeID // This replica, those that it is in touch with, and the relays.
+	Alive    []NodeID // This replica, those that it is in touch with, and the relays that have not fallen silent.
 	Zones    Zones
 	Lapsed   []NodeID // Replicas that it was in touch with until a few seconds ago.
 	Readers  []NodeID // Followers and relays that are fit to take readers, each as often as its weight. Only the leader knows them.
