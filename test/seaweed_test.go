@@ -5,19 +5,24 @@ package test
 // These tests run the archive against a real S3 server, on loopback. `make s3` installs it and runs them.
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"tideline/client"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
@@ -159,4 +164,53 @@ func TestSeaweedGivesUpWhatHasExpired(t *testing.T) {
 		t.Errorf("the log has the segments from %d to %d, and the store %v", status.Archive.Deleted, status.Commit.Segment(), server.segments())
 	}
 	c.salvage(leader, "restore", "--read-archive")
+}
+
+func (s *seaweed) objectsWith(text string) (names []string) {
+	for listed := range s.objects.ListObjectsIter(s.t.Context(), "log", minio.ListObjectsOptions{Recursive: true}) {
+		must(s.t, listed.Err)
+		object, err := s.objects.GetObject(s.t.Context(), "log", listed.Key, minio.GetObjectOptions{})
+		must(s.t, err)
+		data, err := io.ReadAll(object)
+		if must(s.t, errors.Join(err, object.Close())); bytes.Contains(data, []byte(text)) {
+			names = append(names, listed.Key)
+		}
+	}
+	return names
+}
+
+func TestSeaweedKeepsNoErasedByte(t *testing.T) {
+	const count, customers, secret = 600, 10, "private-to-9"
+	server := startSeaweed(t)
+	c := startCluster(t, retainLittle, server.configure)
+	log := c.client(client.Config{})
+	for i := range count {
+		record := client.Record{Stream: "s", Key: fmt.Append(nil, i%customers), Value: fmt.Appendf(nil, "private-to-%d %20000d", i%customers, i)}
+		_, err := log.Append(t.Context(), record)
+		must(t, err)
+	}
+	for deadline := time.Now().Add(time.Minute); len(server.objectsWith(secret)) < 5; time.Sleep(time.Second) {
+		if time.Now().After(deadline) {
+			t.Fatal("the entries do not reach the store")
+		}
+	}
+	c.command("", "erase", "s", "--key", "9", "--no-wait").done()
+	server.kill()
+	server.start()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	must(t, log.AwaitErasure(ctx, 1, nil))
+	if found := server.objectsWith(secret); len(found) > 0 {
+		t.Error("erased bytes are in", found)
+	}
+	if kept := strings.Count(c.command("", "read", "--stream", "s").done(), "private-to-"); kept != count-count/customers {
+		t.Errorf("%d entries are left", kept)
+	}
+	leader := c.leader()
+	for _, node := range c.Nodes() {
+		node.Kill()
+	}
+	if restored := c.salvage(leader, "restore", "--read-archive"); restored.kept != count {
+		t.Errorf("a restore keeps %d indexes", restored.kept)
+	}
 }
