@@ -56,3 +56,8 @@ Of the first 3,900 stories from 2000001, ten failed.
 | 2000354 | [The oracle was wrong](changed-tests.md#a-predecessor-that-no-device-knew). | |
 
 The two earlier fixes for the first kind had each looked for a sign of the damage: a torn tail, or a frame that follows the last. A restart wipes out the first sign, and a second fault the other. The wrong guess was that there is always one.
+
+The tie by links was first made for any survivor. Two tests require the operator's word where damage has taken the frames in common, so it is now only for one that never had them.
+
+The next 6,100 stories had two failures. In 2006063 the oracle was wrong. In 2008546 a page of hashes had never been uploaded, and one block list beneath it rotted. The page could not be rebuilt, so 64 sound segments
+were unreadable, and were given up. A rebuild trusted any list that was there. It now also tries the hashes of the segments themselves.

@@ -28,6 +28,7 @@ func TestStoriesUnderTheDefault(t *testing.T) {
 		2000702, 2001141, 2001452, 2001839, 2002020, 2002518, // Whole frames lie beyond such damage.
 		2000867, // The archive has a frame beyond a segment that it rejects.
 		2002347, // Only links tie a survivor to the archive.
+		2008546, // A block list rots beneath a page of hashes that is absent.
 	)
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -161,6 +162,9 @@ func (r *ArchiveReader) load(archive Archive, node hashtree.Node, hash wire.Hash
 		object.Rebuilt = true
 		data, err = r.rebuild(archive, node)
 	}
+	if err == nil && node.Level == 1 && wire.HashOf(data) != hash {
+		data, err = r.correctPage(archive, node, data, hash)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -195,6 +199,34 @@ func (r *ArchiveReader) rebuild(archive Archive, node hashtree.Node) ([]byte, er
 			hash = wire.HashOf(data)
 		}
 		page = append(page, hash[:]...)
+	}
+	return page, nil
+}
+
+// correctPage is for a page that was rebuilt from block lists, and came out wrong. One rotten list would otherwise make every segment
+// beneath the page unreadable. Where a list and its segment disagree either may be the damaged one, and the page's hash says which.
+func (r *ArchiveReader) correctPage(archive Archive, node hashtree.Node, page []byte, hash wire.Hash) ([]byte, error) {
+	const mostGuesses = 256
+	guesses := [][]byte{page}
+	if lost := wire.HashOf(blockListOf(Parts{nil})); bytes.Contains(page, lost[:]) {
+		return page, nil // A segment is gone with its list, so reading the others would not help.
+	}
+	for i := 0; i < hashtree.Fanout && len(guesses) < mostGuesses; i++ {
+		segment, err := readObject(archive, ArchiveName(r.History, node.Child(i).LastSegment()), 0, maxSegmentBytes)
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+		actual := wire.HashOf(blockListOf(Parts{segment}))
+		if len(segment) == 0 || actual == node.Child(i).HashIn(page) {
+			continue
+		}
+		for _, guess := range guesses {
+			guess = slices.Clone(guess)
+			if copy(guess[i*len(actual):], actual[:]); wire.HashOf(guess) == hash {
+				return guess, nil
+			}
+			guesses = append(guesses, guess)
+		}
 	}
 	return page, nil
 }
