@@ -10,12 +10,10 @@ import (
 	"tideline/internal/sim/sweep"
 )
 
-// drawAsShipped is the plan of a seed, with retention and with the care for room that only a real host turns on. In
-// every other seed, some disk is also full while the first faults begin.
+// drawAsShipped is the plan of a seed, with retention. In every other seed, some disk is also full while the first faults begin.
 func drawAsShipped(seed uint64) *plan.Plan {
 	p, random := plan.Draw(seed), chance.New(seed, "as shipped", 0)
 	config := &p.Replica
-	config.ReserveAtStart, config.RationShortLog = true, true
 	if config.RetainBytes == 0 {
 		config.RetainBytes, config.HasArchive = int64(2*config.Limits.SegmentBytes), true
 	}
@@ -48,7 +46,6 @@ set as in production
 set archive true
 set retain-bytes 8388608
 set segment-bytes 1048576
-set ration-short-log true
 set distance 75ms
 set round-trip 150ms
 set sync-time 6ms

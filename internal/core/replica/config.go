@@ -69,14 +69,6 @@ type Config struct {
 	KeepsYoung bool
 	// Format has a new replica write out the room for what it will retain, while it is idle.
 	Format bool
-	// ReserveAtStart has a replica with retention reserve room for its checkpoints at once, and not only when its state has grown.
-	// That lets a full disk free itself. The host always sets it, but for a gateway, which has no log. Tests and simulated
-	// plans ask for it. See journal/H1-full-disks.md.
-	ReserveAtStart bool
-	// RationShortLog has a replica with retention take frames only for allocated files while it has few old segments to drop.
-	// It has the same purpose, and is set in the same places. See journal/H22-more-frames-than-can-be-dropped.md and
-	// journal/H25-a-rationed-follower.md.
-	RationShortLog bool
 
 	Quotas state.Quotas
 	Limits Limits

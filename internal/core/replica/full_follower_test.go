@@ -46,7 +46,7 @@ func TestAFullReplicaGivesUpAFrameThatEndedASegment(t *testing.T) {
 // newFullRelay adds a relay as member 3, and returns its config. Its disk is full, and it has dropped all that it may.
 func newFullRelay(t *testing.T) (c *cramped, config replica.Config) {
 	c = newCrampedWith(t, func(each *replica.Config) {
-		each.Limits.CacheBytes, each.RationShortLog = 64*crampedSegment, true
+		each.Limits.CacheBytes = 64 * crampedSegment
 		config = *each
 	})
 	config.Node, config.Self, config.Seeds = wire.FirstRelay, wire.Member{ID: wire.FirstRelay}, []wire.NodeID{1, 2, 3}
@@ -113,7 +113,7 @@ func TestARelayWithSmallerFilesIsCuredAfterABurst(t *testing.T) {
 	t.Parallel()
 	var config replica.Config
 	c := newCrampedWith(t, func(each *replica.Config) {
-		each.Limits.CacheBytes, each.RationShortLog = 64*crampedSegment, true
+		each.Limits.CacheBytes = 64 * crampedSegment
 		config = *each
 	})
 	config.Node, config.Self, config.Seeds = wire.FirstRelay, wire.Member{ID: wire.FirstRelay}, []wire.NodeID{1, 2, 3}

@@ -378,7 +378,7 @@ func TestAFullFollowerCatchesUpOnMoreThanItHasRoomFor(t *testing.T) {
 // The burst is more than the follower's whole log. If it took those frames, the checkpoint that frees the rest would wait behind them.
 func TestAFollowerIsCuredThoughItTookMoreFramesThanItCanDrop(t *testing.T) {
 	t.Parallel()
-	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.CacheBytes, config.RationShortLog = 4*crampedSegment, true })
+	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.CacheBytes = 4 * crampedSegment })
 	index := int(c.leader().Node) % 3
 	c.resumes()
 	c.fill(index)
@@ -413,7 +413,7 @@ func TestDisksThatFillBeforeTheirFirstCheckpointAreCured(t *testing.T) {
 // Nothing was reserved when these directories were made, as with a replica that joins or is rebuilt.
 func TestARunningReplicaReservesRoomForItsFirstCheckpoint(t *testing.T) {
 	t.Parallel()
-	c := newCrampedWith(t, func(config *replica.Config) { config.Timing.Checkpoint, config.ReserveAtStart = time.Hour, true })
+	c := newCrampedWith(t, func(config *replica.Config) { config.Timing.Checkpoint = time.Hour })
 	c.fill(0, 1, 2)
 	c.growTo(7, 0)
 	if !c.resumes() {

@@ -112,7 +112,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		StateQuota: int(config.Quotas.TotalBytes), UploadBytes: limits.UploadBytes, FillRate: config.FillRate,
 		ArchiveBytes: config.ArchiveBytes, ArchiveAge: config.ArchiveAge, PurgeWait: timing.PurgeWait,
 		Retry: timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
-		ReserveAtStart: config.ReserveAtStart, RationShortLog: config.RationShortLog, SealAfter: config.SealAfter,
+		SealAfter: config.SealAfter,
 	}, upkeep.Parts{
 		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random, Rows: openRows(r),
 		Leapt: func() { r.feed.Leapt() },

@@ -61,8 +61,6 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	defer machine.close()
 	replicaConfig := settings.Replica()
 	replicaConfig.Secret = rand.Text()
-	replicaConfig.ReserveAtStart = !settings.ID.IsGateway()
-	replicaConfig.RationShortLog = !settings.ID.IsGateway()
 	replicaConfig.FirstUsers, replicaConfig.UsersGeneration = machine.keyring.FirstUsers()
 	replicaConfig.Relays = machine.relays.read(log)
 	core, err := machine.openReplica(settings, replicaConfig, log)

@@ -156,7 +156,6 @@ func (s *Settings) list() []setting {
 		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld}, {"format", &config.Format},
 		{"keeper", &s.Keeper}, {"by-outcome", &s.ByOutcome}, {"uneven", &s.Uneven}, {"mirror-anchors", &s.MirrorsAnchors},
 		{"strict-replicas", &s.StrictReplicas}, {"memory-marks", &s.MemoryMarks}, {"long-log", &s.LongLog},
-		{"reserve-at-start", &config.ReserveAtStart}, {"ration-short-log", &config.RationShortLog},
 
 		{"segment-bytes", &limits.SegmentBytes}, {"frame-bytes", &limits.FrameBytes},
 		{"frames-in-flight", &limits.FramesInFlight}, {"uncommitted-bytes", &limits.UncommittedBytes},

@@ -98,8 +98,7 @@ func (u *Upkeep) reserveCheckpoint() {
 	k, current := &u.checkpoints, u.Store.Manifest().Checkpoint
 	stateBytes := max(u.State.SnapshotBytes(), int(current.Length))
 	growth, spare := store.CheckpointReserveBytes+stateBytes/8, 1-current.File
-	isSmall := stateBytes < store.CheckpointReserveBytes/2
-	if u.config.RetainBytes == 0 || isSmall && !u.config.ReserveAtStart || stateBytes+growth/2 <= k.reserved[spare] {
+	if !u.config.dropsSegments() || stateBytes+growth/2 <= k.reserved[spare] {
 		return
 	}
 	if u.now < k.reserveAt || !u.spareFileFree() || !u.Store.HasSpareRoom() {

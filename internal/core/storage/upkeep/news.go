@@ -44,7 +44,7 @@ func (u *Upkeep) askForNews() {
 // couldOutrunDrops reports whether a follower must not take frames on the chance that there is room. If there were none, only
 // a drop could overtake them, and it would free too little. A leader seals nothing without room anyway.
 func (u *Upkeep) couldOutrunDrops() bool {
-	if !u.config.RationShortLog || u.config.RetainBytes == 0 || u.Node.Role() == wire.Leader {
+	if !u.config.dropsSegments() || u.Node.Role() == wire.Leader {
 		return false
 	}
 	return !u.Store.DropsCouldClearQueue(func(from, to wire.Segment) int64 {

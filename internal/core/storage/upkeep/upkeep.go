@@ -45,10 +45,6 @@ type Config struct {
 	FillRate     int64 // Bytes a second, or 0 to follow the load. See hiring.go.
 	// StrictRecovery waits for every voter's word on a frame that is in doubt. See doubt.go.
 	StrictRecovery bool
-	// ReserveAtStart reserves room for the next checkpoint however small the state is.
-	ReserveAtStart bool
-	// RationShortLog takes frames only for allocated files while there are few old segments to drop. See news.go.
-	RationShortLog bool
 
 	SegmentBytes    int
 	FileBytes       int // What a segment's file is allocated at.
@@ -65,6 +61,9 @@ type Config struct {
 	SealAfter  time.Duration
 	PurgeWait  time.Duration
 }
+
+// dropsSegments reports whether a full disk could free itself. A gateway has no log to drop.
+func (c *Config) dropsSegments() bool { return c.RetainBytes != 0 && !c.Node.IsGateway() }
 
 // Parts are the other parts of the replica.
 type Parts struct {
