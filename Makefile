@@ -90,9 +90,10 @@ WITH_GOROUTINES = $(addprefix tideline/,internal/sim/shrink internal/sim/sweep t
 ONE_GOROUTINE = $(filter-out $(WITH_GOROUTINES),$(packages-virtual))
 
 # The tests on real processes then run replicas that have the race detector too. By default it maps its records afresh
-# for each large buffer, and the page faults that follow took a third of a VM's working time.
+# for each large buffer, and the page faults that follow took a third of a VM's working time. It also sleeps for a second
+# at each exit, and the tests run hundreds of commands.
 race: $(RACE)
-$(RACE): export GORACE += clear_shadow_mmap_threshold=134217728
+$(RACE): export GORACE += clear_shadow_mmap_threshold=134217728 atexit_sleep_ms=0
 $(RACE): race-%:
 ifeq ($(shell go env CGO_ENABLED),1)
 	go test -race -short -timeout 30m $(flags-$*) $(filter-out $(ONE_GOROUTINE),$(packages-$*))
