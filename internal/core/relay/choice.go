@@ -26,6 +26,9 @@ type choice struct {
 	// When the source last gave frames, and an answer for readers, or else owed none.
 	suppliedAt, confirmedAt time.Duration
 
+	// When the source was chosen, when any of the log last came from it, and when others may next be called on for its silence.
+	followedAt, arrivedAt, bypassAt time.Duration
+
 	partArrivedAt time.Duration // When more of a long message last came from the source.
 	// slowSources counts the sources that were left in the middle of a message. It is forgotten after slowUntil.
 	slowSources int
@@ -55,7 +58,9 @@ func (u *Uplink) fit(p *prospect) bool {
 }
 
 // open reports whether a node is fit, and would feed this relay.
-func (u *Uplink) open(p *prospect) bool { return u.fit(p) && !p.full && (p.rooted || p == u.source) }
+func (u *Uplink) open(p *prospect) bool {
+	return u.fit(p) && !p.full && !p.bypassed && (p.rooted || p == u.source)
+}
 
 func (u *Uplink) grade(p *prospect) grade {
 	switch home := u.isHome(p); {
@@ -119,6 +124,9 @@ func (u *Uplink) chooseSource() {
 	u.judgeSource()
 	if u.source != nil && (!u.inTouch(u.source) || u.source.full || u.source.below) {
 		u.follow(nil)
+	}
+	if u.sourceIsSilent() {
+		u.bypassSource()
 	}
 	content := u.fit(u.source)
 	if content && len(u.path) > 0 {
@@ -222,7 +230,7 @@ func (u *Uplink) sourceWouldKeep(child *visitor) bool {
 }
 
 // Supplied notes that the source has delivered frames, or part of a snapshot.
-func (u *Uplink) Supplied() { u.suppliedAt = u.tree.now }
+func (u *Uplink) Supplied() { u.suppliedAt, u.arrivedAt = u.tree.now, u.tree.now }
 
 // Confirmed notes that a linearizable read has been answered.
 func (u *Uplink) Confirmed() { u.confirmedAt = u.tree.now }
@@ -230,7 +238,7 @@ func (u *Uplink) Confirmed() { u.confirmedAt = u.tree.now }
 // PartArrived notes that more of a long message has come from a node.
 func (u *Uplink) PartArrived(from wire.NodeID) {
 	if from == u.Source() {
-		u.partArrivedAt = u.tree.now
+		u.partArrivedAt, u.arrivedAt = u.tree.now, u.tree.now
 	}
 }
 
@@ -288,5 +296,5 @@ func (u *Uplink) follow(source *prospect) {
 	}
 	u.source, u.attempt, u.visitAt = source, u.attempt+1, t.now
 	u.suppliedAt, u.confirmedAt, u.partArrivedAt = t.now, t.now, 0
-	u.belowChanged = true
+	u.followedAt, u.belowChanged = t.now, true
 }

@@ -40,6 +40,7 @@ type plant struct {
 	sentTo       map[wire.NodeID]bool
 	grewAt       time.Duration
 	longestPause time.Duration
+	orphanedFor  time.Duration // How long it had no source, or a dead one.
 }
 
 func newForest(t *testing.T, seed uint64, zones ...string) *forest {
@@ -102,7 +103,7 @@ func (f *forest) run(length time.Duration) {
 // measure runs with fresh counts.
 func (f *forest) measure(length time.Duration) {
 	for _, p := range f.nodes {
-		p.sentBytes, p.sentTo, p.longestPause = 0, map[wire.NodeID]bool{}, 0
+		p.sentBytes, p.sentTo, p.longestPause, p.orphanedFor = 0, map[wire.NodeID]bool{}, 0, 0
 	}
 	f.run(length)
 }
@@ -137,6 +138,9 @@ func (p *plant) flush() {
 	}
 	if p.Advance(); p.uplink != nil {
 		p.uplink.Emit()
+		if p.forest.byID[p.uplink.Source()] == nil {
+			p.orphanedFor += tick
+		}
 	}
 	p.Emit()
 	p.board.Take()

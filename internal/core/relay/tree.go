@@ -146,6 +146,9 @@ func (t *Tree) Zone() string { return t.config.Zone }
 
 func (t *Tree) id() wire.NodeID { return t.config.Self.ID }
 
+// visitPause is the time between a relay's visits to its source.
+func (t *Tree) visitPause() time.Duration { return 2 * t.timers.Heartbeat }
+
 // tourPause is the time between a relay's visits to a node that is not its source.
 func (t *Tree) tourPause() time.Duration { return 10 * t.timers.Heartbeat }
 

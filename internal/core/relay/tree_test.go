@@ -3,6 +3,7 @@ package relay
 import (
 	"maps"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -98,6 +99,29 @@ func TestTheTreeMendsWhenATenthLosesPower(t *testing.T) {
 		t.Error("that is too long")
 	}
 	f.checkShape()
+}
+
+func TestChildrenPassADeadRelayBeforeItTimesOut(t *testing.T) {
+	t.Parallel()
+	for _, size := range []struct{ relays, edges int }{{300, 0}, {60, 400}} {
+		f := newForest(t, 2)
+		f.add(wire.FirstRelay, size.relays)
+		f.add(wire.FirstEdge, size.edges)
+		f.run(10 * time.Second)
+		f.cutPower(func(p *plant) bool { return p.uplink != nil && f.random.IntN(10) == 0 })
+		f.measure(2 * time.Second)
+		var waits []time.Duration
+		for _, p := range f.nodes {
+			if p.orphanedFor > 0 {
+				waits = append(waits, p.orphanedFor)
+			}
+		}
+		slices.Sort(waits)
+		t.Logf("%+v: %d orphans waited %v at the median, and %v at most", size, len(waits), waits[len(waits)/2], waits[len(waits)-1])
+		if waits[len(waits)-1] > 10*tick { // A round trip takes two ticks here.
+			t.Error("that is too long")
+		}
+	}
 }
 
 func TestAnElectionBringsNoCrowdToTheReplicas(t *testing.T) {

@@ -60,6 +60,7 @@ type prospect struct {
 	heardAt     time.Duration
 	touchUntil  time.Duration // How long it may be assumed that messages pass both ways.
 	visitOwed   bool
+	bypassed    bool          // It was left for its silence, and has not been heard since.
 	listAt      time.Duration // When next to tell it who is below this relay.
 	roundTrip   time.Duration // The least so far.
 
@@ -190,7 +191,7 @@ func (u *Uplink) noteProspect(p *prospect, envelope *wire.Envelope, beacon *wire
 	p.rooted = !p.ID.IsRelay() || p.depth > 0 && !beacon.Path[p.depth-1].ID.IsRelay()
 	p.below = p.depth > maxDepth || slices.ContainsFunc(beacon.Path, func(above wire.Contact) bool { return above.ID == t.id() })
 	p.full, p.vacant, p.referral = beacon.Full, beacon.Lightest == 0, beacon.Referral
-	u.heard, p.heardAt = true, t.now
+	u.heard, p.heardAt, p.bypassed = true, t.now, false
 }
 
 // noteProgress reports whether the relay has reached what it was chasing.
@@ -238,7 +239,7 @@ func (u *Uplink) Emit() (touring bool) {
 			continue
 		}
 		if p.visitOwed = false; follows {
-			u.told, u.visitAt = taken.End, t.now+2*t.timers.Heartbeat
+			u.told, u.visitAt = taken.End, t.now+t.visitPause()
 		}
 		t.host.SendTo(p.ID, p.incarnation, u.visitTo(p, taken, touring))
 	}
