@@ -61,3 +61,8 @@ every 10 s, so each replica doubles its wait with each such handover.
 - Kafka's metadata request has no rack, so its producers go anywhere.
 - Kafka's groups still all have the leader as coordinator. That rests on one writer for each term, whose changes enter the log in order. A coordinator elsewhere would write through a proxy,
   where a change of unknown outcome can land after a later one. It needs an epoch and a sequence number for each share of the groups, in the log.
+
+## What only real machines can answer
+
+The simulator's TCP has no slow start or back-off, and one machine has no links to cut. How many bytes really cross between three zones? How long do the others' clients pause when
+one is cut off under load? And does a relay 80 ms away keep up with Harrowgate's rate over the kernel's TCP? Five voters, nine relays and gateways, a standby and six load machines can say.
