@@ -83,10 +83,20 @@ func CheckName(name string) error {
 		return errors.New("a name cannot be empty")
 	case len(name) > MaxNameBytes:
 		return fmt.Errorf("a name has at most %d bytes, and this one has %d", MaxNameBytes, len(name))
+	case isPrintableASCII(name):
 	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
 		return fmt.Errorf("a name must be UTF-8 without control characters, unlike %q", name)
 	}
 	return nil
+}
+
+func isPrintableASCII(text string) bool {
+	for i := range len(text) {
+		if text[i] < ' ' || text[i] > '~' {
+			return false
+		}
+	}
+	return true
 }
 
 // CheckOwner says what is wrong with a user's name, if anything. It has nothing in it that SASL, HTTP or WithOwner
