@@ -17,12 +17,15 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-const partitions, warmUp, measured = 4, 4 * time.Second, 4 * time.Second
+const partitions = 4
 
 var (
 	brokers   = flag.String("brokers", "localhost:9092", "as host:port,host:port")
 	producers = flag.Int("producers", 1, "how many run at once")
 	records   = flag.Int("records", 1, "in each transaction")
+	rate      = flag.Float64("rate", 0, "the most transactions a second, of all producers together; 0 is no limit")
+	warmUp    = flag.Duration("warm-up", 4*time.Second, "how long to run before measuring")
+	measured  = flag.Duration("for", 4*time.Second, "how long to measure")
 )
 
 // tally has the times of the measured transactions, and counts the others too.
@@ -44,13 +47,20 @@ func connect(options ...kgo.Opt) *kgo.Client {
 	return client
 }
 
-func (t *tally) produce(ctx context.Context, topic string, from time.Time) {
+func (t *tally) produce(ctx context.Context, number int, topic string, from time.Time) {
 	producer := connect(kgo.TransactionalID(rand.Text()), kgo.DefaultProduceTopic(topic), kgo.ProducerLinger(0),
 		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerBatchCompression(kgo.NoCompression()),
-		kgo.ConcurrentTransactionsBackoff(time.Millisecond))
+		// Kafka refuses a transaction while it writes the last one's markers, and by default the client then waits 5 s for metadata.
+		kgo.ConcurrentTransactionsBackoff(time.Millisecond), kgo.MetadataMinAge(10*time.Millisecond),
+		kgo.RetryBackoffFn(func(int) time.Duration { return time.Millisecond }))
 	defer producer.Close()
 	value := make([]byte, 1000)
-	for began := time.Now(); began.Sub(from) < measured; began = time.Now() {
+	var period time.Duration
+	if *rate > 0 {
+		period = time.Duration(float64(*producers) / *rate * float64(time.Second))
+	}
+	time.Sleep(period * time.Duration(number) / time.Duration(*producers))
+	for began := time.Now(); began.Sub(from) < *measured; began = time.Now() {
 		batch := make([]*kgo.Record, *records)
 		for i := range batch {
 			batch[i] = &kgo.Record{Value: value, Partition: int32(i % partitions)}
@@ -64,6 +74,7 @@ func (t *tally) produce(ctx context.Context, topic string, from time.Time) {
 			t.whole, t.commit = append(t.whole, time.Since(began)), append(t.commit, time.Since(staged))
 		}
 		t.Unlock()
+		time.Sleep(period - time.Since(began))
 	}
 }
 
@@ -83,9 +94,9 @@ func main() {
 
 	var results tally
 	var running sync.WaitGroup
-	from := time.Now().Add(warmUp)
-	for range *producers {
-		running.Go(func() { results.produce(ctx, topic, from) })
+	from := time.Now().Add(*warmUp)
+	for number := range *producers {
+		running.Go(func() { results.produce(ctx, number, topic, from) })
 	}
 	running.Wait()
 
