@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline/internal/tools/local/localtest"
 )
@@ -99,5 +100,25 @@ func TestClientStreamsSmokeTestIsExactlyOnce(t *testing.T) {
 	c.restartLeaderWhenBusy("echo", count)
 	localtest.Must(t, victim.Process.Kill())
 	c.restartLeaderWhenBusy("echo", count)
+	wait()
+}
+
+// franz-go's TestTxnEtl passes records down a chain of three groups, whose workers leave and are replaced as it goes.
+func TestClientFranzGosTxnEtlPassesWhileLeadersAreKilled(t *testing.T) {
+	const records = 50_000
+	c := startCluster(t)
+	wait := c.inBackground([]string{
+		"env", "-C", installed("franz-go/source"), "KGO_SEEDS=" + strings.Join(c.brokers, ","), "KGO_LOG_LEVEL=none",
+		"KGO_TEST_RECORDS=" + strconv.Itoa(records), installed("franz-go/kgo.test"), "-test.run=^TestTxnEtl$",
+	})
+	// Each of its six cases writes every record three times.
+	for copies := 2; copies < 3*6; copies += 4 {
+		for !t.Failed() && int(localtest.Get(c.native.End(c.ctx))(t).Index) < copies*records {
+			time.Sleep(20 * time.Millisecond)
+		}
+		leader := c.leader()
+		leader.Kill()
+		localtest.Must(t, leader.Start())
+	}
 	wait()
 }
