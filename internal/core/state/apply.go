@@ -109,7 +109,6 @@ func (s *State) applyCommand(command wire.Command, grew func(stream string)) {
 	s.addBatches(s.applying.frame, grew)
 	if order, isOrder := command.(*wire.Order); isOrder {
 		s.applyOrder(order, grew)
-		s.applyProducers(order)
 		return
 	}
 	s.applyHousekeeping(s.applying.frame, command)
@@ -125,18 +124,32 @@ func (s *State) applyOrder(order *wire.Order, grew func(stream string)) {
 	for rest := order.Rows(); rest.Len() > 0; {
 		var rows wire.Rows
 		rows, rest = rest.Cut(PrefetchGroup)
-		names = s.prefetchToApply(keys, rows, names)
+		var producers []key
+		laterNames := s.prefetchToApply(keys, rows, names)
+		if keys.hasProduces {
+			producers = s.prefetchProducers(rows, names)
+		}
+		names = laterNames
 		for i := range rows.Len() {
 			row, client, stream := rows.At(i), keys.client(i), keys.streams.keys[i]
 			if client.name != "" {
-				s.rememberResult(client, order.Owner, row.Sequence(), row.Keep(), saved{a.next, row.Offset(), row.Digest()})
+				c := keys.clients.editable(&s.clients, int(keys.clientOf[i]))
+				if c == nil {
+					c = s.editClient(client, order.Owner)
+				}
+				s.rememberResult(c, row.Sequence(), row.Keep(), saved{a.next, row.Offset(), row.Digest()})
 			}
-			s.addToStream(stream, order.Owner, row.Offset(), &addition{
+			s.addToStream(stream, keys.streams.editable(&s.streams, i), order.Owner, row.Offset(), &addition{
 				first: a.next, count: row.Count(), maxTime: row.MaxTime(), at: at, length: row.Length(), digest: row.BatchDigest(),
 			})
 			grew(stream.name)
 			a.advance(row.Count(), s.clock.searchTime(row.MaxTime()))
 			at += wire.Position(row.Length())
+		}
+		for i := 0; producers != nil && i < rows.Len(); i++ { // These come last, since their memory takes longest to arrive.
+			if row := rows.At(i); row.HasProducer() {
+				s.rememberProducer(producers[i], order.Owner, producedRow(row, producers[i], row.Offset()))
+			}
 		}
 	}
 }
@@ -194,7 +207,7 @@ func (s *State) addBatches(frame wire.Frame, grew func(stream string)) {
 	for i := range s.arriving {
 		added := &s.arriving[i]
 		batch := added.Batch
-		s.addToStream(s.scratch.streams.keys[i], added.owner, batch.Offset(), &addition{
+		s.addToStream(s.scratch.streams.keys[i], nil, added.owner, batch.Offset(), &addition{
 			first: added.first, count: batch.Count(), maxTime: batch.MaxTime(),
 			at: frame.Address() + wire.Position(added.At), length: len(batch), digest: batch.Digest(),
 		})

@@ -57,9 +57,9 @@ func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bo
 		rows, saved := group[at*wire.RowBytes:][:count*wire.RowBytes], false
 		mayBeUsual := hasRoom && (plan.Sieve == nil || !plan.Sieve.IsBehind(next))
 		if first := rows.At(0); mayBeUsual && first.IsProduce() {
-			saved = p.saveUsualProduce(first, bundle.Owner(), producers, at, keys.streams.keys[at], plan)
+			saved = p.saveUsualProduce(first, bundle.Owner(), producers, keys, at, plan)
 		} else if mayBeUsual && first.IsPlain() {
-			saved = p.saveUsual(rows, keys.client(at), keys.streams.keys[at:at+count], plan)
+			saved = p.saveUsual(rows, keys, at, plan)
 		}
 		if at += count; !saved {
 			p.addOrder(plan, bundle, orderFrom, next)
@@ -86,14 +86,19 @@ type openOrder struct {
 
 // saveUsual plans an append if nothing could speak against it and it costs no quota: it is a known client's next, its streams exist
 // and have no rules, and its conditions hold. Otherwise it changes nothing, and the append is left to Append, which has all the rules.
-func (p *Planner) saveUsual(rows wire.Rows, client key, streams []key, plan *Plan) (saved bool) {
+// Its rows begin at a place among the keys.
+func (p *Planner) saveUsual(rows wire.Rows, keys *rowKeys, at int, plan *Plan) (saved bool) {
+	client, streams := keys.client(at), keys.streams.keys[at:at+rows.Len()]
 	var sequence *wire.Sequence
 	if row := rows.At(0); client.name != "" {
-		slot, head, exists := p.state.clientHead(client)
-		if !exists || head.retired || len(p.retiring) > 0 && p.retiring[client.name] || len(p.moving) > 0 && p.moving[client.name] {
+		c := keys.clients.cached(int(keys.clientOf[at]))
+		if c == nil {
+			c = p.state.clients.findKey(client)
+		}
+		if c == nil || c.value.retired || len(p.retiring) > 0 && p.retiring[client.name] || len(p.moving) > 0 && p.moving[client.name] {
 			return false
 		}
-		if sequence = p.sequences.bySlot.at(slot); row.Sequence() != max(*sequence, head.last)+1 {
+		if sequence = p.sequences.bySlot.at(c.slot); row.Sequence() != max(*sequence, c.value.last)+1 {
 			return false
 		}
 	}
@@ -103,7 +108,13 @@ func (p *Planner) saveUsual(rows wire.Rows, client key, streams []key, plan *Pla
 		if p.mayBeScreened(stream.name) || row.IsKeyedBareName() && p.hasPartitions(stream.name) {
 			return false
 		}
-		planned, head := p.Cold().usualCell(stream)
+		var planned *wire.Offset
+		var head index.Head
+		if young := keys.streams.cached(at + i); young != nil && !p.Cold().mayHaveEnded() {
+			planned, head = p.offsets.bySlot.at(young.slot), young.value.Head()
+		} else {
+			planned, head = p.Cold().usualCell(stream)
+		}
 		if planned == nil || row.IsConditional() && row.Offset() != max(*planned, head.Offset) {
 			return false
 		}

@@ -70,18 +70,37 @@ func (f *prefetcher[T]) finish(t *table[T], bytes int) {
 	f.askForContents(t, bytes)
 }
 
+// cached is one of the rows, if the second step found it. That spares a search. It may have left the cache since, so it is
+// true only until the table is next changed.
+func (f *prefetcher[T]) cached(i int) *row[T] {
+	if guess := f.rows[i]; guess != nil && guess.name == f.keys[i].name {
+		return guess
+	}
+	return nil
+}
+
+// editable is the value of a cached row that can be changed as it is, or nil. It holds until a row is removed, since the memory of a
+// row of the present epoch is never copied, and gets another name if the row is evicted.
+func (f *prefetcher[T]) editable(t *table[T], i int) *T {
+	if found := f.cached(i); found != nil && found.dirty && found.epoch == t.pages.epoch {
+		return &found.value
+	}
+	return nil
+}
+
 // rowKeys are the client IDs and the streams of a group of wire.Rows, in order.
 type rowKeys struct {
-	clients  prefetcher[client] // A client that sends several in a row is here once.
-	clientOf [PrefetchGroup]uint8
-	streams  prefetcher[stream]
+	clients     prefetcher[client] // A client that sends several in a row is here once.
+	clientOf    [PrefetchGroup]uint8
+	streams     prefetcher[stream]
+	hasProduces bool
 }
 
 func (k *rowKeys) client(row int) key { return k.clients.keys[k.clientOf[row]] }
 
 // prefetchRows fills in the keys of some rows, from one on, given the list that begins with their names. It returns the rest of that.
 func (s *State) prefetchRows(keys *rowKeys, rows wire.Rows, names string, bytes int) (rest string) {
-	keys.clients.count, keys.streams.count = 0, 0
+	keys.clients.count, keys.streams.count, keys.hasProduces = 0, 0, false
 	for i := range rows.Len() {
 		row := rows.At(i)
 		client, stream := row.Names(names)
@@ -91,6 +110,7 @@ func (s *State) prefetchRows(keys *rowKeys, rows wire.Rows, names string, bytes 
 		}
 		keys.clientOf[i] = uint8(keys.clients.count - 1)
 		keys.streams.add(&s.streams, stream)
+		keys.hasProduces = keys.hasProduces || row.IsProduce()
 	}
 	keys.clients.askForRows(&s.clients)
 	keys.streams.askForRows(&s.streams)
@@ -128,7 +148,9 @@ func (p *Planner) prefetchToDecide(keys *rowKeys, bundle *wire.AppendBundle, fro
 	if p.offsets.bySlot.prefetch(keys.streams.slots[:group.Len()]); p.offsets.older != nil {
 		p.offsets.byOlderSlot.prefetch(p.state.scratch.older.slots[:p.state.scratch.older.count])
 	}
-	producers, _ = p.state.prefetchProducers(group, names)
+	if keys.hasProduces {
+		producers = p.state.prefetchProducers(group, names)
+	}
 	return group, producers
 }
 

@@ -32,8 +32,8 @@ func producedRow(row *wire.Row, k key, offset wire.Offset) produced {
 }
 
 // prefetchProducers returns the keys of those of a group of rows that have producers, by row, or nil if none has.
-// It is given the list that begins with their names, and returns the rest.
-func (s *State) prefetchProducers(rows wire.Rows, names string) (keys []key, rest string) {
+// It is given the list that begins with their names.
+func (s *State) prefetchProducers(rows wire.Rows, names string) (keys []key) {
 	group := &s.scratch.producers
 	group.count = 0
 	for i := range rows.Len() {
@@ -46,7 +46,7 @@ func (s *State) prefetchProducers(rows wire.Rows, names string) (keys []key, res
 		names = names[row.NameBytes():]
 	}
 	group.finish(&s.producers, producerPrefetchBytes)
-	return keys, names
+	return keys
 }
 
 // readProducer gives a zero row if there is none. It leaves the table's cache as it is, and says whether the row is there.
@@ -85,12 +85,13 @@ func (p *Planner) isPartition(stream key) bool {
 
 // saveUsualProduce is saveUsual for a produce: its partition exists, and the batch is its producer's next in the same epoch, or
 // the first of one that cannot have been forgotten. Anything else is left to produce, which has all the rules.
-func (p *Planner) saveUsualProduce(row *wire.Row, user string, producers []key, at int, stream key, plan *Plan) (saved bool) {
+func (p *Planner) saveUsualProduce(row *wire.Row, user string, producers []key, keys *rowKeys, at int, plan *Plan) (saved bool) {
+	stream := keys.streams.keys[at]
 	if !p.isPartition(stream) {
 		return false
 	}
 	if !row.HasProducer() {
-		return p.saveUsual(row[:], key{}, []key{stream}, plan)
+		return p.saveUsual(row[:], keys, at, plan)
 	}
 	var sender producer
 	k := producers[at]
@@ -112,7 +113,7 @@ func (p *Planner) saveUsualProduce(row *wire.Row, user string, producers []key, 
 			return false
 		}
 	}
-	if !p.saveUsual(row[:], key{}, []key{stream}, plan) {
+	if !p.saveUsual(row[:], keys, at, plan) {
 		return false
 	}
 	placed := plan.Outcomes[len(plan.Outcomes)-1]
@@ -124,21 +125,6 @@ func (p *Planner) saveUsualProduce(row *wire.Row, user string, producers []key, 
 		p.reserved.count(reservation{user: user}, producerCharge(k.name))
 	}
 	return true
-}
-
-// applyProducers takes in what an order's rows say of their producers.
-func (s *State) applyProducers(order *wire.Order) {
-	var rows wire.Rows
-	var keys []key
-	for rest, names := order.Rows(), order.Names(); rest.Len() > 0; {
-		rows, rest = rest.Cut(PrefetchGroup)
-		keys, names = s.prefetchProducers(rows, names)
-		for i := 0; keys != nil && i < rows.Len(); i++ {
-			if row := rows.At(i); row.HasProducer() {
-				s.rememberProducer(keys[i], order.Owner, producedRow(row, keys[i], row.Offset()))
-			}
-		}
-	}
 }
 
 func (s *State) rememberProducer(k key, owner string, batch produced) {

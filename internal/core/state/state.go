@@ -237,12 +237,11 @@ func (s *State) remember(saving *wire.Append, first wire.Index) {
 	}
 	if saving.Client != "" {
 		result := saved{first, saving.Batches[0].Batch.Offset(), saving.Digest}
-		s.rememberResult(keyOf(saving.Client), saving.Owner, saving.Sequence, saving.Keep, result)
+		s.rememberResult(s.editClient(keyOf(saving.Client), saving.Owner), saving.Sequence, saving.Keep, result)
 	}
 }
 
-func (s *State) rememberResult(id key, owner string, sequence wire.Sequence, wanted uint16, result saved) {
-	c := s.editClient(id, owner)
+func (s *State) rememberResult(c *client, sequence wire.Sequence, wanted uint16, result saved) {
 	assert.That(sequence == c.last+1 && !c.retired, "a client's appends enter the log once each, in order")
 	keep := min(max(int(wanted), wire.MinKeep), wire.MaxKeep)
 	if keep > len(c.results) && !s.mayKeepMoreResults(c.account) {

@@ -46,9 +46,13 @@ type addition struct {
 	digest        uint32
 }
 
-func (s *State) addToStream(stream key, owner string, offset wire.Offset, added *addition) {
+// addToStream is given the stream's row if the caller has it ready for changing, and otherwise nil.
+func (s *State) addToStream(stream key, ready *stream, owner string, offset wire.Offset, added *addition) {
 	var before index.Head
-	if slot, encoded := s.Rows().editQuiet(stream, owner); encoded != nil {
+	if ready != nil && !ready.isVacant() {
+		before = ready.Head()
+		ready.Add(added.first, added.count, added.maxTime, added.at, added.length, added.digest)
+	} else if slot, encoded := s.Rows().editQuiet(stream, owner); encoded != nil {
 		life, tree := encoded.split()
 		row := append(s.streams.startRow(stream.name), life...)
 		row, before = tree.Add(row, added.first, added.count, added.maxTime, added.at, added.length, added.digest)
