@@ -31,6 +31,9 @@ type Config struct {
 	// They are unset because a cluster without security speaks no TLS. See journal/security.md.
 	TLS            *tls.Config
 	User, Password string
+	// Token takes the place of User and Password where the cluster accepts bearer tokens. It is called for each connection,
+	// from any goroutine, so it should keep a token until that is about to expire. A connection ends with its token, and is made again.
+	Token func(ctx context.Context) (string, error)
 	// AvoidRelays keeps the client from any relay that is not in Addrs. A relay sees the password of whoever logs in
 	// there, so set this for a user whose rights are worth more than a relay is guarded.
 	// It is off because relays take load off the replicas. See journal/charging-users.md.
@@ -84,6 +87,8 @@ func (config *Config) check() error {
 		return errors.New("a user and a password go together")
 	case config.User != "" && config.TLS == nil:
 		return errors.New("a password is sent only over TLS, so the client needs the cluster's authority too")
+	case config.Token != nil && (config.TLS == nil || config.User != ""):
+		return errors.New("a token takes the place of a user and a password, and is sent only over TLS")
 	case config.Timeout < 0:
 		return errors.New("a client's timeout cannot be negative")
 	case min(config.BufferBytes, config.ReadAheadBytes) < 0 ||
@@ -163,7 +168,7 @@ func New(config Config) (*Client, error) {
 	if c.dial == nil {
 		c.dial = socket.DialTCP
 	}
-	c.dial = socket.Credentials{TLS: config.TLS, User: config.User, Password: config.Password}.Over(c.dial)
+	c.dial = socket.Credentials{TLS: config.TLS, User: config.User, Password: config.Password, Token: config.Token}.Over(c.dial)
 	return c, nil
 }
 

@@ -8,7 +8,7 @@
 //
 // A client finds the leader, learns of the other replicas, and retries through failures by itself. A retry never
 // saves an append twice, and a read that moves to another replica has no gap and no repeat.
-// A cluster that has security also needs [Config.TLS], a User and a Password.
+// A cluster that has security also needs [Config.TLS], and a User and a Password or else a Token.
 //
 // A Kafka topic of several partitions is several streams. Name it by [Record.Topic] and [Query.Topics].
 //

@@ -44,8 +44,8 @@ func (c *connection) with(work func(*client.Client) error) error {
 	case c.config.Timeout <= 0:
 		return usageErrorf("--timeout must be more than zero")
 	}
-	c.config.TLS, c.config.User, c.config.Password = proof.TLS, proof.User, proof.Password
-	c.config.AvoidRelays = proof.Password != "" && !c.trustRelays
+	c.config.TLS, c.config.User, c.config.Password, c.config.Token = proof.TLS, proof.User, proof.Password, proof.Token
+	c.config.AvoidRelays = (proof.Password != "" || proof.Token != nil) && !c.trustRelays
 	log, err := client.New(c.config)
 	if err != nil {
 		return exitError{exitUsage, err}
@@ -69,7 +69,7 @@ func (c *connection) resolve() (socket.Credentials, error) {
 	case !hasAddr:
 		c.config.Addrs = saved.Addrs
 	}
-	return c.or(credentials{saved.Authority, saved.User, saved.PasswordFile}).read("")
+	return c.or(credentials{saved.Authority, saved.User, saved.PasswordFile, saved.TokenFile}).read("", "")
 }
 
 // defaultAddrs are those in the environment, or else a majority of the replicas that "tideline dev" starts.
@@ -123,7 +123,7 @@ func adviceFor(err error) string {
 	case errors.Is(err, client.ErrDiskFull):
 		return "Free some space on the replicas, or lower retain_mb. Appends resume by themselves."
 	case errors.Is(err, client.ErrUnauthenticated):
-		return "Check --ca, --user and --password-file."
+		return "Check --ca, and --user and --password-file or else --token-file."
 	case errors.Is(err, client.ErrDenied):
 		return "An operator can see and change a user's rights with 'tideline user'."
 	case errors.Is(err, client.ErrUnsafe):

@@ -22,6 +22,7 @@ type savedContext struct {
 	Authority    string   `toml:"ca,omitempty" json:"ca,omitempty"`
 	User         string   `toml:"user,omitempty" json:"user,omitempty"`
 	PasswordFile string   `toml:"password_file,omitempty" json:"password_file,omitempty"`
+	TokenFile    string   `toml:"token_file,omitempty" json:"token_file,omitempty"`
 }
 
 type contextFile struct {
@@ -146,11 +147,11 @@ func newContextAddCommand() *cobra.Command {
 			if names[0] == "" || len(addrs) == 0 {
 				return usageErrorf("a context needs a name and --addr")
 			}
-			if _, err := login.read(""); err != nil {
+			if _, err := login.read("", ""); err != nil {
 				return err
 			}
-			saved := savedContext{Addrs: addrs, Authority: login.authority, User: login.user, PasswordFile: login.passwordFile}
-			for _, path := range []*string{&saved.Authority, &saved.PasswordFile} {
+			saved := savedContext{Addrs: addrs, Authority: login.authority, User: login.user, PasswordFile: login.passwordFile, TokenFile: login.tokenFile}
+			for _, path := range []*string{&saved.Authority, &saved.PasswordFile, &saved.TokenFile} {
 				if *path == "" {
 					continue
 				}

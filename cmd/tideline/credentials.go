@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"os"
 	"strings"
@@ -14,7 +15,7 @@ import (
 
 // credentials are the flags for a cluster that has security. No flag takes the password itself, since anyone on the
 // machine can read a command line.
-type credentials struct{ authority, user, passwordFile string }
+type credentials struct{ authority, user, passwordFile, tokenFile string }
 
 func (c *credentials) addFlags(command *cobra.Command) {
 	flags := command.Flags()
@@ -22,21 +23,45 @@ func (c *credentials) addFlags(command *cobra.Command) {
 	flags.StringVar(&c.user, "user", "", "log in as this user (or set TIDELINE_USER)")
 	flags.StringVar(&c.passwordFile, "password-file", "",
 		"a file with the user's password (or set TIDELINE_PASSWORD_FILE, or TIDELINE_PASSWORD)")
+	flags.StringVar(&c.tokenFile, "token-file", "", "log in with the bearer token in this file (or set TIDELINE_TOKEN_FILE, or TIDELINE_TOKEN)")
 }
 
 // load takes from the environment what the flags leave out.
 func (c credentials) load() (socket.Credentials, error) {
-	return c.or(credentials{os.Getenv("TIDELINE_CA"), os.Getenv("TIDELINE_USER"), os.Getenv("TIDELINE_PASSWORD_FILE")}).
-		read(os.Getenv("TIDELINE_PASSWORD"))
+	environment := credentials{os.Getenv("TIDELINE_CA"), os.Getenv("TIDELINE_USER"), os.Getenv("TIDELINE_PASSWORD_FILE"), os.Getenv("TIDELINE_TOKEN_FILE")}
+	password, token := os.Getenv("TIDELINE_PASSWORD"), os.Getenv("TIDELINE_TOKEN")
+	if c.user != "" {
+		token = ""
+	} else if c.tokenFile != "" {
+		password = ""
+	}
+	return c.or(environment).read(password, token)
 }
 
+// or takes no other kind of login than the one that is given.
 func (c credentials) or(other credentials) credentials {
-	return credentials{cmp.Or(c.authority, other.authority), cmp.Or(c.user, other.user), cmp.Or(c.passwordFile, other.passwordFile)}
+	if c.user != "" {
+		other.tokenFile = ""
+	} else if c.tokenFile != "" {
+		other.user, other.passwordFile = "", ""
+	}
+	return credentials{
+		cmp.Or(c.authority, other.authority), cmp.Or(c.user, other.user), cmp.Or(c.passwordFile, other.passwordFile), cmp.Or(c.tokenFile, other.tokenFile),
+	}
 }
 
-// read opens the files. The password is for when no file has one.
-func (c credentials) read(password string) (loaded socket.Credentials, err error) {
+// read opens the files. The password and the token are for when no file has one.
+func (c credentials) read(password, token string) (loaded socket.Credentials, err error) {
 	loaded.User, loaded.Password = c.user, password
+	if c.tokenFile != "" {
+		// It is read for each connection, since whatever keeps it fresh may outlast a token.
+		loaded.Token = func(context.Context) (string, error) { return readSecret(c.tokenFile, "token") }
+		if _, err := loaded.Token(context.Background()); err != nil {
+			return loaded, err
+		}
+	} else if token != "" {
+		loaded.Token = func(context.Context) (string, error) { return token, nil }
+	}
 	if c.passwordFile != "" {
 		if loaded.Password, err = readSecret(c.passwordFile, "password"); err != nil {
 			return loaded, err

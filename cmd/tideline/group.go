@@ -12,7 +12,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/sasl/scram"
+	"github.com/twmb/franz-go/pkg/sasl/oauth"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
 
 	"tideline/client"
 )
@@ -137,7 +138,12 @@ func (c *connection) withCoordinator(ctx context.Context, log *client.Client, wo
 	}
 	options := []kgo.Opt{kgo.SeedBrokers(seeds...), kgo.DialTLSConfig(c.config.TLS), kgo.DialTimeout(c.config.Timeout / 4)}
 	if c.config.User != "" {
-		options = append(options, kgo.SASL(scram.Auth{User: c.config.User, Pass: c.config.Password}.AsSha256Mechanism()))
+		options = append(options, kgo.SASL(plain.Auth{User: c.config.User, Pass: c.config.Password}.AsMechanism()))
+	} else if c.config.Token != nil {
+		options = append(options, kgo.SASL(oauth.Oauth(func(ctx context.Context) (oauth.Auth, error) {
+			token, err := c.config.Token(ctx)
+			return oauth.Auth{Token: token}, err
+		})))
 	}
 	admin, err := kadm.NewOptClient(options...)
 	if err != nil {

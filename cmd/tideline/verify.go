@@ -123,11 +123,19 @@ func runVerify(command *cobra.Command, copies []verify.Copy, wanted verify.Range
 
 func copyOn(ctx context.Context, cluster string, node client.Member, settings client.Config) verify.Copy {
 	remote := web.NewRemote(cluster, node.HTTP, func() *tls.Config { return settings.TLS })
-	login := web.Login{User: settings.User, Password: settings.Password}
+	get := func(ctx context.Context, path string, into any) (err error) {
+		login := web.Login{User: settings.User, Password: settings.Password}
+		if settings.Token != nil {
+			if login.Token, err = settings.Token(ctx); err != nil {
+				return err
+			}
+		}
+		return remote.Get(ctx, login, path, into)
+	}
 	ctx, cancel := context.WithTimeout(ctx, settings.Timeout)
 	defer cancel()
 	var status struct{ Entries uint64 }
-	unreachable := remote.Get(ctx, login, "/v1/status", &status)
+	unreachable := get(ctx, "/v1/status", &status)
 	hash := func(ctx context.Context, r verify.Range) (verify.Digest, error) {
 		if unreachable != nil {
 			return verify.Digest{}, unreachable
@@ -135,7 +143,7 @@ func copyOn(ctx context.Context, cluster string, node client.Member, settings cl
 		ctx, cancel := context.WithTimeout(ctx, hashPatience)
 		defer cancel()
 		var hash web.Hash
-		err := remote.Get(ctx, login, fmt.Sprintf("/v1/hash?from=%d&until=%d&timeout=%dms",
+		err := get(ctx, fmt.Sprintf("/v1/hash?from=%d&until=%d&timeout=%dms",
 			r.From, r.Until, settings.Timeout.Milliseconds()), &hash)
 		if err == nil && int(hash.Node) != node.ID {
 			err = fmt.Errorf("replica %d answered at its HTTP address", hash.Node)

@@ -26,7 +26,10 @@ func ReplyID(reply Message) RequestID {
 }
 
 // Login comes before the Hello where a door has security, and only inside TLS. It is answered only if it fails.
-type Login struct{ User, Password string }
+type Login struct {
+	User, Password string
+	Token          string // A bearer token, in place of those.
+}
 
 // Hello is a client's first message. It may send more without waiting for the Welcome.
 type Hello struct {
@@ -114,6 +117,9 @@ func (*Arriving) Fields(*Codec) {}
 func (l *Login) Fields(c *Codec) {
 	c.Text(&l.User)
 	c.Text(&l.Password)
+	if c.More() { // An older client must get as far as being told of its version.
+		c.Text(&l.Token)
+	}
 }
 
 func (h *Hello) Fields(c *Codec) {

@@ -8,6 +8,8 @@ package wire
 type Voucher struct {
 	User string
 	Key  []byte
+	// Token does as well, if the user has logged in with one. The replica checks it for itself.
+	Token string
 }
 
 const tagVoucher = 64
@@ -17,4 +19,5 @@ func (*Voucher) messageTag() uint8 { return tagVoucher }
 func (v *Voucher) Fields(c *Codec) {
 	c.Text(&v.User)
 	c.Bytes(&v.Key)
+	c.Text(&v.Token)
 }

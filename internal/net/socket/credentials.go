@@ -3,6 +3,7 @@ package socket
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 
 	"tideline/internal/core/wire"
@@ -12,6 +13,7 @@ import (
 type Credentials struct {
 	TLS            *tls.Config // Nil where there is none.
 	User, Password string
+	Token          func(context.Context) (string, error) // If it is not nil, it stands in place of those.
 }
 
 // Dialer opens a connection to an address.
@@ -28,6 +30,13 @@ func (c Credentials) Over(dial Dialer) Dialer {
 		return dial
 	}
 	return func(ctx context.Context, address string) (net.Conn, error) {
+		login := &wire.Login{User: c.User, Password: c.Password}
+		if c.Token != nil {
+			var err error
+			if login.Token, err = c.Token(ctx); err != nil {
+				return nil, fmt.Errorf("getting a token: %w", err)
+			}
+		}
 		connection, err := dial(ctx, address)
 		if err != nil {
 			return nil, err
@@ -38,8 +47,8 @@ func (c Credentials) Over(dial Dialer) Dialer {
 		}
 		settings.DynamicRecordSizingDisabled = true // A message is of no use until all of it has arrived.
 		secured := tls.Client(&Cork{Conn: connection}, settings)
-		if err = secured.HandshakeContext(ctx); err == nil && c.User != "" {
-			err = Write(secured, &wire.Login{User: c.User, Password: c.Password})
+		if err = secured.HandshakeContext(ctx); err == nil && *login != (wire.Login{}) {
+			err = Write(secured, login)
 		}
 		if err != nil {
 			connection.Close()

@@ -40,6 +40,9 @@ func Load(path string) (Config, error) {
 	paths := []*string{&config.DataDir, &config.PIDFile, &config.AnchorFile, &config.Archive.Dir}
 	if s := config.Security; s != nil {
 		paths = append(paths, &s.CA, &s.Cert, &s.Key, &s.Users)
+		if s.Tokens != nil {
+			paths = append(paths, &s.Tokens.CA)
+		}
 	}
 	for _, named := range paths {
 		if *named != "" && !filepath.IsAbs(*named) {

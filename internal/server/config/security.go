@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"net"
+	"net/url"
 	"slices"
 	"time"
 
@@ -24,6 +25,29 @@ type Security struct {
 	// It is empty because a new cluster has none. Set it to what restore or force-restart prints. There is no gain to
 	// measure. See journal/S2-false-successor.md.
 	Forebears []wire.ClusterID `toml:"forebears,omitempty"`
+	// Tokens is nil, since only the operator knows an issuer. Set it to let users log in without passwords. See journal/tokens.md.
+	Tokens *Tokens `toml:"tokens,omitempty"`
+}
+
+// Tokens says whose bearer tokens a node accepts.
+type Tokens struct {
+	Issuer   string `toml:"issuer"`
+	Audience string `toml:"audience"`
+	JWKSURL  string `toml:"jwks_url"`
+	// UserClaim holds the user's name. The default is "sub".
+	UserClaim string `toml:"user_claim,omitempty"`
+	// CA is the authority of the server at JWKSURL. The default is the system's.
+	CA string `toml:"ca,omitempty"`
+}
+
+func (t *Tokens) check() error {
+	switch keys, err := url.Parse(t.JWKSURL); {
+	case t.Issuer == "" || t.Audience == "" || t.JWKSURL == "":
+		return errors.New("[security.tokens] needs all of issuer, audience and jwks_url")
+	case err != nil || keys.Hostname() == "" || keys.Scheme != "https" && (keys.Scheme != "http" || !IsLoopback(keys.Hostname())):
+		return errors.New("security.tokens.jwks_url must begin with https://, since whoever answers there can make any user's token")
+	}
+	return nil
 }
 
 // Limits apply to each door by itself.
@@ -56,6 +80,8 @@ func (c Config) checkSecurity() error {
 		return errors.New("insecure = true contradicts [security]: remove one of them")
 	case s.CA == "" || s.Cert == "" || s.Key == "" || s.Users == "":
 		return errors.New("[security] needs all of ca, cert, key and users: 'tideline init' makes them")
+	case s.Tokens != nil:
+		return s.Tokens.check()
 	}
 	return nil
 }

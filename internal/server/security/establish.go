@@ -36,7 +36,7 @@ func Establish(dir string) error {
 func Enrol(dir, name string, settings config.Config) error {
 	files := config.Security{CA: AuthorityFile, Cert: name + ".crt", Key: name + ".key", Users: UsersFile}
 	if settings.Security != nil {
-		files.Forebears = settings.Security.Forebears
+		files.Forebears, files.Tokens = settings.Security.Forebears, settings.Security.Tokens
 	}
 	settings.Security = &files
 	path := filepath.Join(dir, name+".toml")

@@ -39,6 +39,7 @@ type Keyring struct {
 	users   atomic.Pointer[roll]
 	first   []*wire.User // Those of the file, as it was at the start.
 
+	issuer *issuer       // Nil if the node takes no tokens.
 	logins atomic.Uint64 // See Logins.
 
 	pepper  []byte        // Random, and only ever in memory.
@@ -68,6 +69,9 @@ func Open(settings config.Config) (*Keyring, error) {
 	read, err := k.read()
 	if err == nil {
 		err = errors.Join(k.adopt(read), k.adoptFirstUsers(read.users))
+	}
+	if err == nil && k.files.Tokens != nil {
+		k.issuer, err = newIssuer(*k.files.Tokens)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("[security]: %w", err)
@@ -131,9 +135,13 @@ func (k *Keyring) parseCertificates(read texts) (*x509.CertPool, tls.Certificate
 	return authorities, certificate, err
 }
 
-// Watch takes in changes to the files until the context ends. A change counts once two looks in a row agree, so that
+// Watch takes in changes to the files, and to the issuer's keys, until the context ends.
+// A change counts once two looks in a row agree, so that
 // a file is not taken while it is being copied. What is wrong with a file is logged, and its last good content stays.
 func (k *Keyring) Watch(ctx context.Context, log *slog.Logger) {
+	if k.issuer != nil {
+		go k.issuer.follow(ctx, log)
+	}
 	var last texts
 	var unreadable, wrong bool
 	var warnedAt time.Time

@@ -9,13 +9,23 @@ import (
 type Exchange func(ctx context.Context, token []byte) (answer []byte, user *User, err error)
 
 // Mechanisms lists what Begin knows.
-func Mechanisms() []string { return []string{string(Scram512), string(Scram256), string(Plain)} }
+func (k *Keyring) Mechanisms() []string {
+	known := []string{string(Scram512), string(Scram256), string(Plain)}
+	if k.issuer != nil {
+		known = append(known, string(OAuthBearer))
+	}
+	return known
+}
 
 // Begin starts a SASL exchange, or returns nil for a mechanism that it does not know.
 func (k *Keyring) Begin(mechanism Mechanism) Exchange {
 	switch mechanism {
 	case Plain:
 		return k.plain
+	case OAuthBearer:
+		if k.issuer != nil {
+			return k.bearer
+		}
 	case Scram256, Scram512:
 		return k.beginScram(mechanism)
 	}

@@ -20,9 +20,10 @@ type Mechanism string
 
 // The mechanisms. Plain sends the password itself, inside TLS, as the native and HTTP doors do.
 const (
-	Plain    Mechanism = "PLAIN"
-	Scram256 Mechanism = "SCRAM-SHA-256"
-	Scram512 Mechanism = "SCRAM-SHA-512"
+	Plain       Mechanism = "PLAIN"
+	Scram256    Mechanism = "SCRAM-SHA-256"
+	Scram512    Mechanism = "SCRAM-SHA-512"
+	OAuthBearer Mechanism = "OAUTHBEARER"
 )
 
 func (m Mechanism) hash() scram.HashGeneratorFcn {

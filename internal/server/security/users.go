@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"tideline/internal/core/access"
 	"tideline/internal/core/wire"
@@ -22,6 +23,7 @@ var errUnsure = errors.New("this node cannot check that login until it has heard
 // User is someone who has logged in, with the rights that they then had.
 type User struct {
 	*account
+	expires time.Time // When the token with which they did runs out, or zero.
 }
 
 // account is what all of a user's logins share, until its password or its rights change.
@@ -39,6 +41,7 @@ type account struct {
 	proven atomic.Pointer[[]byte]
 	// clientKey is set on a relay once the user has logged in there. See wire.Voucher.
 	clientKey atomic.Pointer[[]byte]
+	token     atomic.Pointer[shownToken]
 }
 
 // NewUser makes a user who is not in the log, and never changes.
@@ -57,11 +60,28 @@ var Nobody = NewUser("", access.Rights{})
 // have its name.
 var Peer = NewUser("(peer)", access.Rights{})
 
-// OnChange arranges a call for when the account is changed or removed, which may be at once.
-func (u *User) OnChange(call func()) (stop func() bool) { return context.AfterFunc(u.lifetime, call) }
+// OnAccountChange arranges a call for when the account is changed or removed, which may be at once.
+func (a *account) OnAccountChange(call func()) (stop func() bool) {
+	return context.AfterFunc(a.lifetime, call)
+}
 
-// Changed reports whether that has happened.
-func (u *User) Changed() bool { return u.lifetime.Err() != nil }
+// OnChange is the same, but also calls when the user's token runs out.
+func (u *User) OnChange(call func()) (stop func() bool) {
+	unwatch := u.OnAccountChange(call)
+	if u.expires.IsZero() {
+		return unwatch
+	}
+	expiry := time.AfterFunc(time.Until(u.expires), call)
+	return func() bool {
+		expiry.Stop()
+		return unwatch()
+	}
+}
+
+// Changed reports whether either has happened.
+func (u *User) Changed() bool {
+	return u.lifetime.Err() != nil || !u.expires.IsZero() && !time.Now().Before(u.expires)
+}
 
 // AppendRate is the user's limit in bytes a second, or 0. It may change during a session.
 func (a *account) AppendRate() uint64 { return a.appendRate.Load() }

@@ -58,7 +58,7 @@ func Cost(request wire.Message) int {
 	case *wire.ResumeRequest:
 		bytes += itemBytes * len(request.Runs)
 	case *wire.Login:
-		bytes += len(request.User) + len(request.Password)
+		bytes += len(request.User) + len(request.Password) + len(request.Token)
 	case *wire.ReadRequest, *wire.EndRequest:
 		bytes += feed.Footprint(request)
 	case *wire.CatalogRequest:

@@ -125,7 +125,7 @@ func (l *login) takeRequest(data []byte) (user *security.User, err error) {
 }
 
 func (l *login) shakeHands(request *kmsg.SASLHandshakeRequest, response *kmsg.SASLHandshakeResponse) error {
-	response.SupportedMechanisms = security.Mechanisms()
+	response.SupportedMechanisms = l.keyring.Mechanisms()
 	if l.exchange, l.bare = l.keyring.Begin(security.Mechanism(request.Mechanism)), request.Version == 0; l.exchange == nil {
 		response.ErrorCode = protocol.UnsupportedSASLMechanism
 		return errMechanism

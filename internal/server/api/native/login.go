@@ -14,7 +14,7 @@ import (
 
 var (
 	errNoTLS   = errors.New("this replica takes only TLS: give the client the cluster's authority, a user and a password")
-	errNoLogin = errors.New("this replica needs a user and a password")
+	errNoLogin = errors.New("this replica needs a user and a password, or a token, of under 4 KiB")
 )
 
 // admit returns who has connected, or else nil, having told them why not.
@@ -31,7 +31,7 @@ func admit(connection net.Conn, reader *socket.Reader, keyring *security.Keyring
 	answerOn, code := connection, wire.Unauthenticated
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		answerOn, err = plain.Conn, errNoTLS
-	} else if err != errNoLogin && err != security.ErrStranger {
+	} else if err != errNoLogin && !errors.Is(err, security.ErrStranger) {
 		code = wire.Busy // Only a verdict on the credentials may make a client give up.
 	}
 	gate.Complain(connection, err)
@@ -58,6 +58,9 @@ func identify(connection net.Conn, reader *socket.Reader, keyring *security.Keyr
 	login, ok := message.(*wire.Login)
 	if !ok {
 		return nil, errNoLogin
+	}
+	if login.Token != "" {
+		return keyring.AuthenticateToken(gate.Context(connection), login.Token)
 	}
 	return keyring.Authenticate(gate.Context(connection), login.User, login.Password)
 }

@@ -65,7 +65,7 @@ func (v *visit) admit(openTo audience) error {
 		v.user = security.Peer
 		return v.enter(openTo)
 	}
-	if _, _, given := v.request.BasicAuth(); openTo <= anyone && !given {
+	if openTo <= anyone && !v.offersLogin() {
 		v.closeAfterwards() // The gate would soon close a stranger's connection, perhaps in the middle of its next request.
 		v.user = security.Nobody
 		return nil
@@ -127,12 +127,26 @@ func (v *visit) enter(openTo audience) error {
 
 func (v *visit) closeAfterwards() { v.response.Header().Set("Connection", "close") }
 
+// token ignores one where none can be checked, since a proxy may send its own with a health check.
+func (d *door) token(request *http.Request) (token string, given bool) {
+	token, given = security.BearerToken(request.Header.Get("Authorization"))
+	return token, given && d.Keyring.TakesTokens()
+}
+
+func (v *visit) offersLogin() bool {
+	_, _, hasPassword := v.request.BasicAuth()
+	_, hasToken := v.token(v.request)
+	return hasPassword || hasToken
+}
+
 func (v *visit) logIn() (err error) {
-	name, password, given := v.request.BasicAuth()
-	if !given {
-		return v.challenge("this replica needs a user and a password, by HTTP's Basic scheme")
+	if name, password, given := v.request.BasicAuth(); given {
+		v.user, err = v.Keyring.Authenticate(gate.Context(v.connection()), name, password)
+	} else if token, given := v.token(v.request); given {
+		v.user, err = v.Keyring.AuthenticateToken(gate.Context(v.connection()), token)
+	} else {
+		return v.challenge("this replica needs a user and a password, by HTTP's Basic scheme, or with [security.tokens] a bearer token")
 	}
-	v.user, err = v.Keyring.Authenticate(gate.Context(v.connection()), name, password)
 	if err == nil {
 		return nil
 	}
@@ -145,6 +159,9 @@ func (v *visit) logIn() (err error) {
 
 func (v *visit) challenge(detail string) error {
 	v.response.Header().Set("WWW-Authenticate", `Basic realm="Tideline", charset="UTF-8"`)
+	if v.Keyring.TakesTokens() {
+		v.response.Header().Add("WWW-Authenticate", `Bearer realm="Tideline"`)
+	}
 	return refuse(wire.Unauthenticated, "%s", detail)
 }
 

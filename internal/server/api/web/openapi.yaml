@@ -18,7 +18,7 @@ info:
 
     A cluster that has security takes only TLS, and needs a user and a password for all but the probes and this file.
     It refuses a stranger with 401, and a user who lacks the right with 403.
-security: [user: [], {}]
+security: [user: [], token: [], {}]
 paths:
   /v1/append:
     post:
@@ -422,6 +422,7 @@ paths:
 components:
   securitySchemes:
     user: {type: http, scheme: basic}
+    token: {type: http, scheme: bearer, bearerFormat: JWT}
   parameters:
     timeout:
       name: timeout

@@ -43,8 +43,8 @@ func NewRemote(cluster, address string, trust func() *tls.Config) *Remote {
 	return r
 }
 
-// Login is a user's name and password. It is sent only over TLS.
-type Login struct{ User, Password string }
+// Login is a user's name and password, or else a token. It is sent only over TLS.
+type Login struct{ User, Password, Token string }
 
 // Get decodes the door's answer.
 func (r *Remote) Get(ctx context.Context, login Login, path string, into any) error {
@@ -56,7 +56,9 @@ func (r *Remote) Get(ctx context.Context, login Login, path string, into any) er
 		return err
 	}
 	request.Header.Set(clusterHeader, r.cluster)
-	if r.scheme == "https" && login != (Login{}) {
+	if r.scheme == "https" && login.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+login.Token)
+	} else if r.scheme == "https" && login != (Login{}) {
 		request.SetBasicAuth(login.User, login.Password)
 	}
 	response, err := r.transport.RoundTrip(request)

@@ -28,7 +28,7 @@ func (v *visit) watchAccount(connection net.Conn) {
 		return
 	}
 	watch := &accountWatch{connection: connection}
-	watch.stop = v.user.OnChange(watch.revoke)
+	watch.stop = v.user.OnAccountChange(watch.revoke)
 	v.watches.Store(connection, watch)
 }
 

@@ -1,0 +1,166 @@
+package security
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+
+	"tideline/internal/server/config"
+)
+
+const (
+	// The issuer's keys are fetched this often, so that one which it withdraws stops working.
+	keysLast = 5 * time.Minute
+	// A token with an unknown key has them fetched again, but strangers can cause only one fetch in each leastFetchPause.
+	leastFetchPause = time.Second
+	fetchTimeout    = 5 * time.Second
+	maxKeysBytes    = 1 << 20
+)
+
+// None of these has a shared secret, with which whoever can check a token could make one.
+var algorithms = []jose.SignatureAlgorithm{
+	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
+}
+
+// badToken is a verdict, as ErrStranger is. It repeats nothing of the token.
+type badToken string
+
+func (b badToken) Error() string      { return "the token " + string(b) }
+func (badToken) Is(target error) bool { return target == ErrStranger }
+
+const errUnknownKey = badToken("is not signed with any of the issuer's keys")
+
+// issuer checks the tokens of one OAuth 2 or OpenID Connect provider.
+type issuer struct {
+	config.Tokens
+	web    *http.Client
+	latest atomic.Pointer[keySet]
+	wanted chan struct{}
+}
+
+// keySet is what came of one fetch.
+type keySet struct {
+	keys     []jose.JSONWebKey // After a failure, those from before.
+	failed   bool
+	replaced chan struct{}
+}
+
+func newIssuer(settings config.Tokens) (_ *issuer, err error) {
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+	if settings.CA != "" {
+		if transport.TLSClientConfig, err = Trusting(settings.CA); err != nil {
+			return nil, err
+		}
+	}
+	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	i := &issuer{Tokens: settings, web: &http.Client{Transport: transport, Timeout: fetchTimeout, CheckRedirect: stay}, wanted: make(chan struct{}, 1)}
+	i.latest.Store(&keySet{replaced: make(chan struct{})})
+	return i, nil
+}
+
+// follow keeps the keys up to date until the context ends.
+func (i *issuer) follow(ctx context.Context, log *slog.Logger) {
+	for {
+		old, pause := i.latest.Load(), keysLast
+		keys, err := i.fetch(ctx)
+		if err != nil {
+			keys, pause = old.keys, fetchTimeout
+		}
+		if err != nil && !old.failed {
+			log.Error("cannot fetch the keys of the tokens' issuer, so any earlier ones stay in use", "error", err)
+		} else if err == nil && (old.failed || len(keys) != len(old.keys)) {
+			log.Info("fetched the keys of the tokens' issuer", "keys", len(keys))
+		}
+		i.latest.Store(&keySet{keys, err != nil, make(chan struct{})})
+		close(old.replaced)
+		time.Sleep(leastFetchPause)
+		select {
+		case <-i.wanted:
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (i *issuer) fetch(ctx context.Context) (keys []jose.JSONWebKey, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, i.JWKSURL, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := i.web.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	var set struct{ Keys []json.RawMessage }
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxKeysBytes)).Decode(&set); err != nil || set.Keys == nil || response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("jwks_url answered %q, and not with a set of keys", response.Status)
+	}
+	for _, text := range set.Keys {
+		var key jose.JSONWebKey
+		if key.UnmarshalJSON(text) == nil && key.IsPublic() && key.Use != "enc" { // RFC 7517 has unknown kinds of key ignored.
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
+}
+
+// check returns whom a token is for, and until when. If it may be signed with a new key, it waits for that until the context ends.
+func (i *issuer) check(ctx context.Context, token string) (name string, expires time.Time, err error) {
+	known := i.latest.Load()
+	if name, expires, err = i.verify(token, known.keys); err != errUnknownKey {
+		return name, expires, err
+	}
+	select {
+	case i.wanted <- struct{}{}:
+	default:
+	}
+	select {
+	case <-known.replaced:
+	case <-ctx.Done():
+		return "", expires, ctx.Err()
+	}
+	if known = i.latest.Load(); known.failed {
+		return "", expires, errors.New("this node cannot fetch the keys of the tokens' issuer")
+	}
+	return i.verify(token, known.keys)
+}
+
+func (i *issuer) verify(token string, keys []jose.JSONWebKey) (name string, expires time.Time, err error) {
+	parsed, err := jwt.ParseSigned(token, algorithms)
+	if err != nil {
+		return "", expires, badToken("is no JWT that is signed by RSA, ECDSA or EdDSA")
+	}
+	for _, key := range keys {
+		var claims jwt.Claims
+		var all map[string]any
+		if id := parsed.Headers[0].KeyID; id != "" && id != key.KeyID || parsed.Claims(key, &claims, &all) != nil {
+			continue
+		}
+		claim := cmp.Or(i.UserClaim, "sub")
+		name, _ = all[claim].(string)
+		switch err := claims.Validate(jwt.Expected{Issuer: i.Issuer, AnyAudience: jwt.Audience{i.Audience}}); {
+		case claims.Expiry == nil:
+			return "", expires, badToken("has no expiry")
+		case !time.Now().Before(claims.Expiry.Time()):
+			return "", expires, badToken("has expired")
+		case err != nil:
+			return "", expires, badToken("is not for this cluster, or not yet valid: " + err.Error())
+		case name == "":
+			return "", expires, badToken(fmt.Sprintf("has no claim %q", claim))
+		}
+		return name, claims.Expiry.Time(), nil
+	}
+	return "", expires, errUnknownKey
+}
