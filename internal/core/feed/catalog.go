@@ -174,10 +174,26 @@ func (b *catalogBuilder) describeCluster() (work int) {
 			catalog.Alive = append(catalog.Alive, relay.ID)
 		}
 	}
+	if b.request.WithProgress {
+		catalog.Progress = b.progress()
+	}
 	catalog.Zones = b.node.Tree().Zones()
 	catalog.Stalled = b.node.Stalled()
 	catalog.Readers = b.node.Readers()
 	catalog.Entries = b.state.Entries()
 	catalog.Trimmed = b.state.Cleaning.Expired > 0
 	return len(catalog.Members)
+}
+
+func (b *catalogBuilder) progress() (ends []int64) {
+	for _, member := range b.node.Log().Membership().Members {
+		end := int64(-1)
+		if member.ID == b.self || member.ID == b.catalog.Leader {
+			end = int64(b.state.Entries())
+		} else if entries, known := b.node.Roster.EntriesOf(member.ID); known {
+			end = int64(min(entries, b.state.Entries()))
+		}
+		ends = append(ends, end)
+	}
+	return ends
 }

@@ -33,6 +33,8 @@ type CatalogRequest struct {
 	WithStaged, ListTxns bool
 	// ListUsers asks for all users, without their keys.
 	ListUsers bool
+	// WithProgress asks for Catalog.Progress.
+	WithProgress bool
 	// LongLapsed makes Catalog.Lapsed reach further back.
 	LongLapsed bool
 }
@@ -61,6 +63,7 @@ type Catalog struct {
 	Leader   NodeID
 	Stalled  bool     // As in a Pong, so the ends below are stale.
 	Members  []Member // And after them, the relays.
+	Progress []int64  // For each of those that is a replica, how many of the Entries it lately had, or -1 if that is not known.
 	Alive    []NodeID // This replica, those that it is in touch with, and the relays that have not fallen silent.
 	Zones    Zones
 	Lapsed   []NodeID // Replicas that it was in touch with until a few seconds ago.
@@ -149,7 +152,7 @@ func (r *CatalogRequest) Fields(c *Codec) {
 	c.Bool(&r.ListGroups)
 	c.Bool(&r.ListStreams)
 	Each(c, &r.Cursors, (*Codec).Text)
-	c.Flags(&r.ListCursors, &r.WithStaged, &r.ListTxns, &r.LongLapsed, &r.ListUsers)
+	c.Flags(&r.ListCursors, &r.WithStaged, &r.ListTxns, &r.LongLapsed, &r.ListUsers, &r.WithProgress)
 	Each(c, &r.Txns, (*Codec).Text)
 	c.Text(&r.Prefix)
 	c.Text(&r.FromName)
@@ -177,6 +180,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	Uint(c, &catalog.Entries)
 	c.Text(&catalog.NextName)
 	catalog.Users.Fields(c)
+	Each(c, &catalog.Progress, Int)
 }
 
 func (v *TopicView) Fields(c *Codec) {

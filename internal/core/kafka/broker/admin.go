@@ -28,6 +28,8 @@ func (c *Conn) administer(x *exchange) bool {
 		c.alterConfigsIncrementally(x, request)
 	case *kmsg.DescribeLogDirsRequest:
 		c.describeLogDirs(x, request)
+	case *kmsg.DescribeQuorumRequest:
+		describeQuorum(c, x, request)
 	case *kmsg.ListPartitionReassignmentsRequest: // No partition ever moves.
 	default:
 		if !useradmin.Serves(request) {

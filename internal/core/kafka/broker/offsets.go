@@ -7,10 +7,11 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// The times that stand for a partition's two ends.
+// The times that stand for a partition's two ends, and for its latest time.
 const (
 	latest   = -1
 	earliest = -2
+	maxTime  = -3
 )
 
 // listOffsets is linearizable, so to read up to the latest offset is to read every record acknowledged before.
@@ -31,7 +32,7 @@ func (c *Conn) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest) {
 					part.ErrorCode = protocol.InvalidRequest
 				case !view.Has(at.number):
 					part.ErrorCode = absent(view)
-				case asked.Timestamp < earliest:
+				case asked.Timestamp < maxTime, asked.Timestamp == maxTime && request.Version < 7:
 					part.ErrorCode = protocol.UnsupportedVersion
 				case asked.Timestamp == latest:
 					part.Offset, part.LeaderEpoch = int64(view.Ends[at.number]), int32(catalog.Term.Epoch())
@@ -39,6 +40,9 @@ func (c *Conn) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest) {
 					part.Offset = int64(view.Start(at.number))
 				case searched[at]: // Or a small request could have one batch read and expanded without end.
 					part.ErrorCode = protocol.InvalidRequest
+				case asked.Timestamp == maxTime:
+					searched[at] = true
+					searchMaxTime(c, x, view, at, part)
 				default:
 					searched[at] = true
 					c.search(x, view, at, asked.Timestamp, part)

@@ -32,12 +32,13 @@ type search struct {
 	time     int64
 	until    time.Duration
 	answer   *kmsg.ListOffsetsResponseTopicPartition
+	then     func() // If not nil, it is called once there is an answer that is no error.
 }
 
 func (c *Conn) search(
 	x *exchange, view *wire.TopicView, at partition, time int64, answer *kmsg.ListOffsetsResponseTopicPartition,
 ) {
-	s := &search{c, x, at, view.Start(at.number), time, c.now + searchLimit, answer}
+	s := &search{c, x, at, view.Start(at.number), time, c.now + searchLimit, answer, nil}
 	first := &wire.ReadRequest{Origin: wire.FromTime, From: uint64(time), Credit: 1}
 	if time == earliest {
 		first.Origin, answer.Offset = wire.FromOldest, int64(view.Ends[at.number])
@@ -84,6 +85,7 @@ func (s *search) receive(entries *wire.Entries) {
 	case err != nil:
 		s.answer.ErrorCode = protocol.NotLeaderOrFollower
 	case found || entries.Done():
+		s.finish()
 	case reached < s.start && !s.at.isWholeLog():
 		s.read(&wire.ReadRequest{Origin: wire.FromOffset, From: uint64(s.start), Until: entries.Until, Credit: 1})
 	default:
@@ -97,6 +99,14 @@ func (s *search) readOn(from, until wire.Index) {
 	}
 	if from < until {
 		s.read(&wire.ReadRequest{Origin: wire.FromIndex, From: uint64(from), Until: until, Credit: searchStepBytes})
+	} else {
+		s.finish()
+	}
+}
+
+func (s *search) finish() {
+	if s.then != nil {
+		s.then()
 	}
 }
 

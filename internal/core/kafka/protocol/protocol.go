@@ -38,7 +38,7 @@ func served() []kmsg.ApiVersionsResponseApiKey {
 		return kmsg.ApiVersionsResponseApiKey{ApiKey: key.Int16(), MinVersion: oldest, MaxVersion: newest}
 	}
 	return []kmsg.ApiVersionsResponseApiKey{
-		api(kmsg.Produce, 0, 12), api(kmsg.Fetch, 4, 12), api(kmsg.ListOffsets, 1, 6), api(kmsg.Metadata, 0, 13),
+		api(kmsg.Produce, 0, 12), api(kmsg.Fetch, 4, 12), api(kmsg.ListOffsets, 1, 7), api(kmsg.Metadata, 0, 13),
 		api(kmsg.OffsetCommit, 1, 9), api(kmsg.OffsetFetch, 1, 9), api(kmsg.FindCoordinator, 0, 6),
 		api(kmsg.JoinGroup, 0, 9), api(kmsg.Heartbeat, 0, 4), api(kmsg.LeaveGroup, 0, 5), api(kmsg.SyncGroup, 0, 5),
 		api(kmsg.DescribeGroups, 0, 5), api(kmsg.ListGroups, 0, 5), api(kmsg.ApiVersions, 0, 4),
@@ -49,7 +49,7 @@ func served() []kmsg.ApiVersionsResponseApiKey {
 		api(kmsg.AlterConfigs, 0, 2), api(kmsg.IncrementalAlterConfigs, 0, 1), api(kmsg.DescribeLogDirs, 0, 4),
 		api(kmsg.DescribeACLs, 0, 3), api(kmsg.ListPartitionReassignments, 0, 0), api(kmsg.DescribeClientQuotas, 0, 1),
 		api(kmsg.CreateACLs, 0, 3), api(kmsg.DeleteACLs, 0, 3), api(kmsg.AlterClientQuotas, 0, 1),
-		api(kmsg.DescribeUserSCRAMCredentials, 0, 0), api(kmsg.AlterUserSCRAMCredentials, 0, 0),
+		api(kmsg.DescribeUserSCRAMCredentials, 0, 0), api(kmsg.AlterUserSCRAMCredentials, 0, 0), api(kmsg.DescribeQuorum, 0, 1),
 		api(kmsg.AddPartitionsToTxn, 0, 3), api(kmsg.AddOffsetsToTxn, 0, 4), api(kmsg.TxnOffsetCommit, 0, 5), api(kmsg.EndTxn, 0, 5),
 		api(kmsg.ListTransactions, 0, 0), api(kmsg.DescribeTransactions, 0, 0), api(kmsg.DescribeProducers, 0, 0),
 		api(kmsg.ConsumerGroupHeartbeat, 0, 1), api(kmsg.ConsumerGroupDescribe, 0, 1),
