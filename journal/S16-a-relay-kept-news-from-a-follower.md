@@ -16,3 +16,8 @@
 `TestARelaysKeyKeepsNoNewsFromAFullRelay` is expected to fail.
 
 **Review.** An independent review wrote that test, and found no way for a relay to hold up a replica for longer than the 20 s.
+
+## Two snapshots
+
+2027-01-08. After its 20 s, a snapshot that only relays use is now set aside for them, and a new one is taken for whoever needs it. Relays keep to the older while it serves them, so a thief restarts no such transfer, and neither does a replica.
+`TestARelaysKeyKeepsNoNewsFromAFullRelay` is an ordinary test. The cost is a second snapshot's memory, only in that case. With both in use, a thief can still restart relays' transfers of the newer one every 20 s.

@@ -48,3 +48,13 @@ Damage can hide the removal only until the next checkpoint, which used to take 1
 
 That only makes the bug rarer. A crash before the checkpoint is on disk ends as before: `TestADamagedVoterRejoinsThoughNoCheckpointSaysThatItsClusterShrankToTwo` is expected to fail, and shows the remedy.
 To close it, the manifest would have to name the removal before the voter acknowledges its frame, and take that back if the frame is cut.
+
+## An empty disk believes no stranger
+
+2027-01-08. The proof above assumed that a sole voter's new replica must join with no operator, whatever its config lists. That was a choice. An empty replica now heeds a lone peer only if it has heard from most of its `[[members]]`.
+`TestARemovedReplicaPlantsNoEvidenceThroughANodeThatIsCutOff` is an ordinary test.
+
+**Cost.** A replica that joins a single voter, with a config that also lists machines which are gone or yet to come, waits and says what to correct. One of 300 seeds met that, and the simulated operator now does as the warning says.
+
+`member remove` and `replace` say that a key is revoked only once every node's saved commit position has passed the removal. What is left cannot be prevented: an intact disk that missed the removal and hears only the thief, which that report names.
+An empty relay still heeds a lone replica after 0.3 s, since a gateway is always empty and may reach only one.

@@ -138,3 +138,13 @@ On real ext4 volumes of 300, 80 and 80 MB, e42393b let one user stop another, an
 **Review.** An independent review found two faults where `retain_mb` differs, [S14](S14-refused-below-the-largest-retention.md) and [S15](S15-a-follower-forgave-the-shares.md), which are fixed.
 By reading, it found no way to confuse the field's two meanings: both of its readers go by the same pulse's `Leads`, and neither meaning decides what is dropped.
 A leader with the smallest disk, whose followers both run e42393b, refused a heavy user and no longer handed over. [It does again.](S12-a-short-disk-leads-again.md#the-handover-is-back)
+
+## A floor for each user
+
+2027-01-08. Now that [the users are in the log](users-in-the-log.md), a node knows how many there are.
+
+**Connections.** What is kept for small holders is the users times the floor, and no longer a fixed thirty-second. Of 20,000 places, each of 300 greedy users in turn gets 8, of 1,000 two, and of 10,000 one.
+
+**Disk.** The floors are taken off the room before it is shared. The first try kept a quarter of a small disk, with an equal floor for a user's groups. In the test's ten segments that was under three blocks, which the light user
+had used up after five greedy ones. It is now up to half, with an eighth as much for groups, and at most 8 MiB a user so that it costs a real disk little.
+A write's size still plays no part, so one that begins within its floor can overrun it, at the cost of the others' floors.

@@ -1325,3 +1325,13 @@ Where nothing is kept and the archive is refused, it now wants them to be in the
 
 Rows now begin to leave memory at 128 MiB, and not 96. So that they still do before the faults, `TestStreamsThatHaveLeftMemorySurviveAnEmptiedDiskAndARestart` begins 520,000 streams in place of 400,000,
 and the flood of the promises' round of shipments 1,500,000 in place of 1,200,000. No check changed.
+
+## Users live in the log
+
+| test | before | now |
+| --- | --- | --- |
+| Those that add or remove users, in `test`, `test/security` and `test/promises` | Edited the file of a running cluster. | Use the command or the client. No check changed. |
+| `TestChangesToUsersReachOpenConnections` | Waited for each node to log the new count, and for an error about a broken file. | The command waits. The broken file gets the warning that it changes no user. |
+| `TestStatusShowsANodeWhoseUsersDiffer` | A relay had a stale file. | Deleted with that mechanism. `TestANodeThatIsBehindSavesNothingForARemovedUser` has a relay and a replica that miss a removal, and `TestStatusMarksANodeWhoseUsersDiffer` the note. |
+| `TestSeveralUsersCannotFillTheDisks`, `TestAHundredUsersCannotTakeAllConnections` | Expected failures, with users of whom the node knew nothing. | Ordinary, with the same sizes and checks. The node is told who the users are. |
+| The simulator's operator | A learner joined a sole voter whatever its config listed. | If it warns that it cannot, the operator lists only that voter and restarts it. **This asks less of the system,** since [that behaviour was the hole](S5-removed-key.md#an-empty-disk-believes-no-stranger). |

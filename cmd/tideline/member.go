@@ -84,6 +84,7 @@ func newMemberRemoveCommand() *cobra.Command {
 					return err
 				}
 				fmt.Fprintf(command.OutOrStdout(), "replica %d is not a member now\n", id)
+				reportKey(command, &cluster, log, id)
 				return reportOldDisk(command, log, id, noWait)
 			})
 		},
@@ -94,6 +95,25 @@ func newMemberRemoveCommand() *cobra.Command {
 	// disk may go. Use it for a long log, and watch `status`. See journal/one-scrubber.md.
 	command.Flags().BoolVar(&noWait, "no-wait", false, "return once the replica is removed, though its disk must still be kept")
 	return command
+}
+
+// reportKey says whether a removed replica's key still opens any node.
+func reportKey(command *cobra.Command, cluster *connection, log *client.Client, id int) {
+	if cluster.config.TLS == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), min(cluster.config.Timeout, 10*time.Second))
+	defer cancel()
+	unsure, err := log.AwaitRevocation(ctx)
+	if len(unsure) > 0 {
+		err = fmt.Errorf("nodes %v have not shown that they saved its removal", unsure)
+	}
+	if err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "The key of replica %d may NOT be revoked everywhere yet: %v.\n"+
+			"To check again: tideline member remove %[1]d --relays\n", id, err)
+		return
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "The key of replica %d is revoked: every node has saved its removal.\n", id)
 }
 
 func reportOldDisk(command *cobra.Command, log *client.Client, id int, noWait bool) error {
@@ -151,6 +171,7 @@ func withJoining(command *cobra.Command) *cobra.Command {
 				_, err = fmt.Fprintf(command.OutOrStdout(), "replica %d %s\n", member.ID, state)
 			}
 			if err == nil && member.Replaces != 0 {
+				reportKey(command, &cluster, log, member.Replaces)
 				err = reportOldDisk(command, log, member.Replaces, noWait)
 			}
 			return err

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"tideline/internal/core/base/notice"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -78,6 +79,28 @@ func (w *world) deleteRetiredAnchor(n *node) {
 	w.recorder.Say(trace.Step, n.Place, "the operator deletes the anchor")
 	w.ledger.Impaired |= place.SetOf(n.Place)
 	n.SetAnchor(store.Anchor{})
+}
+
+// listOnlyTheSoleVoter does what a new replica asks of its operator when nobody else can vouch for the only voter.
+func listOnlyTheSoleVoter(w *world, n *node, notices []notice.Notice) {
+	for _, posted := range notices {
+		n.hasWarnedOfStranger = n.hasWarnedOfStranger || posted.Name == notice.ReplicaUnvouched
+	}
+	voters := w.ledger.Voters()
+	if !n.hasWarnedOfStranger || n.Status.Standing != wire.Lost || voters.Count() != 1 || voters.Has(n.Place) || n.ID().IsRelay() {
+		return
+	}
+	n.hasWarnedOfStranger = false
+	w.timeline.After(0, func() {
+		if n.Running() {
+			w.recorder.Say(trace.Step, n.Place, "the operator lists only the sole voter")
+			n.Crash()
+			for sole := range voters.All() {
+				n.SetSeeds([]wire.NodeID{sole.Node()})
+			}
+			n.Start()
+		}
+	})
 }
 
 // listedMembers are the [[members]] of a replica's config, which the operator keeps up to date. One whose disk may know

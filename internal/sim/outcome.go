@@ -77,6 +77,7 @@ func (w outcomeWatcher) Flushed(m *machine.Machine, before *wire.Status, events 
 	for _, posted := range effects.Notices {
 		w.outcome.Notices[posted.Name]++
 	}
+	listOnlyTheSoleVoter(w.world, n, effects.Notices)
 	if w.relays.Has(n.Place) || w.ledger.Forked() {
 		return
 	}

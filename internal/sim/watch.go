@@ -83,7 +83,7 @@ func (w *world) Asked(m *machine.Machine, connection replica.Connection, message
 func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replica.Event, effects *replica.Effects) {
 	n, status := w.nodes[m.Place], m.Status
 	events = handled(events, effects)
-	countNotices(w, n, effects)
+	readNotices(w, n, effects)
 	w.expect.noteLeadership(status, effects.Notices)
 	w.checkReads(n, before, events, effects.ToClients)
 	if before == nil {
@@ -156,7 +156,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	w.checkStanding(n, acknowledges, leading)
 }
 
-func countNotices(w *world, n *node, effects *replica.Effects) {
+func readNotices(w *world, n *node, effects *replica.Effects) {
 	for _, posted := range effects.Notices {
 		w.outcome.Notices[posted.Name]++
 		unexpandable := posted.Name == notice.CompactFrameDropped && posted.Level == notice.Warning
@@ -164,6 +164,7 @@ func countNotices(w *world, n *node, effects *replica.Effects) {
 			failure.Raise(failure.Expands, "node %v: %s", n.Place, posted.Text)
 		}
 	}
+	listOnlyTheSoleVoter(w, n, effects.Notices)
 }
 
 func (w *world) checkReply(n *node, out replica.ToClient) {

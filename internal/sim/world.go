@@ -83,6 +83,8 @@ type node struct {
 	promises
 	hearing hearing
 	past    past
+
+	hasWarnedOfStranger bool
 }
 
 func newWorld(p *plan.Plan, observer trace.Observer) *world {

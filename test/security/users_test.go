@@ -135,3 +135,23 @@ func TestTheFileOfUsersIsImportedOnceForEachGeneration(t *testing.T) {
 	restart(1)
 	c.expect("that user, removed", errorOf(c.as("rescuer", "").End(c.ctx)), client.ErrUnauthenticated)
 }
+
+func TestAKeyIsCalledRevokedOnlyOnceEveryNodeHasSavedItsRemoval(t *testing.T) {
+	t.Parallel()
+	c := &cluster{t: t, Cluster: localtest.Start(t, local.Options{Secure: true}), ctx: patient(t)}
+	c.dir, c.passwords = filepath.Dir(c.Node(1).ConfigPath), map[string]string{"admin": c.Admin().Password}
+	c.leader()
+	localtest.Must(t, c.Node(4).Stop())
+	says := func(wanted, unwanted string) func() bool {
+		return func() bool {
+			_, _, said := run(t, c.environmentOf("admin"), "", "member", "remove", "5", "--no-wait", "--timeout", "4s")
+			if strings.Contains(said, unwanted) {
+				t.Fatal(said)
+			}
+			return strings.Contains(said, wanted)
+		}
+	}
+	c.eventually("it names the replica that is down", says("nodes [4] have not", "is revoked"))
+	localtest.Must(t, c.Node(4).Start())
+	c.eventually("it is revoked", says("is revoked", "panic"))
+}

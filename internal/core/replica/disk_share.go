@@ -9,7 +9,8 @@ import (
 
 // Where retention does not bound the log, one user could fill the disks, and so stop everybody's appends. So the last of the
 // room that a majority has is shared as the state's quota is: a user may have written eight times what is left. Whoever has
-// written most is refused first, and the others go on in the rest. A minority's disks may fill, the leader's among them.
+// written most is refused first, and the others go on in the rest. So that several together cannot take all of that, each
+// user also has a floor. A minority's disks may fill, the leader's among them.
 
 // sharedSegments is that last part. With more room than this nobody is refused.
 const sharedSegments = 256
@@ -31,15 +32,16 @@ func spenderOf(w *stretch) state.Spender {
 	return state.Spender{User: w.user()}
 }
 
-// room is the room that is left, if that is so little that a user who has used its share must be refused. A write's size
+// room divides the room that is left, if that is so little that a user who has used its share must be refused. A write's size
 // plays no part, or a producer's small batches would be saved ahead of a large one that it is about to send again.
-func (d *diskShare) room() (room int64, isShared bool) {
+func (d *diskShare) room() (shares state.Shares, isShared bool) {
 	room, known := d.node.Space.Headroom()
-	if !known || room > sharedSegments*int64(d.config.Limits.SegmentBytes) {
-		return 0, false
+	lastBytes := sharedSegments * int64(d.config.Limits.SegmentBytes)
+	if !known || room > lastBytes {
+		return shares, false
 	}
 	d.refundDropped()
-	return room, true
+	return d.state.Spending.Divide(room, lastBytes, len(d.state.Users.All)), true
 }
 
 // refundDropped lowers the counts to what the log has grown by, whenever retention frees some of it. A log can settle at a size

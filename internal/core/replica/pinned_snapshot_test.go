@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -78,7 +77,6 @@ func TestARelaysKeyKeepsNoNewsFromAFullFollower(t *testing.T) {
 // As above, but the one that is full is another relay.
 func TestARelaysKeyKeepsNoNewsFromAFullRelay(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "S16")
 	c, _ := newFullRelay(t)
 	relay := c.Members[3]
 	for range 30 {
@@ -89,7 +87,7 @@ func TestARelaysKeyKeepsNoNewsFromAFullRelay(t *testing.T) {
 		c.asksForAnySnapshotAs(wire.FirstRelay + 1)
 	}
 	if status := relay.Status(); status.DiskFull {
-		bug.Errorf("after a minute it keeps the segments from %d, and the leader those from %d", status.FirstLocal, c.leader().FirstLocal)
+		t.Errorf("after a minute it keeps the segments from %d, and the leader those from %d", status.FirstLocal, c.leader().FirstLocal)
 	}
 	check(t, c.Wait(time.Minute))
 	if status := relay.Status(); status.DiskFull || status.Durable < c.leader().Commit {

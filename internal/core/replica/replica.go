@@ -344,7 +344,7 @@ func (r *Replica) Describe(status *wire.Status) {
 		Cluster: r.config.Cluster, Founding: r.node.Founding(), Node: r.config.Node, Role: r.node.Role(), Standing: r.node.Standing(),
 		Term: r.node.Term(), Leader: r.node.Leader(), Members: r.node.Members(),
 		Relays: r.node.Tree().Neighbours(), Population: r.population, Zone: r.config.Zone, Run: r.run,
-		Entries: r.state.Entries(), Commit: r.node.Log().Commit().End, Durable: r.store.Durable(),
+		Entries: r.state.Entries(), Commit: r.node.Log().Commit().End, Durable: r.store.Durable(), SavedCommit: r.store.Saved().Commit,
 		Streams: uint64(streams), Clients: uint64(clients),
 		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,
 		Unfound: r.upkeep.Unfound(), Archive: r.upkeep.ArchiveStatus(), Erasures: upkeep.ErasureStatus(r.upkeep),

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -145,10 +144,9 @@ func TestARemovedReplicaGainsNothingBySpeakingFirst(t *testing.T) {
 	}
 }
 
-// The same, but the empty replica hears nobody else for long. It could be joining a cluster that has a single voter.
+// The same, but the empty replica hears nobody else for long.
 func TestARemovedReplicaPlantsNoEvidenceThroughANodeThatIsCutOff(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "S5")
 	s := newProofSite(t)
 	s.Members = nil
 	directory := disk.New(4)
@@ -157,7 +155,7 @@ func TestARemovedReplicaPlantsNoEvidenceThroughANodeThatIsCutOff(t *testing.T) {
 	s.lieAsRemoved()
 	for _, sent := range s.Members[0].Flush(replica.Now{Steady: s.Now() + time.Second}).ToPeers {
 		if peerStatus, isPeerStatus := sent.Body.(*wire.PeerStatus); isPeerStatus && sent.To == 2 && peerStatus.Evidence.Commit == falseCommit {
-			bug.Errorf("it passes on the false evidence")
+			t.Errorf("it passes on the false evidence")
 		}
 	}
 }

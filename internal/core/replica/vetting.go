@@ -16,7 +16,7 @@ import (
 //
 // There may be nobody else to ask. A node then heeds a replica if it has heard from all that it knows of. One that is not Lost
 // also does after an election timeout, since two of three must be able to resume. One that may be a learner does after a longer
-// wait, since the cluster may have a single voter.
+// wait, but only if it has heard from most of the replicas in its config. To list a single voter there is the operator's word for it.
 
 // maxReferees bounds what strangers can make a node remember.
 const maxReferees = 4 * wire.MaxMembers
@@ -130,12 +130,14 @@ func (r *Replica) hasNobodyToAsk(about wire.NodeID) bool {
 	if mustResume && r.now >= r.config.Timing.ElectionTimeout {
 		return true
 	}
-	mayBeLearner := !r.state.Membership.IsVoter(r.config.Node)
-	if mayBeLearner && r.now >= 2*r.config.Timing.Grace {
-		return true
-	}
 	isUnheard := func(id wire.NodeID) bool {
 		return id != r.config.Node && r.vetting.find(id) == nil && !slices.Contains(r.node.Removed(), id)
+	}
+	unheard := len(slices.DeleteFunc(slices.Clone(r.config.Seeds), func(id wire.NodeID) bool { return !isUnheard(id) }))
+	heard := len(slices.DeleteFunc(slices.Clone(r.config.Seeds), func(id wire.NodeID) bool { return r.vetting.find(id) == nil }))
+	mayBeLearner := !r.state.Membership.IsVoter(r.config.Node)
+	if mayBeLearner && r.now >= 2*r.config.Timing.Grace && heard > unheard && slices.Contains(r.config.Seeds, about) {
+		return true
 	}
 	allHeard := func(ids []wire.NodeID) bool {
 		return slices.Contains(ids, about) && !slices.ContainsFunc(ids, isUnheard)
@@ -159,5 +161,6 @@ func (r *Replica) reportUnheeded(id wire.NodeID) {
 		return
 	}
 	r.vetting.nextWarnAt = r.now + time.Minute
-	r.board.Warn(notice.ReplicaUnvouched, "replica %d is ignored until other replicas confirm that it has not been removed", id)
+	r.board.Warn(notice.ReplicaUnvouched, "replica %d is ignored until other replicas confirm that it has not been removed. "+
+		"If there are no others, list only it in this one's [[members]]", id)
 }

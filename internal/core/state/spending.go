@@ -41,10 +41,7 @@ func (s *Spending) Forgive() {
 // ShrinkTo lowers the counts until they add up to no more than a limit. It keeps their proportions, since nobody knows whose
 // bytes were freed.
 func (s *Spending) ShrinkTo(limit int64) {
-	var total int64
-	for _, bytes := range s.counts {
-		total += *bytes
-	}
+	total := s.total()
 	if total <= limit {
 		return
 	}
@@ -126,8 +123,34 @@ func spenderOf(command wire.Command) Spender {
 	return Spender{}
 }
 
-// HasUsedShare reports whether a spender may not write more, given the room that the disk has left for everybody.
-func (s *Spending) HasUsedShare(spender Spender, room int64) bool {
+func (s *Spending) total() (total int64) {
+	for _, bytes := range s.counts {
+		total += *bytes
+	}
+	return total
+}
+
+// Shares is how the last of the disks' room is divided. Any spender may write up to the floor, and the rest is shared.
+type Shares struct{ floor, rest int64 }
+
+// A user's floor is at most highestFloor, or half of a small segment. Its groups have one of their own, which is a part of that.
+const highestFloor, groupsPart = 8 << 20, 8
+
+// Divide keeps a floor for each user. Together they are at most about half of what was free when the counts began, and of the
+// last so many bytes.
+func (s *Spending) Divide(room, lastBytes int64, users int) Shares {
+	if users < 2 {
+		return Shares{rest: room}
+	}
+	floor := min(highestFloor, int64(s.FileBytes)/2, min(room+s.total(), lastBytes)/2/int64(users))
+	return Shares{floor: floor, rest: room - (floor+floor/groupsPart)*int64(users)}
+}
+
+// HasUsedShare reports whether a spender may not write more.
+func (s *Spending) HasUsedShare(spender Spender, shares Shares) bool {
 	held := s.Of(spender)
-	return spender.User != "" && shareLeft(held, held, held+room) <= 0
+	if spender.Groups {
+		shares.floor /= groupsPart
+	}
+	return spender.User != "" && held >= shares.floor && shareLeft(held, held, held+shares.rest) <= 0
 }

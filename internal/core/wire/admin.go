@@ -29,8 +29,10 @@ type Status struct {
 	Entries Index    // How many committed entries this replica knows of.
 	Commit  Position // Where they end.
 	Durable Position // How far its own disk has come.
-	Streams uint64
-	Clients uint64
+	// SavedCommit is how far it would know the log to be committed if it restarted now.
+	SavedCommit Position
+	Streams     uint64
+	Clients     uint64
 
 	MissingBytes uint64  // About how much older log it has yet to fill in or repair.
 	Unfound      Spans   // The parts of that which it has looked for everywhere, in vain.
@@ -91,6 +93,7 @@ func (s *Status) Fields(c *Codec) {
 	Uint(c, &s.Entries)
 	Uint(c, &s.Commit)
 	Uint(c, &s.Durable)
+	Uint(c, &s.SavedCommit)
 	Uint(c, &s.Streams)
 	Uint(c, &s.Clients)
 	Uint(c, &s.MissingBytes)

@@ -273,7 +273,7 @@ func AdmitUser(accepted net.Conn, user string) error {
 	g := c.gate
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	places := fair.Places(g.Connections, g.PerUser)
+	places := fair.Places(g.Connections, g.PerUser, g.Users.others())
 	switch {
 	case c.admitted:
 		return nil

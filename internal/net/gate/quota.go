@@ -13,7 +13,10 @@ import (
 // It also bounds their TLS buffers. One grows to about 40 KiB with the first large request, and never shrinks.
 type UserQuota struct {
 	// Total, unless it is 0, bounds the connections of everyone together. Set it before the first.
-	Total       int
+	Total int
+	// Count, unless it is nil, says how many users there are. A few connections are kept for each.
+	Count func() int
+
 	limit       int
 	bufferLimit int
 
@@ -32,6 +35,14 @@ func NewUserQuota(limit int) *UserQuota {
 	}
 }
 
+// others is how many users a user must leave room for.
+func (q *UserQuota) others() int {
+	if q == nil || q.Count == nil {
+		return 0
+	}
+	return max(q.Count()-1, 0)
+}
+
 func (q *UserQuota) take(user string) error {
 	if q == nil {
 		return nil
@@ -44,7 +55,7 @@ func (q *UserQuota) take(user string) error {
 	if user != "" && q.held[user] >= q.limit {
 		return fmt.Errorf("user %q has %d connections to this node: close some, or raise quotas.connections", user, q.limit)
 	}
-	files := fair.Places(q.Total, q.limit)
+	files := fair.Places(q.Total, q.limit, q.others())
 	if user != "" && q.Total > 0 && !files.Allows(1, q.held[user], q.all) {
 		return fmt.Errorf("user %q has its share of this node's open files: close some connections, or raise that limit", user)
 	}

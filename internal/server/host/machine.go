@@ -103,7 +103,7 @@ func (m *machine) openPorts(settings config.Config, log *slog.Logger) error {
 	}
 	// One user leaves two fifths of the files to others, as at each door.
 	users := gate.NewUserQuota(min(settings.NodeConnectionsPerUser(), files.clients*3/5))
-	users.Total = files.clients
+	users.Total, users.Count = files.clients, m.keyring.UserCount
 	door := gate.Options{
 		TLS: m.keyring.ForDoors(), Connections: settings.Limits.Connections, Idle: settings.Limits.Idle(), Log: log,
 		PerUser: settings.ConnectionsPerUser(), Users: users, Strangers: files.strangers,

@@ -140,6 +140,14 @@ func (k *Keyring) SetUsers(users wire.Users, isCurrent bool) {
 	}
 }
 
+// UserCount is 0 without security.
+func (k *Keyring) UserCount() int {
+	if k == nil {
+		return 0
+	}
+	return len(k.users.Load().byName)
+}
+
 // UsersDigest identifies the users that are in use, so that nodes can be compared. Without security it is 0.
 func (k *Keyring) UsersDigest() uint32 {
 	if k == nil {

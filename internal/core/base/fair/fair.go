@@ -9,18 +9,18 @@ package fair
 type Pool struct {
 	Size  int
 	Quota int // What one user may hold while others hold little.
-	// Modest, unless it is 0, keeps the last thirty-second of the pool for users who then hold no more than this. Fractions
-	// alone soon leave nothing: ten greedy users would do.
-	Modest int
+	// The last Kept of the pool is for users who then hold no more than Floor. Fractions alone soon leave nothing: ten greedy
+	// users would do.
+	Floor, Kept int
 }
 
-// Places is a pool of connections or the like, of which a user needs a few to work at all.
-func Places(size, quota int) Pool {
-	const mostModest, modestUsers = 8, 64
-	return Pool{Size: size, Quota: quota, Modest: min(max(size/keptPart/modestUsers, 1), mostModest)}
+// Places is a pool of connections or the like, of which a user needs a few to work at all. Each of so many users is sure of
+// its floor, unless that would take over half of the pool.
+func Places(size, quota, users int) Pool {
+	const highestFloor, leastPart, usualPart, leastUsers = 8, 32, 8, 64
+	floor := max(min(size/leastPart/leastUsers, size/usualPart/max(users, 1), highestFloor), 1)
+	return Pool{Size: size, Quota: quota, Floor: floor, Kept: max(size/leastPart, min(floor*users, size/2))}
 }
-
-const keptPart = 32
 
 // Allows reports whether a user may take more, given what it holds and what all users hold together.
 func (p Pool) Allows(more, held, heldByAll int) bool {
@@ -28,8 +28,8 @@ func (p Pool) Allows(more, held, heldByAll int) bool {
 	if left < 0 || wanted > p.Quota {
 		return false
 	}
-	if p.Modest > 0 && wanted > p.Modest && left < p.Size/keptPart {
-		return false
+	if wanted <= p.Floor || left < p.Kept {
+		return wanted <= p.Floor
 	}
 	if left >= (p.Size-p.Quota+1)/2 {
 		return true // The pool is not crowded, so a few others take nothing from this user's quota.

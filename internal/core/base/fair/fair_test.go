@@ -3,8 +3,6 @@ package fair
 import (
 	"slices"
 	"testing"
-
-	"tideline/internal/check/knownbug"
 )
 
 func TestEachGreedyUserLeavesAPartForTheNext(t *testing.T) {
@@ -34,7 +32,7 @@ func TestManyUsersCanFillNearlyAllOfAPool(t *testing.T) {
 }
 
 func TestGreedyUsersLeaveAFewPlacesForEachOfManyMore(t *testing.T) {
-	pool, all := Places(20_000, 12_000), 0
+	pool, all := Places(20_000, 12_000, 0), 0
 	for user := range 80 {
 		held := 0
 		for pool.Allows(1, held, all) {
@@ -48,15 +46,29 @@ func TestGreedyUsersLeaveAFewPlacesForEachOfManyMore(t *testing.T) {
 }
 
 func TestAHundredUsersCannotTakeAllConnections(t *testing.T) {
-	bug := knownbug.Expect(t, "S6")
-	pool, all := Places(20_000, 12_000), 0
+	pool, all := Places(20_000, 12_000, 101), 0
 	for user := range 100 {
 		for held := 0; pool.Allows(1, held, all); held++ {
 			all++
 		}
 		if !pool.Allows(1, 0, all) {
-			bug.Errorf("after %d greedy users, one with no connection is refused", user+1)
+			t.Errorf("after %d greedy users, one with no connection is refused", user+1)
 			return
+		}
+	}
+}
+
+func TestEveryUserGetsItsFloor(t *testing.T) {
+	for users, floor := range map[int]int{300: 8, 1000: 2, 10_000: 1} {
+		pool, all := Places(20_000, 12_000, users), 0
+		for user := range users {
+			held := 0
+			for ; pool.Allows(1, held, all); held++ {
+				all++
+			}
+			if held < floor {
+				t.Fatalf("user %d of %d got %d places", user, users, held)
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,17 +16,19 @@ const (
 	chunksInFlight = 8
 	// installBytesPerSecond is the least speed at which a snapshot is expected to be sent and installed.
 	installBytesPerSecond = 40 << 20
-	// relaysTurn is how long, in retries, a snapshot is kept for relays though a replica wants a newer one.
+	// relaysTurn is how long, in retries, relays alone keep any node from a newer snapshot.
 	relaysTurn = 100
 )
 
 // snapshotSender sends the state to the nodes that are behind the cache.
 type snapshotSender struct {
 	*shared
-	sending *sending
+	// A relay can ask for an old snapshot for ever, and a slow one needs it for long. So once the newest has had its turn and only relays
+	// use it, it may be set aside for them. Either may be nil.
+	newest, setAside *sending
 }
 
-// sending is this node's snapshot, shared by all the nodes that want one from it.
+// sending is a snapshot of this node's, shared by all the nodes that can use it.
 type sending struct {
 	mark      wire.LogID
 	data      []byte // Nil while it is being encoded.
@@ -41,33 +44,54 @@ type receiver struct {
 	retryAt  time.Duration
 }
 
+func (s *sending) serves(w raft.SnapshotWanted) bool { return s != nil && w.After <= s.mark.End }
+
+func (s *sending) installTime() time.Duration {
+	return time.Duration(len(s.data)) * time.Second / installBytesPerSecond
+}
+
 func (n *snapshotSender) sendSnapshots() {
-	wanted, s := n.Node.Snapshots.Wanted(), n.sending
-	if s != nil && s.data == nil {
-		return
+	wanted := n.Node.Snapshots.Wanted()
+	var ofOld, ofNewest []raft.SnapshotWanted
+	needsNewer := false
+	for _, w := range wanted {
+		switch {
+		case w.Node.IsRelay() && n.setAside.serves(w):
+			ofOld = append(ofOld, w)
+		case n.newest.serves(w):
+			ofNewest = append(ofNewest, w)
+		default:
+			needsNewer = needsNewer || w.After <= n.State.LogID.End
+		}
 	}
+	n.sendOrExpire(&n.setAside, ofOld)
+	s := n.newest
+	// A snapshot that is of use to a replica is kept, since a new one would make that start again.
+	isReplica := func(w raft.SnapshotWanted) bool { return !w.Node.IsRelay() }
+	switch {
+	case s != nil && s.data == nil:
+	case needsNewer && len(ofNewest) == 0:
+		n.takeSnapshot()
+	case needsNewer && n.now-s.takenAt > relaysTurn*n.config.Retry && !slices.ContainsFunc(ofNewest, isReplica):
+		n.setAside = cmp.Or(n.setAside, s)
+		n.takeSnapshot()
+	default:
+		n.sendOrExpire(&n.newest, ofNewest)
+	}
+}
+
+// sendOrExpire keeps a snapshot that nobody wants for a while, since taking it in may keep a receiver quiet.
+func (n *snapshotSender) sendOrExpire(kept **sending, wanted []raft.SnapshotWanted) {
+	s := *kept
 	if len(wanted) == 0 {
-		n.expireSnapshot()
-		return
-	}
-	servedBy := func(mark wire.LogID) []raft.SnapshotWanted {
-		return slices.DeleteFunc(slices.Clone(wanted), func(w raft.SnapshotWanted) bool { return w.After > mark.End })
-	}
-	// A snapshot that is of use to anyone is kept, since a new one would make that receiver start again. But a relay can ask for
-	// ever, so relays alone keep a replica from a newer one only for a while.
-	servesReplica := func(mark wire.LogID) bool {
-		return slices.ContainsFunc(servedBy(mark), func(w raft.SnapshotWanted) bool { return !w.Node.IsRelay() })
-	}
-	givesWay := s != nil && n.now-s.takenAt > relaysTurn*n.config.Retry && !servesReplica(s.mark) && servesReplica(n.State.LogID)
-	if s == nil || len(servedBy(s.mark)) == 0 || givesWay {
-		if len(servedBy(n.State.LogID)) > 0 {
-			n.takeSnapshot()
+		if s != nil && n.now-s.usedAt > n.config.Retry+s.installTime() {
+			*kept = nil
 		}
 		return
 	}
 	s.usedAt = n.now
 	var receivers []*receiver
-	for _, w := range servedBy(s.mark) {
+	for _, w := range wanted {
 		r := s.find(w.Node)
 		if r == nil {
 			n.Board.Info(notice.SnapshotSent, "node %d is behind the cache; sending it the state as of %v (%d bytes)",
@@ -75,27 +99,15 @@ func (n *snapshotSender) sendSnapshots() {
 			r = &receiver{id: w.Node}
 		}
 		receivers = append(receivers, r)
-		n.sendChunks(r)
+		n.sendChunks(s, r)
 	}
 	s.receivers = receivers
-}
-
-// expireSnapshot keeps a snapshot that nobody wants for a while, since taking it in may keep a receiver quiet.
-func (n *snapshotSender) expireSnapshot() {
-	s := n.sending
-	if s == nil {
-		return
-	}
-	installTime := time.Duration(len(s.data)) * time.Second / installBytesPerSecond
-	if n.now-s.usedAt > n.config.Retry+installTime {
-		n.sending = nil
-	}
 }
 
 func (n *snapshotSender) takeSnapshot() {
 	snapshot := n.State.Freeze()
 	s := &sending{mark: snapshot.LogID, takenAt: n.now}
-	n.sending = s
+	n.newest = s
 	store.Start(n.Jobs, store.JobSnapshot,
 		func(store.Devices) ([]byte, error) { return snapshot.Encode(), nil },
 		func(data []byte, _ error) { s.data = data })
@@ -110,8 +122,8 @@ func (s *sending) find(id wire.NodeID) *receiver {
 	return nil
 }
 
-func (n *snapshotSender) sendChunks(r *receiver) {
-	s, chunkBytes := n.sending, uint64(n.config.ChunkBytes)
+func (n *snapshotSender) sendChunks(s *sending, r *receiver) {
+	chunkBytes := uint64(n.config.ChunkBytes)
 	total := uint64(len(s.data))
 	send := func(from, to uint64) {
 		n.Node.Send(r.id, &wire.SnapshotChunk{LogID: s.mark, Total: total, At: from, Data: s.data[from:to], Proof: n.Node.Proofs.Latest()})
@@ -129,7 +141,10 @@ func (n *snapshotSender) sendChunks(r *receiver) {
 }
 
 func (n *snapshotSender) receiveChunkAck(from wire.NodeID, ack *wire.SnapshotAck) {
-	if s := n.sending; s != nil && s.mark == ack.LogID && ack.Received <= uint64(len(s.data)) && s.find(from) != nil {
+	for _, s := range [...]*sending{n.newest, n.setAside} {
+		if s == nil || s.mark != ack.LogID || ack.Received > uint64(len(s.data)) || s.find(from) == nil {
+			continue
+		}
 		r := s.find(from)
 		if ack.Received > r.received {
 			r.retryAt = n.now + n.config.Retry

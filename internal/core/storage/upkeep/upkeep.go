@@ -19,6 +19,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -242,8 +243,8 @@ func (u *Upkeep) evict() {
 		u.aging = aging{old: u.aging.young, young: u.settled(), periodEndsAt: u.now + period}
 	}
 	needed := min(u.Node.Needed(), u.settled())
-	if u.sender.sending != nil {
-		needed = min(needed, u.sender.sending.mark.End)
+	if oldest := cmp.Or(u.sender.setAside, u.sender.newest); oldest != nil {
+		needed = min(needed, oldest.mark.End)
 	}
 	log, stateBytes := u.Node.Log(), int(u.Store.Manifest().Checkpoint.Length)
 	log.Evict(min(needed, u.aging.old), u.config.CacheBytes)

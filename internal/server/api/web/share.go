@@ -41,7 +41,7 @@ func (d *door) shareOf(user string) *share {
 		return known.(*share)
 	}
 	fresh := &share{
-		visits:  holding{of: &d.visits, pool: fair.Places(maxVisits, userVisits)},
+		visits:  holding{of: &d.visits, pool: fair.Places(maxVisits, userVisits, 0)},
 		memory:  holding{of: &d.memory, pool: fair.Pool{Size: memoryBytes, Quota: userMemoryBytes}},
 		headers: semaphore.NewWeighted(userHeaderBytes),
 		isShort: func() bool { return d.Hub != nil && d.Hub.IsShort() },
