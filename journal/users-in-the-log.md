@@ -58,9 +58,12 @@ so a tool that reconciles lists will keep adding it, and `Create` beside `Write`
 
 | door | to append | to read |
 | --- | --- | --- |
-| native | 4.5 s | 3.4 s |
-| Kafka | 4.5 s | 3.2 to 3.6 s |
-| HTTP | 4.5 s | 3.8 s |
+| native | 4.5 s | 4.0 s |
+| Kafka | 4.5 s | 4.2 s |
+| HTTP | 4.5 s | 3.9 s |
 
-Reads end sooner because the last message goes before it is paid for. The limit is for each node, as Kafka's is for each broker, so a client that moves between nodes can get more.
+That test passed while a real read of 16 MB from three nodes timed out. A window of 8 MB waited in the session, which stops reading a client that has 2 MB unsent, so its pings went unanswered and it moved on for ever.
+A limited read now gets its credit a tenth of a second's worth at a time. That read then took 15.7 s, 0.5 MB at 50 kB/s took 9.2 s, and 150 MB at 30 MB/s took 3.1 s, from three nodes.
+
+The limit is for each node, as Kafka's is for each broker, so a client that moves between nodes can get more.
 Kafka's `throttle_time_ms` is not set.

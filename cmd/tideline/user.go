@@ -150,7 +150,7 @@ func awaitSameUsers(command *cobra.Command, log *client.Client) {
 		unsure, isWaiting = nil, false
 		for _, node := range status.Nodes {
 			differs := node.Status != nil && node.Status.UsersDigest != modelOf(status).Status.UsersDigest
-			if differs || node.Status == nil && !wire.NodeID(node.ID).IsRelay() {
+			if differs || node.Status == nil && !wire.NodeID(node.ID).IsRelay() && !errors.Is(node.Err, client.ErrUnauthenticated) {
 				unsure, isWaiting = append(unsure, node.ID), isWaiting || differs
 			}
 		}

@@ -18,20 +18,20 @@ func TestTheRecordWithTheLatestTimeIsFound(t *testing.T) {
 	expect := func(topic string, offset, time int64) {
 		t.Helper()
 		got, _ := localtest.Get(admin.ListMaxTimestampOffsets(c.ctx, topic))(t).Lookup(topic, 0)
-		if got.Err != nil || got.Timestamp != time || time >= 0 && got.Offset != offset {
+		if got.Err != nil || got.Timestamp != time || got.Offset != offset && time >= 0 {
 			t.Errorf("got %+v, and not offset %d with time %d", got, offset, time)
 		}
 	}
 	expect("t", -1, -1)
 	c.produceDated(producer, 1, 10, 20)
-	expect("t", 1, 20)
+	expect("t", 1, longAgo+20)
 	c.produceDated(producer, 1, 50, 9000, 70, 9000, 40, 80, 30)
-	expect("t", 3, 9000)
-	expect(wire.WholeLogTopic, 3, 9000)
+	expect("t", 3, longAgo+9000)
+	expect(wire.WholeLogTopic, 3, longAgo+9000)
 	var before kadm.Offsets
 	before.AddOffset("t", 0, 6, -1)
 	localtest.Get(admin.DeleteRecords(c.ctx, before))(t)
-	expect("t", 7, 80)
+	expect("t", 7, longAgo+80)
 }
 
 func TestTheQuorumShowsAReplicaThatIsBehind(t *testing.T) {

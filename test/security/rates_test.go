@@ -71,3 +71,21 @@ func TestRatesAreLimitedAtEveryDoor(t *testing.T) {
 	})
 	doors.Wait()
 }
+
+func TestALimitedReadOfMoreThanAWindowEndsAndHoldsUpNoOther(t *testing.T) {
+	const entries = 100
+	c := startCluster(t)
+	for admin, count := c.as("admin", ""), 0; count < entries; count++ {
+		localtest.Get(admin.Append(c.ctx, record("a.long", strings.Repeat("v", 100_000)), record("a.short", "v")))(t)
+	}
+	c.user("change", "alice", "--read-rate", "200kB")
+	alice := c.connect(client.Config{TLS: c.Admin().TLS, User: "alice", Password: c.passwords["alice"], Timeout: 20 * time.Second})
+	long := localtest.Get(alice.Open(c.ctx, client.Query{Streams: []string{"a.long"}, Linearizable: true, Node: 1}))(t)
+	for count := range entries {
+		if localtest.Get(long.Next(c.ctx))(t); count == 4 {
+			short := localtest.Get(alice.Open(c.ctx, client.Query{Streams: []string{"a.short"}, Node: 1}))(t)
+			localtest.Get(short.Next(c.ctx))(t)
+			c.user("change", "alice", "--read-rate", "0")
+		}
+	}
+}

@@ -1,10 +1,12 @@
 package session
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 )
 
@@ -71,8 +73,64 @@ func (s *Session) AwaitAppendRate(bytes int, waiting func()) bool {
 	}
 }
 
+// pacedRead is a read of a user with a limit. The replica gets its client's credit a little at a time. Or a whole window would
+// wait here, in large messages, ahead of the client's other reads.
+type pacedRead struct{ fromClient, atReplica int64 }
+
+// limitsReads and the rest of this file need the mutex.
+func (s *Session) limitsReads() bool { return s.user.ReadRate() != 0 || len(s.paced) > 0 }
+
+func (s *Session) pace(request *wire.ReadRequest) {
+	if s.user.ReadRate() == 0 {
+		return
+	}
+	if s.paced == nil {
+		s.paced = make(map[wire.RequestID]*pacedRead)
+	}
+	s.paced[request.ID] = new(pacedRead)
+	request.Credit = s.passCredit(request.ID, max(request.Credit, 1))
+}
+
+// passCredit takes in credit from the client, and returns how much to give the replica now.
+func (s *Session) passCredit(id wire.RequestID, bytes uint32) uint32 {
+	const messagesPerSecond = 10
+	read, most := s.paced[id], uint64(math.MaxInt32)
+	if read == nil {
+		return bytes
+	}
+	if rate := s.user.ReadRate(); rate != 0 {
+		most = min(most, 1+rate/messagesPerSecond/uint64(len(s.paced)))
+	}
+	read.fromClient += int64(bytes)
+	more := max(min(read.fromClient, int64(most))-read.atReplica, 0)
+	read.atReplica += more
+	return uint32(more)
+}
+
+// renewCredit is for entries that are leaving.
+func (s *Session) renewCredit(entries *wire.Entries) {
+	if read := s.paced[entries.ID]; read != nil {
+		read.fromClient -= int64(entries.Size())
+		read.atReplica -= int64(entries.Size())
+		if more := s.passCredit(entries.ID, 0); more > 0 {
+			s.tell(replica.FromClient{Connection: s.connection, Message: &wire.Credit{ID: entries.ID, Bytes: more}})
+		}
+	}
+}
+
+// dropHeld spares the user's rate the entries of a read that has been cancelled.
+func (s *Session) dropHeld(id wire.RequestID) {
+	s.replies = slices.DeleteFunc(s.replies, func(reply wire.Message) bool {
+		entries, isHeld := reply.(*wire.Entries)
+		if isHeld = isHeld && entries.ID == id; isHeld {
+			s.addUnsent(-replyBytes(reply))
+		}
+		return isHeld
+	})
+}
+
 // withinReadRate moves the replies that may leave now to the front, and counts them. It stops as Borrow does. Only entries are held
-// back, with the results that end their reads. The caller holds the mutex.
+// back, with the results that end their reads.
 func (s *Session) withinReadRate(mostBytes int) int {
 	var held []wire.Message
 	var wait time.Duration
@@ -85,7 +143,9 @@ func (s *Session) withinReadRate(mostBytes int) int {
 			if wait == 0 {
 				wait = s.account.read.take(entries.Size(), s.user.ReadRate(), clock())
 			}
-			heldReads[entries.ID] = wait > 0
+			if heldReads[entries.ID] = wait > 0; wait == 0 {
+				s.renewCredit(entries)
+			}
 		}
 		if heldReads[wire.ReplyID(reply)] {
 			held = append(held, reply)

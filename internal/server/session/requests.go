@@ -154,6 +154,9 @@ func (s *Session) pressure(cost int) (p pressure) {
 		backlog = limits.FairShare
 	}
 	s.mutex.Lock()
+	if s.readAlarm != nil && backlog == limits.Backlog {
+		backlog = limits.Unsent / 2 // Its pings must be read while its entries wait for the user's rate.
+	}
 	held := s.unanswered + s.queuedBytes()
 	p.ended = s.ended
 	p.sessionFull = s.unsent > backlog || s.unanswered > 0 && s.unanswered+cost > limits.Unanswered
@@ -309,7 +312,12 @@ func (s *Session) admit(message wire.Message, cost int) *wire.Result {
 		return refuseOver(wire.MaxSmallWriteBytes, request.Routing().ID, cost)
 	case *wire.ReadRequest:
 		return s.openRead(request)
+	case *wire.Credit:
+		request.Bytes = s.passCredit(request.ID, request.Bytes)
 	case *wire.Cancel:
+		if s.limitsReads() {
+			s.dropHeld(request.ID)
+		}
 		s.closeRead(request.ID)
 	}
 	return nil
@@ -335,6 +343,7 @@ func (s *Session) openRead(request *wire.ReadRequest) *wire.Result {
 		s.reads = make(map[wire.RequestID]int)
 	}
 	s.reads[request.ID] = counted
+	s.pace(request)
 	return nil
 }
 
@@ -343,6 +352,7 @@ func (s *Session) closeRead(id wire.RequestID) bool {
 	counted := s.reads[id]
 	if counted > 0 {
 		delete(s.reads, id)
+		delete(s.paced, id)
 		s.account.reads.Add(-int64(counted))
 	}
 	return counted > 0

@@ -52,6 +52,7 @@ type Session struct {
 	dawdles    bool          // The replies were there at the last recall.
 	clogged    bool          // The replica has been told to hold back its reads.
 	ended      bool
+	paced      map[wire.RequestID]*pacedRead
 	readAlarm  *time.Timer // For entries that wait for the user's rate.
 }
 
@@ -188,7 +189,7 @@ func (s *Session) Borrow(spent []wire.Message, mostBytes int) (replies []wire.Me
 	}
 	s.addUnsent(-s.receiving)
 	ready := len(s.replies)
-	if s.user.ReadRate() != 0 {
+	if s.limitsReads() {
 		ready = s.withinReadRate(mostBytes)
 	}
 	replies, open = s.replies, len(s.replies) > 0 || !s.ended
