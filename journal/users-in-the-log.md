@@ -31,6 +31,7 @@ The first plan was for each node to go by its own state. That fails for a gatewa
 | **Every node subscribes to its source's users** | One mechanism for all five kinds of node, at one small message each second. A node takes whichever list is from later in the log. Until it has heard, it refuses writes, and says "busy" for a login that fails, since clients give up for good on "wrong password". |
 
 The simulator's check that every node comes to have the latest users failed at once, in 5 of 150 seeds: the tree of relays lets only listed bodies pass, and the two new ones were not listed.
+One of the next 400 found that a restarted follower held back its own clients' writes, but passed on other nodes', though it judges a relay's by its old users.
 
 ## The file
 

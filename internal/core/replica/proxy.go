@@ -151,9 +151,11 @@ func (r *router) receiveForward(envelope *wire.Envelope, forward *wire.Forward) 
 	}
 	wasteful := envelope.From.IsRelay() && isMostlyWaste(forward.Bundle, opened.Parts)
 	for _, part := range opened.Parts {
-		isUsual := part.Refusals == nil && !wasteful && !r.recallsAppends()
+		isUsual := part.Refusals == nil && !wasteful && !r.recallsAppends() && !r.users.mayBeStale()
 		for w := range r.take(part, from, isUsual) {
 			switch {
+			case r.users.mayBeStale(): // A relay's writes have been judged by those.
+				r.answer(w, wire.Result{Code: wire.NotLeader})
 			case part.Refusals != nil && part.Refusals[w.from] != nil:
 				r.answer(w, *part.Refusals[w.from])
 			case wasteful:
