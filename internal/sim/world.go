@@ -105,7 +105,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	if p.Keeper != 0 {
 		rules.Keepers = place.SetOf(wire.NodeID(p.Keeper))
 	}
-	rules.ClientIdle, rules.IssuedClients = p.Replica.Timing.ClientIdle, p.Replica.Limits.IssuedClients
+	rules.ClientIdle, rules.IssuedClients, rules.ShelfBytes = p.Replica.Timing.ClientIdle, p.Replica.Limits.IssuedClients, p.Replica.Limits.ShelfBytes
 	rules.Quotas = p.Quotas().Users
 	if p.Replica.HasArchive {
 		w.site.AddArchive()

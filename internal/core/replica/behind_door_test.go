@@ -18,7 +18,7 @@ func TestANodeThatIsBehindHangsUpOnAForgottenProducerOnlyOnce(t *testing.T) {
 	f := &forgetful{t: t}
 	for id := wire.NodeID(1); id <= 3; id++ {
 		devices, config := store.Devices{Disk: disk.New(uint64(id))}, configFor(id)
-		config.Timing.ClientIdle = forgetAfter
+		config.Timing.ClientIdle, config.Limits.ShelfBytes = forgetAfter, 0
 		check(t, replica.Found(devices.Disk, config.Cluster, id, []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}}))
 		check(t, f.Start(config, devices))
 	}

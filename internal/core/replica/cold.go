@@ -176,15 +176,15 @@ func (r *router) keepsAside(aside *siding) bool {
 	switch planner, isCrowded := r.writes.planner, aside.crowdedIn == r.state.Cold.Generation+1; {
 	case planner == nil:
 	case aside.failed:
-		refusal = "a stream's row cannot be read from any replica now"
+		refusal = "a row that this write needs cannot be read from any replica now"
 	case aside.fetches == 0 && !isCrowded && r.state.LogID.End >= aside.awaited:
 		planner.Cold().Load(aside.wanted)
 	case r.now-aside.openedAt < r.overloadWait():
 		return true
 	case isCrowded:
-		refusal = "too many streams or client IDs are in use at once, and the replicas' disks are not taking their rows"
+		refusal = "too many streams, client IDs or producers are in use at once, or the replicas' disks are not taking their rows"
 	default:
-		refusal = "the leader's disk is slow to give a stream's row"
+		refusal = "the leader's disk is slow to give a row that this write needs"
 	}
 	for i := range aside.writes {
 		if refusal == "" {
@@ -232,7 +232,7 @@ func (r *router) turnRows() bool {
 
 // rowChores ends with the rows that this round's writes need.
 func (r *router) rowChores(commands []wire.Command) []wire.Command {
-	if r.state.Cold.Generation+r.state.Cold.Shelved == 0 && r.state.Cleaning.Expired == 0 {
+	if !r.writes.planner.Cold().MustSift() && r.state.Cleaning.Expired == 0 {
 		return commands
 	}
 	commands = append(commands, r.rows.Commands(r.writes.planner)...)

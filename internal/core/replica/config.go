@@ -135,7 +135,8 @@ type Limits struct {
 	RowFileBytes      int // A file of the rows that have left, as merges make it.
 	RowCacheBytes     int // For those files' filters and links, which take about 2.3 bytes a row.
 	FetchedRows       int // Rows from the files that are remembered, at least.
-	IssuedClients     int // Issued client IDs kept before those that have been idle for minutes expire.
+	IssuedClients     int // Issued client IDs kept before those that have been idle for minutes leave memory.
+	ShelfBytes        int // Such IDs and idle Kafka producers that the files keep. With 0 they expire instead.
 
 	Tree relay.Shape
 }
@@ -187,6 +188,7 @@ func DefaultLimits() Limits {
 		RowCacheBytes:     320 << 20,
 		FetchedRows:       4 << 10,
 		IssuedClients:     1 << 20,
+		ShelfBytes:        4 << 30,
 	}
 }
 

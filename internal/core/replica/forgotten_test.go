@@ -53,7 +53,7 @@ const forgetAfter = 2 * time.Second
 func newForgetful(t *testing.T, version int16) *forgetful {
 	f := &forgetful{t: t, door: broker.New(broker.Config{Node: 1}), version: version}
 	devices, config := store.Devices{Disk: disk.New(1)}, configFor(1)
-	config.Seeds, config.Timing.ClientIdle = nil, forgetAfter
+	config.Seeds, config.Timing.ClientIdle, config.Limits.ShelfBytes = nil, forgetAfter, 0
 	check(t, replica.Found(devices.Disk, config.Cluster, config.Node, []wire.Member{{ID: 1}}))
 	check(t, f.Start(config, devices))
 	f.door.Flush(0) // Its greeting.

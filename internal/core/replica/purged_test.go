@@ -17,6 +17,7 @@ func TestOnlyAConnectionThatIsOlderThanAProducersNewRowHasItsLateEventsPutOff(t 
 	f := &forgetful{t: t, version: 9}
 	devices, config := store.Devices{Disk: disk.New(1)}, configFor(1)
 	config.Seeds, config.Timing.ClientIdle, config.Timing.Checkpoint = nil, time.Minute, time.Second
+	config.Limits.ShelfBytes = 0
 	check(t, replica.Found(devices.Disk, config.Cluster, config.Node, []wire.Member{{ID: 1}}))
 	restart := func() {
 		f.Members = nil

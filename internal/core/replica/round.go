@@ -318,8 +318,8 @@ func (r *router) chores(hasRoom bool) (commands []wire.Command) {
 		commands = append(commands, w.planner.Expiries(r.config.Limits.FrameBytes/4)...)
 		commands = append(commands, w.planner.Txns().Timeouts(r.now, r.config.Limits.FrameBytes/8)...)
 		if shelved := w.planner.Cold().Shelve(r.config.Limits.FrameBytes / 4); shelved != nil {
-			r.board.Trace(notice.ClientsShelved)
-			commands = append(commands, shelved)
+			r.board.Trace(notice.RowsShelved)
+			commands, w.choresAt = append(commands, shelved), r.now+r.config.Timing.Heartbeat/4 // There may be many more.
 		}
 	}
 	return r.rowChores(append(commands, w.planner.IndexBlocks(r.config.Limits.FrameBytes/4)...))

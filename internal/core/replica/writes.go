@@ -125,7 +125,7 @@ func (r *router) advanceWrites() {
 			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,
 			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(), Quotas: r.config.Quotas, WideBatches: limits.WideBatches,
 			WholeTxnBytes: limits.WholeTxnBytes, GenerationBytes: limits.GenerationBytes, RowFileBytes: limits.RowFileBytes,
-			DeleteOld: r.config.DeleteOld, LeastAgeMillis: r.keeper.LeastAge().Milliseconds(),
+			ShelfBytes: limits.ShelfBytes, DeleteOld: r.config.DeleteOld, LeastAgeMillis: r.keeper.LeastAge().Milliseconds(),
 		}, &r.board)
 	}
 	w.offload.Advance(r.now, r.node.Log().Commit().End, w.planner != nil)

@@ -95,7 +95,7 @@ func (p *Planner) saveUsual(rows wire.Rows, keys *rowKeys, at int, plan *Plan) (
 		if c == nil {
 			c = p.state.clients.findKey(client)
 		}
-		if c == nil || c.value.retired || len(p.retiring) > 0 && p.retiring[client.name] || len(p.moving) > 0 && p.moving[client.name] {
+		if c == nil || c.value.retired || len(p.retiring) > 0 && p.retiring[client.name] || p.isMovingClient(client.name) {
 			return false
 		}
 		if sequence = p.sequences.bySlot.at(c.slot); row.Sequence() != max(*sequence, c.value.last)+1 {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"strings"
 
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
@@ -22,9 +21,7 @@ type plannedRows struct {
 	isTurning bool
 	toLoad    []string
 	expiring  map[string]bool
-	moving    map[string]bool // Client IDs on their way to the shelf, or back.
-
-	sweptSlot, shelvedSlot int
+	sweptSlot int
 }
 
 // Obstacle is why a write cannot be decided yet. Of several, the highest counts.
@@ -59,7 +56,7 @@ func (c ColdPlan) isCrowded() bool {
 // MustSift is false until the first rows are on their way out of memory.
 func (c ColdPlan) MustSift() bool {
 	cold := &c.state.Cold
-	return cold.Generation > 0 || cold.Shelved > 0 || len(c.moving) > 0
+	return cold.Generation > 0 || cold.shelved.count() > 0 || len(c.moving) > 0
 }
 
 // Sift says why a write cannot be decided yet, and adds its unknown names to a list. Without room nothing will be saved, so rows
@@ -78,11 +75,17 @@ func (c ColdPlan) Sift(bundle *wire.AppendBundle, at int, hasRoom bool, unknown 
 			client = cmp.Or(client, id)
 			c.withTopic(name, check)
 		}
+		if rows, _ := bundle.Between(at, at+1); c.highestShelvedProducer > 0 && rows.At(0).HasProducer() {
+			worst = max(worst, c.obstacleToProducer(bundle.Write(at).(*wire.AppendRequest), hasRoom, unknown))
+		}
+	case *wire.GroupRequest:
+		return c.obstacleToGroup(&whole.ChangeGroup, hasRoom, unknown)
 	case *wire.ClientRequest:
 		client = whole.Client
 	case *wire.AppendRequest:
 		client = whole.Client
 		c.eachName(whole, check)
+		worst = max(worst, c.obstacleToProducer(whole, hasRoom, unknown))
 	default:
 		c.eachName(whole, check)
 	}
@@ -101,7 +104,7 @@ func namesOf(bundle *wire.AppendBundle, from, to int) iter.Seq2[string, string] 
 
 func (c ColdPlan) obstacleTo(name string, hasRoom bool) Obstacle {
 	rows, k := c.state.Rows(), keyOf(name)
-	if name == "" || strings.HasPrefix(name, shelfMark) || rows.inMemory(k) {
+	if name == "" || isShelfName(name) || rows.inMemory(k) {
 		return NoObstacle
 	}
 	value, isFetched := rows.fetched.get(k)
@@ -197,6 +200,20 @@ func (c ColdPlan) Loads(maxBytes int) *wire.LoadRows {
 	return &wire.LoadRows{Rows: loaded}
 }
 
+// rowToLoad plans the loading of a row and returns it, or nil if that is not called for.
+func (c ColdPlan) rowToLoad(name string) encodedStream {
+	if isShelfName(name) {
+		return c.unshelving(name, func(content life) bool { return c.hasMemoryFor(name, content.owner) })
+	}
+	rows, k := c.state.Rows(), keyOf(name)
+	value, _ := rows.fetched.get(k)
+	if value == nil || c.offsets.newcomers.Get(k.hash, name) != nil || rows.inMemory(k) {
+		return nil
+	}
+	c.offsets.newcomers.Put(k.hash, name, 0)
+	return value
+}
+
 // usualCell is where the next offset of a stream is planned. It is nil if an append to it could be refused, would be charged, or must be sifted.
 func (c ColdPlan) usualCell(stream key) (planned *wire.Offset, head index.Head) {
 	slot, head, isYoung := c.state.streamHead(stream)
@@ -256,15 +273,15 @@ func (c ColdPlan) settle(command wire.Command) {
 		c.beginGeneration()
 	case *wire.LoadRows:
 		for _, row := range command.Rows {
-			if id, isClient := strings.CutPrefix(row.Name, shelfMark); isClient {
-				delete(c.moving, id)
+			if isShelfName(row.Name) {
+				c.endMoving(row.Name)
 				continue
 			}
 			c.notePointers(row.Name, encodedStream(row.Value).head()) // No block could be made while it was not in memory.
 		}
-	case *wire.ShelveClients:
+	case *wire.ShelveRows:
 		for _, row := range command.Rows {
-			delete(c.moving, strings.TrimPrefix(row.Name, shelfMark))
+			c.endMoving(row.Name)
 		}
 	case *wire.ExpireStreams:
 		for _, name := range command.Names {

@@ -129,31 +129,14 @@ func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
 	return Decision{Command: command}
 }
 
-// Outlived looks at the next few rows in memory, and returns those that may be due to expire.
-func (c ColdPlan) Outlived(rows int) (names []string) {
-	s := c.state
-	all := s.streams.used + s.older.used
-	for range min(rows, all) {
-		c.sweptSlot = (c.sweptSlot + 1) % all
-		generation, slot := &s.streams, c.sweptSlot
-		if slot >= s.streams.used {
-			generation, slot = &s.older, slot-s.streams.used
-		}
-		if row := generation.at(slot); row.value.hasOutlived(s.Cleaning.Expired.Start()) {
-			names = append(names, row.name)
-		}
-	}
-	return names
-}
-
 // ExpireStreams plans the expiry of those of some streams that are due, which may be none. It also returns those that are to be
 // offered again after the next Loads.
 func (c ColdPlan) ExpireStreams(names []string) (command *wire.ExpireStreams, later []string) {
 	command = new(wire.ExpireStreams)
 	for _, name := range names {
 		rows, k := c.state.Rows(), keyOf(name)
-		if obstacle := c.obstacleTo(name, true); obstacle != NoObstacle {
-			if obstacle == Unloaded {
+		if obstacle := c.obstacleTo(name, true); obstacle != NoObstacle || isShelfName(name) {
+			if obstacle == Unloaded || isShelfName(name) {
 				later = append(later, name)
 			}
 			continue
@@ -170,13 +153,4 @@ func (c ColdPlan) ExpireStreams(names []string) (command *wire.ExpireStreams, la
 		c.reserved.addExact(reservation{command: command, user: row.owner, charge: row.charge(name).minus(refund)})
 	}
 	return command, later
-}
-
-// HasOutlived reports whether a row from the files is due to expire, in a log that has been deleted up to a position.
-func HasOutlived(value []byte, floor wire.Position) bool {
-	if value[0]&isExpired != 0 {
-		return false
-	}
-	row := encodedStream(value).decode()
-	return row.hasOutlived(floor)
 }

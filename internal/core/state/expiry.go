@@ -19,29 +19,36 @@ const (
 // two reasons. Its user is short of quota, or there are too many such rows and its user has at least the average number.
 // So no user can make the rows of a more modest one expire, and a row that is in use never goes: if all are, the quotas
 // refuse the next one.
+//
+// All of that holds only for a user who has no room on the shelf. Otherwise the row goes there instead, unless it is an ID that has long been idle.
 func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
+	shelf := p.Cold().beginShelving(maxBytes)
 	plan := func(command wire.Command) (more bool) {
 		commands = append(commands, command)
-		maxBytes -= wire.EstimateSize(command)
-		return maxBytes > 0
+		shelf.bytesLeft -= wire.EstimateSize(command)
+		return shelf.bytesLeft > 0
+	}
+	shelve := func(add func(string), name string) (more bool) {
+		if !shelf.isCrowded() {
+			add(name)
+		}
+		return shelf.bytesLeft > 0
 	}
 	if p.doubts.owesBound {
 		p.doubts.owesBound = false
 		plan(new(wire.BoundForgotten)) // It goes first, so that what this version forgets does not count as inherited.
 	}
-	sweep(&p.state.clients, &p.clientCursor, p.expiryRule(issuedCount, p.limits.IssuedClients), expirable[client]{
+	clientRule := p.expiryRule(issuedCount, p.limits.IssuedClients)
+	sweep(&p.state.clients, &p.clientCursor, clientRule, expirable[client]{
 		describe: func(c *row[client]) (accountID, int64, bool) {
 			return c.value.account, c.value.usedAt, wire.IsIssued(c.name)
 		},
-		inUse: func(id string) bool {
-			c := p.sequences.find(id)
-			return p.retiring[id] || c.planned > c.row.last
-		},
+		inUse: shelf.isClientInUse,
 		expire: func(id string) bool {
-			p.board.Trace(notice.ClientExpired)
-			command := &wire.RetireClient{Client: id}
-			p.retire(command)
-			return plan(command)
+			if row := p.state.clients.get(id); row.usedAt >= clientRule.idleBefore && shelf.hasShelfForID(id, row.account) {
+				return shelve(shelf.addClient, id)
+			}
+			return plan(shelf.expireClient(id))
 		},
 	})
 	producerRule := p.expiryRule(producerCount, producersPerClient*p.limits.IssuedClients)
@@ -49,10 +56,30 @@ func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
 		describe: func(sender *row[producer]) (accountID, int64, bool) {
 			return sender.value.account, sender.value.usedAt, sender.name != ""
 		},
-		inUse:  func(key string) bool { return *p.producers.link(keyOf(key)) != nil },
-		expire: func(key string) bool { return plan(p.forgetProducer(key)) },
+		inUse: shelf.isProducerInUse,
+		expire: func(key string) bool {
+			var row producer
+			if p.state.readProducer(keyOf(key), &row); shelf.hasShelfFor(row.account) {
+				return shelve(shelf.addProducer, key)
+			}
+			return plan(p.forgetProducer(key, &row))
+		},
 	})
+	if len(shelf.command.Rows) > 0 {
+		commands = append(commands, shelf.finish())
+	}
 	return commands
+}
+
+func (c ColdPlan) expireClient(id string) wire.Command {
+	c.board.Trace(notice.ClientExpired)
+	command := &wire.RetireClient{Client: id}
+	c.retire(command)
+	return command
+}
+
+func (c ColdPlan) awaitExpiry() {
+	c.awaitedAge = c.state.clock.age + c.limits.ClientIdleMillis/PressedIdleDivisor + 1
 }
 
 // NeedsTime reports whether a user was refused for the sake of rows that are too young to expire. Only frames age the log, so

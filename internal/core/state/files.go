@@ -15,7 +15,6 @@ import (
 type Cold struct {
 	Generation uint64 // How often the rows in memory have turned.
 	Numbered   uint64 // The highest number that a file has been given, which it gets when it falls due.
-	Shelved    uint64 // How many client IDs are.
 	Runs       rowfile.Runs
 	Retired    []RetiredFile // Oldest first.
 
@@ -24,6 +23,7 @@ type Cold struct {
 	// trimmed and ended count rows, wherever they are, so that a log with none pays nothing for them.
 	trimmed, ended uint64
 	filesHaveTrims bool
+	shelved        shelved
 	lost           []lostEntries
 }
 
@@ -91,7 +91,7 @@ func (s *Summary) adoptRows(command *wire.AdoptRows, frame wire.Frame) {
 
 // NextMerge is the merge that should begin, if its count of runs is not 0.
 func (r Rows) NextMerge() wire.MergeRuns {
-	return r.Cold.Runs.NextMerge(uint64(r.accounts.total[streamCount]+r.accounts.total[clientCount]) + r.Cold.ended)
+	return r.Cold.Runs.NextMerge(uint64(r.accounts.total[streamCount]) + r.Cold.ended + r.Cold.shelved.count())
 }
 
 // Recipe builds a file. It gives no bytes if the reader lacks a block. Any thread may call it, while the state moves on.
@@ -101,8 +101,9 @@ type Recipe func(*rowfile.Reader) (wire.RowFile, []byte)
 func (r Rows) RecipeOf(number uint64) Recipe {
 	if at := r.Cold.mergeOf(number); at >= 0 {
 		inputs, from, bytes := r.Cold.Runs.Inputs(at), r.Cold.Runs[at].Beyond(), int(r.Cold.Runs[at].FileBytes)
+		isOldest := at+len(inputs) == len(r.Cold.Runs)-1
 		return func(reader *rowfile.Reader) (wire.RowFile, []byte) {
-			w := streamWriter{Writer: rowfile.NewWriter(bytes, bytes)}
+			w := streamWriter{Writer: rowfile.NewWriter(bytes, bytes), dropsTombstones: isOldest}
 			if !reader.Scan(inputs, from, func(name, value []byte) bool { return w.add(name, value) < bytes }) {
 				return wire.RowFile{}, nil
 			}
@@ -125,15 +126,25 @@ func (r Rows) RecipeOf(number uint64) Recipe {
 type streamWriter struct {
 	*rowfile.Writer
 	flags byte // Of all its rows together.
+
+	dropsTombstones bool
+	dropped         []byte // The last name, if that was dropped. It is kept after all, since a file's last name says how far its merge has come.
 }
 
 func (w *streamWriter) add(name, value []byte) (bytes int) {
+	if w.dropped = w.dropped[:0]; w.dropsTombstones && isTombstone(name, value) {
+		w.dropped = append(w.dropped, name...)
+		return w.Bytes()
+	}
 	w.Add(name, value)
 	w.flags |= value[0]
 	return w.Bytes()
 }
 
 func (w *streamWriter) finish(number uint64) (wire.RowFile, []byte) {
+	if len(w.dropped) > 0 {
+		w.Add(w.dropped, tombstone)
+	}
 	file, data := w.Finish()
 	file.Number, file.HasTrims = number, w.flags&hasStart != 0
 	return file, data
@@ -141,10 +152,11 @@ func (w *streamWriter) finish(number uint64) (wire.RowFile, []byte) {
 
 // Fields lists the fields for a codec.
 func (c *Cold) Fields(codec *wire.Codec) {
-	for _, number := range [...]*uint64{&c.Generation, &c.Numbered, &c.Shelved, &c.flushing, &c.fileBytes, &c.trimmed, &c.ended} {
+	for _, number := range [...]*uint64{&c.Generation, &c.Numbered, &c.flushing, &c.fileBytes, &c.trimmed, &c.ended} {
 		wire.Uint(codec, number)
 	}
 	codec.Bool(&c.filesHaveTrims)
+	c.shelved.Fields(codec)
 	c.Runs.Fields(codec)
 	wire.List(codec, &c.lost)
 	wire.Each(codec, &c.Retired, func(codec *wire.Codec, retired *RetiredFile) {

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"strings"
-
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/slotindex"
 	"tideline/internal/core/storage/index"
@@ -148,8 +146,8 @@ func (r Rows) load(command *wire.LoadRows) {
 		if i%PrefetchGroup == 0 {
 			r.prefetchLoaded(command.Rows[i:min(i+PrefetchGroup, len(command.Rows))])
 		}
-		if id, isClient := strings.CutPrefix(row.Name, shelfMark); isClient {
-			r.unshelve(id, row.Value)
+		if isShelfName(row.Name) {
+			r.unshelve(row.Name, row.Value)
 			continue
 		}
 		k := keyOf(row.Name)

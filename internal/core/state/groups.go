@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 
+	"tideline/internal/core/base/assert"
 	"tideline/internal/core/wire"
 )
 
@@ -12,6 +13,7 @@ type group struct {
 	committedOffsets committedOffsetSet
 	contents         usage     // The charge for those two.
 	account          accountID // Of the user who created it.
+	isShelved        bool      // Its offsets are on the shelf, and no part of its contents.
 }
 
 func (g *group) charge(name string) usage {
@@ -46,7 +48,24 @@ func (g *group) whole() wire.Group {
 	return wire.Group{Roster: g.roster, CommittedOffsets: g.committedOffsets.all()}
 }
 
+// shelveOffsets returns what they were charged.
+func (g *group) shelveOffsets() usage {
+	roster := groupDataCharge(len(g.roster))
+	charge := g.contents.minus(roster)
+	g.committedOffsets, g.contents, g.isShelved = nil, roster, true
+	return charge
+}
+
+func needsOffsets(change *wire.ChangeGroup) bool {
+	return change.Delete || len(change.CommittedOffsets) > 0
+}
+
 func (g *group) Fields(c *wire.Codec) {
+	g.fieldsV3(c)
+	c.Bool(&g.isShelved)
+}
+
+func (g *group) fieldsV3(c *wire.Codec) {
 	g.fieldsV2(c)
 	wire.Uint(c, &g.account)
 }
@@ -63,13 +82,44 @@ func (g *group) fieldsV2(c *wire.Codec) {
 	g.change(whole)
 }
 
-// UnknownTopics lists those that must be fetched before CommittedOffsets is asked about a group.
-func (r Rows) UnknownTopics(group string) (names []string) {
+// offsetsOf needs a shelved group's row to be known.
+func (r Rows) offsetsOf(name string, g *group) committedOffsetSet {
+	if !g.isShelved {
+		return g.committedOffsets
+	}
+	var shelved wire.Group
+	content := r.lifeOf(keyOf(groupShelf + name))
+	assert.That(content.unpack(&shelved), "the shelf has the offsets of a group that says so")
+	return committedOffsetSet{shelved.CommittedOffsets}
+}
+
+// UnknownGroups lists the rows that must be fetched before GroupAt is asked about a slot, together with those of some later ones.
+func (r Rows) UnknownGroups(slot uint64) (names []string) {
+	for at := slot; r.Cold.shelved.groups > 0 && at < uint64(r.groups.used) && at-slot < sweepRows; at++ {
+		name, value := splitRow(r.groups.pages.row(int(at)))
+		isShelved := len(value) > 0 && value[len(value)-1] != 0 // To decode a group takes as long as to list it.
+		if cached := r.groups.places.find(keyOf(string(name))); cached != nil {
+			isShelved = cached.row.value.isShelved
+		}
+		if row := groupShelf + string(name); isShelved && !r.Knows(row) {
+			names = append(names, row)
+		} else if at == slot {
+			return nil
+		}
+	}
+	return names
+}
+
+// UnknownToGroup lists the rows that must be fetched before CommittedOffsets is asked about a group.
+func (r Rows) UnknownToGroup(group string) (names []string) {
 	g, last := r.groups.get(group), ""
 	if g == nil || len(r.Cold.Runs) == 0 {
 		return nil
 	}
-	for _, chunk := range g.committedOffsets {
+	if row := groupShelf + group; g.isShelved && !r.Knows(row) {
+		return []string{row}
+	}
+	for _, chunk := range r.offsetsOf(group, g) {
 		for _, committedOffset := range chunk {
 			if committedOffset.Topic != last && !r.Knows(committedOffset.Topic) {
 				names = append(names, committedOffset.Topic)
@@ -88,7 +138,7 @@ func (s *State) CommittedOffsets(name string) (committedOffsets []wire.Committed
 	}
 	var topic string
 	var partitions uint32
-	for _, chunk := range g.committedOffsets {
+	for _, chunk := range s.Rows().offsetsOf(name, g) {
 		for _, committedOffset := range chunk {
 			if committedOffset.Topic != topic {
 				topic = committedOffset.Topic
@@ -108,7 +158,8 @@ func (s *State) GroupAt(slot uint64) (view wire.GroupView, found bool) {
 		return wire.GroupView{}, false
 	}
 	group := s.groups.at(int(slot))
-	return wire.GroupView{Name: group.name, Group: group.value.whole(), Pending: s.PendingCommittedOffsets(group.name)}, true
+	whole := wire.Group{Roster: group.value.roster, CommittedOffsets: s.Rows().offsetsOf(group.name, &group.value).all()}
+	return wire.GroupView{Name: group.name, Group: whole, Pending: s.PendingCommittedOffsets(group.name)}, true
 }
 
 func (s *State) changeGroup(change *wire.ChangeGroup) {
@@ -121,6 +172,7 @@ func (s *State) changeGroup(change *wire.ChangeGroup) {
 		g.account = s.accounts.open(change.Owner)
 		s.accounts.charge(g.account, emptyGroupCharge(change.Name))
 	}
+	assert.That(!g.isShelved || !needsOffsets(change), "offsets are loaded before they are changed")
 	if change.Delete {
 		s.accounts.refund(g.account, g.charge(change.Name))
 		s.groups.remove(change.Name)
@@ -144,7 +196,7 @@ func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 	case !hasRoom:
 		return RefuseFull()
 	case change.Delete:
-		return Decision{Command: change}
+		return p.Cold().planGroupChange(change)
 	}
 	if change.Txn != nil && change.Txn.Name == "" {
 		if refusal := p.Txns().awaitPieces(func(row *txn) bool { return row.losesInputTo(change) }); refusal != nil {
@@ -161,7 +213,7 @@ func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 	if change.Txn != nil && change.Txn.Name == "" && !p.Txns().fenceLosers(change) {
 		change.Txn = nil // The log need not keep the holders.
 	}
-	return Decision{Command: change}
+	return p.Cold().planGroupChange(change)
 }
 
 func (p *Planner) admitGroupChange(change *wire.ChangeGroup) *wire.Result {

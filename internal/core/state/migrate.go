@@ -28,7 +28,7 @@ func (s decoded) migrateTables(c *wire.Codec) {
 	s.clients.convert(c, (*client).Fields, func(id string, row *client) { explain(row.account, row.charge(id)) })
 	s.topics.convert(c, (*topic).Fields, func(name string, row *topic) { explain(row.account, topicCharge(name, row.Topic)) })
 	s.producers.convert(c, (*producer).fieldsV3, func(key string, row *producer) { explain(row.account, producerCharge(key)) })
-	s.groups.convert(c, (*group).Fields, func(name string, row *group) { explain(row.account, row.charge(name)) })
+	s.groups.convert(c, (*group).fieldsV3, func(name string, row *group) { explain(row.account, row.charge(name)) })
 	if s.version == 4 && len(c.Rest()) > 0 { // It is left out if there was no upgrade.
 		s.inherited.Fields(c)
 	}

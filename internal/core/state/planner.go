@@ -45,6 +45,7 @@ type Planner struct {
 
 	chores
 	plannedRows
+	plannedShelf
 }
 
 // PlanLimits say what a planner refuses, and when it does its housekeeping.
@@ -58,6 +59,7 @@ type PlanLimits struct {
 	WholeTxnBytes    int // A larger transaction is published in pieces.
 	// GenerationBytes is the memory at which the young rows of streams become the older, or 0 for never. Files have about RowFileBytes.
 	GenerationBytes, RowFileBytes int
+	ShelfBytes                    int // For all the issued IDs and producers that have left memory.
 	// DeleteOld says that this replica is set to delete old segments, once they have reached LeastAgeMillis.
 	DeleteOld      bool
 	LeastAgeMillis int64
@@ -87,12 +89,13 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
 		retiring: make(map[string]bool), opening: make(map[string]bool), settledIssued: state.Issued,
 		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state),
-		trims:       make(map[string]*wire.Trim),
-		reserved:    newReservations(),
-		cursors:     newPlannedCursors(state),
-		txns:        newPlannedTxns(state),
-		plannedRows: plannedRows{expiring: make(map[string]bool), moving: make(map[string]bool)},
-		chores:      chores{packing: make(map[string]bool), behind: make(map[string]bool)},
+		trims:        make(map[string]*wire.Trim),
+		reserved:     newReservations(),
+		cursors:      newPlannedCursors(state),
+		txns:         newPlannedTxns(state),
+		plannedRows:  plannedRows{expiring: make(map[string]bool)},
+		plannedShelf: newPlannedShelf(state),
+		chores:       chores{packing: make(map[string]bool), behind: make(map[string]bool)},
 	}
 	p.sequences.follow(&state.clients.added, state.clientHead)
 	p.Cold().beginGeneration()
@@ -286,8 +289,10 @@ func (p *Planner) Settle(command wire.Command) {
 	p.producers.settle(command, p.state.Entries(), &p.reserved)
 	p.reserved.settle(command)
 	switch command := command.(type) {
-	case *wire.TurnRows, *wire.LoadRows, *wire.ExpireStreams, *wire.ShelveClients:
+	case *wire.TurnRows, *wire.LoadRows, *wire.ExpireStreams, *wire.ShelveRows:
 		p.Cold().settle(command)
+	case *wire.ChangeGroup:
+		p.settleGroupChange(command)
 	case *wire.OpenClient:
 		p.settledIssued++
 		delete(p.opening, issuedID(p.settledIssued, command.Owner))

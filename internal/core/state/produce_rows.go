@@ -102,7 +102,7 @@ func (p *Planner) saveUsualProduce(row *wire.Row, user string, producers []key, 
 	case mark.ID == 0 || mark.ID > p.issued || !sender.expects(mark):
 		return false
 	case isNew:
-		if mark.ID <= p.doubts.highestID || p.checkQuota(user, producerCharge(k.name)) != nil {
+		if mark.ID <= max(p.doubts.highestID, p.highestShelvedProducer) || p.checkQuota(user, producerCharge(k.name)) != nil {
 			return false
 		}
 	case mark.Epoch != sender.epoch || sender.isEarlyInEpoch(mark) && row.RetryHints().MayReorder:

@@ -222,7 +222,9 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	}
 	key := producerKey(mark.ID, request.Owner, part.Stream)
 	var sender producer
-	p.producer(keyOf(key), &sender)
+	if p.producer(keyOf(key), &sender); !sender.known() {
+		p.Cold().requireOffShelf(mark.ID, key)
+	}
 	if mark.ID == 0 || mark.ID > p.issued {
 		return Decision{Result: refusal(wire.Invalid, "producer ID %d was never handed out", mark.ID)}
 	}
@@ -282,10 +284,10 @@ func (p *Planner) saveBatch(request *wire.AppendRequest, key string, sender prod
 	return decision
 }
 
-func (p *Planner) forgetProducer(key string) wire.Command {
+func (p *Planner) forgetProducer(key string, row *producer) wire.Command {
 	command := parseProducerKey(key)
 	forgotten := p.doubts.planned[command.Owner]
-	forgotten.add(command.ID, p.state.producers.get(key), p.state.clock.date)
+	forgotten.add(command.ID, row, p.state.clock.date)
 	p.doubts.planned[command.Owner] = forgotten
 	p.doubts.highestID = max(p.doubts.highestID, command.ID)
 	p.producers.add(keyOf(key), new(producer)).command = command

@@ -195,7 +195,7 @@ func (p *Planner) admit(next reservation) (refusal *wire.Result) {
 	if refusal == nil {
 		p.reserved.add(next)
 	} else if p.underPressure(next.user) {
-		p.awaitedAge = p.state.clock.age + p.limits.ClientIdleMillis/PressedIdleDivisor + 1
+		p.Cold().awaitExpiry()
 	}
 	return refusal
 }
@@ -204,11 +204,7 @@ func (p *Planner) admit(next reservation) (refusal *wire.Result) {
 // early, so that a user who churns through IDs is not refused for the sake of dead ones.
 func (p *Planner) underPressure(user string) bool {
 	quota, used := p.limits.Quotas.of(user), p.usedBy(user)
-	bytesLeft := p.sharedBytesLeft(used)
-	if quota.StateBytes > 0 {
-		bytesLeft = min(bytesLeft, quota.StateBytes-used[stateBytes]-used[streamBytes])
-	}
-	shortOfBytes := used[expirableBytes] > max(bytesLeft, 0)
+	shortOfBytes := used[expirableBytes] > max(p.Cold().stateBytesLeft(user), 0)
 	shortOfIDs := quota.ClientIDs > 0 && used[issuedCount] > max(quota.ClientIDs-used[clientCount], 0)
 	return shortOfBytes || shortOfIDs
 }

@@ -186,7 +186,7 @@ func (s *State) Replace(other *State) {
 
 // Counts is the number of streams that have not ended, and of remembered client IDs.
 func (s *State) Counts() (streams, clients int) {
-	return int(s.accounts.total[streamCount]), s.clients.count() + int(s.Cold.Shelved)
+	return int(s.accounts.total[streamCount]), s.clients.count() + int(s.Cold.shelved.named+s.Cold.shelved.issued)
 }
 
 // AddArchived notes that the archive holds a segment with this hash, or zero if it has none. A repeat changes nothing.
@@ -273,7 +273,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.setTopic(command)
 	case *wire.LoadRows:
 		s.Rows().load(command)
-	case *wire.ShelveClients:
+	case *wire.ShelveRows:
 		s.Rows().shelve(command)
 	case *wire.TurnRows:
 		s.Rows().turn(command)

@@ -25,7 +25,7 @@ type life struct {
 	deleted bool // A user has removed all of its entries, and no condition on it holds.
 	expired bool // Retention has, and its index is forgotten.
 
-	shelved string // If it is not empty, the row is no stream's. See shelved.go.
+	shelved string // If it is not empty, the row is no stream's. See shelf.go.
 }
 
 // The flags with which an encoded row begins.

@@ -33,6 +33,7 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 			s.retireClient(&wire.RetireClient{Client: id})
 		}
 	}
+	s.Cold.shelved.endedID = s.Cold.shelved.highestID
 	s.Issued += leapOf(cluster)
 	s.Membership, s.Sponsor, s.Disks = membership, 0, nil
 	// The new replicas have settings of their own, and may have been given a copy of the archive.
@@ -48,7 +49,7 @@ func (s *State) GiveUpTail(from wire.Position, first wire.Index) {
 	if first == s.Entries() {
 		return
 	}
-	if s.Cold.Shelved > 0 {
+	if s.Cold.shelved.named > 0 {
 		s.Cold.lost = append(slices.Clip(s.Cold.lost), lostEntries{first, s.Entries()})
 	}
 	for slot := range s.clients.used {

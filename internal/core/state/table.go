@@ -209,6 +209,18 @@ func (t *table[T]) addEncoded(k key, value []byte) (slot int) {
 	return slot
 }
 
+// setEncoded makes a row or replaces its value.
+func (t *table[T]) setEncoded(k key, value []byte) {
+	if t.places.find(k) != nil {
+		t.decodeValue(value, t.edit(k.name))
+	}
+	if slot, _, found := t.findSlot(k); found {
+		t.putRow(slot, append(t.startRow(k.name), value...))
+	} else {
+		t.addEncoded(k, value)
+	}
+}
+
 // drain empties the table, and returns its rows as one that has nothing cached. That must never be changed, so any thread may read its pages.
 func (t *table[T]) drain() table[T] {
 	for _, cached := range t.cache {

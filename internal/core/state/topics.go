@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"strings"
 
 	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
@@ -113,7 +112,7 @@ func (p *Planner) topic(name string) wire.Topic {
 }
 
 func (p *Planner) topicOfRow(name string, topic wire.Topic) wire.Topic {
-	if topic.Partitions > 0 || strings.HasPrefix(name, shelfMark) || p.Cold().mayHaveEnded() && p.Cold().lifeOf(keyOf(name)).deleted {
+	if topic.Partitions > 0 || isShelfName(name) || p.Cold().mayHaveEnded() && p.Cold().lifeOf(keyOf(name)).deleted {
 		return topic
 	}
 	return implied(name, topic, p.nextOffset(name))

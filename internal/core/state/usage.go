@@ -24,7 +24,9 @@ const (
 	expirableBytes // The part of stateBytes that issued IDs and producers take.
 	extraResults   // Results that are remembered beyond each client's first wire.MinKeep.
 
-	streamBytes // Streams' rows, which are no part of stateBytes. State version 5 added it.
+	// These are for rows that go to the files, and are no part of stateBytes. State version 5 added them.
+	streamBytes // Those of streams, and those on the shelf that never expire.
+	shelfBytes  // The others there.
 	resources
 )
 
@@ -33,16 +35,16 @@ type usage [resources]int64
 
 // add and minus are written out, since the compiler unrolls no loop, and each new row takes some ten of them.
 func (u *usage) add(m usage) {
-	*u = [12]int64{
+	*u = [13]int64{
 		u[0] + m[0], u[1] + m[1], u[2] + m[2], u[3] + m[3], u[4] + m[4], u[5] + m[5],
-		u[6] + m[6], u[7] + m[7], u[8] + m[8], u[9] + m[9], u[10] + m[10], u[11] + m[11],
+		u[6] + m[6], u[7] + m[7], u[8] + m[8], u[9] + m[9], u[10] + m[10], u[11] + m[11], u[12] + m[12],
 	}
 }
 
 func (u usage) minus(m usage) usage {
-	return [12]int64{
+	return [13]int64{
 		u[0] - m[0], u[1] - m[1], u[2] - m[2], u[3] - m[3], u[4] - m[4], u[5] - m[5],
-		u[6] - m[6], u[7] - m[7], u[8] - m[8], u[9] - m[9], u[10] - m[10], u[11] - m[11],
+		u[6] - m[6], u[7] - m[7], u[8] - m[8], u[9] - m[9], u[10] - m[10], u[11] - m[11], u[12] - m[12],
 	}
 }
 

@@ -11,7 +11,7 @@ const (
 	tagRowsBuilt
 	tagRowsFetch
 	tagRowsFetched
-	tagShelveClients
+	tagShelveRows
 )
 
 // RowFileID names a file of rows, and proves its content.
@@ -60,9 +60,9 @@ type LoadedRow struct {
 // ExpireStreams shrinks the rows of streams whose entries retention has all deleted.
 type ExpireStreams struct{ Names []string }
 
-// ShelveClients moves the rows of some idle, named client IDs among those of streams, and so toward the files. It has the leader's
+// ShelveRows moves some idle client IDs, producers or groups' offsets among streams' rows, and so toward the files. It has the leader's
 // rows, since those of an upgraded log may differ between replicas, and the files must not.
-type ShelveClients struct{ Rows []LoadedRow }
+type ShelveRows struct{ Rows []LoadedRow }
 
 // RowsBuilt tells the leader that the sender has a file that is due on its disk.
 type RowsBuilt struct{ File RowFile }
@@ -86,7 +86,7 @@ func (*AdoptRows) commandTag() uint8     { return tagAdoptRows }
 func (*MergeRuns) commandTag() uint8     { return tagMergeRuns }
 func (*LoadRows) commandTag() uint8      { return tagLoadRows }
 func (*ExpireStreams) commandTag() uint8 { return tagExpireStreams }
-func (*ShelveClients) commandTag() uint8 { return tagShelveClients }
+func (*ShelveRows) commandTag() uint8    { return tagShelveRows }
 func (*RowsBuilt) bodyTag() uint8        { return tagRowsBuilt }
 func (*RowsFetch) bodyTag() uint8        { return tagRowsFetch }
 func (*RowsFetched) bodyTag() uint8      { return tagRowsFetched }
@@ -101,8 +101,8 @@ func freshRowsCommand(tag uint8) Command {
 		return new(MergeRuns)
 	case tagLoadRows:
 		return new(LoadRows)
-	case tagShelveClients:
-		return new(ShelveClients)
+	case tagShelveRows:
+		return new(ShelveRows)
 	case tagExpireStreams:
 		return new(ExpireStreams)
 	}
@@ -175,7 +175,7 @@ func (r *LoadedRow) Fields(c *Codec) {
 
 func (e *ExpireStreams) Fields(c *Codec) { Each(c, &e.Names, (*Codec).Text) }
 
-func (s *ShelveClients) Fields(c *Codec) { List(c, &s.Rows) }
+func (s *ShelveRows) Fields(c *Codec) { List(c, &s.Rows) }
 
 func (b *RowsBuilt) Fields(c *Codec) { b.File.Fields(c) }
 

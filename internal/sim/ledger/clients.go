@@ -65,6 +65,10 @@ func (cs *Clients) forget(producer wire.ForgetProducer, frame *sealed) {
 	if !cs.idleSince(usedAt) && !(crowded && cs.outOfUse(usedAt)) {
 		cs.fail(failure.DeletedByRule, "the frame %v forgets the active producer %d", frame.LogID(), producer.ID)
 	}
+	const roomForAll = 1 << 24
+	if cs.rules.ShelfBytes >= roomForAll {
+		cs.fail(failure.DeletedByRule, "the frame %v forgets producer %d, though the files have room for it", frame.LogID(), producer.ID)
+	}
 	delete(cs.producers, producer)
 	cs.expiries[producer]++
 }

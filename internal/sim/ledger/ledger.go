@@ -34,6 +34,7 @@ type Rules struct {
 	// An issued client ID may expire once it has been idle this long, or while there are more than this many.
 	ClientIdle    time.Duration
 	IssuedClients int
+	ShelfBytes    int
 	// Quotas are the users who have any. Only streams and client IDs are counted.
 	Quotas map[string]state.Quota
 }

@@ -14,6 +14,7 @@ func (s *Settings) drawRows() {
 	limits.RowCacheBytes = chance.Pick(random, 0, 2<<10, 1<<20, 1<<20)
 	limits.FetchedRows = chance.Pick(random, 1, 4, 1000)
 	s.Traffic.Shipments = !random.OneIn(4)
+	limits.ShelfBytes = chance.Pick(random, 0, 0, 1<<10, 1<<30)
 }
 
 func (d *drawing) damageRows(random *chance.Stream) {

@@ -168,7 +168,7 @@ func (s *Settings) list() []setting {
 		{"served-fetches", &limits.ServedFetches}, {"missing-ranges", &limits.MissingRanges}, {"slice-bytes", &limits.SliceBytes},
 		{"index-fanout", &limits.IndexFanout}, {"loose-postings", &limits.LoosePostings}, {"cached-rows", &limits.CachedRows},
 		{"generation-bytes", &limits.GenerationBytes}, {"row-file-bytes", &limits.RowFileBytes},
-		{"row-cache-bytes", &limits.RowCacheBytes}, {"fetched-rows", &limits.FetchedRows},
+		{"row-cache-bytes", &limits.RowCacheBytes}, {"fetched-rows", &limits.FetchedRows}, {"shelf-bytes", &limits.ShelfBytes},
 		{"issued-clients", &limits.IssuedClients}, {"wide-batches", &limits.WideBatches},
 
 		{"round-trip", &timing.RoundTrip}, {"distance", &s.Distance},

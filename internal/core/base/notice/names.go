@@ -102,7 +102,7 @@ const (
 	RowsLackRoom   Name = "rows.lack-room"
 	RowsDiffer     Name = "rows.differ"
 	RowsLost       Name = "rows.lost"
-	ClientsShelved Name = "clients.shelved"
+	RowsShelved    Name = "rows.shelved"
 	StreamsExpired Name = "streams.expired"
 )
 
@@ -133,6 +133,6 @@ func All() []Name {
 		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, DeletionRefused, ReadFromDisk, ReadFromArchive,
 		ConvoyFormed, ReadAhead, ArchivePurged,
 
-		RowsTurned, RowsAdopted, RowsMerged, RowsLoaded, RowsBorrowed, RowsCopied, RowsDamaged, RowsLackRoom, StreamsExpired, ClientsShelved,
+		RowsTurned, RowsAdopted, RowsMerged, RowsLoaded, RowsBorrowed, RowsCopied, RowsDamaged, RowsLackRoom, StreamsExpired, RowsShelved,
 	}
 }

@@ -1,6 +1,7 @@
 package coldrows
 
 import (
+	"bytes"
 	"time"
 
 	"tideline/internal/core/base/notice"
@@ -9,7 +10,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Each step of the search for streams that have expired looks at stepRowsInMemory and a chunk of the files, and stops at stepNames.
+// Each step of the search for rows that have expired looks at stepRowsInMemory and a chunk of the files, and stops at stepNames.
 // A step follows a ScrubPause, so by default a pass over 100 million streams takes 20 minutes, and 400 million can expire in a day.
 // Between passes over the files there are restPauses.
 const stepRowsInMemory, stepNames, restPauses = 256, 512, 100
@@ -18,53 +19,61 @@ const stepRowsInMemory, stepNames, restPauses = 256, 512, 100
 type expiry struct {
 	stepAt time.Duration
 	names  []string // Those to offer to the planner.
-
-	isScanning bool
-	from       string        // Where the pass over the files goes on.
-	passAt     time.Duration // When the next may begin.
-	passed     basis         // As of the start of the last. Its segment is the first that was not deleted.
+	passes [len(state.Sweeps{})]pass
 }
 
-func (k *Keeper) expire(plan state.ColdPlan) *wire.ExpireStreams {
+// pass is one state.Sweep's way through the files.
+type pass struct {
+	isScanning bool
+	from       string        // Where it goes on.
+	nextAt     time.Duration // When the next may begin.
+	basis      [2]uint64     // As of its start.
+}
+
+func (k *Keeper) expire(plan state.ColdPlan) (commands []wire.Command) {
 	e := &k.leader.expiry
-	if k.State.Cleaning.Expired == 0 {
-		return nil
-	}
-	if k.now >= e.stepAt && len(e.names) == 0 {
-		e.stepAt, e.names = k.now+k.config.ScrubPause, plan.Outlived(stepRowsInMemory)
-		k.scanForExpired()
+	if k.now >= e.stepAt && len(e.names) == 0 && plan.MayExpire() {
+		sweeps := plan.Sweeps()
+		e.stepAt, e.names = k.now+k.config.ScrubPause, plan.Outlived(&sweeps, stepRowsInMemory)
+		for i, sweep := range sweeps {
+			k.scanForExpired(&e.passes[i], sweep)
+		}
 	}
 	if len(e.names) == 0 {
 		return nil
 	}
-	var command *wire.ExpireStreams
-	if command, e.names = plan.ExpireStreams(e.names); len(command.Names) == 0 {
-		return nil
+	const commandsPerChunk = 16
+	commands, e.names = plan.ExpireShelved(e.names, k.config.ChunkBytes/commandsPerChunk)
+	var expired *wire.ExpireStreams
+	if expired, e.names = plan.ExpireStreams(e.names); len(expired.Names) == 0 {
+		return commands
 	}
 	k.Board.Trace(notice.StreamsExpired)
-	return command
+	return append(commands, expired)
 }
 
-func (k *Keeper) scanForExpired() {
-	e, runs, term := &k.leader.expiry, k.State.Cold.Runs, k.leader.term
-	now := basis{k.State.Cold.Generation, 0, k.State.Cleaning.Expired}
-	if e.isScanning || len(runs) == 0 || e.from == "" && (k.now < e.passAt || now == e.passed) {
+func (k *Keeper) scanForExpired(p *pass, sweep state.Sweep) {
+	runs, term := k.State.Cold.Runs, k.leader.term
+	if sweep.IsDue == nil || p.isScanning || len(runs) == 0 || p.from == "" && (k.now < p.nextAt || sweep.Basis == p.basis) {
 		return
 	}
-	if e.isScanning = true; e.from == "" {
-		e.passed = now
+	if p.isScanning = true; p.from == "" {
+		p.basis = sweep.Basis
 	}
 	var names []string
-	from, next, floor, chunkBytes := e.from, "", k.State.Cleaning.Expired.Start(), k.config.ChunkBytes
+	from, next, prefix, chunkBytes := max(p.from, sweep.Prefix), "", []byte(sweep.Prefix), k.config.ChunkBytes
 	k.Finder.scan("", func(reader *rowfile.Reader) bool {
 		names, next = nil, ""
-		bytes := 0
+		scanned := 0
 		return reader.Scan(runs, from, func(name, value []byte) bool {
-			if bytes >= chunkBytes || len(names) == stepNames {
+			if !bytes.HasPrefix(name, prefix) {
+				return false
+			}
+			if scanned >= chunkBytes || len(names) == stepNames {
 				next = string(name)
 				return false
 			}
-			if bytes += len(name) + len(value); state.HasOutlived(value, floor) {
+			if scanned += len(name) + len(value); sweep.IsDue(name, value) {
 				names = append(names, string(name))
 			}
 			return true
@@ -75,8 +84,8 @@ func (k *Keeper) scanForExpired() {
 			if k.leader.term != term {
 				return
 			}
-			if e.isScanning, e.names = false, append(e.names, names...); ok {
-				e.from, e.passAt = next, k.now+restPauses*k.config.ScrubPause
+			if p.isScanning, k.leader.expiry.names = false, append(k.leader.expiry.names, names...); ok {
+				p.from, p.nextAt = next, k.now+restPauses*k.config.ScrubPause
 			}
 		})
 	})

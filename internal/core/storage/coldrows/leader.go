@@ -71,10 +71,7 @@ func (k *Keeper) Commands(planner *state.Planner) (commands []wire.Command) {
 			k.Board.Trace(notice.RowsMerged)
 		}
 	}
-	if expired := k.expire(planner.Cold()); expired != nil {
-		commands = append(commands, expired)
-	}
-	return commands
+	return append(commands, k.expire(planner.Cold())...)
 }
 
 func (l *leader) adoptions() (commands []wire.Command) {

@@ -58,6 +58,9 @@ func (r *Reader) Find(runs Runs, name string) (value []byte, isKnown bool) {
 			value, isSound = r.findIn(&files[0], name, hash)
 			isKnown = isKnown && isSound // It goes on, so that all that it lacks can be asked for at once.
 		}
+		if runs[i].Absorbs > 0 && len(runs[i].from(name)) > 0 {
+			i += int(runs[i].Absorbs) // See Run.
+		}
 	}
 	if !isKnown {
 		return nil, false
@@ -99,8 +102,15 @@ func (r *Reader) findIn(file *File, name string, hash uint64) (value []byte, isS
 func (r *Reader) Scan(runs Runs, from string, visit func(name, value []byte) bool) (isSound bool) {
 	cursors := make([]cursor, len(runs))
 	isSound = true
+	absorbed, beyond := 0, "" // Of the latest merge.
 	for i := range runs {
-		cursors[i] = cursor{reader: r, from: from, files: runs[i].from(from)}
+		first := from
+		if absorbed > 0 {
+			absorbed, first = absorbed-1, max(from, beyond)
+		} else if runs[i].Absorbs > 0 {
+			absorbed, beyond = int(runs[i].Absorbs), runs[i].Beyond()
+		}
+		cursors[i] = cursor{reader: r, from: first, files: runs[i].from(first)}
 		isSound = cursors[i].advance() && isSound
 	}
 	var least []*cursor // Those at the least name, newest first.

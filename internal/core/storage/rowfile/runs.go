@@ -49,7 +49,8 @@ func (f *File) Fields(c *wire.Codec) {
 // Run is files whose names do not overlap, in order.
 //
 // A merge makes its run a file at a time, in front of the runs that it absorbs. Those lose each file that it has passed. So it needs
-// little spare room, goes on after a restart, and a search need not know of it.
+// little spare room, and goes on after a restart. It may drop a row together with those that it hides, so for the names that it has passed
+// a search must not look at what is left of those runs.
 type Run struct {
 	Files []File
 	// While it is being merged, these are how many of the following runs it absorbs, and the number and size of its next file.

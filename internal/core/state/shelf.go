@@ -1,0 +1,155 @@
+package state
+
+import (
+	"strings"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/wire"
+)
+
+// Idle client IDs, Kafka's producers and groups' offsets leave memory as streams do. Such a row is shelved: it becomes the content of a row
+// among the streams', under a name that no stream can have, and goes to the files with them. A wire.LoadRows of that name puts it back,
+// and leaves a tombstone, which a merge drops once it has nothing older to hide.
+
+// A name on the shelf begins with a control character, which no other may have, and then says which table the rest is from.
+const (
+	shelfMark     = "\x01"
+	clientShelf   = shelfMark + "c"
+	groupShelf    = shelfMark + "g"
+	producerShelf = shelfMark + "p"
+)
+
+func isShelfName(name string) bool { return strings.HasPrefix(name, shelfMark) }
+
+func splitShelfName(name string) (shelf, key string) {
+	return name[:len(clientShelf)], name[len(clientShelf):]
+}
+
+var tombstone = wire.Marshal(nil, new(stream))
+
+func isTombstone(name, value []byte) bool { return name[0] == shelfMark[0] && value[0]&isShelf == 0 }
+
+// shelved says what is on the shelf, so that most names which memory lacks need no search.
+type shelved struct {
+	named, issued, producers, groups uint64
+	// The highest numbers that have ever been shelved, and the highest of an ID that a rescue has ended there.
+	highestID, highestProducer, endedID uint64
+}
+
+func (s *shelved) Fields(c *wire.Codec) {
+	for _, number := range [...]*uint64{&s.named, &s.issued, &s.producers, &s.groups, &s.highestID, &s.highestProducer, &s.endedID} {
+		wire.Uint(c, number)
+	}
+}
+
+func (s *shelved) count() uint64 { return s.named + s.issued + s.producers + s.groups }
+
+func (s *shelved) clients(id string) *uint64 {
+	if wire.IsIssued(id) {
+		return &s.issued
+	}
+	return &s.named
+}
+
+// lostEntries is the indexes that a restore gave up. See State.GiveUpTail.
+type lostEntries struct{ first, end wire.Index }
+
+func (l *lostEntries) Fields(c *wire.Codec) {
+	wire.Uint(c, &l.first)
+	wire.Uint(c, &l.end)
+}
+
+// onShelf is what a charge becomes there. Rows that can expire have a pool of their own, so they never keep a stream from beginning.
+func (u usage) onShelf() usage {
+	return usage{
+		clientCount: u[clientCount], offsetCount: u[offsetCount], groupBytes: u[groupBytes],
+		shelfBytes: u[expirableBytes], streamBytes: u[stateBytes] - u[expirableBytes],
+	}
+}
+
+func (r Rows) shelve(command *wire.ShelveRows) {
+	counts := &r.Cold.shelved
+	for _, row := range command.Rows {
+		var account accountID
+		var charge usage
+		switch shelf, key := splitShelfName(row.Name); shelf {
+		case clientShelf:
+			c := r.clients.get(key)
+			account, charge = c.account, c.charge(key)
+			r.clients.remove(key)
+			if *counts.clients(key)++; wire.IsIssued(key) {
+				counts.highestID = max(counts.highestID, uint64(ProducerID(key)))
+			}
+		case producerShelf:
+			account, charge = r.producers.get(key).account, producerCharge(key)
+			r.producers.remove(key)
+			counts.producers, counts.highestProducer = counts.producers+1, max(counts.highestProducer, parseProducerKey(key).ID)
+		case groupShelf:
+			g := r.groups.edit(key)
+			account, charge = g.account, g.shelveOffsets()
+			counts.groups++
+		}
+		r.accounts.refund(account, charge)
+		r.accounts.charge(r.accounts.open(encodedStream(row.Value).life().owner), charge.onShelf())
+		r.streams.setEncoded(keyOf(row.Name), row.Value)
+	}
+}
+
+func (r Rows) unshelve(name string, value encodedStream) {
+	life, counts := value.life(), &r.Cold.shelved
+	account := r.accounts.open(life.owner)
+	var charge usage
+	shelf, key := splitShelfName(name)
+	switch shelf {
+	case clientShelf:
+		c, created := r.clients.create(key)
+		assert.That(created && life.unpack(c), "only a shelved ID is loaded")
+		c.usedAt, c.account, charge = r.clock.age, account, c.charge(key)
+		*counts.clients(key)--
+	case producerShelf:
+		p, created := r.producers.create(key)
+		assert.That(created && life.unpack(p), "only a shelved producer is loaded")
+		p.usedAt, p.account, charge = r.clock.age, account, producerCharge(key)
+		counts.producers--
+	case groupShelf:
+		var offsets wire.Group
+		g := r.groups.edit(key)
+		assert.That(g.isShelved && life.unpack(&offsets), "only shelved offsets are loaded")
+		g.isShelved, g.account = false, account
+		charge = g.change(offsets)
+		counts.groups--
+	}
+	r.accounts.charge(account, charge.minus(charge.onShelf()))
+	r.streams.setEncoded(keyOf(name), tombstone)
+	if shelf != clientShelf || wire.IsIssued(key) {
+		return
+	}
+	for _, lost := range r.Cold.lost {
+		if c := r.clients.get(key); len(c.results) > 0 && c.results[len(c.results)-1].index < lost.end {
+			r.forgetAppendsFrom(key, lost.first)
+		}
+	}
+}
+
+// unpack reports false for a tombstone.
+func (l *life) unpack(row interface{ Fields(*wire.Codec) }) bool {
+	return l.shelved != "" && wire.Unmarshal([]byte(l.shelved), row) == nil
+}
+
+// MayBeShelved reports whether nothing can be said of a client ID without a look at the shelf.
+func (r Rows) MayBeShelved(id string) bool {
+	counts := &r.Cold.shelved
+	if id == "" || *counts.clients(id) == 0 || r.clients.get(id) != nil {
+		return false
+	}
+	number := uint64(ProducerID(id))
+	return !wire.IsIssued(id) || counts.endedID < number && number <= counts.highestID
+}
+
+func (r Rows) mayBeShelvedProducer(id uint64, key string) bool {
+	if counts := &r.Cold.shelved; counts.producers == 0 || id > counts.highestProducer {
+		return false
+	}
+	_, found, _ := r.readProducer(keyOf(key), new(producer))
+	return !found
+}

@@ -1,0 +1,318 @@
+package state
+
+import (
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// Named IDs and groups' offsets are shelved while there are more than PlanLimits.IssuedClients over keptDivisor: by default 65,536.
+	keptDivisor = 16
+	// No row is shelved until it has been idle for ClientIdleMillis over shelvedIdleDivisor: by default 21 s.
+	shelvedIdleDivisor = 4096
+	// One call looks at up to shelvedStretches of sweepRows in a table, for as long as it finds any.
+	shelvedStretches = 32
+	// A user is nearly full once it has room for only this part of its rows that can expire.
+	nearlyFullDivisor = 4
+)
+
+// plannedShelf is what a planner knows of the shelf beyond the state.
+type plannedShelf struct {
+	moving                 map[string]bool // Names on their way to the shelf, or back.
+	movingClients          int             // How many of them are client IDs.
+	highestShelvedProducer uint64
+	groupUses              map[string]groupUse
+	beganAt                int64 // The log's age when the planner was made.
+
+	clientSlot, producerSlot, groupSlot int
+}
+
+// groupUse is a group's latest change in this term.
+type groupUse struct {
+	age       int64
+	unapplied *wire.ChangeGroup
+}
+
+func newPlannedShelf(s *State) plannedShelf {
+	return plannedShelf{
+		moving: make(map[string]bool), highestShelvedProducer: s.Cold.shelved.highestProducer,
+		groupUses: make(map[string]groupUse), beganAt: s.clock.age,
+	}
+}
+
+func (s *plannedShelf) beginMoving(name string) {
+	if shelf, _ := splitShelfName(name); shelf == clientShelf {
+		s.movingClients++
+	}
+	s.moving[name] = true
+}
+
+func (s *plannedShelf) endMoving(name string) {
+	if shelf, _ := splitShelfName(name); shelf == clientShelf {
+		s.movingClients--
+	}
+	delete(s.moving, name)
+}
+
+func (s *plannedShelf) isMovingClient(id string) bool {
+	return s.movingClients > 0 && s.moving[clientShelf+id]
+}
+
+func (c ColdPlan) planGroupChange(change *wire.ChangeGroup) Decision {
+	c.groupUses[change.Name] = groupUse{c.state.clock.age, change}
+	return Decision{Command: change}
+}
+
+func (s *plannedShelf) settleGroupChange(change *wire.ChangeGroup) {
+	if use := s.groupUses[change.Name]; use.unapplied == change && change.Delete {
+		delete(s.groupUses, change.Name)
+	} else if use.unapplied == change {
+		s.groupUses[change.Name] = groupUse{age: use.age}
+	}
+}
+
+// shelving gathers the rows of one command.
+type shelving struct {
+	ColdPlan
+	command   *wire.ShelveRows
+	bytesLeft int
+}
+
+func (c ColdPlan) beginShelving(maxBytes int) shelving {
+	return shelving{c, new(wire.ShelveRows), maxBytes}
+}
+
+func (s *shelving) add(name string, account accountID, row interface{ Fields(*wire.Codec) }) {
+	content := life{owner: s.state.accounts.list[account].user, shelved: string(wire.Marshal(nil, row))}
+	added := wire.LoadedRow{Name: name, Value: wire.Marshal(nil, &stream{life: content})}
+	s.command.Rows, s.bytesLeft = append(s.command.Rows, added), s.bytesLeft-added.Size()
+	s.beginMoving(name)
+}
+
+func (s *shelving) addClient(id string) {
+	s.sequences.forget(id)
+	row := s.state.clients.get(id)
+	s.add(clientShelf+id, row.account, row)
+}
+
+func (s *shelving) addProducer(key string) {
+	var row producer
+	s.state.readProducer(keyOf(key), &row)
+	s.add(producerShelf+key, row.account, &row)
+}
+
+// finish returns the command, which must be the next in the log. It plans an empty row for each producer, which keeps its batches off the usual path.
+func (s *shelving) finish() *wire.ShelveRows {
+	for _, row := range s.command.Rows {
+		if shelf, key := splitShelfName(row.Name); shelf == producerShelf {
+			s.producers.add(keyOf(key), new(producer)).command = s.command
+			s.highestShelvedProducer = max(s.highestShelvedProducer, parseProducerKey(key).ID)
+		}
+	}
+	return s.command
+}
+
+// shelfLeft is how many more bytes of rows that can expire a user may have on the shelf.
+func (c ColdPlan) shelfLeft(of *account) int64 {
+	pool, held := int64(c.limits.ShelfBytes), of.used[shelfBytes]
+	if disk := c.limits.Quotas.TotalStreamBytes; disk > 0 {
+		pool = min(pool, disk/4)
+	}
+	left := shareLeft(held, c.state.accounts.total[shelfBytes], pool)
+	if own := c.limits.Quotas.of(of.user).StateBytes; own > 0 {
+		return min(left, own-held)
+	}
+	return left
+}
+
+func (c ColdPlan) hasShelfFor(id accountID) bool {
+	return c.limits.GenerationBytes > 0 && c.shelfLeft(&c.state.accounts.list[id]) > 0
+}
+
+// hasShelfForID is false for an idempotency key, since each new one would need a search.
+func (c ColdPlan) hasShelfForID(id string, account accountID) bool {
+	return !wire.IsIdempotencyID(id) && c.hasShelfFor(account) && !c.usesMostOfItsIDs(&c.state.accounts.list[account])
+}
+
+// usesMostOfItsIDs matters because a shelved ID still counts.
+func (c ColdPlan) usesMostOfItsIDs(of *account) bool {
+	quota := c.limits.Quotas.of(of.user).ClientIDs
+	return quota > 0 && 2*of.used[clientCount] > quota
+}
+
+func (c ColdPlan) hasDiskFor(id accountID) bool {
+	accounts, pool := &c.state.accounts, c.limits.Quotas.TotalStreamBytes
+	return pool == 0 || shareLeft(accounts.list[id].used[streamBytes], accounts.total[streamBytes], pool) > 0
+}
+
+func (c ColdPlan) isClientInUse(id string) bool {
+	at := c.sequences.find(id)
+	return c.retiring[id] || c.isMovingClient(id) || at.planned > at.row.last
+}
+
+func (c ColdPlan) isProducerInUse(key string) bool {
+	return *c.producers.link(keyOf(key)) != nil || c.moving[producerShelf+key]
+}
+
+// Shelve plans the shelving of up to about maxBytes of idle rows, or returns nil. Most of those that can expire are left to Expiries,
+// which waits for minutes, so that a producer which is merely spread thin never waits for a disk.
+func (c ColdPlan) Shelve(maxBytes int) *wire.ShelveRows {
+	if c.limits.GenerationBytes == 0 || c.isCrowded() {
+		return nil
+	}
+	state, s := c.state, c.beginShelving(maxBytes)
+	total, kept := &state.accounts.total, c.limits.IssuedClients/keptDivisor
+	idleBefore, nearlyFull := state.clock.age-c.limits.ClientIdleMillis/shelvedIdleDivisor, c.nearlyFullUsers()
+	excess := state.clients.count() - int(total[issuedCount]) - c.movingClients - kept
+	s.sweep(state.clients.used, &c.clientSlot, excess > 0 || len(nearlyFull) > 0, func(slot int) {
+		row := *state.clients.at(slot)
+		id, account := row.name, row.value.account
+		switch {
+		case id == "" || row.value.usedAt >= idleBefore || c.isClientInUse(id):
+		case !wire.IsIssued(id) && excess > 0 && c.hasDiskFor(account):
+			excess--
+			s.addClient(id)
+		case wire.IsIssued(id) && nearlyFull[account] && c.hasShelfForID(id, account):
+			s.addClient(id)
+		}
+	})
+	s.sweep(state.producers.used, &c.producerSlot, len(nearlyFull) > 0, func(slot int) {
+		row := state.producers.at(slot)
+		if row.name != "" && row.value.usedAt < idleBefore && nearlyFull[row.value.account] && !c.isProducerInUse(row.name) {
+			s.addProducer(row.name)
+		}
+	})
+	s.sweep(state.groups.used, &c.groupSlot, total[offsetCount] > int64(kept), func(slot int) { s.offerGroup(slot, maxBytes) })
+	if len(s.command.Rows) == 0 {
+		return nil
+	}
+	return s.finish()
+}
+
+// nearlyFullUsers has only those for whom the shelf has room.
+func (c ColdPlan) nearlyFullUsers() map[accountID]bool {
+	users := make(map[accountID]bool)
+	for id, account := range c.state.accounts.list {
+		if held := account.used[expirableBytes]; held > 0 && held/nearlyFullDivisor > c.stateBytesLeft(account.user) && c.hasShelfFor(accountID(id)) {
+			users[accountID(id)] = true
+		}
+	}
+	return users
+}
+
+// stateBytesLeft is how much more memory a user's rows may take.
+func (c ColdPlan) stateBytesLeft(user string) int64 {
+	used := c.usedBy(user)
+	if own := c.limits.Quotas.of(user).StateBytes; own > 0 {
+		return min(c.sharedBytesLeft(used), own-used[stateBytes]-used[streamBytes])
+	}
+	return c.sharedBytesLeft(used)
+}
+
+func (s *shelving) sweep(slots int, cursor *int, isDue bool, offer func(slot int)) {
+	before := len(s.command.Rows)
+	for looked := 0; isDue && s.bytesLeft > 0; looked++ {
+		if earned := sweepRows + (len(s.command.Rows)-before)*sweepRows/4; looked >= min(slots, earned, shelvedStretches*sweepRows) {
+			return
+		}
+		*cursor = (*cursor + 1) % slots
+		offer(*cursor)
+	}
+}
+
+// offerGroup passes over one whose offsets would not fit in a command.
+func (s *shelving) offerGroup(slot, maxBytes int) {
+	encoded := s.state.groups.pages.row(slot)
+	nameBytes, _ := splitRow(encoded)
+	name := string(nameBytes)
+	use := s.groupUses[name]
+	isIdle := use.unapplied == nil && max(use.age, s.beganAt) < s.state.clock.age-s.limits.ClientIdleMillis/PressedIdleDivisor
+	if name == "" || !isIdle || len(encoded) > maxBytes || len(s.state.txnIndex.byGroup[name]) > 0 || s.moving[groupShelf+name] {
+		return
+	}
+	if g := s.state.groups.at(slot).value; len(g.committedOffsets) > 0 && g.contents[groupBytes] <= int64(maxBytes) && s.hasDiskFor(g.account) {
+		s.add(groupShelf+name, g.account, &wire.Group{CommittedOffsets: g.committedOffsets.all()})
+	}
+}
+
+// obstacleToClient is obstacleTo, for a write's client ID.
+func (c ColdPlan) obstacleToClient(id string, hasRoom bool, unknown *[]string) Obstacle {
+	if !c.isMovingClient(id) && !c.state.Rows().MayBeShelved(id) {
+		return NoObstacle
+	}
+	return c.obstacleOnShelf(clientShelf+id, hasRoom, unknown)
+}
+
+// obstacleToProducer is the same, for any producer that a write has.
+func (c ColdPlan) obstacleToProducer(request *wire.AppendRequest, hasRoom bool, unknown *[]string) Obstacle {
+	part := request.Batches[0]
+	mark, marked := part.Batch.Producer()
+	if !marked || request.Stages() || mark.ID > c.highestShelvedProducer {
+		return NoObstacle
+	}
+	key := producerKey(mark.ID, request.Owner, part.Stream)
+	if !c.moving[producerShelf+key] && !c.state.Rows().mayBeShelvedProducer(mark.ID, key) {
+		return NoObstacle
+	}
+	return c.obstacleOnShelf(producerShelf+key, hasRoom, unknown)
+}
+
+// requireOffShelf stops a leader that would take a shelved producer for a new one.
+func (c ColdPlan) requireOffShelf(id uint64, key string) {
+	if rows := c.state.Rows(); id <= c.highestShelvedProducer {
+		name := producerShelf + key
+		assert.That(!c.moving[name] && (!rows.mayBeShelvedProducer(id, key) || rows.lifeOf(keyOf(name)).shelved == ""), "a produce has been sifted")
+	}
+}
+
+// obstacleToGroup lets a roster change alone, so that a group can still read while the disks are full.
+func (c ColdPlan) obstacleToGroup(change *wire.ChangeGroup, hasRoom bool, unknown *[]string) Obstacle {
+	name := groupShelf + change.Name
+	if g := c.state.groups.get(change.Name); g == nil || !g.isShelved && !c.moving[name] || !needsOffsets(change) {
+		return NoObstacle
+	}
+	return c.obstacleOnShelf(name, hasRoom, unknown)
+}
+
+// obstacleOnShelf is for a row that is moving, or that its table lacks.
+func (c ColdPlan) obstacleOnShelf(name string, hasRoom bool, unknown *[]string) Obstacle {
+	if c.moving[name] {
+		return Unapplied
+	}
+	if !c.state.Knows(name) {
+		*unknown = append(*unknown, name)
+		return Unfetched
+	}
+	switch content := c.state.Rows().lifeOf(keyOf(name)); {
+	case content.shelved == "":
+		return NoObstacle
+	case !hasRoom:
+		return Crowded
+	case !c.hasMemoryFor(name, content.owner):
+		c.awaitExpiry()
+		return Crowded
+	}
+	c.toLoad = append(c.toLoad, name)
+	return Unloaded
+}
+
+// hasMemoryFor lets a user pass its share by one command's rows. A row that never expires needs only room in the pool.
+func (c ColdPlan) hasMemoryFor(name, owner string) bool {
+	if shelf, key := splitShelfName(name); shelf == producerShelf || shelf == clientShelf && wire.IsIssued(key) {
+		return c.stateBytesLeft(owner) >= 0
+	}
+	return c.sharedBytesLeft(usage{}) >= 0
+}
+
+// unshelving plans the loading of a row from the shelf and returns it, or nil if that is not called for.
+func (c ColdPlan) unshelving(name string, isWanted func(life) bool) encodedStream {
+	if c.moving[name] || !c.state.Knows(name) {
+		return nil
+	}
+	row := stream{life: c.state.Rows().lifeOf(keyOf(name))}
+	if row.shelved == "" || !isWanted(row.life) {
+		return nil
+	}
+	c.beginMoving(name)
+	return wire.Marshal(nil, &row)
+}

@@ -1,0 +1,135 @@
+package state
+
+import (
+	"bytes"
+
+	"tideline/internal/core/wire"
+)
+
+// Sweep is a search of the generations and the files for one kind of row that is due to expire.
+type Sweep struct {
+	Prefix string // Of all such rows' names.
+	// Basis changes when another pass could find more.
+	Basis [2]uint64
+	// IsDue is nil while no row can be. Any thread may call it.
+	IsDue func(name, value []byte) bool
+}
+
+// Sweeps has one for streams, one for issued IDs and one for producers.
+type Sweeps [3]Sweep
+
+// Sweeps says what may expire now.
+func (c ColdPlan) Sweeps() (sweeps Sweeps) {
+	if expired := c.state.Cleaning.Expired; expired > 0 {
+		sweeps[0] = Sweep{Basis: [2]uint64{c.state.Cold.Generation, uint64(expired)}, IsDue: func(_, value []byte) bool {
+			if value[0]&(isExpired|isShelf) != 0 {
+				return false
+			}
+			row := encodedStream(value).decode()
+			return row.hasOutlived(expired.Start())
+		}}
+	}
+	if c.state.accounts.total[shelfBytes] > 0 {
+		sweeps[1], sweeps[2] = c.shelfSweeps()
+	}
+	return sweeps
+}
+
+// shelfSweeps ends an issued ID when it would have ended in memory. A producer has no such term, since its retries are safe only while
+// it is remembered. It goes once it has long been idle and its user has taken half of its room on the shelf.
+func (c ColdPlan) shelfSweeps() (ids, producers Sweep) {
+	now, pressedIdle, endedID := c.state.clock.age, c.limits.ClientIdleMillis/PressedIdleDivisor, c.state.Cold.shelved.endedID
+	idleBefore, basis := now-c.limits.ClientIdleMillis, [2]uint64{1, uint64(now / max(pressedIdle, 1))}
+	shortOfIDs, shortOfShelf := make(map[string]bool), make(map[string]bool)
+	for i := range c.state.accounts.list {
+		account := &c.state.accounts.list[i]
+		if held := account.used[shelfBytes]; held > 0 {
+			if shortOfIDs[account.user] = c.usesMostOfItsIDs(account); held > c.shelfLeft(account) {
+				shortOfShelf[account.user] = true
+			}
+		}
+	}
+	if c.state.Cold.shelved.issued > 0 {
+		ids = Sweep{clientShelf + wire.IssuedPrefix, basis, func(name, value []byte) bool {
+			var row client
+			content, number := encodedStream(value).life(), ProducerID(string(name[len(clientShelf):]))
+			return content.unpack(&row) &&
+				(row.usedAt < idleBefore || row.usedAt < now-pressedIdle && shortOfIDs[content.owner] || uint64(number) <= endedID)
+		}}
+	}
+	if len(shortOfShelf) > 0 {
+		producers = Sweep{producerShelf, basis, func(_, value []byte) bool {
+			var row producer
+			content := encodedStream(value).life()
+			return shortOfShelf[content.owner] && content.unpack(&row) && row.usedAt < idleBefore
+		}}
+	}
+	return ids, producers
+}
+
+func (sweeps *Sweeps) findsDue(name, value []byte) bool {
+	for _, sweep := range sweeps {
+		if sweep.IsDue != nil && bytes.HasPrefix(name, []byte(sweep.Prefix)) && sweep.IsDue(name, value) {
+			return true
+		}
+	}
+	return false
+}
+
+// MayExpire reports whether any sweep can have work.
+func (c ColdPlan) MayExpire() bool {
+	return c.state.Cleaning.Expired > 0 || c.state.accounts.total[shelfBytes] > 0
+}
+
+// Outlived looks at the next few rows in memory, and returns those that may be due to expire.
+func (c ColdPlan) Outlived(sweeps *Sweeps, rows int) (names []string) {
+	s := c.state
+	all := s.streams.used + s.older.used
+	for range min(rows, all) {
+		c.sweptSlot = (c.sweptSlot + 1) % all
+		generation, slot := &s.streams, c.sweptSlot
+		if slot >= s.streams.used {
+			generation, slot = &s.older, slot-s.streams.used
+		}
+		name, value := splitRow(generation.pages.row(slot))
+		if cached := generation.places.find(keyOf(string(name))); cached != nil && !isShelfName(cached.row.name) {
+			if cached.row.value.hasOutlived(s.Cleaning.Expired.Start()) {
+				names = append(names, cached.row.name)
+			}
+		} else if sweeps.findsDue(name, value) {
+			names = append(names, string(name))
+		}
+	}
+	return names
+}
+
+// ExpireShelved plans the end of those rows on the shelf that are due, up to about maxBytes. Each is loaded, and then goes as it would from
+// memory. It returns the names that it has not dealt with.
+func (c ColdPlan) ExpireShelved(names []string, maxBytes int) (commands []wire.Command, rest []string) {
+	loads, sweeps := new(wire.LoadRows), c.Sweeps()
+	for _, name := range names {
+		if !isShelfName(name) || maxBytes <= 0 {
+			rest = append(rest, name)
+			continue
+		}
+		value := c.unshelving(name, func(content life) bool {
+			return !c.isCrowded() && sweeps.findsDue([]byte(name), wire.Marshal(nil, &stream{life: content}))
+		})
+		if value == nil {
+			continue
+		}
+		loads.Rows, maxBytes = append(loads.Rows, wire.LoadedRow{Name: name, Value: value}), maxBytes-2*len(name)-len(value)
+		if shelf, key := splitShelfName(name); shelf == clientShelf {
+			commands = append(commands, c.expireClient(key))
+		} else {
+			var row producer
+			content := value.life()
+			content.unpack(&row)
+			commands = append(commands, c.forgetProducer(key, &row))
+		}
+	}
+	if commands == nil {
+		return nil, rest
+	}
+	return append([]wire.Command{loads}, commands...), rest
+}
