@@ -14,9 +14,10 @@ type Checkpoint struct {
 	File   uint8 // 0 or 1.
 	Length uint64
 	Digest uint32
+	list   extent // Of the state's extents, unless it is whole. See checkpoint_changes.go.
 }
 
-// Fields lists the checkpoint's fields for a codec.
+// Fields lists for a codec the fields that every version of the manifest has.
 func (k *Checkpoint) Fields(c *wire.Codec) {
 	k.LogID.Fields(c)
 	wire.Uint(c, &k.File)
@@ -76,11 +77,11 @@ func (k Checkpoint) Read(disk Disk) ([]byte, error) {
 	if k.Length == 0 {
 		return nil, nil
 	}
-	data, err := readUpToFault(disk, k.name(), 0, int(k.Length))
+	data, err := readUpToFault(disk, k.name(), 0, k.usedBytes())
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return nil, err
 	}
-	if uint64(len(data)) != k.Length || wire.Checksum(data) != k.Digest {
+	if data = k.assemble(data); uint64(len(data)) != k.Length || wire.Checksum(data) != k.Digest {
 		return nil, fmt.Errorf("%w: %s", ErrDamaged, k.name())
 	}
 	return data, nil

@@ -35,7 +35,7 @@ func largestManifest() *Manifest {
 	m := &Manifest{
 		Generation: most, Cluster: most, Node: math.MaxUint32, Identity: most, Salt: most,
 		Hard:  raft.HardState{Term: most, Vote: math.MaxUint32, Standing: wire.Proven, Reached: mark},
-		Floor: mark, Cut: most, Commit: most, Checkpoint: Checkpoint{mark, 1, most, math.MaxUint32}, First: math.MaxUint32,
+		Floor: mark, Cut: most, Commit: most, Checkpoint: Checkpoint{mark, 1, most, math.MaxUint32, extent{most, most}}, First: math.MaxUint32,
 	}
 	for range MaxRanges {
 		m.Missing = append(m.Missing, Range{most, most})

@@ -147,6 +147,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 // fieldsOfVersion5 are zero in the manifest of an older release.
 func (m *Manifest) fieldsOfVersion5(c *wire.Codec) {
 	c.Bool(&m.AcknowledgedUnsealed)
+	m.Checkpoint.list.Fields(c)
 }
 
 func (m *Manifest) block() []byte {

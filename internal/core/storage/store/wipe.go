@@ -18,7 +18,7 @@ var ErrSetAside = errors.New("files that were set aside may hold erased entries,
 func (s *Store) Taint(before wire.Segment) { s.reuse.tainted = before }
 
 // Wipe rids a directory, durably, of what is left of the dropped segments before one. The states that the checkpoints' files once had
-// go too, since a state holds the batches of open transactions. Nothing else may write to those files meanwhile.
+// go too, since a state holds the batches of open transactions. The checkpoint must be whole, and nothing else may write to those files meanwhile.
 func Wipe(disk Disk, before wire.Segment, current Checkpoint) error {
 	present, err := ListSegments(disk)
 	for i := 0; err == nil && i < len(present) && present[i] < before; i++ {

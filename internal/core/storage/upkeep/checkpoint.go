@@ -17,9 +17,14 @@ const hintInterval = time.Second
 // damage would wait for the next start, and by then three disks might have some.
 const renewalPauses = 30
 
+// The pieces in which checkpoints are compared have 4 KiB by default, and shrink with the simulator's sizes.
+const logPerPiece, leastPieceBytes = 32 << 10, 64
+
 type checkpoints struct {
 	writing       bool // A checkpoint or a snapshot is being written to the spare file, or room reserved there.
 	lastAt        time.Duration
+	wholeAt       time.Duration // When all of the state was last written.
+	writer        store.CheckpointWriter
 	retryAt       time.Duration
 	hintsAt       time.Duration
 	savedRemovals int // How many removed replicas the manifest's commit position covers.
@@ -35,15 +40,23 @@ func (u *Upkeep) spareFileFree() bool {
 	return !u.checkpoints.writing && !u.Store.Provisional() && u.Store.Saved().Checkpoint == u.Store.Manifest().Checkpoint
 }
 
+func (u *Upkeep) checkpointPause() time.Duration {
+	return u.config.Checkpoint * time.Duration(1+u.Store.Manifest().Checkpoint.Length>>23)
+}
+
+// needsWholeCheckpoint is true for an erasure too, since a file that has been added to still has the states before.
+func (u *Upkeep) needsWholeCheckpoint() bool {
+	return u.now-u.checkpoints.wholeAt >= renewalPauses*u.checkpointPause() || u.erasing.isDue() && !u.Store.Manifest().Checkpoint.IsWhole()
+}
+
 func (u *Upkeep) checkpointDue() bool {
 	k, current := &u.checkpoints, u.Store.Manifest().Checkpoint
 	replayed := store.Range{From: current.LogID.End, To: u.State.LogID.End}
-	pause := u.config.Checkpoint * time.Duration(1+current.Length>>23)
-	if current.Length > 0 && u.now-k.lastAt >= renewalPauses*pause {
+	if current.Length > 0 && u.needsWholeCheckpoint() {
 		return true
 	}
 	return replayed.From < replayed.To && (u.logOutgrew(current) || u.hasJustShrunkToTwo() ||
-		u.now-k.lastAt >= pause ||
+		u.now-k.lastAt >= u.checkpointPause() ||
 		u.dropper.droppable() > replayed.From.Segment() || u.missing().Overlaps(replayed))
 }
 
@@ -78,9 +91,10 @@ func (u *Upkeep) checkpoint() {
 		return
 	}
 	snapshot, current := u.State.Freeze(), u.Store.Manifest().Checkpoint
-	k.writing = true
+	mayAdd := !u.needsWholeCheckpoint() && !u.erasing.isDue() && u.Store.HasSpareRoom()
+	k.writing, k.writer.PieceBytes = true, max(u.config.CheckpointBytes/logPerPiece, leastPieceBytes)
 	store.Start(u.Jobs, store.JobCheckpoint, func(devices store.Devices) (store.Checkpoint, error) {
-		return current.WriteNext(devices.Disk, snapshot.LogID, snapshot.Encode())
+		return k.writer.Write(devices.Disk, current, mayAdd, snapshot.LogID, snapshot.Encode())
 	}, func(written store.Checkpoint, err error) {
 		if k.writing = false; !u.Store.Check(err) {
 			k.retryAt = u.now + 4*u.config.Retry
@@ -88,6 +102,9 @@ func (u *Upkeep) checkpoint() {
 		}
 		u.Board.Trace(notice.CheckpointSaved)
 		k.lastAt, k.removals = u.now, len(snapshot.Membership.Removed)
+		if written.IsWhole() {
+			k.wholeAt = u.now
+		}
 		u.Store.SetCheckpoint(written)
 	})
 }

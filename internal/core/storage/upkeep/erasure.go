@@ -44,7 +44,7 @@ func (e *erasing) advance(u *Upkeep) {
 	if e.wanted.count <= e.wiped {
 		e.wanted = collected{log.Collected, u.State.Deleted}
 	}
-	if e.wanted.count > e.wiped && u.now >= e.retryAt && e.mayWipe(u) {
+	if e.isDue() && u.now >= e.retryAt && e.mayWipe(u) {
 		e.wipe(u)
 	}
 	if leader := u.Node.Leader(); e.wiped > log.Erased && u.now >= e.tellAt && leader != 0 && !u.config.Node.IsRelay() {
@@ -53,10 +53,12 @@ func (e *erasing) advance(u *Upkeep) {
 	}
 }
 
+func (e *erasing) isDue() bool { return e.wanted.count > e.wiped }
+
 // mayWipe reports whether the segments are dropped for good, and no job is left that could write one.
 func (e *erasing) mayWipe(u *Upkeep) bool {
 	before := e.wanted.before
-	return u.Store.Saved().First >= before && u.spareFileFree() &&
+	return u.Store.Saved().First >= before && u.spareFileFree() && u.Store.Manifest().Checkpoint.IsWhole() &&
 		!slices.ContainsFunc(u.archiving.uploading, func(segment wire.Segment) bool { return segment < before }) &&
 		!slices.ContainsFunc(u.repairer.fillers, func(w *filler) bool { return w.busy && w.rest.From.Segment() < before })
 }

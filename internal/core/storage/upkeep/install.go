@@ -114,7 +114,7 @@ func (u *Upkeep) join(snapshot installed, r *receiving) {
 	}
 	u.State.Replace(snapshot.state)
 	u.Store.Join(snapshot.checkpoint, committed, shared)
-	u.checkpoints.lastAt, u.checkpoints.removals = u.now, len(u.State.Membership.Removed)
+	u.checkpoints.lastAt, u.checkpoints.wholeAt, u.checkpoints.removals = u.now, u.now, len(u.State.Membership.Removed)
 	u.dropper.dropOld()
 	u.Node.Conditions.HasGap, u.Node.Conditions.LacksUnarchived = u.HasGap(), u.LacksUnarchived()
 	u.Board.Info(notice.SnapshotInstalled, "joined the live log at %v, entry %d; about %d MB of older log to fill in",
