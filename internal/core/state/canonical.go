@@ -40,12 +40,7 @@ func (g gist) Fields(c *wire.Codec) {
 }
 
 func (f frozen[T]) encodeByName(c *wire.Codec) {
-	dirty := make(map[int]*row[T])
-	for _, cached := range f.cache {
-		if cached != nil && cached.dirty {
-			dirty[cached.slot] = cached
-		}
-	}
+	dirty := f.dirtyBySlot()
 	nameAt := func(slot int) []byte {
 		name, _ := splitRow(f.pages.row(slot))
 		return name

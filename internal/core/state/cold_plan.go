@@ -235,6 +235,9 @@ func (c ColdPlan) cellBeyondYoung(stream key) (planned *wire.Offset, head index.
 	var value encodedStream
 	if slot, inOlder, found := c.state.older.findSlot(stream); found {
 		planned, value = c.offsets.byOlderSlot.at(slot), inOlder
+		if cached := c.state.Rows().cachedInOlder(stream); cached != nil {
+			return planned, cached.Head()
+		}
 	} else if planned = c.offsets.newcomers.Get(stream.hash, stream.name); planned != nil {
 		value, _ = c.state.fetched.get(stream)
 	}

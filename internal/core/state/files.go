@@ -113,11 +113,16 @@ func (r Rows) RecipeOf(number uint64) Recipe {
 	if number == 0 || number != r.Cold.flushing {
 		return nil
 	}
-	older, rows, bytes := r.older.pages, r.older.used, int(r.Cold.fileBytes)
+	older, bytes := r.older.freeze(), int(r.Cold.fileBytes)
 	return func(*rowfile.Reader) (wire.RowFile, []byte) {
-		w := streamWriter{Writer: rowfile.NewWriter(bytes, older.bytes)}
-		for _, slot := range older.sortSlots(nil, rows) {
-			w.add(splitRow(older.row(int(slot))))
+		w := streamWriter{Writer: rowfile.NewWriter(bytes, older.size())}
+		dirty := older.dirtyBySlot()
+		for _, slot := range older.pages.sortSlots(nil, older.used) {
+			name, value := splitRow(older.pages.row(int(slot)))
+			if cached := dirty[int(slot)]; cached != nil {
+				value = wire.Marshal(nil, &cached.value)
+			}
+			w.add(name, value)
 		}
 		return w.finish(number)
 	}

@@ -61,25 +61,31 @@ func (r Rows) AgeFetched(rows int) bool {
 	return isFull
 }
 
-func (r Rows) inOlder(k key) encodedStream {
-	if r.older.used == 0 {
-		return nil
-	}
-	if _, value, found := r.older.findSlot(k); found {
-		return value
+// cachedInOlder is a row that was busy as its generation ended, for reading, or nil.
+func (r Rows) cachedInOlder(k key) *stream {
+	if entry := r.older.places.find(k); entry != nil {
+		return &entry.row.value
 	}
 	return nil
 }
 
-func (r Rows) isYoung(k key) bool {
-	if r.streams.places.find(k) != nil {
-		return true
+func (r Rows) inOlder(k key) encodedStream {
+	if r.older.used == 0 {
+		return nil
 	}
-	_, _, found := r.streams.findSlot(k)
-	return found
+	_, value, found := r.older.findSlot(k)
+	if !found {
+		return nil
+	}
+	if cached := r.cachedInOlder(k); cached != nil {
+		return wire.Marshal(nil, cached)
+	}
+	return value
 }
 
-func (r Rows) inMemory(k key) bool { return r.isYoung(k) || r.inOlder(k) != nil }
+func (r Rows) isYoung(k key) bool { return r.streams.has(k) }
+
+func (r Rows) inMemory(k key) bool { return r.isYoung(k) || r.older.used > 0 && r.older.has(k) }
 
 func (r Rows) isPinned(name string) bool {
 	if r.topics.count() == 0 {
@@ -122,6 +128,9 @@ func (r Rows) treeOf(k key) index.Tree {
 	if row := r.streams.findKey(k); row != nil {
 		return row.value.Tree
 	}
+	if cached := r.cachedInOlder(k); cached != nil {
+		return cached.Tree
+	}
 	return r.beyondYoung(k).decode().Tree
 }
 
@@ -131,6 +140,9 @@ func (r Rows) lifeOf(k key) life {
 	}
 	if _, value, found := r.streams.findSlot(k); found {
 		return encodedStream(value).life()
+	}
+	if cached := r.cachedInOlder(k); cached != nil {
+		return cached.life
 	}
 	return r.beyondYoung(k).life()
 }
@@ -161,8 +173,12 @@ func (r Rows) turn(command *wire.TurnRows) {
 	cold := &r.Cold
 	assert.That(cold.flushing == 0, "rows leave memory only once a file has them")
 	keep := func(name string) {
-		if k := keyOf(name); !r.isYoung(k) && r.inOlder(k) != nil {
-			r.streams.addEncoded(k, r.inOlder(k))
+		switch k := keyOf(name); {
+		case r.isYoung(k) || !r.older.has(k):
+		case r.cachedInOlder(k) != nil:
+			r.edit(k, "")
+		default:
+			r.streams.addEncoded(k, r.leaveOlder(k))
 		}
 	}
 	for slot := range r.topics.used {

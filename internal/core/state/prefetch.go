@@ -198,6 +198,7 @@ func (s *State) prefetchOlder(young *prefetcher[stream]) {
 		if young.slots[i] < 0 {
 			older.keys[older.count] = k
 			older.count++
+			prefetch.Line(s.older.places.home(k))
 			s.older.slots.Prefetch(k.hash)
 			s.fetched.newer.Prefetch(k.hash)
 			s.fetched.older.Prefetch(k.hash)

@@ -77,7 +77,10 @@ func (r Rows) edit(k key, user string) *stream {
 	if !created {
 		return row
 	}
-	if value := r.leaveOlder(k); value != nil {
+	if cached := r.cachedInOlder(k); cached != nil {
+		*row = *cached
+		r.surplusPointers += surplusPointers(&row.Tree)
+	} else if value := r.leaveOlder(k); value != nil {
 		r.streams.decodeValue(value, row)
 	} else {
 		row.life = r.begin(k.name, user)
@@ -92,6 +95,9 @@ func (r Rows) editQuiet(k key, user string) (slot int, value encodedStream) {
 	}
 	slot, value, found := r.streams.findSlot(k)
 	if !found {
+		if r.cachedInOlder(k) != nil {
+			return 0, nil
+		}
 		if value = r.leaveOlder(k); value == nil {
 			fresh := stream{life: r.begin(k.name, user)}
 			r.streams.codec.StartEncoding(r.scratch.row[:0])

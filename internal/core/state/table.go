@@ -63,6 +63,15 @@ func (t *table[T]) findKey(k key) *row[T] {
 	return nil
 }
 
+// has leaves the cache as it is.
+func (t *table[T]) has(k key) bool {
+	if t.places.find(k) != nil {
+		return true
+	}
+	_, _, found := t.findSlot(k)
+	return found
+}
+
 // get returns a value for reading, or nil.
 func (t *table[T]) get(name string) *T {
 	if found := t.find(name); found != nil {
@@ -221,18 +230,24 @@ func (t *table[T]) setEncoded(k key, value []byte) {
 	}
 }
 
-// drain empties the table, and returns its rows as one that has nothing cached. That must never be changed, so any thread may read its pages.
+// drain empties the table, and returns its rows as one that must never be changed or have a row loaded. So any thread may read it.
+// It keeps its cache, since to write that back would stall every replica at once for over 10 ms.
 func (t *table[T]) drain() table[T] {
-	for _, cached := range t.cache {
+	full := *t
+	*t = newTable(t.fields)
+	t.cacheRows, full.added = full.cacheRows, nil
+	return full
+}
+
+// dirtyBySlot has the cached rows whose pages are out of date.
+func (f frozen[T]) dirtyBySlot() map[int]*row[T] {
+	dirty := make(map[int]*row[T])
+	for _, cached := range f.cache {
 		if cached != nil && cached.dirty {
-			t.writeBack(cached)
+			dirty[cached.slot] = cached
 		}
 	}
-	full, empty := newTable(t.fields), newTable(t.fields)
-	full.pages, full.slots, full.used = t.pages, t.slots, t.used
-	empty.cacheRows = t.cacheRows
-	*t = empty
-	return full
+	return dirty
 }
 
 // admit puts a row with a zero value in the cache, in place of the oldest if that is full.
