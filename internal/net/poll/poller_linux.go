@@ -136,6 +136,9 @@ func (p *poller) run() {
 		}
 		if chore := p.chore.Load(); chore != nil {
 			p.round.Hurry()
+			for len(p.turns.waiting) > 0 { // A chore must not make work faster than its connections are served.
+				served += p.turns.serve(clock, (*side).serve)
+			}
 			choreAt, pacer.Period = chore.serve(), chore.period
 			served += p.serveDue()
 		}

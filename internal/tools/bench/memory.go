@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"tideline/internal/tools/bench/workload"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	clientGarbageBytes, readGarbageBytes = 3 << 10, 24 << 10
 	// renewalBytes is the garbage of one short-lived client, with its TLS handshakes.
 	renewalBytes = 200 << 10
+	// unansweredBytes is what a client keeps beside an append's entries.
+	unansweredBytes = 1536
 	// mostTouchedBytes bounds what is made ready, as does an eighth of what is free. A longer run collects now and then.
 	mostTouchedBytes = 4 << 30
 )
@@ -41,7 +45,7 @@ func (r *run) setMemoryAside(ctx context.Context) (release func()) {
 	}
 	perSecond := float64(clientGarbageBytes * r.workload.Clients())
 	for _, g := range r.workload.Producers {
-		perSecond += g.Rate / float64(g.EntriesPerAppend) * historyBytes
+		perSecond += meanRate(&g) / float64(g.EntriesPerAppend) * historyBytes
 		if g.Lifetime > 0 {
 			perSecond += float64(g.Count) / float64(g.Lifetime) * renewalBytes
 		}
@@ -51,6 +55,7 @@ func (r *run) setMemoryAside(ctx context.Context) (release func()) {
 	}
 	growth := int64(perSecond * float64(r.workload.Warmup+r.workload.Seconds) / float64(r.part.count()))
 	room := int64(baseBytes + clientBytes*r.workload.Clients()/r.part.count())
+	growth += r.backlogBytes()
 	// A collection begins when the heap is about three quarters full.
 	ready := min((room+growth)*4/3, mostTouchedBytes, max(room, availableMemory()/8))
 	touched := touch(ready)
@@ -59,6 +64,30 @@ func (r *run) setMemoryAside(ctx context.Context) (release func()) {
 		collectOnlyWhenFull(ctx, ready/8, room)
 		runtime.GC()
 	}
+}
+
+func meanRate(g *workload.Producers) float64 {
+	if g.Burst == nil {
+		return g.Rate
+	}
+	return g.Rate * (1 + (g.Burst.Times-1)*float64(g.Burst.For/g.Burst.Every))
+}
+
+// backlogBytes is what the clients hold when a fault or a burst has filled their buffers.
+func (r *run) backlogBytes() (total int64) {
+	for _, g := range r.producers {
+		if g.InFlight > 0 || g.Burst == nil && len(r.workload.Faults) == 0 {
+			continue
+		}
+		appends, each := 0.0, float64(g.EntriesPerAppend) * (g.MeanEntryBytes() + workload.EntryOverheadBytes)
+		for _, s := range g.shards {
+			for _, p := range s.producers {
+				appends += float64(p.bufferBytes) / each
+			}
+		}
+		total += int64(min(appends, g.PeakRate()/float64(g.EntriesPerAppend)) * (each*3/2 + unansweredBytes))
+	}
+	return total
 }
 
 // collectOnlyWhenFull limits the process to a little more memory than it has. It raises that to keep some room for garbage.

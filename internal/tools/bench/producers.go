@@ -26,7 +26,9 @@ type producerGroup struct {
 type producer struct {
 	name        string
 	current     *connection
-	backlog     []arrival // The appends that current has had no room for.
+	backlog     backlog // The appends that are due, and have yet to be given to current.
+	unseen      int     // How many of the last of those the shard has yet to turn to.
+	isReady     bool
 	answered    time.Duration
 	renewAt     time.Duration
 	bufferBytes int
@@ -66,21 +68,30 @@ func shardCount(spec *workload.Producers, parts int) int {
 	return min(parts*int(min(math.Ceil(load/float64(parts)), maxShards)), spec.Count)
 }
 
+// dealRanks gives each producer, the busiest first, to the shard that has the least to send.
+func dealRanks(spec *workload.Producers, shards int) [][]int {
+	ranks, loads := make([][]int, shards), make([]float64, shards)
+	for rank := range spec.Count {
+		least := slices.Index(loads, slices.Min(loads))
+		ranks[least] = append(ranks[least], rank)
+		loads[least] += workload.Zipf(spec.Zipf, rank)
+	}
+	return ranks
+}
+
 func (r *run) newProducerGroup(number int, spec *workload.Producers) *producerGroup {
 	g := &producerGroup{Producers: spec, name: fmt.Sprintf("producers %d", number)}
 	g.sizes = workload.NewWeights(len(spec.Sizes), func(i int) float64 { return spec.Sizes[i][1] })
-	total, count := workload.ZipfWeights(spec.Count, spec.Zipf).Total(), shardCount(spec, r.part.count())
-	for first := range count {
+	total := workload.ZipfWeights(spec.Count, spec.Zipf).Total()
+	for _, ranks := range dealRanks(spec, shardCount(spec, r.part.count())) {
 		s := newShard(r, g)
-		s.weights = workload.NewWeights((spec.Count-first+count-1)/count, func(i int) float64 {
-			return workload.Zipf(spec.Zipf, first+i*count) / total
-		})
+		s.weights = workload.NewWeights(len(ranks), func(i int) float64 { return workload.Zipf(spec.Zipf, ranks[i]) / total })
 		if s.quota = r.dealPrefill(spec.Share() * s.weights.Total()); !r.deal() {
 			continue
 		}
 		s.pollers = r.producerThreads.add(spec.Count)
 		s.chore = poll.NewChore(s.pollers, roundFor(spec))
-		for rank := first; rank < spec.Count; rank += count {
+		for _, rank := range ranks {
 			p := &producer{name: fmt.Sprintf("producer %d.%d", number, rank+1)}
 			p.bufferBytes = spec.BufferBytes(workload.Zipf(spec.Zipf, rank) / total)
 			s.connect(p)
@@ -123,7 +134,7 @@ func (s *shard) renew(now time.Duration) time.Duration {
 		old := p.current
 		s.connect(p)
 		s.closeIfSpent(old)
-		s.sendBacklog(p)
+		s.makeReady(p)
 	}
 	return s.renewals[0].renewAt
 }

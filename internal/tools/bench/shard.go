@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,7 @@ type shard struct {
 	weights   workload.Weights // The producers' shares of the whole group's rate.
 	quota     int64            // Its part of prefill_entries.
 	renewals  []*producer
+	ready     []*producer // Those that have appends due and may have room for them, in the order of their turns.
 	open      map[*connection]bool
 	closing   sync.WaitGroup
 	bytes     int // Of all unanswered appends.
@@ -51,6 +53,22 @@ type arrival struct {
 	seed uint64
 }
 
+// backlog is a queue of arrivals that reuses its memory.
+type backlog struct {
+	slots []arrival
+	head  int
+}
+
+func (b *backlog) items() []arrival  { return b.slots[b.head:] }
+func (b *backlog) len() int          { return len(b.slots) - b.head }
+func (b *backlog) push(next arrival) { b.slots = append(b.slots, next) }
+
+func (b *backlog) drop(count int) {
+	if b.head += count; b.head >= b.len() {
+		b.slots, b.head = slices.Delete(b.slots, 0, b.head), 0
+	}
+}
+
 // reply is an append's place to be answered. They are reused, so that a run makes no garbage.
 type reply struct {
 	post       func(audit.Answer)
@@ -62,9 +80,9 @@ type reply struct {
 }
 
 const (
-	// mostInARound keeps a shard that has fallen behind reading its answers.
-	mostInARound       = 1024
-	prefillWindowBytes = 4 << 20
+	// mostInARound keeps a shard that has fallen behind reading its answers, and mostInATurn keeps it serving its light producers.
+	mostInARound, mostInATurn = 256, 64
+	prefillWindowBytes        = 4 << 20
 )
 
 func newShard(r *run, g *producerGroup) *shard {
@@ -106,7 +124,7 @@ func (s *shard) produce(ctx context.Context) {
 		due = r.measured.From + arrivals.After(r.started-r.measured.From)
 	}
 	deadline, unopened := r.measured.Until+patience, s.group.InFlight
-	s.repeat(ctx, func() (offered int, next time.Duration, more bool) {
+	s.repeat(ctx, func() (sent int, next time.Duration, more bool) {
 		for ; unopened > 0; unopened-- {
 			for _, p := range s.producers {
 				s.offer(p, r.now())
@@ -114,15 +132,18 @@ func (s *shard) produce(ctx context.Context) {
 		}
 		s.collect()
 		now := r.now()
-		if min(due, now) >= r.measured.Until {
-			return 0, deadline - now, s.bytes > 0 && now < deadline
-		}
-		renewal := s.renew(min(now, r.measured.Until))
-		for ; due <= now && due < r.measured.Until && offered < mostInARound; offered++ {
+		for due <= now && due < r.measured.Until {
 			s.offer(s.producers[s.weights.Draw(s.random)], due)
 			due = r.measured.From + arrivals.After(due-r.measured.From)
 		}
-		return offered, min(due, renewal, r.measured.Until) - r.now(), true
+		wakeAt := deadline
+		if now < r.measured.Until {
+			wakeAt = min(due, s.renew(now), r.measured.Until)
+		}
+		if sent = s.giveTurns(); len(s.ready) > 0 {
+			wakeAt = now
+		}
+		return sent, wakeAt - r.now(), now < r.measured.Until || s.bytes+len(s.ready) > 0 && now < deadline
 	})
 }
 
@@ -141,13 +162,13 @@ func (s *shard) repeat(ctx context.Context, step poll.Step) {
 func (s *shard) stop() {
 	s.stopped = true
 	for _, p := range s.producers {
-		for _, unsent := range p.backlog {
+		for _, unsent := range p.backlog.items() {
 			s.waits.Add(score.Sample{
 				Due: unsent.due, Done: s.run.now(), Idle: p.answered,
 				Count: int64(s.group.EntriesPerAppend), Failed: true,
 			})
 		}
-		p.backlog = nil
+		p.backlog = backlog{}
 	}
 	for c := range s.open {
 		s.close(c)
@@ -159,28 +180,51 @@ func (s *shard) stop() {
 }
 
 func (s *shard) offer(p *producer, due time.Duration) {
-	now := s.run.now()
-	s.lateness.Add(score.Sample{Due: due, Done: now, Count: 1})
-	if next := (arrival{due, s.random.Uint64()}); len(p.backlog) == 0 && s.hasRoom(p, now) {
-		s.send(p, next, s.group.EntriesPerAppend, now)
-	} else {
-		p.backlog = append(p.backlog, next)
+	p.backlog.push(arrival{due, s.random.Uint64()})
+	p.unseen++
+	s.makeReady(p)
+}
+
+func (s *shard) makeReady(p *producer) {
+	if !p.isReady && p.backlog.len() > 0 {
+		p.isReady = true
+		s.ready = append(s.ready, p)
 	}
+}
+
+// giveTurns has producers send what they have due, one producer at a time, as they would if they were processes short of cores.
+// So the later a shard is, the more appends share each system call, and a light producer does not wait for a heavy one's backlog.
+func (s *shard) giveTurns() (sent int) {
+	served := 0
+	for ; served < len(s.ready) && sent < mostInARound; served++ {
+		sent += s.giveTurn(s.ready[served])
+	}
+	s.ready = slices.Delete(s.ready, 0, served)
+	return sent
+}
+
+func (s *shard) giveTurn(p *producer) (sent int) {
+	now, waiting := s.run.now(), p.backlog.items()
+	for ; sent < min(len(waiting), mostInATurn) && s.hasRoom(p, now); sent++ {
+		s.send(p, waiting[sent], s.group.EntriesPerAppend, now)
+	}
+	seen, hasRoom := sent, s.hasRoom(p, now)
+	if !hasRoom {
+		seen = len(waiting) // From here on the rest wait for the log, and not for the generator.
+	}
+	for ; len(waiting)-p.unseen < seen; p.unseen-- {
+		s.lateness.Add(score.Sample{Due: waiting[len(waiting)-p.unseen].due, Done: now, Count: 1})
+	}
+	p.backlog.drop(sent)
+	if p.isReady = false; hasRoom {
+		s.makeReady(p)
+	}
+	return sent
 }
 
 // hasRoom is false for good once patience has run out, so that a generator which is hopelessly behind still ends.
 func (s *shard) hasRoom(p *producer, now time.Duration) bool {
 	return p.current.bytes < p.bufferBytes && now < s.run.measured.Until+patience
-}
-
-func (s *shard) sendBacklog(p *producer) {
-	for ; len(p.backlog) > 0; p.backlog = p.backlog[1:] {
-		now := s.run.now()
-		if !s.hasRoom(p, now) {
-			return
-		}
-		s.send(p, p.backlog[0], s.group.EntriesPerAppend, now)
-	}
 }
 
 func (s *shard) send(p *producer, next arrival, entries int, now time.Duration) {
@@ -244,7 +288,7 @@ func (s *shard) collect() {
 			s.failures++
 		}
 		s.closeIfSpent(c)
-		s.sendBacklog(p)
+		s.makeReady(p)
 		if s.group.InFlight > 0 && answered.at < s.run.measured.Until && !s.stopped {
 			s.offer(p, answered.at)
 		}

@@ -172,14 +172,14 @@ func (w *Workload) MeanEntriesPerAppend() float64 {
 	return entries / appends
 }
 
-// BufferBytes is how much a producer with this share of its group's rate keeps unanswered: a second's worth at its peak,
-// up to the Go client's default. The rest wait their turn as mere times. As entries they would take gigabytes of fresh
+// BufferBytes is how much a producer with this share of its group's rate keeps unanswered: a second's worth, or a quarter
+// of a second's at its peak, up to the Go client's default. The rest wait their turn as mere times. As entries they would take gigabytes of fresh
 // memory in a stall, which is slow enough to prolong it.
 func (p *Producers) BufferBytes(share float64) int {
 	if p.InFlight > 0 {
 		return math.MaxInt
 	}
-	return int(min(max(p.PeakRate()*share*(p.MeanEntryBytes()+EntryOverheadBytes), 64<<10), 16<<20))
+	return int(min(max(max(p.Rate, p.PeakRate()/4)*share*(p.MeanEntryBytes()+EntryOverheadBytes), 64<<10), 16<<20))
 }
 
 // MeanEntryBytes is the average size of the group's entries.
