@@ -82,14 +82,15 @@ func (l *leader) chooseSuccessor() *progress {
 
 // succeedsBefore prefers the next in line among those that keep up, and otherwise the longer log.
 func (l *leader) succeedsBefore(p, other *progress) bool {
-	keepsUp := func(p *progress) bool {
-		lacks := l.log.bytesFrom(max(min(p.match, l.log.Commit().End), l.log.base.End)) - l.log.bytesFrom(l.log.Commit().End)
-		return l.judge.sound(l.Roster.enrol(p.id)) && lacks <= l.config.WindowBytes/8
-	}
-	if keepsUp(p) && keepsUp(other) {
+	if l.keepsUp(p) && l.keepsUp(other) {
 		return p.id.PlaceAfter(l.config.ID) < other.id.PlaceAfter(l.config.ID)
 	}
 	return p.match > other.match
+}
+
+func (l *leader) keepsUp(p *progress) bool {
+	lacks := l.log.bytesFrom(max(min(p.match, l.log.Commit().End), l.log.base.End)) - l.log.bytesFrom(l.log.Commit().End)
+	return l.judge.sound(l.Roster.enrol(p.id)) && lacks <= l.config.WindowBytes/8
 }
 
 func (l *leader) seenRoomBy(p *progress) bool { return l.Roster.enrol(p.id).peerStatus.SeesRoom }

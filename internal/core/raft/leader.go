@@ -186,6 +186,7 @@ func (l *leader) advance() {
 	}
 	l.passOnAfterDeposal()
 	l.yieldToPreferredZone()
+	l.yieldForOwnDisk()
 	l.advanceHandover()
 	if l.Accepting() {
 		l.advanceMembership()

@@ -62,9 +62,11 @@ type Conditions struct {
 	FreeFiles int64         // How many more files the disk would hold beyond Room, up to wire.ManyFiles.
 	SyncTime  time.Duration // How long the disk is taking to write and sync.
 	DiskHung  bool
-	NoReserve bool // The next segment's file is not allocated yet, so a leader seals no writes.
-	Rationed  bool // The disk takes frames only for allocated files, and is not known to be full. See early.go.
-	HasGap    bool // Some older log is missing or not yet verified.
+	// DiskBacksUp says that frames which are not yet synced have nearly filled their memory.
+	DiskBacksUp bool
+	NoReserve   bool // The next segment's file is not allocated yet, so a leader seals no writes.
+	Rationed    bool // The disk takes frames only for allocated files, and is not known to be full. See early.go.
+	HasGap      bool // Some older log is missing or not yet verified.
 	// LacksUnarchived says that the archive has no sound copy of some of that gap.
 	LacksUnarchived bool
 	Leaving         bool   // The replica is shutting down, so it should not lead.

@@ -53,3 +53,21 @@ faults = [{ at_s = 1, do = 'pause', for_s = 0.38 }]
 	result := passes(t, options(t, parse(t, stall), 0, "rack"))
 	within(t, "the share of the time for which it led", result.Replicas[result.Faults[0].Replicas[0]-1].Led, 0.98, 1.02)
 }
+
+func TestALeaderHandsOverBeforeItsSlowDiskHoldsUpWrites(t *testing.T) {
+	t.Parallel()
+	const load = `
+seconds = 1.5
+warmup_seconds = 0.8
+producers = [{ count = 20, rate = 20000, sizes = [[8000, 1]] }]
+faults = [{ at_s = 0.3, do = 'slow_disk', target = '%s', fsync_ms = 400, for_s = 1.1 }]
+`
+	result := passes(t, options(t, parse(t, fmt.Sprintf(load, "leader")), 0, "rack"))
+	within(t, "the producers' pause", result.Faults[0].ProducerPause, 0, 50)
+	result = passes(t, options(t, parse(t, fmt.Sprintf(load, "all")), 0, "rack"))
+	for _, replica := range result.Replicas {
+		if replica.Led > 0 {
+			within(t, "with every disk slow, the leader's share of the time", replica.Led, 0.95, 1.05)
+		}
+	}
+}

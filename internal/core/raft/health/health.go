@@ -56,6 +56,11 @@ type Baseline struct {
 // follower, and may wait for one sync before its own begins.
 func (b Baseline) Limit() time.Duration { return 2*(b.RoundTrip+b.Sync) + margin }
 
+// IsFarSlowerDisk reports whether a disk that takes this long is slower than a majority's by more than sharing a load explains.
+func (b Baseline) IsFarSlowerDisk(sync time.Duration) bool {
+	return sync > max(b.Limit()+diskMargin, 8*b.Sync)
+}
+
 // IsDistant reports whether the usual round trip to a replica is much longer than that to a majority.
 func (b Baseline) IsDistant(usual time.Duration) bool { return usual > 2*b.UsualRoundTrip+margin }
 

@@ -251,6 +251,9 @@ func (s *Store) Skipped() (spans []wire.Span) {
 	return spans
 }
 
+// BacksUp reports whether unsynced frames have taken most of their room.
+func (s *Store) BacksUp() bool { return s.unsynced() >= s.limits.UnsyncedBytes/4*3 }
+
 // HasRoom reports whether a frame that starts at the position should be taken on.
 func (s *Store) HasRoom(at wire.Position) bool {
 	// A frame before the prepared segments replaces one of the log's, whose file is there.
