@@ -281,11 +281,13 @@ func (r *Reader) hold(message *wire.Entries) {
 // unpack appends a message's entries to an empty list, and moves the reader past it unless it is damaged.
 func (r *Reader) unpack(entries []Entry, message *wire.Entries) []Entry {
 	err := caller.Unpack(r.skipEarly(message), func(entry caller.Entry) {
-		record := Record{Stream: entry.Stream, Key: entry.Key, Value: entry.Value, Time: time.UnixMilli(entry.Time)}
+		entries = append(entries, Entry{})
+		added := &entries[len(entries)-1] // It is filled in place, since a copy costs as much as the rest.
+		added.Index, added.Offset, added.Time = uint64(entry.Index), uint64(entry.Offset), time.UnixMilli(entry.Time)
+		added.Stream, added.Key, added.Value = entry.Stream, entry.Key, entry.Value
 		for _, header := range entry.Headers {
-			record.Headers = append(record.Headers, Header(header))
+			added.Headers = append(added.Headers, Header(header))
 		}
-		entries = append(entries, Entry{Index: uint64(entry.Index), Offset: uint64(entry.Offset), Record: record})
 	})
 	if err != nil {
 		r.damage = &Error{Detail: "a replica sent damaged entries: " + err.Error()}

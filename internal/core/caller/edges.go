@@ -26,6 +26,9 @@ func suitsAnEdge(call *Call) (*wire.ReadRequest, bool) {
 // target is the node that should have a query which names none.
 func (e *edgeChoice) target(c *Caller, call *Call) *peer {
 	source := c.reading.source.peer
+	if e.edge == nil && (source == nil || source.welcome == e.from) {
+		return source
+	}
 	request, suits := suitsAnEdge(call)
 	if !suits {
 		return source

@@ -8,6 +8,8 @@ const (
 	// A loop is busy while it handles busyCount things in each busyWindow.
 	busyWindow = 2 * time.Millisecond
 	busyCount  = 16
+	// A loop that has to wait for a core after each nap naps less often, but no less often than crowdedPeriod.
+	crowdedPeriod = 600 * time.Microsecond
 	// shortestNap is about what it costs to sleep and wake.
 	shortestNap = 30 * time.Microsecond
 )
@@ -20,6 +22,7 @@ type Pacer struct {
 	roundAt, windowAt time.Time
 	count             int
 	busy              bool
+	overslept         time.Duration // The mean of the last naps.
 }
 
 // Rest ends a round that handled this many things.
@@ -29,9 +32,11 @@ func (p *Pacer) Rest(handled int) {
 		p.busy = p.count >= busyCount*int(now.Sub(p.windowAt)/busyWindow)
 		p.windowAt, p.count = now, 0
 	}
-	if left := p.Period - now.Sub(p.roundAt); p.busy && left > shortestNap {
-		Nap(left)
+	period := max(p.Period, min(2*p.overslept, crowdedPeriod))
+	if left := period - now.Sub(p.roundAt); p.busy && left > shortestNap {
+		Doze(left)
 		now = time.Now()
+		p.overslept += (now.Sub(p.roundAt) - period - p.overslept) / 32
 	}
 	p.roundAt = now
 }

@@ -122,8 +122,8 @@ func (p *poller) run() {
 		pacer    = Pacer{Period: roundPeriod}
 		patience sched.Loop
 	)
-	for {
-		count := p.await(events[:], conns[:], choreAt)
+	patience.Run(func() (more bool) {
+		count := p.await(events[:], conns[:], choreAt, pacer.busy || patience.IsPatient())
 		began := stage.Now()
 		for i, c := range conns[:count] {
 			if conns[i] = nil; c != nil {
@@ -148,7 +148,8 @@ func (p *poller) run() {
 		}
 		patience.EndRound(began, served, p.round.hurried)
 		p.behind, p.round.hurried = false, false
-	}
+		return true
+	})
 }
 
 func (p *poller) serveDue() int {
@@ -179,7 +180,7 @@ func clock() time.Duration { return time.Since(started) }
 
 // await sleeps unless something is due, at most until a time that is not zero. An event can be for an earlier holder of
 // a descriptor, which does no harm.
-func (p *poller) await(events []unix.EpollEvent, conns []*Conn, until time.Time) int {
+func (p *poller) await(events []unix.EpollEvent, conns []*Conn, until time.Time, isBusy bool) int {
 	p.mutex.Lock()
 	timeout := 0
 	chore := p.chore.Load()
@@ -195,8 +196,7 @@ func (p *poller) await(events []unix.EpollEvent, conns []*Conn, until time.Time)
 		}
 		timeout = 0
 	}
-	count, _ := unix.EpollWait(p.epoll, events, timeout) // It fails only when a signal interrupts it.
-	count = max(count, 0)
+	count := max(p.takeEvents(events, timeout, isBusy), 0) // It fails only when a signal interrupts it.
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.asleep = false
@@ -205,6 +205,20 @@ func (p *poller) await(events []unix.EpollEvent, conns []*Conn, until time.Time)
 		prefetch.Value(conns[i])
 	}
 	return count
+}
+
+// takeEvents is epoll_wait. A busy poller keeps its processor meanwhile, as in Doze.
+func (p *poller) takeEvents(events []unix.EpollEvent, timeoutMillis int, isBusy bool) int {
+	if timeoutMillis != 0 && !(isBusy && hasSpareProcessors()) {
+		count, _ := unix.EpollWait(p.epoll, events, timeoutMillis)
+		return count
+	}
+	if timeoutMillis != 0 {
+		timeoutMillis = int(longestDoze.Milliseconds())
+	}
+	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)),
+		uintptr(timeoutMillis), 0, 0)
+	return int(count)
 }
 
 func (c *Conn) notice(events uint32) {
@@ -248,13 +262,4 @@ func transfer(name string, call uintptr, descriptor int, data []byte, flags uint
 
 func endTransmission(descriptor int, _ []byte) (int, error) {
 	return 0, os.NewSyscallError("shutdown", unix.Shutdown(descriptor, unix.SHUT_WR))
-}
-
-// Nap blocks its thread for a short time, to within some tens of microseconds, where Go's timers can be a millisecond
-// late. It may end early.
-func Nap(length time.Duration) {
-	if length > 0 {
-		span := unix.NsecToTimespec(int64(length))
-		_ = unix.Nanosleep(&span, nil)
-	}
 }

@@ -30,6 +30,9 @@ func endTransmission(int, []byte) (int, error) { return 0, errors.ErrUnsupported
 // Nap sleeps for a short time.
 func Nap(length time.Duration) { time.Sleep(length) }
 
+// Doze is Nap.
+func Doze(length time.Duration) { Nap(length) }
+
 // Direct returns the connection as it is.
 func Direct(connection net.Conn) net.Conn { return connection }
 

@@ -22,21 +22,13 @@ var isPrompt atomic.Bool
 // the rest of the package does nothing.
 func BePrompt() { isPrompt.Store(makeAllPrompt()) }
 
-// setPatient changes the calling goroutine, which has a thread to itself while it is patient.
-func setPatient(patient bool) {
-	if patient {
-		runtime.LockOSThread()
-	} else {
-		defer runtime.UnlockOSThread()
-	}
-	setThread(0, patient)
-}
-
 // Patiently does some work that no append is waiting for.
 func Patiently(work func()) {
 	if isPrompt.Load() {
-		setPatient(true)
-		defer setPatient(false)
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		setThread(0, true)
+		defer setThread(0, false)
 	}
 	work()
 }
@@ -60,45 +52,4 @@ func (p *Precedence) Set(wanted bool) {
 		addNice(niceSteps)
 	}
 	runtime.UnlockOSThread()
-}
-
-// Loop makes one goroutine patient while it is busy and nothing hurries it. A quiet one delays nobody, and would be slower to
-// wake on a thread of its own.
-type Loop struct {
-	patient, hurried bool
-	handled          int
-	reviewAt         time.Duration
-
-	total, lately usage // Its thread's, while it is patient.
-}
-
-// usage is how long a thread has run, and how long it has waited for a core.
-type usage struct{ ran, waited time.Duration }
-
-// WaitedPercent is how long a patient loop has lately waited for a core, beside the time that it has had one. Otherwise it is 0.
-func (l *Loop) WaitedPercent() int { return int(100 * l.lately.waited / max(l.lately.ran, 1)) }
-
-func (l *Loop) measure() {
-	total := threadUsage()
-	l.lately = usage{l.lately.ran*3/4 + total.ran - l.total.ran, l.lately.waited*3/4 + total.waited - l.total.waited}
-	l.total = total
-}
-
-// EndRound takes how many things a round handled, and whether an append was waiting for any.
-func (l *Loop) EndRound(now time.Duration, handled int, hurried bool) {
-	const reviewEvery, busyCount = 100 * time.Millisecond, 200
-	l.handled, l.hurried = l.handled+handled, l.hurried || hurried
-	patient := l.patient && !hurried
-	if now >= l.reviewAt {
-		if l.patient {
-			l.measure()
-		}
-		patient = l.handled >= busyCount && !l.hurried && isPrompt.Load()
-		l.handled, l.hurried, l.reviewAt = 0, false, now+reviewEvery
-	}
-	if patient != l.patient {
-		l.patient = patient
-		setPatient(patient)
-		l.total, l.lately = threadUsage(), usage{}
-	}
 }

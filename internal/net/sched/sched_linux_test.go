@@ -2,7 +2,9 @@ package sched
 
 import (
 	"runtime"
+	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -46,5 +48,23 @@ func TestOnlyThePatientGoroutineIsPatientAndOnlyMeanwhile(t *testing.T) {
 	precedence.Set(false)
 	if own := settings(); own.Policy != usual.Policy || own.Nice != usual.Nice {
 		t.Errorf("the thread is left with %+v", own)
+	}
+}
+
+func TestABusyLoopYieldsUntilAnAppendComes(t *testing.T) {
+	if BePrompt(); !isPrompt.Load() {
+		t.Skip("the process has another policy than the usual one")
+	}
+	var loop Loop
+	var nices []int32
+	loop.Run(func() bool {
+		own, _ := unix.SchedGetAttr(0, 0)
+		nices = append(nices, own.Nice)
+		loop.EndRound(time.Duration(len(nices))*time.Second, 1000, len(nices) == 2)
+		return len(nices) < 4
+	})
+	usual, patient := nices[0], min(nices[0]+patientNice, 19)
+	if !slices.Equal(nices, []int32{usual, patient, usual, patient}) {
+		t.Errorf("its rounds had the nice values %v", nices)
 	}
 }

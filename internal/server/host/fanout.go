@@ -57,7 +57,8 @@ func (f *fanoutLoop) run(ctx context.Context) {
 	var patience sched.Loop
 	var given []fencedOrders
 	var replies []replica.ToClient
-	for served := 0; ctx.Err() == nil; {
+	served := 0
+	patience.Run(func() (more bool) {
 		roundAt := stage.Now()
 		given = f.waiting.Take(given)
 		for _, orders := range given {
@@ -90,5 +91,6 @@ func (f *fanoutLoop) run(ctx context.Context) {
 			case <-ctx.Done():
 			}
 		}
-	}
+		return ctx.Err() == nil
+	})
 }

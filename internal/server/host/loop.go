@@ -102,7 +102,7 @@ func (l *loop) run(ctx context.Context) error {
 		began := stage.Now()
 		more := l.turns.try()
 		if l.turns.paced.Load() {
-			poll.Nap(turnPeriod - (stage.Now() - began))
+			poll.Doze(turnPeriod - (stage.Now() - began))
 		}
 		if more && ctx.Err() == nil {
 			continue

@@ -185,7 +185,7 @@ func (r nativeReader) Lend(ctx context.Context, visit visitor) error {
 
 func convert(got *client.Entry, entry *audit.Entry) {
 	entry.Index, entry.Stream, entry.Offset = wire.Index(got.Index), got.Stream, wire.Offset(got.Offset)
-	entry.Record = wire.Record{Time: got.Time.UnixMilli(), Key: got.Key, Value: got.Value}
+	entry.Time, entry.Key, entry.Value, entry.Headers = got.Time.UnixMilli(), got.Key, got.Value, nil
 	for _, header := range got.Headers {
 		entry.Headers = append(entry.Headers, wire.Header(header))
 	}
