@@ -163,6 +163,7 @@ func New(config Config) (*Client, error) {
 			LendsEntries:  true,
 			Witness:       true,
 			DatesRequests: true,
+			OthersDial:    processDials.areMany,
 		}, [2]uint64{rand.Uint64(), rand.Uint64()}),
 	}
 	if c.dial == nil {

@@ -33,6 +33,7 @@ type link struct {
 
 	// These are the reading side's.
 	conn       net.Conn
+	endDial    func() // Nil once the node has answered.
 	inflow     socket.Inflow
 	unreported int // Bytes that have come since the caller last heard of any.
 	// unfinishedAt is when a message was found unfinished, or was last reported as trickling. It is zero between messages.
@@ -42,7 +43,7 @@ type link struct {
 
 func (c *Client) openLink(dial caller.Dial) *link {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &link{client: c, id: dial.Link, close: cancel, duty: poll.NewDuty()}
+	l := &link{client: c, id: dial.Link, close: cancel, duty: poll.NewDuty(), endDial: processDials.begin(dial.Addr)}
 	c.sockets.Go(func() {
 		err := l.run(ctx, dial.Addr)
 		c.step(func(now time.Duration) {
@@ -137,6 +138,10 @@ func (l *link) read(conn net.Conn) (err error) {
 }
 
 func (l *link) receive(messages []wire.Message) {
+	if l.endDial != nil {
+		l.endDial()
+		l.endDial = nil
+	}
 	l.unreported = 0
 	l.unfinishedAt = time.Time{}
 	l.client.stepAndReport(func(now time.Duration) {

@@ -46,6 +46,8 @@ type Config struct {
 	// The Go client sets it, as must any driver whose requests cross a network. The simulator reverts no client, and leaves
 	// it off. It costs about four bytes a request, and has no gain to measure. See journal/L58-a-reverted-client.md.
 	DatesRequests bool
+	// OthersDial, unless it is nil, reports whether many of the driver's other clients are dialling an address: see visitAtLeisure.
+	OthersDial func(addr string) bool
 }
 
 // The defaults for a Config.

@@ -114,7 +114,7 @@ func (r *readSide) watchLag() {
 	for _, p := range []*peer{w.suspect, w.rival} {
 		if p.lagAt < w.roundAt {
 			answered = false
-			r.caller.visit(p)
+			r.caller.visitAtLeisure(p)
 		}
 	}
 	if answered {

@@ -202,3 +202,27 @@ func TestARivalThatHasBeenForgottenIsNotDialled(t *testing.T) {
 		t.Errorf("still connected to %v", r.connected())
 	}
 }
+
+func TestAReaderPutsOffAComparisonButNoRescueWhileOthersDial(t *testing.T) {
+	for seed := range uint64(20) {
+		r, othersDial := newQuietReader(seed), true
+		r.wait(2 * linger)
+		r.caller.config.OthersDial = func(string) bool { return othersDial }
+		dials, first := r.dials, r.source
+		r.replicas[first].lag = 300 * time.Millisecond
+		if r.wait(700 * time.Millisecond); r.dials > dials {
+			t.Fatalf("seed %d: it dialled %d times", seed, r.dials-dials)
+		}
+		othersDial = false
+		if r.wait(300 * time.Millisecond); r.source == first {
+			t.Fatalf("seed %d: it stayed on the slow node once the others had finished", seed)
+		}
+		r.wait(2 * linger)
+		othersDial = true
+		r.caller.Closed(r.now, r.caller.reading.source.peer.link, "it hung up")
+		r.settle()
+		if r.wait(200 * time.Millisecond); r.moves < 2 {
+			t.Fatalf("seed %d: it lost its node, and waited for the others", seed)
+		}
+	}
+}

@@ -18,15 +18,16 @@ type peer struct {
 	far   bool        // It is known to be in another zone than the client.
 	lower bool        // See wire.Layout.
 
-	link      Link
-	welcome   *wire.Welcome // The latest on this link.
-	view      *wire.Pong    // Nil until the replica has answered on this link. Nothing but a ping is sent before then.
-	asking    bool          // A ping is unanswered.
-	askedAt   time.Duration // When it was last pinged.
-	watched   bool          // It has been asked for news of the leader.
-	heardAt   time.Duration
-	usedAt    time.Duration
-	dialledAt time.Duration
+	link        Link
+	welcome     *wire.Welcome // The latest on this link.
+	view        *wire.Pong    // Nil until the replica has answered on this link. Nothing but a ping is sent before then.
+	asking      bool          // A ping is unanswered.
+	askedAt     time.Duration // When it was last pinged.
+	watched     bool          // It has been asked for news of the leader.
+	heardAt     time.Duration
+	usedAt      time.Duration
+	dialledAt   time.Duration
+	putOffUntil time.Duration // See visitAtLeisure.
 
 	trickleUntil time.Duration // A message is taken to be crossing the link slowly, in either direction: see trickle.go.
 
@@ -104,7 +105,7 @@ func (c *Caller) learn(node wire.NodeID, addr string) {
 	if !known && addr != "" {
 		fresh := &peer{addr: addr, askedAt: longAgo, demotedUntil: longAgo, avoidUntil: longAgo, writeRank: c.writeRank(addr)}
 		fresh.lagAt, fresh.slowUntil, fresh.lateUntil = longAgo, longAgo, longAgo
-		fresh.trickleUntil = longAgo
+		fresh.trickleUntil, fresh.putOffUntil = longAgo, longAgo
 		c.peers = slices.Insert(c.peers, c.random.IntN(len(c.peers)+1), fresh)
 		c.identify(fresh, node)
 	}
@@ -162,6 +163,17 @@ func (c *Caller) visit(p *peer) {
 	c.ping(p)
 }
 
+// visitAtLeisure is visit for a client that can wait, as one that only compares nodes can. When the cluster or the clients' own machine
+// is late, all of them do that at once, and their handshakes would make it later still. See journal/headroom.md.
+func (c *Caller) visitAtLeisure(p *peer) {
+	if p.link == 0 && c.now >= p.putOffUntil && c.config.OthersDial != nil && c.config.OthersDial(p.addr) {
+		p.putOffUntil = c.now + c.jittered(quickStep)
+	}
+	if p.link != 0 || c.due(p.putOffUntil) {
+		c.visit(p)
+	}
+}
+
 func (c *Caller) ping(p *peer) {
 	p.asking, p.askedAt, p.watched = true, c.now, c.writer
 	c.send(p, &wire.Ping{ID: c.newRequestID(), Watch: c.writer, Witness: c.config.Witness, Proof: c.proof})
@@ -201,9 +213,19 @@ func (c *Caller) search(step time.Duration) {
 			oldest = p
 		}
 	}
-	if oldest != nil {
+	switch {
+	case oldest == nil:
+	case c.awaitsFirstDial():
+		c.visitAtLeisure(oldest)
+	default:
 		c.visit(oldest)
 	}
+}
+
+// awaitsFirstDial reports whether this new client may only be one of a crowd that connects at once.
+func (c *Caller) awaitsFirstDial() bool {
+	first := c.peerOn(1)
+	return c.lastLink == 1 && first != nil && first.view == nil && c.now < first.dialledAt+longestStall
 }
 
 // mayDial lets the search widen slowly, since one replica that answers is nearly always enough. With more addresses than

@@ -108,7 +108,7 @@ func (r *route) betterNode(condition condition) *peer {
 	case r.peer == nil && r.hasStandby():
 		return r.standby.peer
 	case r.peer == nil:
-		r.probe(1, r.worthProbing)
+		r.probe(1, r.worthProbing, r.caller.visit)
 		return r.firstNode(r.takesWrites)
 	case r.peer.leads() && condition == slow && r.latency.overhead > slowLeaderLink && !r.window.crowded:
 		// The delay is on this client's own way to the leader, which a proxy may avoid. In an overload to ask would only add to it.
@@ -126,11 +126,11 @@ func (r *route) betterNode(condition condition) *peer {
 
 // fasterNode compares this client's own latency with what other nodes report.
 func (r *route) fasterNode(condition condition) *peer {
-	isCandidate := r.worthProbing
+	isCandidate, visit := r.worthProbing, r.caller.visit
 	if condition == slow || condition == queued {
-		isCandidate = r.worthComparing
+		isCandidate, visit = r.worthComparing, r.caller.visitAtLeisure
 	}
-	answered := r.probe(r.candidateCount(condition), isCandidate)
+	answered := r.probe(r.candidateCount(condition), isCandidate, visit)
 	own, overhead := r.latency.total, r.latency.overhead
 	if condition != slow {
 		waited := r.now - max(r.progressAt, r.takenAt)
@@ -246,7 +246,7 @@ func (r *route) preferredNode() *peer {
 }
 
 // probe asks the first few other nodes how fast they are, and reports whether they have all said.
-func (r *route) probe(count int, isCandidate func(*peer) bool) (answered bool) {
+func (r *route) probe(count int, isCandidate func(*peer) bool, visit func(*peer)) (answered bool) {
 	answered = true
 	var previous *peer
 	for range count {
@@ -257,7 +257,7 @@ func (r *route) probe(count int, isCandidate func(*peer) bool) (answered bool) {
 			break
 		}
 		if !r.hasFreshView(p) {
-			r.caller.visit(p)
+			visit(p)
 			answered = false
 		}
 		previous = p

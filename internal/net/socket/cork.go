@@ -4,12 +4,14 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // Cork is a connection to put beneath TLS, which writes each record of 16 KiB by itself. Each write is a system call, and
 // wakes the other end, so [WriteCorked] joins them.
 type Cork struct {
 	net.Conn
+	handshake atomic.Pointer[handshake] // Nil unless one is under way.
 
 	mutex  sync.Mutex // Held through each write, since TLS may write an alert while it reads.
 	corked *Buffer
@@ -17,6 +19,7 @@ type Cork struct {
 
 // Write implements net.Conn.
 func (c *Cork) Write(data []byte) (int, error) {
+	c.handshake.Load().pause()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.corked == nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"time"
 
 	"tideline/internal/core/wire"
 )
@@ -24,6 +25,9 @@ func DialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
+// promptDial is how long a dial counts as the work of its handshake.
+const promptDial = 5 * time.Millisecond
+
 // Over adds TLS and a login to a dialer. The password leaves only once the replica has proved itself.
 func (c Credentials) Over(dial Dialer) Dialer {
 	if c.TLS == nil {
@@ -37,7 +41,12 @@ func (c Credentials) Over(dial Dialer) Dialer {
 				return nil, fmt.Errorf("getting a token: %w", err)
 			}
 		}
+		turn := &handshake{line: &dialling, ctx: ctx}
+		turn.resume() // Before the dial, since a node has few places for those that have yet to log in.
+		defer turn.pause()
+		distant := time.AfterFunc(promptDial, turn.pause)
 		connection, err := dial(ctx, address)
+		distant.Stop()
 		if err != nil {
 			return nil, err
 		}
@@ -47,7 +56,7 @@ func (c Credentials) Over(dial Dialer) Dialer {
 		}
 		settings.DynamicRecordSizingDisabled = true // A message is of no use until all of it has arrived.
 		secured := tls.Client(&Cork{Conn: connection}, settings)
-		if err = secured.HandshakeContext(ctx); err == nil && *login != (wire.Login{}) {
+		if err = turn.run(secured); err == nil && *login != (wire.Login{}) {
 			err = Write(secured, login)
 		}
 		if err != nil {

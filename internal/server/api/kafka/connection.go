@@ -75,7 +75,11 @@ type connection struct {
 func (d *door) admit(client net.Conn) {
 	reader := socket.NewReader(client, nil) // A login is too short to need an allowance.
 	login := &login{ctx: gate.Context(client), keyring: d.keyring, reader: reader, client: client}
-	user, err := login.run()
+	var user *security.User
+	err := socket.AcceptHandshake(login.ctx, client)
+	if err == nil {
+		user, err = login.run()
+	}
 	if err == nil {
 		if err = gate.AdmitUser(client, user.Name); err != nil {
 			_ = login.finish() // A hang-up before that answer would look like a wrong password.

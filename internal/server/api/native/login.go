@@ -44,6 +44,9 @@ func identify(connection net.Conn, reader *socket.Reader, keyring *security.Keyr
 	if keyring == nil {
 		return security.Anyone, nil
 	}
+	if err := socket.AcceptHandshake(gate.Context(connection), connection); err != nil {
+		return nil, err
+	}
 	length, err := reader.Length()
 	if err != nil {
 		return nil, err
