@@ -79,7 +79,7 @@ func (r *run) backlogBytes() (total int64) {
 		if g.InFlight > 0 || g.Burst == nil && len(r.workload.Faults) == 0 {
 			continue
 		}
-		appends, each := 0.0, float64(g.EntriesPerAppend) * (g.MeanEntryBytes() + workload.EntryOverheadBytes)
+		appends, each := 0.0, float64(g.EntriesPerAppend)*(g.MeanEntryBytes()+workload.EntryOverheadBytes)
 		for _, s := range g.shards {
 			for _, p := range s.producers {
 				appends += float64(p.bufferBytes) / each
