@@ -1312,7 +1312,7 @@ In rescue story 2000354, with no archive, the second rescue had only an empty su
 after damage in this rescue's own report, but not after damage in an earlier one's. It now also excuses just those predecessors that such an earlier report lacked.
 
 In story 2006063 a survivor of a fork filled a hole in the archive, beyond which the rescue then saw the other side. It refused the archive, kept nothing, and said so. The oracle wanted every upload to be in the kept log.
-Where nothing is kept and the archive is refused, it now wants them to be in the archive's own log.
+Where the archive is refused as another log, it now wants those beyond what is kept to be in the archive's own. Story 2011724 is alike.
 
 ## Retention's checks are exact
 

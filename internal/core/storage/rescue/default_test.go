@@ -29,6 +29,7 @@ func TestStoriesUnderTheDefault(t *testing.T) {
 		2000867, // The archive has a frame beyond a segment that it rejects.
 		2002347, // Only links tie a survivor to the archive.
 		2008546, // A block list rots beneath a page of hashes that is absent.
+		2010482, // A survivor with no checkpoint has forked just before a hole in the archive.
 	)
 }
 

@@ -170,11 +170,34 @@ func (s *shelf) segmentToArchive(salvage *Salvage, survivors []survivor, segment
 			return nil, false, err
 		}
 	}
+	if fits, err := s.fitsItsNeighbours(log, frames); !fits {
+		return nil, false, err
+	}
 	// An upload that was cut short has left its block list, which goes first.
 	if list := store.HashesName(log.History, hashtree.Above(segment, 0)); !isShown && s.has(list) {
 		isShown, err = s.hashesTo(list, hash)
 	}
 	return frames, isShown, err
+}
+
+// fitsItsNeighbours is false if a segment's frames are not linked to a whole object beside them, as after a fork within a term.
+func (s *shelf) fitsItsNeighbours(log *state.State, frames []wire.Frame) (bool, error) {
+	first, last := frames[0], frames[len(frames)-1]
+	for _, neighbour := range []wire.Segment{first.Start().Segment() - 1, last.End().Segment()} {
+		if !s.hasSegment(neighbour) {
+			continue
+		}
+		theirs, err := s.readSegment(neighbour, log.GivenUp, func(wire.Frame) bool { return true })
+		if err != nil && !errors.Is(err, store.ErrDamaged) {
+			return false, err
+		}
+		for _, frame := range theirs {
+			if frame.End() == first.Start() && !first.Follows(frame.Tip()) || frame.Start() == last.End() && !frame.Follows(last.Tip()) {
+				return false, nil
+			}
+		}
+	}
+	return true, nil
 }
 
 // survivorDisks is an index.Source.

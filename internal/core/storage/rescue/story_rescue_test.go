@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -210,12 +211,16 @@ func (w *world) salvage(r *attempt) {
 				before = append(before, name)
 			}
 		}
-		// Filling a hole can be what shows that the archive is of another side. The upload must then be that side's own.
-		if truth := w.committed.log(); len(r.kept) == 0 && slices.ContainsFunc(r.report.Damage, refusesTheArchive) {
-			w.judgeUploads(r.archive, before, truth, mayDiffer)
-		} else {
-			w.judgeUploads(r.archive, before, r.kept, mayDiffer)
+		// Filling a hole can be what shows that the archive is of another side. Beyond what is kept, an upload must then be that side's own.
+		for _, name := range r.archive.Names() {
+			segment, isSegment := store.ParseSegmentName(path.Base(name))
+			isOtherLog := slices.ContainsFunc(r.report.Damage, func(damage string) bool { return strings.Contains(damage, "holds another log") })
+			if isSegment && isOtherLog && segment.Start() >= log.LogID.End && !slices.Contains(before, name) {
+				w.judgeObject(r.archive, name, w.committed.log(), mayDiffer)
+				before = append(before, name)
+			}
 		}
+		w.judgeUploads(r.archive, before, r.kept, mayDiffer)
 	}
 }
 
