@@ -17,6 +17,10 @@ The plan ([frame-format](frame-format.md#thinning-and-erasure)) had packs for co
 
 That last cost is the design's limit: it suits a live log of terabytes, and not one of petabytes. For space it does not matter, since a collection runs only when it frees more than it copies.
 
+**Rewriting only the segments that hold the erased entries** was looked at again, and not built. The index says where an entry was saved, but not where else its bytes are: in a refused retry within a later bundle,
+in an abandoned pass's packs, in a transaction's staged batches, or in the tail of a reused file. So even ending the cut after the last erased entry would leave some. Finding them takes a read of the whole log
+and a rewrite of every segment with any dead byte, which is the first row above. A cheap erasure needs a key for each stream, so that destroying the key is enough, and that would cost every read its decryption.
+
 ## Smaller decisions
 
 | question | chosen | not chosen |
@@ -66,6 +70,15 @@ The aim was under a quarter more. A collection missed that in one run of the two
 - It begins again when its follower restarts, and its packs so far are garbage until the next.
 - It does not pass a part of the log that was given up. A lost directory of a pack is not rebuilt, as a lost index block is.
 
+## Larger trials
+
+On five real replicas that shared four busy cores:
+
+| trial | result |
+| --- | --- |
+| 10 million records of 2.5 million keys, and a killed leader | 4.3 million were left after 39 s, with every key's last value. The cleaner's table holds a million keys. |
+| An erasure with the archive in SeaweedFS, which is killed meanwhile | No object had an erased byte, and a restore kept every index. |
+
 ## Real tools
 
 Each ran against five replicas while the leader and a worker were killed. `make clients` runs the first two, and `make ecosystem` the next two.
@@ -79,3 +92,5 @@ Each ran against five replicas while the leader and a worker were killed. `make 
 | Karapace, once and by hand | 20 Avro schemas kept their IDs. Its Protobuf library could not be built, and was left unloaded. | not run |
 
 The tests shorten four of the tools' timers. With `-stock-timers` the first three passed once, in 100 to 140 s each.
+
+No schema registry is in `make ecosystem`. Neither Karapace's Protobuf library nor Apicurio's Kafka storage could be installed where this was written.

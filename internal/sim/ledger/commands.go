@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
@@ -146,8 +147,10 @@ func (l *Ledger) apply(frame *sealed) {
 			l.checkArchive(command.Before)
 		case *wire.ArchivedSegment:
 			l.checkArchive(command.Segment + 1)
+		case *wire.Scrub:
+			l.archivedStates = slices.Compact(append(l.archivedStates, command.State.End))
 		case *wire.Deleted:
-			l.deleted, l.deletions = max(l.deleted, command.Before), append(l.deletions, deletion{command.Before, frame.Start().Segment()})
+			l.noteDeletion(command.Before, frame)
 			l.expired = max(l.expired, command.Before)
 			wasAsked := l.rules.DeleteOld || l.rules.ArchiveBytes > 0
 			if !wasAsked || frame.voters&l.rules.Keepers != 0 || command.Before > l.DeletableBefore(frame.Start()) {
@@ -198,6 +201,15 @@ func (l *Ledger) DeletableBefore(end wire.Position) wire.Segment {
 
 // deletion is a command that deleted the segments before one, and the segment that it is in.
 type deletion struct{ before, in wire.Segment }
+
+// noteDeletion requires that a restore could start beyond the deleted segments, from a state whose own segment is archived.
+func (l *Ledger) noteDeletion(before wire.Segment, frame *sealed) {
+	isStart := func(end wire.Position) bool { return before.Start() <= end && end <= l.archived.Start() }
+	if l.rules.Archive != nil && before > l.deleted && !slices.ContainsFunc(l.archivedStates, isStart) {
+		l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d, which a restore would replay", frame.LogID(), before)
+	}
+	l.deleted, l.deletions = max(l.deleted, before), append(l.deletions, deletion{before, frame.Start().Segment()})
+}
 
 // DeletedInArchive is the segment before which the archived part of the log has given everything up.
 func (l *Ledger) DeletedInArchive() (before wire.Segment) {

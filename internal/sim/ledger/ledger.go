@@ -41,11 +41,12 @@ type Rules struct {
 
 // Ledger watches one cluster.
 type Ledger struct {
-	deletions []deletion
-	Cleaning  Cleaning
-	Clients   Clients
-	Copies    Copies
-	Knowledge Knowledge
+	deletions      []deletion
+	archivedStates []wire.Position // Where each ends.
+	Cleaning       Cleaning
+	Clients        Clients
+	Copies         Copies
+	Knowledge      Knowledge
 
 	// Impaired are the disks that a fault has wiped, rolled back or damaged, and that have not yet been made whole.
 	Impaired   place.Set
