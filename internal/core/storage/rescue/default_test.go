@@ -30,6 +30,7 @@ func TestStoriesUnderTheDefault(t *testing.T) {
 		2002347, // Only links tie a survivor to the archive.
 		2008546, // A block list rots beneath a page of hashes that is absent.
 		2010482, // A survivor with no checkpoint has forked just before a hole in the archive.
+		2013551, // Only the second survivor has seen the seed that names a predecessor.
 	)
 }
 

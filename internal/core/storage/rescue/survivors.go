@@ -95,6 +95,13 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 		shelf.findUnplaced(best)
 		best.anchored = shelf.anchoredReplicas(wreck.Cluster)
 	}
+	for _, from := range survivors { // One that joined by a replay never saw the seed, and its state may be the one that was taken.
+		saved, trouble := checkpointed(from.Survey)
+		if trouble != nil {
+			return nil, trouble
+		}
+		best.State.Predecessors = slices.Concat(best.State.Predecessors, saved.Predecessors)
+	}
 	best.findPredecessors(wreck.Archive)
 	if log := best.State; wreck.Archive == nil && log.Archived > log.Deleted {
 		best.damaged("segments %d to %d were archived, and the config has no [archive]", log.Deleted, log.Archived-1)
