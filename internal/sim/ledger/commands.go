@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+
 	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
@@ -147,6 +148,9 @@ func (l *Ledger) apply(frame *sealed) {
 			l.checkArchive(command.Before)
 		case *wire.ArchivedSegment:
 			l.checkArchive(command.Segment + 1)
+			for len(l.archivedAt) <= int(command.Segment) {
+				l.archivedAt = append(l.archivedAt, frame.End())
+			}
 		case *wire.Scrub:
 			l.archivedStates = slices.Compact(append(l.archivedStates, command.State.End))
 		case *wire.Deleted:
@@ -202,9 +206,12 @@ func (l *Ledger) DeletableBefore(end wire.Position) wire.Segment {
 // deletion is a command that deleted the segments before one, and the segment that it is in.
 type deletion struct{ before, in wire.Segment }
 
-// noteDeletion requires that a restore could start beyond the deleted segments, from a state whose own segment is archived.
+// noteDeletion requires that a restore could start beyond the deleted segments, from a state that lists them as archived,
+// and whose own segment is.
 func (l *Ledger) noteDeletion(before wire.Segment, frame *sealed) {
-	isStart := func(end wire.Position) bool { return before.Start() <= end && end <= l.archived.Start() }
+	isStart := func(end wire.Position) bool {
+		return int(before) <= len(l.archivedAt) && l.archivedAt[before-1] <= end && end <= l.archived.Start()
+	}
 	if l.rules.Archive != nil && before > l.deleted && !slices.ContainsFunc(l.archivedStates, isStart) {
 		l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d, which a restore would replay", frame.LogID(), before)
 	}

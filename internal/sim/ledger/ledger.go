@@ -43,6 +43,7 @@ type Rules struct {
 type Ledger struct {
 	deletions      []deletion
 	archivedStates []wire.Position // Where each ends.
+	archivedAt     []wire.Position // By segment, the end of the frame that records its upload.
 	Cleaning       Cleaning
 	Clients        Clients
 	Copies         Copies
