@@ -170,12 +170,12 @@ func (s *shelf) segmentToArchive(salvage *Salvage, survivors []survivor, segment
 			return nil, false, err
 		}
 	}
-	if fits, err := s.fitsItsNeighbours(log, frames); !fits {
-		return nil, false, err
-	}
 	// An upload that was cut short has left its block list, which goes first.
 	if list := store.HashesName(log.History, hashtree.Above(segment, 0)); !isShown && s.has(list) {
 		isShown, err = s.hashesTo(list, hash)
+	}
+	if isShown && err == nil {
+		isShown, err = s.fitsItsNeighbours(log, frames)
 	}
 	return frames, isShown, err
 }
