@@ -223,7 +223,7 @@ func (c *Cleaning) collect(pack *wire.Pack, sofar *pass, frame *sealed) {
 			}
 		}
 	}
-	l.deleted, l.deletions = max(l.deleted, pack.Began.Segment()), append(l.deletions, deletion{pack.Began.Segment(), frame.Start().Segment()})
+	l.noteDeletion(pack.Began.Segment(), frame)
 }
 
 // IsErased reports whether the log up to a position has erased any entry of a batch.
