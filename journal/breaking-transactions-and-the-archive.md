@@ -36,3 +36,8 @@ It shed 24,000 writes, and every promise held, as in `renumbering` and `gateways
 In the run on 81072b89, `mix-default` (seed 935842) failed a replica's flushes, and ext4 logged that it could not write its superblock. The power cut that followed lost or tore six blocks,
 and the kernel then refused the mount for that block's checksum. The round ended after 108 faults with the replica down, so its follower (P29) and `verify` (P32) failed. The history showed nothing else.
 The check was not changed or run again. It should run `e2fsck` when a mount fails, as a boot does.
+
+## A committed transaction was called fenced
+
+Found by `--kafka` seed 760340. A producer asked to commit once. Its node's append timed out, and was saved. Another producer then took the ID and ended transactions of its own, so when the node asked again the log
+had forgotten the outcome, and the node answered `PRODUCER_FENCED`. It now answers that the outcome is unknown, as it does for a batch whose earlier try is in doubt. A client that then retries knows that it has.

@@ -61,3 +61,6 @@ The tie by links was first made for any survivor. Two tests require the operator
 
 The next 6,100 stories had two failures. In 2006063 the oracle was wrong. In 2008546 a page of hashes had never been uploaded, and one block list beneath it rotted. The page could not be rebuilt, so 64 sound segments
 were unreadable, and were given up. A rebuild trusted any list that was there. It now also tries the hashes of the segments themselves.
+
+The next 5,300 had three. In 2010482 a survivor of a fork within one term, with no checkpoint, filled a hole in the archive with its own side's segment. That now needs links to the objects beside it.
+In 2013551 the state that was taken was of a replica that had never seen the seed, so a predecessor was forgotten. All survivors' are now merged. In 2011724 the oracle was wrong.

@@ -40,13 +40,13 @@ func (c *Conn) mayRepeat(x *exchange, result *wire.Result, tries int) bool {
 	return (result.Code == wire.Unknown || result.Code == wire.NotLeader) && tries < maxTries && c.now-x.arrivedAt < resubmitFor
 }
 
-// stepTxn sends a request that does no harm if it is repeated.
-func (c *Conn) stepTxn(x *exchange, request wire.TxnRequest, tries int, then func(*wire.Result)) {
+// stepTxn sends a request that does no harm if it is repeated. It gives the last result, and whether an earlier try may have taken effect.
+func (c *Conn) stepTxn(x *exchange, request wire.TxnRequest, tries int, then func(result *wire.Result, inDoubt bool)) {
 	c.write(x, new(request), func(result *wire.Result) {
-		if c.mayRepeat(x, result, tries) {
-			c.stepTxn(x, request, tries+1, then)
+		if isUnknown := result.Code == wire.Unknown; c.mayRepeat(x, result, tries) {
+			c.stepTxn(x, request, tries+1, func(last *wire.Result, inDoubt bool) { then(last, inDoubt || isUnknown) })
 		} else {
-			then(result)
+			then(result, false)
 		}
 	})
 }
@@ -72,7 +72,7 @@ func (c *Conn) initTxn(x *exchange, request *kmsg.InitProducerIDRequest) {
 // extendTxn is for producers that keep one epoch for many transactions.
 func (c *Conn) extendTxn(x *exchange, name string, producer wire.TxnProducer, streams []string, then func(protocol.Code, *wire.Result)) {
 	request := wire.TxnRequest{Action: wire.ExtendTxn, TxnRef: wire.TxnRef{Name: name, Producer: producer}, Streams: streams}
-	c.stepTxn(x, request, 1, func(result *wire.Result) {
+	c.stepTxn(x, request, 1, func(result *wire.Result, _ bool) {
 		if result.Code == wire.OK {
 			c.txns.note(name, uint64(result.Sequence), -1)
 		}

@@ -39,6 +39,7 @@ type ending struct {
 	tries int
 
 	isDecided bool // The log has said that the transaction commits, in pieces.
+	inDoubt   bool // One of this node's own tries may have committed it.
 }
 
 func (c *Conn) endTxn(x *exchange, request *kmsg.EndTxnRequest) {
@@ -76,6 +77,7 @@ func (e *ending) publish() {
 
 // published lets no refusal speak for earlier tries: the client is told only what the transaction's row then says.
 func (e *ending) published(result *wire.Result) {
+	e.inDoubt = e.inDoubt || result.Code == wire.Unknown
 	switch result.Code {
 	case wire.OK:
 		next := e.txn.Producer.Next()
@@ -89,17 +91,21 @@ func (e *ending) published(result *wire.Result) {
 
 func (e *ending) ask(action wire.TxnAction) {
 	const mostPublications = 3
-	e.stepTxn(e.x, wire.TxnRequest{Action: action, TxnRef: e.txn}, 1, func(result *wire.Result) {
-		switch {
+	e.stepTxn(e.x, wire.TxnRequest{Action: action, TxnRef: e.txn}, 1, func(result *wire.Result, inDoubt bool) {
+		e.inDoubt = e.inDoubt || inDoubt
+		switch hasMovedOn := result.Code == wire.StaleEpoch || result.Code == wire.NotIssued || result.Code == wire.NoTxn; {
 		case result.Code == wire.Busy && result.Offset == wire.AwaitsPieces:
 			e.isDecided = e.isDecided || result.Index != 0
 			if waited := e.now - e.x.arrivedAt; waited < patience/2 { // Then the client is told to ask again.
 				e.pause(e.x, max(waited/16, time.Millisecond), func() { e.ask(action) })
 				return
 			}
-		case e.isDecided && (result.Code == wire.StaleEpoch || result.Code == wire.NotIssued || result.Code == wire.NoTxn):
+		case e.isDecided && hasMovedOn:
 			// The ID has moved on since the last look, which it can only do after the last piece.
 			result = &wire.Result{Index: wire.Index(e.txn.Producer.ID), Offset: wire.Offset(e.txn.Producer.Epoch)}
+		case e.inDoubt && hasMovedOn && action != wire.AbortTxn:
+			// The row may have forgotten the outcome, and a client that asked only once would take a refusal for an abort.
+			result = &wire.Result{Code: wire.Unknown}
 		case result.Code == wire.NoTopic && action == wire.CommitTxn:
 			e.ask(wire.FailTxn)
 			return
