@@ -62,6 +62,9 @@ func (c credentials) read(password, token string) (loaded socket.Credentials, er
 	} else if token != "" {
 		loaded.Token = func(context.Context) (string, error) { return token, nil }
 	}
+	if loaded.Token != nil && c.user != "" {
+		return loaded, usageErrorf("both a user and a token are given: choose one with --user or --token-file, or unset TIDELINE_USER and its password")
+	}
 	if c.passwordFile != "" {
 		if loaded.Password, err = readSecret(c.passwordFile, "password"); err != nil {
 			return loaded, err

@@ -36,7 +36,7 @@ func checkUsers(w *world, n *node, before *wire.Status, effects *replica.Effects
 func expectLatestUsers(w *world, nodes place.Set) {
 	isBehind := func(n *node) bool { return n.users.Version != w.ledger.Users.AsOf(w.now()).LogID || !n.users.IsCurrent }
 	behind := func() place.Set { return w.those(nodes&^w.ledger.Removed(), isBehind) }
-	if w.plan.Admins && !w.runUntil(w.now()+patience, func() bool { return behind() == 0 || w.ledger.Forked() }) {
+	if w.plan.Admins && !w.plan.ByOutcome && !w.runUntil(w.now()+patience, func() bool { return behind() == 0 || w.ledger.Forked() }) {
 		failure.Raise(failure.UsersHold, "{%v} do not have the latest users", behind())
 	}
 }

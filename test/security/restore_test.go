@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"tideline/client"
+	"tideline/internal/core/storage/rescue"
 	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local/localtest"
 )
@@ -38,4 +40,27 @@ func TestARestoreKeepsUnsignedObjectsOnlyOnTheOperatorsWord(t *testing.T) {
 	if out := succeed(t, nil, restore("unsigned.seed", "--trust-unsigned")...); !strings.HasPrefix(out, kept) {
 		t.Errorf("with signatures it said\n%s\nand without them\n%s", kept, out)
 	}
+}
+
+func TestARestoredClusterHasTheUsers(t *testing.T) {
+	c := startCluster(t, func(settings *config.Config) { settings.SegmentMB = 1 })
+	c.user("remove", "bob")
+	for alice, count := c.as("alice", ""), 0; count < 4; count++ {
+		localtest.Get(alice.Append(c.ctx, client.Record{Stream: "a.x", Value: make([]byte, 900_000)}))(t)
+	}
+	c.eventually("a segment is archived", func() bool { return localtest.Get(c.Node(1).Status(c.ctx))(t).Archived > 0 })
+	c.Kill()
+	path := filepath.Join(c.dir, "restored.seed")
+	succeed(t, nil, "restore", "--config", c.Node(1).ConfigPath, "--seed", path)
+	seed := localtest.Get(rescue.DecodeSeed(localtest.Get(os.ReadFile(path))(t)))(t)
+	for _, node := range c.Nodes() {
+		localtest.Must(t, node.Wipe())
+		node.Config.Cluster, node.Config.Security.Forebears = seed.Cluster, []wire.ClusterID{seed.Dead}
+		localtest.Must(t, node.Config.Save(node.ConfigPath))
+		succeed(t, nil, "certify", "--config", node.ConfigPath)
+		succeed(t, nil, "found", "--config", node.ConfigPath, "--seed", path)
+	}
+	localtest.Must(t, c.Start())
+	c.expect("her append", errorOf(c.as("alice", "").Append(c.ctx, record("a.1", "v"))), nil)
+	c.expect("his login", errorOf(c.as("bob", "").End(c.ctx)), client.ErrUnauthenticated)
 }

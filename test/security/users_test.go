@@ -155,3 +155,22 @@ func TestAKeyIsCalledRevokedOnlyOnceEveryNodeHasSavedItsRemoval(t *testing.T) {
 	localtest.Must(t, c.Node(4).Start())
 	c.eventually("it is revoked", says("is revoked", "panic"))
 }
+
+func TestAUserIsRemovedThoughDisksAreFull(t *testing.T) {
+	c := startCluster(t)
+	full, alice, large := c.Node(c.leader().ID()%3+1), c.as("alice", ""), record("a.1", strings.Repeat("v", 500_000))
+	localtest.Must(t, full.FillDisk(true))
+	c.eventually("a follower has stopped copying", func() bool {
+		receipt, status := localtest.Get(alice.Append(c.ctx, large))(t), localtest.Get(full.Status(c.ctx))(t)
+		return status.DiskFull && uint64(status.Entries)+10 < receipt.Index
+	})
+	c.user("remove", "bob")
+	c.eventually("it turns him away all the same", func() bool { return c.appendsAt(full, "bob") == wire.Unauthenticated })
+
+	for _, node := range c.Nodes() {
+		localtest.Must(t, node.FillDisk(true))
+	}
+	c.eventually("the log is full", func() bool { return errors.Is(errorOf(alice.Append(c.ctx, large)), client.ErrDiskFull) })
+	c.user("remove", "alice")
+	c.expect("her return", errorOf(c.as("alice", "").End(c.ctx)), client.ErrUnauthenticated)
+}

@@ -109,7 +109,7 @@ func (l *lab) runOnce(ctx context.Context, p probe, area string, seed int) (run,
 
 // withKafka reports whether only plans with Kafka's clients reach the area.
 func withKafka(area string) bool {
-	return area == "kafka" || area == "cursors" || area == "transactions"
+	return area == "kafka" || area == "cursors" || area == "transactions" || area == "users"
 }
 
 // run gives each seed a process of its own, so that a bug which loops for ever harms nothing else.

@@ -15,9 +15,12 @@ type Pool struct {
 }
 
 // Places is a pool of connections or the like, of which a user needs a few to work at all. Each of so many users is sure of
-// its floor, unless that would take over half of the pool.
+// its floor, unless that would take over half of the pool, or the quota says that one user may have it all.
 func Places(size, quota, users int) Pool {
 	const highestFloor, leastPart, usualPart, leastUsers = 8, 32, 8, 64
+	if quota >= size {
+		users = 0
+	}
 	floor := max(min(size/leastPart/leastUsers, size/usualPart/max(users, 1), highestFloor), 1)
 	return Pool{Size: size, Quota: quota, Floor: floor, Kept: max(size/leastPart, min(floor*users, size/2))}
 }
