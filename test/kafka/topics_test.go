@@ -242,7 +242,7 @@ func TestALaggingReplicaNeverSaysOutOfRange(t *testing.T) {
 			last = localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "s", Value: make([]byte, 100_000)}))(t)
 		}
 		request := fetchFrom("s", int64(last.Offset))
-		// After 1.5 s the watchdog resets a frozen replica's connections. That is a hang-up, here as when receiving.
+		// After 0.7 s the watchdog resets a frozen replica's connections. That is a hang-up, here as when receiving.
 		_, err := consumer.Write(encode(request))
 		localtest.Must(t, follower.Resume())
 		if errors.Is(err, syscall.ECONNRESET) {

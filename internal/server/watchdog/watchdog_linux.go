@@ -17,9 +17,10 @@ import (
 
 const (
 	heartbeatEvery = 100 * time.Millisecond
-	// frozenAfterBeats heartbeats must be missed in a row. A false alarm costs every client a reconnection, just when the
+	// frozenAfterBeats heartbeats must be missed in a row. By then a leader has been replaced.
+	// A false alarm costs every client a reconnection, just when the
 	// replica is overloaded. They are counted instead of timed, so a machine that was paused as a whole raises none.
-	frozenAfterBeats = 15
+	frozenAfterBeats = 7
 	// lateAfterBeats missed heartbeats leave new connections in the kernel's backlog. If the replica proves to be frozen they
 	// can then be forwarded, while those that it has been handed can only be reset.
 	lateAfterBeats = 2
