@@ -119,12 +119,16 @@ func (p *poller) run() {
 		events   [roundEvents]unix.EpollEvent
 		conns    [roundEvents]*Conn
 		choreAt  time.Time
+		levelAt  time.Duration // When it last began a round with nothing left from the one before.
 		pacer    = Pacer{Period: roundPeriod}
 		patience sched.Loop
 	)
 	patience.Run(func() (more bool) {
 		count := p.await(events[:], conns[:], choreAt, pacer.busy || patience.IsPatient())
 		began := stage.Now()
+		if len(p.turns.waiting) == 0 {
+			levelAt = began
+		}
 		for i, c := range conns[:count] {
 			if conns[i] = nil; c != nil {
 				c.notice(events[i].Events)
@@ -146,7 +150,7 @@ func (p *poller) run() {
 		if count < roundEvents && !p.behind {
 			pacer.Rest(served)
 		}
-		patience.EndRound(began, served, p.round.hurried)
+		patience.EndRound(began, served, p.round.hurried || stage.Now()-levelAt > sched.LongestYield)
 		p.behind, p.round.hurried = false, false
 		return true
 	})

@@ -53,14 +53,13 @@ func (l *Loop) runWhilePatient(round func() bool) (more bool) {
 	for more = true; more && l.patient; {
 		more = round()
 	}
-	l.lately = usage{}
 	return more
 }
 
 // IsPatient reports whether the next round will be.
 func (l *Loop) IsPatient() bool { return l.patient }
 
-// WaitedPercent is how long a patient loop has lately waited for a core, beside the time that it has had one. Otherwise it is 0.
+// WaitedPercent is how long a patient loop has lately waited for a core, beside the time that it has had one. Otherwise it fades.
 func (l *Loop) WaitedPercent() int { return int(100 * l.lately.waited / max(l.lately.ran, 1)) }
 
 func (l *Loop) measure() {
@@ -69,7 +68,10 @@ func (l *Loop) measure() {
 	l.total = total
 }
 
-// EndRound takes how many things a round handled, and whether an append was waiting for any.
+// LongestYield is how far a loop may fall behind before it should be hurried, so that readers are delayed but never starved.
+const LongestYield = 25 * time.Millisecond
+
+// EndRound takes how many things a round handled, and whether an append was waiting for any or the loop is far behind.
 func (l *Loop) EndRound(now time.Duration, handled int, hurried bool) {
 	const reviewEvery, busyCount = 100 * time.Millisecond, 100
 	l.handled, l.hurried = l.handled+handled, l.hurried || hurried
@@ -78,6 +80,8 @@ func (l *Loop) EndRound(now time.Duration, handled int, hurried bool) {
 	}
 	if l.patient {
 		l.measure()
+	} else {
+		l.lately.waited -= l.lately.waited / 4
 	}
 	l.patient = l.handled >= busyCount && !l.hurried && isPrompt.Load()
 	l.handled, l.hurried, l.reviewAt = 0, false, now+reviewEvery

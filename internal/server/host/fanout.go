@@ -77,7 +77,7 @@ func (f *fanoutLoop) run(ctx context.Context) {
 			f.reports.Insist(replica.FromFanout{Report: effects.Report})
 		}
 		fanoutStage.Since(roundAt)
-		patience.EndRound(roundAt, len(replies), false)
+		patience.EndRound(roundAt, len(replies), stage.Now()-roundAt > sched.LongestYield)
 		f.stage.Stretch(patience.WaitedPercent())
 		if served += len(replies); effects.WakeAt > time.Since(began) {
 			pacer.Rest(served)

@@ -52,19 +52,19 @@ type consumer struct {
 const slowReaderWindowBytes = 256 << 10
 
 // What one poller can read while staying well under a core.
-const deskReaders, deskBytesPerSecond = 350, 250e6
+const deskReaders, deskEntriesPerSecond, deskBytesPerSecond = 350, 60e3, 250e6
 
 // deskCount is how many pollers a group of readers needs on this machine.
 func (r *run) deskCount(spec *workload.Consumers) int {
-	var bytes float64
+	var load float64 // One reader's, in desks.
 	for _, g := range r.workload.Producers {
-		bytes += g.PeakRate() * (g.MeanEntryBytes() + 2*workload.EntryOverheadBytes)
+		load += g.PeakRate() * max(1/deskEntriesPerSecond, (g.MeanEntryBytes()+2*workload.EntryOverheadBytes)/deskBytesPerSecond)
 	}
 	if !spec.PicksBusy() && !spec.Replays() && spec.StreamCount() > 0 {
-		bytes *= float64(spec.StreamCount()) / float64(len(r.streams))
+		load *= float64(spec.StreamCount()) / float64(len(r.streams))
 	}
 	readers := math.Ceil(float64(spec.Count) / float64(r.part.count()))
-	wanted := math.Ceil(max(readers/deskReaders, readers*bytes/deskBytesPerSecond))
+	wanted := math.Ceil(max(readers/deskReaders, readers*load))
 	return int(min(wanted, readers, max(float64(cores*3/4), 1)))
 }
 
