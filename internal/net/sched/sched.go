@@ -4,8 +4,8 @@
 // whatever is running, for up to that thread's slice of 3 ms. A thread that asks for a shorter slice gets an earlier deadline, and
 // goes first. So all threads do, except those that serve readers or the archive.
 //
-// The slices take no privilege, and change no thread's share of the processors. Kernels before 6.12 ignore the slices, and other
-// systems all of it. See journal/the-slowest-percent.md.
+// A busy loop that serves only readers also halves its weight. None of that takes privilege. Kernels before 6.12 ignore the slices,
+// and other systems all of it. See journal/the-slowest-percent.md and journal/headroom.md.
 package sched
 
 import (
