@@ -93,3 +93,21 @@ Some of Kafka's transactions stalled for 5 s, which looks like franz-go's wait f
 
 **The target is met for small transactions, and missed for large ones.** Staging writes each byte twice, and the commit is the second time, where Kafka's writes only markers. That disk sustains about 460 MB/s,
 which over five replicas and two copies allows 46 a second. On tmpfs, on a crowded Xeon, the same load had 379 a second and a commit of 8.9 / 20. A commit that points at the staged bytes would close the gap, and needs an index whose positions need not rise.
+
+## That comparison measured two other things
+
+**Tideline had filled its host's cache before the measurement began.** These VMs [take some 10 GB quickly, and then about 500 MB/s](what-the-disk-rewards.md). Four seconds of warm-up at full speed wrote about that much, and Kafka at 37 a second never did.
+**And Kafka's stalls were the client's.** The load now lets franz-go refresh its metadata at once, and they are gone, though Kafka's medians rose instead. It can also hold a rate, so that waits can be compared without a saturated queue.
+
+One run each, on one EPYC VM's disk, in turn. The first row is `SHAPES=8:1000:75:1s:4s`.
+
+| producers, records | a second | Kafka's | whole | Kafka's | commit | Kafka's |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8, 1,000, offered 75 a second | 74 | 39 | 11 / 15 | 201 / 309 | 4.3 / 6.5 | 14.5 / 30 |
+| 8, 1,000, as fast as they can, for 1 s | 206 | 29 | 36 / 83 | 230 / 318 | **16 / 44** | 11 / 26 |
+| 32, 4 | 3,625 | 125 | 8.5 / 14 | 254 / 396 | 4.3 / 7.2 | 22 / 45 |
+
+So while the disk keeps up, large transactions beat Kafka's several times over in rate or in the commit's wait. Flat out the commit waits longer than Kafka's, behind the others' bytes.
+**On a disk that gives only 460 MB/s the earlier figures stand,** since each byte is still written twice.
+
+To answer at a small deciding record, as Kafka does, would not help there: it would wait behind the same bytes, and a linearizable read would then have to wait for the publishing. It was not built.

@@ -1,0 +1,43 @@
+# Harrowgate through Kafka's protocol: the pollers were the limit
+
+2027-01-08
+
+**The problem.** On a 32-core EPYC, `harrowgate.toml --kafka` saved 122,000 of its 150,000 a second. [kafka-rows](kafka-rows.md) blamed the leader's turn, which showed 7.2 µs an append.
+
+**That was the wrong guess.** The leader had six pollers, and a produce took them 43 µs by the clock. With eight and no other change it saved 158,000, working off a backlog.
+The turn had looked full because an overload makes each append dearer there: the queue cuts bundles up, and more planned rows are out of the processor's cache.
+
+**The result.** All 150,000, with a p50 / p99 of 6.2 / 24 ms and deliveries at 23 / 71, in one run of 12 s on tmpfs. The turn is 65% busy at 4.3 µs, and the pollers 71%.
+The replicas take 17.6 cores and the generator 8.9. On 24 cores of a Xeon it saved 248,000 a second for 4 s, with a backlog and a p99 of 1.2 s.
+
+## Each change
+
+Runs of 4 s on the EPYC, one each, with eight pollers. The switches are in `8ece06db`.
+
+| | pollers, µs a produce | p50 / p99, ms |
+| --- | --- | --- |
+| all of them | 35.5 | 5.3 / 19.5 |
+| without the list of successes | 38.3 | 5.8 / 20.5 |
+| without prefetching each connection's memory, at the door and in the generator | 36.7 | 5.5 / 21 |
+| without charging replies in steps of 4 KiB | 36.0 | 5.2 / 21 |
+
+- **The list of successes** (`quirks/successes.go`). Receipts and sightings are read only after a failure or a new epoch, but each batch was filed in two cold maps, which a connection of many streams soon forgot unread.
+  Such a connection now only lists its successes. A test compares both ways on random conversations.
+- **Prefetching** gained less than I expected, and nothing in the generator: 9.2 cores with it and 9.0 without.
+- **The steps** spare every poller about ten changes of two shared counters for each produce. I guessed 2 to 3 µs, and it is within the noise.
+- **Eight pollers** need 16 cores. A smaller machine keeps three for every eight.
+
+## Profile and roofline
+
+`perf` of the leader in the run of 12 s, in µs of processor time for a produce.
+
+| the pollers | 30.5 | the turn | 4.1 |
+| --- | --- | --- | --- |
+| one send and one receive | 11.3 | deciding | 1.1 |
+| decoding, and the conversation | 4.2 | applying | 1.1 |
+| checking, counting and bundling | 2.9 | drafting | 0.4 |
+| the result, with its receipt | 4.7 | for each turn, and the rest | 1.5 |
+| rounds, locks, and the rest | 7.4 | | |
+
+So eight pollers allow about 210,000 a second and the turn about 230,000, before larger batches help either. The system calls alone would allow 700,000.
+The machine's 32 cores run out first, near 180,000 if nothing batches more. Allocation is a thirteenth of the leader, so using requests' buffers again was not built.
