@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/check/audit"
-	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/wire"
 )
 
@@ -212,25 +211,9 @@ func (r *Consumer) arrive(responses chan<- fetched, response fetched) {
 	} else if r.receive(response); r.show(r.visitor) && r.err == nil && !r.moved && r.session.live() {
 		r.fetch(response.source)
 		r.drained = nil
-		r.noteFootprint(response.source)
 	} else {
 		r.visitor = nil
 		responses <- fetched{}
-	}
-}
-
-func (r *Consumer) noteFootprint(from *source) {
-	if f := from.footprint(); f != nil && len(r.response.Topics) > 0 {
-		prefetch.Include(f, r)
-		prefetch.Include(f, from)
-		prefetch.Include(f, r.session)
-		prefetch.IncludeFirst(f, r.next)
-		prefetch.IncludeFirst(f, r.topics)
-		prefetch.IncludeFirst(f, r.entries)
-		prefetch.IncludeFirst(f, from.request.Topics)
-		prefetch.IncludeFirst(f, from.request.Topics[0].Partitions)
-		prefetch.IncludeFirst(f, r.response.Topics)
-		prefetch.IncludeFirst(f, r.response.Topics[0].Partitions)
 	}
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
-	"tideline/internal/core/base/prefetch"
 	"tideline/internal/net/poll"
 	"tideline/internal/net/socket"
 )
@@ -52,7 +51,6 @@ type link struct {
 	duty     *poll.Duty
 	patience time.Duration
 	arrived  *socket.Buffer // The start of a response, or nil. Only the reading side touches it.
-	answers  int            // The same goes for this count.
 
 	mutex    sync.Mutex
 	prepare  func()         // If not nil, is called whenever the link is about to write, and may send.
@@ -230,23 +228,4 @@ func (l *link) watch() {
 	} else if l.ctx.Err() == nil {
 		time.AfterFunc(left, l.watch)
 	}
-}
-
-// footprint is for a function that is given a response. Now and then it begins to tell the poller afresh where the client's memory is,
-// and returns the list for the caller to finish. Otherwise it returns nil.
-func (l *link) footprint() *prefetch.Footprint {
-	const first, every = 3, 64
-	if l.answers++; l.answers%every != first {
-		return nil
-	}
-	f := poll.FootprintOf(l.socket)
-	if f != nil {
-		*f = prefetch.Footprint{}
-		prefetch.Include(f, l)
-		prefetch.Include(f, l.duty)
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		prefetch.IncludeFirst(f, l.awaiting)
-	}
-	return f
 }

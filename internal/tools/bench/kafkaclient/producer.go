@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/check/audit"
-	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/wire"
 )
 
@@ -256,17 +255,6 @@ func (p *Producer) receive(l *lane, body []byte) {
 	defer p.mutex.Unlock()
 	if err := p.response.UnsafeReadFrom(body); err != nil {
 		l.fail(err)
-	}
-	if f := l.footprint(); f != nil && len(p.response.Topics) > 0 {
-		prefetch.Include(f, p)
-		prefetch.Include(f, l)
-		prefetch.Include(f, l.attempt)
-		prefetch.Include(f, l.session)
-		prefetch.IncludeFirst(f, l.waiting)
-		prefetch.IncludeFirst(f, p.request.Topics)
-		prefetch.IncludeFirst(f, p.request.Topics[0].Partitions)
-		prefetch.IncludeFirst(f, p.response.Topics)
-		prefetch.IncludeFirst(f, p.response.Topics[0].Partitions)
 	}
 	for _, topic := range p.response.Topics {
 		q := p.queues[topic.Topic]
