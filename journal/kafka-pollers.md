@@ -5,7 +5,7 @@
 **The problem.** On a 32-core EPYC, `harrowgate.toml --kafka` saved 122,000 of its 150,000 a second. [kafka-rows](kafka-rows.md) blamed the leader's turn, which showed 7.2 µs an append.
 
 **That was the wrong guess.** The leader had six pollers, and a produce took them 43 µs by the clock. With eight and no other change it saved 158,000, working off a backlog.
-The turn had looked full because an overload makes each append dearer there: the queue cuts bundles up, and more planned rows are out of the processor's cache.
+The turn had looked full, I infer, because an overload makes each append dearer there: the queue cuts bundles up, and more planned rows are out of the processor's cache.
 
 **The result.** All 150,000, with a p50 / p99 of 6.2 / 24 ms and deliveries at 23 / 71, in one run of 12 s on tmpfs. The turn is 65% busy at 4.3 µs, and the pollers 71%.
 The replicas take 17.6 cores and the generator 8.9. On 24 cores of a Xeon it saved 248,000 a second for 4 s, with a backlog and a p99 of 1.2 s.
@@ -23,9 +23,9 @@ Runs of 4 s on the EPYC, one each, with eight pollers. The switches are in `8ece
 
 - **The list of successes** (`quirks/successes.go`). Receipts and sightings are read only after a failure or a new epoch, but each batch was filed in two cold maps, which a connection of many streams soon forgot unread.
   Such a connection now only lists its successes. A test compares both ways on random conversations.
-- **Prefetching** gained less than I expected, and nothing in the generator: 9.2 cores with it and 9.0 without.
+- **Prefetching** gained less than I expected, and nothing in the generator: 9.2 cores with it and 9.0 without. That part, which is in `1b9c2f6b`, was removed. The kernel has 55% of the generator's time.
 - **The steps** spare every poller about ten changes of two shared counters for each produce. I guessed 2 to 3 µs, and it is within the noise.
-- **Eight pollers** need 16 cores. A smaller machine keeps three for every eight.
+- **Eight pollers** need 16 cores. Under 14 a machine keeps three for every eight.
 
 ## Profile and roofline
 

@@ -96,7 +96,7 @@ which over five replicas and two copies allows 46 a second. On tmpfs, on a crowd
 
 ## That comparison measured two other things
 
-**Tideline had filled its host's cache before the measurement began.** These VMs [take some 10 GB quickly, and then about 500 MB/s](what-the-disk-rewards.md). Four seconds of warm-up at full speed wrote about that much, and Kafka at 37 a second never did.
+**Tideline had most likely filled its host's cache before the measurement began.** These VMs [take some 10 GB quickly, and then about 500 MB/s](what-the-disk-rewards.md). Four seconds of warm-up at 200 a second write about that much, and Kafka at 37 a second does not.
 **And Kafka's stalls were the client's.** The load now lets franz-go refresh its metadata at once, and they are gone, though Kafka's medians rose instead. It can also hold a rate, so that waits can be compared without a saturated queue.
 
 One run each, on one EPYC VM's disk, in turn. The first row is `SHAPES=8:1000:75:1s:4s`.

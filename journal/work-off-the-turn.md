@@ -31,7 +31,7 @@ The figure also says little there, since the turn is idle over half of the time 
 a large frame offers that to a helper thread, and applies committed frames meanwhile. If the helper has not begun by then, the turn takes the work back. The simulator runs the two in either order.
 
 - At first half of the frames found nothing left to apply, since the turn had caught up before it decided. A busy leader now decides first.
-- The helper still gets only about a third of the work. One frame takes 170 µs to apply, and a goroutine often takes longer to start.
+- The helper still gets under half of the work. One frame takes 170 µs to apply, and a goroutine often takes longer to start.
 - A stage of its own, with drafts coming back as events, would get all of it. But the next frame's room depends on where this one ends, and each append would wait for one more turn. It was not built.
 
 **Rows are used as prefetching found them,** and not searched for again. In `BenchmarkTurn/positions` on a busy Xeon, three pairs side by side: 609, 604 and 616 ns against 648, 605 and 668.
@@ -71,7 +71,7 @@ Harrowgate on the EPYC, before these changes.
 | --- | --- | --- | --- |
 | pollers | 3.5 | 5.0 | The followers' sends to readers alone are 2.6. |
 | fan-out | | 1.2 | |
-| turns | 0.4 | 1.15 | Applying is a quarter of a follower's. |
+| turns | 0.4 | 1.15 | Applying is about a quarter of a follower's. |
 | peers' sockets | 0.65 | 0.7 | |
 | disk jobs | 0.1 | 0.55 | |
 | Go's scheduler and collector, the archive, and the rest | 0.35 | 1.35 | |
