@@ -15,8 +15,7 @@ import (
 
 // sidings is the writes that have stepped aside.
 type sidings struct {
-	byOrigin map[origin]*siding
-	counts   [256]int32
+	buckets  [1 << sidingBits]*siding
 	all      []*siding
 	sieve    sieve
 	hasReady bool
@@ -24,8 +23,12 @@ type sidings struct {
 	spare    []*siding
 }
 
+const sidingBits = 11
+
 // siding is one connection's.
 type siding struct {
+	origin   origin
+	sibling  *siding // In its bucket.
 	writes   []stretch
 	openedAt time.Duration
 	// It waits for the fetches that were asked for as it opened. Later ones only get a start, or a deep pipeline would never return.
@@ -72,8 +75,8 @@ func (r *router) passes(w *stretch, hasRoom bool) bool {
 }
 
 func (v *sieve) IsBehind(at int) bool {
-	s, connection := &v.router.writes.sidings, Connection(v.writes.bundle.Senders[at].Connection)
-	return *s.countFor(connection) > 0 && s.byOrigin[origin{connection, v.writes.via}] != nil
+	s := &v.router.writes.sidings
+	return len(s.all) > 0 && *s.link(origin{Connection(v.writes.bundle.Senders[at].Connection), v.writes.via}) != nil
 }
 
 func (v *sieve) Passes(at int) bool {
@@ -88,22 +91,23 @@ func (v *sieve) Passes(at int) bool {
 	return false
 }
 
-// countFor is how many sidings a connection has, together with some others. It spares most writes a search of byOrigin.
-func (s *sidings) countFor(connection Connection) *int32 {
+// link points to a connection's siding, or to the nil that ends its bucket. Every write looks here, so it is no Go map.
+func (s *sidings) link(of origin) **siding {
 	const oddMultiplier = 0x9e3779b97f4a7c15
-	return &s.counts[uint64(connection)*oddMultiplier>>56]
+	link := &s.buckets[uint64(of.connection)*oddMultiplier>>(64-sidingBits)]
+	for *link != nil && (*link).origin != of {
+		link = &(*link).sibling
+	}
+	return link
 }
 
 func (r *router) setAside(w stretch, obstacle state.Obstacle, hasRoom bool) {
 	s := &r.writes.sidings
-	aside := s.byOrigin[w.origin()]
+	link := s.link(w.origin())
+	aside := *link
 	if aside == nil {
-		if s.byOrigin == nil {
-			s.byOrigin = make(map[origin]*siding)
-		}
 		aside = s.open(r.now)
-		s.byOrigin[w.origin()], s.all = aside, append(s.all, aside)
-		*s.countFor(w.origin().connection)++
+		aside.origin, *link, s.all = w.origin(), aside, append(s.all, aside)
 		if obstacle == state.Crowded {
 			aside.crowdedIn = r.state.Cold.Generation + 1
 		}
@@ -139,8 +143,7 @@ func (s *sidings) open(now time.Duration) (aside *siding) {
 
 func (s *sidings) close(aside *siding) {
 	const mostSpare, mostRoom = 1024, 8
-	delete(s.byOrigin, aside.writes[0].origin())
-	*s.countFor(aside.writes[0].origin().connection)--
+	*s.link(aside.origin) = aside.sibling
 	if aside.fetches == 0 && len(s.spare) < mostSpare && max(cap(aside.writes), cap(aside.wanted)) <= mostRoom {
 		clear(aside.writes)
 		clear(aside.wanted)

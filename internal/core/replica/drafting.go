@@ -45,11 +45,15 @@ func (d *drafter) draft(r *router, commands []wire.Command, bytes int) wire.Draf
 	return draft
 }
 
-// areSelfContained reports whether the commands are sure to share no memory with the state.
+// areSelfContained reports whether the commands are sure to share no memory that the state may change.
 func areSelfContained(commands []wire.Command) bool {
 	for _, command := range commands {
-		switch command.(type) {
-		case *wire.Order, *wire.IndexBlock:
+		switch command := command.(type) {
+		case *wire.Order, *wire.IndexBlock, *wire.LoadRows:
+		case *wire.Append:
+			if command.Rider != nil {
+				return false
+			}
 		default:
 			return false
 		}

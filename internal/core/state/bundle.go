@@ -42,6 +42,7 @@ func (p *Planner) Bundle(bundle *wire.AppendBundle, from int, hasRoom bool, plan
 // BundlePart is Bundle, but goes no further than to.
 func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bool, plan *Plan) (next int) {
 	orderFrom, keys := from, &p.state.scratch.rows
+	p.order.user = bundle.Owner()
 	var group wire.Rows // Those that have been prefetched,
 	var producers []key
 	at := 0 // and the next append's place among them.
@@ -77,6 +78,8 @@ func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bo
 
 // openOrder is what a planner has of the rows that it is saving.
 type openOrder struct {
+	user    string
+	charge  usage                          // For the streams that they begin.
 	offsets []wire.Offset                  // Of those that are in no command yet.
 	streams [wire.MaxPlainBatches]struct { // Of one append.
 		planned *wire.Offset
@@ -84,8 +87,8 @@ type openOrder struct {
 	}
 }
 
-// saveUsual plans an append if nothing could speak against it and it costs no quota: it is a known client's next, its streams exist
-// and have no rules, and its conditions hold. Otherwise it changes nothing, and the append is left to Append, which has all the rules.
+// saveUsual plans an append if nothing could speak against it: it is a known client's next, its streams have no rules and exist, unless it has
+// only one, and its conditions hold. Otherwise it changes nothing, and the append is left to Append, which has all the rules.
 // Its rows begin at a place among the keys.
 func (p *Planner) saveUsual(rows wire.Rows, keys *rowKeys, at int, plan *Plan) (saved bool) {
 	client, streams := keys.client(at), keys.streams.keys[at:at+rows.Len()]
@@ -114,6 +117,9 @@ func (p *Planner) saveUsual(rows wire.Rows, keys *rowKeys, at int, plan *Plan) (
 			planned, head = p.offsets.bySlot.at(young.slot), young.value.Head()
 		} else {
 			planned, head = p.Cold().usualCell(stream)
+		}
+		if planned == nil && len(streams) == 1 && !row.IsProduce() && (!row.IsConditional() || row.Offset() == 0) {
+			planned = p.Cold().beginUsual(stream) // Nothing else can now speak against the append.
 		}
 		if planned == nil || row.IsConditional() && row.Offset() != max(*planned, head.Offset) {
 			return false
@@ -144,7 +150,10 @@ func (p *Planner) addOrder(plan *Plan, bundle *wire.AppendBundle, from, to int) 
 	copy(offsets, p.order.offsets)
 	p.order.offsets = p.order.offsets[:0]
 	*order = bundle.Order(from, to, offsets)
-	plan.Commands = append(plan.Commands, order)
+	if plan.Commands = append(plan.Commands, order); p.order.charge[streamCount] > 0 {
+		p.reserved.addExact(reservation{command: order, user: p.order.user, charge: p.order.charge})
+		p.order.charge = usage{}
+	}
 }
 
 // take cuts some values from memory that is allocated for many at a time. Under a backlog an order may have only one row.

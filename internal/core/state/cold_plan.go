@@ -230,6 +230,24 @@ func (c ColdPlan) usualCell(stream key) (planned *wire.Offset, head index.Head) 
 	return planned, head
 }
 
+// beginUsual charges the open order for a stream that is known to be new, and returns its cell. Otherwise it returns nil.
+func (c ColdPlan) beginUsual(stream key) *wire.Offset {
+	rows, newcomers := c.state.Rows(), &c.offsets.newcomers
+	if value, isFetched := rows.fetched.get(stream); value != nil || !isFetched && len(rows.Cold.Runs) > 0 {
+		return nil
+	}
+	if len(c.topics) > 0 || newcomers.Get(stream.hash, stream.name) != nil || rows.inMemory(stream) || c.isCrowded() {
+		return nil
+	}
+	charge := streamCharge(stream.name)
+	if charge.add(c.order.charge); c.checkQuota(c.order.user, charge) != nil {
+		return nil
+	}
+	c.order.charge = charge
+	newcomers.Put(stream.hash, stream.name, 0)
+	return newcomers.Get(stream.hash, stream.name)
+}
+
 // cellBeyondYoung gives a zero head unless the row is in the older generation, or is being loaded.
 func (c ColdPlan) cellBeyondYoung(stream key) (planned *wire.Offset, head index.Head) {
 	var value encodedStream
