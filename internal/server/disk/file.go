@@ -187,7 +187,7 @@ func (f *file) gather(offset int64, parts store.Parts, write func(blocks []byte,
 func (f *file) read(offset int64, length int, lane Lane) ([]byte, error) {
 	skip := int(offset % wire.BlockBytes)
 	at := offset - int64(skip)
-	var data []byte
+	data := recycled(length)
 	if length > lane.stepBytes() { // It takes many reads, and growing would copy it several times.
 		if info, err := f.handle.Stat(); err == nil {
 			data = make([]byte, 0, min(int64(length), max(0, info.Size()-offset)))

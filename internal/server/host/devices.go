@@ -21,7 +21,7 @@ func openDevices(directory *disk.Disk, settings config.Config) (d devices, err e
 	d.scheduler = new(disk.Scheduler)
 	open := func(way store.Disk, lane disk.Lane) (store.Devices, error) {
 		objects, err := archive.Open(settings.Archive, disk.ObjectsBeside(settings.DataDir, lane))
-		return store.Devices{Disk: way, Archive: objects, Together: together}, err
+		return store.Devices{Disk: way, Archive: objects, Together: together, Recycle: disk.Recycle}, err
 	}
 	d.prompt, err = open(directory.ForLog(d.scheduler), disk.Lane{})
 	for class := disk.Class(0); class < disk.Classes && err == nil; class++ {

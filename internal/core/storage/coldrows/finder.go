@@ -188,7 +188,7 @@ func (f *Finder) start(s *search) {
 	reader, runs := &rowfile.Reader{Cache: f.cache, Borrowed: s.borrowed}, f.State.Cold.Runs
 	values := make([][]byte, len(s.names))
 	store.Start(f.Jobs, store.JobFind, func(devices store.Devices) (isDone bool, _ error) {
-		if reader.Source = OnDisk(devices.Disk); s.scan != nil {
+		if reader.Source, reader.Recycle = OnDisk(devices.Disk), devices.Recycle; s.scan != nil {
 			return s.scan(reader), nil
 		}
 		isDone = true

@@ -20,13 +20,15 @@ type Lack struct {
 // Reader reads files for one job.
 type Reader struct {
 	Source Source
-	Cache  Cache
+	// Recycle, if set, is given each leaf from the source that Find has finished with.
+	Recycle func([]byte)
+	Cache   Cache
 	// Borrowed has checked blocks from elsewhere.
 	Borrowed map[Sum][]byte
 	// Lacks lists the blocks for want of which anything has failed.
 	Lacks []Lack
 
-	loaded []*logSummary // What it has added to the cache's.
+	loaded []*directory // What it has added to the cache's.
 	name   []byte
 }
 
@@ -69,7 +71,7 @@ func (r *Reader) Find(runs Runs, name string) (value []byte, isKnown bool) {
 }
 
 func (r *Reader) findIn(file *File, name string, hash uint64) (value []byte, isSound bool) {
-	known := r.logSummary(file)
+	known := r.directory(file)
 	if known == nil {
 		return nil, false
 	}
@@ -88,6 +90,9 @@ func (r *Reader) findIn(file *File, name string, hash uint64) (value []byte, isS
 	leaf := r.block(file, toLeaf.Block)
 	if leaf == nil {
 		return nil, false
+	}
+	if r.Recycle != nil && r.Borrowed[toLeaf.Sum] == nil {
+		defer r.Recycle(leaf)
 	}
 	for len(leaf) > 0 {
 		if r.name, value, leaf = cutRow(leaf, r.name); string(r.name) == name {
@@ -176,7 +181,7 @@ func (c *cursor) advance() (isSound bool) {
 			}
 		case len(c.files) > 0:
 			c.file, c.files, c.ahead = &c.files[0], c.files[1:], nil
-			known := c.reader.logSummary(c.file)
+			known := c.reader.directory(c.file)
 			if isSound = known != nil; isSound {
 				c.sections = known.links[reaching(known.links, c.from):]
 			}

@@ -81,6 +81,8 @@ type Devices struct {
 	Signer  Signer  // Nil if the replica has no key.
 	// Together, if set, calls task with each number below count at the same time, and waits. The calls share nothing.
 	Together func(count int, task func(int))
+	// Recycle, if set, takes back memory that Disk.Read returned.
+	Recycle func([]byte)
 	// Anchor, if set, begins to raise the durable Anchor.Held to a frame that is synced, and to record the term of a vote that is.
 	// Either may be zero. The function that it returns waits for that.
 	Anchor func(frame wire.LogID, voted wire.Term) (wait func() error)
