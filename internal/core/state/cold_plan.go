@@ -203,7 +203,7 @@ func (c ColdPlan) Loads(maxBytes int) *wire.LoadRows {
 // rowToLoad plans the loading of a row and returns it, or nil if that is not called for.
 func (c ColdPlan) rowToLoad(name string) encodedStream {
 	if isShelfName(name) {
-		return c.unshelving(name, func(content life) bool { return c.hasMemoryFor(name, content.owner) })
+		return c.unshelving(name, func(content life) bool { return c.hasMemoryFor(content.owner) })
 	}
 	rows, k := c.state.Rows(), keyOf(name)
 	value, _ := rows.fetched.get(k)

@@ -128,10 +128,22 @@ func (p *pages) put(slot int, row []byte) {
 		page.data = append(fresh, page.data[end:]...)
 		page.owned = true
 	}
-	for i := slot % pageRows; i < pageRows; i++ {
-		page.ends[i] += uint32(growth)
-	}
+	page.moveEnds(slot%pageRows, uint32(growth))
 	p.bytes += growth
+}
+
+// stepUp has a zero for each row of a page, and then a one for each.
+var stepUp = [2 * pageRows]uint32{pageRows: 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}
+
+// moveEnds is written out, since the end of a loop that begins at any row cannot be predicted.
+func (p *page) moveEnds(from int, by uint32) {
+	e, m := &p.ends, (*[pageRows]uint32)(stepUp[pageRows-from:])
+	*e = [16]uint32{
+		e[0] + by*m[0], e[1] + by*m[1], e[2] + by*m[2], e[3] + by*m[3],
+		e[4] + by*m[4], e[5] + by*m[5], e[6] + by*m[6], e[7] + by*m[7],
+		e[8] + by*m[8], e[9] + by*m[9], e[10] + by*m[10], e[11] + by*m[11],
+		e[12] + by*m[12], e[13] + by*m[13], e[14] + by*m[14], e[15] + by*m[15],
+	}
 }
 
 // roomFor leaves a page some room to grow.

@@ -288,7 +288,7 @@ func (c ColdPlan) obstacleOnShelf(name string, hasRoom bool, unknown *[]string) 
 		return NoObstacle
 	case !hasRoom:
 		return Crowded
-	case !c.hasMemoryFor(name, content.owner):
+	case !c.hasMemoryFor(content.owner):
 		c.awaitExpiry()
 		return Crowded
 	}
@@ -296,12 +296,10 @@ func (c ColdPlan) obstacleOnShelf(name string, hasRoom bool, unknown *[]string) 
 	return Unloaded
 }
 
-// hasMemoryFor lets a user pass its share by one command's rows. A row that never expires needs only room in the pool.
-func (c ColdPlan) hasMemoryFor(name, owner string) bool {
-	if shelf, key := splitShelfName(name); shelf == producerShelf || shelf == clientShelf && wire.IsIssued(key) {
-		return c.stateBytesLeft(owner) >= 0
-	}
-	return c.sharedBytesLeft(usage{}) >= 0
+// hasMemoryFor lets a row come back whatever its user's quota, but keeps the last of the pool for those who are within their shares.
+func (c ColdPlan) hasMemoryFor(owner string) bool {
+	const lastDivisor = 20
+	return c.sharedBytesLeft(usage{}) >= c.limits.Quotas.TotalBytes/lastDivisor || c.sharedBytesLeft(c.usedBy(owner)) >= 0
 }
 
 // unshelving plans the loading of a row from the shelf and returns it, or nil if that is not called for.

@@ -15,6 +15,9 @@ func (s *Settings) drawRows() {
 	limits.FetchedRows = chance.Pick(random, 1, 4, 1000)
 	s.Traffic.Shipments = !random.OneIn(4)
 	limits.ShelfBytes = chance.Pick(random, 0, 0, 1<<10, 1<<30)
+	if limits.ShelfBytes == 1<<30 && random.OneIn(2) { // Any issued ID or producer that pauses then leaves memory.
+		limits.IssuedClients, s.Replica.Timing.ClientIdle = 1, min(s.Replica.Timing.ClientIdle, time.Minute)
+	}
 }
 
 func (d *drawing) damageRows(random *chance.Stream) {

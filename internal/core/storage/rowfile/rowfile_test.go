@@ -112,3 +112,23 @@ func TestRunsKeepTheNewestRowsAtEveryStepOfTheirMerges(t *testing.T) {
 		}
 	}
 }
+
+func TestARowThatAMergeHasDroppedIsNotFoundInWhatIsLeftOfItsInputs(t *testing.T) {
+	contents := map[wire.Hash][]byte{}
+	keep := func(rows map[string]string) File {
+		file, data := fileOf(0, rows)
+		contents[file.Hash] = data
+		return file
+	}
+	newer, older := keep(map[string]string{"a": "a tombstone", "b": "new"}), keep(map[string]string{"a": "hidden", "c": "old"})
+	runs, passed := Runs{{Absorbs: 2}, {Files: []File{newer}}, {Files: []File{older}}}.WithMerged(0, keep(map[string]string{"b": "new"}), 1)
+	reader, scanned := Reader{Source: sourceOf(contents)}, ""
+	reader.Scan(runs, "", func(name, _ []byte) bool {
+		scanned += string(name)
+		return true
+	})
+	dropped, _ := reader.Find(runs, "a")
+	if later, _ := reader.Find(runs, "c"); len(passed) != 1 || dropped != nil || string(later) != "old" || scanned != "bc" {
+		t.Errorf("searches give %q and %q, and a scan %q", dropped, later, scanned)
+	}
+}
