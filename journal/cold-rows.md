@@ -5,7 +5,7 @@
 **The problem.** Every stream's row was in memory, in every checkpoint and in every snapshot. An independent review measured 2 GB and a join of 11 s at 10 million,
 which breaks promise 5, and computed 15 GB at 100 million.
 
-    go test ./test/streams -run - -bench Carrier -benchtime 1x -timeout 1h -streams 100000000
+    go test ./test/streams -run - -bench Carrier -benchtime 1x -timeout 1h -millions 1,10,100
 
 ## Where the cold rows live
 
@@ -31,34 +31,29 @@ Weighed on paper. Only the last was built.
 - **A file is archived ahead of the segment that adopts it,** so a restore needs no change to its replay. To wait for the archive before adopting would have let its outage fill memory.
 - **The partitions of created topics are pinned.** Retention, the cleaner and transactions look them up in the middle of a turn, and there are at most 262,144.
 - **A named client ID that is idle is shelved in the same files,** under a name that no stream can have, once memory has 65,536 of them. The leader logs the row's bytes,
-  since replicas that were upgraded at different times can disagree on parts of it that no decision reads. A write under an unknown ID waits for a search.
+  since replicas that were upgraded at different times can disagree on parts of it that no decision reads. A write under an unknown ID waits for a search. [Other rows followed](the-shelf.md).
 
 ## Measured
 
-Five real replicas on one busy Xeon, with their data on tmpfs. Each figure is from one run. **100 million was not reached.**
+Five real replicas and the load on 24 cores of a Xeon that other work shared at a lower priority, with all data on tmpfs. 150,000 appends a second of 512 bytes for 15 s, of which a tenth began a stream.
+Each cell has two runs: one before [the last three changes to the turn](what-a-cold-row-costs.md#the-changes) and to checkpoints, and one after. Every audit passed. Times are p99s in ms, unless they say otherwise.
 
-| millions of streams begun | 10 | 20 | 40 | 60 | 80 |
+| streams | 500 | 1 million | 10 million | 100 million | target |
 | --- | --- | --- | --- | --- | --- |
-| the largest replica's peak, MiB | 988 | 1,039 | 1,061 | 1,095 | 1,117 |
-| that of an earlier run | 1,062 | 1,062 | 1,138 | 1,138 | |
-| seconds, on four cores for everything | 68 | 127 | 276 | 430 | 664 |
+| appends | 6.8; 6.9 | 13.5; 10.9 | 16.1; 14.1 | 24.2; 25.1 | 1.5 times that on 500: **missed** |
+| a condition on a cold stream | | 6.2; 12.9 | 12.0; 9.6 | 23.2; 14.1 | 25 |
+| reading a cold stream's 20 entries | | 8.0; 9.3 | 8.9; 9.4 | 13.5; 9.4 | 25 |
+| a page of a listing | | 3.5; 4.7 | 1.9; 3.4 | 4.4; 4.9 | flat |
+| the first page, which sorts memory's rows | | 165; 188 | 242; 274 | 457; 396 | |
+| a restarted replica serves, s | | 1.1; 0.3 | 0.7; 0.8 | 0.8; 1.1 | 5 |
+| appends resume with one far behind, s | | 1.5; 0.8 | 1.4; 1.2 | 1.1; 1.3 | 5 |
+| the largest replica's peak, MiB | | 1,047; 1,119 | 1,231; 1,327 | 1,429; 1,453 | 2,048 |
+| one replica's files of rows, MiB, with 3 million more streams | | 182 | 631 | 4,709 | |
 
-Both runs were stopped when tmpfs had taken too much of the machine's memory, so neither was timed under load or audited. In the longer one the archive's files
-of rows were deleted as they came, 15 GiB of them: the archive keeps a merged file for 1,024 segments, which so thin a log never reaches. On 32 EPYC cores the streams had not all begun after 400 s.
+A million streams fit in memory, so none was cold there. The audit checks every stream's acknowledged offsets, and the listing and stale conditions of a sample.
+A run takes 12 minutes and 55 GB of tmpfs. An earlier attempt filled 80 million and ran out of room.
 
-With 6 million streams, on 24 cores, under 100,000 appends a second of 300 bytes, of which a tenth began a stream:
-
-| | p50 / p99 / max, ms |
-| --- | --- |
-| appends | 3.7 / 15.0 / 48 |
-| a condition on a cold stream | 2.7 / 5.8 / 7 |
-| reading a cold stream's 20 entries | 2.8 / 7.3 / 8 |
-| a page of a listing | 1.5 / 1.9 / 390 |
-
-The largest replica took 1,094 MiB. A restarted one served after 0.65 s, appends that needed one that was far behind resumed after 1.16 s, and the audit passed.
-
-`shipments.toml` still misses its aim of 1.25 times the p99 on 500 streams: 19.1 ms against 5.6, with equal deliveries. That is 3.4 times, and was [3.3](measurements-before-bundles.md).
-The leader's turn takes 6.9 µs an append against 3.8. In its profile a quarter is planning and absorbing index blocks, and under a tenth is prefetching rows.
+On that machine's real disk, with 4 million streams and 100 bytes, in one run of 6 s: appends 14.1, cold conditions 13.7 and cold reads 13.7. No larger number was timed on a disk.
 
 ## What went wrong on the way
 
@@ -70,7 +65,5 @@ The leader's turn takes 6.9 µs an append against 3.8. In its profile a quarter 
 
 ## Not built
 
-- Kafka's producers, issued client IDs and groups' offsets stay in memory, within their quotas.
-- A checkpoint still has both generations whole. That is bounded, at about 100 MB, but is more than what changed.
 - An ended stream's name stays for good. `total_stream_mb` bounds those, and 15 million a day use up its default within three weeks.
 - Nothing gives up a file that is lost from every replica and backup. Its range of names stays refused.

@@ -24,7 +24,10 @@ func (s *State) Rows() Rows { return Rows{s} }
 
 // fetchedRows is the results of searches of the files, with nil for a name that they lack. A search is for a name that was not in memory
 // when it was asked for. Any later change is in memory for the rest of that generation and all of the next, so its result lasts as long.
-type fetchedRows struct{ newer, older slotindex.Map[encodedStream] }
+type fetchedRows struct {
+	newer, older slotindex.Map[encodedStream]
+	addedBytes   int // Since it last aged.
+}
 
 func (f *fetchedRows) get(k key) (_ encodedStream, found bool) {
 	value := f.newer.Get(k.hash, k.name)
@@ -38,11 +41,13 @@ func (f *fetchedRows) get(k key) (_ encodedStream, found bool) {
 
 func (f *fetchedRows) age() {
 	f.older.Clear()
+	f.addedBytes = 0
 	f.newer, f.older = f.older, f.newer
 }
 
 // Fetched takes the result of a search that was asked for in a generation. It drops one that may be out of date.
 func (r Rows) Fetched(generation uint64, name string, value []byte) {
+	r.fetched.addedBytes += len(value)
 	switch r.Cold.Generation {
 	case generation:
 		r.fetched.newer.Put(slotindex.Of(name), name, value)
@@ -54,7 +59,8 @@ func (r Rows) Fetched(generation uint64, name string, value []byte) {
 // AgeFetched forgets the older half of what has been fetched if the newer has so many rows, and reports whether it did.
 // It must not be called during a Placement.
 func (r Rows) AgeFetched(rows int) bool {
-	isFull := r.fetched.newer.Len() >= rows
+	const mostBytes = 8 << 20 // A group's offsets make a large row.
+	isFull := r.fetched.newer.Len() >= rows || r.fetched.addedBytes >= mostBytes
 	if isFull {
 		r.fetched.age()
 	}
