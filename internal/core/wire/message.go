@@ -126,6 +126,8 @@ func freshMessage(tag uint8) Message {
 		return new(Catalog)
 	case tagArriving:
 		return new(Arriving)
+	case tagTokenLogin:
+		return new(TokenLogin)
 	case tagLogin:
 		return new(Login)
 	}
@@ -173,7 +175,7 @@ func CheckRequest(start []byte) (decodedBytes int, err error) {
 		return length, nil // Only one that Check refuses takes much more, and that is dropped at once.
 	case tagReadRequest, tagEndRequest, tagCatalogRequest, tagGroupRequest, tagResumeRequest, tagCursorRequest, tagTxnRequest, tagUsersRequest:
 		return min(listFactor*length, length+MaxMessageBytes), nil
-	case tagHello, tagLogin, tagPing, tagCredit, tagCancel, tagStatusRequest,
+	case tagHello, tagLogin, tagTokenLogin, tagPing, tagCredit, tagCancel, tagStatusRequest,
 		tagClientRequest, tagTopicRequest, tagHandoverRequest, tagMemberRequest, tagGiveUpRequest:
 		return length, nil
 	}

@@ -26,10 +26,15 @@ func ReplyID(reply Message) RequestID {
 }
 
 // Login comes before the Hello where a door has security, and only inside TLS. It is answered only if it fails.
-type Login struct {
-	User, Password string
-	Token          string // A bearer token, in place of those.
-}
+type Login struct{ User, Password string }
+
+// TokenLogin is a Login by a bearer token.
+type TokenLogin struct{ Token string }
+
+const tagTokenLogin = 194
+
+func (*TokenLogin) messageTag() uint8 { return tagTokenLogin }
+func (l *TokenLogin) Fields(c *Codec) { c.Text(&l.Token) }
 
 // Hello is a client's first message. It may send more without waiting for the Welcome.
 type Hello struct {
@@ -117,9 +122,6 @@ func (*Arriving) Fields(*Codec) {}
 func (l *Login) Fields(c *Codec) {
 	c.Text(&l.User)
 	c.Text(&l.Password)
-	if c.More() { // An older client must get as far as being told of its version.
-		c.Text(&l.Token)
-	}
 }
 
 func (h *Hello) Fields(c *Codec) {

@@ -34,12 +34,16 @@ func (c Credentials) Over(dial Dialer) Dialer {
 		return dial
 	}
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		login := &wire.Login{User: c.User, Password: c.Password}
+		var login wire.Message
+		if c.User != "" {
+			login = &wire.Login{User: c.User, Password: c.Password}
+		}
 		if c.Token != nil {
-			var err error
-			if login.Token, err = c.Token(ctx); err != nil {
+			token, err := c.Token(ctx)
+			if err != nil {
 				return nil, fmt.Errorf("getting a token: %w", err)
 			}
+			login = &wire.TokenLogin{Token: token}
 		}
 		turn := &handshake{line: &dialling, ctx: ctx}
 		turn.resume() // Before the dial, since a node has few places for those that have yet to log in.
@@ -56,7 +60,7 @@ func (c Credentials) Over(dial Dialer) Dialer {
 		}
 		settings.DynamicRecordSizingDisabled = true // A message is of no use until all of it has arrived.
 		secured := tls.Client(&Cork{Conn: connection}, settings)
-		if err = turn.run(secured); err == nil && *login != (wire.Login{}) {
+		if err = turn.run(secured); err == nil && login != nil {
 			err = Write(secured, login)
 		}
 		if err != nil {

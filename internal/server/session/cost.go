@@ -57,8 +57,10 @@ func Cost(request wire.Message) int {
 		bytes += len(request.Proof)
 	case *wire.ResumeRequest:
 		bytes += itemBytes * len(request.Runs)
+	case *wire.TokenLogin:
+		bytes += len(request.Token)
 	case *wire.Login:
-		bytes += len(request.User) + len(request.Password) + len(request.Token)
+		bytes += len(request.User) + len(request.Password)
 	case *wire.ReadRequest, *wire.EndRequest:
 		bytes += feed.Footprint(request)
 	case *wire.CatalogRequest:

@@ -58,12 +58,11 @@ func identify(connection net.Conn, reader *socket.Reader, keyring *security.Keyr
 	if err != nil {
 		return nil, err
 	}
-	login, ok := message.(*wire.Login)
-	if !ok {
-		return nil, errNoLogin
-	}
-	if login.Token != "" {
+	switch login := message.(type) {
+	case *wire.Login:
+		return keyring.Authenticate(gate.Context(connection), login.User, login.Password)
+	case *wire.TokenLogin:
 		return keyring.AuthenticateToken(gate.Context(connection), login.Token)
 	}
-	return keyring.Authenticate(gate.Context(connection), login.User, login.Password)
+	return nil, errNoLogin
 }
