@@ -27,7 +27,7 @@ func (u *Uplink) bypassSource() {
 				u.want(ancestor, 3*t.tourPause()/2)
 			}
 		}
-		u.wantStrangers(false)
+		u.wantStrangers(strangersPerTour, false)
 		for _, p := range u.prospects {
 			p.visitOwed = true
 		}

@@ -19,6 +19,7 @@ type choice struct {
 	leadUntil time.Duration
 	heard     bool          // A beacon has come since the last choice.
 	rethinkAt time.Duration // When next to choose, even if none has.
+	compareAt time.Duration // When an edge next compares its relay with another.
 	warnAt    time.Duration
 	contentAt time.Duration // When it last had a fit source.
 	sparedAt  time.Duration // When it last had a node other than the leader in view.
@@ -200,6 +201,8 @@ func (u *Uplink) improveSource() {
 	isVacancy := func(p *prospect) bool { return isChoice(p) && !p.ID.IsRelay() && p.vacant && p != u.source }
 	best, vacancy := u.first(isChoice), u.first(isVacancy)
 	switch own := u.grade(u.source); {
+	case u.family().edges && own == nearRelay && (best == nil || u.grade(best) == own):
+		u.balanceEdges()
 	case mustLeave && vacancy != nil && u.grade(vacancy) == nearFollower && own != pinned:
 		u.follow(vacancy)
 	case best == nil:

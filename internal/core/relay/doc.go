@@ -20,7 +20,7 @@
 // A source's usual places are for its own zone. It has one more for each other zone, and replicas refer all but one relay
 // of a zone that has no fit replica to that one. So the log enters a zone once.
 //
-// Gateways form a tree of their own. Edges are leaves, at any relay of their zone that has room.
+// Gateways form a tree of their own. Edges are leaves, spread evenly over the relays of their zone (edges.go).
 //
 // # Who there is
 //

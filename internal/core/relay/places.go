@@ -11,7 +11,7 @@ import (
 // extraPlaces is how many relays beyond the usual a source feeds while they find another. It is room for one node's orphans.
 const extraPlaces = usualFanout
 
-// placement is what a source has decided about a visitor. The last three fields are as in wire.Beacon.
+// placement is what a source has decided about a visitor. The last four fields are as in wire.Beacon.
 type placement struct {
 	untracked bool // It is not among the visitors, so it cannot be fed.
 	seated    bool
@@ -23,6 +23,7 @@ type placement struct {
 	full     bool
 	referral wire.Contact
 	lightest uint32
+	crowding uint32
 }
 
 // family is the nodes that compete for the same places: the relays of one zone, its edges, or all gateways, which take no frames.
@@ -152,37 +153,4 @@ func (t *Tree) entranceFor(v *visitor) (entrance *visitor) {
 		}
 	}
 	return entrance
-}
-
-// edgesPerPlace is how many edges a relay feeds for each relay that it does. A replica feeds a quarter as many.
-const edgesPerPlace = 8
-
-// placeEdge refers nobody. An edge has no children, and draws relays from the census until one has room.
-func (t *Tree) placeEdge(v *visitor) {
-	places := edgesPerPlace * t.config.Fanout
-	if t.uplink == nil {
-		places /= 4
-	}
-	v.full = !v.seated && (len(t.listEdges()) >= places || v.untracked || t.id().IsGateway())
-	if !v.seated && !v.full && v.Source == t.id() {
-		v.seated = true
-	}
-}
-
-// FeedsEdge reports whether an edge has a place at this node.
-func (t *Tree) FeedsEdge(id wire.NodeID) bool {
-	v := t.visitor(id)
-	return v != nil && id.IsEdge() && t.isChild(v)
-}
-
-// Edges lists those that have lately had one, as clients are told of them. The caller must not change it.
-func (t *Tree) Edges() []wire.Member { return t.edges }
-
-func (t *Tree) listEdges() (edges []wire.Member) {
-	for _, v := range t.visitors {
-		if v.Self.ID.IsEdge() && t.isChild(v) {
-			edges = append(edges, wire.Member{ID: v.Self.ID, Addr: v.Self.Addr})
-		}
-	}
-	return wire.DistinctMembers(edges)
 }

@@ -126,12 +126,12 @@ func (u *Uplink) widenSearch() {
 		u.wantReplicas()
 	}
 	if tours > 0 || !callsOnReplicas || u.family().edges {
-		u.wantStrangers(tours > 0)
+		u.wantStrangers(strangersPerTour, tours > 0)
 	}
 }
 
 // wantStrangers draws relays from the census, those of this relay's family first.
-func (u *Uplink) wantStrangers(anyFamily bool) {
+func (u *Uplink) wantStrangers(wanted int, anyFamily bool) {
 	t := u.tree
 	var kin, others []wire.Contact
 	for _, cohort := range t.census {
@@ -152,6 +152,6 @@ func (u *Uplink) wantStrangers(anyFamily bool) {
 		}
 		return count
 	}
-	drawn := draw(kin, strangersPerTour-min(len(others), 1))
-	draw(others, strangersPerTour-drawn)
+	drawn := draw(kin, wanted-min(len(others), 1))
+	draw(others, wanted-drawn)
 }

@@ -127,7 +127,7 @@ func (t *Tree) beaconFor(v *visitor) *wire.Beacon {
 	beacon := t.host.Beacon()
 	beacon.FalseProof, beacon.Echo = v.showedFalseProof, v.SentAt
 	beacon.Zone, beacon.Path = t.config.Zone, t.path()
-	beacon.Full, beacon.Referral, beacon.Lightest = v.full, v.referral, v.lightest
+	beacon.Full, beacon.Referral, beacon.Lightest, beacon.Crowding = v.full, v.referral, v.lightest, v.crowding
 	if v.seated && !v.Self.ID.IsGateway() {
 		beacon.Proof, beacon.Share = t.host.CommitProof(), t.shareIn(v.Zone)
 	}

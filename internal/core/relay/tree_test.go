@@ -124,6 +124,27 @@ func TestChildrenPassADeadRelayBeforeItTimesOut(t *testing.T) {
 	}
 }
 
+func TestEdgesSpreadOverTheRelaysThatReadersUse(t *testing.T) {
+	t.Parallel()
+	for relays, used := range map[int]int{8: 8, 60: 44} {
+		f := newForest(t, 1)
+		f.add(wire.FirstRelay, relays/4)
+		f.add(wire.FirstEdge, 6*used)
+		f.run(3 * time.Second)
+		f.add(wire.FirstRelay+wire.NodeID(relays/4), relays-relays/4)
+		f.run(30 * time.Second)
+		var counts []int
+		for _, p := range f.nodes {
+			if p.uplink != nil && !p.id().IsEdge() && (used == relays || p.uplink.Depth() > 1) {
+				counts = append(counts, len(p.Edges()))
+			}
+		}
+		if t.Log(counts); len(counts) != used || slices.Min(counts) < 4 || slices.Max(counts) > 8 {
+			t.Errorf("%d relays should have about six edges each", used)
+		}
+	}
+}
+
 func TestAnElectionBringsNoCrowdToTheReplicas(t *testing.T) {
 	t.Parallel()
 	f := newForest(t, 1)

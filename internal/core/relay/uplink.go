@@ -72,6 +72,7 @@ type prospect struct {
 	below    bool // Its path has this relay on it.
 	full     bool
 	vacant   bool
+	crowding uint32
 	referral wire.Contact
 
 	// steadyAt is when it will have been in touch and level for a while. Until then it is only a last resort.
@@ -190,7 +191,7 @@ func (u *Uplink) noteProspect(p *prospect, envelope *wire.Envelope, beacon *wire
 	p.zone, p.commit, p.depth = beacon.Zone, beacon.Commit.End, len(beacon.Path)
 	p.rooted = !p.ID.IsRelay() || p.depth > 0 && !beacon.Path[p.depth-1].ID.IsRelay()
 	p.below = p.depth > maxDepth || slices.ContainsFunc(beacon.Path, func(above wire.Contact) bool { return above.ID == t.id() })
-	p.full, p.vacant, p.referral = beacon.Full, beacon.Lightest == 0, beacon.Referral
+	p.full, p.vacant, p.referral, p.crowding = beacon.Full, beacon.Lightest == 0, beacon.Referral, min(beacon.Crowding, maxCount)
 	u.heard, p.heardAt, p.bypassed = true, t.now, false
 }
 

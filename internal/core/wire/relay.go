@@ -97,6 +97,8 @@ type Beacon struct {
 	Referral Contact
 	// Lightest is the size of the smallest subtree that holds one of the sender's usual places, or 0 if a place is vacant.
 	Lightest uint32
+	// Crowding is what an edge compares relays by: how many edges the sender has, and more if its readers need none.
+	Crowding uint32
 
 	Census Census // If it was asked for and has changed.
 	// Members is for a curious gateway, which has no log to find them in.
@@ -134,6 +136,7 @@ func (b *Beacon) Fields(c *Codec) {
 	List(c, &b.Path)
 	b.Referral.Fields(c)
 	Uint(c, &b.Lightest)
+	Uint(c, &b.Crowding)
 	b.Census.Fields(c)
 	List(c, &b.Members)
 	Each(c, &b.Removed, Uint)

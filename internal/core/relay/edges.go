@@ -1,0 +1,78 @@
+package relay
+
+import (
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// This file spreads edges over the relays. Readers spread over relays first, so a relay with too few edges overloads them.
+// An edge has no children, so it needs no referral: it draws relays from the census, and moves to one that has fewer edges.
+
+const (
+	// edgesPerPlace is how many edges a relay feeds for each relay that it does. A replica feeds a quarter as many.
+	edgesPerPlace = 8
+	// mostToursPerComparison bounds the rest between an edge's comparisons, which grows while it stays where it is.
+	mostToursPerComparison = 32
+)
+
+func (t *Tree) placeEdge(v *visitor) {
+	places, edges := edgesPerPlace*t.config.Fanout, len(t.listEdges())
+	if t.uplink == nil {
+		places /= 4
+	}
+	v.full = !v.seated && (edges >= places || v.untracked || t.id().IsGateway())
+	if !v.seated && !v.full && v.Source == t.id() {
+		v.seated = true
+		edges++
+	}
+	if v.crowding = uint32(edges); t.isLeftToWriters() {
+		v.crowding += uint32(places)
+	}
+}
+
+// isLeftToWriters reports whether this relay is at the top of a tree that is so large that readers use only the rest.
+func (t *Tree) isLeftToWriters() bool {
+	lower := 0
+	for _, cohort := range t.census {
+		for _, node := range cohort.Sample {
+			if cohort.Tier == wire.LowerTier && cohort.Zone == t.config.Zone && !node.ID.IsGateway() {
+				lower++
+			}
+		}
+	}
+	return len(t.path()) == 1 && t.census.IsPartial() && wire.RelaysTakeAllReaders(len(t.host.Members()), lower)
+}
+
+// FeedsEdge reports whether an edge has a place at this node.
+func (t *Tree) FeedsEdge(id wire.NodeID) bool {
+	v := t.visitor(id)
+	return v != nil && id.IsEdge() && t.isChild(v)
+}
+
+// Edges lists those that have lately had one, as clients are told of them. The caller must not change it.
+func (t *Tree) Edges() []wire.Member { return t.edges }
+
+func (t *Tree) listEdges() (edges []wire.Member) {
+	for _, v := range t.visitors {
+		if v.Self.ID.IsEdge() && t.isChild(v) {
+			edges = append(edges, wire.Member{ID: v.Self.ID, Addr: v.Self.Addr})
+		}
+	}
+	return wire.DistinctMembers(edges)
+}
+
+// balanceEdges is an edge's side. Many may see the same vacancy at once, so it acts only on an answer that has just come.
+func (u *Uplink) balanceEdges() {
+	t := u.tree
+	isRoomier := func(p *prospect) bool {
+		return u.open(p) && u.isHome(p) && t.now-p.heardAt < t.timers.Heartbeat && p.crowding+1 < u.source.crowding
+	}
+	if roomier := u.first(isRoomier); roomier != nil {
+		u.follow(roomier)
+	} else if t.now >= u.compareAt {
+		rest := min(max(t.now-u.followedAt, t.tourPause()), mostToursPerComparison*t.tourPause())
+		u.compareAt = t.now + rest/2 + time.Duration(t.random.Int64N(int64(rest)))
+		u.wantStrangers(1, false)
+	}
+}
