@@ -57,3 +57,4 @@ When a tenth of 1,000 lose power, 124 to 213 live relays are below a dead one, a
 
 Does the delivery p99 of 100,000 consumers stay within three times that of 3,000, when each of four hops is a small machine whose host steals time? The simulator models no cost for a connection's start, and on one machine all hops share the same stalls.
 And how long do readers pause when a tenth of the machines lose power, so that nothing refuses a connection and TCP backs off?
+The brief asks for 1,000 machines, and on one machine 1,000 processes leave no cores for 100,000 readers. The scripts were first proved on 21 machines.

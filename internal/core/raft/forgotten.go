@@ -34,7 +34,7 @@ func (d *ownDisk) reportForgottenFrames() {
 		patience += d.timers.Grace + d.timers.BetterLogWait + d.timers.ExtraLogWait
 	}
 	stalled := d.Leader() == 0 && d.now-d.stalledSince > patience
-	if !stalled || d.now < d.nextAlarmAt || !d.heldMoreThan(wire.LogID{}) {
+	if !stalled || d.config.ID.IsRelay() || d.now < d.nextAlarmAt || !d.heldMoreThan(wire.LogID{}) {
 		return
 	}
 	mayYetWin := func(p *peer) bool {

@@ -35,6 +35,21 @@ func TestARelayOfASoleVoterAwaitsNoHolder(t *testing.T) {
 	}
 }
 
+func TestARelayThatStartsBeforeTheVotersReportsNoLoss(t *testing.T) {
+	t.Parallel()
+	c := lockstep.Cluster{Transit: 20 * time.Millisecond}
+	voter, relay, directory := configFor(1), configFor(wire.FirstRelay), disk.New(1)
+	voter.Seeds, relay.Seeds, relay.StrictRecovery = nil, []wire.NodeID{1}, true
+	check(t, c.Start(relay, store.Devices{Disk: disk.New(2)}))
+	check(t, c.Wait(15*time.Second))
+	check(t, replica.Found(directory, voter.Cluster, 1, []wire.Member{{ID: 1}}))
+	check(t, c.Start(voter, store.Devices{Disk: directory}))
+	check(t, c.Wait(3*time.Second))
+	if posted := c.Members[0].Posted; !posted[notice.Admitted] || posted[notice.FramesForgotten] {
+		t.Errorf("the relay posted %v", posted)
+	}
+}
+
 // The door fails a batch for good if its read back is unavailable, and has it sent again if that is busy.
 func TestARelayThatIsFillingInPutsOffAReadBack(t *testing.T) {
 	t.Parallel()
