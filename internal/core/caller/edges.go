@@ -5,17 +5,24 @@ import (
 	"hash/fnv"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"tideline/internal/core/wire"
 )
 
-// edgeChoice is the edge that a read should be at. A source names its own edges, and all of its readers of one stream choose the
-// same one (rendezvous hashing). So each edge takes only its part of the log, and the source sends the log about once.
+// mostEdgesPassed is how many edges a read tries before it falls back on the source, which could not serve all of their readers.
+const mostEdgesPassed = 3
+
+// edgeChoice is the edge that a read should be at. A source names its own edges, and all of its readers of one stream rank them
+// alike (rendezvous hashing). So each edge takes only its part of the log, and the source sends the log about once.
 //
-// The client keeps its source, which answers everything else, and serves the read whenever the edge is unfit.
+// The client keeps its source, which answers everything else. A read stays where it is until the chosen edge has answered.
 type edgeChoice struct {
-	edge *peer         // Nil if the source has none.
-	from *wire.Welcome // What it was chosen from.
+	edge     *peer         // Nil if the source has none that is fit.
+	from     *wire.Welcome // What it was chosen from.
+	chosenAt time.Duration
+	passed   []wire.NodeID // These were unfit. They get another chance at retryAt.
+	retryAt  time.Duration
 }
 
 func suitsAnEdge(call *Call) (*wire.ReadRequest, bool) {
@@ -23,47 +30,85 @@ func suitsAnEdge(call *Call) (*wire.ReadRequest, bool) {
 	return request, isRead && request.Until == wire.Forever && len(request.Streams) > 0 && !slices.Contains(request.Addressing, wire.AsTopic)
 }
 
+func hasEdge(call *Call) bool { return call.query.edge.edge != nil }
+
 // target is the node that should have a query which names none.
 func (e *edgeChoice) target(c *Caller, call *Call) *peer {
-	source := c.reading.source.peer
-	if e.edge == nil && (source == nil || source.welcome == e.from) {
+	source, present := c.reading.source.peer, call.query.peer
+	if e.edge == nil && len(e.passed) == 0 && (source == nil || source.welcome == e.from) {
 		return source
 	}
 	request, suits := suitsAnEdge(call)
 	if !suits {
 		return source
 	}
-	if source != nil && source.welcome != nil && source.welcome != e.from {
-		e.choose(c, source.welcome, request.Streams[0])
+	if e.revise(c, present) {
+		e.choose(c, request.Streams[0])
 	}
-	if e.edge == nil {
-		return source
-	}
-	if source != nil && c.due(source.askedAt+2*learnEvery) {
+	if source != nil && present != nil && present != source && c.due(source.askedAt+2*learnEvery) {
 		c.visit(source) // Nothing else would, and it tells of its edges when it is pinged.
 	}
-	switch p := e.edge; {
-	case c.reading.rank(p) == following:
-		return p
-	case p == call.query.peer && c.reading.rank(p) == outOfTouch && c.due(cmp.Or(source, p).viewAt+viewLife):
-		c.visit(cmp.Or(source, p)) // In an election the source has lost the leader too, and could not take the readers of all its edges.
-		return p
-	case p == call.query.peer && c.reading.rank(p) == outOfTouch && c.reading.rank(source) <= outOfTouch:
-		return p
-	case c.now >= p.demotedUntil && c.due(p.askedAt+rethinkEvery):
-		c.visit(p)
+	switch {
+	case e.edge == nil:
+		return source
+	case c.reading.rank(e.edge) == following:
+		return e.edge
+	case e.edge != present && e.edge.askedAt < e.chosenAt || e.edge.link == 0:
+		c.reading.callOn(e.edge)
+	}
+	if e.edge.asking {
+		c.due(e.edge.silentSince() + suspectAfter)
+	}
+	if present != nil && present.node.IsEdge() || c.reading.inCrowd() {
+		return present
 	}
 	return source
 }
 
-func (e *edgeChoice) choose(c *Caller, welcome *wire.Welcome, stream string) {
-	if e.edge, e.from = nil, welcome; len(welcome.Layout.Edges) == 0 {
+// revise takes in what has changed, and reports whether that calls for another choice.
+func (e *edgeChoice) revise(c *Caller, present *peer) (changed bool) {
+	if source := c.reading.source.peer; source != nil && source.welcome != nil && source.welcome != e.from {
+		e.from, changed = source.welcome, true
+	}
+	switch {
+	case e.edge != nil && e.isUnfit(c):
+		e.passed, e.retryAt = append(e.passed, e.edge.node), c.now+c.jittered(demoteFor)
+	case len(e.passed) > 0 && c.due(e.retryAt):
+		e.passed = nil
+	case present != nil && slices.Contains(e.passed, present.node) && c.reading.rank(present) == following:
+		e.passed = e.passed[:slices.Index(e.passed, present.node)]
+	default:
+		return changed
+	}
+	return true
+}
+
+func (e *edgeChoice) isUnfit(c *Caller) bool {
+	p, source := e.edge, c.reading.source.peer
+	switch rank := c.reading.rank(p); {
+	case p.link == 0:
+		return p.failure != "" && p.failedAt >= e.chosenAt
+	case p.view == nil:
+		return c.due(p.silentSince() + suspectAfter)
+	case rank != outOfTouch:
+		return rank != following
+	case source != nil && c.due(source.viewAt+rethinkEvery):
+		c.visit(source) // In an election it has lost the leader too, and so have its other edges.
+		return false
+	}
+	return c.reading.rank(source) > outOfTouch
+}
+
+func (e *edgeChoice) choose(c *Caller, stream string) {
+	e.edge, e.chosenAt = nil, c.now
+	edges := slices.DeleteFunc(slices.Clone(e.from.Layout.Edges), func(edge wire.Member) bool { return slices.Contains(e.passed, edge.ID) })
+	if len(edges) == 0 || len(e.passed) >= mostEdgesPassed {
 		return
 	}
 	hash := fnv.New64a()
 	hash.Write([]byte(stream))
 	weight := func(edge wire.Member) uint64 { return rand.NewPCG(hash.Sum64(), uint64(edge.ID)).Uint64() }
-	chosen := slices.MaxFunc(welcome.Layout.Edges, func(a, b wire.Member) int { return cmp.Compare(weight(a), weight(b)) })
+	chosen := slices.MaxFunc(edges, func(a, b wire.Member) int { return cmp.Compare(weight(a), weight(b)) })
 	c.learn(chosen.ID, chosen.Addr)
 	if at := slices.IndexFunc(c.peers, func(p *peer) bool { return p.node == chosen.ID }); at >= 0 {
 		e.edge, c.peers[at].lower = c.peers[at], true

@@ -184,7 +184,11 @@ func (p *peer) restsUntil() time.Duration { return p.askedAt + max(quickStep, p.
 // watch keeps an eye on a connected replica from which something is awaited.
 func (c *Caller) watch(p *peer) {
 	p.usedAt = c.now
-	if !p.asking && c.due(min(p.heardAt+pingWhenQuiet, p.askedAt+pingWhenStale)) {
+	quiet := pingWhenQuiet
+	if p.node.IsEdge() && c.reading.inCrowd() && p != c.route.peer {
+		quiet *= 2 // Most of a crowd's streams are quiet, so pings would be most of its packets.
+	}
+	if !p.asking && c.due(min(p.heardAt+quiet, p.askedAt+pingWhenStale)) {
 		c.visit(p)
 	}
 }

@@ -54,10 +54,7 @@ func (c *Caller) expireQueries() {
 
 func (c *Caller) flushQueries() {
 	if slices.ContainsFunc(c.queries, usesSource) {
-		c.reading.chooseSource()
-		c.reading.heedSource()
-		c.reading.preferEarlier()
-		c.reading.watchLag()
+		c.reading.reviseSource()
 		c.reading.advanceStriping()
 	} else {
 		c.reading.source.seeking = false

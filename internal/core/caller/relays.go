@@ -28,7 +28,7 @@ func (r *readSide) learnRelays(welcome *wire.Welcome) {
 	relays, edges := len(welcome.Relays)-gateways, int(min(welcome.Layout.AllEdges, wire.MaxMembers))
 	r.source.sparingReads = relays > 0 && wire.RelaysTakeAllReaders(replicas, relays+edges*wire.FollowerWeight) // Edges do nothing else.
 	r.addRelays(welcome)
-	r.source.sampled = welcome.Layout.Partial
+	r.source.sampled, r.crowd.nodes = welcome.Layout.Partial, relays+int(min(welcome.Layout.AllEdges, 1<<16))
 	isNear := func(p *peer) bool { return !p.far && p.node != 0 && !p.node.IsGateway() }
 	if slices.ContainsFunc(r.caller.peers, isNear) && !slices.ContainsFunc(r.caller.peers, func(p *peer) bool { return isNear(p) && p.node.IsRelay() }) {
 		r.source.sparingReads = false // The relays are all in other zones.

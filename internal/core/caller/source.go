@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/core/wire"
@@ -13,6 +14,7 @@ type readSide struct {
 	caller *Caller
 
 	source source
+	crowd  crowd
 	lag    lagWatch
 }
 
@@ -58,6 +60,20 @@ func (r *readSide) rank(p *peer) rank {
 	return following
 }
 
+func (r *readSide) reviseSource() {
+	if r.inCrowd() {
+		r.chooseInCrowd()
+	} else {
+		r.chooseSource()
+	}
+	if r.heedSource(); !r.inCrowd() {
+		r.preferEarlier()
+	}
+	if slices.ContainsFunc(r.caller.queries, func(call *Call) bool { return !hasEdge(call) }) {
+		r.watchLag()
+	}
+}
+
 // chooseSource stays with a healthy follower, and otherwise looks for something better than what it has.
 func (r *readSide) chooseSource() {
 	s := &r.source
@@ -83,8 +99,6 @@ func (r *readSide) chooseSource() {
 	switch rank := r.rank(best); {
 	case rank == following:
 		s.seeking = false
-	case s.sampled && rank == outOfTouch && best.node.IsRelay() && !r.due(s.since+crowdsPatience):
-	case s.sampled && rank == useless && r.hopesForRelay():
 	case rank == useless:
 		r.caller.search(r.caller.stepSince(s.since))
 	case rank == outOfTouch || r.now-s.since < quickFor:
@@ -108,9 +122,6 @@ func (r *readSide) mayBecomeSource(p *peer) bool {
 func (r *readSide) preferEarlier() {
 	s := &r.source
 	content := r.rank(s.peer) == following && !r.sparedReads(s.peer)
-	if s.sampled && (content && !s.peer.far && !s.peer.view.Crowded || r.rank(s.peer) == outOfTouch && !r.due(s.since+crowdsPatience)) {
-		return // In a large cluster only crowding spreads readers. There is always an earlier relay to dial.
-	}
 	for _, p := range r.caller.peers {
 		if p == s.peer && content {
 			return
@@ -121,9 +132,6 @@ func (r *readSide) preferEarlier() {
 		}
 		fresh := p.view != nil && r.now < p.viewAt+pingWhenStale
 		switch {
-		case s.sampled && p.link == 0 && r.rank(s.peer) == useless && !r.caller.mayDial():
-			r.due(r.now + quickStep)
-			return
 		case !fresh:
 			r.caller.visit(p)
 			return

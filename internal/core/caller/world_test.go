@@ -12,15 +12,17 @@ import (
 // world drives one caller among five pretend replicas. They answer Hello and Ping from their views, and leave every
 // other message to the test.
 type world struct {
-	caller     *Caller
-	now        time.Duration
-	wakeAt     time.Duration
-	replicas   map[wire.NodeID]*pretendReplica
-	links      map[Link]wire.NodeID
-	deadBefore Link // The links before this one are black holes.
-	jammed     Link // This one answers no pings.
-	dials      int
-	pings      int
+	caller       *Caller
+	now          time.Duration
+	wakeAt       time.Duration
+	replicas     map[wire.NodeID]*pretendReplica
+	links        map[Link]wire.NodeID
+	deadBefore   Link // The links before this one are black holes.
+	jammed       Link // This one answers no pings.
+	dials        int
+	replicaDials int
+	layout       wire.Layout
+	pings        int
 
 	sent      func(Send)
 	delivered func(Delivery)
@@ -64,6 +66,9 @@ func (w *world) settle() {
 		for _, dial := range effects.Dials {
 			var node wire.NodeID
 			fmt.Sscanf(dial.Addr, "replica:%d", &node)
+			if !node.IsRelay() {
+				w.replicaDials++
+			}
 			if w.dials++; w.replicas[node].state == "down" {
 				replies = append(replies, func() { w.caller.Closed(w.now, dial.Link, "refused") })
 			} else {
@@ -101,12 +106,16 @@ func (w *world) take(send Send) (reply wire.Message) {
 	}
 	switch message := send.Message.(type) {
 	case *wire.Hello:
-		welcome := &wire.Welcome{Cluster: replica.cluster, Node: node, Leader: replica.view.Leader}
+		welcome := &wire.Welcome{Cluster: replica.cluster, Node: node, Leader: replica.view.Leader, Layout: w.layout}
 		if replica.cluster == successor {
 			welcome.Forebears = []wire.ClusterID{7}
 		}
 		for _, member := range slices.Sorted(maps.Keys(w.replicas)) {
-			if found := (wire.Member{ID: member, Addr: addrOf(member)}); member.IsRelay() {
+			if found := (wire.Member{ID: member, Addr: addrOf(member)}); member.IsEdge() {
+				if node.IsRelay() && !node.IsEdge() {
+					welcome.Layout.Edges = append(welcome.Layout.Edges, found)
+				}
+			} else if member.IsRelay() {
 				welcome.Relays = append(welcome.Relays, found)
 			} else if !slices.Contains(replica.omits, member) {
 				welcome.Members = append(welcome.Members, found)

@@ -6,6 +6,10 @@ import "time"
 // dead relay waits until its children have moved. A mistake costs little, since the source is kept unless another node answers
 // first and is further on. See journal/relay-tree.md.
 
+// bypassRest is the least time between two searches for a way past a source. In an overload every source is often late, and
+// each move adds to the load.
+const bypassRest = 10 * time.Second
+
 // suspectAt is when the source will have missed a beacon, and sent nothing else either.
 func (u *Uplink) suspectAt() time.Duration {
 	heardAt := max(u.source.heardAt, u.arrivedAt, u.followedAt)
@@ -20,6 +24,12 @@ func (u *Uplink) sourceIsSilent() bool {
 // bypassSource calls on a few more nodes every heartbeat, and follows the first that would do.
 func (u *Uplink) bypassSource() {
 	t := u.tree
+	if t.now >= u.bypassUntil+bypassRest || u.bypassUntil == 0 {
+		u.bypassUntil = t.now + t.timers.ElectionTimeout
+	}
+	if t.now >= u.bypassUntil {
+		return
+	}
 	if t.now >= u.bypassAt {
 		u.bypassAt = t.now + t.timers.Heartbeat
 		for _, ancestor := range u.ancestors[:min(len(u.ancestors), 2)] {

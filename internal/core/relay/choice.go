@@ -29,6 +29,7 @@ type choice struct {
 
 	// When the source was chosen, when any of the log last came from it, and when others may next be called on for its silence.
 	followedAt, arrivedAt, bypassAt time.Duration
+	bypassUntil                     time.Duration // When that search ends, or did.
 
 	partArrivedAt time.Duration // When more of a long message last came from the source.
 	// slowSources counts the sources that were left in the middle of a message. It is forgotten after slowUntil.

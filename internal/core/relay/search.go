@@ -114,7 +114,9 @@ func (u *Uplink) widenSearch() {
 	}
 	// However many search, the replicas hear from about the same number. The rest learn from those.
 	callsOnReplicas := t.random.IntN(max(1, t.census.Population())) < t.config.Few
-	if orphaned && !u.conditions.NoRoom {
+	if orphaned && u.family().edges && !t.HasFewRelays() {
+		callsOnReplicas = callsOnReplicas && tours > 0 // Any relay will do, and there may be a thousand such orphans.
+	} else if orphaned && !u.conditions.NoRoom {
 		// Only an orphan asks its ancestors, since they may have thousands of other descendants.
 		for _, ancestor := range u.ancestors[:min(len(u.ancestors), 2+tours)] {
 			u.want(ancestor, 3*t.tourPause()/2)

@@ -1,0 +1,105 @@
+package caller
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// crowdReader follows one stream in a cluster of 1,000 nodes. It is told of 32 relays, and each names the same 16 edges.
+type crowdReader struct {
+	*world
+	at      wire.NodeID // Who has the read.
+	relayed int         // How often anyone but an edge was given it.
+}
+
+func newCrowdReader(t *testing.T, seed uint64) *crowdReader {
+	r := &crowdReader{world: newWorld(Config{Seeds: []string{addrOf(2)}}, seed)}
+	r.layout = wire.Layout{Partial: true, AllEdges: 960}
+	for i := range wire.NodeID(32) {
+		for _, id := range []wire.NodeID{wire.FirstRelay + i, wire.FirstEdge + i/2} {
+			r.replicas[id] = &pretendReplica{state: "up", cluster: 7, view: wire.Pong{Term: 1, Leader: 1, Reading: true}}
+		}
+	}
+	var opened []Send
+	r.delivered = func(Delivery) {}
+	r.sent = func(send Send) {
+		if _, isRead := send.Message.(*wire.ReadRequest); isRead {
+			if opened, r.at = append(opened, send), r.links[send.Link]; !r.at.IsEdge() {
+				r.relayed++
+			}
+		}
+	}
+	r.afterStep = func() {
+		for ; len(opened) > 0; opened = opened[1:] {
+			if send := opened[0]; r.answers(send.Link) {
+				r.caller.Received(r.now, send.Link, &wire.Entries{ID: send.Message.(*wire.ReadRequest).ID, Until: wire.Forever})
+			}
+		}
+	}
+	r.caller.Submit(0, &Call{Request: &wire.ReadRequest{Streams: []string{"s"}, Until: wire.Forever}})
+	r.settle()
+	if r.wait(20*time.Second + time.Duration(seed)*17*time.Millisecond); !r.at.IsEdge() || r.dials != 3 {
+		t.Fatalf("seed %d: after %d dials it reads at %d", seed, r.dials, r.at)
+	}
+	return r
+}
+
+func TestAReaderGoesFromADeadEdgeToAnotherAndBack(t *testing.T) {
+	for seed := range uint64(40) {
+		r := newCrowdReader(t, seed)
+		first := r.at
+		r.replicas[first].state, r.replicas[r.caller.reading.source.peer.node].state = "silent", "silent"
+		if r.wait(time.Second); r.at == first {
+			t.Fatalf("seed %d: it is still at the dead edge", seed)
+		}
+		r.replicas[first].state = "up"
+		if r.wait(15 * time.Second); r.at != first || r.relayed > 0 {
+			t.Fatalf("seed %d: it is at %d and not %d, and %d times it burdened a relay", seed, r.at, first, r.relayed)
+		}
+	}
+}
+
+func TestACrowdInTroubleDialsLittleAndSparesTheReplicas(t *testing.T) {
+	troubles := map[string]func(*pretendReplica){
+		"no leader": func(node *pretendReplica) { node.view.Leader = 0 },
+		"silence":   func(node *pretendReplica) { node.state = "silent" },
+	}
+	for name, trouble := range troubles {
+		const readers = 100
+		dials, ofReplicas := 0, 0
+		for seed := range uint64(readers) {
+			r := newCrowdReader(t, seed)
+			for _, node := range r.replicas {
+				trouble(node)
+			}
+			r.dials, r.replicaDials = 0, 0
+			r.wait(time.Minute)
+			dials, ofReplicas = dials+r.dials, ofReplicas+r.replicaDials
+			for _, node := range r.replicas {
+				node.state, node.view.Leader = "up", 1
+			}
+			if r.wait(30 * time.Second); !r.at.IsEdge() || !r.caller.queries[0].query.open {
+				t.Fatalf("%s, seed %d: afterwards it reads at %d", name, seed, r.at)
+			}
+		}
+		if t.Logf("%s: %d readers made %d dials in a minute, %d of them to replicas", name, readers, dials, ofReplicas); dials > 24*readers || ofReplicas > 3*readers {
+			t.Error("that is too many")
+		}
+	}
+}
+
+func TestACrowdReadsAtTheReplicasIfAllElseIsDown(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newCrowdReader(t, seed)
+		for id, node := range r.replicas {
+			if id.IsRelay() {
+				node.state = "silent"
+			}
+		}
+		if r.wait(80 * time.Second); r.at.IsRelay() {
+			t.Fatalf("seed %d: it still waits for %d", seed, r.at)
+		}
+	}
+}
