@@ -10,7 +10,7 @@ import (
 // going. So a reader dials less often the more it has had to, and seldom calls on a replica. See journal/a-crowd-in-trouble.md.
 
 const (
-	// The rest after a dial doubles from firstDialRest. One doubling is forgiven every dialMemory, which is the lasting rate.
+	// The rest after a dial doubles from firstDialRest. One doubling is forgiven every dialMemory.
 	firstDialRest, dialMemory = 50 * time.Millisecond, 5 * time.Second
 	// replicaRestPerNode, times the size of the cluster, is the longest that a searching reader leaves the replicas alone.
 	// So they hear from about as many in a cluster of any size.
@@ -19,10 +19,14 @@ const (
 
 // crowd is the state of that restraint.
 type crowd struct {
-	nodes              int // The relays and edges that the client has been told of.
-	dials              int
-	dialAt, forgivenAt time.Duration
-	replicasAt         time.Duration
+	nodes          int // The relays and edges that the client has been told of.
+	sources, edges dialRation
+	replicasAt     time.Duration
+}
+
+type dialRation struct {
+	doublings          int
+	nextAt, forgivenAt time.Duration
 }
 
 func (r *readSide) inCrowd() bool {
@@ -32,25 +36,34 @@ func (r *readSide) inCrowd() bool {
 
 // callOn visits a node, unless that takes a dial for which it is too soon.
 func (r *readSide) callOn(p *peer) {
-	c := &r.crowd
+	ration, mostDoublings := &r.crowd.sources, 7
+	if p.node.IsEdge() {
+		ration, mostDoublings = &r.crowd.edges, 6 // There are many more of those.
+	}
 	if p.link != 0 || !r.inCrowd() {
 		r.caller.visit(p)
 		return
 	}
-	if !r.due(c.dialAt) {
+	if !r.due(ration.nextAt) {
 		return
 	}
 	if r.caller.visit(p); p.link == 0 {
 		return
 	}
-	forgiven := (r.now - c.forgivenAt) / dialMemory
-	c.dials, c.forgivenAt = max(c.dials-int(forgiven), 0), c.forgivenAt+forgiven*dialMemory
-	c.dialAt = r.now + r.caller.jittered(firstDialRest<<c.dials)/2
-	c.dials++
+	forgiven := (r.now - ration.forgivenAt) / dialMemory
+	ration.doublings, ration.forgivenAt = max(ration.doublings-int(forgiven), 0), ration.forgivenAt+forgiven*dialMemory
+	ration.nextAt = r.now + r.caller.jittered(firstDialRest<<ration.doublings)/2
+	ration.doublings = min(ration.doublings+1, mostDoublings)
 }
 
+// suitsCrowd lets a reader stay at a crowded relay that has edges. It will soon be back at one, and every relay may be as crowded.
 func (r *readSide) suitsCrowd(p *peer) bool {
-	return r.rank(p) == following && !r.sparedReads(p) && !p.view.Crowded
+	return r.rank(p) == following && !r.sparedReads(p) && (!p.view.Crowded || !r.needsSource())
+}
+
+// needsSource is false while all that the client wants is reads that edges serve.
+func (r *readSide) needsSource() bool {
+	return slices.ContainsFunc(r.caller.queries, func(call *Call) bool { return call.query.edge.isUnused() })
 }
 
 func (r *readSide) restReplicas() {
@@ -60,7 +73,8 @@ func (r *readSide) restReplicas() {
 // chooseInCrowd keeps the source, however poor, until a better one has answered.
 func (r *readSide) chooseInCrowd() {
 	s := &r.source
-	if r.suitsCrowd(s.peer) && !s.peer.far {
+	mayBeSlow := s.peer != nil && s.peer.asking && !s.seeking && !r.needsSource()
+	if r.suitsCrowd(s.peer) && !s.peer.far || mayBeSlow {
 		s.seeking = false
 		return
 	}

@@ -84,7 +84,7 @@ func TestACrowdInTroubleDialsLittleAndSparesTheReplicas(t *testing.T) {
 				t.Fatalf("%s, seed %d: afterwards it reads at %d", name, seed, r.at)
 			}
 		}
-		if t.Logf("%s: %d readers made %d dials in a minute, %d of them to replicas", name, readers, dials, ofReplicas); dials > 24*readers || ofReplicas > 3*readers {
+		if t.Logf("%s: %d readers made %d dials in a minute, %d of them to replicas", name, readers, dials, ofReplicas); dials > 45*readers || ofReplicas > 3*readers {
 			t.Error("that is too many")
 		}
 	}

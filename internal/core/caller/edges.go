@@ -30,19 +30,19 @@ func suitsAnEdge(call *Call) (*wire.ReadRequest, bool) {
 	return request, isRead && request.Until == wire.Forever && len(request.Streams) > 0 && !slices.Contains(request.Addressing, wire.AsTopic)
 }
 
-func hasEdge(call *Call) bool { return call.query.edge.edge != nil }
+func (e *edgeChoice) isUnused() bool { return e.edge == nil && len(e.passed) == 0 }
 
 // target is the node that should have a query which names none.
 func (e *edgeChoice) target(c *Caller, call *Call) *peer {
 	source, present := c.reading.source.peer, call.query.peer
-	if e.edge == nil && len(e.passed) == 0 && (source == nil || source.welcome == e.from) {
+	if e.isUnused() && (source == nil || source.welcome == e.from) {
 		return source
 	}
 	request, suits := suitsAnEdge(call)
 	if !suits {
 		return source
 	}
-	if e.revise(c, present) {
+	if e.revise(c) {
 		e.choose(c, request.Streams[0])
 	}
 	if source != nil && present != nil && present != source && c.due(source.askedAt+2*learnEvery) {
@@ -59,24 +59,25 @@ func (e *edgeChoice) target(c *Caller, call *Call) *peer {
 	if e.edge.asking {
 		c.due(e.edge.silentSince() + suspectAfter)
 	}
-	if present != nil && present.node.IsEdge() || c.reading.inCrowd() {
+	if c.reading.rank(present) == following || e.edge == present || e.edge.asking && (len(e.passed) > 0 || c.reading.inCrowd()) {
 		return present
 	}
 	return source
 }
 
 // revise takes in what has changed, and reports whether that calls for another choice.
-func (e *edgeChoice) revise(c *Caller, present *peer) (changed bool) {
+func (e *edgeChoice) revise(c *Caller) (changed bool) {
 	if source := c.reading.source.peer; source != nil && source.welcome != nil && source.welcome != e.from {
 		e.from, changed = source.welcome, true
 	}
+	hasAnswered := func(edge wire.NodeID) bool { return c.reading.rank(c.connectedTo(edge)) == following }
 	switch {
 	case e.edge != nil && e.isUnfit(c):
 		e.passed, e.retryAt = append(e.passed, e.edge.node), c.now+c.jittered(demoteFor)
 	case len(e.passed) > 0 && c.due(e.retryAt):
 		e.passed = nil
-	case present != nil && slices.Contains(e.passed, present.node) && c.reading.rank(present) == following:
-		e.passed = e.passed[:slices.Index(e.passed, present.node)]
+	case slices.ContainsFunc(e.passed, hasAnswered):
+		e.passed = e.passed[:slices.IndexFunc(e.passed, hasAnswered)]
 	default:
 		return changed
 	}

@@ -1,7 +1,6 @@
 package caller
 
 import (
-	"slices"
 	"time"
 
 	"tideline/internal/core/wire"
@@ -69,7 +68,7 @@ func (r *readSide) reviseSource() {
 	if r.heedSource(); !r.inCrowd() {
 		r.preferEarlier()
 	}
-	if slices.ContainsFunc(r.caller.queries, func(call *Call) bool { return !hasEdge(call) }) {
+	if r.needsSource() {
 		r.watchLag()
 	}
 }
