@@ -51,6 +51,8 @@ func (in *injector) upsetMachines(a action) bool {
 		undo = func(n *node) { n.Clock.Skew(0) }
 	case plan.SlowDisk:
 		do, undo = func(n *node) { n.SlowDisk(a.Time) }, func(n *node) { n.SlowDisk(0) }
+	case plan.HoldJobs:
+		do, undo = func(n *node) { n.HoldJobs(a.What, a.Time) }, func(n *node) { n.HoldJobs("", 0) }
 	case plan.HangDisk:
 		do, undo = func(n *node) { n.HangDisk(true) }, func(n *node) { n.HangDisk(false) }
 	case plan.FailDisk:

@@ -53,6 +53,10 @@ func (op *operator) operate(a action) bool {
 		op.each(a.who, op.showFalseProofs)
 	case plan.Replay:
 		op.each(subject, func(n *node) { op.traffic.Replay(n.Place) })
+	case plan.Follow:
+		op.traffic.Follow(a.who.Nth(0))
+	case plan.ResumeWith:
+		return op.resumeWith(a.who)
 	case plan.Resume:
 		return op.resume()
 	case plan.HandOver:

@@ -43,6 +43,22 @@ func (op *operator) resume() bool {
 	return true
 }
 
+// resumeWith reports whether the word could honestly be given.
+func (op *operator) resumeWith(named place.Set) bool {
+	var runs wire.Runs
+	op.each(named&op.machines, func(n *node) {
+		if n.Status != nil {
+			runs = append(runs, op.conduct.RunOf(n.Place))
+		}
+	})
+	if len(runs) == 0 || op.restoredAmong(runs) != 0 {
+		return false
+	}
+	op.ledger.Words = append(op.ledger.Words, runs)
+	op.traffic.Resume(runs)
+	return true
+}
+
 // overrulesLostDisk does what the runbook says when a Lost replica has held more than any other: it empties the machines that
 // were restored, and resumes. It reports whether the cluster was in that wait.
 func (op *operator) overrulesLostDisk() bool {

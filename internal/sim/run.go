@@ -59,6 +59,9 @@ func Run(p *plan.Plan, observer trace.Observer) (outcome *Outcome) {
 	}
 	if !w.ledger.Forked() {
 		w.audit()
+		if p.Rehearse {
+			ledger.RehearseSnapshots(w.ledger, w.rehearsals.random)
+		}
 	}
 	return outcome
 }

@@ -81,6 +81,13 @@ func (w *world) Asked(m *machine.Machine, connection replica.Connection, message
 
 // Flushed implements machine.Watcher.
 func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replica.Event, effects *replica.Effects) {
+	checkRound(w, m, before, events, effects)
+	// These need the ledger to have heard of this round's commits.
+	checkUsers(w, w.nodes[m.Place], before, effects)
+	checkRows(w, w.nodes[m.Place])
+}
+
+func checkRound(w *world, m *machine.Machine, before *wire.Status, events []replica.Event, effects *replica.Effects) {
 	n, status := w.nodes[m.Place], m.Status
 	events = handled(events, effects)
 	readNotices(w, n, effects)
@@ -91,7 +98,6 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	}
 	w.checkAnswers(n, effects)
 	w.checkBacklog(n)
-	defer checkUsers(w, n, before, effects) // Once the ledger has heard of this round's commits.
 	w.checkFetches(n, before, events, effects)
 	if w.relays.Has(m.Place) {
 		w.checkRelay(n, before, events, effects)
@@ -252,6 +258,7 @@ func (w *world) Operated(m *machine.Machine, job string, operation disk.Operatio
 	if job == "open" && operation.Verb == disk.Rename { // That follows the run's first manifest.
 		w.nodes[m.Place].onlyMarkTells = false
 	}
+	w.nodes[m.Place].checkWriteOrder(job, operation)
 	w.nodes[m.Place].followWrites(job, operation)
 	w.rehearsals.sometimes(w.nodes[m.Place], job, operation)
 }

@@ -77,6 +77,7 @@ type node struct {
 	service    service
 	answers    answers
 	users      replica.KnownUsers
+	generation uint64        // Of its rows, when they were last checked.
 	troubledAt time.Duration // When it was last seen unfit to stand for election.
 	relayRun
 	harms
@@ -104,6 +105,9 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	rules.RetainBytes, rules.ArchiveBytes = p.Replica.RetainBytes, p.Replica.ArchiveBytes
 	if p.Keeper != 0 {
 		rules.Keepers = place.SetOf(wire.NodeID(p.Keeper))
+	}
+	if p.LongKeeper != 0 {
+		rules.LongKeepers = place.SetOf(wire.NodeID(p.LongKeeper))
 	}
 	rules.ClientIdle, rules.IssuedClients, rules.ShelfBytes = p.Replica.Timing.ClientIdle, p.Replica.Limits.IssuedClients, p.Replica.Limits.ShelfBytes
 	rules.Quotas = p.Quotas().Users
@@ -208,6 +212,8 @@ func (w *world) addMachineFor(id wire.NodeID, where place.Place) *node {
 	config.StrictRecovery = w.isStrict(id)
 	if int(config.Node) == w.plan.Keeper {
 		config.RetainBytes, config.DeleteOld, config.ArchiveBytes, config.ArchiveAge = 0, false, 0, 0
+	} else if int(config.Node) == w.plan.LongKeeper {
+		config.ArchiveBytes *= 2
 	}
 	if config.Self = memberAt(place.Of(id)); where > place.FirstRelay && where < place.FirstRelay+3 && !w.plan.Unpinned {
 		config.Follow = config.Node - 1

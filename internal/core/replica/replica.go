@@ -10,6 +10,7 @@ import (
 	"tideline/internal/core/feed"
 	"tideline/internal/core/feed/fanout"
 	"tideline/internal/core/raft"
+	"tideline/internal/core/state"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/storage/upkeep"
 	"tideline/internal/core/wire"
@@ -238,6 +239,9 @@ func (r *Replica) NoteUnsent(bytes int) { r.upkeep.UnsentBytes = bytes }
 
 // Log lets a driver see which frames the replica has committed, and which it has cached. The caller must not change it.
 func (r *Replica) Log() *raft.Log { return r.node.Log() }
+
+// State is what the replica has applied, for a checker. The caller must not change it.
+func (r *Replica) State() *state.State { return r.state }
 
 // Missing lets a driver see which older frames the disk has yet to be given. The caller must not change it.
 func (r *Replica) Missing() store.Ranges { return r.store.Manifest().Missing }

@@ -192,3 +192,12 @@ func (m *Monitor) term(number wire.Term) *term {
 	}
 	return m.terms[number]
 }
+
+// RunOf is a replica's latest run. Its incarnation is 0 until it has sent something.
+func (m *Monitor) RunOf(where place.Place) wire.Run {
+	latest := wire.Run{Node: where.Node()}
+	if r := m.runs[where]; r != nil {
+		latest.Incarnation = r.boot
+	}
+	return latest
+}

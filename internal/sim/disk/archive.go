@@ -25,6 +25,8 @@ type Archive struct {
 	objects map[string][]byte
 	folders map[string]bool  // Any that an object has ever been in, with its slash.
 	spoilt  map[string]int64 // A byte of each of these objects cannot be read.
+	// unsynced were left by a Put that failed. They can be read, and a directory's server might yet forget them.
+	unsynced map[string]bool
 }
 
 // NewArchive returns an archive as `tideline found` leaves it, with only a marker. The seed decides that, and what its failures do.
@@ -36,12 +38,15 @@ func NewArchive(seed uint64) *Archive {
 
 // NewBareArchive returns a place with no object at all, such as a mount point.
 func NewBareArchive(seed uint64) *Archive {
-	return &Archive{random: rand.New(rand.NewPCG(seed, 1)), objects: map[string][]byte{}, folders: map[string]bool{}, spoilt: map[string]int64{}}
+	return &Archive{
+		random: rand.New(rand.NewPCG(seed, 1)), objects: map[string][]byte{}, folders: map[string]bool{},
+		spoilt: map[string]int64{}, unsynced: map[string]bool{},
+	}
 }
 
 // Direct is the same objects, without the hooks or the wrong bytes.
 func (a *Archive) Direct() *Archive {
-	return &Archive{random: rand.New(rand.NewPCG(0, 1)), objects: a.objects, folders: a.folders, spoilt: a.spoilt}
+	return &Archive{random: rand.New(rand.NewPCG(0, 1)), objects: a.objects, folders: a.folders, spoilt: a.spoilt, unsynced: a.unsynced}
 }
 
 // Put implements store.Archive.
@@ -61,6 +66,8 @@ func (a *Archive) Put(name string, parts ...[]byte) error {
 		return failure
 	}
 	if failure == nil || a.random.IntN(2) == 0 {
+		_, replaces := a.objects[name]
+		a.unsynced[name] = failure != nil && (!replaces || a.unsynced[name])
 		a.keep(name, data)
 		delete(a.spoilt, name)
 	}
@@ -86,8 +93,14 @@ func (a *Archive) Create(name string, data []byte) error {
 	return failure
 }
 
-// Sync implements store.Archive. As in S3, an object is durable before it can be read.
-func (a *Archive) Sync(string) error { return nil }
+// Sync implements store.Archive.
+func (a *Archive) Sync(name string) error {
+	delete(a.unsynced, name)
+	return nil
+}
+
+// IsUnsynced reports whether an object is there only by a Put that failed.
+func (a *Archive) IsUnsynced(name string) bool { return a.unsynced[name] }
 
 // Get implements store.Archive.
 func (a *Archive) Get(name string, offset int64, length int) ([]byte, error) {

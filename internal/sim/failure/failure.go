@@ -63,6 +63,8 @@ const (
 	LossNoticed      Check = "a disk that has forgotten is noticed whenever it can be"
 	RevertNoticed    Check = "a reverted replica stops at the first message from one that knows better"
 	Recoverable      Check = "a power loss now would keep all that the replica has promised"
+	WrittenInOrder   Check = "a frame is written only once its term is saved"
+	SnapshotsWhole   Check = "a state that is saved and read back goes on as it would have"
 	KeepsAcked       Check = "within a term, a replica keeps what it has acknowledged"
 	KeepsNumber      Check = "an append in doubt keeps its number"
 	Delivered        Check = "a reader that follows the log gets all of it"

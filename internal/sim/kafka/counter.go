@@ -222,6 +222,9 @@ func (c *counter) begin() {
 	for i := range t.records {
 		steps = append(steps, func(then func()) { c.produce(&t.records[i], then) })
 	}
+	if len(c.tasks) > 0 && c.random.OneIn(4) {
+		steps = append(steps, func(then func()) { c.sendInterimOffsets(t, then) })
+	}
 	if len(c.tasks) > 0 {
 		steps = append(steps, func(then func()) { c.sendOffsets(t, then) })
 	}
@@ -309,18 +312,34 @@ func (c *counter) produce(record *txnRecord, then func()) {
 	})
 }
 
-func (c *counter) sendOffsets(t *transaction, then func()) {
+// stageOffsets sends those that follow so many more inputs.
+func (c *counter) stageOffsets(t *transaction, inputs int64, then func(code protocol.Code, doubted bool)) {
 	request := &kmsg.TxnOffsetCommitRequest{
 		Version: c.version(3, 5), TransactionalID: c.txnID(), ProducerID: c.producerID, ProducerEpoch: c.epoch,
 		Group: counterGroup, MemberID: c.member, Generation: c.generation, Topics: []kmsg.TxnOffsetCommitRequestTopic{{Topic: txnTopic}},
 	}
 	for _, task := range c.tasks {
-		request.Topics[0].Partitions = append(request.Topics[0].Partitions, kmsg.TxnOffsetCommitRequestTopicPartition{Partition: task, Offset: t.from[task] + 1})
+		request.Topics[0].Partitions = append(request.Topics[0].Partitions, kmsg.TxnOffsetCommitRequestTopicPartition{Partition: task, Offset: t.from[task] + inputs})
 	}
 	codeOf := func(response *kmsg.TxnOffsetCommitResponse) protocol.Code {
 		return response.Topics[0].Partitions[0].ErrorCode
 	}
-	insist(c, request, codeOf, func(_ *kmsg.TxnOffsetCommitResponse, code protocol.Code, _ bool) {
+	insist(c, request, codeOf, func(_ *kmsg.TxnOffsetCommitResponse, code protocol.Code, doubted bool) { then(code, doubted) })
+}
+
+// sendInterimOffsets stages some that the transaction goes on to replace.
+func (c *counter) sendInterimOffsets(t *transaction, then func()) {
+	c.stageOffsets(t, 0, func(code protocol.Code, doubted bool) {
+		if doubted { // A try that is still on its way could overtake their replacement.
+			c.later(c.initialize)
+		} else {
+			c.proceed(code, then)
+		}
+	})
+}
+
+func (c *counter) sendOffsets(t *transaction, then func()) {
+	c.stageOffsets(t, 1, func(code protocol.Code, _ bool) {
 		stall := time.Duration(0)
 		if c.random.OneIn(10) { // Long enough to lose its tasks, or to time out.
 			stall = chance.Scale(c.random, counterSession, 4*counterSession)

@@ -148,6 +148,7 @@ func (l *Ledger) apply(frame *sealed) {
 			l.checkArchive(command.Before)
 		case *wire.ArchivedSegment:
 			l.checkArchive(command.Segment + 1)
+			checkArchivedRows(l, command)
 			for len(l.archivedAt) <= int(command.Segment) {
 				l.archivedAt = append(l.archivedAt, frame.End())
 			}
@@ -157,7 +158,8 @@ func (l *Ledger) apply(frame *sealed) {
 			l.noteDeletion(command.Before, frame)
 			l.expired = max(l.expired, command.Before)
 			wasAsked := l.rules.DeleteOld || l.rules.ArchiveBytes > 0
-			if !wasAsked || frame.voters&l.rules.Keepers != 0 || command.Before > l.DeletableBefore(frame.Start()) {
+			isKeptLonger := frame.voters&l.rules.LongKeepers != 0 && command.Before > l.holding(2*l.rules.ArchiveBytes, frame.Start())
+			if !wasAsked || isKeptLonger || frame.voters&l.rules.Keepers != 0 || command.Before > l.DeletableBefore(frame.Start()) {
 				l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d", frame.LogID(), command.Before)
 			}
 			l.Cleaning.checkExpiry(command.Before, frame)
@@ -185,6 +187,8 @@ func (l *Ledger) checkArchive(before wire.Segment) {
 		name, found := archive.Find(l.Copies.nameOf(segment))
 		if !found || !frame.is(archive.Stored(name, frame.Address().Within(), frame.length)) {
 			l.fail(failure.ArchivedIntact, "the archive lacks the frame %v", frame.LogID())
+		} else if segment >= l.archived && archive.IsUnsynced(name) {
+			l.fail(failure.ArchivedIntact, "nothing has made the archive's %s durable", name)
 		}
 	}
 	l.archived = max(l.archived, before)

@@ -12,13 +12,20 @@ import (
 type diskTrouble struct {
 	slowness  time.Duration
 	hung      bool
-	unmounted bool   // The archive is not mounted.
-	failing   string // The operation that is to fail: a verb, or "job/verb".
-	cramped   string // The same, of one that is to find no room.
+	unmounted bool          // The archive is not mounted.
+	failing   string        // The operation that is to fail: a verb, or "job/verb".
+	cramped   string        // The same, of one that is to find no room.
+	held      string        // The kind of job whose results come late,
+	heldFor   time.Duration // by up to this.
 }
 
 // SlowDisk adds up to this much to each operation.
 func (m *Machine) SlowDisk(slowness time.Duration) { m.trouble.slowness = slowness }
+
+// HoldJobs delays the results of one kind of job, so that the state moves on beneath them.
+func (m *Machine) HoldJobs(kind string, most time.Duration) {
+	m.trouble.held, m.trouble.heldFor = kind, most
+}
 
 // HangDisk keeps every operation from ending, or lets them end.
 func (m *Machine) HangDisk(hung bool) {

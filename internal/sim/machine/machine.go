@@ -12,6 +12,7 @@ import (
 	"tideline/internal/core/raft"
 	"tideline/internal/core/raft/health"
 	"tideline/internal/core/replica"
+	"tideline/internal/core/state"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
@@ -117,6 +118,9 @@ func (m *Machine) ID() wire.NodeID { return m.config.Node }
 
 // Log is that of the replica, which must be open.
 func (m *Machine) Log() *raft.Log { return m.process.replica.Log() }
+
+// State is the running replica's. The caller must not change it.
+func (m *Machine) State() *state.State { return m.process.replica.State() }
 
 // Missing is that of the replica too.
 func (m *Machine) Missing() store.Ranges { return m.process.replica.Missing() }

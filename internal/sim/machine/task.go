@@ -43,6 +43,9 @@ func (t *task) yieldThread() {
 	if backlog > 0 && !t.isForLog() && m.diskRandom.OneIn(4) {
 		wait += chance.Between(m.diskRandom, 0, backlog)
 	}
+	if t.coroutine == nil && t.kind == m.trouble.held {
+		wait += chance.Between(m.diskRandom, 0, m.trouble.heldFor)
+	}
 	m.site.Timeline.After(wait, t.wake)
 }
 

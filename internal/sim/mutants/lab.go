@@ -102,20 +102,26 @@ type run struct {
 }
 
 func (l *lab) runOnce(ctx context.Context, p probe, area string, seed int) (run, error) {
-	result, _ := l.controls.LoadOrStore(fmt.Sprint(p, withKafka(area), seed),
+	result, _ := l.controls.LoadOrStore(fmt.Sprint(p, sweepFor(area), seed),
 		sync.OnceValues(func() (run, error) { return l.run(context.WithoutCancel(ctx), p, area, seed) }))
 	return result.(func() (run, error))()
 }
 
-// withKafka reports whether only plans with Kafka's clients reach the area.
-func withKafka(area string) bool {
-	return area == "kafka" || area == "cursors" || area == "transactions" || area == "users"
+// sweepFor names the plans that reach an area.
+func sweepFor(area string) string {
+	switch area {
+	case "kafka", "cursors", "transactions", "users":
+		return "kafka"
+	case "mistakes":
+		return area
+	}
+	return "plain"
 }
 
 // run gives each seed a process of its own, so that a bug which loops for ever harms nothing else.
 func (l *lab) run(ctx context.Context, p probe, area string, seed int) (outcome run, err error) {
 	defer l.occupy()()
-	command := exec.CommandContext(ctx, p.path, "-seed", strconv.Itoa(seed), fmt.Sprint("-kafka=", withKafka(area)))
+	command := exec.CommandContext(ctx, p.path, "-seed", strconv.Itoa(seed), "-sweep", sweepFor(area))
 	var trouble strings.Builder
 	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", planted.Variable+"="+p.planted), &trouble
 	output, err := command.Output()

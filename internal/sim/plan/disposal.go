@@ -21,6 +21,9 @@ func (d *drawing) retireBesideRot(random *chance.Stream) {
 	if random.OneIn(2) {
 		d.add(Step{Verb: RotStates, N: random.Below(1000)})
 	}
+	if chance.New(d.Seed, "archive away", 0).OneIn(2) { // The replica is gone before any of its range has been read.
+		d.add(Step{Verb: FailArchive, N: 100, For: 3 * time.Second})
+	}
 	d.add(Step{Verb: chance.Pick(random, Replace, Replace, Remove), Who: victim})
 	for range random.Below(4) {
 		fault := chance.Pick(random,
@@ -43,4 +46,7 @@ func (d *drawing) drawExpiry() {
 	config.ArchiveBytes = config.RetainBytes + int64(chance.Scale(random, config.Limits.SegmentBytes, 8*config.Limits.SegmentBytes))
 	config.ArchiveAge = chance.Pick(random, 0, 0, chance.Scale(random, time.Second, 8*time.Second))
 	config.Timing.PurgeWait = chance.Scale(random, 100*time.Millisecond, 3*time.Second)
+	if random.OneIn(2) {
+		d.LongKeeper = chance.Between(random, 1, d.Replicas)
+	}
 }

@@ -16,8 +16,11 @@ import (
 //
 // It draws swarm-style. Each seed turns off about half of the kinds of fault and weights the rest, because faults
 // hide one another: a cluster that is always being partitioned never gets far into a snapshot.
-func Draw(seed uint64) *Plan {
+func Draw(seed uint64) *Plan { return draw(seed, false) }
+
+func draw(seed uint64, trims bool) *Plan {
 	d := &drawing{Plan: &Plan{Settings: drawSettings(seed)}, random: chance.New(seed, "plan", 0)}
+	d.Trims = trims
 	d.steadiness = chance.New(seed, "steadiness", 0)
 	d.drawSwarm()
 	archives := chance.New(seed, "archives", 0)
@@ -71,6 +74,7 @@ func Draw(seed uint64) *Plan {
 	if chance.New(seed, "liar", 0).OneIn(8) {
 		d.add(Step{Verb: Lie, Who: All})
 	}
+	d.epilogues()
 	d.note = "Everything is mended, and must come right."
 	d.add(Step{Verb: Heal})
 	if d.random.OneIn(2) {
@@ -160,14 +164,14 @@ func (d *drawing) drawDistance() {
 
 // DrawWithKafka is the plan of a seed, with Kafka's clients beside the native ones.
 func DrawWithKafka(seed uint64) *Plan {
-	p := Draw(seed)
+	trims := chance.New(seed, "trims", 0)
+	p := draw(seed, trims.OneIn(2))
 	p.KafkaClients = chance.Between(chance.New(seed, "kafka", 0), 2, 4)
 	p.TopicUser = chance.New(seed, "topic-user", 0).OneIn(2)
 	p.Admins = chance.New(seed, "admins", 0).OneIn(3)
 	p.Workers = chance.New(seed, "workers", 0).OneIn(2)
 	p.Transactions = chance.New(seed, "transactions", 0).OneIn(2)
-	if trims := chance.New(seed, "trims", 0); trims.OneIn(2) {
-		p.Trims = true
+	if p.Trims {
 		p.misdateOne(trims)
 		cleaning := chance.New(seed, "cleaning", 0)
 		p.Replica.Timing.CleanPause = chance.Scale(cleaning, 200*time.Millisecond, 3*time.Second)

@@ -31,6 +31,9 @@ func DrawMistakes(seed uint64) *Plan {
 		d.foundMajorityAgain()
 		return d.Plan
 	}
+	if d.Replicas == 3 && d.MemoryMarks && chance.New(seed, "replaced heir", 0).OneIn(8) {
+		d.restartReplacedMachine()
+	}
 	resumes := chance.New(seed, "resumes", 0)
 	for range chance.Pick(d.random, 1, 1, 2) {
 		d.weather()
@@ -133,6 +136,19 @@ func (d *drawing) electBesideOneTwin() {
 		side += "," + d.one()
 	}
 	d.split(side, out)
+}
+
+// restartReplacedMachine opens a run with a machine whose memory mark is true, though its image has since taken its place. The one
+// replica that it reaches has no sighting of that image, so only the log knows better.
+func (d *drawing) restartReplacedMachine() {
+	settle := Step{Verb: Wait, Time: 500 * time.Millisecond}
+	d.note = "An image of 3 commits with 1, and then the first machine restarts beside 2."
+	d.add(
+		Step{Verb: HandOver, Who: "1"}, settle, Step{Verb: Double, Who: "3", What: "image"}, Step{Verb: Cut, Who: Doubled, Whom: Others},
+		Step{Verb: AwaitNotice, What: string(notice.Admitted), Time: 3 * time.Second}, Step{Verb: Cut, Who: "2", Whom: Others}, settle,
+		Step{Verb: Crash, Who: Doubled}, Step{Verb: Heal}, Step{Verb: Cut, Who: "2," + Doubled, Whom: Others}, Step{Verb: Wait, Time: time.Second},
+		Step{Verb: Retire, N: 1}, Step{Verb: Heal}, Step{Verb: ExpectRecovery}, settle, Step{Verb: BackUp, Who: All},
+	)
 }
 
 // foundMajorityAgain ends a run. The cluster may rightly stop, but must start no second log.

@@ -87,6 +87,7 @@ const (
 	Drift       Verb = "drift the clock of WHO by N thousandths"
 	Leap        Verb = "leap the clock of WHO by TIME"
 	Skew        Verb = "skew the date of WHO by TIME"
+	HoldJobs    Verb = "hold the WHAT jobs of WHO by TIME" // The replica hears up to that late that each has ended.
 	CrashClient Verb = "crash client N"
 	Quiet       Verb = "quiet the clients"
 	Lie         Verb = "show false proofs to WHO" // Of commits that have not happened.
@@ -178,7 +179,8 @@ const Signalled = 2
 
 // What an operator does.
 const (
-	Replay   Verb = "replay the log of WHO" // From its start, in the background.
+	Replay   Verb = "replay the log of WHO"  // From its start, in the background.
+	Follow   Verb = "follow a stream at WHO" // For the rest of the run.
 	HandOver Verb = "hand over to WHO"
 	Add      Verb = "add a replica"
 	Remove   Verb = "remove WHO"
@@ -187,6 +189,8 @@ const (
 	Outgrow Verb = "add a replica that old disks may fork"
 	// Resume is `tideline resume`, as an honest operator runs it: never for a machine that was restored, or that has a twin.
 	Resume Verb = "resume"
+	// ResumeWith is as honest, and less careful: it names these runs whatever they report, Lost ones too.
+	ResumeWith Verb = "resume with WHO"
 	// Heal ends every fault but damage to what disks hold, and starts every replica.
 	Heal Verb = "heal"
 	// Rescue heals a bare majority of intact voters and their links to one another and to the clients. It prefers to
@@ -246,14 +250,14 @@ const (
 func Verbs() []Verb {
 	return []Verb{
 		Wait, AwaitNotice, AwaitMessage, AwaitDisk,
-		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, CrashClient, Quiet, Lie,
+		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, HoldJobs, CrashClient, Quiet, Lie,
 		Cut, Mute, Stall, Flap, Filter, Hold, Forge, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
 		SlowDisk, HangDisk, FailDisk, Cramp, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
 		SpoilArchive, Rot, RotStates, Unmount,
 		BackUp, Wipe, CopyBack, CopyOver, RollBack, RollBackDisk, RollBackVolumes, LoseAnchor, SwapDisk, AlienDisk,
 		FlipBit, Stale, Misdirect, Spoil, DamageIndex, Scatter,
 		Double, Route, Retire, Refound, Snapshot, Revert,
-		Replay, HandOver, Add, Outgrow, Remove, Replace, Resume, Heal, Rescue, RescueBehind,
+		Replay, Follow, HandOver, Add, Outgrow, Remove, Replace, Resume, ResumeWith, Heal, Rescue, RescueBehind,
 		ExpectAppends, ExpectSlowAppend, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
 		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce, ExpectMended, ExpectSetAside, ExpectRescue,
 		ExpectAppendsOrWait, ExpectRecovery, ExpectSteadiness, ExpectNoElection, ExpectNewLeader,

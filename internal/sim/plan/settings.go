@@ -31,8 +31,10 @@ type Settings struct {
 	// Replica is every replica's configuration, but for its identity.
 	Replica replica.Config
 	// Keeper, unless it is 0, is a replica that is set to keep everything, whatever the others are.
-	Keeper  int
-	Latency time.Duration // Of the network.
+	Keeper int
+	// LongKeeper, unless it is 0, is one that is set to keep twice as much in the archive.
+	LongKeeper int
+	Latency    time.Duration // Of the network.
 	// Distance is added to every message's time, one way. Unlike a delay it is no fault, and no rescue ends it.
 	Distance time.Duration
 	Speeds   machine.Speeds
@@ -175,7 +177,7 @@ func (s *Settings) list() []setting {
 		{"delivery-pause", &timing.DeliveryPause}, {"checkpoint-pause", &timing.Checkpoint},
 		{"scrub-pause", &timing.ScrubPause}, {"client-idle", &timing.ClientIdle}, {"seal-after", &config.SealAfter},
 		{"fill-rate", &config.FillRate}, {"archive-bytes", &config.ArchiveBytes}, {"archive-age", &config.ArchiveAge},
-		{"purge-wait", &timing.PurgeWait}, {"clean-pause", &timing.CleanPause},
+		{"long-keeper", &s.LongKeeper}, {"purge-wait", &timing.PurgeWait}, {"clean-pause", &timing.CleanPause},
 		{"pack-bytes", &limits.PackBytes}, {"cleaner-keys", &limits.CleanerKeys},
 
 		{"network-time", &s.Latency}, {"step-time", &s.Speeds.Step}, {"disk-time", &s.Speeds.Disk},

@@ -18,7 +18,17 @@ type follower struct {
 	replica place.Set // The one that it keeps to, if any.
 	// stepwise has it read to one index after another, instead of for ever.
 	stepwise bool
-	current  *read
+	// leastStreams is 0 if it may read the whole log.
+	leastStreams int
+	current      *read
+}
+
+// Follow adds a follower that keeps to one node and names its streams, so that an edge can serve it from the shelf.
+func (t *Traffic) Follow(at place.Set) {
+	f := &follower{client: t.newClient("follower", len(t.followers)), replica: at, leastStreams: 1}
+	t.followers, f.window = append(t.followers, f), max(f.window, longReadWindowBytes)
+	f.restart("")
+	f.begin()
 }
 
 func (f *follower) begin() {
@@ -30,7 +40,7 @@ func (f *follower) begin() {
 			request.Until = max(request.Until, last.until+1)
 		}
 	}
-	for range f.random.Below(3) {
+	for range max(f.random.Below(3), f.leastStreams) {
 		request.Streams = append(request.Streams, f.stream(f.random))
 	}
 	call := &caller.Call{Request: request}

@@ -69,6 +69,8 @@ func (u *trimmer) write(then func()) {
 		}
 		if c.random.OneIn(5) {
 			record.Value = nil
+		} else if u.written%10 == 0 { // It is no tombstone, and nothing supersedes it.
+			record.Key, record.Value = fmt.Append(nil, "empty", u.written), []byte{}
 		}
 		records = append(records, record)
 	}
@@ -77,6 +79,9 @@ func (u *trimmer) write(then func()) {
 	c.submit(&caller.Call{Request: request, Timeout: c.timeout()}, handlers{done: func(outcome *caller.Outcome) {
 		if outcome.Verdict == caller.Succeeded {
 			u.ends[partition] = outcome.Result.Offset + wire.Offset(len(records))
+			if u.erases && len(records) > 1 && c.random.OneIn(20) {
+				u.eraseLastTwo(partition)
+			}
 		}
 		if outcome.Result.Code == wire.NoTopic {
 			u.ask(&wire.TopicRequest{Action: wire.CreateTopic, Partitions: trimmedPartitions, Changes: u.drawSettings()}, then)
@@ -116,6 +121,9 @@ func (u *trimmer) administer(then func()) {
 		for ; from < u.ends[partition] && !random.OneIn(4); from += 5 {
 			request.Ranges = append(request.Ranges, wire.OffsetRange{From: from, Until: from + 1 + wire.Offset(random.Below(4))})
 		}
+	} else if !u.compacts && random.OneIn(3) {
+		u.shortenAndRegret(then)
+		return
 	} else if u.compacts && !random.OneIn(4) {
 		then()
 		return
@@ -126,6 +134,25 @@ func (u *trimmer) administer(then func()) {
 		request = &wire.TopicRequest{Action: wire.TrimTopic, Partition: uint32(partition), Before: u.lately(random, partition)}
 	}
 	u.ask(request, then)
+}
+
+// eraseLastTwo gives one collection two erasures of a stream. Those of older entries mostly find them trimmed already.
+func (u *trimmer) eraseLastTwo(partition int) {
+	for from := u.ends[partition] - 2; from < u.ends[partition]; from++ {
+		name, ranges := wire.PartitionStream(ledger.TrimmedTopic, partition), wire.OffsetRanges{{From: from, Until: from + 1}}
+		u.ask(&wire.TopicRequest{Action: wire.EraseStream, Name: name, Ranges: ranges}, func() {})
+	}
+}
+
+// shortenAndRegret raises the retention again while a survey may be acting on the short one.
+func (u *trimmer) shortenAndRegret(then func()) {
+	retain := func(bytes string, then func()) {
+		change := wire.SettingChange{Setting: wire.Setting{Name: "retention.bytes", Value: bytes}}
+		u.ask(&wire.TopicRequest{Action: wire.ReplaceSettings, Changes: []wire.SettingChange{change}}, then)
+	}
+	retain("0", func() {
+		u.admin.Timeline.After(u.admin.random.Latency(time.Second), func() { retain("1000000", then) })
+	})
 }
 
 func (u *trimmer) lately(random *chance.Stream, partition int) wire.Offset {

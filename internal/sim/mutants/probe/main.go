@@ -21,12 +21,11 @@ const stuckAfter = 40 * time.Second
 
 func main() {
 	seed := flag.Uint64("seed", 1, "the seed to run")
-	// Reaches bugs in the Kafka door. Off, since the others need no such clients. See journal/planted-bugs.md.
-	kafka := flag.Bool("kafka", false, "add Kafka clients, as tideline sim --kafka does")
+	sweep := flag.String("sweep", "plain", "plain, or kafka or mistakes, which draw as those flags of tideline sim do")
 	flag.Parse()
-	draw := plan.Draw
-	if *kafka {
-		draw = plan.DrawWithKafka
+	draw := map[string]func(uint64) *plan.Plan{"plain": plan.Draw, "kafka": plan.DrawWithKafka, "mistakes": plan.DrawMistakes}[*sweep]
+	if draw == nil {
+		log.Fatalf("there is no sweep %q", *sweep)
 	}
 	if err := json.NewEncoder(os.Stdout).Encode(run(draw(*seed))); err != nil {
 		log.Fatal(err)
