@@ -53,6 +53,9 @@ Each cell has two runs: one before [the last three changes to the turn](what-a-c
 A million streams fit in memory, so none was cold there. The audit checks every stream's acknowledged offsets, and the listing and stale conditions of a sample.
 A run takes 12 minutes and 55 GB of tmpfs. An earlier attempt filled 80 million and ran out of room.
 
+On a 32-core EPYC VM, before new streams took the usual path, one run gave 6.9 ms on 500 streams and 12.9 at a million. **At 10 million it fell behind,** with a p99 of 792 ms.
+The host took some processor time during that run, and it was not repeated.
+
 On that machine's real disk, with 4 million streams and 100 bytes, in one run of 6 s: appends 14.1, cold conditions 13.7 and cold reads 13.7. No larger number was timed on a disk.
 
 ## What went wrong on the way
