@@ -213,10 +213,10 @@ func (n *Node) Strained() bool {
 	return following && n.Leader() != 0 && f.log.Last().End < f.tailed.end && n.now-f.tailed.at > n.timers.Heartbeat
 }
 
-// Behind reports whether this follower has long lacked something that it knows to be committed.
+// Behind reports whether this follower has long lacked something that it knows to be committed, or is about to.
 func (n *Node) Behind() bool {
 	f, following := n.role.(*follower)
-	return following && f.log.Commit().End < f.chased.end && n.now-f.chased.at > n.timers.ElectionTimeout
+	return following && (f.log.Commit().End < f.chased.end && n.now-f.chased.at > n.timers.ElectionTimeout || f.diskHoldsItBack())
 }
 
 // Stalled reports whether this follower, although it hears its leader, has stopped copying or is far behind, as with a

@@ -11,3 +11,8 @@ func (l *leader) yieldForOwnDisk() {
 		l.offerHandover("its disk is far slower than a majority's, and is about to hold up writes")
 	}
 }
+
+// diskHoldsItBack reports whether this replica will soon stop taking frames, though a majority will not.
+func (f *follower) diskHoldsItBack() bool {
+	return f.Conditions.DiskBacksUp && f.judge.baseline.IsFarSlowerDisk(f.Conditions.SyncTime)
+}

@@ -9,6 +9,10 @@ import (
 // Loop runs a goroutine's rounds, patiently while it is busy and nothing hurries it. A quiet one delays nobody, and would be slower to
 // wake on a thread of its own.
 type Loop struct {
+	// Yields is for one of several loops that share some work. While it is patient it has half the weight, and leaves half of a
+	// large machine's cores to others. A stage that has only one thread could not keep up that way.
+	Yields bool
+
 	patient, hurried bool
 	handled          int
 	reviewAt         time.Duration
@@ -19,7 +23,7 @@ type Loop struct {
 // usage is how long a thread has run, and how long it has waited for a core.
 type usage struct{ ran, waited time.Duration }
 
-// patientNice halves a patient loop's weight. Its rounds then grow longer when cores are short, which also makes them cheaper.
+// patientNice halves a yielding loop's weight. Its rounds then grow longer when cores are short, which also makes them cheaper.
 const patientNice = 3
 
 // Run repeats a round, which must call EndRound, until it reports false.
@@ -29,7 +33,7 @@ func (l *Loop) Run(round func() (more bool)) {
 	go func() {
 		var once sync.Once
 		for range spells {
-			once.Do(takePatientThread)
+			once.Do(l.takePatientThread)
 			ended <- l.runWhilePatient(round)
 		}
 	}()
@@ -42,10 +46,13 @@ func (l *Loop) Run(round func() (more bool)) {
 }
 
 // takePatientThread is for the rest of the goroutine's life, since to lower a thread's nice value again takes privilege.
-func takePatientThread() {
+func (l *Loop) takePatientThread() {
 	runtime.LockOSThread()
 	setThread(0, true)
-	addNice(patientNice)
+	if l.Yields {
+		addNice(patientNice)
+		leaveHalfOfTheCores()
+	}
 }
 
 func (l *Loop) runWhilePatient(round func() bool) (more bool) {

@@ -52,3 +52,16 @@ func threadUsage() (total usage) {
 	_, _ = fmt.Sscan(string(text), &total.ran, &total.waited)
 	return total
 }
+
+// leaveHalfOfTheCores confines the calling thread. Every process chooses alike, so an append's threads find the other half quiet.
+func leaveHalfOfTheCores() {
+	const manyCores = 16
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(0, &allowed) != nil || allowed.Count() < manyCores {
+		return
+	}
+	for core, kept := 0, allowed.Count()/2; allowed.Count() > kept; core++ {
+		allowed.Clear(core)
+	}
+	_ = unix.SchedSetaffinity(0, &allowed)
+}

@@ -55,7 +55,7 @@ func TestABusyLoopYieldsUntilAnAppendComes(t *testing.T) {
 	if BePrompt(); !isPrompt.Load() {
 		t.Skip("the process has another policy than the usual one")
 	}
-	var loop Loop
+	loop := Loop{Yields: true}
 	var nices []int32
 	loop.Run(func() bool {
 		own, _ := unix.SchedGetAttr(0, 0)

@@ -2,7 +2,8 @@
 
 package sched
 
-func makeAllPrompt() bool { return false }
-func setThread(int, bool) {}
-func addNice(int32) bool  { return false }
-func threadUsage() usage  { return usage{} }
+func makeAllPrompt() bool  { return false }
+func setThread(int, bool)  {}
+func addNice(int32) bool   { return false }
+func threadUsage() usage   { return usage{} }
+func leaveHalfOfTheCores() {}
