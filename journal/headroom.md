@@ -32,7 +32,7 @@ A throwaway build read its settings from shared memory. Each had four spells of 
 | readers delay TCP's acknowledgements | 6.0 / 21 | 48 | 28.3 | |
 | readers' threads at nice 10 | 4.4 / 11 | 290 | 27.2 | kept, at a lower value |
 | under `SCHED_IDLE` | 3.8 / 10 | 330 | 26.7 | |
-| confined to 14 cores | 5.0 / 13 | 48 | 27.7 | |
+| confined to 14 cores | 5.0 / 13 | 48 | 27.7 | kept, as half of 16 or more |
 | and the other pollers to the rest | 5.6 / 18 | 51 | 28.3 | |
 | readers' rounds of 2 ms | 6.2 / 20 | 118 | 28.1 | |
 | producers' rounds of 0.5 ms, not 0.2 | 5.5 / 19 | 49 | 28.1 | kept, while naps run late |
@@ -42,6 +42,27 @@ A throwaway build read its settings from shared memory. Each had four spells of 
 | under `SCHED_RR` | 19 / 56 | 280 | 29.0 | |
 
 So **the order in which threads run matters more than any one cost.**
+
+## Each change taken out alone
+
+The same method on another EPYC, whose host withheld 0.1 to 1.1 cores. The first row has the naps, the longer rounds and nice 3.
+
+| | append | delivery p99 | cores | switches a second |
+| --- | --- | --- | --- | --- |
+| those three | 5.8 / 17 | 101 | 27.5 | 185,000 |
+| none of them | 7.9 / 32 | 108 | 28.2 | 206,000 |
+| without naps that keep the processor | 6.0 / 21 | 58 | 27.9 | 195,000 |
+| without longer rounds | 5.2 / 20 | 63 | 27.5 | 202,000 |
+| at nice 0 | 6.3 / 24 | 49 | 27.4 | 182,000 |
+| at nice 6; 10 | 4.8 / 14; 4.6 / 14 | 91; 89 | 27.0; 26.6 | |
+| also confined to 16 cores (kept) | 4.7 / 12 | 70 | 26.9 | |
+| reads held for 32 ms (24 kept, and sooner) | 5.1 / 16 | 72 | 26.5 | |
+| readers' slices of 0.7 ms, not 3 | 5.5 / 17 | 98 | 27.4 | |
+
+The first row leaves out the run's first second, when a backlog of 1.5 s from the warm-up was still draining. The first run on the other VM had one too, and later runs did not, so I infer memory that the host had yet to supply.
+
+**Yielding cost deliveries too much.** The fan-out stage has one thread, which ran for a third of the time and waited for a core for half of it. It now keeps its weight and all cores, and any loop that falls 25 ms behind stops yielding.
+With that, the confinement and the longer holds together, 18 Xeon cores had a delivery p99 of 29 and 36 against 126, and appends 7 and 11 against 9.
 
 ## The generator was the overload's limit
 
@@ -68,7 +89,15 @@ for thousands of processes, whose handshakes are bounded only at the nodes.
 ## A leader's slow disk
 
 A leader commits without its own disk, but only until 64 MiB wait for that. At Harrowgate's rate it then saved a third of the load for 0.6 s until it was deposed, and the p99 reached 1,280.
-It now hands over when three quarters of that room are taken, if its disk is eight times slower than a majority's (`raft/own_disk.go`).
+It now hands over when three quarters of that room are taken, if its disk is eight times slower than a majority's (`raft/own_disk.go`). On the EPYC producers then paused for 80 ms, not 465.
+Readers paused for 909, I infer because those who left the new leader went to the old one. A follower in that state now tells readers that it is behind.
+
+The simulator excused every handover as an operator's, which a test of its own checks noticed. This kind now counts as an election.
+
+## A frozen node's Kafka clients
+
+The watchdog reset them after 1.5 s, though the cluster gives a leader up after 0.6. It now waits 0.7 s. Producers paused for 647 ms against 1,686, in runs of different loads. Consumers' pause of 5.5 s was seen neither before nor after.
+A node that is cut off can reset nobody, so its clients still wait for their own timeout.
 
 ## Wrong guesses
 

@@ -40,7 +40,7 @@ func (ex *expectations) steadiness(length time.Duration) {
 			}
 			failure.Raise(failure.Steady, "an append that began at %v is not saved\n%s", began, ex.describe())
 		}
-		if settled != nil && settled.handovers != ex.outcome.Notices[notice.HandoverStarted] {
+		if settled != nil && settled.handovers != ex.requestedHandovers() {
 			settled = nil // An operator's request, or a shutdown, has arrived late.
 		}
 		if settled != nil && settled.elections != ex.outcome.Notices[notice.ElectionStarted] {
@@ -51,6 +51,11 @@ func (ex *expectations) steadiness(length time.Duration) {
 			settled = after
 		}
 	}
+}
+
+// requestedHandovers leaves out those in which a leader found fault with its own disk. They are as unsteady as an election.
+func (ex *expectations) requestedHandovers() int {
+	return ex.outcome.Notices[notice.HandoverStarted] - ex.outcome.Notices[notice.HandoverForDisk]
 }
 
 func isUnproven(n *node) bool { return n.is(wire.Unproven.String()) }
@@ -88,7 +93,7 @@ func (ex *expectations) settlement() *settlement {
 	}
 	return &settlement{
 		leader: leader, term: ex.highestTerm,
-		elections: ex.outcome.Notices[notice.ElectionStarted], handovers: ex.outcome.Notices[notice.HandoverStarted],
+		elections: ex.outcome.Notices[notice.ElectionStarted], handovers: ex.requestedHandovers(),
 	}
 }
 

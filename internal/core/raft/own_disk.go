@@ -1,5 +1,7 @@
 package raft
 
+import "tideline/internal/core/base/notice"
+
 // yieldForOwnDisk hands over before this leader's slow disk holds up writes. A majority commits without that disk, but only until
 // the frames that wait for it have filled their memory. The followers would depose the leader a second later, with a backlog to
 // work off. Disks that are all slow, as in an overload, start no handover.
@@ -7,7 +9,8 @@ func (l *leader) yieldForOwnDisk() {
 	if !l.Conditions.DiskBacksUp || !l.Accepting() || !l.judge.baseline.IsFarSlowerDisk(min(l.Conditions.SyncTime, l.diskLag.latest)) {
 		return
 	}
-	if successor := l.chooseSuccessor(); successor != nil && l.keepsUp(successor) {
+	if successor := l.chooseSuccessor(); successor != nil && l.keepsUp(successor) && l.now >= l.nextOfferAt {
+		l.board.Trace(notice.HandoverForDisk)
 		l.offerHandover("its disk is far slower than a majority's, and is about to hold up writes")
 	}
 }

@@ -15,6 +15,7 @@ const (
 	LeaderStuck         Name = "leader.stuck"
 	LeaderChallenged    Name = "leader.challenged"
 	HandoverStarted     Name = "handover.started"
+	HandoverForDisk     Name = "handover.for-disk"
 	HandoverAbandoned   Name = "handover.abandoned"
 	MembershipChanged   Name = "membership.changed"
 	MembershipUndone    Name = "membership.undone"
@@ -118,7 +119,7 @@ func OfCleaner() []Name { return []Name{StreamCompacted, LogCollected, ErasureFi
 func All() []Name {
 	return []Name{
 		ElectionStarted, ElectionWon, ElectionWonByAll, ElectionUnconfirmed, BetterLogAwaited, Waiting, ResumeOrdered, LeaderFound,
-		LeaderLostQuorum, LeaderStuck, LeaderChallenged, HandoverStarted, HandoverAbandoned,
+		LeaderLostQuorum, LeaderStuck, LeaderChallenged, HandoverStarted, HandoverForDisk, HandoverAbandoned,
 		MembershipChanged, MembershipUndone, SourceFound, ReadShared,
 
 		SuffixTruncated, TruncatedWhileWriting, CommittedAheadOfDisk, RetryMetUncommitted, RetryMetCommitted,
