@@ -92,7 +92,8 @@ A leader commits without its own disk, but only until 64 MiB wait for that. At H
 It now hands over when three quarters of that room are taken, if its disk is eight times slower than a majority's (`raft/own_disk.go`). On the EPYC producers then paused for 80 ms, not 465.
 Readers paused for 909, I infer because those who left the new leader went to the old one. A follower in that state now tells readers that it is behind.
 
-The simulator excused every handover as an operator's, which a test of its own checks noticed. This kind now counts as an election.
+The simulator excused every handover as an operator's, which a test of its own checks noticed. This kind now counts as an election. Two of 200 seeds then failed:
+with tiny limits, one stall of 90 to 150 ms filled the room. So the disk must now stay slow for 250 ms more.
 
 ## A frozen node's Kafka clients
 

@@ -1,12 +1,22 @@
 package raft
 
-import "tideline/internal/core/base/notice"
+import (
+	"time"
+
+	"tideline/internal/core/base/notice"
+)
+
+// slowDiskPatience is how long a leader's disk must stay far slower than a majority's. A sound one stalls now and then.
+const slowDiskPatience = 250 * time.Millisecond
 
 // yieldForOwnDisk hands over before this leader's slow disk holds up writes. A majority commits without that disk, but only until
 // the frames that wait for it have filled their memory. The followers would depose the leader a second later, with a backlog to
 // work off. Disks that are all slow, as in an overload, start no handover.
 func (l *leader) yieldForOwnDisk() {
-	if !l.Conditions.DiskBacksUp || !l.Accepting() || !l.judge.baseline.IsFarSlowerDisk(min(l.Conditions.SyncTime, l.diskLag.latest)) {
+	if !l.judge.baseline.IsFarSlowerDisk(min(l.Conditions.SyncTime, l.diskLag.latest)) {
+		l.diskTimelyAt = l.now
+	}
+	if !l.Conditions.DiskBacksUp || !l.Accepting() || l.now-l.diskTimelyAt < slowDiskPatience {
 		return
 	}
 	if successor := l.chooseSuccessor(); successor != nil && l.keepsUp(successor) && l.now >= l.nextOfferAt {
