@@ -1314,6 +1314,9 @@ after damage in this rescue's own report, but not after damage in an earlier one
 In story 2006063 a survivor of a fork filled a hole in the archive, beyond which the rescue then saw the other side. It refused the archive, kept nothing, and said so. The oracle wanted every upload to be in the kept log.
 Where the archive is refused as another log, it now wants those beyond what is kept to be in the archive's own. Story 2011724 is alike.
 
+**Looser.** In stories 2031839 and 2032286 a majority had forked, and the archive had the other side's page of hashes. So the kept side could verify none of the 64 segments beneath it, not even those from before the fork. The report said so, and named
+the range. The oracle wanted those served. It now excuses a range that is named, after a fork, where the archive is refused for other hashes or another log. To serve them would mean to trust an archive that looks edited.
+
 ## Retention's checks are exact
 
 | check | before | now |

@@ -59,7 +59,27 @@ func (s *shelf) compareWithRestore(forced *Salvage) error {
 		forced.damaged("the survivors lag behind the archive, whose segments after a deletion or a give-up cannot be joined to "+
 			"their log. Add a better survivor with --with, or use `tideline restore`, which keeps the entries before index %d", kept)
 	}
-	return nil
+	if len(forced.Damage) > 0 {
+		return nil
+	}
+	return s.reportSequel(forced)
+}
+
+// reportSequel tells of archived frames that follow straight on from the survivors' log, though no replay of the archive reaches them.
+func (s *shelf) reportSequel(forced *Salvage) error {
+	log := forced.State
+	if forced.OutOfReach[0] != log.LogID.End.Segment() {
+		return nil
+	}
+	frames, err := s.readSegment(forced.OutOfReach[0], log.GivenUp, func(wire.Frame) bool { return true })
+	if slices.ContainsFunc(frames, func(frame wire.Frame) bool { return frame.Follows(log.Tip()) }) {
+		forced.damaged("the archive goes on beyond the survivors' log, from %v, but has no state from which a replay gets there. Add a "+
+			"better survivor with --with, or put the archive's latest states back from a backup", log.LogID.End)
+	}
+	if errors.Is(err, store.ErrDamaged) {
+		return nil
+	}
+	return err
 }
 
 // nameDamagedStates says why segments are left out, if a state that may have reached them could not be read.

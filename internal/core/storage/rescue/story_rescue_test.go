@@ -391,6 +391,12 @@ func (w *world) carryOn(r *attempt) {
 	if slices.ContainsFunc(r.report.Damage, refusesTheArchive) {
 		maps.DeleteFunc(archived, func(f *sealed, _ bool) bool { return f.Start().Segment() >= r.report.State.Archived })
 	}
+	// The other side's objects are to the kept side's hashes as edited ones are, and one page of those covers 64 segments.
+	if w.seed%3 == withForks && slices.ContainsFunc(r.report.Damage, otherSidesArchive.MatchString) {
+		maps.DeleteFunc(archived, func(f *sealed, _ bool) bool {
+			return slices.ContainsFunc(r.report.Damage, func(damage string) bool { return namesGapAt(damage, f) })
+		})
+	}
 	var before []string
 	if w.archive != nil {
 		before = w.archive.Names()
