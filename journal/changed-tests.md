@@ -1338,3 +1338,8 @@ and the flood of the promises' round of shipments 1,500,000 in place of 1,200,00
 | `TestStatusShowsANodeWhoseUsersDiffer` | A relay had a stale file. | Deleted with that mechanism. `TestANodeThatIsBehindSavesNothingForARemovedUser` has a relay and a replica that miss a removal, and `TestStatusMarksANodeWhoseUsersDiffer` the note. |
 | `TestSeveralUsersCannotFillTheDisks`, `TestAHundredUsersCannotTakeAllConnections` | Expected failures, with users of whom the node knew nothing. | Ordinary, with the same sizes and checks. The node is told who the users are. |
 | The simulator's operator | A learner joined a sole voter whatever its config listed. | If it warns that it cannot, the operator lists only that voter and restarts it. **This asks less of the system,** since [that behaviour was the hole](S5-removed-key.md#an-empty-disk-believes-no-stranger). |
+
+## A fenced producer that outlives its ID
+
+In `--kafka` seed 770914 a producer was fenced, the transactional ID then expired in an outage, and that producer initialised again. It got a new producer ID, as it would from Kafka, and committed. The check forbade any commit after a successor's start.
+It now allows one after a new producer ID, if the ledger's clock says that the ID could have expired since that start.

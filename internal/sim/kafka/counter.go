@@ -32,9 +32,13 @@ type counter struct {
 	offsets    [counterTasks]int64
 
 	successor *counter
-	initAt    time.Duration  // When it first had its producer ID.
-	initDoubt bool           // A request for that went unanswered, and may fence it at any time.
-	earlier   []kmsg.Request // Of its last transaction.
+	initAt    time.Duration // When it first had its producer ID.
+	initDoubt bool          // A request for that went unanswered, and may fence it at any time.
+	// mayHaveExpired is of the ID since initAt. If it did, a fenced producer that initialises again takes it afresh, as in Kafka.
+	mayHaveExpired func() bool
+	hasRetaken     bool
+
+	earlier []kmsg.Request // Of its last transaction.
 }
 
 func (c *counter) txnID() string { return fmt.Sprint("counter-", c.slot) }
@@ -111,7 +115,9 @@ func (c *counter) initialize() {
 			c.wrong("%s got code %d to an InitProducerId", c.name, code)
 		default:
 			if c.producerID < 0 {
-				c.initAt, c.initDoubt = c.now(), doubted
+				c.initAt, c.initDoubt, c.mayHaveExpired = c.now(), doubted, c.Ledger.Clients.TimeIdleness()
+			} else if s := c.successor; s != nil && s.initAt != 0 && s.mayHaveExpired() && response.ProducerID != c.producerID {
+				c.hasRetaken = true
 			}
 			c.goOnAs(response.ProducerID, response.ProducerEpoch)
 			c.join()
@@ -353,7 +359,7 @@ func (c *counter) end(t *transaction) {
 		Version: c.version(2, 5), TransactionalID: c.txnID(), ProducerID: c.producerID, ProducerEpoch: c.epoch, Commit: !c.random.OneIn(5),
 	}
 	c.earlier = append(c.earlier, request)
-	t.mayCommit = request.Commit && (c.successor == nil || c.successor.initAt == 0)
+	t.mayCommit = request.Commit && (c.successor == nil || c.successor.initAt == 0 || c.hasRetaken)
 	mayHaveExpired := c.Ledger.Clients.TimeIdleness()
 	codeOf := func(response *kmsg.EndTxnResponse) protocol.Code { return response.ErrorCode }
 	insist(c, request, codeOf, func(response *kmsg.EndTxnResponse, code protocol.Code, doubted bool) {
