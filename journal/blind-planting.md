@@ -4,7 +4,7 @@
 little about the next real bug. The last blind measure was 11 of 33, and the aim was 27 of 30.
 
 **Method.** An independent review read only the production code that is new since c9658bc, and committed 30 bugs ("Plant thirty bugs
-blind") before it opened the simulator or the catalogue. Then:
+blind", 9879077b) before it opened the simulator or the catalogue. Then:
 
     go run ./internal/sim/mutants -aside 0 -limit 60 blind
 
@@ -42,7 +42,7 @@ Of the 19 that were new, 6 were caught in the first row, and 11 in the last.
 | `heir-of-a-replaced-run-counts` | It takes two machines, and a sighting usually accuses the old one. 300 seeds of `--mistakes` and raft's own tests missed it too. | An opening for `--mistakes`, and an area of the catalogue that is hunted there. | - | 52 |
 | `empty-value-is-a-tombstone` | No client wrote an empty value. | The trimmer does, under keys of their own. | - | 10 |
 | `first-staged-offset-wins` | No transaction staged an offset twice. | One in four does. | - | 5 |
-| `trim-outlives-its-policy` | A job's result was at most 100 ms late. | A fault holds one kind of job's results for seconds, and a user shortens a retention and takes that back. | - | 2 |
+| `trim-outlives-its-policy` | A job's result was at most 100 ms late. | A fault holds one kind of job's results for seconds, and a user shortens a retention and takes that back. | - | 18 |
 | `search-is-dated-at-its-end` | The same, and a reader had to ask while the row was stale. | That fault, and each node's rows are compared with the log at each turn. | 195 | 91 |
 | `shelf-is-not-asked-for-again` | Few seeds have an edge, a lasting reader on it, and a break. | A story with all three. | 127 | 12 |
 | `replaced-manifest-loses-its-barrier` | It showed only in a rehearsal at the right instant. | No frame may be written before its term is saved; handovers on slow disks. | 245 | 35 |
