@@ -58,6 +58,7 @@ type part struct {
 	parcel
 	pull    *pull
 	weight  int
+	held    int // Of the window: its weight while it is being fetched, and then perhaps less.
 	ready   bool
 	distant bool // See wire.Entries.Distant.
 	entries wire.Entries
@@ -123,7 +124,7 @@ func (f *Feed) dropReplay(p *replay) {
 	p.dropped = true
 	for _, one := range p.parts[:p.started] {
 		if one.ready {
-			f.replays.held -= one.weight
+			f.replays.held -= one.held
 		}
 	}
 	f.archive.serving = slices.DeleteFunc(f.archive.serving, func(other *read) bool { return other == p.read })
@@ -169,7 +170,7 @@ func (f *Feed) sendParts(p *replay) {
 		}
 		p.parts[0] = nil
 		p.parts, p.started, p.sentAt = p.parts[1:], p.started-1, f.now
-		p.found, p.held, f.replays.held = p.found-first.weight, p.held-first.weight, f.replays.held-first.weight
+		p.found, p.held, f.replays.held = p.found-first.weight, p.held-first.held, f.replays.held-first.held
 		bytes += first.entries.Size()
 		if f.send(p.read, first.entries); !p.closed && first.entries.Done() {
 			f.close(p.read)
@@ -234,6 +235,11 @@ func (f *Feed) startParts(p *replay, parts []*part, weight int) {
 		}
 		for i, one := range parts {
 			one.entries, one.ready, one.distant = messages[i], true, f.isDistant(began)
+			// Its requests are over, and its gaps are freed. If it kept their weight, one slow job would idle the whole window.
+			if one.held = one.weight; usedArchive {
+				one.held = min(one.weight, max(one.weight/4, 2*one.entries.Size()))
+			}
+			p.held, f.replays.held = p.held-one.weight+one.held, f.replays.held-one.weight+one.held
 		}
 		p.ending = p.ending || !usedArchive
 	})

@@ -137,6 +137,16 @@ func (r *ArchiveReader) HashInTree(archive Archive, segment wire.Segment) (wire.
 	return hash, nil
 }
 
+// lacksBlockList reports whether a read of a segment would have to fetch its hashes.
+func (r *ArchiveReader) lacksBlockList(segment wire.Segment) bool {
+	if !r.Hashes.Covers(segment) {
+		return false
+	}
+	name := HashesName(r.History, hashtree.Above(segment, 0))
+	isList := func(object HashObject) bool { return object.Name == name }
+	return !slices.ContainsFunc(r.Fetched, isList) && !slices.ContainsFunc(r.Cache, isList)
+}
+
 func (r *ArchiveReader) blockList(archive Archive, segment wire.Segment) (hashtree.BlockList, error) {
 	hash, err := r.SegmentHash(archive, segment)
 	if err != nil {

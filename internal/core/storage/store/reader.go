@@ -50,7 +50,7 @@ func (r *Reader) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, e
 			continue
 		}
 		spans := r.nextSpans(pointers)
-		if len(spans) > 1 {
+		if r.Devices.Together != nil && r.onlyArchived(pointers[0]) {
 			r.getTogether(spans, check)
 		}
 		for i := range spans {
@@ -101,18 +101,24 @@ func (r *Reader) onlyArchived(p index.Pointer) bool {
 	return p.At.Segment() < min(r.First, r.Archived) && r.Devices.Archive != nil && !r.inMemory(p)
 }
 
-// getTogether reads spans from the archive at the same time. Their hashes are loaded beforehand, since many need the same ones.
+// getTogether reads spans from the archive at the same time. Their hashes are loaded first, since many need the same ones. Bytes that
+// would wait for that are asked for meanwhile, which halves the round trips of a walk down the index.
 func (r *Reader) getTogether(spans []span, check index.Check) {
 	firsts := make([]index.Pointer, len(spans))
 	for i := range spans {
 		firsts[i] = spans[i].pointers[0]
 	}
-	if err := r.loadHashes(firsts); err != nil {
+	archives := slices.Repeat([]Archive{r.Devices.Archive}, len(spans))
+	err := r.loadHashes(firsts, len(spans), func(i int) {
+		start, length := spans[i].extent()
+		archives[i] = preload(archives[i], ArchiveName(r.Archive.History, start.Segment()), start.Within(), length)
+	})
+	if err != nil {
 		spans[0].tried = true
 		spans[0].err = err
 		return
 	}
-	r.withOwnReaders(len(spans), func(i int, reader *ArchiveReader) { spans[i].getArchived(reader, r.Devices.Archive, check) })
+	r.withOwnReaders(len(spans), func(i int, reader *ArchiveReader) { spans[i].getArchived(reader, archives[i], check) })
 }
 
 // withOwnReaders makes calls at the same time. They may share nothing, so each gets its own copy of the ArchiveReader.
@@ -127,15 +133,19 @@ func (r *Reader) withOwnReaders(count int, call func(int, *ArchiveReader)) {
 // LoadHashes fetches the block lists that the first of these pointers will need, so that later jobs find them in the cache.
 func (r *Reader) LoadHashes(pointers []index.Pointer) {
 	if r.Devices.Together != nil {
-		_ = r.loadHashes(pointers) // Whoever needs one meets the error again.
+		_ = r.loadHashes(pointers, 0, nil) // Whoever needs one meets the error again.
 	}
 }
 
-// loadHashes returns an error only for the first segment.
-func (r *Reader) loadHashes(pointers []index.Pointer) error {
+// loadHashes returns an error only for the first segment. If it has any list to fetch, it makes so many other calls meanwhile.
+func (r *Reader) loadHashes(pointers []index.Pointer, others int, other func(int)) error {
 	var segments []wire.Segment
-	for _, p := range pointers {
-		if segment := p.At.Segment(); r.onlyArchived(p) && r.Archive.Hashes.Covers(segment) && !slices.Contains(segments, segment) {
+	for i, p := range pointers {
+		segment := p.At.Segment()
+		if i > 0 && segment == pointers[i-1].At.Segment() || slices.Contains(segments, segment) {
+			continue
+		}
+		if r.onlyArchived(p) && r.Archive.lacksBlockList(segment) {
 			if segments = append(segments, segment); len(segments) == maxCachedHashObjects/4 {
 				break
 			}
@@ -144,11 +154,19 @@ func (r *Reader) loadHashes(pointers []index.Pointer) error {
 	if len(segments) == 0 {
 		return nil
 	}
-	if _, err := r.Archive.SegmentHash(r.Devices.Archive, segments[0]); err != nil { // The others usually need the same pages.
-		return err
-	}
 	errs := make([]error, len(segments))
-	r.withOwnReaders(len(segments), func(i int, reader *ArchiveReader) { _, errs[i] = reader.blockList(r.Devices.Archive, segments[i]) })
+	if _, errs[0] = r.Archive.SegmentHash(r.Devices.Archive, segments[0]); errs[0] == nil { // The others usually need the same pages.
+		r.withOwnReaders(len(segments)+others, func(i int, reader *ArchiveReader) {
+			if i < len(segments) {
+				_, errs[i] = reader.blockList(r.Devices.Archive, segments[i])
+			} else {
+				other(i - len(segments))
+			}
+		})
+	}
+	if segments[0] != pointers[0].At.Segment() {
+		return nil
+	}
 	return errs[0]
 }
 
@@ -269,11 +287,22 @@ func (s Scanner) Frames(from wire.Position) (frames []wire.Frame, err error) {
 
 func (s *span) getArchived(reader *ArchiveReader, archive Archive, check index.Check) {
 	s.get(reader.mediumFor(archive, s.pointers), check)
+	// A replay keeps its pieces until the reader has credit, and they must not keep wide gaps in memory for so long.
+	if _, length := s.extent(); Parts(s.pieces).Bytes() < length/2 {
+		packed := slices.Concat(s.pieces...)
+		for i, piece := range s.pieces {
+			s.pieces[i], packed = packed[:len(piece):len(piece)], packed[len(piece):]
+		}
+	}
+}
+
+func (s *span) extent() (start wire.Position, length int) {
+	start, last := s.pointers[0].At, s.pointers[len(s.pointers)-1]
+	return start, int(last.At-start) + int(last.Length)
 }
 
 func (s *span) get(read Medium, check index.Check) {
-	start, last := s.pointers[0].At, s.pointers[len(s.pointers)-1]
-	length := int(last.At-start) + int(last.Length)
+	start, length := s.extent()
 	data, err := read(start, length)
 	if s.tried, s.err = true, err; err != nil || len(data) != length {
 		return
