@@ -15,7 +15,8 @@ const (
 	// A patrol rests for restPauses between two passes, which keeps a small archive from being read without end.
 	restPauses = 500
 	// A patrol speeds up until a pass takes passPauses, which is 30 days, but to no more than maxSpeedup times its least pace.
-	passPauses, maxSpeedup = 30 * 24 * 36000, 32
+	// That is 335 MB/s, so it gains on a log that grows by 180.
+	passPauses, maxSpeedup = 30 * 24 * 36000, 64
 	// Known damage is looked at again after a retry, and then half as often each time, down to once in maxRecheck retries.
 	maxRecheck = 16
 )
@@ -159,7 +160,7 @@ func (l *leader) patrol(which int, whole wire.Sweep) {
 			p.nextAt = l.now + restPauses*l.Pause
 		}
 	}
-	if l.now < p.nextAt || len(p.tasks) >= window/2 {
+	if l.now < p.nextAt || len(p.tasks) >= window {
 		return
 	}
 	next := sweep.Next

@@ -10,6 +10,14 @@ import (
 // passPauses is the rest between two passes, in pauses, which keeps a small log from being read without end.
 const passPauses = 50
 
+// A large disk is read in longer steps, of up to mostScrubChunks, so that a pass takes no more than longestPassPauses, which is a day.
+const longestPassPauses, mostScrubChunks = 24 * 36000, 16
+
+// scrubStepBytes is how much to read between two pauses, of a disk that holds so much.
+func scrubStepBytes(heldBytes int64, chunkBytes int) int {
+	return chunkBytes * int(min(1+heldBytes/int64(chunkBytes)/longestPassPauses, mostScrubChunks))
+}
+
 // sweep is pass after pass over a range of the log. Each ends where the range did when it began. A pass that chased
 // the end of a log which grows faster than the scrub reads would never come back to the start.
 type sweep struct {
@@ -39,7 +47,8 @@ func (u *Upkeep) scrub() {
 		return
 	}
 	s.busy = true
-	history, rest, chunkBytes := u.State.History, store.Range{From: s.at, To: whole.To}, u.config.ChunkBytes
+	history, rest := u.State.History, store.Range{From: s.at, To: whole.To}
+	chunkBytes := scrubStepBytes(u.State.BytesIn(whole.From.Segment(), whole.To.Segment(), u.config.SegmentBytes), u.config.ChunkBytes)
 	// A repair that a crash cut short may be only in the cache, where it would hide the damage beneath it for good.
 	syncs := s.at.Within() == 0
 	var syncErr error
