@@ -8,11 +8,12 @@ import (
 
 	"tideline/internal/tools/bench/probe"
 	"tideline/internal/tools/bench/report"
+	"tideline/internal/tools/bench/score"
 	"tideline/internal/tools/bench/workload"
 )
 
-// longestPlainWrite is enough to get past a cache of 20 GB at Harrowgate's rate.
-const longestPlainWrite = 40 * time.Second
+// longestPlainWrite is enough for a host to write its cache back twice.
+const longestPlainWrite = 75 * time.Second
 
 // diskFellBehind reports whether a backlog grew while the log's own writes were slow.
 func (r *run) diskFellBehind(f *report.Figures) bool {
@@ -28,13 +29,15 @@ func (r *run) measureSustained(ctx context.Context, f *report.Figures) {
 	for _, entry := range data {
 		_ = os.RemoveAll(filepath.Join(r.dir, entry.Name()))
 	}
-	entryBytes := r.meanEntryBytes()
-	rate, err := probe.Sustain(ctx, r.dir, probe.Log{
-		Bytes: int64(float64(r.appends().Finished()) * entryBytes), RetainBytes: int64(r.workload.RetainMB * (1 << 20)),
-		HasArchive: r.archiveDir == "", Within: longestPlainWrite,
+	whole := r.workload.Warmup.Duration() + r.workload.Seconds.Duration()
+	bytesPerSecond, lasts := float64(r.appends().Finished())*r.meanEntryBytes()/whole.Seconds(), min(whole, longestPlainWrite)
+	lag, err := probe.Sustain(ctx, r.dir, probe.Log{
+		Bytes: int64(bytesPerSecond * lasts.Seconds()), RetainBytes: int64(r.workload.RetainMB * (1 << 20)),
+		HasArchive: r.archiveDir == "", Lasts: lasts,
 	})
 	if err != nil {
 		r.say("warning: the plain writer failed: %v", err)
+		return
 	}
-	f.DiskSustained = rate / entryBytes
+	f.PlainWriterLag = score.InMilliseconds(lag)
 }

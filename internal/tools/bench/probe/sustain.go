@@ -18,15 +18,16 @@ import (
 // Log is the least that any replicated log must write for a run: each copy of the entries' own bytes, once.
 type Log struct {
 	Bytes       int64
-	RetainBytes int64 // After so many, a replica writes over its oldest. If it is 0, never.
-	HasArchive  bool  // One more copy, all of it to fresh blocks.
-	Within      time.Duration
+	RetainBytes int64         // After so many, a replica writes over its oldest. If it is 0, never.
+	HasArchive  bool          // One more copy, all of it to fresh blocks.
+	Lasts       time.Duration // The bytes come evenly over this time.
 }
 
-// Sustain makes those writes as fast as it can, and returns the bytes of log a second over the later half of its time.
+// Sustain makes those writes at the log's pace, and returns the furthest that it fell behind.
 //
-// A second's probe may measure only a cache. Many disks, and most virtual ones, are several times slower once that is full.
-func Sustain(ctx context.Context, dir string, log Log) (float64, error) {
+// A second's probe may measure only a cache, and so may a writer that hurries through the run in a fraction of its time. Many
+// virtual disks are ten times slower for spells. See journal/the-hosts-write-cache.md.
+func Sustain(ctx context.Context, dir string, log Log) (time.Duration, error) {
 	data, unmap, err := disk.MapBuffer(writeBytes)
 	if err != nil {
 		return 0, err
@@ -43,18 +44,25 @@ func Sustain(ctx context.Context, dir string, log Log) (float64, error) {
 		}
 		defer files[i].Close()
 	}
-	began, ends := time.Now(), []time.Duration{0}
-	for round := int64(0); round < writesFor(log.Bytes) && ends[round] <= log.Within; round++ {
+	return keepPace(writesFor(log.Bytes), log.Lasts, func(round int64) error {
 		var writers errgroup.Group
 		for i, file := range files {
 			writers.Go(func() error { return file.WriteAndSync(data, round%rings[i]*writeBytes) })
 		}
-		if err := cmp.Or(writers.Wait(), ctx.Err()); err != nil {
-			return 0, err
-		}
-		ends = append(ends, time.Since(began))
+		return cmp.Or(writers.Wait(), ctx.Err())
+	})
+}
+
+// keepPace spreads some rounds evenly over a time, and stops when that is up. It returns the longest that one took, from when it was due.
+func keepPace(rounds int64, lasts time.Duration, write func(round int64) error) (longest time.Duration, err error) {
+	began := time.Now()
+	for round := int64(0); round < rounds && err == nil && time.Since(began) <= lasts; round++ {
+		due := began.Add(lasts / time.Duration(rounds) * time.Duration(round))
+		time.Sleep(time.Until(due))
+		err = write(round)
+		longest = max(longest, time.Since(due))
 	}
-	return laterRate(ends) * writeBytes, nil
+	return longest, err
 }
 
 // rings is how many writes each file holds.
@@ -67,11 +75,3 @@ func (l Log) rings() []int64 {
 }
 
 func writesFor(bytes int64) int64 { return max(1, (bytes+writeBytes-1)/writeBytes) }
-
-// laterRate is the rounds a second in the later half of the time, given its start and the end of each round.
-func laterRate(ends []time.Duration) float64 {
-	last := len(ends) - 1
-	middle, _ := slices.BinarySearch(ends, ends[last]/2)
-	middle = min(middle, last-1)
-	return float64(last-middle) / (ends[last] - ends[middle]).Seconds()
-}

@@ -34,8 +34,8 @@ type Figures struct {
 	DeliveryP99      score.Milliseconds `json:"delivery_p99_ms"`
 	LongestPause     score.Milliseconds `json:"longest_pause_ms"`
 	DiskCeiling      float64            `json:"disk_ceiling_entries_per_s"`
-	// DiskSustained is the rate of a plain writer of the same entries. It is measured only if the disk fell behind.
-	DiskSustained float64 `json:"disk_sustained_entries_per_s,omitzero"`
+	// PlainWriterLag is how far a plain writer of the same entries fell behind. It is measured only if the log did.
+	PlainWriterLag score.Milliseconds `json:"plain_writer_lag_ms,omitzero"`
 	// LogWriteP99 is how long the replicas' writes of the log took, if they said.
 	LogWriteP99 score.Milliseconds `json:"log_write_p99_ms,omitzero"`
 

@@ -197,9 +197,9 @@ func (r *Report) notes() (notes []string) {
 	switch {
 	case !m.HoldsCluster:
 		note("The cluster may be on other disks. On this one, five replicas could save %s entries/s.", whole(r.DiskCeiling))
-	case r.DiskSustained > 0:
-		note("The disk takes %s entries/s for a second. A plain writer of the run's entries, with no framing, sustained %s.",
-			whole(r.DiskCeiling), whole(r.DiskSustained))
+	case r.PlainWriterLag > 0:
+		note("The disk takes %s entries/s for a second. A plain writer of the run's entries, at its pace, fell up to %s ms behind.",
+			whole(r.DiskCeiling), whole(float64(r.PlainWriterLag)))
 	case r.DiskCeiling > 0:
 		note("The disk's ceiling is %s entries/s, of which the run used %.0f%%.",
 			whole(r.DiskCeiling), 100*r.EntriesPerSecond/r.DiskCeiling)
