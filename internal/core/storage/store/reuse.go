@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -28,12 +27,10 @@ const (
 
 // reuse is the store's care of files that are dropped or not needed yet. One job at a time does it.
 type reuse struct {
-	busy    bool
-	removed wire.Segment // The files before this are known to be gone.
-	tainted wire.Segment // See Taint.
-	// blanks is the segments that are yet to be formatted. Those before listed have been considered for it.
-	blanks []wire.Segment
-	listed wire.Segment
+	busy      bool
+	removed   wire.Segment // The files before this are known to be gone.
+	tainted   wire.Segment // See Taint.
+	formatted wire.Segment // No segment before this is worth formatting.
 
 	// starved says that some write has found no room since files were last removed.
 	starved bool
@@ -43,28 +40,15 @@ type reuse struct {
 }
 
 // Formatting reports whether the store will prepare more segments if the log stays idle.
-func (s *Store) Formatting() bool {
-	worth := s.worthFormatting()
-	return !s.full && (max(worth.from, s.reuse.listed) < worth.before || slices.ContainsFunc(s.reuse.blanks, worth.holds))
-}
+func (s *Store) Formatting() bool { return s.nextToFormat() < wire.Segment(s.limits.KeptSegments) }
 
-// worthFormatting leaves out the segments that prepareAhead may be making, and those that dropped files will supply.
-func (s *Store) worthFormatting() segments {
-	current := s.end.mark.End.Segment()
-	return segments{current + spareSegments + 1, min(current+maxFormatted+1, wire.Segment(s.limits.KeptSegments))}
-}
-
-// nextToFormat takes the segments in an order of this directory's own.
+// nextToFormat leaves out the segments that prepareAhead may be making, and those that dropped files will supply.
 func (s *Store) nextToFormat() wire.Segment {
-	r, worth := &s.reuse, s.worthFormatting()
-	r.blanks = slices.DeleteFunc(r.blanks, func(segment wire.Segment) bool { return !worth.holds(segment) })
-	for r.listed = max(r.listed, worth.from); r.listed < worth.before; r.listed++ {
-		r.blanks = append(r.blanks, r.listed)
+	current := s.end.mark.End.Segment()
+	if next := max(s.reuse.formatted, current+spareSegments+1); next <= current+maxFormatted && !s.full {
+		return next
 	}
-	at := rand.New(rand.NewPCG(uint64(s.manifest.Key), uint64(len(r.blanks)))).IntN(len(r.blanks))
-	next := r.blanks[at]
-	r.blanks = slices.Delete(r.blanks, at, at+1)
-	return next
+	return ^wire.Segment(0)
 }
 
 func (s *Store) advanceReuse(now time.Duration) {
@@ -149,12 +133,13 @@ func reuseOrRemove(disk Disk, name string, as wire.Segment) error {
 func (s *Store) formatNext() {
 	segment, size := s.nextToFormat(), wire.WholeBlocks(s.limits.SegmentBytes)
 	s.reuse.busy = true
-	Start(s.jobs, JobFormat, func(devices Devices) (struct{}, error) {
-		return struct{}{}, format(devices.Disk, segment, size)
-	}, func(_ struct{}, err error) {
+	Start(s.jobs, JobFormat, func(devices Devices) (wire.Segment, error) {
+		return segment + 1, format(devices.Disk, segment, size)
+	}, func(formatted wire.Segment, err error) {
 		if s.reuse.busy = false; !s.Check(err) {
-			s.reuse.blanks, s.reuse.listed = nil, ^wire.Segment(0) // It is not worth the last of the room.
+			formatted = ^wire.Segment(0) // It is not worth the last of the room.
 		}
+		s.reuse.formatted = formatted
 	})
 }
 
