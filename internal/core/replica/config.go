@@ -80,7 +80,7 @@ func (c Config) keptSegments() int {
 	if !c.Format || !c.retains() {
 		return 0
 	}
-	return c.retainedSegments()
+	return c.retainedSegments() - 1 // While the archive keeps up, only one waits for it.
 }
 
 // retains reports whether old segments are dropped.

@@ -94,6 +94,10 @@ func removeBefore(disk Disk, first wire.Segment, wanted segments, fileBytes int)
 	if err != nil {
 		return err
 	}
+	// The files that a backlog added would otherwise go round for ever, and the log would keep writing over that many more
+	// blocks. See journal/the-hosts-write-cache.md.
+	dropped, _ := slices.BinarySearch(present, first)
+	wanted.before = min(wanted.before, wanted.from+spareSegments+1+wire.Segment(dropped))
 	// If a power loss undid a file's last change of name but not its next, two segments would share it.
 	err = disk.SyncDirectory()
 	for i := 0; err == nil && i < len(present) && present[i] < first; i++ {

@@ -41,3 +41,21 @@ func TestAnIdleStoreFormatsAsMuchAsItWillKeep(t *testing.T) {
 		t.Errorf("the last segment has %d bytes", size)
 	}
 }
+
+func TestTheFilesThatABacklogAddedAreGivenBack(t *testing.T) {
+	const retained, backlog = 2, 10
+	r := writeSlowly(t)
+	for current := lastOf(r.log).End.Segment() + backlog; current < 4*backlog; current++ {
+		for lastOf(r.log).End.Segment() < current {
+			r.append(1)
+			r.drain()
+		}
+		r.store.SetCheckpoint(r.writeCheckpoint())
+		r.store.Drop(current - retained)
+		r.drain()
+	}
+	present, err := store.ListSegments(r.disk)
+	if r.must(err); len(present) != retained+1+wire.SpareSegments+2 {
+		t.Errorf("the log ends at %v, and the segments are %v", lastOf(r.log).End, present)
+	}
+}
