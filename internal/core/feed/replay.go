@@ -15,14 +15,14 @@ const (
 	// Reads get a replay only while the archive's lane has this few. A crowd does better with turns, and the convoy.
 	mostReplays = 8
 	// A node's replays have up to aheadWeight chunks fetched or on their way, and each starts with firstWeight. A job takes jobWeight.
-	aheadWeight, firstWeight, jobWeight = 256, 16, 8
+	aheadWeight, firstWeight, jobWeight = 352, 16, 8
 	// A request to the archive weighs as much as a chunk over this, besides its bytes. So that bound also bounds the requests.
 	requestsPerChunk = 2
 	// A look in the index takes two round trips for each level of a binary tree, so only a long one keeps up. The first finds
 	// aheadWeight, and each lookGrowth times the last, up to mostLookWeight chunks or mostLookBatches.
 	lookGrowth, mostLookWeight, mostLookBatches = 8, 8192, 96 << 10
 	// The block lists of hashesAhead segments are loaded ahead of the jobs, or each job would fetch them for itself.
-	hashesAhead = 24
+	hashesAhead = 30
 )
 
 // replay reads ahead for a read that is far back in the archive. A turn takes four round trips one after another, and is no

@@ -129,3 +129,46 @@ func TestAReadOfTheArchiveChecksTheHashOfEveryBlockThatItUses(t *testing.T) {
 		flip()
 	}
 }
+
+// distant is an archive that counts its round trips. Requests that are made together share one.
+type distant struct {
+	store.Archive
+	trips, requests int
+}
+
+func (d *distant) Get(name string, offset int64, length int) ([]byte, error) {
+	d.trips, d.requests = d.trips+1, d.requests+1
+	return d.Archive.Get(name, offset, length)
+}
+
+func (d *distant) together(count int, call func(int)) {
+	began, longest := d.trips, d.trips
+	for i := range count {
+		d.trips = began
+		call(i)
+		longest = max(longest, d.trips)
+	}
+	d.trips = longest
+}
+
+func TestBytesAreFetchedBesideTheirHashesAndStillChecked(t *testing.T) {
+	r, objects := writeSlowly(t), disk.NewArchive(1)
+	record, err := store.Upload{History: historyOf(r.log), ChunkBytes: segmentBytes}.RunUnidentified(store.Devices{Disk: r.disk, Archive: objects})
+	r.must(err)
+	archive := &distant{Archive: objects}
+	read := func() ([][]byte, error) {
+		reader := &store.Reader{
+			Devices: store.Devices{Archive: archive, Together: archive.together},
+			Archive: store.ArchiveReader{History: historyOf(r.log)}, First: 1, Archived: 1,
+		}
+		reader.Archive.Hashes.Add(0, record.Hash)
+		return reader.Fetch([]index.Pointer{{At: r.log[1].Address(), Length: 100}}, func(index.Pointer, []byte) bool { return true })
+	}
+	if pieces, err := read(); err != nil || !bytes.Equal(pieces[0], r.log[1][:100]) || archive.trips != 1 || archive.requests != 2 {
+		t.Errorf("%d requests in %d round trips gave %v", archive.requests, archive.trips, err)
+	}
+	objects.FlipBit(store.ArchiveName(historyOf(r.log), 0), r.log[1].Address().Within(), 0)
+	if _, err := read(); !errors.Is(err, store.ErrDamaged) {
+		t.Errorf("a read of an edited block gave %v", err)
+	}
+}
