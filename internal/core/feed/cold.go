@@ -31,6 +31,9 @@ const jobsBesideConvoy, overdueJobs = 2, 32
 // read begins with few batches, and doubles them for as long as its turns are short. Its reader would give up on a long one.
 const leastStride, maxStride = 32, 12
 
+// firstDescent is how many levels of the index a turn's first job reads from the archive.
+const firstDescent = 3
+
 // lane is the reads that need a job. The disk and the archive have one each, so that an archive which hangs holds up
 // only the reads that need it.
 type lane struct {
@@ -151,10 +154,9 @@ func (f *Feed) startCold(r *read, l *lane) {
 		return
 	}
 	e := &errand{read: r, lane: l, began: f.now}
-	pull, chunkBytes, source := f.plan(r, f.chunksPerTurn(l)), f.config.ChunkBytes, &tracker{old: *r.ownTrail()}
+	pull, source := f.plan(r, f.chunksPerTurn(l)), &tracker{old: *r.ownTrail()}
 	batches := max(1, f.roundBatches()/(len(l.waiting)+1))
-	inArchive := l == &f.archive
-	if inArchive {
+	if l == &f.archive {
 		batches = min(batches, leastStride<<r.stride)
 	}
 	if f.convoy.isComingFor(r) {
@@ -162,16 +164,26 @@ func (f *Feed) startCold(r *read, l *lane) {
 	}
 	l.serving, r.coldSince = append(l.serving, r), f.state.Cleaning.Erasures.Collected
 	pull.leastCost = max(pull.leastCost, pull.budget/batches)
+	pull.standIns = f.rebuilding.standIns
+	f.startLook(e, pull, source, batches, firstDescent)
+}
+
+// startLook starts an errand's first job. In the archive that goes down only so many levels of the index, and another takes over
+// if there are more. The vigil hears only from jobs that end, so it would take one long walk for silence.
+func (f *Feed) startLook(e *errand, pull *pull, source *tracker, batches, levels int) {
+	r, l, chunkBytes := e.read, e.lane, f.config.ChunkBytes
+	inArchive, descent := l == &f.archive, &descent{tracker: source, levels: levels}
 	// A segment that is not yet archived may be dropped while the archive is being read, and the whole turn would be lost.
 	archivedEnd := f.state.Archived.Start()
-	pull.standIns = f.rebuilding.standIns
 	bySegment := r.bySegment
 	var parcels []parcel
 	var matched int
 	f.startJob(e, func(reader index.Source) (entries wire.Entries, err error) {
 		source.Source = reader
 		if inArchive {
-			pull.prefetchIndex(source)
+			if pull.prefetchIndex(descent); descent.isPaused {
+				return entries, nil
+			}
 		}
 		whole, err := pull.look(source)
 		if inArchive {
@@ -186,6 +198,10 @@ func (f *Feed) startCold(r *read, l *lane) {
 		}
 		return entries, err
 	}, func(done *result) {
+		if descent.isPaused && !r.closed {
+			f.startLook(e, pull, source, batches, 2*levels)
+			return
+		}
 		e.filled = matched >= batches/2
 		if done.err == nil && !r.closed {
 			f.keepTrail(r.reader, r.ownTrail(), source.fresh)

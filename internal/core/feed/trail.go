@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"slices"
 
 	"tideline/internal/core/storage/index"
@@ -112,4 +113,23 @@ func (t *tracker) remember(block trailBlock) {
 	if len(t.fresh) < longestTrail {
 		t.fresh = append(t.fresh, block)
 	}
+}
+
+// descent is a tracker that stops a prefetch once it has had to read so many levels.
+type descent struct {
+	*tracker
+	levels   int
+	isPaused bool
+}
+
+var errPaused = errors.New("the job has read enough of the index")
+
+func (d *descent) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, error) {
+	if slices.ContainsFunc(pointers, func(p index.Pointer) bool { return d.find(p.At) == nil }) {
+		if d.isPaused = d.levels == 0; d.isPaused {
+			return nil, errPaused
+		}
+		d.levels--
+	}
+	return d.tracker.Fetch(pointers, check)
 }
