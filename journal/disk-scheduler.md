@@ -62,4 +62,4 @@ So a short script made the writes without Tideline: five direct synced writers o
 | and a sixth, writing fresh blocks (two runs) | 913 to 1,147 | 480 to 942 |
 
 **This virtual disk cannot carry the job with its archive.** I take the cause for the host's cache of writes filling up, which cannot be seen from inside. No scheduling cures that, so the archive needs another device.
-Tideline does get less from the slowed disk than the script does, and its waits then grow to tens of seconds. [A later study](what-the-disk-rewards.md) found why.
+Tideline does get less from the slowed disk than the script does, and its waits then grow to tens of seconds. [A later study](what-the-disk-rewards.md) found one reason. [Another](the-hosts-write-cache.md) found that both get about the same, and that the logs alone were at the edge of that cache.

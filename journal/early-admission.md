@@ -36,6 +36,13 @@ Its first alarm, in seed 11, was the check's own: the frame had been damaged unn
 
 A restart follows the log since the last checkpoint, which was longer in the first row. At full size and load the vote should wait for the archive's lag, of some ten segments: a few seconds, by arithmetic.
 
+Run again after the write path's redesign, against a mock of S3 with no delay. `verify` passed each time.
+
+| segments | restart | votes | whole | `restore` |
+| --- | --- | --- | --- | --- |
+| 3,701 | 0.10 s, 51 MiB | 0.10 s, 52 MiB | 1.6 s | 0.4 s, 42 MiB |
+| 30,481, twice | 0.13, 0.10 s; 66 MiB | 0.16, 0.10 s; 55 MiB | 23, 12 s | refused until the mock honoured `start-after`; then 6.8 s, 67 MiB |
+
 With Harrowgate's full load and 1,000 MiB retained it was whole after [4.2 s](what-the-disk-rewards.md#floods-replays-and-catching-up).
 
 **2 TB in the simulator** is out of reach in bytes. The 92 GB of `catchup`, with its cut of ten minutes, take 15 minutes of a core and 9 GB, so it would need six hours and 200 GB.

@@ -37,6 +37,10 @@ These are computed, for 100 ms and 80 MB/s a request and segments of 64 MiB. Non
 | 2 TB | 5.7 hours, or never for `member remove` | 85 minutes, at 390 MB/s |
 | routine pace | 1 MiB/s on each replica, each from a random place, and forgotten at a restart | 5 MB/s for each patrol, rising so that a pass takes at most 30 days, up to 170 MB/s (435 TB) |
 
+**The pace, revisited.** All of this is computed. 170 MB/s is less than Harrowgate's log grows by, so the limit is now 335, with 16 segments in flight. That is 30 days up to 870 TB, and just over half of the archive's age beyond.
+A year's archive in 30 days would take 2.2 GB/s. A disk's own scrub read 10 MB/s at any size. Its steps now grow so that a pass takes about a day, up to 14 TB.
+To read each segment before it is dropped would double every disk's traffic, for copies that are three hours old and already archived. That was not built: the archive's copy is read back before any drop.
+
 ## The simulator
 
 Seeds rot frames and states before a removal or a replacement, and `sim/disposal.go` compares the bytes of the old disk and the archive whenever a replica calls that disk disposable.

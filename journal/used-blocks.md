@@ -20,6 +20,8 @@ the third copy of each piece. Two seconds a run, on a 32-core VM, all runs shown
 So on the first VM a block's first write is the cost, presumably because the host must find room for it. The second
 shows that the host's other tenants can outweigh that. `O_DSYNC` in place of a separate sync changed nothing (0.85 ms).
 
+On [some virtual disks](the-hosts-write-cache.md) a block is cheap only if it was written in the last half minute, and then the number of files that go round matters too.
+
 ## What was built
 
 **A dropped segment's file becomes a later segment** (`dd9cdbf`). Frames and stamps name their positions, so old

@@ -1,6 +1,6 @@
 # What a shared disk rewards, and when the archive stops yielding
 
-2027-01-08.
+2027-01-08. [Later experiments](the-hosts-write-cache.md) bear out the cache, and correct two things here. The plain writer's mean rates hid its slow spells, so it did no better than we did. And our logs do not leave their used blocks until the disk has slowed.
 
 **The problem.** With five replicas and the archive on one virtual disk, `harrowgate.toml` [collapsed](disk-scheduler.md#the-whole-minute) to 117,000 to 127,000 appends a second. The cause was a guess.
 It **still collapses on the AMD EPYC VMs**, though later. On a Xeon VM it held in all three runs, which were of only 20 to 30 s, and two with less retention.
