@@ -70,6 +70,11 @@ In overload.toml it ran 1 s late. A late shard made 1,024 appends for each 4 ms 
 It now draws every arrival as a mere time, and gives its producers turns of up to 64 appends. So the later it is, the less each costs. On the Xeon its lateness fell from 154 / 889 to 1 / 112, its cores from 6.1 to 5.1,
 and everyone's wait from 610 / 2,820 to 227 / 2,585. Dealing producers to shards by weight, and smaller buffers in a burst, were part of that and were not timed apart.
 
+## TLS
+
+With `--tls` the EPYC carried the load at 16 / 57, against 5.3 / 15, and had no storm of dials. The cipher takes 1.3 cores for 2 GB/s each way, which is its roofline, and the records' copying about 0.5. The profile is otherwise the same.
+Kernel TLS would save only the copying, and was not built.
+
 ## Crowds of dials
 
 redeploy.toml has 1,500 new writers a second, and twice 3,000 readers that connect at once. With `--tls`, on the Xeon, in single runs of 8 to 10 s:
@@ -93,7 +98,7 @@ It now hands over when three quarters of that room are taken, if its disk is eig
 Readers paused for 909, I infer because those who left the new leader went to the old one. A follower in that state now tells readers that it is behind.
 
 The simulator excused every handover as an operator's, which a test of its own checks noticed. This kind now counts as an election. Two of 200 seeds then failed:
-with tiny limits, one stall of 90 to 150 ms filled the room. So the disk must now stay slow for 250 ms more.
+with tiny limits, one stall of 90 to 150 ms filled the room. So the disk must now stay slow for 200 ms and 50 usual syncs.
 
 ## A frozen node's Kafka clients
 

@@ -6,8 +6,11 @@ import (
 	"tideline/internal/core/base/notice"
 )
 
-// slowDiskPatience is how long a leader's disk must stay far slower than a majority's. A sound one stalls now and then.
-const slowDiskPatience = 250 * time.Millisecond
+// slowDiskPatience is how long a leader's disk must stay far slower than a majority's. A sound one stalls now and then, and for
+// longer if it is of a slow kind.
+func (l *leader) slowDiskPatience() time.Duration {
+	return 200*time.Millisecond + 50*l.judge.baseline.Sync
+}
 
 // yieldForOwnDisk hands over before this leader's slow disk holds up writes. A majority commits without that disk, but only until
 // the frames that wait for it have filled their memory. The followers would depose the leader a second later, with a backlog to
@@ -16,7 +19,7 @@ func (l *leader) yieldForOwnDisk() {
 	if !l.judge.baseline.IsFarSlowerDisk(min(l.Conditions.SyncTime, l.diskLag.latest)) {
 		l.diskTimelyAt = l.now
 	}
-	if !l.Conditions.DiskBacksUp || !l.Accepting() || l.now-l.diskTimelyAt < slowDiskPatience {
+	if !l.Conditions.DiskBacksUp || !l.Accepting() || l.now-l.diskTimelyAt < l.slowDiskPatience() {
 		return
 	}
 	if successor := l.chooseSuccessor(); successor != nil && l.keepsUp(successor) && l.now >= l.nextOfferAt {
