@@ -65,6 +65,7 @@ were unreadable, and were given up. A rebuild trusted any list that was there. I
 The next 5,300 had three. In 2010482 a survivor of a fork within one term, with no checkpoint, filled a hole in the archive with its own side's segment. That now needs links to the objects beside it.
 In 2013551 the state that was taken was of a replica that had never seen the seed, so a predecessor was forgotten. All survivors' are now merged. In 2011724 the oracle was wrong.
 
-Of 5,000 more, from 2030001, four failed. In 2033716 the archive went on beyond the survivor, but had lost the states that a replay needed, and the report had no damage. It now has. The frames are still not joined to the survivor's.
-In 2031839 and 2032286 the report had named the loss. 2033501 is open, as L73: a survivor of a fork filled 14 holes, some with its own side's segments, and only then found the archive to be the other side's. It was not traced.
-So fresh stories still find a fault in about one of 2,500.
+Of 5,700 more, from 2030001, five failed. In 2033716 the archive went on beyond the survivor, but had lost the states that a replay needed, and the report had no damage. It now has. The frames are still not joined to the survivor's.
+In 2031839 and 2032286 the report had named the loss. In 2033501 a survivor of a fork filled holes with its own side's segments, since the objects beside them were compared only within one term.
+One more, 2035288, is open. Two archived segments were not linked, since an earlier rescue had overruled the second. The replay suspects the first, as an edit looks the same, so that one was reported as lost and given up.
+So fresh stories still find a fault in about one of 2,000.

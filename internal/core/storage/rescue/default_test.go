@@ -3,8 +3,6 @@ package rescue
 import (
 	"strings"
 	"testing"
-
-	"tideline/internal/check/knownbug"
 )
 
 // These tests start a majority without the other voters, with strict recovery off. Here they run again with it on, and an
@@ -34,16 +32,9 @@ func TestStoriesUnderTheDefault(t *testing.T) {
 		2010482, // A survivor with no checkpoint has forked just before a hole in the archive.
 		2013551, // Only the second survivor has seen the seed that names a predecessor.
 		2033716, // The archive goes on beyond the survivor, and has lost the states that lead there.
+		2033501, // The objects beside the holes are of another term than the survivor's side of a fork.
 	)
 }
 
 // isUnderTheDefault tells a site which of the two runs this is.
 func isUnderTheDefault(t *testing.T) bool { return strings.HasPrefix(t.Name(), "TestUnderTheDefault/") }
-
-func TestASurvivorOfAForkWithNoCheckpointAddsNothingToTheOtherSidesArchive(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Sometimes(t, "L73")
-	for _, fault := range tellUnder(true, 2033501, map[string]int{}) {
-		bug.Errorf("%s", fault)
-	}
-}

@@ -395,7 +395,7 @@ func (s *shelf) hasOtherFramesBesideAHole(log *state.State, survivors []survivor
 		if err != nil && !errors.Is(err, store.ErrDamaged) {
 			return false, err
 		}
-		if slices.ContainsFunc(frames, func(frame wire.Frame) bool { return isOverruled(frame, survivors) }) {
+		if slices.ContainsFunc(frames, func(frame wire.Frame) bool { return !log.History.Holds(frame) || isOverruled(frame, survivors) }) {
 			return true, nil
 		}
 	}
