@@ -123,7 +123,7 @@ func adviceFor(err error) string {
 	case errors.Is(err, client.ErrDiskFull):
 		return "Free some space on the replicas, or lower retain_mb. Appends resume by themselves."
 	case errors.Is(err, client.ErrUnauthenticated):
-		return "Check --ca, and --user and --password-file or else --token-file."
+		return "Check --ca, and --user and --password-file or else --token-file. With --addr, a context's login is used only if --context names it."
 	case errors.Is(err, client.ErrDenied):
 		return "An operator can see and change a user's rights with 'tideline user'."
 	case errors.Is(err, client.ErrUnsafe):

@@ -29,11 +29,26 @@ type setup struct {
 	zones                   map[wire.NodeID]string
 }
 
-func (s *setup) addFlags(command *cobra.Command) {
+// addFlags takes the words in which the help describes the two defaults.
+func (s *setup) addFlags(command *cobra.Command, dataDefault, anchorDefault string) {
 	command.Flags().StringVar(&s.dir, "dir", "tideline-setup", "where the cluster's files are kept")
-	command.Flags().StringVar(&s.dataDir, "data-dir", defaultDataDir, "where the hosts keep data, each in node-N")
+	command.Flags().StringVar(&s.dataDir, "data-dir", "", "where the hosts keep data, each in node-N (default: "+dataDefault+")")
 	command.Flags().StringVar(&s.anchorDir, "anchor-dir", "", "where the hosts keep anchors, on another device than the data "+
-		"(default: "+defaultAnchorDir+", or with --data-dir, each replica chooses)")
+		"(default: "+anchorDefault+", or with --data-dir, each replica chooses)")
+}
+
+// placeLike fills in the directories from those of another replica, if that has its files as init names them.
+func (s *setup) placeLike(other config.Config) {
+	if s.dataDir != "" {
+		return
+	}
+	s.dataDir = defaultDataDir
+	if filepath.Base(other.DataDir) == nodeName(other.ID) {
+		s.dataDir = filepath.Dir(other.DataDir)
+	}
+	if s.anchorDir == "" && filepath.Base(other.AnchorFile) == nodeName(other.ID)+".anchor" {
+		s.anchorDir = filepath.Dir(other.AnchorFile)
+	}
 }
 
 // anchorFile is empty if the replica is to choose.
@@ -79,7 +94,7 @@ If the hosts are in several zones, name each one's after an @.`,
 	}
 	// None by default: see add-host's --relay for what they gain and when to have them, and journal/relays.md.
 	command.Flags().StringSliceVar(&relays, "relays", nil, "hosts for relays: copies that serve readers and have no vote")
-	s.addFlags(command)
+	s.addFlags(command, defaultDataDir, defaultAnchorDir)
 	return command
 }
 
@@ -115,7 +130,7 @@ func newAddHostCommand() *cobra.Command {
 	// more readers than a few dozen relays can serve. See journal/edges.md.
 	command.Flags().BoolVar(&edge, "edge", false, "make it an edge, which serves readers with only their streams and keeps no log")
 	command.MarkFlagsMutuallyExclusive("relay", "gateway", "edge")
-	s.addFlags(command)
+	s.addFlags(command, "as the newest replica does", "as the newest replica does")
 	return command
 }
 
@@ -166,6 +181,7 @@ func (s *setup) settle(common config.Config, member config.Member) config.Config
 }
 
 func (s *setup) init(hosts, relayHosts []string, out io.Writer) error {
+	s.dataDir = cmp.Or(s.dataDir, defaultDataDir)
 	var everyone []config.Member
 	for i, host := range slices.Concat(hosts, relayHosts) {
 		id := wire.NodeID(i + 1)
@@ -277,6 +293,7 @@ func (s *setup) addHost(host string, first wire.NodeID, out io.Writer) error {
 	}
 	slices.SortFunc(known, func(a, b config.Config) int { return cmp.Compare(b.ID, a.ID) })
 	common := known[0]
+	s.placeLike(common)
 	member, err := s.memberOn(host, id)
 	if err != nil {
 		return err
@@ -294,13 +311,14 @@ func (s *setup) addHost(host string, first wire.NodeID, out io.Writer) error {
 	if err := security.Enrol(s.dir, nodeName(member.ID), s.settle(common, member)); err != nil {
 		return err
 	}
-	return s.explainHost(member, common.Members[0].Addr, out)
+	return s.explainHost(member, out)
 }
 
-func (s *setup) explainHost(member config.Member, clusterAddr string, out io.Writer) error {
+func (s *setup) explainHost(member config.Member, out io.Writer) error {
 	placing, home := s.placement(member)
 	kind, last := "replica", fmt.Sprintf(`As an admin, add it, or put it in the place of another with 'member replace ID':
-     tideline member add --addr %s --config %s/%s.toml`, clusterAddr, s.dir, nodeName(member.ID))
+     tideline member add --config %s/%s.toml
+   Without a context or TIDELINE_ADDR, give that the --addr of some running replicas.`, s.dir, nodeName(member.ID))
 	if member.ID.IsRelay() {
 		kind, last = "relay", "That is all. It finds a source, and readers find it."
 	}
