@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
@@ -91,6 +93,10 @@ func listOnlyTheSoleVoter(w *world, n *node, notices []notice.Notice) {
 		return
 	}
 	n.hasWarnedOfStranger = false
+	isOther := func(id wire.NodeID) bool { return id != n.ID() && !voters.Has(place.Of(id)) }
+	if !slices.ContainsFunc(n.Seeds(), isOther) {
+		return // The config is right, and a restart would hide a stall.
+	}
 	w.timeline.After(0, func() {
 		if n.Running() {
 			w.recorder.Say(trace.Step, n.Place, "the operator lists only the sole voter")

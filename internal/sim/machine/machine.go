@@ -144,6 +144,9 @@ func (m *Machine) Start() {
 	}
 }
 
+// Seeds are the members in its config.
+func (m *Machine) Seeds() []wire.NodeID { return m.config.Seeds }
+
 // SetSeeds changes the members that the next process finds in its config.
 func (m *Machine) SetSeeds(seeds []wire.NodeID) { m.config.Seeds = seeds }
 
