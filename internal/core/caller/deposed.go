@@ -12,8 +12,8 @@ import (
 // deposedFor is as long as those reports last.
 const deposedFor = time.Second
 
-// termStarts is the latest change of leader that this client has heard of.
-type termStarts struct {
+// leaderChange is the latest change of leader that this client has heard of.
+type leaderChange struct {
 	term            wire.Term
 	leader, deposed wire.NodeID
 	deposedAt       time.Duration
@@ -21,7 +21,7 @@ type termStarts struct {
 }
 
 func (r *route) noteLeader(pong *wire.Pong) {
-	last := &r.termStarts
+	last := &r.leaderChange
 	if pong.Term <= last.term {
 		return
 	}
@@ -38,7 +38,7 @@ func (r *route) noteLeader(pong *wire.Pong) {
 // newLeader returns the leader whose election has just ended an outage, once it answers. The client may have come to rest on a
 // proxy meanwhile, and so have all the others. Their backlogs would cost every node far more that way.
 func (r *route) newLeader() *peer {
-	last := &r.termStarts
+	last := &r.leaderChange
 	if r.useProxy || last.deposed == 0 || r.now >= last.deposedAt+deposedFor || r.peer != nil && r.peer.node == last.leader {
 		last.unvisited = false
 	}
@@ -64,7 +64,7 @@ func (r *route) pardon(leader wire.NodeID) {
 // justDeposed reports whether a node has just stopped leading, and its link shows why. It is then no way out of a route that has
 // found the new leader.
 func (r *route) justDeposed(p *peer) bool {
-	last := &r.termStarts
+	last := &r.leaderChange
 	if last.deposed == 0 || p.node != last.deposed || r.now >= last.deposedAt+deposedFor {
 		return false
 	}

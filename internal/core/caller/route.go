@@ -15,15 +15,15 @@ type route struct {
 	config *Config
 	caller *Caller
 
-	termStarts termStarts
-	peer       *peer
-	takenAt    time.Duration
-	latency    latency
-	rethinkAt  time.Duration // When next to look for a node that comes earlier in this client's order.
-	compareAt  time.Duration // When next to look for a faster one, while writes are queued.
-	next       *peer         // The node that it is moving to, once its tries are answered.
-	useProxy   bool          // The leader has asked for that.
-	leavingAt  time.Duration // When that was chosen.
+	leaderChange leaderChange
+	peer         *peer
+	takenAt      time.Duration
+	latency      latency
+	rethinkAt    time.Duration // When next to look for a node that comes earlier in this client's order.
+	compareAt    time.Duration // When next to look for a faster one, while writes are queued.
+	next         *peer         // The node that it is moving to, once its tries are answered.
+	useProxy     bool          // The leader has asked for that.
+	leavingAt    time.Duration // When that was chosen.
 	// outlastsProxies says that commits take longer than a proxy waits: see slow_disks.go.
 	outlastsProxies bool
 

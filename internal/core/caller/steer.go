@@ -456,7 +456,7 @@ func (r *route) limitDraining() {
 	if r.config.Unnumbered {
 		return // Such an append cannot be sent again, so nothing is gained by giving it up.
 	}
-	unwanted := r.avoids(r.peer) || r.peer.leads() && r.useProxy || r.termStarts.unvisited
+	unwanted := r.avoids(r.peer) || r.peer.leads() && r.useProxy || r.leaderChange.unvisited
 	if !unwanted {
 		// There is no hurry to leave a node that is working well. If the tries take long, the move is called off.
 		if r.due(r.leavingAt + r.stallAfter()) {

@@ -65,7 +65,7 @@ type peer struct {
 	compared              comparison      // See rival.go.
 	acquaintances         []*acquaintance // Its runs, the last heard first. See reminder.go.
 	recollection                          // See reverted.go.
-	termStart                             // See turns.go.
+	leadingRecord                         // See turns.go.
 }
 
 func (r *Roster) find(id wire.NodeID) *peer {

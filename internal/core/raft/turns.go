@@ -23,8 +23,8 @@ type turn struct {
 	until time.Duration
 }
 
-// termStart is what a peer has said about leading.
-type termStart struct {
+// leadingRecord is what a peer has said about leading.
+type leadingRecord struct {
 	ledTerm wire.Term
 	ledAt   time.Duration
 	// distrustedTerm is the latest in which this replica has distrusted it as its leader.

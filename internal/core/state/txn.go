@@ -44,7 +44,7 @@ type stagedBatch struct {
 	older *stagedBatch
 }
 
-// txnOffset is a committed offset that waits for the commit.
+// txnOffset is a group's offset that waits for the commit.
 type txnOffset struct {
 	group string
 	wire.CommittedOffset

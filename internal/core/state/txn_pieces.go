@@ -8,10 +8,10 @@ import (
 )
 
 // A transaction that is too large for one append commits in two stages. A command decides it, after which nothing can abort it.
-// Whichever replica leads then publishes its batches in pieces, which take turns with other writes. The last moves its committed offsets.
+// Whichever replica leads then publishes its batches in pieces, which take turns with other writes. The last commits its offsets.
 //
 // Until then it keeps out whatever could make the part that is published look like the whole: its own producer's next request, the
-// commit of a transaction that shares a partition or a committed offset, a roster that gives its input to another member, and the deletion
+// commit of a transaction that shares a partition or a group's offset, a roster that gives its input to another member, and the deletion
 // of its topics. So transactions still have one order, which is that of their decisions.
 
 // piecesPerWhole is how many pieces are as large as a transaction that needs none.

@@ -71,7 +71,7 @@ func (s *txnStream) judgeRetry(mark wire.Producer, digest wire.Digest) *wire.Res
 	return new(refusal(wire.SequenceGap, "producer %d sent number %d, but its next is %d", mark.ID, mark.Sequence, s.next))
 }
 
-// stageOffsets decides a coordinator's request to put committed offsets in a transaction.
+// stageOffsets decides a coordinator's request to put a group's offsets in a transaction.
 func (p TxnPlan) stageOffsets(change *wire.ChangeGroup) *wire.Result {
 	staging := change.Txn
 	key := wire.WithOwner(staging.Name, staging.TxnOwner)

@@ -90,7 +90,7 @@ func (o *LogSummary) HasForkedFrom(other *LogSummary) bool {
 	return other.Lacks(o.Commit)
 }
 
-// Committed log summaries the committed part of the log.
+// Committed summarises the committed part of the log.
 func (o *LogSummary) Committed() LogSummary {
 	return LogSummary{Last: o.Commit, Commit: o.Commit, TermStarts: o.TermStarts.Before(o.Commit.End)}
 }
@@ -123,7 +123,7 @@ type VoteRequest struct {
 	Restarted Runs
 }
 
-// VoteResponse answers a VoteRequest. A granted vote response from a Lost replica is an abstention.
+// VoteResponse answers a VoteRequest. A grant from a Lost replica is an abstention.
 type VoteResponse struct {
 	Term    Term
 	Trial   bool

@@ -9,7 +9,7 @@ import (
 // history decides whether any frame, found anywhere, belongs to the log. It grows with elections, not with entries.
 type History []TermStart
 
-// TermStart is the stretch of the log that one leader wrote, from Start to the next term's.
+// TermStart is where one leader's frames begin. They run to the next term's Start.
 type TermStart struct {
 	Cluster ClusterID // Earlier terms may belong to the cluster that this one was restored from.
 	Term    Term
@@ -30,7 +30,7 @@ func (h History) Before(end Position) History {
 	return h[:count:count]
 }
 
-// TermStartBefore is the term that wrote the last frame before a position. It is zero for the empty log.
+// TermStartBefore is the start of the term that wrote the last frame before a position. It is zero for the empty log.
 func (h History) TermStartBefore(end Position) TermStart {
 	if before := h.Before(end); len(before) > 0 {
 		return before[len(before)-1]

@@ -18,7 +18,7 @@ const (
 	// MaxTxnBytes bounds a transaction's records, uncompressed and with their framing, and MaxTxnBatches its batches. Every replica
 	// holds them in memory until the end.
 	MaxTxnBytes, MaxTxnBatches = 256 << 20, 1 << 17
-	// MaxTxnStreams bounds the partitions that a producer writes in one epoch, and MaxTxnOffsets a transaction's committed offsets.
+	// MaxTxnStreams bounds the partitions that a producer writes in one epoch, and MaxTxnOffsets a transaction's offsets.
 	MaxTxnStreams, MaxTxnOffsets = 1 << 13, 1 << 12
 	// LongestTxn is the longest timeout that a producer may ask for.
 	LongestTxn = 24 * time.Hour
@@ -56,7 +56,7 @@ type TxnOutcome uint8
 const (
 	// NoOutcome is that of a producer which has ended none, or has begun another since.
 	NoOutcome TxnOutcome = iota
-	// TxnCommitted has published its records and its committed offsets.
+	// TxnCommitted has published its records and its offsets.
 	TxnCommitted
 	// TxnAborted was given up by its producer.
 	TxnAborted

@@ -10,12 +10,12 @@ const tagChangeGroupWithTxn = 175
 
 // GroupTxn is what a change to a group has to do with transactions.
 type GroupTxn struct {
-	// TxnRef, if it has a name, makes the change's committed offsets wait in that transaction, which is TxnOwner's.
+	// TxnRef, if it has a name, makes the change's offsets wait in that transaction, which is TxnOwner's.
 	TxnRef
 	TxnOwner string
-	Member   MemberHash // The consumer that reached those committed offsets.
+	Member   MemberHash // The consumer that reached those offsets.
 
-	// Holders goes with a roster. It aborts each transaction that has a committed offset for a partition which another member now holds.
+	// Holders goes with a roster. It aborts each transaction that has an offset for a partition which another member now holds.
 	// The new holder restores its state from the log, where an open transaction cannot be seen, so that must never commit later.
 	Holders Holders
 }

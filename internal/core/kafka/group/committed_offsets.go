@@ -102,7 +102,7 @@ func (g *group) subscribed(topics []kmsg.OffsetDeleteRequestTopic) func(topic st
 	return func(topic string) bool { return inUse[topic] }
 }
 
-// committingOffsets is the committed offsets of one request, and where the response wants each one's outcome.
+// committingOffsets is the offsets that one request commits, and where the response wants each one's outcome.
 type committingOffsets struct {
 	committedOffsets []wire.CommittedOffset
 	outcomes         []*protocol.Code
@@ -120,7 +120,7 @@ func (b *committingOffsets) add(outcome *protocol.Code, committedOffset wire.Com
 	}
 }
 
-// save writes the committed offsets to the log, unless there is a refusal for them all.
+// save writes the offsets to the log, unless there is a refusal for them all.
 func (b *committingOffsets) save(g *group, refusal protocol.Code, then func()) {
 	finish := func(code protocol.Code) {
 		for _, outcome := range b.outcomes {

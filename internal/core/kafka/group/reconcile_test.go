@@ -13,8 +13,8 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// termStart is a coordinator and its log, whose writes wait until they are told to end.
-type termStart struct {
+// modelLeader is a coordinator and its log, whose writes wait until they are told to end.
+type modelLeader struct {
 	*Coordinator
 	term    wire.Term
 	clock   time.Duration
@@ -22,7 +22,7 @@ type termStart struct {
 	writing []*wire.GroupRequest
 }
 
-func (r *termStart) elect() {
+func (r *modelLeader) elect() {
 	if r.Coordinator != nil {
 		r.Abandon()
 	}
@@ -33,7 +33,7 @@ func (r *termStart) elect() {
 	r.serve()
 }
 
-func (r *termStart) serve() {
+func (r *modelLeader) serve() {
 	for messages := r.Flush(); len(messages) > 0; messages = r.Flush() {
 		for _, message := range messages {
 			switch request := message.(type) {
@@ -49,7 +49,7 @@ func (r *termStart) serve() {
 	}
 }
 
-func (r *termStart) endWrite(isSaved bool, code wire.Code) {
+func (r *modelLeader) endWrite(isSaved bool, code wire.Code) {
 	if len(r.writing) == 0 {
 		return
 	}
@@ -68,7 +68,7 @@ type modelConsumer struct {
 	waiting bool
 }
 
-func (m *modelConsumer) beat(r *termStart, partitions uint32, hears bool) {
+func (m *modelConsumer) beat(r *modelLeader, partitions uint32, hears bool) {
 	if m.waiting {
 		return
 	}
@@ -94,7 +94,7 @@ func (m *modelConsumer) beat(r *termStart, partitions uint32, hears bool) {
 
 func TestNoPartitionHasTwoConsumersAndAllAreSharedInTheEnd(t *testing.T) {
 	for seed := range uint64(200) {
-		random, r, partitions := rand.New(rand.NewPCG(seed, 0)), new(termStart), uint32(5)
+		random, r, partitions := rand.New(rand.NewPCG(seed, 0)), new(modelLeader), uint32(5)
 		r.elect()
 		members := make([]modelConsumer, 4)
 		for i := range members {

@@ -7,7 +7,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// stageOffsets puts committed offsets in a transaction. They go to the log in one order with the rosters, so a member's offsets
+// stageOffsets puts a group's offsets in a transaction. They go to the log in one order with the rosters, so a member's offsets
 // either precede the roster that takes its partitions away, which then aborts them, or are refused here.
 func (c *Coordinator) stageOffsets(call Call, request *kmsg.TxnOffsetCommitRequest) {
 	response := request.ResponseKind().(*kmsg.TxnOffsetCommitResponse)

@@ -8,7 +8,7 @@ import (
 	"tideline/internal/core/base/timing"
 )
 
-// exchange lets one peer status's time pass on a link that sends this many segments, and loses them at random.
+// exchange lets one status interval pass on a link that sends this many segments, and loses them at random.
 func exchange(l *Losses, random *rand.Rand, segments uint64, rate LossRate) {
 	sent := Packets{Total: segments}
 	for range segments {
@@ -44,7 +44,7 @@ func TestALossyLinkIsToldFromChance(t *testing.T) {
 	// A leader is distrusted only if it is late for over a fifth of the time.
 	for _, segmentsPerPeerStatus := range []uint64{6, 20, 200} {
 		if share := shareOfTimeLosing(segmentsPerPeerStatus, percent/2, percent/2); share > 3 {
-			t.Errorf("at %d segments a peer status, a link like all others is blamed %d%% of the time", segmentsPerPeerStatus, share)
+			t.Errorf("at %d segments an interval, a link like all others is blamed %d%% of the time", segmentsPerPeerStatus, share)
 		}
 	}
 }

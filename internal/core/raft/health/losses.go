@@ -1,11 +1,11 @@
 package health
 
 const (
-	// A link's losses are summed over three spans, which are counted in peer statuses. The short one shows whether it is losing
+	// A link's losses are summed over three spans, which are counted in status intervals. The short one shows whether it is losing
 	// packets now. The others show what is usual, and so whether another leader could do better. The longest is for a quiet
 	// link, on which a second may well pass without a loss by chance.
 	recentPeerStatuses, usualPeerStatuses, historyPeerStatuses = 8, 16, 400
-	// Losses that are fewer peer statuses apart than this may be one mishap, such as a process that was frozen.
+	// Losses that are fewer status intervals apart than this may be one mishap, such as a process that was frozen.
 	burstPeerStatuses = 3
 	// manyLosses are enough to give a rate for one direction alone.
 	manyLosses = 4

@@ -43,7 +43,7 @@ func (v *visit) follow() error {
 	if err := v.refusePatterns(request.Streams); err != nil {
 		return err
 	}
-	e := exchange{entries: s.add, peerStatus: s.peerStatus}
+	e := exchange{entries: s.add, onPong: s.onPong}
 	e.Request = request
 	err = v.carry(&e)
 	if !s.begun {
@@ -123,8 +123,8 @@ func (s *eventStream) add(entries *wire.Entries) error {
 	return s.flush()
 }
 
-// peerStatus ends the stream of a replica that is cut off or stalled. Its silence would look like a log that nobody writes to.
-func (s *eventStream) peerStatus(pong *wire.Pong) error {
+// onPong ends the stream of a replica that is cut off or stalled. Its silence would look like a log that nobody writes to.
+func (s *eventStream) onPong(pong *wire.Pong) error {
 	switch {
 	case pong.Stalled:
 		return refuse(wire.Unavailable, "this replica has stopped copying the log, or is far behind: resume on another")

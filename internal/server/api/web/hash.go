@@ -44,7 +44,7 @@ func (v *visit) hash() error {
 			return nil
 		})
 	}
-	e.peerStatus = func(*wire.Pong) error {
+	e.onPong = func(*wire.Pong) error {
 		if time.Since(movedAt) > v.timeout {
 			return refuse(wire.Unavailable, "this replica has had no entry from %d on to give for %v",
 				max(reply.Until, wire.Index(request.From)), v.timeout)

@@ -99,8 +99,8 @@ func ask[Reply wire.Message](v *visit, request wire.Message) (none Reply, err er
 type exchange struct {
 	caller.Config
 	caller.Call
-	entries    func(*wire.Entries) error // For a read.
-	peerStatus func(*wire.Pong) error    // Optional. While a read is open it is called at least every few seconds.
+	entries func(*wire.Entries) error // For a read.
+	onPong  func(*wire.Pong) error    // Optional. While a read is open it is called at least every few seconds.
 
 	user   *security.User
 	caller *caller.Caller
@@ -206,8 +206,8 @@ func (e *exchange) await(ctx context.Context, alarm <-chan time.Time) error {
 		}
 		for _, reply := range replies {
 			e.caller.Received(e.now(), e.link, reply)
-			if pong, ok := reply.(*wire.Pong); ok && e.peerStatus != nil {
-				if err := e.peerStatus(pong); err != nil {
+			if pong, ok := reply.(*wire.Pong); ok && e.onPong != nil {
+				if err := e.onPong(pong); err != nil {
 					return err
 				}
 			}
