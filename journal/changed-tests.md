@@ -1343,3 +1343,24 @@ and the flood of the promises' round of shipments 1,500,000 in place of 1,200,00
 
 In `--kafka` seed 770914 a producer was fenced, the transactional ID then expired in an outage, and that producer initialised again. It got a new producer ID, as it would from Kafka, and committed. The check forbade any commit after a successor's start.
 It now allows one after a new producer ID, if the ledger's clock says that the ID could have expired since that start.
+
+## A review of the changes since ed19cec0
+
+An independent review read the sections from "A predecessor that no device knew" on, and the diff of existing tests and of the simulator. It did not read `test/streams/bench_test.go` or `test/tree`, which measure.
+It ran the sole voter's case, and none of the stories. No budget in `test/cost`, existing workload or existing scenario changed, and no planted bug was withdrawn.
+
+| change | verdict |
+| --- | --- |
+| The operator corrects a learner's config | **Looser, and more than it needed to be.** It also restarted a learner whose config was right, which could hide a stall. It now acts only if the config lists another replica. The rest is the price of closing S5, and [a user does meet it](a-trial-from-the-manual.md#a-sole-voter). |
+| The purity lint leaves out `quotavalue` | **Looser than needed:** that turned off every rule there. It is now excused only its floats, and its conversions are the same on every processor. `crypto/sha512` and `hash` are pure. |
+| `TestNoEntryWaitsMuchLongerThanThePause…` (743893d5), which was not listed here | **Looser on delay,** and stricter on messages. A stage that is short of cores may hold an entry for three pauses, where it had two and a half, and stretches from half the shortage. The test follows a policy that was changed on purpose, and the manual says 24 ms. It was left so. |
+| Three tests of forgetting set `ShelfBytes = 0` | As strict. They test what follows forgetting, which now needs a full shelf, and no assertion changed. `coldrows` tests a shelf that fills, and the ledger fails any forgetting while there is room. |
+| A predecessor that no device knew; uploads beyond what is kept | Looser, and fair. Each needs damage in a report, and such an upload is still compared with the committed log. |
+| The other side's page of hashes | Looser, and fair: only after a fork, and only for a range that the report names. True entries in it are not served. |
+| A fenced producer that outlives its ID | Looser, and fair: it needs a new producer ID, and time enough for expiry. That producer is then excused from this one check for the rest of its run. |
+| A rescued cluster's trims | Looser, and fair. Age now excuses an entry, by the rule that a live cluster is held to. |
+| `retention.bytes`, `delete_old`, steadiness, and the expected failures that became ordinary | Stricter. |
+| More streams; users by command; the switches that became unconditional | As strict. |
+| The metrics test passes over two `lag_seconds` | As strict. Both are new, and `test/traffic_test.go` sees them served. |
+| The plain writer's tests | As strict, for a probe that now reports lag in place of a rate. |
+| The explorer's list of irrelevant fields | A rename and a split had left two names that matched nothing. That hid no state, but told more apart. They are mended. |
