@@ -46,5 +46,16 @@ finds it out of order and reads elsewhere, which no check minds.
 
 I take the whole log's lower figure in the last row for the busy machine. The first 6 s now go to the index: the client asks again three times during the first walk, and each try starts from the root.
 
-**Left.** Streams denser than about 1/128 are read as the whole log is, so they replay at nine times their rate and not ten. Ten is 14 Gbit/s into one node. A rare stream still fetches a whole block list for each entry.
+**The start, and dense streams.** The same mock and 12 GiB, on four cores of a very busy machine, one run of 10 s each. A cell is the seconds until entries flow, and then the usual multiple of the live rate in half a second.
+
+| | whole log | 1/64 | 1/512 | 1/4,096: all of it |
+| --- | --- | --- | --- | --- |
+| before | 6.5; 2 to 3 | 7; 3 | 5; 3 to 10 | 5.4 s |
+| bytes are fetched beside their block list, and a fetched part frees its gaps | 4.5; 4 to 5 | 4.5; 8 to 9 | 2.5; 14 | 2.3 s |
+| and the first walk is several jobs, and the window is 352 MiB | 3; 4 | 3; 9 to 13 | 1.5; 18 | 2.3 s |
+
+The changes of one row were not timed apart. In the last, the dense stream stalled twice for half a second, for its second and third looks. It averaged 10 after those, and 5 over the whole 10 s.
+I had blamed the client for the first retry. It was the node: one job walked the whole index, and after 0.9 s without a finished job the read was refused, as if the archive had hung.
+
+**Left.** A walk of over 1.5 s, or about eleven levels, is still begun again by the client. Streams denser than about 1/128 are read as the whole log is, and ten times their rate is 14 Gbit/s into one node. A rare stream still fetches a whole block list for each entry.
 More than eight replays on one node take turns, or share the convoy, which reads only 16 MiB at a time.

@@ -43,7 +43,7 @@ and a ring that no longer fits soon misses on every write. The budget comes back
 
 - **That we do not really reuse blocks.** A trace of the block layer over the minute shows 1,100 MB/s written, of which 180 are fresh: the archive's, and no more.
 - **Flushes, reads, discards, formatting just before the load, or a CPU quota shared with the device.** The writer fails without each. Busy threads alone lose 1 to 3 cores to the host, with the disk idle.
-- **That our writes queue behind the host's write-back,** since five logs that were formatted together sweep the disk in one direction. I built formatting in a scattered order (the commit "Format segments in a scattered order"), and took it out. It collapsed as before, and so did C's three other orders.
+- **That our writes queue behind the host's write-back,** since five logs that were formatted together sweep the disk in one direction. I built formatting in a scattered order (`20e65546`), and took it out. It collapsed as before, and so did C's three other orders.
 - **That the plain writer had cleared the disk.** It ran flat out and reported a mean, in which one quick spell hides a slow one. It now keeps the run's pace, and reports how far it fell behind.
 
 ## The options
@@ -60,7 +60,7 @@ and a ring that no longer fits soon misses on every write. The budget comes back
 
 | | saved a second | append p50 / p99 in ms |
 | --- | --- | --- |
-| Xeon, unchanged, with the archive on the disk | 150,000 | 4.0 / 22 |
+| Xeon, unchanged, with the archive on the disk: before; now. Other programs were running | 150,000 in each | 4.0 / 22; 5.1 / 21 |
 | EPYC, archive on tmpfs, before | 135,000 to 153,000 | p99 1,200 to 26,000 |
 | the same now, three runs on a fourth VM; the first with 2.5 cores stolen | 150,000 in each | 19 / 102; 6.5 / 28; 6.1 / 23 |
 | that VM, archive on the disk, **changed** to retain 500 MiB | 150,000 | 7.9 / 24 |
@@ -69,7 +69,9 @@ and a ring that no longer fits soon misses on every write. The budget comes back
 
 The old code was not run on the fourth VM, whose budget I did not measure. So the smaller footprint's own gain is inferred. Its disk held 12.2 GB in two runs and 12.5 in the other.
 
-In the Xeon's run another program deleted 11 GB, and the device's writes took five times as long for those 12 s. Before that the p99 was about 9.
+In the Xeon's first run another program deleted 11 GB, and the device's writes took five times as long for those 12 s. Before that the p99 was about 9.
+
+`lone.toml` gains nothing from used blocks there: its median was 0.74 ms without formatting and 0.81 with it, in 2 s each.
 
 To repeat the bold row without its reads, and the floor's:
 
