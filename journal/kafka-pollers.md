@@ -10,6 +10,9 @@ The turn had looked full, I infer, because an overload makes each append dearer 
 **The result.** All 150,000, with a p50 / p99 of 6.2 / 24 ms and deliveries at 23 / 71, in one run of 12 s on tmpfs. The turn is 65% busy at 4.3 µs, and the pollers 71%.
 The replicas take 17.6 cores and the generator 8.9. On 24 cores of a Xeon it saved 248,000 a second for 4 s, with a backlog and a p99 of 1.2 s.
 
+The whole minute, once, at `632bea5e` and with 1.1 cores stolen: all 150,000 at 14 / 56 ms, with the turn 72% busy and 1,169 MiB a replica. **Deliveries had 59 / 2,841.**
+Apache Kafka 4.4 without fsync, on the same VM's tmpfs and for only 10 s from a cold start, saved 105,000 at 6,365 / 8,204.
+
 ## Each change
 
 Runs of 4 s on the EPYC, one each, with eight pollers. The switches are in `8ece06db`.

@@ -107,7 +107,14 @@ One run each, on one EPYC VM's disk, in turn. The first row is `SHAPES=8:1000:75
 | 8, 1,000, as fast as they can, for 1 s | 206 | 29 | 36 / 83 | 230 / 318 | **16 / 44** | 11 / 26 |
 | 32, 4 | 3,625 | 125 | 8.5 / 14 | 254 / 396 | 4.3 / 7.2 | 22 / 45 |
 
-So while the disk keeps up, large transactions beat Kafka's several times over in rate or in the commit's wait. Flat out the commit waits longer than Kafka's, behind the others' bytes.
+Three more on another such VM, at `632bea5e`. Its host withheld cores around Tideline's first two, and not around Kafka's.
+
+| producers, records | a second | Kafka's | the commit's p99 | Kafka's |
+| --- | --- | --- | --- | --- |
+| 8, 1,000, offered 100 a second | 90; 100; 100 | 49; 51; 48 | 85; 12.4; 10.0 | 27; 24; 24 |
+| 32, 4 | 2,987; 3,744; 4,496 | 136 | 9.5; 7.6; 6.3 | 41 |
+
+So while the disk keeps up, large transactions are over twice as good as Kafka's in rate or in the commit's wait. In both at once the medians are 2.0 and 1.9 times. Flat out the commit waits longer than Kafka's, behind the others' bytes.
 **On a disk that gives only 460 MB/s the earlier figures stand,** since each byte is still written twice.
 
 To answer at a small deciding record, as Kafka does, would not help there: it would wait behind the same bytes, and a linearizable read would then have to wait for the publishing. It was not built.

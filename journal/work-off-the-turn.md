@@ -5,7 +5,9 @@
 **The problem.** On a 32-core EPYC the leader's turn took 3.1 µs an append at Harrowgate's load, against a target of 0.5. The replicas took 15 cores, against 1.5 times the floor's 7.8.
 positions.toml saved 872,000 to 989,000 of its million a second, with a p99 of 2 to 5 s.
 
-**The result.** positions.toml is carried, with a p99 of 20 to 21 ms in runs of 3 s. **The turn and the cores are missed as widely as before:** 3.0 µs, and 15.5 to 16.5 cores.
+**The result.** positions.toml meets its target only on a quiet host. Three whole runs at `632bea5e` had a p99 of 18 ms with no cores stolen, 36 with 0.9, and 15 s with 1.9, when it saved 833,000 a second
+and the generator was itself 5 s late. The turn is 83% busy at best, which leaves too little room.
+**The turn and the cores are missed as widely as before:** 3.0 µs, and 15.5 to 16.5 cores.
 All runs here have their data on tmpfs.
 
 ## The turn: profile and roofline
