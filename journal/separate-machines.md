@@ -11,3 +11,5 @@ On one machine every link is loopback, so no run there can say these things.
 3. What does Apache Kafka do on the same machines?
 
 The smallest set that answers them: five 8-core replicas, up to eight relays or gateways, and enough load machines to take in 1.3 GB/s.
+
+A first set showed full links at the followers. A second is to say whether more relays, or edges, carry the whole load.

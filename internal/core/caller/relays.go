@@ -27,6 +27,7 @@ func (r *readSide) learnRelays(welcome *wire.Welcome) {
 	r.source.onlyGateways = wire.SparesReplicas(replicas, gateways)
 	relays, edges := len(welcome.Relays)-gateways, int(min(welcome.Layout.AllEdges, wire.MaxMembers))
 	r.source.sparingReads = relays > 0 && wire.RelaysTakeAllReaders(replicas, relays+edges*wire.FollowerWeight) // Edges do nothing else.
+	r.source.sparingStripes = wire.RelaysTakeAllReaders(replicas, relays)
 	r.addRelays(welcome)
 	r.source.sampled, r.crowd.nodes = welcome.Layout.Partial, relays+int(min(welcome.Layout.AllEdges, 1<<16))
 	isNear := func(p *peer) bool { return !p.far && p.node != 0 && !p.node.IsGateway() }
@@ -114,6 +115,10 @@ func (r *readSide) spared(p *peer) bool {
 // sparedReads is the same for reads, which a gateway never takes. The top of a large tree is left to the writers.
 func (r *readSide) sparedReads(p *peer) bool {
 	return p.node.IsGateway() || r.source.sparingReads && (!p.node.IsRelay() || r.source.sparingTop && !p.lower)
+}
+
+func (r *readSide) sparedStripes(p *peer) bool {
+	return r.sparedReads(p) && (p.node.IsRelay() || r.source.sparingStripes)
 }
 
 // heedSource keeps the list of relays up to date. Only the source's list is, since only the source is pinged.

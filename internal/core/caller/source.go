@@ -19,16 +19,17 @@ type readSide struct {
 
 // source is the replica or relay that answers this client's reads, unless they name one.
 type source struct {
-	peer         *peer
-	seeking      bool
-	since        time.Duration
-	heeded       *wire.Welcome // Where the list of relays came from.
-	lastLate     *peer         // The node that most recently held up a striped read.
-	sparing      bool          // There are relays enough to take all writes,
-	sparingReads bool          // and all reads.
-	sparingTop   bool          // There are enough even without those at the top of the tree.
-	sampled      bool          // There are more than the client is told of.
-	onlyGateways bool          // There are gateways enough to take all writes.
+	peer           *peer
+	seeking        bool
+	since          time.Duration
+	heeded         *wire.Welcome // Where the list of relays came from.
+	lastLate       *peer         // The node that most recently held up a striped read.
+	sparing        bool          // There are relays enough to take all writes,
+	sparingReads   bool          // and all reads.
+	sparingStripes bool          // That is so even without the edges, which take no stripes.
+	sparingTop     bool          // There are enough even without those at the top of the tree.
+	sampled        bool          // There are more than the client is told of.
+	onlyGateways   bool          // There are gateways enough to take all writes.
 }
 
 // rank is how good a replica is to read from.
@@ -108,11 +109,13 @@ func (r *readSide) chooseSource() {
 }
 
 // mayBecomeSource reports whether nothing that is known speaks against reading from a node.
-func (r *readSide) mayBecomeSource(p *peer) bool {
+func (r *readSide) mayBecomeSource(p *peer) bool { return !r.sparedReads(p) && r.mayServe(p) }
+
+func (r *readSide) mayServe(p *peer) bool {
 	failedLately := p.failure != "" && r.now < p.askedAt+demoteFor
 	silent := p.asking && r.due(p.silentSince()+suspectAfter)
 	avoided := r.now < max(p.demotedUntil, p.slowUntil)
-	return !failedLately && !silent && !avoided && !r.sparedReads(p) && !r.caller.saidToLead(p)
+	return !failedLately && !silent && !avoided && !r.caller.saidToLead(p)
 }
 
 // preferEarlier moves to the first fit node in this client's order, unless its source comes before that and is as good.

@@ -106,14 +106,14 @@ func (r *readSide) stripeNodes(nodes []*peer, wanted int) []*peer {
 		case len(nodes)+awaited >= wanted, p.far && len(nodes)+awaited >= minStripeNodes:
 		case r.rank(p) == following:
 			nodes = append(nodes, p)
-		case !r.mayBecomeSource(p):
+		case r.sparedStripes(p) || !r.mayServe(p):
 		case p.view == nil || r.due(p.viewAt+viewLife):
 			r.caller.visit(p)
 			awaited++
 		}
 	}
 	for _, p := range r.caller.peers {
-		if r.now >= p.lateUntil && !r.sparedReads(p) {
+		if r.now >= p.lateUntil && !r.sparedStripes(p) {
 			take(p)
 		}
 	}

@@ -158,3 +158,13 @@ func TestTheStripeThatTakesOverAReadIsMarkedAsTheFirst(t *testing.T) {
 		t.Errorf("it asked for %d stripes", stripes)
 	}
 }
+
+func TestEdgesDoNotKeepAHeavyReadOffTheFollowers(t *testing.T) {
+	r := newHeavyReader(time.Millisecond, 40e6, 0)
+	r.layout.AllEdges = 6
+	r.replicas[wire.FirstRelay] = &pretendReplica{state: "up", cluster: 7, view: wire.Pong{Term: 1, Leader: 1, Reading: true}}
+	r.run(5 * time.Second)
+	if lag := r.run(time.Second); lag > 100*time.Millisecond {
+		t.Errorf("it lags by %v, and was served by %v", lag, r.served)
+	}
+}

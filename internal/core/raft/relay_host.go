@@ -48,6 +48,7 @@ func (h treeHost) receive(envelope *wire.Envelope) bool {
 		if !h.config.ID.IsEdge() {
 			return h.tree.FeedsEdge(envelope.From)
 		}
+		h.tree.Uplink().PartArrived(envelope.From)
 		if envelope.From == h.Source() && body.Proof.Supersedes(h.Proofs.latest) {
 			h.Proofs.latest = body.Proof // Only for its readers. It holds nothing that it must prove after a restart.
 		}

@@ -38,9 +38,7 @@ func (u *Uplink) bypassSource() {
 			}
 		}
 		u.wantStrangers(strangersPerTour, false)
-		for _, p := range u.prospects {
-			p.visitOwed = true
-		}
+		u.visitAll()
 	}
 	reached, worst := max(t.host.Commit().End, u.source.commit), max(u.grade(u.source), nearRelay)
 	wouldDo := func(p *prospect) bool {

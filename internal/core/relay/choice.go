@@ -19,7 +19,9 @@ type choice struct {
 	leadUntil time.Duration
 	heard     bool          // A beacon has come since the last choice.
 	rethinkAt time.Duration // When next to choose, even if none has.
-	compareAt time.Duration // When an edge next compares its relay with another.
+	// When an edge last compared its relay with another, and next will.
+	comparedAt, compareAt time.Duration
+
 	warnAt    time.Duration
 	contentAt time.Duration // When it last had a fit source.
 	sparedAt  time.Duration // When it last had a node other than the leader in view.
@@ -239,7 +241,7 @@ func (u *Uplink) Supplied() { u.suppliedAt, u.arrivedAt = u.tree.now, u.tree.now
 // Confirmed notes that a linearizable read has been answered.
 func (u *Uplink) Confirmed() { u.confirmedAt = u.tree.now }
 
-// PartArrived notes that more of a long message has come from a node.
+// PartArrived notes that more of a long message, or of an edge's tunnel, has come from a node.
 func (u *Uplink) PartArrived(from wire.NodeID) {
 	if from == u.Source() {
 		u.partArrivedAt, u.arrivedAt = u.tree.now, u.tree.now

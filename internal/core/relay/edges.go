@@ -62,17 +62,20 @@ func (t *Tree) listEdges() (edges []wire.Member) {
 	return wire.DistinctMembers(edges)
 }
 
-// balanceEdges is an edge's side. Many may see the same vacancy at once, so it acts only on an answer that has just come.
+// balanceEdges is an edge's side. Many may see the same vacancy at once, so each acts only on the prompt answer to a comparison
+// that it began at a random time.
 func (u *Uplink) balanceEdges() {
 	t := u.tree
 	isRoomier := func(p *prospect) bool {
-		return u.open(p) && u.isHome(p) && t.now-p.heardAt < t.timers.Heartbeat && p.crowding+1 < u.source.crowding
+		return u.open(p) && u.isHome(p) && p.heardAt >= u.comparedAt && t.now-u.comparedAt <= t.visitPause()+p.roundTrip && p.crowding+1 < u.source.crowding
 	}
 	if roomier := u.first(isRoomier); roomier != nil {
 		u.follow(roomier)
+		u.comparedAt = 0
 	} else if t.now >= u.compareAt {
 		rest := min(max(t.now-u.followedAt, t.tourPause()), mostToursPerComparison*t.tourPause())
-		u.compareAt = t.now + rest/2 + time.Duration(t.random.Int64N(int64(rest)))
+		u.comparedAt, u.compareAt = t.now, t.now+rest/2+time.Duration(t.random.Int64N(int64(rest)))
 		u.wantStrangers(1, false)
+		u.visitAll()
 	}
 }

@@ -157,3 +157,9 @@ func (u *Uplink) wantStrangers(wanted int, anyFamily bool) {
 	drawn := draw(kin, wanted-min(len(others), 1))
 	draw(others, wanted-drawn)
 }
+
+func (u *Uplink) visitAll() {
+	for _, p := range u.prospects {
+		p.visitOwed = true
+	}
+}
