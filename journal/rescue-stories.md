@@ -67,5 +67,7 @@ In 2013551 the state that was taken was of a replica that had never seen the see
 
 Of 5,700 more, from 2030001, five failed. In 2033716 the archive went on beyond the survivor, but had lost the states that a replay needed, and the report had no damage. It now has. The frames are still not joined to the survivor's.
 In 2031839 and 2032286 the report had named the loss. In 2033501 a survivor of a fork filled holes with its own side's segments, since the objects beside them were compared only within one term.
-One more, 2035288, is open. Two archived segments were not linked, since an earlier rescue had overruled the second. The replay suspects the first, as an edit looks the same, so that one was reported as lost and given up.
+In 2035288 two archived segments were not linked, since an earlier rescue had overruled the second. The replay suspects the first, as an edit looks the same, so that one was reported as lost and given up.
+It now gives the frames that the survivors lack, if their index or their frames show it to be this log's, and it matches its block list. The index alone would not do: it has only CRCs, which an edit can keep.
+The report still names the object, and with security it needs its signature. In that story the only survivor had never been started, and so cannot take a spare frame. The segment is still given up there, but the report now says that the archive has it.
 So fresh stories still find a fault in about one of 2,000.

@@ -35,6 +35,8 @@ type shelf struct {
 	rejectedStates []string
 	limit          wire.Segment
 	damage         []string
+	// limitMayBeSound says that the only fault of that segment is that the next is not linked to it, so the next may be the wrong one.
+	limitMayBeSound bool
 	// recordedCopies has, by a state's name, the copy to read in its place, since the log records the hash of that one.
 	recordedCopies map[string]string
 	suspects       []suspect

@@ -268,7 +268,10 @@ type spares struct {
 // frameAt returns nil unless the archive has all of the segment in which a range starts.
 func (p *spares) frameAt(rest store.Range, salvage *Salvage, survivors []survivor) (_ wire.Frame, err error) {
 	log, segment := salvage.State, rest.From.Segment()
-	if p.shelf == nil || rest.From >= rest.To || segment == p.shelf.limit || !p.shelf.has(store.ArchiveName(p.shelf.lineage, segment)) {
+	if p.shelf == nil || rest.From >= rest.To || !p.shelf.has(store.ArchiveName(p.shelf.lineage, segment)) {
+		return nil, nil
+	}
+	if segment == p.shelf.limit && !p.shelf.limitMayBeSound {
 		return nil, nil
 	}
 	if p.next <= segment {
@@ -282,8 +285,13 @@ func (p *spares) frameAt(rest store.Range, salvage *Salvage, survivors []survivo
 		if p.frames != nil {
 			p.tiedTo = salvage.lastKnown(p.frames, survivors)
 		}
-		if segment > p.shelf.limit && p.tiedTo <= rest.From {
-			p.frames = nil // Beyond a segment that the replay rejected, an object must show that it is this log's.
+		if segment >= p.shelf.limit && p.tiedTo <= rest.From {
+			p.frames = nil // From a segment that the replay rejected, an object must show that it is this log's.
+		}
+		if p.frames != nil && segment == p.shelf.limit {
+			if p.frames, err = p.shelf.acquit(salvage, p.frames); err != nil {
+				return nil, err
+			}
 		}
 		if p.frames != nil {
 			salvage.roots.add(p.shelf, segment, store.HashOfSegment(p.frames))
@@ -299,6 +307,20 @@ func (p *spares) frameAt(rest store.Range, salvage *Salvage, survivors []survivo
 		return nil, nil
 	}
 	return p.frames[at], nil
+}
+
+// acquit returns the frames of the segment that the replay suspected, if they match its block list. An edit can keep the index's CRCs.
+func (s *shelf) acquit(salvage *Salvage, frames []wire.Frame) ([]wire.Frame, error) {
+	list := store.HashesName(s.lineage, hashtree.Above(s.limit, 0))
+	if !s.has(list) {
+		return nil, nil
+	}
+	if matches, err := s.hashesTo(list, store.HashOfSegment(frames)); !matches {
+		return nil, err
+	}
+	salvage.damaged("%s agrees with the survivors and with its block list, so it still counts as a copy of the frames that they lack. "+
+		"If it may have been edited, put it back from a backup, or move it away", store.ArchiveName(s.lineage, s.limit))
+	return frames, nil
 }
 
 // putBack uploads the committed segments that the archive should have, and that only the survivors do. If the log records one

@@ -155,7 +155,9 @@ func (r *replay) apply(frame wire.Frame) error {
 	if !frame.Follows(r.salvage.State.Tip()) {
 		// Either frame may be the wrong one, unless the starting state vouches for the earlier.
 		suspect := max(frame.Start()-1, r.startEnd)
-		return r.rejectSegment(suspect.Segment(), fmt.Sprintf("may have been edited, or be of another log: the frames that meet at %v are not linked", frame.Start()))
+		err := r.rejectSegment(suspect.Segment(), fmt.Sprintf("may have been edited, or be of another log: the frames that meet at %v are not linked", frame.Start()))
+		r.limitMayBeSound = suspect.Segment() < frame.Start().Segment()
+		return err
 	}
 	var records []*wire.ArchivedSegment
 	var scrubbed wire.ArchivedState
@@ -245,7 +247,7 @@ func (r *replay) rejectStart(recorded wire.Hash) error {
 }
 
 func (r *replay) rejectSegment(segment wire.Segment, reason string) error {
-	r.limit = segment
+	r.limit, r.limitMayBeSound = segment, false
 	name := store.ArchiveName(r.lineage, segment)
 	r.damage = append(r.damage, fmt.Sprintf("%s %s. The log ends before it, unless it is put back from a backup", name, reason))
 	return errStartAgain

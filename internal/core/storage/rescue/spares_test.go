@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -82,6 +83,53 @@ func TestADamagedObjectWithAFrameThatWasGivenUpStaysUntilItIsMoved(t *testing.T)
 	}
 	s.archive.Lose(object)
 	s.rebuilds()
+}
+
+// withUnrecordedPair has segments 3 and 4 in the archive, and neither in the log's record. The survivor has lost a frame of 3.
+func withUnrecordedPair(t *testing.T) (s *site, lost wire.Frame) {
+	s = newSite(t, disk.NewArchive(1), 0)
+	s.adjust = func(config *replica.Config) { config.RetainBytes = 0 }
+	s.restartAll()
+	s.archive.Before = func(o disk.Operation) error {
+		if o.Name == s.objectOf(3) {
+			return disk.ErrDevice
+		}
+		return nil
+	}
+	s.append(60)
+	s.die(1, 2, 3, 4)
+	s.archive.Before = nil
+	s.fromSurvivor(0) // This puts segment 3 back.
+	frames := s.framesOf(0)
+	lost = frames[slices.IndexFunc(frames, func(frame wire.Frame) bool { return frame.Start().Segment() == 3 && frame.Entries() > 0 })]
+	s.harm(0, lost)
+	return s, lost
+}
+
+func TestASoundSegmentIsKeptThoughTheNextIsNotLinkedToIt(t *testing.T) {
+	s, lost := withUnrecordedPair(t)
+	next := bytes.Clone(s.archive.Stored(s.objectOf(4), 0, math.MaxInt))
+	link := wire.Frame(next[wire.StampBytes:]).Previous().Digest
+	link[len(link)/2] ^= 1
+	relink(next, link)
+	must(t, s.archive.Put(s.objectOf(4), next))
+	s.startDespiteDamage(s.fromSurvivor(0))
+	i := lost.FirstIndex()
+	batches, err := s.ReadWith(s.Members[4], wire.ReadRequest{From: uint64(i), Until: i + 1, Credit: 1})
+	if got := valuesOf(batches); err != nil || len(got) != 1 || !bytes.Equal(got[0], s.values[i]) {
+		t.Errorf("a read of entry %d gave %q and %v", i, got, err)
+	}
+}
+
+func TestAnEditedSegmentGivesNoSpareFrame(t *testing.T) {
+	for _, keepHashes := range []bool{true, false} {
+		s, lost := withUnrecordedPair(t)
+		s.editKeepingCRCs(3)
+		s.removeObjects(func(name string) bool { return !keepHashes && isHashes(name) })
+		if salvage := s.fromSurvivor(0); slices.ContainsFunc(salvage.unsealed, func(frame wire.Frame) bool { return frame.Start() == lost.Start() }) {
+			t.Errorf("with block lists %t, the edited frame is kept: %q", keepHashes, salvage.Damage)
+		}
+	}
 }
 
 // The survivor's first frames are those of the cluster before its own.

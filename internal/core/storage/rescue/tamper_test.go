@@ -29,9 +29,15 @@ func (s *site) editKeepingCRCs(segment wire.Segment) []byte {
 	for i, bits := range []byte{0xf1, 0x76, 0xec, 0x05, 0x01} {
 		edited[at+i] ^= bits
 	}
+	relink(edited, wire.Digest128{})
+	must(s.T, s.archive.Put(s.objectOf(segment), edited))
+	return original
+}
+
+// relink makes an object's digests and links anew. Its first frame keeps its own link if this one is zero.
+func relink(object []byte, link wire.Digest128) {
 	const linkAt = 72
-	var link wire.Digest128
-	for rest := edited; len(rest) > 0; {
+	for rest := object; len(rest) > 0; {
 		frame := wire.Frame(rest[wire.StampBytes:][:wire.FrameLength(rest[wire.StampBytes:])])
 		if !link.IsZero() {
 			copy(frame[linkAt:], link[:])
@@ -39,8 +45,6 @@ func (s *site) editKeepingCRCs(segment wire.Segment) []byte {
 		frame.Rehash()
 		link, rest = frame.Digest(), rest[min(len(rest), frame.SlotBytes()):]
 	}
-	must(s.T, s.archive.Put(s.objectOf(segment), edited))
-	return original
 }
 
 func (s *site) removeObjects(remove func(name string) bool) {
