@@ -7,6 +7,7 @@ import (
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
+	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
 )
 
@@ -73,6 +74,38 @@ func TestAStreamKeepsItsNewestBytes(t *testing.T) {
 	c.expectLeftAfter(3*time.Second, "t", 9)
 	c.appendBatches("t", 6)
 	c.expectLeftAfter(3*time.Second, "t", 10)
+}
+
+// A slow survey finds that the last ten batches are enough. Before it ends, eight of those are erased and collected.
+func TestATrimThatWasReckonedBeforeACleaningIsDropped(t *testing.T) {
+	t.Parallel()
+	const surveyTime = 20 * time.Second
+	c := newCrampedWith(t, func(config *replica.Config) {
+		config.Limits.IndexFanout, config.RetainBytes = 4, 0
+		config.Timing.ScrubPause = time.Hour // So the next read of the disk is the survey's.
+	})
+	c.archive.Before = nil
+	c.appendBatches("t", 100)
+	check(t, c.Wait(15*time.Second))
+	leader, surveyEnd := c.leader().Node-1, time.Duration(0)
+	c.disks[leader].Before = func(o disk.Operation) error {
+		if surveyEnd == 0 && o.Verb == disk.Read {
+			c.Members[leader].JobTime, surveyEnd = surveyTime, c.Now()+surveyTime
+		}
+		return nil
+	}
+	c.must(configure("t", "retention.bytes", "10000"))
+	check(t, c.Until(func() bool { return surveyEnd > 0 }))
+	c.must(&wire.TopicRequest{Action: wire.EraseStream, Name: "t", Ranges: wire.OffsetRanges{{From: 91, Until: 99}}})
+	check(t, c.Until(func() bool { return c.leader().Erasures.Collected > 0 }))
+	if c.Now() >= surveyEnd {
+		t.Fatal("the survey ended before the collection")
+	}
+	check(t, c.Wait(surveyEnd-c.Now()+3*time.Second))
+	batches, err := c.ReadWith(c.Members[leader], wire.ReadRequest{Streams: []string{"t"}, Origin: wire.FromOldest, Credit: 1 << 20, SkipRemoved: true})
+	if err != nil || len(batches) != 10 {
+		t.Errorf("%d batches are left, and 10 should be: %v", len(batches), err)
+	}
 }
 
 func TestOneWrongClockNeitherDeletesNorKeeps(t *testing.T) {

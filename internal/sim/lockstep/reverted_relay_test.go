@@ -19,17 +19,21 @@ func require(t *testing.T, err error) {
 }
 
 // withRelay has three replicas and then a relay. It always comes out the same, so a second one is a snapshot of the first.
-func withRelay(t *testing.T, relay wire.NodeID) *Cluster {
+func withRelay(t *testing.T, relay wire.NodeID, changes ...func(*replica.Config)) *Cluster {
 	c := &Cluster{Transit: 2 * time.Millisecond}
 	for _, id := range []wire.NodeID{1, 2, 3, relay} {
 		devices := store.Devices{Disk: disk.New(uint64(id))}
 		if !id.IsRelay() {
 			require(t, replica.Found(devices.Disk, 1, id, []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}}))
 		}
-		require(t, c.Start(replica.Config{
+		config := replica.Config{
 			Cluster: 1, Node: id, Self: wire.Member{ID: id}, Seeds: []wire.NodeID{1, 2, 3},
 			Limits: replica.DefaultLimits(), Timing: replica.DefaultTiming(),
-		}, devices))
+		}
+		for _, change := range changes {
+			change(&config)
+		}
+		require(t, c.Start(config, devices))
 	}
 	_, err := c.Write(Append("", 0, "s", []byte("first")))
 	require(t, err)

@@ -1,0 +1,70 @@
+package erasure_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"tideline/internal/core/access"
+	"tideline/internal/core/erasure"
+	"tideline/internal/core/wire"
+)
+
+var errRefused = errors.New("refused")
+
+// judgedLog has ten entries in every stream. It judges writes as a session does, and notes what gets through.
+type judgedLog struct {
+	rights     access.Rights
+	partitions uint32
+	done       []string
+}
+
+func (l *judgedLog) End(streams []string) (*wire.End, error) {
+	return &wire.End{Partitions: []uint32{l.partitions}, Offsets: slices.Repeat([]wire.Offset{10}, len(streams))}, nil
+}
+
+func (l *judgedLog) Write(request *wire.TopicRequest) (*wire.Result, error) {
+	switch {
+	case l.rights.Judge("user", request) != nil:
+		return nil, errRefused
+	case request.DryRun:
+	case request.Action == wire.EraseStream:
+		l.done = append(l.done, "erase")
+	default:
+		l.done = append(l.done, "trim")
+	}
+	return &wire.Result{}, nil
+}
+
+func (l *judgedLog) Keys(erasure.Part, bool, func(wire.Offset, []byte)) (bool, error) {
+	l.done = append(l.done, "search")
+	return false, nil
+}
+
+func (*judgedLog) Invalid(format string, arguments ...any) error {
+	return fmt.Errorf(format, arguments...)
+}
+
+// The admin of one topic may trim it, but only the cluster's may erase.
+func TestAnErasureThatIsRefusedDoesNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		partitions uint32
+		key        []byte
+		first      string
+	}{
+		"a stream": {0, nil, "trim"},
+		"a topic":  {1, nil, "trim"},
+		"a key":    {1, []byte("k"), "search"},
+	} {
+		target := erasure.Target{Name: "t", Key: test.key}
+		log := &judgedLog{rights: access.Rights{Admin: access.Prefixes{"t"}}, partitions: test.partitions}
+		if _, _, err := target.Erase(log); !errors.Is(err, errRefused) || log.done != nil {
+			t.Errorf("%s: the topic's admin got %v, after %v", name, err, log.done)
+		}
+		log = &judgedLog{rights: access.All(), partitions: test.partitions}
+		if _, _, err := target.Erase(log); err != nil || !slices.Equal(log.done, []string{test.first, "erase"}) {
+			t.Errorf("%s: the cluster's admin got %v, after %v", name, err, log.done)
+		}
+	}
+}
