@@ -59,3 +59,9 @@ I had blamed the client for the first retry. It was the node: one job walked the
 
 **Left.** A walk of over 1.5 s, or about eleven levels, is still begun again by the client. Streams denser than about 1/128 are read as the whole log is, and ten times their rate is 14 Gbit/s into one node. A rare stream still fetches a whole block list for each entry.
 More than eight replays on one node take turns, or share the convoy, which reads only 16 MiB at a time.
+
+## A reader that stops
+
+The simulator found a read that was sent nothing for 1.5 s, in one of 1,573 `--kafka` seeds. Another reader had stopped when its replay held all of the node's read-ahead.
+The second replay could start no job, and waited until the first was dropped for its silence. A replay that has no room for even one job now ends, and none begins, so the read takes ordinary turns.
+To let each replay always have one job would be as short, but the node's bound would then no longer hold.

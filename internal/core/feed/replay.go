@@ -71,12 +71,16 @@ type replays struct {
 	held int
 }
 
+// isFull may stay true for long, since a reader that has stopped keeps what was fetched for it. The other reads then take turns.
+func (r *replays) isFull(chunkBytes int) bool { return r.held >= aheadWeight*chunkBytes }
+
 func (f *Feed) hasRoomForReplays() bool { return f.archive.reads() <= mostReplays }
 
 // startReplay reports whether it has taken on a read, whose turn in the archive has just gone well.
 func (f *Feed) startReplay(r *read) bool {
 	chunk := f.config.ChunkBytes
-	if r.stripe || r.bySegment || r.credit < int64(chunk/4) || r.origin != wire.FromIndex || f.archive.reads() >= mostReplays {
+	if r.stripe || r.bySegment || r.credit < int64(chunk/4) || r.origin != wire.FromIndex || f.archive.reads() >= mostReplays ||
+		f.replays.isFull(chunk) {
 		return false
 	}
 	f.board.Trace(notice.ReadAhead)
@@ -97,7 +101,8 @@ func (f *Feed) advanceReplays() {
 			p.dropped, p.lookLimit = true, max(p.lookWeight/lookGrowth, aheadWeight*f.config.ChunkBytes)
 		}
 		isDrained := p.started == 0 && (len(p.parts) == 0 && !p.looking || !f.hasRoomForReplays())
-		if p.dropped || p.closed || f.now-p.sentAt > patience || p.ending && isDrained {
+		isShutOut := p.started == 0 && len(p.parts) > 0 && f.replays.isFull(f.config.ChunkBytes)
+		if p.dropped || p.closed || f.now-p.sentAt > patience || p.ending && isDrained || isShutOut {
 			f.dropReplay(p)
 			return true
 		}
@@ -181,7 +186,7 @@ func (f *Feed) sendParts(p *replay) {
 func (f *Feed) fetchParts(p *replay) {
 	chunk := f.config.ChunkBytes
 	share := aheadWeight * chunk / max(1, f.archive.reads())
-	for p.started < len(p.parts) && p.held < min(p.window, share) && f.replays.held < aheadWeight*chunk {
+	for p.started < len(p.parts) && p.held < min(p.window, share) && !f.replays.isFull(chunk) {
 		from, weight := p.started, 0
 		for ; p.started < len(p.parts) && weight < jobWeight*chunk && p.parts[p.started].pull == p.parts[from].pull; p.started++ {
 			weight += p.parts[p.started].weight
