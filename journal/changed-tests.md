@@ -1364,3 +1364,8 @@ It ran the sole voter's case, and none of the stories. No budget in `test/cost`,
 | The metrics test passes over two `lag_seconds` | As strict. Both are new, and `test/traffic_test.go` sees them served. |
 | The plain writer's tests | As strict, for a probe that now reports lag in place of a rate. |
 | The explorer's list of irrelevant fields | A rename and a split had left two names that matched nothing. That hid no state, but told more apart. They are mended. |
+
+## A read whose result is still held
+
+`hold the read jobs of leader by 2s` draws each job's delay as the job ends, so a result can still be held for 2 s after the fault is healed. The check that no reader is starved began to count at the heal, and allows 1.5 s.
+Four of 1,573 `--kafka` seeds failed so, each with a read whose job the simulator had not handed back. The check now counts from when the last held result is due. Its limit, the fault and every trace are as they were.

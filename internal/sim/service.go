@@ -64,7 +64,7 @@ func (w *world) checkService(n *node, before *wire.Status, events []replica.Even
 		return
 	}
 	// A replica that was frozen had no rounds in which to be seen troubled.
-	excused := w.now() > s.checkedAt+3*serviceCheckEvery || n.Troubled() || w.archiveTroubled() || w.ledger.Forked()
+	excused := w.now() > s.checkedAt+3*serviceCheckEvery || n.Troubled() || n.HoldsARead() || w.archiveTroubled() || w.ledger.Forked()
 	s.checkedAt = w.now()
 	for _, key := range slices.SortedFunc(maps.Keys(s.reads), compareRequests) {
 		credit, open := n.credits[key]

@@ -27,6 +27,11 @@ func (m *Machine) HoldJobs(kind string, most time.Duration) {
 	m.trouble.held, m.trouble.heldFor = kind, most
 }
 
+// HoldsARead reports whether HoldJobs still keeps a read's result from the replica. That can outlast Mend.
+func (m *Machine) HoldsARead() bool {
+	return m.process != nil && m.site.Timeline.Now() < m.process.readsHeldUntil
+}
+
 // HangDisk keeps every operation from ending, or lets them end.
 func (m *Machine) HangDisk(hung bool) {
 	if m.trouble.hung = hung; m.process != nil {

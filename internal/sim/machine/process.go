@@ -37,6 +37,8 @@ type process struct {
 	sessions     []*Session
 	deviceFailed bool
 	writeFailed  bool
+
+	readsHeldUntil time.Duration // See Machine.HoldsARead.
 }
 
 // together stands in for calls that run at the same time. It makes them in the order that would least be expected, and lets

@@ -45,6 +45,9 @@ func (t *task) yieldThread() {
 	}
 	if t.coroutine == nil && t.kind == m.trouble.held {
 		wait += chance.Between(m.diskRandom, 0, m.trouble.heldFor)
+		if t.kind == store.JobRead.String() {
+			t.process.readsHeldUntil = max(t.process.readsHeldUntil, m.site.Timeline.Now()+wait)
+		}
 	}
 	m.site.Timeline.After(wait, t.wake)
 }
