@@ -4,11 +4,19 @@
 // a hypervisor finding a small page is slow. Many systems give huge pages only on request, and Go does not ask.
 package heap
 
-import "runtime"
+import (
+	"runtime"
+	"strings"
+	"unsafe"
+)
 
 // PreferHugePages covers the next bytes by which the heap grows. It uses no memory itself.
 func PreferHugePages(bytes int) {
+	// Unlike make, a Builder does not clear its buffer. If any page had been used before, make would touch them all.
+	var room strings.Builder
+	room.Grow(bytes)
+	room.WriteByte(0)
 	// The advice stays with the addresses, and the runtime reuses them before it takes any more.
-	advise(make([]byte, bytes))
+	advise(unsafe.Slice(unsafe.StringData(room.String()), bytes))
 	runtime.GC()
 }
