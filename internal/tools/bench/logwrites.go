@@ -50,8 +50,11 @@ func (w logWrites) p99Since(before logWrites) time.Duration {
 		spent[i] = total
 	}
 	at := slices.IndexFunc(spent, func(sum float64) bool { return sum >= 0.99*total })
-	if at <= 0 {
+	if total <= 0 || at < 0 {
 		return 0
+	}
+	if at == 0 { // The first bucket has no lower bound, and 0 would mean that nothing is known.
+		return time.Duration(bounds[0] / 2 * float64(time.Second))
 	}
 	return time.Duration(bounds[at-1] * float64(time.Second))
 }
