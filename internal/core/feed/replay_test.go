@@ -9,7 +9,7 @@ import (
 	"tideline/internal/sim/lockstep"
 )
 
-// The first reader's credit ends once its replay has grown to all of the node's read-ahead.
+// Two readers run out of credit, and their replays then hold all of the node's read-ahead.
 func TestAReaderThatStopsInTheArchiveHoldsUpNoOther(t *testing.T) {
 	const entries = 1600
 	limits := replica.DefaultLimits()
@@ -27,8 +27,19 @@ func TestAReaderThatStopsInTheArchiveHoldsUpNoOther(t *testing.T) {
 		r.until("time had passed", func() bool { return r.now >= end })
 	}
 	wait(12 * time.Second)
-	r.connect().send(&wire.ReadRequest{ID: 1, Streams: []string{"s"}, Credit: 400_000})
-	wait(200 * time.Millisecond)
+	r.holdsReads = true // The window grows only while the reader waits for the archive.
+	for trip := range 24 {
+		if trip%12 == 0 {
+			r.connect().send(&wire.ReadRequest{ID: 1, Streams: []string{"s"}, Credit: 400_000})
+		}
+		wait(40 * time.Millisecond)
+		for _, job := range r.heldReads {
+			job.Run(r.devices)
+			r.inbox = append(r.inbox, replica.JobDone{Job: job})
+		}
+		r.heldReads = nil
+	}
+	r.holdsReads = false
 
 	other := r.connect()
 	other.send(&wire.ReadRequest{ID: 1, Streams: []string{"s"}, Credit: 1 << 30})
