@@ -99,6 +99,8 @@ Readers paused for 909, I infer because those who left the new leader went to th
 
 The simulator excused every handover as an operator's, which a test of its own checks noticed. This kind now counts as an election. Two of 200 seeds then failed:
 with tiny limits, one stall of 90 to 150 ms filled the room. So the disk must now stay slow for 200 ms and 50 usual syncs.
+**That gave back much of the gain at the full load,** where producers paused for 325 ms. I infer that syncs on a full machine, which include waits for a core, make the patience too long. At two thirds of the load they paused for 17.
+Readers still paused for 580 to 1,100, so telling them was not shown to help.
 
 ## A frozen node's Kafka clients
 

@@ -8,14 +8,14 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 
 | target | | roofline and profile | designs that were built | what limits it |
 | --- | --- | --- | --- | --- |
-| Harrowgate's append p99: twice the floor's | missed | [headroom](headroom.md#the-problem), [the slowest 1%](the-slowest-percent.md) | [one write commits](one-write-commits.md); [bundles](bundles.md); [paced turns](paced-turns.md); [fourteen ways to schedule](headroom.md#a-contest-within-one-run) | Load and replicas keep 27 of 32 cores busy, so each hop waits for one. The EPYC's disk [cannot hold the minute](what-the-disk-rewards.md) at all. |
+| Harrowgate's append p99: twice the floor's | missed | [headroom](headroom.md#the-problem), [the slowest 1%](the-slowest-percent.md) | [one write commits](one-write-commits.md); [bundles](bundles.md); [paced turns](paced-turns.md); [fourteen ways to schedule](headroom.md#a-contest-within-one-run) | Load and replicas keep 27 of 32 cores busy, so each hop waits for one. The EPYC's disk [cannot hold the archive too](the-hosts-write-cache.md). |
 | its deliveries: 10 ms more | missed | [fanout-stage](fanout-stage.md#the-roofline) | a stage of its own; resting after a message; holding before it; [yielding](headroom.md#each-change-taken-out-alone) | A choice. When cores are short, reads are held for up to 24 ms and yield to appends. |
 | its cores: 1.5 times the floor's | missed | [work-off-the-turn](work-off-the-turn.md#the-cores-profile-and-roofline) | paced turns; [fewer wake-ups](fewer-wake-ups.md); naps that keep the processor | The kernel alone takes the floor's 8 cores. Our own 7 are spread thinly. |
 | its memory: under 1 GiB | at the edge | [costs-in-the-host](costs-in-the-host.md) | a heap that follows the load; no goroutine for a polled connection | The cache of frames and their garbage. A backlog adds 300 MiB. Frames are not reused. |
 | the leader's serial stage: 0.5 µs | missed | [work-off-the-turn](work-off-the-turn.md#the-turn-profile-and-roofline) | [rows and orders](rows-and-orders.md); paced turns; drafting beside applying | 55 µs for each turn, and applying, which is still on it. |
 | `--tls`: 1.5 times the plain p99 | missed | [headroom](headroom.md#tls) | [bounded handshakes](the-slowest-percent.md#tls-short-jobs-and-large-entries); [newest first, and comparisons put off](headroom.md#crowds-of-dials) | Its 2 more cores are those that were left. |
-| `--kafka`: half of Kafka's p99 | see the figures | [kafka-pollers](kafka-pollers.md#profile-and-roofline) | [produces as rows](kafka-rows.md); eight pollers; the list of successes | The machine's cores. Kafka does not carry the load here, so there is no p99 to halve. |
-| a million small appends, under 25 ms | met on tmpfs | [work-off-the-turn](work-off-the-turn.md) | rows; drafting; [a generator that batches](headroom.md#the-generator-was-the-overloads-limit) | The turn, at 83%. |
+| `--kafka`: half of Kafka's p99 | met for appends, on tmpfs | [kafka-pollers](kafka-pollers.md#profile-and-roofline) | [produces as rows](kafka-rows.md); eight pollers; the list of successes | The machine's cores. Kafka falls behind here, so the comparison says little. |
+| a million small appends, under 25 ms | met on tmpfs in one run of three, the one with no cores stolen | [work-off-the-turn](work-off-the-turn.md) | rows; drafting; [a generator that batches](headroom.md#the-generator-was-the-overloads-limit) | The turn, at 83%. |
 | a flood: 90% of the disk's ceiling | missed: 83% | [what-the-disk-rewards](what-the-disk-rewards.md#floods-replays-and-catching-up) | one write commits; [the disk's scheduler](disk-scheduler.md) | The ceiling counts bare entries. Framing allows 86%. |
 | a lone client: 1.25 times the floor's median | missed | [paced-turns](paced-turns.md#also-tried) | the turn runs where the event arrives; three turns for a caller; the poller runs its own | Four turns of 60 to 100 µs, and three wake-ups that the floor lacks. |
 | a quarter of Kafka's p99, on one partition | met in one run | [kafka-rows](kafka-rows.md) | | Kafka was at its limit in that run. |
@@ -25,23 +25,24 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 
 | target | | what was built | what limits it |
 | --- | --- | --- | --- |
-| a handover: 50 ms | missed on the EPYC | [a standby connection to the next leader](next-in-line.md) | Every writer, and a quarter of the readers, moves at once on a machine with four cores to spare. The Xeon had 22. |
+| a handover: 50 ms | at the edge | [a standby connection to the next leader](next-in-line.md) | Every writer, and a quarter of the readers, moves at once on a machine with four cores to spare. The Xeon had 22. |
 | a kill: 150 ms | at the edge | the same; [a shorter campaign](shorter-failovers.md) | That, and 50 ms in which the kernel closes the dead process's sockets. |
 | frozen or cut off: 700 ms | met for writers | [silence is judged sooner](shorter-failovers.md) | 530 ms must pass, or a hypervisor's stall would cost an election. Readers then wait for the backlog. |
 | the same with `--kafka` | a freeze is met | [the watchdog](headroom.md#a-frozen-nodes-kafka-clients) | A node that is cut off cannot reset its clients. Producers also stay with a former leader, whose extra hop doubles their p99. |
 | a slow disk: replaced in 1.5 s | met | [its own handover](headroom.md#a-leaders-slow-disk) | |
-| the usual p99 within 2 s | at the edge | [windows that follow the queue](queueing-delay.md); [bundles stay whole](heaviest-first.md) | A backlog drains at about twice the rate, and a replica that returns takes cores to catch up. |
-| a slow follower: 1.5 times the usual | appends met | [readers choose by lag](readers-choose-by-lag.md); [writers by latency](writers-choose-by-latency.md) | A read of the whole log is striped over every follower, and tries the slow one again. |
+| the usual p99 within 2 s | missed at the full load | [windows that follow the queue](queueing-delay.md); [bundles stay whole](heaviest-first.md) | A backlog drains at about twice the rate, and a replica that returns takes cores to catch up. |
+| a slow follower: 1.5 times the usual | missed on the EPYC | [readers choose by lag](readers-choose-by-lag.md); [writers by latency](writers-choose-by-latency.md) | Three followers then serve all readers and make the majority, and this workload runs without pollers. A read of the whole log is striped over every follower, and tries the slow one again. |
 | bursts: three times the steady p99 | missed | clients gather; eight pollers; readers yield | The burst is 385,000 a second from 2,000 connections. They batch only once they have queued for 10 ms, and [sooner gained nothing](headroom.md#wrong-guesses) at a steady load. |
 | neighbours: twice their own p99 | missed | [five windows for large writes](windows.md#importers-on-one-real-machine) | One log. A small write waits behind the megabytes that keep the disk busy. |
-| overload: light writers under 100 ms | at the edge | [heaviest first](heaviest-first.md); a generator that batches | They pass the queue, but not [the 75 ms in flight](windows.md). |
+| overload: light writers under 100 ms | missed | [heaviest first](heaviest-first.md); a generator that batches | They pass the queue, but not [the 75 ms in flight](windows.md). That is inferred, and was not traced. |
 | half a million streams: 1.25 times | met on the Xeon, and 2.0 on the EPYC | [what-a-cold-row-costs](what-a-cold-row-costs.md) | The leader's turn. |
 | replays and catching up: twice the log's rate, and half as much again of p99 | the rate is met | [reading ahead](replay-read-ahead.md); [the disk's scheduler](disk-scheduler.md) | Replays run as fast as they can, and take the cores that appends had to spare. Nothing paces them by the append's wait. |
-| deep pipelines | | [a window for each client](client-window.md) | Equal windows put a shortfall on the busiest writers. |
-| thousands that connect at once | met, except with TLS | [handshakes take turns](headroom.md#crowds-of-dials) | A handshake costs both sides over a millisecond, and a new writer makes two. |
+| deep pipelines | within a tenth of the others | [a window for each client](client-window.md) | Equal windows put a shortfall on the busiest writers. |
+| thousands that connect at once | missed | [handshakes take turns](headroom.md#crowds-of-dials) | A handshake costs both sides over a millisecond, and a new writer makes two. One that first dials a frozen node loses 200 ms. |
 | a nearly idle cluster | met | nothing is paced or held while it is quiet | |
 
 ## Outages and the soak
 
 H27 and H56 have left [the known issues](../docs/known-issues.md), as has H52. H5, H49 to H51, H62 and most of H7 [remain](H7-what-is-left.md).
+Floods, a lone client on a disk and the comparison on one partition were not timed again on the last code.
 Two soaks of 30 minutes, on earlier code, passed their audits. Neither levelled off, so a slow leak is still not ruled out.
