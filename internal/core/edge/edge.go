@@ -34,7 +34,8 @@ const (
 // Config is the sizes and times of both ends of a tunnel.
 type Config struct {
 	ChunkBytes  int           // About the largest message to a reader.
-	WindowBytes int           // What a source sends an edge before it hears back. The shelf keeps no more.
+	WindowBytes int           // What a source sends an edge before it hears back.
+	ShelfBytes  int           // The most that the shelf keeps.
 	PeerStatus  time.Duration // Between messages in a quiet tunnel.
 	Patience    time.Duration // The silence that ends one.
 	Pause       time.Duration // The least time between a source's messages to one edge.
@@ -361,7 +362,7 @@ func (e *Edge) TakeOrders() *fanout.Orders {
 	}
 	orders := &fanout.Orders{List: e.orders}
 	if age := e.now - e.clockAt; e.clock != 0 {
-		orders.Stamp = fanout.Stamp{Clock: e.clock + age.Milliseconds(), ClockLife: shelfLife - age}
+		orders.Stamp = fanout.Stamp{Clock: e.clock + age.Milliseconds(), ClockLife: clockLife - age}
 	}
 	e.orders = nil
 	return orders

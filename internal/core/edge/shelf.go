@@ -12,8 +12,11 @@ import (
 )
 
 const (
-	// shelfLife is how long entries stay on the shelf. A read needs about a round trip of that to change over.
-	shelfLife = time.Second
+	// shelfLife is how long entries stay on the shelf. A read that falls further behind is served by the source for itself alone,
+	// and a few hundred of those fill the source's link, so that none catches up.
+	shelfLife = 5 * time.Second
+	// clockLife is how long the source's reading of the leader's clock is passed on.
+	clockLife = time.Second
 	// Each change of the shelf's streams holds up all of its readers for a round trip, so changes are gathered for this many peer statuses.
 	peerStatusesPerChange = 3
 )
@@ -106,7 +109,7 @@ func (e *Edge) unshelve(r *read) {
 
 func (e *Edge) tendShelf() {
 	s := &e.shelf
-	for len(s.excerpts) > 0 && (e.now-s.excerpts[0].cameAt > shelfLife || s.bytes > e.config.WindowBytes) {
+	for len(s.excerpts) > 0 && (e.now-s.excerpts[0].cameAt > shelfLife || s.bytes > e.config.ShelfBytes) {
 		s.start, s.bytes = s.excerpts[0].Next, s.bytes-s.excerpts[0].Bytes
 		s.excerpts[0], s.excerpts = excerpt{}, s.excerpts[1:]
 	}
