@@ -1362,10 +1362,13 @@ It ran the sole voter's case, and none of the stories. No budget in `test/cost`,
 | `retention.bytes`, `delete_old`, steadiness, and the expected failures that became ordinary | Stricter. |
 | More streams; users by command; the switches that became unconditional | As strict. |
 | The metrics test passes over two `lag_seconds` | As strict. Both are new, and `test/traffic_test.go` sees them served. |
-| The plain writer's tests | As strict, for a probe that now reports lag in place of a rate. |
+| `TestAQuickStartDoesNotCountAsSustained`, which was not listed here | As strict. It went with `laterRate`, since the probe now reports lag. `TestASlowSpellShowsThoughTheWriterCatchesUp` wants an exact figure, which neither a quick start nor a quick end hides. |
 | The explorer's list of irrelevant fields | A rename and a split had left two names that matched nothing. That hid no state, but told more apart. They are mended. |
 
 ## A read whose result is still held
 
 `hold the read jobs of leader by 2s` draws each job's delay as the job ends, so a result can still be held for 2 s after the fault is healed. The check that no reader is starved began to count at the heal, and allows 1.5 s.
 Four of 1,573 `--kafka` seeds failed so, each with a read whose job the simulator had not handed back. The check now counts from when the last held result is due. Its limit, the fault and every trace are as they were.
+
+An independent review read that change, without running the seeds, and found it fair. The excuse is for one process, and ends at a time that the simulator drew, so the replica cannot prolong it beyond the fault's last delay.
+It found no other test eased up to 3e2f2702.
