@@ -13,6 +13,10 @@ The replicas take 17.6 cores and the generator 8.9. On 24 cores of a Xeon it sav
 The whole minute, once, at `632bea5e` and with 1.1 cores stolen: all 150,000 at 14 / 56 ms, with the turn 72% busy and 1,169 MiB a replica. **Deliveries had 59 / 2,841.**
 Apache Kafka 4.4 without fsync, on the same VM's tmpfs and for only 10 s from a cold start, saved 105,000 at 6,365 / 8,204.
 
+A second minute, at `d51bf971`, was meant to show which consumers lag. The host withheld about three cores, appends fell 5 s behind and deliveries 20, and the run was ended before its report.
+With the load over, the slowest readers gained only half a second each second. **The cause is not known.** One suspect is the two readers of `_all`: each fetch is encoded anew, sent and audited before the next begins.
+Another is that readers' pollers now [yield to the rest](headroom.md).
+
 ## Each change
 
 Runs of 4 s on the EPYC, one each, with eight pollers. The switches are in `8ece06db`.
