@@ -130,3 +130,22 @@ func eraseAKey(c *cluster) {
 	checkReaders()
 	tideline("verify")
 }
+
+// An erasure has the scrubber upload states out of turn. A restore that must start from one refuses it without a signature.
+func TestTheStatesThatAnErasureUploadsAreSigned(t *testing.T) {
+	c := startCluster(t)
+	localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "orders", Key: []byte("customer")}))(t)
+	number, _, err := c.native.Erase(c.ctx, client.Erasure{Name: "orders", Key: []byte("customer")})
+	localtest.Must(t, err)
+	localtest.Must(t, c.native.AwaitErasure(c.ctx, number, nil))
+	states, _ := filepath.Glob(filepath.Join(filepath.Dir(c.Nodes()[0].ConfigPath), "archive/*/*.state"))
+	if len(states) == 0 {
+		t.Fatal("the archive has no state")
+	}
+	for _, state := range states {
+		stem, _, _ := strings.Cut(filepath.Base(state), ".") // A second copy shares its state's signature.
+		if signatures, _ := filepath.Glob(filepath.Join(filepath.Dir(state), stem+".state.*.signature")); len(signatures) == 0 {
+			t.Error(state, "has no signature")
+		}
+	}
+}

@@ -34,6 +34,14 @@ func openDevices(directory *disk.Disk, settings config.Config) (d devices, err e
 	return d, err
 }
 
+// signWith gives every job the key. Not only uploads write to the archive: the scrubber puts states there too.
+func (d *devices) signWith(signer store.Signer) {
+	d.prompt.Signer = signer
+	for class := range d.yielding {
+		d.yielding[class].Signer = signer
+	}
+}
+
 // wrapDisk puts something in front of every way to the disk.
 func (d *devices) wrapDisk(wrap func(store.Disk) store.Disk) {
 	d.prompt.Disk = wrap(d.prompt.Disk)

@@ -83,7 +83,7 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 	if m.keyring, err = security.Open(settings); err != nil {
 		return err
 	}
-	m.devices.yielding[disk.Archiving].Signer = signerOf(m.keyring, settings, log)
+	m.devices.signWith(signerOf(m.keyring, settings, log))
 	if address := settings.Testing.FaultAddr; address != "" {
 		log.Warn("FOR TESTING ONLY: anyone on this machine can inject faults", "fault_addr", address)
 		if err := m.exposeToFaults(settings.Testing, log); err != nil {
