@@ -23,7 +23,14 @@ func stepOf(h *History, kind, answer string) *Step {
 	return p.Steps[slices.IndexFunc(p.Steps, fits)]
 }
 
+// pretendUse adds a use of a login, at a node that started after the user last changed.
+func pretendUse(h *History, ended Time, allowed bool) {
+	h.Grants = []*Grant{{Ending: ended, Ended: ended, Uses: []*Use{{Node: 1, Begin: forever - 2, End: forever - 1, Allowed: allowed}}}}
+}
+
 var storeLies = []lie{
+	{"P183", "a user is forgotten", func(h *History) { pretendUse(h, forever, false) }},
+	{"P184", "a removed user is served", func(h *History) { pretendUse(h, 0, true) }},
 	{"P166", "compaction takes the last values of keys", func(h *History) { lastLook(h, compactedTopic).Got = nil }},
 	{"P167", "a collection loses an entry", func(h *History) { l := lastLook(h, keptTopic); l.Got = l.Got[:len(l.Got)-1] }},
 	{"P168", "an erased entry is served", func(h *History) { pretendErased(h, lastLook(h, keptTopic).Got[0], 1); h.Store.Searches = nil }},

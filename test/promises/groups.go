@@ -243,9 +243,21 @@ func (p *producer) send(redated bool) *Call {
 }
 
 // With over half of these taken, rows expire after 337 idle seconds, by a clock of the log's own that nothing can hurry.
-const fewIDs = "[quotas]\nclient_ids = 20000\n"
+const fewIDs = "[quotas]\nclient_ids = 20000\ntotal_stream_mb = 1\n"
+
+// fillShelf begins more producers than the disks will keep, since only then is any forgotten.
+func fillShelf(c *cluster) {
+	kafka := c.franz("filler", time.Second)
+	defer kafka.Close()
+	count(4000, 40, func(int) bool {
+		response, err := kmsg.NewPtrInitProducerIDRequest().RequestWith(c.clients.writing, kafka)
+		return err == nil && response.ErrorCode == 0 && (&producer{cluster: c, kafka: kafka, id: response.ProducerID}).send(false).Outcome == Saved
+	})
+	c.sleep(10, 10)
+}
 
 func forgottenProducers(c *cluster) {
+	fillShelf(c)
 	oldVersions := kversion.Stable()
 	oldVersions.SetMaxKeyVersion(int16(kmsg.Produce), 7)
 	begin := func(batches int, redated bool, more ...kgo.Opt) *producer {

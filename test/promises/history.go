@@ -39,6 +39,7 @@ type History struct {
 	Topics     *TopicRecord
 	Bank       *Ledger
 	Parcels    []*Parcel
+	Grants     []*Grant
 	Store      *Store
 	Handshakes []Handshakes
 	Peaks      []Peak

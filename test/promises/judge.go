@@ -127,6 +127,7 @@ func judgeOf(h *History) *Verdict {
 	j.bank()
 	j.store()
 	j.parcels()
+	j.grants()
 	j.timing()
 	j.handshakes()
 	for _, peak := range h.Peaks {

@@ -44,8 +44,9 @@ func (p *parcelState) allows(step *Step, mayExpire bool) (promise string, isRigh
 		return "P169", failed || !isStale && told("ok", p.next())
 	case "close", "delete":
 		return "P170", failed || !isStale && step.Answer == "ok"
-	case "repeat":
-		return "P169", told("ok", p.numberedOffset)
+	case "repeat": // A producer's first batch under a new date may be a fresh start (P65), so it can be called unknown. It must add nothing.
+		isDoubted := step.Door == "producer" && p.sequence == 1 && step.Answer == "UNKNOWN_SERVER_ERROR"
+		return "P169", told("ok", p.numberedOffset) || isDoubted
 	case "end":
 		return "P169", told("ok", p.next())
 	case "last":
@@ -72,6 +73,8 @@ func (j *judge) parcels() {
 			promise, isRight := state.allows(step, p.MayExpire)
 			if j.Counts["calls for parcels at "+step.Door]++; hasExpired {
 				promise = "P176"
+			} else if p.isDormant() {
+				promise = "P179"
 			}
 			if !j.hold(promise, isRight, "%s was %+v, and its step %d was %+v", p.Name, state, number, *step) {
 				break

@@ -4,6 +4,7 @@ package main
 // next. So every answer follows from those before it. A flood of new names meanwhile pushes the rows out to the files.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,10 +26,14 @@ const floodIDs, floodStreams = 80_000, 1_500_000
 type Parcel struct {
 	Name      string
 	MayExpire bool
+	Issued    string // Its client ID, if that is not its name.
+	Producer  int64  // The Kafka producer that makes all its appends, if any.
 	Steps     []*Step
 
 	state parcelState // As its owner knows it.
 }
+
+func (p *Parcel) isDormant() bool { return p.Issued != "" || p.Producer != 0 }
 
 // Step is a call that was repeated until its answer was certain, or else is its parcel's last.
 type Step struct {
@@ -46,9 +51,10 @@ type Step struct {
 // shipper makes the calls for some parcels.
 type shipper struct {
 	*actor
-	web   *web
-	log   *client.Client
-	kafka *kgo.Client
+	web    *web
+	log    *client.Client
+	kafka  *kgo.Client
+	direct *direct
 }
 
 func shipments(c *cluster) {
@@ -67,6 +73,9 @@ func shipments(c *cluster) {
 		}
 		until(&ids, floodIDs)
 		until(&streams, floodStreams/3)
+		if c.plan.archive && c.plan.deletes() { // Each new leader begins the trimming afresh.
+			c.await(90*time.Second, c.replicas()[:1], func(*node, *status) bool { return c.objects(c.id)[0] != "" })
+		}
 		topicFaults(c)
 		c.ruin(damageRows, nothing, c.ranked()[:2]...)
 		emptyEach(c)
@@ -116,8 +125,8 @@ func (a *actor) floodNames(made *atomic.Int64) {
 }
 
 func (a *actor) newShipper() (s *shipper, done func()) {
-	s = &shipper{a, a.web(), a.connect("", time.Second), a.franz(a.name, 500*time.Millisecond)}
-	return s, func() { s.log.Close(); s.kafka.Close() }
+	s = &shipper{a, a.web(), a.connect("", time.Second), a.franz(a.name, 500*time.Millisecond), &direct{actor: a}}
+	return s, func() { s.log.Close(); s.kafka.Close(); s.direct.close() }
 }
 
 func (a *actor) ship() {
@@ -125,7 +134,7 @@ func (a *actor) ship() {
 	defer done()
 	for own := []*Parcel(nil); a.pace(10); {
 		if len(own) == 0 || a.chance(0.15) {
-			p := &Parcel{Name: fmt.Sprintf("%016x.parcel", a.dice.Uint64()), MayExpire: strings.Contains(a.plan.settings, "delete_old")}
+			p := &Parcel{Name: fmt.Sprintf("%016x.parcel", a.dice.Uint64()), MayExpire: a.plan.deletes()}
 			own = append(own, record(a.History, &a.Parcels, p))
 			s.settle(p, "append", pick(a, []int64{0, -1}))
 		}
@@ -161,11 +170,13 @@ func (s *shipper) settle(p *Parcel, kind string, condition int64) {
 	}
 	step := &Step{Kind: kind, If: condition, At: s.now()}
 	p.Steps = append(p.Steps, step)
-	if kind == "append" && condition < 0 && p.state.next() > 0 && !p.state.closed && !p.state.deleted && !p.MayExpire && s.chance(0.3) {
+	if kind == "append" && condition < 0 && p.state.next() > 0 && !p.state.closed && !p.state.deleted && !p.MayExpire && !p.isDormant() && s.chance(0.3) {
 		s.byKafka(p, step)
 	}
 	for ; step.Answer == "" && step.Door != "kafka" && s.now() < step.At+time.Minute; time.Sleep(Time(min(step.Tries-1, 10)) * 10 * time.Millisecond) {
-		if step.Tries, step.Number, step.Got = step.Tries+1, -1, nil; s.chance(0.5) {
+		if step.Tries, step.Number, step.Got = step.Tries+1, -1, nil; p.Producer != 0 && (kind == "append" || kind == "repeat") {
+			s.byProducer(p, step)
+		} else if p.Issued == "" && s.chance(0.5) {
 			s.byGo(p, step)
 		} else {
 			s.byHTTP(p, step)
@@ -257,7 +268,7 @@ func (s *shipper) byHTTP(p *Parcel, step *Step) {
 	switch step.Door = "http"; step.Kind {
 	case "append", "repeat":
 		sequence, value, condition := p.appendOf(step)
-		request := map[string]any{"client": p.Name, "sequence": sequence, "entries": []map[string]string{{"stream": p.Name, "value": value}}}
+		request := map[string]any{"client": cmp.Or(p.Issued, p.Name), "sequence": sequence, "entries": []map[string]string{{"stream": p.Name, "value": value}}}
 		if condition >= 0 {
 			request["if"] = []map[string]any{{"stream": p.Name, "next_offset": condition}}
 		}
@@ -271,7 +282,7 @@ func (s *shipper) byHTTP(p *Parcel, step *Step) {
 		ask("GET", "/v1/end?stream="+p.Name+"&", nil)
 		step.Number = answer.NextOffsets[p.Name]
 	case "last":
-		ask("GET", "/v1/clients/"+p.Name+"?", nil)
+		ask("GET", "/v1/clients/"+cmp.Or(p.Issued, p.Name)+"?", nil)
 		step.Number = answer.LastSequence
 	case "list":
 		if ask("GET", "/v1/streams?prefix="+p.Name+"&", nil); len(answer.NextOffsets) > 0 {

@@ -48,10 +48,14 @@ func (r *round) jobs() int {
 	return 1
 }
 
+func (r *round) deletes() bool {
+	return strings.Contains(r.settings, "delete_old") || strings.Contains(r.settings, "archive_retain_mb")
+}
+
 const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
 
 // telling are the rounds that have most often shown a loss or a wrong answer, longest first. See README.md.
-var telling = strings.Fields(`shipments cleaning mix-collected edges uploads catchup doctored mix-default power-default power cuts disks votes-default restored retention waits heirs blackout crash members
+var telling = strings.Fields(`shipments cleaning dormant-files users points mix-collected edges uploads catchup doctored mix-default power-default power cuts disks votes-default restored retention waits heirs blackout crash members
 	bank overload topics cursors handover recreate renumbering backups pipelines twins restore unsealed bit-power-default copies mark scrubber`)
 
 var rounds = withCollections(withTwins([]*round{
@@ -145,7 +149,7 @@ var rounds = withCollections(withTwins([]*round{
 	{name: "seeds", about: "found with an overtaken seed, and without the archive; a restore beside a hole", play: func(c *cluster) { largeEntries(c); largeEntries(c) }, after: seeds, settings: small, archive: true, light: true},
 	{name: "last-copy", about: "a frame is given up, of which an unrecorded object has the last copy", play: func(c *cluster) { loneFrame(c); largeEntries(c) }, after: lastCopy, settings: small, light: true},
 	{name: "both-states", about: "after an upgrade from a6f969f, the archive has two versions of one state", play: upgrade, after: bothStates, settings: retaining, archive: true, earlier: firstRelease, light: true},
-	{name: "authority", about: "the authority is replaced under load, by the steps of security.md", play: newAuthority, settings: small, secure: true, nextAuthority: true},
+	{name: "authority", about: "the authority is replaced under load, by the steps of security.md", play: newAuthority, settings: small, secure: true, nextAuthority: true, twin: attended},
 	{name: "refusals", about: "single requests and commands that must be refused; a quiet follow; an orderly exit", play: (*cluster).short, after: refusals, settings: "segment_mb = 1\n" + deleting, light: true},
 	{name: "pipelines", about: "conditional appends behind one that fails, callbacks, and reads that go on from a position, through faults", play: pipelines, settings: small, light: true},
 	{name: "heirs", about: "all are killed or stopped, and only three return, with no reboot", play: heirs, settings: small},
@@ -166,6 +170,12 @@ var rounds = withCollections(withTwins([]*round{
 	{name: "reclaim", about: "trimmed entries give their room back, twice, beside compaction and faults", play: (*cluster).flood, after: reclaim, settings: "segment_mb = 4", waits: true},
 	{name: "shipments", about: "streams and client IDs leave memory, and are closed, deleted and begun again, through faults and a restore", play: (*cluster).short, after: shipments, settings: small + "\nretain_mb = 64\nsegment_seconds = 2", archive: true},
 	{name: "shipments-expire", about: "the same under delete_old, so that streams expire", play: (*cluster).short, after: shipments, settings: "segment_mb = 2\nretain_mb = 48\ndelete_old = true"},
+	{name: "dormant", about: "Kafka's producers and issued IDs are shelved and woken, through faults and power cuts in checkpoints", play: (*cluster).short, after: dormant, settings: small, tables: littleState},
+	{name: "dormant-files", about: "the same, while a flood of streams pushes those rows to the files", play: (*cluster).short, after: dormantInFiles, settings: retaining, archive: true, tables: littleState},
+	{name: "dormant-groups", about: "groups' offsets are shelved, which takes six minutes, and are woken through faults and a restore", play: (*cluster).short, after: dormantGroups, settings: small + "\nsegment_seconds = 2", archive: true, waits: true},
+	{name: "points", about: "a restore is rehearsed every few seconds while the archive is trimmed, through faults", play: largeEntries, after: whileRehearsing(expiringArchive), settings: slowFill, archive: true, storeApart: true, light: true},
+	{name: "points-rows", about: "the same for shipments, whose rows are in the archive too; collections hurry the trimming", play: (*cluster).short, after: whileRehearsing(shipments), settings: "segment_mb = 1\nretain_mb = 16\nsegment_seconds = 2\narchive_retain_mb = 32", archive: true, storeApart: true, collected: true},
+	{name: "users", about: "users are added and shut out through faults, and tried at every door; nodes return old or empty, and cut off", play: (*cluster).short, after: changingUsers, settings: small, secure: true},
 	{name: "pieces", about: "the leader fails while it publishes a transaction of over 8 MiB", play: (*cluster).short, after: pieces, settings: small},
 	{name: "edges", about: "readers at a chain of relays and at edges, while those and the replicas fail", play: edges, settings: small},
 	{name: "standby", about: "every replica is lost, and a cluster is founded from the relay", play: failovers, after: standby, settings: retaining, archive: true},

@@ -37,8 +37,10 @@ func backlogged(c *cluster, write, meanwhile func()) {
 func lastOf[T any](list []T, count int) []T { return list[max(0, len(list)-count):] }
 
 // objects lists a cluster's archived segments.
-func (c *cluster) objects(cluster string) (names []string) {
-	paths, _ := filepath.Glob("archive/" + cluster + "/*.segment")
+func (c *cluster) objects(cluster string) []string { return objectsIn("archive/" + cluster) }
+
+func objectsIn(folder string) (names []string) {
+	paths, _ := filepath.Glob(folder + "/*.segment")
 	for _, path := range paths {
 		names = append(names, regexp.MustCompile(`^0*|\.segment$`).ReplaceAllString(filepath.Base(path), ""))
 	}

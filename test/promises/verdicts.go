@@ -40,10 +40,12 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`the scrubber;sealing by age;replaced machines, signalled reverts;honoured or refused;the least age;processing exactly once;`+
 	`a transaction is whole;an aborted one is never seen;offsets in a transaction;uploads that overtake;early admission;the archive's retention;an overload;`+
 	`compaction;a collection keeps what is live;erasure;rows on disk;streams that end;listing streams;edges and trees of relays;`+
-	`a standby takes over;a transaction in pieces;the consumer protocol;streams expire;zones;room comes back`, ";")
+	`a standby takes over;a transaction in pieces;the consumer protocol;streams expire;zones;room comes back;`+
+	`shelved producers and issued IDs;shelved offsets;a power cut in a checkpoint;a trimmed archive can be restored;a confirmed user is kept;who is shut out gets nothing;`+
+	`tokens;limits on rate`, ";")
 
 // unreached are the promises that no round tries. The first two are withdrawn.
-var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157 P177")
+var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157 P177 P185 P186")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
@@ -62,6 +64,7 @@ var specialCases = []struct{ promise, rounds, older string }{
 	{"P173", "standby", "P30"},
 	{"P174", "pieces", "P2 P4 P8"},
 	{"P175", "consumers", "P1 P4 P16 P29"},
+	{"P181", "dormant dormant-files", "P18 P179"},
 	{"P40", "unwinnable", "P1 P1/N1 P2"},
 	{"P40", "forged", "P5 P18"},
 	{"P41", "machine", "P21"},

@@ -1,0 +1,61 @@
+package main
+
+// Restore points. While the archive is trimmed, it must be enough for a restore at every instant, and not only at a round's end.
+
+import (
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// whileRehearsing rehearses a restore every few seconds, from what a power cut would have left of the archive's disk at that instant.
+func whileRehearsing(play func(*cluster)) func(*cluster) {
+	return func(c *cluster) {
+		config := strings.Replace(contents(c.replicas()[0].config()), absolute("archive"), absolute("instant/archive"), 1)
+		must(os.WriteFile("setup/instant.toml", []byte(config), 0o600))
+		stop, ended := make(chan struct{}), make(chan string, 1)
+		go func() { why, _ := attempt(func() { rehearse(c, stop) }); ended <- why }()
+		func() { defer close(stop); play(c) }()
+		if why := <-ended; why != "" {
+			panic(unstaged(why))
+		}
+	}
+}
+
+func rehearse(c *cluster, stop chan struct{}) {
+	most, trimmed := 0, 0
+	for id := c.id; ; {
+		select {
+		case <-stop:
+			if trimmed == 0 {
+				panic(unstaged("no restore was rehearsed from a trimmed archive"))
+			}
+			return
+		case <-time.After(2 * time.Second):
+		}
+		image := c.store.name()
+		c.store.say("cut", c.store.current, image, c.random.Uint64())
+		if c.id == id && slices.ContainsFunc(c.replicas(), (*node).running) { // Otherwise the round may have taken an object away.
+			c.store.check(image)
+			sh("mkdir -p instant; mount -o loop %s/%d instant; rm -f instant.seed", c.store.device, image)
+			out, code := c.command(time.Minute, "", "restore", "--config", "setup/instant.toml", "--read-archive", "--rehearsal", "--seed", "instant.seed")
+			kept, objects := 0, objectsIn("instant/archive/"+id)
+			if count := regexp.MustCompile(`first (\d+) entries`).FindStringSubmatch(out); count != nil && code == 0 {
+				kept, _ = strconv.Atoi(count[1])
+			}
+			isTrimmed := len(objects) > 0 && objects[0] != "" && most > 0
+			if c.note("a rehearsal kept %d entries, from segment %v on", kept, objects[:min(1, len(objects))]); isTrimmed {
+				trimmed++
+			}
+			if most > 0 {
+				c.probe("P182", kept >= most, "a restore would have kept %d entries, and later exited with %d: %s", most, code, out)
+			}
+			most = max(most, kept)
+			sh("umount instant")
+		}
+		c.store.say("drop", image)
+	}
+}
