@@ -71,3 +71,25 @@ func TestSmallFramesThatKeepNeedingRepairsGoWhole(t *testing.T) {
 		t.Errorf("it took %d of 200 frames, and %d were repaired", len(p.taken), repairs)
 	}
 }
+
+func TestANodeWhoseRepairsAreLostWaitsForOnlyThree(t *testing.T) {
+	p := newPair(1)
+	timeouts := 0
+	for i := range 200 {
+		frame := p.seal(bundleOf(fmt.Sprint(i)))
+		if p.send(frame); len(p.taken) > i {
+			continue
+		}
+		p.wait(repairTimeout / 2)
+		for _, request := range p.requests {
+			p.sender.Repair(followerID, incarnation, request)
+		}
+		p.requests = nil
+		p.wait(2 * repairTimeout)
+		p.send(frame)
+		timeouts++
+	}
+	if len(p.taken) != 200 || timeouts > 3 {
+		t.Errorf("it took %d of 200 frames, after %d timeouts", len(p.taken), timeouts)
+	}
+}

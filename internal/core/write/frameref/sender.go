@@ -20,6 +20,8 @@ type sentTo struct {
 	resending  bool
 	wholeLeft  int
 	nextWholes int
+	// lostRepairs counts those times at which a repair had been sent in vain, until compact frames work again.
+	lostRepairs int
 
 	// A node that missed the proxies' copies would wait for them, and then for a repair, with each window of its backlog.
 	repairsInARow int        // Of frames that follow one another.
@@ -39,11 +41,22 @@ const repairsOfABacklog = 3
 // After the first time that frames are sent again, this many go whole the next time, and then twice as many, up to a limit.
 const leastWholeFrames, mostWholeFrames = 16, 256
 
+// Once so many repairs have been lost it is no accident. Each further doubling would stop a log that needs this node for a timeout.
+const mostLostRepairs = 3
+
 // mayCompress takes note of a frame that is being sent, and reports whether it may go compact.
 func (s *sentTo) mayCompress(frame wire.LogID) bool {
 	if frame.Compare(s.until) <= 0 {
 		// Raft is sending it again, perhaps because its compact form could not be expanded.
 		if !s.resending {
+			if s.nextWholes == 0 {
+				s.lostRepairs = 0
+			}
+			if frame.Compare(s.repaired) <= 0 {
+				if s.lostRepairs++; s.lostRepairs >= mostLostRepairs {
+					s.nextWholes = mostWholeFrames
+				}
+			}
 			s.wholeLeft = s.nextWholes
 			s.nextWholes = min(max(2*s.nextWholes, leastWholeFrames), mostWholeFrames)
 		}
