@@ -25,3 +25,4 @@ without the forging, the held copies or the outsider's slow clock. `TestALogWith
 2027-01-08. `--kafka` seed 897 missed again. All of the leader's repairs were lost, so each try of compact frames stopped commits for about 0.45 s. The frames that then went whole numbered 0, 16, 32 and so on, which with a window of three
 left the log stopped for much of the time, and its queue full. After the third lost repair the next 256 now go whole at once. `TestANodeWhoseRepairsAreLostWaitsForOnlyThree` has three timeouts in 200 frames, where it had five.
 That seed passes, and the traces of `--kafka` seeds 1 to 40 are unchanged. The first guess was the proxy's slow clock, but the append had reached the leader, which refused it five times as busy.
+This is only a part of the cure. The seed's plan, shrunk to 47 steps before the fix, missed under 4 of 12 seeds, and still misses under 2, its own among them. Those were not traced. So the known issue stays.
