@@ -58,3 +58,23 @@ When a tenth of 1,000 lose power, 124 to 213 live relays are below a dead one, a
 Does the delivery p99 of 100,000 consumers stay within three times that of 3,000, when each of four hops is a small machine whose host steals time? The simulator models no cost for a connection's start, and on one machine all hops share the same stalls.
 And how long do readers pause when a tenth of the machines lose power, so that nothing refuses a connection and TCP backs off?
 The brief asks for 1,000 machines, and on one machine 1,000 processes leave no cores for 100,000 readers. The scripts were first proved on 21 machines.
+[a-crowd-in-trouble.md](a-crowd-in-trouble.md) has the answers.
+
+## Past a silent source
+
+Those below a dead relay waited for an election timeout, 400 ms.
+
+| option | verdict |
+| --- | --- |
+| two sources for everyone | Twice the bytes, and when a tenth die, one in a hundred loses both. Not built. |
+| a spare source that is visited all the time | Twice the visits, to save one dial. Not built. |
+| **after one missed beacon, ask two ancestors and three strangers, and follow one that is further on** | Chosen. It costs nothing while all is well. |
+
+In virtual time, with round trips of 40 ms, orphans have a new source after 120 to 140 ms, and 180 at most. Asking only once left 300. So did going back to the dead source, which still counted as in touch: 260.
+
+**A wrong guess:** that a mistaken move costs little. In an overload every source is late, and edges moved several times a second. There is now one search in 10 s, and an edge counts its tunnel's data as a sign of life.
+
+## Spreading the edges
+
+On real machines five of eight edges sat at the relay that was ready first, and two relays of four had none. An edge now compares its relay with a random one, ever less often, and moves if that has two edges fewer.
+In virtual time 264 edges end up five to seven at each of 44 relays, and none at the top, which readers leave alone. At first an edge acted on any fresh beacon, and with two relays they moved in herds.

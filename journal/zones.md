@@ -66,3 +66,21 @@ every 10 s, so each replica doubles its wait with each such handover.
 
 The simulator's TCP has no slow start or back-off, and one machine has no links to cut. How many bytes really cross between three zones? How long do the others' clients pause when
 one is cut off under load? And does a relay 80 ms away keep up with Harrowgate's rate over the kernel's TCP? Five voters, nine relays and gateways, a standby and six load machines can say.
+
+## What they answered
+
+Five 8-core voters, and six relays and three gateways of four cores. It was a poor set: hosts withheld 4 to 5 cores from one voter, and in the second run from three. Harrowgate was scaled down to fit. Single runs, whose audits passed.
+
+| | measured | target |
+| --- | --- | --- |
+| bytes across zones for each appended, at 60,000 and at 30,000 a second | **6.0; 5.3** | 3 |
+| of which clients' | 0.02; 0.07 | |
+| longest pause of a writer, as each zone's nodes were cut off, at 30,000 | **1.2; 2.1 with the leader; 1.8 s** | 1 s |
+| of a reader | **1.6; 1.5; 1.9 s** | 1 s |
+
+Proxies' copies and the leader's references alone come to about 3.3 for each byte of payload, since an append of 1,024 bytes is 1,190 in a bundle. Most of the rest was whole frames into the zone whose only follower was starved.
+The pauses include the lost zone's own clients, which were left running and had to move, so the target's figure for the others alone is not known.
+After the third cut some appends took 5 s, and a reader of everything on a starved machine was 20 s behind.
+
+A standby 80 ms away took 178 MB/s at 150,000 appends a second. Over 15 s its lag was 0.10 to 1.64 s, 0.30 at the median, and rising. Some seconds after the load it changed source and needed a snapshot.
+A shorter run, whose audit I cut short, had 0.13 to 0.73 s. So it carries the rate with little to spare, and a long run is still owed.
