@@ -201,8 +201,8 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.expandFrames()
 		r.node.Advance()
 		r.succession.hadLeader = r.succession.hadLeader || r.node.Leader() != 0
-		current := r.applySome()
-		r.advanceWrites()
+		Lap("_raft");current := r.applySome();Lap("_apply")
+		r.advanceWrites();Lap("_decide")
 		r.advanceHandovers()
 		r.announceLeader()
 		if r.announceLag(); current {
@@ -221,7 +221,7 @@ func (r *Replica) Flush(now Now) *Effects {
 	if r.halt == nil {
 		toFanout = advanceFanout(r)
 	}
-	changed := r.reviseDirectory()
+	Lap("_feed");changed := r.reviseDirectory()
 	r.effects = Effects{ToClients: r.replies, ToFanout: toFanout, Members: changed, Spent: r.writes.spent, Halt: r.halt}
 	r.replies, r.writes.spent = r.replies[:0], r.writes.spent[:0]
 	if r.halt == nil {
@@ -362,3 +362,5 @@ func (r *Replica) Describe(status *wire.Status) {
 		status.Source = r.node.Source()
 	}
 }
+var Lap=func(string){}
+func (r *Replica) XLeads() bool {return r.writes.planner!=nil}

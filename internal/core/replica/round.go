@@ -255,7 +255,7 @@ func (r *Replica) ageLog(hasRoom bool) {
 // propose sends a round on its way.
 func (r *Replica) propose(next *round) {
 	if len(next.plan.Commands) > 0 {
-		frame := r.node.Propose(next.plan.Commands, next.plan.Entries)
+		Lap("_decide");frame := r.node.Propose(next.plan.Commands, next.plan.Entries);Lap("_seal")
 		r.compressSealed(frame, next.plan.Commands)
 	} else {
 		next.ticket = r.node.BeginRead()

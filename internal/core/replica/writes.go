@@ -116,7 +116,7 @@ func (r *Replica) hasRelaysEnough() bool { return wire.SparesReplicas(len(r.memb
 
 func (r *Replica) advanceWrites() {
 	w := &r.writes
-	r.finishRounds()
+	r.finishRounds();Lap("_ans")
 	r.answerRepeats()
 	r.answerRecalls()
 	if w.planner != nil && (r.node.Role() != wire.Leader || r.node.Term() != w.term) {

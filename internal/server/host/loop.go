@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"time"
+"runtime"
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
@@ -66,6 +67,7 @@ type loop struct {
 	notices               *noticeLog
 	alarm                 *poll.Alarm
 	alarmAt               time.Duration
+	left bool
 	hasHalted             bool
 	urgent, data, clients []replica.Event // What was last taken from the inbox.
 }
@@ -88,8 +90,15 @@ func (l *loop) run(ctx context.Context) error {
 	defer l.inbox.shut()
 	defer l.alarm.Close()
 	defer l.turns.stop()
+	if xpLock {runtime.LockOSThread()}
 	for {
+		at:=stage.Now()
 		more := l.turns.try()
+		if l.turns.paced.Load() && ctx.Err()==nil && len(l.halted)==0 {
+			if xpPeriod==time.Microsecond { if !more {select{case <-l.inbox.bell: case <-ctx.Done():}}; continue }
+			if left:=xpPeriod-(stage.Now()-at); left>30*time.Microsecond && !l.left {poll.Nap(left)}
+			continue
+		}
 		if more && ctx.Err() == nil {
 			continue
 		}
@@ -113,6 +122,7 @@ func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
 		return nil, false
 	}
 	defer turnStage.Since(stage.Now())
+	lapAt=stage.Now();count("#turn")
 	l.clients = l.inbox.clients.Take(l.clients)
 	l.step(l.clients)
 	l.urgent = l.inbox.urgent.Take(l.urgent)
@@ -120,8 +130,8 @@ func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
 	l.step(l.urgent)
 	l.step(l.data)
 	l.replica.NoteUnsent(l.mesh.EvictedBytes(l.replica.Log().CacheStart()))
-	flushedAt := l.now()
-	effects := l.replica.Flush(flushedAt)
+	lap("_step");flushedAt := l.now()
+	effects := l.replica.Flush(flushedAt);lap("_emit");defer lap("_out")
 	if l.vmclock.Read() != flushedAt.VMGeneration { // The snapshot was taken during Flush.
 		effects.ToPeers, effects.ToClients, effects.ToFanout, effects.WakeAt = nil, nil, nil, 0
 	}
@@ -132,6 +142,9 @@ func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
 		return unflushed, false
 	}
 	now := l.now().Steady
+	l.turns.paced.Store(xpPeriod>0 && (xpFollow || l.replica.XLeads()))
+	l.left=effects.WakeAt<=now
+	if l.turns.paced.Load() && xpPeriod>time.Microsecond {return unflushed,true}
 	if effects.WakeAt <= now {
 		return unflushed, true
 	}
@@ -195,7 +208,7 @@ func (l *loop) runJob(job *store.Job) {
 	job.Run(l.devices.forJob(job.Kind))
 	stage.Named(job.Kind.String()).Since(began)
 	if job.Kind == store.JobFlush {
-		l.monitor.TimeLogWrite(stage.Now() - began)
+		count("#flush");l.monitor.TimeLogWrite(stage.Now() - began)
 	}
 	l.inbox.urgent.PutAndCall(l.turns.attend, 0, replica.JobDone{Job: job})
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+"tideline/internal/net/stage"
 
 	"tideline/internal/net/queue"
 	"tideline/internal/server/peer"
@@ -19,12 +20,14 @@ type turns struct {
 	turn func() (unflushed peer.Unflushed, hasWorkLeft bool)
 	bell queue.Bell // Wakes the loop's own goroutine.
 
+	paced atomic.Bool
 	running sync.Mutex
 	wanted  atomic.Bool // Something has happened since the latest turn began.
 }
 
 // attend sees to it that a turn begins after this call does.
 func (t *turns) attend() {
+	if t.paced.Load() {t.bell.Ring();return}
 	more := t.try()
 	if more {
 		t.bell.Ring()
@@ -42,6 +45,8 @@ func (t *turns) try() (more bool) {
 	t.wanted.Store(false)
 	unflushed, hasWorkLeft := t.turn()
 	t.running.Unlock()
+	defer afterStage.Since(stage.Now())
+	if xpRing && t.paced.Load() {unflushed.Ring();unflushed=nil}
 	unflushed.Flush() // The next turn need not wait for these system calls.
 	return hasWorkLeft || t.wanted.Load()
 }
@@ -62,3 +67,4 @@ func exitOnPanic() {
 	fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", cause, debug.Stack())
 	os.Exit(panicExitCode)
 }
+var afterStage=stage.Named("_after")

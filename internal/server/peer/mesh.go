@@ -185,3 +185,4 @@ func (m *Mesh) connect(node wire.NodeID) *[wire.LaneCount]*link {
 	}
 	return lanes
 }
+func (u Unflushed) Ring(){for _,l:=range u{l.bell.Ring()}}
