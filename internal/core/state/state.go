@@ -266,9 +266,7 @@ func (s *State) rememberResult(id key, owner string, sequence wire.Sequence, wan
 	extraBefore := c.extraResults()
 	c.last, c.usedAt = sequence, s.clock.age
 	c.addResult(c.results[max(0, len(c.results)+1-keep):], result, s.clients.pages.epoch)
-	if growth := c.extraResults() - extraBefore; growth != 0 {
-		s.accounts.charge(c.account, usage{extraResults: growth})
-	}
+	s.accounts.chargeOne(c.account, extraResults, c.extraResults()-extraBefore)
 }
 
 func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {

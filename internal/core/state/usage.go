@@ -161,6 +161,12 @@ func (a *accounts) charge(id accountID, amount usage) {
 	a.total.add(amount)
 }
 
+// chargeOne is charge for one resource. It is for what changes with each append, where adding up them all took 70 ns.
+func (a *accounts) chargeOne(id accountID, kind resource, amount int64) {
+	a.list[id].used[kind] += amount
+	a.total[kind] += amount
+}
+
 func (a *accounts) refund(id accountID, amount usage) { a.charge(id, amount.negated()) }
 
 func (a *accounts) freeze() []account { return slices.Clone(a.list) }

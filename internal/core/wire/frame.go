@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/prefetch"
@@ -82,7 +83,18 @@ type FrameHeader struct {
 
 // SealFrame makes a frame from a header and commands.
 func SealFrame(header FrameHeader, commands []Command) Frame {
-	f := encodeCommands(commands, header.Term.Epoch())
+	return new(Sealer).Seal(header, commands)
+}
+
+// Sealer keeps the memory in which frames are put together, so that each allocates only itself.
+type Sealer struct {
+	codec     Codec
+	gathering gathering
+}
+
+// Seal is SealFrame.
+func (s *Sealer) Seal(header FrameHeader, commands []Command) Frame {
+	f := s.encodeCommands(commands, header.Term.Epoch())
 	assert.That(len(f) <= MaxFrameBytes, "a frame is small enough for every follower to take it")
 	binary.LittleEndian.PutUint32(f[frameLengthAt:], uint32(len(f)))
 	f[frameVersionAt] = FrameVersion
@@ -106,7 +118,7 @@ func SealFrame(header FrameHeader, commands []Command) Frame {
 }
 
 // encodeCommands leaves room for a header, with only flagRuns filled in.
-func encodeCommands(commands []Command, epoch LeaderEpoch) Frame {
+func (s *Sealer) encodeCommands(commands []Command, epoch LeaderEpoch) Frame {
 	size := FrameHeaderBytes
 	for _, command := range commands {
 		if order, isOrder := command.(*Order); isOrder {
@@ -115,25 +127,30 @@ func encodeCommands(commands []Command, epoch LeaderEpoch) Frame {
 			size += min(EstimateSize(command), leastSpliceBytes)
 		}
 	}
-	c := Codec{data: make([]byte, FrameHeaderBytes, size), gathering: new(gathering)}
+	c := &s.codec
+	*c = Codec{data: append(slices.Grow(c.data[:0], size), make([]byte, FrameHeaderBytes)...), gathering: &s.gathering}
 	type unplaced struct{ rowsAt, rowBytes, payloadAt int }
 	sealed := make([]unplaced, 0, 8)
 	for len(commands) > 0 {
 		orders := leadingOrders(commands)
 		if len(orders) == 0 {
-			if codeCommand(&c, &commands[0]); commands[0].commandTag() == tagRuns {
+			if codeCommand(c, &commands[0]); commands[0].commandTag() == tagRuns {
 				c.data[frameFlagsAt] |= flagRuns
 			}
 			commands = commands[1:]
 			continue
 		}
 		c.data = append(c.data, tagOrder)
-		rowBytes, nameBytes, payloadBytes := encodeOrders(&c, orders)
+		rowBytes, nameBytes, payloadBytes := encodeOrders(c, orders)
 		payloadAt := len(c.data) + c.gathering.bytes - payloadBytes
 		sealed = append(sealed, unplaced{payloadAt - nameBytes - rowBytes, rowBytes, payloadAt})
 		commands = commands[len(orders):]
 	}
 	f := c.gathered()
+	const mostKept = 1 << 20
+	if len(f) > mostKept {
+		*s = Sealer{}
+	}
 	for _, order := range sealed {
 		place(f[order.rowsAt:][:order.rowBytes], f[order.payloadAt:], epoch)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 )
 
 // gathering lets an encoder leave long fields where they lie, and copy each just once, into memory that was not cleared first.
@@ -11,6 +12,7 @@ type gathering struct {
 	leastBytes int // Of a splice, if that is more than leastSpliceBytes.
 	splices    []splice
 	bytes      int // Of all the splices.
+	pieces     [][]byte
 }
 
 // splice is a field that belongs at a place in what was encoded.
@@ -32,13 +34,18 @@ func (c *Codec) bulk(field []byte) {
 	c.gathering.bytes += len(field)
 }
 
-// gathered is all that was encoded, in memory of its own.
+// gathered is all that was encoded, in memory of its own. The gathering can then be used again.
 func (c *Codec) gathered() []byte {
-	return bytes.Join(c.pieces(), nil) // Unlike make, this does not clear the memory.
+	g, pieces := c.gathering, c.pieces()
+	all := bytes.Join(pieces, nil) // Unlike make, this does not clear the memory.
+	clear(g.splices)
+	clear(pieces)
+	g.splices, g.pieces, g.bytes = g.splices[:0], pieces[:0], 0
+	return all
 }
 
 func (c *Codec) pieces() [][]byte {
-	pieces, from := make([][]byte, 0, 2*len(c.gathering.splices)+1), 0
+	pieces, from := slices.Grow(c.gathering.pieces, 2*len(c.gathering.splices)+1), 0
 	for _, next := range c.gathering.splices {
 		pieces = append(pieces, c.data[from:next.at], next.bytes)
 		from = next.at
