@@ -165,7 +165,7 @@ func DefaultLimits() Limits {
 		BundleCacheBytes:  160 << 20,
 		CacheBytes:        64 << 20,
 		QueueBytes:        128 << 20,
-		SliceBytes:        32 << 10,
+		SliceBytes: Slice << 10,
 		WholeTxnBytes:     wire.MaxAppendBytes,
 		WideBatches:       2048,
 		CheckpointBytes:   128 << 20,
@@ -195,3 +195,4 @@ func DefaultTiming() Timing {
 		ClientIdle:    24 * time.Hour,
 	}
 }
+var Slice=32

@@ -54,7 +54,8 @@ func NewFair[T any](turnWork int, bell Bell) *Fair[T] {
 func (q *Fair[T]) NewLane(eased Bell) *Lane[T] { return &Lane[T]{queue: q, eased: eased} }
 
 // Put adds items. It returns a ticket for the last of them, which Holds takes.
-func (l *Lane[T]) Put(items ...Weighed[T]) (ticket uint64) {
+func (l *Lane[T]) Put(items ...Weighed[T]) (ticket uint64) {return l.PutQ(false,items...)}
+func (l *Lane[T]) PutQ(quiet bool,items ...Weighed[T]) (ticket uint64) {
 	q := l.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -62,7 +63,7 @@ func (l *Lane[T]) Put(items ...Weighed[T]) (ticket uint64) {
 		return l.given
 	}
 	if l.head == len(l.items) && !l.paused {
-		l.awaitTurn()
+		if quiet {q.turns = append(q.turns, l)} else {l.awaitTurn()}
 	}
 	bytes := 0
 	for i := range items {

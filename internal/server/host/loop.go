@@ -81,6 +81,7 @@ func newLoop(core *replica.Replica, machine *machine) (*loop, error) {
 	l.turns.turn = l.turn
 	l.turns.bell = l.inbox.bell
 	l.workers.run, l.workers.jobs = l.runJob, make(chan *store.Job)
+	if xp("B",0)>0 {session.Attend=l.turns.attend}
 	var err error
 	l.alarm, err = poll.NewAlarm(l.turns.attend)
 	return l, err
@@ -121,6 +122,7 @@ func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
 		return nil, false
 	}
 	defer turnStage.Since(stage.Now())
+	count("#turn")
 	l.clients = l.inbox.clients.Take(l.clients)
 	l.load.observe(stage.Now(), l.clients)
 	l.turns.paced.Store(l.load.isHeavy)
@@ -210,7 +212,7 @@ func (l *loop) runJob(job *store.Job) {
 	job.Run(l.devices.forJob(job.Kind))
 	stage.Named(job.Kind.String()).Since(began)
 	if job.Kind == store.JobFlush {
-		l.monitor.TimeLogWrite(stage.Now() - began)
+		count("#flush");l.monitor.TimeLogWrite(stage.Now() - began)
 	}
 	l.inbox.urgent.PutAndCall(l.turns.attend, 0, replica.JobDone{Job: job})
 }

@@ -26,9 +26,8 @@ type turns struct {
 
 // attend sees to it that a turn begins after this call does.
 func (t *turns) attend() {
-	if t.paced.Load() || t.try() {
-		t.bell.Ring()
-	}
+for i:=0;i<xpA&&!t.paced.Load();i++ {if !t.try(){return}}
+t.bell.Ring()
 }
 
 // try runs a turn, and reports whether the caller must see to another. If a turn is running already, that duty falls to the

@@ -33,7 +33,9 @@ type bundle struct {
 var spareBundles = sync.Pool{New: func() any { return new(bundle) }}
 
 // gatherer has the open bundles of one poller, or of one session. A poller's needs no lock, since only its thread uses it.
+var Attend func()
 type gatherer struct {
+quiet bool
 	round *poll.Round
 	open  []*bundle // At most one for each account.
 }
@@ -76,6 +78,7 @@ func (g *gatherer) handOverFor(s *Session) {
 
 // HandOver gives every open bundle to the replica.
 func (g *gatherer) HandOver() {
+if Attend!=nil&&g.round!=nil&&len(g.open)>0 {g.quiet=true;defer func(){g.quiet=false;Attend()}()}
 	for len(g.open) > 0 {
 		g.handOver(len(g.open) - 1)
 	}
@@ -89,7 +92,7 @@ func (g *gatherer) handOver(at int) {
 	// Plain appends cost next to nothing to queue. So a backlog of them waits in the replica's queue, where connections take turns.
 	const plainAppendsPerWork = 16
 	work := 1 + b.work + b.Len()/plainAppendsPerWork
-	b.account.lane.Put(queue.Weighed[replica.Event]{Item: replica.FromDoor{Bundle: &b.UserBundle}, Work: work})
+	b.account.lane.PutQ(g.quiet,queue.Weighed[replica.Event]{Item: replica.FromDoor{Bundle: &b.UserBundle}, Work: work})
 }
 
 // Gather is Submit on a poller's thread. The appends join those of its other connections, and go at the end of the round. Before

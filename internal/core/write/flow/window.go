@@ -104,7 +104,7 @@ func (w *Window) SendAt(batchIsFull bool) time.Duration {
 	if w.all.inFlight == 0 || batchIsFull {
 		return 0
 	}
-	return w.lastSentAt + min(w.latency/gatheringShare, longestGathering)
+	return w.lastSentAt + min(w.latency/Share, longestGathering)
 }
 
 // Begin starts a flight with no writes.
@@ -135,3 +135,4 @@ func (w *Window) Release(flight Flight) {
 	w.large.inFlight -= flight.largeBytes
 	w.hugeInFlight -= flight.hugeBytes
 }
+var Share time.Duration=8
