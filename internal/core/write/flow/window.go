@@ -20,7 +20,7 @@ import "time"
 
 const (
 	// generousDelay is still far less than it takes for a leader to be distrusted, or for a client to look elsewhere.
-	generousDelay = 75 * time.Millisecond
+	generousDelay = 300 * time.Millisecond
 	// largeWriteDelay is what large writes may add to the latency of small ones, on a short path.
 	largeWriteDelay = 5 * time.Millisecond
 	// smallWriteMemory is how long large writes are held back after the last small one.
