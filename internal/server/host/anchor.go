@@ -29,6 +29,9 @@ func (m *machine) openReplica(settings config.Config, config replica.Config, log
 	if m.mark != nil {
 		config.MemoryMark = &m.mark.Found
 	}
+	if xp("FRAME") {
+		config.Limits.FrameBytes *= 3
+	}
 	core, err := replica.Open(config, m.devices.prompt.Disk, freshSeed())
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", settings.DataDir, err)

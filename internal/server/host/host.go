@@ -131,7 +131,9 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 	owner.publishIdentity()
 	owner.courier = startCourier(ctx, hub)
 	owner.fanout = startFanout(ctx, replica.NewFanout(settings.Replica()), owner.courier, inbox.urgent)
-	owner.replica.UseHelper(startHelper(ctx).runBoth)
+	if !xp("NOHELP") {
+		owner.replica.UseHelper(startHelper(ctx).runBoth)
+	}
 	owner.notices = startNoticeLog(log, owner.monitor)
 
 	if machine.keyring != nil {

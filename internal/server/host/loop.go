@@ -99,6 +99,7 @@ func (l *loop) run(ctx context.Context) error {
 	defer precedence.Set(false)
 	for {
 		precedence.Set(l.turns.paced.Load())
+		pin(l.turns.paced.Load())
 		began := stage.Now()
 		more := l.turns.try()
 		if l.turns.paced.Load() {
