@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"sync/atomic"
+	switches "tideline/internal/xp"
 	"time"
 
 	"tideline/internal/net/queue"
@@ -51,6 +52,8 @@ func (h *helper) run(ctx context.Context) {
 			(*work)()
 			helperStage.Since(began)
 			h.done <- struct{}{}
+		}
+		for until := stage.Now() + time.Millisecond; switches.Spin && h.offered.Load() == nil && stage.Now() < until; {
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"tideline/internal/xp"
 	"time"
 
 	"tideline/internal/core/replica"
@@ -272,7 +273,10 @@ func (s *Session) addUnsent(bytes int) {
 // chargeReplies brings the user's and the hub's sums up to date. Every poller shares those, so they count only whole steps. What
 // is left out is less than a connection takes in any case.
 func (s *Session) chargeReplies() {
-	const step = 4 << 10
+	step := 4 << 10
+	if xp.NoStep {
+		step = 1
+	}
 	bytes := (s.unsent+s.held)/step*step - s.charged
 	if s.charged += bytes; bytes != 0 {
 		s.account.unsent.Add(int64(bytes))

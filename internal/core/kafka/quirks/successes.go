@@ -3,6 +3,7 @@ package quirks
 import (
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
+	"tideline/internal/xp"
 )
 
 const (
@@ -55,7 +56,7 @@ func (c *Client) remember(b *Batch, code protocol.Code, result *wire.Result) {
 	}
 	c.hasManyStreams = c.hasManyStreams || c.hasFiledMany()
 	isUntroubled := len(c.receipts.troubled) == 0 && !c.sightings.asked
-	if c.hasManyStreams && isUntroubled && code == protocol.None && result.Code == wire.OK && b.RetryHints.Rebatches != c.library.keepsBatches() {
+	if !xp.NoList && c.hasManyStreams && isUntroubled && code == protocol.None && result.Code == wire.OK && b.RetryHints.Rebatches != c.library.keepsBatches() {
 		if len(c.unfiled.list) == maxSuccesses {
 			c.fileSuccesses()
 		}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"tideline/internal/xp"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -236,7 +237,7 @@ func (l *link) watch() {
 // and returns the list for the caller to finish. Otherwise it returns nil.
 func (l *link) footprint() *prefetch.Footprint {
 	const first, every = 3, 64
-	if l.answers++; l.answers%every != first {
+	if l.answers++; l.answers%every != first || xp.NoFoot {
 		return nil
 	}
 	f := poll.FootprintOf(l.socket)
