@@ -184,8 +184,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.expandFrames()
 		r.node.Advance()
 		r.succession.hadLeader = r.succession.hadLeader || r.node.Leader() != 0
-		current := r.applySome()
-		r.router.advanceWrites()
+		current := applyAndDecide(r)
 		r.router.advanceHandovers()
 		r.announceLeader()
 		if r.announceLag(); current {

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"tideline/internal/net/queue"
 	"tideline/internal/net/stage"
@@ -30,9 +31,12 @@ func (h *helper) runBoth(own, other func()) {
 	own()
 	if h.offered.Swap(nil) != nil {
 		other()
-	} else {
-		<-h.done
+		return
 	}
+	const wakingTime = 100 * time.Microsecond
+	for until := stage.Now() + wakingTime; len(h.done) == 0 && stage.Now() < until; {
+	}
+	<-h.done
 }
 
 func (h *helper) run(ctx context.Context) {
