@@ -20,6 +20,8 @@ package index
 
 import (
 	"encoding/binary"
+	"math/bits"
+	"slices"
 
 	"tideline/internal/core/wire"
 )
@@ -96,14 +98,32 @@ func appendPointers(data []byte, pointers []Pointer) []byte {
 	return data
 }
 
+const maxPointerBytes = 7 * binary.MaxVarintLen64
+
 func appendPointer(data []byte, p, last *Pointer) []byte {
-	data = binary.AppendUvarint(data, uint64(p.End.Index-last.End.Index))
-	data = binary.AppendUvarint(data, uint64(p.End.Offset-last.End.Offset))
-	data = binary.AppendVarint(data, p.End.Time-last.End.Time)
-	data = binary.AppendUvarint(data, uint64(p.At-last.At))
-	data = binary.AppendUvarint(data, uint64(p.Length))
-	data = binary.AppendUvarint(data, uint64(p.Digest))
-	return binary.AppendUvarint(data, uint64(p.Count))
+	data = slices.Grow(data, maxPointerBytes)
+	to, later := data[len(data):][:maxPointerBytes], p.End.Time-last.End.Time
+	at := putUvarint(to, uint64(p.End.Index-last.End.Index))
+	at += binary.PutUvarint(to[at:], uint64(p.End.Offset-last.End.Offset))
+	at += binary.PutVarint(to[at:], later)
+	at += putUvarint(to[at:], uint64(p.At-last.At))
+	at += binary.PutUvarint(to[at:], uint64(p.Length))
+	at += putUvarint(to[at:], uint64(p.Digest))
+	at += binary.PutUvarint(to[at:], uint64(p.Count))
+	return data[:len(data)+at]
+}
+
+// putUvarint is binary.PutUvarint for numbers whose lengths the processor cannot predict. It may overwrite eight bytes.
+func putUvarint(to []byte, number uint64) int {
+	if number >= 1<<56 {
+		return binary.PutUvarint(to, number)
+	}
+	further := uint(bits.Len64(number|1)-1) / 7
+	number = number&0x0fffffff | number<<4&0x0fffffff_00000000
+	number = number&0x00003fff_00003fff | number<<2&0x3fff0000_3fff0000
+	number = number&0x007f007f_007f007f | number<<1&0x7f007f00_7f007f00
+	binary.LittleEndian.PutUint64(to, number|0x80808080_80808080&(1<<(8*further%64)-1))
+	return int(further) + 1
 }
 
 // decodePointers leaves room for one more, which is usually about to be added.

@@ -100,7 +100,7 @@ func (t *Tree) adoptedRoots() int { return bits.TrailingZeros64(t.blocks + 1) }
 // Pack encodes the next block from the oldest loose pointers, at most limit of them. It does not change the tree.
 func (t *Tree) Pack(limit int) []byte {
 	pointers := t.loose[:min(limit, len(t.loose))]
-	return appendPointers(appendPointers(make([]byte, 0, 20*len(pointers)), t.children()), pointers)
+	return appendPointers(appendPointers(make([]byte, 0, 18*(len(pointers)+len(t.children()))+maxPointerBytes), t.children()), pointers)
 }
 
 func (t *Tree) children() []Pointer { return t.roots[len(t.roots)-t.adoptedRoots():] }
@@ -147,7 +147,7 @@ func (t *Tree) packedIn(data []byte) int {
 // cutPointers reports whether some bytes begin with what appendPointers would write, and returns the rest.
 func cutPointers(data []byte, pointers []Pointer) (rest []byte, matches bool) {
 	const atOnce = 8
-	var memory [atOnce * 7 * binary.MaxVarintLen64]byte
+	var memory [atOnce*maxPointerBytes + binary.MaxVarintLen64]byte
 	encoded, last := binary.AppendUvarint(memory[:0], uint64(len(pointers))), new(Pointer)
 	for i := range pointers {
 		if encoded, last = appendPointer(encoded, &pointers[i], last), &pointers[i]; i%atOnce == atOnce-1 {
