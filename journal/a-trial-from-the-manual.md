@@ -23,6 +23,7 @@ Growing from one voter to three worked. Replacing a sole voter worked once, and 
 `member replace` said only "catching up: at entry 0 of 1". The new replica's log gave the cause after 4 s, and the runbook did not have it.
 
 `add-host` works offline, and cannot know who was removed. So the stall remains, but the command now says what to correct, and so does the runbook. With that correction the replacement ended in a second.
+`add-host --members ID` now writes the right list to begin with. To delete the old configs would not do, since they keep an ID from being used twice.
 
 ## Reading the code
 
