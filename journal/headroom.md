@@ -21,7 +21,7 @@ pollers 20, Go's idle threads 42, preemptions 19, and the leader's pollers 9.
 
 ## A contest within one run
 
-A throwaway build read its settings from shared memory. Each had four spells of a second, in turn, on the EPYC. These are the medians of the spells.
+A throwaway build (`ebcab9d7`) read its settings from shared memory. Each had four spells of a second, in turn, on the EPYC. These are the medians of the spells.
 
 | alone | append | delivery p99 | cores | |
 | --- | --- | --- | --- | --- |
@@ -45,7 +45,7 @@ So **the order in which threads run matters more than any one cost.**
 
 ## Each change taken out alone
 
-The same method on another EPYC, whose host withheld 0.1 to 1.1 cores. The first row has the naps, the longer rounds and nice 3.
+The same method (`7a604ddb`) on another EPYC, whose host withheld 0.1 to 1.1 cores. The first row has the naps, the longer rounds and nice 3.
 
 | | append | delivery p99 | cores | switches a second |
 | --- | --- | --- | --- | --- |
@@ -63,6 +63,7 @@ The first row leaves out the run's first second, when a backlog of 1.5 s from th
 
 **Yielding cost deliveries too much.** The fan-out stage has one thread, which ran for a third of the time and waited for a core for half of it. It now keeps its weight and all cores, and any loop that falls 25 ms behind stops yielding.
 With that, the confinement and the longer holds together, 18 Xeon cores had a delivery p99 of 29 and 36 against 126, and appends 7 and 11 against 9.
+As landed, runs of 8 s on two EPYCs had 4.7 / 31, 3.9 / 9.6 and 3.7 / 8.1, and a delivery p99 of 50, 25 and 28. **The cores fell only from 27.4 to 25.6.**
 
 ## The generator was the overload's limit
 
@@ -99,8 +100,8 @@ Readers paused for 909, I infer because those who left the new leader went to th
 
 The simulator excused every handover as an operator's, which a test of its own checks noticed. This kind now counts as an election. Two of 200 seeds then failed:
 with tiny limits, one stall of 90 to 150 ms filled the room. So the disk must now stay slow for 200 ms and 50 usual syncs.
-**That gave back much of the gain at the full load,** where producers paused for 325 ms. I infer that syncs on a full machine, which include waits for a core, make the patience too long. At two thirds of the load they paused for 17.
-Readers still paused for 580 to 1,100, so telling them was not shown to help.
+**That gave back much of the gain at the full load,** where producers paused for 325, 223 and 41 ms. I infer that syncs on a full machine, which include waits for a core, make the patience too long. At two thirds of the load they paused for 17.
+Readers still paused for 580 to 1,400, so telling them was not shown to help.
 
 ## A frozen node's Kafka clients
 

@@ -25,12 +25,12 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 
 | target | | what was built | what limits it |
 | --- | --- | --- | --- |
-| a handover: 50 ms | at the edge | [a standby connection to the next leader](next-in-line.md) | Every writer, and a quarter of the readers, moves at once on a machine with four cores to spare. The Xeon had 22. |
-| a kill: 150 ms | at the edge | the same; [a shorter campaign](shorter-failovers.md) | That, and 50 ms in which the kernel closes the dead process's sockets. |
+| a handover: 50 ms | met for writers in three runs, barely | [a standby connection to the next leader](next-in-line.md) | Every writer, and a quarter of the readers, moves at once on a machine with four cores to spare. With 1.4 cores stolen it took 95, and a kill 168. |
+| a kill: 150 ms | met for writers in three runs, barely | the same; [a shorter campaign](shorter-failovers.md) | That, and 50 ms in which the kernel closes the dead process's sockets. |
 | frozen or cut off: 700 ms | met for writers | [silence is judged sooner](shorter-failovers.md) | 530 ms must pass, or a hypervisor's stall would cost an election. Readers then wait for the backlog. |
 | the same with `--kafka` | a freeze is met | [the watchdog](headroom.md#a-frozen-nodes-kafka-clients) | A node that is cut off cannot reset its clients. Producers also stay with a former leader, whose extra hop doubles their p99. |
 | a slow disk: replaced in 1.5 s | met | [its own handover](headroom.md#a-leaders-slow-disk) | |
-| the usual p99 within 2 s | missed at the full load | [windows that follow the queue](queueing-delay.md); [bundles stay whole](heaviest-first.md) | A backlog drains at about twice the rate, and a replica that returns takes cores to catch up. |
+| the usual p99 within 2 s | met in one run of three | [windows that follow the queue](queueing-delay.md); [bundles stay whole](heaviest-first.md) | A backlog drains at about twice the rate, and a replica that returns takes cores to catch up. |
 | a slow follower: 1.5 times the usual | missed on the EPYC | [readers choose by lag](readers-choose-by-lag.md); [writers by latency](writers-choose-by-latency.md) | Three followers then serve all readers and make the majority, and this workload runs without pollers. A read of the whole log is striped over every follower, and tries the slow one again. |
 | bursts: three times the steady p99 | missed | clients gather; eight pollers; readers yield | The burst is 385,000 a second from 2,000 connections. They batch only once they have queued for 10 ms, and [sooner gained nothing](headroom.md#wrong-guesses) at a steady load. |
 | neighbours: twice their own p99 | missed | [five windows for large writes](windows.md#importers-on-one-real-machine) | One log. A small write waits behind the megabytes that keep the disk busy. |
