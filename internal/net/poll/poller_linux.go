@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"tideline/internal/net/knob"
 	"time"
 	"unsafe"
 
@@ -134,10 +135,19 @@ func (p *poller) run() {
 		if p.round.doPosted() {
 			served += p.serveDue()
 		}
+		k := knob.Lper
+		if patience.IsPatient() {
+			k = knob.Rper
+		}
+		pacer.Period = roundPeriod
 		if chore := p.chore.Load(); chore != nil {
+			k = knob.Gper
 			p.round.Hurry()
 			choreAt, pacer.Period = chore.serve(), chore.period
 			served += p.serveDue()
+		}
+		if v := knob.V[k]; v > 0 {
+			pacer.Period = time.Duration(v) * 1000
 		}
 		p.busy.Add(int64(pollers.Since(began)))
 		if count < roundEvents && !p.behind {
@@ -218,6 +228,9 @@ func (c *Conn) notice(events uint32) {
 }
 
 func receive(descriptor int, buffer []byte) (int, error) {
+	if knob.V[knob.Ack] > 0 && isBench {
+		unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&zero)), 4, 0)
+	}
 	return transfer("read", unix.SYS_RECVFROM, descriptor, buffer, 0)
 }
 
@@ -252,6 +265,13 @@ func endTransmission(descriptor int, _ []byte) (int, error) {
 func Nap(length time.Duration) {
 	if length > 0 {
 		span := unix.NsecToTimespec(int64(length))
+		if knob.V[knob.Raw] > 0 {
+			unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0)
+			return
+		}
 		_ = unix.Nanosleep(&span, nil)
 	}
 }
+
+var zero int32
+var isBench = len(os.Args) > 1 && os.Args[1] == "bench"

@@ -30,6 +30,7 @@ func setPatient(patient bool) {
 		defer runtime.UnlockOSThread()
 	}
 	setThread(0, patient)
+	applyKnobs(patient, false)
 }
 
 // Patiently does some work that no append is waiting for.
@@ -65,9 +66,9 @@ func (p *Precedence) Set(wanted bool) {
 // Loop makes one goroutine patient while it is busy and nothing hurries it. A quiet one delays nobody, and would be slower to
 // wake on a thread of its own.
 type Loop struct {
-	patient, hurried bool
-	handled          int
-	reviewAt         time.Duration
+	patient, hurried, pinned bool
+	handled                  int
+	reviewAt                 time.Duration
 
 	total, lately usage // Its thread's, while it is patient.
 }
@@ -94,6 +95,7 @@ func (l *Loop) EndRound(now time.Duration, handled int, hurried bool) {
 			l.measure()
 		}
 		patient = l.handled >= busyCount && !l.hurried && isPrompt.Load()
+		defer l.knobs(l.handled >= busyCount)
 		l.handled, l.hurried, l.reviewAt = 0, false, now+reviewEvery
 	}
 	if patient != l.patient {

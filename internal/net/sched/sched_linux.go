@@ -3,7 +3,9 @@ package sched
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strconv"
+	"tideline/internal/net/knob"
 
 	"golang.org/x/sys/unix"
 )
@@ -51,4 +53,56 @@ func threadUsage() (total usage) {
 	text, _ := os.ReadFile("/proc/thread-self/schedstat")
 	_, _ = fmt.Sscan(string(text), &total.ran, &total.waited)
 	return total
+}
+
+func (l *Loop) IsPatient() bool { return l.patient }
+
+var all unix.CPUSet
+var baseNice int32
+
+func init() { unix.SchedGetaffinity(0, &all); a, _ := unix.SchedGetAttr(0, 0); baseNice = a.Nice }
+func (l *Loop) knobs(busy bool) {
+	pin := busy && !l.patient && knob.V[knob.Pin] > 0
+	if pin && !l.pinned {
+		runtime.LockOSThread()
+	}
+	if l.patient || pin || l.pinned {
+		applyKnobs(l.patient, pin)
+	}
+	if !pin && l.pinned {
+		runtime.UnlockOSThread()
+	}
+	l.pinned = pin
+}
+func applyKnobs(patient, pinned bool) {
+	a := &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Runtime: uint64(promptSlice), Nice: baseNice}
+	set := all
+	if patient {
+		a.Policy, a.Runtime = unix.SCHED_BATCH, uint64(patientSlice)
+		switch knob.V[knob.Pat] {
+		case 1:
+			a.Nice += 10
+		case 2:
+			a.Policy = unix.SCHED_IDLE
+		}
+	}
+	if pinned {
+		switch knob.V[knob.Pin] {
+		case 2:
+			a.Nice -= 8
+		case 3:
+			a = &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: 1}
+		}
+	}
+	if n := knob.V[knob.Cpus]; n > 0 && (patient || pinned && knob.V[knob.Apart] > 0) {
+		for c := 63; c >= 0; c-- {
+			if all.IsSet(c) {
+				if n--; (n < 0) == patient {
+					set.Clear(c)
+				}
+			}
+		}
+	}
+	unix.SchedSetAttr(0, a, 0)
+	unix.SchedSetaffinity(0, &set)
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"tideline/internal/net/knob"
 	"time"
 
 	"tideline/internal/core/feed/fanout"
@@ -78,6 +79,13 @@ func (f *fanoutLoop) run(ctx context.Context) {
 		fanoutStage.Since(roundAt)
 		patience.EndRound(roundAt, len(replies), false)
 		f.stage.Stretch(patience.WaitedPercent())
+		if v := knob.V[knob.Pause]; v > 0 {
+			f.stage.SetPause(time.Duration(v) * time.Millisecond)
+		}
+		pacer.Period = fanoutPeriod
+		if v := knob.V[knob.Fper]; v > 0 {
+			pacer.Period = time.Duration(v) * 1000
+		}
 		if served += len(replies); effects.WakeAt > time.Since(began) {
 			pacer.Rest(served)
 			served = 0

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"tideline/internal/net/knob"
 	"time"
 
 	"tideline/internal/core/replica"
@@ -100,7 +101,7 @@ func (l *loop) run(ctx context.Context) error {
 		began := stage.Now()
 		more := l.turns.try()
 		if l.turns.paced.Load() {
-			poll.Nap(turnPeriod - (stage.Now() - began))
+			poll.Nap(turnPeriod + time.Duration(knob.V[knob.Tper])*1000 - (stage.Now() - began))
 		}
 		if more && ctx.Err() == nil {
 			continue
