@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"tideline/internal/net/knob"
 	"runtime"
 	"sync"
 	"time"
@@ -22,7 +23,8 @@ func Nap(length time.Duration) {
 const longestDoze = 10 * time.Millisecond
 
 // hasSpareProcessors reports whether enough are left when every loop of a replica keeps one.
-var hasSpareProcessors = sync.OnceValue(func() bool { return runtime.GOMAXPROCS(0) >= 2*otherThreads })
+func hasSpareProcessors() bool { return knob.V[knob.Raw] == 0 }
+var _ = sync.OnceValue(func() bool { return runtime.GOMAXPROCS(0) >= 2*otherThreads })
 
 // Doze is Nap for one of the few loops that are always busy. It keeps Go's processor, if there are some to spare. Otherwise the
 // runtime's monitor takes that away every 10 ms, and each time then wakes fifty times more to look for others.

@@ -1,6 +1,7 @@
 package poll
 
 import "time"
+import "tideline/internal/net/knob"
 
 const (
 	// roundPeriod is how long a busy poller lets work gather.
@@ -32,7 +33,7 @@ func (p *Pacer) Rest(handled int) {
 		p.busy = p.count >= busyCount*int(now.Sub(p.windowAt)/busyWindow)
 		p.windowAt, p.count = now, 0
 	}
-	period := max(p.Period, min(2*p.overslept, crowdedPeriod))
+	period := max(p.Period, min(time.Duration(2+knob.V[knob.B])*p.overslept, crowdedPeriod))
 	if left := period - now.Sub(p.roundAt); p.busy && left > shortestNap {
 		Doze(left)
 		now = time.Now()

@@ -80,6 +80,7 @@ func (l *Loop) EndRound(now time.Duration, handled int, hurried bool) {
 	}
 	if l.patient {
 		l.measure()
+		applyKnobs()
 	} else {
 		l.lately.waited -= l.lately.waited / 4
 	}

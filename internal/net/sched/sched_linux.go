@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"tideline/internal/net/knob"
 	"fmt"
 	"os"
 	"strconv"
@@ -51,4 +52,13 @@ func threadUsage() (total usage) {
 	text, _ := os.ReadFile("/proc/thread-self/schedstat")
 	_, _ = fmt.Sscan(string(text), &total.ran, &total.waited)
 	return total
+}
+
+func applyKnobs() {
+ a := &unix.SchedAttr{Policy: unix.SCHED_BATCH, Runtime: uint64(patientSlice), Nice: int32(3+knob.V[knob.Pat])}
+ if v := knob.V[knob.C]; v > 0 { a.Runtime = uint64(v)*1000 }
+ var set unix.CPUSet
+ for c := range 32 { if n := knob.V[knob.Cpus]; n == 0 || c >= 32-n { set.Set(c) } }
+ unix.SchedSetAttr(0, a, 0)
+ unix.SchedSetaffinity(0, &set)
 }

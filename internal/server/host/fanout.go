@@ -1,6 +1,7 @@
 package host
 
 import (
+	"tideline/internal/net/knob"
 	"context"
 	"time"
 
@@ -55,6 +56,7 @@ func (f *fanoutLoop) run(ctx context.Context) {
 	defer alarm.Stop()
 	pacer := poll.Pacer{Period: fanoutPeriod}
 	var patience sched.Loop
+lastW := 0
 	var given []fencedOrders
 	var replies []replica.ToClient
 	served := 0
@@ -79,6 +81,10 @@ func (f *fanoutLoop) run(ctx context.Context) {
 		fanoutStage.Since(roundAt)
 		patience.EndRound(roundAt, len(replies), stage.Now()-roundAt > sched.LongestYield)
 		f.stage.Stretch(patience.WaitedPercent())
+if v := knob.V[knob.Pause]; v > 0 { f.stage.SetPause(time.Duration(v)*time.Millisecond) }
+if w := patience.WaitedPercent(); w != lastW { lastW = w; knob.V[60] += w; knob.V[61]++ }
+pacer.Period = fanoutPeriod
+if v := knob.V[knob.Fper]; v > 0 { pacer.Period = time.Duration(v)*1000 }
 		if served += len(replies); effects.WakeAt > time.Since(began) {
 			pacer.Rest(served)
 			served = 0

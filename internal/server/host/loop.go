@@ -1,6 +1,7 @@
 package host
 
 import (
+	"tideline/internal/net/knob"
 	"context"
 	"time"
 
@@ -102,7 +103,7 @@ func (l *loop) run(ctx context.Context) error {
 		began := stage.Now()
 		more := l.turns.try()
 		if l.turns.paced.Load() {
-			poll.Doze(turnPeriod - (stage.Now() - began))
+			poll.Doze(turnPeriod + time.Duration(knob.V[knob.Tper])*1000 - (stage.Now() - began))
 		}
 		if more && ctx.Err() == nil {
 			continue

@@ -140,3 +140,5 @@ func (w *waitingReads) end(now time.Duration, next func(*read)) {
 		w.groups, w.spare = slices.Delete(w.groups, 0, 1), append(w.spare, reads[:0])
 	}
 }
+
+func (s *Stage) SetPause(d time.Duration) { s.pace.pause = d }
