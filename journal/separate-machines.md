@@ -14,6 +14,9 @@ The smallest set that answers them: five 8-core replicas, up to eight relays or 
 
 A first set showed full links at the followers. A second is to say whether more relays, or edges, carry the whole load.
 
+A third is to say whether the readers keep up for the whole 60 s now that edges keep five seconds, and what holds back the readers of everything: their own machines' links or cores, or their sources'.
+It repeats the second, the smallest that carried the appends: 21 machines of 8 cores and 14 of 4, of which 16 make the load.
+
 ## The machines
 
 Their traffic goes through tunnels in software. One machine moves about 400 MB/s in and out together, and hosts withheld up to 3 cores of 8, once 5. So the links are the limit: the leader's turn was never over half busy.
