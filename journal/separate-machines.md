@@ -49,9 +49,33 @@ So appends have 1.45 and 1.53 times the floor's median, and 0.64 of its p99. **N
 - **Relays alone do not do it.** Each costs every gateway another copy. Once they lagged, readers left them for the followers, whose links every append needs.
 - **Stripes use the followers again** when only edges had made readers spare them, since an edge takes no stripe. Before that, one relay sent 382 MB/s at 90,000 a second. No run has that change alone.
 - **The shelf was too short.** It held one window. A reader that fell off it was served by the relay for itself alone, so six readers of a stream cost six copies, and the link never had room to catch up.
-  I first blamed edges that changed relay in herds. Mending that gained nothing. The shelf now holds 5 s, within three caches' worth, and an edge takes 340 to 590 MiB where it took 180. That has had one run.
-- The readers of everything probably lack room on their own machines, which took in 240 MB/s. That was not traced.
+  I first blamed edges that changed relay in herds. Mending that gained nothing. The shelf now holds 5 s, within three caches' worth, and an edge takes 340 to 590 MiB where it took 180. The third set tests it.
+- The readers of everything probably lack room on their own machines, which took in 240 MB/s. The third set traces it.
 - CUBIC in place of BBR was no better: 42 / 99 against 29 / 74 for producers alone, with more cores stolen. The floor had 22 / 95.
+
+## The whole minute, with the longer shelf
+
+**It does not hold: in each of three runs some readers were seconds late.** The third set ran ad70a6eb for 60 s, with 2 relays, 5 gateways and 7 edges. Every machine's traffic, cores and busiest sockets were sampled each 5 s.
+The floor ran for 20 s after each run, on the same machines. Waits are in ms.
+
+| run | audit | append p50 / p99 | delivery p99: of one stream; of everything | the floor after it |
+| --- | --- | --- | --- | --- |
+| 1 | **cut short** | kept up | under a second for 34 s, then up to **22,500** in the last second | 20.7 / 1,280, with 5 of its 14 taking appends |
+| 2 | passed | 24.9 / 126 | 510; **4,920** | 19.0 / 144 |
+| 3 | **cut short** | **3,600** in the tenth second, and caught up by the 18th | 6,600 in the second second, and **50,300** in the 58th | 15.5 / 757 |
+
+The audit of 9.7 million entries takes 100 s or more here, and my time limits of 200 and 250 s ended two of them at about nine tenths. So runs 1 and 3 prove nothing about safety, and their figures are single seconds' p99s from the progress lines, for both kinds of reader together.
+In both, some readers had still not caught up when the bench stopped waiting for them.
+
+- **Run 2: the reader's own machine.** Only one of the two readers of everything lagged. Its host withheld 2.7 to 3.8 cores, and it took in 198 to 209 MB/s where it needed 242. Once that eased it took 319, and had caught up by the 25th second.
+  It was 2.1 to 2.3 cores busy, and its receive window held senders back at most 4% of the time. The same sources had round trips of 14 to 66 ms to it and 2 to 11 to the other reader. So the queue was in its link, a tunnel that runs on those cores.
+  The floor's two such machines took in only 109 to 193 MB/s of about 200.
+- **Run 1: a source.** One relay's host withheld 3 cores, and what it sent fell from 294 to 89 MB/s. Two edges then went from 42 and 49 MB/s in to 107 and 145, more than they sent.
+  I infer that their readers fell off the shelf and again cost a copy each. **Five seconds put that collapse off, and do not remove it.**
+- **Run 3: the sources, from the start.** Both relays and two followers had 2 to 3.4 cores withheld. The four followers installed 28 snapshots and the relays 26, and filling in raised their intake from 190 to between 250 and 310 MB/s.
+  That probably fed itself. Later the relays sent 410 MB/s each, but the edges took in about as much as they sent or more, and readers did not catch up.
+
+What is left to build is for an edge's late readers of a stream to share one read from the relay.
 
 ## The highest rate
 
