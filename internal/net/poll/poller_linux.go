@@ -121,7 +121,7 @@ func (p *poller) run() {
 		choreAt  time.Time
 		levelAt  time.Duration // When it last began a round with nothing left from the one before.
 		pacer    = Pacer{Period: roundPeriod}
-		patience = sched.Loop{Yields: true}
+		patience = sched.Loop{Yields: os.Getenv("X_NOYIELD") == ""}
 	)
 	patience.Run(func() (more bool) {
 		count := p.await(events[:], conns[:], choreAt, pacer.busy || patience.IsPatient())

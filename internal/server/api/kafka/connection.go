@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,8 @@ const (
 	// greetingTimeout bounds the wait for a replica that takes in nothing. The connection is not read meanwhile.
 	greetingTimeout = 30 * time.Second
 )
+
+var xPool = os.Getenv("X_POOL") != ""
 
 // Buffers are borrowed for the length of one write, so an idle connection has none.
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -413,7 +416,7 @@ func (c *connection) callCoordinator(request protocol.Request) {
 // write sends a buffer and gives it back. On a poller's thread it cannot block, and what is left over is kept for it.
 func (c *connection) write(buffer *[]byte, onPoller bool) error {
 	defer func() {
-		if cap(*buffer) <= 2*bulkyBytes { // Or every connection that stalls could be holding one of the largest.
+		if cap(*buffer) <= 2*bulkyBytes || xPool { // Or every connection that stalls could be holding one of the largest.
 			writeBuffers.Put(buffer)
 		}
 	}()

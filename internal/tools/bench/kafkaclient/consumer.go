@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -34,6 +35,7 @@ type Consumer struct {
 	// streams, unless it is nil, has the next offset of each stream that is wanted from the topic of the whole log.
 	streams map[string]*place
 
+	probe     probe
 	session   *session
 	readFrom  []int32 // For each topic: its leader, or where that has sent the consumer.
 	sources   int
@@ -208,6 +210,8 @@ func (r *Consumer) arrive(responses chan<- fetched, response fetched) {
 	if r.visitor == nil || responses != r.responses {
 		response.source.kept = append(response.source.kept[:0], response.body...)
 		responses <- fetched{response.source, response.source.kept}
+	} else if r.streams != nil {
+		r.arriveTimed(responses, response)
 	} else if r.receive(response); r.show(r.visitor) && r.err == nil && !r.moved && r.session.live() {
 		r.fetch(response.source)
 		r.drained = nil
@@ -264,6 +268,7 @@ func (r *Consumer) fetch(from *source) {
 			CurrentLeaderEpoch: -1, FetchOffset: int64(r.next[topic]), LogStartOffset: -1, PartitionMaxBytes: r.maxBytes,
 		})
 	}
+	r.probe.sentAt = time.Now()
 	from.request.MaxWaitMillis = r.waitMillis
 	from.send(&from.request, partBytes*(1+len(from.topics)), from.answer)
 	from.duty.Attempt()

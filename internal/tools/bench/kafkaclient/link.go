@@ -50,6 +50,7 @@ type link struct {
 	socket   net.Conn
 	duty     *poll.Duty
 	patience time.Duration
+	firstAt  time.Time
 	arrived  *socket.Buffer // The start of a response, or nil. Only the reading side touches it.
 
 	mutex    sync.Mutex
@@ -178,6 +179,9 @@ func (l *link) readSome() error {
 	l.arrived = l.arrived.Grow(leastRead)
 	held := l.arrived.Bytes
 	count, err := l.socket.Read(held[len(held):cap(held)])
+	if len(held) == 0 {
+		l.firstAt = time.Now()
+	}
 	rest, lacking := held[:len(held)+count], 0
 	for count > 0 && lacking == 0 && len(rest) >= headerBytes {
 		length := lengthBytes + int(binary.BigEndian.Uint32(rest))
