@@ -1372,9 +1372,12 @@ Four of 1,573 `--kafka` seeds failed so, each with a read whose job the simulato
 
 An independent review read that change, without running the seeds, and found it fair. The excuse is for one process, and ends at a time that the simulator drew, so the replica cannot prolong it beyond the fault's last delay.
 It found no other test eased up to 3e2f2702.
+
 ## Two rounds of the black-box check
 
 | round | before | now |
 | --- | --- | --- |
 | `producers` | Idle producers were forgotten. They are now shelved, and it still called itself staged, presumably since a repeat of a first batch is unknown either way. | It first fills the shelf, with `total_stream_mb = 1`. All five idle producers are forgotten again. No check changed. |
 | `authority` | Three of five return after a power cut, and promise 5 was required. The default waits for the other two, as documented, so it failed. | Like `power`, it runs unchanged with `strict_recovery = false`, and as `authority-default` with an operator who resumes. |
+
+A second reader found both fair. `producers` reaches again what it was written for, and `authority` keeps its old demands under the setting that promises them.
