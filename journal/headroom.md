@@ -21,7 +21,7 @@ pollers 20, Go's idle threads 42, preemptions 19, and the leader's pollers 9.
 
 ## A contest within one run
 
-A throwaway build (`ebcab9d7`) read its settings from shared memory. Each had four spells of a second, in turn, on the EPYC. These are the medians of the spells.
+A throwaway build (`8573b23f`) read its settings from shared memory. Each had four spells of a second, in turn, on the EPYC. These are the medians of the spells.
 
 | alone | append | delivery p99 | cores | |
 | --- | --- | --- | --- | --- |
@@ -45,7 +45,7 @@ So **the order in which threads run matters more than any one cost.**
 
 ## Each change taken out alone
 
-The same method (`7a604ddb`) on another EPYC, whose host withheld 0.1 to 1.1 cores. The first row has the naps, the longer rounds and nice 3.
+The same method (`a3856b34`) on another EPYC, whose host withheld 0.1 to 1.1 cores. The first row has the naps, the longer rounds and nice 3.
 
 | | append | delivery p99 | cores | switches a second |
 | --- | --- | --- | --- | --- |
