@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -28,8 +29,14 @@ type rehearsals struct {
 // sometimes favours the rare operations over the stream of appends.
 func (re *rehearsals) sometimes(n *node, job string, operation disk.Operation) {
 	const rareOneIn, appendOneIn, floorOneIn, recoveryOneIn = 48, 600, 300, 8
+	const checkpointsPerDamage = 32
 	if job == "found" || operation.Verb != disk.Write && operation.Verb != disk.Sync && operation.Verb != disk.Remove {
 		return
+	}
+	if job == store.JobCheckpoint.String() && operation.Verb == disk.Sync {
+		if n.checkpointSyncs++; n.checkpointSyncs%checkpointsPerDamage == 3 {
+			re.damageCheckpoint(n)
+		}
 	}
 	oneIn := rareOneIn
 	if _, isSegment := ledger.SegmentOf(operation.Name); isSegment && job == store.JobFlush.String() {
@@ -94,6 +101,33 @@ func (re *rehearsals) damage(n *node, manifestJustSynced bool) {
 	}
 	if err != nil {
 		failure.Raise(failure.LossNoticed, "replica %v, after a power loss and damage at %v: %v", n.Place, victim, err)
+	}
+}
+
+// damageCheckpoint is damage for the file that holds the state.
+func (re *rehearsals) damageCheckpoint(n *node) {
+	if !re.mayRehearse(n) {
+		return
+	}
+	random := chance.New(re.plan.Seed, "damaged checkpoints", n.checkpointSyncs)
+	powerLoss := random.Uint64()
+	sound, err := re.recoverFrom(n.Disk.AfterPowerLoss(powerLoss), n)
+	if err != nil || sound.State == nil {
+		return
+	}
+	saved, copied := sound.Manifest.Checkpoint, n.Disk.AfterPowerLoss(powerLoss)
+	name := fmt.Sprintf("checkpoint-%d", saved.File)
+	copied.FlipBit(name, int64(random.Below(int(min(int64(saved.Length), copied.Size(name))))), random.Below(8))
+	found, err := re.recoverFrom(copied, n)
+	switch {
+	case err != nil:
+	case found.State != nil && wire.Checksum(found.State) != saved.Digest:
+		err = errors.New("it recovers another state than it saved")
+	case found.State == nil && found.Manifest.Hard.Standing != wire.Lost:
+		err = n.keptBy(&found.Manifest, n.sealed)
+	}
+	if err != nil {
+		failure.Raise(failure.LossNoticed, "replica %v, after a power loss and damage to its checkpoint: %v", n.Place, err)
 	}
 }
 

@@ -85,6 +85,8 @@ type node struct {
 	hearing hearing
 	past    past
 
+	checkpointSyncs int // See rehearsals.sometimes.
+
 	hasWarnedOfStranger bool
 }
 
