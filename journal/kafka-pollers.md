@@ -14,8 +14,29 @@ The whole minute, once, at `632bea5e` and with 1.1 cores stolen: all 150,000 at 
 Apache Kafka 4.4 without fsync, on the same VM's tmpfs and for only 10 s from a cold start, saved 105,000 at 6,365 / 8,204.
 
 A second minute, at `d51bf971`, was meant to show which consumers lag. The host withheld about three cores, appends fell 5 s behind and deliveries 20, and the run was ended before its report.
-With the load over, the slowest readers gained only half a second each second. **The cause is not known.** One suspect is the two readers of `_all`: each fetch is encoded anew, sent and audited before the next begins.
-Another is that readers' pollers now [yield to the rest](headroom.md).
+With the load over, the slowest readers gained only half a second each second.
+
+## The readers of the whole log
+
+**The two readers of `_all` set the delivery p99.** These are single runs on tmpfs, with the p50 / p99 by group. All but the first are of `d82757a5`, which times each fetch and has the switches.
+
+| | cores stolen | appends | readers of one stream | of `_all` |
+| --- | --- | --- | --- | --- |
+| a whole minute | 1.4 | 24 / 233 | 60 / 287 | 2,748 / 4,878 |
+| another, in which appends fell behind twice | 1.7 | 32 / 2,996 | 74 / 3,019 | 1,887 / 6,566 |
+| 16 s, with those two readers stopped for 2 s | 1.7 | 11 / 45 | 32 / 104 | 778 / 1,993 |
+| the same, but they fetch before they audit, and the door reuses large buffers | 2.2 | 11 / 49 | 37 / 106 | 88 / 1,974 |
+
+A partition has one fetch at a time, and no step of it overlaps another. A full one, of about 7.5 MB, takes 40 ms: 17 until its first byte, 9 to arrive, and in the generator 8 to unpack and 6 to audit.
+I infer that the 17 are mostly the door's, which builds each record anew with its stream's name and then copies the response. That was not profiled.
+
+So such a reader gets **170 to 200 MB/s at best, of a log that grows by 158,** and got 100 while the machine was at its slowest. A second's stall takes five or more to work off, and the next often comes first.
+The last row's two changes, which were not timed apart, gave 210 to 220. Neither was kept: the first changes only the measuring client, and the second lets a stalled connection hold a buffer of the largest size.
+
+**Wrong guesses:** that [yielding pollers](headroom.md) or the longer holds of polled reads cost the seconds. Readers of one stream have both, and trail the appends' p99 by 60 ms at most.
+Whether yielding lengthens the 40 ms was not measured, nor why appends fell behind. The turn was 83 to 85% busy in those minutes, against 70% in the short runs.
+
+**Not built:** labelling batches as they arrive (`broker/cursor.go`), while the client works on the last response. Hiding all 17 ms would allow 330 MB/s.
 
 ## Each change
 
