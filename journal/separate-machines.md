@@ -60,7 +60,7 @@ The floor ran for 20 s after each run, on the same machines. Waits are in ms.
 
 | run | audit | append p50 / p99 | delivery p99: of one stream; of everything | the floor after it |
 | --- | --- | --- | --- | --- |
-| 1 | **cut short** | kept up | under a second for 34 s, then up to **22,500** in the last second | 20.7 / 1,280, with 5 of its 14 taking appends |
+| 1 | **cut short** | kept up | under a second for about 35 s, then up to **22,500** in the last second | 20.7 / 1,280, with 5 of its 14 taking appends |
 | 2 | passed | 24.9 / 126 | 510; **4,920** | 19.0 / 144 |
 | 3 | **cut short** | **3,600** in the tenth second, and caught up by the 18th | 6,600 in the second second, and **50,300** in the 58th | 15.5 / 757 |
 
@@ -74,6 +74,18 @@ In both, some readers had still not caught up when the bench stopped waiting for
   I infer that their readers fell off the shelf and again cost a copy each. **Five seconds put that collapse off, and do not remove it.**
 - **Run 3: the sources, from the start.** Both relays and two followers had 2 to 3.4 cores withheld. The four followers installed 28 snapshots and the relays 26, and filling in raised their intake from 190 to between 250 and 310 MB/s.
   That probably fed itself. Later the relays sent 410 MB/s each, but the edges took in about as much as they sent or more, and readers did not catch up.
+
+### Another layout
+
+One run had 4 relays and 7 gateways, on four more machines. Three parts of the bench ran on each small load machine, so that a reader of everything shared its link with 1/44 of the other readers instead of 1/16.
+It passed its audit. No run has either change alone, and the floor ran only before it.
+
+| append p50 / p99 | delivery p99 of everything | of one stream |
+| --- | --- | --- |
+| 28.2 / 98 | 206, and 344 at worst | **3.4 million deliveries, about 7%, had not come when the bench stopped waiting**; others took 57 s |
+
+The readers of everything kept up, with 180 MB/s into each of their machines. Those of one stream were 3 s late from the start, when two edges had about 3 cores withheld, and some edges came to take in as much as they sent.
+No relay sent over 240 MB/s, so more relays do not mend that. The report gave "never" as their median too, which 7% cannot explain: it probably weighs every missing delivery against a sample of the rest.
 
 What is left to build is for an edge's late readers of a stream to share one read from the relay.
 
