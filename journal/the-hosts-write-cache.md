@@ -77,3 +77,18 @@ To repeat the bold row without its reads, and the floor's:
 
     go run ./internal/tools/bench/probe/plainwriter -dir DIR -mb-s 182
     go run ./internal/tools/bench/probe/plainwriter -dir DIR -mb-s 182 -archive=false
+
+## Three runs on a quiet Xeon
+
+`bin/tideline bench workloads/harrowgate.toml`, unchanged, with all on one disk. These are the only three that were made, and each passed its audit.
+
+| appends a second | append p50, p99, worst | delivery p99 | the replicas' cores | the most MiB | stolen cores |
+| --- | --- | --- | --- | --- | --- |
+| 150,090 | 2.95, 11.4, 205 | 16.6 | 12.1 | 938 | 0.02 |
+| 150,025 | 3.45, 17.2, 27 | 24.5 | 12.7 | 934 | 0.39 |
+| 150,069 | 3.01, 6.4, 16 | 13.3 | 11.9 | 933 | 0.01 |
+
+The floor was meant to run between them. It hung in `sync`, behind a dead mount of an earlier test, so they have none beside them.
+
+Earlier peaks of 1,060 MiB were first put down to that day's changes. Then a replica had 1,061 under `smoke.toml`, beside peers with 220 to 380: a GiB and a little.
+To ask for huge pages a replica allocates a GiB at its start, and if any page of that had been used before, Go cleared it all. It now takes memory that is not cleared.
