@@ -69,7 +69,7 @@ func (c *connection) resolve() (socket.Credentials, error) {
 	case !hasAddr:
 		c.config.Addrs = saved.Addrs
 	}
-	return c.or(credentials{saved.Authority, saved.User, saved.PasswordFile, saved.TokenFile}).read("", "")
+	return c.or(saved.login()).read("", "")
 }
 
 // defaultAddrs are those in the environment, or else a majority of the replicas that "tideline dev" starts.

@@ -25,6 +25,27 @@ type savedContext struct {
 	TokenFile    string   `toml:"token_file,omitempty" json:"token_file,omitempty"`
 }
 
+func (c *savedContext) login() credentials {
+	return credentials{c.Authority, c.User, c.PasswordFile, c.TokenFile}
+}
+
+// setLogin checks that the files can be read, and names them so that they are found from any directory.
+func (c *savedContext) setLogin(login credentials) (err error) {
+	if _, err := login.read("", ""); err != nil {
+		return err
+	}
+	c.Authority, c.User, c.PasswordFile, c.TokenFile = login.authority, login.user, login.passwordFile, login.tokenFile
+	for _, path := range []*string{&c.Authority, &c.PasswordFile, &c.TokenFile} {
+		if *path == "" {
+			continue
+		}
+		if *path, err = filepath.Abs(*path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 type contextFile struct {
 	path     string
 	Current  string                  `toml:"current,omitempty"`
@@ -141,27 +162,22 @@ func newContextAddCommand() *cobra.Command {
 	var addrs []string
 	var login credentials
 	command := &cobra.Command{
-		Use: "add NAME --addr A,B", Short: "Save a context, in place of any with that name", Args: cobra.ExactArgs(1),
-		Example: "  tideline context add prod --addr 10.0.0.1:7100 --ca ca.crt --user admin --password-file admin.password",
-		RunE: func(_ *cobra.Command, names []string) (err error) {
-			if names[0] == "" || len(addrs) == 0 {
-				return usageErrorf("a context needs a name and --addr")
-			}
-			if _, err := login.read("", ""); err != nil {
-				return err
-			}
-			saved := savedContext{Addrs: addrs, Authority: login.authority, User: login.user, PasswordFile: login.passwordFile, TokenFile: login.tokenFile}
-			for _, path := range []*string{&saved.Authority, &saved.PasswordFile, &saved.TokenFile} {
-				if *path == "" {
-					continue
-				}
-				if *path, err = filepath.Abs(*path); err != nil {
-					return err
-				}
-			}
+		Use: "add NAME --addr A,B", Short: "Save a context, or change one", Args: cobra.ExactArgs(1),
+		Long: "Save a context. One that exists keeps whatever you do not give: to drop its login, remove it first.",
+		Example: "  tideline context add prod --addr 10.0.0.1:7100 --ca ca.crt --user admin --password-file admin.password\n" +
+			"  tideline context add prod --addr 10.0.0.1:7100,10.0.0.6:7100",
+		RunE: func(_ *cobra.Command, names []string) error {
 			return changeContexts(func(file *contextFile) error {
+				saved := file.Contexts[names[0]]
+				if len(addrs) > 0 {
+					saved.Addrs = addrs
+				}
+				if names[0] == "" || len(saved.Addrs) == 0 {
+					return usageErrorf("a context needs a name and --addr")
+				}
+				err := saved.setLogin(login.or(saved.login()))
 				file.Contexts[names[0]] = saved
-				return nil
+				return err
 			})
 		},
 	}

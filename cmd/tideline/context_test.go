@@ -30,7 +30,9 @@ func TestAContextReachesItsClusterAndNoOther(t *testing.T) {
 	ends("context add prod --addr "+secure.Addrs()[0]+" --ca ca.crt --user admin --password-file admin.password", 0, "")
 	ends("context add trial --addr "+open.Addrs()[0], 0, "")
 	ends("context add typo --addr a:1 --ca none.crt", exitUsage, "--ca")
-	dir = t.TempDir() // The paths must not depend on where it was saved from.
+	dir = t.TempDir()                                         // The paths must not depend on where it was saved from.
+	ends("context add prod --addr "+secure.Addrs()[0], 0, "") // It keeps the login.
+	ends("context add new --user admin", exitUsage, "--addr")
 
 	ends("append --stream s --context prod", 0, "")
 	ends("append --stream s --context trial", 0, "")

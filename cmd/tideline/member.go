@@ -234,6 +234,8 @@ func describeCatchUp(learner, leader *client.Node) string {
 	if learner.Status == nil {
 		return fmt.Sprintf("replica %d does not answer at %s: start it with 'tideline serve'", learner.ID, learner.Addr)
 	}
+	// The two answer at different moments, so the learner can seem to be ahead.
+	end := max(leader.Status.Entries, learner.Status.Entries)
 	return fmt.Sprintf("replica %d is catching up: at entry %d of %d, with %s to fill in",
-		learner.ID, learner.Status.Entries, leader.Status.Entries, megabytes(learner.Status.MissingBytes))
+		learner.ID, learner.Status.Entries, end, megabytes(learner.Status.MissingBytes))
 }
