@@ -10,10 +10,9 @@ contents:
   - {src: deploy/tideline@.service, dst: /lib/systemd/system/tideline@.service}
   - {src: deploy/debian/tideline.sysusers, dst: /usr/lib/sysusers.d/tideline.conf}
   - {src: deploy/debian/tideline.tmpfiles, dst: /usr/lib/tmpfiles.d/tideline.conf}
+  - {src: deploy/restart-one, dst: /usr/share/tideline/restart-one}
   - {src: deploy/alerts.yml, dst: /usr/share/tideline/alerts.yml}
   - {src: deploy/dashboard.json, dst: /usr/share/tideline/dashboard.json}
-  - {src: README.md, dst: /usr/share/doc/tideline/README.md}
-  - {src: CHANGELOG.md, dst: /usr/share/doc/tideline/CHANGELOG.md}
-  - {src: docs, dst: /usr/share/doc/tideline/docs, type: tree}
+  - {src: "${MANUAL}", dst: /usr/share/doc/tideline, type: tree, expand: true}
 scripts:
   postinstall: deploy/debian/postinst
