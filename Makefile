@@ -1,12 +1,11 @@
 # `make test` is the whole check, and its parts can be run alone. It installs the programs that it needs besides Go, or
 # says what to install. `go test ./...` needs only Go.
 #
-# The parts run one after another, even under -j, since a test that has the promised 5 seconds to keep should not have to
-# share the machine with a sweep. Those that have no real time to keep are the exception: see side-by-side.
+# Make runs the parts one after another, even under -j. Only side-by-side knows which may share the machine.
 .NOTPARALLEL:
 
 .PHONY: build test quick tools client-tools browser-tools deploy-tools lint unit race sweep clients ecosystem browser deploy dist installs
-.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs promises side-by-side compile-real
+.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs promises side-by-side compile
 
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
@@ -22,7 +21,7 @@ build:
 
 # The tests of open bugs are expected to fail, and what they saw is printed last. See internal/check/knownbug.
 test: export KNOWN_BUGS_SEEN := $(CURDIR)/bin/known-bugs.txt
-test: forget-known-bugs tools unit-timed race-timed side-by-side unit-real race-real clients installs browser
+test: forget-known-bugs tools side-by-side
 	@sort -u "$$KNOWN_BUGS_SEEN"
 
 # A few minutes, before each push: the rules, the short tests, 200 seeds, and one real cluster that loses its leader.
@@ -60,24 +59,24 @@ lint:
 	go tool staticcheck ./...
 
 # Every package is in exactly one of four groups, by how much of the machine it can share:
-#   virtual  The long tests in virtual time, which a busy machine cannot change. test/cost counts work, and times nothing.
-#   bench    Real replicas, one small cluster at a time, of which no speed is asked.
-#   real     The other packages that start real replicas. Each runs a test on each core, so they run one at a time.
-#   timed    The rest, and so any new package. They are short, and some wait on real sockets, disks and clocks.
+#   virtual  The tests in virtual time, which a busy machine cannot change. test/cost counts work, and times nothing.
+#   small    Real replicas, in few clusters at a time.
+#   real     The other packages that start real replicas. Each runs a test on each core.
+#   timed    The rest. They are short, and some wait on real sockets, disks and clocks.
 PACKAGES = go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./...
 PURE = $(shell $(PACKAGES) | grep -v ' .*/localtest' | cut -d ' ' -f 1)
 REAL = $(shell $(PACKAGES) | grep ' .*/localtest' | cut -d ' ' -f 1)
-IN_VIRTUAL_TIME = $(addprefix tideline/internal/,sim sim/% tools/perf tools/perf/%) tideline/test/cost \
-	$(addprefix tideline/internal/core/,caller feed kafka/broker raft replica storage/rescue storage/store)
+IN_VIRTUAL_TIME = $(addprefix tideline/internal/,core/% sim sim/% tools/perf tools/perf/%) tideline/test/cost
 
 packages-virtual = $(filter $(IN_VIRTUAL_TIME),$(PURE))
 packages-timed = $(filter-out $(IN_VIRTUAL_TIME),$(PURE))
-packages-bench = tideline/internal/tools/bench
-packages-real = $(filter-out $(packages-bench),$(REAL))
+packages-small = $(addprefix tideline/,internal/tools/bench assay test/releases test/streams)
+packages-real = $(filter-out $(packages-small),$(REAL))
+flags-small = -p 1
 flags-real = -p 1
 
-UNIT = unit-timed unit-virtual unit-bench unit-real
-RACE = race-timed race-virtual race-bench race-real
+UNIT = unit-timed unit-virtual unit-small unit-real
+RACE = race-timed race-virtual race-small race-real
 .PHONY: $(UNIT) $(RACE)
 
 # This includes the tests on real processes in test/, and the repository's own rules in internal/check/lint.
@@ -101,26 +100,26 @@ else
 	@echo "NOT RUN: the race detector needs a C compiler"
 endif
 
-# Each of these alone leaves most cores idle for much of its time. The benchmark's replicas get cores of their own.
+# The tests in real time leave most cycles unused, and those in virtual time take them.
 # The seeds are passed on, since a job that sees fewer cores would choose fewer.
-# Two jobs need the program, so it is built before either begins.
-side-by-side: build
-	@test/side-by-side 'unit-bench race-bench' 'lint deploy compile-real' unit-virtual race-virtual \
-		'sweep SEEDS=$(SEEDS)' mutant-replay
+side-by-side: build compile
+	@test/side-by-side 'unit-small race-small' 'unit-timed race-timed unit-real race-real clients installs browser' \
+		'lint deploy' unit-virtual race-virtual 'sweep SEEDS=$(SEEDS)' mutant-replay
 
-# This only fills Go's cache. -p 1 would compile these one package at a time, on an idle machine.
-compile-real:
-	go test -c -o /dev/null $(packages-real)
+# This only fills Go's cache. Otherwise several jobs would compile the same packages, and -p 1 would do so one at a time.
+compile:
+	go test -c -o /dev/null $(REAL)
 ifeq ($(shell go env CGO_ENABLED),1)
-	go test -c -o /dev/null -race $(packages-real)
+	go test -c -o /dev/null -race $(REAL)
 endif
 
+# The longest is last, since the end of each leaves cores idle unless other jobs are still running.
 sweep: build
-	bin/tideline sim --seeds $(SEEDS)
-	bin/tideline sim --seeds $(SEEDS) --kafka
-	bin/tideline sim --seeds 1..200 --mistakes
 	bin/tideline sim --seeds $(NEW_SEEDS)
 	bin/tideline sim --seeds $(NEW_SEEDS) --kafka
+	bin/tideline sim --seeds 1..200 --mistakes
+	bin/tideline sim --seeds $(SEEDS)
+	bin/tideline sim --seeds $(SEEDS) --kafka
 
 # The black-box check of test/promises/promises.md, on real processes. It needs root, and is no part of `make test`.
 ROUNDS ?= doctored all

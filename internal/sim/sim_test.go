@@ -3,14 +3,17 @@ package sim_test
 import (
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"tideline/internal/check/audit"
+	"tideline/internal/server/heap"
 	"tideline/internal/sim"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
@@ -18,6 +21,16 @@ import (
 	"tideline/internal/sim/sweep"
 	"tideline/internal/sim/trace"
 )
+
+// TestMain lets the tests' program be a sweep's worker too, since a process for each run is cheaper than a thread.
+func TestMain(m *testing.M) {
+	heap.PreferHugePages(sweep.WorkerHeapBytes)
+	if !slices.Contains(os.Args, "worker") {
+		m.Run()
+	} else if err := sweep.Serve(os.Stdin, os.Stdout); err != nil {
+		log.Fatal(err)
+	}
+}
 
 func mustPass(t *testing.T, options sweep.Options) *sweep.Report {
 	t.Helper()
@@ -51,6 +64,7 @@ func TestScenarios(t *testing.T) {
 				t.Fatal(err)
 			}
 			options := sweep.Options{Last: lastSeed, Plan: written.WithSeed, Arguments: "--scenario " + name + " ", Workers: 1}
+			options.Command = []string{os.Args[0], "worker"}
 			if seeds, needsMore := moreSeeds[name]; needsMore && !testing.Short() {
 				options.Last = seeds - 1
 			}
@@ -58,7 +72,6 @@ func TestScenarios(t *testing.T) {
 				t.Parallel()
 			} else { // These take turns, since a seed needs up to 3 GB.
 				options.Last, options.Plan = 0, abridge(t, written).WithSeed
-				defer sweep.TuneCollector(written, 1)()
 			}
 			mustPass(t, options)
 			if written.Seed > options.Last { // A shrunken plan names the seed under which it failed.

@@ -17,6 +17,9 @@ import (
 // Runs on the threads of one process share its allocator, and all stop for each collection. A process for each core
 // needs about two thirds of the processor time.
 
+// WorkerHeapBytes is more than the heap of a worker grows to, unless its plan is at full load.
+const WorkerHeapBytes = 256 << 20
+
 // Serve is a worker's process. It answers each plan with its outcome, until there are no more.
 func Serve(plans io.Reader, outcomes io.Writer) error {
 	in, out := gob.NewDecoder(plans), gob.NewEncoder(outcomes)
