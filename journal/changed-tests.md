@@ -1381,3 +1381,8 @@ It found no other test eased up to 3e2f2702.
 | `authority` | Three of five return after a power cut, and promise 5 was required. The default waits for the other two, as documented, so it failed. | Like `power`, it runs unchanged with `strict_recovery = false`, and as `authority-default` with an operator who resumes. |
 
 A second reader found both fair. `producers` reaches again what it was written for, and `authority` keeps its old demands under the setting that promises them.
+
+## The best log that there ever was
+
+The simulator excuses a wait for a lost disk's frames only if no intact replica has the best log. It took that from frames that were sent, or that a leader had reported durable, and so [missed one](three-failing-seeds.md#a-frame-that-no-follower-was-sent-9116825) that reached only the leader's disk.
+It now counts every frame in a leader's log. The alarm is still required, and so is a resumption on the operator's word. No limit changed. The bound on a run's events became far stricter.

@@ -313,3 +313,15 @@ slow the disk of all by 1200ms
 cut leader from others
 expect a new leader within 15s`)
 }
+
+// The read once waited while a look ahead mended every damaged index block from the archive.
+func TestAReadIsNotHeldUpByDamageFarAheadOfIt(t *testing.T) {
+	t.Parallel()
+	passesItsOwnSeed(t, "replay-beside-damaged-index")
+}
+
+func passesItsOwnSeed(t *testing.T, name string) {
+	t.Helper()
+	written := loadPlan(t, name)
+	mustPass(t, sweep.Options{First: written.Seed, Last: written.Seed, Plan: written.WithSeed, Workers: 1})
+}

@@ -27,6 +27,7 @@ func (w *world) noteLogEnds(n *node, effects *replica.Effects) {
 	}
 	if n.Status.Role == wire.Leader {
 		note(wire.LogID{Term: n.Status.Term, End: n.Status.Durable})
+		note(n.Log().Last()) // Its disk may get a frame that no follower's window had room for.
 	}
 	for _, envelope := range effects.ToPeers {
 		switch body := envelope.Body.(type) {

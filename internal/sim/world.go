@@ -30,6 +30,7 @@ type world struct {
 	plan    *plan.Plan
 	timers  timing.Timers // For the plan's configured round trip.
 	outcome Outcome
+	pace    pace
 
 	timeline timeline.Timeline
 	recorder *trace.Recorder
@@ -252,16 +253,13 @@ func (w *world) now() time.Duration { return w.timeline.Now() }
 
 // runUntil lets time pass until the condition holds, which it reports, or until the deadline.
 func (w *world) runUntil(deadline time.Duration, met func() bool) bool {
-	const mostEventsInOneWait = 200_000_000
-	late, limit := false, w.outcome.Events+mostEventsInOneWait
+	late := false
 	w.timeline.At(deadline, func() { late = true })
 	for !met() {
 		if late {
 			return false
 		}
-		if w.outcome.Events++; w.outcome.Events > limit {
-			failure.Raise(failure.Ends, "it is still busy at %v", w.now())
-		}
+		w.countEvent()
 		w.recorder.Acting = 0
 		w.timeline.Step()
 	}

@@ -122,8 +122,12 @@ func (r *readSide) sparedStripes(p *peer) bool {
 }
 
 // heedSource keeps the list of relays up to date. Only the source's list is, since only the source is pinged.
+//
+// It waits until the source has spoken since the last list was taken. Two nodes may disagree, as when only one has heard of an edge,
+// so that each one's list sends readers to the other. A reader would otherwise move back and forth at every Flush.
 func (r *readSide) heedSource() {
-	if s := &r.source; s.peer != nil && s.peer.welcome != nil && s.peer.welcome != s.heeded {
+	if s := &r.source; s.peer != nil && s.peer.welcome != nil && s.peer.welcome != s.heeded && s.peer.viewAt > s.heededAt {
+		s.heededAt = r.now
 		r.learnRelays(s.peer.welcome)
 	}
 }

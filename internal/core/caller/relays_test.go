@@ -74,6 +74,30 @@ func TestAReaderLeavesALaggingRelayAndReturns(t *testing.T) {
 	}
 }
 
+// By the replicas' word the relays and edges are enough for all readers, and by the relays' they are not.
+func TestAReaderDoesNotFlitBetweenNodesThatDisagreeAboutTheRelays(t *testing.T) {
+	for seed := range uint64(20) {
+		w, _ := reading(seed, 2)
+		for node := range wire.NodeID(5) {
+			w.replicas[node+1].edges = 4
+		}
+		w.replicas[wire.FirstRelay].lag, w.replicas[wire.FirstRelay+1].lag = relayAllowance, relayAllowance
+		moves := 0
+		w.sent = func(send Send) {
+			if _, isRead := send.Message.(*wire.ReadRequest); isRead {
+				moves++
+			}
+		}
+		for range 100 {
+			w.wait(time.Millisecond)
+			w.settle()
+		}
+		if moves > 4 {
+			t.Fatalf("seed %d: the read moved %d times in 100 ms", seed, moves)
+		}
+	}
+}
+
 func TestAReaderLeavesACrowdedRelayForGood(t *testing.T) {
 	w, source := reading(1, 16)
 	first := source()

@@ -23,6 +23,7 @@ type source struct {
 	seeking        bool
 	since          time.Duration
 	heeded         *wire.Welcome // Where the list of relays came from.
+	heededAt       time.Duration // When a source's list was last taken.
 	lastLate       *peer         // The node that most recently held up a striped read.
 	sparing        bool          // There are relays enough to take all writes,
 	sparingReads   bool          // and all reads.

@@ -36,6 +36,7 @@ type pretendReplica struct {
 	view    wire.Pong
 	lag     time.Duration // How late its reading of the leader's clock is.
 	omits   []wire.NodeID // From its list of members.
+	edges   uint64        // That it alone has heard of.
 }
 
 // successor is the cluster that carries on from the usual one.
@@ -107,6 +108,7 @@ func (w *world) take(send Send) (reply wire.Message) {
 	switch message := send.Message.(type) {
 	case *wire.Hello:
 		welcome := &wire.Welcome{Cluster: replica.cluster, Node: node, Leader: replica.view.Leader, Layout: w.layout}
+		welcome.Layout.AllEdges += replica.edges
 		if replica.cluster == successor {
 			welcome.Forebears = []wire.ClusterID{7}
 		}

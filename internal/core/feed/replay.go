@@ -267,7 +267,8 @@ func (f *Feed) lookAhead(p *replay) {
 	p.looking = true
 	began := f.now
 	f.startRead(true, func(reader *store.Reader) error {
-		source.Source = reader
+		// A look is long, and each damaged block on its way would take its own round trips to the archive while the reader gets nothing.
+		source.Source, reader.StopsAtDamage = reader, true
 		if covered := search.prefetchIndex(source); covered > wire.Index(search.from) {
 			search.end = min(search.end, covered) // Beyond that, each block would take its own round trips.
 		}

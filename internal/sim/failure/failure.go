@@ -10,6 +10,7 @@ type Check string
 const (
 	NoPanic          Check = "nothing panics"
 	Ends             Check = "a run ends"
+	NoStorm          Check = "no second holds far more events than the load explains"
 	StaysUp          Check = "a replica stops only for a reason"
 	Checksummed      Check = "a message decodes if and only if it is intact"
 	OneLeader        Check = "a term has at most one leader"

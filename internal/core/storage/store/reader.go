@@ -35,6 +35,8 @@ type Reader struct {
 	ArchiveID wire.ArchiveID
 	// Unsynced is the committed frames that the disk may not have yet.
 	Unsynced []wire.Frame
+	// StopsAtDamage makes damage to the disk that is not yet listed as Missing an error, with no try at the archive.
+	StopsAtDamage bool
 
 	Damaged        []wire.Segment // On the disk.
 	ArchiveDamaged []wire.Segment
@@ -212,6 +214,9 @@ func (r *Reader) fetchSpan(s *span, check index.Check) error {
 			return nil
 		}
 		r.Damaged, s.tried = append(r.Damaged, segment), false
+		if r.StopsAtDamage && !r.Missing.Overlaps(WholeSegment(segment)) {
+			return fmt.Errorf("segment %d on this replica: %w", segment, cmp.Or(s.err, ErrDamaged))
+		}
 	}
 	archived := segment < r.Archived
 	// A full disk may have dropped a segment before its own state says that it is archived.
