@@ -53,9 +53,8 @@ type ChangeOption int
 
 // MayForkIfOldDisksReturn allows growth that is otherwise refused, because disks from when the cluster was smaller could
 // start as a cluster of their own. The caller must see to it that no removed replica starts again, and that no disk is
-// rolled back to before the call.
-// It is off because the log can fork otherwise. Pass it only if growth was refused and you can see to that. There is no gain
-// to measure. See journal/12-strict-growth.md.
+// rolled back to before the call. It is off because the log can fork otherwise. Pass it only if growth was refused and you
+// can see to that. See journal/12-strict-growth.md.
 const MayForkIfOldDisksReturn ChangeOption = 1
 
 // AddMember returns once the replica has joined as a learner. The leader gives it a vote when it has caught up, which

@@ -50,10 +50,10 @@ type Config struct {
 	// without a replica that can serve it. The default is DefaultTimeout.
 	Timeout time.Duration
 
-	// ClientID names the sequence of this client's appends. The log remembers it until it is retired, and only one
-	// client at a time may append under it. By default the log hands out an ID, which lasts as long as this client.
-	// That needs no care, and leaves nothing behind. Name one if a later process must repeat an append without saving it
-	// twice. There is no gain to measure. See journal/client-outcomes.md.
+	// ClientID names the sequence of this client's appends. The log remembers it until it is retired, and only one client at a
+	// time may append under it. By default the log hands out an ID, which lasts as long as this client. That needs no care,
+	// and leaves nothing behind. Name one if a later process must repeat an append without saving it twice. See
+	// journal/client-outcomes.md.
 	ClientID string
 	// Remember is how many of the latest results the log should keep for the ID, up to MaxRemember, so that a later
 	// process that repeats those appends is told their indexes. By default it keeps what this client might still ask.

@@ -47,13 +47,13 @@ func newBenchCommand() *cobra.Command {
 	// with relays. See journal/relays.md.
 	flags.IntVar(&b.Relays, "relays", 0, "start this many relays too")
 	flags.StringVar(&b.Zone, "zone", "", "with --addr: the zone that the clients are in")
-	// Gives figures that compare with Kafka's own. Off, since the native protocol is the usual one. Use it for Kafka's
-	// clients or servers. The flag has no gain to measure. See journal/kafka-speed.md.
+	// Gives figures that compare with Kafka's own. Off, since the native protocol is the usual one. Use it for Kafka's clients
+	// or servers. See journal/kafka-speed.md.
 	flags.BoolVar(&b.Kafka, "kafka", false, "use the Kafka protocol; --addr may then name any server that speaks it")
 	flags.Var(&b.Part, "part", "run this share of the clients; start each part with the same workload, --addr and --meet")
 	flags.StringVar(&b.Meet, "meet", "", "the host:port where part 1, which audits and reports, listens for the others")
 	// Lets a workload with faults run on a cluster that the benchmark cannot break. Off, since nobody may be there to make
-	// them. Use it with a script that does. No gain to measure. See journal/measurements-before-proxies.md.
+	// them. Use it with a script that does. See journal/measurements-before-proxies.md.
 	flags.BoolVar(&b.FaultsByHand, "faults-by-hand", false, "with --addr: mark the faults, and leave doing them to you")
 	flags.Int64Var(&b.startAt, "start-at", 0, "end the warm-up at this Unix time, from which the faults' at_s count")
 	flags.StringVar(&b.jsonPath, "json", "", "also write the report to this file as JSON")
@@ -62,8 +62,6 @@ func newBenchCommand() *cobra.Command {
 	flags.Uint64Var(&b.Seed, "seed", 0, "repeat an earlier run's data and arrivals (default: new ones)")
 	flags.StringVar(&b.Dir, "dir", "", "where to make the run's directory (default: the system's temporary one)")
 	flags.StringVar(&b.ArchiveDir, "archive-dir", "", "where to make the run's archive, if not beside the replicas' data")
-	// Keeps the evidence. Off, since it takes disk space. Use it to look into a run. No gain to measure. No journal entry
-	// covers it.
 	flags.BoolVar(&b.Keep, "keep", false, "leave the replicas' data and logs behind")
 	flags.StringVar(&b.profilePath, "cpu-profile", "", "write the load generator's own CPU profile to this file")
 	command.MarkFlagsMutuallyExclusive("addr", "keep")

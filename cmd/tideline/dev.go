@@ -50,11 +50,8 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&options.Replicas, "replicas", 5, "how many replicas a new cluster has")
 	// None by default, since on one machine relays add only processes. Use it to try them out. See journal/relays.md.
 	flags.IntVar(&options.Relays, "relays", 0, "how many relays to have, numbered from 1001")
-	// Gives the live page something to show. Off, since the samples stay in the log. Use it for a first look. No gain to
-	// measure. No journal entry covers it.
+	// Gives the live page something to show. Off, since the samples stay in the log. Use it for a first look.
 	flags.BoolVar(&withDemo, "demo", false, "append sample freight traffic")
-	// Saves opening the log files. Off, since it fills the terminal. Use it to watch an election. No gain to measure. No
-	// journal entry covers it.
 	flags.BoolVarP(&verbose, "verbose", "v", false, "show the replicas' output here too")
 	return command
 }

@@ -54,8 +54,6 @@ func newExploreCommand() *cobra.Command {
 	set.IntVar(&bounds.Entries, "entries", 2, "entries proposed")
 	set.IntVar(&bounds.PowerLosses, "power-losses", 1, "restarts that lose unsynced writes")
 	set.IntVar(&bounds.Rollbacks, "rollbacks", 0, "restarts that lose everything, unnoticed")
-	// Gives output that a program can parse. Off, since people read text more easily. Use it in scripts. No gain to measure.
-	// No journal entry covers it.
 	set.BoolVar(&asJSON, "json", false, "print the result as one JSON object")
 	return command
 }

@@ -64,11 +64,8 @@ Given a file that ends in .set-aside in place of a directory, it prints that fil
 			return err
 		},
 	}
-	// Gives output that a program can parse. Off, since people read text more easily. Use it in scripts. No gain to measure.
-	// No journal entry covers it.
 	command.Flags().BoolVar(&asJSON, "json", false, "print the report as a JSON object")
-	// Saves what a stopped disk holds. Off, since it prints the whole log. Use it before you empty a forked replica. No gain
-	// to measure. No journal entry covers it.
+	// Saves what a stopped disk holds. Off, since it prints the whole log. Use it before you empty a forked replica.
 	command.Flags().BoolVar(&entries, "entries", false, "print the entries, one JSON object a line")
 	command.Flags().Uint64Var(&from, "from", 0, "the index of the first entry to print")
 	return command

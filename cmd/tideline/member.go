@@ -54,7 +54,7 @@ type changeFlags struct{ mayFork bool }
 
 func (f *changeFlags) add(command *cobra.Command) {
 	// Allows growth that is otherwise refused. Off, since old disks could then fork the log. Use it only if you can keep them
-	// from returning. No gain to measure. See journal/12-strict-growth.md.
+	// from returning. See journal/12-strict-growth.md.
 	command.Flags().BoolVar(&f.mayFork, "may-fork-if-old-disks-return", false,
 		"allow growth that is safe only if no removed replica starts again, and no disk is rolled back to before now")
 }
@@ -143,7 +143,7 @@ func withJoining(command *cobra.Command) *cobra.Command {
 	cluster.addFlags(command, "how long joining as a learner may take; catching up has no limit")
 	command.Flags().StringVar(&path, "config", "", "the new replica's configuration file (required)")
 	// Saves waiting for the copy, by a time that was not measured. Off, since success should mean that the replica votes. Use
-	// it for a long log, and watch `status`. No journal entry covers it.
+	// it for a long log, and watch `status`.
 	command.Flags().BoolVar(&noWait, "no-wait", false, "return once the replica is a learner")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if path == "" {

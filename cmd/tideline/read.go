@@ -82,8 +82,6 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 	flags.BoolVarP(&query.Follow, "follow", "f", false, "wait for new entries, until Ctrl-C")
 	flags.BoolVar(&skipRemoved, "skip-removed", false, "pass over deleted and expired entries, as a read from the oldest does")
 	flags.IntVar(&query.Node, "node", 0, "read this replica's own copy")
-	// Gives output that a program can parse. Off, since people read text more easily. Use it in scripts. No gain to measure.
-	// No journal entry covers it.
 	flags.BoolVar(&asJSON, "json", false, "print each entry as a JSON object")
 	return command
 }

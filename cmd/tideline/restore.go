@@ -65,14 +65,14 @@ func newForceRestartCommand() *cobra.Command {
 		return salvageAndSetAside(settings, options, others, aside)
 	})
 	// Lets a cluster go on without a majority of its disks. Off, so that nobody loses appends by accident. Use it once those
-	// disks cannot come back. No gain to measure. See journal/disaster-recovery.md.
+	// disks cannot come back. See journal/disaster-recovery.md.
 	accepted := command.Flags().Bool(risk, false, "accept the risk (required)")
 	command.Flags().StringArrayVar(&others, "with", nil, "also read another survivor's data directory, or a copy of it")
 	// Gives a seed though whole entries lie beyond damage. Unset, since they leave the log. Use it if no other survivor can
-	// mend the damage. No gain to measure. See journal/12-stranded-entries.md.
+	// mend the damage. See journal/12-stranded-entries.md.
 	command.Flags().StringVar(&aside, "set-aside", "", "give up the entries beyond damage, and write them to this new file")
-	// Keeps entries that nothing ties to the rest. Off, since it can join two sides of a fork. Use it only if you know that
-	// no source was reverted or forked. No gain to measure. See journal/W21-two-logs-joined-into-one.md.
+	// Keeps entries that nothing ties to the rest. Off, since it can join two sides of a fork. Use it only if you know that no
+	// source was reverted or forked. See journal/W21-two-logs-joined-into-one.md.
 	command.Flags().BoolVar(&trustUnchecked, "trust-unchecked", false, "mend the archive, and join sources, even where nothing shows that they are one log")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if !*accepted {
@@ -105,7 +105,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 	command.MarkFlagRequired("seed")
 	var options host.Rescue
 	// Gives a seed from damaged sources. Off, since what is damaged may be lost. Use it once you have read the report and
-	// cannot mend it. No gain to measure. See journal/disaster-recovery.md.
+	// cannot mend it. See journal/disaster-recovery.md.
 	command.Flags().BoolVar(&options.DespiteDamage, "despite-damage", false, "go on even if the disk or the archive is damaged")
 	// Finds rot before the new cluster relies on it. Off, since it reads the whole archive. Use it if there is time, and in
 	// rehearsals. Neither gain nor time was measured. See journal/L16-forced-restart-keeps-all.md.
@@ -116,7 +116,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 	// journal/W11-what-only-the-archive-knows.md.
 	trustUnsigned := command.Flags().Bool("trust-unsigned", false, "keep archived objects that no replica has signed, though they may be forged")
 	// Makes a trial harmless to the live cluster. Off, since a true successor must stop the old replicas. Use it whenever the
-	// old cluster is to live on. No gain to measure. See journal/S2-false-successor.md.
+	// old cluster is to live on. See journal/S2-false-successor.md.
 	rehearsal := command.Flags().Bool("rehearsal", false, "the old cluster lives on, and the new one must never stop it")
 	named := command.Flags().StringSlice("predecessor", nil, "also stop the replicas of this cluster, which the archive has no record of")
 	return withConfig(command, func(command *cobra.Command, settings config.Config) error {

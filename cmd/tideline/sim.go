@@ -62,17 +62,12 @@ func newSimCommand() *cobra.Command {
 	// only. Use it after a change to recovery. See journal/fifth-recovery-review.md and
 	// journal/L37-a-replaced-machine-restarts.md.
 	set.BoolVar(&flags.mistakes, "mistakes", false, "draw an operator's mistakes: twins, foundings, reverts and uneven settings")
-	// Gives output that a program can parse. Off, since people read text more easily. Use it in scripts. No gain to measure.
-	// No journal entry covers it.
 	set.BoolVar(&flags.json, "json", false, "print the result as one JSON object")
-	// Shows how a run went. Off, since it is long. Use it on a shrunk plan. No gain to measure. No journal entry covers it.
 	set.BoolVar(&flags.trace, "trace", false, "print every event")
-	// Gives a plan that can be edited. Off, since nothing is then run. Use it to make a scenario of a seed. No gain to
-	// measure. No journal entry covers it.
 	set.BoolVar(&flags.plan, "plan", false, "print the plan instead of running it")
 	set.IntVar(&flags.workers, "workers", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	// Saves the rest of a red sweep, by a time that was not measured. Off, so that failures are all counted. Use it when one
-	// is enough. No journal entry covers it.
+	// is enough.
 	set.IntVar(&flags.stopAfter, "stop-after", 0, "stop once this many seeds have failed")
 	set.StringVar(&flags.html, "html", "", "draw the run as a page, in this `file`")
 	set.DurationVar(&flags.shrink, "shrink", 30*time.Second,

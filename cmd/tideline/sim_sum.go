@@ -34,8 +34,6 @@ func newSumCommand() *cobra.Command {
 			return printReport(command, sweep.Sum(parts...), asJSON)
 		},
 	}
-	// Gives output that a program can parse. Off, since people read text more easily. Use it in scripts. No gain to measure.
-	// No journal entry covers it.
 	command.Flags().BoolVar(&asJSON, "json", false, "print the sum as one JSON object")
 	return command
 }

@@ -43,8 +43,6 @@ and "waiting" says why, if the replicas know.`,
 		},
 	}
 	cluster.addFlags(command, "how long to wait for the first replica")
-	// Gives output that a program can parse. Off, since people read text more easily. Use it in scripts. No gain to measure.
-	// No journal entry covers it.
 	command.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
 	return command
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // rewrite saves editing by hand. It is off because the tests then accept any output. Use it after an intended change, and
-// read the difference. There is no gain to measure. No journal entry covers it.
+// read the difference.
 var rewrite = flag.Bool("rewrite", false, "rewrite the expected output of the scripts in testdata")
 
 // Run plays each testdata/*.txt as a subtest.

@@ -87,9 +87,8 @@ func report(t T, id, verdict string) {
 	line := fmt.Sprintf("known bug %s, %s: %s", id, t.Name(), verdict)
 	t.Logf("%s", line)
 
-	// go test hides the log of a test that passes, and an open bug must not look like one.
-	// The variable is unset because a lone `go test` has nobody to print the file. `make test` sets it. There is no gain to
-	// measure. No journal entry covers it.
+	// go test hides the log of a test that passes, and an open bug must not look like one. The variable is unset because a
+	// lone `go test` has nobody to print the file. `make test` sets it.
 	path := os.Getenv("KNOWN_BUGS_SEEN")
 	if path == "" {
 		return

@@ -24,8 +24,7 @@ type Config struct {
 	// Bind is the host to listen on, where that is not the one that others dial.
 	Bind    string `toml:"bind,omitempty"`
 	DataDir string `toml:"data_dir"`
-	// PIDFile lets a script find the process. It is unset because systemd needs none. Set it if your supervisor does. There
-	// is no gain to measure. No journal entry covers it.
+	// PIDFile lets a script find the process. It is unset because systemd needs none. Set it if your supervisor does.
 	PIDFile string `toml:"pid_file,omitempty"`
 	// AnchorFile belongs on a device that is never restored together with DataDir. Package anchor has the default.
 	AnchorFile string `toml:"anchor_file,omitempty"`
@@ -86,9 +85,8 @@ type Config struct {
 	// is off because whoever reaches a port can then ruin the log. Turn it on only in a closed network for tests. No journal
 	// entry is about the key; journal/measurements-before-proxies.md has the figure.
 	Insecure bool `toml:"insecure,omitempty"`
-	// HTTPHosts are more names by which HTTP clients may call a replica without Security.
-	// There are none by default, since each is a name that DNS rebinding could use. List a load balancer's. There is no gain
-	// to measure. See journal/12-open-host-and-modes.md.
+	// HTTPHosts are more names by which HTTP clients may call a replica without Security. There are none by default, since
+	// each is a name that DNS rebinding could use. List a load balancer's. See journal/12-open-host-and-modes.md.
 	HTTPHosts []string `toml:"http_hosts,omitempty"`
 	// Security gives TLS, logins, rights and quotas for each user. It is off because it needs certificates and users. Turn it
 	// on beyond loopback, as `tideline init` does. See journal/security.md.

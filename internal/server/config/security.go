@@ -20,10 +20,9 @@ type Security struct {
 	UsersGeneration uint32 `toml:"users_generation,omitempty"`
 	// Names are more hosts for the certify command to put in the certificate, such as a load balancer's.
 	Names []string `toml:"names,omitempty"`
-	// Forebears are the dead clusters that this one carries on from. The certify command puts them in the certificate,
-	// whose key can then stop no other cluster.
-	// It is empty because a new cluster has none. Set it to what restore or force-restart prints. There is no gain to
-	// measure. See journal/S2-false-successor.md.
+	// Forebears are the dead clusters that this one carries on from. The certify command puts them in the certificate, whose
+	// key can then stop no other cluster. It is empty because a new cluster has none. Set it to what restore or force-restart
+	// prints. See journal/S2-false-successor.md.
 	Forebears []wire.ClusterID `toml:"forebears,omitempty"`
 	// Tokens is nil, since only the operator knows an issuer. Set it to let users log in without passwords. See journal/tokens.md.
 	Tokens *Tokens `toml:"tokens,omitempty"`

@@ -25,8 +25,6 @@ var (
 	// Finds new faults: about one in 2,000 fresh stories. Unset, so that CI tells the same ones each time. Use it after a
 	// change to a rescue. See journal/rescue-stories.md.
 	storySeeds = flag.String("stories", "", "tell the stories FIRST..LAST instead of the usual ones")
-	// Shows what happened at each step. Off, since it buries the result. Use it to look into a failure. No gain to measure.
-	// No journal entry covers it.
 	storyTrace = flag.Bool("stories.trace", false, "print each step")
 )
 
