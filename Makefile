@@ -51,12 +51,13 @@ deploy-tools:
 		'docker compose version || docker-compose version' docker-compose
 
 lint:
-	@unformatted=$$(gofmt -l assay client cmd compare internal test); \
+	@unformatted=$$(gofmt -l client cmd compare examples internal test); \
 	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
 	go vet -tags browser,clients ./...
 	GOOS=darwin go vet ./...
 	go vet -C test/promises ./...
 	go tool staticcheck ./...
+	staticcheck=$$(go tool -n staticcheck) && cd test/promises && "$$staticcheck" ./...
 
 # Every package is in exactly one of four groups, by how much of the machine it can share:
 #   virtual  The tests in virtual time, which a busy machine cannot change. test/cost counts work, and times nothing.
@@ -70,7 +71,7 @@ IN_VIRTUAL_TIME = $(addprefix tideline/internal/,core/% sim sim/% tools/perf too
 
 packages-virtual = $(filter $(IN_VIRTUAL_TIME),$(PURE))
 packages-timed = $(filter-out $(IN_VIRTUAL_TIME),$(PURE))
-packages-small = $(addprefix tideline/,internal/tools/bench assay test/releases test/streams)
+packages-small = $(addprefix tideline/,internal/tools/bench test/releases test/streams)
 packages-real = $(filter-out $(packages-small),$(REAL))
 flags-small = -p 1
 flags-real = -p 1
@@ -92,7 +93,7 @@ ONE_GOROUTINE = $(filter-out $(WITH_GOROUTINES),$(packages-virtual))
 # for each large buffer, and the page faults that follow took a third of a VM's working time. It also sleeps for a second
 # at each exit, and the tests run hundreds of commands.
 race: $(RACE)
-$(RACE): export GORACE += clear_shadow_mmap_threshold=134217728 atexit_sleep_ms=0
+$(RACE) race-promises: export GORACE += clear_shadow_mmap_threshold=134217728 atexit_sleep_ms=0
 $(RACE): race-%:
 ifeq ($(shell go env CGO_ENABLED),1)
 	go test -race -short -timeout 30m $(flags-$*) $(filter-out $(ONE_GOROUTINE),$(packages-$*))
@@ -103,7 +104,7 @@ endif
 # The tests in real time leave most cycles unused, and those in virtual time take them.
 # The seeds are passed on, since a job that sees fewer cores would choose fewer.
 side-by-side: build compile
-	@test/side-by-side 'unit-small race-small' 'unit-timed race-timed unit-real race-real clients installs browser' \
+	@test/side-by-side 'unit-small unit-promises race-small race-promises' 'unit-timed race-timed unit-real race-real clients installs browser' \
 		'lint deploy' unit-virtual race-virtual 'sweep SEEDS=$(SEEDS)' mutant-replay
 
 # This only fills Go's cache. Otherwise several jobs would compile the same packages, and -p 1 would do so one at a time.
@@ -120,6 +121,17 @@ sweep: build
 	bin/tideline sim --seeds 1..200 --mistakes
 	bin/tideline sim --seeds $(SEEDS)
 	bin/tideline sim --seeds $(SEEDS) --kafka
+
+# The part of the black-box check that needs no root. It is a module of its own, which ./... leaves out.
+.PHONY: unit-promises race-promises
+unit: unit-promises
+unit-promises:
+	go test -C test/promises ./...
+race: race-promises
+race-promises:
+ifeq ($(shell go env CGO_ENABLED),1)
+	go test -C test/promises -race -short ./...
+endif
 
 # The black-box check of test/promises/promises.md, on real processes. It needs root, and is no part of `make test`.
 ROUNDS ?= doctored all

@@ -1386,3 +1386,17 @@ A second reader found both fair. `producers` reaches again what it was written f
 
 The simulator excuses a wait for a lost disk's frames only if no intact replica has the best log. It took that from frames that were sent, or that a leader had reported durable, and so [missed one](three-failing-seeds.md#a-frame-that-no-follower-was-sent-9116825) that reached only the leader's disk.
 It now counts every frame in a leader's log. The alarm is still required, and so is a resumption on the operator's word. No limit changed. The bound on a run's events became far stricter.
+## Assay
+
+[It was folded into `test/promises`](one-black-box-check.md). None of its tests had failed.
+
+| its test | now, in `test/promises` |
+| --- | --- |
+| `TestPromisesHoldOnOneMachine`, `TestPromisesHoldWithSecurityAndARelay` | The same faults for the same times, with the rounds' clients and judge. About 1,300 appends a second are saved, as before. Each kind of call must still have happened at each door. |
+| `TestDoctoredHistoriesAreRejected`, on a made-up history | The same name, with 27 lies about a recorded one. Its cases about pauses are in `TestAPauseIsExcusedOnlyWhileNoThreeAreConnected`. What had to pass, such as an unknown append that appears, is in every recorded history. |
+| `TestAClusterIsExcusedOnlyForWhatStruckIt` | That test of pauses, and `TestARequestIsHeldToARestartOnlyBeyondTheSkew`. |
+| `TestAThousandMachinesGetTenReplicasEach` | Unchanged. |
+
+## The pure packages are not raced
+
+A lint keeps goroutines out of `internal/core`, and no test there starts one. Seven of its packages were already left out of `make race`, and now all are.

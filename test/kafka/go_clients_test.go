@@ -11,8 +11,6 @@ import (
 
 	"github.com/IBM/sarama"
 	"github.com/twmb/franz-go/pkg/kgo"
-
-	"tideline/assay/record"
 )
 
 func TestFranzGo(t *testing.T) { trial(t, franz{}) }
@@ -21,7 +19,7 @@ func TestSarama(t *testing.T)  { trial(t, saramaClient{}) }
 type franz struct{}
 
 func (f franz) produce(ctx context.Context, brokers []string, id, topic string, lines io.Reader) error {
-	options := append(record.KafkaTiming(nil), kgo.SeedBrokers(brokers...), kgo.DefaultProduceTopic(topic), kgo.ClientID(id))
+	options := append(franzSettings(nil), kgo.SeedBrokers(brokers...), kgo.DefaultProduceTopic(topic), kgo.ClientID(id))
 	return f.produceWith(ctx, lines, options...)
 }
 

@@ -21,7 +21,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/assay/record"
 	"tideline/client"
 	"tideline/internal/check/knownbug"
 	"tideline/internal/server/config"
@@ -200,7 +199,7 @@ func (c *lossy) sendWhileGrowing(partitioner string) []string {
 
 // produceAnywhereWithFranz is franz.produce without its check of offsets, which holds only for one partition.
 func produceAnywhereWithFranz(ctx context.Context, brokers []string, id, topic string, lines io.Reader) error {
-	kafka, err := kgo.NewClient(append(record.KafkaTiming(nil), kgo.SeedBrokers(brokers...), kgo.ClientID(id))...)
+	kafka, err := kgo.NewClient(append(franzSettings(nil), kgo.SeedBrokers(brokers...), kgo.ClientID(id))...)
 	if err != nil {
 		return err
 	}

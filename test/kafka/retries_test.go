@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/assay/record"
 	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/tools/local"
@@ -122,7 +121,7 @@ func TestAProducerStartsWhileEveryCommitOutlastsItsTimeout(t *testing.T) {
 	for _, node := range c.Nodes() {
 		localtest.Must(t, node.SlowDisk(700*time.Millisecond))
 	}
-	options := append(record.KafkaTiming(nil), kgo.SeedBrokers(c.brokers...)) // It waits 500 ms for an answer.
+	options := append(franzSettings(nil), kgo.SeedBrokers(c.brokers...)) // It waits 500 ms for an answer.
 	producer := localtest.Get(kgo.NewClient(options...))(t)
 	defer producer.Close()
 	localtest.Must(t, producer.ProduceSync(c.ctx, &kgo.Record{Topic: "t"}).FirstErr())

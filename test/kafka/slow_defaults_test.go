@@ -7,7 +7,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"tideline/assay/record"
 	"tideline/internal/check/audit"
 	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
@@ -54,7 +53,7 @@ func TestDefaultFranzGoLeavesASilentHostWithoutABalancer(t *testing.T) {
 }
 
 func TestFranzGoWithTheAdvisedSettingsOutlastsADeathJustAfterARefresh(t *testing.T) {
-	if c := startCluster(t); !c.resumesAfter(c.killBesideSlowDisks, record.KafkaTiming(nil)...) {
+	if c := startCluster(t); !c.resumesAfter(c.killBesideSlowDisks, franzSettings(nil)...) {
 		t.Errorf("the producer did not resume within %v", audit.ResumeWithin)
 	}
 }

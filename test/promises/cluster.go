@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"tideline/client"
 )
 
 const relayID, firstGatewayID = 1001, 9001
@@ -24,6 +26,7 @@ const relayID, firstGatewayID = 1001, 9001
 type node struct {
 	id, slot int
 	ip       string
+	doors    client.Member // Its addresses, if they are not the usual ports at its IP.
 	disk     *disk
 	system   *disk           // A second device for the mark of progress, if the round gives it one.
 	archive  string          // Where it is told that the archive is.
@@ -61,8 +64,9 @@ type status struct {
 }
 
 func (n *node) String() string { return fmt.Sprint(n.id) }
-func (n *node) native() string { return n.ip + ":7100" }
-func (n *node) kafka() string  { return n.ip + ":7140" }
+func (n *node) native() string { return cmp.Or(n.doors.Addr, n.ip+":7100") }
+func (n *node) kafka() string  { return cmp.Or(n.doors.Kafka, n.ip+":7140") }
+func (n *node) http() string   { return cmp.Or(n.doors.HTTP, n.ip+":7160") }
 func (n *node) data() string   { return n.disk.mount + "/data" }
 func (n *node) config() string { return fmt.Sprintf("setup/node-%d.toml", n.slot) }
 func (n *node) log() string    { return fmt.Sprintf("logs/node-%d.log", n.slot) }
@@ -84,6 +88,8 @@ type cluster struct {
 	tls    *tls.Config
 	user   string
 	secret string
+	// authority is the file of what tls trusts, for the command line.
+	authority string
 
 	store *disk // The archive's, if the round gives it one.
 
@@ -129,7 +135,7 @@ func (c *cluster) command(limit Time, input string, args ...string) (string, int
 	defer cancel()
 	process := exec.CommandContext(ctx, c.program, args...)
 	if process.Stdin = strings.NewReader(input); c.tls != nil {
-		process.Env = append(os.Environ(), "TIDELINE_CA=setup/ca.crt", "TIDELINE_USER="+c.user, "TIDELINE_PASSWORD="+c.secret)
+		process.Env = append(os.Environ(), "TIDELINE_CA="+c.authority, "TIDELINE_USER="+c.user, "TIDELINE_PASSWORD="+c.secret)
 	}
 	out, _ := process.CombinedOutput()
 	return strings.TrimSpace(string(out)), process.ProcessState.ExitCode()
@@ -150,7 +156,7 @@ func (c *cluster) everyone() []*node {
 }
 
 func (c *cluster) replicas() []*node {
-	return slices.DeleteFunc(c.everyone(), func(n *node) bool { return n.id == relayID })
+	return slices.DeleteFunc(c.everyone(), func(n *node) bool { return n.id >= relayID })
 }
 
 func (c *cluster) relay() *node { return without(c.everyone(), c.replicas()...)[0] }
@@ -300,7 +306,11 @@ func knowsAnchors(program string) bool {
 
 // watch keeps a node's status fresh, and notes each new leader.
 func (c *cluster) watch(n *node) {
-	for web := c.web(); n.gone.Err() == nil; time.Sleep(50 * time.Millisecond) {
+	every := 50 * time.Millisecond
+	if c.plan.outside {
+		every = time.Second // No fault waits for it, and one recorder may watch hundreds.
+	}
+	for web := c.web(); n.gone.Err() == nil; time.Sleep(every) {
 		s := &status{at: c.now()}
 		if code, _ := web.json(n, 500*time.Millisecond, "GET", "/v1/status", nil, s); code != 200 {
 			continue

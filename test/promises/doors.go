@@ -116,7 +116,7 @@ func (w *web) send(ctx context.Context, n *node, method, path string, body []byt
 	if w.c.tls != nil {
 		scheme = "https"
 	}
-	request, err := http.NewRequestWithContext(ctx, method, scheme+"://"+n.ip+":7160"+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, scheme+"://"+n.http()+path, bytes.NewReader(body))
 	must(err)
 	if request.Header.Set("Content-Type", "application/json"); w.user != "" {
 		request.SetBasicAuth(w.user, w.secret)

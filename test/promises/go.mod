@@ -1,4 +1,4 @@
-module promises
+module tideline/test/promises
 
 go 1.26.0
 
@@ -9,13 +9,20 @@ require (
 )
 
 require (
+	github.com/go-jose/go-jose/v4 v4.1.9 // indirect
 	github.com/golang/snappy v1.0.0 // indirect
 	github.com/klauspost/compress v1.20.5 // indirect
 	github.com/klauspost/cpuid/v2 v2.4.0 // indirect
-	github.com/pierrec/lz4/v4 v4.2.1 // indirect
+	github.com/pelletier/go-toml/v2 v2.4.3 // indirect
+	github.com/xdg-go/scram v1.4.0 // indirect
+	github.com/xdg-go/stringprep v1.0.4 // indirect
 	github.com/zeebo/xxh3 v1.1.0 // indirect
+	golang.org/x/text v0.44.0 // indirect
 )
 
-require tideline v0.0.0
+require (
+	github.com/pierrec/lz4/v4 v4.2.1
+	tideline v0.0.0
+)
 
 replace tideline => ../..

@@ -128,6 +128,7 @@ func groups(c *cluster) {
 	stopStatic := static.live()
 	defer func() { stopStatic() }()
 	defer dynamic.live()()
+	//lint:ignore SA4000 Each call waits for one more heartbeat.
 	if !awaitBeats(static, dynamic) || !awaitBeats(static, dynamic) {
 		panic(unstaged("the group did not form"))
 	}

@@ -21,6 +21,7 @@ const forever Time = math.MaxInt64 / 2
 type History struct {
 	Round   string
 	Seed    uint64
+	Began   time.Time
 	Appends []*Append // By ID.
 	Reads   []*Read
 	Asks    []*Ask
@@ -36,6 +37,10 @@ type History struct {
 	Fork    string // In a round that courts a fork: "holder", "unwinnable", "strict" or "mark".
 	Noticed bool   // The rollback in that round was noticed after all, so the round shows less.
 
+	// Of a cluster that ran elsewhere.
+	Hosts  map[int]string // By node.
+	Splits []Split
+
 	Topics     *TopicRecord
 	Bank       *Ledger
 	Parcels    []*Parcel
@@ -47,7 +52,6 @@ type History struct {
 	Unfinished bool // Some step could not be staged.
 
 	mu    sync.Mutex
-	began time.Time
 	known atomic.Int64 // The log is known to be this long. It only guides readers to the tail.
 }
 
@@ -154,6 +158,17 @@ type Span struct {
 	From, To   Time
 }
 
+// Split is a time in which some nodes reached only each other, and the clients.
+type Split struct {
+	Nodes    []int
+	From, To Time
+}
+
+func (s Split) divides(ids []int) bool {
+	isInside := func(id int) bool { return slices.Contains(s.Nodes, id) }
+	return slices.ContainsFunc(ids, func(id int) bool { return isInside(id) != isInside(ids[0]) })
+}
+
 // Term is the first sight of a leader in a term.
 type Term struct {
 	At   Time
@@ -176,7 +191,7 @@ type Probe struct {
 	Held          bool
 }
 
-func (h *History) now() Time { return time.Since(h.began) }
+func (h *History) now() Time { return time.Since(h.Began) }
 
 func record[T any](h *History, list *[]T, item T) T {
 	h.mu.Lock()

@@ -17,6 +17,9 @@ import (
 	"tideline/client"
 )
 
+// loadLimit ends the clients of a round that hangs.
+const loadLimit = 8 * time.Minute
+
 type load struct {
 	*cluster
 	writing, reading         context.Context
@@ -101,7 +104,7 @@ func (a *actor) fickle() Time { return time.Millisecond << a.dice.IntN(11) }
 func (c *cluster) startLoad() {
 	l := &load{cluster: c}
 	c.clients = l
-	limit, cancel := context.WithTimeout(context.Background(), 8*time.Minute)
+	limit, cancel := context.WithTimeout(context.Background(), loadLimit)
 	l.writing, l.stopWriting = context.WithCancel(limit)
 	l.reading, l.stopReading = limit, cancel
 	l.prepareKafka()
@@ -429,7 +432,7 @@ func (a *actor) readSome(at *node) {
 		case roll < 0.15:
 			r.Start, r.From, r.Limit, r.Streams = "offset", a.dice.Int64N(known/40+1), 30, []string{pick(a, plainStreams)}
 		case roll < 0.2:
-			r.Start, r.From, r.Limit = "time", a.began.UnixMilli()+a.dice.Int64N(a.now().Milliseconds()+1), 30
+			r.Start, r.From, r.Limit = "time", a.Began.UnixMilli()+a.dice.Int64N(a.now().Milliseconds()+1), 30
 		case roll < 0.21:
 			r.From, r.Streams = 0, []string{"rare"}
 		case roll < 0.3 && r.Streams != nil && r.Streams[0] != "s1":

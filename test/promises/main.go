@@ -7,6 +7,7 @@ import (
 	"compress/gzip"
 	"encoding/gob"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"hash/fnv"
@@ -32,6 +33,12 @@ var options struct {
 	allow, out         string
 	verbose, lyingDisk bool
 	keep               bool
+
+	// For clusters that run elsewhere.
+	addr, faults, hosts, host, data string
+	duration, skew                  Time
+	clusters, port, share, shares   int
+	directIO                        bool
 }
 
 func main() {
@@ -49,19 +56,25 @@ func main() {
 	flag.IntVar(&options.jobs, "jobs", min(2, 1+runtime.NumCPU()/8), "rounds at a time; each wants 4 cores and 5 GB")
 	flag.IntVar(&options.repeat, "repeat", 1, "play each round under so many seeds")
 	flag.Float64Var(&options.load, "load", 1, "scales the clients' rates; try 0.3 on two cores")
-	// Lets a script pass over known narrowings. Empty, since each is a broken promise. Use it to look for new breaks only. No
-	// gain to measure. No journal entry covers it.
 	flag.StringVar(&options.allow, "allow", "", "narrowings that are not to count in the exit code, such as N1,N9")
-	flag.StringVar(&options.out, "out", "bin/broken-promises", "where a broken round's logs and history are kept")
-	// Keeps the evidence. Off, since it takes disk space. Use it to look into a round that held. No gain to measure. No
-	// journal entry covers it.
+	flag.StringVar(&options.out, "out", "bin/broken-promises", "where a broken round's logs and history are kept, or those of a recording or fleet")
 	flag.BoolVar(&options.keep, "keep", false, "keep the logs of sound rounds too")
-	// Shows what happened at each step. Off, since it buries the verdicts. Use it to look into a failure. No gain to
-	// measure. No journal entry covers it.
 	flag.BoolVar(&options.verbose, "v", false, "print each fault")
 	// Shows that the check can see a lost write. Off, since no log survives such disks. Use it after a change to the check.
-	// No gain to measure. See journal/audit-passes.md.
+	// See journal/audit-passes.md.
 	flag.BoolVar(&options.lyingDisk, "lying-disks", false, "disks ignore flushes, so the round power must fail")
+	flag.StringVar(&options.addr, "addr", "", "record: some replicas of a new cluster (default: the clusters of a fleet)")
+	flag.DurationVar(&options.duration, "duration", time.Minute, "record: how long to append")
+	flag.IntVar(&options.shares, "shares", 1, "record: how many machines record the fleet")
+	flag.IntVar(&options.share, "share", 0, "record: which of them this is, from 0")
+	flag.StringVar(&options.faults, "faults", "", "judge: a JSON list of the faults during a recording; see schedule.go")
+	flag.DurationVar(&options.skew, "skew", 100*time.Millisecond, "judge: how far that list's clock may be from the recorder's")
+	flag.StringVar(&options.hosts, "hosts", "hosts.txt", "fleet: the machines that hold replicas, in the same order everywhere")
+	flag.IntVar(&options.clusters, "clusters", 200, "fleet: how many clusters there are in all")
+	flag.IntVar(&options.port, "port", 7400, "fleet: the first of each machine's ports")
+	flag.StringVar(&options.host, "host", "", "fleet: this machine, as the list of hosts has it")
+	flag.StringVar(&options.data, "data", "", "fleet: where its replicas keep their data")
+	flag.BoolVar(&options.directIO, "direct-io", true, "fleet: their direct_io")
 	var names []string
 	for args := os.Args[1:]; len(args) > 0; args = flag.Args() {
 		if !strings.HasPrefix(args[0], "-") {
@@ -79,10 +92,12 @@ func main() {
 	}
 	if len(names) == 2 && names[0] == "inside" {
 		playInside(named(names[1]))
-	} else if len(names) == 2 && names[0] == "judge" {
-		v := judgeOf(loadHistory(names[1]))
-		v.print(0)
-		os.Exit(summarize([]*Verdict{v}, false))
+	} else if len(names) >= 2 && names[0] == "judge" {
+		exitAfter(func() int { return judgeAll(names[1:]) })
+	} else if len(names) == 1 && names[0] == "record" {
+		exitAfter(func() int { must(recordAll()); return 0 })
+	} else if len(names) == 2 && names[0] == "fleet" && (names[1] == "found" || names[1] == "serve") {
+		exitAfter(func() int { must(runFleet(names[1])); return 0 })
 	}
 	var chosen []*round
 	for _, name := range names {
@@ -97,7 +112,7 @@ func main() {
 		}
 	}
 	if len(chosen) == 0 || slices.Contains(chosen, nil) {
-		fmt.Println("usage: run all | telling | ROUND... | doctored | judge HISTORY [flags]")
+		fmt.Println("usage: run all | telling | ROUND... | doctored | record | fleet found | fleet serve | judge HISTORY... [flags]")
 		for _, r := range rounds {
 			fmt.Printf("  %-11s %s\n", r.name, r.about)
 		}
@@ -183,14 +198,12 @@ func attempt(step func()) (why string, done bool) {
 	return "", true
 }
 
-func playInside(r *round) {
-	if r.waits || r.light {
-		options.load /= 10
-	}
+// newCluster has no nodes yet.
+func newCluster(r *round) *cluster {
 	salt := fnv.New64()
 	salt.Write([]byte(r.name))
-	h := &History{Round: r.name, Seed: options.seed, Fork: r.fork, began: time.Now(), Steady: map[string]string{}, Faults: map[string]int{}}
-	c := &cluster{History: h, plan: r, rules: map[*string]bool{}, random: rand.New(&lockedSource{source: rand.NewPCG(options.seed, salt.Sum64())})}
+	h := &History{Round: r.name, Seed: options.seed, Fork: r.fork, Began: time.Now(), Steady: map[string]string{}, Faults: map[string]int{}}
+	c := &cluster{History: h, plan: r, authority: "setup/ca.crt", rules: map[*string]bool{}, random: rand.New(&lockedSource{source: rand.NewPCG(options.seed, salt.Sum64())})}
 	go func() {
 		for last := h.now(); ; last = h.now() {
 			if time.Sleep(20 * time.Millisecond); h.now()-last > 250*time.Millisecond {
@@ -199,6 +212,15 @@ func playInside(r *round) {
 			}
 		}
 	}()
+	return c
+}
+
+func playInside(r *round) {
+	if r.waits || r.light {
+		options.load /= 10
+	}
+	c := newCluster(r)
+	h := c.History
 	v := &Verdict{Round: r.name, Seed: options.seed}
 	why, ready := attempt(func() { c.setUp(); c.startLoad() })
 	if ready {
@@ -217,23 +239,49 @@ func playInside(r *round) {
 		h.Unfinished = why != ""
 		v = judgeOf(h)
 		if r == selfTest {
-			if reason, _ := attempt(func() { v.Checks = nil; why = map[bool]string{false: "the judge is wrong"}[doctor(h)] }); reason != "" {
+			if reason, _ := attempt(func() {
+				v.Checks = nil
+				why = map[bool]string{false: "the judge is wrong"}[doctor(h, slices.Concat(lies, topicLies, bankLies, storeLies))]
+			}); reason != "" {
 				why = reason
 			}
 		}
 	}
 	v.Unstaged = why
 	if os.MkdirAll("logs", 0o755); len(v.Breaches) > 0 {
-		file, err := os.Create("logs/history")
-		must(err)
-		packed, _ := gzip.NewWriterLevel(file, gzip.BestSpeed)
-		must(gob.NewEncoder(packed).Encode(h))
-		packed.Close()
+		h.save("logs/history")
 	}
 	text, _ := json.MarshalIndent(v, "", " ")
-	os.WriteFile("logs/faults.txt", []byte(fmt.Sprintf("Time 0 is %s\n%s\n", h.began.UTC().Format("15:04:05.000"), strings.Join(h.Notes, "\n"))), 0o644)
+	os.WriteFile("logs/faults.txt", []byte(fmt.Sprintf("Time 0 is %s\n%s\n", h.Began.UTC().Format("15:04:05.000"), strings.Join(h.Notes, "\n"))), 0o644)
 	os.WriteFile("logs/verdict.json", text, 0o644)
 	os.Exit(0)
+}
+
+func (h *History) save(path string) {
+	file, err := os.Create(path)
+	must(err)
+	packed, _ := gzip.NewWriterLevel(file, gzip.BestSpeed)
+	must(errors.Join(gob.NewEncoder(packed).Encode(h), packed.Close(), file.Close()))
+}
+
+func judgeAll(paths []string) int {
+	var verdicts []*Verdict
+	faults := readFaults(options.faults)
+	for _, path := range paths {
+		h := loadHistory(path)
+		h.suffer(faults, options.skew)
+		v := judgeOf(h)
+		v.print(0)
+		verdicts = append(verdicts, v)
+	}
+	return summarize(verdicts, false)
+}
+
+// exitAfter ends the program with a step's code, or with 2 if that could not be carried out.
+func exitAfter(step func() int) {
+	why, _ := attempt(func() { os.Exit(step()) })
+	fmt.Fprintln(os.Stderr, why)
+	os.Exit(2)
 }
 
 func loadHistory(path string) *History {
@@ -241,7 +289,7 @@ func loadHistory(path string) *History {
 	must(err)
 	packed, err := gzip.NewReader(file)
 	must(err)
-	h := new(History)
+	h := &History{Faults: map[string]int{}}
 	must(gob.NewDecoder(packed).Decode(h))
 	return h
 }

@@ -326,6 +326,7 @@ func (c *cluster) readsGoOn() {
 	web, served := c.web(), 0
 	for _, n := range c.replicas() {
 		r := &Read{Who: "while full", Start: "index", Limit: 1}
+		//lint:ignore SA4000 The second call is a second try.
 		if web.read(n, r); r.Whole && (web.end(n) != nil || web.end(n) != nil) {
 			served++
 		}

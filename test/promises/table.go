@@ -34,6 +34,7 @@ type round struct {
 	twin          twin   // If it is set, the round has strict_recovery = false.
 	reboots       bool   // Its reboots overlap other faults. By default such a replica is then owed nothing until it is admitted.
 	attended      bool   // An operator resumes whenever the cluster waits for one.
+	outside       bool   // Its cluster runs elsewhere.
 	waits         bool   // It mostly waits, under a tenth of the load, so it counts as no job.
 }
 

@@ -51,6 +51,11 @@ func (j *judge) soundStretches() (stretches []Span) {
 							troubles = append(troubles, s)
 						}
 					}
+					for _, s := range j.Splits {
+						if s.divides(three) {
+							troubles = append(troubles, &Span{From: s.From, To: s.To})
+						}
+					}
 					slices.SortFunc(troubles, func(a, b *Span) int { return cmp.Compare(a.From, b.From) })
 					from := load.From
 					for _, id := range three {

@@ -125,7 +125,7 @@ func TestHealthChecksAnswerAUserWhoHasNoConnectionLeft(t *testing.T) {
 	}
 }
 
-// The whole attack is in test/attack, and too large for every check. This is the part of its cure that only a process has.
+// The whole attack is in test/promises/attack, and too large for every check. This is the part of its cure that only a process has.
 func TestAReplicaKeepsItsMemoryUnderACeilingByDefault(t *testing.T) {
 	c := startCluster(t)
 	request := localtest.Get(http.NewRequest("GET", "https://"+c.leader().Config.HTTP+"/metrics", nil))(t)

@@ -34,7 +34,7 @@ var layers = [][]string{
 	{"server/api/native", "server/api/kafka", "server/api/web"},
 	{"server", "client"},
 	{"tools/local", "tools/demo", "tools/verify"},
-	{"tools/bench", "assay", "client/clienttest"},
+	{"tools/bench", "client/clienttest"},
 	{"tools/perf"},
 	{"cmd", "test", "compare", "examples"},
 }

@@ -20,8 +20,7 @@ type Settings struct {
 	Relays int
 	// Zones is how many the replicas are dealt out over. The relays are dealt over one more, which has no replica.
 	Zones int
-	// Unpinned leaves every relay to choose its source. It is off so that a plan knows the tree. There is no gain to measure. See
-	// journal/relay-tree.md.
+	// Unpinned leaves every relay to choose its source. It is off so that a plan knows the tree. See journal/relay-tree.md.
 	Unpinned bool
 	// Gateway tests writes through a node that keeps no log. It is off, as in a new cluster. Turn it on in a plan about the
 	// way that writes take. See journal/gateways.md.
@@ -61,17 +60,14 @@ type Settings struct {
 	// That finds a missing sync without a crash. It is off in a written plan since it takes time, and most drawn plans have
 	// it. Its gain was not measured apart. See journal/planted-bugs.md.
 	Rehearse bool
-	// MayLose lets the run pass although it loses entries in the one way that is excused.
-	// It is off so that any loss fails a written plan. Turn it on beside whole rollbacks, as drawn plans do. There is no gain
-	// to measure. See journal/12-excused-loss-shown-as-green.md.
+	// MayLose lets the run pass although it loses entries in the one way that is excused. It is off so that any loss fails a
+	// written plan. Turn it on beside whole rollbacks, as drawn plans do. See journal/12-excused-loss-shown-as-green.md.
 	MayLose bool
-	// MayHalt lets faults impair a majority of disks.
-	// It is off since the log may then rightly stop. Turn it on to test that stop. There is no gain to measure. No journal
-	// entry covers it.
+	// MayHalt lets faults impair a majority of disks. It is off since the log may then rightly stop. Turn it on to test that
+	// stop.
 	MayHalt bool
-	// WholeCopies keeps a file-level copy from lacking a file, as it otherwise does half of the time.
-	// It is off since real copies can. Turn it on where a plan needs the copy complete. There is no gain to measure. No
-	// journal entry covers it.
+	// WholeCopies keeps a file-level copy from lacking a file, as it otherwise does half of the time. It is off since real
+	// copies can. Turn it on where a plan needs the copy complete.
 	WholeCopies bool
 	// ByOutcome judges what replicas commit and hold and what clients are told, and not how replicas conduct themselves. The
 	// rules of conduct assume one machine for each replica, with a memory that only a restart clears.

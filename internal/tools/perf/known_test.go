@@ -32,8 +32,8 @@ faults = [{ at_s = 2, target = 'leader', do = 'slow_cpu', cpu_percent = 25 }]
 func TestAReaderCatchesUpOnBusyDisks(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Sometimes(t, "H7")
-	// It shows an open outage, and is off for the memory. Set it after a change to reads from disk. There is no gain to
-	// measure. See journal/H7-what-is-left.md.
+	// It shows an open outage, and is off for the memory. Set it after a change to reads from disk. See
+	// journal/H7-what-is-left.md.
 	if os.Getenv("TIDELINE_OUTAGES") == "" {
 		t.Skip("NOT RUN: it needs 3 GB of memory: set TIDELINE_OUTAGES=1")
 	}

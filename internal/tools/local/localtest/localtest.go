@@ -40,11 +40,11 @@ var Build = sync.OnceValues(func() (string, error) {
 	if installed := os.Getenv("TIDELINE_PROGRAM"); installed != "" {
 		return installed, nil
 	}
-	module, err := exec.Command("go", "env", "GOMOD").Output()
+	module, err := exec.Command("go", "list", "-f", "{{.Module.Dir}}", "tideline/client").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the module: %w", err)
 	}
-	root := filepath.Dir(strings.TrimSpace(string(module)))
+	root := strings.TrimSpace(string(module))
 	dependOnSource(root)
 
 	// The path is the same for each run from one checkout, so that runs share the work and leave only one file behind.

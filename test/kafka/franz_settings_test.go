@@ -1,4 +1,4 @@
-package record
+package kafka
 
 import (
 	"context"
@@ -12,36 +12,19 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/sasl/scram"
 )
 
 // kafkaTimeout is also how long a silent broker is shunned. Longer would keep a client from one that has come to lead.
 const kafkaTimeout = 500 * time.Millisecond
 
-// KafkaTiming is the settings that docs/kafka.md gives franz-go for promise 5. Without security, trust is nil.
-func KafkaTiming(trust *tls.Config) []kgo.Opt {
+// franzSettings is the settings that docs/kafka.md gives franz-go for promise 5. Without security, trust is nil.
+func franzSettings(trust *tls.Config) []kgo.Opt {
 	dialer := &shunner{tls: trust}
 	return []kgo.Opt{
 		kgo.Dialer(dialer.dial), kgo.WithHooks(dialer), kgo.RequestTimeoutOverhead(kafkaTimeout),
 		kgo.ProduceRequestTimeout(100 * time.Millisecond), kgo.MetadataMinAge(100 * time.Millisecond),
 		kgo.RetryBackoffFn(func(int) time.Duration { return 100 * time.Millisecond }),
 	}
-}
-
-func (a *actor) kafkaClient(options ...kgo.Opt) *kgo.Client {
-	var seeds []string
-	for _, replica := range *a.replicas.Load() {
-		seeds = append(seeds, replica.Kafka)
-	}
-	options = append(append(options, KafkaTiming(a.TLS)...), kgo.SeedBrokers(seeds...), kgo.AllowAutoTopicCreation())
-	if a.TLS != nil {
-		options = append(options, kgo.SASL(scram.Auth{User: a.User, Pass: a.Password}.AsSha512Mechanism()))
-	}
-	kafka, err := kgo.NewClient(options...)
-	if err != nil {
-		panic(err) // Only a malformed address can cause it.
-	}
-	return kafka
 }
 
 // shunner takes a broker that has just been silent for one that is down, so that all that is queued for it fails at once.

@@ -1,5 +1,6 @@
-// Package outages_test shows the outages, open or fixed, that need real networks or disks, by running their rounds of test/promises.
-package outages_test
+package main
+
+// The outages, open or fixed, that need real networks or disks.
 
 import (
 	"os"
@@ -13,12 +14,12 @@ import (
 	"tideline/internal/tools/local/localtest"
 )
 
-var broken = regexp.MustCompile(`(?m)^  BROKEN (P\d+)`)
+var brokenLine = regexp.MustCompile(`(?m)^  BROKEN (P\d+)`)
 
-// play runs a round. Only the promises that are named may break in it. If there are none, it needs no bug.
-func play(t *testing.T, bug *knownbug.Bug, round string, expected ...string) {
+// playRound runs a round. Only the promises that are named may break in it. If there are none, it needs no bug.
+func playRound(t *testing.T, bug *knownbug.Bug, round string, expected ...string) {
 	// It shows the open outages on real processes. It is off for what it needs. Set it after a change to elections or flow
-	// control. There is no gain to measure. See journal/H7-full-links.md and journal/H7-distant-doors.md.
+	// control. See journal/H7-full-links.md and journal/H7-distant-doors.md.
 	if os.Getenv("TIDELINE_OUTAGES") == "" {
 		t.Skip("NOT RUN: it needs root, four idle cores and over a minute: set TIDELINE_OUTAGES=1")
 	}
@@ -27,7 +28,7 @@ func play(t *testing.T, bug *knownbug.Bug, round string, expected ...string) {
 	command.Env = append(os.Environ(), "TIDELINE="+localtest.Binary(t))
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output)
-	breaks := broken.FindAllStringSubmatch(string(output), -1)
+	breaks := brokenLine.FindAllStringSubmatch(string(output), -1)
 	if !strings.Contains(string(output), "VERDICT") || err != nil && len(breaks) == 0 {
 		t.Fatalf("the round gave no verdict: %v", err)
 	}
@@ -45,21 +46,21 @@ func play(t *testing.T, bug *knownbug.Bug, round string, expected ...string) {
 }
 
 func TestFullLinksStarveNoWriterAndDeposeNobody(t *testing.T) {
-	play(t, knownbug.Sometimes(t, "H7"), "crowded", "P5", "P23", "P47", "P48")
+	playRound(t, knownbug.Sometimes(t, "H7"), "crowded", "P5", "P23", "P47", "P48")
 }
 
 func TestEveryDoorResumesBetweenDistantSites(t *testing.T) {
-	play(t, knownbug.Sometimes(t, "H7"), "distant", "P5", "P23", "P33", "P47", "P48")
+	playRound(t, knownbug.Sometimes(t, "H7"), "distant", "P5", "P23", "P33", "P47", "P48")
 }
 
 func TestALeaderOnASlowLinkHoldsUpNoAppendForThreeSeconds(t *testing.T) {
-	play(t, knownbug.Sometimes(t, "H7"), "slow", "P24", "P47")
+	playRound(t, knownbug.Sometimes(t, "H7"), "slow", "P24", "P47")
 }
 
 func TestALongAppendDeposesNoLeaderWhoseLinkIsAsGoodAsAny(t *testing.T) {
-	play(t, nil, "long")
+	playRound(t, nil, "long")
 }
 
 func TestAUserLeavesTheOthersANinthOfTheDisk(t *testing.T) {
-	play(t, nil, "shares")
+	playRound(t, nil, "shares")
 }

@@ -1,11 +1,8 @@
-package fleet
+package main
 
 import (
 	"fmt"
-	"reflect"
 	"testing"
-
-	"tideline/assay/check"
 )
 
 func TestAThousandMachinesGetTenReplicasEach(t *testing.T) {
@@ -13,7 +10,7 @@ func TestAThousandMachinesGetTenReplicasEach(t *testing.T) {
 	for i := range 1000 {
 		hosts = append(hosts, fmt.Sprint("host", i))
 	}
-	clusters, err := Lay(hosts, 2000, 7000)
+	clusters, err := deal(hosts, 2000, 7000)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -34,21 +31,5 @@ func TestAThousandMachinesGetTenReplicasEach(t *testing.T) {
 		if len(ports[host]) != 10 {
 			t.Fatalf("%s has replicas at %v", host, ports[host])
 		}
-	}
-}
-
-func TestAClusterIsExcusedOnlyForWhatStruckIt(t *testing.T) {
-	cluster := Cluster{replicas: []replica{{id: 1, host: "a"}, {id: 2, host: "b"}, {id: 3, host: "c"}}}
-	got := cluster.felt([]Fault{
-		{Kind: "power", Hosts: []string{"b", "z"}, Stopped: 7},
-		{Kind: "power", Hosts: []string{"z"}},
-		{Kind: "partition", Hosts: []string{"a", "b"}, Apart: true},
-	})
-	want := []check.Fault{
-		{Kind: "power of 1", Impaired: []int{2}, Cut: [][2]int{{2, 1}, {2, 3}}, Restarts: []uint32{2}, Stopped: 7},
-		{Kind: "partition of 2", Cut: [][2]int{{1, 3}, {2, 3}}, Restarts: []uint32{1, 2}},
-	}
-	if !reflect.DeepEqual(got, want) {
-		t.Errorf("it felt\n%+v, not\n%+v", got, want)
 	}
 }

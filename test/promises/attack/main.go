@@ -1,6 +1,6 @@
 // Attack runs one hostile user against a secured cluster on loopback, and reports what a bystander felt.
 //
-//	go run ./test/attack -binary bin/tideline [-relays N] ATTACK
+//	go run ./test/promises/attack -binary bin/tideline [-relays N] ATTACK
 //
 // The bystander is measured for a while before the attack too, as a control for other work on the machine.
 package main
@@ -84,8 +84,6 @@ func main() {
 	viaRelay := flag.Bool("via-relay", false, "let the bystander reach only the relays")
 	cpuProfile := flag.String("cpu", "", "where to save the first leader's processor profile, of the attack's last seconds")
 	heapProfile := flag.String("heap", "", "where to save the first leader's heap profile")
-	// Shows what happened at each step. Off, since it buries the report. Use it to look into a failure. No gain to measure.
-	// No journal entry covers it.
 	showLogs := flag.Bool("logs", false, "print the nodes' logs")
 	flag.Parse()
 	if flag.Arg(0) == standByCommand {
