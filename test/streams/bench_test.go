@@ -28,6 +28,7 @@ var (
 	valueBytes = flag.Int("bytes", 512, "the size of each")
 	archiveDir = flag.String("archive", "", "a folder for the archive, which needs a device of its own")
 	duration   = flag.Duration("for", 15*time.Second, "how long they are timed, after a warm-up")
+	hasFaults  = flag.Bool("faults", true, "also time a restart, and a replica that is far behind")
 	pauses     = flag.Bool("pause", false, "wait for a line of input before each timing, so that a shared machine can be made quiet")
 )
 
@@ -65,7 +66,9 @@ func BenchmarkCarrier(b *testing.B) {
 		})
 		c.timePages(log)
 		peak := c.usage().PeakBytes
-		c.timeFaults(log, firstProbe+2*probes-1)
+		if *hasFaults {
+			c.timeFaults(log, firstProbe+2*probes-1)
+		}
 		c.audit(log, 100_000)
 		fmt.Printf("audit passed: %t; largest replica %d MiB; files of rows %d MiB\n",
 			!b.Failed(), max(peak, c.usage().PeakBytes)>>20, rowBytes(c.leader())>>20)
@@ -115,7 +118,13 @@ func (c *carrier) timeLoad(newPercent int, meanwhile func()) {
 		time.Sleep(warmUp + time.Second)
 		meanwhile()
 	})
-	usedBefore := c.usage()
+	if streams := c.begun.Load(); *profileDir != "" {
+		group.Go(func() {
+			time.Sleep(warmUp + time.Second)
+			c.profile(streams)
+		})
+	}
+	usedBefore, turnsBefore := c.usage(), c.turnSeconds()
 	waits := c.load(appendsIn(warmUp+*duration), newPercent)[appendsIn(warmUp):]
 	group.Wait()
 	cores := (c.usage().CPU - usedBefore.CPU).Seconds() / (*duration + warmUp).Seconds()
@@ -123,7 +132,8 @@ func (c *carrier) timeLoad(newPercent int, meanwhile func()) {
 	for second := range slices.Chunk(waits, *rate) {
 		bySecond = append(bySecond, strings.Split(spread(second), "/")[1])
 	}
-	fmt.Printf("appends %s on %.1f cores; each second's p99 %v\n", spread(waits), cores, bySecond)
+	busy := (c.turnSeconds() - turnsBefore) / (*duration + warmUp).Seconds()
+	fmt.Printf("appends %s on %.1f cores, the turn %.2f; each second's p99 %v\n", spread(waits), cores, busy, bySecond)
 }
 
 func (c *carrier) timePages(log *client.Client) {
