@@ -10,7 +10,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// The turn never waits for a disk. A write that needs a row from the files steps aside while a job fetches that, and so do its connection's
+// The turn never waits for a disk. A write that needs a row from the files, and has not brought it, steps aside while a job fetches that, and so do its connection's
 // later writes, which must not overtake it. Everybody else's go on. They then return to the head of the queue, and are sifted again.
 
 // sidings is the writes that have stepped aside.
@@ -49,6 +49,35 @@ func openRows(r *Replica) *coldrows.Keeper {
 		Retry: timing.ElectionTimeout * 2 / 3, Patience: 5 * timing.ElectionTimeout, ScrubPause: timing.ScrubPause,
 	}, coldrows.Parts{Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board})
 	return r.rows
+}
+
+// RowsView is where listeners should look up the rows of appends to quiet streams, or nil if they should not. They put what they
+// find in wire.UserBundle.Found.
+func (r *Replica) RowsView() *coldrows.View {
+	if r.router.writes.planner == nil {
+		return nil
+	}
+	return r.rows.View()
+}
+
+// takeFoundRows precedes the deciding of some appends. It returns how many of the frame's spare bytes their rows will take.
+func takeFoundRows(planner *state.Planner, appends *stretch, hasRoom bool, spareBytes int) int {
+	found := &appends.bundle.Found
+	if len(found.Rows) == 0 {
+		return 0
+	}
+	if !hasRoom {
+		spareBytes = 0
+	}
+	return planner.Cold().TakeFound(found.Generation, found.Between(appends.from, appends.to), spareBytes)
+}
+
+// loadFoundRows puts the rows that came with a round's appends ahead of them.
+func (r *round) loadFoundRows(planner *state.Planner, board *notice.Board) {
+	if loads := planner.Cold().FoundLoads(); loads != nil {
+		board.Trace(notice.RowsFoundAhead)
+		r.plan.Commands = slices.Insert(r.plan.Commands, 0, wire.Command(loads))
+	}
 }
 
 // sieve sets aside those of some writes that cannot be decided now.

@@ -169,6 +169,8 @@ func (r *router) sealRound() bool {
 			}
 			appends := w.queue.pop(served, 1+r.takeCompany(head, most, &next.flight))
 			size += appends.size
+			spare := min(room-maxCommandGrowth, reserved-frameBytes-wire.StampBytes-wire.BlockBytes, 2*r.config.Limits.FrameBytes-frameBytes)
+			room -= takeFoundRows(w.planner, &appends, hasRoom && !beyondShare, spare-appends.size)
 			r.decideAppends(next, appends, hasRoom, beyondShare)
 		} else {
 			write := w.queue.pop(served, 1)
@@ -182,6 +184,7 @@ func (r *router) sealRound() bool {
 		room -= commandBytes
 		size = max(size, sizeBefore+commandBytes)
 	}
+	next.loadFoundRows(w.planner, &r.board)
 	r.propose(next)
 	return true
 }

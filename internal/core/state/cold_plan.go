@@ -18,10 +18,11 @@ func (p *Planner) Cold() ColdPlan { return ColdPlan{p} }
 
 // plannedRows is what a planner knows of streams' rows beyond the state.
 type plannedRows struct {
-	isTurning bool
-	toLoad    []string
-	expiring  map[string]bool
-	sweptSlot int
+	isTurning  bool
+	toLoad     []string
+	foundLoads []wire.LoadedRow
+	expiring   map[string]bool
+	sweptSlot  int
 }
 
 // Obstacle is why a write cannot be decided yet. Of several, the highest counts.

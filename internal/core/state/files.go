@@ -58,6 +58,9 @@ func (c *Cold) Due() (numbers []uint64) {
 // IsFlush reports whether a file that is due is made from memory.
 func (c *Cold) IsFlush(number uint64) bool { return number == c.flushing }
 
+// IsFlushing is true from when the young generation becomes the older until a file has it.
+func (c *Cold) IsFlushing() bool { return c.flushing != 0 }
+
 func (c *Cold) mergeOf(number uint64) int {
 	return slices.IndexFunc(c.Runs, func(run rowfile.Run) bool { return run.Absorbs > 0 && run.Due == number })
 }

@@ -39,6 +39,11 @@ func (f *fetchedRows) get(k key) (_ encodedStream, found bool) {
 	return *value, true
 }
 
+func (f *fetchedRows) add(k key, value encodedStream) {
+	f.addedBytes += len(value)
+	f.newer.Put(k.hash, k.name, value)
+}
+
 func (f *fetchedRows) age() {
 	f.older.Clear()
 	f.addedBytes = 0

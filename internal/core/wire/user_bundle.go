@@ -11,6 +11,7 @@ type UserBundle struct {
 	Heaviest int
 	// Refusals, if it is not nil, has one for each write that a relay had no right to pass on. The receiver's connection sets it.
 	Refusals []*Result
+	Found    FoundRows
 
 	// Door is the maker's own. If it is not nil, the replica leaves the making of replies to the door, and gives the bundle back.
 	Door any
@@ -36,7 +37,7 @@ func BundleOf(connection uint64, write Write) *UserBundle {
 // Reset is AppendBundle's.
 func (b *UserBundle) Reset(user string) {
 	b.AppendBundle.Reset(user)
-	b.Senders, b.Weight, b.Heaviest = b.Senders[:0], 0, 0
+	b.Senders, b.Weight, b.Heaviest, b.Found = b.Senders[:0], 0, 0, FoundRows{}
 }
 
 // Add is AppendBundle's.

@@ -3,8 +3,11 @@ package host
 import (
 	"sync"
 
+	"tideline/internal/core/storage/coldrows"
 	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/net/sched"
+	"tideline/internal/net/stage"
 	"tideline/internal/server/archive"
 	"tideline/internal/server/config"
 	"tideline/internal/server/disk"
@@ -74,6 +77,14 @@ func (d *devices) forJob(kind store.JobKind) store.Devices {
 	}
 	return d.prompt
 }
+
+// searchRows is for listeners, which search without a job.
+func (d *devices) searchRows(view *coldrows.View, wanted []wire.FoundRow) wire.FoundRows {
+	defer lookupStage.Since(stage.Now())
+	return view.Search(wanted, coldrows.OnDisk(d.prompt.Disk), d.prompt.Recycle)
+}
+
+var lookupStage = stage.Named("lookup")
 
 func together(count int, task func(int)) {
 	var tasks sync.WaitGroup

@@ -112,6 +112,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 	hub.Urgent = inbox.urgent
 	hub.Keyring = machine.keyring
 	hub.OnRelay = settings.ID.IsRelay()
+	hub.Lookups.Search, owner.lookups = machine.devices.searchRows, &hub.Lookups
 	mesh := peer.NewMesh(ctx, peer.Options{
 		Cluster:     settings.Cluster,
 		Node:        settings.ID,

@@ -57,6 +57,7 @@ type loop struct {
 	vmclock   *vmclock.Counter
 	relays    *relayFile
 	mesh      *peer.Mesh
+	lookups   *session.Lookups
 	keyring   *security.Keyring
 	fallbacks *watchdog.Fallbacks
 	monitor   *monitor.Monitor
@@ -198,6 +199,7 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 	}
 	l.mesh.Follow(l.replica.Leader(), l.replica.Removed())
 	l.publishIdentity()
+	l.lookups.Follow(l.replica.RowsView())
 	unflushed := l.mesh.Enqueue(effects.ToPeers...)
 	if !l.replica.Leads() && (len(effects.ToClients) > 0 || effects.ToFanout != nil) {
 		// A thread that is woken for readers often takes this one's core, and an acknowledgement must not wait for that.

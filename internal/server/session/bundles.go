@@ -24,6 +24,7 @@ type bundle struct {
 	sessions []*Session // One for each append.
 	account  *account
 	round    *poll.Round // Nil if no poller made it.
+	lookup   *lookup     // Nil unless it must wait for rows, or behind a bundle that does.
 
 	cost, work int
 	// holds counts the appends that have no reply yet, and the replica. The last to let go recycles the bundle.
@@ -34,34 +35,48 @@ var spareBundles = sync.Pool{New: func() any { return new(bundle) }}
 
 // gatherer has the open bundles of one poller, or of one session. A poller's needs no lock, since only its thread uses it.
 type gatherer struct {
-	round *poll.Round
-	open  []*bundle // At most one for each account.
+	round  *poll.Round
+	open   []*bundle // For each account, at most one with a lookup and one without.
+	unseen []string
 }
 
-func (g *gatherer) find(a *account) int {
-	return slices.IndexFunc(g.open, func(b *bundle) bool { return b.account == a })
+func (g *gatherer) find(a *account, hasLookup bool) int {
+	return slices.IndexFunc(g.open, func(b *bundle) bool { return b.account == a && (b.lookup != nil) == hasLookup })
 }
 
 // add takes over a valid append, and charges it to the session. The account is charged when the bundle is handed over.
 func (g *gatherer) add(s *Session, request *wire.AppendRequest, cost int) {
-	at := g.find(s.account)
+	if g.round != nil {
+		g.unseen = s.hub.Lookups.appendUnseen(g.unseen[:0], request)
+	}
+	if !s.lookup.isPending() {
+		s.lookup = nil
+	}
+	mustWait := len(g.unseen) > 0 || s.lookup != nil
+	at := g.find(s.account, mustWait)
 	if at < 0 {
 		fresh := spareBundles.Get().(*bundle)
 		fresh.Reset(request.Owner)
 		fresh.Door, fresh.account, fresh.round = fresh, s.account, g.round
+		if fresh.lookup = nil; mustWait {
+			fresh.lookup = newLookup()
+		}
 		at, g.open = len(g.open), append(g.open, fresh)
 	}
 	b := g.open[at]
 	b.sessions = append(b.sessions, s)
 	b.cost += cost
 	s.unanswered += cost
-	s.gathered = b
+	if s.gathered = b; mustWait {
+		b.lookup.add(b.Len(), g.unseen, s.lookup)
+		s.lookup = b.lookup
+	}
 	if kept := b.Add(uint64(s.connection), request); kept {
 		b.work += workOf(request)
 	} else {
 		socket.Recycle(request)
 	}
-	if b.Len() == fullBundleAppends || b.cost >= fullBundleBytes {
+	if b.Len() == fullBundleAppends || b.cost >= fullBundleBytes || mustWait && len(b.lookup.wanted) >= lookupNames {
 		g.handOver(at)
 	}
 }
@@ -71,6 +86,9 @@ func (g *gatherer) handOverFor(s *Session) {
 	if at := slices.Index(g.open, s.gathered); at >= 0 {
 		g.handOver(at)
 		s.gathered = nil
+	}
+	if s.lookup != nil {
+		s.lookup.hurry()
 	}
 }
 
@@ -84,11 +102,22 @@ func (g *gatherer) HandOver() {
 func (g *gatherer) handOver(at int) {
 	b := g.open[at]
 	g.open = slices.Delete(g.open, at, at+1)
+	if earlier := g.find(b.account, false); earlier >= 0 {
+		g.handOver(earlier) // It may have appends that these sessions sent first.
+	}
 	if g.round != nil {
 		g.round.Hurry()
 	}
 	b.holds.Store(int64(b.Len()) + 1)
 	b.account.addUnanswered(b.cost)
+	if b.lookup != nil {
+		b.account.hub.Lookups.begin(b.lookup, b)
+	} else {
+		b.enterInbox()
+	}
+}
+
+func (b *bundle) enterInbox() {
 	// Plain appends cost next to nothing to queue. So a backlog of them waits in the replica's queue, where connections take turns.
 	const plainAppendsPerWork = 16
 	work := 1 + b.work + b.Len()/plainAppendsPerWork

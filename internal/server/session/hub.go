@@ -77,6 +77,8 @@ type Hub struct {
 	Keyring *security.Keyring
 	// Traffic counts the bytes and errors of every session but the internal ones.
 	Traffic traffic.Table
+	// Lookups does nothing until it is given a view.
+	Lookups Lookups
 
 	limits   Limits
 	inbox    *Inbox

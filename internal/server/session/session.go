@@ -31,6 +31,7 @@ type Session struct {
 	allowed        []wire.Message                 // and more of it.
 	own            gatherer                       // Submit's.
 	gathered       *bundle                        // The last that it put an append in, which may still be open.
+	lookup         *lookup                        // That of the last such bundle to have one.
 	hasBegun       bool                           // Its first message, which must be a Hello, has been submitted.
 
 	changesUsers atomic.Bool  // It has asked to.

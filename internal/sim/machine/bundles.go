@@ -10,12 +10,16 @@ type Door struct {
 	open    []*wire.UserBundle
 	spare   []*wire.UserBundle
 	replies []replica.ToClient
+	lookups *lookups // May be nil.
 }
 
 // Step gives the replica a round's events. Appends wait in their bundles until the end, or for another event of their connection.
 func (d *Door) Step(to *replica.Replica, now replica.Now, events []replica.Event) {
 	handOver := func() {
 		for _, bundle := range d.open {
+			if d.lookups != nil {
+				d.lookups.attachRows(bundle)
+			}
 			to.Step(now, replica.FromDoor{Bundle: bundle})
 		}
 		d.open = d.open[:0]

@@ -78,7 +78,7 @@ func (m *Machine) newProcess() *process {
 				p.exit(err)
 				return
 			}
-			p.replica = opened
+			p.replica, p.door.lookups = opened, &lookups{process: p}
 			opened.UseHelper(helperOf(seed[0]%2 == 0))
 			m.SetAnchor(opened.Anchor())
 			p.mirrorAnchor(opened.Anchor())

@@ -97,6 +97,7 @@ const (
 	RowsAdopted    Name = "rows.adopted"
 	RowsMerged     Name = "rows.merged"
 	RowsLoaded     Name = "rows.loaded"
+	RowsFoundAhead Name = "rows.found-ahead"
 	RowsBorrowed   Name = "rows.borrowed"
 	RowsCopied     Name = "rows.copied"
 	RowsDamaged    Name = "rows.damaged"
@@ -134,6 +135,6 @@ func All() []Name {
 		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, DeletionRefused, ReadFromDisk, ReadFromArchive,
 		ConvoyFormed, ReadAhead, ArchivePurged,
 
-		RowsTurned, RowsAdopted, RowsMerged, RowsLoaded, RowsBorrowed, RowsCopied, RowsDamaged, RowsLackRoom, StreamsExpired, RowsShelved,
+		RowsTurned, RowsAdopted, RowsMerged, RowsLoaded, RowsFoundAhead, RowsBorrowed, RowsCopied, RowsDamaged, RowsLackRoom, StreamsExpired, RowsShelved,
 	}
 }

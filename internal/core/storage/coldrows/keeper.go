@@ -2,6 +2,7 @@
 // package rowfile what is in them.
 //
 //   - finder.go searches the files for writes and reads, and borrow.go gets it the blocks that this disk lacks.
+//   - view.go lets a listener search them too, ahead of the turn.
 //   - builder.go builds the files that are due, and leader.go has the log adopt each once a majority has it.
 //   - shelf.go knows which files the disk has, scrubs them, and removes those that are no longer needed.
 //   - copier.go fetches the ones that are missing or damaged, and lender.go serves other nodes.
@@ -64,6 +65,7 @@ type Keeper struct {
 	leader  leader
 	copier  copier
 	lender  lender
+	view    *View
 }
 
 // New makes a keeper.

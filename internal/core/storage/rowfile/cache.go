@@ -38,6 +38,11 @@ type Cache struct {
 	hand        int // Where eviction goes on.
 }
 
+// Is reports whether neither has changed since one was copied from the other.
+func (c Cache) Is(other Cache) bool {
+	return len(c.directories) == len(other.directories) && (len(c.directories) == 0 || &c.directories[0] == &other.directories[0])
+}
+
 // With adds what a reader has read. Beyond a limit, files are dropped in turn.
 func (c Cache) With(r *Reader, limit int) Cache {
 	if len(r.loaded) == 0 {
@@ -87,6 +92,9 @@ func (r *Reader) directory(file *File) *directory {
 	if at, found := search(r.Cache.directories, &file.Hash); found {
 		return r.Cache.directories[at]
 	}
+	if r.OnlyLeaves {
+		return nil
+	}
 	root := r.block(file, rootOf(&file.RowFile))
 	if root == nil {
 		return nil
@@ -98,7 +106,7 @@ func (r *Reader) directory(file *File) *directory {
 }
 
 func (r *Reader) section(file *File, known *directory, at int) []byte {
-	if known.sections[at] != nil {
+	if known.sections[at] != nil || r.OnlyLeaves {
 		return known.sections[at]
 	}
 	section := bytes.Clone(r.block(file, known.links[at].Block))

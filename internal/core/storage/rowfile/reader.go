@@ -23,6 +23,8 @@ type Reader struct {
 	// Recycle, if set, is given each leaf from the source that Find has finished with.
 	Recycle func([]byte)
 	Cache   Cache
+	// OnlyLeaves makes Find give up where the cache lacks a root or a section.
+	OnlyLeaves bool
 	// Borrowed has checked blocks from elsewhere.
 	Borrowed map[Sum][]byte
 	// Lacks lists the blocks for want of which anything has failed.
