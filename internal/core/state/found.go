@@ -1,6 +1,9 @@
 package state
 
-import "tideline/internal/core/wire"
+import (
+	"tideline/internal/core/base/prefetch"
+	"tideline/internal/core/wire"
+)
 
 // TakeFound takes the rows that a listener has found for the appends that are about to be decided, so that those need not step aside.
 // It plans to load up to maxBytes of them, and returns how many that came to. FoundLoads must then begin the same frame.
@@ -21,6 +24,7 @@ func (c ColdPlan) TakeFound(generation uint64, found []wire.FoundRow, maxBytes i
 			for j, next := range found[i:min(i+PrefetchGroup, len(found))] {
 				keys[j] = keyOf(next.Name)
 				rows.prefetchAbsent(keys[j])
+				rows.fetched.newer.Prefetch(keys[j].hash)
 			}
 		}
 		k := keys[i%PrefetchGroup]
@@ -51,5 +55,6 @@ func (c ColdPlan) FoundLoads() *wire.LoadRows {
 func (r Rows) prefetchAbsent(k key) {
 	r.streams.slots.Prefetch(k.hash)
 	r.older.slots.Prefetch(k.hash)
-	r.fetched.newer.Prefetch(k.hash)
+	prefetch.Line(r.streams.places.home(k))
+	prefetch.Line(r.older.places.home(k))
 }

@@ -167,7 +167,9 @@ func (r Rows) YoungBytes() int {
 func (r Rows) load(command *wire.LoadRows) {
 	for i, row := range command.Rows {
 		if i%PrefetchGroup == 0 {
-			r.prefetchLoaded(command.Rows[i:min(i+PrefetchGroup, len(command.Rows))])
+			for _, next := range command.Rows[i:min(i+PrefetchGroup, len(command.Rows))] {
+				r.prefetchAbsent(keyOf(next.Name))
+			}
 		}
 		if isShelfName(row.Name) {
 			r.unshelve(row.Name, row.Value)

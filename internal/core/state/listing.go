@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sort"
 	"strings"
@@ -25,21 +26,43 @@ func (p *pages) nameAt(slot uint32) []byte {
 
 // sortSlots extends an order to so many slots.
 func (p *pages) sortSlots(sorted []uint32, slots int) []uint32 {
-	type named struct{ slot, from, to uint32 }
-	var names []byte // Side by side they are sorted several times faster.
-	added := make([]named, 0, slots-len(sorted))
-	for slot := uint32(len(sorted)); int(slot) < slots; slot++ {
-		from := len(names)
-		names = append(names, p.nameAt(slot)...)
-		added = append(added, named{slot, uint32(from), uint32(len(names))})
+	added := make([]sortKey, slots-len(sorted))
+	for i := range added {
+		added[i].slot = uint32(len(sorted) + i)
 	}
-	slices.SortFunc(added, func(a, b named) int { return bytes.Compare(names[a.from:a.to], names[b.from:b.to]) })
+	p.sortFrom(added, 0)
 	all := make([]uint32, 0, slots)
 	for _, next := range added {
-		before := sort.Search(len(sorted), func(i int) bool { return bytes.Compare(p.nameAt(sorted[i]), names[next.from:next.to]) > 0 })
+		before := sort.Search(len(sorted), func(i int) bool { return bytes.Compare(p.nameAt(sorted[i]), p.nameAt(next.slot)) > 0 })
 		all, sorted = append(append(all, sorted[:before]...), next.slot), sorted[before:]
 	}
 	return append(all, sorted...)
+}
+
+type sortKey struct {
+	digits uint64 // Seven bytes of the name, and then how many it has left, up to eight.
+	slot   uint32
+}
+
+// sortFrom sorts rows whose names agree in so many bytes. It compares numbers, since each look at a name misses the processor's cache.
+func (p *pages) sortFrom(keys []sortKey, agreed int) {
+	const width = 7
+	for i := range keys {
+		var digits [width + 1]byte
+		digits[width] = byte(copy(digits[:], p.nameAt(keys[i].slot)[agreed:]))
+		keys[i].digits = binary.BigEndian.Uint64(digits[:])
+	}
+	slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.digits, b.digits) })
+	for len(keys) > 0 {
+		alike := 1
+		for alike < len(keys) && keys[alike].digits == keys[0].digits {
+			alike++
+		}
+		if alike > 1 && byte(keys[0].digits) > width {
+			p.sortFrom(keys[:alike], agreed+width)
+		}
+		keys = keys[alike:]
+	}
 }
 
 // Sorting returns the work that should come before List, for any thread to do, and what the state's thread must do after that.

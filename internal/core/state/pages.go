@@ -25,6 +25,7 @@ type pages struct {
 	shelves []*shelf
 	epoch   epoch
 	bytes   int // Of all rows.
+	filled  int // One more than the highest slot that has been put.
 }
 
 type shelf struct {
@@ -118,11 +119,15 @@ func (p *pages) put(slot int, row []byte) {
 	start, end := page.bounds(slot % pageRows)
 	growth := len(row) - (end - start)
 	length := len(page.data) + growth
-	fits := length <= cap(page.data) && cap(page.data) <= 2*roomFor(length)
+	expected := length
+	if p.filled = max(p.filled, slot+1); slot/pageRows == p.filled/pageRows && length <= p.filled%pageRows*quietRowBytes {
+		expected = length * pageRows / (p.filled % pageRows) // The last page would otherwise be copied for nearly every new row.
+	}
+	fits := length <= cap(page.data) && cap(page.data) <= 2*roomFor(expected)
 	if page.owned && fits {
 		page.data = slices.Replace(page.data, start, end, row...)
 	} else {
-		fresh := make([]byte, 0, roomFor(length))
+		fresh := make([]byte, 0, roomFor(expected))
 		fresh = append(fresh, page.data[:start]...)
 		fresh = append(fresh, row...)
 		page.data = append(fresh, page.data[end:]...)

@@ -182,14 +182,6 @@ func (s *State) prefetchNames(names []string) {
 	}
 }
 
-func (r Rows) prefetchLoaded(rows []wire.LoadedRow) {
-	var names [PrefetchGroup]string
-	for i := range rows {
-		names[i] = rows[i].Name
-	}
-	r.prefetchNames(names[:len(rows)])
-}
-
 // prefetchOlder follows the last step for some streams, and prepares for those that are not young.
 func (s *State) prefetchOlder(young *prefetcher[stream]) {
 	older := &s.scratch.older

@@ -21,6 +21,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/wire"
 )
 
@@ -90,6 +91,22 @@ func cutLink(data []byte) (l link, rest []byte) {
 	return l, data[len(l.Sum):]
 }
 
+// linkReaching is the first link to a block with any name from this one on. There must be one.
+func linkReaching(links []byte, name string) link {
+	prefetch.Bytes(links, len(links)) // Each step depends on the last, and few sections are in the processor's cache.
+	for {
+		last, rest := cutField(links)
+		if string(last) >= name {
+			found, _ := cutLink(links)
+			return found
+		}
+		for numbers := 2; numbers > 0; rest = rest[1:] {
+			numbers -= int(^rest[0] >> 7)
+		}
+		links = rest[len(Sum{}):]
+	}
+}
+
 func linksIn(data []byte) (links []link) {
 	for len(data) > 0 {
 		var next link
@@ -110,6 +127,29 @@ func cutRow(leaf, previous []byte) (name, value, rest []byte) {
 	own, leaf := cutField(leaf)
 	value, rest = cutField(leaf)
 	return append(previous[:shared], own...), value, rest
+}
+
+// valueIn returns nil if the leaf lacks the name. It puts no name together: a row that shares more with the one before it than that
+// shared with the name is also less than the name.
+func valueIn(leaf []byte, name string) []byte {
+	for matched := 0; len(leaf) > 0; {
+		var shared int
+		var own, value []byte
+		shared, leaf = cutNumber(leaf)
+		own, leaf = cutField(leaf)
+		if value, leaf = cutField(leaf); shared > matched {
+			continue
+		}
+		if string(own) == name[shared:] {
+			return value
+		} else if string(own) > name[shared:] {
+			return nil
+		}
+		for matched = shared; matched-shared < len(own) && own[matched-shared] == name[matched]; {
+			matched++
+		}
+	}
+	return nil
 }
 
 // All of a name's bits in a filter lie in one line of the processor's cache. About one absent name in 200 passes.

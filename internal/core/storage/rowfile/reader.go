@@ -31,7 +31,6 @@ type Reader struct {
 	Lacks []Lack
 
 	loaded []*directory // What it has added to the cache's.
-	name   []byte
 }
 
 func (r *Reader) block(file *File, b Block) []byte {
@@ -85,10 +84,7 @@ func (r *Reader) findIn(file *File, name string, hash uint64) (value []byte, isS
 	if !filter(names).mayHave(hash) {
 		return nil, true
 	}
-	toLeaf, links := cutLink(links)
-	for string(toLeaf.last) < name {
-		toLeaf, links = cutLink(links)
-	}
+	toLeaf := linkReaching(links, name)
 	leaf := r.block(file, toLeaf.Block)
 	if leaf == nil {
 		return nil, false
@@ -96,12 +92,7 @@ func (r *Reader) findIn(file *File, name string, hash uint64) (value []byte, isS
 	if r.Recycle != nil && r.Borrowed[toLeaf.Sum] == nil {
 		defer r.Recycle(leaf)
 	}
-	for len(leaf) > 0 {
-		if r.name, value, leaf = cutRow(leaf, r.name); string(r.name) == name {
-			return bytes.Clone(value), true
-		}
-	}
-	return nil, true
+	return bytes.Clone(valueIn(leaf, name)), true
 }
 
 // Scan visits the newest row of each name from one on, in order, until visit returns false. Visit must keep neither slice.

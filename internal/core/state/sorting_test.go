@@ -1,0 +1,54 @@
+package state
+
+import (
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestSlotsAreSortedByNamesOfAnyLength(t *testing.T) {
+	random, rows := rand.New(rand.NewPCG(1, 2)), newTable((*stream).Fields)
+	names := []string{""}
+	var sorted []uint32
+	for range 5 {
+		for range 1000 {
+			name := names[random.IntN(len(names))] + []string{"\x00", "\x00\x00\x00", "a", "\xff", "abcdef"}[random.IntN(5)]
+			if !rows.has(keyOf(name)) {
+				names = append(names, name)
+				rows.addEncoded(keyOf(name), []byte{1})
+			}
+		}
+		sorted = rows.pages.sortSlots(sorted, rows.used)
+		for i, want := range slices.Sorted(slices.Values(names[1:])) {
+			if got := string(rows.pages.nameAt(sorted[i])); got != want {
+				t.Fatalf("name %d is %q, not %q", i, got, want)
+			}
+		}
+	}
+}
+
+func BenchmarkGeneration(b *testing.B) {
+	keys := make([]key, 1_000_000)
+	for i := range keys {
+		keys[i] = keyOf(fmt.Sprintf("shipment/%08x", bits.Reverse32(uint32(i))))
+	}
+	fill := func() table[stream] {
+		rows, value := newTable((*stream).Fields), make([]byte, 45)
+		for _, k := range keys {
+			rows.addEncoded(k, value)
+		}
+		return rows
+	}
+	b.Run("fill", func(b *testing.B) {
+		for b.Loop() {
+			fill()
+		}
+	})
+	b.Run("sort", func(b *testing.B) {
+		for rows := fill(); b.Loop(); {
+			rows.pages.sortSlots(nil, rows.used)
+		}
+	})
+}
