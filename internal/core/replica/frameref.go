@@ -49,6 +49,8 @@ func (r *Replica) expandFrames() {
 		r.toRaft(envelope)
 	}
 	r.expander.RequestRepairs(r.now)
+	r.expander.Age(r.now)
+	r.compressor.Age(r.now, r.node.Log().CacheStart())
 }
 
 // compressSealed remembers where a new frame's batches came from, if other nodes have copies of any.

@@ -5,6 +5,7 @@ type cache[K comparable, V any] struct {
 	limit  int
 	bytes  int
 	added  int64 // All the bytes that it has ever held.
+	aged   int64 // What added was at the last call of age.
 	values map[K]placed[V]
 	order  []cached[K] // Oldest first.
 }
@@ -46,6 +47,16 @@ func (c *cache[K, V]) dropOldest() {
 	c.order = c.order[1:]
 	c.bytes -= oldest.bytes
 	delete(c.values, oldest.key)
+}
+
+// age drops the values that were added before its last call.
+func (c *cache[K, V]) age() {
+	for c.added-int64(c.bytes) < c.aged {
+		c.dropOldest()
+	}
+	if c.aged = c.added; len(c.order) == 0 {
+		c.values, c.order = make(map[K]placed[V]), nil // A map never gives its memory back.
+	}
 }
 
 // dropLongBefore keeps only so many bytes of the values that were added before a key's.

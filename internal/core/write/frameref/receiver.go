@@ -36,6 +36,7 @@ type Receiver struct {
 
 	bundles cache[wire.BundleID, wire.Bundle]
 	scratch []wire.Bundle
+	agedAt  time.Duration
 
 	// The queue has messages from one sender only, since a node has one leader or source at a time.
 	queue      []*waiting
@@ -86,6 +87,18 @@ func NewReceiver(config Config, sender *Sender, outbox Outbox, board *notice.Boa
 // Store keeps a bundle for the frames that will refer to it.
 func (r *Receiver) Store(id wire.BundleID, bundle wire.Bundle) {
 	r.bundles.add(id, bundle, len(bundle))
+}
+
+// keptFor is far longer than a frame follows its bundle by.
+const keptFor = 15 * time.Second
+
+// Age frees the bundles that are once to twice keptFor old. Where proxies take writes only during failovers,
+// those would otherwise pile up over days, to the cache's limit.
+func (r *Receiver) Age(now time.Duration) {
+	if now-r.agedAt >= keptFor {
+		r.agedAt = now
+		r.bundles.age()
+	}
 }
 
 // Hold takes a Replicate that is compact, or that must not overtake one. If it returns false, Raft may have it now.

@@ -1,12 +1,19 @@
 package frameref
 
-import "tideline/internal/core/wire"
+import (
+	"time"
+
+	"tideline/internal/core/wire"
+)
 
 // Sender compresses the frames that a node sends to its followers or relays.
 type Sender struct {
 	frames cache[wire.LogID, *wire.CompactFrame]
 	newest wire.LogID
 	sent   map[wire.NodeID]sentTo
+
+	agedAt  time.Duration
+	evicted wire.Position // Where the log's cache began then.
 }
 
 // sentTo is how far frames have been sent to one run of a node.
@@ -86,6 +93,18 @@ func NewSender(cacheBytes int) *Sender {
 func (s *Sender) Remember(frame *wire.CompactFrame) {
 	s.newest = frame.Whole.LogID()
 	s.frames.add(s.newest, frame, len(frame.Whole)+frame.Size())
+}
+
+// Age frees the frames that left the log's cache a few seconds ago. They cannot be sent again, and it is too late for a repair.
+func (s *Sender) Age(now time.Duration, cacheStart wire.Position) {
+	const repairedWithin = 2 * time.Second
+	if now-s.agedAt < repairedWithin {
+		return
+	}
+	for len(s.frames.order) > 0 && s.frames.order[0].key.End <= s.evicted {
+		s.frames.dropOldest()
+	}
+	s.agedAt, s.evicted = now, cacheStart
 }
 
 // Compress replaces the frames in a Replicate with their compact forms, where that is likely to work.
