@@ -161,8 +161,10 @@ func (q *queue) expire(arrivedBy time.Duration, expired func(stretch)) {
 }
 
 // watch finds the users who are overloaded: those whose small writes have been waiting since a moment.
-func (q *queue) watch(arrivedBy time.Duration) {
+func (q *queue) watch(arrivedBy time.Duration) (anyOverloaded bool) {
 	for _, u := range q.turns {
 		u.watch(arrivedBy)
+		anyOverloaded = anyOverloaded || u.loads != nil
 	}
+	return anyOverloaded
 }

@@ -146,7 +146,7 @@ const longestFrontWait = 30 * time.Millisecond
 // long its write waited.
 func (r *router) holdBackHeaviest() {
 	w := &r.writes
-	w.queue.watch(r.now - longestFrontWait)
+	w.window.SetOverloaded(r.now, w.queue.watch(r.now-longestFrontWait))
 	w.queue.shed(r.config.Limits.QueueBytes, func(excess stretch) {
 		r.answer(excess, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
 	})

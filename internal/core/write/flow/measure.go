@@ -14,6 +14,7 @@ func (w *Window) Measure(now time.Duration, flight Flight) {
 	w.all.adapt(s, flight.Bytes, max(onLongPath, w.pathTime*3/2, w.pathTime+generousDelay), w.smallest(), w.most)
 	// Large writes lengthen the syncs themselves, so the path's time is no guide for them.
 	w.large.adapt(s, flight.largeBytes, max(onLongPath, w.baseline+largeWriteDelay), w.usual, w.most)
+	w.drainStandingQueue(now, s)
 }
 
 // SetPathTime says how long a flight takes with no queue, if that is known by other means. The window would otherwise

@@ -4,10 +4,11 @@
 // Both keep the writes that must wait in a queue that serves clients in turn. Everything past that queue is shared and
 // first come, first served: sockets, the leader's log and the disks. So the less is in flight, the less one client's
 // backlog can delay another's. But a busy cluster works in larger batches, and so needs much in flight to reach its full
-// rate. There are therefore two limits:
+// rate. There are therefore three limits:
 //
 //   - All writes together may cause a delay of generousDelay. That never limits the rate.
 //   - Large writes may cause only a few milliseconds, whenever there are small ones that would wait behind them.
+//   - In an overload, no queue may stand behind the fair one (standing.go).
 //
 // A huge write is larger than the usual window, and would close it to everybody for as long as it took. So it counts only
 // against other huge writes. Beside small ones they go one at a time, since their own latency passes for that of a long path.
@@ -35,6 +36,7 @@ const (
 type Window struct {
 	usual, most  int
 	all, large   limit
+	standing     standing
 	hugeInFlight int
 
 	lastSentAt, lastSmallAt time.Duration
@@ -67,7 +69,7 @@ func NewWindow(usualBytes, mostBytes int) Window {
 func (w *Window) InFlight() int { return w.all.inFlight }
 
 // Room is how many more bytes of small writes it admits.
-func (w *Window) Room() int { return max(w.all.size-w.all.inFlight+w.hugeInFlight, 0) }
+func (w *Window) Room() int { return max(w.size()-w.all.inFlight+w.hugeInFlight, 0) }
 
 // Latency is how long an answer has lately taken.
 func (w *Window) Latency() time.Duration { return w.latency }
@@ -96,7 +98,7 @@ func (w *Window) Admits(bytes int) bool {
 	if delaysSmallWrites && w.large.inFlight-uncounted >= w.large.size {
 		return false
 	}
-	return w.all.inFlight-uncounted < w.all.size
+	return w.all.inFlight-uncounted < w.size()
 }
 
 // SendAt is when the next batch should be sent.
