@@ -73,6 +73,7 @@ func (withheld) Get(string, int64, int) ([]byte, error) { return nil, errNeedsAr
 
 func (f *Feed) serveCold() {
 	f.rebuilding.watch()
+	f.pacer.advance()
 	f.advanceReplays()
 	f.convoy.advance()
 	f.serveLane(&f.disk)
@@ -140,7 +141,7 @@ type result struct {
 // chunksPerTurn is how much the next read in a lane may ask for.
 func (f *Feed) chunksPerTurn(l *lane) int {
 	switch {
-	case l.jobs >= aheadChunks:
+	case l.jobs+f.pacer.resting.reads() >= aheadChunks:
 		return 1
 	case l == &f.archive && l.reads() == 0:
 		return archiveAheadChunks
@@ -155,7 +156,7 @@ func (f *Feed) startCold(r *read, l *lane) {
 	}
 	e := &errand{read: r, lane: l, began: f.now}
 	pull, source := f.plan(r, f.chunksPerTurn(l)), &tracker{old: *r.ownTrail()}
-	batches := max(1, f.roundBatches()/(len(l.waiting)+1))
+	batches := max(1, f.roundBatches()/(len(l.waiting)+f.pacer.resting.reads()+1))
 	if l == &f.archive {
 		batches = min(batches, leastStride<<r.stride)
 	}

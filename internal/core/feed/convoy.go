@@ -63,6 +63,12 @@ func (c *convoy) noteUsage(r *read, bytes, batches int64, spanned wire.Index) {
 	r.usage.entries += int64(spanned) - r.usage.entries/8
 }
 
+// costAlone is about what a message takes from the disk, in bytes, if it shares no scan.
+func (c *convoy) costAlone(entries *wire.Entries) int64 {
+	withSeeks := int64(entries.Size() + entries.LentBatches()*c.config.ChunkBytes/seeksPerChunk)
+	return min(withSeeks, max(int64(entries.Next-entries.From)*c.meanEntryBytes(), int64(entries.Size())))
+}
+
 // expectUsage gives a new read a first estimate, from its streams' share of the whole log.
 func (c *convoy) expectUsage(r *read) {
 	const entries = 1024
@@ -121,7 +127,7 @@ func (c *convoy) isComingFor(r *read) bool {
 func (c *convoy) waitForDisk(r *read) {
 	if c.isPrompt() && r.standsIn(c.from, c.to) {
 		c.boarding.add(r, c.now)
-	} else {
+	} else if !c.pacer.holds(r) {
 		c.disk.add(r, c.now)
 	}
 }
@@ -136,10 +142,10 @@ func (c *convoy) dismissBoarding() {
 // loadNextStretch starts to read a stretch, if one is wanted. The reads that stand in a stretch that has just arrived are
 // taken to be at its end.
 func (c *convoy) loadNextStretch(arrived *stretch) {
-	lanes := []*lane{&c.disk, &c.boarding, &c.archive}
+	lanes := []*lane{&c.disk, &c.boarding, &c.pacer.resting, &c.archive}
 	hung := c.loads == 1 && c.now-c.startedAt > c.config.Patience
 	if hung || c.hasRoomForReplays() {
-		lanes = lanes[:2] // A dead archive must not stop the crowds that need only the disk.
+		lanes = lanes[:3] // A dead archive must not stop the crowds that need only the disk.
 	}
 	resting := c.now < c.restUntil
 	if c.loads > 0 && !hung || resting || c.readsInLanes() < min(2, c.config.ConvoyReads) || c.oldestStretchInUse() {
@@ -157,7 +163,7 @@ func (c *convoy) loadNextStretch(arrived *stretch) {
 }
 
 func (c *convoy) readsInLanes() int {
-	return c.disk.reads() + c.archive.reads() + c.boarding.reads()
+	return c.disk.reads() + c.archive.reads() + c.boarding.reads() + c.pacer.resting.reads()
 }
 
 // oldestStretchInUse reports whether another stretch would push out one that reads are queued to be served from. The convoy
@@ -182,6 +188,7 @@ func (c *convoy) stretchLoaded(s *stretch, err error) {
 	c.dismissBoarding()
 	c.pickUpRiders(&c.disk, s)
 	c.pickUpRiders(&c.archive, s)
+	c.pickUpRiders(&c.pacer.resting, s)
 }
 
 // pickUpRiders takes the reads that stand in a stretch out of a lane, to be served from memory.

@@ -44,9 +44,14 @@ func newCrowd(t *testing.T, diskOverLog float64) *crowd {
 	limits.CacheBytes /= *shrink * upkeep.CacheStretch // These tests are about reads that have left the cache.
 	limits.ChunkBytes /= *shrink
 	limits.FrameBytes /= *shrink
-	c := &crowd{rig: newRig(t, limits), random: rand.New(rand.NewPCG(1, 2)), perSecond: 150_000 / *shrink, streams: names(500 / *shrink)}
+	c := newCrowdWith(t, limits, 150_000 / *shrink, 500 / *shrink)
 	c.device = &device{Disk: c.devices.Disk, seek: 200 * time.Microsecond * time.Duration(*shrink), stepBytes: 256 << 10 / *shrink}
 	c.device.bytesPerSecond = int(diskOverLog * 1100 * float64(c.perSecond) / float64(len(c.device.freeAt)))
+	return c
+}
+
+func newCrowdWith(t *testing.T, limits replica.Limits, perSecond, streams int) *crowd {
+	c := &crowd{rig: newRig(t, limits), random: rand.New(rand.NewPCG(1, 2)), perSecond: perSecond, streams: names(streams)}
 	c.writer = c.connect()
 	c.began = c.now
 	return c

@@ -93,6 +93,7 @@ type Feed struct {
 	disk, archive lane
 	convoy        convoy
 	replays       replays
+	pacer         pacer
 	vigil         vigil
 	rebuilding    rebuilding
 	erasures      erasures
@@ -107,7 +108,7 @@ func New(config Config, node *raft.Node, state *state.State, archives Archives, 
 		loans:      loans{reads: make(map[fanout.Loan]*read)},
 		workspace:  workspace{blocks: new(index.BlockCache)},
 	}
-	f.convoy.Feed, f.rebuilding.Feed = f, f
+	f.convoy.Feed, f.rebuilding.Feed, f.pacer.Feed = f, f, f
 	return f
 }
 
@@ -142,7 +143,7 @@ func (f *Feed) WakeAt(limit time.Duration) time.Duration {
 	if len(f.live) > 0 || len(f.backlogged) > 0 || f.queries.waiting() || f.barrierDue() || f.replayIsDue() || len(f.resumed) > 0 {
 		return f.now
 	}
-	return limit
+	return f.pacer.wakeAt(limit)
 }
 
 // release takes a read that is in no queue, or has just left one, and queues it if it can send.
@@ -303,6 +304,7 @@ func (f *Feed) send(r *read, entries wire.Entries) {
 		r.told = entries.Next
 		r.credit -= int64(entries.Size())
 		f.convoy.noteUsage(r, int64(entries.Size()), int64(entries.LentBatches()), entries.Next-entries.From)
+		f.pacer.charge(r, f.convoy.costAlone(&entries), entries.Next-entries.From)
 		r.reader.send(&entries)
 	}
 	r.origin, r.from = wire.FromIndex, uint64(entries.Next)

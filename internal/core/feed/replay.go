@@ -80,7 +80,7 @@ func (f *Feed) hasRoomForReplays() bool { return f.archive.reads() <= mostReplay
 func (f *Feed) startReplay(r *read) bool {
 	chunk := f.config.ChunkBytes
 	if r.stripe || r.bySegment || r.credit < int64(chunk/4) || r.origin != wire.FromIndex || f.archive.reads() >= mostReplays ||
-		f.replays.isFull(chunk) {
+		f.replays.isFull(chunk) || f.pacer.resting.reads()+f.convoy.boarding.reads() >= mostReplays {
 		return false
 	}
 	f.board.Trace(notice.ReadAhead)
@@ -138,7 +138,10 @@ func (f *Feed) dropReplay(p *replay) {
 	}
 }
 
-func (p *replay) maySend() bool {
+func (p *replay) maySend(now time.Duration) bool {
+	if now < p.restUntil {
+		return false
+	}
 	return !p.dropped && !p.closed && !p.awaitsRows && p.started > 0 && p.parts[0].ready && p.credit > 0 && !p.reader.clogged && !p.reader.fading[p.id]
 }
 
@@ -159,10 +162,12 @@ func (one *part) takeHead(credit int64) (head wire.Entries, isCut bool) {
 	return head, true
 }
 
-func (f *Feed) replayIsDue() bool { return slices.ContainsFunc(f.replays.running, (*replay).maySend) }
+func (f *Feed) replayIsDue() bool {
+	return slices.ContainsFunc(f.replays.running, func(p *replay) bool { return p.maySend(f.now) })
+}
 
 func (f *Feed) sendParts(p *replay) {
-	for bytes := 0; bytes < maxBulkChunks*f.config.ChunkBytes && p.maySend(); {
+	for bytes := 0; bytes < maxBulkChunks*f.config.ChunkBytes && p.maySend(f.now); {
 		first, gate := p.parts[0], rowGate{f}
 		if p.awaitsRows = gate.holds(p.read, gate.unknownToSend(&first.entries), func() { p.awaitsRows = false }); p.awaitsRows {
 			return

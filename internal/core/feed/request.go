@@ -28,6 +28,7 @@ type Reader struct {
 	scheduled    bool     // It is in one of the Feed's queryQueues.
 	heldBytes    int
 	stripesTrail trail
+	restUntil    time.Duration // For its stripes.
 
 	// counted says that it is among Feed.readers: it has a read open, and has not just been asked to leave.
 	counted, dismissed bool
@@ -116,6 +117,8 @@ type read struct {
 	closed       bool
 	backlogged   bool          // Its last pull did not reach the end of the log.
 	waitingSince time.Duration // When it joined a lane.
+	paced        bool          // See pacer.
+	restUntil    time.Duration
 	usage        usage
 	trail        trail
 	stride       int  // How often its turns in the archive have doubled.

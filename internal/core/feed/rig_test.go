@@ -27,6 +27,9 @@ type rig struct {
 	// While holdsReads is set, the feed's jobs are put in heldReads, for the test to run.
 	holdsReads bool
 	heldReads  []*store.Job
+	// flushTime is how much longer than a turn the log's writes take.
+	flushTime time.Duration
+	flushes   []timedJob
 }
 
 // client is one connection to the rig.
@@ -68,6 +71,9 @@ func (r *rig) turn() {
 	if r.device != nil {
 		r.inbox = append(r.inbox, r.device.finished(r.now)...)
 	}
+	for ; len(r.flushes) > 0 && r.flushes[0].readyAt < r.now; r.flushes = r.flushes[1:] {
+		r.inbox = append(r.inbox, replica.JobDone{Job: r.flushes[0].job})
+	}
 	for _, event := range r.inbox {
 		r.replica.Step(now, event)
 	}
@@ -89,6 +95,10 @@ func (r *rig) turn() {
 			continue
 		}
 		job.Run(r.devices)
+		if job.Kind == store.JobFlush && r.flushTime > 0 {
+			r.flushes = append(r.flushes, timedJob{job: job, readyAt: r.now + r.flushTime})
+			continue
+		}
 		r.inbox = append(r.inbox, replica.JobDone{Job: job})
 	}
 	for _, reply := range effects.ToClients {

@@ -91,6 +91,7 @@ const (
 	ReadFromDisk          Name = "read.from-disk"
 	ArchivePurged         Name = "archive.purged"
 	ReadAhead             Name = "read.ahead"
+	ReplayRested          Name = "replay.rested"
 	ReadFromArchive       Name = "read.from-archive"
 
 	RowsTurned     Name = "rows.turned"
@@ -133,7 +134,7 @@ func All() []Name {
 		SnapshotSourceChanged,
 		SnapshotSent, SnapshotInstalled, SnapshotOverConflict, SnapshotNotNeeded, FilledFromDisk, FilledFromPeer,
 		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, DeletionRefused, ReadFromDisk, ReadFromArchive,
-		ConvoyFormed, ReadAhead, ArchivePurged,
+		ConvoyFormed, ReadAhead, ReplayRested, ArchivePurged,
 
 		RowsTurned, RowsAdopted, RowsMerged, RowsLoaded, RowsFoundAhead, RowsBorrowed, RowsCopied, RowsDamaged, RowsLackRoom, StreamsExpired, RowsShelved,
 	}

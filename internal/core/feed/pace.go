@@ -1,0 +1,101 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// A read is paced once it is farBehind, and until it is level. One that a fault has set back is not, since its deliveries are awaited.
+	farBehind = 5 * time.Second
+	// leastSpeed times the log's rate is a pace at which no read rests, whatever it costs. With the time that its turns take,
+	// it then gains on the log at twice that rate or more.
+	leastSpeed = 4
+)
+
+// pacer makes the reads that are far behind rest between their turns, so that together they keep within what the live log can bear.
+// Each gets an equal part of that. A convoy is not paced: it reads one stretch at a time, and saves far more than it costs.
+// See journal/pacing-replays.md.
+type pacer struct {
+	*Feed
+	strain  strain
+	resting lane
+	dueAt   time.Duration // When the first of those rests ends.
+}
+
+// charge lengthens a read's rest for a message of this cost, which spans so many of the log's entries.
+func (p *pacer) charge(r *read, cost int64, spanned wire.Index) {
+	s, behind := &p.strain, p.state.Entries()-min(r.told, p.state.Entries())
+	if s.allowance == 0 || s.entriesPerSecond == 0 {
+		return
+	}
+	r.paced = r.paced && r.backlogged || int64(behind) > s.entriesPerSecond*int64(farBehind/time.Second)
+	if !r.paced {
+		return
+	}
+	s.replaysUntil = p.now + replaysEndAfter
+	until := &r.restUntil
+	if r.stripe { // It is one of many that follow one another, here and on at least one other node.
+		until, spanned = &r.reader.restUntil, 2*spanned
+	}
+	const perSecond = int64(time.Second / time.Microsecond)
+	byCost := cost * perSecond / (s.allowance * int64(p.config.ChunkBytes)) * int64(max(1, p.convoy.readsInLanes()))
+	bySpeed := min(int64(spanned), leastSpeed*s.entriesPerSecond) * perSecond / (leastSpeed * s.entriesPerSecond)
+	// The turn's own time counts as rest. No rest is so long that a reader would take the node for stalled.
+	longest := p.config.Patience / 2
+	*until = min(max(*until, p.now-longest/8)+time.Duration(min(byCost, bySpeed))*time.Microsecond, p.now+longest)
+}
+
+func (r *read) restEnd() time.Duration {
+	if r.stripe {
+		return r.reader.restUntil
+	}
+	return r.restUntil
+}
+
+// holds reports whether a read that needs the disk must rest first.
+func (p *pacer) holds(r *read) bool {
+	if p.now >= r.restEnd() {
+		return false
+	}
+	if len(p.resting.waiting) == 0 || r.restEnd() < p.dueAt {
+		p.dueAt = r.restEnd()
+	}
+	r.waitingSince, r.restUntil = p.now, r.restEnd() // Later stripes must not lengthen this one's rest.
+	p.resting.waiting = append(p.resting.waiting, r)
+	p.board.Trace(notice.ReplayRested)
+	return true
+}
+
+func (p *pacer) advance() {
+	log := p.node.Log()
+	p.strain.observe(p.now, log.Last().End, log.Commit().End, p.state.Entries())
+	if len(p.resting.waiting) == 0 || p.now < p.dueAt {
+		return
+	}
+	p.dueAt = p.now + p.config.Patience
+	p.resting.waiting = slices.DeleteFunc(p.resting.waiting, func(r *read) bool {
+		if p.now < r.restUntil {
+			p.dueAt = min(p.dueAt, r.restUntil)
+			return r.closed
+		}
+		p.disk.waiting = p.disk.order.Insert(p.disk.waiting, r.reader.User, r)
+		return true
+	})
+	p.dueAt = max(p.dueAt, p.now+p.config.Pause/4) // Each time, it looks at them all.
+}
+
+func (p *pacer) wakeAt(limit time.Duration) time.Duration {
+	if len(p.resting.waiting) > 0 {
+		limit = min(limit, p.dueAt)
+	}
+	for _, ahead := range p.replays.running {
+		if ahead.restUntil > p.now {
+			limit = min(limit, ahead.restUntil)
+		}
+	}
+	return limit
+}
