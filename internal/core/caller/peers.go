@@ -44,6 +44,9 @@ type peer struct {
 	lag, lagAt time.Duration
 	slowUntil  time.Duration
 	lateUntil  time.Duration // It has held up a striped read: see striping.go.
+	lateFor    time.Duration // How long it was last left out for that, at least.
+	// When it last sent entries, and the mean time between those messages.
+	entriesAt, entriesGap time.Duration
 	// These order the nodes for writes: see steer.go.
 	writeRank          uint64
 	avoidUntil, leftAt time.Duration
@@ -105,7 +108,7 @@ func (c *Caller) learn(node wire.NodeID, addr string) {
 	if !known && addr != "" {
 		fresh := &peer{addr: addr, askedAt: longAgo, demotedUntil: longAgo, avoidUntil: longAgo, writeRank: c.writeRank(addr)}
 		fresh.lagAt, fresh.slowUntil, fresh.lateUntil = longAgo, longAgo, longAgo
-		fresh.trickleUntil, fresh.putOffUntil = longAgo, longAgo
+		fresh.trickleUntil, fresh.putOffUntil, fresh.entriesAt = longAgo, longAgo, longAgo
 		c.peers = slices.Insert(c.peers, c.random.IntN(len(c.peers)+1), fresh)
 		c.identify(fresh, node)
 	}
@@ -181,12 +184,26 @@ func (c *Caller) ping(p *peer) {
 
 func (p *peer) restsUntil() time.Duration { return p.askedAt + max(quickStep, p.redialAfter) }
 
+// longestQuiet is shorter for a node that has been sending entries many times in that span, so that its readers soon notice a freeze.
+func (p *peer) longestQuiet() time.Duration {
+	const gapsMissed = 8
+	if p.entriesAt != p.heardAt {
+		return pingWhenQuiet
+	}
+	return min(max(gapsMissed*p.entriesGap, pingWhenStopped), pingWhenQuiet)
+}
+
+func (p *peer) noteEntries(now time.Duration) {
+	p.entriesGap += (min(now-p.entriesAt, pingWhenQuiet) - p.entriesGap) / 8
+	p.entriesAt = now
+}
+
 // watch keeps an eye on a connected replica from which something is awaited.
 func (c *Caller) watch(p *peer) {
 	p.usedAt = c.now
-	quiet := pingWhenQuiet
+	quiet := p.longestQuiet()
 	if p.node.IsEdge() && c.reading.inCrowd() && p != c.route.peer {
-		quiet *= 2 // Most of a crowd's streams are quiet, so pings would be most of its packets.
+		quiet = 2 * pingWhenQuiet // Most of a crowd's streams are quiet, so pings would be most of its packets.
 	}
 	if !p.asking && c.due(min(p.heardAt+quiet, p.askedAt+pingWhenStale)) {
 		c.visit(p)

@@ -30,6 +30,7 @@ func (c *Caller) entriesArrived(p *peer, entries *wire.Entries) {
 		return
 	}
 	c.reading.noteClock(p, entries.Clock)
+	p.noteEntries(c.now)
 	q.advanced = q.advanced || entries.Next > entries.From
 	if q.stripe != nil && !q.open {
 		q.stripe.whole.query.striping.noteReplyTime(c.now - q.sentAt)

@@ -205,7 +205,7 @@ func (r *route) timeSuccess(size int, took time.Duration, result *wire.Result) {
 		result.LeaderTime, result.QueueTime = took, result.QueueTime+inSocket // No proxy could have spared it that wait.
 	}
 	r.slowest = max(took, r.slowest-r.slowest/8)
-	r.window.measureWay(r.now, took, result)
+	r.window.measure(r.now, size, took, result)
 	r.window.adapt(size, result)
 	r.latency.observe(r.now, took, result.LeaderTime)
 }

@@ -183,10 +183,19 @@ func (r *readSide) dropLateNode(s *striping) {
 		return
 	}
 	r.source.lastLate = first.peer
-	first.peer.lateUntil = r.now + r.caller.jittered(avoidLateFor)
+	r.avoidLate(first.peer)
 	s.blockedAt = r.now
 	s.timeout *= 2
 	s.relaxAt = r.now + relaxStripeTimeoutEvery
+}
+
+func (r *readSide) avoidLate(p *peer) {
+	if r.now >= p.lateUntil+avoidLateFor {
+		p.lateFor = avoidLateFor
+	} else if r.now >= p.lateUntil {
+		p.lateFor = min(2*p.lateFor, longestLateFor)
+	}
+	p.lateUntil = r.now + r.caller.jittered(p.lateFor)
 }
 
 func (q *queryState) stripeWindow() int { return max(1, q.window/wire.MaxStripes) }

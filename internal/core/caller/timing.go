@@ -23,6 +23,8 @@ const (
 
 	// A replica that is being waited for is pinged when it has been quiet, and when its view has grown old.
 	pingWhenQuiet, pingWhenStale = 300 * time.Millisecond, 2 * time.Second
+	// pingWhenStopped is for one whose steady flow of entries has stopped.
+	pingWhenStopped = 100 * time.Millisecond
 	// A replica that ignores a ping is first passed over by readers, and then hung up on. A fresh connection also
 	// escapes TCP's own back-off, which can outlast a partition by many seconds.
 	suspectAfter, hangUpAfter = 300 * time.Millisecond, 2 * time.Second
@@ -77,6 +79,8 @@ const (
 	lagPeriod = 10 * time.Second
 	// A node may hold up a striped read for at least shortestStripeTimeout. It is then left out for once to twice avoidLateFor.
 	shortestStripeTimeout, avoidLateFor = 40 * time.Millisecond, 5 * time.Second
+	// That doubles, up to longestLateFor, while the node is late again as soon as it is tried.
+	longestLateFor = 40 * time.Second
 	// relaxStripeTimeoutEvery is how often that timeout is halved, while it does not expire.
 	relaxStripeTimeoutEvery = 2 * time.Second
 	// stripeWithin is how soon some stripe must finish, for a read to go on being striped.

@@ -23,7 +23,8 @@ type window struct {
 	// forCommits is what slow disks have earned it. They are as slow by any route.
 	forCommits int
 
-	way way
+	habit habit
+	way   way
 	// How long the last append to be saved had waited in the network, and in all queues together.
 	onWay, queued time.Duration
 	sentAt        time.Duration
@@ -62,8 +63,9 @@ func (w *window) open() bool {
 	return !w.pressed
 }
 
-// measureWay takes in how long an append took to be saved.
-func (w *window) measureWay(now, took time.Duration, result *wire.Result) {
+// measure takes in how long an append of this size took to be saved.
+func (w *window) measure(now time.Duration, size int, took time.Duration, result *wire.Result) {
+	w.habit.observe(now, size, took)
 	onWay := max(took-result.LeaderTime-result.ProxyQueueTime, 0)
 	w.onWay = w.way.observe(now, onWay, took, w.size() <= leastInQueue*w.first)
 }
@@ -75,6 +77,7 @@ func (w *window) adapt(size int, result *wire.Result) {
 	w.queued = queued + w.onWay
 	if w.onWay > toleratedQueue {
 		w.earned, w.forCommits, w.crowded = max(w.earned-size/2, 0), 0, false
+		w.habit.window = min(w.habit.window, w.earned)
 		return
 	}
 	wanted := max(wantedQueue, result.CommitTime) // A write may have to wait for the commit before its own.
@@ -85,6 +88,7 @@ func (w *window) adapt(size int, result *wire.Result) {
 	if w.crowded || result.CommitTime > slowCommit {
 		least += (leastInQueue - 1) * w.first
 	}
+	least = max(least, w.habit.window-w.first)
 	if w.pressed || queued > wanted {
 		w.earned += int(int64(size) * (wanted - queued).Microseconds() / max(wanted, queued).Microseconds())
 	}

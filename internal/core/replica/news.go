@@ -59,10 +59,17 @@ func (r *Replica) announceFounding(s *session, connection Connection, reply wire
 }
 
 // behind includes a gap, since a replica that has leapt to the live tail has left its readers on the far side of one.
-func (r *Replica) behind() bool { return r.node.Behind() || r.upkeep.HasGap() }
+func (r *Replica) behind() bool {
+	return r.node.Behind() || r.now < r.behindUntil || r.upkeep.HasGap()
+}
 
 // announceLag sends readers elsewhere while what they lack may still be in other replicas' caches.
 func (r *Replica) announceLag() {
+	if r.node.Behind() { // A slow disk takes frames in fits, and readers must not come back between those.
+		r.behindUntil = r.now + 3*r.config.Timing.ElectionTimeout
+	} else if !r.behind() {
+		r.lagAnnounceAt = 0 // Any who come now must be told of the next lag at once.
+	}
 	if r.now < r.lagAnnounceAt || !r.behind() || r.feed.Readers() == 0 {
 		return
 	}

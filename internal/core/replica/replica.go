@@ -66,6 +66,7 @@ type Replica struct {
 
 	announced     news
 	lagAnnounceAt time.Duration
+	behindUntil   time.Duration
 	applying      applying
 	succession    succession
 	vetting       vetting
