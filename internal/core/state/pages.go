@@ -14,9 +14,6 @@ const (
 	// A row over largeRowBytes, such as a large consumer group, has memory of its own. Otherwise each change to a small row
 	// before it would move megabytes.
 	largeRowBytes = 32 << 10
-	// A row that outgrows its place gets rowSlack more, which is about two pointers of a stream's index, and keeps up to mostSlack as it
-	// shrinks. So most changes touch only the row's own lines of the processor's cache.
-	rowSlack, mostSlack = 40, 128
 )
 
 // epoch counts a table's snapshots. What was made in an earlier epoch may be shared with one, and is copied before it is changed.
@@ -38,8 +35,7 @@ type shelf struct {
 
 type page struct {
 	data  []byte
-	ends  [pageRows]uint32 // Of each row's place in data,
-	slack [pageRows]uint8  // which it leaves so many bytes of.
+	ends  [pageRows]uint32 // Of each row in data.
 	owned bool             // No snapshot shares data. This means nothing in a shelf of an earlier epoch.
 	// large has the rows that are not in data, if there are any. Snapshots share it, so it is never changed in place.
 	large *[pageRows][]byte
@@ -65,7 +61,7 @@ func (p *page) bounds(row int) (start, end int) {
 	if row > 0 {
 		start = int(p.ends[row-1])
 	}
-	return start, int(p.ends[row]) - int(p.slack[row])
+	return start, int(p.ends[row])
 }
 
 func (p *pages) pageOf(slot int) *page {
@@ -108,7 +104,7 @@ func (p *pages) editPage(slot int) *page {
 	return p.pageOf(slot)
 }
 
-// put replaces a slot's row with one that lies outside its page.
+// put replaces a slot's row.
 func (p *pages) put(slot int, row []byte) {
 	page := p.editPage(slot)
 	if old := page.largeRow(slot % pageRows); old != nil {
@@ -121,37 +117,24 @@ func (p *pages) put(slot int, row []byte) {
 		row = nil
 	}
 	start, end := page.bounds(slot % pageRows)
-	p.bytes += len(row) - (end - start)
-	slack, isNew := &page.slack[slot%pageRows], start == end
-	end += int(*slack)
-	switch left := end - start - len(row); {
-	case len(row) == 0:
-		*slack = 0
-	case isNew:
-		*slack = rowSlack / 2 // Many rows change only once more.
-	case left < 0 || left > mostSlack:
-		*slack = rowSlack
-	default:
-		if *slack = uint8(left); page.owned {
-			copy(page.data[start:], row)
-			return
-		}
-	}
-	growth := len(row) + int(*slack) - (end - start)
+	growth := len(row) - (end - start)
 	length := len(page.data) + growth
 	expected := length
 	if p.filled = max(p.filled, slot+1); slot/pageRows == p.filled/pageRows && length <= p.filled%pageRows*quietRowBytes {
 		expected = length * pageRows / (p.filled % pageRows) // The last page would otherwise be copied for nearly every new row.
 	}
 	fits := length <= cap(page.data) && cap(page.data) <= 2*roomFor(expected)
-	later := page.data[end:]
-	if !page.owned || !fits {
-		page.data, page.owned = append(make([]byte, 0, roomFor(expected)), page.data[:start]...), true
+	if page.owned && fits {
+		page.data = slices.Replace(page.data, start, end, row...)
+	} else {
+		fresh := make([]byte, 0, roomFor(expected))
+		fresh = append(fresh, page.data[:start]...)
+		fresh = append(fresh, row...)
+		page.data = append(fresh, page.data[end:]...)
+		page.owned = true
 	}
-	page.data = page.data[:length]
-	copy(page.data[end+growth:], later)
-	copy(page.data[start:], row)
 	page.moveEnds(slot%pageRows, uint32(growth))
+	p.bytes += growth
 }
 
 // stepUp has a zero for each row of a page, and then a one for each.

@@ -12,8 +12,8 @@ import (
 // PrefetchGroup is how many rows are asked for together. One append's always fit.
 const PrefetchGroup = wire.MaxPlainBatches
 
-// How much of a page to ask for beyond a row, and of the row itself.
-const bytesToRead, bytesToChange, mostPrefetchedBytes = 0, rowSlack, 320
+// How much of a page to ask for, from the start of a row. A row that changes moves the rest of its page.
+const bytesToRead, bytesToChange = 128, 512
 
 // allCached reports whether the table is so small that no row ever leaves its cache.
 func (t *table[T]) allCached() bool { return t.used <= t.cacheRows }
@@ -58,8 +58,8 @@ func (f *prefetcher[T]) askForContents(t *table[T], bytes int) {
 			prefetch.Text(cached.name)
 		} else if slot := f.slots[i]; slot >= 0 {
 			page := t.pages.pageOf(slot)
-			start, end := page.bounds(slot % pageRows)
-			prefetch.Bytes(page.data[start:], min(end-start, mostPrefetchedBytes)+bytes)
+			start, _ := page.bounds(slot % pageRows)
+			prefetch.Bytes(page.data[start:], bytes)
 		}
 	}
 }

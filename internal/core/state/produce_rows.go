@@ -10,6 +10,9 @@ import (
 // A producer has a row for each partition that it writes, so nearly every produce is for a row that will not be used again for
 // seconds. Like a quiet stream's, it is prefetched with others and changed where it lies.
 
+// producerPrefetchBytes covers a usual key and a row with a full window.
+const producerPrefetchBytes = 192
+
 // produced is what a producer's row is told of a batch.
 type produced struct {
 	mark    wire.Producer
@@ -42,7 +45,7 @@ func (s *State) prefetchProducers(rows wire.Rows, names string) (keys []key) {
 		}
 		names = names[row.NameBytes():]
 	}
-	group.finish(&s.producers, bytesToChange)
+	group.finish(&s.producers, producerPrefetchBytes)
 	return keys
 }
 
