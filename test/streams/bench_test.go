@@ -28,6 +28,7 @@ var (
 	valueBytes = flag.Int("bytes", 512, "the size of each")
 	archiveDir = flag.String("archive", "", "a folder for the archive, which needs a device of its own")
 	duration   = flag.Duration("for", 15*time.Second, "how long they are timed, after a warm-up")
+	timings    = flag.Int("timings", 1, "how often that is done at each size")
 	hasFaults  = flag.Bool("faults", true, "also time a restart, and a replica that is far behind")
 	pauses     = flag.Bool("pause", false, "wait for a line of input before each timing, so that a shared machine can be made quiet")
 )
@@ -44,12 +45,14 @@ func BenchmarkCarrier(b *testing.B) {
 		sizes = append(sizes, count*1_000_000)
 	}
 	archive := cmp.Or(*archiveDir, b.TempDir())
-	c := newCarrier(b, slices.Max(sizes)+len(sizes)*(appendsIn(warmUp+*duration)+farBehind+2*probes), local.Options{
+	c := newCarrier(b, slices.Max(sizes)+len(sizes)*(*timings*appendsIn(warmUp+*duration)+farBehind+2*probes), local.Options{
 		RetainMB: 1000, Configure: func(settings *config.Config) { settings.Archive.Dir = archive },
 	})
 	log := c.connect()
 	c.begin(fewStreams)
-	c.timeLoad(0, func() {})
+	for range *timings {
+		c.timeLoad(0, func() {})
+	}
 	for _, size := range sizes {
 		c.fill(size-pushOut, archive)
 		// Nothing else touches these streams, so the rest of the filling pushes them out of memory, unless all streams fit.
@@ -64,6 +67,9 @@ func BenchmarkCarrier(b *testing.B) {
 			reads := timeEach(b, probes, 4, func(i int) error { return c.read(log, firstProbe+probes+i, 0) })
 			fmt.Printf("cold conditions %s, cold reads %s\n", spread(conditions), spread(reads))
 		})
+		for range *timings - 1 {
+			c.timeLoad(*newPercent, func() {})
+		}
 		c.timePages(log)
 		peak := c.usage().PeakBytes
 		if *hasFaults {
