@@ -280,13 +280,16 @@ func (r *Reader) hold(message *wire.Entries) {
 
 // unpack appends a message's entries to an empty list, and moves the reader past it unless it is damaged.
 func (r *Reader) unpack(entries []Entry, message *wire.Entries) []Entry {
-	err := caller.Unpack(r.skipEarly(message), func(entry caller.Entry) {
+	var record wire.RawRecord
+	err := caller.UnpackInto(r.skipEarly(message), &record, func(stream string, index wire.Index, offset wire.Offset) {
 		entries = append(entries, Entry{})
 		added := &entries[len(entries)-1] // It is filled in place, since a copy costs as much as the rest.
-		added.Index, added.Offset, added.Time = uint64(entry.Index), uint64(entry.Offset), time.UnixMilli(entry.Time)
-		added.Stream, added.Key, added.Value = entry.Stream, entry.Key, entry.Value
-		for _, header := range entry.Headers {
-			added.Headers = append(added.Headers, Header(header))
+		added.Index, added.Offset, added.Time = uint64(index), uint64(offset), time.UnixMilli(record.Time)
+		added.Stream, added.Key, added.Value = stream, record.Key, record.Value
+		if record.HeaderCount > 0 {
+			for name, value := range record.Headers() {
+				added.Headers = append(added.Headers, Header{Name: string(name), Value: value})
+			}
 		}
 	})
 	if err != nil {

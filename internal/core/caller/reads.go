@@ -1,7 +1,6 @@
 package caller
 
 import (
-	"cmp"
 	"time"
 
 	"tideline/internal/core/wire"
@@ -112,29 +111,3 @@ func (c *Caller) grantCredit(call *Call) {
 	}
 }
 
-// Entry is a record and its place.
-type Entry struct {
-	Index  wire.Index
-	Stream string
-	Offset wire.Offset
-	wire.Record
-}
-
-// Unpack visits the entries of a delivery in order, leaving out those that only share a batch with them. It touches
-// no caller, so a driver may run it on any thread. The entries share memory with the message.
-func Unpack(entries *wire.Entries, visit func(Entry)) error {
-	var failure error
-	err := entries.Deliveries(func(delivery wire.Delivery) {
-		if failure != nil {
-			return
-		}
-		index, offset := delivery.Index, delivery.Batch.Offset()
-		failure = delivery.Batch.Records(func(record wire.Record) {
-			if max(entries.From, delivery.FirstKept()) <= index && index < entries.Next {
-				visit(Entry{index, delivery.Stream, offset, record})
-			}
-			index, offset = index+1, offset+1
-		})
-	})
-	return cmp.Or(failure, err)
-}

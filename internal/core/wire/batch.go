@@ -226,14 +226,19 @@ func (e Expanded) Size() int { return len(e.records) }
 
 // Scan calls visit for each record, in order.
 func (e Expanded) Scan(visit func(RawRecord)) error {
-	c := Codec{data: e.records, decoding: true}
 	var record RawRecord
+	return e.ScanInto(&record, func() { visit(record) })
+}
+
+// ScanInto is Scan without the copies: it reads each record into the same place, and then calls visit.
+func (e Expanded) ScanInto(record *RawRecord, visit func()) error {
+	c := Codec{data: e.records, decoding: true}
 	for delta := range e.count {
 		record.readFrom(&c, e.firstTime, delta)
 		if c.failed {
 			return fmt.Errorf("%w: record %d of the batch does not parse", ErrMalformed, delta)
 		}
-		visit(record)
+		visit()
 	}
 	if c.remaining() != 0 {
 		return fmt.Errorf("%w: bytes follow the batch's last record", ErrMalformed)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math"
 	"slices"
 )
 
@@ -115,19 +116,35 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, field *T) {
 		c.at++
 		return
 	}
-	value, length := binary.Uvarint(c.data[c.at:])
-	if c.Require(length > 0 && uint64(T(value)) == value); c.failed {
-		value, length = 0, 0
+	value := c.takeUvarint()
+	if c.Require(uint64(T(value)) == value); c.failed {
+		value = 0
 	}
-	c.at += length
 	*field = T(value)
 }
 
+func (c *Codec) takeUvarint() uint64 {
+	value, length := binary.Uvarint(c.data[c.at:])
+	if c.Require(length > 0); c.failed {
+		return 0
+	}
+	c.at += length
+	return value
+}
+
+func (c *Codec) takeVarint() int64 {
+	zigzag := c.takeUvarint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+func (c *Codec) takeBytes() []byte { return c.take(int(min(c.takeUvarint(), math.MaxInt))) }
+
 // Int codes a signed number as a zigzag varint.
 func Int[T ~int | ~int64](c *Codec, field *T) {
-	zigzag := uint64(*field)<<1 ^ uint64(int64(*field)>>63)
-	if Uint(c, &zigzag); c.decoding {
-		*field = T(int64(zigzag>>1) ^ -int64(zigzag&1))
+	if c.decoding {
+		*field = T(c.takeVarint())
+	} else {
+		c.data = binary.AppendVarint(c.data, int64(*field))
 	}
 }
 
@@ -186,18 +203,20 @@ func (c *Codec) Count(count int) int {
 
 // Bytes codes a length and that many bytes.
 func (c *Codec) Bytes(field *[]byte) {
-	if length := c.Count(len(*field)); c.decoding {
-		*field = c.take(length)
+	if c.decoding {
+		*field = c.takeBytes()
 	} else {
+		c.Count(len(*field))
 		c.bulk(*field)
 	}
 }
 
 // Text codes a string as Bytes does.
 func (c *Codec) Text(field *string) {
-	if length := c.Count(len(*field)); !c.decoding {
+	if !c.decoding {
+		c.Count(len(*field))
 		c.data = append(c.data, *field...)
-	} else if text := c.take(length); string(text) != *field { // Decoding over an equal string allocates nothing.
+	} else if text := c.takeBytes(); string(text) != *field { // Decoding over an equal string allocates nothing.
 		*field = string(text)
 	}
 }

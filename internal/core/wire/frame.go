@@ -386,13 +386,16 @@ func (f Frame) Batches(visit func(Delivery)) error { return f.Walk(visit, func(C
 // Walk is Batches, and also calls other for each command that is no append.
 func (f Frame) Walk(visit func(Delivery), other func(Command)) error {
 	index := f.FirstIndex()
-	return f.Commands(func(command Command) {
-		if saved, ok := command.(*Append); ok {
+	return f.Stored(func(command Command) {
+		switch saved := command.(type) {
+		case *Order:
+			index = saved.deliveries(index, visit)
+		case *Append:
 			for _, part := range saved.Batches {
 				visit(Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				index += Index(part.Batch.Count())
 			}
-		} else {
+		default:
 			other(command)
 		}
 	})

@@ -158,6 +158,18 @@ func (o *Order) appends(visit func(Command)) {
 	}
 }
 
+// deliveries shows the batches of a decoded order without a look at them, and returns the index after the last.
+func (o *Order) deliveries(index Index, visit func(Delivery)) Index {
+	names, payload := o.names, o.payload
+	for i := range o.Len() {
+		row := o.rows.At(i)
+		_, stream := row.Names(names)
+		visit(Delivery{Stream: stream, Index: index, Batch: slices.Clip(payload[:row.Length()])})
+		names, payload, index = names[row.NameBytes():], payload[row.Length():], index+Index(row.Count())
+	}
+	return index
+}
+
 // IsTrue reports whether each row of a decoded order says what its batch does. The state takes that on trust.
 func (o *Order) IsTrue() bool {
 	names, payload := o.names, o.payload

@@ -1,6 +1,10 @@
 package wire
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"tideline/internal/core/base/prefetch"
+)
 
 // Origin says what a ReadRequest's From means.
 type Origin uint8
@@ -138,9 +142,17 @@ func (e *Entries) Settle() {
 	}
 }
 
+// codeLent asks for each batch well before it copies it. They lie apart, in frames that another processor received.
 func (e *Entries) codeLent(c *Codec) {
+	const aheadBytes = 4 << 10
+	asked, awaitedBytes := 0, 0
 	for i := range e.lent {
+		for ; asked < len(e.lent) && awaitedBytes < aheadBytes; asked++ {
+			prefetch.Bytes(e.lent[asked].Batch, aheadBytes/2)
+			awaitedBytes += len(e.lent[asked].Batch)
+		}
 		e.lent[i].code(c)
+		awaitedBytes -= len(e.lent[i].Batch)
 	}
 }
 
@@ -173,10 +185,14 @@ func (e *Entries) Deliveries(visit func(Delivery)) error {
 	return nil
 }
 
-// BatchSizes calls visit with the stream and length of each batch. It reads none of them.
+// BatchSizes calls visit with the stream and length of each batch, or of several in a row that have one stream. It reads none of them.
 func (e *Entries) BatchSizes(visit func(stream string, bytes int)) {
+	bytes := 0
 	for i := range e.lent {
-		visit(e.lent[i].Stream, len(e.lent[i].Batch))
+		if bytes += len(e.lent[i].Batch); i+1 == len(e.lent) || e.lent[i+1].Stream != e.lent[i].Stream {
+			visit(e.lent[i].Stream, bytes)
+			bytes = 0
+		}
 	}
 	var name string
 	for c := (Codec{data: e.Data, decoding: true}); c.remaining() > 0 && !c.failed; {
@@ -190,11 +206,9 @@ func (e *Entries) BatchSizes(visit func(stream string, bytes int)) {
 
 // takeDelivery decodes one without copying its stream's name.
 func takeDelivery(c *Codec) (stream []byte, index Index, batch []byte) {
-	c.Bytes(&stream)
-	Uint(c, &index)
+	stream, index = c.takeBytes(), Index(c.takeUvarint())
 	Uint(c, new(uint32))
-	c.Bytes(&batch)
-	return stream, index, batch
+	return stream, index, c.takeBytes()
 }
 
 // Pieces cuts a message that has been received after each compressed batch. Any of those may expand ten thousand

@@ -64,12 +64,17 @@ func (r *RawRecord) Headers() iter.Seq2[[]byte, []byte] {
 func (r *RawRecord) Decode() Record {
 	record := Record{Time: r.Time, Key: r.Key, Value: r.Value}
 	if r.HeaderCount > 0 {
-		record.Headers = make([]Header, 0, r.HeaderCount)
-	}
-	for name, value := range r.Headers() {
-		record.Headers = append(record.Headers, Header{Name: string(name), Value: value})
+		record.Headers = r.decodeHeaders()
 	}
 	return record
+}
+
+func (r *RawRecord) decodeHeaders() []Header {
+	headers := make([]Header, 0, r.HeaderCount)
+	for name, value := range r.Headers() {
+		headers = append(headers, Header{Name: string(name), Value: value})
+	}
+	return headers
 }
 
 // Size is what the record counts toward MaxEntryBytes.
@@ -127,8 +132,7 @@ func (r *RawRecord) readFrom(c *Codec, firstTime int64, wantDelta int) {
 	length := r.readNumber(c)
 	start := c.at
 	c.take(1)
-	Int(c, &r.Time)
-	r.Time += firstTime
+	r.Time = firstTime + c.takeVarint()
 	delta := r.readNumber(c)
 	r.Key = takeNullable(c, r.readNumber(c))
 	r.Value = takeNullable(c, r.readNumber(c))
@@ -152,7 +156,7 @@ func (r *RawRecord) readFrom(c *Codec, firstTime int64, wantDelta int) {
 
 func (r *RawRecord) readNumber(c *Codec) (number int) {
 	start := c.at
-	Int(c, &number)
+	number = int(c.takeVarint())
 	r.unreadable = r.unreadable || c.at-start > binary.MaxVarintLen32
 	return number
 }

@@ -11,6 +11,7 @@ import (
 // Group is some pollers, which start when they are first needed and last as long as the process.
 type Group struct {
 	most int
+	pool carpool
 
 	mutex   sync.Mutex
 	pollers []*poller
@@ -48,7 +49,7 @@ func (g *Group) choose() *poller {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if len(g.pollers) < g.most {
-		p := startPoller()
+		p := startPoller(&g.pool)
 		if p != nil {
 			g.pollers = append(g.pollers, p)
 		}

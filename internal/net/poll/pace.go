@@ -40,3 +40,6 @@ func (p *Pacer) Rest(handled int) {
 	}
 	p.roundAt = now
 }
+
+// IsBusy reports whether rounds are being spaced out.
+func (p *Pacer) IsBusy() bool { return p.busy }

@@ -24,7 +24,7 @@ const (
 
 var pollers = stage.Named("pollers")
 
-// poller is one goroutine and the connections that it watches.
+// poller is some connections, which one thread at a time serves: its own goroutine's, or one of the carpool's.
 type poller struct {
 	epoll, alarm int
 	behind       bool // This round has cut a connection short, so the next must not wait.
@@ -33,6 +33,14 @@ type poller struct {
 	busy         atomic.Int64 // Nanoseconds so far.
 	turns        turns
 	round        Round
+	events       [roundEvents]unix.EpollEvent
+	noticed      [roundEvents]*Conn
+	choreAt      time.Time
+	levelAt      time.Duration // When it last began a round with nothing left from the one before.
+
+	patience                 sched.Patience
+	busyShare                float64 // Between the last two reviews of that.
+	reviewedAt, busyAtReview time.Duration
 
 	mutex  sync.Mutex
 	conns  map[int32]*Conn
@@ -40,7 +48,7 @@ type poller struct {
 	asleep bool // It is waiting in the kernel, and must be woken for anything that the kernel does not know of.
 }
 
-func startPoller() *poller {
+func startPoller(pool *carpool) *poller {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil
@@ -51,7 +59,7 @@ func startPoller() *poller {
 		if watch(epoll, alarm, unix.EPOLLIN|unix.EPOLLET) == nil {
 			p := &poller{epoll: epoll, alarm: alarm, conns: map[int32]*Conn{}}
 			p.round.poller = p
-			go p.run()
+			go p.run(pool)
 			return p
 		}
 		unix.Close(alarm)
@@ -114,46 +122,66 @@ func (p *poller) schedule(s *side) {
 	}
 }
 
-func (p *poller) run() {
-	var (
-		events   [roundEvents]unix.EpollEvent
-		conns    [roundEvents]*Conn
-		choreAt  time.Time
-		levelAt  time.Duration // When it last began a round with nothing left from the one before.
-		pacer    = Pacer{Period: roundPeriod}
-		patience = sched.Loop{Yields: true}
-	)
-	patience.Run(func() (more bool) {
-		count := p.await(events[:], conns[:], choreAt, pacer.busy || patience.IsPatient())
-		began := stage.Now()
-		if len(p.turns.waiting) == 0 {
-			levelAt = began
-		}
-		for i, c := range conns[:count] {
-			if conns[i] = nil; c != nil {
-				c.notice(events[i].Events)
-			}
-		}
-		served := p.serveDue()
-		if p.round.doPosted() {
-			served += p.serveDue()
-		}
+func (p *poller) run(pool *carpool) {
+	pacer := Pacer{Period: roundPeriod}
+	for {
+		served, isLevel := p.serveRound(p.await(pacer.busy))
 		if chore := p.chore.Load(); chore != nil {
-			p.round.Hurry()
-			for len(p.turns.waiting) > 0 { // A chore must not make work faster than its connections are served.
-				served += p.turns.serve(clock, (*side).serve)
-			}
-			choreAt, pacer.Period = chore.serve(), chore.period
-			served += p.serveDue()
+			pacer.Period = chore.period
 		}
-		p.busy.Add(int64(pollers.Since(began)))
-		if count < roundEvents && !p.behind {
+		if isLevel {
 			pacer.Rest(served)
 		}
-		patience.EndRound(began, served, p.round.hurried || stage.Now()-levelAt > sched.LongestYield)
-		p.behind, p.round.hurried = false, false
-		return true
-	})
+		for p.patience.IsPatient() {
+			pool.ride(p)
+		}
+	}
+}
+
+// serveRound takes in so many events and serves what is due. It reports whether the next round can wait.
+func (p *poller) serveRound(count int) (served int, isLevel bool) {
+	began := stage.Now()
+	if len(p.turns.waiting) == 0 {
+		p.levelAt = began
+	}
+	p.notice(p.events[:count])
+	served = p.serveDue()
+	if p.round.doPosted() {
+		served += p.serveDue()
+	}
+	if chore := p.chore.Load(); chore != nil {
+		p.round.Hurry()
+		for len(p.turns.waiting) > 0 { // A chore must not make work faster than its connections are served.
+			served += p.turns.serve(clock, (*side).serve)
+		}
+		p.choreAt = chore.serve()
+		served += p.serveDue()
+	}
+	took := pollers.Since(began)
+	busy, now := time.Duration(p.busy.Add(int64(took))), began+took
+	if p.patience.EndRound(now, served, p.round.hurried || now-p.levelAt > sched.LongestYield) {
+		p.busyShare = float64(busy-p.busyAtReview) / float64(now-p.reviewedAt)
+		p.busyAtReview, p.reviewedAt = busy, now
+	}
+	isLevel = count < roundEvents && !p.behind
+	p.behind, p.round.hurried = false, false
+	return served, isLevel
+}
+
+// notice passes events on to their connections. One can be for an earlier holder of a descriptor, which does no harm.
+func (p *poller) notice(events []unix.EpollEvent) {
+	p.mutex.Lock()
+	p.asleep = false
+	for i, event := range events {
+		p.noticed[i] = p.conns[event.Fd]
+		prefetch.Value(p.noticed[i])
+	}
+	p.mutex.Unlock()
+	for i, c := range p.noticed[:len(events)] {
+		if p.noticed[i] = nil; c != nil {
+			c.notice(events[i].Events)
+		}
+	}
 }
 
 func (p *poller) serveDue() int {
@@ -182,47 +210,42 @@ var started = time.Now()
 
 func clock() time.Duration { return time.Since(started) }
 
-// await sleeps unless something is due, at most until a time that is not zero. An event can be for an earlier holder of
-// a descriptor, which does no harm.
-func (p *poller) await(events []unix.EpollEvent, conns []*Conn, until time.Time, isBusy bool) int {
-	p.mutex.Lock()
-	timeout := 0
-	chore := p.chore.Load()
-	isIdle := len(p.due)+len(p.turns.waiting) == 0 && !p.round.hasPosted()
-	if p.asleep = isIdle && (chore == nil || !until.IsZero() && !chore.rung.Load()); p.asleep {
-		timeout = -1
-	}
-	p.mutex.Unlock()
-	if timeout != 0 && chore != nil {
-		// Epoll's own timeout is in whole milliseconds.
-		if left := time.Until(until); left > 0 {
-			_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(p.epoll), Events: unix.POLLIN}}, new(unix.NsecToTimespec(int64(left))), nil)
-		}
-		timeout = 0
-	}
-	count := max(p.takeEvents(events, timeout, isBusy), 0) // It fails only when a signal interrupts it.
+// fallAsleep reports whether nothing is due. If so, whatever falls due before the next round will ring the alarm.
+func (p *poller) fallAsleep() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.asleep = false
-	for i, event := range events[:count] {
-		conns[i] = p.conns[event.Fd]
-		prefetch.Value(conns[i])
-	}
-	return count
+	chore := p.chore.Load()
+	isIdle := len(p.due)+len(p.turns.waiting) == 0 && !p.round.hasPosted()
+	p.asleep = isIdle && (chore == nil || !p.choreAt.IsZero() && !chore.rung.Load())
+	return p.asleep
 }
 
-// takeEvents is epoll_wait. A busy poller keeps its processor meanwhile, as in Doze.
-func (p *poller) takeEvents(events []unix.EpollEvent, timeoutMillis int, isBusy bool) int {
+// await sleeps unless something is due, at most until the chore is, and returns how many events there are.
+func (p *poller) await(isBusy bool) int {
+	switch {
+	case !p.fallAsleep():
+	case p.chore.Load() == nil:
+		return p.takeEvents(-1, isBusy)
+	default: // Epoll's own timeout is in whole milliseconds.
+		if left := time.Until(p.choreAt); left > 0 {
+			_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(p.epoll), Events: unix.POLLIN}}, new(unix.NsecToTimespec(int64(left))), nil)
+		}
+	}
+	return p.takeEvents(0, isBusy)
+}
+
+// takeEvents is epoll_wait, which fails only when a signal interrupts it. A busy poller keeps its processor meanwhile, as in Doze.
+func (p *poller) takeEvents(timeoutMillis int, isBusy bool) int {
 	if timeoutMillis != 0 && !(isBusy && hasSpareProcessors()) {
-		count, _ := unix.EpollWait(p.epoll, events, timeoutMillis)
-		return count
+		count, _ := unix.EpollWait(p.epoll, p.events[:], timeoutMillis)
+		return max(count, 0)
 	}
 	if timeoutMillis != 0 {
 		timeoutMillis = int(longestDoze.Milliseconds())
 	}
-	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)),
+	count, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), roundEvents,
 		uintptr(timeoutMillis), 0, 0)
-	return int(count)
+	return max(int(count), 0)
 }
 
 func (c *Conn) notice(events uint32) {

@@ -17,7 +17,7 @@ type poller struct {
 	chore  atomic.Pointer[Chore]
 }
 
-func startPoller() *poller                             { return nil }
+func startPoller(*carpool) *poller                     { return nil }
 func (*poller) adopt(connection *net.TCPConn) net.Conn { return connection }
 func (*poller) schedule(*side)                         {}
 func (*poller) load() int                              { return 0 }
@@ -51,3 +51,5 @@ func (a *Alarm) Set(after time.Duration) { a.timer.Reset(after) }
 
 // Close does not wait for a call that has begun.
 func (a *Alarm) Close() { a.timer.Stop() }
+
+type carpool struct{}

@@ -6,25 +6,39 @@ import (
 	"time"
 )
 
-// Loop runs a goroutine's rounds, patiently while it is busy and nothing hurries it. A quiet one delays nobody, and would be slower to
-// wake on a thread of its own.
-type Loop struct {
-	// Yields is for one of several loops that share some work. While it is patient it has half the weight, and leaves half of a
-	// large machine's cores to others. A stage that has only one thread could not keep up that way.
-	Yields bool
-
+// Patience decides when a loop lets others go first: while it is busy and nothing hurries it. A quiet one delays nobody, and would be
+// slower to wake on a thread of its own.
+type Patience struct {
 	patient, hurried bool
 	handled          int
 	reviewAt         time.Duration
+}
 
+// LongestYield is how far a loop may fall behind before it should be hurried, so that readers are delayed but never starved.
+const LongestYield = 25 * time.Millisecond
+
+// EndRound takes how many things a round handled, and whether an append was waiting for any or the loop is far behind.
+func (p *Patience) EndRound(now time.Duration, handled int, hurried bool) (reviewed bool) {
+	const reviewEvery, busyCount = 100 * time.Millisecond, 100
+	p.handled, p.hurried = p.handled+handled, p.hurried || hurried
+	if p.patient = p.patient && !hurried; now < p.reviewAt {
+		return false
+	}
+	*p = Patience{patient: p.handled >= busyCount && !p.hurried && isPrompt.Load(), reviewAt: now + reviewEvery}
+	return true
+}
+
+// IsPatient reports whether the next round should be.
+func (p *Patience) IsPatient() bool { return p.patient }
+
+// Loop runs a goroutine's rounds, with long slices while it is patient.
+type Loop struct {
+	Patience
 	total, lately usage // Its thread's, while it is patient.
 }
 
 // usage is how long a thread has run, and how long it has waited for a core.
 type usage struct{ ran, waited time.Duration }
-
-// patientNice halves a yielding loop's weight. Its rounds then grow longer when cores are short, which also makes them cheaper.
-const patientNice = 3
 
 // Run repeats a round, which must call EndRound, until it reports false.
 func (l *Loop) Run(round func() (more bool)) {
@@ -33,7 +47,7 @@ func (l *Loop) Run(round func() (more bool)) {
 	go func() {
 		var once sync.Once
 		for range spells {
-			once.Do(l.takePatientThread)
+			once.Do(takePatientThread)
 			ended <- l.runWhilePatient(round)
 		}
 	}()
@@ -45,14 +59,20 @@ func (l *Loop) Run(round func() (more bool)) {
 	}
 }
 
-// takePatientThread is for the rest of the goroutine's life, since to lower a thread's nice value again takes privilege.
-func (l *Loop) takePatientThread() {
+func takePatientThread() {
 	runtime.LockOSThread()
 	setThread(0, true)
-	if l.Yields {
-		addNice(patientNice)
-		leaveHalfOfTheCores()
-	}
+}
+
+// yieldingNice halves a thread's weight. Its rounds then grow longer when cores are short, which also makes them cheaper.
+const yieldingNice = 3
+
+// Yield gives the goroutine a patient thread that has half the weight, and leaves half of a large machine's cores to others.
+// That is for the rest of its life, since to undo it takes privilege. A stage that has only one thread could not keep up that way.
+func Yield() {
+	takePatientThread()
+	addNice(yieldingNice)
+	leaveHalfOfTheCores()
 }
 
 func (l *Loop) runWhilePatient(round func() bool) (more bool) {
@@ -63,9 +83,6 @@ func (l *Loop) runWhilePatient(round func() bool) (more bool) {
 	return more
 }
 
-// IsPatient reports whether the next round will be.
-func (l *Loop) IsPatient() bool { return l.patient }
-
 // WaitedPercent is how long a patient loop has lately waited for a core, beside the time that it has had one. Otherwise it fades.
 func (l *Loop) WaitedPercent() int { return int(100 * l.lately.waited / max(l.lately.ran, 1)) }
 
@@ -75,21 +92,14 @@ func (l *Loop) measure() {
 	l.total = total
 }
 
-// LongestYield is how far a loop may fall behind before it should be hurried, so that readers are delayed but never starved.
-const LongestYield = 25 * time.Millisecond
-
-// EndRound takes how many things a round handled, and whether an append was waiting for any or the loop is far behind.
+// EndRound is as for Patience.
 func (l *Loop) EndRound(now time.Duration, handled int, hurried bool) {
-	const reviewEvery, busyCount = 100 * time.Millisecond, 100
-	l.handled, l.hurried = l.handled+handled, l.hurried || hurried
-	if l.patient = l.patient && !hurried; now < l.reviewAt {
-		return
-	}
-	if l.patient {
+	wasPatient := l.patient && !hurried
+	switch {
+	case !l.Patience.EndRound(now, handled, hurried):
+	case wasPatient:
 		l.measure()
-	} else {
+	default:
 		l.lately.waited -= l.lately.waited / 4
 	}
-	l.patient = l.handled >= busyCount && !l.hurried && isPrompt.Load()
-	l.handled, l.hurried, l.reviewAt = 0, false, now+reviewEvery
 }

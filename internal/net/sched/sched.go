@@ -4,7 +4,7 @@
 // whatever is running, for up to that thread's slice of 3 ms. A thread that asks for a shorter slice gets an earlier deadline, and
 // goes first. So all threads do, except those that serve readers or the archive.
 //
-// A busy poller that serves only readers yields further: see [Loop]. None of that takes privilege. Kernels before 6.12 ignore the slices,
+// A busy poller that serves only readers yields further: see [Yield]. None of that takes privilege. Kernels before 6.12 ignore the slices,
 // and other systems all of it. See journal/the-slowest-percent.md and journal/headroom.md.
 package sched
 

@@ -51,20 +51,19 @@ func TestOnlyThePatientGoroutineIsPatientAndOnlyMeanwhile(t *testing.T) {
 	}
 }
 
-func TestABusyLoopYieldsUntilAnAppendComes(t *testing.T) {
+func TestABusyLoopIsPatientUntilAnAppendComes(t *testing.T) {
 	if BePrompt(); !isPrompt.Load() {
 		t.Skip("the process has another policy than the usual one")
 	}
-	loop := Loop{Yields: true}
-	var nices []int32
+	var loop Loop
+	var policies []uint32
 	loop.Run(func() bool {
 		own, _ := unix.SchedGetAttr(0, 0)
-		nices = append(nices, own.Nice)
-		loop.EndRound(time.Duration(len(nices))*time.Second, 1000, len(nices) == 2)
-		return len(nices) < 4
+		policies = append(policies, own.Policy)
+		loop.EndRound(time.Duration(len(policies))*time.Second, 1000, len(policies) == 2)
+		return len(policies) < 4
 	})
-	usual, patient := nices[0], min(nices[0]+patientNice, 19)
-	if !slices.Equal(nices, []int32{usual, patient, usual, patient}) {
-		t.Errorf("its rounds had the nice values %v", nices)
+	if !slices.Equal(policies, []uint32{unix.SCHED_NORMAL, unix.SCHED_BATCH, unix.SCHED_NORMAL, unix.SCHED_BATCH}) {
+		t.Errorf("its rounds had the policies %v", policies)
 	}
 }

@@ -83,7 +83,7 @@ func (f *fanoutLoop) run(ctx context.Context) {
 			pacer.Rest(served)
 			served = 0
 		}
-		if wait := effects.WakeAt - time.Since(began); wait > 0 {
+		if wait := effects.WakeAt - time.Since(began); wait > 0 && !pacer.IsBusy() {
 			alarm.Reset(wait)
 			select {
 			case <-f.bell:

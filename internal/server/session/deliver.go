@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 )
@@ -15,29 +16,38 @@ import (
 func (h *Hub) Deliver(messages []replica.ToClient) {
 	now := clock()
 	h.borrowers.recall(now)
-	for len(messages) > 0 {
-		if answer := messages[0].Answer; answer != nil {
-			passOn(answer)
-			messages = messages[1:]
-			continue
-		}
-		run := 1
-		for run < len(messages) && messages[run].Connection == messages[0].Connection {
-			run++
-		}
-		if session := h.sessionOf(messages[0].Connection); session != nil {
-			session.deliver(messages[:run], now)
-			session.account.throttleIfNeeded()
-		}
-		messages = messages[run:]
+	for some := range slices.Chunk(messages, deliveredTogether) {
+		h.deliverSome(some, now)
 	}
 	h.wakeWaiting()
 }
 
-func (h *Hub) sessionOf(connection replica.Connection) *Session {
+// deliveredTogether is how many sessions are looked up at once, so that the waits for their memory overlap.
+const deliveredTogether = 32
+
+func (h *Hub) deliverSome(messages []replica.ToClient, now time.Duration) {
+	var sessions [deliveredTogether]*Session
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.sessions[connection]
+	for i := range messages {
+		if messages[i].Answer == nil {
+			sessions[i] = h.sessions[messages[i].Connection]
+		}
+	}
+	h.mutex.Unlock()
+	for at, next := 0, 1; at < len(messages); at, next = next, next+1 {
+		if answer := messages[at].Answer; answer != nil {
+			passOn(answer)
+		} else if session := sessions[at]; session != nil {
+			for next < len(messages) && sessions[next] == session {
+				next++
+			}
+			if next < len(messages) {
+				prefetch.Value(sessions[next])
+			}
+			session.deliver(messages[at:next], now)
+			session.account.throttleIfNeeded()
+		}
+	}
 }
 
 // borrowers are the sessions that were lent entries since the last recall. No other lock is taken under its own.

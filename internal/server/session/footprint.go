@@ -7,6 +7,7 @@ func (s *Session) Footprint(f *prefetch.Footprint) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	prefetch.Include(f, s)
+	prefetch.Include(f, s.meter)
 	prefetch.IncludeFirst(f, s.replies)
 	prefetch.IncludeFirst(f, s.pending.inOrder)
 }

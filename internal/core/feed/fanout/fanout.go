@@ -15,6 +15,7 @@ import (
 
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/fair"
+	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/wire"
 )
 
@@ -118,6 +119,7 @@ func (s *Stage) Flush(now time.Duration) Effects {
 	s.pace.resting.end(now, s.release)
 	s.pace.held.end(now, s.makeDue)
 	for served := 0; served < flushReads && s.canServe(); served++ {
+		s.lookAhead()
 		r := s.due[0]
 		s.due[0], s.due = nil, s.due[1:]
 		if r.queued = false; !r.returned {
@@ -125,6 +127,20 @@ func (s *Stage) Flush(now time.Duration) Effects {
 		}
 	}
 	return Effects{Messages: s.messages, Report: s.report(), WakeAt: s.wakeAt()}
+}
+
+// lookAhead has the memory of the next few reads arrive, one link of the chain at a time.
+func (s *Stage) lookAhead() {
+	if len(s.due) <= 4 {
+		return
+	}
+	prefetch.Value(s.due[4])
+	prefetch.Slice(s.due[3].fed, 1)
+	prefetch.Slice(s.due[3].subscriptions, 1)
+	if subscriptions := s.due[2].subscriptions; len(subscriptions) > 0 {
+		prefetch.Value(subscriptions[0].stream)
+		prefetch.Value(subscriptions[0].unsent)
+	}
 }
 
 func (s *Stage) canServe() bool {
@@ -213,6 +229,7 @@ func (s *Stage) spreadExcerpt(excerpt Excerpt) {
 
 func (s *Stage) spreadBatch(delivery wire.Delivery) {
 	if named := s.streams[delivery.Stream]; named != nil {
+		delivery.Stream = named.name // Whoever sends it then finds the name in the processor's cache.
 		named.add(delivery)
 		s.wake(named)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/wire"
+	"tideline/internal/net/gate"
 	"tideline/internal/net/poll"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/security"
@@ -53,7 +54,9 @@ func converse(connection net.Conn, reader *socket.Reader, user *security.User, h
 	}}
 	reader.OnTrickle(requests.trickled)
 	if footprint := poll.FootprintOf(connection); footprint != nil {
-		prefetch.Include(footprint, client)
+		client.Footprint(footprint)
+		reader.Footprint(footprint)
+		gate.Footprint(connection, footprint)
 		prefetch.Include(footprint, requests)
 		prefetch.Include(footprint, replies)
 		prefetch.Include(footprint, replies.duty)

@@ -93,7 +93,7 @@ type Batch struct {
 }
 
 const (
-	batchSamples = 512
+	batchSamples = 4096 // Enough to be worth moving the histograms to this processor's cache.
 	batchAge     = 200 * time.Millisecond
 )
 
