@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -118,10 +117,5 @@ func (t *sharedThread) await() {
 		}
 		watched = append(watched, unix.PollFd{Fd: int32(r.epoll), Events: unix.POLLIN})
 	}
-	limit := unix.NsecToTimespec(int64(longestDoze))
-	if !hasSpareProcessors() {
-		_, _ = unix.Ppoll(watched, &limit, nil)
-		return
-	}
-	unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&watched[0])), uintptr(len(watched)), uintptr(unsafe.Pointer(&limit)), 0, 0, 0)
+	dozeOn(watched, longestDoze)
 }

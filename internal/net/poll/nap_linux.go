@@ -34,3 +34,13 @@ func Doze(length time.Duration) {
 	span := unix.NsecToTimespec(int64(min(length, longestDoze)))
 	unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0)
 }
+
+// dozeOn is Doze, but ends when one of the descriptors is ready.
+func dozeOn(watched []unix.PollFd, length time.Duration) {
+	span := unix.NsecToTimespec(int64(min(length, longestDoze)))
+	if !hasSpareProcessors() {
+		_, _ = unix.Ppoll(watched, &span, nil)
+		return
+	}
+	unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&watched[0])), uintptr(len(watched)), uintptr(unsafe.Pointer(&span)), 0, 0, 0)
+}

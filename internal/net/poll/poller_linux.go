@@ -228,7 +228,7 @@ func (p *poller) await(isBusy bool) int {
 		return p.takeEvents(-1, isBusy)
 	default: // Epoll's own timeout is in whole milliseconds.
 		if left := time.Until(p.choreAt); left > 0 {
-			_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(p.epoll), Events: unix.POLLIN}}, new(unix.NsecToTimespec(int64(left))), nil)
+			dozeOn([]unix.PollFd{{Fd: int32(p.epoll), Events: unix.POLLIN}}, left)
 		}
 	}
 	return p.takeEvents(0, isBusy)

@@ -2,7 +2,9 @@ package socket
 
 import (
 	"math/bits"
+	"strings"
 	"sync"
+	"unsafe"
 )
 
 // Buffer is memory that is used for a moment and given back. Whoever borrows next then gets memory that is still in the
@@ -47,4 +49,12 @@ func (b *Buffer) Return() {
 		b.Bytes = b.Bytes[:0]
 		spareBuffers[power].Put(b)
 	}
+}
+
+// uncleared is memory that the caller must fill before anything reads it. To clear it first, as make does, costs as much as the filling.
+func uncleared(size int) []byte {
+	var room strings.Builder
+	room.Grow(size)
+	room.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(room.String()), size)
 }

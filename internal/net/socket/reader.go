@@ -239,7 +239,7 @@ func (r *Reader) fillLarge(length int) error {
 			size = min(length, max(4*len(data), busyBytes))
 			r.claim.growTo(size)
 		}
-		grown := make([]byte, size)
+		grown := uncleared(size)
 		kept := copy(grown, data)
 		if r.borrowed != nil {
 			busyBuffers.Put(r.borrowed) // The claim is now for the message.

@@ -43,6 +43,7 @@ type consumer struct {
 	fetching atomic.Int32  // How many have yet to.
 
 	deliveries *score.Batch  // Shared with those on the same poller.
+	timed      uint64        // How many of its entries were appended from this machine.
 	served     time.Duration // When it last took an entry.
 	allowedAt  time.Duration // When max_mb_s lets it take the next.
 }
@@ -152,12 +153,18 @@ func (c *consumer) consume(ctx, producing context.Context) error {
 	if c.read.Seen.Count < owed {
 		c.deliveries.Add(score.Sample{
 			Due: min(max(c.served, c.run.measured.From), c.run.measured.Until-1), Done: c.run.now(),
-			Count: int64(owed - c.read.Seen.Count), Failed: true,
+			Count: timedShare(owed-c.read.Seen.Count, c.timed, c.read.Seen.Count, c.run.part.count()), Failed: true,
 		})
 		return nil
 	}
 	c.read.Reach(end)
 	return nil
+}
+
+// timedShare is how many of a reader's missing entries would have been timed, going by those that it saw. Each machine times only
+// its own appends, so to count them all would weigh each several times over.
+func timedShare(missing, timed, seen uint64, parts int) int64 {
+	return int64(math.Ceil(float64(missing) * (float64(timed+1) / float64(seen+uint64(parts)))))
 }
 
 // timeCatchUp measures how long a replay takes to come level: until it gets to where the log ended within levelWithin of
@@ -213,6 +220,7 @@ func (c *consumer) note(entry *audit.Entry, now time.Duration) {
 	switch {
 	case !ok || c.run.foreign(entry.Stream):
 	case stamp.Machine == c.run.history.Machine:
+		c.timed++
 		c.deliveries.Add(score.Sample{Due: stamp.Due, Done: now, Idle: c.served, Count: 1})
 	default:
 		c.deliveries.Add(score.Sample{Done: now, Count: 1, Untimed: true})

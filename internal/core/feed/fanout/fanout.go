@@ -59,7 +59,8 @@ type Stage struct {
 	unreported, unnoted int // Bytes.
 	messages            []Message
 	returned            []Returned
-	parts               [][]wire.Delivery // Scratch space.
+	parts               [][]wire.Delivery // Scratch space,
+	sorted              []sortedBatch     // and more of it.
 }
 
 type read struct {
@@ -211,7 +212,11 @@ func (s *Stage) spread(frame wire.Frame) {
 		return
 	}
 	assert.That(frame.FirstIndex() == s.end, "the stage sees every frame while it has a read")
-	err := frame.Walk(s.spreadBatch, s.heed)
+	err := frame.Walk(s.sortBatch, func(command wire.Command) {
+		s.spreadSorted()
+		s.heed(command)
+	})
+	s.spreadSorted()
 	assert.That(err == nil, "a committed frame can be decoded")
 	if s.end = frame.EndIndex(); s.end >= s.firstUntil {
 		s.firstUntil = wire.Forever
@@ -222,13 +227,49 @@ func (s *Stage) spread(frame wire.Frame) {
 func (s *Stage) spreadExcerpt(excerpt Excerpt) {
 	assert.That(len(s.reads) == 0 || excerpt.From == s.end, "the stage sees every excerpt while it has a read")
 	for _, batch := range excerpt.Batches {
-		s.spreadBatch(batch)
+		s.sortBatch(batch)
 	}
+	s.spreadSorted()
 	s.end = excerpt.Next
 }
 
-func (s *Stage) spreadBatch(delivery wire.Delivery) {
-	if named := s.streams[delivery.Stream]; named != nil {
+// sortedBatch is a batch and its stream, which is nil if nobody reads that by name.
+type sortedBatch struct {
+	wire.Delivery
+	named *stream
+}
+
+func (s *Stage) sortBatch(delivery wire.Delivery) {
+	const sortedTogether = 32
+	named := s.streams[delivery.Stream]
+	prefetch.Value(named)
+	if s.sorted = append(s.sorted, sortedBatch{delivery, named}); len(s.sorted) == sortedTogether {
+		s.spreadSorted()
+	}
+}
+
+// spreadSorted first follows each link of the streams' memory for all of them at once, so that the waits for it overlap.
+func (s *Stage) spreadSorted() {
+	for i := range s.sorted {
+		if named := s.sorted[i].named; named != nil {
+			prefetch.Value(named.open)
+			prefetch.Slice(named.subscriptions[named.awake:], 1)
+		}
+	}
+	for i := range s.sorted {
+		if named := s.sorted[i].named; named != nil && named.awake < len(named.subscriptions) {
+			prefetch.Value(named.subscriptions[named.awake].read)
+		}
+	}
+	for i := range s.sorted {
+		s.spreadBatch(s.sorted[i].Delivery, s.sorted[i].named)
+	}
+	clear(s.sorted)
+	s.sorted = s.sorted[:0]
+}
+
+func (s *Stage) spreadBatch(delivery wire.Delivery, named *stream) {
+	if named != nil {
 		delivery.Stream = named.name // Whoever sends it then finds the name in the processor's cache.
 		named.add(delivery)
 		s.wake(named)
