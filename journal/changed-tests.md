@@ -1400,3 +1400,8 @@ It now counts every frame in a leader's log. The alarm is still required, and so
 ## The pure packages are not raced
 
 A lint keeps goroutines out of `internal/core`, and no test there starts one. Seven of its packages were already left out of `make race`, and now all are.
+
+## A yielding loop
+
+`sched.Loop` no longer yields, since pollers do that on [shared threads](fewer-threads.md). `TestABusyLoopYieldsUntilAnAppendComes` now checks the same four rounds by their policy, as `TestABusyLoopIsPatientUntilAnAppendComes`.
+The nice value, and its end at the first append, are checked on real pollers by `TestPatientPollersShareAThreadUntilAnAppendComes`.

@@ -36,6 +36,8 @@ func tuneRuntime(log *slog.Logger) {
 	// Set it if you raise those. See journal/S6-quotas-add-up.md.
 	if os.Getenv("GOMEMLIMIT") != "" {
 		policy.Ceiling = max(policy.Ceiling, policy.Limit)
+	} else if !policy.KeepGOGC {
+		policy.Aim = heap.UsualAim
 	}
 	heap.FollowLoad(policy)
 }

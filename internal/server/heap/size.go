@@ -13,12 +13,16 @@ const (
 	// busyBytes is how large the heap may grow between collections, unless leastGrowth needs more. With the stacks and the
 	// runtime's own tables, that keeps a replica at Harrowgate's load under 1 GiB.
 	busyBytes = 750 << 20
+	// UsualAim is for all of Go's memory. With the program's code and the disk's buffers, it keeps a replica under 1 GiB.
+	UsualAim = 900 << 20
 	// UsualCeiling is for all of Go's memory. With the program's code, it keeps a replica under 1.5 GiB.
 	UsualCeiling = 1300 << 20
 )
 
 // Policy is how much memory the process aims to use.
 type Policy struct {
+	// Aim, unless it is zero, is a lower ceiling that gives way sooner: it always leaves room for a quarter of what is live.
+	Aim int64
 	// Ceiling is where the collector works harder rather than let memory grow. It gives way when nearly all of that is
 	// live, or a replica with a large state would collect without pause.
 	Ceiling int64
@@ -67,7 +71,11 @@ func growthFor(liveBytes uint64) int {
 // limitFor always leaves room for some garbage. Overhead is the runtime's own tables, and the gaps between live objects.
 // Those count against the limit too, and no collection frees them.
 func (p Policy) limitFor(needed, overhead int64) int64 {
-	return min(max(p.Ceiling, needed+needed/5, needed+overhead+needed/8), p.Limit)
+	ceiling := p.Ceiling
+	if p.Aim != 0 {
+		ceiling = min(max(p.Aim, needed+overhead+needed/4), ceiling)
+	}
+	return min(max(ceiling, needed+needed/5, needed+overhead+needed/8), p.Limit)
 }
 
 // isShort ends well below where it begins, since the quotas that it restores are soon used.

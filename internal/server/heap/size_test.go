@@ -57,6 +57,16 @@ func TestTheCeilingGivesWayToALargeStateButALimitDoesNot(t *testing.T) {
 	}
 }
 
+func TestTheAimHoldsThroughABacklogAndThenGivesWayToTheCeiling(t *testing.T) {
+	policy := usual
+	policy.Aim = UsualAim
+	for liveMiB, wantMiB := range map[int64]int64{250: 900, 670: 900, 800: 1040, 1050: 1300} {
+		if got := policy.limitFor(liveMiB<<20, 40<<20) >> 20; got != wantMiB {
+			t.Errorf("with %d MiB live the limit is %d, want %d", liveMiB, got, wantMiB)
+		}
+	}
+}
+
 // FollowLoad cannot be stopped, so this has a process of its own.
 func TestGapsBetweenLiveObjectsLeaveRoomForGarbage(t *testing.T) {
 	if os.Getenv("HEAP_TEST_CHILD") == "" {
