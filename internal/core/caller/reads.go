@@ -110,4 +110,3 @@ func (c *Caller) grantCredit(call *Call) {
 		c.send(q.peer, &wire.Credit{ID: q.id, Bytes: uint32(owed)})
 	}
 }
-

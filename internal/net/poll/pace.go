@@ -8,6 +8,8 @@ const (
 	// A loop is busy while it handles busyCount things in each busyWindow.
 	busyWindow = 2 * time.Millisecond
 	busyCount  = 16
+	// That is judged over leastRounds, since held reads fall due together, several rounds apart.
+	leastRounds = 8
 	// A loop that has to wait for a core after each nap naps less often, but no less often than crowdedPeriod.
 	crowdedPeriod = 600 * time.Microsecond
 	// shortestNap is about what it costs to sleep and wake.
@@ -28,7 +30,7 @@ type Pacer struct {
 // Rest ends a round that handled this many things.
 func (p *Pacer) Rest(handled int) {
 	now := time.Now()
-	if p.count += handled; now.Sub(p.windowAt) >= busyWindow {
+	if p.count += handled; now.Sub(p.windowAt) >= max(busyWindow, leastRounds*p.Period) {
 		p.busy = p.count >= busyCount*int(now.Sub(p.windowAt)/busyWindow)
 		p.windowAt, p.count = now, 0
 	}
