@@ -13,7 +13,7 @@ import (
 // checkRows compares a node's rows with the log as each generation begins, which is when a stale one would come into view.
 func checkRows(w *world, n *node) {
 	applied := n.State()
-	if applied.Cold.Generation == n.generation || applied.IsHalfApplied() || w.ledger.Forked() {
+	if applied.Cold.Generation == n.generation || applied.IsHalfApplied() || applied.IsLent() || w.ledger.Forked() {
 		return
 	}
 	n.generation = applied.Cold.Generation

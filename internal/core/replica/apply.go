@@ -12,8 +12,9 @@ import (
 // no append waits for either. So under load they yield to the write path, a slice at a time, and the state lags a little.
 // Only the write path ever sees it lag: anything else has it brought up to date first.
 type applying struct {
-	pressed bool          // An event of the write path has come since the last Flush.
-	dueAt   time.Duration // When the rest of the replica must have its turn, however busy the write path is.
+	pressed   bool          // An event of the write path has come since the last Flush.
+	currentAt time.Duration // When the state was last up to date.
+	dueAt     time.Duration // When the rest of the replica must have its turn, however busy the write path is.
 
 	// hasSliced says that a wide append has been applied in slices since the state was last up to date. A replica that meets
 	// another is falling behind. It applies that one whole, or it might defer events and gather frames without end.
@@ -43,8 +44,8 @@ func onWritePath(event Event) bool {
 	return false
 }
 
-// applySome applies as much as this Flush can afford, and reports whether the state is then up to date.
-func (r *Replica) applySome() bool {
+// applySome applies as much as this Flush can afford.
+func (r *Replica) applySome() {
 	a, slice := &r.applying, r.config.Limits.SliceBytes
 	switch {
 	case r.now >= a.dueAt || r.node.Log().BytesBetween(r.state.LogID.End, r.node.Log().Commit().End) <= slice:
@@ -52,13 +53,28 @@ func (r *Replica) applySome() bool {
 	case !a.pressed:
 		r.apply(slice)
 	}
-	a.pressed = false
-	if r.lags() {
+}
+
+// noteIfCurrent ends a Flush's applying, and reports whether the state is up to date.
+func (r *Replica) noteIfCurrent() bool {
+	a := &r.applying
+	if a.pressed = false; r.lags() {
 		return false
 	}
-	a.dueAt = r.now + r.config.Timing.Heartbeat/16
+	a.currentAt, a.dueAt = r.now, r.now+r.longestLag()
 	a.hasSliced = false
 	return true
+}
+
+// longestLag is how long the rest of the replica usually yields to the write path.
+func (p *parts) longestLag() time.Duration { return p.config.Timing.Heartbeat / 16 }
+
+// wideBatches is the most that an append may have, and be applied whole.
+func (r *Replica) wideBatches() int {
+	if r.applying.hasSliced {
+		return math.MaxInt
+	}
+	return r.config.Limits.WideBatches
 }
 
 // catchUp applies all that is committed, unless it meets a wide append. The state is then half applied (wide.go).
@@ -75,15 +91,12 @@ func (r *Replica) applyAll() {
 }
 
 func (r *Replica) apply(bytes int) {
+	r.reclaim()
 	r.state.Spending.FileBytes = int(r.store.Room().FileBytes)
 	for bytes > 0 && r.lags() && !r.state.IsHalfApplied() {
 		frame := r.node.Log().FrameAt(r.state.LogID.End)
 		bytes -= frame.SlotBytes()
-		wideBatches := r.config.Limits.WideBatches
-		if r.applying.hasSliced {
-			wideBatches = math.MaxInt
-		}
-		r.state.BeginApplying(frame, wideBatches, r.feed.Grew)
+		r.state.BeginApplying(frame, r.wideBatches(), r.feed.Grew)
 		if r.state.IsHalfApplied() {
 			r.applying.hasSliced = true
 			return

@@ -61,7 +61,7 @@ func (r *Replica) RowsView() *coldrows.View {
 }
 
 // takeFoundRows precedes the deciding of some appends. It returns how many of the frame's spare bytes their rows will take.
-func takeFoundRows(planner *state.Planner, appends *stretch, hasRoom bool, spareBytes int) int {
+func takeFoundRows(r *router, appends *stretch, hasRoom bool, spareBytes int) int {
 	found := &appends.bundle.Found
 	if len(found.Rows) == 0 {
 		return 0
@@ -69,7 +69,8 @@ func takeFoundRows(planner *state.Planner, appends *stretch, hasRoom bool, spare
 	if !hasRoom {
 		spareBytes = 0
 	}
-	return planner.Cold().TakeFound(found.Generation, found.Between(appends.from, appends.to), spareBytes)
+	r.owner.reclaim()
+	return r.writes.planner.Cold().TakeFound(found.Generation, found.Between(appends.from, appends.to), spareBytes)
 }
 
 // loadFoundRows puts the rows that came with a round's appends ahead of them.
@@ -97,8 +98,9 @@ func (r *router) sieveFor(writes *stretch, hasRoom bool) state.Sieve {
 	return &s.sieve
 }
 
-// passes sets one write aside, unless it can be decided now.
+// passes sets one write aside, unless it can be decided now. It leaves the state at hand for that.
 func (r *router) passes(w *stretch, hasRoom bool) bool {
+	r.owner.reclaim()
 	sieve := r.sieveFor(w, hasRoom)
 	return sieve == nil || sieve.Passes(w.from)
 }
@@ -184,9 +186,10 @@ func (s *sidings) close(aside *siding) {
 // advanceSidings puts back in the queue the writes that have waited long enough, or all of them if this replica no longer leads.
 func (r *router) advanceSidings() {
 	w, s := &r.writes, &r.writes.sidings
-	if len(s.all) == 0 && r.state.Cold.Generation == 0 {
+	if len(s.all) == 0 && (r.state.Cold.Generation == 0 || r.state.IsLent()) {
 		return
 	}
+	r.owner.reclaim()
 	if w.placing == nil {
 		r.rows.Finder.ForgetOld()
 	}
@@ -250,6 +253,9 @@ func (q *queue) pushFront(s stretch) {
 
 // turnRows gives a new generation a round of its own, if one is due.
 func (r *router) turnRows() bool {
+	if r.state.IsLent() {
+		return false
+	}
 	turn := r.writes.planner.Cold().Turn()
 	if turn == nil {
 		return false

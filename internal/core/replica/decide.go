@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"tideline/internal/core/base/notice"
 	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 )
@@ -11,7 +12,17 @@ import (
 func (r *router) decideAppends(open *round, appends stretch, hasRoom, beyondShare bool) {
 	open.plan.Sieve = r.sieveFor(&appends, hasRoom && !beyondShare)
 	before := len(open.plan.Outcomes)
-	r.writes.planner.BundlePart(&appends.bundle.AppendBundle, appends.from, appends.to, hasRoom && !beyondShare, &open.plan)
+	bundle, next := &appends.bundle.AppendBundle, appends.from
+	if hasRoom && !beyondShare {
+		next = r.writes.planner.Familiar(bundle, next, appends.to, &open.plan)
+	}
+	if next < appends.to {
+		r.owner.reclaim()
+		open.plan.Sieve = r.sieveFor(&appends, hasRoom && !beyondShare) // The state may have moved on.
+		r.writes.planner.BundlePart(bundle, next, appends.to, hasRoom && !beyondShare, &open.plan)
+	} else if r.state.IsLent() {
+		r.board.Trace(notice.DecidedWithoutState)
+	}
 	for outcomes := open.plan.Outcomes[before:]; appends.len() > 0; {
 		saved := 0
 		for saved < len(outcomes) && outcomes[saved].Rare == nil {

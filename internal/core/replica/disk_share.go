@@ -32,14 +32,29 @@ func spenderOf(w *stretch) state.Spender {
 	return state.Spender{User: w.user()}
 }
 
+// roundShares divides the room once for a round, if it has a user's write.
+type roundShares struct {
+	shares            state.Shares
+	isKnown, isShared bool
+}
+
+func (s *roundShares) areUsedBy(r *router, spender state.Spender) bool {
+	if spender.User != "" && !s.isKnown {
+		s.shares, s.isShared = r.diskShare.room(r.owner.reclaim)
+		s.isKnown = true
+	}
+	return s.isShared && r.state.Spending.HasUsedShare(spender, s.shares)
+}
+
 // room divides the room that is left, if that is so little that a user who has used its share must be refused. A write's size
 // plays no part, or a producer's small batches would be saved ahead of a large one that it is about to send again.
-func (d *diskShare) room() (shares state.Shares, isShared bool) {
+func (d *diskShare) room(reclaim func()) (shares state.Shares, isShared bool) {
 	room, known := d.node.Space.Headroom()
 	lastBytes := sharedSegments * int64(d.config.Limits.SegmentBytes)
 	if !known || room > lastBytes {
 		return shares, false
 	}
+	reclaim()
 	d.refundDropped()
 	return d.state.Spending.Divide(room, lastBytes, len(d.state.Users.All)), true
 }

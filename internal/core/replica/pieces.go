@@ -15,7 +15,7 @@ const ownConnection Connection = math.MaxUint64
 
 func (r *router) queuePiece() {
 	w := &r.writes
-	if w.planner == nil {
+	if w.planner == nil || r.state.IsLent() {
 		return
 	}
 	if w.reofferAt != 0 && r.now >= w.reofferAt {

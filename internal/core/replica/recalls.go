@@ -55,12 +55,14 @@ func (r *router) recall(w stretch, isImpatient bool) bool {
 	switch request := w.request().(type) {
 	case *wire.AppendRequest:
 		if worthLooking && request.Client != "" && !request.ToTopic {
+			r.owner.reclaim()
 			_, known = r.state.HoldsRetry(&request.Append)
 		}
 	case *wire.ClientRequest:
 		if request.Action == wire.OpenID {
 			lateID, known = r.proxying.TakeLateID(r.now, request.Owner)
 		} else if request.Action == wire.LastSequence && r.proxying.CommitsOutlastIt() {
+			r.owner.reclaim()
 			_, known = r.state.LastSequence(request.Client)
 		}
 	}

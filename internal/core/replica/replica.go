@@ -68,6 +68,7 @@ type Replica struct {
 	lagAnnounceAt time.Duration
 	behindUntil   time.Duration
 	applying      applying
+	lending       lending
 	succession    succession
 	vetting       vetting
 
@@ -94,7 +95,7 @@ func (r *Replica) handle(event Event) {
 	}
 	if onWritePath(event) {
 		r.applying.pressed = true
-	} else {
+	} else if !r.state.IsLent() || !leavesStateAlone(event) {
 		r.catchUp()
 	}
 	if r.mustDefer(event) {
@@ -127,6 +128,9 @@ func (r *Replica) handle(event Event) {
 	case Superseded:
 		r.hearOfSuccessor(event)
 	case JobDone:
+		if event.Job.Kind == store.JobFind {
+			r.reclaim()
+		}
 		event.Job.Finish()
 	case Shutdown:
 		if r.leaving == nil {
@@ -249,11 +253,15 @@ func (r *Replica) Missing() store.Ranges { return r.store.Manifest().Missing }
 
 // wakeAt polls every timer at half the heartbeat's interval. Only readers and the write path need finer timing.
 func (r *Replica) wakeAt() time.Duration {
-	hasWork := r.lags() || len(r.applying.deferred.events) > 0 || r.router.writes.sidings.hasReady
+	hasWork := r.lags() && !r.state.IsLent() || len(r.applying.deferred.events) > 0 || r.router.writes.sidings.hasReady
 	if hasWork || r.node.ReadsReady() != r.router.writes.readsSeen { // A lone voter confirms reads as it emits.
 		return r.now
 	}
-	return r.feed.WakeAt(min(r.node.WakeAt(r.now+r.config.Timing.Heartbeat/2), r.router.writes.sealAt, r.router.proxying.wakeAt, r.expander.WakeAt(), r.ownFanout.wakeAt, r.edges.wakeAt))
+	at := min(r.node.WakeAt(r.now+r.config.Timing.Heartbeat/2), r.router.writes.sealAt, r.router.proxying.wakeAt, r.expander.WakeAt(), r.ownFanout.wakeAt, r.edges.wakeAt)
+	if r.state.IsLent() {
+		return min(at, r.lending.endsBy)
+	}
+	return r.feed.WakeAt(at)
 }
 
 func (r *Replica) setTime(now Now) {
@@ -338,12 +346,14 @@ func (r *Replica) advanceLeaving() {
 
 // Status describes the replica.
 func (r *Replica) Status() *wire.Status {
+	r.reclaim()
 	status := new(wire.Status)
 	r.Describe(status)
 	return status
 }
 
 // Describe is Status, for a driver that asks after every Flush and has memory to put it in.
+// While the state is lent it counts no streams or clients.
 func (r *Replica) Describe(status *wire.Status) {
 	streams, clients := r.state.Counts()
 	*status = wire.Status{

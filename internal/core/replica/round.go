@@ -120,6 +120,9 @@ const maxCommandGrowth = 16 << 10
 // sealRound decides up to a frame's worth of writes. It reports whether there was anything to do.
 func (r *router) sealRound() bool {
 	w, hasRoom := &r.writes, !r.node.Space.IsExhausted()
+	if r.now >= w.choredAt+r.longestLag() {
+		r.owner.reclaim() // Chores are skipped while the state is lent, but not for long.
+	}
 	// Only while a whole file is free beyond the reserve, which an early end would otherwise use up.
 	if (r.upkeep.SealIsDue() || r.cleaner.SealIsDue()) && hasRoom && r.store.HasSpareRoom() && r.node.Space.HasRoomForAFile() {
 		r.node.EndSegment()
@@ -142,7 +145,7 @@ func (r *router) sealRound() bool {
 	for _, command := range chores {
 		room -= wire.EstimateSize(command)
 	}
-	sharedRoom, isShared := r.diskShare.room()
+	var shares roundShares
 	for size < r.config.Limits.FrameBytes && r.node.Accepting() {
 		served := w.queue.next(admission)
 		if served == nil || served.first().firstSize()+maxCommandGrowth > room {
@@ -153,7 +156,7 @@ func (r *router) sealRound() bool {
 			break
 		}
 		w.decidedAt = r.now
-		beyondShare := hasRoom && isShared && r.state.Spending.HasUsedShare(spenderOf(head), sharedRoom)
+		beyondShare := hasRoom && shares.areUsedBy(r, spenderOf(head))
 		if hasRoom && !beyondShare && r.isWide(head) {
 			if wide := w.queue.pop(served, 1); r.passes(&wide, true) {
 				r.beginPlacing(wide)
@@ -170,7 +173,7 @@ func (r *router) sealRound() bool {
 			appends := w.queue.pop(served, 1+r.takeCompany(head, most, &next.flight))
 			size += appends.size
 			spare := min(room-maxCommandGrowth, reserved-frameBytes-wire.StampBytes-wire.BlockBytes, 2*r.config.Limits.FrameBytes-frameBytes)
-			room -= takeFoundRows(w.planner, &appends, hasRoom && !beyondShare, spare-appends.size)
+			room -= takeFoundRows(r, &appends, hasRoom && !beyondShare, spare-appends.size)
 			r.decideAppends(next, appends, hasRoom, beyondShare)
 		} else {
 			write := w.queue.pop(served, 1)
@@ -185,6 +188,7 @@ func (r *router) sealRound() bool {
 		size = max(size, sizeBefore+commandBytes)
 	}
 	next.loadFoundRows(w.planner, &r.board)
+	r.owner.maybeLend()
 	r.propose(next)
 	return true
 }
@@ -198,6 +202,12 @@ func (r *router) isOrdinaryAppend(s *stretch, i int) bool {
 // takeCompany puts in a flight the appends that may be decided with a stretch's first, and counts them. Together with it they
 // weigh no more than the given bytes.
 func (r *router) takeCompany(head *stretch, mostBytes int, flight *flow.Flight) (count int) {
+	window, rest := &r.writes.window, head.size-head.firstSize()
+	isUsual := head.bundle.IsPlain() && window.IsSmall(head.bundle.Heaviest) && r.config.Limits.WideBatches >= wire.MaxPlainBatches
+	if isUsual && head.size <= mostBytes && rest <= window.Room() {
+		window.AddSmall(flight, rest)
+		return head.len() - 1
+	}
 	bytes := head.firstSize()
 	for _, sender := range head.bundle.Senders[head.from+1 : head.to] {
 		bytes += sender.Weight
@@ -268,7 +278,7 @@ func (r *router) propose(next *round) {
 		return
 	}
 	if len(next.plan.Commands) > 0 {
-		draft := r.drafter.draft(r, next.plan.Commands, next.flight.Bytes)
+		draft := r.sealer.Draft(next.plan.Commands, r.node.Term(), r.node.Log().LastTip().Digest)
 		frame := r.node.ProposeDraft(draft, next.plan.Commands, next.plan.Entries)
 		r.compressSealed(frame, next.plan.Commands)
 	} else {
@@ -297,7 +307,7 @@ func (w *writes) retire(done *round) {
 	clear(done.decided)
 	if len(w.spare) < maxSpareRounds {
 		// Answers still point at the outcomes.
-		outcomes := make([]state.Outcome, 0, len(done.plan.Outcomes))
+		outcomes := make([]state.Outcome, 0, len(done.plan.Outcomes)*3/2)
 		*done = round{plan: state.Plan{Commands: done.plan.Commands[:0], Outcomes: outcomes}, decided: done.decided[:0]}
 		w.spare = append(w.spare, done)
 	}
@@ -306,7 +316,10 @@ func (w *writes) retire(done *round) {
 // chores is the housekeeping that is due. Without room, only what can free some is done.
 func (r *router) chores(hasRoom bool) (commands []wire.Command) {
 	w := &r.writes
-	if !r.store.HasRoom(r.node.Log().Last().End) {
+	if r.state.IsLent() {
+		return nil
+	}
+	if w.choredAt = r.now; !r.store.HasRoom(r.node.Log().Last().End) {
 		return nil
 	}
 	commands = append(r.upkeep.Commands(), r.keeper.Commands(w.planner, hasRoom)...)

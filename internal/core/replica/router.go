@@ -8,7 +8,7 @@ type router struct {
 	owner routerOwner
 
 	writes    writes
-	drafter   drafter
+	sealer    wire.Sealer
 	proxying  proxying
 	results   results
 	handovers []pendingHandover
@@ -19,7 +19,8 @@ type router struct {
 
 // routerOwner is all that a router asks of its Replica: to apply frames, and to speak to sessions.
 type routerOwner interface {
-	apply(bytes int)
+	maybeLend()
+	reclaim()
 	catchUp()
 	applyAll()
 	send(Connection, wire.Message)

@@ -50,6 +50,7 @@ func (r *router) fillInSighting(s *session, request *wire.AppendRequest) {
 	if request.RetryHints.Sighted != wire.SightedOnConnecting {
 		return
 	}
+	r.owner.reclaim()
 	part := request.Batches[0]
 	mark, _ := part.Batch.Producer()
 	request.RetryHints.Sighted = r.state.EndOfRowBegunBy(mark.ID, request.Owner, part.Stream, s.logEnd)

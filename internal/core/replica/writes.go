@@ -42,6 +42,7 @@ type writes struct {
 	expireAt  time.Duration
 	reofferAt time.Duration // If not 0, when to make a piece again that was refused.
 	choresAt  time.Duration
+	choredAt  time.Duration // When chores last had the state.
 	ageAt     time.Duration
 	readsSeen raft.ReadTicket
 	// repeatsRead is readsSeen as of the last look-up of the repeats.
@@ -92,6 +93,7 @@ func (r *router) answerRetry(s *session, w stretch, appending *wire.AppendReques
 	if isLoneOpening(appending) {
 		return false // A later batch would show that it is no retry, and this node may not have applied that yet.
 	}
+	r.owner.reclaim()
 	result, held := r.state.Holds(appending)
 	if held {
 		r.answer(w, result)
@@ -110,7 +112,6 @@ func (r *router) hasRelaysEnough() bool {
 
 func (r *router) advanceWrites() {
 	w := &r.writes
-	r.finishRounds()
 	r.answerRepeats()
 	r.answerRecalls()
 	if w.planner != nil && (r.node.Role() != wire.Leader || r.node.Term() != w.term) {

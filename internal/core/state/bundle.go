@@ -36,6 +36,9 @@ type Outcome struct {
 // Bundle decides a bundle's appends from one on, in order, and adds an outcome for each to the plan. It stops before a write that
 // is no append or has more than PlanLimits.WideBatches, and returns where. The bundle must last until its commands are settled.
 func (p *Planner) Bundle(bundle *wire.AppendBundle, from int, hasRoom bool, plan *Plan) (next int) {
+	if hasRoom {
+		from = p.Familiar(bundle, from, bundle.Len(), plan)
+	}
 	return p.BundlePart(bundle, from, bundle.Len(), hasRoom, plan)
 }
 
@@ -131,14 +134,21 @@ func (p *Planner) saveUsual(rows wire.Rows, keys *rowKeys, at int, plan *Plan) (
 	}
 	plan.Outcomes = append(plan.Outcomes, Outcome{Index: p.entries, Offset: max(*found[0].planned, found[0].head.Offset)})
 	for i := range found {
-		offset, count := max(*found[i].planned, found[i].head.Offset), rows.At(i).Count()
-		*found[i].planned = offset + wire.Offset(count)
+		*found[i].planned = max(*found[i].planned, found[i].head.Offset)
+		p.placeRow(rows.At(i), found[i].planned, plan)
 		p.noteBatch(streams[i].name, found[i].head)
-		p.order.offsets = append(p.order.offsets, offset)
-		plan.Entries += count
-		p.entries += wire.Index(count)
 	}
+	p.befriend(rows, keys, at, sequence)
 	return true
+}
+
+// placeRow gives a row of the open order its stream's next offset.
+func (p *Planner) placeRow(row *wire.Row, next *wire.Offset, plan *Plan) {
+	count := row.Count()
+	p.order.offsets = append(p.order.offsets, *next)
+	*next += wire.Offset(count)
+	plan.Entries += count
+	p.entries += wire.Index(count)
 }
 
 // addOrder adds the command for the appends that saveUsual has saved since the last one, if there are any.

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
@@ -23,24 +25,82 @@ const (
 
 // chores is a planner's housekeeping, which keeps the state's size bounded.
 type chores struct {
-	packing        map[string]bool // Streams that are due a block or have one in flight. Each has at most one.
-	due            []string
-	behind         map[string]bool // Streams with more loose pointers than one block takes. Each is also in packing.
-	placed         int             // Batches planned that IndexBlocks has yet to account for,
-	placedBytes    int             // and the most that they can add to blocks.
-	streamCursor   int
-	clientCursor   int
-	producerCursor int
-	awaitedAge     int64 // When the rows that are in a refused user's way may expire.
+	blocks
+	looksLeftToLoan int // How many more calls of IndexBlocks leave the grown streams to the next loan.
+	placed          int // Batches planned that IndexBlocks has yet to account for,
+	placedBytes     int // and the most that they can add to blocks.
+	streamCursor    int
+	clientCursor    int
+	producerCursor  int
+	awaitedAge      int64 // When the rows that are in a refused user's way may expire.
+}
+
+// blocks is the streams whose loose pointers are on their way into the log. It is lent together with the state.
+type blocks struct {
+	grown   []string        // Familiar streams that may be due a block.
+	packing map[string]bool // Streams that are due a block or have one in flight. Each has at most one.
+	due     []string
+	packed  map[string]packedBlock // For some of those.
+	behind  map[string]bool        // Streams with more loose pointers than one block takes. Each is also in packing.
+}
+
+// packedBlock was made ahead of time, and holds while its tree has only grown.
+type packedBlock struct {
+	of   index.Tree
+	data []byte
+}
+
+func newBlocks() blocks {
+	return blocks{packing: make(map[string]bool), packed: make(map[string]packedBlock), behind: make(map[string]bool)}
 }
 
 func surplusPointers(tree *index.Tree) int { return max(tree.Loose()-rowPointers, 0) }
 
 // noteBatch follows the planning of each batch.
 func (p *Planner) noteBatch(stream string, head index.Head) {
-	p.placed++
-	p.placedBytes += pointerBytes + (pointerBytes+len(stream))/rowPointers
+	p.countBatch(stream)
 	p.notePointers(stream, head)
+}
+
+func (c *chores) countBatch(stream string) {
+	c.placed++
+	c.placedBytes += pointerBytes + (pointerBytes+len(stream))/rowPointers
+}
+
+// lookAtGrown does for familiar streams what noteBatch does for others.
+func (p *Planner) lookAtGrown() {
+	for group := range slices.Chunk(p.grown, PrefetchGroup) {
+		p.state.prefetchNames(group)
+		for _, name := range group {
+			if _, head, isYoung := p.state.streamHead(keyOf(name)); isYoung {
+				p.notePointers(name, head)
+			}
+		}
+	}
+	clear(p.grown)
+	p.grown = p.grown[:0]
+}
+
+// packAhead does most of the work of the next IndexBlocks. A row that is not cached is nearly a block as it lies.
+func (p *Planner) packAhead() {
+	p.lookAtGrown()
+	for _, name := range p.due[:min(len(p.due), backlogRows)] {
+		if cached := p.state.streams.places.find(keyOf(name)); cached != nil && cached.row.value.Loose() > 0 && p.packed[name].data == nil {
+			tree := &cached.row.value.Tree
+			p.packed[name] = packedBlock{*tree, tree.Pack(p.maxBlockPointers())}
+		}
+	}
+}
+
+// nextBlock is nil if the stream has none to make.
+func (p *Planner) nextBlock(stream string) []byte {
+	if ready, isPacked := p.packed[stream]; isPacked {
+		delete(p.packed, stream)
+		if cached := p.state.streams.places.find(keyOf(stream)); cached != nil && cached.row.value.HasOnlyGrownSince(&ready.of) {
+			return ready.data
+		}
+	}
+	return p.state.packStream(stream, p.maxBlockPointers())
 }
 
 // notePointers schedules a stream's next block if it has a full one. When there are very many streams, it does not wait for
@@ -78,6 +138,9 @@ func (p *Planner) schedule(stream string) {
 // IndexBlocks plans the blocks that are due. It stops at about maxBytes, and what the batches since the last call have added,
 // so that it keeps up with appends of any shape. The work that a wide append leaves is spread over several calls.
 func (p *Planner) IndexBlocks(maxBytes int) []wire.Command {
+	if p.looksLeftToLoan--; p.looksLeftToLoan < 0 {
+		p.lookAtGrown()
+	}
 	if p.state.Whole.Loose() >= p.limits.IndexFanout {
 		p.schedule("")
 	}
@@ -96,7 +159,7 @@ func (p *Planner) IndexBlocks(maxBytes int) []wire.Command {
 		if looked%PrefetchGroup == 0 {
 			p.state.prefetchNames(p.due[:min(len(p.due), PrefetchGroup)])
 		}
-		block := &wire.IndexBlock{Stream: p.due[0], Data: p.state.packStream(p.due[0], p.maxBlockPointers())}
+		block := &wire.IndexBlock{Stream: p.due[0], Data: p.nextBlock(p.due[0])}
 		if block.Data == nil {
 			delete(p.packing, block.Stream)
 			delete(p.behind, block.Stream)

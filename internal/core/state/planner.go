@@ -39,6 +39,7 @@ type Planner struct {
 	txns       plannedTxns
 	reserved   reservations
 
+	familiar     familiar
 	order        openOrder
 	spareOffsets []wire.Offset
 	spareOrders  []wire.Order
@@ -95,7 +96,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		txns:         newPlannedTxns(state),
 		plannedRows:  plannedRows{expiring: make(map[string]bool)},
 		plannedShelf: newPlannedShelf(state),
-		chores:       chores{packing: make(map[string]bool), behind: make(map[string]bool)},
+		chores:       chores{blocks: newBlocks()},
 	}
 	p.sequences.follow(&state.clients.added, state.clientHead)
 	p.Cold().beginGeneration()
@@ -288,6 +289,7 @@ func (p *Planner) openClient(user string, hasRoom bool) Decision {
 func (p *Planner) Settle(command wire.Command) {
 	p.producers.settle(command, p.state.Entries(), &p.reserved)
 	p.reserved.settle(command)
+	p.familiar.settle(command)
 	switch command := command.(type) {
 	case *wire.TurnRows, *wire.LoadRows, *wire.ExpireStreams, *wire.ShelveRows:
 		p.Cold().settle(command)
@@ -334,6 +336,7 @@ func (p *Planner) retire(command *wire.RetireClient) {
 		p.reserved.addExact(reservation{command: command, user: user, charge: clientCharge(id).negated()})
 	}
 	p.retiring[id] = true
+	p.familiar.forgetClient(id)
 	if !wire.IsIssued(id) {
 		return // Its row stays, and so does what is planned for it.
 	}

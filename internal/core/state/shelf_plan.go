@@ -91,6 +91,7 @@ func (s *shelving) add(name string, account accountID, row interface{ Fields(*wi
 
 func (s *shelving) addClient(id string) {
 	s.sequences.forget(id)
+	s.familiar.forgetClient(id)
 	row := s.state.clients.get(id)
 	s.add(clientShelf+id, row.account, row)
 }

@@ -82,6 +82,7 @@ type State struct {
 	txnIndex  txnIndex
 
 	applying        applying
+	isLent          bool
 	plannedIn       wire.Term    // That of its latest planner.
 	arriving        []ownedBatch // Empty between frames.
 	scratch         scratch

@@ -9,7 +9,7 @@ import (
 	"tideline/internal/net/stage"
 )
 
-var helperStage = stage.Named("draft")
+var helperStage = stage.Named("apply")
 
 // helper is the goroutine behind a replica.Helper.
 type helper struct {
@@ -18,28 +18,34 @@ type helper struct {
 	done    chan struct{}
 }
 
-func startHelper(ctx context.Context) *helper {
+// startHelper is given the bell to ring when some work is done.
+func startHelper(ctx context.Context, finished queue.Bell) *helper {
 	h := &helper{bell: queue.NewBell(), done: make(chan struct{}, 1)}
-	go h.run(ctx)
+	go h.run(ctx, finished)
 	return h
 }
 
-// runBoth does the other work too if the helper has not begun it, so a turn never waits for a thread to get a core.
-func (h *helper) runBoth(own, other func()) {
-	h.offered.Store(&other)
+func (h *helper) Start(work func()) {
+	h.offered.Store(&work)
 	h.bell.Ring()
-	own()
-	if h.offered.Swap(nil) != nil {
-		other()
+}
+
+func (h *helper) IsDone() bool { return len(h.done) > 0 }
+
+// Finish takes back work that has not been begun, so a turn never waits for a thread to wake.
+func (h *helper) Finish() {
+	if work := h.offered.Swap(nil); work != nil {
+		(*work)()
 		return
 	}
 	const wakingTime = 100 * time.Microsecond
-	for until := stage.Now() + wakingTime; len(h.done) == 0 && stage.Now() < until; {
+	for until := stage.Now() + wakingTime; !h.IsDone() && stage.Now() < until; {
 	}
 	<-h.done
 }
 
-func (h *helper) run(ctx context.Context) {
+func (h *helper) run(ctx context.Context, finished queue.Bell) {
+	defer exitOnPanic()
 	for {
 		select {
 		case <-h.bell:
@@ -51,6 +57,7 @@ func (h *helper) run(ctx context.Context) {
 			(*work)()
 			helperStage.Since(began)
 			h.done <- struct{}{}
+			finished.Ring()
 		}
 	}
 }

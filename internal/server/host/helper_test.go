@@ -4,28 +4,33 @@ import (
 	"context"
 	"runtime"
 	"testing"
+
+	"tideline/internal/net/queue"
 )
 
 func TestAHelpersWorkIsDoneOnceWhoeverTakesIt(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
-	h, done := startHelper(ctx), 0
-	begun := make(chan struct{})
-	h.runBoth(func() { <-begun }, func() { close(begun) }) // Only another goroutine can end this.
+	defer stop()
+	finished := queue.NewBell()
+	h, done := startHelper(ctx, finished), 0
+	h.Start(func() {})
+	if <-finished; !h.IsDone() { // Only another goroutine can have done it.
+		t.Fatal("the bell rang before the work was done")
+	}
+	h.Finish()
 	for round := 1; round <= 2000; round++ {
 		if round == 1900 {
 			stop()
 		}
-		h.runBoth(func() {
-			for range round % 4 {
-				runtime.Gosched()
-			}
-		}, func() {
+		h.Start(func() {
 			runtime.Gosched()
 			done++
 		})
-		if done != round {
+		for range round % 4 {
+			runtime.Gosched()
+		}
+		if h.Finish(); done != round || h.IsDone() {
 			t.Fatalf("after %d rounds it has been done %d times", round, done)
 		}
 	}
-	stop()
 }

@@ -132,7 +132,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 	owner.publishIdentity()
 	owner.courier = startCourier(ctx, hub)
 	owner.fanout = startFanout(ctx, replica.NewFanout(settings.Replica()), owner.courier, inbox.urgent)
-	owner.replica.UseHelper(startHelper(ctx).runBoth)
+	owner.replica.UseHelper(startHelper(ctx, inbox.bell))
 	owner.notices = startNoticeLog(log, owner.monitor)
 
 	if machine.keyring != nil {

@@ -28,6 +28,7 @@ type process struct {
 	statuses  [2]wire.Status // The latest two, in turn.
 	rounds    int
 	fanout    fanoutThread
+	helper    helperThread
 
 	devices      store.Devices
 	tasks        []*task
@@ -58,6 +59,7 @@ func (m *Machine) newProcess() *process {
 		p.devices.Archive = mountPoint{m}
 	}
 	p.alarm = m.site.Timeline.NewAlarm(p.round)
+	p.helper = helperThread{process: p, alarm: m.site.Timeline.NewAlarm(p.helper.ring)}
 	var opened *replica.Replica
 	var err error
 	seed := [2]uint64{m.random.Uint64(), m.random.Uint64()}
@@ -79,24 +81,13 @@ func (m *Machine) newProcess() *process {
 				return
 			}
 			p.replica, p.door.lookups = opened, &lookups{process: p}
-			opened.UseHelper(helperOf(seed[0]%2 == 0))
+			opened.UseHelper(&p.helper)
 			m.SetAnchor(opened.Anchor())
 			p.mirrorAnchor(opened.Anchor())
 			p.schedule()
 		},
 	})
 	return p
-}
-
-// helperOf gives a run a helper that always finishes its work before the turn begins its own, or always begins after.
-func helperOf(isPrompt bool) replica.Helper {
-	return func(own, other func()) {
-		if isPrompt {
-			own, other = other, own
-		}
-		own()
-		other()
-	}
 }
 
 func (p *process) post(event replica.Event) {

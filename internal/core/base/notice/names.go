@@ -31,6 +31,8 @@ const (
 	RepairRequested       Name = "log.repair-requested"
 	RetryMetUncommitted   Name = "retry.met-uncommitted"
 	RetryMetCommitted     Name = "retry.met-committed"
+	StateLent             Name = "state.lent"
+	DecidedWithoutState   Name = "state.lent-while-deciding"
 	RetryBeyondWindow     Name = "retry.beyond-window"
 	WriteForwarded        Name = "write.forwarded"
 	WriteAbandoned        Name = "write.abandoned"
@@ -125,7 +127,7 @@ func All() []Name {
 		MembershipChanged, MembershipUndone, SourceFound, ReadShared,
 
 		SuffixTruncated, TruncatedWhileWriting, CommittedAheadOfDisk, RetryMetUncommitted, RetryMetCommitted,
-		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired,
+		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired, StateLent, DecidedWithoutState,
 		CompactFrameExpanded, CompactFrameDropped, RepairRequested,
 
 		TornTailCut, DiskEmpty, DiskCopied, DiskDamaged, DiskRolledBack, AnchorMissing, Admitted, DiskFilled, DiskFreed,

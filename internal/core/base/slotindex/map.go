@@ -47,6 +47,15 @@ func (m *Map[V]) Prefetch(hash Hash) {
 	}
 }
 
+// PrefetchItem is the step after Prefetch.
+func (m *Map[V]) PrefetchItem(hash Hash) {
+	if len(m.items) > 0 {
+		if likely := m.index.entries[m.index.home(newEntry(hash, 0))]; likely != 0 {
+			prefetch.Value(&m.items[likely.slot()])
+		}
+	}
+}
+
 // Put adds a name, or replaces its value.
 func (m *Map[V]) Put(hash Hash, name string, value V) {
 	if old := m.Get(hash, name); old != nil {

@@ -171,7 +171,7 @@ func (f *Finder) List(user, prefix, from string, count int, then func(*state.Pag
 
 // Advance starts the searches that have been asked for.
 func (f *Finder) Advance() {
-	if len(f.stalled) > 0 {
+	if len(f.stalled) > 0 && !f.State.IsLent() {
 		f.resumeStalled()
 	}
 	for f.running < mostSearches && len(f.lines) > 0 {

@@ -103,6 +103,11 @@ func (t *Tree) Pack(limit int) []byte {
 	return appendPointers(appendPointers(make([]byte, 0, 20*len(pointers)), t.children()), pointers)
 }
 
+// HasOnlyGrownSince reports whether a block that was packed from an earlier copy of the tree, which had loose pointers, can still be absorbed.
+func (t *Tree) HasOnlyGrownSince(earlier *Tree) bool {
+	return len(t.loose) > 0 && t.blocks == earlier.blocks && t.looseSince == earlier.looseSince
+}
+
 func (t *Tree) children() []Pointer { return t.roots[len(t.roots)-t.adoptedRoots():] }
 
 // Absorb takes note that the block which Pack made now lies in the log at a position.

@@ -134,6 +134,12 @@ func (w *Window) Add(flight *Flight, bytes int) {
 	}
 }
 
+// AddSmall is Add for some more small writes, after the first.
+func (w *Window) AddSmall(flight *Flight, bytes int) {
+	flight.Bytes += bytes
+	w.all.inFlight += bytes
+}
+
 // Release frees a flight's room, however it ended.
 func (w *Window) Release(flight Flight) {
 	w.all.inFlight -= flight.Bytes
