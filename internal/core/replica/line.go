@@ -1,13 +1,15 @@
 package replica
 
+import "tideline/internal/core/base/fair"
+
 // line is writes that are served in the order that they came.
 type line struct {
-	user   *userQueue
-	origin origin // Unless connections share it.
-	writes []stretch
-	head   int // Stretches before this have left.
-	bytes  int
-	credit int // Bytes that it may be served before its turn ends.
+	user       *userQueue
+	origin     origin // Unless connections share it.
+	writes     []stretch
+	head       int // Stretches before this have left.
+	bytes      int
+	fair.Share // Bytes that it may be served before its turn ends.
 }
 
 func (l *line) isShared() bool { return l == &l.user.front || l == &l.user.backlog }
@@ -15,7 +17,7 @@ func (l *line) isShared() bool { return l == &l.user.front || l == &l.user.backl
 // goesBefore reports whether a line is served ahead of one for heavier connections. It is while it has credit, and always
 // if its write came first, since the other's may be from the same connection.
 func (l *line) goesBefore(heavier *line) bool {
-	return !l.empty() && (heavier.empty() || l.credit > 0 || l.first().serial <= heavier.first().serial)
+	return !l.empty() && (heavier.empty() || l.Credit > 0 || l.first().serial <= heavier.first().serial)
 }
 
 func (l *line) first() *stretch { return &l.writes[l.head] }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"tideline/internal/core/base/fair"
 )
 
 // queue holds the writes that wait to be decided or forwarded. Users take turns, the same number of bytes each (deficit
@@ -11,9 +13,9 @@ import (
 // connections. Each user's own writes are shared out in user_queue.go.
 type queue struct {
 	turnBytes   int
-	sparseBytes int                   // The largest write that may join a shared line.
-	users       map[string]*userQueue // Those with writes waiting.
-	turns       []*userQueue          // The same, with the one being served first.
+	sparseBytes int                    // The largest write that may join a shared line.
+	users       map[string]*userQueue  // Those with writes waiting.
+	turns       fair.Turns[*userQueue] // The same, with the one being served first.
 	spare       []*userQueue
 	count       int
 	bytes       int
@@ -49,17 +51,15 @@ func (q *queue) addUser(name string) *userQueue {
 		u = newUserQueue(q.turnBytes, q.sparseBytes)
 	}
 	u.name, u.loads = name, nil
-	u.credit = q.turnBytes
 	q.users[name] = u
-	q.turns = append(q.turns, u)
+	q.turns.Join(u, q.turnBytes)
 	return u
 }
 
 func (q *queue) removeUser(u *userQueue) {
 	const maxSpareUsers = 8
 	delete(q.users, u.name)
-	at := slices.Index(q.turns, u)
-	q.turns = slices.Delete(q.turns, at, at+1)
+	q.turns.Leave(u)
 	if len(q.spare) < maxSpareUsers {
 		q.spare = append(q.spare, u)
 	}
@@ -76,31 +76,27 @@ func (q *queue) next(g gate) *line {
 	if q.empty() || !g.Admits(0) {
 		return nil
 	}
-	for {
-		at, l := q.firstAdmitted(g, 0)
-		if l == nil || l.first().firstSize() <= l.user.credit {
-			return l
+	u := q.turns.Next(q.turnBytes, func(u *userQueue) (bytes int, isReady bool) {
+		if l := u.admittedBy(g); l != nil {
+			return l.first().firstSize(), true
 		}
-		if _, rival := q.firstAdmitted(g, at+1); rival == nil {
-			return l
-		}
-		l.user.credit += q.turnBytes
-		q.turns = append(slices.Delete(q.turns, at, at+1), l.user)
+		return 0, false
+	})
+	if u == nil {
+		return nil
 	}
+	return u.admittedBy(g)
 }
 
-// firstAdmitted finds the first user, from a place in the turns on, who has a write that the gate admits.
-func (q *queue) firstAdmitted(g gate, from int) (at int, l *line) {
-	for at = from; at < len(q.turns); at++ {
-		u := q.turns[at]
-		if l = u.nextLine(); g.Admits(l.first().firstSize()) {
-			return at, l
-		}
-		if l = u.nextShared(); !l.empty() && g.Admits(l.first().firstSize()) {
-			return at, l
-		}
+// admittedBy is the line whose turn it is, or else a shared one, if the gate has room for its first write.
+func (u *userQueue) admittedBy(g gate) *line {
+	if l := u.nextLine(); g.Admits(l.first().firstSize()) {
+		return l
 	}
-	return at, nil
+	if l := u.nextShared(); !l.empty() && g.Admits(l.first().firstSize()) {
+		return l
+	}
+	return nil
 }
 
 // headArrivedAt is when the write that has the turn arrived. The queue must not be empty.
@@ -122,7 +118,7 @@ func (q *queue) bytesAdmittedBy(g gate) int {
 func (q *queue) turnOf(l *line) int {
 	bytes, u := math.MaxInt, l.user
 	if len(q.turns) > 1 {
-		bytes = u.credit
+		bytes = u.Credit
 	}
 	if l.bytes < u.bytes {
 		bytes = min(bytes, stretchTurns*u.turnBytes)
@@ -134,7 +130,7 @@ func (q *queue) turnOf(l *line) int {
 func (q *queue) pop(l *line, count int) stretch {
 	u := l.user
 	w := u.serve(l, count)
-	u.credit = max(0, u.credit-w.size)
+	u.Credit = max(0, u.Credit-w.size)
 	q.noteLeft(w)
 	if u.empty() {
 		q.removeUser(u)

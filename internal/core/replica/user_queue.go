@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"tideline/internal/core/base/fair"
 )
 
 // userQueue holds one user's waiting writes. It keeps each connection's in order, and holds back the heaviest first:
@@ -18,12 +20,12 @@ type userQueue struct {
 	name        string
 	turnBytes   int
 	sparseBytes int
-	credit      int // Bytes that the user may be served before its turn ends.
+	fair.Share  // Bytes that the user may be served before its turn ends.
 	bytes       int
 
 	front, backlog line
-	lines          map[origin]*line // Those with writes waiting.
-	turns          []*line          // The same, with the one being served first.
+	lines          map[origin]*line  // Those with writes waiting.
+	turns          fair.Turns[*line] // The same, with the one being served first.
 	spare          []*line
 
 	// loads is nil unless the user is overloaded, so that a normal load pays nothing for it.
@@ -63,10 +65,10 @@ func (u *userQueue) sharedBytes() int { return u.front.bytes + u.backlog.bytes }
 func (u *userQueue) push(s stretch) {
 	u.bytes += s.size
 	if len(u.turns) == 0 {
-		u.backlog.credit = stretchTurns * u.turnBytes
+		u.backlog.Credit = stretchTurns * u.turnBytes
 	}
 	if len(u.turns) == 0 && u.loads == nil {
-		u.front.credit = stretchTurns * u.turnBytes
+		u.front.Credit = stretchTurns * u.turnBytes
 		if s.bundle.Heaviest <= u.sparseBytes {
 			u.front.push(s)
 			return
@@ -117,10 +119,9 @@ func (u *userQueue) openLine(from origin) *line {
 	} else {
 		l = &line{user: u}
 	}
-	l.origin = from
-	l.credit = u.turnBytes
+	l.origin, l.Credit = from, 0
 	u.lines[from] = l
-	u.turns = append(u.turns, l)
+	u.turns.Join(l, u.turnBytes)
 	return l
 }
 
@@ -162,12 +163,8 @@ func (u *userQueue) nextLine() *line {
 	if len(u.turns) == 0 {
 		return u.nextShared()
 	}
-	for len(u.turns) > 1 && u.turns[0].first().firstSize() > u.turns[0].credit {
-		l := u.turns[0]
-		l.credit += u.turnBytes
-		u.turns = append(u.turns[1:], l)
-	}
-	if own := u.turns[0]; !u.front.goesBefore(own) && !u.backlog.goesBefore(own) {
+	own := u.turns.Next(u.turnBytes, func(l *line) (bytes int, isReady bool) { return l.first().firstSize(), true })
+	if !u.front.goesBefore(own) && !u.backlog.goesBefore(own) {
 		return own
 	}
 	return u.nextShared()
@@ -176,20 +173,20 @@ func (u *userQueue) nextLine() *line {
 // serve takes the first writes of the line whose turn it is. A connection may overdraw its turn, and then misses the next few.
 func (u *userQueue) serve(l *line, count int) stretch {
 	w := u.leave(l, count)
-	l.credit -= w.size
+	l.Credit -= w.size
 	if l.isShared() || len(u.turns) == 1 {
-		l.credit = max(l.credit, 0)
+		l.Credit = max(l.Credit, 0)
 	}
 	if l == &u.front {
 		return w
 	}
-	u.front.credit = min(u.front.credit+w.size, stretchTurns*u.turnBytes)
+	u.front.Credit = min(u.front.Credit+w.size, stretchTurns*u.turnBytes)
 	if l == &u.backlog {
 		return w
 	}
-	u.backlog.credit = min(u.backlog.credit+w.size, stretchTurns*u.turnBytes)
+	u.backlog.Credit = min(u.backlog.Credit+w.size, stretchTurns*u.turnBytes)
 	if l.empty() {
-		u.turns = u.turns[1:]
+		u.turns.Leave(l)
 		if cap(l.writes) <= maxSpareWrites {
 			u.spare = append(u.spare, l)
 		}

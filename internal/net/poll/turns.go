@@ -3,6 +3,8 @@ package poll
 import (
 	"net"
 	"time"
+
+	"tideline/internal/core/base/fair"
 )
 
 const (
@@ -10,6 +12,8 @@ const (
 	userSlice = 500 * time.Microsecond
 	// longestRound is how long a poller serves connections before it looks for new events.
 	longestRound = 2 * time.Millisecond
+	// longestDebt is the most that one side is charged. Any longer, and it was the process that paused.
+	longestDebt = 100 * time.Millisecond
 )
 
 // ChargeTo says whose connection this is. It must be called before either side is lent.
@@ -23,14 +27,14 @@ func ChargeTo(connection net.Conn, user string) {
 // another user's by about one of them. Only the poller's thread uses it.
 type turns struct {
 	byUser  map[string]*backlog
-	waiting []*backlog // Those that have a side to serve, in the order of their next turns.
+	waiting fair.Turns[*backlog] // Those that have a side to serve, in the order of their next turns.
 }
 
 // backlog is one user's sides that are due, oldest first.
 type backlog struct {
-	sides  []*side
-	served int
-	credit time.Duration // Negative after a side that overran the user's slice.
+	sides      []*side
+	served     int
+	fair.Share // In nanoseconds. It is negative after a side that overran the user's slice.
 }
 
 func (t *turns) add(s *side) {
@@ -45,7 +49,7 @@ func (t *turns) add(s *side) {
 		c.backlog = t.byUser[c.user]
 	}
 	if len(c.backlog.sides) == 0 {
-		t.waiting = append(t.waiting, c.backlog)
+		t.waiting.Join(c.backlog, int(userSlice))
 	}
 	c.backlog.sides = append(c.backlog.sides, s)
 }
@@ -54,23 +58,16 @@ func (t *turns) add(s *side) {
 func (t *turns) serve(clock func() time.Duration, serve func(*side)) (served int) {
 	now := clock()
 	for until := now + longestRound; len(t.waiting) > 0 && now < until; {
-		b := t.waiting[0]
-		b.credit = min(b.credit+userSlice, userSlice)
-		for b.credit > 0 && b.served < len(b.sides) {
-			b.lookAhead()
-			serve(b.sides[b.served])
-			b.served++
-			served++
-			began := now
-			now = clock()
-			b.credit -= now - began
-		}
-		b.dropServed()
-
-		copy(t.waiting, t.waiting[1:])
-		t.waiting = t.waiting[:len(t.waiting)-1]
-		if len(b.sides) > 0 {
-			t.waiting = append(t.waiting, b)
+		b := t.waiting.NextInCredit(int(userSlice))
+		b.lookAhead()
+		serve(b.sides[b.served])
+		b.served++
+		served++
+		began := now
+		now = clock()
+		b.Credit -= int(min(now-began, longestDebt))
+		if b.dropServed(); len(b.sides) == 0 {
+			t.waiting.Leave(b)
 		}
 	}
 	return served

@@ -1,9 +1,10 @@
 package queue
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
+
+	"tideline/internal/core/base/fair"
 )
 
 // Fair is a queue with one lane for each user, which its taker serves by deficit round robin. So a user who sends a
@@ -16,7 +17,7 @@ type Fair[T any] struct {
 	turnWork int
 
 	mutex sync.Mutex
-	turns []*Lane[T] // The lanes that hold items and are not paused, in the order of their next turns.
+	turns fair.Turns[*Lane[T]] // The lanes that hold items and are not paused, in the order of their next turns.
 	shut  bool
 }
 
@@ -35,11 +36,11 @@ type Lane[T any] struct {
 	taken atomic.Uint64
 
 	// The queue's mutex guards the rest.
-	items  []Weighed[T]
-	head   int // The items before this one have been taken.
-	given  uint64
-	credit int // The work left in its turn. It is negative after an item that was larger than that.
-	paused bool
+	items      []Weighed[T]
+	head       int // The items before this one have been taken.
+	given      uint64
+	fair.Share // The work left in its turn. It is negative after an item that was larger than that.
+	paused     bool
 }
 
 // keptItems is the most capacity that an empty lane keeps.
@@ -79,7 +80,7 @@ func (l *Lane[T]) awaitTurn() {
 	if len(q.turns) == 0 {
 		q.bell.Ring()
 	}
-	q.turns = append(q.turns, l)
+	q.turns.Join(l, 1) // Its share depends on who else has come by the next Take.
 }
 
 // Pause says whether the lane misses its turns, and keeps its items.
@@ -90,7 +91,7 @@ func (l *Lane[T]) Pause(paused bool) {
 	switch {
 	case paused == l.paused || l.head == len(l.items):
 	case paused:
-		q.turns = slices.DeleteFunc(q.turns, func(other *Lane[T]) bool { return other == l })
+		q.turns.Leave(l)
 	default:
 		l.awaitTurn()
 	}
@@ -111,18 +112,12 @@ func (q *Fair[T]) Take(spent []T) []T {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for work := 0; work < q.turnWork && len(q.turns) > 0; {
-		lane := q.turns[0]
-		lane.credit += max(1, q.turnWork/len(q.turns))
-		before := lane.credit
-		items = lane.take(items)
-		work += before - lane.credit
-
-		copy(q.turns, q.turns[1:])
-		q.turns = q.turns[:len(q.turns)-1]
-		if lane.head < len(lane.items) {
-			q.turns = append(q.turns, lane)
-		} else {
-			lane.credit = 0
+		lane := q.turns.NextInCredit(q.quantum())
+		next := lane.take()
+		items, work = append(items, next.Item), work+next.Work
+		if lane.Credit -= next.Work; lane.head == len(lane.items) {
+			lane.Credit = 0
+			q.turns.Leave(lane)
 		}
 	}
 	if len(q.turns) > 0 {
@@ -131,18 +126,14 @@ func (q *Fair[T]) Take(spent []T) []T {
 	return items
 }
 
-// take appends items for as long as the lane has credit.
-func (l *Lane[T]) take(items []T) []T {
-	first, bytes := l.head, 0
-	for ; l.credit > 0 && l.head < len(l.items); l.head++ {
-		next := &l.items[l.head]
-		items = append(items, next.Item)
-		l.credit -= next.Work
-		bytes += next.Bytes
-	}
-	clear(l.items[first:l.head])
-	l.taken.Add(uint64(l.head - first))
-	l.bytes.Add(-int64(bytes))
+// quantum lets each Take serve every lane.
+func (q *Fair[T]) quantum() int { return max(1, q.turnWork/max(len(q.turns), 1)) }
+
+func (l *Lane[T]) take() (next Weighed[T]) {
+	next, l.items[l.head] = l.items[l.head], next
+	l.head++
+	l.taken.Add(1)
+	l.bytes.Add(-int64(next.Bytes))
 	l.eased.Ring()
 
 	if l.head > len(l.items)/2 {
@@ -154,7 +145,7 @@ func (l *Lane[T]) take(items []T) []T {
 	if len(l.items) == 0 && cap(l.items) > keptItems {
 		l.items = nil
 	}
-	return items
+	return next
 }
 
 // Shut says that the taker has gone: from now on everything is discarded.
