@@ -32,7 +32,7 @@ func (r *router) decideAppends(open *round, appends stretch, hasRoom, beyondShar
 			open.decided = append(open.decided, decided{stretch: appends.cut(saved), places: outcomes[:saved]})
 		} else if w := appends.cut(1); outcomes[0].Rare != state.SetAside && r.mustHold(w, outcomes[0].Rare, beyondShare) {
 			open.decided = append(open.decided, decided{stretch: w, rare: outcomes[0].Rare})
-			r.noteRepeat(open)
+			r.noteRetry(open)
 		}
 		outcomes = outcomes[max(saved, 1):]
 	}

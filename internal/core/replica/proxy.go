@@ -151,17 +151,15 @@ func (r *router) receiveForward(envelope *wire.Envelope, forward *wire.Forward) 
 	}
 	wasteful := envelope.From.IsRelay() && isMostlyWaste(forward.Bundle, opened.Parts)
 	for _, part := range opened.Parts {
-		isUsual := part.Refusals == nil && !wasteful && !r.recallsAppends() && !r.users.mayBeStale()
+		isUsual := part.Refusals == nil && !wasteful && r.admitsUnseen()
 		for w := range r.take(part, from, isUsual) {
 			switch {
-			case r.users.mayBeStale(): // A relay's writes have been judged by those.
-				r.answer(w, wire.Result{Code: wire.NotLeader})
 			case part.Refusals != nil && part.Refusals[w.from] != nil:
 				r.answer(w, *part.Refusals[w.from])
 			case wasteful:
 				r.answer(w, wire.Result{Code: wire.Busy, Detail: "the write was bundled with others that were refused"})
-			case !r.refuseOversized(w) && !r.recallForRelay(w):
-				r.writes.queue.push(w)
+			default:
+				r.admit(w, false)
 			}
 		}
 	}

@@ -27,7 +27,7 @@ type decided struct {
 	stretch
 	places   []state.Outcome // Nil if rare is not.
 	rare     *state.Decision
-	answered bool // Ahead of its round. See repeats.go.
+	answered bool // Ahead of its round. See retries.go.
 }
 
 // add holds a write that was decided by itself.
@@ -363,7 +363,7 @@ func (r *router) finishRounds() {
 			w.window.Measure(r.now, done.flight)
 			w.offload.SetTransit(w.transit(r.now))
 		}
-		w.dropRepeatsOf(done)
+		w.retries.leaveTo(done)
 		// A commit waits for one sync and then for its own, and they vary. Any longer wait is for a link or a processor.
 		diskTime := min(r.now-done.flight.SentAt, 4*r.node.Baseline().Sync)
 		for _, d := range done.decided {
@@ -426,6 +426,7 @@ func (w *writes) settle(applied *round) {
 // abandonRounds ends a term of leading. What reached the log may still commit under the next leader.
 func (r *router) abandonRounds() {
 	for _, open := range r.writes.rounds {
+		r.writes.retries.leaveTo(open)
 		for _, d := range open.decided {
 			if d.answered {
 				continue
@@ -446,6 +447,5 @@ func (r *router) abandonRounds() {
 	r.writes.placing = nil
 	r.writes.wideEnd = 0
 	r.writes.answered = nil
-	r.writes.repeats = nil
 	r.writes.rounds, r.writes.planner = nil, nil
 }

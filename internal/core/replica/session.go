@@ -117,7 +117,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 
 // fromDoor queues a bundle's plain appends together, unless each needs a look of its own.
 func (r *Replica) fromDoor(bundle *wire.UserBundle) {
-	isUsual := r.rejectedSessions == 0 && !r.router.recallsAppends() && !r.users.mayBeStale()
+	isUsual := r.rejectedSessions == 0 && r.router.admitsUnseen()
 	for w := range r.router.take(bundle, proxy.Run{}, isUsual) {
 		if s := r.sessions[w.origin().connection]; s != nil && !s.rejected {
 			r.router.takeWrite(s, w)

@@ -18,7 +18,7 @@ type writes struct {
 	sidings   sidings
 	bundles   proxy.Dedup
 	latency   latency
-	recalls   recalls
+	retries   retries
 	leftovers leftovers
 	offload   proxy.Offload
 	users     userChanges
@@ -32,8 +32,6 @@ type writes struct {
 	rounds    []*round
 	arrived   wire.Position // How far some follower has the log of this term, on disk or not.
 	answered  []*round      // Committed, but not yet applied.
-	repeats   []repeat      // In the order of their rounds.
-	repeatsAt wire.Position // The commit at which they were last looked up.
 	spare     []*round
 	spent     []*wire.UserBundle
 	decidedAt time.Duration // When a write was last decided.
@@ -45,60 +43,41 @@ type writes struct {
 	choredAt  time.Duration // When chores last had the state.
 	ageAt     time.Duration
 	readsSeen raft.ReadTicket
-	// repeatsRead is readsSeen as of the last look-up of the repeats.
-	repeatsRead raft.ReadTicket
 }
 
 func (w *writes) idle() bool {
-	return w.queue.empty() && len(w.sidings.all) == 0 && w.placing == nil && len(w.rounds) == 0 && len(w.recalls.waiting) == 0
+	return w.queue.empty() && len(w.sidings.all) == 0 && w.placing == nil && len(w.rounds) == 0 && len(w.retries.waiting) == 0
 }
 
 // maxWriteBytes is more than any valid write's weight. A write of that size still fits in a frame, and in a message that
 // passes it on to the leader.
 const maxWriteBytes = wire.MaxEncodedAppendBytes + 1<<20
 
+// takeWrite is admit for a write of one of this node's own clients.
 func (r *router) takeWrite(s *session, w stretch) {
-	if r.users.mayBeStale() {
-		wait, _ := r.node.Wait()
-		r.answer(w, wire.Result{Code: wire.NotLeader, Detail: wait.String()})
-		return
-	}
 	if request, isAppend := w.whole(0).(*wire.AppendRequest); isAppend && request.ToTopic {
 		s.date(&request.RetryHints)
 		r.fillInSighting(s, request)
-		if r.answerRetry(s, w, request) {
-			return
-		}
 	}
-	if !r.refuseOversized(w) && !r.recallForClient(s, w) {
+	r.admit(w, r.now-s.openedAt <= youngConnection)
+}
+
+// admitsUnseen reports whether admit would only queue a plain append, so that a bundle's can go there together.
+func (r *router) admitsUnseen() bool { return !r.writesAreSlow() && !r.users.mayBeStale() }
+
+// admit queues one write or answers it, whichever way it came.
+func (r *router) admit(w stretch, isYoung bool) {
+	// Another replica has looked for a retry itself. A relay is not told how slow the disks are, and as a gateway has no state.
+	mayBeRetry := w.isLocal() || w.via.Node.IsRelay() && r.proxying.CommitsOutlastIt()
+	switch {
+	case r.users.mayBeStale(): // The write has been judged by those.
+		wait, _ := r.node.Wait()
+		r.answer(w, wire.Result{Code: wire.NotLeader, Detail: wait.String()})
+	case w.size > maxWriteBytes:
+		r.answer(w, wire.Result{Code: wire.TooLarge, Detail: "the request is larger than any that can be saved"})
+	case !mayBeRetry || !r.takeRetry(w, isYoung):
 		r.writes.queue.push(w)
 	}
-}
-
-func (r *router) refuseOversized(w stretch) bool {
-	if w.size > maxWriteBytes {
-		r.answer(w, wire.Result{Code: wire.TooLarge, Detail: "the request is larger than any that can be saved"})
-	}
-	return w.size > maxWriteBytes
-}
-
-// answerRetry spares a Kafka producer's retry the queue, if its batch is committed. Such a producer hangs up after a fixed
-// time and sends all again. While a busy leader takes longer than that, it would never hear that anything was saved.
-// Only young connections pay for the look-up.
-func (r *router) answerRetry(s *session, w stretch, appending *wire.AppendRequest) bool {
-	const youth = time.Second
-	if r.now-s.openedAt > youth || r.node.Standing() != wire.Proven {
-		return false
-	}
-	if isLoneOpening(appending) {
-		return false // A later batch would show that it is no retry, and this node may not have applied that yet.
-	}
-	r.owner.reclaim()
-	result, held := r.state.Holds(appending)
-	if held {
-		r.answer(w, result)
-	}
-	return held
 }
 
 // wantsProxies reports whether clients should keep their writes off the leader.
@@ -112,11 +91,10 @@ func (r *router) hasRelaysEnough() bool {
 
 func (r *router) advanceWrites() {
 	w := &r.writes
-	r.answerRepeats()
-	r.answerRecalls()
 	if w.planner != nil && (r.node.Role() != wire.Leader || r.node.Term() != w.term) {
 		r.abandonRounds()
 	}
+	r.answerRetries()
 	if w.planner == nil && r.node.Accepting() {
 		r.owner.applyAll()
 		limits := r.config.Limits
