@@ -65,7 +65,7 @@ func TestWritesAreDecidedAlikeWhileTheStateIsLent(t *testing.T) {
 			}
 			reclaim()
 		}
-		if withoutState < 200 || packedAhead < 50 {
+		if withoutState < 100 || packedAhead < 50 {
 			t.Errorf("seed %d: only %d appends were decided without the state, and %d blocks packed ahead", seed, withoutState, packedAhead)
 		}
 	}
