@@ -76,6 +76,9 @@ func (q *queue) next(g gate) *line {
 	if q.empty() || !g.Admits(0) {
 		return nil
 	}
+	if len(q.turns) == 1 {
+		return q.turns[0].admittedBy(g)
+	}
 	u := q.turns.Next(q.turnBytes, func(u *userQueue) (bytes int, isReady bool) {
 		if l := u.admittedBy(g); l != nil {
 			return l.first().firstSize(), true

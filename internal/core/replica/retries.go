@@ -113,13 +113,16 @@ func (l *retries) count(waiting *retry, times int) {
 }
 
 func (l *retries) remove(isDone func(*retry) bool) {
-	l.waiting = slices.DeleteFunc(l.waiting, func(waiting retry) bool {
-		if !isDone(&waiting) {
-			return false
+	kept := 0
+	for i := range l.waiting {
+		if waiting := &l.waiting[i]; isDone(waiting) {
+			l.count(waiting, -1)
+		} else {
+			l.waiting[kept] = *waiting
+			kept++
 		}
-		l.count(&waiting, -1)
-		return true
-	})
+	}
+	l.waiting = slices.Delete(l.waiting, kept, len(l.waiting))
 }
 
 // leaveTo is for a round that is about to answer its own writes.

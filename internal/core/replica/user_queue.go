@@ -163,7 +163,10 @@ func (u *userQueue) nextLine() *line {
 	if len(u.turns) == 0 {
 		return u.nextShared()
 	}
-	own := u.turns.Next(u.turnBytes, func(l *line) (bytes int, isReady bool) { return l.first().firstSize(), true })
+	own := u.turns[0]
+	if len(u.turns) > 1 {
+		own = u.turns.Next(u.turnBytes, func(l *line) (bytes int, isReady bool) { return l.first().firstSize(), true })
+	}
 	if !u.front.goesBefore(own) && !u.backlog.goesBefore(own) {
 		return own
 	}

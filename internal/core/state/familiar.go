@@ -44,6 +44,9 @@ func (p *Planner) streamsMayChange() bool {
 
 // settle forgets the streams that a command may have changed. Until then streamsMayChange has stood for that.
 func (f *familiar) settle(command wire.Command) {
+	if f.streams.Len() == 0 {
+		return
+	}
 	switch command := command.(type) {
 	case *wire.SetTopic, *wire.TurnRows:
 		f.streams.Clear()
