@@ -84,7 +84,7 @@ func (l *leader) established() bool { return l.log.Commit().End > l.termStart }
 
 // Propose seals the commands, which hold this many entries, as the log's next frame.
 func (n *Node) Propose(commands []wire.Command, entries int) wire.Frame {
-	return n.ProposeDraft(n.draft(commands), commands, entries)
+	return n.ProposeDraft(n.draft(commands), entries)
 }
 
 func (n *Node) draft(commands []wire.Command) wire.Draft {
@@ -92,13 +92,9 @@ func (n *Node) draft(commands []wire.Command) wire.Draft {
 }
 
 // ProposeDraft is Propose, for commands that have been drafted already.
-func (n *Node) ProposeDraft(draft wire.Draft, commands []wire.Command, entries int) wire.Frame {
+func (n *Node) ProposeDraft(draft wire.Draft, entries int) wire.Frame {
 	assert.That(n.Role() == wire.Leader, "only a leader proposes")
-	size := wire.StampBytes + wire.FrameHeaderBytes
-	for _, command := range commands {
-		size += wire.EstimateSize(command)
-	}
-	size = wire.WholeBlocks(size)
+	size := draft.SlotBytes()
 	// A full disk could not write a frame that overruns its file, nor anything after it, such as the record that frees room.
 	// So it begins the next segment, unless it opens the term: that frame says how the leader was elected.
 	last := n.log.Last()

@@ -44,7 +44,8 @@ type Log struct {
 
 type cached struct {
 	wire.Frame
-	before int // The log's total when this frame was added.
+	id     wire.LogID // The frame's. A turn asks for it a hundred times, and another core may have written the header.
+	before int        // The log's total when this frame was added.
 }
 
 // NewLog makes a log from a committed base and the frames after it, which are committed up to a position.
@@ -146,7 +147,7 @@ func (l *Log) BytesBetween(from, to wire.Position) int { return l.bytesFrom(from
 // Evict drops the oldest frames that end by limit, for as long as the cache is larger than keepBytes.
 func (l *Log) Evict(limit wire.Position, keepBytes int) {
 	limit = min(limit, l.commit.End)
-	for len(l.frames) > 0 && l.frames[0].End() <= limit && l.total-l.frames[0].before > keepBytes {
+	for len(l.frames) > 0 && l.frames[0].id.End <= limit && l.total-l.frames[0].before > keepBytes {
 		l.base, l.baseEntries = l.frames[0].LogID(), l.frames[0].EndIndex()
 		l.baseDigest = l.frames[0].Digest()
 		l.frames[0] = cached{}
@@ -177,17 +178,17 @@ func (l *Log) framesFrom(position wire.Position) (frames []wire.Frame) {
 // asks dozens of times about the last few, and each older frame that it looks at is a miss in the processor's cache.
 func (l *Log) search(position wire.Position) int {
 	from, to := len(l.frames), len(l.frames)
-	for step := 1; from > 0 && l.frames[from-1].End() > position; step *= 2 {
+	for step := 1; from > 0 && l.frames[from-1].id.End > position; step *= 2 {
 		from, to = max(from-step, 0), from-1
 	}
-	return from + sort.Search(to-from, func(i int) bool { return l.frames[from+i].End() > position })
+	return from + sort.Search(to-from, func(i int) bool { return l.frames[from+i].id.End > position })
 }
 
 func (l *Log) markBefore(at int) wire.LogID {
 	if at == 0 {
 		return l.base
 	}
-	return l.frames[at-1].LogID()
+	return l.frames[at-1].id
 }
 
 func (l *Log) markAt(end wire.Position) wire.LogID {
@@ -212,7 +213,7 @@ func (l *Log) append(frame wire.Frame) {
 	last := l.LastTip()
 	assert.That(frame.Follows(last) && frame.Term() >= last.Term, "a frame extends the log that it was sealed for")
 	assert.That(frame.FirstIndex() == l.entries(), "indexes are dense")
-	l.frames = append(l.frames, cached{frame, l.total})
+	l.frames = append(l.frames, cached{frame, frame.LogID(), l.total})
 	l.total += frame.SlotBytes()
 	l.history = l.history.Extend(frame)
 	l.adopt(frame)

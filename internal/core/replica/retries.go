@@ -50,24 +50,25 @@ func (r *router) writesAreSlow() bool {
 
 // takeRetry reports whether a write that has just arrived needs no place in the queue. Only those that may be impatient pay for a look-up.
 func (r *router) takeRetry(w stretch, isYoung bool) bool {
-	list, arrived := &r.writes.retries, retry{stretch: w}
-	if request, isAppend := w.whole(0).(*wire.AppendRequest); isAppend && request.ToTopic {
-		return isYoung && r.node.Standing() == wire.Proven && !isLoneOpening(request) && r.answerFromState(&arrived)
-	}
-	isImpatient := isYoung && r.node.WriteTime() >= slowWrite || r.proxying.CommitsOutlastIt()
-	if !isImpatient && w.whole(0) == nil || !r.mayAwaitRead() || list.bytes >= r.config.Limits.QueueBytes/4 {
+	if w.whole(0) == nil && !r.writesAreSlow() {
 		return false
 	}
+	list, arrived := &r.writes.retries, retry{stretch: w}
+	mayWait := func() bool { return r.mayAwaitRead() && list.bytes < r.config.Limits.QueueBytes/4 }
 	isKnown := false
 	switch request := w.request().(type) {
 	case *wire.AppendRequest:
-		if isImpatient && !request.ToTopic {
+		if request.ToTopic {
+			mayAnswer := isYoung && w.whole(0) != nil && r.node.Standing() == wire.Proven && !isLoneOpening(request)
+			return mayAnswer && r.answerFromState(&arrived)
+		}
+		if isImpatient := isYoung && r.node.WriteTime() >= slowWrite || r.proxying.CommitsOutlastIt(); isImpatient && mayWait() {
 			_, isKnown = r.savedResult(&arrived)
 		}
 	case *wire.ClientRequest:
-		if request.Action == wire.OpenID {
+		if request.Action == wire.OpenID && mayWait() {
 			arrived.lateID, isKnown = r.proxying.TakeLateID(r.now, request.Owner)
-		} else if r.proxying.CommitsOutlastIt() {
+		} else if r.proxying.CommitsOutlastIt() && mayWait() {
 			_, isKnown = r.savedResult(&arrived)
 		}
 	}

@@ -279,7 +279,7 @@ func (r *router) propose(next *round) {
 	}
 	if len(next.plan.Commands) > 0 {
 		draft := r.sealer.Draft(next.plan.Commands, r.node.Term(), r.node.Log().LastTip().Digest)
-		frame := r.node.ProposeDraft(draft, next.plan.Commands, next.plan.Entries)
+		frame := r.node.ProposeDraft(draft, next.plan.Entries)
 		r.compressSealed(frame, next.plan.Commands)
 	} else {
 		next.ticket = r.node.BeginRead()

@@ -76,10 +76,7 @@ func newReservations() reservations {
 
 // add leaves out any refund. What a change to a group or a topic frees is only an estimate until it is applied.
 func (r *reservations) add(next reservation) {
-	for i, amount := range next.charge {
-		next.charge[i] = max(amount, 0)
-	}
-	if next.charge != (usage{}) {
+	if next.charge = next.charge.withoutRefunds(); next.charge != (usage{}) {
 		r.addExact(next)
 	}
 }
@@ -148,6 +145,9 @@ func (p *Planner) sharedBytesLeft(used usage) int64 {
 // checkQuota returns the refusal of a charge that the user cannot afford, or nil. What adds nothing is never refused.
 func (p *Planner) checkQuota(user string, charge usage) *wire.Result {
 	quota, used := p.limits.Quotas.of(user), p.usedBy(user)
+	allUsed, allCharged := used, charge // One quota covers the state in memory and in the files.
+	allUsed[stateBytes] += used[streamBytes]
+	allCharged[stateBytes] += charge[streamBytes]
 	for _, rule := range [...]struct {
 		what      resource
 		limit     int64
@@ -161,11 +161,7 @@ func (p *Planner) checkQuota(user string, charge usage) *wire.Result {
 		{groupBytes, quota.GroupBytes, "bytes in consumer groups", "group_state_mb"},
 		{stateBytes, quota.StateBytes, "bytes of lasting state", "state_mb"},
 	} {
-		held, more := used[rule.what], charge[rule.what]
-		if rule.what == stateBytes {
-			held, more = held+used[streamBytes], more+charge[streamBytes]
-		}
-		if more > 0 && rule.limit > 0 && held+more > rule.limit {
+		if held, more := allUsed[rule.what], allCharged[rule.what]; more > 0 && rule.limit > 0 && held+more > rule.limit {
 			return new(refusal(wire.OverQuota, "%s has %d %s, and %d more would pass the quota of %d: use the ones that exist, "+
 				"or ask the operator to raise quotas.%s", describeUser(user), held, rule.noun, more, rule.limit, rule.key))
 		}

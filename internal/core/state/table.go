@@ -317,7 +317,12 @@ func (f frozen[T]) encode(c *wire.Codec) {
 	}
 	slices.SortFunc(dirty, func(a, b *row[T]) int { return cmp.Compare(a.slot, b.slot) })
 	c.Count(f.count)
-	for slot := range f.used {
+	for slot := 0; slot < f.used; slot++ {
+		if slot%pageRows == 0 && (len(dirty) == 0 || dirty[0].slot >= slot+pageRows) && f.pages.pageOf(slot).large == nil {
+			c.Verbatim(f.pages.pageOf(slot).data)
+			slot += pageRows - 1
+			continue
+		}
 		if len(dirty) == 0 || dirty[0].slot != slot {
 			c.Verbatim(f.pages.row(slot))
 			continue

@@ -33,11 +33,18 @@ const (
 // usage is an amount of each resource.
 type usage [resources]int64
 
-// add and minus are written out, since the compiler unrolls no loop, and each new row takes some ten of them.
+// add and the next two are written out, since the compiler unrolls no loop, and each new row takes some ten of them.
 func (u *usage) add(m usage) {
 	*u = [13]int64{
 		u[0] + m[0], u[1] + m[1], u[2] + m[2], u[3] + m[3], u[4] + m[4], u[5] + m[5],
 		u[6] + m[6], u[7] + m[7], u[8] + m[8], u[9] + m[9], u[10] + m[10], u[11] + m[11], u[12] + m[12],
+	}
+}
+
+func (u usage) withoutRefunds() usage {
+	return [13]int64{
+		max(u[0], 0), max(u[1], 0), max(u[2], 0), max(u[3], 0), max(u[4], 0), max(u[5], 0),
+		max(u[6], 0), max(u[7], 0), max(u[8], 0), max(u[9], 0), max(u[10], 0), max(u[11], 0), max(u[12], 0),
 	}
 }
 

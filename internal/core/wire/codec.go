@@ -193,6 +193,10 @@ func (c *Codec) Count(count int) int {
 		c.data = binary.AppendUvarint(c.data, uint64(count))
 		return count
 	}
+	if c.at < len(c.data) && int(c.data[c.at]) < min(0x80, len(c.data)-c.at) && !c.failed { // Most counts are one byte.
+		c.at++
+		return int(c.data[c.at-1])
+	}
 	var value uint32
 	Uint(c, &value)
 	if c.Require(int64(value) <= int64(c.remaining())); c.failed {

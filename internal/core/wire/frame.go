@@ -108,6 +108,9 @@ func (s *Sealer) Draft(commands []Command, term Term, after Digest128) Draft {
 	return Draft{f, term}
 }
 
+// SlotBytes is the frame's.
+func (d Draft) SlotBytes() int { return d.frame.SlotBytes() }
+
 func (f Frame) linkTo(after Digest128) {
 	*f.digestAt(frameLinkAt) = after
 	*f.digestAt(frameCommandsDigestAt) = f.hashCommands()

@@ -65,8 +65,11 @@ func (t *Turns[T]) Next(quantum int, needs func(T) (credit int, isReady bool)) (
 	}
 }
 
-// NextInCredit is Next for work whose cost is not known beforehand.
+// NextInCredit is Next for work whose cost is not known beforehand. There must be a member.
 func (t *Turns[T]) NextInCredit(quantum int) T {
+	if first := (*t)[0]; first.share().Credit > 0 {
+		return first
+	}
 	return t.Next(quantum, func(T) (int, bool) { return 1, true })
 }
 
