@@ -50,3 +50,8 @@ is likelier to meet its predecessor's last append, and be refused with a conflic
 **A second review,** of the part for relays, found no false "saved" and no ID given twice. A relay's writes are judged by its vouchers before this path, their digests are computed again, and a late ID goes only to its own user.
 It found one fault. A request that waited here in vain went to the queue with no check of its size. So a request for an ID, padded to 16 MB, got past the limit that makes a write fit in a frame and in a forwarded message.
 It is now refused as too large (`TestALateIDLetsNoOversizedRequestIn`, which failed before).
+
+## An append with no number waits
+
+2027-01-08. The objection above was that a lost write would hold its client for long. But "unknown" is of use only to a client that can try again. So while a majority's disks make commits longer than the timeout, an append with no client ID now waits for four of their flushes, and at most a minute (`Expire` in `proxy/results.go`).
+Other writes are answered as before, and it is given up as soon as the disks recover. `TestAnUnnumberedAppendOutlastsASlowCommit` is an ordinary test. Kafka's producers retry, and are left as they were. So the simulator's bound is unchanged: its Go writers all number their appends, and it does not reach this path.

@@ -127,6 +127,16 @@ func (b *AppendBundle) WholeAt(i int) Write {
 	return nil
 }
 
+// IsUnnumbered reports whether a write is an append with no client ID, which its client will never send again. Kafka's producers do.
+func (b *AppendBundle) IsUnnumbered(i int) bool {
+	if whole := b.WholeAt(i); whole != nil {
+		request, isAppend := whole.(*AppendRequest)
+		return isAppend && request.Client == "" && !request.ToTopic
+	}
+	row := b.rows.At(int(b.starts[i].rows))
+	return row[rowClientAt] == 0 && !row.IsProduce()
+}
+
 // WholeBetween is those of some writes that are not plain.
 func (b *AppendBundle) WholeBetween(from, to int) []Write {
 	return b.whole[b.starts[from].whole:b.starts[to].whole]

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -48,15 +47,38 @@ func TestAnIDGoesToARelayOrIsKeptButNeverBoth(t *testing.T) {
 	}
 }
 
-// It cannot be sent again, so only a longer wait would help, and a proxy must answer within five seconds.
+func unnumberedAppend() *wire.AppendRequest {
+	return &wire.AppendRequest{Append: wire.Append{Batches: []wire.StreamBatch{{Stream: "s", Batch: wire.NewBatch(wire.Record{})}}}}
+}
+
+// It cannot be sent again, so only a longer wait helps.
 func TestAnUnnumberedAppendOutlastsASlowCommit(t *testing.T) {
-	bug := knownbug.Expect(t, "H5")
 	b := newBench()
 	b.SetSyncTime(3 * time.Second)
-	b.sendOne(&wire.AppendRequest{Append: wire.Append{Batches: []wire.StreamBatch{{Stream: "s", Batch: wire.NewBatch(wire.Record{})}}}})
+	b.sendOne(unnumberedAppend())
 	b.wait(6 * time.Second)
 	b.answer(leader, wire.OK, 0)
-	if code := b.results[0][0]; code != wire.OK {
-		bug.Errorf("an append that was saved after 6 s was answered %v", code)
+	b.expect(t, "[[ok]]")
+}
+
+func TestAnUnnumberedAppendHoldsUpNoOtherAnswerAndWaitsOnlyForSlowDisks(t *testing.T) {
+	for name, end := range map[string]func(*bench){
+		"the disks recover": func(b *bench) { b.SetSyncTime(time.Millisecond); b.wait(0) },
+		"the write is lost": func(b *bench) { b.wait(7 * time.Second) },
+		"the disks hang":    func(b *bench) { b.SetSyncTime(time.Hour); b.wait(longestCommit) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench()
+			b.SetSyncTime(3 * time.Second)
+			numbered := unnumberedAppend()
+			numbered.Client, numbered.Sequence = "c", 1
+			for _, request := range []wire.Write{unnumberedAppend(), numbered, unnumberedAppend()} {
+				b.sendOne(request)
+			}
+			b.wait(5 * time.Second)
+			b.expect(t, "[[] [unknown] []]")
+			end(b)
+			b.expect(t, "[[unknown] [unknown] [unknown]]")
+		})
 	}
 }

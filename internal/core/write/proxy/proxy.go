@@ -44,6 +44,8 @@ type Proxy[Ticket any] struct {
 	// Writes are numbered consecutively. The first of inFlight is unanswered, and has the number firstID.
 	inFlight []forwarded[Ticket]
 	firstID  wire.RequestID
+	// overdue is how many at the start of inFlight are past their timeout. Those that are unanswered wait for a slow commit: see Expire.
+	overdue int
 	// timedOut is a write that was lately given up. If its result comes after all, the timeout was too short.
 	timedOut struct {
 		id     wire.RequestID
@@ -77,11 +79,12 @@ type part struct {
 }
 
 type forwarded[Ticket any] struct {
-	id       wire.RequestID
-	ticket   Ticket
-	flight   flow.Flight
-	answered bool
-	opensID  bool
+	id         wire.RequestID
+	ticket     Ticket
+	flight     flow.Flight
+	answered   bool
+	opensID    bool
+	unnumbered bool
 }
 
 // New makes a proxy that calls answer once for each write.
@@ -109,7 +112,8 @@ func (p *Proxy[Ticket]) Redirect(now time.Duration, to Run, oldIsAlive bool) boo
 		return false
 	}
 	for !p.Idle() {
-		p.giveUpOldest("the leader changed while the write was in flight", 0)
+		p.finish(&p.inFlight[0], wire.Result{Code: wire.Unknown, Detail: "the leader changed while the write was in flight"})
+		p.dropAnswered()
 	}
 	p.upstream = to
 	p.replacedAt = 0
@@ -163,7 +167,7 @@ func (p *Proxy[Ticket]) Add(now time.Duration, ticket Ticket, writes *wire.UserB
 		client, isAboutID := writes.Write(at).(*wire.ClientRequest)
 		opensID = isAboutID && client.Action == wire.OpenID
 	}
-	p.inFlight = append(p.inFlight, forwarded[Ticket]{id: sender.ID, ticket: ticket, flight: flight, opensID: opensID})
+	p.inFlight = append(p.inFlight, forwarded[Ticket]{id: sender.ID, ticket: ticket, flight: flight, opensID: opensID, unnumbered: writes.IsUnnumbered(at)})
 	if last := len(p.open) - 1; last >= 0 && p.open[last].writes == writes && p.open[last].to == at {
 		p.open[last].to++
 	} else {

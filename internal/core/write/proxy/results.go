@@ -13,6 +13,9 @@ const longestAllowance = 1800 * time.Millisecond
 // answerBy is those five seconds, less a margin.
 const answerBy = 4600 * time.Millisecond
 
+// longestCommit bounds the wait of an append with no number, which is not held to that.
+const longestCommit = time.Minute
+
 // Receive passes on the results that a node has sent.
 func (p *Proxy[Ticket]) Receive(now time.Duration, from Run, results []wire.Result) {
 	p.noteLeaderTime(now, results)
@@ -58,30 +61,52 @@ func (p *Proxy[Ticket]) noteLeaderTime(now time.Duration, results []wire.Result)
 }
 
 // Expire answers the writes whose results are overdue.
+//
+// "Unknown" lets a client try again elsewhere, but an append with no number has only this try. So while a majority's disks make
+// commits longer than the timeout, it is given as long as they take.
 func (p *Proxy[Ticket]) Expire(now time.Duration) {
 	if now-p.leaderTimeAt > p.config.Timeout+longestAllowance {
 		p.leaderTime = 0
 	}
-	for !p.Idle() {
-		oldest := p.inFlight[0].flight
-		if now-oldest.SentAt < p.timeout(oldest.Ahead+oldest.Bytes) {
-			return
+	for ; p.overdue < len(p.inFlight); p.overdue++ {
+		write := &p.inFlight[p.overdue]
+		if write.answered {
+			continue
 		}
-		p.lostAt = now
-		p.watchForLateResult(now, oldest.SentAt)
-		if p.inFlight[0].opensID && p.CommitsOutlastIt() {
-			p.late.await(p.inFlight[0].id)
+		if now-write.flight.SentAt < p.timeout(write.flight.Ahead+write.flight.Bytes) {
+			break
 		}
-		p.giveUpOldest("the leader has not answered the node that took the write", p.overlongCommit())
+		if !p.awaitsSlowCommit(now, write) {
+			p.timeOut(now, write)
+		}
+	}
+	p.dropAnswered()
+	for p.overdue > 0 && !p.awaitsSlowCommit(now, &p.inFlight[0]) {
+		p.timeOut(now, &p.inFlight[0])
+		p.dropAnswered()
 	}
 }
 
-// watchForLateResult remembers the oldest write, which is being given up, unless an earlier one may still be answered. If
+func (p *Proxy[Ticket]) awaitsSlowCommit(now time.Duration, write *forwarded[Ticket]) bool {
+	return write.unnumbered && now-write.flight.SentAt < min(p.overlongCommit(), longestCommit)
+}
+
+func (p *Proxy[Ticket]) timeOut(now time.Duration, write *forwarded[Ticket]) {
+	p.lostAt = now
+	p.watchForLateResult(now, write)
+	if write.opensID && p.CommitsOutlastIt() {
+		p.late.await(write.id)
+	}
+	const why = "the leader has not answered the node that took the write"
+	p.finish(write, wire.Result{Code: wire.Unknown, Detail: why, CommitTime: p.overlongCommit()})
+}
+
+// watchForLateResult remembers a write that is being given up, unless an earlier one may still be answered. If
 // each took the last one's place, then under a steady load no late result would ever be recognised.
-func (p *Proxy[Ticket]) watchForLateResult(now, sentAt time.Duration) {
+func (p *Proxy[Ticket]) watchForLateResult(now time.Duration, write *forwarded[Ticket]) {
 	if p.timedOut.id == 0 || now-p.timedOut.sentAt > p.config.Timeout+longestAllowance {
-		p.timedOut.id = p.inFlight[0].id
-		p.timedOut.sentAt = sentAt
+		p.timedOut.id = write.id
+		p.timedOut.sentAt = write.flight.SentAt
 	}
 }
 
@@ -139,11 +164,6 @@ func (p *Proxy[Ticket]) Waited(now time.Duration) time.Duration {
 	return now - p.inFlight[0].flight.SentAt
 }
 
-func (p *Proxy[Ticket]) giveUpOldest(why string, commitTime time.Duration) {
-	p.finish(&p.inFlight[0], wire.Result{Code: wire.Unknown, Detail: why, CommitTime: commitTime})
-	p.dropAnswered()
-}
-
 func (p *Proxy[Ticket]) finish(write *forwarded[Ticket], result wire.Result) {
 	write.answered = true
 	p.window.Release(write.flight)
@@ -154,5 +174,6 @@ func (p *Proxy[Ticket]) dropAnswered() {
 	for len(p.inFlight) > 0 && p.inFlight[0].answered {
 		p.inFlight = p.inFlight[1:]
 		p.firstID++
+		p.overdue = max(p.overdue-1, 0)
 	}
 }
