@@ -70,6 +70,15 @@ func (c *Client) AddMember(ctx context.Context, m Member, options ...ChangeOptio
 	return c.changeMembers(ctx, &wire.MemberRequest{Add: learner}, options)
 }
 
+// Introduce gives a replica that is joining the caller's word that another is a member. An empty replica otherwise trusts one only if
+// a second confirms it, or if most of those in its config answer, since a removed replica's key may be stolen. A sole voter has no second.
+func (c *Client) Introduce(ctx context.Context, member, to int) error {
+	if err := checkNodeIDs(member, to); err != nil {
+		return err
+	}
+	return c.do(ctx, &caller.Call{Request: &wire.IntroduceRequest{Member: wire.NodeID(member)}, Node: wire.NodeID(to)})
+}
+
 // RemoveMember removes a replica for good. Its ID can never be used again.
 func (c *Client) RemoveMember(ctx context.Context, id int, options ...ChangeOption) error {
 	if err := checkNodeIDs(id); err != nil {

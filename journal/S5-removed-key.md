@@ -58,3 +58,13 @@ To close it, the manifest would have to name the removal before the voter acknow
 
 `member remove` and `replace` say that a key is revoked only once every node's saved commit position has passed the removal. What is left cannot be prevented: an intact disk that missed the removal and hears only the thief, which that report names.
 An empty relay still heeds a lone replica after 0.3 s, since a gateway is always empty and may reach only one.
+
+## The operator introduces a sole voter
+
+2027-01-08. That cost was met by [anyone who replaced a sole voter twice](a-trial-from-the-manual.md#a-sole-voter), since `add-host` lists removed replicas too. A flag to list fewer was no fix, and is gone. Three cures were considered:
+
+- To believe the lone peer's own list of removals, or the peer with the highest ID. A thief can offer both.
+- To have `add-host` ask the cluster. It would then need a login, and could not run beside an authority that is kept offline.
+- **Chosen:** `member add` is already logged in to both. While the learner has no leader, it tells that one who leads (`IntroduceRequest`). The word needs an admin, lasts for one run, and overrules no peer that speaks against the member.
+
+`TestASoleVoterIsReplacedTwice` runs it on real processes. With `--no-wait` nothing is said, and the learner's warning asks for the command again.

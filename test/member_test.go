@@ -62,6 +62,19 @@ func TestReplaceEveryMember(t *testing.T) {
 	load.audit()
 }
 
+// The second successor's config lists a replica that is gone, and there is no other voter to speak for the one that is left.
+func TestASoleVoterIsReplacedTwice(t *testing.T) {
+	t.Parallel()
+	c := cluster{localtest.Start(t, local.Options{Replicas: 1}), t}
+	voter := c.Nodes()[0]
+	for range 2 {
+		successor := c.join("replace", idOf(voter))
+		must(t, voter.Wait(patient(t)))
+		voter = successor
+	}
+	c.hasVoters(voter)
+}
+
 func TestChangeThatWouldLoseTheMajorityIsRefused(t *testing.T) {
 	load := startCluster(t).startLoad()
 	nodes := load.roles()

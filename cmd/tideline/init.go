@@ -101,7 +101,6 @@ If the hosts are in several zones, name each one's after an @.`,
 func newAddHostCommand() *cobra.Command {
 	s := setup{zones: map[wire.NodeID]string{}}
 	var relay, gateway, edge bool
-	var members []int
 	command := &cobra.Command{
 		Use:     "add-host HOST[:PORT][@ZONE] [--relay] [--dir D]",
 		Short:   "Write the configuration and certificate of one more replica or relay, where init wrote the others",
@@ -117,7 +116,7 @@ func newAddHostCommand() *cobra.Command {
 			case relay:
 				first = wire.FirstRelay
 			}
-			return s.addHost(hosts[0], first, members, command.OutOrStdout())
+			return s.addHost(hosts[0], first, command.OutOrStdout())
 		},
 	}
 	// A relay adds capacity for reads, and no work for a commit. Off, since it adds no safety. Use it when readers fill the
@@ -130,10 +129,6 @@ func newAddHostCommand() *cobra.Command {
 	// An edge takes in only its readers' streams, and needs no disk. Off, since it needs a relay above it. Use it when there are
 	// more readers than a few dozen relays can serve. See journal/edges.md.
 	command.Flags().BoolVar(&edge, "edge", false, "make it an edge, which serves readers with only their streams and keeps no log")
-	// An empty disk heeds a lone voter only if it hears from most of its [[members]], and this command cannot ask who was removed.
-	// See journal/a-trial-from-the-manual.md.
-	command.Flags().IntSliceVar(&members, "members", nil, "the IDs of the present replicas, which joining a sole voter needs "+
-		"(default: all that have a configuration)")
 	command.MarkFlagsMutuallyExclusive("relay", "gateway", "edge")
 	s.addFlags(command, "as the newest replica does", "as the newest replica does")
 	return command
@@ -277,7 +272,7 @@ func (s *setup) placement(members ...config.Member) (advice, home string) {
 }
 
 // addHost takes the next ID of the same kind as the first, and the other settings from the newest replica.
-func (s *setup) addHost(host string, first wire.NodeID, members []int, out io.Writer) error {
+func (s *setup) addHost(host string, first wire.NodeID, out io.Writer) error {
 	paths, _ := filepath.Glob(filepath.Join(s.dir, "node-*.toml"))
 	var known []config.Config
 	id := first
@@ -296,12 +291,6 @@ func (s *setup) addHost(host string, first wire.NodeID, members []int, out io.Wr
 	if len(known) == 0 {
 		return usageErrorf("%s has no replica's configuration: give the --dir that 'tideline init' wrote", s.dir)
 	}
-	for _, wanted := range members {
-		if !slices.ContainsFunc(known, func(other config.Config) bool { return int(other.ID) == wanted }) {
-			return usageErrorf("%s has no configuration of replica %d", s.dir, wanted)
-		}
-	}
-	known = slices.DeleteFunc(known, func(other config.Config) bool { return len(members) > 0 && !slices.Contains(members, int(other.ID)) })
 	slices.SortFunc(known, func(a, b config.Config) int { return cmp.Compare(b.ID, a.ID) })
 	common := known[0]
 	s.placeLike(common)

@@ -25,7 +25,7 @@ func TestANewHostKeepsItsFilesWhereTheOthersDo(t *testing.T) {
 			return &setup{dir: dir, dataDir: flags.data, anchorDir: flags.anchor, zones: map[wire.NodeID]string{}}
 		}
 		localtest.Must(t, with(c.atInit).init([]string{"localhost:7100"}, nil, io.Discard))
-		localtest.Must(t, with(c.atAdd).addHost("localhost:7101", 1, nil, io.Discard))
+		localtest.Must(t, with(c.atAdd).addHost("localhost:7101", 1, io.Discard))
 		added := localtest.Get(config.LoadAsWritten(filepath.Join(dir, "node-2.toml")))(t)
 		if got := (places{added.DataDir, added.AnchorFile}); got != c.want {
 			t.Errorf("%+v: got %+v", c, got)

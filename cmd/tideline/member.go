@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tideline/client"
-	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 )
 
@@ -166,7 +165,7 @@ func withJoining(command *cobra.Command) *cobra.Command {
 			ctx, state := command.Context(), "is a member"
 			err := log.AddMember(ctx, member, change.options()...)
 			if err == nil && !noWait {
-				state, err = "votes", awaitVote(ctx, log, member.ID, joiner.Members, command.ErrOrStderr())
+				state, err = "votes", awaitVote(ctx, log, member.ID, command.ErrOrStderr())
 			}
 			if err == nil {
 				_, err = fmt.Fprintf(command.OutOrStdout(), "replica %d %s\n", member.ID, state)
@@ -182,7 +181,7 @@ func withJoining(command *cobra.Command) *cobra.Command {
 }
 
 // awaitVote believes only the leader's own list of members, and outlasts any trouble in getting it.
-func awaitVote(ctx context.Context, log *client.Client, id int, listed []config.Member, progress io.Writer) error {
+func awaitVote(ctx context.Context, log *client.Client, id int, progress io.Writer) error {
 	const lookEvery, reportEvery = 100 * time.Millisecond, 2 * time.Second
 	var reportedAt time.Time
 	for {
@@ -196,7 +195,12 @@ func awaitVote(ctx context.Context, log *client.Client, id int, listed []config.
 			case !learner.Learner && learner.Replaces == 0:
 				return nil
 			}
-			report = describeCatchUp(learner, leader) + soleVoterAdvice(status, learner, listed)
+			report = describeCatchUp(learner, leader)
+			if learner.Status != nil && learner.Status.Leader == 0 {
+				if err := log.Introduce(ctx, leader.ID, id); err != nil {
+					report += fmt.Sprintf(". It could not be told to trust replica %d: %v", leader.ID, err)
+				}
+			}
 		}
 		if time.Since(reportedAt) >= reportEvery {
 			fmt.Fprintln(progress, report)
@@ -215,19 +219,6 @@ func nodeIn(status client.Status, id int) *client.Node {
 		return &status.Nodes[at]
 	}
 	return nil
-}
-
-// soleVoterAdvice is for a learner that may be ignoring the only voter, since the others in its config cannot confirm that one.
-func soleVoterAdvice(status client.Status, learner *client.Node, listed []config.Member) string {
-	isOther := func(id int) bool { return id != status.Leader && id != learner.ID }
-	hasOtherVoter := slices.ContainsFunc(status.Nodes, func(node client.Node) bool {
-		return isOther(node.ID) && !node.Learner && !wire.NodeID(node.ID).IsRelay()
-	})
-	listsOther := slices.ContainsFunc(listed, func(member config.Member) bool { return isOther(int(member.ID)) })
-	if hasOtherVoter || !listsOther || learner.Status != nil && learner.Status.Leader != 0 {
-		return ""
-	}
-	return fmt.Sprintf(". If this lasts, list only replica %d in its [[members]], and restart it", status.Leader)
 }
 
 func describeCatchUp(learner, leader *client.Node) string {

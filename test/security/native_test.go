@@ -114,6 +114,7 @@ func TestNativeDoorEnforcesRights(t *testing.T) {
 	if result := c.ask("alice", &wire.ResumeRequest{ID: 1}); result.Code != wire.Denied {
 		t.Errorf("a resume got %+v", result)
 	}
+	c.expect("an introduction", alice.Introduce(ctx, 1, 2), client.ErrDenied)
 	c.expect("a handover", errorOf(alice.Handover(ctx, 0)), client.ErrDenied)
 	c.expect("removing a member", alice.RemoveMember(ctx, 3), client.ErrDenied)
 	c.expect("adding one", alice.AddMember(ctx, client.Member{ID: 9, Addr: "a:1", Peer: "a:2"}), client.ErrDenied)

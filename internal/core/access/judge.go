@@ -22,6 +22,10 @@ func (r *Rights) Judge(user string, message wire.Message) *wire.Result {
 		}
 	case *wire.EndRequest:
 		id, lacking = request.ID, r.lacksToSee(request.Streams...)
+	case *wire.IntroduceRequest:
+		if !r.Admin.CoverEverything() {
+			id, lacking = request.ID, "administer the cluster"
+		}
 	case *wire.ResumeRequest:
 		if !r.Admin.CoverEverything() {
 			id, lacking = request.ID, "administer the cluster"

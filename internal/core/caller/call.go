@@ -9,7 +9,7 @@ import (
 // Call is one thing that a user asked for. The driver fills in the first four fields and submits it, once.
 type Call struct {
 	// Request is a *wire.AppendRequest, ClientRequest, HandoverRequest, MemberRequest, ReadRequest, EndRequest,
-	// CatalogRequest or StatusRequest, or with Node a ResumeRequest.
+	// CatalogRequest or StatusRequest, or with Node a ResumeRequest or IntroduceRequest.
 	// It is never changed: each try is a copy with its own ID, route, credit and numbering. An append
 	// that sets Sequence keeps that number, which needs Config.ClientID.
 	Request wire.Message

@@ -160,6 +160,8 @@ func (c *Caller) ask(call *Call, p *peer) {
 		try := *request
 		try.ID = q.id
 		c.send(p, &try)
+	case *wire.IntroduceRequest:
+		c.send(p, &wire.IntroduceRequest{ID: q.id, Member: request.Member})
 	case *wire.ResumeRequest:
 		c.send(p, &wire.ResumeRequest{ID: q.id, Runs: request.Runs})
 	case *wire.StatusRequest:

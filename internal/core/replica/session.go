@@ -104,6 +104,8 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 		}
 		s.watching = s.watching || request.Watch
 		r.pong(connection, request.ID)
+	case *wire.IntroduceRequest:
+		r.send(connection, introduce(r, request))
 	case *wire.ResumeRequest:
 		r.send(connection, r.resume(request))
 	case *wire.StatusRequest:

@@ -16,7 +16,8 @@ import (
 //
 // There may be nobody else to ask. A node then heeds a replica if it has heard from all that it knows of. One that is not Lost
 // also does after an election timeout, since two of three must be able to resume. One that may be a learner does after a longer
-// wait, but only if it has heard from most of the replicas in its config. To list a single voter there is the operator's word for it.
+// wait, but only if it has heard from most of the replicas in its config. To list a single voter there is the operator's word for it,
+// and so is an IntroduceRequest.
 
 // maxReferees bounds what strangers can make a node remember.
 const maxReferees = 4 * wire.MaxMembers
@@ -24,6 +25,7 @@ const maxReferees = 4 * wire.MaxMembers
 // vetting is what a node that has not been admitted has heard from each replica.
 type vetting struct {
 	referees   []*referee
+	introduced wire.NodeID // By the operator, or 0.
 	nextWarnAt time.Duration
 	// These two are for Effects.
 	withheld, released []*wire.Envelope
@@ -120,7 +122,7 @@ func (v *vetting) isCredible(subject *referee) bool {
 
 func (r *Replica) heeds(subject *referee) bool {
 	inFavour, against := r.vetting.tally(subject, r.vetting.isCredible)
-	heeded := inFavour > against || against == 0 && (subject.heeded || r.hasNobodyToAsk(subject.id))
+	heeded := inFavour > against || against == 0 && (subject.heeded || subject.id == r.vetting.introduced || r.hasNobodyToAsk(subject.id))
 	subject.heeded = heeded
 	return heeded
 }
@@ -145,6 +147,14 @@ func (r *Replica) hasNobodyToAsk(about wire.NodeID) bool {
 	return allHeard(r.config.Seeds) || allHeard(r.node.Log().Membership().Voters())
 }
 
+// introduce answers an IntroduceRequest. The word stands in for the peers that cannot be asked, and overrules none that can.
+func introduce(r *Replica, request *wire.IntroduceRequest) wire.Message {
+	r.vetting.introduced = request.Member
+	status := r.Status()
+	status.ID = request.ID
+	return status
+}
+
 // releaseHeld handles what was held for replicas that are now heeded. It may be all that they ever say of a commit or a sighting.
 func (r *Replica) releaseHeld() {
 	for _, from := range r.vetting.referees {
@@ -162,5 +172,5 @@ func (r *Replica) reportUnheeded(id wire.NodeID) {
 	}
 	r.vetting.nextWarnAt = r.now + time.Minute
 	r.board.Warn(notice.ReplicaUnvouched, "replica %d is ignored until other replicas confirm that it has not been removed. "+
-		"If there are no others, list only it in this one's [[members]]", id)
+		"If there are no others, run 'tideline member add' again, or list only it in this one's [[members]]", id)
 }

@@ -106,6 +106,8 @@ func freshMessage(tag uint8) Message {
 		return new(HandoverRequest)
 	case tagGiveUpRequest:
 		return new(GiveUpRequest)
+	case tagIntroduceRequest:
+		return new(IntroduceRequest)
 	case tagResumeRequest:
 		return new(ResumeRequest)
 	case tagMemberRequest:
@@ -176,7 +178,7 @@ func CheckRequest(start []byte) (decodedBytes int, err error) {
 	case tagReadRequest, tagEndRequest, tagCatalogRequest, tagGroupRequest, tagResumeRequest, tagCursorRequest, tagTxnRequest, tagUsersRequest:
 		return min(listFactor*length, length+MaxMessageBytes), nil
 	case tagHello, tagLogin, tagTokenLogin, tagPing, tagCredit, tagCancel, tagStatusRequest,
-		tagClientRequest, tagTopicRequest, tagHandoverRequest, tagMemberRequest, tagGiveUpRequest:
+		tagClientRequest, tagTopicRequest, tagHandoverRequest, tagMemberRequest, tagGiveUpRequest, tagIntroduceRequest:
 		return length, nil
 	}
 	return 0, ErrNotARequest

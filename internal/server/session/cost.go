@@ -99,7 +99,7 @@ func workOf(request wire.Message) int {
 		return TurnWork / 4 // Every change goes through all users.
 	case *wire.Ping:
 		items = len(request.Proof) / proofBytesPerItem
-	case *wire.StatusRequest, *wire.ResumeRequest:
+	case *wire.StatusRequest, *wire.ResumeRequest, *wire.IntroduceRequest:
 		items = wire.MaxMembers
 	}
 	return 1 + items/itemsPerWork

@@ -10,15 +10,16 @@ import (
 type nativeDoor struct{}
 
 var nativeRequests = map[string]func() wire.Message{
-	"Append":  func() wire.Message { return new(wire.AppendRequest) },
-	"Client":  func() wire.Message { return new(wire.ClientRequest) },
-	"Read":    func() wire.Message { return new(wire.ReadRequest) },
-	"End":     func() wire.Message { return new(wire.EndRequest) },
-	"Catalog": func() wire.Message { return new(wire.CatalogRequest) },
-	"Topic":   func() wire.Message { return new(wire.TopicRequest) },
-	"Status":  func() wire.Message { return new(wire.StatusRequest) },
-	"Resume":  func() wire.Message { return new(wire.ResumeRequest) },
-	"Ping":    func() wire.Message { return new(wire.Ping) },
+	"Append":    func() wire.Message { return new(wire.AppendRequest) },
+	"Client":    func() wire.Message { return new(wire.ClientRequest) },
+	"Read":      func() wire.Message { return new(wire.ReadRequest) },
+	"End":       func() wire.Message { return new(wire.EndRequest) },
+	"Catalog":   func() wire.Message { return new(wire.CatalogRequest) },
+	"Topic":     func() wire.Message { return new(wire.TopicRequest) },
+	"Status":    func() wire.Message { return new(wire.StatusRequest) },
+	"Resume":    func() wire.Message { return new(wire.ResumeRequest) },
+	"Introduce": func() wire.Message { return new(wire.IntroduceRequest) },
+	"Ping":      func() wire.Message { return new(wire.Ping) },
 }
 
 func (nativeDoor) kinds() []string { return slices.Sorted(maps.Keys(nativeRequests)) }
