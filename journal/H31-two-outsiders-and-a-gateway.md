@@ -1,6 +1,6 @@
 # H31: two outsiders lead in turn, and the client is behind a gateway
 
-2027-01-05. **Open.**
+2027-01-05. Since [fixed](wasted-elections.md).
 
 **How it showed.** `tideline sim --rescues --seed 320579`, at `e42393b`. Appends resumed after 5.4 s. Nothing is lost.
 

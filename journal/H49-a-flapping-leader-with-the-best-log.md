@@ -1,6 +1,6 @@
 # H49: a flapping leader has the best log, and waits its turn
 
-2027-01-05. **Open.**
+2027-01-05. **Open,** and [rarer](wasted-elections.md).
 
 **How it showed.** `tideline sim --kafka --seed 500308`, at `742bf90`. An append waited over 3 s, just after appends had resumed. Nothing is lost, and the cluster goes on by itself.
 

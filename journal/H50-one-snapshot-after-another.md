@@ -1,6 +1,6 @@
 # H50: a follower that needs one snapshot after another keeps a broken leader
 
-2027-01-05. **Open.**
+2027-01-05. Since [fixed](wasted-elections.md).
 
 **How it showed.** `tideline sim --kafka --seed 501588` and `--seed 503009`, at `742bf90`. Appends through the connected majority did not resume within 5 s. Nothing is lost.
 

@@ -1405,3 +1405,7 @@ A lint keeps goroutines out of `internal/core`, and no test there starts one. Se
 
 `sched.Loop` no longer yields, since pollers do that on [shared threads](fewer-threads.md). `TestABusyLoopYieldsUntilAnAppendComes` now checks the same four rounds by their policy, as `TestABusyLoopIsPatientUntilAnAppendComes`.
 The nice value, and its end at the first append, are checked on real pollers by `TestPatientPollersShareAThreadUntilAnAppendComes`.
+## Outages that became ordinary tests
+
+Their plans, seeds and limits are unchanged, and any miss now fails: see [wasted-elections](wasted-elections.md). The two with outsiders that lead in turn also require that both led under some seed.
+`TestALearnerThatIgnoresASoleVoterIsExplained` and the test of `add-host --members` went with the advice and the flag that they tested. `TestASoleVoterIsReplacedTwice` requires the outcome itself.

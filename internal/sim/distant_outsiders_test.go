@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"tideline/internal/check/audit"
-	"tideline/internal/check/knownbug"
+	"tideline/internal/core/base/notice"
 	"tideline/internal/sim"
-	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/sweep"
 )
@@ -50,33 +48,36 @@ func TestAppendsResumeBetweenDistantSitesThoughASlowOutsiderWins(t *testing.T) {
 	mustPass(t, options)
 }
 
-// These outsiders are too near to be taken for distant, so each gets a term and its full patience. That misses promise 5 in
-// about 1 seed of 1,000. It was 30 when the first could then win again.
-func TestAppendsResumeThoughTwoOutsidersLeadInTurn(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Sometimes(t, "H7")
-	written, seeds, missed := distantOutsiders(t, "80ms"), firstSeedsAnd(300, 439), 0
+// passesThoughTwoLeadInTurn also requires that under some seed both outsiders led, and were deposed.
+func passesThoughTwoLeadInTurn(t *testing.T, written *plan.Plan, seeds []uint64) {
+	t.Helper()
+	isStaged := testing.Short()
 	for _, seed := range seeds {
-		switch got := sim.Run(written.WithSeed(seed), nil); {
-		case got.Failure == nil:
-		case got.Failure.Check == failure.Check(audit.Resumes) && got.Step == len(written.Steps)-1:
-			missed++
-		default:
+		got := sim.Run(written.WithSeed(seed), nil)
+		if got.Failure != nil {
 			t.Errorf("seed %d ended at step %d with %v", seed, got.Step, got.Failure)
 		}
+		isStaged = isStaged || got.Notices[notice.LeaderStuck] >= 2
 	}
-	if missed > 4 {
-		t.Errorf("%d of %d seeds missed promise 5, which is far more than is known", missed, len(seeds))
-	} else if missed > 0 {
-		bug.Errorf("%d of %d seeds missed promise 5", missed, len(seeds))
+	if !isStaged {
+		t.Error("under no seed did both outsiders lead")
 	}
 }
 
+// These outsiders are too near to be taken for distant, so each gets a term and its full patience.
+func TestAppendsResumeThoughTwoOutsidersLeadInTurn(t *testing.T) {
+	t.Parallel()
+	passesThoughTwoLeadInTurn(t, distantOutsiders(t, "80ms"), firstSeedsAnd(300, 439))
+}
+
 // The outsiders look as sound as the rest until they lead, and the client needs a new ID and reaches only a gateway.
-// About one seed in four misses promise 5.
 func TestAppendsResumeThroughAGatewayThoughTwoOutsidersLeadInTurn(t *testing.T) {
 	t.Parallel()
-	missesLastStep(t, knownbug.Sometimes(t, "H31"), 30, failure.Check(audit.Resumes), outsidersBehindAGateway)
+	written, err := plan.Parse(outsidersBehindAGateway)
+	if err != nil {
+		t.Fatal(err)
+	}
+	passesThoughTwoLeadInTurn(t, written, firstSeedsAnd(30, 0))
 }
 
 const outsidersBehindAGateway = `

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/audit"
 	"tideline/internal/check/knownbug"
 	"tideline/internal/sim"
 	"tideline/internal/sim/failure"
@@ -106,10 +105,19 @@ expect appends to resume`)
 	}
 }
 
+// The leader hears all but the acknowledgements. Its frames keep arriving, and no other link is faster, so that passes for service.
+func TestALeaderOnSlowLinksIsChallengedOnceItCommitsNothing(t *testing.T) {
+	t.Parallel()
+	missesLastStep(t, knownbug.Sometimes(t, "H7"), 6, failure.Expected, "set as in production\nset seed 20"+loadOnSlowLinks+`
+wait 3s
+drop Ack from all
+expect notice leader.challenged,leader.stuck`)
+}
+
 // The first outsider is spared until the next race, and then the two may lead in turn.
 func TestAppendsResumeBetweenDistantSitesWhoseLinksWereAllSlow(t *testing.T) {
 	t.Parallel()
-	missesLastStep(t, knownbug.Sometimes(t, "H7"), 6, failure.Check(audit.Resumes), `
+	passesUnder(t, 6, `
 set as in production
 set seed 292
 set distance 75ms`+loadOnSlowLinks+`

@@ -20,7 +20,8 @@ type loans struct{ *Node }
 
 // borrow asks each replica with a better log for the next part of it.
 func (l *loans) borrow() {
-	if !l.mayBorrow() {
+	// The Proven replicas get the first chance, since a log that grows can cost a candidate its election.
+	if !l.mayBorrow() || l.Roster.hasProvenMajority() && !l.judge.stallIsLong() {
 		return
 	}
 	for _, p := range l.Roster.peers {
@@ -28,9 +29,25 @@ func (l *loans) borrow() {
 			continue
 		}
 		if after, isBetter := l.sharedWith(p); isBetter && p.peerStatus.CacheStart <= after.End {
-			p.borrowAt = l.now + l.timers.Grace
+			p.borrowAt = l.answerDueAt(p)
 			l.send(p, &wire.Borrow{After: after})
 		}
+	}
+}
+
+// answerDueAt is soon on a link that loses messages, where one lost request would otherwise use up the whole wait for a better log.
+// On any other a late loan is only slow, and a second copy would delay the next.
+func (l *loans) answerDueAt(lender *peer) time.Duration {
+	if lender.link.Reliable(l.now, &l.timers) {
+		return l.now + l.timers.Grace
+	}
+	return min(l.after(l.timers.PreVoteRetry)+2*lender.link.UsualRoundTrip(), l.now+l.timers.Grace)
+}
+
+// noteArriving puts off the next request while a long message, which may be the loan, is coming from a peer.
+func (l *loans) noteArriving(from wire.NodeID) {
+	if lender := l.Roster.find(from); lender != nil && l.now < lender.borrowAt {
+		lender.borrowAt = max(lender.borrowAt, l.now+l.timers.ElectionTimeout)
 	}
 }
 
@@ -50,10 +67,10 @@ func (l *loans) sharedWith(p *peer) (shared wire.LogID, isBetter bool) {
 	return shared, true
 }
 
-// mayBorrow reports whether this replica is waiting for an election that the Proven replicas cannot decide.
+// mayBorrow reports whether this replica has been waiting for an election for a while, and its log may change.
 func (l *loans) mayBorrow() bool {
 	stalled := l.Leader() == 0 && l.now-l.stalledSince >= l.timers.Grace/2
-	if !stalled || l.config.ID.IsRelay() || !l.elector.mayStand() || l.Roster.hasProvenMajority() {
+	if !stalled || l.config.ID.IsRelay() || !l.elector.mayStand() {
 		return false
 	}
 	if l.elector.voteUnsent() {

@@ -71,7 +71,8 @@ func (e *elector) advanceTrial() {
 	}
 	t.countWaitsEndedBy(e.now)
 	won := t.mandate()
-	if won == noMandate {
+	// A term that this disk is still saving is another's, who began to save it earlier and cannot ask for votes until it has.
+	if won == noMandate || !e.storage.StateSaved() {
 		return
 	}
 	bySoundVoters := t.tally(t.soundVotes())
@@ -121,8 +122,8 @@ func (p *poll) awaitsSoundVoters() bool {
 func (p *poll) awaitsRivals(won mandate) bool {
 	if p.wonAt == 0 {
 		p.wonAt = p.now
-		p.rivalsAhead = p.countRivalsAhead(won)
 	}
+	p.rivalsAhead = max(p.rivalsAhead, p.countRivalsAhead(won)) // One that began late waits for nobody behind it.
 	return p.now < p.wonAt+time.Duration(p.rivalsAhead)*(p.timers.RivalWait+2*p.judge.baseline.Sync)
 }
 
@@ -133,13 +134,22 @@ func (p *poll) countRivalsAhead(won mandate) int {
 	for _, rival := range p.Roster.peers {
 		if p.isRecent(rival.preVoteAskedAt) && p.standsFirst(rival, won) {
 			asking++
-			anyGranted = anyGranted || p.isRecent(rival.preVotedAt) && rival.preVotedAt < p.now+p.timers.RivalWait
+			anyGranted = anyGranted || p.hasBacked(rival, won)
 		}
 	}
 	if !anyGranted {
 		return 0
 	}
 	return asking
+}
+
+// hasBacked reports whether a rival has a pre-vote from this replica that it can use now. A restarted replica's is of no use
+// before its grace period ends, unless all the voters are there or the operator has spoken, as this trial may show.
+func (p *poll) hasBacked(rival *peer, won mandate) bool {
+	if won == byAll || won == resumed {
+		return p.isRecent(rival.preVoteGrantedAt)
+	}
+	return p.isRecent(rival.preVotedAt) && rival.preVotedAt < p.now+p.timers.RivalWait
 }
 
 func (p *poll) standsFirst(rival *peer, won mandate) bool {

@@ -22,6 +22,7 @@ type follower struct {
 	probeAt     time.Duration  // When the next probe is due.
 	judgedAt    time.Duration  // When the leader's health was last judged, and how much it had replicated by then.
 	judgedBytes uint64
+	straggledAt time.Duration // When the leader last said that this log needs a snapshot, or 0.
 	// Since then part of a message has come from the leader, and part of one that is larger than any batch has passed either way.
 	arriving, largeUnderWay bool
 	reported                bool // The operator has been told that this replica stands against the leader.
@@ -115,6 +116,9 @@ func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
 		f.report = *heartbeat
 		f.largeUnderWay = f.largeUnderWay || heartbeat.Receiving
 		f.race.noteSlowMessage(f.now, heartbeat.SlowArrivalRate)
+	}
+	if heartbeat.SnapshotAfter != 0 {
+		f.straggledAt = f.now
 	}
 	if f.judge.trustsLeader() {
 		f.elector.trial = nil

@@ -150,6 +150,7 @@ func New(config Config, hard HardState, sightings []wire.Sighting, log *Log, sto
 // SetTime tells the node how long it has been running.
 func (n *Node) SetTime(now time.Duration) {
 	assert.That(now >= n.now, "the steady clock does not go back")
+	n.judge.stalls.Step(now - n.now)
 	n.now = now
 	n.tree.SetTime(now)
 }
@@ -302,6 +303,9 @@ func (n *Node) enterTerm(term wire.Term, vote wire.NodeID) {
 	n.hard.Term, n.hard.Vote = term, vote
 	n.held, n.elector.trial = nil, nil // They speak of a term that is over.
 	n.storage.SaveState(n.hard)
+	for _, p := range n.Roster.peers {
+		p.preVotedAt, p.preVoteGrantedAt = 0, 0 // Or the next trial would wait for rivals that can no longer win.
+	}
 }
 
 // SendTo sends a body to one run of a replica.

@@ -23,7 +23,7 @@ type poll struct {
 	isWon          bool          // A trial has its votes, though it may yet wait for more, for a grace period or for a rival.
 	heldAt         time.Duration // When it began to wait for sound voters, or 0.
 	wonAt          time.Duration // When only the rivals were left to wait for, or 0.
-	rivalsAhead    int           // How many replicas were then to stand first.
+	rivalsAhead    int           // The most replicas that have since been due to stand first.
 	askedAt        time.Duration // When the requests could leave, which in an election is after the disk has the term.
 }
 

@@ -50,9 +50,10 @@ type peer struct {
 	// peerStatusSentAfter is a time, by this run's clock, that is known to come before its latest peer status was sent.
 	peerStatusSentAfter time.Duration
 	// preVotedAt is when the latest pre-vote that this replica granted it begins to count, which may be a moment from now.
-	preVotedAt     time.Duration
-	preVoteAskedAt time.Duration // When it last asked for one.
-	borrowAt       time.Duration // When it may next be asked for a loan. See borrow.go.
+	preVotedAt       time.Duration
+	preVoteAskedAt   time.Duration // When it last asked for one.
+	preVoteGrantedAt time.Duration // When it was last granted one. In an election by all, that counts at once.
+	borrowAt         time.Duration // When it may next be asked for a loan. See borrow.go.
 	// outdated says that this run has committed another history, under voters that have since changed. See outdated.go.
 	outdated bool
 	// lostTerm is the latest in which it is known to have stood in vain.
@@ -201,6 +202,7 @@ func (r *Roster) statusFor(p *peer) *wire.PeerStatus {
 		Sightings:  r.Sightings(), Evidence: r.Evidence.furthest, ProofKey: r.Proofs.key, KeyGeneration: r.config.KeyGeneration,
 	}
 	peerStatus.SnapshotFrom, peerStatus.SnapshotAfter = r.Snapshots.asked()
+	peerStatus.Stalled = uint8(r.judge.stalls.Usual())
 	peerStatus.AdmittedAt = r.runs.admittedAt
 	peerStatus.Room, peerStatus.FreeFiles = r.Conditions.Room, uint16(r.Conditions.FreeFiles)
 	if peerStatus.Leads {
@@ -307,13 +309,14 @@ func (r *Roster) majorityAmong(test func(*peer) bool) bool {
 // MajorityInTouch reports whether messages have lately passed both ways between this replica and a majority.
 func (r *Roster) MajorityInTouch() bool { return r.majorityAmong(func(*peer) bool { return true }) }
 
+// hasProvenMajority leaves out replicas that are slow or poorly connected. An election that needs one may well end unconfirmed without it.
 func (r *Roster) hasProvenMajority() bool {
 	count := 0
 	if r.hard.Standing == wire.Proven || r.claim().isHeirIn(r.log) {
 		count++
 	}
 	for _, p := range r.peers {
-		if r.inTouch(p) && (p.standing == wire.Proven || p.claim().isHeirIn(r.log)) && r.log.Membership().IsVoter(p.id) {
+		if r.inTouch(p) && r.judge.sound(p) && (p.standing == wire.Proven || p.claim().isHeirIn(r.log)) && r.log.Membership().IsVoter(p.id) {
 			count++
 		}
 	}

@@ -18,6 +18,7 @@ type judge struct {
 	monitor   health.Monitor // Of the present leader, which may be this node.
 	tooSlowIn wire.Term      // The last term in which a majority deposed this node as too slow.
 	baseline  health.Baseline
+	stalls    health.Stalls // This replica's own.
 	// replaceable says that this replica has reliable links to a majority that could commit for another leader.
 	replaceable bool
 	// lossRate is that of the links to the best majority. Unlike the baseline's, it rises as soon as they begin to lose packets.
@@ -36,6 +37,8 @@ func (j *judge) survey() {
 	syncs := []time.Duration{j.Conditions.SyncTime}
 	lossRates := []health.LossRate{0}
 	recentLossRates := []health.LossRate{0}
+	j.stalls.Sample()
+	stallShares := []health.StallShare{j.stalls.Usual()}
 	for _, p := range j.Roster.peers {
 		p.link.Sample()
 		if j.now < p.countsUntil && !p.peerStatus.DiskFull {
@@ -44,8 +47,10 @@ func (j *judge) survey() {
 			lossRates = append(lossRates, p.link.UsualLossRate())
 			recentLossRates = append(recentLossRates, p.link.RecentLossRate())
 			syncs = append(syncs, time.Duration(p.peerStatus.SyncTime))
+			stallShares = append(stallShares, health.StallShare(p.peerStatus.Stalled))
 		}
 	}
+	slices.Sort(stallShares)
 	slices.Sort(roundTrips)
 	slices.Sort(usualRoundTrips)
 	slices.Sort(syncs)
@@ -54,6 +59,7 @@ func (j *judge) survey() {
 	last := min(majority(len(j.log.seats)), len(roundTrips)) - 1
 	j.baseline = health.Baseline{
 		RoundTrip: roundTrips[last], UsualRoundTrip: usualRoundTrips[last], Sync: syncs[last], LossRate: lossRates[last],
+		Stalled: stallShares[last],
 	}
 	j.noteSlowDisks()
 	j.replaceable = !j.Conditions.DiskFull && !j.Snapshots.expectsOne() && j.Roster.majorityAmong(j.canAcknowledge)
@@ -85,7 +91,8 @@ func (j *judge) canAcknowledge(p *peer) bool { return j.reliable(p) && p.peerSta
 func (j *judge) sound(p *peer) bool {
 	near := !j.baseline.IsDistant(p.link.UsualRoundTrip())
 	quick := p.link.RoundTrip()+time.Duration(p.peerStatus.SyncTime) <= j.baseline.Limit()
-	return j.reliable(p) && near && quick
+	starved := health.StallShare(p.peerStatus.Stalled).IsFarAbove(j.baseline.Stalled)
+	return j.reliable(p) && near && quick && !starved
 }
 
 // judgeLeader brings a follower's opinion of its leader up to date.
@@ -116,16 +123,26 @@ func (f *follower) judgeLeader() {
 		UsualRoundTrip:  leader.link.UsualRoundTrip(),
 		Lossy:           !leader.link.Reliable(f.now, &f.timers),
 		LossRate:        leader.link.RecentLossRate(),
+		Stalled:         health.StallShare(leader.peerStatus.Stalled),
 		QuorumRoundTrip: time.Duration(leader.peerStatus.RoundTrip),
 		QuorumSync:      time.Duration(leader.peerStatus.QuorumSync),
 		DiskLag:         time.Duration(f.report.DiskLag),
 		ReplicatedBytes: f.report.ReplicatedBytes,
 		LogEnd:          uint64(f.report.Last),
-		Settled:         uint64(f.log.Commit().End),
+		Settled:         uint64(f.settled()),
 	})
 	if !f.judge.monitor.Trusted() {
 		leader.distrustedTerm = f.hard.Term
 	}
+}
+
+// settled is how much of the log can no longer be ahead of the answer to a probe. Frames that are on their way here can. But a
+// follower that keeps falling out of the leader's cache is not sent what it lacks, so its lag excuses nothing.
+func (f *follower) settled() wire.Position {
+	if f.straggledAt != 0 && f.now-f.straggledAt < f.timers.SlowPatience {
+		return f.leaderCommit
+	}
+	return f.log.Commit().End
 }
 
 // canDoWithout reports whether a distant leader has done all that it was elected for late in a stall, which was to deliver its log.
@@ -148,6 +165,7 @@ func (j *judge) stallIsLong() bool { return j.now-j.stalledSince >= j.timers.Gra
 // PartArrived tells the node that more of a long message has come from a peer.
 func (n *Node) PartArrived(from wire.NodeID, part health.Arrival) {
 	large := part.MessageBytes > wire.MaxEntryBytes+wire.BlockBytes
+	n.loans.noteArriving(from)
 	switch role := n.role.(type) {
 	case *follower:
 		if role.leader == from {

@@ -58,6 +58,7 @@ func (e *elector) answerPreVote(candidate *peer, request *wire.VoteRequest, wait
 	voteResponse := &wire.VoteResponse{Term: request.Term, Trial: true}
 	voteResponse.Granted = request.Term > e.hard.Term && e.wouldSupport(candidate, request)
 	if voteResponse.Granted {
+		candidate.preVoteGrantedAt = e.now
 		voteResponse.Lacks = e.lackedOf(&request.LogSummary)
 		voteResponse.Remembers = e.disk.remembersNoMoreThan(request.Last)
 		voteResponse.Backers = e.runs.backersToTell()

@@ -17,6 +17,7 @@ type PeerStatus struct {
 	RoundTrip     uint64   // The sender's, to the nearest majority.
 	QuorumSync    uint64   // The longest sync in the quickest majority that the sender is in touch with.
 	LossRate      uint64   // The packets in a million that the sender's links to the best majority are losing.
+	Stalled       uint8    // The percentage of the time for which the sender has lately not run.
 	SyncTime      uint64   // How long the sender's disk is taking to write and sync.
 	Distrusts     Term     // The term of a leader that the sender has judged unhealthy, or 0.
 	HearsYou      bool
@@ -244,6 +245,7 @@ func (p *PeerStatus) Fields(c *Codec) {
 	Uint(c, &p.RoundTrip)
 	Uint(c, &p.QuorumSync)
 	Uint(c, &p.LossRate)
+	Uint(c, &p.Stalled)
 	Uint(c, &p.SyncTime)
 	Uint(c, &p.Distrusts)
 	c.Flags(&p.HearsYou, &p.Leads, &p.DiskFull, &p.SeesRoom, &p.AtSnapshot, &p.Served)

@@ -15,7 +15,7 @@ var irrelevant = []string{
 	"attempt", "windowStart", "next", "probeAt", "toldCommit", "diskLag", "sightings", "config", "Conditions", "peerStatus",
 	"reportedLast", "request", "monitor", "timers", "link", "probes", "report", "replicatedBytes", "judgedBytes",
 	"chased", "quorumHeld", "peerStatusesSent", "preVoteAskedAt", "memory", "recollection",
-	"baseline", "replaceable", "lossRate", "losslessAt", "disksSlowAt",
+	"baseline", "replaceable", "lossRate", "losslessAt", "disksSlowAt", "stalls", "straggledAt", "preVoteGrantedAt",
 	"namedWhenHeard", // It matters only once a peer has fallen silent, and time stands still. Even an ignored envelope sets it.
 	"stamps",         // It only grows, and is compared with echoes, of which there are none while time stands still.
 	"compared",       // It only explains why a replica stops.

@@ -13,7 +13,6 @@ import (
 // The leader stops for 75 ms in every 100.
 func TestALeaderStarvedOfItsProcessorIsReplacedWithinTwoSeconds(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "H7")
 	const starved = `
 seconds = 8
 warmup_seconds = 1
@@ -24,7 +23,7 @@ faults = [{ at_s = 2, target = 'leader', do = 'slow_cpu', cpu_percent = 25 }]
 	result := passes(t, options(t, parse(t, starved), 0, "rack"))
 	leader := result.Replicas[result.Faults[0].Replicas[0]-1]
 	if led := 8*leader.Led - 2; led > 2 {
-		bug.Errorf("the starved machine went on leading for %.1f s", led)
+		t.Errorf("the starved machine went on leading for %.1f s", led)
 	}
 }
 

@@ -18,7 +18,7 @@
 //
 // An overloaded leader is late too, and the next one would be just as late. So time spent in a queue is not held against a
 // leader that is replicating about as much as any leader lately has, or that is waiting for a majority's slow disks. What
-// is still held against it is a round trip or a disk that is much slower than the majority's.
+// is still held against it is a round trip, a disk or a processor that is much slower than the majority's.
 package health
 
 import (
@@ -50,6 +50,7 @@ type Baseline struct {
 	UsualRoundTrip time.Duration // Their median, which includes waiting for the network and for a processor.
 	Sync           time.Duration
 	LossRate       LossRate
+	Stalled        StallShare
 }
 
 // Limit is the longest latency that is not much slower than the baseline. A write takes two round trips by way of a
@@ -83,6 +84,8 @@ type Observation struct {
 	Lossy          bool
 	// LossRate is the share of packets that the link to the leader is known to be losing.
 	LossRate LossRate
+	// Stalled is how much of the time the leader says that it does not run.
+	Stalled StallShare
 	// Every commit takes the leader's round trip to a majority, and the slowest sync in that majority. These may be worse than
 	// the baseline, if the leader cannot reach the best replicas.
 	QuorumRoundTrip, QuorumSync time.Duration
@@ -180,7 +183,8 @@ func (m *Monitor) Observe(now time.Duration, timers *timing.Timers, o Observatio
 	distant := o.Baseline.IsDistant(max(o.UsualRoundTrip, o.QuorumRoundTrip))
 	losing := o.LossRate.IsFarAbove(o.Baseline.LossRate)
 	slowDisk := max(o.DiskLag, o.QuorumSync) > o.Baseline.Limit()+diskMargin
-	r.late = o.Replaceable && (slow || distant || slowDisk || losing)
+	starved := o.Stalled.IsFarAbove(o.Baseline.Stalled)
+	r.late = o.Replaceable && (slow || distant || slowDisk || losing || starved)
 
 	elapsed := now - r.observedAt
 	r.observedAt = now

@@ -226,6 +226,9 @@ func (w *world) judgeReport(r *attempt) {
 		if w.seed%3 == plain && accusation.MatchString(damage) && (!w.hasOverruled(r) || strings.Contains(damage, "so it was edited")) {
 			w.fail("accused: nothing was edited or forked, and the report says: %s", damage)
 		}
+		if strings.Contains(damage, "may have been edited, or") && w.hasOverruled(r) {
+			w.count(suspectedOfAnEdit)
+		}
 	}
 	var given []*disk.Disk
 	for _, id := range r.given {

@@ -394,7 +394,11 @@ func (w *world) carryOn(r *attempt) {
 	// The other side's objects are to the kept side's hashes as edited ones are, and one page of those covers 64 segments.
 	if w.seed%3 == withForks && slices.ContainsFunc(r.report.Damage, otherSidesArchive.MatchString) {
 		maps.DeleteFunc(archived, func(f *sealed, _ bool) bool {
-			return slices.ContainsFunc(r.report.Damage, func(damage string) bool { return namesGapAt(damage, f) })
+			isNamed := slices.ContainsFunc(r.report.Damage, func(damage string) bool { return namesGapAt(damage, f) })
+			if isNamed && !onDisks[f] {
+				w.count(lostBeneathOtherHashes)
+			}
+			return isNamed
 		})
 	}
 	var before []string

@@ -1,0 +1,49 @@
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A replica that is running looks at its clock every 20 ms at least. A step of longStep or more is a stall.
+	longStep = 60 * time.Millisecond
+	// A replica is starved if it is stalled for this percentage of the time, and also for stallFactor times as much as is usual.
+	starvedPercent, stallFactor = 60, 4
+)
+
+// StallShare is the percentage of the time for which a replica does not run, as when its container has used up its quota of the processor.
+type StallShare uint8
+
+// IsFarAbove reports whether this share is high, and much higher than the usual one.
+func (s StallShare) IsFarAbove(usual StallShare) bool {
+	return s >= starvedPercent && int(s) > stallFactor*int(usual)
+}
+
+// Stalls measures a replica's own StallShare. Round trips hide much of it, since a replica that wakes echoes only the latest peer status.
+type Stalls struct {
+	elapsed, stalled time.Duration // Since the last sample.
+	samples          [5]StallShare // The newest first.
+}
+
+// Step takes the time since the replica last looked at its clock.
+func (s *Stalls) Step(step time.Duration) {
+	s.elapsed += step
+	if step >= longStep {
+		s.stalled += step
+	}
+}
+
+// Sample must be called once for each of this replica's regular peer statuses.
+func (s *Stalls) Sample() {
+	copy(s.samples[1:], s.samples[:])
+	s.samples[0] = StallShare(s.stalled / max(s.elapsed/100, 1))
+	s.elapsed, s.stalled = 0, 0
+}
+
+// Usual is the median of the latest samples. One freeze, however long, is only one of them.
+func (s *Stalls) Usual() StallShare {
+	sorted := s.samples
+	slices.Sort(sorted[:])
+	return sorted[len(sorted)/2]
+}
