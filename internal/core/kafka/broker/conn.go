@@ -55,6 +55,8 @@ type Config struct {
 	SpareID func() (id int64, found bool)
 	// Progress may be nil. Every search then begins afresh.
 	Progress Progress
+	// Labelled may be nil. Each consumer of the whole log then has its batches made for it alone.
+	Labelled Labelled
 	// Contests is shared by the user's conversations, which must have one clock. If it is nil each waits afresh.
 	Contests quirks.Contests
 	// Software is what the client called itself before its login, if there was one.

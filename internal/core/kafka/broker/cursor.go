@@ -9,16 +9,6 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// StreamHeader is the header that names each record's stream in the topic of the whole log.
-const StreamHeader = "tideline-stream"
-
-const (
-	// recordFraming is more than the lengths and numbers of most records take.
-	recordFraming = 32
-	// wholeLogBytes bounds one fetch of the topic of the whole log, whose records are expanded and copied for each.
-	wholeLogBytes = 8 << 20
-)
-
 // partition is one partition of a topic.
 type partition struct {
 	topic  string
@@ -65,8 +55,9 @@ type cursor struct {
 	removedUntil      wire.Offset // Where the last entries that were reported as removed end.
 	gapFrom, gapUntil wire.Offset // What the last empty batch spanned.
 
+	labeller
 	waiting      []wire.Delivery
-	waitingBytes int
+	waitingBytes int // Of those, and of the labelled ones.
 	borrowed     int // How many of the last of them arrived in this turn, and may point into the log.
 	allowed      int // The most credit that the read may have.
 	window       int // The credit that it has.
@@ -119,45 +110,48 @@ func (r *cursor) receiveStart(oldest *wire.Entries) {
 
 // take removes whole batches that fit in room, and returns their size. If it must, it takes one that does not fit.
 func (r *cursor) take(room int, must bool) (batches []wire.Batch, size int) {
-	if r.isWholeLog() {
-		room = min(room, wholeLogBytes)
-	}
 	if r.facesGap() && (must || room >= wire.BatchHeaderBytes) {
 		return []wire.Batch{r.crossGap()}, wire.BatchHeaderBytes
 	}
+	if r.isWholeLog() {
+		return r.takeLabelled(room, must)
+	}
 	batches = make([]wire.Batch, 0, min(len(r.waiting), max(room, 0)/wire.BatchHeaderBytes))
-	taken := 0
-	for taken < len(r.waiting) && (size < room || size == 0 && must) {
-		batch := r.waiting[taken].Batch
-		if r.isWholeLog() {
-			batch = label(r.waiting[taken:], max(wire.Index(r.next), r.waiting[taken].FirstKept()), room-size)
-		}
+	for i := range r.waiting {
+		batch := r.waiting[i].Batch
 		if size+len(batch) > room && (size > 0 || !must) {
 			break
 		}
-		batches, size, r.next = append(batches, batch), size+len(batch), batch.Offset()+wire.Offset(batch.Count())
-		for ; taken < len(r.waiting); taken++ {
-			if _, end := r.span(r.waiting[taken]); end > r.next {
-				break
-			}
-			r.waitingBytes -= len(r.waiting[taken].Batch)
-		}
-		if taken < len(r.waiting) && r.isWholeLog() && wire.Index(r.next) > r.waiting[taken].Index {
-			break // To go on would expand the same batch again.
-		}
+		batches, size, r.next = append(batches, batch), size+len(batch), endOf(batch)
 	}
-	if clear(r.waiting[:taken]); taken == len(r.waiting) {
-		r.waiting = r.waiting[:0]
-	} else {
-		r.waiting = r.waiting[taken:]
-	}
+	r.waiting, r.waitingBytes = dropFirst(r.waiting, len(batches)), r.waitingBytes-size
 	return batches, size
+}
+
+// dropBefore removes the deliveries that end by an offset.
+func (r *cursor) dropBefore(offset wire.Offset) {
+	dropped := 0
+	for ; dropped < len(r.waiting); dropped++ {
+		if _, end := r.span(r.waiting[dropped]); end > offset {
+			break
+		}
+		r.waitingBytes -= len(r.waiting[dropped].Batch)
+	}
+	r.waiting = dropFirst(r.waiting, dropped)
+}
+
+// dropFirst keeps the memory of a queue that it empties.
+func dropFirst[T any](queue []T, count int) []T {
+	if clear(queue[:count]); count == len(queue) {
+		return queue[:0]
+	}
+	return queue[count:]
 }
 
 // facesGap reports whether all that has arrived from next on was removed. As in a compacted topic, a consumer passes a gap by
 // the offset of the batch behind it. Where there is none yet, it needs an empty one, or it would never reach the end.
 // That does not end a fetch's wait, since kafkajs ignores it and would ask again without pause.
-func (r *cursor) facesGap() bool { return len(r.waiting) == 0 && r.next < r.removedUntil }
+func (r *cursor) facesGap() bool { return r.waitingBytes == 0 && r.next < r.removedUntil }
 
 func (r *cursor) crossGap() wire.Batch {
 	offsets := min(r.removedUntil-r.next, math.MaxInt32)
@@ -181,46 +175,4 @@ func (r *cursor) keep() {
 		r.waiting[i].Batch = slices.Clone(r.waiting[i].Batch)
 	}
 	r.borrowed = 0
-}
-
-// label encodes deliveries anew as one batch of the topic of the whole log, from an index on and to about a size. The
-// limit matters: a compressed batch can grow ten thousand times.
-func label(deliveries []wire.Delivery, from wire.Index, room int) wire.Batch {
-	// A batch takes no further delivery once it has enoughRecords.
-	const enoughRecords = 256
-	deliveries = deliveries[:min(len(deliveries), enoughRecords)]
-	expected := 0
-	for _, delivery := range deliveries {
-		expected += len(delivery.Batch) + len(delivery.Stream)
-	}
-	builder := wire.NewBatchBuilder(min(expected, room))
-	hasRoom := func() bool { return builder.Count() == 0 || builder.Size() < room }
-	epoch, header := deliveries[0].Batch.Epoch(), wire.Header{Name: StreamHeader}
-	for _, delivery := range deliveries {
-		if builder.Count() >= enoughRecords || !hasRoom() || delivery.Batch.Epoch() != epoch {
-			break
-		}
-		if delivery.FirstKept() > from+wire.Index(builder.Count()) {
-			break // A batch's offsets have no gaps.
-		}
-		header.Value = append(header.Value[:0], delivery.Stream...)
-		index, full := delivery.Index, false
-		// The records were parsed before they entered the log, and their checksum still holds.
-		records, _ := delivery.Batch.Expand()
-		builder.Grow(min(records.Size(), room-builder.Size()))
-		records.Scan(func(record wire.RawRecord) {
-			framing := len(header.Name) + len(header.Value) + 2*record.HeaderCount + recordFraming
-			full = full || builder.Count() > 0 && builder.Size()+record.Size()+framing > room
-			if index >= from && !full {
-				builder.Add(&record, header)
-			}
-			index++
-		})
-		if full {
-			break
-		}
-	}
-	batch := builder.Finish()
-	batch.Place(wire.Offset(from), epoch)
-	return batch
 }

@@ -170,6 +170,7 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 			default:
 				maxBytes := int(asked.PartitionMaxBytes)
 				r := f.seek(at, wire.Offset(asked.FetchOffset), maxBytes)
+				r.fetchBytes = min(maxBytes, int(request.MaxBytes), wholeLogBytes)
 				if !r.overtaken {
 					r.endBefore = wire.Offset(part.End)
 				}
@@ -248,9 +249,12 @@ func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 			Until: wire.Forever, Credit: uint32(window), SkipErased: true, Polled: true,
 		}
 		if at.isWholeLog() {
-			read.Origin, read.SkipRemoved = wire.FromIndex, true
+			read.Origin, read.SkipRemoved, r.shared = wire.FromIndex, true, f.config.Labelled
 		}
 		f.tell(read)
+	}
+	if at.isWholeLog() {
+		allowed *= fetchesAhead
 	}
 	r.usedAt, r.allowed = f.now, max(r.allowed, allowed)
 	r.pollNumber = f.polls
@@ -283,7 +287,7 @@ func (f *fetcher) close(r *cursor) {
 	delete(f.byRead, r.read)
 	f.held, f.credit = f.held-r.waitingBytes, f.credit-r.window
 	r.waiting, r.waitingBytes, r.spent, r.answered = nil, 0, 0, true
-	r.removedUntil = 0
+	r.removedUntil, r.labeller = 0, labeller{}
 }
 
 func (f *fetcher) receive(id wire.RequestID, reply wire.Message) {
@@ -314,7 +318,11 @@ func (f *fetcher) receive(id wire.RequestID, reply wire.Message) {
 
 func (f *fetcher) endTurn() {
 	for _, r := range f.fed {
-		r.keep()
+		if r.keep(); r.isWholeLog() && !f.isShortOfMemory() {
+			f.held -= r.waitingBytes
+			r.labelAhead()
+			f.held += r.waitingBytes
+		}
 	}
 	clear(f.fed)
 	f.fed = f.fed[:0]
@@ -377,10 +385,10 @@ func (f *fetcher) fill(part polled, room int, must bool) (size int) {
 	return size
 }
 
-// returnCredit lets a read go on once all that it sent has been taken.
+// returnCredit lets a read go on once much of what it sent has been taken.
 func (f *fetcher) returnCredit(r *cursor) {
-	if len(r.waiting) == 0 && r.spent > r.window/2 && r.failure == protocol.None && !r.overtaken {
-		f.tell(&wire.Credit{ID: r.read, Bytes: uint32(r.spent)})
-		r.spent = 0
+	if taken := r.spent - r.waitingBytes; taken > r.window/2 && r.failure == protocol.None && !r.overtaken {
+		f.tell(&wire.Credit{ID: r.read, Bytes: uint32(taken)})
+		r.spent -= taken
 	}
 }

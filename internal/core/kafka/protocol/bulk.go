@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -158,7 +159,19 @@ type FetchedPartition struct {
 }
 
 // AppendTo encodes the response.
-func (f *Fetched) AppendTo(out []byte) []byte {
+func (f *Fetched) AppendTo(out []byte) []byte { return f.appendAround(out, nil) }
+
+// Insert is a batch that was left out of an encoding, and belongs before one of its bytes.
+type Insert struct {
+	At    int
+	Batch wire.Batch
+}
+
+// leastInsertBytes is the size of a batch that costs about as much to copy as to write by itself.
+const leastInsertBytes = 32 << 10
+
+func (f *Fetched) appendAround(out []byte, inserts *[]Insert) []byte {
+	isLeftOut := func(batch wire.Batch) bool { return inserts != nil && len(batch) >= leastInsertBytes }
 	text, count, tags := kbin.AppendString, kbin.AppendArrayLen, []byte(nil)
 	if f.IsFlexible() {
 		text, count, tags = kbin.AppendCompactString, kbin.AppendCompactArrayLen, []byte{noTags}
@@ -179,13 +192,19 @@ func (f *Fetched) AppendTo(out []byte) []byte {
 			if out = count(out, 0); f.Version >= 11 {
 				out = kbin.AppendInt32(out, part.ReadFrom)
 			}
-			size := 0
+			size, copied := 0, 0
 			for _, batch := range part.Batches {
-				size += len(batch)
+				if size += len(batch); !isLeftOut(batch) {
+					copied += len(batch)
+				}
 			}
-			out = count(out, size)
+			out = slices.Grow(count(out, size), copied+3*len(tags))
 			for _, batch := range part.Batches {
-				out = append(out, batch...)
+				if isLeftOut(batch) {
+					*inserts = append(*inserts, Insert{len(out), batch})
+				} else {
+					out = append(out, batch...)
+				}
 			}
 			out = append(out, tags...)
 		}

@@ -2,7 +2,7 @@
 // error code for each way that the log can answer. It is pure.
 //
 // Messages are franz-go's kmsg types. Two are coded by hand: a produce request, because it is large enough that a false
-// count could otherwise allocate a gigabyte, and a fetch response, so that its batches are copied only once.
+// count could otherwise allocate a gigabyte, and a fetch response, so that its batches are copied once at most.
 package protocol
 
 import (
@@ -162,14 +162,25 @@ func softwareName(reader *kbin.Reader) string {
 }
 
 // Encode appends the response, with its length and header, to buffer.
-func Encode(buffer []byte, response Response) []byte {
-	start := len(buffer)
+func Encode(buffer []byte, response Response) []byte { return EncodeAround(buffer, response, nil) }
+
+// EncodeAround is Encode, but adds a fetch's large batches to inserts instead of copying them, unless that is nil.
+func EncodeAround(buffer []byte, response Response, inserts *[]Insert) []byte {
+	start, leftOut := len(buffer), 0
 	buffer = kbin.AppendInt32(append(buffer, 0, 0, 0, 0), response.Correlation)
 	if response.Body.IsFlexible() && kmsg.Key(response.Body.Key()) != kmsg.ApiVersions {
 		buffer = append(buffer, noTags)
 	}
-	buffer = response.Body.AppendTo(buffer)
-	binary.BigEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-4))
+	if fetched, isFetch := response.Body.(*Fetched); isFetch && inserts != nil {
+		earlier := len(*inserts)
+		buffer = fetched.appendAround(buffer, inserts)
+		for _, insert := range (*inserts)[earlier:] {
+			leftOut += len(insert.Batch)
+		}
+	} else {
+		buffer = response.Body.AppendTo(buffer)
+	}
+	binary.BigEndian.PutUint32(buffer[start:], uint32(len(buffer)+leftOut-start-4))
 	return buffer
 }
 

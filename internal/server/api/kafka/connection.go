@@ -59,6 +59,7 @@ type connection struct {
 	replies   []wire.Message
 	unhandled bool // The poller has left replies for the connection's own goroutine.
 	writing   []protocol.Response
+	inserts   []protocol.Insert // Of the buffer that is being written, if the connection is apart.
 
 	mutex                       sync.Mutex
 	eased                       sync.Cond // Signalled whenever there may be room for a request.
@@ -242,9 +243,9 @@ func (c *connection) respond(duty *poll.Duty) (open bool) {
 		var buffer *[]byte
 		var taken bool
 		if onPoller {
-			buffer, taken = c.nextResponses(bulkyBytes, c.submitOnPoller)
+			buffer, taken = c.nextResponses(bulkyBytes, c.submitOnPoller, nil)
 		} else {
-			c.compute(func() { buffer, taken = c.nextResponses(math.MaxInt, c.session.Submit) })
+			c.compute(func() { buffer, taken = c.nextResponses(math.MaxInt, c.session.Submit, &c.inserts) })
 		}
 		if !taken {
 			c.apart.Store(true)
@@ -267,7 +268,7 @@ func isBulkyCatalog(reply wire.Message) bool {
 
 // nextResponses takes in the replies, and encodes the responses that are ready unless they exceed mostBytes. All that
 // was written before has gone by now. The buffer is nil if there is nothing to write.
-func (c *connection) nextResponses(mostBytes int, submit submitter) (buffer *[]byte, taken bool) {
+func (c *connection) nextResponses(mostBytes int, submit submitter, inserts *[]protocol.Insert) (buffer *[]byte, taken bool) {
 	c.mutex.Lock()
 	c.writingBytes = 0
 	if len(c.replies) > 0 {
@@ -286,16 +287,15 @@ func (c *connection) nextResponses(mostBytes int, submit submitter) (buffer *[]b
 		c.responseBytes = 0
 		c.eased.Signal()
 	}
-	bytes := c.writingBytes
 	c.mutex.Unlock()
 	if !taken || len(c.writing) == 0 {
 		return nil, taken
 	}
 
 	buffer = writeBuffers.Get().(*[]byte)
-	*buffer = slices.Grow((*buffer)[:0], bytes/2)
+	*buffer = (*buffer)[:0]
 	for _, response := range c.writing {
-		*buffer = protocol.Encode(*buffer, response)
+		*buffer = protocol.EncodeAround(*buffer, response, inserts)
 	}
 	clear(c.writing)
 	return buffer, true
@@ -420,7 +420,23 @@ func (c *connection) write(buffer *[]byte, onPoller bool) error {
 	if onPoller {
 		return socket.WriteCorked(c.socket, *buffer)
 	}
-	for piece := range slices.Chunk(*buffer, pieceBytes) {
+	inserts, written := c.inserts, 0
+	defer clear(inserts)
+	c.inserts = inserts[:0]
+	for _, insert := range inserts {
+		if err := c.writePieces((*buffer)[written:insert.At]); err != nil {
+			return err
+		}
+		if err := c.writePieces(insert.Batch); err != nil {
+			return err
+		}
+		written = insert.At
+	}
+	return c.writePieces((*buffer)[written:])
+}
+
+func (c *connection) writePieces(data []byte) error {
+	for piece := range slices.Chunk(data, pieceBytes) {
 		if err := socket.WriteCorked(c.socket, piece); err != nil {
 			return err
 		}

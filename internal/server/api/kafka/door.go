@@ -59,6 +59,7 @@ func Serve(
 	d.spareIDs = newSpareIDs(ctx, hub)
 	d.config.SpareID = d.spareIDs.take
 	d.config.Progress = new(searchProgress)
+	d.config.Labelled = new(labelled)
 	d.groups = newGroups(hub, config.Broker.Node, config.GroupBytes, d.now)
 	go socket.Accept(ctx, listener, log, d.admit)
 	d.groups.run(ctx)
