@@ -157,21 +157,22 @@ func TestTwoPartitionsDoNotTakeTurnsToFailAKafkaJSProducer(t *testing.T) {
 // Each failed send is saved in its other partitions, and so leaves their numbers to be waited for on the next connection.
 func TestAKafkaJSProducerThatSpreadsItsSendsOverShortConnectionsGoesOn(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "H62")
-	if failed := failuresAfterAPartlySavedSend(t, func(f *forgetful) { f.doorTime += 1500 * time.Millisecond }); failed > 0 {
-		t.Errorf("on one connection, %d of the last 20 sends failed", failed)
-	}
-	if failed := failuresAfterAPartlySavedSend(t, func(f *forgetful) { f.reconnectAfter(1500 * time.Millisecond) }); failed > 0 {
-		bug.Errorf("after three minutes, %d of the last 20 sends failed", failed)
+	for _, spread := range [][2]int{{5, 24}, {3, 8}, {24, 24}, {12, 36}} {
+		if failed := failuresAfterAPartlySavedSend(t, spread[0], spread[1], func(f *forgetful) { f.doorTime += 1500 * time.Millisecond }); failed > 0 {
+			t.Errorf("%v: on one connection, %d of the last 20 sends failed", spread, failed)
+		}
+		if failed := failuresAfterAPartlySavedSend(t, spread[0], spread[1], func(f *forgetful) { f.reconnectAfter(1500 * time.Millisecond) }); failed > 0 {
+			t.Errorf("%v: after three minutes, %d of the last 20 sends failed", spread, failed)
+		}
 	}
 }
 
-// failuresAfterAPartlySavedSend makes 120 sends, each to 5 of 24 topics, and counts the failures among the last 20.
+// failuresAfterAPartlySavedSend makes 120 sends, each to some of all topics, and counts the failures among the last 20.
 // The fourth also names a topic that cannot exist. Like kafkajs, it takes back all the numbers of a send that fails.
-func failuresAfterAPartlySavedSend(t *testing.T, rest func(*forgetful)) (failed int) {
+func failuresAfterAPartlySavedSend(t *testing.T, some, all int, rest func(*forgetful)) (failed int) {
 	f := newForgetful(t, 7)
 	f.contests = waits{}
-	var next [24]int
+	next := make([]int, all)
 	for topic := range next {
 		_, err := f.Write(&wire.TopicRequest{Name: fmt.Sprint("t", topic), Partitions: 1})
 		check(t, err)
@@ -180,7 +181,7 @@ func failuresAfterAPartlySavedSend(t *testing.T, rest func(*forgetful)) (failed 
 	for send := range 120 {
 		rest(f)
 		records := dated(1+int64(send), fmt.Sprint(send))
-		chosen := random.Perm(len(next))[:5]
+		chosen := random.Perm(len(next))[:some]
 		var topics []kmsg.ProduceRequestTopic
 		for _, topic := range chosen {
 			topics = append(topics, f.topicOf(fmt.Sprint("t", topic), next[topic], records...))
@@ -195,7 +196,9 @@ func failuresAfterAPartlySavedSend(t *testing.T, rest func(*forgetful)) (failed 
 			for _, topic := range chosen {
 				next[topic]++
 			}
-		} else if send >= 100 {
+			continue
+		}
+		if t.Logf("to %d of %d topics, send %d failed", some, all, send); send >= 100 {
 			failed++
 		}
 	}

@@ -354,7 +354,7 @@ func (c *Conn) Flush(now time.Duration) Effects {
 				joinTopics(x.response.(*kmsg.ProduceResponse))
 			}
 			c.effects.ToClient = append(c.effects.ToClient, protocol.Response{Correlation: x.Correlation, Body: x.response, Bytes: x.bytes})
-			c.client.Answered(&x.produce, x.response, func() bool { return slices.ContainsFunc(c.exchanges[1:], isProduce) })
+			c.client.Answered(now, &x.produce, x.response, func() bool { return slices.ContainsFunc(c.exchanges[1:], isProduce) })
 		}
 		c.served = c.served || x.Body.Key() != kmsg.ApiVersions.Int16()
 		c.exchangeBytes -= x.bytes

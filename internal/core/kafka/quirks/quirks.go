@@ -95,7 +95,7 @@ func (c *Client) Arrive(b *Batch, drained bool) {
 	shown := &b.RetryHints
 	*shown = c.streaks.retryHints(b)
 	shown.KeepsTimes = c.library.keepsTimes(b.request.Version)
-	shown.ReusesNumbers = shown.ReusesNumbers && c.reuse.allows(b.sentBatch) || c.reuse.wasFreed(b)
+	shown.ReusesNumbers = c.reuse.wasFreed(b) || shown.ReusesNumbers && c.reuse.allows(b.sentBatch)
 	shown.OpensAlone = c.library.opensAlone()
 	shown.Rebatches = !c.library.keepsBatches()
 	shown.HeardOpening = c.openings.wasSaved(b.sentBatch)
@@ -156,8 +156,8 @@ func (c *Client) Conclude(b *Batch, code protocol.Code, result *wire.Result) pro
 }
 
 // Answered takes in a response as it is sent. followed reports whether another produce has come since its request.
-func (c *Client) Answered(request *Produce, response kmsg.Response, followed func() bool) {
-	c.reuse.answered(request, response, followed)
+func (c *Client) Answered(now time.Duration, request *Produce, response kmsg.Response, followed func() bool) {
+	c.reuse.answered(now, request, response, followed)
 }
 
 // NoteMatch follows Conclude, for a batch that failed because it repeats a saved record which ends here.

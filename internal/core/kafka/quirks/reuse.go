@@ -1,6 +1,7 @@
 package quirks
 
 import (
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -36,7 +37,13 @@ type Wait struct {
 	Length   time.Duration
 	FailedAt time.Duration
 	Date     int64 // That batch's own, by the client's clock.
+	// FreeAt, unless it is 0, is the producer's presence at which the wait ends, even if no batch has failed.
+	FreeAt time.Duration
 }
+
+// A producer's presence is for how long it has been in touch with this node, in any stream, since a send of its was first partly
+// saved. That send's retry could have come all the while. It is kept as the wait for a number in no stream.
+func presenceOf(sent sentBatch) Number { return Number{Mark: wire.Producer{ID: sent.Mark.ID}} }
 
 // reuse decides when a new batch may be saved under the number of one that is saved already.
 //
@@ -74,8 +81,20 @@ func (r *reuse) wasFreed(next *Batch) bool {
 	if !r.isShared(next) {
 		return false
 	}
+	presence := r.notePresence(next.sentBatch)
 	wait, found := r.shared.Recall(Number{next.Stream, next.Mark})
-	return found && wait.Length >= retryComesWithin && next.Records.MaxTime() > wait.Date
+	hasEnded := wait.Length >= retryComesWithin || wait.FreeAt != 0 && presence >= wait.FreeAt
+	return found && hasEnded && next.Records.MaxTime() > wait.Date
+}
+
+// notePresence returns the presence of a batch's producer, which is 0 for nearly all.
+func (r *reuse) notePresence(sent sentBatch) time.Duration {
+	presence, found := r.shared.Recall(presenceOf(sent))
+	if found && sent.ArrivedAt > presence.FailedAt {
+		presence = Wait{Length: presence.Length + min(sent.ArrivedAt-presence.FailedAt, breakCountsFor), FailedAt: sent.ArrivedAt}
+		r.shared.Remember(presenceOf(sent), presence)
+	}
+	return presence.Length
 }
 
 // isShared reports whether a batch may be from kafkajs. The others are spared the cost.
@@ -118,14 +137,15 @@ func (r *reuse) share(code protocol.Code, sent *Batch) {
 		return
 	}
 	justBegun := current.since == sent.ArrivedAt
-	if earlier, found := r.shared.Recall(number); found && justBegun {
+	earlier, found := r.shared.Recall(number)
+	if found && justBegun {
 		current.since -= earlier.Length + min(sent.ArrivedAt-earlier.FailedAt, breakCountsFor)
 		r.contested[sent.Stream] = current
 	}
-	r.shared.Remember(number, Wait{Length: sent.ArrivedAt - current.since, FailedAt: sent.ArrivedAt, Date: sent.Records.MaxTime()})
+	r.shared.Remember(number, Wait{Length: sent.ArrivedAt - current.since, FailedAt: sent.ArrivedAt, Date: sent.Records.MaxTime(), FreeAt: earlier.FreeAt})
 }
 
-func (r *reuse) answered(request *Produce, response kmsg.Response, followed func() bool) {
+func (r *reuse) answered(now time.Duration, request *Produce, response kmsg.Response, followed func() bool) {
 	if len(request.saved) == 0 || !isFinal(firstError(response.(*kmsg.ProduceResponse))) {
 		return
 	}
@@ -135,13 +155,28 @@ func (r *reuse) answered(request *Produce, response kmsg.Response, followed func
 	if r.abandoned == nil || len(r.abandoned) > maxDoubts {
 		r.abandoned = make(map[string]wire.Producer)
 	}
-	for _, batch := range request.saved[:min(len(request.saved), maxDoubts)] {
+	saved := request.saved[:min(len(request.saved), maxDoubts)]
+	for _, batch := range saved {
 		r.abandoned[batch.Stream] = batch.Mark
-		// This answer may be lost, so other connections wait for the number. But they do so only once. Otherwise the partitions of
-		// a send could take turns to fail it, each waiting anew while another's batch is saved.
-		if batch.mayReuse && r.shared != nil {
-			r.shared.Remember(Number{batch.Stream, batch.Mark}, Wait{Length: retryComesWithin, FailedAt: batch.ArrivedAt, Date: batch.date})
-		}
+	}
+	if r.shared != nil {
+		r.beginWaits(now, saved)
+	}
+}
+
+// beginWaits is for the saved batches of a send that has failed. The answer may be lost, so other connections wait for their numbers.
+// But they do so only once. Otherwise the partitions could take turns to fail every send, each waiting anew while others are saved.
+func (r *reuse) beginWaits(now time.Duration, saved []savedBatch) {
+	producer := presenceOf(saved[0].sentBatch)
+	presence, _ := r.shared.Recall(producer)
+	r.shared.Remember(producer, Wait{Length: presence.Length, FailedAt: now})
+	wait := Wait{FailedAt: now, FreeAt: presence.Length + retryComesWithin}
+	if hasWaited := slices.ContainsFunc(saved, func(batch savedBatch) bool { return batch.mayReuse }); hasWaited {
+		wait.Length = retryComesWithin
+	}
+	for _, batch := range saved {
+		wait.Date = batch.date
+		r.shared.Remember(Number{batch.Stream, batch.Mark}, wait)
 	}
 }
 
