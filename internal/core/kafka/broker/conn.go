@@ -148,6 +148,12 @@ func New(config Config) *Conn {
 // Full reports that the connection should not be read for now. So a produce that is read begins at once.
 func (c *Conn) Full() bool { return len(c.exchanges) >= maxExchanges || c.unbegun > 0 }
 
+// HasOnlyLatest reports whether all that the conversation has left to do is for so many of its latest requests.
+func (c *Conn) HasOnlyLatest(requests int) bool {
+	reads := c.fetcher.cursors
+	return len(c.exchanges) <= requests && len(reads) <= manyPartitions && !slices.ContainsFunc(reads, (*cursor).isWholeLog)
+}
+
 // Held is about how much memory the conversation holds. A response counts until Flush has returned it.
 func (c *Conn) Held() int {
 	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.client.Bytes() + c.subscriber.bytes

@@ -254,7 +254,7 @@ func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 		f.tell(read)
 	}
 	if at.isWholeLog() {
-		allowed *= fetchesAhead
+		allowed = min(fetchesAhead*allowed, wholeLogBytes)
 	}
 	r.usedAt, r.allowed = f.now, max(r.allowed, allowed)
 	r.pollNumber = f.polls

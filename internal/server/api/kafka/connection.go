@@ -41,10 +41,6 @@ var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // connection drives one conversation. Its reading side takes in requests, and its writing side takes in the replica's
 // replies and sends the responses. Whichever has an event takes a turn.
-//
-// Both sides are lent to a poller, which serves thousands of connections. At its first request that could keep that
-// busy, a connection is set apart on its own two goroutines for good. It then computes only as one of its user's
-// workers.
 type connection struct {
 	door    *door
 	socket  net.Conn
@@ -53,9 +49,7 @@ type connection struct {
 	answerTo *atomic.Pointer[connection]
 	round    *poll.Round // Its poller's, or nil.
 
-	lent, own *poll.Duty // The writing side, before and after it is set apart.
-	apart     atomic.Bool
-	returned  chan struct{} // Closed once the poller has given that side back.
+	seat
 	replies   []wire.Message
 	unhandled bool // The poller has left replies for the connection's own goroutine.
 	writing   []protocol.Response
@@ -73,7 +67,7 @@ type connection struct {
 	hungUp                      error
 }
 
-func (d *door) admit(client net.Conn) {
+func (d *door) admit(client net.Conn, done func()) {
 	reader := socket.NewReader(client, nil) // A login is too short to need an allowance.
 	login := &login{ctx: gate.Context(client), keyring: d.keyring, reader: reader, client: client}
 	var user *security.User
@@ -86,24 +80,28 @@ func (d *door) admit(client net.Conn) {
 			_ = login.finish() // A hang-up before that answer would look like a wrong password.
 		}
 	}
-	if err == nil {
-		err = d.converse(client, reader, user, login)
-	} else if !errors.Is(err, io.EOF) {
-		gate.Complain(client, err)
+	part := func(reason error) {
+		defer done()
+		if errors.Is(reason, broker.ErrUnavailable) {
+			socket.Reset(client)
+		} else {
+			socket.Linger(client)
+		}
 	}
-	if errors.Is(err, broker.ErrUnavailable) {
-		socket.Reset(client)
+	if err == nil {
+		d.converse(client, reader, user, login, part)
 		return
 	}
-	socket.Linger(client)
+	if !errors.Is(err, io.EOF) {
+		gate.Complain(client, err)
+	}
+	part(err)
 }
 
-// converse returns the reason if the conversation hung up.
-func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.User, login *login) error {
-	c := &connection{
-		door: d, socket: client, alarmAt: broker.Never, round: poll.RoundOf(client),
-		lent: poll.NewDuty(), own: poll.NewDuty(), returned: make(chan struct{}),
-	}
+// converse may return before the conversation is over. It then calls part, with the reason if it hung up.
+func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.User, login *login, part func(reason error)) {
+	c := &connection{door: d, socket: client, alarmAt: broker.Never, round: poll.RoundOf(client)}
+	c.seat.init()
 	c.eased.L = &c.mutex
 	d.spareIDs.start()
 	c.session = d.hub.Open(user, traffic.Kafka, func() {
@@ -121,7 +119,6 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	config.Contests = d.contestsOf(user.Name)
 	config.ShortOfMemory = c.session.ShortOfMemory
 	config.Crowded = d.open.Add(1) > crowd
-	defer d.open.Add(-1)
 	c.conversation = broker.New(config)
 	c.alarm = time.AfterFunc(broker.Never, func() {
 		c.compute(func() { c.interject(func(time.Duration) { c.alarmAt = broker.Never }) })
@@ -131,18 +128,26 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	}
 	c.session.OnReply(c.ring)
 
-	var writer sync.WaitGroup
-	writer.Go(c.writeResponses)
-	requests := intake{connection: c, reader: reader}
-	if err := requests.run(); errors.Is(err, protocol.ErrRefused) {
-		d.log.Warn("closing a Kafka connection", "client", client.RemoteAddr(), "error", err)
-	}
-	reader.Close()
+	c.lendWrites()
+	requests := &intake{connection: c, reader: reader, finish: func(err error) {
+		if errors.Is(err, protocol.ErrRefused) {
+			d.log.Warn("closing a Kafka connection", "client", client.RemoteAddr(), "error", err)
+		}
+		reader.Close()
+		part(c.close())
+	}}
+	reader.OnTrickle(requests.trickled)
+	requests.run()
+}
+
+// close follows the end of the reading side, and returns the reason if the conversation hung up.
+func (c *connection) close() error {
 	c.session.End(nil)
-	writer.Wait()
+	<-c.written
 	c.answerTo.Store(nil)
 	c.alarm.Stop()
 	c.session.Close()
+	c.door.open.Add(-1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.hungUp
@@ -193,41 +198,6 @@ func (c *connection) hasRoom(mayWait bool) bool {
 	return !c.ended
 }
 
-func (c *connection) setApart() {
-	if !c.apart.Swap(true) {
-		c.lent.Ring()
-		<-c.returned
-	}
-}
-
-func (c *connection) ring() {
-	if c.apart.Load() {
-		c.own.Ring()
-	} else {
-		c.lent.Ring()
-	}
-}
-
-func (c *connection) writeResponses() {
-	open := true
-	c.lent.Run(c.socket, func() bool {
-		if c.apart.Load() {
-			return false
-		}
-		open = c.respond(c.lent)
-		return open && !c.apart.Load()
-	})
-	if close(c.returned); open && c.apart.Load() {
-		c.own.Run(struct{ net.Conn }{c.socket}, func() bool { return c.respond(c.own) }) // This hides the poller.
-	}
-	c.session.End(nil)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.ended = true
-	c.socket.SetReadDeadline(time.Now()) // Again, in case a large request has just lifted it.
-	c.eased.Signal()
-}
-
 // respond reports whether the connection goes on. On a poller's thread it may set the connection apart instead.
 func (c *connection) respond(duty *poll.Duty) (open bool) {
 	onPoller := duty == c.lent
@@ -237,7 +207,7 @@ func (c *connection) respond(duty *poll.Duty) (open bool) {
 		}
 		c.unhandled = onPoller && slices.ContainsFunc(c.replies, isBulkyCatalog)
 		if c.unhandled {
-			c.apart.Store(true)
+			c.markApart()
 			return true
 		}
 		var buffer *[]byte
@@ -248,7 +218,7 @@ func (c *connection) respond(duty *poll.Duty) (open bool) {
 			c.compute(func() { buffer, taken = c.nextResponses(math.MaxInt, c.session.Submit, &c.inserts) })
 		}
 		if !taken {
-			c.apart.Store(true)
+			c.markApart()
 			return true
 		}
 		if buffer != nil && c.write(buffer, onPoller) != nil {
@@ -270,7 +240,9 @@ func isBulkyCatalog(reply wire.Message) bool {
 // was written before has gone by now. The buffer is nil if there is nothing to write.
 func (c *connection) nextResponses(mostBytes int, submit submitter, inserts *[]protocol.Insert) (buffer *[]byte, taken bool) {
 	c.mutex.Lock()
-	c.writingBytes = 0
+	if c.writingBytes = 0; inserts != nil {
+		c.charge() // Or a large response that has gone would still keep the conversation from reading ahead.
+	}
 	if len(c.replies) > 0 {
 		c.turn(submit, func(now time.Duration) {
 			for _, reply := range c.replies {

@@ -61,7 +61,7 @@ func Serve(
 	d.config.Progress = new(searchProgress)
 	d.config.Labelled = new(labelled)
 	d.groups = newGroups(hub, config.Broker.Node, config.GroupBytes, d.now)
-	go socket.Accept(ctx, listener, log, d.admit)
+	go socket.AcceptLasting(ctx, listener, log, d.admit)
 	d.groups.run(ctx)
 }
 

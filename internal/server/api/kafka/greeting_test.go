@@ -30,10 +30,7 @@ func TestAConnectionIsDatedAtItsLoginAndNotByItsFirstRequest(t *testing.T) {
 		d := doorWithoutReplica(inbox, new(security.Keyring))
 		near, far := net.Pipe()
 		defer near.Close()
-		go func() {
-			defer far.Close()
-			d.converse(far, socket.NewReader(far, nil), security.Anyone, &login{software: "kgo", client: far, lastAnswer: []byte("in")})
-		}()
+		go d.converse(far, socket.NewReader(far, nil), security.Anyone, &login{software: "kgo", client: far, lastAnswer: []byte("in")}, func(error) { far.Close() })
 		synctest.Wait()
 		events := inbox.Take(nil)
 		if len(events) != 1 {
@@ -104,7 +101,7 @@ func dial(t *testing.T, d *door) net.Conn {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go socket.Accept(t.Context(), gate.Guard(listener, gate.Options{Connections: 1, Log: d.log}), d.log, d.admit)
+	go socket.AcceptLasting(t.Context(), gate.Guard(listener, gate.Options{Connections: 1, Log: d.log}), d.log, d.admit)
 	client, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)

@@ -24,6 +24,8 @@ const (
 type intake struct {
 	*connection
 	reader *socket.Reader
+	err    error       // Why it has ended.
+	finish func(error) // Is told that, on a goroutine.
 	// deferred is a request that turned out, once decoded, to be too laborious for a poller.
 	deferred *protocol.Request
 	onPoller bool
@@ -44,30 +46,42 @@ func (in *intake) renewDeadline() {
 	in.session.UnlessEnded(func() { in.socket.SetReadDeadline(time.Now().Add(arrivalTimeout)) })
 }
 
-func (in *intake) run() error {
-	in.reader.OnTrickle(in.trickled)
-	for {
-		var err error
-		if !in.apart.Load() {
-			poll.LendReads(in.socket, func() bool {
-				in.onPoller = true
-				if err = in.takeSmall(); errors.Is(err, poll.ErrWouldBlock) {
-					return true
-				}
-				in.leavePoller()
-				return false
-			})
+// run returns when the connection has ended, or has been left to its poller.
+func (in *intake) run() {
+	for in.err == nil {
+		if in.mayLendReads() && poll.LeaveReads(in.socket, in.step, in.resume) {
+			return
 		}
-		switch {
-		case err != nil:
-		case in.deferred != nil:
-			err = in.takeDeferred()
-		default:
-			err = in.takeAny()
-		}
-		if err != nil {
-			return err
-		}
+		in.takeSlowly()
+	}
+	in.finish(in.err)
+}
+
+// step is for the poller.
+func (in *intake) step() (more bool) {
+	in.onPoller = true
+	err := in.takeSmall()
+	if more = errors.Is(err, poll.ErrWouldBlock); !more {
+		in.err = err
+		in.leavePoller()
+	}
+	return more
+}
+
+func (in *intake) resume() {
+	if in.err == nil {
+		in.takeSlowly()
+	}
+	in.run()
+}
+
+// takeSlowly takes a request that a poller must not.
+func (in *intake) takeSlowly() {
+	if in.deferred == nil {
+		in.err = in.takeAny()
+	}
+	if in.deferred != nil && in.err == nil {
+		in.err = in.takeDeferred()
 	}
 }
 
@@ -164,6 +178,7 @@ func (in *intake) await(length int, costly bool) error {
 
 // takePiece treats a batch of a long produce as takeAny does a request.
 func (in *intake) takePiece(piece protocol.Piece) error {
+	in.setApart()
 	cost := piece.BatchBytes + session.KafkaBatchBytes
 	if !in.hasRoom(true) || !in.session.Wait(cost) || !in.session.AwaitAppendRate(piece.BatchBytes, nil) {
 		return net.ErrClosed
@@ -210,11 +225,14 @@ func (in *intake) decode(length int) error {
 	if err != nil {
 		return err
 	}
-	if !in.apart.Load() && broker.Laborious(request) {
-		in.deferred = new(request)
-	} else {
-		in.takeIn(request)
+	if broker.Laborious(request) {
+		if in.onPoller || !in.apart.Load() {
+			in.deferred = new(request)
+			return nil
+		}
+		in.markApart()
 	}
+	in.takeIn(request)
 	return nil
 }
 
@@ -234,5 +252,8 @@ func (in *intake) takeIn(request protocol.Request) {
 		submit = in.gather
 		in.noteFootprint()
 	}
-	in.interjectBy(submit, func(now time.Duration) { in.conversation.FromClient(now, request) })
+	in.interjectBy(submit, func(now time.Duration) {
+		in.conversation.FromClient(now, request)
+		in.noteRequest()
+	})
 }

@@ -38,10 +38,7 @@ func TestASlowProduceHasTimeWhileMemoryIsAmple(t *testing.T) {
 			d := &door{hub: hub, log: slog.New(slog.DiscardHandler), began: time.Now(), spareIDs: newSpareIDs(ctx, hub)}
 			near, far := net.Pipe()
 			defer near.Close()
-			go func() {
-				defer far.Close()
-				d.converse(far, socket.NewReader(far, nil), security.Anyone, new(login))
-			}()
+			go d.converse(far, socket.NewReader(far, nil), security.Anyone, new(login), func(error) { far.Close() })
 			synctest.Wait()
 			for _, event := range inbox.Take(nil) {
 				if greeting, ok := event.(replica.FromClient); ok {

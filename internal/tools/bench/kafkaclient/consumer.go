@@ -21,7 +21,8 @@ const (
 	batchPrefixBytes = 12
 )
 
-// Consumer follows some topics from their offsets, in no group. It fetches again once it has been read empty.
+// Consumer follows some topics from their offsets, in no group. As Kafka's clients do, it fetches again as it
+// hands the last response's entries to its visitor.
 type Consumer struct {
 	cluster    *Cluster
 	ctx        context.Context
@@ -208,10 +209,15 @@ func (r *Consumer) arrive(responses chan<- fetched, response fetched) {
 	if r.visitor == nil || responses != r.responses {
 		response.source.kept = append(response.source.kept[:0], response.body...)
 		responses <- fetched{response.source, response.source.kept}
-	} else if r.receive(response); r.show(r.visitor) && r.err == nil && !r.moved && r.session.live() {
+		return
+	}
+	r.receive(response)
+	goesOn := r.err == nil && !r.moved && r.session.live()
+	if goesOn {
 		r.fetch(response.source)
 		r.drained = nil
-	} else {
+	}
+	if !r.show(r.visitor) || !goesOn {
 		r.visitor = nil
 		responses <- fetched{}
 	}
