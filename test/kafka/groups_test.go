@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
@@ -44,7 +44,7 @@ func TestAGroupSharesItsPartitionsAndOutlivesItsCoordinator(t *testing.T) {
 		return one == other
 	})
 	member, generation := first.GroupMetadata()
-	c.leader().Kill()
+	c.coordinator("crew").Kill()
 	commit := func(generation int32) error {
 		request := &kmsg.OffsetCommitRequest{
 			Group:      "crew",
@@ -74,12 +74,47 @@ func TestAGroupSharesItsPartitionsAndOutlivesItsCoordinator(t *testing.T) {
 	}
 }
 
-// askUntil repeats a request on new connections until the answer will do.
-func askUntil[Response kmsg.Response](c *cluster, request kmsg.Request, good func(Response) bool) (response Response) {
+// coordinatorsOf asks the leader where some groups are. It gives nil if that cannot say.
+func (c *cluster) coordinatorsOf(groups ...string) (nodes []*local.Node) {
+	leader := c.leader()
+	asker := localtest.Get(kgo.NewClient(append([]kgo.Opt{kgo.SeedBrokers(leader.Config.Kafka)}, franzTiming...)...))(c.t)
+	defer asker.Close()
+	response, err := asker.SeedBrokers()[0].Request(c.ctx, &kmsg.FindCoordinatorRequest{CoordinatorKeys: groups})
+	if err != nil {
+		return nil
+	}
+	for _, found := range response.(*kmsg.FindCoordinatorResponse).Coordinators {
+		if found.ErrorCode != 0 || !c.Node(wire.NodeID(found.NodeID)).Running() {
+			return nil
+		}
+		nodes = append(nodes, c.Node(wire.NodeID(found.NodeID)))
+	}
+	return nodes
+}
+
+// askUntil repeats a request to the leader, on new connections, until the answer will do.
+func askUntil[Response kmsg.Response](c *cluster, request kmsg.Request, good func(Response) bool) Response {
+	return askNodeUntil(c, c.leader, request, good)
+}
+
+func askCoordinatorUntil[Response kmsg.Response](c *cluster, group string, request kmsg.Request, good func(Response) bool) Response {
+	return askNodeUntil(c, func() *local.Node { return c.coordinator(group) }, request, good)
+}
+
+func (c *cluster) coordinator(group string) *local.Node {
+	var found []*local.Node
+	c.eventually("the group has a coordinator", func() bool {
+		found = c.coordinatorsOf(group)
+		return found != nil
+	})
+	return found[0]
+}
+
+func askNodeUntil[Response kmsg.Response](c *cluster, node func() *local.Node, request kmsg.Request, good func(Response) bool) (response Response) {
 	c.eventually(fmt.Sprintf("%T is answered", request), func() (ok bool) {
-		toLeader := c.dial(c.leader())
-		defer toLeader.Close()
-		response, ok = toLeader.ask(request).(Response)
+		to := c.dial(node())
+		defer to.Close()
+		response, ok = to.ask(request).(Response)
 		return ok && good(response)
 	})
 	return response
@@ -87,25 +122,35 @@ func askUntil[Response kmsg.Response](c *cluster, request kmsg.Request, good fun
 
 const manyGroups = 3000
 
-// askEachGroup sends every group's request, on a few connections at once, before it reads any response.
-func askEachGroup[Response kmsg.Response](c *cluster, leader *local.Node, request func(number int) kmsg.Request,
+// askEachGroup sends every group's request to its coordinator, on a few connections at once, before it reads any response.
+func askEachGroup[Response kmsg.Response](c *cluster, groups []string, request func(number int) kmsg.Request,
 	check func(number int, response Response) int16) error {
-	const connections = 30
-	lines, requests := []line{}, []kmsg.Request{}
-	for number := range connections {
-		lines = append(lines, c.dial(leader))
-		defer lines[number].Close()
+	const connectionsEach = 6
+	coordinators, lines := c.coordinatorsOf(groups...), make(map[[2]int]line)
+	if coordinators == nil {
+		return kerr.CoordinatorNotAvailable
 	}
-	for number := range manyGroups {
-		requests = append(requests, request(number))
-		if _, err := lines[number%connections].Write(encode(requests[number])); err != nil {
-			return err
+	lineOf := func(number int) line {
+		key := [2]int{int(coordinators[number].ID()), number % connectionsEach}
+		if lines[key].Conn == nil {
+			lines[key] = c.dial(coordinators[number])
+		}
+		return lines[key]
+	}
+	defer func() {
+		for _, each := range lines {
+			each.Close()
+		}
+	}()
+	for number := range groups {
+		if _, err := lineOf(number).Write(encode(request(number))); err != nil {
+			return kerr.NetworkException
 		}
 	}
-	for number, request := range requests {
-		response, answered := lines[number%connections].receive(request).(Response)
+	for number := range groups {
+		response, answered := lineOf(number).receive(request(number)).(Response)
 		if !answered {
-			return errors.New("the leader hung up")
+			return kerr.NetworkException
 		}
 		if err := kerr.ErrorForCode(check(number, response)); err != nil {
 			return err
@@ -114,73 +159,90 @@ func askEachGroup[Response kmsg.Response](c *cluster, leader *local.Node, reques
 	return nil
 }
 
-func TestThreeThousandGroupsMoveToANewLeader(t *testing.T) {
+func TestThreeThousandGroupsSpreadOverTheReplicasAndOutliveThem(t *testing.T) {
 	c := startCluster(t)
 	c.createTopic("t", 1)
-	var members [manyGroups]string
-	try := 0 // Groups that an unplanned election left half formed are abandoned.
+	groups, members := make([]string, manyGroups), make([]string, manyGroups)
+	try := 0 // Groups that a move left half formed are abandoned.
 	prefix := func() string { return fmt.Sprint("group-", try, "-") }
-	name := func(number int) string { return fmt.Sprint(prefix(), number) }
-	awaitGroups := func(count int) {
-		askUntil(c, &kmsg.ListGroupsRequest{Version: 2}, func(listed *kmsg.ListGroupsResponse) bool {
-			isAbandoned := func(group kmsg.ListGroupsResponseGroup) bool { return !strings.HasPrefix(group.Group, prefix()) }
-			return listed.ErrorCode == 0 && len(slices.DeleteFunc(listed.Groups, isAbandoned)) == count
-		})
-	}
-	c.inOneReign(func(reign localtest.Reign) error {
+	c.eventually("the groups are formed", func() bool {
 		try++
-		awaitGroups(0)
-		err := askEachGroup(c, reign.Leader, func(number int) kmsg.Request {
-			return &kmsg.JoinGroupRequest{Version: 3, Group: name(number), SessionTimeoutMillis: 600_000, ProtocolType: "consumer",
+		for number := range groups {
+			groups[number] = fmt.Sprint(prefix(), number)
+		}
+		return askEachGroup(c, groups, func(number int) kmsg.Request {
+			return &kmsg.JoinGroupRequest{Version: 3, Group: groups[number], SessionTimeoutMillis: 600_000, ProtocolType: "consumer",
 				Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}}}
 		}, func(number int, response *kmsg.JoinGroupResponse) int16 {
 			members[number] = response.MemberID
 			return response.ErrorCode
-		})
-		if err != nil {
-			return err
-		}
-		return askEachGroup(c, reign.Leader, func(number int) kmsg.Request {
-			return &kmsg.SyncGroupRequest{Version: 3, Group: name(number), MemberID: members[number], Generation: 1}
-		}, func(_ int, response *kmsg.SyncGroupResponse) int16 { return response.ErrorCode })
+		}) == nil && askEachGroup(c, groups, func(number int) kmsg.Request {
+			return &kmsg.SyncGroupRequest{Version: 3, Group: groups[number], MemberID: members[number], Generation: 1}
+		}, func(_ int, response *kmsg.SyncGroupResponse) int16 { return response.ErrorCode }) == nil
 	})
-
-	c.leader().Kill()
-	c.inOneReign(func(reign localtest.Reign) error {
-		awaitGroups(manyGroups)
-		return askEachGroup(c, reign.Leader, func(number int) kmsg.Request {
-			return &kmsg.OffsetCommitRequest{Version: 7, Group: name(number), MemberID: members[number], Generation: 1,
-				Topics: []kmsg.OffsetCommitRequestTopic{
-					{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: int64(number)}}},
-				}}
-		}, func(_ int, response *kmsg.OffsetCommitResponse) int16 {
-			return response.Topics[0].Partitions[0].ErrorCode
-		})
-	})
-	c.inOneReign(func(reign localtest.Reign) error {
-		awaitGroups(manyGroups)
-		return askEachGroup(c, reign.Leader, func(number int) kmsg.Request {
-			return &kmsg.OffsetFetchRequest{Version: 5, Group: name(number)}
-		}, func(number int, response *kmsg.OffsetFetchResponse) int16 {
-			if response.ErrorCode == 0 && response.Topics[0].Partitions[0].Offset != int64(number) {
-				t.Fatalf("group %d has offset %d", number, response.Topics[0].Partitions[0].Offset)
+	insist := func(what string, step func() error) {
+		c.eventually(what, func() bool {
+			err := step()
+			if err != nil && !kerr.IsRetriable(err) {
+				t.Fatalf("before %s: %v", what, err)
 			}
-			return response.ErrorCode
+			return err == nil
 		})
-	})
+	}
+	awaitShares := func(replicas int) {
+		c.eventually(fmt.Sprint(replicas, " replicas list equal shares of the groups"), func() bool {
+			total := 0
+			for _, node := range slices.DeleteFunc(slices.Clone(c.Nodes()), func(node *local.Node) bool { return !node.Running() }) {
+				listed := askNodeUntil(c, func() *local.Node { return node }, &kmsg.ListGroupsRequest{Version: 2},
+					func(listed *kmsg.ListGroupsResponse) bool { return listed.ErrorCode == 0 })
+				isAbandoned := func(group kmsg.ListGroupsResponseGroup) bool { return !strings.HasPrefix(group.Group, prefix()) }
+				share := len(slices.DeleteFunc(listed.Groups, isAbandoned))
+				if total += share; share > manyGroups/replicas*5/4 {
+					return false
+				}
+			}
+			return total == manyGroups
+		})
+	}
+	awaitShares(5)
+
+	for round, victim := range []func() *local.Node{c.follower, c.leader} {
+		victim().Kill()
+		awaitShares(4 - round)
+		insist("each group has committed in its first generation", func() error {
+			return askEachGroup(c, groups, func(number int) kmsg.Request {
+				return &kmsg.OffsetCommitRequest{Version: 7, Group: groups[number], MemberID: members[number], Generation: 1,
+					Topics: []kmsg.OffsetCommitRequestTopic{
+						{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: int64(number + round)}}},
+					}}
+			}, func(_ int, response *kmsg.OffsetCommitResponse) int16 {
+				return response.Topics[0].Partitions[0].ErrorCode
+			})
+		})
+		insist("each group's offset is read", func() error {
+			return askEachGroup(c, groups, func(number int) kmsg.Request {
+				return &kmsg.OffsetFetchRequest{Version: 5, Group: groups[number]}
+			}, func(number int, response *kmsg.OffsetFetchResponse) int16 {
+				if response.ErrorCode == 0 && response.Topics[0].Partitions[0].Offset != int64(number+round) {
+					t.Fatalf("group %d has offset %d", number, response.Topics[0].Partitions[0].Offset)
+				}
+				return response.ErrorCode
+			})
+		})
+	}
 }
 
 func TestAStaticMemberRestartsWithoutARebalance(t *testing.T) {
 	c := startCluster(t)
 	join := func(topic string) *kmsg.JoinGroupResponse {
 		subscription := kmsg.ConsumerMemberMetadata{Topics: []string{topic}}
-		return askUntil(c, &kmsg.JoinGroupRequest{
+		return askCoordinatorUntil(c, "g", &kmsg.JoinGroupRequest{
 			Version: 5, Group: "g", InstanceID: new("only"), SessionTimeoutMillis: 600_000, ProtocolType: "consumer",
 			Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range", Metadata: subscription.AppendTo(nil)}},
 		}, func(joined *kmsg.JoinGroupResponse) bool { return joined.ErrorCode == 0 })
 	}
 	sync := func(joined *kmsg.JoinGroupResponse, offered string) *kmsg.SyncGroupResponse {
-		return askUntil(c, &kmsg.SyncGroupRequest{
+		return askCoordinatorUntil(c, "g", &kmsg.SyncGroupRequest{
 			Version: 3, Group: "g", InstanceID: new("only"), MemberID: joined.MemberID, Generation: joined.Generation,
 			GroupAssignment: []kmsg.SyncGroupRequestGroupAssignment{{MemberID: joined.MemberID, MemberAssignment: []byte(offered)}},
 		}, func(synced *kmsg.SyncGroupResponse) bool {
@@ -190,7 +252,7 @@ func TestAStaticMemberRestartsWithoutARebalance(t *testing.T) {
 	before := join("t")
 	sync(before, "first")
 	after := join("t")
-	c.leader().Kill()
+	c.coordinator("g").Kill()
 	if given := sync(after, "second"); after.Generation != before.Generation || string(given.MemberAssignment) != "first" {
 		t.Fatalf("it went from generation %d to %d, and was given %+v", before.Generation, after.Generation, given)
 	}

@@ -52,3 +52,44 @@ func TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+// A large produce takes its connection off the poller, and a run of small ones brings it back.
+func TestProducesKeepTheirOrderAsTheirSizesChange(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("t", 1)
+	for range 300 { // A node uses pollers only for a crowd.
+		c.dial(c.Node(1)).ask(new(kmsg.ApiVersionsRequest))
+	}
+	c.inOneReign(func(localtest.Reign) error {
+		const count = 2000
+		produce := func(number int) kmsg.Request {
+			value := make([]byte, 100)
+			if number%37 == 0 {
+				value = make([]byte, 100<<10)
+			}
+			parts := []kmsg.ProduceRequestTopicPartition{{Records: wire.NewBatch(wire.Record{Value: value})}}
+			return &kmsg.ProduceRequest{Version: 7, Acks: -1, Topics: []kmsg.ProduceRequestTopic{{Topic: "t", Partitions: parts}}}
+		}
+		l, last := c.dial(c.Node(1)), int64(-1)
+		const inFlight = 5
+		for number := range count + inFlight {
+			if number < count {
+				l.send(produce(number))
+			}
+			if number < inFlight {
+				continue
+			}
+			part := l.receive(produce(1)).(*kmsg.ProduceResponse).Topics[0].Partitions[0]
+			if err := kerr.ErrorForCode(part.ErrorCode); errors.Is(err, kerr.NotLeaderForPartition) {
+				continue // A slow node sends its producers away.
+			} else if err != nil {
+				return err
+			}
+			if last >= 0 && part.BaseOffset != last+1 {
+				return fmt.Errorf("offset %d followed %d", part.BaseOffset, last)
+			}
+			last = part.BaseOffset
+		}
+		return nil
+	})
+}

@@ -12,9 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/check/audit"
+	"tideline/internal/check/knownbug"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
@@ -25,6 +27,35 @@ func TestDefaultFranzGoLeavesAFrozenReplica(t *testing.T) {
 
 func TestDefaultFranzGoOutlastsAFreezeJustAfterARefresh(t *testing.T) {
 	startCluster(t).silenceOwnBroker(freezing)
+}
+
+// Each consumer has just asked for metadata because of the first fault, and by default will not do so again for 5 s.
+func TestDefaultFranzGoConsumersOutlastANewLeadersFreeze(t *testing.T) {
+	c := startCluster(t)
+	bug := knownbug.Sometimes(t, "H8b")
+	c.createTopic("t", 1)
+	producer := c.franz(kgo.DefaultProduceTopic("t"))
+	var consumers []*kgo.Client
+	for group := range 10 {
+		consumer := localtest.Get(kgo.NewClient(kgo.SeedBrokers(c.brokers...), kgo.ConsumeTopics("t"), kgo.ConsumerGroup(fmt.Sprint(group))))(t)
+		defer consumer.Close()
+		consumers = append(consumers, consumer)
+	}
+	deliver := func() {
+		localtest.Must(t, producer.ProduceSync(c.ctx, new(kgo.Record)).FirstErr())
+		for _, consumer := range consumers {
+			c.poll(consumer, 1)
+		}
+	}
+	deliver()
+	c.leader().Kill()
+	frozen := c.leader()
+	localtest.Must(t, frozen.Pause())
+	defer frozen.Kill()
+	began := time.Now()
+	if deliver(); time.Since(began) > audit.ResumeWithin {
+		bug.Errorf("the last consumer resumed after %v", time.Since(began))
+	}
 }
 
 // requireReset waits for the end of a connection, and requires that it was a reset.

@@ -180,6 +180,9 @@ func (b *catalogBuilder) describeCluster() (work int) {
 	if b.request.WithProgress {
 		catalog.Progress = b.progress()
 	}
+	if b.request.WithCoordinators {
+		catalog.Coordinators = b.state.Coordinators
+	}
 	catalog.Zones = b.node.Tree().Zones()
 	catalog.Stalled = b.node.Stalled()
 	catalog.Readers = b.node.Readers()

@@ -54,6 +54,8 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 		decision = r.writes.planner.Topic(request, hasRoom)
 	case *wire.GroupRequest:
 		decision = r.writes.planner.Group(request, hasRoom || !beyondShare && r.reserveAdmits(&request.ChangeGroup, frameBytes))
+	case *wire.ShardsRequest:
+		decision = r.writes.planner.GroupShards().Decide(request, hasRoom || r.fitsOpenSegment(&request.Deal, frameBytes, r.config.Limits.SegmentBytes*7/8))
 	case *wire.CursorRequest:
 		decision = r.writes.planner.Cursors(request, r.now, hasRoom)
 	case *wire.TxnRequest:

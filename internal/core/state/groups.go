@@ -185,7 +185,7 @@ func (s *State) changeGroup(change *wire.ChangeGroup) {
 func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 	change := &request.ChangeGroup
 	switch err := wire.CheckName(request.Name); {
-	case request.Term != p.term:
+	case !p.GroupShards().admits(request):
 		return Decision{Result: wire.Result{Code: wire.NotLeader}}
 	case err != nil:
 		return Decision{Result: refusal(wire.Invalid, "group: %v", err)}

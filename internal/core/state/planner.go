@@ -44,6 +44,8 @@ type Planner struct {
 	spareOffsets []wire.Offset
 	spareOrders  []wire.Order
 
+	groupShards ShardPlan
+
 	chores
 	plannedRows
 	plannedShelf

@@ -158,6 +158,7 @@ func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 	wire.List(c, (*[]wire.Milestone)(&s.Milestones))
 	s.Disks.Fields(c)
 	s.Users.Fields(c)
+	s.Coordinators.Fields(c)
 	wire.List(c, (*[]wire.ArchiveTerms)(&s.ArchiveTerms))
 	wire.Uint(c, &s.cursorChanges)
 	wire.Uint(c, &s.txnChanges)

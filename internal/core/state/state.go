@@ -48,6 +48,8 @@ type Summary struct {
 	Cleaning   packs.Cleaning
 	Cold       Cold
 
+	Coordinators wire.Coordinators // Of Kafka's groups.
+
 	GivenUp wire.Spans // The parts of the log of which no copy is left. Never changed in place.
 
 	Hashes hashtree.Forest // Of the archived segments.
@@ -297,6 +299,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.trim(command)
 	case *wire.ChangeGroup:
 		s.changeGroup(command)
+	case *wire.DealShards:
+		s.Coordinators = wire.Coordinators{DealShards: *command, Deals: s.Coordinators.Deals + 1}
 	case *wire.ChangeTxn:
 		s.changeTxn(command)
 	case *wire.ChangeUsers:

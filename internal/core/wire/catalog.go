@@ -35,6 +35,8 @@ type CatalogRequest struct {
 	ListUsers bool
 	// WithProgress asks for Catalog.Progress.
 	WithProgress bool
+	// WithCoordinators asks for Catalog.Coordinators.
+	WithCoordinators bool
 	// LongLapsed makes Catalog.Lapsed reach further back.
 	LongLapsed bool
 }
@@ -69,6 +71,8 @@ type Catalog struct {
 	Lapsed   []NodeID // Replicas that it was in touch with until a few seconds ago.
 	Readers  []NodeID // Followers and relays that are fit to take readers, each as often as its weight. Only the leader knows them.
 	Trimmed  bool     // The retention rule has deleted entries, so a partition may begin later than its start.
+
+	Coordinators Coordinators
 
 	Listing  bool        // It answers ListTopics.
 	Topics   []TopicView // One for each that was named, in order, whether it exists or not.
@@ -152,7 +156,7 @@ func (r *CatalogRequest) Fields(c *Codec) {
 	c.Bool(&r.ListGroups)
 	c.Bool(&r.ListStreams)
 	Each(c, &r.Cursors, (*Codec).Text)
-	c.Flags(&r.ListCursors, &r.WithStaged, &r.ListTxns, &r.LongLapsed, &r.ListUsers, &r.WithProgress)
+	c.Flags(&r.ListCursors, &r.WithStaged, &r.ListTxns, &r.LongLapsed, &r.ListUsers, &r.WithProgress, &r.WithCoordinators)
 	Each(c, &r.Txns, (*Codec).Text)
 	c.Text(&r.Prefix)
 	c.Text(&r.FromName)
@@ -181,6 +185,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	c.Text(&catalog.NextName)
 	catalog.Users.Fields(c)
 	Each(c, &catalog.Progress, Int)
+	catalog.Coordinators.Fields(c)
 }
 
 func (v *TopicView) Fields(c *Codec) {

@@ -51,6 +51,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(ChangeTxn)
 		case tagChangeGroupWithTxn:
 			return &ChangeGroup{Txn: new(GroupTxn)}
+		case tagDealShards:
+			return new(DealShards)
 		case tagChangeUsers:
 			return new(ChangeUsers)
 		case tagChangeCursors:

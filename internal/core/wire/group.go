@@ -67,10 +67,11 @@ func (g *ChangeGroup) Changes() Group {
 }
 
 // GroupRequest is a coordinator's request to change a group. It is refused as NotLeader in any other term than the
-// one in which the coordinator decided it.
+// one in which the coordinator decided it, or once another has claimed the group's shard.
 type GroupRequest struct {
 	Route
-	Term Term
+	Term   Term
+	Tenure Tenure
 	ChangeGroup
 }
 
@@ -121,6 +122,7 @@ func (g *ChangeGroup) fieldsButTxn(c *Codec) {
 func (r *GroupRequest) Fields(c *Codec) {
 	r.code(c)
 	Uint(c, &r.Term)
+	r.Tenure.Fields(c)
 	r.fieldsButTxn(c)
 	optional(c, &r.Txn)
 }

@@ -122,6 +122,8 @@ func freshMessage(tag uint8) Message {
 		return new(CursorRequest)
 	case tagGroupRequest:
 		return new(GroupRequest)
+	case tagShardsRequest:
+		return new(ShardsRequest)
 	case tagCatalogRequest:
 		return new(CatalogRequest)
 	case tagCatalog:

@@ -24,7 +24,8 @@ type client struct {
 
 	connections [place.Limit]*connection
 	leader      place.Place // Of the partitions. It is 0 if it must be looked up.
-	coordinator place.Place // Of the group. It is looked up together with the leader.
+	controller  place.Place // It is looked up together with the leader, and serves transactions.
+	coordinator place.Place // Of the group. It is 0 if it must be looked up.
 
 	// barred keeps it from whichever replica leads, so it keeps promise 5 only through another node.
 	barred bool
@@ -60,10 +61,25 @@ func (c *client) withLeader(then func()) {
 	request := &kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: new(topic)}}}
 	send(c, c.anyBroker(), request, time.Second, func(response *kmsg.MetadataResponse) {
 		if response != nil && len(response.Topics[0].Partitions) > 0 && response.ControllerID > 0 {
-			c.coordinator = place.Of(wire.NodeID(response.ControllerID))
+			c.controller = place.Of(wire.NodeID(response.ControllerID))
 			c.leader = place.Of(wire.NodeID(max(0, response.Topics[0].Partitions[0].Leader)))
 		}
 		c.later(func() { c.withLeader(then) })
+	})
+}
+
+// withCoordinator is withLeader for the coordinator of the client's group.
+func (c *client) withCoordinator(group string, then func()) {
+	if c.coordinator != 0 {
+		then()
+		return
+	}
+	request := &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorKey: group}
+	send(c, c.anyBroker(), request, time.Second, func(response *kmsg.FindCoordinatorResponse) {
+		if response != nil && response.ErrorCode == protocol.None {
+			c.coordinator = place.Of(wire.NodeID(response.NodeID))
+		}
+		c.later(func() { c.withCoordinator(group, then) })
 	})
 }
 

@@ -40,7 +40,7 @@ func coordinate[Response kmsg.Response](
 	codeOf func(Response) protocol.Code,
 	then func(Response),
 ) {
-	c.withLeader(func() {
+	c.withCoordinator(groupName, func() {
 		send(c.client, c.coordinator, request, timeout, func(response kmsg.Response) {
 			code := protocol.NotCoordinator
 			if response != nil {
@@ -50,7 +50,7 @@ func coordinate[Response kmsg.Response](
 			case protocol.None:
 				then(response.(Response))
 			case protocol.NotCoordinator, protocol.CoordinatorNotAvailable, protocol.CoordinatorLoadInProgress:
-				c.leader = 0
+				c.coordinator = 0
 				c.later(again)
 			case protocol.UnknownMemberID, protocol.FencedInstanceID: // A join that it gave up on can fence it.
 				c.id = ""
@@ -171,7 +171,7 @@ func (c *consumer) step() {
 			func(*kmsg.HeartbeatResponse) { c.later(c.step) },
 		)
 	case c.random.OneIn(3) && c.positions[c.owned[0]] > c.committedOffsets[c.owned[0]]:
-		c.withLeader(func() { c.commit(int(c.owned[0])) })
+		c.withCoordinator(groupName, func() { c.commit(int(c.owned[0])) })
 	case c.random.OneIn(8):
 		c.listOffset(c.random.Below(partitions), -1, func(int64) {})
 	case c.random.OneIn(12):

@@ -10,6 +10,7 @@ import (
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
+	"tideline/internal/sim/place"
 )
 
 // counter is a model of Kafka Streams with exactly_once_v2. It counts the inputs of the tasks that its group gives it. It restores
@@ -51,17 +52,39 @@ func (c *counter) version(old, new int16) int16 {
 	return old
 }
 
+func isForCoordinator(request kmsg.Request) bool {
+	keys := []kmsg.Key{kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.ConsumerGroupHeartbeat, kmsg.TxnOffsetCommit}
+	return slices.Contains(keys, kmsg.Key(request.Key()))
+}
+
+func (c *counter) withBrokerFor(request kmsg.Request, then func(place.Place)) {
+	switch {
+	case isForCoordinator(request):
+		c.withCoordinator(counterGroup, func() { then(c.coordinator) })
+	case request.Key() == kmsg.Produce.Int16():
+		c.withLeader(func() { then(c.leader) })
+	default:
+		c.withLeader(func() { then(c.controller) })
+	}
+}
+
+func (c *counter) forgetBrokerFor(request kmsg.Request) {
+	if isForCoordinator(request) {
+		c.coordinator = 0
+	} else {
+		c.leader = 0
+	}
+}
+
 // insist repeats a request until it gets a code that is final, and says whether any try was in doubt.
 func insist[Response kmsg.Response](c *counter, request kmsg.Request, codeOf func(Response) protocol.Code, then func(Response, protocol.Code, bool)) {
 	const longestTransit = 25 * time.Millisecond // Older clients are not safe from offsets that come a whole transaction late.
 	doubted := false
 	var try func()
 	try = func() {
-		c.withLeader(func() {
-			to, timeout := c.coordinator, c.client.timeout()
-			if _, isProduce := request.(*kmsg.ProduceRequest); isProduce {
-				to = c.leader
-			} else if key := kmsg.Key(request.Key()); key == kmsg.JoinGroup || key == kmsg.SyncGroup {
+		c.withBrokerFor(request, func(to place.Place) {
+			timeout := c.client.timeout()
+			if key := kmsg.Key(request.Key()); key == kmsg.JoinGroup || key == kmsg.SyncGroup {
 				timeout = 2 * session
 			}
 			send(c.client, to, request, timeout, func(response kmsg.Response) {
@@ -72,7 +95,7 @@ func insist[Response kmsg.Response](c *counter, request kmsg.Request, codeOf fun
 				switch code {
 				case protocol.NotCoordinator, protocol.CoordinatorNotAvailable, protocol.CoordinatorLoadInProgress, protocol.RequestTimedOut,
 					protocol.NotLeaderOrFollower, protocol.NotEnoughReplicas, protocol.UnknownTopicOrPartition:
-					c.leader = 0
+					c.forgetBrokerFor(request)
 				case protocol.ConcurrentTransactions, protocol.UnstableOffsetCommit:
 				default:
 					then(response.(Response), code, doubted)
@@ -255,7 +278,11 @@ func (c *counter) meddle(ghosts []kmsg.Request, then func()) {
 	switch {
 	case len(ghosts) > 0 && c.random.OneIn(4): // A try of the last transaction that was held up. Nobody waits for its answer.
 		ghost := &client{Clients: c.Clients, name: c.name, zone: c.zone, random: c.random}
-		send(ghost, c.coordinator, chance.Pick(c.random, ghosts[len(ghosts)-1], ghosts[c.random.Below(len(ghosts))]), time.Second, func(kmsg.Response) {
+		late, to := chance.Pick(c.random, ghosts[len(ghosts)-1], ghosts[c.random.Below(len(ghosts))]), c.controller
+		if isForCoordinator(late) && c.coordinator != 0 {
+			to = c.coordinator
+		}
+		send(ghost, to, late, time.Second, func(kmsg.Response) {
 			ghost.hangUpAll()
 			then()
 		})

@@ -37,6 +37,7 @@ type judge struct {
 type commit struct {
 	partition        int
 	offset           int64
+	generation       int32
 	note             string
 	deposed, refused bool // Deposed: a later generation had its partitions before this was sent.
 	sentAt, savedAt  time.Duration
@@ -105,6 +106,7 @@ func keyOf(delivery wire.Delivery) (key string) {
 
 // Audit checks every batch against the log. None may be there twice or out of turn, whatever the log has forgotten.
 func (j *judge) Audit() {
+	j.auditGenerations()
 	places := make(map[string][]int64)
 	for number := range partitions {
 		for _, delivery := range j.partition(number) {
@@ -176,7 +178,7 @@ func (j *judge) assigned(c *consumer) {
 func (j *judge) committing(c *consumer, partition int) *commit {
 	j.commits = append(j.commits, &commit{
 		partition: partition, offset: c.positions[partition], note: strconv.Itoa(len(j.commits)),
-		deposed: c.generation < j.generation, sentAt: j.Timeline.Now(), savedAt: timeline.Never,
+		generation: c.generation, deposed: c.generation < j.generation, sentAt: j.Timeline.Now(), savedAt: timeline.Never,
 	})
 	return j.commits[len(j.commits)-1]
 }

@@ -13,7 +13,6 @@ import (
 	"strconv"
 	"time"
 
-	"tideline/internal/core/kafka/group"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/failure"
@@ -42,12 +41,14 @@ type Clients struct {
 	producers        []*producer
 	consumers        []*consumer
 	hopper           *consumer // Nil unless one is reading.
+	meddler          *client
 	judge
 }
 
 // Start sets so many producers going, and as many members of one consumer group.
 func Start(world *traffic.Traffic, count int) *Clients {
 	k := &Clients{Traffic: world, judge: judge{Traffic: world}}
+	k.meddler = k.newClient("kafka-meddler", 0)
 	for number := range count {
 		p := &producer{client: k.newClient("kafka-producer", number), idempotent: number%3 != 1}
 		p.barred = number%4 == 2
@@ -95,44 +96,6 @@ func (k *Clients) Unread() string {
 
 // Saved is how many batches producers were told are saved.
 func (k *Clients) Saved() int { return k.acknowledged }
-
-// coordinator is the group coordinator of one process.
-type coordinator struct {
-	*group.Coordinator
-	session *machine.Session
-}
-
-// Host gives a machine a coordinator whenever it has a replica.
-func (k *Clients) Host(m *machine.Machine) {
-	if len(k.consumers) == 0 {
-		return
-	}
-	k.machines[m.Place] = m
-	defer k.Timeline.After(group.TickEvery, func() { k.Host(m) })
-	c := k.coordinators[m.Place]
-	if c != nil && c.session.Ended() {
-		c, k.coordinators[m.Place] = nil, nil
-	}
-	if c == nil && m.Listening() {
-		c = &coordinator{Coordinator: group.NewCoordinator(m.Place.Node())}
-		c.ConsumerSession = counterSession
-		c.session = m.Open(func(reply wire.Message) {
-			c.FromReplica(k.now(), reply)
-			c.flush()
-		})
-		k.coordinators[m.Place] = c
-	}
-	if c != nil {
-		c.Tick(k.now())
-		c.flush()
-	}
-}
-
-func (c *coordinator) flush() {
-	for _, message := range c.Flush() {
-		c.session.Submit(message)
-	}
-}
 
 func (k *Clients) now() time.Duration { return k.Timeline.Now() }
 

@@ -101,6 +101,17 @@ func (l *Ledger) BatchesAfter(frames int, visit func(wire.Delivery)) {
 	}
 }
 
+// GroupChanges visits the committed changes to Kafka's groups, in order.
+func (l *Ledger) GroupChanges(visit func(*wire.ChangeGroup)) {
+	for _, frame := range l.committed {
+		_ = frame.whole().Stored(func(command wire.Command) { // It was parsed as it committed.
+			if change, isOfGroup := command.(*wire.ChangeGroup); isOfGroup {
+				visit(change)
+			}
+		})
+	}
+}
+
 // Entries is Batches, entry by entry.
 func (l *Ledger) Entries(visit func(*audit.Entry)) {
 	var entry audit.Entry

@@ -10,7 +10,7 @@ import (
 )
 
 // commit refuses the offsets of partitions that the user cannot see, and gives the rest to the coordinator.
-func (c *Conn) commit(x *exchange, request *kmsg.OffsetCommitRequest) {
+func (c *groupDesk) commit(x *exchange, request *kmsg.OffsetCommitRequest) {
 	names := mapped(request.Topics, func(topic kmsg.OffsetCommitRequestTopic) string { return topic.Topic })
 	c.consult(x, current(names), func(catalog *wire.Catalog) {
 		barred, refused := c.barred(request.Group), make([][]kmsg.OffsetCommitResponseTopicPartition, len(names))
@@ -44,7 +44,7 @@ func (c *Conn) commit(x *exchange, request *kmsg.OffsetCommitRequest) {
 }
 
 // deleteCommittedOffsets refuses the topics that the user has no right to, and gives the rest to the coordinator.
-func (c *Conn) deleteCommittedOffsets(x *exchange, request *kmsg.OffsetDeleteRequest) {
+func (c *groupDesk) deleteCommittedOffsets(x *exchange, request *kmsg.OffsetDeleteRequest) {
 	names := mapped(request.Topics, func(topic kmsg.OffsetDeleteRequestTopic) string { return topic.Topic })
 	c.consult(x, &wire.CatalogRequest{Topics: names}, func(catalog *wire.Catalog) {
 		passed := *request
@@ -70,7 +70,7 @@ func (c *Conn) deleteCommittedOffsets(x *exchange, request *kmsg.OffsetDeleteReq
 }
 
 // committedOffsets reads groups' committed offsets. They are in the log, so it needs no coordinator.
-func (c *Conn) committedOffsets(x *exchange, request *kmsg.OffsetFetchRequest) {
+func (c *groupDesk) committedOffsets(x *exchange, request *kmsg.OffsetFetchRequest) {
 	response := x.response.(*kmsg.OffsetFetchResponse)
 	if request.Version < 8 {
 		c.groupCommittedOffsets(x, &wire.CatalogRequest{Linearizable: true, Group: request.Group}, request.Topics,
@@ -126,7 +126,7 @@ func batched(topic kmsg.OffsetFetchResponseTopic) kmsg.OffsetFetchResponseGroupT
 }
 
 // groupCommittedOffsets puts a refusal in each partition too, since the oldest version has no code for the whole response.
-func (c *Conn) groupCommittedOffsets(
+func (c *groupDesk) groupCommittedOffsets(
 	x *exchange, request *wire.CatalogRequest, asked []kmsg.OffsetFetchRequestTopic,
 	then func(protocol.Code, []kmsg.OffsetFetchResponseTopic),
 ) {

@@ -88,8 +88,8 @@ type Conn struct {
 	client      quirks.Client
 	producerIDs producerIDs
 	steering    steering
-	txns        knownTxns
-	subscriber  subscriber
+	txnDesk     txnDesk
+	groupDesk   groupDesk
 
 	exchangeBytes int // The sum of the exchanges' bytes.
 
@@ -138,7 +138,7 @@ func New(config Config) *Conn {
 		config.Rights = new(access.All())
 	}
 	c := &Conn{config: config}
-	c.fetcher = newFetcher(c)
+	c.fetcher, c.txnDesk.Conn, c.groupDesk.Conn = newFetcher(c), c, c
 	c.client = quirks.NewClient(config.Contests)
 	c.client.Recognize(config.Software)
 	c.tell(&wire.Hello{Version: wire.ProtocolVersion})
@@ -156,7 +156,7 @@ func (c *Conn) HasOnlyLatest(requests int) bool {
 
 // Held is about how much memory the conversation holds. A response counts until Flush has returned it.
 func (c *Conn) Held() int {
-	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.client.Bytes() + c.subscriber.bytes
+	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.client.Bytes() + c.groupDesk.subscriber.bytes
 }
 
 func (c *Conn) isShortOfMemory() bool {
@@ -257,7 +257,7 @@ func (c *Conn) begin(x *exchange) {
 	case *kmsg.DescribeClusterRequest:
 		c.describeCluster(x, request)
 	case *kmsg.FindCoordinatorRequest:
-		c.findCoordinator(x, request)
+		c.groupDesk.findCoordinator(x, request)
 	case *kmsg.InitProducerIDRequest:
 		c.initProducer(x, request)
 	case *kmsg.ListOffsetsRequest:
@@ -265,13 +265,13 @@ func (c *Conn) begin(x *exchange) {
 	case *kmsg.OffsetForLeaderEpochRequest:
 		c.epochEnds(x, request)
 	case *kmsg.OffsetFetchRequest:
-		c.committedOffsets(x, request)
+		c.groupDesk.committedOffsets(x, request)
 	case *kmsg.OffsetDeleteRequest:
-		c.deleteCommittedOffsets(x, request)
+		c.groupDesk.deleteCommittedOffsets(x, request)
 	case *kmsg.OffsetCommitRequest:
-		c.commit(x, request)
+		c.groupDesk.commit(x, request)
 	case *kmsg.ConsumerGroupHeartbeatRequest:
-		c.consumerHeartbeat(x, request)
+		c.groupDesk.consumerHeartbeat(x, request)
 	case *kmsg.ShareGroupHeartbeatRequest:
 		response := x.response.(*kmsg.ShareGroupHeartbeatResponse)
 		response.ErrorCode, response.ErrorMessage = protocol.UnsupportedVersion, new(noShareGroups)
@@ -280,8 +280,8 @@ func (c *Conn) begin(x *exchange) {
 	case *kmsg.SASLAuthenticateRequest:
 		x.response.(*kmsg.SASLAuthenticateResponse).ErrorCode = protocol.IllegalSASLState
 	default:
-		if !c.administer(x) && !c.transact(x) {
-			c.coordinate(x)
+		if !c.administer(x) && !c.txnDesk.transact(x) {
+			c.groupDesk.coordinate(x)
 		}
 	}
 }

@@ -41,7 +41,7 @@ func (s *subscriber) note(subscription protocol.Subscription) {
 }
 
 // consumerHeartbeat gives a heartbeat to the coordinator, and now and then with it the topics that its subscription matches.
-func (c *Conn) consumerHeartbeat(x *exchange, request *kmsg.ConsumerGroupHeartbeatRequest) {
+func (c *groupDesk) consumerHeartbeat(x *exchange, request *kmsg.ConsumerGroupHeartbeatRequest) {
 	refuse := func(code protocol.Code, detail string) {
 		response := x.response.(*kmsg.ConsumerGroupHeartbeatResponse)
 		response.ErrorCode, response.ErrorMessage = code, protocol.Nullable(detail)
@@ -129,7 +129,7 @@ func stepsOf(expression *syntax.Regexp) int {
 }
 
 // match finds the topics that exist and are named or fit the pattern, which may be nil.
-func (c *Conn) match(x *exchange, names []string, pattern *regexp.Regexp, then func(matches []protocol.SizedTopic, denied bool)) {
+func (c *groupDesk) match(x *exchange, names []string, pattern *regexp.Regexp, then func(matches []protocol.SizedTopic, denied bool)) {
 	matches, denied := []protocol.SizedTopic{}, false
 	add := func(view *wire.TopicView) {
 		if denied = denied || view.Denied; view.Partitions > 0 {
@@ -157,7 +157,7 @@ func (c *Conn) match(x *exchange, names []string, pattern *regexp.Regexp, then f
 	})
 }
 
-func (c *Conn) censorConsumers(groups []kmsg.ConsumerGroupDescribeResponseGroup) {
+func (c *groupDesk) censorConsumers(groups []kmsg.ConsumerGroupDescribeResponseGroup) {
 	isHidden := func(topic kmsg.AssignmentTopicPartition) bool { return c.hidden(topic.Topic) }
 	for _, group := range groups {
 		for i := range group.Members {

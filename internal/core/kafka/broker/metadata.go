@@ -232,29 +232,3 @@ func (c *Conn) describeCluster(x *exchange, request *kmsg.DescribeClusterRequest
 		}
 	})
 }
-
-// findCoordinator names the leader, which coordinates every group.
-func (c *Conn) findCoordinator(x *exchange, request *kmsg.FindCoordinatorRequest) {
-	response := x.response.(*kmsg.FindCoordinatorResponse)
-	answer := func(found kmsg.FindCoordinatorResponseCoordinator) {
-		response.NodeID, response.Host, response.Port = found.NodeID, found.Host, found.Port
-		response.ErrorCode, response.ErrorMessage = found.ErrorCode, found.ErrorMessage
-		for _, found.Key = range request.CoordinatorKeys { // From version 4, these replace the fields above.
-			response.Coordinators = append(response.Coordinators, found)
-		}
-	}
-	const ofTransactions = 1
-	if request.CoordinatorType != 0 && request.CoordinatorType != ofTransactions {
-		answer(kmsg.FindCoordinatorResponseCoordinator{
-			NodeID: -1, ErrorCode: protocol.InvalidRequest, ErrorMessage: new(noShareGroups),
-		})
-		return
-	}
-	c.consult(x, current(nil), func(catalog *wire.Catalog) {
-		if leader, found := findBroker(catalog, catalog.Leader); found {
-			answer(kmsg.FindCoordinatorResponseCoordinator{NodeID: leader.NodeID, Host: leader.Host, Port: leader.Port})
-		} else {
-			answer(kmsg.FindCoordinatorResponseCoordinator{NodeID: -1, ErrorCode: protocol.CoordinatorNotAvailable})
-		}
-	})
-}

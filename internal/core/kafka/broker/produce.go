@@ -61,7 +61,7 @@ func (c *Conn) produce(x *exchange, request *kmsg.ProduceRequest) {
 				answer(part, code, detail)
 			}
 			if stream := wire.PartitionStream(topic.Topic, int(sent.Partition)); request.TransactionID != nil {
-				c.stage(x, request, wire.StreamBatch{Stream: stream, Batch: batch}, conclude)
+				c.txnDesk.stage(x, request, wire.StreamBatch{Stream: stream, Batch: batch}, conclude)
 			} else {
 				c.save(x, stream, batch, conclude)
 			}

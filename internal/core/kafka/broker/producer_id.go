@@ -28,7 +28,7 @@ type producerIDs struct {
 
 func (c *Conn) initProducer(x *exchange, request *kmsg.InitProducerIDRequest) {
 	if request.TransactionalID != nil {
-		c.initTxn(x, request)
+		c.txnDesk.initTxn(x, request)
 		return
 	}
 	ids := &c.producerIDs

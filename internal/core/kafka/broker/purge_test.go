@@ -6,6 +6,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/kafka/broker"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/state"
@@ -161,5 +162,34 @@ func TestLateEventsArePutOffOnlyOnceOnAConnectionThatHasNotSeenTheirRow(t *testi
 	p.expect(protocol.None, second, 10, "10", "11", "12", "13", "14")
 	if p.tries != 10 {
 		t.Errorf("ten batches took %d tries", p.tries)
+	}
+}
+
+// Default franz-go waits for new metadata before it sends a refused batch again, which takes 5 s.
+func TestALateEventIsNotPutOffOnAConnectionThatHasNotSeenItsRow(t *testing.T) {
+	bug, p := knownbug.Expect(t, "W31"), newPurging(t, "kgo")
+	first, second := p.dial(), p.dial()
+	p.expect(protocol.None, first, 0, "old")
+	p.forgetAndRestart()
+	p.expect(protocol.None, first, 0, "new")
+	if code := p.produce(second, 1, "late")[0]; code != protocol.None {
+		bug.Errorf("its first try got code %d", code)
+	}
+}
+
+// aiokafka neither takes a failed batch's number back nor raises its epoch.
+func TestAProducerThatSkipsAFailedBatchsNumberGoesOn(t *testing.T) {
+	bug, p := knownbug.Expect(t, "H58"), newPurging(t, "")
+	door := p.dial()
+	p.expect(protocol.None, door, 0, "first")
+	if code := p.produce(door, 1, string(make([]byte, 2*wire.MaxEntryBytes)))[0]; code != protocol.MessageTooLarge {
+		t.Fatalf("an oversized record got code %d", code)
+	}
+	code := protocol.NotEnoughReplicas
+	for try := 0; try < 5 && code == protocol.NotEnoughReplicas; try++ {
+		code = p.produce(door, 2, "next")[0]
+	}
+	if code != protocol.None {
+		bug.Errorf("its next send failed with code %d", code)
 	}
 }

@@ -19,9 +19,15 @@ func absent(view *wire.TopicView) protocol.Code {
 	return protocol.UnknownTopicOrPartition
 }
 
+// groupDesk is the part of a conversation that serves requests about groups.
+type groupDesk struct {
+	*Conn
+	subscriber subscriber
+}
+
 // coordinate passes on a request about groups, or as much of it as the user has a right to. These are the only
 // requests that do not reach the replica through the user's session, so they are judged here.
-func (c *Conn) coordinate(x *exchange) {
+func (c *groupDesk) coordinate(x *exchange) {
 	if c.screen(x, c.barred) {
 		x.awaited++
 		x.deadline, c.effects.ToCoordinator = Never, &x.Request
@@ -38,7 +44,7 @@ func (c *Conn) hidden(topic string) bool {
 
 // censorMembers leaves out the subscription and assignment of each member that has a topic which the user may not see.
 // A user who may see the whole log is also shown those that cannot be read as a consumer's.
-func (c *Conn) censorMembers(groups []kmsg.DescribeGroupsResponseGroup) {
+func (c *groupDesk) censorMembers(groups []kmsg.DescribeGroupsResponseGroup) {
 	if !c.hidden(wire.WholeLogTopic) {
 		return
 	}
@@ -53,7 +59,7 @@ func (c *Conn) censorMembers(groups []kmsg.DescribeGroupsResponseGroup) {
 }
 
 // namesHiddenTopic reads the topics with which a subscription or an assignment begins. The latter gives each one's partitions.
-func (c *Conn) namesHiddenTopic(encoded []byte, withPartitions bool) bool {
+func (c *groupDesk) namesHiddenTopic(encoded []byte, withPartitions bool) bool {
 	reader := kbin.Reader{Src: encoded}
 	reader.Int16() // The version.
 	for count := reader.ArrayLen(); count > 0 && reader.Ok(); count-- {
@@ -68,7 +74,7 @@ func (c *Conn) namesHiddenTopic(encoded []byte, withPartitions bool) bool {
 }
 
 // screen reports whether anything is left for the coordinator. If not, it has made the response a refusal.
-func (c *Conn) screen(x *exchange, barred func(group string) bool) bool {
+func (c *groupDesk) screen(x *exchange, barred func(group string) bool) bool {
 	const refusal = protocol.GroupAuthorizationFailed
 	switch request := x.Body.(type) {
 	case *kmsg.JoinGroupRequest:

@@ -10,10 +10,14 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Every decision about a transaction is the leader's planner's, so a conversation on any node can serve one.
+// txnDesk is the part of a conversation that serves transactions. Every decision is the leader's planner's, so any node can.
+type txnDesk struct {
+	*Conn
+	txns knownTxns
+}
 
 // transact serves the requests about transactions, and reports whether this was one.
-func (c *Conn) transact(x *exchange) bool {
+func (c *txnDesk) transact(x *exchange) bool {
 	switch request := x.Body.(type) {
 	case *kmsg.AddPartitionsToTxnRequest:
 		c.addPartitions(x, request)
@@ -36,12 +40,12 @@ func (c *Conn) transact(x *exchange) bool {
 }
 
 // mayRepeat reports whether to send a write again because its leader was lost, as shouldResubmit does for other batches.
-func (c *Conn) mayRepeat(x *exchange, result *wire.Result, tries int) bool {
+func (c *txnDesk) mayRepeat(x *exchange, result *wire.Result, tries int) bool {
 	return (result.Code == wire.Unknown || result.Code == wire.NotLeader) && tries < maxTries && c.now-x.arrivedAt < resubmitFor
 }
 
 // stepTxn sends a request that does no harm if it is repeated. It gives the last result, and whether an earlier try may have taken effect.
-func (c *Conn) stepTxn(x *exchange, request wire.TxnRequest, tries int, then func(result *wire.Result, inDoubt bool)) {
+func (c *txnDesk) stepTxn(x *exchange, request wire.TxnRequest, tries int, then func(result *wire.Result, inDoubt bool)) {
 	c.write(x, new(request), func(result *wire.Result) {
 		if isUnknown := result.Code == wire.Unknown; c.mayRepeat(x, result, tries) {
 			c.stepTxn(x, request, tries+1, func(last *wire.Result, inDoubt bool) { then(last, inDoubt || isUnknown) })
@@ -51,7 +55,7 @@ func (c *Conn) stepTxn(x *exchange, request wire.TxnRequest, tries int, then fun
 	})
 }
 
-func (c *Conn) initTxn(x *exchange, request *kmsg.InitProducerIDRequest) {
+func (c *txnDesk) initTxn(x *exchange, request *kmsg.InitProducerIDRequest) {
 	response := x.response.(*kmsg.InitProducerIDResponse)
 	response.ProducerID, response.ProducerEpoch = -1, -1
 	asked := &wire.TxnRequest{
@@ -70,7 +74,7 @@ func (c *Conn) initTxn(x *exchange, request *kmsg.InitProducerIDRequest) {
 }
 
 // extendTxn is for producers that keep one epoch for many transactions.
-func (c *Conn) extendTxn(x *exchange, name string, producer wire.TxnProducer, streams []string, then func(protocol.Code, *wire.Result)) {
+func (c *txnDesk) extendTxn(x *exchange, name string, producer wire.TxnProducer, streams []string, then func(protocol.Code, *wire.Result)) {
 	request := wire.TxnRequest{Action: wire.ExtendTxn, TxnRef: wire.TxnRef{Name: name, Producer: producer}, Streams: streams}
 	c.stepTxn(x, request, 1, func(result *wire.Result, _ bool) {
 		if result.Code == wire.OK {
@@ -80,7 +84,7 @@ func (c *Conn) extendTxn(x *exchange, name string, producer wire.TxnProducer, st
 	})
 }
 
-func (c *Conn) addGroup(x *exchange, request *kmsg.AddOffsetsToTxnRequest) {
+func (c *txnDesk) addGroup(x *exchange, request *kmsg.AddOffsetsToTxnRequest) {
 	response := x.response.(*kmsg.AddOffsetsToTxnResponse)
 	if c.barred(request.Group) {
 		response.ErrorCode = protocol.GroupAuthorizationFailed
@@ -91,7 +95,7 @@ func (c *Conn) addGroup(x *exchange, request *kmsg.AddOffsetsToTxnRequest) {
 }
 
 // addPartitions adds all or none.
-func (c *Conn) addPartitions(x *exchange, request *kmsg.AddPartitionsToTxnRequest) {
+func (c *txnDesk) addPartitions(x *exchange, request *kmsg.AddPartitionsToTxnRequest) {
 	response := x.response.(*kmsg.AddPartitionsToTxnResponse)
 	var streams []string
 	var codes []*protocol.Code
@@ -124,7 +128,7 @@ func (c *Conn) addPartitions(x *exchange, request *kmsg.AddPartitionsToTxnReques
 }
 
 // stage is save for a batch of a transaction. The offset of a success is a forecast.
-func (c *Conn) stage(x *exchange, request *kmsg.ProduceRequest, part wire.StreamBatch, then func(protocol.Code, *wire.Result)) {
+func (c *txnDesk) stage(x *exchange, request *kmsg.ProduceRequest, part wire.StreamBatch, then func(protocol.Code, *wire.Result)) {
 	if !part.Batch.ClearTransactional() {
 		refusal := &wire.Result{Code: wire.Invalid, Detail: "a request with a transactional ID needs intact, transactional batches"}
 		then(protocol.ProduceCode(refusal, part.Batch), refusal)
@@ -157,7 +161,7 @@ func (c *Conn) stage(x *exchange, request *kmsg.ProduceRequest, part wire.Stream
 }
 
 // stageOffsets gives the coordinator all of the offsets, or none if any is of a partition that the user cannot see.
-func (c *Conn) stageOffsets(x *exchange, request *kmsg.TxnOffsetCommitRequest) {
+func (c *txnDesk) stageOffsets(x *exchange, request *kmsg.TxnOffsetCommitRequest) {
 	names := mapped(request.Topics, func(topic kmsg.TxnOffsetCommitRequestTopic) string { return topic.Topic })
 	response := x.response.(*kmsg.TxnOffsetCommitResponse)
 	refusalBy := func(catalog *wire.Catalog) protocol.Code {
@@ -177,7 +181,7 @@ func (c *Conn) stageOffsets(x *exchange, request *kmsg.TxnOffsetCommitRequest) {
 	c.consult(x, &wire.CatalogRequest{Topics: names}, func(catalog *wire.Catalog) {
 		refusal := refusalBy(catalog)
 		if refusal == protocol.None {
-			c.coordinate(x)
+			c.groupDesk.coordinate(x)
 			return
 		}
 		for _, topic := range request.Topics {

@@ -33,7 +33,7 @@ func (k *knownTxns) note(name string, number uint64, since time.Duration) {
 
 // ending is an EndTxn in progress.
 type ending struct {
-	*Conn
+	*txnDesk
 	x     *exchange
 	txn   wire.TxnRef
 	tries int
@@ -42,8 +42,8 @@ type ending struct {
 	inDoubt   bool // One of this node's own tries may have committed it.
 }
 
-func (c *Conn) endTxn(x *exchange, request *kmsg.EndTxnRequest) {
-	e := &ending{Conn: c, x: x, txn: wire.TxnRef{
+func (c *txnDesk) endTxn(x *exchange, request *kmsg.EndTxnRequest) {
+	e := &ending{txnDesk: c, x: x, txn: wire.TxnRef{
 		Name: request.TransactionalID, Producer: protocol.TxnProducer(request.ProducerID, request.ProducerEpoch), OwnEpoch: request.Version >= 5,
 	}}
 	if known := c.txns[e.txn.Name]; x.arrivedAt > known.since {

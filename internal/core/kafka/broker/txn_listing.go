@@ -27,7 +27,7 @@ func stateOf(view *wire.TxnView) string {
 }
 
 // eachTxn visits the user's transactional IDs, a page at a time.
-func (c *Conn) eachTxn(x *exchange, from uint64, visit func(*wire.Catalog, *wire.TxnView)) {
+func (c *txnDesk) eachTxn(x *exchange, from uint64, visit func(*wire.Catalog, *wire.TxnView)) {
 	c.consult(x, &wire.CatalogRequest{Linearizable: from == 0, ListTxns: true, From: from}, func(page *wire.Catalog) {
 		for i := range page.Txns {
 			visit(page, &page.Txns[i])
@@ -39,7 +39,7 @@ func (c *Conn) eachTxn(x *exchange, from uint64, visit func(*wire.Catalog, *wire
 }
 
 // listTxns gives none unless this node leads, since clients ask every broker and add up the answers.
-func (c *Conn) listTxns(x *exchange, request *kmsg.ListTransactionsRequest) {
+func (c *txnDesk) listTxns(x *exchange, request *kmsg.ListTransactionsRequest) {
 	response := x.response.(*kmsg.ListTransactionsResponse)
 	var states []string
 	for _, state := range request.StateFilters {
@@ -65,7 +65,7 @@ func (c *Conn) listTxns(x *exchange, request *kmsg.ListTransactionsRequest) {
 	})
 }
 
-func (c *Conn) describeTxns(x *exchange, request *kmsg.DescribeTransactionsRequest) {
+func (c *txnDesk) describeTxns(x *exchange, request *kmsg.DescribeTransactionsRequest) {
 	response := x.response.(*kmsg.DescribeTransactionsResponse)
 	names := slices.Compact(slices.Sorted(slices.Values(request.TransactionalIDs)))
 	c.consult(x, &wire.CatalogRequest{Linearizable: true, Txns: names}, func(catalog *wire.Catalog) {
@@ -97,7 +97,7 @@ func describeTxn(view wire.TxnView) kmsg.DescribeTransactionsResponseTransaction
 
 // describeProducers shows the user's producers that have a partition in an open transaction, which is what tools look for.
 // Such a transaction will begin no earlier than the partition's end.
-func (c *Conn) describeProducers(x *exchange, request *kmsg.DescribeProducersRequest) {
+func (c *txnDesk) describeProducers(x *exchange, request *kmsg.DescribeProducersRequest) {
 	response := x.response.(*kmsg.DescribeProducersResponse)
 	names := mapped(request.Topics, func(topic kmsg.DescribeProducersRequestTopic) string { return topic.Topic })
 	c.consult(x, current(names), func(catalog *wire.Catalog) {

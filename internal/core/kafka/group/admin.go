@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
 )
 
 // protocolName is Kafka's.
@@ -52,11 +53,24 @@ func (c *Coordinator) describe(call Call, request *kmsg.DescribeGroupsRequest) {
 	call.Answer(response)
 }
 
-// list is sent to every broker, and the client adds up the answers. So a follower says that it has no groups.
+// listOnceCurrent first confirms the deal. A listing is sent to every broker that is up, and the client adds up the answers. So it
+// would silently lack the groups of a shard whose new coordinator had not yet heard of it.
+func (c *Coordinator) listOnceCurrent(call Call) {
+	c.consult(&wire.CatalogRequest{Linearizable: true}, func(catalog *wire.Catalog) {
+		if catalog == nil {
+			call.Answer(&kmsg.ListGroupsResponse{Version: call.Body.GetVersion(), ErrorCode: protocol.CoordinatorLoadInProgress})
+		} else if c.follow(catalog); !c.mustWait(call) {
+			c.serve(call)
+		}
+	})
+}
+
 func (c *Coordinator) list(call Call, request *kmsg.ListGroupsRequest) {
 	response := request.ResponseKind().(*kmsg.ListGroupsResponse)
-	if c.groups == nil && (c.leader == c.node || c.leader == 0) {
+	if c.leader == 0 || c.missing() != 0 || c.leader == c.node && c.dealer.hasOrphans {
 		response.ErrorCode = protocol.CoordinatorLoadInProgress
+		call.Answer(response)
+		return
 	}
 	passesState, passesType := filter(request.StatesFilter), filter(request.TypesFilter)
 	for _, g := range c.sorted() {

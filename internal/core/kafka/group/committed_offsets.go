@@ -132,5 +132,5 @@ func (b *committingOffsets) save(g *group, refusal protocol.Code, then func()) {
 		finish(refusal)
 		return
 	}
-	g.coordinator.save(wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{CommittedOffsets: b.committedOffsets}, Txn: b.txn}, finish)
+	g.save(wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{CommittedOffsets: b.committedOffsets}, Txn: b.txn}, finish)
 }

@@ -1,8 +1,8 @@
 // Package group coordinates Kafka's consumer groups. It is pure: requests, the replica's replies and the time
 // go in, and messages for the replica come out.
 //
-// The leader coordinates every group. One with the protocol of KIP-848 is in reconcile.go. A classic one goes round
-// these phases, and each round is a generation:
+// Groups fall into shards, which the leader deals among the replicas (dealer.go). A group with the protocol of KIP-848 is in
+// reconcile.go. A classic one goes round these phases, and each round is a generation:
 //
 //	empty ──> gathering ──> assigning ──> stable
 //	  ^        │  ^  every      │  one        │
@@ -11,9 +11,9 @@
 //	              └─────────────┴─────────────┘
 //
 // Heartbeats stay in memory. Committed offsets go to the log, and so does the roster of each generation before any
-// member hears its assignment, and a member's departure before it is answered. A new leader loads the rosters, so an
-// election causes no rebalance. Every write names the term that it was decided in, so a coordinator that has been deposed
-// without knowing it can change nothing.
+// member hears its assignment, and a member's departure before it is answered. A new coordinator loads the rosters, so a
+// move causes no rebalance. Every write names the claim that it was decided under, so a coordinator that has been replaced
+// without knowing it can change nothing (shards.go).
 package group
 
 import (
@@ -43,7 +43,7 @@ type Call struct {
 	Answer func(kmsg.Response)
 }
 
-// Coordinator holds the groups while its replica leads. Only one thread may call it at a time.
+// Coordinator holds the groups of its replica's shards. Only one thread may call it at a time.
 type Coordinator struct {
 	// UserBytes bounds the memory that one user's groups and members hold.
 	UserBytes int
@@ -55,13 +55,11 @@ type Coordinator struct {
 	now  time.Duration
 	user string // Whose request is being handled.
 
-	leader  wire.NodeID
-	term    wire.Term
-	groups  map[string]*group // Nil unless the replica leads and they have been loaded.
+	holdings
+	dealer  dealer
+	groups  map[string]*group // Of the shards that are loaded.
 	held    []*group          // Those in their first gathering, oldest first.
-	loading bool
-	pinging bool
-	members uint64 // The number in the latest member ID.
+	early   []earlyCall
 	sweepAt time.Duration
 
 	lastID    wire.RequestID
@@ -73,7 +71,7 @@ type Coordinator struct {
 func NewCoordinator(node wire.NodeID) *Coordinator {
 	return &Coordinator{
 		UserBytes: DefaultUserBytes, ConsumerSession: DefaultConsumerSession, usage: make(map[string]int),
-		node: node, questions: make(map[wire.RequestID]func(wire.Message)),
+		node: node, groups: make(map[string]*group), questions: make(map[wire.RequestID]func(wire.Message)),
 		toReplica: []wire.Message{&wire.Hello{Version: wire.ProtocolVersion}},
 	}
 }
@@ -85,19 +83,13 @@ func (c *Coordinator) Flush() []wire.Message {
 	return messages
 }
 
-// Tick asks the replica who leads, and acts on what has timed out.
+// Tick asks the replica which shards to hold, and acts on what has timed out.
 func (c *Coordinator) Tick(now time.Duration) {
 	c.now = now
-	if !c.pinging {
-		c.pinging = true
-		ping := new(wire.Ping)
-		c.ask(ping, &ping.ID, func(reply wire.Message) {
-			c.pinging = false
-			if pong, ok := reply.(*wire.Pong); ok {
-				c.follow(pong)
-			}
-		})
+	if !c.looking {
+		c.look()
 	}
+	c.serveEarlyCalls()
 	for ; len(c.held) > 0 && now >= c.held[0].heldUntil; c.held = c.held[1:] {
 		c.held[0].heldUntil = 0
 		c.held[0].rebalance()
@@ -115,7 +107,9 @@ func (c *Coordinator) Tick(now time.Duration) {
 // Abandon answers every call that is waiting, for a driver that has lost its connection to the replica. The coordinator
 // cannot be used afterwards. Its clients find the next one, as they do after an election.
 func (c *Coordinator) Abandon() {
-	c.follow(new(wire.Pong))
+	c.loseLeader()
+	c.dealt = 0
+	c.serveEarlyCalls()
 	for _, id := range slices.Sorted(maps.Keys(c.questions)) {
 		c.FromReplica(c.now, &wire.Result{ID: id, Code: wire.Unknown})
 	}
@@ -134,6 +128,14 @@ func (c *Coordinator) FromReplica(now time.Duration, reply wire.Message) {
 // FromClient takes in a request.
 func (c *Coordinator) FromClient(now time.Duration, call Call) {
 	c.now = now
+	if _, lists := call.Body.(*kmsg.ListGroupsRequest); lists {
+		c.listOnceCurrent(call)
+	} else if !c.mustWait(call) {
+		c.serve(call)
+	}
+}
+
+func (c *Coordinator) serve(call Call) {
 	c.user = call.User
 	switch request := call.Body.(type) {
 	case *kmsg.JoinGroupRequest:
@@ -168,46 +170,6 @@ func (c *Coordinator) ask(message wire.Message, id *wire.RequestID, then func(wi
 	*id, c.questions[c.lastID], c.toReplica = c.lastID, then, append(c.toReplica, message)
 }
 
-func (c *Coordinator) follow(pong *wire.Pong) {
-	if pong.Term != c.term || pong.Leader != c.node {
-		for _, g := range c.sorted() {
-			g.turnAway(protocol.NotCoordinator)
-		}
-		c.groups, c.held = nil, nil
-	}
-	c.term, c.leader = pong.Term, pong.Leader
-	if c.leader != c.node || c.groups != nil || c.loading {
-		return
-	}
-	c.loading = true
-	c.load(c.term, 0, nil)
-}
-
-// load reads the saved groups, a page at a time. Only this coordinator changes groups in its term, so pages from one term
-// agree. If the term ends first it gives up, and the next Pong starts it again.
-func (c *Coordinator) load(term wire.Term, from uint64, loaded []wire.GroupView) {
-	request := &wire.CatalogRequest{Linearizable: true, ListGroups: true, From: from}
-	c.ask(request, &request.ID, func(reply wire.Message) {
-		catalog, ok := reply.(*wire.Catalog)
-		if !ok || catalog.Term != term || c.term != term || catalog.Leader != c.node {
-			c.loading = false
-			return
-		}
-		loaded = append(loaded, catalog.Groups...)
-		if catalog.Next != 0 {
-			c.load(term, catalog.Next, loaded)
-			return
-		}
-		c.loading = false
-		c.groups = make(map[string]*group, len(loaded))
-		for _, saved := range loaded {
-			g := c.create(saved.Name)
-			g.restore(saved.Group)
-			g.hasCommittedOffsets = g.hasCommittedOffsets || len(saved.Pending) > 0
-		}
-	})
-}
-
 func (c *Coordinator) sorted() (groups []*group) {
 	for _, name := range slices.Sorted(maps.Keys(c.groups)) {
 		groups = append(groups, c.groups[name])
@@ -215,22 +177,22 @@ func (c *Coordinator) sorted() (groups []*group) {
 	return groups
 }
 
-// readiness says why the coordinator cannot answer for any group, if it cannot.
-func (c *Coordinator) readiness() protocol.Code {
-	switch {
-	case c.leader != c.node:
-		return protocol.NotCoordinator
-	case c.groups == nil:
+// readiness says why the coordinator cannot answer for a group, if it cannot.
+func (c *Coordinator) readiness(name string) protocol.Code {
+	switch shard := wire.ShardOfGroup(name); {
+	case c.loaded.Has(shard):
+		return protocol.None
+	case c.dealt.Has(shard) && c.leader != 0:
 		return protocol.CoordinatorLoadInProgress
 	}
-	return protocol.None
+	return protocol.NotCoordinator
 }
 
 // find returns a group, or else a code, which is ifMissing when nothing else is wrong.
 func (c *Coordinator) find(name string, ifMissing protocol.Code) (*group, protocol.Code) {
 	switch {
-	case c.readiness() != protocol.None:
-		return nil, c.readiness()
+	case c.readiness(name) != protocol.None:
+		return nil, c.readiness(name)
 	case c.groups[name] != nil:
 		return c.groups[name], protocol.None
 	case wire.CheckName(name) != nil:
@@ -256,12 +218,6 @@ func (c *Coordinator) findOrCreate(name string) (*group, protocol.Code) {
 }
 
 func (c *Coordinator) create(name string) *group {
-	c.groups[name] = &group{coordinator: c, name: name, deadline: c.now + emptyLife}
+	c.groups[name] = &group{coordinator: c, name: name, shard: wire.ShardOfGroup(name), deadline: c.now + emptyLife}
 	return c.groups[name]
-}
-
-// save writes a change to the log. Changes enter it in the order of these calls.
-func (c *Coordinator) save(change wire.ChangeGroup, then func(protocol.Code)) {
-	request := &wire.GroupRequest{Term: c.term, ChangeGroup: change}
-	c.ask(request, &request.ID, func(reply wire.Message) { then(protocol.GroupCode(reply.(*wire.Result).Code)) })
 }

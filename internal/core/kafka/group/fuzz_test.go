@@ -18,7 +18,6 @@ func FuzzRoster(f *testing.F) {
 	f.Add(wire.Marshal(nil, &saved))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := NewCoordinator(1)
-		c.groups = map[string]*group{}
 		g := c.create("g")
 		g.restore(wire.Group{Roster: data})
 		g.subscribed([]kmsg.OffsetDeleteRequestTopic{{Topic: "t"}})

@@ -33,6 +33,7 @@ type group struct {
 	coordinator *Coordinator
 	creator     string // The user who is charged for the group. Empty if it was loaded, since the log then knows.
 	name        string
+	shard       wire.Shard
 	roster
 	reconciliation
 	logged              loggedRoster
@@ -155,11 +156,12 @@ func (m *member) topics(strategy string) (names []string, known bool) {
 	return names, reader.Ok()
 }
 
-// newMemberID ends in a term and a number, which put all IDs in order. The number follows the clock, since a term can
-// have several coordinators in turn, all on its leader.
-func (c *Coordinator) newMemberID(client string) string {
-	c.members = max(c.members+1, uint64(c.now.Microseconds()))
-	return fmt.Sprintf("%.64s-%d-%d", client, c.term, c.members)
+// newMemberID ends in a term and a number, which put all of a group's IDs in order. The number begins with the grant, since a
+// shard can have several coordinators in one term.
+func (g *group) newMemberID(client string) string {
+	held := &g.coordinator.tenures[g.shard]
+	held.members++
+	return fmt.Sprintf("%.64s-%d-%d", client, g.coordinator.term, held.Grant<<32|uint64(held.members))
 }
 
 // isLater reports whether one member ID was handed out after another.
@@ -265,7 +267,7 @@ func (g *group) expire() {
 func (g *group) delete(then func(protocol.Code)) {
 	c, had := g.coordinator, g.hasCommittedOffsets
 	g.hasCommittedOffsets, g.deadline = false, c.now+emptyLife
-	c.save(wire.ChangeGroup{Name: g.name, Delete: true}, func(code protocol.Code) {
+	g.save(wire.ChangeGroup{Name: g.name, Delete: true}, func(code protocol.Code) {
 		switch {
 		case code != protocol.None:
 			g.hasCommittedOffsets = g.hasCommittedOffsets || had

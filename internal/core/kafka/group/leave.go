@@ -23,7 +23,7 @@ type departures struct{ saving, next []departure }
 
 func (c *Coordinator) leave(call Call, request *kmsg.LeaveGroupRequest) {
 	response := request.ResponseKind().(*kmsg.LeaveGroupResponse)
-	response.ErrorCode = c.readiness()
+	response.ErrorCode = c.readiness(request.Group)
 	if response.ErrorCode != protocol.None {
 		call.Answer(response)
 		return
@@ -68,10 +68,6 @@ func (g *group) saveDepartures() {
 	}
 	d.saving = d.next
 	d.next = nil
-	if g.coordinator.groups[g.name] != g {
-		g.answerDepartures(protocol.NotCoordinator) // Its roster must not be written in a later term.
-		return
-	}
 	g.saveLogged(g.answerDepartures)
 }
 

@@ -14,6 +14,8 @@ func TestTheCoordinatorLoadsEveryPageOfOneTerm(t *testing.T) {
 			switch request := requests[len(requests)-1].(type) {
 			case *wire.Ping:
 				c.FromReplica(0, &wire.Pong{ID: request.ID, Term: 3, Leader: 1})
+			case *wire.ShardsRequest:
+				c.FromReplica(0, &wire.Result{ID: request.ID, Index: 1})
 			case *wire.CatalogRequest:
 				page := &wire.Catalog{ID: request.ID, Term: 3, Leader: 1, Groups: []wire.GroupView{{Name: "first"}}, Next: 7}
 				if request.From == 7 {

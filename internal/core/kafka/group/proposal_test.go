@@ -3,9 +3,11 @@ package group
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
 )
@@ -152,6 +154,40 @@ func TestARestartEndsACooperativeRebalanceThatWasHalfDone(t *testing.T) {
 			if code := s.heartbeat("assigner"); code != test.want {
 				t.Errorf("%s: the other member got code %d, and should get %d", test.name, code, test.want)
 			}
+		}
+	}
+}
+
+// kafkajs answers a refused heartbeat by joining again, and an assignor that deals at random then proposes a change.
+func TestAGroupThatDealsAtRandomIsNotRebalancedWhenItsCoordinatorMoves(t *testing.T) {
+	bug, s := knownbug.Expect(t, "H64"), electedOverAPair("consumer")
+	s.rejoinFirst("first")
+	request := &kmsg.SyncGroupRequest{Group: "g", MemberID: "first", Generation: 1, GroupAssignment: []kmsg.SyncGroupRequestGroupAssignment{
+		{MemberID: "first", MemberAssignment: dealt(2)}, {MemberID: "second", MemberAssignment: dealt(0, 1)},
+	}}
+	s.FromClient(s.now, Call{Request: protocol.Request{Body: request}, Answer: func(kmsg.Response) {}})
+	if code := s.heartbeat("second"); code != protocol.None {
+		bug.Errorf("the other member got code %d", code)
+	}
+}
+
+func TestAnElectionIsHiddenFromAGroupThatStaysWhereItIs(t *testing.T) {
+	for length, want := range map[time.Duration]protocol.Code{time.Second: protocol.None, 2 * loadPatience: protocol.NotCoordinator} {
+		s := electedOverAPair("consumer")
+		s.deal = wire.Coordinators{DealShards: wire.DealShards{Nodes: []wire.NodeID{1}}, Deals: 1}
+		s.tick()
+		s.leaderless = true
+		s.tick()
+		code, request := unanswered, &kmsg.HeartbeatRequest{Group: "g", MemberID: "first", Generation: 1}
+		answer := func(response kmsg.Response) { code = response.(*kmsg.HeartbeatResponse).ErrorCode }
+		s.FromClient(s.now, Call{Request: protocol.Request{Body: request}, Answer: answer})
+		for range length / TickEvery {
+			s.tick()
+		}
+		s.leaderless = false
+		s.term++
+		if s.tick(); code != want {
+			t.Errorf("in an election of %v a heartbeat got code %d", length, code)
 		}
 	}
 }

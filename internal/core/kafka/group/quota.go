@@ -26,6 +26,9 @@ func (c *Coordinator) reserve(user string, bytes int) bool {
 
 func (c *Coordinator) recount(groups []*group) {
 	clear(c.usage)
+	for _, call := range c.early {
+		c.usage[call.User] += call.Bytes + earlyCallBytes
+	}
 	for _, g := range groups {
 		c.usage[g.creator] += groupBytes
 		for _, invited := range g.invited {

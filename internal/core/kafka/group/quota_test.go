@@ -16,8 +16,7 @@ const unanswered protocol.Code = -99
 
 func leadingCoordinator() *Coordinator {
 	c := NewCoordinator(1)
-	c.leader = 1
-	c.groups = make(map[string]*group)
+	c.leader, c.dealt, c.loaded = 1, wire.AllShards, wire.AllShards
 	c.Flush()
 	return c
 }

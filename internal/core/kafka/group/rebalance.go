@@ -69,7 +69,7 @@ func (g *group) admit(joiner *member, request *kmsg.JoinGroupRequest) protocol.C
 	case known == nil && len(g.members)+len(g.invited) >= maxMembers:
 		return protocol.GroupMaxSizeReached
 	case joiner.id == "":
-		joiner.id = c.newMemberID(joiner.client)
+		joiner.id = g.newMemberID(joiner.client)
 		if request.Version >= 4 && joiner.instance == "" {
 			// The client comes again with the ID, so one that gives up and retries leaves no ghost to be waited for.
 			if !c.reserve(joiner.user, invitationBytes) {

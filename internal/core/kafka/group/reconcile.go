@@ -156,7 +156,7 @@ func (g *group) enrol(m *member, call Call, request *protocol.ResolvedHeartbeat)
 		g.members = append(g.members, m)
 	}
 	if m.id = request.MemberID; m.id == "" {
-		m.id = g.coordinator.newMemberID(call.Client)
+		m.id = g.newMemberID(call.Client)
 	}
 	g.isReconciled, g.kind, g.phase = true, "consumer", stable
 	m.client, m.host, m.rack, m.away = call.Client, call.Host, protocol.Text(request.RackID), false
@@ -297,10 +297,6 @@ func (g *group) saveChanges() {
 			g.answerOnceSaved(answer)
 		}
 		g.saveChanges()
-	}
-	if g.coordinator.groups[g.name] != g {
-		finish(protocol.NotCoordinator) // Its roster must not be written in a later term.
-		return
 	}
 	g.isSaving = true
 	g.saveRoster(finish)

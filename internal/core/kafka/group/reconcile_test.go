@@ -42,6 +42,8 @@ func (r *modelLeader) serve() {
 			case *wire.CatalogRequest:
 				groups := []wire.GroupView{{Name: "g", Group: wire.Group{Roster: r.roster}}}
 				r.FromReplica(r.clock, &wire.Catalog{ID: request.ID, Term: r.term, Leader: 1, Groups: groups})
+			case *wire.ShardsRequest:
+				r.FromReplica(r.clock, &wire.Result{ID: request.ID, Index: 1})
 			case *wire.GroupRequest:
 				r.writing = append(r.writing, request)
 			}

@@ -155,5 +155,5 @@ func (g *group) saveLogged(then func(protocol.Code)) {
 	if len(g.logged.holders) > 0 { // Each time, since the first save of this roster may have been refused.
 		change.Txn = &wire.GroupTxn{Holders: g.logged.holders}
 	}
-	g.coordinator.save(change, then)
+	g.save(change, then)
 }

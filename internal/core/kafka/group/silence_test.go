@@ -22,6 +22,10 @@ type succession struct {
 	term   wire.Term
 	roster []byte
 	writes int
+	grants wire.Index
+	deal   wire.Coordinators
+
+	leaderless bool
 }
 
 func newSuccession(ids ...string) *succession {
@@ -48,10 +52,17 @@ func (s *succession) tick() {
 		for _, message := range requests {
 			switch request := message.(type) {
 			case *wire.Ping:
-				s.FromReplica(s.now, &wire.Pong{ID: request.ID, Term: s.term, Leader: 1})
+				pong := &wire.Pong{ID: request.ID, Term: s.term, Leader: 1}
+				if s.leaderless {
+					pong.Leader = 0
+				}
+				s.FromReplica(s.now, pong)
 			case *wire.CatalogRequest:
 				groups := []wire.GroupView{{Name: "g", Group: wire.Group{Roster: s.roster}}}
-				s.FromReplica(s.now, &wire.Catalog{ID: request.ID, Term: s.term, Leader: 1, Groups: groups})
+				s.FromReplica(s.now, &wire.Catalog{ID: request.ID, Term: s.term, Leader: 1, Groups: groups, Coordinators: s.deal})
+			case *wire.ShardsRequest:
+				s.grants++
+				s.FromReplica(s.now, &wire.Result{ID: request.ID, Index: s.grants})
 			case *wire.GroupRequest:
 				s.roster = request.Roster
 				s.writes++

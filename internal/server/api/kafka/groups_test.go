@@ -70,6 +70,8 @@ func (l *slowLog) settle() {
 				l.reply(sent, &wire.Pong{ID: request.ID, Leader: 1, Term: 1})
 			case *wire.CatalogRequest:
 				l.reply(sent, &wire.Catalog{ID: request.ID, Leader: 1, Term: 1})
+			case *wire.ShardsRequest:
+				l.reply(sent, &wire.Result{ID: request.ID, Index: 1})
 			case *wire.GroupRequest:
 				l.waiting = append(l.waiting, sent)
 			}

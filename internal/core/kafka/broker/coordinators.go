@@ -1,0 +1,62 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// dealPatience is how long a client is kept waiting for the leader to replace a coordinator that this node cannot reach.
+	// If it were sent to a silent host it would lose far more.
+	dealPatience = 800 * time.Millisecond
+	dealPoll     = 25 * time.Millisecond
+)
+
+// findCoordinator names the replica that has a group's shard. Any node can serve a transaction, and the leader does so soonest.
+func (c *groupDesk) findCoordinator(x *exchange, request *kmsg.FindCoordinatorRequest) {
+	const ofGroups, ofTransactions = 0, 1
+	keys := request.CoordinatorKeys
+	if request.Version < 4 {
+		keys = []string{request.CoordinatorKey}
+	}
+	if request.CoordinatorType != ofGroups && request.CoordinatorType != ofTransactions {
+		nameCoordinators(x, mapped(keys, func(key string) kmsg.FindCoordinatorResponseCoordinator {
+			return kmsg.FindCoordinatorResponseCoordinator{Key: key, NodeID: -1, ErrorCode: protocol.InvalidRequest, ErrorMessage: new(noShareGroups)}
+		}))
+		return
+	}
+	c.consult(x, &wire.CatalogRequest{Linearizable: true, WithCoordinators: true}, func(catalog *wire.Catalog) {
+		anyLapsed := false
+		nameCoordinators(x, mapped(keys, func(key string) kmsg.FindCoordinatorResponseCoordinator {
+			id := catalog.Leader
+			if request.CoordinatorType == ofGroups {
+				id = catalog.Coordinators.Of(wire.ShardOfGroup(key), catalog.Leader)
+			}
+			anyLapsed = anyLapsed || id != catalog.Leader && slices.Contains(catalog.Lapsed, id)
+			member, _ := wire.Membership{Members: catalog.Members}.Find(id)
+			if broker, listens := brokerOf(catalog, member); listens {
+				return kmsg.FindCoordinatorResponseCoordinator{Key: key, NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port}
+			}
+			return kmsg.FindCoordinatorResponseCoordinator{Key: key, NodeID: -1, ErrorCode: protocol.CoordinatorNotAvailable}
+		}))
+		// A request for many groups is a tool's, and too costly to go through again and again.
+		if anyLapsed && len(keys) <= manyPartitions && c.now-x.arrivedAt < dealPatience {
+			c.pause(x, dealPoll, func() { c.findCoordinator(x, request) })
+		}
+	})
+}
+
+func nameCoordinators(x *exchange, found []kmsg.FindCoordinatorResponseCoordinator) {
+	response := x.response.(*kmsg.FindCoordinatorResponse)
+	if response.Version >= 4 {
+		response.Coordinators = found
+		return
+	}
+	response.NodeID, response.Host, response.Port = found[0].NodeID, found[0].Host, found[0].Port
+	response.ErrorCode, response.ErrorMessage = found[0].ErrorCode, found[0].ErrorMessage
+}

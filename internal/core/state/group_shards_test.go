@@ -1,0 +1,35 @@
+package state
+
+import (
+	"testing"
+
+	"tideline/internal/core/wire"
+)
+
+func TestOnlyAShardsLatestClaimantChangesItAndOnlyInOrder(t *testing.T) {
+	plan := ShardPlan{term: 3}
+	claim := func(group string) uint64 {
+		return uint64(plan.Decide(&wire.ShardsRequest{Term: 3, Claim: wire.ShardOfGroup(group).Alone()}, false).Result.Index)
+	}
+	former, other, latest := claim("g"), claim("h"), claim("g")
+	for _, step := range []struct {
+		what, group string
+		term        wire.Term
+		tenure      wire.Tenure
+		admitted    bool
+	}{
+		{"a former coordinator's", "g", 3, wire.Tenure{Grant: former, Change: 1}, false},
+		{"one with no claim", "g", 3, wire.Tenure{}, false},
+		{"an earlier term's", "g", 2, wire.Tenure{Grant: latest, Change: 1}, false},
+		{"the claimant's", "g", 3, wire.Tenure{Grant: latest, Change: 1}, true},
+		{"one behind a lost one", "g", 3, wire.Tenure{Grant: latest, Change: 3}, true},
+		{"a reverted coordinator's", "g", 3, wire.Tenure{Grant: latest, Change: 3}, false},
+		{"that one's next", "g", 3, wire.Tenure{Grant: latest, Change: 4}, false},
+		{"another shard's", "h", 3, wire.Tenure{Grant: other, Change: 1}, true},
+	} {
+		request := &wire.GroupRequest{Term: step.term, Tenure: step.tenure, ChangeGroup: wire.ChangeGroup{Name: step.group}}
+		if admitted := plan.admits(request); admitted != step.admitted {
+			t.Errorf("%s: admitted is %t", step.what, admitted)
+		}
+	}
+}
