@@ -2,6 +2,8 @@ package kafka
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -57,9 +59,6 @@ func TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff(t *testing.T) {
 func TestProducesKeepTheirOrderAsTheirSizesChange(t *testing.T) {
 	c := startCluster(t)
 	c.createTopic("t", 1)
-	for range 300 { // A node uses pollers only for a crowd.
-		c.dial(c.Node(1)).ask(new(kmsg.ApiVersionsRequest))
-	}
 	c.inOneReign(func(localtest.Reign) error {
 		const count = 2000
 		produce := func(number int) kmsg.Request {

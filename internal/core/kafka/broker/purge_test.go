@@ -83,7 +83,9 @@ func (p *purging) decide(sent *wire.AppendRequest) *wire.Result {
 		p.t.Fatal(err)
 	}
 	request := decoded.(*wire.AppendRequest)
-	request.Check()
+	if refusal := request.Check(); refusal != nil {
+		return &wire.Result{ID: sent.ID, Code: refusal.Code}
+	}
 	if request.RetryHints.Sighted == wire.SightedOnConnecting {
 		request.RetryHints.Sighted = 0 // As a replica does that is behind, or knows the connection to be old.
 	}
