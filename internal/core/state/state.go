@@ -315,6 +315,14 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.inherit(true)
 	case *wire.Unconfirmed:
 		s.Unconfirmed++
+	default:
+		s.applyUpkeep(frame, command)
+	}
+}
+
+// applyUpkeep takes the commands about the archive and about what is kept.
+func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
+	switch command := command.(type) {
 	case *wire.Archived:
 		s.Archived = max(s.Archived, command.Before)
 	case *wire.ArchivedSegment:
