@@ -64,13 +64,16 @@ var (
 	stillLoading  = regexp.MustCompile(`ErrorCode:(14|16)\b`)
 )
 
-// direct sends a request to the leader as it is, without the checks that a client would make first.
+// direct sends a request as it is, without the checks that a client would make first. It goes to the leader, and then to each
+// replica in turn until one coordinates its group.
 func direct[Response kmsg.Response](c *cluster, kafka *kgo.Client, request kmsg.Request) Response {
 	c.t.Helper()
 	var response kmsg.Response
 	localtest.InOneReign(c.t, c.Cluster, func(reign localtest.Reign) (err error) {
-		c.eventually("the leader has loaded its groups", func() bool {
-			response, err = kafka.Broker(int(reign.Leader.ID())).Request(c.ctx, request)
+		next := int(reign.Leader.ID())
+		c.eventually("a replica has loaded the group", func() bool {
+			response, err = kafka.Broker(next).Request(c.ctx, request)
+			next = next%len(c.Nodes()) + 1
 			return err != nil || !stillLoading.MatchString(fmt.Sprintf("%+v", response)) || reign.IsOver()
 		})
 		if printed := fmt.Sprintf("%+v", response); err == nil && leaderChanged.MatchString(printed) {
@@ -176,7 +179,7 @@ func TestKafkaGroupsNeedTheirRight(t *testing.T) {
 		c.expect(what, kerr.ErrorForCode(code), kerr.GroupAuthorizationFailed)
 	}
 	for kafka, want := range map[*kgo.Client]int{bob: 0, member: 1} {
-		if groups := direct[*kmsg.ListGroupsResponse](c, kafka, new(kmsg.ListGroupsRequest)).Groups; len(groups) != want {
+		if groups := localtest.Get(kadm.NewClient(kafka).ListGroups(c.ctx))(t); len(groups) != want {
 			t.Errorf("got groups %+v, want %d", groups, want)
 		}
 	}

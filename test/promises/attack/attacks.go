@@ -326,7 +326,7 @@ func (t *target) dialKafkaAs(user socket.Credentials, node *local.Node) net.Conn
 }
 
 // ask pipelines some Kafka requests, and waits for all of their responses.
-func (t *target) ask(connection net.Conn, requests ...kmsg.Request) {
+func (t *target) ask(connection net.Conn, requests ...kmsg.Request) (commitCode int16) {
 	var encoded []byte
 	for _, request := range requests {
 		encoded = append(encoded, kafkaBytes(request)...)
@@ -336,21 +336,23 @@ func (t *target) ask(connection net.Conn, requests ...kmsg.Request) {
 	for _, request := range requests {
 		length, err := reader.Take(4)
 		if err != nil {
-			return
+			return commitCode
 		}
 		body, _ := reader.Take(int(binary.BigEndian.Uint32(length)))
 		response := request.ResponseKind()
 		if commit, ok := response.(*kmsg.OffsetCommitResponse); ok && len(body) > 4 && commit.ReadFrom(body[4:]) == nil {
-			t.count("commit " + strconv.Itoa(int(commit.Topics[0].Partitions[0].ErrorCode)))
+			commitCode = commit.Topics[0].Partitions[0].ErrorCode
+			t.count("commit " + strconv.Itoa(int(commitCode)))
 		}
 	}
+	return commitCode
 }
 
 // groupPages puts huge groups in one page of the table, and then creates and deletes small ones in front of them.
 func groupPages(t *target) {
 	const topics, hugeGroups, smallGroups = 900, 8, 8
 	t.prepare(spread(0, topics, 1))
-	commit := func(group string, first, count, noteBytes int) kmsg.Request {
+	commit := func(group string, first, count, noteBytes int) *kmsg.OffsetCommitRequest {
 		request := &kmsg.OffsetCommitRequest{Version: 2, Group: group, Generation: -1}
 		for number := range count {
 			part := kmsg.OffsetCommitRequestTopicPartition{Metadata: new(strings.Repeat("n", noteBytes))}
@@ -359,16 +361,15 @@ func groupPages(t *target) {
 		}
 		return request
 	}
-	remove := func(groups ...string) kmsg.Request { return &kmsg.DeleteGroupsRequest{Groups: groups} }
-	connection := t.dialKafka(t.leader)
+	groups := t.newGroupClient(t.mallory)
 	var front []string
 	for number := range smallGroups {
 		front = append(front, streamName(number))
-		t.ask(connection, commit(front[number], 0, 1, 0))
+		groups.commit(commit(front[number], 0, 1, 0))
 	}
 	for number := range hugeGroups {
 		for first := 0; first < topics; first += 100 {
-			t.ask(connection, commit("m-huge"+strconv.Itoa(number), first, 100, 4096))
+			groups.commit(commit("m-huge"+strconv.Itoa(number), first, 100, 4096))
 		}
 	}
 	// Enough other rows pass through the cache to have the huge ones written back to their page.
@@ -376,9 +377,9 @@ func groupPages(t *target) {
 	const evictors = 200
 	for evictor := range evictors {
 		go func() {
-			connection := t.dialKafka(t.leader)
+			groups := t.newGroupClient(t.mallory)
 			for number := range 42 {
-				t.ask(connection, commit(streamName(100+evictor*100+number), 0, 1, 0))
+				groups.commit(commit(streamName(100+evictor*100+number), 0, 1, 0))
 			}
 			done <- struct{}{}
 		}()
@@ -386,13 +387,15 @@ func groupPages(t *target) {
 	for range evictors {
 		<-done
 	}
-	t.ask(connection, remove(front...))
+	groups.remove(front...)
 	t.count("prepared")
 	for number := range 64 {
 		go func() {
-			connection, name := t.dialKafka(t.leader), "m-churn"+strconv.Itoa(number)
+			groups, name := t.newGroupClient(t.mallory), "m-churn"+strconv.Itoa(number)
+			groups.commit(commit(name, 0, 1, 0))
+			connection, remove := groups.lines[groups.coordinators[name]], &kmsg.DeleteGroupsRequest{Groups: []string{name}}
 			for t.ctx.Err() == nil {
-				t.ask(connection, slices.Repeat([]kmsg.Request{commit(name, 0, 1, 0), remove(name)}, 50)...)
+				t.ask(connection, slices.Repeat([]kmsg.Request{commit(name, 0, 1, 0), remove}, 50)...)
 			}
 		}()
 	}

@@ -174,9 +174,8 @@ func manyCommits(t *target) {
 			request.Topics = append(request.Topics, kmsg.OffsetCommitRequestTopic{Topic: streamName(topic), Partitions: parts})
 		}
 		go func() {
-			connection := t.dialKafka(t.leader)
-			for connection != nil && t.ctx.Err() == nil {
-				t.ask(connection, request)
+			for groups := t.newGroupClient(t.mallory); t.ctx.Err() == nil; {
+				groups.commit(request)
 			}
 		}()
 	}

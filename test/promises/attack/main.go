@@ -59,8 +59,8 @@ type target struct {
 	ctx     context.Context
 	mallory socket.Credentials
 	leader  *local.Node
-	// committer is the bystander's Kafka connection, or nil.
-	committer net.Conn
+	// committer is the bystander's Kafka client, or nil.
+	committer *groupClient
 
 	mutex   sync.Mutex
 	replies map[string]int
@@ -116,7 +116,7 @@ func main() {
 	defer bystander.Close()
 	if *commits {
 		t.ctx = context.Background()
-		t.committer = t.dialKafkaAs(bob, t.leader)
+		t.committer = t.newGroupClient(bob)
 	}
 	t.watch(bystander, time.Second)
 	control := t.watch(bystander, 3*time.Second)
@@ -170,7 +170,7 @@ func (t *target) watch(bystander *client.Client, length time.Duration) string {
 		}
 		if t.committer != nil {
 			topic := kmsg.OffsetCommitRequestTopic{Topic: "b", Partitions: make([]kmsg.OffsetCommitRequestTopicPartition, 1)}
-			t.ask(t.committer, &kmsg.OffsetCommitRequest{Version: 2, Group: "b", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{topic}})
+			t.committer.commit(&kmsg.OffsetCommitRequest{Version: 2, Group: "b", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{topic}})
 		}
 		waits = append(waits, time.Since(began).Round(time.Millisecond))
 	}
