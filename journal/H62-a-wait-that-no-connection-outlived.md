@@ -32,14 +32,22 @@ They are part of W51 in the known issues.
 
 ## Sends that span many partitions
 
-This is open. An independent tester of this fix sent every 1.5 s with the example's settings, so each send had a new connection. One send had a record that was too large.
+An independent tester of this fix sent every 1.5 s with the example's settings, so each send had a new connection. One send had a record that was too large.
 With 5 records over 24 partitions, 101 of 120 sends failed, and with 3 over 8 about 80. Both were still failing after 180 s. It was as bad before this fix. With 300 ms between sends, all recovered within 3.3 s.
 
 Each failed send is saved in its other partitions, whose numbers kafkajs takes back too. The next connection must wait for each of those, which fails more sends, and those spoil more partitions.
-`TestAKafkaJSProducerThatSpreadsItsSendsOverShortConnectionsGoesOn` shows it in virtual time, and is expected to fail. On one connection the same sends recover.
+`TestAKafkaJSProducerThatSpreadsItsSendsOverShortConnectionsGoesOn` shows it in virtual time. On one connection the same sends recovered.
 
-No fix has been tried. To free those numbers for every connection would double a record whose failure was never heard (`TestASendThatMayNotHaveHeardOfItsFailureKeepsItsNumber`).
-The example could keep an idle connection open instead. It would then have to tell a whole answer from part of one, to notice a node that freezes between the two.
+To free those numbers for every connection at once would double a record whose failure was never heard (`TestASendThatMayNotHaveHeardOfItsFailureKeepsItsNumber`).
+
+**Fixed on 2027-01-08** (`quirks/reuse.go`). The wait began only when another batch failed under the number, so every spoiled partition cost at least two more sends. But what it measures is how long the retry has had to come.
+
+- It now also runs from the failed send's answer, while the producer is in touch in any partition. A break still counts for 1 s at most, and the wait is still 2 s.
+- If a send that reused a number fails elsewhere, all the numbers that it saved are free, and not only that one. Otherwise sends that nearly always overlap the last would never recover.
+
+With a new connection for each send, the sends that fail after the bad one are now 0 for 5 of 24 partitions, 1 for 3 of 8, 1 for all 24, and 2 for 20 of 80.
+
+**Cost.** The second rule widens a case of W51. It needs sends that overlap, which the manual rules out, and the loss of the answer to a send that had itself reused a number. A producer that sends one at a time is not affected: its retry comes before any other batch.
 
 ## A producer that could not start
 

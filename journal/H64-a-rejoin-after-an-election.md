@@ -13,3 +13,5 @@ through three handovers.
 
 **Cost.** One more join and SyncGroup for the first rebalance that this member asks for after an election, if its offer is unchanged. kafkajs still sends its own join,
 reports `GROUP_JOIN` and resumes from its committed offsets, which no server can prevent. An assignor that deals at random still gets a rebalance.
+
+**Since [groups have coordinators of their own](group-coordinators.md),** an election is hidden from a group whose coordinator survives it. What is left is a move of the coordinator itself, which has an expected-failure test.

@@ -1409,3 +1409,15 @@ The nice value, and its end at the first append, are checked on real pollers by 
 
 Their plans, seeds and limits are unchanged, and any miss now fails: see [wasted-elections](wasted-elections.md). The two with outsiders that lead in turn also require that both led under some seed.
 `TestALearnerThatIgnoresASoleVoterIsExplained` and the test of `add-host --members` went with the advice and the flag that they tested. `TestASoleVoterIsReplacedTwice` requires the outcome itself.
+## Groups are no longer all on the leader
+
+These sent a group's requests to the leader, which [now refuses most](group-coordinators.md).
+
+| test | change |
+| --- | --- |
+| `TestThreeThousandGroupsMoveToANewLeader` | It is `TestThreeThousandGroupsSpreadOverTheReplicasAndOutliveThem`. It also kills a follower, and requires equal shares. A step is tried again only for an error that Kafka's clients retry, so a rebalance or a wrong offset fails it. |
+| `TestAGroupSharesItsPartitionsAndOutlivesItsCoordinator`, `TestAStaticMemberRestartsWithoutARebalance` | They ask and kill the group's coordinator. |
+| `direct` in test/security, the attacks that commit offsets, and the round with hostile requests | They try each replica until one coordinates the group. A listing adds up all replicas'. |
+| The coordinator's unit tests | Their fake replicas answer a claim. |
+| `purging` in kafka/broker | Its fake leader now refuses a batch that fails its check, as a real one does. |
+| `TestAKafkaJSProducerThatSpreadsItsSendsOverShortConnectionsGoesOn` | No longer expected to fail, and has three more shapes. Wider ones were tried and left out: this harness forgets a partition's producer after some 700 writes, which is W2. |

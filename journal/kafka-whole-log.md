@@ -1,0 +1,30 @@
+# The main job through Kafka's protocol, for a whole minute
+
+2027-01-08
+
+**The problem.** [Short runs held](kafka-pollers.md), but whole minutes had an append p99 of 56, 233 and 2,996 ms, and the two readers of `_all` were seconds behind.
+
+## Connections left their pollers, and never came back
+
+A request of over 64 KiB set its connection apart, on two goroutines, for good. Every busy producer sends one after a stall. From then on each of its produces woke a goroutine and rode in a bundle of its own.
+So each stall left less room for the next. That fits the turn's 70% in short runs and 85% in long ones.
+
+It showed in a profile taken 20 s into a run on a crowded Xeon: over half of the decoding of produces was off the pollers. A connection now returns after eight light requests (`api/kafka/apart.go`), and the same profile had 3%.
+One that waits on its poller also keeps no goroutines, as the native door's already did. The leader's background marking fell from 0.48 cores to 0.14, in those two profiles. The two changes were not timed apart.
+
+## The readers of the whole log
+
+A fetch of 7.5 MB took 17 ms until its first byte. Its records were labelled with their streams, then copied into a fresh buffer, and the read got more credit only once all had been taken.
+
+- **Records are labelled as they arrive** (`broker/whole_log.go`), while the client works through the last response. The read may be four fetches ahead, up to 8 MiB, and gets credit back as it is taken.
+- **A batch of 32 KiB or more is written from where it lies.**
+- **A node labels an entry once.** Batches end at round indexes, so readers soon want the same ones. They are shared by weak pointers, so the cache holds no memory and needs no quota.
+  A reader takes another's batch only if it was itself sent all those entries. Harrowgate's two readers are usually on different followers, so this gains nothing there.
+- **The generator fetches before it audits,** as Kafka's clients do. It does so against Apache Kafka too.
+
+Such a reader now costs its node 0.25 cores of the Xeon: 0.13 to label, and 0.07 to send. So one connection's limit is about four times the main job's rate.
+
+## What is left
+
+`BenchmarkProduce` has the door's own work for a produce: 3.5 µs and 18 allocations for Java's client, and 6.7 µs for one that gives no name, as the generator does. The pollers take 21 µs on that Xeon, 7 of them in two system calls.
+Merging those allocations might gain 1 µs, and was not built.
