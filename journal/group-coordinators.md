@@ -35,6 +35,9 @@ Members' IDs were ordered by the term and the leader's clock, and are now ordere
 - FindCoordinator waits up to 0.8 s for the new deal, if the old names a replica that has just fallen silent.
 - Clients add up every broker's ListGroups. So each confirms the deal first, and the leader asks for a retry while a shard's replica is out of touch. A shard that moves between two brokers' answers can still be missed or listed twice, as in Kafka.
 
+**franz-go's `TestTxnEtl` failed on the first version.** A coordinator had changed between a generation's joins and its syncs, and the next called those members unknown, as Kafka does. I infer that elections could always do that, and that more moves made it likelier.
+Such a SyncGroup is now told that a rebalance is in progress, which every client takes quietly.
+
 ## The simulator
 
 Faults seldom leave two coordinators that can both reach the leader. So the simulator also deals all shards at random, and keeps one coordinator from hearing of it for up to two sessions.

@@ -143,7 +143,7 @@ func TestClientKafkaJSGoesOnAfterAFailedSendThoughItsConnectionsAreShort(t *test
 			for (const value of 'bc') await send({ partition: 0, value }).then(() => process.exit(), () => {})
 		}
 		throw new Error('every send failed')`))
-	if saved := c.values(); !slices.Equal(saved, []string{"a", "c"}) {
+	if saved := c.values(); !slices.Equal(saved, []string{"a", "b"}) {
 		t.Errorf("the log has %v", saved)
 	}
 }

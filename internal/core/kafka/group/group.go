@@ -37,6 +37,7 @@ type group struct {
 	roster
 	reconciliation
 	logged              loggedRoster
+	loadedGeneration    int
 	departures          departures
 	phase               phase
 	deadline            time.Duration // When the phase has lasted too long.
@@ -161,19 +162,23 @@ func (m *member) topics(strategy string) (names []string, known bool) {
 func (g *group) newMemberID(client string) string {
 	held := &g.coordinator.tenures[g.shard]
 	held.members++
-	return fmt.Sprintf("%.64s-%d-%d", client, g.coordinator.term, held.Grant<<32|uint64(held.members))
+	return fmt.Sprintf("%.64s-%d-%d", client, g.coordinator.term, held.Grant<<grantShift|uint64(held.members))
+}
+
+const grantShift = 32
+
+// issueOf is a member ID's term and number. What no coordinator handed out has zeros, and so counts as the earliest.
+func issueOf(id string) []uint64 {
+	numberAt := strings.LastIndexByte(id, '-') + 1
+	termAt := strings.LastIndexByte(id[:max(numberAt-1, 0)], '-') + 1
+	var term, number uint64
+	fmt.Sscanf(id[termAt:], "%d-%d", &term, &number)
+	return []uint64{term, number}
 }
 
 // isLater reports whether one member ID was handed out after another.
 func isLater(id, other string) bool {
-	issue := func(id string) []uint64 {
-		numberAt := strings.LastIndexByte(id, '-') + 1
-		termAt := strings.LastIndexByte(id[:max(numberAt-1, 0)], '-') + 1
-		var term, number uint64
-		fmt.Sscanf(id[termAt:], "%d-%d", &term, &number) // What no coordinator handed out counts as the earliest.
-		return []uint64{term, number}
-	}
-	return id != other && slices.Compare(issue(id), issue(other)) > 0
+	return id != other && slices.Compare(issueOf(id), issueOf(other)) > 0
 }
 
 // identify finds a member by its instance, if it has one, and otherwise by its ID.

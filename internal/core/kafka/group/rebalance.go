@@ -249,8 +249,22 @@ func refuseJoin(call Call, id string, code protocol.Code) {
 	call.Answer(response)
 }
 
+// wasInterrupted reports whether a SyncGroup may belong to a generation that an earlier coordinator began, and never logged. Its
+// member need only join again. Told that it was unknown, franz-go would give up its partitions, and report an error.
+func (c *Coordinator) wasInterrupted(request *kmsg.SyncGroupRequest) bool {
+	loaded := 0
+	if g := c.groups[request.Group]; g != nil {
+		loaded = g.loadedGeneration
+	}
+	issue, firstHere := issueOf(request.MemberID), []uint64{uint64(c.term), c.tenures[wire.ShardOfGroup(request.Group)].Grant << grantShift}
+	return int(request.Generation) > loaded && issue[0] != 0 && slices.Compare(issue, firstHere) < 0
+}
+
 func (c *Coordinator) sync(call Call, request *kmsg.SyncGroupRequest) {
 	g, m, code := c.hear(request.Group, request.MemberID, request.InstanceID, request.Generation)
+	if (code == protocol.UnknownMemberID || code == protocol.IllegalGeneration) && c.wasInterrupted(request) {
+		code = protocol.RebalanceInProgress
+	}
 	differs := func(claimed *string, agreed string) bool { return claimed != nil && *claimed != agreed }
 	if code == protocol.None && (differs(request.ProtocolType, g.kind) || differs(request.Protocol, g.strategy)) {
 		code = protocol.InconsistentGroupProtocol

@@ -46,8 +46,11 @@ func TestAStaticMemberIsFencedOnlyByALaterOne(t *testing.T) {
 		// The restart begins a generation, whose roster has not been saved when the coordinator goes.
 		second := s.joinAs("", "pod", time.Minute)
 		loseMemory(s)
-		if code := s.syncAs(second, "pod"); code != protocol.UnknownMemberID {
+		if code := s.syncAs(second, "pod"); code != protocol.RebalanceInProgress {
 			t.Errorf("after %s, the only process got code %d", name, code)
+		}
+		if code := s.joinAs(second.MemberID, "pod", time.Minute).ErrorCode; code != protocol.UnknownMemberID {
+			t.Errorf("after %s, its join under the same ID got code %d", name, code)
 		}
 		third := s.joinAs("", "pod", time.Minute)
 		if code := s.syncAs(third, "pod"); code != protocol.None {
@@ -75,5 +78,28 @@ func TestARebalanceWaitsAsLongAsALiveMemberAskedFor(t *testing.T) {
 	}
 	if waited := (s.now - began).Round(time.Minute); waited != 2*time.Hour {
 		t.Errorf("the rebalance went on without the slow member after %v", waited)
+	}
+}
+
+func TestAMoveBetweenAJoinAndItsSyncOnlyAsksForAnotherJoin(t *testing.T) {
+	s := newSuccession("known-1-5")
+	s.changeLeader()
+	s.changeLeader()
+	for _, test := range []struct {
+		id         string
+		generation int32
+		want       protocol.Code
+	}{
+		{"known-1-5", 2, protocol.RebalanceInProgress},
+		{"joiner-1-6", 2, protocol.RebalanceInProgress},
+		{"known-1-5", 0, protocol.IllegalGeneration},
+		{"evicted-1-4", 1, protocol.UnknownMemberID},
+		{"stranger", 2, protocol.UnknownMemberID},
+	} {
+		code, request := unanswered, &kmsg.SyncGroupRequest{Group: "g", MemberID: test.id, Generation: test.generation}
+		answer := func(response kmsg.Response) { code = response.(*kmsg.SyncGroupResponse).ErrorCode }
+		if s.FromClient(s.now, Call{Request: protocol.Request{Body: request}, Answer: answer}); code != test.want {
+			t.Errorf("%s got code %d in generation %d, and not %d", test.id, code, test.generation, test.want)
+		}
 	}
 }

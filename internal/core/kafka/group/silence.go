@@ -76,6 +76,7 @@ func (g *group) restore(saved wire.Group) {
 		return
 	}
 	g.noteRoster()
+	g.loadedGeneration = g.generation
 	for _, s := range decoded.suspects {
 		g.logged.silences[s.id] = s.silence
 	}
