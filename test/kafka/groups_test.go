@@ -92,11 +92,6 @@ func (c *cluster) coordinatorsOf(groups ...string) (nodes []*local.Node) {
 	return nodes
 }
 
-// askUntil repeats a request to the leader, on new connections, until the answer will do.
-func askUntil[Response kmsg.Response](c *cluster, request kmsg.Request, good func(Response) bool) Response {
-	return askNodeUntil(c, c.leader, request, good)
-}
-
 func askCoordinatorUntil[Response kmsg.Response](c *cluster, group string, request kmsg.Request, good func(Response) bool) Response {
 	return askNodeUntil(c, func() *local.Node { return c.coordinator(group) }, request, good)
 }
@@ -110,6 +105,7 @@ func (c *cluster) coordinator(group string) *local.Node {
 	return found[0]
 }
 
+// askNodeUntil repeats a request on new connections until the answer will do.
 func askNodeUntil[Response kmsg.Response](c *cluster, node func() *local.Node, request kmsg.Request, good func(Response) bool) (response Response) {
 	c.eventually(fmt.Sprintf("%T is answered", request), func() (ok bool) {
 		to := c.dial(node())
