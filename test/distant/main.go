@@ -1,6 +1,6 @@
 // Command distant measures the archive while a workload runs, against a loopback mock of a distant S3: its lag, how fast it takes a
 // backlog, how soon an emptied replica votes, and replays of the whole log and of dense and rare streams. It needs room for the
-// whole log, which is 55 GB by default.
+// whole log, which is 70 GB by default.
 //
 //	make build && go run ./test/distant -dir /dev/shm
 package main
@@ -27,7 +27,7 @@ var (
 	program  = flag.String("program", "bin/tideline", "the program to measure")
 	parent   = flag.String("dir", "", "where to make the run's directory")
 	workload = flag.String("workload", "workloads/harrowgate.toml", "the load")
-	length   = flag.Duration("length", 280*time.Second, "how long the load runs")
+	length   = flag.Duration("length", 320*time.Second, "how long the load runs")
 	rounds   = flag.Int("rounds", 3, "how often each figure is measured")
 	delay    = flag.Duration("delay", 100*time.Millisecond, "of each request to the store")
 	rate     = flag.Float64("rate", 80, "of each request to the store, in MB/s")

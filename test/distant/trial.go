@@ -16,7 +16,7 @@ import (
 const (
 	steadyFor, outageFor = 20 * time.Second, 20 * time.Second
 	// A replay is of the log's first replayedLog, and is stopped after longestReplay.
-	replayedLog, longestReplay = 120 * time.Second, 10 * time.Second
+	replayedLog, longestReplay = 120 * time.Second, 8 * time.Second
 	segmentMB                  = 64 << 20 / 1e6
 )
 
@@ -88,22 +88,22 @@ func (t *trial) steady(ctx context.Context) error {
 	return nil
 }
 
-// backlog times the archive from the end of an outage until it is no further behind than it was before.
+// backlog times the archive from its first three uploads after an outage until it has caught up.
 func (t *trial) backlog(ctx context.Context) error {
 	const inFlight = 12
 	before := t.latest()
 	t.store.refusesPuts.Store(true)
 	from, err := t.await(ctx, func(s sample) bool { return s.at.Sub(before.at) >= outageFor })
 	t.store.refusesPuts.Store(false)
-	first, _ := t.await(ctx, func(s sample) bool { return s.Archived > from.Archived })
+	first, _ := t.await(ctx, func(s sample) bool { return s.Archived > from.Archived+2 })
 	to, ended := t.await(ctx, func(s sample) bool { return s.Archived+inFlight >= s.Commit.Segment() })
 	if err = cmp.Or(err, ended); err != nil {
 		return err
 	}
 	live := float64(to.Commit.Segment()-before.Commit.Segment()) * segmentMB / to.at.Sub(before.at).Seconds()
-	taken := float64(to.Archived-from.Archived) * segmentMB / to.at.Sub(from.at).Seconds()
+	taken := float64(to.Archived-first.Archived) * segmentMB / to.at.Sub(first.at).Seconds()
 	fmt.Printf("uploads: %d segments at %.0f MB/s, %.1f times the live %.0f; the first after %.1f s\n",
-		to.Archived-from.Archived, taken, taken/live, live, first.at.Sub(from.at).Seconds())
+		to.Archived-first.Archived, taken, taken/live, live, first.at.Sub(from.at).Seconds())
 	return nil
 }
 
@@ -161,7 +161,7 @@ func (t *trial) savedAt(index uint64) time.Time {
 	return t.samples[slices.IndexFunc(t.samples, func(s sample) bool { return uint64(s.Entries) > index })].at
 }
 
-// replay compares a read's whole time, its start included, with the time that its entries took to be appended.
+// replay compares a read's time from its first entry on with the time that its entries took to be appended.
 func (t *trial) replay(ctx context.Context, log *client.Client, query client.Query) error {
 	began, gets, sent := time.Now(), t.store.gets.Load(), t.store.sent.Load()
 	var count, reached uint64
@@ -184,7 +184,7 @@ func (t *trial) replay(ctx context.Context, log *client.Client, query client.Que
 	}
 	each := func(all int64, usual float64) float64 { return (float64(all) - usual*took.Seconds()) / float64(count) }
 	fmt.Printf("replay of 1/%.0f: %.1f times live, first entry %.1f s, stall %.2f s, %.3f requests and %.0f KiB an entry\n",
-		float64(reached)/float64(count), t.savedAt(reached).Sub(t.savedAt(0)).Seconds()/took.Seconds(), start.Seconds(), stall.Seconds(),
+		float64(reached)/float64(count), t.savedAt(reached).Sub(t.savedAt(0)).Seconds()/(took-start).Seconds(), start.Seconds(), stall.Seconds(),
 		each(t.store.gets.Load()-gets, t.usualGets), each(t.store.sent.Load()-sent, t.usualBytes)/1024)
 	return nil
 }

@@ -215,6 +215,8 @@ func (c *Caller) Received(now time.Duration, link Link, message wire.Message) {
 		}
 	case *wire.Entries:
 		c.entriesArrived(p, message)
+	case *wire.Seeking:
+		c.seekingArrived(p, message.ID)
 	case *wire.End:
 		c.queryAnswered(p, message.ID, message)
 	case *wire.Catalog:

@@ -96,6 +96,10 @@ func (r *readSide) watchLag() {
 		w.suspect, w.rival = nil, nil
 		return // Its lag is mostly of its own making, and striping.go finds the slow nodes.
 	}
+	if slices.ContainsFunc(r.caller.queries, r.isHeavyReplay) {
+		w.suspect, w.rival = nil, nil
+		return // So is this one's, and another node would take seconds to read as far ahead.
+	}
 	if w.suspect != r.source.peer {
 		w.suspect, w.rival = nil, nil
 	}

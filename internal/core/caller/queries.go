@@ -17,6 +17,7 @@ type queryState struct {
 	peer     *peer // Nil while it is not with any replica.
 	id       wire.RequestID
 	sentAt   time.Duration
+	soughtAt time.Duration // Of the last wire.Seeking.
 	patience time.Duration
 	pause    time.Duration
 	resumeAt time.Duration
@@ -87,7 +88,7 @@ func (c *Caller) awaitsTrickle(q *queryState) bool {
 
 // overdueAt is when to give up on a replica's first reply, which may be the message that is trickling in, or be behind it.
 func (c *Caller) overdueAt(q *queryState) time.Duration {
-	return max(q.sentAt+q.patience, c.excusedUntil(q.peer))
+	return max(q.sentAt+q.patience, q.soughtAt+q.patience, c.excusedUntil(q.peer))
 }
 
 // expireStarvedRead ends a read whose replica lacks the rest of it, and has no leader to get that from. That is as good as

@@ -13,8 +13,14 @@ func (c *Caller) nextRead(q *queryState, request wire.ReadRequest) *wire.ReadReq
 		request.Origin, request.From, request.Until, request.Linearizable = wire.FromIndex, uint64(q.next), q.until, false
 	}
 	q.credit = max(q.window-q.held, 0)
-	request.ID, request.Credit = q.id, uint32(q.credit)
+	request.ID, request.Credit, request.HearsSeeking = q.id, uint32(q.credit), true
 	return &request
+}
+
+func (c *Caller) seekingArrived(p *peer, id wire.RequestID) {
+	if call := c.queryOn(p, id); call != nil {
+		call.query.soughtAt = c.now
+	}
 }
 
 func (c *Caller) entriesArrived(p *peer, entries *wire.Entries) {

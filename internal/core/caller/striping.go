@@ -65,6 +65,10 @@ func (r *readSide) noteDistant(call *Call) {
 	call.query.wholeUntil = r.now + keptWholeFor
 }
 
+func (r *readSide) isHeavyReplay(call *Call) bool {
+	return r.now < call.query.wholeUntil && r.nodesWanted(call.query) > 1
+}
+
 func isStriped(call *Call) bool { return call.query.striping != nil }
 
 // advanceStriping starts, feeds and stops the striping of each heavy read.

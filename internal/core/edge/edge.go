@@ -239,6 +239,8 @@ func (e *Edge) answered(reply wire.Message) {
 	switch reply := reply.(type) {
 	case *wire.Entries:
 		e.passOn(r, *reply)
+	case *wire.Seeking:
+		e.reply(r.reader.connection, &wire.Seeking{ID: r.ID})
 	case *wire.End:
 		end := *reply
 		end.ID = r.ID

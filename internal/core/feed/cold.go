@@ -31,9 +31,6 @@ const jobsBesideConvoy, overdueJobs = 2, 32
 // read begins with few batches, and doubles them for as long as its turns are short. Its reader would give up on a long one.
 const leastStride, maxStride = 32, 12
 
-// firstDescent is how many levels of the index a turn's first job reads from the archive.
-const firstDescent = 3
-
 // lane is the reads that need a job. The disk and the archive have one each, so that an archive which hangs holds up
 // only the reads that need it.
 type lane struct {
@@ -166,14 +163,14 @@ func (f *Feed) startCold(r *read, l *lane) {
 	l.serving, r.coldSince = append(l.serving, r), f.state.Cleaning.Erasures.Collected
 	pull.leastCost = max(pull.leastCost, pull.budget/batches)
 	pull.standIns = f.rebuilding.standIns
-	f.startLook(e, pull, source, batches, firstDescent)
+	f.startLook(e, pull, source, batches)
 }
 
-// startLook starts an errand's first job. In the archive that goes down only so many levels of the index, and another takes over
-// if there are more. The vigil hears only from jobs that end, so it would take one long walk for silence.
-func (f *Feed) startLook(e *errand, pull *pull, source *tracker, batches, levels int) {
+// startLook starts an errand's first job. In the archive that goes down only one level of the index, and another takes over
+// if there are more. The vigil hears only from jobs that end, so it would take one long walk for silence. So would the client.
+func (f *Feed) startLook(e *errand, pull *pull, source *tracker, batches int) {
 	r, l, chunkBytes := e.read, e.lane, f.config.ChunkBytes
-	inArchive, descent := l == &f.archive, &descent{tracker: source, levels: levels}
+	inArchive, isDescending := l == &f.archive, false
 	// A segment that is not yet archived may be dropped while the archive is being read, and the whole turn would be lost.
 	archivedEnd := f.state.Archived.Start()
 	bySegment := r.bySegment
@@ -181,10 +178,8 @@ func (f *Feed) startLook(e *errand, pull *pull, source *tracker, batches, levels
 	var matched int
 	f.startJob(e, func(reader index.Source) (entries wire.Entries, err error) {
 		source.Source = reader
-		if inArchive {
-			if pull.prefetchIndex(descent); descent.isPaused {
-				return entries, nil
-			}
+		if isDescending = inArchive && pull.prefetchIndex(source); isDescending {
+			return entries, nil
 		}
 		whole, err := pull.look(source)
 		if inArchive {
@@ -199,8 +194,11 @@ func (f *Feed) startLook(e *errand, pull *pull, source *tracker, batches, levels
 		}
 		return entries, err
 	}, func(done *result) {
-		if descent.isPaused && !r.closed {
-			f.startLook(e, pull, source, batches, 2*levels)
+		if isDescending && !r.closed {
+			if r.hearsSeeking && !r.started && done.entries.Distant && !r.reader.clogged {
+				r.reader.send(&wire.Seeking{ID: r.id})
+			}
+			f.startLook(e, pull, source, batches)
 			return
 		}
 		e.filled = matched >= batches/2

@@ -21,21 +21,51 @@ func (c *countedBlocks) Fetch(pointers []index.Pointer, _ index.Check) (pieces [
 	return pieces, nil
 }
 
-func TestADescentThatIsPausedGoesOnWhereItStopped(t *testing.T) {
-	const depth = 8
-	var tree index.Tree
-	archive := &countedBlocks{blocks: map[wire.Position][]byte{}}
+func treeOf(depth int) (tree index.Tree, archive *countedBlocks) {
+	archive = &countedBlocks{blocks: map[wire.Position][]byte{}}
 	for i := range 1 << (depth - 1) {
 		at := wire.Position(i) * 1000
 		tree.Add(wire.Index(i), 1, 0, at, 10, 0)
 		archive.blocks[at+10] = tree.Pack(1)
 		tree.Absorb(archive.blocks[at+10], at+10)
 	}
-	search, source := &pull{cursor: cursor{origin: wire.FromOldest}, trees: []index.Tree{tree}, budget: 1}, &tracker{Source: archive}
-	for _, want := range []int{3, 6, depth} {
-		job := &descent{tracker: source, levels: 3}
-		if search.prefetchIndex(job); archive.calls != want || job.isPaused != (want < depth) {
-			t.Fatalf("after %d reads, where %d are wanted, that the job is paused is %v", archive.calls, want, job.isPaused)
+	return tree, archive
+}
+
+func TestADescentThatIsPausedGoesOnWhereItStopped(t *testing.T) {
+	const depth = 8
+	tree, archive := treeOf(depth)
+	for _, origin := range []wire.Origin{wire.FromOldest, wire.FromOffset} {
+		search := &pull{cursor: cursor{origin: origin, until: wire.Forever}, streams: []string{"s"}, trees: []index.Tree{tree}, budget: 1}
+		source, jobs := &tracker{Source: archive}, 0
+		for archive.calls = 0; search.prefetchIndex(source); {
+			if jobs++; archive.calls != jobs {
+				t.Fatalf("%d jobs have made %d reads", jobs, archive.calls)
+			}
+		}
+		if archive.calls != depth {
+			t.Errorf("it has read %d of %d levels", archive.calls, depth)
+		}
+	}
+}
+
+// Once under way, each look must take one round trip and find all that it may, however deep a subtree it comes to.
+func TestAReplayNeverWaitsForADescent(t *testing.T) {
+	const depth, batches, horizon = 14, 100, 1400
+	tree, archive := treeOf(depth)
+	source := &tracker{Source: archive}
+	for next, looks := wire.Index(0), 0; next+batches < tree.End.Index; looks++ {
+		search := &pull{cursor: cursor{from: uint64(next), until: wire.Forever}, end: tree.End.Index, budget: 100 * batches, leastCost: 100}
+		search.include("s", tree)
+		found := parcel{next: next}
+		if !search.scout(source, horizon, 0) {
+			found, _ = search.look(source)
+		}
+		if next = found.next; archive.calls > looks+1 || looks > 2*depth && len(found.matches) < batches {
+			t.Fatalf("look %d found %d batches, after %d round trips in all", looks, len(found.matches), archive.calls)
+		}
+		if len(source.blocks) > horizon+2*depth {
+			t.Fatalf("it keeps %d blocks", len(source.blocks))
 		}
 	}
 }

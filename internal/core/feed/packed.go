@@ -146,10 +146,11 @@ func (p *pull) gatherCollected(source index.Source, from wire.Index) (matches []
 	err = p.walkView(source, &p.views[0], from, func(item packs.Item) bool {
 		p.streams = append(p.streams, item.Stream)
 		matches = append(matches, found{item.Pointer, len(matches)})
-		if size += p.cost(matches[len(matches)-1]); size >= p.budget {
+		if size += p.cost(matches[len(matches)-1]); p.hasEnough(size, p.budget) {
 			p.end = item.End.Index
+			return false
 		}
-		return size < p.budget
+		return true
 	})
 	p.work += len(matches)
 	return matches, min(p.until, p.end), err

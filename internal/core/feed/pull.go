@@ -49,6 +49,8 @@ type pull struct {
 	refusal  *wire.Result // If it is set, the pull only fails.
 	// leastCost is what the smallest batch takes from the budget.
 	leastCost int
+	// isLate, if it is set, can end a look before its budget does.
+	isLate func() bool
 	// work counts the pointers and batches that it has looked at.
 	work int
 	workspace
@@ -96,20 +98,23 @@ func (p *pull) run(source index.Source) (wire.Entries, error) {
 	return p.fetch(source, whole)
 }
 
-// prefetchIndex reads many of the blocks that look will need at once, for a source that remembers them. It returns how far they reach.
-func (p *pull) prefetchIndex(source index.Source) wire.Index {
+// prefetchIndex takes a round trip to read many of the blocks that look will need. It reports whether to call it again.
+func (p *pull) prefetchIndex(source *tracker) bool {
 	from := wire.Index(p.from)
 	if p.origin == wire.FromOldest {
 		from = 0
 	} else if p.origin != wire.FromIndex {
-		return 0 // The others name one stream, whose search cannot be done a level at a time with any other.
+		return p.seekOneLevel(source)
 	}
-	if len(p.trees) == 0 {
-		return 0
-	}
-	share := p.budget / len(p.trees)
-	batches := func(first index.Pointer) int { return share / max(p.leastCost, int(first.Length)) }
-	return index.Prefetch{Source: source, From: from, Floor: p.floor, Batches: batches}.Run(p.trees)
+	batches := func(first index.Pointer) int { return p.budget / len(p.trees) / max(p.leastCost, int(first.Length)) }
+	hasRead, err := index.Prefetch{Memo: source, From: from, Until: p.until, Floor: p.floor, Batches: batches}.Step(p.trees)
+	return hasRead && err == nil && !source.isFull()
+}
+
+// seekOneLevel is prefetchIndex for a search by offset or time, which follows one path.
+func (p *pull) seekOneLevel(source *tracker) bool {
+	_, err := p.locate(oneTrip{source, source.roundTrips})
+	return errors.Is(err, errPaused) && !source.isFull()
 }
 
 // look reads only the index.
@@ -296,10 +301,10 @@ func (p *pull) gather(source index.Source, from wire.Index) (matches []found, ne
 				p.work++
 				matches = append(matches, found{pointer, i})
 				size += p.cost(matches[len(matches)-1])
-				if size >= share {
+				if p.hasEnough(size, share) {
 					next = min(next, pointer.End.Index)
 				}
-				return size < share && pointer.End.Index < next
+				return pointer.End.Index < next
 			},
 		})
 		if hole, isHole := err.(*index.Hole); isHole && hole.From > from {
@@ -321,6 +326,8 @@ func (p *pull) gather(source index.Source, from wire.Index) (matches []found, ne
 	matches, next = p.merge(matches, next)
 	return matches, next, nil
 }
+
+func (p *pull) hasEnough(size, share int) bool { return size >= share || p.isLate != nil && p.isLate() }
 
 // merge puts matches in the log's order, and keeps those that come before next and fit in the budget.
 func (p *pull) merge(matches []found, next wire.Index) ([]found, wire.Index) {

@@ -72,7 +72,8 @@ func TestAReadOfManyStreamsFromTheOldestTakesFewRoundTrips(t *testing.T) {
 		p.include("s", tree)
 	}
 	source := &tracker{Source: archive}
-	p.prefetchIndex(source)
+	for p.prefetchIndex(source) {
+	}
 	whole, err := p.look(source)
 	if err != nil || len(whole.matches) == 0 || archive.roundTrips > 12 {
 		t.Errorf("it found %d batches in %d round trips: %v", len(whole.matches), archive.roundTrips, err)

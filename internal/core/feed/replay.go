@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -15,12 +14,16 @@ const (
 	// Reads get a replay only while the archive's lane has this few. A crowd does better with turns, and the convoy.
 	mostReplays = 8
 	// A node's replays have up to aheadWeight chunks fetched or on their way, and each starts with firstWeight. A job takes jobWeight.
-	aheadWeight, firstWeight, jobWeight = 352, 16, 8
+	aheadWeight, firstWeight, jobWeight = 576, 32, 8
 	// A request to the archive weighs as much as a chunk over this, besides its bytes. So that bound also bounds the requests.
 	requestsPerChunk = 2
-	// A look in the index takes two round trips for each level of a binary tree, so only a long one keeps up. The first finds
-	// aheadWeight, and each lookGrowth times the last, up to mostLookWeight chunks or mostLookBatches.
-	lookGrowth, mostLookWeight, mostLookBatches = 8, 8192, 96 << 10
+	// A look finds up to lookWeight chunks, or mostLookBatches, and reads one more level of the index for horizonLooks times as much.
+	// So a deep subtree has been read by the time that it is needed.
+	lookWeight, mostLookBatches, horizonLooks = 768, 96 << 10, 6
+	// Each look may read moreBlocks than the last. The reader waits for the first ones, and a wide look is as slow as its slowest request.
+	moreBlocks = 32
+	// A look ends early once it has made lookTrips for what was not read ahead, such as the directories of packs.
+	lookTrips = 4
 	// The block lists of hashesAhead segments are loaded ahead of the jobs, or each job would fetch them for itself.
 	hashesAhead = 30
 )
@@ -38,10 +41,13 @@ type replay struct {
 	// found is the weight of all parts, and held that of the started ones, which window bounds. The window doubles with each
 	// round trip for which the reader has had to wait, so a reader that stops or is slow wastes little.
 	found, held, window int
+	batches             int // In all parts.
 
 	next       wire.Index // Where the next look starts.
-	lookWeight int        // How much it is to find.
+	blocks     *tracker   // Of the index from there on. While a look runs, only that may touch it.
+	lookBlocks int        // The most of those that the last look could read.
 	eachWeight int        // Of the batches that the last one found.
+	eachCount  int        // Their entries.
 	partBytes  int        // Well within the reader's credit.
 	looking    bool
 	hashing    bool
@@ -50,7 +56,6 @@ type replay struct {
 	ending     bool         // There will be no more looks.
 	dropped    bool
 	sentAt     time.Duration
-	lookTook   time.Duration // The last that ended.
 }
 
 // part is one message of a replay.
@@ -86,8 +91,8 @@ func (f *Feed) startReplay(r *read) bool {
 	f.board.Trace(notice.ReadAhead)
 	f.archive.serving = append(f.archive.serving, r)
 	f.replays.running = append(f.replays.running, &replay{
-		read: r, window: firstWeight * chunk, next: wire.Index(r.from), lookWeight: aheadWeight * chunk, eachWeight: chunk / requestsPerChunk,
-		partBytes: int(min(int64(chunk), r.credit/4)), sentAt: f.now,
+		read: r, window: firstWeight * chunk, next: wire.Index(r.from), blocks: &tracker{old: r.trail},
+		eachWeight: chunk / requestsPerChunk, eachCount: 1, partBytes: int(min(int64(chunk), r.credit/4)), sentAt: f.now,
 	})
 	return true
 }
@@ -97,9 +102,6 @@ func (f *Feed) advanceReplays() {
 	f.replays.running = slices.DeleteFunc(f.replays.running, func(p *replay) bool {
 		f.sendParts(p)
 		p.ending = p.ending || !f.hasRoomForReplays()
-		if p.awaitsLongLook(f.now, f.config.Patience, f.vigil.patience) {
-			p.dropped, p.lookLimit = true, max(p.lookWeight/lookGrowth, aheadWeight*f.config.ChunkBytes)
-		}
 		isDrained := p.started == 0 && (len(p.parts) == 0 && !p.looking || !f.hasRoomForReplays())
 		isShutOut := p.started == 0 && len(p.parts) > 0 && f.replays.isFull(f.config.ChunkBytes)
 		if p.dropped || p.closed || f.now-p.sentAt > patience || p.ending && isDrained || isShutOut {
@@ -109,20 +111,11 @@ func (f *Feed) advanceReplays() {
 		if f.hasRoomForReplays() {
 			f.fetchParts(p)
 		}
-		if !p.ending && !p.looking && p.found < p.lookWeight/2 {
+		if !p.ending && !p.looking && p.found < 2*lookWeight*f.config.ChunkBytes && p.batches < 2*mostLookBatches {
 			f.lookAhead(p)
 		}
 		return false
 	})
-}
-
-// awaitsLongLook reports whether the reader has had all that was found, and has long waited for a look that was made larger
-// than the last. A look's time usually grows with the index's depth, but with small blocks it grows with the look.
-//
-// The node's patience with the archive stays long after one slow turn, so it counts only as far as this replay's own look bears it out.
-func (p *replay) awaitsLongLook(now, leastPatience, nodesPatience time.Duration) bool {
-	patience := max(leastPatience, min(nodesPatience, 4*p.lookTook))
-	return p.looking && len(p.parts) == 0 && p.credit > 0 && p.lookTook > 0 && now-p.sentAt > max(patience, 2*p.lookTook)
 }
 
 func (f *Feed) dropReplay(p *replay) {
@@ -181,7 +174,7 @@ func (f *Feed) sendParts(p *replay) {
 		p.parts[0] = nil
 		p.parts, p.started, p.sentAt = p.parts[1:], p.started-1, f.now
 		p.found, p.held, f.replays.held = p.found-first.weight, p.held-first.held, f.replays.held-first.held
-		bytes += first.entries.Size()
+		bytes, p.batches = bytes+first.entries.Size(), p.batches-len(first.matches)
 		if f.send(p.read, first.entries); !p.closed && first.entries.Done() {
 			f.close(p.read)
 		}
@@ -247,7 +240,7 @@ func (f *Feed) startParts(p *replay, parts []*part, weight int) {
 			one.entries, one.ready, one.distant = messages[i], true, f.isDistant(began)
 			// Its requests are over, and its gaps are freed. If it kept their weight, one slow job would idle the whole window.
 			if one.held = one.weight; usedArchive {
-				one.held = min(one.weight, max(one.weight/4, 2*one.entries.Size()))
+				one.held = min(one.weight, max(one.weight/16, 2*one.entries.Size()))
 			}
 			p.held, f.replays.held = p.held-one.weight+one.held, f.replays.held-one.weight+one.held
 		}
@@ -265,17 +258,20 @@ func (f *Feed) lookAhead(p *replay) {
 		return
 	}
 	search, chunk, partBytes := f.plan(p.read, 1), f.config.ChunkBytes, p.partBytes
-	search.from, search.budget, search.standIns = uint64(p.next), p.lookWeight, f.rebuilding.standIns
-	search.leastCost = search.budget / min(max(p.lookWeight/p.eachWeight, leastStride), mostLookBatches)
-	end, archivedEnd, source := search.end, f.state.Archived.Start(), &tracker{old: p.trail}
+	batches := min(max(lookWeight*chunk/p.eachWeight, leastStride), mostLookBatches)
+	search.from, search.budget, search.standIns = uint64(p.next), lookWeight*chunk, f.rebuilding.standIns
+	search.leastCost = search.budget / batches
+	p.lookBlocks = min(p.lookBlocks+moreBlocks, index.PrefetchBlocks)
+	horizon, blocks := horizonLooks*batches*p.eachCount, p.lookBlocks
+	end, archivedEnd, source := search.end, f.state.Archived.Start(), p.blocks
 	var parts []*part
+	var isDescending bool
 	p.looking = true
-	began := f.now
 	f.startRead(true, func(reader *store.Reader) error {
-		// A look is long, and each damaged block on its way would take its own round trips to the archive while the reader gets nothing.
+		// Each damaged block on a look's way would take its own round trips to the archive while the reader gets nothing.
 		source.Source, reader.StopsAtDamage = reader, true
-		if covered := search.prefetchIndex(source); covered > wire.Index(search.from) {
-			search.end = min(search.end, covered) // Beyond that, each block would take its own round trips.
+		if isDescending = search.scout(source, horizon, blocks); isDescending {
+			return nil
 		}
 		whole, err := search.look(source)
 		if err != nil || len(whole.matches) == 0 || whole.matches[0].At >= archivedEnd {
@@ -284,20 +280,44 @@ func (f *Feed) lookAhead(p *replay) {
 		parts = search.weigh(whole.endBefore(archivedEnd), partBytes, chunk)
 		return nil
 	}, func(err error) {
-		if p.looking = false; err != nil || len(parts) == 0 || p.dropped || p.closed {
+		if p.looking, source.Source = false, nil; isDescending {
+			return
+		}
+		if err != nil || len(parts) == 0 || p.dropped || p.closed {
 			p.ending = true
 			return
 		}
 		f.keepTrail(p.reader, &p.trail, source.fresh)
-		weight, batches := 0, 0
+		weight, batches, entries := 0, 0, 0
 		for _, one := range parts {
+			for _, match := range one.matches {
+				entries += int(match.Count)
+			}
 			weight, batches = weight+one.weight, batches+len(one.matches)
 		}
 		p.parts, p.found, p.next = append(p.parts, parts...), p.found+weight, parts[len(parts)-1].next
 		p.ending = p.ending || p.next >= min(p.until, end)
-		p.eachWeight = max(1, weight/batches)
-		p.lookWeight, p.lookTook = min(lookGrowth*p.lookWeight, cmp.Or(p.lookLimit, mostLookWeight*chunk)), f.now-began
+		p.eachWeight, p.eachCount, p.batches = max(1, weight/batches), entries/batches, p.batches+batches
 	})
+}
+
+// scout reads one more level of the index for so many entries, in at most so many blocks, and keeps the look to what has been read.
+// It reports whether that is nothing yet.
+func (p *pull) scout(source *tracker, entries, blocks int) (isDescending bool) {
+	from := wire.Index(p.from)
+	source.forgetBefore(from)
+	ahead := index.Prefetch{Memo: source, From: from, Until: p.until, Floor: p.floor, Blocks: blocks}
+	ahead.Entries = wire.Offset(entries / max(1, len(p.trees)))
+	if !source.isFull() {
+		hasRead, err := ahead.Step(p.trees)
+		isDescending = hasRead && err == nil
+	}
+	if covered := ahead.Covered(p.trees); covered > from {
+		p.end, isDescending = min(p.end, covered), false
+	}
+	lastTrip := source.roundTrips + lookTrips
+	source.fresh, p.isLate = nil, func() bool { return source.roundTrips >= lastTrip }
+	return isDescending
 }
 
 // weigh cuts a parcel into messages, by their size and by what they cost to fetch.

@@ -103,6 +103,7 @@ type read struct {
 
 	skipsErased  bool
 	polled       bool
+	hearsSeeking bool
 	inPacks      bool   // Its last pull went by views, and a convoy's stretch has none.
 	coldSince    uint64 // The erasures that had been collected when its latest turn in a lane began.
 	started      bool
@@ -122,7 +123,6 @@ type read struct {
 	usage        usage
 	trail        trail
 	stride       int  // How often its turns in the archive have doubled.
-	lookLimit    int  // Unless it is 0, the most that its replays look for at once.
 	archiveTurns int  // How many of those have ended.
 	inArchive    bool // The message that is being sent came from there.
 	bySegment    bool // It has met a lost segment, so each turn keeps to one, and gives all that comes before the loss.
@@ -156,7 +156,7 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 			wholeLog: len(request.Streams) == 0, stripe: request.Stripe, origin: request.Origin, from: request.From, until: request.Until,
 			skipsRemoved: request.SkipsRemoved(), firstStripe: request.FirstStripe,
 		},
-		skipsErased: request.SkipErased, polled: request.Polled,
+		skipsErased: request.SkipErased, polled: request.Polled, hearsSeeking: request.HearsSeeking,
 	}
 	r.isReadBack = request.ReadBack != nil
 	r.mayBeEarly = r.isReadBack && f.archives.IsFilling()

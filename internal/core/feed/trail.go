@@ -55,15 +55,22 @@ func (f *Feed) keepTrail(reader *Reader, kept *trail, fresh trail) {
 	}
 }
 
-// tracker is one job's index.Source. It reads no index block twice, nor any that is on an old trail, and leaves a new trail.
+// tracker is the index.Memo of one job at a time. It reads no index block twice, nor any that is on an old trail, and leaves a new trail.
 type tracker struct {
 	index.Source
 	old, fresh trail
-	blocks     map[wire.Position][]byte // All that it has read, up to maxTrackedBlocks.
+	blocks     map[wire.Position][]byte // All that it has read, until it is full.
+	known      []index.Pointer          // To those.
+	bytes      int                      // Of those.
+	roundTrips int
 }
 
-// maxTrackedBlocks has room for a way down each tree of the widest read.
-const maxTrackedBlocks = 16 * wire.MaxStreamsPerRead
+// A tracker has room for a way down each tree of the widest read.
+const maxTrackedBlocks, maxTrackedBytes = 16 * wire.MaxStreamsPerRead, 32 << 20
+
+func (t *tracker) isFull() bool {
+	return len(t.known) >= maxTrackedBlocks || t.bytes >= maxTrackedBytes
+}
 
 func (t *tracker) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, error) {
 	if !pointers[0].LeadsToBlock() {
@@ -72,7 +79,7 @@ func (t *tracker) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, 
 	pieces := make([][]byte, len(pointers))
 	var missing []index.Pointer
 	for i, p := range pointers {
-		pieces[i] = t.find(p.At)
+		pieces[i] = t.Recall(p)
 		if pieces[i] == nil {
 			missing = append(missing, p)
 		}
@@ -80,6 +87,7 @@ func (t *tracker) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, 
 	var fetched [][]byte
 	if len(missing) > 0 {
 		var err error
+		t.roundTrips++
 		fetched, err = t.Source.Fetch(missing, check)
 		if err != nil {
 			return nil, err
@@ -90,46 +98,56 @@ func (t *tracker) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, 
 			pieces[i] = slices.Clone(fetched[0]) // The piece may be part of something much larger.
 			fetched = fetched[1:]
 		}
-		t.remember(trailBlock{p.At, pieces[i]})
+		t.remember(p, pieces[i])
 	}
 	return pieces, nil
 }
 
-func (t *tracker) find(at wire.Position) []byte {
-	if data := t.blocks[at]; data != nil {
+func (t *tracker) Recall(p index.Pointer) []byte {
+	if data := t.blocks[p.At]; data != nil {
 		return data
 	}
-	return t.old.find(at)
+	return t.old.find(p.At)
 }
 
-func (t *tracker) remember(block trailBlock) {
-	if t.blocks[block.at] != nil || len(t.blocks) == maxTrackedBlocks {
+func (t *tracker) remember(p index.Pointer, data []byte) {
+	if len(t.fresh) < longestTrail && t.fresh.find(p.At) == nil {
+		t.fresh = append(t.fresh, trailBlock{p.At, data})
+	}
+	if t.blocks[p.At] != nil || t.isFull() {
 		return
 	}
 	if t.blocks == nil {
 		t.blocks = make(map[wire.Position][]byte)
 	}
-	t.blocks[block.at] = block.data
-	if len(t.fresh) < longestTrail {
-		t.fresh = append(t.fresh, block)
-	}
+	t.blocks[p.At], t.known, t.bytes = data, append(t.known, p), t.bytes+len(data)
 }
 
-// descent is a tracker that stops a prefetch once it has had to read so many levels.
-type descent struct {
-	*tracker
-	levels   int
-	isPaused bool
-}
-
-var errPaused = errors.New("the job has read enough of the index")
-
-func (d *descent) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, error) {
-	if slices.ContainsFunc(pointers, func(p index.Pointer) bool { return d.find(p.At) == nil }) {
-		if d.isPaused = d.levels == 0; d.isPaused {
-			return nil, errPaused
+// forgetBefore frees the blocks that no walk from an index on comes to.
+func (t *tracker) forgetBefore(from wire.Index) {
+	t.known = slices.DeleteFunc(t.known, func(p index.Pointer) bool {
+		if p.End.Index <= from {
+			t.bytes -= len(t.blocks[p.At])
+			delete(t.blocks, p.At)
 		}
-		d.levels--
+		return p.End.Index <= from
+	})
+}
+
+// oneTrip is a tracker that stops a walk at its second round trip for blocks, or at anything else.
+type oneTrip struct {
+	*tracker
+	earlierTrips int
+}
+
+var errPaused, errNoBlock = errors.New("the job has read enough of the index"), errors.New("the job reads only the index")
+
+func (o oneTrip) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, error) {
+	switch {
+	case !pointers[0].LeadsToBlock():
+		return nil, errNoBlock
+	case o.roundTrips > o.earlierTrips && o.Recall(pointers[0]) == nil:
+		return nil, errPaused
 	}
-	return d.tracker.Fetch(pointers, check)
+	return o.tracker.Fetch(pointers, check)
 }

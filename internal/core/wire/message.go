@@ -128,6 +128,8 @@ func freshMessage(tag uint8) Message {
 		return new(CatalogRequest)
 	case tagCatalog:
 		return new(Catalog)
+	case tagSeeking:
+		return new(Seeking)
 	case tagArriving:
 		return new(Arriving)
 	case tagTokenLogin:
@@ -144,6 +146,7 @@ func (*PeerHello) messageTag() uint8       { return tagPeerHello }
 func (*Envelope) messageTag() uint8        { return tagEnvelope }
 func (*Ping) messageTag() uint8            { return tagPing }
 func (*Arriving) messageTag() uint8        { return tagArriving }
+func (*Seeking) messageTag() uint8         { return tagSeeking }
 func (*Pong) messageTag() uint8            { return tagPong }
 func (*Result) messageTag() uint8          { return tagResult }
 func (*AppendRequest) messageTag() uint8   { return tagAppendRequest }

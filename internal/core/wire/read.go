@@ -55,7 +55,9 @@ type ReadRequest struct {
 	FirstStripe bool
 	// SkipRemoved has entries that were trimmed or erased reported in Entries.Removed. Otherwise the read ends as Gone at the first.
 	SkipRemoved bool
-	// SkipErased does so for erased entries alone. It is never encoded: Kafka's consumers have no other way past them.
+	// HearsSeeking asks for those messages.
+	HearsSeeking bool
+	// SkipErased is SkipRemoved for erased entries alone. It is never encoded: Kafka's consumers have no other way past them.
 	SkipErased bool
 	// Polled says that its client must ask for each message, as Kafka's do. It is never encoded.
 	Polled bool
@@ -71,6 +73,15 @@ type Credit struct {
 
 // Cancel ends a read. It gets no reply, and entries that were already on their way may follow the reply to a later request.
 type Cancel struct{ ID RequestID }
+
+// Seeking says that the search for a read's first entries has come a step further. In a distant archive it takes a round trip for each
+// level of the index, and any other node would have to begin it again.
+type Seeking struct{ ID RequestID }
+
+const tagSeeking = 186
+
+// Fields lists the message's fields for a codec.
+func (s *Seeking) Fields(c *Codec) { Uint(c, &s.ID) }
 
 // Entries carries committed batches in the log's order. It accounts for every index in [From, Next): an entry in
 // that range that is not here does not belong to the read's streams, or is among the Removed. Batches are never split, so the first and last
@@ -263,7 +274,7 @@ func (r *ReadRequest) Fields(c *Codec) {
 	Uint(c, &r.Until)
 	c.Bool(&r.Linearizable)
 	Uint(c, &r.Credit)
-	c.Flags(&r.Stripe, &r.SkipRemoved, &r.FirstStripe)
+	c.Flags(&r.Stripe, &r.SkipRemoved, &r.FirstStripe, &r.HearsSeeking)
 	Each(c, &r.Addressing, Uint)
 	r.Filter.Fields(c)
 }

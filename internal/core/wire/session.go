@@ -13,6 +13,8 @@ func ReplyID(reply Message) RequestID {
 		return reply.ID
 	case *Entries:
 		return reply.ID
+	case *Seeking:
+		return reply.ID
 	case *End:
 		return reply.ID
 	case *Catalog:

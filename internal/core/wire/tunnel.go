@@ -61,7 +61,7 @@ func (t *Tunnel) Fields(c *Codec) {
 
 func freshTunnelled(tag uint8) Message {
 	switch tag {
-	case tagReadRequest, tagCredit, tagCancel, tagEndRequest, tagEntries, tagEnd, tagResult:
+	case tagReadRequest, tagCredit, tagCancel, tagEndRequest, tagEntries, tagSeeking, tagEnd, tagResult:
 		return freshMessage(tag)
 	}
 	return nil

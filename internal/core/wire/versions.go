@@ -20,7 +20,7 @@ func (c *Codec) More() bool { return !c.decoding || c.remaining() > 0 }
 // for is honoured or refused, so there they must be zero. Every zero field is coded as zero bytes.
 func mayIgnore(message Message, unknown []byte) bool {
 	switch message.(type) {
-	case *Hello, *PeerHello, *Envelope, *Ping, *Welcome, *Pong, *Status, *Entries, *End, *Catalog, *Committed, *Arriving:
+	case *Hello, *PeerHello, *Envelope, *Ping, *Welcome, *Pong, *Status, *Entries, *Seeking, *End, *Catalog, *Committed, *Arriving:
 		return true
 	case Write, *Result:
 		return false

@@ -7,107 +7,128 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// One Prefetch reads at most maxPrefetchBytes of blocks, and pathBytes more for each tree. That is enough to reach a leaf.
-const maxPrefetchBytes, pathBytes = 3 << 20, 4 << 10
+// PrefetchBlocks is the most that one step of a Prefetch reads.
+const PrefetchBlocks = 768
 
-// Prefetch reads the blocks that walks of some trees are about to need, for a Source that remembers them.
+// Memo is a Source that remembers the blocks which it has read.
+type Memo interface {
+	Source
+	// Recall returns nil for a block that it would have to read.
+	Recall(Pointer) []byte
+}
+
+// Prefetch reads the blocks that walks of some trees are about to need.
 //
-// A walk reads one block at a time, and in the archive each is a round trip. This reads a level of all the trees at a time,
-// so n consecutive blocks take about log n round trips. It is only a hint: it stops at the first error, which the walk will
-// meet for itself if it comes that far.
+// A walk reads one block at a time, and in the archive each is a round trip. A step of this reads all the wanted blocks whose parents are
+// known, so n consecutive blocks take about log n steps, and a long scan that takes a step now and then never waits for a descent.
+// It is only a hint: a walk meets any error for itself, if it comes that far.
 type Prefetch struct {
-	Source Source
-	From   wire.Index
-	Floor  wire.Position
-	// Batches is how many batches of a tree will be wanted, given the first of them.
+	Memo        Memo
+	From, Until wire.Index
+	Floor       wire.Position
+	// Blocks, unless it is 0, bounds a step more tightly than PrefetchBlocks. Either allows one for each tree.
+	Blocks int
+	// At least Entries of each tree are wanted. Batches may be nil. It asks for so many batches, once the first has been found.
+	Entries wire.Offset
 	Batches func(first Pointer) int
 }
 
-// subtree is a block that has not been read, with the blocks beneath it.
+// subtree is a block, with the blocks beneath it.
 type subtree struct {
 	root  Pointer
-	start wire.Offset // Of its first entry.
-	from  wire.Index  // Its entries are at or after this.
-	// horizon is the offset up to which its tree is wanted. It is 0 until the first wanted batch has been found.
-	horizon *wire.Offset
+	after Place // Where the stream ends before its first entry.
 }
 
-// Run prefetches for these trees. It returns an index before which a walk needs no other block.
-func (p Prefetch) Run(trees []Tree) wire.Index {
-	var unread []subtree
+// Step takes at most one round trip. It reports whether there was anything to read.
+func (p Prefetch) Step(trees []Tree) (hasRead bool, err error) {
+	var wanted []subtree
 	for i := range trees {
-		top := block{children: trees[i].roots, pointers: trees[i].loose}
-		unread = p.expand(unread, subtree{horizon: new(wire.Offset)}, top)
+		wanted = append(wanted, p.survey(&trees[i]).unread...)
 	}
-	for budget := maxPrefetchBytes + pathBytes*len(trees); ; {
-		var level []subtree
-		level, unread = p.nextLevel(unread, &budget)
-		if len(level) == 0 {
-			covered := wire.Forever
-			for _, s := range unread {
-				covered = min(covered, s.from)
-			}
-			return covered
-		}
-		pointers := make([]Pointer, len(level))
-		for i := range level {
-			pointers[i] = level[i].root
-		}
-		pieces, err := p.Source.Fetch(pointers, IsBlock)
-		if err != nil {
-			return p.From
-		}
-		for i, piece := range pieces {
-			var read block
-			if wire.Unmarshal(piece, &read) != nil {
-				return p.From
-			}
-			unread = p.expand(unread, level[i], read)
-		}
+	if len(wanted) == 0 {
+		return false, nil
 	}
+	slices.SortStableFunc(wanted, func(a, b subtree) int { return cmp.Compare(a.after.Index, b.after.Index) })
+	pointers := make([]Pointer, min(len(wanted), max(cmp.Or(p.Blocks, PrefetchBlocks), len(trees))))
+	for i := range pointers {
+		pointers[i] = wanted[i].root
+	}
+	slices.SortFunc(pointers, func(a, b Pointer) int { return cmp.Compare(a.At, b.At) })
+	_, err = p.Memo.Fetch(pointers, IsBlock)
+	return true, err
 }
 
-// nextLevel picks the subtrees that are known to be needed, in the log's order.
-func (p Prefetch) nextLevel(unread []subtree, budget *int) (level, rest []subtree) {
-	for _, s := range unread {
-		needed := s.start < *s.horizon || s.start == holdsFirst
-		if needed && int(s.root.Length) <= *budget {
-			*budget -= int(s.root.Length)
-			level = append(level, s)
-		} else {
-			rest = append(rest, s)
-		}
+// Covered is an index before which walks need no block that has not been read.
+func (p Prefetch) Covered(trees []Tree) wire.Index {
+	covered := wire.Forever
+	for i := range trees {
+		covered = min(covered, p.survey(&trees[i]).covered)
 	}
-	slices.SortFunc(level, func(a, b subtree) int { return cmp.Compare(a.root.At, b.root.At) })
-	return level, rest
+	return covered
 }
 
-// holdsFirst, as a subtree's start, says that the first wanted batch is in it.
-const holdsFirst wire.Offset = 0
+// frontier is where the known part of a tree ends.
+type frontier struct {
+	Prefetch
+	// horizon is the offset up to which the tree is wanted. It is 0 on the way down to the first wanted batch.
+	horizon wire.Offset
+	unread  []subtree // Those before the horizon.
+	covered wire.Index
+}
+
+func (p Prefetch) survey(tree *Tree) *frontier {
+	f := &frontier{Prefetch: p, covered: wire.Forever}
+	f.through(tree.roots, Place{})
+	return f
+}
 
 // wants passes over what has been deleted, since a read from the oldest entry starts after that.
 func (p Prefetch) wants(pointer Pointer) bool {
 	return pointer.End.Index > p.From && pointer.At >= p.Floor
 }
 
-// expand adds the wanted children of a block that has been read.
-func (p Prefetch) expand(unread []subtree, parent subtree, read block) []subtree {
-	start, from := parent.start, parent.from
-	for _, child := range read.children {
-		if p.wants(child) {
-			unread = append(unread, subtree{root: child, start: start, from: from, horizon: parent.horizon})
-			start, from = child.End.Offset, child.End.Index
+func (f *frontier) through(siblings []Pointer, after Place) {
+	for _, root := range siblings {
+		if f.wants(root) {
+			f.enter(subtree{root, after})
 		}
+		after = root.End
 	}
-	if start != holdsFirst {
-		return unread
+}
+
+func (f *frontier) enter(s subtree) {
+	data := f.Memo.Recall(s.root)
+	if data == nil && f.horizon == 0 {
+		f.horizon = s.after.Offset + 1 + f.Entries
 	}
-	at := slices.IndexFunc(read.pointers, p.wants)
-	if at >= 0 {
-		first := read.pointers[at]
+	if isWanted := f.horizon == 0 || s.after.Offset < f.horizon && s.after.Index < f.Until; !isWanted || data == nil {
+		if f.covered = min(f.covered, s.after.Index); isWanted {
+			f.unread = append(f.unread, s)
+		}
+		return
+	}
+	// Each step passes thousands of known blocks, so only their children are decoded. The walk notices one that is malformed.
+	var codec wire.Codec
+	codec.StartDecoding(data)
+	children := decodePointers(&codec, nil)
+	if codec.Failed() {
+		return
+	}
+	if f.through(children, s.after); f.horizon == 0 {
+		f.beginAmong(decodePointers(&codec, nil))
+	}
+}
+
+func (f *frontier) beginAmong(pointers []Pointer) {
+	at := slices.IndexFunc(pointers, f.wants)
+	if at < 0 {
+		return
+	}
+	wanted := f.Entries
+	if f.Batches != nil {
 		// Batches differ in size, and frames by far more, so this goes by the mean of the block's.
-		entries := read.pointers[len(read.pointers)-1].End.Offset - read.pointers[0].End.Offset + wire.Offset(read.pointers[0].Count)
-		*parent.horizon = first.End.Offset + entries*wire.Offset(p.Batches(first))/wire.Offset(len(read.pointers))
+		entries := pointers[len(pointers)-1].End.Offset - pointers[0].End.Offset + wire.Offset(pointers[0].Count)
+		wanted = max(wanted, entries*wire.Offset(f.Batches(pointers[at]))/wire.Offset(len(pointers)))
 	}
-	return unread
+	f.horizon = pointers[at].End.Offset + wanted
 }

@@ -24,6 +24,13 @@ func (r *remembering) Fetch(pointers []Pointer, check Check) ([][]byte, error) {
 	return r.stream.Fetch(pointers, check)
 }
 
+func (r *remembering) Recall(p Pointer) []byte {
+	if !r.known[p.At] {
+		return nil
+	}
+	return r.blocks[p.At]
+}
+
 func TestAfterAPrefetchALongWalkTakesFewRoundTrips(t *testing.T) {
 	const blocks, perBlock, wanted, depth = 1000, 2, 400, 10
 	s := &stream{blocks: map[wire.Position][]byte{}}
@@ -36,7 +43,9 @@ func TestAfterAPrefetchALongWalkTakesFewRoundTrips(t *testing.T) {
 	for first := 0; first < len(s.pointers); first += 37 {
 		from := s.pointers[first].First()
 		source := &remembering{stream: s, known: map[wire.Position]bool{}}
-		Prefetch{Source: source, From: from, Batches: func(Pointer) int { return wanted }}.Run([]Tree{s.tree})
+		for more := true; more; {
+			more, _ = Prefetch{Memo: source, From: from, Until: wire.Forever, Batches: func(Pointer) int { return wanted }}.Step([]Tree{s.tree})
+		}
 		visited := 0
 		err := s.tree.Walk(Walk{
 			Source: source, Wanted: func(end Place) bool { return end.Index > from },

@@ -14,7 +14,7 @@ import (
 const spanGapBytes, spanBytes = 32 << 10, 2 << 20
 
 // A request to the archive takes as long as a great many bytes, so wider gaps are bridged, and several go at once.
-const archiveGapBytes, spansTogether = 128 << 10, 128
+const archiveGapBytes, spansTogether = 256 << 10, index.PrefetchBlocks
 
 // archiveTries is how often the archive is asked, since it may give wrong bytes now and then. A job that gave up at the first
 // would throw away all its other requests, and have a sound segment taken for lost.
