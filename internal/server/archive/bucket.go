@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -50,7 +49,7 @@ func openBucket(settings config.S3, patience patience) (store.Archive, error) {
 		Secure:       endpoint.Scheme == "https",
 		Region:       settings.Region,
 		BucketLookup: lookups[settings.Addressing],
-		Transport:    transport,
+		Transport:    rangeGuard{transport},
 		MaxRetries:   3, // The replica tries again by itself, and a reader would rather try another replica.
 	})
 	if err != nil {
@@ -82,7 +81,7 @@ func (b *bucket) Get(name string, offset int64, length int) ([]byte, error) {
 	if err := options.SetRange(offset, offset+int64(min(max(length, 1), 1<<50))-1); err != nil {
 		return nil, err
 	}
-	body, info, header, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
+	body, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return nil, nil // The offset is at or beyond the end.
 	}
@@ -90,11 +89,6 @@ func (b *bucket) Get(name string, offset int64, length int) ([]byte, error) {
 		return nil, b.explain(name, err)
 	}
 	defer body.Close()
-	// A server may ignore a range and send the whole object. That will do only for a read from the start.
-	if got := header.Get("Content-Range"); !strings.HasPrefix(cmp.Or(got, "bytes 0-"), fmt.Sprintf("bytes %d-", offset)) {
-		return nil, b.explain(name, fmt.Errorf(
-			"a read from byte %d was answered with Content-Range %q: the store, and any proxy before it, must honour ranges", offset, got))
-	}
 	data := bytes.NewBuffer(make([]byte, 0, max(min(info.Size, int64(length), largestRead), 0)+bytes.MinRead))
 	if _, err := data.ReadFrom(io.TeeReader(io.LimitReader(body, int64(length)), progress)); err != nil {
 		return nil, b.explain(name, err)
@@ -111,6 +105,8 @@ func (b *bucket) explain(name string, err error) error {
 	switch minio.ToErrorResponse(err).Code {
 	case minio.NoSuchKey:
 		err = store.ErrNotFound
+	case "InsufficientStorage", "QuotaExceeded", "XMinioStorageFull", "XMinioAdminBucketQuotaExceeded":
+		err = fmt.Errorf("%w: %w", store.ErrNoSpace, err)
 	case minio.AccessDenied: // It may stand for a missing object, but must not pass for one.
 		err = fmt.Errorf("%w (the archive needs s3:GetObject, s3:PutObject and s3:ListBucket, and with retention s3:DeleteObject. "+
 			"Without s3:ListBucket, a missing object is reported as denied)", err)

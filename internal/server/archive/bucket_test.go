@@ -96,6 +96,31 @@ func TestAWholeObjectDoesNotPassForARangeOfIt(t *testing.T) {
 	}
 }
 
+func TestAPartOfAnObjectPassesUnlessItNamesAnotherStart(t *testing.T) {
+	for named, passes := range map[string]bool{"bytes 4-5/10": true, "": true, "bytes 0-1/10": false, "bytes 40-41/50": false} {
+		archive, err := openBucket(*serveBucket(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Last-Modified", someDate)
+			w.Header().Set("Content-Range", named)
+			w.WriteHeader(http.StatusPartialContent)
+			io.WriteString(w, "45")
+		})), defaultPatience)
+		must(t, err)
+		if got, err := archive.Get("a", 4, 2); (err == nil) != passes || passes && string(got) != "45" {
+			t.Errorf("with Content-Range %q: %q, %v", named, got, err)
+		}
+	}
+}
+
+func TestABucketThatIsOverItsQuotaIsFull(t *testing.T) {
+	archive, err := openBucket(*serveBucket(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<Error><Code>QuotaExceeded</Code></Error>", http.StatusForbidden)
+	})), defaultPatience)
+	must(t, err)
+	if err := archive.Put("a", []byte("x")); !errors.Is(err, store.ErrNoSpace) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestADeniedReadNamesTheRightsAndIsNotAMissingObject(t *testing.T) {
 	archive, err := openBucket(*serveBucket(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
