@@ -42,7 +42,8 @@ func (s *site) run(words ...string) string { return localtest.Get(execute(s.ctx,
 
 func TestEcosystemJobsGiveTheSameOnApacheKafka(t *testing.T) {
 	t.Parallel()
-	for name, job := range map[string]func(*site){"streams": countWindows, "connect": copyFile, "debezium": captureChanges} {
+	jobs := map[string]func(*site){"streams": countWindows, "connect": copyFile, "debezium": captureChanges, "registry": registerSchemas}
+	for name, job := range jobs {
 		t.Run(name, func(t *testing.T) { job(startApacheKafka(t)) })
 	}
 }
