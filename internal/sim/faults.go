@@ -153,6 +153,9 @@ func (in *injector) upsetArchive(a action) bool {
 	case plan.FailArchive:
 		archive.FailPercent = a.N
 		in.lasts(a.For, func() { archive.FailPercent = 0 })
+	case plan.FillArchive:
+		archive.HasRoom = func(bytes int) bool { return bytes <= 512 }
+		in.lasts(a.For, func() { archive.HasRoom = nil })
 	case plan.SlowArchive:
 		archive.Slowness = a.Time
 		in.lasts(a.For, func() { archive.Slowness = 0 })

@@ -56,11 +56,21 @@ func (ar *archivist) checkPurged() {
 	for _, name := range archive.Removed {
 		if number, isRows := rowfile.NumberOf(path.Base(name)); isRows {
 			ar.ledger.RowsRemoved(number)
-		} else if segment, isNumbered := store.NumberOf(name); !isNumbered || segment >= ar.ledger.DeletedInArchive() {
+		} else if segment, isNumbered := store.NumberOf(name); !isNumbered || segment >= ar.ledger.DeletedInArchive() && !ar.isNotedAsExpired(segment) {
 			failure.Raise(failure.DeletedByRule, "%s is removed, and the archived log is deleted only before segment %d", name, ar.ledger.DeletedInArchive())
 		}
 	}
 	archive.Removed = nil
+}
+
+// isNotedAsExpired reports whether a full archive has a true note of a segment's deletion.
+func (ar *archivist) isNotedAsExpired(segment wire.Segment) bool {
+	for before := segment + 1; before <= ar.ledger.Expired(); before++ {
+		if _, found := ar.site.Archive.Find(path.Base(store.DeletionName(wire.History{{Cluster: cluster}}, before))); found {
+			return true
+		}
+	}
+	return false
 }
 
 func (ar *archivist) plans(verb plan.Verb) bool {

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -158,5 +159,67 @@ func TestAReplicaThatMissedAPurgeReportsNoDamage(t *testing.T) {
 	c.Members = append(c.Members, stale)
 	if c.grow(32); stale.Posted[notice.ArchiveDamaged] {
 		t.Error("it warned of damage")
+	}
+}
+
+func bytesIn(archive *disk.Archive) (bytes int) {
+	for _, name := range archive.Names() {
+		bytes += len(archive.Stored(name, 0, math.MaxInt))
+	}
+	return bytes
+}
+
+// The operator gives it a retention only then, so the leader is new, and there may be no room even for a note.
+func TestAFullArchiveTrimsItself(t *testing.T) {
+	t.Parallel()
+	c, archive := newExpiringTrio(t, 0, 0)
+	c.grow(40)
+	capacity := bytesIn(archive)
+	archive.HasRoom = func(bytes int) bool { return bytesIn(archive)+bytes <= capacity }
+	c.grow(44)
+	for i := range c.configs {
+		c.configs[i].ArchiveBytes = 10 * tinySegment
+	}
+	c.restart(0, 1, 2)
+	check(t, c.Wait(20*time.Second))
+	if archived := c.Members[0].Status().Archived; archived < 44 || oldestIn(archive) < 16 {
+		t.Errorf("the archive has the segments from %d to %d", oldestIn(archive), archived)
+	}
+}
+
+func TestAnArchiveThatIsTrimmedAndStillFullCanBeRestored(t *testing.T) {
+	t.Parallel()
+	c, archive := newExpiringTrio(t, 42, 0, 0, 1, 2)
+	c.grow(40)
+	archive.HasRoom = func(bytes int) bool { return bytes <= len(store.DeletionText) }
+	c.grow(90)
+	check(t, c.Wait(20*time.Second))
+	oldest, archived := oldestIn(archive), c.Members[0].Status().Archived
+	salvage, err := rescue.FromArchive(archive, configFor(1).Cluster)
+	check(t, err)
+	check(t, salvage.ReadArchive(archive, rescue.Reading{}))
+	if oldest < 16 || salvage.Damage != nil || salvage.State.Deleted != oldest || salvage.State.Archived != archived {
+		t.Fatalf("of the segments from %d to %d, a restore has %d to %d: %q", oldest, archived, salvage.State.Deleted, salvage.State.Archived, salvage.Damage)
+	}
+
+	note := store.DeletionName(salvage.State.History, oldest)
+	check(t, salvage.CheckSignatures(func(_, _ []byte, _ []wire.ClusterID) error { return nil }))
+	if !slices.ContainsFunc(salvage.Unsigned, func(line string) bool { return strings.HasPrefix(line, note) }) {
+		t.Errorf("the note needs no signature: %q", salvage.Unsigned)
+	}
+	archive.Lose(objectOf(oldest))
+	if salvage, err := rescue.FromArchive(archive, configFor(1).Cluster); err == nil && salvage.Damage == nil {
+		t.Error("the note excuses the loss of a later segment")
+	}
+}
+
+func TestANoteOfADeletionDeletesNothingByItself(t *testing.T) {
+	t.Parallel()
+	c, archive := newExpiringTrio(t, 0, 0)
+	c.grow(6)
+	check(t, archive.Put(store.DeletionName(wire.History{{Cluster: configFor(1).Cluster}}, 3), []byte(store.DeletionText)))
+	salvage, err := rescue.FromArchive(archive, configFor(1).Cluster)
+	if check(t, err); salvage.State.Deleted != 0 {
+		t.Errorf("a restore leaves out the segments before %d", salvage.State.Deleted)
 	}
 }

@@ -179,7 +179,7 @@ func DefaultLimits() Limits {
 		DeliveryTurns:     256,
 		ConvoyReads:       4,
 		ServedFetches:     8,
-		UploadBytes:       384 << 20,
+		UploadBytes:       512 << 20,
 		MissingRanges:     store.MaxRanges,
 		PackBytes:         256 << 10,
 		CleanerKeys:       1 << 20,

@@ -341,9 +341,14 @@ func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 	case *wire.GiveUp:
 		s.GivenUp = append(slices.Clip(s.GivenUp), command.Span)
 	case *wire.Deleted:
-		s.Deleted = max(s.Deleted, command.Before)
-		s.Cleaning.Expire(command.Before)
+		s.Expire(command.Before)
 	}
+}
+
+// Expire applies a deletion by the operator's rule.
+func (s *Summary) Expire(before wire.Segment) {
+	s.Deleted = max(s.Deleted, before)
+	s.Cleaning.Expire(before)
 }
 
 // Recall is the result of a client's committed append, as a retry is told it.

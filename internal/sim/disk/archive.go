@@ -18,6 +18,8 @@ type Archive struct {
 	// WrongPercent is how often a Get returns, without an error, bytes that are flipped, short or from elsewhere.
 	// As often, a Put of a new object succeeds and stores nothing, only its start, or all of it with a bit flipped.
 	WrongPercent int
+	// HasRoom, unless it is nil, is asked before each Put.
+	HasRoom func(bytes int) bool
 	// Removed is the names that Remove has taken. A checker may empty it.
 	Removed []string
 
@@ -55,6 +57,9 @@ func (a *Archive) Put(name string, parts ...[]byte) error {
 	operation := Operation{Verb: Put, Name: name, Length: len(data)}
 	failure := a.before(operation)
 	defer a.after(operation)
+	if a.HasRoom != nil && !a.HasRoom(len(data)) {
+		return cmp.Or(failure, store.ErrNoSpace)
+	}
 	if _, found := a.objects[name]; !found && a.WrongPercent > 0 && a.random.IntN(100) < a.WrongPercent {
 		switch at := a.random.IntN(len(data)); a.random.IntN(3) {
 		case 0:

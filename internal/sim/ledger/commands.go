@@ -260,6 +260,9 @@ func (l *Ledger) Keepers() place.Set { return l.rules.Keepers }
 // Deleted is the segment before which the retention rule has given everything up.
 func (l *Ledger) Deleted() wire.Segment { return l.deleted }
 
+// Expired is Deleted without what collections have added.
+func (l *Ledger) Expired() wire.Segment { return l.expired }
+
 // Archived is the segment before which the archive should hold everything.
 func (l *Ledger) Archived() wire.Segment { return l.archived }
 

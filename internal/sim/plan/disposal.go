@@ -50,3 +50,10 @@ func (d *drawing) drawExpiry() {
 		d.LongKeeper = chance.Between(random, 1, d.Replicas)
 	}
 }
+
+// fillArchive leaves an archive that has a retention with no room, through an episode's faults and for a while after them.
+func (d *drawing) fillArchive(random *chance.Stream) {
+	if d.Replica.ArchiveBytes > 0 && !random.OneIn(3) {
+		d.add(Step{Verb: FillArchive, For: chance.Scale(random, 2*time.Second, 10*time.Second)}, Step{Verb: Wait, Time: 2 * time.Second})
+	}
+}

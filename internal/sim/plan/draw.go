@@ -52,7 +52,7 @@ func draw(seed uint64, trims bool) *Plan {
 	} else if d.Replicas == 5 && chance.New(seed, "late acknowledgement", 0).OneIn(40) {
 		d.acknowledgeLate()
 	}
-	resumes := chance.New(seed, "resumes", 0)
+	resumes, room := chance.New(seed, "resumes", 0), chance.New(seed, "full archive", 0)
 	// Most runs are short, since an event costs more the longer the log is, and most bugs need only a few faults.
 	for range chance.Pick(d.random, 1, 1, 1, 1, 1, 1, 1, 2, 2, 3) {
 		d.note = "Faults."
@@ -60,6 +60,7 @@ func draw(seed uint64, trims bool) *Plan {
 		d.upsetRelay()
 		d.damageRows(rows)
 		d.splitArchive(archives)
+		d.fillArchive(room)
 		d.resumeAfterPowerCut(resumes)
 		for range chance.Scale(d.random, 3, 16) {
 			d.choose()

@@ -120,6 +120,7 @@ const (
 	Cramp         Verb = "find no room for the next WHAT of WHO" // A write too, as on a file system that copies on write.
 	FillDisk      Verb = "fill the disk of WHO"
 	FailArchive   Verb = "fail N percent of the archive"
+	FillArchive   Verb = "fill the archive" // Only the smallest objects fit.
 	SlowArchive   Verb = "slow the archive by TIME"
 	WrongArchive  Verb = "falsify N percent of the archive"
 	DamageArchive Verb = "flip a bit in the archive at N"
@@ -253,7 +254,7 @@ func Verbs() []Verb {
 		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, HoldJobs, CrashClient, Quiet, Lie,
 		Cut, Mute, Stall, Flap, Filter, Hold, Forge, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
 		SlowDisk, HangDisk, FailDisk, Cramp, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
-		SpoilArchive, Rot, RotStates, Unmount,
+		SpoilArchive, Rot, RotStates, Unmount, FillArchive,
 		BackUp, Wipe, CopyBack, CopyOver, RollBack, RollBackDisk, RollBackVolumes, LoseAnchor, SwapDisk, AlienDisk,
 		FlipBit, Stale, Misdirect, Spoil, DamageIndex, Scatter,
 		Double, Route, Retire, Refound, Snapshot, Revert,

@@ -461,6 +461,7 @@ func wholeSegment(survivors []survivor, segment wire.Segment, accept func(copyOf
 
 // findHoles goes by the listing alone. To read everything is the work of ReadArchive, or of the new cluster's scrub.
 func (s *shelf) findHoles(salvage *Salvage) error {
+	s.followDeletion(salvage)
 	log := salvage.State
 	isAbsent := func(segment wire.Segment) bool { return !s.has(store.ArchiveName(log.History, segment)) }
 	var neighbours []wire.Segment

@@ -28,6 +28,7 @@ type hashed struct {
 type roots struct {
 	shelf    *shelf
 	state    hashed // The state that the replay started from, unless the log records its hash.
+	deletion hashed // The note of one, if it was followed.
 	segments map[wire.Segment]wire.Hash
 }
 
@@ -39,9 +40,7 @@ func (r *roots) add(from *shelf, segment wire.Segment, hash wire.Hash) {
 }
 
 func (r roots) objects() (objects []hashed) {
-	if r.state.name != "" {
-		objects = append(objects, r.state)
-	}
+	objects = slices.DeleteFunc([]hashed{r.state, r.deletion}, func(object hashed) bool { return object.name == "" })
 	for _, segment := range slices.Sorted(maps.Keys(r.segments)) {
 		objects = append(objects, hashed{store.ArchiveName(r.shelf.lineage, segment), r.segments[segment]})
 	}

@@ -22,9 +22,10 @@ const (
 // archiving has two sides. The leader orders each sealed segment uploaded, by a follower if one can, and records in the
 // log how far the verified copies reach. Any replica carries out orders.
 type archiving struct {
-	term   wire.Term
-	orders []*order // For consecutive segments.
-	turn   int
+	term     wire.Term
+	orders   []*order // For consecutive segments.
+	turn     int
+	failures int // Since the last upload that succeeded.
 	// pressedUntil is shortly after the last sign of a backlog.
 	pressedUntil time.Duration
 	// recorded is what this leader has proposed, which may not be committed yet.
@@ -161,6 +162,9 @@ func (u *Upkeep) finishUpload(segment wire.Segment, err error) {
 	case errors.Is(err, store.ErrOwnCopy):
 		u.reportDamage(segment.Start())
 	default:
+		if errors.Is(err, store.ErrNoSpace) {
+			u.expiry.relief.fullBefore = max(u.expiry.relief.fullBefore, segment+1)
+		}
 		u.reportStall(segment, fmt.Sprintf("could not archive segment %d, so it stays on the replicas: %v", segment, err))
 	}
 }

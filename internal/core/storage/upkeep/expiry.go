@@ -17,6 +17,7 @@ import (
 type expiry struct {
 	askedTerm wire.Term // Of this replica's last request that its terms be recorded.
 	askAt     time.Duration
+	relief    relief
 
 	// The rest is the leader's, for one term.
 	term       wire.Term
@@ -125,7 +126,7 @@ func (u *Upkeep) expired() wire.Segment {
 	if before <= u.State.Deleted {
 		return before // A collection has been there.
 	}
-	return e.clearance.allow(u, before, u.config.PurgeWait)
+	return max(e.clearance.allow(u, before, u.config.PurgeWait), min(before, e.relief.clearBefore))
 }
 
 func (u *Upkeep) purgeArchive() {
@@ -134,6 +135,7 @@ func (u *Upkeep) purgeArchive() {
 	if !u.leadsExpiry() || u.State.ArchiveID == 0 {
 		return
 	}
+	e.relief.advance(u)
 	if e.clearance.advance(u); !mayHaveDeleted || e.purging || u.State.Deleted <= e.purgedBefore {
 		return
 	}

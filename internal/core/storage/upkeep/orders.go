@@ -14,6 +14,9 @@ const (
 	backlogChunks, mostPutOff = 16, 32
 	// mostUploads bounds a replica's uploads when its segments are small.
 	mostUploads = store.MostUploadsAhead / 4
+	// After outageFailures in a row only the oldest few segments are tried. Each try reads and hashes a whole segment, so to go on with
+	// a backlog would take ten times what the log itself does.
+	outageFailures = 8
 )
 
 // order is the leader's record of one segment that is on its way to the archive.
@@ -51,8 +54,9 @@ func (u *Upkeep) orderUploads() {
 		}
 		a.orders = append(a.orders, &order{segment: next})
 	}
-	for _, o := range a.orders {
-		if o.verified || u.now < o.remindAt || !u.readyToUpload(o.segment) {
+	for i, o := range a.orders {
+		isPutOff := o.to == 0 && i >= store.UploadsAhead && a.failures >= outageFailures
+		if o.verified || isPutOff || u.now < o.remindAt || !u.readyToUpload(o.segment) {
 			continue
 		}
 		if u.now-o.heardAt > 4*u.config.Retry || u.now-o.givenAt > orderPatience*u.config.Retry {
@@ -120,10 +124,11 @@ func (u *Upkeep) receiveReport(from wire.NodeID, report *wire.ArchiveReport) {
 		switch {
 		case o.segment != report.Segment:
 		case report.Verified:
-			o.verified = true
+			o.verified, u.archiving.failures = true, 0
 			o.record = report.ArchivedSegment
 		case from == o.to && report.Failed:
 			o.to, o.remindAt = 0, u.now+u.config.Retry
+			u.archiving.failures++
 		case from == o.to:
 			o.heardAt = u.now
 		}
