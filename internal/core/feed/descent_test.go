@@ -51,20 +51,20 @@ func TestADescentThatIsPausedGoesOnWhereItStopped(t *testing.T) {
 
 // Once under way, each look must take one round trip and find all that it may, however deep a subtree it comes to.
 func TestAReplayNeverWaitsForADescent(t *testing.T) {
-	const depth, batches, horizon = 14, 100, 1400
+	const depth, batches = 14, 100
 	tree, archive := treeOf(depth)
 	source := &tracker{Source: archive}
 	for next, looks := wire.Index(0), 0; next+batches < tree.End.Index; looks++ {
 		search := &pull{cursor: cursor{from: uint64(next), until: wire.Forever}, end: tree.End.Index, budget: 100 * batches, leastCost: 100}
 		search.include("s", tree)
 		found := parcel{next: next}
-		if !search.scout(source, horizon, 0) {
+		if !search.scout(source, batches, 0) {
 			found, _ = search.look(source)
 		}
 		if next = found.next; archive.calls > looks+1 || looks > 2*depth && len(found.matches) < batches {
 			t.Fatalf("look %d found %d batches, after %d round trips in all", looks, len(found.matches), archive.calls)
 		}
-		if len(source.blocks) > horizon+2*depth {
+		if len(source.blocks) > 5*batches+2*depth {
 			t.Fatalf("it keeps %d blocks", len(source.blocks))
 		}
 	}

@@ -2,13 +2,14 @@ package index
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"tideline/internal/core/wire"
 )
 
 // PrefetchBlocks is the most that one step of a Prefetch reads.
-const PrefetchBlocks = 768
+const PrefetchBlocks = 1024
 
 // Memo is a Source that remembers the blocks which it has read.
 type Memo interface {
@@ -28,15 +29,17 @@ type Prefetch struct {
 	Floor       wire.Position
 	// Blocks, unless it is 0, bounds a step more tightly than PrefetchBlocks. Either allows one for each tree.
 	Blocks int
-	// At least Entries of each tree are wanted. Batches may be nil. It asks for so many batches, once the first has been found.
-	Entries wire.Offset
+	// Pace is how many entries of each tree are used up between steps. A subtree is entered as many steps early as it has levels.
+	Pace wire.Offset
+	// Batches may be nil. It asks for so many more batches of a tree, once the first has been found.
 	Batches func(first Pointer) int
 }
 
 // subtree is a block, with the blocks beneath it.
 type subtree struct {
-	root  Pointer
-	after Place // Where the stream ends before its first entry.
+	root   Pointer
+	after  Place // Where the stream ends before its first entry.
+	levels int
 }
 
 // Step takes at most one round trip. It reports whether there was anything to read.
@@ -70,7 +73,7 @@ func (p Prefetch) Covered(trees []Tree) wire.Index {
 // frontier is where the known part of a tree ends.
 type frontier struct {
 	Prefetch
-	// horizon is the offset up to which the tree is wanted. It is 0 on the way down to the first wanted batch.
+	// horizon is the offset up to which the tree is wanted now. It is 0 on the way down to the first wanted batch.
 	horizon wire.Offset
 	unread  []subtree // Those before the horizon.
 	covered wire.Index
@@ -78,7 +81,7 @@ type frontier struct {
 
 func (p Prefetch) survey(tree *Tree) *frontier {
 	f := &frontier{Prefetch: p, covered: wire.Forever}
-	f.through(tree.roots, Place{})
+	f.through(tree.roots, tree.blocks, Place{})
 	return f
 }
 
@@ -87,21 +90,25 @@ func (p Prefetch) wants(pointer Pointer) bool {
 	return pointer.End.Index > p.From && pointer.At >= p.Floor
 }
 
-func (f *frontier) through(siblings []Pointer, after Place) {
+// through takes siblings that have so many blocks in all. Each bit of that number is one's size.
+func (f *frontier) through(siblings []Pointer, blocks uint64, after Place) {
 	for _, root := range siblings {
+		levels := max(1, bits.Len64(blocks))
 		if f.wants(root) {
-			f.enter(subtree{root, after})
+			f.enter(subtree{root, after, levels})
 		}
-		after = root.End
+		after, blocks = root.End, blocks&^(1<<(levels-1))
 	}
 }
 
 func (f *frontier) enter(s subtree) {
+	const spareSteps = 2
 	data := f.Memo.Recall(s.root)
 	if data == nil && f.horizon == 0 {
-		f.horizon = s.after.Offset + 1 + f.Entries
+		f.horizon = s.after.Offset + 1
 	}
-	if isWanted := f.horizon == 0 || s.after.Offset < f.horizon && s.after.Index < f.Until; !isWanted || data == nil {
+	isNear := s.after.Offset < f.horizon+f.Pace*wire.Offset(s.levels+spareSteps) && s.after.Index < f.Until
+	if isWanted := f.horizon == 0 || isNear; !isWanted || data == nil {
 		if f.covered = min(f.covered, s.after.Index); isWanted {
 			f.unread = append(f.unread, s)
 		}
@@ -114,7 +121,7 @@ func (f *frontier) enter(s subtree) {
 	if codec.Failed() {
 		return
 	}
-	if f.through(children, s.after); f.horizon == 0 {
+	if f.through(children, 1<<len(children)-1, s.after); f.horizon == 0 {
 		f.beginAmong(decodePointers(&codec, nil))
 	}
 }
@@ -124,11 +131,11 @@ func (f *frontier) beginAmong(pointers []Pointer) {
 	if at < 0 {
 		return
 	}
-	wanted := f.Entries
+	var wanted wire.Offset
 	if f.Batches != nil {
 		// Batches differ in size, and frames by far more, so this goes by the mean of the block's.
 		entries := pointers[len(pointers)-1].End.Offset - pointers[0].End.Offset + wire.Offset(pointers[0].Count)
-		wanted = max(wanted, entries*wire.Offset(f.Batches(pointers[at]))/wire.Offset(len(pointers)))
+		wanted = entries * wire.Offset(f.Batches(pointers[at])) / wire.Offset(len(pointers))
 	}
 	f.horizon = pointers[at].End.Offset + wanted
 }
