@@ -2,6 +2,7 @@ package cleaner
 
 import (
 	"cmp"
+	"slices"
 
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/index"
@@ -56,6 +57,11 @@ type collector struct {
 	ahead   []wire.Frame  // Those from there on that have been read.
 	end     index.Place   // Of what has been written.
 	finders map[string]*packs.Finder
+
+	// These are for the blocks of the whole log's index that were given up.
+	rebuild   *index.Rebuild
+	rebuildAt wire.Position
+	standIns  map[wire.Position]index.StandIn
 }
 
 func (c *collector) step(reader *store.Reader) error {
@@ -66,6 +72,8 @@ func (c *collector) step(reader *store.Reader) error {
 	switch {
 	case c.copied != c.view.Base.End:
 		return c.copyPack(reader)
+	case c.rebuild != nil:
+		return c.stepRebuild(reader)
 	case c.at < c.cut:
 		return c.copyFrames(reader)
 	}
@@ -109,30 +117,24 @@ func (c *collector) copyPack(source index.Source) error {
 func (c *collector) copyFrames(reader *store.Reader) error {
 	var err error
 	if len(c.ahead) == 0 {
+		c.at = reader.GivenUp.Skip(c.at)
 		if c.ahead, err = readFrames(reader, c.at, stepPacks*c.writer.PackBytes); err != nil {
 			return err
 		}
+		if leftover := slices.IndexFunc(c.ahead, func(f wire.Frame) bool { return isGivenUp(reader, f.Start()) }); leftover > 0 {
+			c.ahead = c.ahead[:leftover]
+		}
 	}
 	frames := c.ahead
-	if frames[0].Start() != c.at {
+	if frames[0].Start() != c.at || c.at >= c.cut {
+		c.at, c.ahead = min(c.at, c.cut-1), nil // So that the pass does not end here.
 		return index.ErrLost
 	}
-	// The whole log's index has the times that it believed. It also shows where the operator's rule has left off.
-	var times []int64
-	walker, end := packs.Walker{Source: reader}, frames[len(frames)-1].EndIndex()
-	from := c.end.Index
-	err = walker.Walk(&c.view, func(end index.Place) bool { return end.Index > from }, func(item packs.Item) bool {
-		if item.IsGap() {
-			c.add(piece{Item: item})
-		} else {
-			times = append(times, item.End.Time)
-		}
-		return item.End.Index < end
-	})
+	times, err := c.walkTo(reader, frames)
 	for i := 0; err == nil && i < len(frames) && len(c.writer.Ready) < stepPacks; i++ {
 		latest := c.end.Time
 		if frames[i].Entries() > 0 {
-			latest, times = times[0], times[1:]
+			latest, times = max(latest, times[0]), times[1:]
 		}
 		var pieces []piece
 		if pieces, err = piecesOf(frames[i], c.end.Time, latest); err == nil {

@@ -144,16 +144,15 @@ func (k *collection) chooseCut(c *Cleaner, sampled *sampling) wire.Segment {
 	case weight.dead < segmentBytes/2 || cut <= log.Deleted:
 		return 0
 	}
-	switch needed := weight.live + weight.live/2; {
-	case log.GivenUp.Overlaps(log.Deleted.Start(), cut.Start()):
-		c.complain("removed entries keep their room, and erasures wait, since a part of the log before segment %d was given up", cut)
-	case c.Room() < needed:
+	if needed := weight.live + weight.live/2; c.Room() < needed {
 		k.sampledTo = 0
 		c.complain("removed entries keep their room, and erasures wait, until the disks have %d MiB free for a copy of the live ones", needed>>20+1)
-	default:
-		return cut
+		return 0
 	}
-	return 0
+	for log.GivenUp.Overlaps(cut.Start()-1, cut.Start()) {
+		cut++ // Only the frame after a loss says which indexes it took.
+	}
+	return cut
 }
 
 func (k *collection) copy(c *Cleaner) {

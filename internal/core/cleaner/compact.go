@@ -2,6 +2,8 @@ package cleaner
 
 import (
 	"crypto/sha256"
+	"errors"
+	"slices"
 
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
@@ -112,6 +114,9 @@ func (c *compactor) next(source index.Source, after, by wire.Index) ([]piece, er
 	})
 	if err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(items, func(item packs.Item) bool { return item.Cause == wire.CauseLost }) {
+		return nil, errors.New("some entries of a compacted topic were given up, and must be trimmed or erased first")
 	}
 	return fetch(source, items)
 }

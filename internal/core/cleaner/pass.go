@@ -126,12 +126,7 @@ func fetch(source index.Source, items []packs.Item) ([]piece, error) {
 			pointers = append(pointers, item.Pointer)
 		}
 	}
-	data, err := index.FetchUnordered(source, pointers, func(p index.Pointer, data []byte) bool {
-		if p.LeadsToBlock() {
-			return index.IsBlock(p, data)
-		}
-		return index.IsBatch(p, data)
-	})
+	data, err := index.FetchUnordered(source, pointers, packs.IsItem)
 	if err != nil {
 		return nil, err
 	}

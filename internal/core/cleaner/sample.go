@@ -47,8 +47,8 @@ func (s *sampling) run(reader *store.Reader) error {
 	for i := range s.stretches {
 		one, seen := &s.stretches[i], weight{}
 		at, budget := one.sampled.Start(), s.readBytes
-		for budget > 0 && at < min(one.until.Start(), one.end) {
-			frames, err := store.Scanner{Reader: reader, ChunkBytes: budget}.Frames(at)
+		for budget > 0 && reader.GivenUp.Skip(at) < min(one.until.Start(), one.end) {
+			frames, err := store.Scanner{Reader: reader, ChunkBytes: budget}.Frames(reader.GivenUp.Skip(at))
 			if err != nil {
 				return err
 			}

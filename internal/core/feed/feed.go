@@ -21,6 +21,7 @@ import (
 	"tideline/internal/core/raft"
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
@@ -212,7 +213,7 @@ func (f *Feed) serveFromMemory(r *read) (bytes, work int) {
 	entries, err := pull.run(source)
 	f.workspace = pull.workspace
 	work = pull.work + recent.work
-	if errors.Is(err, errNotCached) {
+	if errors.Is(err, errNotCached) || errors.Is(err, packs.ErrNotCollected) {
 		f.convoy.waitForDisk(r)
 		return 0, work
 	}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 
 	"tideline/internal/core/state"
@@ -92,7 +93,7 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 // walkView is walkKept. If it stops for want of time, it lowers the pull's end.
 func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, visit func(packs.Item) bool) (err error) {
 	walker, gaps, open := p.newWalker(source), 0, -1 // The removal that the last item is in.
-	leaps, isGone := false, false
+	leaps, obstacle := false, error(nil)
 	note := func(gap packs.Item) {
 		if open < 0 || p.removed[open].Cause != gap.Cause {
 			open, p.removed = len(p.removed), append(p.removed, wire.Removal{Stream: view.Stream, From: max(from, gap.First), Cause: gap.Cause})
@@ -102,7 +103,10 @@ func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, 
 	step := func(item packs.Item) bool {
 		switch {
 		case item.Cause == wire.CauseDeleted:
-			isGone = true
+			obstacle = errGone
+			return false
+		case item.Cause == wire.CauseLost:
+			obstacle = &index.Hole{From: item.First, To: item.End.Index}
 			return false
 		case item.End.Offset <= view.Start:
 			note(item.Removed(wire.CauseTrimmed))
@@ -133,10 +137,8 @@ func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, 
 			return step(item)
 		})
 	}
-	if p.work += gaps; isGone {
-		return errGone
-	}
-	return err
+	p.work += gaps
+	return cmp.Or(obstacle, err)
 }
 
 // gatherCollected is gather for the collected part of the whole log. That has no frames, so the pull goes on as one of named streams.
@@ -152,6 +154,9 @@ func (p *pull) gatherCollected(source index.Source, from wire.Index) (matches []
 		}
 		return true
 	})
+	if hole, isHole := err.(*index.Hole); isHole && hole.From > from {
+		p.end, err = min(p.end, hole.From), nil
+	}
 	p.work += len(matches)
 	return matches, min(p.until, p.end), err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
@@ -46,14 +47,16 @@ func (b *rebuilding) worksAround(r *read, err error) bool {
 	var hole *index.Hole
 	switch {
 	case errors.As(err, &hole):
-		b.lookAgain(hole.Block)
+		if hole.Block != nil && !errors.Is(hole.Block, packs.ErrNotCollected) {
+			b.lookAgain(hole.Block)
+		}
 	case errors.As(err, &lost):
 		if !slices.Contains(b.running, lost.Block.At) {
 			if len(b.running) == maxRebuilds {
 				return false
 			}
 			b.running = append(b.running, lost.Block.At)
-			b.step(lost.Block.At, index.NewRebuild(*lost, b.state.Cleaning.Expired.Start()))
+			b.step(lost.Block.At, b.newRebuild(lost))
 		}
 		b.waiting = append(b.waiting, waitingRead{r, lost, b.now})
 		return true
@@ -71,11 +74,25 @@ func (b *rebuilding) lookAgain(lost *index.LostBlock) {
 	// One at a time, which leaves room for the rebuilds that reads wait for.
 	if triedAt, exists := b.triedAt[at]; exists && b.now-triedAt >= holeLife && len(b.running) == 0 {
 		b.running = append(b.running, at)
-		b.step(at, index.NewRebuild(*lost, b.state.Cleaning.Expired.Start()))
+		b.step(at, b.newRebuild(lost))
 	}
 }
 
-func (b *rebuilding) step(at wire.Position, rebuild *index.Rebuild) {
+// rebuild is the making of one stand-in.
+type rebuild interface {
+	IsNeeded(index.Log) bool
+	Step(index.Log) error
+	Result() (standIn index.StandIn, done bool)
+}
+
+func (b *rebuilding) newRebuild(lost *index.LostBlock) rebuild {
+	if errors.Is(lost, packs.ErrNotCollected) {
+		return packs.NewRebuild(*lost, b.state.Cleaning.Whole.Tree)
+	}
+	return index.NewRebuild(*lost, b.state.Cleaning.Expired.Start())
+}
+
+func (b *rebuilding) step(at wire.Position, rebuild rebuild) {
 	needed, chunkBytes := true, b.config.ChunkBytes
 	b.startRead(true, func(reader *store.Reader) (err error) {
 		log := store.Scanner{Reader: reader, ChunkBytes: aheadChunks * chunkBytes}

@@ -20,6 +20,8 @@ const (
 	CauseErased
 	// CauseDeleted is the operator's rule for old segments. No read passes over such entries.
 	CauseDeleted
+	// CauseLost is a collected part of the log that had been given up. It is no removal: a read fails there as it did before.
+	CauseLost
 )
 
 // Section is consecutive records of a batch that share a fate.

@@ -30,7 +30,7 @@ func (l *LostBlock) Unwrap() error { return l.Cause }
 // Hole is the error of a walk that has come to entries which are themselves lost.
 type Hole struct {
 	From, To wire.Index // They lie within these.
-	Block    *LostBlock // Whose stand-in has the hole.
+	Block    *LostBlock // Whose stand-in has the hole, if any.
 }
 
 // Error does not say outright that they are lost: an archive that gives wrong bytes for a while leaves a hole too.
@@ -287,14 +287,18 @@ func (r *Rebuild) finish(log Log) error {
 		r.takeHole(r.lost.After)
 	}
 	slices.Reverse(r.pieces)
-	latest := r.lost.After.Time
-	for i := range r.pieces {
-		end := &r.pieces[i].End
-		latest = min(max(latest, end.Time), r.lost.Block.End.Time)
-		end.Time = latest
-	}
+	StandIn(r.pieces).orderTimes(&r.lost)
 	r.done, r.found, r.blocks = true, nil, nil
 	return nil
+}
+
+// orderTimes makes the pieces' times rise, within those of the block.
+func (s StandIn) orderTimes(lost *LostBlock) {
+	latest := lost.After.Time
+	for i := range s {
+		latest = min(max(latest, s[i].End.Time), lost.Block.End.Time)
+		s[i].End.Time = latest
+	}
 }
 
 // BlockEnd is where the stream ends with the entries beneath a block.

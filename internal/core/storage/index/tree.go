@@ -219,8 +219,12 @@ func (w *Walk) step(p Pointer, after Place) (more bool, err error) {
 		err = w.Gone()
 		return err == nil, err
 	}
-	if p.At < w.MovedBefore {
-		if p, more, err = w.Forward(p, after); p.Length == 0 {
+	if was := p.At; was < w.MovedBefore {
+		p, more, err = w.Forward(p, after)
+		if lost, isLost := err.(*LostBlock); isLost && w.StandIns[was] != nil {
+			return w.throughStandIn(w.StandIns[was], lost.After)
+		}
+		if p.Length == 0 {
 			return more, err
 		}
 	}

@@ -33,6 +33,14 @@ func ItemOf(p index.Pointer) Item {
 	return Item{Pointer: p, First: p.First(), FirstOffset: p.End.Offset - wire.Offset(p.Count), Was: p.At}
 }
 
+// IsItem is the index.Check for what an item leads to.
+func IsItem(p index.Pointer, data []byte) bool {
+	if p.LeadsToBlock() {
+		return index.IsBlock(p, data)
+	}
+	return index.IsBatch(p, data)
+}
+
 // IsGap reports whether the item stands for removed entries.
 func (i *Item) IsGap() bool { return i.Cause != wire.Live }
 

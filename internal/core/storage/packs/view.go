@@ -2,6 +2,7 @@ package packs
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sort"
 
@@ -115,12 +116,16 @@ func (t *traversal) forward(p index.Pointer, after index.Place) (block index.Poi
 		return block, t.offer(gapOver(p, after)), nil
 	case isFreed:
 		return block, t.offer(ItemOf(p).Removed(wire.CauseTrimmed)), nil
+	case p.Length == 0: // See index.Regathering.
+		return block, t.offer(gapOver(p, after).Removed(wire.CauseErased)), nil
 	}
 	finder := &t.forwards
 	finder.Base = t.Whole
 	defer func() { t.Directories, finder.read = t.Directories+finder.read, 0 }()
 	if p.LeadsToBlock() {
-		block, err = finder.block(t.Source, p)
+		if block, err = finder.block(t.Source, p); errors.Is(err, ErrNotCollected) {
+			err = &index.LostBlock{Stream: t.Stream, Block: p, After: after, Cause: err}
+		}
 		return block, err == nil, err
 	}
 	original := ItemOf(p)
@@ -132,6 +137,9 @@ func (t *traversal) forward(p index.Pointer, after index.Place) (block index.Poi
 		part := original.Part(int(at-original.First), int(min(found.End.Index, p.End.Index)-at))
 		if part.At, part.Length, part.Digest = found.At, found.Length, found.Digest; found.IsGap() {
 			part = part.Removed(wire.CauseErased)
+			if found.Cause == wire.CauseLost {
+				part.Cause = found.Cause
+			}
 		}
 		at = part.End.Index
 		t.offer(part)
@@ -169,7 +177,7 @@ func (f *Finder) block(source index.Source, old index.Pointer) (index.Pointer, e
 			return old, nil
 		}
 	}
-	return index.Pointer{}, cmp.Or(err, fmt.Errorf("the packs lack the block of the index that was at %v", old.At))
+	return index.Pointer{}, cmp.Or(err, ErrNotCollected)
 }
 
 func (f *Finder) load(source index.Source, wanted func(index.Place) bool) (items []Item, trouble error) {

@@ -1,0 +1,130 @@
+package rescue
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
+)
+
+var lossSeeds = flag.Uint64("loss-seeds", 5, "how many sets of lost frames an erasure is tried with")
+
+// fate is what became of one entry.
+type fate struct {
+	stream           string
+	isLost, isErased bool
+}
+
+func valueAt(index int) []byte { return fmt.Appendf(nil, "<entry %d>", index) }
+
+// loseSome appends to a few streams, and gives up a share of the frames, with whatever blocks of the index they hold.
+func (s *site) loseSome(random *rand.Rand) (fates []fate) {
+	const entries = 120
+	for i := range entries {
+		fates = append(fates, fate{stream: []string{"a", "a", "a", "b", "b", "c"}[random.IntN(6)]})
+		s.write(lockstep.Append("", 0, fates[i].stream, valueAt(i)))
+		s.values = append(s.values, valueAt(i))
+	}
+	must(s.T, s.Wait(2*time.Second))
+	s.die(1, 2, 3, 4)
+	_, err := Inspect(s.disks[0], func(frame wire.Frame, _ bool) error {
+		if frame.EndIndex() < entries*2/3 && frame.Start() > 0 && random.IntN(5) == 0 {
+			s.harm(0, frame)
+			for i := frame.FirstIndex(); i < frame.EndIndex(); i++ {
+				fates[i].isLost = true
+			}
+		}
+		return nil
+	})
+	if must(s.T, err); random.IntN(2) == 0 {
+		s.archive = disk.NewArchive(1)
+	}
+	s.trustsUnchecked = true
+	seed := s.seed(s.fromSurvivor(0))
+	for i := range s.disks {
+		must(s.T, s.plant(seed, i))
+	}
+	s.start(0, 1, 2, 3, 4)
+	for losses := s.losses(); len(losses) > 0; losses = s.losses() {
+		s.giveUp(losses)
+	}
+	return fates
+}
+
+func (s *site) erase(fates []fate, stream string, from, until wire.Offset) {
+	s.write(&wire.TopicRequest{Action: wire.EraseStream, Name: stream, Ranges: wire.OffsetRanges{{From: from, Until: until}}})
+	offset := wire.Offset(0)
+	for i := range fates {
+		if fates[i].stream == stream {
+			fates[i].isErased = from <= offset && offset < until
+			offset++
+		}
+	}
+	for began := s.Now(); ; {
+		must(s.T, s.Wait(time.Second))
+		if status := s.Members[0].Status().Erasures; status.Erased == status.Hidden {
+			return
+		} else if s.Now()-began > 3*time.Minute {
+			s.Fatalf("the erasures have come to %+v", status)
+		}
+	}
+}
+
+// requireFates reads from every index, by the whole log and by the stream, as far as the next entry that is gone.
+func (s *site) requireFates(fates []fate) {
+	for from, first := range fates {
+		for _, streams := range [][]string{nil, {first.stream}} {
+			var want [][]byte
+			until := from
+			for i := from; i < len(fates) && len(want) < 12; i++ {
+				if f := fates[i]; streams != nil && f.stream != first.stream {
+					continue
+				} else if f.isLost || f.isErased {
+					break
+				}
+				want, until = append(want, valueAt(i)), i
+			}
+			batches, err := s.ReadWith(s.Members[1], wire.ReadRequest{Streams: streams, From: uint64(from), Until: wire.Index(until + 1), Credit: 1 << 20})
+			switch got := valuesOf(batches); {
+			case !slices.EqualFunc(got, want, bytes.Equal), (err == nil) != (want != nil),
+				first.isLost && !first.isErased && !strings.Contains(err.Error(), "given up"):
+				s.Fatalf("entry %d is %+v, and a read of %q from there gave %q and %v", from, first, streams, got, err)
+			}
+		}
+		for i := 0; first.isErased && s.archive != nil && i < len(s.archive.Names()); i++ {
+			if name := s.archive.Names()[i]; bytes.Contains(s.archive.Stored(name, 0, math.MaxInt), valueAt(from)) {
+				s.Fatalf("%s has the erased entry %d", name, from)
+			}
+		}
+	}
+}
+
+func TestAnErasurePassesWhatWasGivenUpAndHidesNothingElse(t *testing.T) {
+	for seed := range *lossSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, random := newSite(t, nil, 0), rand.New(rand.NewPCG(seed, 0))
+			s.adjust = func(config *replica.Config) {
+				config.Limits.IndexFanout, config.Timing.CleanPause, config.Timing.PurgeWait = 2+int(seed%3), time.Second, time.Second
+			}
+			s.restartAll()
+			fates := s.loseSome(random)
+			for _, stream := range []string{"a", "b"} {
+				from := wire.Offset(random.IntN(20))
+				s.erase(fates, stream, from, from+8)
+				s.requireFates(fates)
+				s.restartAll() // Which forgets the stand-ins.
+			}
+		})
+	}
+}
