@@ -14,6 +14,8 @@ const (
 	// leastSpeed times the log's rate is a pace at which no read rests, whatever it costs. With the time that its turns take,
 	// it then gains on the log at twice that rate or more.
 	leastSpeed = 4
+	// archiveSpeed takes its place for the few streams that are read ahead from the archive, which are to replay at ten times their rate.
+	archiveSpeed = 16
 )
 
 // pacer makes the reads that are far behind rest between their turns, so that together they keep within what the live log can bear.
@@ -43,7 +45,11 @@ func (p *pacer) charge(r *read, cost int64, spanned wire.Index) {
 	}
 	const perSecond = int64(time.Second / time.Microsecond)
 	byCost := cost * perSecond / (s.allowance * int64(p.config.ChunkBytes)) * int64(max(1, p.convoy.readsInLanes()))
-	bySpeed := min(int64(spanned), leastSpeed*s.entriesPerSecond) * perSecond / (leastSpeed * s.entriesPerSecond)
+	least := leastSpeed * s.entriesPerSecond
+	if !r.wholeLog && slices.ContainsFunc(p.replays.running, func(ahead *replay) bool { return ahead.read == r }) {
+		least = archiveSpeed * s.entriesPerSecond
+	}
+	bySpeed := min(int64(spanned), least) * perSecond / least
 	// The turn's own time counts as rest. No rest is so long that a reader would take the node for stalled.
 	longest := p.config.Patience / 2
 	*until = min(max(*until, p.now-longest/8)+time.Duration(min(byCost, bySpeed))*time.Microsecond, p.now+longest)
