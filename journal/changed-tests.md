@@ -1423,3 +1423,10 @@ These sent a group's requests to the leader, which [now refuses most](group-coor
 | `TestAKafkaJSProducerThatSpreadsItsSendsOverShortConnectionsGoesOn` | No longer expected to fail, and has three more shapes. Wider ones were tried and left out: this harness forgets a partition's producer after some 700 writes, which is W2. |
 | `TestClientKafkaJSGoesOnAfterAFailedSendThoughItsConnectionsAreShort` | It failed with H62's fix, since the first send to succeed is now a burst's first and not its second. It still requires exactly two records. |
 | `TestAStaticMemberIsFencedOnlyByALaterOne` | A member of an interrupted generation is now told to join again. The test still requires that it is called unknown, and not fenced, at that join. |
+## A replay's looks take one round trip
+
+| test | what replaces it, and why |
+| --- | --- |
+| `TestALongLookIsGivenUpHoweverSlowTheArchiveOnceWas` | `TestAReplayNeverWaitsForADescent`. Looks no longer grow, so none is given up. The new test bounds each by round trips. |
+| `TestADescentThatIsPausedGoesOnWhereItStopped` | The same name. A job now reads one level and not three, and a search by offset is held to that too. |
+| The two tests that call a prefetch | They call it until it is done, with the same bounds. |

@@ -68,7 +68,8 @@ The aim was under a quarter more. A collection missed that in one run of the two
 
 - A collection reads what it frees. From the archive it reads a segment at a time, in 16 requests at once. That rate was not measured.
 - It begins again when its follower restarts, and its packs so far are garbage until the next.
-- It does not pass a part of the log that was given up. A lost directory of a pack is not rebuilt, as a lost index block is.
+- It [passes what was given up](erasing-past-a-loss.md), but a lost directory of a pack is not rebuilt, as a lost index block is.
+- A replay reads the directories of packs one at a time: 256 KiB for each round trip to an archive.
 
 ## Larger trials
 
@@ -94,3 +95,5 @@ Each ran against five replicas while the leader and a worker were killed. `make 
 The tests shorten four of the tools' timers. With `-stock-timers` the first three passed once, in 100 to 140 s each.
 
 No schema registry is in `make ecosystem`. Neither Karapace's Protobuf library nor Apicurio's Kafka storage could be installed where this was written.
+Nor could Confluent's registry, from Maven, Debian or conda-forge.
+In its place `TestEcosystemTheRequestsOfASchemaRegistry` runs a program of ours that makes that registry's requests, as read from its source, through the same classes of Kafka's Java client.

@@ -35,3 +35,6 @@ since a turn runs on whichever goroutine brought the event, under any deferred c
 
 The review's mock bucket of 700 KB/s has its segment after 100 s, of which 96 are the transfer. Its FUSE mirror with an `ENODATA` block is repaired at the first start.
 Unsharing passed its test on XFS over a loop device, but was not tried on a full one. No device with 16 KiB sectors was tried, and the anchor's bad blocks are injected above the kernel.
+
+Later, the status came to decide whether a range was honoured. A 206 is taken unless its `Content-Range` names another start, and a 200 only for a read from the start. The bytes are checked against their hashes in any case.
+`start-after` is still needed, by listings that skip to the end of a large archive.

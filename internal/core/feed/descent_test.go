@@ -3,7 +3,9 @@ package feed
 import (
 	"testing"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/wire"
 )
 
@@ -67,5 +69,31 @@ func TestAReplayNeverWaitsForADescent(t *testing.T) {
 		if len(source.blocks) > 5*batches+2*depth {
 			t.Fatalf("it keeps %d blocks", len(source.blocks))
 		}
+	}
+}
+
+func TestAReplayOfACollectedLogReadsManyPacksAtOnce(t *testing.T) {
+	const count = 256
+	bug := knownbug.Expect(t, "H91")
+	archive, view := &countedBlocks{blocks: map[wire.Position][]byte{}}, packs.View{}
+	for i := range wire.Index(count) {
+		writer, at := packs.Writer{PackBytes: 1}, wire.Position(i+1)<<20
+		item := packs.ItemOf(index.Pointer{End: index.Place{Index: i + 1, Offset: wire.Offset(i + 1)}, Count: 1})
+		writer.Add(item, make([]byte, 100))
+		writer.Flush(nil)
+		archive.blocks[at] = writer.Ready[0].Data[:writer.Ready[0].DirectoryBytes]
+		view.Base.AddPointer(index.Pointer{End: item.End, At: at, Count: 1})
+	}
+	source := &tracker{Source: archive}
+	for next := wire.Index(0); next < count; {
+		search := &pull{cursor: cursor{wholeLog: true, from: uint64(next), until: count}, end: count, budget: 1 << 30, views: []packs.View{view}}
+		search.scout(source, count, 0)
+		found, err := search.look(source)
+		if next = found.next; err != nil {
+			t.Fatal(err)
+		}
+	}
+	if archive.calls > count/4 {
+		bug.Errorf("it made %d round trips for %d packs", archive.calls, count)
 	}
 }

@@ -1,12 +1,14 @@
 package replica_test
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/storage/hashtree"
 	"tideline/internal/core/storage/rescue"
@@ -169,21 +171,32 @@ func bytesIn(archive *disk.Archive) (bytes int) {
 	return bytes
 }
 
-// The operator gives it a retention only then, so the leader is new, and there may be no room even for a note.
-func TestAFullArchiveTrimsItself(t *testing.T) {
+// trimFullArchive has the operator give it a retention only when it is full, so the leader is new, and there may be no room even for a note.
+func trimFullArchive(t *testing.T, sealed wire.Segment) (oldest, archived wire.Segment) {
 	t.Parallel()
 	c, archive := newExpiringTrio(t, 0, 0)
 	c.grow(40)
 	capacity := bytesIn(archive)
 	archive.HasRoom = func(bytes int) bool { return bytesIn(archive)+bytes <= capacity }
-	c.grow(44)
+	c.grow(sealed)
 	for i := range c.configs {
 		c.configs[i].ArchiveBytes = 10 * tinySegment
 	}
 	c.restart(0, 1, 2)
 	check(t, c.Wait(20*time.Second))
-	if archived := c.Members[0].Status().Archived; archived < 44 || oldestIn(archive) < 16 {
-		t.Errorf("the archive has the segments from %d to %d", oldestIn(archive), archived)
+	return oldestIn(archive), c.Members[0].Status().Archived
+}
+
+func TestAFullArchiveTrimsItself(t *testing.T) {
+	if oldest, archived := trimFullArchive(t, 44); archived < 44 || oldest < 16 {
+		t.Errorf("the archive has the segments from %d to %d", oldest, archived)
+	}
+}
+
+func TestAFullArchiveCatchesUpWithABacklogThatIsLargerThanItself(t *testing.T) {
+	bug := knownbug.Expect(t, "H90")
+	if _, archived := trimFullArchive(t, 100); archived < 100 {
+		bug.Errorf("it is full again at segment %d of 100", archived)
 	}
 }
 
@@ -221,5 +234,27 @@ func TestANoteOfADeletionDeletesNothingByItself(t *testing.T) {
 	salvage, err := rescue.FromArchive(archive, configFor(1).Cluster)
 	if check(t, err); salvage.State.Deleted != 0 {
 		t.Errorf("a restore leaves out the segments before %d", salvage.State.Deleted)
+	}
+}
+
+func TestAnErasureWritesAboutAsMuchAsItErases(t *testing.T) {
+	t.Parallel()
+	const entries = 40
+	bug, value := knownbug.Expect(t, "H91"), []byte("a value that is kept")
+	c, archive := newExpiringTrio(t, 0, 0)
+	for range entries {
+		c.mustWrite(func() wire.Write { return lockstep.Append("", 0, "s", value) })
+	}
+	end, copies := c.Members[0].Status().Commit.Segment(), 0
+	for c.eraseFirstEntry(); c.Members[0].Status().Erasures.Erased == 0 && c.Now() < 5*time.Minute; {
+		check(t, c.Wait(time.Second))
+	}
+	for _, name := range archive.Names() {
+		if segment, _ := store.NumberOf(name); segment > end {
+			copies += bytes.Count(archive.Stored(name, 0, math.MaxInt), value)
+		}
+	}
+	if copies > entries/2 {
+		bug.Errorf("to erase one entry, it wrote %d again", copies)
 	}
 }

@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -49,6 +51,11 @@ func (s *site) loseSome(random *rand.Rand) (fates []fate) {
 	if must(s.T, err); random.IntN(2) == 0 {
 		s.archive = disk.NewArchive(1)
 	}
+	s.giveUpWhatIsLost()
+	return fates
+}
+
+func (s *site) giveUpWhatIsLost() {
 	s.trustsUnchecked = true
 	seed := s.seed(s.fromSurvivor(0))
 	for i := range s.disks {
@@ -58,11 +65,14 @@ func (s *site) loseSome(random *rand.Rand) (fates []fate) {
 	for losses := s.losses(); len(losses) > 0; losses = s.losses() {
 		s.giveUp(losses)
 	}
-	return fates
 }
 
-func (s *site) erase(fates []fate, stream string, from, until wire.Offset) {
-	s.write(&wire.TopicRequest{Action: wire.EraseStream, Name: stream, Ranges: wire.OffsetRanges{{From: from, Until: until}}})
+// erases reports whether the bytes leave within a minute.
+func (s *site) erases(fates []fate, stream string, from, until wire.Offset) bool {
+	request := &wire.TopicRequest{Action: wire.EraseStream, Name: stream, Ranges: wire.OffsetRanges{{From: from, Until: until}}}
+	if result := s.write(request); result.Code != wire.OK {
+		s.Fatalf("the erasure gave %+v", result)
+	}
 	offset := wire.Offset(0)
 	for i := range fates {
 		if fates[i].stream == stream {
@@ -70,14 +80,24 @@ func (s *site) erase(fates []fate, stream string, from, until wire.Offset) {
 			offset++
 		}
 	}
-	for began := s.Now(); ; {
+	for range 60 {
 		must(s.T, s.Wait(time.Second))
 		if status := s.Members[0].Status().Erasures; status.Erased == status.Hidden {
-			return
-		} else if s.Now()-began > 3*time.Minute {
-			s.Fatalf("the erasures have come to %+v", status)
+			return true
 		}
 	}
+	return false
+}
+
+func newErasingSite(t *testing.T, fanout int) *site {
+	t.Parallel()
+	s := newSite(t, nil, 0)
+	s.adjust = func(config *replica.Config) {
+		config.Limits.IndexFanout, config.Timing.CleanPause, config.Timing.PurgeWait = fanout, time.Second, time.Second
+		config.Limits.UncommittedBytes = 64 << 10 // An erasure seals as many segments as that fills.
+	}
+	s.restartAll()
+	return s
 }
 
 // requireFates reads from every index, by the whole log and by the stream, as far as the next entry that is gone.
@@ -112,19 +132,36 @@ func (s *site) requireFates(fates []fate) {
 func TestAnErasurePassesWhatWasGivenUpAndHidesNothingElse(t *testing.T) {
 	for seed := range *lossSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			s, random := newSite(t, nil, 0), rand.New(rand.NewPCG(seed, 0))
-			s.adjust = func(config *replica.Config) {
-				config.Limits.IndexFanout, config.Timing.CleanPause, config.Timing.PurgeWait = 2+int(seed%3), time.Second, time.Second
-			}
-			s.restartAll()
+			s, random := newErasingSite(t, 2+int(seed%3)), rand.New(rand.NewPCG(seed, 0))
 			fates := s.loseSome(random)
 			for _, stream := range []string{"a", "b"} {
 				from := wire.Offset(random.IntN(20))
-				s.erase(fates, stream, from, from+8)
+				if !s.erases(fates, stream, from, from+8) {
+					t.Fatal("the erasure does not end")
+				}
 				s.requireFates(fates)
 				s.restartAll() // Which forgets the stand-ins.
 			}
 		})
+	}
+}
+
+func TestAnErasurePassesACollectionsPackThatWasGivenUp(t *testing.T) {
+	bug, s := knownbug.Expect(t, "H92"), newErasingSite(t, 16)
+	if s.append(20); !s.erases(nil, "s", 0, 1) {
+		t.Fatal("the first erasure does not end")
+	}
+	s.append(50)
+	s.die(1, 2, 3, 4)
+	_, err := Inspect(s.disks[0], func(frame wire.Frame, _ bool) error {
+		return frame.Commands(func(command wire.Command) {
+			if pack, isPack := command.(*wire.Pack); isPack {
+				s.disks[0].FlipBit(store.SegmentName(frame.Start().Segment()), frame.Address().Within()+int64(pack.DataAt), 0)
+			}
+		})
+	})
+	must(t, err)
+	if s.giveUpWhatIsLost(); !s.erases(nil, "s", 30, 31) {
+		bug.Errorf("the erasure does not end")
 	}
 }
