@@ -60,7 +60,7 @@ func TestAReplayNeverWaitsForADescent(t *testing.T) {
 		search := &pull{cursor: cursor{from: uint64(next), until: wire.Forever}, end: tree.End.Index, budget: 100 * batches, leastCost: 100}
 		search.include("s", tree)
 		found := parcel{next: next}
-		if !search.scout(source, batches, 0) {
+		if !search.scout(source, batches) {
 			found, _ = search.look(source)
 		}
 		if next = found.next; archive.calls > looks+1 || looks > 2*depth && len(found.matches) < batches {
@@ -87,7 +87,7 @@ func TestAReplayOfACollectedLogReadsManyPacksAtOnce(t *testing.T) {
 	source := &tracker{Source: archive}
 	for next := wire.Index(0); next < count; {
 		search := &pull{cursor: cursor{wholeLog: true, from: uint64(next), until: count}, end: count, budget: 1 << 30, views: []packs.View{view}}
-		search.scout(source, count, 0)
+		search.scout(source, count)
 		found, err := search.look(source)
 		if next = found.next; err != nil {
 			t.Fatal(err)

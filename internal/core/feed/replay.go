@@ -18,9 +18,7 @@ const (
 	// A request to the archive weighs as much as a chunk over this, besides its bytes. So that bound also bounds the requests.
 	requestsPerChunk = 2
 	// A look finds up to lookWeight chunks, or mostLookBatches, and reads one more level of the index for those that follow.
-	lookWeight, mostLookBatches = 768, 96 << 10
-	// Each look may read moreBlocks than the last. The reader waits for the first ones, and a wide look is as slow as its slowest request.
-	moreBlocks = 48
+	lookWeight, mostLookBatches = 768, 56 << 10
 	// A look ends early once it has made lookTrips for what was not read ahead, such as the directories of packs.
 	lookTrips = 4
 	// The block lists of hashesAhead segments are loaded ahead of the jobs, or each job would fetch them for itself.
@@ -44,7 +42,6 @@ type replay struct {
 
 	next       wire.Index // Where the next look starts.
 	blocks     *tracker   // Of the index from there on. While a look runs, only that may touch it.
-	lookBlocks int        // The most of those that the last look could read.
 	eachWeight int        // Of the batches that the last one found.
 	eachCount  int        // Their entries.
 	partBytes  int        // Well within the reader's credit.
@@ -260,8 +257,7 @@ func (f *Feed) lookAhead(p *replay) {
 	batches := min(max(lookWeight*chunk/p.eachWeight, leastStride), mostLookBatches)
 	search.from, search.budget, search.standIns = uint64(p.next), lookWeight*chunk, f.rebuilding.standIns
 	search.leastCost = search.budget / batches
-	p.lookBlocks = min(p.lookBlocks+moreBlocks, index.PrefetchBlocks)
-	pace, blocks := batches*p.eachCount, p.lookBlocks
+	pace := batches * p.eachCount
 	end, archivedEnd, source := search.end, f.state.Archived.Start(), p.blocks
 	var parts []*part
 	var isDescending bool
@@ -269,7 +265,7 @@ func (f *Feed) lookAhead(p *replay) {
 	f.startRead(true, func(reader *store.Reader) error {
 		// Each damaged block on a look's way would take its own round trips to the archive while the reader gets nothing.
 		source.Source, reader.StopsAtDamage = reader, true
-		if isDescending = search.scout(source, pace, blocks); isDescending {
+		if isDescending = search.scout(source, pace); isDescending {
 			return nil
 		}
 		whole, err := search.look(source)
@@ -300,13 +296,12 @@ func (f *Feed) lookAhead(p *replay) {
 	})
 }
 
-// scout reads one more level of the index for looks of so many entries, in at most so many blocks, and keeps the look to what has been read.
+// scout reads one more level of the index for looks of so many entries, and keeps the look to what has been read.
 // It reports whether that is nothing yet.
-func (p *pull) scout(source *tracker, entries, blocks int) (isDescending bool) {
+func (p *pull) scout(source *tracker, entries int) (isDescending bool) {
 	from := wire.Index(p.from)
 	source.forgetBefore(from)
-	ahead := index.Prefetch{Memo: source, From: from, Until: p.until, Floor: p.floor, Blocks: blocks}
-	ahead.Pace = wire.Offset(entries / max(1, len(p.trees)))
+	ahead := index.Prefetch{Memo: source, From: from, Until: p.until, Floor: p.floor, Pace: wire.Offset(entries / max(1, len(p.trees)))}
 	if !source.isFull() {
 		hasRead, err := ahead.Step(p.trees)
 		isDescending = hasRead && err == nil

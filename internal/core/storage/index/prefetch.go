@@ -8,8 +8,8 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// PrefetchBlocks is the most that one step of a Prefetch reads.
-const PrefetchBlocks = 1024
+// PrefetchBlocks is the most that one step of a Prefetch reads, unless there are more trees.
+const PrefetchBlocks = 512
 
 // Memo is a Source that remembers the blocks which it has read.
 type Memo interface {
@@ -27,8 +27,6 @@ type Prefetch struct {
 	Memo        Memo
 	From, Until wire.Index
 	Floor       wire.Position
-	// Blocks, unless it is 0, bounds a step more tightly than PrefetchBlocks. Either allows one for each tree.
-	Blocks int
 	// Pace is how many entries of each tree are used up between steps. A subtree is entered as many steps early as it has levels.
 	Pace wire.Offset
 	// Batches may be nil. It asks for so many more batches of a tree, once the first has been found.
@@ -40,6 +38,7 @@ type subtree struct {
 	root   Pointer
 	after  Place // Where the stream ends before its first entry.
 	levels int
+	slack  int64 // How many steps it could wait, at the Pace.
 }
 
 // Step takes at most one round trip. It reports whether there was anything to read.
@@ -51,8 +50,10 @@ func (p Prefetch) Step(trees []Tree) (hasRead bool, err error) {
 	if len(wanted) == 0 {
 		return false, nil
 	}
-	slices.SortStableFunc(wanted, func(a, b subtree) int { return cmp.Compare(a.after.Index, b.after.Index) })
-	pointers := make([]Pointer, min(len(wanted), max(cmp.Or(p.Blocks, PrefetchBlocks), len(trees))))
+	slices.SortStableFunc(wanted, func(a, b subtree) int {
+		return cmp.Or(cmp.Compare(a.slack, b.slack), cmp.Compare(a.after.Index, b.after.Index))
+	})
+	pointers := make([]Pointer, min(len(wanted), max(PrefetchBlocks, len(trees))))
 	for i := range pointers {
 		pointers[i] = wanted[i].root
 	}
@@ -95,7 +96,7 @@ func (f *frontier) through(siblings []Pointer, blocks uint64, after Place) {
 	for _, root := range siblings {
 		levels := max(1, bits.Len64(blocks))
 		if f.wants(root) {
-			f.enter(subtree{root, after, levels})
+			f.enter(subtree{root: root, after: after, levels: levels})
 		}
 		after, blocks = root.End, blocks&^(1<<(levels-1))
 	}
@@ -107,7 +108,10 @@ func (f *frontier) enter(s subtree) {
 	if data == nil && f.horizon == 0 {
 		f.horizon = s.after.Offset + 1
 	}
-	isNear := s.after.Offset < f.horizon+f.Pace*wire.Offset(s.levels+spareSteps) && s.after.Index < f.Until
+	if f.Pace > 0 {
+		s.slack = int64(s.after.Offset-f.horizon)/int64(f.Pace) - int64(s.levels+spareSteps)
+	}
+	isNear := (s.after.Offset < f.horizon || s.slack < 0) && s.after.Index < f.Until
 	if isWanted := f.horizon == 0 || isNear; !isWanted || data == nil {
 		if f.covered = min(f.covered, s.after.Index); isWanted {
 			f.unread = append(f.unread, s)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tideline/internal/core/storage/hashtree"
 	"tideline/internal/core/storage/index"
@@ -16,8 +17,8 @@ const (
 	maxHashObjectBytes = 1 << 20
 	// maxSegmentBytes is more than any segment takes.
 	maxSegmentBytes = 1<<31 - 1
-	// maxCachedHashObjects bounds a HashCache at 32 MiB, and usually at half of that.
-	maxCachedHashObjects = 128
+	// maxCachedHashObjects bounds a HashCache at 64 MiB, and usually at half of that.
+	maxCachedHashObjects = 256
 )
 
 // HashObject is a block list or a page of the hash tree that has passed its check.
@@ -28,6 +29,8 @@ type HashObject struct {
 	// Rebuilt says that the archive's copy was bad or missing, and this was computed from the objects beneath it.
 	Rebuilt bool
 }
+
+func (o HashObject) isBlockList() bool { return strings.HasSuffix(o.Name, ".0"+HashesSuffix) }
 
 // HashCache is the hash objects that were fetched last. It is never changed in place, so jobs can share it.
 type HashCache []HashObject
@@ -45,8 +48,12 @@ func (c HashCache) find(hash wire.Hash) []byte {
 func (c HashCache) With(objects []HashObject) HashCache {
 	for _, object := range objects {
 		if c.find(object.Hash) == nil {
-			kept := c[max(0, len(c)+1-maxCachedHashObjects):]
-			c = append(slices.Clip(kept), object)
+			c = append(slices.Clip(c), object)
+		}
+		if len(c) > maxCachedHashObjects {
+			// A page is needed for much longer than a list, and its loss costs every job a round trip.
+			oldest := max(0, slices.IndexFunc(c[:maxCachedHashObjects/4], HashObject.isBlockList))
+			c = slices.Delete(c, oldest, oldest+1)
 		}
 	}
 	return c

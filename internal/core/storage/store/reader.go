@@ -148,7 +148,7 @@ func (r *Reader) loadHashes(pointers []index.Pointer, others int, other func(int
 			continue
 		}
 		if r.onlyArchived(p) && r.Archive.lacksBlockList(segment) {
-			if segments = append(segments, segment); len(segments) == maxCachedHashObjects/4 {
+			if segments = append(segments, segment); len(segments) == maxCachedHashObjects/2 {
 				break
 			}
 		}
