@@ -69,7 +69,7 @@ The aim was under a quarter more. A collection missed that in one run of the two
 - A collection reads what it frees. From the archive it reads a segment at a time, in 16 requests at once. That rate was not measured.
 - It begins again when its follower restarts, and its packs so far are garbage until the next.
 - It [passes what was given up](erasing-past-a-loss.md), but a lost directory of a pack is not rebuilt, as a lost index block is.
-- A replay reads the directories of packs one at a time: 256 KiB for each round trip to an archive.
+- A replay reads the directories of packs together, but a collected stream's blocks of the index one at a time: 128 batches for each round trip to an archive.
 
 ## Larger trials
 

@@ -72,28 +72,58 @@ func TestAReplayNeverWaitsForADescent(t *testing.T) {
 	}
 }
 
-func TestAReplayOfACollectedLogReadsManyPacksAtOnce(t *testing.T) {
-	const count = 256
-	bug := knownbug.Expect(t, "H91")
-	archive, view := &countedBlocks{blocks: map[wire.Position][]byte{}}, packs.View{}
-	for i := range wire.Index(count) {
-		writer, at := packs.Writer{PackBytes: 1}, wire.Position(i+1)<<20
-		item := packs.ItemOf(index.Pointer{End: index.Place{Index: i + 1, Offset: wire.Offset(i + 1)}, Count: 1})
-		writer.Add(item, make([]byte, 100))
+// collectedStream is a log of one stream, with each batch and its block of the index in a pack.
+func collectedStream(count wire.Index) (packs.View, *countedBlocks) {
+	archive, view := &countedBlocks{blocks: map[wire.Position][]byte{}}, packs.View{Stream: "s", Moved: 1 << 30}
+	for i := range count {
+		writer, was, at := packs.Writer{PackBytes: 1 << 20}, wire.Position(i+1)<<10, view.Moved+wire.Position(i)<<12
+		view.Tree.Add(i, 1, 0, was, 100, 0)
+		batch, block := packs.ItemOf(view.Tree.LoosePointers()[0]), view.Tree.Pack(1)
+		view.Tree.Absorb(block, was+100)
+		writer.Add(batch, make([]byte, 100))
+		writer.Add(packs.ItemOf(index.Pointer{End: batch.End, At: was + 100}), block)
 		writer.Flush(nil)
-		archive.blocks[at] = writer.Ready[0].Data[:writer.Ready[0].DirectoryBytes]
-		view.Base.AddPointer(index.Pointer{End: item.End, At: at, Count: 1})
-	}
-	source := &tracker{Source: archive}
-	for next := wire.Index(0); next < count; {
-		search := &pull{cursor: cursor{wholeLog: true, from: uint64(next), until: count}, end: count, budget: 1 << 30, views: []packs.View{view}}
-		search.scout(source, count)
-		found, err := search.look(source)
-		if next = found.next; err != nil {
-			t.Fatal(err)
+		directory := writer.Ready[0].Data[:writer.Ready[0].DirectoryBytes]
+		archive.blocks[at], archive.blocks[at+wire.Position(len(directory))+100] = directory, block
+		view.Whole.AddPointer(index.Pointer{End: index.Place{Index: i + 1, Offset: wire.Offset(was + 100)}, At: at, Count: 1})
+		if view.Whole.Loose() == packs.Fanout {
+			archive.blocks[at+2048] = view.Whole.Pack(packs.Fanout)
+			view.Whole.Absorb(archive.blocks[at+2048], at+2048)
 		}
 	}
-	if archive.calls > count/4 {
-		bug.Errorf("it made %d round trips for %d packs", archive.calls, count)
+	return view, archive
+}
+
+func lookThrough(t *testing.T, view packs.View, archive *countedBlocks) {
+	source, end := &tracker{Source: archive}, view.Tree.End.Index
+	for next := wire.Index(0); next < end; {
+		search := &pull{cursor: cursor{wholeLog: view.Stream == "", from: uint64(next), until: end}, end: end, budget: 1 << 30}
+		search.include(view.Stream, view.Tree)
+		search.views, search.floor = []packs.View{view}, view.Moved
+		search.scout(source, 1000)
+		found, err := search.look(source)
+		if err != nil || found.next <= next || len(found.matches) != int(found.next-next) {
+			t.Fatalf("from %d to %d it found %d batches: %v", next, found.next, len(found.matches), err)
+		}
+		next = found.next
+	}
+}
+
+func TestAReplayOfACollectedLogReadsManyPacksAtOnce(t *testing.T) {
+	const count = 8000
+	view, archive := collectedStream(count)
+	view.Stream, view.Base = "", view.Whole
+	if lookThrough(t, view, archive); archive.calls > count/50 {
+		t.Errorf("it made %d round trips for %d packs", archive.calls, count)
+	}
+	t.Log(archive.calls, "round trips")
+}
+
+func TestAReplayOfACollectedStreamReadsManyBlocksAtOnce(t *testing.T) {
+	const count = 1000
+	bug := knownbug.Expect(t, "H91")
+	view, archive := collectedStream(count)
+	if lookThrough(t, view, archive); archive.calls > count/4 {
+		bug.Errorf("it made %d round trips for %d blocks", archive.calls, count)
 	}
 }

@@ -123,7 +123,7 @@ func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, 
 				return false
 			}
 		}
-		if gaps > lookGaps || walker.Directories > 2+lookDirectories/len(p.views) || item.End.Index >= min(p.until, p.end) {
+		if gaps > lookGaps || p.hasReadEnough(walker) || item.End.Index >= min(p.until, p.end) {
 			p.end = min(p.end, item.End.Index)
 			return false
 		}
@@ -139,6 +139,48 @@ func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, 
 	}
 	p.work += gaps
 	return cmp.Or(obstacle, err)
+}
+
+func (p *pull) hasReadEnough(walker *packs.Walker) bool {
+	if p.isLate != nil {
+		return p.isLate()
+	}
+	return walker.Directories > 2+lookDirectories/len(p.views)
+}
+
+// scoutPacks reads the next directories of the pull's bases together, and keeps the look to those. It leaves errors to the look.
+func (p *pull) scoutPacks(source *tracker) {
+	const looksAhead = 8
+	from := wire.Index(p.from)
+	var bases []index.Tree
+	isForwarded := false
+	for _, view := range p.views {
+		if view.Base.End.Index > from {
+			bases = append(bases, view.Base)
+		} else if view.Whole.End.Index > from && !isForwarded {
+			bases, isForwarded = append(bases, view.Whole), true
+		}
+	}
+	each := max(1, index.PrefetchBlocks/max(1, len(bases)))
+	_, _ = index.Prefetch{
+		Memo: source, From: from, Until: p.until, Floor: p.floor, Batches: func(index.Pointer) int { return looksAhead * each },
+	}.Step(bases)
+	var directories []index.Pointer
+	for _, base := range bases {
+		count, reached := 0, p.end
+		_ = base.Walk(index.Walk{
+			Source: oneTrip{source, -1}, Floor: p.floor, Gone: refuseGone, Wanted: func(end index.Place) bool { return end.Index > from },
+			Visit: func(directory index.Pointer) bool {
+				directory.Count = 0 // See packs.ReadDirectory.
+				directories, count, reached = append(directories, directory), count+1, directory.End.Index
+				return count < each && reached < p.until
+			},
+		})
+		p.end = min(p.end, reached)
+	}
+	if len(directories) > 0 {
+		_, _ = index.FetchUnordered(source, directories, index.IsBlock)
+	}
 }
 
 // gatherCollected is gather for the collected part of the whole log. That has no frames, so the pull goes on as one of named streams.

@@ -302,11 +302,18 @@ func (p *pull) scout(source *tracker, entries int) (isDescending bool) {
 	from := wire.Index(p.from)
 	source.forgetBefore(from)
 	ahead := index.Prefetch{Memo: source, From: from, Until: p.until, Floor: p.floor, Pace: wire.Offset(entries / max(1, len(p.trees)))}
-	if !source.isFull() {
-		hasRead, err := ahead.Step(p.trees)
-		isDescending = hasRead && err == nil
+	var trees []index.Tree // Those that no base stands in for.
+	for i := range p.trees {
+		if len(p.views) == 0 || max(p.views[i].Base.End.Index, p.views[i].Whole.End.Index) <= from {
+			trees = append(trees, p.trees[i])
+		}
 	}
-	if covered := ahead.Covered(p.trees); covered > from {
+	if !source.isFull() {
+		hasRead, err := ahead.Step(trees)
+		isDescending = hasRead && err == nil
+		p.scoutPacks(source)
+	}
+	if covered := ahead.Covered(trees); covered > from {
 		p.end, isDescending = min(p.end, covered), false
 	}
 	lastTrip := source.roundTrips + lookTrips
