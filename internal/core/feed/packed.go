@@ -169,7 +169,7 @@ func (p *pull) scoutPacks(source *tracker) {
 	for _, base := range bases {
 		count, reached := 0, p.end
 		_ = base.Walk(index.Walk{
-			Source: oneTrip{source, -1}, Floor: p.floor, Gone: refuseGone, Wanted: func(end index.Place) bool { return end.Index > from },
+			Source: oneTrip{source, -1}, Floor: p.floor, Gone: refuseGone, Wanted: func(pack index.Place) bool { return pack.Index > from },
 			Visit: func(directory index.Pointer) bool {
 				directory.Count = 0 // See packs.ReadDirectory.
 				directories, count, reached = append(directories, directory), count+1, directory.End.Index

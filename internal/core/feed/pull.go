@@ -113,7 +113,7 @@ func (p *pull) prefetchIndex(source *tracker) bool {
 
 // seekOneLevel is prefetchIndex for a search by offset or time, which follows one path.
 func (p *pull) seekOneLevel(source *tracker) bool {
-	_, err := p.locate(oneTrip{source, source.roundTrips})
+	_, err := p.locate(oneTrip{source, len(source.known)})
 	return errors.Is(err, errPaused) && !source.isFull()
 }
 

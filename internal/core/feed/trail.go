@@ -134,10 +134,11 @@ func (t *tracker) forgetBefore(from wire.Index) {
 	})
 }
 
-// oneTrip is a tracker that stops a walk at its second round trip for blocks, or at anything else.
+// oneTrip is a tracker that reads only blocks, and none once it has more than it had. A read that fails does not count, or a walk
+// would never get past a lost block.
 type oneTrip struct {
 	*tracker
-	earlierTrips int
+	had int
 }
 
 var errPaused, errNoBlock = errors.New("the job has read enough of the index"), errors.New("the job reads only the index")
@@ -146,7 +147,7 @@ func (o oneTrip) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, e
 	switch {
 	case !pointers[0].LeadsToBlock():
 		return nil, errNoBlock
-	case o.roundTrips > o.earlierTrips && o.Recall(pointers[0]) == nil:
+	case len(o.known) > o.had && o.Recall(pointers[0]) == nil:
 		return nil, errPaused
 	}
 	return o.tracker.Fetch(pointers, check)
