@@ -268,12 +268,17 @@ func (f *Feed) sendResults(e *errand) {
 func (f *Feed) startJob(e *errand, run func(index.Source) (wire.Entries, error), then func(*result)) {
 	e.lane.jobs++
 	done, useArchive, usedArchive, began := new(result), e.lane == &f.archive, false, f.now
+	var cost int
 	f.startRead(useArchive, func(reader *store.Reader) (err error) {
 		done.entries, err = run(reader)
-		usedArchive = reader.UsedArchive
+		usedArchive, cost = reader.UsedArchive, reader.ReadBytes+reader.Reads*f.config.ChunkBytes/seeksPerChunk
 		return err
 	}, func(err error) {
 		e.lane.jobs--
+		e.uncharged += int64(cost)
+		if usedArchive && err == nil {
+			f.replays.noteJob(f.now, began, f.config.Patience)
+		}
 		if v := &f.vigil; useArchive && err == nil {
 			v.heardAt, v.patience = f.now, max(4*(f.now-e.began), v.patience/2)
 		}

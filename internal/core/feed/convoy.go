@@ -113,6 +113,8 @@ func (c *convoy) advance() {
 	c.loadNextStretch(nil)
 }
 
+func (c *convoy) isUnderWay() bool { return len(c.stretches) > 0 }
+
 // isPrompt reports whether a stretch is being read, and is not yet late.
 func (c *convoy) isPrompt() bool {
 	return c.loads > 0 && c.now-c.startedAt < c.config.Patience/3

@@ -25,17 +25,15 @@ type pacer struct {
 	*Feed
 	strain  strain
 	resting lane
+	startAt time.Duration // When the latest new read had its first turn, or will.
 	dueAt   time.Duration // When the first of those rests ends.
 }
 
 // charge lengthens a read's rest for a message of this cost, which spans so many of the log's entries.
 func (p *pacer) charge(r *read, cost int64, spanned wire.Index) {
-	s, behind := &p.strain, p.state.Entries()-min(r.told, p.state.Entries())
-	if s.allowance == 0 || s.entriesPerSecond == 0 {
-		return
-	}
-	r.paced = r.paced && r.backlogged || int64(behind) > s.entriesPerSecond*int64(farBehind/time.Second)
-	if !r.paced {
+	s := &p.strain
+	cost, r.uncharged = max(cost, r.uncharged), 0
+	if r.paced = s.limits() && (r.paced && r.backlogged || p.isFarBehind(r.told)); !r.paced {
 		return
 	}
 	s.replaysUntil = p.now + replaysEndAfter
@@ -44,15 +42,34 @@ func (p *pacer) charge(r *read, cost int64, spanned wire.Index) {
 		until, spanned = &r.reader.restUntil, 2*spanned
 	}
 	const perSecond = int64(time.Second / time.Microsecond)
-	byCost := cost * perSecond / (s.allowance * int64(p.config.ChunkBytes)) * int64(max(1, p.convoy.readsInLanes()))
+	reads := int64(max(1, p.convoy.readsInLanes()-p.convoy.boarding.reads()))
+	byCost := cost * perSecond / (s.allowance * int64(p.config.ChunkBytes)) * reads
 	least := leastSpeed * s.entriesPerSecond
 	if !r.wholeLog && slices.ContainsFunc(p.replays.running, func(ahead *replay) bool { return ahead.read == r }) {
 		least = archiveSpeed * s.entriesPerSecond
 	}
 	bySpeed := min(int64(spanned), least) * perSecond / least
+	if p.convoy.isUnderWay() { // That is how a crowd gains on the log. All who go alone meanwhile may cost as much as one more scan.
+		scanRate := leastSpeed * s.entriesPerSecond * p.convoy.meanEntryBytes()
+		bySpeed = max(bySpeed, cost*perSecond/scanRate*reads)
+	}
 	// The turn's own time counts as rest. No rest is so long that a reader would take the node for stalled.
 	longest := p.config.Patience / 2
 	*until = min(max(*until, p.now-longest/8)+time.Duration(min(byCost, bySpeed))*time.Microsecond, p.now+longest)
+}
+
+func (p *pacer) isFarBehind(at wire.Index) bool {
+	end := p.state.Entries()
+	return int64(end-min(at, end)) > p.strain.entriesPerSecond*int64(farBehind/time.Second)
+}
+
+// stagger spaces out the first turns of a crowd, which nothing has been charged for yet. Each is taken to cost half a chunk.
+func (p *pacer) stagger(r *read) {
+	if r.started || r.stripe || !p.strain.limits() || r.origin == wire.FromIndex && !p.isFarBehind(wire.Index(r.from)) {
+		return
+	}
+	p.startAt = min(max(p.startAt+time.Second/time.Duration(2*p.strain.allowance), p.now), p.now+p.config.Patience/2)
+	r.restUntil = p.startAt
 }
 
 func (r *read) restEnd() time.Duration {
@@ -64,7 +81,7 @@ func (r *read) restEnd() time.Duration {
 
 // holds reports whether a read that needs the disk must rest first.
 func (p *pacer) holds(r *read) bool {
-	if p.now >= r.restEnd() {
+	if p.stagger(r); p.now >= r.restEnd() {
 		return false
 	}
 	if len(p.resting.waiting) == 0 || r.restEnd() < p.dueAt {

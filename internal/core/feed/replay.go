@@ -12,7 +12,8 @@ import (
 
 const (
 	// Reads get a replay only while the archive's lane has this few. A crowd does better with turns, and the convoy.
-	mostReplays = 8
+	// An archive that answers at once leaves little to gain by reading ahead, so there fewer make a crowd.
+	mostReplays, mostNearReplays = 8, 3
 	// A node's replays have up to aheadWeight chunks fetched or on their way, and each starts with firstWeight. A job takes jobWeight.
 	aheadWeight, firstWeight, jobWeight = 576, 32, 8
 	// A request to the archive weighs as much as a chunk over this, besides its bytes. So that bound also bounds the requests.
@@ -70,18 +71,34 @@ type replays struct {
 	running []*replay
 	// held includes the jobs of replays that have been dropped.
 	held int
+	// nearUntil is a while after a job in the archive last took no longer than one on a disk would.
+	nearUntil time.Duration
+}
+
+func (r *replays) noteJob(now, began, patience time.Duration) {
+	if now-began < patience/256 {
+		r.nearUntil = now + 16*patience
+	}
+}
+
+func (r *replays) most(now time.Duration) int {
+	if now < r.nearUntil {
+		return mostNearReplays
+	}
+	return mostReplays
 }
 
 // isFull may stay true for long, since a reader that has stopped keeps what was fetched for it. The other reads then take turns.
 func (r *replays) isFull(chunkBytes int) bool { return r.held >= aheadWeight*chunkBytes }
 
-func (f *Feed) hasRoomForReplays() bool { return f.archive.reads() <= mostReplays }
+func (f *Feed) hasRoomForReplays() bool { return f.archive.reads() <= f.replays.most(f.now) }
 
 // startReplay reports whether it has taken on a read, whose turn in the archive has just gone well.
 func (f *Feed) startReplay(r *read) bool {
 	chunk := f.config.ChunkBytes
-	if r.stripe || r.bySegment || r.credit < int64(chunk/4) || r.origin != wire.FromIndex || f.archive.reads() >= mostReplays ||
-		f.replays.isFull(chunk) || f.pacer.resting.reads()+f.convoy.boarding.reads() >= mostReplays {
+	others := f.archive.reads() + f.pacer.resting.reads() + f.convoy.boarding.reads()
+	if r.stripe || r.bySegment || r.credit < int64(chunk/4) || r.origin != wire.FromIndex || others >= f.replays.most(f.now) ||
+		f.replays.isFull(chunk) {
 		return false
 	}
 	f.board.Trace(notice.ReadAhead)

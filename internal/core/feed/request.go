@@ -120,6 +120,7 @@ type read struct {
 	waitingSince time.Duration // When it joined a lane.
 	paced        bool          // See pacer.
 	restUntil    time.Duration
+	uncharged    int64 // What its jobs have cost since its last message.
 	usage        usage
 	trail        trail
 	stride       int  // How often its turns in the archive have doubled.

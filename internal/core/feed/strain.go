@@ -37,6 +37,8 @@ type strain struct {
 	allowance               int64 // Chunks a second, or 0 for no limit.
 }
 
+func (s *strain) limits() bool { return s.allowance > 0 && s.entriesPerSecond > 0 }
+
 // observe takes where the log ends, how much of it is committed, and how many entries that has.
 func (s *strain) observe(now time.Duration, last, commit wire.Position, entries wire.Index) {
 	if s.timed != 0 && (commit >= s.timed || last < s.timed) {

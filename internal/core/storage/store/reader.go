@@ -38,9 +38,10 @@ type Reader struct {
 	// StopsAtDamage makes damage to the disk that is not yet listed as Missing an error, with no try at the archive.
 	StopsAtDamage bool
 
-	Damaged        []wire.Segment // On the disk.
-	ArchiveDamaged []wire.Segment
-	UsedArchive    bool
+	Damaged          []wire.Segment // On the disk.
+	ArchiveDamaged   []wire.Segment
+	UsedArchive      bool
+	Reads, ReadBytes int // Of Fetch, with the gaps that it bridged.
 }
 
 // Fetch reads and verifies what the pointers lead to.
@@ -59,6 +60,8 @@ func (r *Reader) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, e
 			if err := r.fetchSpan(&spans[i], check); err != nil {
 				return nil, r.explain(&spans[i], err)
 			}
+			_, length := spans[i].extent()
+			r.Reads, r.ReadBytes = r.Reads+1, r.ReadBytes+length
 			pieces, pointers = append(pieces, spans[i].pieces...), pointers[len(spans[i].pointers):]
 		}
 	}
