@@ -11,9 +11,9 @@ func (w *Window) Measure(now time.Duration, flight Flight) {
 	// A long path may have half as much again in its queue, as it needs to ride out its own jitter.
 	onLongPath := w.baseline * 3 / 2
 	// A disk that is slow for others' reasons is no quicker for being sent less, so its time is not counted as a queue.
-	w.all.adapt(s, flight.Bytes, max(onLongPath, w.pathTime*3/2, w.pathTime+generousDelay), w.smallest(), w.most)
-	// Large writes lengthen the syncs themselves, so the path's time is no guide for them.
-	w.large.adapt(s, flight.largeBytes, max(onLongPath, w.baseline+largeWriteDelay), w.usual, w.most)
+	wanted := max(onLongPath, w.pathTime*3/2, w.pathTime+generousDelay)
+	w.all.approach(w.all.target(s, wanted, 0), flight.Bytes, w.smallest(), w.most)
+	w.large.measure(s, flight, w.usual, w.most)
 	w.drainStandingQueue(now, s)
 }
 
@@ -30,9 +30,9 @@ type sample struct {
 	inFlight int
 }
 
-// adapt moves the size by these bytes' share of the way, so that it gets half way to its target in one round trip.
-func (l *limit) adapt(s sample, bytes int, wanted time.Duration, least, most int) {
-	target := int(int64(s.inFlight) * wanted.Microseconds() / max(s.latency.Microseconds(), 1))
+// target is the size at which the latency would be as wanted, and some spare bytes more.
+func (l *limit) target(s sample, wanted time.Duration, spare int) int {
+	target := spare + int(int64(s.inFlight)*wanted.Microseconds()/max(s.latency.Microseconds(), 1))
 	if s.latency <= wanted {
 		target = max(target, l.size) // The sender may have had too little to send.
 	}
@@ -40,6 +40,11 @@ func (l *limit) adapt(s sample, bytes int, wanted time.Duration, least, most int
 	if noQueue && 2*s.inFlight >= l.size {
 		target = 3 * l.size // As in TCP's slow start.
 	}
+	return target
+}
+
+// approach moves the size by these bytes' share of the way, so that it gets half way to its target in one round trip.
+func (l *limit) approach(target, bytes, least, most int) {
 	target = min(max(target, least), 3*l.size, most)
 	l.size += (target - l.size) * min(bytes, l.size) / (2 * l.size)
 }

@@ -7,7 +7,7 @@
 // rate. There are therefore three limits:
 //
 //   - All writes together may cause a delay of generousDelay. That never limits the rate.
-//   - Large writes may cause only a few milliseconds, whenever there are small ones that would wait behind them.
+//   - Large writes may do little more than fill the path, whenever small ones would wait behind them (large.go).
 //   - In an overload, no queue may stand behind the fair one (standing.go).
 //
 // A huge write is larger than the usual window, and would close it to everybody for as long as it took. So it counts only
@@ -22,8 +22,6 @@ import "time"
 const (
 	// generousDelay is still far less than it takes for a leader to be distrusted, or for a client to look elsewhere.
 	generousDelay = 75 * time.Millisecond
-	// largeWriteDelay is what large writes may add to the latency of small ones, on a short path.
-	largeWriteDelay = 5 * time.Millisecond
 	// smallWriteMemory is how long large writes are held back after the last small one.
 	smallWriteMemory = time.Second
 
@@ -35,7 +33,8 @@ const (
 // Window bounds the bytes in flight.
 type Window struct {
 	usual, most  int
-	all, large   limit
+	all          limit
+	large        largeLimit
 	standing     standing
 	hugeInFlight int
 
@@ -50,11 +49,12 @@ type limit struct{ inFlight, size int }
 
 // Flight is some writes that are sent together.
 type Flight struct {
-	SentAt     time.Duration
-	Ahead      int // The bytes that were already in flight.
-	Bytes      int
-	largeBytes int
-	hugeBytes  int // These are large too.
+	SentAt       time.Duration
+	Ahead        int // The bytes that were already in flight.
+	Bytes        int
+	largeBytes   int
+	hugeBytes    int  // These are large too.
+	foundNoLarge bool // None was in flight ahead of it, huge ones apart.
 }
 
 // NewWindow makes a window. Large writes may always have usualBytes in flight, and nothing may exceed mostBytes.
@@ -95,7 +95,7 @@ func (w *Window) Admits(bytes int) bool {
 	if w.IsHuge(bytes) {
 		uncounted = 0
 	}
-	if delaysSmallWrites && w.large.inFlight-uncounted >= w.large.size {
+	if delaysSmallWrites && (w.large.draining || w.large.inFlight-uncounted >= w.large.size) {
 		return false
 	}
 	return w.all.inFlight-uncounted < w.size()
@@ -115,7 +115,8 @@ func (w *Window) SendAt(batchIsFull bool) time.Duration {
 // Begin starts a flight with no writes.
 func (w *Window) Begin(now time.Duration) Flight {
 	w.lastSentAt = now
-	return Flight{SentAt: now, Ahead: w.all.inFlight}
+	w.noteLargeQueue()
+	return Flight{SentAt: now, Ahead: w.all.inFlight, foundNoLarge: w.large.inFlight == w.hugeInFlight}
 }
 
 // Add counts a write as in flight until its flight is released.
@@ -131,6 +132,8 @@ func (w *Window) Add(flight *Flight, bytes int) {
 	if w.IsHuge(bytes) {
 		flight.hugeBytes += bytes
 		w.hugeInFlight += bytes
+	} else if !w.IsSmall(bytes) {
+		w.noteLargeQueue()
 	}
 }
 
@@ -140,9 +143,14 @@ func (w *Window) AddSmall(flight *Flight, bytes int) {
 	w.all.inFlight += bytes
 }
 
+func (w *Window) noteLargeQueue() {
+	w.large.noteQueue(w.lastSentAt, w.large.inFlight-w.hugeInFlight, w.usual)
+}
+
 // Release frees a flight's room, however it ended.
 func (w *Window) Release(flight Flight) {
 	w.all.inFlight -= flight.Bytes
 	w.large.inFlight -= flight.largeBytes
 	w.hugeInFlight -= flight.hugeBytes
+	w.noteLargeQueue()
 }
