@@ -90,9 +90,13 @@ func (r *readSide) chooseSource() {
 		r.caller.visit(p)
 		return
 	}
-	best := s.peer
+	// A source that has become the leader still serves in time. The former leader may be the first to answer, and be far behind.
+	best, least := s.peer, useless
+	if r.rank(best) == leading && !r.due(s.since+quickFor) {
+		least = behind
+	}
 	for _, p := range r.caller.peers {
-		if r.rank(p) > r.rank(best) && !(r.sparedReads(p) && r.hopesForRelay()) {
+		if r.rank(p) > max(r.rank(best), least) && !(r.sparedReads(p) && r.hopesForRelay()) {
 			best = p
 		}
 	}
@@ -148,11 +152,12 @@ func (r *readSide) preferEarlier() {
 	}
 }
 
-// favourite is the first replica in this client's order that is not known to be down or to lead. The present
+// favourite is the first replica in this client's order that is not known to be down, to be behind or to lead. The present
 // source, which is being left, does not count.
 func (r *readSide) favourite() *peer {
 	for _, p := range r.caller.peers {
-		if p != r.source.peer && p.failure == "" && r.now >= p.slowUntil && !r.caller.saidToLead(p) && !r.sparedReads(p) {
+		isBehind := p.view != nil && p.view.Behind
+		if p != r.source.peer && !isBehind && p.failure == "" && r.now >= p.slowUntil && !r.caller.saidToLead(p) && !r.sparedReads(p) {
 			return p
 		}
 	}

@@ -168,3 +168,18 @@ func TestEdgesDoNotKeepAHeavyReadOffTheFollowers(t *testing.T) {
 		t.Errorf("it lags by %v, and was served by %v", lag, r.served)
 	}
 }
+
+func TestAHeavyReadTriesANodeThatStaysSlowEverLessOften(t *testing.T) {
+	r := newHeavyReader(time.Millisecond, 200e6, 0)
+	r.run(2 * time.Second)
+	r.delay[3] = time.Second
+	hiccups := 0
+	for range 70 {
+		if r.run(time.Second) > shortestStripeTimeout/2 {
+			hiccups++
+		}
+	}
+	if hiccups < 2 || hiccups > 4 {
+		t.Errorf("it was held up %d times", hiccups)
+	}
+}
