@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
@@ -45,6 +46,20 @@ func TestALongQueryWaitsForOneOfEachOtherConnection(t *testing.T) {
 	gone.hangUp() // While its listing is half built.
 	if reply := modest.ask(&wire.CatalogRequest{ID: 777, ListTopics: true}); wire.ReplyID(reply) != 777 || len(greedy.replies) != 1 {
 		t.Errorf("reply %d came after %d of the other connection's", wire.ReplyID(reply), len(greedy.replies))
+	}
+}
+
+func TestACrowdsLongQueriesAreAnsweredSoonThoughTheReplicaHasFewTurns(t *testing.T) {
+	r, streams := newRig(t, replica.DefaultLimits()), names(3000)
+	r.appendTo(streams...)
+	r.step = 5 * time.Millisecond
+	var last *client
+	for range 50 {
+		last = r.connect()
+		last.send(&wire.CatalogRequest{ID: 1, Topics: streams})
+	}
+	if turns := r.until("all are answered", func() bool { return len(last.replies) > 0 }); turns > 100 {
+		t.Errorf("that took %v", time.Duration(turns)*r.step)
 	}
 }
 

@@ -1,12 +1,19 @@
 package feed
 
-import "tideline/internal/core/wire"
+import (
+	"time"
+
+	"tideline/internal/core/wire"
+)
 
 const (
 	// A query that takes more than shortQueryWork is put with the long ones.
 	shortQueryWork = 256
 	// replyWork is about what any reply costs, however small.
 	replyWork = 16
+	// Long queries get another turnWork for each longTurn since the last turn. After a failover every Kafka client asks for its topics,
+	// and those who are answered first make the turns long, so that the rest would wait for seconds.
+	longTurn = 600 * time.Microsecond
 )
 
 // query is a request that has one reply: an EndRequest or a CatalogRequest.
@@ -84,7 +91,10 @@ func (f *Feed) scheduleQueries(reader *Reader) {
 
 func (f *Feed) answerQueries() {
 	f.answerShortQueries()
-	f.continueLongQuery()
+	budget := turnWork * int(min(1+(f.now-f.advancedAt)/longTurn, maxTurnScale))
+	for budget > 0 && len(f.queries.long) > 0 {
+		budget -= max(f.continueLongQuery(budget), turnWork)
+	}
 }
 
 func (f *Feed) answerShortQueries() {
@@ -106,22 +116,24 @@ func (f *Feed) answerShortQueries() {
 	}
 }
 
-func (f *Feed) continueLongQuery() {
+func (f *Feed) continueLongQuery(budget int) (spent int) {
 	queues := &f.queries
 	for len(queues.long) > 0 && queues.long[0].closed {
 		queues.long, queues.building = queues.long[1:], nil
 	}
 	if len(queues.long) == 0 {
-		return
+		return 0
 	}
 	reader := queues.long[0]
 	if queues.building == nil {
 		queues.building = reader.queries[0].start()
 	}
-	if _, reply := build(queues.building, turnWork); reply != nil {
+	spent, reply := build(queues.building, budget)
+	if reply != nil {
 		queues.long, queues.building = queues.long[1:], nil
 		f.finishQuery(reader, reply)
 	}
+	return spent
 }
 
 // build runs a builder until it has a reply or has used the budget.
