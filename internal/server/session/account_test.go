@@ -179,3 +179,31 @@ func TestWhileMemoryIsShortOnlyTheUserThatHoldsMuchIsHeldBack(t *testing.T) {
 	expect(t, !openAs(hub, "mallory").Admits(1<<20), "it may not while memory is short")
 	expect(t, openAs(hub, "alice").Admits(1<<20), "another user is not held back")
 }
+
+// After a failover, each Kafka client's decoded request for thousands of topics is held until a step has answered it.
+func TestACrowdWhoseRequestsFillTheShareCanStillAnswerThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := DefaultLimits()
+		hub := NewHub(limits, NewInbox(queue.NewBell()))
+		var crowd []*Session
+		for range limits.UserUnsent * 3 / limits.Backlog {
+			s := openAs(hub, "alice")
+			s.Hold(limits.Backlog / 2)
+			crowd = append(crowd, s)
+		}
+		for range limits.UserWorkers { // These hold nothing, so they must wait.
+			go openAs(hub, "alice").Compute(func() {})
+		}
+		synctest.Wait()
+		for _, s := range crowd {
+			go s.Compute(func() { s.Hold(0) })
+		}
+		synctest.Wait()
+		held := hub.unsent.Load()
+		for _, s := range crowd {
+			s.Hold(0)
+		}
+		time.Sleep(time.Second)
+		expect(t, held == 0, "all were answered at once")
+	})
+}

@@ -80,27 +80,33 @@ func (s *Session) Work(cost int, step func()) bool {
 
 // Compute is Work for a step that adds no request, such as re-encoding entries for a reader. It waits while the user's
 // replies are well over their share, which lasts only until clients take them or the stalled sessions have been ended.
-// A session that already holds much does not wait, since its steps are what will free that.
+// A session that already holds much does not wait, since its steps are what will free that. Nor may those who wait keep the workers from it.
 func (s *Session) Compute(step func()) bool {
-	if !s.awaitWorker() {
-		return false
-	}
-	defer func() { <-s.account.workers }()
-	for s.account.unsent.Load() > s.account.replyShare()*5/4 && !s.holdsMuch() {
+	a := s.account
+	for s.awaitWorker() {
+		if a.unsent.Load() <= a.replyShare()*5/4 || s.holdsMuch() {
+			defer func() { <-a.workers }()
+			step()
+			return true
+		}
+		<-a.workers
 		select {
 		case <-time.After(reviewEvery):
 		case <-s.done:
 			return false
 		}
 	}
-	step()
-	return true
+	return false
 }
 
+// holdsMuch goes by the user's mean too, or a crowd in which each holds a little would wait for itself.
 func (s *Session) holdsMuch() bool {
+	s.hub.mutex.Lock()
+	mean := int(s.account.unsent.Load()) / max(len(s.account.sessions), 1)
+	s.hub.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.held > s.hub.limits.Backlog
+	return s.held > s.hub.limits.Backlog || s.held >= mean
 }
 
 func (s *Session) awaitWorker() bool {
