@@ -38,4 +38,4 @@ Samples are of the leader's turn, over 6 s at 499 a second, on a Xeon that other
 
 With a chance of 1/n for the nth stream, a third to a half of its appends are cold or new. Each of those passes through the queue twice, joins a job, and is loaded through the log.
 That is about 5 µs of the turn against under 3 for a busy one, in a dozen parts of which none is a tenth. So the turn is three quarters busy, and every pause drains slowly.
-Next would be to search before the turn, in the poller, which needs a filter of the names in memory that other threads may read. Or apply streams' rows on a thread of their own.
+The next step was to [search before the turn](rows-found-ahead.md).
