@@ -68,7 +68,7 @@ All data was on tmpfs. Each figure is one timing's p99 in ms, and every audit th
 
 During the second and third rows the VM waited 626 and 460 core-seconds for its host, against 17 during the first. I take that for the cause of the collapse at 10 million, since 500 streams then had seven times their p99,
 and the fill took twice as long for each stream. **It was not shown,** and an earlier run on that machine also fell behind at that size. The slow fill ran out of its time at 90 million, so **the target at 100 million is unmeasured.**
-`shipments.toml` has no cold rows, gains nothing from the lookups, and was not timed there again.
+`shipments.toml` has no cold rows, gains nothing from the lookups, and was not timed there again. On the busy Xeon one pair of 10 s gave 13.6 against 8.1, or 1.7 times, with turns of 4.3 and 2.8 µs.
 
 ## What is left
 

@@ -36,7 +36,7 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 | neighbours: twice their own p99 | missed | [five windows for large writes](windows.md#importers-on-one-real-machine) | One log. A small write waits behind the megabytes that keep the disk busy. |
 | overload: light writers under 100 ms | missed | [heaviest first](heaviest-first.md); a generator that batches | They pass the queue, but not [the 75 ms in flight](windows.md). That is inferred, and was not traced. |
 | 100 million streams: 1.5 times | met at 10 million in one short run on the Xeon, and missed on a starved EPYC. Not measured at 100 million since it was 3.6 | [rows-found-ahead](rows-found-ahead.md) | Applying quiet rows, in the leader's turn. |
-| half a million streams: 1.25 times | met on the Xeon, and 2.0 on the EPYC | [what-a-cold-row-costs](what-a-cold-row-costs.md) | The leader's turn. |
+| half a million streams: 1.25 times | missed: 1.17 and 1.7 on the Xeon, and 2.0 on the EPYC | [what-a-cold-row-costs](what-a-cold-row-costs.md) | The leader's turn. |
 | replays and catching up: twice the log's rate, and half as much again of p99 | the rate is met | [reading ahead](replay-read-ahead.md); [the disk's scheduler](disk-scheduler.md) | Replays run as fast as they can, and take the cores that appends had to spare. Nothing paces them by the append's wait. |
 | deep pipelines | within a tenth of the others | [a window for each client](client-window.md) | Equal windows put a shortfall on the busiest writers. |
 | thousands that connect at once | missed | [handshakes take turns](headroom.md#crowds-of-dials) | A handshake costs both sides over a millisecond, and a new writer makes two. One that first dials a frozen node loses 200 ms. |
