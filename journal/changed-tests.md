@@ -1353,7 +1353,7 @@ It ran the sole voter's case, and none of the stories. No budget in `test/cost`,
 | --- | --- |
 | The operator corrects a learner's config | **Looser, and more than it needed to be.** It also restarted a learner whose config was right, which could hide a stall. It now acts only if the config lists another replica. The rest is the price of closing S5, and [a user does meet it](a-trial-from-the-manual.md#a-sole-voter). |
 | The purity lint leaves out `quotavalue` | **Looser than needed:** that turned off every rule there. It is now excused only its floats, and its conversions are the same on every processor. `crypto/sha512` and `hash` are pure. |
-| `TestNoEntryWaitsMuchLongerThanThePause…` (743893d5), which was not listed here | **Looser on delay,** and stricter on messages. A stage that is short of cores may hold an entry for three pauses, where it had two and a half, and stretches from half the shortage. The test follows a policy that was changed on purpose, and the manual says 24 ms. It was left so. |
+| `TestNoEntryWaitsMuchLongerThanThePause…` (743893d5), which was not listed here | **Looser on delay,** and stricter on messages. A stage that is short of cores may hold an entry for three pauses, where it had two and a half, and stretches from half the shortage. **Restored,** with the policy that it tests. |
 | Three tests of forgetting set `ShelfBytes = 0` | As strict. They test what follows forgetting, which now needs a full shelf, and no assertion changed. `coldrows` tests a shelf that fills, and the ledger fails any forgetting while there is room. |
 | A predecessor that no device knew; uploads beyond what is kept | Looser, and fair. Each needs damage in a report, and such an upload is still compared with the committed log. |
 | The other side's page of hashes | Looser, and fair: only after a fork, and only for a range that the report names. True entries in it are not served. |

@@ -11,7 +11,7 @@ import (
 
 const (
 	// The rest after a dial doubles from firstDialRest. One doubling is forgiven every dialMemory.
-	firstDialRest, dialMemory = 50 * time.Millisecond, 5 * time.Second
+	firstDialRest, dialMemory = 50 * time.Millisecond, 6 * time.Second
 	// replicaRestPerNode, times the size of the cluster, is the longest that a searching reader leaves the replicas alone.
 	// So they hear from about as many in a cluster of any size.
 	replicaRestPerNode = 50 * time.Millisecond
@@ -21,6 +21,7 @@ const (
 type crowd struct {
 	nodes          int // The relays and edges that the client has been told of.
 	sources, edges dialRation
+	edgeDials      int // Since the source was last known to follow the leader.
 	replicasAt     time.Duration
 }
 
@@ -36,7 +37,7 @@ func (r *readSide) inCrowd() bool {
 
 // callOn visits a node, unless that takes a dial for which it is too soon.
 func (r *readSide) callOn(p *peer) {
-	ration, mostDoublings := &r.crowd.sources, 7
+	ration, mostDoublings := &r.crowd.sources, 9
 	if p.node.IsEdge() {
 		ration, mostDoublings = &r.crowd.edges, 6 // There are many more of those.
 	}
@@ -44,11 +45,17 @@ func (r *readSide) callOn(p *peer) {
 		r.caller.visit(p)
 		return
 	}
-	if !r.due(ration.nextAt) {
+	// When the source and several of its edges have all failed, more of them are unlikely to help. The next source will name its own.
+	// When the source and several of its edges have all failed, more of them are unlikely to help. The next source will name its own.
+	isBlind := p.node.IsEdge() && r.rank(r.source.peer) <= outOfTouch
+	if isBlind && r.crowd.edgeDials >= mostEdgesPassed || !r.due(ration.nextAt) {
 		return
 	}
 	if r.caller.visit(p); p.link == 0 {
 		return
+	}
+	if p.node.IsEdge() {
+		r.crowd.edgeDials++
 	}
 	forgiven := (r.now - ration.forgivenAt) / dialMemory
 	ration.doublings, ration.forgivenAt = max(ration.doublings-int(forgiven), 0), ration.forgivenAt+forgiven*dialMemory
@@ -73,6 +80,9 @@ func (r *readSide) restReplicas() {
 // chooseInCrowd keeps the source, however poor, until a better one has answered.
 func (r *readSide) chooseInCrowd() {
 	s := &r.source
+	if r.rank(s.peer) > outOfTouch && !s.peer.asking {
+		r.crowd.edgeDials = 0
+	}
 	mayBeSlow := s.peer != nil && s.peer.asking && !s.seeking && !r.needsSource()
 	if r.suitsCrowd(s.peer) && !s.peer.far || mayBeSlow {
 		s.seeking = false
@@ -123,7 +133,8 @@ func (r *readSide) nextInCrowd() (next *peer) {
 			if next == nil || next.node.IsRelay() || p.triedAt() < next.triedAt() {
 				next = p
 			}
-		case next == nil && !r.sparedReads(p) && !(p.far && r.suitsCrowd(source)) && r.due(max(p.askedAt+demoteFor, p.slowUntil)):
+		case next != nil && (!next.node.IsRelay() || next.askedAt < max(r.source.since, p.askedAt)): // Each gets a turn before any has two.
+		case !r.sparedReads(p) && !(p.far && r.suitsCrowd(source)) && r.due(max(p.askedAt+demoteFor, p.slowUntil)):
 			next = p
 		}
 	}

@@ -84,7 +84,7 @@ func TestACrowdInTroubleDialsLittleAndSparesTheReplicas(t *testing.T) {
 				t.Fatalf("%s, seed %d: afterwards it reads at %d", name, seed, r.at)
 			}
 		}
-		if t.Logf("%s: %d readers made %d dials in a minute, %d of them to replicas", name, readers, dials, ofReplicas); dials > 45*readers || ofReplicas > 3*readers {
+		if t.Logf("%s: %d readers made %d dials in a minute, %d of them to replicas", name, readers, dials, ofReplicas); dials > 24*readers || ofReplicas > 3*readers {
 			t.Error("that is too many")
 		}
 	}
@@ -99,6 +99,20 @@ func TestACrowdReadsAtTheReplicasIfAllElseIsDown(t *testing.T) {
 			}
 		}
 		if r.wait(80 * time.Second); r.at.IsRelay() {
+			t.Fatalf("seed %d: it still waits for %d", seed, r.at)
+		}
+	}
+}
+
+func TestACrowdFindsTheFewRelaysThatAreLeft(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newCrowdReader(t, seed)
+		for id, node := range r.replicas {
+			if id%4 != 0 || !id.IsRelay() || id.IsEdge() {
+				node.state = "silent"
+			}
+		}
+		if r.wait(time.Minute); r.relayed == 0 || !r.caller.queries[0].query.open {
 			t.Fatalf("seed %d: it still waits for %d", seed, r.at)
 		}
 	}

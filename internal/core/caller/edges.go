@@ -23,6 +23,7 @@ type edgeChoice struct {
 	chosenAt time.Duration
 	passed   []wire.NodeID // These were unfit. They get another chance at retryAt.
 	retryAt  time.Duration
+	lightAt  time.Duration // See keeps.
 }
 
 func suitsAnEdge(call *Call) (*wire.ReadRequest, bool) {
@@ -31,6 +32,16 @@ func suitsAnEdge(call *Call) (*wire.ReadRequest, bool) {
 }
 
 func (e *edgeChoice) isUnused() bool { return e.edge == nil && len(e.passed) == 0 }
+
+// keeps reports whether a read that would take so many nodes stays whole at its edge. There it shares its stream's bytes. Stripes do not,
+// and readers that turned to those whenever they were catching up would fill the followers' links, just after something had made many late.
+func (e *edgeChoice) keeps(now time.Duration, nodes int) bool {
+	const mostNodes, longestBurst = 4, 3 * time.Second
+	if nodes <= mostNodes {
+		e.lightAt = now
+	}
+	return !e.isUnused() && now < e.lightAt+longestBurst
+}
 
 // target is the node that should have a query which names none.
 func (e *edgeChoice) target(c *Caller, call *Call) *peer {

@@ -77,7 +77,7 @@ func (r *readSide) advanceStriping() {
 	for _, call := range r.caller.queries { // New stripes are appended, and are not visited.
 		q := call.query
 		mayStripe := q.open && q.stripe == nil && call.Node == 0 && !r.config.OnlySeed && r.now >= q.wholeUntil
-		if mayStripe && r.nodesWanted(q) > 1 {
+		if nodes := r.nodesWanted(q); !q.edge.keeps(r.now, nodes) && mayStripe && nodes > 1 {
 			r.startStriping(call)
 		}
 		if isStriped(call) {

@@ -1,12 +1,13 @@
 // Package edge serves reads on a node that keeps no log, and takes from its source only the streams that its readers follow.
 //
-//	readers ──> edge ── one read of each, until it has caught up ──> source's feed
+//	readers ──> edge ── the start of each read ────────────────────> source's feed
+//	                 ── one read for many that are late: a convoy ─>
 //	                 ── one read of all their streams: the shelf ──>
 //
 // Every read begins as a read of the source, through a tunnel (tunnel.go, and supplier.go for the other end). So the source
-// decides where it starts, confirms it if it is linearizable, serves its history and refuses what it must. One that follows named
-// streams also puts them on the shelf (shelf.go). Once it has caught up with that, it is served from there, and then by the
-// same fan-out stage as on any node. Whenever the shelf cannot go on with it, it is a read of the source again.
+// decides where it starts, confirms it if it is linearizable, and refuses what it must. One that follows named streams then puts
+// them on the shelf (shelf.go), and catches up with that in a convoy (convoy.go). It is served from the shelf, and then by the
+// same fan-out stage as on any node. Whenever neither can go on with it, it is a read of the source again.
 //
 // journal/edges.md has the reasons and the figures.
 package edge
@@ -61,6 +62,11 @@ type Edge struct {
 	asked   map[wire.RequestID]*read // By the IDs of their requests to the source.
 	due     []*read
 
+	convoys  []*convoy
+	fetching map[wire.RequestID]*convoy
+	past     pastEnds
+	tendedAt time.Duration
+
 	heldBytes  int
 	heldByUser map[string]int
 
@@ -96,6 +102,11 @@ type read struct {
 	notBefore  wire.Index // What the shelf has before this may have been removed before the read began.
 	loan       fanout.Loan
 
+	convoy *convoy
+	waited time.Duration // For convoys, less the time that it has travelled since.
+	far    bool          // It is so late that the shelf would drop what it took for this read now.
+	alone  bool          // The source must serve it until it reaches the shelf.
+
 	queued, closed bool
 }
 
@@ -104,6 +115,7 @@ func New(config Config, node Node, board *notice.Board, reply func(connection ui
 	return &Edge{
 		config: config, reply: reply, board: board, tunnel: tunnel{node: node}, shelf: shelf{streams: map[string]*stock{}},
 		readers: map[uint64]*reader{}, asked: map[wire.RequestID]*read{}, heldByUser: map[string]int{}, loans: map[fanout.Loan]*read{},
+		fetching: map[wire.RequestID]*convoy{},
 	}
 }
 
@@ -173,15 +185,23 @@ func (e *Edge) addCredit(r *read, bytes uint32) {
 	e.steer(r)
 }
 
+func (r *read) isEager() bool { return !r.reader.clogged && r.credit > 0 }
+
 // steer decides who serves a read next, after anything about it has changed.
 func (e *Edge) steer(r *read) {
-	if r.closed || r.queued || r.loan != 0 || r.reader.clogged || r.begun && r.credit <= 0 {
+	if r.closed || r.queued || r.loan != 0 || !r.isEager() {
 		return
 	}
 	switch start := e.shelf.startFor(r); {
 	case r.next >= start:
 		e.withdraw(r)
-		r.queued, e.due = true, append(e.due, r)
+		e.leave(r)
+		e.shelf.setFar(r, false)
+		r.alone, r.queued, e.due = false, true, append(e.due, r)
+	case r.shelved && !r.alone:
+		if e.travel(r) {
+			r.queued, e.due = true, append(e.due, r)
+		}
 	case start != wire.Forever && (r.askedAs == 0 || r.askedUntil == wire.Forever):
 		// A cursor moves only with a message. One comes when a read with an end has reached it, however quiet its streams.
 		e.ask(r, max(start, e.shelf.end))
@@ -190,9 +210,11 @@ func (e *Edge) steer(r *read) {
 	}
 }
 
+func (e *Edge) mayAsk() bool { return len(e.asked)+len(e.fetching) < maxAsked }
+
 // ask makes a read one of the source, from where it stands.
 func (e *Edge) ask(r *read, until wire.Index) {
-	if e.withdraw(r); len(e.asked) >= maxAsked {
+	if e.withdraw(r); !e.mayAsk() {
 		e.fail(r, wire.Result{Code: wire.Busy, Detail: "this edge has too many reads that it cannot share: try a relay"})
 		return
 	}
@@ -207,6 +229,8 @@ func (e *Edge) ask(r *read, until wire.Index) {
 	if r.begun {
 		request.SkipRemoved = r.SkipsRemoved()
 		request.Origin, request.From, request.Linearizable = wire.FromIndex, uint64(r.next), false
+	} else if r.mayShare() {
+		request.Credit = 1
 	}
 	e.tunnel.ask(&request)
 }
@@ -229,9 +253,12 @@ func (e *Edge) answered(reply wire.Message) {
 		e.clock, e.clockAt = entries.Clock, e.now
 	}
 	id := wire.ReplyID(reply)
+	e.tunnel.owesAck = e.tunnel.owesAck || id != e.shelf.askedAs
 	r := e.asked[id]
 	if r == nil {
-		if id != 0 && id == e.shelf.askedAs {
+		if c := e.fetching[id]; c != nil {
+			e.fetched(c, reply)
+		} else if id != 0 && id == e.shelf.askedAs {
 			e.restock(reply)
 		}
 		return
@@ -258,13 +285,18 @@ func (e *Edge) passOn(r *read, entries wire.Entries) {
 		e.forget(r)
 	}
 	if !r.begun {
-		r.told, r.Until = entries.From, entries.Until
+		if r.told, r.Until = entries.From, entries.Until; r.mayShare() {
+			e.withdraw(r)
+		}
 	}
 	if e.send(r, &entries); r.next >= r.Until {
 		e.close(r)
 		return
 	}
-	e.shelve(r)
+	r.alone = r.alone || entries.Distant
+	if e.shelve(r); r.shelved && !r.alone {
+		e.withdraw(r)
+	}
 	e.steer(r)
 }
 
@@ -289,6 +321,7 @@ func (e *Edge) close(r *read) {
 	}
 	r.closed = true
 	e.withdraw(r)
+	e.leave(r)
 	e.unshelve(r)
 	e.heldBytes, e.heldByUser[r.reader.user] = e.heldBytes-r.bytes, e.heldByUser[r.reader.user]-r.bytes
 	if e.recall(r); r.loan == 0 {
@@ -348,12 +381,19 @@ func (e *Edge) Advance() (hasMore bool) {
 	for served := 0; served < turnReads && len(e.due) > 0; served++ {
 		r := e.due[0]
 		e.due[0], e.due, r.queued = nil, e.due[1:], false
-		if !r.closed && !r.reader.clogged && r.next >= e.shelf.startFor(r) {
+		switch c := r.convoy; {
+		case r.closed || r.reader.clogged:
+		case r.next >= e.shelf.startFor(r):
+			e.leave(r)
+			e.shelf.setFar(r, false)
 			e.serveFromShelf(r)
+		case c != nil && c.covers(r):
+			e.sendFrom(&c.excerpts, r)
 		}
 		e.steer(r)
 	}
-	e.tunnel.flush(e.now, e.config)
+	e.tendConvoys()
+	e.tunnel.flush(e.now, e.config, e.shelf.askedAs)
 	return len(e.due) > 0
 }
 

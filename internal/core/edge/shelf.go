@@ -3,7 +3,6 @@ package edge
 import (
 	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	"tideline/internal/core/base/notice"
@@ -12,13 +11,14 @@ import (
 )
 
 const (
-	// shelfLife is how long entries stay on the shelf. A read that falls further behind is served by the source for itself alone,
-	// and a few hundred of those fill the source's link, so that none catches up.
+	// shelfLife is how long entries stay on the shelf. A read that falls further behind joins a convoy.
 	shelfLife = 5 * time.Second
 	// clockLife is how long the source's reading of the leader's clock is passed on.
 	clockLife = time.Second
 	// Each change of the shelf's streams holds up all of its readers for a round trip, so changes are gathered for this many peer statuses.
 	peerStatusesPerChange = 3
+	// It also wastes all that is on its way. So that a full link still carries mostly news, the next waits for this many such round trips.
+	roundTripsPerChange = 8
 )
 
 // shelf is one read of the source, for all the streams that the edge's readers follow, and the last moments of what that has brought.
@@ -30,23 +30,19 @@ type shelf struct {
 	changeAt  time.Duration
 	levelling bool // The request is only to bring end up to date.
 
-	begun      bool
-	start, end wire.Index // The excerpts cover this.
-	heardAt    time.Duration
-	excerpts   []excerpt
-	bytes      int
+	askedAt  time.Duration
+	answered bool
+
+	begun   bool
+	heardAt time.Duration
+	excerpts
 }
 
 // stock is a stream that is wanted.
 type stock struct {
 	addressing wire.Addressing
-	reads      int
+	reads, far int
 	since      wire.Index // The shelf has it from here. This is Forever until the source has been asked for it.
-}
-
-type excerpt struct {
-	fanout.Excerpt
-	cameAt time.Duration
 }
 
 // startFor is the index from which the shelf can serve a read, or Forever.
@@ -68,11 +64,15 @@ func (r *read) addressingOf(stream int) wire.Addressing {
 	return r.Addressing[stream]
 }
 
-// shelve adds the streams of a read that the source has accepted, if it is one that can share. A whole topic cannot, since
-// only the source knows its partitions.
+// mayShare is false for a whole topic, since only the source knows its partitions.
+func (r *read) mayShare() bool {
+	return r.Until == wire.Forever && len(r.Streams) > 0 && !r.Stripe && r.Filter == (wire.Filter{}) && !slices.Contains(r.Addressing, wire.AsTopic)
+}
+
+// shelve adds the streams of a read that the source has accepted, if it is one that can share.
 func (e *Edge) shelve(r *read) {
 	s := &e.shelf
-	if r.shelved || r.Until != wire.Forever || len(r.Streams) == 0 || r.Stripe || r.Filter != (wire.Filter{}) {
+	if r.shelved || !r.mayShare() {
 		return
 	}
 	added := 0
@@ -81,7 +81,7 @@ func (e *Edge) shelve(r *read) {
 		if known == nil {
 			added++
 		}
-		if addressing == wire.AsTopic || known != nil && known.addressing != addressing || len(s.streams)+added > wire.MaxStreamsPerRead {
+		if known != nil && known.addressing != addressing || len(s.streams)+added > wire.MaxStreamsPerRead {
 			return
 		}
 	}
@@ -91,29 +91,46 @@ func (e *Edge) shelve(r *read) {
 		}
 		s.streams[name].reads++
 	}
-	r.shelved, r.notBefore = true, e.tunnel.sourceEnd
+	r.shelved, r.notBefore = true, s.end
+}
+
+// setFar keeps a stream from crossing the tunnel twice while none of its reads is near. On a link that could carry it only once, they
+// would never catch up.
+func (s *shelf) setFar(r *read, far bool) {
+	if r.far == far {
+		return
+	}
+	r.far = far
+	for _, name := range r.Streams {
+		stock := s.streams[name]
+		if far {
+			stock.far++
+		} else {
+			stock.far--
+		}
+		s.changed = s.changed || (stock.far == stock.reads) != (stock.since == wire.Forever)
+	}
 }
 
 func (e *Edge) unshelve(r *read) {
 	if !r.shelved {
 		return
 	}
+	e.shelf.setFar(r, false)
 	for _, name := range r.Streams {
-		if e.shelf.streams[name].reads--; e.shelf.streams[name].reads == 0 {
+		stock := e.shelf.streams[name]
+		if stock.reads--; stock.reads == 0 {
 			delete(e.shelf.streams, name)
-			e.shelf.changed = true
 		}
+		e.shelf.changed = e.shelf.changed || stock.reads == stock.far
 	}
 	r.shelved = false
 }
 
 func (e *Edge) tendShelf() {
 	s := &e.shelf
-	for len(s.excerpts) > 0 && (e.now-s.excerpts[0].cameAt > shelfLife || s.bytes > e.config.ShelfBytes) {
-		s.start, s.bytes = s.excerpts[0].Next, s.bytes-s.excerpts[0].Bytes
-		s.excerpts[0], s.excerpts = excerpt{}, s.excerpts[1:]
-	}
-	mustChange := s.changed && e.now >= s.changeAt && !s.levelling
+	s.dropWhile(func(oldest *excerpt) bool { return e.now-oldest.cameAt > shelfLife || s.bytes > e.config.ShelfBytes })
+	mustChange := s.changed && e.now >= s.changeAt && !s.levelling && (s.answered || s.askedAs == 0)
 	switch isLevel := e.now-s.heardAt < e.config.PeerStatus || s.end >= e.tunnel.sourceEnd; {
 	case !e.Ready():
 	case mustChange && (isLevel || !s.begun || len(s.streams) == 0):
@@ -132,45 +149,75 @@ func (e *Edge) changeStreams() {
 		e.clearShelf()
 		return
 	}
+	var names []string
 	for _, name := range slices.Sorted(maps.Keys(s.streams)) {
-		wanted := s.streams[name]
-		wanted.since = min(wanted.since, s.end)
-		s.askedFor.Streams, s.askedFor.Addressing = append(s.askedFor.Streams, name), append(s.askedFor.Addressing, wanted.addressing)
+		if stock := s.streams[name]; stock.far == stock.reads {
+			stock.since = wire.Forever
+		} else {
+			stock.since, names = min(stock.since, s.end), append(names, name)
+		}
+	}
+	if s.askedFor = s.requestFor(names); len(names) == 0 {
+		e.cancelShelf()
+		s.dropAll()
+		s.begun = false
+		return
 	}
 	e.askForShelf(wire.Forever)
-	e.steerAsked()
+	e.steerLate()
 }
 
-func (e *Edge) steerAsked() {
+// requestFor names some of the shelf's streams.
+func (s *shelf) requestFor(names []string) wire.ReadRequest {
+	request := wire.ReadRequest{Streams: names, SkipRemoved: true}
+	for _, name := range request.Streams {
+		request.Addressing = append(request.Addressing, s.streams[name].addressing)
+	}
+	return request
+}
+
+func (e *Edge) steerLate() {
+	var late []*read
 	for _, id := range slices.Sorted(maps.Keys(e.asked)) {
-		e.steer(e.asked[id])
+		late = append(late, e.asked[id])
+	}
+	for _, c := range e.convoys {
+		late = append(late, c.members...)
+	}
+	for _, r := range late {
+		e.steer(r)
 	}
 }
 
 // askForShelf replaces the shelf's request. An end of 0 is that of the log.
 func (e *Edge) askForShelf(until wire.Index) {
 	s := &e.shelf
-	if s.askedAs != 0 {
-		e.tunnel.ask(&wire.Cancel{ID: s.askedAs})
-	}
+	e.cancelShelf()
 	s.askedAs, s.levelling = e.tunnel.newID(e.now), until == 0
+	s.askedAt, s.answered = e.now, false
 	request := s.askedFor
 	request.ID, request.From, request.Until = s.askedAs, uint64(s.end), until
-	request.Credit, request.SkipRemoved = uint32(e.config.WindowBytes), true
+	request.Credit = uint32(e.config.WindowBytes)
 	if !s.begun {
 		request.Origin = wire.FromEnd
 	}
 	e.tunnel.ask(&request)
 }
 
-// clearShelf makes every read one of the source again.
-func (e *Edge) clearShelf() {
+func (e *Edge) cancelShelf() {
 	if e.shelf.askedAs != 0 {
 		e.tunnel.ask(&wire.Cancel{ID: e.shelf.askedAs})
+		e.shelf.askedAs = 0
 	}
+}
+
+// clearShelf makes every read one of the source again.
+func (e *Edge) clearShelf() {
+	e.cancelShelf()
 	e.shelf = shelf{streams: map[string]*stock{}, changeAt: e.now + peerStatusesPerChange*e.config.PeerStatus}
 	for _, r := range e.allReads() {
-		r.shelved = false
+		r.shelved, r.far = false, false
+		e.leave(r)
 		e.recall(r)
 		e.steer(r)
 	}
@@ -178,8 +225,10 @@ func (e *Edge) clearShelf() {
 
 // dropExcerpts follows an erasure, which may have taken any of their entries. The reads that have yet to be sent some ask the source.
 func (e *Edge) dropExcerpts() {
-	s := &e.shelf
-	if s.start, s.excerpts, s.bytes = s.end, nil, 0; len(e.loans) > 0 {
+	for _, c := range e.convoys {
+		c.dropAll()
+	}
+	if e.shelf.dropAll(); len(e.loans) > 0 {
 		e.orders = append(e.orders, fanout.Withhold{})
 	}
 }
@@ -187,59 +236,52 @@ func (e *Edge) dropExcerpts() {
 // restock takes in a reply to the shelf's request. A refusal or a removal concerns some of the reads, and the source knows which.
 func (e *Edge) restock(reply wire.Message) {
 	s := &e.shelf
-	entries, ok := reply.(*wire.Entries)
-	var batches []wire.Delivery
-	if !ok || len(entries.Removed) > 0 || s.begun && entries.From != s.end ||
-		entries.Deliveries(func(d wire.Delivery) { batches = append(batches, d) }) != nil {
+	came, ok := excerptOf(reply)
+	if !ok || s.begun && came.From != s.end {
 		e.clearShelf()
 		return
 	}
-	came := fanout.Excerpt{From: entries.From, Next: entries.Next, Batches: batches, Bytes: entries.Size()}
-	s.end, s.heardAt = came.Next, e.now
-	if len(e.loans) > 0 {
+	if !s.answered && !s.levelling {
+		s.changeAt = max(s.changeAt, e.now+min(roundTripsPerChange*(e.now-s.askedAt), shelfLife))
+	}
+	s.answered, s.heardAt = true, e.now
+	if s.add(came, e.now); len(e.loans) > 0 {
 		e.orders = append(e.orders, came)
 	}
-	if came.Bytes > 0 {
-		s.excerpts, s.bytes = append(s.excerpts, excerpt{came, e.now}), s.bytes+came.Bytes
-		e.tunnel.owe(s.askedAs, came.Bytes)
-	}
-	if entries.Done() {
+	e.tunnel.owe(s.askedAs, came.Bytes)
+	if reply.(*wire.Entries).Done() {
 		s.askedAs, s.levelling = 0, false
 	}
 	if !s.begun {
 		s.begun, s.start = true, came.From
-		e.steerAsked()
+		e.steerLate()
 	}
+}
+
+// sendFrom sends a read one message, and returns its size.
+func (e *Edge) sendFrom(x *excerpts, r *read) int {
+	entries := x.cut(r.distinctStreams(), r.next, min(r.credit, int64(e.config.ChunkBytes)))
+	entries.Clock = e.clock
+	e.send(r, entries)
+	return entries.Size()
+}
+
+func (r *read) distinctStreams() []string {
+	return slices.Compact(slices.Sorted(slices.Values(r.Streams)))
 }
 
 // serveFromShelf sends a read one message, and lends it to the stage if that was all.
 func (e *Edge) serveFromShelf(r *read) {
-	s, streams := &e.shelf, slices.Compact(slices.Sorted(slices.Values(r.Streams)))
-	entries, room := &wire.Entries{Next: max(r.next, s.end), Clock: e.clock}, min(r.credit, int64(e.config.ChunkBytes))
-	var batches []wire.Delivery
-search:
-	for _, kept := range s.excerpts[sort.Search(len(s.excerpts), func(i int) bool { return s.excerpts[i].Next > r.next }):] {
-		for _, batch := range kept.Batches {
-			if _, wanted := slices.BinarySearch(streams, batch.Stream); !wanted || batch.Index < r.next {
-				continue
-			}
-			if room <= 0 {
-				entries.Next = batch.Index
-				break search
-			}
-			batches, room = append(batches, batch), room-int64(len(batch.Stream)+len(batch.Batch))
-		}
-	}
-	entries.Lend(batches)
-	entries.Settle() // Or a slow connection would keep whole excerpts in memory.
-	if e.send(r, entries); r.next < s.end || r.credit <= 0 {
+	s := &e.shelf
+	sent := e.sendFrom(&s.excerpts, r)
+	if r.next < s.end || r.credit <= 0 {
 		return
 	}
 	e.board.Trace(notice.ReadShared)
 	e.lastLoan++
 	r.loan, e.loans[e.lastLoan] = e.lastLoan, r
 	e.orders = append(e.orders, &fanout.Read{
-		Loan: r.loan, Connection: r.reader.connection, User: r.reader.user, ID: r.ID, Streams: streams,
-		End: s.end, From: r.next, Until: r.Until, Told: r.told, Credit: r.credit, WantsProofs: r.reader.wantsProofs, JustSent: entries.Size(),
+		Loan: r.loan, Connection: r.reader.connection, User: r.reader.user, ID: r.ID, Streams: r.distinctStreams(),
+		End: s.end, From: r.next, Until: r.Until, Told: r.told, Credit: r.credit, WantsProofs: r.reader.wantsProofs, JustSent: sent,
 	})
 }

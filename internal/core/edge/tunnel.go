@@ -19,6 +19,7 @@ type tunnel struct {
 	sourceEnd        wire.Index
 	erasures         uint64
 
+	owesAck  bool // The source times the replies that are not the shelf's.
 	requests []wire.Message
 	credit   wire.Credit // The shelf's, which waits for the next message.
 }
@@ -39,8 +40,8 @@ func (t *tunnel) owe(read wire.RequestID, bytes int) {
 }
 
 // flush sends a message now and then even with nothing in it, by which the source can tell that the last was lost.
-func (t *tunnel) flush(now time.Duration, config Config) {
-	isDue := len(t.requests) > 0 || t.sent == 0 || now-t.sentAt >= config.PeerStatus || t.taken-t.toldTaken >= uint64(config.WindowBytes/4)
+func (t *tunnel) flush(now time.Duration, config Config, shelf wire.RequestID) {
+	isDue := t.owesAck || len(t.requests) > 0 || t.sent == 0 || now-t.sentAt >= config.PeerStatus || t.taken-t.toldTaken >= uint64(config.WindowBytes/4)
 	if t.source == 0 || !isDue {
 		t.requests = nil
 		return
@@ -48,10 +49,10 @@ func (t *tunnel) flush(now time.Duration, config Config) {
 	if t.credit.Bytes > 0 {
 		t.ask(new(t.credit))
 	}
-	t.sentAt, t.toldTaken, t.credit = now, t.taken, wire.Credit{}
+	t.sentAt, t.toldTaken, t.credit, t.owesAck = now, t.taken, wire.Credit{}, false
 	inParts(t.requests, config.ChunkBytes, func(part []wire.Message) {
 		t.sent++
-		t.node.Send(t.source, &wire.Tunnel{Session: t.session, Number: t.sent, Taken: t.taken, Messages: part})
+		t.node.Send(t.source, &wire.Tunnel{Session: t.session, Number: t.sent, Taken: t.taken, Shelf: shelf, Messages: part})
 	})
 	t.requests = nil
 }
@@ -76,11 +77,14 @@ func inParts(messages []wire.Message, partBytes int, send func([]wire.Message)) 
 func (e *Edge) Receive(from wire.NodeID, message *wire.Tunnel) {
 	t := &e.tunnel
 	switch {
-	case from != t.source || message.Session != t.session:
+	case from != t.source:
+	case message.Session != t.session:
+		t.heardAt = e.now // This session's messages are behind these. To begin another would only lengthen the queue.
 	case message.Number == 0 || message.Number > t.received+1:
 		e.reconnect()
 	case message.Number == t.received+1:
 		t.received, t.heardAt, t.sourceEnd = message.Number, e.now, message.End
+		e.past.note(e.now, message.End)
 		t.taken += uint64(message.Size())
 		if message.Erasures > t.erasures {
 			t.erasures = message.Erasures
@@ -110,6 +114,10 @@ func (e *Edge) reconnect() {
 	t := &e.tunnel
 	*t = tunnel{node: t.node, lastID: t.lastID, source: t.node.Source(), session: max(t.session+1, uint64(e.now)), heardAt: e.now}
 	e.shelf.askedAs, e.shelf.levelling = 0, false
+	for _, c := range e.convoys {
+		delete(e.fetching, c.askedAs)
+		c.askedAs = 0
+	}
 	for _, r := range e.allReads() {
 		e.forget(r)
 		e.steer(r)

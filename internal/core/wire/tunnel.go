@@ -6,7 +6,8 @@ type Tunnel struct {
 	Session uint64 // The edge's later ones are higher.
 	Number  uint64 // From the source, 0 says that it does not know the session.
 
-	Taken uint64 // From the edge: the Size of all that it has received in the session.
+	Taken uint64    // From the edge: the Size of all that it has received in the session.
+	Shelf RequestID // From the edge: the read that its level readers share, which others must not hold up.
 	// From the source: where its log ended, how many erasures this and all later messages heed, and its latest proof.
 	End      Index
 	Erasures uint64
@@ -53,6 +54,7 @@ func (t *Tunnel) Fields(c *Codec) {
 	Uint(c, &t.Session)
 	Uint(c, &t.Number)
 	Uint(c, &t.Taken)
+	Uint(c, &t.Shelf)
 	Uint(c, &t.End)
 	Uint(c, &t.Erasures)
 	t.Proof.Fields(c)

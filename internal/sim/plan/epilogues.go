@@ -24,6 +24,7 @@ func (d *drawing) epilogues() {
 		{"A topic's settings change beneath its surveys.", d.Trims, 2, d.holdSurveys},
 		{"The operator resumes with an empty disk in the majority.", d.Replica.StrictRecovery && d.Replicas == 5 && d.changes == 0, 4, d.resumeWithLostDisk},
 		{"An edge's tunnel breaks beneath a reader that stays.", d.Edge, 2, d.breakTunnel},
+		{"Readers catch up together at an edge.", d.Edge, 2, d.catchUpTogether},
 	} {
 		if random := chance.New(d.Seed, story.name, 0); story.fits && random.OneIn(story.oneIn) {
 			d.note = story.name
@@ -84,4 +85,12 @@ func (d *drawing) breakTunnel(random *chance.Stream) {
 		Step{Verb: Follow, Who: edge}, Step{Verb: Wait, Time: 2 * time.Second},
 		Step{Verb: Filter, What: "Tunnel", Who: All, For: length}, Step{Verb: Wait, Time: time.Second},
 	)
+}
+
+func (d *drawing) catchUpTogether(random *chance.Stream) {
+	edge := Target(strconv.Itoa(int(wire.FirstEdge)))
+	for range 4 {
+		d.add(Step{Verb: Follow, Who: edge}, Step{Verb: Wait, Time: chance.Scale(random, time.Millisecond, 100*time.Millisecond)})
+	}
+	d.add(Step{Verb: Filter, What: "Tunnel", Who: All, For: 100 * time.Millisecond}, Step{Verb: Wait, Time: time.Second})
 }

@@ -9,6 +9,7 @@ const (
 	BetterLogAwaited    Name = "election.better-log-awaited"
 	LeaderFound         Name = "leader.found"
 	NoPlace             Name = "relay.no-place"
+	LateReadShared      Name = "edge.late-read-shared"
 	ReadShared          Name = "edge.read-shared"
 	SourceFound         Name = "relay.source-found"
 	LeaderLostQuorum    Name = "leader.lost-quorum"
@@ -124,7 +125,7 @@ func All() []Name {
 	return []Name{
 		ElectionStarted, ElectionWon, ElectionWonByAll, ElectionUnconfirmed, BetterLogAwaited, Waiting, ResumeOrdered, LeaderFound,
 		LeaderLostQuorum, LeaderStuck, LeaderChallenged, HandoverStarted, HandoverForDisk, HandoverAbandoned,
-		MembershipChanged, MembershipUndone, SourceFound, ReadShared,
+		MembershipChanged, MembershipUndone, SourceFound, ReadShared, LateReadShared,
 
 		SuffixTruncated, TruncatedWhileWriting, CommittedAheadOfDisk, RetryMetUncommitted, RetryMetCommitted,
 		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired, StateLent, DecidedWithoutState,

@@ -74,7 +74,7 @@ func (r *rig) pass(length time.Duration) {
 }
 
 func TestNoEntryWaitsMuchLongerThanThePauseAndACrowdGetsFewMessages(t *testing.T) {
-	for waitedPercent, stretched := range map[int]time.Duration{0: pause, 50: pause, 100: 2 * pause, 10_000: 3 * pause} {
+	for waitedPercent, stretched := range map[int]time.Duration{0: pause, 200: 2 * pause, 10_000: pause * 5 / 2} {
 		t.Run(fmt.Sprint(waitedPercent), func(t *testing.T) { checkCrowd(t, waitedPercent, stretched) })
 	}
 }

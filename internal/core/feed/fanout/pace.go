@@ -50,8 +50,8 @@ func newPace(config Config) pace {
 // Stretch lengthens the pause on a machine that is short of processors, where fewer messages leave more for the appends.
 // The driver says for how long its thread has lately waited for one, as a percentage of the time that it had one.
 func (s *Stage) Stretch(waitedPercent int) {
-	const usualPercent, mostTimes = 50, 3
-	s.pace.pause = s.config.Pause * time.Duration(min(max(waitedPercent, usualPercent), mostTimes*usualPercent)) / usualPercent
+	const mostPercent = 250
+	s.pace.pause = s.config.Pause * time.Duration(min(max(waitedPercent, 100), mostPercent)) / 100
 }
 
 func (p *pace) join(r *read) {
