@@ -111,3 +111,8 @@ Five brokers on the replicas' machines, without fsync, with the settings of `com
 | Harrowgate, for 15 s after 25 | about 67,000 a second, 32 s behind; stopped before its audit | not run |
 
 Kafka had no machines beyond its five, so the second row does not compare with the runs above. On five alone Tideline falls behind too.
+
+## With convoys
+
+The question for a fourth set: now that [late readers share](edges.md#late-readers), is every reader level for the whole minute while hosts withhold cores? One machine has no full links, and the model has no such stalls.
+The same machines, named as three zones and with one more as a standby, are to answer [the zones' questions](zones.md#what-only-real-machines-can-answer) again.

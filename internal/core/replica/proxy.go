@@ -122,7 +122,9 @@ func (r *router) sendBundle(forward *wire.Forward) {
 	p := &r.proxying
 	upstream := p.Upstream()
 	leastCopied := r.config.Limits.CopiedBundleBytes
-	if r.writes.offload.BackedUp() {
+	if r.node.Tree().SpansZones() {
+		leastCopied /= 8 // A copy enters each zone once, and the leader's frames once for each follower.
+	} else if r.writes.offload.BackedUp() {
 		leastCopied /= 4 // The leader's link is then worth more than the packets.
 	}
 	forward.Copied = len(forward.Bundle) >= leastCopied && upstream.Node == r.node.KnownLeader()

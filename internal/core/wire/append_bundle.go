@@ -20,8 +20,8 @@ type AppendBundle struct {
 	whole   []Write
 	starts  []rowStart // One for each write, and one for the end.
 
-	copy      *BundleID
-	payloadAt int // In the bytes that it was decoded from.
+	copy                       *BundleID
+	rowsAt, namesAt, payloadAt int // In the bytes that it was decoded from.
 }
 
 // rowStart is how much of each array belongs to earlier writes.
@@ -226,7 +226,9 @@ func (b *AppendBundle) Fields(c *Codec) {
 	if names := b.names.String(); !c.decoding {
 		c.Text(&names)
 	} else {
+		b.rowsAt = c.at - len(b.rows)
 		b.names.Write(c.take(c.Count(0)))
+		b.namesAt = c.at - b.names.Len()
 	}
 	if c.Bytes(&b.payload); c.decoding {
 		b.payloadAt = c.at - len(b.payload)

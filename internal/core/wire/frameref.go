@@ -13,6 +13,7 @@ import (
 type CompactFrame struct {
 	Bundles    []BundleID
 	References []Reference // In the frame's order.
+	Offsets    []Offset    // One for each row that is referred to.
 	Literal    []byte      // All the rest of the frame, beginning with its header.
 
 	// Whole is the frame itself, on a node that has it. It is not sent.
@@ -25,6 +26,7 @@ type Reference struct {
 	Bundle uint32 // An index into CompactFrame.Bundles.
 	At     uint32
 	Length uint32
+	IsRows bool // It is an Order's rows, which lack their offsets there.
 }
 
 // RepairRequest asks the sender of a CompactFrame for that frame again, without references to bundles that never came.
@@ -51,8 +53,8 @@ func (f *CompactFrame) LogID() LogID {
 
 // Size is about how many bytes the compact frame takes in a message.
 func (f *CompactFrame) Size() int {
-	const referenceBytes = 8
-	return len(f.Literal) + len(f.Bundles)*len(BundleID{}) + len(f.References)*referenceBytes
+	const referenceBytes, offsetBytes = 7, 3
+	return len(f.Literal) + len(f.Bundles)*len(BundleID{}) + len(f.References)*referenceBytes + len(f.Offsets)*offsetBytes
 }
 
 var errBadReference = fmt.Errorf("%w: a compact frame's references do not fit", ErrMalformed)
@@ -74,10 +76,26 @@ func (f *CompactFrame) Expand(bundles []Bundle) (Frame, error) {
 		literal = literal[skip:]
 	}
 	frame := Frame(bytes.Join(append(pieces, literal), nil))
-	if len(frame) < FrameHeaderBytes || frame.placeOrders() != nil {
+	if len(frame) < FrameHeaderBytes || !f.restoreOffsets(frame) || frame.placeOrders() != nil {
 		return nil, errBadReference
 	}
 	return parseWholeFrame(frame)
+}
+
+func (f *CompactFrame) restoreOffsets(frame Frame) (ok bool) {
+	at, offsets := 0, f.Offsets
+	for _, reference := range f.References {
+		if at += int(reference.Skip); reference.IsRows {
+			rows := Rows(frame[at:][:reference.Length])
+			if rows.Len() > len(offsets) {
+				return false
+			}
+			rows.setOffsets(offsets[:rows.Len()])
+			offsets = offsets[rows.Len():]
+		}
+		at += int(reference.Length)
+	}
+	return true
 }
 
 func parseWholeFrame(data []byte) (Frame, error) {
@@ -95,8 +113,10 @@ func (f *CompactFrame) Fields(c *Codec) {
 		Uint(c, &reference.Bundle)
 		Uint(c, &reference.At)
 		Uint(c, &reference.Length)
+		c.Bool(&reference.IsRows)
 		c.Require(int(reference.Bundle) < len(f.Bundles))
 	})
+	Each(c, &f.Offsets, Uint[Offset])
 	c.Bytes(&f.Literal)
 	c.Require(len(f.Literal) >= version1HeaderBytes)
 }

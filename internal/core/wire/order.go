@@ -17,8 +17,8 @@ type Order struct {
 	Owner string
 	// Copy is not encoded. If it is set, other nodes hold the batches in that bundle.
 	Copy *BundleID
-	// At is where the batches begin: in that bundle, or in the frame that the order was decoded from.
-	At int
+	// These are where the rows, the names and the batches begin: in that bundle, or in the frame that the order was decoded from.
+	RowsAt, NamesAt, At int
 
 	rows    Rows
 	names   string
@@ -36,6 +36,7 @@ func (b *AppendBundle) Order(from, to int, offsets []Offset) Order {
 	start, end := b.starts[from].payload, b.starts[to].payload
 	order := Order{Owner: b.owner, Copy: b.copy, At: b.payloadAt + int(start), payload: b.payload[start:end], offsets: offsets}
 	order.rows, order.names = b.Between(from, to)
+	order.RowsAt, order.NamesAt = b.rowsAt+int(b.starts[from].rows)*RowBytes, b.namesAt+int(b.starts[from].names)
 	return order
 }
 
@@ -89,9 +90,7 @@ func encodeOrders(c *Codec, orders []Command) (rowBytes, nameBytes, payloadBytes
 	for _, command := range orders {
 		o, start := command.(*Order), len(c.data)
 		c.Verbatim(o.rows)
-		for i, offset := range o.offsets {
-			binary.LittleEndian.PutUint64(Rows(c.data[start:]).At(i)[rowOffsetAt:], uint64(offset))
-		}
+		Rows(c.data[start:]).setOffsets(o.offsets)
 	}
 	for _, command := range orders {
 		c.data = append(c.data, command.(*Order).names...)
@@ -102,8 +101,15 @@ func encodeOrders(c *Codec, orders []Command) (rowBytes, nameBytes, payloadBytes
 	return rowBytes, nameBytes, payloadBytes
 }
 
+func (r Rows) setOffsets(offsets []Offset) {
+	for i, offset := range offsets {
+		binary.LittleEndian.PutUint64(r.At(i)[rowOffsetAt:], uint64(offset))
+	}
+}
+
 func (o *Order) decodeArrays(c *Codec, count int) {
 	o.Copy, o.offsets = nil, nil
+	o.RowsAt, o.NamesAt = c.at, c.at+count*RowBytes
 	o.rows = c.take(count * RowBytes)
 	nameBytes, payloadBytes, isSound := 0, 0, count > 0
 	for i := range o.Len() {

@@ -17,17 +17,16 @@ func Frame(frame wire.Frame, commands []wire.Command) *wire.CompactFrame {
 	if copied <= len(frame)/8 {
 		return nil
 	}
-	b := newBuilder(frame, len(commands), len(frame)-copied)
+	b := newBuilder(frame, 3*len(commands), len(frame)-copied)
 	err := frame.Stored(func(sealed wire.Command) {
 		switch sealed := sealed.(type) {
 		case *wire.Order:
-			for at := sealed.At; at < sealed.At+sealed.PayloadBytes(); commands = commands[1:] { // Sealing has joined some.
-				original := commands[0].(*wire.Order)
-				if original.Copy != nil {
-					b.refer(at, original.PayloadBytes(), original.Copy, original.At)
-				}
-				at += original.PayloadBytes()
+			joined := 0 // Sealing has joined some.
+			for rows := 0; rows < sealed.Len(); joined++ {
+				rows += commands[joined].(*wire.Order).Len()
 			}
+			b.referToOrders(sealed, commands[:joined])
+			commands = commands[joined:]
 			return
 		case *wire.Append:
 			if original := commands[0].(*wire.Append); original.Copy != nil {
@@ -49,7 +48,7 @@ func copiedBytes(command wire.Command) (bytes int) {
 	switch command := command.(type) {
 	case *wire.Order:
 		if command.Copy != nil {
-			bytes = command.PayloadBytes()
+			bytes = len(command.Rows()) + len(command.Names()) + command.PayloadBytes()
 		}
 	case *wire.Append:
 		for i := 0; command.Copy != nil && i < len(command.Batches); i++ {
@@ -77,6 +76,9 @@ func inline(compact *wire.CompactFrame, missing []wire.BundleID) *wire.CompactFr
 		inFrame += int(reference.Skip)
 		if !isMissing[reference.Bundle] {
 			b.refer(inFrame, int(reference.Length), &compact.Bundles[reference.Bundle], int(reference.At))
+			if reference.IsRows {
+				b.markRows()
+			}
 		}
 		inFrame += int(reference.Length)
 	}
@@ -113,6 +115,36 @@ func (b *builder) refer(inFrame, length int, bundle *wire.BundleID, inBundle int
 		Skip: uint32(inFrame - b.done), Bundle: uint32(b.latest), At: uint32(inBundle), Length: uint32(length),
 	})
 	b.done = inFrame + length
+}
+
+// markRows says that the latest reference is to rows.
+func (b *builder) markRows() {
+	c := b.compact
+	latest := &c.References[len(c.References)-1]
+	latest.IsRows = true
+	rows := wire.Rows(c.Whole[b.done-int(latest.Length) : b.done])
+	for i := range rows.Len() {
+		c.Offsets = append(c.Offsets, rows.At(i).Offset())
+	}
+}
+
+// referToOrders covers the three arrays of an order that was sealed from these.
+func (b *builder) referToOrders(sealed *wire.Order, originals []wire.Command) {
+	const rows, arrays = 0, 3
+	b.compact.Offsets = slices.Grow(b.compact.Offsets, sealed.Len())
+	at := sealed.RowsAt
+	for array := range arrays {
+		for _, command := range originals {
+			o := command.(*wire.Order)
+			length := [arrays]int{len(o.Rows()), len(o.Names()), o.PayloadBytes()}[array]
+			if o.Copy != nil {
+				if b.refer(at, length, o.Copy, [arrays]int{o.RowsAt, o.NamesAt, o.At}[array]); array == rows {
+					b.markRows()
+				}
+			}
+			at += length
+		}
+	}
 }
 
 func (b *builder) finish() *wire.CompactFrame {
