@@ -18,12 +18,14 @@ const mostEdgesPassed = 3
 //
 // The client keeps its source, which answers everything else. A read stays where it is until the chosen edge has answered.
 type edgeChoice struct {
-	edge     *peer         // Nil if the source has none that is fit.
-	from     *wire.Welcome // What it was chosen from.
-	chosenAt time.Duration
-	passed   []wire.NodeID // These were unfit. They get another chance at retryAt.
-	retryAt  time.Duration
-	lightAt  time.Duration // See keeps.
+	edge                *peer         // Nil if the source has none that is fit.
+	from                *wire.Welcome // What it was chosen from.
+	chosenAt            time.Duration
+	passed              []wire.NodeID // These were unfit. They get another chance at retryAt.
+	retryAt             time.Duration
+	slow                wire.NodeID // This one is avoided until slowUntil.
+	slowUntil, judgedAt time.Duration
+	lightAt             time.Duration // See keeps.
 }
 
 func suitsAnEdge(call *Call) (*wire.ReadRequest, bool) {
@@ -41,6 +43,34 @@ func (e *edgeChoice) keeps(now time.Duration, nodes int) bool {
 		e.lightAt = now
 	}
 	return !e.isUnused() && now < e.lightAt+longestBurst
+}
+
+// isLastResort reports whether a node gets stripes only for want of others. A relay's link is needed for its edges, and the followers' are free.
+func (r *readSide) isLastResort(p *peer) bool {
+	return p.far || p.node.IsRelay() && r.source.sparingReads && !r.source.sparingStripes
+}
+
+// isSlow reports whether the edge has long been far later than the source. Its heaviest reads are the first to find so, and the wait is random,
+// so that most may stay once some have left.
+func (e *edgeChoice) isSlow(c *Caller) bool {
+	const slowLag = 500 * time.Millisecond
+	p, source := e.edge, c.reading.source.peer
+	if source == nil || p.lagAt == longAgo || p.lag-c.reading.lag.floor() < slowLag || e.slow != 0 {
+		e.judgedAt = 0
+		return false
+	}
+	if e.judgedAt == 0 {
+		e.judgedAt = c.now + c.jittered(slowLag)
+	}
+	if !c.due(e.judgedAt) {
+		return false
+	}
+	if source.viewAt < e.judgedAt {
+		c.visit(source)
+		return false
+	}
+	e.judgedAt = c.now + c.jittered(longestLagBackoff)
+	return source.lagAt != longAgo && p.lag-source.lag >= slowLag && c.now-p.lagAt < slowLag
 }
 
 // target is the node that should have a query which names none.
@@ -85,6 +115,10 @@ func (e *edgeChoice) revise(c *Caller) (changed bool) {
 	switch {
 	case e.edge != nil && e.isUnfit(c):
 		e.passed, e.retryAt = append(e.passed, e.edge.node), c.now+c.jittered(demoteFor)
+	case e.edge != nil && len(e.from.Layout.Edges) > 1 && e.isSlow(c):
+		e.slow, e.slowUntil = e.edge.node, c.now+c.jittered(avoidSlowFor)
+	case e.slow != 0 && c.due(e.slowUntil):
+		e.slow = 0
 	case len(e.passed) > 0 && c.due(e.retryAt):
 		e.passed = nil
 	case slices.ContainsFunc(e.passed, hasAnswered):
@@ -113,7 +147,9 @@ func (e *edgeChoice) isUnfit(c *Caller) bool {
 
 func (e *edgeChoice) choose(c *Caller, stream string) {
 	e.edge, e.chosenAt = nil, c.now
-	edges := slices.DeleteFunc(slices.Clone(e.from.Layout.Edges), func(edge wire.Member) bool { return slices.Contains(e.passed, edge.ID) })
+	edges := slices.DeleteFunc(slices.Clone(e.from.Layout.Edges), func(edge wire.Member) bool {
+		return slices.Contains(e.passed, edge.ID) || edge.ID == e.slow
+	})
 	if len(edges) == 0 || len(e.passed) >= mostEdgesPassed {
 		return
 	}

@@ -107,7 +107,7 @@ func (r *readSide) stripeNodes(nodes []*peer, wanted int) []*peer {
 	awaited := 0
 	take := func(p *peer) {
 		switch {
-		case len(nodes)+awaited >= wanted, p.far && len(nodes)+awaited >= minStripeNodes:
+		case len(nodes)+awaited >= wanted, r.isLastResort(p) && len(nodes)+awaited >= minStripeNodes:
 		case r.rank(p) == following:
 			nodes = append(nodes, p)
 		case r.sparedStripes(p) || !r.mayServe(p):
@@ -116,9 +116,11 @@ func (r *readSide) stripeNodes(nodes []*peer, wanted int) []*peer {
 			awaited++
 		}
 	}
-	for _, p := range r.caller.peers {
-		if r.now >= p.lateUntil && !r.sparedStripes(p) {
-			take(p)
+	for _, lastResort := range []bool{false, true} {
+		for _, p := range r.caller.peers {
+			if r.now >= p.lateUntil && !r.sparedStripes(p) && r.isLastResort(p) == lastResort {
+				take(p)
+			}
 		}
 	}
 	wanted = minStripeNodes

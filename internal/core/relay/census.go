@@ -179,6 +179,9 @@ func (t *Tree) draw() (census wire.Census) {
 		}
 		census, parts = append(census, t.merge(parts[:alike])), parts[alike:]
 	}
+	if t.uplink == nil && census.Population() <= t.config.Few {
+		t.nameEdges(census)
+	}
 	return census
 }
 

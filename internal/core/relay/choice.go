@@ -22,9 +22,10 @@ type choice struct {
 	// When an edge last compared its relay with another, and next will.
 	comparedAt, compareAt time.Duration
 
-	warnAt    time.Duration
-	contentAt time.Duration // When it last had a fit source.
-	sparedAt  time.Duration // When it last had a node other than the leader in view.
+	warnAt      time.Duration
+	contentAt   time.Duration // When it last had a fit source.
+	recheckedAt time.Duration // When it then asked the others how they are.
+	sparedAt    time.Duration // When it last had a node other than the leader in view.
 
 	// When the source last gave frames, and an answer for readers, or else owed none.
 	suppliedAt, confirmedAt time.Duration
@@ -159,7 +160,15 @@ func (u *Uplink) chooseSource() {
 // findSource takes the best place on offer, unless a better one may be a referral or two away.
 func (u *Uplink) findSource() {
 	t := u.tree
-	offer := u.first(u.open)
+	if u.recheckedAt < u.contentAt {
+		u.recheckedAt = t.now
+		u.visitAll()
+	}
+	// What took the source may have taken others, and the last word of a dead node is that all is well.
+	isStale := func(p *prospect) bool { return p.heardAt < u.contentAt }
+	offer := u.first(func(p *prospect) bool {
+		return u.open(p) && (!isStale(p) || t.now < u.recheckedAt+t.timers.Heartbeat/2+p.roundTrip)
+	})
 	if referrer := u.first(func(p *prospect) bool { return u.fit(p) && p.full && p.referral.ID != 0 }); referrer != nil && u.lead == nil {
 		if offer == nil || u.grade(offer) > max(u.grade(referrer), nearRelay) {
 			u.pursue(referrer)
@@ -176,7 +185,7 @@ func (u *Uplink) findSource() {
 	}
 	switch grade := u.grade(offer); {
 	case grade == leading && t.now-u.sparedAt <= t.timers.ElectionTimeout+t.tourPause():
-	case grade > nearRelay && waited < patience:
+	case grade > nearRelay && waited < patience, isStale(offer):
 	default:
 		u.follow(offer)
 	}

@@ -50,8 +50,42 @@ func (t *Tree) FeedsEdge(id wire.NodeID) bool {
 	return v != nil && id.IsEdge() && t.isChild(v)
 }
 
-// Edges lists those that have lately had one, as clients are told of them. The caller must not change it.
+// Edges lists those that this node's readers should use: the zone's if they are pooled, and otherwise its own. The caller must not change it.
 func (t *Tree) Edges() []wire.Member { return t.edges }
+
+// nameEdges is for a replica of a small cluster, which every edge visits.
+func (t *Tree) nameEdges(census wire.Census) {
+	for i := range census {
+		var edges []wire.Member
+		for _, v := range t.visitors {
+			if v.Self.ID.IsEdge() && census[i].Tier == wire.EdgeTier && v.Zone == census[i].Zone {
+				edges = append(edges, wire.Member{ID: v.Self.ID, Addr: v.Self.Addr})
+			}
+		}
+		if len(edges) > 0 && len(edges) <= sampleSize {
+			census[i].Sample, census[i].Count = wire.DistinctMembers(edges), uint32(len(edges))
+		}
+	}
+}
+
+// pooledEdges is all of the zone's, if they are known, and enough to take the readers of every follower and relay. Each stream then has one edge.
+// So the relays send the log once between them, and not once each, and no reader moves when an edge changes its source.
+func (t *Tree) pooledEdges() (edges []wire.Member) {
+	relays := 0
+	for _, cohort := range t.census {
+		switch {
+		case cohort.Zone != t.config.Zone:
+		case cohort.Tier == wire.EdgeTier:
+			edges = cohort.Sample
+		case cohort.Tier == wire.TopRelayTier || cohort.Tier == wire.LowerTier:
+			relays += int(cohort.Count)
+		}
+	}
+	if relays == 0 || len(edges) < max(relays, len(t.host.Members())-1) {
+		return nil
+	}
+	return edges
+}
 
 func (t *Tree) listEdges() (edges []wire.Member) {
 	for _, v := range t.visitors {

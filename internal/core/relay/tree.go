@@ -114,7 +114,9 @@ func (t *Tree) Advance() {
 		t.stale, t.contactsChanged = true, true
 	}
 	t.reviseCensus()
-	t.edges = t.listEdges()
+	if t.edges = t.pooledEdges(); t.edges == nil {
+		t.edges = t.listEdges()
+	}
 	t.chooseAbsentRelays()
 }
 

@@ -91,7 +91,7 @@ type Layout struct {
 	Lower []NodeID
 	// Partial says that the Welcome names only a sample of the relays, and another one would name others.
 	Partial  bool
-	Edges    []Member // Those that this node feeds, with only their IDs and native addresses.
+	Edges    []Member // Those for this node's readers, with only their IDs and native addresses.
 	AllEdges uint64   // How many the cluster has.
 }
 

@@ -21,3 +21,29 @@ func TestADistantRelayKeepsUpWhereOneConnectionCannotCarryTheLog(t *testing.T) {
 	within(t, "the standby's lag in seconds", result.StandbyLag, 0.04, 0.5)
 	within(t, "the copies of the log that it is sent", result.ToStandbyMBPerS/20, 0.9, 1.2)
 }
+
+func TestSmallAppendsEnterAZoneOnceToo(t *testing.T) {
+	t.Parallel()
+	const load = "seconds = 0.3\nwarmup_seconds = 1.2\nstreams = { count = 100 }\nproducers = [{ count = 60, rate = 20000 }]\n"
+	run := options(t, parse(t, load), 0, "zones")
+	run.Zones, run.Gateways = true, 6
+	within(t, "the bytes across zones for each appended", passes(t, run).Simulated.AcrossSitesMBPerS/20.48, 2, 3)
+}
+
+// The clients are all in the first zone, and the leader is not.
+func TestTheLossOfTheLeadersZonePausesTheOthersForLittleMoreThanAnElection(t *testing.T) {
+	t.Parallel()
+	const load = `
+seconds = 2
+warmup_seconds = 3
+streams = { count = 10 }
+producers = [{ count = 10, rate = 300 }]
+consumers = [{ count = 30, streams = 1 }]
+faults = [{ at_s = 0.5, do = 'isolate', target = 'leaders_zone' }]
+`
+	run := options(t, parse(t, load), 6, "zones", "machines.load_machines=1")
+	run.Zones, run.Gateways, run.Edges = true, 6, 12
+	fault := passes(t, run).Faults[0]
+	within(t, "the producers' pause", fault.ProducerPause, 400, 800)
+	within(t, "the consumers' pause", fault.ConsumerPause, 400, 800)
+}
