@@ -32,6 +32,7 @@ type convoy struct {
 	askedAt    time.Duration
 	askedUntil wire.Index
 	credit     int
+	retry      retry
 	since      map[string]wire.Index // The request's streams, and from where the excerpts have each.
 	advanced   bool                  // A reply has been kept since the request was last replaced.
 	shrunk     bool                  // A member has left since then.
@@ -165,7 +166,7 @@ func (e *Edge) tendConvoy(c *convoy) {
 	if c.askedUntil == wire.Forever && until != wire.Forever || c.hasNeedlessStreams(e.now) {
 		e.cancelConvoy(c)
 	}
-	if isWanted && until > c.end && len(c.members) > 0 && e.Ready() {
+	if isWanted && until > c.end && len(c.members) > 0 && e.Ready() && e.now >= c.retry.at {
 		e.fetch(c, max(until, e.shelf.end), min(e.config.WindowBytes/2, share-c.bytes))
 	}
 }
@@ -221,6 +222,9 @@ func (e *Edge) fetched(c *convoy, reply wire.Message) {
 	came, ok := excerptOf(reply)
 	passesNewcomer := func(r *read) bool { return c.end <= r.next && r.next < came.Next && !c.covers(r) }
 	switch {
+	case c.retry.follows(reply, e.now, e.config):
+		e.cancelConvoy(c)
+		return
 	case !ok || came.From != c.end || reply.(*wire.Entries).Distant:
 		for _, r := range slices.Backward(c.members) {
 			r.alone = true

@@ -32,6 +32,7 @@ type shelf struct {
 
 	askedAt  time.Duration
 	answered bool
+	retry    retry
 
 	begun   bool
 	heardAt time.Duration
@@ -132,7 +133,7 @@ func (e *Edge) tendShelf() {
 	s.dropWhile(func(oldest *excerpt) bool { return e.now-oldest.cameAt > shelfLife || s.bytes > e.config.ShelfBytes })
 	mustChange := s.changed && e.now >= s.changeAt && !s.levelling && (s.answered || s.askedAs == 0)
 	switch isLevel := e.now-s.heardAt < e.config.PeerStatus || s.end >= e.tunnel.sourceEnd; {
-	case !e.Ready():
+	case !e.Ready() || e.now < s.retry.at:
 	case mustChange && (isLevel || !s.begun || len(s.streams) == 0):
 		e.changeStreams()
 	case mustChange: // The streams have been quiet, so a busy one that was added would be sent from long ago.
@@ -236,6 +237,10 @@ func (e *Edge) dropExcerpts() {
 // restock takes in a reply to the shelf's request. A refusal or a removal concerns some of the reads, and the source knows which.
 func (e *Edge) restock(reply wire.Message) {
 	s := &e.shelf
+	if s.retry.follows(reply, e.now, e.config) {
+		s.askedAs, s.levelling = 0, false
+		return
+	}
 	came, ok := excerptOf(reply)
 	if !ok || s.begun && came.From != s.end {
 		e.clearShelf()

@@ -213,6 +213,9 @@ func (f *follower) learnCommit(commit wire.Position) {
 
 // Strained reports whether the live log is reaching this follower late.
 func (n *Node) Strained() bool {
+	if uplink := n.tree.Uplink(); uplink != nil {
+		return uplink.IsStrained()
+	}
 	f, following := n.role.(*follower)
 	return following && n.Leader() != 0 && f.log.Last().End < f.tailed.end && n.now-f.tailed.at > n.timers.Heartbeat
 }

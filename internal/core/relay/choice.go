@@ -77,6 +77,8 @@ func (u *Uplink) grade(p *prospect) grade {
 		return nearVoter
 	case p.leads():
 		return leading
+	case p.behind && u.family().edges: // It has probably just skipped what the edge needs next.
+		return farRelay
 	case home && p.ID.IsRelay():
 		return nearRelay
 	case home:

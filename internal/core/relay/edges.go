@@ -101,7 +101,7 @@ func (t *Tree) listEdges() (edges []wire.Member) {
 func (u *Uplink) balanceEdges() {
 	t := u.tree
 	isRoomier := func(p *prospect) bool {
-		return u.open(p) && u.isHome(p) && p.heardAt >= u.comparedAt && t.now-u.comparedAt <= t.visitPause()+p.roundTrip && p.crowding+1 < u.source.crowding
+		return u.open(p) && u.grade(p) == nearRelay && p.heardAt >= u.comparedAt && t.now-u.comparedAt <= t.visitPause()+p.roundTrip && p.crowding+1 < u.source.crowding
 	}
 	if roomier := u.first(isRoomier); roomier != nil {
 		u.follow(roomier)

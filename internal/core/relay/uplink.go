@@ -70,6 +70,7 @@ type prospect struct {
 	depth    int
 	rooted   bool // Its path reaches a replica.
 	below    bool // Its path has this relay on it.
+	behind   bool // It lags, or has a gap.
 	full     bool
 	vacant   bool
 	crowding uint32
@@ -128,6 +129,11 @@ func (u *Uplink) Membership() wire.Membership {
 // Lag is how long ago the cluster had committed no more than the relay now has, as far as the relay can tell. It compares
 // no clocks, and it goes on growing while the relay is cut off. Until the relay first catches up, it is the age of this run.
 func (u *Uplink) Lag() time.Duration { return u.tree.now - u.levelAt }
+
+// IsStrained reports whether frames come well after the news of their commit, which has a connection of its own.
+func (u *Uplink) IsStrained() bool {
+	return u.chased.end > u.tree.host.Commit().End && u.tree.now-u.chased.heardAt > u.tree.timers.Heartbeat+u.RoundTrip()
+}
 
 // Depth counts the hops from a replica to this relay.
 func (u *Uplink) Depth() int { return len(u.path) }
@@ -188,7 +194,7 @@ func (u *Uplink) noteProspect(p *prospect, envelope *wire.Envelope, beacon *wire
 	if p.leader = 0; envelope.Standing == wire.Proven || p.ID.IsGateway() && u.isGateway() {
 		p.leader = beacon.Leader
 	}
-	p.zone, p.commit, p.depth = beacon.Zone, beacon.Commit.End, len(beacon.Path)
+	p.zone, p.commit, p.depth, p.behind = beacon.Zone, beacon.Commit.End, len(beacon.Path), beacon.Behind
 	p.rooted = !p.ID.IsRelay() || p.depth > 0 && !beacon.Path[p.depth-1].ID.IsRelay()
 	p.below = p.depth > maxDepth || slices.ContainsFunc(beacon.Path, func(above wire.Contact) bool { return above.ID == t.id() })
 	p.full, p.vacant, p.referral, p.crowding = beacon.Full, beacon.Lightest == 0, beacon.Referral, min(beacon.Crowding, maxCount)

@@ -26,7 +26,8 @@ type repairer struct {
 	grown       int64 // What the log has grown by since then.
 	hadGap      bool
 	serving     int
-	fetches     uint64 // How many have been sent.
+	serveAt     time.Duration // See sparesLink.
+	fetches     uint64        // How many have been sent.
 	patience    fetchPatience
 	refusal     *refusal
 }
@@ -272,7 +273,7 @@ func (f *repairer) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
 		f.Node.Send(to, &wire.Fetched{ID: fetch.ID, From: fetch.From, Searched: true, Doubted: f.unsettledAt(fetch.From)})
 		return
 	}
-	if busy {
+	if busy || f.sparesLink() {
 		f.Node.Send(to, &wire.Fetched{ID: fetch.ID, From: fetch.From})
 		return
 	}

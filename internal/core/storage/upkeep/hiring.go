@@ -49,6 +49,16 @@ func (f *repairer) pace() {
 	f.allowance, f.grown = min(f.allowance+earned, most), 0
 }
 
+// sparesLink reports whether a fetch must be turned away. A node whose own tail comes late serves others no faster than it would fill.
+// Or it would lose the tail too, and one node's gap would spread to all.
+func (f *repairer) sparesLink() bool {
+	if f.Node.Strained() && f.now < f.serveAt {
+		return true
+	}
+	f.serveAt = f.now + fillChunks*time.Second/strainedChunksPerSecond
+	return false
+}
+
 // hireFillers takes up only what is settled. A write of the live log that was queued before a snapshot could otherwise
 // land on top of a filled frame. It must also lie beneath the floor on disk: a filled frame has no stamp, and beyond the
 // floor the next start would take that for damage.
