@@ -58,10 +58,21 @@ type record struct {
 }
 
 func (r *run) ownFigures() report.Part {
-	return report.Part{
+	part := report.Part{
 		Number: r.part.index() + 1, MachineCores: runtime.NumCPU(), Cost: *r.costs[generator], Collections: r.collected,
-		LatenessP99: score.Group{&r.lateness}.Figures().P99, AppendP99: r.appends().Figures().P99,
+		LatenessP99: score.Group{&r.lateness}.Figures().P99, AppendP99: r.appends().Figures().P99, DeliveryP99: r.liveDeliveries().Figures().P99,
 	}
+	for _, fault := range r.workload.Faults {
+		from, until := r.measured.From+fault.At.Duration(), r.measured.Until
+		for _, other := range r.workload.Faults {
+			if other.At > fault.At {
+				until = min(until, r.measured.From+other.At.Duration())
+			}
+		}
+		part.ProducerPauses = append(part.ProducerPauses, r.appends().PauseBetween(from, until))
+		part.ConsumerPauses = append(part.ConsumerPauses, r.liveDeliveries().PauseBetween(from, until))
+	}
+	return part
 }
 
 // handIn sends this part's record to the first, and waits for the verdict.

@@ -26,7 +26,8 @@ type repairer struct {
 	grown       int64 // What the log has grown by since then.
 	hadGap      bool
 	serving     int
-	serveAt     time.Duration // See sparesLink.
+	putOff      []putOffFetch
+	serveAt     time.Duration // When the first of those is served, at the latest.
 	fetches     uint64        // How many have been sent.
 	patience    fetchPatience
 	refusal     *refusal
@@ -97,6 +98,7 @@ func (u *Upkeep) reportDamageUnlessGap(from wire.Position, missingThen store.Ran
 }
 
 func (f *repairer) fill() {
+	f.servePutOff()
 	f.forgetGivenUp()
 	if f.hadGap && !f.HasGap() {
 		f.Board.Info(notice.FillFinished, "this replica's copy is whole")
@@ -273,7 +275,7 @@ func (f *repairer) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
 		f.Node.Send(to, &wire.Fetched{ID: fetch.ID, From: fetch.From, Searched: true, Doubted: f.unsettledAt(fetch.From)})
 		return
 	}
-	if busy || f.sparesLink() {
+	if busy {
 		f.Node.Send(to, &wire.Fetched{ID: fetch.ID, From: fetch.From})
 		return
 	}

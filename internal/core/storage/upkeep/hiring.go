@@ -49,14 +49,24 @@ func (f *repairer) pace() {
 	f.allowance, f.grown = min(f.allowance+earned, most), 0
 }
 
-// sparesLink reports whether a fetch must be turned away. A node whose own tail comes late serves others no faster than it would fill.
-// Or it would lose the tail too, and one node's gap would spread to all.
-func (f *repairer) sparesLink() bool {
-	if f.Node.Strained() && f.now < f.serveAt {
-		return true
+type putOffFetch struct {
+	*wire.Fetch
+	from wire.NodeID
+}
+
+func (f *repairer) receiveFetch(from wire.NodeID, fetch *wire.Fetch) {
+	f.putOff = append(f.putOff, putOffFetch{fetch, from})
+	f.servePutOff()
+}
+
+// servePutOff has a node whose own tail comes late serve others no faster than it would fill. Or it would lose the tail too, and one node's
+// gap would spread to all.
+func (f *repairer) servePutOff() {
+	for len(f.putOff) > f.config.ServedFetches || len(f.putOff) > 0 && (f.now >= f.serveAt || !f.Node.Strained()) {
+		first := f.putOff[0]
+		f.putOff, f.serveAt = f.putOff[1:], f.now+fillChunks*time.Second/strainedChunksPerSecond
+		f.serveFetch(first.from, first.Fetch)
 	}
-	f.serveAt = f.now + fillChunks*time.Second/strainedChunksPerSecond
-	return false
 }
 
 // hireFillers takes up only what is settled. A write of the live log that was queued before a snapshot could otherwise

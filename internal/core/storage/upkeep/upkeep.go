@@ -160,7 +160,7 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 	case *wire.SnapshotAck:
 		u.sender.receiveChunkAck(envelope.From, body)
 	case *wire.Fetch:
-		u.repairer.serveFetch(envelope.From, body)
+		u.repairer.receiveFetch(envelope.From, body)
 	case *wire.Fetched:
 		u.repairer.receiveFetched(envelope.From, body)
 	case *wire.ArchiveOrder:

@@ -140,6 +140,10 @@ type Part struct {
 	MachineCores int                `json:"machine_cores"`
 	LatenessP99  score.Milliseconds `json:"lateness_p99_ms"`
 	AppendP99    score.Milliseconds `json:"append_p99_ms"`
+	DeliveryP99  score.Milliseconds `json:"delivery_p99_ms"`
+	// These have one for each fault.
+	ProducerPauses []score.Milliseconds `json:"producer_pauses_ms,omitempty"`
+	ConsumerPauses []score.Milliseconds `json:"consumer_pauses_ms,omitempty"`
 	Cost
 }
 

@@ -176,7 +176,10 @@ func (r *Report) notes() (notes []string) {
 	}
 	if parts := r.Generator.Parts; len(parts) > 1 {
 		for _, part := range parts {
-			note("Part %d alone: lateness p99 %v, append p99 %v.", part.Number, part.LatenessP99, part.AppendP99)
+			note("Part %d alone: lateness p99 %v, append p99 %v, delivery p99 %v.", part.Number, part.LatenessP99, part.AppendP99, part.DeliveryP99)
+			if len(part.ProducerPauses) > 0 {
+				note("  At the faults its producers paused for %v, and its consumers for %v.", part.ProducerPauses, part.ConsumerPauses)
+			}
 		}
 	}
 	note("This machine: %d cores, fsync %v, round trip %v, %s MB/s of synced writes by five writers.",
