@@ -79,7 +79,7 @@ func (e *Edge) Receive(from wire.NodeID, message *wire.Tunnel) {
 	switch {
 	case from != t.source:
 	case message.Session != t.session:
-		t.heardAt = e.now // This session's messages are behind these. To begin another would only lengthen the queue.
+		t.heardAt = e.now // The awaited messages are behind these. To reconnect again would only lengthen the queue.
 	case message.Number == 0 || message.Number > t.received+1:
 		e.reconnect()
 	case message.Number == t.received+1:
