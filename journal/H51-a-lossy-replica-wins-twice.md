@@ -1,6 +1,6 @@
 # H51: a lossy replica with the best log wins twice
 
-2027-01-05. **Open.**
+2027-01-05. Since [fixed](wasted-elections.md).
 
 **How it showed.** `tideline sim --rescues --seed 502236`, at `742bf90`. Appends did not resume within 5 s. Nothing is lost.
 

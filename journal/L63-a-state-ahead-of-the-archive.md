@@ -31,6 +31,8 @@ None of these has a test.
 - The new cluster files empty segments for that part in the dead cluster's folder. A later restore with the dead cluster's ID lists them as `UNUSED`, and says that they were committed.
 - `force-restart` can report as `DAMAGE` a frame that the cluster had already given up. It then needs `--despite-damage`, though nothing more is lost by that frame.
 
+`status` has since come to name the object, as `TestStatusNamesTheSegmentsThatARestoreGaveUp` shows.
+
 An independent tester of this fix found the first two. The third has not been traced.
 
 ## The false `DAMAGE`, traced

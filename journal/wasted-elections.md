@@ -19,12 +19,17 @@ Each figure is with the changes above it. They are in virtual time.
 | **A better log was not fetched** while a Proven majority was in touch, though one of those was the flapping holder. The voters then waited out the whole period for it, and resumed without its frames. | Only sound replicas count for that, and after a grace period nobody does. | [H49](H49-a-flapping-leader-with-the-best-log.md): 4 of 150 | 3 of 150 |
 | One lost request for a loan cost 1.2 s, which is the whole wait. | On a link that loses messages it is repeated after about 80 ms, unless bytes are arriving. By itself this gained nothing (5 of 150), since no loan was asked for. | 3 of 150 | 5 of 400 |
 | **A follower's own lag excused its leader.** It took the frames that it lacked for a queue ahead of its probes, though it was out of the leader's cache and was being sent none. | It then goes by the leader's commit (`settled`). | [H50](H50-one-snapshot-after-another.md): 1 of 100 | 0 of 100. That seed resumes in 1.0 s. |
-| **On slow disks a second candidate overtook the first,** with a later term, while that was saving its vote. | Nobody stands while its own disk is saving a term. | With syncs of 400 ms, 40 failovers had 86 candidates in 0.6 s. With 1.2 s, 20 of 100 took over 15 s. | 43; 13 of 100 |
+| **On slow disks a second candidate overtook the first,** with a later term, while that was saving its vote. | Nobody stands while its own disk is saving a term. | With syncs of 400 ms, 40 failovers had 86 candidates in 0.6 s. With 1.2 s, 20 of 100 took over 15 s. | 43. Then 13 of 100, and 18 after a reshuffle, so no gain is shown there. |
 | **A starved leader passed for near.** One that stops for 75 ms in each 100 echoes only the latest peer status when it wakes, so its median round trip stayed about at the limit. | Each replica measures its own stalls, and tells the others (`health/stalls.go`). | Kept for all 6 s of the model's run | Replaced within 2 s |
 
 The first was the most ordinary: every power cut, and every founding, between distant sites. The fourth protects data too, since frames that are fetched cannot be dropped.
 
 The limits for a stall are high, 60 ms for 60% of the time, because an overloaded leader's turns are long too, and its successor's would be no shorter. To use a higher quantile of the round trips was rejected for that reason, and not tried.
+
+Two plans missed under no seed, before or after, so their cure is less sure:
+
+- [H51](H51-a-lossy-replica-wins-twice.md). In 2,000 seeds of a plan that aims at it, the longest pause fell from 4.3 to 3.2 s, and the 17th longest from 3.3 to 2.2. Under seeds 187 and 457 of its own plan the lossy replica still wins twice, in 2.8 s.
+- A leader whose link carries most of the load passed 40 seeds, where 3 of 12 once missed. It is replaced in 35, and kept in the rest. The new write path had cured that.
 
 ## Wrong guesses
 
@@ -38,4 +43,8 @@ The limits for a stall are high, 60 ms for 60% of the time, because an overloade
 - **Through a relay at 150 ms,** 1 of 300. The relay took 0.6 s to hear of the new leader after it had heard of the term.
 - **Syncs of 1.2 s.** An undisturbed election takes 10 to 14 s there. In the misses a voter stood just before the last vote was saved, when too few disks were busy to count as a slow majority. To wait longer would cost promise 5 whenever the disks recover.
 - **A follower that is hundreds of windows behind,** 13 of 100. It gets two frames for each flush. Production's cache holds at most twelve windows, so a rule for that would never run there, and none was written.
+- **A leader whose clock runs at a tenth,** 1 of 600, and **[H47](H47-small-frames-that-always-need-repair.md),** 1 of 400. Neither was traced.
 - **The retries of a large append.** Its client moves on every 0.6 s, and so hands it to all five nodes. To back off would slow the way past two broken nodes.
+- **A light writer behind backlogs,** with tiny limits, 1 of 400 as before.
+
+On real processes the rounds `slow`, `distant` and `crowded` each held once, on four cores, with longest pauses of 1.5, 4.2 and 3.7 s, and no election in the last. They failed only now and then before, so they stay listed.

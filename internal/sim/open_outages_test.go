@@ -84,10 +84,10 @@ wait 3s
 expect 5 appends`)
 }
 
-// The leader goes on replicating over half as much as before, so its followers take it for overloaded, and keep it.
+// The leader goes on replicating over half as much as before, so its followers may take it for overloaded, and keep it.
 func TestALinkThatCarriesMostOfTheLoadHoldsUpNoAppend(t *testing.T) {
 	t.Parallel()
-	missesLastStep(t, knownbug.Sometimes(t, "H7"), 2, failure.Expected, `
+	passesUnder(t, 2, `
 set as in production
 set seed 145
 set writers 0
