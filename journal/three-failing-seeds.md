@@ -31,3 +31,8 @@ Five shorter plans that aimed at it, with 11 to 24 seeds each, passed without th
 The leader wrote a frame that no follower's window had room for, and was killed before it heard of the sync. Its checkpoint was damaged, and two others had rebooted. The cluster waited and said why, as [the table of restarts](../docs/guarantees.md#restarts) has it:
 a lost disk alone may have had the last entry. The product was right. The simulator's operator answers that alarm only if no intact replica has the best log there ever was, and it knew only of frames that had been sent or reported durable.
 It now also reads the leader's log. The scenario `unsent-frame-on-a-lost-disk` failed under 2 of 11 seeds before.
+
+## Later: an edge and its relay were cut off together
+
+A change to elections drew another tree for `TestReadersGoOnWhenATenthOfALargeClusterIsCutOff`, whose longest delivery became 2.5 s. The tenth now held a relay and its only edge. Their readers fell back on the relay, and [a crowd](a-crowd-in-trouble.md) does not leave a silent source while edges serve it.
+That was still applied, so they waited 1.5 s for the read to time out. A read that has fallen back now starts the search. The longest is 1.2 s, and the p99 fell from 1.5 to 0.66.

@@ -73,6 +73,11 @@ func (r *readSide) needsSource() bool {
 	return slices.ContainsFunc(r.caller.queries, func(call *Call) bool { return call.query.edge.isUnused() })
 }
 
+// hasFallenBack reports whether a read has run out of edges, and waits for the source's first answer. They may all have gone together.
+func (r *readSide) hasFallenBack() bool {
+	return slices.ContainsFunc(r.caller.queries, func(call *Call) bool { return call.query.peer == r.source.peer && !call.query.open })
+}
+
 func (r *readSide) restReplicas() {
 	r.crowd.replicasAt = r.now + quickFor + time.Duration(r.caller.random.Int64N(int64(r.crowd.nodes)*int64(replicaRestPerNode)))
 }
@@ -83,7 +88,7 @@ func (r *readSide) chooseInCrowd() {
 	if r.rank(s.peer) > outOfTouch && !s.peer.asking {
 		r.crowd.edgeDials = 0
 	}
-	mayBeSlow := s.peer != nil && s.peer.asking && !s.seeking && !r.needsSource()
+	mayBeSlow := s.peer != nil && s.peer.asking && !s.seeking && !r.needsSource() && !r.hasFallenBack()
 	if r.suitsCrowd(s.peer) && !s.peer.far || mayBeSlow {
 		s.seeking = false
 		return
