@@ -14,6 +14,9 @@ const (
 	produceBytes = 768
 	// KafkaBatchBytes is what such a batch costs beyond its own bytes.
 	KafkaBatchBytes = overheadBytes + produceBytes
+	// namedTopicBytes covers the Kafka door's decoded request and its response. Those count as the user's replies, so a crowd that was
+	// admitted for less would fill that share, and the replica would hold back the very answers that free it.
+	namedTopicBytes = 1024
 	// listingBytes stands for the reply to a request for all topics or groups, whose size is not known beforehand.
 	listingBytes = 2 << 20
 
@@ -65,6 +68,7 @@ func Cost(request wire.Message) int {
 		bytes += feed.Footprint(request)
 	case *wire.CatalogRequest:
 		bytes += 2 * feed.Footprint(request) // The reply repeats the names.
+		bytes += namedTopicBytes * len(request.Topics)
 		if isListing(request) {
 			bytes += listingBytes
 		}
