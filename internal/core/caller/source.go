@@ -51,6 +51,8 @@ func (r *readSide) rank(p *peer) rank {
 		return useless
 	case p.view.Leader == 0 || p.view.Stalled:
 		return outOfTouch
+	case p.leads() && (p.view.Term < r.caller.latestTerm() || p != r.source.peer && r.now-p.heardAt > viewLife):
+		return outOfTouch // When its followers lose it, their readers must not turn to it on its old word.
 	case r.now < p.demotedUntil:
 		return demoted
 	case p.leads():
