@@ -86,7 +86,7 @@ $(UNIT): unit-%:
 	go test -timeout 30m $(flags-$*) $(packages-$*)
 
 # Of the packages in virtual time only these start a goroutine. The race detector would just make the rest ten times as slow.
-WITH_GOROUTINES = $(addprefix tideline/,internal/sim/shrink internal/sim/sweep test/cost)
+WITH_GOROUTINES = $(addprefix tideline/,internal/core/state internal/sim/shrink internal/sim/sweep test/cost)
 ONE_GOROUTINE = $(filter-out $(WITH_GOROUTINES),$(packages-virtual))
 
 # The tests on real processes then run replicas that have the race detector too. By default it maps its records afresh

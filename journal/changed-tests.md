@@ -1399,7 +1399,7 @@ It now counts every frame in a leader's log. The alarm is still required, and so
 
 ## The pure packages are not raced
 
-A lint keeps goroutines out of `internal/core`, and no test there starts one. Seven of its packages were already left out of `make race`, and now all are.
+A lint keeps goroutines out of `internal/core`. Seven of its packages were already left out of `make race`, and now all are but `state`, one of whose tests starts a goroutine.
 
 ## A yielding loop
 
