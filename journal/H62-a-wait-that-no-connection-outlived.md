@@ -42,12 +42,12 @@ To free those numbers for every connection at once would double a record whose f
 
 **Fixed on 2027-01-08** (`quirks/reuse.go`). The wait began only when another batch failed under the number, so every spoiled partition cost at least two more sends. But what it measures is how long the retry has had to come.
 
-- It now also runs from the failed send's answer, while the producer is in touch in any partition. A break still counts for 1 s at most, and the wait is still 2 s.
-- If a send that reused a number fails elsewhere, all the numbers that it saved are free, and not only that one. Otherwise sends that nearly always overlap the last would never recover.
+So it now also runs from the failed send's answer, while the producer is in touch in any partition. A break still counts for 1 s at most, and the wait is still 2 s.
 
-With a new connection for each send, the sends that fail after the bad one are now 0 for 5 of 24 partitions, 1 for 3 of 8, 1 for all 24, and 2 for 20 of 80.
+With a new connection for each send, the sends that fail after the bad one are now 0 for 5 of 24 partitions, 1 for 3 of 8 or all 24, 5 for 12 of 36, and 8 for 30 of 200.
 
-**Cost.** The second rule widens a case of W51. It needs sends that overlap, which the manual rules out, and the loss of the answer to a send that had itself reused a number. A producer that sends one at a time is not affected: its retry comes before any other batch.
+**A wrong guess.** I expected wide sends never to recover by that alone. So the first version also freed at once all the numbers that a failed send had saved, if it had itself reused one.
+That cut the 5 and the 8 to 2. But it shortened a wait that protects against W51, and was removed.
 
 ## A producer that could not start
 

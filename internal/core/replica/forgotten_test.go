@@ -51,9 +51,13 @@ func (f *forgetful) connect(software string) {
 const forgetAfter = 2 * time.Second
 
 func newForgetful(t *testing.T, version int16) *forgetful {
+	return newForgetfulAfter(t, version, forgetAfter)
+}
+
+func newForgetfulAfter(t *testing.T, version int16, idle time.Duration) *forgetful {
 	f := &forgetful{t: t, door: broker.New(broker.Config{Node: 1}), version: version}
 	devices, config := store.Devices{Disk: disk.New(1)}, configFor(1)
-	config.Seeds, config.Timing.ClientIdle, config.Limits.ShelfBytes = nil, forgetAfter, 0
+	config.Seeds, config.Timing.ClientIdle, config.Limits.ShelfBytes = nil, idle, 0
 	check(t, replica.Found(devices.Disk, config.Cluster, config.Node, []wire.Member{{ID: 1}}))
 	check(t, f.Start(config, devices))
 	f.door.Flush(0) // Its greeting.

@@ -157,7 +157,7 @@ func TestTwoPartitionsDoNotTakeTurnsToFailAKafkaJSProducer(t *testing.T) {
 // Each failed send is saved in its other partitions, and so leaves their numbers to be waited for on the next connection.
 func TestAKafkaJSProducerThatSpreadsItsSendsOverShortConnectionsGoesOn(t *testing.T) {
 	t.Parallel()
-	for _, spread := range [][2]int{{5, 24}, {3, 8}, {24, 24}, {12, 36}} {
+	for _, spread := range [][2]int{{5, 24}, {3, 8}, {24, 24}, {12, 36}, {30, 200}} {
 		if failed := failuresAfterAPartlySavedSend(t, spread[0], spread[1], func(f *forgetful) { f.doorTime += 1500 * time.Millisecond }); failed > 0 {
 			t.Errorf("%v: on one connection, %d of the last 20 sends failed", spread, failed)
 		}
@@ -170,7 +170,7 @@ func TestAKafkaJSProducerThatSpreadsItsSendsOverShortConnectionsGoesOn(t *testin
 // failuresAfterAPartlySavedSend makes 120 sends, each to some of all topics, and counts the failures among the last 20.
 // The fourth also names a topic that cannot exist. Like kafkajs, it takes back all the numbers of a send that fails.
 func failuresAfterAPartlySavedSend(t *testing.T, some, all int, rest func(*forgetful)) (failed int) {
-	f := newForgetful(t, 7)
+	f := newForgetfulAfter(t, 7, time.Hour)
 	f.contests = waits{}
 	next := make([]int, all)
 	for topic := range next {

@@ -1,7 +1,6 @@
 package quirks
 
 import (
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -170,12 +169,11 @@ func (r *reuse) beginWaits(now time.Duration, saved []savedBatch) {
 	producer := presenceOf(saved[0].sentBatch)
 	presence, _ := r.shared.Recall(producer)
 	r.shared.Remember(producer, Wait{Length: presence.Length, FailedAt: now})
-	wait := Wait{FailedAt: now, FreeAt: presence.Length + retryComesWithin}
-	if hasWaited := slices.ContainsFunc(saved, func(batch savedBatch) bool { return batch.mayReuse }); hasWaited {
-		wait.Length = retryComesWithin
-	}
 	for _, batch := range saved {
-		wait.Date = batch.date
+		wait := Wait{FailedAt: now, Date: batch.date, FreeAt: presence.Length + retryComesWithin}
+		if batch.mayReuse {
+			wait.Length = retryComesWithin
+		}
 		r.shared.Remember(Number{batch.Stream, batch.Mark}, wait)
 	}
 }
