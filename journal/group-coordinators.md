@@ -38,6 +38,9 @@ Members' IDs were ordered by the term and the leader's clock, and are now ordere
 **franz-go's `TestTxnEtl` failed on the first version.** A coordinator had changed between a generation's joins and its syncs, and the next called those members unknown, as Kafka does. I infer that elections could always do that, and that more moves made it likelier.
 Such a SyncGroup is now told that a rebalance is in progress, which every client takes quietly.
 
+**A follower with a full disk kept its groups,** though it refused them. The leader went by whether it could send readers there, and in a quiet log such a follower is never far behind in bytes.
+A replica must now copy what is committed within 0.6 s. I found this by reading, and `TestAFollowerThatHasStoppedCopyingLosesItsGroups` fails without the fix.
+
 ## The simulator
 
 Faults seldom leave two coordinators that can both reach the leader. So the simulator also deals all shards at random, and keeps one coordinator from hearing of it for up to two sessions.

@@ -19,7 +19,7 @@ A fetch of 7.5 MB took 17 ms until its first byte. Its records were labelled wit
 - **Records are labelled as they arrive** (`broker/whole_log.go`), while the client works through the last response. The read may be four fetches ahead, up to 8 MiB, and gets credit back as it is taken.
 - **A batch of 32 KiB or more is written from where it lies.**
 - **A node labels an entry once.** Batches end at round indexes, so readers soon want the same ones. They are shared by weak pointers, so the cache holds no memory and needs no quota.
-  A reader takes another's batch only if it was itself sent all those entries. Harrowgate's two readers are usually on different followers, so this gains nothing there.
+  A reader takes another's batch only if it was itself sent all those entries. With 32 readers of 15,000 entries a second for 7 s, labelling took 3.5 core-seconds before, 2.2 without sharing, and 0.3 with it (one profile each, on four crowded cores). Harrowgate's two readers are usually on different followers, so this gains nothing there.
 - **The generator fetches before it audits,** as Kafka's clients do. It does so against Apache Kafka too.
 
 Such a reader now costs its node 0.25 cores of the Xeon: 0.13 to label, and 0.07 to send. So one connection's limit is about four times the main job's rate.

@@ -1,11 +1,13 @@
 package kafka
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
@@ -59,4 +61,28 @@ func TestAFollowerThatHasStoppedCopyingSendsItsReadersAway(t *testing.T) {
 	localtest.Must(t, stuck.FillDisk(false))
 	c.eventually("it is ready again", readiness(http.StatusOK))
 	c.eventually("it serves consumers again", fetchCode(protocol.None))
+}
+
+// The leader goes on hearing from it, and in a quiet log it is never far behind.
+func TestAFollowerThatHasStoppedCopyingLosesItsGroups(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("orders", 1)
+	stuck, admin, offsets := c.follower(), c.admin(), kadm.Offsets{}
+	offsets.AddOffset("orders", 0, 0, -1)
+	commit := func(group string) {
+		c.eventually(group+" has committed", func() bool { return admin.CommitAllOffsets(c.ctx, group, offsets) == nil })
+	}
+	commit("the first group")
+	number := 0
+	c.eventually("the follower has a group", func() bool {
+		number++
+		return c.coordinator(fmt.Sprint(number)) == stuck
+	})
+	commit(fmt.Sprint(number))
+	localtest.Must(t, stuck.FillDisk(true))
+	for range 40 {
+		localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "filler", Value: make([]byte, 500_000)}))(t)
+	}
+	c.eventually("the group has moved", func() bool { return c.coordinator(fmt.Sprint(number)) != stuck })
+	commit(fmt.Sprint(number))
 }

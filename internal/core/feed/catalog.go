@@ -182,6 +182,9 @@ func (b *catalogBuilder) describeCluster() (work int) {
 	}
 	if b.request.WithCoordinators {
 		catalog.Coordinators = b.state.Coordinators
+		for _, member := range b.node.Log().Membership().Members {
+			catalog.Copied = append(catalog.Copied, b.node.Copied(member.ID))
+		}
 	}
 	catalog.Zones = b.node.Tree().Zones()
 	catalog.Stalled = b.node.Stalled()

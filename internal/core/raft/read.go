@@ -159,3 +159,15 @@ func (n *Node) Readers() (ids []wire.NodeID) {
 	}
 	return ids
 }
+
+// Copied is how much of the committed log a leader knows a member to have. On any other node it is 0.
+func (n *Node) Copied(id wire.NodeID) wire.Position {
+	if l, leads := n.role.(*leader); leads {
+		for _, p := range l.members {
+			if p.id == id {
+				return min(p.match, n.log.Commit().End)
+			}
+		}
+	}
+	return 0
+}

@@ -35,7 +35,7 @@ type CatalogRequest struct {
 	ListUsers bool
 	// WithProgress asks for Catalog.Progress.
 	WithProgress bool
-	// WithCoordinators asks for Catalog.Coordinators.
+	// WithCoordinators asks for Catalog.Coordinators and Catalog.Copied.
 	WithCoordinators bool
 	// LongLapsed makes Catalog.Lapsed reach further back.
 	LongLapsed bool
@@ -73,6 +73,7 @@ type Catalog struct {
 	Trimmed  bool     // The retention rule has deleted entries, so a partition may begin later than its start.
 
 	Coordinators Coordinators
+	Copied       []Position // For each replica among the Members, how much of the committed log it has. Only the leader knows.
 
 	Listing  bool        // It answers ListTopics.
 	Topics   []TopicView // One for each that was named, in order, whether it exists or not.
@@ -186,6 +187,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	catalog.Users.Fields(c)
 	Each(c, &catalog.Progress, Int)
 	catalog.Coordinators.Fields(c)
+	Each(c, &catalog.Copied, Uint)
 }
 
 func (v *TopicView) Fields(c *Codec) {

@@ -11,6 +11,8 @@ const (
 	// A replica loses its shards once it has been unfit for graceTime, and gets some again once it has been fit for provingTime.
 	graceTime   = 400 * time.Millisecond
 	provingTime = 5 * time.Second
+	// mostLag is how long a fit replica may take to copy what has been committed.
+	mostLag = 600 * time.Millisecond
 )
 
 // dealer is the part of the leader's coordinator that spreads the shards over the replicas. A relay gets none, since a coordinator
@@ -23,21 +25,29 @@ type dealer struct {
 	hasOrphans bool
 }
 
-type fitness struct{ keepsUntil, gainsFrom time.Duration }
+type fitness struct {
+	keepsUntil, gainsFrom time.Duration
+	// It has yet to copy the log up to owed, which was committed by owedSince.
+	owed      wire.Position
+	owedSince time.Duration
+}
 
 // candidates lists the replicas that should have shards.
 func (d *dealer) candidates(now time.Duration, catalog *wire.Catalog) (nodes []wire.NodeID) {
 	if d.term != catalog.Term || d.records == nil {
 		d.term, d.records = catalog.Term, make(map[wire.NodeID]fitness)
 	}
-	for _, member := range catalog.Members {
+	for at, member := range catalog.Members {
 		id := member.ID
 		if id.IsRelay() || member.Kafka == "" {
 			continue
 		}
 		record, known := d.records[id]
-		// A new leader does not yet know who is keeping up.
-		if id == catalog.Leader || slices.Contains(catalog.Alive, id) && (!known || slices.Contains(catalog.Readers, id)) {
+		if catalog.Copied[at] >= record.owed {
+			record.owed, record.owedSince = slices.Max(catalog.Copied), now
+		}
+		keepsUp := slices.Contains(catalog.Readers, id) && now-record.owedSince < mostLag || !known // A new leader cannot tell yet.
+		if id == catalog.Leader || slices.Contains(catalog.Alive, id) && keepsUp {
 			record.keepsUntil = now + graceTime
 		} else {
 			record.gainsFrom = now + provingTime
