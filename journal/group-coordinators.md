@@ -40,6 +40,7 @@ Such a SyncGroup is now told that a rebalance is in progress, which every client
 
 **A follower with a full disk kept its groups,** though it refused them. The leader went by whether it could send readers there, and in a quiet log such a follower is never far behind in bytes.
 A replica must now copy what is committed within 0.6 s. I found this by reading, and `TestAFollowerThatHasStoppedCopyingLosesItsGroups` fails without the fix.
+That test then showed that such a node hung up on a commit, after which franz-go came back for ever. It now says that it is not the coordinator.
 
 ## The simulator
 

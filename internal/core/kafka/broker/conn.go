@@ -427,7 +427,7 @@ func (c *Conn) consult(x *exchange, request *wire.CatalogRequest, then func(*wir
 		if catalog, ok := reply.(*wire.Catalog); ok {
 			c.grow(x, catalog.Size())
 			then(catalog)
-		} else if !c.excuse(x, request.Topics) {
+		} else if !c.excuse(x, request.Topics) && !disown(x) {
 			c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, reply.(*wire.Result).Detail))
 		}
 	})

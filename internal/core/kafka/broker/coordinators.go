@@ -60,3 +60,27 @@ func nameCoordinators(x *exchange, found []kmsg.FindCoordinatorResponseCoordinat
 	response.NodeID, response.Host, response.Port = found[0].NodeID, found[0].Host, found[0].Port
 	response.ErrorCode, response.ErrorMessage = found[0].ErrorCode, found[0].ErrorMessage
 }
+
+// disown answers a request for a group's offsets with "not the coordinator" where the conversation would otherwise hang up, and
+// reports whether it has. After a hang-up franz-go would come back for ever, though the group has moved.
+func disown(x *exchange) bool {
+	const code = protocol.NotCoordinator
+	switch request := x.Body.(type) {
+	case *kmsg.OffsetCommitRequest:
+		refuse := func(part kmsg.OffsetCommitRequestTopicPartition) kmsg.OffsetCommitResponseTopicPartition {
+			return kmsg.OffsetCommitResponseTopicPartition{Partition: part.Partition, ErrorCode: code}
+		}
+		x.response.(*kmsg.OffsetCommitResponse).Topics = mapped(request.Topics, func(topic kmsg.OffsetCommitRequestTopic) kmsg.OffsetCommitResponseTopic {
+			return kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: mapped(topic.Partitions, refuse)}
+		})
+	case *kmsg.OffsetFetchRequest:
+		response := &kmsg.OffsetFetchResponse{Version: request.Version, ErrorCode: code, Topics: chooseCommittedOffsets(nil, request.Topics, code)}
+		response.Groups = mapped(request.Groups, func(group kmsg.OffsetFetchRequestGroup) kmsg.OffsetFetchResponseGroup {
+			return kmsg.OffsetFetchResponseGroup{Group: group.Group, ErrorCode: code}
+		})
+		x.response = response
+	default:
+		return false
+	}
+	return true
+}
