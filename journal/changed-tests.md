@@ -1430,3 +1430,9 @@ These sent a group's requests to the leader, which [now refuses most](group-coor
 | `TestALongLookIsGivenUpHoweverSlowTheArchiveOnceWas` | `TestAReplayNeverWaitsForADescent`. Looks no longer grow, so none is given up. The new test bounds each by round trips. |
 | `TestADescentThatIsPausedGoesOnWhereItStopped` | The same name. A job now reads one level and not three, and a search by offset is held to that too. |
 | The two tests that call a prefetch | They call it until it is done, with the same bounds. |
+
+## The leader's zone is not the clients'
+
+`TestTheLossOfTheLeadersZonePausesTheOthersForLittleMoreThanAnElection` is about clients outside the lost zone, but left it to chance who won the founding. After [a change to elections](wasted-elections.md) a voter in their own zone did.
+They then lost their gateways, relays and edges too, and paused for 0.81 s to write and 1.51 s to read, against its limit of 0.8. No test bounds that case.
+The test now hands over before the load begins, and runs once for each of the other two zones. Its limits, load and seed are unchanged.

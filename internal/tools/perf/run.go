@@ -26,6 +26,7 @@ import (
 
 	"tideline/internal/check/audit"
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/caller"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/blob"
 	"tideline/internal/sim/timeline"
@@ -56,6 +57,7 @@ type Options struct {
 	Standbys    int  // Further relays, in a distant region.
 	Zones       bool // Nodes and clients are told their sites. Standbys always are.
 	Seed        uint64
+	Leader      wire.NodeID // The voter that is to lead when the load begins, or 0 for whichever is elected.
 	// AlwaysProxy keeps writers off the leader even when it could serve them.
 	// It is off because it lost: append p50 was 22 and 51 ms, against 9.3 to 18.4 under the present rule. Turn it on only to
 	// compare the two. See journal/leader-or-proxy.md.
@@ -118,7 +120,7 @@ func Run(ctx context.Context, options Options) *report.Report {
 	r.history = audit.NewHistory(options.Seed, 0)
 
 	result := &report.Report{Workload: options.Name, About: r.workload.About, Seed: options.Seed}
-	for _, phase := range []func(){r.startCluster, r.setUp, r.offerLoad, r.drain, func() { result.Audit = r.audit() }} {
+	for _, phase := range []func(){r.startCluster, r.placeLeader, r.setUp, r.offerLoad, r.drain, func() { result.Audit = r.audit() }} {
 		phase()
 		if r.failure != nil {
 			result.Error = r.failure.Error()
@@ -130,6 +132,19 @@ func Run(ctx context.Context, options Options) *report.Report {
 		result.Figures = r.figures()
 	}
 	return result
+}
+
+// placeLeader hands over, if another voter than the wanted one was elected.
+func (r *run) placeLeader() {
+	wanted := r.nodeByID[r.options.Leader]
+	if wanted == nil || wanted == r.leader() {
+		return
+	}
+	operator := r.newClient(0)
+	operator.ask(&wire.HandoverRequest{To: r.options.Leader}, func(*caller.Outcome) { operator.close() })
+	if !r.runUntil(patience, func() bool { return wanted == r.leader() }) {
+		r.fail(fmt.Errorf("voter %d did not take over", r.options.Leader))
+	}
 }
 
 func (r *run) now() time.Duration { return r.clock.Now() }

@@ -43,7 +43,9 @@ faults = [{ at_s = 0.5, do = 'isolate', target = 'leaders_zone' }]
 `
 	run := options(t, parse(t, load), 6, "zones", "machines.load_machines=1")
 	run.Zones, run.Gateways, run.Edges = true, 6, 12
-	fault := passes(t, run).Faults[0]
-	within(t, "the producers' pause", fault.ProducerPause, 400, 800)
-	within(t, "the consumers' pause", fault.ConsumerPause, 400, 800)
+	for run.Leader = 2; run.Leader <= 3; run.Leader++ {
+		fault := passes(t, run).Faults[0]
+		within(t, "the producers' pause", fault.ProducerPause, 400, 800)
+		within(t, "the consumers' pause", fault.ConsumerPause, 400, 800)
+	}
 }
