@@ -1436,3 +1436,8 @@ These sent a group's requests to the leader, which [now refuses most](group-coor
 `TestTheLossOfTheLeadersZonePausesTheOthersForLittleMoreThanAnElection` is about clients outside the lost zone, but left it to chance who won the founding. After [a change to elections](wasted-elections.md) a voter in their own zone did.
 They then lost their gateways, relays and edges too, and paused for 0.81 s to write and 1.51 s to read, against its limit of 0.8. No test bounds that case.
 The test now hands over before the load begins, and runs once for each of the other two zones. Its limits, load and seed are unchanged.
+## Readers keep off a leader whose word is old
+
+| test | what changed, and why |
+| --- | --- |
+| The caller's script `reading.txt` | Two lines of output are gone: the reader had opened its read on the leader and cancelled it in the same millisecond. It reaches the same follower at the same time. |
