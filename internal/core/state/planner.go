@@ -224,9 +224,11 @@ func (p *Planner) chargeNewStreams(batches []wire.StreamBatch, charged map[strin
 }
 
 // isNewStream reports whether a stream has no row or a vacant one, and nothing is planned that would change that.
-func (p *Planner) isNewStream(name string) bool {
+func (p *Planner) isNewStream(name string) bool { return hasNoRow(p, name) || p.Cold().isVacant(name) }
+
+func hasNoRow(p *Planner, name string) bool {
 	stream := p.offsets.find(name)
-	return offsetAt(stream) == 0 && !p.Cold().hasRow(stream) && p.topics[name].command == nil || p.Cold().isVacant(name)
+	return offsetAt(stream) == 0 && !p.Cold().hasRow(stream) && p.topics[name].command == nil
 }
 
 func (p *Planner) place(part wire.StreamBatch, stream spot[index.Head, wire.Offset]) {

@@ -130,7 +130,10 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		return p.Cold().endStream(request, hasRoom)
 	}
 	old, oldUser, exists := p.topicRow(request.Name)
-	topic := p.topicOfRow(request.Name, old)
+	topic, isFresh := old, !exists && !isShelfName(request.Name) && hasNoRow(p, request.Name)
+	if !isFresh {
+		topic = p.topicOfRow(request.Name, old)
+	}
 	if refusal := checkTopicRequest(request, topic); refusal.Code != wire.OK {
 		return Decision{Result: refusal}
 	}
@@ -167,7 +170,10 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		return decision
 	}
 	command := &wire.SetTopic{Name: request.Name, Topic: topic, Owner: request.Owner, Trimmed: trimmed}
-	growth := p.topicGrowth(command, old, oldUser, exists)
+	growth := topicGrowth(command, old, oldUser, exists)
+	if isFresh || !exists && p.isNewStream(request.Name) {
+		growth.charge.add(streamCharge(request.Name))
+	}
 	if more := growth.charge[partitionCount]; more > 0 && p.usedByAll(partitionCount)+more > wire.MaxAllPartitions {
 		return Decision{Result: refusal(wire.Invalid, "all topics together have at most %d partitions", wire.MaxAllPartitions)}
 	}
@@ -182,17 +188,14 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	return Decision{Command: command}
 }
 
-// topicGrowth foresees what setTopic will charge, given the topic's row as topicRow has it.
-func (p *Planner) topicGrowth(command *wire.SetTopic, old wire.Topic, oldUser string, exists bool) reservation {
+// topicGrowth foresees what setTopic will charge for the topic's row, given that as topicRow has it.
+func topicGrowth(command *wire.SetTopic, old wire.Topic, oldUser string, exists bool) reservation {
 	growth := reservation{command: command, user: command.Owner, charge: topicCharge(command.Name, command.Topic)}
 	if old.Partitions > 0 {
 		growth.user = oldUser
 	}
 	if exists && growth.user == oldUser {
 		growth.charge = growth.charge.minus(topicCharge(command.Name, old))
-	}
-	if !exists && p.isNewStream(command.Name) {
-		growth.charge.add(streamCharge(command.Name))
 	}
 	return growth
 }

@@ -26,8 +26,8 @@ func replicationFactor(catalog *wire.Catalog) int {
 
 func quorum(catalog *wire.Catalog) int { return replicationFactor(catalog)/2 + 1 }
 
-func checkReplication(catalog *wire.Catalog, topic *kmsg.CreateTopicsRequestTopic) flaw {
-	factor, replicas := int(topic.ReplicationFactor), replicationFactor(catalog)
+func checkReplication(catalog *wire.Catalog, replicas int, topic *kmsg.CreateTopicsRequestTopic) flaw {
+	factor := int(topic.ReplicationFactor)
 	switch {
 	case len(topic.ReplicaAssignment) > 0 && (factor != -1 || topic.NumPartitions != -1):
 		return flaw{protocol.InvalidRequest, "with an assignment of replicas, the partitions and the replication factor must be -1"}

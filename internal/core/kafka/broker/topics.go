@@ -27,9 +27,10 @@ func (c *Conn) createTopics(x *exchange, request *kmsg.CreateTopicsRequest) {
 	response := x.response.(*kmsg.CreateTopicsResponse)
 	response.Topics = make([]kmsg.CreateTopicsResponseTopic, len(request.Topics))
 	c.consult(x, new(wire.CatalogRequest), func(catalog *wire.Catalog) {
+		replicas := replicationFactor(catalog)
 		creations := mapped(request.Topics, func(topic kmsg.CreateTopicsRequestTopic) *alteration {
 			a := newAlteration(wire.CreateTopic, kmsg.ConfigResourceTypeTopic, topic.Topic, request.ValidateOnly)
-			a.Partitions, a.flaw = uint32(topic.NumPartitions), checkReplication(catalog, &topic)
+			a.Partitions, a.flaw = uint32(topic.NumPartitions), checkReplication(catalog, replicas, &topic)
 			if topic.NumPartitions == -1 {
 				a.Partitions = uint32(cmp.Or(len(topic.ReplicaAssignment), c.config.TopicPartitions))
 			}
@@ -39,7 +40,7 @@ func (c *Conn) createTopics(x *exchange, request *kmsg.CreateTopicsRequest) {
 			return a
 		})
 		refuseRepeats(creations)
-		factor, defaults := int16(replicationFactor(catalog)), c.createdSettings(x, catalog, nil)
+		factor, defaults := int16(replicas), c.createdSettings(x, catalog, nil)
 		for i, a := range creations {
 			answer := &response.Topics[i]
 			answer.Default()
