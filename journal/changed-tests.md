@@ -1441,3 +1441,6 @@ The test now hands over before the load begins, and runs once for each of the ot
 | test | what changed, and why |
 | --- | --- |
 | The caller's script `reading.txt` | Two lines of output are gone: the reader had opened its read on the leader and cancelled it in the same millisecond. It reaches the same follower at the same time. |
+## SeaweedFS gets time to start
+
+`TestSeaweedKeepsNoErasedByte` twice failed in `found`, before any fault, while the new server logged "wait for volume servers to join back" for 15 s. Its tests now wait that long at its first start. Its restarts under load get no such wait.

@@ -57,7 +57,7 @@ I take the whole log's lower figure in the last row for the busy machine. The fi
 The changes of one row were not timed apart. In the last, the dense stream stalled twice for half a second, for its second and third looks. It averaged 10 after those, and 5 over the whole 10 s.
 I had blamed the client for the first retry. It was the node: one job walked the whole index, and after 0.9 s without a finished job the read was refused, as if the archive had hung.
 
-**Left.** A walk of over 1.5 s, or about eleven levels, is still begun again by the client. Streams denser than about 1/128 are read as the whole log is, and ten times their rate is 14 Gbit/s into one node. A rare stream still fetches a whole block list for each entry.
+**Left.** Streams denser than about 1/128 are read as the whole log is, and ten times their rate is 14 Gbit/s into one node. A rare stream still fetches a whole block list for each entry.
 More than eight replays on one node take turns, or share the convoy, which reads only 16 MiB at a time.
 
 ## A reader that stops
@@ -65,3 +65,31 @@ More than eight replays on one node take turns, or share the convoy, which reads
 The simulator found a read that was sent nothing for 1.5 s, in one of 1,573 `--kafka` seeds. Another reader had stopped when its replay held all of the node's read-ahead.
 The second replay could start no job, and waited until the first was dropped for its silence. A replay that has no room for even one job now ends, and none begins, so the read takes ordinary turns.
 To let each replay always have one job would be as short, but the node's bound would then no longer hold.
+
+## Under load, and the densest stream
+
+`test/distant` was written to measure all this under Harrowgate's load. Its densest stream is 1/7 of the log, in batches of one entry, and none of the above had tried that.
+Ten times its rate is 1,700 blocks of the index a second, and each look began at the roots.
+
+| option | verdict |
+| --- | --- |
+| **A replay keeps its blocks, and each look reads one more level** | A look is one round trip. Looks that grow, and the giving up of slow ones, were deleted. |
+| One horizon for all subtrees, of 6 looks | Every second or third look found nothing, at the foot of a deep subtree. |
+| **A subtree is entered as many looks early as it has levels** | Slower at first, 3.4 times against 6.6. It reached 150 segments ahead, so looks took 3 to 6 round trips for hashes that had left the cache. |
+| **With that, a cache of 256 hash objects that keeps pages longer** | Looks take 110 to 210 ms. |
+| Narrow first looks, for a quick start | They starved the deep subtrees. Removed with the last change, and not timed apart. |
+| A head start of 128 blocks in the first descent | No gain: the next subtree is as deep, and has not been entered. Never committed. |
+
+The window also grew from 352 to 576 MiB, since a job takes up to 200 ms, and gaps of 256 KiB are now bridged, which halves the requests of a stream of 1/68.
+On an idle cluster and 24 cores of a busy Xeon, with 10 GB of Harrowgate's log, in multiples of the live rate. A cell is the first 8 s with the start, and then the usual quarter second. Each is one run, but the dense stream's last.
+
+| | whole log | 1/7 | 1/68 | 1/204 |
+| --- | --- | --- | --- | --- |
+| before | 3.8; 6 to 7 | 0.5; mostly 0 | 4.5; 9, with stalls | 7.5; 13, with a stall |
+| one horizon, the window and the gaps | 4.6; 6 to 7 | 6.6; 0 to 24 | 9.8; 12 to 19 | 10.9; 12 to 21 |
+| by depth, and the cache | | 8.2 and 9.0; 10 to 19 | 12.7; 13 to 24 | |
+
+**The client was the other half.** Under load the whole log replayed at 0.4 and 0.5 times the live rate, with stalls as long as a descent. I infer that the reader took its own queue for a slow node, and kept moving. A heavy replay now stays.
+And a descent of over 1.5 s was begun again on another node. The node now sends `Seeking` at each level.
+
+A search by time briefly looped for ever at a lost block, on which each job spent its one round trip. `TestALostSegmentCostsOnlyItsOwnEntries` found that, and 400 seeds had not.

@@ -71,6 +71,8 @@ func startSeaweed(t *testing.T) *seaweed {
 		}
 	})
 	s.start()
+	// A new server adds no volume for this long, and holds up the puts that want one. Founding, which is not retried, would fail.
+	time.Sleep(15 * time.Second)
 	return s
 }
 
