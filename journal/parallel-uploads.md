@@ -42,3 +42,15 @@ With four lanes and the slow mock it was 476, over 80 segments. The 45 failures 
 
 **Six uploads for each follower, and sixteen lanes,** compute to 716 MB/s and then 767. With the slow mock, 60 segments drained at the equal of 598 MB/s, or 3.4 times the live rate, start included.
 That is one run, in which the leader uploaded too, since the frozen mock had made the followers fail.
+
+## Under load
+
+`test/distant` refuses uploads for 20 s under Harrowgate's load, on one 32-core EPYC with all on tmpfs.
+
+| | the backlog drained at, times the live rate | appends' worst p99 in those rounds |
+| --- | --- | --- |
+| six for each follower | 2.9, 2.9 | 18 s, 9 s |
+| eight, and in an outage only the oldest three are retried; the host withheld 3.6 cores | 2.6, 2.3, 2.9 | 15 s, 9 s, over 30 s |
+
+I blamed the late appends on the retries, each of which reads and hashes a segment. The second run does not bear that out, and was too starved to refute it. No gain was measured for either change.
+Another suspect is that replicas can reuse no file during an outage, and this VM is slow to give new memory. The lag was at most 6 s, and an emptied replica voted after 2.7 to 5.1 s in five trials.

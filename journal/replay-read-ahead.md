@@ -93,3 +93,14 @@ On an idle cluster and 24 cores of a busy Xeon, with 10 GB of Harrowgate's log, 
 And a descent of over 1.5 s was begun again on another node. The node now sends `Seeking` at each level.
 
 A search by time briefly looped for ever at a lost block, on which each job spent its one round trip. `TestALostSegmentCostsOnlyItsOwnEntries` found that, and 400 seeds had not.
+
+**Under Harrowgate's load the targets were missed.** Both runs had the replicas, the load, the mock and the reader on one 32-core EPYC, which the load alone nearly fills.
+
+| multiples of the live rate | whole log | 1/7 | 1/68 | 1/204 | 1/512 | 1/3,400 |
+| --- | --- | --- | --- | --- | --- | --- |
+| the first change alone, start included | 0.5, 0.4 | 3.7, 4.0 | 5.9, 6.2 | 8.6 | 9.3 | 42 |
+| all of them, from the first entry, on a starved host | 1.1, 1.1, 0.9 | 0.7, 0.6, 0.7 | 1.3, 1.9, 1.5 | 2.0, 5.2, 2.1 | 20, 20, 17 | 78, 45, 54 |
+
+In the second the host withheld 3.6 cores on average, and appends were up to 56 s late. Neither run finished its audit.
+Its dense streams stalled for about a descent, and fetched three or four times what they needed. I infer that the client still leaves a late node before its replay counts as heavy.
+The next thing to try is to keep every distant read where it is, and to measure with the load on another machine.

@@ -1,6 +1,6 @@
 // Command distant measures the archive while a workload runs, against a loopback mock of a distant S3: its lag, how fast it takes a
 // backlog, how soon an emptied replica votes, and replays of the whole log and of dense and rare streams. It needs room for the
-// whole log, which is 70 GB by default.
+// whole log, which is 70 GB by default. The load's closing audit reads all of that from each replica, which takes minutes more.
 //
 //	make build && go run ./test/distant -dir /dev/shm
 package main
