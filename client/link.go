@@ -28,8 +28,9 @@ type link struct {
 	duty   *poll.Duty
 
 	// These are under the client's lock.
-	outbox *socket.Buffer // Encoded messages, or nil. The caller's own limits bound it.
-	coder  wire.Coder
+	outbox   *socket.Buffer // Encoded messages, or nil. The caller's own limits bound it.
+	coder    wire.Coder
+	isClosed bool
 
 	// These are the reading side's.
 	conn       net.Conn
@@ -39,6 +40,7 @@ type link struct {
 	// unfinishedAt is when a message was found unfinished, or was last reported as trickling. It is zero between messages.
 	unfinishedAt time.Time
 	footprintAt  time.Duration
+	fixedParts   int // Those of the footprint that never move.
 }
 
 func (c *Client) openLink(dial caller.Dial) *link {
@@ -56,6 +58,7 @@ func (c *Client) openLink(dial caller.Dial) *link {
 
 func (c *Client) closeLink(id caller.Link) {
 	if l := c.links[id]; l != nil {
+		l.isClosed = true
 		l.close()
 		delete(c.links, id)
 	}
@@ -103,24 +106,24 @@ func (l *link) run(ctx context.Context, addr string) error {
 		_ = conn.Close()
 		l.duty.Ring()
 	})
-	l.client.sockets.Go(func() { l.write(ctx, conn) })
+	l.client.sockets.Go(func() { l.write(conn) })
 	return l.read(conn)
 }
 
 // write sends whatever gathered during its last write. It leaves a failure for read to report, so that the answers
 // which arrived before the failure still count.
-func (l *link) write(ctx context.Context, conn net.Conn) {
+func (l *link) write(conn net.Conn) {
 	var failure error
 	l.duty.Run(conn, func() bool {
 		l.client.mu.Lock()
-		outbox := l.outbox
+		outbox, isClosed := l.outbox, l.isClosed
 		l.outbox = nil
 		l.client.mu.Unlock()
 		if outbox != nil && failure == nil {
 			failure = socket.WriteCorked(conn, outbox.Bytes)
 		}
 		outbox.Return()
-		return failure == nil && ctx.Err() == nil
+		return failure == nil && !isClosed
 	})
 }
 
@@ -165,10 +168,14 @@ func (l *link) noteFootprint(now time.Duration) {
 	}
 	l.footprintAt = now + time.Second
 	if footprint := poll.FootprintOf(l.conn); footprint != nil {
-		*footprint = prefetch.Footprint{}
-		prefetch.Include(footprint, l)
-		prefetch.Include(footprint, l.duty)
-		prefetch.Include(footprint, l.client)
+		if l.fixedParts == 0 {
+			prefetch.Include(footprint, l)
+			prefetch.Include(footprint, l.duty)
+			prefetch.Include(footprint, l.client)
+			socket.Footprint(l.conn, footprint)
+			l.fixedParts = footprint.Len()
+		}
+		footprint.Truncate(l.fixedParts)
 		l.client.caller.Footprint(footprint)
 	}
 }

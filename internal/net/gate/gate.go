@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"tideline/internal/core/base/fair"
-	"tideline/internal/core/base/prefetch"
 	"tideline/internal/net/socket"
 )
 
@@ -267,17 +266,6 @@ func Meter(accepted net.Conn, count func(bytes int) error) { within(accepted).me
 // Admit says that a connection has proved who it is, or need not. It fails if the port is full. To repeat it is
 // harmless.
 func Admit(accepted net.Conn) error { return AdmitUser(accepted, "") }
-
-// Footprint adds the memory that every read and write of a connection touches here.
-func Footprint(accepted net.Conn, f *prefetch.Footprint) {
-	c := within(accepted)
-	prefetch.Include(f, c)
-	if secured, ok := accepted.(*tls.Conn); ok {
-		prefetch.Include(f, secured)
-		prefetch.Include(f, c.secured)
-		prefetch.Include(f, c.Conn.(*socket.Cork))
-	}
-}
 
 // AdmitUser is Admit for a connection that counts toward a user's quota. The empty name has no quota.
 func AdmitUser(accepted net.Conn, user string) error {

@@ -118,7 +118,8 @@ func (p *poller) schedule(s *side) {
 	p.asleep = false
 	p.mutex.Unlock()
 	if asleep {
-		_, _ = unix.Write(p.alarm, []byte{1, 0, 0, 0, 0, 0, 0, 0})
+		one := uint64(1)
+		unix.RawSyscall(unix.SYS_WRITE, uintptr(p.alarm), uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one)) // As in transfer.
 	}
 }
 

@@ -14,8 +14,13 @@ const footprintParts, longestPart = 24, 2 << 10
 
 // Include adds what a pointer leads to, unless that is nil or the footprint is full.
 func Include[T any](f *Footprint, pointer *T) {
-	if pointer != nil && f.count < footprintParts {
-		f.starts[f.count], f.sizes[f.count] = unsafe.Pointer(pointer), uint16(min(unsafe.Sizeof(*pointer), longestPart))
+	f.IncludeBytes(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer))
+}
+
+// IncludeBytes is Include for memory whose type cannot be named.
+func (f *Footprint) IncludeBytes(start unsafe.Pointer, size uintptr) {
+	if start != nil && f.count < footprintParts {
+		f.starts[f.count], f.sizes[f.count] = start, uint16(min(size, longestPart))
 		f.count++
 	}
 }
@@ -25,6 +30,15 @@ func IncludeFirst[T any](f *Footprint, slice []T) {
 	if cap(slice) > 0 {
 		Include(f, unsafe.SliceData(slice))
 	}
+}
+
+// Len is how many parts it has.
+func (f *Footprint) Len() int { return f.count }
+
+// Truncate keeps only the first parts.
+func (f *Footprint) Truncate(parts int) {
+	clear(f.starts[parts:f.count])
+	f.count = parts
 }
 
 // Load asks for all of it.

@@ -10,7 +10,6 @@ import (
 
 	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/wire"
-	"tideline/internal/net/gate"
 	"tideline/internal/net/poll"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/security"
@@ -56,7 +55,7 @@ func converse(connection net.Conn, reader *socket.Reader, user *security.User, h
 	if footprint := poll.FootprintOf(connection); footprint != nil {
 		client.Footprint(footprint)
 		reader.Footprint(footprint)
-		gate.Footprint(connection, footprint)
+		socket.Footprint(connection, footprint)
 		prefetch.Include(footprint, requests)
 		prefetch.Include(footprint, replies)
 		prefetch.Include(footprint, replies.duty)
