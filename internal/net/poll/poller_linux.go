@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"tideline/internal/net/knob"
 	"time"
 	"unsafe"
 
@@ -127,8 +128,8 @@ func (p *poller) run(pool *carpool) {
 	pacer := Pacer{Period: roundPeriod}
 	for {
 		served, isLevel := p.serveRound(p.await(pacer.busy))
-		if chore := p.chore.Load(); chore != nil {
-			pacer.Period = chore.period
+		if pacer.Period = knob.ROUND.Micros(); p.chore.Load() != nil {
+			pacer.Period = knob.SHARD.Micros()
 		}
 		if isLevel {
 			pacer.Rest(served)

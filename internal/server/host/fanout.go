@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"tideline/internal/net/knob"
 	"time"
 
 	"tideline/internal/core/feed/fanout"
@@ -79,6 +80,10 @@ func (f *fanoutLoop) run(ctx context.Context) {
 		fanoutStage.Since(roundAt)
 		patience.EndRound(roundAt, len(replies), stage.Now()-roundAt > sched.LongestYield)
 		f.stage.Stretch(patience.WaitedPercent())
+		pacer.Period = knob.FAN.Micros()
+		if fixed := knob.STRETCH.Load(); fixed >= 0 {
+			f.stage.Stretch(int(fixed * 50 / 8))
+		}
 		if served += len(replies); effects.WakeAt > time.Since(began) {
 			pacer.Rest(served)
 			served = 0

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"tideline/internal/net/knob"
 	"time"
 
 	"tideline/internal/core/replica"
@@ -103,7 +104,7 @@ func (l *loop) run(ctx context.Context) error {
 		began := stage.Now()
 		more := l.turns.try()
 		if l.turns.paced.Load() {
-			poll.Doze(turnPeriod - (stage.Now() - began))
+			poll.Doze(knob.TURN.Micros() - (stage.Now() - began))
 		}
 		if more && ctx.Err() == nil {
 			continue

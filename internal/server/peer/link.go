@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"syscall"
+	"tideline/internal/net/knob"
 	"time"
 
 	"tideline/internal/core/replica"
@@ -227,7 +228,7 @@ func (l *link) trySend() bool {
 		return false
 	}
 	defer l.sending.Unlock()
-	if l.stream == nil || !l.stream.spool.Idle() || l.waiting.Bytes() > directBytes {
+	if l.stream == nil || !l.stream.spool.Idle() || l.waiting.Bytes() > int(knob.DIRECT.Load())<<10 {
 		return false
 	}
 	return l.writeWaiting((*stream).writeCopy) == nil

@@ -17,6 +17,7 @@
 // if the path kept its rate. So a long path gets a large window, and a slow link a small one.
 package flow
 
+import "tideline/internal/net/knob"
 import "time"
 
 const (
@@ -109,7 +110,7 @@ func (w *Window) SendAt(batchIsFull bool) time.Duration {
 	if w.all.inFlight == 0 || batchIsFull {
 		return 0
 	}
-	return w.lastSentAt + min(w.latency/gatheringShare, longestGathering)
+	return w.lastSentAt + max(min(w.latency/gatheringShare, longestGathering), knob.GATHER.Micros())
 }
 
 // Begin starts a flight with no writes.
