@@ -3,7 +3,6 @@ package poll
 import (
 	"slices"
 	"sync"
-	"tideline/internal/net/knob"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,15 +35,14 @@ type sharedThread struct {
 
 type rider struct {
 	*poller
-	share   float64
-	until   time.Duration
-	setting int64
-	ended   chan struct{}
+	share float64
+	until time.Duration
+	ended chan struct{}
 }
 
 // ride has a shared thread do the poller's rounds for a while, or until it is no longer patient.
 func (c *carpool) ride(p *poller) {
-	r := &rider{poller: p, setting: knob.SHARE.Load(), share: p.busyShare, until: clock() + rideTime, ended: make(chan struct{})}
+	r := &rider{poller: p, share: p.busyShare, until: clock() + rideTime, ended: make(chan struct{})}
 	c.mutex.Lock()
 	t := c.threadFor(r.share)
 	t.riders = append(slices.Clip(t.riders), r)
@@ -61,7 +59,7 @@ func (c *carpool) threadFor(share float64) *sharedThread {
 		for _, r := range t.riders {
 			total += r.share
 		}
-		if total <= float64(knob.SHARE.Load())/100 || len(t.riders) == 0 {
+		if total <= fullShare || len(t.riders) == 0 {
 			return t
 		}
 	}
@@ -75,12 +73,11 @@ func (t *sharedThread) run() {
 	sched.Yield()
 	pacer := Pacer{Period: sharedPeriod}
 	for {
-		pacer.Period = knob.SPERIOD.Micros()
 		handled, areLevel := 0, true
 		for _, r := range t.current() {
 			served, isLevel := r.serveRound(r.takeEvents(0, true))
 			handled, areLevel = handled+served, areLevel && isLevel
-			if !r.patience.IsPatient() || clock() >= r.until || r.setting != knob.SHARE.Load() {
+			if !r.patience.IsPatient() || clock() >= r.until {
 				t.drop(r)
 			}
 		}

@@ -2,16 +2,13 @@ package poll
 
 import (
 	"errors"
-	"golang.org/x/sys/unix"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"tideline/internal/net/knob"
 	"time"
-	"unsafe"
 
 	"tideline/internal/core/base/prefetch"
 )
@@ -163,9 +160,6 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 
 // readOnce takes a short read to mean that the kernel has no more, which saves the call that would confirm it.
 func (c *Conn) readOnce(buffer []byte) (int, error) {
-	if knob.LAZY.Load() > 0 && c.poller.patience.IsPatient() {
-		unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(c.descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(new(int32))), 4, 0)
-	}
 	count, err := c.call(receive, buffer)
 	if c.taken += count; count == len(buffer) {
 		c.readable.Store(true)

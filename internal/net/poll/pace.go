@@ -1,6 +1,5 @@
 package poll
 
-import "tideline/internal/net/knob"
 import "time"
 
 const (
@@ -32,7 +31,7 @@ type Pacer struct {
 func (p *Pacer) Rest(handled int) {
 	now := time.Now()
 	if p.count += handled; now.Sub(p.windowAt) >= max(busyWindow, leastRounds*p.Period) {
-		p.busy = p.count*(1+int(knob.NAPS.Load()*int64(p.Period/time.Millisecond))) >= busyCount*int(now.Sub(p.windowAt)/busyWindow)
+		p.busy = p.count >= busyCount*int(now.Sub(p.windowAt)/busyWindow)
 		p.windowAt, p.count = now, 0
 	}
 	period := max(p.Period, min(2*p.overslept, crowdedPeriod))

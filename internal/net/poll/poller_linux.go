@@ -6,7 +6,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"tideline/internal/net/knob"
 	"time"
 	"unsafe"
 
@@ -128,8 +127,8 @@ func (p *poller) run(pool *carpool) {
 	pacer := Pacer{Period: roundPeriod}
 	for {
 		served, isLevel := p.serveRound(p.await(pacer.busy))
-		if pacer.Period = knob.ROUND.Micros(); p.chore.Load() != nil {
-			pacer.Period = knob.SHARD.Micros()
+		if chore := p.chore.Load(); chore != nil {
+			pacer.Period = chore.period
 		}
 		if isLevel {
 			pacer.Rest(served)

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"tideline/internal/net/knob"
 )
 
 // When thousands of clients connect at once, the goroutines of open connections would wait for a processor behind all of their
@@ -48,7 +47,7 @@ func (l *handshakeLine) enter(ctx context.Context) {
 func (l *handshakeLine) add(working int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for l.working += working; (l.working < l.mostWorking || knob.C.Load() > 0) && l.waiting.Len() > 0; {
+	for l.working += working; l.working < l.mostWorking && l.waiting.Len() > 0; {
 		l.admit(l.waiting.Back())
 	}
 }

@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"sync/atomic"
-	"tideline/internal/net/knob"
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
@@ -45,7 +44,7 @@ func startCourier(ctx context.Context, hub deliverer) *courier {
 
 // send keeps the messages in order behind those of earlier calls.
 func (c *courier) send(messages []replica.ToClient) {
-	if len(messages) <= int(knob.FEW.Load()) && c.delivered.Load() == c.queued {
+	if len(messages) <= fewMessages && c.delivered.Load() == c.queued {
 		c.hub.Deliver(messages)
 		return
 	}

@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"tideline/internal/net/knob"
 	"time"
 
 	"tideline/internal/core/feed/fanout"
@@ -80,10 +79,6 @@ func (f *fanoutLoop) run(ctx context.Context) {
 		fanoutStage.Since(roundAt)
 		patience.EndRound(roundAt, len(replies), stage.Now()-roundAt > sched.LongestYield)
 		f.stage.Stretch(patience.WaitedPercent())
-		pacer.Period = knob.FAN.Micros()
-		if fixed := knob.STRETCH.Load(); fixed >= 0 {
-			f.stage.Stretch(int(fixed * 50 / 8))
-		}
 		if served += len(replies); effects.WakeAt > time.Since(began) {
 			pacer.Rest(served)
 			served = 0

@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"tideline/internal/net/knob"
 	"time"
 
 	"tideline/internal/core/replica"
@@ -104,7 +103,7 @@ func (l *loop) run(ctx context.Context) error {
 		began := stage.Now()
 		more := l.turns.try()
 		if l.turns.paced.Load() {
-			poll.Doze(knob.TURN.Micros() - (stage.Now() - began))
+			poll.Doze(turnPeriod - (stage.Now() - began))
 		}
 		if more && ctx.Err() == nil {
 			continue

@@ -6,7 +6,6 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"tideline/internal/net/knob"
 	"time"
 
 	"tideline/internal/net/queue"
@@ -27,7 +26,7 @@ type turns struct {
 
 // attend sees to it that a turn begins after this call does.
 func (t *turns) attend() {
-	if t.paced.Load() || t.try() && (knob.TWO.Load() == 0 || t.paced.Load() || t.try() && (knob.TWO.Load() == 1 || t.try())) {
+	if t.paced.Load() || t.try() {
 		t.bell.Ring()
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync"
 	"syscall"
-	"tideline/internal/net/knob"
 	"time"
 
 	"tideline/internal/core/replica"
@@ -228,7 +227,7 @@ func (l *link) trySend() bool {
 		return false
 	}
 	defer l.sending.Unlock()
-	if l.stream == nil || !l.stream.spool.Idle() || l.waiting.Bytes() > int(knob.DIRECT.Load())<<10 {
+	if l.stream == nil || !l.stream.spool.Idle() || l.waiting.Bytes() > directBytes {
 		return false
 	}
 	return l.writeWaiting((*stream).writeCopy) == nil

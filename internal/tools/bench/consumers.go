@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
-	"tideline/internal/net/knob"
 	"time"
 
 	"tideline/internal/check/audit"
@@ -221,9 +220,7 @@ func (c *consumer) note(entry *audit.Entry, now time.Duration) {
 	switch {
 	case !ok || c.run.foreign(entry.Stream):
 	case stamp.Machine == c.run.history.Machine:
-		if c.timed++; c.timed%64 == 0 {
-			knob.Record(1, now-stamp.Due)
-		}
+		c.timed++
 		c.deliveries.Add(score.Sample{Due: stamp.Due, Done: now, Idle: c.served, Count: 1})
 	default:
 		c.deliveries.Add(score.Sample{Done: now, Count: 1, Untimed: true})

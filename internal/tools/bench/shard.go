@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"tideline/internal/net/knob"
 	"time"
 
 	"tideline/internal/check/audit"
@@ -200,7 +199,7 @@ func (s *shard) makeReady(p *producer) {
 func (s *shard) giveTurns() (sent int) {
 	served := 0
 	for ; served < len(s.ready) && sent < mostInARound; served++ {
-		if served%preparedTogether == 0 && knob.PREP.Load() > 0 {
+		if served%preparedTogether == 0 {
 			prepare(s.ready[served:min(served+preparedTogether, len(s.ready))])
 		}
 		sent += s.giveTurn(s.ready[served])
@@ -303,9 +302,6 @@ func (s *shard) collect() {
 		c, p := answered.connection, answered.connection.producer
 		c.bytes, s.bytes = c.bytes-answered.bytes, s.bytes-answered.bytes
 		_ = c.writer.End(answered.id, answered.at, answered.answer) // The verdict repeats any complaint.
-		if answered.id%2 == 0 {
-			knob.Record(0, answered.at-answered.due)
-		}
 		sent := c.writer.At(answered.id)
 		s.waits.Add(score.Sample{
 			Due: answered.due, Done: answered.at, Idle: p.answered, Count: int64(sent.Entries), Failed: !sent.Acknowledged(),

@@ -1,6 +1,5 @@
 package prefetch
 
-import "tideline/internal/net/knob"
 import "unsafe"
 
 // Footprint is the scattered memory that some piece of work always touches. To find it by its pointers would be to wait
@@ -44,9 +43,6 @@ func (f *Footprint) Truncate(parts int) {
 
 // Load asks for all of it.
 func (f *Footprint) Load() {
-	if knob.FOOT.Load() == 0 {
-		return
-	}
 	for i, start := range f.starts[:f.count] {
 		lines(start, int(f.sizes[i]))
 	}

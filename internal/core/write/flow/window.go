@@ -17,7 +17,6 @@
 // if the path kept its rate. So a long path gets a large window, and a slow link a small one.
 package flow
 
-import "tideline/internal/net/knob"
 import "time"
 
 const (
@@ -110,7 +109,7 @@ func (w *Window) SendAt(batchIsFull bool) time.Duration {
 	if w.all.inFlight == 0 || batchIsFull {
 		return 0
 	}
-	return w.lastSentAt + max(min(w.latency/gatheringShare, longestGathering), knob.GATHER.Micros())
+	return w.lastSentAt + min(w.latency/gatheringShare, longestGathering)
 }
 
 // Begin starts a flight with no writes.
