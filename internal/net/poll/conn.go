@@ -40,8 +40,7 @@ type Conn struct {
 	backlogged atomic.Bool
 	hasty      atomic.Bool // See NeverWait.
 
-	footprint      prefetch.Footprint
-	footprintPlace **prefetch.Footprint // See NoteFootprintIn.
+	footprint prefetch.Footprint
 }
 
 // side is the reading or the writing half of a connection.
@@ -100,8 +99,6 @@ func (s *side) serve() {
 		c.taken = 0
 	case c.backlogged.Load() && c.trouble(s) == nil:
 		return
-	case c.footprintPlace != nil:
-		*c.footprintPlace = &c.footprint
 	}
 	if s == &c.out && c.trouble(s) != nil || !(*step)() {
 		s.step.Store(nil)

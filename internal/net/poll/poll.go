@@ -71,14 +71,6 @@ func FootprintOf(connection net.Conn) *prefetch.Footprint {
 	return nil
 }
 
-// NoteFootprintIn has the poller store the connection's footprint in a place whenever it writes to that connection. So a chore can ask
-// for the memory of whichever of a client's connections is in use. It must be called before either side is lent.
-func NoteFootprintIn(connection net.Conn, place **prefetch.Footprint) {
-	if c := beneath(connection); c != nil {
-		c.footprintPlace = place
-	}
-}
-
 // NeverWait has every write keep what does not fit, as those on a poller's thread do, for the next [Duty.Run] to wait for.
 // Whoever writes outside a Duty while reads are lent needs it. To read, TLS may have to write an alert or a new key, so
 // the poller would wait for a writer that was waiting for the poller.

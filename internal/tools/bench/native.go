@@ -10,9 +10,7 @@ import (
 	"tideline/client"
 	"tideline/internal/check/audit"
 	"tideline/internal/core/base/assert"
-	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/wire"
-	"tideline/internal/net/poll"
 	"tideline/internal/net/socket"
 )
 
@@ -76,38 +74,22 @@ func (n *native) Connect(place Placement) Client {
 	config := n.config
 	config.BufferBytes, config.ReadAheadBytes = 1<<30, place.ReadAheadBytes
 	config.QuickCallbacks = true
-	dialer, made := thriftyDialer(), new(nativeClient)
+	dialer := thriftyDialer()
 	config.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := dialer.DialContext(ctx, "tcp", addr)
 		if err == nil && place.Pollers != nil {
 			conn = place.Pollers.Adopt(conn)
-			poll.NoteFootprintIn(conn, &made.footprint)
 		}
 		return conn, err
 	}
 	log, err := client.New(config)
 	assert.That(err == nil, "addresses that suited one client suit the next")
-	made.log = log
-	return made
+	return &nativeClient{log: log}
 }
 
 type nativeClient struct {
-	log       *client.Client
-	records   []client.Record     // Reused from one append to the next.
-	footprint *prefetch.Footprint // Of the connection that was last written to. Only its poller's thread may use it.
-}
-
-// Prepare implements preparer.
-func (c *nativeClient) Prepare(stepsAhead int) {
-	switch {
-	case stepsAhead > 2:
-		prefetch.Value(c)
-	case c.footprint == nil:
-	case stepsAhead == 2:
-		prefetch.Value(c.footprint)
-	default:
-		c.footprint.Load()
-	}
+	log     *client.Client
+	records []client.Record // Reused from one append to the next.
 }
 
 // Greet asks a harmless question that only the leader can answer.

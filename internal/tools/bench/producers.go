@@ -50,15 +50,9 @@ const (
 	maxShards             = 16
 )
 
-// roundFor is how long a busy shard lets appends and answers gather. Each append waits for half of that twice, which a client
-// with a process of its own would not. So it is long only where a round joins several appends into one system call.
-func roundFor(spec *workload.Producers) time.Duration {
-	const busyClientPerSecond = 1000
-	if spec.Rate > 0 && spec.Rate/float64(spec.EntriesPerAppend*spec.Count) < busyClientPerSecond {
-		return 200 * time.Microsecond
-	}
-	return 400 * time.Microsecond
-}
+// shardPeriod is how long a busy shard lets appends and answers gather. Each append waits for half of that twice, which a client
+// with a process of its own would not. But with half of it the waits were no shorter. See journal/fewer-threads.md.
+const shardPeriod = 400 * time.Microsecond
 
 // shardCount depends on the workload and the number of parts alone, so that a seed gives the same arrivals on any machine.
 func shardCount(spec *workload.Producers, parts int) int {
@@ -90,7 +84,7 @@ func (r *run) newProducerGroup(number int, spec *workload.Producers) *producerGr
 			continue
 		}
 		s.pollers = r.producerThreads.add(spec.Count)
-		s.chore = poll.NewChore(s.pollers, roundFor(spec))
+		s.chore = poll.NewChore(s.pollers, shardPeriod)
 		for _, rank := range ranks {
 			p := &producer{name: fmt.Sprintf("producer %d.%d", number, rank+1)}
 			p.bufferBytes = spec.BufferBytes(workload.Zipf(spec.Zipf, rank) / total)

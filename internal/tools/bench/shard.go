@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tideline/internal/check/audit"
-	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/poll"
 	"tideline/internal/tools/bench/score"
@@ -190,7 +189,6 @@ func (s *shard) makeReady(p *producer) {
 	if !p.isReady && p.backlog.len() > 0 {
 		p.isReady = true
 		s.ready = append(s.ready, p)
-		prefetch.Value(p.current)
 	}
 }
 
@@ -199,32 +197,10 @@ func (s *shard) makeReady(p *producer) {
 func (s *shard) giveTurns() (sent int) {
 	served := 0
 	for ; served < len(s.ready) && sent < mostInARound; served++ {
-		if served%preparedTogether == 0 {
-			prepare(s.ready[served:min(served+preparedTogether, len(s.ready))])
-		}
 		sent += s.giveTurn(s.ready[served])
 	}
 	s.ready = slices.Delete(s.ready, 0, served)
 	return sent
-}
-
-// preparer is a Client that can ask for its memory before an append, one link of the chain at each step.
-type preparer interface{ Prepare(stepsAhead int) }
-
-const preparedTogether = 4
-
-// prepare lets the waits for some producers' memory overlap. A client with a process of its own would find that in the cache.
-func prepare(next []*producer) {
-	for _, p := range next {
-		prefetch.Value(p.current.writer)
-	}
-	for stepsAhead := 3; stepsAhead > 0; stepsAhead-- {
-		for _, p := range next {
-			if client, can := p.current.client.(preparer); can {
-				client.Prepare(stepsAhead)
-			}
-		}
-	}
 }
 
 func (s *shard) giveTurn(p *producer) (sent int) {

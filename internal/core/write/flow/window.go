@@ -28,6 +28,10 @@ const (
 	// Writes gather for this share of the latency, up to longestGathering.
 	gatheringShare   = 8
 	longestGathering = 2 * time.Millisecond
+	// With busyBytes in flight they gather for half of it, up to busyGathering. A frame costs five replicas over half a millisecond of
+	// processor time however small it is, and fast disks would otherwise get 3,000 a second. See journal/fewer-threads.md.
+	busyBytes     = 64 << 10
+	busyGathering = 700 * time.Microsecond
 )
 
 // Window bounds the bytes in flight.
@@ -109,7 +113,11 @@ func (w *Window) SendAt(batchIsFull bool) time.Duration {
 	if w.all.inFlight == 0 || batchIsFull {
 		return 0
 	}
-	return w.lastSentAt + min(w.latency/gatheringShare, longestGathering)
+	gathering := min(w.latency/gatheringShare, longestGathering)
+	if w.all.inFlight >= busyBytes {
+		gathering = max(gathering, min(w.latency/2, busyGathering))
+	}
+	return w.lastSentAt + gathering
 }
 
 // Begin starts a flight with no writes.

@@ -88,6 +88,24 @@ func TestWritesGatherOnlyBehindOthers(t *testing.T) {
 	}
 }
 
+func TestABusyPathThatIsQuickGetsFewerBatches(t *testing.T) {
+	const micro = time.Microsecond
+	for _, c := range []struct {
+		latency  time.Duration
+		inFlight int
+		want     time.Duration
+	}{{1600 * micro, 1 << 10, 200 * micro}, {1600 * micro, 100 << 10, 700 * micro}, {400 * micro, 100 << 10, 200 * micro}} {
+		w := NewWindow(usual, most)
+		first := send(&w, 0, 1<<10)
+		w.Release(first)
+		w.Measure(c.latency, first)
+		send(&w, time.Second, c.inFlight)
+		if got := w.SendAt(false) - time.Second; got != c.want {
+			t.Errorf("%+v: writes gather for %v", c, got)
+		}
+	}
+}
+
 // Each batch takes a while whatever its size, and longer the larger it is, and the next begins only when it is done. With
 // 2 MiB in flight such a path carries 130 MB/s, and with 8 MiB 250.
 func TestSmallWritesAreNotHeldBackOnAPathThatNeedsLargeBatches(t *testing.T) {
