@@ -102,6 +102,6 @@ I infer that they keep the nodes late enough for clients to hang up and dial aga
 
 ## Wrong guesses
 
-- **That wake-ups were the EPYC's largest cost.** Profiles said so. But four changes that each remove thousands a second saved nothing there.
+- **That wake-ups were the EPYC's largest cost.** Profiles said so. But four changes that were each to remove thousands a second saved next to nothing there.
 - **That the tail is readers taking appends' cores.** With a fifth of their weight, it fell by 7%.
 - **That BBR's pacing delays loopback.** Reno had 5.2 / 19 against 4.5 / 18, in turn on the Xeon.

@@ -56,7 +56,7 @@ The same method (`a3856b34`) on another EPYC, whose host withheld 0.1 to 1.1 cor
 | at nice 0 | 6.3 / 24 | 49 | 27.4 | 182,000 |
 | at nice 6; 10 | 4.8 / 14; 4.6 / 14 | 91; 89 | 27.0; 26.6 | |
 | also confined to 16 cores (kept) | 4.7 / 12 | 70 | 26.9 | |
-| reads held for 32 ms (24 kept, and sooner) | 5.1 / 16 | 72 | 26.5 | |
+| reads held for 32 ms (24 was kept for a time; it is 20 again) | 5.1 / 16 | 72 | 26.5 | |
 | readers' slices of 0.7 ms, not 3 | 5.5 / 17 | 98 | 27.4 | |
 
 The first row leaves out the run's first second, when a backlog of 1.5 s from the warm-up was still draining. The first run on the other VM had one too, and later runs did not, so I infer memory that the host had yet to supply.

@@ -9,7 +9,7 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 | target | | roofline and profile | designs that were built | what limits it |
 | --- | --- | --- | --- | --- |
 | Harrowgate's append p99: twice the floor's | missed | [headroom](headroom.md#the-problem), [the slowest 1%](the-slowest-percent.md) | [one write commits](one-write-commits.md); [bundles](bundles.md); [paced turns](paced-turns.md); [fourteen ways to schedule](headroom.md#a-contest-within-one-run) | Load and replicas keep 27 of 32 cores busy, so each hop waits for one. The EPYC's disk [cannot hold the archive too](the-hosts-write-cache.md). |
-| its deliveries: 10 ms more | missed | [fanout-stage](fanout-stage.md#the-roofline) | a stage of its own; resting after a message; holding before it; [yielding](headroom.md#each-change-taken-out-alone) | A choice. When cores are short, reads are held for up to 24 ms and yield to appends. |
+| its deliveries: 10 ms more | missed | [fanout-stage](fanout-stage.md#the-roofline) | a stage of its own; resting after a message; holding before it; [yielding](headroom.md#each-change-taken-out-alone) | A choice. When cores are short, reads are held for up to 20 ms and yield to appends. |
 | its cores: 1.5 times the floor's | missed | [work-off-the-turn](work-off-the-turn.md#the-cores-profile-and-roofline) | paced turns; [fewer wake-ups](fewer-wake-ups.md); naps that keep the processor | The kernel alone takes the floor's 8 cores. Our own 7 are spread thinly. |
 | its memory: under 1 GiB | met without a backlog: 943 MiB in one whole minute | [costs-in-the-host](costs-in-the-host.md) | a heap that follows the load; no goroutine for a polled connection | The cache of frames and their garbage. A backlog adds 300 MiB. Frames are not reused. |
 | the leader's serial stage: 0.5 µs | missed | [work-off-the-turn](work-off-the-turn.md#the-turn-profile-and-roofline) | [rows and orders](rows-and-orders.md); paced turns; drafting beside applying | 55 µs for each turn, and applying, which is still on it. |
