@@ -31,13 +31,20 @@ type lending struct {
 	endsBy time.Duration // A helper that has not finished by then may be getting no processor.
 }
 
+// longestLoan is how long loans may put off chores and upkeep. Their timers are polled no more often than that.
+func (p *parts) longestLoan() time.Duration { return p.config.Timing.Heartbeat / 2 }
+
 // wantsToLend is false for less work than it takes to wake a thread. It counts the rounds that have been answered.
 func (r *Replica) wantsToLend() bool {
 	w, least := &r.router.writes, r.config.Limits.LentAppends
-	if r.lending.helper == nil || least == 0 || w.planner == nil || r.now >= r.applying.dueAt || !r.lags() {
+	if r.lending.helper == nil || least == 0 || w.planner == nil || !r.lags() {
 		return false
 	}
 	if r.state.IsLent() || r.state.IsHalfApplied() || w.planner.IndexIsBehind() || w.placing != nil {
+		return false
+	}
+	// Under load there is often a new commit by the time that the state is back. To catch up each time would leave the helper little.
+	if a := &r.applying; r.now >= a.dueAt && (r.now >= a.currentAt+r.longestLoan() || r.feed.WakeAt(never) <= r.now) {
 		return false
 	}
 	for _, unapplied := range w.answered {
@@ -57,9 +64,7 @@ func (r *Replica) maybeLend() {
 	}
 	r.state.Spending.FileBytes = int(r.store.Room().FileBytes)
 	l.loan.Begin(r.router.writes.planner, l.frames, r.wideBatches())
-	l.endsBy = r.now + 4*r.longestLag()
-	// Under load there is often a new commit by the time that the state is back. To catch up each time would leave the helper little.
-	r.applying.dueAt = min(r.now+r.longestLag(), r.applying.currentAt+4*r.longestLag())
+	l.endsBy = r.now + r.longestLoan()
 	r.board.Trace(notice.StateLent)
 	l.helper.Start(l.loan.Run)
 }

@@ -120,7 +120,7 @@ const maxCommandGrowth = 16 << 10
 // sealRound decides up to a frame's worth of writes. It reports whether there was anything to do.
 func (r *router) sealRound() bool {
 	w, hasRoom := &r.writes, !r.node.Space.IsExhausted()
-	if r.now >= w.choredAt+r.longestLag() {
+	if r.now >= w.choredAt+r.longestLoan() {
 		r.owner.reclaim() // Chores are skipped while the state is lent, but not for long.
 	}
 	// Only while a whole file is free beyond the reserve, which an early end would otherwise use up.

@@ -173,6 +173,10 @@ func (p *Planner) IndexBlocks(maxBytes int) []wire.Command {
 // settleBlock lets a stream have its next block.
 func (p *Planner) settleBlock(stream string) {
 	delete(p.packing, stream)
+	if p.looksLeftToLoan > 0 && len(p.behind) == 0 {
+		p.grown = append(p.grown, stream)
+		return
+	}
 	_, head, _ := p.state.streamHead(keyOf(stream)) // The whole log has no row, and IndexBlocks sees to it.
 	p.notePointers(stream, head)
 }

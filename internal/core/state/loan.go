@@ -52,7 +52,7 @@ func (l *Loan) Run() {
 func (l *Loan) End() (applied []wire.Frame, grown []string) {
 	*l.lender.state = l.state
 	l.planner.grown = append(l.planner.grown, l.lender.grown...)
-	const framesBetweenLoans = 8 // At most, under a load that is worth any.
+	const framesBetweenLoans = 32 // At most, under a load that is worth any.
 	l.lender.blocks, l.lender.looksLeftToLoan = l.planner.blocks, framesBetweenLoans
 	l.lender, l.state, l.planner.blocks = nil, State{}, blocks{}
 	return l.frames[:l.applied], l.grown
