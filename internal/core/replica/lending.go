@@ -34,10 +34,10 @@ type lending struct {
 // longestLoan is how long loans may put off chores and upkeep. Their timers are polled no more often than that.
 func (p *parts) longestLoan() time.Duration { return p.config.Timing.Heartbeat / 2 }
 
-// wantsToLend is false for less work than it takes to wake a thread. It counts the rounds that have been answered.
+// wantsToLend is false for less work than it takes to wake a thread.
 func (r *Replica) wantsToLend() bool {
 	w, least := &r.router.writes, r.config.Limits.LentAppends
-	if r.lending.helper == nil || least == 0 || w.planner == nil || !r.lags() {
+	if r.lending.helper == nil || least == 0 || w.planner == nil || !r.lags() || !r.node.Accepting() {
 		return false
 	}
 	if r.state.IsLent() || r.state.IsHalfApplied() || w.planner.IndexIsBehind() || w.placing != nil {
@@ -50,7 +50,21 @@ func (r *Replica) wantsToLend() bool {
 	for _, unapplied := range w.answered {
 		least -= len(unapplied.plan.Outcomes)
 	}
+	for i := 0; i < len(w.rounds) && w.rounds[i].mark.End <= r.node.Log().Commit().End; i++ {
+		least -= len(w.rounds[i].plan.Outcomes)
+	}
 	return least <= 0
+}
+
+// reachState reports whether the state is at hand, and whole up to a committed position. It leaves the applying to any loan, since
+// retries come in an overload, when the turn has least time for it.
+func (r *router) reachState(end wire.Position) bool {
+	if r.state.LogID.End >= end {
+		r.owner.reclaim()
+	} else if !r.state.IsLent() && !r.owner.wantsToLend() {
+		r.owner.catchUp()
+	}
+	return r.state.LogID.End >= end && !r.state.IsHalfApplied()
 }
 
 // maybeLend has the helper apply all that is committed, if that is worth while.

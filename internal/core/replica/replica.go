@@ -253,7 +253,7 @@ func (r *Replica) Missing() store.Ranges { return r.store.Manifest().Missing }
 
 // wakeAt polls every timer at half the heartbeat's interval. Only readers and the write path need finer timing.
 func (r *Replica) wakeAt() time.Duration {
-	hasWork := r.lags() && !r.state.IsLent() || len(r.applying.deferred.events) > 0 || r.router.writes.sidings.hasReady
+	hasWork := (r.lags() || r.router.writes.retryWaits) && !r.state.IsLent() || len(r.applying.deferred.events) > 0 || r.router.writes.sidings.hasReady
 	if hasWork || r.node.ReadsReady() != r.router.writes.readsSeen { // A lone voter confirms reads as it emits.
 		return r.now
 	}

@@ -345,18 +345,15 @@ func (r *router) chores(hasRoom bool) (commands []wire.Command) {
 // leader, other frames can commit at the same positions.
 func (r *router) finishRounds() {
 	w, log := &r.writes, r.node.Log()
-	w.readsSeen = r.node.ReadsReady()
+	w.readsSeen, w.retryWaits = r.node.ReadsReady(), false
 	for len(w.rounds) > 0 {
 		done := w.rounds[0]
 		if done.mark.End > log.Commit().End || !log.Passes(done.mark) ||
 			done.ticket != 0 && (done.ticket > w.readsSeen || r.node.Term() != w.term) {
 			return
 		}
-		if done.hasRetry() {
-			r.owner.catchUp() // The state has the answer to a retry.
-			if r.lags() {
-				return
-			}
+		if w.retryWaits = done.hasRetry() && !r.reachState(done.mark.End); w.retryWaits { // The state has the answer to a retry.
+			return
 		}
 		w.window.Release(done.flight)
 		if done.ticket == 0 { // A round without a frame does not wait for the disks, so it says little of the path.

@@ -19,6 +19,7 @@ type router struct {
 
 // routerOwner is all that a router asks of its Replica: to apply frames, and to speak to sessions.
 type routerOwner interface {
+	wantsToLend() bool
 	maybeLend()
 	reclaim()
 	catchUp()

@@ -23,19 +23,20 @@ type writes struct {
 	offload   proxy.Offload
 	users     userChanges
 
-	planner   *state.Planner // Nil unless this replica has led and committed in term.
-	term      wire.Term
-	window    flow.Window
-	sealAt    time.Duration // When the writes that are gathering should be sealed.
-	placing   *placing      // Nil unless a wide append is being decided.
-	wideEnd   wire.Position // Where the latest wide append's frame ends.
-	rounds    []*round
-	arrived   wire.Position // How far some follower has the log of this term, on disk or not.
-	answered  []*round      // Committed, but not yet applied.
-	spare     []*round
-	spent     []*wire.UserBundle
-	decidedAt time.Duration // When a write was last decided.
-	ledUntil  time.Duration // When its last term of leading ended.
+	planner    *state.Planner // Nil unless this replica has led and committed in term.
+	term       wire.Term
+	window     flow.Window
+	sealAt     time.Duration // When the writes that are gathering should be sealed.
+	placing    *placing      // Nil unless a wide append is being decided.
+	wideEnd    wire.Position // Where the latest wide append's frame ends.
+	rounds     []*round
+	arrived    wire.Position // How far some follower has the log of this term, on disk or not.
+	answered   []*round      // Committed, but not yet applied.
+	retryWaits bool          // The first round has committed, and waits for the state.
+	spare      []*round
+	spent      []*wire.UserBundle
+	decidedAt  time.Duration // When a write was last decided.
+	ledUntil   time.Duration // When its last term of leading ended.
 
 	expireAt  time.Duration
 	reofferAt time.Duration // If not 0, when to make a piece again that was refused.
