@@ -139,7 +139,7 @@ func (l *leader) advanceHandover() {
 	case l.now >= h.drainAt+l.timers.HandoverTimeout || successor == nil:
 		l.board.Warn(notice.HandoverAbandoned, "replica %d did not take over in time; still leading", h.to)
 		l.handover = nil
-	case l.log.Commit() == last && successor.match == last.End && l.now >= h.remindAt:
+	case l.log.Commit() == last && successor.match == last.End && !l.Conditions.Drafting && l.now >= h.remindAt:
 		h.remindAt = l.now + l.timers.Heartbeat
 		l.SendTo(successor.id, successor.incarnation, &wire.TimeoutNow{})
 	}

@@ -56,6 +56,7 @@ type Config struct {
 
 // Conditions are what the rest of the replica knows and the protocol must respect.
 type Conditions struct {
+	Drafting  bool  // A frame is about to be proposed.
 	Wall      int64 // Dates frames.
 	DiskFull  bool
 	Room      wire.Room

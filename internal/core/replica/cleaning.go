@@ -31,7 +31,7 @@ func newCleaner(p *parts, random *rand.Rand) *cleaner.Cleaner {
 // sealPack gives the cleaner's next pack a frame, and reports whether there was one.
 func (r *router) sealPack(reserved int) bool {
 	wanted := r.cleaner.WantedRoom()
-	return wanted > 0 && wanted <= reserved && !r.state.IsLent() && r.cleaner.Propose(r.writes.planner, func(pack *wire.Pack) {
+	return wanted > 0 && wanted <= reserved && r.drafter.round == nil && !r.state.IsLent() && r.cleaner.Propose(r.writes.planner, func(pack *wire.Pack) {
 		next := r.writes.newRound()
 		next.flight = r.writes.window.Begin(r.now)
 		next.plan.Commands = append(next.plan.Commands, pack)

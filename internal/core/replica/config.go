@@ -117,6 +117,7 @@ type Limits struct {
 	CacheBytes        int // Log kept in memory, or up to upkeep.CacheStretch times this. A follower further behind joins by snapshot.
 	QueueBytes        int // Requests waiting for the leader. Beyond this the heaviest senders' are refused as busy.
 	SliceBytes        int // Log that is applied at a stretch while writes may be waiting.
+	DraftedBytes      int // A leader has another thread draft a round of this weight. With 0 it never does.
 	LentAppends       int // A leader has its helper apply so many or more. With 0 it never does.
 	WholeTxnBytes     int // A larger transaction is published in pieces. It is at most wire.MaxAppendBytes.
 	WideBatches       int // An append with more batches is decided and applied in slices of this many.
@@ -171,6 +172,7 @@ func DefaultLimits() Limits {
 		CacheBytes:        64 << 20,
 		QueueBytes:        128 << 20,
 		SliceBytes:        32 << 10,
+		DraftedBytes:      32 << 10,
 		LentAppends:       256,
 		WholeTxnBytes:     wire.MaxAppendBytes,
 		WideBatches:       2048,

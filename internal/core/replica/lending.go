@@ -111,6 +111,7 @@ func (r *Replica) reclaim() {
 
 // applyAndDecide reports whether the state is up to date. A leader that will lend it decides first, since its chores need it.
 func applyAndDecide(r *Replica) (current bool) {
+	r.router.finishDraftIfDone()
 	r.reclaimIfDone()
 	if r.router.finishRounds(); !r.state.IsLent() && !r.wantsToLend() {
 		r.applySome()

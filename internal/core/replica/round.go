@@ -125,10 +125,17 @@ func (r *router) sealRound() bool {
 	}
 	// Only while a whole file is free beyond the reserve, which an early end would otherwise use up.
 	if (r.upkeep.SealIsDue() || r.cleaner.SealIsDue()) && hasRoom && r.store.HasSpareRoom() && r.node.Space.HasRoomForAFile() {
+		if r.drafter.round != nil {
+			r.finishDraft()
+			return true
+		}
 		r.node.EndSegment()
 		return true
 	}
-	reserved := r.node.Space.ForWrites()
+	if served := w.queue.next(leaderGate{r}); served != nil && (!r.isOrdinaryAppend(served.first(), 0) || !w.window.IsSmall(served.first().firstSize())) {
+		r.finishDraft()
+	}
+	reserved := max(r.node.Space.ForWrites()-r.drafter.bytes, 0)
 	if hasRoom && (r.sealPack(reserved) || reserved > 0 && r.turnRows()) {
 		return true
 	}
@@ -152,7 +159,7 @@ func (r *router) sealRound() bool {
 			break // Any that is waiting goes in a later frame.
 		}
 		head, frameBytes := served.first(), wire.MaxFrameBytes-room
-		if hasRoom && !r.fitsReserve(head, frameBytes, reserved) {
+		if r.drafter.round != nil && !r.isOrdinaryAppend(head, 0) || hasRoom && !r.fitsReserve(head, frameBytes, reserved) {
 			break
 		}
 		w.decidedAt = r.now
@@ -188,8 +195,9 @@ func (r *router) sealRound() bool {
 		size = max(size, sizeBefore+commandBytes)
 	}
 	next.loadFoundRows(w.planner, &r.board)
-	r.owner.maybeLend()
-	r.propose(next)
+	if r.owner.maybeLend(); !r.beginDraft(next) {
+		r.propose(next)
+	}
 	return true
 }
 
@@ -272,6 +280,7 @@ func (r *router) ageLog(hasRoom bool) {
 
 // propose sends a round on its way.
 func (r *router) propose(next *round) {
+	r.finishDraft()
 	if len(next.plan.Commands)+len(next.decided) == 0 && len(r.writes.sidings.all) > 0 {
 		r.writes.window.Release(next.flight)
 		r.writes.retire(next)

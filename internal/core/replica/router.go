@@ -8,6 +8,7 @@ type router struct {
 	owner routerOwner
 
 	writes    writes
+	drafter   drafter
 	sealer    wire.Sealer
 	proxying  proxying
 	results   results

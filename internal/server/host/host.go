@@ -133,6 +133,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 	owner.courier = startCourier(ctx, hub)
 	owner.fanout = startFanout(ctx, replica.NewFanout(settings.Replica()), owner.courier, inbox.urgent)
 	owner.replica.UseHelper(startHelper(ctx, inbox.bell))
+	owner.replica.UseDrafter(startHelper(ctx, inbox.bell))
 	owner.notices = startNoticeLog(log, owner.monitor)
 
 	if machine.keyring != nil {

@@ -28,6 +28,7 @@ type process struct {
 	statuses  [2]wire.Status // The latest two, in turn.
 	rounds    int
 	fanout    fanoutThread
+	drafter   helperThread
 	helper    helperThread
 
 	devices      store.Devices
@@ -60,6 +61,7 @@ func (m *Machine) newProcess() *process {
 	}
 	p.alarm = m.site.Timeline.NewAlarm(p.round)
 	p.helper = helperThread{process: p, alarm: m.site.Timeline.NewAlarm(p.helper.ring)}
+	p.drafter = helperThread{process: p, alarm: m.site.Timeline.NewAlarm(p.drafter.ring)}
 	var opened *replica.Replica
 	var err error
 	seed := [2]uint64{m.random.Uint64(), m.random.Uint64()}
@@ -82,6 +84,7 @@ func (m *Machine) newProcess() *process {
 			}
 			p.replica, p.door.lookups = opened, &lookups{process: p}
 			opened.UseHelper(&p.helper)
+			opened.UseDrafter(&p.drafter)
 			m.SetAnchor(opened.Anchor())
 			p.mirrorAnchor(opened.Anchor())
 			p.schedule()

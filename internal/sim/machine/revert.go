@@ -39,6 +39,7 @@ func (p *process) resumeFromImage() {
 	p.alarm, p.busyUntil = m.site.Timeline.NewAlarm(p.round), 0
 	p.fanout.alarm = m.site.Timeline.NewAlarm(p.fanoutRound)
 	p.helper.alarm = m.site.Timeline.NewAlarm(p.helper.ring)
+	p.drafter.alarm = m.site.Timeline.NewAlarm(p.drafter.ring)
 	p.scheduleFanout()
 	p.frozen, p.parked = false, nil
 	for len(p.clients) > 0 {

@@ -229,6 +229,7 @@ func drawSettings(seed uint64) Settings {
 	s.drawTree(seed)
 	s.Replica.Limits.CachedRows = chance.Pick(chance.New(seed, "cached rows", 0), 0, 1, 2, 8)
 	s.Replica.Limits.LentAppends = chance.Pick(chance.New(seed, "loans", 0), 1, 1, 2, 256)
+	s.Replica.Limits.DraftedBytes = chance.Pick(chance.New(seed, "drafts", 0), 0, 1, 1000)
 	s.Replica.Limits.WideBatches = chance.Pick(chance.New(seed, "wide appends", 0), 1, 2, 2048)
 	if quotas := chance.New(seed, "quotas", 0); quotas.OneIn(4) {
 		s.Traffic.HoarderStreams = int64(chance.Scale(quotas, 1, 30))
