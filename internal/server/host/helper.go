@@ -3,6 +3,8 @@ package host
 import (
 	"context"
 	"sync/atomic"
+	"tideline/internal/net/knob"
+	"tideline/internal/net/sched"
 	"time"
 
 	"tideline/internal/net/queue"
@@ -45,8 +47,9 @@ func (h *helper) Finish() {
 }
 
 func (h *helper) run(ctx context.Context, finished queue.Bell) {
-	defer exitOnPanic()
+	var prec sched.Precedence
 	for {
+		prec.Set(knob.V[knob.Prec] > 0)
 		select {
 		case <-h.bell:
 		case <-ctx.Done():
@@ -55,7 +58,7 @@ func (h *helper) run(ctx context.Context, finished queue.Bell) {
 		if work := h.offered.Swap(nil); work != nil {
 			began := stage.Now()
 			(*work)()
-			helperStage.Since(began)
+			knob.V[56] += int(helperStage.Since(began))
 			h.done <- struct{}{}
 			finished.Ring()
 		}
