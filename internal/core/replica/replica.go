@@ -97,7 +97,6 @@ func (r *Replica) handle(event Event) {
 		r.applying.pressed = true
 	} else if !r.state.IsLent() || !leavesStateAlone(event) {
 		r.catchUp()
-		stirred = true
 	}
 	if r.mustDefer(event) {
 		recallBefore(r, event)
@@ -196,7 +195,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		current := applyAndDecide(r)
 		r.router.advanceHandovers()
 		r.announceLeader()
-		if r.announceLag(); current && !r.skips() {
+		if r.announceLag(); current {
 			r.feed.Advance()
 			r.edges.advance(&r.parts)
 			r.upkeep.Advance()
@@ -238,22 +237,6 @@ func (r *Replica) Flush(now Now) *Effects {
 	r.effects.MemoryMark = memoryMarkOf(r)
 	r.effects.Notices = r.board.Take()
 	return &r.effects
-}
-
-var Lazy bool
-var keptAt time.Duration
-var stirred bool
-
-func (r *Replica) skips() bool {
-	if Lazy && !stirred && r.now < keptAt+4*r.longestLag() && r.feed.WakeAt(never) == never {
-		return true
-	}
-	keptAt, stirred = r.now, false
-	return false
-}
-func (r *Replica) SetKnobs(lend, draft int) int {
-	r.config.Limits.LentAppends, r.config.Limits.DraftedBytes = lend, draft
-	return int(r.config.Node)
 }
 
 // NoteUnsent says how many bytes of frames the driver still holds for slow peers, although they have left the log's cache.

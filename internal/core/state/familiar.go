@@ -31,8 +31,6 @@ type familiarStream struct {
 	lookAt        wire.Index
 }
 
-var NoFamiliar bool
-
 // familiarPerCached bounds each kind of name, as a multiple of the rows that a table keeps decoded.
 const familiarPerCached = 8
 
@@ -67,7 +65,7 @@ func (f *familiar) forgetClient(id string) { f.clients.Remove(slotindex.Of(id), 
 // befriend follows saveUsual, and takes the append's names if its streams are busy enough to be cached.
 func (p *Planner) befriend(rows wire.Rows, keys *rowKeys, at int, sequence *wire.Sequence) {
 	f, most := &p.familiar, familiarPerCached*p.state.streams.cacheRows
-	if rows.At(0).IsProduce() || NoFamiliar || p.streamsMayChange() {
+	if rows.At(0).IsProduce() || p.streamsMayChange() {
 		return
 	}
 	for i := range rows.Len() {
@@ -95,7 +93,7 @@ func (p *Planner) befriend(rows wire.Rows, keys *rowKeys, at int, sequence *wire
 
 // Familiar is BundlePart while there is room, but stops at the first append that it cannot simply save. The state may be on loan.
 func (p *Planner) Familiar(bundle *wire.AppendBundle, from, to int, plan *Plan) (next int) {
-	if NoFamiliar || p.streamsMayChange() {
+	if p.streamsMayChange() {
 		return from
 	}
 	var group wire.Rows // Those that have been looked up,

@@ -4,10 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
-	"runtime"
 	"syscall"
-	"tideline/internal/net/knob"
-	"time"
 )
 
 // Direct returns the same TCP connection with a TryWrite method, and with reads that bypass Go's scheduler. An ordinary
@@ -39,12 +36,6 @@ func (d *direct) Read(buffer []byte) (int, error) {
 	var readErr error
 	waitErr := d.raw.Read(func(descriptor uintptr) (done bool) {
 		count, readErr = receive(int(descriptor), buffer)
-		if n := knob.V[knob.Rspin]; n > 0 && knob.Attend != nil {
-			for until := clock() + time.Duration(n)*1000; errors.Is(readErr, ErrWouldBlock) && clock() < until; {
-				runtime.Gosched()
-				count, readErr = receive(int(descriptor), buffer)
-			}
-		}
 		return !errors.Is(readErr, ErrWouldBlock)
 	})
 	switch {

@@ -6,8 +6,6 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"tideline/internal/net/knob"
 	"time"
 	"unsafe"
 
@@ -34,9 +32,6 @@ type poller struct {
 	spent        []*side      // The memory of an earlier round's list.
 	busy         atomic.Int64 // Nanoseconds so far.
 	turns        turns
-	spinUntil    time.Duration
-	raw          syscall.RawConn
-	file         *os.File
 	round        Round
 	events       [roundEvents]unix.EpollEvent
 	noticed      [roundEvents]*Conn
@@ -170,9 +165,6 @@ func (p *poller) serveRound(count int) (served int, isLevel bool) {
 		p.busyAtReview, p.reviewedAt = busy, now
 	}
 	isLevel = count < roundEvents && !p.behind
-	if p.round.hurried && knob.Attend != nil {
-		p.spinUntil = clock() + time.Duration(knob.V[knob.Spin])*1000
-	}
 	p.behind, p.round.hurried = false, false
 	return served, isLevel
 }

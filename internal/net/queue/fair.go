@@ -36,11 +36,11 @@ type Lane[T any] struct {
 	taken atomic.Uint64
 
 	// The queue's mutex guards the rest.
-	items         []Weighed[T]
-	head          int // The items before this one have been taken.
-	given         uint64
-	fair.Share    // The work left in its turn. It is negative after an item that was larger than that.
-	paused, quiet bool
+	items      []Weighed[T]
+	head       int // The items before this one have been taken.
+	given      uint64
+	fair.Share // The work left in its turn. It is negative after an item that was larger than that.
+	paused     bool
 }
 
 // keptItems is the most capacity that an empty lane keeps.
@@ -55,9 +55,7 @@ func NewFair[T any](turnWork int, bell Bell) *Fair[T] {
 func (q *Fair[T]) NewLane(eased Bell) *Lane[T] { return &Lane[T]{queue: q, eased: eased} }
 
 // Put adds items. It returns a ticket for the last of them, which Holds takes.
-func (l *Lane[T]) Put(items ...Weighed[T]) (ticket uint64) { return l.Put2(false, items...) }
-
-func (l *Lane[T]) Put2(quiet bool, items ...Weighed[T]) (ticket uint64) {
+func (l *Lane[T]) Put(items ...Weighed[T]) (ticket uint64) {
 	q := l.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -65,9 +63,7 @@ func (l *Lane[T]) Put2(quiet bool, items ...Weighed[T]) (ticket uint64) {
 		return l.given
 	}
 	if l.head == len(l.items) && !l.paused {
-		l.quiet = quiet
 		l.awaitTurn()
-		l.quiet = false
 	}
 	bytes := 0
 	for i := range items {
@@ -81,7 +77,7 @@ func (l *Lane[T]) Put2(quiet bool, items ...Weighed[T]) (ticket uint64) {
 
 func (l *Lane[T]) awaitTurn() {
 	q := l.queue
-	if len(q.turns) == 0 && !l.quiet {
+	if len(q.turns) == 0 {
 		q.bell.Ring()
 	}
 	q.turns.Join(l, 1) // Its share depends on who else has come by the next Take.

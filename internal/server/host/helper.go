@@ -3,8 +3,6 @@ package host
 import (
 	"context"
 	"sync/atomic"
-	"tideline/internal/net/knob"
-	"tideline/internal/net/sched"
 	"time"
 
 	"tideline/internal/net/queue"
@@ -47,9 +45,8 @@ func (h *helper) Finish() {
 }
 
 func (h *helper) run(ctx context.Context, finished queue.Bell) {
-	var prec sched.Precedence
+	defer exitOnPanic()
 	for {
-		prec.Set(knob.V[knob.Prec] > 0)
 		select {
 		case <-h.bell:
 		case <-ctx.Done():
@@ -58,7 +55,7 @@ func (h *helper) run(ctx context.Context, finished queue.Bell) {
 		if work := h.offered.Swap(nil); work != nil {
 			began := stage.Now()
 			(*work)()
-			knob.V[56] += int(helperStage.Since(began))
+			helperStage.Since(began)
 			h.done <- struct{}{}
 			finished.Ring()
 		}

@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"tideline/internal/net/knob"
 	"time"
 
 	"tideline/internal/core/replica"
@@ -129,12 +128,7 @@ func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
 		return nil, false
 	}
 	began := stage.Now()
-	l.knobs()
-	defer func() {
-		if t := turnStage.Since(began); l.replica.Leads() {
-			knob.V[40] += int(t)
-		}
-	}()
+	defer turnStage.Since(began)
 	l.clients = l.inbox.clients.Take(l.clients)
 	l.step(l.clients)
 	l.urgent = l.inbox.urgent.Take(l.urgent)
@@ -187,11 +181,8 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 		l.mark.Record(&effects.MemoryMark)
 	}
 	l.devices.scheduler.SetArchiveLate(effects.ArchiveIsLate)
-	late := knob.V[knob.Late] > 0 && l.replica.Leads() && len(effects.Jobs) > 0
 	for _, job := range effects.Jobs {
-		if !late {
-			l.workers.start(job)
-		}
+		l.workers.start(job)
 	}
 	if l.anchor != nil {
 		l.anchor.Set(effects.Anchor)
@@ -210,13 +201,6 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 	l.publishIdentity()
 	l.lookups.Follow(l.replica.RowsView())
 	unflushed := l.mesh.Enqueue(effects.ToPeers...)
-	if late {
-		unflushed.Flush()
-		unflushed = nil
-		for _, job := range effects.Jobs {
-			l.workers.start(job)
-		}
-	}
 	if !l.replica.Leads() && (len(effects.ToClients) > 0 || effects.ToFanout != nil) {
 		// A thread that is woken for readers often takes this one's core, and an acknowledgement must not wait for that.
 		unflushed.Flush()

@@ -6,7 +6,6 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"tideline/internal/net/knob"
 	"time"
 
 	"tideline/internal/net/queue"
@@ -27,11 +26,6 @@ type turns struct {
 
 // attend sees to it that a turn begins after this call does.
 func (t *turns) attend() {
-	for i := 0; i < knob.V[knob.Ct] && !t.paced.Load(); i++ {
-		if !t.try() {
-			return
-		}
-	}
 	if t.paced.Load() || t.try() {
 		t.bell.Ring()
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"tideline/internal/net/knob"
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
@@ -39,7 +38,6 @@ type gatherer struct {
 	round  *poll.Round
 	open   []*bundle // For each account, at most one with a lookup and one without.
 	unseen []string
-	ending bool
 }
 
 func (g *gatherer) find(a *account, hasLookup bool) int {
@@ -96,8 +94,6 @@ func (g *gatherer) handOverFor(s *Session) {
 
 // HandOver gives every open bundle to the replica.
 func (g *gatherer) HandOver() {
-	g.ending = true
-	defer func() { g.ending = false }()
 	for len(g.open) > 0 {
 		g.handOver(len(g.open) - 1)
 	}
@@ -125,11 +121,7 @@ func (b *bundle) enterInbox() {
 	// Plain appends cost next to nothing to queue. So a backlog of them waits in the replica's queue, where connections take turns.
 	const plainAppendsPerWork = 16
 	work := 1 + b.work + b.Len()/plainAppendsPerWork
-	quiet := knob.V[knob.Pt] > 0 && b.round != nil && b.round.Gatherer.(*gatherer).ending
-	if quiet {
-		defer knob.Attend()
-	}
-	b.account.lane.Put2(quiet, queue.Weighed[replica.Event]{Item: replica.FromDoor{Bundle: &b.UserBundle}, Work: work})
+	b.account.lane.Put(queue.Weighed[replica.Event]{Item: replica.FromDoor{Bundle: &b.UserBundle}, Work: work})
 }
 
 // Gather is Submit on a poller's thread. The appends join those of its other connections, and go at the end of the round. Before

@@ -195,7 +195,6 @@ func (r *run) load(ctx context.Context) error {
 	if r.part.first() {
 		group.Go(func() error { return r.injector.inject(ctx) })
 	}
-	go r.turnKnobs(ctx)
 	group.Go(func() error { r.measureCosts(ctx); return nil })
 	return group.Wait()
 }

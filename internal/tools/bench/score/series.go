@@ -180,9 +180,3 @@ func (w *waits) quantile(share float64) Milliseconds {
 	}
 	return Milliseconds(w.finite.ValueAtPercentile(100*rank/float64(finite))) / 1000
 }
-
-func (s *Series) RecentP50() Milliseconds {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.recent.quantile(.5)
-}
