@@ -15,6 +15,7 @@ type applying struct {
 	pressed   bool          // An event of the write path has come since the last Flush.
 	currentAt time.Duration // When the state was last up to date.
 	dueAt     time.Duration // When the rest of the replica must have its turn, however busy the write path is.
+	houseAt   time.Duration // Until then a Flush for the write path alone does no housekeeping.
 
 	// hasSliced says that a wide append has been applied in slices since the state was last up to date. A replica that meets
 	// another is falling behind. It applies that one whole, or it might defer events and gather frames without end.
@@ -58,12 +59,24 @@ func (r *Replica) applySome() {
 // noteIfCurrent ends a Flush's applying, and reports whether the state is up to date.
 func (r *Replica) noteIfCurrent() bool {
 	a := &r.applying
-	if a.pressed = false; r.lags() {
+	if r.lags() {
 		return false
 	}
 	a.currentAt, a.dueAt = r.now, r.now+r.longestLag()
 	a.hasSliced = false
 	return true
+}
+
+// keepHouse needs a state that is up to date. It is a tenth of a small turn, and a lone append waits for four of those.
+func (r *Replica) keepHouse() {
+	if r.applying.pressed && r.now < r.applying.houseAt {
+		return
+	}
+	r.applying.houseAt = r.now + r.longestLag()
+	r.upkeep.Advance()
+	r.keeper.Advance(r.now)
+	r.cleaner.Advance(r.now)
+	r.rows.Advance()
 }
 
 // longestLag is how long the rest of the replica usually yields to the write path.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"time"
 
 	"tideline/internal/core/wire"
 )
@@ -53,12 +54,29 @@ func isSelfContained(command wire.Command) bool {
 	return false
 }
 
+// draftDueAt is when the turn takes a draft back, since its helper may be getting no processor.
+func (r *router) draftDueAt() time.Duration {
+	if r.drafter.round == nil {
+		return never
+	}
+	return r.drafter.round.flight.SentAt + r.longestLag()
+}
+
+// finishDraftIfDone waits only if the draft is overdue, or the term is ending.
 func (r *router) finishDraftIfDone() {
-	if d := &r.drafter; d.round != nil && (d.helper.IsDone() || !r.node.Accepting() || r.node.Term() != r.writes.term) {
+	d := &r.drafter
+	if d.round != nil && (d.helper.IsDone() || r.now >= r.draftDueAt() || !r.node.Accepting() || r.node.Term() != r.writes.term) {
 		r.finishDraft()
 	}
 }
 
+// mayFollowDraft reports whether a write may be decided while the round before has no place in the log. The room of a large one
+// depends on that place, and other kinds of write look at the log.
+func (r *router) mayFollowDraft(w *stretch) bool {
+	return r.drafter.round == nil || r.isOrdinaryAppend(w, 0) && r.writes.window.IsSmall(w.firstSize())
+}
+
+// finishDraft proposes the round that is being drafted, if any.
 func (r *router) finishDraft() {
 	d := &r.drafter
 	next := d.round

@@ -96,6 +96,7 @@ func (r *Replica) handle(event Event) {
 	if onWritePath(event) {
 		r.applying.pressed = true
 	} else if !r.state.IsLent() || !leavesStateAlone(event) {
+		r.applying.houseAt = 0
 		r.catchUp()
 	}
 	if r.mustDefer(event) {
@@ -198,11 +199,9 @@ func (r *Replica) Flush(now Now) *Effects {
 		if r.announceLag(); current {
 			r.feed.Advance()
 			r.edges.advance(&r.parts)
-			r.upkeep.Advance()
-			r.keeper.Advance(r.now)
-			r.cleaner.Advance(r.now)
-			r.rows.Advance()
+			r.keepHouse()
 		}
+		r.applying.pressed = false
 		r.rows.Finder.Advance()
 		r.users.advance()
 		r.advanceLeaving()
@@ -257,7 +256,8 @@ func (r *Replica) wakeAt() time.Duration {
 	if hasWork || r.node.ReadsReady() != r.router.writes.readsSeen { // A lone voter confirms reads as it emits.
 		return r.now
 	}
-	at := min(r.node.WakeAt(r.now+r.config.Timing.Heartbeat/2), r.router.writes.sealAt, r.router.proxying.wakeAt, r.expander.WakeAt(), r.ownFanout.wakeAt, r.edges.wakeAt)
+	at := min(r.node.WakeAt(r.now+r.config.Timing.Heartbeat/2), r.router.writes.sealAt, r.router.draftDueAt(),
+		r.router.proxying.wakeAt, r.expander.WakeAt(), r.ownFanout.wakeAt, r.edges.wakeAt)
 	if r.state.IsLent() {
 		return min(at, r.lending.endsBy)
 	}
@@ -338,7 +338,7 @@ func (r *Replica) advanceLeaving() {
 		if r.store.Saved().Generation >= l.lastManifest || r.store.Provisional() {
 			r.halt = ErrShutDown
 		}
-	case r.now >= l.deadline || mayStop && r.router.writes.idle() && r.router.proxying.Idle():
+	case r.now >= l.deadline || mayStop && r.router.writes.idle() && r.router.drafter.round == nil && r.router.proxying.Idle():
 		r.upkeep.SaveHints()
 		l.lastManifest = r.store.Manifest().Generation
 	}

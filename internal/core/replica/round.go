@@ -127,12 +127,12 @@ func (r *router) sealRound() bool {
 	if (r.upkeep.SealIsDue() || r.cleaner.SealIsDue()) && hasRoom && r.store.HasSpareRoom() && r.node.Space.HasRoomForAFile() {
 		if r.drafter.round != nil {
 			r.finishDraft()
-			return true
+		} else {
+			r.node.EndSegment()
 		}
-		r.node.EndSegment()
 		return true
 	}
-	if served := w.queue.next(leaderGate{r}); served != nil && (!r.isOrdinaryAppend(served.first(), 0) || !w.window.IsSmall(served.first().firstSize())) {
+	if served := w.queue.next(leaderGate{r}); served != nil && !r.mayFollowDraft(served.first()) {
 		r.finishDraft()
 	}
 	reserved := max(r.node.Space.ForWrites()-r.drafter.bytes, 0)
@@ -159,7 +159,7 @@ func (r *router) sealRound() bool {
 			break // Any that is waiting goes in a later frame.
 		}
 		head, frameBytes := served.first(), wire.MaxFrameBytes-room
-		if r.drafter.round != nil && !r.isOrdinaryAppend(head, 0) || hasRoom && !r.fitsReserve(head, frameBytes, reserved) {
+		if !r.mayFollowDraft(head) || hasRoom && !r.fitsReserve(head, frameBytes, reserved) {
 			break
 		}
 		w.decidedAt = r.now

@@ -9,8 +9,6 @@ import (
 	"tideline/internal/net/stage"
 )
 
-var helperStage = stage.Named("apply")
-
 // helper is the goroutine behind a replica.Helper.
 type helper struct {
 	offered atomic.Pointer[func()] // Whoever takes it runs it.
@@ -19,9 +17,9 @@ type helper struct {
 }
 
 // startHelper is given the bell to ring when some work is done.
-func startHelper(ctx context.Context, finished queue.Bell) *helper {
+func startHelper(ctx context.Context, stageName string, finished queue.Bell) *helper {
 	h := &helper{bell: queue.NewBell(), done: make(chan struct{}, 1)}
-	go h.run(ctx, finished)
+	go h.run(ctx, stage.Named(stageName), finished)
 	return h
 }
 
@@ -44,7 +42,7 @@ func (h *helper) Finish() {
 	<-h.done
 }
 
-func (h *helper) run(ctx context.Context, finished queue.Bell) {
+func (h *helper) run(ctx context.Context, timed *stage.Stage, finished queue.Bell) {
 	defer exitOnPanic()
 	for {
 		select {
@@ -55,7 +53,7 @@ func (h *helper) run(ctx context.Context, finished queue.Bell) {
 		if work := h.offered.Swap(nil); work != nil {
 			began := stage.Now()
 			(*work)()
-			helperStage.Since(began)
+			timed.Since(began)
 			h.done <- struct{}{}
 			finished.Ring()
 		}

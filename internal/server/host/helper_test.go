@@ -12,7 +12,7 @@ func TestAHelpersWorkIsDoneOnceWhoeverTakesIt(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	finished := queue.NewBell()
-	h, done := startHelper(ctx, finished), 0
+	h, done := startHelper(ctx, "test", finished), 0
 	h.Start(func() {})
 	if <-finished; !h.IsDone() { // Only another goroutine can have done it.
 		t.Fatal("the bell rang before the work was done")

@@ -132,8 +132,8 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 	owner.publishIdentity()
 	owner.courier = startCourier(ctx, hub)
 	owner.fanout = startFanout(ctx, replica.NewFanout(settings.Replica()), owner.courier, inbox.urgent)
-	owner.replica.UseHelper(startHelper(ctx, inbox.bell))
-	owner.replica.UseDrafter(startHelper(ctx, inbox.bell))
+	owner.replica.UseHelper(startHelper(ctx, "apply", inbox.bell))
+	owner.replica.UseDrafter(startHelper(ctx, "draft", inbox.bell))
 	owner.notices = startNoticeLog(log, owner.monitor)
 
 	if machine.keyring != nil {

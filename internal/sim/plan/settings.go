@@ -164,7 +164,7 @@ func (s *Settings) list() []setting {
 		{"checkpoint-bytes", &limits.CheckpointBytes}, {"chunk-bytes", &limits.ChunkBytes},
 		{"convoy-reads", &limits.ConvoyReads}, {"delivery-turns", &limits.DeliveryTurns}, {"upload-bytes", &limits.UploadBytes},
 		{"served-fetches", &limits.ServedFetches}, {"missing-ranges", &limits.MissingRanges}, {"slice-bytes", &limits.SliceBytes},
-		{"lent-appends", &limits.LentAppends},
+		{"lent-appends", &limits.LentAppends}, {"drafted-bytes", &limits.DraftedBytes},
 		{"index-fanout", &limits.IndexFanout}, {"loose-postings", &limits.LoosePostings}, {"cached-rows", &limits.CachedRows},
 		{"generation-bytes", &limits.GenerationBytes}, {"row-file-bytes", &limits.RowFileBytes},
 		{"row-cache-bytes", &limits.RowCacheBytes}, {"fetched-rows", &limits.FetchedRows}, {"shelf-bytes", &limits.ShelfBytes},
