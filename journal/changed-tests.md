@@ -1444,3 +1444,7 @@ The test now hands over before the load begins, and runs once for each of the ot
 ## SeaweedFS gets time to start
 
 `TestSeaweedKeepsNoErasedByte` twice failed in `found`, before any fault, while the new server logged "wait for volume servers to join back" for 15 s. Its tests now wait that long at its first start. Its restarts under load get no such wait.
+## The leader's helpers
+
+A helper's work now outlasts a turn ([stages-of-the-leader](stages-of-the-leader.md)). `TestAHelpersWorkIsDoneOnceWhoeverTakesIt` checks the same 2,000 rounds through `Start` and `Finish`, and also that the end of the work rings.
+The planted bugs `helped-draft-short`, `any-event-sees-lag` and `recall-from-lagging-state` make the same mistakes in the new code.

@@ -12,12 +12,12 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 | its deliveries: 10 ms more | missed | [fanout-stage](fanout-stage.md#the-roofline) | a stage of its own; resting after a message; holding before it; [yielding](headroom.md#each-change-taken-out-alone) | A choice. When cores are short, reads are held for up to 20 ms and yield to appends. |
 | its cores: 1.5 times the floor's | missed | [work-off-the-turn](work-off-the-turn.md#the-cores-profile-and-roofline) | paced turns; [fewer wake-ups](fewer-wake-ups.md); naps that keep the processor | The kernel alone takes the floor's 8 cores. Our own 7 are spread thinly. |
 | its memory: under 1 GiB | met without a backlog: 943 MiB in one whole minute | [costs-in-the-host](costs-in-the-host.md) | a heap that follows the load; no goroutine for a polled connection | The cache of frames and their garbage. A backlog adds 300 MiB. Frames are not reused. |
-| the leader's serial stage: 0.5 µs | missed | [work-off-the-turn](work-off-the-turn.md#the-turn-profile-and-roofline) | [rows and orders](rows-and-orders.md); paced turns; drafting beside applying | 55 µs for each turn, and applying, which is still on it. |
+| the leader's serial stage: 0.5 µs | missed: 0.63 for small appends, and 2.5 at Harrowgate's load | [stages-of-the-leader](stages-of-the-leader.md#the-turns-profile) | [rows and orders](rows-and-orders.md); paced turns; applying and sealing as stages | Deciding, and at lower rates the fixed cost of each turn. |
 | `--tls`: 1.5 times the plain p99 | missed | [headroom](headroom.md#tls) | [bounded handshakes](the-slowest-percent.md#tls-short-jobs-and-large-entries); [newest first, and comparisons put off](headroom.md#crowds-of-dials) | Its 2 more cores are those that were left. |
 | `--kafka`: half of Kafka's p99 | met for appends in a short run on tmpfs. Whole minutes had 56 to 3,000 ms. | [kafka-pollers](kafka-pollers.md#profile-and-roofline) | [produces as rows](kafka-rows.md); eight pollers; the list of successes | The machine's cores. Kafka falls behind here, so the comparison says little. Readers of `_all` [stay seconds behind](kafka-pollers.md#the-readers-of-the-whole-log). |
-| a million small appends, under 25 ms | met on tmpfs in one run of three, the one with no cores stolen | [work-off-the-turn](work-off-the-turn.md) | rows; drafting; [a generator that batches](headroom.md#the-generator-was-the-overloads-limit) | The turn, at 83%. |
+| a million small appends, under 25 ms | missed with two cores or more stolen, though the rate now holds there | [stages-of-the-leader](stages-of-the-leader.md) | rows; applying and sealing as stages; [a generator that batches](headroom.md#the-generator-was-the-overloads-limit) | Waits for a core, I infer. The turn and the pollers are two thirds busy. |
 | a flood: 90% of the disk's ceiling | missed: 17 to 35% over 15 s on the EPYC, and 83% over 5 s on the Xeon | [what-the-disk-rewards](what-the-disk-rewards.md#floods-replays-and-catching-up) | one write commits; [the disk's scheduler](disk-scheduler.md) | The ceiling counts bare entries. Framing allows 86%. It is also measured for one second. The EPYC's writes had a p99 of 180 to 360 ms, I infer once [its host's cache](the-hosts-write-cache.md) was full. |
-| a lone client: 1.25 times the floor's median | missed: 1.4 to 1.5 | [paced-turns](paced-turns.md#also-tried) | the turn runs where the event arrives; three turns for a caller; the poller runs its own | Four turns of 60 to 100 µs, and three wake-ups that the floor lacks. |
+| a lone client: 1.25 times the floor's median | missed: 1.4 | [stages-of-the-leader](stages-of-the-leader.md#a-lone-client) | the turn runs where the event arrives; no housekeeping in it; nine other ways | Four turns on cores that have not seen their code. The extra wake-ups cost little. |
 | a quarter of Kafka's p99, on one partition | met in one run | [kafka-rows](kafka-rows.md) | | Kafka was at its limit in that run. |
 | separate machines | missed | [separate-machines](separate-machines.md) | [ordering by reference](ordering-by-reference.md); [gateways](gateways.md); [edges](edges.md) | Those machines' links. |
 

@@ -86,6 +86,8 @@ The rest would have to come from the pollers and the fan-out, whose largest item
 
 ## Not built
 
+The first and the last came later: see [stages-of-the-leader](stages-of-the-leader.md) and [one-of-each](one-of-each.md).
+
 - **Applying as a stage.** It is a third of the turn in positions.toml, and the next step for a higher rate. It would move work and save none, and the planner, the feed and the upkeep all read the state.
 - **Frame sections.** [The reasons](rows-and-orders.md#why-there-are-no-sections) stand. They would save the 0.06 cores of sealing.
 - **One retry table and one fair queue.** No retry table shows in these profiles, and the leader's queue is a twentieth of its turn. That would be for simplicity, and not for speed.
