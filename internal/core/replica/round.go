@@ -120,20 +120,8 @@ const maxCommandGrowth = 16 << 10
 // sealRound decides up to a frame's worth of writes. It reports whether there was anything to do.
 func (r *router) sealRound() bool {
 	w, hasRoom := &r.writes, !r.node.Space.IsExhausted()
-	if r.now >= w.choredAt+r.longestLoan() {
-		r.owner.reclaim() // Chores are skipped while the state is lent, but not for long.
-	}
-	// Only while a whole file is free beyond the reserve, which an early end would otherwise use up.
-	if (r.upkeep.SealIsDue() || r.cleaner.SealIsDue()) && hasRoom && r.store.HasSpareRoom() && r.node.Space.HasRoomForAFile() {
-		if r.drafter.round != nil {
-			r.finishDraft()
-		} else {
-			r.node.EndSegment()
-		}
+	if r.prepareRound(hasRoom) {
 		return true
-	}
-	if served := w.queue.next(leaderGate{r}); served != nil && !r.mayFollowDraft(served.first()) {
-		r.finishDraft()
 	}
 	reserved := max(r.node.Space.ForWrites()-r.drafter.bytes, 0)
 	if hasRoom && (r.sealPack(reserved) || reserved > 0 && r.turnRows()) {
@@ -199,6 +187,27 @@ func (r *router) sealRound() bool {
 		r.propose(next)
 	}
 	return true
+}
+
+// prepareRound takes back from the helpers what the next round needs. It reports whether a frame had to be sealed in its place.
+func (r *router) prepareRound(hasRoom bool) (sealed bool) {
+	w := &r.writes
+	if r.now >= w.choredAt+r.longestLoan() {
+		r.owner.reclaim() // Chores are skipped while the state is lent, but not for long.
+	}
+	// Only while a whole file is free beyond the reserve, which an early end would otherwise use up.
+	if (r.upkeep.SealIsDue() || r.cleaner.SealIsDue()) && hasRoom && r.store.HasSpareRoom() && r.node.Space.HasRoomForAFile() {
+		if r.drafter.round != nil {
+			r.finishDraft()
+		} else {
+			r.node.EndSegment()
+		}
+		return true
+	}
+	if served := w.queue.next(leaderGate{r}); served != nil && !r.mayFollowDraft(served.first()) {
+		r.finishDraft()
+	}
+	return false
 }
 
 // isOrdinaryAppend reports whether one of a stretch's writes may be decided with others.
