@@ -19,7 +19,31 @@ func newOutsider(c *cluster, id, slot int) *node {
 }
 
 // edges has a chain of three relays, one relay that chooses its source, and three edges. The usual readers read at each.
-func edges(c *cluster) {
+func edges(c *cluster) { edgesWith(c, func(*node) {}) }
+
+// latecomers adds readers that catch up at each edge at the same time, so that they share what it fetches.
+func latecomers(c *cluster) {
+	edgesWith(c, func(n *node) { c.clients.read("late-at-"+n.String(), 8, func(a *actor) { a.comeLate(n) }) })
+}
+
+func (a *actor) comeLate(at *node) {
+	log := a.connect("", 0)
+	defer log.Close()
+	for ; a.ctx.Err() == nil; time.Sleep(time.Second - a.now()%time.Second) {
+		streams := slices.Compact([]string{pick(a, plainStreams), pick(a, []string{"s1", "k#1", "bulk", "rare"})})
+		r := &Read{Who: a.name, Node: at.id, Start: "index", From: max(0, a.known.Load()-a.dice.Int64N(30_000)), Streams: streams, Follow: a.chance(0.5)}
+		r.Linearizable = !r.Follow
+		ctx, cancel := context.WithTimeout(a.ctx, Time(10+a.dice.IntN(3000))*time.Millisecond)
+		a.readNative(ctx, log, r, func(int64) {
+			if a.chance(0.0003) {
+				time.Sleep(700 * time.Millisecond)
+			}
+		})
+		cancel()
+	}
+}
+
+func edgesWith(c *cluster, moreReaders func(edge *node)) {
 	var r, e []*node
 	for i, settings := range []string{fmt.Sprint("follow = ", relayID), fmt.Sprint("follow = ", relayID+1), ""} {
 		r, e = append(r, newOutsider(c, relayID+1+i, 120+i)), append(e, newOutsider(c, firstEdgeID+i, 130+i))
@@ -36,6 +60,7 @@ func edges(c *cluster) {
 	for _, n := range e {
 		c.clients.read("shared-at-"+n.String(), 4, func(a *actor) { a.follow(n) })
 		c.clients.read("fleeting-at-"+n.String(), 3, func(a *actor) { a.followBriefly(n) })
+		moreReaders(n)
 	}
 	c.clients.write("http-once-outer", 2, func(a *actor) {
 		for web := a.web(); a.pace(15); {

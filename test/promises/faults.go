@@ -187,12 +187,16 @@ func (c *cluster) failFlushes(n *node) {
 	c.start(n)
 }
 
+func (d *disk) fill() {
+	sh(`cd %s; for size in 256M 16M 1M 64K 4K; do while fallocate -l $size $(mktemp ballast.XXXXXXXX) 2>/dev/null; do :; done; done`, d.mount)
+}
+
 // fill takes all the free room of some disks.
 func (c *cluster) fill(nodes ...*node) func() {
 	c.fault("full disk", nodes...)
 	mend := c.unsound("full disk", nodes...)
 	for _, n := range nodes {
-		sh(`cd %s; for size in 256M 16M 1M 64K 4K; do while fallocate -l $size $(mktemp ballast.XXXXXXXX) 2>/dev/null; do :; done; done`, n.disk.mount)
+		n.disk.fill()
 	}
 	return func() {
 		for _, n := range nodes {

@@ -3,12 +3,17 @@ package main
 // Restore points. While the archive is trimmed, it must be enough for a restore at every instant, and not only at a round's end.
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+
+	"tideline/client"
 )
 
 // whileRehearsing rehearses a restore every few seconds, from what a power cut would have left of the archive's disk at that instant.
@@ -58,4 +63,48 @@ func rehearse(c *cluster, stop chan struct{}) {
 		}
 		c.store.say("drop", image)
 	}
+}
+
+// fullArchive gives a retention to an archive that has no room left, and fails its leader while that trims it.
+func fullArchive(c *cluster) {
+	c.kill(c.relay())
+	var saved sync.Map
+	log := c.connect("", 10*time.Second)
+	defer log.Close()
+	write := func(megabytes int) {
+		count(megabytes<<20/expiringBytes, 8, func(id int) bool {
+			receipt, err := log.Append(context.Background(), client.Record{Stream: "bulk", Value: legValue(id, 0, expiringBytes)})
+			if err == nil {
+				saved.Store(int64(receipt.Index), id)
+			}
+			return err == nil
+		})
+	}
+	catchesUp := func() bool {
+		c.sleep(5, 5)
+		return c.await(time.Minute, c.replicas(), func(_ *node, s *status) bool { return s.Archive.Lag == 0 })
+	}
+	if write(2 * keptMB); !catchesUp() {
+		panic(unstaged("the archive lags"))
+	}
+	c.fault("full archive")
+	c.store.fill()
+	write(6)
+	settings := fmt.Sprintf("%s\narchive_retain_mb = %d", c.plan.settings, keptMB)
+	for _, n := range c.replicas() {
+		c.restart(n, settings)
+	}
+	for range 3 {
+		c.short()
+		c.during(c.down(c.ranked()[0]), nothing)
+	}
+	c.settle(c.replicas()...)
+	end, err := log.End(context.Background())
+	must(err)
+	if !c.probe("P191", catchesUp() && c.objects(c.id)[0] != "", "a full archive with a retention still lags, and has %d segments", len(c.objects(c.id))) {
+		return
+	}
+	c.kept(c.shuffled()[0], &saved)
+	c.powerOff(c.replicas()...)
+	restoreAfterUploads(c, int64(end.Index), settings, &saved)
 }

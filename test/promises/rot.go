@@ -5,10 +5,13 @@ package main
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"time"
+
+	"tideline/client"
 )
 
 // unseen is the polynomial of CRC-32C. To add it to a value changes no checksum that covers the value.
@@ -110,5 +113,47 @@ func givingUp(c *cluster) {
 	for _, at := range n {
 		c.probe("P79", read(at, 0, lost).Whole && read(at, lost+1, int64(len(c.Final))).Whole, "node %v lost more than the damaged frame", at)
 		c.probe("P79", !read(at, 0, lost+2).Whole, "a read at node %v went through the gap", at)
+	}
+}
+
+// erasingPast erases the stream s0 from a log with such a gap, while its leader fails.
+func erasingPast(c *cluster) {
+	givingUp(c)
+	c.start(c.relay())
+	c.settle()
+	lost, erased := int32(c.lone.Calls[0].Index), streamID("s0")
+	erase := []string{"erase", "s0", "--all", "--addr", c.addr()}
+	c.mustCommand(append(erase, "--no-wait")...)
+	c.short()
+	c.during(c.down(c.ranked()[:2]...), c.short)
+	c.settle()
+	out, code := c.command(2*time.Minute, "", erase...)
+	if !c.probe("P190", code == 0, "behind a part that was given up, erase exited with %d: %s", code, out) {
+		return
+	}
+	c.ruin(wipe, nothing, c.ranked()[0])
+	log := c.connect("", 10*time.Second)
+	defer log.Close()
+	for _, at := range c.replicas() {
+		for _, part := range [][]Seen{c.Final[:lost], c.Final[lost+1:]} {
+			want := slices.DeleteFunc(slices.Clone(part), func(s Seen) bool { return s.Stream == erased })
+			var failure error
+			for entry, err := range log.Read(context.Background(), client.Query{Node: at.id, From: client.AtIndex(uint64(part[0].Index)), OnRemoved: func(client.Removal) {}}) {
+				if failure = err; err != nil {
+					break
+				}
+				isNext := len(want) > 0 && entry.Index == uint64(want[0].Index) && bytes.HasPrefix(entry.Value, fmt.Appendf(nil, "%d.%d.", want[0].Append, want[0].Part))
+				if !c.probe("P190", isNext, "beside the gap at %d, node %v gave entry %d out of turn", lost, at, entry.Index) {
+					return
+				}
+				want = want[1:]
+			}
+			c.probe("P190", len(want) == 0 && (failure != nil) == (part[0].Index < lost), "from %d on, node %v left out %d entries, and ended with %v", part[0].Index, at, len(want), failure)
+		}
+		for _, stream := range allStreams[1:] { // The judge sees that these skip nothing. The gap may stop any of them.
+			for _, from := range []int64{0, int64(lost) + 1} {
+				c.readNative(context.Background(), log, &Read{Who: "after the erasure", Node: at.id, Start: "index", From: from, Streams: []string{stream}}, nil)
+			}
+		}
 	}
 }

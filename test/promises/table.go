@@ -56,8 +56,8 @@ func (r *round) deletes() bool {
 const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
 
 // telling are the rounds that have most often shown a loss or a wrong answer, longest first. See README.md.
-var telling = strings.Fields(`shipments cleaning dormant-files users points mix-collected edges uploads catchup doctored mix-default power-default power cuts disks votes-default restored retention waits heirs blackout crash members
-	bank overload topics cursors handover recreate renumbering backups pipelines twins restore unsealed bit-power-default copies mark scrubber`)
+var telling = strings.Fields(`shipments cleaning dormant-files couriers coordinators users points mix-collected edges uploads catchup doctored mix-default power-default power cuts disks votes-default restored retention waits heirs blackout crash members
+	busy bank overload topics cursors handover recreate renumbering backups pipelines twins restore unsealed bit-power-default copies mark scrubber`)
 
 var rounds = withCollections(withTwins([]*round{
 	{name: "producers", about: "idle Kafka producers are forgotten under a quota, which takes six minutes, and then retry", play: forgottenProducers, settings: small, tables: fewIDs, waits: true},
@@ -181,5 +181,11 @@ var rounds = withCollections(withTwins([]*round{
 	{name: "edges", about: "readers at a chain of relays and at edges, while those and the replicas fail", play: edges, settings: small},
 	{name: "standby", about: "every replica is lost, and a cluster is founded from the relay", play: failovers, after: standby, settings: retaining, archive: true},
 	{name: "consumers", about: "the group uses KIP-848, and every client TLS, through faults", play: topicFaults, settings: small, secure: true, newGroups: true},
+	{name: "coordinators", about: "former members of twenty groups commit at every node, while the coordinators fail and move", play: (*cluster).short, after: coordinators, settings: small},
+	{name: "busy", about: "deep pipelines of small appends share the usual clients' streams, through faults", play: busy, settings: small},
+	{name: "couriers", about: "deep pipelines with conditions mix busy streams and those on disk, and race with closings, through faults", play: (*cluster).short, after: couriers, settings: small},
+	{name: "erase-past", about: "a stream is erased from a log of which a frame was given up", play: loneFrame, after: erasingPast, settings: small, waits: true},
+	{name: "full-archive", about: "a full archive is given a retention, and leaders fail while it is trimmed; a restore", play: (*cluster).short, after: fullArchive, settings: "segment_mb = 1\nretain_mb = 8\nsegment_seconds = 2", archive: true, storeApart: true, light: true},
+	{name: "latecomers", about: "the round with edges, with readers there that begin far behind and take their time", play: latecomers, settings: small},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true, twin: unattended, reboots: true},
 }))

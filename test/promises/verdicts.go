@@ -42,10 +42,11 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`compaction;a collection keeps what is live;erasure;rows on disk;streams that end;listing streams;edges and trees of relays;`+
 	`a standby takes over;a transaction in pieces;the consumer protocol;streams expire;zones;room comes back;`+
 	`shelved producers and issued IDs;shelved offsets;a power cut in a checkpoint;a trimmed archive can be restored;a confirmed user is kept;who is shut out gets nothing;`+
-	`tokens;limits on rate`, ";")
+	`tokens;limits on rate;coordinators on every replica;a former member commits nothing;deep pipelines, busy or cold;`+
+	`an erasure passes a loss;a full archive trims itself;unnumbered appends on slow disks;a starved leader;joining a sole voter;kafkajs after a partial send`, ";")
 
 // unreached are the promises that no round tries. The first two are withdrawn.
-var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157 P177 P185 P186")
+var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157 P177 P185 P186 P192 P193 P194 P195")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
@@ -60,11 +61,12 @@ var specialCases = []struct{ promise, rounds, older string }{
 	{"P163", "uploads", "P1 P2 P18 P27"},
 	{"P165", "overload", "P4 P8 P12 P13 P29"},
 	{"P167", "cleaning cleaning-local reclaim", "P2 P11 P13 P17 P30"},
-	{"P172", "edges", "P2 P3 P6 P11 P13 P17 P29"},
+	{"P172", "edges latecomers", "P2 P3 P6 P11 P13 P17 P29"},
 	{"P173", "standby", "P30"},
 	{"P174", "pieces", "P2 P4 P8"},
 	{"P175", "consumers", "P1 P4 P16 P29"},
 	{"P181", "dormant dormant-files", "P18 P179"},
+	{"P189", "busy", "P1 P2 P3 P4 P8 P10 P11 P12 P14 P18"},
 	{"P40", "unwinnable", "P1 P1/N1 P2"},
 	{"P40", "forged", "P5 P18"},
 	{"P41", "machine", "P21"},
