@@ -53,3 +53,16 @@ On the same cores `dormant` had 16 leaders with no fault, and `producers` 27 and
   It also began new producers under a full quota.
 - It looked for `rows.shelved` in `tideline_notices_total`. Notices that are not logged are listed there, and stay at 0.
 - `dormant-groups` twice shelved nothing, since a frame ages the log by at most 100 ms.
+
+## Verdicts
+
+These ran on 2027-01-08, at `--load 0.3`. **None showed a wrong answer, or a loss that the guarantees rule out.** Except in the first row, up to seven rounds shared four cores, so the pauses say little.
+
+| commit | seed | rounds | verdict |
+| --- | --- | --- | --- |
+| e980f85f | 259045 | 39 | Nothing broke, in 1.1 million appends and 902 faults. |
+| b97cab80 | 4401 | 38 | Nothing broke, in 1.3 million appends and 761 faults. |
+| b97cab80 | 4402 | 6 | `users`, `points`, `dormant` and `dormant-files` held, `dormant` after two faults of the check were mended. Two could not be staged. |
+| b97cab80 | 4403 | `hazards` | Each was reached at 150,000 a second, and the audit passed. The power cut was imitated, on tmpfs. |
+| a0b0c1f6 | 4402, 4404 | 21 | **Promise 182 broke** in `points-rows`: a restore refused an unsigned state. 8f817add fixes that. **Promise 5 broke** in `consumers`, `gateways` and `details`, by pauses of 5.2 to 8.7 s on starved cores. Played one at a time they paused under 2 s. `authority` failed until it allowed for the wait after a power cut. |
+| 3e2f2702 with that fix | 4404, 4405 | 2 | Promise 182 held. **`points-rows` failed** under 4404: its archive's disk filled, so the closing restore lacked what was never archived. |

@@ -1448,3 +1448,39 @@ The test now hands over before the load begins, and runs once for each of the ot
 
 A helper's work now outlasts a turn ([stages-of-the-leader](stages-of-the-leader.md)). `TestAHelpersWorkIsDoneOnceWhoeverTakesIt` checks the same 2,000 rounds through `Start` and `Finish`, and also that the end of the work rings.
 The planted bugs `helped-draft-short`, `any-event-sees-lag` and `recall-from-lagging-state` make the same mistakes in the new code.
+
+## An independent review of the entries from "The best log that there ever was" on
+
+It read each change, and the whole difference in tests, workloads and the simulator's checks since c50f1fea.
+
+| change | verdict |
+| --- | --- |
+| The best log | Looser, and fair. A frame that was only in a leader's memory now excuses a wait too. A lost disk cannot tell that from one that it had, and the alarm is still required. |
+| Assay | The faults and their times are the same. **The self-test was looser:** six lies had no successor, such as a topic in another order and an entry from nowhere. They are told again, and the judge rejected each unchanged. |
+| The pure packages are not raced | **Looser.** It left out the only test in which the race detector sees a lent state. That package is raced again. |
+| A yielding loop | As strict, in two tests. |
+| Outages that became ordinary tests | Stricter. Three more became so, with their seeds. |
+| Groups are no longer all on the leader | As strict, and the large test stricter. The two that kill the coordinator now seldom kill the leader, which that test and the round `groups` still do. |
+| The spreading kafkajs producer | **Looser:** its log forgets after an hour in every shape, where the first four had passed with 2 s. |
+| kafkajs saves `b` where it saved `c` | Stricter: it recovers one send sooner. |
+| A replay's looks | As strict on round trips. The giving up of a look went with its mechanism. |
+| The leader's zone | Fair. Its comment always gave that premise, and it now runs twice. The loss of the clients' own zone has a figure in the manual, and no test. |
+| `reading.txt` | As strict. |
+| SeaweedFS | Fair: the wait is before any load or fault. A user who founds on a store so young still sees `found` fail. |
+| `dormant` allows "unknown" for a redated first batch | Fair. It is [the rule](kafka-rules-in-full.md#retries) from version 8 of Produce on, and covers only a producer with one batch. Reads must still show one copy, and the next number must be taken. |
+
+These were not listed.
+
+| change | verdict |
+| --- | --- |
+| The simulator lets an object go before its deletion is archived | Looser, and fair: only beside a note, and within a committed deletion. |
+| `checkRows` passes over a lent state | As strict. It looks once the state is back. |
+| Simulated Kafka clients ask for their coordinator; archives fill; edges get late readers | Drawn plans changed for every seed, by additions only. |
+| The helper's test in `server/host` | As strict, for its new interface. |
+| A crowd in trouble may dial 24 times a reader, and not 45 | Stricter. |
+| `make test` runs the real-time tests beside idle sweeps | Harder on them. No limit changed. |
+
+## The self-test's recording also loses its majority
+
+`TestDoctoredHistoriesAreRejected` failed twice, the second time at least since no Kafka produce was refused. Its only fault killed all five at once, which leaves that to chance.
+It now first kills three for a second, as the other two recordings do. It requires all that it did.

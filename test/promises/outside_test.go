@@ -92,8 +92,9 @@ func TestDoctoredHistoriesAreRejected(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the judge has no goroutines, and is ten times as slow with the race detector")
 	}
-	// The lies need a calm stretch, and a restart. Those from P23 on are about faults that only a round can stage.
-	h := audit(t, local.Options{}, []mishap{{kind: "calm", lasts: 8 * time.Second}, mishaps("")[3]})
+	// The lies need a calm stretch and a restart, and Kafka is refused only without a majority.
+	// Those from P23 on are about faults that only a round can stage.
+	h := audit(t, local.Options{}, []mishap{{kind: "calm", lasts: 8 * time.Second}, mishaps("")[2], mishaps("")[3]})
 	if !doctor(h, lies[:slices.IndexFunc(lies, func(l lie) bool { return l.promise == "P23" })]) {
 		t.Error("the judge failed a sound history, or missed a lie about it")
 	}
