@@ -6,7 +6,7 @@ Waits are p50 / p99 in ms, of harrowgate.toml with all data on tmpfs. The EPYC i
 
 **The problem.** On the EPYC the replicas took 15.5 cores against the floor's 7.8, and the generator 10.9, so every hop of an append waited for a core.
 
-**The result.** About a tenth of that is saved, and **the targets for cores and waits are still missed.** Memory now stays under 1 GiB through failovers.
+**The result.** Before frames were spaced out, single runs there took 14.3 and 10.5. The Xeon's replicas went from 10.1 to 10.6 cores to between 8.3 and 9.3. So **the targets for cores and waits are still missed.** Memory now stays under 1 GiB through failovers.
 
 ## Beside the floor
 
@@ -48,7 +48,7 @@ It saves 0.3 cores on the Xeon, and **nothing that could be measured on the EPYC
 ## A factorial contest
 
 Separate runs differ by more than any of these changes. Settings that take turns each get too few spells. So in each spell of 0.45 s a random half of all the changes applied, and a regression gave each one's effect
-(the commit "Keep the switches of a factorial contest in the history"). This is one run of 121 spells on the EPYC, whose median spell had 5.5 / 13 and a delivery p99 of 39, on 15.0 and 10.8 cores.
+(`183a02f1`). This is one run of 121 spells on the EPYC, whose median spell had 5.5 / 13 and a delivery p99 of 39, on 15.0 and 10.8 cores.
 
 | | append p99 | delivery p99 | replicas' cores | generator's | |
 | --- | --- | --- | --- | --- | --- |
@@ -69,6 +69,8 @@ Separate runs differ by more than any of these changes. Settings that take turns
 | timers' slack of 1 µs, as the floor has | +4% | **+10%** | **+0.21** | **+0.14** | |
 | the generator does not ask for a producer's memory ahead | **-13%** | -5% | -0.08 | +0.06 | so that was removed |
 
+A run with the logs on that VM's disk had 13 / 78 while the host withheld three cores, and settled nothing.
+
 So only fewer frames and fewer messages pay. Longer holds would save more, but deliveries already miss their target, and [an independent review](changed-tests.md) found the last such change too loose.
 
 ## What the slowest 1% wait for when cores are not short
@@ -85,7 +87,7 @@ Frames are four fifths of the leader's garbage. They are still not reused: peers
 ## Memory
 
 After failovers 450 to 670 MiB were live, against 250 in a steady run: frames, bundles, and the buffers of connections that were not being read. The heap could always grow by half of that, and a replica peaked at 1,136 MiB.
-Beyond 900 MiB it now grows by only a quarter. So a replica passes 1 GiB only with about 750 MiB live.
+Beyond 900 MiB it now grows by only a quarter. The same run then peaked at 968, and overload.toml at 949. flood.toml, at 587,000 a second, still took **1,140.** Those are single runs on the Xeon.
 
 ## Handshakes on starved cores
 

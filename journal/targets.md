@@ -8,10 +8,10 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 
 | target | | roofline and profile | designs that were built | what limits it |
 | --- | --- | --- | --- | --- |
-| Harrowgate's append p99: twice the floor's | missed | [headroom](headroom.md#the-problem), [the slowest 1%](the-slowest-percent.md) | [one write commits](one-write-commits.md); [bundles](bundles.md); [paced turns](paced-turns.md); [fourteen ways to schedule](headroom.md#a-contest-within-one-run) | Load and replicas keep 27 of 32 cores busy, so each hop waits for one. The EPYC's disk [cannot hold the archive too](the-hosts-write-cache.md). |
+| Harrowgate's append p99: twice the floor's | missed | [headroom](headroom.md#the-problem), [the slowest 1%](the-slowest-percent.md) | [one write commits](one-write-commits.md); [bundles](bundles.md); [paced turns](paced-turns.md); [fourteen ways to schedule](headroom.md#a-contest-within-one-run), and [fifteen more](fewer-threads.md#a-factorial-contest) | Load and replicas keep 25 of 32 cores busy, so each hop waits for one. The EPYC's disk [cannot hold the archive too](the-hosts-write-cache.md). |
 | its deliveries: 10 ms more | missed | [fanout-stage](fanout-stage.md#the-roofline) | a stage of its own; resting after a message; holding before it; [yielding](headroom.md#each-change-taken-out-alone) | A choice. When cores are short, reads are held for up to 20 ms and yield to appends. |
-| its cores: 1.5 times the floor's | missed | [work-off-the-turn](work-off-the-turn.md#the-cores-profile-and-roofline) | paced turns; [fewer wake-ups](fewer-wake-ups.md); naps that keep the processor | The kernel alone takes the floor's 8 cores. Our own 7 are spread thinly. |
-| its memory: under 1 GiB | met without a backlog: 943 MiB in one whole minute | [costs-in-the-host](costs-in-the-host.md) | a heap that follows the load; no goroutine for a polled connection | The cache of frames and their garbage. A backlog adds 300 MiB. Frames are not reused. |
+| its cores: 1.5 times the floor's | missed | [work-off-the-turn](work-off-the-turn.md#the-cores-profile-and-roofline) | paced turns; [fewer wake-ups](fewer-wake-ups.md); naps that keep the processor; [shared threads, prefetching and fewer frames](fewer-threads.md) | The kernel alone takes the floor's 8 cores. Our own 6 are spread thinly. |
+| its memory: under 1 GiB | met: 928 MiB over 55 s, and on the Xeon 968 through five failovers and 949 in an overload, in single runs | [costs-in-the-host](costs-in-the-host.md), [fewer-threads](fewer-threads.md#memory) | a heap that follows the load; no goroutine for a polled connection | The cache of frames and their garbage. A flood still reaches 1,140 MiB. Frames are not reused. |
 | the leader's serial stage: 0.5 µs | missed: 0.63 for small appends, and 2.5 at Harrowgate's load | [stages-of-the-leader](stages-of-the-leader.md#the-turns-profile) | [rows and orders](rows-and-orders.md); paced turns; applying and sealing as stages | Deciding, and at lower rates the fixed cost of each turn. |
 | `--tls`: 1.5 times the plain p99 | missed | [headroom](headroom.md#tls) | [bounded handshakes](the-slowest-percent.md#tls-short-jobs-and-large-entries); [newest first, and comparisons put off](headroom.md#crowds-of-dials) | Its 2 more cores are those that were left. |
 | `--kafka`: half of Kafka's p99 | met for appends in a short run on tmpfs. Whole minutes had 56 to 3,000 ms. | [kafka-pollers](kafka-pollers.md#profile-and-roofline) | [produces as rows](kafka-rows.md); eight pollers; the list of successes | The machine's cores. Kafka falls behind here, so the comparison says little. Readers of `_all` [stay seconds behind](kafka-pollers.md#the-readers-of-the-whole-log). |
@@ -39,7 +39,7 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 | half a million streams: 1.25 times | missed: 1.17 and 1.7 on the Xeon, and 2.0 on the EPYC | [what-a-cold-row-costs](what-a-cold-row-costs.md) | The leader's turn. |
 | replays and catching up: twice the log's rate, and half as much again of p99 | the rate is met | [reading ahead](replay-read-ahead.md); [the disk's scheduler](disk-scheduler.md) | Replays run as fast as they can, and take the cores that appends had to spare. Nothing paces them by the append's wait. |
 | deep pipelines | within a tenth of the others | [a window for each client](client-window.md) | Equal windows put a shortfall on the busiest writers. |
-| thousands that connect at once | missed | [handshakes take turns](headroom.md#crowds-of-dials) | A handshake costs both sides over a millisecond, and a new writer makes two. One that first dials a frozen node loses 200 ms. |
+| thousands that connect at once | missed | [handshakes take turns](headroom.md#crowds-of-dials) | A handshake costs both sides over a millisecond, and a new writer makes two. One that first dials a frozen node loses 200 ms. On starved cores [a storm of dials can last](fewer-threads.md#handshakes-on-starved-cores). |
 | a nearly idle cluster | met | nothing is paced or held while it is quiet | |
 
 ## Outages and the soak
