@@ -1484,3 +1484,10 @@ These were not listed.
 
 `TestDoctoredHistoriesAreRejected` failed twice, the second time at least since no Kafka produce was refused. Its only fault killed all five at once, which leaves that to chance.
 It now first kills three for a second, as the other two recordings do. It requires all that it did.
+## A restore point that the log does not record
+
+Seeds 9500005 and 9500139 at `615570ff` failed the check that no deletion outruns a restore point. Each had [a full archive](a-full-archive.md), whose leader goes by the newest usable state that it finds there. That state's uploader had been interrupted, so the log had no record of it, and the check knew only of recorded ones.
+The deletions were sound: at each, the real restore was run with the deleted segments unreadable. It read none of them, kept the whole archived log, and reported no damage.
+
+Once the archive has been full, the check now also accepts an object that is there at that moment. It must be durable, decode, end on the committed log within the archived part, list the deleted segments as archived, and have all its files of rows. Other runs are judged as before.
+Such a state has no second copy and is not scrubbed. If it rots before the next one goes up, a restore has no start there. That was not tested.
