@@ -29,6 +29,8 @@ No read rests while it is slower than four times the log, or within 5 s of the e
 | --- | --- | --- | --- |
 | backfill.toml before, on the EPYC, whose calm seconds had a p99 of 5.3 | 2.8 / 14 | 1.1 s | 1,340 |
 | with rests, on the Xeon, whose calm seconds had 5 to 6 | 2.3 / 7.6 | 7.2 s | 960 |
+| the final code, on the EPYC with 2.1 cores stolen, whose calm seconds had about 6 | 4.5 / 13 | 11.3 s | 949 |
+| on the Xeon while it was so busy that calm seconds were no better | 3.4 / 13; 3.9 / 18 | 7.1 s; 7.2 s | 951 |
 | rebuild-day.toml, without its fault, before | 12 / 73 | over 12 s | 1,346 |
 | with rests | 9 / 59 | 7.8 s | 1,402 |
 | and the four changes below, which were not timed apart | 3.6 / 25 | 4.1 s | 1,127 |

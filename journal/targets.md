@@ -25,19 +25,19 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 
 | target | | what was built | what limits it |
 | --- | --- | --- | --- |
-| a handover: 50 ms | met for writers in three runs, barely | [a standby connection to the next leader](next-in-line.md) | Every writer, and a quarter of the readers, moves at once on a machine with four cores to spare. With 1.4 cores stolen it took 95, and a kill 168. |
-| a kill: 150 ms | met for writers in three runs, barely | the same; [a shorter campaign](shorter-failovers.md) | That, and 50 ms in which the kernel closes the dead process's sockets. |
-| frozen or cut off: 700 ms | met for writers | [silence is judged sooner](shorter-failovers.md) | 530 ms must pass, or a hypervisor's stall would cost an election. Readers then wait for the backlog. |
+| a handover: 50 ms | borderline: 36 to 58 | [a standby connection to the next leader](next-in-line.md) | Every writer, and a quarter of the readers, moves at once on a machine with four cores to spare. With 1.4 cores stolen it took 95, and a kill 168. |
+| a kill: 150 ms | borderline: 119 to 182 | the same; [a shorter campaign](shorter-failovers.md) | That, and 50 ms in which the kernel closes the dead process's sockets. |
+| frozen or cut off: 700 ms | met for writers, but for one cut of 791 | [silence is judged sooner](shorter-failovers.md) | 530 ms must pass, or a hypervisor's stall would cost an election. Readers then wait for the backlog. |
 | the same with `--kafka` | a freeze is met | [the watchdog](headroom.md#a-frozen-nodes-kafka-clients) | A node that is cut off cannot reset its clients. Producers also stay with a former leader, whose extra hop doubles their p99. |
 | a slow disk: replaced in 1.5 s | met | [its own handover](headroom.md#a-leaders-slow-disk) | |
-| the usual p99 within 2 s | met in one run of three | [windows that follow the queue](queueing-delay.md); [bundles stay whole](heaviest-first.md) | A backlog drains at about twice the rate, and a replica that returns takes cores to catch up. |
-| a slow follower: 1.5 times the usual | missed on the EPYC | [readers choose by lag](readers-choose-by-lag.md); [writers by latency](writers-choose-by-latency.md) | Three followers then serve all readers and make the majority, and this workload runs without pollers. A read of the whole log is striped over every follower, and tries the slow one again. |
+| the usual p99 within 2 s | missed: 1.9 and 2.2 s after a freeze and a cut in one quiet run, where it had been 4.0 and 3.0 | [windows that follow the queue](queueing-delay.md); [bundles stay whole](heaviest-first.md); [less in flight, and windows by usual rate](what-stands-in-flight.md); [readers move sooner](readers-after-a-fault.md) | Cores. The load leaves about four to work off a backlog, and with 2.6 stolen it was never made up. In these shortened runs the replica also returns in the middle of it. |
+| a slow follower: 1.5 times the usual | missed on the EPYC (1.3 to 2.1), and not timed there again; met in the model | [readers choose by lag](readers-choose-by-lag.md); [writers by latency](writers-choose-by-latency.md); [a striped read backs off](readers-after-a-fault.md) | [Spikes that come with no fault too](mixed-workloads.md#slow-followers), in a workload that runs without pollers. They were not traced. |
 | bursts: three times the steady p99 | missed | clients gather; eight pollers; readers yield | The burst is 385,000 a second from 2,000 connections. They batch only once they have queued for 10 ms, and [sooner gained nothing](headroom.md#wrong-guesses) at a steady load. |
-| neighbours: twice their own p99 | missed | [five windows for large writes](windows.md#importers-on-one-real-machine) | One log. A small write waits behind the megabytes that keep the disk busy. |
-| overload: light writers under 100 ms | missed | [heaviest first](heaviest-first.md); a generator that batches | They pass the queue, but not [the 75 ms in flight](windows.md). That is inferred, and was not traced. |
+| neighbours: twice their own p99 | missed: 22 against 4.7 alone, and 9 to 13 against 1.8 on the Xeon | [five windows for large writes](windows.md#importers-on-one-real-machine); [one that fills an empty path](what-stands-in-flight.md#large-writes-beside-small-ones) | One log. Even with only 1 MB in flight, which costs the importers 45%, the Xeon had 7.3. |
+| overload: light writers under 100 ms | met without margin: 96 on a quiet EPYC, 125 and 162 on a starved one, and 72, 86 and 98 on the Xeon | [heaviest first](heaviest-first.md); a generator that batches; [no standing queue in flight](what-stands-in-flight.md#an-overload) | Traced on the Xeon: at the p95 about 35 ms are in flight, 20 in the front line, and 20 in sockets and pollers. |
 | 100 million streams: 1.5 times | met at 10 million in one short run on the Xeon, and missed on a starved EPYC. Not measured at 100 million since it was 3.6 | [rows-found-ahead](rows-found-ahead.md) | Applying quiet rows, in the leader's turn. |
 | half a million streams: 1.25 times | missed: 1.17 and 1.7 on the Xeon, and 2.0 on the EPYC | [what-a-cold-row-costs](what-a-cold-row-costs.md) | The leader's turn. |
-| replays and catching up: twice the log's rate, and half as much again of p99 | the rate is met | [reading ahead](replay-read-ahead.md); [the disk's scheduler](disk-scheduler.md) | Replays run as fast as they can, and take the cores that appends had to spare. Nothing paces them by the append's wait. |
+| replays and catching up: twice the log's rate, and half as much again of p99 | the rate is met. The p99 was 7.6 against 5 to 6 on a quiet Xeon, and 13 against about 6 on an EPYC with 2.1 cores stolen. A short catchup.toml had 5.7 against 3.3. | [reading ahead](replay-read-ahead.md); [the disk's scheduler](disk-scheduler.md); [rests, by the time of commits](pacing-replays.md) | Replays and filling at their least pace still take cores. That is inferred. |
 | deep pipelines | within a tenth of the others | [a window for each client](client-window.md) | Equal windows put a shortfall on the busiest writers. |
 | thousands that connect at once | missed | [handshakes take turns](headroom.md#crowds-of-dials) | A handshake costs both sides over a millisecond, and a new writer makes two. One that first dials a frozen node loses 200 ms. On starved cores [a storm of dials can last](fewer-threads.md#handshakes-on-starved-cores). |
 | a nearly idle cluster | met | nothing is paced or held while it is quiet | |
@@ -46,4 +46,4 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 
 H27 and H56 have left [the known issues](../docs/known-issues.md), as has H52. H5, H49 to H51, H62 and most of H7 [remain](H7-what-is-left.md).
 The comparison on one partition was not timed again on the last code.
-Two soaks of 30 minutes, on earlier code, passed their audits. Neither levelled off, so a slow leak is still not ruled out.
+The slow growth of memory was two caches that never aged. Two soaks of 31 minutes since then [levelled off at about 85 MiB live](the-soak.md), and passed their audits.

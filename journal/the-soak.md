@@ -10,7 +10,7 @@ Every 17 s a replica was killed or frozen, or the leader handed over. Three repl
 | before | 64 | 153 | 200 | 283 | 294 | 338 | 70 to 105 | 65 to 131 |
 | after | 59 | 66 | 86 | 83 | 83 | 83 | 69 to 108 | 64 to 126 |
 
-All four audits passed. Goroutines and descriptors go by who leads, and have no trend.
+A third, on later code, ended at 78 to 86. All six audits passed. Goroutines and descriptors go by who leads, and have no trend.
 
 **The cause.** Each failover sends some writes through proxies for a few seconds. Their bundles and compact frames are cached, and left only when newer ones pushed them out. So each fault added a few MB, up to 350 MiB.
 That is bounded, but takes days in production, and it brings the collector to its ceiling. A compact frame now goes soon after its frame has left the log's cache, and a bundle after 15 to 30 s.

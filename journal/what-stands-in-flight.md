@@ -14,6 +14,7 @@ Light writers pass the leader's queue, and still had a p99 of over 100. A throwa
 | with `flow/standing.go` | 3 to 8 | 3 to 9 | 12 to 16; 21 to 44 | 359,000 to 618,000 | 3 / 72 | 108 / 1,869 |
 
 So the inference held. The rate rose too, and memory fell from 1,339 to 980 MiB. Why the rate rose was not traced.
+It did not repeat: on later code and a busier machine the light writers had 13 / 86 and 19 / 98, and the heavy ones a p99 of 2,500. Two thirds of these runs is backlog, against a quarter of the whole file.
 
 [A small fixed target](windows.md) had collapsed on jittery machines, because it took stalls for its own queue. The new limit differs in three ways.
 It holds only while a backlog waits. It goes by the quickest flight of each period, which stalls do not lengthen. And its least size is one at which the baseline is measured again, so others' traffic comes to count as the path.
@@ -33,6 +34,7 @@ Their window aimed at the baseline and 5 ms, but the baseline was measured behin
 | **on the disk, by the empty path** | 9.3 / 18 | 204 |
 
 **The price** is 5% of the importers' rate on the disk, and 30% on tmpfs, where the leader's turn is the limit and likes large batches. It is paid only beside small writes.
+With later work on the turn, the same window had 4.4 / 12 and 4.2 / 9 at 530,000 a second. The small writers alone had 1.0 / 1.8.
 A fixed window does better here, but would hold a path of 12 ms to 170 MB/s. The package's model keeps 90% of each path from 1 to 150 ms.
 On the disk the log's own writes had a p99 of 11 ms, and a small append waits for one that is under way and then for its own. No window cures that.
 
