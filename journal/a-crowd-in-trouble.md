@@ -30,6 +30,8 @@ Cells are the delivery p50, p99 and p99.9 in ms, and then the longest pause. No 
 
 The changes in each row were not measured apart, since a minute of those machines is 17 core-hours. The last three runs lacked the 15 edges that were destroyed below.
 In virtual time, a reader of a dead cluster now makes 44 dials in a minute, two of them to replicas (`TestACrowdInTroubleDialsLittleAndSparesTheReplicas`). One ration made it 19, and starved readers.
+That test's bound had been raised from 24 to 45 to fit, and is 24 again. The ration for sources now doubles until it meets its lasting rate, and a reader whose source is down calls on only three of its edges. One whose source answers is not held back, so none starves.
+Stopping at three edges alone gave 29, the longer doubling 24.1, and forgiving a doubling every 6 s in place of 5 the rest. That also showed a fault: a slow search went round the same three dead relays for ever.
 
 At 5,000 a second, a million deliveries a second arrive and the voters hold no election. In the run that was looked into, 90 load machines had a p99 of 46 to 192 ms, one had 589, and nine were 8 to 14 s behind.
 The one that was sampled had 85% of its cores used or stolen, so those nine were probably saturated. That was not shown, nor whether their readers' dials kept them so.

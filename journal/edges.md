@@ -37,8 +37,46 @@ Five voters, 60 relays and 935 edges in three zones ran `test/tree/crowd.toml`, 
 
 Both passed the audit. In the second, some appends also waited 0.3 s, probably those of writers whose relay was cut off.
 
+## Late readers
+
+**The problem.** On [separate machines](separate-machines.md) readers that fell behind at an edge stayed behind. `internal/sim/lockstep/late_readers_test.go` reproduces it: 24 readers of four streams, behind a capped link.
+With the link at 2.5 times the log, the old code ended with all 24 late in every case, and readers that never stalled waited 6 to 11 s. There were three causes.
+
+1. A read behind the shelf was a read of the source, so six readers of a stream cost six copies.
+2. Those reads shared the tunnel with the shelf as equals, so the level readers soon became late too.
+3. **Each change of the shelf's streams threw away all that was in flight.** Once the queue was longer than the 240 ms between changes, little of use arrived. I found this by reading. It may be why the old code also failed with a stall of only 2 s,
+   but the readers' own copies at their start could do that too.
+
+| option | verdict |
+| --- | --- |
+| a longer shelf, or one on the edge's disk | It only puts the collapse off, and does nothing for readers that come late from another edge. Not built. |
+| share by stream, keeping what the foremost reader has fetched | A hundred streams still make a hundred sparse passes over the source's disk. Not built. |
+| convoys: one read for the streams of late reads that are near each other. A read waits at most 2 s for one behind it | On a full link the waits ran out, and 60 readers scattered into dozens of convoys. Two convoys could also share the link for ever, each at just the log's pace. |
+| a read waits for a convoy that is behind it by up to its own lateness, and then travels for as long as it waited | They merged, but a few members at a time, over ten seconds. |
+| **the same, with a budget of 5 s of waiting** | Chosen. |
+
+The source gives convoys a window that follows the link's delay (`write/flow`), and the shelf is outside it. Changes are eight round trips apart. A stream whose readers are all far behind leaves the shelf until one is near.
+These parts were not measured apart. In that test a chunk takes 27 to 45 ms of the link, so its waits are mostly a few chunks.
+
+| link, in times the log | | late at the end | a steady reader's longest wait | times that the log crossed |
+| --- | --- | --- | --- | --- |
+| 3 | 20 readers stall for 4 s | 0 | 0.21 s | 1.08 |
+| 3 | for 14 s | 0 | 0.34 s | 1.73 |
+| 1.8 | all stall for 8 s | 0 | | 1.54 |
+| 3 | 60 more come, 5 to 8 s late | 0 | 0.35 s | 1.81 |
+
+While a stream has both level and late readers it crosses twice, so the late ones need a link of more than twice their streams' rate.
+
+## One edge for each stream
+
+With six readers to a stream and three relays, each relay still sent its edges nearly the whole log, beside taking it in. In a cluster of up to 32 relays, gateways and edges, every edge visits the replicas. So the census now names them, and readers hash over all of their zone's.
+On real machines a relay then sent 25 to 120 MB/s, stripes included, where a sound one had sent 200 to 480. An edge can also change its relay without moving a reader.
+The price is that a busy stream rests on one edge, which sent 170 MB/s. So a reader now leaves an edge that is half a second later than its source.
+
+A read that caught up at over 16 MB/s used to leave its edge and take stripes from the followers. It now does so only after 3 s at over 64 MB/s.
+
 ## Not done
 
 - Reads of a whole topic, a prefix or the whole log are not shared, and Kafka's consumers use no edge.
-- A reader does not compare edges by lag. It leaves one that is silent or has lost the leader, but not one that is only slow.
-- A stream that most readers follow rests on one edge of each relay.
+- A stream that most readers follow rests on one edge of each relay, or in a small cluster on one or two of each zone.
+- Reads from the archive, or past removed entries, leave their convoy and cost a copy each.

@@ -117,3 +117,18 @@ func TestACrowdFindsTheFewRelaysThatAreLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderLeavesASlowEdgeUnlessItsSourceIsAsLate(t *testing.T) {
+	for _, sourceLag := range []time.Duration{0, time.Second} {
+		r := newCrowdReader(t, 1)
+		first := r.at
+		r.replicas[first].lag, r.replicas[r.caller.reading.source.peer.node].lag = time.Second, sourceLag
+		if r.wait(10 * time.Second); (r.at == first) != (sourceLag > 0) || r.relayed > 0 {
+			t.Errorf("with a source that is %v late, it went from %d to %d", sourceLag, first, r.at)
+		}
+		r.replicas[first].lag = 0
+		if r.wait(2 * avoidSlowFor); r.at != first {
+			t.Errorf("it stays at %d, apart from the stream's other readers", r.at)
+		}
+	}
+}

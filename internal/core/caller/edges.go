@@ -65,12 +65,14 @@ func (e *edgeChoice) isSlow(c *Caller) bool {
 	if !c.due(e.judgedAt) {
 		return false
 	}
-	if source.viewAt < e.judgedAt {
-		c.visit(source)
+	if source.viewAt < e.judgedAt || p.lagAt < e.judgedAt-slowLag {
+		if c.visit(source); p.lagAt < e.judgedAt-slowLag {
+			c.visit(p) // A quiet stream brings no reading.
+		}
 		return false
 	}
 	e.judgedAt = c.now + c.jittered(longestLagBackoff)
-	return source.lagAt != longAgo && p.lag-source.lag >= slowLag && c.now-p.lagAt < slowLag
+	return source.lagAt != longAgo && p.lag-source.lag >= slowLag
 }
 
 // target is the node that should have a query which names none.

@@ -1,16 +1,25 @@
 package perf_test
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestEdgesTakeInTheLogOnceBetweenThemAndServeAllOfTheReaders(t *testing.T) {
+	for _, relays := range []int{1, 3} {
+		t.Run(fmt.Sprint(relays, " relays"), func(t *testing.T) { checkEdgesShares(t, relays) })
+	}
+}
+
+func checkEdgesShares(t *testing.T, relays int) {
 	t.Parallel()
 	const load = "seconds = 1\nwarmup_seconds = 2\n[streams]\ncount = 40\n[[producers]]\ncount = 10\nrate = 1000\nsizes = [[5000, 1]]\n" +
 		"[[consumers]]\ncount = 400\nstreams = 1\n"
 	const logMBPerS, readMBPerS = 5, 50
-	run := options(t, parse(t, load), 1, "rack")
+	run := options(t, parse(t, load), relays, "rack")
 	run.Edges = 8
 	var in, out float64
-	for _, edge := range passes(t, run).Simulated.Nodes[6:] {
+	for _, edge := range passes(t, run).Simulated.Nodes[5+relays:] {
 		in, out = in+edge.InMBPerS, out+edge.OutMBPerS
 	}
 	within(t, "the copies of the log that the edges take in", in/logMBPerS, 0.9, 1.3)
