@@ -62,3 +62,8 @@ But **some readers got the run's last entries 16 s late.** The benchmark's reade
 Two resumed as the empty replacement started. A mistake in my script kept the other replacement from starting in time, so the third waited to the end, and its recorder could not read the log back. Two clusters that passed lack that replica's last read.
 The third's check named three saved entries that no reader had seen. It resumed once the replacement ran, and all three were in its log. I then added a second recording and killed it early, which spoiled that history.
 The five entries that its check named as lost were in the log too. So that cluster has no clean verdict.
+
+## On machines with room
+
+The question: were the 21 s at 5,000 appends a second the load machines' limit, or Tideline's? One machine has no cores for a million deliveries a second beside 1,000 nodes. The same cores as 255 machines of four can say:
+the readers get twice as many, and no tunnel is closed for idleness in a cluster of that size.

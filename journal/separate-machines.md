@@ -23,7 +23,7 @@ Their traffic goes through tunnels in software. One machine moves about 400 MB/s
 A gateway's profile is 38% system calls, and a follower's 42%.
 
 A follower takes in 1,270 bytes for an append of 1,024, where the floor takes 1,024. About 1,190 are the bundle, and the rest is the leader's reference, which repeats the rows and names. **So on full links the best possible is 81% of the floor's rate.**
-Leaving the rows and names out of the reference would make that about 86%. It was not built.
+Leaving the rows and names out of the reference would make that about 86%. It has [since been built](zones.md#where-the-bytes-went), and a follower takes in about 1,205.
 
 ## Harrowgate
 

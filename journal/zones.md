@@ -84,3 +84,39 @@ After the third cut some appends took 5 s, and a reader of everything on a starv
 
 A standby 80 ms away took 178 MB/s at 150,000 appends a second. Over 15 s its lag was 0.10 to 1.64 s, 0.30 at the median, and rising. Some seconds after the load it changed source and needed a snapshot.
 A shorter run, whose audit I cut short, had 0.13 to 0.73 s. So it carries the rate with little to spare, and a long run is still owed.
+
+## Where the bytes went
+
+I had blamed the starved follower, and the model had agreed with the target, but only at the full rate. At 30,000 appends a second it showed most of the excess with no fault at all.
+**A proxy copied no bundle under 4 KiB,** and at that rate up to half were smaller. The leader then sent their bytes to each follower in another zone. Compact frames also repeated each append's row and names, which the bundle has.
+
+| bytes across zones for each appended: producers alone, six relays, three gateways | profile `vms` | `zones` |
+| --- | --- | --- |
+| as it was, in runs with two slowed followers | 3.5 | 4.6 |
+| across zones, bundles are copied from 512 bytes | 2.8 | 2.9 |
+| and frames refer to rows and names too | 2.6 | 2.7 |
+
+The least is 2.3, since an append of 1,024 bytes is 1,190 in a bundle. At 10,000 a second each bundle has about one append, and the model gives **3.2.** Shorter entries will cost more still.
+
+## The leader's zone
+
+In the model the others' readers paused for 0.98 s, where the election took 0.59. When its follower lost the leader, a relay turned to a follower in the lost zone, whose last word had been that all was well.
+A relay now follows only a node that has answered since the trouble began. That gave 0.59 s.
+
+## On real machines again
+
+Harrowgate at 60,000 a second for 60 s, with 12 edges. Each zone's nodes were cut off for 4 s in turn, and its clients left running.
+
+| | a starved set, before [edges were pooled](edges.md#one-edge-for-each-stream) | a sound one, after |
+| --- | --- | --- |
+| audit | I cut it short at 99% | passed |
+| bytes across zones for each appended, clients' included | **3.5** | 2.5 |
+| of which from gateways; from voters | 2.2; 0.7 | 2.3; 0.2 |
+| the others' longest pause, writers' and readers': a zone without the leader | | 0.07; 0.12 s |
+| the leader's zone, twice | appends' p99 was **1.2 to 1.5 s** in the worst second | 0.77; 0.74, and 0.73; 0.72 |
+| the lost zone's own clients | | 1.12; 1.90 |
+
+The full rate was not tried across zones. A follower there takes the log in, passes half on, and sends a relay all of it, which is more than these links carry.
+
+The standby had a whole minute at 150,000 a second, 80 ms away, with producers alone on the starved set and no audit. Its lag was 0.10 s at best, about 0.24 at the median and 2.0 at worst.
+**It needed seven snapshots.** Each leaves a gap for some seconds, which the lag does not count. It lagged most at the start, and while its host withheld two cores.
