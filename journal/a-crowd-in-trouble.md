@@ -67,3 +67,9 @@ The five entries that its check named as lost were in the log too. So that clust
 
 The question: were the 21 s at 5,000 appends a second the load machines' limit, or Tideline's? One machine has no cores for a million deliveries a second beside 1,000 nodes. The same cores as 255 machines of four can say:
 the readers get twice as many, and no tunnel is closed for idleness in a cluster of that size.
+
+One run of 20 s had five voters, four gateways, 60 relays two to a machine, 931 edges nine or ten to one, and 116 load machines. The voters, the gateways and 18 relays had machines of eight cores.
+Its audit passed, with 30 million deliveries and 200,002 linearizable reads. Deliveries had a p50 of 20 ms, **a p99 of 96** and a worst of 688, and there was no election. The load machines' own p99s were 66 to 223 ms.
+
+So Tideline carries a million deliveries a second to 100,000 readers. The machines and the code had both changed, so that the 21 s were the machines' is likely and not shown.
+**The run of 3,000 readers on these machines, and the faults, were not made,** for lack of machine time. On the earlier set 3,000 had 51 ms.

@@ -40,12 +40,11 @@ Both passed the audit. In the second, some appends also waited 0.3 s, probably t
 ## Late readers
 
 **The problem.** On [separate machines](separate-machines.md) readers that fell behind at an edge stayed behind. `internal/sim/lockstep/late_readers_test.go` reproduces it: 24 readers of four streams, behind a capped link.
-With the link at 2.5 times the log, the old code ended with all 24 late in every case, and readers that never stalled waited 6 to 11 s. There were three causes.
+In the last three cases of the table below, the old code ended with every reader late, and readers that never stalled waited 5 to 6 s. There were three causes.
 
 1. A read behind the shelf was a read of the source, so six readers of a stream cost six copies.
 2. Those reads shared the tunnel with the shelf as equals, so the level readers soon became late too.
-3. **Each change of the shelf's streams threw away all that was in flight.** Once the queue was longer than the 240 ms between changes, little of use arrived. I found this by reading. It may be why the old code also failed with a stall of only 2 s,
-   but the readers' own copies at their start could do that too.
+3. **Each change of the shelf's streams threw away all that was in flight.** Once the queue was longer than the 240 ms between changes, little of use arrived. I found this by reading, and did not measure it alone.
 
 | option | verdict |
 | --- | --- |

@@ -116,3 +116,33 @@ Kafka had no machines beyond its five, so the second row does not compare with t
 
 The question for a fourth set: now that [late readers share](edges.md#late-readers), is every reader level for the whole minute while hosts withhold cores? One machine has no full links, and the model has no such stalls.
 The same machines, named as three zones and with one more as a standby, are to answer [the zones' questions](zones.md#what-only-real-machines-can-answer) again.
+
+**Convoys alone did not do it.** The fourth set had 3 relays, 6 gateways and 12 edges, and was poor: hosts withheld up to 4 of a node's 8 cores, and the floor had about 24 / 320. All three runs collapsed, and ended when retention overtook a reader.
+Before the second I had swapped out the worst machines, and others became as bad.
+
+| run | what it showed |
+| --- | --- |
+| 1 | Two followers and two relays took a snapshot every second or two, and appends were 20 s late. |
+| 2 | A relay took in 190 MB/s and had to send about as much. Two of three could not, and readers were 35 s late. So [edges were pooled](edges.md#one-edge-for-each-stream), and stripes kept off the relays. |
+| 3 | One starved relay lost the tail. Within 15 s so had both sound ones and a follower, and readers got next to nothing. |
+
+I infer that **gaps spread by being filled.** Filling may take 650 MB/s. A follower slowed its own when its tail came late, but a relay did not, and nobody slowed what it served to others. Both now do.
+Edges also moved about 50 times each, probably to relays that had just skipped what they needed. They now avoid a source that is behind, and ask again before they refuse their readers.
+To refuse a fetch when strained broke the simulator's check that a no means busy or lacking, so it is delayed instead.
+The model did not reproduce this collapse with a slowed relay and follower, so **these last changes have no measured gain and no test of their own.**
+
+### The fifth set
+
+It had 4 relays, 7 gateways, 12 edges of four cores, and 15 load machines, and ran the code that became 483de0f4. The 8-core machines that did best in a short test of their processors were the voters and relays.
+**It was a far better set, and in the three runs whose logs I counted no node lost the tail. So it does not show that the fourth set's collapse is mended.** Waits are in ms.
+
+| run | audit | append p50 / p99 | delivery p99: of one stream; of everything | worst delivery | the floor, for 15 s before it |
+| --- | --- | --- | --- | --- | --- |
+| 1, 2 | impossible: I had retained too little | kept up | under 540 in each second that I sampled | | 12.5 / 30, between them |
+| 3 | I cut it short | kept up | the same, but **1,900** for a reader of everything whose host withheld 3 cores | | |
+| 4 | passed | 25.5 / 68 | 111; 769 | 938 | 10.6 / 32 |
+| 5 | passed | 18.1 / 60 | 187; 177 | 1,370 | 12.2 / 34 |
+| 6 | passed | 16.1 / 46 | 97; 83 | 470 | 11.3 / 33 |
+
+After run 4 that reader was moved to another machine. In each of the floor's runs a reader of everything fell behind.
+Appends had 1.4 to 2.4 times the floor's median and 1.4 to 2.1 times its p99, so **only run 6 was within 1.5 times both.** An audit reads nine copies through one link, and takes four minutes.

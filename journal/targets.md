@@ -19,7 +19,7 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 | a flood: 90% of the disk's ceiling | missed: 17 to 35% over 15 s on the EPYC, and 83% over 5 s on the Xeon | [what-the-disk-rewards](what-the-disk-rewards.md#floods-replays-and-catching-up) | one write commits; [the disk's scheduler](disk-scheduler.md) | The ceiling counts bare entries. Framing allows 86%. It is also measured for one second. The EPYC's writes had a p99 of 180 to 360 ms, I infer once [its host's cache](the-hosts-write-cache.md) was full. |
 | a lone client: 1.25 times the floor's median | missed: 1.4 | [stages-of-the-leader](stages-of-the-leader.md#a-lone-client) | the turn runs where the event arrives; no housekeeping in it; nine other ways | Four turns on cores that have not seen their code. The extra wake-ups cost little. |
 | a quarter of Kafka's p99, on one partition | met in one run | [kafka-rows](kafka-rows.md) | | Kafka was at its limit in that run. |
-| separate machines | missed | [separate-machines](separate-machines.md) | [ordering by reference](ordering-by-reference.md); [gateways](gateways.md); [edges](edges.md) | Those machines' links. |
+| separate machines | carried, with readers level; within 1.5 times the floor in one run of three | [separate-machines](separate-machines.md) | [ordering by reference](ordering-by-reference.md); [gateways](gateways.md); [edges](edges.md) | Those machines' links. |
 
 ## The tail
 

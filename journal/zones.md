@@ -118,5 +118,5 @@ Harrowgate at 60,000 a second for 60 s, with 12 edges. Each zone's nodes were cu
 
 The full rate was not tried across zones. A follower there takes the log in, passes half on, and sends a relay all of it, which is more than these links carry.
 
-The standby had a whole minute at 150,000 a second, 80 ms away, with producers alone on the starved set and no audit. Its lag was 0.10 s at best, about 0.24 at the median and 2.0 at worst.
+The standby had a whole minute at 150,000 a second, 80 ms away, with producers alone on the starved set and no audit. Its lag was 0.10 s at best, 0.23 at the median and 2.0 at worst.
 **It needed seven snapshots.** Each leaves a gap for some seconds, which the lag does not count. It lagged most at the start, and while its host withheld two cores.
