@@ -23,7 +23,7 @@ So a round that might end a segment stays on the turn, and only small appends ar
 
 ## Each by itself
 
-The settings took turns every 0.7 s within one run, on tmpfs. The switches are in the commit "Experiment: switches for the leader's stages and a lone client". Waits are the median interval's p50 / p99 in ms, and then comes the turn's busy share.
+The settings took turns every 0.7 s within one run, on tmpfs. The switches are in `41dc72f9`. Waits are the median interval's p50 / p99 in ms, and then comes the turn's busy share.
 
 | | positions, EPYC, 2.7 cores stolen | harrowgate, EPYC, quiet | its machine's cores | positions at 0.7, Xeon † | harrowgate at 0.7, Xeon † |
 | --- | --- | --- | --- | --- | --- |
