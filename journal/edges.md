@@ -59,10 +59,12 @@ These parts were not measured apart. In that test a chunk takes 27 to 45 ms of t
 
 | link, in times the log | | late at the end | a steady reader's longest wait | times that the log crossed |
 | --- | --- | --- | --- | --- |
-| 3 | 20 readers stall for 4 s | 0 | 0.21 s | 1.08 |
-| 3 | for 14 s | 0 | 0.34 s | 1.73 |
-| 1.8 | all stall for 8 s | 0 | | 1.54 |
-| 3 | 60 more come, 5 to 8 s late | 0 | 0.35 s | 1.81 |
+| 3 | 20 readers stall for 4 s | 0 | 0.22 s | 1.08 |
+| 3 | for 14 s | 0 | 0.38 s | 1.75 |
+| 1.8 | all stall for 8 s | 0 | | 1.48 |
+| 3 | 60 more come, 5 to 8 s late | 0 | 0.39 s | 1.81 |
+
+The third case passed only narrowly, and failed once the log's frames were timed differently. The shelf went on fetching for nobody for 4 s, until its next change was due. It now stops at once.
 
 While a stream has both level and late readers it crosses twice, so the late ones need a link of more than twice their streams' rate.
 

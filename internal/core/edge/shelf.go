@@ -134,6 +134,8 @@ func (e *Edge) tendShelf() {
 	mustChange := s.changed && e.now >= s.changeAt && !s.levelling && (s.answered || s.askedAs == 0)
 	switch isLevel := e.now-s.heardAt < e.config.PeerStatus || s.end >= e.tunnel.sourceEnd; {
 	case !e.Ready() || e.now < s.retry.at:
+	case s.changed && s.servesNobody():
+		e.suspendShelf()
 	case mustChange && (isLevel || !s.begun || len(s.streams) == 0):
 		e.changeStreams()
 	case mustChange: // The streams have been quiet, so a busy one that was added would be sent from long ago.
@@ -159,13 +161,30 @@ func (e *Edge) changeStreams() {
 		}
 	}
 	if s.askedFor = s.requestFor(names); len(names) == 0 {
-		e.cancelShelf()
-		s.dropAll()
-		s.begun = false
+		e.suspendShelf()
 		return
 	}
 	e.askForShelf(wire.Forever)
 	e.steerLate()
+}
+
+// servesNobody reports whether all the reads of the requested streams are far. To stop then wastes nothing, so it need not wait for changeAt.
+func (s *shelf) servesNobody() bool {
+	return len(s.askedFor.Streams) > 0 && !slices.ContainsFunc(s.askedFor.Streams, func(name string) bool {
+		stock := s.streams[name]
+		return stock == nil || stock.far < stock.reads
+	})
+}
+
+// suspendShelf stops its read until a stream is wanted again.
+func (e *Edge) suspendShelf() {
+	s := &e.shelf
+	for _, name := range s.askedFor.Streams {
+		s.streams[name].since = wire.Forever
+	}
+	e.cancelShelf()
+	s.dropAll()
+	s.askedFor, s.begun, s.levelling = wire.ReadRequest{}, false, false
 }
 
 // requestFor names some of the shelf's streams.
