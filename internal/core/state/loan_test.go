@@ -11,7 +11,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Each round's frame is applied on loan, either before or after the next round's familiar appends are decided.
+// Each round's frame is applied on another goroutine while the next round is decided, so the race detector sees any memory that they share.
 func TestWritesAreDecidedAlikeWhileTheStateIsLent(t *testing.T) {
 	for seed := range uint64(8) {
 		limits := roomyLimits()
@@ -32,12 +32,10 @@ func TestWritesAreDecidedAlikeWhileTheStateIsLent(t *testing.T) {
 			}
 			lender.commands, lender.entries = nil, 0
 			loan.Begin(lender.planner, []wire.Frame{frame}, math.MaxInt)
-			help := sync.OnceFunc(loan.Run)
-			if round%2 == 0 {
-				help()
-			}
+			var helper sync.WaitGroup
+			helper.Go(loan.Run)
 			reclaim := sync.OnceFunc(func() {
-				help()
+				helper.Wait()
 				if applied, grown := loan.End(); len(applied) != 1 || len(grown) < len(deliveriesOf(t, frame)) {
 					t.Fatalf("%d frames were applied, and %d streams grew", len(applied), len(grown))
 				}
