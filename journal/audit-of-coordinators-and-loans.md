@@ -4,7 +4,7 @@
 
 **The problem.** Groups' coordinators moved to every replica, a busy leader began to lend its state, listeners to find cold rows, edges to share their catching up, and a full archive to trim itself. The rounds were written before any of that.
 
-**The result.** No loss, wrong answer or panic was found. Six rounds are new, and P187 to P195. Up to four rounds shared four cores.
+**The result.** No loss, wrong answer or panic was found, and [one pause was too long](#the-closing-check). Six rounds are new, and P187 to P197. Up to four rounds shared four cores.
 
 | round | what it adds | reached |
 | --- | --- | --- |
@@ -16,6 +16,7 @@
 | `full-archive` | A retention for a full archive, three kills and a restore | |
 
 Seed 5501 on 483de0f4 also held in `groups`, `bank`, `consumers`, `shipments`, `edges`, `cleaning`, `points-rows`, `mix-default`, `pipelines` and `twins`.
+Seed 5507 on 6a24d691 held in `coordinators`, `cleaning-local`, `dormant`, `points`, `pieces` and `gateways-default`.
 
 ## Reaching the loan
 
@@ -35,6 +36,8 @@ So the rounds as they stand test the cache of names, and hardly its use during a
 | planted bug | verdict |
 | --- | --- |
 | A familiar stream passes a stale condition | P10 broke 53 times, within the usual clients' first seconds. |
+| A coordinator lets anyone commit | `coordinators` broke P188 8,932 times. |
+| A row that a listener found is taken for absent | `couriers` broke P169, P170 and P189. |
 | The leader takes a change from any coordinator | **Not caught** by `coordinators`. A commit begins with a linearizable read, so a former coordinator probably hears of the new deal first. Only the simulator reaches that fence. |
 
 ## Read, and not broken
@@ -45,3 +48,22 @@ A restore follows a note of deletion only below what its log calls archived. Tha
 
 - `erase-past` first reported P190, since it read from an index without asking to pass over removed entries.
 - `latecomers` first reported P29 and P172, since it named a topic of three partitions as a stream. Both refusals are documented.
+
+## The closing check
+
+`telling` ran once on 5813199a, with seed 478478, six rounds at a time on 16 cores. 41 rounds held, and **`power-default` broke P5 and P144.** It was not run again.
+
+| seconds | |
+| --- | --- |
+| 58.3 | Every node loses power. |
+| 59.8 | Replicas 1, 2 and 5 start, and wait for the others, as they should. |
+| 61.3 | The judge begins to count. |
+| 63.0 | The operator's resume has elected a leader. Go's writers go on at once, and the other steady writers within a second, but for one. |
+| 66.0 | The other hosts return. |
+| 66.4 | That one, a franz-go producer with the advised settings, goes on. |
+
+So it took 3.5 s from the election. It may have been dialling the silent hosts in turn, as in H8b, but that was not traced.
+
+Of the 81 reproducers of a6f969f's bugs, 63 held, three reported their bug, and 15 could not be staged. Among losses and wrong answers 40 held, and four were unstaged, as before.
+Two of the three are H3's, which do not run `give-up`. The third (H1) does not run `mark-archive`, and held once a copy of it did. So did one unstaged case of H4, and L15 once its sponsor was started. Those three copies ran on cb92dcf6.
+Four of the unstaged are about removing a user, and edit `users.toml`. H6 and H17 were unstaged, and had held on cb92dcf6. The other causes were not traced.

@@ -1467,6 +1467,7 @@ It read each change, and the whole difference in tests, workloads and the simula
 | The leader's zone | Fair. Its comment always gave that premise, and it now runs twice. The loss of the clients' own zone has a figure in the manual, and no test. |
 | `reading.txt` | As strict. |
 | SeaweedFS | Fair: the wait is before any load or fault. A user who founds on a store so young still sees `found` fail. |
+| A restore point that the log does not record (below) | Looser, and fair. It verifies the object itself, and only after the archive was full. What it leaves is a known issue. |
 | `dormant` allows "unknown" for a redated first batch | Fair. It is [the rule](kafka-rules-in-full.md#retries) from version 8 of Produce on, and covers only a producer with one batch. Reads must still show one copy, and the next number must be taken. |
 
 These were not listed.
@@ -1476,6 +1477,7 @@ These were not listed.
 | The simulator lets an object go before its deletion is archived | Looser, and fair: only beside a note, and within a committed deletion. |
 | `checkRows` passes over a lent state | As strict. It looks once the state is back. |
 | Simulated Kafka clients ask for their coordinator; archives fill; edges get late readers | Drawn plans changed for every seed, by additions only. |
+| The loan's test runs it on the same goroutine (4ea237a9) | **Looser.** The race detector no longer saw a loan beside familiar appends. **Restored.** |
 | The helper's test in `server/host` | As strict, for its new interface. |
 | A crowd in trouble may dial 24 times a reader, and not 45 | Stricter. |
 | `make test` runs the real-time tests beside idle sweeps | Harder on them. No limit changed. |
@@ -1483,7 +1485,7 @@ These were not listed.
 ## The self-test's recording also loses its majority
 
 `TestDoctoredHistoriesAreRejected` failed twice, the second time at least since no Kafka produce was refused. Its only fault killed all five at once, which leaves that to chance.
-It now first kills three for a second, as the other two recordings do. It requires all that it did.
+It now first kills three for a second, as the other two recordings do. It requires all that it did. A second reader found that fair.
 ## A restore point that the log does not record
 
 Seeds 9500005 and 9500139 at `615570ff` failed the check that no deletion outruns a restore point. Each had [a full archive](a-full-archive.md), whose leader goes by the newest usable state that it finds there. That state's uploader had been interrupted, so the log had no record of it, and the check knew only of recorded ones.

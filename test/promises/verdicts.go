@@ -43,10 +43,11 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`a standby takes over;a transaction in pieces;the consumer protocol;streams expire;zones;room comes back;`+
 	`shelved producers and issued IDs;shelved offsets;a power cut in a checkpoint;a trimmed archive can be restored;a confirmed user is kept;who is shut out gets nothing;`+
 	`tokens;limits on rate;coordinators on every replica;a former member commits nothing;deep pipelines, busy or cold;`+
-	`an erasure passes a loss;a full archive trims itself;unnumbered appends on slow disks;a starved leader;joining a sole voter;kafkajs after a partial send`, ";")
+	`an erasure passes a loss;a full archive trims itself;unnumbered appends on slow disks;a starved leader;joining a sole voter;kafkajs after a partial send;`+
+	`memory in a backlog;the least pace of a replay`, ";")
 
 // unreached are the promises that no round tries. The first two are withdrawn.
-var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157 P177 P185 P186 P192 P193 P194 P195")
+var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157 P177 P185 P186 P192 P193 P194 P195 P196 P197")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
