@@ -1420,8 +1420,9 @@ These sent a group's requests to the leader, which [now refuses most](group-coor
 | `direct` in test/security, the attacks that commit offsets, and the round with hostile requests | They try each replica until one coordinates the group. A listing adds up all replicas'. |
 | The coordinator's unit tests | Their fake replicas answer a claim. |
 | `purging` in kafka/broker | Its fake leader now refuses a batch that fails its check, as a real one does. |
-| `TestAKafkaJSProducerThatSpreadsItsSendsOverShortConnectionsGoesOn` | No longer expected to fail, and has four more shapes. Its log no longer forgets producers, which the widest shape would otherwise meet, and which is W2. |
+| `TestAKafkaJSProducerThatSpreadsItsSendsOverShortConnectionsGoesOn` | No longer expected to fail, and has four more shapes. For the widest alone its log does not forget producers, which is W2. At first that was so for all, which an independent review found to be an eased workload. |
 | `TestClientKafkaJSGoesOnAfterAFailedSendThoughItsConnectionsAreShort` | It failed with H62's fix, since the first send to succeed is now a burst's first and not its second. It still requires exactly two records. |
+| `TestNoPartitionHasTwoConsumersAndAllAreSharedInTheEnd` | It failed once a starved coordinator refused heartbeats, since its model never ticks. The model now has the coordinator look at the deal before each heartbeat. Its seeds, draws and demands are the same. |
 | `TestAStaticMemberIsFencedOnlyByALaterOne` | A member of an interrupted generation is now told to join again. The test still requires that it is called unknown, and not fenced, at that join. |
 ## A replay's looks take one round trip
 

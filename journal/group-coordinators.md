@@ -47,3 +47,6 @@ That test then showed that such a node hung up on a commit, after which franz-go
 Faults seldom leave two coordinators that can both reach the leader. So the simulator also deals all shards at random, and keeps one coordinator from hearing of it for up to two sessions.
 A new check reads the log itself: a group's generation never falls, and no offset follows the roster of a later generation than its own. Three planted bugs were caught in 4, 5 and 22 seeds.
 The numbering of changes has only a unit test.
+
+Seed 232 then showed a starved former coordinator answering a heartbeat from memory, which told an evicted member to keep a partition. Its commits would have been fenced. A coordinator that has not seen the deal for 0.9 s now refuses heartbeats.
+One whose replica lags can still give such an answer until that counts as stalled, after 2 to 10 s. A lease by linearizable reads would close that, but would refuse sound heartbeats in an overload, and was not built.

@@ -170,7 +170,11 @@ func TestAKafkaJSProducerThatSpreadsItsSendsOverShortConnectionsGoesOn(t *testin
 // failuresAfterAPartlySavedSend makes 120 sends, each to some of all topics, and counts the failures among the last 20.
 // The fourth also names a topic that cannot exist. Like kafkajs, it takes back all the numbers of a send that fails.
 func failuresAfterAPartlySavedSend(t *testing.T, some, all int, rest func(*forgetful)) (failed int) {
-	f := newForgetfulAfter(t, 7, time.Hour)
+	idle := forgetAfter
+	if all > 100 {
+		idle = time.Hour // Or the log would forget the producer between its visits to a topic, which is W2.
+	}
+	f := newForgetfulAfter(t, 7, idle)
 	f.contests = waits{}
 	next := make([]int, all)
 	for topic := range next {

@@ -332,5 +332,8 @@ func (c *Coordinator) heartbeat(call Call, request *kmsg.HeartbeatRequest) {
 	if response.ErrorCode = code; code == protocol.None && g.phase == gathering {
 		response.ErrorCode = protocol.RebalanceInProgress
 	}
+	if c.mayHaveBeenReplaced() {
+		response.ErrorCode = protocol.NotCoordinator
+	}
 	call.Answer(response)
 }

@@ -57,6 +57,10 @@ func (c *Coordinator) consumerHeartbeat(call Call, request *protocol.ResolvedHea
 		refuseHeartbeat(call, protocol.UnsupportedAssignor, "the assignors are uniform and range")
 		return
 	}
+	if c.mayHaveBeenReplaced() {
+		refuseHeartbeat(call, protocol.NotCoordinator, "")
+		return
+	}
 	g, code := c.find(request.Group, protocol.UnknownMemberID)
 	if request.MemberEpoch == joins {
 		g, code = c.findOrCreate(request.Group)

@@ -82,6 +82,8 @@ func (m *modelConsumer) beat(r *modelLeader, partitions uint32, hears bool) {
 	}
 	m.waiting = true
 	r.clock += 10 * time.Millisecond
+	r.look() // As a driver's ticks would have it do.
+	r.serve()
 	r.FromClient(r.clock, Call{Request: protocol.Request{Body: request}, Answer: func(response kmsg.Response) {
 		m.waiting, m.epoch = false, max(m.epoch, joins)
 		if answer, ok := response.(*protocol.HeartbeatAnswer); ok && hears && answer.Assignment != nil {

@@ -21,7 +21,15 @@ type holdings struct {
 	missingSince  time.Duration // When a shard last came to be dealt and not loaded.
 
 	looking, loading bool
+	followedAt       time.Duration // When it last saw the deal.
 }
+
+// dealLife is less than the shortest session.
+const dealLife = 900 * time.Millisecond
+
+// mayHaveBeenReplaced reports whether the coordinator has been frozen or starved for so long that another may have given its members'
+// partitions away. The leader fences its writes. But a heartbeat needs none, and its answer tells a member to keep what it has.
+func (c *Coordinator) mayHaveBeenReplaced() bool { return c.now-c.followedAt > dealLife }
 
 // tenure is the holding of one shard.
 type tenure struct {
@@ -73,6 +81,7 @@ func (c *Coordinator) follow(catalog *wire.Catalog) {
 		c.drop(wire.AllShards)
 	}
 	c.term, c.leader, c.deal = catalog.Term, catalog.Leader, catalog.Coordinators
+	c.followedAt = c.now
 	dealt := c.deal.ShardsOf(c.node, c.leader)
 	if dealt&^c.dealt != 0 {
 		c.missingSince = c.now

@@ -150,3 +150,14 @@ func TestAMemberThatSpeaksAgainIsNoLongerSuspected(t *testing.T) {
 		}
 	}
 }
+
+func TestACoordinatorThatWasFrozenConfirmsNoMemberUntilItHasSeenTheDeal(t *testing.T) {
+	s := newSuccession("alive")
+	s.changeLeader()
+	s.now += minSession
+	before := s.heartbeat("alive")
+	s.tick()
+	if after := s.heartbeat("alive"); before != protocol.NotCoordinator || after != protocol.None {
+		t.Errorf("the heartbeats got codes %d and %d", before, after)
+	}
+}
