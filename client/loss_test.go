@@ -95,7 +95,7 @@ func TestASearchFromBeforeASegmentWasArchivedOffersNothingToGiveUp(t *testing.T)
 		t.Errorf("the archive is whole and out of reach, and the losses are %v", losses)
 	}
 
-	c.archive.Remove(store.ArchiveName(wire.History{{Cluster: 7}}, 1))
+	c.archive.Lose(store.ArchiveName(wire.History{{Cluster: 7}}, 1))
 	c.archive.Before = nil
 	c.run(c.all, func() bool { return len(c.losses()) > 0 })
 }

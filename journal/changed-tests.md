@@ -1497,3 +1497,8 @@ Such a state has no second copy and is not scrubbed. If it rots before the next 
 ## The bound on a crowd's dials
 
 `TestACrowdInTroubleDialsLittleAndSparesTheReplicas` was eased from 24 dials a minute to 45 in 0ce47182. **Restored,** and [the client meets it](a-crowd-in-trouble.md#what-was-changed).
+
+## A loss that was staged by the toss of a coin
+
+`TestASearchFromBeforeASegmentWasArchivedOffersNothingToGiveUp` removed an object while the archive was out of reach. Such a removal takes effect half of the time, by the archive's random numbers.
+Once fewer uploads were tried in an outage, the object stayed, and there was no loss to report. The test now always loses it, and checks the same.
