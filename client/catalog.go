@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 
 	"tideline/internal/core/caller"
 	"tideline/internal/core/wire"
@@ -33,6 +34,9 @@ type Partition struct {
 type Group struct {
 	Name    string            `json:"name"`
 	Offsets []CommittedOffset `json:"offsets"`
+	// Unbegun has those topics' other partitions that hold entries, each with its first offset. A consumer may be stuck there.
+	// It may also have chosen to begin at the end, or not to read that partition, so they count for no lag.
+	Unbegun []CommittedOffset `json:"unbegun,omitempty"`
 }
 
 // CommittedOffset is where a group will go on reading a partition.
@@ -99,7 +103,7 @@ func (c *Client) Groups(ctx context.Context) iter.Seq2[Group, error] {
 	return listPages(ctx, c, wire.CatalogRequest{ListGroups: true}, func(page *wire.Catalog) (groups []Group, _ error) {
 		topics := map[string]*wire.TopicView{}
 		for _, view := range page.Groups {
-			group := Group{view.Name, []CommittedOffset{}}
+			group := Group{Name: view.Name, Offsets: []CommittedOffset{}}
 			for _, committedOffset := range view.CommittedOffsets {
 				if topics[committedOffset.Topic] == nil {
 					catalog, err := c.catalog(ctx, wire.CatalogRequest{Topics: []string{committedOffset.Topic}})
@@ -112,10 +116,28 @@ func (c *Client) Groups(ctx context.Context) iter.Seq2[Group, error] {
 					group.Offsets = append(group.Offsets, CommittedOffset{committedOffset.Topic, int(committedOffset.Partition), committedOffset.Offset, lag})
 				}
 			}
+			group.Unbegun = unbegun(view.CommittedOffsets, topics)
 			groups = append(groups, group)
 		}
 		return groups, nil
 	})
+}
+
+func unbegun(committed []wire.CommittedOffset, topics map[string]*wire.TopicView) (list []CommittedOffset) {
+	for i, some := range committed {
+		if i > 0 && committed[i-1].Topic == some.Topic {
+			continue
+		}
+		topic := topics[some.Topic]
+		for partition := range topic.Partitions {
+			first := wire.CommittedOffset{Topic: some.Topic, Partition: partition}
+			_, isBegun := slices.BinarySearchFunc(committed, first, wire.CommittedOffset.Compare)
+			if entries, _ := topic.Lag(first); !isBegun && entries > 0 {
+				list = append(list, CommittedOffset{some.Topic, int(partition), int64(topic.Start(int(partition))), entries})
+			}
+		}
+	}
+	return list
 }
 
 func (c *Client) catalog(ctx context.Context, request wire.CatalogRequest) (*wire.Catalog, error) {

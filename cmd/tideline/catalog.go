@@ -141,21 +141,38 @@ func newGroupsCommand() *cobra.Command {
 			return client.Group{}, exitError{exitRefused, fmt.Errorf("there is no group %q that this user may see", name)}
 		},
 		row: func(group client.Group) string {
-			var lag uint64
-			for _, offset := range group.Offsets {
-				lag += offset.Lag
-			}
 			name := group.Name
 			if strings.ContainsFunc(name, unicode.IsControl) { // Kafka allows any name, and a terminal would obey this one.
 				name = strconv.Quote(name)
 			}
-			return fmt.Sprintf("%s\t%d\t%d", name, len(group.Offsets), lag)
+			return fmt.Sprintf("%s\t%d\t%s", name, len(group.Offsets), describeLag(group))
 		},
 		details: func(table io.Writer, group client.Group) {
 			fmt.Fprintln(table, "\nTOPIC\tPARTITION\tOFFSET\tLAG")
 			for _, offset := range group.Offsets {
 				fmt.Fprintf(table, "%s\t%d\t%d\t%d\n", offset.Topic, offset.Partition, offset.Offset, offset.Lag)
 			}
+			for _, first := range group.Unbegun {
+				fmt.Fprintf(table, "%s\t%d\tnone\tup to %d, from offset %d\n", first.Topic, first.Partition, first.Lag, first.Offset)
+			}
 		},
 	}.command("List Kafka's consumer groups with their lag, or describe one's offsets")
+}
+
+// describeLag never lets a group that has not committed somewhere look as if it had read all there.
+func describeLag(group client.Group) string {
+	sum := func(offsets []client.CommittedOffset) (lag uint64) {
+		for _, offset := range offsets {
+			lag += offset.Lag
+		}
+		return lag
+	}
+	switch lag := sum(group.Offsets); {
+	case len(group.Offsets) == 0:
+		return "unknown: it has committed nothing"
+	case len(group.Unbegun) > 0:
+		return fmt.Sprintf("%d and up to %d more where it has committed nothing", lag, sum(group.Unbegun))
+	default:
+		return fmt.Sprint(lag)
+	}
 }
