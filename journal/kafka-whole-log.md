@@ -22,7 +22,21 @@ A fetch of 7.5 MB took 17 ms until its first byte. Its records were labelled wit
   A reader takes another's batch only if it was itself sent all those entries. With 32 readers of 15,000 entries a second for 7 s, labelling took 3.5 core-seconds before, 2.2 without sharing, and 0.3 with it (one profile each, on four crowded cores). Harrowgate's two readers are usually on different followers, so this gains nothing there.
 - **The generator fetches before it audits,** as Kafka's clients do. It does so against Apache Kafka too.
 
-Such a reader now costs its node 0.25 cores of the Xeon: 0.13 to label, and 0.07 to send. So one connection's limit is about four times the main job's rate.
+Such a reader now costs its node 0.25 cores of the Xeon: 0.13 to label, and 0.07 to send. From that I infer that one connection's limit is about four times the main job's rate.
+
+## Whole minutes
+
+Single runs on 32-core EPYC VMs, on tmpfs, as p50 / p99 in ms. Each saved all 150,000 a second and passed its audit.
+
+| | cores stolen | appends | readers of one stream | of `_all` |
+| --- | --- | --- | --- | --- |
+| before, for 30 s | 1.5 | 11 / 48 | 35 / 104 | 63 / 153 |
+| after, for 12 s, on the same VM | 0.1 | 7.4 / 28 | 24 / 79 | 18 / 98 |
+| after, a minute, on the same VM | 0.4 | 11 / 115 | 38 / 160 | 56 / 203 |
+| a minute of later code, on another | 1.6 | 17 / 177 | 39 / 232 | 58 / 341 |
+
+The readers of `_all` were not seconds behind, and the turn stayed at 72 to 74%. **But the old code also held for 30 s on that VM, so these runs do not prove a gain in the waits.** The profiles are the better evidence.
+Both minutes had a stall of about 450 ms, and log writes with a p99 of 45 and 90 ms although they went to tmpfs. I suspect the VM's fresh memory, and did not trace it. On 24 cores of the Xeon, 22 s had 3.6 / 16.5.
 
 ## What is left
 

@@ -14,7 +14,9 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 | its memory: under 1 GiB | met: 928 MiB over 55 s, and on the Xeon 968 through five failovers and 949 in an overload, in single runs | [costs-in-the-host](costs-in-the-host.md), [fewer-threads](fewer-threads.md#memory) | a heap that follows the load; no goroutine for a polled connection | The cache of frames and their garbage. A flood still reaches 1,140 MiB. Frames are not reused. |
 | the leader's serial stage: 0.5 µs | missed: 0.63 for small appends, and 2.5 at Harrowgate's load | [stages-of-the-leader](stages-of-the-leader.md#the-turns-profile) | [rows and orders](rows-and-orders.md); paced turns; applying and sealing as stages | Deciding, and at lower rates the fixed cost of each turn. |
 | `--tls`: 1.5 times the plain p99 | missed | [headroom](headroom.md#tls) | [bounded handshakes](the-slowest-percent.md#tls-short-jobs-and-large-entries); [newest first, and comparisons put off](headroom.md#crowds-of-dials) | Its 2 more cores are those that were left. |
-| `--kafka`: half of Kafka's p99 | met for appends in a short run on tmpfs. Whole minutes had 56 to 3,000 ms. | [kafka-pollers](kafka-pollers.md#profile-and-roofline) | [produces as rows](kafka-rows.md); eight pollers; the list of successes | The machine's cores. Kafka falls behind here, so the comparison says little. Readers of `_all` [stay seconds behind](kafka-pollers.md#the-readers-of-the-whole-log). |
+| `--kafka`: half of Kafka's p99 | two whole minutes on tmpfs were carried, with 115 and 177 ms. That is no room to spare. | [kafka-pollers](kafka-pollers.md#profile-and-roofline), [kafka-whole-log](kafka-whole-log.md) | [produces as rows](kafka-rows.md); eight pollers; connections that return to them; labelling `_all` ahead | The pollers are 75% busy, and stalls of half a second are not explained. Kafka falls behind here, so the comparison says little. |
+| transactions: twice Kafka's rate, and half its commit's p99 | met for small ones. For large ones the rate is met for a second, and the p99 is missed. | [transactions](transactions.md#like-for-like) | staging; pieces | The commit writes each byte a second time, and Kafka's answers before its markers. |
+| Harrowgate's p99 is unchanged by transactions | not shown | [transactions](transactions.md#beside-the-main-job) | | The six runs could not be audited. |
 | a million small appends, under 25 ms | missed with two cores or more stolen, though the rate now holds there | [stages-of-the-leader](stages-of-the-leader.md) | rows; applying and sealing as stages; [a generator that batches](headroom.md#the-generator-was-the-overloads-limit) | Waits for a core, I infer. The turn and the pollers are two thirds busy. |
 | a flood: 90% of the disk's ceiling | missed: 17 to 35% over 15 s on the EPYC, and 83% over 5 s on the Xeon | [what-the-disk-rewards](what-the-disk-rewards.md#floods-replays-and-catching-up) | one write commits; [the disk's scheduler](disk-scheduler.md) | The ceiling counts bare entries. Framing allows 86%. It is also measured for one second. The EPYC's writes had a p99 of 180 to 360 ms, I infer once [its host's cache](the-hosts-write-cache.md) was full. |
 | a lone client: 1.25 times the floor's median | missed: 1.4 | [stages-of-the-leader](stages-of-the-leader.md#a-lone-client) | the turn runs where the event arrives; no housekeeping in it; nine other ways | Four turns on cores that have not seen their code. The extra wake-ups cost little. |
@@ -44,6 +46,6 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 
 ## Outages and the soak
 
-H27 and H56 have left [the known issues](../docs/known-issues.md), as has H52. H5, H49 to H51, H62 and most of H7 [remain](H7-what-is-left.md).
+H27 and H56 have left [the known issues](../docs/known-issues.md), as have H52 and H62. H5, H49 to H51 and most of H7 [remain](H7-what-is-left.md).
 The comparison on one partition was not timed again on the last code.
 The slow growth of memory was two caches that never aged. Two soaks of 31 minutes since then [levelled off at about 85 MiB live](the-soak.md), and passed their audits.

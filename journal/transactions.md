@@ -118,3 +118,30 @@ So while the disk keeps up, large transactions are over twice as good as Kafka's
 **On a disk that gives only 460 MB/s the earlier figures stand,** since each byte is still written twice.
 
 To answer at a small deciding record, as Kafka does, would not help there: it would wait behind the same bytes, and a linearizable read would then have to wait for the publishing. It was not built.
+
+## Like for like
+
+The comparisons above were unequal in three ways. Tideline also wrote an archive to the same disk. Kafka was offered twice what it could hold. And Kafka answers a commit before any consumer can see it, where Tideline answers after.
+Now neither archives, the load keeps a schedule, and a `read_committed` consumer times each commit until it has the records.
+
+**A staged byte is written 2.07 times on each replica:** 414 MB for 200 MB of records, by `/proc/PID/io`. So checkpoints add little. The archive added two more copies, which made 12.4 in all where Kafka's five replicas write 5.
+
+These are p99s in ms, on EPYC VMs. Tideline's first run and both of Kafka's shared one VM, and its other three another. Kafka's first had four replica fetchers, and its second the protocol from before KIP-890.
+
+| producers, records | a second | Kafka's | commit | Kafka's | until read | Kafka's |
+| --- | --- | --- | --- | --- | --- | --- |
+| 32, 4, flat out | 3,193; 3,772; 3,590; 3,855 | 130; 132 | 13.3; 7.8; 7.6; 7.8 | 46; 44 | 23; 9.8; 9.6; 9.6 | 295; 206 |
+| 32, 4, offered 100 | 100 | 100 | 2.7; 2.8; 3.0; 2.7 | 27 | 2.8; 2.9; 3.1; 2.9 | 102 |
+| 8, 1,000, offered 30 | 30 | 30 | 19.3; 5.3; 6.9; 6.7 | 13.5; 9.5 | 24; 8.4; 9.5; 9.2 | 96; 24 |
+| 8, 1,000, flat out, Tideline for 1 s | 161 | 44; 55 | 55 | 24; 29 | 66 | 204; 132 |
+
+**At a rate that both hold, a large commit's p99 is not half of Kafka's.** It was worse on the shared VM, where it ran first and just after the build, and 1.4 to 2.5 times better across VMs. No change was made to the commit.
+
+- Reusing the log's files cut its median from 5.7 to 4.4 on a Xeon, and its p99 from 9.1 to 8.2. The comparison does not do that.
+- To answer at a small deciding record would give at best the 2.7 of a small commit. But a later append or linearizable read could then miss the records, unless the whole log waited for the publishing. It was not built.
+- To write each byte once needs readers, retention, cleaning and restores to follow pointers. That is the real cure, and was not built either.
+
+## Beside the main job
+
+`compare/kafka/transactions/beside` runs Harrowgate with and without 1,000 small transactions a second. **Three pairs gave no figures,** since no run could be audited, with transactions or without.
+I infer that the script's `delete_old` had removed entries that the audit needed. It no longer deletes, and has not been run since. The transactions themselves held their rate, with a commit's p99 of 15, 25 and 19.
