@@ -1462,7 +1462,8 @@ It read each change, and the whole difference in tests, workloads and the simula
 | A yielding loop | As strict, in two tests. |
 | Outages that became ordinary tests | Stricter. Three more became so, with their seeds. |
 | Groups are no longer all on the leader | As strict, and the large test stricter. The two that kill the coordinator now seldom kill the leader, which that test and the round `groups` still do. |
-| The spreading kafkajs producer | **Looser:** its log forgets after an hour in every shape, where the first four had passed with 2 s. |
+| The spreading kafkajs producer | **Looser:** its log forgot after an hour in every shape, where the first four had passed with 2 s. **Restored** for those. |
+| The model of consumers looks at the deal; a loss is always staged (below) | As strict. Both mend only the staging. |
 | kafkajs saves `b` where it saved `c` | Stricter: it recovers one send sooner. |
 | A replay's looks | As strict on round trips. The giving up of a look went with its mechanism. |
 | The leader's zone | Fair. Its comment always gave that premise, and it now runs twice. The loss of the clients' own zone has a figure in the manual, and no test. |
