@@ -1503,3 +1503,8 @@ Such a state has no second copy and is not scrubbed. If it rots before the next 
 
 `TestASearchFromBeforeASegmentWasArchivedOffersNothingToGiveUp` removed an object while the archive was out of reach. Such a removal takes effect half of the time, by the archive's random numbers.
 Once fewer uploads were tried in an outage, the object stayed, and there was no loss to report. The test now always loses it, and checks the same.
+
+## A rescued log is read through the end of an erasure
+
+`checkSuccessor` in the simulator failed on any refusal of its one read. In Kafka seed 104490106068, at 459383b0, the new cluster finished an erasure during that read,
+and rightly told the reader to try again. The check now goes on from where it was, after that refusal alone, and only if an erasure did end meanwhile. It compares all that was served, as before.

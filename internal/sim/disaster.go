@@ -9,6 +9,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"tideline/internal/core/storage/rescue"
@@ -249,7 +250,7 @@ func (re *rehearsals) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed 
 		if err := next.Until(func() bool { return member.Status().MissingBytes == 0 }); err != nil {
 			return fmt.Errorf("waiting for %+v to be whole: %w", member.Status(), err)
 		}
-		batches, err := next.ReadWith(member, wire.ReadRequest{From: uint64(oldest), Linearizable: true, SkipRemoved: true, Credit: 1 << 30})
+		batches, err := readThroughErasures(next, member, oldest)
 		if err != nil {
 			return err
 		}
@@ -262,6 +263,21 @@ func (re *rehearsals) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed 
 		}
 	}
 	return nil
+}
+
+// readThroughErasures reads a member's log. The end of an erasure refuses a read in flight, which then goes on from where it was.
+// Each such refusal needs an erasure of its own, and any other is a failure.
+func readThroughErasures(next *lockstep.Cluster, member *lockstep.Member, from wire.Index) (all []wire.Delivery, _ error) {
+	for {
+		erased := member.Status().Erasures.Erased
+		batches, err := next.ReadWith(member, wire.ReadRequest{From: uint64(from), Linearizable: true, SkipRemoved: true, Credit: 1 << 30})
+		for _, served := range batches {
+			all, from = append(all, served), served.Index+wire.Index(served.Batch.Count())
+		}
+		if err == nil || !strings.Contains(err.Error(), "an erasure has overtaken this read") || member.Status().Erasures.Erased == erased {
+			return all, err
+		}
+	}
 }
 
 // endOfPieces passes over what a new cluster appends by itself from an index on: the rest of a transaction that had been decided.
