@@ -50,3 +50,6 @@ The numbering of changes has only a unit test.
 
 Seed 232 then showed a starved former coordinator answering a heartbeat from memory, which told an evicted member to keep a partition. Its commits would have been fenced. A coordinator that has not seen the deal for 0.9 s now refuses heartbeats.
 One whose replica lags can still give such an answer until that counts as stalled, after 2 to 10 s. A lease by linearizable reads would close that, but would refuse sound heartbeats in an overload, and was not built.
+
+Seed 317 showed that 0.9 s can be too long. A successor counts on from a member's logged silence, there 934 ms of a session of 1 s, so it evicted the member 120 ms after loading it.
+The former coordinator, starved for only 339 ms, then confirmed that member. So the limit is now the rest of the member's session, if that is less. The gap of a lagging replica remains.

@@ -332,7 +332,7 @@ func (c *Coordinator) heartbeat(call Call, request *kmsg.HeartbeatRequest) {
 	if response.ErrorCode = code; code == protocol.None && g.phase == gathering {
 		response.ErrorCode = protocol.RebalanceInProgress
 	}
-	if c.mayHaveBeenReplaced() {
+	if c.mayHaveBeenReplaced(request.Group, request.MemberID) {
 		response.ErrorCode = protocol.NotCoordinator
 	}
 	call.Answer(response)

@@ -57,7 +57,7 @@ func (c *Coordinator) consumerHeartbeat(call Call, request *protocol.ResolvedHea
 		refuseHeartbeat(call, protocol.UnsupportedAssignor, "the assignors are uniform and range")
 		return
 	}
-	if c.mayHaveBeenReplaced() {
+	if c.mayHaveBeenReplaced(request.Group, request.MemberID) {
 		refuseHeartbeat(call, protocol.NotCoordinator, "")
 		return
 	}

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/core/kafka/protocol"
@@ -29,7 +30,16 @@ const dealLife = 900 * time.Millisecond
 
 // mayHaveBeenReplaced reports whether the coordinator has been frozen or starved for so long that another may have given its members'
 // partitions away. The leader fences its writes. But a heartbeat needs none, and its answer tells a member to keep what it has.
-func (c *Coordinator) mayHaveBeenReplaced() bool { return c.now-c.followedAt > dealLife }
+func (c *Coordinator) mayHaveBeenReplaced(name, id string) bool {
+	life := dealLife
+	if g := c.groups[name]; g != nil && g.logged.silences[id] > 0 && g.logged.silences[id] != departed {
+		// A successor counts on from the logged silence, so it waits for only the rest of the session.
+		if at := slices.IndexFunc(g.members, func(m *member) bool { return m.id == id }); at >= 0 {
+			life = min(life, g.members[at].sessionTimeout-g.logged.silences[id])
+		}
+	}
+	return c.now-c.followedAt > life
+}
 
 // tenure is the holding of one shard.
 type tenure struct {

@@ -161,3 +161,13 @@ func TestACoordinatorThatWasFrozenConfirmsNoMemberUntilItHasSeenTheDeal(t *testi
 		t.Errorf("the heartbeats got codes %d and %d", before, after)
 	}
 }
+
+func TestAFrozenCoordinatorConfirmsNoSuspectWhoseSessionASuccessorMayHaveEnded(t *testing.T) {
+	s := newSuccession("suspect")
+	s.changeLeader()
+	s.groups["g"].logged.silences["suspect"] = defaultSession - dealLife/4
+	s.now += dealLife / 2
+	if code := s.heartbeat("suspect"); code != protocol.NotCoordinator {
+		t.Errorf("the heartbeat got code %d", code)
+	}
+}
