@@ -39,3 +39,18 @@ least of six counts, but that this was the cause has not been shown.
 - The tests of `internal/core/replica`, and the rest of those of `internal/tools/perf`, run in parallel. Each builds a cluster of its own in virtual time, and none reads a real clock or measures the process.
 - The linters, the check of `deploy/`, and the compiling of the tests on real processes run beside the sweep, and so do the planted bugs. So does `test/cost`, which counts work and times nothing.
 - When the benchmark's tests end, the other jobs get their eight cores.
+
+## On spare cycles
+
+It still took 27 to 32 minutes. For half of that the tests on real processes had the machine to themselves, and used a fifth of it. The rest is about 25,000 core-seconds, of which the 6,400 seeds are 14,000.
+
+| option | by itself | |
+| --- | --- | --- |
+| Tune the simulator's hot spots | No function has 5%. | not done |
+| Profile-guided optimization | 25.3 core-seconds for 12 seeds, against 24.9 | dropped |
+| Huge pages for a worker's heap | 24.9 against 27.9 | kept |
+| 12 or 120 MiB of garbage between collections, for 48 | 26.2 and 24.2 | dropped |
+| Scenarios in workers' processes | not measured apart | kept |
+| Two lanes of real tests, on 8 and 24 cores, and all else at idle priority beneath them | Beside a load average of 100 to 190 the lanes took 712 and 898 s, and passed. | kept |
+
+Each is one run, side by side on a busy machine. **The wrong guess** was the first one above, that a sweep would starve the tests in real time. Under `SCHED_IDLE` it yields at once.
