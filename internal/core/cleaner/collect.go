@@ -58,6 +58,9 @@ type collector struct {
 	end     index.Place   // Of what has been written.
 	finders map[string]*packs.Finder
 
+	packsCopied int
+	listed      []index.Pointer // The next packs of the old base.
+
 	// These are for the blocks of the whole log's index that were given up.
 	rebuild   *index.Rebuild
 	rebuildAt wire.Position
@@ -81,15 +84,27 @@ func (c *collector) step(reader *store.Reader) error {
 	return nil
 }
 
+// nextPack finds the old base's first pack that has not been copied. Each walk from the root costs several reads, so the longer
+// the base turns out to be, the more packs a walk lists.
+func (c *collector) nextPack(source index.Source) (index.Pointer, error) {
+	const copiedForEachListed = 512
+	if len(c.listed) == 0 {
+		err := c.view.Base.Walk(index.Walk{
+			Source: source, Wanted: func(end index.Place) bool { return end.Index > c.copied.Index || end.Offset > c.copied.Offset },
+			Visit: func(p index.Pointer) bool {
+				c.listed = append(c.listed, p)
+				return len(c.listed) <= c.packsCopied/copiedForEachListed
+			},
+		})
+		if len(c.listed) == 0 {
+			return index.Pointer{}, err
+		}
+	}
+	return c.listed[0], nil
+}
+
 func (c *collector) copyPack(source index.Source) error {
-	var next index.Pointer
-	err := c.view.Base.Walk(index.Walk{
-		Source: source, Wanted: func(end index.Place) bool { return end.Index > c.copied.Index || end.Offset > c.copied.Offset },
-		Visit: func(p index.Pointer) bool {
-			next = p
-			return false
-		},
-	})
+	next, err := c.nextPack(source)
 	if err != nil {
 		return err
 	}
@@ -109,7 +124,7 @@ func (c *collector) copyPack(source index.Source) error {
 		err = c.write(source, pieces)
 	}
 	if err == nil {
-		c.copied = next.End
+		c.copied, c.listed, c.packsCopied = next.End, c.listed[1:], c.packsCopied+1
 	}
 	return err
 }
