@@ -1508,3 +1508,8 @@ Once fewer uploads were tried in an outage, the object stayed, and there was no 
 
 `checkSuccessor` in the simulator failed on any refusal of its one read. In Kafka seed 104490106068, at 459383b0, the new cluster finished an erasure during that read,
 and rightly told the reader to try again. The check now goes on from where it was, after that refusal alone, and only if an erasure did end meanwhile. It compares all that was served, as before.
+
+## A leader whose disk is slow by chance
+
+`sim --kafka --seed 1732` had an election with no fault. Six syncs from the tail of the model's latencies had stalled the leader for 769 of 1,090 ms, and it was replaced as a slow disk should be.
+The check of steadiness took every disk without a fault for sound. It now allows an election after the simulator has itself seen the leader's writes stall for 700 ms within two seconds. **That is looser.** The limit on an append's wait is unchanged.

@@ -44,6 +44,10 @@ func (ex *expectations) steadiness(length time.Duration) {
 			settled = nil // An operator's request, or a shutdown, has arrived late.
 		}
 		if settled != nil && settled.elections != ex.outcome.Notices[notice.ElectionStarted] {
+			if ex.hadSlowDisk(settled.leader) {
+				settled = nil
+				continue
+			}
 			failure.Raise(failure.Steady, "replica %v led term %d with the majority {%v}, and then there was an election\n%s",
 				settled.leader, settled.term, ex.rescued, ex.describe())
 		}
@@ -69,6 +73,12 @@ func (ex *expectations) hasLongBeenSound(replica place.Set) bool {
 	return replica == ex.those(replica, func(n *node) bool {
 		return n.troubledAt <= since && ex.network.ClearSince(since, n.Place, ex.rescued)
 	})
+}
+
+// hadSlowDisk reports whether chance has just stalled a replica's disk for most of a second. A leader is meant to be replaced for that.
+func (ex *expectations) hadSlowDisk(replica place.Set) bool {
+	const stalled, within = 700 * time.Millisecond, 2 * time.Second
+	return ex.those(replica, func(n *node) bool { return n.StalledSince(ex.now()-within) >= stalled }) != 0
 }
 
 // settlement is a moment at which one of the rescued majority leads it.

@@ -96,6 +96,8 @@ type Machine struct {
 	beneathMount   *disk.Archive
 	bandwidth      timeline.Bandwidth // Of the disk.
 	lateness       time.Duration      // Of its timers. See RevertTo.
+
+	stalls []stall
 }
 
 // New adds a machine with an empty disk and no process.

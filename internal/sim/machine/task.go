@@ -19,6 +19,7 @@ type task struct {
 	kind      string
 	coroutine *timeline.Coroutine // Nil once the work is done.
 	job       *store.Job
+	began     time.Duration
 	run, wake func() // Bound once, since a task is used again and again.
 	scratch   *disk.Scratch
 	onDisk    bool // It is waiting for the machine's own disk.
@@ -33,6 +34,7 @@ func (p *process) startTask(kind string, job *store.Job) {
 	}
 	t := p.spareTasks[len(p.spareTasks)-1]
 	t.kind, t.job, t.coroutine = kind, job, p.machine.site.Coroutines.New(t.run)
+	t.began = p.machine.site.Timeline.Now()
 	p.tasks, p.spareTasks = append(p.tasks, t), p.spareTasks[:len(p.spareTasks)-1]
 	t.yieldThread()
 }
@@ -63,6 +65,9 @@ func (t *task) proceed() {
 		p.parked = append(p.parked, t)
 	case t.coroutine == nil:
 		p.tasks = slices.DeleteFunc(p.tasks, func(other *task) bool { return other == t })
+		if t.kind == store.JobFlush.String() {
+			p.machine.noteFlush(t.began)
+		}
 		job := t.job
 		if t.job, p.spareTasks = nil, append(p.spareTasks, t); p.replica == nil {
 			job.Finish() // It is recovery.
