@@ -235,6 +235,11 @@ func (r *route) preferredNode() *peer {
 	isNearLeader := first.leads() && first.roundTrip <= slowLeaderLink
 	muchSlower := !isNearLeader && r.latency.total != 0 && first.expectedLatency() > 2*r.latency.total+leastGain
 	if r.takesWrites(first) && !muchSlower {
+		// The pause lasts until the next node has answered too.
+		if onlyForSpread && r.tries.len() > 0 && r.latency.total+first.expectedLatency() > 2*drainFor {
+			r.rethinkAt = r.now + rethinkEvery
+			return nil
+		}
 		return first
 	}
 	if first.leads() {
