@@ -185,7 +185,7 @@ func (e *Edge) addCredit(r *read, bytes uint32) {
 	e.steer(r)
 }
 
-func (r *read) isEager() bool { return !r.reader.clogged && r.credit > 0 }
+func (r *read) isEager() bool { return !r.reader.clogged && (r.credit > 0 || r.end != nil) }
 
 // steer decides who serves a read next, after anything about it has changed.
 func (e *Edge) steer(r *read) {
