@@ -43,3 +43,6 @@ On the disk the log's own writes had a p99 of 11 ms, and a small append waits fo
 [Equal windows](queueing-delay.md#what-is-left) left the backlog to the busiest writers. On the EPYC a pause of 594 ms became waits of 2,048. A window that grows with its backlog's age would reward an overload.
 So the least window is now a quarter of a second of the client's rate *before* anything queued (`caller/habit.go`). On the Xeon, which has more room, the worst p99 after a pause of 600 ms was 651 with it and the standing limit, and 782 with neither.
 It changes who waits, and not how long the backlog lasts.
+
+**It may lengthen pauses, and that was not tested.** In one quiet run on the EPYC the worst wait fell to 971, but a handover, a kill, a freeze and a cut paused writers for 58, 182, 628 and 791 ms, against 39, 133, 588 and 594 before.
+The usual p99 was 18 against 11, and much else had changed. The busiest writers now send their whole window after one success, so those who find the new leader last may wait behind them.
