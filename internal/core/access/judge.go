@@ -33,7 +33,7 @@ func (r *Rights) Judge(user string, message wire.Message) *wire.Result {
 	case *wire.CatalogRequest:
 		if request.ListUsers && !r.Admin.CoverEverything() {
 			id, lacking = request.ID, "administer the cluster"
-		} else if request.Group != "" && !r.Groups.Cover(request.Group) {
+		} else if request.Group != "" && !r.Groups.CoverGroup(request.Group) {
 			id, lacking = request.ID, fmt.Sprintf("use group %q", request.Group)
 		} else {
 			id, lacking = request.ID, r.lacksToUseCursors(request.Cursors...)
@@ -136,7 +136,7 @@ func (r *Rights) lacksToAppend(user string, request *wire.AppendRequest) string 
 
 func (r *Rights) lacksToUseCursors(names ...string) string {
 	for _, name := range names {
-		if !r.Groups.Cover(name) {
+		if !r.Groups.CoverCursor(name) {
 			return fmt.Sprintf("use cursor %.255q, which takes the groups right", name)
 		}
 	}

@@ -23,24 +23,46 @@ const Exactly = "="
 // Prefixes are the names that one right covers.
 type Prefixes []string
 
-// Cover reports whether the right extends to the name.
-func (p Prefixes) Cover(name string) bool { return p.cover(name, true) }
+// Cover reports whether the right extends to a stream or a topic.
+func (p Prefixes) Cover(stream string) bool { return p.cover(stream, topicOf) }
+
+// CoverCursor reports whether the right extends to a cursor.
+func (p Prefixes) CoverCursor(name string) bool { return p.cover(name, wire.GroupOfCursor) }
+
+// CoverGroup reports whether the right extends to a Kafka group.
+func (p Prefixes) CoverGroup(name string) bool {
+	return p.cover(name, func(name string) string { return name })
+}
 
 // Include reports whether the right extends to all that one more prefix would cover.
-func (p Prefixes) Include(prefix string) bool { return p.cover(strings.CutPrefix(prefix, Exactly)) }
+func (p Prefixes) Include(prefix string) bool {
+	if name, isExact := strings.CutPrefix(prefix, Exactly); isExact {
+		return p.CoverGroup(name)
+	}
+	return p.coverAllFrom(prefix)
+}
 
 // coverAllFrom reports whether it extends to every name that begins in this way.
-func (p Prefixes) coverAllFrom(start string) bool { return p.cover(start, false) }
+func (p Prefixes) coverAllFrom(start string) bool {
+	return slices.ContainsFunc(p, func(prefix string) bool {
+		return prefix == Everything || !strings.HasPrefix(prefix, Exactly) && strings.HasPrefix(start, prefix)
+	})
+}
 
-func (p Prefixes) cover(name string, isWhole bool) bool {
-	for _, prefix := range p {
-		prefix, isExact := strings.CutPrefix(prefix, Exactly)
-		rest, begins := strings.CutPrefix(name, prefix)
-		if prefix == Everything || begins && (!isExact || isWhole && rest == "" || strings.HasPrefix(rest, wire.PartitionMark)) {
-			return true
-		}
+// cover is told how to find the name of which another is a partition or a shard.
+func (p Prefixes) cover(name string, wholeOf func(part string) string) bool {
+	return p.coverAllFrom(name) || slices.ContainsFunc(p, func(prefix string) bool {
+		exact, isExact := strings.CutPrefix(prefix, Exactly)
+		return isExact && strings.HasPrefix(name, exact) && (name == exact || wholeOf(name) == exact)
+	})
+}
+
+// topicOf is the topic of which a stream can be a partition, or else the stream.
+func topicOf(stream string) string {
+	if topic, partition, ok := wire.StreamPartition(stream); ok && partition < wire.MaxPartitions {
+		return topic
 	}
-	return false
+	return stream
 }
 
 // CoverEverything reports whether the right extends to every name that there could be.
@@ -82,7 +104,7 @@ func (r *Rights) sees(stream string) bool {
 	return r.Read.Cover(stream) || r.Append.Cover(stream) || r.Admin.Cover(stream)
 }
 
-// Visible is the prefixes of the streams that the user may know of, or nil for all.
+// Visible is the prefixes under which are all the streams that the user may know of, or nil for all. Censor hides any others there.
 func (r *Rights) Visible() []string {
 	visible := append(Prefixes{}, slices.Concat(r.Read, r.Append, r.Admin)...)
 	if visible.CoverEverything() {
@@ -95,6 +117,31 @@ func (r *Rights) Visible() []string {
 		}
 	}
 	return visible
+}
+
+// firstSeenFrom is the first name, from this one on, that the user may know of, or "" if there is none.
+func (r *Rights) firstSeenFrom(from string) string {
+	if from == "" || r.sees(from) {
+		return from
+	}
+	var names []string
+	for _, prefix := range slices.Concat(r.Read, r.Append, r.Admin) {
+		names = append(names, strings.TrimPrefix(prefix, Exactly))
+	}
+	topic, _, _ := strings.Cut(from, wire.PartitionMark)
+	if r.hasExactly(topic) {
+		for partition := range wire.MaxPartitions {
+			names = append(names, wire.PartitionStream(topic, partition))
+		}
+	}
+	if names = slices.DeleteFunc(names, func(name string) bool { return name < from }); len(names) > 0 {
+		return slices.Min(names)
+	}
+	return ""
+}
+
+func (r *Rights) hasExactly(name string) bool {
+	return slices.Contains(slices.Concat(r.Read, r.Append, r.Admin), Exactly+name)
 }
 
 // SeesTopic reports whether the user may know of a topic, and of what groups have done with it.
@@ -115,9 +162,10 @@ func (r *Rights) Censor(catalog *wire.Catalog) {
 	}
 	if catalog.Listing {
 		catalog.Topics = slices.DeleteFunc(catalog.Topics, func(view wire.TopicView) bool { return view.Denied })
+		catalog.NextName = r.firstSeenFrom(catalog.NextName)
 	}
-	catalog.Groups = slices.DeleteFunc(catalog.Groups, func(view wire.GroupView) bool { return !r.Groups.Cover(view.Name) })
-	catalog.Cursors = slices.DeleteFunc(catalog.Cursors, func(cursor wire.Cursor) bool { return !r.Groups.Cover(cursor.Name) })
+	catalog.Groups = slices.DeleteFunc(catalog.Groups, func(view wire.GroupView) bool { return !r.Groups.CoverGroup(view.Name) })
+	catalog.Cursors = slices.DeleteFunc(catalog.Cursors, func(cursor wire.Cursor) bool { return !r.Groups.CoverCursor(cursor.Name) })
 	hidden := func(committedOffset wire.CommittedOffset) bool { return !r.SeesTopic(committedOffset.Topic) }
 	for i := range catalog.Groups {
 		view := &catalog.Groups[i]

@@ -56,6 +56,15 @@ func ShardOfCursor(name string, shards uint8) uint8 {
 	return uint8(shard)
 }
 
+// GroupOfCursor is the group for one of whose shards ShardCursor can make the name, or else the name.
+func GroupOfCursor(name string) string {
+	group, shard := name[:max(strings.LastIndex(name, "#"), 0)], ShardOfCursor(name, MaxShards)
+	if shard < MaxShards && ShardCursor(group, int(shard)) == name {
+		return group
+	}
+	return name
+}
+
 // ShardCursors names all of a group's cursors, in order.
 func ShardCursors(group string, shards int) []string {
 	names := make([]string, shards)

@@ -36,5 +36,5 @@ func clusterOperations(rights *access.Rights) int32 {
 }
 
 func groupOperations(rights *access.Rights, group string) int32 {
-	return operationsIf(rights.Groups.Cover(group), kmsg.ACLOperationRead, kmsg.ACLOperationDescribe, kmsg.ACLOperationDelete)
+	return operationsIf(rights.Groups.CoverGroup(group), kmsg.ACLOperationRead, kmsg.ACLOperationDescribe, kmsg.ACLOperationDelete)
 }

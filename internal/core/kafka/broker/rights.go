@@ -35,7 +35,7 @@ func (c *groupDesk) coordinate(x *exchange) {
 }
 
 func (c *Conn) barred(group string) bool {
-	return !c.config.Rights.Groups.Cover(group)
+	return !c.config.Rights.Groups.CoverGroup(group)
 }
 
 func (c *Conn) hidden(topic string) bool {
