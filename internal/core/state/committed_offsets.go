@@ -19,16 +19,22 @@ func (s committedOffsetSet) chunkOf(partition wire.CommittedOffset) int {
 	return sort.Search(len(s)-1, func(i int) bool { return s[i+1][0].Compare(partition) > 0 })
 }
 
+func (s committedOffsetSet) find(partition wire.CommittedOffset) (_ wire.CommittedOffset, found bool) {
+	if len(s) > 0 {
+		chunk := s[s.chunkOf(partition)]
+		if at, found := slices.BinarySearchFunc(chunk, partition, wire.CommittedOffset.Compare); found {
+			return chunk[at], true
+		}
+	}
+	return wire.CommittedOffset{}, false
+}
+
 // growth is what the changes would add to the set's charge. They must be in order, with one for each partition.
 func (s committedOffsetSet) growth(changes []wire.CommittedOffset) (growth usage) {
 	for _, change := range changes {
 		growth.add(committedOffsetCharge(change))
-		if len(s) == 0 {
-			continue
-		}
-		chunk := s[s.chunkOf(change)]
-		if at, found := slices.BinarySearchFunc(chunk, change, wire.CommittedOffset.Compare); found {
-			growth = growth.minus(committedOffsetCharge(chunk[at]))
+		if old, found := s.find(change); found {
+			growth = growth.minus(committedOffsetCharge(old))
 		}
 	}
 	return growth

@@ -16,11 +16,12 @@ import (
 // planner and the state can each take steps from the same one.
 type txn struct {
 	wire.TxnHead
-	streams []*txnStream // In order: those that the producer has used in this epoch.
-	offsets []txnOffset  // In order.
-	weight  int          // Of the staged batches.
-	staged  int          // How many they are.
-	bytes   int64        // The charge for the streams, batches and offsets.
+	streams []*txnStream   // In order: those of the open transaction.
+	resting restingStreams // The others that the producer has used in this epoch.
+	offsets []txnOffset    // In order.
+	weight  int            // Of the staged batches.
+	staged  int            // How many they are.
+	bytes   int64          // The charge for the streams, batches and offsets.
 
 	// While it is Publishing, these are its batches that remain, and whether its end replaces the producer.
 	unpublished []wire.StreamBatch
@@ -34,7 +35,7 @@ type txn struct {
 type txnStream struct {
 	name    string
 	next    uint32 // The sequence number that its next batch must have.
-	isAdded bool   // To the open transaction.
+	isAdded bool   // To the open transaction. Otherwise it is resting.
 	newest  *stagedBatch
 	records wire.Offset // In the staged batches.
 }
@@ -68,7 +69,7 @@ func (t *txn) charge(key string) usage {
 		return usage{}
 	}
 	idle := txnRowBytes + int64(len(key))
-	return usage{stateBytes: idle + t.bytes, expirableBytes: idle}
+	return usage{stateBytes: idle + t.bytes + t.resting.bytes, expirableBytes: idle}
 }
 
 func (t *txn) find(stream string) (at int, found bool) {
@@ -80,7 +81,7 @@ func (t *txn) stream(name string) txnStream {
 	if at, found := t.find(name); found {
 		return *t.streams[at]
 	}
-	return txnStream{name: name}
+	return txnStream{name: name, next: t.resting.next(name)}
 }
 
 // txnStep is one change to a row, with its number among all changes to transactions.
@@ -149,7 +150,7 @@ func (t *txn) open(step txnStep) {
 
 // add takes names in order, without repeats.
 func (t *txn) add(names []string) {
-	streams, rest := make([]*txnStream, 0, len(t.streams)+len(names)), txn{streams: t.streams}
+	streams, rest := make([]*txnStream, 0, len(t.streams)+len(names)), txn{streams: t.streams, resting: t.resting}
 	for _, name := range names {
 		added := rest.stream(name)
 		at, found := rest.find(name)
@@ -161,7 +162,7 @@ func (t *txn) add(names []string) {
 			t.bytes += txnStreamBytes + int64(len(name))
 		}
 	}
-	t.streams = append(streams, rest.streams...)
+	t.streams, t.resting = append(streams, rest.streams...), t.resting.without(names)
 }
 
 func (t *txn) stage(name string, staged wire.StagedBatch) {
@@ -204,17 +205,12 @@ func (t *txn) end(outcome wire.TxnOutcome, newEpoch bool) {
 		t.raiseEpoch()
 		return
 	}
-	t.streams = slices.Clone(t.streams)
-	for i, stream := range t.streams {
-		if t.bytes += txnStreamBytes + int64(len(stream.name)); stream.isAdded {
-			t.streams[i] = &txnStream{name: stream.name, next: stream.next}
-		}
-	}
+	t.streams, t.resting = nil, t.resting.with(t.streams)
 }
 
 func (t *txn) raiseEpoch() {
 	t.Previous, t.Producer = t.Producer, t.Producer.Next()
-	t.streams, t.bytes = nil, 0
+	t.streams, t.resting, t.bytes = nil, restingStreams{}, 0
 }
 
 // batches lists the staged ones, oldest first.
@@ -258,12 +254,7 @@ func (t *txn) Fields(c *wire.Codec) {
 		*t = txn{}
 	}
 	t.TxnHead.Fields(c)
-	wire.Each(c, &t.streams, func(c *wire.Codec, slot **txnStream) {
-		if c.Decoding() {
-			*slot = new(txnStream)
-		}
-		(*slot).Fields(c)
-	})
+	t.codeStreams(c)
 	wire.Each(c, &t.offsets, func(c *wire.Codec, offset *txnOffset) {
 		c.Text(&offset.group)
 		offset.CommittedOffset.Fields(c)
@@ -280,9 +271,36 @@ func (t *txn) Fields(c *wire.Codec) {
 	c.Bool(&t.endsEpoch)
 	wire.Int(c, &t.staged)
 	wire.Int(c, &t.weight)
-	wire.Int(c, &t.bytes)
+	allBytes := t.bytes + t.resting.bytes
+	if wire.Int(c, &allBytes); c.Decoding() {
+		t.bytes = allBytes - t.resting.bytes
+	}
 	wire.Int(c, &t.usedAt)
 	wire.Uint(c, &t.account)
+}
+
+// codeStreams has the open transaction's and the resting ones in one list, in order.
+func (t *txn) codeStreams(c *wire.Codec) {
+	all := slices.Concat(t.streams, t.resting.all())
+	slices.SortFunc(all, func(a, b *txnStream) int { return cmp.Compare(a.name, b.name) })
+	wire.Each(c, &all, func(c *wire.Codec, slot **txnStream) {
+		if c.Decoding() {
+			*slot = new(txnStream)
+		}
+		(*slot).Fields(c)
+	})
+	if !c.Decoding() || c.Failed() {
+		return
+	}
+	var resting []*txnStream
+	for _, stream := range all {
+		if stream.isAdded {
+			t.streams = append(t.streams, stream)
+		} else {
+			resting = append(resting, stream)
+		}
+	}
+	t.resting = t.resting.with(resting)
 }
 
 func (s *txnStream) Fields(c *wire.Codec) {

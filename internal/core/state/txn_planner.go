@@ -163,7 +163,7 @@ func (p TxnPlan) judgeExtension(row *txn, request *wire.TxnRequest) (added []str
 }
 
 func refuseManyStreams() *wire.Result {
-	return new(refusal(wire.Invalid, "a transactional producer writes at most %d partitions in one epoch", wire.MaxTxnStreams))
+	return new(refusal(wire.Invalid, "a transaction has at most %d partitions", wire.MaxTxnStreams))
 }
 
 func (p TxnPlan) checkPartition(stream string) *wire.Result {

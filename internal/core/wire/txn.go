@@ -18,7 +18,7 @@ const (
 	// MaxTxnBytes bounds a transaction's records, uncompressed and with their framing, and MaxTxnBatches its batches. Every replica
 	// holds them in memory until the end.
 	MaxTxnBytes, MaxTxnBatches = 256 << 20, 1 << 17
-	// MaxTxnStreams bounds the partitions that a producer writes in one epoch, and MaxTxnOffsets a transaction's offsets.
+	// MaxTxnStreams bounds a transaction's partitions, and MaxTxnOffsets its offsets.
 	MaxTxnStreams, MaxTxnOffsets = 1 << 13, 1 << 12
 	// LongestTxn is the longest timeout that a producer may ask for.
 	LongestTxn = 24 * time.Hour

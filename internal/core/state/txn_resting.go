@@ -1,0 +1,48 @@
+package state
+
+import "tideline/internal/core/wire"
+
+// restingStreams is a producer's next sequence number in each partition that is in no open transaction. Only its user's quota bounds
+// them, so they are kept as a group's offsets are, where a change copies little. It is never changed in place.
+type restingStreams struct {
+	numbers committedOffsetSet // Each has a stream for its topic.
+	bytes   int64              // Their charge.
+}
+
+func (r restingStreams) next(stream string) uint32 {
+	number, _ := r.numbers.find(wire.CommittedOffset{Topic: stream})
+	return uint32(number.Offset)
+}
+
+// with takes streams that it lacks, in order.
+func (r restingStreams) with(streams []*txnStream) restingStreams {
+	changes := make([]wire.CommittedOffset, len(streams))
+	for i, stream := range streams {
+		changes[i] = wire.CommittedOffset{Topic: stream.name, Offset: int64(stream.next)}
+		r.bytes += txnStreamBytes + int64(len(stream.name))
+	}
+	return restingStreams{r.numbers.with(changes), r.bytes}
+}
+
+// without takes names in order.
+func (r restingStreams) without(streams []string) restingStreams {
+	var removals []wire.CommittedOffset
+	for _, stream := range streams {
+		removal := wire.CommittedOffset{Topic: stream, Offset: wire.NoOffset}
+		if _, found := r.numbers.find(removal); found {
+			removals = append(removals, removal)
+			r.bytes -= txnStreamBytes + int64(len(stream))
+		}
+	}
+	if removals == nil {
+		return r
+	}
+	return restingStreams{r.numbers.with(removals), r.bytes}
+}
+
+func (r restingStreams) all() (streams []*txnStream) {
+	for _, number := range r.numbers.all() {
+		streams = append(streams, &txnStream{name: number.Topic, next: uint32(number.Offset)})
+	}
+	return streams
+}
