@@ -225,7 +225,9 @@ func (g *group) reconcile(m *member, owned []kmsg.ConsumerGroupHeartbeatRequestT
 	}
 	if len(surplus) > 0 {
 		m.assigned, m.revoking, m.revokeBy = next, surplus, g.coordinator.now+m.rebalanceTimeout
-		g.noteChange(m)
+		if g.noteChange(m); m.hasRevoked(owned) { // It never began on them, so it will have no change to report.
+			g.finishRevoking(m)
+		}
 		return
 	}
 	for _, p := range m.target {

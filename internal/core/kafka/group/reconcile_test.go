@@ -143,6 +143,24 @@ func TestNoPartitionHasTwoConsumersAndAllAreSharedInTheEnd(t *testing.T) {
 	}
 }
 
+// librdkafka reports what it owns only when that changes, so it would never say so again.
+func TestAPartitionThatItsMemberNeverTookIsPassedOnAtOnce(t *testing.T) {
+	r, slow, other := new(modelLeader), modelConsumer{id: "slow"}, modelConsumer{id: "other"}
+	r.elect()
+	beat := func(m *modelConsumer) {
+		for m.beat(r, 2, true); len(r.writing) > 0; {
+			r.endWrite(true, wire.OK)
+		}
+	}
+	beat(&slow)
+	beat(&other)
+	slow.owned = nil
+	beat(&slow)
+	if beat(&other); len(slow.owned) != 1 || len(other.owned) != 1 {
+		t.Errorf("the members have %v and %v", slow.owned, other.owned)
+	}
+}
+
 func subscriberOf(topics ...protocol.SizedTopic) *member {
 	return &member{consumer: &consumer{matches: topics}}
 }
