@@ -28,6 +28,7 @@ type counter struct {
 	sequences  [txnPartitions]int32
 	member     string
 	generation int32
+	isEvicted  bool // Its last heartbeat was told so.
 	tasks      []int32
 	counts     [counterTasks]int64
 	offsets    [counterTasks]int64
@@ -232,7 +233,7 @@ func (c *counter) poll() {
 }
 
 func (c *counter) goOnAfterHeartbeat(code protocol.Code) {
-	switch {
+	switch c.isEvicted = code == protocol.UnknownMemberID; {
 	case code != protocol.None && !c.random.OneIn(4):
 		c.later(c.join)
 	case c.Paused():
@@ -350,6 +351,9 @@ func (c *counter) stageOffsets(t *transaction, inputs int64, then func(code prot
 	request := &kmsg.TxnOffsetCommitRequest{
 		Version: c.version(3, 5), TransactionalID: c.txnID(), ProducerID: c.producerID, ProducerEpoch: c.epoch,
 		Group: counterGroup, MemberID: c.member, Generation: c.generation, Topics: []kmsg.TxnOffsetCommitRequestTopic{{Topic: txnTopic}},
+	}
+	if c.isEvicted {
+		request.MemberID = "" // As librdkafka does, which keeps its generation.
 	}
 	for _, task := range c.tasks {
 		request.Topics[0].Partitions = append(request.Topics[0].Partitions, kmsg.TxnOffsetCommitRequestTopicPartition{Partition: task, Offset: t.from[task] + inputs})

@@ -27,7 +27,7 @@ func (c *Coordinator) stageOffsets(call Call, request *kmsg.TxnOffsetCommitReque
 	}
 	var g *group
 	var code protocol.Code
-	if request.MemberID != "" {
+	if c.speaksForMember(request) {
 		g, code = c.hearCommitter(request.Group, request.MemberID, request.InstanceID, request.Generation, protocol.IllegalGeneration)
 		batch.txn.Member = wire.HashOfMember(request.MemberID)
 	} else if g, code = c.findOrCreate(request.Group); g != nil && len(batch.committedOffsets) > 0 {
@@ -38,6 +38,13 @@ func (c *Coordinator) stageOffsets(call Call, request *kmsg.TxnOffsetCommitReque
 		g.hasCommittedOffsets = true
 	}
 	batch.save(g, code, func() { call.Answer(response) })
+}
+
+// speaksForMember goes by more than the ID, which librdkafka clears when it is evicted. A consumer that assigns its own partitions
+// may have an instance too, so that counts only in a group with members.
+func (c *Coordinator) speaksForMember(request *kmsg.TxnOffsetCommitRequest) bool {
+	g := c.groups[request.Group]
+	return request.MemberID != "" || request.Generation >= 0 || protocol.Text(request.InstanceID) != "" && g != nil && g.phase != empty
 }
 
 // holders reads the members' assignments. It is nil unless they are consumers', and no more than a group can have offsets for.
