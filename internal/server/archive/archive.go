@@ -5,6 +5,8 @@
 package archive
 
 import (
+	"path"
+	"strings"
 	"time"
 
 	"tideline/internal/core/storage/store"
@@ -36,4 +38,21 @@ const (
 
 func (p patience) toMove(bytes int) time.Duration {
 	return time.Duration(p) * time.Duration(1+min(bytes, largestRead)/bytesPerPatience)
+}
+
+// isListed reports whether a listing by a prefix has a name. It leaves out what others put in the same place: their folders, the
+// objects by which consoles mark folders, and hidden files.
+func isListed(prefix, name string) bool {
+	folder, file := path.Split(name)
+	isHidden := strings.HasPrefix(file, ".") && len(prefix) <= len(folder)
+	return strings.HasPrefix(name, prefix) && file != "" && !isHidden && foreignFolder(prefix, name) == ""
+}
+
+// foreignFolder is store.ForeignFolder for the folders that a prefix does not name.
+func foreignFolder(prefix, name string) string {
+	top, _ := path.Split(prefix)
+	if foreign := store.ForeignFolder(strings.TrimPrefix(name, top)); foreign != "" {
+		return top + foreign
+	}
+	return ""
 }

@@ -67,14 +67,15 @@ func checkReads(t *testing.T, archive store.Archive) {
 }
 
 func checkListing(t *testing.T, archive store.Archive) {
-	for _, name := range []string{"c/other/deep", "c/other.x", "d/one"} {
+	const c, d, sub = "000000000000000c/", "000000000000000d/", "000000000000000e"
+	for _, name := range []string{c + sub + "/deep", c + sub + ".x", c + "one", d + "one"} {
 		must(t, archive.Put(name, []byte("x")))
 	}
 	for prefix, want := range map[string][]string{
-		"":      {"c/one", "c/other.x", "c/other/deep", "d/one"},
-		"c/ot":  {"c/other.x", "c/other/deep"},
-		"d/":    {"d/one"},
-		"none/": nil,
+		"":       {c + sub + ".x", c + sub + "/deep", c + "one", d + "one"},
+		c + "00": {c + sub + ".x", c + sub + "/deep"},
+		d:        {d + "one"},
+		"none/":  nil,
 	} {
 		if got, err := archive.List(prefix); err != nil || !slices.Equal(got, want) {
 			t.Errorf("listing %q: got %v, %v", prefix, got, err)

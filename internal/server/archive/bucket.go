@@ -49,7 +49,7 @@ func openBucket(settings config.S3, patience patience) (store.Archive, error) {
 		Secure:       endpoint.Scheme == "https",
 		Region:       settings.Region,
 		BucketLookup: lookups[settings.Addressing],
-		Transport:    rangeGuard{transport},
+		Transport:    answerGuard{rangeGuard{transport}},
 		MaxRetries:   3, // The replica tries again by itself, and a reader would rather try another replica.
 	})
 	if err != nil {
@@ -108,7 +108,7 @@ func (b *bucket) explain(name string, err error) error {
 	case "InsufficientStorage", "QuotaExceeded", "XMinioStorageFull", "XMinioAdminBucketQuotaExceeded":
 		err = fmt.Errorf("%w: %w", store.ErrNoSpace, err)
 	case minio.AccessDenied: // It may stand for a missing object, but must not pass for one.
-		err = fmt.Errorf("%w (the archive needs s3:GetObject, s3:PutObject and s3:ListBucket, and with retention s3:DeleteObject. "+
+		err = fmt.Errorf("%w (the archive needs s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket. "+
 			"Without s3:ListBucket, a missing object is reported as denied)", err)
 	}
 	return fmt.Errorf("s3://%s/%s%s: %w", b.name, b.prefix, name, err)

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"strings"
 
 	"tideline/internal/core/storage/store"
 	"tideline/internal/server/disk"
@@ -123,16 +122,16 @@ func (d directory) visit(prefix string, advanced func(), visit func(name string)
 	if err = cmp.Or(err, d.checkMounted()); err != nil {
 		return err
 	}
-	return d.walk(top, func(name string) {
+	return d.walk(prefix, top, func(name string) {
 		advanced()
-		if strings.HasPrefix(name, prefix) && !strings.HasPrefix(path.Base(name), partialPrefix) {
+		if isListed(prefix, name) {
 			visit(name)
 		}
 	})
 }
 
 // walk visits the files beneath a folder. Unlike fs.WalkDir it does so while it reads the folder, which may take minutes.
-func (d directory) walk(folder string, visit func(name string)) error {
+func (d directory) walk(prefix, folder string, visit func(name string)) error {
 	const namesPerRead = 1024
 	handle, err := os.Open(filepath.Join(d.root, folder))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -152,7 +151,9 @@ func (d directory) walk(folder string, visit func(name string)) error {
 			name := path.Join(folder, entry.Name())
 			if !entry.IsDir() {
 				visit(name)
-			} else if err := d.walk(name, visit); err != nil {
+			} else if foreignFolder(prefix, name+"/") != "" {
+				continue
+			} else if err := d.walk(prefix, name, visit); err != nil {
 				return err
 			}
 		}

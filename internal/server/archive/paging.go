@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -15,33 +16,55 @@ import (
 // everything is more names than any archive has.
 const everything = 1 << 40
 
+// pageNames is the most that a store lists in one response.
+const pageNames = 1000
+
+var errUnordered = errors.New("for so many objects the store must list names in order, and honour start-after")
+
 func (b *bucket) ListAfter(prefix, after string, most int) ([]string, error) {
-	const pageNames = 1000
+	var names []string
+	for {
+		more, beyond, err := b.listStretch(prefix, after, most-len(names))
+		if err != nil {
+			return nil, b.explain(prefix, err)
+		}
+		if names, after = append(names, more...), beyond; beyond == "" {
+			slices.Sort(names)
+			return names, nil
+		}
+	}
+}
+
+// listStretch also stops in a large foreign folder, and then returns the name after which to go on.
+func (b *bucket) listStretch(prefix, after string, most int) (names []string, beyond string, err error) {
 	ctx, progress := b.patience.untilSilent()
 	defer progress.end()
-	var names []string
 	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true, MaxKeys: min(most, pageNames)}
 	if after != "" {
 		options.StartAfter = b.prefix + after
 	}
-	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+	last, isOrdered, passed := after, true, 0
+	for object := range b.client.ListObjectsIter(withPages(ctx, progress), b.name, options) {
 		if object.Err != nil {
-			return nil, b.explain(prefix, cmp.Or(context.Cause(ctx), object.Err))
+			return nil, "", cmp.Or(context.Cause(ctx), object.Err)
 		}
 		progress.note()
-		if names = append(names, strings.TrimPrefix(object.Key, b.prefix)); len(names) == most {
-			break
+		name := strings.TrimPrefix(object.Key, b.prefix)
+		last, isOrdered = name, isOrdered && name >= last
+		if passed++; isListed(prefix, name) {
+			names, passed = append(names, name), 0
+		}
+		switch {
+		case after != "" && name <= after, len(names) == most && !isOrdered:
+			return nil, "", errUnordered
+		case len(names) == most:
+			return names, "", nil
+		case passed >= pageNames && isOrdered && foreignFolder(prefix, name) != "":
+			return names, max(name, foreignFolder(prefix, name)+string(unicode.MaxRune)), nil
 		}
 	}
 	// The listing ends without an error when its time is up, and part of one must not pass for the whole.
-	if err := context.Cause(ctx); err != nil {
-		return nil, b.explain(prefix, err)
-	}
-	isCutWrongly := len(names) == most && !slices.IsSorted(names)
-	if slices.Sort(names); isCutWrongly || len(names) > 0 && names[0] <= after {
-		return nil, b.explain(prefix, errors.New("for so many objects the store must list names in order, and honour start-after"))
-	}
-	return names, nil
+	return names, "", context.Cause(ctx)
 }
 
 func (b *bucket) Remove(name string) error {

@@ -163,7 +163,7 @@ func (s *shelf) hasSegment(segment wire.Segment) bool {
 
 func (s *shelf) clusters() (folders []string) {
 	for _, name := range s.names {
-		if folder, _, _ := strings.Cut(name, "/"); !strings.HasPrefix(folder, ".") && folder != store.MarkerFolder {
+		if folder, _, isFolder := strings.Cut(name, "/"); isFolder && !strings.HasPrefix(folder, ".") && folder != store.MarkerFolder {
 			folders = append(folders, folder)
 		}
 	}

@@ -18,9 +18,6 @@ import (
 // the same. So each rescue records its succession in the archive before it writes a seed. A record is created under the next free
 // number, and never replaced. All rescues therefore have one order, and each knows of all before it.
 
-// SuccessionsFolder has the records of every cluster in an archive.
-const SuccessionsFolder = ".successions"
-
 // ErrOvertaken refuses a seed whose cluster another has replaced.
 var ErrOvertaken = errors.New("a later seed has been made from the same log")
 
@@ -37,7 +34,9 @@ func (r *succession) Fields(c *wire.Codec) {
 	wire.Each(c, &r.predecessors, wire.Uint)
 }
 
-func successionName(number uint64) string { return fmt.Sprintf("%s/%010d", SuccessionsFolder, number) }
+func successionName(number uint64) string {
+	return fmt.Sprintf("%s/%010d", store.SuccessionsFolder, number)
+}
 
 func withChecksum(value wire.Value) []byte {
 	data := wire.Marshal(make([]byte, checksumBytes), value)
@@ -50,9 +49,9 @@ func hasChecksum(data []byte) bool {
 }
 
 func listSuccessions(archive store.Archive) (numbers []uint64, err error) {
-	names, err := archive.List(SuccessionsFolder + "/")
+	names, err := archive.List(store.SuccessionsFolder + "/")
 	for _, name := range names {
-		if number, _ := strconv.ParseUint(strings.TrimPrefix(name, SuccessionsFolder+"/"), 10, 64); name == successionName(number) {
+		if number, _ := strconv.ParseUint(strings.TrimPrefix(name, store.SuccessionsFolder+"/"), 10, 64); name == successionName(number) {
 			numbers = append(numbers, number)
 		}
 	}

@@ -66,7 +66,8 @@ type Archive interface {
 	Sync(name string) error
 	// Get reads part of an object, as Disk.Read does.
 	Get(name string, offset int64, length int) ([]byte, error)
-	// List names the objects that start with the prefix, in order.
+	// List names the objects that start with the prefix, in order. Unless the prefix leads there, it may leave out what is in a
+	// ForeignFolder, and files whose names begin with a dot.
 	List(prefix string) ([]string, error)
 	// ListAfter is the first of those that come after a name. It gives fewer than the most only if there are no more.
 	ListAfter(prefix, after string, most int) ([]string, error)

@@ -1,0 +1,71 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// answerGuard refuses what a proxy says in the store's place, where that would pass for absence. minio-go takes any 404 for a
+// missing object, and any XML or HTML for an empty listing.
+type answerGuard struct{ http.RoundTripper }
+
+// largestDocument is far more than a page of the longest names.
+const largestDocument = 16 << 20
+
+func (g answerGuard) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := g.RoundTripper.RoundTrip(request)
+	switch query := request.URL.Query(); {
+	case err != nil:
+	case response.StatusCode == http.StatusNotFound && request.Method != http.MethodHead:
+		err = checkDocument(response, "Error")
+	case response.StatusCode < http.StatusMultipleChoices && query.Has("list-type"):
+		err = checkDocument(response, "ListBucketResult")
+		if listing, isPaged := request.Context().Value(pagesKey{}).(*pages); isPaged && err == nil {
+			listing.note(query.Get("continuation-token"))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// checkDocument requires that a response is XML with this root. It leaves the body to be read again.
+func checkDocument(response *http.Response, root string) error {
+	body, err := io.ReadAll(io.LimitReader(response.Body, largestDocument))
+	response.Body.Close()
+	if err != nil {
+		return err
+	}
+	var document struct{ XMLName xml.Name }
+	if xml.Unmarshal(body, &document) != nil || document.XMLName.Local != root {
+		return fmt.Errorf("status %d came with %.80q, and not with S3's %s: something else may be answering for the store",
+			response.StatusCode, body, root)
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return nil
+}
+
+// pages counts each new page of a listing as progress. A page may be empty, as over a run of delete markers, and minio-go tells
+// its caller only of names.
+type pages struct {
+	progress *progress
+	token    string
+}
+
+type pagesKey struct{}
+
+func withPages(ctx context.Context, progress *progress) context.Context {
+	return context.WithValue(ctx, pagesKey{}, &pages{progress: progress})
+}
+
+func (p *pages) note(token string) {
+	if token != p.token {
+		p.token = token
+		p.progress.note()
+	}
+}
