@@ -27,6 +27,7 @@ func (c *connection) addFlags(command *cobra.Command, timeoutHelp string) {
 	command.Flags().StringVar(&c.context, "context", "", "the saved context to use: see 'tideline context'")
 	command.Flags().DurationVar(&c.config.Timeout, "timeout", 10*time.Second, timeoutHelp)
 	command.Flags().StringVar(&c.config.Zone, "zone", os.Getenv("TIDELINE_ZONE"), "prefer the nodes in this zone (default: TIDELINE_ZONE)")
+	command.Flags().StringVar(&c.config.Cluster, "cluster", "", "the ID of the only cluster to accept, which a rehearsal requires")
 	c.credentials.addFlags(command)
 	// Lets a command use and show the relays. Off, since a relay may be less well guarded than the password. Use it if yours
 	// are guarded as replicas are. See journal/charging-users.md.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -117,7 +118,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 	trustUnsigned := command.Flags().Bool("trust-unsigned", false, "keep archived objects that no replica has signed, though they may be forged")
 	// Makes a trial harmless to the live cluster. Off, since a true successor must stop the old replicas. Use it whenever the
 	// old cluster is to live on. See journal/S2-false-successor.md.
-	rehearsal := command.Flags().Bool("rehearsal", false, "the old cluster lives on, and the new one must never stop it")
+	command.Flags().BoolVar(&options.IsRehearsal, "rehearsal", false, "the old cluster lives on, and the new one must never stop it")
 	named := command.Flags().StringSlice("predecessor", nil, "also stop the replicas of this cluster, which the archive has no record of")
 	return withConfig(command, func(command *cobra.Command, settings config.Config) error {
 		predecessors := make([]wire.ClusterID, len(*named))
@@ -128,6 +129,10 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 		}
 		if options.ReadFrom > 0 && !options.ReadArchive {
 			return usageErrorf("--read-from goes with --read-archive")
+		}
+		if options.IsRehearsal && displacesRelay(settings) {
+			return usageErrorf("a rehearsal must not take the place of relay %d, which the live cluster and its clients rely on. "+
+				"Give the [[members]] addresses of their own, and point data_dir at a copy of the relay's directory", settings.ID)
 		}
 		options.Progress = readingProgress(command.ErrOrStderr())
 		salvage, err := find(settings, options)
@@ -151,7 +156,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 			return errors.New("no seed was written, because of the damage: mend it, or add --despite-damage")
 		}
 		cluster := config.NewSeededID(salvage.Cluster)
-		if *rehearsal {
+		if options.IsRehearsal {
 			cluster = config.NewRehearsalID()
 		}
 		var seed *rescue.Seed
@@ -169,6 +174,14 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 		describeGivenUpSegments(command.OutOrStdout(), salvage, seed)
 		describeUnplaced(command.OutOrStdout(), salvage.Unplaced, seed)
 		return nil
+	})
+}
+
+// displacesRelay reports whether a relay's config gives one of its own addresses to a member.
+func displacesRelay(settings config.Config) bool {
+	return settings.ID.IsRelay() && slices.ContainsFunc(settings.Members, func(m config.Member) bool {
+		return m.Addr == settings.Addr || m.Peer == settings.Peer || m.Kafka != "" && m.Kafka == settings.Kafka ||
+			m.HTTP != "" && m.HTTP == settings.HTTP
 	})
 }
 
@@ -226,10 +239,14 @@ func describeLoss(out io.Writer, salvage *rescue.Salvage, options host.Rescue) {
 	if salvage.Uncertain > 0 {
 		fmt.Fprintf(out, "         The only exceptions are any that are among those last %d, which nothing here can tell.\n", salvage.Uncertain)
 	}
-	fmt.Fprint(out, `         Their indexes and offsets will be given to other entries.
-CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafka's cannot be, so stop them first.
+	clients := "of the old cluster must be restarted. Native ones are turned away; Kafka's cannot be, so stop them first."
+	if options.IsRehearsal {
+		clients = "must name the rehearsal's ID: in --cluster, Config.Cluster, the header Tideline-Cluster, or Kafka's client.id."
+	}
+	fmt.Fprintf(out, `         Their indexes and offsets will be given to other entries.
+CLIENTS  %s
          Every issued client ID has expired. A named ID goes on from the last of its numbers that was kept.
-`)
+`, clients)
 	if kept < log.Entries() {
 		fmt.Fprintln(out, "         One that has had so many appends given up that this number is not remembered is retired.")
 	}

@@ -88,7 +88,7 @@ func (s *stranger) start() {
 func (s *stranger) stop() { s.process.Process.Kill(); s.process.Wait() }
 
 func (s *stranger) connect() *client.Client {
-	config := client.Config{Addrs: []string{s.native()}, Timeout: 15 * time.Second}
+	config := client.Config{Addrs: []string{s.native()}, Timeout: 15 * time.Second, Cluster: s.cluster}
 	if s.authority != "" {
 		config.TLS, config.User, config.Password = trusting(s.authority), s.c.user, s.c.secret
 	}

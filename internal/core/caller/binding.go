@@ -19,6 +19,11 @@ type binding struct {
 
 // accepts reports whether a Welcome is from this client's cluster, which it may first have changed to a successor.
 func (c *Caller) accepts(p *peer, welcome *wire.Welcome) bool {
+	if !welcome.Cluster.Serves(c.config.Cluster) {
+		c.turnedAway(p, &wire.Result{Code: wire.WrongCluster, Detail: fmt.Sprintf("it belongs to a rehearsal, which a client "+
+			"uses only if Config.Cluster or --cluster is %v", welcome.Cluster)})
+		return false
+	}
 	if c.config.Cluster == 0 || !c.binding.final && slices.Contains(welcome.Forebears, c.config.Cluster) {
 		c.config.Cluster, c.binding.since = welcome.Cluster, c.now
 		c.binding.founding = 0

@@ -52,6 +52,10 @@ const RehearsalPrefix ClusterID = 0x5eed7e57 << 32
 // IsRehearsal reports whether the ID begins with RehearsalPrefix.
 func (id ClusterID) IsRehearsal() bool { return id>>32 == RehearsalPrefix>>32 }
 
+// Serves is false for a rehearsal, unless the client has named it. Its log is thrown away, and it may stand at an address that
+// the live cluster's clients know, with the same users.
+func (id ClusterID) Serves(named ClusterID) bool { return !id.IsRehearsal() || named == id }
+
 func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
 // MarshalText writes the ID as 16 hexadecimal digits.

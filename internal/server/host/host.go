@@ -143,6 +143,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 	go native.Serve(ctx, machine.clients, machine.keyring, hub, log)
 	if machine.kafka != nil {
 		brokers := broker.Config{Node: settings.ID, CreateTopics: settings.CreateTopics, TopicPartitions: settings.TopicPartitions}
+		brokers.Cluster = settings.Cluster
 		brokers.MayBeProxied = settings.Bind != "" && machine.keyring == nil // A login is a first answer already.
 		if settings.DeleteOld {
 			brokers.DeleteBeyondBytes = settings.Replica().RetainBytes

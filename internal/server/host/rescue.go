@@ -48,6 +48,7 @@ type Rescue struct {
 	ReadArchive    bool // Check every archived segment.
 	DespiteDamage  bool
 	TrustUnchecked bool // See rescue.Wreck.
+	IsRehearsal    bool
 	// ReadFrom and Progress are for ReadArchive. See rescue.Reading.
 	ReadFrom uint32
 	Progress func(next, end wire.Segment, isSound bool)
@@ -111,7 +112,7 @@ func SalvageSurvivors(settings config.Config, options Rescue, others []string, s
 	}
 	wreck := rescue.Wreck{
 		Cluster: settings.Cluster, Archive: shared, SetAside: setAside,
-		RefillArchive: options.DespiteDamage, TrustUnchecked: options.TrustUnchecked,
+		RefillArchive: options.DespiteDamage, TrustUnchecked: options.TrustUnchecked, IsRehearsal: options.IsRehearsal,
 	}
 	for _, path := range append([]string{settings.DataDir}, others...) {
 		directory, err := openExisting(path)

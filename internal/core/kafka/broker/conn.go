@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -37,6 +38,8 @@ var ErrUnavailable = errors.New("this node cannot answer now")
 // Config is what is decided about one conversation.
 type Config struct {
 	Node wire.NodeID
+	// Cluster matters only if it is a rehearsal, which a client must name in its client.id.
+	Cluster wire.ClusterID
 	// CreateTopics creates a topic when a client first asks about it, if the client allows that.
 	CreateTopics bool
 	// TopicPartitions is how many partitions a topic gets unless a client names a number. Zero means one.
@@ -214,6 +217,11 @@ func (c *Conn) FromClient(now time.Duration, request protocol.Request) {
 	c.now, c.backlog.lastArrival = now, now
 	if last := len(c.exchanges) - 1; last >= 0 && c.exchanges[last].Unfinished {
 		c.produceMore(c.exchanges[last], request)
+		return
+	}
+	isGreeting := request.Body.Key() == kmsg.ApiVersions.Int16() // Its header is not read if its version is unknown.
+	if cluster := c.config.Cluster; cluster.IsRehearsal() && !isGreeting && !strings.Contains(request.Client, cluster.String()) {
+		c.hangUp(fmt.Errorf("this is a rehearsal, which serves only clients whose client.id contains %v", cluster))
 		return
 	}
 	x := &exchange{Request: request, arrivedAt: now}

@@ -325,7 +325,7 @@ func (s *shelf) acquit(salvage *Salvage, frames []wire.Frame) ([]wire.Frame, err
 
 // putBack uploads the committed segments that the archive should have, and that only the survivors do. If the log records one
 // as archived, the new cluster would drop it. If it does not, the hole hides the later segments. No object is replaced.
-func (s *shelf) putBack(salvage *Salvage, survivors []survivor, trustUnchecked bool) error {
+func (s *shelf) putBack(salvage *Salvage, survivors []survivor, wreck Wreck) error {
 	log := salvage.State
 	if _, isForked, err := s.firstOtherFrame(salvage, survivors, salvage.committed()); isForked || err != nil {
 		return err // The holes are another log's.
@@ -354,8 +354,10 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor, trustUnchecked b
 		switch hash, isRecorded := recorded[segment]; {
 		case frames == nil || isRecorded && hash != store.HashOfSegment(frames):
 			continue
+		case !wreck.mayPutBack(log.History.TermStartBefore((segment + 1).Start()).Cluster):
+			continue // findHoles reports it.
 		case isShown:
-		case trustUnchecked:
+		case wreck.TrustUnchecked:
 			salvage.PutBackUnchecked = append(salvage.PutBackUnchecked, segment)
 		default:
 			salvage.withheld = append(salvage.withheld, segment)

@@ -46,3 +46,19 @@ func TestARehearsalPutsNothingInTheLiveClustersArchive(t *testing.T) {
 	}
 	live.carryOn(salvage)
 }
+
+// The live cluster may have purged the segment since the survivor's directory was copied.
+func TestARehearsalsSeedPutsBackNoSegment(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 10)
+	s.die()
+	s.archive.Lose(s.objectOf(1))
+	before, wreck := s.archive.Names(), s.wreck(s.id, 0)
+	wreck.IsRehearsal, wreck.RefillArchive = true, true
+	salvage, err := FromSurvivors(wreck)
+	if must(t, err); !slices.Equal(s.archive.Names(), before) || salvage.Damage == nil {
+		t.Errorf("the rehearsal put back %d segments, and reports %q", salvage.PutBack, salvage.Damage)
+	}
+	if s.fromSurvivor(0).PutBack != 1 {
+		t.Error("a real rescue does not put it back")
+	}
+}

@@ -24,8 +24,15 @@ type Wreck struct {
 	RefillArchive bool
 	// TrustUnchecked allows a segment to be put back, or two sources to be joined, though nothing shows that they are the same log.
 	TrustUnchecked bool
+	// IsRehearsal says that the cluster lives on, so that nothing is put back in its archive.
+	IsRehearsal bool
 
 	window wire.Segment // Less than usualWindow only in tests.
+}
+
+// mayPutBack reports whether a rescue may write in a cluster's folder. That of a rehearsal is one too, whatever it is told.
+func (w Wreck) mayPutBack(folder wire.ClusterID) bool {
+	return !w.IsRehearsal && (folder.IsRehearsal() || !w.Cluster.IsRehearsal())
 }
 
 type survivor struct {
@@ -133,7 +140,7 @@ func (w Wreck) mendedLog(survivors []survivor) (*Salvage, *shelf, error) {
 			err = best.checkBeforeUploads(survivors)
 		}
 		if shelf != nil && err == nil {
-			err = shelf.putBack(best, survivors, w.TrustUnchecked)
+			err = shelf.putBack(best, survivors, w)
 		}
 		if err != nil || best.PutBack == earlier.PutBack {
 			return best, shelf, err

@@ -76,6 +76,11 @@ type route struct {
 	terms   *terms // Nil for what is no part of the log's API.
 }
 
+// isForClients reports whether a route serves the log, or draws a balancer's clients. The others describe the node.
+func (r route) isForClients() bool {
+	return r.terms != nil && r.pattern != "GET /v1/status" || r.pattern == "GET /readyz"
+}
+
 func routes() []route {
 	return []route{
 		{"POST /v1/append", users, (*visit).appendMany, takesEntries},
@@ -179,6 +184,9 @@ func (v *visit) handle(route route) error {
 	}
 	if err := v.hold(headerBytes(v.request)); err != nil {
 		return err
+	}
+	if route.isForClients() && !v.Cluster.Serves(v.expected.Cluster) {
+		return refuse(wire.WrongCluster, "this is a rehearsal, which serves only requests with the header %s: %v", clusterHeader, v.Cluster)
 	}
 	if route.openTo == probes || route.openTo == monitors {
 		return route.handle(v)
