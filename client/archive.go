@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -11,8 +12,10 @@ import (
 type ArchiveStatus struct {
 	// Stall is why the replica cannot upload to the archive or read it back, if its last try failed.
 	Stall string `json:"stall,omitempty"`
-	// LagSeconds is how long the oldest entry that is not archived has waited. Only the leader tells.
+	// LagSeconds is the age of the oldest change that a restore would lose, if LagIsKnown, and otherwise the least that it can be.
+	// Only a leader knows it, and not for changes from before it started. In JSON an unknown lag is null.
 	LagSeconds uint64 `json:"lag_seconds"`
+	LagIsKnown bool   `json:"-"`
 	// Segments is how many the archive holds, and Unscrubbed how many of them the scrubber's present pass has yet to read.
 	Segments   uint64 `json:"segments"`
 	Unscrubbed uint64 `json:"unscrubbed_segments"`
@@ -22,6 +25,19 @@ type ArchiveStatus struct {
 	Disks []DiskVerdict `json:"disks"`
 
 	damage wire.Spans
+}
+
+// MarshalJSON gives an unknown lag as null.
+func (a ArchiveStatus) MarshalJSON() ([]byte, error) {
+	type fields ArchiveStatus
+	shown := struct {
+		Lag *uint64 `json:"lag_seconds"`
+		fields
+	}{fields: fields(a)}
+	if a.LagIsKnown {
+		shown.Lag = &a.LagSeconds
+	}
+	return json.Marshal(shown)
 }
 
 // DiskVerdict says whether the archive may still need a replica's disk.
@@ -52,7 +68,7 @@ func (d DiskVerdict) String() string {
 func archiveStatusOf(s *wire.Status) ArchiveStatus {
 	scrub := &s.Archive.Scrub
 	status := ArchiveStatus{
-		Stall: s.Archive.Stall, LagSeconds: s.Archive.LagSeconds,
+		Stall: s.Archive.Stall, LagSeconds: s.Archive.LagSeconds, LagIsKnown: s.Archive.LagIsKnown,
 		Segments:   uint64(wire.Sweep{Next: s.Archive.Deleted, To: s.Archived}.Left()),
 		Unscrubbed: uint64(scrub.Unpatrolled()), Damaged: damagedFrom(scrub, 0), Disks: []DiskVerdict{}, damage: scrub.Damaged,
 	}

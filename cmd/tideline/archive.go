@@ -18,8 +18,15 @@ archive. If no copy is left anywhere, see 'tideline give-up'.`
 func printArchive(output io.Writer, status client.Status) {
 	archive := status.Archive
 	if archive.Segments > 0 || archive.LagSeconds > 0 {
-		fmt.Fprintf(output, "\nThe archive has %d segments, and lags by %d s. The scrubber has %d left to read in this pass.\n",
-			archive.Segments, archive.LagSeconds, archive.Unscrubbed)
+		lag := fmt.Sprintf("lags by %d s", archive.LagSeconds)
+		if !archive.LagIsKnown {
+			lag = "its lag is unknown"
+			if archive.LagSeconds > 0 {
+				lag += fmt.Sprintf(", but at least %d s", archive.LagSeconds)
+			}
+		}
+		fmt.Fprintf(output, "\nThe archive has %d segments, and %s. The scrubber has %d left to read in this pass.\n",
+			archive.Segments, lag, archive.Unscrubbed)
 	}
 	for _, node := range status.Nodes {
 		if node.Status != nil && node.Status.Archive.Stall != "" {

@@ -49,14 +49,14 @@ func (w *world) expectUpkeep(deadline, lookEvery time.Duration) {
 	config, end := &w.plan.Replica, w.ledger.End()
 	archived, retained := min(w.ledger.Archived()+1, end.Segment()), w.ledger.RetainedFrom(end)
 	dropped := min(retained, max(w.ledger.Archived(), w.ledger.Deleted()))
-	keepers := w.ledger.Keepers() & w.ledger.Voters()
+	keepers, changed := w.ledger.Keepers()&w.ledger.Voters(), w.ledger.LastChange
 	undone := func() string {
 		hoarders := w.those(w.ledger.Voters()&^keepers, func(n *node) bool { return n.Status == nil || n.Status.FirstLocal < dropped })
 		switch {
 		case config.HasArchive && w.ledger.Archived() < archived:
 			return fmt.Sprintf("segment %d is not archived", archived-1)
-		case config.SealAfter > 0 && w.ledger.Archived() == end.Segment() && w.ledger.IndexAt(end.Segment().Start()) < w.ledger.IndexAt(end):
-			return fmt.Sprintf("the entries in segment %d are not archived, though segments are sealed by age", end.Segment())
+		case config.SealAfter > 0 && w.ledger.Archived() == end.Segment() && changed > end.Segment().Start():
+			return fmt.Sprintf("the changes in segment %d are not archived, though segments are sealed by age", end.Segment())
 		case config.DeleteOld && !config.HasArchive && keepers == 0 && w.ledger.Deleted() < w.ledger.Cleaning.RetainedFrom(end):
 			return fmt.Sprintf("segment %d is not deleted", retained-1)
 		case hoarders != 0:

@@ -84,3 +84,45 @@ func TestAnArchiveThatIsDownLagsAndGetsNoMoreShortSegments(t *testing.T) {
 		t.Errorf("the archive is back, and lags by %d s", c.archiveLag())
 	}
 }
+
+func TestAChangeThatIsNoEntryReachesTheArchive(t *testing.T) {
+	t.Parallel()
+	c, shared := sealingByAge(t)
+	for _, name := range []string{"before-any-entry", "after-the-last"} {
+		_, err := c.Write(&wire.TopicRequest{Name: name, Partitions: 1})
+		check(t, err)
+		var owed wire.Position
+		for _, m := range c.Members {
+			owed = max(owed, m.Status().Commit)
+		}
+		if check(t, c.Wait(1500*time.Millisecond)); c.archiveLag() != 1 {
+			t.Errorf("1.5 s after the topic %s was made, the archive lags by %d s", name, c.archiveLag())
+		}
+		check(t, c.Wait(2*time.Second))
+		salvage, err := rescue.FromArchive(shared, c.configs[0].Cluster)
+		if check(t, err); salvage.State.LogID.End < owed {
+			t.Errorf("a restore lacks the topic %s", name)
+		}
+		c.trickle(1)
+	}
+}
+
+func TestOnlyALeaderKnowsTheLagAndARestartDoesNotShortenIt(t *testing.T) {
+	t.Parallel()
+	c, shared := sealingByAge(t)
+	c.trickle(1)
+	shared.Before = func(disk.Operation) error { return errors.New("unreachable") }
+	c.trickle(5)
+	for _, m := range c.Members {
+		if got := m.Status(); got.Archive.LagIsKnown != (got.Role == wire.Leader) {
+			t.Errorf("a %v says %+v", got.Role, got.Archive)
+		}
+	}
+	c.restart(0, 1, 2)
+	c.trickle(1)
+	for _, m := range c.Members {
+		if got := m.Status().Archive; got.LagIsKnown && got.LagSeconds < 18 {
+			t.Errorf("after 18 s and a restart, the archive lags by %d s", got.LagSeconds)
+		}
+	}
+}

@@ -110,8 +110,9 @@ type ArchiveStatus struct {
 	Deleted Segment  // The archive begins here.
 	// Stall is why this replica cannot upload to the archive or read it back, if its last try failed.
 	Stall string
-	// LagSeconds is how long the oldest entry that is not archived has waited. Only a leader tells.
+	// LagSeconds is the age of the oldest change that a restore would lose, if LagIsKnown, and otherwise the least that it can be.
 	LagSeconds uint64
+	LagIsKnown bool
 }
 
 // IsDisposable reports whether a replica has been removed, and its disk has nothing that the archive may need.
@@ -181,4 +182,5 @@ func (a *ArchiveStatus) Fields(c *Codec) {
 	Uint(c, &a.Deleted)
 	c.Text(&a.Stall)
 	Uint(c, &a.LagSeconds)
+	c.Bool(&a.LagIsKnown)
 }

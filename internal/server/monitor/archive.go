@@ -11,7 +11,9 @@ func (s sink) archive(status *wire.Status) {
 	for _, id := range status.Archive.Removed {
 		kept += oneIf(!status.IsDisposable(id))
 	}
-	s.gauge("archive_lag_seconds", "At the leader, how long the oldest entry that is not archived has waited.", status.Archive.LagSeconds, nil)
+	if status.Role == wire.Leader {
+		s.gauge("archive_lag_seconds", "Only at the leader: at least how old the oldest change is that a restore would lose.", status.Archive.LagSeconds, nil)
+	}
 	s.gauge("archive_stalled", "1 if the replica's last try to upload to the archive or to read it back failed.",
 		oneIf(status.Archive.Stall != ""), nil)
 	s.gauge("archive_damaged_segments", "Segments that are damaged in the archive and not yet mended.", uint64(len(scrub.Damaged)), nil)

@@ -104,6 +104,7 @@ func (l *Ledger) apply(frame *sealed) {
 	l.Clients.age(frame)
 	index := frame.FirstIndex()
 	l.visit(frame, func(command wire.Command) {
+		l.noteChange(command, frame)
 		switch command := command.(type) {
 		case *wire.Append:
 			l.Clients.number(command, index, frame)
@@ -165,6 +166,15 @@ func (l *Ledger) apply(frame *sealed) {
 			l.Cleaning.checkExpiry(command.Before, frame)
 		}
 	})
+}
+
+// noteChange lists what clients ask for, where a replica lists what they do not.
+func (l *Ledger) noteChange(command wire.Command, frame *sealed) {
+	switch command.(type) {
+	case *wire.Append, *wire.Order, *wire.SetTopic, *wire.Trim, *wire.Erase, *wire.ChangeCursors, *wire.ChangeGroup, *wire.ChangeTxn,
+		*wire.ChangeUsers, *wire.OpenClient, *wire.RetireClient, *wire.GiveUp:
+		l.LastChange = frame.End()
+	}
 }
 
 // LongLogStride is how many segments of a long log pass between two checks of the whole archive.

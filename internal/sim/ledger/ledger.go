@@ -59,6 +59,8 @@ type Ledger struct {
 	RolledBack place.Set
 	// Retiring are the client IDs that their users have asked to retire.
 	Retiring []string
+	// LastChange is the end of the latest committed frame that has anything which a client asked for.
+	LastChange wire.Position
 	// Now tells the true time.
 	Now func() time.Duration
 

@@ -208,7 +208,13 @@ func (s survivor) committedMark() (mark wire.LogID, earlier []wire.LogID, err er
 	}
 	raise(s.CheckpointMark())
 	var chain []wire.LogID // Those that the latest frame is known to follow, from the last that is committed.
+	ownTerm := mark.Term
 	err = s.Remains(s.disk, mark.End, func(frame wire.Frame) {
+		if frame.Cluster() == s.Manifest.Cluster {
+			ownTerm = max(ownTerm, frame.Term())
+		} else if frame.Term() < ownTerm {
+			return // A forebear's, which an earlier rescue gave up. Damage has laid it bare.
+		}
 		if len(chain) == 0 || chain[len(chain)-1] != frame.After() {
 			chain = []wire.LogID{frame.After()}
 		}

@@ -17,6 +17,7 @@ type stateGuard struct {
 	task   *task
 	readAt time.Duration
 	wanted wire.Position // A state should reach this far.
+	isLost bool          // The latest has been found damaged, and nobody has taken that news.
 }
 
 func (l *leader) guardState() {
@@ -34,6 +35,7 @@ func (l *leader) guardState() {
 		l.noteState(t.report.State)
 	case t != nil:
 		if t.report.Outcome == wire.ScrubDamaged {
+			g.isLost = true
 			l.Board.Warn(notice.ArchiveDamaged, "the archive's %s is damaged, edited or missing; uploading a later state",
 				store.StateNameAt(l.State.History, latest.End))
 		}
@@ -66,4 +68,12 @@ func (s *Scrubber) WantState(end wire.Position) {
 	if s.leads() {
 		s.leader.states.wanted = max(s.leader.states.wanted, end)
 	}
+}
+
+// TakeLossOfState reports whether a leader has found the archive's latest state damaged since the last call.
+func (s *Scrubber) TakeLossOfState() (isLost bool) {
+	if s.leads() {
+		isLost, s.leader.states.isLost = s.leader.states.isLost, false
+	}
+	return isLost
 }

@@ -17,6 +17,8 @@ const (
 	// The archive gets a state every leastStateStride segments, or less often if the state is so large that it would
 	// take more than one byte there for each logPerStateByte of log.
 	leastStateStride, logPerStateByte = 16, 64
+	// longestReplay is how many short segments may go without a state.
+	longestReplay = 1024
 )
 
 // archiving has two sides. The leader orders each sealed segment uploaded, by a follower if one can, and records in the
@@ -183,9 +185,8 @@ func (u *Upkeep) ArchiveStatus() wire.ArchiveStatus {
 	if a := &u.archiving; a.stall != "" && a.stalledAt >= u.nextToArchive() {
 		status.Stall = a.stall
 	}
-	if u.Node.Role() == wire.Leader { // What a follower only assumes to be waiting, no leader would seal.
-		status.LagSeconds = uint64(u.lag.longest(u.now) / time.Second)
-	}
+	lag, isKnown := u.lag()
+	status.LagSeconds, status.LagIsKnown = uint64(lag/time.Second), isKnown
 	return status
 }
 
@@ -236,9 +237,8 @@ func (u *Upkeep) stateGoesWith(segment wire.Segment) bool {
 // stateIsRecent reports whether a state would outweigh the log since the last one, as it can while segments are sealed by age.
 // Each segment of a replay costs a request, so their number is bounded too.
 func (u *Upkeep) stateIsRecent(segment wire.Segment) bool {
-	const mostSegments = 1024
 	last := u.State.Scrub.State.End
-	if u.config.SealAfter == 0 || last == 0 || segment <= last.Segment() || segment-last.Segment() >= mostSegments {
+	if u.config.SealAfter == 0 || last == 0 || segment <= last.Segment() || segment-last.Segment() >= longestReplay {
 		return false
 	}
 	return u.State.BytesIn(last.Segment(), segment, u.config.SegmentBytes) < int64(u.Store.Manifest().Checkpoint.Length)

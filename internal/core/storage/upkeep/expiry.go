@@ -69,7 +69,7 @@ func (u *Upkeep) leadsExpiry() bool {
 	e := &u.expiry
 	if u.Node.Accepting() && e.term != u.Node.Term() {
 		e.term, e.requests, e.proposed, e.purge, e.purgedBefore = u.Node.Term(), nil, u.State.ArchiveTerms, purge{}, 0
-		e.clearance = clearance{}
+		e.clearance = clearance{next: u.State.Deleted} // Each deletion had its restore point.
 		e.clearance.advance(u)
 	}
 	return u.Node.Role() == wire.Leader && e.term == u.Node.Term()
@@ -136,7 +136,7 @@ func (u *Upkeep) purgeArchive() {
 		return
 	}
 	e.relief.advance(u)
-	if e.clearance.advance(u); !mayHaveDeleted || e.purging || u.State.Deleted <= e.purgedBefore {
+	if u.extendReach(); !mayHaveDeleted || e.purging || u.State.Deleted <= e.purgedBefore {
 		return
 	}
 	if p.before == 0 {

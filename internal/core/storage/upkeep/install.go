@@ -120,7 +120,7 @@ func (u *Upkeep) join(snapshot installed, r *receiving) {
 	u.Board.Info(notice.SnapshotInstalled, "joined the live log at %v, entry %d; about %d MB of older log to fill in",
 		u.State.LogID, u.State.Entries(), u.MissingBytes()>>20)
 	if u.config.HasArchive {
-		u.lag.noteUnseen(&u.State.Summary, u.now)
+		u.changes.noteUnseen(u.State.LogID.End, u.now)
 	}
 	u.Leapt()
 }

@@ -114,8 +114,9 @@ func (u *Upkeep) uploadCanWait(segment wire.Segment) bool {
 // keep this replica from reusing old segments' files. See journal/what-the-disk-rewards.md.
 func (u *Upkeep) ArchiveIsLate() bool {
 	const longestLag, usualPendingDrops = 25 * time.Second, 2
-	unarchived := int64(len(u.lag.waiting)) * int64(u.config.SegmentBytes)
-	return u.lag.longest(u.now) >= longestLag || len(u.dropper.pending) > usualPendingDrops ||
+	waiting := u.changes.from(u.nextToArchive())
+	unarchived := int64(len(waiting)) * int64(u.config.SegmentBytes)
+	return waiting.age(u.now) >= longestLag || len(u.dropper.pending) > usualPendingDrops ||
 		u.config.RetainBytes > 0 && 2*unarchived > u.config.RetainBytes
 }
 

@@ -47,13 +47,20 @@ func (c *clearance) advance(u *Upkeep) {
 	}
 }
 
-// allow is how much of a deletion may be proposed now. The rest is seen to within about a wait.
-func (c *clearance) allow(u *Upkeep, before wire.Segment, wait time.Duration) wire.Segment {
+// hasten sees within about a wait that no restore needs the segments before one.
+func (c *clearance) hasten(u *Upkeep, before wire.Segment, wait time.Duration) {
 	if before > c.before && c.point.dueAt > u.now+wait {
 		if c.next < before && (c.point.stateEnd == 0 || wait == 0) {
 			c.next, c.point = u.State.Archived, restorePoint{at: u.State.LogID.End}
 		}
 		c.point.dueAt = u.now + wait
+	}
+}
+
+// allow is how much of a deletion may be proposed now. The rest is seen to within about a wait.
+func (c *clearance) allow(u *Upkeep, before wire.Segment, wait time.Duration) wire.Segment {
+	if c.hasten(u, before, wait); u.reach().needs > 0 {
+		return min(before, u.State.Deleted) // The point may rest on what is lost, and a restore would then turn to an earlier one.
 	}
 	return min(before, c.before)
 }

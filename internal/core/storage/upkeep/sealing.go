@@ -3,57 +3,20 @@ package upkeep
 import (
 	"time"
 
-	"tideline/internal/core/state"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
 
-// Only sealed segments are archived, so a leader seals one early once its first entry has waited long enough.
+// Only sealed segments are archived, so a leader seals one early once its first change has waited long enough.
 
-// archiveLag is since when each segment that is not archived has had an entry, by this replica's steady clock.
-// Entries that it finds at its start, or in a snapshot, count from then.
-type archiveLag struct {
-	waiting []waitingSegment // In order.
-}
-
-type waitingSegment struct {
-	segment wire.Segment
-	since   time.Duration
-}
-
-func (l *archiveLag) note(segment wire.Segment, now time.Duration) {
-	if len(l.waiting) == 0 || l.waiting[len(l.waiting)-1].segment < segment {
-		l.waiting = append(l.waiting, waitingSegment{segment, now})
-	}
-}
-
-// noteUnseen is for a state whose frames were not seen, so that its last segment may have entries.
-func (l *archiveLag) noteUnseen(log *state.Summary, now time.Duration) {
-	if log.Entries() > 0 {
-		l.note((log.LogID.End - 1).Segment(), now)
-	}
-}
-
-func (l *archiveLag) forgetBefore(archived wire.Segment) {
-	for len(l.waiting) > 0 && l.waiting[0].segment < archived {
-		l.waiting = l.waiting[1:]
-	}
-}
-
-// longest is how long the oldest entry that is not archived has waited.
-func (l *archiveLag) longest(now time.Duration) time.Duration {
-	if len(l.waiting) == 0 {
-		return 0
-	}
-	return now - l.waiting[0].since
-}
-
-// SealIsDue reports whether the leader should end the open segment now. It does not while earlier entries wait too, since an
+// SealIsDue reports whether the leader should end the open segment now. It does not while earlier changes wait too, since an
 // archive that is behind or down gains nothing by more segments.
 func (u *Upkeep) SealIsDue() bool {
-	l := &u.lag
-	return u.expiry.purge.point.awaitsSeal(u) || u.expiry.clearance.point.awaitsSeal(u) ||
-		u.config.SealAfter > 0 && l.longest(u.now) >= u.config.SealAfter && l.waiting[0].segment == u.Node.Log().Last().End.Segment()
+	if u.expiry.purge.point.awaitsSeal(u) || u.expiry.clearance.point.awaitsSeal(u) {
+		return true
+	}
+	waiting := u.changes.from(u.nextToArchive())
+	return u.config.SealAfter > 0 && waiting.age(u.now) >= u.config.SealAfter && waiting[0].segment == u.Node.Log().Last().End.Segment()
 }
 
 // shrinker cuts the files of short segments down to what they hold. Each was allocated whole, so a trickle of entries would

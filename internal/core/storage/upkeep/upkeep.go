@@ -9,7 +9,7 @@
 //   - scrub.go reads the disk to find damage before a reader does.
 //   - archive.go copies sealed segments to the archive, and has the log record that they are there. orders.go shares that out.
 //     identity.go has the log say which archive that is, and drop.go checks a segment there before a disk gives it up.
-//     sealing.go ends a quiet log's segments by age. Package scrub reads the archive back from then on.
+//     sealing.go ends a quiet log's segments by age, and reach.go says how far a restore would get. Package scrub reads the archive back from then on.
 //   - deletion.go gives up old segments that have no archive, as far as every voter's settings allow.
 //     measure.go finds out for it the sizes that an earlier release did not record. expiry.go does the like for the archive.
 //     erasure.go sees that erased bytes have left every disk and the archive.
@@ -94,7 +94,7 @@ type Upkeep struct {
 	scrubbing   sweep
 	scrubber    *scrub.Scrubber
 	archiving   archiving
-	lag         archiveLag
+	changes     changes
 	shrinker    shrinker
 	rehashing   rehashing
 	adopting    adopting
@@ -116,7 +116,7 @@ func New(config Config, parts Parts, found []wire.Segment) *Upkeep {
 	u.checkpoints.removals = len(parts.State.Membership.Removed) // The state is still the checkpoint's.
 	u.dropper.checkedFrom = parts.Store.Manifest().First
 	if config.HasArchive {
-		u.lag.noteUnseen(&parts.State.Summary, 0)
+		u.changes.noteUnseen(parts.State.LogID.End, 0)
 	}
 	u.scrubber = scrub.New(scrub.Config{
 		Self: config.Node, HasArchive: config.HasArchive, SegmentBytes: config.SegmentBytes, ChunkBytes: config.ChunkBytes,
@@ -146,10 +146,10 @@ func (u *Upkeep) SetTime(now time.Duration) {
 // Applied notes that the state has applied a frame.
 func (u *Upkeep) Applied(frame wire.Frame) {
 	u.repairer.grown += int64(frame.SlotBytes())
-	if u.config.HasArchive && frame.Entries() > 0 {
-		u.lag.note(frame.Start().Segment(), u.now)
+	if u.config.HasArchive {
+		u.changes.note(frame, u.now, u.Node.Conditions.Wall)
+		u.changes.forget(u.nextToArchive())
 	}
-	u.lag.forgetBefore(u.nextToArchive())
 }
 
 // Receive handles the bodies that are upkeep's, and ignores others.

@@ -723,7 +723,7 @@ components:
           type: object
           properties:
             stall: {type: string, description: Why its last upload or read-back failed.}
-            lag_seconds: {type: integer, description: How long the oldest entry that is not archived has waited. Only the leader tells.}
+            lag_seconds: {type: integer, nullable: true, description: "The age of the oldest change that a restore would lose. It is null but at the leader, and there if that change is from before its start."}
             segments: {$ref: "#/components/schemas/Number"}
             unscrubbed_segments: {$ref: "#/components/schemas/Number"}
             damaged_segments: {type: array, items: {type: integer}}

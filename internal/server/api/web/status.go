@@ -32,7 +32,7 @@ type statusReply struct {
 
 type archiveReply struct {
 	Stall      string         `json:"stall,omitempty"`
-	LagSeconds uint64         `json:"lag_seconds"`
+	LagSeconds *uint64        `json:"lag_seconds"`
 	Segments   uint64         `json:"segments"`
 	Unscrubbed uint64         `json:"unscrubbed_segments"`
 	Damaged    []wire.Segment `json:"damaged_segments"`
@@ -41,8 +41,11 @@ type archiveReply struct {
 func archiveOf(s *wire.Status) archiveReply {
 	a := &s.Archive
 	reply := archiveReply{
-		Stall: a.Stall, LagSeconds: a.LagSeconds, Segments: uint64(wire.Sweep{Next: a.Deleted, To: s.Archived}.Left()),
+		Stall: a.Stall, Segments: uint64(wire.Sweep{Next: a.Deleted, To: s.Archived}.Left()),
 		Unscrubbed: uint64(a.Scrub.Unpatrolled()), Damaged: []wire.Segment{},
+	}
+	if a.LagIsKnown {
+		reply.LagSeconds = &a.LagSeconds
 	}
 	for _, span := range a.Scrub.Damaged {
 		reply.Damaged = append(reply.Damaged, span.From.Segment())

@@ -65,7 +65,8 @@ function judge(replicas, leader) {
 
 function showArchive({ archive }) {
   const trouble = archive.stall ? `stalled: ${archive.stall}` : archive.damaged_segments.length && `${archive.damaged_segments.length} damaged`;
-  const facts = archive.segments || archive.lag_seconds ? `${whole(archive.segments)} segments, ${whole(archive.lag_seconds)} s behind` : "empty";
+  const lag = archive.lag_seconds === null ? "lag unknown" : `${whole(archive.lag_seconds)} s behind`;
+  const facts = archive.segments || archive.lag_seconds ? `${whole(archive.segments)} segments, ${lag}` : "empty";
   byID("archive").textContent = `archive: ${facts}${trouble ? `, ${trouble}` : ""}`;
   byID("archive").className = trouble ? "warning" : "faint";
 }
