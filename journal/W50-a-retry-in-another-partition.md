@@ -15,7 +15,7 @@ In one run the client never read the answer, and this is its retry. In the other
 To save R is a double in the first run, and to call it a repeat is a loss in the second. A later send does show which it was, by reusing partition 0's number or not, but that comes only after the answer.
 
 "Unknown" is true in both runs. It was not built. A retry can be regrouped into other batches, and the first copy can come second, from a node that was frozen. So every record would have to be compared with what its producer
-has lately saved in all the topic's other partitions, which the log does not index. A producer that repeats values would fail for that, as in [W15](../docs/known-issues.md).
+has lately saved in all the topic's other partitions, which the log does not index. A producer that repeats values would fail for that, as in [W15](../README.md#known-issues).
 And kafkajs takes back the numbers of all of a failed send's partitions, so each such failure leads to more.
 
 ## The settings

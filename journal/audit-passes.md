@@ -23,7 +23,7 @@ Three small fixes came after that commit, and this pass does not cover them: the
 | P107 to P109, P111 to P120, P122 to P127, P131, P133, P135, P136, P138 to P141 | held as far as tried | P111, P113 and P139 broke in the last pass. P111 and P113 had one check each, and P139 had 127. [Those rounds leave things out too](#the-rounds-for-p107-and-later). |
 | P128 to P130, P132, P134, P137, P142, P143 | not checked | No round tries them. |
 
-The self-test passed the true history, and rejected all 73 doctored ones. This is one seed, and "held" speaks only for these rounds: the README's [known issues](../docs/known-issues.md) stand.
+The self-test passed the true history, and rejected all 73 doctored ones. This is one seed, and "held" speaks only for these rounds: the README's [known issues](../README.md#known-issues) stand.
 
 ### The pass on 5eae501
 

@@ -45,7 +45,7 @@ Such a client needs a timeout longer than that and a round trip. If its connecti
 If a forgotten producer starts the same epoch again, a batch whose number and date [may be those of an old one](W30-a-late-copy-after-a-purge.md) fails as unknown, until five different ones have.
 A leader that has restarted, or forgotten thousands of rows, no longer knows those numbers. It saves an old producer's batch that is dated no later than its user's forgotten ones only if [the connection has seen the producer's present row](W31-a-leader-without-the-tombstone.md):
 it is younger than that row, or has had one of its last five batches saved. Otherwise the batch gets `NOT_ENOUGH_REPLICAS`, and is saved when it comes again on that connection. Java and sarama never start an epoch again, and are spared this.
-The cases in which these rules still save a record twice, or fail a producer each time, are W12, W31, W2 and W15 in the [known issues](../docs/known-issues.md).
+The cases in which these rules still save a record twice, or fail a producer each time, are W12, W31, W2 and W15 in the [known issues](../README.md#known-issues).
 
 kafkajs gives the number of a send that failed to the next one, even in the partitions where it was saved. Once it has done so on a
 connection, a batch with other contents and a later date is saved under its producer's latest number, where it would be refused for ever. That holds only in epoch 0, which kafkajs never leaves.

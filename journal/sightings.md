@@ -1,6 +1,6 @@
 # What was seen of the known issues
 
-2027-01-08. The runs and counts behind [the known issues](../docs/known-issues.md). Most are of earlier code.
+2027-01-08. The runs and counts behind [the known issues](../README.md#known-issues). Most are of earlier code.
 
 - S6: One user who draws on all its quotas at once can make another's append wait over a second: up to 2.5 s, with elections, when five replicas and the attacker shared four cores, and just under 1 s on 32. [Most of that is a wait for a processor](S6-quotas-add-up.md#where-the-wait-goes). On a machine that was short of processors already, a flood pushed another user's writes past their timeouts of 0.5 and 1 s, so that [none succeeded for 5.8 and 12.5 s](S6-quotas-add-up.md#a-flood-on-a-starved-machine). Nothing is lost. Lower the quotas of users that you do not trust, and allow longer for each try. The test runs only with `TIDELINE_ATTACK=1`.
 - H7: When the load fills every node's link, a writer [can still pause for over 5 s](H7-full-links.md#what-is-left), above all behind a large append of its own, and there can be an election. An audit of `ae7ce19` saw 7.7 s, and other runs of that commit up to 20 s. After the fixes that followed, two runs of seven had pauses of 5.2 to 7.0 s. Audits at `ad79748`, `e42393b` and `85e3124`, after those for H27, saw 3.5, 2.3 and 3.5 s and no election, and those of `5eae501` and `777ed57` saw 3.8 and 4.0 s, but those are five runs. Nothing is lost. Lower the load. The test runs only as root, with `TIDELINE_OUTAGES=1`.

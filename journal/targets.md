@@ -46,6 +46,6 @@ This indexes the journal by target. [docs/performance.md](../docs/performance.md
 
 ## Outages and the soak
 
-H27 and H56 have left [the known issues](../docs/known-issues.md), as have H52 and H62. H5, H49 to H51 and most of H7 [remain](H7-what-is-left.md).
+H27 and H56 have left [the known issues](../README.md#known-issues), as have H52 and H62. H5, H49 to H51 and most of H7 [remain](H7-what-is-left.md).
 The comparison on one partition was not timed again on the last code.
 The slow growth of memory was two caches that never aged. Two soaks of 31 minutes since then [levelled off at about 85 MiB live](the-soak.md), and passed their audits.

@@ -13,11 +13,11 @@ import (
 )
 
 var (
-	issueRow = regexp.MustCompile(`(?m)^\| ([A-Z]+[0-9]+[a-z]?) \|(.*)$`)
+	issueRow = regexp.MustCompile(`(?m)^\| ([A-Za-z-]+[0-9]+[a-z]?) \|(.*)$`)
 	testName = regexp.MustCompile("`(Test\\w+)`")
 )
 
-// listedBugs gives "ID TestName" for each test in docs/known-issues.md, and the ID alone for a row with none.
+// listedBugs gives "ID TestName" for each test in the README's known issues, and the ID alone for a row with none.
 func listedBugs(page string) (pairs []string) {
 	for _, row := range issueRow.FindAllStringSubmatch(page, -1) {
 		tests := testName.FindAllStringSubmatch(row[2], -1)
@@ -71,19 +71,19 @@ func markOf(node ast.Node) (id string, ok bool) {
 func compareBugs(listed, marked []string) (differences []string) {
 	for _, pair := range listed {
 		if !slices.Contains(marked, pair) {
-			differences = append(differences, pair+" is in docs/known-issues.md, but has no marked test")
+			differences = append(differences, pair+" is in the README's known issues, but has no marked test")
 		}
 	}
 	for _, pair := range marked {
 		if !slices.Contains(listed, pair) {
-			differences = append(differences, pair+" is marked, but is not in docs/known-issues.md")
+			differences = append(differences, pair+" is marked, but is not in the README's known issues")
 		}
 	}
 	return differences
 }
 
 func TestKnownIssuesAreTheMarkedTests(t *testing.T) {
-	page, err := os.ReadFile(root + "/docs/known-issues.md")
+	page, err := os.ReadFile(root + "/README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
