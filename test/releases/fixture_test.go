@@ -29,6 +29,8 @@ type written struct {
 	Receipts []receipts // For each round.
 	Contents contents
 	Archived contents // Without the last round, which is only on the disks, and without the whole log.
+	// ArchivedLog is the whole log before the last round, if that round removed entries from it.
+	ArchivedLog []string
 }
 
 const writtenName = "written.json"

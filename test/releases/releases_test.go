@@ -23,12 +23,15 @@ type release struct {
 	port int
 	// hasAnchors and hasDigests are false if it kept no anchors, and nothing to compare a retry with.
 	hasAnchors, hasDigests bool
+	// hasFeatures is set if it had topics' settings, erasure, cursors and transactions. See features_test.go.
+	hasFeatures bool
 }
 
 var releases = []release{
 	{commit: "a6f969f", port: 4900},
 	{commit: "373dcb2", port: 5100, hasAnchors: true, hasDigests: true},
 	{commit: "c9658bc", port: 5300, hasAnchors: true, hasDigests: true},
+	{commit: "59dc9c7f", port: 5500, hasAnchors: true, hasDigests: true, hasFeatures: true},
 }
 
 func forEachRelease(t *testing.T, test func(*testing.T, release)) {
@@ -64,15 +67,18 @@ func TestAnUpgradeKeepsEverything(t *testing.T) {
 		// Go on until every old frame is archived and dropped. Then start from this release's own checkpoints.
 		u.writeRound(len(written.Receipts))
 		u.fill(5)
+		if r.hasFeatures {
+			u.commitOpenTxns(written.Receipts)
+		}
 		longer := u.contents(0)
 		// That round deleted the first six records of a partition. Earlier releases only hid such records from Kafka's clients.
 		kept := slices.DeleteFunc(slices.Clone(written.Contents[wholeLog]), regexp.MustCompile(` shipments#1@[0-5] `).MatchString)
-		requireEqual(t, "the old part of the log", entriesBefore(len(written.Contents[wholeLog]), longer[wholeLog]), kept)
+		requireEqual(t, "the old part of the log", entriesBefore(endOf(written.Contents[wholeLog]), longer[wholeLog]), kept)
 		localtest.Must(t, c.Stop())
 		u = r.start(t, c)
 		u.expect(longer)
 		run(t, "verify", "--addr", strings.Join(c.Addrs(), ","))
-		r.restore(t, c, longer[wholeLog], len(written.Contents[wholeLog]))
+		r.restore(t, c, longer[wholeLog], endOf(written.Contents[wholeLog]))
 	})
 }
 
@@ -92,7 +98,11 @@ func TestAnOldArchiveIsRestored(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, r release) {
 		c, written := r.unpack(t)
 		const archivedRounds = 2
-		u := r.restore(t, c, written.Contents[wholeLog], int(written.Receipts[archivedRounds-1].Index)+1, "--trust-unsigned")
+		log := written.ArchivedLog
+		if log == nil {
+			log = written.Contents[wholeLog]
+		}
+		u := r.restore(t, c, log, int(written.Receipts[archivedRounds-1].Index)+1, "--trust-unsigned")
 		restored := u.contents(0)
 		for name, want := range written.Archived {
 			requireEqual(t, name, restored[name], want)
@@ -143,10 +153,14 @@ func (r release) restore(t *testing.T, c *local.Cluster, log []string, atLeast i
 }
 
 func entriesBefore(end int, log []string) []string {
-	return slices.DeleteFunc(slices.Clone(log), func(entry string) bool {
-		index, _ := strconv.Atoi(strings.Fields(entry)[0])
-		return index >= end
-	})
+	return slices.DeleteFunc(slices.Clone(log), func(entry string) bool { return indexOf(entry) >= end })
+}
+
+func endOf(log []string) int { return indexOf(log[len(log)-1]) + 1 }
+
+func indexOf(entry string) int {
+	index, _ := strconv.Atoi(strings.Fields(entry)[0])
+	return index
 }
 
 func run(t *testing.T, arguments ...string) string {

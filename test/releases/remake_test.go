@@ -39,6 +39,7 @@ func TestRemake(t *testing.T) {
 			u.fill(segments)
 		}
 		w.Archived = u.contents(0)
+		w.ArchivedLog = w.Archived[wholeLog]
 		delete(w.Archived, wholeLog)
 		w.Receipts = append(w.Receipts, u.writeRound(2))
 		w.Contents = u.contents(0)

@@ -71,6 +71,10 @@ func (u user) ask(replica int, path, body string, answer any) error {
 	if body != "" {
 		method = http.MethodPost
 	}
+	return u.send(method, replica, path, body, answer)
+}
+
+func (u user) send(method string, replica int, path, body string, answer any) error {
 	url := "http://" + u.address(httpPorts, replica) + path
 	request := localtest.Get(http.NewRequestWithContext(u.ctx, method, url, strings.NewReader(body)))(u.t)
 	if request.Close = true; body != "" {
@@ -92,6 +96,7 @@ func (u user) ask(replica int, path, body string, answer any) error {
 type receipts struct {
 	Index, Offset               uint64
 	Producer, Time, KafkaOffset int64
+	TxnProducer                 int64 // Of the transaction that it left open.
 }
 
 // writeRound writes some of everything that the log stores.
@@ -126,6 +131,11 @@ func (u user) writeRound(round int) (r receipts) {
 	localtest.Must(t, localtest.Get(u.admin.DeleteRecords(u.ctx, starts))(t).Error())
 	committed.Add(kadm.Offset{Topic: "shipments", Partition: int32(round % 3), At: int64(10 + round), LeaderEpoch: -1, Metadata: "note"})
 	localtest.Must(t, u.admin.CommitAllOffsets(u.ctx, "dispatch", committed))
+
+	if u.hasFeatures {
+		u.writeFeatures(round)
+		r.TxnProducer = u.openTxn(round)
+	}
 
 	r.Producer = localtest.Get(kmsg.NewPtrInitProducerIDRequest().RequestWith(u.ctx, u.kafka))(t).ProducerID
 	r.Time = time.Now().UnixMilli()
@@ -230,6 +240,9 @@ func (u user) contents(replica int) contents {
 		all["committed offsets"] = append(all["committed offsets"], fmt.Sprintln(o.Topic, o.Partition, o.At, o.Metadata, o.Err))
 	}
 	all["topics"] = slices.DeleteFunc(all["topics"], func(name string) bool { return name == "_all" })
+	if u.hasFeatures {
+		u.addFeatures(replica, all)
+	}
 	ends := localtest.Get(u.admin.ListEndOffsets(u.ctx, "shipments", "ledger"))(t)
 	localtest.Get(u.admin.ListStartOffsets(u.ctx, "shipments", "ledger"))(t).Each(func(start kadm.ListedOffset) {
 		end, _ := ends.Lookup(start.Topic, start.Partition)

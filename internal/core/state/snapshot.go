@@ -16,7 +16,7 @@ import (
 //	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+---------------+-------+---------+------+
 //
 // The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file.
-const Version = 5
+const Version = 6
 
 const headerBytes = 8
 
@@ -99,13 +99,13 @@ type decoded struct {
 
 func (s decoded) Fields(c *wire.Codec) {
 	s.code(c, s.version)
-	if s.version < Version {
+	if s.version < 5 {
 		s.migrateTables(c)
 		return
 	}
 	s.accounts.decode(c)
 	requireAccount := func(id accountID) { c.Require(int(id) < len(s.accounts.list)) }
-	s.streams.decode(c, func(row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
+	s.streams.adopt(c, func(row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
 	s.clients.decode(c, func(row *client) { requireAccount(row.account) })
 	s.topics.decode(c, func(row *topic) {
 		requireAccount(row.account)
@@ -113,7 +113,7 @@ func (s decoded) Fields(c *wire.Codec) {
 	})
 	s.producers.decode(c, func(row *producer) { requireAccount(row.account) })
 	s.groups.decode(c, func(row *group) { requireAccount(row.account) })
-	s.older.decode(c, func(*stream) {})
+	s.older.adopt(c, func(*stream) {})
 	s.bases.decode(c, func(*packs.Base) {})
 	s.cursors.decode(c, func(row *cursor) { requireAccount(row.account) })
 	s.decodeTxns(c)

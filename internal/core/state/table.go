@@ -333,9 +333,18 @@ func (f frozen[T]) encode(c *wire.Codec) {
 	}
 }
 
-// decode fills an empty table, whose pages then refer to the codec's data. It checks every row, and shows it to note, which
-// must keep nothing of it.
+// decode fills an empty table. Rows of an older version are encoded anew, so their Fields may ask wire.Codec.Since.
 func (t *table[T]) decode(c *wire.Codec, note func(value *T)) {
+	if c.Since(Version) {
+		t.adopt(c, note)
+	} else {
+		t.convert(c, t.fields, func(_ string, value *T) { note(value) })
+	}
+}
+
+// adopt fills an empty table, whose pages then refer to the codec's data. It checks every row, and shows it to note, which
+// must keep nothing of it.
+func (t *table[T]) adopt(c *wire.Codec, note func(value *T)) {
 	count := c.Count(0)
 	if count > shelfRows {
 		t.slots.Reserve(count)

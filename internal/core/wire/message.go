@@ -23,7 +23,7 @@ type Message interface {
 const (
 	// ProtocolVersion is the version of all messages. A connection's first message states it, and any other is refused.
 	// Codec.More says what can change without a new one.
-	ProtocolVersion = 8
+	ProtocolVersion = 9
 	// MessageHeaderBytes is the size of the header before a message's body.
 	MessageHeaderBytes = 12
 )

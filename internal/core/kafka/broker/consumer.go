@@ -148,7 +148,7 @@ func (c *groupDesk) match(x *exchange, names []string, pattern *regexp.Regexp, t
 			finish()
 			return
 		}
-		c.eachTopic(x, 0, finish, func(view *wire.TopicView) bool {
+		c.eachTopic(x, "", finish, func(view *wire.TopicView) bool {
 			if !view.Denied && pattern.MatchString(view.Name) {
 				add(view)
 			}

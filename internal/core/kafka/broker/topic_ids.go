@@ -6,15 +6,15 @@ import (
 )
 
 // eachTopic visits the topics that the user may see, a page at a time, until there are no more or the visitor wants none.
-func (c *Conn) eachTopic(x *exchange, from uint64, then func(), visit func(*wire.TopicView) (more bool)) {
-	c.consult(x, &wire.CatalogRequest{Linearizable: from == 0, ListTopics: true, From: from}, func(page *wire.Catalog) {
+func (c *Conn) eachTopic(x *exchange, from string, then func(), visit func(*wire.TopicView) (more bool)) {
+	c.consult(x, &wire.CatalogRequest{Linearizable: from == "", ListTopics: true, FromName: from}, func(page *wire.Catalog) {
 		c.grow(x, -page.Size()) // It is not kept.
 		more := true
 		for i := 0; more && i < len(page.Topics); i++ {
 			more = visit(&page.Topics[i])
 		}
-		if more && page.Next != 0 {
-			c.eachTopic(x, page.Next, then, visit)
+		if more && page.NextName != "" {
+			c.eachTopic(x, page.NextName, then, visit)
 		} else {
 			then()
 		}
@@ -32,7 +32,7 @@ func (c *Conn) nameTopics(x *exchange, unnamed map[[16]byte]**string, then func(
 		return len(unnamed) > 0
 	}
 	if len(unnamed) > 0 && name(&wire.TopicView{Name: wire.WholeLogTopic}) {
-		c.eachTopic(x, 0, then, name)
+		c.eachTopic(x, "", then, name)
 	} else {
 		then()
 	}
