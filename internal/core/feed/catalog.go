@@ -191,6 +191,7 @@ func (b *catalogBuilder) describeCluster() (work int) {
 	catalog.Readers = b.node.Readers()
 	catalog.Entries = b.state.Entries()
 	catalog.Trimmed = b.state.Cleaning.Expired > 0
+	catalog.Expires = len(b.state.Consents) > 0 || len(b.state.ArchiveTerms) > 0
 	return len(catalog.Members)
 }
 

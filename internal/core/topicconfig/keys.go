@@ -21,6 +21,10 @@ const (
 	RetentionMillis   = "retention.ms"
 )
 
+// LeftToCluster is the retention of a topic that has none of its own, where the cluster gives up old entries. To set it is to unset.
+// Kafka's local.retention.ms defers to a wider limit by the same number.
+const LeftToCluster = "-2"
+
 // Type is the kind of a setting's value, numbered as in Kafka's DescribeConfigs.
 type Type int8
 
@@ -73,7 +77,7 @@ var keys = []Key{
 	{Name: "local.retention.bytes", Type: Long, Default: "-2", fixed: noTiers, Minor: true},
 	{Name: "local.retention.ms", Type: Long, Default: "-2", fixed: noTiers, Minor: true},
 	{Name: "max.compaction.lag.ms", Type: Long, Default: longest, fixed: "only an erasure says when a record has gone", Minor: true},
-	{Name: MaxMessageBytes, Type: Int, Default: "1048576"},
+	{Name: MaxMessageBytes, Type: Int, Default: strconv.Itoa(wire.MaxAppendBytes)},
 	{Name: "message.downconversion.enable", Type: Boolean, Default: "false", Minor: true},
 	{Name: "message.timestamp.after.max.ms", Type: Long, Default: longest, fixed: storedAsSent, Minor: true},
 	{Name: "message.timestamp.before.max.ms", Type: Long, Default: longest, fixed: storedAsSent, Minor: true},
@@ -97,6 +101,9 @@ var keys = []Key{
 
 // Keys lists every setting, by name.
 func Keys() []Key { return slices.Clone(keys) }
+
+// IsRetention reports whether the setting limits the age or the size of what a topic keeps.
+func (k Key) IsRetention() bool { return k.Name == RetentionMillis || k.Name == RetentionBytes }
 
 func findKey(name string) (Key, error) {
 	at := slices.IndexFunc(keys, func(key Key) bool { return key.Name == name })
@@ -147,7 +154,7 @@ func (k Key) normalizeNumber(value string) (string, error) {
 	case err != nil || number < k.least || number > most:
 		return "", fmt.Errorf("%s is a whole number from %d to %d, unlike %.80q", k.Name, k.least, most, value)
 	case k.Name == MaxMessageBytes && number > largestBatch:
-		return "", fmt.Errorf("%s is at most %d in Tideline, where a record has at most %d bytes", k.Name, largestBatch, wire.MaxEntryBytes)
+		return "", fmt.Errorf("%s is unset or at most %d in Tideline, where a record has at most %d bytes", k.Name, largestBatch, wire.MaxEntryBytes)
 	}
 	return strconv.FormatInt(number, 10), nil
 }

@@ -23,7 +23,8 @@ func Change(old wire.Settings, changes []wire.SettingChange) (wire.Settings, err
 			return nil, fmt.Errorf("the request names %s twice", key.Name)
 		}
 		settings = slices.DeleteFunc(settings, func(setting wire.Setting) bool { return setting.Name == key.Name })
-		if change.Op == wire.ResetValue {
+		isLeftToCluster := change.Op == wire.SetValue && key.IsRetention() && strings.TrimSpace(change.Value) == LeftToCluster
+		if change.Op == wire.ResetValue || isLeftToCluster {
 			continue
 		}
 		value, err := key.changed(cmp.Or(old.Get(key.Name), key.Default), change)
@@ -85,6 +86,9 @@ func PolicyOf(settings wire.Settings) Policy {
 	policy := Policy{
 		Compacted: strings.Contains(cleanup, "compact"), MaxBatchBytes: limit(MaxMessageBytes),
 		RetainMillis: limit(RetentionMillis), RetainBytes: limit(RetentionBytes),
+	}
+	if policy.MaxBatchBytes == wire.MaxAppendBytes { // The default, which the log's own limit enforces.
+		policy.MaxBatchBytes = Unlimited
 	}
 	if policy.Compacted {
 		policy.Compaction = wire.Compaction{

@@ -26,7 +26,7 @@ func TestEveryDefaultCanBeSet(t *testing.T) {
 
 func TestARefusalNamesTheSetting(t *testing.T) {
 	for _, text := range []string{
-		"retention.ms=-2", "retention.ms=", "retention.ms=1;retention.ms=2", "retention.bytes=1e9", "cleanup.policy=", "cleanup.policy=none",
+		"retention.ms=-3", "retention.ms=", "retention.ms=1;retention.ms=2", "retention.bytes=1e9", "cleanup.policy=", "cleanup.policy=none",
 		"segment.bytes=4294967296", "min.cleanable.dirty.ratio=NaN", "preallocate=1", "compression.type=zstd", "retention=1",
 	} {
 		name, _, _ := strings.Cut(text, "=")
@@ -52,5 +52,19 @@ func TestPolicies(t *testing.T) {
 		if settings, err := Change(nil, set(text)); err != nil || PolicyOf(settings) != want {
 			t.Errorf("%s gave %+v, %v", text, PolicyOf(settings), err)
 		}
+	}
+}
+
+func TestDefaultsThatAreWrittenBackChangeNothing(t *testing.T) {
+	var described []wire.SettingChange
+	for _, key := range Keys() {
+		if key.IsRetention() {
+			key.Default = LeftToCluster
+		}
+		described = append(described, wire.SettingChange{Op: wire.SetValue, Setting: wire.Setting{Name: key.Name, Value: key.Default}})
+	}
+	settings, err := Change(nil, described)
+	if got, want := PolicyOf(settings), PolicyOf(nil); err != nil || got != want {
+		t.Errorf("the policy was %+v, and is %+v: %v", want, got, err)
 	}
 }

@@ -71,6 +71,7 @@ type Catalog struct {
 	Lapsed   []NodeID // Replicas that it was in touch with until a few seconds ago.
 	Readers  []NodeID // Followers and relays that are fit to take readers, each as often as its weight. Only the leader knows them.
 	Trimmed  bool     // The retention rule has deleted entries, so a partition may begin later than its start.
+	Expires  bool     // The cluster is set to give up its oldest entries, whichever topics they belong to.
 
 	Coordinators Coordinators
 	Copied       []Position // For each replica among the Members, how much of the committed log it has. Only the leader knows.
@@ -188,6 +189,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	Each(c, &catalog.Progress, Int)
 	catalog.Coordinators.Fields(c)
 	Each(c, &catalog.Copied, Uint)
+	c.Bool(&catalog.Expires)
 }
 
 func (v *TopicView) Fields(c *Codec) {

@@ -145,9 +145,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 		brokers := broker.Config{Node: settings.ID, CreateTopics: settings.CreateTopics, TopicPartitions: settings.TopicPartitions}
 		brokers.Cluster = settings.Cluster
 		brokers.MayBeProxied = settings.Bind != "" && machine.keyring == nil // A login is a first answer already.
-		if settings.DeleteOld {
-			brokers.DeleteBeyondBytes = settings.Replica().RetainBytes
-		}
+		brokers.Expires = settings.DeleteOld || settings.ArchiveRetainMB > 0 || settings.ArchiveRetainHours > 0
 		go kafka.Serve(ctx, machine.kafka, machine.keyring, hub, kafka.Config{Broker: brokers, GroupBytes: settings.Quotas.GroupMemoryMB << 20}, log)
 	}
 	if machine.web != nil {

@@ -44,8 +44,6 @@ type Config struct {
 	CreateTopics bool
 	// TopicPartitions is how many partitions a topic gets unless a client names a number. Zero means one.
 	TopicPartitions int
-	// DeleteBeyondBytes is how much of the newest log is kept if the rest is deleted. It is 0 if nothing is ever lost.
-	DeleteBeyondBytes int64
 	// MayBeProxied says that a proxy may turn a reset of the connection into an orderly close. See excuse.
 	// The host sets it for a replica with `bind` and no security. Elsewhere it is off, since to hang up moves the client
 	// sooner. See journal/kafka-default-clients.md.
@@ -73,6 +71,8 @@ type Config struct {
 	// ShortOfMemory says whether the user's replies are piling up, so that nothing should be read ahead, and little kept.
 	// Nil is never.
 	ShortOfMemory func() bool
+	// Expires says that this node is set to give up old entries, which the log of a new cluster does not say yet.
+	Expires bool
 }
 
 // Conn is the state of one connection. Only one thread may call it at a time.

@@ -33,17 +33,15 @@ func (s setting) source() kmsg.ConfigSource {
 	return kmsg.ConfigSourceDefaultConfig
 }
 
-// topicSettings fills in the defaults. Under delete_old the log keeps its newest bytes whichever topics they belong to.
-// The size is then a limit that all topics share, and no time at all is guaranteed.
+// topicSettings fills in the defaults. Tools write a description back, so each must be a value that changes nothing when it is set.
+// No age or size is, since the cluster's retention takes only what is beyond both, and measures the log of all topics together.
 func (c *Conn) topicSettings(catalog *wire.Catalog, own wire.Settings) []setting {
 	return mapped(topicconfig.Keys(), func(key topicconfig.Key) setting {
-		switch deletesOld := c.config.DeleteBeyondBytes > 0; {
+		switch {
 		case key.Name == topicconfig.MinInSyncReplicas:
 			key.Default = strconv.Itoa(quorum(catalog))
-		case key.Name == topicconfig.RetentionBytes && deletesOld:
-			key.Default = strconv.FormatInt(c.config.DeleteBeyondBytes, 10)
-		case key.Name == topicconfig.RetentionMillis && deletesOld:
-			key.Default = "0"
+		case key.IsRetention() && (catalog.Expires || c.config.Expires):
+			key.Default = topicconfig.LeftToCluster
 		}
 		return setting{key, own.Get(key.Name)}
 	})
@@ -54,7 +52,7 @@ func (c *Conn) brokerSettings(catalog *wire.Catalog) []setting {
 		{Name: "auto.create.topics.enable", Type: topicconfig.Boolean, Default: strconv.FormatBool(c.config.CreateTopics)},
 		{Name: "default.replication.factor", Type: topicconfig.Int, Default: strconv.Itoa(replicationFactor(catalog))},
 		{Name: "delete.topic.enable", Type: topicconfig.Boolean, Default: "true"},
-		{Name: "message.max.bytes", Type: topicconfig.Int, Default: strconv.Itoa(wire.MaxEntryBytes)},
+		{Name: "message.max.bytes", Type: topicconfig.Int, Default: strconv.Itoa(wire.MaxAppendBytes)},
 		{Name: "num.partitions", Type: topicconfig.Int, Default: strconv.Itoa(c.config.TopicPartitions)},
 	}, func(key topicconfig.Key) setting { return setting{Key: key} })
 }
