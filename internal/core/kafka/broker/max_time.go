@@ -17,10 +17,13 @@ func searchMaxTime(c *Conn, x *exchange, view *wire.TopicView, at partition, ans
 	}
 	look := func(time int64, from wire.Offset, then func()) {
 		answer.Offset, answer.Timestamp = -1, -1
-		s := &search{c, x, at, from, time, until, answer, then}
+		s := &search{c, x, at, from, c.config.Progress, time, until, answer, then}
 		request := &wire.ReadRequest{Origin: wire.FromTime, From: uint64(time), Credit: 1}
-		if from > start && !at.isWholeLog() {
-			request.Origin, request.From = wire.FromOffset, uint64(from)
+		if from > start {
+			s.progress, request.Origin, request.From = nil, wire.FromOffset, uint64(from)
+			if at.isWholeLog() {
+				request.Origin = wire.FromIndex
+			}
 		}
 		s.read(request)
 	}

@@ -29,6 +29,7 @@ type search struct {
 	exchange *exchange
 	at       partition
 	start    wire.Offset
+	progress Progress // It is nil if start is beyond the partition's, since the search then knows nothing of what lies between.
 	time     int64
 	until    time.Duration
 	answer   *kmsg.ListOffsetsResponseTopicPartition
@@ -38,7 +39,7 @@ type search struct {
 func (c *Conn) search(
 	x *exchange, view *wire.TopicView, at partition, time int64, answer *kmsg.ListOffsetsResponseTopicPartition,
 ) {
-	s := &search{c, x, at, view.Start(at.number), time, c.now + searchLimit, answer, nil}
+	s := &search{c, x, at, view.Start(at.number), c.config.Progress, time, c.now + searchLimit, answer, nil}
 	first := &wire.ReadRequest{Origin: wire.FromTime, From: uint64(time), Credit: 1}
 	if time == earliest {
 		first.Origin, answer.Offset = wire.FromOldest, int64(view.Ends[at.number])
@@ -94,8 +95,8 @@ func (s *search) receive(entries *wire.Entries) {
 }
 
 func (s *search) readOn(from, until wire.Index) {
-	if s.config.Progress != nil && s.time != earliest {
-		from = s.config.Progress.Advance(s.at.topic, s.at.number, s.time, from)
+	if s.progress != nil && s.time != earliest {
+		from = s.progress.Advance(s.at.topic, s.at.number, s.time, from)
 	}
 	if from < until {
 		s.read(&wire.ReadRequest{Origin: wire.FromIndex, From: uint64(from), Until: until, Credit: searchStepBytes})
