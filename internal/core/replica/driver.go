@@ -115,6 +115,8 @@ type Effects struct {
 	Members []wire.Member
 	// Users is not nil when they have changed. Sessions must be judged by them before any of these replies leaves.
 	Users *KnownUsers
+	// Removals must reach the doors that read ahead before any of these replies leaves.
+	Removals wire.RemovalStamp
 	// Relays, if it is not nil, should be kept for the next run's Config. Nothing need wait for that.
 	Relays []wire.RelaySeen
 	// Anchor should be saved soon if it has changed, though nothing need wait for that. With Halt it is the last.

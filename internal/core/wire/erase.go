@@ -19,6 +19,12 @@ type Erased struct{ Count uint64 }
 // Wiped tells the leader that they have left the sender's disk.
 type Wiped struct{ Count uint64 }
 
+// RemovalStamp changes whenever a node applies a removal. Entries that were read under another stamp may have gone since.
+type RemovalStamp struct {
+	Last     Position // Of the latest removal of any kind.
+	Erasures uint64
+}
+
 // ErasureStatus counts the erasures that have reached each stage, as far as one node knows.
 type ErasureStatus struct {
 	Hidden    uint64

@@ -146,6 +146,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 		brokers.Cluster = settings.Cluster
 		brokers.MayBeProxied = settings.Bind != "" && machine.keyring == nil // A login is a first answer already.
 		brokers.Expires = settings.DeleteOld || settings.ArchiveRetainMB > 0 || settings.ArchiveRetainHours > 0
+		brokers.Removals = owner.removals.stamp
 		go kafka.Serve(ctx, machine.kafka, machine.keyring, hub, kafka.Config{Broker: brokers, GroupBytes: settings.Quotas.GroupMemoryMB << 20}, log)
 	}
 	if machine.web != nil {

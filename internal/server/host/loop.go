@@ -58,6 +58,7 @@ type loop struct {
 	relays    *relayFile
 	mesh      *peer.Mesh
 	lookups   *session.Lookups
+	removals  removals
 	keyring   *security.Keyring
 	fallbacks *watchdog.Fallbacks
 	monitor   *monitor.Monitor
@@ -199,6 +200,7 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 	}
 	l.mesh.Follow(l.replica.Leader(), l.replica.Removed())
 	l.publishIdentity()
+	l.removals.publish(effects.Removals)
 	l.lookups.Follow(l.replica.RowsView())
 	unflushed := l.mesh.Enqueue(effects.ToPeers...)
 	if !l.replica.Leads() && (len(effects.ToClients) > 0 || effects.ToFanout != nil) {

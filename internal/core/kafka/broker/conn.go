@@ -56,6 +56,8 @@ type Config struct {
 	SpareID func() (id int64, found bool)
 	// Progress may be nil. Every search then begins afresh.
 	Progress Progress
+	// Removals gives the stamp in the replica's latest effects. It may be nil only if nothing is ever removed.
+	Removals func() wire.RemovalStamp
 	// Labelled may be nil. Each consumer of the whole log then has its batches made for it alone.
 	Labelled Labelled
 	// Contests is shared by the user's conversations, which must have one clock. If it is nil each waits afresh.
@@ -139,6 +141,9 @@ func New(config Config) *Conn {
 	config.TopicPartitions = max(1, config.TopicPartitions)
 	if config.Rights == nil {
 		config.Rights = new(access.All())
+	}
+	if config.Removals == nil {
+		config.Removals = func() (none wire.RemovalStamp) { return none }
 	}
 	c := &Conn{config: config}
 	c.fetcher, c.txnDesk.Conn, c.groupDesk.Conn = newFetcher(c), c, c

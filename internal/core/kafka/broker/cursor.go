@@ -38,6 +38,7 @@ func (p partition) span(delivery wire.Delivery) (first, end wire.Offset) {
 type cursor struct {
 	partition
 	read       wire.RequestID
+	heeds      wire.RemovalStamp // From before the read began, so all that it is sent has passed those removals.
 	usedAt     time.Duration
 	place      int // In the fetcher's cursors.
 	pollNumber int // Of the latest fetch that named it.

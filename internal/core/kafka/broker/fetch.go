@@ -44,6 +44,7 @@ type fetcher struct {
 	topics       map[string]*wire.TopicView // The catalog's.
 	catalogBytes int
 	catalogAt    time.Duration
+	catalogHeeds wire.RemovalStamp
 	adriftAt     time.Duration // When a catalog first showed no leader, or Never.
 	steerAt      time.Duration // When a fetch may next be sent elsewhere, or Never before the first.
 	steered      int           // How many times one has been.
@@ -79,10 +80,12 @@ func newFetcher(c *Conn) fetcher {
 
 // begin says that a partition is unknown only once a majority has confirmed that this replica is not just behind.
 func (f *fetcher) begin(x *exchange, request *kmsg.FetchRequest) {
+	f.closeErased()
+	f.closeTrimmedWholeLog()
 	switch {
 	case !f.knowsAll(request):
 		f.refresh(x, request, true)
-	case f.now-f.catalogAt >= catalogLife:
+	case f.now-f.catalogAt >= catalogLife, f.startsMayHaveRisen():
 		f.refresh(x, request, false)
 	default:
 		f.lookUp(x, request)
@@ -103,9 +106,10 @@ func (f *fetcher) knowsAll(request *kmsg.FetchRequest) bool {
 
 func (f *fetcher) refresh(x *exchange, request *kmsg.FetchRequest, linearizable bool) {
 	names := mapped(request.Topics, func(topic kmsg.FetchRequestTopic) string { return topic.Topic })
+	heeds := f.config.Removals()
 	f.consult(x, &wire.CatalogRequest{Linearizable: linearizable, Topics: names}, func(catalog *wire.Catalog) {
 		f.catalog, f.catalogAt, f.topics = catalog, f.now, make(map[string]*wire.TopicView, len(names))
-		f.catalogBytes = catalog.Size()
+		f.catalogBytes, f.catalogHeeds = catalog.Size(), heeds
 		for i, name := range names {
 			f.topics[name] = &catalog.Topics[i]
 		}
@@ -241,7 +245,7 @@ func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 	if r == nil || r.next != offset {
 		f.close(r)
 		window := max(1, min(openingBytes, allowed, shareBytes-f.credit))
-		r = &cursor{partition: at, read: f.nextID(), next: offset, window: window, place: len(f.cursors)}
+		r = &cursor{partition: at, read: f.nextID(), heeds: f.config.Removals(), next: offset, window: window, place: len(f.cursors)}
 		f.cursors, f.byPartition[at], f.byRead[r.read] = append(f.cursors, r), r, r
 		f.credit += r.window
 		read := &wire.ReadRequest{
@@ -350,6 +354,7 @@ func (f *fetcher) advance(holdingUp bool) (wakeAt time.Duration) {
 	if !ready && bytes < max(1, int(p.request.MinBytes)) && f.now < until {
 		return until
 	}
+	f.closeErased() // A fetch may have waited for seconds with entries at hand.
 	room, must := min(int(p.request.MaxBytes), heldBytes), true
 	for _, part := range p.parts {
 		size := f.fill(part, min(room, part.maxBytes), must)

@@ -198,3 +198,8 @@ func (c *Cleaning) Fields(codec *wire.Codec) {
 		wire.Int(codec, &some.bytes)
 	})
 }
+
+// Stamp sums up the removals so far.
+func (c *Cleaning) Stamp() wire.RemovalStamp {
+	return wire.RemovalStamp{Last: c.LastRemoval, Erasures: c.Erasures.Count()}
+}
