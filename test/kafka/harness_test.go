@@ -141,7 +141,7 @@ func encode(request kmsg.Request) []byte {
 
 func (l line) send(request kmsg.Request) { localtest.Get(l.Write(encode(request)))(l.t) }
 
-// receive returns the response to a request of an inflexible version, or nil if the broker hung up.
+// receive returns the response to a request, or nil if the broker hung up.
 func (l line) receive(request kmsg.Request) kmsg.Response {
 	l.t.Helper()
 	var header [8]byte
@@ -153,6 +153,9 @@ func (l line) receive(request kmsg.Request) kmsg.Response {
 	body := make([]byte, binary.BigEndian.Uint32(header[:])-4)
 	localtest.Get(io.ReadFull(l, body))(l.t)
 	response := request.ResponseKind()
+	if response.IsFlexible() && request.Key() != kmsg.ApiVersions.Int16() {
+		body = body[1:] // The header's tags, of which there are none.
+	}
 	localtest.Must(l.t, response.ReadFrom(body))
 	return response
 }
