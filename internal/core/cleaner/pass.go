@@ -108,6 +108,7 @@ type piece struct {
 
 // cut appends what judge makes of a batch.
 func cut(pieces []piece, whole piece, judge func(wire.Offset, *wire.RawRecord) wire.Cause) ([]piece, error) {
+	before := len(pieces)
 	err := wire.Batch(whole.data).Cut(judge, func(section wire.Section) {
 		part := whole.Part(section.Skip, section.Count)
 		if section.Cause != wire.Live {
@@ -115,7 +116,21 @@ func cut(pieces []piece, whole piece, judge func(wire.Offset, *wire.RawRecord) w
 		}
 		pieces = append(pieces, piece{part, section.Batch})
 	})
+	discount(pieces[before:], len(whole.data)-int(whole.Excess))
 	return pieces, err
+}
+
+// discount makes the pieces of a batch count for no more than it did. Each has a header of its own, and compresses worse or not at all.
+func discount(pieces []piece, counted int) {
+	stored := 0
+	for _, one := range pieces {
+		stored += len(one.data)
+	}
+	excess := max(stored-counted, 0)
+	for i := 0; stored > 0; i++ {
+		share := int(int64(excess) * int64(len(pieces[i].data)) / int64(stored))
+		pieces[i].Excess, excess, stored = uint32(share), excess-share, stored-len(pieces[i].data)
+	}
 }
 
 // fetch reads what some items lead to.

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -147,5 +148,53 @@ func TestTheHeaviestWriterIsRefusedUntilEntriesAreOldEnoughToDelete(t *testing.T
 	check(t, c.Wait(90*time.Second))
 	if code := c.appendAs("mallory", crampedSegment/2); code != wire.OK {
 		t.Errorf("once the entries were old, an append gave %v", code)
+	}
+}
+
+// Every other record goes, and each that is left gets a header of its own, which is several times its size.
+func TestCleaningNeverMakesRetentionDeleteMore(t *testing.T) {
+	t.Parallel()
+	const records = 32
+	for _, row := range []struct {
+		name, policy    string
+		batches, halves int // The limit is so many halves of a batch, which keeps all of them.
+	}{
+		{"compaction", "compact,delete", 4, 9}, {"erasure", "delete", 4, 9},
+		{"compaction of the batch at the limit", "compact,delete", 2, 3}, {"erasure in the batch at the limit", "delete", 2, 3},
+	} {
+		t.Run(row.name, func(t *testing.T) {
+			c := newCrampedWith(t, func(config *replica.Config) { config.RetainBytes, config.Timing.CleanPause = 0, time.Second })
+			c.archive.Before = nil
+			var erased wire.OffsetRanges
+			var batch wire.Batch
+			appendBatch := func(number int) {
+				var sent []wire.Record
+				for i := range records {
+					sent = append(sent, wire.Record{Key: fmt.Appendf(nil, "%d-%02d", number, i/2), Value: []byte("v")})
+				}
+				request := lockstep.Append("", 0, "t", nil)
+				batch = wire.NewBatch(sent...)
+				request.Batches[0].Batch = batch
+				c.must(request)
+			}
+			for number := range row.batches {
+				appendBatch(number)
+			}
+			for offset := wire.Offset(0); int(offset) < row.batches*records; offset += 2 {
+				erased = append(erased, wire.OffsetRange{From: offset, Until: offset + 1})
+			}
+			c.must(configure("t", "retention.bytes", fmt.Sprint(row.halves*len(batch)/2)))
+			c.expectLeftAfter(3*time.Second, "t", row.batches)
+			if c.must(configure("t", "cleanup.policy", row.policy)); row.policy == "delete" {
+				c.must(&wire.TopicRequest{Action: wire.EraseStream, Name: "t", Ranges: erased})
+			}
+			c.expectLeftAfter(30*time.Second, "t", row.batches*records/2)
+
+			c.must(configure("t", "cleanup.policy", "delete"))
+			for number := range row.halves/2 + 1 {
+				appendBatch(row.batches + number)
+			}
+			c.expectLeftAfter(3*time.Second, "t", row.halves/2+1) // The pieces go when their batches would have.
+		})
 	}
 }

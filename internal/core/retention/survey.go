@@ -72,6 +72,31 @@ func (s *survey) walk(w walk) error {
 	})
 }
 
+// counted is what an item takes of retention.bytes.
+func counted(item packs.Item) int64 { return int64(item.Length - item.Excess) }
+
+// walkAsSent is walk with the pieces of each batch that the cleaner has cut joined again, so that they stay or go together.
+func (s *survey) walkAsSent(w walk) error {
+	var batch packs.Item
+	visit, more := w.Visit, true
+	w.Visit = func(item packs.Item) bool {
+		switch {
+		case batch.End.Offset == 0:
+			batch = item
+		case item.Was == batch.Was && batch.Cause != wire.CauseTrimmed:
+			batch.End, batch.Length, batch.Excess = item.End, batch.Length+item.Length, batch.Excess+item.Excess
+		default:
+			more, batch = visit(batch), item
+		}
+		return more
+	}
+	err := s.walk(w)
+	if err == nil && more && batch.End.Offset > 0 {
+		visit(batch)
+	}
+	return err
+}
+
 func (s *survey) findExpired(walk walk) error {
 	if s.view.Tree.End.Index <= s.expired {
 		s.before = s.view.Tree.End.Offset
@@ -103,7 +128,7 @@ func (s *survey) countNewest(walk walk, pointers int) error {
 			s.tally = wire.Tally{From: first}
 		}
 		s.tally.Until = pointer.End.Offset
-		s.tally.Bytes += int64(pointer.Length)
+		s.tally.Bytes += counted(pointer)
 		pointers--
 		return pointers > 0
 	}
@@ -123,7 +148,7 @@ func (s *survey) dropOldest(walk walk, pointers int) (err error) {
 			s.tally = wire.Tally{From: pointer.End.Offset, Until: pointer.End.Offset}
 			return false
 		}
-		rest := s.tally.Bytes - int64(pointer.Length)
+		rest := s.tally.Bytes - counted(pointer)
 		if pointer.End.Offset > s.tally.Until || pointer.End.Offset > s.before && rest < limit {
 			return false
 		}
@@ -133,7 +158,7 @@ func (s *survey) dropOldest(walk walk, pointers int) (err error) {
 		return pointers > 0
 	}
 	if s.tally.Bytes-limit > limit/sizeSlack {
-		err = s.walk(walk)
+		err = s.walkAsSent(walk)
 	}
 	if err == nil && pointers > 0 {
 		s.settled, s.settledLimit = s.tally, limit

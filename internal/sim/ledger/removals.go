@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"strconv"
@@ -124,10 +125,14 @@ func (l *Ledger) saveTrimmable(delivery wire.Delivery) {
 	})
 }
 
-// bytesAfter is what the batches after an entry take, as a leader knew them who had committed the log to a position.
+// bytesAfter is what the batches after an entry's take, as a leader knew them who had committed the log to a position. The pieces of one
+// count for no more than was sent.
 func (p *partition) bytesAfter(entry savedEntry, commit wire.Position) (bytes int) {
+	allowed := 0
 	for _, later := range p.entries[entry.Offset+1:] {
-		bytes += later.bytesAt(commit)
+		allowed = cmp.Or(later.bytesAt(0), allowed)
+		counted := min(later.bytesAt(commit), allowed)
+		bytes, allowed = bytes+counted, allowed-counted
 	}
 	return bytes
 }

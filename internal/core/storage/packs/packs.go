@@ -26,6 +26,8 @@ type Item struct {
 	Was         wire.Position // Where it was first saved, or a gap's last batch was.
 	Stream      string        // Only in the whole log's base.
 	Losers      *Names        // Likewise: of a gap that has been read from a pack.
+	// Excess is the part of Length that retention does not count: what the pieces of a batch have gained by its being cut.
+	Excess uint32
 }
 
 // ItemOf describes a batch or a frame that lies where it was first saved.
@@ -49,7 +51,7 @@ func (i *Item) IsBlock() bool { return !i.IsGap() && i.Count == 0 }
 
 // Removed is the gap that takes the item's place.
 func (i Item) Removed(cause wire.Cause) Item {
-	i.Pointer, i.Cause = index.Pointer{End: i.End}, cause
+	i.Pointer, i.Cause, i.Excess = index.Pointer{End: i.End}, cause, 0
 	return i
 }
 
@@ -91,6 +93,12 @@ func (d *directory) Fields(c *wire.Codec) {
 		}
 		last = *item
 	})
+	if !c.More() { // Older directories end here.
+		return
+	}
+	for i := range d.items {
+		wire.Uint(c, &d.items[i].Excess)
+	}
 }
 
 // codeAfter codes a number as its distance from another.

@@ -135,7 +135,7 @@ func (t *traversal) forward(p index.Pointer, after index.Place) (block index.Poi
 			return block, false, err
 		}
 		part := original.Part(int(at-original.First), int(min(found.End.Index, p.End.Index)-at))
-		if part.At, part.Length, part.Digest = found.At, found.Length, found.Digest; found.IsGap() {
+		if part.At, part.Length, part.Digest, part.Excess = found.At, found.Length, found.Digest, found.Excess; found.IsGap() {
 			part = part.Removed(wire.CauseErased)
 			if found.Cause == wire.CauseLost {
 				part.Cause = found.Cause
