@@ -15,6 +15,7 @@ type Job struct {
 	// Name is that of the cursor which keeps the job's place. With Shards it names the group, whose cursors are Name#0 and so on.
 	Name string
 	// Query selects the entries, and should be the same for all of the job's workers. Its From matters only if the cursor is new.
+	// With AtTime the cursor is created once an entry has reached that time.
 	// Process follows without end, so Follow is implied, and Until, Shard and Shards must be zero.
 	Query Query
 	// MaxEntries bounds what the handler is given at once. The default is 1,000. It gets fewer if its output was too large.
@@ -87,7 +88,20 @@ func (c *Client) startOf(ctx context.Context, name string, query Query) (positio
 		return 0, false, err
 	}
 	defer reader.Close()
-	return reader.Position(), true, nil
+	if query.From.origin != wire.FromTime {
+		return reader.Position(), true, nil
+	}
+	// A cursor keeps no time, and the time has no index until an entry has reached it.
+	for {
+		waiting, cancel := context.WithTimeout(ctx, idleAfter)
+		first, err := reader.Next(waiting)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			return first.Index, err == nil, err
+		}
+		if _, err = c.Cursor(ctx, name); !errors.Is(err, ErrNoCursor) { // Somebody may have set it meanwhile.
+			return 0, false, err
+		}
+	}
 }
 
 // handlersError is the user's own, which ends the work whatever it wraps.
@@ -161,8 +175,10 @@ func (p *processor) read(ctx context.Context, follow bool) error {
 	query.Follow, query.From = follow, Start{}
 	if p.cursor.Position > 0 {
 		query.From = AtIndex(p.cursor.Position)
+	} else {
+		query.Linearizable = true // Or a replica that is behind would take an earlier removal for one that overtook the job.
 	}
-	reader, err := p.Open(ctx, query)
+	reader, err := p.openRead(ctx, query, true)
 	if !follow && errors.Is(err, ErrNoTopic) {
 		return nil // One that follows waits for the topic.
 	} else if err != nil {

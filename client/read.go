@@ -85,7 +85,6 @@ func (q *Query) encode() *wire.ReadRequest {
 	request.Select(q.Streams, q.Topics, q.Partitions)
 	inRange := func(number int) uint8 { return uint8(min(uint(number), math.MaxUint8)) } // So one that is out of range stays so.
 	request.Filter = wire.Filter{Prefix: q.Prefix, Shard: inRange(q.Shard), Shards: inRange(q.Shards)}
-	request.SkipRemoved = q.OnRemoved != nil
 	if q.From.given {
 		request.Origin, request.From = q.From.origin, q.From.from
 	}
@@ -130,15 +129,20 @@ type Reader struct {
 // Open begins a read, and returns once its starting point is fixed: a read from AtEnd will then miss nothing that is
 // appended afterwards. The context limits only the opening. The reader must be closed.
 func (c *Client) Open(ctx context.Context, query Query) (*Reader, error) {
+	return c.openRead(ctx, query, false)
+}
+
+// openRead is Open. For needsAll, see removals.
+func (c *Client) openRead(ctx context.Context, query Query, needsAll bool) (*Reader, error) {
 	c.locate(ctx, query.Node)
 	if err := checkNodeIDs(query.Node); err != nil {
 		return nil, err
 	}
-	r := &Reader{client: c, ready: make(chan struct{}, 1), removals: newRemovals(&query)}
+	r := &Reader{client: c, ready: make(chan struct{}, 1), removals: newRemovals(&query, needsAll)}
 	if query.From.origin == wire.FromTime {
 		r.awaitedTime = int64(query.From.from)
 	}
-	r.call = caller.Call{Request: query.encode(), Node: wire.NodeID(query.Node), Tag: r}
+	r.call = caller.Call{Request: r.removals.askIn(query.encode()), Node: wire.NodeID(query.Node), Tag: r}
 	if !query.Follow {
 		r.call.Timeout = c.timeout
 	}
@@ -175,6 +179,9 @@ func (r *Reader) deliverPiece(message *wire.Entries) (creditDue bool) {
 	}
 	kept := *message
 	kept.Data = bytes.Clone(message.Data)
+	if last := len(r.inbox) - 1; last > 0 && len(r.inbox[last].Data)+len(r.inbox[last].Removed) == 0 {
+		r.inbox = r.inbox[:last] // It only told of progress, and no credit bounds those.
+	}
 	r.inbox = append(r.inbox, &kept)
 	nudge(r.ready)
 	return false
@@ -211,6 +218,7 @@ func (r *Reader) All(ctx context.Context) iter.Seq2[Entry, error] {
 
 // Position is the index at which another read would go on from this one. Every matching entry before it has been
 // returned. It may be well past the last of them, since the entries of other streams are skipped.
+// A read from AtTime that has returned no entry yet is not at an index: go on from that time.
 func (r *Reader) Position() uint64 {
 	if r.taken < len(r.entries) {
 		return r.entries[r.taken].Index

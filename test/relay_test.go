@@ -170,10 +170,7 @@ func TestARelayLeavesThePreferredSourceOnceThatHasStoppedCopying(t *testing.T) {
 func TestAFollowerGetsEveryEntryThroughAnEdgeWhoseSourceDies(t *testing.T) {
 	t.Parallel()
 	c := cluster{localtest.Start(t, local.Options{Replicas: 3}), t}
-	relay, edge := c.addRelays(1)[0], localtest.Get(c.AddRelay())(t)
-	edge.Config.ID, edge.Config.Kafka = wire.FirstEdge, ""
-	must(t, edge.Config.Save(edge.ConfigPath))
-	c.start(edge)
+	relay, edge := c.addRelays(1)[0], c.addEdge()
 	until(t, edge, "follows the relay", func(s *wire.Status) bool { return s.Leader != 0 && s.Source == relay.ID() })
 	c.appendLines(1, 3).done()
 	query := client.Query{Streams: []string{"s"}, Follow: true, Linearizable: true, Node: int(edge.ID())}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -60,7 +59,7 @@ func (s *readSpan) takes(entry client.Entry) bool {
 
 // aimAtLast makes a query start with the last of its entries, and unless it follows, end where the log does now.
 func aimAtLast(ctx context.Context, log *client.Client, query *client.Query, count uint64) error {
-	tails, end, err := tailsOf(ctx, log, *query, count)
+	tails, end, err := tailsOf(ctx, log, *query)
 	if err != nil {
 		return err
 	}
@@ -72,12 +71,8 @@ func aimAtLast(ctx context.Context, log *client.Client, query *client.Query, cou
 	}
 	var indexes []uint64
 	for _, tail := range tails {
-		tail.Until, tail.Node = end, query.Node
-		found, err := indexesOf(ctx, log, tail)
-		if errors.Is(err, client.ErrGone) { // It has fewer left.
-			tail.From = client.Start{}
-			found, err = indexesOf(ctx, log, tail)
-		}
+		tail.Until, tail.Node, tail.Linearizable = end, query.Node, query.Linearizable
+		found, err := tail.lastIndexes(ctx, log, count)
 		if err != nil {
 			return err
 		}
@@ -91,9 +86,15 @@ func aimAtLast(ctx context.Context, log *client.Client, query *client.Query, cou
 	return nil
 }
 
-// tailsOf gives a query for the last entries of each stream that another reads, and where the log ends.
-func tailsOf(ctx context.Context, log *client.Client, query client.Query, count uint64) (tails []client.Query, logEnd uint64, err error) {
-	back := func(end uint64) uint64 { return end - min(end, count) }
+// tail is a query for one stream or the whole log, which lacks its start.
+type tail struct {
+	client.Query
+	end uint64
+	at  func(uint64) client.Start
+}
+
+// tailsOf gives one for each stream that a query reads, and where the log ends.
+func tailsOf(ctx context.Context, log *client.Client, query client.Query) (tails []tail, logEnd uint64, err error) {
 	for _, name := range query.Topics {
 		topic, err := log.Topic(ctx, name)
 		if err != nil {
@@ -101,28 +102,37 @@ func tailsOf(ctx context.Context, log *client.Client, query client.Query, count 
 		}
 		for number, partition := range topic.Partitions {
 			if len(query.Partitions) == 0 || slices.Contains(query.Partitions, number) {
-				tails = append(tails, client.Query{Topics: []string{name}, Partitions: []int{number}, From: client.AtOffset(back(partition.NextOffset))})
+				tails = append(tails, tail{client.Query{Topics: []string{name}, Partitions: []int{number}}, partition.NextOffset, client.AtOffset})
 			}
 		}
 	}
 	end, err := log.End(ctx, query.Streams...)
 	for i, next := range end.Offsets {
-		tails = append(tails, client.Query{Streams: query.Streams[i : i+1], From: client.AtOffset(back(next))})
+		tails = append(tails, tail{client.Query{Streams: query.Streams[i : i+1]}, next, client.AtOffset})
 	}
 	if len(query.Streams)+len(query.Topics) == 0 {
-		tails = []client.Query{{From: client.AtIndex(back(end.Index))}}
+		tails = []tail{{end: end.Index, at: client.AtIndex}}
 	}
 	return tails, end.Index, err
 }
 
-func indexesOf(ctx context.Context, log *client.Client, query client.Query) (indexes []uint64, err error) {
-	for entry, err := range log.Read(ctx, query) {
-		if err != nil {
-			return nil, err
+// lastIndexes finds so many entries, or all that are left. Any may have been removed, so it looks back over longer and longer spans.
+func (t tail) lastIndexes(ctx context.Context, log *client.Client, count uint64) (indexes []uint64, _ error) {
+	t.OnRemoved = func(client.Removal) {}
+	for span := min(count, t.end); ; span = min(2*span, t.end) {
+		t.From, indexes = t.at(t.end-span), nil
+		for entry, err := range log.Read(ctx, t.Query) {
+			if err != nil {
+				return nil, err
+			}
+			if indexes = append(indexes, entry.Index); uint64(len(indexes)) > count {
+				indexes = indexes[1:]
+			}
 		}
-		indexes = append(indexes, entry.Index)
+		if uint64(len(indexes)) == count || span == t.end {
+			return indexes, nil
+		}
 	}
-	return indexes, nil
 }
 
 // warnOfUnwritten points out streams that may be misspelt. That is no failure, since a script may read before anything is

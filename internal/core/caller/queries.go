@@ -25,7 +25,8 @@ type queryState struct {
 	// The rest is for reads.
 	open     bool // The present replica has sent its first Entries.
 	advanced bool // It has also moved the read forward.
-	begun    bool // Some replica has, so next and until are set.
+	begun    bool // Some replica has, so next, until and since are set.
+	since    wire.Position
 	next     wire.Index
 	until    wire.Index
 	credit   int // What the replica may still send.

@@ -9,7 +9,7 @@ import (
 // nextRead turns a copy of the user's request into the one that goes on from where the read has come to.
 func (c *Caller) nextRead(q *queryState, request wire.ReadRequest) *wire.ReadRequest {
 	if q.begun {
-		request.SkipRemoved = request.SkipsRemoved()
+		request.SkipRemoved, request.Since = request.SkipsRemoved(), q.since
 		request.Origin, request.From, request.Until, request.Linearizable = wire.FromIndex, uint64(q.next), q.until, false
 	}
 	q.credit = max(q.window-q.held, 0)
@@ -53,6 +53,9 @@ func (c *Caller) deliver(call *Call, entries *wire.Entries) {
 	q := call.query
 	if !q.begun || entries.Next > q.next {
 		q.starvedSince = c.now
+	}
+	if !q.begun {
+		q.since = entries.Since
 	}
 	q.begun, q.next, q.until = true, entries.Next, entries.Until
 	q.held += len(entries.Data)

@@ -159,11 +159,11 @@ func (r *readSide) openStripe(whole *Call) {
 	until := s.end + min(indexes, q.until-s.end)
 	asked := whole.Request.(*wire.ReadRequest)
 	request := &wire.ReadRequest{Streams: asked.Streams, Addressing: asked.Addressing, Stripe: true, SkipRemoved: asked.SkipsRemoved()}
-	request.Filter = asked.Filter
+	request.Filter, request.SkipDeleted = asked.Filter, asked.SkipDeleted
 	request.FirstStripe = len(s.stripes) == 0
 	call := &Call{Request: request, deadline: Never}
 	call.query = &queryState{
-		patience: replyWithin, begun: true, next: s.end, until: until, window: q.stripeWindow(),
+		patience: replyWithin, begun: true, next: s.end, until: until, since: q.since, window: q.stripeWindow(),
 		stripe: &stripe{whole: whole, assigned: r.leastBusyNode(s)},
 	}
 	s.stripes = append(s.stripes, call)

@@ -120,6 +120,10 @@ func (c *collector) copyPack(source index.Source) error {
 		}
 	}
 	pieces, err := fetch(source, items)
+	var losses packs.LossReader
+	for i := 0; err == nil && i < len(pieces); i++ {
+		pieces[i].losses, err = losses.In(pieces[i].Item)
+	}
 	if err == nil {
 		err = c.write(source, pieces)
 	}
@@ -172,7 +176,7 @@ func piecesOf(frame wire.Frame, time, latest int64) (pieces []piece, err error) 
 			if err = cmp.Or(err, trouble); command.Stream != "" {
 				item := packs.ItemOf(index.Pointer{End: index.Place{Index: next, Offset: end.Offset, Time: time}})
 				item.Stream, item.Was = command.Stream, frame.Address()+wire.Position(command.At)
-				pieces = append(pieces, piece{item, command.Data})
+				pieces = append(pieces, piece{Item: item, data: command.Data})
 			}
 		case *wire.Append:
 			for _, part := range command.Batches {
@@ -186,7 +190,7 @@ func piecesOf(frame wire.Frame, time, latest int64) (pieces []piece, err error) 
 				end := index.Place{Index: next, Offset: part.Batch.Offset() + wire.Offset(count), Time: time}
 				item := packs.ItemOf(index.Pointer{End: end, At: frame.Address() + wire.Position(part.At), Count: uint32(count)})
 				item.Stream = part.Stream
-				pieces = append(pieces, piece{item, part.Batch})
+				pieces = append(pieces, piece{Item: item, data: part.Batch})
 			}
 		}
 	})
@@ -240,8 +244,13 @@ func (c *collector) sift(source index.Source, kept []piece, batch piece, fate *f
 }
 
 func (c *collector) add(one piece) {
+	if one.Cause != wire.CauseTrimmed {
+		one.losses = nil // Any other gap concerns every read.
+	} else if one.Stream != "" {
+		one.losses = []packs.Loss{one.AsLoss()}
+	}
 	if c.end = one.End; one.IsGap() {
 		one.FirstOffset, one.End.Offset = 0, 0 // It may stand for many streams.
 	}
-	c.writer.Add(one.Item, one.data)
+	c.writer.Add(one.Item, one.data, one.losses...)
 }

@@ -103,7 +103,8 @@ func (r *removals) touch(item packs.Item) bool {
 // piece is an item with its bytes.
 type piece struct {
 	packs.Item
-	data []byte
+	data   []byte
+	losses []packs.Loss // Of a gap in the whole log's old base.
 }
 
 // cut appends what judge makes of a batch.
@@ -114,7 +115,7 @@ func cut(pieces []piece, whole piece, judge func(wire.Offset, *wire.RawRecord) w
 		if section.Cause != wire.Live {
 			part = part.Removed(section.Cause)
 		}
-		pieces = append(pieces, piece{part, section.Batch})
+		pieces = append(pieces, piece{Item: part, data: section.Batch})
 	})
 	discount(pieces[before:], len(whole.data)-int(whole.Excess))
 	return pieces, err

@@ -92,7 +92,7 @@ type read struct {
 	end   *wire.EndRequest
 	bytes int
 
-	begun      bool       // The source has answered, so Until is set too.
+	begun      bool       // The source has answered, so Until and Since are set too.
 	next, told wire.Index // Its cursor, and the Next of its last message.
 	credit     int64
 
@@ -285,7 +285,7 @@ func (e *Edge) passOn(r *read, entries wire.Entries) {
 		e.forget(r)
 	}
 	if !r.begun {
-		if r.told, r.Until = entries.From, entries.Until; r.mayShare() {
+		if r.told, r.Until, r.Since = entries.From, entries.Until, entries.Since; r.mayShare() {
 			e.withdraw(r)
 		}
 	}
@@ -303,7 +303,8 @@ func (e *Edge) passOn(r *read, entries wire.Entries) {
 // send moves a read on, and tells its reader if there is anything to tell.
 func (e *Edge) send(r *read, entries *wire.Entries) {
 	entries.ID, entries.From, entries.Until = r.ID, r.told, r.Until
-	if r.next = entries.Next; !r.begun || entries.Size() > 0 || len(entries.Removed) > 0 || entries.Done() {
+	isProgress := r.Filter != (wire.Filter{}) // Only the source serves such a read, and it sends nothing needless.
+	if r.next = entries.Next; !r.begun || isProgress || entries.Size() > 0 || len(entries.Removed) > 0 || entries.Done() {
 		r.begun, r.told, r.credit = true, entries.Next, r.credit-int64(entries.Size())
 		e.reply(r.reader.connection, entries)
 	}

@@ -33,7 +33,7 @@ func followErasures(f *Feed) {
 }
 
 // withhold takes the erased entries out of a message, and reports them in it. Unlike a trim it sends none of their bytes.
-func (e *erasures) withhold(entries *wire.Entries, wholeLog bool) {
+func (e *erasures) withhold(entries *wire.Entries) {
 	rangesIn := func(d wire.Delivery) wire.OffsetRanges {
 		if ranges := e.byStream[d.Stream]; ranges != nil {
 			return ranges.Within(d.Batch.Offset(), d.Batch.Offset()+wire.Offset(d.Batch.Count()))
@@ -48,10 +48,8 @@ func (e *erasures) withhold(entries *wire.Entries, wholeLog bool) {
 		take := func(s wire.Section) {
 			first, end := d.Index+wire.Index(s.Skip), d.Index+wire.Index(s.Skip+s.Count)
 			if s.Cause != wire.Live {
-				gap := wire.Removal{From: first, Until: end, Cause: s.Cause}
-				if !wholeLog {
-					gap.Stream, gap.Next = d.Stream, d.Batch.Offset()+wire.Offset(s.Skip+s.Count)
-				}
+				offsets := wire.OffsetRange{From: d.Batch.Offset() + wire.Offset(s.Skip), Until: d.Batch.Offset() + wire.Offset(s.Skip+s.Count)}
+				gap := wire.Removal{Stream: d.Stream, From: first, Until: end, Cause: s.Cause, Next: offsets.Until, Offsets: offsets}
 				entries.Removed = append(entries.Removed, wire.Removals{gap}.Within(entries.From, entries.Next)...)
 			} else if first < entries.Next && end > entries.From {
 				kept = append(kept, wire.Delivery{Stream: d.Stream, Index: first, Batch: s.Batch})

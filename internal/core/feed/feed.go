@@ -243,8 +243,8 @@ func (f *Feed) plan(r *read, chunks int) *pull {
 		}
 	}
 	r.active = stillActive
-	p.addViews(f.state)
-	r.inPacks, p.filter = len(p.views) > 0, r.filter
+	p.addViews(f.state, r.metDeleted)
+	r.inPacks, p.filter, p.needsLosses = len(p.views) > 0, r.filter, r.filter != (wire.Filter{}) || r.since != 0
 	r.plannedEnd, r.plannedAt = p.end, f.state.LogID.End
 	return p
 }
@@ -256,6 +256,11 @@ func (f *Feed) newPull(at cursor, budget int) *pull {
 func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 	if refused, ok := err.(refusal); ok {
 		f.fail(r, refused.Result)
+		return
+	}
+	if errors.Is(err, errGone) && r.passes(wire.CauseDeleted) && !r.metDeleted {
+		r.metDeleted = true
+		f.release(r)
 		return
 	}
 	if err != nil {
@@ -273,7 +278,7 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 		return
 	}
 	caughtUp := entries.Next >= r.plannedEnd
-	r.backlogged = !caughtUp
+	r.backlogged, r.metDeleted = !caughtUp, false
 	f.send(r, entries)
 	switch {
 	case r.closed:
@@ -300,6 +305,8 @@ func (f *Feed) send(r *read, entries wire.Entries) {
 	if entries.Size() > 0 || len(entries.Removed) > 0 || !r.started && gone == nil || entries.Done() || gone == nil && r.owesProgress(f.now, entries.Next) {
 		if r.started {
 			entries.From = r.told
+		} else {
+			entries.Since = r.since
 		}
 		r.started, r.silentSince = true, 0
 		r.told = entries.Next

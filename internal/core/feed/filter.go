@@ -5,6 +5,7 @@ import (
 
 	"slices"
 
+	"tideline/internal/core/feed/fanout"
 	"tideline/internal/core/wire"
 )
 
@@ -21,18 +22,15 @@ func (r *read) applyFilter(entries *wire.Entries) {
 // ignores reports whether a stream that the read has subscribed to is of another shard.
 func (r *read) ignores(stream string) bool { return stream != "" && !r.filter.Takes(stream) }
 
-// longestSilence is how long a read may pass over entries before its reader is told how far it has come.
-const longestSilence = 750 * time.Millisecond
-
 // owesProgress is asked when a read has come to an index with nothing to send. A filter can leave out hours of the log. Without
 // word the reader could not tell that from a stall, and would have to search it all again if it lost this node.
 func (r *read) owesProgress(now time.Duration, next wire.Index) bool {
-	if r.filter == (wire.Filter{}) || !r.backlogged || !r.started || next <= r.told {
+	if r.filter == (wire.Filter{}) || !r.started || next <= r.told {
 		r.silentSince = 0
 		return false
 	}
 	if r.silentSince == 0 {
 		r.silentSince = now
 	}
-	return now-r.silentSince >= longestSilence
+	return now-r.silentSince >= fanout.LongestSilence
 }

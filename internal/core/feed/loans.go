@@ -99,6 +99,7 @@ func (f *Feed) takeBack(returned fanout.Returned) {
 		f.convoy.noteUsage(r, returned.Bytes, returned.Batches, returned.Told-r.told)
 		r.told, r.from = returned.Told, uint64(returned.Told)
 	}
+	r.from = max(r.from, uint64(returned.Passed))
 	r.credit -= returned.Bytes
 	if r.told >= r.until {
 		f.close(r)

@@ -20,8 +20,8 @@ const lookDirectories, lookGaps = 64, 1 << 14
 var errStripeInPacks = wire.Result{Code: wire.Invalid, Detail: "a cleaned part of the log is not read in stripes"}
 
 // addViews follows the inclusion of all of a pull's streams.
-func (p *pull) addViews(log *state.State) {
-	if log.Cleaning.LastRemoval == 0 {
+func (p *pull) addViews(log *state.State, isNeeded bool) {
+	if log.Cleaning.LastRemoval == 0 && !isNeeded {
 		return
 	}
 	reaches := func(stream string) bool {
@@ -34,7 +34,7 @@ func (p *pull) addViews(log *state.State) {
 		}
 		return end.Index > 0
 	}
-	if !reaches("") && !slices.ContainsFunc(p.streams, reaches) {
+	if !isNeeded && !reaches("") && !slices.ContainsFunc(p.streams, reaches) {
 		return
 	}
 	for _, stream := range p.streams {
@@ -68,8 +68,8 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 		walker.SkipsDeleted = p.origin == wire.FromOldest
 		err := walker.Walk(view, wanted, func(item packs.Item) bool {
 			switch first = item; {
-			case item.Cause == wire.CauseDeleted:
-				return p.origin == wire.FromOldest
+			case item.Cause == wire.CauseDeleted && p.origin == wire.FromOldest:
+				return true
 			case item.IsGap() && p.wholeLog && p.origin == wire.FromTime:
 				start = item.End.Index - 1 // Only its last entry is sure not to be too early.
 			default:
@@ -80,11 +80,11 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 		if err != nil {
 			return 0, err
 		}
-		if first.Cause == wire.CauseDeleted && p.origin != wire.FromOldest {
+		if first.Cause == wire.CauseDeleted && p.origin != wire.FromOldest && !p.passes(first.Cause) {
 			return 0, errGone
 		}
 	}
-	if p.origin == wire.FromTime && p.wholeLog && start < p.end && start >= p.views[0].Base.End.Index {
+	if p.origin == wire.FromTime && p.wholeLog && start < p.end && !first.IsGap() && start >= p.views[0].Base.End.Index {
 		return p.locateInFrame(source, first.Pointer)
 	}
 	return start, nil
@@ -94,15 +94,17 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, visit func(packs.Item) bool) (err error) {
 	walker, gaps, open := p.newWalker(source), 0, -1 // The removal that the last item is in.
 	leaps, obstacle := false, error(nil)
+	var losses packs.LossReader
 	note := func(gap packs.Item) {
 		if open < 0 || p.removed[open].Cause != gap.Cause {
 			open, p.removed = len(p.removed), append(p.removed, wire.Removal{Stream: view.Stream, From: max(from, gap.First), Cause: gap.Cause})
+			p.removed[open].Offsets.From = gap.FirstOffset
 		}
-		p.removed[open].Until, p.removed[open].Next = gap.End.Index, gap.End.Offset
+		p.removed[open].Until, p.removed[open].Next, p.removed[open].Offsets.Until = gap.End.Index, gap.End.Offset, gap.End.Offset
 	}
 	step := func(item packs.Item) bool {
 		switch {
-		case item.Cause == wire.CauseDeleted:
+		case item.Cause == wire.CauseDeleted && !p.passes(item.Cause):
 			obstacle = errGone
 			return false
 		case item.Cause == wire.CauseLost:
@@ -112,12 +114,16 @@ func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, 
 			note(item.Removed(wire.CauseTrimmed))
 			leaps = p.skipsRemoved
 			return false
-		case item.IsGap():
-			if gaps++; view.Stream != "" || item.Losers.Concern(p.filter) {
-				note(item)
-			} else {
-				open = -1
+		case item.Cause == wire.CauseTrimmed && view.Stream == "" && p.needsLosses:
+			var found []packs.Loss
+			if found, obstacle = losses.In(item); obstacle != nil {
+				return false
 			}
+			gaps, open = gaps+len(found), -1
+			p.noteLosses(found, from)
+		case item.IsGap():
+			gaps++
+			note(item)
 		default:
 			if open = -1; !visit(item) {
 				return false
@@ -139,6 +145,20 @@ func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, 
 	}
 	p.work += gaps
 	return cmp.Or(obstacle, err)
+}
+
+// noteLosses takes those of a gap in the whole log that are the read's own.
+func (p *pull) noteLosses(losses []packs.Loss, from wire.Index) {
+	for _, loss := range losses {
+		if loss.Until <= from || !loss.Concerns(p.filter) {
+			continue
+		}
+		removal := wire.Removal{From: max(from, loss.From), Until: loss.Until, Cause: wire.CauseTrimmed}
+		if !loss.IsPrefix {
+			removal.Stream, removal.Offsets = loss.Stream, loss.Offsets
+		}
+		p.removed = append(p.removed, removal)
+	}
 }
 
 func (p *pull) hasReadEnough(walker *packs.Walker) bool {

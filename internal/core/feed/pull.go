@@ -24,13 +24,13 @@ const maxMerges = 8
 
 // cursor is where a read stands. After its first message the origin is always FromIndex.
 type cursor struct {
-	wholeLog     bool
-	stripe       bool // See wire.ReadRequest.Stripe.
-	firstStripe  bool
-	skipsRemoved bool
-	origin       wire.Origin
-	from         uint64
-	until        wire.Index
+	wholeLog    bool
+	stripe      bool // See wire.ReadRequest.Stripe.
+	firstStripe bool
+	skips
+	origin wire.Origin
+	from   uint64
+	until  wire.Index
 }
 
 // pull is the making of one message, or of a few that follow one another. It holds only snapshots, so any thread can run it.
@@ -47,6 +47,8 @@ type pull struct {
 	budget   int
 	standIns map[wire.Position]index.StandIn
 	refusal  *wire.Result // If it is set, the pull only fails.
+	// needsLosses says that it matters whose entries a gap of the whole log had.
+	needsLosses bool
 	// leastCost is what the smallest batch takes from the budget.
 	leastCost int
 	// isLate, if it is set, can end a look before its budget does.
@@ -388,5 +390,5 @@ func (p *pull) unframe(frames [][]byte, from, next wire.Index) ([]wire.Delivery,
 	startingFrom := func(index wire.Index) int {
 		return sort.Search(len(deliveries), func(i int) bool { return deliveries[i].Index >= index })
 	}
-	return deliveries[startingFrom(from+1)-1 : startingFrom(next)], nil
+	return deliveries[max(startingFrom(from+1)-1, 0):startingFrom(next)], nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tideline/internal/core/state"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/wire"
@@ -17,10 +18,10 @@ import (
 // withholdRemoved takes the removed entries out of a message, and reports them in it. If the read may not pass over them, it ends the
 // message before the first instead, and returns the refusal that must follow.
 func (f *Feed) withholdRemoved(r *read, entries *wire.Entries) *wire.Result {
-	if f.state.Cleaning.LastRemoval == 0 {
+	if f.state.Cleaning.LastRemoval == 0 && len(entries.Removed) == 0 {
 		return nil
 	}
-	f.erasures.withhold(entries, r.wholeLog)
+	f.erasures.withhold(entries)
 	kept := entries.Lent()[:0]
 	var stream string
 	var start wire.Offset
@@ -30,7 +31,7 @@ func (f *Feed) withholdRemoved(r *read, entries *wire.Entries) *wire.Result {
 		}
 		if start > 0 && delivery.Batch.Offset() < start {
 			delivery.Removed = uint32(min(start-delivery.Batch.Offset(), wire.Offset(delivery.Batch.Count())))
-			report(entries, delivery, r.wholeLog)
+			report(entries, delivery)
 			if int(delivery.Removed) == delivery.Batch.Count() {
 				continue
 			}
@@ -40,6 +41,9 @@ func (f *Feed) withholdRemoved(r *read, entries *wire.Entries) *wire.Result {
 	if len(kept) < entries.LentBatches() {
 		entries.Lend(kept)
 	}
+	for i := range entries.Removed {
+		r.label(&entries.Removed[i], f.state)
+	}
 	entries.Removed = joinByStream(entries.Removed)
 	if !slices.ContainsFunc(entries.Removed, r.stopsAt) {
 		return nil
@@ -47,20 +51,40 @@ func (f *Feed) withholdRemoved(r *read, entries *wire.Entries) *wire.Result {
 	return endBeforeRemoved(r, entries)
 }
 
-func (r *read) stopsAt(removal wire.Removal) bool {
-	return !r.skipsRemoved && removal.Cause != wire.CauseSuperseded && (removal.Cause != wire.CauseErased || !r.skipsErased)
+// skips is what a read has asked to pass over. See wire.ReadRequest.
+type skips struct{ skipsRemoved, skipsErased, skipsDeleted bool }
+
+// passes is the one judge of whether a read goes on at a gap in its own streams.
+func (s skips) passes(cause wire.Cause) bool {
+	switch cause {
+	case wire.CauseSuperseded:
+		return true
+	case wire.CauseTrimmed:
+		return s.skipsRemoved
+	case wire.CauseErased:
+		return s.skipsRemoved || s.skipsErased
+	case wire.CauseDeleted:
+		return s.skipsRemoved && s.skipsDeleted
+	}
+	return false
 }
 
-func report(entries *wire.Entries, delivery wire.Delivery, wholeLog bool) {
-	removal := wire.Removal{From: max(delivery.Index, entries.From), Until: min(delivery.FirstKept(), entries.Next), Cause: wire.CauseTrimmed}
-	if !wholeLog {
-		removal.Stream = delivery.Stream
+func (r *read) stopsAt(removal wire.Removal) bool { return !r.passes(removal.Cause) }
+
+// label turns a removal as it was found into what the reader is told.
+func (r *read) label(removal *wire.Removal, log *state.State) {
+	removal.Overtook = r.since != 0 && state.MayBeSince(log, removal, r.since)
+	if removal.Offsets = (wire.OffsetRange{}); r.wholeLog && removal.Stream != "" {
+		removal.Stream, removal.Next = "", 0
 	}
-	switch last := len(entries.Removed) - 1; {
-	case removal.From >= removal.Until:
-	case wholeLog && last >= 0 && entries.Removed[last].Until == removal.From:
-		entries.Removed[last].Until = removal.Until
-	default:
+}
+
+func report(entries *wire.Entries, delivery wire.Delivery) {
+	removal := wire.Removal{
+		Stream: delivery.Stream, From: max(delivery.Index, entries.From), Until: min(delivery.FirstKept(), entries.Next), Cause: wire.CauseTrimmed,
+		Offsets: wire.OffsetRange{From: delivery.Batch.Offset(), Until: delivery.Batch.Offset() + wire.Offset(delivery.Removed)},
+	}
+	if removal.From < removal.Until {
 		entries.Removed = append(entries.Removed, removal)
 	}
 }
@@ -75,9 +99,16 @@ func joinByStream(removals wire.Removals) wire.Removals {
 		for removal.Cause == wire.CauseTrimmed && removal.Stream != "" && len(joined) > 0 && joined[len(joined)-1].Stream == removal.Stream {
 			earlier := joined[len(joined)-1]
 			removal.From, removal.Until, joined = earlier.From, max(earlier.Until, removal.Until), joined[:len(joined)-1]
+			removal.Overtook = removal.Overtook || earlier.Overtook
 		}
-		if last := len(joined) - 1; last >= 0 && joined[last].Stream == removal.Stream { // An entry can be both trimmed and erased.
-			removal.From = max(removal.From, joined[last].Until)
+		if last := len(joined) - 1; last >= 0 && joined[last].Stream == removal.Stream {
+			earlier := &joined[last]
+			if removal.Stream == "" && removal.Cause == earlier.Cause && removal.From <= earlier.Until {
+				earlier.Until, earlier.Next = max(earlier.Until, removal.Until), 0
+			}
+			if removal.From < earlier.Until { // An entry can be both trimmed and erased.
+				removal.From, earlier.Overtook = earlier.Until, earlier.Overtook || removal.Overtook
+			}
 		}
 		if removal.From < removal.Until {
 			joined = append(joined, removal)
@@ -119,6 +150,7 @@ func (p *pull) walkKept(stream int, from wire.Index, walk index.Walk) error {
 		return tree.Walk(walk)
 	}
 	removal := wire.Removal{Stream: p.streams[stream], From: wire.Forever, Until: tree.End.Index, Cause: wire.CauseTrimmed}
+	removal.Offsets = wire.OffsetRange{From: start - 1, Until: start}
 	probe := walk
 	probe.Visit = func(pointer index.Pointer) bool {
 		first := max(from, pointer.First())

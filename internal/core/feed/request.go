@@ -101,7 +101,8 @@ type read struct {
 	mayBeEarly bool
 	isReadBack bool
 
-	skipsErased  bool
+	since        wire.Position // See wire.ReadRequest.Since.
+	metDeleted   bool          // Its next pull must go by views, which can pass over what the operator's rule has deleted.
 	polled       bool
 	hearsSeeking bool
 	inPacks      bool   // Its last pull went by views, and a convoy's stretch has none.
@@ -155,9 +156,9 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 		reader: reader, id: request.ID, bytes: bytes, credit: max(1, int64(request.Credit)), queued: true, filter: request.Filter,
 		cursor: cursor{
 			wholeLog: len(request.Streams) == 0, stripe: request.Stripe, origin: request.Origin, from: request.From, until: request.Until,
-			skipsRemoved: request.SkipsRemoved(), firstStripe: request.FirstStripe,
+			skips: skips{request.SkipsRemoved(), request.SkipErased, request.SkipDeleted}, firstStripe: request.FirstStripe,
 		},
-		skipsErased: request.SkipErased, polled: request.Polled, hearsSeeking: request.HearsSeeking,
+		since: request.Since, polled: request.Polled, hearsSeeking: request.HearsSeeking,
 	}
 	r.isReadBack = request.ReadBack != nil
 	r.mayBeEarly = r.isReadBack && f.archives.IsFilling()
@@ -193,6 +194,9 @@ func (f *Feed) begin(r *read) {
 	}
 	if r.until == 0 {
 		r.until = end
+	}
+	if r.since == wire.SinceNow {
+		r.since = f.state.LogID.End
 	}
 	f.subscribe(r)
 	f.convoy.expectUsage(r)

@@ -55,7 +55,7 @@ func applyPack(s *State, pack *wire.Pack, frame wire.Frame) {
 		charge[stateBytes] = baseBytes + int64(len(pack.Stream))
 	}
 	if *row = base; pack.Rebase.Terms.Compacts {
-		c.LastRemoval = frame.Address()
+		noteRemoval(s, frame.Address())
 	}
 	name, _, _ := wire.StreamPartition(pack.Stream)
 	s.accounts.charge(s.topics.get(name).account, charge)

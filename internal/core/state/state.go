@@ -93,6 +93,7 @@ type State struct {
 	policies        policies
 	expiredRows     expiredRows
 	beginnings      beginnings
+	recent          *recentRemovals
 
 	Spending Spending
 }
@@ -292,7 +293,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		applyPack(s, command, frame)
 	case *wire.Erase:
 		s.Cleaning.Erasures.Add(*command)
-		s.Cleaning.LastRemoval = frame.Address()
+		noteErasure(s, command, frame.Address())
 	case *wire.Erased:
 		s.Cleaning.Erasures.Finish(command.Count)
 	case *wire.Trim:

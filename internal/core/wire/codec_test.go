@@ -40,6 +40,8 @@ func (f *filler) fill(v reflect.Value) {
 	case ReadRequest:
 		defer v.FieldByName("Polled").SetBool(false)     // It is never encoded.
 		defer v.FieldByName("SkipErased").SetBool(false) // It is never encoded.
+	case Removal:
+		defer v.FieldByName("Offsets").SetZero() // It is never encoded.
 	case Replicate:
 		defer v.FieldByName("Strand").SetUint(0) // It is never encoded.
 	case Tunnel:

@@ -18,7 +18,7 @@ const (
 	CauseSuperseded
 	// CauseErased is an Erase.
 	CauseErased
-	// CauseDeleted is the operator's rule for old segments. No read passes over such entries.
+	// CauseDeleted is the operator's rule for old segments. Only a read with SkipDeleted passes over such entries.
 	CauseDeleted
 	// CauseLost is a collected part of the log that had been given up. It is no removal: a read fails there as it did before.
 	CauseLost

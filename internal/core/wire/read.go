@@ -28,6 +28,9 @@ const (
 // Forever, as a ReadRequest's Until, follows the log without end.
 const Forever = ^Index(0)
 
+// SinceNow, as a ReadRequest's Since, is where the log ends when the read begins.
+const SinceNow = ^Position(0)
+
 // MaxStripes is how many stripes of one read a client has open at once, over all nodes.
 const MaxStripes = 32
 
@@ -55,6 +58,10 @@ type ReadRequest struct {
 	FirstStripe bool
 	// SkipRemoved has entries that were trimmed or erased reported in Entries.Removed. Otherwise the read ends as Gone at the first.
 	SkipRemoved bool
+	// SkipDeleted is the same for what the operator's rule has deleted. It needs SkipRemoved.
+	SkipDeleted bool
+	// Since, unless it is 0, has those removals marked as Overtook which the log made beyond this position.
+	Since Position
 	// HearsSeeking asks for those messages.
 	HearsSeeking bool
 	// SkipErased is SkipRemoved for erased entries alone. It is never encoded: Kafka's consumers have no other way past them.
@@ -87,7 +94,7 @@ func (s *Seeking) Fields(c *Codec) { Uint(c, &s.ID) }
 // that range that is not here does not belong to the read's streams, or is among the Removed. Batches are never split, so the first and last
 // may hold entries outside the range, which the reader drops. Each message's From is the last one's Next.
 //
-// To resume on any replica, ask again with FromIndex, From = Next, the Until given here, and SkipRemoved if the read SkipsRemoved.
+// To resume on any replica, ask again with FromIndex, From = Next, the Until and the Since given here, and SkipRemoved if the read SkipsRemoved.
 type Entries struct {
 	ID      RequestID
 	From    Index
@@ -101,6 +108,8 @@ type Entries struct {
 	Clock int64
 	// Distant says that the entries came from an archive that is slow to answer. The node reads ahead for a read that is not striped.
 	Distant bool
+	// Since is the request's, with SinceNow made a position. Only the first message has it.
+	Since Position
 
 	// lent takes the place of Data in a message that a replica has just made. It points into the log, so that the
 	// replica's thread copies nothing, and it is encoded as Data would be.
@@ -274,9 +283,10 @@ func (r *ReadRequest) Fields(c *Codec) {
 	Uint(c, &r.Until)
 	c.Bool(&r.Linearizable)
 	Uint(c, &r.Credit)
-	c.Flags(&r.Stripe, &r.SkipRemoved, &r.FirstStripe, &r.HearsSeeking)
+	c.Flags(&r.Stripe, &r.SkipRemoved, &r.FirstStripe, &r.HearsSeeking, &r.SkipDeleted)
 	Each(c, &r.Addressing, Uint)
 	r.Filter.Fields(c)
+	Uint(c, &r.Since)
 }
 
 func (credit *Credit) Fields(c *Codec) {
@@ -293,6 +303,7 @@ func (e *Entries) Fields(c *Codec) {
 	Uint(c, &e.Until)
 	Int(c, &e.Clock)
 	c.Bool(&e.Distant)
+	Uint(c, &e.Since)
 	List(c, (*[]Removal)(&e.Removed))
 	if e.lentBytes == 0 {
 		c.Bytes(&e.Data)

@@ -1,5 +1,7 @@
 package wire
 
+import "fmt"
+
 const tagTrim = 105
 
 // Trim is the command that removes a stream's entries before an offset. They keep their indexes and offsets, and no reader is
@@ -30,6 +32,19 @@ type Removal struct {
 	Cause       Cause
 	// Next, unless it is 0, is the stream's offset after them.
 	Next Offset
+	// Overtook says that some of them were still there at the read's Since, or may have been.
+	Overtook bool
+	// Offsets spans them while the feed finds that out. It is never encoded.
+	Offsets OffsetRange
+}
+
+// Overtaking explains a removal that Overtook a read.
+func (r *Removal) Overtaking() string {
+	whose := ""
+	if r.Stream != "" {
+		whose = fmt.Sprintf(" of stream %q", r.Stream)
+	}
+	return fmt.Sprintf("entries%s from index %d were removed before this read reached them", whose, r.From)
 }
 
 // Removals are in no particular order, except in a read of the whole log.
@@ -86,4 +101,5 @@ func (r *Removal) Fields(c *Codec) {
 	Uint(c, &r.Until)
 	Uint(c, &r.Cause)
 	Uint(c, &r.Next)
+	c.Bool(&r.Overtook)
 }

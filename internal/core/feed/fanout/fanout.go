@@ -3,7 +3,7 @@
 //
 // It sees committed frames, and neither the state nor the index. The feed lends it a read once that has been sent the whole
 // log. It returns the read as soon as anything else is called for: the read lacks the credit for what has gathered, a stream
-// of its has lost entries, or its topic has changed. The feed then goes on from the read's last message.
+// of its has lost entries, or its topic has changed. The feed then goes on from where the read had come to.
 package fanout
 
 import (
@@ -26,6 +26,9 @@ const (
 	// credit of its own, so only that keeps it from burying a connection before it hears that the connection is clogged.
 	reportChunks, unnotedChunks = 4, 16
 )
+
+// LongestSilence is how long a read's filter may pass over entries before its reader is told how far it has come.
+const LongestSilence = 750 * time.Millisecond
 
 // Config is the stage's sizes and times.
 type Config struct {
@@ -73,6 +76,8 @@ type read struct {
 	bytes, batches   int64
 	proved           wire.LogID
 	nextProofAt      time.Duration
+	toldAt           time.Duration
+	passed           wire.Index // See Returned.
 }
 
 // New makes a stage.
@@ -169,7 +174,7 @@ func (s *Stage) wakeAt() time.Duration {
 func (s *Stage) borrow(lent *Read) {
 	assert.That(len(s.reads) == 0 || lent.End == s.end, "a read is lent where the stage's frames end")
 	s.end = lent.End
-	r := &read{Read: *lent, subscriptions: make([]subscription, 0, len(lent.Streams)+1)}
+	r := &read{Read: *lent, toldAt: s.now, subscriptions: make([]subscription, 0, len(lent.Streams)+1)}
 	s.reads[r.Loan] = r
 	s.pace.join(r)
 	for _, name := range r.Streams {
@@ -203,7 +208,7 @@ func (s *Stage) giveBack(r *read) {
 	r.subscriptions, r.fed, r.returned = nil, nil, true
 	delete(s.reads, r.Loan)
 	s.pace.leave(r)
-	s.returned = append(s.returned, Returned{Loan: r.Loan, Told: r.Told, Bytes: r.bytes, Batches: r.batches})
+	s.returned = append(s.returned, Returned{Loan: r.Loan, Told: r.Told, Passed: r.passed, Bytes: r.bytes, Batches: r.batches})
 }
 
 // spread gives a frame's batches to their streams.
@@ -347,8 +352,14 @@ func (s *Stage) serve(r *read) {
 		return
 	}
 	if size == 0 && !entries.Done() {
-		return
+		if r.Filter == (wire.Filter{}) {
+			return
+		}
+		if r.passed = entries.Next; s.now-r.toldAt < LongestSilence {
+			return
+		}
 	}
+	r.toldAt = s.now
 	s.prove(r)
 	s.messages = append(s.messages, Message{r.Connection, entries})
 	r.From, r.Told, r.Credit = entries.Next, entries.Next, r.Credit-int64(size)

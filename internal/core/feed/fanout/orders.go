@@ -123,5 +123,6 @@ type Report struct {
 type Returned struct {
 	Loan           Loan
 	Told           wire.Index // The Next of the read's last message.
+	Passed         wire.Index // If it is beyond that, its filter took nothing in between.
 	Bytes, Batches int64      // What the stage has sent it.
 }

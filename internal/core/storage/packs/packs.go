@@ -25,7 +25,7 @@ type Item struct {
 	FirstOffset wire.Offset
 	Was         wire.Position // Where it was first saved, or a gap's last batch was.
 	Stream      string        // Only in the whole log's base.
-	Losers      *Names        // Likewise: of a gap that has been read from a pack.
+	losses      *storedLosses // Likewise: of a gap that has been read from a pack.
 	// Excess is the part of Length that retention does not count: what the pieces of a batch have gained by its being cut.
 	Excess uint32
 }
@@ -55,6 +55,11 @@ func (i Item) Removed(cause wire.Cause) Item {
 	return i
 }
 
+// AsLoss describes the entries of an item of one stream.
+func (i *Item) AsLoss() Loss {
+	return Loss{Stream: i.Stream, From: i.First, Until: i.End.Index, Offsets: wire.OffsetRange{From: i.FirstOffset, Until: i.End.Offset}}
+}
+
 // Part describes some of a batch's entries.
 func (i Item) Part(skip, count int) Item {
 	i.First, i.FirstOffset = i.First+wire.Index(skip), i.FirstOffset+wire.Offset(skip)
@@ -67,13 +72,13 @@ type directory struct {
 	// end is the pack's place in the base's tree. The whole log has no offsets, so there that is the last item's Was.
 	end    index.Place
 	items  []Item
-	losers Names
+	losses storedLosses
 }
 
 func (d *directory) Fields(c *wire.Codec) {
 	d.end.Fields(c)
-	wire.Each(c, &d.losers.sorted, (*wire.Codec).Text)
-	wire.Uint(c, &d.losers.shortBy)
+	wire.Each(c, &d.losses.names, (*wire.Codec).Text)
+	wire.Uint(c, &d.losses.shortBy)
 	last := Item{}
 	wire.Each(c, &d.items, func(c *wire.Codec, item *Item) {
 		wire.Uint(c, &item.Cause)
@@ -99,6 +104,7 @@ func (d *directory) Fields(c *wire.Codec) {
 	for i := range d.items {
 		wire.Uint(c, &d.items[i].Excess)
 	}
+	c.Bytes(&d.losses.encoded)
 }
 
 // codeAfter codes a number as its distance from another.
@@ -144,7 +150,7 @@ func parseDirectory(data []byte, at wire.Position) ([]Item, error) {
 		if item := &d.items[i]; !item.IsGap() {
 			item.At, at = at, at+wire.Position(item.Length)
 		} else {
-			item.Losers = &d.losers
+			item.losses = &d.losses
 		}
 	}
 	return d.items, nil

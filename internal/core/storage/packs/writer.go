@@ -15,15 +15,14 @@ type Writer struct {
 
 	items   []Item
 	payload []byte
-	losers  Names
-	added   *Names // The last that was added to those.
+	losses  lossWriter
 }
 
-// Add takes the next item, with its bytes unless it is a gap.
-func (w *Writer) Add(item Item, data []byte) {
+// Add takes the next item, with its bytes unless it is a gap. A gap of the whole log comes with its losses.
+func (w *Writer) Add(item Item, data []byte, losses ...Loss) {
 	if last := len(w.items) - 1; last >= 0 && item.IsGap() && w.items[last].Cause == item.Cause {
 		w.items[last].End, w.items[last].Was = item.End, item.Was
-		w.noteLosers(item)
+		w.noteLosses(losses)
 		return
 	}
 	if len(w.items) == ItemsPerPack || len(w.payload) > 0 && len(w.payload)+len(data) > w.PackBytes {
@@ -32,20 +31,17 @@ func (w *Writer) Add(item Item, data []byte) {
 	switch item.Length = uint32(len(data)); {
 	case item.IsBlock():
 		item.Digest = wire.Checksum(data)
-	case item.IsGap():
-		w.noteLosers(item)
-	default:
+	case !item.IsGap():
 		item.Digest = wire.Batch(data).Digest()
 	}
 	w.items, w.payload = append(w.items, item), append(w.payload, data...)
+	w.noteLosses(losses)
 }
 
-func (w *Writer) noteLosers(gap Item) {
-	if gap.Stream != "" {
-		w.losers.add(gap.Stream)
-	} else if gap.Losers != nil && gap.Losers != w.added {
-		w.losers.addAll(gap.Losers)
-		w.added = gap.Losers
+// noteLosses takes those of the last item.
+func (w *Writer) noteLosses(losses []Loss) {
+	for _, loss := range losses {
+		w.losses.add(loss, w.items[len(w.items)-1].First, max(w.PackBytes, wire.BlockBytes))
 	}
 }
 
@@ -54,7 +50,10 @@ func (w *Writer) Flush(rebase *wire.Rebase) {
 	pack := w.Template
 	if pack.Rebase = rebase; len(w.items) > 0 {
 		last := w.items[len(w.items)-1]
-		d := directory{end: last.End, items: w.items, losers: w.losers}
+		d := directory{end: last.End, items: w.items}
+		if len(w.losses.list) > 0 {
+			d.losses.encoded = wire.Marshal(nil, &w.losses.list)
+		}
 		if pack.Stream == "" {
 			d.end.Offset = wire.Offset(last.Was)
 		}
@@ -64,5 +63,5 @@ func (w *Writer) Flush(rebase *wire.Rebase) {
 	}
 	w.Ready = append(w.Ready, &pack)
 	w.Template.Number++
-	w.items, w.payload, w.losers, w.added = w.items[:0], w.payload[:0], Names{}, nil
+	w.items, w.payload, w.losses = w.items[:0], w.payload[:0], lossWriter{}
 }

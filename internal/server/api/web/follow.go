@@ -74,6 +74,9 @@ func (v *visit) resume(request *wire.ReadRequest, id string) dateLine {
 		v.expected = seen
 	}
 	request.Origin, request.From = wire.FromIndex, from
+	if request.Since != 0 { // An ID does not say what was gone when its read began, so the cursor's rule for any other place holds.
+		request.Since, request.SkipRemoved = 0, false
+	}
 	if !isDated {
 		return dateLineOf(request)
 	}
@@ -85,16 +88,15 @@ func (v *visit) resume(request *wire.ReadRequest, id string) dateLine {
 }
 
 func (s *eventStream) add(entries *wire.Entries) error {
+	if err := refuseOvertaken(entries.Removed); err != nil {
+		return err
+	}
 	if !s.begun {
 		s.begun = true
 		s.response.Header().Set("X-Accel-Buffering", "no")
 		s.begin(http.StatusOK, "text/event-stream")
-		// An ID without data lets a client that is cut off before its first entry resume without a gap.
-		fmt.Fprintf(&s.part, "retry: %d\nid: %v:%d", reconnectAfter.Milliseconds(), s.statedText, entries.From)
-		if !s.start.isPassed() {
-			fmt.Fprintf(&s.part, "@%d", s.start.at) // The index alone would let in the earlier entries that follow it.
-		}
-		s.part.WriteString("\n\n")
+		fmt.Fprintf(&s.part, "retry: %d\n", reconnectAfter.Milliseconds())
+		s.writePlace(entries.From)
 	}
 	if s.request.Method == http.MethodHead {
 		return errEnough
@@ -120,7 +122,19 @@ func (s *eventStream) add(entries *wire.Entries) error {
 	if err != nil {
 		return err
 	}
+	if entries.Size() == 0 && entries.Next > entries.From {
+		s.writePlace(entries.Next)
+	}
 	return s.flush()
+}
+
+// writePlace writes an ID without data, so that a client that is cut off while it gets no entries resumes where the read has come to.
+func (s *eventStream) writePlace(next wire.Index) {
+	fmt.Fprintf(&s.part, "id: %v:%d", s.statedText, next)
+	if !s.start.isPassed() {
+		fmt.Fprintf(&s.part, "@%d", s.start.at) // The index alone would let in the earlier entries that follow it.
+	}
+	s.part.WriteString("\n\n")
 }
 
 // onPong ends the stream of a replica that is cut off or stalled. Its silence would look like a log that nobody writes to.

@@ -510,7 +510,7 @@ components:
     skip_removed:
       name: skip_removed
       in: query
-      description: Pass over entries that were deleted or have expired, and report them. A read from the oldest entry always does.
+      description: Pass over entries that were deleted or have expired, and report them. A read from the oldest entry does so unasked, unless delete_old overtakes it.
       schema: {type: boolean}
     linearizable:
       name: linearizable

@@ -58,7 +58,11 @@ func (v *visit) readRequest() (*wire.ReadRequest, *move, error) {
 		startAt(wire.FromEnd, new(uint64))
 	}
 	request.SkipRemoved = orZero(optional(v, "skip_removed", asFlag))
+	request.SkipDeleted = request.SkipRemoved
 	moved, err := v.startAtCursor(request)
+	if moved != nil && request.Origin == wire.FromOldest && !request.SkipRemoved {
+		request.Since, request.Linearizable = wire.SinceNow, true // A cursor at 0 passes over only what is gone already. See refuseOvertaken.
+	}
 	request.SkipRemoved = request.SkipsRemoved() // A Last-Event-ID may change the origin.
 	return request, moved, err
 }
@@ -182,6 +186,9 @@ func (l *listing) finish() {
 }
 
 func (l *listing) add(entries *wire.Entries) error {
+	if err := refuseOvertaken(entries.Removed.Within(0, l.until)); err != nil {
+		return err
+	}
 	if !l.begun && l.answerType != typeJSON {
 		l.unsentType = l.answerType + "; charset=utf-8"
 	} else if !l.begun {

@@ -21,3 +21,13 @@ func (r *removal) span(more wire.Removals) {
 		r.From, r.Until = min(r.From, one.From), max(r.Until, one.Until)
 	}
 }
+
+// refuseOvertaken ends a read that has a Since, if it has lost an entry since then.
+func refuseOvertaken(removed wire.Removals) error {
+	for _, one := range removed {
+		if one.Overtook {
+			return refuse(wire.Gone, "%s", one.Overtaking())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package packs
+
+import (
+	"strings"
+
+	"tideline/internal/core/wire"
+)
+
+// Loss says whose entries a gap of the whole log stands for, so that a read of other streams is not stopped by it. The entries at From and
+// just before Until are the stream's, and so may be any between them that lies in a gap.
+type Loss struct {
+	Stream      string
+	IsPrefix    bool // It stands for any streams that begin so, and has no Offsets.
+	From, Until wire.Index
+	Offsets     wire.OffsetRange
+}
+
+// Concerns reports whether a filter may take any of the entries.
+func (l *Loss) Concerns(filter wire.Filter) bool {
+	if l.IsPrefix {
+		return strings.HasPrefix(l.Stream, filter.Prefix) || strings.HasPrefix(filter.Prefix, l.Stream)
+	}
+	return filter.Takes(l.Stream)
+}
+
+// lossList is those of one pack, in the order of their From.
+type lossList []Loss
+
+func (list *lossList) Fields(c *wire.Codec) {
+	var last wire.Index
+	wire.Each(c, (*[]Loss)(list), func(c *wire.Codec, l *Loss) {
+		c.Text(&l.Stream)
+		c.Bool(&l.IsPrefix)
+		codeAfter(c, &l.From, last)
+		codeAfter(c, &l.Until, l.From)
+		wire.Uint(c, &l.Offsets.From)
+		codeAfter(c, &l.Offsets.Until, l.Offsets.From)
+		last = l.From
+	})
+}
+
+// storedLosses is a directory's lossList, which few of its readers need to decode.
+type storedLosses struct {
+	encoded []byte
+	// An older directory has only names, each of which stands for all of its gaps. One that lacks only shortBy of the longest is a prefix.
+	names   []string
+	shortBy uint8
+}
+
+func (s *storedLosses) decode() (list lossList, err error) {
+	if len(s.encoded) > 0 {
+		err = wire.Unmarshal(s.encoded, &list)
+	}
+	for _, name := range s.names {
+		isPrefix := len(name) >= wire.MaxNameBytes-int(s.shortBy)
+		list = append(list, Loss{Stream: name, IsPrefix: isPrefix, Until: wire.Forever, Offsets: wire.OffsetRange{Until: wire.ToEnd}})
+	}
+	return list, err
+}
+
+// LossReader finds the losses in gaps of the whole log's base. It must be given them in order.
+type LossReader struct {
+	pack  *storedLosses
+	ahead lossList // Those that begin beyond the last gap,
+	open  []Loss   // and the others that end beyond it.
+}
+
+// In lists a gap's losses, cut to its indexes.
+func (r *LossReader) In(gap Item) (losses []Loss, err error) {
+	if gap.losses == nil {
+		return nil, nil
+	}
+	if gap.losses != r.pack {
+		if r.ahead, err = gap.losses.decode(); err != nil {
+			return nil, err
+		}
+		r.pack, r.open = gap.losses, nil
+	}
+	for ; len(r.ahead) > 0 && r.ahead[0].From < gap.End.Index; r.ahead = r.ahead[1:] {
+		r.open = append(r.open, r.ahead[0])
+	}
+	stillOpen := r.open[:0]
+	for _, loss := range r.open {
+		if loss.Until > gap.End.Index {
+			stillOpen = append(stillOpen, loss)
+		}
+		if loss.From, loss.Until = max(loss.From, gap.First), min(loss.Until, gap.End.Index); loss.From < loss.Until {
+			losses = append(losses, loss)
+		}
+	}
+	r.open = stillOpen
+	return losses, nil
+}
+
+// lossWriter makes a lossList. That is copied for as long as the log lives, so it must not grow with what is removed. It begins with a loss
+// for each stream in each gap. If those are too many it keeps one for each stream, and if even those are, one for each of some prefixes.
+type lossWriter struct {
+	list      lossList
+	latest    map[loser]int
+	bytes     int
+	spansGaps bool
+	shortBy   int // How much less than the longest name it keeps.
+}
+
+type loser struct {
+	name     string
+	isPrefix bool
+}
+
+// add takes a loss in the gap that begins at an index.
+func (w *lossWriter) add(loss Loss, gap wire.Index, mostBytes int) {
+	w.join(loss, gap)
+	for w.bytes > mostBytes || !w.spansGaps && w.bytes > mostBytes/4 {
+		old := *w
+		*w = lossWriter{spansGaps: true}
+		if old.spansGaps {
+			longest := 0
+			for _, one := range old.list {
+				longest = max(longest, len(one.Stream))
+			}
+			w.shortBy = wire.MaxNameBytes - longest + 1
+		}
+		for _, one := range old.list {
+			w.join(one, 0)
+		}
+	}
+}
+
+func (w *lossWriter) join(loss Loss, gap wire.Index) {
+	const numbersBytes = 8
+	if length := wire.MaxNameBytes - w.shortBy; w.shortBy > 0 && len(loss.Stream) > length {
+		loss.Stream, loss.IsPrefix, loss.Offsets = loss.Stream[:length], true, wire.OffsetRange{}
+	}
+	if at, found := w.latest[loser{loss.Stream, loss.IsPrefix}]; found && (w.spansGaps || w.list[at].Until > gap) {
+		known := &w.list[at]
+		known.Until, known.Offsets.Until = max(known.Until, loss.Until), max(known.Offsets.Until, loss.Offsets.Until)
+		return
+	}
+	if w.latest == nil {
+		w.latest = make(map[loser]int)
+	}
+	loss.Stream = strings.Clone(loss.Stream) // It may point into a frame.
+	w.latest[loser{loss.Stream, loss.IsPrefix}] = len(w.list)
+	w.list, w.bytes = append(w.list, loss), w.bytes+len(loss.Stream)+numbersBytes
+}
