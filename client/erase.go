@@ -67,8 +67,13 @@ func (l erasedLog) Keys(part erasure.Part, fromWholeLog bool, visit func(wire.Of
 		query = Query{Topics: []string{part.Topic}, Partitions: []int{part.Partition}}
 	}
 	query.Linearizable = true
-	query.OnRemoved = func(removal Removal) { isCompacted = isCompacted || removal.Superseded }
-	for entry, err := range l.client.Read(l.ctx, query) {
+	report := func(removal Removal) { isCompacted = isCompacted || removal.Superseded }
+	reader, err := l.client.openRead(l.ctx, query, removals{report: report, skipsGivenUp: true})
+	if err != nil {
+		return false, err
+	}
+	defer reader.Close()
+	for entry, err := range reader.All(l.ctx) {
 		if err != nil {
 			return false, err
 		} else if entry.Stream == part.Stream {

@@ -178,7 +178,7 @@ func (p *processor) read(ctx context.Context, follow bool) error {
 	} else {
 		query.Linearizable = true // Or a replica that is behind would take an earlier removal for one that overtook the job.
 	}
-	reader, err := p.openRead(ctx, query, true)
+	reader, err := p.openRead(ctx, query, newRemovals(&query, true))
 	if !follow && errors.Is(err, ErrNoTopic) {
 		return nil // One that follows waits for the topic.
 	} else if err != nil {

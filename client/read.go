@@ -129,16 +129,15 @@ type Reader struct {
 // Open begins a read, and returns once its starting point is fixed: a read from AtEnd will then miss nothing that is
 // appended afterwards. The context limits only the opening. The reader must be closed.
 func (c *Client) Open(ctx context.Context, query Query) (*Reader, error) {
-	return c.openRead(ctx, query, false)
+	return c.openRead(ctx, query, newRemovals(&query, false))
 }
 
-// openRead is Open. For needsAll, see removals.
-func (c *Client) openRead(ctx context.Context, query Query, needsAll bool) (*Reader, error) {
+func (c *Client) openRead(ctx context.Context, query Query, removals removals) (*Reader, error) {
 	c.locate(ctx, query.Node)
 	if err := checkNodeIDs(query.Node); err != nil {
 		return nil, err
 	}
-	r := &Reader{client: c, ready: make(chan struct{}, 1), removals: newRemovals(&query, needsAll)}
+	r := &Reader{client: c, ready: make(chan struct{}, 1), removals: removals}
 	if query.From.origin == wire.FromTime {
 		r.awaitedTime = int64(query.From.from)
 	}

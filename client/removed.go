@@ -12,7 +12,8 @@ type Removal struct {
 
 // removals deals with what a reader is told has been removed.
 type removals struct {
-	report func(Removal)
+	report       func(Removal)
+	skipsGivenUp bool
 	// A read from the oldest that gets no reports passes over what was gone when it began. Of what is removed later it must miss nothing
 	// if it needsAll, and otherwise nothing of the named streams that it has begun.
 	needsAll bool
@@ -32,6 +33,7 @@ func newRemovals(query *Query, needsAll bool) removals {
 
 // askIn has a request ask for what note needs.
 func (r *removals) askIn(request *wire.ReadRequest) *wire.ReadRequest {
+	request.SkipGivenUp = r.skipsGivenUp
 	if request.SkipRemoved, request.SkipDeleted = r.report != nil, r.report != nil; r.needsAll || r.begun != nil {
 		request.Since = wire.SinceNow
 	}

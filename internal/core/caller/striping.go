@@ -160,7 +160,7 @@ func (r *readSide) openStripe(whole *Call) {
 	asked := whole.Request.(*wire.ReadRequest)
 	request := &wire.ReadRequest{Streams: asked.Streams, Addressing: asked.Addressing, Stripe: true, SkipRemoved: asked.SkipsRemoved()}
 	request.Filter, request.SkipDeleted = asked.Filter, asked.SkipDeleted
-	request.FirstStripe = len(s.stripes) == 0
+	request.SkipGivenUp, request.FirstStripe = asked.SkipGivenUp, len(s.stripes) == 0
 	call := &Call{Request: request, deadline: Never}
 	call.query = &queryState{
 		patience: replyWithin, begun: true, next: s.end, until: until, since: q.since, window: q.stripeWindow(),

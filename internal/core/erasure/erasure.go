@@ -66,7 +66,7 @@ func (t Target) parts(log Log) (parts []Part, err error) {
 	if err != nil {
 		return nil, err
 	}
-	partitions, topic := int(end.Partitions[0]), t.Name
+	partitions, topic, former := int(end.Partitions[0]), t.Name, end.Former
 	if slices.ContainsFunc(t.Partitions, func(number int) bool { return number < 0 || number >= partitions }) {
 		return nil, log.Invalid("%q has %d partitions, so not all of %v", t.Name, partitions, t.Partitions)
 	}
@@ -85,7 +85,7 @@ func (t Target) parts(log Log) (parts []Part, err error) {
 	}
 	from, until := wire.Offset(t.From), wire.Offset(t.Until)
 	switch {
-	case partitions == 0 && end.Offsets[0] == 0:
+	case partitions == 0 && end.Offsets[0] == 0 && len(former) == 0:
 		return nil, log.Invalid("there is no topic %q, and no stream of that name has ever had an entry", t.Name)
 	case len(parts) > 1 && (from > 0 || until > 0):
 		return nil, log.Invalid("each partition of %q has its own offsets, so name one", t.Name)
@@ -94,6 +94,12 @@ func (t Target) parts(log Log) (parts []Part, err error) {
 	}
 	for i := range parts {
 		parts[i].offsets = wire.OffsetRange{From: from, Until: cmp.Or(until, end.Offsets[i])}
+	}
+	isWhole := len(t.Partitions) == 0 && from == 0 && until == 0
+	for number := max(partitions, 1); isWhole && number < len(former); number++ { // A deleted topic's bytes may still be there.
+		if former[number] > 0 {
+			parts = append(parts, Part{Stream: wire.PartitionStream(t.Name, number), offsets: wire.OffsetRange{Until: former[number]}})
+		}
 	}
 	return parts, nil
 }

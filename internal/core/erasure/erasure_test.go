@@ -17,11 +17,13 @@ var errRefused = errors.New("refused")
 type judgedLog struct {
 	rights     access.Rights
 	partitions uint32
+	former     []wire.Offset
 	done       []string
+	erased     []string
 }
 
 func (l *judgedLog) End(streams []string) (*wire.End, error) {
-	return &wire.End{Partitions: []uint32{l.partitions}, Offsets: slices.Repeat([]wire.Offset{10}, len(streams))}, nil
+	return &wire.End{Former: l.former, Partitions: []uint32{l.partitions}, Offsets: slices.Repeat([]wire.Offset{10}, len(streams))}, nil
 }
 
 func (l *judgedLog) Write(request *wire.TopicRequest) (*wire.Result, error) {
@@ -31,6 +33,7 @@ func (l *judgedLog) Write(request *wire.TopicRequest) (*wire.Result, error) {
 	case request.DryRun:
 	case request.Action == wire.EraseStream:
 		l.done = append(l.done, "erase")
+		l.erased = append(l.erased, fmt.Sprint(request.Name, request.Ranges))
 	default:
 		l.done = append(l.done, "trim")
 	}
@@ -66,5 +69,12 @@ func TestAnErasureThatIsRefusedDoesNothing(t *testing.T) {
 		if _, _, err := target.Erase(log); err != nil || !slices.Equal(log.done, []string{test.first, "erase"}) {
 			t.Errorf("%s: the cluster's admin got %v, after %v", name, err, log.done)
 		}
+	}
+}
+
+func TestAnErasureCoversThePartitionsThatItsTopicOnceHad(t *testing.T) {
+	log := &judgedLog{rights: access.All(), partitions: 1, former: []wire.Offset{4, 0, 7}}
+	if _, _, err := (erasure.Target{Name: "t"}).Erase(log); err != nil || !slices.Equal(log.erased, []string{"t[{0 10}]", "t#2[{0 7}]"}) {
+		t.Errorf("it erased %v: %v", log.erased, err)
 	}
 }

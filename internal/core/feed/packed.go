@@ -21,6 +21,9 @@ var errStripeInPacks = wire.Result{Code: wire.Invalid, Detail: "a cleaned part o
 
 // addViews follows the inclusion of all of a pull's streams.
 func (p *pull) addViews(log *state.State, isNeeded bool) {
+	if p.passes(wire.CauseLost) && len(log.GivenUp) > 0 {
+		p.givenUp, isNeeded = log.GivenUp, true
+	}
 	if log.Cleaning.LastRemoval == 0 && !isNeeded {
 		return
 	}
@@ -77,7 +80,9 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 			}
 			return false
 		})
-		if err != nil {
+		if gap, isPassed := p.gapFor(err); isPassed {
+			start, first = min(start, gap.First), gap
+		} else if err != nil {
 			return 0, err
 		}
 		if first.Cause == wire.CauseDeleted && p.origin != wire.FromOldest && !p.passes(first.Cause) {
@@ -103,11 +108,14 @@ func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, 
 		p.removed[open].Until, p.removed[open].Next, p.removed[open].Offsets.Until = gap.End.Index, gap.End.Offset, gap.End.Offset
 	}
 	step := func(item packs.Item) bool {
+		if !item.IsGap() && p.givenUp.Overlaps(item.At, item.At+1) {
+			item = item.Removed(wire.CauseLost)
+		}
 		switch {
 		case item.Cause == wire.CauseDeleted && !p.passes(item.Cause):
 			obstacle = errGone
 			return false
-		case item.Cause == wire.CauseLost:
+		case item.Cause == wire.CauseLost && !p.passes(item.Cause):
 			obstacle = &index.Hole{From: item.First, To: item.End.Index}
 			return false
 		case item.End.Offset <= view.Start:
@@ -143,8 +151,22 @@ func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, 
 			return step(item)
 		})
 	}
+	if gap, isPassed := p.gapFor(err); isPassed {
+		open = -1
+		note(gap)
+		p.end, err = min(p.end, gap.End.Index), nil
+	}
 	p.work += gaps
 	return cmp.Or(obstacle, err)
+}
+
+// gapFor turns a walk's error into a gap, if it is a hole that the read may pass.
+func (p *pull) gapFor(err error) (gap packs.Item, isPassed bool) {
+	hole, isHole := err.(*index.Hole)
+	if isPassed = isHole && !hole.MayMend && p.passes(wire.CauseLost); isPassed {
+		gap.Cause, gap.First, gap.End.Index = wire.CauseLost, hole.From, hole.To
+	}
+	return gap, isPassed
 }
 
 // noteLosses takes those of a gap in the whole log that are the read's own.

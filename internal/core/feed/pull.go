@@ -47,6 +47,7 @@ type pull struct {
 	budget   int
 	standIns map[wire.Position]index.StandIn
 	refusal  *wire.Result // If it is set, the pull only fails.
+	givenUp  wire.Spans   // Only if it may pass over those.
 	// needsLosses says that it matters whose entries a gap of the whole log had.
 	needsLosses bool
 	// leastCost is what the smallest batch takes from the budget.

@@ -3,6 +3,7 @@ package feed
 import (
 	"time"
 
+	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 )
 
@@ -52,6 +53,9 @@ func (f *Feed) End(reader *Reader, request *wire.EndRequest) {
 		for _, stream := range request.Streams {
 			end.Offsets = append(end.Offsets, f.state.EndOffset(stream))
 			end.Partitions = append(end.Partitions, uint32(f.state.Partitions(stream)))
+		}
+		if len(request.Streams) == 1 {
+			end.Former = state.FormerEnds(f.state, request.Streams[0])
 		}
 		return len(request.Streams), end
 	}

@@ -29,6 +29,7 @@ type rebuilding struct {
 	*Feed
 	standIns map[wire.Position]index.StandIn // Never changed in place, so jobs can share it.
 	pieces   int
+	givenUp  wire.Spans // As the stand-ins' holes know it.
 	expireAt time.Duration
 	triedAt  map[wire.Position]time.Duration // When each stand-in's last rebuild ended.
 	running  []wire.Position
@@ -145,8 +146,8 @@ func (b *rebuilding) keepStandIn(at wire.Position, standIn index.StandIn) {
 }
 
 func (b *rebuilding) watch() {
-	if b.now >= b.expireAt {
-		b.standIns, b.triedAt = nil, nil
+	if b.now >= b.expireAt || !slices.Equal(b.givenUp, b.state.GivenUp) {
+		b.standIns, b.triedAt, b.givenUp = nil, nil, b.state.GivenUp
 	}
 	for ; len(b.waiting) > 0 && b.now-b.waiting[0].since > b.config.Patience; b.waiting = b.waiting[1:] {
 		if w := b.waiting[0]; !w.closed {

@@ -52,7 +52,7 @@ func (f *Feed) withholdRemoved(r *read, entries *wire.Entries) *wire.Result {
 }
 
 // skips is what a read has asked to pass over. See wire.ReadRequest.
-type skips struct{ skipsRemoved, skipsErased, skipsDeleted bool }
+type skips struct{ skipsRemoved, skipsErased, skipsDeleted, skipsGivenUp bool }
 
 // passes is the one judge of whether a read goes on at a gap in its own streams.
 func (s skips) passes(cause wire.Cause) bool {
@@ -65,6 +65,8 @@ func (s skips) passes(cause wire.Cause) bool {
 		return s.skipsRemoved || s.skipsErased
 	case wire.CauseDeleted:
 		return s.skipsRemoved && s.skipsDeleted
+	case wire.CauseLost:
+		return s.skipsRemoved && s.skipsGivenUp
 	}
 	return false
 }

@@ -156,7 +156,7 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 		reader: reader, id: request.ID, bytes: bytes, credit: max(1, int64(request.Credit)), queued: true, filter: request.Filter,
 		cursor: cursor{
 			wholeLog: len(request.Streams) == 0, stripe: request.Stripe, origin: request.Origin, from: request.From, until: request.Until,
-			skips: skips{request.SkipsRemoved(), request.SkipErased, request.SkipDeleted}, firstStripe: request.FirstStripe,
+			skips: skips{request.SkipsRemoved(), request.SkipErased, request.SkipDeleted, request.SkipGivenUp}, firstStripe: request.FirstStripe,
 		},
 		since: request.Since, polled: request.Polled, hearsSeeking: request.HearsSeeking,
 	}

@@ -87,3 +87,25 @@ func TestADeletedTopicLeavesASmallLogWithinMinutes(t *testing.T) {
 		t.Errorf("the other stream has %d batches: %v", len(batches), err)
 	}
 }
+
+func TestTheEmptySegmentsThatAnErasureSealsDoNotFillTheDisks(t *testing.T) {
+	t.Parallel()
+	const segmentBytes = 1 << 20
+	c := newTrio(t, nil)
+	for i := range c.configs {
+		c.configs[i].Limits.SegmentBytes, c.configs[i].Limits.UncommittedBytes = segmentBytes, segmentBytes
+		c.disks[i].Capacity = 12 * segmentBytes
+	}
+	c.restart(0, 1, 2)
+	for range 3 {
+		c.mustWrite(func() wire.Write { return lockstep.Append("", 0, "s", nil) })
+	}
+	c.mustWrite(func() wire.Write {
+		return &wire.TopicRequest{Action: wire.EraseStream, Name: "s", Ranges: wire.OffsetRanges{{From: 1, Until: 2}}}
+	})
+	check(t, c.Wait(time.Minute))
+	if status := c.Members[0].Status().Erasures; status.Erased != 1 {
+		t.Errorf("the erasure has come to %+v", status)
+	}
+	c.mustWrite(func() wire.Write { return lockstep.Append("", 0, "s", make([]byte, 100_000)) })
+}

@@ -33,6 +33,7 @@ type survey struct {
 	progress
 	before wire.Offset // The stream's start, and then what that can become. It holds even if there is an error.
 	err    error
+	lost   error // A block that it has passed over.
 }
 
 func (s *survey) mayHaveExpired() bool { return s.expired > 0 && s.expired >= s.nextExpiry }
@@ -51,6 +52,7 @@ func (s *survey) run(source index.Source, pointers int) {
 	if s.mayBeTooLarge(s.view.Tree.End.Offset) {
 		s.err = errors.Join(s.err, s.countNewest(walk, pointers), s.dropOldest(walk, pointers))
 	}
+	s.err = errors.Join(s.err, s.lost)
 }
 
 // walk is a pass over the stream's batches, and the gaps between them, which have no length.
@@ -61,15 +63,24 @@ type walk struct {
 	Visit  func(packs.Item) bool
 }
 
+// walk passes over a lost block of the index as if it were deleted. That can only make it trim less, until the limit lies beyond it.
 func (s *survey) walk(w walk) error {
-	walker := packs.Walker{Source: w.source}
-	return walker.Walk(&s.view, w.Wanted, func(item packs.Item) bool {
-		if item.Cause == wire.CauseDeleted {
-			w.Gone()
-			return true
+	walker, passed := packs.Walker{Source: w.source}, wire.Offset(0)
+	for {
+		err := walker.Walk(&s.view, func(end index.Place) bool { return end.Offset > passed && w.Wanted(end) }, func(item packs.Item) bool {
+			if item.Cause == wire.CauseDeleted {
+				w.Gone()
+				return true
+			}
+			return w.Visit(item)
+		})
+		lost, isLost := err.(*index.LostBlock)
+		if !isLost {
+			return err
 		}
-		return w.Visit(item)
-	})
+		w.Gone()
+		s.lost, passed = lost, lost.Block.End.Offset
+	}
 }
 
 // counted is what an item takes of retention.bytes.

@@ -142,3 +142,6 @@ func (r Rows) StartsInMemory() func(Starts) {
 		}
 	}
 }
+
+// FormerEnds is a topic's wire.Topic.Starts, which outlast it.
+func FormerEnds(s *State, topic string) []wire.Offset { return s.storedTopic(topic).Starts }

@@ -20,7 +20,7 @@ const (
 	CauseErased
 	// CauseDeleted is the operator's rule for old segments. Only a read with SkipDeleted passes over such entries.
 	CauseDeleted
-	// CauseLost is a collected part of the log that had been given up. It is no removal: a read fails there as it did before.
+	// CauseLost is a part of the log that was given up. It is no removal: a read fails there, unless it has SkipGivenUp.
 	CauseLost
 )
 

@@ -60,6 +60,8 @@ type ReadRequest struct {
 	SkipRemoved bool
 	// SkipDeleted is the same for what the operator's rule has deleted. It needs SkipRemoved.
 	SkipDeleted bool
+	// SkipGivenUp is the same for what was lost and has been given up. Only the search for a key to erase sets it.
+	SkipGivenUp bool
 	// Since, unless it is 0, has those removals marked as Overtook which the log made beyond this position.
 	Since Position
 	// HearsSeeking asks for those messages.
@@ -266,6 +268,8 @@ type End struct {
 	Offsets []Offset // The number of entries in each stream that was named.
 	// Partitions is, for each of those names, how many the topic of that name has, or 0.
 	Partitions []uint32
+	// Former, if one name was asked about, is where each partition ended when a topic of that name last lost it. See Topic.Starts.
+	Former []Offset
 }
 
 func (d *Delivery) code(c *Codec) {
@@ -283,7 +287,7 @@ func (r *ReadRequest) Fields(c *Codec) {
 	Uint(c, &r.Until)
 	c.Bool(&r.Linearizable)
 	Uint(c, &r.Credit)
-	c.Flags(&r.Stripe, &r.SkipRemoved, &r.FirstStripe, &r.HearsSeeking, &r.SkipDeleted)
+	c.Flags(&r.Stripe, &r.SkipRemoved, &r.FirstStripe, &r.HearsSeeking, &r.SkipDeleted, &r.SkipGivenUp)
 	Each(c, &r.Addressing, Uint)
 	r.Filter.Fields(c)
 	Uint(c, &r.Since)
@@ -324,4 +328,5 @@ func (e *End) Fields(c *Codec) {
 	Uint(c, &e.Index)
 	Each(c, &e.Offsets, Uint)
 	Each(c, &e.Partitions, Uint)
+	Each(c, &e.Former, Uint)
 }

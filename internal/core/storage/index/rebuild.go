@@ -16,6 +16,9 @@ import (
 // ErrLost is wrapped by a Source when the last copy of something is damaged or absent.
 var ErrLost = errors.New("there is no other copy here")
 
+// ErrGivenUp is wrapped as well by a Log, if the operator has accepted that.
+var ErrGivenUp = errors.New("given up")
+
 // LostBlock is the error of a walk that needs a block which is lost, and has no stand-in for it.
 type LostBlock struct {
 	Stream string
@@ -31,6 +34,7 @@ func (l *LostBlock) Unwrap() error { return l.Cause }
 type Hole struct {
 	From, To wire.Index // They lie within these.
 	Block    *LostBlock // Whose stand-in has the hole, if any.
+	MayMend  bool       // Some damage that may be its cause has not been given up.
 }
 
 // Error does not say outright that they are lost: an archive that gives wrong bytes for a while leaves a hole too.
@@ -84,6 +88,7 @@ type Rebuild struct {
 	before wire.Position // Only what lies before this is still wanted.
 	// intact is where the entries end that come just before the last damage met, or 0 until that is known.
 	intact       wire.Index
+	mayMend      bool // See Hole.
 	damagedSince bool // Damage has been met since the last piece was taken.
 
 	// The segment that is being read.
@@ -121,6 +126,7 @@ func (r *Rebuild) Step(log Log) error {
 	}
 	if trouble != nil || frames[0].Start() != r.next {
 		r.noteDamage()
+		r.mayMend = r.mayMend || trouble != nil && !errors.Is(trouble, ErrGivenUp)
 	}
 	for _, frame := range frames {
 		if err := r.note(frame); err != nil {
@@ -269,7 +275,7 @@ func (r *Rebuild) take(p, first Pointer) {
 func (r *Rebuild) takeHole(after Place) {
 	if after.Offset < r.need.Offset {
 		end, lost := Place{r.need.Index, r.need.Offset, r.lost.Block.End.Time}, r.lost
-		hole := &Hole{From: max(after.Index, min(r.intact, end.Index-1)), To: end.Index, Block: &lost}
+		hole := &Hole{From: max(after.Index, min(r.intact, end.Index-1)), To: end.Index, Block: &lost, MayMend: r.mayMend}
 		r.pieces = append(r.pieces, piece{Pointer{End: end}, hole})
 	}
 }

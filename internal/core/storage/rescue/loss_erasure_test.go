@@ -165,3 +165,47 @@ func TestAnErasurePassesACollectionsPackThatWasGivenUp(t *testing.T) {
 		bug.Errorf("the erasure does not end")
 	}
 }
+
+func TestASearchForAKeyPassesWhatWasGivenUpAndMissesNothingElse(t *testing.T) {
+	for seed := range *lossSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newErasingSite(t, 2+int(seed%3))
+			fates := s.loseSome(rand.New(rand.NewPCG(seed, 0)))
+			for range 2 { // The second time the log has been collected.
+				for _, stream := range []string{"a", "b", "c"} {
+					var want [][]byte
+					for i, f := range fates {
+						if f.stream == stream && !f.isLost && !f.isErased {
+							want = append(want, valueAt(i))
+						}
+					}
+					for _, request := range []wire.ReadRequest{{Streams: []string{stream}}, {Filter: wire.Filter{Prefix: stream}}} {
+						request.Origin, request.SkipGivenUp, request.Credit = wire.FromOldest, true, 1<<20
+						if batches, err := s.ReadWith(s.Members[1], request); err != nil || !slices.EqualFunc(valuesOf(batches), want, bytes.Equal) {
+							t.Fatalf("%+v gave %q for %q: %v", request, valuesOf(batches), want, err)
+						}
+					}
+				}
+				if !s.erases(fates, "a", 5, 13) {
+					t.Fatal("the erasure does not end")
+				}
+			}
+		})
+	}
+}
+
+func TestRetentionPassesWhatWasGivenUp(t *testing.T) {
+	for seed := range *lossSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			const kept = 5
+			s := newErasingSite(t, 2+int(seed%3))
+			s.loseSome(rand.New(rand.NewPCG(seed, 0)))
+			limit := wire.Setting{Name: "retention.bytes", Value: fmt.Sprint(kept * len(wire.NewBatch(wire.Record{Value: valueAt(100)})))}
+			s.write(&wire.TopicRequest{Action: wire.ChangeSettings, Name: "a", Changes: []wire.SettingChange{{Setting: limit}}})
+			must(t, s.Wait(5*time.Second))
+			if batches, err := s.ReadWith(s.Members[1], wire.ReadRequest{Streams: []string{"a"}, Origin: wire.FromOldest, Credit: 1 << 20}); err != nil || len(batches) != kept {
+				t.Errorf("%d batches are left: %v", len(batches), err)
+			}
+		})
+	}
+}

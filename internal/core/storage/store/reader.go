@@ -264,7 +264,7 @@ func (s Scanner) Frames(from wire.Position) (frames []wire.Frame, err error) {
 	segment := from.Segment()
 	rest := Range{From: s.GivenUp.Skip(from), To: (segment + 1).Start()}
 	if rest.From >= rest.To {
-		return nil, fmt.Errorf("the rest of segment %d was given up, and %w", segment, index.ErrLost)
+		return nil, fmt.Errorf("the rest of segment %d was %w, and %w", segment, index.ErrGivenUp, index.ErrLost)
 	}
 	if segment >= s.First && !s.Missing.Overlaps(Range{From: rest.From, To: rest.From + 1}) {
 		// A frame in a gap may be in doubt, and a scan has no digest to check it by.

@@ -206,7 +206,7 @@ func (u *Upkeep) Advance() {
 	u.repairer.fill()
 	u.scrub()
 	u.scrubber.Advance(wire.Kept{Oldest: u.Store.Manifest().First, CheckedFrom: u.dropper.checkedFrom})
-	if u.config.SealAfter > 0 {
+	if u.config.SealAfter > 0 || u.State.Cleaning.Erasures.Cut > 0 { // The cleaner seals short segments too.
 		u.shrinker.advance(&u.Parts, u.fillable().Segment(), u.config.SegmentBytes, u.now)
 	}
 	u.orderUploads()

@@ -73,6 +73,7 @@ func (l erasedLog) Write(request *wire.TopicRequest) (*wire.Result, error) {
 
 func (l erasedLog) Keys(part erasure.Part, fromWholeLog bool, visit func(wire.Offset, []byte)) (isCompacted bool, err error) {
 	request := &wire.ReadRequest{Origin: wire.FromOldest, Linearizable: true, SkipRemoved: true, Streams: []string{part.Stream}}
+	request.SkipDeleted, request.SkipGivenUp = true, true
 	if fromWholeLog {
 		request.Streams, request.Filter.Prefix = nil, part.Stream
 	}
