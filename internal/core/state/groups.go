@@ -167,6 +167,11 @@ func (s *State) changeGroup(change *wire.ChangeGroup) {
 		s.changeGroupWithTxn(change)
 		return
 	}
+	s.overtakeStaged(change)
+	s.editGroup(change)
+}
+
+func (s *State) editGroup(change *wire.ChangeGroup) {
 	g, created := s.groups.create(change.Name)
 	if created {
 		g.account = s.accounts.open(change.Owner)

@@ -45,17 +45,6 @@ type stagedBatch struct {
 	older *stagedBatch
 }
 
-// txnOffset is a group's offset that waits for the commit.
-type txnOffset struct {
-	group string
-	wire.CommittedOffset
-	member wire.MemberHash
-}
-
-func (o txnOffset) compare(other txnOffset) int {
-	return cmp.Or(cmp.Compare(o.group, other.group), o.Compare(other.CommittedOffset))
-}
-
 const (
 	txnRowBytes, txnStreamBytes, stagedRowBytes = 96, 32, 48
 	// firstTxnProducer keeps these IDs apart from those of idempotent producers.
@@ -176,26 +165,6 @@ func (t *txn) stage(name string, staged wire.StagedBatch) {
 	t.bytes += stagedRowBytes + int64(len(staged.Batch))
 }
 
-func (t *txn) stageOffsets(change *wire.ChangeGroup, step txnStep) {
-	t.open(step)
-	var offsets []txnOffset
-	for _, committedOffset := range latestInOrder(change.CommittedOffsets) {
-		offsets = append(offsets, txnOffset{change.Name, committedOffset, change.Txn.Member})
-	}
-	offsets = append(offsets, t.offsets...)
-	slices.SortStableFunc(offsets, txnOffset.compare)
-	offsets = slices.CompactFunc(offsets, func(a, b txnOffset) bool { return a.compare(b) == 0 })
-	t.bytes += offsetsBytes(offsets) - offsetsBytes(t.offsets)
-	t.offsets = offsets
-}
-
-func offsetsBytes(offsets []txnOffset) (bytes int64) {
-	for _, offset := range offsets {
-		bytes += committedOffsetRowBytes + int64(len(offset.group)+len(offset.Topic)+len(offset.Note))
-	}
-	return bytes
-}
-
 // end keeps the sequence numbers unless the epoch changes, so that a late copy of a batch cannot join the next transaction.
 func (t *txn) end(outcome wire.TxnOutcome, newEpoch bool) {
 	t.Outcome, t.EndedBy, t.Number, t.BegunAt = outcome, t.Producer, 0, 0
@@ -222,44 +191,13 @@ func (s *txnStream) batches() (batches []wire.StagedBatch) {
 	return batches
 }
 
-// groups lists those that the transaction has offsets for, in order.
-func (t *txn) groups() (groups []string) {
-	for _, offset := range t.offsets {
-		if len(groups) == 0 || groups[len(groups)-1] != offset.group {
-			groups = append(groups, offset.group)
-		}
-	}
-	return groups
-}
-
-func (t *txn) committedOffsetsOf(group string) (committedOffsets []wire.CommittedOffset) {
-	for _, offset := range t.offsets {
-		if offset.group == group {
-			committedOffsets = append(committedOffsets, offset.CommittedOffset)
-		}
-	}
-	return committedOffsets
-}
-
-// losesInputTo reports whether a roster gives another member a partition for which the transaction has an offset.
-func (t *txn) losesInputTo(roster *wire.ChangeGroup) bool {
-	return slices.ContainsFunc(t.offsets, func(offset txnOffset) bool {
-		holder := roster.Txn.Holders.Of(offset.Topic, offset.Partition)
-		return offset.group == roster.Name && holder != 0 && holder != offset.member
-	})
-}
-
 func (t *txn) Fields(c *wire.Codec) {
 	if c.Decoding() {
 		*t = txn{}
 	}
 	t.TxnHead.Fields(c)
 	t.codeStreams(c)
-	wire.Each(c, &t.offsets, func(c *wire.Codec, offset *txnOffset) {
-		c.Text(&offset.group)
-		offset.CommittedOffset.Fields(c)
-		wire.Uint(c, &offset.member)
-	})
+	wire.List(c, &t.offsets)
 	wire.Each(c, &t.unpublished, func(c *wire.Codec, part *wire.StreamBatch) {
 		c.Text(&part.Stream)
 		if c.Bytes((*[]byte)(&part.Batch)); c.Decoding() {

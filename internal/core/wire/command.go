@@ -49,8 +49,8 @@ func codeCommand(c *Codec, command *Command) {
 			return &Append{Rider: new(Rider)}
 		case tagChangeTxn:
 			return new(ChangeTxn)
-		case tagChangeGroupWithTxn:
-			return &ChangeGroup{Txn: new(GroupTxn)}
+		case tagChangeGroupWithTxn, tagChangeGroupWithTxnV1:
+			return &ChangeGroup{Txn: &GroupTxn{v1: tag == tagChangeGroupWithTxnV1}}
 		case tagDealShards:
 			return new(DealShards)
 		case tagChangeUsers:

@@ -98,10 +98,13 @@ func (b *CommittedOffset) Fields(c *Codec) {
 }
 
 func (g *ChangeGroup) commandTag() uint8 {
-	if g.Txn != nil {
-		return tagChangeGroupWithTxn
+	switch {
+	case g.Txn == nil:
+		return tagChangeGroup
+	case g.Txn.v1:
+		return tagChangeGroupWithTxnV1
 	}
-	return tagChangeGroup
+	return tagChangeGroupWithTxn
 }
 
 func (g *ChangeGroup) Fields(c *Codec) {

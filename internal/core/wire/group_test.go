@@ -14,3 +14,15 @@ func TestANegativeOffsetReplaysAsItsTagMeantIt(t *testing.T) {
 		}
 	}
 }
+
+func TestStagedOffsetsReplayAsTheirTagMeantThem(t *testing.T) {
+	for tag, isV1 := range map[uint8]bool{175: true, 178: false} {
+		var command Command = &ChangeGroup{Name: "g", Txn: &GroupTxn{v1: isV1}}
+		encoder := new(Codec)
+		codeCommand(encoder, &command)
+		codeCommand(&Codec{data: encoder.data, decoding: true}, &command)
+		if command.commandTag() != tag || command.(*ChangeGroup).Txn.IsV1() != isV1 {
+			t.Errorf("tag %d replays as %+v", tag, command)
+		}
+	}
+}

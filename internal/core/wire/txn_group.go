@@ -6,7 +6,8 @@ import (
 )
 
 // tagChangeGroupWithTxn is followed by a ChangeGroup's usual fields, and then by its GroupTxn.
-const tagChangeGroupWithTxn = 175
+// Offsets that were staged under the V1 tag override whatever came before their commit.
+const tagChangeGroupWithTxnV1, tagChangeGroupWithTxn = 175, 178
 
 // GroupTxn is what a change to a group has to do with transactions.
 type GroupTxn struct {
@@ -18,7 +19,12 @@ type GroupTxn struct {
 	// Holders goes with a roster. It aborts each transaction that has an offset for a partition which another member now holds.
 	// The new holder restores its state from the log, where an open transaction cannot be seen, so that must never commit later.
 	Holders Holders
+
+	v1 bool
 }
+
+// IsV1 reports whether the change was read from the log under the older tag.
+func (t *GroupTxn) IsV1() bool { return t.v1 }
 
 // MemberHash stands for the ID of a group's member. 0 is nobody.
 type MemberHash uint64
