@@ -88,14 +88,18 @@ func (erasedLog) Invalid(format string, arguments ...any) error {
 }
 
 // AwaitErasure returns once the bytes of an erasure have left every replica, the archive, and every relay that the cluster lists. It
-// tells progress, unless that is nil, what it waits for whenever that changes.
+// tells progress, unless that is nil, what it waits for whenever that changes. One that a restore has lost gives [ErrInvalid].
 func (c *Client) AwaitErasure(ctx context.Context, number uint64, progress func(string)) error {
 	const pause = 250 * time.Millisecond
 	for told := ""; ; {
 		status, err := c.Status(ctx)
 		awaited := "the cluster to answer"
 		if err == nil {
-			awaited = status.awaitedBy(number)
+			place := status.erasureNumbers().Place(number)
+			if place == 0 {
+				return erasure.Unknown(erasedLog{c, ctx}, number)
+			}
+			awaited = status.awaitedBy(place)
 		}
 		if awaited == "" {
 			return nil
@@ -112,7 +116,17 @@ func (c *Client) AwaitErasure(ctx context.Context, number uint64, progress func(
 	}
 }
 
-func (s *Status) awaitedBy(number uint64) string {
+// erasureNumbers goes by the node that knows of the most rescues.
+func (s *Status) erasureNumbers() (latest wire.ErasureNumbers) {
+	for _, node := range s.Nodes {
+		if node.Status != nil && len(node.Status.erasureNumbers) > len(latest) {
+			latest = node.Status.erasureNumbers
+		}
+	}
+	return latest
+}
+
+func (s *Status) awaitedBy(place uint64) string {
 	var furthest ErasureStatus
 	var unwiped []int
 	for _, node := range s.Nodes {
@@ -123,16 +137,16 @@ func (s *Status) awaitedBy(number uint64) string {
 	}
 	for _, node := range s.Nodes {
 		id := wire.NodeID(node.ID)
-		if (id.IsRelay() || furthest.Erased < number) && !id.IsGateway() && (node.Status == nil || node.Status.Erasures.Wiped < number) {
+		if (id.IsRelay() || furthest.Erased < place) && !id.IsGateway() && (node.Status == nil || node.Status.Erasures.Wiped < place) {
 			unwiped = append(unwiped, node.ID)
 		}
 	}
 	switch {
-	case furthest.Collected < number:
+	case furthest.Collected < place:
 		return "the live entries to be copied"
 	case len(unwiped) > 0:
 		return fmt.Sprint("the nodes ", unwiped, " to wipe their disks")
-	case furthest.Erased < number:
+	case furthest.Erased < place:
 		return "any archive to be purged"
 	}
 	return ""

@@ -48,6 +48,7 @@ type ReplicaStatus struct {
 	UsersDigest  uint32 // The same on nodes that have the same users. Zero without security.
 
 	commit, savedCommit wire.Position
+	erasureNumbers      wire.ErasureNumbers
 
 	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both unnoticed.
 	NoMemoryMark       bool // It has nowhere to keep one, so each of its restarts counts as a reboot.
@@ -76,7 +77,7 @@ func (c *Client) ReplicaStatus(ctx context.Context, id int) (*ReplicaStatus, err
 
 func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 	status := &ReplicaStatus{
-		Log: s.Log().String(), Run: s.Run, commit: s.Commit, savedCommit: s.SavedCommit,
+		Log: s.Log().String(), Run: s.Run, commit: s.Commit, savedCommit: s.SavedCommit, erasureNumbers: s.ErasureNumbers,
 		Cluster: s.Cluster.String(), ID: int(s.Node), Role: s.Role.String(), Standing: s.Standing.String(),
 		Term: uint64(s.Term), Leader: int(s.Leader), Entries: uint64(s.Entries), Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),

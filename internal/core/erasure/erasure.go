@@ -139,3 +139,8 @@ func (t Target) findKey(log Log, part Part) (ranges wire.OffsetRanges, err error
 	}
 	return ranges, err
 }
+
+// Unknown is the error for a number that none of the log's erasures has.
+func Unknown(log Log, number uint64) error {
+	return log.Invalid("there is no erasure %d: if it was asked for before a restore, it was lost, so erase again", number)
+}

@@ -50,6 +50,9 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 	// The first frame lets earlier terms commit beneath it, and tells a replica that starts empty who the members are.
 	membership := n.log.Membership()
 	opening := []wire.Command{&membership}
+	if history := n.log.history; len(history) > 0 && history[len(history)-1].Cluster != n.config.Cluster {
+		opening = append(opening, new(wire.Rescued))
+	}
 	switch won {
 	case hedged:
 		l.reserve.votes = patient

@@ -41,5 +41,5 @@ func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision 
 	}
 	p.erasures.count = max(p.erasures.count, applied.Count()) + 1
 	p.erasures.weight += erasureWeight(erase)
-	return Decision{Command: erase, Result: wire.Result{Sequence: wire.Sequence(p.erasures.count)}}
+	return Decision{Command: erase, Result: wire.Result{Sequence: wire.Sequence(p.state.ErasureNumbers.Of(p.erasures.count))}}
 }

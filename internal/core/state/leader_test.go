@@ -48,6 +48,8 @@ func (l *leader) decide(write wire.Write) wire.Result {
 		decision = l.planner.Topic(request, true)
 	case *wire.TxnRequest:
 		decision = l.planner.Txns().Decide(request, true)
+	case *wire.CursorRequest:
+		decision = l.planner.Cursors(request, 0, true)
 	case *wire.GroupRequest:
 		request.Term = 1
 		decision = l.planner.Group(request, true)

@@ -163,7 +163,9 @@ func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 	wire.Uint(c, &s.cursorChanges)
 	wire.Uint(c, &s.txnChanges)
 	s.Cleaning.Fields(c)
-	s.Cold.Fields(c)
+	if s.Cold.Fields(c); c.Since(6) {
+		wire.List(c, (*[]wire.ErasureLeap)(&s.ErasureNumbers))
+	}
 }
 
 func (cl *client) Fields(c *wire.Codec) {

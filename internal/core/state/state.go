@@ -48,7 +48,8 @@ type Summary struct {
 	Cleaning   packs.Cleaning
 	Cold       Cold
 
-	Coordinators wire.Coordinators // Of Kafka's groups.
+	Coordinators   wire.Coordinators // Of Kafka's groups.
+	ErasureNumbers wire.ErasureNumbers
 
 	GivenUp wire.Spans // The parts of the log of which no copy is left. Never changed in place.
 
@@ -301,7 +302,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.ChangeGroup:
 		s.changeGroup(command)
 	case *wire.DealShards:
-		s.Coordinators = wire.Coordinators{DealShards: *command, Deals: s.Coordinators.Deals + 1}
+		s.Coordinators.DealShards, s.Coordinators.Deals = *command, s.Coordinators.Deals+1
 	case *wire.ChangeTxn:
 		s.changeTxn(command)
 	case *wire.ChangeUsers:
@@ -329,6 +330,8 @@ func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 	case *wire.ArchivedSegment:
 		assert.That(command.Segment < frame.Start().Segment(), "only a sealed segment is archived")
 		s.AddArchived(command.Segment, command.Hash)
+	case *wire.Rescued:
+		s.breakWithLostHistory(frame.Cluster())
 	case *wire.Rehash:
 		s.rehash(command)
 	case *wire.Scrub:

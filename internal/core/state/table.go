@@ -96,6 +96,17 @@ func (t *table[T]) at(slot int) *row[T] {
 	return &t.scratch
 }
 
+// names is in order, which unlike that of the slots is the same on every replica.
+func (t *table[T]) names() (names []string) {
+	for slot := range t.used {
+		if name, _ := splitRow(t.pages.row(slot)); len(name) > 0 {
+			names = append(names, string(name))
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // edit returns a value for changing, adding a zero one if need be.
 func (t *table[T]) edit(name string) *T {
 	value, _ := t.create(name)

@@ -47,6 +47,8 @@ type Status struct {
 
 	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both.
 	NoMemoryMark       bool // It has nowhere to keep one, so each of its restarts counts as a reboot.
+
+	ErasureNumbers ErasureNumbers
 }
 
 // HandoverRequest moves leadership. It is answered once another replica leads, or the attempt has failed.
@@ -108,6 +110,7 @@ func (s *Status) Fields(c *Codec) {
 	Uint(c, &s.UsersDigest)
 	c.Bool(&s.AnchorSharesDevice)
 	c.Bool(&s.NoMemoryMark)
+	List(c, (*[]ErasureLeap)(&s.ErasureNumbers))
 }
 
 func (r *HandoverRequest) Fields(c *Codec) {

@@ -128,6 +128,8 @@ func newRemovalCommand(tag uint8) Command {
 		return new(Erase)
 	case tagErased:
 		return new(Erased)
+	case tagRescued:
+		return new(Rescued)
 	}
 	return freshRowsCommand(tag)
 }

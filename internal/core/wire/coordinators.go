@@ -33,6 +33,8 @@ type DealShards struct {
 type Coordinators struct {
 	DealShards
 	Deals uint64 // How many there have been.
+	// BaseGeneration is where a group without a roster counts its generations from. Each rescue moves it.
+	BaseGeneration uint32
 }
 
 // Of is the node that should coordinate a shard.
@@ -74,7 +76,9 @@ func (d *DealShards) Fields(c *Codec) { Each(c, &d.Nodes, Uint) }
 
 func (c *Coordinators) Fields(codec *Codec) {
 	c.DealShards.Fields(codec)
-	Uint(codec, &c.Deals)
+	if Uint(codec, &c.Deals); codec.Since(6) {
+		Uint(codec, &c.BaseGeneration)
+	}
 }
 
 func (r *ShardsRequest) Fields(c *Codec) {

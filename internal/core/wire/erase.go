@@ -6,7 +6,7 @@ import "sort"
 const MaxErasedRanges = 64
 
 // Erase is the command that hides some of a stream's entries at once, and has every copy of their bytes destroyed. So are those of
-// the entries that the stream had lost before, and for that it needs no range. Erasures are numbered from 1.
+// the entries that the stream had lost before, and for that it needs no range. See ErasureNumbers.
 type Erase struct {
 	Stream string
 	Ranges OffsetRanges

@@ -219,5 +219,6 @@ func (c *Coordinator) findOrCreate(name string) (*group, protocol.Code) {
 
 func (c *Coordinator) create(name string) *group {
 	c.groups[name] = &group{coordinator: c, name: name, shard: wire.ShardOfGroup(name), deadline: c.now + emptyLife}
+	c.groups[name].generation = int(c.deal.BaseGeneration)
 	return c.groups[name]
 }

@@ -197,3 +197,19 @@ func TestAMemberIsGivenOnlyItsOwnTopics(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupWithoutARosterCountsFromTheBaseGeneration(t *testing.T) {
+	const base = 1 << 24
+	s := &succession{deal: wire.Coordinators{BaseGeneration: base}}
+	s.changeLeader()
+	for _, name := range []string{"g", "new"} {
+		var epoch int32
+		request := &protocol.ResolvedHeartbeat{ConsumerGroupHeartbeatRequest: &kmsg.ConsumerGroupHeartbeatRequest{Group: name, MemberID: "m"}}
+		s.FromClient(s.now, Call{Request: protocol.Request{Body: request}, Answer: func(response kmsg.Response) {
+			epoch = response.(*protocol.HeartbeatAnswer).MemberEpoch
+		}})
+		if s.tick(); epoch <= base {
+			t.Errorf("the first member of %s has epoch %d", name, epoch)
+		}
+	}
+}

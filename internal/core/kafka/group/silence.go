@@ -72,7 +72,7 @@ func (g *group) restore(saved wire.Group) {
 	g.hasCommittedOffsets = len(saved.CommittedOffsets) > 0
 	decoded := savedRoster{roster: &g.roster}
 	if wire.Unmarshal(saved.Roster, &decoded) != nil {
-		g.roster = roster{} // A group that has only ever committed offsets has none.
+		g.roster = roster{generation: int(g.coordinator.deal.BaseGeneration)} // A group that has only ever committed offsets has none.
 		return
 	}
 	g.noteRoster()

@@ -48,12 +48,12 @@ func describeErasure(v *visit) error {
 		return err
 	}
 	stage := "hidden"
-	switch counts := status.Erasures; {
-	case number == 0 || number > counts.Hidden:
-		return refuse(wire.Invalid, "there is no erasure %d: the log has had %d, numbered from 1", number, counts.Hidden)
-	case number <= min(counts.Erased, counts.Wiped):
+	switch counts, place := status.Erasures, status.ErasureNumbers.Place(number); {
+	case place == 0 || place > counts.Hidden:
+		return erasure.Unknown(erasedLog{v}, number)
+	case place <= min(counts.Erased, counts.Wiped):
 		stage = "erased"
-	case number <= counts.Collected:
+	case place <= counts.Collected:
 		stage = "collected"
 	}
 	return v.reply(map[string]string{"stage": stage})

@@ -1,0 +1,49 @@
+package state
+
+import (
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+const (
+	// countLeapDivisor keeps the counts exact in JSON's numbers through hundreds of rescues.
+	countLeapDivisor = 16
+	// A group's generation has only 31 bits, so its base goes round in half of them.
+	leastGenerationLeap, generationBases = 1 << 24, 1 << 30
+)
+
+// breakWithLostHistory applies a wire.Rescued.
+func (s *State) breakWithLostHistory(cluster wire.ClusterID) {
+	leap := leapOf(cluster) / countLeapDivisor
+	s.cursorChanges += leap
+	s.txnChanges += leap
+	s.ErasureNumbers = append(slices.Clip(s.ErasureNumbers), wire.ErasureLeap{After: s.Cleaning.Erasures.Count(), Leap: leap})
+	base := &s.Coordinators.BaseGeneration
+	*base = (*base + leastGenerationLeap + uint32(leap%leastGenerationLeap)) % generationBases
+
+	for _, key := range s.txns.names() {
+		s.editTxn(key, "", (*txn).replaceProducer)
+	}
+	for _, name := range s.groups.names() { // Their members join again, and so go back to the offsets that this log has.
+		g := s.groups.edit(name)
+		roster := groupDataCharge(len(g.roster))
+		s.accounts.refund(g.account, roster)
+		g.roster, g.contents = nil, g.contents.minus(roster)
+	}
+}
+
+// replaceProducer gives the row an ID that nobody holds, since any later epoch of the old one may have been given out. An open
+// transaction may have lost batches, so only one that has been decided goes on.
+func (t *txn) replaceProducer(step txnStep) {
+	if t.EndedBy == t.Producer {
+		t.Outcome = wire.NoOutcome // It could be taken for that of a lost transaction in the same epoch.
+	}
+	if !t.Publishing {
+		if t.IsOpen() {
+			t.end(wire.NoOutcome, false)
+		}
+		t.resting = restingStreams{}
+	}
+	t.Producer, t.Previous, t.Version = wire.TxnProducer{ID: firstTxnProducer + step.number}, wire.TxnProducer{}, step.number
+}
