@@ -19,6 +19,8 @@ type Erasure struct {
 	Key []byte
 	// From and Until limit it to those offsets of one stream or partition. An Until of zero is the end.
 	From, Until uint64
+	// Progress, unless it is nil, is told of each transaction that Erase waits for.
+	Progress func(awaited string)
 }
 
 // ErasureStatus counts the erasures that have reached each stage, as one node knows. They do so in the order of their numbers.
@@ -33,6 +35,7 @@ type ErasureStatus struct {
 // returns the erasure's number, for AwaitErasure, and how many offsets it covers. Repeating the call does no harm.
 //
 // A key is looked for by reading, so that it is not written to the log again. In a compacted topic that takes a read of the whole log.
+// Without an Until, it also waits for Kafka's open transactions that have records for the topic, and covers those.
 func (c *Client) Erase(ctx context.Context, what Erasure) (number, entries uint64, err error) {
 	return erasure.Target(what).Erase(erasedLog{c, ctx})
 }
@@ -83,6 +86,15 @@ func (l erasedLog) Keys(part erasure.Part, fromWholeLog bool, visit func(wire.Of
 	return isCompacted, nil
 }
 
+func (l erasedLog) Pause(length time.Duration, detail string) error {
+	select {
+	case <-time.After(length):
+		return nil
+	case <-l.ctx.Done():
+		return &Error{cause: l.ctx.Err(), Detail: detail}
+	}
+}
+
 func (erasedLog) Invalid(format string, arguments ...any) error {
 	return &Error{reason: ErrInvalid, Detail: fmt.Sprintf(format, arguments...)}
 }
@@ -107,11 +119,9 @@ func (c *Client) AwaitErasure(ctx context.Context, number uint64, progress func(
 		if awaited != told && progress != nil {
 			progress(awaited)
 		}
-		select {
-		case <-time.After(pause):
-			told = awaited
-		case <-ctx.Done():
-			return &Error{cause: ctx.Err(), Detail: "the erasure still waits for " + awaited}
+		told = awaited
+		if err := (erasedLog{c, ctx}).Pause(pause, "the erasure still waits for "+awaited); err != nil {
+			return err
 		}
 	}
 }

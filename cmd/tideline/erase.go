@@ -17,7 +17,7 @@ func newEraseCommand() *cobra.Command {
 		Use:   "erase NAME (--all | --key KEY | --from OFFSET --until OFFSET)",
 		Short: "Hide entries of a stream or a topic at once, and wait until no disk or archive has their bytes",
 		Long: "Hide entries of a stream or a topic at once, and wait until their bytes have left every replica, relay and the archive.\n" +
-			"That takes one copy of all that is live in the log. The erasure goes on if this command is interrupted.",
+			"That takes one copy of all that is live in the log. Once it has a number, the erasure goes on if this command is interrupted.",
 		Example: "  tideline erase customers --key customer-17\n  tideline erase orders --partition 3 --from 100 --until 120",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, names []string) error {
@@ -31,6 +31,7 @@ func newEraseCommand() *cobra.Command {
 			if what.Name = names[0]; changed("key") {
 				what.Key = append([]byte{}, key...)
 			}
+			what.Progress = func(awaited string) { fmt.Fprintln(command.ErrOrStderr(), "waiting for", awaited) }
 			return cluster.with(func(log *client.Client) error {
 				number, entries, err := log.Erase(command.Context(), what)
 				if err != nil {
@@ -40,7 +41,7 @@ func newEraseCommand() *cobra.Command {
 				if fmt.Fprintf(out, "erasure %d: %d entries are hidden\n", number, entries); noWait {
 					return nil
 				}
-				err = log.AwaitErasure(command.Context(), number, func(awaited string) { fmt.Fprintln(command.ErrOrStderr(), "waiting for", awaited) })
+				err = log.AwaitErasure(command.Context(), number, what.Progress)
 				if err == nil {
 					_, err = fmt.Fprintln(out, "their bytes have left every replica, every relay and the archive")
 				}

@@ -6,7 +6,9 @@ package erasure
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
+	"time"
 
 	"tideline/internal/core/wire"
 )
@@ -16,7 +18,8 @@ type Target struct {
 	Name        string
 	Partitions  []int
 	Key         []byte
-	From, Until uint64 // Offsets. An Until of zero is the end.
+	From, Until uint64               // Offsets. An Until of zero is the end.
+	Progress    func(awaited string) // May be nil.
 }
 
 // Log is how an erasure reaches the cluster.
@@ -26,6 +29,8 @@ type Log interface {
 	// Keys visits a stream's entries, linearizably, and reports whether compaction has taken any. Read from the whole log,
 	// those show too until they are collected.
 	Keys(part Part, fromWholeLog bool, visit func(offset wire.Offset, key []byte)) (isCompacted bool, err error)
+	// Pause fails once the caller has given up, with an error that has this detail.
+	Pause(length time.Duration, detail string) error
 	Invalid(format string, arguments ...any) error
 }
 
@@ -39,11 +44,55 @@ type Part struct {
 }
 
 // Erase returns the number of the last erasure that it took, and how many offsets they cover.
+//
+// An open transaction's records have no offsets yet. So it hides the rest at once, waits for such transactions to end, and erases
+// again. That finds the records which were committed, and destroys those which were not.
 func (t Target) Erase(log Log) (number, entries uint64, err error) {
-	parts, err := t.parts(log)
-	if err == nil { // A user who may not erase must not get as far as a trim, or a search of the whole log.
-		_, err = log.Write(&wire.TopicRequest{Action: wire.EraseStream, Name: parts[0].Stream, DryRun: true})
+	if _, err = t.parts(log); err != nil {
+		return 0, 0, err
 	}
+	open, err := t.openTxns(log) // This also keeps a user who may not erase from a trim, or a search of the whole log.
+	if err != nil {
+		return 0, 0, err
+	}
+	if number, entries, err = t.erasePlaced(log); err != nil || open.Sequence == 0 || t.Until != 0 {
+		return number, entries, err
+	}
+	if err = t.awaitTxns(log, uint64(open.Index)); err != nil {
+		return 0, entries, err
+	}
+	if t.Key == nil {
+		entries = 0 // The same offsets are covered again.
+	}
+	number, more, err := t.erasePlaced(log)
+	return number, entries + more, err
+}
+
+func (t Target) openTxns(log Log) (*wire.Result, error) {
+	return log.Write(&wire.TopicRequest{Action: wire.EraseStream, Name: t.Name, DryRun: true})
+}
+
+// awaitTxns waits for those up to a number, and not for any that begin meanwhile.
+func (t Target) awaitTxns(log Log, newest uint64) error {
+	const pause = 250 * time.Millisecond
+	for told := ""; ; {
+		open, err := t.openTxns(log)
+		if err != nil || open.Sequence == 0 || uint64(open.Sequence) > newest {
+			return err
+		}
+		awaited := fmt.Sprintf("the open transaction of %q to end", open.Stream)
+		if awaited != told && t.Progress != nil {
+			t.Progress(awaited)
+		}
+		told = awaited
+		if err := log.Pause(pause, "the entries so far are hidden, but the erasure still waits for "+awaited+": erase again"); err != nil {
+			return err
+		}
+	}
+}
+
+func (t Target) erasePlaced(log Log) (number, entries uint64, err error) {
+	parts, err := t.parts(log)
 	for i := 0; err == nil && i < len(parts); i++ {
 		var ranges wire.OffsetRanges
 		ranges, err = t.prepare(log, parts[i])

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"tideline/internal/core/access"
 	"tideline/internal/core/erasure"
@@ -44,6 +45,8 @@ func (l *judgedLog) Keys(erasure.Part, bool, func(wire.Offset, []byte)) (bool, e
 	l.done = append(l.done, "search")
 	return false, nil
 }
+
+func (*judgedLog) Pause(time.Duration, string) error { return nil }
 
 func (*judgedLog) Invalid(format string, arguments ...any) error {
 	return fmt.Errorf(format, arguments...)

@@ -35,11 +35,24 @@ func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision 
 	case weight > maxPendingRanges:
 		return Decision{Result: refusal(wire.Busy, "too many erasures are unfinished: ask again when some have ended")}
 	case request.DryRun:
-		return Decision{}
+		return Decision{Result: p.Txns().describeWriters(request.Name)}
 	case !hasRoom:
 		return RefuseFull()
 	}
 	p.erasures.count = max(p.erasures.count, applied.Count()) + 1
 	p.erasures.weight += erasureWeight(erase)
 	return Decision{Command: erase, Result: wire.Result{Sequence: wire.Sequence(p.state.ErasureNumbers.Of(p.erasures.count))}}
+}
+
+// describeWriters answers an erasure's DryRun.
+func (p TxnPlan) describeWriters(stream string) (result wire.Result) {
+	topic, _, _ := wire.StreamPartition(stream)
+	for _, key := range p.writersOf(topic) {
+		number := p.txn(key).Number
+		if result.Sequence == 0 || number < uint64(result.Sequence) {
+			result.Sequence, result.Stream = wire.Sequence(number), key
+		}
+		result.Index = max(result.Index, wire.Index(number))
+	}
+	return result
 }

@@ -38,6 +38,15 @@ func (t *txn) publish(batches int) {
 
 func (t *txn) writes(stream string) bool { return t.stream(stream).records > 0 }
 
+func (t *txn) writesTopic(topic string) bool {
+	return slices.ContainsFunc(t.streams, func(s *txnStream) bool { return s.writesTopic(topic) })
+}
+
+func (s *txnStream) writesTopic(topic string) bool {
+	name, _, _ := wire.StreamPartition(s.name)
+	return s.records > 0 && name == topic
+}
+
 func (t *txn) overlaps(other *txn) bool {
 	return slices.ContainsFunc(t.streams, func(s *txnStream) bool { return s.records > 0 && other.writes(s.name) }) ||
 		slices.ContainsFunc(t.offsets, func(offset txnOffset) bool {
@@ -86,12 +95,7 @@ func (p TxnPlan) awaitPieces(matches func(*txn) bool) *wire.Result {
 }
 
 func (p TxnPlan) awaitPiecesFor(topic string) *wire.Result {
-	return p.awaitPieces(func(row *txn) bool {
-		return slices.ContainsFunc(row.streams, func(s *txnStream) bool {
-			name, _, _ := wire.StreamPartition(s.name)
-			return s.records > 0 && name == topic
-		})
-	})
+	return p.awaitPieces(func(row *txn) bool { return row.writesTopic(topic) })
 }
 
 func (p TxnPlan) needsPieces(row *txn) bool { return row.weight > p.limits.WholeTxnBytes }

@@ -103,13 +103,23 @@ func (p TxnPlan) stageOffsets(change *wire.ChangeGroup) *wire.Result {
 
 // fenceLosers plans the aborts that an admitted roster brings, and reports whether there are any.
 func (p TxnPlan) fenceLosers(roster *wire.ChangeGroup) (anyLost bool) {
-	candidates := slices.Concat(p.state.txnIndex.byGroup[roster.Name], p.txns.names)
-	slices.Sort(candidates)
-	for _, key := range slices.Compact(candidates) {
+	for _, key := range p.withPlanned(p.state.txnIndex.byGroup[roster.Name]) {
 		if row := p.txn(key); row.losesInputTo(roster) {
 			p.planTxn(key, reservation{}, failTxn)
 			anyLost = true
 		}
 	}
 	return anyLost
+}
+
+// writersOf lists the open transactions that have records for a topic, in order.
+func (p TxnPlan) writersOf(topic string) []string {
+	return slices.DeleteFunc(p.withPlanned(p.state.txnIndex.open), func(key string) bool { return !new(p.txn(key)).writesTopic(topic) })
+}
+
+// withPlanned adds to some of the state's transactions each that has a step planned, and puts them in order.
+func (p TxnPlan) withPlanned(keys []string) []string {
+	keys = slices.Concat(keys, p.txns.names)
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }

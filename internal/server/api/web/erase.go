@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"tideline/internal/core/erasure"
 	"tideline/internal/core/wire"
@@ -89,6 +90,15 @@ func (l erasedLog) Keys(part erasure.Part, fromWholeLog bool, visit func(wire.Of
 	e.Request = request
 	err = l.v.carry(&e)
 	return isCompacted, err
+}
+
+func (l erasedLog) Pause(length time.Duration, detail string) error {
+	select {
+	case <-time.After(length):
+		return nil
+	case <-l.v.ctx.Done():
+		return refuse(wire.Unknown, "%s", detail)
+	}
 }
 
 func (erasedLog) Invalid(format string, arguments ...any) error {

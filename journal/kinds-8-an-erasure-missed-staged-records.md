@@ -1,0 +1,20 @@
+# kinds-8: an erasure missed an open transaction's records
+
+**How it showed.** In an independent review, `erase --key` said that the bytes had left. A staged, acknowledged record of that key was still in three checkpoints and the archive's states, and its commit then served it.
+
+**Cause.** An erasure names offsets, which it finds by reading. A staged record has none, and no read sees it.
+
+| option | verdict |
+| --- | --- |
+| Abort each transaction with records for the topic | Every erasure would fence innocent producers, and Flink would lose records that it had checkpointed. |
+| Send the key to the leader, and abort only those that have it | The same loss, more rarely. The leader's turn would expand up to 256 MiB for each transaction. |
+| Take the record out of its batch | It needs the same search, and a command that rewrites batches, whose digests stop retries. |
+| **Wait for them** | Chosen. The log does not change. |
+
+**Fix.** The dry run that begins each erasure now tells of the open transactions with records for the topic. If there are any, the erasure hides what has offsets, waits for those transactions to end, and erases again.
+Committed records are then found. Aborted ones are in no state, so the collection leaves them behind. Transactions that begin later are not awaited, or a busy topic would never be erased.
+Go, HTTP and the command share that code. A topic's deletion [drops its staged records](kafka-2-a-deleted-topics-records-came-back.md) at once.
+
+**Test.** `TestAnErasureCoversTheRecordsOfOpenTransactions` searches every file, after one commit and one abort.
+
+**Cost.** The call can last as long as a transaction's timeout, and the command says which it waits for. A key is then searched for twice, and there may be two collections.

@@ -1,0 +1,40 @@
+package kafka
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"tideline/client"
+	"tideline/internal/tools/local/localtest"
+)
+
+func TestAnErasureCoversTheRecordsOfOpenTransactions(t *testing.T) {
+	const secret = "private-to-17"
+	c := startCluster(t)
+	stage := func(id string) *kgo.Client {
+		producer := c.begin(id, "kept", kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.TransactionTimeout(time.Hour))
+		localtest.Must(t, producer.ProduceSync(c.ctx, kgo.KeyStringRecord("customer-17", secret)).FirstErr())
+		return producer
+	}
+	commits, aborts := stage("commits"), stage("aborts")
+	endAwaited := func(awaited string) {
+		if strings.Contains(awaited, "commits") {
+			c.begin("later", "not awaited", kgo.TransactionTimeout(time.Hour))
+			localtest.Must(t, commits.EndTransaction(c.ctx, kgo.TryCommit))
+		} else {
+			localtest.Must(t, aborts.EndTransaction(c.ctx, kgo.TryAbort))
+		}
+	}
+	number, entries, err := c.native.Erase(c.ctx, client.Erasure{Name: "out", Key: []byte("customer-17"), Progress: endAwaited})
+	localtest.Must(t, err)
+	localtest.Must(t, c.native.AwaitErasure(c.ctx, number, nil))
+	if found := c.filesWith(secret); len(found) > 0 || entries != 1 {
+		t.Fatalf("%d entries were erased, and the bytes are in %v", entries, found)
+	}
+	if left := c.entriesOf(client.Query{}); len(left) != 1 || string(left[0].Value) != "kept" {
+		t.Errorf("the log has %v", left)
+	}
+}
