@@ -29,6 +29,23 @@ func (s committedOffsetSet) find(partition wire.CommittedOffset) (_ wire.Committ
 	return wire.CommittedOffset{}, false
 }
 
+// in lists those of one topic.
+func (s committedOffsetSet) in(topic string) (found []wire.CommittedOffset) {
+	if len(s) == 0 {
+		return nil
+	}
+	for _, chunk := range s[s.chunkOf(wire.CommittedOffset{Topic: topic}):] {
+		for _, offset := range chunk {
+			if offset.Topic > topic {
+				return found
+			} else if offset.Topic == topic {
+				found = append(found, offset)
+			}
+		}
+	}
+	return found
+}
+
 // growth is what the changes would add to the set's charge. They must be in order, with one for each partition.
 func (s committedOffsetSet) growth(changes []wire.CommittedOffset) (growth usage) {
 	for _, change := range changes {

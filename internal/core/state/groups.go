@@ -14,6 +14,7 @@ type group struct {
 	contents         usage     // The charge for those two.
 	account          accountID // Of the user who created it.
 	isShelved        bool      // Its offsets are on the shelf, and no part of its contents.
+	shelvedAfter     uint64    // Summary.offsetDrops, when they went there.
 }
 
 func (g *group) charge(name string) usage {
@@ -61,8 +62,10 @@ func needsOffsets(change *wire.ChangeGroup) bool {
 }
 
 func (g *group) Fields(c *wire.Codec) {
-	g.fieldsV3(c)
-	c.Bool(&g.isShelved)
+	if g.fieldsV3(c); c.Since(6) {
+		wire.Uint(c, &g.shelvedAfter)
+	}
+	c.Bool(&g.isShelved) // UnknownGroups needs this to be last.
 }
 
 func (g *group) fieldsV3(c *wire.Codec) {
@@ -90,7 +93,8 @@ func (r Rows) offsetsOf(name string, g *group) committedOffsetSet {
 	var shelved wire.Group
 	content := r.lifeOf(keyOf(groupShelf + name))
 	assert.That(content.unpack(&shelved), "the shelf has the offsets of a group that says so")
-	return committedOffsetSet{shelved.CommittedOffsets}
+	live, _ := r.sortShelved(g, shelved.CommittedOffsets)
+	return committedOffsetSet{live}
 }
 
 // UnknownGroups lists the rows that must be fetched before GroupAt is asked about a slot, together with those of some later ones.
@@ -208,6 +212,7 @@ func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 			return Decision{Result: *refusal}
 		}
 	}
+	change.CommittedOffsets = p.withoutDeletedTopics(change.CommittedOffsets)
 	admit := p.admitGroupChange
 	if change.Txn != nil && change.Txn.Name != "" {
 		admit = p.Txns().stageOffsets

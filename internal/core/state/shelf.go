@@ -86,7 +86,7 @@ func (r Rows) shelve(command *wire.ShelveRows) {
 			counts.producers, counts.highestProducer = counts.producers+1, max(counts.highestProducer, parseProducerKey(key).ID)
 		case groupShelf:
 			g := r.groups.edit(key)
-			account, charge = g.account, g.shelveOffsets()
+			account, charge, g.shelvedAfter = g.account, g.shelveOffsets(), r.offsetDrops
 			counts.groups++
 		}
 		r.accounts.refund(account, charge)
@@ -118,6 +118,8 @@ func (r Rows) unshelve(name string, value encodedStream) {
 		g.isShelved, g.account = false, account
 		charge = g.change(offsets)
 		counts.groups--
+		_, dead := r.sortShelved(g, offsets.CommittedOffsets)
+		r.removeOffsets(key, dead)
 	}
 	r.accounts.charge(account, charge.minus(charge.onShelf()))
 	r.streams.setEncoded(keyOf(name), tombstone)

@@ -183,7 +183,8 @@ func (c ColdPlan) Shelve(maxBytes int) *wire.ShelveRows {
 			s.addProducer(row.name)
 		}
 	})
-	s.sweep(state.groups.used, &c.groupSlot, total[offsetCount] > int64(kept), func(slot int) { s.offerGroup(slot, maxBytes) })
+	// A planned change to a topic may drop offsets that the state still has.
+	s.sweep(state.groups.used, &c.groupSlot, total[offsetCount] > int64(kept) && len(c.topics) == 0, func(slot int) { s.offerGroup(slot, maxBytes) })
 	if len(s.command.Rows) == 0 {
 		return nil
 	}

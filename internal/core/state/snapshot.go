@@ -165,6 +165,7 @@ func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 	s.Cleaning.Fields(c)
 	if s.Cold.Fields(c); c.Since(6) {
 		wire.List(c, (*[]wire.ErasureLeap)(&s.ErasureNumbers))
+		wire.Uint(c, &s.offsetDrops)
 	}
 }
 

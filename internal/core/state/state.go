@@ -61,6 +61,7 @@ type Summary struct {
 	inherited inherited
 
 	cursorChanges, txnChanges uint64 // See overlay.
+	offsetDrops               uint64 // How often a topic's offsets have been dropped.
 }
 
 // Entries is the number of entries in the log.

@@ -10,13 +10,16 @@ import (
 // topic is the row of a topic that has been created, even if it has since been deleted.
 type topic struct {
 	wire.Topic
-	account accountID          // Of the user who last created it.
-	policy  topicconfig.Policy // What its settings mean. It is not stored.
+	account    accountID          // Of the user who last created it.
+	policy     topicconfig.Policy // What its settings mean. It is not stored.
+	offsetDrop uint64             // The latest of Summary.offsetDrops that was for this topic.
 }
 
 func (t *topic) Fields(c *wire.Codec) {
 	t.fieldsV2(c)
-	wire.Uint(c, &t.account)
+	if wire.Uint(c, &t.account); c.Since(6) {
+		wire.Uint(c, &t.offsetDrop)
+	}
 }
 
 func (t *topic) fieldsV2(c *wire.Codec) {
@@ -72,6 +75,7 @@ func (s *State) Topic(name string) wire.TopicView {
 }
 
 func (s *State) setTopic(command *wire.SetTopic) {
+	isMadeAgain := s.topics.get(command.Name) != nil && s.topic(command.Name).Partitions == 0
 	row, created := s.topics.create(command.Name)
 	if !created {
 		s.accounts.refund(row.account, topicCharge(command.Name, row.Topic))
@@ -92,6 +96,13 @@ func (s *State) setTopic(command *wire.SetTopic) {
 		if at := s.LogID.End + wire.StampBytes; command.Start(partition) > 0 { // Even if it was all trimmed before.
 			s.Cleaning.LastRemoval, s.Cleaning.LastDeletion = at, at
 		}
+	}
+	switch {
+	case false: // OLD
+	case command.Partitions == 0:
+		s.endTopic(command.Name)
+	case isMadeAgain: // An earlier release's deletion only hid them.
+		s.dropOffsetsIn(command.Name)
 	}
 }
 
@@ -183,7 +194,9 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	if request.DryRun {
 		return Decision{}
 	}
-	p.reserved.add(growth)
+	if p.reserved.add(growth); request.Action == wire.DeleteTopic {
+		p.Txns().endTopic(request.Name)
+	}
 	p.topics[request.Name] = plannedTopic{command, growth.user}
 	return Decision{Command: command}
 }

@@ -22,6 +22,8 @@ type txn struct {
 	weight  int            // Of the staged batches.
 	staged  int            // How many they are.
 	bytes   int64          // The charge for the streams, batches and offsets.
+	// lostRecords says that some went with their topic, so the open transaction cannot commit.
+	lostRecords bool
 
 	// While it is Publishing, these are its batches that remain, and whether its end replaces the producer.
 	unpublished []wire.StreamBatch
@@ -168,7 +170,7 @@ func (t *txn) stage(name string, staged wire.StagedBatch) {
 // end keeps the sequence numbers unless the epoch changes, so that a late copy of a batch cannot join the next transaction.
 func (t *txn) end(outcome wire.TxnOutcome, newEpoch bool) {
 	t.Outcome, t.EndedBy, t.Number, t.BegunAt = outcome, t.Producer, 0, 0
-	t.offsets, t.weight, t.staged, t.bytes = nil, 0, 0, 0
+	t.offsets, t.weight, t.staged, t.bytes, t.lostRecords = nil, 0, 0, 0, false
 	t.Publishing, t.unpublished, t.endsEpoch = false, nil, false
 	if newEpoch {
 		t.raiseEpoch()
@@ -214,7 +216,9 @@ func (t *txn) Fields(c *wire.Codec) {
 		t.bytes = allBytes - t.resting.bytes
 	}
 	wire.Int(c, &t.usedAt)
-	wire.Uint(c, &t.account)
+	if wire.Uint(c, &t.account); c.Since(6) {
+		c.Bool(&t.lostRecords)
+	}
 }
 
 // codeStreams has the open transaction's and the resting ones in one list, in order.

@@ -109,6 +109,9 @@ func (p TxnPlan) judgeCommit(row *txn) *wire.Result {
 }
 
 func (p TxnPlan) checkPublishable(row *txn) *wire.Result {
+	if row.lostRecords {
+		return new(refusal(wire.NoTopic, "a topic was deleted with some of the transaction's records"))
+	}
 	for _, stream := range row.streams {
 		if stream.records > 0 {
 			if refusal := cmp.Or(p.checkPartition(stream.name), p.Cold().refuseClosed([]wire.StreamBatch{{Stream: stream.name}})); refusal != nil {

@@ -1,0 +1,92 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// A topic's name can be used again, so its deletion visits every table that refers to it. Only producers' sequence numbers stay,
+// since they stop late retries.
+
+func (s *State) endTopic(name string) {
+	s.dropOffsetsIn(name)
+	for _, key := range slices.Clone(s.txnIndex.open) {
+		if new(s.txn(key)).writesTopic(name) {
+			s.editTxn(key, "", loseTopic(name))
+		}
+	}
+}
+
+// endTopic plans the steps that State.endTopic takes.
+func (p TxnPlan) endTopic(name string) {
+	for _, key := range p.writersOf(name) {
+		p.planTxn(key, reservation{}, loseTopic(name))
+	}
+}
+
+// loseTopic drops a transaction's batches for a topic. It stays open, so that its producer can abort it and go on.
+func loseTopic(name string) func(*txn, txnStep) {
+	return func(t *txn, step txnStep) {
+		t.Version, t.lostRecords, t.streams = step.number, true, slices.Clone(t.streams)
+		for i, stream := range t.streams {
+			if !stream.writesTopic(name) {
+				continue
+			}
+			for _, staged := range stream.batches() {
+				t.bytes -= stagedRowBytes + int64(len(staged.Batch))
+			}
+			t.streams[i] = &txnStream{name: stream.name, next: stream.next, isAdded: true}
+		}
+	}
+}
+
+// dropOffsetsIn cannot reach the shelf, since applying reads no disk. It marks the topic's row, by which those there are known to be dead.
+func (s *State) dropOffsetsIn(topic string) {
+	s.offsetDrops++
+	s.topics.edit(topic).offsetDrop = s.offsetDrops
+	s.voidOffsets(s.txnIndex.open, func(staged txnOffset) bool { return staged.Topic == topic })
+	for slot := range s.groups.used {
+		name, value := splitRow(s.groups.pages.row(slot))
+		if s.groups.places.find(keyOf(string(name))) != nil || bytes.Contains(value, []byte(topic)) { // To decode each would take far longer.
+			row := s.groups.at(slot)
+			s.removeOffsets(row.name, row.value.committedOffsets.in(topic))
+		}
+	}
+}
+
+func (s *State) removeOffsets(group string, offsets []wire.CommittedOffset) {
+	change := wire.ChangeGroup{Name: group}
+	for _, offset := range offsets {
+		change.CommittedOffsets = append(change.CommittedOffsets, wire.CommittedOffset{Topic: offset.Topic, Partition: offset.Partition, Offset: wire.NoOffset})
+	}
+	if len(offsets) > 0 {
+		s.editGroup(&change)
+	}
+}
+
+// sortShelved parts a group's offsets from the shelf by whether their topics have been deleted since they went there.
+func (s *State) sortShelved(g *group, offsets []wire.CommittedOffset) (live, dead []wire.CommittedOffset) {
+	for _, offset := range offsets {
+		if row := s.topics.get(offset.Topic); row != nil && row.offsetDrop > g.shelvedAfter {
+			dead = append(dead, offset)
+		} else {
+			live = append(live, offset)
+		}
+	}
+	return live, dead
+}
+
+// withoutDeletedTopics lets a commit that raced a deletion count as the earlier of the two. If the deletion is so old that the stream's
+// row has left memory, the offset is saved, hidden, and dropped at the topic's next creation.
+func (p *Planner) withoutDeletedTopics(offsets []wire.CommittedOffset) []wire.CommittedOffset {
+	isDead := func(offset wire.CommittedOffset) bool {
+		row, _, exists := p.topicRow(offset.Topic)
+		return exists && row.Partitions == 0 && !offset.IsEmpty() && p.state.Knows(offset.Topic) && p.topicOfRow(offset.Topic, row).Partitions == 0
+	}
+	if !slices.ContainsFunc(offsets, isDead) {
+		return offsets
+	}
+	return slices.DeleteFunc(slices.Clone(offsets), isDead)
+}

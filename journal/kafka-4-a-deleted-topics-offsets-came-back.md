@@ -1,0 +1,18 @@
+# kafka-4: a deleted topic's offsets came back, and a reset Streams application wrote nothing
+
+**How it showed.** In an independent test of the Kafka door, an application wrote 25 hourly totals. After Kafka's own reset tool it read all its input again, and wrote none, with no error.
+
+**Cause.** A deletion only hid the topic's offsets while no topic had its name. The new repartition topic got the old one's, with the note in which Streams keeps its time.
+
+**Fix.** One function, `endTopic`, visits every table that names a topic. It removes the offsets from each group in memory, and voids those in transactions.
+
+- **The shelf.** Applying reads no disk, and to load every idle group first could overfill memory. So drops are counted. A topic's row has its latest, a group's row has the count when it was shelved,
+  and a shelved offset that is older than its topic's drop is neither shown nor loaded. My first plan was to use positions in the log. But a replica that replays an old shelving would then record one,
+  and a replica that starts from a later checkpoint would not. The count is 0 throughout an old log.
+- **No group is shelved while a topic's change is planned,** since the command would carry offsets that are about to go.
+- **A commit that races the deletion** has passed the door's check. The planner leaves its offset out.
+- **Creating a topic again drops its offsets too.** That clears those which earlier releases hid. Their commands replay as they did, so the hiding at each read stays for them.
+
+**Tests.** `TestATopicsOffsetsGoWithIt` and `TestATopicsOffsetsLeaveTheShelfToo` failed before.
+
+**Cost.** A field in the rows of topics and of groups. Each deletion looks at every group, on every replica.
