@@ -329,11 +329,17 @@ func (c *counter) add(t *transaction, then func()) {
 	insist(c, request, codeOf, func(_ *kmsg.AddPartitionsToTxnResponse, code protocol.Code, _ bool) { c.proceed(code, then) })
 }
 
-func (c *counter) produce(record *txnRecord, then func()) {
+func transactionalBatch(record wire.Record, mark wire.Producer) wire.Batch {
 	const attributesAt, transactional = 22, 0x10
-	batch := wire.NewBatch(wire.Record{Key: []byte(record.key), Value: fmt.Append(nil, record.count)})
+	batch := wire.NewBatch(record)
 	batch[attributesAt] |= transactional
-	batch.Mark(wire.Producer{ID: uint64(c.producerID), Epoch: uint16(c.epoch), Sequence: uint32(c.sequences[record.partition])})
+	batch.Mark(mark)
+	return batch
+}
+
+func (c *counter) produce(record *txnRecord, then func()) {
+	batch := transactionalBatch(wire.Record{Key: []byte(record.key), Value: fmt.Append(nil, record.count)},
+		wire.Producer{ID: uint64(c.producerID), Epoch: uint16(c.epoch), Sequence: uint32(c.sequences[record.partition])})
 	c.sequences[record.partition]++
 	request := &kmsg.ProduceRequest{Version: c.version(8, 12), Acks: -1, TransactionID: new(c.txnID()), Topics: []kmsg.ProduceRequestTopic{
 		{Topic: txnTopic, Partitions: []kmsg.ProduceRequestTopicPartition{{Partition: record.partition, Records: batch}}},

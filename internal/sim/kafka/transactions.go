@@ -65,6 +65,7 @@ func (k *Clients) StartTransactions() *Transactions {
 	for slot := range counterSlots {
 		all.newCounter(slot).start()
 	}
+	(&resetter{client: k.newClient("resetter", 0)}).beginRound()
 	return all
 }
 

@@ -17,7 +17,10 @@ import (
 // TrimmedTopic is the only topic whose settings are changed, and whose entries may be removed.
 const TrimmedTopic = "trimmed"
 
-// TrimmedPartitions is how many it has.
+// EmptyTopics begins the names of those that are deleted and made again, and never have an entry.
+const EmptyTopics = "reset-"
+
+// TrimmedPartitions is how many TrimmedTopic has.
 const TrimmedPartitions = 2
 
 // IsTrimmable reports whether a stream is a partition of that topic, or a shipment.
@@ -159,6 +162,9 @@ func (e *savedEntry) resize(since wire.Position, bytes int) {
 }
 
 func (l *Ledger) setTopic(command *wire.SetTopic, frame *sealed) {
+	if strings.HasPrefix(command.Name, EmptyTopics) {
+		return
+	}
 	if command.Trimmed > 0 && (command.Name != TrimmedTopic || !l.removals.deletable || command.Partitions > 0) {
 		l.fail(failure.DeletedByRule, "the frame %v removes the records of topic %q", frame.LogID(), command.Name)
 	}
