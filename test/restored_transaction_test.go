@@ -15,7 +15,7 @@ import (
 func TestHalfOfATransactionCannotCommitAfterARestore(t *testing.T) {
 	c := startCluster(t, retainLittle)
 	begin := func(value string) *kgo.Client {
-		producer, err := kgo.NewClient(kgo.SeedBrokers(c.Node(1).Config.KafkaAddr), kgo.AllowAutoTopicCreation(), kgo.DefaultProduceTopic("ledger"),
+		producer, err := kgo.NewClient(kgo.SeedBrokers(c.Node(1).Config.Kafka), kgo.AllowAutoTopicCreation(), kgo.DefaultProduceTopic("ledger"),
 			kgo.TransactionalID("sink"), kgo.TransactionTimeout(time.Hour), kgo.MetadataMinAge(100*time.Millisecond))
 		must(t, err)
 		t.Cleanup(producer.Close)

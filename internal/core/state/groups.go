@@ -93,7 +93,7 @@ func (r Rows) offsetsOf(name string, g *group) committedOffsetSet {
 	var shelved wire.Group
 	content := r.lifeOf(keyOf(groupShelf + name))
 	assert.That(content.unpack(&shelved), "the shelf has the offsets of a group that says so")
-	live, _ := r.sortShelved(g, shelved.CommittedOffsets)
+	live, _ := sortShelved(r.State, g, shelved.CommittedOffsets)
 	return committedOffsetSet{live}
 }
 
@@ -171,11 +171,11 @@ func (s *State) changeGroup(change *wire.ChangeGroup) {
 		s.changeGroupWithTxn(change)
 		return
 	}
-	s.overtakeStaged(change)
-	s.editGroup(change)
+	overtakeStaged(s, change)
+	editGroup(s, change)
 }
 
-func (s *State) editGroup(change *wire.ChangeGroup) {
+func editGroup(s *State, change *wire.ChangeGroup) {
 	g, created := s.groups.create(change.Name)
 	if created {
 		g.account = s.accounts.open(change.Owner)

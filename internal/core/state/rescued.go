@@ -14,7 +14,7 @@ const (
 )
 
 // breakWithLostHistory applies a wire.Rescued.
-func (s *State) breakWithLostHistory(cluster wire.ClusterID) {
+func breakWithLostHistory(s *State, cluster wire.ClusterID) {
 	leap := leapOf(cluster) / countLeapDivisor
 	s.cursorChanges += leap
 	s.txnChanges += leap

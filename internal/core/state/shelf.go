@@ -118,8 +118,8 @@ func (r Rows) unshelve(name string, value encodedStream) {
 		g.isShelved, g.account = false, account
 		charge = g.change(offsets)
 		counts.groups--
-		_, dead := r.sortShelved(g, offsets.CommittedOffsets)
-		r.removeOffsets(key, dead)
+		_, dead := sortShelved(r.State, g, offsets.CommittedOffsets)
+		removeOffsets(r.State, key, dead)
 	}
 	r.accounts.charge(account, charge.minus(charge.onShelf()))
 	r.streams.setEncoded(keyOf(name), tombstone)

@@ -332,7 +332,7 @@ func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 		assert.That(command.Segment < frame.Start().Segment(), "only a sealed segment is archived")
 		s.AddArchived(command.Segment, command.Hash)
 	case *wire.Rescued:
-		s.breakWithLostHistory(frame.Cluster())
+		breakWithLostHistory(s, frame.Cluster())
 	case *wire.Rehash:
 		s.rehash(command)
 	case *wire.Scrub:

@@ -10,8 +10,8 @@ import (
 // A topic's name can be used again, so its deletion visits every table that refers to it. Only producers' sequence numbers stay,
 // since they stop late retries.
 
-func (s *State) endTopic(name string) {
-	s.dropOffsetsIn(name)
+func endTopic(s *State, name string) {
+	dropOffsetsIn(s, name)
 	for _, key := range slices.Clone(s.txnIndex.open) {
 		if new(s.txn(key)).writesTopic(name) {
 			s.editTxn(key, "", loseTopic(name))
@@ -19,7 +19,7 @@ func (s *State) endTopic(name string) {
 	}
 }
 
-// endTopic plans the steps that State.endTopic takes.
+// endTopic plans the steps that applying a deletion takes.
 func (p TxnPlan) endTopic(name string) {
 	for _, key := range p.writersOf(name) {
 		p.planTxn(key, reservation{}, loseTopic(name))
@@ -43,31 +43,31 @@ func loseTopic(name string) func(*txn, txnStep) {
 }
 
 // dropOffsetsIn cannot reach the shelf, since applying reads no disk. It marks the topic's row, by which those there are known to be dead.
-func (s *State) dropOffsetsIn(topic string) {
+func dropOffsetsIn(s *State, topic string) {
 	s.offsetDrops++
 	s.topics.edit(topic).offsetDrop = s.offsetDrops
-	s.voidOffsets(s.txnIndex.open, func(staged txnOffset) bool { return staged.Topic == topic })
+	voidOffsets(s, s.txnIndex.open, func(staged txnOffset) bool { return staged.Topic == topic })
 	for slot := range s.groups.used {
 		name, value := splitRow(s.groups.pages.row(slot))
 		if s.groups.places.find(keyOf(string(name))) != nil || bytes.Contains(value, []byte(topic)) { // To decode each would take far longer.
 			row := s.groups.at(slot)
-			s.removeOffsets(row.name, row.value.committedOffsets.in(topic))
+			removeOffsets(s, row.name, row.value.committedOffsets.in(topic))
 		}
 	}
 }
 
-func (s *State) removeOffsets(group string, offsets []wire.CommittedOffset) {
+func removeOffsets(s *State, group string, offsets []wire.CommittedOffset) {
 	change := wire.ChangeGroup{Name: group}
 	for _, offset := range offsets {
 		change.CommittedOffsets = append(change.CommittedOffsets, wire.CommittedOffset{Topic: offset.Topic, Partition: offset.Partition, Offset: wire.NoOffset})
 	}
 	if len(offsets) > 0 {
-		s.editGroup(&change)
+		editGroup(s, &change)
 	}
 }
 
 // sortShelved parts a group's offsets from the shelf by whether their topics have been deleted since they went there.
-func (s *State) sortShelved(g *group, offsets []wire.CommittedOffset) (live, dead []wire.CommittedOffset) {
+func sortShelved(s *State, g *group, offsets []wire.CommittedOffset) (live, dead []wire.CommittedOffset) {
 	for _, offset := range offsets {
 		if row := s.topics.get(offset.Topic); row != nil && row.offsetDrop > g.shelvedAfter {
 			dead = append(dead, offset)

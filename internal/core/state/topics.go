@@ -100,9 +100,9 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	switch {
 	case false: // OLD
 	case command.Partitions == 0:
-		s.endTopic(command.Name)
+		endTopic(s, command.Name)
 	case isMadeAgain: // An earlier release's deletion only hid them.
-		s.dropOffsetsIn(command.Name)
+		dropOffsetsIn(s, command.Name)
 	}
 }
 

@@ -82,7 +82,7 @@ func (t *txn) losesInputTo(roster *wire.ChangeGroup) bool {
 }
 
 // voidOffsets takes no step, since no decision depends on which offsets are void.
-func (s *State) voidOffsets(txns []string, matches func(txnOffset) bool) {
+func voidOffsets(s *State, txns []string, matches func(txnOffset) bool) {
 	isDue := func(offset txnOffset) bool { return !offset.isVoid && matches(offset) }
 	for _, key := range txns {
 		if !slices.ContainsFunc(s.txn(key).offsets, isDue) {
@@ -97,26 +97,26 @@ func (s *State) voidOffsets(txns []string, matches func(txnOffset) bool) {
 }
 
 // overtakeStaged is for a change that takes effect at once.
-func (s *State) overtakeStaged(change *wire.ChangeGroup) {
+func overtakeStaged(s *State, change *wire.ChangeGroup) {
 	txns := s.txnIndex.byGroup[change.Name]
 	if len(txns) == 0 || !needsOffsets(change) {
 		return
 	}
 	changed := latestInOrder(change.CommittedOffsets)
-	s.voidOffsets(txns, func(staged txnOffset) bool {
+	voidOffsets(s, txns, func(staged txnOffset) bool {
 		_, isChanged := slices.BinarySearchFunc(changed, staged.CommittedOffset, wire.CommittedOffset.Compare)
 		return staged.step != 0 && staged.group == change.Name && (isChanged || change.Delete)
 	})
 }
 
-func (s *State) commitOffsets(row *txn, owner string) {
+func commitOffsets(s *State, row *txn, owner string) {
 	for _, group := range row.groups() {
 		offsets := row.committedOffsetsOf(group)
 		if len(offsets) == 0 {
 			continue
 		}
-		s.editGroup(&wire.ChangeGroup{Name: group, Owner: owner, Group: wire.Group{CommittedOffsets: offsets}})
-		s.voidOffsets(s.txnIndex.byGroup[group], func(staged txnOffset) bool {
+		editGroup(s, &wire.ChangeGroup{Name: group, Owner: owner, Group: wire.Group{CommittedOffsets: offsets}})
+		voidOffsets(s, s.txnIndex.byGroup[group], func(staged txnOffset) bool {
 			at, found := slices.BinarySearchFunc(row.offsets, staged, txnOffset.compare)
 			return found && !row.offsets[at].isVoid && staged.step != 0 && staged.step < row.offsets[at].step
 		})

@@ -80,7 +80,7 @@ func (s *State) changeTxn(command *wire.ChangeTxn) {
 	change.Staged.Batch = slices.Clone(change.Staged.Batch) // Or it would keep its whole frame in memory.
 	committed := s.txn(key)
 	if change.Action == wire.CommitTxn || change.Action == wire.PublishTxn && change.Published == len(committed.unpublished) {
-		s.commitOffsets(&committed, change.Owner)
+		commitOffsets(s, &committed, change.Owner)
 	}
 	s.editTxn(key, change.Owner, func(row *txn, step txnStep) { row.apply(&change, step) })
 }
