@@ -14,3 +14,6 @@ so an instance alone counts only while the group has members. OffsetCommit alrea
 The simulator missed it because its workers always sent their ID. They now clear it when evicted, and the bug is planted as `nameless-member-commits`.
 
 **Cost.** None. A client from before Kafka 2.5 names nobody, and is still fenced only by its transactional ID, as in Kafka.
+
+The same test's load, of five groups of transactional copiers under faults, had once given 4,576 doubles. After the fix that seed ran once, without the guard that its workers had been given:
+52,513 records and 34 faults, with every copy exact. librdkafka's workers got `UNKNOWN_MEMBER_ID` three times.

@@ -20,3 +20,5 @@ My first plan was to let the count of erasures leap too. But each stage is "all 
 
 **Cost.** New fields in the state, the catalog and the status. After a rescue erasures have long numbers, and every group rebalances once.
 A group's generation has 31 bits, so its base moves by only 2^24 to 2^25, and goes round after some 40 rescues. To be believed, an old generation would need its member's ID too.
+
+The first case polls the lost erasure until it is done, so it now stops at the refusal. Changed to accept that, it shows the old producer and the old move refused too.

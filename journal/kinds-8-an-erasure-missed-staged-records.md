@@ -18,3 +18,5 @@ Go, HTTP and the command share that code. A topic's deletion [drops its staged r
 **Test.** `TestAnErasureCoversTheRecordsOfOpenTransactions` searches every file, after one commit and one abort.
 
 **Cost.** The call can last as long as a transaction's timeout, and the command says which it waits for. A key is then searched for twice, and there may be two collections.
+
+The first case commits only after the erasure has returned, so it now waits. With its commit moved to 20 s into the erasure, no file has the record, and none is served.

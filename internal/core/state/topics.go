@@ -98,7 +98,7 @@ func (s *State) setTopic(command *wire.SetTopic) {
 		}
 	}
 	switch {
-	case false: // OLD
+	case command.IsOld():
 	case command.Partitions == 0:
 		endTopic(s, command.Name)
 	case isMadeAgain: // An earlier release's deletion only hid them.

@@ -99,7 +99,7 @@ func codeCommand(c *Codec, command *Command) {
 			return new(Milestone)
 		case tagSetTopic:
 			return new(SetTopic)
-		case tagSetTopicV1, tagSetTopicV2:
+		case tagSetTopicV1, tagSetTopicV2, tagSetTopicV3:
 			return &SetTopic{oldTag: tag}
 		case tagChangeGroup:
 			return new(ChangeGroup)

@@ -67,7 +67,7 @@ func (t Topic) Start(partition int) Offset {
 	return 0
 }
 
-const tagSetTopic = 104
+const tagSetTopicV3, tagSetTopic = 104, 180
 
 // SetTopic is the command that creates, changes or deletes a topic.
 type SetTopic struct {
@@ -77,8 +77,11 @@ type SetTopic struct {
 	// Trimmed is how many partitions a deleted topic had. The command is also a Trim of each of them to its start.
 	Trimmed uint32
 
-	oldTag uint8 // If it was read from the log under one. Neither has settings or trims, and the first has no owner.
+	oldTag uint8 // If it was read from the log under one. The first two have no settings or trims, and the first has no owner.
 }
+
+// IsOld reports whether the command was written under an older tag, which leaves offsets and transactions alone.
+func (s *SetTopic) IsOld() bool { return s.oldTag != 0 }
 
 // size is no less than the encoding. One request can bring tens of thousands of these, so it encodes nothing.
 func (s *SetTopic) size() int {
@@ -162,7 +165,7 @@ func (t *Topic) codePartitions(c *Codec) {
 
 func (s *SetTopic) Fields(c *Codec) {
 	c.Text(&s.Name)
-	if s.oldTag == 0 {
+	if s.oldTag == 0 || s.oldTag == tagSetTopicV3 {
 		s.Topic.Fields(c)
 		Uint(c, &s.Trimmed)
 	} else {
