@@ -25,8 +25,6 @@ prove that their disks are current, the cluster waits for every voter. Bringing 
 replicas in their places, ends that wait at no risk. This command ends it on your word instead.
 
 IF A WAITING REPLICA'S MACHINE WAS RESTORED FROM AN IMAGE OR A SNAPSHOT, ACKNOWLEDGED ENTRIES CAN BE LOST.
-So can those from just before the reboot, if only one waiting replica had them and its disk has damaged or dropped
-its last writes. No check can tell that from a write which the power cut tore.
 
 The word covers only the processes that are in touch now, and ends at the next commit. It needs the admin right.
 Without the flag, the command says what it would do.

@@ -29,8 +29,7 @@ func (w *world) checkAnchor(n *node, effects *replica.Effects) {
 		if acked.Term == envelope.Term && acked.Compare(anchored) > 0 {
 			failure.Raise(failure.LossNoticed, "replica %v acknowledges %v, and its anchor is at %v", n.Place, acked, anchored)
 		}
-		synced, sealed := n.SyncedAnchor().Furthest(), w.sealedPart(n, wire.LogID{Term: envelope.Term, End: ack.Match})
-		acked = w.ledger.MarkAt(envelope.Term, sealed.End)
+		synced := n.SyncedAnchor().Furthest()
 		if acked.Term == envelope.Term && envelope.Standing == wire.Proven && acked.Compare(synced) > 0 {
 			failure.Raise(failure.LossNoticed, "replica %v acknowledges %v, and its anchor is synced to %v", n.Place, acked, synced)
 		}

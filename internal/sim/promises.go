@@ -15,10 +15,7 @@ import (
 // promises are what a replica has told the others, and so what its disk must keep.
 type promises struct {
 	acked wire.LogID // The term of its latest acknowledgement, and the position.
-	// sealed is as much of that as must be missed even after a reboot. Without strict recovery it is all.
-	sealed   wire.LogID
-	unsealed lag
-	voted    candidacy
+	voted candidacy
 	// The sightings in its latest peer status, those as it was last asked to shut down, and those once it had done so.
 	told, parting, bequeathed []wire.Sighting
 
@@ -61,7 +58,7 @@ func (w *world) checkPromises(n *node, round conduct.Round) {
 		return
 	}
 	w.checkNoticed(n, round)
-	defer w.checkSealing(n, round)
+	n.written = wire.LogID{Term: round.After.Term, End: round.After.Durable}
 	for _, envelope := range round.Sent {
 		switch body := envelope.Body.(type) {
 		case *wire.Ack:
@@ -103,10 +100,7 @@ func (w *world) checkNoticed(n *node, round conduct.Round) {
 		// Two damaged blocks can hide each other, as the two copies of a manifest do.
 		excused := status.Standing == wire.Lost || w.ledger.RolledBack.Has(n.Place) || len(n.damage) > 1
 		if has := (wire.LogID{Term: status.Term, End: status.Durable}); excused {
-			n.acked, n.sealed, n.voted = wire.LogID{}, wire.LogID{}, candidacy{}
-		} else if w.lostOnlyUnsealed(n, round) {
-			n.acked = n.sealed
-			w.ledger.RolledBack |= place.SetOf(n.Place)
+			n.acked, n.voted = wire.LogID{}, candidacy{}
 		} else if has.Compare(n.acked) < 0 {
 			failure.Raise(failure.LossNoticed, "replica %v acknowledged %v, and starts %v at %v",
 				n.Place, n.acked, status.Standing, has)

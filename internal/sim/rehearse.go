@@ -94,7 +94,7 @@ func (re *rehearsals) damage(n *node, manifestJustSynced bool) {
 	copied.FlipBit(victim.name, victim.offset+int64(chance.Scale(re.random, 1, wire.BlockBytes-1)), re.random.Below(8))
 	found, err := re.recoverFrom(copied, n)
 	if err == nil && found.Manifest.Hard.Standing != wire.Lost {
-		err = n.keptBy(&found.Manifest, n.sealed)
+		err = n.keptBy(&found.Manifest, n.acked)
 	}
 	if err == nil && manifestJustSynced && victim.name == "manifest" {
 		err = re.judgeSecondCopy(n, found.Manifest.Generation, n.Disk.AfterPowerLoss(powerLoss))
@@ -124,7 +124,7 @@ func (re *rehearsals) damageCheckpoint(n *node) {
 	case found.State != nil && wire.Checksum(found.State) != saved.Digest:
 		err = errors.New("it recovers another state than it saved")
 	case found.State == nil && found.Manifest.Hard.Standing != wire.Lost:
-		err = n.keptBy(&found.Manifest, n.sealed)
+		err = n.keptBy(&found.Manifest, n.acked)
 	}
 	if err != nil {
 		failure.Raise(failure.LossNoticed, "replica %v, after a power loss and damage to its checkpoint: %v", n.Place, err)

@@ -243,7 +243,7 @@ func (j *judge) forked() bool {
 		j.Counts["rollbacks that were noticed"]++
 	}
 	what := fmt.Sprintf("%d confirmed appends are not in the log, such as %s", lost, example)
-	for _, promise := range map[string][]string{"holder": {"P1", "P20"}, "strict": {"P1", "P21"}, "unwinnable": {"P1/N1"}, "mark": {"P1", "P6"}, "unsealed": {"P1/N62"}}[j.Fork] {
+	for _, promise := range map[string][]string{"holder": {"P1", "P20"}, "strict": {"P1", "P21"}, "unwinnable": {"P1/N1"}, "mark": {"P1", "P6"}}[j.Fork] {
 		if lost > 0 || !j.Noticed || j.Fork == "mark" {
 			j.hold(promise, lost == 0, "%s", what)
 		}

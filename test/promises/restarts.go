@@ -278,9 +278,12 @@ func mustSave(c *cluster, who string) {
 	}
 }
 
-// unsealed has three replicas save one last append. Two of them have not sealed it, since their anchors' devices hang. After a power cut
+func unsealed(resumes bool) func(*cluster) { return func(c *cluster) { damageUnsealed(c, resumes) } }
+
+// damageUnsealed has three replicas write one last append. Two of them cannot seal it, since their anchors' devices hang. After a power cut
 // it is damaged on both, where nothing can tell that from a torn write. They start beside the two that never had it.
-func unsealed(c *cluster) {
+// So if that append was confirmed, a resume loses it.
+func damageUnsealed(c *cluster, resumes bool) {
 	defer c.span("void", 0, "")()
 	n := c.ranked()
 	holder := c.random.IntN(3)
@@ -292,12 +295,10 @@ func unsealed(c *cluster) {
 	for _, victim := range victims {
 		victim.system.say("hold", 1)
 	}
-	saveAt(c, n[0]) // Its seal is the one that hangs.
+	c.web().append(n[0], c.newAppend("first-write", 100, "s1"), 100*time.Millisecond) // Its seal is the one that hangs.
 	time.Sleep(100 * time.Millisecond)
 	last := c.newAppend("last-write", 100, "s1")
-	if c.web().append(n[0], last, 500*time.Millisecond).Outcome != Saved {
-		panic(unstaged("three replicas did not save the last write"))
-	}
+	c.web().append(n[0], last, 500*time.Millisecond)
 	c.powerOff(n[:3]...)
 	_, value, _ := last.entry(0)
 	for _, victim := range victims {
@@ -309,7 +310,7 @@ func unsealed(c *cluster) {
 		c.start(back...)
 		c.long()
 	})
-	if c.Fork != "" {
+	if resumes {
 		// The word is true. It is given from the relay's machine, since the clients' own cannot reach them.
 		c.fault("resume")
 		sh("ip netns exec n%d %s resume --addr %s --no-machine-was-restored", c.relay().slot, c.program, back[0].native())
@@ -317,6 +318,5 @@ func unsealed(c *cluster) {
 	}
 	unveil()
 	c.start(c.everyone()...)
-	n[holder].mayExit.Store(c.Fork != "")
 	c.long()
 }

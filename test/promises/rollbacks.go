@@ -307,8 +307,7 @@ func displaced(c *cluster) {
 	c.start(old)
 }
 
-// hungAnchors stops the devices that hold the anchors. P61 lets a replica take entries for one more second, and gives it
-// three. Without strict recovery P67 applies instead, and gives it none.
+// hungAnchors stops the devices that hold the anchors. By P67 no entry is acknowledged ahead of them.
 func hungAnchors(c *cluster) {
 	hang := func(nodes ...*node) func() {
 		c.fault("hung anchor", nodes...)
@@ -323,16 +322,7 @@ func hungAnchors(c *cluster) {
 	c.inTurn(
 		func(n []*node) { c.during(hang(n[0], n[1]), func() { c.sleep(8, 8) }) },
 		func(n []*node) {
-			c.during(hang(n[:3]...), func() {
-				if c.plan.isLax() {
-					c.powerless("P67", func() { c.sleep(6, 6) })
-					return
-				}
-				call := c.web().append(n[0], c.newAppend("probe", 10, "s1"), 700*time.Millisecond)
-				c.probe("P61", call.Outcome == Saved, "an append waited for anchors that had only just hung: %v", call)
-				c.sleep(2.3, 2.3)
-				c.powerless("P61", func() { c.sleep(3, 3) })
-			})
+			c.during(hang(n[:3]...), func() { c.powerless("P67", func() { c.sleep(6, 6) }) })
 			c.long()
 		},
 	)

@@ -12,11 +12,6 @@ import (
 // durable before the first Flush. From then on it is in every Effects.
 func (r *Replica) Anchor() store.Anchor { return r.anchor }
 
-// Sealed is the saved term, and how much of the log the disk could not lose unnoticed across a reboot.
-func (r *Replica) Sealed() wire.LogID {
-	return wire.LogID{Term: r.store.Saved().Hard.Term, End: r.store.Sealed()}
-}
-
 // advanceAnchor follows the node even backwards. That happens only once a disk from a lost history has been rebuilt.
 func (r *Replica) advanceAnchor() {
 	if reached := r.node.Acknowledged(); reached != (wire.LogID{}) {

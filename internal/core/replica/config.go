@@ -91,14 +91,8 @@ func (c Config) retainedSegments() int {
 	return int(c.RetainBytes/int64(c.Limits.SegmentBytes)) + beyondRetention
 }
 
-// sealPause is the time between seals that nobody waits for. On a replica it bounds what a reboot could hide, and each costs three
-// syncs. A relay's frames wait behind the seals that save its proofs.
-func (c Config) sealPause() time.Duration {
-	if c.Node.IsRelay() {
-		return 8 * time.Millisecond
-	}
-	return 20 * time.Millisecond
-}
+// relaySealPause is short, since a relay's frames wait behind the seals that save its proofs.
+const relaySealPause = 8 * time.Millisecond
 
 // flushesInFlight keeps a disk busy while the last flush's acknowledgement is on its way. Together they carry a follower's window.
 const flushesInFlight = 4

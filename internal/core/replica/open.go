@@ -83,10 +83,9 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	r.router.writes.queue.sparseBytes = max(r.router.writes.queue.sparseBytes, 4*wire.BlockBytes)
 	r.store = store.New(recovered, store.Limits{
 		SegmentBytes: fileBytes, UnsyncedBytes: 2 * max(limits.UncommittedBytes, limits.WindowBytes),
-		KeptSegments: config.keptSegments(), MissingRanges: limits.MissingRanges, SealPause: config.sealPause(),
+		KeptSegments: config.keptSegments(), MissingRanges: limits.MissingRanges, SealPause: relaySealPause,
 		FlushesInFlight: flushesInFlight, FlushBytes: limits.WindowBytes / flushesInFlight,
-		AcknowledgesUnsealed: config.StrictRecovery && !config.Node.IsRelay(),
-		NeverAcknowledges:    config.Node.IsRelay(),
+		NeverAcknowledges: config.Node.IsRelay(),
 	}, &r.jobs, &r.board)
 	log := raft.NewLog(upkeep.Base(r.state), recovered.Frames, manifest.Commit)
 	incarnation := wire.Incarnation(random.Uint64() | 1)

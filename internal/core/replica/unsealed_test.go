@@ -1,15 +1,33 @@
 package replica_test
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
 
+	"tideline/internal/core/base/notice"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/lockstep"
 )
+
+// markAsAcknowledgingUnsealed makes a stopped replica's disk say what those of 59dc9c7f do.
+func (c *tail) markAsAcknowledgingUnsealed(id wire.NodeID) {
+	var jobs store.Jobs
+	var board notice.Board
+	recovered, err := store.Recover(c.disks[id], store.Owner{Cluster: forkedCluster, Node: id}, 1, &board)
+	check(c.t, err)
+	m := &recovered.Manifest
+	m.AcknowledgedUnsealed = true
+	queue := store.New(recovered, store.Limits{SegmentBytes: wire.BlockBytes}, &jobs, &board)
+	queue.SaveHints(m.Commit, m.Sightings, m.Evidence)
+	queue.Advance(0)
+	for _, job := range jobs.Take() {
+		if job.Kind == store.JobSeal {
+			job.Run(store.Devices{Disk: c.disks[id]})
+		}
+	}
+}
 
 // Turning off strict recovery says that no machine was restored. It does not say that no unsealed frame was damaged.
 func TestDisksThatAcknowledgedUnsealedFramesDoNotResumeByThemselves(t *testing.T) {
@@ -26,6 +44,9 @@ func TestDisksThatAcknowledgedUnsealedFramesDoNotResumeByThemselves(t *testing.T
 		check(t, c.Wait(10*time.Second))
 		return c.Members[0].Status().Leader
 	}
+	for id := range wire.NodeID(5) {
+		c.markAsAcknowledgingUnsealed(id + 1)
+	}
 	if leader := restartWithoutLeader(); leader != 0 {
 		t.Fatalf("replica %d was elected by disks that could have lost frames unnoticed", leader)
 	}
@@ -37,8 +58,8 @@ func TestDisksThatAcknowledgedUnsealedFramesDoNotResumeByThemselves(t *testing.T
 	}
 }
 
-// The limit that journal/N62-a-resume-beside-a-damaged-write.md proves. The loss takes the operator's word, and destroys no copy.
-func TestAResumeBesideADamagedUnsealedWriteLeavesItsEntryWithTheAbsent(t *testing.T) {
+// See journal/N62-a-resume-beside-a-damaged-write.md.
+func TestAResumeBesideADamagedLastWriteLosesNothing(t *testing.T) {
 	t.Parallel()
 	c := &tail{t: t, strict: true}
 	c.begin([]wire.Write{lockstep.Append("", 0, "s", []byte("second"))})
@@ -49,9 +70,10 @@ func TestAResumeBesideADamagedUnsealedWriteLeavesItsEntryWithTheAbsent(t *testin
 	others := slices.DeleteFunc([]wire.NodeID{1, 2, 3, 4, 5}, func(id wire.NodeID) bool { return id == leader })
 	c.stop(others[2])
 	c.stop(others[3])
-	c.write("sealed at once, so the next seal waits")
+	c.write("just before the last")
 	at := c.member(leader).Status().Commit
 	c.write("acknowledged")
+	entries := c.member(leader).Status().Entries
 	c.Members = nil
 	c.disks[others[1]].FlipBit(store.SegmentName(at.Segment()), at.Within()+wire.StampBytes+wire.FrameHeaderBytes, 0)
 	for _, id := range others[1:] {
@@ -62,15 +84,17 @@ func TestAResumeBesideADamagedUnsealedWriteLeavesItsEntryWithTheAbsent(t *testin
 	}
 
 	c.Attended = true
-	c.write("after the resume")
-	c.start(leader)
-	if halt := c.Wait(5 * time.Second); halt != nil {
-		t.Fatal(halt)
+	if check(t, c.Wait(10*time.Second)); c.Members[0].Status().Leader != 0 {
+		t.Fatal("the operator's true word elected a leader that lacks the entry")
 	}
-	returned := c.disks[leader]
-	aside, err := store.ListSetAside(returned)
-	check(t, err)
-	if len(aside) != 1 || !bytes.Contains(returned.Visible(aside[0], 0, int(returned.Size(aside[0]))), []byte("acknowledged")) {
-		t.Errorf("the holder that returned has set aside %v, without the entry", aside)
+	if standing := c.member(others[1]).Status().Standing; standing != wire.Lost {
+		t.Errorf("the damaged disk is %v", standing)
+	}
+	c.start(leader)
+	c.write("after a holder's return")
+	check(t, c.Wait(time.Second))
+	aside, err := store.ListSetAside(c.disks[leader])
+	if check(t, err); len(aside) != 0 || c.member(leader).Status().Entries != entries+1 {
+		t.Errorf("the holder has set aside %v, and has %d entries, not %d", aside, c.member(leader).Status().Entries, entries+1)
 	}
 }

@@ -210,7 +210,7 @@ func (f *File) Sync() error {
 	return nil
 }
 
-// Hold is store.Devices.Anchor. While the device is hung or full its wait lasts, and the log soon stands still as on a hung disk.
+// Hold is store.Devices.Anchor. While the device is hung or full its wait lasts, and the log stands still as on a hung disk.
 func (f *File) Hold(frame wire.LogID, voted wire.Term) (wait func() error) {
 	f.mutex.Lock()
 	frame, voted = cmp.Or(frame, f.flushed), cmp.Or(voted, f.voted)

@@ -75,7 +75,7 @@ type Config struct {
 	TopicPartitions int `toml:"topic_partitions,omitempty"`
 	// StrictRecovery waits where a machine that was restored from an image could lose acknowledged entries. Turned off, a majority
 	// resumes by itself 1.2 s after a power cut, though a voter is away. Do that, on every replica, only if no machine is ever
-	// restored: 43 of 6,000 simulated runs lost entries so, and each append waits for two more syncs. See journal/strict-by-default.md.
+	// restored: 43 of 6,000 simulated runs lost entries so. See journal/strict-by-default.md.
 	StrictRecovery bool `toml:"strict_recovery" comment:"false is your standing word that no machine is ever restored from an image."`
 	// HasOldDefault says that the file turns StrictRecovery off only because an earlier release wrote it so. See old_default.go.
 	HasOldDefault bool `toml:"-"`

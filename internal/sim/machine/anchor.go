@@ -24,9 +24,6 @@ func (m *Machine) Anchor() store.Anchor { return m.anchor.written }
 // SyncedAnchor is what a power cut would leave.
 func (m *Machine) SyncedAnchor() store.Anchor { return m.anchor.synced }
 
-// Sealed is the running replica's.
-func (m *Machine) Sealed() wire.LogID { return m.process.replica.Sealed() }
-
 // holdAnchor is store.Devices.Anchor.
 func (m *Machine) holdAnchor(frame wire.LogID, voted wire.Term) (wait func() error) {
 	file := &m.anchor

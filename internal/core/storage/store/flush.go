@@ -9,8 +9,8 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// A flush is one synced write of frames, and is all that an append waits for. Several are in flight, and they may land in any
-// order. The log is written up to the first that has not.
+// A flush is one synced write of frames. Several are in flight, and they may land in any order.
+// The log is written up to the first that has not.
 
 // queuedFrame is a frame that no flush has taken yet.
 type queuedFrame struct {

@@ -48,17 +48,26 @@ func newLeadingRig(t *testing.T) *rig {
 	return r
 }
 
-func TestAFrameIsDurableAfterOneSyncedWrite(t *testing.T) {
+// newEarlierRig leads as 59dc9c7f did.
+func newEarlierRig(t *testing.T) *rig {
+	r := newHastyRig(t, 1)
+	r.acknowledgesUnsealed = true
+	r.enterTerm()
+	r.drain()
+	return r
+}
+
+func TestAFrameIsDurableOnlyOnceItIsSealed(t *testing.T) {
 	r := newLeadingRig(t)
 	var verbs []disk.Verb
 	r.disk.After = func(operation disk.Operation) { verbs = append(verbs, operation.Verb) }
 	r.append(1)
 	r.run(r.take(store.JobFlush, 0)...)
-	if len(r.promised) != 1 || r.store.Sealed() != 0 || !slices.Equal(verbs, []disk.Verb{disk.Write, disk.Sync}) {
-		t.Fatalf("%d frames are durable, and the log is sealed to %v, after %v", len(r.promised), r.store.Sealed(), verbs)
+	if len(r.promised) != 0 || !slices.Equal(verbs, []disk.Verb{disk.Write, disk.Sync}) {
+		t.Fatalf("%d frames are durable after %v", len(r.promised), verbs)
 	}
-	if r.drain(); r.store.Sealed() != lastOf(r.log).End {
-		t.Errorf("an idle log is sealed only to %v", r.store.Sealed())
+	if r.run(r.take(store.JobSeal, 0)...); len(r.promised) != 1 {
+		t.Errorf("%d frames are durable after the seal that should follow at once", len(r.promised))
 	}
 }
 
@@ -81,11 +90,17 @@ func TestFramesOvertakeHintsAndWaitForAVote(t *testing.T) {
 	r := newLeadingRig(t)
 	r.store.SaveHints(0, nil, wire.LogSummary{})
 	r.append(1)
+	writes := 0
+	r.disk.After = func(operation disk.Operation) {
+		if operation.Verb == disk.Write {
+			writes++
+		}
+	}
 	seals := r.take(store.JobSeal, 0)
 	r.enterTerm()
 	r.append(1)
-	if r.take(store.JobSeal, 0); len(r.promised) != 1 {
-		t.Fatalf("%d frames are durable, and only the first should be", len(r.promised))
+	if r.take(store.JobSeal, 0); writes != 1 {
+		t.Fatalf("%d frames are written, and only the first should be", writes)
 	}
 	r.run(seals...)
 	if r.drain(); len(r.promised) != 2 {
@@ -93,30 +108,33 @@ func TestFramesOvertakeHintsAndWaitForAVote(t *testing.T) {
 	}
 }
 
-func TestAHungSealHoldsUpNoFrameForASecondAndThenAll(t *testing.T) {
+func TestAHungSealHoldsUpEveryFrameAndRaisesAnAlarm(t *testing.T) {
 	r := newLeadingRig(t)
 	r.append(1)
 	r.take(store.JobSeal, 0)
 	hung := r.take(store.JobSeal, 0)
 	r.append(1)
-	if r.take(store.JobSeal, store.MaxSealLag); len(hung) != 1 || len(r.promised) != 2 || r.store.Waited(r.now) != 0 {
+	if r.take(store.JobSeal, store.MaxSealLag); len(hung) != 1 || len(r.promised) != 0 || r.store.Waited(r.now) != store.MaxSealLag {
 		t.Fatalf("%d frames are durable beside %d seals, after a wait of %v", len(r.promised), len(hung), r.store.Waited(r.now))
 	}
 	r.append(1)
 	r.take(store.JobSeal, time.Millisecond)
 	isAlarm := func(posted notice.Notice) bool { return posted.Name == notice.SealLags }
-	if len(r.promised) != 2 || r.store.Waited(r.now) <= store.MaxSealLag || !slices.ContainsFunc(r.board.Take(), isAlarm) {
+	if len(r.promised) != 0 || r.store.Waited(r.now) <= store.MaxSealLag || !slices.ContainsFunc(r.board.Take(), isAlarm) {
 		t.Fatalf("%d frames are durable after a wait of %v, or there was no alarm", len(r.promised), r.store.Waited(r.now))
 	}
-	if r.run(hung...); len(r.promised) != 3 {
+	if r.run(hung...); len(r.promised) != 1 {
 		t.Errorf("%d frames are durable once the seal has ended", len(r.promised))
+	}
+	if r.drain(); len(r.promised) != 3 {
+		t.Errorf("%d frames are durable in the end", len(r.promised))
 	}
 }
 
-// The floor is no longer an upper bound on what a damaged disk acknowledged.
+// On a disk of 59dc9c7f the floor is no upper bound on what was acknowledged.
 func TestADamagedDiskRemembersItsUnsealedFramesOrNothing(t *testing.T) {
 	for _, alsoUnsealed := range []bool{false, true} {
-		r := newLeadingRig(t)
+		r := newEarlierRig(t)
 		r.append(1)
 		r.drain()
 		for range 2 {
@@ -135,8 +153,8 @@ func TestADamagedDiskRemembersItsUnsealedFramesOrNothing(t *testing.T) {
 }
 
 func TestADiskSaysThatItAcknowledgedUnsealedFramesUntilACarefulRunIsAdmitted(t *testing.T) {
-	r := newLeadingRig(t)
-	r.isHasty = false
+	r := newEarlierRig(t)
+	r.acknowledgesUnsealed = false
 	r.open()
 	r.store.SaveState(raft.HardState{Term: 2, Standing: wire.Unproven})
 	if r.drain(); !r.open().Manifest.AcknowledgedUnsealed {

@@ -50,6 +50,7 @@ type Manifest struct {
 	// MayBeOld says that the replica has started from such a manifest, and has not been admitted since.
 	MayBeOld bool
 	// AcknowledgedUnsealed says that frames beyond Floor may have been acknowledged, so that their loss could pass for a torn write.
+	// Only 59dc9c7f set it, and it stays until the disk is next admitted.
 	AcknowledgedUnsealed bool
 
 	AnchorID uint64 // Of the anchor that follows this disk, or 0 if none has yet.

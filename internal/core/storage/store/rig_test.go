@@ -20,15 +20,16 @@ var owner = store.Owner{Cluster: 7, Node: 1}
 
 // rig drives a Store as a replica would, and keeps a model of what it has been asked and what it has promised.
 type rig struct {
-	t      *testing.T
-	disk   *disk.Disk
-	board  notice.Board
-	jobs   store.Jobs
-	store  *store.Store
-	now    time.Duration
-	random *rand.Rand
-	// isHasty has several flushes in flight, and counts frames before their seal.
-	isHasty bool
+	t       *testing.T
+	disk    *disk.Disk
+	board   notice.Board
+	jobs    store.Jobs
+	store   *store.Store
+	now     time.Duration
+	random  *rand.Rand
+	isHasty bool // It has several flushes in flight.
+	// acknowledgesUnsealed leaves the disks that 59dc9c7f did, which must still recover.
+	acknowledgesUnsealed bool
 
 	log  []wire.Frame // From position 0, even where a snapshot has left a gap on the disk.
 	term wire.Term
@@ -59,7 +60,7 @@ func (r *rig) open() *store.Recovered {
 	r.jobs.Take()
 	limits := store.Limits{SegmentBytes: segmentBytes, UnsyncedBytes: 1 << 20, MissingRanges: store.MaxRanges}
 	if r.isHasty {
-		limits.FlushesInFlight, limits.FlushBytes, limits.AcknowledgesUnsealed = 4, wire.BlockBytes, true
+		limits.FlushesInFlight, limits.FlushBytes = 4, wire.BlockBytes
 	}
 	r.store = store.New(recovered, limits, &r.jobs, &r.board)
 	return recovered
@@ -82,6 +83,9 @@ func historyOf(log []wire.Frame) (history wire.History) {
 func (r *rig) enterTerm() {
 	r.term++
 	r.store.SaveState(raft.HardState{Term: r.term, Standing: wire.Proven})
+	if r.acknowledgesUnsealed {
+		r.store.AcknowledgeUnsealed()
+	}
 }
 
 // seal extends the model's log by frames of so many blocks each.
@@ -147,7 +151,11 @@ func (r *rig) notePromises() {
 	if r.store.StateSaved() {
 		r.savedTerm = r.term
 	}
-	for len(r.promised) < len(r.log) && r.log[len(r.promised)].End() <= r.store.Durable() {
+	durable := r.store.Durable()
+	if r.acknowledgesUnsealed {
+		durable = r.store.AcknowledgeUnsealed()
+	}
+	for len(r.promised) < len(r.log) && r.log[len(r.promised)].End() <= durable {
 		r.promised = r.log[:len(r.promised)+1]
 	}
 }

@@ -15,9 +15,9 @@ import (
 // copy. So a seal follows the flushes. It saves a manifest whose floor is above their frames, then renames the generation file for
 // that and raises the anchor. Each step follows what it speaks of, so no crash makes an intact disk look old.
 //
-// Until then only the memory mark would notice the loss of those frames. See journal/one-write-commits.md.
+// Until then a reboot could hide the loss of those frames, so they are not acknowledged. See journal/N62-a-resume-beside-a-damaged-write.md.
 
-// MaxSealLag is how long a seal may take before frames are no longer acknowledged ahead of it.
+// MaxSealLag is how long a seal may take before the operator is told.
 const MaxSealLag = time.Second
 
 // change is a manifest to write, or frames to set aside or to erase. Seals make them, one job at a time and in order.
@@ -51,19 +51,14 @@ func (s *Store) firstBarrier() int64 {
 	return math.MaxInt64
 }
 
-// runsAheadOfSeals reports whether a frame is durable once it is written. The disk must first have said that it works so.
-func (s *Store) runsAheadOfSeals() bool {
-	return s.limits.NeverAcknowledges || s.limits.AcknowledgesUnsealed && s.saved.AcknowledgedUnsealed && !s.sealing.isLate
-}
-
 // sealIsAwaited reports whether any answer waits for the seal in flight.
 func (s *Store) sealIsAwaited() bool {
-	return !s.runsAheadOfSeals() || s.firstBarrier() != math.MaxInt64
+	return !s.limits.NeverAcknowledges || s.firstBarrier() != math.MaxInt64
 }
 
 func (s *Store) watchSeal(now time.Duration) {
 	isLate := s.sealing.isBehind && now-s.sealing.began > MaxSealLag
-	if isLate && s.runsAheadOfSeals() && !s.limits.NeverAcknowledges {
+	if isLate && !s.sealing.isLate && !s.limits.NeverAcknowledges {
 		s.board.Warn(notice.SealLags, "the manifest, the directory or the anchor has taken over %v to sync; "+
 			"this replica acknowledges nothing more until it has", MaxSealLag)
 	}
@@ -75,8 +70,7 @@ func (s *Store) startSeal(now time.Duration) {
 	if s.sealing.running != nil {
 		return
 	}
-	isDue := now >= s.sealing.nextAt
-	if len(s.changes) == 0 && s.written.bytes > s.sealed.bytes && !s.limits.NeverAcknowledges && (isDue || !s.runsAheadOfSeals()) {
+	if len(s.changes) == 0 && s.written.bytes > s.sealed.bytes && !s.limits.NeverAcknowledges {
 		s.manifest.Generation++
 		s.pushManifest(s.written, false)
 	}
@@ -85,7 +79,7 @@ func (s *Store) startSeal(now time.Duration) {
 		ready++
 	}
 	// Nobody waits for a relay's disk, so it saves its proofs less often, unless much is queued behind them.
-	if ready == 0 || s.limits.NeverAcknowledges && !isDue && s.unsynced() < s.limits.UnsyncedBytes/8 {
+	if ready == 0 || s.limits.NeverAcknowledges && now < s.sealing.nextAt && s.unsynced() < s.limits.UnsyncedBytes/8 {
 		return
 	}
 	job := &seal{changes: slices.Clone(s.changes[:ready]), named: s.named}

@@ -23,11 +23,8 @@ type Limits struct {
 	KeptSegments  int // The segments before this are formatted, since no dropped file will be there for them.
 	// FlushesInFlight is at least 1. FlushBytes bounds a flush of more than one frame, unless it is 0.
 	FlushesInFlight, FlushBytes int
-	// SealPause is the least time between the seals that nobody waits for.
+	// SealPause is the least time between a relay's seals, which nobody waits for.
 	SealPause time.Duration
-	// AcknowledgesUnsealed makes a frame durable once it is written. It is safe only where no election ever rests on the word
-	// of a single holder that has rebooted.
-	AcknowledgesUnsealed bool
 	// NeverAcknowledges is for a relay, on whose copy no commit rests. Its frames need no seal.
 	NeverAcknowledges bool
 }
@@ -50,7 +47,7 @@ type Store struct {
 	flushes []*flush // Those beyond written, in order.
 	changes []change
 
-	// The log is appended, then written, then sealed. Durable follows one of the last two, and never goes back along the queue.
+	// The log is appended, then written, then sealed. Durable is what is sealed, or on a relay written, and never goes back along the queue.
 	end, written, sealed, durable progress
 	// ceiling is how much of that is still the log's, until the latest cut is saved. Other frames may take the positions beyond.
 	ceiling wire.Position
@@ -90,7 +87,6 @@ func New(recovered *Recovered, limits Limits, jobs *Jobs, board *notice.Board) *
 		limits: limits, jobs: jobs, board: board, manifest: m, saved: m, latest: &m,
 		end: at, written: at, sealed: at, durable: at, ceiling: noCeiling,
 	}
-	s.manifest.AcknowledgedUnsealed = m.AcknowledgedUnsealed || limits.AcknowledgesUnsealed
 	s.newAnchorID = recovered.newAnchorID
 	s.named = recovered.named
 	if s.doubt = recovered.Unreadable; s.Provisional() {
@@ -109,7 +105,7 @@ func (s *Store) SaveState(hard raft.HardState) {
 	s.manifest.Hard = hard
 	s.manifest.MayBeOld = s.manifest.MayBeOld && hard.Standing != wire.Proven
 	if hard.Standing == wire.Proven { // It has caught up, whatever an earlier run may have lost.
-		s.manifest.AcknowledgedUnsealed = s.limits.AcknowledgesUnsealed
+		s.manifest.AcknowledgedUnsealed = false
 	}
 	s.awaited = s.queueManifest(true)
 }
@@ -234,9 +230,6 @@ func (s *Store) StateSaved() bool { return s.saved.Generation >= s.awaited }
 // Durable is how much of the log may be acknowledged.
 func (s *Store) Durable() wire.Position { return min(s.durable.mark.End, s.ceiling) }
 
-// Sealed is how much of the log this disk could not lose unnoticed, even across a reboot.
-func (s *Store) Sealed() wire.Position { return min(s.sealed.mark.End, s.ceiling) }
-
 func (s *Store) unsynced() int { return int(s.end.bytes - s.durable.bytes) }
 
 // Skipped lists the parts of the log that snapshots have skipped, and that are still missing.
@@ -326,7 +319,7 @@ func (s *Store) awaitRoom() {
 }
 
 func (s *Store) advanceDurable() {
-	if s.durable = s.durable.orLater(s.sealed); s.runsAheadOfSeals() {
+	if s.durable = s.durable.orLater(s.sealed); s.limits.NeverAcknowledges {
 		s.durable = s.durable.orLater(s.written)
 	}
 }
