@@ -10,15 +10,15 @@ import (
 // has ended its log at the damage, and only its standing still tells of that.
 func (s *Survey) CutShort() bool { return s.Damage != nil || s.Manifest.Hard.Standing == wire.Lost }
 
-// mayGoOn reports whether acknowledged frames may lie beyond Last. Damage to an unsealed frame passes for a tear, and after a
-// restart nothing is left to tell even of that.
-func (s *Survey) mayGoOn() bool { return s.CutShort() || s.Manifest.AcknowledgedUnsealed }
+// mayGoOn reports whether committed frames may lie beyond Last. Other replicas can commit a frame that this one has yet to seal.
+// Damage to it passes for a tear, and after a restart nothing is left to tell even of that.
+func (s *Survey) mayGoOn() bool { return s.CutShort() || !s.Manifest.Node.IsRelay() }
 
 // TakeUnstamped extends the log, whose last frame has this digest, over whole frames whose stamps are damaged. Recovery takes such a
 // frame for a torn write, and a peer has it if it was acknowledged. A rescue may have no other copy. The link shows that it is no leftover.
 func (s *Survey) TakeUnstamped(disk Disk, digest wire.Digest128) error {
 	m := &s.Manifest
-	if !m.AcknowledgedUnsealed || s.CutShort() || !digest.IsLinked() {
+	if m.Node.IsRelay() || s.CutShort() || !digest.IsLinked() {
 		return nil
 	}
 	accept := func(frame wire.Frame, slot []byte) bool {
