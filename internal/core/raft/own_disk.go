@@ -7,9 +7,9 @@ import (
 )
 
 // slowDiskPatience is how long a leader's disk must stay far slower than a majority's. A sound one stalls now and then, and for
-// longer if it is of a slow kind.
+// longer if it is of a slow kind. So it gets the time of 50 syncs. The baseline is that of three: a flush and its seal.
 func (l *leader) slowDiskPatience() time.Duration {
-	return 200*time.Millisecond + 50*l.judge.baseline.Sync
+	return 200*time.Millisecond + 50*l.judge.baseline.Sync/3
 }
 
 // yieldForOwnDisk hands over before this leader's slow disk holds up writes. A majority commits without that disk, but only until

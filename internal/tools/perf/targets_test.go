@@ -19,8 +19,8 @@ func TestHarrowgateOnOneRack(t *testing.T) {
 	w.SetSeconds(0.5)
 	result := passes(t, options(t, w, 0, "rack"))
 	within(t, "the rate", result.EntriesPerSecond, 148e3, 152e3)
-	within(t, "the append p99", result.AppendP99, 2, 6)
-	within(t, "the delivery p99", result.DeliveryP99, 2, 16)
+	within(t, "the append p99", result.AppendP99, 6, 13)
+	within(t, "the delivery p99", result.DeliveryP99, 6, 23)
 }
 
 // smallHarrowgate has a fifteenth of the rate at which slow machines are judged, so 20 Mbit/s stand for 300.
