@@ -1,5 +1,7 @@
 # One write commits
 
+Undone on 2027-01-09, since it [could lose an entry](N62-a-resume-beside-a-damaged-write.md). Several flushes in flight, and frames that overtake seals, remain.
+
 **Problem.** The fixes for [L5](L5-damage-to-the-last-write.md), [L6](L6-backup-copied-over-the-files.md) and [L23](L23-the-anchors-lag.md) put three syncs in a row before every acknowledgement: the frames, the manifest,
 and then the directory beside the anchor. A frame also waited for the flush before its own. In an independent review's prototype, dropping all but the first took the median at 150,000 appends a second from 7.1 to 3.2 ms.
 
