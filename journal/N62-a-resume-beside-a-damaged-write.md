@@ -81,4 +81,4 @@ I took it for a change of one line. Two other things had leant on the old defaul
 | The round `anchors-default` | It holds P67, as its twin does, and no longer P61, which contradicts that. |
 | The model's waits for a lone client, and before a fault | **Looser, as the system is slower.** They are as they were before one write committed. |
 | The model's Harrowgate | **Looser:** p99s of 13 and 23 ms, from 6 and 16. They had been 17 and 34. |
-| The budgets of an append's work | **Looser,** by the seals. |
+| The budget of a lone append's work | **Looser,** by a seal each: 16 syncs, from 6.5. Appends in crowds stay within theirs. |
