@@ -2,13 +2,17 @@ package test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // Each replica is stopped with SIGTERM and started again, as an upgrade would. Whoever leads goes first, which is the
@@ -84,5 +88,30 @@ func TestTheRestartCommandStopsAtTrouble(t *testing.T) {
 	c.command("", "restart", "--wait", "2s", "--", "sh", "-c", `echo {id} >"$0"`, touched).fails(3, "nothing was restarted")
 	if _, err := os.Stat(touched); err == nil {
 		t.Error("it restarted a replica while another was down")
+	}
+}
+
+// Ctrl-C goes to the whole process group of the command that called the script.
+func TestAReplicaOutlivesAnInterruptOfWhoeverRestartedIt(t *testing.T) {
+	t.Parallel()
+	c := cluster{localtest.Start(t, local.Options{Replicas: 1}), t}
+	node := c.Node(1)
+	node.Kill()
+	script := exec.Command("../deploy/restart-one", node.ConfigPath)
+	programs := t.TempDir()
+	must(t, os.Symlink(localtest.Binary(t), filepath.Join(programs, "tideline")))
+	script.Env = append(os.Environ(), "PATH="+programs+":"+os.Getenv("PATH"))
+	script.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	must(t, script.Run())
+	pidFile := strings.TrimSuffix(node.ConfigPath, ".toml") + ".pid"
+	text, err := os.ReadFile(pidFile)
+	must(t, err)
+	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	must(t, err)
+	defer exec.Command("flock", pidFile, "true").Run()
+	defer syscall.Kill(pid, syscall.SIGKILL)
+	c.appendLines(1, 1).done()
+	if group, err := syscall.Getpgid(pid); err != nil || group == script.Process.Pid {
+		t.Errorf("the replica is in the process group %d, and its caller in %d: %v", group, script.Process.Pid, err)
 	}
 }

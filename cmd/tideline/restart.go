@@ -27,7 +27,8 @@ func newRestartCommand() *cobra.Command {
 
 COMMAND restarts one node. It runs here, with no shell, once for each replica and relay, with {id}, {host} and {addr}
 replaced by that node's. The leader goes last, and hands over first. Before and after each, every replica must answer,
-count and have caught up. If that takes too long, or COMMAND fails, no further node is touched.
+count, have caught up and have nothing to fill in.
+If that takes too long, or COMMAND fails, no further node is touched.
 
 With security, relays are restarted only with --relays.`,
 		Example: `  tideline restart --addr 10.0.0.1:7100 -- ssh {host} sudo systemctl restart tideline@{id}
@@ -98,7 +99,11 @@ func (r rollingRestart) restart(ctx context.Context, node client.Node, status cl
 	for _, word := range r.template {
 		words = append(words, fillIn(word, node.Member))
 	}
-	command := exec.CommandContext(ctx, words[0], words[1:]...)
+	if err := ctx.Err(); err != nil {
+		return status, err
+	}
+	// An interruption does not kill it, since it may have stopped the node, and have yet to start it.
+	command := exec.Command(words[0], words[1:]...)
 	command.Stdout, command.Stderr = r.progress, r.progress
 	if err := command.Run(); err != nil {
 		return status, fmt.Errorf("%s: %w", strings.Join(words, " "), err)
@@ -169,6 +174,8 @@ func checkHealth(status client.Status, stopped *client.ReplicaStatus, goal *uint
 			return fmt.Errorf("replica %d has a full disk", node.ID)
 		case node.Status.Leader != leader.ID || node.Status.Entries < *goal:
 			return errors.New(describeCatchUp(node, leader))
+		case node.Status.MissingBytes > 0: // It votes already, but the next node may have the last good copy of what it lacks.
+			return fmt.Errorf("replica %d has %s to fill in", node.ID, megabytes(node.Status.MissingBytes))
 		}
 	}
 	return nil
