@@ -31,8 +31,10 @@ type ReplicaStatus struct {
 	Source     int           // What a relay copies from, or zero.
 	Depth      int           // How many hops that puts between it and a replica.
 	Lag        time.Duration // A relay has all that was committed until this long ago.
-	Absent     []int         // The voters that it is not in touch with.
-	Wait       *Wait         // Why it has no leader, if it knows.
+	// LagIsUnknown says that it may lack more: it has not caught up since it started, or has a gap that the archive cannot fill.
+	LagIsUnknown bool
+	Absent       []int // The voters that it is not in touch with.
+	Wait         *Wait // Why it has no leader, if it knows.
 
 	Entries uint64 // How many committed entries it knows of.
 	Streams uint64
@@ -86,6 +88,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 	}
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
 	status.Population, status.Zone, status.Depth, status.Lag = int(s.Population), s.Zone, int(s.Depth), s.Lag
+	status.LagIsUnknown = s.LagIsUnknown
 	status.Absent, status.Wait = idsOf(s.Absent), waitOf(s.Wait)
 	status.Archive, status.Erasures = archiveStatusOf(s), ErasureStatus(s.Erasures)
 	for _, span := range s.Unfound {

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"io"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -114,4 +116,20 @@ func TestADistantRelayPutsTogetherWhatComesByManyConnections(t *testing.T) {
 	}
 	c.relayHas(standby, 60)
 	until(t, standby, "is level", func(s *wire.Status) bool { return s.Lag >= 40*time.Millisecond && s.Lag < time.Second })
+}
+
+func TestARelayThatStartsAloneDoesNotKnowItsLag(t *testing.T) {
+	t.Parallel()
+	c := cluster{localtest.Start(t, local.Options{Replicas: 1}), t}
+	standby := c.addRelays(1)[0]
+	until(t, standby, "knows its lag", func(s *wire.Status) bool { return s.Source != 0 && !s.LagIsUnknown })
+	kill(standby, c.Node(1))
+	must(t, standby.Start())
+	until(t, standby, "answers", func(*wire.Status) bool { return true })
+	response, err := http.Get("http://" + standby.Config.HTTP + "/metrics")
+	must(t, err)
+	defer response.Body.Close()
+	if metrics, _ := io.ReadAll(response.Body); !strings.Contains(string(metrics), "tideline_relay_lag_seconds +Inf") {
+		t.Error("its metric bounds its lag")
+	}
 }

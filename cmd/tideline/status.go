@@ -105,7 +105,9 @@ func notesOn(node client.Node, cluster client.Status) string {
 	} else if node.Status.Source != 0 {
 		notes = append(notes, fmt.Sprintf("follows %d", node.Status.Source))
 	}
-	if isRelay(node) && node.Status.Standing == wire.Proven.String() {
+	if node.Status.LagIsUnknown {
+		notes = append(notes, "lag unknown")
+	} else if isRelay(node) && node.Status.Standing == wire.Proven.String() {
 		notes = append(notes, fmt.Sprintf("lags by up to %.1f s", node.Status.Lag.Seconds()))
 	}
 	if node.Status.Leader == 0 && isRelay(node) {
@@ -212,6 +214,7 @@ type reportJSON struct {
 	Source       int     `json:"source,omitempty"`
 	Depth        int     `json:"depth,omitempty"`
 	Lag          float64 `json:"lag_seconds,omitempty"`
+	LagIsUnknown bool    `json:"lag_unknown,omitempty"`
 	Zone         string  `json:"zone,omitempty"`
 	Entries      uint64  `json:"entries"`
 	Streams      uint64  `json:"streams"`
@@ -244,7 +247,10 @@ func statusAsJSON(status client.Status) statusJSON {
 				Clients: s.Clients, MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived,
 				DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed, Source: s.Source, UsersDigest: s.UsersDigest,
 				SharedAnchor: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark, Absent: s.Absent, Waiting: waitAsJSON(s.Wait),
-				ArchiveStall: s.Archive.Stall, Depth: s.Depth, Lag: s.Lag.Seconds(), Zone: s.Zone,
+				ArchiveStall: s.Archive.Stall, Depth: s.Depth, LagIsUnknown: s.LagIsUnknown, Zone: s.Zone,
+			}
+			if !s.LagIsUnknown {
+				row.Lag = s.Lag.Seconds()
 			}
 		} else {
 			row.Error = node.Err.Error()

@@ -130,6 +130,9 @@ func (u *Uplink) Membership() wire.Membership {
 // no clocks, and it goes on growing while the relay is cut off. Until the relay first catches up, it is the age of this run.
 func (u *Uplink) Lag() time.Duration { return u.tree.now - u.levelAt }
 
+// KnowsLag reports whether the relay has caught up in this run. Until then it may lack entries of any age.
+func (u *Uplink) KnowsLag() bool { return u.levelAt > 0 }
+
 // IsStrained reports whether frames come well after the news of their commit, which has a connection of its own.
 func (u *Uplink) IsStrained() bool {
 	return u.chased.end > u.tree.host.Commit().End && u.tree.now-u.chased.heardAt > u.tree.timers.Heartbeat+u.RoundTrip()
@@ -166,6 +169,9 @@ func (u *Uplink) ReceiveBeacon(envelope *wire.Envelope, beacon *wire.Beacon) {
 		}
 	} else if u.noteProgress() {
 		u.chased = chased{end: beacon.Commit.End, heardAt: t.now, levelAt: min(beacon.Echo, t.now) - max(beacon.Lag, 0)}
+		if beacon.Leader == 0 { // The source may itself have just started.
+			u.chased.levelAt = 0
+		}
 	}
 }
 

@@ -372,5 +372,6 @@ func (r *Replica) Describe(status *wire.Status) {
 	status.Wait, status.Absent = r.node.Wait()
 	if uplink := r.node.Tree().Uplink(); uplink != nil {
 		status.Source, status.Depth, status.Lag = uplink.Source(), uint64(uplink.Depth()), uplink.Lag()
+		status.LagIsUnknown = !uplink.KnowsLag() || r.upkeep.LacksUnarchived()
 	}
 }

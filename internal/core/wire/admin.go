@@ -23,8 +23,10 @@ type Status struct {
 	Source     NodeID        // What a relay copies from, or 0.
 	Depth      uint64        // How many hops that puts between it and a replica.
 	Lag        time.Duration // A relay has all that was committed until this long ago.
-	Absent     []NodeID      // The voters that it is not in touch with.
-	Wait       Wait
+	// LagIsUnknown says that it may lack more: it has not caught up since it started, or has a gap that the archive cannot fill.
+	LagIsUnknown bool
+	Absent       []NodeID // The voters that it is not in touch with.
+	Wait         Wait
 
 	Entries Index    // How many committed entries this replica knows of.
 	Commit  Position // Where they end.
@@ -111,6 +113,7 @@ func (s *Status) Fields(c *Codec) {
 	c.Bool(&s.AnchorSharesDevice)
 	c.Bool(&s.NoMemoryMark)
 	List(c, (*[]ErasureLeap)(&s.ErasureNumbers))
+	c.Bool(&s.LagIsUnknown)
 }
 
 func (r *HandoverRequest) Fields(c *Codec) {

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -72,8 +73,12 @@ func (s sink) status(status *wire.Status) {
 	}
 	s.gauge("relays", "The relays that have lately been heard of.", status.Population, nil)
 	s.gauge("relay_source", "The ID of the node that a relay copies from, or 0.", uint64(status.Source), nil)
-	lag := describe("relay_lag_seconds", "A relay has all that was committed until this long ago. 0 on a replica.", nil)
-	s <- prometheus.MustNewConstMetric(lag, prometheus.GaugeValue, status.Lag.Seconds())
+	lag := describe("relay_lag_seconds", "A relay has all that was committed until this long ago. +Inf if it cannot tell, and 0 on a replica.", nil)
+	seconds := status.Lag.Seconds()
+	if status.LagIsUnknown {
+		seconds = math.Inf(1)
+	}
+	s <- prometheus.MustNewConstMetric(lag, prometheus.GaugeValue, seconds)
 	if !status.Node.IsGateway() { // It would seem to be behind.
 		s.gauge("entries", "Committed entries that the replica knows of.", uint64(status.Entries), nil)
 	}
