@@ -156,6 +156,8 @@ func (s *Status) awaitedBy(place uint64) string {
 		return "the live entries to be copied"
 	case len(unwiped) > 0:
 		return fmt.Sprint("the nodes ", unwiped, " to wipe their disks")
+	case furthest.Erased < place && s.Archive.Stall != "":
+		return "the archive to be purged, but the leader " + s.Archive.Stall
 	case furthest.Erased < place:
 		return "any archive to be purged"
 	}

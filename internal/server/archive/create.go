@@ -40,7 +40,7 @@ func (d directory) Create(name string, data []byte) error {
 	if err := os.MkdirAll(filepath.Dir(target), disk.SharedDirectory); err != nil {
 		return err
 	}
-	partial := filepath.Join(filepath.Dir(target), partialPrefix+rand.Text())
+	partial := partialOf(target, rand.Text())
 	defer os.Remove(partial)
 	if err := d.objects.Write(partial, [][]byte{data}); err != nil {
 		return disk.Classify(err)

@@ -15,9 +15,6 @@ import (
 	"tideline/internal/server/disk"
 )
 
-// partialPrefix starts the name of an object that is still being written, or whose writer died.
-const partialPrefix = ".partial-"
-
 // syncFolder is a variable so that a test can make it fail.
 var syncFolder = disk.SyncPath
 
@@ -52,7 +49,7 @@ func (d directory) Put(name string, parts ...[]byte) error {
 	if err := os.MkdirAll(parent, disk.SharedDirectory); err != nil {
 		return err
 	}
-	partial := filepath.Join(parent, partialPrefix+rand.Text())
+	partial := partialOf(target, rand.Text())
 	defer os.Remove(partial)
 	if err := d.objects.Write(partial, parts); err != nil {
 		return disk.Classify(err)
@@ -75,7 +72,12 @@ func (d directory) Put(name string, parts ...[]byte) error {
 // doubtOf names a file that exists from just before an object gets its name until that name is durable. A sync that has
 // failed may succeed the next time and write nothing, so whoever finds this file must put the object again.
 func doubtOf(target string) string {
-	return filepath.Join(filepath.Dir(target), partialPrefix+filepath.Base(target)+".unsynced")
+	return partialOf(target, "unsynced")
+}
+
+// partialOf names a file after its object, so that a purge can remove it with that.
+func partialOf(target, word string) string {
+	return filepath.Join(filepath.Dir(target), store.PartialPrefix+filepath.Base(target)+"."+word)
 }
 
 // Sync need not sync the content, since an object gets its name only after that.

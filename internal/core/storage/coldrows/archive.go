@@ -59,12 +59,16 @@ func (s *shelf) archiveScrub(file *rowfile.File, beginsPass bool) func(store.Arc
 	if !s.Node.Accepting() || !s.isArchived(file) || id == 0 || !mayWrite {
 		return nil
 	}
-	folder, chunkBytes := s.config.Cluster.String()+"/", readBackChunks*s.config.ChunkBytes
+	cluster := s.config.Cluster
+	folder, chunkBytes := cluster.String()+"/", readBackChunks*s.config.ChunkBytes
 	return func(archive store.Archive, data []byte) error {
 		if err := store.CheckIdentity(archive, id); err != nil {
 			return err
 		}
 		if err := store.PutVerified(archive, file.ArchiveName(), chunkBytes, data); err != nil || !beginsPass {
+			return err
+		}
+		if err := store.CheckNotSucceeded(archive, cluster); err != nil {
 			return err
 		}
 		kept := make(map[uint64]bool)

@@ -5,12 +5,13 @@ import (
 	"reflect"
 	"testing"
 
+	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
 
 // The checksum is made right, so that the fuzzer gets past it. The state inside has a fuzz test of its own.
 func FuzzSeed(f *testing.F) {
-	f.Add((&Seed{version: SeedVersion, Cluster: 7, Dead: 8, state: []byte("state")}).Encode()[checksumBytes:])
+	f.Add((&Seed{version: SeedVersion, Cluster: 7, Dead: 8, state: []byte("state")}).Encode()[store.ChecksumBytes:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		seed, err := DecodeSeed(append(binary.LittleEndian.AppendUint32(nil, wire.Checksum(body)), body...))
 		if err != nil {

@@ -63,12 +63,17 @@ func (m *Mender) Owed() (segments []wire.Segment) {
 	return segments
 }
 
-// Mend reads a segment back, and replaces it if it is damaged. Calls may run at the same time.
+// Mend reads a segment back, and replaces it if it is damaged and has not been purged. Calls may run at the same time.
 func (m *Mender) Mend(segment wire.Segment) (wasDamaged bool, err error) {
 	if segment < m.first || segment >= m.log.LogID.End.Segment() {
 		return false, errors.New("this disk does not have that segment")
 	}
 	if err := store.CheckIdentity(m.devices.Archive, m.log.ArchiveID); err != nil {
+		return false, err
+	}
+	if err := store.CheckNotPurged(m.devices.Archive, m.log.History, segment); errors.Is(err, store.ErrPurged) {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	reader := store.ArchiveReader{History: m.log.History, Hashes: m.log.Hashes}

@@ -31,8 +31,6 @@ import (
 // the fields of Seed, beginning with this.
 const SeedVersion = 6
 
-const checksumBytes = 4
-
 // ErrStranded refuses to write over entries that nobody has agreed to give up.
 var ErrStranded = errors.New("the data directory is damaged, and beyond the damage it has entries that the seed lacks")
 
@@ -108,7 +106,7 @@ func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
 }
 
 // Encode is the content of a seed's file.
-func (s *Seed) Encode() []byte { return withChecksum(s) }
+func (s *Seed) Encode() []byte { return store.WithChecksum(s) }
 
 // Predecessors lists the clusters whose replicas the new one will stop.
 func (s *Seed) Predecessors() ([]wire.ClusterID, error) {
@@ -121,11 +119,11 @@ func (s *Seed) Predecessors() ([]wire.ClusterID, error) {
 
 // DecodeSeed reads what Encode wrote.
 func DecodeSeed(data []byte) (*Seed, error) {
-	if !hasChecksum(data) {
+	if !store.HasChecksum(data) {
 		return nil, fmt.Errorf("%w: this is not a seed, or not all of one", wire.ErrMalformed)
 	}
 	seed := new(Seed)
-	err := wire.Unmarshal(data[checksumBytes:], seed)
+	err := wire.Unmarshal(data[store.ChecksumBytes:], seed)
 	if seed.version != SeedVersion {
 		return nil, &wire.VersionError{Format: "seed", Found: seed.version, Known: SeedVersion}
 	}

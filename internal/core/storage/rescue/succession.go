@@ -1,12 +1,9 @@
 package rescue
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	"tideline/internal/core/state"
@@ -20,56 +17,6 @@ import (
 
 // ErrOvertaken refuses a seed whose cluster another has replaced.
 var ErrOvertaken = errors.New("a later seed has been made from the same log")
-
-// succession is one record. It is a CRC, and then the fields.
-type succession struct {
-	number       uint64 // From 1.
-	cluster      wire.ClusterID
-	predecessors []wire.ClusterID
-}
-
-func (r *succession) Fields(c *wire.Codec) {
-	wire.Uint(c, &r.number)
-	wire.Uint(c, &r.cluster)
-	wire.Each(c, &r.predecessors, wire.Uint)
-}
-
-func successionName(number uint64) string {
-	return fmt.Sprintf("%s/%010d", store.SuccessionsFolder, number)
-}
-
-func withChecksum(value wire.Value) []byte {
-	data := wire.Marshal(make([]byte, checksumBytes), value)
-	binary.LittleEndian.PutUint32(data, wire.Checksum(data[checksumBytes:]))
-	return data
-}
-
-func hasChecksum(data []byte) bool {
-	return len(data) >= checksumBytes && binary.LittleEndian.Uint32(data) == wire.Checksum(data[checksumBytes:])
-}
-
-func listSuccessions(archive store.Archive) (numbers []uint64, err error) {
-	names, err := archive.List(store.SuccessionsFolder + "/")
-	for _, name := range names {
-		if number, _ := strconv.ParseUint(strings.TrimPrefix(name, store.SuccessionsFolder+"/"), 10, 64); name == successionName(number) {
-			numbers = append(numbers, number)
-		}
-	}
-	return numbers, err
-}
-
-func readSuccession(archive store.Archive, number uint64) (record succession, err error) {
-	for range tries {
-		data, err := archive.Get(successionName(number), 0, math.MaxInt)
-		if err != nil {
-			return record, err
-		}
-		if hasChecksum(data) && wire.Unmarshal(data[checksumBytes:], &record) == nil && record.number == number {
-			return record, nil
-		}
-	}
-	return succession{}, fmt.Errorf("%w: the archive's %s", store.ErrDamaged, successionName(number))
-}
 
 // AddPredecessors has the new cluster stop the replicas of these too.
 func (s *Salvage) AddPredecessors(clusters ...wire.ClusterID) {
@@ -92,28 +39,28 @@ func (s *Salvage) findPredecessors(archive store.Archive) {
 	if archive == nil {
 		return
 	}
-	var records []succession
+	var records []store.Succession
 	records, s.unrecordable = s.readSuccessions(archive)
 	for known := 0; known < len(s.Predecessors); {
 		known = len(s.Predecessors)
 		for _, record := range records {
-			if family := append(record.predecessors, record.cluster); slices.ContainsFunc(family, s.isPredecessor) {
+			if family := append(record.Predecessors, record.Cluster); slices.ContainsFunc(family, s.isPredecessor) {
 				s.AddPredecessors(family...)
 			}
 		}
 	}
 	s.Unplaced = slices.DeleteFunc(s.Unplaced, func(cluster wire.ClusterID) bool {
-		return slices.ContainsFunc(records, func(record succession) bool { return record.cluster == cluster })
+		return slices.ContainsFunc(records, func(record store.Succession) bool { return record.Cluster == cluster })
 	})
 }
 
-func (s *Salvage) readSuccessions(archive store.Archive) (records []succession, err error) {
-	numbers, err := listSuccessions(archive)
+func (s *Salvage) readSuccessions(archive store.Archive) (records []store.Succession, err error) {
+	numbers, err := store.ListSuccessions(archive)
 	if err != nil {
 		return nil, err
 	}
 	for _, s.lastSuccession = range numbers {
-		switch record, err := readSuccession(archive, s.lastSuccession); {
+		switch record, err := store.ReadSuccession(archive, s.lastSuccession); {
 		case errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrUnreadable):
 			s.damaged("could not tell which cluster an earlier rescue made: %v. If it had this log, name it with --predecessor", err)
 		case err != nil:
@@ -128,7 +75,7 @@ func (s *Salvage) readSuccessions(archive store.Archive) (records []succession, 
 		var dead wire.ClusterID
 		_, after, _ := strings.Cut(name, "-after-")
 		if cluster, valid := store.ParseAnchorName(name); valid && dead.UnmarshalText([]byte(after)) == nil {
-			records = append(records, succession{cluster: cluster, predecessors: []wire.ClusterID{dead}})
+			records = append(records, store.Succession{Cluster: cluster, Predecessors: []wire.ClusterID{dead}})
 		}
 	}
 	return records, err
@@ -141,9 +88,9 @@ func (s *Salvage) Record(archive store.Archive, cluster wire.ClusterID, fresh wi
 		return nil
 	}
 	id, err := s.identify(archive, fresh)
-	record := succession{s.lastSuccession + 1, cluster, s.Predecessors}
+	record := store.Succession{Number: s.lastSuccession + 1, Cluster: cluster, Predecessors: s.Predecessors}
 	if err == nil {
-		err = store.Claim(archive, successionName(record.number), withChecksum(&record))
+		err = store.Claim(archive, store.SuccessionName(record.Number), store.WithChecksum(&record))
 	}
 	if errors.Is(err, store.ErrExists) {
 		return fmt.Errorf("another rescue has used this archive meanwhile, so run this one again: %w", err)
@@ -151,7 +98,7 @@ func (s *Salvage) Record(archive store.Archive, cluster wire.ClusterID, fresh wi
 		return fmt.Errorf("the succession could not be recorded in the archive: %w. A forced restart can do without, if its config "+
 			"has no [archive]", err)
 	}
-	s.recordedAs = recording{id, record.number}
+	s.recordedAs = recording{id, record.Number}
 	return nil
 }
 
@@ -187,7 +134,7 @@ func (s *Seed) checkNotOvertaken() error {
 	if err := store.CheckIdentity(s.Archive, s.recordedAs.archive); err != nil {
 		return err
 	}
-	numbers, err := listSuccessions(s.Archive)
+	numbers, err := store.ListSuccessions(s.Archive)
 	if err != nil {
 		return err
 	}
@@ -196,18 +143,18 @@ func (s *Seed) checkNotOvertaken() error {
 		if number < s.recordedAs.number {
 			continue
 		}
-		record, err := readSuccession(s.Archive, number)
+		record, err := store.ReadSuccession(s.Archive, number)
 		if err != nil {
 			return fmt.Errorf("could not tell whether the seed is the latest: %w. If that lasts, make another", err)
 		}
-		if slices.Contains(record.predecessors, s.Cluster) {
-			return fmt.Errorf("%w, for cluster %v. Use that one, or make another", ErrOvertaken, record.cluster)
+		if slices.Contains(record.Predecessors, s.Cluster) {
+			return fmt.Errorf("%w, for cluster %v. Use that one, or make another", ErrOvertaken, record.Cluster)
 		}
-		hasOwn = hasOwn || record.cluster == s.Cluster
+		hasOwn = hasOwn || record.Cluster == s.Cluster
 	}
 	if !hasOwn {
 		return fmt.Errorf("%w: it lacks the seed's record, %s, and may be a copy from before that", store.ErrOtherArchive,
-			successionName(s.recordedAs.number))
+			store.SuccessionName(s.recordedAs.number))
 	}
 	return nil
 }

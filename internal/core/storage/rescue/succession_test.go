@@ -178,11 +178,11 @@ func TestADamagedRecordIsReportedAndNotReplaced(t *testing.T) {
 	s := newDeadSite(t)
 	stale := s.restoredAs(77)
 	s.restoredAs(78)
-	s.archive.FlipBit(successionName(2), 5, 0)
+	s.archive.FlipBit(store.SuccessionName(2), 5, 0)
 	if err := s.plant(stale, 0); !errors.Is(err, store.ErrDamaged) {
 		t.Errorf("the stale seed gave %v", err)
 	}
-	if damage := s.fromArchive().Damage; len(damage) != 1 || !strings.Contains(damage[0], successionName(2)) {
+	if damage := s.fromArchive().Damage; len(damage) != 1 || !strings.Contains(damage[0], store.SuccessionName(2)) {
 		t.Errorf("a restore reports %q", damage)
 	}
 	must(t, s.plant(s.restoredAs(79), 0))

@@ -99,7 +99,13 @@ type Upload struct {
 // Run makes sure that the archive holds the segment and its hashes, by reading them back, and returns what the log should
 // record. It leaves a good object alone, since writing it again could only harm it.
 func (u Upload) Run(devices Devices) (wire.ArchivedSegment, error) {
-	if err := CheckIdentity(devices.Archive, u.ID); err != nil {
+	err := devices.together(2, func(task int) error {
+		if task == 0 {
+			return CheckIdentity(devices.Archive, u.ID)
+		}
+		return CheckNotPurged(devices.Archive, u.History, u.Segment)
+	})
+	if err != nil {
 		return wire.ArchivedSegment{Segment: u.Segment}, err
 	}
 	record, objects, err := u.put(devices)
@@ -110,8 +116,11 @@ func (u Upload) Run(devices Devices) (wire.ArchivedSegment, error) {
 	if err := CheckIdentity(devices.Archive, u.ID); err != nil {
 		return record, err
 	}
-	return record, devices.together(len(objects), func(i int) error {
-		o := objects[i]
+	return record, devices.together(len(objects)+1, func(i int) error {
+		if i == 0 {
+			return retractIfPurged(devices.Archive, u.History, u.Segment, objects)
+		}
+		o := objects[i-1]
 		last, err := readObject(devices.Archive, o.name, int64(o.content.Bytes())-1, 1)
 		if err == nil && len(last) == 0 {
 			err = fmt.Errorf("%s was written, and is no longer there: was the archive mounted all the while?", o.name)

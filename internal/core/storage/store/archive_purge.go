@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -22,24 +24,68 @@ type Purge struct {
 
 // Run reports whether it found nothing more to remove.
 func (p Purge) Run(devices Devices) (isDone bool, err error) {
-	clusters := p.History.Forebears(0)
-	for _, cluster := range clusters {
-		names, isAll, err := p.expiredIn(devices.Archive, cluster)
-		if err != nil {
-			return false, err
-		}
-		lanes := min(len(names), purgeLanes)
-		err = devices.together(lanes, func(lane int) (err error) {
-			for i := lane; i < len(names) && err == nil; i += lanes {
-				err = devices.Archive.Remove(names[i])
-			}
-			return err
-		})
-		if err != nil || !isAll {
+	if err := CheckIdentity(devices.Archive, p.ID); err != nil {
+		return false, err
+	}
+	if err := CheckNotSucceeded(devices.Archive, latestCluster(p.History)); err != nil {
+		return false, err
+	}
+	for _, cluster := range p.History.Forebears(0) {
+		if isAll, err := p.purgeFolder(devices, cluster); err != nil || !isAll {
 			return false, err
 		}
 	}
 	return true, CheckIdentity(devices.Archive, p.ID)
+}
+
+func (p Purge) purgeFolder(devices Devices, cluster wire.ClusterID) (isAll bool, err error) {
+	if !mayWrite(devices.Archive, fenceName(cluster)) {
+		return true, nil
+	}
+	refusal := raiseFence(devices.Archive, cluster, p.Before)
+	if refusal != nil && !errors.Is(refusal, ErrNoSpace) {
+		return false, refusal
+	}
+	// Leftovers are listed first, since one whose writer lives may yet become an object.
+	leftovers, err := p.leftoversIn(devices.Archive, cluster)
+	if err != nil {
+		return false, err
+	}
+	names, isAll, err := p.expiredIn(devices.Archive, cluster)
+	if err != nil {
+		return false, err
+	}
+	names = append(names, leftovers...)
+	lanes := min(len(names), purgeLanes)
+	err = devices.together(lanes, func(lane int) (err error) {
+		for i := lane; i < len(names) && err == nil; i += lanes {
+			err = devices.Archive.Remove(names[i])
+		}
+		return err
+	})
+	if err == nil && refusal != nil && len(names) > 0 {
+		return false, nil // The next job has room for the fence.
+	}
+	return isAll, err
+}
+
+// PartialPrefix begins the name of a file that an archive in a directory keeps beside an object while it writes that, and for good
+// if the writer dies. The object's own name follows, and then a dot and one more word.
+const PartialPrefix = ".partial-"
+
+// leftoversIn lists those files, but for any that an upload of what is kept may still need.
+func (p Purge) leftoversIn(archive Archive, cluster wire.ClusterID) ([]string, error) {
+	folder := cluster.String() + "/"
+	names, err := archive.List(folder + PartialPrefix)
+	return slices.DeleteFunc(names, func(name string) bool {
+		file := strings.TrimPrefix(name, folder+PartialPrefix)
+		end := strings.LastIndexByte(file, '.')
+		if end < 0 {
+			return false // Release 0.1.0 did not say whose it was.
+		}
+		segment, isNumbered := NumberOf(folder + file)
+		return !isNumbered || segment >= p.Before || p.keepsHashes(file[:end], segment)
+	}), err
 }
 
 func (p Purge) expiredIn(archive Archive, cluster wire.ClusterID) (expired []string, isAll bool, err error) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -96,5 +97,5 @@ func (r *ArchiveReader) MendFrom(devices Devices, holdings Holdings, segment wir
 		}
 		objects = append(objects, object{HashesName(r.History, hashtree.Above(segment, 0)), Parts{list}})
 	}
-	return putAll(devices, chunkBytes, objects)
+	return cmp.Or(putAll(devices, chunkBytes, objects), retractIfPurged(devices.Archive, r.History, segment, objects))
 }

@@ -182,6 +182,9 @@ func (u *Upkeep) reportStall(segment wire.Segment, reason string) {
 // ArchiveStatus describes the archive. It is cheap enough for every Flush.
 func (u *Upkeep) ArchiveStatus() wire.ArchiveStatus {
 	status := u.scrubber.Status()
+	if u.expiry.failure != "" && u.Node.Role() == wire.Leader {
+		status.Stall = u.expiry.failure
+	}
 	if a := &u.archiving; a.stall != "" && a.stalledAt >= u.nextToArchive() {
 		status.Stall = a.stall
 	}

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ type expiry struct {
 	purge        purge
 	purgedBefore wire.Segment
 	purging      bool
+	failure      string // Why the last purge failed, if it did.
 	retryAt      time.Duration
 }
 
@@ -69,6 +71,7 @@ func (u *Upkeep) leadsExpiry() bool {
 	e := &u.expiry
 	if u.Node.Accepting() && e.term != u.Node.Term() {
 		e.term, e.requests, e.proposed, e.purge, e.purgedBefore = u.Node.Term(), nil, u.State.ArchiveTerms, purge{}, 0
+		e.failure = ""
 		e.clearance = clearance{next: u.State.Deleted} // Each deletion had its restore point.
 		e.clearance.advance(u)
 	}
@@ -148,10 +151,11 @@ func (u *Upkeep) purgeArchive() {
 	e.purging = true
 	job := store.Purge{History: u.State.History, ID: u.State.ArchiveID, Before: p.before}
 	store.Start(u.Jobs, store.JobArchive, job.Run, func(isDone bool, err error) {
-		switch e.purging = false; {
+		switch e.purging, e.failure = false, ""; {
 		case err != nil:
 			e.retryAt = u.now + 10*u.config.Retry
-			u.Board.Warn(notice.ArchiveFailed, "could not remove the deleted segments before %d from the archive: %v", job.Before, err)
+			e.failure = fmt.Sprintf("could not remove the deleted segments before %d from the archive: %v", job.Before, err)
+			u.Board.Warn(notice.ArchiveFailed, "%s", e.failure)
 		case isDone:
 			u.Board.Trace(notice.ArchivePurged)
 			e.purgedBefore, *p = job.Before, purge{}
