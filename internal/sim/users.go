@@ -8,7 +8,6 @@ import (
 )
 
 // checkUsers follows what a node's doors would go by. That must be a version that the log has had, and none older than before.
-// A node must pass on no write until it has heard of the users.
 func checkUsers(w *world, n *node, before *wire.Status, effects *replica.Effects) {
 	if before == nil {
 		n.users = replica.KnownUsers{}
@@ -21,14 +20,6 @@ func checkUsers(w *world, n *node, before *wire.Status, effects *replica.Effects
 			failure.Raise(failure.UsersHold, "node %v went from the users of %v to %+v", n.Place, n.users.Version, told.Users)
 		}
 		n.users = *told
-	}
-	if n.users.IsCurrent {
-		return
-	}
-	for _, envelope := range effects.ToPeers {
-		if forward, ok := envelope.Body.(*wire.Forward); ok && forward.Probe == 0 && len(forward.Bundle) > 0 {
-			failure.Raise(failure.UsersHold, "node %v passes a write on before it has heard who the users are", n.Place)
-		}
 	}
 }
 

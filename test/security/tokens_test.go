@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -24,6 +25,7 @@ import (
 	"tideline/internal/core/wire"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/config"
+	"tideline/internal/server/security"
 	"tideline/internal/tools/local/localtest"
 )
 
@@ -154,5 +156,19 @@ func TestASessionEndsWithItsTokenAndClientsGoOnWithTheNext(t *testing.T) {
 		}
 		c.expect("a produce", c.produce(kafka, "a.1", "v"), nil)
 		c.expect("the read", errorOf(reader.Next(c.ctx)), nil)
+	}
+}
+
+func TestATokenVouchesOnlyForItsOwnUser(t *testing.T) {
+	c, issuer, _ := startWithIssuer(t)
+	keyring := localtest.Get(security.Open(localtest.Get(config.Load(c.Node(1).ConfigPath))(t)))(t)
+	go keyring.Watch(t.Context(), slog.New(slog.DiscardHandler))
+	token := issuer.token("admin")
+	c.eventually("it has the issuer's keys", func() bool { return errorOf(keyring.AuthenticateToken(c.ctx, token)) == nil })
+	for _, name := range []string{"admin", "alice"} {
+		vouched := keyring.NewVouched()
+		if vouched.Add(&wire.Voucher{User: name, Token: token}); (vouched.User(name) != nil) != (name == "admin") {
+			t.Errorf("the admin's token, shown for %s, vouches for %+v", name, vouched.User(name))
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"sort"
 	"time"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/state"
@@ -151,6 +152,12 @@ func (r *router) sealRound() bool {
 			break
 		}
 		w.decidedAt = r.now
+		if !w.users.roll.Honours(head.bundle.Admission) {
+			refused := w.queue.pop(served, 1)
+			size += refused.size
+			r.answer(refused, access.AccountChanged)
+			continue
+		}
 		beyondShare := hasRoom && shares.areUsedBy(r, spenderOf(head))
 		if hasRoom && !beyondShare && r.isWide(head) {
 			if wide := w.queue.pop(served, 1); r.passes(&wide, true) {

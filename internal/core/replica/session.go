@@ -17,8 +17,9 @@ type session struct {
 	toldEdition uint64
 	toldAt      time.Duration
 
-	reader   *feed.Reader
-	openedAt time.Duration
+	reader    *feed.Reader
+	admission wire.Admission
+	openedAt  time.Duration
 	// logAge is in minutes, as of then. See wire.RetryHints.ConnectedAt.
 	logAge wire.Sequence
 	// logEnd is how far this node had applied the log by then.
@@ -66,7 +67,14 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 		r.greet(connection, message)
 		return
 	}
-	if s.rejected || r.edges.own != nil && r.edges.own.Take(uint64(connection), s.reader.User, message) {
+	if s.rejected {
+		return
+	}
+	if refusal := r.users.refusalOfRead(s.admission, message); refusal != nil {
+		r.send(connection, refusal)
+		return
+	}
+	if r.edges.own != nil && r.edges.own.Take(uint64(connection), s.reader.User, message) {
 		return
 	}
 	switch request := message.(type) {
@@ -76,7 +84,9 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 			refusal.ID, refusal.UseProxy = appending.ID, r.router.wantsProxies()
 			r.send(connection, &refusal)
 		} else {
-			r.router.takeWrite(s, r.router.arrive(wire.BundleOf(uint64(connection), request), proxy.Run{}))
+			bundle := wire.BundleOf(uint64(connection), request)
+			bundle.Admission = s.admission
+			r.router.takeWrite(s, r.router.arrive(bundle, proxy.Run{}))
 		}
 	case *wire.ReadRequest:
 		assert.That(!r.lags(), "a read is opened only on a state that has applied all that is committed")
@@ -159,7 +169,8 @@ func (r *Replica) greet(connection Connection, message wire.Message) {
 		r.reject(connection, code, fmt.Sprintf("the client knows cluster %v, but this is cluster %v: "+
 			"either the address is wrong, or the log was restored and entries may have been lost", hello.Cluster, r.config.Cluster))
 	default:
-		r.sessions[connection].reader.User = hello.User()
+		s := r.sessions[connection]
+		s.reader.User, s.admission = hello.User(), hello.Admission()
 		r.welcome(connection)
 	}
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
@@ -64,16 +65,13 @@ func (r *router) takeWrite(s *session, w stretch) {
 }
 
 // admitsUnseen reports whether admit would only queue a plain append, so that a bundle's can go there together.
-func (r *router) admitsUnseen() bool { return !r.writesAreSlow() && !r.users.mayBeStale() }
+func (r *router) admitsUnseen() bool { return !r.writesAreSlow() }
 
 // admit queues one write or answers it, whichever way it came.
 func (r *router) admit(w stretch, isYoung bool) {
 	// Another replica has looked for a retry itself. A relay is not told how slow the disks are, and as a gateway has no state.
 	mayBeRetry := w.isLocal() || w.via.Node.IsRelay() && r.proxying.CommitsOutlastIt()
 	switch {
-	case r.users.mayBeStale(): // The write has been judged by those.
-		wait, _ := r.node.Wait()
-		r.answer(w, wire.Result{Code: wire.NotLeader, Detail: wait.String()})
 	case w.size > maxWriteBytes:
 		r.answer(w, wire.Result{Code: wire.TooLarge, Detail: "the request is larger than any that can be saved"})
 	case !mayBeRetry || !r.takeRetry(w, isYoung):
@@ -99,6 +97,7 @@ func (r *router) advanceWrites() {
 	if w.planner == nil && r.node.Accepting() {
 		r.owner.applyAll()
 		limits := r.config.Limits
+		w.users.roll = access.NewRoll(r.state.Users, r.config.FirstUsers)
 		w.arrived = r.node.Log().Commit().End
 		w.window = flow.NewWindow(limits.UsualFlightBytes, limits.UncommittedBytes)
 		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{

@@ -47,7 +47,7 @@ func (e *Envelope) Lane() Lane {
 		}
 		return DataLane
 	case *UsersReport:
-		if body.Users.Size() > 16<<10 {
+		if body.Change.Size() > 16<<10 {
 			return BulkLane
 		}
 	case *BundleCopy:
@@ -92,7 +92,7 @@ func (e *Envelope) EstimateSize() int {
 	case *RowsFetched:
 		size += len(body.Data)
 	case *UsersReport:
-		size += body.Users.Size()
+		size += body.Change.Size()
 	case *Tunnel:
 		size += body.Size()
 	case *Ballast:

@@ -43,8 +43,15 @@ type Hello struct {
 	Version uint32
 	Cluster ClusterID // The history that the client has seen so far, or 0. Any other cluster turns it away.
 
-	user string
+	user      string
+	admission Admission
 }
+
+// SetAdmission is how a session tells the replica by which account it judges the client. That is never sent.
+func (h *Hello) SetAdmission(admission Admission) { h.admission = admission }
+
+// Admission is what SetAdmission was given.
+func (h *Hello) Admission() Admission { return h.admission }
 
 // SetUser is how a session tells the replica who logged in. That is never sent, so a client cannot claim it.
 func (h *Hello) SetUser(name string) { h.user = name }

@@ -6,9 +6,10 @@ import "tideline/internal/core/base/prefetch"
 // leader's turn, and in which they are answered.
 type UserBundle struct {
 	AppendBundle
-	Senders  []Sender // One for each write.
-	Weight   int      // Of all the writes.
-	Heaviest int
+	Admission Admission // By which the door judged them all.
+	Senders   []Sender  // One for each write.
+	Weight    int       // Of all the writes.
+	Heaviest  int
 	// Refusals, if it is not nil, has one for each write that a relay had no right to pass on. The receiver's connection sets it.
 	Refusals []*Result
 	Found    FoundRows
@@ -37,7 +38,7 @@ func BundleOf(connection uint64, write Write) *UserBundle {
 // Reset is AppendBundle's.
 func (b *UserBundle) Reset(user string) {
 	b.AppendBundle.Reset(user)
-	b.Senders, b.Weight, b.Heaviest, b.Found = b.Senders[:0], 0, 0, FoundRows{}
+	b.Admission, b.Senders, b.Weight, b.Heaviest, b.Found = Admission{}, b.Senders[:0], 0, 0, FoundRows{}
 }
 
 // Add is AppendBundle's.
@@ -81,7 +82,7 @@ func (b *UserBundle) Refuse(i int, refusal *Result) {
 func (b *UserBundle) part(from int, senders []Sender) *UserBundle {
 	to := from + len(senders)
 	first, end := b.starts[from], b.starts[to]
-	part := &UserBundle{Senders: senders}
+	part := &UserBundle{Admission: b.Admission, Senders: senders}
 	part.owner, part.rows = b.owner, b.rows[first.rows*RowBytes:end.rows*RowBytes]
 	part.payload, part.whole = b.payload[first.payload:end.payload], b.whole[first.whole:end.whole]
 	part.names.WriteString(b.names.String()[first.names:end.names])
@@ -106,6 +107,7 @@ func (b *UserBundle) weighDecoded(from NodeID) bool {
 
 func (b *UserBundle) Fields(c *Codec) {
 	b.AppendBundle.Fields(c)
+	b.Admission.Fields(c)
 	if c.decoding && !c.failed {
 		b.Senders = make([]Sender, b.Len())
 	}

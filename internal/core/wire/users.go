@@ -81,6 +81,25 @@ func (us Users) With(change *ChangeUsers, frame LogID) Users {
 	return us
 }
 
+// Since is the change that makes these users from earlier ones.
+func (us *Users) Since(earlier Users) ChangeUsers {
+	change := ChangeUsers{Imports: us.Imported}
+	if us.Version == earlier.Version {
+		return change
+	}
+	for _, user := range earlier.All {
+		if us.Find(user.Name) == nil {
+			change.Remove = append(change.Remove, user.Name)
+		}
+	}
+	for _, user := range us.All {
+		if old := earlier.Find(user.Name); old != user && (old == nil || !slices.Equal(Marshal(nil, old), Marshal(nil, user))) {
+			change.Put = append(change.Put, user)
+		}
+	}
+	return change
+}
+
 // WithoutKeys is what an admin may see.
 func (us Users) WithoutKeys() Users {
 	us.All = slices.Clone(us.All)
@@ -132,10 +151,14 @@ type UsersRequest struct {
 // UsersQuery asks a node's source for its users, now and whenever they change.
 type UsersQuery struct{ Version LogID }
 
-// UsersReport answers a UsersQuery. It leaves out All if the receiver has said that it has this version.
+// UsersReport answers a UsersQuery.
 type UsersReport struct {
-	AsOf  LogID // They are the users of the log that ends here.
-	Users Users
+	AsOf LogID // It gives the users of the log that ends here.
+	// AgeMillis is how long ago a leader last confirmed that, as far as the sender knows.
+	AgeMillis uint32
+	// Change makes them, and their Version, from those of the version Base. If that is zero, it makes them from none.
+	Base, Version LogID
+	Change        ChangeUsers
 }
 
 const tagChangeUsers, tagUsersRequest, tagUsersQuery, tagUsersReport = 190, 191, 192, 193
@@ -195,5 +218,8 @@ func (q *UsersQuery) Fields(c *Codec) { q.Version.Fields(c) }
 
 func (r *UsersReport) Fields(c *Codec) {
 	r.AsOf.Fields(c)
-	r.Users.Fields(c)
+	Uint(c, &r.AgeMillis)
+	r.Base.Fields(c)
+	r.Version.Fields(c)
+	r.Change.Fields(c)
 }

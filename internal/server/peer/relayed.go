@@ -40,7 +40,7 @@ func judgeRelayed(envelope *wire.Envelope, vouched *security.Vouched) {
 	}
 	for _, part := range forward.Open(envelope.From).Parts {
 		for i := range part.Len() {
-			if refusal := refusalOfRelayed(part.Write(i), vouched); refusal != nil {
+			if refusal := refusalOfRelayed(part.Write(i), part.Admission, vouched); refusal != nil {
 				part.Refuse(i, refusal)
 			}
 		}
@@ -48,15 +48,17 @@ func judgeRelayed(envelope *wire.Envelope, vouched *security.Vouched) {
 }
 
 // refusalOfRelayed says Unavailable where an honest client would do well to try another node.
-func refusalOfRelayed(write wire.Write, vouched *security.Vouched) *wire.Result {
+func refusalOfRelayed(write wire.Write, admission wire.Admission, vouched *security.Vouched) *wire.Result {
 	author, named := access.Author(write)
 	if !named {
 		return refuse(wire.Unavailable, "a relay cannot pass that request on: send it to a replica")
 	}
 	user := vouched.User(author)
 	if user == nil {
-		return refuse(wire.Unavailable, "the relay cannot show that user %.64q has logged in there: "+
-			"do all nodes have the same file of users?", author)
+		return refuse(wire.Unavailable, "the relay cannot show that user %.64q has logged in there", author)
+	}
+	if admission != user.Admission { // The leader will take it for the account by which the write was judged.
+		return new(access.AccountChanged)
 	}
 	return user.JudgeRelayed(author, write)
 }

@@ -87,10 +87,17 @@ func TestARelayWritesOnlyForThoseWhoLoggedInThere(t *testing.T) {
 		"giving entries up":             {&wire.GiveUpRequest{}, false},
 		"handing over":                  {&wire.HandoverRequest{}, false},
 	} {
-		forward := &wire.Forward{Bundle: wire.Bundle(nil).AddOne(example.write)}
+		bundle := wire.BundleOf(0, example.write)
+		if user := (&wire.Users{All: accounts.Users()}).Find(bundle.Owner()); user != nil {
+			bundle.Admission = user.Admission()
+		}
+		forward := &wire.Forward{Bundle: wire.Marshal(nil, bundle)}
 		judgeRelayed(&wire.Envelope{Body: forward}, vouched)
 		if refusal := forward.Open(wire.FirstRelay).Parts[0].Refusals; (refusal == nil) != example.allowed {
 			t.Errorf("%s: got %+v", what, refusal)
 		}
+	}
+	if refusalOfRelayed(appendAs("ann", "job@ann", "ann.s"), wire.Admission{}, vouched) == nil {
+		t.Error("a relay passed a write off as a node's own, which the leader does not check")
 	}
 }

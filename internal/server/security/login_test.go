@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/server/security"
 	"tideline/internal/server/security/securitytest"
@@ -91,5 +92,20 @@ func TestAReplicaStartsOnlyWithItsOwnCertificate(t *testing.T) {
 		if _, err := security.Open(settings); err == nil || !strings.Contains(err.Error(), "tideline certify") {
 			t.Errorf("mistake %d: %v", i, err)
 		}
+	}
+}
+
+func TestLoginsEndWhenTheUsersAreNoLongerKnown(t *testing.T) {
+	cluster := securitytest.NewCluster(t, 7)
+	keyring := cluster.Keyring(1)
+	before, err := keyring.Authenticate(t.Context(), "admin", cluster.Password())
+	if keyring.SetUsers(wire.Users{}, true); err != nil || before.Changed() {
+		t.Fatalf("a login did not outlast a report of the same users: %v", err)
+	}
+	if keyring.SetUsers(wire.Users{}, false); !before.Changed() {
+		t.Error("it outlasted the lease")
+	}
+	if after, err := keyring.Authenticate(t.Context(), "admin", cluster.Password()); err != nil || after.Changed() {
+		t.Errorf("nobody can log in to ask for the status: %v", err)
 	}
 }

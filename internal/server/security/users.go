@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +28,8 @@ type User struct {
 // account is what all of a user's logins share, until its password or its rights change.
 type account struct {
 	Name string
+	// Admission is zero for one who is not in the log.
+	Admission wire.Admission
 	access.Rights
 	scram256, scram512   wire.Verifier
 	appendRate, readRate atomic.Uint64
@@ -89,15 +90,21 @@ func (a *account) AppendRate() uint64 { return a.appendRate.Load() }
 // ReadRate is the same for reads.
 func (a *account) ReadRate() uint64 { return a.readRate.Load() }
 
-func (a *account) isStill(stored *wire.User) bool {
-	return a.scram256 == stored.Scram256 && a.scram512 == stored.Scram512 && slices.Equal(a.Read, stored.Read) &&
-		slices.Equal(a.Append, stored.Append) && slices.Equal(a.Admin, stored.Admin) && slices.Equal(a.Groups, stored.Groups)
+// after is the same User unless the account has changed. The receiver is nil for a new one.
+func (u *User) after(stored *wire.User) *User {
+	admission := stored.Admission()
+	if u != nil && u.Admission == admission {
+		return u
+	}
+	fresh := &account{Name: stored.Name, Admission: admission, Rights: access.RightsOf(stored), scram256: stored.Scram256, scram512: stored.Scram512}
+	fresh.lifetime, fresh.end = context.WithCancel(context.Background())
+	return &User{account: fresh}
 }
 
 // roll is the users that a node goes by. It is never changed in place.
 type roll struct {
 	byName    map[string]*User
-	version   wire.LogID
+	stored    wire.Users
 	isCurrent bool
 }
 
@@ -116,17 +123,21 @@ func (k *Keyring) FirstUsers() ([]*wire.User, uint32) {
 	return k.first, k.files.UsersGeneration
 }
 
-// SetUsers takes in the log's users, and ends the sessions of those who have changed. Only one goroutine at a time may call it.
+// SetUsers takes in the log's users, and ends the sessions of those who have changed, or everyone's once that is no longer known.
+// Only one goroutine at a time may call it.
 func (k *Keyring) SetUsers(users wire.Users, isCurrent bool) {
 	if users.Version == (wire.LogID{}) {
 		users.All = k.first
 	}
-	old, next := k.users.Load(), &roll{make(map[string]*User, len(users.All)), users.Version, isCurrent}
+	old, next := k.users.Load(), &roll{make(map[string]*User, len(users.All)), users, isCurrent}
+	kept := old
+	if old.isCurrent && !isCurrent {
+		kept = new(roll)
+	}
 	for _, stored := range users.All {
-		user := old.byName[stored.Name]
-		if user == nil || !user.isStill(stored) {
-			user = &User{account: &account{Name: stored.Name, Rights: access.RightsOf(stored), scram256: stored.Scram256, scram512: stored.Scram512}}
-			user.lifetime, user.end = context.WithCancel(context.Background())
+		user := kept.byName[stored.Name]
+		if kept.stored.Find(stored.Name) != stored { // Most are the very ones of the last version, and need no new digest.
+			user = user.after(stored)
 		}
 		user.appendRate.Store(stored.AppendRate)
 		user.readRate.Store(stored.ReadRate)
@@ -153,7 +164,7 @@ func (k *Keyring) UsersDigest() uint32 {
 	if k == nil {
 		return 0
 	}
-	return wire.Checksum(wire.Marshal(nil, new(k.users.Load().version)))
+	return wire.Checksum(wire.Marshal(nil, new(k.users.Load().stored.Version)))
 }
 
 // Authenticate checks a password. It waits its turn to do so until the context ends.

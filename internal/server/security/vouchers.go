@@ -89,7 +89,9 @@ func (v *Vouched) User(name string) *User {
 		atOnce, cancel := context.WithCancel(context.Background())
 		cancel() // The relay's other writes must not wait for the issuer.
 		claimed.tokenTriedAt = time.Now()
-		claimed.user, _ = v.keyring.AuthenticateToken(atOnce, claimed.token)
+		if user, err := v.keyring.AuthenticateToken(atOnce, claimed.token); err == nil && user.Name == name {
+			claimed.user = user
+		}
 	}
 	return claimed.user
 }

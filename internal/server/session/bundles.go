@@ -36,12 +36,14 @@ var spareBundles = sync.Pool{New: func() any { return new(bundle) }}
 // gatherer has the open bundles of one poller, or of one session. A poller's needs no lock, since only its thread uses it.
 type gatherer struct {
 	round  *poll.Round
-	open   []*bundle // For each account, at most one with a lookup and one without.
+	open   []*bundle // For each account and admission, at most one with a lookup and one without.
 	unseen []string
 }
 
-func (g *gatherer) find(a *account, hasLookup bool) int {
-	return slices.IndexFunc(g.open, func(b *bundle) bool { return b.account == a && (b.lookup != nil) == hasLookup })
+func (g *gatherer) find(a *account, admission wire.Admission, hasLookup bool) int {
+	return slices.IndexFunc(g.open, func(b *bundle) bool {
+		return b.account == a && b.Admission == admission && (b.lookup != nil) == hasLookup
+	})
 }
 
 // add takes over a valid append, and charges it to the session. The account is charged when the bundle is handed over.
@@ -53,11 +55,11 @@ func (g *gatherer) add(s *Session, request *wire.AppendRequest, cost int) {
 		s.lookup = nil
 	}
 	mustWait := len(g.unseen) > 0 || s.lookup != nil
-	at := g.find(s.account, mustWait)
+	at := g.find(s.account, s.user.Admission, mustWait)
 	if at < 0 {
 		fresh := spareBundles.Get().(*bundle)
 		fresh.Reset(request.Owner)
-		fresh.Door, fresh.account, fresh.round = fresh, s.account, g.round
+		fresh.Admission, fresh.Door, fresh.account, fresh.round = s.user.Admission, fresh, s.account, g.round
 		if fresh.lookup = nil; mustWait {
 			fresh.lookup = newLookup()
 		}
@@ -102,7 +104,7 @@ func (g *gatherer) HandOver() {
 func (g *gatherer) handOver(at int) {
 	b := g.open[at]
 	g.open = slices.Delete(g.open, at, at+1)
-	if earlier := g.find(b.account, false); earlier >= 0 {
+	if earlier := g.find(b.account, b.Admission, false); earlier >= 0 {
 		g.handOver(earlier) // It may have appends that these sessions sent first.
 	}
 	if g.round != nil {

@@ -25,6 +25,9 @@ func (s *Session) permitted(messages []wire.Message) []wire.Message {
 		if request, isCatalog := message.(*wire.CatalogRequest); isCatalog && isListing(request) {
 			request.SetVisible(s.user.Visible())
 		}
+		if hello, isHello := message.(*wire.Hello); isHello {
+			hello.SetAdmission(s.user.Admission)
+		}
 		if refusal := s.user.Judge(s.user.Name, message); refusal != nil {
 			s.countRefusal(message, refusal)
 			s.refuse(refusal)
@@ -44,9 +47,7 @@ func (s *Session) accountChanged() {
 	}
 }
 
-func (s *Session) revoke() {
-	s.End(&wire.Result{Code: wire.Unavailable, Detail: "the user's account has changed: connect again"})
-}
+func (s *Session) revoke() { s.End(new(access.AccountChanged)) }
 
 // refuse does not go through deliver, or a refused request could free the charge of a write that has the same ID.
 func (s *Session) refuse(refusal *wire.Result) {

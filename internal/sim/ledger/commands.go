@@ -107,6 +107,7 @@ func (l *Ledger) apply(frame *sealed) {
 		l.noteChange(command, frame)
 		switch command := command.(type) {
 		case *wire.Append:
+			checkAuthor(l, command.Owner, frame)
 			l.Clients.number(command, index, frame)
 			if command.Rider != nil {
 				l.moveCursors(command.Rider.Moves, index, frame)

@@ -72,6 +72,14 @@ func changeUsers(l *Ledger, command *wire.ChangeUsers, frame *sealed) {
 	l.Users = append(l.Users, UsersVersion{frame.LogID(), l.Now(), users})
 }
 
+// checkAuthor requires that an append of someone who has ever been a user lies where that is one.
+func checkAuthor(l *Ledger, author string, frame *sealed) {
+	has := func(v UsersVersion) bool { return v.byName[author] != nil }
+	if author != "" && !has(l.Users.At(frame.End())) && slices.ContainsFunc(l.Users, has) {
+		l.fail(failure.UsersHold, "the frame %v has an append of %q, who had been removed", frame.LogID(), author)
+	}
+}
+
 // RateFor is a valid rate that stands for a version.
 func RateFor(version wire.LogID) uint64 { return 1<<20 + uint64(version.End) }
 

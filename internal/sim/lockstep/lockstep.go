@@ -79,9 +79,14 @@ func (c *Cluster) Start(config replica.Config, devices store.Devices) error {
 }
 
 // Connect gives the client a new connection.
-func (m *Member) Connect() {
+func (m *Member) Connect() { m.ConnectAs(wire.Admission{}) }
+
+// ConnectAs is Connect for a client that a door has let in as a user.
+func (m *Member) ConnectAs(admission wire.Admission) {
+	hello := &wire.Hello{Version: wire.ProtocolVersion}
+	hello.SetAdmission(admission)
 	m.connection++
-	m.send(&wire.Hello{Version: wire.ProtocolVersion})
+	m.send(hello)
 }
 
 func (m *Member) send(message wire.Message) {

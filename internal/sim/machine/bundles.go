@@ -1,6 +1,9 @@
 package machine
 
 import (
+	"cmp"
+	"strings"
+
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 )
@@ -11,6 +14,27 @@ type Door struct {
 	spare   []*wire.UserBundle
 	replies []replica.ToClient
 	lookups *lookups // May be nil.
+	// admitted has every user that the node has ever known. This door notices no removal, as a real one may not for a while.
+	admitted map[string]wire.Admission
+}
+
+// EmployeePrefix begins the name of each simulated user who is in the log. The others are not judged.
+const EmployeePrefix = "user"
+
+func (d *Door) admissionOf(user string) wire.Admission {
+	if !strings.HasPrefix(user, EmployeePrefix) {
+		return wire.Admission{}
+	}
+	return cmp.Or(d.admitted[user], wire.Admission{User: user})
+}
+
+func (d *Door) admit(users []*wire.User) {
+	if d.admitted == nil {
+		d.admitted = map[string]wire.Admission{}
+	}
+	for _, user := range users {
+		d.admitted[user.Name] = user.Admission()
+	}
 }
 
 // Step gives the replica a round's events. Appends wait in their bundles until the end, or for another event of their connection.
@@ -76,12 +100,16 @@ func (d *Door) bundleFor(user string, connection replica.Connection, handOver fu
 		fresh = &wire.UserBundle{Door: d}
 	}
 	fresh.Reset(user)
+	fresh.Admission = d.admissionOf(user)
 	d.open = append(d.open, fresh)
 	return fresh
 }
 
 // Reply turns the answers into replies. It then uses the spent bundles again as soon as it can, so that it shows if they were needed.
 func (d *Door) Reply(effects *replica.Effects) {
+	if effects.Users != nil {
+		d.admit(effects.Users.All)
+	}
 	d.replies = d.replies[:0]
 	for _, out := range effects.ToClients {
 		if out.Answer != nil {

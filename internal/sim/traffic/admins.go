@@ -9,11 +9,12 @@ import (
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/ledger"
+	"tideline/internal/sim/machine"
 )
 
 // FirstUsers is every node's file of users.
 func FirstUsers() []*wire.User {
-	return []*wire.User{{Name: "user0", Admin: []string{access.Everything}, Scram256: verifier(0)}}
+	return []*wire.User{{Name: machine.EmployeePrefix + "0", Admin: []string{access.Everything}, Scram256: verifier(0)}}
 }
 
 func verifier(number int) wire.Verifier {
@@ -21,8 +22,10 @@ func verifier(number int) wire.Verifier {
 	return wire.Verifier{Iterations: access.MinIterations, Salt: fmt.Sprint(number), StoredKey: key, ServerKey: key}
 }
 
-// StartAdmins sets two rivals going, who read the users and then add, change or remove one of a few.
+// StartAdmins sets two rivals going, who read the users and then add, change or remove one of a few. An employee appends as
+// one of those, and goes on for a while after that user has been removed.
 func (t *Traffic) StartAdmins() {
+	employee := t.startEmployee()
 	for number := range 2 {
 		admin := t.newClient("admin", number)
 		admin.restart("")
@@ -33,11 +36,30 @@ func (t *Traffic) StartAdmins() {
 					then()
 					return
 				}
-				change := drawChange(admin.random, outcome.Reply.(*wire.Catalog).Users)
+				users := outcome.Reply.(*wire.Catalog).Users
+				if len(users.All) > 0 && (employee.user == "" || admin.random.OneIn(4)) {
+					employee.user = chance.Pick(admin.random, users.All...).Name
+					employee.beginLife()
+				}
+				change := drawChange(admin.random, users)
 				admin.submit(&caller.Call{Request: change, Timeout: admin.timeout()}, handlers{done: func(*caller.Outcome) { then() }})
 			}})
 		})
 	}
+}
+
+func (t *Traffic) startEmployee() *writer {
+	w := t.newWriter(t.newClient("employee", 0), named)
+	var work func()
+	work = func() {
+		const pausesBetween, mostOpen = 2, 4
+		t.Timeline.After(w.random.Latency(pausesBetween*t.mix.Pause), work)
+		if !t.paused && w.user != "" && w.open < mostOpen {
+			w.send(w.compose(), w.timeout(), nil)
+		}
+	}
+	work()
+	return w
 }
 
 func drawChange(random *chance.Stream, users wire.Users) *wire.UsersRequest {
@@ -46,7 +68,7 @@ func drawChange(random *chance.Stream, users wire.Users) *wire.UsersRequest {
 			failure.Raise(failure.UsersHold, "a client was sent the keys of %q", user.Name)
 		}
 	}
-	draft, name := access.Draft{Users: users}, fmt.Sprint("user", random.Below(4))
+	draft, name := access.Draft{Users: users}, fmt.Sprint(machine.EmployeePrefix, random.Below(4))
 	if random.OneIn(4) {
 		draft.Remove(name)
 		return draft.Request()

@@ -1,0 +1,30 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// Admission says by which account a door let a client in, and judged its requests. A door's users may be out of date, so
+// whoever acts on such a request first compares this with the account as it now is.
+//
+// It is zero without security, and for a node's own requests.
+type Admission struct {
+	User string
+	// Account is a digest of the user's passwords and rights.
+	Account uint64
+}
+
+// Admission is what a door gives those who log in as the user. A limit on rate is no part of it, since that changes within a session.
+func (u *User) Admission() Admission {
+	judged := *u
+	judged.AppendRate, judged.ReadRate = 0, 0
+	digest := sha256.Sum256(Marshal(nil, &judged))
+	return Admission{User: u.Name, Account: binary.LittleEndian.Uint64(digest[:])}
+}
+
+func (a *Admission) Fields(c *Codec) {
+	c.Text(&a.User)
+	c.Require(len(a.User) <= maxOwnerBytes)
+	Uint(c, &a.Account)
+}
