@@ -45,6 +45,7 @@ type ReplicaStatus struct {
 	FirstLocal   uint64 // It has dropped the segments before this one.
 	Archived     uint64 // The archive holds the segments before this one.
 	DiskFull     bool
+	DiskRationed bool   // In the last minute it has refused a user's write, for that user's share of the disks.
 	Formatting   bool   // It will write out more empty segments while the log is idle, to make appends faster.
 	Unconfirmed  uint64 // How often the cluster has resumed without proof that no disk was rolled back.
 	UsersDigest  uint32 // The same on nodes that have the same users. Zero without security.
@@ -83,7 +84,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 		Cluster: s.Cluster.String(), ID: int(s.Node), Role: s.Role.String(), Standing: s.Standing.String(),
 		Term: uint64(s.Term), Leader: int(s.Leader), Entries: uint64(s.Entries), Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),
-		DiskFull: s.DiskFull, Formatting: s.Formatting, Unconfirmed: s.Unconfirmed, UsersDigest: s.UsersDigest,
+		DiskFull: s.DiskFull, DiskRationed: s.DiskRationed, Formatting: s.Formatting, Unconfirmed: s.Unconfirmed, UsersDigest: s.UsersDigest,
 		AnchorSharesDevice: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark,
 	}
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)

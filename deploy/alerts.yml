@@ -95,6 +95,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full. Free some space, or lower retain_mb."
 
+      - alert: TidelineDisksRationed
+        expr: tideline_disk_rationed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disks of {{ $labels.job }} are nearly full, and a user's writes are being refused. Free some space, or lower retain_mb."
+
       - alert: TidelineDiskDamaged
         expr: increase(tideline_notices_total{notice="disk.damage-found"}[1h]) > 0
         labels: {severity: warning}

@@ -40,6 +40,7 @@ tests:
       - {series: 'tideline_removed_disks_to_keep{job="tideline",instance="b"}', values: 0x60 1x29}
       - {series: 'tideline_archive_lag_seconds{job="tideline",instance="b"}', values: 20x60 80+60x29}
       - {series: 'tideline_disk_full{job="tideline",instance="b"}', values: 0x60 1x29}
+      - {series: 'tideline_disk_rationed{job="tideline",instance="b"}', values: 0x60 1x29}
       - series: 'tideline_certificate_expiry_timestamp_seconds{job="tideline",instance="b"}'
         values: 9000000x60 1000000x29
       - {series: 'tideline_term{job="tideline",instance="b"}', values: 1x60 2+1x29}
@@ -61,6 +62,7 @@ tests:
           - {labels: '{alertname="TidelineReplicaBehind"}', value: 1}
           - {labels: '{alertname="TidelineRebuildStalled"}', value: 1}
           - {labels: '{alertname="TidelineDiskFull"}', value: 1}
+          - {labels: '{alertname="TidelineDisksRationed"}', value: 1}
           - {labels: '{alertname="TidelineDiskDamaged"}', value: 1}
           - {labels: '{alertname="TidelineArchiveFailing"}', value: 1}
           - {labels: '{alertname="TidelineDeletionRefused"}', value: 1}

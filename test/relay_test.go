@@ -167,11 +167,28 @@ func TestARelayLeavesThePreferredSourceOnceThatHasStoppedCopying(t *testing.T) {
 	until(t, relay, "has every entry", func(s *wire.Status) bool { return s.Entries >= 40 })
 }
 
+func startWithEdge(t *testing.T) (c cluster, relay, edge *local.Node) {
+	c = cluster{localtest.Start(t, local.Options{Replicas: 3}), t}
+	relay, edge = c.addRelays(1)[0], c.addEdge()
+	until(t, edge, "follows the relay", func(s *wire.Status) bool { return s.Leader != 0 && s.Source == relay.ID() })
+	return c, relay, edge
+}
+
+func TestAnEdgeDeniesNoErasure(t *testing.T) {
+	t.Parallel()
+	c, _, edge := startWithEdge(t)
+	localtest.Get(c.client(client.Config{}).Append(patient(t), client.Record{Stream: "s"}))(t)
+	fetch(t, patient(t), "POST", edge, "/v1/erase/s?all", "")
+	response := localtest.Get(http.Get("http://" + edge.Config.HTTP + "/v1/erasures/1"))(t)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("of the erasure that it took, it says %s", response.Status)
+	}
+}
+
 func TestAFollowerGetsEveryEntryThroughAnEdgeWhoseSourceDies(t *testing.T) {
 	t.Parallel()
-	c := cluster{localtest.Start(t, local.Options{Replicas: 3}), t}
-	relay, edge := c.addRelays(1)[0], c.addEdge()
-	until(t, edge, "follows the relay", func(s *wire.Status) bool { return s.Leader != 0 && s.Source == relay.ID() })
+	c, relay, edge := startWithEdge(t)
 	c.appendLines(1, 3).done()
 	query := client.Query{Streams: []string{"s"}, Follow: true, Linearizable: true, Node: int(edge.ID())}
 	reader, writer := localtest.Get(c.client(client.Config{}).Open(t.Context(), query))(t), c.client(client.Config{})

@@ -129,6 +129,9 @@ func notesOn(node client.Node, cluster client.Status) string {
 	if node.Status.DiskFull {
 		notes = append(notes, "disk full")
 	}
+	if node.Status.DiskRationed {
+		notes = append(notes, "disks nearly full: it refuses a user's writes")
+	}
 	if node.Status.NoMemoryMark {
 		notes = append(notes, "no memory mark: a restart counts as a reboot")
 	}
@@ -224,6 +227,7 @@ type reportJSON struct {
 	Archived     uint64  `json:"archived_segments"`
 	ArchiveStall string  `json:"archive_stall,omitempty"`
 	DiskFull     bool    `json:"disk_full"`
+	DiskRationed bool    `json:"disk_rationed"`
 	Unconfirmed  uint64  `json:"unconfirmed_resumes"`
 	UsersDigest  uint32  `json:"users_digest,omitempty"`
 	SharedAnchor bool    `json:"anchor_shares_device"`
@@ -245,7 +249,7 @@ func statusAsJSON(status client.Status) statusJSON {
 			row.Role, row.reportJSON = s.Role, &reportJSON{
 				Standing: s.Standing, Term: s.Term, Leader: s.Leader, Entries: s.Entries, Streams: s.Streams,
 				Clients: s.Clients, MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived,
-				DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed, Source: s.Source, UsersDigest: s.UsersDigest,
+				DiskFull: s.DiskFull, DiskRationed: s.DiskRationed, Unconfirmed: s.Unconfirmed, Source: s.Source, UsersDigest: s.UsersDigest,
 				SharedAnchor: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark, Absent: s.Absent, Waiting: waitAsJSON(s.Wait),
 				ArchiveStall: s.Archive.Stall, Depth: s.Depth, LagIsUnknown: s.LagIsUnknown, Zone: s.Zone,
 			}

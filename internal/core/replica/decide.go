@@ -79,7 +79,7 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 func (r *router) mustHold(w stretch, decision *state.Decision, beyondShare bool) bool {
 	if decision.Result.Code == wire.DiskFull && beyondShare {
 		// The log goes on, perhaps under another leader that has saved this very append. So the refusal waits for its round.
-		decision.Result.Detail = explainDiskShare(spenderOf(&w).User)
+		decision.Result.Detail = r.diskShare.refuse(spenderOf(&w).User)
 		return true
 	}
 	if decision.Result.Code == wire.DiskFull { // It rests on nothing in the log, which may be unable to commit.

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
+	"tideline/internal/core/base/notice"
 	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 )
@@ -23,6 +25,8 @@ type diskShare struct {
 	begun     bool
 	first     wire.Segment
 	leastHeld int64 // In segments, since the counts began.
+
+	rationedUntil time.Duration
 }
 
 func spenderOf(w *stretch) state.Spender {
@@ -112,7 +116,16 @@ func (d *diskShare) watchShortDisk() {
 	}
 }
 
-func explainDiskShare(user string) string {
-	return fmt.Sprintf("user %s has written its share of the replicas' disks, and the rest is kept for other users; "+
+// refuse notes that a user is being refused for its share, and says why. No disk need be full, so nothing else tells the operator.
+func (d *diskShare) refuse(user string) (detail string) {
+	const shownFor = time.Minute
+	detail = fmt.Sprintf("user %s has written its share of the replicas' disks, and the rest is kept for other users; "+
 		"free some space, or set retain_mb and an archive", user)
+	if !d.isRationed() {
+		d.board.Warn(notice.DiskRationed, "writes are being refused: %s", detail)
+	}
+	d.rationedUntil = d.now + shownFor
+	return detail
 }
+
+func (d *diskShare) isRationed() bool { return d.now < d.rationedUntil }

@@ -3,7 +3,9 @@ package replica_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"tideline/internal/core/base/notice"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 )
@@ -25,5 +27,17 @@ func TestSeveralUsersCannotFillTheDisks(t *testing.T) {
 		if code := c.appendAs("alice", 0); code != wire.OK {
 			t.Fatalf("after %d users had taken their shares, another's append gave %v", number+1, code)
 		}
+	}
+}
+
+func TestARefusalForAShareOfTheDisksShows(t *testing.T) {
+	t.Parallel()
+	c := newShared(t, 10)
+	c.fillAs("alice")
+	if status := c.leader(); !status.DiskRationed || !c.Members[status.Node-1].Posted[notice.DiskRationed] {
+		t.Errorf("the leader gave no warning, or its status is %+v", status)
+	}
+	if check(t, c.Wait(61*time.Second)); c.leader().DiskRationed {
+		t.Error("it still shows, a minute after the last refusal")
 	}
 }

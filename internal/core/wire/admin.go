@@ -43,6 +43,7 @@ type Status struct {
 	Archive      ArchiveStatus
 	Erasures     ErasureStatus
 	DiskFull     bool
+	DiskRationed bool   // In the last minute it has refused a user's write, for that user's share of the disks.
 	Formatting   bool   // It will write out more empty segments while the log is idle, to make appends faster.
 	Unconfirmed  uint64 // How many times the cluster has resumed without proof that no disk was rolled back.
 	UsersDigest  uint32 // Of the users that the node goes by. Its session fills this in.
@@ -114,6 +115,7 @@ func (s *Status) Fields(c *Codec) {
 	c.Bool(&s.NoMemoryMark)
 	List(c, (*[]ErasureLeap)(&s.ErasureNumbers))
 	c.Bool(&s.LagIsUnknown)
+	c.Bool(&s.DiskRationed)
 }
 
 func (r *HandoverRequest) Fields(c *Codec) {

@@ -21,7 +21,7 @@ func (m *Monitor) Metrics(status *wire.Status, tally session.Tally, expiry time.
 		sink(out).tally(&tally)
 		sink(out).stages()
 		if !expiry.IsZero() {
-			sink(out).gauge("certificate_expiry_timestamp_seconds", "When the replica's certificate runs out.",
+			sink(out).gauge("certificate_expiry_timestamp_seconds", "When the replica's certificate, or its authority's, runs out.",
 				uint64(expiry.Unix()), nil)
 		}
 	}))
@@ -86,6 +86,7 @@ func (s sink) status(status *wire.Status) {
 	s.gauge("client_ids", "Client IDs that the log remembers.", status.Clients, nil)
 	s.gauge("missing_bytes", "Older log that the replica has yet to fill in or repair.", status.MissingBytes, nil)
 	s.gauge("disk_full", "1 if the replica's disk has no room.", oneIf(status.DiskFull), nil)
+	s.gauge("disk_rationed", "1 if it has in the last minute refused a user for its share of the disks.", oneIf(status.DiskRationed), nil)
 	s.gauge("current_segment", "The segment that the committed log ends in.", uint64(status.Commit.Segment()), nil)
 	s.gauge("first_local_segment", "The oldest segment on the replica's disk.", uint64(status.FirstLocal), nil)
 	s.gauge("archived_segments", "Segments that the archive holds.", uint64(status.Archived), nil)

@@ -54,6 +54,7 @@ type contents struct {
 	texts       texts
 	authorities *x509.CertPool
 	certificate tls.Certificate
+	expiry      time.Time
 }
 
 // Open reads a replica's files. It returns nil if the replica has no security.
@@ -107,32 +108,32 @@ func (k *Keyring) read() (read texts, err error) {
 func (k *Keyring) adopt(read texts) error {
 	next := *k.current.Load()
 	next.texts = read
-	authorities, certificate, err := k.parseCertificates(read)
+	authorities, certificate, expiry, err := k.parseCertificates(read)
 	if err == nil {
-		next.authorities, next.certificate = authorities, certificate
+		next.authorities, next.certificate, next.expiry = authorities, certificate, expiry
 	}
 	k.current.Store(&next)
 	return err
 }
 
-func (k *Keyring) parseCertificates(read texts) (*x509.CertPool, tls.Certificate, error) {
-	authorities := x509.NewCertPool()
+func (k *Keyring) parseCertificates(read texts) (authorities *x509.CertPool, certificate tls.Certificate, expiry time.Time, err error) {
+	authorities = x509.NewCertPool()
 	if !authorities.AppendCertsFromPEM([]byte(read.authorities)) {
-		return nil, tls.Certificate{}, fmt.Errorf("%s holds no certificate", k.files.CA)
+		return nil, certificate, expiry, fmt.Errorf("%s holds no certificate", k.files.CA)
 	}
-	certificate, err := tls.X509KeyPair([]byte(read.certificate), []byte(read.key))
+	certificate, err = tls.X509KeyPair([]byte(read.certificate), []byte(read.key))
 	if err == nil {
 		var chain []*x509.Certificate
 		if chain, err = x509.ParseCertificates(bytes.Join(certificate.Certificate, nil)); err == nil {
+			expiry, err = trustedUntil(time.Now(), chain, authorities, x509.ExtKeyUsageServerAuth)
 			// A replica is its peers' client too.
-			err = cmp.Or(k.self.verify(chain, authorities, x509.ExtKeyUsageServerAuth), k.self.verify(chain, authorities, x509.ExtKeyUsageClientAuth),
-				k.self.checkNamesAPredecessor(chain[0]))
+			err = cmp.Or(err, k.self.verify(chain, authorities, x509.ExtKeyUsageClientAuth), k.self.checkNamesAPredecessor(chain[0]))
 		}
 	}
 	if err != nil {
 		err = fmt.Errorf("%s: %w: 'tideline certify' makes a new certificate", k.files.Cert, err)
 	}
-	return authorities, certificate, err
+	return authorities, certificate, expiry, err
 }
 
 // Watch takes in changes to the files, and to the issuer's keys, until the context ends.
@@ -158,7 +159,7 @@ func (k *Keyring) Watch(ctx context.Context, log *slog.Logger) {
 		last = read
 		if expiry := k.Expiry(); time.Until(expiry) < warnBefore && time.Since(warnedAt) > 24*time.Hour {
 			warnedAt = time.Now()
-			log.Warn("this replica's certificate is running out: renew it with 'tideline certify'", "expires", expiry)
+			log.Warn("this replica's certificate is running out: renew it with 'tideline certify', after replacing the authority if that is what ends", "expires", expiry)
 		}
 		select {
 		case <-ticks:
@@ -181,5 +182,5 @@ func (k *Keyring) reload(read texts, changed bool, log *slog.Logger) (good bool)
 	return err == nil
 }
 
-// Expiry is when the replica's certificate runs out.
-func (k *Keyring) Expiry() time.Time { return k.current.Load().certificate.Leaf.NotAfter }
+// Expiry is when the replica's certificate runs out, or an authority that it needs.
+func (k *Keyring) Expiry() time.Time { return k.current.Load().expiry }

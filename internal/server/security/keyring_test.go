@@ -62,3 +62,20 @@ func TestACertificateThatComesEarlyIsTakenInOnceItIsValid(t *testing.T) {
 		}
 	})
 }
+
+func TestACertificateEndsWithItsAuthority(t *testing.T) {
+	cluster := securitytest.NewCluster(t, 7)
+	settings := cluster.Enrol(1)
+	authority := must(tls.LoadX509KeyPair(settings.Security.CA, filepath.Join(cluster.Dir, security.AuthorityKeyFile)))
+	var trusted []byte
+	for _, days := range []int{1, 9} { // The second is a renewal of the first, and stands beside it.
+		ends := time.Now().AddDate(0, 0, days).Truncate(time.Second)
+		authority.Leaf.NotAfter = ends
+		signed := must(x509.CreateCertificate(rand.Reader, authority.Leaf, authority.Leaf, authority.Leaf.PublicKey, authority.PrivateKey))
+		trusted = append(trusted, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed})...)
+		must(0, os.WriteFile(settings.Security.CA, trusted, 0o644))
+		if expiry := must(security.Open(settings)).Expiry(); !expiry.Equal(ends) {
+			t.Errorf("it is said to end at %v, and its authority ends at %v", expiry, ends)
+		}
+	}
+}

@@ -47,8 +47,14 @@ func verifyChain(chain []*x509.Certificate, authorities *x509.CertPool, usage x5
 }
 
 func verifyChainAt(at time.Time, chain []*x509.Certificate, authorities *x509.CertPool, usage x509.ExtKeyUsage) error {
+	_, err := trustedUntil(at, chain, authorities, usage)
+	return err
+}
+
+// trustedUntil verifies a chain as of some time, and says when its last path to an authority will have expired.
+func trustedUntil(at time.Time, chain []*x509.Certificate, authorities *x509.CertPool, usage x509.ExtKeyUsage) (until time.Time, err error) {
 	if len(chain) == 0 {
-		return errors.New("there is no certificate")
+		return until, errors.New("there is no certificate")
 	}
 	options := x509.VerifyOptions{
 		Roots: authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}, CurrentTime: at,
@@ -56,8 +62,13 @@ func verifyChainAt(at time.Time, chain []*x509.Certificate, authorities *x509.Ce
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	_, err := chain[0].Verify(options)
-	return err
+	paths, err := chain[0].Verify(options)
+	for _, path := range paths {
+		if first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(until) {
+			until = first.NotAfter
+		}
+	}
+	return until, err
 }
 
 func (k *Keyring) ownCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {

@@ -64,6 +64,7 @@ const (
 	FramesSetAside   Name = "recovery.set-aside"
 	Admitted         Name = "recovery.admitted"
 	DiskFilled       Name = "disk.full"
+	DiskRationed     Name = "disk.rationed"
 	SealLags         Name = "disk.seal-lags"
 	DiskFreed        Name = "disk.has-room"
 	DamageFound      Name = "disk.damage-found"
@@ -112,9 +113,9 @@ const (
 	StreamsExpired Name = "streams.expired"
 )
 
-// Alarms lists the names that report lost or missing entries, or a configuration that could lose some. A sweep need not reach them.
+// Alarms lists the names that report lost, missing or refused entries, or a configuration that could lose some. A sweep need not reach them.
 func Alarms() []Name {
-	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck, NoPlace, DiskUnnamed, RowsDiffer, RowsLost}
+	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck, NoPlace, DiskUnnamed, DiskRationed, RowsDiffer, RowsLost}
 }
 
 // OfCleaner lists the names that only a log with removals reaches, as the default plans' logs do not.

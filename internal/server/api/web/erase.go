@@ -48,6 +48,9 @@ func describeErasure(v *visit) error {
 	if err != nil {
 		return err
 	}
+	if status.Node.IsGateway() {
+		return refuse(wire.Unavailable, "this node keeps no log, so it cannot tell how far an erasure is: ask a relay or a replica")
+	}
 	stage := "hidden"
 	switch counts, place := status.Erasures, status.ErasureNumbers.Place(number); {
 	case place == 0 || place > counts.Hidden:

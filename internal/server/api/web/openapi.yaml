@@ -728,6 +728,7 @@ components:
             unscrubbed_segments: {$ref: "#/components/schemas/Number"}
             damaged_segments: {type: array, items: {type: integer}}
         disk_full: {type: boolean}
+        disk_rationed: {type: boolean}
         unconfirmed_resumes: {$ref: "#/components/schemas/Number"}
         absent_voters: {type: array, items: {type: integer}, description: The voters that it is not in touch with.}
         waiting:

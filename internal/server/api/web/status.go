@@ -22,6 +22,7 @@ type statusReply struct {
 	FirstLocal   wire.Segment `json:"first_local_segment"`
 	Archived     wire.Segment `json:"archived_segments"`
 	DiskFull     bool         `json:"disk_full"`
+	DiskRationed bool         `json:"disk_rationed"`
 	Unconfirmed  uint64       `json:"unconfirmed_resumes"`
 
 	Archive archiveReply `json:"archive"`
@@ -95,7 +96,7 @@ func statusOf(s *wire.Status) *statusReply {
 		Cluster: s.Cluster, ID: s.Node, Role: s.Role.String(), Standing: s.Standing.String(), Term: s.Term,
 		Leader: s.Leader, Members: membersOf(s.Members), Relays: membersOf(s.Relays), Source: s.Source, Zone: s.Zone,
 		Entries: s.Entries, Streams: s.Streams, Clients: s.Clients,
-		MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived, DiskFull: s.DiskFull,
+		MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived, DiskFull: s.DiskFull, DiskRationed: s.DiskRationed,
 		Unconfirmed: s.Unconfirmed, Absent: s.Absent, Waiting: waitOf(s.Wait), Archive: archiveOf(s),
 	}
 }

@@ -11,6 +11,7 @@ function stateOf(status, lag, rate) {
   if (!status) return ["bad", "does not answer"];
   if (status.id >= firstGateway && status.leader) return ["good", "gateway"];
   if (status.disk_full) return ["bad", "disk full"];
+  if (status.disk_rationed) return ["bad", "disks nearly full"];
   if (status.missing_bytes) {
     return ["wary", `${status.standing === "lost" ? "rebuilding" : "filling in"} ${size(status.missing_bytes)}`];
   }
