@@ -136,7 +136,7 @@ func TestNativeDoorEnforcesRights(t *testing.T) {
 func TestClientIDsBelongToTheirUsers(t *testing.T) {
 	c := startCluster(t)
 	issued := c.ask("alice", &wire.ClientRequest{Action: wire.OpenID}).Client
-	bare, _ := wire.SplitOwner(issued)
+	bare, hers := wire.SplitOwner(issued)
 	for _, id := range []string{"named", issued} {
 		if result := c.ask("alice", saving(id, 1, "shared", "hers")); result.Code != wire.OK {
 			t.Fatalf("%s: got %+v", id, result)
@@ -155,12 +155,13 @@ func TestClientIDsBelongToTheirUsers(t *testing.T) {
 			}
 		}
 	}
-	if result := c.ask("bob", saving(bare+"@bob", 2, "shared", "stolen")); result.Code != wire.ClientRetired {
+	_, his := wire.SplitOwner(c.ask("bob", &wire.ClientRequest{Action: wire.OpenID}).Client)
+	if result := c.ask("bob", saving(wire.WithOwner(bare, his), 2, "shared", "stolen")); result.Code != wire.ClientRetired {
 		t.Errorf("her number under his name: got %+v", result)
 	}
 	// Under either spelling of her named ID he gets a new one of his own.
 	bob := c.as("bob", "")
-	for _, id := range []string{"named", "named@alice"} {
+	for _, id := range []string{"named", wire.WithOwner("named", hers)} {
 		last, result := localtest.Get(bob.LastSequence(c.ctx, id))(t), c.ask("bob", saving(id, 2, "shared", "stolen"))
 		if last != 0 || result.Code != wire.SequenceGap {
 			t.Errorf("%s: he sees number %d, and gets %+v", id, last, result)

@@ -174,3 +174,24 @@ func TestAUserIsRemovedThoughDisksAreFull(t *testing.T) {
 	c.user("remove", "alice")
 	c.expect("her return", errorOf(c.as("alice", "").End(c.ctx)), client.ErrUnauthenticated)
 }
+
+func TestANewUserHasNoneOfARemovedOnesIDs(t *testing.T) {
+	c := startCluster(t)
+	first := func(when string, isRepeat bool) {
+		var result *wire.Result
+		c.eventually("the account is in force", func() bool {
+			result = c.ask("carol", saving("app", 1, "shared", "started"))
+			return result.Code != wire.Unauthenticated && result.Code != wire.Unavailable
+		})
+		if result.Code != wire.OK || result.Repeat != isRepeat {
+			t.Errorf("%s, the first append under her ID gave %+v", when, result)
+		}
+	}
+	c.passwords["carol"] = c.user("add", "carol", "--append", "shared")
+	first("at first", false)
+	c.passwords["carol"] = c.user("change", "carol", "--new-password")
+	first("with a new password", true)
+	c.user("remove", "carol")
+	c.passwords["carol"] = c.user("add", "carol", "--append", "shared")
+	first("as a new user", false)
+}

@@ -7,7 +7,7 @@ import (
 )
 
 // Judge returns the refusal of a request that the user may not make, or nil. A kind of message that is not listed
-// here is refused, so a new one is closed to everyone until it is given a rule.
+// here is refused, so a new one is closed to everyone until it is given a rule. Here and below, the user is given by wire.User.Owner.
 func (r *Rights) Judge(user string, message wire.Message) *wire.Result {
 	var id wire.RequestID
 	var lacking string
@@ -44,7 +44,7 @@ func (r *Rights) Judge(user string, message wire.Message) *wire.Result {
 	if lacking == "" {
 		return nil
 	}
-	return &wire.Result{ID: id, Code: wire.Denied, Detail: fmt.Sprintf("user %q has no right to %s", user, lacking)}
+	return &wire.Result{ID: id, Code: wire.Denied, Detail: fmt.Sprintf("user %q has no right to %s", wire.UserOfOwner(user), lacking)}
 }
 
 func (r *Rights) lacksToRead(request *wire.ReadRequest) string {

@@ -2,7 +2,7 @@
 // every door: package session applies [Rights.Judge] to each request and [Rights.Censor] to each catalog.
 //
 // Client IDs need no right, because no two users can name the same one. The log knows alice's ID "billing" as
-// "billing@alice", and keeps the numbers of her Kafka producers apart from everyone else's in the same way.
+// "billing@" and her wire.User.Owner, and keeps the numbers of her Kafka producers apart from everyone else's in the same way.
 package access
 
 import (

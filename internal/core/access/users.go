@@ -34,7 +34,11 @@ func Decide(users wire.Users, request *wire.UsersRequest) (*wire.ChangeUsers, wi
 	change := request.Change
 	change.Put = slices.Clone(change.Put)
 	for i, asked := range change.Put {
-		user, old := *asked, cmp.Or(users.Find(asked.Name), new(wire.User))
+		user, old := *asked, users.Find(asked.Name)
+		if old == nil {
+			old = &wire.User{AddedAfter: users.Version.End}
+		}
+		user.AddedAfter = old.AddedAfter
 		keepKeys(&user.Scram256, old.Scram256)
 		keepKeys(&user.Scram512, old.Scram512)
 		if err := CheckUser(&user); err != nil {
@@ -76,7 +80,7 @@ func CheckSize(users wire.Users) error {
 // CheckUser says what is wrong with a user, if anything.
 func CheckUser(user *wire.User) error {
 	const sha256Bytes, sha512Bytes = 32, 64
-	if err := wire.CheckOwner(user.Name); err != nil {
+	if err := wire.CheckUserName(user.Name); err != nil {
 		return err
 	}
 	rights := RightsOf(user)

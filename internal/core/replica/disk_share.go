@@ -120,7 +120,7 @@ func (d *diskShare) watchShortDisk() {
 func (d *diskShare) refuse(user string) (detail string) {
 	const shownFor = time.Minute
 	detail = fmt.Sprintf("user %s has written its share of the replicas' disks, and the rest is kept for other users; "+
-		"free some space, or set retain_mb and an archive", user)
+		"free some space, or set retain_mb and an archive", wire.UserOfOwner(user))
 	if !d.isRationed() {
 		d.board.Warn(notice.DiskRationed, "writes are being refused: %s", detail)
 	}

@@ -39,7 +39,7 @@ func DefaultQuotas() Quotas {
 }
 
 func (q *Quotas) of(user string) Quota {
-	if quota, special := q.Users[user]; special {
+	if quota, special := q.Users[wire.UserOfOwner(user)]; special {
 		return quota
 	}
 	return q.Default
@@ -209,5 +209,5 @@ func describeUser(user string) string {
 	if user == "" {
 		return "the anonymous user"
 	}
-	return "user " + user
+	return "user " + wire.UserOfOwner(user)
 }

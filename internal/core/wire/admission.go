@@ -25,6 +25,6 @@ func (u *User) Admission() Admission {
 
 func (a *Admission) Fields(c *Codec) {
 	c.Text(&a.User)
-	c.Require(len(a.User) <= maxOwnerBytes)
+	c.Require(len(a.User) <= maxUserBytes)
 	Uint(c, &a.Account)
 }

@@ -48,7 +48,9 @@ const (
 	// MaxTimeAhead is how far into the future, in milliseconds, an entry's time can move a search of the whole log.
 	MaxTimeAhead = 60 * 60 * 1000
 
-	maxOwnerBytes = 64
+	maxUserBytes = 64
+	// maxOwnerBytes has room for any position in base 36.
+	maxOwnerBytes = maxUserBytes + len(addedMark) + 13
 )
 
 // IssuedPrefix starts every client ID that the log hands out. Callers cannot invent such an ID.
@@ -59,6 +61,15 @@ func IsIssued(client string) bool { return strings.HasPrefix(client, IssuedPrefi
 
 // ownerMark is in no user's name, so the last one in an ID says whose it is.
 const ownerMark = "@"
+
+// addedMark is in no user's name either. See User.Owner.
+const addedMark = ":"
+
+// UserOfOwner undoes User.Owner.
+func UserOfOwner(owner string) string {
+	name, _, _ := strings.Cut(owner, addedMark)
+	return name
+}
 
 // WithOwner is the name by which the log knows a user's ID. Without security there is no owner.
 func WithOwner(id, owner string) string {
@@ -99,11 +110,20 @@ func isPrintableASCII(text string) bool {
 	return true
 }
 
-// CheckOwner says what is wrong with a user's name, if anything. It has nothing in it that SASL, HTTP or WithOwner
+// CheckOwner says why User.Owner cannot have made this, if it cannot.
+func CheckOwner(owner string) error {
+	user, added, isMarked := strings.Cut(owner, addedMark)
+	if isMarked && (len(owner) > maxOwnerBytes || !IsTopicName(added)) {
+		user = owner
+	}
+	return CheckUserName(user)
+}
+
+// CheckUserName says what is wrong with a user's name, if anything. It has nothing in it that SASL, HTTP or WithOwner
 // would take for punctuation.
-func CheckOwner(user string) error {
-	if len(user) > maxOwnerBytes || !IsTopicName(user) {
-		return fmt.Errorf("a user's name has up to %d letters, digits, '.', '_' and '-', unlike %.64q", maxOwnerBytes, user)
+func CheckUserName(user string) error {
+	if len(user) > maxUserBytes || !IsTopicName(user) {
+		return fmt.Errorf("a user's name has up to %d letters, digits, '.', '_' and '-', unlike %.64q", maxUserBytes, user)
 	}
 	return nil
 }

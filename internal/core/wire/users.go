@@ -2,6 +2,7 @@ package wire
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -26,6 +27,17 @@ type User struct {
 	Scram256, Scram512          Verifier
 	// AppendRate and ReadRate are in bytes a second at each node, or 0 for no limit.
 	AppendRate, ReadRate uint64
+	// AddedAfter tells the user from any earlier one of its name. It is the end of the version of the users that it was added to, which
+	// the leader fills in. It is zero for the first users, and for those from before it was recorded.
+	AddedAfter Position
+}
+
+// Owner is what the log calls the user, in its IDs and in all else that is its own.
+func (u *User) Owner() string {
+	if u.AddedAfter == 0 {
+		return u.Name
+	}
+	return u.Name + addedMark + strconv.FormatUint(uint64(u.AddedAfter), 36)
 }
 
 // Size is about how much memory the user takes, and no less than its encoding.
@@ -129,6 +141,8 @@ type ChangeUsers struct {
 	Remove []string
 	// Imports is 0 unless the users are from the leader's file. It is then one more than that file's generation.
 	Imports uint64
+
+	v1 bool // Its users have the fields of state version 5.
 }
 
 // Size is about how much memory the change takes, and no less than its encoding.
@@ -161,9 +175,15 @@ type UsersReport struct {
 	Change        ChangeUsers
 }
 
-const tagChangeUsers, tagUsersRequest, tagUsersQuery, tagUsersReport = 190, 191, 192, 193
+const tagChangeUsersV1, tagUsersRequest, tagUsersQuery, tagUsersReport, tagChangeUsers = 190, 191, 192, 193, 200
 
-func (*ChangeUsers) commandTag() uint8  { return tagChangeUsers }
+func (c *ChangeUsers) commandTag() uint8 {
+	if c.v1 {
+		return tagChangeUsersV1
+	}
+	return tagChangeUsers
+}
+
 func (*UsersRequest) messageTag() uint8 { return tagUsersRequest }
 func (*UsersQuery) bodyTag() uint8      { return tagUsersQuery }
 func (*UsersReport) bodyTag() uint8     { return tagUsersReport }
@@ -184,6 +204,9 @@ func (u *User) Fields(c *Codec) {
 	u.Scram512.Fields(c)
 	Uint(c, &u.AppendRate)
 	Uint(c, &u.ReadRate)
+	if c.Since(6) {
+		Uint(c, &u.AddedAfter)
+	}
 }
 
 func codeUsers(c *Codec, users *[]*User) {
@@ -203,7 +226,12 @@ func (us *Users) Fields(c *Codec) {
 }
 
 func (c *ChangeUsers) Fields(codec *Codec) {
+	version := codec.version
+	if c.v1 {
+		codec.version = 5
+	}
 	codeUsers(codec, &c.Put)
+	codec.version = version
 	Each(codec, &c.Remove, (*Codec).Text)
 	Uint(codec, &c.Imports)
 }

@@ -57,7 +57,7 @@ func (q StateQuota) over(base state.Quota) state.Quota {
 func (q StateQuotas) checkState() error {
 	values := append(q.values(), q.TotalStateMB, q.TotalStreamMB)
 	for user, quota := range q.Users {
-		if err := wire.CheckOwner(user); err != nil {
+		if err := wire.CheckUserName(user); err != nil {
 			return fmt.Errorf("[quotas.users]: %w", err)
 		}
 		values = append(values, quota.values()...)

@@ -53,11 +53,11 @@ func refusalOfRelayed(write wire.Write, admission wire.Admission, vouched *secur
 	if !named {
 		return refuse(wire.Unavailable, "a relay cannot pass that request on: send it to a replica")
 	}
-	user := vouched.User(author)
+	user := vouched.User(wire.UserOfOwner(author))
 	if user == nil {
 		return refuse(wire.Unavailable, "the relay cannot show that user %.64q has logged in there", author)
 	}
-	if admission != user.Admission { // The leader will take it for the account by which the write was judged.
+	if admission != user.Admission || author != user.Owner { // The leader will take it for the account by which the write was judged.
 		return new(access.AccountChanged)
 	}
 	return user.JudgeRelayed(author, write)

@@ -27,7 +27,8 @@ type User struct {
 
 // account is what all of a user's logins share, until its password or its rights change.
 type account struct {
-	Name string
+	Name  string
+	Owner string // See wire.User.Owner.
 	// Admission is zero for one who is not in the log.
 	Admission wire.Admission
 	access.Rights
@@ -47,7 +48,7 @@ type account struct {
 
 // NewUser makes a user who is not in the log, and never changes.
 func NewUser(name string, rights access.Rights) *User {
-	return &User{account: &account{Name: name, Rights: rights, lifetime: context.Background()}}
+	return &User{account: &account{Name: name, Owner: name, Rights: rights, lifetime: context.Background()}}
 }
 
 // Anyone is whoever comes to a door of a replica without security, and the replica's own parts. It has no name, and
@@ -96,7 +97,10 @@ func (u *User) after(stored *wire.User) *User {
 	if u != nil && u.Admission == admission {
 		return u
 	}
-	fresh := &account{Name: stored.Name, Admission: admission, Rights: access.RightsOf(stored), scram256: stored.Scram256, scram512: stored.Scram512}
+	fresh := &account{
+		Name: stored.Name, Owner: stored.Owner(), Admission: admission,
+		Rights: access.RightsOf(stored), scram256: stored.Scram256, scram512: stored.Scram512,
+	}
 	fresh.lifetime, fresh.end = context.WithCancel(context.Background())
 	return &User{account: fresh}
 }

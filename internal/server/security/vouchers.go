@@ -62,7 +62,7 @@ func (k *Keyring) NewVouched() *Vouched { return &Vouched{keyring: k, claims: ma
 
 // Add takes note of a voucher, unless it is malformed or there are too many.
 func (v *Vouched) Add(voucher *wire.Voucher) {
-	wellFormed := wire.CheckOwner(voucher.User) == nil && len(voucher.Key) <= sha512.Size
+	wellFormed := wire.CheckUserName(voucher.User) == nil && len(voucher.Key) <= sha512.Size
 	old, tokenBytes := v.claims[voucher.User], v.tokenBytes+len(voucher.Token)
 	if old != nil {
 		tokenBytes -= len(old.token)

@@ -28,11 +28,11 @@ func (s *Session) permitted(messages []wire.Message) []wire.Message {
 		if hello, isHello := message.(*wire.Hello); isHello {
 			hello.SetAdmission(s.user.Admission)
 		}
-		if refusal := s.user.Judge(s.user.Name, message); refusal != nil {
+		if refusal := s.user.Judge(s.user.Owner, message); refusal != nil {
 			s.countRefusal(message, refusal)
 			s.refuse(refusal)
 		} else {
-			s.allowed = append(s.allowed, access.Own(s.user.Name, message))
+			s.allowed = append(s.allowed, access.Own(s.user.Owner, message))
 		}
 	}
 	return s.allowed
@@ -76,5 +76,5 @@ func (s *Session) censored(replies []wire.Message) []wire.Message {
 	return replies
 }
 
-// User is the name of the session's user, or "" without security.
-func (s *Session) User() string { return s.user.Name }
+// User is what the log calls the session's user, or "" without security.
+func (s *Session) User() string { return s.user.Owner }

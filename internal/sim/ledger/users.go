@@ -58,6 +58,9 @@ func changeUsers(l *Ledger, command *wire.ChangeUsers, frame *sealed) {
 		delete(users, name)
 	}
 	for _, user := range command.Put {
+		if has := hasOwner(user.Owner()); !has(before) && (before.byName[user.Name] != nil || slices.ContainsFunc(l.Users, has)) {
+			l.fail(failure.UsersHold, "the frame %v takes away the IDs of %q, or gives it a removed user's", frame.LogID(), user.Name)
+		}
 		if users[user.Name] = user; user.Scram256.Salt != "" && user.Scram256.StoredKey == "" {
 			l.fail(failure.UsersHold, "the frame %v loses the keys of %q", frame.LogID(), user.Name)
 		}
@@ -72,9 +75,16 @@ func changeUsers(l *Ledger, command *wire.ChangeUsers, frame *sealed) {
 	l.Users = append(l.Users, UsersVersion{frame.LogID(), l.Now(), users})
 }
 
+func hasOwner(owner string) func(UsersVersion) bool {
+	return func(v UsersVersion) bool {
+		user := v.byName[wire.UserOfOwner(owner)]
+		return user != nil && user.Owner() == owner
+	}
+}
+
 // checkAuthor requires that an append of someone who has ever been a user lies where that is one.
 func checkAuthor(l *Ledger, author string, frame *sealed) {
-	has := func(v UsersVersion) bool { return v.byName[author] != nil }
+	has := hasOwner(author)
 	if author != "" && !has(l.Users.At(frame.End())) && slices.ContainsFunc(l.Users, has) {
 		l.fail(failure.UsersHold, "the frame %v has an append of %q, who had been removed", frame.LogID(), author)
 	}

@@ -25,7 +25,7 @@ func (d *Door) admissionOf(user string) wire.Admission {
 	if !strings.HasPrefix(user, EmployeePrefix) {
 		return wire.Admission{}
 	}
-	return cmp.Or(d.admitted[user], wire.Admission{User: user})
+	return cmp.Or(d.admitted[user], wire.Admission{User: wire.UserOfOwner(user)})
 }
 
 func (d *Door) admit(users []*wire.User) {
@@ -33,7 +33,7 @@ func (d *Door) admit(users []*wire.User) {
 		d.admitted = map[string]wire.Admission{}
 	}
 	for _, user := range users {
-		d.admitted[user.Name] = user.Admission()
+		d.admitted[user.Owner()] = user.Admission()
 	}
 }
 

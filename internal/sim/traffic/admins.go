@@ -38,7 +38,7 @@ func (t *Traffic) StartAdmins() {
 				}
 				users := outcome.Reply.(*wire.Catalog).Users
 				if len(users.All) > 0 && (employee.user == "" || admin.random.OneIn(4)) {
-					employee.user = chance.Pick(admin.random, users.All...).Name
+					employee.user = chance.Pick(admin.random, users.All...).Owner()
 					employee.beginLife()
 				}
 				change := drawChange(admin.random, users)

@@ -25,7 +25,7 @@ func parseACL(c kmsg.CreateACLsRequestCreation) (acl, *Refusal) {
 		return a, invalid("Tideline has no DENY: a user may do only what is allowed")
 	case c.Host != anyHost:
 		return a, invalid("in Tideline a right holds from every host, so the host must be *")
-	case !isUser || wire.CheckOwner(user) != nil:
+	case !isUser || wire.CheckUserName(user) != nil:
 		return a, invalid("a principal is User: and one user's name, of letters, digits, '.', '_' and '-', unlike %.80q", c.Principal)
 	case a.resource != resourceOf(a.kind, a.prefix()), a.kind == cluster && a.resource != resource{cluster, clusterName, literal}:
 		return a, invalid("%.255q cannot be the name of a %v %v", a.name, a.pattern, a.kind)

@@ -83,7 +83,7 @@ func alterCredentials(request *kmsg.AlterUserSCRAMCredentialsRequest, draft *acc
 			return unknown
 		}
 		*verifier = access.NewVerifier(newHash, u.SaltedPassword, string(u.Salt), uint32(u.Iterations))
-		if err := cmp.Or(wire.CheckOwner(u.Name), access.CheckVerifier(*verifier, len(u.SaltedPassword))); err != nil {
+		if err := cmp.Or(wire.CheckUserName(u.Name), access.CheckVerifier(*verifier, len(u.SaltedPassword))); err != nil {
 			return &Refusal{protocol.UnacceptableCredential, err.Error()}
 		}
 	}

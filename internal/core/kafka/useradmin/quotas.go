@@ -50,7 +50,7 @@ func alterQuotas(request *kmsg.AlterClientQuotasRequest, draft *access.Draft) *R
 		if len(entry.Entity) != 1 || entry.Entity[0].Type != userEntity || entry.Entity[0].Name == nil {
 			return invalid("in Tideline a quota is for one named user, and not for a client ID, an address or the default")
 		}
-		if err := wire.CheckOwner(*entry.Entity[0].Name); err != nil {
+		if err := wire.CheckUserName(*entry.Entity[0].Name); err != nil {
 			return invalid("%v", err)
 		}
 		for _, change := range entry.Ops {

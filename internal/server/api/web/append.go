@@ -215,7 +215,7 @@ func (v *visit) numberByKey(request *appendRequest) (bool, error) {
 	case request.Client != "" || request.Sequence != 0 || request.Remember != 0:
 		return false, refuse(wire.Invalid, "give an Idempotency-Key, or client and sequence, but not both")
 	}
-	request.Client, request.Sequence = wire.IdempotencyID(key, v.user.Name), 1
+	request.Client, request.Sequence = wire.IdempotencyID(key, v.user.Owner), 1
 	return true, nil
 }
 
