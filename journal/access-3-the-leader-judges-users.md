@@ -32,4 +32,7 @@ A lead of the same report was true by reading, and is closed too: a voucher's to
 The simulator now has an employee, who goes on appending after the admins have removed it, through doors that never notice. The ledger fails any append whose user had been removed at its place.
 That check replaces "a node passes on no write before it has heard of the users", which described the old mechanism and passed with the bug. The planted bug is `leader-trusts-the-door`.
 
+With the employee, `--kafka` seed 62 at first failed: `delete_old` deleted nothing. That was right of it. No simulated log had had two users, and such a log keeps everything for `retain_hours`.
+Those plans now set that to 0, which it had always been in effect, and the check is unchanged.
+
 **Cost.** Up to 75 bytes in each forwarded bundle, and 2 without security. One lookup in a map for each stretch at the leader.

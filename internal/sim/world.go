@@ -223,6 +223,7 @@ func (w *world) addMachineFor(id wire.NodeID, where place.Place) *node {
 	}
 	if w.plan.Admins {
 		config.FirstUsers = traffic.FirstUsers()
+		config.Timing.LeastAge = 0 // Or, with several users, delete_old would wait a day.
 	}
 	config.Zone = zoneOf(id, w.plan.Zones)
 	n := &node{Machine: w.site.New(where, config), asked: map[request]question{}, credits: credits{}}
