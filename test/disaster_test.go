@@ -200,7 +200,20 @@ func TestASuccessorStopsALiveMajorityAndARehearsalDoesNot(t *testing.T) {
 		node.Kill()
 		node.Config.Members = slices.DeleteFunc(slices.Clone(node.Config.Members), func(m config.Member) bool { return m.ID != node.ID() })
 		must(t, node.Config.Save(node.ConfigPath))
-		c.refound(c.salvage(node, append([]string{"force-restart", risk}, flags...)...), node)
+		var silent []*local.Node
+		if flags == nil { // No successor's seed is made while the majority answers.
+			seed := filepath.Join(t.TempDir(), "refused.seed")
+			run(t, "", "force-restart", risk, "--config", node.ConfigPath, "--seed", seed).fails(1, "is running", "--rehearsal")
+			silent = live
+		}
+		for _, other := range silent {
+			must(t, other.Pause())
+		}
+		forced := c.salvage(node, append([]string{"force-restart", risk}, flags...)...)
+		for _, other := range silent {
+			must(t, other.Resume())
+		}
+		c.refound(forced, node)
 		until(t, node, "leads", func(s *wire.Status) bool { return s.Role == wire.Leader })
 	}
 

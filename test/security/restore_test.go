@@ -64,3 +64,14 @@ func TestARestoredClusterHasTheUsers(t *testing.T) {
 	c.expect("her append", errorOf(c.as("alice", "").Append(c.ctx, record("a.1", "v"))), nil)
 	c.expect("his login", errorOf(c.as("bob", "").End(c.ctx)), client.ErrUnauthenticated)
 }
+
+func TestNoSuccessorIsSeededBesideARunningCluster(t *testing.T) {
+	c := startCluster(t)
+	survivor := c.Node(1)
+	survivor.Kill()
+	code, _, complaints := run(t, nil, "", "force-restart", "--config", survivor.ConfigPath, "--seed", filepath.Join(c.dir, "new.seed"),
+		"--may-lose-acknowledged-appends")
+	if code != 1 || !strings.Contains(complaints, "is running") {
+		t.Errorf("it exited with %d: %s", code, complaints)
+	}
+}

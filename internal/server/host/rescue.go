@@ -135,6 +135,9 @@ func SalvageSurvivors(settings config.Config, options Rescue, others []string, s
 // MakeSeed records the new cluster's succession in the configured archive, if there is one, and uses up the salvage.
 func MakeSeed(settings config.Config, salvage *rescue.Salvage, cluster wire.ClusterID) (*rescue.Seed, error) {
 	shared, err := archive.Open(settings.Archive, disk.Objects{})
+	if err == nil && !cluster.IsRehearsal() {
+		err = checkDead(settings, salvage.State.Membership)
+	}
 	if err == nil {
 		err = salvage.Record(shared, cluster, wire.ArchiveID(freshID()))
 	}
