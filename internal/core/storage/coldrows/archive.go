@@ -13,13 +13,14 @@ import (
 const readBackChunks = 4
 
 // UploadBefore returns the work of archiving the files that a segment adopts. A state that goes up with the
-// segment is ahead of it, and needs the later files too.
+// segment is ahead of it, and needs the later files too, and those of segments that were deleted before there was an archive.
 func (k *Keeper) UploadBefore(segment wire.Segment, withState bool) func(store.Devices) error {
 	k.shelf.review()
 	var files []*rowfile.File
 	for _, file := range k.shelf.wanted {
+		isNeeded := file.Segment == segment || withState && (file.Segment > segment || file.Segment < k.State.Deleted)
 		// One that is lost for good must not keep the log from being archived.
-		if (file.Segment == segment || withState && file.Segment > segment) && !k.isArchived(file) && !k.copier.isLost(file) {
+		if isNeeded && !k.isArchived(file) && !k.copier.isLost(file) {
 			files = append(files, file)
 		}
 	}

@@ -267,3 +267,19 @@ func TestIdleNamedIDsLeaveMemoryAndStillKnowTheirRetries(t *testing.T) {
 		t.Errorf("an ID is at %d, and there are %d", last.Sequence, s.Members[0].Status().Clients)
 	}
 }
+
+func TestAnArchiveThatIsAddedAfterADeletionGetsEveryFile(t *testing.T) {
+	s := newSite(t, 1, func(c *replica.Config) {
+		c.DeleteOld, c.RetainBytes, c.Timing.ScrubPause = true, 256<<10, time.Hour
+	})
+	s.pad()
+	s.archive, s.Members = disk.NewArchive(0), nil
+	s.config.HasArchive, s.config.DeleteOld = true, false
+	s.must(s.Start(s.config, store.Devices{Disk: s.disks[0], Archive: s.archive}))
+	s.pad()
+	salvage, err := rescue.FromArchive(s.archive, 1)
+	if s.must(err); salvage.State.Deleted == 0 {
+		t.Fatal("nothing was deleted")
+	}
+	s.carryOn(salvage, err, disk.New(0))
+}
