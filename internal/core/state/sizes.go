@@ -10,9 +10,6 @@ import (
 // maxSizes bounds Sizes. At the default segment size it covers 4 TiB, and takes about 200 KB in a checkpoint.
 const maxSizes = 1 << 16
 
-// leastSegmentBytes is the smallest segment that any config has ever been able to ask for.
-const leastSegmentBytes = 1 << 20
-
 // Sizes is how many bytes the latest sealed segments hold. Retention needs it, since the segment size is a setting and
 // older segments may have been sealed at another. It is a value: a copy is not affected by later frames.
 type Sizes struct {
@@ -78,21 +75,21 @@ func (s *Summary) SizedFrom() wire.Segment {
 // DeletableBefore is RetainedFrom for a deletion, which must not rest on a guess. Segments that are too old to be listed
 // are taken to hold the least that they can, unless they have been measured: measured[i] is what the i+1 segments
 // before SizedFrom hold together.
-func (s *Summary) DeletableBefore(bytes int64, usualBytes int, measured ...int64) wire.Segment {
+func (s *Summary) DeletableBefore(bytes int64, measured ...int64) wire.Segment {
 	kept, short := s.Sizes.cover(bytes + s.Cleaning.CopiedBytes())
 	if sizes := &s.Sizes; sizes.smallest > 0 {
 		more := min(segmentsFor(short, int64(sizes.smallest)), int64(sizes.unlisted))
 		kept += more
 		short -= more * int64(sizes.smallest)
 	}
-	// The rest were sealed by a release that recorded no sizes.
+	// The rest were sealed by a release that recorded no sizes, or before a restore of such a log, and then perhaps by age.
 	if short > 0 && len(measured) > 0 {
 		last, _ := slices.BinarySearch(measured, short)
 		last = min(last, len(measured)-1)
 		kept += int64(last) + 1
 		short -= measured[last]
 	}
-	return s.segmentsBack(kept + segmentsFor(short, min(int64(usualBytes), leastSegmentBytes)))
+	return s.segmentsBack(kept + segmentsFor(short, wire.BlockBytes))
 }
 
 func segmentsFor(bytes, each int64) int64 { return (max(bytes, 0) + each - 1) / each }

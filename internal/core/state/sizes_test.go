@@ -6,18 +6,19 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// A log from a release that recorded no sizes may have segments of 1 MiB, whatever the setting is now.
+// A log from a release that recorded no sizes may have segments of one block: a restore of it forgets the sizes of those
+// that were sealed by age too.
 func TestDeletionDoesNotGuessTheSizeOfASegment(t *testing.T) {
 	const mebibyte = 1 << 20
 	var s Summary
 	s.LogID.End = wire.Segment(33).Start()
-	if got := s.DeletableBefore(64*mebibyte, 16*mebibyte); got != 0 {
-		t.Errorf("of 33 segments that may hold 33 MiB, %d may be deleted to keep 64 MiB", got)
+	if got := s.DeletableBefore(mebibyte); got != 0 {
+		t.Errorf("of 33 segments that may hold 33 blocks, %d may be deleted to keep 1 MiB", got)
 	}
 	// Three are listed, and ten that have left the list hold at least 4 MiB each.
 	s.Sizes = Sizes{totals: []uint64{2 * mebibyte, 4 * mebibyte, 6 * mebibyte}, unlisted: 10, smallest: 4 * mebibyte}
-	for keep, want := range map[int64]wire.Segment{4: 31, 14: 28, 50: 16} {
-		if got := s.DeletableBefore(keep*mebibyte, 16*mebibyte); got != want {
+	for keep, want := range map[int64]wire.Segment{4: 31, 14: 28, 46: 20, 50: 0} {
+		if got := s.DeletableBefore(keep * mebibyte); got != want {
 			t.Errorf("to keep %d MiB, the segments before %d may be deleted, and not %d", keep, want, got)
 		}
 	}

@@ -21,6 +21,12 @@ func ShrinkSealed(disk Disk, history wire.History, segment wire.Segment, expecte
 		last := frames[len(frames)-1]
 		rest.From, size = last.End(), last.Start().Within()+int64(last.SlotBytes())
 	}
+	return ShrinkTo(disk, segment, size)
+}
+
+// ShrinkTo is ShrinkSealed for a caller that has the segment's last frame in hand.
+func ShrinkTo(disk Disk, segment wire.Segment, size int64) error {
+	name := SegmentName(segment)
 	if err := disk.Shrink(name, size); !errors.Is(err, ErrNotFound) {
 		return err
 	}

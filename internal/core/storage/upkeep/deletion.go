@@ -103,7 +103,7 @@ func (u *Upkeep) deletable() wire.Segment {
 			return 0
 		}
 		d.complainAt = 0
-		return min(u.Ages.AgedBefore(), u.State.DeletableBefore(int64(kept), u.config.SegmentBytes, u.measured()...))
+		return min(u.Ages.AgedBefore(), u.State.DeletableBefore(int64(kept), u.measured()...))
 	}
 	if u.complaintDue(&d.complainAt) {
 		u.Board.Warn(notice.DeletionRefused, "nothing is deleted: some replicas have delete_old, but %v lack it, have an "+

@@ -121,7 +121,7 @@ func (u *Upkeep) expired() wire.Segment {
 	e.complainAt = 0
 	before := u.State.Archived - 1 // The last one shows whose folder this is.
 	if kept.Bytes > 0 {
-		before = min(before, u.State.DeletableBefore(int64(kept.Bytes), u.config.SegmentBytes))
+		before = min(before, u.State.DeletableBefore(int64(kept.Bytes)))
 	}
 	if kept.Millis > 0 {
 		before = min(before, u.Ages.SegmentAgo(int64(kept.Millis)))

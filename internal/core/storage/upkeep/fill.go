@@ -221,12 +221,20 @@ func (f *repairer) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
 func (f *repairer) startWriting(w *filler, origin notice.Name, get func(store.Devices) []wire.Frame) {
 	assert.That(w.rest.To <= f.Store.Saved().Floor.End, "frames are filled in only beneath the floor")
 	from, key, fileBytes := w.rest.From, f.Store.Manifest().Key, f.config.FileBytes
+	_, isSized := f.State.SizeOf(from.Segment())
+	segmentBytes := f.config.SegmentBytes
 	f.startFilling(w, origin, func(devices store.Devices) (filled, error) {
 		frames := get(devices)
 		if len(frames) == 0 {
 			return filled{reached: from}, nil
 		}
-		return filled{reached: frames[len(frames)-1].End()}, store.Fill(devices.Disk, key, frames, fileBytes)
+		last, err := frames[len(frames)-1], store.Fill(devices.Disk, key, frames, fileBytes)
+		// The shrinker goes by the state, which lists only the newest sizes.
+		bytes := last.Start().Within() + int64(last.SlotBytes())
+		if err == nil && !isSized && last.End().Within() == 0 && isShort(bytes, segmentBytes) {
+			err = store.ShrinkTo(devices.Disk, from.Segment(), bytes)
+		}
+		return filled{reached: last.End()}, err
 	})
 }
 

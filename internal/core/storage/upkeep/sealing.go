@@ -27,6 +27,8 @@ type shrinker struct {
 	retryAt time.Duration
 }
 
+func isShort(bytes int64, segmentBytes int) bool { return bytes < int64(segmentBytes)*7/8 }
+
 // revisit is for a segment that a fill has allocated again.
 func (s *shrinker) revisit(segment wire.Segment) { s.next = min(s.next, segment) }
 
@@ -40,7 +42,7 @@ func (s *shrinker) advance(p *Parts, limit wire.Segment, segmentBytes int, now t
 	from, log := s.next, p.State.Summary
 	for ; s.next < min(limit, from+batch); s.next++ {
 		bytes, isKnown := p.State.SizeOf(s.next)
-		if isKnown && bytes < int64(segmentBytes)*7/8 && !p.Store.Manifest().Missing.Overlaps(store.WholeSegment(s.next)) {
+		if isKnown && isShort(bytes, segmentBytes) && !p.Store.Manifest().Missing.Overlaps(store.WholeSegment(s.next)) {
 			short = append(short, s.next)
 		}
 	}
