@@ -23,4 +23,5 @@ It now counts no more than was sent, and nothing for the rest of a trimmed entry
 **Cost.** A byte or two for each item, at the end of a directory. A cleaned partition can take several times its `retention.bytes` on disk.
 
 **Left.** Pieces that 0.1.0 cut have no excess on record, and count as they did there. Under `delete_old`, `retain_mb` leaves out a collection's copies but counts compaction's packs,
-as it does every other command. That was read and not run.
+as it does every other command. To leave those out too would unbound the disk: a few new records can have a large base copied every hour, and nothing else frees a log under `delete_old`.
+That was read and not run.

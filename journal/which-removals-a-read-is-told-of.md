@@ -27,6 +27,6 @@ The feed only marks a removal as `Overtook`. A job fails at any such mark, and a
 A cursor keeps only an index. So a job that starts over before it has passed the old removals stops at them, as it did before.
 
 **Test.** `TestAReadIsToldOfARemovalIfAndOnlyIfItLostAnEntry` compares 11 selections from 17 starts with a model, with and without skipping, by Go, HTTP and `Process`, at a replica, a relay and an edge,
-after trims and deletions and after each of two collections. Starts by offset and time are in `TestAReadThatSkipsDeletedEntriesGetsAllThatIsLeftFromAnyStart`. The simulator's readers do not yet set `Since` or `SkipDeleted`.
+after trims and deletions and after each of two collections. Starts by offset and time are in `TestAReadThatSkipsDeletedEntriesGetsAllThatIsLeftFromAnyStart`. The simulator's readers of the trimmed topic require the mark wherever it is due (the planted bug `overtaking-trim-unmarked`). They do not set `SkipDeleted`.
 
 **Cost.** `ReadRequest`, `Entries` and `Removal` gain a field each.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tideline/client"
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
@@ -392,5 +393,31 @@ func TestTheLastEntriesAreFoundBehindRemovedOnes(t *testing.T) {
 	eventually(t, "it is compacted", func() bool { return len(valuesOf(t, log, client.Query{Topics: []string{"prices"}})) == 11 })
 	if said := c.command("", "read", "--topic", "prices", "--last", "3", "--linearizable").done(); said != "8\n9\n19\n" {
 		t.Errorf("of a compacted topic it said %q", said)
+	}
+}
+
+func TestAReadIsToldOfWhatItMissedInAPartitionThatItsTopicNoLongerHas(t *testing.T) {
+	c := startCluster(t)
+	log, ctx := c.client(client.Config{}), patient(t)
+	must(t, log.CreateTopic(ctx, "orders", 2, nil))
+	localtest.Get(log.Append(ctx, client.Record{Stream: "orders#1"}, client.Record{Stream: "orders#1"}))(t)
+	must(t, log.DeleteTopic(ctx, "orders"))
+	must(t, log.CreateTopic(ctx, "orders", 1, nil))
+	localtest.Get(log.Append(ctx, client.Record{Topic: "orders"}))(t)
+	for from, want := range map[uint64]error{1: client.ErrGone, 2: nil} {
+		if got, err := readIndexes(t, log, client.Query{Topics: []string{"orders"}, From: client.AtIndex(from), Linearizable: true}); !errors.Is(err, want) {
+			t.Errorf("from index %d it gave %v: %v", from, got, err)
+		}
+	}
+}
+
+func TestAPageFromATimeYetToComeLeadsToNothingEarlier(t *testing.T) {
+	bug, c := knownbug.Expect(t, "clients-4"), startCluster(t)
+	a, node := c.api(), c.leader()
+	var page struct{ Next uint64 }
+	a.call(node, fmt.Sprint("GET /v1/read?from_time=", time.Now().Add(time.Hour).UnixMilli()), "").is(200).decode(&page)
+	a.call(node, "POST /v1/append/s", "early").is(200)
+	if next := a.call(node, fmt.Sprint("GET /v1/read?linearizable=true&from=", page.Next), "").is(200); strings.Contains(next.body, "early") {
+		bug.Errorf("the next page has an entry from before the time")
 	}
 }

@@ -61,6 +61,29 @@ func (f *Feed) trackTopics(r *read) *wire.Result {
 	return f.widen(r, added)
 }
 
+// formerPartitions lists the streams that a subscription's topic had before it was deleted, and has no longer.
+func formerPartitions(log *state.State, s *subscription) (streams []string) {
+	if s.addressing != wire.AsTopic || !log.Knows(s.stream) {
+		return nil
+	}
+	for partition := max(log.Partitions(s.stream), 1); partition < len(state.FormerEnds(log, s.stream)); partition++ {
+		streams = append(streams, wire.PartitionStream(s.stream, partition))
+	}
+	return streams
+}
+
+// missedPartitions is those of a new read's former partitions that have lost entries ahead of it. It must be told, as one that was open is.
+func missedPartitions(log *state.State, r *read) (missed []wire.Address) {
+	for i := 0; r.origin == wire.FromIndex && i < len(r.subscriptions); i++ {
+		for _, stream := range formerPartitions(log, &r.subscriptions[i]) {
+			if end := log.Stream(stream).End; end.Index > wire.Index(r.from) && log.Start(stream) == end.Offset {
+				missed = append(missed, wire.Address{Name: stream})
+			}
+		}
+	}
+	return missed
+}
+
 // hasTopicNews reports whether a topic that the read names may have changed since its last pull was planned, as one can
 // during a job. The fan-out stage would not know.
 func (f *Feed) hasTopicNews(r *read) bool {

@@ -199,6 +199,12 @@ func (f *Feed) begin(r *read) {
 		r.since = f.state.LogID.End
 	}
 	f.subscribe(r)
+	if missed := missedPartitions(f.state, r); len(missed) > 0 {
+		if refusal := f.widen(r, missed); refusal != nil {
+			f.fail(r, refusal)
+			return
+		}
+	}
 	f.convoy.expectUsage(r)
 	f.release(r)
 }

@@ -63,6 +63,9 @@ func (g rowGate) addUnknown(unknown []string, s *subscription) []string {
 func (g rowGate) unknownOfAll(r *read) (unknown []string) {
 	for i := range r.subscriptions {
 		unknown = g.addUnknown(unknown, &r.subscriptions[i])
+		if !r.started {
+			unknown = append(unknown, slices.DeleteFunc(formerPartitions(g.state, &r.subscriptions[i]), g.state.Knows)...)
+		}
 	}
 	return unknown
 }

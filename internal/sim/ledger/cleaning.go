@@ -295,3 +295,9 @@ func (c *Cleaning) GapStart(stream string, offset wire.Offset, least wire.Index)
 	}
 	return offset
 }
+
+// WasKept reports whether the log up to a position had neither trimmed nor erased an entry, and compaction has not taken it since.
+func (c *Cleaning) WasKept(stream string, offset wire.Offset, asOf wire.Position) bool {
+	entry := &c.ledger.removals.partitions[stream].entries[offset]
+	return offset >= c.ledger.Start(stream, asOf) && (entry.erasedBy == 0 || entry.erasedBy > asOf) && !entry.superseded
+}

@@ -19,6 +19,7 @@ type read struct {
 	known   wire.Index // The log had been acknowledged this far when it began.
 	record  *audit.Read
 	until   wire.Index
+	since   wire.Position
 	// allowance is how many more bytes its user wants.
 	allowance int
 }

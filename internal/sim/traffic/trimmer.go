@@ -170,7 +170,7 @@ func (u *trimmer) read(then func()) {
 	r := u.reader
 	partition := r.random.Below(trimmedPartitions)
 	request := &wire.ReadRequest{
-		Streams: []string{wire.PartitionStream(ledger.TrimmedTopic, partition)}, SkipRemoved: r.random.OneIn(2),
+		Streams: []string{wire.PartitionStream(ledger.TrimmedTopic, partition)}, SkipRemoved: r.random.OneIn(2), Since: wire.SinceNow,
 		Origin: chance.Pick(r.random, wire.FromOldest, wire.FromIndex, wire.FromOffset), From: r.recent(uint64(r.end)),
 	}
 	if request.Origin == wire.FromOffset {
@@ -184,10 +184,15 @@ func (u *trimmer) read(then func()) {
 // removedEntries is what a message reports as removed, in order. The audit is shown the ledger's copies in their places, so it
 // still holds the read to every index.
 func (r *read) removedEntries(entries *wire.Entries) (removed []audit.Entry) {
+	r.since = cmp.Or(r.since, entries.Since)
 	for _, removal := range entries.Removed {
 		some, justified := r.Ledger.RemovedEntries(removal)
 		if !justified || !r.request.SkipRemoved && r.request.Origin != wire.FromOldest && removal.Cause != wire.CauseSuperseded {
 			r.wrong("read %+v and was taken over %+v", r.request, removal)
+		}
+		wasThere := func(entry audit.Entry) bool { return r.Ledger.Cleaning.WasKept(entry.Stream, entry.Offset, r.since) }
+		if r.request.Since != 0 && !removal.Overtook && slices.ContainsFunc(some, wasThere) {
+			r.wrong("read %+v from position %v, and was not told that %+v had overtaken it", r.request, r.since, removal)
 		}
 		removed = append(removed, some...)
 	}
