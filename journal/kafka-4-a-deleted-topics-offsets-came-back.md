@@ -15,4 +15,9 @@
 
 **Tests.** `TestATopicsOffsetsGoWithIt` and `TestATopicsOffsetsLeaveTheShelfToo` failed before.
 
-**Cost.** A field in the rows of topics and of groups. Each deletion looks at every group, on every replica.
+**Cost.** A field in the rows of topics and of groups. The first version looked at every group and open transaction. Beside 10,000 groups and 1,000 transactions, to create and delete a topic then took 2.2 ms
+(`BenchmarkATopicsDeletion`, one run), so one request for a thousand topics would have stalled every replica. Two indexes by topic, which are worked out from the rows, bring that to 8 µs.
+They take 8 bytes for each group in each of its topics, and a second pass over the groups at a start.
+
+**Why the simulator missed these.** No client deleted a group, an offset, or a topic that either used. Its `resetter` now does all three under two transactions, and compares every offset with a model.
+It caught six planted bugs of this kind, after 5 to 91 seeds. Its topics never have an entry, and it does not go on through a restore.

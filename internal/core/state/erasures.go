@@ -46,8 +46,7 @@ func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision 
 
 // describeWriters answers an erasure's DryRun.
 func (p TxnPlan) describeWriters(stream string) (result wire.Result) {
-	topic, _, _ := wire.StreamPartition(stream)
-	for _, key := range p.writersOf(topic) {
+	for _, key := range p.writersOf(topicOf(stream)) {
 		number := p.txn(key).Number
 		if result.Sequence == 0 || number < uint64(result.Sequence) {
 			result.Sequence, result.Stream = wire.Sequence(number), key

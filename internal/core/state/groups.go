@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/wire"
@@ -184,10 +185,16 @@ func editGroup(s *State, change *wire.ChangeGroup) {
 	assert.That(!g.isShelved || !needsOffsets(change), "offsets are loaded before they are changed")
 	if change.Delete {
 		s.accounts.refund(g.account, g.charge(change.Name))
+		indexGroup(s, s.groups.find(change.Name).slot, nil, g.committedOffsets.all())
 		s.groups.remove(change.Name)
 		return
 	}
-	s.accounts.charge(g.account, g.change(change.Changes()))
+	changes := change.Changes()
+	growth := g.change(changes)
+	s.accounts.charge(g.account, growth)
+	if growth[offsetCount] != 0 || slices.ContainsFunc(changes.CommittedOffsets, wire.CommittedOffset.IsEmpty) {
+		indexGroup(s, s.groups.find(change.Name).slot, g.committedOffsets, changes.CommittedOffsets)
+	}
 }
 
 // Group decides a coordinator's request. What a group may do is for the coordinator to judge.

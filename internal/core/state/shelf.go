@@ -86,6 +86,7 @@ func (r Rows) shelve(command *wire.ShelveRows) {
 			counts.producers, counts.highestProducer = counts.producers+1, max(counts.highestProducer, parseProducerKey(key).ID)
 		case groupShelf:
 			g := r.groups.edit(key)
+			indexGroup(r.State, r.groups.find(key).slot, nil, g.committedOffsets.all())
 			account, charge, g.shelvedAfter = g.account, g.shelveOffsets(), r.offsetDrops
 			counts.groups++
 		}
@@ -118,6 +119,7 @@ func (r Rows) unshelve(name string, value encodedStream) {
 		g.isShelved, g.account = false, account
 		charge = g.change(offsets)
 		counts.groups--
+		indexGroup(r.State, r.groups.find(key).slot, g.committedOffsets, offsets.CommittedOffsets)
 		_, dead := sortShelved(r.State, g, offsets.CommittedOffsets)
 		removeOffsets(r.State, key, dead)
 	}

@@ -71,6 +71,7 @@ func Decode(data []byte) (*State, error) {
 	if version < 4 {
 		s.inherit(false)
 	}
+	indexGroups(s)
 	s.expiredRows.missingID, s.beginnings.othersBy = s.Forgotten, s.LogID.End
 	return s, nil
 }

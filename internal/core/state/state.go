@@ -84,6 +84,8 @@ type State struct {
 	groups    table[group]
 	txns      table[txn]
 	txnIndex  txnIndex
+	// groupsByTopic has the slots of the groups with offsets in memory for each topic. It is worked out from the rows.
+	groupsByTopic listsByName[int]
 
 	applying        applying
 	isLent          bool

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"slices"
 
 	"tideline/internal/core/wire"
@@ -12,7 +11,7 @@ import (
 
 func endTopic(s *State, name string) {
 	dropOffsetsIn(s, name)
-	for _, key := range slices.Clone(s.txnIndex.open) {
+	for _, key := range slices.Clone(s.txnIndex.byTopic[name]) {
 		if new(s.txn(key)).writesTopic(name) {
 			s.editTxn(key, "", loseTopic(name))
 		}
@@ -46,13 +45,29 @@ func loseTopic(name string) func(*txn, txnStep) {
 func dropOffsetsIn(s *State, topic string) {
 	s.offsetDrops++
 	s.topics.edit(topic).offsetDrop = s.offsetDrops
-	voidOffsets(s, s.txnIndex.open, func(staged txnOffset) bool { return staged.Topic == topic })
+	voidOffsets(s, s.txnIndex.byTopic[topic], func(staged txnOffset) bool { return staged.Topic == topic })
+	for _, slot := range slices.Backward(slices.Clone(s.groupsByTopic[topic])) { // The index loses its last element most cheaply.
+		row := s.groups.at(slot)
+		removeOffsets(s, row.name, row.value.committedOffsets.in(topic))
+	}
+}
+
+// indexGroup brings groupsByTopic into line with what the group in a slot has, for the topics of some offsets.
+func indexGroup(s *State, slot int, has committedOffsetSet, changed []wire.CommittedOffset) {
+	topics := make([]string, len(changed))
+	for i, offset := range changed {
+		topics[i] = offset.Topic
+	}
+	slices.Sort(topics)
+	for _, topic := range slices.Compact(topics) {
+		s.groupsByTopic.set(topic, slot, has.in(topic) != nil)
+	}
+}
+
+func indexGroups(s *State) {
 	for slot := range s.groups.used {
-		name, value := splitRow(s.groups.pages.row(slot))
-		if s.groups.places.find(keyOf(string(name))) != nil || bytes.Contains(value, []byte(topic)) { // To decode each would take far longer.
-			row := s.groups.at(slot)
-			removeOffsets(s, row.name, row.value.committedOffsets.in(topic))
-		}
+		has := s.groups.at(slot).value.committedOffsets
+		indexGroup(s, slot, has, has.all())
 	}
 }
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"tideline/internal/core/wire"
@@ -53,6 +54,9 @@ func TestATopicsOffsetsLeaveTheShelfToo(t *testing.T) {
 	if l.requireOffset("in", wire.NoOffset); l.state.accounts.total[offsetCount] != 1 {
 		t.Errorf("%d offsets are charged", l.state.accounts.total[offsetCount])
 	}
+	l.deleteTopic("other")
+	l.createTopic("other", 1)
+	l.requireOffset("other", wire.NoOffset)
 	l.expect(wire.OK, commitAs("", "g", wire.CommittedOffset{Topic: "in", Offset: 5}))
 	shelve()
 	l.requireOffset("in", 5)
@@ -77,5 +81,23 @@ func TestATransactionThatLostRecordsWithTheirTopicCanOnlyAbort(t *testing.T) {
 	c.step(wire.Busy, wire.CommitTxn)
 	if l.commit(); !l.state.txn("writer").Publishing {
 		t.Error("the next transaction has not been decided")
+	}
+}
+
+// BenchmarkATopicsDeletion is beside groups and open transactions that have nothing to do with the topic.
+func BenchmarkATopicsDeletion(b *testing.B) {
+	l := newLeader(b, New(wire.Membership{}), roomyLimits())
+	l.createTopic("other", 1)
+	for i := range 10_000 {
+		l.expect(wire.OK, commitAs("", fmt.Sprint("group-", i), wire.CommittedOffset{Topic: "other"}))
+	}
+	for i := range 1000 {
+		l.initTxn(fmt.Sprint("writer-", i)).stage(wire.OK, "other", 0, "record")
+	}
+	l.commit()
+	for b.Loop() {
+		l.createTopic("brief", 1)
+		l.deleteTopic("brief")
+		l.commit()
 	}
 }

@@ -43,8 +43,7 @@ func (t *txn) writesTopic(topic string) bool {
 }
 
 func (s *txnStream) writesTopic(topic string) bool {
-	name, _, _ := wire.StreamPartition(s.name)
-	return s.records > 0 && name == topic
+	return s.records > 0 && topicOf(s.name) == topic
 }
 
 func (t *txn) overlaps(other *txn) bool {

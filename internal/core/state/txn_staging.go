@@ -114,7 +114,7 @@ func (p TxnPlan) fenceLosers(roster *wire.ChangeGroup) (anyLost bool) {
 
 // writersOf lists the open transactions that have records for a topic, in order.
 func (p TxnPlan) writersOf(topic string) []string {
-	return slices.DeleteFunc(p.withPlanned(p.state.txnIndex.open), func(key string) bool { return !new(p.txn(key)).writesTopic(topic) })
+	return slices.DeleteFunc(p.withPlanned(p.state.txnIndex.byTopic[topic]), func(key string) bool { return !new(p.txn(key)).writesTopic(topic) })
 }
 
 // withPlanned adds to some of the state's transactions each that has a step planned, and puts them in order.

@@ -10,32 +10,33 @@ import (
 // txnIndex finds the transactions that others must wait for or may abort. It is worked out from the rows.
 type txnIndex struct {
 	open    []string            // In order.
-	byGroup map[string][]string // Those with offsets for each group, in order.
+	byGroup listsByName[string] // Those with offsets for each group.
+	byTopic listsByName[string] // Those that have staged records or offsets for each topic.
 }
 
-func withName(names []string, name string, isWanted bool) []string {
-	switch at, found := slices.BinarySearch(names, name); {
-	case isWanted && !found:
-		return slices.Insert(names, at, name)
-	case found && !isWanted:
-		return slices.Delete(names, at, at+1)
-	}
-	return names
-}
-
+// update leaves it to whoever stages more in an open transaction to add that topic, so that no step need look at all of its streams.
 func (x *txnIndex) update(key string, before, after *txn) {
-	x.open = withName(x.open, key, after.IsOpen())
+	x.open = withElement(x.open, key, after.IsOpen())
 	for _, group := range before.groups() {
-		if x.byGroup[group] = withName(x.byGroup[group], key, false); len(x.byGroup[group]) == 0 {
-			delete(x.byGroup, group)
-		}
+		x.byGroup.set(group, key, false)
 	}
 	for _, group := range after.groups() {
-		if x.byGroup == nil {
-			x.byGroup = make(map[string][]string)
-		}
-		x.byGroup[group] = withName(x.byGroup[group], key, true)
+		x.byGroup.set(group, key, true)
 	}
+	if before.IsOpen() == after.IsOpen() {
+		return
+	}
+	for _, stream := range slices.Concat(before.streams, after.streams) {
+		x.byTopic.set(topicOf(stream.name), key, after.IsOpen())
+	}
+	for _, offset := range slices.Concat(before.offsets, after.offsets) {
+		x.byTopic.set(offset.Topic, key, after.IsOpen())
+	}
+}
+
+func topicOf(stream string) string {
+	topic, _, _ := wire.StreamPartition(stream)
+	return topic
 }
 
 func (s *State) decodeTxns(c *wire.Codec) {
@@ -83,6 +84,9 @@ func (s *State) changeTxn(command *wire.ChangeTxn) {
 		commitOffsets(s, &committed, change.Owner)
 	}
 	s.editTxn(key, change.Owner, func(row *txn, step txnStep) { row.apply(&change, step) })
+	if change.Action == wire.StageTxn {
+		s.txnIndex.byTopic.set(topicOf(change.Streams[0]), key, true)
+	}
 }
 
 // commitOf is the step that an append's rider takes.
@@ -99,7 +103,11 @@ func failTxn(row *txn, step txnStep) { row.apply(&wire.ChangeTxn{Action: wire.Fa
 func (s *State) changeGroupWithTxn(change *wire.ChangeGroup) {
 	plain := wire.ChangeGroup{Name: change.Name, Owner: change.Owner}
 	if staging := change.Txn; staging.Name != "" {
-		s.editTxn(wire.WithOwner(staging.Name, staging.TxnOwner), staging.TxnOwner, func(row *txn, step txnStep) { row.stageOffsets(change, step) })
+		key := wire.WithOwner(staging.Name, staging.TxnOwner)
+		s.editTxn(key, staging.TxnOwner, func(row *txn, step txnStep) { row.stageOffsets(change, step) })
+		for _, offset := range change.CommittedOffsets {
+			s.txnIndex.byTopic.set(offset.Topic, key, true)
+		}
 	} else {
 		plain.Group = change.Group
 		for _, key := range slices.Clone(s.txnIndex.byGroup[change.Name]) {
