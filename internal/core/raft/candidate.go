@@ -71,8 +71,7 @@ func (e *elector) advanceTrial() {
 	}
 	t.countWaitsEndedBy(e.now)
 	won := t.mandate()
-	// A term that this disk is still saving is another's, who began to save it earlier and cannot ask for votes until it has.
-	if won == noMandate || !e.storage.StateSaved() {
+	if won == noMandate || t.awaitsEarlierCandidate() {
 		return
 	}
 	bySoundVoters := t.tally(t.soundVotes())

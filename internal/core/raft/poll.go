@@ -25,6 +25,8 @@ type poll struct {
 	wonAt          time.Duration // When only the rivals were left to wait for, or 0.
 	rivalsAhead    int           // The most replicas that have since been due to stand first.
 	askedAt        time.Duration // When the requests could leave, which in an election is after the disk has the term.
+
+	savingFrom, savingTo time.Duration // See awaitsEarlierCandidate.
 }
 
 // canvass addresses every request at one instant, to the runs known at that instant, and an election never repeats one. A mandate

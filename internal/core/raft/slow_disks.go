@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -66,4 +67,15 @@ func (j *judge) electionAwaitsDisks() bool {
 		return j.Roster.inTouch(p) && time.Duration(p.peerStatus.SyncTime) >= verySlowFlush
 	}
 	return !j.storage.StateSaved() || slices.ContainsFunc(j.Roster.peers, isFlushing)
+}
+
+// awaitsEarlierCandidate holds back a trial that is won. A term that this disk is still saving is another's, who began to save it
+// earlier and cannot ask for votes until it has. If that took long here, it may take longer there. So the wait then lasts until the
+// rules above can tell that a majority is slow.
+func (p *poll) awaitsEarlierCandidate() bool {
+	if !p.storage.StateSaved() {
+		p.savingFrom, p.savingTo = cmp.Or(p.savingFrom, p.now), p.now
+		return true
+	}
+	return p.savingTo-p.savingFrom > verySlowFlush/4 && p.now < p.savingFrom+verySlowFlush
 }
