@@ -25,7 +25,7 @@ func (c *Client) TrimPartition(ctx context.Context, topic string, partition int,
 }
 
 func (c *Client) trim(ctx context.Context, request *wire.TopicRequest, before uint64) (uint64, error) {
-	request.SetBefore(before)
+	request.Before = wire.Offset(before)
 	call := &caller.Call{Request: request}
 	if err := c.do(ctx, call); err != nil {
 		return 0, err

@@ -1,11 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
-	"reflect"
 
 	"tideline/internal/core/access"
 	"tideline/internal/core/caller"
@@ -80,21 +79,19 @@ func (c *Client) AddUser(ctx context.Context, user User) (User, error) {
 	if err := user.copyTo(added); err != nil {
 		return User{}, &Error{Detail: err.Error(), reason: ErrInvalid}
 	}
-	return userOf(added), c.changeUsers(ctx, func(draft *access.Draft, isRetry bool) error {
-		switch found := draft.Users.Find(user.Name); {
-		case found == nil:
-			*draft.Edit(user.Name) = *added
-		case !isRetry || found.Scram256.Salt != added.Scram256.Salt || !reflect.DeepEqual(userOf(found), userOf(added)):
+	return userOf(added), c.changeUsers(ctx, func(draft *access.Draft) error {
+		if draft.Users.Find(user.Name) != nil {
 			return &Error{Detail: fmt.Sprintf("user %q exists", user.Name), reason: ErrInvalid}
 		}
+		*draft.Edit(user.Name) = *added
 		return nil
 	})
 }
 
-// ChangeUser has a function change a user, and saves the result. It calls the function again if any user has changed meanwhile,
-// perhaps by this very call. A new password or new rights end the user's connections, and its clients then log in again.
+// ChangeUser has a function change a user, and saves the result. It calls the function again if any user has changed meanwhile.
+// A new password or new rights end the user's connections, and its clients then log in again.
 func (c *Client) ChangeUser(ctx context.Context, name string, change func(*User)) (changed User, err error) {
-	err = c.changeUsers(ctx, func(draft *access.Draft, _ bool) error {
+	err = c.changeUsers(ctx, func(draft *access.Draft) error {
 		if draft.Users.Find(name) == nil {
 			return noUser(name)
 		}
@@ -114,38 +111,34 @@ func (c *Client) ChangeUser(ctx context.Context, name string, change func(*User)
 
 // RemoveUser removes a user and ends its connections, or fails with ErrInvalid if there is none. What it has written stays.
 func (c *Client) RemoveUser(ctx context.Context, name string) error {
-	return c.changeUsers(ctx, func(draft *access.Draft, isRetry bool) error {
-		if draft.Users.Find(name) != nil {
-			draft.Remove(name)
-		} else if !isRetry {
+	return c.changeUsers(ctx, func(draft *access.Draft) error {
+		if draft.Users.Find(name) == nil {
 			return noUser(name)
 		}
+		draft.Remove(name)
 		return nil
 	})
 }
 
-// changeUsers reads, edits and writes until nothing has come between. What did may be its own try, whose answer was lost.
-func (c *Client) changeUsers(ctx context.Context, edit func(draft *access.Draft, isRetry bool) error) error {
+// changeUsers reads, edits and writes until nothing has come between.
+func (c *Client) changeUsers(ctx context.Context, edit func(draft *access.Draft) error) error {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, c.timeout)
 		defer cancel()
 	}
-	for isRetry := false; ; isRetry = true {
+	for {
 		catalog, err := c.catalog(ctx, wire.CatalogRequest{ListUsers: true})
-		if err == nil {
-			draft := access.Draft{Users: catalog.Users}
-			if err := edit(&draft, isRetry); err != nil || draft.Request() == nil {
-				return err
-			}
-			call := &caller.Call{Request: draft.Request()}
-			if err = c.do(ctx, call); call.Outcome.Result != nil && call.Outcome.Result.Code == wire.ConditionFailed {
-				continue
-			}
+		if err != nil {
+			return err
 		}
-		if failure, ok := errors.AsType[*Error](err); ok && isRetry {
-			failure.Unknown = true
+		draft := access.Draft{Users: catalog.Users}
+		if err := edit(&draft); err != nil {
+			return err
 		}
-		return err
+		call := &caller.Call{Request: cmp.Or(draft.Request(), access.NoChange(catalog.Users))}
+		if err := c.do(ctx, call); call.Outcome.Verdict != caller.Refused || call.Outcome.Result.Code != wire.ConditionFailed {
+			return err
+		}
 	}
 }

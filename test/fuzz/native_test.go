@@ -58,6 +58,7 @@ func FuzzNativeRequests(f *testing.F) {
 	rights := access.Rights{Read: mine, Append: mine, Admin: mine, Groups: mine}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		r := newRig(t)
+		r.ticketed = map[replica.Connection]wire.Write{}
 		r.send(1, &wire.Hello{Version: wire.ProtocolVersion}, saving(1, "c@bob", 1, "secret"),
 			&wire.TopicRequest{Route: route(2), Name: "secret", Partitions: 1})
 		r.send(2, &wire.Hello{Version: wire.ProtocolVersion})

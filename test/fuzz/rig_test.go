@@ -19,6 +19,8 @@ type rig struct {
 	devices store.Devices
 	now     time.Duration
 	inbox   []replica.Event
+
+	ticketed map[replica.Connection]wire.Write // Each native client's latest write that needs a ticket.
 }
 
 func newRig(t *testing.T) *rig {
@@ -40,6 +42,9 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) send(connection replica.Connection, messages ...wire.Message) {
 	for _, message := range messages {
+		if again := wire.CopyForTicket(message); again != nil && r.ticketed != nil {
+			r.ticketed[connection] = again
+		}
 		r.inbox = append(r.inbox, replica.FromClient{Connection: connection, Message: message})
 	}
 }
@@ -61,6 +66,11 @@ func (r *rig) round(receive func(replica.ToClient)) {
 	}
 	for _, reply := range effects.ToClients {
 		receive(reply)
+		if result, ok := reply.Message.(*wire.Result); ok && result.Code == wire.NeedsTicket && r.ticketed[reply.Connection] != nil {
+			again := r.ticketed[reply.Connection]
+			*wire.TicketOf(again) = *result.Ticket
+			r.send(reply.Connection, again)
+		}
 	}
 }
 

@@ -32,6 +32,9 @@ func Decide(users wire.Users, request *wire.UsersRequest) (*wire.ChangeUsers, wi
 		return nil, Outdated
 	}
 	change := request.Change
+	if len(change.Put)+len(change.Remove) == 0 && change.Imports == 0 {
+		return nil, wire.Result{}
+	}
 	change.Put = slices.Clone(change.Put)
 	for i, asked := range change.Put {
 		user, old := *asked, users.Find(asked.Name)
@@ -55,6 +58,10 @@ func Decide(users wire.Users, request *wire.UsersRequest) (*wire.ChangeUsers, wi
 	}
 	return &change, wire.Result{}
 }
+
+// NoChange is for a call that finds the users as it wants them. It must still reach the leader, to void the ticket of any earlier
+// call that ended as unknown.
+func NoChange(users wire.Users) *wire.UsersRequest { return &wire.UsersRequest{Version: users.Version} }
 
 // Outdated refuses a request that was made for other users than there now are.
 var Outdated = wire.Result{Code: wire.ConditionFailed, Detail: "the users have changed since they were read"}

@@ -85,6 +85,14 @@ func (call *Call) Released() bool {
 	return call.ended() && call.write.left && !call.write.inFlight && !call.write.inDoubt
 }
 
+// Ticket is the only one under which the call can take effect, or zero if it has none.
+func (call *Call) Ticket() wire.Ticket {
+	if call.write.ticket == nil {
+		return wire.Ticket{}
+	}
+	return *call.write.ticket
+}
+
 func (call *Call) ended() bool { return call.Outcome.Verdict != Pending }
 
 // end reports a call's outcome, unless it has one already.
@@ -120,13 +128,14 @@ func (c *Caller) fail(call *Call, cause Cause, result *wire.Result) {
 	if call.write.inFlight {
 		call.write.inDoubt = true
 	}
-	if call.write.inDoubt && !onlyAsks(call.Request) {
+	if call.write.inDoubt && !call.hasOnlyAsked() {
 		verdict = Unknown
 	}
 	c.end(call, Outcome{Verdict: verdict, Cause: cause, Result: result})
 }
 
-func onlyAsks(request wire.Message) bool {
-	client, ok := request.(*wire.ClientRequest)
-	return ok && client.Action == wire.LastSequence
+// hasOnlyAsked reports whether none of the call's tries could change anything.
+func (call *Call) hasOnlyAsked() bool {
+	client, ok := call.Request.(*wire.ClientRequest)
+	return ok && client.Action == wire.LastSequence || wire.TicketOf(call.Request) != nil && call.write.ticket == nil
 }

@@ -7,11 +7,16 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// sendErrands sends the writes that are not appends. They need no numbers, because doing one twice does no harm.
+// sendErrands sends the writes that are not appends. Those that could do harm twice, or late, go with a wire.Ticket.
 func (c *Caller) sendErrands() {
 	for _, call := range c.errands {
 		if !call.write.inFlight && !call.ended() {
-			c.route.send(call, c.copyErrand(call))
+			try := c.copyErrand(call)
+			if ticket := wire.TicketOf(try); ticket != nil {
+				*ticket = call.Ticket()
+				ticket.InDoubt = call.write.inDoubt
+			}
+			c.route.send(call, try)
 		}
 	}
 }
@@ -56,6 +61,7 @@ func (c *Caller) errandAnswered(call *Call, result *wire.Result) {
 	switch {
 	case call == c.appends.opening:
 		c.appends.opened(result)
+	case result.Code == wire.NeedsTicket: // It is sent again at once.
 	case result.Code.Saved():
 		c.end(call, Outcome{Verdict: Succeeded, Result: result})
 	default:

@@ -56,6 +56,7 @@ type writeState struct {
 	inFlight  bool
 	inDoubt   bool
 	firstTerm wire.Term // For a handover.
+	ticket    *wire.Ticket
 
 	// The rest is for appends.
 	size     int
@@ -181,6 +182,9 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 		r.full = new(*result)
 	}
 	call.write.inDoubt = call.write.inDoubt || result.Code == wire.Unknown
+	if result.Ticket != nil && !call.ended() {
+		call.write.ticket, call.write.inDoubt = new(*result.Ticket), false
+	}
 	_, isAppend := call.Request.(*wire.AppendRequest)
 	// Refusing an append in doubt would spend its client ID, so that one waits for the disk to have room.
 	again := result.Code.Retriable() || (result.Code == wire.DiskFull && isAppend && call.write.inDoubt)

@@ -165,7 +165,7 @@ func (t Target) prepare(log Log, part Part) (_ wire.OffsetRanges, err error) {
 		if part.Topic != "" {
 			trim = &wire.TopicRequest{Action: wire.TrimTopic, Name: part.Topic, Partition: uint32(part.Partition)}
 		}
-		trim.SetBefore(uint64(part.offsets.Until))
+		trim.Before = wire.Offset(uint64(part.offsets.Until))
 		_, err = log.Write(trim)
 	}
 	return wire.OffsetRanges{part.offsets}, err

@@ -158,6 +158,11 @@ func (c *client) ask(request wire.Message) wire.Message {
 func (r *rig) write(requests ...wire.Write) {
 	r.Helper()
 	c := r.connect()
+	for _, request := range requests {
+		if first := wire.CopyForTicket(request); first != nil {
+			*wire.TicketOf(request) = *c.ask(first).(*wire.Result).Ticket
+		}
+	}
 	for i, request := range requests {
 		request.Routing().ID = wire.RequestID(i + 1)
 		c.send(request)

@@ -31,7 +31,7 @@ func TestTrimmedEntriesGiveTheirRoomBackAmongLiveOnes(t *testing.T) {
 				check(t, err)
 			}
 			c.mustWrite(func() wire.Write {
-				return &wire.TopicRequest{Action: wire.TrimStream, Name: "positions", Before: wire.ToEnd}
+				return &wire.TopicRequest{Action: wire.TrimStream, Name: "positions", Before: wire.Offset((round + 1) * each)}
 			})
 			check(t, c.Wait(20*time.Second))
 		}
@@ -74,7 +74,7 @@ func TestADeletedTopicLeavesASmallLogWithinMinutes(t *testing.T) {
 	_, err := c.Write(lockstep.Append("", 0, "kept", make([]byte, 1000)), lockstep.Append("", 0, "topic", []byte("personal")))
 	check(t, err)
 	c.mustWrite(func() wire.Write {
-		return &wire.TopicRequest{Action: wire.TrimStream, Name: "topic", Before: wire.ToEnd}
+		return &wire.TopicRequest{Action: wire.TrimStream, Name: "topic", Before: 1}
 	})
 	c.mustWrite(func() wire.Write { return &wire.TopicRequest{Action: wire.DeleteTopic, Name: "topic"} })
 	check(t, c.Wait(70*time.Second))

@@ -44,6 +44,10 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 	if !r.passes(&w, hasRoom) {
 		return
 	}
+	needsTicket := wire.TicketOf(w.request()) != nil
+	if needsTicket && !useTicket(r, open, w) {
+		return
+	}
 	var decision state.Decision
 	switch request := w.request().(type) {
 	case *wire.AppendRequest:
@@ -70,9 +74,26 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 		r.handOver(w, request)
 		return
 	}
+	if needsTicket {
+		r.writes.planner.Tickets().Conclude(w.request(), &decision)
+	}
 	if r.mustHold(w, &decision, beyondShare) {
 		open.add(w, &decision)
 	}
+}
+
+// useTicket reports whether a write's ticket lets it be decided. Otherwise it sees to the answer.
+func useTicket(r *router, open *round, w stretch) bool {
+	tickets := r.writes.planner.Tickets()
+	if wire.TicketOf(w.request()).Term == 0 { // This answer says nothing of the log, so it need not wait for the round.
+		r.answer(w, tickets.Issue(w.request(), r.now))
+		return false
+	}
+	answer := tickets.Use(w.request(), w.arrivedAt, r.now)
+	if answer != nil {
+		open.add(w, &state.Decision{Result: *answer})
+	}
+	return answer == nil
 }
 
 // mustHold reports whether a decision must wait for its round. Otherwise it answers the write.

@@ -37,6 +37,9 @@ func (r *round) add(w stretch, decision *state.Decision) {
 		r.plan.Commands = append(r.plan.Commands, decision.Command)
 		r.plan.Entries += decision.Entries
 	}
+	if decision.Receipt != nil {
+		r.plan.Commands = append(r.plan.Commands, decision.Receipt)
+	}
 	r.decided = append(r.decided, decided{stretch: w, rare: decision})
 }
 

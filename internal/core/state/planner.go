@@ -37,6 +37,7 @@ type Planner struct {
 	erasures   plannedErasures
 	cursors    plannedCursors
 	txns       plannedTxns
+	tickets    plannedTickets
 	reserved   reservations
 
 	familiar     familiar
@@ -78,7 +79,8 @@ type plannedClient struct {
 // Decision is what becomes of a write. Its Result may rest on planned commands, so it must be held back until all
 // that was planned before it has committed.
 type Decision struct {
-	Command wire.Command // Nil if the log gets nothing.
+	Command wire.Command  // Nil if the log gets nothing.
+	Receipt *wire.Receipt // If not nil, it goes in the same frame.
 	Entries int
 	Result  wire.Result
 	// Retry marks a duplicate. Its result comes from State.AnswerRetry, once the original is applied.
@@ -94,6 +96,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state),
 		trims:        make(map[string]*wire.Trim),
 		reserved:     newReservations(),
+		tickets:      newPlannedTickets(state),
 		cursors:      newPlannedCursors(state),
 		txns:         newPlannedTxns(state),
 		plannedRows:  plannedRows{expiring: make(map[string]bool)},

@@ -150,6 +150,9 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 	} else if c.Decoding() {
 		s.Cleaning.Expired = s.Deleted
 	}
+	if version >= 6 {
+		s.receipts.Fields(c)
+	}
 }
 
 // fieldsOfVersion5 are zero in the state of an older release.

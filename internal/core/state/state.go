@@ -59,6 +59,7 @@ type Summary struct {
 
 	clock     clock
 	inherited inherited
+	receipts  receipts
 
 	cursorChanges, txnChanges uint64 // See overlay.
 	offsetDrops               uint64 // How often a topic's offsets have been dropped.
@@ -310,6 +311,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.changeTxn(command)
 	case *wire.ChangeUsers:
 		s.Users = s.Users.With(command, frame.LogID())
+	case *wire.Receipt:
+		s.receipts.add(*command)
 	case *wire.ChangeCursors:
 		s.changeCursors(command)
 	case *wire.ForgetProducer:

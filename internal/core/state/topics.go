@@ -180,6 +180,9 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		decision.Result.Offset = max(decision.Result.Offset, topic.Start(int(request.Partition)))
 		return decision
 	}
+	if request.Action == wire.CreateTopic || request.Action == wire.DeleteTopic {
+		topic.Birth = wire.Birth(request.Ticket.Mark(request.Name))
+	}
 	command := &wire.SetTopic{Name: request.Name, Topic: topic, Owner: request.Owner, Trimmed: trimmed}
 	growth := topicGrowth(command, old, oldUser, exists)
 	if isFresh || !exists && p.isNewStream(request.Name) {
@@ -198,7 +201,7 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		p.Txns().endTopic(request.Name)
 	}
 	p.topics[request.Name] = plannedTopic{command, growth.user}
-	return Decision{Command: command}
+	return Decision{Command: command, Result: wire.Result{Sequence: wire.Sequence(topic.Birth)}}
 }
 
 // topicGrowth foresees what setTopic will charge for the topic's row, given that as topicRow has it.
@@ -223,6 +226,8 @@ func checkTopicRequest(request *wire.TopicRequest, topic wire.Topic) wire.Result
 		return refusal(wire.TopicExists, "topic %q already exists", request.Name)
 	case action != wire.CreateTopic && topic.Partitions == 0:
 		return refusal(wire.NoTopic, "there is no topic %q", request.Name)
+	case request.Birth != nil && *request.Birth != topic.Birth:
+		return refusal(wire.NoTopic, "that topic has been deleted, and %q is another", request.Name)
 	case action == wire.TrimTopic && request.Partition >= topic.Partitions:
 		return refusal(wire.NoTopic, "topic %q has no partition %d", request.Name, request.Partition)
 	case action <= wire.GrowTopic && (request.Partitions <= topic.Partitions || request.Partitions > wire.MaxPartitions):

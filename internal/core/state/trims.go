@@ -91,12 +91,12 @@ func (p *Planner) trimStream(request *wire.TopicRequest, hasRoom bool) Decision 
 // trim decides a user's request to trim a stream. The result has the new start.
 func (p *Planner) trim(stream string, request *wire.TopicRequest) Decision {
 	end, start := p.nextOffset(stream), p.start(stream)
-	if request.Before > end && request.Before != wire.ToEnd {
+	if request.Before > end {
 		beyond := refusal(wire.BeyondEnd, "stream %q ends at offset %d", stream, end)
 		beyond.Index = p.entries
 		return Decision{Result: beyond}
 	}
-	before := min(request.Before, end)
+	before := request.Before
 	decision := Decision{Result: wire.Result{Offset: max(start, before)}}
 	if before > start && !request.DryRun {
 		p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: request.Owner, Closes: p.Cold().lifeOf(keyOf(stream)).closed}

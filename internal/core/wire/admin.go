@@ -57,7 +57,8 @@ type Status struct {
 // HandoverRequest moves leadership. It is answered once another replica leads, or the attempt has failed.
 type HandoverRequest struct {
 	Route
-	To NodeID // 0 lets the leader choose.
+	Ticket Ticket
+	To     NodeID // 0 lets the leader choose.
 	// Term, if it is set, makes a retry safe when To is 0: a leader of a later term has nothing left to do.
 	Term Term
 }
@@ -120,6 +121,7 @@ func (s *Status) Fields(c *Codec) {
 
 func (r *HandoverRequest) Fields(c *Codec) {
 	r.code(c)
+	r.Ticket.Fields(c)
 	Uint(c, &r.To)
 	Uint(c, &r.Term)
 }

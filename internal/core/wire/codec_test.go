@@ -105,7 +105,7 @@ func everyCommand() []Command {
 		filled(new(Pack)), filled(new(Erase)), filled(new(Erased)), new(Rescued),
 		filled(new(Trim)), filled(new(Milestone)), filled(new(SetTopic)), filled(new(ChangeGroup)), new(BoundForgotten),
 		filled(new(TurnRows)), filled(new(AdoptRows)), filled(new(MergeRuns)), filled(new(LoadRows)), filled(new(ExpireStreams)),
-		filled(new(ShelveRows)), filled(new(ChangeUsers)),
+		filled(new(ShelveRows)), filled(new(Receipt)), filled(new(ChangeUsers)),
 		filled(new(ChangeCursors)), filled(&ChangeGroup{Txn: filled(new(GroupTxn))}),
 		filled(&Append{Rider: filled(&Rider{Txn: filled(new(TxnRider))})}),
 		&ChangeTxn{Action: StageTxn, Name: "t", Streams: []string{"s"}, Staged: *filled(new(StagedBatch))},
@@ -251,11 +251,11 @@ func FuzzFrame(f *testing.F) {
 // The leader relies on the estimates to keep a frame within MaxFrameBytes.
 func TestNoCommandIsLargerThanItsEstimate(t *testing.T) {
 	name := strings.Repeat("n", MaxNameBytes)
-	starts := slices.Repeat([]Offset{ToEnd}, MaxPartitions)
+	starts := slices.Repeat([]Offset{^Offset(0)}, MaxPartitions)
 	committedOffset := CommittedOffset{Topic: name, Partition: 1<<32 - 1, Offset: -1 << 63, Epoch: -1 << 63, Note: name}
 	bundle, _ := mixedBundle()
 	for _, command := range append(everyCommand(),
-		new(bundle.Order(0, 1, []Offset{ToEnd})),
+		new(bundle.Order(0, 1, []Offset{^Offset(0)})),
 		&Append{Client: name, Sequence: 1<<64 - 1, Keep: 1<<16 - 1, Owner: name, Digest: 1<<32 - 1},
 		&SetTopic{Name: name, Owner: name, Topic: Topic{Starts: starts}},
 		&ChangeGroup{Name: name, Owner: name, Group: Group{CommittedOffsets: slices.Repeat([]CommittedOffset{committedOffset}, 100)}},

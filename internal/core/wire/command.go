@@ -55,6 +55,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(DealShards)
 		case tagChangeUsers, tagChangeUsersV1:
 			return &ChangeUsers{v1: tag == tagChangeUsersV1}
+		case tagReceipt:
+			return new(Receipt)
 		case tagChangeCursors:
 			return new(ChangeCursors)
 		case tagAppendV1:

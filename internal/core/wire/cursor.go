@@ -107,7 +107,7 @@ func checkMoves(moves []Move) error {
 	return nil
 }
 
-// CursorAction is what a CursorRequest does. Each may be sent twice: the first three are conditional, and the others settle.
+// CursorAction is what a CursorRequest does.
 type CursorAction uint8
 
 const (
@@ -128,6 +128,7 @@ const (
 // CursorRequest changes cursors without appending anything.
 type CursorRequest struct {
 	Route
+	Ticket Ticket
 	Action CursorAction
 	Cursor
 	Moves []Move
@@ -216,6 +217,7 @@ func (m *Move) Fields(c *Codec) {
 
 func (r *CursorRequest) Fields(c *Codec) {
 	r.code(c)
+	r.Ticket.Fields(c)
 	Uint(c, &r.Action)
 	r.Cursor.Fields(c)
 	List(c, &r.Moves)

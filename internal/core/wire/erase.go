@@ -78,3 +78,6 @@ func (s *ErasureStatus) Fields(c *Codec) {
 
 func (e *Erased) Fields(c *Codec) { Uint(c, &e.Count) }
 func (w *Wiped) Fields(c *Codec)  { Uint(c, &w.Count) }
+
+// ToEnd is the Until of an OffsetRange that has no end.
+const ToEnd = ^Offset(0)

@@ -75,6 +75,8 @@ const (
 	NoTxn
 	// StreamEnded refuses an append to a closed stream, or a condition on a deleted one. Result.Stream and Result.Offset give its end.
 	StreamEnded
+	// NeedsTicket asks for the write again, with Result.Ticket.
+	NeedsTicket
 )
 
 func (c Code) String() string {
@@ -82,7 +84,7 @@ func (c Code) String() string {
 		"client retired", "condition failed", "too large", "invalid", "beyond the end", "gone", "wrong cluster",
 		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch", "unauthenticated", "denied", "superseded",
 		"sequence conflict", "over quota", "unchecked", "not issued", "bad setting", "cursor changed", "no transaction",
-		"stream ended")
+		"stream ended", "needs a ticket")
 }
 
 // Saved reports whether a write with this code is in the log.
@@ -107,6 +109,8 @@ type Result struct {
 	Digest   Digest   // With Unchecked and ClientRetired, of a Kafka producer's batch. See RetryHints.Doubted.
 	Stream   string   // With success, unless it is a Repeat: the partition that the leader chose for the first entry, if it did.
 	Detail   string   // For people: what happened and what to do.
+	// Ticket, in a refusal, is the leader's word that no try of this write so far has taken effect, or ever will.
+	Ticket *Ticket
 
 	Leader     NodeID // With NotLeader, Unknown and a handover, if known.
 	LeaderAddr string
@@ -130,7 +134,9 @@ func (r *Result) Fields(c *Codec) {
 	Uint(c, &r.Index)
 	Uint(c, &r.Offset)
 	Uint(c, &r.Sequence)
-	c.Flags(&r.Repeat, &r.NoRow, &r.Held)
+	hasTicket := r.Ticket != nil
+	c.Flags(&r.Repeat, &r.NoRow, &r.Held, &hasTicket)
+	codeIf(c, &r.Ticket, hasTicket)
 	c.Text(&r.Client)
 	c.Text(&r.Stream)
 	c.Text(&r.Detail)

@@ -57,7 +57,12 @@ type Topic struct {
 	// the other doors. In a TopicView the starts include those.
 	Starts   []Offset
 	Settings Settings
+	Birth    Birth
 }
+
+// Birth tells a topic from all others that have had its name. Each creation sets it, and so does each deletion, for the topic that
+// an append may then imply. It is 0 until then.
+type Birth uint64
 
 // Start is the first offset that the partition shows.
 func (t Topic) Start(partition int) Offset {
@@ -85,7 +90,7 @@ func (s *SetTopic) IsOld() bool { return s.oldTag != 0 }
 
 // size is no less than the encoding. One request can bring tens of thousands of these, so it encodes nothing.
 func (s *SetTopic) size() int {
-	const framing = 16
+	const framing = 26
 	size := framing + len(s.Name) + len(s.Owner) + s.Settings.Size()
 	for _, start := range s.Starts {
 		size += uintBytes(uint64(start))
@@ -97,7 +102,7 @@ func (s *SetTopic) size() int {
 type TopicAction uint8
 
 const (
-	// CreateTopic makes a topic of so many Partitions, with Changes to the default settings.
+	// CreateTopic makes a topic of so many Partitions, with Changes to the default settings. Result.Sequence is its Birth.
 	CreateTopic TopicAction = iota
 	// GrowTopic raises the number of its Partitions.
 	GrowTopic
@@ -121,12 +126,10 @@ const (
 	DeleteStream
 )
 
-// ToEnd, as a TopicRequest's Before, removes all of a partition.
-const ToEnd = ^Offset(0)
-
 // TopicRequest manages a topic.
 type TopicRequest struct {
 	Route
+	Ticket     Ticket
 	Action     TopicAction
 	Name       string
 	Partitions uint32
@@ -134,12 +137,10 @@ type TopicRequest struct {
 	Before     Offset
 	Ranges     OffsetRanges
 	Changes    []SettingChange
+	Birth      *Birth // If not nil, no other topic of that name will do.
 	DryRun     bool   // Answer as usual, but change nothing.
 	Owner      string // The user who asks, if there is security. The session sets it.
 }
-
-// SetBefore takes a user's offset. That never becomes ToEnd, which a retry would apply to newer entries.
-func (r *TopicRequest) SetBefore(offset uint64) { r.Before = min(Offset(offset), ToEnd-1) }
 
 // TextBytes is about how much memory the request's names and values take.
 func (r *TopicRequest) TextBytes() int {
@@ -151,7 +152,15 @@ func (r *TopicRequest) TextBytes() int {
 	return bytes
 }
 
+func (b *Birth) Fields(c *Codec) { Uint(c, b) }
+
 func (t *Topic) Fields(c *Codec) {
+	if t.fieldsButBirth(c); c.Since(6) {
+		Uint(c, &t.Birth)
+	}
+}
+
+func (t *Topic) fieldsButBirth(c *Codec) {
 	t.codePartitions(c)
 	if c.Since(5) {
 		List(c, (*[]Setting)(&t.Settings))
@@ -166,7 +175,7 @@ func (t *Topic) codePartitions(c *Codec) {
 func (s *SetTopic) Fields(c *Codec) {
 	c.Text(&s.Name)
 	if s.oldTag == 0 || s.oldTag == tagSetTopicV3 {
-		s.Topic.Fields(c)
+		s.fieldsButBirth(c)
 		Uint(c, &s.Trimmed)
 	} else {
 		s.codePartitions(c)
@@ -174,10 +183,14 @@ func (s *SetTopic) Fields(c *Codec) {
 	if s.oldTag != tagSetTopicV1 {
 		c.Text(&s.Owner)
 	}
+	if s.oldTag == 0 {
+		Uint(c, &s.Birth)
+	}
 }
 
 func (r *TopicRequest) Fields(c *Codec) {
 	r.code(c)
+	r.Ticket.Fields(c)
 	Uint(c, &r.Action)
 	c.Text(&r.Name)
 	Uint(c, &r.Partitions)
@@ -185,6 +198,8 @@ func (r *TopicRequest) Fields(c *Codec) {
 	Uint(c, &r.Before)
 	List(c, (*[]OffsetRange)(&r.Ranges))
 	List(c, &r.Changes)
-	c.Bool(&r.DryRun)
+	hasBirth := r.Birth != nil
+	c.Flags(&r.DryRun, &hasBirth)
+	codeIf(c, &r.Birth, hasBirth)
 	c.Text(&r.Owner)
 }

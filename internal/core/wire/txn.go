@@ -143,6 +143,7 @@ const AwaitsPieces Offset = 1
 // open transaction as Result.Sequence. A request to end another number than that is refused as Busy, and is also told it.
 type TxnRequest struct {
 	Route
+	Ticket Ticket
 	Action TxnAction
 	TxnRef
 	Timeout time.Duration // With InitTxn.
@@ -285,6 +286,7 @@ func (v *TxnView) Fields(c *Codec) {
 
 func (r *TxnRequest) Fields(c *Codec) {
 	r.code(c)
+	r.Ticket.Fields(c)
 	Uint(c, &r.Action)
 	r.TxnRef.Fields(c)
 	Int(c, &r.Timeout)

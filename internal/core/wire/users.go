@@ -154,10 +154,11 @@ func (c *ChangeUsers) Size() int {
 	return size
 }
 
-// UsersRequest asks for a change, unless the users are no longer those of a Version, which is ConditionFailed. So a try that
-// arrives late undoes nothing. A verifier without keys stands for the one that the user has.
+// UsersRequest asks for a change, unless the users are no longer those of a Version, which is ConditionFailed.
+// A verifier without keys stands for the one that the user has.
 type UsersRequest struct {
 	Route
+	Ticket  Ticket
 	Version LogID
 	Change  ChangeUsers
 }
@@ -238,6 +239,7 @@ func (c *ChangeUsers) Fields(codec *Codec) {
 
 func (r *UsersRequest) Fields(c *Codec) {
 	r.code(c)
+	r.Ticket.Fields(c)
 	r.Version.Fields(c)
 	r.Change.Fields(c)
 }

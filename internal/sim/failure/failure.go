@@ -23,6 +23,7 @@ const (
 	Inherited        Check = "every majority of new voters holds each committed frame"
 	ArchivedIntact   Check = "the archive holds what the log says it does"
 	Disposable       Check = "a removed disk may go once the archive has all that it has, and no sooner"
+	NoLateWrite      Check = "a call takes effect at most once, and not after its answer or a later call"
 	DeletedByRule    Check = "the log deletes nothing unless it was asked to"
 	CleanedTruly     Check = "the cleaner copies every live entry as it was, and nothing superseded"
 	ErasedForGood    Check = "an erasure ends, and then no disk or object has its bytes"

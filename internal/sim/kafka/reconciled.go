@@ -27,7 +27,7 @@ func (c *counter) enrol() {
 func (c *counter) reconcile() {
 	request := &kmsg.ConsumerGroupHeartbeatRequest{
 		Version: 1, Group: counterGroup, MemberID: c.member, MemberEpoch: c.generation, RebalanceTimeoutMillis: int32(counterSession.Milliseconds()),
-		Topics: []kmsg.ConsumerGroupHeartbeatRequestTopic{{TopicID: protocol.TopicID(txnTopic), Partitions: c.tasks}},
+		Topics: []kmsg.ConsumerGroupHeartbeatRequestTopic{{TopicID: protocol.TopicID(txnTopic, 0), Partitions: c.tasks}},
 	}
 	if c.generation == 0 {
 		request.SubscribedTopicNames = []string{txnTopic}

@@ -103,8 +103,10 @@ func (l *Ledger) Acknowledged(by place.Place, content Content, result *wire.Resu
 func (l *Ledger) apply(frame *sealed) {
 	l.Clients.age(frame)
 	index := frame.FirstIndex()
+	defer attribute(l, nil, frame)
 	l.visit(frame, func(command wire.Command) {
 		l.noteChange(command, frame)
+		attribute(l, command, frame)
 		switch command := command.(type) {
 		case *wire.Append:
 			checkAuthor(l, command.Owner, frame)

@@ -80,6 +80,8 @@ type Ledger struct {
 	committed []*sealed
 	implied
 	excuses
+
+	errands errands
 }
 
 // sealed is a frame that some leader sealed.

@@ -33,7 +33,6 @@ type removals struct {
 	partitions map[string]*partition
 	settings   map[string]string
 	past       []pastSettings
-	deletable  bool // A user has asked to delete the topic.
 	// The furthest that each machine's date has been ahead of the truth, and behind it.
 	ahead, behind [place.Limit]time.Duration
 }
@@ -78,7 +77,6 @@ func (r *removals) partition(stream string) *partition {
 
 // Requested notes what a user is about to ask of the topic.
 func (l *Ledger) Requested(request *wire.TopicRequest) {
-	l.removals.deletable = l.removals.deletable || request.Action == wire.DeleteTopic
 	l.Cleaning.asked[request.Name] = append(l.Cleaning.asked[request.Name], request.Ranges...)
 	if request.Action == wire.CloseStream || request.Action == wire.DeleteStream {
 		s := l.stream(request.Name)
@@ -165,7 +163,7 @@ func (l *Ledger) setTopic(command *wire.SetTopic, frame *sealed) {
 	if strings.HasPrefix(command.Name, EmptyTopics) {
 		return
 	}
-	if command.Trimmed > 0 && (command.Name != TrimmedTopic || !l.removals.deletable || command.Partitions > 0) {
+	if command.Trimmed > 0 && (command.Name != TrimmedTopic || command.Partitions > 0) {
 		l.fail(failure.DeletedByRule, "the frame %v removes the records of topic %q", frame.LogID(), command.Name)
 	}
 	if command.Name != TrimmedTopic {

@@ -62,6 +62,10 @@ type Member struct {
 	callers map[wire.NodeID]bool
 
 	connection replica.Connection
+
+	// HoldsTickets leaves it to the test to send a write again with its ticket.
+	HoldsTickets bool
+	ticketed     map[wire.RequestID]wire.Write
 }
 
 // Start recovers a replica and adds it.
@@ -87,9 +91,25 @@ func (m *Member) ConnectAs(admission wire.Admission) {
 	hello.SetAdmission(admission)
 	m.connection++
 	m.send(hello)
+	m.ticketed = map[wire.RequestID]wire.Write{}
+}
+
+// receive sends a write again with its ticket, as every client does.
+func (m *Member) receive(reply wire.Message) {
+	result, isResult := reply.(*wire.Result)
+	if !isResult || result.Code != wire.NeedsTicket || m.HoldsTickets {
+		m.replies = append(m.replies, reply)
+		return
+	}
+	again := m.ticketed[result.ID]
+	*wire.TicketOf(again) = *result.Ticket
+	m.send(again)
 }
 
 func (m *Member) send(message wire.Message) {
+	if again := wire.CopyForTicket(message); again != nil {
+		m.ticketed[again.Routing().ID] = again
+	}
 	m.inbox = append(m.inbox, replica.FromClient{Connection: m.connection, Message: message})
 }
 
@@ -158,7 +178,7 @@ func (c *Cluster) round() error {
 		c.deliver()
 		for _, reply := range effects.ToClients {
 			if reply.Connection != operator {
-				m.replies = append(m.replies, reply.Message)
+				m.receive(reply.Message)
 			}
 		}
 	}

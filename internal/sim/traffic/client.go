@@ -9,6 +9,7 @@ import (
 	"tideline/internal/core/caller"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
+	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/network"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/timeline"
@@ -30,9 +31,16 @@ type client struct {
 	moreSeeds  place.Set // Besides the replicas.
 	appendedTo string    // The address that it last sent an append to.
 
-	caller *caller.Caller
-	links  []*link
+	caller  *caller.Caller
+	links   []*link
+	errands []errand
 	tries
+}
+
+// errand is a call that needs a ticket, and has not ended.
+type errand struct {
+	call *caller.Call
+	*ledger.Errand
 }
 
 // handlers is a call's Tag.
@@ -73,12 +81,19 @@ func (c *client) restart(clientID string) {
 		config.Seeds = append(config.Seeds, machine.Addr())
 	}
 	c.tries = newTries()
+	for _, e := range c.errands {
+		e.End(false, false)
+	}
+	c.errands = nil
 	c.caller, c.links = caller.New(config, [2]uint64{c.random.Uint64(), c.random.Uint64()}), nil
 	c.caller.Introduce(wire.FirstEdge, place.Edge.Addr()) // The Go client finds that out for a call that names it.
 }
 
 func (c *client) submit(call *caller.Call, on handlers) {
 	call.Tag = on
+	if wire.TicketOf(call.Request) != nil {
+		c.errands = append(c.errands, errand{call, ledger.BeginErrand(c.Ledger, call.Request.(wire.Write))})
+	}
 	c.caller.Submit(c.now(), call)
 	c.flushSoon()
 }
@@ -89,6 +104,7 @@ func (c *client) flush() {
 	running := c.caller
 	effects := running.Flush(c.now())
 	c.alarm.Set(effects.WakeAt)
+	c.noteErrands()
 	for _, dial := range effects.Dials {
 		l := &link{client: c, number: dial.Link, addr: dial.Addr}
 		l.connection, c.links = c.Network.Dial(c.zone, place.OfAddr(dial.Addr), l), append(c.links, l)
@@ -117,6 +133,16 @@ func (c *client) flush() {
 			call.Tag.(handlers).done(&call.Outcome)
 		}
 	}
+}
+
+func (c *client) noteErrands() {
+	c.errands = slices.DeleteFunc(c.errands, func(e errand) bool {
+		verdict := e.call.Outcome.Verdict
+		if e.Holds(e.call.Ticket().TicketID); verdict != caller.Pending {
+			e.End(verdict == caller.Succeeded, verdict == caller.Refused)
+		}
+		return verdict != caller.Pending
+	})
 }
 
 // asUser does to a message what a door's session would.

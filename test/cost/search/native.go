@@ -34,17 +34,27 @@ func (nativeDoor) prepare(r *rig, c shape) func() traffic {
 			read.ID = wire.RequestID(number)
 			read.Until = wire.Forever
 		}
+		if topic, ok := request.(*wire.TopicRequest); ok {
+			topic.ID = wire.RequestID(number)
+		}
 		requests = append(requests, wire.Encode(nil, request))
 	})
 	return func() traffic {
 		s := r.open()
 		s.Submit(&wire.Hello{Version: wire.ProtocolVersion})
 		var encoded []byte
+		ticketed := map[wire.RequestID]wire.Write{}
 		respond := func() bool {
 			replies, _ := s.Borrow(nil, 1<<20)
 			for _, reply := range replies {
 				encoded = wire.Encode(encoded[:0], reply)
 				sent.bytes += len(encoded)
+				if result, ok := reply.(*wire.Result); ok && result.Code == wire.NeedsTicket {
+					again := wire.CopyForTicket(ticketed[result.ID])
+					*wire.TicketOf(again) = *result.Ticket
+					sent.bytes += len(wire.Encode(encoded[:0], again))
+					s.Submit(again)
+				}
 			}
 			return len(replies) > 0
 		}
@@ -56,6 +66,9 @@ func (nativeDoor) prepare(r *rig, c shape) func() traffic {
 			request, err := wire.Decode(data)
 			if err != nil {
 				break
+			}
+			if again := wire.CopyForTicket(request); again != nil {
+				ticketed[again.Routing().ID] = again
 			}
 			s.Submit(request)
 			r.settle(respond)

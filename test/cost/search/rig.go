@@ -67,7 +67,18 @@ func (r *rig) furnish() {
 	}
 	s := r.open()
 	defer s.Close()
-	s.Submit(&wire.Hello{Version: wire.ProtocolVersion}, &wire.TopicRequest{Name: wideTopic, Partitions: widePartitions},
+	create := wire.TopicRequest{Name: wideTopic, Partitions: widePartitions}
+	s.Submit(&wire.Hello{Version: wire.ProtocolVersion}, new(create))
+	r.settle(func() bool {
+		replies, _ := s.Collect(nil)
+		for _, reply := range replies {
+			if result, ok := reply.(*wire.Result); ok {
+				create.Ticket = *result.Ticket
+			}
+		}
+		return len(replies) > 0
+	})
+	s.Submit(&create,
 		saving(packedTopic, compress(wire.NewBatch(wire.Record{Value: make([]byte, 100_000)}), compression.Zstd)),
 		saving(wideTopic, wire.NewBatch(make([]wire.Record, 4)...)), offsets)
 	r.settle(func() bool {

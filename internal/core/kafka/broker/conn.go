@@ -461,5 +461,13 @@ func mapped[From, To any](from []From, convert func(From) To) []To {
 
 // write has the leader decide a write. This node forwards it if need be, and always answers.
 func (c *Conn) write(x *exchange, request wire.Write, then func(*wire.Result)) {
-	c.ask(x, request, &request.Routing().ID, func(reply wire.Message) { then(reply.(*wire.Result)) })
+	again := wire.CopyForTicket(request) // The replica takes the request over.
+	c.ask(x, request, &request.Routing().ID, func(reply wire.Message) {
+		if result := reply.(*wire.Result); result.Code == wire.NeedsTicket && again != nil && result.Ticket != nil {
+			*wire.TicketOf(again) = *result.Ticket
+			c.write(x, again, then)
+		} else {
+			then(result)
+		}
+	})
 }

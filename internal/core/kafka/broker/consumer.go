@@ -133,7 +133,7 @@ func (c *groupDesk) match(x *exchange, names []string, pattern *regexp.Regexp, t
 	matches, denied := []protocol.SizedTopic{}, false
 	add := func(view *wire.TopicView) {
 		if denied = denied || view.Denied; view.Partitions > 0 {
-			matches = append(matches, protocol.SizedTopic{Name: view.Name, Partitions: view.Partitions})
+			matches = append(matches, protocol.SizedTopic{Name: view.Name, Partitions: view.Partitions, Birth: view.Birth})
 		}
 	}
 	finish := func() {

@@ -168,7 +168,7 @@ func (c *Conn) describe(x *exchange, catalog *wire.Catalog, leader wire.NodeID, 
 		}
 		switch {
 		case view.Partitions > 0:
-			if topic.TopicID = protocol.TopicID(view.Name); request.IncludeTopicAuthorizedOperations {
+			if topic.TopicID = protocol.TopicID(view.Name, view.Birth); request.IncludeTopicAuthorizedOperations {
 				topic.AuthorizedOperations = topicOperations(c.config.Rights, view.Name)
 			}
 		case view.Denied:

@@ -113,6 +113,7 @@ func (s setting) describe(readOnly, withSynonyms bool) kmsg.DescribeConfigsRespo
 type alteration struct {
 	wire.TopicRequest
 	flaw flaw
+	born wire.Birth // Of the topic that it has created.
 }
 
 // add takes in one setting. Kafka's requests can give a null for its value.
@@ -212,8 +213,8 @@ func (c *Conn) submitAlteration(x *exchange, catalog *wire.Catalog, a *alteratio
 	}
 	request := a.TopicRequest // The replica takes it over.
 	request.DryRun = request.DryRun || a.flaw.code != protocol.None
-	c.changeTopic(x, &request, func(code protocol.Code, detail *string, _ wire.Offset) {
-		if code == protocol.None {
+	c.changeTopic(x, &request, func(code protocol.Code, detail *string, result *wire.Result) {
+		if a.born = wire.Birth(result.Sequence); code == protocol.None {
 			code, detail = a.flaw.code, protocol.Nullable(a.flaw.detail)
 		}
 		answer(code, detail)

@@ -24,7 +24,7 @@ func (c *Conn) eachTopic(x *exchange, from string, then func(), visit func(*wire
 // nameTopics fills in the names of those of some topics that exist. Each is where a request has no name, by the ID that it has instead.
 func (c *Conn) nameTopics(x *exchange, unnamed map[[16]byte]**string, then func()) {
 	name := func(view *wire.TopicView) (more bool) {
-		id := protocol.TopicID(view.Name)
+		id := protocol.TopicID(view.Name, view.Birth)
 		if slot := unnamed[id]; slot != nil {
 			*slot = new(view.Name)
 			delete(unnamed, id)

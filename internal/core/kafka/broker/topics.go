@@ -13,13 +13,13 @@ import (
 const namedTwice = "the request names this topic twice"
 
 // changeTopic puts the outcome of a request about a topic in its place in a response.
-func (c *Conn) changeTopic(x *exchange, request *wire.TopicRequest, then func(protocol.Code, *string, wire.Offset)) {
+func (c *Conn) changeTopic(x *exchange, request *wire.TopicRequest, then func(protocol.Code, *string, *wire.Result)) {
 	if !wire.IsTopicName(request.Name) {
-		then(protocol.InvalidTopic, new("a topic's name has up to 249 letters, digits, '.', '_' and '-', and is not _all"), 0)
+		then(protocol.InvalidTopic, new("a topic's name has up to 249 letters, digits, '.', '_' and '-', and is not _all"), new(wire.Result))
 		return
 	}
 	c.write(x, request, func(result *wire.Result) {
-		then(protocol.TopicCode(result.Code), protocol.Nullable(result.Detail), result.Offset)
+		then(protocol.TopicCode(result.Code), protocol.Nullable(result.Detail), result)
 	})
 }
 
@@ -49,7 +49,7 @@ func (c *Conn) createTopics(x *exchange, request *kmsg.CreateTopicsRequest) {
 				if code != protocol.None {
 					return
 				}
-				answer.TopicID = protocol.TopicID(a.Name)
+				answer.TopicID = protocol.TopicID(a.Name, a.born)
 				answer.NumPartitions, answer.ReplicationFactor, answer.Configs = int32(a.Partitions), factor, defaults
 				if len(a.Changes) > 0 {
 					answer.Configs = c.createdSettings(x, catalog, a.Changes)
@@ -126,30 +126,47 @@ func (c *Conn) deleteNamedTopics(x *exchange, request *kmsg.DeleteTopicsRequest,
 		}
 		mentioned[*topic.Topic] = true
 		change := &wire.TopicRequest{Action: wire.DeleteTopic, Name: *topic.Topic}
-		c.changeTopic(x, change, func(code protocol.Code, detail *string, _ wire.Offset) {
+		if namesByID[i] != nil {
+			change.Birth = new(protocol.BirthInID(change.Name, topic.TopicID))
+		}
+		c.changeTopic(x, change, func(code protocol.Code, detail *string, _ *wire.Result) {
+			if code == protocol.UnknownTopicOrPartition && namesByID[i] != nil {
+				code = protocol.UnknownTopicID
+			}
 			answer.ErrorCode, answer.ErrorMessage = code, detail
 		})
 	}
 }
 
+// trimTopics first looks up the ends, for which Kafka says -1. The leader is sent offsets, so that a late copy removes no more.
 func (c *Conn) trimTopics(x *exchange, request *kmsg.DeleteRecordsRequest) {
+	names := mapped(request.Topics, func(topic kmsg.DeleteRecordsRequestTopic) string { return topic.Topic })
+	c.consult(x, current(names), func(catalog *wire.Catalog) { c.trimKnownTopics(x, request, catalog.Topics) })
+}
+
+func (c *Conn) trimKnownTopics(x *exchange, request *kmsg.DeleteRecordsRequest, views []wire.TopicView) {
 	response := x.response.(*kmsg.DeleteRecordsResponse)
-	for _, topic := range request.Topics {
+	for t, topic := range request.Topics {
 		parts := make([]kmsg.DeleteRecordsResponseTopicPartition, len(topic.Partitions))
 		response.Topics = append(response.Topics, kmsg.DeleteRecordsResponseTopic{Topic: topic.Topic, Partitions: parts})
 		for i, asked := range topic.Partitions {
-			// Kafka says -1 for the end, which becomes wire.ToEnd.
 			change := &wire.TopicRequest{
 				Action: wire.TrimTopic, Name: topic.Topic, Partition: uint32(asked.Partition), Before: wire.Offset(asked.Offset),
 			}
-			c.changeTopic(x, change, func(code protocol.Code, _ *string, start wire.Offset) {
+			if asked.Offset == latest {
+				change.Before = 0 // If there is no such partition, the leader says why.
+				if views[t].Has(int(asked.Partition)) {
+					change.Before = views[t].Ends[asked.Partition]
+				}
+			}
+			c.changeTopic(x, change, func(code protocol.Code, _ *string, result *wire.Result) {
 				if code == protocol.NotController { // This request goes to the partition's leader.
 					code = protocol.NotLeaderOrFollower
 				}
 				parts[i] = kmsg.DeleteRecordsResponseTopicPartition{
 					Partition:    asked.Partition,
 					ErrorCode:    code,
-					LowWatermark: int64(start),
+					LowWatermark: int64(result.Offset),
 				}
 			})
 		}

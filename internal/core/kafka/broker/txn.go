@@ -44,7 +44,7 @@ func (c *txnDesk) mayRepeat(x *exchange, result *wire.Result, tries int) bool {
 	return (result.Code == wire.Unknown || result.Code == wire.NotLeader) && tries < maxTries && c.now-x.arrivedAt < resubmitFor
 }
 
-// stepTxn sends a request that does no harm if it is repeated. It gives the last result, and whether an earlier try may have taken effect.
+// stepTxn sends a request whose second copy changes nothing. It gives the last result, and whether an earlier try may have taken effect.
 func (c *txnDesk) stepTxn(x *exchange, request wire.TxnRequest, tries int, then func(result *wire.Result, inDoubt bool)) {
 	c.write(x, new(request), func(result *wire.Result) {
 		if isUnknown := result.Code == wire.Unknown; c.mayRepeat(x, result, tries) {

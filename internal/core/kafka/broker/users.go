@@ -1,10 +1,12 @@
 package broker
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/kafka/useradmin"
 	"tideline/internal/core/wire"
@@ -28,10 +30,12 @@ func administerUsers(c *Conn, x *exchange) {
 	}
 	c.consult(x, &wire.CatalogRequest{Linearizable: true, ListUsers: true}, func(catalog *wire.Catalog) {
 		var change *wire.UsersRequest
-		if x.response, change = useradmin.Serve(x.Body, catalog.Users); change == nil {
+		x.response, change = useradmin.Serve(x.Body, catalog.Users)
+		switch x.Body.(type) {
+		case *kmsg.DescribeACLsRequest, *kmsg.DescribeClientQuotasRequest, *kmsg.DescribeUserSCRAMCredentialsRequest:
 			return
 		}
-		c.write(x, change, func(result *wire.Result) {
+		c.write(x, cmp.Or(change, access.NoChange(catalog.Users)), func(result *wire.Result) {
 			switch {
 			case result.Code == wire.ConditionFailed:
 				c.grow(x, -catalog.Size())

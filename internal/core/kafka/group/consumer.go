@@ -26,6 +26,7 @@ type consumer struct {
 
 	// These are not logged.
 	target    []partition
+	unmatched []protocol.SizedTopic // Former matches, of which it has yet to be told to give up its partitions.
 	revokeBy  time.Duration
 	changedAt int // The group's version.
 }
@@ -35,7 +36,17 @@ func (m *consumer) Fields(c *wire.Codec) {
 	c.Text(&m.Pattern)
 	wire.Each(c, &m.matches, func(c *wire.Codec, topic *protocol.SizedTopic) {
 		c.Text(&topic.Name)
-		wire.Uint(c, &topic.Partitions)
+		// The rosters of earlier releases have no births. No match is without partitions, so a 0 in their place announces one.
+		partitions := topic.Partitions
+		if topic.Birth != 0 {
+			partitions = 0
+		}
+		if wire.Uint(c, &partitions); partitions == 0 {
+			wire.Uint(c, &topic.Birth)
+			wire.Uint(c, &topic.Partitions)
+		} else if c.Decoding() {
+			topic.Partitions = partitions
+		}
 		c.Require(topic.Partitions <= wire.MaxPartitions)
 	})
 	c.Text(&m.assignor)
@@ -97,9 +108,35 @@ func (m *member) holding() []byte {
 	return (&kmsg.ConsumerMemberAssignment{Topics: classicTopics(held)}).AppendTo(nil)
 }
 
+func findTopic(topics []protocol.SizedTopic, name string) (at int, found bool) {
+	return slices.BinarySearchFunc(topics, name, func(t protocol.SizedTopic, name string) int { return strings.Compare(t.Name, name) })
+}
+
 func (m *consumer) subscribes(topic string) bool {
-	_, found := slices.BinarySearchFunc(m.matches, topic, func(t protocol.SizedTopic, name string) int { return strings.Compare(t.Name, name) })
+	_, found := findTopic(m.matches, topic)
 	return found
+}
+
+// known is a topic as the member was last told of it.
+func (m *consumer) known(name string) protocol.SizedTopic {
+	for _, topics := range [...][]protocol.SizedTopic{m.matches, m.unmatched} {
+		if at, found := findTopic(topics, name); found {
+			return topics[at]
+		}
+	}
+	return protocol.SizedTopic{Name: name}
+}
+
+func (m *consumer) topicID(name string) [16]byte { return protocol.TopicID(name, m.known(name).Birth) }
+
+func (m *consumer) setMatches(matches []protocol.SizedTopic) {
+	var unmatched []protocol.SizedTopic
+	for name := range byTopic(m.assigned) {
+		if _, found := findTopic(matches, name); !found {
+			unmatched = append(unmatched, m.known(name))
+		}
+	}
+	m.matches, m.unmatched = matches, unmatched
 }
 
 func (m *consumer) isSettled() bool {
@@ -108,12 +145,14 @@ func (m *consumer) isSettled() bool {
 
 // hasRevoked reports whether what a member says that it owns has none of what it was told to give up. Nil says nothing.
 func (m *consumer) hasRevoked(owned []kmsg.ConsumerGroupHeartbeatRequestTopic) bool {
-	names := make(map[[16]byte]string)
+	names := make(map[[8]byte]string)
 	for topic := range byTopic(m.revoking) {
-		names[protocol.TopicID(topic)] = topic
+		names[protocol.NameInID(protocol.TopicID(topic, 0))] = topic
 	}
 	return owned != nil && !slices.ContainsFunc(owned, func(topic kmsg.ConsumerGroupHeartbeatRequestTopic) bool {
-		return slices.ContainsFunc(topic.Partitions, func(number int32) bool { return has(m.revoking, partition{names[topic.TopicID], number}) })
+		return slices.ContainsFunc(topic.Partitions, func(number int32) bool {
+			return has(m.revoking, partition{names[protocol.NameInID(topic.TopicID)], number})
+		})
 	})
 }
 
@@ -157,7 +196,7 @@ func (m *member) describe() kmsg.ConsumerGroupDescribeResponseGroupMember {
 	describe := func(list []partition) (described kmsg.Assignment) {
 		for topic, numbers := range byTopic(list) {
 			described.TopicPartitions = append(described.TopicPartitions,
-				kmsg.AssignmentTopicPartition{TopicID: protocol.TopicID(topic), Topic: topic, Partitions: numbers})
+				kmsg.AssignmentTopicPartition{TopicID: m.topicID(topic), Topic: topic, Partitions: numbers})
 		}
 		return described
 	}

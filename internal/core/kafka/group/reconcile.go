@@ -145,7 +145,8 @@ func (g *group) admitConsumer(m *member, call Call, request *protocol.ResolvedHe
 	if isTooLarge || m.epoch == 0 && len(g.members) >= maxMembers || !c.reserve(call.User, more) {
 		return protocol.GroupMaxSizeReached
 	}
-	m.Subscription, m.matches, m.assignor, m.user, m.requestBytes = subscription, matches, assignor, call.User, bytes
+	m.setMatches(matches)
+	m.Subscription, m.assignor, m.user, m.requestBytes = subscription, assignor, call.User, bytes
 	if request.MemberEpoch == joins {
 		g.enrol(m, call, request)
 	}
@@ -271,7 +272,7 @@ func (g *group) instruct(m *member, response *kmsg.ConsumerGroupHeartbeatRespons
 	response.Assignment = new(kmsg.ConsumerGroupHeartbeatResponseAssignment)
 	for topic, numbers := range byTopic(m.assigned) {
 		response.Assignment.Topics = append(response.Assignment.Topics,
-			kmsg.ConsumerGroupHeartbeatResponseAssignmentTopic{TopicID: protocol.TopicID(topic), Partitions: numbers})
+			kmsg.ConsumerGroupHeartbeatResponseAssignmentTopic{TopicID: m.topicID(topic), Partitions: numbers})
 	}
 }
 

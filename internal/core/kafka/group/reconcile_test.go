@@ -78,7 +78,7 @@ func (m *modelConsumer) beat(r *modelLeader, partitions uint32, hears bool) {
 	request := &protocol.ResolvedHeartbeat{Matches: []protocol.SizedTopic{{Name: "t", Partitions: partitions}}, Of: subscription}
 	request.ConsumerGroupHeartbeatRequest = &kmsg.ConsumerGroupHeartbeatRequest{
 		Group: "g", MemberID: m.id, MemberEpoch: m.epoch, SubscribedTopicNames: subscription.Names, RebalanceTimeoutMillis: 1 << 30,
-		Topics: []kmsg.ConsumerGroupHeartbeatRequestTopic{{TopicID: protocol.TopicID("t"), Partitions: m.owned}},
+		Topics: []kmsg.ConsumerGroupHeartbeatRequestTopic{{TopicID: protocol.TopicID("t", 0), Partitions: m.owned}},
 	}
 	m.waiting = true
 	r.clock += 10 * time.Millisecond
@@ -211,5 +211,13 @@ func TestAGroupWithoutARosterCountsFromTheBaseGeneration(t *testing.T) {
 		if s.tick(); epoch <= base {
 			t.Errorf("the first member of %s has epoch %d", name, epoch)
 		}
+	}
+}
+
+func TestARosterKeepsItsTopicsIDs(t *testing.T) {
+	saved := &consumer{matches: []protocol.SizedTopic{{Name: "new", Partitions: 3, Birth: 9}, {Name: "old", Partitions: 2}}}
+	loaded := new(consumer)
+	if err := wire.Unmarshal(wire.Marshal(nil, saved), loaded); err != nil || !slices.Equal(loaded.matches, saved.matches) {
+		t.Errorf("%v came back as %v: %v", saved.matches, loaded.matches, err)
 	}
 }

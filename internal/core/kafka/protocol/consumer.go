@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -17,14 +18,23 @@ const (
 	InvalidRegularExpression Code = 128
 )
 
-// TopicID depends on the name alone. In Kafka it tells a topic from an earlier one of that name, whose offsets it uses again.
-// Here offsets go on from where the deleted topic's ended, so a position in one cannot be mistaken for a position in the other.
-func TopicID(name string) (id [16]byte) {
+// TopicID tells a topic from an earlier one of that name. Its first half depends on the name alone: see NameInID.
+func TopicID(name string, birth wire.Birth) (id [16]byte) {
 	hash := wire.HashOf([]byte(name))
 	copy(id[:], hash[:])
 	id[0] &= 0x7f // Tools print an ID in base 64, and one that began with a dash would pass for a flag.
+	binary.LittleEndian.PutUint64(id[8:], binary.LittleEndian.Uint64(id[8:])^uint64(birth))
 	return id
 }
+
+// BirthInID undoes TopicID, given the name.
+func BirthInID(name string, id [16]byte) wire.Birth {
+	first := TopicID(name, 0)
+	return wire.Birth(binary.LittleEndian.Uint64(id[8:]) ^ binary.LittleEndian.Uint64(first[8:]))
+}
+
+// NameInID is the part of an ID that all topics of one name share.
+func NameInID(id [16]byte) [8]byte { return [8]byte(id[:8]) }
 
 // Subscription is what a consumer has asked for.
 type Subscription struct {
@@ -41,6 +51,7 @@ func (s Subscription) Equals(other Subscription) bool {
 type SizedTopic struct {
 	Name       string
 	Partitions uint32
+	Birth      wire.Birth
 }
 
 // ResolvedHeartbeat is a heartbeat as the coordinator gets it. The member's own connection looks up its topics, so that its user's

@@ -20,11 +20,14 @@ func (c *trio) changeTopic(action wire.TopicAction, partitions uint32) {
 	c.Helper()
 	admin := c.hub.OpenInternal("test")
 	defer admin.Close()
-	admin.Submit(&wire.Hello{Version: wire.ProtocolVersion},
-		&wire.TopicRequest{Route: wire.Route{ID: 1}, Action: action, Name: "t", Partitions: partitions})
-	c.idle(100 * time.Millisecond)
-	replies, _ := admin.Collect(nil)
-	if result, _ := replies[len(replies)-1].(*wire.Result); result == nil || result.Code != wire.OK {
+	admin.Submit(&wire.Hello{Version: wire.ProtocolVersion})
+	send := func(ticket wire.Ticket) *wire.Result {
+		admin.Submit(&wire.TopicRequest{Route: wire.Route{ID: 1}, Ticket: ticket, Action: action, Name: "t", Partitions: partitions})
+		c.idle(100 * time.Millisecond)
+		replies, _ := admin.Collect(nil)
+		return replies[len(replies)-1].(*wire.Result)
+	}
+	if result := send(*send(wire.Ticket{}).Ticket); result.Code != wire.OK {
 		c.Fatalf("the change to the topic got %+v", result)
 	}
 }

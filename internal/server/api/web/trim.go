@@ -32,7 +32,7 @@ func (v *visit) trim() error {
 	if before == nil {
 		v.note(errors.New("before is required: the offset of the first entry to keep"))
 	}
-	request.SetBefore(orZero(before))
+	request.Before = wire.Offset(orZero(before))
 	var e exchange
 	e.Request = request
 	if err := v.carry(&e); err != nil {
@@ -50,7 +50,7 @@ func (v *visit) endStream(action wire.TopicAction) error {
 	if next == nil {
 		v.note(errors.New("next_offset is required: where the stream ends, so that a late copy of this request cannot touch later entries"))
 	}
-	request.SetBefore(orZero(next))
+	request.Before = wire.Offset(orZero(next))
 	var e exchange
 	e.Request = request
 	if err := v.carry(&e); err != nil {

@@ -1,0 +1,47 @@
+# Tickets: no late copy of a write does harm
+
+## The problem
+
+Only appends had numbers. Every other write was repeated "because doing one twice does no harm", and meant "whatever is there when I arrive". A node that is paused with one
+in its socket forwards it when it wakes. [clients-1](clients-1-a-late-deletion.md) lost 100 acknowledged entries so, with no call failing.
+
+Three things are needed. Of a call's copies at most one takes effect. None does after the call has been answered. And a call that ended as unknown, and was made again, must not come back after the second.
+
+## Options
+
+Only the last was built. The others were thought through, and not measured.
+
+| option | why not |
+| --- | --- |
+| A random ID for each call, and a table of those that are done | It does nothing for the call that ended as unknown: the second call has another ID. |
+| Read a version, and write if it is the same | A retry cannot tell its own first try from a rival's write. A missing row has no version, so a deleted cursor comes back. |
+| A log position in each request, and in each row that of its last change and the call's ID | Sound. But every table needs two fields and a mark for deletions, a renewal of a lease that changes nothing must be logged to stamp its row, and each call needs a linearizable read first. The row's ID is gone once a rival has written. |
+| **The leader issues a ticket** | Chosen. |
+
+## The design
+
+A write of this kind is first sent with no ticket, and earns only `NeedsTicket` and a ticket: the term, and the leader's steady time. A late copy of that first try is harmless, since only a call that is still waiting sends the second.
+The leader keeps, for each subject, the latest ticket that it has decided, whatever the decision, and honours only later ones. No ticket outlives its term, so none of that is stored.
+A void ticket is answered with a new one, after the round has confirmed the leader. So a call has one ticket that counts at a time, and that answer also ends the client's doubt about its earlier tries.
+
+One thing is stored: a `Receipt` behind each such command, of which the state keeps the last 1,024. A retry that finds its receipt is told that it is done, by any leader. One that is in doubt and older than what is kept gets `Unchecked`.
+
+- A decision voids only *earlier* tickets of its subject. To void all that are out would let one of N rivals through in each round, and a thousand Kafka producers do create one topic at once.
+- A claim's subject is its worker, so workers do not contend. It is also void if one of its shards has since been set or deleted.
+- A change of users that changes nothing still goes to the leader. Otherwise "revoke" would succeed by a read, and an earlier "grant" land behind it.
+- Trims, stream endings and moves need no ticket, as they name offsets or generations.
+- `InitProducerId` with a transactional ID, `AddPartitionsToTxn` and `AddOffsetsToTxn` get tickets and no receipts: the door never sends a ticket twice.
+
+## What is left
+
+A call that ended as unknown, and was not made again, cannot be told by the leader from one that is still waiting. So it can take effect once, within 5 s and the same term. The clock only voids tickets, so no answer depends on it.
+For the two writes that undo work, the ticket holds the topic's ends or the cursor's position, and is void if those have moved. Holding to that for ever would make a topic with live producers impossible to delete, which Kafka's users do.
+So a call that has seen them move once is no longer held to it. To stop the topic's appends between ticket and deletion would close that too, but it needs a check on the path of every append, and was not tried.
+
+A stock client's own copy, held up before the door, is a new call. So is a staged batch of a producer that keeps one epoch (K10).
+
+## Cost
+
+One more round trip to the leader for each such call, with no disk in it; this includes each renewal of a lease. About 25 bytes in the log, and up to 35 KB of state. Appends are not touched. Messages 9, state 6, command 107.
+
+The timer in `replica/leftovers.go` stays, since it spares the cluster a flood of old appends. So do the loops that read a cursor's generation or the users' version, which merge concurrent edits.
