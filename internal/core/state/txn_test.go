@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -34,9 +35,13 @@ func (c *txnClient) step(want wire.Code, action wire.TxnAction, streams ...strin
 func (c *txnClient) stage(want wire.Code, stream string, sequence uint32, value string) {
 	c.t.Helper()
 	c.step(wire.OK, wire.ExtendTxn, stream)
+	c.expect(want, c.batch(stream, sequence, value))
+}
+
+func (c *txnClient) batch(stream string, sequence uint32, value string) *wire.AppendRequest {
 	request := produceTo(stream, "", wire.Producer{ID: c.Producer.ID, Epoch: c.Producer.Epoch, Sequence: sequence}, wire.Record{Value: []byte(value)})
 	request.Rider = &wire.Rider{Txn: &wire.TxnRider{TxnRef: c.TxnRef}}
-	c.expect(want, request)
+	return request
 }
 
 func TestOnlyOneTransactionsPartitionsAreLimited(t *testing.T) {
@@ -62,5 +67,32 @@ func TestOnlyOneTransactionsPartitionsAreLimited(t *testing.T) {
 	c.initTxn("writer")
 	if c.commit(); new(c.state.txn("writer")).charge("")[stateBytes] != txnRowBytes {
 		t.Error("a new epoch is still charged for the old one's partitions")
+	}
+}
+
+func TestABatchThatWasGivenUpDoesNotJoinTheNextTransaction(t *testing.T) {
+	bug, l := knownbug.Expect(t, "K10"), newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.createTopic("out", 1)
+	c := l.initTxn("writer")
+	c.step(wire.OK, wire.ExtendTxn, "out")
+	c.Number = 0 // A Produce does not say which transaction it is for.
+	late := c.batch("out", 0, "given up")
+	c.step(wire.OK, wire.ExtendTxn, "out")
+	c.step(wire.OK, wire.AbortTxn)
+	c.step(wire.OK, wire.ExtendTxn, "out")
+	if l.decide(late).Code == wire.OK {
+		bug.Errorf("the aborted transaction's batch is in the next")
+	}
+}
+
+func TestACommitIsNotCalledFailedOnceItsIDHasExpired(t *testing.T) {
+	bug, c := knownbug.Expect(t, "K13"), withStagedOffset(t)
+	c.step(wire.OK, wire.CommitTxn)
+	c.commit()
+	c.state.clock.age += (txnIdleFactor + 1) * c.planner.limits.ClientIdleMillis
+	c.commands = c.planner.Txns().Timeouts(0, 1<<20)
+	c.commit()
+	if retry := c.decide(&wire.TxnRequest{Action: wire.CommitTxn, TxnRef: c.TxnRef}); retry.Code != wire.OK && retry.Code != wire.Unknown {
+		bug.Errorf("the retry of a commit got %v", retry.Code)
 	}
 }
