@@ -75,7 +75,7 @@ func AtOffset(offset uint64) Start { return Start{true, wire.FromOffset, offset}
 
 // AtTime starts with the first append by which some entry's time had reached t. The query names one stream or topic, or none.
 // With none, an entry that is dated more than an hour after it was saved counts as of when it was saved.
-func AtTime(t time.Time) Start { return Start{true, wire.FromTime, uint64(max(t.UnixMilli(), 0))} }
+func AtTime(t time.Time) Start { return Start{true, wire.FromTime, uint64(t.UnixMilli())} }
 
 // AtEnd starts after the latest entry.
 func AtEnd() Start { return Start{true, wire.FromEnd, 0} }

@@ -16,7 +16,7 @@ const (
 	FromEnd
 	// FromOffset starts at an offset. The read must name exactly one stream.
 	FromOffset
-	// FromTime starts at the first batch by which an entry's time had reached From, in milliseconds since 1970.
+	// FromTime starts at the first batch by which an entry's time had reached From, in signed milliseconds since 1970.
 	// If none has, it starts at the end, which the replica first confirms as for a linearizable read. The read must name
 	// one stream or topic, or none. In a read of the whole log, a batch that is dated more than MaxTimeAhead after it was saved
 	// counts as of when it was saved. If retention has deleted that batch, the read is refused as Gone.

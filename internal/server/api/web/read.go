@@ -104,7 +104,7 @@ func (d dateLine) isPassed() bool { return d.at == math.MinInt64 }
 
 func asMilliseconds(text string) (uint64, error) {
 	if moment, err := time.Parse(time.RFC3339, text); err == nil {
-		return uint64(max(moment.UnixMilli(), 0)), nil
+		return uint64(moment.UnixMilli()), nil
 	}
 	return strconv.ParseUint(text, 10, 63)
 }

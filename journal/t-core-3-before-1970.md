@@ -1,0 +1,13 @@
+# t-core-3: a read from a time before 1970 skipped entries
+
+2027-01-09
+
+**Found by** an independent test of the core against every promise.
+
+**How it showed.** Entries dated 1965 and 1975 were saved. A read from 1960 answered 200, with only the second.
+
+**Cause.** A read's start is one unsigned number, whether it is an index, an offset or a time. Go's `AtTime` and HTTP's `from_time` each raised a negative time to 0 to fit it, though appends take such times.
+
+**Fix.** Both pass it on as it is. The replica, and both clients' filters, already read it as signed.
+
+**Test.** `TestAReadCanStartBefore1970`, in test.
