@@ -1513,3 +1513,9 @@ and rightly told the reader to try again. The check now goes on from where it wa
 
 `sim --kafka --seed 1732` had an election with no fault. Six syncs from the tail of the model's latencies had stalled the leader for 769 of 1,090 ms, and it was replaced as a slow disk should be.
 The check of steadiness took every disk without a fault for sound. It now allows an election after the simulator has itself seen the leader's writes stall for 700 ms within two seconds. **That is looser.** The limit on an append's wait is unchanged.
+
+## Hashes that the log still has
+
+A lost hash [is now found in the log](t-backup-7-one-segment-took-its-page.md), and two tests took it for lost. `TestASegmentThatWasNotPutBackIsNotDropped` now damages that record too, and asserts the same.
+`TestAPartlyGivenUpSegmentWhoseHashesAreLostIsDropped` is no longer expected to fail, and requires at once what it required after a second forced restart.
+H3's mark, and the forced restart as the way out, moved to `TestWholeSegmentsAreReadBeforeARunThatIsLostWithTheirPage`.

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -45,7 +49,7 @@ func mendFrom(command *cobra.Command, log *client.Client, old config.Config) err
 		return err
 	}
 	out := command.OutOrStdout()
-	var damaged, unmended []wire.Segment
+	var damaged, hoped, unmended []wire.Segment
 	for _, segment := range status.Archive.Damaged {
 		damaged = append(damaged, wire.Segment(segment))
 	}
@@ -58,11 +62,44 @@ func mendFrom(command *cobra.Command, log *client.Client, old config.Config) err
 			unmended = append(unmended, mend.Segment)
 			fmt.Fprintf(out, "segment %d is not mended: %v\n", mend.Segment, mend.Err)
 		} else {
-			fmt.Fprintf(out, "segment %d is sound now\n", mend.Segment)
+			hoped = append(hoped, mend.Segment)
 		}
 	})
-	if err == nil && len(unmended) > 0 {
-		err = fmt.Errorf("segments %v are still damaged. Try another old disk, or a backup of the archive", unmended)
+	if err != nil {
+		return err
 	}
-	return err
+	listed, err := awaitSound(command.Context(), log, hoped, out)
+	if err != nil {
+		return err
+	}
+	if unmended = append(unmended, listed...); len(unmended) > 0 {
+		slices.Sort(unmended)
+		return fmt.Errorf("the cluster still lists segments %v as damaged. Try another old disk, or a backup of the archive", unmended)
+	}
+	return mendFrom(command, log, old) // The cluster lists only so many at a time.
+}
+
+// awaitSound returns the segments that the cluster goes on listing. It alone can judge, since an old disk may lack their hashes.
+func awaitSound(ctx context.Context, log *client.Client, segments []wire.Segment, out io.Writer) ([]wire.Segment, error) {
+	const lookEvery, patience = 200 * time.Millisecond, 30 * time.Second
+	for lastNews := time.Now(); len(segments) > 0 && time.Since(lastNews) < patience; {
+		select {
+		case <-time.After(lookEvery):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		status, err := log.Status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		segments = slices.DeleteFunc(segments, func(segment wire.Segment) bool {
+			isSound := !slices.Contains(status.Archive.Damaged, uint64(segment))
+			if isSound {
+				lastNews = time.Now()
+				fmt.Fprintf(out, "segment %d is sound now\n", segment)
+			}
+			return isSound
+		})
+	}
+	return segments, nil
 }

@@ -13,7 +13,8 @@
 //	                            │ │
 //	                 block lists of segments 0 to 63, and 64 to 127
 //
-// Every object in the tree can be computed again from those beneath it, so losing one loses nothing.
+// Every object in the tree can be computed again from those beneath it, so losing one loses nothing. If a segment is
+// lost with its list and its page, its hash is still in the log.
 package hashtree
 
 import (
@@ -42,6 +43,9 @@ func Above(segment wire.Segment, level int) Node {
 	return Node{Level: level, Number: uint64(segment) >> (fanoutBits * level)}
 }
 
+// FirstSegment is the first segment that the node covers.
+func (n Node) FirstSegment() wire.Segment { return wire.Segment(n.Number << (fanoutBits * n.Level)) }
+
 // LastSegment is the last segment that the node covers.
 func (n Node) LastSegment() wire.Segment {
 	return wire.Segment((n.Number+1)<<(fanoutBits*n.Level) - 1)
@@ -55,6 +59,9 @@ func (n Node) slot() int { return int(n.Number % Fanout) }
 
 // HashIn finds the node's hash in the page above it.
 func (n Node) HashIn(page []byte) wire.Hash { return wire.Hash(page[n.slot()*hashBytes:]) }
+
+// SetIn puts the node's hash in the page above it.
+func (n Node) SetIn(page []byte, hash wire.Hash) { copy(page[n.slot()*hashBytes:], hash[:]) }
 
 // Page is a finished page, as the archive stores it: its hashes one after another.
 type Page struct {

@@ -201,9 +201,8 @@ func TestASegmentThatWasArchivedAndThenPartlyGivenUpIsDropped(t *testing.T) {
 	}
 }
 
-// Segment 2 lies beneath a finished page. With its object, its block list and that page all lost, nothing gives its old hash.
+// Segment 2 lies beneath a finished page. With its object, its block list and that page all lost, only the log gives its old hash.
 func TestAPartlyGivenUpSegmentWhoseHashesAreLostIsDropped(t *testing.T) {
-	bug := knownbug.Expect(t, "H3")
 	s := newSite(t, disk.NewArchive(1), 0)
 	s.adjust = func(config *replica.Config) { config.RetainBytes = 0 }
 	s.restartAll()
@@ -213,7 +212,7 @@ func TestAPartlyGivenUpSegmentWhoseHashesAreLostIsDropped(t *testing.T) {
 	s.harm(0, frames[slices.IndexFunc(frames, func(frame wire.Frame) bool { return frame.Start().Segment() == 2 })+1])
 	s.archive.Lose(s.objectOf(2))
 	salvage := s.fromSurvivor(0)
-	for level := range 2 { // Only now, or the forced restart would notice, and start the hashes afresh.
+	for level := range 2 {
 		s.archive.Lose(store.HashesName(salvage.State.History, hashtree.Above(2, level)))
 	}
 	s.adjust = nil
@@ -221,17 +220,29 @@ func TestAPartlyGivenUpSegmentWhoseHashesAreLostIsDropped(t *testing.T) {
 	must(t, s.Wait(20*time.Second))
 	s.giveUp(s.Members[0].Status().Unfound)
 	must(t, s.Wait(20*time.Second))
-	if first := s.Members[0].Status().FirstLocal; first <= 2 {
-		bug.Errorf("the survivor keeps the segments from %d", first)
+	if first := s.Members[0].Status().FirstLocal; first < hashtree.Fanout {
+		t.Errorf("the survivor keeps the segments from %d", first)
+	}
+}
+
+// The run takes the page, some of its block lists, and the log's records of their hashes.
+func TestWholeSegmentsAreReadBeforeARunThatIsLostWithTheirPage(t *testing.T) {
+	bug, s := knownbug.Expect(t, "H3"), newSite(t, disk.NewArchive(1), 300)
+	s.die()
+	s.removeObjects(func(name string) bool {
+		segment, _ := store.NumberOf(name)
+		return 62 <= segment && segment <= 66
+	})
+	s.start(0, 1, 2, 3, 4)
+	s.append(1)
+	if _, err := s.ReadWith(s.Members[1], wire.ReadRequest{Until: 1, Credit: 1}); err != nil {
+		bug.Errorf("the first entry cannot be read: %v", err)
 	}
 
-	// Another forced restart is the way out.
+	// A forced restart is the way out.
 	s.die()
 	s.startDespiteDamage(s.fromVouchedSurvivor(0))
-	must(t, s.Wait(20*time.Second))
-	if first := s.Members[0].Status().FirstLocal; first < hashtree.Fanout {
-		t.Errorf("after a forced restart the survivor keeps the segments from %d", first)
-	}
+	s.requireEntries(0, 100)
 }
 
 // H59. The archive is lost together with a majority, and the new cluster has none.

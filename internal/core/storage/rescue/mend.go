@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"tideline/internal/core/state"
+	"tideline/internal/core/storage/hashtree"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
 
 // Mender mends the archive from the disk of a replica that has stopped, or been removed. It needs no word with the cluster,
-// which no longer trusts a removed replica's key: what it writes must match the hashes in the log.
+// which no longer trusts a removed replica's key: what it writes is read only if it matches the hashes in the log.
 type Mender struct {
 	devices  store.Devices
 	self     wire.NodeID
@@ -71,15 +72,29 @@ func (m *Mender) Mend(segment wire.Segment) (wasDamaged bool, err error) {
 	if err := store.CheckIdentity(m.devices.Archive, m.log.ArchiveID); err != nil {
 		return false, err
 	}
-	if err := store.CheckNotPurged(m.devices.Archive, m.log.History, segment); errors.Is(err, store.ErrPurged) {
-		return false, nil
-	} else if err != nil {
+	checked := store.ArchiveReader{History: m.log.History, Hashes: m.log.Hashes}
+	reader, lost, err := checked.ForSearch(m.devices.Archive, segment)
+	if lost != nil {
+		if err = m.putBackAbsent(reader, lost.Node); err == nil {
+			reader, _, err = checked.ForSearch(m.devices.Archive, segment)
+		}
+	}
+	if err != nil {
 		return false, err
 	}
-	reader := store.ArchiveReader{History: m.log.History, Hashes: m.log.Hashes}
-	damage, err := reader.FindDamage(m.devices.Archive, segment.Start(), m.log.GivenUp, chunkBytes)
-	if err != nil || damage == (wire.Span{}) {
-		return false, err
+	return reader.MendFrom(m.devices, m.holdings, segment, m.log.GivenUp, chunkBytes)
+}
+
+// putBackAbsent uploads the segments without which a lost page cannot be computed. That page then checks them.
+func (m *Mender) putBackAbsent(reader *store.ArchiveReader, page hashtree.Node) error {
+	for segment := max(m.first, page.FirstSegment()); segment <= page.LastSegment(); segment++ {
+		start, err := reader.Medium(m.devices.Archive)(segment.Start(), 1)
+		if len(start) == 0 && (err == nil || errors.Is(err, store.ErrDamaged)) {
+			_, err = reader.MendFrom(m.devices, m.holdings, segment, m.log.GivenUp, chunkBytes)
+		}
+		if err != nil && !errors.Is(err, store.ErrNoCopy) { // Another disk may have that one.
+			return err
+		}
 	}
-	return true, reader.MendFrom(m.devices, m.holdings, segment, m.log.GivenUp, chunkBytes)
+	return nil
 }

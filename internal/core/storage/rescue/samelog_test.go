@@ -38,6 +38,22 @@ func TestSegmentsBehindAHoleAreReportedHoweverFew(t *testing.T) {
 	}
 }
 
+// harmRecordOf damages the archived frame that records a segment's hash.
+func (s *site) harmRecordOf(segment wire.Segment) {
+	history := wire.History{{Cluster: s.id}}
+	for later, found := segment+1, false; !found; later++ {
+		_, err := store.UnverifiedArchive(s.archive, history).Scan(store.WholeSegment(later), chunkBytes, func(frame wire.Frame, _ []byte) bool {
+			return frame.Commands(func(command wire.Command) {
+				if record, isRecord := command.(*wire.ArchivedSegment); isRecord && record.Segment == segment {
+					s.archive.FlipBit(s.objectOf(later), frame.Address().Within()+50, 0)
+					found = true
+				}
+			}) == nil
+		})
+		must(s.T, err)
+	}
+}
+
 // The survivor led, and does not know that its last segments were committed. The archive has lost one of them with its hash, so
 // that one is not put back. It is the last copy, and lies far beyond the new cluster's retention.
 func TestASegmentThatWasNotPutBackIsNotDropped(t *testing.T) {
@@ -65,6 +81,7 @@ func TestASegmentThatWasNotPutBackIsNotDropped(t *testing.T) {
 		object := s.objectOf(lost)
 		committed := slices.Clone(s.archive.Stored(object, 0, math.MaxInt))
 		s.removeObjects(func(name string) bool { return name == object || isHashes(name) })
+		s.harmRecordOf(lost)
 		// This release refuses, and with the flag withholds nothing. An earlier one made a seed of this.
 		salvage, err := FromSurvivors(s.wreck(s.id, survivor))
 		if !errors.Is(err, ErrUntied) {

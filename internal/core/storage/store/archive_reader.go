@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -132,11 +131,11 @@ func (r *ArchiveReader) HashInTree(archive Archive, segment wire.Segment) (wire.
 	node, hash := r.Hashes.TreeOf(segment).Root(segment)
 	for node.Level > 0 {
 		page, err := r.load(archive, node, hash)
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrDamaged) {
 			return wire.Hash{}, err
 		}
 		if len(page) != hashtree.Fanout*len(hash) {
-			return wire.Hash{}, fmt.Errorf("%w: %s is not a page of hashes", ErrDamaged, HashesName(r.History, node))
+			return wire.Hash{}, &LostPage{node, HashesName(r.History, node)}
 		}
 		node = hashtree.Above(segment, node.Level-1)
 		hash = node.HashIn(page)
@@ -210,12 +209,15 @@ func (r *ArchiveReader) rebuild(archive Archive, node hashtree.Node) ([]byte, er
 			if err == nil && len(data) == 0 {
 				data, err = r.rebuild(archive, child)
 			}
-			if err != nil {
+			if err != nil && !errors.Is(err, ErrDamaged) { // A segment that is unreadable counts as absent.
 				return nil, err
 			}
 			hash = wire.HashOf(data)
 		}
 		page = append(page, hash[:]...)
+	}
+	if segment, found := firstAbsent(node, page); found {
+		return page, r.recallHashes(archive, page, segment)
 	}
 	return page, nil
 }
@@ -225,8 +227,8 @@ func (r *ArchiveReader) rebuild(archive Archive, node hashtree.Node) ([]byte, er
 func (r *ArchiveReader) correctPage(archive Archive, node hashtree.Node, page []byte, hash wire.Hash) ([]byte, error) {
 	const mostGuesses = 256
 	guesses := [][]byte{page}
-	if lost := wire.HashOf(blockListOf(Parts{nil})); bytes.Contains(page, lost[:]) {
-		return page, nil // A segment is gone with its list, so reading the others would not help.
+	if _, found := firstAbsent(node, page); found {
+		return page, nil // The record of its hash is gone too, so reading the others would not help.
 	}
 	for i := 0; i < hashtree.Fanout && len(guesses) < mostGuesses; i++ {
 		segment, err := readObject(archive, ArchiveName(r.History, node.Child(i).LastSegment()), 0, maxSegmentBytes)
@@ -245,7 +247,8 @@ func (r *ArchiveReader) correctPage(archive Archive, node hashtree.Node, page []
 			guesses = append(guesses, guess)
 		}
 	}
-	return page, nil
+	// A list and its segment are both damaged.
+	return page, r.recallHashes(archive, page, max(node.FirstSegment(), r.Hashes.TreeOf(node.LastSegment()).From))
 }
 
 // readHashObject gives nothing for an object that is unreadable, so that it is rebuilt like one that is absent.

@@ -12,27 +12,32 @@ import (
 
 // FindDamage reads all of a segment's frames that were not given up, and returns the first bad stretch that it meets, or zero.
 // It begins at a given frame and wraps around, so that damage which is still there costs little to find again.
+// A stretch of one byte says that the object needs mending, and that no frame is lost.
 func (r *ArchiveReader) FindDamage(archive Archive, from wire.Position, givenUp wire.Spans, chunkBytes int) (wire.Span, error) {
 	whole := WholeSegment(from.Segment())
 	if givenUp.Skip(whole.From) >= whole.To {
 		return wire.Span{}, nil
 	}
+	search, lost, err := r.ForSearch(archive, from.Segment())
+	if err != nil {
+		return wire.Span{}, err
+	}
 	for _, part := range []Range{{from, whole.To}, {whole.From, from}} {
 		for at := givenUp.Skip(part.From); at < part.To; at = givenUp.Skip(at) {
-			frames, err := r.Medium(archive).Frames(r.History, Range{at, part.To}, chunkBytes)
+			frames, err := search.Medium(archive).Frames(r.History, Range{at, part.To}, chunkBytes)
 			switch {
 			case len(frames) > 0:
 				at = frames[len(frames)-1].End()
 			case errors.Is(err, ErrDamaged):
-				next, err := r.NextFrame(archive, Range{at, whole.To})
+				next, err := search.NextFrame(archive, Range{at, whole.To})
 				return wire.Span{From: at, To: next}, err
 			default:
 				return wire.Span{}, err
 			}
 		}
 	}
-	err := archive.Sync(ArchiveName(r.History, from.Segment()))
-	if errors.Is(err, ErrDamaged) { // It reads well, and only another upload can make it durable.
+	err = archive.Sync(ArchiveName(r.History, from.Segment()))
+	if lost != nil || errors.Is(err, ErrDamaged) { // It reads well, but cannot be checked, or only another upload can make it durable.
 		return wire.Span{From: whole.From, To: whole.From + 1}, nil
 	}
 	return wire.Span{}, err
@@ -67,9 +72,33 @@ func (u Upload) PutState(devices Devices) (wire.ArchivedState, error) {
 // ErrNoCopy reports a frame that is whole neither on a disk nor in the archive.
 var ErrNoCopy = errors.New("neither this disk nor the archive has a good copy")
 
-// MendFrom replaces a damaged object with what is left of it, pieced together with the frames of a stopped replica's disk.
-// It writes only what matches the log's hash, if there is one.
-func (r *ArchiveReader) MendFrom(devices Devices, holdings Holdings, segment wire.Segment, givenUp wire.Spans, chunkBytes int) error {
+// MendFrom replaces an object from a stopped replica's disk, if it is damaged and has not been purged. One that has no hash counts as
+// damaged if any byte differs from the disk's: the cluster may have a hash, which covers more than the frames' CRCs do.
+func (r *ArchiveReader) MendFrom(devices Devices, holdings Holdings, segment wire.Segment, givenUp wire.Spans, chunkBytes int) (wasDamaged bool, err error) {
+	if err := CheckNotPurged(devices.Archive, r.History, segment); errors.Is(err, ErrPurged) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	damage, err := r.FindDamage(devices.Archive, segment.Start(), givenUp, chunkBytes)
+	isGivenUp := givenUp.Overlaps(segment.Start(), (segment + 1).Start()) // The object may then have more than the disk.
+	if wasDamaged = damage != (wire.Span{}); err != nil || !wasDamaged && (r.Hashes.Covers(segment) || isGivenUp) {
+		return false, err
+	}
+	content, err := r.pieceTogether(devices, holdings, segment, givenUp, chunkBytes)
+	if err != nil {
+		return wasDamaged, err
+	}
+	if !wasDamaged {
+		if err := (object{ArchiveName(r.History, segment), content}).compare(devices, chunkBytes); !errors.Is(err, ErrDamaged) {
+			return false, err
+		}
+	}
+	return true, r.replace(devices, segment, content, chunkBytes)
+}
+
+// pieceTogether makes a segment's object from a disk's frames, and what is left of it in the archive.
+func (r *ArchiveReader) pieceTogether(devices Devices, holdings Holdings, segment wire.Segment, givenUp wire.Spans, chunkBytes int) (Parts, error) {
 	var frames []wire.Frame
 	rest := WholeSegment(segment)
 	for rest.From = givenUp.Skip(rest.From); rest.From < rest.To; rest.From = givenUp.Skip(rest.From) {
@@ -78,15 +107,19 @@ func (r *ArchiveReader) MendFrom(devices Devices, holdings Holdings, segment wir
 			more, err = UnverifiedArchive(devices.Archive, r.History).Frames(r.History, rest, chunkBytes)
 		}
 		if len(more) == 0 && errors.Is(err, ErrDamaged) {
-			return fmt.Errorf("%w of the frame at %v", ErrNoCopy, rest.From)
+			return nil, fmt.Errorf("%w of the frame at %v", ErrNoCopy, rest.From)
 		} else if len(more) == 0 {
-			return err
+			return nil, err
 		}
 		for ; len(more) > 0 && givenUp.Skip(rest.From) == rest.From; more = more[1:] {
 			frames, rest.From = append(frames, more[0]), more[0].End()
 		}
 	}
-	content := objectOf(frames)
+	return objectOf(frames), nil
+}
+
+// replace writes only what matches the log's hash, if there is one.
+func (r *ArchiveReader) replace(devices Devices, segment wire.Segment, content Parts, chunkBytes int) error {
 	objects := []object{{ArchiveName(r.History, segment), content}}
 	if r.Hashes.Covers(segment) {
 		list := blockListOf(content)

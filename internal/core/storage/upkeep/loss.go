@@ -48,18 +48,26 @@ func (f *repairer) measureLoss(w *filler) {
 		return
 	}
 	w.busy = true
+	var lostPage *store.LostPage
 	store.Start(f.Jobs, store.JobFill, func(devices store.Devices) (wire.Position, error) {
 		var err error
 		if rest.To, err = holdings.NextFrame(devices.Disk, rest); err != nil || !archived || hasNoArchive {
 			return rest.To, err
 		}
-		read := identified(devices.Archive, id, reader.Medium(devices.Archive))
+		var search *store.ArchiveReader
+		if search, lostPage, err = reader.ForSearch(devices.Archive, rest.From.Segment()); err != nil {
+			return 0, err
+		}
+		read := identified(devices.Archive, id, search.Medium(devices.Archive))
 		if frames, err := read.Frames(holdings.History, rest, 1); len(frames) > 0 || !errors.Is(err, store.ErrDamaged) {
 			return 0, err
 		}
-		return reader.NextFrame(devices.Archive, rest)
+		return search.NextFrame(devices.Archive, rest)
 	}, func(to wire.Position, err error) {
-		w.busy, w.failures = false, 0
+		if w.busy, w.failures = false, 0; lostPage != nil && err == nil {
+			f.Board.Warn(notice.FillStuck, "the archive's segment %d cannot be checked until %s, or each lost segment that it "+
+				"covers, is put back", w.rest.From.Segment(), lostPage.Name)
+		}
 		if err != nil || to == 0 {
 			return
 		}
