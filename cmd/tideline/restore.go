@@ -216,12 +216,8 @@ func readingProgress(out io.Writer) func(next, end wire.Segment, isSound bool) {
 func describeLoss(out io.Writer, salvage *rescue.Salvage, options host.Rescue) {
 	log := salvage.State
 	fmt.Fprintf(out, "Cluster %v was read from %s.\n\n", salvage.Cluster, salvage.Source)
-	kept, end := salvage.Kept()
-	term := log.LogID.Term
-	if salvage.Tail != nil {
-		term = log.History.TermStartBefore(end).Term
-	}
-	fmt.Fprintf(out, "KEPT     the first %d entries, to term %d and position %v.\n", kept, term, end)
+	kept, _ := salvage.Kept()
+	describeKept(out, salvage)
 	if salvage.Uncertain > 0 {
 		fmt.Fprintf(out, "         The last %d of them may never have been acknowledged, and others may have been in their place.\n", salvage.Uncertain)
 	}
@@ -356,5 +352,20 @@ func describeUnplaced(out io.Writer, unplaced []wire.ClusterID, seed *rescue.See
 			fmt.Fprintf(out, "\nCluster %v also began from a seed, and the archive does not say from which log. If it carried on from %v,\n"+
 				"make another seed with --predecessor %[1]v, so that its replicas are stopped too.\n", cluster, seed.Dead)
 		}
+	}
+}
+
+func describeKept(out io.Writer, salvage *rescue.Salvage) {
+	log := salvage.State
+	kept, end := salvage.Kept()
+	term := log.LogID.Term
+	if salvage.Tail != nil {
+		term = log.History.TermStartBefore(end).Term
+	}
+	fmt.Fprintf(out, "KEPT     the first %d entries, to term %d and position %v.\n", kept, term, end)
+	if tail := salvage.Tail; tail != nil && tail.Copied != (rescue.Entries{}) {
+		fmt.Fprintf(out, `EXCEPT   some or all of those from index %d before index %d, whose only copy is given up.
+         Earlier ones may be readable only by a read of the whole log.
+`, tail.Copied.From, tail.Copied.To)
 	}
 }

@@ -61,10 +61,7 @@ type collector struct {
 	packsCopied int
 	listed      []index.Pointer // The next packs of the old base.
 
-	// These are for the blocks of the whole log's index that were given up.
-	rebuild   *index.Rebuild
-	rebuildAt wire.Position
-	standIns  map[wire.Position]index.StandIn
+	standIns
 }
 
 func (c *collector) step(reader *store.Reader) error {
@@ -76,7 +73,7 @@ func (c *collector) step(reader *store.Reader) error {
 	case c.copied != c.view.Base.End:
 		return c.copyPack(reader)
 	case c.rebuild != nil:
-		return c.stepRebuild(reader)
+		return c.stepRebuild(reader, stepPacks*c.writer.PackBytes)
 	case c.at < c.cut:
 		return c.copyFrames(reader)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
 
@@ -33,9 +34,21 @@ type compactor struct {
 	latest  map[keyHash]wire.Offset
 	copying bool
 	at, end wire.Index // How far it has copied, and how far the table reaches.
+	standIns
 }
 
-func (c *compactor) step(source index.Source) error {
+func (c *compactor) step(reader *store.Reader) error {
+	if c.rebuild != nil {
+		return c.stepRebuild(reader, stepPacks*c.writer.PackBytes)
+	}
+	err := c.compactSome(reader)
+	if lost, isLost := err.(*index.LostBlock); isLost {
+		c.beginRebuild(reader, &c.view, lost)
+	}
+	return err
+}
+
+func (c *compactor) compactSome(source index.Source) error {
 	if !c.copying {
 		return c.noteKeys(source)
 	}
@@ -101,7 +114,7 @@ func (c *compactor) judgeIn(batch packs.Item) func(wire.Offset, *wire.RawRecord)
 func (c *compactor) next(source index.Source, after, by wire.Index) ([]piece, error) {
 	const leastItemBytes = 128
 	var items []packs.Item
-	budget, walker := stepPacks*c.writer.PackBytes, packs.Walker{Source: source}
+	budget, walker := stepPacks*c.writer.PackBytes, packs.Walker{Source: source, StandIns: c.made}
 	err := walker.Walk(&c.view, func(end index.Place) bool { return end.Index > after }, func(item packs.Item) bool {
 		if item.End.Index > by {
 			return false

@@ -27,6 +27,7 @@ type compaction struct {
 	slot, partition int
 	resumeAt        time.Duration
 	dueAt           map[string]due // Of the partitions that have enough new records.
+	check           baseCheck
 	probing         bool
 	pass            *pass
 	terms           wire.Compaction // The pass's.
@@ -47,6 +48,8 @@ func (m *compaction) advance(c *Cleaner) {
 	}
 	switch awaited := c.collection.awaitedBase; {
 	case m.probing || c.State.LogID.End < c.State.Cleaning.Collection.Began:
+	case m.check.isReady(c):
+		m.checkBases(c)
 	case awaited != "":
 		m.begin(c, awaited, topicconfig.Policy{})
 	case c.now >= m.resumeAt && c.State.HasCompactedTopics():
@@ -93,7 +96,7 @@ func (m *compaction) consider(c *Cleaner, stream string, policy topicconfig.Poli
 	dueAt, isKnown := m.dueAt[stream]
 	switch {
 	case aged == 0 || aged < base.CompactedAt || c.Room() < 2*int64(base.Bytes):
-	case c.isRipe(base, policy.Compaction) && base.Tombstones > 0 && 2*base.Tombstones >= needed:
+	case base.FormerEnd > clean, c.isRipe(base, policy.Compaction) && base.Tombstones > 0 && 2*base.Tombstones >= needed:
 		m.begin(c, stream, policy)
 	case uint64(c.State.EndOffset(stream)-clean) < needed:
 		delete(m.dueAt, stream)
@@ -144,5 +147,5 @@ func (m *compaction) begin(c *Cleaner, stream string, policy topicconfig.Policy)
 	if job.rebase.Ripened {
 		job.ripe = base.RipeningBefore
 	}
-	m.pass.step = func(reader *store.Reader) error { return job.step(reader) }
+	m.pass.step = job.step
 }

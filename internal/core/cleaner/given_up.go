@@ -1,6 +1,8 @@
 package cleaner
 
 import (
+	"errors"
+
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/storage/store"
@@ -15,7 +17,7 @@ func isGivenUp(reader *store.Reader, at wire.Position) bool { return reader.Give
 // adds gaps for all before those: what the operator's rule has deleted, and what was given up.
 func (c *collector) walkTo(reader *store.Reader, frames []wire.Frame) (times []int64, err error) {
 	first, end := frames[0].FirstIndex(), frames[len(frames)-1].EndIndex()
-	walker, from := packs.Walker{Source: reader, StandIns: c.standIns}, c.end.Index
+	walker, from := packs.Walker{Source: reader, StandIns: c.made}, c.end.Index
 	if from >= end {
 		return nil, nil
 	}
@@ -42,24 +44,42 @@ func (c *collector) walkTo(reader *store.Reader, frames []wire.Frame) (times []i
 			return c.walkTo(reader, frames)
 		}
 	case *index.LostBlock:
-		if isGivenUp(reader, trouble.Block.At) {
-			c.rebuild, c.rebuildAt = index.NewRebuild(*trouble, c.view.Moved), trouble.Block.At
-		}
+		c.beginRebuild(reader, &c.view, trouble)
 	}
 	return times, err
 }
 
-func (c *collector) stepRebuild(reader *store.Reader) error {
-	err := c.rebuild.Step(store.Scanner{Reader: reader, ChunkBytes: stepPacks * c.writer.PackBytes})
-	standIn, done := c.rebuild.Result()
+// standIns takes the place of the blocks of an index that a pass finds to be gone for good.
+type standIns struct {
+	made    map[wire.Position]index.StandIn
+	rebuild interface {
+		Step(index.Log) error
+		Result() (standIn index.StandIn, done bool)
+	}
+	rebuildAt wire.Position
+}
+
+// beginRebuild passes over a block that may yet be mended, and a stream's that was given up: entries may have gone with that.
+func (s *standIns) beginRebuild(reader *store.Reader, view *packs.View, lost *index.LostBlock) {
+	switch s.rebuildAt = lost.Block.At; {
+	case errors.Is(lost, packs.ErrNotCollected):
+		s.rebuild = packs.NewRebuild(*lost, view.Whole)
+	case view.Stream == "" && isGivenUp(reader, lost.Block.At):
+		s.rebuild = index.NewRebuild(*lost, view.Moved)
+	}
+}
+
+func (s *standIns) stepRebuild(reader *store.Reader, chunkBytes int) error {
+	err := s.rebuild.Step(store.Scanner{Reader: reader, ChunkBytes: chunkBytes})
+	standIn, done := s.rebuild.Result()
 	if done {
-		if c.standIns == nil {
-			c.standIns = make(map[wire.Position]index.StandIn)
+		if s.made == nil {
+			s.made = make(map[wire.Position]index.StandIn)
 		}
-		c.standIns[c.rebuildAt] = standIn
+		s.made[s.rebuildAt] = standIn
 	}
 	if done || err != nil {
-		c.rebuild = nil
+		s.rebuild = nil
 	}
 	return err
 }

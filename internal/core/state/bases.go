@@ -22,9 +22,10 @@ func (s *State) Base(stream string) packs.Base {
 
 // View is Stream, with what has been copied and removed.
 func (s *State) View(stream string) packs.View {
+	base := s.Base(stream)
 	return packs.View{
-		Stream: stream, Tree: s.Stream(stream), Base: s.Base(stream).Tree, Whole: s.Cleaning.Whole.Tree, Start: s.Start(stream),
-		Floor: s.Cleaning.Expired.Start(), Moved: s.Deleted.Start(),
+		Stream: stream, Tree: s.Stream(stream), Base: base.Tree, Whole: s.Cleaning.Whole.Tree, Start: s.Start(stream),
+		Floor: s.Cleaning.Expired.Start(), Moved: s.Deleted.Start(), FormerEnd: base.FormerEnd,
 	}
 }
 

@@ -58,6 +58,9 @@ func (t *Tree) Loose() int { return len(t.loose) }
 // LoosePointers is those pointers, which the caller must not change.
 func (t *Tree) LoosePointers() []Pointer { return t.loose }
 
+// Roots is the pointers to its topmost blocks, which come before the loose ones. The caller must not change them.
+func (t *Tree) Roots() []Pointer { return t.roots }
+
 // Add records the stream's next entries: count of them from an index on, lying in length bytes at a position.
 func (t *Tree) Add(first wire.Index, count int, maxTime int64, at wire.Position, length int, digest uint32) {
 	assert.That(first >= t.End.Index && count > 0, "a stream's entries are added in the log's order")

@@ -23,6 +23,8 @@ type Base struct {
 	// The time of the tombstones before the offset RipeningBefore began when the log had RipeningSince entries.
 	RipeningBefore wire.Offset
 	RipeningSince  wire.Index
+	// FormerEnd is where a base that was given up ended, until this one has come as far.
+	FormerEnd wire.Offset
 }
 
 // Fields lists the base's fields for a codec.
@@ -41,6 +43,9 @@ func (b *Base) Fields(c *wire.Codec) {
 	wire.Uint(c, &b.CompactedAt)
 	wire.Uint(c, &b.RipeningBefore)
 	wire.Uint(c, &b.RipeningSince)
+	if c.Since(6) {
+		wire.Uint(c, &b.FormerEnd)
+	}
 }
 
 // Pass is a base that is being made.
@@ -165,6 +170,9 @@ func (c *Cleaning) Finish(pack *wire.Pack, old Base, entries wire.Index) Base {
 	*pass = Pass{}
 	base.Records, base.Tombstones = rebase.Records, rebase.Tombstones
 	base.CompactedAt, base.RipeningBefore, base.RipeningSince = old.CompactedAt, old.RipeningBefore, old.RipeningSince
+	if reached := max(old.Tree.End.Offset, old.FormerEnd); pack.Stream != "" && reached > base.Tree.End.Offset {
+		base.FormerEnd = reached
+	}
 	if rebase.Terms.Compacts {
 		base.CompactedAt = entries
 	}

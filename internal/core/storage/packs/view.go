@@ -19,6 +19,7 @@ type View struct {
 	Start  wire.Offset
 	// The operator's rule has deleted what was saved before Floor. What lay from there up to Moved has been collected.
 	Floor, Moved wire.Position
+	FormerEnd    wire.Offset // See Base.
 }
 
 // Walker goes through views' items. It keeps the last directory that it was forwarded by.
@@ -117,7 +118,7 @@ func (t *traversal) forward(p index.Pointer, after index.Place) (block index.Poi
 	case isFreed:
 		return block, t.offer(ItemOf(p).Removed(wire.CauseTrimmed)), nil
 	case p.Length == 0: // See index.Regathering.
-		return block, t.offer(gapOver(p, after).Removed(wire.CauseErased)), nil
+		return block, t.offer(gapOver(p, after).Removed(t.whyFreed(p.End))), nil
 	}
 	finder := &t.forwards
 	finder.Base = t.Whole
@@ -136,7 +137,7 @@ func (t *traversal) forward(p index.Pointer, after index.Place) (block index.Poi
 		}
 		part := original.Part(int(at-original.First), int(min(found.End.Index, p.End.Index)-at))
 		if part.At, part.Length, part.Digest, part.Excess = found.At, found.Length, found.Digest, found.Excess; found.IsGap() {
-			part = part.Removed(wire.CauseErased)
+			part = part.Removed(t.whyFreed(part.End))
 			if found.Cause == wire.CauseLost {
 				part.Cause = found.Cause
 			}
@@ -145,6 +146,15 @@ func (t *traversal) forward(p index.Pointer, after index.Place) (block index.Poi
 		t.offer(part)
 	}
 	return block, !t.stopped, nil
+}
+
+// whyFreed is the cause of a gap that a collection has left above the stream's start. Only a base that is now lost could tell
+// the erased records beneath it from the superseded ones.
+func (v *View) whyFreed(end index.Place) wire.Cause {
+	if end.Offset <= v.FormerEnd {
+		return wire.CauseSuperseded
+	}
+	return wire.CauseErased
 }
 
 // Finder looks items up in a base. It keeps one directory, so it is quick if they are asked for in order.

@@ -20,6 +20,8 @@ import (
 type Tail struct {
 	wire.Span
 	Entries Entries
+	// Copied is the earlier entries whose only copy a collection may have put there.
+	Copied Entries
 }
 
 // salvageAhead returns nil unless a state that is ahead of the archive keeps segments which a replay to this mark cannot reach.
@@ -146,7 +148,10 @@ func (r *replay) giveUpTail() error {
 	if err != nil {
 		return err
 	}
-	tail := &Tail{wire.Span{From: log.Archived.Start(), To: log.LogID.End}, Entries{first, log.Entries()}}
+	tail := &Tail{Span: wire.Span{From: log.Archived.Start(), To: log.LogID.End}, Entries: Entries{first, log.Entries()}}
+	if from, may := log.Cleaning.Whole.MayBeLost(wire.Spans{tail.Span}); may {
+		tail.Copied = Entries{from, log.Cleaning.Whole.Tree.End.Index}
+	}
 	log.GiveUpTail(tail.From, first)
 	r.salvage.Tail = tail
 	r.salvage.damaged("the segments after a deletion or a give-up can be kept only with a state that is ahead of them. The log "+

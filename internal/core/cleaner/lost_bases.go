@@ -1,0 +1,68 @@
+package cleaner
+
+import (
+	"time"
+
+	"tideline/internal/core/storage/packs"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// A stream's base is only a copy. If a pack of it is given up, an empty base takes its place, and the stream is read and compacted from
+// its own index again. All of it must go, since its later packs may lack the tombstones of the values that come back.
+// See journal/t-backup-9-a-lost-pack-hid-a-table.md.
+
+// baseCheck is how far the bases have been searched for lost packs.
+type baseCheck struct {
+	spans    int // How many had been given up when it began.
+	slot     int
+	isDue    bool
+	resumeAt time.Duration
+}
+
+func (k *baseCheck) isReady(c *Cleaner) bool {
+	if spans := len(c.State.GivenUp); spans != k.spans {
+		*k = baseCheck{spans: spans, isDue: true}
+	}
+	return k.isDue && c.now >= k.resumeAt
+}
+
+func (m *compaction) checkBases(c *Cleaner) {
+	m.check.resumeAt = c.now + slicePause
+	for range sliceRows {
+		stream, base, found := c.State.BaseAt(m.check.slot)
+		if m.check.isDue = found; !found {
+			return
+		}
+		if _, may := base.MayBeLost(c.State.GivenUp); may {
+			m.dropIfLost(c, stream, base)
+			return
+		}
+		m.check.slot++
+	}
+}
+
+// dropIfLost leaves the check at a base that it drops, since that pass may be abandoned.
+func (m *compaction) dropIfLost(c *Cleaner, stream string, base packs.Base) {
+	whole, floor, drops := c.State.Cleaning.Whole, c.State.Cleaning.Expired.Start(), false
+	check := m.check
+	m.probing = true
+	c.read(func(reader *store.Reader) error {
+		isLost, err := base.IsLost(reader, reader.GivenUp, floor)
+		if isLost { // If the collected entries are lost too, what is left of the base may be their last copy.
+			isLost, err = whole.IsLost(reader, reader.GivenUp, floor)
+			drops = !isLost
+		}
+		return err
+	}, func(err error) {
+		switch m.probing = false; {
+		case err != nil || m.check != check || m.pass != nil || c.State.Base(stream).Began != base.Began:
+			m.check.resumeAt = c.now + c.config.period()
+		case drops:
+			m.pass, m.terms = c.newPass(stream, c.State.LogID.End), wire.Compaction{}
+			m.pass.writer.Flush(&wire.Rebase{Ripened: true})
+		default:
+			m.check.slot++
+		}
+	})
+}
