@@ -9,6 +9,7 @@
 **Fix** (`upkeep/reach.go`, `hasChange`). Every command counts, but for a list of those that follow from upkeep or that a restored cluster makes anew. The list is of exceptions so that a new command is archived
 unless someone says otherwise. A restarted replica also takes its last segment to have changes even if the log has no entry, since it may have users and topics.
 
-**Tests.** `TestAChangeThatIsNoEntryReachesTheArchive`. The simulator now requires that every command which a client asked for is archived, by a list of its own. Planted: `only-entries-are-sealed-by-age`.
+**Tests.** `TestAChangeThatIsNoEntryReachesTheArchive`. The simulator now requires that every command which a client asked for is archived, by a list of its own.
+That check is weak: the bug, when planted, was not caught in four minutes on four busy cores, probably since a run nearly always ends with an append. So it is not among the planted bugs.
 
 **Cost.** An idle consumer that commits or renews a lease makes a segment every `segment_seconds`, as a trickle of entries does.
