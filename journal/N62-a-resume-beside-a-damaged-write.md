@@ -50,6 +50,13 @@ At the full rate for 4 s, on tmpfs. The host withheld 6.6, 5.4 and 2.8 cores in 
 | either | 94; 112; 150 | 1,389; 996; 81 | 5,894; 6,394; 244 | 159; 150 | 54; 19 | 775; 64 |
 | sealed | 83; 151; 150 | 1,633; 100; 31 | 6,431; 286; 151 | 152; 152 | 95; 24 | 255; 106 |
 
+The same for 10 s with all up, later and on a quieter host. a1c70761 has *sealed*, among other fixes. All saved 150,000 a second. The host withheld 0.9 and 0.4 cores in its last two runs, and under 0.1 in the rest.
+
+| | p50 | p99 | delivery p99 |
+| --- | --- | --- | --- |
+| 59dc9c7f | 4.8; 4.5; 4.7 | 100; 8.4; 9.5 | 114; 20; 23 |
+| a1c70761 | 4.6; 6.1; 5.6 | 9.0; 16.7; 13.5 | 20; 32; 28 |
+
 **Sealed is the default, though it is the slower with all five up,** by 2 ms at the median on that disk.
 
 - With *either*, a disk can still lose what it acknowledged and not know. A sole voter's damaged last write would vanish in silence, and so would an entry whose three resumed holders were all damaged. The simulator's eased checks would have to stay.
