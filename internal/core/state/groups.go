@@ -215,7 +215,7 @@ func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 		return p.Cold().planGroupChange(change)
 	}
 	if change.Txn != nil && change.Txn.Name == "" {
-		if refusal := p.Txns().awaitPieces(func(row *txn) bool { return row.losesInputTo(change) }); refusal != nil {
+		if refusal := p.Txns().awaitLosers(change); refusal != nil {
 			return Decision{Result: *refusal}
 		}
 	}

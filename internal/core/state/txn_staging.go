@@ -103,13 +103,23 @@ func (p TxnPlan) stageOffsets(change *wire.ChangeGroup) *wire.Result {
 
 // fenceLosers plans the aborts that an admitted roster brings, and reports whether there are any.
 func (p TxnPlan) fenceLosers(roster *wire.ChangeGroup) (anyLost bool) {
-	for _, key := range p.withPlanned(p.state.txnIndex.byGroup[roster.Name]) {
-		if row := p.txn(key); row.losesInputTo(roster) {
-			p.planTxn(key, reservation{}, failTxn)
-			anyLost = true
-		}
+	for _, key := range p.losersTo(roster) {
+		p.planTxn(key, reservation{}, failTxn)
+		anyLost = true
 	}
 	return anyLost
+}
+
+func (p TxnPlan) losersTo(roster *wire.ChangeGroup) []string {
+	return losersTo(roster, p.withPlanned(p.state.txnIndex.mayLoseTo(roster)), p.txn)
+}
+
+// awaitLosers holds a roster back while a transaction that it would abort has been decided.
+func (p TxnPlan) awaitLosers(roster *wire.ChangeGroup) *wire.Result {
+	if slices.ContainsFunc(p.losersTo(roster), func(key string) bool { return p.txn(key).Publishing }) {
+		return stillPublishing()
+	}
+	return nil
 }
 
 // writersOf lists the open transactions that have records for a topic, in order.

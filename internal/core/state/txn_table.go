@@ -110,10 +110,8 @@ func (s *State) changeGroupWithTxn(change *wire.ChangeGroup) {
 		}
 	} else {
 		plain.Group = change.Group
-		for _, key := range slices.Clone(s.txnIndex.byGroup[change.Name]) {
-			if row := s.txn(key); row.losesInputTo(change) {
-				s.editTxn(key, "", failTxn)
-			}
+		for _, key := range losersTo(change, s.txnIndex.mayLoseTo(change), s.txn) {
+			s.editTxn(key, "", failTxn)
 		}
 	}
 	s.changeGroup(&plain)

@@ -96,3 +96,43 @@ func TestACommitIsNotCalledFailedOnceItsIDHasExpired(t *testing.T) {
 		bug.Errorf("the retry of a commit got %v", retry.Code)
 	}
 }
+
+func TestAStreamsRosterAbortsItsFormerWorkersThoughTheyHaveNoOffsets(t *testing.T) {
+	const process = "-00010203-0405-0607-0809-0a0b0c0d0e0f"
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.createTopic("out", 1)
+	staysOpen := map[string]bool{"g" + process + "-1": true, "g" + process + "-12": false, "g-other" + process + "-1": true, "g-sink": true}
+	for name := range staysOpen {
+		l.initTxn(name).stage(wire.OK, "out", 0, "payout")
+	}
+	l.commit()
+	workers := &wire.GroupTxn{Workers: []string{"g" + process + "-1"}}
+	l.expect(wire.OK, &wire.GroupRequest{ChangeGroup: wire.ChangeGroup{Name: "g", Group: wire.Group{Roster: []byte{1}}, Txn: workers}})
+	l.commit()
+	for name, want := range staysOpen {
+		if row := l.state.txn(name); row.IsOpen() != want {
+			t.Errorf("%s is open: %v", name, !want)
+		}
+	}
+}
+
+func TestAnAbortFreesItsStagedRecordsOnFullDisks(t *testing.T) {
+	bug, c := knownbug.Expect(t, "t-kafka-5"), withStagedOffset(t)
+	c.stage(wire.OK, "in", 0, "record")
+	if abort := c.planner.Txns().Decide(&wire.TxnRequest{Action: wire.AbortTxn, TxnRef: c.TxnRef}, false); abort.Command == nil {
+		bug.Errorf("the abort got %v, so every checkpoint must still hold the records", abort.Result.Code)
+	}
+}
+
+func TestFullDisksLeaveNoCommitHalfDone(t *testing.T) {
+	bug, c := knownbug.Expect(t, "t-kafka-6"), withStagedOffset(t)
+	c.stage(wire.OK, "in", 0, "credit")
+	c.stage(wire.OK, "in", 1, "debit")
+	c.step(wire.Busy, wire.CommitTxn)
+	c.commit()
+	c.expect(wire.OK, c.planner.Txns().NextPiece())
+	c.commit()
+	if rest := c.planner.Append(c.planner.Txns().NextPiece(), false); rest.Command == nil {
+		bug.Errorf("%d of 2 records are published, and the rest got %v", c.state.EndOffset("in"), rest.Result.Code)
+	}
+}

@@ -28,6 +28,7 @@ const (
 type loggedRoster struct {
 	encoded []byte
 	holders wire.Holders
+	workers []string
 	// silences has an entry for each of its members. It is 0 unless the member is suspected.
 	silences map[string]time.Duration
 }
@@ -96,7 +97,7 @@ func (g *group) restore(saved wire.Group) {
 // noteRoster makes the roster in memory the logged one.
 func (g *group) noteRoster() {
 	g.logged = loggedRoster{encoded: wire.Marshal(nil, &g.roster), silences: make(map[string]time.Duration, len(g.members))}
-	g.logged.holders = g.holders()
+	g.logged.holders, g.logged.workers = g.holders(), g.workers(g.name)
 	for _, m := range g.members {
 		g.logged.silences[m.id] = 0
 	}
@@ -153,8 +154,8 @@ func (g *group) saveLogged(then func(protocol.Code)) {
 		encoded = wire.Marshal(slices.Clip(encoded), &suspects)
 	}
 	change := wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{Roster: encoded}}
-	if len(g.logged.holders) > 0 { // Each time, since the first save of this roster may have been refused.
-		change.Txn = &wire.GroupTxn{Holders: g.logged.holders}
+	if len(g.logged.holders)+len(g.logged.workers) > 0 { // Each time, since the first save of this roster may have been refused.
+		change.Txn = &wire.GroupTxn{Holders: g.logged.holders, Workers: g.logged.workers}
 	}
 	g.save(change, then)
 }
