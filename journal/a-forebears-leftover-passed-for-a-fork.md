@@ -10,3 +10,5 @@ When that last frame rotted, the scan went on to the leftover, and took it for a
 **Fix** (`committedMark` in `rescue/samelog.go`). A frame of another cluster counts for nothing behind a later term of the replica's own. Frames of its own cluster count as before, since they may show a true fork.
 
 **Test.** That story, which is among the usual ones. **Cost.** None.
+
+After it, 725 fresh stories under the default passed, from 5000000, 5001000, 5002000 and 5003000 on. That is too few to show anything at the known rate of one failure in 2,000.
