@@ -78,7 +78,20 @@ I took it for a change of one line. Other things had leant on the old default.
 - **A second candidate** held back only while its own disk saved the first one's term. In one reshuffled seed of 40 its disk was the quicker of two slow ones, and it overtook that election.
   If that save took over 175 ms it now holds back for 700, after which the rules for very slow disks apply. `TestNobodyStandsWhileAnEarlierCandidateSavesItsVote` shows it.
 - **A light writer in an overload, which is open (H7).** With two frames in flight and every disk operation slowed by up to 150 ms, the log now saves about three appends a second for nine writers. One append then waits over 5 s in 8 of 10 seeds,
-  just as at 59dc9c7f with `strict_recovery = false`. With eight frames in flight, or a third of that delay, none of 10 does. No fix was tried.
+  just as at 59dc9c7f with `strict_recovery = false`. With eight frames in flight, or a third of that delay, none of 10 does.
+  It waits in the queue's [front line](heaviest-first.md), which gets half of the service, and in which each heavy connection has up to three places. These were tried, and none was kept.
+
+  | change to `replica/user_queue.go` | seeds that fail, of 20 | of 100 |
+  | --- | --- | --- |
+  | none | 15 | |
+  | a write of under half the first one's size goes to the head of a jammed front line | 14 | |
+  | one place there for each connection, in any overload | 6 | |
+  | a jammed front line serves its newest first | 5 | |
+  | a jammed front line gets all of the service | 2 | 14 |
+  | that, and newest first | 4 | |
+  | that, and one place each | 0 | 1 |
+
+  The last is the one to go on from. It still fails, and as it stands a crowd of light connections would starve every backlog. It would also put light writers' chance clumps in the backlog, which was not timed.
 
 ## Tests
 
@@ -93,4 +106,4 @@ I took it for a change of one line. Other things had leant on the old default.
 | The model's waits for a lone client, and before a fault | **Looser, as the system is slower.** They are as they were before one write committed. |
 | The model's Harrowgate | **Looser:** p99s of 13 and 23 ms, from 6 and 16. They had been 17 and 34. |
 | The budget of a lone append's work | **Looser,** by a seal each: 16 syncs, from 6.5. Appends in crowds stay within theirs. |
-| `TestALightWriterIsServedDuringAnOverload` | **Looser.** Its plan and seeds are now a known bug's test. It must pass with a third of the delay, which makes a commit about as slow as it was. |
+| `TestALightWriterIsServedDuringAnOverload` | **Now marked as a known bug,** with its plan and seeds unchanged. A new twin must pass with a third of the delay, which makes a commit about as slow as it was. |

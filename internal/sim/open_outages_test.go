@@ -83,13 +83,13 @@ wait 3s
 expect 5 appends`
 }
 
-func TestALightWriterIsServedDuringAnOverload(t *testing.T) {
+func TestALightWriterIsServedDuringAnOverloadOfQuickerDisks(t *testing.T) {
 	t.Parallel()
 	passesUnder(t, 6, lightWriterBesideDisksSlowedBy("50ms")) // For each of a commit's three syncs.
 }
 
 // The log then saves about three appends a second, for nine writers.
-func TestALightWriterIsServedDuringAnOverloadOfVerySlowDisks(t *testing.T) {
+func TestALightWriterIsServedDuringAnOverload(t *testing.T) {
 	t.Parallel()
 	missesLastStep(t, knownbug.Sometimes(t, "H7"), 6, failure.Expected, lightWriterBesideDisksSlowedBy("150ms"))
 }
