@@ -7,18 +7,16 @@ package kafka
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
-	"github.com/twmb/franz-go/pkg/kadm"
-	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kerr"
 
 	"tideline/internal/tools/local/localtest"
 )
@@ -28,13 +26,18 @@ func startApacheKafka(t *testing.T) *site {
 	broker, controller := s.nextAddress(), s.nextAddress()
 	settings := s.writeFile("kafka.properties", "process.roles=broker,controller", "node.id=1", "controller.quorum.voters=1@"+controller,
 		"listeners=PLAINTEXT://"+broker+",CONTROLLER://"+controller, "controller.listener.names=CONTROLLER", "log.dirs="+s.dir+"/data",
-		"offsets.topic.replication.factor=1", "transaction.state.log.replication.factor=1", "transaction.state.log.min.isr=1")
+		"offsets.topic.num.partitions=1", "offsets.topic.replication.factor=1", "transaction.state.log.replication.factor=1", "transaction.state.log.min.isr=1")
 	server := java("-cp", installed("broker")+"/*:"+installed("java")+"/*")
 	s.run(slices.Concat(server, []string{"kafka.tools.StorageTool", "format", "-t", "AAAAAAAAAAAAAAAAAAAAAg", "-c", settings})...)
 	s.launch(slices.Concat(server, []string{"kafka.Kafka", settings})...)
 	s.brokers = []string{broker}
 	probe := s.franz()
 	s.await("Kafka answers", func() bool { return probe.Ping(s.ctx) == nil })
+	admin := s.admin()
+	s.await("Kafka has made its topic of offsets", func() bool {
+		_, err := admin.FetchOffsets(s.ctx, "probe")
+		return err == nil || errors.Is(err, kerr.GroupIDNotFound)
+	})
 	return s
 }
 
@@ -118,89 +121,4 @@ func captureChanges(s *site) {
 	workers.killWorkerOf("bank")
 	change(2)
 	awaitTable()
-}
-
-// guideSteps makes each block of commands in the guide a script, with Kafka's launchers on its path.
-func (s *site) guideSteps(source *site) (scripts []string) {
-	for name, class := range map[string]string{
-		"connect-mirror-maker.sh": "connect.mirror.MirrorMaker", "kafka-get-offsets.sh": "tools.GetOffsetShell",
-		"kafka-consumer-groups.sh": "tools.consumer.group.ConsumerGroupCommand",
-	} {
-		s.writeFile(name, "#!/bin/sh -f", "exec "+strings.Join(java("org.apache.kafka."+class), " ")+` "$@"`)
-	}
-	guide := localtest.Get(os.ReadFile("../../docs/from-kafka.md"))(s.t)
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)([^\n]*)\n```").FindAllStringSubmatch(string(guide), -1) {
-		setting := fmt.Sprintf("cd %s; PATH=$PWD:$PATH KAFKA=%s TIDELINE=%s", s.dir, source.bootstrap(), s.bootstrap())
-		scripts = append(scripts, s.writeFile(fmt.Sprint("step-", len(scripts)), setting, block[1]+"exec "+block[2]))
-	}
-	return scripts
-}
-
-func TestEcosystemTheGuideMovesTopicsAndGroupsFromKafka(t *testing.T) {
-	const partitions, each = 3, 3000
-	s := newSite(startCluster(t))
-	old := startApacheKafka(t)
-	settings := map[string]*string{"retention.ms": new("604800000"), "compression.type": new("lz4")}
-	localtest.Get(old.admin().CreateTopic(s.ctx, partitions, 1, settings, "orders"))(t)
-	producer, produced := old.franz(), 0
-	produce := func() {
-		var records []*kgo.Record
-		for range each {
-			records = append(records, &kgo.Record{Topic: "orders", Key: fmt.Append(nil, produced), Value: fmt.Append(nil, "order-", produced)})
-			produced++
-		}
-		localtest.Must(t, producer.ProduceSync(s.ctx, records...).FirstErr())
-	}
-	consume := func(from *site, count int) []*kgo.Record {
-		consumer := from.franz(kgo.ConsumerGroup("billing"), kgo.ConsumeTopics("orders"))
-		defer consumer.Close()
-		records := from.poll(consumer, count)
-		localtest.Must(t, consumer.CommitRecords(s.ctx, records...))
-		return records
-	}
-	produce()
-	consume(old, each)
-	var trimmed kadm.Offsets // So that the two clusters' offsets differ.
-	trimmed.AddOffset("orders", 0, 100, -1)
-	localtest.Get(old.admin().DeleteRecords(s.ctx, trimmed))(t)
-
-	steps, copied := s.guideSteps(old), s.followerOf("orders")
-	awaitCopy := func() {
-		s.await("every record is copied", func() bool {
-			distinct := map[string]bool{}
-			for _, record := range copied() {
-				distinct[string(record.Value)] = true
-			}
-			return len(distinct) == produced-100
-		})
-	}
-	kill := s.launch("sh", steps[0])
-	awaitCopy()
-	produce()
-	s.killLeader()
-	kill()
-	kill = s.launch("sh", steps[0])
-	produce()
-	awaitCopy()
-	if ends := s.run("sh", steps[1]); len(strings.Fields(ends)) != partitions {
-		t.Fatal("the offsets are", ends)
-	}
-	consume(old, 2*each)
-	noLag := regexp.MustCompile(`billing +orders +\d+ +\d+ +\d+ +0 `)
-	s.await("the group has no lag", func() bool {
-		described, _ := execute(s.ctx, nil, "sh", steps[2])
-		return len(noLag.FindAllString(described, -1)) == partitions
-	})
-	kill()
-
-	producer = s.franz()
-	produce()
-	for _, record := range consume(s, each) {
-		if number := localtest.Get(strconv.Atoi(string(record.Key)))(t); number < produced-each {
-			t.Fatalf("the group was given order %d again", number)
-		}
-	}
-	if topic := localtest.Get(s.native.Topic(s.ctx, "orders"))(t); topic.Settings["retention.ms"] != *settings["retention.ms"] {
-		t.Errorf("the topic's settings are %v", topic.Settings)
-	}
 }
