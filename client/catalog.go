@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"slices"
 
 	"tideline/internal/core/caller"
 	"tideline/internal/core/wire"
@@ -124,18 +123,8 @@ func (c *Client) Groups(ctx context.Context) iter.Seq2[Group, error] {
 }
 
 func unbegun(committed []wire.CommittedOffset, topics map[string]*wire.TopicView) (list []CommittedOffset) {
-	for i, some := range committed {
-		if i > 0 && committed[i-1].Topic == some.Topic {
-			continue
-		}
-		topic := topics[some.Topic]
-		for partition := range topic.Partitions {
-			first := wire.CommittedOffset{Topic: some.Topic, Partition: partition}
-			_, isBegun := slices.BinarySearchFunc(committed, first, wire.CommittedOffset.Compare)
-			if entries, _ := topic.Lag(first); !isBegun && entries > 0 {
-				list = append(list, CommittedOffset{some.Topic, int(partition), int64(topic.Start(int(partition))), entries})
-			}
-		}
+	for first, lag := range wire.Unbegun(committed, topics) {
+		list = append(list, CommittedOffset{first.Topic, int(first.Partition), first.Offset, lag})
 	}
 	return list
 }

@@ -71,6 +71,7 @@ func (in *injector) upsetMachines(a action) bool {
 		return false
 	}
 	if in.each(a.who, do); undo != nil {
+		in.taking.Stops = a.Verb == plan.Crash || a.Verb == plan.CutPower || a.Verb == plan.Shutdown
 		in.lasts(a.For, func() { in.each(a.who, undo) })
 	}
 	return true

@@ -135,6 +135,7 @@ func (in *injector) replaceDirectory(n *node, a action) bool {
 		in.replaced(n, a.Verb)
 	}
 	n.foreign, n.fate = a.Verb == plan.SwapDisk || a.Verb == plan.AlienDisk, ""
+	in.taking.Stops = true
 	in.lasts(a.For, func() { in.start(n) })
 	return true
 }

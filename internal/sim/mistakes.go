@@ -115,6 +115,7 @@ func (in *injector) refound(n *node, a action) bool {
 	if n.fate = ""; a.N%2 == 1 {
 		n.SetAnchor(store.Anchor{})
 	}
+	in.taking.Stops = true
 	in.lasts(a.For, func() { in.start(n) })
 	return true
 }

@@ -101,6 +101,9 @@ func (b *catalogBuilder) listStream() (work int, reply wire.Message) {
 		view = b.state.Rows().TopicOf(found)
 	} else if !found.IsVacant {
 		view = wire.TopicView{Name: found.Name, Topic: wire.Topic{Partitions: 1}, Ends: []wire.Offset{found.End}}
+		if found.Start > 0 {
+			view.Starts = []wire.Offset{found.Start}
+		}
 	}
 	if view.Partitions > 0 {
 		l.views = append(l.views, view)

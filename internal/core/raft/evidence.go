@@ -102,6 +102,9 @@ func (e *Evidence) reportMissingHolder() {
 		return
 	}
 	commit, _ := e.wantedCommit()
+	if e.Leader() != 0 && commit.Term == e.Term() {
+		return // The leader wrote that frame. A replica that wakes from a pause may not have its peer status yet.
+	}
 	e.nextHolderAlarmAt = e.now + alarmInterval
 	e.board.Warn(notice.HolderAwaited, "the log is known to be committed to %v, and no replica in touch has that much. "+
 		"Waiting for one that does: see 'Waiting for a holder' in the runbook", commit)

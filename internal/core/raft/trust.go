@@ -282,8 +282,8 @@ func (f *follower) takesNoNewWrites() bool {
 func (f *follower) challenge() {
 	if f.Leader() != 0 && !f.reported {
 		f.reported = true
-		f.board.Warn(notice.LeaderChallenged, "standing against replica %d, which saves writes much more slowly than "+
-			"another replica could, or not at all", f.leader)
+		f.board.Warn(notice.LeaderChallenged, "standing against replica %d, since this replica has not seen it save writes in good time. "+
+			"The fault may be in either, or in the link", f.leader)
 	}
 	f.elector.standForTrial()
 }

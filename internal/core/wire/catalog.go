@@ -1,5 +1,10 @@
 package wire
 
+import (
+	"iter"
+	"slices"
+)
+
 // MaxCatalogTopics bounds the topics that one CatalogRequest names, and one page of a listing.
 const MaxCatalogTopics = 1 << 14
 
@@ -141,6 +146,25 @@ type GroupView struct {
 	Group
 	Pending  []CommittedOffset // The partitions for which open transactions have staged one, in order.
 	Censored bool              // It has more committed offsets, of topics that the user may not see.
+}
+
+// Unbegun yields the start and the lag of each partition of a group's topics that has entries, and no committed offset.
+func Unbegun(committed []CommittedOffset, topics map[string]*TopicView) iter.Seq2[CommittedOffset, uint64] {
+	return func(yield func(CommittedOffset, uint64) bool) {
+		for i, some := range committed {
+			topic := topics[some.Topic]
+			if topic == nil || i > 0 && committed[i-1].Topic == some.Topic {
+				continue
+			}
+			for partition := range topic.Partitions {
+				first := CommittedOffset{Topic: some.Topic, Partition: partition, Offset: int64(topic.Start(int(partition)))}
+				_, isBegun := slices.BinarySearchFunc(committed, first, CommittedOffset.Compare)
+				if lag, _ := topic.Lag(first); !isBegun && lag > 0 && !yield(first, lag) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Size is about how much memory the view takes.

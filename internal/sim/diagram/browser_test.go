@@ -117,6 +117,10 @@ func TestAFailureIsExplainedInBrowser(t *testing.T) {
 func TestAnExcusedLossIsShownAsALossInBrowser(t *testing.T) {
 	b := open(t, load(t, "unwinnable"))
 	b.expect(`element("verdict").textContent === "ENTRIES LOST" && !element("check").textContent.includes("held")`)
+	b.expect(`run.states.filter(state => state.role === "leader").every(state =>
+		!run.faults.some(fault => fault.place === state.place && fault.from < state.from && state.from < fault.until))`)
+	b.do(chromedp.Click(chromedp.CSS("#ending")))
+	b.expect(`(loss => view.from < loss.at && loss.at < view.until)(run.events.find(event => event.kind === "broken")) && view.from > 0`)
 }
 
 func TestARunIsExploredInBrowser(t *testing.T) {

@@ -51,6 +51,7 @@ type event struct {
 	Peer   int           `json:"peer,omitempty"`
 	Who    int           `json:"who,omitempty"`
 	Serial uint64        `json:"serial,omitempty"`
+	Stops  bool          `json:"stops,omitempty"`
 	Label  string        `json:"label,omitempty"`
 	Text   string        `json:"text,omitempty"`
 
@@ -77,7 +78,7 @@ func Draw(out io.Writer, p *plan.Plan, replay string) error {
 func (r *recording) observe(seen trace.Event) {
 	e := event{
 		At: seen.At, Kind: seen.Kind.String(), Place: int(seen.Place), Peer: int(seen.Peer), Who: int(seen.Who),
-		Serial: seen.Serial, detail: true,
+		Serial: seen.Serial, Stops: seen.Stops, detail: true,
 	}
 	switch seen.Kind {
 	case trace.Sent:

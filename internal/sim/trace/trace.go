@@ -47,6 +47,8 @@ type Event struct {
 	Place, Peer place.Place
 	// Who is whom a step or a fault is aimed at.
 	Who place.Set
+	// Stops says that a fault keeps machines down, so that it is over for each that starts.
+	Stops bool
 	// Serial joins a message's sending to its delivery, and an operation's beginning to its end.
 	Serial    uint64
 	Text      string

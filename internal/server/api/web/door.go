@@ -117,6 +117,7 @@ func routes() []route {
 		{"GET /live/data/replica", usersAndPeers, monitored(monitoring.liveReplica), nil},
 		{"GET /live/data/cluster", users, monitored(monitoring.liveCluster), nil},
 		{"GET /live/data/catalog", users, monitored(monitoring.liveCatalog), nil},
+		{"GET /live/data/stream", users, monitored(monitoring.liveStream), nil},
 	}
 }
 

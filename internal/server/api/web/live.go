@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"embed"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -109,7 +110,8 @@ func (v monitoring) liveCluster() error {
 }
 
 type catalogReply struct {
-	Streams     map[string]wire.Offset `json:"streams"`
+	Streams     map[string]wire.Offset `json:"streams"` // Where each ends.
+	Starts      map[string]wire.Offset `json:"starts"`
 	Groups      []groupLag             `json:"groups"`
 	GroupCount  int                    `json:"group_count"`
 	NextPage    string                 `json:"next_page,omitempty"`
@@ -121,10 +123,13 @@ type catalogReply struct {
 type groupLag struct {
 	Name   string   `json:"name"`
 	Topics []string `json:"topics"`
-	Lag    *uint64  `json:"lag"` // Nil if its topics were too many to ask about, or are hidden.
+	Lag    *uint64  `json:"lag"` // Nil if its topics were too many to ask about, or are hidden, or if it has no offset in any.
+	// Unbegun is the entries of its topics in partitions where it has committed nothing.
+	Unbegun uint64 `json:"unbegun"`
 	// Partitions is places, for the one group that the page has open.
 	Partitions []monitor.Place `json:"partitions,omitempty"`
 	places     []monitor.Place
+	unbegun    iter.Seq2[wire.CommittedOffset, uint64] // It visits every partition, so it is run only for the groups that are shown.
 }
 
 // maxGroupPages bounds what one scrape or refresh looks at: some 16 MiB of groups, and as much of cursors.
@@ -149,7 +154,12 @@ func (v monitoring) liveCatalog() error {
 	if err != nil {
 		return err
 	}
-	reply := catalogReply{Streams: map[string]wire.Offset{}, Groups: lags[:min(len(lags), shownGroups)], GroupCount: len(lags)}
+	reply := catalogReply{Streams: map[string]wire.Offset{}, Starts: map[string]wire.Offset{}, Groups: lags[:min(len(lags), shownGroups)], GroupCount: len(lags)}
+	for i, group := range reply.Groups {
+		for _, lag := range group.unbegun {
+			reply.Groups[i].Unbegun += lag
+		}
+	}
 	reply.NextPage, reply.Cursors, reply.CursorCount = streams.NextName, cursorsOf(cursors), len(cursors.Cursors)
 	slices.SortStableFunc(reply.Cursors, func(a, b cursorReply) int { return cmp.Compare(b.Lag, a.Lag) })
 	reply.Cursors = reply.Cursors[:min(len(reply.Cursors), shownGroups)]
@@ -159,8 +169,30 @@ func (v monitoring) liveCatalog() error {
 	}
 	for _, stream := range streams.Topics {
 		if stream.Has(0) {
-			reply.Streams[stream.Name] = stream.Ends[0]
+			reply.Starts[stream.Name], reply.Streams[stream.Name] = stream.Start(0), stream.Ends[0]
 		}
+	}
+	return v.reply(reply)
+}
+
+// liveStream says where a stream starts and ends at this replica, and how many partitions a topic of its name has.
+func (v monitoring) liveStream() error {
+	name := orZero(optional(v.visit, "name", asText))
+	streams, err := v.page(wire.CatalogRequest{ListStreams: true, Prefix: name})
+	if err != nil {
+		return err
+	}
+	topics, err := v.page(wire.CatalogRequest{Topics: []string{name}})
+	if err != nil {
+		return err
+	}
+	reply := struct {
+		Start      wire.Offset `json:"start"`
+		End        wire.Offset `json:"end"`
+		Partitions int         `json:"partitions"`
+	}{Partitions: int(topics.Topics[0].Partitions)}
+	if listed := streams.Topics; len(listed) > 0 && listed[0].Name == name && listed[0].Has(0) {
+		reply.Start, reply.End = listed[0].Start(0), listed[0].Ends[0]
 	}
 	return v.reply(reply)
 }
@@ -207,12 +239,12 @@ func (v monitoring) lagsOf(groups []wire.GroupView) ([]groupLag, error) {
 	return lags, nil
 }
 
-func (v monitoring) topicsOf(groups []wire.GroupView) (map[string]wire.TopicView, error) {
-	topics := map[string]wire.TopicView{}
+func (v monitoring) topicsOf(groups []wire.GroupView) (map[string]*wire.TopicView, error) {
+	topics := map[string]*wire.TopicView{}
 	for _, group := range groups {
 		for _, committedOffset := range group.CommittedOffsets {
 			if len(topics) < shownTopics {
-				topics[committedOffset.Topic] = wire.TopicView{}
+				topics[committedOffset.Topic] = new(wire.TopicView)
 			}
 		}
 	}
@@ -221,16 +253,19 @@ func (v monitoring) topicsOf(groups []wire.GroupView) (map[string]wire.TopicView
 		return nil, err
 	}
 	for _, topic := range catalog.Topics {
-		topics[topic.Name] = topic
+		topics[topic.Name] = &topic
 	}
 	return topics, nil
 }
 
-func lagOf(group wire.GroupView, topics map[string]wire.TopicView) groupLag {
-	row, lag, known := groupLag{Name: group.Name, Topics: []string{}}, uint64(0), !group.Censored
+func lagOf(group wire.GroupView, topics map[string]*wire.TopicView) groupLag {
+	row, lag, known := groupLag{Name: group.Name, Topics: []string{}, unbegun: wire.Unbegun(group.CommittedOffsets, topics)}, uint64(0), !group.Censored
 	for _, committedOffset := range group.CommittedOffsets {
 		topic, asked := topics[committedOffset.Topic]
-		known = known && asked && !topic.Denied
+		if !asked || topic.Denied {
+			known = false
+			continue
+		}
 		if behind, exists := topic.Lag(committedOffset); exists {
 			lag += behind
 			stream, end := wire.PartitionStream(topic.Name, int(committedOffset.Partition)), uint64(topic.Ends[committedOffset.Partition])
@@ -238,7 +273,7 @@ func lagOf(group wire.GroupView, topics map[string]wire.TopicView) groupLag {
 			row.Topics = append(row.Topics, committedOffset.Topic)
 		}
 	}
-	if row.Topics = slices.Compact(row.Topics); known {
+	if row.Topics = slices.Compact(row.Topics); known && len(row.places) > 0 {
 		row.Lag = &lag
 	}
 	return row

@@ -32,11 +32,12 @@ function zoom(factor, at) { show(at - (at - view.from) * factor, at + (view.unti
 function pan(time) { show(view.from + time, view.until + time); }
 function showWhole() { show(-run.end / 50, run.end * 1.02); }
 
-// showEnding frames what led to a failure. One that has no place is a deadline that passed, so it frames the wait.
+// showEnding frames what led to a failure or a loss. A failure that has no place is a deadline that passed, so it frames the wait.
 function showEnding() {
   select(run.broken?.place ? run.broken : null);
-  const from = view.focus ? Math.min(view.chain.at(-1).at, run.end - 3) : run.steps.at(-1)?.at ?? 0;
-  show(from - (run.end - from) * 0.2, run.end + (run.end - from) * 0.1);
+  const end = run.broken?.at ?? run.end;
+  const from = view.focus ? Math.min(view.chain.at(-1).at, end - 3) : run.steps.findLast(step => step.at < end)?.at ?? 0;
+  show(from - (end - from) * 0.2, end + (end - from) * 0.1);
 }
 
 function select(event) {

@@ -60,7 +60,7 @@ function drawOverview(canvas, run, view) {
   for (const { place, from, until } of run.faults) {
     if (replicas.includes(place)) sheet.span(from, until, top(place), 2, RED);
   }
-  if (run.broken) sheet.span(run.end, run.end, 0, sheet.height, RED);
+  if (run.broken) sheet.span(run.broken.at, run.broken.at, 0, sheet.height, RED);
   const [left, right] = sheet.span(view.from, view.until, 0, sheet.height, "#ffffff22");
   sheet.line(INK, 1.5, left - 1, 1, right + 1, 1, right + 1, sheet.height - 1, left - 1, sheet.height - 1, left - 1, 1);
   return sheet;

@@ -43,7 +43,8 @@ function buildRun(run) {
   run.states = spansOfState(run);
   run.faults = spansOfFaults(run);
   run.steps = run.events.filter(event => event.kind === "step");
-  run.broken = run.failure && run.events.findLast(event => event.kind === "broken");
+  const breaks = run.events.filter(event => event.kind === "broken");
+  run.broken = run.failure ? breaks.at(-1) : breaks[0]; // A run goes on after a loss that is excused.
   linkCauses(run.events);
   return run;
 }
@@ -109,7 +110,11 @@ function spansOfFaults(run) {
         const taken = spans.filter(span => span.place === place && span.until > event.at).map(span => span.row);
         let row = 0;
         while (taken.includes(row)) row++;
-        spans.push({ place, row, from: event.at, until: run.end, serial: event.serial, text: event.text });
+        spans.push({ place, row, from: event.at, until: run.end, serial: event.serial, stops: event.stops, text: event.text });
+      }
+    } else if (event.kind === "process" && event.text === "starting") {
+      for (const span of spans) {
+        if (span.place === event.place && span.stops) span.until = Math.min(span.until, event.at);
       }
     } else if (event.kind === "mended") {
       for (const span of spans) {

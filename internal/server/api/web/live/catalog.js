@@ -3,7 +3,7 @@ import { browse } from "./entries.js";
 import { brief, byID, choice, fill, get, latestOnly, whole } from "./show.js";
 
 const ofAll = (shown, all) => (shown < all ? `${shown} of ${whole(all)}` : whole(all));
-const lagCell = (lag) => [lag == null ? "?" : whole(lag), "number"];
+const lagCell = (lag, unbegun) => [lag == null ? "?" : whole(lag) + (unbegun ? ` + up to ${whole(unbegun)}` : ""), "number"];
 
 let pages = [""]; // Where each page of streams begins, up to the one that is shown.
 let nextPage, openGroup, earlier;
@@ -12,7 +12,7 @@ function showStreams(catalog) {
   const at = Date.now(), ends = new Map(Object.entries(catalog.streams));
   fill("streams", [...ends].map(([name, end]) => {
     const rate = earlier?.ends.has(name) ? brief((end - earlier.ends.get(name)) * 1000 / (at - earlier.at + 1)) : "";
-    return choice(() => browse({ stream: name }), [name, "wide"], [whole(end), "number"], [rate, "number"]);
+    return choice(() => browse({ stream: name }), [name, "wide"], [whole(end - catalog.starts[name]), "number"], [rate, "number"]);
   }), byID("prefix").value ? "None begins so." : "None yet. The first append to a stream makes it.");
   earlier = { at, ends };
   nextPage = catalog.next_page;
@@ -21,8 +21,8 @@ function showStreams(catalog) {
 }
 
 function showGroups({ groups, group_count }) {
-  fill("groups", groups.flatMap(({ name, topics, lag, partitions }) => [
-    choice(() => { openGroup = name === openGroup ? "" : name; showCatalog(); }, [name, "wide"], [topics.join(", "), "narrow faint"], lagCell(lag)),
+  fill("groups", groups.flatMap(({ name, topics, lag, unbegun, partitions }) => [
+    choice(() => { openGroup = name === openGroup ? "" : name; showCatalog(); }, [name, "wide"], [topics.join(", "), "narrow faint"], lagCell(lag, unbegun)),
     ...(partitions ?? []).map(({ stream, position, end }) => choice(() => browse({ stream: stream === "_all" ? "" : stream, from: position }),
       [stream, "wide part"], [`at ${whole(position)}`, "faint"], lagCell(end - position))),
   ]), "None. Kafka's consumers make them.");

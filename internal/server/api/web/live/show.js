@@ -25,8 +25,12 @@ export function choice(choose, ...cells) {
 export function fill(id, rows, ifEmpty) {
   const note = Object.assign(element("td", "faint", ifEmpty), { colSpan: 6 });
   const fresh = element("tbody", "", ...(rows.length ? rows : [element("tr", "", note)]));
-  // Replacing what has not changed would take away the user's selection.
-  if (fresh.innerHTML !== byID(id).innerHTML) byID(id).replaceChildren(...fresh.children);
+  const body = byID(id);
+  // Replacing what has not changed would take away the user's selection, and replacing a pressed row would swallow the click.
+  if (fresh.innerHTML === body.innerHTML || body.matches(":active")) return;
+  const nameOf = (tr) => tr?.cells[0].outerHTML, focused = nameOf([...body.rows].find((tr) => tr === document.activeElement));
+  body.replaceChildren(...fresh.children);
+  rows.find((tr) => nameOf(tr) === focused)?.focus({ preventScroll: true });
 }
 
 const formatter = (options) => new Intl.NumberFormat("en", options).format;
