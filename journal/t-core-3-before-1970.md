@@ -7,6 +7,7 @@
 **How it showed.** Entries dated 1965 and 1975 were saved. A read from 1960 answered 200, with only the second.
 
 **Cause.** A read's start is one unsigned number, whether it is an index, an offset or a time. Go's `AtTime` and HTTP's `from_time` each raised a negative time to 0 to fit it, though appends take such times.
+HTTP then skipped entries, and Go, which takes 0 for no time at all, gave earlier ones.
 
 **Fix.** Both pass it on as it is. The replica, and both clients' filters, already read it as signed.
 
