@@ -15,6 +15,9 @@ The second half matters: the report proposed only to refuse while the users may 
 The lease begins when a node is proven or its source reports, and only a leader renews it. Each report carries the age of its sender's lease. Without that, each level of relays under a cut-off follower would have added five minutes.
 When it lapses, the keyring ends every account's sessions, and so their open reads and whatever a door had read ahead.
 
+An independent test of this fix found one thing that the door answers without the replica: the old password still got profiles at an edge with no source. They now need the lease too
+(`TestANodeThatHasNotHeardGivesTheFilesAdminNoProfile`). So a node that has never found a leader cannot be profiled.
+
 **Why five minutes.** A cut-off node has no new entries to give away, so the harm is bounded to what it had. A shorter lease would stop plain reads during a reboot of the majority, or at a standby before its operator can act.
 
 **Tests.** `TestAnEdgeServesNoReadBeforeItHasHeardOfTheUsers` and `TestNodesThatAreCutOffStopServingReads` in internal/core/replica, and `TestLoginsEndWhenTheUsersAreNoLongerKnown` in internal/server/security.

@@ -30,7 +30,8 @@ A lead of the same report was true by reading, and is closed too: a voucher's to
 
 **Tests.** `TestNoNodeActsForAnAccountThatHasChanged` and `TestAnAppendJustBehindItsUsersRemovalIsRefused`, in internal/core/replica.
 The simulator now has an employee, who goes on appending after the admins have removed it, through doors that never notice. The ledger fails any append whose user had been removed at its place.
-That check replaces "a node passes on no write before it has heard of the users", which described the old mechanism and passed with the bug. The planted bug is `leader-trusts-the-door`.
+That check replaces "a node passes on no write before it has heard of the users", which described the old mechanism and passed with the bug. An independent review found it stricter for removals, but it covers no other change of an account, nor other writes: only the first test does.
+The planted bug is `leader-trusts-the-door`.
 
 With the employee, `--kafka` seed 62 at first failed: `delete_old` deleted nothing. That was right of it. No simulated log had had two users, and such a log keeps everything for `retain_hours`.
 Those plans now set that to 0, which it had always been in effect, and the check is unchanged.

@@ -24,3 +24,18 @@ A trim is not checked again as the fetch is answered. Such a fetch was sent befo
 **Test.** `TestAnOpenConsumerGetsNothingThatWasRemovedSinceItsLastFetch`: an erasure, a trim and a topic's deletion, each for the topic and for `_all`. The simulator's Kafka clients still meet no removal.
 
 **Cost.** An erasure makes each of a node's Kafka consumers open its reads again, and a waiting fetch may come back empty once. A consumer of `_all` that is behind loses its read-ahead at each trim. Neither was timed.
+
+## What that fix broke
+
+An independent test of it found three faults, two of them new.
+
+| how it showed | cause |
+| --- | --- |
+| With `fetch.min.bytes`, librdkafka got nothing of one topic for 25 s while keys of another were erased four times a second. | Each fetch waited, was emptied by an erasure, and began again. "May come back empty once" was wrong. |
+| While retention trimmed any topic, a Java consumer of `_all` got 752 records in 16 polls, and not 6,760. | Each trim ended its read, and a new one has a credit of 16 KiB. |
+| A waiting fetch was given trimmed records 4.5 s after the trim had returned. | The choice above not to check again. |
+
+A fetch that has waited across any removal with entries at hand now begins again, once, and takes the first entries that are left. That cures the first and the third by one rule, and can add half a second to its wait.
+And a read that a removal ends is opened again at once, with credit for a whole fetch.
+
+The tests are `TestAFetchThatWaitsAcrossARemovalGetsJustWhatIsLeft` and `TestTrimsDoNotShrinkTheFetchesOfTheWholeLog`.

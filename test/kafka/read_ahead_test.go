@@ -12,19 +12,25 @@ import (
 	"tideline/internal/tools/local/localtest"
 )
 
-// fetchOne takes a single batch, and lets the door read far beyond it.
-func (l line) fetchOne(topic string, offset int64) kmsg.FetchResponseTopicPartition {
+func longFetch(topic string, offset int64) *kmsg.FetchRequest {
 	part := kmsg.NewFetchRequestTopicPartition()
 	part.FetchOffset, part.PartitionMaxBytes = offset, 1<<20
 	request := kmsg.NewPtrFetchRequest()
-	request.Version, request.MaxBytes, request.MaxWaitMillis = 10, 1, 10_000
+	request.Version, request.MaxWaitMillis = 10, 10_000
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{part}}}
+	return request
+}
+
+// fetchOne takes a single batch, and lets the door read far beyond it.
+func (l line) fetchOne(topic string, offset int64) kmsg.FetchResponseTopicPartition {
+	request := longFetch(topic, offset)
+	request.MaxBytes = 1
 	return l.ask(request).(*kmsg.FetchResponse).Topics[0].Partitions[0]
 }
 
-func TestAnOpenConsumerGetsNothingThatWasRemovedSinceItsLastFetch(t *testing.T) {
-	c := startCluster(t)
-	removals := map[string]func(topic string){
+// removals are the ways to remove the five records of a topic.
+func (c *cluster) removals(t *testing.T) map[string]func(topic string) {
+	return map[string]func(topic string){
 		"erased": func(topic string) {
 			_, _, err := c.native.Erase(c.ctx, client.Erasure{Name: topic})
 			localtest.Must(t, err)
@@ -32,7 +38,11 @@ func TestAnOpenConsumerGetsNothingThatWasRemovedSinceItsLastFetch(t *testing.T) 
 		"trimmed": func(topic string) { localtest.Get(c.native.Trim(c.ctx, topic, 5))(t) },
 		"deleted": func(topic string) { localtest.Get(c.admin().DeleteTopic(c.ctx, topic))(t) },
 	}
-	for how, remove := range removals {
+}
+
+func TestAnOpenConsumerGetsNothingThatWasRemovedSinceItsLastFetch(t *testing.T) {
+	c := startCluster(t)
+	for how, remove := range c.removals(t) {
 		for _, read := range []string{how, wire.WholeLogTopic} {
 			topic, first := how, int64(0)
 			if read != how {
@@ -87,5 +97,54 @@ func TestASearchForTheLatestTimeMisleadsNoLaterSearch(t *testing.T) {
 	}
 	if first := door.offsetAt(wire.WholeLogTopic, 0); first != 1 {
 		t.Errorf("the first record that is left is said to be at %d", first)
+	}
+}
+
+func TestAFetchThatWaitsAcrossARemovalGetsJustWhatIsLeft(t *testing.T) {
+	c := startCluster(t)
+	for how, remove := range c.removals(t) {
+		for range 5 {
+			localtest.Get(c.native.Append(c.ctx, client.Record{Stream: how, Value: []byte("secret")}))(t)
+		}
+		localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "other", Value: []byte("kept")}))(t)
+		requests := map[string]*kmsg.FetchRequest{
+			how: longFetch(how, 0), "other": longFetch("other", 0), wire.WholeLogTopic: longFetch(wire.WholeLogTopic, int64(c.entries(how)[0].Index)),
+		}
+		consumers := map[string]line{}
+		for topic, request := range requests {
+			request.MinBytes, request.MaxWaitMillis = 1<<20, 5000
+			consumers[topic] = c.dial(c.leader())
+			consumers[topic].send(request)
+		}
+		c.dial(c.leader()).offsetAt("other", -1) // The fetches have their entries at hand by now.
+		remove(how)
+		for topic, request := range requests {
+			got := consumers[topic].receive(request).(*kmsg.FetchResponse).Topics[0].Partitions[0]
+			if bytes.Contains(got.RecordBatches, []byte("secret")) || bytes.Contains(got.RecordBatches, []byte("kept")) == (topic == how) {
+				t.Errorf("with a topic %s meanwhile, a fetch of %s got %q", how, topic, got.RecordBatches)
+			}
+		}
+	}
+}
+
+func TestTrimsDoNotShrinkTheFetchesOfTheWholeLog(t *testing.T) {
+	const valueBytes, records = 4000, 400
+	c := startCluster(t)
+	for range records {
+		localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "orders", Value: bytes.Repeat([]byte("x"), valueBytes)}))(t)
+	}
+	consumer, offset := c.dial(c.leader()), int64(0)
+	fetch := func(minBytes int32) int {
+		request := longFetch(wire.WholeLogTopic, offset)
+		request.MinBytes, request.MaxBytes = minBytes, 11*valueBytes
+		got := bytes.Count(consumer.ask(request).(*kmsg.FetchResponse).Topics[0].Partitions[0].RecordBatches, bytes.Repeat([]byte("x"), valueBytes))
+		offset += int64(got)
+		return got
+	}
+	for fetch(10*valueBytes) < 10 && offset < records/2 { // The read's credit starts small.
+	}
+	localtest.Get(c.native.Trim(c.ctx, "orders", 1))(t)
+	if consumer.offsetAt("orders", -1); fetch(1) < 10 {
+		t.Error("the read began again with the least credit")
 	}
 }

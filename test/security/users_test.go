@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -194,4 +195,16 @@ func TestANewUserHasNoneOfARemovedOnesIDs(t *testing.T) {
 	c.user("remove", "carol")
 	c.passwords["carol"] = c.user("add", "carol", "--append", "shared")
 	first("as a new user", false)
+}
+
+func TestANodeThatHasNotHeardGivesTheFilesAdminNoProfile(t *testing.T) {
+	c := startCluster(t)
+	browser, old := c.browser(c.Admin().TLS), c.passwords["admin"]
+	c.passwords["admin"] = c.user("change", "admin", "--new-password")
+	for _, node := range c.Nodes() {
+		node.Kill()
+	}
+	localtest.Must(t, errors.Join(os.RemoveAll(c.Node(1).Config.DataDir), c.Node(1).Start()))
+	c.answers(browser, "admin", old, "GET /v1/status", http.StatusOK)
+	c.answers(browser, "admin", old, "GET /debug/pprof/heap", http.StatusServiceUnavailable)
 }

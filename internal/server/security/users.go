@@ -155,6 +155,9 @@ func (k *Keyring) SetUsers(users wire.Users, isCurrent bool) {
 	}
 }
 
+// UsersAreCurrent is what SetUsers was last told.
+func (k *Keyring) UsersAreCurrent() bool { return k.users.Load().isCurrent }
+
 // UserCount is 0 without security.
 func (k *Keyring) UserCount() int {
 	if k == nil {

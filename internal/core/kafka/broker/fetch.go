@@ -62,6 +62,7 @@ type poll struct {
 	request      *kmsg.FetchRequest
 	parts        []polled
 	began, until time.Duration
+	heeds        wire.RemovalStamp
 	urgent       bool // It has an error or a redirection to tell.
 }
 
@@ -80,15 +81,16 @@ func newFetcher(c *Conn) fetcher {
 
 // begin says that a partition is unknown only once a majority has confirmed that this replica is not just behind.
 func (f *fetcher) begin(x *exchange, request *kmsg.FetchRequest) {
-	f.closeErased()
-	f.closeTrimmedWholeLog()
+	heeds := f.config.Removals()
+	f.reopenErased()
+	f.reopenTrimmedWholeLog()
 	switch {
 	case !f.knowsAll(request):
-		f.refresh(x, request, true)
+		f.refresh(x, request, heeds, true)
 	case f.now-f.catalogAt >= catalogLife, f.startsMayHaveRisen():
-		f.refresh(x, request, false)
+		f.refresh(x, request, heeds, false)
 	default:
-		f.lookUp(x, request)
+		f.lookUp(x, request, heeds)
 	}
 }
 
@@ -104,9 +106,8 @@ func (f *fetcher) knowsAll(request *kmsg.FetchRequest) bool {
 	return f.catalog != nil
 }
 
-func (f *fetcher) refresh(x *exchange, request *kmsg.FetchRequest, linearizable bool) {
+func (f *fetcher) refresh(x *exchange, request *kmsg.FetchRequest, heeds wire.RemovalStamp, linearizable bool) {
 	names := mapped(request.Topics, func(topic kmsg.FetchRequestTopic) string { return topic.Topic })
-	heeds := f.config.Removals()
 	f.consult(x, &wire.CatalogRequest{Linearizable: linearizable, Topics: names}, func(catalog *wire.Catalog) {
 		f.catalog, f.catalogAt, f.topics = catalog, f.now, make(map[string]*wire.TopicView, len(names))
 		f.catalogBytes, f.catalogHeeds = catalog.Size(), heeds
@@ -121,12 +122,12 @@ func (f *fetcher) refresh(x *exchange, request *kmsg.FetchRequest, linearizable 
 				f.close(r)
 			}
 		}
-		f.lookUp(x, request)
+		f.lookUp(x, request, heeds)
 	})
 }
 
 // lookUp lays out the response, and finds a cursor for each partition that this replica is to serve.
-func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
+func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest, heeds wire.RemovalStamp) {
 	response := &protocol.Fetched{Topics: make([]protocol.FetchedTopic, len(request.Topics))}
 	response.Version = request.Version
 	x.response = response
@@ -138,7 +139,7 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 	f.polls++
 	wait := min(time.Duration(request.MaxWaitMillis)*time.Millisecond, maxFetchWait)
 	f.poll = &f.latestPoll
-	*f.poll = poll{exchange: x, request: request, parts: f.poll.parts[:0], began: f.now, until: f.now + wait}
+	*f.poll = poll{exchange: x, request: request, parts: f.poll.parts[:0], began: f.now, until: f.now + wait, heeds: heeds}
 	evicted := !f.admit()
 	readFrom := int32(-1)
 	if f.steerAt == Never && !f.config.Crowded && (request.Rack == "" || len(f.catalog.Zones) == 0) {
@@ -244,18 +245,7 @@ func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 	}
 	if r == nil || r.next != offset {
 		f.close(r)
-		window := max(1, min(openingBytes, allowed, shareBytes-f.credit))
-		r = &cursor{partition: at, read: f.nextID(), heeds: f.config.Removals(), next: offset, window: window, place: len(f.cursors)}
-		f.cursors, f.byPartition[at], f.byRead[r.read] = append(f.cursors, r), r, r
-		f.credit += r.window
-		read := &wire.ReadRequest{
-			ID: r.read, Streams: at.streams(), Origin: wire.FromOffset, From: uint64(offset),
-			Until: wire.Forever, Credit: uint32(window), SkipErased: true, Polled: true,
-		}
-		if at.isWholeLog() {
-			read.Origin, read.SkipRemoved, r.shared = wire.FromIndex, true, f.config.Labelled
-		}
-		f.tell(read)
+		r = f.open(at, offset, min(openingBytes, allowed))
 	}
 	if at.isWholeLog() {
 		allowed = min(fetchesAhead*allowed, wholeLogBytes)
@@ -264,6 +254,23 @@ func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 	r.pollNumber = f.polls
 	f.widen(r)
 	f.returnCredit(r)
+	return r
+}
+
+// open begins a read, with as much of the wanted credit as is left.
+func (f *fetcher) open(at partition, offset wire.Offset, wanted int) *cursor {
+	window := max(1, min(wanted, shareBytes-f.credit))
+	r := &cursor{partition: at, read: f.nextID(), heeds: f.config.Removals(), next: offset, window: window, place: len(f.cursors)}
+	f.cursors, f.byPartition[at], f.byRead[r.read] = append(f.cursors, r), r, r
+	f.credit += r.window
+	read := &wire.ReadRequest{
+		ID: r.read, Streams: at.streams(), Origin: wire.FromOffset, From: uint64(offset),
+		Until: wire.Forever, Credit: uint32(window), SkipErased: true, Polled: true,
+	}
+	if at.isWholeLog() {
+		read.Origin, read.SkipRemoved, r.shared = wire.FromIndex, true, f.config.Labelled
+	}
+	f.tell(read)
 	return r
 }
 
@@ -354,7 +361,11 @@ func (f *fetcher) advance(holdingUp bool) (wakeAt time.Duration) {
 	if !ready && bytes < max(1, int(p.request.MinBytes)) && f.now < until {
 		return until
 	}
-	f.closeErased() // A fetch may have waited for seconds with entries at hand.
+	if bytes > 0 && p.request.MinBytes > 1 && p.heeds != f.config.Removals() {
+		f.beginAgain()
+		return f.advance(holdingUp)
+	}
+	f.reopenErased()
 	room, must := min(int(p.request.MaxBytes), heldBytes), true
 	for _, part := range p.parts {
 		size := f.fill(part, min(room, part.maxBytes), must)

@@ -80,6 +80,9 @@ func (v *visit) admit(openTo audience) error {
 	if openTo == admins && !v.user.Admin.CoverEverything() {
 		return refuse(wire.Denied, "user %q has no right to administer the cluster", v.user.Name)
 	}
+	if openTo == admins && !v.Keyring.UsersAreCurrent() { // The door answers these itself, so nothing else would check.
+		return refuse(wire.Unavailable, "this node has not caught up with who the users are")
+	}
 	return nil
 }
 
