@@ -6,6 +6,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/client"
+	"tideline/internal/check/knownbug"
 	"tideline/internal/tools/local/localtest"
 )
 
@@ -23,4 +25,17 @@ func TestADeletedTopicsIDDoesNotFitItsSuccessor(t *testing.T) {
 		t.Errorf("the deleted topic's ID got %v", err)
 	}
 	localtest.Must(t, deleteByID(second.ID))
+}
+
+func TestAStreamThatIsDeletedAndBegunAgainHasAnotherTopicID(t *testing.T) {
+	bug, c := knownbug.Expect(t, "kinds-3"), startCluster(t)
+	begin := func() [16]byte {
+		localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "orders"}))(t)
+		request := &kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{{Topic: new("orders")}}}
+		return c.dial(c.leader()).ask(request).(*kmsg.MetadataResponse).Topics[0].TopicID
+	}
+	first := begin()
+	if localtest.Must(t, c.native.DeleteStream(c.ctx, "orders", 1)); begin() == first {
+		bug.Errorf("the new topic has the deleted one's ID")
+	}
 }

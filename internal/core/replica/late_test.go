@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/lockstep"
 )
@@ -144,5 +145,18 @@ func TestALaterLeaderTellsARetryThatItIsDoneOrThatItCannotTell(t *testing.T) {
 	}
 	if again := c.arrives(t, try); again.Code != wire.Unchecked {
 		t.Errorf("once its receipt is forgotten, a retry gets %+v", again)
+	}
+}
+
+func TestADeletionThatWasGivenUpAmidAppendsRemovesNoLaterOnes(t *testing.T) {
+	t.Parallel()
+	bug, c := knownbug.Expect(t, "clients-1"), newTrio(t, nil)
+	c.restart(0, 1, 2)
+	try := c.held(t, onTopic(wire.DeleteTopic))
+	c.do(t, lockstep.Append("", 0, "orders", nil))
+	try = c.held(t, try) // The call now times out.
+	c.do(t, lockstep.Append("", 0, "orders", nil))
+	if c.arrives(t, try).Code == wire.OK {
+		bug.Errorf("the late copy deleted an entry that came after its call")
 	}
 }

@@ -110,7 +110,7 @@ func (l *lab) runOnce(ctx context.Context, p probe, area string, seed int) (run,
 // sweepFor names the plans that reach an area.
 func sweepFor(area string) string {
 	switch area {
-	case "kafka", "cursors", "transactions", "users":
+	case "kafka", "cursors", "transactions", "users", "tickets":
 		return "kafka"
 	case "mistakes":
 		return area

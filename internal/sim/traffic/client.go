@@ -140,6 +140,7 @@ func (c *client) noteErrands() {
 		verdict := e.call.Outcome.Verdict
 		if e.Holds(e.call.Ticket().TicketID); verdict != caller.Pending {
 			e.End(verdict == caller.Succeeded, verdict == caller.Refused)
+			c.mayRepeatLate(e.call)
 		}
 		return verdict != caller.Pending
 	})
