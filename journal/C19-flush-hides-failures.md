@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Return the first failure since the last `Flush`.
 
-**Test.** None yet.
+**Test.** `TestFlushOrCloseReportsAFailedAppend`.

@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Keep a digest of the selection with the cursor, and refuse a worker that has another.
 
-**Test.** None yet.
+**Test.** `TestAWorkerWithOtherStreamsSkipsNothingOfItsJob`.

@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Refuse appends to a deleted topic until it is created again.
 
-**Test.** None yet.
+**Test.** `TestAWriterDoesNotBringBackADeletedTopic`.

@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Drop the other mechanism's keys if both were set together.
 
-**Test.** None yet.
+**Test.** `TestAReplacedPasswordHoldsForNeitherMechanism`. It looks at the user's keys, and makes no login.

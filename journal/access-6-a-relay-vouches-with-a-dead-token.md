@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Keep the latest that was checked, or drop a kept one when the keys change.
 
-**Test.** None yet.
+**Test.** `TestARelayVouchesWithNoTokenWhoseKeyWasWithdrawn`.

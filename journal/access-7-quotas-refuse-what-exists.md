@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Charge both at creation, or let both pass.
 
-**Test.** None yet.
+**Test.** `TestAUserAtItsQuotaAppendsToEachPartitionOfItsTopic`, `TestAUserAtItsQuotaConfiguresItsStream`.

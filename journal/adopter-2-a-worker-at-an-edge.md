@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Pass requests for the catalog through to the relay.
 
-**Test.** None yet.
+**Test.** `TestAWorkerAtAnEdgeLearnsWhichShardsItHolds`. It sends an edge the door's two requests.

@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Skip any number whose files exist.
 
-**Test.** None yet.
+**Test.** `TestANewRelayWritesOverNoOtherNodesFiles`.

@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Look for it in the source's own encoding.
 
-**Test.** None yet.
+**Test.** `TestUTF16MayHoldTheReplacementCharacter`.

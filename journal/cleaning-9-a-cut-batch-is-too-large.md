@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Cut in a job, and end the message at its budget.
 
-**Test.** None yet.
+**Test.** `TestBatchesThatAnErasureCutsStillFitTheirMessage`.

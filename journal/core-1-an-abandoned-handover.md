@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Have it echo the successor's latest status time, and ignore it once that is older than a handover may last.
 
-**Test.** None yet.
+**Test.** `TestAnAbandonedHandoverDeposesNobodyLater`.

@@ -11,4 +11,4 @@
 
 **Cause.** None is traced. The first three may be kin of [L22a](L13-unwitnessed-rollback.md) and [W46](W46-a-revert-replays-a-request.md).
 
-**Tests.** None yet.
+**Tests.** `TestAReadFromATimeIsRightAfterARevert` and `TestASoundMajorityKeepsItsLeaderAfterARescue` run the shrunken plans of the two that still fail. The other three have none.

@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Ask the catalog in pages.
 
-**Test.** None yet.
+**Test.** `TestMetadataMayNameTheStatedNumberOfTopics`.

@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Give groups one limit, in the code and the manual.
 
-**Test.** None yet.
+**Test.** `TestAGroupsNameMayHaveTheStatedLength`.

@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Remember which rights were given by themselves.
 
-**Test.** None yet.
+**Test.** `TestRemovingAllLeavesAReadThatWasGivenByItself`.

@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Remove the `x5*` members before parsing, and log each key that is left out.
 
-**Test.** None yet.
+**Test.** `TestAKeyIsTakenWhateverItsCertificatesSerialNumber`.

@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Count a turn that was cut short as filled, and size the trail by the read's streams.
 
-**Test.** None yet.
+**Test.** `TestAWideTopicIsReadFromTheArchiveAboutAsCheaplyAsByItsPrefix`. It stops at 100 calls to the archive. Left to run, 6,000 entries took 3,220, against 3 by their prefix. A first try, which read 2,000 and wrote the partitions in turn, showed nothing.

@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Give this door a listener that does so too.
 
-**Test.** None yet.
+**Test.** `TestTheDoorOutlastsAFailedAccept`.

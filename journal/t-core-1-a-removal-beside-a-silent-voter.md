@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Propose only once a majority of the next voters has answered a round that began after the request.
 
-**Test.** None yet.
+**Test.** `TestARemovalBesideAVoterThatJustWentSilentStopsNothing`.

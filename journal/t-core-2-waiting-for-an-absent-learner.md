@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Wait for no learner whose promotion the voters can rule out, and count the others as absent.
 
-**Test.** None yet.
+**Test.** `TestVotersThatAllReturnWaitForNoLearner`.

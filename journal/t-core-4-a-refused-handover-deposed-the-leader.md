@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Answer unknown once the term has ended.
 
-**Test.** None yet.
+**Test.** `TestARefusedHandoverLeavesTheLeaderInPlace`. The successor's disk hangs, and the old leader's requests for votes are lost, so that it never wins again.

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"io"
+	"os"
 	"path/filepath"
 	"testing"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local/localtest"
@@ -30,5 +33,21 @@ func TestANewHostKeepsItsFilesWhereTheOthersDo(t *testing.T) {
 		if got := (places{added.DataDir, added.AnchorFile}); got != c.want {
 			t.Errorf("%+v: got %+v", c, got)
 		}
+	}
+}
+
+// The standby's drill gives a relay's config the ID of a voter.
+func TestANewRelayWritesOverNoOtherNodesFiles(t *testing.T) {
+	t.Parallel()
+	bug, dir := knownbug.Expect(t, "adopter-7"), t.TempDir()
+	inDir := func() *setup { return &setup{dir: dir, zones: map[wire.NodeID]string{}} }
+	localtest.Must(t, inDir().init([]string{"localhost:7100"}, nil, io.Discard))
+	localtest.Must(t, inDir().addHost("localhost:7101", wire.FirstRelay, io.Discard))
+	path := filepath.Join(dir, "node-1001.toml")
+	asVoter := bytes.Replace(localtest.Get(os.ReadFile(path))(t), []byte("id = 1001"), []byte("id = 6"), 1)
+	localtest.Must(t, os.WriteFile(path, asVoter, 0o600))
+	localtest.Must(t, inDir().addHost("localhost:7102", wire.FirstRelay, io.Discard))
+	if !bytes.Equal(localtest.Get(os.ReadFile(path))(t), asVoter) {
+		bug.Errorf("the voter's config was replaced by the new relay's")
 	}
 }

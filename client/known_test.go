@@ -1,0 +1,51 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+
+	"tideline/client"
+	"tideline/internal/check/knownbug"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
+)
+
+func TestFlushOrCloseReportsAFailedAppend(t *testing.T) {
+	bug, cluster := knownbug.Expect(t, "C19"), localtest.Start(t, local.Options{Replicas: 1})
+	log := patientClient(t, client.Config{Addrs: cluster.Addrs()})
+	var outcome error
+	log.Submit(t.Context(), conditional("s", 5), func(_ client.Receipt, err error) { outcome = err })
+	flushed, closed := log.Flush(t.Context()), log.Close()
+	wantError(t, outcome, client.ErrRefused, client.ErrConditionFailed)
+	if flushed == nil && closed == nil {
+		bug.Errorf("both returned nil, though the only append was refused")
+	}
+}
+
+func TestAWorkerWithOtherStreamsSkipsNothingOfItsJob(t *testing.T) {
+	bug, cluster := knownbug.Expect(t, "C20"), localtest.Start(t, local.Options{Replicas: 1})
+	log := patientClient(t, client.Config{Addrs: cluster.Addrs()})
+	// work handles one stream's entries, one at a time, up to the first that says to stop.
+	work := func(stream, stop string) (handled string) {
+		job := client.Job{Name: "job", Query: client.Query{Streams: []string{stream}}, MaxEntries: 1}
+		err := log.Process(t.Context(), job, func(_ context.Context, entries []client.Entry) ([]client.Record, error) {
+			if string(entries[0].Value) == stop {
+				return nil, context.Canceled
+			}
+			handled += string(entries[0].Value)
+			return nil, nil
+		})
+		t.Logf("the worker for %s ended with: %v", stream, err)
+		return handled
+	}
+	for _, entry := range [][2]string{{"orders", "a"}, {"orders", "b"}, {"refunds", "c"}, {"refunds", "d"}, {"orders", "e"}} {
+		must(log.Append(t.Context(), client.Record{Stream: entry[0], Value: []byte(entry[1])}))
+	}
+	if work("orders", "b") == "" {
+		t.Fatal("the first order was not handled")
+	}
+	work("refunds", "d")
+	if work("orders", "e") == "" {
+		bug.Errorf("no worker handled the second order")
+	}
+}

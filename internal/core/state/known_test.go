@@ -1,0 +1,65 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/wire"
+)
+
+func TestAUserAtItsQuotaAppendsToEachPartitionOfItsTopic(t *testing.T) {
+	bug, l := knownbug.Expect(t, "access-7"), limited(t, Quotas{Default: Quota{Streams: 2}})
+	l.expect(wire.OK, &wire.TopicRequest{Owner: "ann", Name: "t", Partitions: 2})
+	l.decide(appendAs("ann", "takes-any-room", ""))
+	l.commit()
+	if result := l.decide(appendAs("ann", wire.PartitionStream("t", 1), "")); result.Code != wire.OK {
+		bug.Errorf("the first append to its second partition got %v", result.Code)
+	}
+}
+
+func TestAUserAtItsQuotaConfiguresItsStream(t *testing.T) {
+	bug, l := knownbug.Expect(t, "access-7"), limited(t, Quotas{Default: Quota{Partitions: 1}})
+	l.expect(wire.OK, appendAs("ann", "s", ""))
+	l.decide(&wire.TopicRequest{Owner: "ann", Name: "takes-any-room", Partitions: 1})
+	l.commit()
+	request := wire.NewSettingsRequest("s", map[string]string{"retention.ms": "60000"})
+	request.Owner = "ann"
+	if result := l.decide(request); result.Code != wire.OK {
+		bug.Errorf("its first setting got %v", result.Code)
+	}
+}
+
+func TestAWriterDoesNotBringBackADeletedTopic(t *testing.T) {
+	bug, l := knownbug.Expect(t, "C26"), newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.createTopic("orders", 4)
+	l.expect(wire.OK, appendTo("orders", "writer", 1, wire.Record{}))
+	l.commit()
+	l.expect(wire.OK, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "orders"})
+	l.commit()
+	l.decide(appendTo("orders", "writer", 2, wire.Record{}))
+	l.commit()
+	if result := l.decide(&wire.TopicRequest{Action: wire.CreateTopic, Name: "orders", Partitions: 4}); result.Code != wire.OK {
+		bug.Errorf("after its writer's next append, to create the deleted topic got %v", result.Code)
+	}
+}
+
+func TestAFencedProducerStaysFencedOnceItsIDHasExpired(t *testing.T) {
+	bug, l := knownbug.Expect(t, "K14"), newLeader(t, New(wire.Membership{}), roomyLimits())
+	fenced := l.initTxn("writer")
+	l.commit()
+	l.initTxn("writer")
+	l.commit()
+	raiseEpoch := func() wire.Code {
+		return l.decide(&wire.TxnRequest{Action: wire.InitTxn, TxnRef: fenced.TxnRef, Timeout: time.Minute}).Code
+	}
+	if raiseEpoch() == wire.OK {
+		t.Fatal("the first producer was not fenced")
+	}
+	l.state.clock.age += (txnIdleFactor + 1) * l.planner.limits.ClientIdleMillis
+	l.commands = l.planner.Txns().Timeouts(0, 1<<20)
+	l.commit()
+	if raiseEpoch() == wire.OK {
+		bug.Errorf("the fenced producer was given a new epoch")
+	}
+}
