@@ -35,7 +35,7 @@ type ErasureStatus struct {
 // returns the erasure's number, for AwaitErasure, and how many offsets it covers. Repeating the call does no harm.
 //
 // A key is looked for by reading, so that it is not written to the log again. In a compacted topic that takes a read of the whole log.
-// Without an Until, it also waits for Kafka's open transactions that have records for the topic, and covers those.
+// Without an Until, it first waits for Kafka's open transactions that have records for those partitions. It covers all that is written until then.
 func (c *Client) Erase(ctx context.Context, what Erasure) (number, entries uint64, err error) {
 	return erasure.Target(what).Erase(erasedLog{c, ctx})
 }

@@ -38,3 +38,36 @@ func TestAnErasureCoversTheRecordsOfOpenTransactions(t *testing.T) {
 		t.Errorf("the log has %v", left)
 	}
 }
+
+func TestAnErasureShowsOnlyOnceItHasStoppedWaiting(t *testing.T) {
+	c := startCluster(t)
+	localtest.Must(t, c.begin("earlier", "old").EndTransaction(c.ctx, kgo.TryCommit))
+	open, shown := c.begin("open", "staged", kgo.TransactionTimeout(time.Hour)), 0
+	_, _, err := c.native.Erase(c.ctx, client.Erasure{Name: "out", Progress: func(string) {
+		shown = len(c.entriesOf(client.Query{}))
+		localtest.Must(t, open.EndTransaction(c.ctx, kgo.TryCommit))
+	}})
+	localtest.Must(t, err)
+	if left := len(c.entriesOf(client.Query{})); shown != 1 || left != 0 {
+		t.Errorf("%d entries showed during the wait, and %d after it", shown, left)
+	}
+}
+
+func TestAnErasureDoesNotWaitForOtherPartitions(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("halves", 2)
+	for written := range 2 {
+		open := c.begin("open", "elsewhere", kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.TransactionTimeout(time.Hour))
+		localtest.Must(t, open.ProduceSync(c.ctx, &kgo.Record{Topic: "halves", Partition: int32(written)}).FirstErr())
+		for _, erased := range []int{1 - written, written} {
+			waited := false
+			_, _, err := c.native.Erase(c.ctx, client.Erasure{Name: "halves", Partitions: []int{erased}, Progress: func(string) {
+				waited = true
+				localtest.Must(t, open.EndTransaction(c.ctx, kgo.TryAbort))
+			}})
+			if err != nil || waited != (erased == written) {
+				t.Fatalf("with a record staged for partition %d, the erasure of %d waited: %v, and got %v", written, erased, waited, err)
+			}
+		}
+	}
+}

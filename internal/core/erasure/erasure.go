@@ -45,47 +45,56 @@ type Part struct {
 
 // Erase returns the number of the last erasure that it took, and how many offsets they cover.
 //
-// An open transaction's records have no offsets yet. So it hides the rest at once, waits for such transactions to end, and erases
-// again. That finds the records which were committed, and destroys those which were not.
+// An open transaction's records have no offsets yet, so it first waits for such transactions to end. It then finds the records which
+// were committed, and destroys those which were not. It hides nothing sooner, since what is written once it shows must stay.
 func (t Target) Erase(log Log) (number, entries uint64, err error) {
-	if _, err = t.parts(log); err != nil {
-		return 0, 0, err
-	}
-	open, err := t.openTxns(log) // This also keeps a user who may not erase from a trim, or a search of the whole log.
+	parts, err := t.parts(log)
 	if err != nil {
 		return 0, 0, err
 	}
-	if number, entries, err = t.erasePlaced(log); err != nil || open.Sequence == 0 || t.Until != 0 {
-		return number, entries, err
+	dryRuns, newest := t.dryRuns(parts), uint64(0)
+	for _, dryRun := range dryRuns { // These also keep a user who may not erase from a trim, or a search of the whole log.
+		open, err := log.Write(new(dryRun))
+		if err != nil {
+			return 0, 0, err
+		}
+		newest = max(newest, uint64(open.Index))
 	}
-	if err = t.awaitTxns(log, uint64(open.Index)); err != nil {
-		return 0, entries, err
+	if newest > 0 && t.Until == 0 {
+		for _, dryRun := range dryRuns {
+			if err := t.awaitTxns(log, dryRun, newest); err != nil {
+				return 0, 0, err
+			}
+		}
 	}
-	if t.Key == nil {
-		entries = 0 // The same offsets are covered again.
-	}
-	number, more, err := t.erasePlaced(log)
-	return number, entries + more, err
+	return t.erasePlaced(log)
 }
 
-func (t Target) openTxns(log Log) (*wire.Result, error) {
-	return log.Write(&wire.TopicRequest{Action: wire.EraseStream, Name: t.Name, DryRun: true})
+// dryRuns ask for the open transactions that have records for the parts.
+func (t Target) dryRuns(parts []Part) (requests []wire.TopicRequest) {
+	if len(t.Partitions) == 0 && parts[0].Topic != "" {
+		return []wire.TopicRequest{{Action: wire.EraseStream, Name: t.Name, DryRun: true}}
+	}
+	for _, part := range parts {
+		requests = append(requests, wire.TopicRequest{Action: wire.EraseStream, Name: part.Stream, Partitions: 1, DryRun: true})
+	}
+	return requests
 }
 
 // awaitTxns waits for those up to a number, and not for any that begin meanwhile.
-func (t Target) awaitTxns(log Log, newest uint64) error {
+func (t Target) awaitTxns(log Log, dryRun wire.TopicRequest, newest uint64) error {
 	const pause = 250 * time.Millisecond
 	for told := ""; ; {
-		open, err := t.openTxns(log)
+		open, err := log.Write(new(dryRun))
 		if err != nil || open.Sequence == 0 || uint64(open.Sequence) > newest {
 			return err
 		}
 		awaited := fmt.Sprintf("the open transaction of %q to end", open.Stream)
 		if awaited != told && t.Progress != nil {
-			t.Progress(awaited)
+			t.Progress(awaited + ": the erasure begins then, and also covers what is written meanwhile")
 		}
 		told = awaited
-		if err := log.Pause(pause, "the entries so far are hidden, but the erasure still waits for "+awaited+": erase again"); err != nil {
+		if err := log.Pause(pause, "nothing was erased, since it still waits for "+awaited+": erase again"); err != nil {
 			return err
 		}
 	}

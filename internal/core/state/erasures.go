@@ -35,7 +35,7 @@ func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision 
 	case weight > maxPendingRanges:
 		return Decision{Result: refusal(wire.Busy, "too many erasures are unfinished: ask again when some have ended")}
 	case request.DryRun:
-		return Decision{Result: p.Txns().describeWriters(request.Name)}
+		return Decision{Result: p.Txns().describeWriters(request)}
 	case !hasRoom:
 		return RefuseFull()
 	}
@@ -45,9 +45,13 @@ func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision 
 }
 
 // describeWriters answers an erasure's DryRun.
-func (p TxnPlan) describeWriters(stream string) (result wire.Result) {
-	for _, key := range p.writersOf(topicOf(stream)) {
-		number := p.txn(key).Number
+func (p TxnPlan) describeWriters(request *wire.TopicRequest) (result wire.Result) {
+	for _, key := range p.writersOf(topicOf(request.Name)) {
+		row := p.txn(key)
+		if request.Partitions == 1 && !row.writes(request.Name) {
+			continue
+		}
+		number := row.Number
 		if result.Sequence == 0 || number < uint64(result.Sequence) {
 			result.Sequence, result.Stream = wire.Sequence(number), key
 		}

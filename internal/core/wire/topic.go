@@ -118,7 +118,7 @@ const (
 	TrimStream
 	// EraseStream erases the Ranges of the stream of any Name. Result.Sequence is the erasure's number.
 	// A DryRun tells instead of the open transactions with records for that stream's topic, if there are any: Result.Sequence is the
-	// oldest one's number, Stream its transactional ID, and Index the newest one's number.
+	// oldest one's number, Stream its transactional ID, and Index the newest one's number. With Partitions of 1, only that stream counts.
 	EraseStream
 	// CloseStream makes a stream refuse all further appends, provided that its next offset is Before.
 	CloseStream
