@@ -11,3 +11,16 @@ It also forgets the last outcome of a producer with one epoch for many. Otherwis
 
 **Cost.** A rescue cannot know whether a transaction lost anything, so it aborts whole ones too. Flink must then go back to an earlier checkpoint.
 A retry of a commit that was kept is refused, unless its producer has an epoch for each transaction and all of it had been published.
+
+## b-txn-1: the fix kept Flink from starting
+
+**How it showed.** In an independent test of the fix, after a forced restart that lost nothing, a Flink job restarted 57 times in 70 s with InvalidPidMappingException.
+
+**Cause.** Flink commits its checkpoint's transactions again. The row's new producer was unrelated to the old one, which was told "never issued" and not "fenced". The wrong guess was that any refusal would do. Flink passes over only the second.
+
+**Fix.** A producer whose ID lies a rescue's leap below its row's is fenced. Fencing every lower ID was written first, and taken back: it changes the answer for an ID that expired and was made again, and for another user's producer.
+A transactional ID that only the lost part had has no row, and is still told "never issued".
+
+**Tests.** The three above asserted the wrong code. They now require "fenced", as strictly.
+
+**Cost.** From a checkpoint whose transaction the rescue aborted or lost, Flink starts too, and its output stays missing.

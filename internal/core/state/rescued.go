@@ -47,3 +47,8 @@ func (t *txn) replaceProducer(step txnStep) {
 	}
 	t.Producer, t.Previous, t.Version = wire.TxnProducer{ID: firstTxnProducer + step.number}, wire.TxnProducer{}, step.number
 }
+
+// isRescueBetween reports whether two producers' IDs lie a leap apart. The lost part of the log may have used up a little of it.
+func isRescueBetween(earlier, later uint64) bool {
+	return earlier >= firstTxnProducer && later > earlier && later-earlier > leastIssuedLeap/countLeapDivisor/2
+}

@@ -22,13 +22,13 @@ func TestARescueEndsOpenTransactionsAndEveryEpochOfTheirProducers(t *testing.T) 
 	lost, lostID := old.initTxn("first"), old.initTxn("second")
 
 	old.leader, lost.leader, lostID.leader = next, next, next
-	old.step(wire.NotIssued, wire.CommitTxn)
+	old.step(wire.StaleEpoch, wire.CommitTxn)
 	next.requireOffset("in", wire.NoOffset)
 	next.expect(wire.StaleEpoch, &wire.TxnRequest{Action: wire.InitTxn, TxnRef: old.TxnRef, Timeout: time.Minute})
 	next.initTxn("first").step(wire.OK, wire.ExtendTxn)
 	next.initTxn("second")
-	lost.step(wire.NotIssued, wire.ExtendTxn)
-	lostID.step(wire.NotIssued, wire.ExtendTxn)
+	lost.step(wire.StaleEpoch, wire.ExtendTxn)
+	lostID.step(wire.StaleEpoch, wire.ExtendTxn)
 }
 
 func TestALostTransactionIsNotToldTheOutcomeOfAnEarlierOne(t *testing.T) {
@@ -38,7 +38,7 @@ func TestALostTransactionIsNotToldTheOutcomeOfAnEarlierOne(t *testing.T) {
 	next := rescued(t, c.state)
 	c.stageOffset("in", 20)
 	c.leader = next
-	c.step(wire.NotIssued, wire.CommitTxn)
+	c.step(wire.StaleEpoch, wire.CommitTxn)
 }
 
 func TestARescueEndsAGroupsMembersAndKeepsItsOffsets(t *testing.T) {

@@ -77,6 +77,8 @@ func (t *txn) checkProducer(asked *wire.TxnRef) *wire.Result {
 		return stillPublishing()
 	case t.exists() && asked.Producer == t.Producer:
 		return nil
+	case isRescueBetween(id, t.Producer.ID): // Flink repeats its checkpoint's commits, and could never start if they got NotIssued.
+		return new(refusal(wire.StaleEpoch, "a rescue has fenced this producer of transactional ID %q", asked.Name))
 	case !t.exists() || id != t.Producer.ID && id != t.Producer.ID-1:
 		return new(refusal(wire.NotIssued, "transactional ID %q has no producer %d: it may have expired", asked.Name, id))
 	case asked.Producer == t.EndedBy && t.Outcome == wire.TxnFailed:
