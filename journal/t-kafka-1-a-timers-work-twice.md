@@ -11,9 +11,23 @@
 | Remember the member of an ID's last offsets | This worker had never sent any. |
 | **Work out each member's transactional ID** | Chosen. Streams makes it of the group's name, the process's ID, which is in the subscription, and the thread's number, which is in the client ID. |
 
-**Fix.** A Streams group's roster carries those IDs, and aborts each open transaction whose ID has that form and is not among them.
+**Fix.** A Streams group's roster carries those IDs of the threads that have left, and aborts their open transactions.
 
 **Tests.** `TestAStreamsRosterAbortsItsFormerWorkersThoughTheyHaveNoOffsets`, `TestAStreamsThreadsTransactionalIDIsKnownFromItsMember`. The simulator's workers do not use these names.
 
-**Cost.** One ID for each member in each such roster. It rests on Streams' naming, which was tried only with 4.4. If any member does not fit, nothing more is aborted than before.
+**Cost.** Each such roster takes to the leader the IDs of those that just left, and of up to 256 before them. It rests on Streams' naming, which was tried only with 4.4. A member that does not fit is passed over.
 A worker that sends its first record only after the roster is not stopped. Nor, by reading, is it in Kafka.
+
+## b-txn-3: the first fix fenced bystanders
+
+**How it showed.** In an independent test of that fix, a librdkafka producer `shop-UUID-0` was fenced when the Streams application `shop` started.
+
+**Cause.** The roster named its present threads, and aborted every other ID of that form. The wrong guess was that only Streams makes such IDs.
+
+**Fix.** The coordinator names the threads that its earlier rosters had. A new one learns them from the last logged roster, so a save that was lost is made up for. A roster with no members aborts them too.
+Asking also for a record in a changelog was rejected by argument, since a cached store sends none before its commit.
+
+**Tests.** `TestARosterNamesOnlyTheThreadsThatHaveLeft`, and the first test above, in which an unnamed ID of that form now stays open.
+
+**Cost.** The list is in memory. If a thread sends its first record after the roster that dropped it, later rosters abort it only until the coordinator changes.
+A roster keeps no users, so another user's producer with the very same ID, UUID and all, is aborted too.

@@ -2,7 +2,6 @@ package state
 
 import (
 	"slices"
-	"strings"
 
 	"tideline/internal/core/wire"
 )
@@ -10,7 +9,7 @@ import (
 // mayLoseTo lists the open transactions that a roster could abort, in no order.
 func (x *txnIndex) mayLoseTo(roster *wire.ChangeGroup) []string {
 	var from, until int
-	if len(roster.Txn.Workers) > 0 {
+	if len(roster.Txn.FormerWorkers) > 0 {
 		from, _ = slices.BinarySearch(x.open, roster.Name+"-")
 		until, _ = slices.BinarySearch(x.open, roster.Name+string('-'+1))
 	}
@@ -26,16 +25,9 @@ func losersTo(roster *wire.ChangeGroup, keys []string, rowOf func(key string) tx
 	})
 }
 
-// isFormerWorker knows a thread of Kafka Streams by its transactional ID: the group's name, a UUID and a number.
+// isFormerWorker ignores the owner, which a roster does not keep. The random UUID in the ID tells whose it is.
 func isFormerWorker(key string, roster *wire.ChangeGroup) bool {
-	rest, isOfGroup := strings.CutPrefix(key, roster.Name+"-")
-	if !isOfGroup || len(roster.Txn.Workers) == 0 {
-		return false
-	}
-	rest, _ = wire.SplitOwner(rest)
-	parts := strings.Split(rest, "-")
-	uuid, thread := parts[:len(parts)-1], parts[len(parts)-1]
-	isUUID := slices.EqualFunc(uuid, []int{8, 4, 4, 4, 12}, func(part string, length int) bool { return len(part) == length })
-	_, isMember := slices.BinarySearch(roster.Txn.Workers, roster.Name+"-"+rest)
-	return isUUID && strings.Trim(thread, "0123456789") == "" && !isMember
+	id, _ := wire.SplitOwner(key)
+	_, found := slices.BinarySearch(roster.Txn.FormerWorkers, id)
+	return found
 }

@@ -106,7 +106,7 @@ func TestAStreamsRosterAbortsItsFormerWorkersThoughTheyHaveNoOffsets(t *testing.
 		l.initTxn(name).stage(wire.OK, "out", 0, "payout")
 	}
 	l.commit()
-	workers := &wire.GroupTxn{Workers: []string{"g" + process + "-1"}}
+	workers := &wire.GroupTxn{FormerWorkers: []string{"g" + process + "-12"}}
 	l.expect(wire.OK, &wire.GroupRequest{ChangeGroup: wire.ChangeGroup{Name: "g", Group: wire.Group{Roster: []byte{1}}, Txn: workers}})
 	l.commit()
 	for name, want := range staysOpen {

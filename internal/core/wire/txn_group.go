@@ -19,9 +19,9 @@ type GroupTxn struct {
 	// Holders goes with a roster. It aborts each transaction that has an offset for a partition which another member now holds.
 	// The new holder restores its state from the log, where an open transaction cannot be seen, so that must never commit later.
 	Holders Holders
-	// Workers goes with the roster of a Kafka Streams application, and is its members' transactional IDs, in order. It aborts the
-	// transaction of any other worker of that application, even one that has no offsets.
-	Workers []string
+	// FormerWorkers goes with the roster of a Kafka Streams application, and is the transactional IDs of threads that earlier rosters
+	// had, in order. It aborts their transactions, even those that have no offsets.
+	FormerWorkers []string
 
 	v1 bool
 }
@@ -69,7 +69,7 @@ func (t *GroupTxn) Size() int {
 	if t == nil {
 		return 0
 	}
-	size := txnFraming + len(t.Name) + len(t.TxnOwner) + textBytes(t.Workers)
+	size := txnFraming + len(t.Name) + len(t.TxnOwner) + textBytes(t.FormerWorkers)
 	for _, topic := range t.Holders {
 		size += holderBytes*(1+len(topic.Partitions)) + len(topic.Topic)
 	}
@@ -88,6 +88,6 @@ func (t *GroupTxn) Fields(c *Codec) {
 		})
 	})
 	if !t.v1 {
-		Each(c, &t.Workers, (*Codec).Text)
+		Each(c, &t.FormerWorkers, (*Codec).Text)
 	}
 }

@@ -28,7 +28,7 @@ const (
 type loggedRoster struct {
 	encoded []byte
 	holders wire.Holders
-	workers []string
+	workers workerHistory
 	// silences has an entry for each of its members. It is 0 unless the member is suspected.
 	silences map[string]time.Duration
 }
@@ -96,8 +96,9 @@ func (g *group) restore(saved wire.Group) {
 
 // noteRoster makes the roster in memory the logged one.
 func (g *group) noteRoster() {
+	workers := g.logged.workers.followedBy(g.workers(g.name))
 	g.logged = loggedRoster{encoded: wire.Marshal(nil, &g.roster), silences: make(map[string]time.Duration, len(g.members))}
-	g.logged.holders, g.logged.workers = g.holders(), g.workers(g.name)
+	g.logged.holders, g.logged.workers = g.holders(), workers
 	for _, m := range g.members {
 		g.logged.silences[m.id] = 0
 	}
@@ -154,8 +155,8 @@ func (g *group) saveLogged(then func(protocol.Code)) {
 		encoded = wire.Marshal(slices.Clip(encoded), &suspects)
 	}
 	change := wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{Roster: encoded}}
-	if len(g.logged.holders)+len(g.logged.workers) > 0 { // Each time, since the first save of this roster may have been refused.
-		change.Txn = &wire.GroupTxn{Holders: g.logged.holders, Workers: g.logged.workers}
+	if len(g.logged.holders)+len(g.logged.workers.former) > 0 { // Each time, since the first save of this roster may have been refused.
+		change.Txn = &wire.GroupTxn{Holders: g.logged.holders, FormerWorkers: slices.Sorted(slices.Values(g.logged.workers.former))}
 	}
 	g.save(change, then)
 }

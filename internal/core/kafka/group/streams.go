@@ -3,6 +3,7 @@ package group
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -15,16 +16,35 @@ import (
 
 const streamsStrategy = "stream"
 
-// workers is nil unless every member is a thread of Streams.
+// rememberedWorkers is how many a group keeps of those that left before its last roster. The save that told of one may have been
+// refused, or its transaction may begin only later.
+const rememberedWorkers = 256
+
+// workerHistory is the transactional IDs of a group's threads.
+type workerHistory struct {
+	present []string // In order.
+	former  []string // The last to leave comes first.
+}
+
+func (h workerHistory) followedBy(present []string) workerHistory {
+	known := slices.Concat(h.present, h.former[:min(len(h.former), rememberedWorkers)])
+	return workerHistory{present, slices.DeleteFunc(known, func(id string) bool {
+		_, isPresent := slices.BinarySearch(present, id)
+		return isPresent
+	})}
+}
+
+// workers lists, in order, the transactional IDs of the members that are threads of Streams.
 func (r *roster) workers(group string) (ids []string) {
 	for _, m := range r.members {
 		_, thread, _ := strings.Cut(m.client, "-StreamThread-")
 		thread, isConsumer := strings.CutSuffix(thread, "-consumer")
 		process := m.streamsProcess()
-		if process == "" || !isConsumer || strings.Trim(thread, "0123456789") != "" {
-			return nil
+		if _, err := strconv.ParseUint(thread, 10, 32); err == nil && process != "" && isConsumer {
+			if id := group + "-" + process + "-" + thread; len(id) <= wire.MaxNameBytes {
+				ids = append(ids, id)
+			}
 		}
-		ids = append(ids, group+"-"+process+"-"+thread)
 	}
 	slices.Sort(ids)
 	return ids
