@@ -136,3 +136,16 @@ func TestFullDisksLeaveNoCommitHalfDone(t *testing.T) {
 		bug.Errorf("%d of 2 records are published, and the rest got %v", c.state.EndOffset("in"), rest.Result.Code)
 	}
 }
+
+func TestADeletedStreamTakesItsOffsetsAndStagedRecords(t *testing.T) {
+	bug, l := knownbug.Expect(t, "b-txn-4"), newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.expect(wire.OK, appendTo("s", "writer", 1, wire.Record{}))
+	l.expect(wire.OK, commitAs("", "g", wire.CommittedOffset{Topic: "s", Offset: 1}))
+	l.initTxn("x").stage(wire.OK, "s", 0, "staged")
+	l.commit()
+	l.expect(wire.OK, &wire.TopicRequest{Action: wire.DeleteStream, Name: "s", Before: 1})
+	l.commit()
+	if offsets, row := l.state.CommittedOffsets("g"), l.state.txn("x"); len(offsets) > 0 || row.writes("s") {
+		bug.Errorf("the group has %v, and the record is staged: %v", offsets, row.writes("s"))
+	}
+}
