@@ -39,3 +39,10 @@ func TestAppendsResumeThoughAnAdmissionWaitsForASlowVoter(t *testing.T) {
 		mustPass(t, sweep.Options{First: seed, Last: seed, Plan: written.WithSeed, Workers: 1})
 	}
 }
+
+// A bare majority resumes on the operator's word, and its leader wants to hand over as soon as it has committed.
+func TestAppendsResumeThoughTheResumedLeaderHandsOver(t *testing.T) {
+	t.Parallel()
+	written := loadPlan(t, "handover-before-an-admission")
+	mustPass(t, sweep.Options{First: written.Seed, Last: written.Seed, Plan: written.WithSeed, Workers: 1})
+}

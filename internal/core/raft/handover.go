@@ -3,6 +3,7 @@ package raft
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tideline/internal/core/base/notice"
@@ -139,8 +140,21 @@ func (l *leader) advanceHandover() {
 	case l.now >= h.drainAt+l.timers.HandoverTimeout || successor == nil:
 		l.board.Warn(notice.HandoverAbandoned, "replica %d did not take over in time; still leading", h.to)
 		l.handover = nil
+	case l.majorityAwaitsAdmission():
 	case l.log.Commit() == last && successor.match == last.End && !l.Conditions.Drafting && l.now >= h.remindAt:
 		h.remindAt = l.now + l.timers.Heartbeat
 		l.SendTo(successor.id, successor.incarnation, &wire.TimeoutNow{})
 	}
+}
+
+// majorityAwaitsAdmission reports whether this leader's majority needs a restarted voter that has yet to say that it was admitted.
+// Such a voter counts in this term alone. If the successor's request for votes reached it first, it would ignore its admission as
+// an old leader's, and nobody could be elected without every voter or another bet.
+func (l *leader) majorityAwaitsAdmission() bool {
+	follows := func(p *progress) bool { return l.audible(p) && p.match > l.termStart }
+	countsInAnyTerm := func(p *progress) bool { return follows(p) && p.claim().standingIn(l.log) == wire.Proven }
+	awaits := func(p *progress) bool {
+		return p.id != l.config.ID && p.standing == wire.Unproven && follows(p) && l.counts(p) && !countsInAnyTerm(p)
+	}
+	return slices.ContainsFunc(l.members, awaits) && l.countSeats(l.log.seats, countsInAnyTerm) < majority(len(l.log.seats))
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
@@ -162,5 +163,30 @@ func TestAResumeAsksANamedRunThatTheCandidateWouldRemove(t *testing.T) {
 		if c.run("stand 1; wait 500ms"); (c.machine("1").Role() == wire.Leader) != elects {
 			t.Errorf("%s\nafter %q it should be %t that 1 is elected", &c.output, then, elects)
 		}
+	}
+}
+
+// The word is spent by the first commit, and 3 counts only in the term that it elected until it hears of its admission.
+func TestAHandoverAfterAResumeWaitsForAdmissions(t *testing.T) {
+	for name, wantHandover := range map[string]func(*leader){
+		"a caretaker": func(l *leader) { l.caretaker = true },
+		"a shutdown":  func(l *leader) { l.Conditions.Leaving = true },
+		"an operator": func(l *leader) { l.startHandover(l.progressOf(2), "an operator asked") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &cluster{t: t}
+			c.run("cluster 5 strict; elect 1; wait 100ms; kill 3 4 5; wait 2s; start 3; wait 2s; vouch 1 2 3; lose Heartbeat; stand 1")
+			first := c.machine("1")
+			for end := c.now + time.Second; !first.Accepting() && c.now < end; {
+				c.run("wait 10ms")
+			}
+			if !first.Accepting() || c.machine("3").Standing() != wire.Unproven {
+				t.Fatalf("%s\n1 should have committed, and 3 should not have heard", &c.output)
+			}
+			wantHandover(first.role.(*leader))
+			if c.run("wait 50ms; lose; wait 500ms"); !c.machine("2").Accepting() {
+				t.Errorf("%s\n2 should have taken over", &c.output)
+			}
+		})
 	}
 }
