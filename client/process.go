@@ -15,7 +15,7 @@ type Job struct {
 	// Name is that of the cursor which keeps the job's place. With Shards it names the group, whose cursors are Name#0 and so on.
 	Name string
 	// Query selects the entries, and should be the same for all of the job's workers. Its From matters only if the cursor is new.
-	// With AtTime the cursor is created once an entry has reached that time.
+	// With AtTime the cursor is created once that time has passed, or an entry has reached it.
 	// Process follows without end, so Follow is implied, and Until, Shard and Shards must be zero.
 	Query Query
 	// MaxEntries bounds what the handler is given at once. The default is 1,000. It gets fewer if its output was too large.
@@ -43,6 +43,8 @@ const (
 	// idleAfter is how long a worker waits for an entry before it moves its cursor past those of other streams. That keeps its
 	// lag honest, and its place out of what retention deletes.
 	idleAfter = 5 * time.Second
+	// lateArrivals is how long past its time a waiting job still holds back earlier entries, which may be on their way.
+	lateArrivals = time.Second
 	// troublePause keeps a worker from spinning on a refusal that comes at once, such as a full disk's.
 	troublePause = 100 * time.Millisecond
 )
@@ -82,17 +84,26 @@ func (c *Client) startOf(ctx context.Context, name string, query Query) (positio
 	if !query.From.given {
 		return 0, true, nil
 	}
-	query.Linearizable, query.Follow = true, true
+	// A cursor keeps no time, so a time to come has no place until an entry has reached it. One that has passed must get its place
+	// even so, or a job that takes its time from the clock at each start would skip what came while it was down.
+	isDated, date := query.From.origin == wire.FromTime, time.UnixMilli(int64(query.From.from))
+	hasPassed := isDated && !date.After(time.Now())
+	query.Linearizable, query.Follow = true, !hasPassed
 	reader, err := c.Open(ctx, query)
+	if errors.Is(err, ErrNoTopic) {
+		query.Follow = true // A job may start before its topic.
+		reader, err = c.Open(ctx, query)
+	}
 	if err != nil {
 		return 0, false, err
 	}
 	defer reader.Close()
-	if query.From.origin != wire.FromTime {
-		return reader.Position(), true, nil
+	if !query.Follow {
+		if first, err := reader.Next(ctx); err != io.EOF {
+			return first.Index, err == nil, err
+		}
 	}
-	// A cursor keeps no time, and the time has no index until an entry has reached it.
-	for {
+	for isDated && !hasPassed && time.Since(date) < lateArrivals {
 		waiting, cancel := context.WithTimeout(ctx, idleAfter)
 		first, err := reader.Next(waiting)
 		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
@@ -102,6 +113,7 @@ func (c *Client) startOf(ctx context.Context, name string, query Query) (positio
 			return 0, false, err
 		}
 	}
+	return reader.Position(), true, nil
 }
 
 // handlersError is the user's own, which ends the work whatever it wraps.
@@ -139,6 +151,9 @@ type processor struct {
 	cursor  Cursor
 	most    int // Entries for the next call of the handler.
 	entries []Entry
+	// outset is that of the first read from a cursor at 0, until the job has caught up. Later reads go on with it, so that
+	// they pass over the same removals and no others.
+	outset *outset
 }
 
 func (c *Client) newProcessor(job Job, cursor string, handle Handler) *processor {
@@ -156,6 +171,9 @@ func (p *processor) run(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
+		if cursor.Generation != p.cursor.Generation {
+			p.outset = nil
+		}
 		if p.cursor = cursor; p.job.OnResume != nil {
 			if err := p.job.OnResume(cursor); err != nil {
 				return handlersError{err}
@@ -171,14 +189,7 @@ func (p *processor) run(ctx context.Context) error {
 // read processes entries until it has been idle for a while, or unless it follows, up to the present end of the log.
 // Only a read with an end is told how far it has come while its own streams are quiet.
 func (p *processor) read(ctx context.Context, follow bool) error {
-	query := p.job.Query
-	query.Follow, query.From = follow, Start{}
-	if p.cursor.Position > 0 {
-		query.From = AtIndex(p.cursor.Position)
-	} else {
-		query.Linearizable = true // Or a replica that is behind would take an earlier removal for one that overtook the job.
-	}
-	reader, err := p.openRead(ctx, query, newRemovals(&query, true))
+	reader, err := p.open(ctx, follow)
 	if !follow && errors.Is(err, ErrNoTopic) {
 		return nil // One that follows waits for the topic.
 	} else if err != nil {
@@ -190,12 +201,35 @@ func (p *processor) read(ctx context.Context, follow bool) error {
 		if err := p.commit(ctx, reader.Position()); err != nil {
 			return err
 		}
+		if readErr == io.EOF && p.cursor.Position > 0 {
+			p.outset = nil
+		}
 		if readErr == io.EOF || errors.Is(readErr, context.DeadlineExceeded) && ctx.Err() == nil {
 			return nil
 		} else if readErr != nil {
 			return readErr
 		}
 	}
+}
+
+// open begins a read at the cursor.
+func (p *processor) open(ctx context.Context, follow bool) (*Reader, error) {
+	query := p.job.Query
+	query.Follow, query.From = follow, Start{}
+	if p.cursor.Position > 0 && p.outset == nil {
+		query.From = AtIndex(p.cursor.Position)
+		return p.Open(ctx, query)
+	}
+	query.Linearizable = true // Or a replica that is behind would take an earlier removal for one that overtook the job.
+	removals := newRemovals(&query, true)
+	if p.outset != nil {
+		query.From, removals.since = AtIndex(max(p.cursor.Position, p.outset.index)), p.outset.since
+	}
+	reader, err := p.openRead(ctx, query, removals)
+	if err == nil {
+		p.outset = reader.outset
+	}
+	return reader, err
 }
 
 // gather waits for one entry, and takes any more that have arrived.

@@ -56,7 +56,7 @@ type Query struct {
 	// is returned. It must be brief, and must not call the client.
 	//
 	// Without it the read fails there with ErrGone, unless From is zero. Such a read asks for what is left: it begins each stream
-	// at its oldest entry, and fails only if a stream that it names and has begun then loses an entry that it has not had.
+	// at its oldest entry, and fails only if a stream that it names then loses an entry that it has not had.
 	OnRemoved func(Removal)
 }
 
@@ -122,8 +122,9 @@ type Reader struct {
 	position uint64 // Where that message ends.
 	damage   error
 	removals removals
-	// awaitedTime is that of AtTime until a batch has reached it, and otherwise 0.
-	awaitedTime int64
+	outset   *outset // From its first message.
+	// awaitedTime is that of AtTime, until a batch has reached it.
+	awaitedTime *int64
 }
 
 // Open begins a read, and returns once its starting point is fixed: a read from AtEnd will then miss nothing that is
@@ -139,7 +140,7 @@ func (c *Client) openRead(ctx context.Context, query Query, removals removals) (
 	}
 	r := &Reader{client: c, ready: make(chan struct{}, 1), removals: removals}
 	if query.From.origin == wire.FromTime {
-		r.awaitedTime = int64(query.From.from)
+		r.awaitedTime = new(int64(query.From.from))
 	}
 	r.call = caller.Call{Request: r.removals.askIn(query.encode()), Node: wire.NodeID(query.Node), Tag: r}
 	if !query.Follow {
@@ -282,6 +283,9 @@ func (r *Reader) take(visitor func([]Entry) bool) (*wire.Entries, error) {
 
 // hold makes a message the one in hand.
 func (r *Reader) hold(message *wire.Entries) {
+	if r.outset == nil {
+		r.outset = &outset{uint64(message.From), message.Since}
+	}
 	r.entries, r.owed = r.unpack(r.entries, message), len(message.Data)
 }
 
@@ -303,7 +307,7 @@ func (r *Reader) unpack(entries []Entry, message *wire.Entries) []Entry {
 		r.damage = &Error{Detail: "a replica sent damaged entries: " + err.Error()}
 		return entries[:0]
 	}
-	if r.damage = r.removals.note(message.Removed, entries); r.damage != nil {
+	if r.damage = r.removals.note(message.Removed); r.damage != nil {
 		return entries[:0]
 	}
 	r.position = uint64(message.Next)
@@ -313,14 +317,14 @@ func (r *Reader) unpack(entries []Entry, message *wire.Entries) []Entry {
 // skipEarly leaves out the batches before the first that has reached the read's time. A read from a time that has yet to come
 // starts at the end of the log, and is sent all that follows.
 func (r *Reader) skipEarly(message *wire.Entries) *wire.Entries {
-	if r.awaitedTime == 0 {
+	if r.awaitedTime == nil {
 		return message
 	}
 	rest := *message
 	rest.From = rest.Next
 	_ = message.Deliveries(func(delivery wire.Delivery) { // Unpacking meets any damage again.
-		if r.awaitedTime != 0 && delivery.Batch.MaxTime() >= r.awaitedTime {
-			rest.From, r.awaitedTime = max(message.From, delivery.Index), 0
+		if r.awaitedTime != nil && delivery.Batch.MaxTime() >= *r.awaitedTime {
+			rest.From, r.awaitedTime = max(message.From, delivery.Index), nil
 		}
 	})
 	return &rest

@@ -14,45 +14,39 @@ type Removal struct {
 type removals struct {
 	report       func(Removal)
 	skipsGivenUp bool
-	// A read from the oldest that gets no reports passes over what was gone when it began. Of what is removed later it must miss nothing
-	// if it needsAll, and otherwise nothing of the named streams that it has begun.
-	needsAll bool
-	begun    map[string]bool
+	// since, unless it is 0, makes the read pass over what was gone by that position, and fail at what is removed later.
+	since wire.Position
 }
 
+// outset is where and when a read began.
+type outset struct {
+	index uint64
+	since wire.Position
+}
+
+// newRemovals lets no later removal overtake a read from the oldest that gets no reports, if it names its streams or needsAll.
 func newRemovals(query *Query, needsAll bool) removals {
-	switch {
-	case query.OnRemoved != nil || query.From.given:
-	case needsAll:
-		return removals{needsAll: true}
-	case len(query.Streams)+len(query.Topics) > 0:
-		return removals{begun: make(map[string]bool)}
+	if query.OnRemoved == nil && !query.From.given && (needsAll || len(query.Streams)+len(query.Topics) > 0) {
+		return removals{since: wire.SinceNow}
 	}
 	return removals{report: query.OnRemoved}
 }
 
 // askIn has a request ask for what note needs.
 func (r *removals) askIn(request *wire.ReadRequest) *wire.ReadRequest {
-	request.SkipGivenUp = r.skipsGivenUp
-	if request.SkipRemoved, request.SkipDeleted = r.report != nil, r.report != nil; r.needsAll || r.begun != nil {
-		request.Since = wire.SinceNow
-	}
+	request.SkipGivenUp, request.Since = r.skipsGivenUp, r.since
+	request.SkipRemoved, request.SkipDeleted = r.report != nil || r.since != 0, r.report != nil
 	return request
 }
 
-// note takes in one message's removals and entries.
-func (r *removals) note(removed wire.Removals, entries []Entry) error {
+// note takes in one message's removals.
+func (r *removals) note(removed wire.Removals) error {
 	for _, one := range removed {
-		if one.Overtook && (r.needsAll || r.begun[one.Stream]) {
+		if one.Overtook && r.since != 0 {
 			return &Error{reason: ErrGone, Detail: one.Overtaking()}
 		}
 		if r.report != nil {
 			r.report(Removal{one.Stream, uint64(one.From), uint64(one.Until), one.Cause == wire.CauseSuperseded})
-		}
-	}
-	for i := 0; r.begun != nil && i < len(entries); i++ {
-		if i == 0 || entries[i].Stream != entries[i-1].Stream {
-			r.begun[entries[i].Stream] = true
 		}
 	}
 	return nil

@@ -11,3 +11,25 @@ An HTTP follower that resumes by `Last-Event-ID` is held to the rule for any oth
 **Tests.** `TestANewJobStopsWhenATrimOvertakesIt`, `TestAnHTTPFollowerOfANewCursorStopsWhenATrimOvertakesIt`.
 
 **Cost.** A new job that is slower than retention now stops, and must ask to skip.
+
+## What an independent test of that fix found
+
+**b-reads-3, a regression.** A follower of a cursor at 0 lost its connection after 2 of 12 entries, and got 410 for a trim from before it began. An EventSource gives up at that. The wrong guess was that "the rule for any other place" does no harm on resumption.
+Now the event's ID carries the read's `Since`, after a `~`. Test: `TestAnHTTPFollowerOfANewCursorResumesPastOnlyWhatWasGoneWhenItBegan`.
+
+**b-reads-9.** A job's first output was too large, so `Process` started over with a new `Since`, and skipped the 25 of 30 entries that had been trimmed meanwhile. Any failed first commit would do the same.
+Now a worker keeps its first read's `Since` and starting index until it has caught up, or the cursor's generation changes. `Since` alone would not do, because a read from the oldest starts beyond the trim and never meets it. Those reads are linearizable.
+Test: `TestANewJobThatStartsOverStopsAtOnlyWhatWasRemovedSinceItBegan`.
+
+**b-reads-5.** Go's read of a topic from the oldest got 2 of a partition's 10 entries, and no error, since it heeded `Overtook` only in streams that it had begun. That list was a guess from before the mark existed, and is deleted.
+So a slow read of a topic under retention now fails where it had skipped. Test: `TestAReadFromTheOldestFailsWhenOvertakenInAStreamThatItHasNotBegun`.
+
+## Still open
+
+The cursor keeps no `Since`, so a new process, a shard's next holder and the next page over HTTP do not know it.
+
+- **b-reads-4.** Beyond 0, they stop at a removal from before the cursor existed. `TestARestartedJobPassesWhatWasGoneBeforeItExisted`.
+- **b-reads-9.** At 0, they pass over what was removed since it was created. `TestARestartedJobAtZeroStopsAtWhatWasRemovedWhileItWasDown`.
+
+The cure is to store the position at which a cursor was set, which changes the state's format, and was not tried. The generation cannot stand in, since it is a count and no position.
+To read strictly from 0 whenever the job has a `From` would leave it stuck after an operator sets its cursor to 0 to replay what is left.

@@ -12,3 +12,15 @@ To wait only until the clock has passed the time would still let in a backfill's
 **Cost.** The job has no cursor, and so no lag, until then. One that computes its time anew at each start should use `AtEnd`.
 
 **Left.** `Reader.Position` and the `next` of `/v1/read` are plain indexes, and cannot carry a time that no entry has reached. Their documents now say to go on from the time. `/v1/follow` has it in its IDs.
+
+## b-reads-1: that fix made a job from "now" skip entries
+
+**Found by** an independent test of the fix. A job from `AtTime(time.Now())` ran on a quiet stream and stopped. Ten entries came, and after its restart it handled none of them, with no error.
+
+**Cause.** Nothing was stored until an entry came, so the second start's later time counted. The wrong guess is under "Cost" above: advice to use `AtEnd` does not help a program that worked before.
+
+**Fix.** A job waits only while its time is to come, and for 1 to 6 s more, for earlier entries that are on their way. Otherwise it creates the cursor at the first entry that has reached the time, or else at the linearizable end.
+
+**Test.** `TestAJobFromNowHandlesWhatCameWhileItWasDown`, for a stream and for a topic that does not exist yet.
+
+**Cost.** Once the cursor exists, the job gets every later append, however it is dated, as it did at first. A job that stops while it still waits has stored nothing. Only a time in the cursor would be exact, and that is a change of format.

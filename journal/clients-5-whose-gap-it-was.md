@@ -15,3 +15,16 @@ Beyond a whole pack's bytes, which is about 10,000 streams, it shortens names. T
 **Tests.** `TestAReadIsToldOfARemovalIfAndOnlyIfItLostAnEntry`, `TestLossesStayFewAndForgetNoEntry`, `TestAnOlderDirectorysNamesStandForAllItsGaps`.
 
 **Cost.** A field at the end of a directory. It is at most about 64 KiB with up to 2,500 streams, and 256 KiB with more, beside at most 256 KiB of entries. Every read of the directory fetches it. That was not timed.
+
+## b-reads-2: with that fix, a prefix read from a time did skip in silence
+
+**Found by** an independent test of the fix. Five entries of `p/2` and then one of `other` were trimmed and collected. A read of `p/` from a time before them answered 200, with no word of them.
+
+**Cause.** A gap keeps only its latest time, so a read of the whole log from a time began at the gap's last index. While a gap concerned every name in its pack, that was enough to stop the read. Now that losses have indexes, its own lay behind it.
+The range that a skipping read was told of was short in the same way.
+
+**Fix.** A read that is filtered, or has asked to skip and be told, begins at the gap's first index. Any other still begins at its last.
+
+**Test.** `TestAReadFromATimeInACollectedGapIsToldOfAllThatItLost`. The model's test had no starts by time, and the simulator's readers have no filters.
+
+**Cost.** If the time falls inside a gap, such a read is also told of its losses earlier in that gap, and may fail as gone for them. A latest time in each loss would be exact, and is a change of format.

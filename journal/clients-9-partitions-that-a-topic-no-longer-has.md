@@ -9,3 +9,6 @@
 **Test.** `TestAReadIsToldOfWhatItMissedInAPartitionThatItsTopicNoLongerHas`.
 
 **Cost.** Such a read fetches those streams' rows when it opens.
+
+**b-reads-6.** An independent test of that fix found that a read from a time still went on in silence, since only starts by index were looked at. It now takes each former partition whose latest time has reached its own.
+Test: `TestAReadFromATimeIsToldOfWhatItMissedInAFormerPartition`.

@@ -12,3 +12,11 @@ HTTP then skipped entries, and Go, which takes 0 for no time at all, gave earlie
 **Fix.** Both pass it on as it is. The replica, and both clients' filters, already read it as signed.
 
 **Test.** `TestAReadCanStartBefore1970`, in test.
+
+## b-reads-8: what that fix left
+
+An independent test of it found that Go's reader still took the time 0 for none, and so gave earlier entries, and that HTTP refused `from_time=-5`. The reader now keeps "none" apart, and HTTP parses a signed number.
+Test: `TestAReadCanStartAtAnyMillisecondAround1970`.
+
+**Still open.** A read from before 1970 fails as gone at a removed entry that is dated earlier still. It seems that the index's running time starts at 0, so such a read starts at the stream's first entry.
+That time is stored, so a cure changes the format, and was not tried. Test: `TestAReadFromBefore1970IsNotStoppedByAnEarlierEntrysRemoval`.

@@ -21,10 +21,10 @@
 | **The read carries the position at which it began, and each node remembers its latest removals** | The position travels as `Until` does: through resumptions, stripes and edges. |
 
 A node remembers the last trim of at least 65,536 streams, and 4,096 erasures, in memory only: at most about 15 MB. The last trim is enough, since one that comes after a trim ahead of the reader is ahead of it too.
-The feed only marks a removal as `Overtook`. A job fails at any such mark, and a plain read at one in a stream that it has begun, as documented.
+The feed only marks a removal as `Overtook`. A job fails at any such mark, and a plain read at one in a stream that it names.
 
 **Where it is not known,** the mark is set: at a node that has restarted, or has forgotten, since the read began, if anything at all was removed meanwhile.
-A cursor keeps only an index. So a job that starts over before it has passed the old removals stops at them, as it did before.
+A cursor keeps only an index. So a job that is restarted before it has passed the old removals stops at them, as it did before.
 
 **Test.** `TestAReadIsToldOfARemovalIfAndOnlyIfItLostAnEntry` compares 11 selections from 17 starts with a model, with and without skipping, by Go, HTTP and `Process`, at a replica, a relay and an edge,
 after trims and deletions and after each of two collections. Starts by offset and time are in `TestAReadThatSkipsDeletedEntriesGetsAllThatIsLeftFromAnyStart`. The simulator's readers of the trimmed topic require the mark wherever it is due (the planted bug `overtaking-trim-unmarked`). They do not set `SkipDeleted`.

@@ -73,8 +73,10 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 			switch first = item; {
 			case item.Cause == wire.CauseDeleted && p.origin == wire.FromOldest:
 				return true
-			case item.IsGap() && p.wholeLog && p.origin == wire.FromTime:
-				start = item.End.Index - 1 // Only its last entry is sure not to be too early.
+			case item.IsGap() && p.wholeLog && p.origin == wire.FromTime && !p.needsLosses && !p.skipsDeleted:
+				// Only its last entry is sure not to be too early, and that is enough to stop this read. But any may be late enough,
+				// so one that takes only some streams, or has asked to hear of all that it skips, must meet them all.
+				start = item.End.Index - 1
 			default:
 				start = min(start, item.First+wire.Index(max(offset, item.FirstOffset)-item.FirstOffset))
 			}

@@ -24,6 +24,7 @@ type eventStream struct {
 	*visit
 	part     bytes.Buffer
 	start    dateLine
+	since    string // What its IDs have for the read's Since, if it has one.
 	begun    bool
 	torn     bool // An event has been begun and not finished.
 	pushedAt time.Time
@@ -64,6 +65,7 @@ func (v *visit) follow() error {
 
 func (v *visit) resume(request *wire.ReadRequest, id string) dateLine {
 	id, date, isDated := strings.Cut(id, "@")
+	id, since, hasSince := strings.Cut(id, "~")
 	var seen wire.LogIdentity
 	cluster, index, _ := strings.Cut(id, ":")
 	from, err := asNumber(index)
@@ -74,7 +76,13 @@ func (v *visit) resume(request *wire.ReadRequest, id string) dateLine {
 		v.expected = seen
 	}
 	request.Origin, request.From = wire.FromIndex, from
-	if request.Since != 0 { // An ID does not say what was gone when its read began, so the cursor's rule for any other place holds.
+	if hasSince && !request.SkipDeleted { // With skip_removed it passes over everything.
+		position, err := strconv.ParseUint(since, 10, 63)
+		if err != nil || position == 0 {
+			v.note(fmt.Errorf("what follows the ~ in a Last-Event-ID is a positive number, unlike %q", since))
+		}
+		request.Since, request.SkipRemoved = wire.Position(position), true
+	} else if request.Since != 0 { // This ID is not from a read of a cursor at 0, so the rule for any other place holds.
 		request.Since, request.SkipRemoved = 0, false
 	}
 	if !isDated {
@@ -93,6 +101,9 @@ func (s *eventStream) add(entries *wire.Entries) error {
 	}
 	if !s.begun {
 		s.begun = true
+		if entries.Since != 0 {
+			s.since = fmt.Sprintf("~%d", entries.Since)
+		}
 		s.response.Header().Set("X-Accel-Buffering", "no")
 		s.begin(http.StatusOK, "text/event-stream")
 		fmt.Fprintf(&s.part, "retry: %d\n", reconnectAfter.Milliseconds())
@@ -110,7 +121,7 @@ func (s *eventStream) add(entries *wire.Entries) error {
 		if s.start.holdsBack(entry) {
 			return nil
 		}
-		fmt.Fprintf(&s.part, "id: %v:%d\ndata: ", s.statedText, entry.index+1)
+		fmt.Fprintf(&s.part, "id: %v:%d%s\ndata: ", s.statedText, entry.index+1, s.since)
 		s.torn = true
 		if err := s.writeEntry(&s.part, entry); err != nil {
 			return err
@@ -130,7 +141,7 @@ func (s *eventStream) add(entries *wire.Entries) error {
 
 // writePlace writes an ID without data, so that a client that is cut off while it gets no entries resumes where the read has come to.
 func (s *eventStream) writePlace(next wire.Index) {
-	fmt.Fprintf(&s.part, "id: %v:%d", s.statedText, next)
+	fmt.Fprintf(&s.part, "id: %v:%d%s", s.statedText, next, s.since)
 	if !s.start.isPassed() {
 		fmt.Fprintf(&s.part, "@%d", s.start.at) // The index alone would let in the earlier entries that follow it.
 	}

@@ -106,7 +106,8 @@ func asMilliseconds(text string) (uint64, error) {
 	if moment, err := time.Parse(time.RFC3339, text); err == nil {
 		return uint64(moment.UnixMilli()), nil
 	}
-	return strconv.ParseUint(text, 10, 63)
+	milliseconds, err := strconv.ParseInt(text, 10, 64)
+	return uint64(milliseconds), err
 }
 
 func asBound(number *uint64) uint64 {
@@ -125,6 +126,7 @@ type listing struct {
 
 	part      bytes.Buffer
 	begun     bool
+	isStopped bool // By add, whatever the replica sent next.
 	separator string
 	next, end wire.Index
 	removed   removal
@@ -145,7 +147,11 @@ func (v *visit) read() error {
 		// Such a response ends when its connection closes, and text has no closing bracket to show that it is whole.
 		return refuse(wire.Invalid, "text and NDJSON need HTTP/1.1, in every proxy too, since over HTTP/1.0 a part would look like the whole")
 	}
-	e := exchange{entries: l.add}
+	e := exchange{entries: func(entries *wire.Entries) error {
+		err := l.add(entries)
+		l.isStopped = err != nil
+		return err
+	}}
 	request, moved, err := v.readRequest()
 	if err != nil {
 		return err
@@ -154,7 +160,11 @@ func (v *visit) read() error {
 	if err := v.refusePatterns(request.Streams); err != nil {
 		return err
 	}
-	switch err := v.carry(&e); {
+	err = v.carry(&e)
+	if refusal := e.Outcome.Result; refusal != nil && refusal.Code == wire.Gone && refusal.Index >= l.until && !l.isStopped {
+		err = l.reachUntil(request)
+	}
+	switch {
 	case err != nil && err != errEnough && (!l.begun || v.unsentType != ""):
 		return err
 	case err != nil && err != errEnough:
@@ -163,6 +173,24 @@ func (v *visit) read() error {
 	}
 	l.finish()
 	return nil
+}
+
+// reachUntil completes a listing whose read met a removed entry beyond its until. The replica is not given that bound, since it
+// would wait for the log to come so far.
+func (l *listing) reachUntil(request *wire.ReadRequest) error {
+	if l.begun {
+		l.next = l.until
+		return nil
+	}
+	end, err := l.endOf(nil)
+	if err != nil {
+		return err
+	}
+	next := l.until
+	if request.Origin == wire.FromIndex {
+		next = max(next, wire.Index(request.From))
+	}
+	return l.add(&wire.Entries{From: next, Next: next, Until: end.Index})
 }
 
 func (l *listing) finish() {
