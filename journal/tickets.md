@@ -45,3 +45,22 @@ A stock client's own copy, held up before the door, is a new call. So is a stage
 One more round trip to the leader for each such call, with no disk in it; this includes each renewal of a lease. About 25 bytes in the log, and up to 35 KB of state. Appends are not touched. Messages 9, state 6, command 107.
 
 The timer in `replica/leftovers.go` stays, since it spares the cluster a flood of old appends. So do the loops that read a cursor's generation or the users' version, which merge concurrent edits.
+
+## A regression: requests about thousands of topics
+
+`TestNoRequestCostsFarMoreThanItsBytes` found it. Each topic of a Kafka request went to the leader twice, and was logged with a receipt. And at 65,536 subjects the leader voided every ticket that was out,
+so 30,000 topics went a third time, each after a search of all receipts.
+
+| share of the budget | `Metadata` | `CreateTopics` | `DeleteTopics` |
+| --- | --- | --- | --- |
+| before tickets | 75% | 99% | 99% |
+| with tickets | 122% | 190% | 162% |
+| one ticket for a request, and only the older half of the subjects forgotten | 89% | 122% | 120% |
+| no receipts for it, its writes in bundles, and fewer hashes and lookups | 74% | 96% | 97% |
+
+A ticket already counted once for each subject, so the rule is unchanged. A request's first 16 topics ask for their own, and the rest share the first that comes, marked `Shared`. It was issued during the call, so any later call's
+ticket voids it. It holds no ends, and so deletes only a topic that never had an append. Any other gets a ticket of its own, and the door clears `Contested` on that, since the ends were not seen to move.
+The door and the proxy send nothing twice, so there is no use for a receipt, and such a request no longer pushes out everyone else's.
+
+The wrong guess was that sharing would be enough: two of the three had no room before. They still have little. The simulator's requests name too few topics to share a ticket. The tests are
+`TestASharedTicketCountsOnceForEachTopicAndNeverLate`, `TestATopicThatASharedTicketCannotDeleteIsHeldToItsEnds` and `TestOneRequestCreatesOrDeletesHundredsOfTopics`.

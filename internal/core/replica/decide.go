@@ -44,12 +44,13 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 	if !r.passes(&w, hasRoom) {
 		return
 	}
-	needsTicket := wire.TicketOf(w.request()) != nil
-	if needsTicket && !useTicket(r, open, w) {
+	write := w.request()
+	ticket := wire.TicketOf(write)
+	if ticket != nil && !useTicket(r, open, w, write, ticket) {
 		return
 	}
 	var decision state.Decision
-	switch request := w.request().(type) {
+	switch request := write.(type) {
 	case *wire.AppendRequest:
 		decision = r.writes.planner.Append(request, hasRoom)
 	case *wire.ClientRequest:
@@ -74,8 +75,8 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 		r.handOver(w, request)
 		return
 	}
-	if needsTicket {
-		r.writes.planner.Tickets().Conclude(w.request(), &decision)
+	if ticket != nil {
+		r.writes.planner.Tickets().Conclude(write, &decision)
 	}
 	if r.mustHold(w, &decision, beyondShare) {
 		open.add(w, &decision)
@@ -83,13 +84,13 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 }
 
 // useTicket reports whether a write's ticket lets it be decided. Otherwise it sees to the answer.
-func useTicket(r *router, open *round, w stretch) bool {
+func useTicket(r *router, open *round, w stretch, request wire.Write, ticket *wire.Ticket) bool {
 	tickets := r.writes.planner.Tickets()
-	if wire.TicketOf(w.request()).Term == 0 { // This answer says nothing of the log, so it need not wait for the round.
-		r.answer(w, tickets.Issue(w.request(), r.now))
+	if ticket.Term == 0 { // This answer says nothing of the log, so it need not wait for the round.
+		r.answer(w, tickets.Issue(request, r.now))
 		return false
 	}
-	answer := tickets.Use(w.request(), w.arrivedAt, r.now)
+	answer := tickets.Use(request, w.arrivedAt, r.now)
 	if answer != nil {
 		open.add(w, &state.Decision{Result: *answer})
 	}

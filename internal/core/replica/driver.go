@@ -36,7 +36,7 @@ type FromClient struct {
 	Message    wire.Message
 }
 
-// FromDoor is some of one user's appends, from connections that have said Hello. The replica takes the bundle over, and answers it
+// FromDoor is some of one user's writes, from connections that have said Hello. The replica takes the bundle over, and answers it
 // with ToClient.Answer. The bundle's Door must not be nil.
 type FromDoor struct{ Bundle *wire.UserBundle }
 

@@ -160,3 +160,24 @@ func TestADeletionThatWasGivenUpAmidAppendsRemovesNoLaterOnes(t *testing.T) {
 		bug.Errorf("the late copy deleted an entry that came after its call")
 	}
 }
+
+func TestASharedTicketCountsOnceForEachTopicAndNeverLate(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t, nil)
+	c.restart(0, 1, 2)
+	c.do(t, &wire.TopicRequest{Name: "written", Partitions: 1})
+	shared := wire.Ticket{TicketID: wire.TicketOf(c.held(t, &wire.TopicRequest{Name: "first"})).TicketID, Shared: true}
+	c.do(t, onTopic(wire.CreateTopic), lockstep.Append("", 0, "written", nil))
+	for _, step := range []struct {
+		action wire.TopicAction
+		name   string
+		want   wire.Code
+	}{
+		{wire.CreateTopic, "a", wire.OK}, {wire.CreateTopic, "b", wire.OK}, {wire.CreateTopic, "a", wire.NeedsTicket},
+		{wire.DeleteTopic, "orders", wire.NeedsTicket}, {wire.DeleteTopic, "written", wire.NeedsTicket},
+	} {
+		if got := c.arrives(t, &wire.TopicRequest{Ticket: shared, Action: step.action, Name: step.name, Partitions: 1}); got.Code != step.want {
+			t.Errorf("%+v got %+v", step, got)
+		}
+	}
+}

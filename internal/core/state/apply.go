@@ -202,6 +202,9 @@ type ownedBatch struct {
 
 // addBatches takes in the batches that have arrived. They are gathered so that their rows can be prefetched together.
 func (s *State) addBatches(frame wire.Frame, grew func(stream string)) {
+	if len(s.arriving) == 0 {
+		return
+	}
 	s.prefetchBatches(s.arriving, bytesToChange)
 	producers := s.scratch.producers.keys[:]
 	for i := range s.arriving {

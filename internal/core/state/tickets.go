@@ -65,7 +65,9 @@ type plannedTickets struct {
 	receipts receipts // The state's, and those that are planned.
 	issued   time.Duration
 	used     map[uint64]time.Duration // The latest ticket that was decided, by the key of its subject.
-	floor    time.Duration            // It stands for the subjects that have been dropped from used.
+	older    map[uint64]time.Duration // What used held when it was last full.
+	filledAt time.Duration            // The latest ticket that had been issued then.
+	floor    time.Duration            // It stands for the subjects that have been dropped from older.
 }
 
 func newPlannedTickets(state *State) plannedTickets {
@@ -99,9 +101,12 @@ func (t Tickets) Issue(request wire.Write, now time.Duration) wire.Result {
 // Use spends a write's ticket, and returns nil if the write may now be decided. Otherwise it returns the answer.
 func (t Tickets) Use(request wire.Write, arrivedAt, now time.Duration) *wire.Result {
 	ticket, about := wire.TicketOf(request), subjectOf(request)
-	if arrivedAt-ticket.IssuedAt <= wire.TicketLife && t.counts(ticket, about, request) {
-		t.tickets.spend(ticket, about)
+	if key := about.key(); arrivedAt-ticket.IssuedAt <= wire.TicketLife && t.counts(ticket, key, request) {
+		t.tickets.spend(ticket, key)
 		return nil
+	}
+	if ticket.Shared {
+		return new(t.Issue(request, now))
 	}
 	for _, receipt := range t.tickets.receipts.kept {
 		if receipt.TicketID == ticket.TicketID && receipt.Subject == ticket.Mark(string(about)) {
@@ -114,14 +119,16 @@ func (t Tickets) Use(request wire.Write, arrivedAt, now time.Duration) *wire.Res
 	return new(t.Issue(request, now))
 }
 
-func (t Tickets) counts(ticket *wire.Ticket, about subject, request wire.Write) bool {
-	isOvertaken := func(s subject) bool { return ticket.IssuedAt <= max(t.tickets.floor, t.tickets.used[s.key()]) }
-	if ticket.Term != t.term || ticket.IssuedAt > t.tickets.issued || isOvertaken(about) {
+func (t Tickets) counts(ticket *wire.Ticket, key uint64, request wire.Write) bool {
+	isOvertaken := func(key uint64) bool {
+		return ticket.IssuedAt <= max(t.tickets.floor, t.tickets.older[key], t.tickets.used[key])
+	}
+	if ticket.Term != t.term || ticket.IssuedAt > t.tickets.issued || isOvertaken(key) {
 		return false
 	}
 	// A claim would make again a shard that has been deleted.
 	if r, isCursor := request.(*wire.CursorRequest); isCursor && r.Check() == nil &&
-		slices.ContainsFunc(r.Names(), func(name string) bool { return isOvertaken(cursorSubject(name)) }) {
+		slices.ContainsFunc(r.Names(), func(name string) bool { return isOvertaken(cursorSubject(name).key()) }) {
 		return false
 	}
 	return ticket.Contested || ticket.Progress == t.progress(request)
@@ -144,11 +151,12 @@ func (t Tickets) progress(request wire.Write) (sum uint64) {
 	return sum
 }
 
-func (p *plannedTickets) spend(ticket *wire.Ticket, about subject) {
+// spend forgets only the older half of the subjects, so that the tickets of calls that are under way still count.
+func (p *plannedTickets) spend(ticket *wire.Ticket, key uint64) {
 	const mostSubjects = 1 << 16
-	if p.used[about.key()] = ticket.IssuedAt; len(p.used) > mostSubjects {
-		p.floor = p.issued
-		clear(p.used)
+	if p.used[key] = ticket.IssuedAt; len(p.used) > mostSubjects {
+		p.floor, p.filledAt = p.filledAt, p.issued
+		p.older, p.used = p.used, make(map[uint64]time.Duration)
 	}
 }
 
@@ -156,7 +164,7 @@ func (p *plannedTickets) spend(ticket *wire.Ticket, about subject) {
 func (t Tickets) Conclude(request wire.Write, decision *Decision) {
 	_, isTxn := request.(*wire.TxnRequest)
 	switch ticket := wire.TicketOf(request); {
-	case isTxn: // The Kafka door never sends a ticket twice, and these are so many that they would push out the other receipts.
+	case isTxn, ticket.Shared: // The Kafka door never sends a ticket twice, and these are so many that they would push out the other receipts.
 	case decision.Command != nil:
 		decision.Receipt = &wire.Receipt{
 			TicketID: ticket.TicketID, Subject: ticket.Mark(string(subjectOf(request))), Sequence: decision.Result.Sequence,

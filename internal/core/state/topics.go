@@ -54,7 +54,10 @@ func (s *State) topic(name string) wire.Topic {
 	if name == wire.WholeLogTopic {
 		return wire.Topic{Partitions: 1}
 	}
-	topic := s.storedTopic(name)
+	return topicOfRow(s, name, s.storedTopic(name))
+}
+
+func topicOfRow(s *State, name string, topic wire.Topic) wire.Topic {
 	if topic.Partitions > 0 || s.Cold.ended > 0 && s.Rows().lifeOf(keyOf(name)).deleted {
 		return topic
 	}
@@ -75,8 +78,8 @@ func (s *State) Topic(name string) wire.TopicView {
 }
 
 func (s *State) setTopic(command *wire.SetTopic) {
-	isMadeAgain := s.topics.get(command.Name) != nil && s.topic(command.Name).Partitions == 0
 	row, created := s.topics.create(command.Name)
+	isMadeAgain := !created && topicOfRow(s, command.Name, row.Topic).Partitions == 0
 	if !created {
 		s.accounts.refund(row.account, topicCharge(command.Name, row.Topic))
 		s.policies.count(row.policy, -1)

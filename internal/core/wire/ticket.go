@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"time"
 )
@@ -19,6 +20,8 @@ type Ticket struct {
 	Contested bool
 	// InDoubt is set by the sender, once a try with this ticket has had no clear answer.
 	InDoubt bool
+	// Shared says that the sender uses the ticket for many subjects, and sends it only once for each. So it needs no Receipt.
+	Shared bool
 }
 
 // TicketID is zero for no ticket.
@@ -34,7 +37,8 @@ func (id TicketID) Compare(other TicketID) int {
 
 // Mark is a number that stands for this ticket's use on something of this name.
 func (id TicketID) Mark(name string) uint64 {
-	hash := HashOf(append(Marshal(nil, &id), name...))
+	data := binary.AppendVarint(binary.AppendUvarint(make([]byte, 0, 128), uint64(id.Term)), int64(id.IssuedAt))
+	hash := sha256.Sum256(append(data, name...))
 	return binary.LittleEndian.Uint64(hash[:])
 }
 
@@ -105,7 +109,7 @@ func (id *TicketID) Fields(c *Codec) {
 func (t *Ticket) Fields(c *Codec) {
 	t.TicketID.Fields(c)
 	Uint(c, &t.Progress)
-	c.Flags(&t.Contested, &t.InDoubt)
+	c.Flags(&t.Contested, &t.InDoubt, &t.Shared)
 }
 
 func (r *Receipt) Fields(c *Codec) {

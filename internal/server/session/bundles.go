@@ -46,10 +46,22 @@ func (g *gatherer) find(a *account, admission wire.Admission, hasLookup bool) in
 	})
 }
 
-// add takes over a valid append, and charges it to the session. The account is charged when the bundle is handed over.
-func (g *gatherer) add(s *Session, request *wire.AppendRequest, cost int) {
-	if g.round != nil {
-		g.unseen = s.hub.Lookups.appendUnseen(g.unseen[:0], request)
+// isBundled reports whether a message is a valid append, or is for one of the many topics of a request.
+func isBundled(message wire.Message) bool {
+	switch request := message.(type) {
+	case *wire.AppendRequest:
+		return request.Check() == nil
+	case *wire.TopicRequest:
+		return request.Ticket.Shared
+	}
+	return false
+}
+
+// add takes over a write that isBundled, and charges it to the session. The account is charged when the bundle is handed over.
+func (g *gatherer) add(s *Session, write wire.Write, cost int) {
+	request, isAppend := write.(*wire.AppendRequest)
+	if g.unseen = g.unseen[:0]; g.round != nil && isAppend {
+		g.unseen = s.hub.Lookups.appendUnseen(g.unseen, request)
 	}
 	if !s.lookup.isPending() {
 		s.lookup = nil
@@ -58,7 +70,7 @@ func (g *gatherer) add(s *Session, request *wire.AppendRequest, cost int) {
 	at := g.find(s.account, s.user.Admission, mustWait)
 	if at < 0 {
 		fresh := spareBundles.Get().(*bundle)
-		fresh.Reset(request.Owner)
+		fresh.Reset(wire.UserOf(write))
 		fresh.Admission, fresh.Door, fresh.account, fresh.round = s.user.Admission, fresh, s.account, g.round
 		if fresh.lookup = nil; mustWait {
 			fresh.lookup = newLookup()
@@ -73,8 +85,8 @@ func (g *gatherer) add(s *Session, request *wire.AppendRequest, cost int) {
 		b.lookup.add(b.Len(), g.unseen, s.lookup)
 		s.lookup = b.lookup
 	}
-	if kept := b.Add(uint64(s.connection), request); kept {
-		b.work += workOf(request)
+	if kept := b.Add(uint64(s.connection), write); kept {
+		b.work += workOf(write)
 	} else {
 		socket.Recycle(request)
 	}
@@ -163,7 +175,7 @@ func (b *bundle) reply(answer *replica.Answer) {
 			if result := &results[at-answer.From]; !s.ended {
 				answer.Reply(at, result)
 				request := s.pending.settle(result.ID)
-				if answer.AtLeader {
+				if answer.AtLeader && request.since != 0 {
 					atDoor := max(now-request.since-result.LeaderTime, 0)
 					result.LeaderTime += atDoor
 					result.QueueTime += atDoor
@@ -180,7 +192,9 @@ func (b *bundle) reply(answer *replica.Answer) {
 		s.eased.Ring()
 	}
 	b.account.addUnanswered(-freed)
-	b.account.hub.addToTally(&tally)
+	if tally != (Tally{}) {
+		b.account.hub.addToTally(&tally)
+	}
 	b.account.hub.wakeWaiting()
 	b.release(len(results))
 }
@@ -197,7 +211,9 @@ func (b *bundle) release(holds int) {
 		return
 	}
 	for _, write := range b.Whole() {
-		socket.Recycle(write.(*wire.AppendRequest))
+		if request, isAppend := write.(*wire.AppendRequest); isAppend {
+			socket.Recycle(request)
+		}
 	}
 	clear(b.Whole())
 	clear(b.sessions)

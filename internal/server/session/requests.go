@@ -215,9 +215,9 @@ func (s *Session) submit(g *gatherer, messages []wire.Message) bool {
 			continue
 		}
 		isAwaited := s.expectReply(message, cost, now)
-		if request, isAppend := message.(*wire.AppendRequest); isAppend && s.hasBegun && request.Check() == nil {
+		if s.hasBegun && isBundled(message) {
 			s.putEvents()
-			g.add(s, request, cost)
+			g.add(s, message.(wire.Write), cost)
 			continue
 		}
 		g.handOverFor(s)

@@ -130,6 +130,7 @@ type exchange struct {
 	deadline  time.Duration
 	resume    func() // If not nil, it is called at resumeAt.
 	resumeAt  time.Duration
+	ticket    *sharedTicket // Nil unless it changes topics.
 
 	inPieces   bool // It is a long produce, and Request is its latest piece.
 	awaitsLull bool // Its response is held back. See backlog.
@@ -457,17 +458,4 @@ func mapped[From, To any](from []From, convert func(From) To) []To {
 		to[i] = convert(from[i])
 	}
 	return to
-}
-
-// write has the leader decide a write. This node forwards it if need be, and always answers.
-func (c *Conn) write(x *exchange, request wire.Write, then func(*wire.Result)) {
-	again := wire.CopyForTicket(request) // The replica takes the request over.
-	c.ask(x, request, &request.Routing().ID, func(reply wire.Message) {
-		if result := reply.(*wire.Result); result.Code == wire.NeedsTicket && again != nil && result.Ticket != nil {
-			*wire.TicketOf(again) = *result.Ticket
-			c.write(x, again, then)
-		} else {
-			then(result)
-		}
-	})
 }

@@ -54,7 +54,7 @@ func (c *Conn) namedMetadata(x *exchange, request *kmsg.MetadataRequest) {
 			}
 			creating++
 			create := &wire.TopicRequest{Name: topic.Name, Partitions: uint32(c.config.TopicPartitions)}
-			c.write(x, create, func(result *wire.Result) {
+			writeTopic(c, x, create, func(result *wire.Result) {
 				switch result.Code {
 				case wire.Denied:
 					ifMissing = protocol.UnknownTopicOrPartition

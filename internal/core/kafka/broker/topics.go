@@ -2,6 +2,7 @@ package broker
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -18,7 +19,7 @@ func (c *Conn) changeTopic(x *exchange, request *wire.TopicRequest, then func(pr
 		then(protocol.InvalidTopic, new("a topic's name has up to 249 letters, digits, '.', '_' and '-', and is not _all"), new(wire.Result))
 		return
 	}
-	c.write(x, request, func(result *wire.Result) {
+	writeTopic(c, x, request, func(result *wire.Result) {
 		then(protocol.TopicCode(result.Code), protocol.Nullable(result.Detail), result)
 	})
 }
@@ -103,9 +104,10 @@ func (c *Conn) deleteTopics(x *exchange, request *kmsg.DeleteTopicsRequest) {
 // deleteNamedTopics is given the names of the topics for which the request has only IDs.
 func (c *Conn) deleteNamedTopics(x *exchange, request *kmsg.DeleteTopicsRequest, namesByID []*string) {
 	response := x.response.(*kmsg.DeleteTopicsResponse)
-	topics := append(request.Topics, mapped(request.TopicNames, func(name string) kmsg.DeleteTopicsRequestTopic {
-		return kmsg.DeleteTopicsRequestTopic{Topic: &name} // Before version 6.
-	})...)
+	topics := slices.Grow(request.Topics, len(request.TopicNames))
+	for i := range request.TopicNames { // Before version 6.
+		topics = append(topics, kmsg.DeleteTopicsRequestTopic{Topic: &request.TopicNames[i]})
+	}
 	response.Topics = make([]kmsg.DeleteTopicsResponseTopic, len(topics))
 	mentioned := make(map[string]bool)
 	for i, topic := range topics {
