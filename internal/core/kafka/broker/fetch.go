@@ -26,6 +26,9 @@ const (
 	// openingWait is the least that a fetch waits for the replica's first word on a new read. It must be short: a client
 	// that times out loses its reads, and would never see the end of a slow one from the archive.
 	openingWait = 50 * time.Millisecond
+	// verdictWait takes its place for a read beyond the known end, where that word needs a majority. An empty answer would tell a
+	// client that fetches once that its offset is in range.
+	verdictWait = time.Second
 	// openingBytes is a new read's credit. It is enough for a tool that fetches once, and expects all of a small topic.
 	openingBytes = 16 << 10
 	// steerEvery is how long a connection is served before each redirection, since some clients ignore those.
@@ -350,13 +353,20 @@ func (f *fetcher) advance(holdingUp bool) (wakeAt time.Duration) {
 	if holdingUp {
 		until = min(until, p.began+openingWait)
 	}
+	var verdictBy time.Duration
 	for _, part := range p.parts {
 		r := part.cursor
 		bytes += r.waitingBytes
 		ready = ready || r.failure != protocol.None || r.spent >= r.window
+		if !r.answered && int64(r.next) > part.End && !holdingUp {
+			verdictBy = p.began + verdictWait
+		}
 		if !r.answered {
 			until = max(until, p.began+openingWait)
 		}
+	}
+	if bytes == 0 {
+		until = max(until, verdictBy)
 	}
 	if !ready && bytes < max(1, int(p.request.MinBytes)) && f.now < until {
 		return until

@@ -377,6 +377,21 @@ func TestAConsumerBehindRetentionIsNotSentToAFollower(t *testing.T) {
 	}
 }
 
+func TestAFetchBeyondTheEndWaitsForASlowMajority(t *testing.T) {
+	client := newFakeNode(t, 2, 0).connect()
+	client.ask(&kmsg.FetchRequest{Version: 11, MaxWaitMillis: 100, Topics: []kmsg.FetchRequestTopic{{
+		Topic: "t", Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: 2, PartitionMaxBytes: 1 << 20}},
+	}}})
+	client.now += 800 * time.Millisecond
+	if early := client.settle(); early != nil {
+		t.Fatalf("before the majority had spoken, the follower answered %+v", early)
+	}
+	client.conversation.FromReplica(client.now, &wire.Result{ID: client.conversation.fetcher.cursors[0].read, Code: wire.BeyondEnd})
+	if part := client.settle().(*protocol.Fetched).Topics[0].Partitions[0]; part.Code != protocol.OffsetOutOfRange {
+		t.Errorf("the follower answered %+v", part)
+	}
+}
+
 func TestAClientThatAsksAtRandomIsNeverSentBackToANodeThatItCannotReach(t *testing.T) {
 	node, first := newFakeNode(t, 2, 0), map[wire.NodeID]bool{}
 	for range 20 {
