@@ -23,20 +23,25 @@ var errUnordered = errors.New("for so many objects the store must list names in 
 
 func (b *bucket) ListAfter(prefix, after string, most int) ([]string, error) {
 	var names []string
-	for {
-		more, beyond, err := b.listStretch(prefix, after, most-len(names))
+	for from := after; ; {
+		more, beyond, err := b.listStretch(prefix, from, most-len(names), true)
+		if errors.Is(err, errUnordered) && from != after {
+			// Skipping is only a saving, and needs an order that not every store keeps: SeaweedFS lists logs/ before logs-old/.
+			names = nil
+			more, beyond, err = b.listStretch(prefix, after, most, false)
+		}
 		if err != nil {
 			return nil, b.explain(prefix, err)
 		}
-		if names, after = append(names, more...), beyond; beyond == "" {
+		if names, from = append(names, more...), beyond; beyond == "" {
 			slices.Sort(names)
 			return names, nil
 		}
 	}
 }
 
-// listStretch also stops in a large foreign folder, and then returns the name after which to go on.
-func (b *bucket) listStretch(prefix, after string, most int) (names []string, beyond string, err error) {
+// listStretch, if it may skip, also stops in a large foreign folder, and then returns the name after which to go on.
+func (b *bucket) listStretch(prefix, after string, most int, maySkip bool) (names []string, beyond string, err error) {
 	ctx, progress := b.patience.untilSilent()
 	defer progress.end()
 	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true, MaxKeys: min(most, pageNames)}
@@ -59,7 +64,7 @@ func (b *bucket) listStretch(prefix, after string, most int) (names []string, be
 			return nil, "", errUnordered
 		case len(names) == most:
 			return names, "", nil
-		case passed >= pageNames && isOrdered && foreignFolder(prefix, name) != "":
+		case maySkip && passed >= pageNames && isOrdered && foreignFolder(prefix, name) != "":
 			return names, max(name, foreignFolder(prefix, name)+string(unicode.MaxRune)), nil
 		}
 	}

@@ -103,3 +103,22 @@ func TestEmptyPagesAreProgressOnlyWhileTheyAdvance(t *testing.T) {
 		}
 	}
 }
+
+// This store lists folder by folder, and ignores start-after.
+func TestAForeignFolderThatCannotBeSkippedIsListedThrough(t *testing.T) {
+	names := slices.Clone(ownNames[:4])
+	for i := range pageNames + 100 {
+		names = append(names, fmt.Sprintf("albums/%05d", i))
+	}
+	names = append(names, "albums-old/a", ownNames[4])
+	archive := bucketAt(t, defaultPatience, func(w http.ResponseWriter, _ *http.Request) {
+		io.WriteString(w, "<ListBucketResult><IsTruncated>false</IsTruncated>")
+		for _, name := range names {
+			fmt.Fprintf(w, "<Contents><Key>pre/%s</Key></Contents>", name)
+		}
+		io.WriteString(w, "</ListBucketResult>")
+	})
+	if got, err := archive.List(""); err != nil || !slices.Equal(got, ownNames) {
+		t.Errorf("the listing is %q: %v", got, err)
+	}
+}
