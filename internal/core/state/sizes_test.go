@@ -22,6 +22,9 @@ func TestDeletionDoesNotGuessTheSizeOfASegment(t *testing.T) {
 			t.Errorf("to keep %d MiB, the segments before %d may be deleted, and not %d", keep, want, got)
 		}
 	}
+	if got := s.DeletableBefore(46*mebibyte + 4*wire.BlockBytes); got != 16 {
+		t.Errorf("a segment of unknown size counts for a block, so those before 16 may be deleted, and not %d", got)
+	}
 }
 
 // A replica with no checkpoint replays all that a6f969f wrote. It must come to the same list as one that replays none of it.

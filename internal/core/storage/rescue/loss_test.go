@@ -223,6 +223,13 @@ func TestAPartlyGivenUpSegmentWhoseHashesAreLostIsDropped(t *testing.T) {
 	if first := s.Members[0].Status().FirstLocal; first < hashtree.Fanout {
 		t.Errorf("the survivor keeps the segments from %d", first)
 	}
+
+	s.die()
+	s.startDespiteDamage(s.fromSurvivor(0))
+	must(t, s.Wait(20*time.Second))
+	if first := s.Members[0].Status().FirstLocal; first < hashtree.Fanout {
+		t.Errorf("after a forced restart the survivor keeps the segments from %d", first)
+	}
 }
 
 // The run takes the page, some of its block lists, and the log's records of their hashes.
@@ -243,6 +250,10 @@ func TestWholeSegmentsAreReadBeforeARunThatIsLostWithTheirPage(t *testing.T) {
 	s.die()
 	s.startDespiteDamage(s.fromVouchedSurvivor(0))
 	s.requireEntries(0, 100)
+	must(t, s.Wait(20*time.Second))
+	if first := s.Members[0].Status().FirstLocal; first < hashtree.Fanout {
+		t.Errorf("after a forced restart the survivor keeps the segments from %d", first)
+	}
 }
 
 // H59. The archive is lost together with a majority, and the new cluster has none.
