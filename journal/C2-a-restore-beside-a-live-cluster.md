@@ -13,3 +13,26 @@ The anchors in the archive were not used as a sign of life. They would also refu
 the majority while the seed is made, and requires all that it did before.
 
 **Cost.** Two seconds if an old voter is silent. **Limit.** A cluster that the rescue's machine cannot reach, or without security one of another release, is taken for dead.
+
+## Three ways past it, and one true rescue refused (b-backup-1, -2)
+
+An independent test of the fix found these the same day. In the first three the practice cluster then purged the live log's segments.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| The seed was made in an outage, and founded after it. | Only the making of a seed checked. | The seed carries the old addresses, and `found` checks too. |
+| Two of three voters had been replaced. | The archive had the old ones, so only a minority answered. | One voter that has a leader is enough. |
+| The live cluster came from a seed and had archived nothing. | Its replicas were greeted under its predecessor's ID. | Any predecessor counts, and a succession's record has the founders' addresses. |
+| A regression: three of five disks were lost, and those replicas restarted empty. | Any answer passed for life. | A lost disk does not count, nor does a majority of which one says that the cluster has stopped. |
+
+Without security the rescue asks for the status. With it, it has no login and asks `/readyz`, whose words it shares with the door by constants. A new message before the login would be cleaner, and a change of protocol.
+That a replica says "stopped" was at first thought enough. But when all disks are lost none knows the voters, so "has not caught up" is taken for a lost disk too.
+A refusal stands only if a second look, two seconds later, agrees, since a survivor believes in its leader for a moment.
+
+**Tests.** `test/living_test.go`, and `TestEmptyReplicasDoNotHoldUpARestore` with security. Two tests required the bug: `TestASuccessorStopsALiveMajorityAndARehearsalDoesNot` founded beside a running majority, and
+`TestASecondRestoreStopsAClusterThatArchivedNothing` restored beside one. Each now requires the refusal, pauses the majority for the rescue, and requires all that it did.
+
+**Cost.** `found` also waits two seconds for silent voters. Seeds and records gain a last field. Those without it are still read, and such a seed is founded unchecked.
+
+**Still open.** If every voter that the archive knows has been replaced, nobody answers: `TestNoSeedIsMadeBesideAClusterOfWhichTheArchiveKnowsNoVoter`. Sealing for a change of members would only shorten that time, and was not tried.
+The cure is for replicas to leave their addresses in the archive, beside their anchors. With security, a replica that has no HTTP door is judged by its certificate alone, as before.

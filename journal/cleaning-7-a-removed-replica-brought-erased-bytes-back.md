@@ -20,3 +20,17 @@ what it wrote. Each side writes before it reads, so one sees the other. A fence 
 **Cost.** One more object, and two small reads for each upload, beside requests that it made anyway.
 
 **Limit.** If a removed replica is paused between its first look and its write for a whole purge, and then dies before its second look, the object stays until the next purge or election.
+
+## A regression: the fence outlived its successor (b-backup-4)
+
+Found by an independent test of the fix. A successor purged once and was given up, by deleting its record as the runbook says. The old cluster then archived nothing, for good.
+
+**Cause.** The successor raised the old cluster's fence to its own figure, and the fence did not say whose it was.
+
+**Fix.** A successor's figure is kept beside the cluster's own, under its ID, and counts while its record stands. One figure with one ID was proposed, but the cluster's own purges would then fall with the successor's.
+A successor whose seed was made without the archive has no record, and raises the plain figure: to give that one up, delete the object that the stall names.
+
+**The same kind.** A forced restart's `putBack` never looked at the fence, so from an old disk it uploaded purged segments. It now leaves them out, and reports them as absent.
+It still comes before the check for a live cluster, where it adds only committed segments that are absent and not purged. It does not look at the fence a second time.
+
+**Tests.** `TestASuccessorsFenceFallsWithItsRecord`, `TestAForcedRestartPutsBackNoPurgedSegment`. **Cost.** The records are read when a successor raises a fence, and by an upload behind one.

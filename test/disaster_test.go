@@ -206,14 +206,22 @@ func TestASuccessorStopsALiveMajorityAndARehearsalDoesNot(t *testing.T) {
 			run(t, "", "force-restart", risk, "--config", node.ConfigPath, "--seed", seed).fails(1, "is running", "--rehearsal")
 			silent = live
 		}
-		for _, other := range silent {
-			must(t, other.Pause())
+		all := func(do func(*local.Node) error) {
+			for _, other := range silent {
+				must(t, do(other))
+			}
 		}
+		all((*local.Node).Pause)
 		forced := c.salvage(node, append([]string{"force-restart", risk}, flags...)...)
-		for _, other := range silent {
-			must(t, other.Resume())
+		if all((*local.Node).Resume); flags == nil { // Nor is one founded once it is back.
+			seeded, path := node.Config, filepath.Join(filepath.Dir(node.ConfigPath), "seeded.toml")
+			seeded.Cluster = forced.cluster
+			must(t, seeded.Save(path))
+			run(t, "", "found", "--config", path, "--seed", forced.seed).fails(1, "is running", "--rehearsal")
 		}
+		all((*local.Node).Pause)
 		c.refound(forced, node)
+		all((*local.Node).Resume)
 		until(t, node, "leads", func(s *wire.Status) bool { return s.Role == wire.Leader })
 	}
 
@@ -348,7 +356,14 @@ func TestASecondRestoreStopsAClusterThatArchivedNothing(t *testing.T) {
 	taker.Config.Cluster = first
 	taker.Config.Members = slices.DeleteFunc(slices.Clone(taker.Config.Members), func(m config.Member) bool { return m.ID != taker.ID() })
 	must(t, taker.Config.Save(taker.ConfigPath))
+	c.tryRestore(taker).fails(1, nodes[1].Config.Cluster.String()+" is running")
+	for _, node := range nodes[1:] {
+		must(t, node.Pause())
+	}
 	c.refound(c.salvage(taker, "restore"), taker)
+	for _, node := range nodes[1:] {
+		must(t, node.Resume())
+	}
 	for _, node := range nodes[1:] {
 		if err := node.Wait(patient(t)); err == nil || !strings.Contains(err.Error(), replica.ErrSuperseded.Error()) {
 			t.Fatalf("%v should stop and say why, but: %v", node, err)

@@ -75,3 +75,21 @@ func TestNoSuccessorIsSeededBesideARunningCluster(t *testing.T) {
 		t.Errorf("it exited with %d: %s", code, complaints)
 	}
 }
+
+func TestEmptyReplicasDoNotHoldUpARestore(t *testing.T) {
+	for name, lost := range map[string]int{"most": 2, "all": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, func(settings *config.Config) { settings.SegmentMB = 1 })
+			for alice, count := c.as("alice", ""), 0; count < 4; count++ {
+				localtest.Get(alice.Append(c.ctx, client.Record{Stream: "a.x", Value: make([]byte, 900_000)}))(t)
+			}
+			c.eventually("a segment is archived", func() bool { return localtest.Get(c.Node(1).Status(c.ctx))(t).Archived > 0 })
+			c.Kill()
+			for _, node := range c.Nodes()[:lost] {
+				localtest.Must(t, node.Wipe())
+			}
+			localtest.Must(t, c.Start())
+			succeed(t, nil, "restore", "--config", c.Node(1).ConfigPath, "--seed", filepath.Join(c.dir, "new.seed"))
+		})
+	}
+}

@@ -44,6 +44,14 @@ type Wait struct {
 	Vouched bool
 }
 
+// A rescue, which has no login, looks for these in the answer of /readyz.
+const (
+	// HasStopped begins the account of MajorityLost.
+	HasStopped = "the cluster has stopped"
+	// NotCaughtUp is all that an empty replica can say, since it knows no voters to wait for.
+	NotCaughtUp = "this replica has not caught up since it started"
+)
+
 // String says why the cluster waits, for whom, and what ends that. Every door and the log use these words.
 func (w Wait) String() string {
 	const resume = "run `tideline resume`, which can lose acknowledged entries if a machine was restored from an image"
@@ -55,7 +63,7 @@ func (w Wait) String() string {
 	case NoMajority:
 		return fmt.Sprintf("no majority of intact replicas is in touch: start or reconnect %s", whom)
 	case MajorityLost:
-		return fmt.Sprintf("the cluster has stopped, since the disks of %s are lost and the rest are no majority. "+
+		return fmt.Sprintf(HasStopped+", since the disks of %s are lost and the rest are no majority. "+
 			"Start every replica and put back a lost disk, or if they are gone for good, see `tideline force-restart --help`", whom)
 	case FounderAway:
 		return fmt.Sprintf("a new cluster needs all its founders, and is waiting for %s", whom)

@@ -135,16 +135,21 @@ func SalvageSurvivors(settings config.Config, options Rescue, others []string, s
 // MakeSeed records the new cluster's succession in the configured archive, if there is one, and uses up the salvage.
 func MakeSeed(settings config.Config, salvage *rescue.Salvage, cluster wire.ClusterID) (*rescue.Seed, error) {
 	shared, err := archive.Open(settings.Archive, disk.Objects{})
+	var rosters []wire.Membership
 	if err == nil && !cluster.IsRehearsal() {
-		err = checkDead(settings, salvage.State.Membership)
+		rosters = salvage.Rosters()
+		err = checkDead(settings, salvage.Predecessors, rosters)
 	}
 	if err == nil {
+		salvage.Founders = settings.WireMembers()
 		err = salvage.Record(shared, cluster, wire.ArchiveID(freshID()))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("no seed was written: %w", err)
 	}
-	return salvage.Seed(cluster, settings.WireMembers()), nil
+	seed := salvage.Seed(cluster, settings.WireMembers())
+	seed.Rosters = rosters
+	return seed, nil
 }
 
 // Plant prepares the configured directory as a first member of the cluster in a seed's file.
@@ -171,6 +176,10 @@ func Plant(settings config.Config, path string, trustUnchecked bool) error {
 	if _, err := os.Stat(used); err == nil {
 		return fmt.Errorf("replica %d has been founded from this seed already, and needs only `tideline serve`, even if it has "+
 			"lost its disk. Founding it again could start a second log. If the new cluster has never served, delete %s", settings.ID, used)
+	}
+	// The old cluster may have come back since the seed was made.
+	if err := checkDead(settings, predecessors, seed.Rosters); err != nil {
+		return err
 	}
 	if seed.Archive, err = archive.Open(settings.Archive, disk.Objects{}); err != nil {
 		return err

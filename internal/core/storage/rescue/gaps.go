@@ -347,6 +347,11 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor, wreck Wreck) err
 		if s.has(name) {
 			continue
 		}
+		if err := store.CheckNotPurged(s.archive, log.History, segment); errors.Is(err, store.ErrPurged) {
+			continue // It may have erased entries. findHoles reports it.
+		} else if err != nil {
+			return err
+		}
 		frames, isShown, err := s.segmentToArchive(salvage, survivors, segment)
 		if err != nil {
 			return err

@@ -44,6 +44,9 @@ type Salvage struct {
 	Tail *Tail
 	// Predecessors is the clusters whose replicas the new one will stop.
 	Predecessors []wire.ClusterID
+	// Founders, if it is set before Record, tells later rescues where to look for the new cluster.
+	Founders    []wire.Member
+	successions []store.Succession
 	// Unplaced is the others of which the archive has only anchors. Any of them may have carried on from this one.
 	Unplaced []wire.ClusterID
 	// Uncompared is the survivors whose last committed frame is not the log's, in a part that was given up.

@@ -32,6 +32,18 @@ func (s *Salvage) isPredecessor(cluster wire.ClusterID) bool {
 	return slices.Contains(s.Predecessors, cluster)
 }
 
+// Rosters is where the predecessors are known to have run: the log's last members, and the founders of each that came from a seed.
+// Such a one may have archived nothing yet.
+func (s *Salvage) Rosters() []wire.Membership {
+	rosters := []wire.Membership{{Members: s.State.Membership.Members}}
+	for _, record := range s.successions {
+		if s.isPredecessor(record.Cluster) {
+			rosters = append(rosters, wire.Membership{Members: record.Founders})
+		}
+	}
+	return slices.DeleteFunc(rosters, func(roster wire.Membership) bool { return len(roster.Members) == 0 })
+}
+
 // findPredecessors lists every cluster that has had this log, or some beginning of it. The archive may be nil.
 func (s *Salvage) findPredecessors(archive store.Archive) {
 	s.AddPredecessors(slices.Concat(s.State.History.Forebears(s.Cluster), s.State.Predecessors, []wire.ClusterID{s.Cluster})...)
@@ -41,6 +53,7 @@ func (s *Salvage) findPredecessors(archive store.Archive) {
 	}
 	var records []store.Succession
 	records, s.unrecordable = s.readSuccessions(archive)
+	s.successions = records
 	for known := 0; known < len(s.Predecessors); {
 		known = len(s.Predecessors)
 		for _, record := range records {
@@ -88,7 +101,7 @@ func (s *Salvage) Record(archive store.Archive, cluster wire.ClusterID, fresh wi
 		return nil
 	}
 	id, err := s.identify(archive, fresh)
-	record := store.Succession{Number: s.lastSuccession + 1, Cluster: cluster, Predecessors: s.Predecessors}
+	record := store.Succession{Number: s.lastSuccession + 1, Cluster: cluster, Predecessors: s.Predecessors, Founders: s.Founders}
 	if err == nil {
 		err = store.Claim(archive, store.SuccessionName(record.Number), store.WithChecksum(&record))
 	}

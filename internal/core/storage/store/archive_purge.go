@@ -42,7 +42,7 @@ func (p Purge) purgeFolder(devices Devices, cluster wire.ClusterID) (isAll bool,
 	if !mayWrite(devices.Archive, fenceName(cluster)) {
 		return true, nil
 	}
-	refusal := raiseFence(devices.Archive, cluster, p.Before)
+	refusal := raiseFence(devices.Archive, cluster, latestCluster(p.History), p.Before)
 	if refusal != nil && !errors.Is(refusal, ErrNoSpace) {
 		return false, refusal
 	}

@@ -16,6 +16,7 @@ type Succession struct {
 	Number       uint64 // From 1.
 	Cluster      wire.ClusterID
 	Predecessors []wire.ClusterID
+	Founders     []wire.Member // Release 0.1.0 recorded none.
 }
 
 // Fields lists the fields for a codec.
@@ -23,6 +24,9 @@ func (r *Succession) Fields(c *wire.Codec) {
 	wire.Uint(c, &r.Number)
 	wire.Uint(c, &r.Cluster)
 	wire.Each(c, &r.Predecessors, wire.Uint)
+	if len(r.Founders) > 0 || c.Decoding() && len(c.Rest()) > 0 {
+		wire.List(c, &r.Founders)
+	}
 }
 
 // SuccessionName is the name of a record.
@@ -54,6 +58,17 @@ func ReadSuccession(archive Archive, number uint64) (record Succession, err erro
 		}
 	}
 	return Succession{}, fmt.Errorf("%w: the archive's %s", ErrDamaged, SuccessionName(number))
+}
+
+// isRecorded reports whether the archive has the record of a cluster's seed.
+func isRecorded(archive Archive, cluster wire.ClusterID) (bool, error) {
+	numbers, err := ListSuccessions(archive)
+	for _, number := range slices.Backward(numbers) {
+		if record, err := ReadSuccession(archive, number); err != nil || record.Cluster == cluster {
+			return err == nil, err
+		}
+	}
+	return false, err
 }
 
 // ErrSucceeded reports that a rescue has made a seed from this cluster's log.

@@ -29,7 +29,7 @@ func (v *visit) readiness() error {
 	case pong.Wait.Cause != wire.NotWaiting:
 		return refuse(wire.Unavailable, "%v", pong.Wait)
 	case !pong.Reading && (!v.Node.IsGateway() || v.Node.IsEdge()):
-		return refuse(wire.Unavailable, "this replica has not caught up since it started")
+		return refuse(wire.Unavailable, wire.NotCaughtUp)
 	case pong.Leader == 0:
 		return refuse(wire.Unavailable, "this replica is not in touch with a leader")
 	case pong.Stalled:
