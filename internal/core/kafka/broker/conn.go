@@ -127,6 +127,7 @@ type exchange struct {
 	arrivedAt time.Duration
 	begun     bool
 	awaited   int
+	refusals  int // Of catalogs.
 	deadline  time.Duration
 	resume    func() // If not nil, it is called at resumeAt.
 	resumeAt  time.Duration
@@ -441,6 +442,8 @@ func (c *Conn) consult(x *exchange, request *wire.CatalogRequest, then func(*wir
 		if catalog, ok := reply.(*wire.Catalog); ok {
 			c.grow(x, catalog.Size())
 			then(catalog)
+		} else if x.refusals++; isWorthAskingAgain(x, request) {
+			c.consult(x, current(request.Topics), then)
 		} else if !c.excuse(x, request.Topics) && !disown(x) {
 			c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, reply.(*wire.Result).Detail))
 		}

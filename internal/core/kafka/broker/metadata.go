@@ -84,6 +84,14 @@ func (c *Conn) describeNamed(x *exchange, catalog *wire.Catalog, names []string,
 	c.describe(x, catalog, leader, ifMissing)
 }
 
+// isWorthAskingAgain holds on to a metadata request for very many topics when the replica has refused its catalog. A crowd of those
+// can itself make a majority late, and each that is hung up on is sent and decoded again. A node that is cut off refuses at once.
+func isWorthAskingAgain(x *exchange, refused *wire.CatalogRequest) bool {
+	const manyTopics, mostTries = 1024, 3
+	_, isMetadata := x.Body.(*kmsg.MetadataRequest)
+	return isMetadata && len(refused.Topics) > manyTopics && x.refusals < mostTries
+}
+
 // excuse answers a metadata request with "no leader" where the conversation would otherwise hang up, and reports whether
 // it has. Behind a proxy the client would see an orderly close. In place of a connection's first answer, that makes franz-go
 // fail its buffered records. Without a proxy it is better to hang up, since the client then asks another node at once.

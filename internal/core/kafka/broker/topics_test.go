@@ -2,6 +2,7 @@ package broker
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -69,5 +70,27 @@ func TestAnIDFitsOnlyItsOwnTopicOnAnyPage(t *testing.T) {
 	}
 	if asked := deleting(birth); len(asked) != 1 || asked[0].Birth == nil || *asked[0].Birth != birth {
 		t.Errorf("the topic's own ID led to %+v", asked)
+	}
+}
+
+func TestOnlyAMetadataRequestForThousandsOfTopicsOutlastsARefusal(t *testing.T) {
+	for topics, want := range map[int]int{30: 1, 3000: 3} {
+		c, request := New(Config{Node: 1, NextTurn: func() int { return 0 }}), &kmsg.MetadataRequest{Version: 8}
+		for i := range topics {
+			request.Topics = append(request.Topics, kmsg.MetadataRequestTopic{Topic: new(strconv.Itoa(i))})
+		}
+		c.FromClient(0, protocol.Request{Body: request})
+		tries, effects := 0, c.Flush(0)
+		for ; len(effects.ToReplica) > 0 && tries <= want; effects = c.Flush(0) {
+			for _, message := range slices.Clone(effects.ToReplica) {
+				if asked, isCatalog := message.(*wire.CatalogRequest); isCatalog {
+					tries++
+					c.FromReplica(0, &wire.Result{ID: asked.ID, Code: wire.Unavailable})
+				}
+			}
+		}
+		if tries != want || effects.HangUp == nil {
+			t.Errorf("for %d topics the replica was asked %d times, and the hang-up is %v", topics, tries, effects.HangUp)
+		}
 	}
 }

@@ -1,0 +1,12 @@
+# A crowd's metadata requests were hung up on
+
+`TestACrowdThatEachNamesThousandsOfTopicsIsAnswered` found it, under the race detector on a very busy machine: 2 of 300 clients lost their connections. The wrong guess was tickets, but these requests create nothing.
+
+Three such clusters on two cores showed it each time, and a build that logged the reason gave "cannot confirm with a majority". Metadata is linearizable, a replica waits 0.9 s for its majority, and the door hung up at the first refusal.
+With processors so scarce, the crowd's own work makes the majority that late. Each client that is hung up on then sends its 3,000 names again.
+
+For a metadata request that names over 1,024 topics, the door now asks the replica up to three times. With three clusters on two cores, 3 of 3 runs failed before, and 0 of 9 after, though the machine's other load varied.
+`TestOnlyAMetadataRequestForThousandsOfTopicsOutlastsARefusal` holds the rule.
+
+A longer wait for everyone was not tried, since [a quick hang-up](kafka-steering.md#nodes-that-are-cut-off) is what moves a client off a bad node. A node that knows that it is cut off still refuses at once.
+One that is in touch with a majority and yet cannot confirm now holds such a large request for 2.7 s. After that it still hangs up, so a machine that is starved for so long can still fail the test.
