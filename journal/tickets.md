@@ -32,6 +32,21 @@ One thing is stored: a `Receipt` behind each such command, of which the state ke
 - Trims, stream endings and moves need no ticket, as they name offsets or generations.
 - `InitProducerId` with a transactional ID, `AddPartitionsToTxn` and `AddOffsetsToTxn` get tickets and no receipts: the door never sends a ticket twice.
 
+## A late success under an old ticket
+
+The simulator found this on the day that tickets came: `tideline sim --kafka --seed 1491` logged a worker's claim after the call had succeeded. The check was right.
+
+1. The claim went through a slow proxy with its first ticket. It changed nothing, so the leader spent the ticket, logged no receipt, and answered OK.
+2. The client had given that try up. Its retry found the ticket spent and no receipt, and got a second ticket, which the client sent.
+3. The first OK arrived. The caller counts a late success for the try that took its place, a rule from before tickets, so the call ended.
+4. The second ticket still counted, and this time the claim changed the shards.
+
+Now the caller forgets a call's given-up tries when it is handed a ticket, and waits for the answer under that ticket. It loses nothing: had an earlier try logged anything, the leader would have found its receipt and issued no ticket.
+This covers every write that can succeed without a command. The Kafka door never sends a ticket twice, so it has no such tries.
+`TestALateSuccessEndsACallOnlyUnderItsPresentTicket` fails without the fix. The cost is that such a call waits for its last try. No format changes.
+
+Two other fixes were not built. A receipt for a write that changes nothing would put each renewal of a lease on disk. To ignore all late successes of these writes could starve a client that keeps moving between slow nodes.
+
 ## What is left
 
 A call that ended as unknown, and was not made again, cannot be told by the leader from one that is still waiting. So it can take effect once, within 5 s and the same term. The clock only voids tickets, so no answer depends on it.

@@ -184,6 +184,8 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 	call.write.inDoubt = call.write.inDoubt || result.Code == wire.Unknown
 	if result.Ticket != nil && !call.ended() {
 		call.write.ticket, call.write.inDoubt = new(*result.Ticket), false
+		// An earlier try may have succeeded by changing nothing. That must not end the call while this ticket can still be used.
+		r.givenUp = slices.DeleteFunc(r.givenUp, func(old try) bool { return old.call == call })
 	}
 	_, isAppend := call.Request.(*wire.AppendRequest)
 	// Refusing an append in doubt would spend its client ID, so that one waits for the disk to have room.
