@@ -58,6 +58,8 @@ type Proxy[Ticket any] struct {
 	queued      [2]time.Duration
 	queuedSince time.Duration
 	syncTime    time.Duration
+	// correctedAt is when time that the clock had missed was last counted. See countMissedTime.
+	correctedAt time.Duration
 
 	late lateIDs
 
@@ -82,6 +84,7 @@ type forwarded[Ticket any] struct {
 	id         wire.RequestID
 	ticket     Ticket
 	flight     flow.Flight
+	missed     time.Duration // How much longer it has been in flight than this node's clock shows.
 	answered   bool
 	opensID    bool
 	unnumbered bool

@@ -343,3 +343,38 @@ func TestAWriteWaitsWithEveryOtherCommitButIsAnsweredWithinFiveSeconds(t *testin
 		b.expect(t, c.want)
 	}
 }
+
+// passBundle has three writes saved, which take so long by the proxy's clock and by the leader's.
+func (b *bench) passBundle(own, leaders time.Duration) {
+	b.send(10, 10, 10)
+	b.wait(own)
+	for _, id := range b.ids[len(b.ids)-3:] {
+		b.Receive(b.now, leader, []wire.Result{{ID: id, LeaderTime: leaders}})
+	}
+	b.wait(time.Millisecond)
+}
+
+func TestALostWriteIsGivenUpOnTimeThoughTheClockIsSlow(t *testing.T) {
+	const flight = 100 * time.Millisecond
+	for _, slowness := range []time.Duration{1, 3, 10, 100} {
+		b := newBench()
+		b.send(10)
+		waited := time.Duration(0)
+		for ; len(b.results[0]) == 0; waited += flight {
+			b.passBundle(flight/slowness, flight)
+		}
+		if got := b.results[0][0]; got != wire.Unknown || waited < timeout || waited > timeout+3*flight {
+			t.Errorf("with a clock %d times as slow, it was answered %v after %v", slowness, got, waited)
+		}
+	}
+}
+
+func TestALeadersFastClockCostsNoWriteThatIsAnsweredInOrder(t *testing.T) {
+	b := newBench()
+	b.send(10, 10)
+	for _, id := range b.ids {
+		b.wait(timeout / 3)
+		b.Receive(b.now, leader, []wire.Result{{ID: id, LeaderTime: time.Minute}})
+	}
+	b.expect(t, "[[ok] [ok]]")
+}

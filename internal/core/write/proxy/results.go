@@ -38,6 +38,7 @@ func (p *Proxy[Ticket]) Receive(now time.Duration, from Run, results []wire.Resu
 		if !result.Code.Retriable() {
 			p.failingAt = 0
 			p.window.Measure(now, write.flight)
+			p.countMissedTime(now, write, result.LeaderTime)
 		}
 		if result.Code == wire.Unknown {
 			p.lostAt = now
@@ -60,6 +61,19 @@ func (p *Proxy[Ticket]) noteLeaderTime(now time.Duration, results []wire.Result)
 	}
 }
 
+// countMissedTime keeps a slow clock from putting off the timeout of a lost write. If a write has spent far longer at the leader than
+// it has been away by this clock, those that it overtook have waited that long too. Flights that overlap count only once.
+func (p *Proxy[Ticket]) countMissedTime(now time.Duration, decided *forwarded[Ticket], leaderTime time.Duration) {
+	away := now - decided.flight.SentAt
+	if leaderTime <= 2*away || decided.flight.SentAt <= p.correctedAt {
+		return
+	}
+	p.correctedAt = now
+	for i := 0; p.inFlight[i].id != decided.id; i++ {
+		p.inFlight[i].missed += leaderTime - away
+	}
+}
+
 // Expire answers the writes whose results are overdue.
 //
 // "Unknown" lets a client try again elsewhere, but an append with no number has only this try. So while a majority's disks make
@@ -73,7 +87,7 @@ func (p *Proxy[Ticket]) Expire(now time.Duration) {
 		if write.answered {
 			continue
 		}
-		if now-write.flight.SentAt < p.timeout(write.flight.Ahead+write.flight.Bytes) {
+		if now-write.flight.SentAt+write.missed < p.timeout(write.flight.Ahead+write.flight.Bytes) {
 			break
 		}
 		if !p.awaitsSlowCommit(now, write) {
