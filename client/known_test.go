@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"testing"
 
 	"tideline/client"
@@ -48,4 +50,25 @@ func TestAWorkerWithOtherStreamsSkipsNothingOfItsJob(t *testing.T) {
 	if work("orders", "e") == "" {
 		bug.Errorf("no worker handled the second order")
 	}
+}
+
+func TestADefaultReadTellsOfEntriesThatWereRemovedAheadOfIt(t *testing.T) {
+	bug, cluster := knownbug.Expect(t, "C22"), localtest.Start(t, local.Options{Replicas: 1})
+	log := patientClient(t, client.Config{Addrs: cluster.Addrs()})
+	for _, stream := range []string{"kept", "trimmed", "kept"} {
+		must(log.Append(t.Context(), client.Record{Stream: stream}))
+	}
+	must(log.Trim(t.Context(), "trimmed", 1))
+	var got []uint64
+	for entry, err := range log.Read(t.Context(), client.Query{Linearizable: true}) {
+		if errors.Is(err, client.ErrGone) {
+			return
+		}
+		localtest.Must(t, err)
+		got = append(got, entry.Index)
+	}
+	if !slices.Equal(got, []uint64{0, 2}) {
+		t.Fatal("the read gave the entries", got)
+	}
+	bug.Errorf("the read went from entry 0 to entry 2 without a word")
 }

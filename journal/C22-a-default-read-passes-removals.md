@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Give the two meanings a value each.
 
-**Test.** None yet.
+**Test.** `TestADefaultReadTellsOfEntriesThatWereRemovedAheadOfIt`.

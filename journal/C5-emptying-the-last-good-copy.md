@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Give orchestrators a probe that fails until the replica is filled.
 
-**Test.** None yet.
+**Test.** None yet. One try emptied three replicas in turn, a second after each was admitted, beside one bad bit in the archive. The log could still be read, and why was not traced.

@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Record each removal in the archive, and have a replica look there before it counts.
 
-**Test.** None yet.
+**Test.** `TestOldMachinesOfAWholeEarlierMembershipForkTheLog`.

@@ -8,4 +8,4 @@
 
 **To try.** No fix has been built. Have followers ask that too.
 
-**Test.** None yet.
+**Test.** None yet. In about 20 set-ups in virtual time the follower always dropped segments. Some left it full and behind, but its disk may just have been too small.

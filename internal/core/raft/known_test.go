@@ -46,7 +46,7 @@ func TestAFrameWhoseHoldersAreAllRolledBackIsLost(t *testing.T) {
 
 // 4 and 5 take the places of 2 and 3. Those are then started from old images, beside an old image of 1, out of reach of 4 and 5.
 func TestOldMachinesOfAWholeEarlierMembershipForkTheLog(t *testing.T) {
-	limit := knownbug.Limit(t)
+	limit, bug := knownbug.Limit(t), knownbug.Expect(t, "C7") // It cannot be ruled out, but could be narrowed.
 	c := &cluster{t: t, forked: true}
 	c.run("cluster 3 strict; elect 1; wait 100ms; image 1 2 3")
 	c.run("add 1 4 2; start 4; wait 1s; add 1 5 3; start 5; wait 1s; propose 1; wait 100ms")
@@ -56,6 +56,7 @@ func TestOldMachinesOfAWholeEarlierMembershipForkTheLog(t *testing.T) {
 	c.run("partition 1 2 3 | 4 5; rollback 1 2 3; wait 2s; stand 1; stand 4; wait 1s")
 	if c.machine("1").Accepting() && c.machine("4").Accepting() {
 		limit.Errorf("two logs accept appends")
+		bug.Errorf("two replaced replicas helped to elect a second leader")
 	}
 }
 

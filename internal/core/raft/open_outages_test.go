@@ -39,3 +39,14 @@ func TestVotersThatAllReturnWaitForNoLearner(t *testing.T) {
 		bug.Errorf("all four voters are back, and wait for a learner that never ran")
 	}
 }
+
+func TestAConnectedMajorityResumesAfterAPowerCut(t *testing.T) {
+	bug, c := knownbug.Expect(t, "P144"), &cluster{t: t}
+	c.run("cluster 5 strict; elect 1; propose 1; wait 1s; kill 1 2 3 4 5; start 1 2 3 4; wait 2s; stand 1; wait 5s; stand 1; wait 1s")
+	if !c.machine("1").Accepting() {
+		bug.Errorf("four of five voters have been connected for 8 s, and take no append")
+		if c.run("start 5; wait 2s; stand 1; wait 1s"); !c.machine("1").Accepting() {
+			t.Error("nor do all five")
+		}
+	}
+}

@@ -93,7 +93,7 @@ func TestARevertedLeaderReusesNoMark(t *testing.T) {
 
 // 4 and 5 have heard nothing from 3 since the snapshot, so to all three this is a pause and a partition.
 func TestAMachineRevertedWithItsMemoryAndNoWitnessCanLoseAFrame(t *testing.T) {
-	limit := knownbug.Limit(t)
+	limit, bug := knownbug.Limit(t), knownbug.Expect(t, "L22a") // It cannot be ruled out, but could be narrowed.
 	c := &cluster{t: t, forked: true}
 	revert := c.snapshot("cluster 5 strict; elect 1; wait 100ms; partition 1 2 3", "3")
 	c.run("propose 1; wait 200ms; kill 1 2 3; wait 1s")
@@ -102,6 +102,7 @@ func TestAMachineRevertedWithItsMemoryAndNoWitnessCanLoseAFrame(t *testing.T) {
 	c.run("heal; wait 1s; stand 4; wait 1s")
 	if n4 := c.machine("4"); n4.Accepting() && !n4.log.Passes(saved.LogID()) {
 		limit.Errorf("the others resumed without a committed frame")
+		bug.Errorf("the reverted replica helped to elect a log without a frame that it had acknowledged")
 	}
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -61,5 +62,51 @@ func TestAFencedProducerStaysFencedOnceItsIDHasExpired(t *testing.T) {
 	l.commit()
 	if raiseEpoch() == wire.OK {
 		bug.Errorf("the fenced producer was given a new epoch")
+	}
+}
+
+// halfPublished has decided to commit two records in pieces, as if they had over 8 MiB, and has published the first.
+func halfPublished(t *testing.T) *txnClient {
+	c := withStagedOffset(t)
+	c.stage(wire.OK, "in", 0, "credit")
+	c.stage(wire.OK, "in", 1, "debit")
+	c.step(wire.Busy, wire.CommitTxn)
+	c.commit()
+	c.expect(wire.OK, c.planner.Txns().NextPiece())
+	c.commit()
+	return c
+}
+
+func TestReadersSeeALargeTransactionWholeOrNotAtAll(t *testing.T) {
+	bug := knownbug.Expect(t, "K15")
+	if halfPublished(t).state.EndOffset("in") == 1 {
+		bug.Errorf("the partition ends after one of the transaction's two records")
+	}
+}
+
+func TestATransactionalProduceIsToldItsTrueOffset(t *testing.T) {
+	bug, l := knownbug.Expect(t, "K16"), newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.createTopic("out", 1)
+	c := l.initTxn("writer")
+	c.step(wire.OK, wire.ExtendTxn, "out")
+	told := l.expect(wire.OK, c.batch("out", 0, "staged")).Offset
+	if l.expect(wire.OK, appendTo("out", "", 0, wire.Record{})).Offset == told {
+		bug.Errorf("it was told offset %d, which another writer's record then took", told)
+	}
+}
+
+func TestALargeTransactionIsHeldToItsTopicsSettingsAtItsCommit(t *testing.T) {
+	bug, c := knownbug.Expect(t, "K37"), withStagedOffset(t)
+	value := strings.Repeat("v", 5000)
+	c.stage(wire.OK, "in", 0, value)
+	c.expect(wire.OK, wire.NewSettingsRequest("in", map[string]string{"max.message.bytes": "2000"}))
+	c.commit()
+	if c.decide(appendTo("in", "", 0, wire.Record{Value: []byte(value)})).Code == wire.OK {
+		t.Fatal("the setting refuses nothing")
+	}
+	c.step(wire.Busy, wire.CommitTxn) // In pieces, as if it had over 8 MiB.
+	c.commit()
+	if c.decide(c.planner.Txns().NextPiece()).Code == wire.OK {
+		bug.Errorf("a record that the topic no longer takes was published")
 	}
 }

@@ -1,0 +1,112 @@
+package rescue
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
+)
+
+func TestAForcedRestartReplaysTheArchiveFromItsSurvivorsState(t *testing.T) {
+	t.Parallel()
+	bug, s := knownbug.Expect(t, "K2"), newSite(t, disk.NewArchive(1), 100)
+	s.Members = s.Members[1:]
+	must(t, s.Wait(5*time.Second))
+	s.append(40)
+	s.die(1, 2, 3, 4)
+	s.archive.Lose(s.objectOf(0)) // As retention would. So no replay can begin at the start.
+	want := s.fromSurvivor(0).State.Entries()
+	s.archive = s.copyArchive(2, func(name string) bool { return !strings.Contains(name, store.StateSuffix) })
+	if kept := s.fromSurvivor(0).State.Entries(); kept < want {
+		bug.Errorf("the survivor and the archive hold %d entries between them, and %d are kept", want, kept)
+	}
+}
+
+func TestAClusterThatIsCutOffAcknowledgesNothingOnceItHasASuccessor(t *testing.T) {
+	t.Parallel()
+	bug, s := knownbug.Expect(t, "K7"), newSite(t, disk.NewArchive(1), 20)
+	old := s.Cluster
+	s.Cluster = lockstep.Cluster{}
+	for i := range s.disks {
+		s.disks[i] = disk.New(uint64(i))
+	}
+	s.carryOn(s.fromArchive())
+	s.archive.Before = func(disk.Operation) error { return disk.ErrDevice }
+	must(t, old.Wait(time.Minute))
+	if results, err := old.Write(lockstep.Append("", 0, "s", nil)); err == nil && results[0].Code == wire.OK {
+		bug.Errorf("a minute later it acknowledged entry %d, which its successor will never have", results[0].Index)
+	}
+}
+
+func TestAnIdempotencyKeyOutlastsARestore(t *testing.T) {
+	t.Parallel()
+	bug, s := knownbug.Expect(t, "K11"), newSite(t, disk.NewArchive(1), 0)
+	try := func() *wire.Result { return s.write(lockstep.Append(wire.IdempotencyID("key", ""), 1, "s", nil)) }
+	if first, second := try(), try(); first.Code != wire.OK || !second.Repeat {
+		t.Fatalf("before the restore, two tries got %+v and %+v", first, second)
+	}
+	for range 5 * entriesPerSegment {
+		s.write(lockstep.Append("", 0, "s", nil))
+	}
+	must(t, s.Wait(2*time.Second))
+	s.values = make([][]byte, s.Members[0].Status().Entries)
+	s.restore()
+	if retry := try(); len(s.values) > 0 && retry.Code == wire.OK && !retry.Repeat {
+		bug.Errorf("entry 0 was restored, and its retry is saved again as entry %d", retry.Index)
+	}
+}
+
+// restore loses every disk, and starts the next cluster from the archive.
+func (s *site) restore() {
+	s.die(0, 1, 2, 3, 4)
+	seed := s.seed(s.fromArchive())
+	for i := range s.disks {
+		must(s.T, s.plant(seed, i))
+	}
+	s.start(0, 1, 2, 3, 4)
+}
+
+func TestARestoreBringsBackNoDeletedTopic(t *testing.T) {
+	t.Parallel()
+	bug, s := knownbug.Expect(t, "K33"), newSite(t, disk.NewArchive(1), 20)
+	deletion := &wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"}
+	if result := s.write(deletion); result.Code != wire.OK {
+		t.Fatalf("the deletion got %+v", result)
+	}
+	must(t, s.Wait(5*time.Second))
+	s.restore()
+	if batches, _ := s.Read(s.Members[0], "s"); len(batches) > 0 {
+		bug.Errorf("%d entries are back, of a topic that was deleted 5 s before the disaster", len(batches))
+	}
+}
+
+func TestCompactionPassesEntriesThatWereGivenUp(t *testing.T) {
+	t.Parallel()
+	bug, s := knownbug.Expect(t, "K46"), newSite(t, nil, 0)
+	s.loseSome(rand.New(rand.NewPCG(1, 1))) // Some are of stream a.
+	valuesLeftIn := func(topic string) int {
+		s.write(lockstep.Append("", 0, topic, nil))
+		if result := s.write(wire.NewSettingsRequest(topic, map[string]string{"cleanup.policy": "compact"})); result.Code != wire.OK {
+			t.Fatalf("the setting got %+v", result)
+		}
+		var indexes []wire.Index
+		for range 50 {
+			request := lockstep.Append("", 0, topic, nil)
+			request.Batches[0].Batch = wire.NewBatch(wire.Record{Key: []byte("k"), Value: make([]byte, 1000)})
+			indexes = append(indexes, s.write(request).Index)
+		}
+		must(t, s.Wait(2*time.Minute))
+		batches, err := s.ReadWith(s.Members[0], wire.ReadRequest{Streams: []string{topic}, From: uint64(indexes[0]), SkipRemoved: true, Credit: 1 << 20})
+		must(t, err)
+		return len(batches)
+	}
+	if sound, afterLoss := valuesLeftIn("sound"), valuesLeftIn("a"); afterLoss > 10*sound {
+		bug.Errorf("one key keeps %d values after a loss, and %d in another topic", afterLoss, sound)
+	}
+}

@@ -1,0 +1,11 @@
+# K7: a cluster that is cut off goes on beside its successor
+
+2027-01-09. **Open.** Found by reading the manual and [the journal](drawn-identities.md).
+
+**How it showed.** A minute after a restore, the old cluster acknowledged an append.
+
+**Cause,** from reading. It reaches neither its successor nor the archive, so nothing tells it.
+
+**To try.** No fix has been built. With no shared witness, none is known.
+
+**Test.** `TestAClusterThatIsCutOffAcknowledgesNothingOnceItHasASuccessor`.
