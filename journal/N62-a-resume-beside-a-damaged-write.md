@@ -105,5 +105,5 @@ I took it for a change of one line. Other things had leant on the old default.
 | The round `anchors-default` | It holds P67, as its twin does, and no longer P61, which contradicts that. |
 | The model's waits for a lone client, and before a fault | **Looser, as the system is slower.** They are as they were before one write committed. |
 | The model's Harrowgate | **Looser:** p99s of 13 and 23 ms, from 6 and 16. They had been 17 and 34. |
-| The budget of a lone append's work | **Looser,** by a seal each: 16 syncs, from 6.5. Appends in crowds stay within theirs. |
+| The budget of a lone append's work | **Looser,** by a seal each: 16 syncs, from 6.5, with 82,000 statements from 72,000 and 283 allocations from 195. Appends in crowds stay within theirs. |
 | `TestALightWriterIsServedDuringAnOverload` | **Now marked as a known bug,** with its plan and seeds unchanged. A new twin must pass with a third of the delay, which makes a commit about as slow as it was. |

@@ -10,7 +10,7 @@ A file whose name starts with a letter and a number is about one bug: **L** a lo
 | --- | --- |
 | Consensus and leadership | [wasted-elections](wasted-elections.md), [shorter-failovers](shorter-failovers.md), [next-in-line](next-in-line.md), [sightings](sightings.md), [positions-as-indexes](positions-as-indexes.md), [leadership](leadership.md), [leadership-rules-in-full](leadership-rules-in-full.md), [one-measure-of-health](one-measure-of-health.md), [deputies](deputies.md), [handover-warning](handover-warning.md), [a-handover-overtook-an-admission](a-handover-overtook-an-admission.md), [who-is-waited-for](who-is-waited-for.md), [far-apart-and-lossy](far-apart-and-lossy.md), [the-tail-of-promise-5](the-tail-of-promise-5.md), [second-holder-lost-its-turn](second-holder-lost-its-turn.md), [peer-connections](peer-connections.md) |
 | Restarts and rollbacks | [strict-by-default](strict-by-default.md), [resume](resume.md), [memory-mark](memory-mark.md), [recovery-protocol](recovery-protocol.md), [evidence-of-a-commit](evidence-of-a-commit.md), [witnesses](witnesses.md), [two-bets](two-bets.md), [anchor-review](anchor-review.md), [closing-the-recovery-doubts](closing-the-recovery-doubts.md), [damage-before-a-commit](damage-before-a-commit.md), [drawn-identities](drawn-identities.md), [recovery-review](recovery-review.md), [third-recovery-review](third-recovery-review.md), [fifth-recovery-review](fifth-recovery-review.md), [sixth-recovery-review](sixth-recovery-review.md) |
-| The write path | [bundles](bundles.md), [rows-and-orders](rows-and-orders.md), [paced-turns](paced-turns.md), [work-off-the-turn](work-off-the-turn.md), [stages-of-the-leader](stages-of-the-leader.md), [one-of-each](one-of-each.md), [one-write-commits](one-write-commits.md), [heaviest-first](heaviest-first.md), [queueing-delay](queueing-delay.md), [the-one-thread](the-one-thread.md), [where-an-append-waits](where-an-append-waits.md), [ordering-by-reference](ordering-by-reference.md), [leader-or-proxy](leader-or-proxy.md), [writers-choose-by-latency](writers-choose-by-latency.md), [gateways](gateways.md), [windows](windows.md), [what-stands-in-flight](what-stands-in-flight.md), [the-soak](the-soak.md), [mixed-workloads](mixed-workloads.md), [client-window](client-window.md), [client-outcomes](client-outcomes.md), [client-search](client-search.md), [repeats](repeats.md), [wide-appends](wide-appends.md), [host-queues](host-queues.md), [fewer-wake-ups](fewer-wake-ups.md), [costs-in-the-host](costs-in-the-host.md), [many-connections](many-connections.md), [cheap-clients](cheap-clients.md), [breaking-the-write-path](breaking-the-write-path.md) |
+| The write path | [bundles](bundles.md), [rows-and-orders](rows-and-orders.md), [paced-turns](paced-turns.md), [work-off-the-turn](work-off-the-turn.md), [stages-of-the-leader](stages-of-the-leader.md), [one-of-each](one-of-each.md), [one-write-commits](one-write-commits.md), [heaviest-first](heaviest-first.md), [queueing-delay](queueing-delay.md), [the-one-thread](the-one-thread.md), [where-an-append-waits](where-an-append-waits.md), [ordering-by-reference](ordering-by-reference.md), [leader-or-proxy](leader-or-proxy.md), [writers-choose-by-latency](writers-choose-by-latency.md), [gateways](gateways.md), [a-slow-clock-kept-a-lost-write](H7-a-slow-clock-kept-a-lost-write.md), [windows](windows.md), [what-stands-in-flight](what-stands-in-flight.md), [the-soak](the-soak.md), [mixed-workloads](mixed-workloads.md), [client-window](client-window.md), [client-outcomes](client-outcomes.md), [client-search](client-search.md), [repeats](repeats.md), [wide-appends](wide-appends.md), [host-queues](host-queues.md), [fewer-wake-ups](fewer-wake-ups.md), [costs-in-the-host](costs-in-the-host.md), [many-connections](many-connections.md), [cheap-clients](cheap-clients.md), [breaking-the-write-path](breaking-the-write-path.md) |
 | Reading and relays | [a-hole-at-the-floor](a-hole-at-the-floor.md), [fanout-stage](fanout-stage.md), [frames-in-place](frames-in-place.md), [relay-tree](relay-tree.md), [edges](edges.md), [a-crowd-in-trouble](a-crowd-in-trouble.md), [separate-machines](separate-machines.md), [zones](zones.md), [standby-region](standby-region.md), [replay-read-ahead](replay-read-ahead.md), [read-path](read-path.md), [stream-index](stream-index.md), [index-trail](index-trail.md), [readers-choose-by-lag](readers-choose-by-lag.md), [readers-after-a-fault](readers-after-a-fault.md), [readers-that-keep-up](readers-that-keep-up.md), [starved-readers](starved-readers.md), [backfill](backfill.md), [passing-frames-on](passing-frames-on.md), [relays](relays.md), [relay-vouchers](relay-vouchers.md), [forks-at-relays-and-survivors](forks-at-relays-and-survivors.md), [what-a-read-may-cost](what-a-read-may-cost.md) |
 | Disks and formats | [the-hosts-write-cache](the-hosts-write-cache.md), [disk-scheduler](disk-scheduler.md), [pacing-replays](pacing-replays.md), [what-the-disk-rewards](what-the-disk-rewards.md), [frame-format](frame-format.md), [jobs](jobs.md), [real-disk](real-disk.md), [used-blocks](used-blocks.md), [full-disk](full-disk.md), [unreadable-blocks](unreadable-blocks.md), [yielding-to-the-log](yielding-to-the-log.md), [testing-real-syncs](testing-real-syncs.md), [what-linux-and-s3-really-do](what-linux-and-s3-really-do.md), [no-old-programs](no-old-programs.md), [many-streams](many-streams.md), [cold-rows](cold-rows.md), [streams-that-end](streams-that-end.md), [the-shelf](the-shelf.md), [checkpoints-of-changes](checkpoints-of-changes.md), [what-a-cold-row-costs](what-a-cold-row-costs.md), [rows-found-ahead](rows-found-ahead.md) |
 | The archive and restores | [parallel-uploads](parallel-uploads.md), [early-admission](early-admission.md), [archive-retention](archive-retention.md), [a-full-archive](a-full-archive.md), [a-restore-through-deleted-segments](a-restore-through-deleted-segments.md), [listing-the-ends](listing-the-ends.md), [the-archive-in-the-tail](the-archive-in-the-tail.md), [archive-hashes](archive-hashes.md), [one-scrubber](one-scrubber.md), [sealing-by-age](sealing-by-age.md), [disaster-recovery](disaster-recovery.md), [rescue-stories](rescue-stories.md) |
