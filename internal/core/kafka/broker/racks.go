@@ -10,7 +10,7 @@ import (
 // A zone is Kafka's rack. A consumer that sets client.rack is sent on to a node there (KIP-392).
 
 // rackSteering counts the times that a consumer has been sent to its rack. One that keeps coming back cannot use the nodes
-// there, and is served elsewhere for a while.
+// there, and is served here for a while.
 type rackSteering struct {
 	tries  int
 	sentAt time.Duration // The last time. Each try can cost it a timeout, so the count runs from here.
@@ -38,8 +38,11 @@ func (s *rackSteering) sourcesFor(rack string, now time.Duration, self wire.Node
 	if now-s.sentAt >= RoutineRefresh {
 		s.tries = 0
 	}
-	if len(near) == 0 || s.tries > len(near) {
+	if len(near) == 0 {
 		return usual
+	}
+	if s.tries > len(near) {
+		return nil // Any other node would send it to its rack again.
 	}
 	s.tries, s.sentAt = s.tries+1, now
 	return near

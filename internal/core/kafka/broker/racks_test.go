@@ -43,3 +43,16 @@ func TestAConsumerIsSentToItsRackUntilThatFails(t *testing.T) {
 		t.Errorf("clients are spread over %v, which has the standby", serving)
 	}
 }
+
+func TestAConsumerThatCannotUseItsRackIsNotSentRoundTheOthers(t *testing.T) {
+	catalog := &wire.Catalog{Leader: 1, Alive: []wire.NodeID{1, 2, 3}, Zones: wire.Zones{{Zone: "b", Nodes: []wire.NodeID{2}}}}
+	for _, id := range catalog.Alive {
+		catalog.Members = append(catalog.Members, wire.Member{ID: id, Kafka: "host:9092"})
+	}
+	var s rackSteering
+	for try, want := range [][]wire.NodeID{{2}, {2}, nil} {
+		if got := s.sourcesFor("b", 0, 1, catalog, []wire.NodeID{2, 3}); !slices.Equal(got, want) {
+			t.Errorf("try %d: got %v", try, got)
+		}
+	}
+}

@@ -12,17 +12,28 @@ func (c *Conn) write(x *exchange, request wire.Write, then func(*wire.Result)) {
 
 // writeAndSee shows the first try's result to see, if that is not nil, before it acts on it.
 func (c *Conn) writeAndSee(x *exchange, request wire.Write, see, then func(*wire.Result)) {
+	tryWrite(c, x, request, 0, see, then)
+}
+
+// mostTickets is how many the door uses for one change to a topic. It cannot tell when a client has stopped waiting, so while
+// rivals void each ticket, to go on would let the change override that client's later ones. A creation overrides nothing.
+const mostTickets = 3
+
+func tryWrite(c *Conn, x *exchange, request wire.Write, tickets int, see, then func(*wire.Result)) {
 	again := wire.CopyForTicket(request) // The replica takes the request over.
 	c.ask(x, request, &request.Routing().ID, func(reply wire.Message) {
 		result := reply.(*wire.Result)
 		if see != nil {
 			see(result)
 		}
-		if result.Code == wire.NeedsTicket && again != nil && result.Ticket != nil {
-			*wire.TicketOf(again) = *result.Ticket
-			c.write(x, again, then)
-		} else {
+		switch change, isTopic := again.(*wire.TopicRequest); {
+		case result.Code != wire.NeedsTicket || again == nil || result.Ticket == nil:
 			then(result)
+		case isTopic && change.Action != wire.CreateTopic && tickets == mostTickets:
+			then(&wire.Result{Code: wire.Busy, Detail: "other requests about this topic keep overtaking this one: try again"})
+		default:
+			*wire.TicketOf(again) = *result.Ticket
+			tryWrite(c, x, again, tickets+1, nil, then)
 		}
 	})
 }

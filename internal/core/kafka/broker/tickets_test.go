@@ -2,6 +2,7 @@ package broker
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -50,5 +51,18 @@ func TestTopicsAreSentThoughTheFirstEarnNoTicket(t *testing.T) {
 	}
 	if rest := sent(); len(rest) != 1 || rest[0].Ticket.Term != 0 {
 		t.Errorf("the leader was then asked %+v", rest)
+	}
+}
+
+func TestTheDoorGivesUpAChangeWhoseTicketsAreVoidedAgainAndAgain(t *testing.T) {
+	c, sent := deleteManyTopics()
+	asked := sent()[:1]
+	name := asked[0].Name
+	for tickets := 0; len(asked) > 0; tickets++ {
+		if tickets > 3 {
+			t.Fatal("it goes on, and so may outlast its client's wait")
+		}
+		c.FromReplica(0, &wire.Result{ID: asked[0].ID, Code: wire.NeedsTicket, Ticket: &wire.Ticket{TicketID: wire.TicketID{Term: 1}}})
+		asked = slices.DeleteFunc(sent(), func(r *wire.TopicRequest) bool { return r.Name != name })
 	}
 }
