@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,7 +44,7 @@ type replica struct {
 	stop     func() error // Nil while it is stopped.
 }
 
-// Start founds a cluster of so many replicas, and returns once it has a leader. One is quickest; three survive the loss of one.
+// Start founds a cluster of so many replicas, and returns once a leader has admitted them all. One is quickest; three survive the loss of one.
 // It is stopped and deleted when the test ends. The replicas' warnings go to the test's log.
 func Start(t testing.TB, replicas int) *Cluster {
 	t.Helper()
@@ -75,6 +76,12 @@ func Start(t testing.TB, replicas int) *Cluster {
 		c.Restart(id + 1)
 	}
 	c.observer = c.Client()
+	// Until then the cluster would wait for any founder that the test stopped.
+	c.await("admission of every replica", func(nodes []client.Node, _ int) bool {
+		return len(nodes) == replicas && !slices.ContainsFunc(nodes, func(node client.Node) bool {
+			return node.Status == nil || node.Status.Standing != "proven"
+		})
+	})
 	c.Leader()
 	return c
 }
@@ -89,20 +96,27 @@ func (c *Cluster) Client() *client.Client {
 }
 
 // Leader waits until a running replica leads, and returns its ID.
-func (c *Cluster) Leader() int {
+func (c *Cluster) Leader() (id int) {
+	c.t.Helper()
+	c.await("leader", func(nodes []client.Node, leader int) bool {
+		id = leader
+		return slices.ContainsFunc(nodes, func(node client.Node) bool {
+			return node.ID == leader && node.Status != nil && node.Status.Role == "leader"
+		})
+	})
+	return id
+}
+
+func (c *Cluster) await(what string, holds func(nodes []client.Node, leader int) bool) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		status, _ := c.observer.Status(ctx)
-		for _, node := range status.Nodes {
-			if node.ID == status.Leader && node.Status != nil && node.Status.Role == "leader" {
-				return node.ID
-			}
+		if status, _ := c.observer.Status(ctx); holds(status.Nodes, status.Leader) {
+			return
 		}
 	}
-	c.t.Fatalf("clienttest: no leader after %v", timeout)
-	return 0
+	c.t.Fatalf("clienttest: no %s after %v", what, timeout)
 }
 
 // Stop shuts a replica down as SIGTERM does, if it is running. Its data stays.

@@ -70,3 +70,14 @@ func TestTheLogOutlivesItsLeaders(t *testing.T) {
 		t.Errorf("read %q, want %q", got, want)
 	}
 }
+
+func TestEveryReplicaCountsOnceTheClusterHasStarted(t *testing.T) {
+	t.Parallel()
+	status, err := clienttest.Start(t, 3).Client().Status(t.Context())
+	must(t, err)
+	for _, node := range status.Nodes {
+		if node.Status == nil || node.Status.Standing != "proven" {
+			t.Errorf("replica %d has the status %+v", node.ID, node.Status)
+		}
+	}
+}
