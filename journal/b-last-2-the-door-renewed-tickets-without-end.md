@@ -7,7 +7,27 @@ Then -1 was set, and ten appends were acknowledged. When the program stopped, th
 
 **Cause.** Even a refusal voids the earlier tickets of its subject. The door took new ones for up to 30 s, since it cannot see that a client has stopped waiting.
 
-**Fix (b-last-2).** The door uses at most three tickets for a change to a topic, other than its creation, and then answers busy. That case held in one rerun. The test is `TestTheDoorGivesUpAChangeWhoseTicketsAreVoidedAgainAndAgain`.
-It narrows the fault: a client whose timeout is shorter than four trips to the leader can still meet it, and the door's changes of users have no such bound.
+Beside such a program, a distant `configure` or `topic grow` never got through: 6 of 6 ended as unknown (b-last-1).
 
-**Open (b-last-1),** with no test, and no fix tried. Beside such a program, a distant `configure` or `topic grow` never gets through: 6 of 6 ended as unknown. A refusal should void only its own call's tickets.
+**Fix (b-last-1).** Only a success voids other tickets. Any other answer spends just the ticket that it was for. That includes `NeedsTicket`, so a call's earlier tickets stay void with no ID for the call.
+
+**Fix (b-last-2).** A door dates its call on the leader's clock: a ticket's time, less the call's age when that ticket came. That errs early, whatever was held up on the way. The leader refuses the call as `Overtaken` if a ticket
+for its subject that was issued over 150 ms after that date has succeeded (`state/overtaking.go`). This holds for the Kafka and HTTP doors, and for every write with a ticket but erasures, which commute.
+
+| option | why not |
+| --- | --- |
+| At most three tickets, which was the first fix | A timeout shorter than four trips still met the fault, and users had no bound. |
+| No ticket after some time | It must be shorter than any client's timeout, and then a slow cluster can do nothing. |
+| Fail a call whose ticket was voided | It misses a delay before the first ticket, and fails calls that are plainly concurrent. |
+
+Only the first was built. Three things keep the rule from refusing too much:
+
+- A ticket that comes slowly makes a call seem older than the one before it. So an overtaken call begins once more, and keeps the later date.
+- Tools change many users at once. Those calls overtake each other only by account and aspect: two grants never do.
+- The loser of a race to create or delete a topic is told that it exists, or does not.
+
+**Tests.** `TestARefusalVoidsOnlyItsOwnTicket`, `TestNoNewTicketCarriesADoorsCallPastALaterSuccess`, `TestTheDoorDatesEachTicketFromItsRequestsArrival`, `TestChangesOfUsersOvertakeOnlyThoseThatTheyUndo`.
+
+**Cost.** Fields in messages 9, and a date in state 6. A new leader knows only when the log last had such a write, not what about. So a door's call that spans an election is refused if any came after it.
+
+**Left.** A client that waits for less than 150 ms is not covered, nor is a later call that changed nothing under an earlier leader. A nearby client whose changes to one topic *succeed* without pause still starves a distant one.

@@ -21,7 +21,7 @@ Only the last was built. The others were thought through, and not measured.
 ## The design
 
 A write of this kind is first sent with no ticket, and earns only `NeedsTicket` and a ticket: the term, and the leader's steady time. A late copy of that first try is harmless, since only a call that is still waiting sends the second.
-The leader keeps, for each subject, the latest ticket that it has decided, whatever the decision, and honours only later ones. No ticket outlives its term, so none of that is stored.
+The leader keeps, for each subject, the latest ticket that has succeeded, and honours only later ones, [each once](b-last-2-the-door-renewed-tickets-without-end.md). No ticket outlives its term, so none of that is stored.
 A void ticket is answered with a new one, after the round has confirmed the leader. So a call has one ticket that counts at a time, and that answer also ends the client's doubt about its earlier tries.
 
 One thing is stored: a `Receipt` behind each such command, of which the state keeps the last 1,024. A retry that finds its receipt is told that it is done, by any leader. One that is in doubt and older than what is kept gets `Unchecked`.
@@ -50,8 +50,11 @@ Two other fixes were not built. A receipt for a write that changes nothing would
 ## What is left
 
 A call that ended as unknown, and was not made again, cannot be told by the leader from one that is still waiting. So it can take effect once, within 5 s and the same term. The clock only voids tickets, so no answer depends on it.
-For the two writes that undo work, the ticket holds the topic's ends or the cursor's position, and is void if those have moved. Holding to that for ever would make a topic with live producers impossible to delete, which Kafka's users do.
-So a call that has seen them move once is no longer held to it. To stop the topic's appends between ticket and deletion would close that too, but it needs a check on the path of every append, and was not tried.
+For the two writes that undo work, the ticket holds the topic's ends or the cursor's position, and is void if those have moved. That alone would make a topic with live producers impossible to delete, which Kafka's users do.
+At first a call that had seen them move once was no longer held to them, and so could take later entries. Now a deletion always is. When appends have voided its ticket, the leader answers that topic's appends as busy until the next
+ticket comes back: for at most twice the last round trip, from 100 ms to 5 s. Safety rests on the ends alone, and the pause only lets the deletion through. Appends pay one more length in two tests that they already made.
+`TestADeletionThatWasGivenUpAmidAppendsRemovesNoLaterOnes` was marked. It now waits out the pause before its last append, and `TestATopicIsDeletedThoughItsWritersNeverStop` expects that append to be put off.
+A cursor that has been seen to move is still set regardless.
 
 A stock client's own copy, held up before the door, is a new call. So is a staged batch of a producer that keeps one epoch (K10).
 
@@ -74,7 +77,7 @@ so 30,000 topics went a third time, each after a search of all receipts.
 | no receipts for it, its writes in bundles, and fewer hashes and lookups | 74% | 96% | 97% |
 
 A ticket already counted once for each subject, so the rule is unchanged. A request's first 16 topics ask for their own, and the rest share the first that comes, marked `Shared`. It was issued during the call, so any later call's
-ticket voids it. It holds no ends, and so deletes only a topic that never had an append. Any other gets a ticket of its own, and the door clears `Contested` on that, since the ends were not seen to move.
+ticket voids it. It holds no ends, and so deletes only a topic that never had an append. Any other gets a ticket of its own.
 The door and the proxy send nothing twice, so there is no use for a receipt, and such a request no longer pushes out everyone else's.
 
 The wrong guess was that sharing would be enough: two of the three had no room before. They still have little. The simulator's requests name too few topics to share a ticket. The tests are

@@ -6,7 +6,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Call is one thing that a user asked for. The driver fills in the first four fields and submits it, once.
+// Call is one thing that a user asked for. The driver fills in the first five fields and submits it, once.
 type Call struct {
 	// Request is a *wire.AppendRequest, ClientRequest, HandoverRequest, MemberRequest, ReadRequest, EndRequest,
 	// CatalogRequest or StatusRequest, or with Node a ResumeRequest or IntroduceRequest.
@@ -17,6 +17,8 @@ type Call struct {
 	Timeout time.Duration
 	// Node, unless it is zero, is the only replica that may answer a read, end or status request.
 	Node wire.NodeID
+	// AskedAt is set by a door, for a call that it makes for a client who may give up unseen. It is when that client asked.
+	AskedAt *time.Duration
 	// Tag is the driver's own.
 	Tag any
 

@@ -2,6 +2,7 @@ package caller
 
 import (
 	"cmp"
+	"time"
 
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/wire"
@@ -19,6 +20,14 @@ func (c *Caller) sendErrands() {
 			c.route.send(call, try)
 		}
 	}
+}
+
+func (call *Call) takeTicket(now time.Duration, result *wire.Result) {
+	ticket := *result.Ticket
+	if call.AskedAt != nil {
+		ticket.Date(now-*call.AskedAt, call.Ticket().Began)
+	}
+	call.write.ticket, call.write.inDoubt = &ticket, false
 }
 
 // operating reports whether a change of members or a handover is waiting. With security no relay may pass those on.
@@ -62,6 +71,8 @@ func (c *Caller) errandAnswered(call *Call, result *wire.Result) {
 	case call == c.appends.opening:
 		c.appends.opened(result)
 	case result.Code == wire.NeedsTicket: // It is sent again at once.
+	case result.Code == wire.Overtaken && !call.write.overtaken: // A ticket that was slow to come makes a call seem older than it is.
+		call.write.ticket, call.write.overtaken = nil, true
 	case result.Code.Saved():
 		c.end(call, Outcome{Verdict: Succeeded, Result: result})
 	default:

@@ -72,6 +72,9 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 	case *wire.GiveUpRequest:
 		decision = r.giveUp(request.Span)
 	case *wire.HandoverRequest:
+		if ticket != nil {
+			r.writes.planner.Tickets().Conclude(write, &decision)
+		}
 		r.handOver(w, request)
 		return
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/lockstep"
 )
@@ -109,15 +108,25 @@ func TestATicketEndsWithItsTimeAndItsTerm(t *testing.T) {
 	}
 }
 
+// contest has an append void a deletion's first ticket, and returns the try with its second.
+func (c *trio) contest(t *testing.T) wire.Write {
+	try := c.held(t, onTopic(wire.DeleteTopic))
+	for range 3 { // So that the stream is familiar.
+		c.do(t, lockstep.Append("", 0, "orders", nil))
+	}
+	return c.held(t, try)
+}
+
 func TestATopicIsDeletedThoughItsWritersNeverStop(t *testing.T) {
 	t.Parallel()
 	c := newTrio(t, nil)
 	c.restart(0, 1, 2)
-	try := onTopic(wire.DeleteTopic)
-	for range 2 {
-		try = c.held(t, try)
-		c.do(t, lockstep.Append("", 0, "orders", nil))
+	try := c.contest(t)
+	results, err := c.Write(lockstep.Append("", 0, "orders", nil))
+	if check(t, err); results[0].Code != wire.Busy {
+		t.Errorf("an append just before the deletion got %+v", results[0])
 	}
+	c.do(t, lockstep.Append("", 0, "others", nil))
 	if result := c.arrives(t, try); result.Code != wire.OK {
 		t.Errorf("the second ticket got %+v", result)
 	}
@@ -150,14 +159,57 @@ func TestALaterLeaderTellsARetryThatItIsDoneOrThatItCannotTell(t *testing.T) {
 
 func TestADeletionThatWasGivenUpAmidAppendsRemovesNoLaterOnes(t *testing.T) {
 	t.Parallel()
-	bug, c := knownbug.Expect(t, "clients-1"), newTrio(t, nil)
+	c := newTrio(t, nil)
 	c.restart(0, 1, 2)
-	try := c.held(t, onTopic(wire.DeleteTopic))
-	c.do(t, lockstep.Append("", 0, "orders", nil))
-	try = c.held(t, try) // The call now times out.
+	try := c.contest(t) // The call now times out.
+	check(t, c.Wait(time.Second))
 	c.do(t, lockstep.Append("", 0, "orders", nil))
 	if c.arrives(t, try).Code == wire.OK {
-		bug.Errorf("the late copy deleted an entry that came after its call")
+		t.Errorf("the late copy deleted an entry that came after its call")
+	}
+}
+
+func TestARefusalVoidsOnlyItsOwnTicket(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t, nil)
+	c.restart(0, 1, 2)
+	c.do(t, onTopic(wire.CreateTopic))
+	distant, refused := c.held(t, onTopic(wire.DeleteTopic)), c.held(t, onTopic(wire.CreateTopic))
+	got := []wire.Code{c.arrives(t, refused).Code, c.arrives(t, distant).Code, c.arrives(t, refused).Code}
+	if !slices.Equal(got, []wire.Code{wire.TopicExists, wire.OK, wire.NeedsTicket}) {
+		t.Errorf("a creation, a deletion with an earlier ticket, and a copy of the creation got %v", got)
+	}
+}
+
+func TestNoNewTicketCarriesADoorsCallPastALaterSuccess(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct {
+		late, later wire.Write
+		newTerm     bool
+		want        wire.Code
+	}{
+		"a setting":                    {retaining("1000"), retaining("-1"), false, wire.Overtaken},
+		"a setting in an earlier term": {retaining("1000"), retaining("-1"), true, wire.Overtaken},
+		"a race to delete":             {onTopic(wire.DeleteTopic), onTopic(wire.DeleteTopic), false, wire.NoTopic},
+		"another topic":                {retaining("1000"), &wire.TopicRequest{Name: "other", Partitions: 1}, false, wire.OK},
+		"only an election":             {retaining("1000"), lockstep.Append("", 0, "orders", nil), true, wire.OK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTrio(t, nil)
+			c.restart(0, 1, 2)
+			c.do(t, onTopic(wire.CreateTopic))
+			check(t, c.Wait(time.Second))
+			askedAt := c.Now()
+			check(t, c.Wait(time.Second))
+			if c.do(t, story.later); story.newTerm {
+				c.restart(0, 1, 2)
+			}
+			try := c.held(t, story.late)
+			wire.TicketOf(try).Date(c.Now()-askedAt, wire.TicketID{})
+			if got := c.arrives(t, try); got.Code != story.want {
+				t.Errorf("it got %+v", got)
+			}
+		})
 	}
 }
 

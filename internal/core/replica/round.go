@@ -202,6 +202,7 @@ func (r *router) sealRound() bool {
 // prepareRound takes back from the helpers what the next round needs. It reports whether a frame had to be sealed in its place.
 func (r *router) prepareRound(hasRoom bool) (sealed bool) {
 	w := &r.writes
+	w.planner.Tickets().Tick(r.now)
 	if r.now >= w.choredAt+r.longestLoan() {
 		r.owner.reclaim() // Chores are skipped while the state is lent, but not for long.
 	}

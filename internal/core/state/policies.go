@@ -68,16 +68,19 @@ func (p *Planner) policy(name string) topicconfig.Policy {
 
 // mayBeScreened reports whether checkPolicies could refuse a batch for a stream.
 func (p *Planner) mayBeScreened(stream string) bool {
-	if p.state.policies.screening == 0 && len(p.topics) == 0 {
+	if p.state.policies.screening == 0 && len(p.topics)+len(p.tickets.holds) == 0 {
 		return false
 	}
 	name, _, isPartition := wire.StreamPartition(stream)
-	return isPartition && p.policy(name).ScreensAppends()
+	return isPartition && (p.policy(name).ScreensAppends() || p.tickets.isHeld(name))
 }
 
 // checkPolicies returns the refusal of the first of these batches of a request that its topic's settings forbid, or nil.
 func (p *Planner) checkPolicies(request *wire.AppendRequest, batches []wire.StreamBatch) *wire.Result {
 	if refusal := p.Cold().refuseClosed(batches); refusal != nil {
+		return refusal
+	}
+	if refusal := p.Tickets().refuseHeld(batches); refusal != nil && !request.IsPiece() {
 		return refusal
 	}
 	if p.state.policies.screening == 0 && len(p.topics) == 0 || request.IsPiece() {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ const keptReceipts = 1024
 type receipts struct {
 	kept      []wire.Receipt
 	forgotten wire.TicketID // The latest of those that are no longer kept.
+	date      int64         // Of the last frame with a receipt, or with a change to a topic, which may have none.
 }
 
 func (r *receipts) add(receipt wire.Receipt) {
@@ -29,6 +31,7 @@ func (r *receipts) add(receipt wire.Receipt) {
 func (r *receipts) Fields(c *wire.Codec) {
 	wire.List(c, &r.kept)
 	r.forgotten.Fields(c)
+	wire.Int(c, &r.date)
 }
 
 // subject is what a write with a ticket is about.
@@ -64,23 +67,30 @@ func (s subject) key() uint64 { return wire.TicketID{}.Mark(string(s)) }
 type plannedTickets struct {
 	receipts receipts // The state's, and those that are planned.
 	issued   time.Duration
-	used     map[uint64]time.Duration // The latest ticket that was decided, by the key of its subject.
+	used     map[uint64]time.Duration // The latest ticket that succeeded, by the key of its subject. And each that failed, by its ownKey.
 	older    map[uint64]time.Duration // What used held when it was last full.
 	filledAt time.Duration            // The latest ticket that had been issued then.
 	floor    time.Duration            // It stands for the subjects that have been dropped from older.
+
+	ledFrom, now time.Duration            // The times of the first Tick and the latest.
+	quietBefore  time.Duration            // For how long before this term the log has no write with a ticket.
+	holds        map[string]time.Duration // Until when each topic that is about to be deleted takes no appends.
+	holdsEnd     time.Duration
 }
 
 func newPlannedTickets(state *State) plannedTickets {
 	planned := plannedTickets{receipts: state.receipts, used: make(map[uint64]time.Duration)}
+	planned.quietBefore = time.Duration(min(max(state.clock.date-state.receipts.date, 0), time.Hour.Milliseconds())) * time.Millisecond
+	planned.holds = make(map[string]time.Duration)
 	planned.receipts.kept = slices.Clip(planned.receipts.kept)
 	return planned
 }
 
 // Tickets keeps late and repeated copies of writes from doing harm. A ticket is void once
 //
-//   - it, or a later one for the same subject, has been decided, whatever the decision;
+//   - it has been answered, or a later one for the same subject has succeeded;
 //   - its term has ended, or wire.TicketLife has passed;
-//   - its write would undo appends or moves that came after it, unless those were going on during the call already.
+//   - its write would undo appends that came after it, or moves, unless those were going on during the call already.
 //
 // A write with a void ticket does nothing. It is offered a new one, which only a call that is still waiting will use. So a call
 // never has two tickets that count, and one that has ended gets no more.
@@ -89,21 +99,57 @@ type Tickets struct{ *Planner }
 // Tickets is the planner's part for writes that have a wire.TicketOf.
 func (p *Planner) Tickets() Tickets { return Tickets{p} }
 
+// shortestHold is the least time that a deletion gets to come back with its ticket, once appends have voided one.
+const shortestHold = 100 * time.Millisecond
+
+// Tick comes before each round. The state may be on loan.
+func (t Tickets) Tick(now time.Duration) {
+	t.tickets.ledFrom = cmp.Or(t.tickets.ledFrom, now)
+	if t.tickets.now = now; now >= t.tickets.holdsEnd {
+		clear(t.tickets.holds)
+	}
+}
+
+func (p *plannedTickets) isHeld(topic string) bool { return p.holds[topic] > p.now }
+
+// refuseHeld puts off an append that would void a deletion's ticket again. Otherwise a topic with busy writers could never go.
+func (t Tickets) refuseHeld(batches []wire.StreamBatch) *wire.Result {
+	for i := 0; i < len(batches) && len(t.tickets.holds) > 0; i++ {
+		if name, _, isPartition := wire.StreamPartition(batches[i].Stream); isPartition && t.tickets.isHeld(name) {
+			return new(refusal(wire.Busy, "topic %q is about to be deleted", name))
+		}
+	}
+	return nil
+}
+
 // Issue answers a write that has no ticket which counts.
 func (t Tickets) Issue(request wire.Write, now time.Duration) wire.Result {
 	t.tickets.issued = max(t.tickets.issued+1, now)
 	old := wire.TicketOf(request)
 	fresh := &wire.Ticket{TicketID: wire.TicketID{Term: t.term, IssuedAt: t.tickets.issued}, Progress: t.progress(request)}
-	fresh.Contested = old.Contested || old.Term != 0 && old.Progress != fresh.Progress
+	hasMoved := old.Term != 0 && !old.Shared && old.Progress != fresh.Progress
+	if deletion, isTopic := request.(*wire.TopicRequest); !isTopic {
+		fresh.Contested = old.Contested || hasMoved
+	} else if hasMoved && deletion.Action == wire.DeleteTopic && old.Term == t.term {
+		t.tickets.holds[deletion.Name] = now + min(max(2*(now-old.IssuedAt), shortestHold), wire.TicketLife)
+		t.tickets.holdsEnd = max(t.tickets.holdsEnd, t.tickets.holds[deletion.Name])
+	}
 	return wire.Result{Code: wire.NeedsTicket, Ticket: fresh, Detail: "the leader has yet to be sent this with its ticket"}
 }
 
-// Use spends a write's ticket, and returns nil if the write may now be decided. Otherwise it returns the answer.
+// Use returns nil if a write may now be decided, and Conclude must follow. Otherwise it spends the ticket, and returns the answer.
 func (t Tickets) Use(request wire.Write, arrivedAt, now time.Duration) *wire.Result {
 	ticket, about := wire.TicketOf(request), subjectOf(request)
-	if key := about.key(); arrivedAt-ticket.IssuedAt <= wire.TicketLife && t.counts(ticket, key, request) {
-		t.tickets.spend(ticket, key)
+	key := about.key()
+	counts := arrivedAt-ticket.IssuedAt <= wire.TicketLife && t.counts(ticket, key, request)
+	if counts && !t.isOvertaken(request, key) {
 		return nil
+	}
+	if ticket.Term == t.term && ticket.IssuedAt <= t.tickets.issued {
+		t.tickets.spend(ticket, ownKey(ticket, key))
+	}
+	if counts {
+		return t.refuseOvertaken(request)
 	}
 	if ticket.Shared {
 		return new(t.Issue(request, now))
@@ -120,18 +166,17 @@ func (t Tickets) Use(request wire.Write, arrivedAt, now time.Duration) *wire.Res
 }
 
 func (t Tickets) counts(ticket *wire.Ticket, key uint64, request wire.Write) bool {
-	isOvertaken := func(key uint64) bool {
-		return ticket.IssuedAt <= max(t.tickets.floor, t.tickets.older[key], t.tickets.used[key])
-	}
-	if ticket.Term != t.term || ticket.IssuedAt > t.tickets.issued || isOvertaken(key) {
+	isSpent := func(key uint64) bool { return ticket.IssuedAt <= t.tickets.latest(key) }
+	if ticket.Term != t.term || ticket.IssuedAt > t.tickets.issued || isSpent(key) || isSpent(ownKey(ticket, key)) {
 		return false
 	}
 	// A claim would make again a shard that has been deleted.
 	if r, isCursor := request.(*wire.CursorRequest); isCursor && r.Check() == nil &&
-		slices.ContainsFunc(r.Names(), func(name string) bool { return isOvertaken(cursorSubject(name).key()) }) {
+		slices.ContainsFunc(r.Names(), func(name string) bool { return isSpent(cursorSubject(name).key()) }) {
 		return false
 	}
-	return ticket.Contested || ticket.Progress == t.progress(request)
+	_, isTopic := request.(*wire.TopicRequest)
+	return ticket.Contested && !isTopic || ticket.Progress == t.progress(request)
 }
 
 // progress measures what a write would undo, of the changes that need no ticket.
@@ -151,6 +196,15 @@ func (t Tickets) progress(request wire.Write) (sum uint64) {
 	return sum
 }
 
+// ownKey stands for one ticket's use on a subject.
+func ownKey(ticket *wire.Ticket, subjectKey uint64) uint64 {
+	return subjectKey + uint64(ticket.IssuedAt)
+}
+
+func (p *plannedTickets) latest(key uint64) time.Duration {
+	return max(p.floor, p.older[key], p.used[key])
+}
+
 // spend forgets only the older half of the subjects, so that the tickets of calls that are under way still count.
 func (p *plannedTickets) spend(ticket *wire.Ticket, key uint64) {
 	const mostSubjects = 1 << 16
@@ -162,8 +216,18 @@ func (p *plannedTickets) spend(ticket *wire.Ticket, key uint64) {
 
 // Conclude completes the decision of a write that Use has let through.
 func (t Tickets) Conclude(request wire.Write, decision *Decision) {
+	ticket, key := wire.TicketOf(request), subjectOf(request).key()
+	if decision.Command != nil || decision.Result.Code.Saved() {
+		t.tickets.spend(ticket, key)
+		t.noteAccounts(request)
+	} else {
+		t.tickets.spend(ticket, ownKey(ticket, key))
+	}
+	if deletion, isTopic := request.(*wire.TopicRequest); isTopic && deletion.Action == wire.DeleteTopic {
+		delete(t.tickets.holds, deletion.Name)
+	}
 	_, isTxn := request.(*wire.TxnRequest)
-	switch ticket := wire.TicketOf(request); {
+	switch {
 	case isTxn, ticket.Shared: // The Kafka door never sends a ticket twice, and these are so many that they would push out the other receipts.
 	case decision.Command != nil:
 		decision.Receipt = &wire.Receipt{

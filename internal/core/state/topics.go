@@ -100,8 +100,10 @@ func (s *State) setTopic(command *wire.SetTopic) {
 			s.Cleaning.LastRemoval, s.Cleaning.LastDeletion = at, at
 		}
 	}
-	switch {
-	case command.IsOld():
+	if command.IsOld() {
+		return
+	}
+	switch s.receipts.date = s.clock.date; {
 	case command.Partitions == 0:
 		endTopic(s, command.Name)
 	case isMadeAgain: // An earlier release's deletion only hid them.

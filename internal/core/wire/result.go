@@ -77,6 +77,8 @@ const (
 	StreamEnded
 	// NeedsTicket asks for the write again, with Result.Ticket.
 	NeedsTicket
+	// Overtaken refuses a write that was held up while a later one about the same thing succeeded, or may have. See Ticket.Began.
+	Overtaken
 )
 
 func (c Code) String() string {
@@ -84,7 +86,7 @@ func (c Code) String() string {
 		"client retired", "condition failed", "too large", "invalid", "beyond the end", "gone", "wrong cluster",
 		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch", "unauthenticated", "denied", "superseded",
 		"sequence conflict", "over quota", "unchecked", "not issued", "bad setting", "cursor changed", "no transaction",
-		"stream ended", "needs a ticket")
+		"stream ended", "needs a ticket", "overtaken")
 }
 
 // Saved reports whether a write with this code is in the log.

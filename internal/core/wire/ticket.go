@@ -10,13 +10,18 @@ import (
 // TicketLife is how long after it was issued a ticket may come back to the leader.
 const TicketLife = 5 * time.Second
 
+// LeastPatience is how long every client is taken to wait for an answer. Calls that are closer than that are concurrent.
+const LeastPatience = 150 * time.Millisecond
+
 // Ticket lets the leader decide one write, once. A write whose late copy could do harm is first sent without one, which does
 // nothing but earn NeedsTicket, and then with the ticket in that result. See state.Tickets for what makes a ticket void.
 type Ticket struct {
 	TicketID
 	// Progress is how far appends had then taken the topic that is to be deleted, or moves the cursor.
 	Progress uint64
-	// Contested says that Progress changed under the call's previous ticket too, so it is no use waiting for that to stop.
+	// Began is set by a door, which cannot see whether its client is still waiting. The call is no older, by the leader's clock.
+	Began TicketID
+	// Contested says that the cursor moved under the call's previous ticket too, so it is no use waiting for that to stop.
 	Contested bool
 	// InDoubt is set by the sender, once a try with this ticket has had no clear answer.
 	InDoubt bool
@@ -33,6 +38,14 @@ type TicketID struct {
 // Compare orders tickets as they were issued.
 func (id TicketID) Compare(other TicketID) int {
 	return cmp.Or(cmp.Compare(id.Term, other.Term), cmp.Compare(id.IssuedAt, other.IssuedAt))
+}
+
+// Date sets Began, in a ticket that has just come for a call of some age. Each of a call's tickets bounds its beginning,
+// and one that came slowly does so loosely. So it keeps the bound that is known already, if that is later.
+func (t *Ticket) Date(age time.Duration, known TicketID) {
+	if t.Began = (TicketID{t.Term, t.IssuedAt - age}); known.Compare(t.Began) > 0 {
+		t.Began = known
+	}
 }
 
 // Mark is a number that stands for this ticket's use on something of this name.
@@ -109,6 +122,7 @@ func (id *TicketID) Fields(c *Codec) {
 func (t *Ticket) Fields(c *Codec) {
 	t.TicketID.Fields(c)
 	Uint(c, &t.Progress)
+	t.Began.Fields(c)
 	c.Flags(&t.Contested, &t.InDoubt, &t.Shared)
 }
 

@@ -161,6 +161,33 @@ type UsersRequest struct {
 	Ticket  Ticket
 	Version LogID
 	Change  ChangeUsers
+	Aspect  Aspect
+}
+
+// Aspect says what a call does to the accounts that it changes. Calls of different aspects do not undo each other, but for
+// a grant and a revocation.
+type Aspect uint8
+
+// The aspects.
+const (
+	AnyAspect Aspect = iota
+	Grants
+	Revocations
+	Passwords
+	UserQuotas
+)
+
+// Undoes reports whether the order of two calls about one account matters.
+func (a Aspect) Undoes(other Aspect) bool {
+	switch {
+	case a == AnyAspect || other == AnyAspect:
+		return true
+	case a == Grants:
+		return other == Revocations
+	case a == Revocations:
+		return other == Grants
+	}
+	return a == other
 }
 
 // UsersQuery asks a node's source for its users, now and whenever they change.
@@ -240,6 +267,7 @@ func (c *ChangeUsers) Fields(codec *Codec) {
 func (r *UsersRequest) Fields(c *Codec) {
 	r.code(c)
 	r.Ticket.Fields(c)
+	Uint(c, &r.Aspect)
 	r.Version.Fields(c)
 	r.Change.Fields(c)
 }

@@ -126,6 +126,15 @@ func (c *Conn) call(system func(descriptor int, data []byte) (int, error), data 
 	return system(c.descriptor, data)
 }
 
+// Control is as for a syscall.RawConn.
+func (c *Conn) Control(use func(descriptor uintptr)) error {
+	_, err := c.call(func(descriptor int, _ []byte) (int, error) {
+		use(uintptr(descriptor))
+		return 0, nil
+	}, nil)
+	return err
+}
+
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
 	c.reading.Lock()

@@ -90,6 +90,7 @@ type Conn struct {
 	resubmitted int           // How many times one has been sent again.
 	comparisons []*comparison // The first is under way.
 	backlog     backlog
+	neglect     neglect
 	client      quirks.Client
 	producerIDs producerIDs
 	steering    steering
@@ -125,7 +126,10 @@ type exchange struct {
 	amend     func()        // If not nil, completes the coordinator's response.
 	bytes     int           // About how much memory the request and the response hold.
 	arrivedAt time.Duration
+	neglected time.Duration // Before it arrived.
 	begun     bool
+	begunAt   time.Duration
+	began     wire.TicketID // See wire.Ticket.
 	awaited   int
 	refusals  int // Of catalogs.
 	deadline  time.Duration
@@ -231,7 +235,11 @@ func (c *Conn) FromClient(now time.Duration, request protocol.Request) {
 		c.hangUp(fmt.Errorf("this is a rehearsal, which serves only clients whose client.id contains %v", cluster))
 		return
 	}
-	x := &exchange{Request: request, arrivedAt: now}
+	x := &exchange{Request: request, arrivedAt: now, neglected: c.neglect.measure(now, request.Unread, len(c.exchanges) == 0)}
+	if isStale(request.Body, x.neglected) {
+		c.hangUp(fmt.Errorf("%w: a %s lay unread for %v", ErrUnavailable, kmsg.NameForKey(request.Body.Key()), x.neglected))
+		return
+	}
 	c.exchanges = append(c.exchanges, x)
 	c.grow(x, request.Bytes)
 	c.unbegun++
@@ -255,7 +263,7 @@ func isProduce(x *exchange) bool { return x.Body.Key() == kmsg.Produce.Int16() }
 // begin is the one place that every request passes before it has any effect.
 func (c *Conn) begin(x *exchange) {
 	c.unbegun--
-	x.begun, x.deadline = true, c.now+patience
+	x.begun, x.begunAt, x.deadline = true, c.now, c.now+patience
 	if fetch, isFetch := x.Body.(*kmsg.FetchRequest); isFetch {
 		c.fetcher.begin(x, fetch) // Its response is of a kind of its own.
 		return
@@ -379,6 +387,7 @@ func (c *Conn) Flush(now time.Duration) Effects {
 		}
 		c.served = c.served || x.Body.Key() != kmsg.ApiVersions.Int16()
 		c.exchangeBytes -= x.bytes
+		c.neglect.idleFrom = now
 		c.exchanges = slices.Delete(c.exchanges, 0, 1)
 	}
 	c.fetcher.endTurn()

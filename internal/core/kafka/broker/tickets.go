@@ -12,28 +12,35 @@ func (c *Conn) write(x *exchange, request wire.Write, then func(*wire.Result)) {
 
 // writeAndSee shows the first try's result to see, if that is not nil, before it acts on it.
 func (c *Conn) writeAndSee(x *exchange, request wire.Write, see, then func(*wire.Result)) {
-	tryWrite(c, x, request, 0, see, then)
+	tryWrite(c, x, request, false, see, then)
 }
 
-// mostTickets is how many the door uses for one change to a topic. It cannot tell when a client has stopped waiting, so while
-// rivals void each ticket, to go on would let the change override that client's later ones. A creation overrides nothing.
-const mostTickets = 3
-
-func tryWrite(c *Conn, x *exchange, request wire.Write, tickets int, see, then func(*wire.Result)) {
+// tryWrite begins once more if it is Overtaken, since a ticket that was slow to come makes a call seem older than it is.
+func tryWrite(c *Conn, x *exchange, request wire.Write, wasOvertaken bool, see, then func(*wire.Result)) {
+	if ticket := wire.TicketOf(request); ticket != nil {
+		ticket.Began = x.began
+	}
 	again := wire.CopyForTicket(request) // The replica takes the request over.
 	c.ask(x, request, &request.Routing().ID, func(reply wire.Message) {
 		result := reply.(*wire.Result)
+		hasTicket := result.Code == wire.NeedsTicket && again != nil && result.Ticket != nil
+		if hasTicket {
+			ticket := wire.TicketOf(again)
+			*ticket = *result.Ticket
+			ticket.Date(x.neglected+c.now-x.begunAt, x.began)
+			x.began = ticket.Began
+		}
 		if see != nil {
 			see(result)
 		}
-		switch change, isTopic := again.(*wire.TopicRequest); {
-		case result.Code != wire.NeedsTicket || again == nil || result.Ticket == nil:
-			then(result)
-		case isTopic && change.Action != wire.CreateTopic && tickets == mostTickets:
-			then(&wire.Result{Code: wire.Busy, Detail: "other requests about this topic keep overtaking this one: try again"})
+		switch {
+		case hasTicket:
+			tryWrite(c, x, again, wasOvertaken, nil, then)
+		case result.Code == wire.Overtaken && again != nil && !wasOvertaken:
+			*wire.TicketOf(again) = wire.Ticket{}
+			tryWrite(c, x, again, true, nil, then)
 		default:
-			*wire.TicketOf(again) = *result.Ticket
-			tryWrite(c, x, again, tickets+1, nil, then)
+			then(result)
 		}
 	})
 }
@@ -80,14 +87,7 @@ func (s *sharedTicket) release(c *Conn, x *exchange) {
 	}
 	for _, w := range s.waiting {
 		w.request.Ticket = wire.Ticket{TicketID: s.id, Shared: true} // With no Progress, it deletes no topic that has had an append.
-		c.writeAndSee(x, w.request, uncontest, w.then)
+		c.write(x, w.request, w.then)
 	}
 	s.waiting = nil
-}
-
-// uncontest holds a topic's first ticket of its own to the topic's ends. The shared one never saw those, so nothing says that they move.
-func uncontest(result *wire.Result) {
-	if result.Ticket != nil {
-		result.Ticket.Contested = false
-	}
 }

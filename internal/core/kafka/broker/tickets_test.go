@@ -2,8 +2,8 @@ package broker
 
 import (
 	"fmt"
-	"slices"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -33,10 +33,10 @@ func TestATopicThatASharedTicketCannotDeleteIsHeldToItsEnds(t *testing.T) {
 	asked := sent()[0]
 	for _, step := range []struct{ issued, want wire.Ticket }{
 		{wire.Ticket{Progress: 3}, wire.Ticket{Shared: true}},
-		{wire.Ticket{Progress: 7, Contested: true}, wire.Ticket{Progress: 7}},
-		{wire.Ticket{Progress: 8, Contested: true}, wire.Ticket{Progress: 8, Contested: true}},
+		{wire.Ticket{Progress: 7}, wire.Ticket{Progress: 7}},
+		{wire.Ticket{Progress: 8}, wire.Ticket{Progress: 8}},
 	} {
-		step.issued.Term, step.want.Term = 1, 1
+		step.issued.Term, step.want.Term, step.want.Began.Term = 1, 1, 1
 		c.FromReplica(0, &wire.Result{ID: asked.ID, Code: wire.NeedsTicket, Ticket: &step.issued})
 		if asked = sent()[0]; asked.Name != fmt.Sprint("t", ownTickets) || asked.Ticket != step.want {
 			t.Fatalf("the leader was asked %+v, and not for the last topic with %+v", asked, step.want)
@@ -54,15 +54,39 @@ func TestTopicsAreSentThoughTheFirstEarnNoTicket(t *testing.T) {
 	}
 }
 
-func TestTheDoorGivesUpAChangeWhoseTicketsAreVoidedAgainAndAgain(t *testing.T) {
-	c, sent := deleteManyTopics()
-	asked := sent()[:1]
-	name := asked[0].Name
-	for tickets := 0; len(asked) > 0; tickets++ {
-		if tickets > 3 {
-			t.Fatal("it goes on, and so may outlast its client's wait")
+func TestTheDoorDatesEachTicketFromItsRequestsArrival(t *testing.T) {
+	const unread, leaderAhead = 300 * time.Millisecond, time.Hour
+	c, now := New(Config{Node: 1}), time.Minute
+	c.FromClient(now, protocol.Request{Body: &kmsg.DeleteTopicsRequest{TopicNames: []string{"t"}}, Unread: unread})
+	want := wire.TicketID{Term: 1, IssuedAt: now - unread + leaderAhead}
+	for _, code := range []wire.Code{wire.NeedsTicket, wire.NeedsTicket, wire.Overtaken, wire.NeedsTicket, wire.Overtaken} {
+		sent := c.Flush(now).ToReplica
+		asked := sent[len(sent)-1].(*wire.TopicRequest)
+		if asked.Ticket.Term != 0 && asked.Ticket.Began != want {
+			t.Fatalf("the ticket is %+v, for a call from %v", asked.Ticket, want)
 		}
-		c.FromReplica(0, &wire.Result{ID: asked[0].ID, Code: wire.NeedsTicket, Ticket: &wire.Ticket{TicketID: wire.TicketID{Term: 1}}})
-		asked = slices.DeleteFunc(sent(), func(r *wire.TopicRequest) bool { return r.Name != name })
+		now += time.Second
+		c.FromReplica(now, &wire.Result{ID: asked.ID, Code: code, Ticket: &wire.Ticket{TicketID: wire.TicketID{Term: 1, IssuedAt: now + leaderAhead}}})
+	}
+	if got := c.Flush(now).ToClient; len(got) != 1 || got[0].Body.(*kmsg.DeleteTopicsResponse).Topics[0].ErrorCode != protocol.RequestTimedOut {
+		t.Errorf("the client got %+v", got)
+	}
+}
+
+func TestTheDoorDropsAChangeThatLayUnreadButNotOneThatWaitedItsTurn(t *testing.T) {
+	for _, wasBusy := range []bool{false, true} {
+		c, answeredAt := New(Config{Node: 1}), time.Minute
+		c.FromClient(time.Minute, protocol.Request{Body: &kmsg.DeleteTopicsRequest{TopicNames: []string{"t"}}, Unread: 1})
+		sent := c.Flush(time.Minute).ToReplica
+		if wasBusy {
+			answeredAt += 3 * time.Second
+		}
+		c.FromReplica(answeredAt, &wire.Result{ID: sent[len(sent)-1].(*wire.TopicRequest).ID})
+		c.Flush(answeredAt)
+		now := time.Minute + 3*time.Second
+		c.FromClient(now, protocol.Request{Body: new(kmsg.DeleteTopicsRequest), Unread: 2 * time.Second})
+		if hangUp := c.Flush(now).HangUp; (hangUp == nil) != wasBusy {
+			t.Errorf("busy %v: the hang-up is %v", wasBusy, hangUp)
+		}
 	}
 }

@@ -12,6 +12,11 @@ import (
 	"tideline/internal/core/wire"
 )
 
+var aspects = map[kmsg.Key]wire.Aspect{
+	kmsg.CreateACLs: wire.Grants, kmsg.DeleteACLs: wire.Revocations,
+	kmsg.AlterUserSCRAMCredentials: wire.Passwords, kmsg.AlterClientQuotas: wire.UserQuotas,
+}
+
 // administerUsers reads the users and saves any change to them. It begins again if another change came between.
 func administerUsers(c *Conn, x *exchange) {
 	refuse := func(code protocol.Code, detail string) {
@@ -35,12 +40,14 @@ func administerUsers(c *Conn, x *exchange) {
 		case *kmsg.DescribeACLsRequest, *kmsg.DescribeClientQuotasRequest, *kmsg.DescribeUserSCRAMCredentialsRequest:
 			return
 		}
-		c.write(x, cmp.Or(change, access.NoChange(catalog.Users)), func(result *wire.Result) {
+		change = cmp.Or(change, access.NoChange(catalog.Users))
+		change.Aspect = aspects[kmsg.Key(x.Body.Key())]
+		c.write(x, change, func(result *wire.Result) {
 			switch {
 			case result.Code == wire.ConditionFailed:
 				c.grow(x, -catalog.Size())
 				administerUsers(c, x)
-			case result.Code.Retriable():
+			case result.Code.Retriable(), result.Code == wire.Overtaken:
 				c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, result.Detail))
 			case result.Code != wire.OK:
 				refuse(protocol.InvalidRequest, result.Detail)

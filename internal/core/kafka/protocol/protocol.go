@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -85,6 +86,8 @@ type Request struct {
 	Client      string // What the client calls itself. It proves nothing.
 	Body        kmsg.Request
 	Bytes       int // About how much memory it holds until it is answered.
+	// Unread is for how long, at least, it had lain in this machine when the door took it in. It is 0 if that was not measured.
+	Unread time.Duration
 
 	// Unfinished says that this is a piece of a long produce, and that the next Request is more of it. See SplitProduce.
 	Unfinished bool

@@ -5,6 +5,8 @@ import (
 	"net"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kmsg"
+
 	"tideline/internal/core/kafka/broker"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/net/poll"
@@ -247,6 +249,9 @@ func (in *intake) takeDeferred() error {
 }
 
 func (in *intake) takeIn(request protocol.Request) {
+	if key := kmsg.Key(request.Body.Key()); key != kmsg.Produce && key != kmsg.Fetch { // Those are too many for a system call each.
+		request.Unread = max(socket.SinceLastData(in.socket), time.Nanosecond)
+	}
 	submit := in.session.Submit
 	if in.onPoller {
 		submit = in.gather

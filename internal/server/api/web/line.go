@@ -119,10 +119,14 @@ func (v *visit) carry(e *exchange) error {
 	if err := v.awaitRate(e.Request); err != nil {
 		return err
 	}
+	if held := time.Since(v.arrived); held > wire.TicketLife && wire.TicketOf(e.Request) != nil {
+		return refuse(wire.Overtaken, "this request was held up for %v: send it again if it is still wanted", held.Round(time.Second))
+	}
 	e.Seeds, e.OnlySeed, e.Cluster, e.WindowBytes = []string{"this replica"}, true, v.expected.Cluster, windowBytes
 	e.Founding = v.expected.Founding
 	e.Node, e.Timeout, e.user = v.Node, v.timeout, v.user
 	e.caller, e.began = caller.New(e.Config, [2]uint64{rand.Uint64(), rand.Uint64()}), time.Now()
+	e.AskedAt = new(v.arrived.Sub(e.began))
 	e.caller.Submit(0, &e.Call)
 	defer func() {
 		e.line.close()

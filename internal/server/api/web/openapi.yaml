@@ -635,7 +635,7 @@ components:
           enum: [invalid, unauthenticated, denied, forbidden, over_quota,
                  sequence_gap, sequence_conflict, wrong_cluster, client_retired, gone, condition_failed, too_large,
                  not_issued, beyond_the_end, busy, unavailable, disk_full,
-                 no_topic, no_cursor, cursor_changed, stream_ended, bad_setting, not_found, unsupported, idempotency_key_reused]
+                 no_topic, no_cursor, cursor_changed, stream_ended, overtaken, bad_setting, not_found, unsupported, idempotency_key_reused]
         detail: {type: string, description: For people.}
         stream: {type: string, description: With condition_failed.}
         next_offset: {$ref: "#/components/schemas/Number"}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
 	"tideline/internal/server/security"
 	"tideline/internal/server/session"
 )
@@ -48,6 +49,7 @@ type visit struct {
 
 	expected wire.LogIdentity // The history that the client has seen, or 0.
 	timeout  time.Duration
+	arrived  time.Time     // When the request reached this machine.
 	share    *share        // Set once the user is known.
 	held     int           // Of the door's memory.
 	pause    time.Duration // Before its refusal is sent.
@@ -62,6 +64,7 @@ type visit struct {
 func newVisit(d *door, response http.ResponseWriter, request *http.Request) *visit {
 	v := &visit{door: d, request: request, response: response, control: http.NewResponseController(response)}
 	v.ctx = request.Context()
+	v.arrived = time.Now().Add(-socket.SinceLastData(v.connection()))
 	v.stateIdentity()
 	response.Header().Set("Cache-Control", "no-store")
 	response.Header().Set("X-Content-Type-Options", "nosniff")

@@ -1,0 +1,97 @@
+package state
+
+import (
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// The Go client asks for a ticket only while its call is waiting. A door cannot know that of its client, who may have given up and
+// made another call. So it says when the call began, and no ticket carries the call past a success that came after that.
+
+func (t Tickets) isOvertaken(request wire.Write, key uint64) bool {
+	began := wire.TicketOf(request).Began
+	if began.Term == 0 {
+		return false
+	}
+	givenUpFrom := began.IssuedAt + wire.LeastPatience
+	hasSucceeded := func(key uint64) bool {
+		latest := t.tickets.latest(key)
+		return latest != 0 && latest > givenUpFrom
+	}
+	// What an earlier leader's writes were about is not known.
+	mayHaveEarlier := t.tickets.receipts.date != 0 && t.tickets.ledFrom-t.tickets.quietBefore > givenUpFrom
+	switch r := request.(type) {
+	case *wire.TopicRequest:
+		if r.Action == wire.EraseStream { // It undoes no other erasure.
+			return false
+		}
+	case *wire.UsersRequest:
+		return mayHaveEarlier || slices.ContainsFunc(rivalsOf(r), hasSucceeded)
+	case *wire.CursorRequest:
+		if r.Check() == nil && slices.ContainsFunc(r.Names(), func(name string) bool { return hasSucceeded(cursorSubject(name).key()) }) {
+			return true
+		}
+	}
+	return mayHaveEarlier || hasSucceeded(key)
+}
+
+// refuseOvertaken gives a plainer reason if there is one, as to the loser of a race to create a topic.
+func (t Tickets) refuseOvertaken(request wire.Write) *wire.Result {
+	result := refusal(wire.Overtaken, "this request was held up, and could undo a later one: send it again if it is still wanted")
+	if r, isTopic := request.(*wire.TopicRequest); isTopic && wire.IsTopicName(r.Name) {
+		if plainer := checkTopicRequest(r, t.topic(r.Name)); plainer.Code != wire.OK {
+			result = plainer
+		}
+	}
+	result.Ticket = new(*wire.TicketOf(request))
+	return &result
+}
+
+// All changes of users have one subject, and tools make many at once. So they overtake each other only by account and aspect.
+
+func accountKey(name string, aspect wire.Aspect) uint64 {
+	return subject("account\x00" + name + "\x00" + string(rune(aspect))).key()
+}
+
+// anyAccount stands for those of a call that found them as it wanted them, and so names none.
+const anyAccount = ""
+
+func accountsIn(change *wire.ChangeUsers) []string {
+	names := slices.Clone(change.Remove)
+	for _, user := range change.Put {
+		names = append(names, user.Name)
+	}
+	return names
+}
+
+// noteAccounts follows a write's success.
+func (t Tickets) noteAccounts(request wire.Write) {
+	r, isUsers := request.(*wire.UsersRequest)
+	if !isUsers {
+		return
+	}
+	names := accountsIn(&r.Change)
+	if len(names) == 0 {
+		names = []string{anyAccount}
+	}
+	for _, name := range names {
+		t.tickets.spend(&r.Ticket, accountKey(name, r.Aspect))
+	}
+}
+
+// rivalsOf gives the keys of the calls that a change could undo.
+func rivalsOf(r *wire.UsersRequest) (keys []uint64) {
+	names := accountsIn(&r.Change)
+	if len(names) == 0 {
+		return nil
+	}
+	for _, name := range append(names, anyAccount) {
+		for other := range wire.UserQuotas + 1 {
+			if r.Aspect.Undoes(other) {
+				keys = append(keys, accountKey(name, other))
+			}
+		}
+	}
+	return keys
+}

@@ -1,0 +1,35 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+func TestChangesOfUsersOvertakeOnlyThoseThatTheyUndo(t *testing.T) {
+	change := func(aspect wire.Aspect, names ...string) *wire.UsersRequest {
+		return &wire.UsersRequest{Aspect: aspect, Change: wire.ChangeUsers{Remove: names}}
+	}
+	for _, story := range []struct {
+		late, later *wire.UsersRequest
+		isOvertaken bool
+	}{
+		{change(wire.Grants, "a"), change(wire.Revocations, "a"), true},
+		{change(wire.Grants, "a"), change(wire.Revocations), true},
+		{change(wire.Grants, "a"), change(wire.AnyAspect, "a"), true},
+		{change(wire.Passwords, "a"), change(wire.Passwords, "a"), true},
+		{change(wire.Grants, "a"), change(wire.Grants, "a"), false},
+		{change(wire.Grants, "a"), change(wire.Passwords, "a"), false},
+		{change(wire.Grants, "a"), change(wire.Revocations, "b"), false},
+	} {
+		tickets := NewPlanner(New(wire.Membership{}), 1, roomyLimits(), nil).Tickets()
+		story.later.Ticket = *tickets.Issue(story.later, 2*time.Second).Ticket
+		tickets.Conclude(story.later, new(Decision))
+		story.late.Ticket = *tickets.Issue(story.late, 3*time.Second).Ticket
+		story.late.Ticket.Date(2*time.Second, wire.TicketID{})
+		if got := tickets.Use(story.late, 3*time.Second, 3*time.Second); (got != nil) != story.isOvertaken {
+			t.Errorf("%+v, after %+v, got %+v", story.late, story.later, got)
+		}
+	}
+}
