@@ -1,11 +1,16 @@
-# K2: a forced restart drops archived frames beyond its survivor
+# K2: a forced restart dropped archived frames beyond its survivor
 
-2027-01-09. **Open.** Found by reading the manual and [the journal](rescue-stories.md).
+2027-01-09. Found by [rescue story](rescue-stories.md) 2033716, whose first fix only reported the loss.
 
 **How it showed.** With no states and no first segment in the archive, 100 of 138 entries were kept.
 
-**Cause,** from reading. The archive is replayed only from its own states, or from the log's start.
+**Cause.** The archive was replayed only from its own states, or from the log's start.
 
-**To try.** No fix has been built. Replay it from the survivor's state.
+**Fix** (`salvageSequel`). If the archive goes beyond its own replay and all that the survivors know to be committed, it is replayed from each survivor's state: with its tail, and from its checkpoint, since the tail may have been overruled.
+The archive must bear that state out, as it must one of its own, and the result passes all the checks of any replay. Each survivor is taken alone, because a state that was pieced together from two could be of two logs.
 
-**Test.** `TestAForcedRestartReplaysTheArchiveFromItsSurvivorsState`.
+**Test.** `TestAForcedRestartReplaysTheArchiveFromItsSurvivorsState`, which also starts the new cluster and reads it.
+
+**Cost.** Up to two more replays for each survivor, only in that case.
+
+**Limit.** If a segment beneath the survivor's end is damaged in the archive, and its log does not yet record it, the later frames are still only reported. Move that object away, and the rescue puts it back.

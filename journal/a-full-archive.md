@@ -13,7 +13,7 @@ A deletion waits for a restore point that this leader has seen go up, and its pu
 | **Go by a restore point that is there, and leave a note** | It needs about a hundred bytes, and a signature. |
 | That for every purge, in place of the wait | One mechanism fewer, but collections need the wait anyway, and every restore would change a state without a frame. Not built. |
 
-Only the chosen one was built. When its own upload finds no room, the leader reads the newest state whose log is all archived, and may delete what that lists as archived. It writes `N.deletion`, and purges.
+Only the chosen one was built. When its own upload finds no room, the leader reads the newest [two copies of states](K3-trimmed-behind-one-copy.md) whose log is all archived, and may delete what both list as archived. It writes `N.deletion`, and purges.
 If even the note does not fit, it purges first and writes the note in the same job. A disaster between the two makes a restore report segments as missing that were rightly deleted.
 Segments that only a collection deleted stay, since the copies of their live entries may not be archived.
 

@@ -1495,6 +1495,9 @@ The deletions were sound: at each, the real restore was run with the deleted seg
 
 Once the archive has been full, the check now also accepts an object that is there at that moment. It must be durable, decode, end on the committed log within the archived part, list the deleted segments as archived, and have all its files of rows. Other runs are judged as before.
 Such a state has no second copy and is not scrubbed. If it rots before the next one goes up, a restore has no start there. That was not tested.
+
+**Restored** with the fix of [K3](K3-trimmed-behind-one-copy.md): only a recorded state counts.
+
 ## The bound on a crowd's dials
 
 `TestACrowdInTroubleDialsLittleAndSparesTheReplicas` was eased from 24 dials a minute to 45 in 0ce47182. **Restored,** and [the client meets it](a-crowd-in-trouble.md#what-was-changed).

@@ -52,8 +52,7 @@ but the same file holds frames that are still needed, and no tool could read it 
 loss and says where it goes. The seed lists the replicas that this was done for, and `found` refuses any other that has
 such entries: damage makes the better survivor look like the worse.
 
-The spare checkpoint file is not tried, so a lone survivor with a bad checkpoint, no archive and a log that no longer
-starts at 0 in this cluster can only have its entries set aside.
+A bad checkpoint is [worked out again from the spare](K4-the-spare-checkpoint.md).
 
 ## Client IDs
 

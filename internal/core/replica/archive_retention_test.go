@@ -258,3 +258,27 @@ func TestAnErasureWritesAboutAsMuchAsItErases(t *testing.T) {
 		bug.Errorf("to erase one entry, it wrote %d again", copies)
 	}
 }
+
+func TestAFullArchiveThatIsTrimmedOutlastsOneBadState(t *testing.T) {
+	t.Parallel()
+	c, archive := newExpiringTrio(t, 42, 0, 0, 1, 2)
+	c.grow(40)
+	archive.HasRoom = func(bytes int) bool { return bytes <= len(store.DeletionText) }
+	c.grow(90)
+	check(t, c.Wait(20*time.Second))
+	if oldestIn(archive) == 0 {
+		t.Fatal("the archive was not trimmed")
+	}
+	whole, err := rescue.FromArchive(archive, configFor(1).Cluster)
+	check(t, err)
+	for _, name := range archive.Names() {
+		if !strings.HasSuffix(name, store.StateSuffix) {
+			continue
+		}
+		archive.FlipBit(name, 20, 0)
+		if salvage, err := rescue.FromArchive(archive, configFor(1).Cluster); err != nil || salvage.State.Entries() < whole.State.Entries() {
+			t.Errorf("one bad bit in %s spoils the restore: %.60v", name, err)
+		}
+		archive.FlipBit(name, 20, 0)
+	}
+}

@@ -1,38 +1,13 @@
 package replica_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"tideline/internal/check/knownbug"
-	"tideline/internal/core/storage/rescue"
-	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/lockstep"
 )
-
-func TestAFullArchiveThatIsTrimmedOutlastsOneBadState(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "K3")
-	c, archive := newExpiringTrio(t, 42, 0, 0, 1, 2)
-	c.grow(40)
-	archive.HasRoom = func(bytes int) bool { return bytes <= len(store.DeletionText) }
-	c.grow(90)
-	check(t, c.Wait(20*time.Second))
-	whole, err := rescue.FromArchive(archive, configFor(1).Cluster)
-	check(t, err)
-	for _, name := range archive.Names() {
-		if !strings.HasSuffix(name, store.StateSuffix) {
-			continue
-		}
-		archive.FlipBit(name, 20, 0)
-		if salvage, err := rescue.FromArchive(archive, configFor(1).Cluster); err != nil || salvage.State.Entries() < whole.State.Entries() {
-			bug.Errorf("one bad bit in %s spoils the restore: %.60v", name, err)
-		}
-		archive.FlipBit(name, 20, 0)
-	}
-}
 
 func TestAReadByPrefixShowsNoRecordThatCompactionHasSuperseded(t *testing.T) {
 	t.Parallel()

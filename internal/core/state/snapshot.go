@@ -76,6 +76,20 @@ func Decode(data []byte) (*State, error) {
 	return s, nil
 }
 
+// DecodePrefix reads a state that other bytes follow, and whose end only its checksum shows. It returns nil if there is none.
+func DecodePrefix(data []byte) *State {
+	sum := uint32(0)
+	for end := 5; end <= len(data); end++ {
+		if sum = wire.ExtendChecksum(sum, data[end-1:end]); sum != binary.LittleEndian.Uint32(data) {
+			continue
+		}
+		if s, err := Decode(data[:end]); err == nil {
+			return s
+		}
+	}
+	return nil
+}
+
 // Fields lists the snapshot's fields for encoding.
 func (s *Snapshot) Fields(c *wire.Codec) {
 	s.code(c, Version)

@@ -16,6 +16,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Checksum is the CRC-32C that every Tideline format uses.
 func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
+// ExtendChecksum is the Checksum of some bytes that had this one, with more added.
+func ExtendChecksum(sum uint32, more []byte) uint32 { return crc32.Update(sum, castagnoli, more) }
+
 // A Value lists its fields once. The same list then encodes and decodes it, so the two cannot drift apart.
 type Value interface {
 	Fields(*Codec)

@@ -20,7 +20,6 @@ type Archive struct {
 	WrongPercent int
 	// HasRoom, unless it is nil, is asked before each Put.
 	HasRoom func(bytes int) bool
-	WasFull bool // It has refused some Put.
 	// Removed is the names that Remove has taken. A checker may empty it.
 	Removed []string
 
@@ -59,7 +58,6 @@ func (a *Archive) Put(name string, parts ...[]byte) error {
 	failure := a.before(operation)
 	defer a.after(operation)
 	if a.HasRoom != nil && !a.HasRoom(len(data)) {
-		a.WasFull = true
 		return cmp.Or(failure, store.ErrNoSpace)
 	}
 	if _, found := a.objects[name]; !found && a.WrongPercent > 0 && a.random.IntN(100) < a.WrongPercent {

@@ -229,7 +229,7 @@ func (l *Ledger) noteDeletion(before wire.Segment, frame *sealed) {
 	isStart := func(end wire.Position) bool {
 		return int(before) <= len(l.archivedAt) && l.archivedAt[before-1] <= end && end <= l.archived.Start()
 	}
-	if l.rules.Archive != nil && before > l.deleted && !slices.ContainsFunc(l.archivedStates, isStart) && !hasRestorePoint(l, before) {
+	if l.rules.Archive != nil && before > l.deleted && !slices.ContainsFunc(l.archivedStates, isStart) {
 		l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d, which a restore would replay", frame.LogID(), before)
 	}
 	l.deleted, l.deletions = max(l.deleted, before), append(l.deletions, deletion{before, frame.Start().Segment()})

@@ -66,24 +66,3 @@ func checkArchivedRows(l *Ledger, record *wire.ArchivedSegment) {
 		}
 	}
 }
-
-// hasRestorePoint looks in the archive itself for a state from which a restore needs no segment before this one. The log has no
-// record of a state whose uploader was interrupted, but a restore uses it all the same. Only a full archive may rest on one.
-func hasRestorePoint(l *Ledger, before wire.Segment) bool {
-	archive := l.rules.Archive
-	return archive.WasFull && slices.ContainsFunc(archive.Names(), func(name string) bool {
-		if !strings.HasSuffix(name, store.StateSuffix) || archive.IsUnsynced(name) {
-			return false
-		}
-		saved, err := state.Decode(archive.Stored(name, 0, math.MaxInt))
-		if err != nil || saved.Archived < before || saved.LogID.End > l.archived.Start() {
-			return false
-		}
-		for file := range saved.Cold.Runs.Files() {
-			if len(archive.Stored(file.ArchiveName(), 0, 1)) == 0 {
-				return false
-			}
-		}
-		return l.committed[l.find(saved.LogID.End-1)].LogID() == saved.LogID
-	})
-}

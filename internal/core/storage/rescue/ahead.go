@@ -111,11 +111,7 @@ func (s *shelf) attemptAhead(cluster wire.ClusterID, name string, reached wire.L
 	if !isCutOff(log, reached.End, log.LogID.End) {
 		return nil, errNotCutOff
 	}
-	r := &replay{
-		shelf:      s,
-		salvage:    &Salvage{Cluster: cluster, State: log, Source: "the archive, with its " + name},
-		unrecorded: map[wire.Segment]wire.Hash{},
-	}
+	r := s.newReplay(cluster, log, "the archive, with its "+name)
 	if err := r.bearsOut(log); !errors.Is(err, store.ErrDamaged) {
 		return nil, err // If the archive has all of its log, the replay has had its chance with it.
 	}

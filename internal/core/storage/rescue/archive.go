@@ -23,6 +23,7 @@ var ErrNothingArchived = errors.New("the archive holds no log of this cluster")
 type shelf struct {
 	archive store.Archive
 	listing
+	survivors []survivor // None in a restore.
 	// lineage is a history that says which cluster each segment is filed under.
 	lineage wire.History
 	// lineageFrom is the state that it was taken from, if any.

@@ -172,7 +172,7 @@ func TestAClusterThatWasRescuedCanBeRescuedAgain(t *testing.T) {
 		s.die(1, 2, 3, 4)
 		survivor := s.fromSurvivor(0).State
 		s.archive = s.copyArchive(1, func(name string) bool { return !isState(name) || !strings.HasPrefix(name, s.id.String()) })
-		_, replayed, err := s.wreck(s.id).fromArchive(survivor)
+		_, replayed, err := s.wreck(s.id).fromArchive(survivor, nil)
 		must(t, err)
 		if got := replayed.State; got.LogID != want.LogID || got.Issued != want.Issued || replayed.Damage != nil {
 			t.Errorf("the replay ends at %v with %d IDs issued, and not at %v with %d: %q",

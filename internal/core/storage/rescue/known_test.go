@@ -17,13 +17,13 @@ const (
 )
 
 // tellKnownStory reports an excused outcome as the bug. A change to the replicas' timing changes the story.
-func tellKnownStory(t *testing.T, bug *knownbug.Bug, seed uint64, outcome string) {
+func tellKnownStory(t *testing.T, report func(string, ...any), seed uint64, outcome string) {
 	counts := map[string]int{}
 	for _, fault := range tellUnder(true, seed, counts) {
 		t.Error(fault)
 	}
 	if counts[outcome] > 0 {
-		bug.Errorf("story %d had %d %s", seed, counts[outcome], outcome)
+		report("story %d had %d %s", seed, counts[outcome], outcome)
 	}
 }
 
@@ -33,12 +33,12 @@ func TestSegmentsFromBeforeAForkAreReadFromTheOtherSidesArchive(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a page of hashes needs a long story")
 	}
-	tellKnownStory(t, bug, 2031839, lostBeneathOtherHashes)
+	tellKnownStory(t, bug.Errorf, 2031839, lostBeneathOtherHashes)
 }
 
 func TestASoundSegmentBeforeOverruledFramesIsNotSuspected(t *testing.T) {
 	t.Parallel()
-	tellKnownStory(t, knownbug.Sometimes(t, "W21"), 2035288, suspectedOfAnEdit)
+	tellKnownStory(t, t.Errorf, 2035288, suspectedOfAnEdit)
 }
 
 // The seed gives up the whole segments beyond a hole too. They are never written over, so the operator must be told to move them.

@@ -2,31 +2,14 @@ package rescue
 
 import (
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
 	"tideline/internal/check/knownbug"
-	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
 )
-
-func TestAForcedRestartReplaysTheArchiveFromItsSurvivorsState(t *testing.T) {
-	t.Parallel()
-	bug, s := knownbug.Expect(t, "K2"), newSite(t, disk.NewArchive(1), 100)
-	s.Members = s.Members[1:]
-	must(t, s.Wait(5*time.Second))
-	s.append(40)
-	s.die(1, 2, 3, 4)
-	s.archive.Lose(s.objectOf(0)) // As retention would. So no replay can begin at the start.
-	want := s.fromSurvivor(0).State.Entries()
-	s.archive = s.copyArchive(2, func(name string) bool { return !strings.Contains(name, store.StateSuffix) })
-	if kept := s.fromSurvivor(0).State.Entries(); kept < want {
-		bug.Errorf("the survivor and the archive hold %d entries between them, and %d are kept", want, kept)
-	}
-}
 
 func TestAClusterThatIsCutOffAcknowledgesNothingOnceItHasASuccessor(t *testing.T) {
 	t.Parallel()

@@ -36,23 +36,27 @@ type replay struct {
 	unrecorded map[wire.Segment]wire.Hash
 }
 
+func (s *shelf) newReplay(cluster wire.ClusterID, start *state.State, source string) *replay {
+	return &replay{shelf: s, salvage: &Salvage{Cluster: cluster, State: start, Source: source}, unrecorded: map[wire.Segment]wire.Hash{}}
+}
+
 func (s *shelf) attempt(cluster wire.ClusterID) (*Salvage, error) {
-	r := &replay{
-		shelf:      s,
-		salvage:    &Salvage{Cluster: cluster, State: state.New(wire.Membership{}), Source: "the archive, replayed in full"},
-		unrecorded: map[wire.Segment]wire.Hash{},
-	}
+	r := s.newReplay(cluster, state.New(wire.Membership{}), "the archive, replayed in full")
 	if err := r.findStart(); err != nil {
 		return nil, err
 	}
+	return r.salvage, r.run()
+}
+
+func (r *replay) run() error {
 	if err := r.applySegments(); err != nil {
-		return nil, err
+		return err
 	}
-	r.salvage.roots = roots{shelf: s, segments: r.unrecorded}
+	r.salvage.roots = roots{shelf: r.shelf, segments: r.unrecorded}
 	if !r.startIsRecorded {
 		r.salvage.roots.state = hashed{r.startName, r.startHash}
 	}
-	return r.salvage, r.recordSegmentsBefore(r.salvage.State.LogID.End.Segment())
+	return r.recordSegmentsBefore(r.salvage.State.LogID.End.Segment())
 }
 
 // findStart looks for the newest state whose log is all in the archive. A state is put there ahead of its last
@@ -153,11 +157,7 @@ func (r *replay) applySegments() error {
 
 func (r *replay) apply(frame wire.Frame) error {
 	if !frame.Follows(r.salvage.State.Tip()) {
-		// Either frame may be the wrong one, unless the starting state vouches for the earlier.
-		suspect := max(frame.Start()-1, r.startEnd)
-		err := r.rejectSegment(suspect.Segment(), fmt.Sprintf("may have been edited, or be of another log: the frames that meet at %v are not linked", frame.Start()))
-		r.limitMayBeSound = suspect.Segment() < frame.Start().Segment()
-		return err
+		return r.rejectUnlinked(frame.Start())
 	}
 	var records []*wire.ArchivedSegment
 	var scrubbed wire.ArchivedState
@@ -187,6 +187,21 @@ func (r *replay) apply(frame wire.Frame) error {
 	}
 	r.clearSuspects()
 	return nil
+}
+
+// rejectUnlinked takes the earlier of two frames for the wrong one, unless the starting state or a survivor vouches for it.
+func (r *replay) rejectUnlinked(at wire.Position) error {
+	suspect := max(at-1, r.startEnd).Segment()
+	if suspect < at.Segment() {
+		if isSound, err := r.isVouchedFor(suspect, r.unrecorded[suspect]); err != nil {
+			return err
+		} else if isSound {
+			return r.rejectSegment(at.Segment(), "does not follow the survivors' log, as when an earlier rescue has overruled it")
+		}
+	}
+	err := r.rejectSegment(suspect, fmt.Sprintf("may have been edited, or be of another log: the frames that meet at %v are not linked", at))
+	r.limitMayBeSound = suspect < at.Segment()
+	return err
 }
 
 // applyUntrusted applies a frame that anyone with access to the archive may have crafted. State.Apply takes its frames

@@ -45,6 +45,9 @@ type survivor struct {
 }
 
 func newSurvivor(survey *store.Survey, disk store.Disk) (survivor, error) {
+	if err := mendCheckpoint(survey, disk); err != nil {
+		return survivor{}, err
+	}
 	if err := takeUnstamped(survey, disk); err != nil {
 		return survivor{}, err
 	}
@@ -170,7 +173,7 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	shelf, archived, archiveErr := w.fromArchive(known)
+	shelf, archived, archiveErr := w.fromArchive(known, survivors)
 	if archived != nil {
 		archiveErr = cmp.Or(checkArchiveAgrees(archived.State, survivors), w.checkHashes(archived.State, start),
 			w.checkArchiveHasTheirFrames(archived, survivors))
@@ -255,7 +258,7 @@ func (w Wreck) logForLineage(start *state.State, survivors []survivor) (*state.S
 	return start, nil
 }
 
-func (w Wreck) fromArchive(known *state.State) (*shelf, *Salvage, error) {
+func (w Wreck) fromArchive(known *state.State, survivors []survivor) (*shelf, *Salvage, error) {
 	if w.Archive == nil {
 		return nil, nil, nil
 	}
@@ -264,7 +267,20 @@ func (w Wreck) fromArchive(known *state.State) (*shelf, *Salvage, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	s.survivors = survivors
+	var reached wire.Position
 	salvage, err := s.salvage(w.Cluster)
+	if err == nil {
+		reached = salvage.State.LogID.End
+	} else if !errors.Is(err, ErrNothingArchived) {
+		return s, nil, err
+	}
+	sequel, trouble := s.salvageSequel(reached)
+	if trouble != nil {
+		return s, nil, trouble
+	} else if sequel != nil {
+		return sequel.roots.shelf, sequel, nil
+	}
 	return s, salvage, err
 }
 

@@ -40,3 +40,16 @@ func (p Purge) putNote(devices Devices) error {
 	}
 	return putAll(devices, maxHashObjectBytes, signatures, []object{{name, Parts{text}}})
 }
+
+// PutSecondCopy makes sure that an archived state, whose bytes are given, is there twice.
+func PutSecondCopy(archive Archive, id wire.ArchiveID, history wire.History, stateName string, data []byte) error {
+	second := object{StateCopyName(stateName, wire.HashOf(data)), Parts{data}}
+	if err := CheckIdentity(archive, id); err != nil {
+		return err
+	}
+	if err := second.put(Devices{Archive: archive}, surveyBytes); err != nil {
+		return err
+	}
+	segment, _ := NumberOf(stateName)
+	return retractIfPurged(archive, history, segment, []object{second})
+}

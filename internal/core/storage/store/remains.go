@@ -179,3 +179,31 @@ func (read Medium) NextSlot(within Range) (wire.Position, error) {
 	}
 	return within.To, nil
 }
+
+// FormerCheckpoints gives both files if the checkpoint is damaged. Each may begin with an earlier state, whose length nothing records.
+func (s *Survey) FormerCheckpoints(disk Disk) (files [][]byte, _ error) {
+	if s.State != nil || s.checkpoint.Length == 0 {
+		return nil, nil
+	}
+	for _, k := range []Checkpoint{s.checkpoint, s.checkpoint.spare()} {
+		var file []byte
+		for isAll := false; !isAll; {
+			data, err := readUpToFault(disk, k.name(), int64(len(file)), surveyBytes)
+			if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDamaged) {
+				return nil, err
+			}
+			file, isAll = append(file, data...), len(data) < surveyBytes
+		}
+		files = append(files, file)
+	}
+	return files, nil
+}
+
+// TakeCheckpoint surveys the disk again, as if its damaged checkpoint held this state.
+func (s *Survey) TakeCheckpoint(disk Disk, state []byte) error {
+	mended, err := takeSurvey(disk, func(Checkpoint, Disk) ([]byte, error) { return state, nil })
+	if mended != nil {
+		*s = *mended
+	}
+	return err
+}

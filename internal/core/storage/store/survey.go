@@ -32,7 +32,12 @@ type Survey struct {
 }
 
 // TakeSurvey reads a directory without changing it. It returns nil if there is no readable manifest.
-func TakeSurvey(disk Disk) (*Survey, error) {
+func TakeSurvey(disk Disk) (*Survey, error) { return takeSurvey(disk, Checkpoint.Read) }
+
+// checkpointReader is Checkpoint.Read, or a rescue's stand-in for it.
+type checkpointReader func(Checkpoint, Disk) ([]byte, error)
+
+func takeSurvey(disk Disk, read checkpointReader) (*Survey, error) {
 	// An earlier process may have left writes in the cache alone. They must not be believed until they are durable.
 	if err := errors.Join(disk.SyncDirectory(), SyncIfPresent(disk, manifestName)); err != nil {
 		return nil, err
@@ -41,7 +46,7 @@ func TakeSurvey(disk Disk) (*Survey, error) {
 	if m == nil {
 		return nil, doubt
 	}
-	s, err := surveyFrom(m, disk)
+	s, err := surveyFrom(m, disk, read)
 	if err != nil {
 		return nil, err
 	}
@@ -69,9 +74,9 @@ func TakeSurvey(disk Disk) (*Survey, error) {
 	return s, err
 }
 
-func surveyFrom(m *Manifest, disk Disk) (_ *Survey, err error) {
+func surveyFrom(m *Manifest, disk Disk, read checkpointReader) (_ *Survey, err error) {
 	s := &Survey{Manifest: *m, checkpoint: m.Checkpoint, Last: m.Checkpoint.LogID, Commit: m.Checkpoint.LogID.End}
-	if s.State, err = m.Checkpoint.Read(disk); errors.Is(err, ErrDamaged) {
+	if s.State, err = read(m.Checkpoint, disk); errors.Is(err, ErrDamaged) {
 		// Frames are no use without the state that they build on, though a rebuild can take them up again.
 		s.Manifest.Checkpoint, s.Manifest.First = Checkpoint{}, 0
 		s.Last, s.Commit, s.Damage = wire.LogID{}, 0, err
