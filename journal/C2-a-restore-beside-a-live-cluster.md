@@ -34,5 +34,6 @@ A refusal stands only if a second look, two seconds later, agrees, since a survi
 
 **Cost.** `found` also waits two seconds for silent voters. Seeds and records gain a last field. Those without it are still read, and such a seed is founded unchecked.
 
-**Still open.** If every voter that the archive knows has been replaced, nobody answers: `TestNoSeedIsMadeBesideAClusterOfWhichTheArchiveKnowsNoVoter`. Sealing for a change of members would only shorten that time, and was not tried.
-The cure is for replicas to leave their addresses in the archive, beside their anchors. With security, a replica that has no HTTP door is judged by its certificate alone, as before.
+A cluster that is out of reach, or whose voters have all been replaced, is known by [its pulse in the archive](a-pulse-in-the-archive.md).
+
+**Still open.** One that neither answers nor writes there is taken for dead. With security, a replica that has no HTTP door is judged by its certificate alone.

@@ -6,6 +6,6 @@
 
 **Cause,** from reading. It reaches neither its successor nor the archive, so nothing tells it.
 
-**To try.** No fix has been built. With no shared witness, none is known.
+**Narrowed.** One that can read the archive [now stops](a-pulse-in-the-archive.md). With no shared witness it cannot tell a successor from an outage of the archive, in which it must go on.
 
 **Test.** `TestAClusterThatIsCutOffAcknowledgesNothingOnceItHasASuccessor`.

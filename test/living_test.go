@@ -4,7 +4,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
@@ -38,11 +37,8 @@ func TestNoSeedIsMadeBesideAClusterWhoseMajorityTheArchiveDoesNotKnow(t *testing
 
 func TestNoSeedIsMadeBesideAClusterOfWhichTheArchiveKnowsNoVoter(t *testing.T) {
 	c := startArchivedCluster(t, 3)
-	bug := knownbug.Expect(t, "C2")
 	c.replaceAndKill(c.Node(1), c.Node(2), c.Node(3))
-	if c.tryRestore(c.Node(1)).code == 0 {
-		bug.Errorf("a seed was written beside the live cluster")
-	}
+	c.tryRestore(c.Node(1)).fails(1, "is running")
 }
 
 func TestNoSeedIsMadeBesideASuccessorThatHasArchivedNothing(t *testing.T) {

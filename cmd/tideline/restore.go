@@ -119,6 +119,10 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 	// Makes a trial harmless to the live cluster. Off, since a true successor must stop the old replicas. Use it whenever the
 	// old cluster is to live on. See journal/S2-false-successor.md.
 	command.Flags().BoolVar(&options.IsRehearsal, "rehearsal", false, "the old cluster lives on, and the new one must never stop it")
+	// Lets a standby take over from a region that is cut off, and still writes to the archive. Off, since a mistaken restore would stop
+	// a live cluster. Use it when you cannot reach the old replicas to stop them. See journal/a-pulse-in-the-archive.md.
+	command.Flags().BoolVar(&options.ReplaceRunning, "replace-running", false, "go on though the old cluster, which is out of reach, still writes to the archive")
+	command.MarkFlagsMutuallyExclusive("rehearsal", "replace-running")
 	named := command.Flags().StringSlice("predecessor", nil, "also stop the replicas of this cluster, which the archive has no record of")
 	return withConfig(command, func(command *cobra.Command, settings config.Config) error {
 		predecessors := make([]wire.ClusterID, len(*named))
@@ -162,7 +166,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 		var seed *rescue.Seed
 		// The file comes first, since a path that is refused must not overtake the seed that is there.
 		err = writeNew(*path, func(out io.Writer) (err error) {
-			if seed, err = host.MakeSeed(settings, salvage, cluster); err == nil {
+			if seed, err = host.MakeSeed(settings, options, salvage, cluster); err == nil {
 				_, err = out.Write(seed.Encode())
 			}
 			return err

@@ -93,3 +93,43 @@ func TestEmptyReplicasDoNotHoldUpARestore(t *testing.T) {
 		})
 	}
 }
+
+// A rescue without security gets no answer from a secure cluster, so the two share only the archive.
+func TestAClusterThatIsOutOfReachIsReplacedOnlyOnRequestAndThenStops(t *testing.T) {
+	c := startCluster(t, func(settings *config.Config) { settings.SegmentMB = 1 })
+	for alice, count := c.as("alice", ""), 0; count < 4; count++ {
+		localtest.Get(alice.Append(c.ctx, client.Record{Stream: "a.x", Value: make([]byte, 900_000)}))(t)
+	}
+	c.eventually("a segment is archived", func() bool { return localtest.Get(c.Node(1).Status(c.ctx))(t).Archived > 0 })
+	old := c.Nodes()
+	heir := localtest.Get(c.AddNode())(t)
+	heir.Config.Members = []config.Member{heir.Config.Member}
+	distant, distantPath, path := heir.Config, filepath.Join(c.dir, "distant.toml"), filepath.Join(c.dir, "new.seed")
+	distant.Security = nil
+	localtest.Must(t, distant.Save(distantPath))
+	restore := []string{"restore", "--config", distantPath, "--seed", path, "--trust-unsigned"}
+	if code, _, complaints := run(t, nil, "", restore...); code != 1 || !strings.Contains(complaints, "still writes to the archive") {
+		t.Fatalf("beside the live cluster, restore exited with %d: %s", code, complaints)
+	}
+	succeed(t, nil, append(restore, "--replace-running")...)
+
+	seed := localtest.Get(rescue.DecodeSeed(localtest.Get(os.ReadFile(path))(t)))(t)
+	heir.Config.Cluster, heir.Config.Security.Forebears = seed.Cluster, []wire.ClusterID{seed.Dead}
+	localtest.Must(t, heir.Config.Save(heir.ConfigPath))
+	succeed(t, nil, "certify", "--config", heir.ConfigPath)
+	distant.Cluster = seed.Cluster
+	localtest.Must(t, distant.Save(distantPath))
+	succeed(t, nil, "found", "--config", distantPath, "--seed", path)
+
+	forged := store.WithChecksum(&store.Pulse{Beat: 1})
+	localtest.Must(t, os.WriteFile(filepath.Join(heir.Config.Archive.Dir, store.PulseName(seed.Cluster)), forged, 0o600))
+	c.eventually("the forged pulse is seen", func() bool { return strings.Contains(old[0].Log(), "has a successor") })
+	c.expect("an append beside a forged pulse", errorOf(c.as("alice", "").Append(c.ctx, record("a.1", "v"))), nil)
+
+	localtest.Must(t, heir.Start())
+	for _, node := range old {
+		if err := node.Wait(c.ctx); err == nil || !strings.Contains(err.Error(), "given up for dead") {
+			t.Errorf("%v ended with %v", node, err)
+		}
+	}
+}

@@ -92,10 +92,12 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 
 	go machine.relays.keep(serving, log)
 	finishAnchor := machine.keepAnchor(serving, stop, log)
+	finishPulse := owner.keepPulse(serving, settings, log)
 	halt = owner.run(serving)
 	if err := finishAnchor(); err != nil {
 		log.Warn("the last anchor could not be saved", "error", err)
 	}
+	finishPulse()
 	owner.notices.close()
 	time.Sleep(partingTime)
 	if errors.Is(halt, replica.ErrShutDown) || errors.Is(halt, replica.ErrRemoved) {

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"tideline/internal/core/storage/rescue"
+	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/config"
@@ -24,8 +26,8 @@ const (
 	noticeTime = 2 * time.Second
 )
 
-// pulse is what a replica tells without a login. It is zero if none of the clusters in question answers.
-type pulse struct {
+// lifeSign is what a replica tells without a login. It is zero if none of the clusters in question answers.
+type lifeSign struct {
 	cluster   wire.ClusterID
 	node      wire.NodeID
 	hasLeader bool
@@ -34,8 +36,46 @@ type pulse struct {
 }
 
 // checkDead refuses to take the place of a cluster that runs. The successor would stop it, and purge its log from the archive.
-// The rosters say where the predecessors have been known to run.
-func checkDead(settings config.Config, predecessors []wire.ClusterID, rosters []wire.Membership) error {
+// It adds to the watch what it learns. The archive may be nil.
+func checkDead(settings config.Config, archive store.Archive, predecessors []wire.ClusterID, watch *rescue.Watch) error {
+	pulses, err := readPulses(archive, predecessors)
+	if err != nil {
+		return err
+	}
+	isQuiet := watch.HasSeen(pulses)
+	watch.Note(pulses)
+	if err := checkSilent(settings, predecessors, watch.Rosters); err != nil || isQuiet || watch.MayBeRunning {
+		return err
+	}
+	// One more beat may have been on its way when the leader died.
+	for range 2 {
+		time.Sleep(beatWait)
+		if pulses, err = readPulses(archive, predecessors); err != nil || watch.HasSeen(pulses) {
+			return err
+		}
+		watch.Note(pulses)
+	}
+	return fmt.Errorf("a cluster of %v is running: none of its replicas answers here, but its leader still writes to the archive, and the "+
+		"new cluster would stop it. If this is a trial, make the seed with --rehearsal. Otherwise stop it first, or, if you cannot "+
+		"reach it, make the seed with --replace-running", predecessors)
+}
+
+func readPulses(archive store.Archive, clusters []wire.ClusterID) (pulses []store.Pulse, _ error) {
+	for i := 0; archive != nil && i < len(clusters); i++ {
+		pulse, err := store.ReadPulse(archive, clusters[i])
+		if err != nil {
+			return nil, fmt.Errorf("could not tell from the archive whether cluster %v is running: %w. A forced restart can do without, "+
+				"if its config has no [archive]", clusters[i], err)
+		}
+		if pulse.Beat != 0 {
+			pulses = append(pulses, pulse)
+		}
+	}
+	return pulses, nil
+}
+
+// checkSilent calls on the predecessors wherever they have been known to run.
+func checkSilent(settings config.Config, predecessors []wire.ClusterID, rosters []wire.Membership) error {
 	if findRunning(settings, predecessors, rosters) == nil {
 		return nil
 	}
@@ -53,24 +93,24 @@ func checkDead(settings config.Config, predecessors []wire.ClusterID, rosters []
 }
 
 // findRunning gives the answers of a cluster that runs, or nil.
-func findRunning(settings config.Config, clusters []wire.ClusterID, rosters []wire.Membership) []pulse {
+func findRunning(settings config.Config, clusters []wire.ClusterID, rosters []wire.Membership) []lifeSign {
 	ctx, cancel := context.WithTimeout(context.Background(), answerTime)
 	defer cancel()
-	answers := make([][]pulse, len(rosters))
+	answers := make([][]lifeSign, len(rosters))
 	together(len(rosters), func(r int) {
 		voters := rosters[r].Voters()
-		answers[r] = make([]pulse, len(voters))
+		answers[r] = make([]lifeSign, len(voters))
 		together(len(voters), func(i int) {
 			if member, _ := rosters[r].Find(voters[i]); settings.Security == nil {
-				answers[r][i] = plainPulse(ctx, member)
+				answers[r][i] = plainAnswer(ctx, member)
 			} else {
-				answers[r][i] = securePulse(ctx, member, settings.Security.CA, clusters)
+				answers[r][i] = secureAnswer(ctx, member, settings.Security.CA, clusters)
 			}
 		})
 	})
 	for _, all := range answers {
 		for _, cluster := range clusters {
-			own := slices.DeleteFunc(slices.Clone(all), func(p pulse) bool { return p.cluster != cluster || p.node.IsRelay() })
+			own := slices.DeleteFunc(slices.Clone(all), func(p lifeSign) bool { return p.cluster != cluster || p.node.IsRelay() })
 			if isRunning(own, len(all)) {
 				return own
 			}
@@ -80,7 +120,7 @@ func findRunning(settings config.Config, clusters []wire.ClusterID, rosters []wi
 }
 
 // isRunning takes one replica's word for a leader, since the other voters may have been replaced since the roster.
-func isRunning(answers []pulse, voters int) bool {
+func isRunning(answers []lifeSign, voters int) bool {
 	intact, hasEnded := 0, false
 	for _, p := range answers {
 		if p.hasLeader {
@@ -93,23 +133,23 @@ func isRunning(answers []pulse, voters int) bool {
 	return intact > voters/2 && !hasEnded
 }
 
-func plainPulse(ctx context.Context, member wire.Member) pulse {
+func plainAnswer(ctx context.Context, member wire.Member) lifeSign {
 	connection, err := socket.DialTCP(ctx, member.Addr)
 	if err != nil {
-		return pulse{}
+		return lifeSign{}
 	}
 	defer connection.Close()
 	context.AfterFunc(ctx, func() { connection.Close() })
 	if socket.Write[wire.Message](connection, &wire.Hello{Version: wire.ProtocolVersion}, &wire.StatusRequest{ID: 1}) != nil {
-		return pulse{}
+		return lifeSign{}
 	}
 	for reader := socket.NewReader(connection, nil); ; {
-		answer, err := reader.Next()
+		message, err := reader.Next()
 		if err != nil {
-			return pulse{}
+			return lifeSign{}
 		}
-		if s, isStatus := answer.(*wire.Status); isStatus {
-			return pulse{
+		if s, isStatus := message.(*wire.Status); isStatus {
+			return lifeSign{
 				cluster: s.Cluster, node: s.Node, hasLeader: s.Leader != 0 && s.Wait.Cause == wire.NotWaiting,
 				isLost: s.Standing == wire.Lost, hasEnded: s.Wait.Cause == wire.MajorityLost,
 			}
@@ -117,8 +157,8 @@ func plainPulse(ctx context.Context, member wire.Member) pulse {
 	}
 }
 
-// securePulse goes by the certificate at a replica's door, which says whose it is, and by /readyz, which anyone may ask.
-func securePulse(ctx context.Context, member wire.Member, authority string, clusters []wire.ClusterID) (p pulse) {
+// secureAnswer goes by the certificate at a replica's door, which says whose it is, and by /readyz, which anyone may ask.
+func secureAnswer(ctx context.Context, member wire.Member, authority string, clusters []wire.ClusterID) (p lifeSign) {
 	trust, err := security.Trusting(authority)
 	if err != nil {
 		return p

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tideline/internal/core/replica"
@@ -48,22 +49,23 @@ func (i inbox) shut() {
 type loop struct {
 	identity
 
-	turns     turns
-	workers   workers
-	inbox     inbox
-	devices   devices
-	anchor    *anchor.File
-	mark      *mark.File
-	vmclock   *vmclock.Counter
-	relays    *relayFile
-	mesh      *peer.Mesh
-	lookups   *session.Lookups
-	removals  removals
-	keyring   *security.Keyring
-	fallbacks *watchdog.Fallbacks
-	monitor   *monitor.Monitor
-	began     time.Time
-	halted    chan error
+	turns      turns
+	workers    workers
+	inbox      inbox
+	devices    devices
+	anchor     *anchor.File
+	mark       *mark.File
+	vmclock    *vmclock.Counter
+	relays     *relayFile
+	mesh       *peer.Mesh
+	lookups    *session.Lookups
+	removals   removals
+	keyring    *security.Keyring
+	fallbacks  *watchdog.Fallbacks
+	monitor    *monitor.Monitor
+	leadership leadership
+	began      time.Time
+	halted     chan error
 
 	// Only a turn may use the rest.
 	replica               *replica.Replica
@@ -197,6 +199,10 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 	if effects.Members != nil {
 		l.mesh.Learn(effects.Members)
 		l.fallbacks.Learn(effects.Members)
+		l.leadership.members.Store(new(slices.Clone(effects.Members)))
+	}
+	if leads := l.replica.Leads(); leads != l.leadership.leads.Load() {
+		l.leadership.leads.Store(leads)
 	}
 	l.mesh.Follow(l.replica.Leader(), l.replica.Removed())
 	l.publishIdentity()

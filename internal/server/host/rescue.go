@@ -49,6 +49,7 @@ type Rescue struct {
 	DespiteDamage  bool
 	TrustUnchecked bool // See rescue.Wreck.
 	IsRehearsal    bool
+	ReplaceRunning bool
 	// ReadFrom and Progress are for ReadArchive. See rescue.Reading.
 	ReadFrom uint32
 	Progress func(next, end wire.Segment, isSound bool)
@@ -133,12 +134,12 @@ func SalvageSurvivors(settings config.Config, options Rescue, others []string, s
 }
 
 // MakeSeed records the new cluster's succession in the configured archive, if there is one, and uses up the salvage.
-func MakeSeed(settings config.Config, salvage *rescue.Salvage, cluster wire.ClusterID) (*rescue.Seed, error) {
+func MakeSeed(settings config.Config, options Rescue, salvage *rescue.Salvage, cluster wire.ClusterID) (*rescue.Seed, error) {
 	shared, err := archive.Open(settings.Archive, disk.Objects{})
-	var rosters []wire.Membership
+	var watch rescue.Watch
 	if err == nil && !cluster.IsRehearsal() {
-		rosters = salvage.Rosters()
-		err = checkDead(settings, salvage.Predecessors, rosters)
+		watch = rescue.Watch{Rosters: salvage.Rosters(), MayBeRunning: options.ReplaceRunning}
+		err = checkDead(settings, shared, salvage.Predecessors, &watch)
 	}
 	if err == nil {
 		salvage.Founders = settings.WireMembers()
@@ -148,7 +149,7 @@ func MakeSeed(settings config.Config, salvage *rescue.Salvage, cluster wire.Clus
 		return nil, fmt.Errorf("no seed was written: %w", err)
 	}
 	seed := salvage.Seed(cluster, settings.WireMembers())
-	seed.Rosters = rosters
+	seed.Watch = watch
 	return seed, nil
 }
 
@@ -177,12 +178,13 @@ func Plant(settings config.Config, path string, trustUnchecked bool) error {
 		return fmt.Errorf("replica %d has been founded from this seed already, and needs only `tideline serve`, even if it has "+
 			"lost its disk. Founding it again could start a second log. If the new cluster has never served, delete %s", settings.ID, used)
 	}
-	// The old cluster may have come back since the seed was made.
-	if err := checkDead(settings, predecessors, seed.Rosters); err != nil {
-		return err
-	}
 	if seed.Archive, err = archive.Open(settings.Archive, disk.Objects{}); err != nil {
 		return err
+	}
+	if !seed.Cluster.IsRehearsal() { // The old cluster may have come back since the seed was made.
+		if err := checkDead(settings, seed.Archive, predecessors, &seed.Watch); err != nil {
+			return err
+		}
 	}
 	seed.RefuseUnchecked, seed.DiskID = !trustUnchecked, freshID()
 	directory, err := disk.Open(settings.DataDir, settings.DirectIO)

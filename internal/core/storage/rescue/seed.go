@@ -57,8 +57,7 @@ type Seed struct {
 
 	recordedAs recording
 	rebuilt    []rebuiltRows
-	// Rosters is where a founder looks for predecessors that still run. See Salvage.Rosters.
-	Rosters []wire.Membership
+	Watch      Watch
 
 	// The rest is not encoded. It is set by whoever plants the seed.
 
@@ -84,11 +83,11 @@ func (s *Seed) Fields(c *wire.Codec) {
 	wire.List(c, (*[]stretch)(&s.prints))
 	wire.Uint(c, &s.recordedAs.archive)
 	wire.Uint(c, &s.recordedAs.number)
-	if len(s.rebuilt)+len(s.Rosters) > 0 || c.Decoding() && len(c.Rest()) > 0 {
+	if len(s.rebuilt)+len(s.Watch.Rosters) > 0 || c.Decoding() && len(c.Rest()) > 0 {
 		wire.List(c, &s.rebuilt)
 	}
-	if len(s.Rosters) > 0 || c.Decoding() && len(c.Rest()) > 0 {
-		wire.Each(c, &s.Rosters, func(c *wire.Codec, roster *wire.Membership) { wire.List(c, &roster.Members) })
+	if len(s.Watch.Rosters) > 0 || c.Decoding() && len(c.Rest()) > 0 {
+		s.Watch.Fields(c)
 	}
 }
 

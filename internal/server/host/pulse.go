@@ -1,0 +1,104 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"tideline/internal/core/base/timing"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
+	"tideline/internal/server/security"
+)
+
+const (
+	// beatPause is the time between two of a leader's pulses, and beatWait how long a rescue waits for the next.
+	beatPause, beatWait = 2 * time.Second, 5 * time.Second
+	// successorPause is the time between a replica's looks in the archive for a successor.
+	successorPause = 5 * time.Second
+)
+
+// leadership is what the turns tell whoever writes the pulse.
+type leadership struct {
+	leads   atomic.Bool
+	members atomic.Pointer[[]wire.Member]
+}
+
+// keepPulse writes the cluster's store.Pulse while this replica leads, and stops the replica once a successor has one.
+func (l *loop) keepPulse(ctx context.Context, settings config.Config, log *slog.Logger) (finish func()) {
+	devices := l.devices.prompt
+	if devices.Archive == nil || settings.ID.IsRelay() || settings.Cluster.IsRehearsal() {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	go repeat(ctx, successorPause, log, "could not tell from the archive whether this cluster has a successor", func() error {
+		return l.lookForSuccessor(devices.Archive, settings)
+	})
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		repeat(ctx, beatPause, log, "the cluster's pulse could not be written to the archive", func() error {
+			return l.leadership.beat(devices, settings.Cluster)
+		})
+	}()
+	return func() {
+		cancel()
+		select {
+		case <-done:
+		case <-time.After(timing.AnchorArchiveWait):
+		}
+	}
+}
+
+// repeat warns only of the first of several failures in a row.
+func repeat(ctx context.Context, pause time.Duration, log *slog.Logger, warning string, task func() error) {
+	for isFailing := false; ctx.Err() == nil; {
+		err := task()
+		if err != nil && !isFailing {
+			log.Warn(warning, "error", err)
+		}
+		isFailing = err != nil
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+func (l *leadership) beat(devices store.Devices, cluster wire.ClusterID) (err error) {
+	if !l.leads.Load() {
+		return nil
+	}
+	pulse := store.Pulse{Beat: freshID()}
+	if members := l.members.Load(); members != nil {
+		pulse.Members = *members
+	}
+	if devices.Signer != nil {
+		if pulse.Signature, err = devices.Signer.Sign(store.PulseStatement(cluster)); err != nil {
+			return err
+		}
+	}
+	return devices.Archive.Put(store.PulseName(cluster), store.WithChecksum(&pulse))
+}
+
+func (l *loop) lookForSuccessor(archive store.Archive, settings config.Config) error {
+	found, err := store.FindSuccessor(archive, settings.Cluster, func(statement, signature []byte) error {
+		if settings.Security == nil {
+			return nil // Anyone may then stop a replica.
+		}
+		authorities, err := security.ReadAuthorities(settings.Security.CA)
+		if err != nil {
+			return err
+		}
+		return authorities.Verify(statement, signature, []wire.ClusterID{settings.Cluster})
+	})
+	if found.Cluster != 0 {
+		detail := fmt.Sprintf("cluster %v carries on from it, as the archive's %s shows", found.Cluster, store.SuccessionName(found.Number))
+		l.inbox.urgent.Put(0, replica.Superseded{Detail: detail, HasLeader: true})
+	}
+	return err
+}
