@@ -42,9 +42,10 @@ func checkDead(settings config.Config, archive store.Archive, predecessors []wir
 	if err != nil {
 		return err
 	}
-	isQuiet := watch.HasSeen(pulses)
+	isQuiet := watch.HasWaited && watch.HasSeen(pulses)
+	watch.HasWaited = archive != nil
 	watch.Note(pulses)
-	if err := checkSilent(settings, predecessors, watch.Rosters); err != nil || isQuiet || watch.MayBeRunning {
+	if err := checkSilent(settings, predecessors, watch.Rosters); err != nil || archive == nil || isQuiet || watch.MayBeRunning {
 		return err
 	}
 	// One more beat may have been on its way when the leader died.

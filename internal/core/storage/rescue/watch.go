@@ -12,13 +12,16 @@ type Watch struct {
 	Rosters []wire.Membership // Where they have been known to run.
 	// MayBeRunning is the operator's consent to replace one that shows life only in the archive.
 	MayBeRunning bool
-	beats        []uint64 // Of their last pulses.
+	// HasWaited spares the founders a wait for the next pulse, unless there has been one since the rescue waited in vain.
+	HasWaited bool
+	beats     []uint64 // Of their last pulses.
 }
 
 // Fields lists the fields for a codec.
 func (w *Watch) Fields(c *wire.Codec) {
 	wire.Each(c, &w.Rosters, func(c *wire.Codec, roster *wire.Membership) { wire.List(c, &roster.Members) })
 	c.Bool(&w.MayBeRunning)
+	c.Bool(&w.HasWaited)
 	wire.Each(c, &w.beats, wire.Uint[uint64])
 }
 
