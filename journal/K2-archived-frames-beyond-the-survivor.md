@@ -10,6 +10,7 @@
 The archive must bear that state out, as it must one of its own, and the result passes all the checks of any replay. Each survivor is taken alone, because a state that was pieced together from two could be of two logs.
 
 **Test.** `TestAForcedRestartReplaysTheArchiveFromItsSurvivorsState`, which also starts the new cluster and reads it.
+`TestAForcedRestartSaysSoIfARestoreKeepsMore` required the bug: that a survivor which lags keeps less than a restore. It now requires as much and no damage, and then all that it did, of that survivor without its checkpoints.
 
 **Cost.** Up to two more replays for each survivor, only in that case.
 

@@ -1316,6 +1316,7 @@ Where the archive is refused as another log, it now wants those beyond what is k
 
 **Looser.** In stories 2031839 and 2032286 a majority had forked, and the archive had the other side's page of hashes. So the kept side could verify none of the 64 segments beneath it, not even those from before the fork. The report said so, and named
 the range. The oracle wanted those served. It now excuses a range that is named, after a fork, where the archive is refused for other hashes or another log. To serve them would mean to trust an archive that looks edited.
+That excuse has since been [narrowed](L60-beneath-the-other-sides-page.md).
 
 ## Retention's checks are exact
 

@@ -177,10 +177,22 @@ func TestAForcedRestartSaysSoIfARestoreKeepsMore(t *testing.T) {
 			s.disks[0] = lagging
 			restored, _ := s.fromArchive().Kept()
 			forced := s.fromSurvivor(0)
-			isShort := forced.State.Entries() < restored
-			if isShort != strings.Contains(strings.Join(forced.Damage, " "), "tideline restore") || isShort != (lag > 0) {
+			if forced.State.Entries() < restored || len(forced.Damage) > 0 {
 				t.Errorf("after a %s, with a lag of %d, %d entries are kept, and a restore keeps %d: %q",
 					name, lag, forced.State.Entries(), restored, forced.Damage)
+			}
+			if lag == 0 {
+				continue
+			}
+			for _, file := range []string{"checkpoint-0", "checkpoint-1"} { // No state is left to replay the archive from.
+				if lagging.Size(file) > 10 {
+					lagging.FlipBit(file, 10, 0)
+				}
+			}
+			forced = s.fromSurvivor(0)
+			if forced.State.Entries() >= restored || !strings.Contains(strings.Join(forced.Damage, " "), "tideline restore") {
+				t.Errorf("after a %s, with no checkpoint, %d entries are kept, and a restore keeps %d: %q",
+					name, forced.State.Entries(), restored, forced.Damage)
 			}
 		}
 	}
