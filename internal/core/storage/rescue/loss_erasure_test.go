@@ -209,3 +209,31 @@ func TestRetentionPassesWhatWasGivenUp(t *testing.T) {
 		})
 	}
 }
+
+// A cluster that begins from a seed has yet to adopt the archive, which is not to have none.
+func TestAnErasureWaitsForTheArchiveAfterARescue(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, disk.NewArchive(1), 20)
+	s.Members = s.Members[:4] // The erasure waits for the fifth disk.
+	s.write(&wire.TopicRequest{Action: wire.EraseStream, Name: "s", Ranges: wire.OffsetRanges{{From: 0, Until: 1}}})
+	must(t, s.Wait(20*time.Second))
+	s.die(1, 2, 3, 4)
+	seed := s.seed(s.fromSurvivor(0))
+	for i := range s.disks {
+		must(t, s.plant(seed, i))
+	}
+	isArchived := func() bool {
+		return slices.ContainsFunc(s.archive.Names(), func(name string) bool {
+			return bytes.Contains(s.archive.Stored(name, 0, math.MaxInt), s.values[0])
+		})
+	}
+	s.archive.Before = func(disk.Operation) error { return disk.ErrDevice }
+	s.start(0, 1, 2, 3, 4)
+	for _, isDown := range []bool{true, false} {
+		must(t, s.Wait(30*time.Second))
+		if isErased := s.Members[0].State().Cleaning.Erasures.Erased > 0; isErased == isDown || isArchived() != isDown {
+			t.Fatalf("the archive is down: %t; the erasure is called done: %t; its bytes are there: %t", isDown, isErased, isArchived())
+		}
+		s.archive.Before = nil
+	}
+}

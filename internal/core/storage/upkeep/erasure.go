@@ -101,7 +101,8 @@ func (e *erasing) record(u *Upkeep) []wire.Command {
 		e.purging = collected{log.Collected, u.State.Deleted}
 		u.expiry.purgedBefore, u.expiry.purge = 0, purge{u.State.Deleted, restorePoint{at: u.State.LogID.End}}
 	}
-	if u.State.ArchiveID != 0 && u.expiry.purgedBefore < e.purging.before {
+	hasArchive := u.State.ArchiveID != 0 || u.config.HasArchive && u.needsArchiveID() // A successor has yet to adopt it.
+	if hasArchive && u.expiry.purgedBefore < e.purging.before {
 		return nil
 	}
 	e.recorded = e.purging.count
