@@ -20,7 +20,8 @@ func (c *Client) GrowTopic(ctx context.Context, topic string, partitions int) er
 	return c.do(ctx, &caller.Call{Request: &wire.TopicRequest{Action: wire.GrowTopic, Name: topic, Partitions: saturated(partitions)}})
 }
 
-// DeleteTopic removes a topic and all of its entries, for good. Stop its writers first, since an append makes it again.
+// DeleteTopic removes a topic and all of its entries, for good. If it had settings or several partitions, appends to it are
+// then refused until it is created again.
 func (c *Client) DeleteTopic(ctx context.Context, topic string) error {
 	return c.do(ctx, &caller.Call{Request: &wire.TopicRequest{Action: wire.DeleteTopic, Name: topic}})
 }

@@ -11,6 +11,6 @@ A KIP-848 group gives out partitions by ID, so its roster holds the births. When
 
 **Cost.** Up to ten bytes in a topic's row, its command and a roster's match.
 
-**Left.** A topic that was only ever implied by appends, and is removed by `DeleteStream`, has no row, so the next of that name has its ID.
+A topic that was only implied by appends, and is removed by `DeleteStream`, has no row. [Its stream's row](b-txn-4-a-deleted-streams-offsets.md) keeps the birth.
 
 **Tests.** `TestADeletedTopicsIDDoesNotFitItsSuccessor`, `TestAnIDFitsOnlyItsOwnTopicOnAnyPage`, `TestARosterKeepsItsTopicsIDs`; test/releases compares the IDs across an upgrade.

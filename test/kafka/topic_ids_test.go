@@ -7,7 +7,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
-	"tideline/internal/check/knownbug"
 	"tideline/internal/tools/local/localtest"
 )
 
@@ -28,7 +27,7 @@ func TestADeletedTopicsIDDoesNotFitItsSuccessor(t *testing.T) {
 }
 
 func TestAStreamThatIsDeletedAndBegunAgainHasAnotherTopicID(t *testing.T) {
-	bug, c := knownbug.Expect(t, "kinds-3"), startCluster(t)
+	c := startCluster(t)
 	begin := func() [16]byte {
 		localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "orders"}))(t)
 		request := &kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{{Topic: new("orders")}}}
@@ -36,6 +35,6 @@ func TestAStreamThatIsDeletedAndBegunAgainHasAnotherTopicID(t *testing.T) {
 	}
 	first := begin()
 	if localtest.Must(t, c.native.DeleteStream(c.ctx, "orders", 1)); begin() == first {
-		bug.Errorf("the new topic has the deleted one's ID")
+		t.Errorf("the new topic has the deleted one's ID")
 	}
 }

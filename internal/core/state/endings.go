@@ -1,6 +1,8 @@
 package state
 
 import (
+	"fmt"
+
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/wire"
 )
@@ -55,6 +57,9 @@ func (c ColdPlan) lifeOf(k key) life {
 	}
 	if trim != nil {
 		l.closed, l.deleted = l.closed || trim.Closes, l.deleted || trim.Deletes && trim.Before == offsetAt(at)
+	}
+	if deletion := c.deletions[k.name]; deletion != nil {
+		l.deletedAt, l.birth = deletion.Before, deletion.Birth
 	}
 	return l
 }
@@ -121,6 +126,11 @@ func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
 	command := &wire.Trim{Stream: name, Before: c.start(name), Owner: request.Owner, Closes: next.closed, Deletes: next.deleted}
 	if next.deleted {
 		command.Before = end
+	}
+	if next.deleted && !was.deleted && wire.IsTopicName(name) {
+		command.Birth = wire.Birth(wire.TicketID{Term: c.term}.Mark(fmt.Sprint(name, " ", end)) | 1)
+		c.deletions[name], c.partitions = command, nil
+		c.Txns().endTopic(name)
 	}
 	if end == c.state.EndOffset(name) { // Or its owner may be about to change.
 		c.reserved.addExact(reservation{command: command, user: was.owner, charge: next.charge(name).minus(was.charge(name))})

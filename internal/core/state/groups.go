@@ -143,13 +143,15 @@ func (s *State) CommittedOffsets(name string) (committedOffsets []wire.Committed
 	}
 	var topic string
 	var partitions uint32
+	var deletedAt wire.Offset
 	for _, chunk := range s.Rows().offsetsOf(name, g) {
 		for _, committedOffset := range chunk {
 			if committedOffset.Topic != topic {
 				topic = committedOffset.Topic
-				partitions = s.topic(topic).Partitions
+				partitions, deletedAt = s.topic(topic).Partitions, s.Rows().lifeOf(keyOf(topic)).deletedAt
 			}
-			if committedOffset.Partition < partitions {
+			isOutlived := committedOffset.Partition == 0 && wire.Offset(committedOffset.Offset) < deletedAt
+			if committedOffset.Partition < partitions && !isOutlived {
 				committedOffsets = append(committedOffsets, committedOffset)
 			}
 		}

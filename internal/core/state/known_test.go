@@ -31,20 +31,6 @@ func TestAUserAtItsQuotaConfiguresItsStream(t *testing.T) {
 	}
 }
 
-func TestAWriterDoesNotBringBackADeletedTopic(t *testing.T) {
-	bug, l := knownbug.Expect(t, "C26"), newLeader(t, New(wire.Membership{}), roomyLimits())
-	l.createTopic("orders", 4)
-	l.expect(wire.OK, appendTo("orders", "writer", 1, wire.Record{}))
-	l.commit()
-	l.expect(wire.OK, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "orders"})
-	l.commit()
-	l.decide(appendTo("orders", "writer", 2, wire.Record{}))
-	l.commit()
-	if result := l.decide(&wire.TopicRequest{Action: wire.CreateTopic, Name: "orders", Partitions: 4}); result.Code != wire.OK {
-		bug.Errorf("after its writer's next append, to create the deleted topic got %v", result.Code)
-	}
-}
-
 func TestAFencedProducerStaysFencedOnceItsIDHasExpired(t *testing.T) {
 	bug, l := knownbug.Expect(t, "K14"), newLeader(t, New(wire.Membership{}), roomyLimits())
 	fenced := l.initTxn("writer")

@@ -88,6 +88,7 @@ type Listed struct {
 	Name       string
 	Start, End wire.Offset
 	IsVacant   bool // It has been deleted, or has expired.
+	birth      wire.Birth
 }
 
 // Page is the streams with a prefix, from a name on. It has one more than was asked for, unless there are no more.
@@ -119,7 +120,7 @@ func (p *Page) within(t *table[stream], sorted []uint32) (found []Listed) {
 		next := listed(splitRow(t.pages.row(int(slot))))
 		if entry := t.places.find(keyOf(next.Name)); entry != nil {
 			row := &entry.row.value
-			next = Listed{next.Name, row.start, row.End.Offset, row.isVacant()}
+			next = Listed{next.Name, row.start, row.End.Offset, row.isVacant(), row.birth}
 		}
 		found = append(found, next)
 	}
@@ -132,7 +133,7 @@ func (p *Page) takes(name []byte) bool {
 
 func listed(name, value []byte) Listed {
 	life := encodedStream(value).life()
-	return Listed{string(name), life.start, encodedStream(value).head().Offset, life.isVacant()}
+	return Listed{string(name), life.start, encodedStream(value).head().Offset, life.isVacant(), life.birth}
 }
 
 func (p *Page) join(newer, older []Listed) []Listed {
@@ -179,7 +180,7 @@ func (r Rows) TopicOf(found Listed) wire.TopicView {
 	if topic.Partitions > 0 {
 		return r.Topic(found.Name)
 	}
-	if topic = implied(found.Name, topic, found.End); found.IsVacant || topic.Partitions == 0 {
+	if topic = implied(found.Name, topic, life{birth: found.birth}, found.End); found.IsVacant || topic.Partitions == 0 {
 		return wire.TopicView{Name: found.Name}
 	}
 	if found.Start > 0 {

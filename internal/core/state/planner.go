@@ -31,6 +31,7 @@ type Planner struct {
 
 	topics     map[string]plannedTopic
 	trims      map[string]*wire.Trim // The latest of each stream.
+	deletions  map[string]*wire.Trim // The latest that has a Birth.
 	producers  plannedProducers
 	partitions *knownPartitions
 	doubts     doubts
@@ -95,6 +96,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		retiring: make(map[string]bool), opening: make(map[string]bool), settledIssued: state.Issued,
 		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state),
 		trims:        make(map[string]*wire.Trim),
+		deletions:    make(map[string]*wire.Trim),
 		reserved:     newReservations(),
 		tickets:      newPlannedTickets(state),
 		cursors:      newPlannedCursors(state),
@@ -316,6 +318,9 @@ func (p *Planner) Settle(command wire.Command) {
 	case *wire.Trim:
 		if p.trims[command.Stream] == command {
 			delete(p.trims, command.Stream)
+		}
+		if p.deletions[command.Stream] == command {
+			delete(p.deletions, command.Stream)
 		}
 	case *wire.IndexBlock:
 		p.settleBlock(command.Stream)

@@ -14,6 +14,12 @@ type policies struct {
 	asked     bool
 }
 
+func policyOf(topic *wire.Topic) topicconfig.Policy {
+	policy := topicconfig.PolicyOf(topic.Settings)
+	policy.RefusesAppends = topic.AwaitsCreation
+	return policy
+}
+
 func (p *policies) count(policy topicconfig.Policy, change int) {
 	if policy.ScreensAppends() {
 		p.screening += change
@@ -61,7 +67,7 @@ func (s *State) TopicsOutliving(age int64) int {
 // policy is a topic's, as it will be once all that is planned has been applied.
 func (p *Planner) policy(name string) topicconfig.Policy {
 	if planned, found := p.topics[name]; found {
-		return topicconfig.PolicyOf(planned.command.Settings)
+		return policyOf(&planned.command.Topic)
 	}
 	return p.state.Policy(name)
 }
@@ -92,6 +98,9 @@ func (p *Planner) checkPolicies(request *wire.AppendRequest, batches []wire.Stre
 			continue
 		}
 		policy := p.policy(name)
+		if policy.RefusesAppends {
+			return new(refusal(wire.NoTopic, "topic %q was deleted, and an append would bring it back without its partitions and settings: create it again", name))
+		}
 		if int64(len(part.Batch)) > policy.MaxBatchBytes {
 			return new(refusal(wire.TooLarge, "the batch has %d bytes, and topic %q has max.message.bytes=%d",
 				len(part.Batch), name, policy.MaxBatchBytes))

@@ -20,6 +20,10 @@ type life struct {
 	start wire.Offset // The entries before this have been trimmed.
 	tally wire.Tally
 
+	// These are from its latest deletion, if it implied a topic: where it ended, and what tells the next topic from that one.
+	deletedAt wire.Offset
+	birth     wire.Birth
+
 	closed bool // It takes no more appends, for good.
 	// The next append clears these two.
 	deleted bool // A user has removed all of its entries, and no condition on it holds.
@@ -36,6 +40,7 @@ const (
 	hasOwner
 	hasStart
 	isShelf
+	hasBirth
 )
 
 func (s *stream) Fields(c *wire.Codec) {
@@ -65,13 +70,17 @@ func (l *life) Fields(c *wire.Codec) {
 		wire.Uint(c, &l.start)
 		l.tally.Fields(c)
 	}
+	if flags&hasBirth != 0 {
+		wire.Uint(c, &l.deletedAt)
+		wire.Uint(c, &l.birth)
+	}
 }
 
 func (l *life) flags() (flags uint8) {
 	if *l == (life{}) {
 		return 0
 	}
-	for bit, isSet := range [...]bool{l.closed, l.deleted, l.expired, l.owner != "", l.start > 0, l.shelved != ""} {
+	for bit, isSet := range [...]bool{l.closed, l.deleted, l.expired, l.owner != "", l.start > 0, l.shelved != "", l.birth != 0} {
 		if isSet {
 			flags |= 1 << bit
 		}
@@ -101,7 +110,7 @@ type encodedStream []byte
 // split returns the encoded life and index.
 func (e encodedStream) split() ([]byte, index.Encoded) {
 	at := 1
-	if e[0]&(hasStart|isShelf) != 0 {
+	if e[0]&(hasStart|isShelf|hasBirth) != 0 {
 		var c wire.Codec
 		c.StartDecoding(e)
 		new(life).Fields(&c)

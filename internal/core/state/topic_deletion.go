@@ -42,9 +42,12 @@ func loseTopic(name string) func(*txn, txnStep) {
 }
 
 // dropOffsetsIn cannot reach the shelf, since applying reads no disk. It marks the topic's row, by which those there are known to be dead.
+// A topic that was only implied has no such row, and CommittedOffsets hides those instead.
 func dropOffsetsIn(s *State, topic string) {
-	s.offsetDrops++
-	s.topics.edit(topic).offsetDrop = s.offsetDrops
+	if s.topics.get(topic) != nil {
+		s.offsetDrops++
+		s.topics.edit(topic).offsetDrop = s.offsetDrops
+	}
 	voidOffsets(s, s.txnIndex.byTopic[topic], func(staged txnOffset) bool { return staged.Topic == topic })
 	for _, slot := range slices.Backward(slices.Clone(s.groupsByTopic[topic])) { // The index loses its last element most cheaply.
 		row := s.groups.at(slot)
@@ -98,7 +101,10 @@ func sortShelved(s *State, g *group, offsets []wire.CommittedOffset) (live, dead
 func (p *Planner) withoutDeletedTopics(offsets []wire.CommittedOffset) []wire.CommittedOffset {
 	isDead := func(offset wire.CommittedOffset) bool {
 		row, _, exists := p.topicRow(offset.Topic)
-		return exists && row.Partitions == 0 && !offset.IsEmpty() && p.state.Knows(offset.Topic) && p.topicOfRow(offset.Topic, row).Partitions == 0
+		if row.Partitions > 0 || offset.IsEmpty() || !exists && !p.Cold().mayHaveEnded() || !p.state.Knows(offset.Topic) {
+			return false
+		}
+		return (exists || p.Cold().lifeOf(keyOf(offset.Topic)).deleted) && p.topicOfRow(offset.Topic, row).Partitions == 0
 	}
 	if !slices.ContainsFunc(offsets, isDead) {
 		return offsets

@@ -101,3 +101,17 @@ func BenchmarkATopicsDeletion(b *testing.B) {
 		l.commit()
 	}
 }
+
+func TestAWriterDoesNotBringBackADeletedTopic(t *testing.T) {
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.createTopic("orders", 4)
+	l.expect(wire.OK, appendTo("orders", "writer", 1, wire.Record{}))
+	l.commit()
+	l.expect(wire.OK, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "orders"})
+	l.commit()
+	l.decide(appendTo("orders", "writer", 2, wire.Record{}))
+	l.commit()
+	if result := l.decide(&wire.TopicRequest{Action: wire.CreateTopic, Name: "orders", Partitions: 4}); result.Code != wire.OK {
+		t.Errorf("after its writer's next append, to create the deleted topic got %v", result.Code)
+	}
+}

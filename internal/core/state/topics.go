@@ -24,7 +24,7 @@ func (t *topic) Fields(c *wire.Codec) {
 
 func (t *topic) fieldsV2(c *wire.Codec) {
 	if t.Topic.Fields(c); c.Decoding() {
-		t.policy = topicconfig.PolicyOf(t.Settings)
+		t.policy = policyOf(&t.Topic)
 	}
 }
 
@@ -36,9 +36,9 @@ type plannedTopic struct {
 
 // implied is a topic as clients see it. One that nobody has created exists all the same, with one partition, once
 // another door has written to the stream of its name.
-func implied(name string, topic wire.Topic, end wire.Offset) wire.Topic {
-	if topic.Partitions == 0 && end > topic.Start(0) && wire.IsTopicName(name) {
-		topic.Partitions = 1
+func implied(name string, topic wire.Topic, stream life, end wire.Offset) wire.Topic {
+	if !stream.deleted && end > topic.Start(0) && wire.IsTopicName(name) {
+		topic.Partitions, topic.Birth = 1, topic.Birth^stream.birth
 	}
 	return topic
 }
@@ -58,10 +58,10 @@ func (s *State) topic(name string) wire.Topic {
 }
 
 func topicOfRow(s *State, name string, topic wire.Topic) wire.Topic {
-	if topic.Partitions > 0 || s.Cold.ended > 0 && s.Rows().lifeOf(keyOf(name)).deleted {
+	if topic.Partitions > 0 {
 		return topic
 	}
-	return implied(name, topic, s.EndOffset(name))
+	return implied(name, topic, s.Rows().lifeOf(keyOf(name)), s.EndOffset(name))
 }
 
 // Topic describes a topic whose name is known. One that does not exist has no partitions.
@@ -87,7 +87,7 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	if row.Partitions == 0 {
 		row.account = s.accounts.open(command.Owner)
 	}
-	row.Topic, row.policy = command.Topic, topicconfig.PolicyOf(command.Settings)
+	row.Topic, row.policy = command.Topic, policyOf(&command.Topic)
 	s.policies.count(row.policy, 1)
 	s.accounts.charge(row.account, topicCharge(command.Name, row.Topic))
 	stream := keyOf(command.Name) // It gets a row, so that listing the streams finds an empty topic too.
@@ -128,10 +128,10 @@ func (p *Planner) topic(name string) wire.Topic {
 }
 
 func (p *Planner) topicOfRow(name string, topic wire.Topic) wire.Topic {
-	if topic.Partitions > 0 || isShelfName(name) || p.Cold().mayHaveEnded() && p.Cold().lifeOf(keyOf(name)).deleted {
+	if topic.Partitions > 0 || isShelfName(name) {
 		return topic
 	}
-	return implied(name, topic, p.nextOffset(name))
+	return implied(name, topic, p.Cold().lifeOf(keyOf(name)), p.nextOffset(name))
 }
 
 // Topic decides a request about a topic.
@@ -161,7 +161,7 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	case wire.GrowTopic:
 		topic.Partitions = request.Partitions
 	case wire.CreateTopic:
-		topic.Partitions = request.Partitions
+		topic.Partitions, topic.AwaitsCreation = request.Partitions, false
 		fallthrough
 	case wire.ChangeSettings, wire.ReplaceSettings:
 		settings, refusal := p.changeSettings(topic.Settings, request)
@@ -179,7 +179,7 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		for partition := range int(topic.Partitions) {
 			starts[partition] = p.nextOffset(wire.PartitionStream(request.Name, partition))
 		}
-		topic, trimmed = wire.Topic{Starts: starts}, topic.Partitions
+		topic, trimmed = wire.Topic{Starts: starts, AwaitsCreation: topic.Partitions > 1 || len(topic.Settings) > 0}, topic.Partitions
 	case wire.TrimTopic:
 		decision := p.trim(wire.PartitionStream(request.Name, int(request.Partition)), request)
 		decision.Result.Offset = max(decision.Result.Offset, topic.Start(int(request.Partition)))

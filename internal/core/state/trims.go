@@ -45,9 +45,15 @@ func (s *State) trim(command *wire.Trim) {
 			row.tally = command.Tally
 		}
 	}
+	if command.Birth != 0 {
+		row.deletedAt, row.birth = command.Before, command.Birth
+	}
 	if next := row.life; command.Closes || command.Deletes {
 		next.closed, next.deleted = next.closed || command.Closes, next.deleted || command.Deletes
 		s.Rows().changeLife(command.Stream, row, next)
+	}
+	if command.Birth != 0 {
+		endTopic(s, command.Stream)
 	}
 }
 

@@ -138,7 +138,7 @@ func TestFullDisksLeaveNoCommitHalfDone(t *testing.T) {
 }
 
 func TestADeletedStreamTakesItsOffsetsAndStagedRecords(t *testing.T) {
-	bug, l := knownbug.Expect(t, "b-txn-4"), newLeader(t, New(wire.Membership{}), roomyLimits())
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
 	l.expect(wire.OK, appendTo("s", "writer", 1, wire.Record{}))
 	l.expect(wire.OK, commitAs("", "g", wire.CommittedOffset{Topic: "s", Offset: 1}))
 	l.initTxn("x").stage(wire.OK, "s", 0, "staged")
@@ -146,6 +146,6 @@ func TestADeletedStreamTakesItsOffsetsAndStagedRecords(t *testing.T) {
 	l.expect(wire.OK, &wire.TopicRequest{Action: wire.DeleteStream, Name: "s", Before: 1})
 	l.commit()
 	if offsets, row := l.state.CommittedOffsets("g"), l.state.txn("x"); len(offsets) > 0 || row.writes("s") {
-		bug.Errorf("the group has %v, and the record is staged: %v", offsets, row.writes("s"))
+		t.Errorf("the group has %v, and the record is staged: %v", offsets, row.writes("s"))
 	}
 }

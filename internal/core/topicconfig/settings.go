@@ -60,6 +60,8 @@ const Unlimited = math.MaxInt64
 type Policy struct {
 	Compacted     bool // So every record needs a key.
 	MaxBatchBytes int64
+	// RefusesAppends comes from no setting. See wire.Topic.AwaitsCreation.
+	RefusesAppends bool
 	// Compaction is zero unless it is Compacted. A pass is due when DirtyPermille of a partition's records are new and older than the lag.
 	// One that is younger than SettleMillis may be left alone too, as in Kafka's active segment.
 	Compaction                  wire.Compaction
@@ -118,7 +120,9 @@ func numberIn(settings wire.Settings, name string) int64 {
 }
 
 // ScreensAppends reports whether the policy refuses any append that the log would otherwise take.
-func (p Policy) ScreensAppends() bool { return p.Compacted || p.MaxBatchBytes != Unlimited }
+func (p Policy) ScreensAppends() bool {
+	return p.RefusesAppends || p.Compacted || p.MaxBatchBytes != Unlimited
+}
 
 // Expires reports whether the policy ever trims.
 func (p Policy) Expires() bool { return p.RetainMillis != Unlimited || p.RetainBytes != Unlimited }

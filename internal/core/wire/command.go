@@ -124,6 +124,8 @@ func newRemovalCommand(tag uint8) Command {
 	switch tag {
 	case tagTrim:
 		return new(Trim)
+	case tagTrimWithBirth:
+		return &Trim{Birth: 1} // So that Fields reads the true one.
 	case tagPackCommand:
 		return new(Pack)
 	case tagErase:

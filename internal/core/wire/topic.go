@@ -58,6 +58,8 @@ type Topic struct {
 	Starts   []Offset
 	Settings Settings
 	Birth    Birth
+	// AwaitsCreation says that a deleted topic had settings or several partitions, so no append may bring it back without them.
+	AwaitsCreation bool
 }
 
 // Birth tells a topic from all others that have had its name. Each creation sets it, and so does each deletion, for the topic that
@@ -90,7 +92,7 @@ func (s *SetTopic) IsOld() bool { return s.oldTag != 0 }
 
 // size is no less than the encoding. One request can bring tens of thousands of these, so it encodes nothing.
 func (s *SetTopic) size() int {
-	const framing = 26
+	const framing = 27
 	size := framing + len(s.Name) + len(s.Owner) + s.Settings.Size()
 	for _, start := range s.Starts {
 		size += uintBytes(uint64(start))
@@ -157,6 +159,7 @@ func (b *Birth) Fields(c *Codec) { Uint(c, b) }
 func (t *Topic) Fields(c *Codec) {
 	if t.fieldsButBirth(c); c.Since(6) {
 		Uint(c, &t.Birth)
+		c.Bool(&t.AwaitsCreation)
 	}
 }
 
@@ -185,6 +188,7 @@ func (s *SetTopic) Fields(c *Codec) {
 	}
 	if s.oldTag == 0 {
 		Uint(c, &s.Birth)
+		c.Bool(&s.AwaitsCreation)
 	}
 }
 

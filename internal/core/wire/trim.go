@@ -2,7 +2,7 @@ package wire
 
 import "fmt"
 
-const tagTrim = 105
+const tagTrim, tagTrimWithBirth = 105, 201
 
 // Trim is the command that removes a stream's entries before an offset. They keep their indexes and offsets, and no reader is
 // given them again.
@@ -14,6 +14,8 @@ type Trim struct {
 	Tally Tally
 	// Closes makes the stream refuse all later appends. Deletes ends it until the next, and Before is then its end.
 	Closes, Deletes bool
+	// Birth, unless it is 0, makes a deletion that of the topic which the stream implies, and is for the next one of that name.
+	Birth Birth
 }
 
 // Tally is the size of a stream's batches with offsets in [From, Until).
@@ -78,14 +80,22 @@ func (r *ReadRequest) SkipsRemoved() bool { return r.SkipRemoved || r.Origin == 
 // FirstKept is the index of the batch's first entry that has not been removed.
 func (d *Delivery) FirstKept() Index { return d.Index + Index(d.Removed) }
 
-func (*Trim) commandTag() uint8 { return tagTrim }
+func (t *Trim) commandTag() uint8 {
+	if t.Birth != 0 {
+		return tagTrimWithBirth
+	}
+	return tagTrim
+}
 
 func (t *Trim) Fields(c *Codec) {
 	c.Text(&t.Stream)
 	Uint(c, &t.Before)
 	c.Text(&t.Owner)
 	t.Tally.Fields(c)
-	c.Flags(&t.Closes, &t.Deletes)
+	if c.Flags(&t.Closes, &t.Deletes); t.Birth != 0 {
+		Uint(c, &t.Birth)
+		c.Require(t.Birth != 0)
+	}
 }
 
 func (t *Tally) Fields(c *Codec) {
