@@ -190,6 +190,7 @@ func (b *catalogBuilder) describeCluster() (work int) {
 	catalog.Stalled = b.node.Stalled()
 	catalog.Readers = b.node.Readers()
 	catalog.Entries = b.state.Entries()
+	catalog.Rescues = b.state.Rescues
 	catalog.Trimmed = b.state.Cleaning.Expired > 0
 	catalog.Expires = len(b.state.Consents) > 0 || len(b.state.ArchiveTerms) > 0
 	return len(catalog.Members)

@@ -333,7 +333,7 @@ func (p *Planner) client(id string) plannedClient {
 	if at.exists {
 		c.last, c.retired = max(c.last, at.row.last), at.row.retired
 	} else {
-		needsOpening := wire.IsIssued(id) && !wire.IsIdempotencyID(id)
+		needsOpening := isHandedOut(id)
 		c.retired = needsOpening && !p.opening[id]
 		c.isNew = !needsOpening && at.planned == 0
 	}

@@ -31,7 +31,7 @@ func isTombstone(name, value []byte) bool { return name[0] == shelfMark[0] && va
 
 // shelved says what is on the shelf, so that most names which memory lacks need no search.
 type shelved struct {
-	named, issued, producers, groups uint64
+	named, issued, keys, producers, groups uint64
 	// The highest numbers that have ever been shelved, and the highest of an ID that a rescue has ended there.
 	highestID, highestProducer, endedID uint64
 }
@@ -40,11 +40,17 @@ func (s *shelved) Fields(c *wire.Codec) {
 	for _, number := range [...]*uint64{&s.named, &s.issued, &s.producers, &s.groups, &s.highestID, &s.highestProducer, &s.endedID} {
 		wire.Uint(c, number)
 	}
+	if c.Since(6) {
+		wire.Uint(c, &s.keys)
+	}
 }
 
-func (s *shelved) count() uint64 { return s.named + s.issued + s.producers + s.groups }
+func (s *shelved) count() uint64 { return s.named + s.issued + s.keys + s.producers + s.groups }
 
 func (s *shelved) clients(id string) *uint64 {
+	if wire.IsIdempotencyID(id) {
+		return &s.keys
+	}
 	if wire.IsIssued(id) {
 		return &s.issued
 	}
@@ -125,7 +131,7 @@ func (r Rows) unshelve(name string, value encodedStream) {
 	}
 	r.accounts.charge(account, charge.minus(charge.onShelf()))
 	r.streams.setEncoded(keyOf(name), tombstone)
-	if shelf != clientShelf || wire.IsIssued(key) {
+	if shelf != clientShelf || isHandedOut(key) {
 		return
 	}
 	for _, lost := range r.Cold.lost {
@@ -147,7 +153,7 @@ func (r Rows) MayBeShelved(id string) bool {
 		return false
 	}
 	number := uint64(ProducerID(id))
-	return !wire.IsIssued(id) || counts.endedID < number && number <= counts.highestID
+	return !isHandedOut(id) || counts.endedID < number && number <= counts.highestID
 }
 
 func (r Rows) mayBeShelvedProducer(id uint64, key string) bool {

@@ -130,9 +130,13 @@ func (c ColdPlan) hasShelfFor(id accountID) bool {
 	return c.limits.GenerationBytes > 0 && c.shelfLeft(&c.state.accounts.list[id]) > 0
 }
 
-// hasShelfForID is false for an idempotency key, since each new one would need a search.
+// hasShelfForID lets idempotency keys fill only a third of a user's room, so that they have none of its producers forgotten.
 func (c ColdPlan) hasShelfForID(id string, account accountID) bool {
-	return !wire.IsIdempotencyID(id) && c.hasShelfFor(account) && !c.usesMostOfItsIDs(&c.state.accounts.list[account])
+	of := &c.state.accounts.list[account]
+	if wire.IsIdempotencyID(id) && 2*of.used[shelfBytes] >= c.shelfLeft(of) {
+		return false
+	}
+	return c.hasShelfFor(account) && !c.usesMostOfItsIDs(of)
 }
 
 // usesMostOfItsIDs matters because a shelved ID still counts.

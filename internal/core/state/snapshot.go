@@ -166,6 +166,7 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 	}
 	if version >= 6 {
 		s.receipts.Fields(c)
+		wire.List(c, &s.Rescues)
 	}
 }
 

@@ -60,6 +60,7 @@ type Summary struct {
 	clock     clock
 	inherited inherited
 	receipts  receipts
+	Rescues   []wire.Rescue // One for each wire.Rescued. It is never changed in place.
 
 	cursorChanges, txnChanges uint64 // See overlay.
 	offsetDrops               uint64 // How often a topic's offsets have been dropped.
@@ -195,7 +196,7 @@ func (s *State) Replace(other *State) {
 
 // Counts is the number of streams that have not ended, and of remembered client IDs.
 func (s *State) Counts() (streams, clients int) {
-	return int(s.accounts.total[streamCount]), s.clients.count() + int(s.Cold.shelved.named+s.Cold.shelved.issued)
+	return int(s.accounts.total[streamCount]), s.clients.count() + int(s.Cold.shelved.named+s.Cold.shelved.issued+s.Cold.shelved.keys)
 }
 
 // AddArchived notes that the archive holds a segment with this hash, or zero if it has none. A repeat changes nothing.
@@ -339,6 +340,7 @@ func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 		s.AddArchived(command.Segment, command.Hash)
 	case *wire.Rescued:
 		breakWithLostHistory(s, frame.Cluster())
+		s.Rescues = append(slices.Clip(s.Rescues), wire.Rescue{Term: frame.Term(), Index: frame.FirstIndex()})
 	case *wire.Rehash:
 		s.rehash(command)
 	case *wire.Scrub:

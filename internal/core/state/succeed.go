@@ -26,13 +26,9 @@ func (s *Succession) code(c *wire.Codec) {
 //
 // Every issued client ID ends, since its holder may have been told of appends that are now lost. The count of issued
 // IDs leaps, so that none which the lost history gave out is given out again. The leap depends on the new cluster,
-// which keeps apart two clusters that carry on from the same one. Named IDs stay as they are.
+// which keeps apart two clusters that carry on from the same one. Named IDs and idempotency keys stay as they are.
 func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
-	for slot := range s.clients.used {
-		if id := s.clients.at(slot).name; wire.IsIssued(id) {
-			s.retireClient(&wire.RetireClient{Client: id})
-		}
-	}
+	retireAll(s, isHandedOut)
 	s.Cold.shelved.endedID = s.Cold.shelved.highestID
 	s.Issued += leapOf(cluster)
 	s.Membership, s.Sponsor, s.Disks = membership, 0, nil
@@ -42,6 +38,17 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 	s.Cold.Retired = nil // Only a restore of the dead cluster could need them.
 }
 
+// isHandedOut reports whether the log chose a client ID.
+func isHandedOut(id string) bool { return wire.IsIssued(id) && !wire.IsIdempotencyID(id) }
+
+func retireAll(s *State, isOfKind func(id string) bool) {
+	for slot := range s.clients.used {
+		if id := s.clients.at(slot).name; isOfKind(id) {
+			s.retireClient(&wire.RetireClient{Client: id})
+		}
+	}
+}
+
 // GiveUpTail gives up the log from a position, whose first entry has this index, to its end. A client's retry of an append there
 // must not be told that it is saved. So each ID goes back to its last number that is kept, or is retired if that is not remembered.
 func (s *State) GiveUpTail(from wire.Position, first wire.Index) {
@@ -49,11 +56,11 @@ func (s *State) GiveUpTail(from wire.Position, first wire.Index) {
 	if first == s.Entries() {
 		return
 	}
-	if s.Cold.shelved.named > 0 {
+	if s.Cold.shelved.named+s.Cold.shelved.keys > 0 {
 		s.Cold.lost = append(slices.Clip(s.Cold.lost), lostEntries{first, s.Entries()})
 	}
 	for slot := range s.clients.used {
-		if id := s.clients.at(slot).name; id != "" && !wire.IsIssued(id) {
+		if id := s.clients.at(slot).name; id != "" && !isHandedOut(id) {
 			s.forgetAppendsFrom(id, first)
 		}
 	}
@@ -83,6 +90,14 @@ func (s *State) lastWriter() wire.ClusterID { return s.History.TermStartBefore(s
 func (s *State) Replay(frame wire.Frame) {
 	if last := s.lastWriter(); last != 0 && last != frame.Cluster() {
 		s.Succeed(frame.Cluster(), s.Membership)
+		keptKeys := false                             // The releases that wrote no wire.Rescued did not.
+		_ = frame.Stored(func(command wire.Command) { // Apply says so if it cannot be decoded.
+			_, isRescued := command.(*wire.Rescued)
+			keptKeys = keptKeys || isRescued
+		})
+		if !keptKeys {
+			retireAll(s, wire.IsIdempotencyID)
+		}
 	}
 	s.Apply(frame, func(string) {})
 }

@@ -49,12 +49,12 @@ func (c ColdPlan) shelfSweeps() (ids, producers Sweep) {
 			}
 		}
 	}
-	if c.state.Cold.shelved.issued > 0 {
+	if c.state.Cold.shelved.issued+c.state.Cold.shelved.keys > 0 {
 		ids = Sweep{clientShelf + wire.IssuedPrefix, basis, func(name, value []byte) bool {
 			var row client
-			content, number := encodedStream(value).life(), ProducerID(string(name[len(clientShelf):]))
+			content, id := encodedStream(value).life(), string(name[len(clientShelf):])
 			return content.unpack(&row) &&
-				(row.usedAt < idleBefore || row.usedAt < now-pressedIdle && shortOfIDs[content.owner] || uint64(number) <= endedID)
+				(row.usedAt < idleBefore || row.usedAt < now-pressedIdle && shortOfIDs[content.owner] || isHandedOut(id) && uint64(ProducerID(id)) <= endedID)
 		}}
 	}
 	if len(shortOfShelf) > 0 {

@@ -78,6 +78,7 @@ type Catalog struct {
 	Trimmed  bool     // The retention rule has deleted entries, so a partition may begin later than its start.
 	Expires  bool     // The cluster is set to give up its oldest entries, whichever topics they belong to.
 
+	Rescues      []Rescue
 	Coordinators Coordinators
 	Copied       []Position // For each replica among the Members, how much of the committed log it has. Only the leader knows.
 
@@ -94,7 +95,8 @@ type Catalog struct {
 
 // Size is about how much memory the catalog takes, and no less than its encoding.
 func (catalog *Catalog) Size() int {
-	size := catalog.Users.Size()
+	const rescueBytes = 20
+	size := catalog.Users.Size() + rescueBytes*len(catalog.Rescues)
 	for _, member := range catalog.Members {
 		size += viewBytes + len(member.Addr) + len(member.Peer) + len(member.Kafka) + len(member.HTTP)
 	}
@@ -214,6 +216,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	catalog.Coordinators.Fields(c)
 	Each(c, &catalog.Copied, Uint)
 	c.Bool(&catalog.Expires)
+	List(c, &catalog.Rescues)
 }
 
 func (v *TopicView) Fields(c *Codec) {

@@ -7,6 +7,17 @@ const tagRescued = 179
 // from which producers' IDs, generations and erasures' numbers come.
 type Rescued struct{}
 
+// Rescue is where a log passed to another cluster: that one's first term, and the index of its first entry.
+type Rescue struct {
+	Term  Term
+	Index Index
+}
+
+func (r *Rescue) Fields(c *Codec) {
+	Uint(c, &r.Term)
+	Uint(c, &r.Index)
+}
+
 // ErasureNumbers says how users' numbers for erasures follow from their places in the log's order, which count from 1. The two are
 // the same until the first rescue. It has an element for each, and is never changed in place.
 type ErasureNumbers []ErasureLeap

@@ -167,6 +167,8 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest, heeds wire.Rem
 				part.Code = protocol.InvalidRequest
 			case !view.Has(at.number):
 				part.Code = absent(view)
+			case isFenced(f.catalog, asked.CurrentLeaderEpoch):
+				part.Code = protocol.FencedLeaderEpoch
 			case asked.FetchOffset < part.Start: // A start never falls, so even a replica that is behind may say this.
 				part.Code = protocol.OffsetOutOfRange
 			case evicted, f.now-f.adriftAt > leaderlessLimit, f.catalog.Stalled:

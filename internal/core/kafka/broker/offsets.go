@@ -64,25 +64,3 @@ func asksEnds(x *exchange) bool {
 	}
 	return size <= 2*manyPartitions
 }
-
-// epochEnds is how a consumer checks, after a change of leader, that what it has read is still in the log. Only
-// committed entries are ever served, so the present end is a safe answer for any epoch.
-func (c *Conn) epochEnds(x *exchange, request *kmsg.OffsetForLeaderEpochRequest) {
-	response := x.response.(*kmsg.OffsetForLeaderEpochResponse)
-	names := mapped(request.Topics, func(topic kmsg.OffsetForLeaderEpochRequestTopic) string { return topic.Topic })
-	c.consult(x, current(names), func(catalog *wire.Catalog) {
-		for i, topic := range request.Topics {
-			answer := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
-			for _, asked := range topic.Partitions {
-				part := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
-				part.Partition, part.ErrorCode = asked.Partition, absent(&catalog.Topics[i])
-				if view := &catalog.Topics[i]; view.Has(int(asked.Partition)) {
-					part.ErrorCode, part.EndOffset = protocol.None, int64(view.Ends[asked.Partition])
-					part.LeaderEpoch = min(asked.LeaderEpoch, int32(catalog.Term.Epoch()))
-				}
-				answer.Partitions = append(answer.Partitions, part)
-			}
-			response.Topics = append(response.Topics, answer)
-		}
-	})
-}

@@ -55,6 +55,7 @@ const (
 	NonEmptyGroup                      Code = 68
 	GroupIDNotFound                    Code = 69
 	FetchSessionIDNotFound             Code = 70
+	FencedLeaderEpoch                  Code = 74
 	MemberIDRequired                   Code = 79
 	GroupMaxSizeReached                Code = 81
 	FencedInstanceID                   Code = 82

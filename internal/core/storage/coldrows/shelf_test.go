@@ -124,6 +124,26 @@ func TestAShelvedIssuedIDLastsItsTimeUnlessARescueEndsIt(t *testing.T) {
 	}
 }
 
+func TestMoreKeysThanMemoryHoldsLastTheirTimeAndThroughARescue(t *testing.T) {
+	s := newShelvingSite(t, asUsual)
+	tryAll := func(areRepeats bool) {
+		t.Helper()
+		for i := range 60 {
+			if got := s.expect(wire.OK, lockstep.Append(wire.IdempotencyID(fmt.Sprint(i), ""), 1, "busy", nil)); got.Repeat != areRepeats {
+				t.Fatalf("key %d gave %+v", i, got)
+			}
+			s.age(50 * time.Millisecond)
+		}
+	}
+	tryAll(false)
+	tryAll(true)
+	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: 1, Disks: []store.Disk{s.disks[0]}})
+	s.carryOn(salvage, err, s.disks[0])
+	tryAll(true)
+	s.age(2 * idleTime)
+	tryAll(false)
+}
+
 func (s *site) groups(request wire.CatalogRequest) []wire.GroupView {
 	request.ID = 1
 	s.Members[0].Replies()

@@ -29,7 +29,7 @@ func TestAClusterThatIsCutOffAcknowledgesNothingOnceItHasASuccessor(t *testing.T
 
 func TestAnIdempotencyKeyOutlastsARestore(t *testing.T) {
 	t.Parallel()
-	bug, s := knownbug.Expect(t, "K11"), newSite(t, disk.NewArchive(1), 0)
+	s := newSite(t, disk.NewArchive(1), 0)
 	try := func() *wire.Result { return s.write(lockstep.Append(wire.IdempotencyID("key", ""), 1, "s", nil)) }
 	if first, second := try(), try(); first.Code != wire.OK || !second.Repeat {
 		t.Fatalf("before the restore, two tries got %+v and %+v", first, second)
@@ -40,8 +40,8 @@ func TestAnIdempotencyKeyOutlastsARestore(t *testing.T) {
 	must(t, s.Wait(2*time.Second))
 	s.values = make([][]byte, s.Members[0].Status().Entries)
 	s.restore()
-	if retry := try(); len(s.values) > 0 && retry.Code == wire.OK && !retry.Repeat {
-		bug.Errorf("entry 0 was restored, and its retry is saved again as entry %d", retry.Index)
+	if retry := try(); retry.Code != wire.OK || !retry.Repeat {
+		t.Errorf("entry 0 was restored, and its retry got %+v", retry)
 	}
 }
 

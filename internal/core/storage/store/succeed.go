@@ -8,6 +8,10 @@ import (
 	"tideline/internal/core/wire"
 )
 
+// lostTerms is more elections than the lost part of a history is likely to have had. The new cluster skips them, so that Kafka's
+// clients see its leader epochs as later than any that they know.
+const lostTerms = 1 << 12
+
 // Succeed makes a directory one of the first of a cluster that carries on from a dead one, with the state as of a mark.
 // The directory is empty or the dead cluster's. All of the log before the mark is listed as missing, so that the
 // ordinary fill keeps what checks out here and fetches the rest. A crash leaves it wholly one cluster's or the other's.
@@ -38,7 +42,7 @@ func Succeed(disk Disk, owner Owner, dead wire.ClusterID, last wire.Tip, state [
 	}
 	m := &Manifest{
 		Generation: old.Generation + 1, Cluster: owner.Cluster, Node: owner.Node, Key: old.Key,
-		Hard:  raft.HardState{Term: mark.Term, Standing: wire.Unproven},
+		Hard:  raft.HardState{Term: mark.Term + lostTerms, Standing: wire.Unproven},
 		Floor: mark, Commit: mark.End, Missing: Ranges{}.With(Range{To: mark.End}), Doubted: doubted,
 		Unneeded: len(doubted) > 0 && !isNeeded,
 	}

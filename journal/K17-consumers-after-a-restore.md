@@ -1,0 +1,18 @@
+# K17: after a restore, a Kafka consumer went on in another history
+
+2027-01-09. Found by reading the manual, and then shown on three real processes.
+
+**How it showed.** Java's and librdkafka's consumers read 20 records, of which a forced restart lost ten. Of the next 30 they got only 20, with no error. Now they get all 30.
+
+**Cause.** Kafka's clients can notice a truncation (KIP-320). But the door fenced no epoch, and gave the present end for every one.
+
+**Fix.** The state lists each rescue's first term and index. A fetch in an earlier epoch is fenced, so the client gets metadata and asks where its epoch ended. The door answers with the offset of the partition's first batch
+from that index on (`broker/epochs.go`). To store every partition's end instead would mean reading all streams' rows at a rescue.
+
+A new cluster also skips 4,096 terms. A dying cluster usually holds elections, so its last epochs would otherwise have been the new one's first.
+
+**Test.** `TestAKafkaConsumerLearnsWhereARestoreCutItsPartition`.
+
+**Cost.** A list in state 6 and in the catalog, and one read for each such question.
+
+**Left.** A client that never asks cannot be told. Rescues by earlier releases are not listed. If the first new records have since been removed, the answer is too high by those.
