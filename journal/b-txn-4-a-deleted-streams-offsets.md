@@ -14,4 +14,5 @@ Expiry is left as it is. It is retention: the topic goes on, as in Kafka, and to
 
 **Cost.** About 11 bytes in such a row, under a flag that older rows never have. Deletions that are already logged replay as they did.
 
-**Tests.** `TestADeletedStreamTakesItsOffsetsAndStagedRecords` and `TestAStreamThatIsDeletedAndBegunAgainHasAnotherTopicID`, which were marked.
+**Tests.** `TestADeletedStreamTakesItsOffsetsAndStagedRecords` and `TestAStreamThatIsDeletedAndBegunAgainHasAnotherTopicID`, which were marked, and `TestADeletedStreamsShelvedOffsetsDoNotFitItsSuccessor`.
+The second caught the first try, in which the next append cleared the birth.

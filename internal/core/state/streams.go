@@ -60,7 +60,7 @@ func (s *State) addToStream(stream key, ready *stream, owner string, offset wire
 	} else {
 		row := s.Rows().edit(stream, owner)
 		if row.deleted || row.expired {
-			s.Rows().changeLife(stream.name, row, life{owner: owner, start: row.start, tally: row.tally})
+			s.Rows().changeLife(stream.name, row, life{owner: owner, start: row.start, tally: row.tally, deletedAt: row.deletedAt, birth: row.birth})
 		}
 		before = row.Head()
 		row.Add(added.first, added.count, added.maxTime, added.at, added.length, added.digest)

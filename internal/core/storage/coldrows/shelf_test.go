@@ -156,6 +156,27 @@ func (s *site) groups(request wire.CatalogRequest) []wire.GroupView {
 	return replies[0].(*wire.Catalog).Groups
 }
 
+func TestADeletedStreamsShelvedOffsetsDoNotFitItsSuccessor(t *testing.T) {
+	const groups = 40
+	s := newShelvingSite(t, asUsual)
+	s.expect(wire.OK, lockstep.Append("", 0, "topic", nil))
+	for group := range groups {
+		request := &wire.GroupRequest{Term: s.Members[0].Status().Term, ChangeGroup: wire.ChangeGroup{Name: fmt.Sprint(group)}}
+		request.CommittedOffsets = []wire.CommittedOffset{{Topic: "topic"}}
+		s.expect(wire.OK, request)
+	}
+	s.age(idleTime)
+	s.expect(wire.OK, &wire.TopicRequest{Action: wire.DeleteStream, Name: "topic", Before: 1})
+	s.age(idleTime)
+	s.restart()
+	s.expect(wire.OK, lockstep.Append("", 0, "topic", nil))
+	for group := range groups {
+		if views := s.groups(wire.CatalogRequest{Groups: []string{fmt.Sprint(group)}}); len(views[0].CommittedOffsets) > 0 {
+			t.Fatalf("group %d has %v", group, views[0].CommittedOffsets)
+		}
+	}
+}
+
 func TestMoreOffsetsThanMemoryHoldsCanBeReadListedChangedAndDeleted(t *testing.T) {
 	const groups, partitions = 40, 10
 	s := newShelvingSite(t, func(c *replica.Config) {
