@@ -17,6 +17,7 @@
 
 **Tests.** `TestALateCopyDoesNothing` and the others in its file. The simulator had driven the very case, but threw the outcomes away, and let one request to delete excuse every deletion.
 Its ledger now ties each such command to a call, which must not have been answered, taken effect before, or been overtaken by a later one.
+The Kafka door's creations, deletions and beginnings of producers are held to what its clients were answered in the same way, and every change to any topic must have a call.
 Its clients also send late copies, and three planted bugs are caught.
 
 **Wrong guesses.** At first all three survived 150 seeds, because the workloads that make such calls run only with `--kafka`. And the first form of that fault copied any try, even one that a node had

@@ -10,6 +10,7 @@ import (
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
+	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/network"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/timeline"
@@ -112,7 +113,7 @@ func send[Response kmsg.Response](c *client, to place.Place, request kmsg.Reques
 	}
 	answered := false
 	line.sent++
-	line.awaited = append(line.awaited, awaited{request, func(response kmsg.Response) {
+	line.awaited = append(line.awaited, awaited{request: request, then: func(response kmsg.Response) {
 		typed, _ := response.(Response)
 		answered = true
 		then(typed)
@@ -148,6 +149,7 @@ type connection struct {
 type awaited struct {
 	request kmsg.Request
 	then    func(kmsg.Response)
+	errand  *ledger.Errand // Nil unless the door has asked for a ticket for it.
 }
 
 func (c *connection) Receive(reply wire.Message) {
@@ -169,6 +171,7 @@ func (c *connection) fail() {
 	lost := c.awaited
 	c.broken, c.awaited = true, nil
 	for _, request := range lost {
+		request.endErrand(nil)
 		c.Timeline.After(0, func() { request.then(nil) })
 	}
 }
@@ -185,6 +188,7 @@ func (c *connection) flush() {
 	for _, response := range effects.ToClient {
 		c.deliver(response)
 	}
+	c.noteErrands(effects.ToReplica)
 	if effects.ToCoordinator != nil {
 		c.callCoordinator(*effects.ToCoordinator)
 	}
@@ -205,6 +209,7 @@ func (c *connection) deliver(response protocol.Response) {
 		c.wrong("%s awaited response %d and got %d: %v", c.name, want, response.Correlation, err)
 	}
 	c.awaited = c.awaited[1:]
+	oldest.endErrand(decoded)
 	c.Timeline.After(0, func() { oldest.then(decoded) })
 }
 

@@ -58,24 +58,40 @@ func attribute(l *Ledger, command wire.Command, frame *sealed) {
 	if receipt, isReceipt := command.(*wire.Receipt); isReceipt {
 		errand = l.errands.byTicket[receipt.TicketID]
 	}
-	if topic, isTopic := change.(*wire.SetTopic); isTopic && topic.Name == TrimmedTopic && !errand.explains(topic) {
+	if topic, isTopic := change.(*wire.SetTopic); isTopic && !errand.explains(topic) {
 		l.fail(failure.NoLateWrite, "no call asked for %+v, in the frame %v", topic, frame.LogID())
+	}
+	if step, isTxn := command.(*wire.ChangeTxn); isTxn && step.Action == wire.InitTxn {
+		attributeInit(l, step, frame)
 	}
 	if errand == nil {
 		return
-	}
-	overtook := func(later *Errand) bool {
-		return later.succeeded && later.began > errand.ended && shareSubject(errand.request, later.request)
 	}
 	switch {
 	case errand.tookEffect:
 		l.fail(failure.NoLateWrite, "%+v takes effect again in the frame %v", errand.request, frame.LogID())
 	case errand.isSettled:
 		l.fail(failure.NoLateWrite, "%+v takes effect in the frame %v, after it was answered", errand.request, frame.LogID())
-	case errand.ended != 0 && slices.ContainsFunc(l.errands.all, overtook):
+	case errand.isOvertaken():
 		l.fail(failure.NoLateWrite, "%+v takes effect in the frame %v, after a later call", errand.request, frame.LogID())
 	}
 	errand.tookEffect = true
+}
+
+func (e *Errand) isOvertaken() bool {
+	return e.ended != 0 && slices.ContainsFunc(e.ledger.errands.all, func(later *Errand) bool {
+		return later.succeeded && later.began > e.ended && shareSubject(e.request, later.request)
+	})
+}
+
+// attributeInit has no receipt to go by, so any call will do that may still take effect.
+func attributeInit(l *Ledger, step *wire.ChangeTxn, frame *sealed) {
+	for _, errand := range slices.Backward(l.errands.all) {
+		if asked, isTxn := errand.request.(*wire.TxnRequest); isTxn && asked.Name == step.Name && !errand.isSettled && !errand.isOvertaken() {
+			return
+		}
+	}
+	l.fail(failure.NoLateWrite, "no call is left that could begin a producer for %q, in the frame %v", step.Name, frame.LogID())
 }
 
 func (e *Errand) explains(command *wire.SetTopic) bool {
@@ -91,6 +107,9 @@ func shareSubject(a, b wire.Write) bool {
 	case *wire.TopicRequest:
 		b, isTopic := b.(*wire.TopicRequest)
 		return isTopic && a.Name == b.Name && a.Action != wire.EraseStream && b.Action != wire.EraseStream
+	case *wire.TxnRequest:
+		b, isTxn := b.(*wire.TxnRequest)
+		return isTxn && a.Name == b.Name
 	case *wire.CursorRequest:
 		b, isCursor := b.(*wire.CursorRequest)
 		return isCursor && (a.Name == b.Name && a.Worker == b.Worker || slices.Contains(a.Names(), b.Name))

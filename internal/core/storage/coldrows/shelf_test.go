@@ -171,7 +171,7 @@ func TestADeletedStreamsShelvedOffsetsDoNotFitItsSuccessor(t *testing.T) {
 	s.restart()
 	s.expect(wire.OK, lockstep.Append("", 0, "topic", nil))
 	for group := range groups {
-		if views := s.groups(wire.CatalogRequest{Groups: []string{fmt.Sprint(group)}}); len(views[0].CommittedOffsets) > 0 {
+		if views := s.groups(wire.CatalogRequest{Group: fmt.Sprint(group)}); len(views[0].CommittedOffsets) > 0 {
 			t.Fatalf("group %d has %v", group, views[0].CommittedOffsets)
 		}
 	}
