@@ -9,8 +9,7 @@ import (
 // The Go client asks for a ticket only while its call is waiting. A door cannot know that of its client, who may have given up and
 // made another call. So it says when the call began, and no ticket carries the call past a success that came after that.
 
-func (t Tickets) isOvertaken(request wire.Write, key uint64) bool {
-	began := wire.TicketOf(request).Began
+func (t Tickets) isOvertaken(request wire.Write, began wire.TicketID, key uint64) bool {
 	if began.Term == 0 {
 		return false
 	}

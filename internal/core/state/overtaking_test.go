@@ -25,6 +25,7 @@ func TestChangesOfUsersOvertakeOnlyThoseThatTheyUndo(t *testing.T) {
 	} {
 		tickets := NewPlanner(New(wire.Membership{}), 1, roomyLimits(), nil).Tickets()
 		story.later.Ticket = *tickets.Issue(story.later, 2*time.Second).Ticket
+		tickets.Use(story.later, 2*time.Second, 2*time.Second)
 		tickets.Conclude(story.later, new(Decision))
 		story.late.Ticket = *tickets.Issue(story.late, 3*time.Second).Ticket
 		story.late.Ticket.Date(2*time.Second, wire.TicketID{})

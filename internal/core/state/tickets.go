@@ -71,6 +71,7 @@ type plannedTickets struct {
 	older    map[uint64]time.Duration // What used held when it was last full.
 	filledAt time.Duration            // The latest ticket that had been issued then.
 	floor    time.Duration            // It stands for the subjects that have been dropped from older.
+	deciding uint64                   // The key of the subject that Use last let through, which would cost Conclude a second hash.
 
 	ledFrom, now time.Duration            // The times of the first Tick and the latest.
 	quietBefore  time.Duration            // For how long before this term the log has no write with a ticket.
@@ -142,7 +143,8 @@ func (t Tickets) Use(request wire.Write, arrivedAt, now time.Duration) *wire.Res
 	ticket, about := wire.TicketOf(request), subjectOf(request)
 	key := about.key()
 	counts := arrivedAt-ticket.IssuedAt <= wire.TicketLife && t.counts(ticket, key, request)
-	if counts && !t.isOvertaken(request, key) {
+	if counts && !t.isOvertaken(request, ticket.Began, key) {
+		t.tickets.deciding = key
 		return nil
 	}
 	if ticket.Term == t.term && ticket.IssuedAt <= t.tickets.issued {
@@ -216,7 +218,7 @@ func (p *plannedTickets) spend(ticket *wire.Ticket, key uint64) {
 
 // Conclude completes the decision of a write that Use has let through.
 func (t Tickets) Conclude(request wire.Write, decision *Decision) {
-	ticket, key := wire.TicketOf(request), subjectOf(request).key()
+	ticket, key := wire.TicketOf(request), t.tickets.deciding
 	if decision.Command != nil || decision.Result.Code.Saved() {
 		t.tickets.spend(ticket, key)
 		t.noteAccounts(request)

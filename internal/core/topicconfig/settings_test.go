@@ -40,13 +40,13 @@ func TestPolicies(t *testing.T) {
 	const day, week = 86_400_000, 604_800_000
 	usual := wire.Compaction{Compacts: true, TombstoneMillis: day}
 	for text, want := range map[string]Policy{
-		"segment.ms=1":                                  {false, Unlimited, wire.Compaction{}, 0, 0, Unlimited, Unlimited, 0},
-		"retention.ms=-1;retention.bytes=0":             {false, Unlimited, wire.Compaction{}, 0, 0, Unlimited, 0, Unlimited},
-		"cleanup.policy=compact ;retention.ms=5":        {true, Unlimited, usual, 500, week, Unlimited, Unlimited, Unlimited},
-		"cleanup.policy=compact,compact;retention.ms=5": {true, Unlimited, usual, 500, week, Unlimited, Unlimited, Unlimited},
-		"cleanup.policy=delete, compact;retention.ms=5": {true, Unlimited, usual, 500, week, 5, Unlimited, 5},
+		"segment.ms=1":                                  {false, Unlimited, false, wire.Compaction{}, 0, 0, Unlimited, Unlimited, 0},
+		"retention.ms=-1;retention.bytes=0":             {false, Unlimited, false, wire.Compaction{}, 0, 0, Unlimited, 0, Unlimited},
+		"cleanup.policy=compact ;retention.ms=5":        {true, Unlimited, false, usual, 500, week, Unlimited, Unlimited, Unlimited},
+		"cleanup.policy=compact,compact;retention.ms=5": {true, Unlimited, false, usual, 500, week, Unlimited, Unlimited, Unlimited},
+		"cleanup.policy=delete, compact;retention.ms=5": {true, Unlimited, false, usual, 500, week, 5, Unlimited, 5},
 		"cleanup.policy=compact;min.cleanable.dirty.ratio=.01;segment.ms=9;min.compaction.lag.ms=7;delete.retention.ms=8": {
-			true, Unlimited, wire.Compaction{Compacts: true, LagMillis: 7, TombstoneMillis: 8}, 10, 9, Unlimited, Unlimited, Unlimited,
+			true, Unlimited, false, wire.Compaction{Compacts: true, LagMillis: 7, TombstoneMillis: 8}, 10, 9, Unlimited, Unlimited, Unlimited,
 		},
 	} {
 		if settings, err := Change(nil, set(text)); err != nil || PolicyOf(settings) != want {

@@ -52,14 +52,14 @@ func StreamPartition(stream string) (topic string, partition int, ok bool) {
 // Topic is how Kafka's clients see some streams. It owns no entries. A Topic is never changed in place.
 type Topic struct {
 	Partitions uint32 // 0 if the topic was never created, or has been deleted.
+	// AwaitsCreation says that a deleted topic had settings or several partitions, so no append may bring it back without them.
+	AwaitsCreation bool
 	// Starts hides each partition's entries before an offset. So a topic that is deleted and created again is empty,
 	// and an entry still has one offset, whichever door it is read through. Only a Trim hides entries from
 	// the other doors. In a TopicView the starts include those.
 	Starts   []Offset
 	Settings Settings
 	Birth    Birth
-	// AwaitsCreation says that a deleted topic had settings or several partitions, so no append may bring it back without them.
-	AwaitsCreation bool
 }
 
 // Birth tells a topic from all others that have had its name. Each creation sets it, and so does each deletion, for the topic that
