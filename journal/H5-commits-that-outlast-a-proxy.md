@@ -55,3 +55,9 @@ It is now refused as too large (`TestALateIDLetsNoOversizedRequestIn`, which fai
 
 2027-01-08. The objection above was that a lost write would hold its client for long. But "unknown" is of use only to a client that can try again. So while a majority's disks make commits longer than the timeout, an append with no client ID now waits for four of their flushes, and at most a minute (`Expire` in `proxy/results.go`).
 Other writes are answered as before, and it is given up as soon as the disks recover. `TestAnUnnumberedAppendOutlastsASlowCommit` is an ordinary test. Kafka's producers retry, and are left as they were. So the simulator's bound is unchanged: its Go writers all number their appends, and it does not reach this path.
+
+## Other writes
+
+2027-01-09. A node now answers a retry from its state, by the same path, if it has that ticket's [receipt](tickets.md), or if the ID to be retired is (`state.HoldsErrand`). No proxy waits longer.
+The tests are `TestARetryOfAnErrandThatIsDoneDoesNotWaitBehindOtherWrites` and `TestTheStateShowsARetirementOnlyOnceItIsApplied`. It was not tried on real slow disks.
+A change of members, a `give-up` and a trim leave no receipt, and a refusal waits for its round. Those can still end as unknown.

@@ -61,6 +61,34 @@ func TestARetryOfASavedAppendDoesNotWaitBehindOtherWrites(t *testing.T) {
 	}
 }
 
+func TestARetryOfAnErrandThatIsDoneDoesNotWaitBehindOtherWrites(t *testing.T) {
+	t.Parallel()
+	c, _, follower := distantCluster(t)
+	follower.HoldsTickets = true
+	try := func(ticket wire.Ticket) (answer wire.Result) {
+		const id = 1000
+		follower.Connect()
+		follower.Submit(&wire.TopicRequest{Route: wire.Route{ID: id}, Ticket: ticket, Name: "t", Partitions: 1})
+		check(t, c.Wait(600*time.Millisecond))
+		for _, result := range follower.Results() {
+			if result.ID == id {
+				answer = *result
+			}
+		}
+		return answer
+	}
+	ticket := *try(wire.Ticket{}).Ticket
+	first := try(ticket)
+	for range 3000 {
+		follower.Connect()
+		follower.Submit(lockstep.Append("", 0, "s", make([]byte, 8000)))
+	}
+	ticket.InDoubt = true
+	if retry := try(ticket); first.Sequence == 0 || !retry.Repeat || retry.Sequence != first.Sequence {
+		t.Errorf("the first try got %+v, and the retry %+v", first, retry)
+	}
+}
+
 func TestOnlyATrueAndCurrentRetryIsCalledSaved(t *testing.T) {
 	t.Parallel()
 	c, leader, follower := distantCluster(t)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline/internal/core/raft"
+	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 )
 
@@ -55,6 +56,7 @@ func (r *router) takeRetry(w stretch, isYoung bool) bool {
 	}
 	list, arrived := &r.writes.retries, retry{stretch: w}
 	mayWait := func() bool { return r.mayAwaitRead() && list.bytes < r.config.Limits.QueueBytes/4 }
+	isImpatient := func() bool { return isYoung && r.node.WriteTime() >= slowWrite || r.proxying.CommitsOutlastIt() }
 	isKnown := false
 	switch request := w.request().(type) {
 	case *wire.AppendRequest:
@@ -62,13 +64,17 @@ func (r *router) takeRetry(w stretch, isYoung bool) bool {
 			mayAnswer := isYoung && w.whole(0) != nil && r.node.Standing() == wire.Proven && !isLoneOpening(request)
 			return mayAnswer && r.answerFromState(&arrived)
 		}
-		if isImpatient := isYoung && r.node.WriteTime() >= slowWrite || r.proxying.CommitsOutlastIt(); isImpatient && mayWait() {
+		if isImpatient() && mayWait() {
 			_, isKnown = r.savedResult(&arrived)
 		}
 	case *wire.ClientRequest:
 		if request.Action == wire.OpenID && mayWait() {
 			arrived.lateID, isKnown = r.proxying.TakeLateID(r.now, request.Owner)
 		} else if r.proxying.CommitsOutlastIt() && mayWait() {
+			_, isKnown = r.savedResult(&arrived)
+		}
+	default:
+		if isImpatient() && mayWait() {
 			_, isKnown = r.savedResult(&arrived)
 		}
 	}
@@ -189,7 +195,8 @@ func (r *router) savedResult(waiting *retry) (result wire.Result, isKnown bool) 
 		}
 		if request.Action == wire.LastSequence {
 			result.Sequence, isKnown = r.state.LastSequence(request.Client)
+			return result, isKnown
 		}
 	}
-	return result, isKnown
+	return state.HoldsErrand(r.state, waiting.request())
 }

@@ -28,6 +28,32 @@ func (r *receipts) add(receipt wire.Receipt) {
 	r.kept = r.kept[1:]
 }
 
+func (r *receipts) find(ticket wire.TicketID, about subject) (result wire.Result, isDone bool) {
+	for _, receipt := range r.kept {
+		if receipt.TicketID == ticket && receipt.Subject == ticket.Mark(string(about)) {
+			return wire.Result{Sequence: receipt.Sequence, Repeat: true}, true
+		}
+	}
+	return result, false
+}
+
+// HoldsErrand reports whether the state shows a write that is no append to be done, and if so gives its result.
+func HoldsErrand(s *State, request wire.Write) (result wire.Result, isDone bool) {
+	if ticket := wire.TicketOf(request); ticket != nil && ticket.InDoubt {
+		return s.receipts.find(ticket.TicketID, subjectOf(request))
+	}
+	retirement, isAboutID := request.(*wire.ClientRequest)
+	if !isAboutID || retirement.Action != wire.RetireID {
+		return result, false
+	}
+	id := retirement.Client
+	if c := s.clients.get(id); c != nil {
+		return result, c.retired
+	}
+	number := ProducerID(id)
+	return result, isHandedOut(id) && 0 < number && uint64(number) <= s.Issued && !s.Rows().MayBeShelved(id)
+}
+
 func (r *receipts) Fields(c *wire.Codec) {
 	wire.List(c, &r.kept)
 	r.forgotten.Fields(c)
@@ -156,10 +182,8 @@ func (t Tickets) Use(request wire.Write, arrivedAt, now time.Duration) *wire.Res
 	if ticket.Shared {
 		return new(t.Issue(request, now))
 	}
-	for _, receipt := range t.tickets.receipts.kept {
-		if receipt.TicketID == ticket.TicketID && receipt.Subject == ticket.Mark(string(about)) {
-			return &wire.Result{Sequence: receipt.Sequence, Repeat: true}
-		}
+	if result, isDone := t.tickets.receipts.find(ticket.TicketID, about); isDone {
+		return new(result)
 	}
 	if ticket.InDoubt && ticket.Compare(t.tickets.receipts.forgotten) <= 0 {
 		return new(refusal(wire.Unchecked, "an earlier try may have been carried out, too long ago for the log to tell"))
