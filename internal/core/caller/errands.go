@@ -27,7 +27,10 @@ func (call *Call) takeTicket(now time.Duration, result *wire.Result) {
 	if call.AskedAt != nil {
 		ticket.Date(now-*call.AskedAt, call.Ticket().Began)
 	}
-	call.write.ticket, call.write.inDoubt = &ticket, false
+	// A new ticket shows that no earlier try is in the log. But a handover's may have ended a term, which leaves nothing there.
+	_, isHandover := call.Request.(*wire.HandoverRequest)
+	call.write.inDoubt = call.write.inDoubt && isHandover && call.write.ticket != nil
+	call.write.ticket = &ticket
 }
 
 // operating reports whether a change of members or a handover is waiting. With security no relay may pass those on.

@@ -43,3 +43,15 @@ func TestALateEnvelopeOfAnEndedRunStallsNoBareMajority(t *testing.T) {
 		t.Errorf("%s\nthree sound replicas elect nobody", &c.output)
 	}
 }
+
+func TestALateEnvelopeOfAnEndedRunDeposesNoLeaderOfABareMajority(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 3 strict; elect 1; wait 100ms")
+	leader := c.machine("1")
+	late := c.machine("2").envelope(1, leader.incarnation, &wire.HeartbeatReply{Round: 1})
+	c.run("start 2; wait 1s; kill 3; wait 1s")
+	leader.inbox = append(leader.inbox, late)
+	if c.run("wait 1s"); !leader.Accepting() {
+		t.Errorf("%s\nthe leader gave up", &c.output)
+	}
+}

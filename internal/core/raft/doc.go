@@ -37,7 +37,7 @@
 //
 //   - By all. Every voter grants or, being Lost, abstains. An intact holder of each committed frame is among them.
 //     A Lost voter that knows that it held more than the candidate refuses instead (forgotten.go).
-//     With an even number of voters the learners must agree too, since a forgotten promotion could rest on one.
+//     With an even number of voters the learners that have run must agree too, since a forgotten promotion could rest on one.
 //   - Unconfirmed. A majority that is not Lost grants, after each has waited a grace period for a better log to come
 //     forward. This is a bet that none of them was rolled back. It is recorded in the log. Strict recovery,
 //     the default, allows it only on the operator's word (resume.go). Meanwhile each fetches what it can

@@ -81,7 +81,7 @@ func (f *follower) receive(from *peer, envelope *wire.Envelope) {
 	case *wire.BallastAck:
 		f.race.receiveAck(f.now, from.id, body)
 	case *wire.TimeoutNow:
-		if f.elector.mayLead() {
+		if f.elector.mayLead() && !f.isAbandoned(envelope) {
 			f.elector.standForElection(f.hard.Term+1, true)
 		}
 	}

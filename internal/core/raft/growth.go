@@ -11,7 +11,7 @@ import (
 // time. Should the third be unaware of the growth, they meet under their old membership and hold an election "by all".
 // No rule of elections can prevent that, since to them it is an ordinary restart. So the growth itself is guarded:
 //
-//   - It waits until every present voter holds the latest membership (raisesTolerance).
+//   - It waits until every present voter holds the latest membership, and knows that the newcomer has run (raisesTolerance).
 //   - A removed voter may never hear of it, and a cluster of one or two has no third voter. Only the operator can keep such a
 //     former cluster from returning, and has to say so (outgrowsFormerCluster).
 
@@ -30,6 +30,18 @@ func raisesTolerance(present, next []wire.Seat) bool {
 
 // holdsMembership reports whether a member has synced the frame that announced the latest membership.
 func (l *leader) holdsMembership(p *progress) bool { return p.match >= l.log.membershipEnd }
+
+// allKnowOf reports whether every present voter has synced the latest membership, and a frame that names each of the next voters.
+func (l *leader) allKnowOf(next wire.Membership) bool {
+	named := l.termStart // Earlier leaders named runs before this.
+	for _, p := range l.members {
+		if !p.voter && next.IsVoter(p.id) {
+			named = max(named, p.namedAt, p.greetedAt)
+		}
+	}
+	knows := func(p *progress) bool { return l.holdsMembership(p) && p.match >= named }
+	return l.countSeats(l.log.seats, knows) == len(l.log.seats)
+}
 
 // checkGrowth refuses a membership that could outgrow a former cluster.
 func (l *leader) checkGrowth(asked wire.Membership) error {

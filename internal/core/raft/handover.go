@@ -47,6 +47,12 @@ func (n *Node) FailedAsLeaderSince(id wire.NodeID, term wire.Term) bool {
 	return known != nil && known.distrustedTerm >= term
 }
 
+// HasSlowDisk reports whether a peer says that its syncs take much longer than a majority's.
+func (n *Node) HasSlowDisk(id wire.NodeID) bool {
+	known := n.Roster.find(id)
+	return known != nil && time.Duration(known.peerStatus.SyncTime) > n.judge.baseline.Limit()
+}
+
 // Successor is the replica to which this one is handing over, or 0.
 func (n *Node) Successor() wire.NodeID {
 	if l, leads := n.role.(*leader); leads && l.handover != nil {
@@ -128,6 +134,12 @@ func (n *Node) awaitSuccessor(from wire.NodeID) {
 	if f, following := n.role.(*follower); following && f.leader == from && f.report.Yielding && !f.gone {
 		f.elector.postpone()
 	}
+}
+
+// isAbandoned reports whether an order to take over has been on its way for longer than a handover lasts, as in the socket of a
+// paused process. Its echo is a recent time on this replica's own clock, from before it was sent.
+func (f *follower) isAbandoned(order *wire.Envelope) bool {
+	return order.Echo != 0 && f.now-time.Duration(order.Echo) >= f.timers.HandoverTimeout+f.timers.RoundTrip
 }
 
 func (l *leader) advanceHandover() {

@@ -21,6 +21,8 @@ type leader struct {
 	round       uint64 // Of the latest heartbeats.
 	heartbeatAt time.Duration
 	queries     []query
+	rollCall    rollCall
+	quorumUntil time.Duration // See hasLostQuorum.
 
 	quorumHeld      wire.Position // How much of the log a majority has.
 	replicatedBytes uint64        // How much that has grown in this term.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
@@ -131,16 +132,38 @@ func (l *leader) change(next wire.Membership, why string) error {
 	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.inherited) < majority(len(seats)) {
 		return ErrChangeLater
 	}
-	if raisesTolerance(l.log.seats, seats) && l.countSeats(l.log.seats, l.holdsMembership) < len(l.log.seats) {
+	if raisesTolerance(l.log.seats, seats) && !l.allKnowOf(next) {
 		return ErrChangeLater
 	}
 	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.writes) < majority(len(seats)) {
 		return l.awaitWriters(seats)
 	}
+	if !slices.Equal(seats, l.log.seats) && !l.answerRollCall(seats) {
+		return errRollCall
+	}
+	l.rollCall = rollCall{}
 	l.board.Info(notice.MembershipChanged, "%s; the voters are now %v", why, next.Voters())
 	l.Propose([]wire.Command{&next}, 0)
 	l.reviseMembers()
 	return nil
+}
+
+// rollCall is a round of heartbeats that began after a change of voters was asked for. All else that a leader knows of a voter
+// may be from just before it went silent.
+type rollCall struct {
+	round     uint64
+	expiresAt time.Duration
+}
+
+var errRollCall = fmt.Errorf("%w: a majority of the voters that would remain has yet to answer", ErrChangeLater)
+
+// answerRollCall reports whether a majority of the seats have answered one, and begins one if need be.
+func (l *leader) answerRollCall(seats []wire.Seat) bool {
+	if l.now >= l.rollCall.expiresAt {
+		l.rollCall, l.heartbeatAt = rollCall{round: l.round + 1, expiresAt: l.now + 2*l.timers.Grace}, l.now
+	}
+	hasAnswered := func(p *progress) bool { return p.id == l.config.ID || p.round >= l.rollCall.round }
+	return l.countSeats(seats, hasAnswered) >= majority(len(seats))
 }
 
 // countSeats counts the seats whose holders all pass the test.

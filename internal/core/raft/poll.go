@@ -33,7 +33,7 @@ type poll struct {
 // by all depends on that: it shows that all the runs that answer were alive together.
 func (e *elector) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *poll {
 	e.askForVotes(request, send)
-	learners := decisiveLearners(e.log.Membership())
+	learners := e.decisiveLearners()
 	own := vote{from: e.config.ID, incarnation: e.config.Incarnation, heirOf: e.heirOf, granted: true}
 	own.standing = e.claim().standingIn(e.log)
 	own.vouched = diagnosis{e.Node}.isVouched()
@@ -62,7 +62,7 @@ func (e *elector) askForVotes(request *wire.VoteRequest, send func(*peer, wire.B
 	if !request.Trial {
 		request.Restarted = e.runs.restartedVoters()
 	}
-	asked := slices.Concat(e.log.Membership().Voters(), decisiveLearners(e.log.Membership()))
+	asked := slices.Concat(e.log.Membership().Voters(), e.decisiveLearners())
 	for _, run := range e.word.runs {
 		// This log may end in a removal that the replica which named the runs had not heard of.
 		if !slices.Contains(asked, run.Node) && e.Roster.find(run.Node) != nil {
@@ -100,9 +100,12 @@ func (p *poll) waitedAt(voter wire.NodeID, voteResponse *wire.VoteResponse) time
 // decisiveLearners lists the learners that could be the only intact holder of a committed frame. One more voter makes
 // an even number odd and leaves the majority as it was, so a promotion can commit on the learner and half of the old
 // voters, and those may all have been rolled back to before it.
-func decisiveLearners(membership wire.Membership) (ids []wire.NodeID) {
-	for _, member := range membership.Members {
-		if member.Learner && len(membership.Seats())%2 == 0 {
+//
+// That promotion waits until every old voter holds a frame that names a run of the learner (growth.go). So if the log that an
+// intact voter accepts names none, there has been no promotion.
+func (n *Node) decisiveLearners() (ids []wire.NodeID) {
+	for _, member := range n.log.Membership().Members {
+		if member.Learner && len(n.log.seats)%2 == 0 && n.runs.named(member.ID) != 0 {
 			ids = append(ids, member.ID)
 		}
 	}

@@ -104,6 +104,14 @@ func (c *confirmations) add(round uint64, acked wire.Position) {
 	c.waiting = append(c.waiting[:min(len(c.waiting), maxAnswers)], confirmation{round, acked})
 }
 
+// mayHaveAcked bounds what any run of this follower has acknowledged to its leader. A restart forgets that, but the log does not.
+func (f *follower) mayHaveAcked() wire.Position {
+	if f.log.Last().Term != f.hard.Term {
+		return f.acked // Nothing can have been committed on its word in this term, and its tail may not be the leader's.
+	}
+	return max(f.acked, f.storage.Durable())
+}
+
 // latest is the last round that counts under a commit position.
 func (c *confirmations) latest(commit wire.Position) uint64 {
 	done := 0

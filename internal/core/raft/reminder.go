@@ -116,7 +116,7 @@ func (m *memory) remind(to *peer, envelope *wire.Envelope) {
 		chain = frameChain
 	case *wire.HeartbeatReply:
 		if f, following := m.role.(*follower); following && f.leader == to.id {
-			reminder.Acked = f.acked
+			reminder.Acked = f.mayHaveAcked()
 		}
 	}
 	reminder.Previous = a.lastSent[chain]

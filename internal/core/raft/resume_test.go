@@ -152,7 +152,7 @@ func TestAReplicaDoesNotTakeItsOwnTroubleForTheClusters(t *testing.T) {
 
 // 1 has the best log, which ends in a removal of 4 that nobody else has heard of. The operator names 4 too.
 func TestAResumeAsksANamedRunThatTheCandidateWouldRemove(t *testing.T) {
-	const story = "cluster 5 strict; elect 1; wait 500ms; partition 1 | 2 3 4 5; remove 1 4; kill 1 2 3 4 5; heal; " +
+	const story = "cluster 5 strict; elect 1; wait 500ms; lose Replicate; remove 1 4; kill 1 2 3 4 5; lose; " +
 		"start 1 2 3 4; wait 2s; vouch 1 2 3 4; "
 	for then, elects := range map[string]bool{"wait 100ms": true, "pause 4; wait 100ms": false} {
 		c := &cluster{t: t}

@@ -288,3 +288,19 @@ func TestAMajorityThatCouldRenameNothingResumes(t *testing.T) {
 		t.Errorf("%s\nthe operator has vouched for them, and nobody leads", &c.output)
 	}
 }
+
+// 1 commits a frame just after its snapshot, and tells no peer. 3 has the frame too, but restarts, and so forgets what it acknowledged.
+func TestARestartedFollowerConfirmsNoStaleReadOfARevertedLeader(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 3 strict; elect 1; wait 100ms; lose Ack; propose 1; kill 2")
+	legacy := c.machine("3").Legacy()
+	c.run("lose Replicate; partition 1")
+	c.start(c.machine("3"))
+	legacy.passTo(c.machine("3").Node)
+	if c.run("heal; read 1; wait 200ms"); c.machine("1").ticket == 0 {
+		t.Fatal("the read is answered without a frame that a majority has acknowledged")
+	}
+	if c.run("lose; wait 400ms"); c.machine("1").ticket != 0 {
+		t.Errorf("%s\nthe read is never answered", &c.output)
+	}
+}

@@ -145,7 +145,10 @@ func (c *cluster) administer(verb string, leader *machine, args []string) {
 		}
 		err = leader.AddMember(member, mayFork)
 	case "remove":
-		err = leader.RemoveMember(id, mayFork)
+		if err = leader.RemoveMember(id, mayFork); errors.Is(err, errRollCall) { // Every client asks again.
+			c.settle()
+			err = leader.RemoveMember(id, mayFork)
+		}
 	case "handover":
 		err = leader.HandOver(id)
 	}

@@ -246,9 +246,8 @@ func (j *judge) defendsLeader(request *wire.VoteRequest) bool {
 // stepDownIfDeposed makes a leader give way when no majority answers it, or a majority distrusts it. Followers do not wait
 // for this. It frees the leader's clients, and lets it stand again if it has the only log that can win.
 func (l *leader) stepDownIfDeposed() bool {
-	answeredAt := quorumValue(l, func(p *progress) time.Duration { return p.repliedAt + 1 })
 	switch {
-	case answeredAt == 0 || l.now-answeredAt > l.timers.QuorumTimeout:
+	case l.hasLostQuorum():
 		l.board.Warn(notice.LeaderLostQuorum, "giving up term %d: no majority of trusted replicas answers", l.hard.Term)
 	case l.countSeats(l.log.seats, l.distrusts) >= majority(len(l.log.seats)):
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: a majority finds that writes are saved too slowly", l.hard.Term)
@@ -260,6 +259,16 @@ func (l *leader) stepDownIfDeposed() bool {
 	}
 	l.becomeFollower()
 	return true
+}
+
+// hasLostQuorum reports whether no majority of the runs that count has answered in time. A late envelope from a run that has ended
+// displaces the living one, so a quorum that goes all at once is given until that run's next peer status.
+func (l *leader) hasLostQuorum() bool {
+	answeredAt := quorumValue(l, func(p *progress) time.Duration { return p.repliedAt + 1 })
+	if timeoutAt := answeredAt + l.timers.QuorumTimeout; answeredAt != 0 && l.now <= timeoutAt {
+		l.quorumUntil = min(timeoutAt, l.now+l.timers.PeerStatus+l.timers.Heartbeat)
+	}
+	return l.now > l.quorumUntil
 }
 
 func (l *leader) distrusts(p *progress) bool {

@@ -16,7 +16,8 @@ type waiting struct {
 	toldAt   time.Duration
 }
 
-// Wait is why the cluster saves nothing, if this replica knows, and which voters it is not in touch with. The caller must change neither.
+// Wait is why the cluster saves nothing, if this replica knows, and which of those that an election by all needs it is not in
+// touch with. The caller must change neither.
 func (n *Node) Wait() (wait wire.Wait, absent []wire.NodeID) { return n.waiting.wait, n.waiting.absent }
 
 // diagnosis works those out from the latest peer statuses.
@@ -63,12 +64,12 @@ func (d diagnosis) revise() {
 		d.board.Warn(notice.Waiting, "%v", wait)
 	}
 	d.waiting.wait = wait
-	d.waiting.absent = slices.DeleteFunc(slices.Clone(c.absent), func(id wire.NodeID) bool { return !d.log.Membership().IsVoter(id) })
+	d.waiting.absent = c.absent
 }
 
 func (d diagnosis) takeCensus() (c census) {
 	membership := d.log.Membership()
-	for _, id := range slices.Sorted(slices.Values(append(membership.Voters(), decisiveLearners(membership)...))) {
+	for _, id := range slices.Sorted(slices.Values(append(membership.Voters(), d.decisiveLearners()...))) {
 		incarnation, standing, last, isFull := d.config.Incarnation, d.standingOf(d.claim()), d.log.Last(), d.Conditions.DiskFull
 		isSound := !d.judge.diskIsHung()
 		if id != d.config.ID {

@@ -15,6 +15,7 @@ import (
 type pendingHandover struct {
 	write    stretch
 	to       wire.NodeID
+	term     wire.Term // In which it began.
 	deadline time.Duration
 }
 
@@ -27,10 +28,14 @@ func (r *router) handOver(w stretch, request *wire.HandoverRequest) {
 		// This is a retry whose answer that replica never gave. Each new leader would otherwise hand back to it.
 		detail := fmt.Sprintf("replica %d has led since this was first asked, and was replaced for serving badly", to)
 		r.answer(w, wire.Result{Code: wire.Unsafe, Detail: detail})
+	} else if request.Term != 0 && request.Term < r.node.Term() && r.node.HasSlowDisk(to) {
+		// Likewise: each try would end one more term, and lose the election.
+		detail := fmt.Sprintf("a term has ended since this was first asked, and replica %d's disk is too slow for it to take over; replica %d leads", to, r.config.Node)
+		r.answer(w, wire.Result{Code: wire.Unsafe, Detail: detail})
 	} else if err := r.node.HandOver(to); err != nil {
 		r.answer(w, wire.Result{Code: wire.Unsafe, Detail: err.Error()})
 	} else {
-		r.handovers = append(r.handovers, pendingHandover{w, to, r.now + 6*r.config.Timing.ElectionTimeout})
+		r.handovers = append(r.handovers, pendingHandover{w, to, r.node.Term(), r.now + 6*r.config.Timing.ElectionTimeout})
 	}
 }
 
@@ -43,6 +48,8 @@ func (r *router) advanceHandovers() {
 			r.answer(h.write, wire.Result{Leader: leader.ID, LeaderAddr: leader.Addr})
 		case leader.ID == 0:
 			r.answer(h.write, wire.Result{Code: wire.Unknown, Detail: "the old leader stepped down and knows of no new one"})
+		case r.node.Term() != h.term: // A refusal would say that nothing has changed.
+			r.answer(h.write, wire.Result{Code: wire.Unknown, Detail: fmt.Sprintf("the old leader stepped down, and replica %d won the election", leader.ID)})
 		default:
 			r.answer(h.write, wire.Result{Code: wire.Unsafe, Detail: fmt.Sprintf("the handover failed; replica %d leads", leader.ID)})
 		}

@@ -62,7 +62,7 @@ func (s *proofSite) removeLast() {
 	s.Members, s.disks = s.Members[:2], s.disks[:2]
 	check(s.t, s.Wait(3*time.Second))
 	for range 2 { // In a quiet log the first try only has the others show that they write.
-		_, err := s.Write(&wire.MemberRequest{Remove: 3})
+		err := s.Remove(3)
 		check(s.t, err)
 		check(s.t, s.Wait(200*time.Millisecond))
 	}
@@ -111,7 +111,7 @@ func TestARemovedReplicaGainsNothingBySpeakingFirst(t *testing.T) {
 			s.Members = []*lockstep.Member{s.Members[1], s.Members[3], s.Members[4]}
 			check(t, s.Wait(3*time.Second))
 			for range 2 {
-				_, err := s.Write(&wire.MemberRequest{Remove: 3})
+				err := s.Remove(3)
 				check(t, err)
 				check(t, s.Wait(200*time.Millisecond))
 			}

@@ -267,6 +267,18 @@ func (c *Cluster) Write(requests ...wire.Write) (results []*wire.Result, err err
 	return results, err
 }
 
+// Remove asks for a member's removal, and once more after the leader has called the roll.
+func (c *Cluster) Remove(id wire.NodeID) error {
+	if _, err := c.Write(&wire.MemberRequest{Remove: id}); err != nil {
+		return err
+	}
+	if err := c.Wait(2*c.Transit + 3*roundTime); err != nil {
+		return err
+	}
+	_, err := c.Write(&wire.MemberRequest{Remove: id})
+	return err
+}
+
 // Read returns every batch of some streams, or of the whole log, from one replica once it answers readers.
 func (c *Cluster) Read(m *Member, streams ...string) ([]wire.Delivery, error) {
 	return c.ReadWith(m, wire.ReadRequest{Streams: streams, Linearizable: true, Credit: 1 << 30})

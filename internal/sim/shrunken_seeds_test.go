@@ -1,0 +1,22 @@
+package sim_test
+
+import (
+	"testing"
+
+	"tideline/internal/sim"
+)
+
+// replayShrunken runs the plan of a seed that once failed. A change to the core may reshuffle it, so package raft tests each cause too.
+func replayShrunken(t *testing.T, name string) {
+	if got := sim.Run(loadPlan(t, name), nil); got.Failure != nil {
+		t.Errorf("it ended at step %d with %v", got.Step, got.Failure)
+	}
+}
+
+func TestAReadFromATimeIsRightAfterARevert(t *testing.T) {
+	replayShrunken(t, "read-from-a-time-after-a-revert")
+}
+
+func TestASoundMajorityKeepsItsLeaderAfterARescue(t *testing.T) {
+	replayShrunken(t, "election-in-a-sound-majority")
+}
