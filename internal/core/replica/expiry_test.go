@@ -125,6 +125,41 @@ func TestOneWrongClockNeitherDeletesNorKeeps(t *testing.T) {
 	}
 }
 
+func (c *cramped) skewAll(skew time.Duration) {
+	for _, m := range c.Members {
+		m.Skew = skew
+	}
+}
+
+func TestClocksThatAreBehindForAWhileDeleteNothing(t *testing.T) {
+	t.Parallel()
+	const year = 365 * 24 * time.Hour
+	c := newArchived(t)
+	c.skewAll(3 * year) // The right date.
+	c.appendBatches("t", 3)
+	c.must(configure("t", "retention.ms", "30000"))
+	c.expectLeftAfter(4*time.Second, "t", 3)
+	c.skewAll(year)
+	c.appendBatches("t", 2)
+	for _, date := range []time.Duration{year, 2 * year, 3 * year} {
+		c.skewAll(date)
+		c.expectLeftAfter(5*time.Second, "t", 5)
+	}
+	c.expectLeftAfter(35*time.Second, "t", 0)
+}
+
+func TestClocksThatWereOnceAheadKeepNothingForEver(t *testing.T) {
+	t.Parallel()
+	c := newArchived(t)
+	c.skewAll(365 * 24 * time.Hour)
+	c.appendBatches("t", 3)
+	c.must(configure("t", "retention.ms", "10000"))
+	c.expectLeftAfter(4*time.Second, "t", 3)
+	c.skewAll(0)
+	c.expectLeftAfter(5*time.Second, "t", 3)
+	c.expectLeftAfter(10*time.Second, "t", 0)
+}
+
 func TestDeleteOldTakesNoCompactedTopic(t *testing.T) {
 	t.Parallel()
 	c := newCrampedWith(t, func(config *replica.Config) { config.HasArchive, config.DeleteOld = false, true })

@@ -5,14 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 )
 
 const (
 	// idlePeriod is how often a log without retention is dated, so that a retention which is set later knows its entries' ages.
 	idlePeriod = time.Hour
-	// setBackMillis is how far the clocks must be behind the last milestone before it is replaced.
-	setBackMillis = 60_000
+	// setBackPatience is how long the clocks must stay behind the last milestone before the log is dated again by them.
+	setBackPatience = 24 * time.Hour
 )
 
 // calendar is a leader's knowledge of the date. It polls the voters' clocks, and takes two bounds that no minority can move
@@ -23,6 +24,14 @@ type calendar struct {
 	poll    *poll
 	present int64           // A time that a majority's clocks have reached, or 0.
 	due     *wire.Milestone // Yet to be proposed.
+	setBack *setBack
+}
+
+// setBack lasts while the clocks are behind the last milestone. Either they were ahead then, or they are behind now, and to log
+// their time would then age every entry once they are put right. So the leader keeps such dates to itself.
+type setBack struct {
+	since      time.Duration
+	milestones state.Milestones
 }
 
 type poll struct {
@@ -85,8 +94,22 @@ func (k *Keeper) closePoll() {
 	c.present = p.times[len(p.times)-p.majority]
 	p.reached.Time = p.times[p.majority-1]
 	last := k.State.Milestones.At(math.MaxInt64)
-	if p.reached.Entries > last.Entries || p.reached.Segment > last.Segment || p.reached.Time < last.Time-setBackMillis {
+	if p.reached.Time < last.Time {
+		c.noteSetBack(p.reached)
+		return
+	}
+	if c.setBack = nil; p.reached.Entries > last.Entries || p.reached.Segment > last.Segment {
 		c.due = &p.reached
+	}
+}
+
+func (c *calendar) noteSetBack(reached wire.Milestone) {
+	if c.setBack == nil {
+		c.setBack = &setBack{since: c.askedAt}
+	}
+	c.setBack.milestones = c.setBack.milestones.With(reached)
+	if c.askedAt-c.setBack.since >= setBackPatience {
+		c.due = &reached
 	}
 }
 
@@ -95,10 +118,15 @@ func (k *Keeper) Present() int64 { return k.calendar.present }
 
 // reached is how far the log is sure to have come so many milliseconds ago.
 func (k *Keeper) reached(ago int64) wire.Milestone {
-	if k.calendar.present <= ago {
+	c := &k.calendar
+	if c.present <= ago {
 		return wire.Milestone{}
 	}
-	return k.State.Milestones.At(k.calendar.present - ago)
+	// Clocks that are behind may be put right in steps, so the leader's steady clock must agree that this long has passed.
+	if back := c.setBack; back != nil && (c.askedAt-back.since).Milliseconds() >= ago && back.milestones[0].Time <= c.present-ago {
+		return back.milestones.At(c.present - ago)
+	}
+	return k.State.Milestones.At(c.present - ago)
 }
 
 // LeastAge is how long delete_old must keep every entry. A sole user pushes out only its own, so it is not held back.

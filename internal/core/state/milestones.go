@@ -12,8 +12,8 @@ const milestonePrecision = 32
 // Milestones dates the log: closely near its end, and more and more loosely further back. Its times rise. It is never changed in place.
 type Milestones []wire.Milestone
 
-// with adds the latest. That supersedes any with a later time, which clocks that ran ahead have left.
-func (ms Milestones) with(latest wire.Milestone) Milestones {
+// With adds the latest. That supersedes any with a later time, which clocks that ran ahead have left.
+func (ms Milestones) With(latest wire.Milestone) Milestones {
 	earlier := ms[:sort.Search(len(ms), func(i int) bool { return ms[i].Time >= latest.Time })]
 	kept := make(Milestones, 0, len(earlier)+1)
 	for i, one := range earlier {

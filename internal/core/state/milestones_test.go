@@ -10,7 +10,7 @@ func TestMilestonesAreFewAndNeverMakeAnEntryOlder(t *testing.T) {
 	const seconds = 100_000
 	var milestones Milestones
 	for second := range int64(seconds + 1) {
-		milestones = milestones.with(wire.Milestone{Time: 1000 * second, Entries: wire.Index(second)})
+		milestones = milestones.With(wire.Milestone{Time: 1000 * second, Entries: wire.Index(second)})
 	}
 	for age := int64(1); age < seconds; age += age/7 + 1 {
 		if missed := seconds - age - int64(milestones.At(1000*(seconds-age)).Entries); missed < 0 || missed > age/milestonePrecision {
@@ -23,7 +23,7 @@ func TestMilestonesAreFewAndNeverMakeAnEntryOlder(t *testing.T) {
 }
 
 func TestAMilestoneFromTheFuturePinsNothing(t *testing.T) {
-	milestones := Milestones{}.with(wire.Milestone{Time: 1 << 50, Entries: 5}).with(wire.Milestone{Time: 10, Entries: 5})
+	milestones := Milestones{}.With(wire.Milestone{Time: 1 << 50, Entries: 5}).With(wire.Milestone{Time: 10, Entries: 5})
 	if got := milestones.At(10).Entries; got != 5 {
 		t.Errorf("%d entries are dated", got)
 	}

@@ -294,7 +294,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.MergeRuns:
 		s.Cold.merge(command)
 	case *wire.Milestone:
-		s.Milestones = s.Milestones.with(*command)
+		s.Milestones = s.Milestones.With(*command)
 	case *wire.Pack:
 		applyPack(s, command, frame)
 	case *wire.Erase:
