@@ -13,7 +13,7 @@ A voter that goes silent after it has answered still stops the log. No rule can 
 
 **Test.** `TestARemovalBesideAVoterThatJustWentSilentStopsNothing`, which was marked as failing.
 
-**Changed tests.** The scripts' `remove`, and two removals in replica/succession_test.go, ask again after a roll call, as every client does. `TestAResumeAsksANamedRunThatTheCandidateWouldRemove` had a leader that was cut off propose a removal, which is this bug.
+**Changed tests.** The scripts' `remove`, the rescue stories' removal and two in replica/succession_test.go, ask again after a roll call, as every client does. `TestAResumeAsksANamedRunThatTheCandidateWouldRemove` had a leader that was cut off propose a removal, which is this bug.
 Its frames are now lost instead, which leaves the same logs.
 
 **Cost.** One more try for each removal, and a round trip for each promotion.

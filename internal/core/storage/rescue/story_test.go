@@ -412,7 +412,12 @@ func (w *world) replace(old wire.NodeID) {
 	}
 	w.voters = append(slices.Clone(w.voters), added)
 	w.wait(time.Second)
-	if result := w.ask(&wire.MemberRequest{Remove: old, MayFork: true}); result != nil && result.Code == wire.OK {
+	result := w.ask(&wire.MemberRequest{Remove: old, MayFork: true})
+	if result != nil && result.Code == wire.Busy { // The leader has called the roll.
+		w.until(5*time.Millisecond, func() bool { return false })
+		result = w.ask(&wire.MemberRequest{Remove: old, MayFork: true})
+	}
+	if result != nil && result.Code == wire.OK {
 		w.count("replacements")
 		w.voters = slices.DeleteFunc(w.voters, func(id wire.NodeID) bool { return id == old })
 		w.stop(old)
