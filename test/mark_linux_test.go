@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
@@ -67,8 +68,8 @@ func TestTheMarkGivesAwayARollbackUnderARunningKernel(t *testing.T) {
 	c.notices(victim, notice.DiskRolledBack)
 }
 
-// Nothing is really reverted, so only the sign can give these machines away.
-func TestAHypervisorsSignOfARevertMakesAReplicaLost(t *testing.T) {
+// Every machine is saved and resumed, one of them while its replica is stopped.
+func TestAHypervisorsSignCountsAsAReboot(t *testing.T) {
 	page := make([]byte, 4096)
 	copy(page, "VCLK\x00\x10\x00\x00\x01\x00")
 	page[25] = 1 // The flag of the counter.
@@ -91,21 +92,22 @@ func TestAHypervisorsSignOfARevertMakesAReplicaLost(t *testing.T) {
 	nodes := c.roles()
 	must(t, nodes[1].Stop())
 	signal(nodes[1])
-	for _, running := range []*local.Node{nodes[0], relay} {
+	for _, running := range append([]*local.Node{nodes[0], relay}, nodes[2:]...) {
 		signal(running)
-		if err := running.Wait(patient(t)); err == nil || !strings.Contains(err.Error(), "exit status 3") {
-			t.Fatalf("%v should stop with code 3, but: %v", running, err)
+		if err := running.Wait(patient(t)); err == nil || !strings.Contains(err.Error(), "exit status 1") {
+			t.Fatalf("%v should stop with code 1, which a supervisor answers with a start, but: %v", running, err)
 		}
 	}
 
 	c.Kill()
-	must(t, nodes[0].PowerOff()) // Its disk must know by now.
-	for _, node := range nodes[:2] {
-		if c.start(node); c.status(node).Standing != wire.Lost {
-			t.Errorf("%v is %v", node, c.status(node).Standing)
+	c.start(nodes[1:]...)
+	time.Sleep(3 * time.Second) // Heirs would have elected a leader by now.
+	for _, node := range nodes[1:] {
+		if standing := c.status(node).Standing; standing != wire.Unproven {
+			t.Errorf("%v is %v while a voter is away", node, standing)
 		}
 	}
-	c.start(nodes...)
+	c.start(nodes[0])
 	c.whole(nodes...)
 	if got := c.command("", "read", "--stream", "s", "--linearizable").done(); got != "first\n" {
 		t.Errorf("read %q", got)

@@ -123,16 +123,16 @@ func (n *node) checkRevertNoticed(envelope *wire.Envelope) {
 	}
 }
 
-// checkSignHeeded sees that a run sends nothing once its hypervisor has signalled a revert, and that the next one is Lost. A reboot
+// checkSignHeeded sees that a run sends nothing once its hypervisor has signalled a revert, and that the next one is no heir. A reboot
 // may come before the disk knows. That is a machine rolled back whole, and is judged as one.
 func (n *node) checkSignHeeded(before *wire.Status, effects *replica.Effects) {
 	switch {
 	case !n.past.wasSignalled:
 	case before == nil:
-		if n.past.wasSignalled = false; n.Status.Standing != wire.Lost && !n.HasRebooted() {
-			failure.Raise(failure.RevertNoticed, "replica %v starts %v after its hypervisor's sign", n.Place, n.Status.Standing)
+		if n.past.wasSignalled = false; effects.MemoryMark.Legacy.Name != 0 && n.Status.Standing != wire.Proven {
+			failure.Raise(failure.RevertNoticed, "replica %v starts as an heir after its hypervisor's sign", n.Place)
 		}
-	case len(effects.ToPeers)+len(effects.ToClients) > 0 || effects.ToFanout != nil || n.Status.Standing != wire.Lost:
+	case len(effects.ToPeers)+len(effects.ToClients) > 0 || effects.ToFanout != nil || effects.MemoryMark.Legacy.Name != 0:
 		failure.Raise(failure.RevertNoticed, "replica %v goes on after its hypervisor's sign", n.Place)
 	}
 }

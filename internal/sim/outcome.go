@@ -81,12 +81,13 @@ func (w outcomeWatcher) Flushed(m *machine.Machine, before *wire.Status, events 
 	if w.relays.Has(n.Place) || w.ledger.Forked() {
 		return
 	}
+	knowsOfSign := n.past.wasSignalled && !m.HasRebooted() // Then no unconfirmed election that rests on it is excused.
 	n.checkSignHeeded(before, effects)
 	if before == nil {
 		n.past.hasRevertedMark = !m.HasRebooted() && (n.past.hasRevertedMark || n.past.isReverted && !n.past.wasTold)
 		n.past.isReverted, n.past.checked, n.past.spokeAt = false, 0, 0
 		n.past.heard, n.past.askedIn, n.troubledAt = 0, 0, w.now()
-		n.past.began, n.past.wasAccused = wire.LogID{Term: n.Status.Term, End: n.Log().Last().End}, false
+		n.past.began, n.past.wasAccused = wire.LogID{Term: n.Status.Term, End: n.Log().Last().End}, knowsOfSign
 		n.past.owed, n.past.proofKey = w.furthest, wire.ProofKey{}
 		n.checkRecalled()
 	}
@@ -198,7 +199,7 @@ func (w outcomeWatcher) Exited(m *machine.Machine, reason error, deviceFailed bo
 		n.fate = removed
 	case errors.Is(reason, replica.ErrRivalFrames) && w.resealers != 0: // It has an uncommitted frame under a mark that was used twice.
 		w.injector.replaceDirectory(n, action{Step: plan.Step{Verb: plan.Wipe}})
-	case errors.Is(reason, replica.ErrReverted) && n.past.isReverted:
+	case errors.Is(reason, replica.ErrReverted) && n.past.isReverted, errors.Is(reason, replica.ErrLoaded) && n.past.wasSignalled:
 	case errors.Is(reason, replica.ErrReverted) && w.outcome.Faults[plan.Double] > 0: // It heard of its twin's acknowledgements.
 	case errors.Is(reason, replica.ErrShutDown), deviceFailed:
 	case errors.Is(reason, store.ErrUnreadable), errors.Is(reason, store.ErrNoSpace):

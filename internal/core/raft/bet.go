@@ -41,9 +41,9 @@ func (b *bet) isUseless() bool {
 func (b *bet) isUnsafe() bool { return b.hard.Standing == wire.Unproven && b.config.MayBeOld }
 
 // needsOperatorsWord reports whether no timer may let this replica count. The word that turning off strict recovery gives is about
-// images, and says nothing of damage to frames that were acknowledged before their seal.
+// images, and says nothing of damage to frames that were acknowledged before their seal. Nor can it stand against a hypervisor's sign.
 func (b *bet) needsOperatorsWord() bool {
-	return b.isUnsafe() || b.hard.Standing == wire.Unproven && b.heirOf == 0 && b.config.AcknowledgedUnsealed
+	return b.isUnsafe() || b.hard.Standing == wire.Unproven && b.heirOf == 0 && (b.config.AcknowledgedUnsealed || b.config.WasLoaded)
 }
 
 // betterLogWaitEnd is until when a replica with a better log, which has been heard lately, has its turn to stand. It is 0 if

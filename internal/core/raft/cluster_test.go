@@ -114,6 +114,9 @@ type machine struct {
 type cluster struct {
 	leapPerBoot wire.Term // Gives each run a FoundingLeap of its own. At 0 terms begin at 1, which is easier to read.
 
+	archived     map[wire.NodeID]wire.LogID // The copies of the anchors, if there is an archive.
+	archiveHangs bool
+
 	accusation string // The text of the latest notice that a disk is old.
 
 	t      *testing.T
@@ -151,7 +154,7 @@ func (c *cluster) start(m *machine) {
 		Cluster: 1, ID: m.id, Incarnation: c.boots, Disk: wire.DiskID(m.id)<<32 + m.predecessors, StrictRecovery: m.strict, Anchored: m.anchor,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 20, MessageBytes: wire.BlockBytes,
 		Timers: scriptTimers, LoadBytes: 1 << 20, FoundingLeap: c.leapPerBoot * wire.Term(c.boots),
-		ProofKey: m.key, FreshProofKey: wire.ProofKey{byte(c.boots), 1},
+		AnchorIsArchived: c.archived != nil, ProofKey: m.key, FreshProofKey: wire.ProofKey{byte(c.boots), 1},
 	}, m.disk.saved.hard, nil, log, m.disk, &m.notices, rand.New(rand.NewPCG(uint64(c.boots), 0))), c.now, nil, false, 0
 }
 
@@ -185,6 +188,12 @@ func (c *cluster) turn(m *machine) (busy bool) {
 	busy, m.inbox = len(m.inbox) > 0, nil
 	if _, following := m.role.(*follower); following && m.elector.trial == nil && c.intercept == nil {
 		m.elector.standAt = math.MaxInt64
+	}
+	if m.Recall.Begin() && !c.archiveHangs {
+		m.Recall.Finish(c.archived[m.id])
+	}
+	if c.archived != nil && m.Acknowledged().Compare(c.archived[m.id]) > 0 {
+		c.archived[m.id] = m.Acknowledged()
 	}
 	m.Advance()
 	for _, envelope := range m.Emit() {

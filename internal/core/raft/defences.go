@@ -12,6 +12,7 @@ type defences struct {
 	disk     ownDisk  // Against a disk that is empty, damaged or rolled back.
 	runs     runs     // Against a machine that was replaced, and is still running.
 	memory   memory   // Against a machine that was reverted with its memory.
+	Recall   Recall   // The same.
 	founding founding // Against a second log under the cluster's ID.
 
 	// Against a majority that has forgotten a commit.
@@ -33,6 +34,7 @@ func newDefences(n *Node, sightings []wire.Sighting) defences {
 		disk:     ownDisk{Node: n, sightings: slices.Clone(sightings)},
 		runs:     runs{Node: n},
 		memory:   memory{Node: n},
+		Recall:   Recall{Node: n},
 		founding: founding{Node: n},
 		Evidence: Evidence{Node: n},
 		Proofs:   Proofs{Node: n, key: n.config.ProofKey, latest: n.config.Proof},

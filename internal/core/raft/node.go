@@ -32,12 +32,16 @@ type Config struct {
 	JoinedAt wire.Position
 	// Anchored is the last frame that an earlier run is known to have acknowledged. It does not come from the data disk.
 	Anchored wire.LogID
+	// AnchorIsArchived says that the archive has a copy of that. See recall.go.
+	AnchorIsArchived bool
 	// Legacy comes from the memory mark. See heir.go.
 	Legacy Legacy
 	// MayBeOld says that the disk could not have noticed a backup being copied over it.
 	MayBeOld bool
 	// AcknowledgedUnsealed says that an earlier run had strict recovery, so the disk could have lost its last frames unnoticed.
 	AcknowledgedUnsealed bool
+	// WasLoaded says that the machine has been loaded from a snapshot of its memory, which may have been an old one.
+	WasLoaded bool
 	// ProofKey and Proof come from the disk too. FreshProofKey is random and secret. See witness.go.
 	ProofKey      wire.ProofKey
 	Proof         wire.CommitProof
@@ -187,11 +191,19 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 		}
 		n.memory.noteSilenceToldOf(from, envelope, peerStatus)
 		n.Roster.receiveStatus(from, peerStatus, envelope.ToIncarnation == n.config.Incarnation)
+		if n.Roster.inTouch(from) { // As soon as it is back, so that no later election waits.
+			n.Recall.startFor(from)
+		}
 		return false
 	}
-	if envelope.ToIncarnation != n.config.Incarnation {
+	if envelope.ToIncarnation != n.config.Incarnation || n.Recall.holds(from, envelope) {
 		return false
 	}
+	return n.dispatch(from, envelope)
+}
+
+// dispatch acts on an envelope that is meant for this run. Its result is Receive's.
+func (n *Node) dispatch(from *peer, envelope *wire.Envelope) bool {
 	switch body := envelope.Body.(type) {
 	case *wire.Expel:
 		n.receiveExpel(from, envelope.Term, body)
@@ -252,6 +264,7 @@ func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
 
 // Advance acts on the time and on what the disk has finished.
 func (n *Node) Advance() {
+	n.Recall.release()
 	n.runs.checkOwn()
 	if n.parting != nil {
 		if n.storage.StateSaved() {

@@ -11,7 +11,8 @@ import (
 // A virtual machine can be reverted together with its memory. Its replica does not restart, so it stays Proven although it has
 // forgotten votes and acknowledgements. If it led, it goes on to seal other frames under marks that it has used before.
 //
-// Only a peer can know. So every envelope echoes the time of the last peer status that its sender had from the receiver. A replica that
+// Only a peer can know, or the archive (recall.go).
+// So every envelope echoes the time of the last peer status that its sender had from the receiver. A replica that
 // does not remember sending that peer status has been reverted. It checks that first, so it acts on no word of a peer that knows better.
 // Times are in nanoseconds, so it is caught whether its clock went back with it, has since caught up, or leapt ahead.
 // A peer that has restarted has nothing to echo, but it has saved its sightings, and those are checked too.
@@ -63,6 +64,7 @@ func (m *memory) noteSilenceToldOf(from *peer, envelope *wire.Envelope, peerStat
 // noteReturn is for a peer that has been out of touch, and so could not tell if this leader has been reverted meanwhile.
 // It gets no frames until a majority has had the chance to.
 func (m *memory) noteReturn(returned *peer) {
+	returned.isRecalled = false
 	if l, leads := m.role.(*leader); leads {
 		if p := l.progressOf(returned.id); p != nil {
 			l.awaitNextRound(p)
@@ -130,11 +132,7 @@ func (m *memory) showsForgottenAck(envelope *wire.Envelope) bool {
 	if isForAnotherRun || m.hard.Standing != wire.Proven {
 		return false
 	}
-	isForgotten := func(s wire.Sighting) bool {
-		// Beyond a leap, it may be a sighting of an earlier run, in a history that has come to nothing.
-		isOfThisRun := s.Node == m.config.ID && s.Reached.Term < m.hard.Term+leastTermLeap
-		return isOfThisRun && s.Reached.Compare(m.furthestAck) > 0 && s.Reached.Compare(m.disk.sightingOf(s.Node)) > 0
-	}
+	isForgotten := func(s wire.Sighting) bool { return s.Node == m.config.ID && m.hasForgottenAck(s.Reached) }
 	switch body := envelope.Body.(type) {
 	case *wire.PeerStatus:
 		return slices.ContainsFunc(body.Sightings, isForgotten)
@@ -142,6 +140,12 @@ func (m *memory) showsForgottenAck(envelope *wire.Envelope) bool {
 		return isForgotten(wire.Sighting{Node: m.config.ID, Reached: body.Reached})
 	}
 	return false
+}
+
+func (m *memory) hasForgottenAck(reached wire.LogID) bool {
+	// Beyond a leap, it may be a sighting of an earlier run, in a history that has come to nothing.
+	isOfThisRun := reached.Term < m.hard.Term+leastTermLeap
+	return isOfThisRun && reached.Compare(m.furthestAck) > 0 && reached.Compare(m.disk.sightingOf(m.config.ID)) > 0
 }
 
 // showsForgottenFrame reports whether a peer has a frame of this leader's own term, beyond the end of its log.
@@ -221,11 +225,11 @@ func (m *memory) endRevertedRun(witness wire.NodeID) {
 	// A sighting names no run, so that of a machine which has replaced this one looks the same as a forgotten one.
 	m.board.Warn(notice.DiskRolledBack, "this machine was reverted together with its memory, or another process has been admitted "+
 		"as this replica: replica %d has had a message in its name that it does not remember sending. It will stop", witness)
-	m.StopAsReverted()
+	m.stopAsReverted()
 }
 
-// StopAsReverted makes the disk Lost and ends the run. It takes back the frames that it has sealed under marks which may have been used.
-func (n *Node) StopAsReverted() {
+// stopAsReverted makes the disk Lost and ends the run. It takes back the frames that it has sealed under marks which may have been used.
+func (n *Node) stopAsReverted() {
 	n.memory.isReverted = true
 	n.stopAsLost(&wire.Expel{})
 	// What it has sealed since would pass for the frames that it had sealed before.
@@ -234,5 +238,13 @@ func (n *Node) StopAsReverted() {
 		n.log.truncate(commit)
 		n.storage.Truncate(commit)
 		n.storage.SaveState(n.hard) // This is durable only after the cut is.
+	}
+}
+
+// StopAsLoaded ends a run whose machine was loaded from a snapshot of its memory. It may only have been saved and resumed, so
+// nothing is known against its disk. The node is silent from now on, and is expelled once its state is durable.
+func (n *Node) StopAsLoaded() {
+	if n.parting == nil {
+		n.fallSilent(&wire.Expel{})
 	}
 }

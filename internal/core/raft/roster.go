@@ -63,6 +63,7 @@ type peer struct {
 	// deliveredAt is when this replica last took frames or part of a snapshot from it. neededAt is when it was last
 	// the only holder of committed frames that this replica wants.
 	deliveredAt, neededAt time.Duration
+	isRecalled            bool            // See recall.go.
 	compared              comparison      // See rival.go.
 	acquaintances         []*acquaintance // Its runs, the last heard first. See reminder.go.
 	recollection                          // See reverted.go.

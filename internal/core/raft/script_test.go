@@ -34,7 +34,10 @@ func runScript(t *testing.T, script string) string {
 // command carries out the commands that concern the whole cluster, and passes the rest to each node that they name.
 func (c *cluster) command(verb string, args []string) {
 	switch verb {
-	case "cluster": // VOTERS [strict]
+	case "cluster": // VOTERS [strict] [archive]
+		if slices.Contains(args, "archive") {
+			c.archived = map[wire.NodeID]wire.LogID{}
+		}
 		for id := range wire.NodeID(c.number(args[0])) {
 			c.founders = c.founders.With(wire.Member{ID: id + 1})
 		}

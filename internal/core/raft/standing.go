@@ -88,10 +88,14 @@ func (n *Node) becomeLost() {
 
 // stopAsLost makes the disk Lost. The node is silent from now on, and is expelled once that is durable.
 func (n *Node) stopAsLost(why *wire.Expel) {
+	n.fallSilent(why)
+	n.becomeLost()
+}
+
+func (n *Node) fallSilent(why *wire.Expel) {
 	n.parting = why
 	n.outbox, n.held = nil, nil
 	n.becomeFollower()
-	n.becomeLost()
 }
 
 // admit acts on a leader's word that this run of the replica has caught up.

@@ -27,6 +27,14 @@ func (r *Replica) advanceAnchor() {
 	}
 }
 
+// advanceRecall reads the archive's copy of the anchor when Raft asks for it. A copy that cannot be read accuses nobody.
+func (r *parts) advanceRecall() {
+	if r.node.Recall.Begin() {
+		read := func(devices store.Devices) (store.Anchor, error) { return devices.ArchivedAnchor() }
+		store.Start(&r.jobs, store.JobRecall, read, func(copied store.Anchor, _ error) { r.node.Recall.Finish(copied.Reached) })
+	}
+}
+
 // savedProofKey is zero if the operator has since asked for a new key.
 func (r *Replica) savedProofKey() wire.ProofKey {
 	if r.anchor.KeyGeneration != r.config.ProofKeyGeneration {

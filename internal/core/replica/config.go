@@ -34,6 +34,8 @@ type Config struct {
 	Anchor *store.Anchor
 	// OtherAnchor is what the archive says of a different anchor of this replica, if anything.
 	OtherAnchor store.Anchor
+	// AnchorIsArchived says that the driver copies the Anchor to the archive, and gives jobs store.Devices.ArchivedAnchor.
+	AnchorIsArchived bool
 	// MemoryMark is the last that an earlier run left under this kernel, and is zero if there is none. It is nil if the driver
 	// keeps none. A driver that keeps one must keep the Anchor too.
 	MemoryMark *MemoryMark

@@ -42,7 +42,7 @@ func memoryMarkOf(r *Replica) MemoryMark {
 	if found := r.config.MemoryMark; found.isFromSnapshot(mark.VMGeneration) && r.node.Standing() == wire.Lost {
 		mark.VMGeneration = found.VMGeneration // The verdict may not be on disk yet, so the next run must reach it too.
 	}
-	if r.halt == nil || errors.Is(r.halt, ErrShutDown) {
+	if !r.isReverted && (r.halt == nil || errors.Is(r.halt, ErrShutDown)) {
 		mark.Legacy = r.node.Legacy()
 	}
 	return mark
@@ -68,6 +68,9 @@ func (m *MemoryMark) accuseIfAhead(manifest *store.Manifest, board *notice.Board
 // legacyFor is zero unless the directory is the mark's own and has reached its term. The directory must have been checked
 // against the raised anchor: it is then Lost if it lacks a frame, and a Lost run inherits nothing.
 func (m *MemoryMark) legacyFor(manifest *store.Manifest) raft.Legacy {
+	if manifest.WasLoaded {
+		return raft.Legacy{} // The mark was in the snapshot too.
+	}
 	if m == nil || m.AnchorID != manifest.AnchorID || m.Term > manifest.Hard.Term {
 		return raft.Legacy{}
 	}

@@ -55,10 +55,10 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	}
 	random := rand.New(rand.NewPCG(seed[0], seed[1]))
 	accuse := func(manifest *store.Manifest) {
-		config.MemoryMark.accuseIfReverted(config.VMGeneration, manifest, &r.board)
+		config.MemoryMark.noteIfLoaded(config.VMGeneration, manifest, &r.board)
 		config.MemoryMark.accuseIfAhead(manifest, &r.board)
 	}
-	recovered, err := store.RecoverAgainst(accuse, disk, store.Owner{Cluster: config.Cluster, Node: config.Node}, random.Uint64(), &r.board)
+	recovered, err := r.recover(disk, accuse, random.Uint64())
 	if err != nil {
 		return nil, err
 	}
@@ -68,11 +68,6 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	}
 	hard := recovered.Manifest.Hard
 	hard.Standing = recovered.Standing()
-	if recovered.State != nil {
-		if r.state, err = state.Decode(recovered.State); err != nil {
-			return nil, fmt.Errorf("reading the checkpoint: %w", err)
-		}
-	}
 
 	r.state.LimitCaches(config.Limits.CachedRows)
 	limits, timing, manifest := config.Limits, config.Timing, &recovered.Manifest
@@ -96,6 +91,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
 		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld, AcknowledgedUnsealed: manifest.AcknowledgedUnsealed,
 		Legacy: config.MemoryMark.legacyFor(manifest), Disk: diskIDOf(r.anchor),
+		AnchorIsArchived: config.AnchorIsArchived, WasLoaded: manifest.WasLoaded,
 		JoinedAt: manifest.JoinedAt, ProofKey: r.savedProofKey(), Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
 		LeaderZones: config.LeaderZones, Sponsor: r.state.Sponsor,
@@ -122,6 +118,22 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	r.applyAll()
 	r.reportConditions(0)
 	return r, nil
+}
+
+// recover decodes the checkpoint's state on the way, since the store cannot tell without it which frame may come next.
+func (r *parts) recover(disk store.Disk, accuse func(*store.Manifest), salt uint64) (*store.Recovered, error) {
+	var undecoded error
+	digestOf := func(encoded []byte) (digest wire.Digest128) {
+		if r.state, undecoded = state.Decode(encoded); undecoded == nil {
+			digest = r.state.Digest
+		}
+		return digest
+	}
+	recovered, err := store.RecoverAgainst(accuse, digestOf, disk, store.Owner{Cluster: r.config.Cluster, Node: r.config.Node}, salt, &r.board)
+	if err == nil && undecoded != nil {
+		return nil, fmt.Errorf("reading the checkpoint: %w", undecoded)
+	}
+	return recovered, err
 }
 
 // loadBytes is the least throughput at which a delay may be put down to load. It must be well within what the limits let a sound

@@ -31,6 +31,9 @@ var ErrReplaced = errors.New("another process has been admitted as this replica"
 var ErrReverted = errors.New("this machine was reverted to a snapshot of its memory, or another process has been admitted as " +
 	"this replica. If another machine runs as this replica, leave this one stopped. Otherwise start it again, and the others rebuild it")
 
+// ErrLoaded is the Halt of a run whose hypervisor has loaded it from a snapshot of memory. The next run starts as after a reboot.
+var ErrLoaded = errors.New("this machine was loaded from a snapshot of its memory, which counts as a reboot. Start this node again")
+
 // ErrForked is the Halt of a replica that holds committed entries which the cluster lost in an unconfirmed resume.
 var ErrForked = errors.New("this replica holds committed entries that the cluster has lost")
 
@@ -191,6 +194,7 @@ func (r *Replica) Flush(now Now) *Effects {
 			r.store.AcceptVerdict()
 		}
 		r.expandFrames()
+		r.advanceRecall()
 		r.node.Advance()
 		r.succession.hadLeader = r.succession.hadLeader || r.node.Leader() != 0
 		current := applyAndDecide(r)
@@ -297,6 +301,8 @@ func (r *Replica) checkHalt() {
 		r.halt = r.store.Failure()
 	case expelled != nil && r.node.Reverted():
 		r.halt = ErrReverted
+	case expelled != nil && r.isReverted && !expelled.Replaced:
+		r.halt = ErrLoaded
 	case expelled != nil && expelled.Removed:
 		r.halt = ErrRemoved
 	case expelled != nil && expelled.Replaced:

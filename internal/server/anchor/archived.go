@@ -61,6 +61,16 @@ func (f *File) Recall(archive store.Archive, log *slog.Logger) {
 	f.Found = f.Found.Recalling(copied.anchor)
 }
 
+// OwnCopy is store.Devices.ArchivedAnchor.
+func (f *File) OwnCopy(archive store.Archive) (store.Anchor, error) {
+	own := f.current()
+	data, err := archive.Get(store.AnchorName(own.owner), 0, wire.BlockBytes)
+	if copied, whole := decode(data, own.owner); err == nil && whole && isSignedBy(data, own.anchor.ID) {
+		return copied.anchor, nil
+	}
+	return store.Anchor{}, err
+}
+
 // ReadCopy returns the archive's copy of a replica's anchor, whoever signed it.
 func ReadCopy(archive store.Archive, owner store.Owner) (store.Anchor, error) {
 	data, err := archive.Get(store.AnchorName(owner), 0, wire.BlockBytes)
@@ -74,19 +84,26 @@ func ReadCopy(archive store.Archive, owner store.Owner) (store.Anchor, error) {
 // Mirror copies the anchor to the archive as it changes, and once more when the context ends. It leaves the copy alone until
 // this run is admitted, since Recall may have missed a better one.
 func (f *File) Mirror(ctx context.Context, archive store.Archive, log *slog.Logger) {
-	mirrored := f.current().anchor
+	mirroring := store.Mirroring{Copied: f.current().anchor}
 	for failing := false; ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-time.After(timing.AnchorArchivePause):
 		}
 		latest := f.current()
-		if !latest.anchor.IsNewsTo(mirrored) {
+		if !latest.anchor.IsNewsTo(mirroring.Copied) {
+			continue
+		}
+		var there store.Anchor // One that cannot be read is replaced, and a stop has no time to read it.
+		if ctx.Err() == nil {
+			there, _ = briefly(func() (store.Anchor, error) { return f.OwnCopy(archive) })
+		}
+		if !mirroring.MayReplace(there, latest.anchor) {
 			continue
 		}
 		err := putUntil(ctx, archive, latest)
 		if err == nil {
-			mirrored = latest.anchor
+			mirroring.Copied = latest.anchor
 		} else if !failing {
 			log.Warn("the anchor could not be copied to the archive", "error", err)
 		}
@@ -108,9 +125,9 @@ func putUntil(ctx context.Context, archive store.Archive, r record) error {
 }
 
 // briefly gives up on a call to the archive long before the archive itself would.
-func briefly(call func() ([]byte, error)) ([]byte, error) {
+func briefly[T any](call func() (T, error)) (none T, _ error) {
 	type result struct {
-		data []byte
+		data T
 		err  error
 	}
 	done := make(chan result, 1)
@@ -122,6 +139,6 @@ func briefly(call func() ([]byte, error)) ([]byte, error) {
 	case r := <-done:
 		return r.data, r.err
 	case <-time.After(timing.AnchorArchiveWait):
-		return nil, errors.New("the archive did not answer in time")
+		return none, errors.New("the archive did not answer in time")
 	}
 }

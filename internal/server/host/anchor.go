@@ -21,6 +21,7 @@ func (m *machine) openReplica(settings config.Config, config replica.Config, log
 	if m.anchor != nil {
 		if archive := m.devices.prompt.Archive; archive != nil {
 			m.anchor.Recall(archive, log)
+			config.AnchorIsArchived = true
 		}
 		config.Anchor, config.OtherAnchor = &m.anchor.Found, m.anchor.Other
 		config.AnchorSharesDevice = anchor.SharesDevice(m.anchor.Name(), settings.DataDir)

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
 	"tideline/internal/net/gate"
 	"tideline/internal/net/poll"
 	"tideline/internal/net/socket"
@@ -79,6 +80,7 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 	}
 	if m.anchor != nil {
 		m.devices.prompt.Anchor = m.anchor.Hold
+		m.devices.prompt.ArchivedAnchor = func() (store.Anchor, error) { return m.anchor.OwnCopy(m.devices.prompt.Archive) }
 	}
 	if m.keyring, err = security.Open(settings); err != nil {
 		return err

@@ -220,6 +220,9 @@ func (c *Cluster) deliver() {
 	}
 }
 
+// SignalLoad has the hypervisor say that every machine has been loaded from a snapshot of its memory.
+func (c *Cluster) SignalLoad() { c.reverts++ }
+
 // Now is the virtual time.
 func (c *Cluster) Now() time.Duration { return c.now }
 

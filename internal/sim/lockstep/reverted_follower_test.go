@@ -113,7 +113,7 @@ func TestARelayThatIsToldOfItsRevertAnswersNothing(t *testing.T) {
 	c.Members, c.inTransit = nil, nil
 	require(t, c.Wait(10*time.Second))
 	c.Members, c.reverts = []*Member{reverted}, 1
-	if err := c.Until(func() bool { return len(reverted.Results()) > 0 }); !errors.Is(err, replica.ErrReverted) {
+	if err := c.Until(func() bool { return len(reverted.Results()) > 0 }); !errors.Is(err, replica.ErrLoaded) {
 		t.Errorf("it should stop without an answer, but: %v", err)
 	}
 }

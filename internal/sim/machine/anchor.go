@@ -84,8 +84,16 @@ func (m *Machine) recallAnchor(found *store.Anchor) (other store.Anchor) {
 	return store.Anchor{}
 }
 
+// ownCopy is store.Devices.ArchivedAnchor.
+func (m *Machine) ownCopy() (store.Anchor, error) {
+	if copied := m.site.Anchors[m.config.Node]; m.seesAnchors() && copied.ID == m.Anchor().ID {
+		return copied, nil
+	}
+	return store.Anchor{}, nil
+}
+
 // mirrorAnchor copies the anchor to the archive as often as a host does, if it has changed.
-func (p *process) mirrorAnchor(mirrored store.Anchor) {
+func (p *process) mirrorAnchor() {
 	m := p.machine
 	if m.site.Anchors == nil {
 		return
@@ -95,9 +103,10 @@ func (p *process) mirrorAnchor(mirrored store.Anchor) {
 			return
 		}
 		latest := m.Anchor()
-		if !p.frozen && m.seesAnchors() && latest.IsNewsTo(mirrored) {
-			m.site.Anchors[m.config.Node], mirrored = latest, latest
+		there, _ := m.ownCopy()
+		if !p.frozen && m.seesAnchors() && latest.IsNewsTo(p.mirroring.Copied) && p.mirroring.MayReplace(there, latest) {
+			m.site.Anchors[m.config.Node], p.mirroring.Copied = latest, latest
 		}
-		p.mirrorAnchor(mirrored)
+		p.mirrorAnchor()
 	})
 }

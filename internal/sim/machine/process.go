@@ -16,6 +16,8 @@ import (
 
 // process is one run of a replica, from recovery to its end.
 type process struct {
+	mirroring store.Mirroring
+
 	machine *Machine
 	replica *replica.Replica // Nil while it is being recovered.
 	dead    bool
@@ -74,6 +76,7 @@ func (m *Machine) newProcess() *process {
 			config.MemoryMark = new(m.mark)
 		}
 		config.OtherAnchor = m.recallAnchor(config.Anchor)
+		config.AnchorIsArchived, p.devices.ArchivedAnchor = m.site.Anchors != nil, m.ownCopy
 	}
 	p.startTask("open", &store.Job{
 		Run: func(store.Devices) { opened, err = replica.Open(config, m.Disk, seed) },
@@ -86,7 +89,8 @@ func (m *Machine) newProcess() *process {
 			opened.UseHelper(&p.helper)
 			opened.UseDrafter(&p.drafter)
 			m.SetAnchor(opened.Anchor())
-			p.mirrorAnchor(opened.Anchor())
+			p.mirroring.Copied = opened.Anchor()
+			p.mirrorAnchor()
 			p.schedule()
 		},
 	})

@@ -49,7 +49,7 @@ func (p *process) resumeFromImage() {
 		t.yieldThread()
 	}
 	if p.replica != nil {
-		p.mirrorAnchor(m.Anchor())
+		p.mirrorAnchor()
 		p.schedule()
 	}
 }

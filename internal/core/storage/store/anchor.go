@@ -77,6 +77,19 @@ func (a Anchor) IsNewsTo(copied Anchor) bool {
 	return a.Reached != copied.Reached || a.Removed != copied.Removed || a.Archived != copied.Archived
 }
 
+// Mirroring is what one run knows as it copies its anchor to the archive.
+type Mirroring struct {
+	Copied   Anchor // The last that it copied, or that it began with.
+	furthest wire.LogID
+}
+
+// MayReplace reports whether the latest anchor may take the place of the copy that is there now. A copy beyond all that this run
+// has known is the trace of a life that a revert has made it forget, and must stay for raft.Recall to find.
+func (m *Mirroring) MayReplace(there, latest Anchor) bool {
+	m.furthest = slices.MaxFunc([]wire.LogID{m.furthest, m.Copied.Reached, latest.Reached}, wire.LogID.Compare)
+	return there.Reached.Compare(m.furthest) <= 0 || latest.Removed
+}
+
 // Accuses reports whether a disk has lost something, given its restarted manifest. An intact disk has held the anchor's frame,
 // though a later leader may have cut it off. A later term alone is no sign of that, since an old disk can have one too.
 // Nor would positions alone tell: an old disk may have a longer tail, which the anchor's leader then cut off.

@@ -52,6 +52,8 @@ type Manifest struct {
 	// AcknowledgedUnsealed says that frames beyond Floor may have been acknowledged, so that their loss could pass for a torn write.
 	// Only 59dc9c7f set it, and it stays until the disk is next admitted.
 	AcknowledgedUnsealed bool
+	// WasLoaded says that the hypervisor has loaded this machine from a snapshot of its memory since the disk was last admitted.
+	WasLoaded bool
 
 	AnchorID uint64 // Of the anchor that follows this disk, or 0 if none has yet.
 
@@ -142,6 +144,9 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	m.CutFrom.Fields(c)
 	if c.Since(5) {
 		m.fieldsOfVersion5(c)
+	}
+	if c.Since(6) {
+		c.Bool(&m.WasLoaded)
 	}
 }
 

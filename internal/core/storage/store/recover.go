@@ -45,13 +45,13 @@ type Recovered struct {
 //	empty, or no readable manifest      Lost               empty
 //	another replica's or cluster's      refused
 func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recovered, error) {
-	return RecoverAgainst(func(*Manifest) {}, disk, owner, salt, board)
+	return RecoverAgainst(func(*Manifest) {}, unknownDigest, disk, owner, salt, board)
 }
 
 // RecoverAgainst is Recover for a caller with evidence that a power cut would erase. It may make the restarted manifest Lost,
 // before that is saved.
-func RecoverAgainst(accuse func(*Manifest), disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recovered, error) {
-	survey, err := TakeSurvey(disk)
+func RecoverAgainst(accuse func(*Manifest), digestOf DigestOf, disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recovered, error) {
+	survey, err := takeSurvey(disk, Checkpoint.Read, digestOf)
 	if err != nil {
 		return nil, err
 	}

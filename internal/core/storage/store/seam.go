@@ -87,6 +87,8 @@ type Devices struct {
 	// Anchor, if set, begins to raise the durable Anchor.Held to a frame that is synced, and to record the term of a vote that is.
 	// Either may be zero. The function that it returns waits for that.
 	Anchor func(frame wire.LogID, voted wire.Term) (wait func() error)
+	// ArchivedAnchor, if set, reads the archive's copy of the anchor. It returns the zero one unless this replica's anchor signed it.
+	ArchivedAnchor func() (Anchor, error)
 }
 
 // JobKind tells a driver what a job is for, so that it can schedule, measure or sabotage it.
@@ -106,13 +108,15 @@ const (
 	JobFormat
 	JobFetch // Reads old log for another replica.
 	JobSeal
-	JobFind // Reads a few blocks of streams' rows, for which an append or a read is waiting.
-	JobRows // Any other work on the files of rows.
+	JobFind   // Reads a few blocks of streams' rows, for which an append or a read is waiting.
+	JobRows   // Any other work on the files of rows.
+	JobRecall // Reads the archive's copy of the anchor, for which an election may be waiting.
 )
 
 func (k JobKind) String() string {
 	return [...]string{
 		"flush", "prepare", "checkpoint", "snapshot", "read", "fill", "scrub", "archive", "remove", "format", "fetch", "seal", "find", "rows",
+		"recall",
 	}[k]
 }
 

@@ -42,6 +42,7 @@ type Store struct {
 	awaited uint64
 	// newAnchorID is not 0 while the anchor that the manifest names is missing.
 	newAnchorID uint64
+	isLoaded    bool // See NoteLoaded.
 
 	frames  []queuedFrame
 	flushes []*flush // Those beyond written, in order.
@@ -105,8 +106,15 @@ func (s *Store) SaveState(hard raft.HardState) {
 	s.manifest.Hard = hard
 	s.manifest.MayBeOld = s.manifest.MayBeOld && hard.Standing != wire.Proven
 	if hard.Standing == wire.Proven { // It has caught up, whatever an earlier run may have lost.
-		s.manifest.AcknowledgedUnsealed = false
+		s.manifest.AcknowledgedUnsealed, s.manifest.WasLoaded = false, s.isLoaded
 	}
+	s.awaited = s.queueManifest(true)
+}
+
+// NoteLoaded queues the news that this very run has been loaded from a snapshot of memory. StateSaved waits for it.
+func (s *Store) NoteLoaded() {
+	s.AcceptVerdict()
+	s.isLoaded, s.manifest.WasLoaded = true, true
 	s.awaited = s.queueManifest(true)
 }
 

@@ -26,18 +26,24 @@ type Survey struct {
 
 	segments        []wire.Segment // Those that have a file.
 	generationFiles generationFiles
-	checkpoint      Checkpoint // The manifest's, even if it is damaged.
+	checkpoint      Checkpoint     // The manifest's, even if it is damaged.
+	baseDigest      wire.Digest128 // What the first frame must link to, or zero if that is not known.
 	// formerEnd is where the log ended before damage below the floor, or zero if that cannot be told.
 	formerEnd wire.LogID
 }
 
 // TakeSurvey reads a directory without changing it. It returns nil if there is no readable manifest.
-func TakeSurvey(disk Disk) (*Survey, error) { return takeSurvey(disk, Checkpoint.Read) }
+func TakeSurvey(disk Disk) (*Survey, error) { return takeSurvey(disk, Checkpoint.Read, unknownDigest) }
 
 // checkpointReader is Checkpoint.Read, or a rescue's stand-in for it.
 type checkpointReader func(Checkpoint, Disk) ([]byte, error)
 
-func takeSurvey(disk Disk, read checkpointReader) (*Survey, error) {
+// DigestOf gives the digest of the last frame that a checkpoint's state has applied, or zero if it cannot tell.
+type DigestOf func(state []byte) wire.Digest128
+
+func unknownDigest([]byte) (unknown wire.Digest128) { return unknown }
+
+func takeSurvey(disk Disk, read checkpointReader, digestOf DigestOf) (*Survey, error) {
 	// An earlier process may have left writes in the cache alone. They must not be believed until they are durable.
 	if err := errors.Join(disk.SyncDirectory(), SyncIfPresent(disk, manifestName)); err != nil {
 		return nil, err
@@ -46,7 +52,7 @@ func takeSurvey(disk Disk, read checkpointReader) (*Survey, error) {
 	if m == nil {
 		return nil, doubt
 	}
-	s, err := surveyFrom(m, disk, read)
+	s, err := surveyFrom(m, disk, read, digestOf)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +80,7 @@ func takeSurvey(disk Disk, read checkpointReader) (*Survey, error) {
 	return s, err
 }
 
-func surveyFrom(m *Manifest, disk Disk, read checkpointReader) (_ *Survey, err error) {
+func surveyFrom(m *Manifest, disk Disk, read checkpointReader, digestOf DigestOf) (_ *Survey, err error) {
 	s := &Survey{Manifest: *m, checkpoint: m.Checkpoint, Last: m.Checkpoint.LogID, Commit: m.Checkpoint.LogID.End}
 	if s.State, err = read(m.Checkpoint, disk); errors.Is(err, ErrDamaged) {
 		// Frames are no use without the state that they build on, though a rebuild can take them up again.
@@ -83,6 +89,9 @@ func surveyFrom(m *Manifest, disk Disk, read checkpointReader) (_ *Survey, err e
 		return s, nil
 	} else if err != nil {
 		return nil, err
+	}
+	if s.State != nil {
+		s.baseDigest = digestOf(s.State)
 	}
 	reachedFloor, err := s.readFrames(disk)
 	switch {
@@ -127,6 +136,9 @@ func (s *Survey) readFrames(disk Disk) (reachedFloor bool, err error) {
 	reachedFloor = s.Last == m.Floor
 	accept := func(frame wire.Frame, slot []byte) bool {
 		if frame.After() != s.Last || frame.Cluster() != m.Cluster {
+			return false
+		}
+		if len(s.Frames) == 0 && !frame.Follows(wire.Tip{LogID: s.Last, Digest: s.baseDigest}) {
 			return false
 		}
 		if count := len(s.Frames); count > 0 && !frame.Follows(s.Frames[count-1].Tip()) {
