@@ -20,7 +20,7 @@ Clocks and broken connections were ruled out as signs. A pause and a partition c
 **Cost.** About six bytes in each envelope, in protocol 7, and 64 KB of memory. A follower that was out of touch with its leader for 0.6 s waits for one exchange of pulses before it takes frames again.
 
 **What is left** is listed under [L13](L13-unwitnessed-rollback.md#under-strict-recovery): nobody in reach [has heard it](W24-a-revert-between-two-pulses.md#what-a-peer-remembers) since the snapshot. A peer that has itself restarted since knows better only if it had saved a sighting, and the terms have not leapt.
-A reverted replica does not read the archive's copy of its anchor.
+It now also [reads the archive's copy of its anchor](L22a-the-archive-tells-of-a-revert.md).
 
 **Review.** An independent review found no way to have a sound replica accused. It found three ways for replicas to hold different entries at one index, with no alarm and a sound majority.
 

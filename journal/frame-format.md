@@ -79,7 +79,7 @@ only if neither lacks a frame between its archived log and that one. Otherwise t
 
 - An index's pointer still has 32 bits of its frame, and a rescue that has lost a frame can tie two sources by that. Fixing it means widening the pointers of the whole log's tree.
 - A rescue uses links only to refuse. A link across a destroyed frame also *proves* a join, which would make the flag needless in most damage.
-- If the first frame after a checkpoint does not link to it, the replica stops at an assertion, and is not rebuilt. The store cannot read the checkpoint's digest.
+- A first frame that did not link to its checkpoint stopped the replica. That is [fixed](K50-a-frame-that-does-not-link.md).
 
 ## Changed tests
 

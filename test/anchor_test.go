@@ -2,14 +2,21 @@ package test
 
 import (
 	"bytes"
+	"context"
+	"log/slog"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline/client"
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/base/timing"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
+	"tideline/internal/server/anchor"
+	"tideline/internal/server/archive"
+	"tideline/internal/server/disk"
 )
 
 // No peer within reach has seen the disk go beyond the image, and the clients have gone.
@@ -68,6 +75,47 @@ func TestArchiveGivesAwayTheRollbackOfAWholeMachine(t *testing.T) {
 		return victim.Start() == nil && c.status(victim).Standing == wire.Lost
 	})
 	c.notices(victim, notice.DiskRolledBack)
+}
+
+// No memory is reverted. The archive's copy is moved on instead, as the life that a reverted machine has forgotten would have done.
+func TestARunningReplicaStopsAtAnArchivedAnchorThatItHasForgotten(t *testing.T) {
+	c := startCluster(t)
+	c.whole(c.Nodes()...)
+	nodes := c.roles()
+	victim, peer := nodes[1], nodes[2]
+	settings := victim.Config
+	settings.AnchorFile = t.TempDir() + "/anchor"
+	own, err := os.ReadFile(anchorOf(victim))
+	must(t, err)
+	must(t, os.WriteFile(settings.AnchorFile, own, 0o600))
+	forgotten, err := anchor.Open(settings)
+	must(t, err)
+	defer forgotten.Close()
+	shared, err := archive.Open(settings.Archive, disk.ObjectsBeside(settings.DataDir, disk.Lane{}))
+	must(t, err)
+	mirroring, stop := context.WithCancel(t.Context())
+	defer stop()
+	go forgotten.Mirror(mirroring, shared, slog.New(slog.DiscardHandler))
+
+	later := forgotten.Found
+	later.Reached = wire.LogID{Term: c.status(victim).Term, End: wire.Segment(100).Start()}
+	isMovedOn := func() bool {
+		copied, _ := forgotten.OwnCopy(shared)
+		return copied.Reached.End.Segment() == 100
+	}
+	eventually(t, "the victim leaves a copy that is ahead of it", func() bool {
+		later.Reached.End += wire.BlockBytes
+		forgotten.Set(later)
+		time.Sleep(2 * timing.AnchorArchivePause)
+		c.command("news for its mirror\n", "append", "--stream", "s").done()
+		time.Sleep(2 * timing.AnchorArchivePause)
+		return isMovedOn()
+	})
+	peer.Kill()
+	c.start(peer)
+	if err := victim.Wait(patient(t)); err == nil || !strings.Contains(err.Error(), "exit status 3") {
+		t.Fatalf("%v should stop with code 3, but: %v", victim, err)
+	}
 }
 
 // The image knows nothing of the anchor that signs the archive's copy. Nor would one from a release without anchors.

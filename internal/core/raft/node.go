@@ -163,7 +163,11 @@ func (n *Node) SetTime(now time.Duration) {
 // Receive takes in an envelope. It reports whether the envelope was meant for this run of this replica, in which
 // case the caller may act on the bodies that are not Raft's.
 func (n *Node) Receive(envelope *wire.Envelope) bool {
-	if envelope.To != n.config.ID || envelope.From == n.config.ID || envelope.FromIncarnation == 0 || n.parting != nil {
+	if envelope.To != n.config.ID || envelope.From == n.config.ID || envelope.FromIncarnation == 0 {
+		return false
+	}
+	if n.parting != nil {
+		n.memory.checkWhileParting(envelope)
 		return false
 	}
 	if n.founding.isOther(envelope) {

@@ -153,7 +153,19 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 	}
 	m.recallVote(anchor.Voted, board)
 	m.AnchorID = anchor.ID
-	return anchor
+	if r.Unreadable != nil {
+		return anchor // The manifest is not durable yet.
+	}
+	// Recovery has raised the floor over frames that were written and never sealed. They are acknowledged with no further seal.
+	return anchor.Holding(m.frameToAnchor())
+}
+
+// frameToAnchor is zero if no commit can rest on the floor: none does on a Lost disk, or on a frame of an earlier term.
+func (m *Manifest) frameToAnchor() wire.LogID {
+	if m.countsForNothing() || m.Floor.Term != m.Hard.Term {
+		return wire.LogID{}
+	}
+	return m.Floor
 }
 
 // FallBehind makes a disk Lost for having less than some witness of it. One that is damaged may be old as well, so it no longer

@@ -91,3 +91,15 @@ func TestACopyOfAnAnchorShowsThatAClusterIDIsInUse(t *testing.T) {
 		t.Errorf("founding another gave: %v", err)
 	}
 }
+
+// The process was killed before any seal had raised its anchor.
+func TestARunBeginsWithAnAnchorThatCoversTheFramesThatItRecovered(t *testing.T) {
+	r := newRig(t, 1)
+	r.enterTerm()
+	r.append(1)
+	r.drain()
+	anchor := r.open().CheckAnchor(store.Anchor{}, 7, new(notice.Board))
+	if want := lastOf(r.log); anchor.Held != want {
+		t.Errorf("it may acknowledge %v, and its anchor is at %v", want, anchor.Held)
+	}
+}

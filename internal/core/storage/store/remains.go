@@ -201,7 +201,7 @@ func (s *Survey) FormerCheckpoints(disk Disk) (files [][]byte, _ error) {
 
 // TakeCheckpoint surveys the disk again, as if its damaged checkpoint held this state.
 func (s *Survey) TakeCheckpoint(disk Disk, state []byte) error {
-	mended, err := takeSurvey(disk, func(Checkpoint, Disk) ([]byte, error) { return state, nil })
+	mended, err := takeSurvey(disk, func(Checkpoint, Disk) ([]byte, error) { return state, nil }, unknownDigest)
 	if mended != nil {
 		*s = *mended
 	}

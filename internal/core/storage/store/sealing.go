@@ -147,22 +147,16 @@ func (f *seal) run(devices Devices) (done int, err error) {
 
 // anchor moves the anchor over the frames and the vote that this seal has saved. Until that is durable, the disk could
 // be rolled back over them unnoticed. It begins only now, since an anchor that is ahead of an intact disk would accuse it.
-//
-// No commit rests on a Lost disk, or on the acknowledgement of a frame of an earlier term.
 func (f *seal) anchor(devices Devices) (wait func() error) {
 	m := f.written
 	if devices.Anchor == nil || m == nil || m.countsForNothing() {
 		return func() error { return nil }
 	}
-	var frame wire.LogID
-	if m.Floor.Term == m.Hard.Term {
-		frame = m.Floor
-	}
 	var voted wire.Term
 	if m.Hard.Vote != 0 {
 		voted = m.Hard.Term
 	}
-	return devices.Anchor(frame, voted)
+	return devices.Anchor(m.frameToAnchor(), voted)
 }
 
 // saveName gives the generation file the name of the manifest on disk, durably.
