@@ -200,10 +200,10 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 		}
 		return false
 	}
-	if envelope.ToIncarnation != n.config.Incarnation || n.Recall.holds(from, envelope) {
+	if envelope.ToIncarnation != n.config.Incarnation {
 		return false
 	}
-	return n.dispatch(from, envelope)
+	return !n.Recall.holds(from, envelope) && n.dispatch(from, envelope)
 }
 
 // dispatch acts on an envelope that is meant for this run. Its result is Receive's.
