@@ -16,3 +16,15 @@ func TestAConnectedMajorityResumesAfterAPowerCut(t *testing.T) {
 		}
 	}
 }
+
+// No other replica has the frame, so it could have been committed only if two more disks were bad.
+func TestFourIntactVotersResumeBesideALostDiskThatAloneHadAFrame(t *testing.T) {
+	bug, c := knownbug.Expect(t, "L21"), &cluster{t: t}
+	c.run("cluster 5 strict; elect 1; wait 100ms; partition 1; propose 1; kill 1 2 3 4 5; heal; wipe 1; start 2 3 4 5")
+	if c.run("wait 2s; stand 2; wait 5s; stand 2; wait 1s"); !c.machine("2").Accepting() {
+		bug.Errorf("every voter has been connected for 8 s, four are intact, and they take no append")
+		if c.run("vouch 2 3 4 5; stand 2; wait 1s"); !c.machine("2").Accepting() {
+			t.Error("nor do they on the operator's word")
+		}
+	}
+}

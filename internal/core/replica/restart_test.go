@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/state"
@@ -79,5 +80,36 @@ func TestAReplicaWhoseLogDoesNotLinkToItsCheckpointIsRebuilt(t *testing.T) {
 	check(t, c.Wait(10*time.Second))
 	if got, want := c.member(c.leader).Status(), c.Members[0].Status(); got.Standing != wire.Proven || got.Entries != want.Entries {
 		t.Errorf("it is %v, with %d entries of %d", got.Standing, got.Entries, want.Entries)
+	}
+}
+
+// Each frame still has two sound copies.
+func TestDamageToDifferentFramesOfThreeDisksStopsNothing(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "K51")
+	resumesAfter := func(damaged int) bool {
+		c := &tail{t: t, strict: true}
+		c.begin([]wire.Write{lockstep.Append("", 0, "s", []byte("second"))})
+		c.stop(c.Members[0].Status().Node)
+		c.write("under a new leader")
+		check(t, c.Wait(time.Second))
+		for _, m := range c.Members[:damaged] {
+			at := m.Status().Commit
+			c.write("on three disks")
+			check(t, c.Wait(10*time.Millisecond))
+			c.disks[m.Status().Node].FlipBit(store.SegmentName(at.Segment()), at.Within()+wire.StampBytes+wire.FrameHeaderBytes, 0)
+		}
+		c.Members = nil
+		for id := range wire.NodeID(5) {
+			c.start(id + 1)
+		}
+		check(t, c.Wait(10*time.Second))
+		return c.Members[0].Status().Leader != 0
+	}
+	if !resumesAfter(2) {
+		t.Fatal("two damaged disks stop the log")
+	}
+	if !resumesAfter(3) {
+		bug.Errorf("every voter is connected, every frame has two sound copies, and nobody leads")
 	}
 }
