@@ -103,6 +103,9 @@ func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
 		}
 	case wire.AbortTxn:
 		t.end(wire.TxnAborted, change.NewEpoch)
+	case wire.AbandonTxn:
+		t.Abandoned = t.Number
+		t.end(wire.TxnAborted, false)
 	case wire.FailTxn:
 		t.end(wire.TxnFailed, true)
 	case wire.ForgetTxn:
@@ -181,7 +184,7 @@ func (t *txn) end(outcome wire.TxnOutcome, newEpoch bool) {
 
 func (t *txn) raiseEpoch() {
 	t.Previous, t.Producer = t.Producer, t.Producer.Next()
-	t.streams, t.resting, t.bytes = nil, restingStreams{}, 0
+	t.streams, t.resting, t.bytes, t.Abandoned = nil, restingStreams{}, 0, 0
 }
 
 // batches lists the staged ones, oldest first.

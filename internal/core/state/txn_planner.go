@@ -110,6 +110,8 @@ func (p TxnPlan) Decide(request *wire.TxnRequest, hasRoom bool) Decision {
 		change.NewEpoch, answer = request.OwnEpoch, row.judgeEnd(request)
 		if answer == nil && request.Action == wire.CommitTxn && row.weight > 0 {
 			change.Action, answer = wire.DecideTxn, p.judgeCommit(&row)
+		} else if request.Action == wire.AbortTxn && !request.OwnEpoch {
+			change.Action = wire.AbandonTxn
 		}
 	}
 	if answer != nil {
@@ -197,6 +199,10 @@ func (t *txn) checkNumber(asked *wire.TxnRef) *wire.Result {
 	if asked.OwnEpoch || asked.Number == t.Number {
 		return nil
 	}
+	return t.askAgain()
+}
+
+func (t *txn) askAgain() *wire.Result {
 	return &wire.Result{Code: wire.Busy, Sequence: wire.Sequence(t.Number), Detail: "the request may be for an earlier transaction"}
 }
 

@@ -40,6 +40,8 @@ func (p TxnPlan) judgeBatch(row *txn, stream *txnStream, request *wire.AppendReq
 	switch {
 	case !stream.isAdded && !rider.OwnEpoch:
 		return new(refusal(wire.NoTxn, "partition %q is in no open transaction of %q", stream.name, rider.Name))
+	case row.MayBeAbandoned(&rider.TxnRef):
+		return row.askAgain()
 	case mark.Sequence != stream.next:
 		return stream.judgeRetry(mark, request.Digest)
 	case !isKnown && len(row.streams) >= wire.MaxTxnStreams:
@@ -81,6 +83,9 @@ func (p TxnPlan) stageOffsets(change *wire.ChangeGroup) *wire.Result {
 	}
 	if !row.IsOpen() && !staging.OwnEpoch {
 		return new(refusal(wire.NoTxn, "transactional ID %q has no open transaction", staging.Name))
+	}
+	if row.MayBeAbandoned(&staging.TxnRef) {
+		return row.askAgain()
 	}
 	if row.stageOffsets(change, txnStep{clock: &p.state.clock}); len(row.offsets) > wire.MaxTxnOffsets {
 		return new(refusal(wire.TooLarge, "a transaction has at most %d offsets", wire.MaxTxnOffsets))

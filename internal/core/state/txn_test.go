@@ -71,18 +71,18 @@ func TestOnlyOneTransactionsPartitionsAreLimited(t *testing.T) {
 }
 
 func TestABatchThatWasGivenUpDoesNotJoinTheNextTransaction(t *testing.T) {
-	bug, l := knownbug.Expect(t, "K10"), newLeader(t, New(wire.Membership{}), roomyLimits())
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
 	l.createTopic("out", 1)
 	c := l.initTxn("writer")
+	onNewConnection := c.batch("out", 0, "given up")
 	c.step(wire.OK, wire.ExtendTxn, "out")
-	c.Number = 0 // A Produce does not say which transaction it is for.
 	late := c.batch("out", 0, "given up")
-	c.step(wire.OK, wire.ExtendTxn, "out")
 	c.step(wire.OK, wire.AbortTxn)
+	c.restart()
 	c.step(wire.OK, wire.ExtendTxn, "out")
-	if l.decide(late).Code == wire.OK {
-		bug.Errorf("the aborted transaction's batch is in the next")
-	}
+	c.expect(wire.Busy, late)
+	c.expect(wire.Busy, onNewConnection)
+	c.stage(wire.OK, "out", 0, "wanted")
 }
 
 func TestACommitIsNotCalledFailedOnceItsIDHasExpired(t *testing.T) {

@@ -46,7 +46,8 @@ type TxnRef struct {
 	Producer TxnProducer
 	// OwnEpoch says that the producer takes a new epoch for each transaction (KIP-890). It then adds no partitions beforehand.
 	OwnEpoch bool
-	// Number takes the place of that epoch when any other producer ends a transaction. See TxnHead.Number.
+	// Number takes the place of that epoch for any other producer. It is that of a transaction which had begun before the client sent
+	// the request. See TxnHead.Number.
 	Number uint64
 }
 
@@ -79,10 +80,17 @@ type TxnHead struct {
 
 	Outcome TxnOutcome  // Of the last transaction,
 	EndedBy TxnProducer // which had this producer.
+	// Abandoned is the number of the last transaction that was aborted in this epoch, or 0. Its requests may still be on their way.
+	Abandoned uint64
 }
 
 // IsOpen reports whether a transaction has begun and not ended.
 func (h *TxnHead) IsOpen() bool { return h.Number != 0 }
+
+// MayBeAbandoned reports whether a request to add to the open transaction may have been sent for an aborted one.
+func (h *TxnHead) MayBeAbandoned(asked *TxnRef) bool {
+	return h.IsOpen() && !asked.OwnEpoch && asked.Producer == h.Producer && h.Abandoned != 0 && asked.Number <= h.Abandoned
+}
 
 // TxnView describes a transactional ID.
 type TxnView struct {
@@ -133,6 +141,8 @@ const (
 	DecideTxn
 	// PublishTxn is the step that a piece takes. It is never a command.
 	PublishTxn
+	// AbandonTxn is only a command. It is an AbortTxn that keeps the epoch, and so sets TxnHead.Abandoned.
+	AbandonTxn
 )
 
 // AwaitsPieces is the Offset of a Busy that lasts until a transaction's last piece is saved. Its Index is the producer's ID if that
@@ -274,7 +284,9 @@ func (h *TxnHead) Fields(c *Codec) {
 	Int(c, &h.BegunAt)
 	Uint(c, &h.Outcome)
 	h.EndedBy.Fields(c)
-	c.Bool(&h.Publishing)
+	if c.Bool(&h.Publishing); c.Since(6) {
+		Uint(c, &h.Abandoned)
+	}
 }
 
 func (v *TxnView) Fields(c *Codec) {

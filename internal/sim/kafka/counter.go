@@ -250,7 +250,7 @@ func (c *counter) begin() {
 		steps = append(steps, func(then func()) { c.add(t, then) })
 	}
 	for i := range t.records {
-		steps = append(steps, func(then func()) { c.produce(&t.records[i], then) })
+		steps = append(steps, func(then func()) { c.produce(t, &t.records[i], then) })
 	}
 	if len(c.tasks) > 0 && c.random.OneIn(4) {
 		steps = append(steps, func(then func()) { c.sendInterimOffsets(t, then) })
@@ -264,7 +264,7 @@ func (c *counter) begin() {
 	var next func()
 	next = func() {
 		if len(steps) == 0 {
-			c.end(t)
+			c.end(t, !c.random.OneIn(5))
 			return
 		}
 		step := steps[0]
@@ -337,14 +337,17 @@ func transactionalBatch(record wire.Record, mark wire.Producer) wire.Batch {
 	return batch
 }
 
-func (c *counter) produce(record *txnRecord, then func()) {
+func (c *counter) produce(t *transaction, record *txnRecord, then func()) {
 	batch := transactionalBatch(wire.Record{Key: []byte(record.key), Value: fmt.Append(nil, record.count)},
 		wire.Producer{ID: uint64(c.producerID), Epoch: uint16(c.epoch), Sequence: uint32(c.sequences[record.partition])})
-	c.sequences[record.partition]++
 	request := &kmsg.ProduceRequest{Version: c.version(8, 12), Acks: -1, TransactionID: new(c.txnID()), Topics: []kmsg.ProduceRequestTopic{
 		{Topic: txnTopic, Partitions: []kmsg.ProduceRequestTopicPartition{{Partition: record.partition, Records: batch}}},
 	}}
-	c.earlier = append(c.earlier, request)
+	if c.earlier = append(c.earlier, request); c.random.OneIn(40) { // It is held up, and given up.
+		c.end(t, false)
+		return
+	}
+	c.sequences[record.partition]++
 	codeOf := func(response *kmsg.ProduceResponse) protocol.Code { return response.Topics[0].Partitions[0].ErrorCode }
 	insist(c, request, codeOf, func(response *kmsg.ProduceResponse, code protocol.Code, _ bool) {
 		record.forecast = response.Topics[0].Partitions[0].BaseOffset
@@ -391,9 +394,9 @@ func (c *counter) sendOffsets(t *transaction, then func()) {
 	})
 }
 
-func (c *counter) end(t *transaction) {
+func (c *counter) end(t *transaction, commits bool) {
 	request := &kmsg.EndTxnRequest{
-		Version: c.version(2, 5), TransactionalID: c.txnID(), ProducerID: c.producerID, ProducerEpoch: c.epoch, Commit: !c.random.OneIn(5),
+		Version: c.version(2, 5), TransactionalID: c.txnID(), ProducerID: c.producerID, ProducerEpoch: c.epoch, Commit: commits,
 	}
 	c.earlier = append(c.earlier, request)
 	t.mayCommit = request.Commit && (c.successor == nil || c.successor.initAt == 0 || c.hasRetaken)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/core/base/slotindex"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
 )
@@ -13,7 +14,8 @@ import (
 // txnDesk is the part of a conversation that serves transactions. Every decision is the leader's planner's, so any node can.
 type txnDesk struct {
 	*Conn
-	txns knownTxns
+	txns      knownTxns
+	presences presences
 }
 
 // transact serves the requests about transactions, and reports whether this was one.
@@ -79,6 +81,7 @@ func (c *txnDesk) extendTxn(x *exchange, name string, producer wire.TxnProducer,
 	c.stepTxn(x, request, 1, func(result *wire.Result, _ bool) {
 		if result.Code == wire.OK {
 			c.txns.note(name, uint64(result.Sequence), -1)
+			c.presences.of(name).hear(uint64(result.Sequence))
 		}
 		then(protocol.TxnCode(result.Code, x.Body.GetVersion() >= 2), result)
 	})
@@ -136,6 +139,11 @@ func (c *txnDesk) stage(x *exchange, request *kmsg.ProduceRequest, part wire.Str
 	}
 	mark, _ := part.Batch.Producer()
 	ref := wire.TxnRef{Name: *request.TransactionID, Producer: wire.TxnProducer{ID: mark.ID, Epoch: mark.Epoch}, OwnEpoch: request.Version >= 12}
+	var sent txnPart
+	if !c.client.MayRepartition(request) {
+		sent = txnPart{slotindex.Of(part.Stream), mark.Sequence}
+	}
+	ref.Number = c.presences.arrive(ref.Name, sent, x.arrivedAt)
 	arrivedAt, tries, inDoubt := x.arrivedAt, 0, false
 	var try func()
 	try = func() {
@@ -144,6 +152,9 @@ func (c *txnDesk) stage(x *exchange, request *kmsg.ProduceRequest, part wire.Str
 		staging.Batches, staging.Rider = []wire.StreamBatch{part}, &wire.Rider{Txn: &wire.TxnRider{TxnRef: ref}}
 		c.write(x, staging, func(result *wire.Result) {
 			c.observeWrite(arrivedAt, result)
+			if result.Code == wire.Busy && result.Sequence != 0 {
+				c.presences.of(ref.Name).refuse(sent, uint64(result.Sequence), c.now)
+			}
 			overtookAResubmission := result.Code == wire.SequenceGap && c.resubmitted != resubmittedBefore && tries < maxTries
 			switch {
 			case c.mayRepeat(x, result, tries) || overtookAResubmission:
@@ -178,8 +189,16 @@ func (c *txnDesk) stageOffsets(x *exchange, request *kmsg.TxnOffsetCommitRequest
 		return protocol.None
 	}
 	// The client has read these partitions, so this node almost surely knows them, and need not ask the leader.
-	c.consult(x, &wire.CatalogRequest{Topics: names}, func(catalog *wire.Catalog) {
+	question := &wire.CatalogRequest{Topics: names}
+	if request.Version < 5 && wire.CheckName(request.TransactionalID) == nil {
+		// A stale view would leave the refusal to the leader, whose code such a client does not retry.
+		question.Txns, question.Linearizable = []string{request.TransactionalID}, c.client.RetriesOnlyUnknownTopics(request)
+	}
+	c.consult(x, question, func(catalog *wire.Catalog) {
 		refusal := refusalBy(catalog)
+		if refusal == protocol.None && len(catalog.Txns) > 0 {
+			refusal = c.screenLateOffsets(x, request, &catalog.Txns[0])
+		}
 		if refusal == protocol.None {
 			c.groupDesk.coordinate(x)
 			return

@@ -13,6 +13,7 @@ func (c *Coordinator) stageOffsets(call Call, request *kmsg.TxnOffsetCommitReque
 	response := request.ResponseKind().(*kmsg.TxnOffsetCommitResponse)
 	batch := committingOffsets{txn: &wire.GroupTxn{TxnOwner: call.User, TxnRef: wire.TxnRef{
 		Name: request.TransactionalID, Producer: protocol.TxnProducer(request.ProducerID, request.ProducerEpoch), OwnEpoch: request.Version >= 5,
+		Number: call.TxnNumber,
 	}}}
 	for _, topic := range request.Topics {
 		parts := make([]kmsg.TxnOffsetCommitResponseTopicPartition, len(topic.Partitions))

@@ -93,6 +93,8 @@ type Request struct {
 	Unfinished bool
 	// Oversized says that the piece's batch was too large to keep, and has been skipped.
 	Oversized bool
+	// TxnNumber goes to the coordinator with a transaction's offsets. See wire.TxnRef.Number.
+	TxnNumber uint64
 }
 
 // Response answers the request with the same Correlation.

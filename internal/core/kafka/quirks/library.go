@@ -79,3 +79,13 @@ func (c *Client) LeavesTheLeader(request *kmsg.MetadataRequest) bool {
 	}
 	return request.Version >= 12
 }
+
+// MayRepartition reports whether a retry can be for other partitions than its first try, as kafkajs's can.
+func (c *Client) MayRepartition(request *kmsg.ProduceRequest) bool {
+	return c.library == otherLibrary && !c.library.keepsTimes(request.Version)
+}
+
+// RetriesOnlyUnknownTopics reports whether the client may be kafkajs, which sends a transaction's offsets again after no other code.
+func (c *Client) RetriesOnlyUnknownTopics(request *kmsg.TxnOffsetCommitRequest) bool {
+	return c.library == otherLibrary && request.Version <= 1
+}

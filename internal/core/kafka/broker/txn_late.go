@@ -1,0 +1,86 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/base/slotindex"
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+// Before KIP-890 a batch or offsets say nothing of which transaction they are for, so those of an aborted one could join the next.
+// After an abort the log takes them only from a connection whose client has been heard from since. Adding to a transaction shows that.
+// So does repeating a request that was just refused, which a client that has given it up never does.
+
+// maxRefusals bounds what is kept of those. A client repeats them all, and any one will do.
+const maxRefusals = 32
+
+// txnPart is what a request has in common with its retry. It is zero if that is nothing.
+type txnPart struct {
+	name     slotindex.Hash // Of a batch's stream, or of the offsets' group.
+	sequence uint32
+}
+
+type refusedPart struct {
+	txnPart
+	at time.Duration
+}
+
+// presence is what a connection has shown of one transactional producer.
+type presence struct {
+	heardIn   uint64 // The latest transaction that had begun before the client sent something.
+	refusedIn uint64 // The one that was open at these refusals.
+	refused   []refusedPart
+}
+
+// presences has one for each transactional ID.
+type presences map[string]*presence
+
+func (p *presences) of(name string) *presence {
+	if (*p)[name] == nil {
+		if *p == nil || len(*p) >= maxKnownTxns {
+			*p = presences{}
+		}
+		(*p)[name] = new(presence)
+	}
+	return (*p)[name]
+}
+
+// arrive returns the number that goes to the log with a part. See wire.TxnRef.Number.
+func (p presences) arrive(name string, part txnPart, at time.Duration) uint64 {
+	known := p[name]
+	if known == nil {
+		return 0
+	}
+	if slices.ContainsFunc(known.refused, func(earlier refusedPart) bool { return earlier.txnPart == part && earlier.at < at }) {
+		known.hear(known.refusedIn)
+	}
+	return known.heardIn
+}
+
+func (p *presence) hear(number uint64) { *p = presence{heardIn: max(p.heardIn, number)} }
+
+func (p *presence) refuse(part txnPart, number uint64, now time.Duration) {
+	if number != p.refusedIn || now-p.refused[0].at > patience {
+		p.refusedIn, p.refused = number, nil
+	}
+	if len(p.refused) < maxRefusals {
+		p.refused = append(p.refused, refusedPart{part, now})
+	}
+}
+
+// screenLateOffsets refuses what the leader would, since the coordinator's answer has no place for the open transaction's number.
+func (c *txnDesk) screenLateOffsets(x *exchange, request *kmsg.TxnOffsetCommitRequest, view *wire.TxnView) protocol.Code {
+	sent := txnPart{name: slotindex.Of(request.Group)}
+	x.TxnNumber = c.presences.arrive(request.TransactionalID, sent, x.arrivedAt)
+	if !view.MayBeAbandoned(&wire.TxnRef{Producer: protocol.TxnProducer(request.ProducerID, request.ProducerEpoch), Number: x.TxnNumber}) {
+		return protocol.None
+	}
+	if c.presences.of(request.TransactionalID).refuse(sent, view.Number, c.now); c.client.RetriesOnlyUnknownTopics(request) {
+		return protocol.UnknownTopicOrPartition
+	}
+	return protocol.CoordinatorLoadInProgress
+}
