@@ -80,13 +80,22 @@ func (c ColdPlan) Sift(bundle *wire.AppendBundle, at int, hasRoom bool, unknown 
 			worst = max(worst, c.obstacleToProducer(bundle.Write(at).(*wire.AppendRequest), hasRoom, unknown))
 		}
 	case *wire.GroupRequest:
-		return c.obstacleToGroup(&whole.ChangeGroup, hasRoom, unknown)
+		if staging := whole.Txn; staging != nil {
+			worst = c.obstacleToTxn(staging.Name, staging.TxnOwner, hasRoom, unknown)
+		}
+		return max(worst, c.obstacleToGroup(&whole.ChangeGroup, hasRoom, unknown))
+	case *wire.TxnRequest:
+		c.eachName(whole, check)
+		return max(worst, c.obstacleToTxn(whole.Name, whole.Owner, hasRoom, unknown))
 	case *wire.ClientRequest:
 		client = whole.Client
 	case *wire.AppendRequest:
 		client = whole.Client
 		c.eachName(whole, check)
 		worst = max(worst, c.obstacleToProducer(whole, hasRoom, unknown))
+		if whole.Rider != nil && whole.Rider.Txn != nil {
+			worst = max(worst, c.obstacleToTxn(whole.Rider.Txn.Name, whole.Owner, hasRoom, unknown))
+		}
 	default:
 		c.eachName(whole, check)
 	}

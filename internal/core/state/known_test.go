@@ -3,7 +3,6 @@ package state
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
@@ -28,26 +27,6 @@ func TestAUserAtItsQuotaConfiguresItsStream(t *testing.T) {
 	request.Owner = "ann"
 	if result := l.decide(request); result.Code != wire.OK {
 		bug.Errorf("its first setting got %v", result.Code)
-	}
-}
-
-func TestAFencedProducerStaysFencedOnceItsIDHasExpired(t *testing.T) {
-	bug, l := knownbug.Expect(t, "K14"), newLeader(t, New(wire.Membership{}), roomyLimits())
-	fenced := l.initTxn("writer")
-	l.commit()
-	l.initTxn("writer")
-	l.commit()
-	raiseEpoch := func() wire.Code {
-		return l.decide(&wire.TxnRequest{Action: wire.InitTxn, TxnRef: fenced.TxnRef, Timeout: time.Minute}).Code
-	}
-	if raiseEpoch() == wire.OK {
-		t.Fatal("the first producer was not fenced")
-	}
-	l.state.clock.age += (txnIdleFactor + 1) * l.planner.limits.ClientIdleMillis
-	l.commands = l.planner.Txns().Timeouts(0, 1<<20)
-	l.commit()
-	if raiseEpoch() == wire.OK {
-		bug.Errorf("the fenced producer was given a new epoch")
 	}
 }
 

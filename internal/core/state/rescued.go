@@ -17,6 +17,7 @@ const (
 func breakWithLostHistory(s *State, cluster wire.ClusterID) {
 	leap := leapOf(cluster) / countLeapDivisor
 	s.cursorChanges += leap
+	s.Cold.shelved.endedTxnStep = s.txnChanges
 	s.txnChanges += leap
 	s.ErasureNumbers = append(slices.Clip(s.ErasureNumbers), wire.ErasureLeap{After: s.Cleaning.Erasures.Count(), Leap: leap})
 	base := &s.Coordinators.BaseGeneration

@@ -7,7 +7,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Idle client IDs, Kafka's producers and groups' offsets leave memory as streams do. Such a row is shelved: it becomes the content of a row
+// Idle client IDs, Kafka's producers, transactional IDs and groups' offsets leave memory as streams do. Such a row is shelved: it becomes the content of a row
 // among the streams', under a name that no stream can have, and goes to the files with them. A wire.LoadRows of that name puts it back,
 // and leaves a tombstone, which a merge drops once it has nothing older to hide.
 
@@ -17,6 +17,7 @@ const (
 	clientShelf   = shelfMark + "c"
 	groupShelf    = shelfMark + "g"
 	producerShelf = shelfMark + "p"
+	txnShelf      = shelfMark + "t"
 )
 
 func isShelfName(name string) bool { return strings.HasPrefix(name, shelfMark) }
@@ -31,9 +32,10 @@ func isTombstone(name, value []byte) bool { return name[0] == shelfMark[0] && va
 
 // shelved says what is on the shelf, so that most names which memory lacks need no search.
 type shelved struct {
-	named, issued, keys, producers, groups uint64
+	named, issued, keys, producers, groups, txns uint64
 	// The highest numbers that have ever been shelved, and the highest of an ID that a rescue has ended there.
 	highestID, highestProducer, endedID uint64
+	endedTxnStep                        uint64 // The count of changes to transactions at the latest rescue.
 }
 
 func (s *shelved) Fields(c *wire.Codec) {
@@ -42,10 +44,12 @@ func (s *shelved) Fields(c *wire.Codec) {
 	}
 	if c.Since(6) {
 		wire.Uint(c, &s.keys)
+		wire.Uint(c, &s.txns)
+		wire.Uint(c, &s.endedTxnStep)
 	}
 }
 
-func (s *shelved) count() uint64 { return s.named + s.issued + s.keys + s.producers + s.groups }
+func (s *shelved) count() uint64 { return s.named + s.issued + s.keys + s.producers + s.groups + s.txns }
 
 func (s *shelved) clients(id string) *uint64 {
 	if wire.IsIdempotencyID(id) {
@@ -95,6 +99,11 @@ func (r Rows) shelve(command *wire.ShelveRows) {
 			indexGroup(r.State, r.groups.find(key).slot, nil, g.committedOffsets.all())
 			account, charge, g.shelvedAfter = g.account, g.shelveOffsets(), r.offsetDrops
 			counts.groups++
+		case txnShelf:
+			t := r.txn(key)
+			account, charge = t.account, t.charge(key)
+			r.txns.remove(key)
+			counts.txns++
 		}
 		r.accounts.refund(account, charge)
 		r.accounts.charge(r.accounts.open(encodedStream(row.Value).life().owner), charge.onShelf())
@@ -128,6 +137,14 @@ func (r Rows) unshelve(name string, value encodedStream) {
 		indexGroup(r.State, r.groups.find(key).slot, g.committedOffsets, offsets.CommittedOffsets)
 		_, dead := sortShelved(r.State, g, offsets.CommittedOffsets)
 		removeOffsets(r.State, key, dead)
+	case txnShelf:
+		t, created := r.txns.create(key)
+		assert.That(created && life.unpack(t), "only a shelved transactional ID is loaded")
+		t.usedAt, t.account, charge = r.clock.age, account, t.charge(key)
+		if counts.txns--; t.Version <= counts.endedTxnStep {
+			t.replaceProducer(txnStep{r.txnChanges, &r.clock})
+			r.accounts.charge(account, t.charge(key).minus(charge))
+		}
 	}
 	r.accounts.charge(account, charge.minus(charge.onShelf()))
 	r.streams.setEncoded(keyOf(name), tombstone)

@@ -15,8 +15,8 @@ type Sweep struct {
 	IsDue func(name, value []byte) bool
 }
 
-// Sweeps has one for streams, one for issued IDs and one for producers.
-type Sweeps [3]Sweep
+// Sweeps has one each for streams, issued IDs, producers and transactional IDs.
+type Sweeps [4]Sweep
 
 // Sweeps says what may expire now.
 func (c ColdPlan) Sweeps() (sweeps Sweeps) {
@@ -30,14 +30,14 @@ func (c ColdPlan) Sweeps() (sweeps Sweeps) {
 		}}
 	}
 	if c.state.accounts.total[shelfBytes] > 0 {
-		sweeps[1], sweeps[2] = c.shelfSweeps()
+		sweeps[1], sweeps[2], sweeps[3] = c.shelfSweeps()
 	}
 	return sweeps
 }
 
 // shelfSweeps ends an issued ID when it would have ended in memory. A producer has no such term, since its retries are safe only while
-// it is remembered. It goes once it has long been idle and its user has taken half of its room on the shelf.
-func (c ColdPlan) shelfSweeps() (ids, producers Sweep) {
+// it is remembered. It goes once it has long been idle and its user has taken half of its room on the shelf. So does a transactional ID.
+func (c ColdPlan) shelfSweeps() (ids, producers, txns Sweep) {
 	now, pressedIdle, endedID := c.state.clock.age, c.limits.ClientIdleMillis/PressedIdleDivisor, c.state.Cold.shelved.endedID
 	idleBefore, basis := now-c.limits.ClientIdleMillis, [2]uint64{1, uint64(now / max(pressedIdle, 1))}
 	shortOfIDs, shortOfShelf := make(map[string]bool), make(map[string]bool)
@@ -64,7 +64,15 @@ func (c ColdPlan) shelfSweeps() (ids, producers Sweep) {
 			return shortOfShelf[content.owner] && content.unpack(&row) && row.usedAt < idleBefore
 		}}
 	}
-	return ids, producers
+	if len(shortOfShelf) > 0 && c.state.Cold.shelved.txns > 0 {
+		idleBefore := now - txnIdleFactor*c.limits.ClientIdleMillis
+		txns = Sweep{txnShelf, basis, func(_, value []byte) bool {
+			var row txn
+			content := encodedStream(value).life()
+			return shortOfShelf[content.owner] && content.unpack(&row) && row.usedAt < idleBefore
+		}}
+	}
+	return ids, producers, txns
 }
 
 func (sweeps *Sweeps) findsDue(name, value []byte) bool {
@@ -119,11 +127,15 @@ func (c ColdPlan) ExpireShelved(names []string, maxBytes int) (commands []wire.C
 			continue
 		}
 		loads.Rows, maxBytes = append(loads.Rows, wire.LoadedRow{Name: name, Value: value}), maxBytes-2*len(name)-len(value)
-		if shelf, key := splitShelfName(name); shelf == clientShelf {
+		content := value.life()
+		switch shelf, key := splitShelfName(name); shelf {
+		case clientShelf:
 			commands = append(commands, c.expireClient(key))
-		} else {
+		case txnShelf:
+			end := &wire.ChangeTxn{Action: wire.ForgetTxn, Name: txnName(key, content.owner), Owner: content.owner}
+			commands = append(commands, c.Txns().changeTxn(end, true).Command)
+		default:
 			var row producer
-			content := value.life()
 			content.unpack(&row)
 			commands = append(commands, c.forgetProducer(key, &row))
 		}

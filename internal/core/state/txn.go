@@ -196,6 +196,7 @@ func (s *txnStream) batches() (batches []wire.StagedBatch) {
 	return batches
 }
 
+// Fields is also the form on the shelf, where rows have no version. A field that comes after version 6 must stay out of that.
 func (t *txn) Fields(c *wire.Codec) {
 	if c.Decoding() {
 		*t = txn{}

@@ -9,11 +9,14 @@ import (
 const (
 	// txnSweepRows is how many open transactions one sweep looks at, and how many idle IDs.
 	txnSweepRows = 256
-	// txnIdleFactor makes an idle transactional ID last a week by default, as Kafka's do.
+	// txnIdleFactor keeps an idle transactional ID in memory for a week by default, which is how long Kafka's last.
 	txnIdleFactor = 7
+	// maxShelvedTxnBytes bounds the charge for a shelved row's sequence numbers. It allows for some 20,000 partitions.
+	maxShelvedTxnBytes = 1 << 20
 )
 
-// Timeouts plans the abort of transactions that have timed out, and the end of idle IDs, up to about maxBytes of commands.
+// Timeouts plans the abort of transactions that have timed out, and the shelving of idle IDs, up to about maxBytes of commands.
+// Only an ID's row knows how its last transaction ended and who is fenced, so it is forgotten only if the shelf has no room.
 //
 // The log's own clock stands nearly still in a quiet log, so the leader times each transaction by its own. It starts from what the
 // log's clock shows to have passed, so elections put a timeout off but do not prevent it.
@@ -39,12 +42,20 @@ func (p TxnPlan) Timeouts(now time.Duration, maxBytes int) (commands []wire.Comm
 			plan(key, &row, wire.FailTxn)
 		}
 	}
-	for left := min(s.txns.used, txnSweepRows); left > 0 && maxBytes > 0; left-- {
+	shelf := p.Cold().beginShelving(maxBytes)
+	for left := min(s.txns.used, txnSweepRows); left > 0 && min(maxBytes, shelf.bytesLeft) > 0; left-- {
 		planned.slotAt = (planned.slotAt + 1) % s.txns.used
 		row := *s.txns.at(planned.slotAt)
-		if _, isPlanned := planned.get(row.name); row.name != "" && !isPlanned && p.hasIdledOut(&row.value) {
+		switch _, isPlanned := planned.get(row.name); {
+		case row.name == "" || isPlanned || !p.hasIdledOut(&row.value) || p.moving[txnShelf+row.name]:
+		case !shelf.hasShelfFor(row.value.account) || row.value.resting.bytes > maxShelvedTxnBytes:
 			plan(row.name, &row.value, wire.ForgetTxn)
+		case !shelf.isCrowded():
+			shelf.add(txnShelf+row.name, row.value.account, &row.value)
 		}
+	}
+	if len(shelf.command.Rows) > 0 {
+		commands = append(commands, shelf.finish())
 	}
 	return commands
 }
@@ -52,4 +63,13 @@ func (p TxnPlan) Timeouts(now time.Duration, maxBytes int) (commands []wire.Comm
 func (p TxnPlan) hasIdledOut(row *txn) bool {
 	idle, usual := p.state.clock.age-row.usedAt, p.limits.ClientIdleMillis
 	return !row.IsOpen() && (idle > txnIdleFactor*usual || idle > usual/PressedIdleDivisor && p.underPressure(p.state.accounts.list[row.account].user))
+}
+
+// obstacleToTxn is obstacleTo, for a write's transactional ID.
+func (c ColdPlan) obstacleToTxn(name, owner string, hasRoom bool, unknown *[]string) Obstacle {
+	key := wire.WithOwner(name, owner)
+	if name == "" || !c.moving[txnShelf+key] && (c.state.Cold.shelved.txns == 0 || new(c.Txns().txn(key)).exists()) {
+		return NoObstacle
+	}
+	return c.obstacleOnShelf(txnShelf+key, hasRoom, unknown)
 }

@@ -135,7 +135,7 @@ func (t *txn) judgeInit(request *wire.TxnRequest) *wire.Result {
 		return new(goOnAs(t.Producer, t.Number))
 	}
 	if !t.exists() {
-		return nil
+		return new(refusal(wire.StaleEpoch, "transactional ID %q is not known, so this producer may have been fenced", request.Name))
 	}
 	return new(refusal(wire.StaleEpoch, "transactional ID %q has another producer now", request.Name))
 }

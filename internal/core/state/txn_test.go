@@ -85,18 +85,6 @@ func TestABatchThatWasGivenUpDoesNotJoinTheNextTransaction(t *testing.T) {
 	c.stage(wire.OK, "out", 0, "wanted")
 }
 
-func TestACommitIsNotCalledFailedOnceItsIDHasExpired(t *testing.T) {
-	bug, c := knownbug.Expect(t, "K13"), withStagedOffset(t)
-	c.step(wire.OK, wire.CommitTxn)
-	c.commit()
-	c.state.clock.age += (txnIdleFactor + 1) * c.planner.limits.ClientIdleMillis
-	c.commands = c.planner.Txns().Timeouts(0, 1<<20)
-	c.commit()
-	if retry := c.decide(&wire.TxnRequest{Action: wire.CommitTxn, TxnRef: c.TxnRef}); retry.Code != wire.OK && retry.Code != wire.Unknown {
-		bug.Errorf("the retry of a commit got %v", retry.Code)
-	}
-}
-
 func TestAStreamsRosterAbortsItsFormerWorkersThoughTheyHaveNoOffsets(t *testing.T) {
 	const process = "-00010203-0405-0607-0809-0a0b0c0d0e0f"
 	l := newLeader(t, New(wire.Membership{}), roomyLimits())

@@ -36,9 +36,6 @@ type counter struct {
 	successor *counter
 	initAt    time.Duration // When it first had its producer ID.
 	initDoubt bool          // A request for that went unanswered, and may fence it at any time.
-	// mayHaveExpired is of the ID since initAt. If it did, a fenced producer that initialises again takes it afresh, as in Kafka.
-	mayHaveExpired func() bool
-	hasRetaken     bool
 
 	earlier []kmsg.Request // Of its last transaction.
 }
@@ -139,9 +136,7 @@ func (c *counter) initialize() {
 			c.wrong("%s got code %d to an InitProducerId", c.name, code)
 		default:
 			if c.producerID < 0 {
-				c.initAt, c.initDoubt, c.mayHaveExpired = c.now(), doubted, c.Ledger.Clients.TimeIdleness()
-			} else if s := c.successor; s != nil && s.initAt != 0 && s.mayHaveExpired() && response.ProducerID != c.producerID {
-				c.hasRetaken = true
+				c.initAt, c.initDoubt = c.now(), doubted
 			}
 			c.goOnAs(response.ProducerID, response.ProducerEpoch)
 			c.join()
@@ -399,7 +394,7 @@ func (c *counter) end(t *transaction, commits bool) {
 		Version: c.version(2, 5), TransactionalID: c.txnID(), ProducerID: c.producerID, ProducerEpoch: c.epoch, Commit: commits,
 	}
 	c.earlier = append(c.earlier, request)
-	t.mayCommit = request.Commit && (c.successor == nil || c.successor.initAt == 0 || c.hasRetaken)
+	t.mayCommit = request.Commit && (c.successor == nil || c.successor.initAt == 0)
 	mayHaveExpired := c.Ledger.Clients.TimeIdleness()
 	codeOf := func(response *kmsg.EndTxnResponse) protocol.Code { return response.ErrorCode }
 	insist(c, request, codeOf, func(response *kmsg.EndTxnResponse, code protocol.Code, doubted bool) {

@@ -33,6 +33,9 @@ type Clients struct {
 // The documented rules of expiry that no setting changes.
 const longestStep, producersPerClient = 100, 4
 
+// roomForAll is a shelf that no run fills.
+const roomForAll = 1 << 24
+
 // age is called for each committed frame, before its commands.
 func (cs *Clients) age(frame *sealed) {
 	if cs.living > cs.rules.IssuedClients {
@@ -65,7 +68,6 @@ func (cs *Clients) forget(producer wire.ForgetProducer, frame *sealed) {
 	if !cs.idleSince(usedAt) && !(crowded && cs.outOfUse(usedAt)) {
 		cs.fail(failure.DeletedByRule, "the frame %v forgets the active producer %d", frame.LogID(), producer.ID)
 	}
-	const roomForAll = 1 << 24
 	if cs.rules.ShelfBytes >= roomForAll {
 		cs.fail(failure.DeletedByRule, "the frame %v forgets producer %d, though the files have room for it", frame.LogID(), producer.ID)
 	}
@@ -181,9 +183,11 @@ func (cs *Clients) Implies(saved *state.State) error {
 	return cmp.Or(cs.impliesCursors(saved), cs.Users.implies(saved.Users, saved.LogID))
 }
 
-// TimeIdleness returns what reports whether a transactional ID that is used now could have expired since.
+// TimeIdleness returns what reports whether a transactional ID that is used now could have been forgotten since, for want of a shelf.
 func (cs *Clients) TimeIdleness() (mayHaveExpired func() bool) {
 	const idleTimes = 7
 	usedAt := cs.elapsed
-	return func() bool { return cs.elapsed-usedAt > idleTimes*cs.rules.ClientIdle.Milliseconds() }
+	return func() bool {
+		return cs.rules.ShelfBytes < roomForAll && cs.elapsed-usedAt > idleTimes*cs.rules.ClientIdle.Milliseconds()
+	}
 }

@@ -1,0 +1,83 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/wire"
+)
+
+// idleOutTxns lets every transactional ID leave memory, for a shelf of this size.
+func (l *leader) idleOutTxns(shelfBytes int) {
+	l.commit()
+	l.planner.limits.GenerationBytes, l.planner.limits.ShelfBytes = 1<<20, shelfBytes
+	l.state.clock.age += (txnIdleFactor + 1) * l.planner.limits.ClientIdleMillis
+	l.commands = l.planner.Txns().Timeouts(0, 1<<20)
+	if l.commit(); l.state.txns.count() > 0 {
+		l.t.Fatal("an idle ID is still in memory")
+	}
+}
+
+// sifted loads the rows that a write needs, as a replica does before it decides.
+func (l *leader) sifted(write wire.Write) wire.Write {
+	if cold := l.planner.Cold(); cold.MustSift() && cold.Sift(&wire.BundleOf(0, write).AppendBundle, 0, true, new([]string)) == Unloaded {
+		l.commands = append(l.commands, cold.Loads(1<<20))
+		l.commit()
+	}
+	return write
+}
+
+func (c *txnClient) raiseEpoch(want wire.Code) {
+	c.t.Helper()
+	c.expect(want, c.sifted(&wire.TxnRequest{Action: wire.InitTxn, TxnRef: c.TxnRef, Timeout: time.Minute}))
+}
+
+func TestACommitIsNotCalledFailedOnceItsIDHasExpired(t *testing.T) {
+	c := withStagedOffset(t)
+	c.step(wire.OK, wire.CommitTxn)
+	c.commit()
+	charged := c.state.accounts.total
+	c.idleOutTxns(1 << 20)
+	c.restart()
+	if c.expect(wire.OK, c.sifted(&wire.TxnRequest{Action: wire.CommitTxn, TxnRef: c.TxnRef})); c.state.accounts.total != charged {
+		t.Errorf("the charges were %v, and are %v", charged, c.state.accounts.total)
+	}
+}
+
+func TestAFencedProducerStaysFencedOnceItsIDHasExpired(t *testing.T) {
+	for shelfBytes, heirGets := range map[int]wire.Code{1 << 20: wire.OK, 0: wire.StaleEpoch} {
+		l := newLeader(t, New(wire.Membership{}), roomyLimits())
+		fenced, heir := l.initTxn("writer"), l.initTxn("writer")
+		l.idleOutTxns(shelfBytes)
+		fenced.raiseEpoch(wire.StaleEpoch)
+		heir.raiseEpoch(heirGets)
+	}
+}
+
+func TestARescueFencesAShelvedIDsProducer(t *testing.T) {
+	c := newLeader(t, New(wire.Membership{}), roomyLimits()).initTxn("writer")
+	c.idleOutTxns(1 << 20)
+	c.leader = rescued(t, c.state)
+	c.raiseEpoch(wire.StaleEpoch)
+}
+
+func TestAFullShelfGivesUpOldTransactionalIDs(t *testing.T) {
+	c := newLeader(t, New(wire.Membership{}), roomyLimits()).initTxn("writer")
+	c.idleOutTxns(txnRowBytes)
+	cold := c.planner.Cold()
+	c.commands, _ = cold.ExpireShelved(cold.Outlived(new(cold.Sweeps()), 10), 1<<20)
+	if c.commit(); c.state.accounts.total != (usage{}) {
+		t.Errorf("the charges are still %v", c.state.accounts.total)
+	}
+	c.initTxn("writer").step(wire.OK, wire.ExtendTxn)
+}
+
+func TestACommitIsNotCalledFailedThoughTheShelfIsFull(t *testing.T) {
+	bug, c := knownbug.Expect(t, "K13"), withStagedOffset(t)
+	c.step(wire.OK, wire.CommitTxn)
+	c.idleOutTxns(0)
+	if retry := c.decide(&wire.TxnRequest{Action: wire.CommitTxn, TxnRef: c.TxnRef}); retry.Code != wire.OK && retry.Code != wire.Unknown {
+		bug.Errorf("the retry of a commit got %v", retry.Code)
+	}
+}
