@@ -1,10 +1,33 @@
 # t-kafka-5 and t-kafka-6: large transactions on disks with little room
 
-**Open.** An independent test with stock clients found both, each in 4 runs of 4. No fix has been tried. The causes are from reading, and the marked tests show only the planner's part.
+An independent test with stock clients found both, each in 4 runs of 4.
 
 **t-kafka-5.** Transactions of 100 to 150 MB stopped all appends, on disks with under about twice that to spare. Staged batches are in the state, and so in both checkpoints, whose reserve is only an eighth of the last one.
-With no checkpoint no segment is dropped. The state cannot shrink, since neither an abort nor a timeout is logged on full disks (`TestAnAbortFreesItsStagedRecordsOnFullDisks`).
-A fix must reserve the checkpoints' room as batches are staged, or refuse them, and let aborts use the open segment's reserve.
+With no checkpoint no segment is dropped. The state could not shrink, since neither an abort nor a timeout was logged on full disks.
 
-**t-kafka-6.** The disks filled while a commit of 100 MB was being published. Until there was room, `read_committed` had 500 credits and 56 of their debits.
-The decision reserves no room for the second copy that publishing writes (`TestFullDisksLeaveNoCommitHalfDone`). A fix must have a majority reserve it first.
+**t-kafka-6.** The disks filled while a commit of 100 MB was being published. Until there was room, `read_committed` had 500 credits and 56 of their debits. The decision took no account of the second copy that publishing writes.
+
+## The fix
+
+- Each replica reports how many files its disk would hold once both checkpoints have grown to its state's size. The figure that users' shares go by would not do, since it says "many" while retention keeps up.
+- A large transaction's batches, and its decision, need room by that figure on a majority for all of it, and for those already decided. To refuse only the commit would be too late for Flink, which has by then completed its checkpoint.
+- While what is left to publish needs all the room, other appends find the disks full. A piece is not held to its user's share.
+- An abort, a timeout or a new producer that drops staged records may use the open segment's reserve.
+
+**Tests.** `TestATransactionEndsOnFullDisksAndSoFreesThem` and `TestALargeTransactionIsNeitherStagedNorDecidedBeyondTheRoomToPublishIt`. The first replaces a marked test that asked the planner alone.
+
+| disk, `retain_mb`, transactions in MB | before | now, once each |
+| --- | --- | --- |
+| 200, 32, 100; 480, 256, 150 | the second or third stopped the log | the first is refused, and appends go on |
+| 1,000, 640, 150 | the log stopped | the second is refused, and appends go on |
+| 200, 32, 60 of 5 | all commit | all commit |
+| 180, none, 100 | half published | refused while it is staged |
+| 280, none, 100 | committed | **refused while it is staged** |
+| 900, none, 100 | committed | committed, as on 500 |
+
+**Cost.** The rule counts on no segment being dropped, and on both checkpoints being written. So it refuses some transactions that would have got by, as in the fifth row. Only the refusal's message says why, and `status` does not. A peer's status has one more field.
+
+## Still open
+
+The room is counted, not allocated. If other files take it during the second or so of publishing, or the majority that had it is lost, the rest still waits for room (`TestFullDisksLeaveNoCommitHalfDone`).
+To allocate it, every replica would have to prepare files as far ahead as the leader asks, and keep them across elections. That was not built.

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -42,5 +43,19 @@ func TestTransactionalIDsBelongToTheirUsers(t *testing.T) {
 	c.holds("a.1=hers")
 	if offset, _ := localtest.Get(kadm.NewClient(alice).FetchOffsets(c.ctx, "a.g"))(t).Lookup("a.1", 0); offset.At != 7 {
 		t.Errorf("her group is at %+v", offset)
+	}
+}
+
+func TestALargeTransactionIsHeldToItsUsersRightsAtItsCommit(t *testing.T) {
+	c := startCluster(t)
+	alice := c.franzAs("alice", kgo.TransactionalID("large"))
+	localtest.Must(t, alice.BeginTransaction())
+	for range 10 {
+		c.expect("alice stages", c.produce(alice, "a.1", strings.Repeat("x", 900_000)), nil)
+	}
+	c.user("revoke", "alice", "--append", "a.")
+	c.expect("alice commits", alice.EndTransaction(c.ctx, kgo.TryCommit), kerr.ProducerFenced)
+	if held := len(c.values()); held > 0 {
+		t.Errorf("the log has %d bytes", held)
 	}
 }

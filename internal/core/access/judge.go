@@ -94,6 +94,11 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 		if len(r.Append)+len(r.Groups) == 0 {
 			return "append to any stream, or use any group"
 		}
+		for _, stream := range request.Streams {
+			if !r.Append.Cover(stream) {
+				return fmt.Sprintf("append to stream %.255q", stream)
+			}
+		}
 	case *wire.CursorRequest:
 		return r.lacksToUseCursors(request.Names()...)
 	case *wire.UsersRequest:

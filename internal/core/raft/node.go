@@ -64,9 +64,11 @@ type Conditions struct {
 	Wall      int64 // Dates frames.
 	DiskFull  bool
 	Room      wire.Room
-	FreeFiles int64         // How many more files the disk would hold beyond Room, up to wire.ManyFiles.
-	SyncTime  time.Duration // How long the disk is taking to write and sync.
-	DiskHung  bool
+	FreeFiles int64 // How many more files the disk would hold beyond Room, up to wire.ManyFiles.
+	// UnclaimedFiles is as in wire.PeerStatus.
+	UnclaimedFiles int64
+	SyncTime       time.Duration // How long the disk is taking to write and sync.
+	DiskHung       bool
 	// DiskBacksUp says that frames which are not yet synced have nearly filled their memory.
 	DiskBacksUp bool
 	NoReserve   bool // The next segment's file is not allocated yet, so a leader seals no writes.

@@ -65,6 +65,25 @@ func (s *Space) Headroom() (bytes int64, known bool) {
 	return segments*int64(l.config.FileBytes) - end.Within(), true
 }
 
+// UntilFull is about how far the log can grow, with no segment dropped, before a leader finds no majority with room.
+func (s *Space) UntilFull() int64 {
+	l, leads := s.role.(*leader)
+	if !leads {
+		return 0
+	}
+	before := quorumValue(l, func(p *progress) int64 {
+		if p.id == l.config.ID {
+			return int64(l.Conditions.Room.Before) + l.Conditions.UnclaimedFiles
+		}
+		if peer := l.Roster.enrol(p.id); l.Roster.inTouch(peer) {
+			return int64(peer.peerStatus.Room.Before) + peer.peerStatus.UnclaimedFiles
+		}
+		return 0
+	})
+	end := l.log.Last().End
+	return (before-int64(end.Segment())-wire.SpareSegments)*int64(l.config.FileBytes) - end.Within()
+}
+
 // filesBefore is the first segment whose file a member's disk would not hold, so it does not depend on how far that one lags.
 // It is 0 for a member that has no file free, or cannot take frames now.
 func (l *leader) filesBefore(p *progress) int64 {

@@ -206,6 +206,7 @@ func (r *Roster) statusFor(p *peer) *wire.PeerStatus {
 	peerStatus.Stalled = uint8(r.judge.stalls.Usual())
 	peerStatus.AdmittedAt = r.runs.admittedAt
 	peerStatus.Room, peerStatus.FreeFiles = r.Conditions.Room, uint16(r.Conditions.FreeFiles)
+	peerStatus.UnclaimedFiles = r.Conditions.UnclaimedFiles
 	if peerStatus.Leads {
 		peerStatus.WantedRoom = r.Space.Wanted()
 	}

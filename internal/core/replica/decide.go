@@ -64,7 +64,9 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 	case *wire.CursorRequest:
 		decision = r.writes.planner.Cursors(request, r.now, hasRoom)
 	case *wire.TxnRequest:
-		decision = r.writes.planner.Txns().Decide(request, hasRoom)
+		txns := r.writes.planner.Txns()
+		decision = txns.Decide(request, hasRoom ||
+			txns.FreesRecords(request) && r.fitsOpenSegment(new(wire.Receipt), frameBytes+request.Size(), r.config.Limits.SegmentBytes*7/8))
 	case *wire.UsersRequest:
 		decision = decideUsers(r, request, hasRoom, frameBytes)
 	case *wire.MemberRequest:
@@ -104,7 +106,9 @@ func useTicket(r *router, open *round, w stretch, request wire.Write, ticket *wi
 func (r *router) mustHold(w stretch, decision *state.Decision, beyondShare bool) bool {
 	if decision.Result.Code == wire.DiskFull && beyondShare {
 		// The log goes on, perhaps under another leader that has saved this very append. So the refusal waits for its round.
-		decision.Result.Detail = r.diskShare.refuse(spenderOf(&w).User)
+		if !r.writes.planner.Txns().NeedsAllRoom() {
+			decision.Result.Detail = r.diskShare.refuse(spenderOf(&w).User)
+		}
 		return true
 	}
 	if decision.Result.Code == wire.DiskFull { // It rests on nothing in the log, which may be unable to commit.

@@ -42,6 +42,14 @@ type roundShares struct {
 	isKnown, isShared bool
 }
 
+// exclude reports whether a write must find the disks full though they are not. The room is a decided transaction's first.
+func (s *roundShares) exclude(r *router, w *stretch) bool {
+	if w.origin() == (origin{connection: ownConnection}) {
+		return false
+	}
+	return w.bundle.Batches(w.from) > 0 && r.writes.planner.Txns().NeedsAllRoom() || s.areUsedBy(r, spenderOf(w))
+}
+
 func (s *roundShares) areUsedBy(r *router, spender state.Spender) bool {
 	if spender.User != "" && !s.isKnown {
 		s.shares, s.isShared = r.diskShare.room(r.owner.reclaim)
@@ -111,7 +119,8 @@ func (d *diskShare) freeFiles() int64 {
 // watchShortDisk notices room that the operator makes. A disk is otherwise measured only as the log grows, which it may not while
 // its users are refused. A full one is measured at each try to allocate.
 func (d *diskShare) watchShortDisk() {
-	if d.freeFiles() < wire.ManyFiles && d.store.HasSpareRoom() {
+	mayRefuseTxns := d.store.FreeFiles()*int64(d.store.Room().FileBytes) < 4*wire.MaxTxnBytes
+	if (d.freeFiles() < wire.ManyFiles || mayRefuseTxns) && d.store.HasSpareRoom() {
 		d.store.MeasureAgain(d.now)
 	}
 }

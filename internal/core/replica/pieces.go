@@ -37,3 +37,16 @@ func (r *router) takeOwnResult(of stretch, code wire.Code) bool {
 	}
 	return true
 }
+
+// timeoutsOnFullDisks uses the reserve, since staged batches can be what keeps a checkpoint from being saved.
+func timeoutsOnFullDisks(r *router) []wire.Command {
+	w, limits := &r.writes, r.config.Limits
+	if r.now < w.choresAt || !r.node.Space.IsExhausted() || !r.fitsOpenSegment(new(wire.ChangeTxn), wire.BlockBytes, limits.SegmentBytes*7/8) {
+		return nil
+	}
+	if r.owner.catchUp(); r.lags() {
+		return nil
+	}
+	w.choresAt = r.now + 2*r.config.Timing.Heartbeat
+	return w.planner.Txns().Timeouts(r.now, wire.BlockBytes/2, false)
+}

@@ -289,7 +289,8 @@ func (r *Replica) reportConditions(wall int64) {
 		Wall:    wall, DiskFull: r.store.Full(),
 		SyncTime: r.store.SyncTime(r.now), DiskHung: r.store.Waited(r.now) > r.config.Timing.DiskTimeout,
 		NoReserve: !r.store.HasReserve(), Room: r.store.Room(), FreeFiles: r.diskShare.freeFiles(), Rationed: r.store.Rationed(),
-		HasGap: r.upkeep.HasGap(), LacksUnarchived: r.upkeep.LacksUnarchived(),
+		UnclaimedFiles: min(r.store.FreeFilesAfter(r.upkeep.CheckpointGrowth()), wire.ManyFiles),
+		HasGap:         r.upkeep.HasGap(), LacksUnarchived: r.upkeep.LacksUnarchived(),
 		DiskBacksUp: r.store.BacksUp(), Drafting: r.router.drafter.round != nil,
 		Leaving: r.leaving != nil, StateBytes: r.store.Manifest().Checkpoint.Length,
 	}

@@ -78,6 +78,7 @@ func (r *router) sealRounds() {
 			}
 			return
 		}
+		w.planner.Txns().SetHeadroom(r.node.Space.UntilFull())
 		sealed := r.sealRound()
 		indexing := w.planner.HasIndexBacklog() && !r.node.Space.IsExhausted() && r.node.Space.ForWrites() > 0
 		if indexing || w.window.InFlight() >= mostInFlight {
@@ -161,7 +162,7 @@ func (r *router) sealRound() bool {
 			r.answer(refused, access.AccountChanged)
 			continue
 		}
-		beyondShare := hasRoom && shares.areUsedBy(r, spenderOf(head))
+		beyondShare := hasRoom && shares.exclude(r, head)
 		if hasRoom && !beyondShare && r.isWide(head) {
 			if wide := w.queue.pop(served, 1); r.passes(&wide, true) {
 				r.beginPlacing(wide)
@@ -353,7 +354,7 @@ func (r *router) chores(hasRoom bool) (commands []wire.Command) {
 	}
 	commands = append(r.upkeep.Commands(), r.keeper.Commands(w.planner, hasRoom)...)
 	if !hasRoom {
-		return commands
+		return append(commands, timeoutsOnFullDisks(r)...)
 	}
 	if r.now >= w.choresAt {
 		r.owner.catchUp()
@@ -361,7 +362,8 @@ func (r *router) chores(hasRoom bool) (commands []wire.Command) {
 	if r.now >= w.choresAt && !r.lags() {
 		w.choresAt = r.now + 2*r.config.Timing.Heartbeat
 		commands = append(commands, w.planner.Expiries(r.config.Limits.FrameBytes/4)...)
-		commands = append(commands, w.planner.Txns().Timeouts(r.now, r.config.Limits.FrameBytes/8)...)
+		commands = append(commands, w.planner.Txns().Timeouts(r.now, r.config.Limits.FrameBytes/16, true)...)
+		commands = append(commands, w.planner.Txns().Expiries(r.config.Limits.FrameBytes/16)...)
 		if shelved := w.planner.Cold().Shelve(r.config.Limits.FrameBytes / 4); shelved != nil {
 			r.board.Trace(notice.RowsShelved)
 			commands, w.choresAt = append(commands, shelved), r.now+r.config.Timing.Heartbeat/4 // There may be many more.

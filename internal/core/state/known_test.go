@@ -1,7 +1,6 @@
 package state
 
 import (
-	"strings"
 	"testing"
 
 	"tideline/internal/check/knownbug"
@@ -57,21 +56,5 @@ func TestATransactionalProduceIsToldItsTrueOffset(t *testing.T) {
 	told := l.expect(wire.OK, c.batch("out", 0, "staged")).Offset
 	if l.expect(wire.OK, appendTo("out", "", 0, wire.Record{})).Offset == told {
 		bug.Errorf("it was told offset %d, which another writer's record then took", told)
-	}
-}
-
-func TestALargeTransactionIsHeldToItsTopicsSettingsAtItsCommit(t *testing.T) {
-	bug, c := knownbug.Expect(t, "K37"), withStagedOffset(t)
-	value := strings.Repeat("v", 5000)
-	c.stage(wire.OK, "in", 0, value)
-	c.expect(wire.OK, wire.NewSettingsRequest("in", map[string]string{"max.message.bytes": "2000"}))
-	c.commit()
-	if c.decide(appendTo("in", "", 0, wire.Record{Value: []byte(value)})).Code == wire.OK {
-		t.Fatal("the setting refuses nothing")
-	}
-	c.step(wire.Busy, wire.CommitTxn) // In pieces, as if it had over 8 MiB.
-	c.commit()
-	if c.decide(c.planner.Txns().NextPiece()).Code == wire.OK {
-		bug.Errorf("a record that the topic no longer takes was published")
 	}
 }

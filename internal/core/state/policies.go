@@ -101,13 +101,20 @@ func (p *Planner) checkPolicies(request *wire.AppendRequest, batches []wire.Stre
 		if policy.RefusesAppends {
 			return new(refusal(wire.NoTopic, "topic %q was deleted, and an append would bring it back without its partitions and settings: create it again", name))
 		}
-		if int64(len(part.Batch)) > policy.MaxBatchBytes {
-			return new(refusal(wire.TooLarge, "the batch has %d bytes, and topic %q has max.message.bytes=%d",
-				len(part.Batch), name, policy.MaxBatchBytes))
+		keyless := policy.Compacted && request.Keyless && (len(request.Batches) == 1 || hasKeylessRecord(part.Batch))
+		if refusal := checkPolicy(name, policy, part.Batch, keyless); refusal != nil {
+			return refusal
 		}
-		if policy.Compacted && request.Keyless && (len(request.Batches) == 1 || hasKeylessRecord(part.Batch)) {
-			return new(refusal(wire.Invalid, "topic %q is compacted, so each of its records needs a key", name))
-		}
+	}
+	return nil
+}
+
+func checkPolicy(topic string, policy topicconfig.Policy, batch wire.Batch, keyless bool) *wire.Result {
+	if int64(len(batch)) > policy.MaxBatchBytes {
+		return new(refusal(wire.TooLarge, "the batch has %d bytes, and topic %q has max.message.bytes=%d", len(batch), topic, policy.MaxBatchBytes))
+	}
+	if policy.Compacted && keyless {
+		return new(refusal(wire.Invalid, "topic %q is compacted, so each of its records needs a key", topic))
 	}
 	return nil
 }

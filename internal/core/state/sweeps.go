@@ -132,8 +132,7 @@ func (c ColdPlan) ExpireShelved(names []string, maxBytes int) (commands []wire.C
 		case clientShelf:
 			commands = append(commands, c.expireClient(key))
 		case txnShelf:
-			end := &wire.ChangeTxn{Action: wire.ForgetTxn, Name: txnName(key, content.owner), Owner: content.owner}
-			commands = append(commands, c.Txns().changeTxn(end, true).Command)
+			commands = append(commands, c.Txns().planChore(key, content.owner, wire.ForgetTxn, &maxBytes))
 		default:
 			var row producer
 			content.unpack(&row)

@@ -40,6 +40,7 @@ type txnStream struct {
 	isAdded bool   // To the open transaction. Otherwise it is resting.
 	newest  *stagedBatch
 	records wire.Offset // In the staged batches.
+	keyless bool        // One of those has no key.
 }
 
 type stagedBatch struct {
@@ -89,9 +90,9 @@ func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
 	case wire.ExtendTxn:
 		t.open(step)
 		t.add(change.Streams)
-	case wire.StageTxn:
+	case wire.StageTxn, wire.StageKeylessTxn:
 		t.open(step)
-		t.stage(change.Streams[0], change.Staged)
+		t.stage(change.Streams[0], change.Staged, change.Action == wire.StageKeylessTxn)
 	case wire.CommitTxn:
 		t.end(wire.TxnCommitted, change.NewEpoch)
 	case wire.DecideTxn:
@@ -159,12 +160,13 @@ func (t *txn) add(names []string) {
 	t.streams, t.resting = append(streams, rest.streams...), t.resting.without(names)
 }
 
-func (t *txn) stage(name string, staged wire.StagedBatch) {
+func (t *txn) stage(name string, staged wire.StagedBatch, keyless bool) {
 	t.add([]string{name})
 	at, _ := t.find(name)
 	stream, count := t.streams[at], staged.Batch.Count() // add has just made it, so nothing else has it yet.
 	stream.next = (stream.next + uint32(count)) & sequenceMask
 	stream.newest, stream.records = &stagedBatch{staged, stream.newest}, stream.records+wire.Offset(count)
+	stream.keyless = stream.keyless || keyless
 	t.weight += int(staged.Weight)
 	t.staged++
 	t.bytes += stagedRowBytes + int64(len(staged.Batch))
@@ -253,7 +255,9 @@ func (s *txnStream) Fields(c *wire.Codec) {
 	c.Text(&s.name)
 	wire.Uint(c, &s.next)
 	c.Bool(&s.isAdded)
-	wire.Uint(c, &s.records)
+	if wire.Uint(c, &s.records); c.Since(6) {
+		c.Bool(&s.keyless)
+	}
 	batches := s.batches()
 	if wire.List(c, &batches); c.Decoding() {
 		for _, staged := range batches {

@@ -15,19 +15,13 @@ const (
 	maxShelvedTxnBytes = 1 << 20
 )
 
-// Timeouts plans the abort of transactions that have timed out, and the shelving of idle IDs, up to about maxBytes of commands.
-// Only an ID's row knows how its last transaction ended and who is fenced, so it is forgotten only if the shelf has no room.
+// Timeouts plans the abort of transactions that have timed out, up to about maxBytes of commands. Without room it is only for those
+// that have batches.
 //
 // The log's own clock stands nearly still in a quiet log, so the leader times each transaction by its own. It starts from what the
 // log's clock shows to have passed, so elections put a timeout off but do not prevent it.
-func (p TxnPlan) Timeouts(now time.Duration, maxBytes int) (commands []wire.Command) {
+func (p TxnPlan) Timeouts(now time.Duration, maxBytes int, hasRoom bool) (commands []wire.Command) {
 	s, planned := p.state, &p.txns
-	plan := func(key string, row *txn, action wire.TxnAction) {
-		owner := s.accounts.list[row.account].user
-		change := &wire.ChangeTxn{Action: action, Name: txnName(key, owner), Owner: owner}
-		commands = append(commands, p.changeTxn(change, true).Command)
-		maxBytes -= wire.EstimateSize(change)
-	}
 	for left := min(len(s.txnIndex.open), txnSweepRows); left > 0 && maxBytes > 0; left-- {
 		planned.openAt = (planned.openAt + 1) % len(s.txnIndex.open)
 		key := s.txnIndex.open[planned.openAt]
@@ -38,18 +32,30 @@ func (p TxnPlan) Timeouts(now time.Duration, maxBytes int) (commands []wire.Comm
 		if _, isTimed := planned.deadlines[key]; !isTimed {
 			planned.deadlines[key] = now + row.Timeout - time.Duration(s.clock.age-row.usedAt)*time.Millisecond
 		}
-		if now >= planned.deadlines[key] {
-			plan(key, &row, wire.FailTxn)
+		if now >= planned.deadlines[key] && (hasRoom || row.weight > 0) {
+			commands = append(commands, p.planChore(key, s.accounts.list[row.account].user, wire.FailTxn, &maxBytes))
 		}
 	}
-	shelf := p.Cold().beginShelving(maxBytes)
-	for left := min(s.txns.used, txnSweepRows); left > 0 && min(maxBytes, shelf.bytesLeft) > 0; left-- {
+	return commands
+}
+
+func (p TxnPlan) planChore(key, owner string, action wire.TxnAction, bytesLeft *int) wire.Command {
+	change := &wire.ChangeTxn{Action: action, Name: txnName(key, owner), Owner: owner}
+	*bytesLeft -= wire.EstimateSize(change)
+	return p.changeTxn(change, true).Command
+}
+
+// Expiries plans the shelving of idle IDs, up to about maxBytes of commands. Only an ID's row knows how its last transaction ended
+// and who is fenced, so it is forgotten only if the shelf has no room.
+func (p TxnPlan) Expiries(maxBytes int) (commands []wire.Command) {
+	s, planned, shelf := p.state, &p.txns, p.Cold().beginShelving(maxBytes)
+	for left := min(s.txns.used, txnSweepRows); left > 0 && shelf.bytesLeft > 0; left-- {
 		planned.slotAt = (planned.slotAt + 1) % s.txns.used
 		row := *s.txns.at(planned.slotAt)
 		switch _, isPlanned := planned.get(row.name); {
 		case row.name == "" || isPlanned || !p.hasIdledOut(&row.value) || p.moving[txnShelf+row.name]:
 		case !shelf.hasShelfFor(row.value.account) || row.value.resting.bytes > maxShelvedTxnBytes:
-			plan(row.name, &row.value, wire.ForgetTxn)
+			commands = append(commands, p.planChore(row.name, s.accounts.list[row.value.account].user, wire.ForgetTxn, &shelf.bytesLeft))
 		case !shelf.isCrowded():
 			shelf.add(txnShelf+row.name, row.value.account, &row.value)
 		}

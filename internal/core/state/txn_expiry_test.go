@@ -13,7 +13,7 @@ func (l *leader) idleOutTxns(shelfBytes int) {
 	l.commit()
 	l.planner.limits.GenerationBytes, l.planner.limits.ShelfBytes = 1<<20, shelfBytes
 	l.state.clock.age += (txnIdleFactor + 1) * l.planner.limits.ClientIdleMillis
-	l.commands = l.planner.Txns().Timeouts(0, 1<<20)
+	l.commands = l.planner.Txns().Expiries(1 << 20)
 	if l.commit(); l.state.txns.count() > 0 {
 		l.t.Fatal("an idle ID is still in memory")
 	}

@@ -81,6 +81,7 @@ func (s *State) publishingTxns() (keys []string) {
 type publication struct {
 	key     string
 	offered uint64 // The version of its row for which a piece has been made.
+	bytes   int64  // About what remains.
 }
 
 // awaitPieces returns stillPublishing if a transaction that matches is, and otherwise nil.
@@ -100,12 +101,48 @@ func (p TxnPlan) awaitPiecesFor(topic string) *wire.Result {
 func (p TxnPlan) needsPieces(row *txn) bool { return row.weight > p.limits.WholeTxnBytes }
 
 // judgeCommit is for a request to commit a transaction that has batches. It returns nil if that request is to decide it.
-func (p TxnPlan) judgeCommit(row *txn) *wire.Result {
-	if refusal := p.checkPublishable(row); refusal != nil || p.needsPieces(row) {
+func (p TxnPlan) judgeCommit(row *txn, permitted []string) *wire.Result {
+	if refusal := p.checkPublishable(row); refusal != nil {
 		return refusal
 	}
-	return &wire.Result{Code: wire.Busy, Detail: "the transaction has batches to publish"}
+	if !p.needsPieces(row) {
+		return &wire.Result{Code: wire.Busy, Detail: "the transaction has batches to publish"}
+	}
+	// No piece may be refused, so this is the last chance.
+	for _, stream := range row.streams {
+		if _, found := slices.BinarySearch(permitted, stream.name); !found && stream.records > 0 {
+			return &wire.Result{Code: wire.Busy, Detail: "the transaction has changed since its partitions were read"}
+		}
+		topic := topicOf(stream.name)
+		for staged, policy := stream.newest, p.policy(topic); staged != nil; staged = staged.older {
+			if refusal := checkPolicy(topic, policy, staged.Batch, stream.keyless); refusal != nil {
+				return refusal
+			}
+		}
+	}
+	if !p.hasRoomToPublish(row.bytes) {
+		return refuseUnpublishable()
+	}
+	return nil
 }
+
+func refuseUnpublishable() *wire.Result {
+	return &wire.Result{Code: wire.DiskFull, Detail: "the replicas' disks have no room to commit so large a transaction: commit more often, or free some space"}
+}
+
+// SetHeadroom says how far the log can grow before a majority's disks are full.
+func (p TxnPlan) SetHeadroom(bytes int64) { p.txns.headroom = bytes }
+
+// hasRoomToPublish is for so many bytes, beyond those of the transactions that have been decided.
+func (p TxnPlan) hasRoomToPublish(bytes int64) bool {
+	for _, each := range p.txns.publishing {
+		bytes += each.bytes
+	}
+	return bytes+bytes/4 <= p.txns.headroom // A segment ends where the next piece does not fit.
+}
+
+// NeedsAllRoom reports whether any other write could leave a transaction half published. It does not look at the state.
+func (p TxnPlan) NeedsAllRoom() bool { return len(p.txns.publishing) > 0 && !p.hasRoomToPublish(0) }
 
 func (p TxnPlan) checkPublishable(row *txn) *wire.Result {
 	if row.lostRecords {

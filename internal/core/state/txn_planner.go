@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,13 +19,14 @@ type plannedTxns struct {
 	overlay[txn]
 	deadlines      map[string]time.Duration // Of the open ones that it has looked at. See txn_expiry.go.
 	publishing     []publication
+	headroom       int64
 	openAt, slotAt int // Where its sweeps go on.
 }
 
 func newPlannedTxns(state *State) plannedTxns {
-	planned := plannedTxns{overlay: newOverlay[txn](&state.txnChanges), deadlines: make(map[string]time.Duration)}
+	planned := plannedTxns{overlay: newOverlay[txn](&state.txnChanges), deadlines: make(map[string]time.Duration), headroom: math.MaxInt64}
 	for _, key := range state.publishingTxns() {
-		planned.publishing = append(planned.publishing, publication{key: key})
+		planned.publishing = append(planned.publishing, publication{key: key, bytes: state.txn(key).bytes})
 	}
 	return planned
 }
@@ -48,6 +50,8 @@ func (p TxnPlan) planTxn(key string, cost reservation, edit func(*txn, txnStep))
 		if p.txns.put(key, row); !row.IsOpen() {
 			delete(p.txns.deadlines, key)
 			p.txns.publishing = slices.DeleteFunc(p.txns.publishing, func(each publication) bool { return each.key == key })
+		} else if at := slices.IndexFunc(p.txns.publishing, func(each publication) bool { return each.key == key }); at >= 0 {
+			p.txns.publishing[at].bytes = row.bytes
 		}
 	}
 	return refusal
@@ -109,7 +113,7 @@ func (p TxnPlan) Decide(request *wire.TxnRequest, hasRoom bool) Decision {
 	default:
 		change.NewEpoch, answer = request.OwnEpoch, row.judgeEnd(request)
 		if answer == nil && request.Action == wire.CommitTxn && row.weight > 0 {
-			change.Action, answer = wire.DecideTxn, p.judgeCommit(&row)
+			change.Action, answer = wire.DecideTxn, p.judgeCommit(&row, request.Streams)
 		} else if request.Action == wire.AbortTxn && !request.OwnEpoch {
 			change.Action = wire.AbandonTxn
 		}
@@ -119,10 +123,16 @@ func (p TxnPlan) Decide(request *wire.TxnRequest, hasRoom bool) Decision {
 	}
 	decision := p.changeTxn(change, hasRoom)
 	if change.Action == wire.DecideTxn && decision.Command != nil {
-		p.txns.publishing = append(p.txns.publishing, publication{key: key})
+		p.txns.publishing = append(p.txns.publishing, publication{key: key, bytes: row.bytes})
 		decision.Result = row.answerWhilePublishing(request)
 	}
 	return decision
+}
+
+// FreesRecords reports whether a request would drop staged batches. Every checkpoint holds those, so they can keep the disks full.
+func (p TxnPlan) FreesRecords(request *wire.TxnRequest) bool {
+	ends := request.Action == wire.AbortTxn || request.Action == wire.FailTxn || request.Action == wire.InitTxn
+	return ends && p.txn(wire.WithOwner(request.Name, request.Owner)).weight > 0
 }
 
 // The judges return the answer to a request that is refused or changes nothing, and otherwise nil.

@@ -17,8 +17,12 @@ func (p TxnPlan) stage(request *wire.AppendRequest, hasRoom bool) Decision {
 	}
 	// Others' entries may come first, but nothing can take the stream's end back. So this is exact for a sole writer.
 	forecast := p.nextOffset(part.Stream) + stream.records
+	action := wire.StageTxn
+	if request.Keyless {
+		action = wire.StageKeylessTxn
+	}
 	decision := p.changeTxn(&wire.ChangeTxn{
-		Action: wire.StageTxn, Name: rider.Name, Owner: request.Owner, Streams: []string{part.Stream},
+		Action: action, Name: rider.Name, Owner: request.Owner, Streams: []string{part.Stream},
 		Staged: wire.StagedBatch{Batch: part.Batch, Digest: request.Digest, Weight: rider.Weight, Forecast: forecast},
 	}, hasRoom)
 	if decision.Command != nil {
@@ -51,6 +55,8 @@ func (p TxnPlan) judgeBatch(row *txn, stream *txnStream, request *wire.AppendReq
 			"commit more often", wire.MaxTxnBytes, row.weight+int(rider.Weight)))
 	case row.staged == wire.MaxTxnBatches:
 		return new(refusal(wire.Invalid, "a transaction has at most %d batches: let them grow larger, or commit more often", wire.MaxTxnBatches))
+	case p.needsPieces(row) && !p.hasRoomToPublish(row.bytes+int64(len(request.Batches[0].Batch))):
+		return refuseUnpublishable()
 	case p.isNewStream(stream.name):
 		if refusal := p.checkQuota(request.Owner, streamCharge(stream.name)); refusal != nil {
 			return refusal

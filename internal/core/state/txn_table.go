@@ -84,7 +84,7 @@ func (s *State) changeTxn(command *wire.ChangeTxn) {
 		commitOffsets(s, &committed, change.Owner)
 	}
 	s.editTxn(key, change.Owner, func(row *txn, step txnStep) { row.apply(&change, step) })
-	if change.Action == wire.StageTxn {
+	if change.Action.Stages() {
 		s.txnIndex.byTopic.set(topicOf(change.Streams[0]), key, true)
 	}
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,6 +28,9 @@ func (l *leader) createTopic(name string, partitions uint32) {
 
 func (c *txnClient) step(want wire.Code, action wire.TxnAction, streams ...string) {
 	c.t.Helper()
+	if action == wire.CommitTxn {
+		streams = new(c.planner.Txns().txn(c.Name)).view("", false).Streams
+	}
 	if result := c.expect(want, &wire.TxnRequest{Action: action, TxnRef: c.TxnRef, Streams: streams}); want == wire.OK {
 		c.Number = uint64(result.Sequence)
 	}
@@ -104,11 +108,33 @@ func TestAStreamsRosterAbortsItsFormerWorkersThoughTheyHaveNoOffsets(t *testing.
 	}
 }
 
-func TestAnAbortFreesItsStagedRecordsOnFullDisks(t *testing.T) {
-	bug, c := knownbug.Expect(t, "t-kafka-5"), withStagedOffset(t)
-	c.stage(wire.OK, "in", 0, "record")
-	if abort := c.planner.Txns().Decide(&wire.TxnRequest{Action: wire.AbortTxn, TxnRef: c.TxnRef}, false); abort.Command == nil {
-		bug.Errorf("the abort got %v, so every checkpoint must still hold the records", abort.Result.Code)
+func TestALargeTransactionIsNeitherStagedNorDecidedBeyondTheRoomToPublishIt(t *testing.T) {
+	c, value := withStagedOffset(t), strings.Repeat("v", 10_000)
+	txns := c.planner.Txns()
+	txns.SetHeadroom(30_000)
+	c.stage(wire.OK, "in", 0, value)
+	c.stage(wire.OK, "in", 1, value)
+	c.stage(wire.DiskFull, "in", 2, value)
+	txns.SetHeadroom(20_000)
+	c.step(wire.DiskFull, wire.CommitTxn)
+	txns.SetHeadroom(30_000)
+	c.step(wire.Busy, wire.CommitTxn)
+	c.commit()
+	if txns.SetHeadroom(20_000); !txns.NeedsAllRoom() {
+		t.Error("other writes may take the room of its pieces")
+	}
+	if c.expect(wire.OK, txns.NextPiece()); txns.NeedsAllRoom() {
+		t.Error("room is kept for a piece that has been planned")
+	}
+}
+
+func TestALargeTransactionIsHeldToItsTopicsSettingsAtItsCommit(t *testing.T) {
+	for want, settings := range map[wire.Code]map[string]string{wire.TooLarge: {"max.message.bytes": "2000"}, wire.Invalid: {"cleanup.policy": "compact"}} {
+		c := withStagedOffset(t)
+		c.stage(wire.OK, "in", 0, strings.Repeat("v", 5000))
+		c.expect(wire.OK, wire.NewSettingsRequest("in", settings))
+		c.restart()
+		c.step(want, wire.CommitTxn) // In pieces, as if it had over 8 MiB.
 	}
 }
 

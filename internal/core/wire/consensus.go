@@ -28,11 +28,13 @@ type PeerStatus struct {
 	Room          Room
 	WantedRoom    Position // A leader wants the file of this segment to reach so far, or 0.
 	FreeFiles     uint16   // How many more files its disk would hold beyond Room, up to ManyFiles.
-	Sightings     []Sighting
-	Removed       []NodeID // By the sender's committed log.
-	Zone          string
-	Relays        []RelaySeen // Only now and then.
-	AdmittedAt    LogID       // A committed log that names the sender's run, if that is Proven.
+	// UnclaimedFiles is how many it would hold once its checkpoints have grown to the size of its state, whatever retention may free.
+	UnclaimedFiles int64
+	Sightings      []Sighting
+	Removed        []NodeID // By the sender's committed log.
+	Zone           string
+	Relays         []RelaySeen // Only now and then.
+	AdmittedAt     LogID       // A committed log that names the sender's run, if that is Proven.
 
 	OnceHeld   LogID    // If the sender is Lost, the furthest that its log is known to have reached.
 	CacheStart Position // The sender could feed a follower from here on, if it led.
@@ -253,6 +255,7 @@ func (p *PeerStatus) Fields(c *Codec) {
 	Uint(c, &p.Room.Widened)
 	c.Fixed32(&p.Room.FileBytes)
 	Uint(c, &p.WantedRoom)
+	Int(c, &p.UnclaimedFiles)
 	Uint(c, &p.FreeFiles)
 	List(c, &p.Sightings)
 	Each(c, &p.Removed, Uint)

@@ -143,7 +143,12 @@ const (
 	PublishTxn
 	// AbandonTxn is only a command. It is an AbortTxn that keeps the epoch, and so sets TxnHead.Abandoned.
 	AbandonTxn
+	// StageKeylessTxn is StageTxn for a batch in which some record has no key.
+	StageKeylessTxn
 )
+
+// Stages reports whether the step has a batch.
+func (a TxnAction) Stages() bool { return a == StageTxn || a == StageKeylessTxn }
 
 // AwaitsPieces is the Offset of a Busy that lasts until a transaction's last piece is saved. Its Index is the producer's ID if that
 // transaction is the one that the request asks to commit.
@@ -157,8 +162,8 @@ type TxnRequest struct {
 	Action TxnAction
 	TxnRef
 	Timeout time.Duration // With InitTxn.
-	Streams []string
-	Owner   string // The user who asks, if there is security. The session sets it.
+	Streams []string      // With CommitTxn, those that the user must still have the right to write.
+	Owner   string        // The user who asks, if there is security. The session sets it.
 }
 
 // Size is no less than the request's command takes.
@@ -320,7 +325,7 @@ func (t *ChangeTxn) Fields(c *Codec) {
 	c.Bool(&t.NewEpoch)
 	Int(c, &t.Timeout)
 	Each(c, &t.Streams, (*Codec).Text)
-	if t.Action == StageTxn {
+	if t.Action.Stages() {
 		t.Staged.Fields(c)
 		c.Require(len(t.Streams) == 1)
 	}

@@ -34,9 +34,10 @@ func (k *knownTxns) note(name string, number uint64, since time.Duration) {
 // ending is an EndTxn in progress.
 type ending struct {
 	*txnDesk
-	x     *exchange
-	txn   wire.TxnRef
-	tries int
+	x       *exchange
+	txn     wire.TxnRef
+	tries   int
+	streams []string // The transaction's, as of the latest look.
 
 	isDecided bool // The log has said that the transaction commits, in pieces.
 	inDoubt   bool // One of this node's own tries may have committed it.
@@ -62,7 +63,10 @@ func (e *ending) publish() {
 	e.tries++
 	e.consult(e.x, &wire.CatalogRequest{Txns: []string{e.txn.Name}, WithStaged: true, Linearizable: e.tries > 1}, func(catalog *wire.Catalog) {
 		view := &catalog.Txns[0]
-		if len(view.Staged) == 0 || view.Producer != e.txn.Producer || !e.txn.OwnEpoch && view.Number != e.txn.Number {
+		if view.Producer != e.txn.Producer || !e.txn.OwnEpoch && view.Number != e.txn.Number {
+			view = new(wire.TxnView)
+		}
+		if e.streams = view.Streams; len(view.Staged) == 0 {
 			e.ask(wire.CommitTxn)
 			return
 		}
@@ -78,20 +82,29 @@ func (e *ending) publish() {
 // published lets no refusal speak for earlier tries: the client is told only what the transaction's row then says.
 func (e *ending) published(result *wire.Result) {
 	e.inDoubt = e.inDoubt || result.Code == wire.Unknown
-	switch result.Code {
-	case wire.OK:
+	switch {
+	case result.Code == wire.OK:
 		next := e.txn.Producer.Next()
 		e.answer(&wire.Result{Index: wire.Index(next.ID), Offset: wire.Offset(next.Epoch)})
-	case wire.NoTopic, wire.Invalid, wire.TooLarge, wire.Denied, wire.StreamEnded: // Its topic was deleted, or its settings or rights have changed.
+	case forbidsCommit(result.Code):
 		e.ask(wire.FailTxn)
 	default:
 		e.ask(wire.CommitTxn)
 	}
 }
 
+// forbidsCommit reports whether a topic was deleted, or its settings or the user's rights have changed.
+func forbidsCommit(code wire.Code) bool {
+	return code == wire.NoTopic || code == wire.Invalid || code == wire.TooLarge || code == wire.Denied || code == wire.StreamEnded
+}
+
 func (e *ending) ask(action wire.TxnAction) {
 	const mostPublications = 3
-	e.stepTxn(e.x, wire.TxnRequest{Action: action, TxnRef: e.txn}, 1, func(result *wire.Result, inDoubt bool) {
+	request := wire.TxnRequest{Action: action, TxnRef: e.txn}
+	if action == wire.CommitTxn {
+		request.Streams = e.streams
+	}
+	e.stepTxn(e.x, request, 1, func(result *wire.Result, inDoubt bool) {
 		e.inDoubt = e.inDoubt || inDoubt
 		switch hasMovedOn := result.Code == wire.StaleEpoch || result.Code == wire.NotIssued || result.Code == wire.NoTxn; {
 		case result.Code == wire.Busy && result.Offset == wire.AwaitsPieces:
@@ -106,7 +119,7 @@ func (e *ending) ask(action wire.TxnAction) {
 		case e.inDoubt && hasMovedOn && action != wire.AbortTxn:
 			// The row may have forgotten the outcome, and a client that asked only once would take a refusal for an abort.
 			result = &wire.Result{Code: wire.Unknown}
-		case result.Code == wire.NoTopic && action == wire.CommitTxn:
+		case forbidsCommit(result.Code) && action == wire.CommitTxn:
 			e.ask(wire.FailTxn)
 			return
 		case result.Code == wire.Busy && result.Sequence != 0:

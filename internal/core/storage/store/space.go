@@ -108,7 +108,10 @@ func (s *Store) Room() wire.Room {
 }
 
 // FreeFiles is how many more segments the disk would hold beyond Room.
-func (s *Store) FreeFiles() int64 { return s.free / int64(s.fileBytes()) }
+func (s *Store) FreeFiles() int64 { return s.FreeFilesAfter(0) }
+
+// FreeFilesAfter is FreeFiles once other files have taken so many bytes. It is negative if they would not fit.
+func (s *Store) FreeFilesAfter(bytes int64) int64 { return (s.free - bytes) / int64(s.fileBytes()) }
 
 // MeasureAgain refreshes FreeFiles, which otherwise changes only as the log grows. It takes turns with allocations, or a file
 // could be counted both as free and as reserved, or as neither.

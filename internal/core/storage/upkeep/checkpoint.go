@@ -32,6 +32,25 @@ type checkpoints struct {
 	// reserved is how large each checkpoint file has been made ahead of need, in this run.
 	reserved  [2]int
 	reserveAt time.Duration
+	largest   [2]int // The largest state that each file is known to have held.
+	growth    int
+	growthAt  time.Duration
+}
+
+// CheckpointGrowth is how much more of the disk the two files would take if each held the present state.
+func (u *Upkeep) CheckpointGrowth() int64 { return int64(u.checkpoints.growth) }
+
+// noteGrowth lowers the figure only once the disk has been measured again, or what a file has just taken would still seem free.
+func (k *checkpoints) noteGrowth(now time.Duration, stateBytes int, current store.Checkpoint) {
+	const measuredWithin = 2 * time.Second
+	k.largest[current.File] = max(k.largest[current.File], int(current.Length))
+	growth := 0
+	for file, largest := range k.largest {
+		growth += max(stateBytes-max(largest, k.reserved[file]), 0)
+	}
+	if growth >= k.growth || now-k.growthAt > measuredWithin {
+		k.growth, k.growthAt = growth, now
+	}
 }
 
 // spareFileFree reports whether the other checkpoint file may be overwritten: no manifest, on disk or on its way
@@ -114,6 +133,7 @@ func (u *Upkeep) checkpoint() {
 func (u *Upkeep) reserveCheckpoint() {
 	k, current := &u.checkpoints, u.Store.Manifest().Checkpoint
 	stateBytes := max(u.State.SnapshotBytes(), int(current.Length))
+	k.noteGrowth(u.now, stateBytes, current)
 	growth, spare := store.CheckpointReserveBytes+stateBytes/8, 1-current.File
 	if !u.config.dropsSegments() || stateBytes+growth/2 <= k.reserved[spare] {
 		return

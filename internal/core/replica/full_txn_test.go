@@ -1,0 +1,47 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/lockstep"
+)
+
+// The disks fill while the state has more staged records than a checkpoint has room for.
+func TestATransactionEndsOnFullDisksAndSoFreesThem(t *testing.T) {
+	t.Parallel()
+	for _, timeout := range []time.Duration{time.Hour, 20 * time.Second} {
+		c := newCramped(t)
+		for _, disk := range c.disks {
+			disk.Capacity = disk.Used() + 32*crampedSegment
+		}
+		txn := wire.TxnRef{Name: "large", OwnEpoch: true}
+		results, err := c.Write(&wire.TxnRequest{Action: wire.InitTxn, TxnRef: txn, Timeout: timeout})
+		check(t, err)
+		txn.Producer.ID = uint64(results[0].Index)
+		code := wire.OK
+		for sequence := uint32(0); code == wire.OK; sequence++ {
+			batch := lockstep.Append("", 0, "s", make([]byte, crampedSegment*7/8))
+			batch.ToTopic, batch.Rider = true, &wire.Rider{Txn: &wire.TxnRider{TxnRef: txn}}
+			batch.Batches[0].Batch.Mark(wire.Producer{ID: txn.Producer.ID, Sequence: sequence})
+			code = c.try(batch)
+		}
+		if code != wire.DiskFull {
+			t.Fatalf("a batch gave %v", code)
+		}
+		if timeout == time.Hour {
+			if code := c.try(&wire.TxnRequest{Action: wire.AbortTxn, TxnRef: txn}); code != wire.OK {
+				t.Errorf("the abort gave %v", code)
+			}
+		} else {
+			check(t, c.Wait(2*timeout))
+			if code := c.try(&wire.TxnRequest{Action: wire.CommitTxn, TxnRef: txn}); code != wire.StaleEpoch {
+				t.Errorf("long after its timeout, the commit gave %v", code)
+			}
+		}
+		if !c.resumes() {
+			t.Errorf("with a timeout of %v, appends did not resume once the archive was mended", timeout)
+		}
+	}
+}
