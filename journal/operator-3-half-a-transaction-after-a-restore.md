@@ -23,4 +23,8 @@ A transactional ID that only the lost part had has no row, and is still told "ne
 
 **Tests.** The three above asserted the wrong code. They now require "fenced", as strictly.
 
-**Cost.** From a checkpoint whose transaction the rescue aborted or lost, Flink starts too, and its output stays missing.
+**That let Flink lose output in silence.** From a checkpoint whose transaction the rescue had aborted or lost, it started too.
+So the row now keeps the first producer whose transaction was not kept. A commit by that one or a later one, or of an ID that only the lost part had, is told "never issued", and Flink fails. An earlier one is still "fenced".
+
+`TestAfterARescueOnlyACommitThatWasKeptIsCalledFenced` shows it. The two tests above that commit an aborted transaction now require "never issued" again, as strictly.
+A producer with one epoch for many transactions may still get "fenced" for a lost one, and so may one from before an earlier rescue. Only Flink is known to pass over that, and it takes an epoch for each.

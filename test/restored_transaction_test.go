@@ -34,7 +34,7 @@ func TestHalfOfATransactionCannotCommitAfterARestore(t *testing.T) {
 	c.refound(c.salvage(c.Node(1), "restore"), c.Nodes()...)
 	c.leader()
 
-	if err := old.EndTransaction(patient(t), kgo.TryCommit); !errors.Is(err, kerr.ProducerFenced) {
+	if err := old.EndTransaction(patient(t), kgo.TryCommit); !errors.Is(err, kerr.InvalidProducerIDMapping) {
 		t.Errorf("the commit gave %v", err)
 	}
 	must(t, begin("afterwards").EndTransaction(patient(t), kgo.TryCommit))

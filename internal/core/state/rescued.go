@@ -37,6 +37,13 @@ func breakWithLostHistory(s *State, cluster wire.ClusterID) {
 // replaceProducer gives the row an ID that nobody holds, since any later epoch of the old one may have been given out. An open
 // transaction may have lost batches, so only one that has been decided goes on.
 func (t *txn) replaceProducer(step txnStep) {
+	switch {
+	case t.firstLost.ID != 0 && t.Producer.Epoch == 0: // Nobody has had the ID since the rescue before.
+	case t.Publishing || t.EndedBy == t.Producer && t.Outcome == wire.TxnCommitted:
+		t.firstLost = t.Producer.Next()
+	default:
+		t.firstLost = t.Producer
+	}
 	if t.EndedBy == t.Producer {
 		t.Outcome = wire.NoOutcome // It could be taken for that of a lost transaction in the same epoch.
 	}
@@ -47,6 +54,15 @@ func (t *txn) replaceProducer(step txnStep) {
 		t.resting = restingStreams{}
 	}
 	t.Producer, t.Previous, t.Version = wire.TxnProducer{ID: firstTxnProducer + step.number}, wire.TxnProducer{}, step.number
+}
+
+// refuseLostCommit is for a transaction that a rescue aborted or lost. Flink would pass over "fenced", and go on without its records.
+func (t *txn) refuseLostCommit(asked *wire.TxnRef) *wire.Result {
+	was, lost := asked.Producer, t.firstLost
+	if !isRescueBetween(was.ID, t.Producer.ID) || was.ID < lost.ID || was.ID == lost.ID && was.Epoch < lost.Epoch {
+		return nil
+	}
+	return new(refusal(wire.NotIssued, "the transaction of %q did not outlast a rescue", asked.Name))
 }
 
 // isRescueBetween reports whether two producers' IDs lie a leap apart. The lost part of the log may have used up a little of it.

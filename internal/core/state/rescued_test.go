@@ -22,7 +22,7 @@ func TestARescueEndsOpenTransactionsAndEveryEpochOfTheirProducers(t *testing.T) 
 	lost, lostID := old.initTxn("first"), old.initTxn("second")
 
 	old.leader, lost.leader, lostID.leader = next, next, next
-	old.step(wire.StaleEpoch, wire.CommitTxn)
+	old.step(wire.NotIssued, wire.CommitTxn)
 	next.requireOffset("in", wire.NoOffset)
 	next.expect(wire.StaleEpoch, &wire.TxnRequest{Action: wire.InitTxn, TxnRef: old.TxnRef, Timeout: time.Minute})
 	next.initTxn("first").step(wire.OK, wire.ExtendTxn)
@@ -39,6 +39,25 @@ func TestALostTransactionIsNotToldTheOutcomeOfAnEarlierOne(t *testing.T) {
 	c.stageOffset("in", 20)
 	c.leader = next
 	c.step(wire.StaleEpoch, wire.CommitTxn)
+}
+
+// Flink takes an epoch for each transaction, repeats its checkpoint's commits, and passes over one that is fenced.
+func TestAfterARescueOnlyACommitThatWasKeptIsCalledFenced(t *testing.T) {
+	kept := withStagedOffset(t)
+	kept.step(wire.OK, wire.CommitTxn)
+	open := kept.initTxn("open")
+	open.step(wire.OK, wire.ExtendTxn)
+	kept.commit()
+	next := rescued(t, rescued(t, kept.state).state)
+	for _, c := range []*txnClient{open, kept.initTxn("first"), kept.initTxn("new")} {
+		c.leader = next
+		c.step(wire.NotIssued, wire.CommitTxn)
+		next.initTxn(c.Name)
+		c.restart()
+		c.step(wire.NotIssued, wire.CommitTxn)
+	}
+	kept.leader = next
+	kept.step(wire.StaleEpoch, wire.CommitTxn)
 }
 
 func TestARescueEndsAGroupsMembersAndKeepsItsOffsets(t *testing.T) {

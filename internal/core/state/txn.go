@@ -24,6 +24,8 @@ type txn struct {
 	bytes   int64          // The charge for the streams, batches and offsets.
 	// lostRecords says that some went with their topic, so the open transaction cannot commit.
 	lostRecords bool
+	// firstLost is the earliest producer whose transaction the latest rescue aborted or may have lost.
+	firstLost wire.TxnProducer
 
 	// While it is Publishing, these are its batches that remain, and whether its end replaces the producer.
 	unpublished []wire.StreamBatch
@@ -224,6 +226,7 @@ func (t *txn) Fields(c *wire.Codec) {
 	wire.Int(c, &t.usedAt)
 	if wire.Uint(c, &t.account); c.Since(6) {
 		c.Bool(&t.lostRecords)
+		t.firstLost.Fields(c)
 	}
 }
 

@@ -195,6 +195,9 @@ func (t *txn) judgeEnd(request *wire.TxnRequest) *wire.Result {
 	if t.Outcome != wire.NoOutcome && request.Producer == t.EndedBy && !endsAnother {
 		return t.repeatOutcome(request)
 	}
+	if refusal := t.refuseLostCommit(&request.TxnRef); refusal != nil && request.Action != wire.AbortTxn {
+		return refusal
+	}
 	if refusal := t.checkProducer(&request.TxnRef); refusal != nil {
 		return refusal
 	}
