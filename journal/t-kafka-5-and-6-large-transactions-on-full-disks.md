@@ -12,7 +12,7 @@ With no checkpoint no segment is dropped. The state could not shrink, since neit
 - Each replica reports how many files its disk would hold once both checkpoints have grown to its state's size. The figure that users' shares go by would not do, since it says "many" while retention keeps up.
 - A large transaction's batches, and its decision, need room by that figure on a majority for all of it, and for those already decided. To refuse only the commit would be too late for Flink, which has by then completed its checkpoint.
 - While what is left to publish needs all the room, other appends find the disks full. A piece is not held to its user's share.
-- An abort, a timeout or a new producer that drops staged records may use the open segment's reserve.
+- An abort, a timeout or a new producer that drops staged records may use the reserve. To keep to the open segment, as groups do, was tried first: the last batch had often filled that.
 
 **Tests.** `TestATransactionEndsOnFullDisksAndSoFreesThem` and `TestALargeTransactionIsNeitherStagedNorDecidedBeyondTheRoomToPublishIt`. The first replaces a marked test that asked the planner alone.
 

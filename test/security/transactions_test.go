@@ -53,7 +53,7 @@ func TestALargeTransactionIsHeldToItsUsersRightsAtItsCommit(t *testing.T) {
 	for range 10 {
 		c.expect("alice stages", c.produce(alice, "a.1", strings.Repeat("x", 900_000)), nil)
 	}
-	c.user("revoke", "alice", "--append", "a.")
+	c.user("change", "alice", "--append", "shared")
 	c.expect("alice commits", alice.EndTransaction(c.ctx, kgo.TryCommit), kerr.ProducerFenced)
 	if held := len(c.values()); held > 0 {
 		t.Errorf("the log has %d bytes", held)

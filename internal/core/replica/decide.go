@@ -65,8 +65,7 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 		decision = r.writes.planner.Cursors(request, r.now, hasRoom)
 	case *wire.TxnRequest:
 		txns := r.writes.planner.Txns()
-		decision = txns.Decide(request, hasRoom ||
-			txns.FreesRecords(request) && r.fitsOpenSegment(new(wire.Receipt), frameBytes+request.Size(), r.config.Limits.SegmentBytes*7/8))
+		decision = txns.Decide(request, hasRoom || txns.FreesRecords(request) && reserveAdmitsAborts(r, frameBytes+request.Size()))
 	case *wire.UsersRequest:
 		decision = decideUsers(r, request, hasRoom, frameBytes)
 	case *wire.MemberRequest:

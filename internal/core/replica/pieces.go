@@ -40,8 +40,8 @@ func (r *router) takeOwnResult(of stretch, code wire.Code) bool {
 
 // timeoutsOnFullDisks uses the reserve, since staged batches can be what keeps a checkpoint from being saved.
 func timeoutsOnFullDisks(r *router) []wire.Command {
-	w, limits := &r.writes, r.config.Limits
-	if r.now < w.choresAt || !r.node.Space.IsExhausted() || !r.fitsOpenSegment(new(wire.ChangeTxn), wire.BlockBytes, limits.SegmentBytes*7/8) {
+	w := &r.writes
+	if r.now < w.choresAt || !r.node.Space.IsExhausted() || !reserveAdmitsAborts(r, wire.BlockBytes/2) {
 		return nil
 	}
 	if r.owner.catchUp(); r.lags() {
@@ -49,4 +49,11 @@ func timeoutsOnFullDisks(r *router) []wire.Command {
 	}
 	w.choresAt = r.now + 2*r.config.Timing.Heartbeat
 	return w.planner.Txns().Timeouts(r.now, wire.BlockBytes/2, false)
+}
+
+// reserveAdmitsAborts is for a frame of about so many bytes. Unlike a group's it may end the open segment, if another is reserved.
+func reserveAdmitsAborts(r *router, bytes int) bool {
+	abort := new(wire.ChangeTxn)
+	return r.fitsOpenSegment(abort, bytes, r.config.Limits.SegmentBytes*7/8) ||
+		wire.WholeBlocks(wire.StampBytes+bytes+wire.EstimateSize(abort)) <= r.node.Space.ForWrites()
 }
