@@ -25,7 +25,7 @@ The deal only says where to meet. Safety rests on a *claim*, which the planner a
 Each change names its term and grant, so a former coordinator can change nothing, however late it learns.
 
 A follower's changes are forwarded, and one that was given up as unknown may still arrive behind its successor. So a shard's changes are numbered, and one out of turn ends the grant.
-That also stops a coordinator that was reverted with its memory, unless just as many of its changes are lost as it had forgotten.
+That also stops a coordinator that was reverted with its memory, unless just as many of its changes are lost as it had forgotten. [Digests](K19-a-reverted-coordinator.md) now cover that.
 Members' IDs were ordered by the term and the leader's clock, and are now ordered by the term and the grant.
 
 ## What clients see
@@ -52,4 +52,4 @@ Seed 232 then showed a starved former coordinator answering a heartbeat from mem
 One whose replica lags can still give such an answer until that counts as stalled, after 2 to 10 s. A lease by linearizable reads would close that, but would refuse sound heartbeats in an overload, and was not built.
 
 Seed 317 showed that 0.9 s can be too long. A successor counts on from a member's logged silence, there 934 ms of a session of 1 s, so it evicted the member 120 ms after loading it.
-The former coordinator, starved for only 339 ms, then confirmed that member. So the limit is now the rest of the member's session, if that is less. The gap of a lagging replica remains.
+The former coordinator, starved for only 339 ms, then confirmed that member. So the limit is now the rest of the member's session, if that is less. The gap of a lagging replica was [closed later](K12-a-lagging-coordinator.md).

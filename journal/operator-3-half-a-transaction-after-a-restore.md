@@ -27,4 +27,5 @@ A transactional ID that only the lost part had has no row, and is still told "ne
 So the row now keeps the first producer whose transaction was not kept. A commit by that one or a later one, or of an ID that only the lost part had, is told "never issued", and Flink fails. An earlier one is still "fenced".
 
 `TestAfterARescueOnlyACommitThatWasKeptIsCalledFenced` shows it. The two tests above that commit an aborted transaction now require "never issued" again, as strictly.
+With Flink 2.0 and a forced restart from a replica that was behind, once each: before, 10 of 30 records were missing, and now the job fails and writes nothing. After a rescue that lost nothing it still starts.
 A producer with one epoch for many transactions may still get "fenced" for a lost one, and so may one from before an earlier rescue. Only Flink is known to pass over that, and it takes an epoch for each.

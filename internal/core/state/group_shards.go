@@ -1,6 +1,10 @@
 package state
 
-import "tideline/internal/core/wire"
+import (
+	"slices"
+
+	"tideline/internal/core/wire"
+)
 
 // ShardPlan fences the coordinators of Kafka's groups. It lasts for one term, and so does every grant.
 type ShardPlan struct {
@@ -41,14 +45,15 @@ func (p *ShardPlan) grant(shards wire.ShardSet) {
 }
 
 // admits reports whether a change is from the latest claimant of its shard, and later than that one's others. One that comes out of
-// turn ends the grant, since its coordinator may have been reverted with its memory, and so not know what it has written.
+// turn, or does not know the last, ends the grant. Its coordinator may have been reverted with its memory, and so not know what it has written.
 func (p *ShardPlan) admits(request *wire.GroupRequest) bool {
 	shard := wire.ShardOfGroup(request.Name)
 	latest := &p.latest[shard]
 	if request.Term != p.term || request.Tenure.Grant != latest.Grant {
 		return false
 	}
-	if latest.Grant != 0 && request.Tenure.Change <= latest.Change {
+	knowsLatest := latest.Change == 0 || slices.Contains(request.Tenure.Follows, latest.Digest)
+	if latest.Grant != 0 && (request.Tenure.Change <= latest.Change || !knowsLatest) {
 		p.grant(shard.Alone())
 		return false
 	}

@@ -22,10 +22,11 @@ func TestOnlyAShardsLatestClaimantChangesItAndOnlyInOrder(t *testing.T) {
 		{"one with no claim", "g", 3, wire.Tenure{}, false},
 		{"an earlier term's", "g", 2, wire.Tenure{Grant: latest, Change: 1}, false},
 		{"the claimant's", "g", 3, wire.Tenure{Grant: latest, Change: 1}, true},
-		{"one behind a lost one", "g", 3, wire.Tenure{Grant: latest, Change: 3}, true},
-		{"a reverted coordinator's", "g", 3, wire.Tenure{Grant: latest, Change: 3}, false},
-		{"that one's next", "g", 3, wire.Tenure{Grant: latest, Change: 4}, false},
-		{"another shard's", "h", 3, wire.Tenure{Grant: other, Change: 1}, true},
+		{"one behind a lost one", "g", 3, wire.Tenure{Grant: latest, Change: 3, Follows: []uint32{0}}, true},
+		{"a reverted coordinator's", "g", 3, wire.Tenure{Grant: latest, Change: 3, Follows: []uint32{0}}, false},
+		{"that one's next", "g", 3, wire.Tenure{Grant: latest, Change: 4, Follows: []uint32{0}}, false},
+		{"another shard's", "h", 3, wire.Tenure{Grant: other, Change: 1, Digest: 7}, true},
+		{"one whose number lines up after a revert", "h", 3, wire.Tenure{Grant: other, Change: 2, Follows: []uint32{8}}, false},
 	} {
 		request := &wire.GroupRequest{Term: step.term, Tenure: step.tenure, ChangeGroup: wire.ChangeGroup{Name: step.group}}
 		if admitted := plan.admits(request); admitted != step.admitted {

@@ -67,7 +67,12 @@ type ShardsRequest struct {
 }
 
 // Tenure says under which claim a change to a group was made, and which of that claim's changes to the shard it is, from 1.
-type Tenure struct{ Grant, Change uint64 }
+type Tenure struct {
+	Grant, Change uint64
+	// Digest covers this change and all before it. Follows has those of the changes that may be the last which the leader admitted.
+	Digest  uint32
+	Follows []uint32
+}
 
 func (*DealShards) commandTag() uint8    { return tagDealShards }
 func (*ShardsRequest) messageTag() uint8 { return tagShardsRequest }
@@ -91,4 +96,6 @@ func (r *ShardsRequest) Fields(c *Codec) {
 func (t *Tenure) Fields(c *Codec) {
 	Uint(c, &t.Grant)
 	Uint(c, &t.Change)
+	c.Fixed32(&t.Digest)
+	Each(c, &t.Follows, (*Codec).Fixed32)
 }

@@ -62,6 +62,8 @@ type Coordinator struct {
 	early   []earlyCall
 	sweepAt time.Duration
 
+	heartbeats []waitingHeartbeat
+
 	lastID    wire.RequestID
 	questions map[wire.RequestID]func(wire.Message)
 	toReplica []wire.Message
@@ -89,6 +91,7 @@ func (c *Coordinator) Tick(now time.Duration) {
 	if !c.looking {
 		c.look()
 	}
+	c.serveHeartbeats()
 	c.serveEarlyCalls()
 	for ; len(c.held) > 0 && now >= c.held[0].heldUntil; c.held = c.held[1:] {
 		c.held[0].heldUntil = 0
@@ -100,6 +103,9 @@ func (c *Coordinator) Tick(now time.Duration) {
 		for _, g := range groups {
 			g.expire()
 		}
+		if slices.ContainsFunc(groups, func(g *group) bool { return len(g.members) > 0 }) {
+			c.confirmDeal()
+		}
 		c.recount(groups)
 	}
 }
@@ -109,6 +115,7 @@ func (c *Coordinator) Tick(now time.Duration) {
 func (c *Coordinator) Abandon() {
 	c.loseLeader()
 	c.dealt = 0
+	c.serveHeartbeats()
 	c.serveEarlyCalls()
 	for _, id := range slices.Sorted(maps.Keys(c.questions)) {
 		c.FromReplica(c.now, &wire.Result{ID: id, Code: wire.Unknown})
@@ -130,7 +137,7 @@ func (c *Coordinator) FromClient(now time.Duration, call Call) {
 	c.now = now
 	if _, lists := call.Body.(*kmsg.ListGroupsRequest); lists {
 		c.listOnceCurrent(call)
-	} else if !c.mustWait(call) {
+	} else if !c.mustWait(call) && !c.awaitsLease(call) {
 		c.serve(call)
 	}
 }

@@ -29,6 +29,9 @@ func (c *Coordinator) recount(groups []*group) {
 	for _, call := range c.early {
 		c.usage[call.User] += call.Bytes + earlyCallBytes
 	}
+	for _, call := range c.heartbeats {
+		c.usage[call.User] += call.Bytes + earlyCallBytes
+	}
 	for _, g := range groups {
 		c.usage[g.creator] += groupBytes
 		for _, invited := range g.invited {

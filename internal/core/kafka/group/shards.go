@@ -1,6 +1,7 @@
 package group
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ type holdings struct {
 
 	looking, loading bool
 	followedAt       time.Duration // When it last saw the deal.
+
+	confirming  bool
+	confirmedAt time.Duration // No deal that it has not seen was committed before this.
 }
 
 // dealLife is less than the shortest session.
@@ -31,6 +35,10 @@ const dealLife = 900 * time.Millisecond
 // mayHaveBeenReplaced reports whether the coordinator has been frozen or starved for so long that another may have given its members'
 // partitions away. The leader fences its writes. But a heartbeat needs none, and its answer tells a member to keep what it has.
 func (c *Coordinator) mayHaveBeenReplaced(name, id string) bool {
+	return c.now-c.followedAt > c.dealLifeFor(name, id)
+}
+
+func (c *Coordinator) dealLifeFor(name, id string) time.Duration {
 	life := dealLife
 	if g := c.groups[name]; g != nil && g.logged.silences[id] > 0 && g.logged.silences[id] != departed {
 		// A successor counts on from the logged silence, so it waits for only the rest of the session.
@@ -38,7 +46,7 @@ func (c *Coordinator) mayHaveBeenReplaced(name, id string) bool {
 			life = min(life, g.members[at].sessionTimeout-g.logged.silences[id])
 		}
 	}
-	return c.now-c.followedAt > life
+	return life
 }
 
 // tenure is the holding of one shard.
@@ -47,13 +55,36 @@ type tenure struct {
 	members     uint32 // How many IDs have been handed out.
 }
 
+// mostFollowed bounds Tenure.Follows. If so many changes in a row are lost, the next may end the grant needlessly.
+const mostFollowed = 64
+
+func (t *tenure) advance(change *wire.ChangeGroup) {
+	if t.Follows = append(slices.Clone(t.Follows), t.Digest); len(t.Follows) > mostFollowed {
+		t.Follows = slices.Delete(t.Follows, 1, 2) // The first is the last that is known to be saved.
+	}
+	t.Change, t.Digest = t.Change+1, wire.Checksum(wire.Marshal(binary.BigEndian.AppendUint32(nil, t.Digest), change))
+}
+
+// noteSaved forgets the changes before one.
+func (t *tenure) noteSaved(digest uint32) {
+	if at := slices.Index(t.Follows, digest); at >= 0 {
+		t.Follows = t.Follows[at:]
+	} else if digest == t.Digest {
+		t.Follows = nil
+	}
+}
+
 func (h *holdings) missing() wire.ShardSet { return h.dealt &^ h.loaded }
 
 // consult gives nil in place of a refusal.
 func (c *Coordinator) consult(request *wire.CatalogRequest, then func(*wire.Catalog)) {
 	request.WithCoordinators = true
+	askedAt := c.now
 	c.ask(request, &request.ID, func(reply wire.Message) {
 		catalog, _ := reply.(*wire.Catalog)
+		if catalog != nil && request.Linearizable {
+			c.confirmedAt = max(c.confirmedAt, askedAt)
+		}
 		then(catalog)
 	})
 }
@@ -207,13 +238,15 @@ func (g *group) save(change wire.ChangeGroup, then func(protocol.Code)) {
 		return
 	}
 	held := &c.tenures[g.shard]
-	held.Change++
+	held.advance(&change)
 	request := &wire.GroupRequest{Term: c.term, Tenure: held.Tenure, ChangeGroup: change}
-	term, grant := c.term, held.Grant
+	term, grant, digest := c.term, held.Grant, held.Digest
 	c.ask(request, &request.ID, func(reply wire.Message) {
 		code := reply.(*wire.Result).Code
 		if code == wire.NotLeader && c.term == term && held.Grant == grant {
 			c.drop(g.shard.Alone())
+		} else if code == wire.OK {
+			held.noteSaved(digest)
 		}
 		then(protocol.GroupCode(code))
 	})

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,6 +27,7 @@ type succession struct {
 	deal   wire.Coordinators
 
 	leaderless bool
+	lags       bool // Its replica finishes no linearizable read.
 }
 
 func newSuccession(ids ...string) *succession {
@@ -58,6 +60,10 @@ func (s *succession) tick() {
 				}
 				s.FromReplica(s.now, pong)
 			case *wire.CatalogRequest:
+				if s.lags && request.Linearizable {
+					s.FromReplica(s.now, &wire.Result{ID: request.ID, Code: wire.Unavailable})
+					continue
+				}
 				groups := []wire.GroupView{{Name: "g", Group: wire.Group{Roster: s.roster}}}
 				s.FromReplica(s.now, &wire.Catalog{ID: request.ID, Term: s.term, Leader: 1, Groups: groups, Coordinators: s.deal})
 			case *wire.ShardsRequest:
@@ -169,5 +175,25 @@ func TestAFrozenCoordinatorConfirmsNoSuspectWhoseSessionASuccessorMayHaveEnded(t
 	s.now += dealLife / 2
 	if code := s.heartbeat("suspect"); code != protocol.NotCoordinator {
 		t.Errorf("the heartbeat got code %d", code)
+	}
+}
+
+func TestALaggingCoordinatorConfirmsNoMemberUntilItHasCaughtUp(t *testing.T) {
+	for lag, want := range map[time.Duration]protocol.Code{2 * time.Second: protocol.None, 10 * time.Second: protocol.NotCoordinator} {
+		s := newSuccession("alive")
+		s.changeLeader()
+		var got []protocol.Code
+		answer := func(response kmsg.Response) { got = append(got, response.(*kmsg.HeartbeatResponse).ErrorCode) }
+		for s.lags = true; s.now < lag; s.tick() {
+			if s.now == minSession+TickEvery {
+				s.FromClient(s.now, Call{Request: protocol.Request{Body: &kmsg.HeartbeatRequest{Group: "g", MemberID: "alive", Generation: 1}}, Answer: answer})
+			}
+		}
+		if s.lags = false; slices.Contains(got, protocol.None) {
+			t.Error("a member was confirmed by a deal that was a whole session old")
+		}
+		if s.tick(); !slices.Equal(got, []protocol.Code{want}) {
+			t.Errorf("after a lag of %v the heartbeat got the codes %v", lag, got)
+		}
 	}
 }
