@@ -49,7 +49,9 @@ func (s *shelved) Fields(c *wire.Codec) {
 	}
 }
 
-func (s *shelved) count() uint64 { return s.named + s.issued + s.keys + s.producers + s.groups + s.txns }
+func (s *shelved) count() uint64 {
+	return s.named + s.issued + s.keys + s.producers + s.groups + s.txns
+}
 
 func (s *shelved) clients(id string) *uint64 {
 	if wire.IsIdempotencyID(id) {
