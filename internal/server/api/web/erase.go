@@ -29,7 +29,7 @@ func erase(v *visit) error {
 	if until != nil && target.Until <= target.From {
 		v.note(errors.New("until_offset must be beyond from_offset"))
 	}
-	number, entries, err := target.Erase(erasedLog{v})
+	number, entries, err := target.Erase(erasedLog{v: v, isOpenEnded: until == nil})
 	if err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func describeErasure(v *visit) error {
 	stage := "hidden"
 	switch counts, place := status.Erasures, status.ErasureNumbers.Place(number); {
 	case place == 0 || place > counts.Hidden:
-		return erasure.Unknown(erasedLog{v}, number)
+		return erasure.Unknown(erasedLog{v: v}, number)
 	case place <= min(counts.Erased, counts.Wiped):
 		stage = "erased"
 	case place <= counts.Collected:
@@ -64,9 +64,20 @@ func describeErasure(v *visit) error {
 }
 
 // erasedLog is an erasure.Log.
-type erasedLog struct{ v *visit }
+type erasedLog struct {
+	v           *visit
+	isOpenEnded bool // The request names no last offset.
+}
 
-func (l erasedLog) End(streams []string) (*wire.End, error) { return l.v.endOf(streams) }
+// End settles how much is erased, before anything is. One that comes after the client has given up may take in its later appends.
+func (l erasedLog) End(streams []string) (*wire.End, error) {
+	end, err := l.v.endOf(streams)
+	if err == nil && l.isOpenEnded && l.v.mayBeGivenUp() {
+		return nil, refuse(wire.Overtaken, "this erasure was held up until its client had stopped sending: "+
+			"send it again, and keep the connection open or give until_offset")
+	}
+	return end, err
+}
 
 func (l erasedLog) Write(request *wire.TopicRequest) (*wire.Result, error) {
 	var e exchange

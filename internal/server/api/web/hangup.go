@@ -3,6 +3,8 @@ package web
 import (
 	"context"
 	"time"
+
+	"tideline/internal/core/wire"
 )
 
 // hangUpGrace is how long a request goes on without beginning to answer, once its client has stopped sending.
@@ -30,4 +32,9 @@ func (v *visit) outlastHangUp() (finish func()) {
 		stop()
 		cancel()
 	}
+}
+
+// mayBeGivenUp reports whether the client's input has ended, and the call is older than every client waits.
+func (v *visit) mayBeGivenUp() bool {
+	return v.request.Context().Err() != nil && time.Since(v.arrived) > wire.LeastPatience
 }
