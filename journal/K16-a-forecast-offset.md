@@ -6,6 +6,6 @@
 
 **Cause,** from reading. A batch gets its place at the commit, so the answer is a forecast.
 
-**To try.** No fix has been built. Answer -1 unless it is known.
+**To try.** No fix has been built. It is never known before the commit, so the answer would always be -1. Streams makes its checkpoints from these offsets, and nobody has shown that it does without them. So the forecast stays.
 
 **Test.** `TestATransactionalProduceIsToldItsTrueOffset`.

@@ -17,3 +17,4 @@ The simulator missed it because its workers always sent their ID. They now clear
 
 The same test's load, of five groups of transactional copiers under faults, had once given 4,576 doubles. After the fix that seed ran once, without the guard that its workers had been given:
 52,513 records and 34 faults, with every copy exact. librdkafka's workers got `UNKNOWN_MEMBER_ID` three times.
+A later run had 42,527 records and 33 faults, and was exact too. In it two of librdkafka's transactions failed with `NOT_COORDINATOR` as they sent their offsets, and were done again. That was not traced.

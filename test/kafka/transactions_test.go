@@ -248,3 +248,25 @@ func TestABanksTotalNeverChangesWhileLeadersAreKilled(t *testing.T) {
 		}
 	}
 }
+
+func TestANamelessProducersOffsetsForTwoMembersOutlastARebalanceThatMovesNeither(t *testing.T) {
+	c := startCluster(t)
+	request := &kmsg.TxnOffsetCommitRequest{TransactionalID: "writer", Group: "g", Generation: -1}
+	join := func(topic string) {
+		c.createTopic(topic, 1)
+		localtest.Get(c.native.Append(c.ctx, client.Record{Stream: topic}))(t)
+		c.poll(c.franz(kgo.ConsumerGroup("g"), kgo.ConsumeTopics(topic), kgo.DisableAutoCommit(), kgo.HeartbeatInterval(200*time.Millisecond)), 1)
+	}
+	for _, topic := range []string{"first", "second"} {
+		join(topic)
+		request.Topics = append(request.Topics, kmsg.TxnOffsetCommitRequestTopic{Topic: topic, Partitions: []kmsg.TxnOffsetCommitRequestTopicPartition{{Offset: 1}}})
+	}
+	producer := c.begin("writer", "result")
+	var err error
+	request.ProducerID, request.ProducerEpoch, err = producer.ProducerID(c.ctx)
+	localtest.Must(t, err)
+	localtest.Get(request.RequestWith(c.ctx, producer))(t)
+	join("third")
+	localtest.Must(t, producer.EndTransaction(c.ctx, kgo.TryCommit))
+	c.requireOffset("g", "second", 1)
+}

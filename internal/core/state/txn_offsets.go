@@ -38,6 +38,9 @@ func (t *txn) stageOffsets(change *wire.ChangeGroup, step txnStep) {
 	}
 	var offsets []txnOffset
 	for _, staged.CommittedOffset = range latestInOrder(change.CommittedOffsets) {
+		if holders := change.Txn.Holders; len(holders) > 0 {
+			staged.member = holders.Of(staged.Topic, staged.Partition)
+		}
 		offsets = append(offsets, staged)
 	}
 	offsets = append(offsets, t.offsets...)

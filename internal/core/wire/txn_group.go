@@ -18,6 +18,7 @@ type GroupTxn struct {
 
 	// Holders goes with a roster. It aborts each transaction that has an offset for a partition which another member now holds.
 	// The new holder restores its state from the log, where an open transaction cannot be seen, so that must never commit later.
+	// With offsets of several members' partitions, it takes the place of Member.
 	Holders Holders
 	// FormerWorkers goes with the roster of a Kafka Streams application, and is the transactional IDs of threads that earlier rosters
 	// had, in order. It aborts their transactions, even those that have no offsets.

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/core/kafka/protocol"
@@ -33,7 +35,14 @@ func (c *Coordinator) stageOffsets(call Call, request *kmsg.TxnOffsetCommitReque
 		batch.txn.Member = wire.HashOfMember(request.MemberID)
 	} else if g, code = c.findOrCreate(request.Group); g != nil && len(batch.committedOffsets) > 0 {
 		// Older clients do not say who they are, even as members.
-		batch.txn.Member = g.logged.holders.Of(batch.committedOffsets[0].Topic, batch.committedOffsets[0].Partition)
+		holders := g.logged.holders
+		batch.txn.Member = holders.Of(batch.committedOffsets[0].Topic, batch.committedOffsets[0].Partition)
+		isAnothers := func(offset wire.CommittedOffset) bool {
+			return holders.Of(offset.Topic, offset.Partition) != batch.txn.Member
+		}
+		if slices.ContainsFunc(batch.committedOffsets, isAnothers) {
+			batch.txn.Holders = holders
+		}
 	}
 	if code == protocol.None {
 		g.hasCommittedOffsets = true
