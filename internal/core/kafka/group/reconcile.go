@@ -82,7 +82,11 @@ func (c *Coordinator) consumerHeartbeat(call Call, request *protocol.ResolvedHea
 	}
 	m.heardAt, m.unheard = c.now, false
 	response := request.ResponseKind().(*kmsg.ConsumerGroupHeartbeatResponse)
-	if response.MemberID, response.MemberEpoch = new(m.id), request.MemberEpoch; request.MemberEpoch < joins {
+	// From version 1 a member chooses its ID, and need not be told it. librdkafka reads past its end, into an epoch of 2^24 or more.
+	if request.Version == 0 || request.MemberID != m.id {
+		response.MemberID = new(m.id)
+	}
+	if response.MemberEpoch = request.MemberEpoch; request.MemberEpoch < joins {
 		g.letGo(m, request.MemberEpoch)
 	} else {
 		// One that has missed an answer is only told that again, so it sees each of its assignments before the next.

@@ -214,6 +214,22 @@ func TestAGroupWithoutARosterCountsFromTheBaseGeneration(t *testing.T) {
 	}
 }
 
+func TestAMemberIsNotToldTheIDThatItChose(t *testing.T) {
+	for version := range int16(2) {
+		s := new(succession)
+		s.changeLeader()
+		var answer *protocol.HeartbeatAnswer
+		request := &kmsg.ConsumerGroupHeartbeatRequest{Version: version, Group: "g", MemberID: "m"}
+		s.FromClient(s.now, Call{
+			Request: protocol.Request{Body: &protocol.ResolvedHeartbeat{ConsumerGroupHeartbeatRequest: request}},
+			Answer:  func(response kmsg.Response) { answer = response.(*protocol.HeartbeatAnswer) },
+		})
+		if s.tick(); (answer.MemberID != nil) != (version == 0) {
+			t.Errorf("version %d is told the ID %q", version, protocol.Text(answer.MemberID))
+		}
+	}
+}
+
 func TestARosterKeepsItsTopicsIDs(t *testing.T) {
 	saved := &consumer{matches: []protocol.SizedTopic{{Name: "new", Partitions: 3, Birth: 9}, {Name: "old", Partitions: 2}}}
 	loaded := new(consumer)
