@@ -48,6 +48,13 @@ func (s Status) Losses() (losses []Loss) {
 	return losses
 }
 
+// Holds reports whether the node answered, and has all of its log from before the loss on. Losses does not ask relays.
+func (n Node) Holds(loss Loss) bool {
+	s := n.Status
+	return s != nil && !wire.NodeID(n.ID).IsGateway() && s.MissingBytes == 0 &&
+		s.FirstLocal <= uint64(loss.span.From.Segment()) && s.commit >= loss.span.To
+}
+
 func (s Status) isKept(segment wire.Segment) bool {
 	return slices.ContainsFunc(s.Nodes, func(node Node) bool {
 		return node.Status != nil && !wire.NodeID(node.ID).IsRelay() && node.Status.FirstLocal <= uint64(segment)

@@ -6,6 +6,7 @@
 
 **Cause,** from reading. A rebuilt replica [votes before it has the archived log](early-admission.md), and says that it is ready. [`tideline restart` now waits](K6-a-restart-passed-an-unfilled-replica.md), but a person or an orchestrator need not.
 
-**To try.** No fix has been built. Give orchestrators a probe that fails until the replica is filled.
+**Narrowed.** `/readyz?filled` fails until the node has nothing to fill in, and the chart paces its updates by that. Its service lists pods that are not ready too, so clients lose nothing.
+`/readyz` itself is as it was, since a balancer would otherwise have no node after a restore. After one, the chart's pods are ready only once they are filled. Nothing can stop a person from deleting files.
 
-**Test.** None yet. One try emptied three replicas in turn, a second after each was admitted, beside one bad bit in the archive. The log could still be read, and why was not traced.
+**Test.** `TestALostFrameCanBeGivenUp` asks both probes. The loss itself has none. One try emptied three replicas in turn, a second after each was admitted, beside one bad bit in the archive. The log could still be read, and why was not traced.

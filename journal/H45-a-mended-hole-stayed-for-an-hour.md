@@ -16,8 +16,8 @@
 Entries that could be read before were then refused for another 30 s after the archive had recovered. Now a stand-in is replaced only by one that mends some hole (`StandIn.Mends`).
 `TestAStandInIsNotReplacedByAWorseOne` fails without that. A further review [found no fault in it](changed-tests.md#two-changes-that-came-with-the-review-of-h45).
 
-## What is left
+## The first read
 
-The read that sets off the rebuild fails as `unavailable`, however long the segment has been back, until the stand-in's hour is over. `TestTheFirstReadOfASegmentThatWasPutBackSucceeds` is expected to fail.
-To make that read wait would hold up readers of entries that really are lost, and it would get the same code whenever the rebuild took over 0.6 s.
+The read that set off the rebuild failed as `unavailable`, however long the segment had been back. It now waits for the rebuild: `TestTheFirstReadOfASegmentThatWasPutBackSucceeds`.
+That holds up one read of lost entries in 30 s, by at most 0.6 s. If the rebuild takes longer it is told to try again, which is true, and not that the entries are missing.
 A stand-in that mends one hole while another segment is briefly absent does replace the old one, and its own hole is then mended in the same way.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
+	"tideline/internal/tools/local/localtest"
 )
 
 func TestALostFrameCanBeGivenUp(t *testing.T) {
@@ -32,8 +34,35 @@ func TestALostFrameCanBeGivenUp(t *testing.T) {
 
 	eventually(t, "the loss is listed", func() bool { return strings.Contains(c.command("", "give-up").out, "cannot be found") })
 	until(t, c.leader(), "still waits", func(s *wire.Status) bool { return s.MissingBytes > 0 })
+	probe := func(path string) int {
+		response := localtest.Get(http.Get("http://" + c.leader().Config.HTTP + path))(t)
+		response.Body.Close()
+		return response.StatusCode
+	}
+	if ready, filled := probe("/readyz"), probe("/readyz?filled"); ready != http.StatusOK || filled != http.StatusServiceUnavailable {
+		t.Errorf("with a gap, a balancer is told %d and an orchestrator %d", ready, filled)
+	}
 	eventually(t, "the loss is given up", func() bool { return c.command("", "give-up", "--lose-acknowledged-appends").code == 0 })
 	for _, node := range c.Nodes() {
 		c.whole(node)
 	}
+	eventually(t, "an orchestrator may go on", func() bool { return probe("/readyz?filled") == http.StatusOK })
+}
+
+func TestWhatARelayHasIsNotGivenUp(t *testing.T) {
+	c := startCluster(t, retainLittle)
+	relay := localtest.Get(c.AddRelay())(t)
+	relay.Config.RetainMB = 0
+	must(t, relay.Config.Save(relay.ConfigPath))
+	must(t, relay.Start())
+	c.appendLines(1, 60).done()
+	c.relayHas(relay, 60)
+	until(t, relay, "is whole", func(s *wire.Status) bool { return s.MissingBytes == 0 })
+	for _, node := range c.Nodes() {
+		until(t, node, "has dropped a segment", func(s *wire.Status) bool { return s.FirstLocal > 0 })
+	}
+	must(t, os.Remove(filepath.Join(relay.Config.Archive.Dir, relay.Config.Cluster.String(), store.SegmentName(0))))
+	run(t, "", "read", "--addr", c.Node(1).Config.Addr, "--stream", "s", "--timeout", "2s") // A replica may so meet the damage.
+	eventually(t, "the damage is known", func() bool { return c.command("", "give-up").code != 1 })
+	c.command("", "give-up", "--lose-acknowledged-appends").fails(3, "relay 1001 has")
 }

@@ -3,10 +3,13 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"tideline/client"
+	"tideline/internal/core/storage/rescue"
+	"tideline/internal/core/wire"
 )
 
 func newGiveUpCommand() *cobra.Command {
@@ -32,8 +35,12 @@ func newGiveUpCommand() *cobra.Command {
 					return errors.New("there is nothing that every replica has looked for in vain; 'tideline status' shows who is filling in")
 				}
 				for _, node := range status.Nodes {
-					if node.Status == nil && !isRelay(node) {
-						fmt.Fprintf(out, "replica %d does not answer, and may have a copy\n", node.ID)
+					if at := slices.IndexFunc(losses, node.Holds); at >= 0 && isRelay(node) {
+						return exitError{exitRefused, fmt.Errorf("refused: relay %d has %v. Stop it, and run 'tideline mend' with its "+
+							"config. If that fails, repeat this while it is stopped", node.ID, losses[at])}
+					}
+					if id := wire.NodeID(node.ID); node.Status == nil && !id.IsGateway() {
+						fmt.Fprintf(out, "%s does not answer, and may have a copy\n", rescue.Name(id))
 					}
 				}
 				for _, disk := range status.Archive.Disks {

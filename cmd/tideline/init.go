@@ -26,6 +26,7 @@ const defaultDataDir, defaultAnchorDir = "/var/lib/tideline", "/var/lib/tideline
 // setup is the directory in which an operator keeps a cluster's authority, users and configurations.
 type setup struct {
 	dir, dataDir, anchorDir string
+	oneDevice               bool
 	zones                   map[wire.NodeID]string
 }
 
@@ -95,6 +96,9 @@ If the hosts are in several zones, name each one's after an @.`,
 	// None by default: see add-host's --relay for what they gain and when to have them, and journal/relays.md.
 	command.Flags().StringSliceVar(&relays, "relays", nil, "hosts for relays: copies that serve readers and have no vote")
 	s.addFlags(command, defaultDataDir, defaultAnchorDir)
+	// Lets a host with one disk serve. Off, since a snapshot would roll back the anchor with the data. Use it for trials.
+	// See journal/C9-an-anchor-on-the-datas-device.md.
+	command.Flags().BoolVar(&s.oneDevice, "one-device", false, "let the default places of the data and the anchor share a device")
 	return command
 }
 
@@ -196,6 +200,7 @@ func (s *setup) init(hosts, relayHosts []string, out io.Writer) error {
 	}
 	common := config.Default()
 	common.Prewarm = true
+	common.AnchorApart = !s.oneDevice && filepath.Dir(s.anchorFile(1)) == defaultAnchorDir
 	common.Cluster, common.Members = config.NewClusterID(), everyone[:len(hosts)]
 	// A mistake in the hosts must be found before there is an authority, which would stand in the way of a second try.
 	for _, member := range everyone {

@@ -5,11 +5,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
+	"tideline/internal/server/host"
 	"tideline/internal/tools/local/localtest"
 )
 
@@ -49,5 +51,19 @@ func TestANewRelayWritesOverNoOtherNodesFiles(t *testing.T) {
 	localtest.Must(t, inDir().addHost("localhost:7102", wire.FirstRelay, io.Discard))
 	if !bytes.Equal(localtest.Get(os.ReadFile(path))(t), asVoter) {
 		bug.Errorf("the voter's config was replaced by the new relay's")
+	}
+}
+
+func TestByDefaultAnAnchorMayNotShareItsDatasDevice(t *testing.T) {
+	t.Parallel()
+	for _, oneDevice := range []bool{false, true} {
+		dir := t.TempDir()
+		s := setup{dir: dir, oneDevice: oneDevice, zones: map[wire.NodeID]string{}}
+		localtest.Must(t, s.init([]string{"localhost:7100"}, nil, io.Discard))
+		settings := localtest.Get(config.Load(filepath.Join(dir, "node-1.toml")))(t)
+		settings.DataDir, settings.AnchorFile = filepath.Join(dir, "data"), filepath.Join(dir, "anchor")
+		if err := host.Found(settings); oneDevice != (err == nil) || err != nil && !strings.Contains(err.Error(), "shares a device") {
+			t.Errorf("with --one-device=%t, found gave %v", oneDevice, err)
+		}
 	}
 }

@@ -48,8 +48,9 @@ func (b *rebuilding) worksAround(r *read, err error) bool {
 	var hole *index.Hole
 	switch {
 	case errors.As(err, &hole):
-		if hole.Block != nil && !errors.Is(hole.Block, packs.ErrNotCollected) {
-			b.lookAgain(hole.Block)
+		if hole.Block != nil && !errors.Is(hole.Block, packs.ErrNotCollected) && b.lookAgain(hole.Block) {
+			b.waiting = append(b.waiting, waitingRead{r, hole.Block, b.now})
+			return true
 		}
 	case errors.As(err, &lost):
 		if !slices.Contains(b.running, lost.Block.At) {
@@ -69,14 +70,16 @@ func (b *rebuilding) worksAround(r *read, err error) bool {
 	return false
 }
 
-// lookAgain makes a stand-in anew, if it is old. The old one serves meanwhile, so no read waits.
-func (b *rebuilding) lookAgain(lost *index.LostBlock) {
+// lookAgain makes a stand-in anew, if it is old, and reports that. The old one serves other reads meanwhile.
+func (b *rebuilding) lookAgain(lost *index.LostBlock) bool {
 	at := lost.Block.At
 	// One at a time, which leaves room for the rebuilds that reads wait for.
 	if triedAt, exists := b.triedAt[at]; exists && b.now-triedAt >= holeLife && len(b.running) == 0 {
 		b.running = append(b.running, at)
 		b.step(at, b.newRebuild(lost))
+		return true
 	}
+	return false
 }
 
 // rebuild is the making of one stand-in.

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -150,7 +149,6 @@ func readSegments(c *lockstep.Cluster, entries []placedEntry, segments ...wire.S
 // Only a read that fails has the stand-in made anew.
 func TestTheFirstReadOfASegmentThatWasPutBackSucceeds(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "H45")
 	c, archive, entries := archivedLog(t)
 	object := slices.Clone(archive.Stored(objectOf(2), 0, 1<<30))
 	archive.Lose(objectOf(2))
@@ -159,7 +157,7 @@ func TestTheFirstReadOfASegmentThatWasPutBackSucceeds(t *testing.T) {
 	check(t, archive.Put(objectOf(2), object))
 	check(t, c.Wait(time.Minute))
 	if err := readSegments(c, entries, 2); err != nil {
-		bug.Errorf("the segment has been back for a minute: %v", err)
+		t.Errorf("the segment has been back for a minute: %v", err)
 	}
 }
 

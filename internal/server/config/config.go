@@ -28,6 +28,9 @@ type Config struct {
 	PIDFile string `toml:"pid_file,omitempty"`
 	// AnchorFile belongs on a device that is never restored together with DataDir. Package anchor has the default.
 	AnchorFile string `toml:"anchor_file,omitempty"`
+	// AnchorApart refuses an anchor that a snapshot of the data's device would roll back too. It is unset so that earlier configs
+	// and trials on one disk still start. Set it for a server, as `tideline init` does. See journal/C9-an-anchor-on-the-datas-device.md.
+	AnchorApart bool `toml:"anchor_apart,omitempty"`
 	// Dir is the directory that the configuration was loaded from, if any.
 	Dir string `toml:"-"`
 

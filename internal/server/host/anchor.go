@@ -91,6 +91,19 @@ func InspectAnchor(settings config.Config) (Anchoring, error) {
 	return anchoring, nil
 }
 
+// checkAnchorApart also notices a data disk that is not mounted.
+func checkAnchorApart(settings config.Config) error {
+	if !settings.AnchorApart {
+		return nil
+	}
+	path, err := anchor.Path(settings)
+	if err == nil && anchor.SharesDevice(path, settings.DataDir) {
+		err = fmt.Errorf("the anchor, %s, shares a device with %s, so a snapshot would roll back both unnoticed. Mount the data disk, or "+
+			"move anchor_file. If that device is never restored, take anchor_apart out of the config", path, settings.DataDir)
+	}
+	return err
+}
+
 // Vouch gives a stopped replica's directory an anchor in place of one that is missing, and returns the anchor's path.
 // It also lifts the doubt on a disk that was too full to rename a file.
 func Vouch(settings config.Config) (string, error) {

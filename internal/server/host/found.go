@@ -14,6 +14,9 @@ import (
 
 // Found prepares the configured directory as one of a new cluster's first members, and the archive for that cluster.
 func Found(settings config.Config) error {
+	if err := checkAnchorApart(settings); err != nil {
+		return err
+	}
 	if err := replica.CheckFounders(settings.ID, settings.WireMembers()); err != nil {
 		return err
 	}

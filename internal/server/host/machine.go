@@ -67,6 +67,9 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 	}
 	m.undo = append(m.undo, directory.Close)
 	if !settings.ID.IsRelay() {
+		if err := checkAnchorApart(settings); err != nil {
+			return err
+		}
 		if m.anchor, err = anchor.Open(settings); err != nil {
 			return err
 		}

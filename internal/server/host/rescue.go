@@ -155,6 +155,9 @@ func MakeSeed(settings config.Config, options Rescue, salvage *rescue.Salvage, c
 
 // Plant prepares the configured directory as a first member of the cluster in a seed's file.
 func Plant(settings config.Config, path string, trustUnchecked bool) error {
+	if err := checkAnchorApart(settings); err != nil {
+		return err
+	}
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err

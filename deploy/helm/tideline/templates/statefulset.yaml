@@ -57,7 +57,7 @@ spec:
             - {name: https, containerPort: 7160}
           # There is no liveness probe on readiness: without a majority none is ready, and restarts make that worse.
           readinessProbe:
-            httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            httpGet: {path: "/readyz?filled", port: https, scheme: HTTPS}
             periodSeconds: 2
       volumes:
         - name: config

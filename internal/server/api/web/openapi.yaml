@@ -411,6 +411,8 @@ paths:
     get:
       operationId: readiness
       summary: Whether the replica has caught up and is in touch with a leader
+      parameters:
+        - {name: filled, in: query, description: Also require that it has no older log to fill in., allowEmptyValue: true, schema: {type: string}}
       responses: *probeResponses
   /metrics:
     get:

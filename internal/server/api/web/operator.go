@@ -35,6 +35,14 @@ func (v *visit) readiness() error {
 	case pong.Stalled:
 		return refuse(wire.Unavailable, "this replica has stopped copying the log, or is far behind")
 	}
+	// This paces an orchestrator: the next node may have the last good copy of what this one lacks.
+	if v.request.URL.Query().Has("filled") {
+		if status, err := v.ownStatus(); err != nil {
+			return err
+		} else if status.MissingBytes > 0 {
+			return refuse(wire.Unavailable, "this node has older log to fill in")
+		}
+	}
 	return v.send(http.StatusOK, "text/plain", []byte("ready\n"))
 }
 
