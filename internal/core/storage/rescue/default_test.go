@@ -34,6 +34,7 @@ func TestStoriesUnderTheDefault(t *testing.T) {
 		2033716, // The archive goes on beyond the survivor, and has lost the states that lead there.
 		2033501, // The objects beside the holes are of another term than the survivor's side of a fork.
 		2035288, // A sound segment is followed by one that an earlier rescue overruled.
+		5204044, // The same, where only the link in a survivor's next frame shows it to be sound.
 	)
 }
 

@@ -94,7 +94,7 @@ func (s *shelf) isVouchedFor(segment wire.Segment, hash wire.Hash) (bool, error)
 		if err != nil {
 			return false, err
 		}
-		is, err := s.isOfLog(own, segment, hash)
+		is, err := s.isOfLog(from, own, segment, hash)
 		if is || err != nil && !errors.Is(err, store.ErrDamaged) {
 			return is, err
 		}
@@ -102,8 +102,9 @@ func (s *shelf) isVouchedFor(segment wire.Segment, hash wire.Hash) (bool, error)
 	return false, nil
 }
 
-// isOfLog goes by the index if the log has no hash. An edit can keep its CRCs, but the segment still needs its block list and signature.
-func (s *shelf) isOfLog(own *Salvage, segment wire.Segment, hash wire.Hash) (bool, error) {
+// isOfLog goes by the hash, or else by the link in the next frame, or else by the index. An edit can keep the CRCs of that, but the
+// segment still needs its block list and signature.
+func (s *shelf) isOfLog(from survivor, own *Salvage, segment wire.Segment, hash wire.Hash) (bool, error) {
 	log := own.State
 	if log.Hashes.Covers(segment) {
 		reader := store.ArchiveReader{History: log.History, Hashes: log.Hashes}
@@ -114,6 +115,11 @@ func (s *shelf) isOfLog(own *Salvage, segment wire.Segment, hash wire.Hash) (boo
 	if len(frames) == 0 || store.HashOfSegment(frames) != hash {
 		return false, err
 	}
-	isRight, _ := own.askIndex(frames[len(frames)-1], s.survivors)
+	last := frames[len(frames)-1]
+	next, err := from.ownFrames(log, segment+1)
+	if err != nil || len(next) > 0 && next[0].Previous() == last.Tip() && last.Digest().IsLinked() {
+		return err == nil, err
+	}
+	isRight, _ := own.askIndex(last, s.survivors)
 	return isRight && s.has(store.HashesName(s.lineage, hashtree.Above(segment, 0))), nil
 }
