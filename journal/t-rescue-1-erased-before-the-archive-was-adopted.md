@@ -6,6 +6,6 @@
 
 **Cause.** A seed clears the archive's ID, and the leader took "not adopted yet" for "no archive".
 
-**Fix.** It also waits while it has an archive to adopt. The other tests of that ID were read, and none makes the mistake.
+**Fix.** It also waits while it has an archive to adopt. `store.Scanner` has a like test, by which an unmounted archive may pass for a hole in a stand-in until the next rebuild. That was only read.
 
 **Test.** `TestAnErasureWaitsForTheArchiveAfterARescue`. **Cost.** Such an erasure waits for the archive, as any other does.

@@ -173,7 +173,7 @@ func (f *Feed) startLook(e *errand, pull *pull, source *tracker, batches int) {
 	inArchive, isDescending := l == &f.archive, false
 	// A segment that is not yet archived may be dropped while the archive is being read, and the whole turn would be lost.
 	archivedEnd := f.state.Archived.Start()
-	bySegment := r.bySegment
+	bySegment, givenUp := r.bySegment, f.state.GivenUp
 	var parcels []parcel
 	var matched int
 	f.startJob(e, func(reader index.Source) (entries wire.Entries, err error) {
@@ -186,7 +186,7 @@ func (f *Feed) startLook(e *errand, pull *pull, source *tracker, batches int) {
 			whole = whole.endBefore(archivedEnd)
 		}
 		if bySegment && len(whole.matches) > 0 {
-			whole = whole.endBefore((whole.matches[0].At.Segment() + 1).Start())
+			whole = whole.endBefore(endOfSameFate(whole.matches[0].At, givenUp))
 		}
 		matched = len(whole.matches)
 		if parcels = pull.split(whole, chunkBytes); err == nil && len(parcels) == 1 {
@@ -219,6 +219,20 @@ func (f *Feed) startLook(e *errand, pull *pull, source *tracker, batches int) {
 			first += count
 		}
 	})
+}
+
+// endOfSameFate is where a position's segment ends, or sooner a part that was given up begins or ends. A turn fails as a whole, and
+// its reader is sent past the last loss in it.
+func endOfSameFate(at wire.Position, givenUp wire.Spans) wire.Position {
+	end := (at.Segment() + 1).Start()
+	for _, span := range givenUp {
+		if at < span.From {
+			end = min(end, span.From)
+		} else if at < span.To {
+			end = min(end, span.To)
+		}
+	}
+	return end
 }
 
 // countInSameSegment is how many parcels begin in the same segment as the first. In the archive they share a job, since

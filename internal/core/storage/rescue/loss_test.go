@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -275,4 +276,32 @@ func TestWhatWentWithTheArchiveCanBeGivenUpWithoutOne(t *testing.T) {
 		}
 	}
 	s.requireEntries(wire.Index(len(s.values)-2*entriesPerSegment), wire.Index(len(s.values)))
+}
+
+func TestAReaderThatGoesOnWhereItIsToldMissesOnlyWhatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, nil, 50)
+	s.die(1, 2, 3, 4)
+	frames, want := s.framesOf(0), len(s.values)
+	for _, i := range []int{9, 11, 22} {
+		s.harm(0, frames[i])
+		want -= frames[i].Entries()
+	}
+	s.giveUpWhatIsLost()
+	for _, streams := range [][]string{nil, {"s"}} {
+		got := 0
+		for from := uint64(0); ; {
+			batches, err := s.ReadWith(s.Members[4], wire.ReadRequest{Streams: streams, From: from, Until: 50, Credit: 1 << 30})
+			if got += len(batches); err == nil {
+				break
+			}
+			_, rest, _ := strings.Cut(err.Error(), "before index ")
+			if _, unsaid := fmt.Sscan(rest, &from); unsaid != nil {
+				t.Fatal(err)
+			}
+		}
+		if got != want {
+			t.Errorf("a read of %q got %d of the %d entries that are left", streams, got, want)
+		}
+	}
 }
