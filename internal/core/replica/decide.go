@@ -74,13 +74,13 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 		decision = r.giveUp(request.Span)
 	case *wire.HandoverRequest:
 		if ticket != nil {
-			r.writes.planner.Tickets().Conclude(write, &decision)
+			r.writes.planner.Tickets().Conclude(write, ticket, &decision)
 		}
 		r.handOver(w, request)
 		return
 	}
 	if ticket != nil {
-		r.writes.planner.Tickets().Conclude(write, &decision)
+		r.writes.planner.Tickets().Conclude(write, ticket, &decision)
 	}
 	if r.mustHold(w, &decision, beyondShare) {
 		open.add(w, &decision)
@@ -94,7 +94,7 @@ func useTicket(r *router, open *round, w stretch, request wire.Write, ticket *wi
 		r.answer(w, tickets.Issue(request, r.now))
 		return false
 	}
-	answer := tickets.Use(request, w.arrivedAt, r.now)
+	answer := tickets.Use(request, ticket, w.arrivedAt, r.now)
 	if answer != nil {
 		open.add(w, &state.Decision{Result: *answer})
 	}

@@ -51,7 +51,8 @@ func (r *router) writesAreSlow() bool {
 
 // takeRetry reports whether a write that has just arrived needs no place in the queue. Only those that may be impatient pay for a look-up.
 func (r *router) takeRetry(w stretch, isYoung bool) bool {
-	if w.whole(0) == nil && !r.writesAreSlow() {
+	whole := w.whole(0)
+	if change, isTopic := whole.(*wire.TopicRequest); isTopic && !change.Ticket.InDoubt || whole == nil && !r.writesAreSlow() {
 		return false
 	}
 	list, arrived := &r.writes.retries, retry{stretch: w}

@@ -73,7 +73,13 @@ func (s *stretch) whole(i int) wire.Write {
 // cut takes the first writes off.
 func (s *stretch) cut(count int) stretch {
 	first := *s
-	if first.to = s.from + count; first.to < s.to {
+	switch first.to = s.from + count; first.to {
+	case s.to:
+	case s.from + 1:
+		first.size = s.bundle.Senders[s.from].Weight
+	case s.to - 1: // Or to shed writes from the end, one by one, would be quadratic.
+		first.size -= s.bundle.Senders[first.to].Weight
+	default:
 		first.size = 0
 		for _, sender := range s.bundle.Senders[first.from:first.to] {
 			first.size += sender.Weight

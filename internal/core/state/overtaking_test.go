@@ -25,11 +25,11 @@ func TestChangesOfUsersOvertakeOnlyThoseThatTheyUndo(t *testing.T) {
 	} {
 		tickets := NewPlanner(New(wire.Membership{}), 1, roomyLimits(), nil).Tickets()
 		story.later.Ticket = *tickets.Issue(story.later, 2*time.Second).Ticket
-		tickets.Use(story.later, 2*time.Second, 2*time.Second)
-		tickets.Conclude(story.later, new(Decision))
+		tickets.Use(story.later, &story.later.Ticket, 2*time.Second, 2*time.Second)
+		tickets.Conclude(story.later, &story.later.Ticket, new(Decision))
 		story.late.Ticket = *tickets.Issue(story.late, 3*time.Second).Ticket
 		story.late.Ticket.Date(2*time.Second, wire.TicketID{})
-		if got := tickets.Use(story.late, 3*time.Second, 3*time.Second); (got != nil) != story.isOvertaken {
+		if got := tickets.Use(story.late, &story.late.Ticket, 3*time.Second, 3*time.Second); (got != nil) != story.isOvertaken {
 			t.Errorf("%+v, after %+v, got %+v", story.late, story.later, got)
 		}
 	}

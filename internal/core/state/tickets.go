@@ -165,8 +165,8 @@ func (t Tickets) Issue(request wire.Write, now time.Duration) wire.Result {
 }
 
 // Use returns nil if a write may now be decided, and Conclude must follow. Otherwise it spends the ticket, and returns the answer.
-func (t Tickets) Use(request wire.Write, arrivedAt, now time.Duration) *wire.Result {
-	ticket, about := wire.TicketOf(request), subjectOf(request)
+func (t Tickets) Use(request wire.Write, ticket *wire.Ticket, arrivedAt, now time.Duration) *wire.Result {
+	about := subjectOf(request)
 	key := about.key()
 	counts := arrivedAt-ticket.IssuedAt <= wire.TicketLife && t.counts(ticket, key, request)
 	if counts && !t.isOvertaken(request, ticket.Began, key) {
@@ -241,8 +241,8 @@ func (p *plannedTickets) spend(ticket *wire.Ticket, key uint64) {
 }
 
 // Conclude completes the decision of a write that Use has let through.
-func (t Tickets) Conclude(request wire.Write, decision *Decision) {
-	ticket, key := wire.TicketOf(request), t.tickets.deciding
+func (t Tickets) Conclude(request wire.Write, ticket *wire.Ticket, decision *Decision) {
+	key := t.tickets.deciding
 	if decision.Command != nil || decision.Result.Code.Saved() {
 		t.tickets.spend(ticket, key)
 		t.noteAccounts(request)

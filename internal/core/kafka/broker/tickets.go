@@ -7,19 +7,12 @@ const ownTickets = 16
 
 // write has the leader decide a write. This node forwards it if need be, and always answers.
 func (c *Conn) write(x *exchange, request wire.Write, then func(*wire.Result)) {
-	c.writeAndSee(x, request, nil, then)
+	tryWrite(c, x, request, false, nil, then)
 }
 
-// writeAndSee shows the first try's result to see, if that is not nil, before it acts on it.
-func (c *Conn) writeAndSee(x *exchange, request wire.Write, see, then func(*wire.Result)) {
-	tryWrite(c, x, request, false, see, then)
-}
-
-// tryWrite begins once more if it is Overtaken, since a ticket that was slow to come makes a call seem older than it is.
+// tryWrite shows the first try's result to see, if that is not nil, before it acts on it.
+// It begins once more if it is Overtaken, since a ticket that was slow to come makes a call seem older than it is.
 func tryWrite(c *Conn, x *exchange, request wire.Write, wasOvertaken bool, see, then func(*wire.Result)) {
-	if ticket := wire.TicketOf(request); ticket != nil {
-		ticket.Began = x.began
-	}
 	again := wire.CopyForTicket(request) // The replica takes the request over.
 	c.ask(x, request, &request.Routing().ID, func(reply wire.Message) {
 		result := reply.(*wire.Result)
@@ -68,7 +61,7 @@ func writeTopic(c *Conn, x *exchange, request *wire.TopicRequest, then func(*wir
 		c.write(x, request, then)
 	case shared.asked < ownTickets:
 		shared.asked++
-		c.writeAndSee(x, request, func(result *wire.Result) {
+		tryWrite(c, x, request, false, func(result *wire.Result) {
 			if shared.answered++; result.Ticket != nil {
 				shared.id = result.Ticket.TicketID
 			}
@@ -86,7 +79,7 @@ func (s *sharedTicket) release(c *Conn, x *exchange) {
 		return
 	}
 	for _, w := range s.waiting {
-		w.request.Ticket = wire.Ticket{TicketID: s.id, Shared: true} // With no Progress, it deletes no topic that has had an append.
+		w.request.Ticket = wire.Ticket{TicketID: s.id, Began: x.began, Shared: true} // With no Progress, it deletes no topic that has had an append.
 		c.write(x, w.request, w.then)
 	}
 	s.waiting = nil
