@@ -24,3 +24,6 @@ It depends on the story's seed, so a change that reshuffles the stories can make
 
 - `--trust-unchecked` is one consent for several risks. An operator who gives it for another reason never sees this refusal, though the report still says `DAMAGE`.
 - It compares only what it can read of the archive: not the frames behind damage in a segment, and none if the archive could not be used.
+
+**2027-01-09.** The first limit is gone: this risk has a flag of its own, `--keep-doubted`. Each story that meets the refusal now requires that `--trust-unchecked` does not lift it, which 7400311 failed before.
+Story 1511149 had ceased to meet the refusal, so the test had been passing for nothing. It now says so if that happens again.

@@ -18,7 +18,7 @@ Production's sizes have no setting, so `shipments` makes 80,000 client IDs and a
 
 - No loss and no wrong answer. The wrong guess was that a collection beside emptied replicas would give one. The simulator meanwhile found an erased entry served to a live reader, which these rounds cannot see: none follows a stream that is erased.
 - A Kafka consumer [read nothing if its rack's only node was silent](zones.md#a-rack-that-a-kafka-consumer-cannot-reach). A review of the changed tests pointed at that, and it is fixed.
-- Within 3 s of starting from a rolled-back disk, a replica warns of `archive.damaged` for segments that an erasure has since purged, and that pages the operator. `cleaning --seed 2003 --keep` shows it in the logs. It is not fixed.
+- Within 3 s of starting from a rolled-back disk, a replica warns of `archive.damaged` for segments that an erasure has since purged, and that pages the operator. `cleaning --seed 2003 --keep` shows it in the logs. That is K21, which b16245dc fixed: see `TestAReplicaThatMissedAPurgeReportsNoDamage`.
 - In `waits`, on four saturated cores, a Go writer paused for 5.1 s. Emptying and starting the replica took 2 s of that.
 - A Kafka writer's longest pause was 3.4, 3.8, 5.2 and 5.8 s in the four rounds with edges, and the other writers' at most 1.7. Both breaks began as all four relays lost the majority and still answered clients.
   So load alone does not explain them. Probably the writer goes from one such relay to the next, but that was not traced.

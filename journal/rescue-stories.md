@@ -71,3 +71,6 @@ In 2035288 two archived segments were not linked, since an earlier rescue had ov
 It now gives the frames that the survivors lack, if their index or their frames show it to be this log's, and it matches its block list. The index alone would not do: it has only CRCs, which an edit can keep.
 The report still names the object, and with security it needs its signature. In that story the only survivor had never been started, and so cannot take a spare frame. The segment is still given up there, but the report now says that the archive has it.
 So fresh stories still find a fault in about one of 2,000.
+
+2027-01-09. 11350 more were told from 5100001 and 5200001, the first 3,100 at 3dabb3fc and the rest with the fixes of [K2](K2-archived-frames-beyond-the-survivor.md), [K4](K4-the-spare-checkpoint.md) and [W21a](W21a-a-sound-segment-was-suspected.md), and
+[a narrower excuse](L60-beneath-the-other-sides-page.md). One failed, 5204044, as it does at 3dabb3fc. It was another case of W21a, and is fixed. The stories damage both checkpoints or neither, so they never try a spare.

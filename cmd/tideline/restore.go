@@ -49,7 +49,7 @@ func newForceRestartCommand() *cobra.Command {
 	const risk = "may-lose-acknowledged-appends"
 	var others []string
 	var aside string
-	var trustUnchecked bool
+	var trustUnchecked, keepDoubted bool
 	command := withSeed(&cobra.Command{
 		Use:   "force-restart --config FILE --seed FILE --" + risk,
 		Short: "Begin a new cluster from the best survivor of one that has lost a majority of its disks",
@@ -59,7 +59,7 @@ func newForceRestartCommand() *cobra.Command {
 			"lie beyond damage that remains, no seed is written until --set-aside names a file to save them in." + seedHelp,
 		Example: "  tideline force-restart --config /etc/tideline.toml --seed new.seed --" + risk,
 	}, func(settings config.Config, options host.Rescue) (*rescue.Salvage, error) {
-		options.TrustUnchecked = trustUnchecked
+		options.TrustUnchecked, options.KeepDoubted = trustUnchecked, keepDoubted
 		if aside == "" {
 			return host.SalvageSurvivors(settings, options, others, nil)
 		}
@@ -75,6 +75,9 @@ func newForceRestartCommand() *cobra.Command {
 	// Keeps entries that nothing ties to the rest. Off, since it can join two sides of a fork. Use it only if you know that no
 	// source was reverted or forked. See journal/W21-two-logs-joined-into-one.md.
 	command.Flags().BoolVar(&trustUnchecked, "trust-unchecked", false, "mend the archive, and join sources, even where nothing shows that they are one log")
+	// Keeps what only a survivor holds. Off, since its frames may be a reverted leader's. Use it only if you know that the archive
+	// has the wrong side of a fork. See journal/L61-doubted-frames-beside-the-archives.md.
+	command.Flags().BoolVar(&keepDoubted, "keep-doubted", false, "keep a survivor's frames in doubt, though the archive has others there")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if !*accepted {
 			return usageErrorf("this may lose appends that clients were told were saved. If the missing disks can come "+

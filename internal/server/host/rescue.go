@@ -48,6 +48,7 @@ type Rescue struct {
 	ReadArchive    bool // Check every archived segment.
 	DespiteDamage  bool
 	TrustUnchecked bool // See rescue.Wreck.
+	KeepDoubted    bool
 	IsRehearsal    bool
 	ReplaceRunning bool
 	// ReadFrom and Progress are for ReadArchive. See rescue.Reading.
@@ -112,7 +113,7 @@ func SalvageSurvivors(settings config.Config, options Rescue, others []string, s
 		return nil, err
 	}
 	wreck := rescue.Wreck{
-		Cluster: settings.Cluster, Archive: shared, SetAside: setAside,
+		Cluster: settings.Cluster, Archive: shared, SetAside: setAside, KeepDoubted: options.KeepDoubted,
 		RefillArchive: options.DespiteDamage, TrustUnchecked: options.TrustUnchecked, IsRehearsal: options.IsRehearsal,
 	}
 	for _, path := range append([]string{settings.DataDir}, others...) {

@@ -436,7 +436,7 @@ func (s *shelf) checkDoubts(salvage *Salvage, survivors []survivor) error {
 			if len(own) > 0 && slices.ContainsFunc(slices.Concat(own, others), isForReaders) {
 				return fmt.Errorf("%w: replica %d has a frame in doubt at %v, and the archive has another there, so it may have been "+
 					"reverted. Leave its directory out, or use `tideline restore` if it is the only survivor. Either gives up what only "+
-					"it holds. With --trust-unchecked its frames are kept in place of the archive's, and earlier entries may become "+
+					"it holds. With --keep-doubted its frames are kept in place of the archive's, and earlier entries may become "+
 					"unreadable", ErrUntied, from.Manifest.Node, own[0].Start())
 			}
 		}

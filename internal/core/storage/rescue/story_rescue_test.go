@@ -249,6 +249,14 @@ func (w *world) forceRestart(r *attempt, wreck Wreck, judged *[]string) (*Salvag
 			return report, err
 		}
 		w.trace("%v", err)
+		if strings.Contains(err.Error(), "has a frame in doubt at") {
+			w.count(refusedForDoubt)
+			trusting := wreck
+			trusting.TrustUnchecked, trusting.IsRehearsal = true, true
+			if _, err := FromSurvivors(trusting); err == nil {
+				w.fail("trusted: the consent to a join also keeps frames in doubt in place of the archive's")
+			}
+		}
 		switch {
 		case w.seed%3 == plain && !w.wasHarmed && !r.isHarmed && (len(report.Damage) == 0 || !w.lacksAFrame(r, report)):
 			w.fail("untied: nothing is missing, damaged or reverted, and the operator's word is needed: %v", err)

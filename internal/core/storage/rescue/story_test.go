@@ -67,10 +67,16 @@ func tellStories(t *testing.T, strict bool, more ...uint64) {
 
 // A reverted leader holds its own frames in doubt beneath a snapshot. The archive has the committed ones, beyond a segment that it lacks.
 func TestFramesInDoubtGiveWayToThoseInTheArchive(t *testing.T) {
-	for _, fault := range tell(1511149, map[string]int{}) {
+	counts := map[string]int{}
+	for _, fault := range append(tell(1511149, counts), tell(7400311, counts)...) {
 		t.Error(fault)
 	}
+	if counts[refusedForDoubt] == 0 {
+		t.Skip("a change in the replicas' timing has changed these stories: find another that meets the refusal")
+	}
 }
+
+const refusedForDoubt = "refusals of frames in doubt"
 
 // What a story may have is given by its seed, modulo 3.
 const (

@@ -24,6 +24,8 @@ type Wreck struct {
 	RefillArchive bool
 	// TrustUnchecked allows a segment to be put back, or two sources to be joined, though nothing shows that they are the same log.
 	TrustUnchecked bool
+	// KeepDoubted allows a survivor's frames in doubt to be kept, where the archive has others.
+	KeepDoubted bool
 	// IsRehearsal says that the cluster lives on, so that nothing is put back in its archive.
 	IsRehearsal bool
 
@@ -122,7 +124,7 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !wreck.TrustUnchecked {
+	if !wreck.KeepDoubted {
 		if err := shelf.checkDoubts(best, survivors); err != nil {
 			return best, err
 		}
