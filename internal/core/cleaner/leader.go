@@ -73,7 +73,8 @@ func (c *Cleaner) Propose(planner *state.Planner, propose func(*wire.Pack)) bool
 		return false
 	}
 	pack, cleaning := *l.offered, &c.State.Cleaning
-	if l.offered = nil; !c.admits(&pack, planner) {
+	fitsAFrame := c.WantedRoom() <= wire.MaxFrameBytes // Sealing a larger one would stop every leader in turn.
+	if l.offered = nil; !fitsAFrame || !c.admits(&pack, planner) {
 		return false
 	}
 	if tree := &cleaning.PassOf(pack.Stream).Tree; pack.Number > 0 && tree.Loose() >= packs.Fanout {

@@ -86,6 +86,7 @@ type BatchBuilder struct {
 	batch              Batch
 	count              int
 	firstTime, maxTime int64
+	hasFirstTime       bool
 }
 
 // NewBatchBuilder makes room for a batch of about this size.
@@ -103,8 +104,10 @@ func (b *BatchBuilder) Add(record *RawRecord, extra Header) {
 }
 
 func (b *BatchBuilder) copy(record *RawRecord, extra *Header) {
+	if !b.hasFirstTime {
+		b.firstTime, b.hasFirstTime = record.Time, true
+	}
 	if b.count == 0 {
-		b.firstTime = record.Time
 		b.maxTime = record.Time
 	}
 	b.batch = record.appendTo(b.batch, b.firstTime, b.count, extra)
@@ -199,8 +202,8 @@ type Expanded struct {
 	firstTime int64
 }
 
-// Expand decompresses an intact batch, to at most compression.MaxBytes. It copies nothing of one that is not compressed.
-func (b Batch) Expand() (Expanded, error) { return b.expand(compression.Expand) }
+// Expand decompresses an intact batch of the log, within a bound. It copies nothing of one that is not compressed.
+func (b Batch) Expand() (Expanded, error) { return b.expand(compression.ExpandStored) }
 
 // expandNew is Expand for a batch that is not yet in the log, and so can still be refused.
 func (b Batch) expandNew() (Expanded, error) { return b.expand(compression.ExpandPortable) }

@@ -35,6 +35,7 @@ type Section struct {
 // batch stays dense, so that an entry's index and offset follow from its place in it.
 //
 // A batch that loses nothing is given as it is. Any other's sections name no producer, and are in gzip if it was compressed.
+// Their times stay relative to the batch's, so no record grows, and a section is within every limit that the batch was.
 func (b Batch) Cut(judge func(Offset, *RawRecord) Cause, visit func(Section)) error {
 	records, err := b.Expand()
 	if err != nil {
@@ -58,6 +59,7 @@ func (b Batch) Cut(judge func(Offset, *RawRecord) Cause, visit func(Section)) er
 		if section.Cause = causes[section.Skip]; section.Cause == Live {
 			if section.Count == 0 {
 				builder = NewBatchBuilder(BatchHeaderBytes + record.Size() + recordFramingEstimate)
+				builder.firstTime, builder.hasFirstTime = b.FirstTime(), true
 			}
 			builder.copy(&record, nil)
 		}

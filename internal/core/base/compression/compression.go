@@ -31,7 +31,7 @@ const (
 	Zstd
 )
 
-// MaxBytes bounds what any data expands to. Expanding stops there, so a bomb costs no more than a full batch.
+// MaxBytes bounds what a producer's data expands to. Expanding stops there, so a bomb costs no more than a full batch.
 const MaxBytes = 10 << 20
 
 // ErrTooLarge reports data that expands beyond MaxBytes.
@@ -43,23 +43,32 @@ func Expand(codec Codec, data []byte) ([]byte, error) {
 	case None:
 		return data, nil
 	case Gzip:
-		return expandGzip(data, true)
+		return expandGzip(data, true, MaxBytes)
 	case Snappy:
 		return expandSnappy(data)
 	case LZ4:
-		return drain(lz4.NewReader(bytes.NewReader(data)), len(data))
+		return drain(lz4.NewReader(bytes.NewReader(data)), len(data), MaxBytes)
 	case Zstd:
 		return expandZstd(data)
 	}
 	return nil, fmt.Errorf("there is no codec %d", codec)
 }
 
-func drain(source io.Reader, compressedBytes int) ([]byte, error) {
+// ExpandStored is Expand for data that is in the log. Release 0.1.0 coded the times anew in what it left of a batch, which could
+// make that a little over twice as large, and stored it in gzip.
+func ExpandStored(codec Codec, data []byte) ([]byte, error) {
+	if codec == Gzip {
+		return expandGzip(data, true, 3*MaxBytes)
+	}
+	return Expand(codec, data)
+}
+
+func drain(source io.Reader, compressedBytes, limit int) ([]byte, error) {
 	expanded := bytes.NewBuffer(make([]byte, 0, min(2*compressedBytes, MaxBytes)+bytes.MinRead))
-	if _, err := expanded.ReadFrom(io.LimitReader(source, MaxBytes+1)); err != nil {
+	if _, err := expanded.ReadFrom(io.LimitReader(source, int64(limit)+1)); err != nil {
 		return nil, err
 	}
-	if expanded.Len() > MaxBytes {
+	if expanded.Len() > limit {
 		return nil, ErrTooLarge
 	}
 	return expanded.Bytes(), nil
@@ -67,14 +76,14 @@ func drain(source io.Reader, compressedBytes int) ([]byte, error) {
 
 var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
-func expandGzip(data []byte, manyMembers bool) ([]byte, error) {
+func expandGzip(data []byte, manyMembers bool, limit int) ([]byte, error) {
 	reader, source := gzipReaders.Get().(*gzip.Reader), bytes.NewReader(data)
 	defer gzipReaders.Put(reader)
 	if err := reader.Reset(source); err != nil {
 		return nil, err
 	}
 	reader.Multistream(manyMembers)
-	expanded, err := drain(reader, len(data))
+	expanded, err := drain(reader, len(data), limit)
 	if err == nil && source.Len() > 0 {
 		return nil, errors.New("bytes follow the first gzip member")
 	}

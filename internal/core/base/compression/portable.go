@@ -11,7 +11,7 @@ import (
 func ExpandPortable(codec Codec, data []byte) ([]byte, error) {
 	switch {
 	case codec == Gzip:
-		return expandGzip(data, false) // librdkafka reads only the first member.
+		return expandGzip(data, false, MaxBytes) // librdkafka reads only the first member.
 	case codec == LZ4 && !isOneIndependentFrame(data):
 		return nil, errors.New("lz4 must be one frame of independent blocks that end in literals, with no dictionary")
 	case codec == Snappy && hasUnknownSnappyVersion(data):
