@@ -53,3 +53,15 @@ func TestACommitIsNotCalledFencedWhileTheNodesOwnTryIsInDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestACommitThatCanNeverBePublishedFailsItsTransaction(t *testing.T) {
+	small := wire.TxnView{Staged: []wire.StreamBatch{{Stream: "t", Batch: wire.NewBatch(wire.Record{})}}}
+	small.Producer.ID = 7
+	for size, view := range map[string]wire.TxnView{"large": {}, "small": small} {
+		for _, code := range []wire.Code{wire.NoTopic, wire.StreamEnded} {
+			if got := commitWith(view, wire.Result{Code: code}, wire.Result{}); got != protocol.ProducerFenced {
+				t.Errorf("a %s transaction was refused as %v, and its commit got code %d", size, code, got)
+			}
+		}
+	}
+}
