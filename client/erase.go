@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"tideline/internal/core/caller"
@@ -33,6 +35,7 @@ type ErasureStatus struct {
 
 // Erase hides entries from every reader, and has their bytes destroyed, along with those that their streams had lost before. It
 // returns the erasure's number, for AwaitErasure, and how many offsets it covers. Repeating the call does no harm.
+// It takes several writes, and a failure after the first is [ErrUnknown].
 //
 // A key is looked for by reading, so that it is not written to the log again. In a compacted topic that takes a read of the whole log.
 // Without an Until, it first waits for Kafka's open transactions that have records for those partitions. It covers all that is written until then.
@@ -97,6 +100,16 @@ func (l erasedLog) Pause(length time.Duration, detail string) error {
 
 func (erasedLog) Invalid(format string, arguments ...any) error {
 	return &Error{reason: ErrInvalid, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+func (erasedLog) InDoubt(failure error, detail string) error {
+	doubt := &Error{Unknown: true, Detail: failure.Error(), cause: errors.New(detail)}
+	if last, ok := errors.AsType[*Error](failure); ok {
+		if doubt.Detail, doubt.reason = last.Detail, last.reason; last.cause != nil {
+			doubt.cause, doubt.Detail = last.cause, strings.TrimSuffix(detail+": "+last.Detail, ": ")
+		}
+	}
+	return doubt
 }
 
 // AwaitErasure returns once the bytes of an erasure have left every replica, the archive, and every relay that the cluster lists. It

@@ -88,6 +88,11 @@ func usageErrorf(format string, args ...any) error {
 	return exitError{exitUsage, fmt.Errorf(format, args...)}
 }
 
+// partlyDone is for a failure after the command has changed something. A refusal then speaks only for the last step.
+func partlyDone(done string, cause error) error {
+	return exitError{exitUnknown, fmt.Errorf("%s, but the next step failed: %w", done, cause)}
+}
+
 func explain(err error) error {
 	if _, coded := errors.AsType[exitError](err); err == nil || coded {
 		return err

@@ -42,10 +42,10 @@ func newEraseCommand() *cobra.Command {
 				if fmt.Fprintf(out, "erasure %d: %d entries are hidden\n", number, entries); noWait {
 					return nil
 				}
-				err = log.AwaitErasure(command.Context(), number, what.Progress)
-				if err == nil {
-					_, err = fmt.Fprintln(out, "their bytes have left every replica, every relay and the archive")
+				if err := log.AwaitErasure(command.Context(), number, what.Progress); err != nil {
+					return partlyDone("the erasure was saved", err)
 				}
+				_, err = fmt.Fprintln(out, "their bytes have left every replica, every relay and the archive")
 				return err
 			})
 		},

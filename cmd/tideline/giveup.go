@@ -48,10 +48,12 @@ func newGiveUpCommand() *cobra.Command {
 						fmt.Fprintf(out, "the disk of the removed replica %d may have a copy: see 'tideline mend'\n", disk.ID)
 					}
 				}
-				for _, loss := range losses {
+				for i, loss := range losses {
 					if !accepted {
 						fmt.Fprintf(out, "%v cannot be found; --%s gives it up\n", loss, risk)
-					} else if err := log.GiveUp(command.Context(), loss); err != nil {
+					} else if err := log.GiveUp(command.Context(), loss); err != nil && i > 0 {
+						return partlyDone("some was given up", err)
+					} else if err != nil {
 						return err
 					} else {
 						fmt.Fprintf(out, "%v is given up\n", loss)

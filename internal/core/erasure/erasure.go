@@ -32,6 +32,8 @@ type Log interface {
 	// Pause fails once the caller has given up, with an error that has this detail.
 	Pause(length time.Duration, detail string) error
 	Invalid(format string, arguments ...any) error
+	// InDoubt turns any failure into an unknown outcome, with this detail ahead of its own.
+	InDoubt(failure error, detail string) error
 }
 
 // Part is one stream of a Target.
@@ -67,7 +69,23 @@ func (t Target) Erase(log Log) (number, entries uint64, err error) {
 			}
 		}
 	}
-	return t.erasePlaced(log)
+	watched := &watchedLog{Log: log}
+	if number, entries, err = t.erasePlaced(watched); err != nil && watched.hasWritten {
+		err = log.InDoubt(err, "the erasure is only partly done, so erase again")
+	}
+	return number, entries, err
+}
+
+// watchedLog notes whether any write has taken effect. From then on a refusal no longer speaks for the whole erasure.
+type watchedLog struct {
+	Log
+	hasWritten bool
+}
+
+func (l *watchedLog) Write(request *wire.TopicRequest) (*wire.Result, error) {
+	result, err := l.Log.Write(request)
+	l.hasWritten = l.hasWritten || err == nil
+	return result, err
 }
 
 // dryRuns ask for the open transactions that have records for the parts.
@@ -125,6 +143,9 @@ func (t Target) parts(log Log) (parts []Part, err error) {
 		return nil, err
 	}
 	partitions, topic, former := int(end.Partitions[0]), t.Name, end.Former
+	if t.Name == wire.WholeLogTopic { // As a topic it has no entries of its own, but a stream can have the name.
+		partitions = 0
+	}
 	if slices.ContainsFunc(t.Partitions, func(number int) bool { return number < 0 || number >= partitions }) {
 		return nil, log.Invalid("%q has %d partitions, so not all of %v", t.Name, partitions, t.Partitions)
 	}
@@ -143,6 +164,8 @@ func (t Target) parts(log Log) (parts []Part, err error) {
 	}
 	from, until := wire.Offset(t.From), wire.Offset(t.Until)
 	switch {
+	case t.Name == wire.WholeLogTopic && end.Offsets[0] == 0:
+		return nil, log.Invalid("%q only shows the entries of others, so name the stream or the topic to erase from", t.Name)
 	case partitions == 0 && end.Offsets[0] == 0 && len(former) == 0:
 		return nil, log.Invalid("there is no topic %q, and no stream of that name has ever had an entry", t.Name)
 	case len(parts) > 1 && (from > 0 || until > 0):

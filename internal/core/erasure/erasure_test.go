@@ -12,7 +12,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-var errRefused = errors.New("refused")
+var errRefused, errInDoubt = errors.New("refused"), errors.New("in doubt")
 
 // judgedLog has ten entries in every stream. It judges writes as a session does, and notes what gets through.
 type judgedLog struct {
@@ -21,6 +21,7 @@ type judgedLog struct {
 	former     []wire.Offset
 	done       []string
 	erased     []string
+	mostSteps  int // Unless it is 0, writes are refused once so much is done.
 }
 
 func (l *judgedLog) End(streams []string) (*wire.End, error) {
@@ -29,7 +30,7 @@ func (l *judgedLog) End(streams []string) (*wire.End, error) {
 
 func (l *judgedLog) Write(request *wire.TopicRequest) (*wire.Result, error) {
 	switch {
-	case l.rights.Judge("user", request) != nil:
+	case l.rights.Judge("user", request) != nil, l.mostSteps > 0 && len(l.done) >= l.mostSteps:
 		return nil, errRefused
 	case request.DryRun:
 	case request.Action == wire.EraseStream:
@@ -79,5 +80,21 @@ func TestAnErasureCoversThePartitionsThatItsTopicOnceHad(t *testing.T) {
 	log := &judgedLog{rights: access.All(), partitions: 1, former: []wire.Offset{4, 0, 7}}
 	if _, _, err := (erasure.Target{Name: "t"}).Erase(log); err != nil || !slices.Equal(log.erased, []string{"t[{0 10}]", "t#2[{0 7}]"}) {
 		t.Errorf("it erased %v: %v", log.erased, err)
+	}
+}
+
+func (*judgedLog) InDoubt(error, string) error { return errInDoubt }
+
+func TestAnErasureIsRefusedOnlyBeforeItsFirstWrite(t *testing.T) {
+	for _, key := range [][]byte{nil, []byte("k")} {
+		for steps := 1; steps < 4; steps++ {
+			log, want := &judgedLog{rights: access.All(), partitions: 2, mostSteps: steps}, errInDoubt
+			if key != nil && steps == 1 { // It has only searched.
+				want = errRefused
+			}
+			if _, _, err := (erasure.Target{Name: "t", Key: key}).Erase(log); err != want {
+				t.Errorf("after %v it got %v", log.done, err)
+			}
+		}
 	}
 }

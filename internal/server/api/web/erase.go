@@ -118,3 +118,7 @@ func (l erasedLog) Pause(length time.Duration, detail string) error {
 func (erasedLog) Invalid(format string, arguments ...any) error {
 	return refuse(wire.Invalid, format, arguments...)
 }
+
+func (erasedLog) InDoubt(failure error, detail string) error {
+	return inDoubt(detail + ": " + problemOf(failure).Detail)
+}

@@ -25,6 +25,7 @@ func TestAKeyARangeAndAStreamAreErased(t *testing.T) {
 		for query, phrase := range map[string]string{
 			"t": "say what", "t?all&key=a": "say what", "t?kye=a&all": "no parameter", "t?from_offset=1": "name one", "t?all&partition=3": "has 3 partitions",
 			"cart:9?until_offset=0": "must be beyond", "cart:9?until_offset=7": "ends at offset 6", "nobody?all": "there is no topic",
+			"_all?key=customer-1": "name the stream", "_all?all": "name the stream",
 		} {
 			c.expect(400, phrase, "POST /v1/erase/"+query, "")
 		}
@@ -42,5 +43,25 @@ func TestAKeyARangeAndAStreamAreErased(t *testing.T) {
 			}
 		}
 		left("", "t0 t2 t3 t5")
+	})
+}
+
+// There is room for 65,536 unfinished ranges, and this key needs more.
+func TestAnErasureThatStopsHalfwayIsNotCalledRefused(t *testing.T) {
+	withTrio(t, func(c *trio) {
+		pairs := strings.Repeat(`,{"stream":"s","key":"a","value":""},{"stream":"s","key":"b","value":""}`, 5000)
+		for range 12 {
+			c.expect(200, "saved", "POST /v1/append", `{"entries":[`+pairs[1:]+`]}`, "Content-Type", "application/json")
+		}
+		c.expect(504, "is only partly done, so erase again: too many", "POST /v1/erase/s?key=a&timeout=30s", "")
+	})
+}
+
+func TestAStreamThatIsNamedLikeTheWholeLogIsErased(t *testing.T) {
+	withTrio(t, func(c *trio) {
+		c.expect(200, "saved", "POST /v1/append/_all?key=k", "x")
+		c.expect(200, "saved", "POST /v1/append/_all", "y")
+		c.expect(200, `"entries":1`, "POST /v1/erase/_all?key=k", "")
+		c.expect(200, `"entries":2`, "POST /v1/erase/_all?all", "")
 	})
 }
