@@ -11,6 +11,7 @@ import (
 type erasures struct {
 	count, finished uint64
 	byStream        map[string]wire.OffsetRanges
+	starts          map[string]wire.Offset // An erasure also covers what its stream had lost before.
 }
 
 // followErasures must come between a change of the state and the next message.
@@ -20,7 +21,10 @@ func followErasures(f *Feed) {
 		return
 	}
 	someHaveEnded := known.finished != latest.Erased
-	*known = erasures{latest.Count(), latest.Erased, packs.ByStream(latest.Pending)}
+	*known = erasures{latest.Count(), latest.Erased, packs.ByStream(latest.Pending), make(map[string]wire.Offset)}
+	for _, one := range latest.Pending {
+		known.starts[one.Stream] = max(known.starts[one.Stream], one.Start)
+	}
 	if !someHaveEnded {
 		return
 	}
@@ -40,7 +44,11 @@ func (e *erasures) withhold(entries *wire.Entries) {
 		}
 		return nil
 	}
-	if len(e.byStream) == 0 || !slices.ContainsFunc(entries.Lent(), func(d wire.Delivery) bool { return len(rangesIn(d)) > 0 }) {
+	isTouched := func(d wire.Delivery) bool {
+		start := e.starts[d.Stream]
+		return len(rangesIn(d)) > 0 || d.Batch.Offset() < start && start < d.Batch.Offset()+wire.Offset(d.Batch.Count())
+	}
+	if len(e.starts) == 0 || !slices.ContainsFunc(entries.Lent(), isTouched) {
 		return
 	}
 	var kept []wire.Delivery
@@ -56,7 +64,7 @@ func (e *erasures) withhold(entries *wire.Entries) {
 			}
 		}
 		switch ranges, count := rangesIn(d), d.Batch.Count(); {
-		case len(ranges) == 0:
+		case !isTouched(d):
 			kept = append(kept, d)
 		case ranges.Cover(d.Batch.Offset(), d.Batch.Offset()+wire.Offset(count)):
 			take(wire.Section{Count: count, Cause: wire.CauseErased})
@@ -64,6 +72,8 @@ func (e *erasures) withhold(entries *wire.Entries) {
 			_ = d.Batch.Cut(func(offset wire.Offset, _ *wire.RawRecord) wire.Cause { // It was parsed as it entered the log.
 				if ranges.Has(offset) {
 					return wire.CauseErased
+				} else if offset < e.starts[d.Stream] {
+					return wire.CauseTrimmed
 				}
 				return wire.Live
 			}, take)

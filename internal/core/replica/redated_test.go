@@ -10,6 +10,7 @@ import (
 	"tideline/internal/check/knownbug"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
+	"tideline/internal/sim/lockstep"
 )
 
 // The log keeps only the digests of whole batches. The client has read none of the answers, and may have kept its connection.
@@ -326,4 +327,49 @@ func TestAProducerThatSendsEachBatchTwiceComesToBeBelieved(t *testing.T) {
 		f.epoch++
 	}
 	bug.Errorf("all %d repeats failed", rounds)
+}
+
+// Retention takes the oldest batches, but an erasure takes any, and those before it are still there.
+func TestARedatedRecordIsNotSavedTwiceBesideAnErasedOne(t *testing.T) {
+	t.Parallel()
+	for _, wait := range []time.Duration{0, time.Minute} {
+		for _, retry := range []string{"a", "b", "c"} {
+			f := newForgetfulAfter(t, 9, time.Hour)
+			f.expect(protocol.None, 0, dated(1, "a")...)
+			f.expect(protocol.None, 1, dated(1, "b", "c")...)
+			f.erase(1)
+			check(t, f.Wait(wait))
+			f.connect("")
+			f.epoch++
+			f.expect(protocol.UnknownServerError, 0, dated(2, retry)...)
+			for failures := 1; ; failures++ {
+				if f.epoch++; f.send(0, fmt.Sprint("new", failures), time.Duration(failures)*time.Second) == protocol.None {
+					break
+				} else if failures == wire.ProducerWindow {
+					t.Fatal("the producer is stuck")
+				}
+			}
+		}
+	}
+}
+
+func TestARetryThatWasOvertakenIsFoundBehindAnErasedRecord(t *testing.T) {
+	t.Parallel()
+	f := newForgetful(t, 7)
+	f.expect(protocol.None, 0, dated(1, "a")...)
+	_, err := f.Write(lockstep.Append("", 0, "t", nil))
+	check(t, err)
+	f.erase(1)
+	f.connect("")
+	f.epoch++
+	f.expect(protocol.None, 0, dated(2, "newer")...)
+	f.epoch++
+	f.expect(protocol.UnknownServerError, 0, dated(3, "a", "b")...)
+}
+
+func (f *forgetful) erase(offset wire.Offset) {
+	results, err := f.Write(&wire.TopicRequest{Action: wire.EraseStream, Name: "t", Ranges: wire.OffsetRanges{{From: offset, Until: offset + 1}}})
+	if err != nil || results[0].Code != wire.OK {
+		f.t.Fatalf("the erasure got %+v, %v", results, err)
+	}
 }

@@ -61,7 +61,7 @@ func (c *comparison) start() {
 
 func (c *comparison) read() {
 	back := &wire.ReadBack{Producer: c.sent.Mark.ID, Stream: c.sent.Stream, Until: c.refusal.Offset, Back: c.back}
-	request := &wire.ReadRequest{ReadBack: back, Credit: 1}
+	request := &wire.ReadRequest{ReadBack: back, SkipErased: true, Credit: 1}
 	c.back++
 	c.ask(c.sent.exchange, request, &request.ID, c.receive)
 }
@@ -97,6 +97,9 @@ func (c *comparison) receive(reply wire.Message) {
 		c.catchUp()
 	case result.Code == wire.Denied && c.further > 0:
 		c.vouch()
+	case result.Code == wire.Gone && c.further > 0: // If the record was erased, earlier ones are still there.
+		c.reached--
+		c.readFurther()
 	case result.Code == wire.Gone:
 		// Retention has deleted this batch and those before it. The log has gone by their digests and dates, and to doubt
 		// more would stop a producer that seldom writes, whatever it sent.
@@ -130,7 +133,7 @@ func (c *comparison) compare(entries *wire.Entries) {
 			saved = delivery.Batch
 		}
 	})
-	if err != nil || saved == nil || len(entries.Removed) > 0 { // What compaction has taken may be what the batch repeats.
+	if err != nil || saved == nil || len(entries.Removed) > 0 { // What compaction or an erasure has taken may be what the batch repeats.
 		c.refuse()
 		return
 	}

@@ -1,0 +1,36 @@
+package replica_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/disk"
+)
+
+// A search for a key finds nothing that is trimmed, so its erasure names no offset. The archive is away, so that it stays unfinished.
+func TestAnErasureHidesTheTrimmedPartOfABatch(t *testing.T) {
+	t.Parallel()
+	archive := disk.NewArchive(1)
+	c := newTrio(t, archive)
+	check(t, c.Wait(3*time.Second))
+	archive.Before = func(disk.Operation) error { return disk.ErrDevice }
+	batch := wire.NewBatch(wire.Record{Value: []byte("secret")}, wire.Record{Value: []byte("kept")})
+	c.do(t, &wire.AppendRequest{Append: wire.Append{Batches: []wire.StreamBatch{{Stream: "mail", Batch: batch}}}})
+	c.do(t, &wire.TopicRequest{Action: wire.TrimStream, Name: "mail", Before: 1})
+	c.do(t, &wire.TopicRequest{Action: wire.EraseStream, Name: "mail"})
+	for _, request := range []wire.ReadRequest{
+		{Streams: []string{"mail"}, Origin: wire.FromOffset, From: 1}, {Streams: []string{"mail"}, Origin: wire.FromOldest}, {SkipRemoved: true},
+	} {
+		request.Linearizable, request.Credit = true, 1<<20
+		batches, err := c.ReadWith(c.Members[0], request)
+		if sent := slices.Concat(batches...); err != nil || bytes.Contains(sent, []byte("secret")) || !bytes.Contains(sent, []byte("kept")) {
+			t.Errorf("%+v was sent %q: %v", request, sent, err)
+		}
+	}
+	if _, err := c.ReadWith(c.Members[0], wire.ReadRequest{Streams: []string{"mail"}, SkipErased: true, Credit: 1 << 20}); err == nil {
+		t.Error("the trimmed entry was passed over as if it were erased")
+	}
+}
