@@ -6,6 +6,6 @@
 
 **Cause.** A small transaction commits by an append, and a large one by a request. Each path had its own list of final refusals, and the second lacked `StreamEnded`.
 
-**Fix.** Both use one test for a deleted or closed destination, which are all the final refusals of `checkPublishable`. The transaction fails at once, and its producer is fenced.
+**Fix.** Both use one list, `forbidsCommit`, which came in bd612f95 for another bug of large transactions. The transaction fails at once, and its producer is fenced.
 
 **Test.** `TestACommitThatCanNeverBePublishedFailsItsTransaction`. It costs nothing.

@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +14,7 @@ func TestAnErasureHidesTheTrimmedPartOfABatch(t *testing.T) {
 	t.Parallel()
 	archive := disk.NewArchive(1)
 	c := newTrio(t, archive)
+	c.restart(0, 1, 2)
 	check(t, c.Wait(3*time.Second))
 	archive.Before = func(disk.Operation) error { return disk.ErrDevice }
 	batch := wire.NewBatch(wire.Record{Value: []byte("secret")}, wire.Record{Value: []byte("kept")})
@@ -26,8 +26,11 @@ func TestAnErasureHidesTheTrimmedPartOfABatch(t *testing.T) {
 	} {
 		request.Linearizable, request.Credit = true, 1<<20
 		batches, err := c.ReadWith(c.Members[0], request)
-		if sent := slices.Concat(batches...); err != nil || bytes.Contains(sent, []byte("secret")) || !bytes.Contains(sent, []byte("kept")) {
-			t.Errorf("%+v was sent %q: %v", request, sent, err)
+		if err != nil || len(batches) != 1 {
+			t.Fatalf("%+v gave %d batches: %v", request, len(batches), err)
+		}
+		if sent := batches[0].Batch; bytes.Contains(sent, []byte("secret")) || !bytes.Contains(sent, []byte("kept")) {
+			t.Errorf("%+v was sent %q", request, sent)
 		}
 	}
 	if _, err := c.ReadWith(c.Members[0], wire.ReadRequest{Streams: []string{"mail"}, SkipErased: true, Credit: 1 << 20}); err == nil {

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -76,10 +77,13 @@ func (l erasedLog) End(streams []string) (*wire.End, error) {
 		return nil, refuse(wire.Overtaken, "this erasure was held up until its client had stopped sending: "+
 			"send it again, and keep the connection open or give until_offset")
 	}
-	return end, err
+	return end, cmp.Or(err, refuseIfHeldUp(l.v))
 }
 
 func (l erasedLog) Write(request *wire.TopicRequest) (*wire.Result, error) {
+	if !request.DryRun { // Its offsets are settled, so the search and the writes may take any time.
+		l.v.arrived = time.Now()
+	}
 	var e exchange
 	e.Request = request
 	err := l.v.carry(&e)
@@ -107,6 +111,7 @@ func (l erasedLog) Keys(part erasure.Part, fromWholeLog bool, visit func(wire.Of
 }
 
 func (l erasedLog) Pause(length time.Duration, detail string) error {
+	l.v.arrived = time.Now() // A client that has gone is noticed here.
 	select {
 	case <-time.After(length):
 		return nil

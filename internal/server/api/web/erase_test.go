@@ -2,6 +2,7 @@ package web
 
 import (
 	"fmt"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -46,14 +47,44 @@ func TestAKeyARangeAndAStreamAreErased(t *testing.T) {
 	})
 }
 
-// There is room for 65,536 unfinished ranges, and this key needs more.
+// scatterKey gives the key "a" 5,000 ranges.
+func (c *trio) scatterKey() {
+	pairs := strings.Repeat(`,{"stream":"s","key":"a","value":""},{"stream":"s","key":"b","value":""}`, 5000)
+	c.expect(200, "saved", "POST /v1/append", `{"entries":[`+pairs[1:]+`]}`, "Content-Type: application/json")
+}
+
 func TestAnErasureThatStopsHalfwayIsNotCalledRefused(t *testing.T) {
 	withTrio(t, func(c *trio) {
-		pairs := strings.Repeat(`,{"stream":"s","key":"a","value":""},{"stream":"s","key":"b","value":""}`, 5000)
-		for range 12 {
-			c.expect(200, "saved", "POST /v1/append", `{"entries":[`+pairs[1:]+`]}`, "Content-Type", "application/json")
+		for range 12 { // More than is erased in the second that the request has.
+			c.scatterKey()
 		}
-		c.expect(504, "is only partly done, so erase again: too many", "POST /v1/erase/s?key=a&timeout=30s", "")
+		c.expect(504, "only partly done, so erase again", "POST /v1/erase/s?key=a", "")
+	})
+}
+
+func TestAnErasureMayTakeLongerThanARequestMayBeHeldUp(t *testing.T) {
+	withTrio(t, func(c *trio) {
+		c.scatterKey()
+		c.queueing = 40 * time.Millisecond
+		began := c.now
+		got := c.ask(httptest.NewRequest("POST", "/v1/erase/s?key=a", nil))
+		if !strings.Contains(got.Body.String(), `"entries":5000`) || c.now-began < wire.TicketLife {
+			t.Errorf("after %v it got %d %s", c.now-began, got.Code, got.Body)
+		}
+	})
+}
+
+// Its client may have given up, and appended more.
+func TestAnErasureThatIsHeldUpBeforeItFindsTheEndDoesNothing(t *testing.T) {
+	withTrio(t, func(c *trio) {
+		c.expect(200, "saved", "POST /v1/append/s", "kept")
+		got := httptest.NewRecorder()
+		go c.door.ServeHTTP(got, httptest.NewRequest("POST", "/v1/erase/s?all&timeout=30s", nil))
+		time.Sleep(wire.TicketLife + time.Second) // The replicas stand still.
+		if c.idle(2 * time.Second); got.Code != 503 || !strings.Contains(got.Body.String(), "held up") {
+			t.Errorf("it got %d %s", got.Code, got.Body)
+		}
+		c.expect(200, "kept", "GET /v1/read?stream=s&linearizable", "")
 	})
 }
 

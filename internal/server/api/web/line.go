@@ -119,8 +119,10 @@ func (v *visit) carry(e *exchange) error {
 	if err := v.awaitRate(e.Request); err != nil {
 		return err
 	}
-	if held := time.Since(v.arrived); held > wire.TicketLife && wire.TicketOf(e.Request) != nil {
-		return refuse(wire.Overtaken, "this request was held up for %v: send it again if it is still wanted", held.Round(time.Second))
+	if wire.TicketOf(e.Request) != nil {
+		if err := refuseIfHeldUp(v); err != nil {
+			return err
+		}
 	}
 	e.Seeds, e.OnlySeed, e.Cluster, e.WindowBytes = []string{"this replica"}, true, v.expected.Cluster, windowBytes
 	e.Founding = v.expected.Founding
@@ -159,6 +161,13 @@ func (v *visit) carry(e *exchange) error {
 			return err
 		}
 	}
+}
+
+func refuseIfHeldUp(v *visit) error {
+	if held := time.Since(v.arrived); held > wire.TicketLife {
+		return refuse(wire.Overtaken, "this request was held up for %v: send it again if it is still wanted", held.Round(time.Second))
+	}
+	return nil
 }
 
 // awaitRate comes before an append's first try, so that one which waits too long is refused, and not left unknown.
