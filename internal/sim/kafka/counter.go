@@ -38,6 +38,7 @@ type counter struct {
 	initDoubt bool          // A request for that went unanswered, and may fence it at any time.
 
 	earlier []kmsg.Request // Of its last transaction.
+	givenUp kmsg.Request   // One of those that has yet to arrive, or nil.
 }
 
 func (c *counter) txnID() string { return fmt.Sprint("counter-", c.slot) }
@@ -244,6 +245,9 @@ func (c *counter) begin() {
 	if !c.ownEpoch {
 		steps = append(steps, func(then func()) { c.add(t, then) })
 	}
+	if late := c.givenUp; late != nil {
+		steps, c.givenUp = append(steps, func(then func()) { c.deliverLate(late, then) }), nil
+	}
 	for i := range t.records {
 		steps = append(steps, func(then func()) { c.produce(t, &t.records[i], then) })
 	}
@@ -273,21 +277,24 @@ func (c *counter) begin() {
 func (c *counter) meddle(ghosts []kmsg.Request, then func()) {
 	switch {
 	case len(ghosts) > 0 && c.random.OneIn(4): // A try of the last transaction that was held up. Nobody waits for its answer.
-		ghost := &client{Clients: c.Clients, name: c.name, zone: c.zone, random: c.random}
-		late, to := chance.Pick(c.random, ghosts[len(ghosts)-1], ghosts[c.random.Below(len(ghosts))]), c.controller
-		if isForCoordinator(late) && c.coordinator != 0 {
-			to = c.coordinator
-		}
-		send(ghost, to, late, time.Second, func(kmsg.Response) {
-			ghost.hangUpAll()
-			then()
-		})
+		c.deliverLate(chance.Pick(c.random, ghosts[len(ghosts)-1], ghosts[c.random.Below(len(ghosts))]), then)
 	case c.random.OneIn(20):
 		c.restart()
 		c.Timeline.After(chance.Scale(c.random, time.Millisecond, time.Second), then)
 	default:
 		then()
 	}
+}
+
+func (c *counter) deliverLate(late kmsg.Request, then func()) {
+	ghost, to := &client{Clients: c.Clients, name: c.name, zone: c.zone, random: c.random}, c.controller
+	if isForCoordinator(late) && c.coordinator != 0 {
+		to = c.coordinator
+	}
+	send(ghost, to, late, time.Second, func(kmsg.Response) {
+		ghost.hangUpAll()
+		then()
+	})
 }
 
 func (c *client) hangUpAll() {
@@ -339,6 +346,7 @@ func (c *counter) produce(t *transaction, record *txnRecord, then func()) {
 		{Topic: txnTopic, Partitions: []kmsg.ProduceRequestTopicPartition{{Partition: record.partition, Records: batch}}},
 	}}
 	if c.earlier = append(c.earlier, request); c.random.OneIn(40) { // It is held up, and given up.
+		c.givenUp = request
 		c.end(t, false)
 		return
 	}
