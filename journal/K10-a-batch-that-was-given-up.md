@@ -16,7 +16,7 @@ A connection hears that when it adds to a transaction, or when a request that it
 kafkajs needs two exceptions. Its retry can be for other partitions, so there any request that follows the refusal counts. It has only one in flight.
 And it retries offsets only after `UNKNOWN_TOPIC_OR_PARTITION`, since its list misspells the coordinator's codes.
 
-**Tests.** `TestAnAbortedTransactionsLateRequestsDoNotJoinTheNext` on real processes, `TestABatchThatWasGivenUpDoesNotJoinTheNextTransaction`, and `TestSaramaGoesOnAfterAborts`. The simulator's producers now give up batches, which arrive as the next transaction begins. Left to chance, they missed the planted bug `abandoned-batch-joins` in 65 seeds.
+**Tests.** `TestAnAbortedTransactionsLateRequestsDoNotJoinTheNext` on real processes, `TestABatchThatWasGivenUpDoesNotJoinTheNextTransaction`, and `TestSaramaGoesOnAfterAborts`. The simulator's producers now give up batches, which arrive as the next transaction begins. Left to chance, they missed the planted bug `abandoned-batch-joins` in 65 seeds. The fifth now catches it.
 
 **Cost.** A field in the row, and a retry or two after each abort. kafkajs's offsets wait for a linearizable read. In a trial, each client aborted every other of 12 transactions, and all gave the right records and offsets.
 
