@@ -296,6 +296,9 @@ func (s *setup) addHost(host string, first wire.NodeID, out io.Writer) error {
 	if len(known) == 0 {
 		return usageErrorf("%s has no replica's configuration: give the --dir that 'tideline init' wrote", s.dir)
 	}
+	for slices.Contains(paths, filepath.Join(s.dir, nodeName(id)+".toml")) {
+		id++ // A standby that has become a voter keeps the files of its old number.
+	}
 	slices.SortFunc(known, func(a, b config.Config) int { return cmp.Compare(b.ID, a.ID) })
 	common := known[0]
 	s.placeLike(common)

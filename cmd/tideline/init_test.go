@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/server/host"
@@ -41,7 +40,7 @@ func TestANewHostKeepsItsFilesWhereTheOthersDo(t *testing.T) {
 // The standby's drill gives a relay's config the ID of a voter.
 func TestANewRelayWritesOverNoOtherNodesFiles(t *testing.T) {
 	t.Parallel()
-	bug, dir := knownbug.Expect(t, "adopter-7"), t.TempDir()
+	dir := t.TempDir()
 	inDir := func() *setup { return &setup{dir: dir, zones: map[wire.NodeID]string{}} }
 	localtest.Must(t, inDir().init([]string{"localhost:7100"}, nil, io.Discard))
 	localtest.Must(t, inDir().addHost("localhost:7101", wire.FirstRelay, io.Discard))
@@ -50,7 +49,7 @@ func TestANewRelayWritesOverNoOtherNodesFiles(t *testing.T) {
 	localtest.Must(t, os.WriteFile(path, asVoter, 0o600))
 	localtest.Must(t, inDir().addHost("localhost:7102", wire.FirstRelay, io.Discard))
 	if !bytes.Equal(localtest.Get(os.ReadFile(path))(t), asVoter) {
-		bug.Errorf("the voter's config was replaced by the new relay's")
+		t.Errorf("the voter's config was replaced by the new relay's")
 	}
 }
 

@@ -89,25 +89,39 @@ func Accept(ctx context.Context, listener net.Listener, log *slog.Logger, serve 
 // AcceptLasting is Accept for connections that outlast their first goroutine. Each stays open until its done is called.
 func AcceptLasting(ctx context.Context, listener net.Listener, log *slog.Logger, serve func(connection net.Conn, done func())) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	for failing := false; ; {
-		connection, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
+	for persistent := Persistent(listener, log); ; {
+		connection, err := persistent.Accept()
+		if err != nil {
 			return
 		}
-		if err != nil {
-			// Most likely the process is out of descriptors, which passes as other connections close.
-			if !failing {
-				log.Warn("cannot accept connections", "address", listener.Addr(), "error", err)
-			}
-			failing = true
-			time.Sleep(20 * time.Millisecond)
-			continue
-		}
-		failing = false
 		forget := context.AfterFunc(ctx, func() { connection.Close() })
 		go serve(connection, func() {
 			forget()
 			connection.Close()
 		})
+	}
+}
+
+// Persistent makes a listener whose Accept fails only once it is closed. Any other error is a want of descriptors or of the
+// kernel's memory, or one caller's trouble, and those pass.
+func Persistent(listener net.Listener, log *slog.Logger) net.Listener {
+	return persistentListener{listener, log}
+}
+
+type persistentListener struct {
+	net.Listener
+	log *slog.Logger
+}
+
+func (l persistentListener) Accept() (net.Conn, error) {
+	for isFirst := true; ; isFirst = false {
+		connection, err := l.Listener.Accept()
+		if err == nil || errors.Is(err, net.ErrClosed) {
+			return connection, err
+		}
+		if isFirst {
+			l.log.Warn("cannot accept connections", "address", l.Addr(), "error", err)
+		}
+		time.Sleep(20 * time.Millisecond)
 	}
 }

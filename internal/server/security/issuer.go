@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -103,11 +105,17 @@ func (i *issuer) fetch(ctx context.Context) (keys []jose.JSONWebKey, err error) 
 		return nil, err
 	}
 	defer response.Body.Close()
-	var set struct{ Keys []json.RawMessage }
+	var set struct{ Keys []map[string]json.RawMessage }
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxKeysBytes)).Decode(&set); err != nil || set.Keys == nil || response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("jwks_url answered %q, and not with a set of keys", response.Status)
 	}
-	for _, text := range set.Keys {
+	for _, members := range set.Keys {
+		// A key is trusted for where it came from. Its certificates are never used, so a flaw in them must not cost us the key.
+		maps.DeleteFunc(members, func(name string, _ json.RawMessage) bool { return strings.HasPrefix(name, "x5") })
+		text, err := json.Marshal(members)
+		if err != nil {
+			return nil, err
+		}
 		var key jose.JSONWebKey
 		if key.UnmarshalJSON(text) == nil && key.IsPublic() && key.Use != "enc" { // RFC 7517 has unknown kinds of key ignored.
 			keys = append(keys, key)
@@ -135,6 +143,12 @@ func (i *issuer) check(ctx context.Context, token string) (name string, expires 
 		return "", expires, errors.New("this node cannot fetch the keys of the tokens' issuer")
 	}
 	return i.verify(token, known.keys)
+}
+
+// holds reports whether a token is good by the keys that are known now.
+func (i *issuer) holds(token string) bool {
+	_, _, err := i.verify(token, i.latest.Load().keys)
+	return err == nil
 }
 
 func (i *issuer) verify(token string, keys []jose.JSONWebKey) (name string, expires time.Time, err error) {

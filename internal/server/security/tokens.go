@@ -36,15 +36,16 @@ type shownToken struct {
 	expires time.Time
 }
 
-// noteToken is noteLogin for a token. It keeps the one that lasts longest.
+// noteToken is noteLogin for a token. It keeps the one that lasts longest, of those that the issuer still stands by.
 func (k *Keyring) noteToken(user *User, token *shownToken) {
 	for k.self.Node.IsRelay() {
 		old := user.token.Load()
-		if old != nil && !token.expires.After(old.expires) {
+		if old != nil && (old.text == token.text || !token.expires.After(old.expires) && k.issuer.holds(old.text)) {
 			return
 		}
 		if user.token.CompareAndSwap(old, token) {
 			k.logins.Add(1)
+			return
 		}
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/server/security"
@@ -67,18 +66,18 @@ func tokenBy(key jose.JSONWebKey, lasts time.Duration) string {
 }
 
 func TestARelayVouchesWithNoTokenWhoseKeyWasWithdrawn(t *testing.T) {
-	bug, oldKey, newKey := knownbug.Expect(t, "access-6"), signingKey("old"), signingKey("new")
+	oldKey, newKey := signingKey("old"), signingKey("new")
 	p := newProvider(t, oldKey)
 	must(0, p.logIn(t.Context(), tokenBy(oldKey, 48*time.Hour)))
 	p.published.Store(&newKey)
 	must(0, p.logIn(t.Context(), tokenBy(newKey, 24*time.Hour)))
 	if err := p.logIn(t.Context(), p.relay.Vouchers()[0].Token); err != nil {
-		bug.Errorf("the relay's voucher is no good: %v", err)
+		t.Errorf("the relay's voucher is no good: %v", err)
 	}
 }
 
 func TestAKeyIsTakenWhateverItsCertificatesSerialNumber(t *testing.T) {
-	bug, key := knownbug.Expect(t, "outside-8"), signingKey("key")
+	key := signingKey("key")
 	private, serial := key.Key.(ed25519.PrivateKey), []byte("serial")
 	template := &x509.Certificate{SerialNumber: new(big.Int).SetBytes(serial)}
 	certificate := must(x509.CreateCertificate(rand.Reader, template, template, private.Public(), private))
@@ -88,6 +87,6 @@ func TestAKeyIsTakenWhateverItsCertificatesSerialNumber(t *testing.T) {
 	}
 	must(0, logInBeside(certificate))
 	if err := logInBeside(bytes.Replace(certificate, serial, []byte("\x80erial"), 1)); err != nil {
-		bug.Errorf("with a negative serial number, %v", err)
+		t.Errorf("with a negative serial number, %v", err)
 	}
 }

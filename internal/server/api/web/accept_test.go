@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/server/monitor"
 )
 
@@ -38,13 +37,12 @@ func (l *starvedListener) Close() error {
 func (l *starvedListener) Addr() net.Addr { return new(net.TCPAddr) }
 
 func TestTheDoorOutlastsAFailedAccept(t *testing.T) {
-	bug := knownbug.Expect(t, "stress-3")
 	synctest.Test(t, func(t *testing.T) {
 		listener := &starvedListener{closed: make(chan struct{})}
 		go Serve(t.Context(), listener, Options{Monitor: monitor.New(), Log: slog.New(slog.DiscardHandler)})
 		select {
 		case <-listener.closed:
-			bug.Errorf("the door closed its port after one ENOBUFS")
+			t.Errorf("the door closed its port after one ENOBUFS")
 		case <-time.After(time.Minute):
 		}
 	})

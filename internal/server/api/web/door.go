@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
 	"tideline/internal/server/monitor"
 	"tideline/internal/server/security"
 	"tideline/internal/server/session"
@@ -136,7 +137,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) {
 		IdleTimeout:       options.Idle,
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	server.Serve(listener)
+	server.Serve(socket.Persistent(listener, options.Log))
 }
 
 // NewHandler is the door without a server or a gate before it. It cannot have security.
