@@ -61,7 +61,6 @@ type Replica struct {
 	// The parts count time from the replica's first call, which came at origin on the driver's clock.
 	origin  time.Duration
 	started bool
-	wall    int64
 
 	sessions         map[Connection]*session
 	rejectedSessions int
@@ -161,6 +160,9 @@ func (r *Replica) toRaft(envelope *wire.Envelope) {
 	if ack, isAck := envelope.Body.(*wire.Ack); isAck {
 		r.router.writes.arrived = max(r.router.writes.arrived, ack.Arrived)
 	}
+	if vote, isVote := envelope.Body.(*wire.VoteResponse); isVote { // Raft may hold it back, and count it later.
+		r.keeper.HearVote(envelope.From, vote)
+	}
 	if !r.node.Receive(envelope) {
 		return
 	}
@@ -176,7 +178,7 @@ func (r *Replica) toRaft(envelope *wire.Envelope) {
 	default:
 		r.upkeep.Receive(envelope)
 		r.rows.Receive(envelope)
-		r.keeper.Receive(envelope, r.wall)
+		r.keeper.Receive(envelope)
 		r.cleaner.Receive(envelope.From, body)
 	}
 }
@@ -189,7 +191,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.resumeApplying()
 	}
 	if r.halt == nil {
-		r.reportConditions(now.Wall)
+		r.reportConditions(r.keeper.Date())
 		if r.node.Source() != 0 {
 			r.store.AcceptVerdict()
 		}
@@ -225,6 +227,7 @@ func (r *Replica) Flush(now Now) *Effects {
 	r.replies, r.router.writes.spent = r.replies[:0], r.router.writes.spent[:0]
 	if r.halt == nil {
 		r.effects.ToPeers, r.effects.Jobs = r.emit(), r.jobs.Take()
+		r.keeper.Stamp(r.effects.ToPeers)
 		r.effects.ArchiveIsLate = r.upkeep.ArchiveIsLate()
 		r.effects.WakeAt = r.origin + r.wakeAt()
 	}
@@ -273,7 +276,7 @@ func (r *Replica) setTime(now Now) {
 		r.started, r.origin = true, now.Steady
 	}
 	r.now = now.Steady - r.origin
-	r.wall = now.Wall
+	r.keeper.SetTime(r.now, now.Wall)
 	r.node.SetTime(r.now)
 	if r.feed.SetTime(r.now); r.edges.own != nil {
 		r.edges.own.SetTime(r.now)

@@ -12,6 +12,8 @@ import (
 const (
 	// idlePeriod is how often a log without retention is dated, so that a retention which is set later knows its entries' ages.
 	idlePeriod = time.Hour
+	// checkPeriod is how often a leader compares its clock with the others' even so.
+	checkPeriod = time.Minute
 	// setBackPatience is how long the clocks must stay behind the last milestone before the log is dated again by them.
 	setBackPatience = 24 * time.Hour
 )
@@ -20,11 +22,18 @@ const (
 // the wrong way: one that is not too late for the present, and one that is not too early for when entries were saved.
 // With too few right clocks in reach the bounds part, and nothing expires.
 type calendar struct {
-	askedAt time.Duration
+	schedule
 	poll    *poll
 	present int64           // A time that a majority's clocks have reached, or 0.
 	due     *wire.Milestone // Yet to be proposed.
 	setBack *setBack
+}
+
+// schedule is when the clocks were last polled.
+type schedule struct {
+	askedAt time.Duration
+	asked   moment
+	datedAt time.Duration // Of the last poll that was for a milestone.
 }
 
 // setBack lasts while the clocks are behind the last milestone. Either they were ahead then, or they are behind now, and to log
@@ -43,12 +52,15 @@ type poll struct {
 }
 
 // Receive handles the bodies about clocks, and ignores others.
-func (k *Keeper) Receive(envelope *wire.Envelope, wall int64) {
+func (k *Keeper) Receive(envelope *wire.Envelope) {
 	switch body := envelope.Body.(type) {
 	case *wire.ClockQuery:
-		k.Node.Send(envelope.From, &wire.ClockReading{ID: body.ID, Time: wall})
+		k.Node.Send(envelope.From, &wire.ClockReading{ID: body.ID, Time: k.moment.wall})
 	case *wire.ClockReading:
 		if p := k.calendar.poll; p != nil && p.id == body.ID {
+			if slices.Contains(p.awaited, envelope.From) {
+				k.noteReading(envelope.From, body.Time)
+			}
 			p.add(envelope.From, body.Time)
 		}
 	}
@@ -66,18 +78,26 @@ func (k *Keeper) readClocks(now time.Duration) {
 		k.closePoll()
 	}
 	goesByTime := k.State.HasExpiringTopics() || k.State.HasCompactedTopics() || k.LeastAge() > 0 || len(k.State.ArchiveTerms) > 0
-	if now < c.askedAt+period || now < c.askedAt+idlePeriod && !goesByTime {
+	if c.asked == (moment{}) {
+		c.asked = k.moment
+	}
+	switch {
+	case now < c.askedAt+period:
+		return
+	case goesByTime || now >= c.datedAt+idlePeriod:
+		c.datedAt = now
+	case now < c.askedAt+checkPeriod && !k.moment.hasLeaptSince(c.asked) && k.Node.Conditions.Wall == k.moment.wall:
 		return
 	}
 	voters := k.Node.Log().Membership().Voters()
-	c.askedAt = now
+	c.askedAt, c.asked = now, k.moment
 	c.poll = &poll{
 		id: uint64(now), awaited: slices.Clone(voters), majority: len(voters)/2 + 1,
 		reached: wire.Milestone{Entries: k.State.Entries(), Segment: k.State.LogID.End.Segment()},
 	}
 	for _, voter := range voters {
 		if voter == k.config.Node {
-			c.poll.add(voter, k.Node.Conditions.Wall)
+			c.poll.add(voter, k.moment.wall)
 		} else {
 			k.Node.Send(voter, &wire.ClockQuery{ID: c.poll.id})
 		}
@@ -86,8 +106,13 @@ func (k *Keeper) readClocks(now time.Duration) {
 
 func (k *Keeper) closePoll() {
 	c, p := &k.calendar, k.calendar.poll
-	c.poll, c.present = nil, 0
-	if len(p.times) < p.majority {
+	if c.poll = nil; len(p.times) >= p.majority {
+		k.readings.forget(c.asked)
+	}
+	if c.datedAt != c.askedAt {
+		return
+	}
+	if c.present = 0; len(p.times) < p.majority {
 		return
 	}
 	slices.Sort(p.times)

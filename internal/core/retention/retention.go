@@ -46,6 +46,8 @@ type Keeper struct {
 	Parts
 	config   Config
 	calendar calendar
+	moment   moment
+	readings readings
 	sweep    *sweep // Nil unless it leads.
 }
 
@@ -80,7 +82,7 @@ func (k *Keeper) Advance(now time.Duration) {
 	}
 	if k.sweep == nil || k.sweep.term != k.Node.Term() {
 		k.sweep = &sweep{term: k.Node.Term(), progress: make(map[string]progress)}
-		k.calendar = calendar{askedAt: k.calendar.askedAt}
+		k.calendar = calendar{schedule: k.calendar.schedule}
 	}
 	k.readClocks(now)
 	if s := k.sweep; k.State.HasExpiringTopics() && now >= s.resumeAt && !s.surveying && len(s.trims) == 0 {

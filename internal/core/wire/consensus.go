@@ -142,6 +142,7 @@ type VoteResponse struct {
 	Backers   []Backer // Of the elections that the voter has taken part in, and has no frame from.
 	// Last is, if it is granted, the end of the voter's log. Only the candidate can tell whether it has another frame there.
 	Last Tip
+	Time int64 // The voter's wall clock, in milliseconds since 1970, unless this is a pre-vote.
 }
 
 // Backer is a run that was not Proven, and may count in a term because it helped to elect the leader.
@@ -298,6 +299,7 @@ func (b *VoteResponse) Fields(c *Codec) {
 	c.Bool(&b.Remembers)
 	List(c, &b.Backers)
 	b.Last.Fields(c)
+	Int(c, &b.Time)
 }
 
 func (b *Backer) Fields(c *Codec) {

@@ -5,7 +5,7 @@ const tagMilestone = 106
 const tagClockQuery, tagClockReading = 104, 105
 
 // Milestone is the command that dates the log for retention. It says that so many entries had been saved, and the segments before
-// this one sealed, by a time that a majority's clocks had not yet passed. A frame's own date rests on its leader's clock alone.
+// this one sealed, by a time that a majority's clocks had not yet passed. A frame's own date is only its leader's estimate.
 type Milestone struct {
 	Time    int64 // Milliseconds since 1970.
 	Entries Index
