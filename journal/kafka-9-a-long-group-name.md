@@ -1,11 +1,11 @@
 # kafka-9: a group's name may be shorter than stated
 
-2027-01-09. **Open.** Found by an independent test of the Kafka door, on real processes.
+2027-01-09. Fixed. Found by an independent test of the Kafka door, on real processes.
 
 **How it showed.** The manual allows 300 bytes. A name of 256 got `INVALID_GROUP_ID`.
 
-**Cause,** from reading. The door checks it as it does a stream's name, against `MaxNameBytes`.
+**Cause.** The door checks it as it does a stream's name, against `MaxNameBytes`.
 
-**To try.** No fix has been built. Give groups one limit, in the code and the manual.
+**Fix.** Groups have a limit of their own, `MaxGroupNameBytes`, which the coordinator, the KIP-848 heartbeat and the planner all use. No format bounds the name, so it costs nothing.
 
-**Test.** `TestAGroupsNameMayHaveTheStatedLength`.
+**Test.** `TestAGroupsNameMayHaveTheStatedLength` fails without the fix.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A page of a listing ends with the item that takes it to pageBytes, or after wire.MaxCatalogTopics slots.
+	// A page of a listing ends with the item that takes it to pageBytes, or after wire.MaxCatalogPage slots.
 	pageBytes = 1 << 20
 	// lapsedFor outlasts the 5 s for which a Kafka client may keep to a broker that it was given.
 	lapsedFor = 6 * time.Second
@@ -154,7 +154,7 @@ func (b *catalogBuilder) describeGroup() (work int) {
 
 // endPageIfFull notes where the next page begins if this one is full, and reports whether it is.
 func (b *catalogBuilder) endPageIfFull() bool {
-	full := b.pageBytes >= pageBytes || b.slot-b.request.From == wire.MaxCatalogTopics
+	full := b.pageBytes >= pageBytes || b.slot-b.request.From == wire.MaxCatalogPage
 	if full {
 		b.catalog.Next = b.slot
 	}

@@ -32,7 +32,7 @@ func newListing(request *wire.CatalogRequest) *listing {
 	}
 	l := &listing{from: request.FromName, room: wire.SampledStreams}
 	if request.ListTopics {
-		l.room = wire.MaxCatalogTopics
+		l.room = wire.MaxCatalogPage
 	}
 	visible := request.Visible()
 	for _, prefix := range slices.Sorted(slices.Values(visible)) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/kafka/broker"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
@@ -42,9 +41,8 @@ func askMetadata(t *testing.T, topics int) error {
 
 func TestMetadataMayNameTheStatedNumberOfTopics(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "kafka-8")
 	check(t, askMetadata(t, 16_384))
 	if err := askMetadata(t, 32_768); err != nil {
-		bug.Errorf("the door hung up on 32,768 topics: %v", err)
+		t.Errorf("the door hung up on 32,768 topics: %v", err)
 	}
 }

@@ -202,7 +202,7 @@ func editGroup(s *State, change *wire.ChangeGroup) {
 // Group decides a coordinator's request. What a group may do is for the coordinator to judge.
 func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 	change := &request.ChangeGroup
-	switch err := wire.CheckName(request.Name); {
+	switch err := wire.CheckGroupName(request.Name); {
 	case !p.GroupShards().admits(request):
 		return Decision{Result: wire.Result{Code: wire.NotLeader}}
 	case err != nil:

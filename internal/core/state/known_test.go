@@ -7,28 +7,6 @@ import (
 	"tideline/internal/core/wire"
 )
 
-func TestAUserAtItsQuotaAppendsToEachPartitionOfItsTopic(t *testing.T) {
-	bug, l := knownbug.Expect(t, "access-7"), limited(t, Quotas{Default: Quota{Streams: 2}})
-	l.expect(wire.OK, &wire.TopicRequest{Owner: "ann", Name: "t", Partitions: 2})
-	l.decide(appendAs("ann", "takes-any-room", ""))
-	l.commit()
-	if result := l.decide(appendAs("ann", wire.PartitionStream("t", 1), "")); result.Code != wire.OK {
-		bug.Errorf("the first append to its second partition got %v", result.Code)
-	}
-}
-
-func TestAUserAtItsQuotaConfiguresItsStream(t *testing.T) {
-	bug, l := knownbug.Expect(t, "access-7"), limited(t, Quotas{Default: Quota{Partitions: 1}})
-	l.expect(wire.OK, appendAs("ann", "s", ""))
-	l.decide(&wire.TopicRequest{Owner: "ann", Name: "takes-any-room", Partitions: 1})
-	l.commit()
-	request := wire.NewSettingsRequest("s", map[string]string{"retention.ms": "60000"})
-	request.Owner = "ann"
-	if result := l.decide(request); result.Code != wire.OK {
-		bug.Errorf("its first setting got %v", result.Code)
-	}
-}
-
 // halfPublished has decided to commit two records in pieces, as if they had over 8 MiB, and has published the first.
 func halfPublished(t *testing.T) *txnClient {
 	c := withStagedOffset(t)

@@ -221,7 +221,7 @@ func (p *Planner) finishAppend(request *wire.AppendRequest, client spot[clientHe
 // chargeNewStreams adds to the charge for each new stream that is not yet among the charged.
 func (p *Planner) chargeNewStreams(batches []wire.StreamBatch, charged map[string]bool, charge *usage) {
 	for _, part := range batches {
-		if p.isNewStream(part.Stream) && !charged[part.Stream] {
+		if p.isNewStream(part.Stream) && !charged[part.Stream] && !isGrantedPartition(p, part.Stream) {
 			charge.add(streamCharge(part.Stream))
 			charged[part.Stream] = true
 		}

@@ -180,6 +180,31 @@ func (p *Planner) checkQuota(user string, charge usage) *wire.Result {
 	return nil
 }
 
+// isGrantedPartition reports whether a stream is a partition of a topic that was created. Its row is made and charged at its first
+// append, but to its users it exists already, so no quota refuses that.
+func isGrantedPartition(p *Planner, stream string) bool {
+	name, partition, isPartition := wire.StreamPartition(stream)
+	if !isPartition || partition == 0 { // The first gets its row with the topic.
+		return false
+	}
+	row, _, _ := p.topicRow(name)
+	return partition < int(row.Partitions)
+}
+
+// checkTopicQuota is checkQuota for a change to a topic in which clients saw so many partitions.
+func checkTopicQuota(p *Planner, command *wire.SetTopic, growth reservation, hadPartitions uint32) *wire.Result {
+	charge := growth.charge
+	switch {
+	case command.Partitions > max(hadPartitions, 1) && charge[streamCount] == 0:
+		// Granted partitions can take a user past its quota of streams, so one that has reached it is granted no more.
+		charge.add(streamCharge(command.Name))
+	case command.Partitions == hadPartitions && p.usedByAll(partitionCount) < wire.MaxAllPartitions/2:
+		// An implied topic's partition is first counted now, but it is not new. The other half is kept for users within their quotas.
+		charge[partitionCount] = 0
+	}
+	return p.checkQuota(growth.user, charge)
+}
+
 // admit plans a command if the user can afford it, and reserves its charge.
 func (p *Planner) admit(next reservation) (refusal *wire.Result) {
 	if next.charge == (usage{}) {

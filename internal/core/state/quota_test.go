@@ -184,3 +184,32 @@ func TestAHalfAppliedAppendCountsOnceTowardItsQuota(t *testing.T) {
 	l.expect(wire.OK, appendTo("d", "", 0, wire.Record{}))
 	l.expect(wire.OverQuota, appendTo("e", "", 0, wire.Record{}))
 }
+
+func TestAUserAtItsQuotaAppendsToEachPartitionOfItsTopic(t *testing.T) {
+	l := limited(t, Quotas{Default: Quota{Streams: 2}})
+	l.expect(wire.OK, &wire.TopicRequest{Owner: "ann", Name: "t", Partitions: 2})
+	l.decide(appendAs("ann", "takes-any-room", ""))
+	l.commit()
+	if result := l.decide(appendAs("ann", wire.PartitionStream("t", 1), "")); result.Code != wire.OK {
+		t.Errorf("the first append to its second partition got %v", result.Code)
+	}
+}
+
+func TestAUserAtItsQuotaConfiguresItsStream(t *testing.T) {
+	l := limited(t, Quotas{Default: Quota{Partitions: 1}})
+	l.expect(wire.OK, appendAs("ann", "s", ""))
+	l.decide(&wire.TopicRequest{Owner: "ann", Name: "takes-any-room", Partitions: 1})
+	l.commit()
+	request := wire.NewSettingsRequest("s", map[string]string{"retention.ms": "60000"})
+	request.Owner = "ann"
+	if result := l.decide(request); result.Code != wire.OK {
+		t.Errorf("its first setting got %v", result.Code)
+	}
+}
+
+func TestAUserAtItsQuotaOfStreamsIsGrantedNoMorePartitions(t *testing.T) {
+	l := limited(t, Quotas{Default: Quota{Streams: 1}})
+	l.expect(wire.OK, &wire.TopicRequest{Owner: "ann", Name: "t", Partitions: 2})
+	l.expect(wire.OverQuota, &wire.TopicRequest{Owner: "ann", Name: "t", Action: wire.GrowTopic, Partitions: 3})
+	l.expect(wire.OverQuota, appendAs("ann", "another", ""))
+}

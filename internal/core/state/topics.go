@@ -157,6 +157,7 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		return RefuseFull()
 	}
 	var trimmed uint32
+	hadPartitions := topic.Partitions
 	switch request.Action {
 	case wire.GrowTopic:
 		topic.Partitions = request.Partitions
@@ -196,7 +197,7 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	if more := growth.charge[partitionCount]; more > 0 && p.usedByAll(partitionCount)+more > wire.MaxAllPartitions {
 		return Decision{Result: refusal(wire.Invalid, "all topics together have at most %d partitions", wire.MaxAllPartitions)}
 	}
-	if refusal := p.checkQuota(growth.user, growth.charge); refusal != nil {
+	if refusal := checkTopicQuota(p, command, growth, hadPartitions); refusal != nil {
 		return Decision{Result: *refusal}
 	}
 	if request.DryRun {

@@ -5,8 +5,11 @@ import (
 	"slices"
 )
 
-// MaxCatalogTopics bounds the topics that one CatalogRequest names, and one page of a listing.
-const MaxCatalogTopics = 1 << 14
+// MaxCatalogTopics bounds the topics that one CatalogRequest names. The Kafka door asks about all of a request's at once.
+const MaxCatalogTopics = 1 << 15
+
+// MaxCatalogPage bounds the items in one page of a listing.
+const MaxCatalogPage = 1 << 14
 
 // MaxCatalogOffsets bounds the starts and ends of partitions in one Catalog. A topic that is named twice counts twice.
 const MaxCatalogOffsets = 1 << 20

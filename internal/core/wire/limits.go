@@ -32,6 +32,8 @@ const (
 	MaxFrameBytes = 12 << 20
 	// MaxNameBytes bounds a stream's name and a client ID.
 	MaxNameBytes = 255
+	// MaxGroupNameBytes bounds a consumer group's name.
+	MaxGroupNameBytes = 300
 	// MaxStreamsPerRead bounds how many streams one read may name.
 	MaxStreamsPerRead = 1024
 	// MaxOpenReads bounds the reads that one connection has open.
@@ -88,12 +90,17 @@ func SplitOwner(owned string) (id, owner string) {
 }
 
 // CheckName says what is wrong with a stream's name or a client ID, if anything.
-func CheckName(name string) error {
+func CheckName(name string) error { return checkName(name, MaxNameBytes) }
+
+// CheckGroupName is CheckName for a consumer group.
+func CheckGroupName(name string) error { return checkName(name, MaxGroupNameBytes) }
+
+func checkName(name string, maxBytes int) error {
 	switch {
 	case name == "":
 		return errors.New("a name cannot be empty")
-	case len(name) > MaxNameBytes:
-		return fmt.Errorf("a name has at most %d bytes, and this one has %d", MaxNameBytes, len(name))
+	case len(name) > maxBytes:
+		return fmt.Errorf("a name has at most %d bytes, and this one has %d", maxBytes, len(name))
 	case isPrintableASCII(name):
 	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
 		return fmt.Errorf("a name must be UTF-8 without control characters, unlike %q", name)

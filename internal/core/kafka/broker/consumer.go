@@ -50,7 +50,8 @@ func (c *groupDesk) consumerHeartbeat(x *exchange, request *kmsg.ConsumerGroupHe
 		refuse(protocol.GroupAuthorizationFailed, "")
 		return
 	}
-	if max(len(request.Group), len(request.MemberID), len(protocol.Text(request.InstanceID)), len(protocol.Text(request.RackID))) > wire.MaxNameBytes {
+	if len(request.Group) > wire.MaxGroupNameBytes ||
+		max(len(request.MemberID), len(protocol.Text(request.InstanceID)), len(protocol.Text(request.RackID))) > wire.MaxNameBytes {
 		refuse(protocol.InvalidRequest, "the name of a group, member, instance or rack is too long")
 		return
 	}

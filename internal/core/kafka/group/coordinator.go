@@ -202,7 +202,7 @@ func (c *Coordinator) find(name string, ifMissing protocol.Code) (*group, protoc
 		return nil, c.readiness(name)
 	case c.groups[name] != nil:
 		return c.groups[name], protocol.None
-	case wire.CheckName(name) != nil:
+	case wire.CheckGroupName(name) != nil:
 		return nil, protocol.InvalidGroupID
 	}
 	return nil, ifMissing

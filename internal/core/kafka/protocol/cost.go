@@ -5,11 +5,13 @@ import (
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/wire"
 )
 
 const (
 	// maxItems bounds the topics, partitions, groups, members and tags of one request, together.
-	maxItems = 1 << 15
+	maxItems = wire.MaxCatalogTopics
 	// itemBytes is about what one of those takes once decoded, with its part of the response.
 	itemBytes = 160
 	// decodeFactor is about how many times its length a request of tiny items takes once decoded.
