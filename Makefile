@@ -138,6 +138,16 @@ ROUNDS ?= doctored all
 promises: build
 	test/promises/run $(ROUNDS)
 
+# The slow tests of known outages and of a hostile user. They need root, four idle cores, 5 GB and 20,000 open files, and are no
+# part of `make test`.
+.PHONY: outages attack
+outages:
+	TIDELINE_OUTAGES=1 go test -count 1 -v -run '^TestAReaderCatchesUpOnBusyDisks$$' ./internal/tools/perf
+	TIDELINE_OUTAGES=1 go test -C test/promises -count 1 -v -timeout 30m .
+
+attack:
+	TIDELINE_ATTACK=1 go test -C test/promises -count 1 -v ./attack
+
 # Plants bugs one at a time, and prints how soon the ordinary sweep catches each. BUGS may name some bugs or areas.
 mutants:
 	go run ./internal/sim/mutants $(BUGS)

@@ -1510,6 +1510,8 @@ Once fewer uploads were tried in an outage, the object stayed, and there was no 
 
 ## A rescued log is read through the end of an erasure
 
+This change and the next have since [been reviewed](eased-tests-put-back.md).
+
 `checkSuccessor` in the simulator failed on any refusal of its one read. In Kafka seed 104490106068, at 459383b0, the new cluster finished an erasure during that read,
 and rightly told the reader to try again. The check now goes on from where it was, after that refusal alone, and only if an erasure did end meanwhile. It compares all that was served, as before.
 

@@ -21,12 +21,19 @@ const patience = audit.ResumeWithin
 // expectations carry out the plan's steps that demand progress, and fail the run if it does not come in time.
 type expectations struct{ *world }
 
+func (ex *expectations) slack() time.Duration {
+	if ex.outcome.Step < len(ex.original.Steps)-1 {
+		return 0
+	}
+	return ex.leeway.Slack
+}
+
 func (ex *expectations) step(a action) {
-	met, deadline := true, ex.now()+patience
+	met, deadline := true, ex.now()+patience+ex.slack()
 	switch a.Verb {
 	case plan.ExpectAppends:
 		for made := 0; made < a.N && met; made++ {
-			met = ex.probe(ex.now()+patience) || ex.answersForgottenFrames() && ex.probe(ex.now()+patience)
+			met = ex.probe(ex.now()+patience+ex.slack()) || ex.answersForgottenFrames() && ex.probe(ex.now()+patience)
 		}
 	case plan.ExpectAppendsOrWait:
 		met = ex.operator.appendsOrSaysWhy(a.N)
@@ -41,7 +48,7 @@ func (ex *expectations) step(a action) {
 	case plan.ExpectNoElection:
 		met = ex.holdsNoElection(a.Time)
 	case plan.ExpectNewLeader:
-		met = ex.replacesLeader(a.Time)
+		met = ex.replacesLeader(a.Time + ex.slack())
 	case plan.ExpectNoAppend:
 		began := ex.now()
 		met = !ex.probe(began+a.Time) && ex.traffic.LatestSaved < began
@@ -122,7 +129,7 @@ func (ex *expectations) resumption() {
 		ex.heal()
 		deadline = ex.rescuedAt + audit.ResumeWithin
 	}
-	deadline = max(deadline, waitedAt+audit.ResumeWithin/2)
+	deadline = max(deadline, waitedAt+audit.ResumeWithin/2) + ex.slack()
 	switch resumed = resumed || ex.runUntil(deadline, func() bool { return saved }); {
 	case ex.ledger.Forked():
 	case resumed:

@@ -60,10 +60,12 @@ expect no election in 12s`)
 // The large append's client has sent it to every node, so each proxy's link to the leader is full of it. About 1 seed in 1,500 shows that.
 func TestASmallAppendDoesNotWaitBehindTheRetriesOfALargeOne(t *testing.T) {
 	bug := knownbug.Sometimes(t, "H7")
-	switch got := sim.Run(largeAppendOnSlowerLinks(t).WithSeed(1201), nil); {
+	written := largeAppendOnSlowerLinks(t).WithSeed(1201)
+	switch got := sim.Run(written, nil); {
 	case got.Failure == nil:
 	case got.Failure.Check == failure.Expected && got.Step == 3:
 		bug.Errorf("the small append took over 5 s")
+		requireNearMiss(t, written, got.Step)
 	default:
 		t.Errorf("it ended at step %d with %v", got.Step, got.Failure)
 	}

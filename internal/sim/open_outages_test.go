@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline/internal/check/audit"
 	"tideline/internal/check/knownbug"
@@ -15,6 +16,21 @@ import (
 	"tideline/internal/sim/scenario"
 	"tideline/internal/sim/sweep"
 )
+
+// requireNearMiss is the outer bound of a known outage: the step that missed its deadline must be met soon after it.
+func requireNearMiss(t *testing.T, written *plan.Plan, step int) {
+	t.Helper()
+	if got := runWithSlack(written, step); got.Failure != nil {
+		t.Errorf("seed %d is worse than the known bug. With slack it ended with %v", written.Seed, got.Failure)
+	}
+}
+
+// runWithSlack runs a plan as far as a step, whose slack is all the time that it allows, and at least 5 s.
+func runWithSlack(written *plan.Plan, step int) *sim.Outcome {
+	cut, last, leeway := *written, written.Steps[step], sim.UsualLeeway()
+	cut.Steps, leeway.Slack = cut.Steps[:step+1], max(time.Duration(max(last.N, 1))*audit.ResumeWithin, last.Time)
+	return sim.RunWith(&cut, nil, leeway)
+}
 
 // missesLastStep runs a plan under its first few seeds, and any that it names. Only a failure of this check at the last step is the known bug.
 // Which seeds show it moves with every change to the core, so its callers use knownbug.Sometimes.
@@ -30,6 +46,7 @@ func missesLastStep(t *testing.T, bug *knownbug.Bug, seeds uint64, check failure
 		case got.Failure == nil:
 		case got.Failure.Check == check && got.Step == len(written.Steps)-1:
 			missed++
+			requireNearMiss(t, written.WithSeed(seed), got.Step)
 		default:
 			t.Errorf("seed %d ended at step %d with %v", seed, got.Step, got.Failure)
 		}
@@ -138,6 +155,7 @@ func replaysMissOf(t *testing.T, bug *knownbug.Bug, check failure.Check, name st
 	case got.Failure == nil:
 	case got.Failure.Check == check && got.Step == len(written.Steps)-1:
 		bug.Errorf("%s missed %q", name, written.Steps[got.Step])
+		requireNearMiss(t, written, got.Step)
 	default:
 		t.Errorf("%s ended at step %d with %v", name, got.Step, got.Failure)
 	}
@@ -274,6 +292,8 @@ func TestAnOrderlyShutdownMovesOnlyTheLeadersClients(t *testing.T) {
 	case got.Failure == nil:
 	case got.Failure.Check == failure.Expected && strings.Contains(written.Steps[got.Step].String(), "moves"):
 		bug.Errorf("seed 77 missed %q", written.Steps[got.Step])
+		written.Steps[got.Step].N *= 3
+		mustPass(t, sweep.Options{First: 77, Last: 77, Plan: written.WithSeed, Workers: 1})
 	default:
 		t.Errorf("it ended at step %d with %v", got.Step, got.Failure)
 	}
@@ -307,6 +327,7 @@ func TestAppendsResumeWhileBacklogsDrain(t *testing.T) {
 	case got.Failure == nil:
 	case got.Failure.Check == failure.Check(audit.Resumes):
 		bug.Errorf("seed 125 missed %q", written.Steps[got.Step])
+		requireNearMiss(t, written, got.Step)
 	default:
 		t.Errorf("it ended at step %d with %v", got.Step, got.Failure)
 	}

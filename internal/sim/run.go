@@ -39,9 +39,30 @@ type Outcome struct {
 }
 
 // Run carries out a plan. The observer may be nil.
-func Run(p *plan.Plan, observer trace.Observer) (outcome *Outcome) {
+func Run(p *plan.Plan, observer trace.Observer) *Outcome { return RunWith(p, observer, UsualLeeway()) }
+
+// Leeway is what the checks of timing allow.
+type Leeway struct {
+	// Slack is how much longer the last step waits for the appends, leader or notice that it expects.
+	// It tells a deadline that was missed from a wait that does not end.
+	Slack time.Duration
+	// Aftermath is how long after an election or a handover a steady cluster may have another.
+	Aftermath time.Duration
+	// ArchiveTrips is how many round trips to the archive a read may wait for, if only that has its entries.
+	ArchiveTrips int
+	// Stalls lets a steady cluster replace a leader whose disk is slow by chance.
+	Stalls bool
+}
+
+// UsualLeeway is Run's.
+func UsualLeeway() Leeway {
+	return Leeway{Aftermath: longestAftermath, ArchiveTrips: archiveTripsPerTurn, Stalls: true}
+}
+
+// RunWith is Run with more or less leeway.
+func RunWith(p *plan.Plan, observer trace.Observer, leeway Leeway) (outcome *Outcome) {
 	w := newWorld(p, observer)
-	w.original = *p
+	w.original, w.leeway = *p, leeway
 	outcome = &w.outcome
 	defer func() {
 		if value := recover(); value != nil {

@@ -110,7 +110,7 @@ func (w *world) checkOwedRead(n *node, key request, r *servedRead) {
 	r.metGap = r.metGap || w.liesInGap(n, r.next)
 	var allowance time.Duration
 	if r.next < w.ledger.IndexAt(n.Status.FirstLocal.Start()) || r.metGap {
-		allowance = archiveTripsPerTurn * w.plan.Speeds.Archive
+		allowance = time.Duration(w.leeway.ArchiveTrips) * w.plan.Speeds.Archive
 	}
 	if waited := now - r.starvedSince; waited > longestStarvation+allowance {
 		failure.Raise(failure.NotStarved, "replica %v has sent read %d of connection %d nothing for %v, though it is at %d of %d",

@@ -31,7 +31,7 @@ func (ex *expectations) steadiness(length time.Duration) {
 		}
 		before := ex.settlement()
 		shuttingDown := ex.those(ex.rescued, func(n *node) bool { return n.parting != nil })
-		if began := ex.now(); !ex.probe(began+longestSteadyPause) && !ex.ledger.Forked() {
+		if began := ex.now(); !ex.probe(began+longestSteadyPause+ex.slack()) && !ex.ledger.Forked() {
 			if ex.mayWait() && ex.those(shuttingDown, isUnproven) != 0 {
 				// That wait began during the append. It must end once the outsiders are back.
 				ex.heal()
@@ -44,7 +44,7 @@ func (ex *expectations) steadiness(length time.Duration) {
 			settled = nil // An operator's request, or a shutdown, has arrived late.
 		}
 		if settled != nil && settled.elections != ex.outcome.Notices[notice.ElectionStarted] {
-			if ex.hadSlowDisk(settled.leader) {
+			if ex.leeway.Stalls && ex.hadSlowDisk(settled.leader) {
 				settled = nil
 				continue
 			}
@@ -113,13 +113,14 @@ type leadership struct {
 	calmFrom    time.Duration // When the latest election or handover can no longer lead to another election.
 }
 
+// A pre-vote that was granted, or an order to take over, may reach a slow outsider this much later.
+const longestAftermath = 2 * time.Second
+
 func (ex *expectations) noteLeadership(status *wire.Status, notices []notice.Notice) {
-	// A pre-vote that was granted, or an order to take over, may reach a slow outsider this much later.
-	const longestAftermath = 2 * time.Second
 	ex.highestTerm = max(ex.highestTerm, status.Term)
 	for _, posted := range notices {
 		if posted.Name == notice.HandoverStarted || posted.Name == notice.ElectionStarted {
-			ex.calmFrom = ex.now() + longestAftermath
+			ex.calmFrom = ex.now() + ex.leeway.Aftermath
 		}
 	}
 }

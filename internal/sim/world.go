@@ -26,6 +26,7 @@ const cluster wire.ClusterID = 0x51a
 
 // world is one run in progress.
 type world struct {
+	leeway  Leeway
 	ends    logEnds
 	plan    *plan.Plan
 	timers  timing.Timers // For the plan's configured round trip.

@@ -127,6 +127,9 @@ func TestClientKafkaJSDoublesNoRecordOfSendsToTwoBrokers(t *testing.T) {
 	bug := knownbug.Sometimes(t, "W51")
 	if saved := startLossy(t, 1).sendOverlapping(); hasDouble(saved) {
 		bug.Errorf("four different records were sent, and the log has %v", saved)
+		if len(saved) > 2*4 {
+			t.Errorf("one answer was lost, and records are more than doubled: %v", saved)
+		}
 	}
 }
 

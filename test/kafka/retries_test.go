@@ -224,6 +224,9 @@ func TestAPurgedProducersExactCopyIsNotTakenForARetry(t *testing.T) {
 	bug := knownbug.Sometimes(t, "L1")
 	if acknowledged, saved := startCluster(t).purging("t", 0, "a", "a"); saved != acknowledged {
 		bug.Errorf("%q was acknowledged and the log has %q", acknowledged, saved)
+		if saved != "a" && saved != "aa" {
+			t.Errorf("only the copy may be missing, and the log has %q", saved)
+		}
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 	"tideline/internal/tools/local/localtest"
 )
 
+// longestDefaultPause is the outer bound of H8b: twice the longest that default clients are known to wait by their own timers.
+const longestDefaultPause = 2 * time.Minute
+
 // resumesAfter reports whether a new producer, whose metadata is therefore fresh, goes on in time once its broker has failed.
 func (c *cluster) resumesAfter(fail func(*local.Node), options ...kgo.Opt) bool {
 	c.createTopic(trialTopic, 1)
@@ -23,16 +26,18 @@ func (c *cluster) resumesAfter(fail func(*local.Node), options ...kgo.Opt) bool 
 	localtest.Must(c.t, producer.ProduceSync(c.ctx, &kgo.Record{Topic: trialTopic}).FirstErr())
 	c.eventually("the hook has run", func() bool { return used.Load() != 0 })
 
-	limit, cancel := context.WithTimeout(c.ctx, audit.ResumeWithin)
+	limit, cancel := context.WithTimeout(c.ctx, longestDefaultPause)
 	defer cancel()
+	began := time.Now()
 	fail(c.Node(wire.NodeID(used.Load())))
 	outcome := make(chan error, 1)
 	producer.Produce(c.ctx, &kgo.Record{Topic: trialTopic}, func(_ *kgo.Record, err error) { outcome <- err })
 	select {
 	case err := <-outcome:
 		localtest.Must(c.t, err)
-		return true
+		return time.Since(began) <= audit.ResumeWithin
 	case <-limit.Done():
+		c.t.Fatalf("the producer did not resume even within %v", longestDefaultPause)
 		return false
 	}
 }

@@ -56,6 +56,9 @@ func TestDefaultFranzGoConsumersOutlastANewLeadersFreeze(t *testing.T) {
 	if deliver(); time.Since(began) > audit.ResumeWithin {
 		bug.Errorf("the last consumer resumed after %v", time.Since(began))
 	}
+	if time.Since(began) > longestDefaultPause {
+		t.Errorf("that is over %v, and worse than the known bug", longestDefaultPause)
+	}
 }
 
 // requireReset waits for the end of a connection, and requires that it was a reset.

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -15,6 +16,23 @@ import (
 )
 
 var brokenLine = regexp.MustCompile(`(?m)^  BROKEN (P\d+)`)
+
+var pausesLine, decimal = regexp.MustCompile(`Longest pauses: .*`), regexp.MustCompile(`\d+\.\d`)
+
+// longestKnownPause is the outer bound of the open outages, in seconds: twice what the known issues say.
+const longestKnownPause = 14
+
+// longestPause is the longest that any writer had nothing saved in a round, in seconds.
+func longestPause(t *testing.T, output string) (longest float64) {
+	pauses := decimal.FindAllString(pausesLine.FindString(output), -1)
+	if len(pauses) == 0 {
+		t.Error("the round measured no pauses")
+	}
+	for _, pause := range pauses {
+		longest = max(longest, localtest.Get(strconv.ParseFloat(pause, 64))(t))
+	}
+	return longest
+}
 
 // playRound runs a round. Only the promises that are named may break in it. If there are none, it needs no bug.
 func playRound(t *testing.T, bug *knownbug.Bug, round string, expected ...string) {
@@ -34,6 +52,9 @@ func playRound(t *testing.T, bug *knownbug.Bug, round string, expected ...string
 	}
 	if strings.Contains(string(output), "NOT STAGED:") {
 		t.Error("the round was not played to its end") // A break that is allowed would hide that.
+	}
+	if bug != nil && longestPause(t, string(output)) > longestKnownPause {
+		t.Errorf("a writer paused for over %d s, which is worse than the known bug", longestKnownPause)
 	}
 	for _, found := range breaks {
 		switch promise := found[1]; {

@@ -38,7 +38,8 @@ type Bug struct {
 // Expect marks a test that shows the bug every time. It fails if it does not, so that a cure removes the mark.
 func Expect(t T, id string) *Bug { return mark(t, id, true) }
 
-// Sometimes marks a test that shows the bug only in some runs, as with a race.
+// Sometimes marks a test that shows the bug only in some runs, as with a race. Such a test passes either way, so it needs an
+// outer bound: it must fail if the symptom is much worse than the known issues say.
 func Sometimes(t T, id string) *Bug { return mark(t, id, false) }
 
 // Limit marks a test that shows what no protocol can prevent, and docs/guarantees.md lists. That is no bug, so it is not reported

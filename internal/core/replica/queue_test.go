@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -35,6 +36,14 @@ func TestAConnectionKeepsItsOrderAcrossTheFrontLine(t *testing.T) {
 
 func TestAFloodDelaysAnotherClientByOneTurn(t *testing.T) {
 	t.Parallel()
+	// The huge write waits for the flood's part of the shared lines, and then for as many bytes as its own.
+	const shared = lightWrites + backlogTurns*10
+	if huge, small := waitsBehindAFlood(t); small != lightWrites || huge != shared+50 {
+		t.Errorf("the huge write was served after %d of the flood, and the small one after %d", huge, small)
+	}
+}
+
+func waitsBehindAFlood(t *testing.T) (ofHuge, ofSmall int) {
 	q, flood, huge, small := newQueue(1000), origin{connection: 1}, origin{connection: 2}, origin{connection: 3}
 	for i := range 1000 {
 		q.push(queued(flood, 100, i))
@@ -54,11 +63,10 @@ func TestAFloodDelaysAnotherClientByOneTurn(t *testing.T) {
 			flooded++
 		}
 	}
-	// The huge write waits for the flood's part of the shared lines, and then for as many bytes as its own.
-	const shared = lightWrites + backlogTurns*10
-	if flooded != 1000 || servedAfter[small] != lightWrites || servedAfter[huge] != shared+50 || q.bytes != 0 || len(q.users) != 0 {
+	if flooded != 1000 || q.bytes != 0 || len(q.users) != 0 {
 		t.Errorf("%d of the flood served; the others after %v; %d bytes left", flooded, servedAfter, q.bytes)
 	}
+	return servedAfter[huge], servedAfter[small]
 }
 
 func TestASparseWriteOvertakesBacklogsButCannotStarveThem(t *testing.T) {
@@ -108,18 +116,25 @@ func TestEveryConnectionKeepsItsOrderWhateverTheSizes(t *testing.T) {
 
 func TestALightWriterOvertakesBacklogsThatStandInTheFrontLine(t *testing.T) {
 	t.Parallel()
+	if !overtakesTheFrontLine(jammedAfter) {
+		t.Error("the light writer waits for more than one write of each of the others")
+	}
+}
+
+func overtakesTheFrontLine(stoodFor time.Duration) bool {
 	const heavy, each = 4, 100
 	q, light := newQueue(1000), origin{connection: heavy}
 	for i := range heavy * each {
 		q.push(queued(origin{connection: Connection(i % heavy)}, 1000, i/heavy))
 	}
-	q.watch(jammedAfter)
+	q.watch(stoodFor)
 	q.push(queued(light, 1000, 0))
 	for served := 0; originOf(q.popNext()) != light; served++ {
 		if served > heavy {
-			t.Fatal("the light writer waits for more than one write of each of the others")
+			return false
 		}
 	}
+	return true
 }
 
 func originOf(w stretch) origin { return w.origin() }
@@ -199,5 +214,17 @@ func TestALightWriterIsPickedOutOfABacklogThatStaysInBundles(t *testing.T) {
 		}
 		q.popNext()
 		q.push(bundled("", 2, 1000, 1, light, 2))
+	}
+}
+
+// What the shared lines cost. The other tests that use these two stories are its outer bounds.
+func TestANewcomerWaitsForOneTurnOfAFlood(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "E17")
+	if huge, _ := waitsBehindAFlood(t); huge > 50 {
+		bug.Errorf("a huge write waited for %d of the flood", huge)
+	}
+	if !overtakesTheFrontLine(0) {
+		bug.Errorf("as an overload begins, a light writer waits for more than one write of each of the others")
 	}
 }

@@ -158,22 +158,33 @@ func TestTwoPartitionsDoNotTakeTurnsToFailAKafkaJSProducer(t *testing.T) {
 func TestAKafkaJSProducerThatSpreadsItsSendsOverShortConnectionsGoesOn(t *testing.T) {
 	t.Parallel()
 	for _, spread := range [][2]int{{5, 24}, {3, 8}, {24, 24}, {12, 36}, {30, 200}} {
-		if failed := failuresAfterAPartlySavedSend(t, spread[0], spread[1], func(f *forgetful) { f.doorTime += 1500 * time.Millisecond }); failed > 0 {
+		idle := forgetAfter
+		if spread[1] > 100 {
+			idle = time.Hour // The next test has a log that forgets.
+		}
+		if failed := failuresAfterAPartlySavedSend(t, spread[0], spread[1], idle, func(f *forgetful) { f.doorTime += 1500 * time.Millisecond }); failed > 0 {
 			t.Errorf("%v: on one connection, %d of the last 20 sends failed", spread, failed)
 		}
-		if failed := failuresAfterAPartlySavedSend(t, spread[0], spread[1], func(f *forgetful) { f.reconnectAfter(1500 * time.Millisecond) }); failed > 0 {
+		if failed := failuresAfterAPartlySavedSend(t, spread[0], spread[1], idle, func(f *forgetful) { f.reconnectAfter(1500 * time.Millisecond) }); failed > 0 {
 			t.Errorf("%v: after three minutes, %d of the last 20 sends failed", spread, failed)
 		}
 	}
 }
 
+// The log forgets the producer between its visits to a topic.
+func TestAKafkaJSProducerThatSeldomVisitsEachTopicGoesOn(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "W2")
+	onOne := failuresAfterAPartlySavedSend(t, 30, 200, forgetAfter, func(f *forgetful) { f.doorTime += 1500 * time.Millisecond })
+	onMany := failuresAfterAPartlySavedSend(t, 30, 200, forgetAfter, func(f *forgetful) { f.reconnectAfter(1500 * time.Millisecond) })
+	if onOne+onMany > 0 {
+		bug.Errorf("of the last 20 sends, %d failed on one connection and %d on short ones", onOne, onMany)
+	}
+}
+
 // failuresAfterAPartlySavedSend makes 120 sends, each to some of all topics, and counts the failures among the last 20.
 // The fourth also names a topic that cannot exist. Like kafkajs, it takes back all the numbers of a send that fails.
-func failuresAfterAPartlySavedSend(t *testing.T, some, all int, rest func(*forgetful)) (failed int) {
-	idle := forgetAfter
-	if all > 100 {
-		idle = time.Hour // Or the log would forget the producer between its visits to a topic, which is W2.
-	}
+func failuresAfterAPartlySavedSend(t *testing.T, some, all int, idle time.Duration, rest func(*forgetful)) (failed int) {
 	f := newForgetfulAfter(t, 7, idle)
 	f.contests = waits{}
 	next := make([]int, all)

@@ -46,6 +46,9 @@ consumers = [{ count = 1, streams = "all", from = "start", start_s = 2 }]
 `
 	result := passes(t, options(t, parse(t, replay), 0, "rack", "disk.mb_s=20"))
 	for _, group := range result.Groups {
+		if group.Kind == report.Delivery && group.PerSecond < 300 {
+			t.Errorf("the reader got %.0f entries a second, which is worse than the known bug", group.PerSecond)
+		}
 		if group.Kind != report.CatchUp {
 			continue
 		}

@@ -1,6 +1,12 @@
 package perf_test
 
-import "testing"
+import (
+	"testing"
+
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/bench/report"
+)
 
 const zonedLoad = "seconds = 2\nwarmup_seconds = 2\n[streams]\ncount = 10\n[[producers]]\ncount = 30\nrate = 1000\nsizes = [[20000, 1]]\n" +
 	"[[consumers]]\ncount = 60\nstreams = 1\n"
@@ -30,9 +36,8 @@ func TestSmallAppendsEnterAZoneOnceToo(t *testing.T) {
 	within(t, "the bytes across zones for each appended", passes(t, run).Simulated.AcrossSitesMBPerS/20.48, 2, 3)
 }
 
-// The clients are all in the first zone, and the leader is not.
-func TestTheLossOfTheLeadersZonePausesTheOthersForLittleMoreThanAnElection(t *testing.T) {
-	t.Parallel()
+// loseZoneOf cuts off the leader's zone. The clients are all in the first, with voter 1.
+func loseZoneOf(t *testing.T, leader wire.NodeID) report.Fault {
 	const load = `
 seconds = 2
 warmup_seconds = 3
@@ -43,8 +48,26 @@ faults = [{ at_s = 0.5, do = 'isolate', target = 'leaders_zone' }]
 `
 	run := options(t, parse(t, load), 6, "zones", "machines.load_machines=1")
 	run.Zones, run.Gateways, run.Edges = true, 6, 12
-	for run.Leader = 2; run.Leader <= 3; run.Leader++ {
-		fault := passes(t, run).Faults[0]
+	run.Leader = leader
+	return passes(t, run).Faults[0]
+}
+
+// They lose their gateways, relays and edges with it.
+func TestClientsWhoseOwnZoneIsLostWithTheLeaderPauseForLittleMoreThanAnElection(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "E10")
+	fault := loseZoneOf(t, 1)
+	if max(fault.ProducerPause, fault.ConsumerPause) > 800 {
+		bug.Errorf("producers paused for %v, and consumers for %v", fault.ProducerPause, fault.ConsumerPause)
+	}
+	within(t, "the producers' pause", fault.ProducerPause, 400, 1600)
+	within(t, "the consumers' pause", fault.ConsumerPause, 400, 3000)
+}
+
+func TestTheLossOfTheLeadersZonePausesTheOthersForLittleMoreThanAnElection(t *testing.T) {
+	t.Parallel()
+	for _, leader := range []wire.NodeID{2, 3} {
+		fault := loseZoneOf(t, leader)
 		within(t, "the producers' pause", fault.ProducerPause, 400, 800)
 		within(t, "the consumers' pause", fault.ConsumerPause, 400, 800)
 	}

@@ -39,5 +39,8 @@ func TestOneUserCannotMakeAnotherWaitASecond(t *testing.T) {
 	bug := knownbug.Sometimes(t, "S6")
 	if line, milliseconds := attackAllAtOnce(t, `apart: .* longest (\d+) ms`); milliseconds >= 1000 {
 		bug.Errorf("%s", line)
+		if milliseconds > 5000 {
+			t.Error("that is over twice the known wait")
+		}
 	}
 }
