@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -40,7 +41,7 @@ func TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff(t *testing.T) {
 		topics = c.dial(c.follower()).ask(request).(*kmsg.ProduceResponse).Topics
 		for _, part := range topics[0].Partitions {
 			if part.ErrorCode != 0 {
-				return kerr.ErrorForCode(part.ErrorCode)
+				return fmt.Errorf("partition %d: %w (%s)", part.Partition, kerr.ErrorForCode(part.ErrorCode), *cmp.Or(part.ErrorMessage, new("")))
 			}
 		}
 		return nil

@@ -25,6 +25,8 @@ type User struct {
 	Name                        string
 	Read, Append, Admin, Groups []string
 	Scram256, Scram512          Verifier
+	// SetLast is Kafka's number for the mechanism whose keys are the newer, or 0 if both were set together.
+	SetLast uint8
 	// AppendRate and ReadRate are in bytes a second at each node, or 0 for no limit.
 	AppendRate, ReadRate uint64
 	// AddedAfter tells the user from any earlier one of its name. It is the end of the version of the users that it was added to, which
@@ -234,6 +236,7 @@ func (u *User) Fields(c *Codec) {
 	Uint(c, &u.ReadRate)
 	if c.Since(6) {
 		Uint(c, &u.AddedAfter)
+		Uint(c, &u.SetLast)
 	}
 }
 

@@ -77,11 +77,22 @@ func alterCredentials(request *kmsg.AlterUserSCRAMCredentialsRequest, draft *acc
 		}
 		*verifier = wire.Verifier{}
 	}
+	setHere := map[string]int8{}
 	for _, u := range request.Upsertions {
-		verifier, newHash := verifierOf(draft.Edit(u.Name), u.Mechanism)
+		user := draft.Edit(u.Name)
+		verifier, newHash := verifierOf(user, u.Mechanism)
 		if verifier == nil {
 			return unknown
 		}
+		// The other mechanism's keys cannot be derived from these, and may be those of the password that is being replaced. So they
+		// go too, unless they were set after it, as by someone who sets both in turn.
+		if otherIsNewer := user.SetLast != 0 && user.SetLast != uint8(u.Mechanism); verifier.Iterations != 0 && !otherIsNewer {
+			user.Scram256, user.Scram512 = wire.Verifier{}, wire.Verifier{}
+		}
+		if user.SetLast = uint8(u.Mechanism); setHere[u.Name] != 0 && setHere[u.Name] != u.Mechanism {
+			user.SetLast = 0
+		}
+		setHere[u.Name] = u.Mechanism
 		*verifier = access.NewVerifier(newHash, u.SaltedPassword, string(u.Salt), uint32(u.Iterations))
 		if err := cmp.Or(wire.CheckUserName(u.Name), access.CheckVerifier(*verifier, len(u.SaltedPassword))); err != nil {
 			return &Refusal{protocol.UnacceptableCredential, err.Error()}

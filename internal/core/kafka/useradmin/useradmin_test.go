@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"reflect"
+	"strconv"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -47,7 +48,6 @@ func TestRemovingAllLeavesAReadThatWasGivenByItself(t *testing.T) {
 
 func TestAReplacedPasswordHoldsForNeitherMechanism(t *testing.T) {
 	const salt, iterations, scram512 = "sixteen bytes...", 4096, 2
-	bug := knownbug.Expect(t, "C29")
 	// `tideline user` sets both from one password.
 	old := wire.User{
 		Name:     "ann",
@@ -63,6 +63,51 @@ func TestAReplacedPasswordHoldsForNeitherMechanism(t *testing.T) {
 		t.Fatal("the password was not replaced")
 	}
 	if user.Scram256 == old.Scram256 {
-		bug.Errorf("the old password's keys still stand for SCRAM-SHA-256")
+		t.Errorf("the old password's keys still stand for SCRAM-SHA-256")
+	}
+}
+
+// afterSetting returns whose keys a user is left with. Each request sets the mechanisms that it lists to a password of its own number, from 1.
+func afterSetting(t *testing.T, requests ...[]int8) (passwords [2]string) {
+	var users wire.Users
+	for number, mechanisms := range requests {
+		request := new(kmsg.AlterUserSCRAMCredentialsRequest)
+		for _, mechanism := range mechanisms {
+			request.Upsertions = append(request.Upsertions, kmsg.AlterUserSCRAMCredentialsRequestUpsertion{
+				Name: "ann", Mechanism: mechanism, Iterations: 4096,
+				Salt: []byte(strconv.Itoa(number + 1)), SaltedPassword: make([]byte, sha256.Size*int(mechanism)),
+			})
+		}
+		users = changedBy(t, users, request)
+	}
+	return [2]string{users.Find("ann").Scram256.Salt, users.Find("ann").Scram512.Salt}
+}
+
+func TestBothMechanismsCanBeSetInTurn(t *testing.T) {
+	first, second, both := []int8{scram256}, []int8{scram512}, []int8{scram256, scram512}
+	for _, test := range []struct {
+		requests [][]int8
+		want     [2]string
+	}{
+		{[][]int8{first, second}, [2]string{"1", "2"}},
+		{[][]int8{both, first, second}, [2]string{"2", "3"}},
+		{[][]int8{both, second, first}, [2]string{"3", "2"}},
+		{[][]int8{second, first, second}, [2]string{"2", "3"}},
+		{[][]int8{first, second, second, first}, [2]string{"4", "3"}},
+		{[][]int8{both, both}, [2]string{"2", "2"}},
+		{[][]int8{both, both, first}, [2]string{"3", ""}},
+		{[][]int8{first, second, second}, [2]string{"", "3"}},
+	} {
+		if got := afterSetting(t, test.requests...); got != test.want {
+			t.Errorf("after %v the user has the passwords %q, not %q", test.requests, got, test.want)
+		}
+	}
+}
+
+// These are the requests of one who sets both in turn, for a user that had only the first.
+func TestAPasswordThatWasSetInTurnIsReplacedForBothMechanisms(t *testing.T) {
+	bug := knownbug.Expect(t, "C29")
+	if got := afterSetting(t, []int8{scram256}, []int8{scram512}, []int8{scram256}); got[1] != "" {
+		bug.Errorf("SCRAM-SHA-512 still has its earlier keys")
 	}
 }
