@@ -46,7 +46,7 @@ func (r *removals) note(removed wire.Removals) error {
 			return &Error{reason: ErrGone, Detail: one.Overtaking()}
 		}
 		if r.report != nil {
-			r.report(Removal{one.Stream, uint64(one.From), uint64(one.Until), one.Cause == wire.CauseSuperseded})
+			r.report(Removal{one.Stream, uint64(one.From), uint64(one.Until), one.Cause.MayLeaveACopy()}) // Only an erasure is told of losses.
 		}
 	}
 	return nil

@@ -1525,3 +1525,7 @@ The check of steadiness took every disk without a fault for sound. It now allows
 A lost hash [is now found in the log](t-backup-7-one-segment-took-its-page.md), and two tests took it for lost. `TestASegmentThatWasNotPutBackIsNotDropped` now damages that record too, and asserts the same.
 `TestAPartlyGivenUpSegmentWhoseHashesAreLostIsDropped` is no longer expected to fail, and requires at once what it required after a second forced restart.
 H3's mark, and the forced restart as the way out, moved to `TestWholeSegmentsAreReadBeforeARunThatIsLostWithTheirPage`.
+
+## Compaction after a loss
+
+`TestCompactionPassesEntriesThatWereGivenUp` wrote too few records for a second pass to be due, with or without a loss. Its topics now have a dirty ratio of 0.1. [K46](K46-compaction-stops-at-a-loss.md) has the numbers.

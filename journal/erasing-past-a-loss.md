@@ -23,4 +23,4 @@ and their range of indexes may be too wide. So a read there can be refused as lo
 **Test.** `TestAnErasurePassesWhatWasGivenUpAndHidesNothingElse` gives up a fifth of the older frames, erases twice, and reads from every index by the whole log and by its stream. `-loss-seeds` tries more.
 The simulator's plans never destroy every copy, so they do not reach this.
 
-**Left (H92).** If the frame that is given up holds a pack's directory, collections still stop there. A compacted topic is not cleaned past lost entries until they are trimmed or erased.
+[Lost packs](H92-a-lost-pack-stopped-erasures.md) and [compaction](K46-compaction-stops-at-a-loss.md) came later.

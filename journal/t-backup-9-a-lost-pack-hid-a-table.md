@@ -20,4 +20,4 @@ The safe guess left the topic unreadable after any collection. The test's "benea
 **Cost.** A field in a base, in state format 6. No earlier log sets it. Reads fail until the cleaner has looked. Superseded records come back until the next compaction, or for good if the topic is no longer compacted.
 Records that were erased beneath the lost base stay gone, but are passed like superseded ones, with no word. If some of the topic's own records were given up too, their copies in the base's other packs go.
 
-**Left (H92).** A collection's packs are the only copy of their entries. If one of those is lost too, the stream's base stays as it is, since it may have the last copy of some.
+A collection's packs are the only copy of their entries. If one of those is lost too, the stream's base [keeps its other packs](H92-a-lost-pack-stopped-erasures.md), since it may have the last copy of some.

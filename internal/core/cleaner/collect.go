@@ -70,6 +70,8 @@ func (c *collector) step(reader *store.Reader) error {
 		c.finders = make(map[string]*packs.Finder)
 	}
 	switch {
+	case c.relisting != nil:
+		return c.stepRelisting(reader, &c.view, stepPacks*c.writer.PackBytes)
 	case c.copied != c.view.Base.End:
 		return c.copyPack(reader)
 	case c.rebuild != nil:
@@ -100,12 +102,12 @@ func (c *collector) nextPack(source index.Source) (index.Pointer, error) {
 	return c.listed[0], nil
 }
 
-func (c *collector) copyPack(source index.Source) error {
+func (c *collector) copyPack(source *store.Reader) error {
 	next, err := c.nextPack(source)
 	if err != nil {
 		return err
 	}
-	items, err := packs.ReadDirectory(source, next)
+	items, err := c.itemsOf(source, next)
 	if err != nil {
 		return err
 	}
@@ -234,6 +236,9 @@ func (c *collector) sift(source index.Source, kept []piece, batch piece, fate *f
 		}
 		if offset >= inBase.End.Offset && trouble == nil {
 			inBase, trouble = finder.At(source, batch.First+wire.Index(offset-batch.FirstOffset))
+		}
+		if inBase.Cause == wire.CauseLost { // This is its last copy.
+			return wire.Live
 		}
 		return min(inBase.Cause, wire.CauseTrimmed)
 	})

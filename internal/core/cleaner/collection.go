@@ -165,6 +165,7 @@ func (k *collection) copy(c *Cleaner) {
 		k.fates.special[one.Stream] = fate
 	}
 	job := &collector{view: c.State.View(""), fates: k.fates, writer: &k.pass.writer, cut: k.pass.head.Began, at: c.State.Deleted.Start()}
+	job.relisting = packs.NewRelisting(c.State.Cleaning.Whole, c.State.GivenUp, job.view.Moved)
 	c.starts.from = c.starts.next
 	k.stage, k.fates, k.pass.step = copying, nil, job.step
 }

@@ -2,8 +2,6 @@ package cleaner
 
 import (
 	"crypto/sha256"
-	"errors"
-	"slices"
 
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
@@ -33,22 +31,30 @@ type compactor struct {
 
 	latest  map[keyHash]wire.Offset
 	copying bool
-	at, end wire.Index // How far it has copied, and how far the table reaches.
+	at, end wire.Index  // How far it has copied, and how far the table reaches.
+	offset  wire.Offset // How far it has copied, too.
+	// lostPacks is set only if the base is to be kept without those. Otherwise the stream is better read from its own index.
+	lostPacks wire.Spans
 	standIns
 }
 
 func (c *compactor) step(reader *store.Reader) error {
+	if c.relisting != nil {
+		return c.stepRelisting(reader, &c.view, stepPacks*c.writer.PackBytes)
+	}
 	if c.rebuild != nil {
 		return c.stepRebuild(reader, stepPacks*c.writer.PackBytes)
 	}
 	err := c.compactSome(reader)
 	if lost, isLost := err.(*index.LostBlock); isLost {
-		c.beginRebuild(reader, &c.view, lost)
+		if c.beginRebuild(reader, &c.view, lost); c.rebuild != nil {
+			return nil
+		}
 	}
 	return err
 }
 
-func (c *compactor) compactSome(source index.Source) error {
+func (c *compactor) compactSome(source *store.Reader) error {
 	if !c.copying {
 		return c.noteKeys(source)
 	}
@@ -58,15 +64,15 @@ func (c *compactor) compactSome(source index.Source) error {
 	}
 	for i := 0; i < len(pieces) && len(c.writer.Ready) < stepPacks; i++ {
 		parts := pieces[i : i+1]
-		if !pieces[i].IsGap() {
-			if parts, err = cut(nil, pieces[i], c.judgeIn(pieces[i].Item)); err != nil {
-				return err
-			}
+		if gap := &pieces[i]; gap.IsGap() {
+			gap.First, gap.FirstOffset = max(gap.First, c.at), max(gap.FirstOffset, c.offset)
+		} else if parts, err = cut(nil, pieces[i], c.judgeIn(pieces[i].Item)); err != nil {
+			return err
 		}
 		for _, part := range parts {
 			c.writer.Add(part.Item, part.data)
 		}
-		c.at = pieces[i].End.Index
+		c.at, c.offset = pieces[i].End.Index, pieces[i].End.Offset
 	}
 	if c.at >= c.end {
 		c.writer.Flush(&c.rebase)
@@ -74,7 +80,7 @@ func (c *compactor) compactSome(source index.Source) error {
 	return nil
 }
 
-func (c *compactor) noteKeys(source index.Source) error {
+func (c *compactor) noteKeys(source *store.Reader) error {
 	pieces, err := c.next(source, c.end, c.aged)
 	for i := 0; err == nil && i < len(pieces) && len(c.latest) < c.maxKeys; i++ {
 		if offset := pieces[i].FirstOffset; !pieces[i].IsGap() {
@@ -111,25 +117,31 @@ func (c *compactor) judgeIn(batch packs.Item) func(wire.Offset, *wire.RawRecord)
 }
 
 // next reads a step's worth of the items that end after one index, and by another.
-func (c *compactor) next(source index.Source, after, by wire.Index) ([]piece, error) {
+func (c *compactor) next(source *store.Reader, after, by wire.Index) ([]piece, error) {
 	const leastItemBytes = 128
+	if after >= by {
+		return nil, nil
+	}
 	var items []packs.Item
-	budget, walker := stepPacks*c.writer.PackBytes, packs.Walker{Source: source, StandIns: c.made}
-	err := walker.Walk(&c.view, func(end index.Place) bool { return end.Index > after }, func(item packs.Item) bool {
+	budget, walker := stepPacks*c.writer.PackBytes, packs.Walker{Source: source, StandIns: c.made, GivenUp: c.lostPacks}
+	take := func(item packs.Item) bool {
 		if item.End.Index > by {
 			return false
 		}
-		if cause := c.causeOf(item.FirstOffset, item.End.Offset); !item.IsGap() && cause != wire.Live {
+		if !item.IsGap() && item.End.Index > c.view.Base.End.Index && isGivenUp(source, item.At) {
+			item = item.Removed(wire.CauseLost)
+		}
+		if cause := c.causeOf(item.FirstOffset, item.End.Offset); cause != wire.Live && (!item.IsGap() || item.Cause == wire.CauseLost) {
 			item = item.Removed(cause)
 		}
 		items, budget = append(items, item), budget-max(int(item.Length), leastItemBytes)
 		return budget > 0 && item.End.Index < by
-	})
-	if err != nil {
-		return nil, err
 	}
-	if slices.ContainsFunc(items, func(item packs.Item) bool { return item.Cause == wire.CauseLost }) {
-		return nil, errors.New("some entries of a compacted topic were given up, and must be trimmed or erased first")
+	err := walker.Walk(&c.view, func(end index.Place) bool { return end.Index > after }, take)
+	if hole, isHole := err.(*index.Hole); isHole && !hole.MayMend {
+		take(packs.GapOf(hole))
+	} else if err != nil {
+		return nil, err
 	}
 	return fetch(source, items)
 }

@@ -1,6 +1,7 @@
 package cleaner
 
 import (
+	"errors"
 	"time"
 
 	"tideline/internal/core/base/notice"
@@ -114,7 +115,7 @@ func (m *compaction) probe(c *Cleaner, stream string, records wire.OffsetRange, 
 	m.probing = true
 	c.read(func(reader *store.Reader) error {
 		walker := packs.Walker{Source: reader}
-		return walker.Walk(&view, func(end index.Place) bool { return end.Offset > records.From }, func(item packs.Item) bool {
+		err := walker.Walk(&view, func(end index.Place) bool { return end.Offset > records.From }, func(item packs.Item) bool {
 			if bytes -= int64(item.Length); item.End.Offset < records.Until {
 				return true
 			}
@@ -123,6 +124,11 @@ func (m *compaction) probe(c *Cleaner, stream string, records wire.OffsetRange, 
 			}
 			return bytes > 0
 		})
+		if lost, isLost := err.(*index.LostBlock); isLost && (isGivenUp(reader, lost.Block.At) || errors.Is(lost, packs.ErrNotCollected)) {
+			// Only a pass can see beneath that block.
+			reached, err = due{byRecords: min(reached.byRecords, lost.Block.End.Index), byBytes: lost.Block.End.Index}, nil
+		}
+		return err
 	}, func(err error) {
 		if m.dueAt == nil || len(m.dueAt) >= wire.MaxAllPartitions { // Deleted topics leave theirs behind.
 			m.dueAt = make(map[string]due)
@@ -134,7 +140,7 @@ func (m *compaction) probe(c *Cleaner, stream string, records wire.OffsetRange, 
 }
 
 // begin starts a pass. With the zero policy that only moves the base to the log's end.
-func (m *compaction) begin(c *Cleaner, stream string, policy topicconfig.Policy) {
+func (m *compaction) begin(c *Cleaner, stream string, policy topicconfig.Policy) *compactor {
 	delete(m.dueAt, stream)
 	m.pass, m.terms = c.newPass(stream, c.State.LogID.End), policy.Compaction
 	base, view := c.State.Base(stream), c.State.View(stream)
@@ -148,4 +154,5 @@ func (m *compaction) begin(c *Cleaner, stream string, policy topicconfig.Policy)
 		job.ripe = base.RipeningBefore
 	}
 	m.pass.step = job.step
+	return job
 }

@@ -9,9 +9,22 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// A collection passes what was given up, and leaves a gap for it that no read passes. See journal/erasing-past-a-loss.md.
+// A collection or a compaction passes what was given up, and leaves a gap for it that no read passes. See journal/erasing-past-a-loss.md.
 
 func isGivenUp(reader *store.Reader, at wire.Position) bool { return reader.GivenUp.Overlaps(at, at+1) }
+
+// itemsOf lists the next pack of the old base. One that was given up had the only copy of its entries.
+func (c *collector) itemsOf(reader *store.Reader, pack index.Pointer) ([]packs.Item, error) {
+	switch {
+	case !isGivenUp(reader, pack.At):
+		return packs.ReadDirectory(reader, pack)
+	case pack.End.Index == c.end.Index:
+		return nil, nil
+	}
+	gap := packs.Item{Cause: wire.CauseLost, First: c.end.Index, Was: wire.Position(pack.End.Offset)}
+	gap.End = pack.End
+	return []packs.Item{gap}, nil
+}
 
 // walkTo goes through the whole log's index as far as some frames, and returns the time that it believed for each that has entries. It
 // adds gaps for all before those: what the operator's rule has deleted, and what was given up.
@@ -57,14 +70,23 @@ type standIns struct {
 		Result() (standIn index.StandIn, done bool)
 	}
 	rebuildAt wire.Position
+	relisting *packs.Relisting // Of the pass's old base. It comes before all else.
 }
 
-// beginRebuild passes over a block that may yet be mended, and a stream's that was given up: entries may have gone with that.
+func (s *standIns) stepRelisting(reader *store.Reader, view *packs.View, chunkBytes int) error {
+	err := s.relisting.Step(store.Scanner{Reader: reader, ChunkBytes: chunkBytes})
+	if tree, done := s.relisting.Result(); done {
+		view.Base, s.relisting = tree, nil
+	}
+	return err
+}
+
+// beginRebuild passes over a block that may yet be mended.
 func (s *standIns) beginRebuild(reader *store.Reader, view *packs.View, lost *index.LostBlock) {
 	switch s.rebuildAt = lost.Block.At; {
 	case errors.Is(lost, packs.ErrNotCollected):
 		s.rebuild = packs.NewRebuild(*lost, view.Whole)
-	case view.Stream == "" && isGivenUp(reader, lost.Block.At):
+	case isGivenUp(reader, lost.Block.At):
 		s.rebuild = index.NewRebuild(*lost, view.Moved)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/storage/store"
+	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
 
@@ -35,30 +36,32 @@ func (m *compaction) checkBases(c *Cleaner) {
 			return
 		}
 		if _, may := base.MayBeLost(c.State.GivenUp); may {
-			m.dropIfLost(c, stream, base)
+			m.replaceIfLost(c, stream, base)
 			return
 		}
 		m.check.slot++
 	}
 }
 
-// dropIfLost leaves the check at a base that it drops, since that pass may be abandoned.
-func (m *compaction) dropIfLost(c *Cleaner, stream string, base packs.Base) {
-	whole, floor, drops := c.State.Cleaning.Whole, c.State.Cleaning.Expired.Start(), false
+// replaceIfLost leaves the check at a base that it replaces, since that pass may be abandoned.
+func (m *compaction) replaceIfLost(c *Cleaner, stream string, base packs.Base) {
+	whole, floor := c.State.Cleaning.Whole, c.State.Cleaning.Expired.Start()
+	var isLost, isWholeLost bool
 	check := m.check
 	m.probing = true
-	c.read(func(reader *store.Reader) error {
-		isLost, err := base.IsLost(reader, reader.GivenUp, floor)
-		if isLost { // If the collected entries are lost too, what is left of the base may be their last copy.
-			isLost, err = whole.IsLost(reader, reader.GivenUp, floor)
-			drops = !isLost
+	c.read(func(reader *store.Reader) (err error) {
+		if isLost, err = base.IsLost(reader, reader.GivenUp, floor); isLost {
+			isWholeLost, err = whole.IsLost(reader, reader.GivenUp, floor)
 		}
 		return err
 	}, func(err error) {
 		switch m.probing = false; {
 		case err != nil || m.check != check || m.pass != nil || c.State.Base(stream).Began != base.Began:
 			m.check.resumeAt = c.now + c.config.period()
-		case drops:
+		case isWholeLost: // What is left of the base may be the last copy of some entries.
+			job := m.begin(c, stream, topicconfig.Policy{})
+			job.lostPacks, job.relisting = c.State.GivenUp, packs.NewRelisting(base, c.State.GivenUp, job.view.Moved)
+		case isLost:
 			m.pass, m.terms = c.newPass(stream, c.State.LogID.End), wire.Compaction{}
 			m.pass.writer.Flush(&wire.Rebase{Ripened: true})
 		default:

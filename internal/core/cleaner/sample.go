@@ -59,6 +59,10 @@ func (s *sampling) run(reader *store.Reader) error {
 		}
 		one.weight = seen.scaledTo(one.bytes)
 	}
+	if isLost, err := s.cleaning.Whole.IsLost(reader, reader.GivenUp, 0); isLost || err != nil {
+		s.base = weight{live: int64(s.cleaning.Whole.Bytes)}
+		return err
+	}
 	return s.weighBase(reader)
 }
 

@@ -26,8 +26,8 @@ type Target struct {
 type Log interface {
 	End(streams []string) (*wire.End, error)
 	Write(*wire.TopicRequest) (*wire.Result, error)
-	// Keys visits a stream's entries, linearizably, and reports whether compaction has taken any. Read from the whole log,
-	// those show too until they are collected.
+	// Keys visits a stream's entries, linearizably, and reports whether any were superseded or given up. Read from the whole log,
+	// those may show too until they are collected.
 	Keys(part Part, fromWholeLog bool, visit func(offset wire.Offset, key []byte)) (isCompacted bool, err error)
 	// Pause fails once the caller has given up, with an error that has this detail.
 	Pause(length time.Duration, detail string) error
@@ -214,11 +214,10 @@ func (t Target) findKey(log Log, part Part) (ranges wire.OffsetRanges, err error
 		}
 	}
 	isCompacted, err := log.Keys(part, false, note)
-	if isCompacted && err == nil {
-		ranges = nil
+	if isCompacted && err == nil { // Either copy may have entries that were given up in the other.
 		_, err = log.Keys(part, true, note)
 	}
-	return ranges, err
+	return ranges.Union(), err
 }
 
 // Unknown is the error for a number that none of the log's erasures has.

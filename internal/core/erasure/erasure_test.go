@@ -98,3 +98,21 @@ func TestAnErasureIsRefusedOnlyBeforeItsFirstWrite(t *testing.T) {
 		}
 	}
 }
+
+// twoCopies is a compacted stream whose own copy and the whole log's each have some offsets of a key.
+type twoCopies struct{ judgedLog }
+
+func (*twoCopies) Keys(_ erasure.Part, fromWholeLog bool, visit func(wire.Offset, []byte)) (bool, error) {
+	for _, offset := range map[bool][]wire.Offset{false: {4, 8}, true: {1, 3, 4}}[fromWholeLog] {
+		visit(offset, []byte("k"))
+	}
+	return true, nil
+}
+
+func TestAKeyIsErasedThoughOnlyItsCompactedCopyIsLeft(t *testing.T) {
+	log := &twoCopies{judgedLog{rights: access.All(), partitions: 1}}
+	_, entries, err := (erasure.Target{Name: "t", Key: []byte("k")}).Erase(log)
+	if err != nil || entries != 4 || !slices.Equal(log.erased, []string{"t[{1 2} {3 5} {8 9}]"}) {
+		t.Errorf("it erased %v: %v", log.erased, err)
+	}
+}

@@ -24,6 +24,9 @@ const (
 	CauseLost
 )
 
+// MayLeaveACopy reports whether the whole log may still show entries that their own stream no longer does.
+func (c Cause) MayLeaveACopy() bool { return c == CauseSuperseded || c == CauseLost }
+
 // Section is consecutive records of a batch that share a fate.
 type Section struct {
 	Skip, Count int // How many of the batch's records come before them, and how many they are.

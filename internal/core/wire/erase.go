@@ -1,6 +1,10 @@
 package wire
 
-import "sort"
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
 
 // MaxErasedRanges bounds the ranges of one erasure.
 const MaxErasedRanges = 64
@@ -81,3 +85,16 @@ func (w *Wiped) Fields(c *Codec)  { Uint(c, &w.Count) }
 
 // ToEnd is the Until of an OffsetRange that has no end.
 const ToEnd = ^Offset(0)
+
+// Union makes ranges that keep the rule of any that do not. It sorts them in place.
+func (r OffsetRanges) Union() (ranges OffsetRanges) {
+	slices.SortFunc(r, func(a, b OffsetRange) int { return cmp.Compare(a.From, b.From) })
+	for _, next := range r {
+		if last := len(ranges) - 1; last >= 0 && next.From <= ranges[last].Until {
+			ranges[last].Until = max(ranges[last].Until, next.Until)
+		} else {
+			ranges = append(ranges, next)
+		}
+	}
+	return ranges
+}

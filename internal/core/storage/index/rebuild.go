@@ -35,6 +35,8 @@ type Hole struct {
 	From, To wire.Index // They lie within these.
 	Block    *LostBlock // Whose stand-in has the hole, if any.
 	MayMend  bool       // Some damage that may be its cause has not been given up.
+	// After and End, in the error of a walk through a stand-in, are where the stream ends before those entries and with them.
+	After, End Place
 }
 
 // Error does not say outright that they are lost: an archive that gives wrong bytes for a while leaves a hole too.

@@ -259,7 +259,9 @@ func (w *Walk) throughStandIn(standIn StandIn, after Place) (more bool, err erro
 		switch {
 		case !w.Wanted(p.End):
 		case p.hole != nil:
-			return false, p.hole
+			hole := *p.hole
+			hole.After, hole.End = after, p.End
+			return false, &hole
 		default:
 			if more, err = w.step(p.Pointer, after); !more {
 				return false, err

@@ -119,12 +119,8 @@ func (c *Cleaning) Add(pack *wire.Pack, frame wire.Frame) {
 	if len(pack.Block) > 0 {
 		pass.Tree.Absorb(pack.Block, frame.Address()+wire.Position(pack.BlockAt))
 	}
-	if data := pack.Data[:pack.DirectoryBytes]; len(data) > 0 {
-		p := index.Pointer{At: frame.Address() + wire.Position(pack.DataAt), Length: uint32(len(data)), Digest: wire.Checksum(data), Count: 1}
-		var head wire.Codec
-		head.StartDecoding(data)
-		p.End.Fields(&head)
-		pass.Tree.AddPointer(p)
+	if pack.DirectoryBytes > 0 {
+		pass.Tree.AddPointer(pointerTo(pack, frame))
 	}
 	hasDeletedTopic := c.LastDeletion > c.Whole.Began
 	if pack.Stream == "" && (pack.Erasures > c.Erasures.Collected || hasDeletedTopic) {
@@ -133,6 +129,16 @@ func (c *Cleaning) Add(pack *wire.Pack, frame wire.Frame) {
 	if pack.Stream == "" {
 		c.countCopy(copied{frame.Start().Segment(), int64(frame.SlotBytes())}, pack.Number == 0)
 	}
+}
+
+// pointerTo leads to the directory of a pack that has one.
+func pointerTo(pack *wire.Pack, frame wire.Frame) index.Pointer {
+	data := pack.Data[:pack.DirectoryBytes]
+	p := index.Pointer{At: frame.Address() + wire.Position(pack.DataAt), Length: uint32(len(data)), Digest: wire.Checksum(data), Count: 1}
+	var head wire.Codec
+	head.StartDecoding(data)
+	p.End.Fields(&head)
+	return p
 }
 
 func (c *Cleaning) countCopy(latest copied, isNewPass bool) {

@@ -1,7 +1,6 @@
 package packs
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -44,19 +43,7 @@ func RangesOf(erasures []wire.Erase, stream string) wire.OffsetRanges {
 			all = append(all, erasures[i].Ranges...)
 		}
 	}
-	return union(all)
-}
-
-func union(all wire.OffsetRanges) (ranges wire.OffsetRanges) {
-	slices.SortFunc(all, func(a, b wire.OffsetRange) int { return cmp.Compare(a.From, b.From) })
-	for _, next := range all {
-		if last := len(ranges) - 1; last >= 0 && next.From <= ranges[last].Until {
-			ranges[last].Until = max(ranges[last].Until, next.Until)
-		} else {
-			ranges = append(ranges, next)
-		}
-	}
-	return ranges
+	return all.Union()
 }
 
 // ByStream is RangesOf for every stream that has any.
@@ -73,7 +60,7 @@ func ByStream(erasures []wire.Erase) map[string]wire.OffsetRanges {
 		byStream[one.Stream] = append(byStream[one.Stream], one.Ranges...)
 	}
 	for _, stream := range streams {
-		byStream[stream] = union(byStream[stream])
+		byStream[stream] = byStream[stream].Union()
 	}
 	return byStream
 }

@@ -37,3 +37,10 @@ func (b *Base) IsLost(source index.Source, givenUp wire.Spans, floor wire.Positi
 	}
 	return isLost, err
 }
+
+// GapOf describes the entries that a walk of a stream found to be lost.
+func GapOf(hole *index.Hole) Item {
+	gap := gapOver(index.Pointer{End: hole.End, At: hole.Block.Block.At}, hole.After).Removed(wire.CauseLost)
+	gap.First = max(gap.First, hole.From)
+	return gap
+}

@@ -29,6 +29,8 @@ type Walker struct {
 	StandIns map[wire.Position]index.StandIn
 	// SkipsDeleted passes over, unread, the whole log's packs that have only deleted entries.
 	SkipsDeleted bool
+	// GivenUp makes a gap of each pack of the view's own base that lies there. Only the end of such a gap is known.
+	GivenUp wire.Spans
 	// Directories counts those that it has read.
 	Directories int
 
@@ -93,6 +95,9 @@ func (t *traversal) throughBase() error {
 			return index.Pointer{}, t.offer(gapOver(p, after)), nil
 		},
 		Visit: func(p index.Pointer) bool {
+			if t.GivenUp.Overlaps(p.At, p.At+1) {
+				return t.offer(gapOver(p, index.Place{}).Removed(wire.CauseLost))
+			}
 			var items []Item
 			t.Directories++
 			items, trouble = ReadDirectory(t.Source, p)

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -147,7 +146,7 @@ func TestAnErasurePassesWhatWasGivenUpAndHidesNothingElse(t *testing.T) {
 }
 
 func TestAnErasurePassesACollectionsPackThatWasGivenUp(t *testing.T) {
-	bug, s := knownbug.Expect(t, "H92"), newErasingSite(t, 16)
+	s := newErasingSite(t, 16)
 	if s.append(20); !s.erases(nil, "s", 0, 1) {
 		t.Fatal("the first erasure does not end")
 	}
@@ -162,7 +161,7 @@ func TestAnErasurePassesACollectionsPackThatWasGivenUp(t *testing.T) {
 	})
 	must(t, err)
 	if s.giveUpWhatIsLost(); !s.erases(nil, "s", 30, 31) {
-		bug.Errorf("the erasure does not end")
+		t.Error("the erasure does not end")
 	}
 }
 

@@ -1,7 +1,6 @@
 package rescue
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -66,30 +65,5 @@ func TestARestoreBringsBackNoDeletedTopic(t *testing.T) {
 	s.restore()
 	if batches, _ := s.Read(s.Members[0], "s"); len(batches) > 0 {
 		bug.Errorf("%d entries are back, of a topic that was deleted 5 s before the disaster", len(batches))
-	}
-}
-
-func TestCompactionPassesEntriesThatWereGivenUp(t *testing.T) {
-	t.Parallel()
-	bug, s := knownbug.Expect(t, "K46"), newSite(t, nil, 0)
-	s.loseSome(rand.New(rand.NewPCG(1, 1))) // Some are of stream a.
-	valuesLeftIn := func(topic string) int {
-		s.write(lockstep.Append("", 0, topic, nil))
-		if result := s.write(wire.NewSettingsRequest(topic, map[string]string{"cleanup.policy": "compact"})); result.Code != wire.OK {
-			t.Fatalf("the setting got %+v", result)
-		}
-		var indexes []wire.Index
-		for range 50 {
-			request := lockstep.Append("", 0, topic, nil)
-			request.Batches[0].Batch = wire.NewBatch(wire.Record{Key: []byte("k"), Value: make([]byte, 1000)})
-			indexes = append(indexes, s.write(request).Index)
-		}
-		must(t, s.Wait(2*time.Minute))
-		batches, err := s.ReadWith(s.Members[0], wire.ReadRequest{Streams: []string{topic}, From: uint64(indexes[0]), SkipRemoved: true, Credit: 1 << 20})
-		must(t, err)
-		return len(batches)
-	}
-	if sound, afterLoss := valuesLeftIn("sound"), valuesLeftIn("a"); afterLoss > 10*sound {
-		bug.Errorf("one key keeps %d values after a loss, and %d in another topic", afterLoss, sound)
 	}
 }

@@ -97,7 +97,7 @@ func (l erasedLog) Keys(part erasure.Part, fromWholeLog bool, visit func(wire.Of
 		request.Streams, request.Filter.Prefix = nil, part.Stream
 	}
 	e := exchange{entries: func(entries *wire.Entries) error {
-		isCompacted = isCompacted || slices.ContainsFunc(entries.Removed, func(gap wire.Removal) bool { return gap.Cause == wire.CauseSuperseded })
+		isCompacted = isCompacted || slices.ContainsFunc(entries.Removed, func(gap wire.Removal) bool { return gap.Cause.MayLeaveACopy() })
 		return l.v.unpack(entries, func(entry *rawEntry) error {
 			if entry.stream == part.Stream {
 				visit(entry.offset, entry.Key)
