@@ -176,7 +176,7 @@ func (f *follower) take(frame wire.Frame) bool {
 	if f.Evidence.contradicts(frame) && frame.End() > f.leaderCommit {
 		return false // There is still time to keep this leader from committing a fork.
 	}
-	if !f.storage.HasRoom(frame.Start()) {
+	if !f.storage.HasRoomFor(frame) {
 		return false
 	}
 	if frame.End() > f.leaderCommit && f.takesNoNewWrites() {

@@ -131,3 +131,21 @@ func TestARelayWithSmallerFilesIsCuredAfterABurst(t *testing.T) {
 		t.Errorf("it gave %d of %d entries: %v", len(batches), c.leader().Entries, err)
 	}
 }
+
+// The follower has no checkpoint yet, so it can drop nothing before it has written one.
+func TestAFullFollowerIsCuredThoughAnAppendOverranItsFile(t *testing.T) {
+	t.Parallel()
+	for _, segments := range []int{2, 8} {
+		c := newUncheckpointed(t)
+		index := int(c.leader().Node) % 3
+		c.growTo(14, 0)
+		c.fill(index)
+		c.append(segments * crampedSegment)
+		c.growTo(19, 0)
+		c.archive.Before = nil
+		check(t, c.Wait(2*time.Minute))
+		if status := c.Members[index].Status(); status.DiskFull || status.Durable < c.leader().Commit {
+			t.Errorf("after an append of %d segments the follower has synced to %v of %v", segments, status.Durable, c.leader().Commit)
+		}
+	}
+}

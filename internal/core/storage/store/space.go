@@ -25,8 +25,8 @@ type space struct {
 	rationed  bool
 	// wanted is how far one segment's file should reach, beyond the usual size, and widened how far one is known to.
 	wanted, widened wire.Position
-	// outgrown is how far a file must reach before a relay takes more frames. See HasRoomFor.
-	outgrown wire.Position
+	// outgrown is how far a file must reach before more frames are taken, and regrown how far one was made to. See HasRoomFor.
+	outgrown, regrown wire.Position
 	// leadersFileBytes is how large the leader's files are, and grownTo how large the prepared ones are, if that is beyond the usual size.
 	leadersFileBytes, grownTo int
 
@@ -52,23 +52,27 @@ func (s *Store) Rationed() bool { return s.rationed && !s.full }
 // takesOnlyAllocated is false until the verdict, since nothing is allocated before that.
 func (s *Store) takesOnlyAllocated() bool { return s.full || s.rationed && !s.Provisional() }
 
-// HasRoomFor is HasRoom for a relay, which no leader tells how large its files must be. If the frame would overrun its file,
+// HasRoomFor is HasRoom for a frame that was sealed without regard to this disk. If the frame would overrun its file,
 // there is no room until that has grown. Queued on a full disk, the frame would hold up the checkpoint that frees room.
 func (s *Store) HasRoomFor(frame wire.Frame) bool {
 	if !s.HasRoom(frame.Start()) {
 		return false
 	}
 	end := frame.Start() + wire.Position(frame.SlotBytes())
-	if !s.takesOnlyAllocated() || end.Within() <= int64(s.fileBytes()) || s.reaches(end) {
+	if !s.takesOnlyAllocated() || end.Within() <= int64(s.fileBytes()) || s.reaches(end) || isWithin(end, s.regrown) {
 		return true
 	}
-	s.outgrown = end + wire.Position(s.fileBytes()) // So that the next frames need not wait.
+	s.outgrown = end
 	return false
 }
 
 // reaches reports whether a file has been widened up to a position, or need not be any more.
 func (s *Store) reaches(to wire.Position) bool {
-	return to <= s.end.mark.End || to.Segment() == s.widened.Segment() && to <= s.widened
+	return to <= s.end.mark.End || isWithin(to, s.widened)
+}
+
+func isWithin(at, fileEnd wire.Position) bool {
+	return at.Segment() == fileEnd.Segment() && at <= fileEnd
 }
 
 // DropsCouldClearQueue reports whether the segments before the saved checkpoint would make room for the longest queue of frames.
@@ -161,13 +165,19 @@ func (s *Store) prepareAhead(now time.Duration) {
 	if current < run.from || current > run.before {
 		run = segments{current, current}
 	}
-	wanted, larger := max(s.wanted, s.outgrown), s.leadersFileBytes
+	wanted, larger := s.wanted, s.leadersFileBytes
 	switch {
 	case larger > s.fileBytes():
 		// The spare files are then too small to count, and are allocated again.
 		s.allocate(now, current, larger, func() { s.grownTo, s.prepared = larger, segments{current, current + 1} })
 	case run.before <= current+spareSegments:
 		s.allocate(now, run.before, s.fileBytes(), func() { s.prepared = segments{run.from, run.before + 1} })
+	case !s.reaches(s.outgrown):
+		to := s.outgrown
+		if !s.full {
+			to += wire.Position(s.fileBytes()) // So that the next frames need not wait, at a relay with smaller files than the leader's.
+		}
+		s.allocate(now, to.Segment(), int(to.Within()), func() { s.outgrown, s.regrown = 0, to })
 	case !s.reaches(wanted):
 		s.allocate(now, wanted.Segment(), int(wanted.Within()), func() { s.widened = wanted })
 	default:

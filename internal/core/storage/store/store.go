@@ -103,6 +103,9 @@ func (s *Store) SaveState(hard raft.HardState) {
 	if s.newAnchorID != 0 {
 		hard.Standing = s.saveWithoutAnchor(hard.Standing)
 	}
+	if hard.Term != s.manifest.Hard.Term {
+		s.outgrown = 0 // That frame may never come again.
+	}
 	s.manifest.Hard = hard
 	s.manifest.MayBeOld = s.manifest.MayBeOld && hard.Standing != wire.Proven
 	if hard.Standing == wire.Proven { // It has caught up, whatever an earlier run may have lost.
