@@ -44,12 +44,20 @@ func encodeMoves(moves []Move) (encoded []wire.Move) {
 
 func cursorsOf(catalog *wire.Catalog) (cursors []Cursor, _ error) {
 	for _, cursor := range catalog.Cursors {
-		cursors = append(cursors, Cursor{
-			Name: cursor.Name, Position: uint64(cursor.Position), Generation: uint64(cursor.Generation),
-			Lag: uint64(catalog.Entries - cursor.Position), Shards: int(cursor.Shards), Worker: cursor.Worker,
-		})
+		cursors = append(cursors, cursorOf(cursor, catalog))
 	}
 	return cursors, nil
+}
+
+func cursorOf(cursor wire.Cursor, catalog *wire.Catalog) Cursor {
+	return Cursor{
+		Name: cursor.Name, Position: uint64(cursor.Position), Generation: uint64(cursor.Generation),
+		Lag: uint64(catalog.Entries - cursor.Position), Shards: int(cursor.Shards), Worker: cursor.Worker,
+	}
+}
+
+func errNoCursor(name string) error {
+	return &Error{Detail: fmt.Sprintf("there is no cursor %q", name), reason: ErrNoCursor}
 }
 
 // Cursors yields the cursors that the user may use.
@@ -64,7 +72,7 @@ func (c *Client) Cursor(ctx context.Context, name string) (Cursor, error) {
 		return Cursor{}, err
 	}
 	if found[0].Generation == 0 {
-		return Cursor{}, &Error{Detail: fmt.Sprintf("there is no cursor %q", name), reason: ErrNoCursor}
+		return Cursor{}, errNoCursor(name)
 	}
 	return found[0], nil
 }

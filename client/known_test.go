@@ -2,8 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"testing"
 
 	"tideline/client"
@@ -25,7 +23,7 @@ func TestFlushOrCloseReportsAFailedAppend(t *testing.T) {
 }
 
 func TestAWorkerWithOtherStreamsSkipsNothingOfItsJob(t *testing.T) {
-	bug, cluster := knownbug.Expect(t, "C20"), localtest.Start(t, local.Options{Replicas: 1})
+	cluster := localtest.Start(t, local.Options{Replicas: 1})
 	log := patientClient(t, client.Config{Addrs: cluster.Addrs()})
 	// work handles one stream's entries, one at a time, up to the first that says to stop.
 	work := func(stream, stop string) (handled string) {
@@ -48,27 +46,6 @@ func TestAWorkerWithOtherStreamsSkipsNothingOfItsJob(t *testing.T) {
 	}
 	work("refunds", "d")
 	if work("orders", "e") == "" {
-		bug.Errorf("no worker handled the second order")
+		t.Errorf("no worker handled the second order")
 	}
-}
-
-func TestADefaultReadTellsOfEntriesThatWereRemovedAheadOfIt(t *testing.T) {
-	bug, cluster := knownbug.Expect(t, "C22"), localtest.Start(t, local.Options{Replicas: 1})
-	log := patientClient(t, client.Config{Addrs: cluster.Addrs()})
-	for _, stream := range []string{"kept", "trimmed", "kept"} {
-		must(log.Append(t.Context(), client.Record{Stream: stream}))
-	}
-	must(log.Trim(t.Context(), "trimmed", 1))
-	var got []uint64
-	for entry, err := range log.Read(t.Context(), client.Query{Linearizable: true}) {
-		if errors.Is(err, client.ErrGone) {
-			return
-		}
-		localtest.Must(t, err)
-		got = append(got, entry.Index)
-	}
-	if !slices.Equal(got, []uint64{0, 2}) {
-		t.Fatal("the read gave the entries", got)
-	}
-	bug.Errorf("the read went from entry 0 to entry 2 without a word")
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"tideline/internal/core/caller"
 	"tideline/internal/core/wire"
 )
 
@@ -14,7 +15,8 @@ import (
 type Job struct {
 	// Name is that of the cursor which keeps the job's place. With Shards it names the group, whose cursors are Name#0 and so on.
 	Name string
-	// Query selects the entries, and should be the same for all of the job's workers. Its From matters only if the cursor is new.
+	// Query selects the entries. Once the job has moved its cursor, a worker that selects other streams fails with ErrInvalid,
+	// until SetCursor frees the cursor for them. Its From matters only if the cursor is new.
 	// With AtTime the cursor is created once that time has passed, or an entry has reached it.
 	// Process follows without end, so Follow is implied, and Until, Shard and Shards must be zero.
 	Query Query
@@ -151,9 +153,7 @@ type processor struct {
 	cursor  Cursor
 	most    int // Entries for the next call of the handler.
 	entries []Entry
-	// outset is that of the first read from a cursor at 0, until the job has caught up. Later reads go on with it, so that
-	// they pass over the same removals and no others.
-	outset *outset
+	stored  wire.Cursor // As it was when the work last started over.
 }
 
 func (c *Client) newProcessor(job Job, cursor string, handle Handler) *processor {
@@ -165,17 +165,21 @@ func (c *Client) newProcessor(job Job, cursor string, handle Handler) *processor
 // that lands later either fails, or makes the next one fail.
 func (p *processor) run(ctx context.Context) error {
 	return persist(ctx, func() error {
-		cursor, err := p.Cursor(ctx, p.cursor.Name)
-		if p.job.Shards > 0 && (errors.Is(err, ErrNoCursor) || err == nil && cursor.Worker != p.job.Worker) {
-			return nil
-		} else if err != nil {
+		catalog, err := p.catalog(ctx, wire.CatalogRequest{Cursors: []string{p.cursor.Name}})
+		if err != nil {
 			return err
 		}
-		if cursor.Generation != p.cursor.Generation {
-			p.outset = nil
+		p.stored = catalog.Cursors[0]
+		switch mismatch := p.stored.CheckSelection(p.job.Query.encode().Selection()); {
+		case p.job.Shards > 0 && p.stored.Worker != p.job.Worker:
+			return nil
+		case p.stored.Generation == 0:
+			return errNoCursor(p.stored.Name)
+		case mismatch != nil:
+			return &Error{Detail: mismatch.Error(), reason: ErrInvalid}
 		}
-		if p.cursor = cursor; p.job.OnResume != nil {
-			if err := p.job.OnResume(cursor); err != nil {
+		if p.cursor = cursorOf(p.stored, catalog); p.job.OnResume != nil {
+			if err := p.job.OnResume(p.cursor); err != nil {
 				return handlersError{err}
 			}
 		}
@@ -201,9 +205,6 @@ func (p *processor) read(ctx context.Context, follow bool) error {
 		if err := p.commit(ctx, reader.Position()); err != nil {
 			return err
 		}
-		if readErr == io.EOF && p.cursor.Position > 0 {
-			p.outset = nil
-		}
 		if readErr == io.EOF || errors.Is(readErr, context.DeadlineExceeded) && ctx.Err() == nil {
 			return nil
 		} else if readErr != nil {
@@ -216,20 +217,25 @@ func (p *processor) read(ctx context.Context, follow bool) error {
 func (p *processor) open(ctx context.Context, follow bool) (*Reader, error) {
 	query := p.job.Query
 	query.Follow, query.From = follow, Start{}
-	if p.cursor.Position > 0 && p.outset == nil {
+	if p.cursor.Position > 0 {
 		query.From = AtIndex(p.cursor.Position)
-		return p.Open(ctx, query)
+	} else {
+		query.Linearizable = true // Or a replica that is behind would begin with entries that are gone.
 	}
-	query.Linearizable = true // Or a replica that is behind would take an earlier removal for one that overtook the job.
-	removals := newRemovals(&query, true)
-	if p.outset != nil {
-		query.From, removals.since = AtIndex(max(p.cursor.Position, p.outset.index)), p.outset.since
+	removals := newRemovals(&query)
+	if query.OnRemoved == nil {
+		removals.since = cmp.Or(p.stored.Since, removals.since)
 	}
-	reader, err := p.openRead(ctx, query, removals)
-	if err == nil {
-		p.outset = reader.outset
+	return p.openRead(ctx, query, removals)
+}
+
+// bind keeps the cursor for workers that select the same streams. It comes before the first move.
+func (p *processor) bind(ctx context.Context) error {
+	if p.stored.Selection != 0 {
+		return nil
 	}
-	return reader, err
+	p.stored.Selection = p.job.Query.encode().Selection()
+	return p.do(ctx, &caller.Call{Request: &wire.CursorRequest{Action: wire.BindCursor, Cursor: p.stored}})
 }
 
 // gather waits for one entry, and takes any more that have arrived.
@@ -266,6 +272,9 @@ func (r *Reader) hasArrived(ctx context.Context) bool {
 func (p *processor) commit(ctx context.Context, position uint64) (err error) {
 	if position <= p.cursor.Position || ctx.Err() != nil {
 		return ctx.Err()
+	}
+	if err := p.bind(ctx); err != nil {
+		return err
 	}
 	batch := Batch{Moves: []Move{p.cursor.MoveTo(position)}}
 	if len(p.entries) > 0 {

@@ -56,7 +56,7 @@ type Query struct {
 	// is returned. It must be brief, and must not call the client.
 	//
 	// Without it the read fails there with ErrGone, unless From is zero. Such a read asks for what is left: it begins each stream
-	// at its oldest entry, and fails only if a stream that it names then loses an entry that it has not had.
+	// at its oldest entry, and fails only if one of them then loses an entry that it has not had.
 	OnRemoved func(Removal)
 }
 
@@ -122,7 +122,6 @@ type Reader struct {
 	position uint64 // Where that message ends.
 	damage   error
 	removals removals
-	outset   *outset // From its first message.
 	// awaitedTime is that of AtTime, until a batch has reached it.
 	awaitedTime *int64
 }
@@ -130,7 +129,7 @@ type Reader struct {
 // Open begins a read, and returns once its starting point is fixed: a read from AtEnd will then miss nothing that is
 // appended afterwards. The context limits only the opening. The reader must be closed.
 func (c *Client) Open(ctx context.Context, query Query) (*Reader, error) {
-	return c.openRead(ctx, query, newRemovals(&query, false))
+	return c.openRead(ctx, query, newRemovals(&query))
 }
 
 func (c *Client) openRead(ctx context.Context, query Query, removals removals) (*Reader, error) {
@@ -240,7 +239,9 @@ func (r *Reader) refill(ctx context.Context) error {
 			return err
 		}
 		if message != nil {
-			r.hold(message)
+			if r.hold(message); r.Buffered() > 0 {
+				return nil // Any damage comes after these.
+			}
 			break
 		}
 		select {
@@ -283,15 +284,13 @@ func (r *Reader) take(visitor func([]Entry) bool) (*wire.Entries, error) {
 
 // hold makes a message the one in hand.
 func (r *Reader) hold(message *wire.Entries) {
-	if r.outset == nil {
-		r.outset = &outset{uint64(message.From), message.Since}
-	}
 	r.entries, r.owed = r.unpack(r.entries, message), len(message.Data)
 }
 
 // unpack appends a message's entries to an empty list, and moves the reader past it unless it is damaged.
 func (r *Reader) unpack(entries []Entry, message *wire.Entries) []Entry {
 	var record wire.RawRecord
+	message, overtaking := message.BeforeOvertaking()
 	err := caller.UnpackInto(r.skipEarly(message), &record, func(stream string, index wire.Index, offset wire.Offset) {
 		entries = append(entries, Entry{})
 		added := &entries[len(entries)-1] // It is filled in place, since a copy costs as much as the rest.
@@ -307,8 +306,8 @@ func (r *Reader) unpack(entries []Entry, message *wire.Entries) []Entry {
 		r.damage = &Error{Detail: "a replica sent damaged entries: " + err.Error()}
 		return entries[:0]
 	}
-	if r.damage = r.removals.note(message.Removed); r.damage != nil {
-		return entries[:0]
+	if r.removals.note(message.Removed); overtaking != nil {
+		r.damage = &Error{reason: ErrGone, Detail: overtaking.Overtaking()}
 	}
 	r.position = uint64(message.Next)
 	return entries

@@ -18,15 +18,9 @@ type removals struct {
 	since wire.Position
 }
 
-// outset is where and when a read began.
-type outset struct {
-	index uint64
-	since wire.Position
-}
-
-// newRemovals lets no later removal overtake a read from the oldest that gets no reports, if it names its streams or needsAll.
-func newRemovals(query *Query, needsAll bool) removals {
-	if query.OnRemoved == nil && !query.From.given && (needsAll || len(query.Streams)+len(query.Topics) > 0) {
+// newRemovals lets no later removal overtake a read from the oldest that gets no reports.
+func newRemovals(query *Query) removals {
+	if query.OnRemoved == nil && !query.From.given {
 		return removals{since: wire.SinceNow}
 	}
 	return removals{report: query.OnRemoved}
@@ -40,14 +34,11 @@ func (r *removals) askIn(request *wire.ReadRequest) *wire.ReadRequest {
 }
 
 // note takes in one message's removals.
-func (r *removals) note(removed wire.Removals) error {
-	for _, one := range removed {
-		if one.Overtook && r.since != 0 {
-			return &Error{reason: ErrGone, Detail: one.Overtaking()}
-		}
-		if r.report != nil {
-			r.report(Removal{one.Stream, uint64(one.From), uint64(one.Until), one.Cause.MayLeaveACopy()}) // Only an erasure is told of losses.
-		}
+func (r *removals) note(removed wire.Removals) {
+	if r.report == nil {
+		return
 	}
-	return nil
+	for _, one := range removed {
+		r.report(Removal{one.Stream, uint64(one.From), uint64(one.Until), one.Cause.MayLeaveACopy()}) // Only an erasure is told of losses.
+	}
 }

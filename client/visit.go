@@ -56,7 +56,7 @@ func (r *Reader) show(message *wire.Entries) {
 	entries := spareEntries.Get().(*[]Entry)
 	defer spareEntries.Put(entries)
 	*entries = r.unpack((*entries)[:0], message)
-	if r.damage != nil || len(*entries) > 0 && !r.visitor(*entries) {
+	if len(*entries) > 0 && !r.visitor(*entries) || r.damage != nil {
 		r.visitor = nil
 		nudge(r.ready)
 	}

@@ -1,11 +1,21 @@
 # C20: workers that select different streams skip each other's entries
 
-2027-01-09. **Open.** Found by reading the documents for advice that hides an unsafe default.
+2027-01-09. Found by reading the documents for advice that hides an unsafe default.
 
 **How it showed.** The manual says that all of a group's workers must select the same streams. Nothing checks it, so a rolling change of a job's streams skips entries in silence.
 
 **Cause,** from reading. A cursor is a position in the whole log, and does not record what was selected.
 
-**To try.** No fix has been built. Keep a digest of the selection with the cursor, and refuse a worker that has another.
+**Fix.** A cursor keeps a digest of its selection. A worker binds it before its first move, and the leader refuses that if the cursor or another shard of its group has another. `Process` and HTTP's reads refuse a bound cursor to other streams. To set the cursor frees it.
+An HTTP read of a free cursor puts the digest in its `move`, and the door binds before it appends.
 
-**Test.** `TestAWorkerWithOtherStreamsSkipsNothingOfItsJob`.
+| option (by reasoning) | why not |
+| --- | --- |
+| Bind at the first read | One look at the cursor with curl, or a misspelt query, would bind it. |
+| A digest in every move | A new format for appends, for what is needed once in a generation. |
+
+**Tests.** `TestAWorkerWithOtherStreamsSkipsNothingOfItsJob`, `TestHTTPPagesFromACursorKeepItsSinceAndItsStreams`. The simulator's workers do not bind.
+
+**Cost.** A field in the row, and one more write for each cursor. To change a job's streams takes a set of its cursors. A first append that is refused may still have bound the cursor.
+
+**Left.** Moves that a program makes up itself, by `Batch.Moves` or with no `selection`, bind nothing.

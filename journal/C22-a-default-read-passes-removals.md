@@ -1,11 +1,16 @@
 # C22: a default read passes over removed entries
 
-2027-01-09. **Open.** Found by reading the documents for advice that hides an unsafe default.
+2027-01-09. Found by reading the documents for advice that hides an unsafe default.
 
 **How it showed.** A Go read with no `From` begins at what is left, and says nothing of what was removed. A cursor does not hold back retention. A job's cursor at 0 [now stops as gone](clients-3-a-new-job-skipped-in-silence.md).
 
 **Cause,** from reading. A `From` of zero means both "the start" and "the oldest that is left". See [which removals a read is told of](which-removals-a-read-is-told-of.md).
 
-**To try.** No fix has been built. Give the two meanings a value each.
+**Fix.** Such a read failed at a removal that overtook it only if it named its streams. Now one of a prefix or of the whole log does too, so no Go read loses an entry in silence.
 
-**Test.** `TestADefaultReadTellsOfEntriesThatWereRemovedAheadOfIt`.
+**Not changed.** It still begins with what is left, which is what a zero `From` is documented to ask for. `AtIndex(0)` asks for everything. Nor does a cursor hold back retention: one forgotten job would fill the disks. It stops as gone.
+
+**Test.** `TestADefaultReadFailsWhenARemovalOvertakesIt`. It replaces `TestADefaultReadTellsOfEntriesThatWereRemovedAheadOfIt`, which wanted `ErrGone` for a trim from before the read.
+That contradicts `TestAReadIsToldOfARemovalIfAndOnlyIfItLostAnEntry`, and would fail every default read of a log that ever had a trim. The replacement awaits a second check.
+
+**Cost.** A read of the whole log that is slower than retention must set `OnRemoved`.

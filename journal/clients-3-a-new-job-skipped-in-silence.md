@@ -24,12 +24,4 @@ Test: `TestANewJobThatStartsOverStopsAtOnlyWhatWasRemovedSinceItBegan`.
 **b-reads-5.** Go's read of a topic from the oldest got 2 of a partition's 10 entries, and no error, since it heeded `Overtook` only in streams that it had begun. That list was a guess from before the mark existed, and is deleted.
 So a slow read of a topic under retention now fails where it had skipped. Test: `TestAReadFromTheOldestFailsWhenOvertakenInAStreamThatItHasNotBegun`.
 
-## Still open
-
-The cursor keeps no `Since`, so a new process, a shard's next holder and the next page over HTTP do not know it.
-
-- **b-reads-4.** Beyond 0, they stop at a removal from before the cursor existed. `TestARestartedJobPassesWhatWasGoneBeforeItExisted`.
-- **b-reads-9.** At 0, they pass over what was removed since it was created. `TestARestartedJobAtZeroStopsAtWhatWasRemovedWhileItWasDown`.
-
-The cure is to store the position at which a cursor was set, which changes the state's format, and was not tried. The generation cannot stand in, since it is a count and no position.
-To read strictly from 0 whenever the job has a `From` would leave it stuck after an operator sets its cursor to 0 to replay what is left.
+A worker's memory of its first read has since given way to [a `Since` in the cursor](b-reads-9-a-cursor-keeps-its-since.md).

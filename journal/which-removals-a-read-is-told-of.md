@@ -24,7 +24,7 @@ A node remembers the last trim of at least 65,536 streams, and 4,096 erasures, i
 The feed only marks a removal as `Overtook`. A job fails at any such mark, and a plain read at one in a stream that it names.
 
 **Where it is not known,** the mark is set: at a node that has restarted, or has forgotten, since the read began, if anything at all was removed meanwhile.
-A cursor keeps only an index. So a job that is restarted before it has passed the old removals stops at them, as it did before.
+A cursor [keeps such a position too](b-reads-9-a-cursor-keeps-its-since.md).
 
 **Test.** `TestAReadIsToldOfARemovalIfAndOnlyIfItLostAnEntry` compares 11 selections from 17 starts with a model, with and without skipping, by Go, HTTP and `Process`, at a replica, a relay and an edge,
 after trims and deletions and after each of two collections. Starts by offset and time are in `TestAReadThatSkipsDeletedEntriesGetsAllThatIsLeftFromAnyStart`. The simulator's readers of the trimmed topic require the mark wherever it is due (the planted bug `overtaking-trim-unmarked`). They do not set `SkipDeleted`.

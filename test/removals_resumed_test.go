@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -213,7 +214,7 @@ func TestAReadFromBefore1970IsNotStoppedByAnEarlierEntrysRemoval(t *testing.T) {
 }
 
 func TestARestartedJobPassesWhatWasGoneBeforeItExisted(t *testing.T) {
-	bug, log := knownbug.Expect(t, "b-reads-4"), startCluster(t).client(client.Config{})
+	log := startCluster(t).client(client.Config{})
 	appendDated(t, log, 1000, "a", "a", "b", "a")
 	localtest.Get(log.Trim(patient(t), "b", 1))(t)
 	job := client.Job{Name: "j", Query: client.Query{Streams: []string{"a", "b"}}, MaxEntries: 1}
@@ -229,21 +230,56 @@ func TestARestartedJobPassesWhatWasGoneBeforeItExisted(t *testing.T) {
 		t.Fatal(err)
 	}
 	if err := runTo(3); errors.Is(err, client.ErrGone) {
-		bug.Errorf("it lost nothing: %v", err)
+		t.Errorf("it lost nothing: %v", err)
 	} else if err != errStopped {
 		t.Fatal(err)
 	}
 }
 
 func TestARestartedJobAtZeroStopsAtWhatWasRemovedWhileItWasDown(t *testing.T) {
-	bug, log := knownbug.Expect(t, "b-reads-9"), startCluster(t).client(client.Config{})
+	log := startCluster(t).client(client.Config{})
 	job := client.Job{Name: "j", Query: client.Query{Streams: []string{"s"}, From: client.AtEnd()}}
 	runUntilItHasACursor(t, log, job)
 	appendDated(t, log, 1000, "s", "s")
 	localtest.Get(log.Trim(patient(t), "s", 1))(t)
 	if first, err := firstHandled(t, log, job); err == errStopped {
-		bug.Errorf("it began at %d, with no error", first)
+		t.Errorf("it began at %d, with no error", first)
 	} else if !errors.Is(err, client.ErrGone) {
 		t.Fatal(err)
+	}
+}
+
+func TestHTTPPagesFromACursorKeepItsSinceAndItsStreams(t *testing.T) {
+	c := startCluster(t)
+	log, a, node := c.client(client.Config{}), c.api(), c.leader()
+	appendDated(t, log, 1000, "p/a", "p/b", "p/a", "p/a", "p/c")
+	localtest.Get(log.Trim(patient(t), "p/b", 1))(t)
+	localtest.Get(log.SetCursor(patient(t), "j", 0))(t)
+	localtest.Get(log.Trim(patient(t), "p/c", 1))(t)
+	const read = "GET /v1/read?cursor=j&limit=1&prefix=p/"
+	for _, index := range []int{0, 2, 3} {
+		var page struct{ Move json.RawMessage }
+		a.call(node, read, "").is(200, fmt.Sprintf(`"index":%d,`, index)).decode(&page)
+		a.call(node, "POST /v1/append", fmt.Sprintf(`{"moves":[%s]}`, page.Move), "Content-Type", "application/json").is(200)
+	}
+	a.call(node, read, "").is(410, `"index":4`)
+	a.call(node, read+"a", "").is(400, "other streams")
+	localtest.Get(log.SetCursor(patient(t), "j", 4))(t)
+	a.call(node, read+"a", "").is(200)
+}
+
+func TestADefaultReadFailsWhenARemovalOvertakesIt(t *testing.T) {
+	log := startCluster(t).client(client.Config{})
+	for _, prefix := range []string{"", "bookings."} {
+		appendBookings(t, log)
+		end := localtest.Get(log.End(patient(t), "bookings.eu"))(t).Offsets[0]
+		reader := localtest.Get(log.Open(patient(t), client.Query{Prefix: prefix, Linearizable: true}))(t)
+		localtest.Get(log.Trim(patient(t), "bookings.eu", end-1))(t)
+		var err error
+		for _, err = range reader.All(patient(t)) {
+		}
+		if reader.Close(); !errors.Is(err, client.ErrGone) {
+			t.Errorf("the read of %q ended with %v", prefix, err)
+		}
 	}
 }

@@ -63,7 +63,9 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 		case wire.FromOffset:
 			offset = wire.Offset(p.from)
 		case wire.FromOldest:
-			offset = view.Start
+			if !p.meetsTrims {
+				offset = view.Start
+			}
 		default:
 			wanted = func(end index.Place) bool { return end.Time >= int64(p.from) }
 		}

@@ -74,12 +74,14 @@ func formerPartitions(log *state.State, s *subscription) (streams []string) {
 
 // missedPartitions is those of a new read's former partitions that have lost entries ahead of it. It must be told, as one that was open is.
 func missedPartitions(log *state.State, r *read) (missed []wire.Address) {
-	for i := 0; (r.origin == wire.FromIndex || r.origin == wire.FromTime) && i < len(r.subscriptions); i++ {
+	for i := 0; (r.origin == wire.FromIndex || r.origin == wire.FromTime || r.reachesBack) && i < len(r.subscriptions); i++ {
 		for _, stream := range formerPartitions(log, &r.subscriptions[i]) {
 			end := log.Stream(stream).End
 			isAhead := end.Index > wire.Index(r.from)
 			if r.origin == wire.FromTime {
 				isAhead = end.Index > 0 && end.Time >= int64(r.from)
+			} else if r.reachesBack {
+				isAhead = state.MayBeTrimmedSince(log, stream, r.since)
 			}
 			if isAhead && log.Start(stream) == end.Offset {
 				missed = append(missed, wire.Address{Name: stream})

@@ -48,6 +48,8 @@ type pull struct {
 	standIns map[wire.Position]index.StandIn
 	refusal  *wire.Result // If it is set, the pull only fails.
 	givenUp  wire.Spans   // Only if it may pass over those.
+	// meetsTrims has a read from the oldest begin with the entries that are trimmed.
+	meetsTrims bool
 	// needsLosses says that it matters whose entries a gap of the whole log had.
 	needsLosses bool
 	// leastCost is what the smallest batch takes from the budget.
@@ -241,7 +243,7 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 		}
 	}
 	for i := range p.trees {
-		if walk.Stream = p.streams[i]; p.origin == wire.FromOldest { // Any other read must meet what it has missed.
+		if walk.Stream = p.streams[i]; p.origin == wire.FromOldest && !p.meetsTrims { // Any other read must meet what it has missed.
 			oldest = p.startOf(i)
 		}
 		if err := p.trees[i].Walk(walk); err != nil {

@@ -193,3 +193,14 @@ func (p *pull) startOf(stream int) wire.Offset {
 	}
 	return 0
 }
+
+// reachBack has a read from the oldest meet what has been removed since its Since, which a cursor's can be long before the read.
+func (p *pull) reachBack(log *state.State, since wire.Position) {
+	switch {
+	case p.origin != wire.FromOldest:
+	case state.MayHaveExpiredSince(log, since):
+		p.origin, p.from = wire.FromIndex, 0
+	default:
+		p.meetsTrims = slices.ContainsFunc(p.streams, func(stream string) bool { return state.MayBeTrimmedSince(log, stream, since) })
+	}
+}

@@ -102,6 +102,7 @@ type read struct {
 	isReadBack bool
 
 	since        wire.Position // See wire.ReadRequest.Since.
+	reachesBack  bool          // It is from what was the oldest entry at a Since before it began.
 	metDeleted   bool          // Its next pull must go by views, which can pass over what the operator's rule has deleted.
 	polled       bool
 	hearsSeeking bool
@@ -160,6 +161,7 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 		},
 		since: request.Since, polled: request.Polled, hearsSeeking: request.HearsSeeking,
 	}
+	r.reachesBack = request.Origin == wire.FromOldest && request.Since != 0 && request.Since != wire.SinceNow
 	r.isReadBack = request.ReadBack != nil
 	r.mayBeEarly = r.isReadBack && f.archives.IsFilling()
 	r.subscriptions = newSubscriptions(r, addressesOf(request))

@@ -96,6 +96,8 @@ func (p *Planner) Cursors(request *wire.CursorRequest, now time.Duration, hasRoo
 		}
 	case wire.SetCursor, wire.DeleteCursor:
 		changed, refused = p.replaceCursor(request)
+	case wire.BindCursor:
+		changed, refused = bindCursor(p, request)
 	default:
 		changed, refused = p.shareShards(request, now)
 	}
@@ -140,8 +142,36 @@ func (p *Planner) replaceCursor(request *wire.CursorRequest) ([]wire.Cursor, *wi
 	if deletes {
 		return []wire.Cursor{{Name: request.Name}}, nil
 	}
-	current.Generation, current.Position = p.cursors.nextGeneration(), request.Position
+	current.Generation, current.Selection = p.cursors.nextGeneration(), 0
+	placeCursor(&current, request.Position, p.state)
 	return []wire.Cursor{current}, p.checkPosition(request.Name, request.Position)
+}
+
+// placeCursor takes 0 for the oldest entry that is left. To be put back anywhere else asks for every entry from there on.
+func placeCursor(cursor *wire.Cursor, position wire.Index, log *State) {
+	if position == 0 {
+		cursor.Since = max(log.LogID.End, 1)
+	} else if position < cursor.Position {
+		cursor.Since = 0
+	}
+	cursor.Position = position
+}
+
+func bindCursor(p *Planner, request *wire.CursorRequest) ([]wire.Cursor, *wire.Result) {
+	current := p.cursor(request.Name)
+	if current.Generation != request.Generation || current.Generation == 0 {
+		return nil, refuseStaleCursor(current)
+	}
+	if current.Selection == request.Selection {
+		return nil, nil
+	}
+	for _, name := range append(wire.ShardCursors(wire.GroupOfCursor(current.Name), int(current.Shards)), current.Name) {
+		if err := new(p.cursor(name)).CheckSelection(request.Selection); err != nil {
+			return nil, new(refusal(wire.Invalid, "%v", err))
+		}
+	}
+	current.Selection = request.Selection
+	return []wire.Cursor{current}, nil
 }
 
 func (p *Planner) checkMoves(moves []wire.Move) *wire.Result {

@@ -78,3 +78,12 @@ func MayBeSince(s *State, removal *wire.Removal, since wire.Position) bool {
 	}
 	return removal.Cause != wire.CauseErased && (last.at > since && removal.Offsets.From < last.before || last.at == 0 && r.trimsAfter > since)
 }
+
+// MayBeTrimmedSince is MayBeSince for all that a stream has before its start.
+func MayBeTrimmedSince(s *State, stream string, since wire.Position) bool {
+	start := s.Start(stream)
+	return start > 0 && MayBeSince(s, &wire.Removal{Stream: stream, Cause: wire.CauseTrimmed, Offsets: wire.OffsetRange{Until: start}}, since)
+}
+
+// MayHaveExpiredSince reports whether the operator's rule may have deleted anything after the log ended at a position.
+func MayHaveExpiredSince(s *State, since wire.Position) bool { return s.expiredBy > since }

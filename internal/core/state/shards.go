@@ -44,7 +44,7 @@ func (p *Planner) shareShards(request *wire.CursorRequest, now time.Duration) (c
 			if refusal := p.checkPosition(shard.Name, request.Position); refusal != nil {
 				return nil, refusal
 			}
-			shard.Position = request.Position
+			placeCursor(&shard, request.Position, p.state)
 		}
 		shard.Generation = p.cursors.nextGeneration()
 		changed = append(changed, shard)

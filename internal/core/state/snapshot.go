@@ -72,6 +72,9 @@ func Decode(data []byte) (*State, error) {
 		s.inherit(false)
 	}
 	indexGroups(s)
+	if s.Cleaning.Expired > 0 {
+		s.expiredBy = s.LogID.End
+	}
 	s.expiredRows.missingID, s.beginnings.othersBy = s.Forgotten, s.LogID.End
 	return s, nil
 }

@@ -100,6 +100,7 @@ type State struct {
 	expiredRows     expiredRows
 	beginnings      beginnings
 	recent          *recentRemovals
+	expiredBy       wire.Position // The operator's rule has deleted nothing since. Like recent, it is in no snapshot.
 
 	Spending Spending
 }
@@ -355,6 +356,7 @@ func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 		s.GivenUp = append(slices.Clip(s.GivenUp), command.Span)
 	case *wire.Deleted:
 		s.Expire(command.Before)
+		s.expiredBy = frame.End()
 	}
 }
 

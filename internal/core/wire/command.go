@@ -57,8 +57,8 @@ func codeCommand(c *Codec, command *Command) {
 			return &ChangeUsers{v1: tag == tagChangeUsersV1}
 		case tagReceipt:
 			return new(Receipt)
-		case tagChangeCursors:
-			return new(ChangeCursors)
+		case tagChangeCursors, tagChangeCursorsV1:
+			return &ChangeCursors{v1: tag == tagChangeCursorsV1}
 		case tagAppendV1:
 			return &Append{v1: true}
 		case tagOrder:

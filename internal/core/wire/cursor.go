@@ -2,6 +2,8 @@ package wire
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,8 +13,9 @@ import (
 )
 
 const (
-	tagChangeCursors = 171
-	tagCursorRequest = 172
+	tagChangeCursorsV1 = 171 // Its cursors have no Since or Selection. It is no longer written.
+	tagChangeCursors   = 211
+	tagCursorRequest   = 172
 )
 
 const (
@@ -37,11 +40,39 @@ type Cursor struct {
 	Name       string
 	Generation Generation
 	Position   Index
+	// Since, unless it is 0, is where the log ended when the cursor was put at the oldest entry. What was gone by then is no loss to it.
+	Since Position
+	// Selection, unless it is 0, is the only one whose readers may move it.
+	Selection Selection
 
 	// The rest is set only for a shard of a group.
 	Shards uint8         // How many the group has.
 	Worker string        // Who holds this one, if anybody.
 	Lease  time.Duration // How long that worker may stay silent.
+}
+
+// Selection is a digest of the streams that a read asks for. It is never 0.
+type Selection uint64
+
+// Selection ignores the order of the names, and the shard. A bare name counts as its topic, which takes its place once that grows.
+func (r *ReadRequest) Selection() Selection {
+	names := slices.Clone(r.Streams)
+	for i, addressing := range r.Addressing {
+		if addressing == AsBareName || addressing == AsTopic {
+			names[i] += "\x01"
+		}
+	}
+	slices.Sort(names)
+	digest := sha256.Sum256([]byte(strings.Join(append(slices.Compact(names), r.Filter.Prefix), "\x00")))
+	return Selection(binary.LittleEndian.Uint64(digest[:]) | 1)
+}
+
+// CheckSelection says why a reader of these streams may not use the cursor, if it may not.
+func (cursor *Cursor) CheckSelection(selection Selection) error {
+	if cursor.Selection == 0 || cursor.Selection == selection {
+		return nil
+	}
+	return fmt.Errorf("cursor %q keeps the place in other streams than these: select the same, or set the cursor to change them", cursor.Name)
 }
 
 // ShardCursor names the cursor of one of a group's shards.
@@ -123,6 +154,8 @@ const (
 	ClaimShards
 	// ReleaseShards frees the worker's shards at once.
 	ReleaseShards
+	// BindCursor gives the cursor a Selection, if it has Generation, and neither it nor its group has another. SetCursor undoes that.
+	BindCursor
 )
 
 // CursorRequest changes cursors without appending anything.
@@ -162,7 +195,7 @@ func (r *CursorRequest) Check() error {
 		return errors.New("the cursor's owner is not a user")
 	case r.Action == MoveCursors:
 		return checkMoves(r.Moves)
-	case r.Action == SetCursor, r.Action == DeleteCursor:
+	case r.Action == SetCursor, r.Action == DeleteCursor, r.Action == BindCursor:
 		if err := CheckName(r.Name); err != nil {
 			return fmt.Errorf("cursor: %w", err)
 		}
@@ -186,12 +219,21 @@ func (r *CursorRequest) Check() error {
 type ChangeCursors struct {
 	Cursors []Cursor
 	Owner   string // The user who is charged for those that are new.
+	v1      bool
 }
 
 // Size is no less than the cursor's encoding.
-func (cursor *Cursor) Size() int { return cursorFraming + len(cursor.Name) + len(cursor.Worker) }
+func (cursor *Cursor) Size() int {
+	return cursorFraming + 2*binary.MaxVarintLen64 + len(cursor.Name) + len(cursor.Worker)
+}
 
-func (*ChangeCursors) commandTag() uint8 { return tagChangeCursors }
+func (change *ChangeCursors) commandTag() uint8 {
+	if change.v1 {
+		return tagChangeCursorsV1
+	}
+	return tagChangeCursors
+}
+
 func (*CursorRequest) messageTag() uint8 { return tagCursorRequest }
 
 func (cursor *Cursor) Fields(c *Codec) {
@@ -201,6 +243,13 @@ func (cursor *Cursor) Fields(c *Codec) {
 
 // FieldsButName is for where the name is stored already.
 func (cursor *Cursor) FieldsButName(c *Codec) {
+	if cursor.fieldsV1(c); c.Since(6) {
+		Uint(c, &cursor.Since)
+		Uint(c, &cursor.Selection)
+	}
+}
+
+func (cursor *Cursor) fieldsV1(c *Codec) {
 	Uint(c, &cursor.Generation)
 	Uint(c, &cursor.Position)
 	Uint(c, &cursor.Shards)
@@ -225,6 +274,13 @@ func (r *CursorRequest) Fields(c *Codec) {
 }
 
 func (change *ChangeCursors) Fields(c *Codec) {
-	List(c, &change.Cursors)
+	if change.v1 {
+		Each(c, &change.Cursors, func(c *Codec, cursor *Cursor) {
+			c.Text(&cursor.Name)
+			cursor.fieldsV1(c)
+		})
+	} else {
+		List(c, &change.Cursors)
+	}
 	c.Text(&change.Owner)
 }

@@ -65,7 +65,7 @@ func TicketOf(request Message) *Ticket {
 			return &r.Ticket
 		}
 	case *CursorRequest:
-		if r.Action != MoveCursors {
+		if r.Action != MoveCursors && r.Action != BindCursor {
 			return &r.Ticket
 		}
 	case *UsersRequest:

@@ -40,6 +40,21 @@ type Removal struct {
 	Offsets OffsetRange
 }
 
+// BeforeOvertaking is the part of a message before the first removal that Overtook its read, and that removal, if there is one.
+func (e *Entries) BeforeOvertaking() (_ *Entries, first *Removal) {
+	for i, one := range e.Removed {
+		if one.Overtook && (first == nil || one.From < first.From) {
+			first = &e.Removed[i]
+		}
+	}
+	if first == nil {
+		return e, nil
+	}
+	part := *e
+	part.Next, part.Removed = first.From, e.Removed.Within(e.From, first.From)
+	return &part, first
+}
+
 // Overtaking explains a removal that Overtook a read.
 func (r *Removal) Overtaking() string {
 	whose := ""

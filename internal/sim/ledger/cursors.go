@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -61,13 +62,14 @@ func (l *Ledger) moveCursors(moves []wire.Move, entries wire.Index, frame *seale
 	}
 }
 
-// changeCursors lets a cursor keep its generation only in a move forward, and otherwise requires one that was never used.
+// changeCursors lets a cursor keep its generation only in a move forward or its first binding, and otherwise requires one that was never used.
 func (l *Ledger) changeCursors(command *wire.ChangeCursors, entries wire.Index, frame *sealed) {
 	used := l.cursors.lastGeneration
 	for _, changed := range command.Cursors {
 		was := l.cursorAt(changed.Name, frame.End())
 		advanced := was
 		advanced.Position = max(was.Position, changed.Position)
+		advanced.Selection = cmp.Or(was.Selection, changed.Selection)
 		changesHands := was.Generation != 0 && changed.Generation != 0 && changed.Worker != was.Worker
 		if changed.Generation != 0 && changed != advanced && changed.Generation <= used || changesHands && changed.Position != was.Position {
 			l.fail(failure.CursorsHold, "the frame %v changes %+v to %+v", frame.LogID(), was, changed)

@@ -172,6 +172,9 @@ func (v *visit) save(request *appendRequest) error {
 	if err != nil {
 		return err
 	}
+	if err := v.bindCursors(request.Moves); err != nil {
+		return err
+	}
 	if len(request.Entries) == 0 && len(request.Moves) > 0 {
 		return v.saveMoves(request)
 	}

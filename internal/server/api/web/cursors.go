@@ -21,6 +21,7 @@ type cursorReply struct {
 	Lag        wire.Index      `json:"lag"`
 	Shards     uint8           `json:"shards,omitempty"`
 	Worker     string          `json:"worker,omitempty"`
+	stored     wire.Cursor
 }
 
 // move has pointers so that a field which was left out is not taken for 0.
@@ -29,6 +30,8 @@ type move struct {
 	Generation wire.Generation `json:"generation"`
 	From       *wire.Index     `json:"from"`
 	To         *wire.Index     `json:"to"`
+	// Selection is set until the cursor is bound to one.
+	Selection wire.Selection `json:"selection,omitempty,string"`
 }
 
 func encodeMoves(moves []move) (encoded []wire.Move, _ error) {
@@ -44,7 +47,7 @@ func encodeMoves(moves []move) (encoded []wire.Move, _ error) {
 func cursorsOf(catalog *wire.Catalog) []cursorReply {
 	cursors := []cursorReply{}
 	for _, c := range catalog.Cursors {
-		cursors = append(cursors, cursorReply{c.Name, c.Position, c.Generation, catalog.Entries - c.Position, c.Shards, c.Worker})
+		cursors = append(cursors, cursorReply{c.Name, c.Position, c.Generation, catalog.Entries - c.Position, c.Shards, c.Worker, c})
 	}
 	return cursors
 }
@@ -139,6 +142,22 @@ func (v *visit) changeCursors(request *wire.CursorRequest) (*caller.Outcome, err
 	return &e.Outcome, v.carry(&e)
 }
 
+// bindCursors comes before the moves. It leaves a cursor that has changed to its move, which may be a retry of one that is saved.
+func (v *visit) bindCursors(moves []move) error {
+	for _, m := range moves[:min(len(moves), wire.MaxMoves)] {
+		if m.Selection == 0 {
+			continue
+		}
+		outcome, err := v.changeCursors(&wire.CursorRequest{
+			Action: wire.BindCursor, Cursor: wire.Cursor{Name: m.Cursor, Generation: m.Generation, Selection: m.Selection},
+		})
+		if err != nil && (outcome.Result == nil || outcome.Result.Code != wire.CursorChanged) {
+			return err
+		}
+	}
+	return nil
+}
+
 // saveMoves takes an append that has no entries.
 func (v *visit) saveMoves(request *appendRequest) error {
 	if len(request.If) > 0 || request.Client != "" || request.Sequence != 0 || request.Remember != 0 {
@@ -200,8 +219,21 @@ func (v *visit) startAtCursor(request *wire.ReadRequest) (*move, error) {
 	if cursor.Position > 0 {
 		request.Origin, request.From = wire.FromIndex, uint64(cursor.Position)
 	}
+	if request.Since = cursor.stored.Since; cursor.Position == 0 {
+		request.Since, request.Linearizable = cmp.Or(request.Since, wire.SinceNow), true
+	}
+	if request.SkipRemoved {
+		request.Since = 0
+	}
+	request.SkipRemoved = request.SkipRemoved || request.Since != 0 // See untilOvertaken.
 	request.Filter.Shard, request.Filter.Shards = wire.ShardOfCursor(cursor.Name, cursor.Shards), cursor.Shards
-	return &move{Cursor: cursor.Name, Generation: cursor.Generation, From: &cursor.Position}, nil
+	moved := &move{Cursor: cursor.Name, Generation: cursor.Generation, From: &cursor.Position}
+	if cursor.stored.Selection == 0 {
+		moved.Selection = request.Selection()
+	} else if err := cursor.stored.CheckSelection(request.Selection()); err != nil {
+		return nil, refuse(wire.Invalid, "%v", err)
+	}
+	return moved, nil
 }
 
 func (v *visit) listStreams() error {

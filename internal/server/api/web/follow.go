@@ -82,7 +82,7 @@ func (v *visit) resume(request *wire.ReadRequest, id string) dateLine {
 			v.note(fmt.Errorf("what follows the ~ in a Last-Event-ID is a positive number, unlike %q", since))
 		}
 		request.Since, request.SkipRemoved = wire.Position(position), true
-	} else if request.Since != 0 { // This ID is not from a read of a cursor at 0, so the rule for any other place holds.
+	} else if request.Since != 0 { // This ID is not from a read with a Since, so the rule for any other place holds.
 		request.Since, request.SkipRemoved = 0, false
 	}
 	if !isDated {
@@ -96,8 +96,8 @@ func (v *visit) resume(request *wire.ReadRequest, id string) dateLine {
 }
 
 func (s *eventStream) add(entries *wire.Entries) error {
-	if err := refuseOvertaken(entries.Removed); err != nil {
-		return err
+	if _, overtaking := entries.BeforeOvertaking(); overtaking != nil {
+		return refuseOvertaken(overtaking)
 	}
 	if !s.begun {
 		s.begun = true

@@ -60,9 +60,6 @@ func (v *visit) readRequest() (*wire.ReadRequest, *move, error) {
 	request.SkipRemoved = orZero(optional(v, "skip_removed", asFlag))
 	request.SkipDeleted = request.SkipRemoved
 	moved, err := v.startAtCursor(request)
-	if moved != nil && request.Origin == wire.FromOldest && !request.SkipRemoved {
-		request.Since, request.Linearizable = wire.SinceNow, true // A cursor at 0 passes over only what is gone already. See refuseOvertaken.
-	}
 	request.SkipRemoved = request.SkipsRemoved() // A Last-Event-ID may change the origin.
 	return request, moved, err
 }
@@ -147,11 +144,11 @@ func (v *visit) read() error {
 		// Such a response ends when its connection closes, and text has no closing bracket to show that it is whole.
 		return refuse(wire.Invalid, "text and NDJSON need HTTP/1.1, in every proxy too, since over HTTP/1.0 a part would look like the whole")
 	}
-	e := exchange{entries: func(entries *wire.Entries) error {
+	e := exchange{entries: untilOvertaken(func(entries *wire.Entries) error {
 		err := l.add(entries)
 		l.isStopped = err != nil
 		return err
-	}}
+	})}
 	request, moved, err := v.readRequest()
 	if err != nil {
 		return err
@@ -214,9 +211,6 @@ func (l *listing) finish() {
 }
 
 func (l *listing) add(entries *wire.Entries) error {
-	if err := refuseOvertaken(entries.Removed.Within(0, l.until)); err != nil {
-		return err
-	}
 	if !l.begun && l.answerType != typeJSON {
 		l.unsentType = l.answerType + "; charset=utf-8"
 	} else if !l.begun {

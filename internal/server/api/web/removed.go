@@ -22,12 +22,15 @@ func (r *removal) span(more wire.Removals) {
 	}
 }
 
-// refuseOvertaken ends a read that has a Since, if it has lost an entry since then.
-func refuseOvertaken(removed wire.Removals) error {
-	for _, one := range removed {
-		if one.Overtook {
-			return refuse(wire.Gone, "%s", one.Overtaking())
+// untilOvertaken ends a read that has a Since at the first entry that it has lost since then.
+func untilOvertaken(add func(*wire.Entries) error) func(*wire.Entries) error {
+	return func(entries *wire.Entries) error {
+		part, overtaking := entries.BeforeOvertaking()
+		if err := add(part); err != nil || overtaking == nil {
+			return err
 		}
+		return refuseOvertaken(overtaking)
 	}
-	return nil
 }
+
+func refuseOvertaken(by *wire.Removal) error { return refuse(wire.Gone, "%s", by.Overtaking()) }

@@ -1,0 +1,24 @@
+# b-reads-9 and b-reads-4: a cursor did not know when it began
+
+2027-01-09. **Found by** an independent test of reads and jobs, on real processes.
+
+**How it showed.** A job that stopped with its cursor at 0 handled 10 of 30 entries after a trim, with no error. One that restarted after its first batch failed as gone, at a trim from before it existed.
+
+**Cause.** Position 0 means "what is left", and only the running worker knew as of when.
+
+**Fix.** The leader stores the end of its applied log as `Since` in a cursor that is put at 0. Every read from that cursor carries it, by Go or HTTP. A set forward keeps it, and one back to any other index clears it.
+A read from the oldest begins beyond its streams' trims, so it would never meet one. With an earlier `Since` the feed begins it before them if one may be later, and at index 0 if `delete_old` may have acted since.
+A reader now gets the entries that precede an overtaking removal in its message. Otherwise a job would have stopped sooner than it did when its reads were strict.
+
+| option (the others by reasoning) | why not |
+| --- | --- |
+| Always read from index 0, and judge each gap | It would walk into what was deleted or given up long ago. |
+| Derive `Since` as the command is applied | Old commands must replay to the same state. |
+| Keep the recent removals in the snapshot | Up to 15 MB in each. |
+
+**Tests.** `TestARestartedJobAtZeroStopsAtWhatWasRemovedWhileItWasDown`, `TestARestartedJobPassesWhatWasGoneBeforeItExisted`, `TestHTTPPagesFromACursorKeepItsSinceAndItsStreams`. The simulator's workers do not use `Since`.
+
+**Cost.** A field in the cursor's row, and tag 211 for `ChangeCursors`. A job that retention overtakes at 0 stays stopped until its cursor is set again.
+
+**Left.** A node remembers its removals only in memory. After a restart it cannot tell old ones from new if anything was removed since the cursor was set, and says "gone".
+So does a cursor at 0 whose streams had lost entries to `delete_old`, once that deletes any more. A cursor from an earlier release has no `Since` until it is set to 0.
