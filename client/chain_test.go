@@ -36,7 +36,7 @@ func TestARefusedConditionStopsABlockingAppendBehindIt(t *testing.T) {
 	_, err := log.AppendBatch(ctx, conditional("s", 1))
 	release()
 	wantError(t, err, client.ErrRefused, client.ErrConditionFailed)
-	localtest.Must(t, log.Flush(ctx))
+	wantError(t, log.Flush(ctx), client.ErrRefused, client.ErrConditionFailed)
 	must(log.AppendBatch(ctx, conditional("s", 1)))
 }
 
@@ -62,7 +62,7 @@ func TestConditionalAppendsThatRetryFromTheirCallbacksAreSaved(t *testing.T) {
 	try(0, 1)
 	try(0, 1)
 	release()
-	localtest.Must(t, log.Flush(ctx))
+	wantError(t, log.Flush(ctx), client.ErrRefused, client.ErrConditionFailed)
 }
 
 // The first ones in line give up at one instant, and the last has a condition that counts on one of them. Which goroutine

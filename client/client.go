@@ -130,7 +130,8 @@ type Client struct {
 
 	finished    []*submission // Their callbacks have yet to run.
 	dispatching bool
-	unreported  int           // Submissions whose callbacks have yet to return.
+	unreported  int // Submissions whose callbacks have yet to return.
+	flushed     *flushOutcome
 	drained     chan struct{} // Closed when that reaches zero, if anybody waits for it.
 }
 
@@ -169,12 +170,13 @@ func New(config Config) (*Client, error) {
 	if c.dial == nil {
 		c.dial = socket.DialTCP
 	}
+	c.flushed = new(flushOutcome)
 	c.dial = socket.Credentials{TLS: config.TLS, User: config.User, Password: config.Password, Token: config.Token}.Over(c.dial)
 	return c, nil
 }
 
 // Close ends every call at once, as refused or unknown, and returns when the last callback has. To let submitted
-// appends finish, call Flush first. The error is always nil.
+// appends finish, call Flush first. The error is that of a last Flush.
 func (c *Client) Close() error {
 	c.step(c.caller.Shutdown)
 	c.sockets.Wait()

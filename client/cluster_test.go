@@ -149,7 +149,7 @@ func TestARefusedConditionStopsTheAppendsBehindIt(t *testing.T) {
 			log.Submit(ctx, at(offset), func(_ client.Receipt, err error) { outcomes[offset] = err })
 		}
 		close(submitted)
-		localtest.Must(t, log.Flush(ctx))
+		wantError(t, log.Flush(ctx), client.ErrRefused, client.ErrConditionFailed)
 		for _, err := range outcomes {
 			wantError(t, err, client.ErrRefused, client.ErrConditionFailed)
 		}

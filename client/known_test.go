@@ -5,21 +5,20 @@ import (
 	"testing"
 
 	"tideline/client"
-	"tideline/internal/check/knownbug"
+	"tideline/internal/core/wire"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
 
 func TestFlushOrCloseReportsAFailedAppend(t *testing.T) {
-	bug, cluster := knownbug.Expect(t, "C19"), localtest.Start(t, local.Options{Replicas: 1})
+	cluster := localtest.Start(t, local.Options{Replicas: 1})
 	log := patientClient(t, client.Config{Addrs: cluster.Addrs()})
 	var outcome error
 	log.Submit(t.Context(), conditional("s", 5), func(_ client.Receipt, err error) { outcome = err })
 	flushed, closed := log.Flush(t.Context()), log.Close()
 	wantError(t, outcome, client.ErrRefused, client.ErrConditionFailed)
-	if flushed == nil && closed == nil {
-		bug.Errorf("both returned nil, though the only append was refused")
-	}
+	wantError(t, flushed, client.ErrRefused, client.ErrConditionFailed)
+	localtest.Must(t, closed)
 }
 
 func TestAWorkerWithOtherStreamsSkipsNothingOfItsJob(t *testing.T) {
@@ -47,5 +46,13 @@ func TestAWorkerWithOtherStreamsSkipsNothingOfItsJob(t *testing.T) {
 	work("refunds", "d")
 	if work("orders", "e") == "" {
 		t.Errorf("no worker handled the second order")
+	}
+}
+
+func TestCloseReportsAnAppendThatItCutShort(t *testing.T) {
+	log := stub(func(wire.Message) wire.Message { return nil }).client(t, client.Config{})
+	log.Submit(t.Context(), kilobyte(), func(client.Receipt, error) {})
+	if log.Close() == nil {
+		t.Error("it returned nil, though the append had no answer")
 	}
 }

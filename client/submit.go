@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -40,24 +41,32 @@ func (c *Client) Submit(ctx context.Context, batch Batch, done func(Receipt, err
 	}
 }
 
-// Flush waits until no submitted append is waiting for its callback. Its error is the context's, or nil.
+// Flush waits until no submitted append is waiting for its callback. Its error is the context's, or else the first that a callback
+// was given since a Flush last returned one. So nil means that all of those appends are saved.
 func (c *Client) Flush(ctx context.Context) error {
 	c.mu.Lock()
 	if c.unreported > 0 && c.drained == nil {
 		c.drained = make(chan struct{})
 	}
-	drained := c.drained
+	drained, flushed := c.drained, c.flushed
 	c.mu.Unlock()
-	if drained == nil {
-		return nil
+	if drained != nil {
+		select {
+		case <-drained:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	select {
-	case <-drained:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.flushed == flushed && flushed.failure != nil {
+		c.flushed = new(flushOutcome)
 	}
+	return flushed.failure
 }
+
+// flushOutcome is shared by the calls of Flush that overlap, so that one does not take a failure from another.
+type flushOutcome struct{ failure error }
 
 // submission is an append and all of its memory, which a later one reuses if the caller has released it.
 type submission struct {
@@ -105,20 +114,22 @@ func (s *submission) finish(*caller.Call) {
 	}
 }
 
-func (s *submission) report() {
+func (s *submission) report() error {
 	if s.call.IsChained() {
 		s.client.mu.Lock()
 		s.client.caller.Unchain(&s.call)
 		s.client.mu.Unlock()
 	}
+	receipt, err := Receipt{}, s.unsent
 	switch outcome := &s.call.Outcome; {
-	case s.unsent != nil:
-		s.done(Receipt{}, s.unsent)
+	case err != nil:
 	case outcome.Verdict == caller.Succeeded:
-		s.done(receiptOf(outcome), nil)
+		receipt = receiptOf(outcome)
 	default:
-		s.done(Receipt{}, failure(context.Background(), outcome))
+		err = failure(context.Background(), outcome)
 	}
+	s.done(receipt, err)
+	return err
 }
 
 // stepAndReport is step, but runs the callbacks that fall due itself, if they are quick.
@@ -141,13 +152,15 @@ func (c *Client) dispatch() {
 		ready := c.finished
 		c.finished = nil
 		c.mu.Unlock()
+		var failed error
 		for _, s := range ready {
-			s.report()
+			failed = cmp.Or(failed, s.report())
 			s.recycle()
 		}
 		clear(ready)
 		c.mu.Lock()
 		c.unreported -= len(ready)
+		c.flushed.failure = cmp.Or(c.flushed.failure, failed)
 		if c.finished == nil {
 			c.finished = ready[:0]
 		}

@@ -1,11 +1,16 @@
 # C19: `Flush` and `Close` return nil though appends failed
 
-2027-01-09. **Open.** Found by reading the documents for advice that hides an unsafe default.
+2027-01-09. Found by reading the documents for advice that hides an unsafe default.
 
 **How it showed.** A program that submits appends, and checks only the errors of `Flush` and `Close`, takes failed appends for saved. Later ones are also saved past a refused one.
 
 **Cause,** from reading. An outcome goes only to its callback. `Flush` counts the callbacks that are due, and `Close` ends every call at once.
 
-**To try.** No fix has been built. Return the first failure since the last `Flush`.
+**Fix.** Both return the first failure that no `Flush` has returned yet. Calls that overlap all get it. To keep it for good would make `Flush` useless to a program that retries.
 
-**Test.** `TestFlushOrCloseReportsAFailedAppend`.
+**Not changed.** A refusal still stops only the appends that conditions or sequence numbers chain to it. One client serves unrelated writers, and one's bad append must not fail the others'.
+
+**Tests.** `TestFlushOrCloseReportsAFailedAppend`, `TestCloseReportsAnAppendThatItCutShort`. Three tests of chains required nil from `Flush` after a refusal, and now require the refusal.
+Three calls in test/promises checked an error that could only be nil, and now leave each append's outcome to its callback.
+
+**Cost.** A program that retries from its callbacks sees the first try's error in `Flush`.

@@ -169,7 +169,7 @@ func backlog(c *cluster) {
 			}
 		}
 	})
-	must(log.Flush(context.Background()))
+	log.Flush(context.Background())
 	refused := 0
 	for _, add := range sent {
 		if call := add.Calls[0]; call.Outcome == Refused {
