@@ -11,6 +11,6 @@
 **Not changed.** A refusal still stops only the appends that conditions or sequence numbers chain to it. One client serves unrelated writers, and one's bad append must not fail the others'.
 
 **Tests.** `TestFlushOrCloseReportsAFailedAppend`, `TestCloseReportsAnAppendThatItCutShort`. Three tests of chains required nil from `Flush` after a refusal, and now require the refusal.
-Three calls in test/promises checked an error that could only be nil, and now leave each append's outcome to its callback.
+Three calls in test/promises still fail at any error of `Flush` but an append's own, which their callbacks judge as before. Two of them provoke refusals, and in the third a stop would turn a broken promise into a story that was not staged.
 
 **Cost.** A program that retries from its callbacks sees the first try's error in `Flush`.

@@ -107,8 +107,7 @@ func greed(c *cluster) {
 				for range 20_000 {
 					c.submit(log, c.newAppend("hostile", 100, "bulk"), 20*time.Second)
 				}
-				log.Flush(context.Background()) // Each outcome is in the record.
-				return true
+				return drain(log) == nil
 			})
 			c.long()
 		}),
@@ -188,7 +187,7 @@ func bounded(c *cluster) {
 				}
 			})
 		}
-		log.Flush(context.Background())
+		must(drain(log))
 		c.sleep(12, 12) // For a checkpoint.
 		return c.footprint()
 	}

@@ -169,7 +169,7 @@ func backlog(c *cluster) {
 			}
 		}
 	})
-	log.Flush(context.Background())
+	must(drain(log))
 	refused := 0
 	for _, add := range sent {
 		if call := add.Calls[0]; call.Outcome == Refused {
