@@ -14,6 +14,10 @@ An HTTP read of a free cursor puts the digest in its `move`, and the door binds 
 | Bind at the first read | One look at the cursor with curl, or a misspelt query, would bind it. |
 | A digest in every move | A new format for appends, for what is needed once in a generation. |
 
+**The first draft** bound before it had parsed the append, so a malformed one bound the cursor. And with no leader, its bind answered "refused" to the retry of a keyed append that was saved.
+The door now binds last, and answers "unknown" to a numbered append whose bind found no leader (`TestARetryOfASavedFirstMoveIsNeverRefused`).
+`TestCursorsThroughHTTPAndTheCommandLine` compares a first move's whole text, which now has the digest.
+
 **Tests.** `TestAWorkerWithOtherStreamsSkipsNothingOfItsJob`, `TestHTTPPagesFromACursorKeepItsSinceAndItsStreams`. The simulator's workers do not bind.
 
 **Cost.** A field in the row, and one more write for each cursor. To change a job's streams takes a set of its cursors. A first append that is refused may still have bound the cursor.

@@ -21,4 +21,4 @@ A reader now gets the entries that precede an overtaking removal in its message.
 **Cost.** A field in the cursor's row, and tag 211 for `ChangeCursors`. A job that retention overtakes at 0 stays stopped until its cursor is set again.
 
 **Left.** A node remembers its removals only in memory. After a restart it cannot tell old ones from new if anything was removed since the cursor was set, and says "gone".
-So does a cursor at 0 whose streams had lost entries to `delete_old`, once that deletes any more. A cursor from an earlier release has no `Since` until it is set to 0.
+So does a cursor at 0 whose streams had lost entries to `delete_old`, once that deletes any more or the node restarts. A cursor from an earlier release has no `Since` until it is set to 0.

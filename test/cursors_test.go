@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"tideline/client"
+	"tideline/internal/core/wire"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
@@ -169,7 +170,8 @@ func TestCursorsThroughHTTPAndTheCommandLine(t *testing.T) {
 	a.call(node, "PUT /v1/cursors/c?position=5", "").is(416)
 	a.call(node, "PUT /v1/cursors/c?position=0&if_generation=0", "").is(200, `"generation":1`)
 	a.call(node, "PUT /v1/cursors/c?position=0&if_generation=0", "").is(412, "cursor_changed")
-	move := `{"cursor":"c","generation":1,"from":0,"to":3}`
+	selection := (&wire.ReadRequest{Filter: wire.Filter{Prefix: "in."}}).Selection()
+	move := fmt.Sprintf(`{"cursor":"c","generation":1,"from":0,"to":3,"selection":"%d"}`, selection)
 	a.call(node, "GET /v1/read?cursor=c&prefix=in.&limit=2", "").is(200, `"in.a"`, `"in.b"`, move)
 	output := `{"entries":[{"stream":"out","value":"x"}],"moves":[` + move + `]}`
 	a.call(node, "POST /v1/append", output, "Idempotency-Key", "k").is(200)

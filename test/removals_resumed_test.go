@@ -262,7 +262,7 @@ func TestHTTPPagesFromACursorKeepItsSinceAndItsStreams(t *testing.T) {
 		a.call(node, read, "").is(200, fmt.Sprintf(`"index":%d,`, index)).decode(&page)
 		a.call(node, "POST /v1/append", fmt.Sprintf(`{"moves":[%s]}`, page.Move), "Content-Type", "application/json").is(200)
 	}
-	a.call(node, read, "").is(410, `"index":4`)
+	a.call(node, read, "").is(410, "from index 4 ")
 	a.call(node, read+"a", "").is(400, "other streams")
 	localtest.Get(log.SetCursor(patient(t), "j", 4))(t)
 	a.call(node, read+"a", "").is(200)
@@ -282,4 +282,24 @@ func TestADefaultReadFailsWhenARemovalOvertakesIt(t *testing.T) {
 			t.Errorf("the read of %q ended with %v", prefix, err)
 		}
 	}
+}
+
+func TestARetryOfASavedFirstMoveIsNeverRefused(t *testing.T) {
+	c := startCluster(t)
+	a, nodes := c.api(), c.roles()
+	node := nodes[2]
+	a.call(node, "POST /v1/append/in", "x").is(200)
+	a.call(node, "PUT /v1/cursors/j?position=0", "").is(200)
+	var page struct{ Move json.RawMessage }
+	a.call(node, "GET /v1/read?cursor=j&stream=in", "").is(200, "selection").decode(&page)
+	output := fmt.Sprintf(`{"entries":[{"stream":"out","value":"y"}],"moves":[%s]}`, page.Move)
+	a.call(node, "POST /v1/append", output, "Idempotency-Key", "k").is(200)
+	c.crash(nodes...)
+	c.start(node)
+	a.call(node, "POST /v1/append?timeout=1s", output, "Idempotency-Key", "k").is(504, `"outcome":"unknown"`)
+	c.start(nodes[:2]...)
+	c.leader()
+	a.call(node, "POST /v1/append", output, "Idempotency-Key", "k").is(200, `"repeat":true`)
+	a.call(node, "DELETE /v1/cursors/j", "").is(200)
+	a.call(node, "POST /v1/append", output, "Idempotency-Key", "k").is(200, `"repeat":true`)
 }

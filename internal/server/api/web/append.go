@@ -172,9 +172,6 @@ func (v *visit) save(request *appendRequest) error {
 	if err != nil {
 		return err
 	}
-	if err := v.bindCursors(request.Moves); err != nil {
-		return err
-	}
 	if len(request.Entries) == 0 && len(request.Moves) > 0 {
 		return v.saveMoves(request)
 	}
@@ -184,6 +181,12 @@ func (v *visit) save(request *appendRequest) error {
 		return err
 	})
 	if err != nil {
+		return err
+	}
+	if err := v.bindCursors(request.Moves); err != nil {
+		if p := problemOf(err); request.Client != "" && p.status == http.StatusServiceUnavailable {
+			return inDoubt(p.Detail) // The log was not asked whether it has this number already.
+		}
 		return err
 	}
 	var e exchange

@@ -165,6 +165,9 @@ func (v *visit) saveMoves(request *appendRequest) error {
 	}
 	moves, err := encodeMoves(request.Moves)
 	if err == nil {
+		err = v.bindCursors(request.Moves)
+	}
+	if err == nil {
 		_, err = v.changeCursors(&wire.CursorRequest{Action: wire.MoveCursors, Moves: moves})
 	}
 	if err != nil {

@@ -567,6 +567,7 @@ components:
         generation: {$ref: "#/components/schemas/Number"}
         from: {$ref: "#/components/schemas/Number"}
         to: {$ref: "#/components/schemas/Number"}
+        selection: {type: string, description: A digest of the streams that were read. A read gives it until a move has bound the cursor to them.}
     Cursor:
       type: object
       additionalProperties: false
