@@ -16,7 +16,7 @@ A reader now gets the entries that precede an overtaking removal in its message.
 | Derive `Since` as the command is applied | Old commands must replay to the same state. |
 | Keep the recent removals in the snapshot | Up to 15 MB in each. |
 
-**Tests.** `TestARestartedJobAtZeroStopsAtWhatWasRemovedWhileItWasDown`, `TestARestartedJobPassesWhatWasGoneBeforeItExisted`, `TestHTTPPagesFromACursorKeepItsSinceAndItsStreams`. The simulator's workers do not use `Since`.
+**Tests.** `TestARestartedJobAtZeroStopsAtWhatWasRemovedWhileItWasDown`, `TestARestartedJobPassesWhatWasGoneBeforeItExisted`, `TestHTTPPagesFromACursorKeepItsSinceAndItsStreams`. The simulator's workers compare a cursor with what they asked for, so `sim --kafka --seed 2` failed on the new field. They now hold `Since` to the rule above, but do not read with it.
 
 **Cost.** A field in the cursor's row, and tag 211 for `ChangeCursors`. A job that retention overtakes at 0 stays stopped until its cursor is set again.
 

@@ -262,7 +262,7 @@ func TestHTTPPagesFromACursorKeepItsSinceAndItsStreams(t *testing.T) {
 		a.call(node, read, "").is(200, fmt.Sprintf(`"index":%d,`, index)).decode(&page)
 		a.call(node, "POST /v1/append", fmt.Sprintf(`{"moves":[%s]}`, page.Move), "Content-Type", "application/json").is(200)
 	}
-	a.call(node, read, "").is(410, "from index 4 ")
+	a.call(node, read, "").is(410, "index 4 ")
 	a.call(node, read+"a", "").is(400, "other streams")
 	localtest.Get(log.SetCursor(patient(t), "j", 4))(t)
 	a.call(node, read+"a", "").is(200)

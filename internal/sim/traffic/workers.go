@@ -163,12 +163,26 @@ func (w *worker) change(request *wire.CursorRequest, after wire.Cursor) {
 			if request.Action == wire.MoveCursors {
 				isRequired = was.Generation == request.Moves[0].Generation && was.Position == request.Moves[0].From
 			}
+			if request.Action == wire.SetCursor {
+				after.Since = sinceAfterSet(was, history[i+1])
+			}
 			if isRequired && history[i+1] == after {
 				return
 			}
 		}
 		w.wrong("was told that %+v is saved, and the cursor has been %+v", request, history)
 	})
+}
+
+// sinceAfterSet is the Since that a cursor must have once it is set. At 0 the leader chooses it, but never none, nor an earlier one.
+func sinceAfterSet(was, set wire.Cursor) wire.Position {
+	switch {
+	case set.Position == 0:
+		return max(set.Since, was.Since, 1)
+	case set.Position < was.Position:
+		return 0
+	}
+	return was.Since
 }
 
 // checkRefusal holds the position that a loser is told to being one that the cursor has had since the request was made.
