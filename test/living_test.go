@@ -1,9 +1,11 @@
 package test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
+	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
@@ -60,4 +62,42 @@ func TestEmptyReplicasDoNotHoldUpARestore(t *testing.T) {
 	}
 	must(t, c.Start())
 	c.tryRestore(c.Node(1)).done()
+}
+
+// A supervisor starts it again, and the archive may be slower than an election.
+func TestAReplicaThatAPulseHasStoppedHearsTheArchiveBeforeItServesAgain(t *testing.T) {
+	c := startArchivedCluster(t, 1)
+	old, shared := c.Node(1), c.Node(1).Config.Archive.Dir
+	c.Kill()
+	heir := localtest.Get(c.AddNode())(t)
+	heir.Config.Members = []config.Member{heir.Config.Member}
+	must(t, heir.Config.Save(heir.ConfigPath))
+	c.refound(c.salvage(heir, "restore"), heir)
+	run(t, "", "serve", "--config", old.ConfigPath).fails(1, "given up for dead")
+	heir.Kill()
+
+	must(t, os.Rename(shared, shared+".away"))
+	run(t, "", "serve", "--config", old.ConfigPath).fails(1, "given up for dead")
+	must(t, os.Rename(shared+".away", shared))
+	run(t, "", "serve", "--config", old.ConfigPath).fails(1, "given up for dead", heir.Config.Cluster.String())
+
+	must(t, os.Remove(filepath.Join(shared, store.SuccessionName(1)))) // It is to live on after all.
+	must(t, old.Start())
+	until(t, old, "leads", func(s *wire.Status) bool { return s.Role == wire.Leader })
+	old.Kill()
+	must(t, os.Rename(shared, shared+".away"))
+	must(t, old.Start())
+	until(t, old, "leads without the archive", func(s *wire.Status) bool { return s.Role == wire.Leader })
+}
+
+func TestASeedThatWasMadeWithoutTheArchiveIsFoundedWithoutIt(t *testing.T) {
+	c := startArchivedCluster(t, 1)
+	node := c.Node(1)
+	c.Kill()
+	must(t, os.Rename(node.Config.Archive.Dir, node.Config.Archive.Dir+".away"))
+	without := node.Config
+	without.Archive = config.Archive{}
+	must(t, without.Save(node.ConfigPath))
+	c.refound(c.salvage(node, "force-restart", "--may-lose-acknowledged-appends", "--despite-damage"), node)
+	c.appendLines(13, 13).done()
 }

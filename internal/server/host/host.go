@@ -59,6 +59,9 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 		return err
 	}
 	defer machine.close()
+	if err := checkNotSuperseded(machine.devices.prompt.Archive, settings); err != nil {
+		return err
+	}
 	replicaConfig := settings.Replica()
 	replicaConfig.Secret = rand.Text()
 	replicaConfig.FirstUsers, replicaConfig.UsersGeneration = machine.keyring.FirstUsers()

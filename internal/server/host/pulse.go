@@ -2,17 +2,14 @@ package host
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"tideline/internal/core/base/timing"
-	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
-	"tideline/internal/server/security"
 )
 
 const (
@@ -83,22 +80,4 @@ func (l *leadership) beat(devices store.Devices, cluster wire.ClusterID) (err er
 		}
 	}
 	return devices.Archive.Put(store.PulseName(cluster), store.WithChecksum(&pulse))
-}
-
-func (l *loop) lookForSuccessor(archive store.Archive, settings config.Config) error {
-	found, err := store.FindSuccessor(archive, settings.Cluster, func(statement, signature []byte) error {
-		if settings.Security == nil {
-			return nil // Anyone may then stop a replica.
-		}
-		authorities, err := security.ReadAuthorities(settings.Security.CA)
-		if err != nil {
-			return err
-		}
-		return authorities.Verify(statement, signature, []wire.ClusterID{settings.Cluster})
-	})
-	if found.Cluster != 0 {
-		detail := fmt.Sprintf("cluster %v carries on from it, as the archive's %s shows", found.Cluster, store.SuccessionName(found.Number))
-		l.inbox.urgent.Put(0, replica.Superseded{Detail: detail, HasLeader: true})
-	}
-	return err
 }

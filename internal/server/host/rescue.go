@@ -186,7 +186,13 @@ func Plant(settings config.Config, path string, trustUnchecked bool) error {
 		return err
 	}
 	if !seed.Cluster.IsRehearsal() { // The old cluster may have come back since the seed was made.
-		if err := checkDead(settings, seed.Archive, predecessors, &seed.Watch); err != nil {
+		watched := seed.Archive
+		if !seed.Watch.HasWaited { // The seed was made without the archive, which may still be out of reach.
+			if _, err := readPulses(watched, predecessors); err != nil {
+				watched = nil
+			}
+		}
+		if err := checkDead(settings, watched, predecessors, &seed.Watch); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"math"
 	"slices"
 
 	"tideline/internal/core/wire"
@@ -10,6 +9,9 @@ import (
 
 // Two clusters that cannot reach each other may still share the archive. So a leader keeps writing its pulse there. A rescue sees by
 // it that the old cluster lives, and the old cluster that a successor does. See journal/a-pulse-in-the-archive.md.
+
+// maxPulseBytes also bounds the wait for an archive that hangs, which grows with the length of a read.
+const maxPulseBytes = 1 << 20
 
 // Pulse is a CRC, and then the fields.
 type Pulse struct {
@@ -36,7 +38,7 @@ func PulseStatement(cluster wire.ClusterID) []byte { return Statement(PulseName(
 func ReadPulse(archive Archive, cluster wire.ClusterID) (Pulse, error) {
 	for range archiveTries {
 		var pulse Pulse
-		switch data, err := archive.Get(PulseName(cluster), 0, math.MaxInt); {
+		switch data, err := archive.Get(PulseName(cluster), 0, maxPulseBytes); {
 		case errors.Is(err, ErrNotFound), errors.Is(err, ErrUnreadable):
 			return Pulse{}, nil
 		case err != nil:
