@@ -1,58 +1,127 @@
 package kafka
 
 import (
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/IBM/sarama"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/tools/local/localtest"
 )
 
+// afterAbort is a producer from before KIP-890 that has aborted a transaction, and added each partition of "out" to the next.
+type afterAbort struct {
+	control line
+	name    string
+	id      int64
+}
+
+func (c *cluster) beginAfterAbort(partitions int32) afterAbort {
+	c.createTopic("out", partitions)
+	p := afterAbort{control: c.dial(c.leader()), name: "writer"}
+	p.id = p.control.ask(&kmsg.InitProducerIDRequest{TransactionalID: &p.name, TransactionTimeoutMillis: 60_000}).(*kmsg.InitProducerIDResponse).ProducerID
+	topic := kmsg.AddPartitionsToTxnRequestTopic{Topic: "out"}
+	for partition := range partitions {
+		topic.Partitions = append(topic.Partitions, partition)
+	}
+	begin := &kmsg.AddPartitionsToTxnRequest{TransactionalID: p.name, ProducerID: p.id, Topics: []kmsg.AddPartitionsToTxnRequestTopic{topic}}
+	p.control.ask(begin)
+	p.end(false)
+	p.control.ask(begin)
+	return p
+}
+
+func (p afterAbort) end(commit bool) {
+	response := p.control.ask(&kmsg.EndTxnRequest{TransactionalID: p.name, ProducerID: p.id, Commit: commit})
+	localtest.Must(p.control.t, kerr.ErrorForCode(response.(*kmsg.EndTxnResponse).ErrorCode))
+}
+
+// produce has the first batch of each of so many partitions.
+func (p afterAbort) produce(first, count int32, value string) *kmsg.ProduceRequest {
+	const attributesAt, transactional = 22, 0x10
+	batch := wire.NewBatch(wire.Record{Value: []byte(value)})
+	batch[attributesAt] |= transactional
+	batch.Mark(wire.Producer{ID: uint64(p.id)})
+	topic := kmsg.ProduceRequestTopic{Topic: "out"}
+	for i := range count {
+		topic.Partitions = append(topic.Partitions, kmsg.ProduceRequestTopicPartition{Partition: first + i, Records: batch})
+	}
+	return &kmsg.ProduceRequest{Version: 8, Acks: -1, TransactionID: &p.name, Topics: []kmsg.ProduceRequestTopic{topic}}
+}
+
+func (p afterAbort) offsets() kmsg.Request {
+	return &kmsg.TxnOffsetCommitRequest{TransactionalID: p.name, ProducerID: p.id, Group: "g", Topics: []kmsg.TxnOffsetCommitRequestTopic{
+		{Topic: "out", Partitions: []kmsg.TxnOffsetCommitRequestTopicPartition{{Offset: 7}}},
+	}}
+}
+
 func TestAnAbortedTransactionsLateRequestsDoNotJoinTheNext(t *testing.T) {
 	c := startCluster(t)
-	c.createTopic("out", 2)
-	control, name := c.dial(c.leader()), "writer"
-	id := control.ask(&kmsg.InitProducerIDRequest{TransactionalID: &name, TransactionTimeoutMillis: 60_000}).(*kmsg.InitProducerIDResponse).ProducerID
-	begin := &kmsg.AddPartitionsToTxnRequest{
-		TransactionalID: name, ProducerID: id, Topics: []kmsg.AddPartitionsToTxnRequestTopic{{Topic: "out", Partitions: []int32{0, 1}}},
-	}
-	end := func(commit bool) {
-		response := control.ask(&kmsg.EndTxnRequest{TransactionalID: name, ProducerID: id, Commit: commit})
-		localtest.Must(t, kerr.ErrorForCode(response.(*kmsg.EndTxnResponse).ErrorCode))
-	}
-	produce := func(partition int32, value string) kmsg.Request {
-		const attributesAt, transactional = 22, 0x10
-		batch := wire.NewBatch(wire.Record{Value: []byte(value)})
-		batch[attributesAt] |= transactional
-		batch.Mark(wire.Producer{ID: uint64(id)})
-		return &kmsg.ProduceRequest{Version: 8, Acks: -1, TransactionID: &name, Topics: []kmsg.ProduceRequestTopic{
-			{Topic: "out", Partitions: []kmsg.ProduceRequestTopicPartition{{Partition: partition, Records: batch}}},
-		}}
-	}
-	control.ask(begin)
-	end(false)
-	control.ask(begin)
-
+	p := c.beginAfterAbort(2)
 	stalled, live := c.dial(c.leader()), c.dial(c.leader())
-	stalled.ask(produce(1, "given up"))
-	stalled.ask(produce(0, "given up"))
+	stalled.ask(p.produce(1, 1, "given up"))
+	stalled.ask(p.produce(0, 1, "given up"))
 	for _, node := range c.Nodes() {
-		c.dial(node).ask(&kmsg.TxnOffsetCommitRequest{TransactionalID: name, ProducerID: id, Group: "g", Topics: []kmsg.TxnOffsetCommitRequestTopic{
-			{Topic: "out", Partitions: []kmsg.TxnOffsetCommitRequestTopicPartition{{Offset: 7}}},
-		}})
+		c.dial(node).ask(p.offsets())
 	}
-	live.ask(produce(0, "wanted"))
-	live.ask(produce(0, "wanted"))
-	end(true)
+	live.ask(p.produce(0, 1, "wanted"))
+	live.ask(p.produce(0, 1, "wanted"))
+	p.end(true)
 	if offsets := localtest.Get(c.admin().FetchOffsets(c.ctx, "g"))(t); len(offsets) > 0 {
 		t.Errorf("the group has %v", offsets)
 	}
 	if got := append(c.partition("out", 0), c.partition("out", 1)...); len(got) != 1 || string(got[0].Value) != "wanted" {
 		t.Errorf("the topic has %+v", got)
+	}
+}
+
+func TestALateLongProduceIsNotTakenForItsOwnRetry(t *testing.T) {
+	c := startCluster(t)
+	p := c.beginAfterAbort(20)
+	request := p.produce(0, 20, strings.Repeat("x", 900_000))
+	request.Version = 7 // As from kafkajs, whose retry need have nothing in common with its first try.
+	stalled := c.dial(c.leader())
+	for half := range slices.Chunk(encode(request), 9<<20) {
+		localtest.Get(stalled.Write(half))(t)
+		time.Sleep(time.Second)
+	}
+	stalled.receive(request)
+	p.end(true)
+	if got := c.partition("out", 19); len(got) > 0 {
+		t.Error("a batch that was given up was committed")
+	}
+}
+
+// sarama takes most of its refused batches to other nodes.
+func TestARetryIsKnownAfterManyRefusalsThatWereNotRepeated(t *testing.T) {
+	c := startCluster(t)
+	p, live := c.beginAfterAbort(600), c.dial(c.leader())
+	live.ask(p.produce(1, 599, "sent elsewhere"))
+	live.ask(p.produce(0, 1, "wanted"))
+	live.ask(p.produce(0, 1, "wanted"))
+	p.end(true)
+	if got := c.partition("out", 0); len(got) != 1 {
+		t.Errorf("the partition has %+v", got)
+	}
+}
+
+// Each of sarama's tries can go to another node.
+func TestABatchAfterAnAbortIsTakenWithinSaramasDefaultRetries(t *testing.T) {
+	bug, c := knownbug.Expect(t, "K10c"), startCluster(t)
+	p := c.beginAfterAbort(1)
+	for try := range 1 + sarama.NewConfig().Producer.Retry.Max {
+		c.dial(c.Nodes()[try%len(c.Nodes())]).ask(p.produce(0, 1, "wanted"))
+	}
+	p.end(true)
+	if len(c.partition("out", 0)) == 0 {
+		bug.Errorf("every try was refused")
 	}
 }
 

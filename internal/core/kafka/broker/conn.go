@@ -126,6 +126,7 @@ type exchange struct {
 	amend     func()        // If not nil, completes the coordinator's response.
 	bytes     int           // About how much memory the request and the response hold.
 	arrivedAt time.Duration
+	headAt    time.Duration // When its first piece arrived.
 	neglected time.Duration // Before it arrived.
 	begun     bool
 	begunAt   time.Duration
@@ -235,7 +236,7 @@ func (c *Conn) FromClient(now time.Duration, request protocol.Request) {
 		c.hangUp(fmt.Errorf("this is a rehearsal, which serves only clients whose client.id contains %v", cluster))
 		return
 	}
-	x := &exchange{Request: request, arrivedAt: now, neglected: c.neglect.measure(now, request.Unread, len(c.exchanges) == 0)}
+	x := &exchange{Request: request, arrivedAt: now, headAt: now, neglected: c.neglect.measure(now, request.Unread, len(c.exchanges) == 0)}
 	if isStale(request.Body, x.neglected) {
 		c.hangUp(fmt.Errorf("%w: a %s lay unread for %v", ErrUnavailable, kmsg.NameForKey(request.Body.Key()), x.neglected))
 		return

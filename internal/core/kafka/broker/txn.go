@@ -143,7 +143,7 @@ func (c *txnDesk) stage(x *exchange, request *kmsg.ProduceRequest, part wire.Str
 	if !c.client.MayRepartition(request) {
 		sent = txnPart{slotindex.Of(part.Stream), mark.Sequence}
 	}
-	ref.Number = c.presences.arrive(ref.Name, sent, x.arrivedAt)
+	ref.Number = c.presences.arrive(ref.Name, sent, x.headAt)
 	arrivedAt, tries, inDoubt := x.arrivedAt, 0, false
 	var try func()
 	try = func() {

@@ -15,8 +15,9 @@ import (
 // After an abort the log takes them only from a connection whose client has been heard from since. Adding to a transaction shows that.
 // So does repeating a request that was just refused, which a client that has given it up never does.
 
-// maxRefusals bounds what is kept of those. A client repeats them all, and any one will do.
-const maxRefusals = 32
+// maxRefusals bounds what is kept of those. Half are the earliest, for a client that repeats them all in turn. Half are the latest,
+// for one that has taken the others to another node.
+const maxRefusals = 256
 
 // txnPart is what a request has in common with its retry. It is zero if that is nothing.
 type txnPart struct {
@@ -67,9 +68,10 @@ func (p *presence) refuse(part txnPart, number uint64, now time.Duration) {
 	if number != p.refusedIn || now-p.refused[0].at > patience {
 		p.refusedIn, p.refused = number, nil
 	}
-	if len(p.refused) < maxRefusals {
-		p.refused = append(p.refused, refusedPart{part, now})
+	if len(p.refused) == maxRefusals {
+		p.refused = slices.Delete(p.refused, maxRefusals/2, maxRefusals/2+1)
 	}
+	p.refused = append(p.refused, refusedPart{part, now})
 }
 
 // screenLateOffsets refuses what the leader would, since the coordinator's answer has no place for the open transaction's number.
