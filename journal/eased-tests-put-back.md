@@ -16,7 +16,8 @@
 | A hostile user (S6) | No wait of over 5 s. |
 | A fork's lost hashes (L60) | None is new. Its oracle already excuses only the frames of a lost page that the report names. |
 
-`make outages` and `make attack` run the tests that `make test` skips. The bounds of the three rounds and of S6 come from earlier sightings, and have not been run.
+`make outages` and `make attack` run the tests that `make test` skips. The bounds of the three rounds and of S6 come from earlier sightings.
+In one run each on three cores, `distant` and `slow` paused for 3.5 s at most, and the attack made another wait for 0.3 s. `slow` broke P24 235 times. `crowded` was not run.
 
 Nine plans ran under 40 seeds each, to see that the slack does not rest on one seed's luck. In eight, it covered all 22 misses.
 **The guess that 5 s more would do for all was wrong.** In `TestALightWriterIsServedDuringAnOverload`, of 100 seeds an append waits over 5 s in 69, over 10 s in 12, and over 20 s in one. Its bound is 30 s.

@@ -28,4 +28,4 @@ The simulator's oracle still takes the frames' dates as given, so it would not s
 **Cost.** One field in a vote, and one message to each voter a minute. Of two readings that disagree the later counts, so with only two voters in reach one that is ahead dates the frames, whichever leads.
 
 **What is left.** A majority that is over an hour behind, in a log that has been quiet for that long, still causes the skip. That lasts up to a minute after the others are put right, if the leader is not.
-A clock that leaps far ahead while it leads is believed until a poll is answered, which takes a round trip or up to a second. An append in that time still raises the index's bound for good. Searches may then start too early, and skip nothing.
+A clock that leaps far ahead while it leads is believed until a poll is answered, which takes a round trip or up to a second. An append in that time still raises the index's bound for good. Searches may then start too early, and skip nothing: see `TestAClockThatLeapsAheadAsItLeadsMisleadsNoReadFromATime`.

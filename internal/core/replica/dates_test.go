@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/lockstep"
 )
@@ -34,12 +35,17 @@ func (c *cramped) appendDated(ahead time.Duration) int64 {
 	return date
 }
 
+func (c *cramped) countFromTime(m *lockstep.Member, date int64) int {
+	batches, err := c.ReadWith(m, wire.ReadRequest{Origin: wire.FromTime, From: uint64(date), Linearizable: true, Credit: 1 << 20})
+	check(c.T, err)
+	return len(batches)
+}
+
 func (c *cramped) expectFromTime(date int64, want int) {
 	c.Helper()
 	for _, m := range c.Members {
-		batches, err := c.ReadWith(m, wire.ReadRequest{Origin: wire.FromTime, From: uint64(date), Linearizable: true, Credit: 1 << 20})
-		if err != nil || len(batches) != want {
-			c.Fatalf("a read from a time gave %d batches, and should give %d: %v", len(batches), want, err)
+		if got := c.countFromTime(m, date); got != want {
+			c.Fatalf("a read from a time gave %d batches, and should give %d", got, want)
 		}
 	}
 }
@@ -80,4 +86,21 @@ func TestALeaderElectedWithAClockFarAheadMisleadsNoReadFromATime(t *testing.T) {
 	c.appendDated(year)
 	check(t, c.Wait(3*time.Second))
 	c.expectFromTime(c.appendDated(0), 1)
+}
+
+func TestAClockThatLeapsAheadAsItLeadsMisleadsNoReadFromATime(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "t-commit-1")
+	const year = 365 * 24 * time.Hour
+	c := newDated(t)
+	c.Members[c.leader().Node-1].Skew += year
+	c.appendDated(year)
+	check(t, c.Wait(3*time.Second))
+	switch got := c.countFromTime(c.Members[0], c.appendDated(0)); got {
+	case 1:
+	case 2:
+		bug.Errorf("a read from a time began at an entry that was saved before it")
+	default:
+		t.Errorf("a read from a time gave %d batches", got)
+	}
 }
