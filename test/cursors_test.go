@@ -242,3 +242,22 @@ func TestCursorsAndPrefixesNeedRights(t *testing.T) {
 		}
 	}
 }
+
+func TestAnHTTPWorkerWorksAtAnEdge(t *testing.T) {
+	c := startCluster(t)
+	c.addRelays(1)
+	a, edge := c.api(), c.addEdge()
+	a.call(edge, "PUT /v1/groups/job/workers/w?shards=1", "").is(200, "job#0")
+	for _, booking := range []string{"first", "second"} {
+		a.call(edge, "POST /v1/append/s", booking).is(200)
+		var page struct {
+			Entries []json.RawMessage
+			Move    json.RawMessage
+		}
+		if a.call(edge, "GET /v1/read?cursor=job%230&stream=s&linearizable=true", "").is(200, booking).decode(&page); len(page.Entries) != 1 {
+			t.Fatalf("the page has %s", page.Entries)
+		}
+		a.call(edge, "POST /v1/append", fmt.Sprintf(`{"entries":[{"stream":"out"}],"moves":[%s]}`, page.Move)).is(200)
+	}
+	a.call(edge, "GET /v1/streams?timeout=1s", "").is(503, "keeps no catalog")
+}

@@ -34,6 +34,7 @@ const (
 
 // Config is the sizes and times of both ends of a tunnel.
 type Config struct {
+	Cluster     wire.ClusterID
 	ChunkBytes  int           // About the largest message to a reader.
 	WindowBytes int           // What a source sends an edge before it hears back.
 	ShelfBytes  int           // The most that the shelf keeps.
@@ -85,11 +86,11 @@ type reader struct {
 	clogged, wantsProofs bool
 }
 
-// read is a client's ReadRequest, or else its EndRequest.
+// read is a client's ReadRequest, or else its query.
 type read struct {
 	reader *reader
 	wire.ReadRequest
-	end   *wire.EndRequest
+	query wire.Message // An EndRequest or a CatalogRequest.
 	bytes int
 
 	begun      bool       // The source has answered, so Until and Since are set too.
@@ -136,13 +137,17 @@ func (e *Edge) Take(connection uint64, user string, message wire.Message) bool {
 	case *wire.ReadRequest:
 		e.open(&read{reader: from, ReadRequest: *request, credit: max(1, int64(request.Credit)), bytes: feed.Footprint(request)})
 	case *wire.EndRequest:
-		e.open(&read{reader: from, ReadRequest: wire.ReadRequest{ID: request.ID}, end: request, bytes: feed.Footprint(request)})
+		e.open(&read{reader: from, ReadRequest: wire.ReadRequest{ID: request.ID}, query: request, bytes: feed.Footprint(request)})
 	case *wire.CatalogRequest:
-		e.reply(connection, &wire.Result{ID: request.ID, Code: wire.Unavailable, Detail: "an edge keeps no catalog: ask a relay or a replica"})
+		if !request.OnlyNamesCursors() { // Other answers depend on who asks, which the source is not told, or have no small bound.
+			e.reply(connection, &wire.Result{ID: request.ID, Code: wire.Unavailable, Detail: "an edge keeps no catalog: ask a relay or a replica"})
+			break
+		}
+		e.open(&read{reader: from, ReadRequest: wire.ReadRequest{ID: request.ID}, query: request, bytes: feed.Footprint(request)})
 	case *wire.Credit:
 		e.addCredit(from.reads[request.ID], request.Bytes)
 	case *wire.Cancel:
-		if r := from.reads[request.ID]; r != nil && r.end == nil {
+		if r := from.reads[request.ID]; r != nil && r.query == nil {
 			e.close(r)
 		}
 	case *wire.Ping:
@@ -174,7 +179,7 @@ func (e *Edge) open(r *read) {
 }
 
 func (e *Edge) addCredit(r *read, bytes uint32) {
-	if r == nil || r.closed || r.end != nil {
+	if r == nil || r.closed || r.query != nil {
 		return
 	}
 	if r.credit += int64(bytes); r.loan != 0 {
@@ -185,7 +190,7 @@ func (e *Edge) addCredit(r *read, bytes uint32) {
 	e.steer(r)
 }
 
-func (r *read) isEager() bool { return !r.reader.clogged && (r.credit > 0 || r.end != nil) }
+func (r *read) isEager() bool { return !r.reader.clogged && (r.credit > 0 || r.query != nil) }
 
 // steer decides who serves a read next, after anything about it has changed.
 func (e *Edge) steer(r *read) {
@@ -220,8 +225,14 @@ func (e *Edge) ask(r *read, until wire.Index) {
 	}
 	r.askedAs, r.askedUntil = e.tunnel.newID(e.now), until
 	e.asked[r.askedAs] = r
-	if r.end != nil {
-		e.tunnel.ask(&wire.EndRequest{ID: r.askedAs, Streams: r.end.Streams, Linearizable: r.end.Linearizable})
+	switch query := r.query.(type) {
+	case *wire.EndRequest:
+		e.tunnel.ask(&wire.EndRequest{ID: r.askedAs, Streams: query.Streams, Linearizable: query.Linearizable})
+		return
+	case *wire.CatalogRequest:
+		asked := *query
+		asked.ID = r.askedAs
+		e.tunnel.ask(&asked)
 		return
 	}
 	request := r.ReadRequest
@@ -271,13 +282,21 @@ func (e *Edge) answered(reply wire.Message) {
 	case *wire.End:
 		end := *reply
 		end.ID = r.ID
-		e.forget(r)
-		e.reply(r.reader.connection, &end)
-		e.close(r)
+		e.answerQuery(r, &end)
+	case *wire.Catalog:
+		catalog := *reply
+		catalog.ID = r.ID
+		e.answerQuery(r, &catalog)
 	case *wire.Result:
 		e.forget(r)
 		e.fail(r, *reply)
 	}
+}
+
+func (e *Edge) answerQuery(r *read, reply wire.Message) {
+	e.forget(r)
+	e.reply(r.reader.connection, reply)
+	e.close(r)
 }
 
 func (e *Edge) passOn(r *read, entries wire.Entries) {

@@ -91,6 +91,8 @@ func (s *Supplier) Receive(now time.Duration, envelope *wire.Envelope, message *
 			s.feed.Cancel(m.bulk.reader, request.ID)
 		case *wire.EndRequest:
 			s.feed.End(m.prompt.reader, request)
+		case *wire.CatalogRequest:
+			s.feed.Catalog(m.prompt.reader, s.config.Cluster, envelope.To, request)
 		}
 	}
 }

@@ -25,7 +25,7 @@ type lender interface {
 func openEdges(r *Replica) {
 	limits, timing := r.config.Limits, r.config.Timing
 	config := edge.Config{
-		ChunkBytes: limits.ChunkBytes, WindowBytes: limits.WindowBytes, ShelfBytes: 3 * limits.CacheBytes,
+		Cluster: r.config.Cluster, ChunkBytes: limits.ChunkBytes, WindowBytes: limits.WindowBytes, ShelfBytes: 3 * limits.CacheBytes,
 		PeerStatus: 2 * timing.Heartbeat, Patience: 2 * timing.Patience, Pause: timing.DeliveryPause / 4,
 	}
 	r.edges, r.lender = edges{supplier: edge.NewSupplier(config, r.node, r.feed), wakeAt: never}, r.feed

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 )
@@ -47,6 +48,12 @@ type CatalogRequest struct {
 	WithCoordinators bool
 	// LongLapsed makes Catalog.Lapsed reach further back.
 	LongLapsed bool
+}
+
+// OnlyNamesCursors reports whether the request asks about some cursors by name, and about nothing else.
+func (r *CatalogRequest) OnlyNamesCursors() bool {
+	bare := &CatalogRequest{ID: r.ID, Linearizable: r.Linearizable, Cursors: r.Cursors}
+	return len(r.Cursors) > 0 && bytes.Equal(Marshal(nil, r), Marshal(nil, bare))
 }
 
 // EndOfName, which is in no name, ends a visible prefix that stands for one name alone.

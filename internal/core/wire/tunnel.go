@@ -39,6 +39,10 @@ func TunnelledSize(message Message) int {
 		bytes += message.Size() + (MaxNameBytes+32)*len(message.Removed)
 	case *End:
 		bytes += 16 * len(message.Offsets)
+	case *Catalog:
+		bytes += message.Size()
+	case *CatalogRequest:
+		names = message.Cursors
 	case *ReadRequest:
 		names = message.Streams
 	case *EndRequest:
@@ -63,7 +67,7 @@ func (t *Tunnel) Fields(c *Codec) {
 
 func freshTunnelled(tag uint8) Message {
 	switch tag {
-	case tagReadRequest, tagCredit, tagCancel, tagEndRequest, tagEntries, tagSeeking, tagEnd, tagResult:
+	case tagReadRequest, tagCredit, tagCancel, tagEndRequest, tagEntries, tagSeeking, tagEnd, tagResult, tagCatalogRequest, tagCatalog:
 		return freshMessage(tag)
 	}
 	return nil

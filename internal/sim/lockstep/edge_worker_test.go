@@ -4,13 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
 // These are the two steps by which the HTTP door claims a worker's shards.
 func TestAWorkerAtAnEdgeLearnsWhichShardsItHolds(t *testing.T) {
-	bug, c := knownbug.Expect(t, "adopter-2"), withRelay(t, wire.FirstEdge)
+	c := withRelay(t, wire.FirstEdge)
 	edge := c.Members[3]
 	ask := func(id wire.RequestID, request wire.Message) wire.Message {
 		edge.Tell(request)
@@ -29,6 +28,6 @@ func TestAWorkerAtAnEdgeLearnsWhichShardsItHolds(t *testing.T) {
 		t.Fatalf("the claim got %+v", result)
 	}
 	if refusal, isRefused := ask(8, &wire.CatalogRequest{ID: 8, Linearizable: true, Cursors: claim.Names()}).(*wire.Result); isRefused {
-		bug.Errorf("the claim is saved, but its cursors cannot be read: %s", refusal.Detail)
+		t.Errorf("the claim is saved, but its cursors cannot be read: %s", refusal.Detail)
 	}
 }
