@@ -99,8 +99,8 @@ func (c *cluster) submit(log *client.Client, a *Append, timeout Time) {
 	log.Submit(ctx, a.batch(), func(receipt client.Receipt, err error) { c.finish(call, receipt, err); cancel() })
 }
 
-// drain waits for every callback, and returns any error of Flush but an append's own, which its callback has judged.
-func drain(log *client.Client) error {
+// awaitCallbacks returns any error of Flush but an append's own, which its callback has judged.
+func awaitCallbacks(log *client.Client) error {
 	if err := log.Flush(context.Background()); !errors.Is(err, client.ErrRefused) && !errors.Is(err, client.ErrUnknown) {
 		return err
 	}

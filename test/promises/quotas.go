@@ -107,7 +107,7 @@ func greed(c *cluster) {
 				for range 20_000 {
 					c.submit(log, c.newAppend("hostile", 100, "bulk"), 20*time.Second)
 				}
-				return drain(log) == nil
+				return awaitCallbacks(log) == nil
 			})
 			c.long()
 		}),
@@ -187,7 +187,7 @@ func bounded(c *cluster) {
 				}
 			})
 		}
-		must(drain(log))
+		must(awaitCallbacks(log))
 		c.sleep(12, 12) // For a checkpoint.
 		return c.footprint()
 	}

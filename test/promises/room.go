@@ -4,7 +4,6 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"os"
 	"regexp"
@@ -169,7 +168,7 @@ func backlog(c *cluster) {
 			}
 		}
 	})
-	must(drain(log))
+	must(awaitCallbacks(log))
 	refused := 0
 	for _, add := range sent {
 		if call := add.Calls[0]; call.Outcome == Refused {
