@@ -198,6 +198,18 @@ By reading, a comparison keeps less than the 10 MiB to which its batch may expan
 The double after five failures in a row had lost its test, and has `TestARetryBehindFiveFailedBatchesIsNotSavedTwice` now. e42393b saves that retry twice too.
 Both do so even if it keeps its date, so the README no longer advises setting timestamps.
 
+## An exact copy behind five failures
+
+2027-01-09. Five failures vouched even for a batch that equalled a saved one, times and all.
+
+**Fix.** They vouch for such a copy only once it, or a copy of a later batch, has failed on that connection (`furthestCopy` in kafka/quirks/receipts.go). A match that would yield no longer ends the comparison, since the original may be older.
+`TestARetryBehindFiveFailedBatchesIsNotSavedTwice` fails without the fix. To refuse every exact copy was the first idea. By reading, it would stop for ever a producer that goes round five batches with fixed times.
+
+**Cost.** Such a producer can fail five more batches for each saved one that it had yet to repeat. No format changes. The trials with a real sarama above were not run again.
+
+**Still open.** A retry that is dated anew is doubled behind five failures (`TestARedatedRetryBehindFiveFailedBatchesIsNotSavedTwice`) or after five runs of matches. No digest helps, since those are the bytes of the last three producers in the table.
+Nothing changed for a first copy that cannot be read, or for a user who may only append.
+
 ## The rules in full
 
 A batch that may be a retry gets `UNKNOWN_SERVER_ERROR`, until five different ones have on one connection, with no timeout and no pause of five minutes among them.
@@ -214,7 +226,7 @@ sarama 1.43 can also send a retry behind newer records. So each of the first fiv
 and a minute back. That further step needs the right to read the topic, and is left out once the connection has shown equal records. Nothing is compared with what retention has deleted, or in a partition where comparisons
 have failed batches five times on the connection, with successes between. A node that is behind or busy answers `NOT_ENOUGH_REPLICAS`. If the batches cannot be read, as from an archive that is down,
 the new one fails as unknown, and that counts toward the five failures. The batch after those is still compared, unless the connection has shown equal records or two of the five were equal.
-It fails too, and the count begins again, if it repeats a record that lies further on than any matched before, as the next piece of a saved batch would. What cannot be read no longer stops it.
+It fails too, and the count begins again, if it repeats a record that lies further on than any matched before, as the next piece of a saved batch would, or is an exact copy of a batch further on than any copied before. What cannot be read no longer stops it.
 
 ## What is left
 

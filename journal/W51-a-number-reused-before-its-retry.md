@@ -38,10 +38,23 @@ A connection keeps about 3,000 more stream names at most. No format or protocol 
 kafkajs numbers a try when it begins, and counts back when any try fails. It holds a lock for each broker, not for each partition. So while another send is in flight to another node, A's retry can take n + 1 with no number reused.
 That is byte for byte a new record with equal contents, which must be saved (`TestARetryThatAnOverlappingSendRenumberedIsNotSavedTwice`, `TestClientKafkaJSDoublesNoRecordOfSendsToTwoBrokers`).
 
-A retry that comes after the wait is also saved twice (`TestALateRetryOfAnOverlappedSendIsNotSavedTwice`), as it can with kafkajs's default back-off after a long outage. Until it comes, its producer sends the same as one that has given A up, so any bound leaves a case.
+## A retry after the wait, and a client that is further behind
 
-A client that has counted back past two saved batches is refused from then on (`TestAKafkaJSProducerThatIsTwoBatchesBehindGoesOn`). That was so before, and the wait makes it likelier.
-Only the latest number can be reused: a replica of e42393b asserts that when it applies a frame, so to allow more would stop it.
+2027-01-09. A retry that came after the wait was saved twice. And a client that had counted back past two saved batches was refused from then on, since only the latest number could be reused.
 
-The log could instead remember A's contents, and answer "unknown" when they come again. That was not built. In a send to several partitions each such failure makes kafkajs take back saved numbers in the others,
-whose contents would be remembered in turn. So a producer that repeats values could fail for ever, even one send at a time.
+**Fix** (`state/producer_numbers.go`). Any number in the window can be reused, after the same wait, by a batch that has the contents of none that it displaces.
+The leader keeps the displaced batches' digests, and answers "unknown" when one comes again under another number.
+
+Keeping digests had been rejected, since each such failure makes kafkajs take back saved numbers in its send's other partitions, whose digests would be kept in turn. Two rules break that chain.
+A digest fails one send and is then dropped. And none is kept for a send that the node has answered with a final failure (`RetryHints.MayDisplaceRetry`).
+
+The digests are in the leader's memory. To keep them in the producer's row would take a new command, since an old append must replay to the same state. That was not built.
+
+**Tests.** `TestALateRetryOfAnOverlappedSendIsNotSavedTwice` and `TestAKafkaJSProducerThatIsTwoBatchesBehindGoesOn` fail without the fix. `TestTheContentsOfASendThatFailedForGoodMayBeSentAgain` shows the second rule.
+Seven real kafkajs producers wrote to one partition for 22 s through six kills, once without the fix and once with. Neither run lost or doubled a record or left a producer stuck, so the trial shows only that nothing got worse.
+The four with eight sends at a time failed 3,490 sends without it and 2,729 with it.
+
+**Cost.** A new batch with a displaced one's contents fails once. A flag in a message, and about 8,000 digests at the leader at most.
+
+**Still open.** The retry is doubled if that "unknown" is lost too (`TestALateRetryIsNotSavedTwiceThoughItsRefusalIsLost`), or if the leader changes between the reuse and the retry.
+A client that is over five batches behind is still refused (`TestAKafkaJSProducerThatIsSixBatchesBehindGoesOn`).

@@ -295,10 +295,24 @@ func TestARedatedRecordIsNotSavedTwiceThoughItIsNotCompared(t *testing.T) {
 	}
 }
 
-// The five share a record with the retry, so it matches no further on than they did. Even its old date does not stop it.
+// The five share a record with the retry, so it matches no further on than they did.
 func TestARetryBehindFiveFailedBatchesIsNotSavedTwice(t *testing.T) {
 	t.Parallel()
+	if retryBehindFiveFailures(t, 1) != protocol.UnknownServerError {
+		t.Errorf("the retry did not fail as unknown")
+	}
+}
+
+// These are also the bytes of a producer with a constant record in each batch, which must be believed in the end.
+func TestARedatedRetryBehindFiveFailedBatchesIsNotSavedTwice(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "W12")
+	if retryBehindFiveFailures(t, 3) == protocol.None {
+		bug.Errorf("the batch was saved under both epochs")
+	}
+}
+
+func retryBehindFiveFailures(t *testing.T, date int64) protocol.Code {
 	f := newForgetful(t, 7)
 	f.expect(protocol.None, 0, dated(1, "a", "heartbeat")...)
 	f.connect("")
@@ -307,9 +321,8 @@ func TestARetryBehindFiveFailedBatchesIsNotSavedTwice(t *testing.T) {
 		f.expect(protocol.UnknownServerError, 0, dated(2, fmt.Sprint("newer", batch), "heartbeat")...)
 	}
 	f.epoch++
-	if f.submit(0, dated(1, "a", "heartbeat")...); f.answer() == protocol.None {
-		bug.Errorf("the batch was saved under both epochs")
-	}
+	f.submit(0, dated(date, "a", "heartbeat")...)
+	return f.answer()
 }
 
 // Failures in other partitions raise its epoch before each repeat, and its own raise it for them.

@@ -263,10 +263,30 @@ func (w waits) Recall(number quirks.Number) (quirks.Wait, bool) {
 
 func TestALateRetryOfAnOverlappedSendIsNotSavedTwice(t *testing.T) {
 	t.Parallel()
+	f := newForgetful(t, 7)
+	f.abandon("a")
+	f.expect(protocol.None, 0, dated(3, "c")...)
+	f.expect(protocol.UnknownServerError, 1, dated(4, "a")...)
+	f.expect(protocol.None, 1, dated(5, "d")...)
+}
+
+func TestTheContentsOfASendThatFailedForGoodMayBeSentAgain(t *testing.T) {
+	t.Parallel()
+	f := newForgetful(t, 7)
+	f.sendBeside("not a name", 0, dated(1, "a")...)
+	f.expect(protocol.InvalidRecord, 0, dated(2, "b")...)
+	f.expect(protocol.None, 0, dated(3, "c")...)
+	f.expect(protocol.None, 1, dated(4, "a")...)
+}
+
+func TestALateRetryIsNotSavedTwiceThoughItsRefusalIsLost(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "W51")
 	f := newForgetful(t, 7)
 	f.abandon("a")
 	f.expect(protocol.None, 0, dated(3, "c")...)
+	f.expect(protocol.UnknownServerError, 1, dated(4, "a")...)
+	f.connect("")
 	if f.submit(1, dated(4, "a")...); f.answer() == protocol.None {
 		bug.Errorf("the record was saved under numbers 0 and 1")
 	}
@@ -284,12 +304,28 @@ func TestARetryThatAnOverlappingSendRenumberedIsNotSavedTwice(t *testing.T) {
 	}
 }
 
-// The log lets only the latest number be reused.
 func TestAKafkaJSProducerThatIsTwoBatchesBehindGoesOn(t *testing.T) {
+	t.Parallel()
+	f := newForgetful(t, 7)
+	for sequence, value := range []string{"a", "b", "c"} {
+		f.expect(protocol.None, sequence, dated(1, value)...)
+	}
+	f.connect("")
+	f.expect(protocol.InvalidRecord, 1, dated(2, "new")...)
+	f.doorTime += time.Minute
+	f.expect(protocol.InvalidRecord, 1, dated(3, "c")...)
+	f.expect(protocol.None, 1, dated(4, "new")...)
+	f.expect(protocol.UnknownServerError, 2, dated(5, "b")...)
+	f.expect(protocol.UnknownServerError, 2, dated(6, "c")...)
+	f.expect(protocol.None, 2, dated(7, "next")...)
+}
+
+// The log has no digests from before its window, so it could not tell those batches' retries.
+func TestAKafkaJSProducerThatIsSixBatchesBehindGoesOn(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Expect(t, "W51")
 	f := newForgetful(t, 7)
-	for sequence, value := range []string{"a", "b", "c"} {
+	for sequence, value := range []string{"a", "b", "c", "d", "e", "f", "g"} {
 		f.expect(protocol.None, sequence, dated(1, value)...)
 	}
 	f.connect("")

@@ -18,6 +18,7 @@ type doubts struct {
 	planned     map[string]forgottenBatches // By user: what this leader has planned to forget.
 	owesBound   bool                        // This leader has yet to plan a wire.BoundForgotten.
 	provisional inherited                   // Stands in until that is applied.
+	displaced   displacedBatches
 }
 
 func newDoubts(s *State) doubts {

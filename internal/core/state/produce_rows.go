@@ -101,6 +101,8 @@ func (p *Planner) saveUsualProduce(row *wire.Row, user string, producers []key, 
 	switch {
 	case mark.ID == 0 || mark.ID > p.issued || !sender.expects(mark):
 		return false
+	case p.doubts.displaced.has(displacedBatch{k.name, batch.digest}):
+		return false
 	case isNew:
 		if mark.ID <= max(p.doubts.highestID, p.highestShelvedProducer) || p.checkQuota(user, producerCharge(k.name)) != nil {
 			return false
@@ -140,7 +142,7 @@ func (s *State) rememberProducer(k key, owner string, batch produced) {
 	if mayBeForgotten {
 		s.beginnings.add(k.name, s.LogID.End+1) // The mark is still that of the frame before.
 	}
-	assert.That(p.expects(batch.mark) || mayBeForgotten || p.isLatest(batch.mark) && batch.maxTime > p.newest,
+	assert.That(p.expects(batch.mark) || mayBeForgotten || p.mayTakeOutOfTurn(&batch),
 		"a producer's batches enter the log once each, in order")
 	p.add(&batch)
 	if p.usedAt = s.clock.age; isCached {

@@ -96,11 +96,12 @@ func (p *producer) add(batch *produced) {
 	if mark.Epoch != p.epoch {
 		*p = producer{epoch: mark.Epoch, account: p.account, newest: p.newest}
 	}
-	if !p.isLatest(mark) { // A batch that reuses a number takes the other's place in the window.
-		copy(p.counts[1:], p.counts[:])
-		copy(p.offsets[1:], p.offsets[:])
-		copy(p.digests[1:], p.digests[:])
+	if mark.Sequence != p.next {
+		p.cutWindowAt(mark.Sequence)
 	}
+	copy(p.counts[1:], p.counts[:])
+	copy(p.offsets[1:], p.offsets[:])
+	copy(p.digests[1:], p.digests[:])
 	p.digests[0] = digest
 	if digest != 0 {
 		p.newest = max(p.newest, batch.maxTime)
@@ -248,12 +249,18 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	if request.RetryHints.MayReorder && sender.expects(mark) && sender.isEarlyInEpoch(mark) {
 		return Decision{Result: *askToReadBack(request, &sender)}
 	}
-	// Such a client would otherwise be refused for ever. The date rules out a late copy of the batch that it gave up on.
-	// A client that reuses numbers never raises its epoch. One that has may have rebuilt the saved batch with more records or fewer.
-	reuses := request.RetryHints.ReusesNumbers && mark.Epoch == 0 && sender.isLatest(mark) &&
-		request.Digest != sender.digests[0] && part.Batch.MaxTime() > sender.newest
-	if mayBeForgotten || reuses || sender.expects(mark) {
-		return p.saveBatch(request, key, sender, hasRoom)
+	reuses := sender.mayReuse(mark, request)
+	if mayBeForgotten || reuses || sender.expects(mark) || sender.maySkipTo(mark, request.RetryHints) {
+		if p.doubts.displaced.take(displacedBatch{key, request.Digest}) {
+			return Decision{Result: refusal(wire.Unchecked, "producer %d saved these contents under a number that it then gave to another batch: "+
+				"this batch may be that one or not, and nothing was added", mark.ID)}
+		}
+		decision := p.saveBatch(request, key, sender, hasRoom)
+		if reuses && request.RetryHints.MayDisplaceRetry && decision.Command != nil {
+			batches, _ := sender.batchesSince(mark.Sequence)
+			p.doubts.displaced.add(key, sender.digests[:batches])
+		}
+		return decision
 	}
 	result := sender.judge(mark, request, topic.Start(partition))
 	switch {

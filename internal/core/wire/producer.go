@@ -84,6 +84,10 @@ type RetryHints struct {
 	// ReusesNumbers says that it gives the number of a send that failed to the next one, even if the batch
 	// was saved and only another partition's failed. It is set only if the send that had this number is not expected back.
 	ReusesNumbers bool
+	// MayDisplaceRetry, with ReusesNumbers, says that the send that had this number is not known to have failed, so it may yet come back.
+	MayDisplaceRetry bool
+	// Skipped is how many numbers just before this batch's belong to batches that were refused for good, and that it has given up.
+	Skipped uint32
 	// KeepsTimes says that it does not date each try anew. So a batch with other times may be new.
 	KeepsTimes bool
 	// OpensAlone says that it sends nothing behind number 0 until that is answered. So if a later batch is
@@ -122,7 +126,8 @@ func (p *RetryHints) code(c *Codec) {
 		*p = RetryHints{}
 	}
 	c.Flags(&p.PastDoubts, &p.KeepsNumbers, &p.ReusesNumbers, &p.KeepsTimes, &p.OpensAlone, &p.HeardOpening, &p.Rebatches)
-	c.Flags(&p.MayRedate, &p.MayReorder, &p.MayStartAgain, &p.Established)
+	c.Flags(&p.MayRedate, &p.MayReorder, &p.MayStartAgain, &p.Established, &p.MayDisplaceRetry)
+	Uint(c, &p.Skipped)
 	Uint(c, &p.ConnectedAt)
 	Uint(c, &p.HeardUntil)
 	Uint(c, &p.Sighted)

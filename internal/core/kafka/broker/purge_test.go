@@ -181,7 +181,7 @@ func TestALateEventIsNotPutOffOnAConnectionThatHasNotSeenItsRow(t *testing.T) {
 
 // aiokafka neither takes a failed batch's number back nor raises its epoch.
 func TestAProducerThatSkipsAFailedBatchsNumberGoesOn(t *testing.T) {
-	bug, p := knownbug.Expect(t, "H58"), newPurging(t, "")
+	p := newPurging(t, "")
 	door := p.dial()
 	p.expect(protocol.None, door, 0, "first")
 	if code := p.produce(door, 1, string(make([]byte, 2*wire.MaxEntryBytes)))[0]; code != protocol.MessageTooLarge {
@@ -192,6 +192,29 @@ func TestAProducerThatSkipsAFailedBatchsNumberGoesOn(t *testing.T) {
 		code = p.produce(door, 2, "next")[0]
 	}
 	if code != protocol.None {
+		t.Fatalf("its next send failed with code %d", code)
+	}
+	p.expect(protocol.None, p.dial(), 2, "next")
+	p.expect(protocol.UnknownServerError, p.dial(), 1, "first")
+	p.expect(protocol.None, door, 3, "last")
+	p.holds("first", "next", "last")
+}
+
+func TestOnlyRefusedNumbersAreSkipped(t *testing.T) {
+	p := newPurging(t, "")
+	door := p.dial()
+	p.expect(protocol.None, door, 0, "first")
+	p.expect(protocol.MessageTooLarge, door, 2, string(make([]byte, 2*wire.MaxEntryBytes)))
+	p.expect(protocol.NotEnoughReplicas, door, 3, "overtakes number 1")
+	p.expect(protocol.OutOfOrderSequenceNumber, door, 3, "overtakes number 1")
+}
+
+func TestAProducerSkipsAFailedBatchsNumberOnAnotherConnection(t *testing.T) {
+	bug, p := knownbug.Expect(t, "H58"), newPurging(t, "")
+	p.expect(protocol.MessageTooLarge, p.dial(), 0, string(make([]byte, 2*wire.MaxEntryBytes)))
+	door := p.dial()
+	p.produce(door, 1, "next")
+	if code := p.produce(door, 1, "next")[0]; code != protocol.None {
 		bug.Errorf("its next send failed with code %d", code)
 	}
 }

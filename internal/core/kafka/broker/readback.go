@@ -25,6 +25,7 @@ type comparison struct {
 	further int         // How many reads have been begun beyond it.
 	reached wire.Offset // Where the batch that was read last begins.
 	matched wire.Offset // The end of a saved record that the batch repeats, or 0.
+	copied  wire.Offset // The end of a saved batch that it equals, times and all, or 0.
 	waited  bool        // For this node to catch up.
 }
 
@@ -145,8 +146,8 @@ func (c *comparison) compare(entries *wire.Entries) {
 		c.refuse() // The batch that should be here has been given up.
 	case isOwn && c.further > 0 && saved.MaxTime() < c.sent.Records.FirstTime()-furtherMillis:
 		c.vouch()
-	case isOwn && mark.Epoch < c.sent.Mark.Epoch && c.mayBeIn(saved):
-		c.refuse()
+	case isOwn && mark.Epoch < c.sent.Mark.Epoch && c.mayBeIn(saved) && !c.yields():
+		c.refuse() // A match that yields does not end the search, since an older batch may be the very original.
 	case c.further > 0:
 		c.readFurther()
 	default:
@@ -164,17 +165,21 @@ func (c *comparison) mayBeIn(saved wire.Batch) (found bool) {
 			end++
 		}
 	})
-	if found {
-		c.matched = end
+	if found || err != nil {
+		c.matched = max(c.matched, end, 1)
+	}
+	if found && saved.RecordsChecksum() == c.sent.Records.RecordsChecksum() {
+		c.copied = saved.Offset() + wire.Offset(saved.Count())
 	}
 	return found || err != nil
 }
 
 // yields reports whether five failures outweigh what the comparison has found. One saved batch can come back in more pieces than
 // five, but each of those matches further on in the log than the one before. That must end, so the producer is not stuck.
+// Nor do they vouch for an exact copy of a saved batch, until that has failed too.
 func (c *comparison) yields() bool {
 	shown := c.sent.RetryHints
-	return shown.PastDoubts && shown.MayReorder && c.matched <= c.client.FurthestMatch(c.sent.Stream)
+	return shown.PastDoubts && shown.MayReorder && c.client.HasMatched(c.sent.Stream, c.matched, c.copied)
 }
 
 // resubmitOnItsCount gives no receipt, since only the log knows whether a batch has been saved since those failures.
@@ -201,6 +206,10 @@ func (c *Conn) resubmitAsNew(sent *submission, until wire.Offset) {
 }
 
 func (c *comparison) vouch() {
+	if c.matched != 0 {
+		c.refuse()
+		return
+	}
 	c.resubmitAsNew(c.sent, c.refusal.Offset)
 	c.next()
 }
@@ -208,7 +217,7 @@ func (c *comparison) vouch() {
 func (c *comparison) finish(result *wire.Result) {
 	c.conclude(c.sent, result)
 	if result.Code == wire.Unchecked {
-		c.client.NoteMatch(c.sent.Stream, c.matched)
+		c.client.NoteMatch(c.sent.Stream, c.matched, c.copied)
 	}
 	c.next()
 }

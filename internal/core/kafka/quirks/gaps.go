@@ -17,8 +17,9 @@ const (
 // batches, or stop for good. But the missing batch has usually only been overtaken: it timed out on the way to another
 // replica, and is about to be sent again. So a gap is at first answered with a code that asks for just that.
 type gaps struct {
-	saved   sentBatch      // The latest that was.
-	doubted map[string]gap // By stream.
+	saved   sentBatch             // The latest that was.
+	doubted map[string]gap        // By stream.
+	refused map[string]refusedRun // By stream.
 }
 
 // gap is about the batches that have skipped since one did not.
@@ -55,4 +56,34 @@ func (g *gaps) revise(code protocol.Code, batch sentBatch) protocol.Code {
 	known.latest = batch.Mark
 	g.doubted[batch.Stream] = known
 	return protocol.NotEnoughReplicas
+}
+
+// refusedRun is the numbers of consecutive batches that were refused for good, with none saved since.
+type refusedRun struct{ first, next wire.Producer }
+
+func (g *gaps) noteRefusal(code protocol.Code, batch *Batch) {
+	switch code {
+	case protocol.None:
+		delete(g.refused, batch.Stream)
+	case protocol.MessageTooLarge, protocol.InvalidRecord, protocol.PolicyViolation, protocol.TopicAuthorizationFailed:
+		run := g.refused[batch.Stream]
+		if run.next != batch.Mark {
+			run = refusedRun{batch.Mark, batch.Mark}
+		}
+		run.next.Sequence += uint32(batch.Records.Count())
+		if g.refused == nil || len(g.refused) > maxDoubts {
+			g.refused = make(map[string]refusedRun)
+		}
+		g.refused[batch.Stream] = run
+	}
+}
+
+// skipped is how many refused numbers a batch may pass over. aiokafka neither takes those back nor raises its epoch. The batch must
+// have come before, since its first try may have been sent ahead of the refusal, by a client that will use those numbers again.
+func (g *gaps) skipped(batch sentBatch) uint32 {
+	run, found := g.refused[batch.Stream]
+	if !found || run.next != batch.Mark || g.doubted[batch.Stream].lowest != batch.Mark {
+		return 0
+	}
+	return run.next.Sequence - run.first.Sequence
 }

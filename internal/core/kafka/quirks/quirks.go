@@ -96,6 +96,8 @@ func (c *Client) Arrive(b *Batch, drained bool) {
 	*shown = c.streaks.retryHints(b)
 	shown.KeepsTimes = c.library.keepsTimes(b.request.Version)
 	shown.ReusesNumbers = c.reuse.wasFreed(b) || shown.ReusesNumbers && c.reuse.allows(b.sentBatch)
+	shown.MayDisplaceRetry = shown.ReusesNumbers && !c.reuse.wasAbandoned(b)
+	shown.Skipped = c.gaps.skipped(b.sentBatch)
 	shown.OpensAlone = c.library.opensAlone()
 	shown.Rebatches = !c.library.keepsBatches()
 	shown.HeardOpening = c.openings.wasSaved(b.sentBatch)
@@ -152,6 +154,9 @@ func (c *Client) Conclude(b *Batch, code protocol.Code, result *wire.Result) pro
 	if b.Idempotent {
 		c.remember(b, code, result)
 	}
+	if b.Idempotent && b.Mark.Epoch == 0 && c.library == otherLibrary { // The others raise their epochs after a failure.
+		c.gaps.noteRefusal(code, b)
+	}
 	return c.gaps.revise(code, b.sentBatch)
 }
 
@@ -161,11 +166,15 @@ func (c *Client) Answered(now time.Duration, request *Produce, response kmsg.Res
 }
 
 // NoteMatch follows Conclude, for a batch that failed because it repeats a saved record which ends here.
-func (c *Client) NoteMatch(stream string, end wire.Offset) { c.receipts.noteMatch(stream, end) }
+// copied is the end of a saved batch of which it is an exact copy, or 0.
+func (c *Client) NoteMatch(stream string, end, copied wire.Offset) {
+	c.receipts.noteMatch(stream, end, copied)
+}
 
-// FurthestMatch is the greatest of those ends, or 0.
-func (c *Client) FurthestMatch(stream string) wire.Offset {
-	return c.receipts.byStream[keyOf(stream)].furthestMatch
+// HasMatched reports whether those ends have reached these.
+func (c *Client) HasMatched(stream string, end, copied wire.Offset) bool {
+	last := c.receipts.byStream[keyOf(stream)]
+	return end <= last.furthestMatch && copied <= last.furthestCopy
 }
 
 // KeepsMatching reports whether to stop comparing a stream's batches with saved ones.

@@ -44,6 +44,8 @@ type receipt struct {
 	matchedAt wire.Offset // What until was at the last of them.
 	// furthestMatch is the end of the last saved record that any of them found.
 	furthestMatch wire.Offset
+	// furthestCopy is the end of the last saved batch that any of them equalled, times and all.
+	furthestCopy wire.Offset
 }
 
 // add reports which kinds of repeat the batch shows.
@@ -107,7 +109,7 @@ func (r *receipts) forget() {
 }
 
 // noteMatch follows the note of the batch's failure.
-func (r *receipts) noteMatch(stream string, end wire.Offset) {
+func (r *receipts) noteMatch(stream string, end, copied wire.Offset) {
 	last, found := r.byStream[keyOf(stream)]
 	if !found {
 		return
@@ -115,7 +117,7 @@ func (r *receipts) noteMatch(stream string, end wire.Offset) {
 	if last.matches == 0 || last.matchedAt != last.until {
 		last.matches, last.matchedAt = last.matches+1, last.until
 	}
-	last.furthestMatch = max(last.furthestMatch, end)
+	last.furthestMatch, last.furthestCopy = max(last.furthestMatch, end), max(last.furthestCopy, copied)
 	r.byStream[keyOf(stream)] = last
 }
 

@@ -74,6 +74,18 @@ func (r *reuse) allows(next sentBatch) bool {
 	return r.abandoned[next.Stream] == next.Mark || waited.mark == next.Mark && next.ArrivedAt-waited.since >= retryComesWithin
 }
 
+// wasAbandoned reports whether the send that has a batch's number was answered with a failure that is not retried.
+func (r *reuse) wasAbandoned(next *Batch) bool {
+	if r.abandoned[next.Stream] == next.Mark {
+		return true
+	}
+	if !r.isShared(next) {
+		return false
+	}
+	wait, _ := r.shared.Recall(Number{next.Stream, next.Mark})
+	return wait.FreeAt != 0
+}
+
 // wasFreed reports whether the wait for a batch's number has ended already, on whichever connection. A producer that connects for each
 // send can show in no other way that it reuses numbers. The date rules out a copy of the batch that failed last, or of an earlier one.
 func (r *reuse) wasFreed(next *Batch) bool {
