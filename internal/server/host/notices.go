@@ -14,10 +14,11 @@ type noticeLog struct {
 	waiting chan notice.Notice
 	written chan struct{}
 	dropped int
+	watcher *monitor.Monitor
 }
 
 func startNoticeLog(log *slog.Logger, watcher *monitor.Monitor) *noticeLog {
-	n := &noticeLog{waiting: make(chan notice.Notice, 1024), written: make(chan struct{})}
+	n := &noticeLog{waiting: make(chan notice.Notice, 1024), written: make(chan struct{}), watcher: watcher}
 	go func() {
 		defer close(n.written)
 		for posted := range n.waiting {
@@ -33,6 +34,7 @@ func startNoticeLog(log *slog.Logger, watcher *monitor.Monitor) *noticeLog {
 }
 
 func (n *noticeLog) post(posted notice.Notice) {
+	n.watcher.Count(posted.Name) // Even if it is not logged: alerts go by the count.
 	if posted.Level == notice.Trace {
 		return
 	}

@@ -1,7 +1,7 @@
 // Package monitor is what a replica shows of itself: Prometheus metrics, and a short diary of its notices.
 // docs/monitoring.md lists the metrics.
 //
-// Nothing here runs on the replica's goroutine. Gauges come from a status that is asked for at each scrape, appends
+// Only Count runs on the replica's goroutine. Gauges come from a status that is asked for at each scrape, appends
 // are counted by the sessions' hub, and notices arrive from the goroutine that logs them.
 package monitor
 
@@ -50,7 +50,7 @@ func New() *Monitor {
 		ages:     ages{timelines: make(map[string]*timeline)},
 		registry: prometheus.NewRegistry(),
 		notices: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "tideline_notices_total", Help: "Log lines about elections, recovery, repair and the archive, by kind.",
+			Name: "tideline_notices_total", Help: "Events in elections, recovery, repair and the archive, by kind.",
 		}, []string{"notice"}),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "tideline_http_requests_total", Help: "HTTP requests that have been answered, by route and status.",
@@ -69,9 +69,11 @@ func New() *Monitor {
 	return m
 }
 
-// Note counts a notice, and keeps it unless it is routine.
+// Count counts a notice.
+func (m *Monitor) Count(name notice.Name) { m.notices.WithLabelValues(string(name)).Inc() }
+
+// Note keeps a notice, unless it is routine.
 func (m *Monitor) Note(posted notice.Notice) {
-	m.notices.WithLabelValues(string(posted.Name)).Inc()
 	if slices.Contains(routine, posted.Name) {
 		return
 	}
