@@ -28,3 +28,19 @@ func TestFourIntactVotersResumeBesideALostDiskThatAloneHadAFrame(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusedRemovalsRollCallServesNoOther(t *testing.T) {
+	bug := knownbug.Expect(t, "roll-1")
+	leadsAfter := func(interval string) bool {
+		c := &cluster{t: t}
+		c.run("cluster 3 strict; elect 1; wait 100ms; pause 3; remove 1 2; wait 400ms; remove 1 2; resume 3; wait " + interval +
+			"; propose 1; wait 50ms; pause 3; wait 50ms; remove 1 2; wait 5s")
+		return c.machine("1").Accepting()
+	}
+	if !leadsAfter("5s") {
+		t.Fatal("the log stops even if the removals are far apart")
+	}
+	if !leadsAfter("200ms") {
+		bug.Errorf("two of three replicas are up and connected, and save nothing")
+	}
+}

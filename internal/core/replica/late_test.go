@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/lockstep"
 )
@@ -210,6 +211,81 @@ func TestNoNewTicketCarriesADoorsCallPastALaterSuccess(t *testing.T) {
 				t.Errorf("it got %+v", got)
 			}
 		})
+	}
+}
+
+// atDoor is held, for a call that a door has been making since some time.
+func (c *trio) atDoor(t *testing.T, request wire.Write, askedAt time.Duration) wire.Write {
+	try := c.held(t, request)
+	wire.TicketOf(try).Date(c.Now()-askedAt, wire.TicketID{})
+	return try
+}
+
+func TestOfTwoCallsThatWereHeldUpOnlyAYoungerOvertakes(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct {
+		younger, ticketTakes time.Duration // Of the rival.
+		want                 wire.Code
+	}{
+		"they began together":             {0, 0, wire.OK},
+		"the rival is younger":            {300 * time.Millisecond, 0, wire.Overtaken},
+		"a slow ticket makes it seem old": {300 * time.Millisecond, time.Second, wire.Overtaken},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTrio(t, nil)
+			c.restart(0, 1, 2)
+			c.do(t, onTopic(wire.CreateTopic))
+			check(t, c.Wait(2*time.Second)) // So that the creation overtakes neither.
+			askedAt := c.Now()
+			check(t, c.Wait(time.Second))
+			rival := c.held(t, retaining("-1"))
+			check(t, c.Wait(story.ticketTakes))
+			wire.TicketOf(rival).Date(c.Now()-askedAt-story.younger, wire.TicketID{})
+			c.do(t, rival)
+			if got := c.arrives(t, c.atDoor(t, retaining("1000"), askedAt)); got.Code != story.want {
+				t.Errorf("it got %+v", got)
+			}
+		})
+	}
+}
+
+func TestALeaderWhoseClockIsAheadLetsNoLateCallThrough(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "late-3")
+	answer := func(ahead time.Duration) wire.Code {
+		c := newTrio(t, nil)
+		c.restart(0, 1, 2)
+		c.do(t, onTopic(wire.CreateTopic))
+		askedAt := c.Now()
+		check(t, c.Wait(time.Second))
+		c.do(t, retaining("-1"))
+		leader := c.Members[0].Status()
+		for i, m := range c.Members {
+			if wire.NodeID(i+1) != leader.Leader {
+				m.Skew = ahead
+			}
+		}
+		c.do(t, &wire.HandoverRequest{Term: leader.Term})
+		return c.arrives(t, c.atDoor(t, retaining("1000"), askedAt)).Code
+	}
+	if got := answer(0); got != wire.Overtaken {
+		t.Fatalf("with right clocks it got %v", got)
+	}
+	if answer(5*time.Second) == wire.OK {
+		bug.Errorf("a late setting undid a later one")
+	}
+}
+
+func TestADoorsLateCallUndoesNoMoveOfACursor(t *testing.T) {
+	t.Parallel()
+	bug, c := knownbug.Expect(t, "late-4"), newTrio(t, nil)
+	c.restart(0, 1, 2)
+	c.do(t, lockstep.Append("", 0, "orders", nil), onCursor(wire.SetCursor, "c", 0))
+	askedAt := c.Now()
+	check(t, c.Wait(time.Second))
+	c.do(t, &wire.CursorRequest{Moves: []wire.Move{{Cursor: "c", Generation: 1, To: 1}}})
+	if c.arrives(t, c.atDoor(t, onCursor(wire.SetCursor, "c", 1), askedAt)).Code == wire.OK {
+		bug.Errorf("a call that was a second older than the move took the cursor back")
 	}
 }
 

@@ -2,12 +2,22 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"tideline/internal/core/wire"
 )
 
 // The Go client asks for a ticket only while its call is waiting. A door cannot know that of its client, who may have given up and
-// made another call. So it says when the call began, and no ticket carries the call past a success that came after that.
+// made another call. So it says when the call began, and no ticket carries the call past the success of one that began after that.
+
+// latestBeginning bounds a call's beginning from the other side than Began does. That is too early by the ticket's time on its
+// way to the door, which is within its round trip. The result is never 0, which stands for no call.
+func latestBeginning(ticket *wire.Ticket, arrivedAt time.Duration) time.Duration {
+	if ticket.Began.Term != ticket.Term {
+		return ticket.IssuedAt
+	}
+	return max(min(ticket.Began.IssuedAt+arrivedAt-ticket.IssuedAt, ticket.IssuedAt), 1)
+}
 
 func (t Tickets) isOvertaken(request wire.Write, began wire.TicketID, key uint64) bool {
 	if began.Term == 0 {
@@ -15,8 +25,8 @@ func (t Tickets) isOvertaken(request wire.Write, began wire.TicketID, key uint64
 	}
 	givenUpFrom := began.IssuedAt + wire.LeastPatience
 	hasSucceeded := func(key uint64) bool {
-		latest := t.tickets.latest(key)
-		return latest != 0 && latest > givenUpFrom
+		beganBy := t.tickets.youngest(key)
+		return beganBy != 0 && beganBy > givenUpFrom
 	}
 	// What an earlier leader's writes were about is not known.
 	mayHaveEarlier := t.tickets.receipts.date != 0 && t.tickets.ledFrom-t.tickets.quietBefore > givenUpFrom

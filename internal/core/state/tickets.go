@@ -89,15 +89,22 @@ func cursorSubject(name string) subject { return subject("cursor\x00" + name) }
 // key is of one size, however long the name. Two subjects that shared one would only void each other's tickets.
 func (s subject) key() uint64 { return wire.TicketID{}.Mark(string(s)) }
 
+// spentTicket is what the leader remembers of a key's calls.
+type spentTicket struct {
+	issuedAt time.Duration // Of the latest ticket.
+	beganBy  time.Duration // None of the calls began later.
+}
+
 // plannedTickets need not outlive the planner, since no ticket does.
 type plannedTickets struct {
 	receipts receipts // The state's, and those that are planned.
 	issued   time.Duration
-	used     map[uint64]time.Duration // The latest ticket that succeeded, by the key of its subject. And each that failed, by its ownKey.
-	older    map[uint64]time.Duration // What used held when it was last full.
-	filledAt time.Duration            // The latest ticket that had been issued then.
-	floor    time.Duration            // It stands for the subjects that have been dropped from older.
-	deciding uint64                   // The key of the subject that Use last let through, which would cost Conclude a second hash.
+	used     map[uint64]spentTicket // The latest ticket that succeeded, by the key of its subject. And each that failed, by its ownKey.
+	older    map[uint64]spentTicket // What used held when it was last full.
+	filledAt time.Duration          // The latest ticket that had been issued then.
+	floor    time.Duration          // It stands for the subjects that have been dropped from older.
+	deciding uint64                 // The key of the subject that Use last let through, which would cost Conclude a second hash.
+	beganBy  time.Duration          // The latest that the call which Use last saw can have begun.
 
 	ledFrom, now time.Duration            // The times of the first Tick and the latest.
 	quietBefore  time.Duration            // For how long before this term the log has no write with a ticket.
@@ -106,7 +113,7 @@ type plannedTickets struct {
 }
 
 func newPlannedTickets(state *State) plannedTickets {
-	planned := plannedTickets{receipts: state.receipts, used: make(map[uint64]time.Duration)}
+	planned := plannedTickets{receipts: state.receipts, used: make(map[uint64]spentTicket)}
 	planned.quietBefore = time.Duration(min(max(state.clock.date-state.receipts.date, 0), time.Hour.Milliseconds())) * time.Millisecond
 	planned.holds = make(map[string]time.Duration)
 	planned.receipts.kept = slices.Clip(planned.receipts.kept)
@@ -168,6 +175,7 @@ func (t Tickets) Issue(request wire.Write, now time.Duration) wire.Result {
 func (t Tickets) Use(request wire.Write, ticket *wire.Ticket, arrivedAt, now time.Duration) *wire.Result {
 	about := subjectOf(request)
 	key := about.key()
+	t.tickets.beganBy = latestBeginning(ticket, arrivedAt)
 	counts := arrivedAt-ticket.IssuedAt <= wire.TicketLife && t.counts(ticket, key, request)
 	if counts && !t.isOvertaken(request, ticket.Began, key) {
 		t.tickets.deciding = key
@@ -228,15 +236,19 @@ func ownKey(ticket *wire.Ticket, subjectKey uint64) uint64 {
 }
 
 func (p *plannedTickets) latest(key uint64) time.Duration {
-	return max(p.floor, p.older[key], p.used[key])
+	return max(p.floor, p.older[key].issuedAt, p.used[key].issuedAt)
+}
+
+func (p *plannedTickets) youngest(key uint64) time.Duration {
+	return max(p.floor, p.older[key].beganBy, p.used[key].beganBy)
 }
 
 // spend forgets only the older half of the subjects, so that the tickets of calls that are under way still count.
 func (p *plannedTickets) spend(ticket *wire.Ticket, key uint64) {
 	const mostSubjects = 1 << 16
-	if p.used[key] = ticket.IssuedAt; len(p.used) > mostSubjects {
+	if p.used[key] = (spentTicket{ticket.IssuedAt, max(p.used[key].beganBy, p.beganBy)}); len(p.used) > mostSubjects {
 		p.floor, p.filledAt = p.filledAt, p.issued
-		p.older, p.used = p.used, make(map[uint64]time.Duration)
+		p.older, p.used = p.used, make(map[uint64]spentTicket)
 	}
 }
 

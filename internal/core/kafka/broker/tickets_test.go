@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
 )
@@ -88,5 +89,23 @@ func TestTheDoorDropsAChangeThatLayUnreadButNotOneThatWaitedItsTurn(t *testing.T
 		if hangUp := c.Flush(now).HangUp; (hangUp == nil) != wasBusy {
 			t.Errorf("busy %v: the hang-up is %v", wasBusy, hangUp)
 		}
+	}
+}
+
+func TestAChangeThatWaitedItsTurnIsDatedFromItsArrival(t *testing.T) {
+	const arrivedAt, later = time.Minute, time.Minute + time.Second
+	bug, c := knownbug.Expect(t, "late-5"), New(Config{Node: 1})
+	asked := func(now time.Duration) *wire.TopicRequest {
+		sent := c.Flush(now).ToReplica
+		return sent[len(sent)-1].(*wire.TopicRequest)
+	}
+	for _, name := range []string{"first", "second"} {
+		c.FromClient(arrivedAt, protocol.Request{Body: &kmsg.DeleteTopicsRequest{TopicNames: []string{name}}, Unread: 1})
+	}
+	c.FromReplica(later, &wire.Result{ID: asked(arrivedAt).ID})
+	ticket := wire.Ticket{TicketID: wire.TicketID{Term: 1, IssuedAt: later}}
+	c.FromReplica(later, &wire.Result{ID: asked(later).ID, Code: wire.NeedsTicket, Ticket: &ticket})
+	if late := asked(later).Ticket.Began.IssuedAt - arrivedAt; late > 0 {
+		bug.Errorf("it is dated %v late, and would undo the calls of that time", late)
 	}
 }
