@@ -26,4 +26,6 @@ The decisions are pure (`store.FindSuccessor`, `rescue.Watch`), but the host run
 
 **Cost.** A rescue takes 5 s longer. Five replicas make about 130,000 more writes and listings a day, and a versioned bucket keeps 43,000 small versions a day until its lifecycle rule removes them.
 
-**What is left.** A cluster that is paused, has no leader, or cannot write to the archive, and that does not answer either, is taken for dead. So, now and then, is one whose writes there take over 3 s, since its beats are then further apart than a rescue waits. An independent test saw that at 4 s. Appends that the old cluster takes after the seed was made, and until 7 s after the successor first leads, are only on its disks.
+**What is left.** A cluster that is paused, has no leader, or cannot write to the archive, and that does not answer either, is taken for dead. So, now and then, is one whose writes there take [10 s or more, or slow down suddenly](b-rescue-3-a-slow-pulse.md). Appends that the old cluster takes after the seed was made, and until 7 s after the successor first leads, are only on its disks.
+
+`TestNoSeedIsMadeBesideAClusterThatIsOnlyPaused` is marked, and shows what is open of C2.

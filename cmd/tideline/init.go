@@ -36,6 +36,9 @@ func (s *setup) addFlags(command *cobra.Command, dataDefault, anchorDefault stri
 	command.Flags().StringVar(&s.dataDir, "data-dir", "", "where the hosts keep data, each in node-N (default: "+dataDefault+")")
 	command.Flags().StringVar(&s.anchorDir, "anchor-dir", "", "where the hosts keep anchors, on another device than the data "+
 		"(default: "+anchorDefault+", or with --data-dir, each replica chooses)")
+	// Lets a host with one disk serve. Off, since a snapshot would roll back the anchor with the data. Use it for trials.
+	// See journal/C9-an-anchor-on-the-datas-device.md.
+	command.Flags().BoolVar(&s.oneDevice, "one-device", false, "let the default places of the data and the anchor share a device")
 }
 
 // placeLike fills in the directories from those of another replica, if that has its files as init names them.
@@ -96,9 +99,6 @@ If the hosts are in several zones, name each one's after an @.`,
 	// None by default: see add-host's --relay for what they gain and when to have them, and journal/relays.md.
 	command.Flags().StringSliceVar(&relays, "relays", nil, "hosts for relays: copies that serve readers and have no vote")
 	s.addFlags(command, defaultDataDir, defaultAnchorDir)
-	// Lets a host with one disk serve. Off, since a snapshot would roll back the anchor with the data. Use it for trials.
-	// See journal/C9-an-anchor-on-the-datas-device.md.
-	command.Flags().BoolVar(&s.oneDevice, "one-device", false, "let the default places of the data and the anchor share a device")
 	return command
 }
 
@@ -181,6 +181,8 @@ func nodeName(id wire.NodeID) string { return fmt.Sprintf("node-%d", id) }
 func (s *setup) settle(common config.Config, member config.Member) config.Config {
 	common.Member, common.DataDir = member, filepath.Join(s.dataDir, nodeName(member.ID))
 	common.AnchorFile, common.Zone = s.anchorFile(member.ID), s.zones[member.ID]
+	// A relay has no anchor, so a standby would first be refused during a disaster.
+	common.AnchorApart = common.AnchorApart && !s.oneDevice && common.AnchorFile != ""
 	return common
 }
 
@@ -200,7 +202,7 @@ func (s *setup) init(hosts, relayHosts []string, out io.Writer) error {
 	}
 	common := config.Default()
 	common.Prewarm = true
-	common.AnchorApart = !s.oneDevice && filepath.Dir(s.anchorFile(1)) == defaultAnchorDir
+	common.AnchorApart = filepath.Dir(s.anchorFile(1)) == defaultAnchorDir
 	common.Cluster, common.Members = config.NewClusterID(), everyone[:len(hosts)]
 	// A mistake in the hosts must be found before there is an authority, which would stand in the way of a second try.
 	for _, member := range everyone {
@@ -301,6 +303,7 @@ func (s *setup) addHost(host string, first wire.NodeID, out io.Writer) error {
 	}
 	slices.SortFunc(known, func(a, b config.Config) int { return cmp.Compare(b.ID, a.ID) })
 	common := known[0]
+	common.AnchorApart = slices.ContainsFunc(known, func(other config.Config) bool { return other.AnchorApart })
 	s.placeLike(common)
 	member, err := s.memberOn(host, id)
 	if err != nil {

@@ -66,3 +66,29 @@ func TestByDefaultAnAnchorMayNotShareItsDatasDevice(t *testing.T) {
 		}
 	}
 }
+
+// A relay has no anchor, so nothing would refuse a standby before the disaster in which it becomes a voter.
+func TestOnlyANewVoterWithAnAnchorFileMustKeepItApart(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	with := func(s setup) *setup {
+		s.dir, s.zones = dir, map[wire.NodeID]string{}
+		return &s
+	}
+	expect := func(id wire.NodeID, want bool) {
+		t.Helper()
+		if got := localtest.Get(config.LoadAsWritten(filepath.Join(dir, nodeName(id)+".toml")))(t).AnchorApart; got != want {
+			t.Errorf("node %d has anchor_apart = %t", id, got)
+		}
+	}
+	localtest.Must(t, with(setup{}).init([]string{"localhost:7100"}, []string{"localhost:7101"}, io.Discard))
+	expect(wire.FirstRelay, false)
+	localtest.Must(t, with(setup{}).addHost("localhost:7102", wire.FirstRelay, io.Discard))
+	expect(wire.FirstRelay+1, false)
+	localtest.Must(t, with(setup{oneDevice: true}).addHost("localhost:7103", 1, io.Discard))
+	expect(2, false)
+	localtest.Must(t, with(setup{}).addHost("localhost:7104", 1, io.Discard))
+	expect(3, true)
+	localtest.Must(t, with(setup{dataDir: "/data"}).addHost("localhost:7105", 1, io.Discard))
+	expect(4, false)
+}

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 const (
 	// beatPause is the time between two of a leader's pulses, and beatWait how long a rescue waits for the next.
 	beatPause, beatWait = 2 * time.Second, 5 * time.Second
+	// maxBeatsAtOnce keeps beats within beatWait of each other while a write takes under 10 s.
+	maxBeatsAtOnce = 4
 	// successorPause is the time between a replica's looks in the archive for a successor.
 	successorPause = 5 * time.Second
 )
@@ -32,13 +35,13 @@ func (l *loop) keepPulse(ctx context.Context, settings config.Config, log *slog.
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	go repeat(ctx, successorPause, log, "could not tell from the archive whether this cluster has a successor", func() error {
+	go repeat(ctx, successorPause, 1, log, "could not tell from the archive whether this cluster has a successor", func() error {
 		return l.lookForSuccessor(devices.Archive, settings)
 	})
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		repeat(ctx, beatPause, log, "the cluster's pulse could not be written to the archive", func() error {
+		repeat(ctx, beatPause, maxBeatsAtOnce, log, "the cluster's pulse could not be written to the archive", func() error {
 			return l.leadership.beat(devices, settings.Cluster)
 		})
 	}()
@@ -51,17 +54,28 @@ func (l *loop) keepPulse(ctx context.Context, settings config.Config, log *slog.
 	}
 }
 
-// repeat warns only of the first of several failures in a row.
-func repeat(ctx context.Context, pause time.Duration, log *slog.Logger, warning string, task func() error) {
-	for isFailing := false; ctx.Err() == nil; {
-		err := task()
-		if err != nil && !isFailing {
-			log.Warn(warning, "error", err)
+// repeat begins the task at each tick, unless so many are under way, and returns when all have ended.
+// It warns only of the first of several failures in a row.
+func repeat(ctx context.Context, period time.Duration, atOnce int, log *slog.Logger, warning string, task func() error) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	var isFailing atomic.Bool
+	slots := make(chan struct{}, atOnce)
+	for ticks := time.Tick(period); ctx.Err() == nil; {
+		select {
+		case slots <- struct{}{}:
+			running.Go(func() {
+				err := task()
+				if wasFailing := isFailing.Swap(err != nil); err != nil && !wasFailing {
+					log.Warn(warning, "error", err)
+				}
+				<-slots
+			})
+		default:
 		}
-		isFailing = err != nil
 		select {
 		case <-ctx.Done():
-		case <-time.After(pause):
+		case <-ticks:
 		}
 	}
 }
