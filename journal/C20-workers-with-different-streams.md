@@ -23,3 +23,5 @@ The door now binds last, and answers "unknown" to a numbered append whose bind f
 **Cost.** A field in the row, and one more write for each cursor. To change a job's streams takes a set of its cursors. A first append that is refused may still have bound the cursor.
 
 **Left.** Moves that a program makes up itself, by `Batch.Moves` or with no `selection`, bind nothing.
+
+`TestAnHTTPWorkerWithOtherStreamsSkipsNothingThoughMovesHaveNoSelection` is marked, and shows what is open of C20.

@@ -16,3 +16,5 @@ Keys now go to the shelf, and end there after their day. To refuse new ones inst
 **Tests.** `TestAnIdempotencyKeyOutlastsARestore`, which was marked, and `TestMoreKeysThanMemoryHoldsLastTheirTimeAndThroughARescue`.
 
 **Left.** Keys still expire early once their user has half of its `client_ids`, or a third of its room on the shelf. Beyond that they would have its Kafka producers forgotten.
+
+`TestAnIdempotencyKeyLastsItsTimeThoughTheShelfIsFull` is marked, and shows what is open of K11.

@@ -66,3 +66,5 @@ These ran on 2027-01-08, at `--load 0.3`. **None showed a wrong answer, or a los
 | b97cab80 | 4403 | `hazards` | Each was reached at 150,000 a second, and the audit passed. The power cut was imitated, on tmpfs. |
 | a0b0c1f6 | 4402, 4404 | 21 | **Promise 182 broke** in `points-rows`: a restore refused an unsigned state. 8f817add fixes that. **Promise 5 broke** in `consumers`, `gateways` and `details`, by pauses of 5.2 to 8.7 s on starved cores. Played one at a time they paused under 2 s. `authority` failed until it allowed for the wait after a power cut. |
 | 3e2f2702 with that fix | 4404, 4405 | 2 | Promise 182 held. **`points-rows` failed** under 4404: its archive's disk filled, so the closing restore lacked what was never archived. |
+
+`TestANoticeThatTheMetricsListIsCounted` is marked, and shows what is open of K26.

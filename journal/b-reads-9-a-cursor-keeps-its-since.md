@@ -22,3 +22,5 @@ A reader now gets the entries that precede an overtaking removal in its message.
 
 **Left.** A node remembers its removals only in memory. After a restart it cannot tell old ones from new if anything was removed since the cursor was set, and says "gone".
 So does a cursor at 0 whose streams had lost entries to `delete_old`, once that deletes any more or the node restarts. A cursor from an earlier release has no `Since` until it is set to 0.
+
+`TestANewJobPassesAnOlderRemovalThoughTheNodesRestart` is marked, and shows what is open of b-reads-4.

@@ -22,3 +22,4 @@ steady clock has also seen the whole retention pass, so clocks that are put righ
 **Cost.** After clocks were ahead, each new leader counts ages from its own start, and tombstones wait, until one leader has lasted a day.
 
 **What is left.** A majority that is behind for over a day, or is ahead, still ages records. So does one that is behind but not behind the last milestone, for the records that are saved meanwhile.
+Marked tests show each: `TestClocksThatAreAheadForAWhileDeleteNothing`, `TestClocksThatAreBehindForOverADayAgeNothing`, `TestRecordsThatAreSavedWhileClocksAreBehindLastTheirTime`.
