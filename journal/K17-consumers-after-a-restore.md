@@ -16,3 +16,5 @@ A new cluster also skips 4,096 terms. A dying cluster usually holds elections, s
 **Cost.** A list in state 6 and in the catalog, and one read for each such question.
 
 **Left.** A client that never asks cannot be told. Rescues by earlier releases are not listed. If the first new records have since been removed, the answer is too high by those.
+
+`TestAKafkaConsumerThatGivesNoEpochDoesNotGoOnInAnotherHistory` is marked, and shows what is open of K17.
