@@ -12,7 +12,7 @@ DeleteRecords up to the end did the like after a short pause, in 2 of 3, and an 
 
 **Fix.** The kernel goes on while a process is paused, and `TCP_INFO` says when a connection last received data. Both doors count a call's age from then, so the leader finds it [overtaken](b-last-2-the-door-renewed-tickets-without-end.md).
 A call that nobody makes again has no rival, so the doors also drop a change that lay unread for long (`broker/neglect.go`): 150 ms for DeleteRecords up to the end, 1 s for Kafka's other changes, and 5 s for HTTP's.
-Time behind the same connection's earlier requests does not count, or a client that pipelines would overtake itself.
+Time behind the same connection's earlier requests does not count, or a client that pipelines would overtake itself. [late-5](late-5-a-change-that-waited-its-turn.md) changed that for requests that have been read.
 
 A timer that notices the process's own pauses was thought through, and not built. It cannot tell which requests came during one, so it would refuse new ones too.
 

@@ -131,6 +131,7 @@ func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
 		command.Birth = wire.Birth(wire.TicketID{Term: c.term}.Mark(fmt.Sprint(name, " ", end)) | 1)
 		c.deletions[name], c.partitions = command, nil
 		c.Txns().endTopic(name)
+		c.tickets.supersede(topicSubject(name))
 	}
 	if end == c.state.EndOffset(name) { // Or its owner may be about to change.
 		c.reserved.addExact(reservation{command: command, user: was.owner, charge: next.charge(name).minus(was.charge(name))})

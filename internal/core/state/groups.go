@@ -221,7 +221,7 @@ func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 			return Decision{Result: *refusal}
 		}
 	}
-	change.CommittedOffsets = p.withoutDeletedTopics(change.CommittedOffsets)
+	change.CommittedOffsets = raisedPastDeletions(p, p.withoutDeletedTopics(change.CommittedOffsets))
 	admit := p.admitGroupChange
 	if change.Txn != nil && change.Txn.Name != "" {
 		admit = p.Txns().stageOffsets

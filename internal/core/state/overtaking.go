@@ -45,6 +45,13 @@ func (t Tickets) isOvertaken(request wire.Write, began wire.TicketID, key uint64
 	return mayHaveEarlier || hasSucceeded(key)
 }
 
+// supersede counts a write that needs no ticket as a call that began, and succeeded, just now.
+func (p *plannedTickets) supersede(about subject) {
+	p.issued = max(p.issued+1, p.now)
+	p.beganBy = p.issued
+	p.spend(&wire.Ticket{TicketID: wire.TicketID{IssuedAt: p.issued}}, about.key())
+}
+
 // refuseOvertaken gives a plainer reason if there is one, as to the loser of a race to create a topic.
 func (t Tickets) refuseOvertaken(request wire.Write) *wire.Result {
 	result := refusal(wire.Overtaken, "this request was held up, and could undo a later one: send it again if it is still wanted")

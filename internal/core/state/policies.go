@@ -93,12 +93,15 @@ func (p *Planner) checkPolicies(request *wire.AppendRequest, batches []wire.Stre
 		return nil
 	}
 	for _, part := range batches {
-		name, _, isPartition := wire.StreamPartition(part.Stream)
+		name, partition, isPartition := wire.StreamPartition(part.Stream)
 		if !isPartition {
 			continue
 		}
 		policy := p.policy(name)
 		if policy.RefusesAppends {
+			if row, _, _ := p.topicRow(name); partition >= len(row.Starts) {
+				continue // The topic never had this partition.
+			}
 			return new(refusal(wire.NoTopic, "topic %q was deleted, and an append would bring it back without its partitions and settings: create it again", name))
 		}
 		keyless := policy.Compacted && request.Keyless && (len(request.Batches) == 1 || hasKeylessRecord(part.Batch))

@@ -70,7 +70,7 @@ func subjectOf(request wire.Write) subject {
 		if r.Action == wire.EraseStream {
 			return subject("erasure\x00" + r.Name)
 		}
-		return subject("topic\x00" + r.Name)
+		return topicSubject(r.Name)
 	case *wire.CursorRequest:
 		if r.Action == wire.ClaimShards || r.Action == wire.ReleaseShards {
 			return subject("worker\x00" + r.Name + "\x00" + r.Worker)
@@ -83,6 +83,8 @@ func subjectOf(request wire.Write) subject {
 	}
 	return "leadership"
 }
+
+func topicSubject(name string) subject { return subject("topic\x00" + name) }
 
 func cursorSubject(name string) subject { return subject("cursor\x00" + name) }
 

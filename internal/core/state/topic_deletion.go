@@ -111,3 +111,24 @@ func (p *Planner) withoutDeletedTopics(offsets []wire.CommittedOffset) []wire.Co
 	}
 	return slices.DeleteFunc(slices.Clone(offsets), isDead)
 }
+
+// raisedPastDeletions moves a commit among a deleted stream's entries to where the stream began again. Its group reads the same
+// either way, but CommittedOffsets would take the lower offset for one from before the deletion, and hide it.
+func raisedPastDeletions(p *Planner, offsets []wire.CommittedOffset) []wire.CommittedOffset {
+	if !p.state.HasTrims() && len(p.deletions) == 0 {
+		return offsets
+	}
+	isCopy := false
+	for i, offset := range offsets {
+		if offset.Partition != 0 || offset.Offset < 0 || !p.state.Knows(offset.Topic) {
+			continue
+		}
+		if deletedAt := int64(p.Cold().lifeOf(keyOf(offset.Topic)).deletedAt); offset.Offset < deletedAt {
+			if !isCopy {
+				offsets, isCopy = slices.Clone(offsets), true
+			}
+			offsets[i].Offset = deletedAt
+		}
+	}
+	return offsets
+}

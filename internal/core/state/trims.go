@@ -53,6 +53,7 @@ func (s *State) trim(command *wire.Trim) {
 		s.Rows().changeLife(command.Stream, row, next)
 	}
 	if command.Birth != 0 {
+		s.receipts.date = s.clock.date
 		endTopic(s, command.Stream)
 	}
 }

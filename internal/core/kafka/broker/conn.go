@@ -129,7 +129,6 @@ type exchange struct {
 	headAt    time.Duration // When its first piece arrived.
 	neglected time.Duration // Before it arrived.
 	begun     bool
-	begunAt   time.Duration
 	began     wire.TicketID // See wire.Ticket.
 	awaited   int
 	refusals  int // Of catalogs.
@@ -264,7 +263,7 @@ func isProduce(x *exchange) bool { return x.Body.Key() == kmsg.Produce.Int16() }
 // begin is the one place that every request passes before it has any effect.
 func (c *Conn) begin(x *exchange) {
 	c.unbegun--
-	x.begun, x.begunAt, x.deadline = true, c.now, c.now+patience
+	x.begun, x.deadline = true, c.now+patience
 	if fetch, isFetch := x.Body.(*kmsg.FetchRequest); isFetch {
 		c.fetcher.begin(x, fetch) // Its response is of a kind of its own.
 		return

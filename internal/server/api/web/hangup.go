@@ -38,3 +38,11 @@ func (v *visit) outlastHangUp() (finish func()) {
 func (v *visit) mayBeGivenUp() bool {
 	return v.request.Context().Err() != nil && time.Since(v.arrived) > wire.LeastPatience
 }
+
+// refuseAbandonedRewind is for a call that has just got a ticket. That guards only later moves, and not those since its client gave up.
+func refuseAbandonedRewind(v *visit, request wire.Message) error {
+	if r, isCursor := request.(*wire.CursorRequest); isCursor && (r.Action == wire.SetCursor || r.Action == wire.DeleteCursor) && v.mayBeGivenUp() {
+		return refuse(wire.Overtaken, "this request was held up until its client had stopped sending: send it again, and keep the connection open")
+	}
+	return nil
+}

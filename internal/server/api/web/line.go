@@ -157,8 +157,14 @@ func (v *visit) carry(e *exchange) error {
 			return failureOf(&e.Outcome)
 		}
 		alarm.Reset(wakeAt - e.now())
+		ticket := e.Ticket().TicketID
 		if err := e.await(v.ctx, alarm.C); err != nil {
 			return err
+		}
+		if e.Outcome.Verdict == caller.Pending && e.Ticket().TicketID != ticket { // Only the new one counts, and it has not been sent.
+			if err := refuseAbandonedRewind(v, e.Request); err != nil {
+				return err
+			}
 		}
 	}
 }

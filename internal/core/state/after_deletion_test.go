@@ -1,0 +1,27 @@
+package state
+
+import (
+	"testing"
+
+	"tideline/internal/core/wire"
+)
+
+func TestARewindPastAStreamsDeletionIsKept(t *testing.T) {
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.expect(wire.OK, appendTo("s", "writer", 1, wire.Record{}))
+	l.commit()
+	l.expect(wire.OK, &wire.TopicRequest{Action: wire.DeleteStream, Name: "s", Before: 1})
+	l.expect(wire.OK, appendTo("s", "writer", 2, wire.Record{}))
+	for _, offset := range []int64{0, 2, 0} {
+		l.expect(wire.OK, commitAs("", "g", wire.CommittedOffset{Topic: "s", Offset: offset}))
+		l.requireOffset("s", max(offset, 1))
+	}
+}
+
+func TestATopicsDeletionStopsNoStreamThatWasNotItsPartition(t *testing.T) {
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.createTopic("o", 2)
+	l.deleteTopic("o")
+	l.expect(wire.OK, appendTo("o#2", "neighbour", 1, wire.Record{}))
+	l.expect(wire.NoTopic, appendTo("o#1", "producer", 1, wire.Record{}))
+}
