@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
 )
@@ -106,5 +107,23 @@ func TestAChangeThatWaitedItsTurnIsDatedFromItsArrival(t *testing.T) {
 	c.FromReplica(later, &wire.Result{ID: asked(later).ID, Code: wire.NeedsTicket, Ticket: &ticket})
 	if late := asked(later).Ticket.Began.IssuedAt - arrivedAt; late > 0 {
 		t.Errorf("it is dated %v late, and would undo the calls of that time", late)
+	}
+}
+
+func TestAChangeThatLayUnreadBehindAnotherIsDatedFromItsArrival(t *testing.T) {
+	const arrivedAt, later = time.Minute, time.Minute + time.Second
+	bug, c := knownbug.Expect(t, "late-5"), New(Config{Node: 1})
+	asked := func(now time.Duration) *wire.TopicRequest {
+		sent := c.Flush(now).ToReplica
+		return sent[len(sent)-1].(*wire.TopicRequest)
+	}
+	c.FromClient(arrivedAt, protocol.Request{Body: &kmsg.DeleteTopicsRequest{TopicNames: []string{"first"}}, Unread: 1})
+	c.FromReplica(later, &wire.Result{ID: asked(arrivedAt).ID})
+	c.Flush(later)
+	c.FromClient(later, protocol.Request{Body: &kmsg.DeleteTopicsRequest{TopicNames: []string{"second"}}, Unread: later - arrivedAt})
+	ticket := wire.Ticket{TicketID: wire.TicketID{Term: 1, IssuedAt: later}}
+	c.FromReplica(later, &wire.Result{ID: asked(later).ID, Code: wire.NeedsTicket, Ticket: &ticket})
+	if late := asked(later).Ticket.Began.IssuedAt - arrivedAt; late > 0 {
+		bug.Errorf("it is dated %v late, and would undo the calls of that time", late)
 	}
 }
