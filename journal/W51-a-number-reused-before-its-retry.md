@@ -58,3 +58,22 @@ The four with eight sends at a time failed 3,490 sends without it and 2,729 with
 
 **Still open.** The retry is doubled if that "unknown" is lost too (`TestALateRetryIsNotSavedTwiceThoughItsRefusalIsLost`), or if the leader changes between the reuse and the retry.
 A client that is over five batches behind is still refused (`TestAKafkaJSProducerThatIsSixBatchesBehindGoesOn`).
+
+## An independent test of that fix
+
+2027-01-09. Stock producers wrote to three replicas of fa1ce22c and of its parent. All but sarama did so for about 20 s, while the leader was killed twice and paused twice. Each was given records that were too large.
+
+| | Before | After |
+|---|---|---|
+| kafkajs with eight sends at a time and different values: producers that doubled a record, of 26 | 13 | 9 |
+| the same: producers that were stuck at the end | 1 | 0 |
+| Java, librdkafka, and kafkajs with one send at a time: records lost, doubled or out of order | 0 | 0 |
+
+sarama 1.62 and 1.43 failed as many sends before as after, in 19 patterns of values and times, and none was stuck. Those runs did not bring about W15's lasting failure, so they say nothing of it.
+The replica's assertion now lets any batch of epoch 0 skip ahead. A planner that was made to allow any gap still failed the simulator's first seed.
+
+**Found, and open.** With overlapping sends of repeated values, two sends were acknowledged at one offset: by 6 of 7 producers before the fix, and 5 of 7 after. None did so with one send at a time.
+By reading, kafkajs counts back over an acknowledged batch when a send to another node fails, and gives that number to a new one. With equal records those are the bytes of a retry, since it dates each try anew.
+To answer "unknown" would fail every true retry after a lost answer. `TestAnOverlappingSendOfEqualRecordsIsNotTakenForARetry` is expected to fail.
+
+**A wrong lead.** A Java producer with a `batch.size` of 100 seemed stuck behind a record of 2 MiB, before and after. It split and resent that batch without end. Once the other records were too long to share its batch, only the large ones failed.

@@ -304,6 +304,19 @@ func TestARetryThatAnOverlappingSendRenumberedIsNotSavedTwice(t *testing.T) {
 	}
 }
 
+// Another send has failed, so the client has counted back over one that was acknowledged. To the log its next is a retry.
+func TestAnOverlappingSendOfEqualRecordsIsNotTakenForARetry(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "W51")
+	f := newForgetful(t, 7)
+	f.expect(protocol.None, 0, dated(1, "a")...)
+	f.expect(protocol.None, 1, dated(2, "b")...)
+	f.connect("")
+	if f.submit(1, dated(3, "b")...); f.answer() == protocol.None {
+		bug.Errorf("a new record was acknowledged as the one that has number 1")
+	}
+}
+
 func TestAKafkaJSProducerThatIsTwoBatchesBehindGoesOn(t *testing.T) {
 	t.Parallel()
 	f := newForgetful(t, 7)
