@@ -72,7 +72,7 @@ A client that is over five batches behind is still refused (`TestAKafkaJSProduce
 sarama 1.62 and 1.43 failed as many sends before as after, in 19 patterns of values and times, and none was stuck. Those runs did not bring about W15's lasting failure, so they say nothing of it.
 The replica's assertion now lets any batch of epoch 0 skip ahead. A planner that was made to allow any gap still failed the simulator's first seed.
 
-**Found, and open.** With overlapping sends of repeated values, two sends were acknowledged at one offset: by 6 of 7 producers before the fix, and 5 of 7 after. None did so with one send at a time.
+**Found, and open.** With overlapping sends of repeated values, two sends were acknowledged at one offset: by 6 of 7 producers before the fix, and 5 of 7 after. None did so with one send at a time. It is a race: four more, run after the fix only and under less load, did not show it.
 By reading, kafkajs counts back over an acknowledged batch when a send to another node fails, and gives that number to a new one. With equal records those are the bytes of a retry, since it dates each try anew.
 To answer "unknown" would fail every true retry after a lost answer. `TestAnOverlappingSendOfEqualRecordsIsNotTakenForARetry` is expected to fail.
 
