@@ -1,6 +1,6 @@
 # late-5: a Kafka change is dated from its turn, not from its arrival
 
-2027-01-09. Partly fixed. Found by an independent test of [the dating of calls](b-last-2-the-door-renewed-tickets-without-end.md), on real processes.
+2027-01-09. Fixed. Found by an independent test of [the dating of calls](b-last-2-the-door-renewed-tickets-without-end.md), on real processes.
 
 **How it shows.** A follower is cut off, and a raw socket sends it a CreateTopics and then a DeleteTopics of another topic. Both time out, and the connection stays open. That topic is deleted at the leader,
 made again, and given ten entries. The follower comes back, and they are gone: 5 of 9 rounds. With the deletion alone on its connection, 0 of 3. An independent test of the Go client and HTTP (t-go-5) did it with three calls of librdkafka's in flight, in 3 of 12 runs.
@@ -13,6 +13,5 @@ made again, and given ten entries. The follower comes back, and they are gone: 5
 
 **Cost.** Such a client gets a timeout, and must send the change again. To hang up after any change that ends as unknown was not built: it misses a first request that succeeds slowly.
 
-**Left.** The librdkafka case held in 4 runs, and was wrongly taken for fixed. In 2 of 4 more, the third topic was deleted. The likely cause, not traced, is this.
-Time that a request lay unread while the door was busy with the same connection still does not count: `TestAChangeThatLayUnreadBehindAnotherIsDatedFromItsArrival`, marked.
-Untried: date by all of `Unread`, and use `neglected` only to drop requests.
+**A wrong guess.** That seemed enough after 4 runs of the librdkafka case, which then failed in 2 of 4 more. Time unread behind other requests did not count. Now all of `Unread` does, and the case held in 10 of 10 runs.
+The test is `TestAChangeThatLayUnreadBehindAnotherIsDatedFromItsArrival`. What [late-1](late-1-a-request-unread-at-a-paused-door.md) leaves is left here too.

@@ -20,7 +20,7 @@ func tryWrite(c *Conn, x *exchange, request wire.Write, wasOvertaken bool, see, 
 		if hasTicket {
 			ticket := wire.TicketOf(again)
 			*ticket = *result.Ticket
-			ticket.Date(x.neglected+c.now-x.arrivedAt, x.began)
+			ticket.Date(x.Unread+c.now-x.arrivedAt, x.began)
 			x.began = ticket.Began
 		}
 		if see != nil {

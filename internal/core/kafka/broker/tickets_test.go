@@ -7,7 +7,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
 )
@@ -112,7 +111,7 @@ func TestAChangeThatWaitedItsTurnIsDatedFromItsArrival(t *testing.T) {
 
 func TestAChangeThatLayUnreadBehindAnotherIsDatedFromItsArrival(t *testing.T) {
 	const arrivedAt, later = time.Minute, time.Minute + time.Second
-	bug, c := knownbug.Expect(t, "late-5"), New(Config{Node: 1})
+	c := New(Config{Node: 1})
 	asked := func(now time.Duration) *wire.TopicRequest {
 		sent := c.Flush(now).ToReplica
 		return sent[len(sent)-1].(*wire.TopicRequest)
@@ -124,6 +123,6 @@ func TestAChangeThatLayUnreadBehindAnotherIsDatedFromItsArrival(t *testing.T) {
 	ticket := wire.Ticket{TicketID: wire.TicketID{Term: 1, IssuedAt: later}}
 	c.FromReplica(later, &wire.Result{ID: asked(later).ID, Code: wire.NeedsTicket, Ticket: &ticket})
 	if late := asked(later).Ticket.Began.IssuedAt - arrivedAt; late > 0 {
-		bug.Errorf("it is dated %v late, and would undo the calls of that time", late)
+		t.Errorf("it is dated %v late, and would undo the calls of that time", late)
 	}
 }
