@@ -20,7 +20,5 @@ A reader now gets the entries that precede an overtaking removal in its message.
 
 **Cost.** A field in the cursor's row, and tag 211 for `ChangeCursors`. A job that retention overtakes at 0 stays stopped until its cursor is set again.
 
-**Left.** A node remembers its removals only in memory. After a restart it cannot tell old ones from new if anything was removed since the cursor was set, and says "gone".
-So does a cursor at 0 whose streams had lost entries to `delete_old`, once that deletes any more or the node restarts. A cursor from an earlier release has no `Since` until it is set to 0.
-
-`TestANewJobPassesAnOlderRemovalThoughTheNodesRestart` is marked, and shows what is open of b-reads-4.
+**Left.** This left jobs stuck after restarts and under `delete_old`. See [the repair, and what remains](t-go-3-jobs-stuck-as-gone.md).
+A cursor from an earlier release has no `Since` until it is set to 0.

@@ -50,6 +50,9 @@ type pull struct {
 	givenUp  wire.Spans   // Only if it may pass over those.
 	// meetsTrims has a read from the oldest begin with the entries that are trimmed.
 	meetsTrims bool
+	// mayHaveExpired has it begin at index 0, unless all that its streams have lost lay before formerFloor.
+	mayHaveExpired bool
+	formerFloor    wire.Position
 	// needsLosses says that it matters whose entries a gap of the whole log had.
 	needsLosses bool
 	// leastCost is what the smallest batch takes from the budget.
@@ -217,6 +220,11 @@ func (p *pull) splitWhen(rest parcel, fills func(found) bool) (parcels []parcel)
 func (p *pull) locate(source index.Source) (wire.Index, error) {
 	if p.origin == wire.FromIndex {
 		return wire.Index(p.from), nil
+	}
+	if p.mayHaveExpired {
+		if may, err := p.mayHaveLostToExpiry(source); may || err != nil {
+			return 0, err
+		}
 	}
 	if len(p.views) > 0 {
 		return p.locateInViews(source)

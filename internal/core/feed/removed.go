@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -196,11 +197,44 @@ func (p *pull) startOf(stream int) wire.Offset {
 
 // reachBack has a read from the oldest meet what has been removed since its Since, which a cursor's can be long before the read.
 func (p *pull) reachBack(log *state.State, since wire.Position) {
-	switch {
-	case p.origin != wire.FromOldest:
-	case state.MayHaveExpiredSince(log, since):
-		p.origin, p.from = wire.FromIndex, 0
-	default:
+	if p.origin == wire.FromOldest {
+		p.formerFloor, p.mayHaveExpired = state.MayHaveExpiredSince(log, since)
+		if slices.ContainsFunc(p.streams, func(stream string) bool { return state.MayHaveCollapsedBeyond(log, stream, p.formerFloor) }) {
+			p.formerFloor = 0
+		}
 		p.meetsTrims = slices.ContainsFunc(p.streams, func(stream string) bool { return state.MayBeTrimmedSince(log, stream, since) })
 	}
+}
+
+// mayHaveLostToExpiry reports whether any of the pull's streams has a batch, or a block of its index, between the former floor and this one.
+func (p *pull) mayHaveLostToExpiry(source index.Source) (may bool, err error) {
+	walk := index.Walk{
+		Source: aboveFloor{source, p.floor}, Blocks: p.blocks, Floor: p.formerFloor, StandIns: p.standIns,
+		Gone: func() error { return nil },
+		Visit: func(first index.Pointer) bool {
+			may = first.At < p.floor
+			return false
+		},
+	}
+	for i := 0; i < len(p.trees) && !may && err == nil; i++ {
+		walk.Stream, walk.Wanted = p.streams[i], func(end index.Place) bool { return p.meetsTrims || end.Offset > p.startOf(i) }
+		err = p.trees[i].Walk(walk)
+	}
+	if errors.Is(err, errGone) {
+		return true, nil
+	}
+	return may, err
+}
+
+// aboveFloor is an index.Source that does not look for what is deleted.
+type aboveFloor struct {
+	index.Source
+	floor wire.Position
+}
+
+func (a aboveFloor) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, error) {
+	if slices.ContainsFunc(pointers, func(pointer index.Pointer) bool { return pointer.At < a.floor }) {
+		return nil, errGone
+	}
+	return a.Source.Fetch(pointers, check)
 }

@@ -45,6 +45,7 @@ func (s *State) CursorAt(slot uint64) (found wire.Cursor, exists bool) {
 }
 
 func (s *State) changeCursors(command *wire.ChangeCursors) {
+	noteOutset(s, command.Outset)
 	for _, changed := range command.Cursors {
 		name := changed.Name
 		row, created := s.cursors.create(name)
@@ -109,7 +110,7 @@ func (p *Planner) Cursors(request *wire.CursorRequest, now time.Duration, hasRoo
 	case !hasRoom:
 		return RefuseFull()
 	}
-	return p.planCursors(&wire.ChangeCursors{Cursors: changed, Owner: request.Owner}, now)
+	return p.planCursors(&wire.ChangeCursors{Cursors: changed, Owner: request.Owner, Outset: outsetOf(p.state, changed)}, now)
 }
 
 func (p *Planner) planCursors(command *wire.ChangeCursors, now time.Duration) Decision {

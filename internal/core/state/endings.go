@@ -33,6 +33,7 @@ func (r Rows) expire(command *wire.ExpireStreams) {
 		assert.That(row.hasOutlived(r.Cleaning.Expired.Start()), "a stream expires only once all of its index is deleted")
 		r.surplusPointers -= surplusPointers(&row.Tree)
 		row.Collapse()
+		r.lasting.noteCollapse(name, r.Cleaning.Expired.Start())
 		next := row.life
 		next.expired = true
 		r.changeLife(name, row, next)

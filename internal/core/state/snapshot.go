@@ -15,7 +15,7 @@ import (
 //	| CRC | version | summary | accounts | streams | clients | topics | producers | groups | older streams | bases | cursors | txns |
 //	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+---------------+-------+---------+------+
 //
-// The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file.
+// The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file, and ends with lasting.
 const Version = 6
 
 const headerBytes = 8
@@ -33,6 +33,7 @@ type Snapshot struct {
 	cursors   frozen[cursor]
 	txns      frozen[txn]
 	accounts  []account
+	lasting   lasting
 }
 
 // Freeze takes a snapshot, cheaply.
@@ -41,7 +42,7 @@ func (s *State) Freeze() *Snapshot {
 	return &Snapshot{
 		Summary: s.Summary, accounts: s.accounts.freeze(), streams: s.streams.freeze(), clients: s.clients.freeze(),
 		topics: s.topics.freeze(), producers: s.producers.freeze(), groups: s.groups.freeze(), older: s.older.freeze(),
-		bases: s.bases.freeze(), cursors: s.cursors.freeze(), txns: s.txns.freeze(),
+		bases: s.bases.freeze(), cursors: s.cursors.freeze(), txns: s.txns.freeze(), lasting: s.lasting.freeze(),
 	}
 }
 
@@ -106,7 +107,9 @@ func (s *Snapshot) Fields(c *wire.Codec) {
 	s.bases.encode(c)
 	s.cursors.encode(c)
 	s.txns.encode(c)
-	s.inherited.Fields(c)
+	if s.inherited.Fields(c); c.Since(6) {
+		s.lasting.Fields(c)
+	}
 }
 
 // decoded is a state that is being read from some version of the encoding.
@@ -135,7 +138,9 @@ func (s decoded) Fields(c *wire.Codec) {
 	s.bases.decode(c, func(*packs.Base) {})
 	s.cursors.decode(c, func(row *cursor) { requireAccount(row.account) })
 	s.decodeTxns(c)
-	s.inherited.Fields(c)
+	if s.inherited.Fields(c); c.Since(6) {
+		s.lasting.Fields(c)
+	}
 }
 
 func (s *Summary) code(c *wire.Codec, version uint32) {

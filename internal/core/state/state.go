@@ -99,6 +99,7 @@ type State struct {
 	policies        policies
 	expiredRows     expiredRows
 	beginnings      beginnings
+	lasting         lasting
 	recent          *recentRemovals
 	expiredBy       wire.Position // The operator's rule has deleted nothing since. Like recent, it is in no snapshot.
 

@@ -219,7 +219,22 @@ func (r *CursorRequest) Check() error {
 type ChangeCursors struct {
 	Cursors []Cursor
 	Owner   string // The user who is charged for those that are new.
+	Outset  Outset // Zero unless one of them is put at the oldest entry.
 	v1      bool
+}
+
+// Outset is how much the operator's rule had deleted when the log ended at a position, which is some cursor's Since.
+type Outset struct {
+	At       Position
+	Expired  Segment
+	HasPacks bool // So entries may have outlived their segments.
+}
+
+// Fields lists the outset's fields for a codec.
+func (o *Outset) Fields(c *Codec) {
+	Uint(c, &o.At)
+	Uint(c, &o.Expired)
+	c.Bool(&o.HasPacks)
 }
 
 // Size is no less than the cursor's encoding.
@@ -281,6 +296,7 @@ func (change *ChangeCursors) Fields(c *Codec) {
 		})
 	} else {
 		List(c, &change.Cursors)
+		change.Outset.Fields(c)
 	}
 	c.Text(&change.Owner)
 }

@@ -1,0 +1,28 @@
+# t-go-3 and t-go-4: jobs were stuck as gone though they had lost nothing
+
+2027-01-09. **Found by** an independent test of the Go client and HTTP. Both came from [a cursor's `Since`](b-reads-9-a-cursor-keeps-its-since.md).
+
+**How it showed.** A cursor got 410 for a trim from before it existed, after another stream's trim and a rolling restart. One at 0 got it once `delete_old` took other streams' entries, or the nodes restarted.
+
+**Cause.** `Since` outlasted the memory by which it was judged. And after any expiry the read began at index 0.
+
+**Fix.** A command that puts a cursor at 0 has an outset: where the log ended, and how much had expired. From the first outset on, snapshots keep the outsets and the recent removals.
+A read from the oldest begins at index 0 only if its streams have a pointer between the floor of its outset and the present one.
+
+| option (by reasoning) | why not |
+| --- | --- |
+| The last trim's position in each row | Replicas that upgrade from different checkpoints would hold different rows, unless trims and erasures got new tags. |
+| The oldest kept index in the cursor | The state knows the oldest segment, but not its first index. |
+
+**The first draft skipped in silence.** It passed the finder's scripts, but not the half of the new test that wants 410. An expired stream's index collapses to one pointer at position 0, which lies below every floor.
+So the snapshot also keeps the floor at each stream's last collapse.
+
+**Tests.** `TestARestartedNodeStopsACursorAtOnlyWhatItLost`, `TestDeleteOldStopsACursorAtZeroOnlyForItsOwnEntries`. The simulator's workers do not read with a `Since`.
+
+**Cost.** Fields in tag 211 and state 6. Once a log has had such a cursor, its snapshots name up to 131,072 trimmed streams and as many expired ones, and a freeze copies up to half of those. That was not timed.
+
+**Left,** by reasoning. Each of these says "gone" when in doubt.
+
+- Over 65,536 streams were trimmed or expired since the cursor began, or there were over 4,096 erasures.
+- A removal was in flight as the log's very first outset was planned, and the node has restarted.
+- `delete_old` acts again while the cursor is at 0, and it reads a prefix or a shard, or the log had packs when it was set, or its stream's index was packed or collapsed late.
