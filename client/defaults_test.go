@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"tideline/client"
 	"tideline/internal/core/wire"
@@ -54,5 +56,27 @@ func TestCloseReportsAnAppendThatItCutShort(t *testing.T) {
 	log.Submit(t.Context(), kilobyte(), func(client.Receipt, error) {})
 	if log.Close() == nil {
 		t.Error("it returned nil, though the append had no answer")
+	}
+}
+
+func TestARefusalHidesNoUnknownOutcomeFromFlush(t *testing.T) {
+	sent, noteSent := context.WithTimeout(t.Context(), 10*time.Second)
+	defer noteSent()
+	log := stub(func(request wire.Message) wire.Message {
+		if _, isAppend := request.(*wire.AppendRequest); isAppend {
+			noteSent()
+		}
+		return nil
+	}).client(t, client.Config{})
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	outcomes := make(chan error, 2)
+	note := func(_ client.Receipt, err error) { outcomes <- err }
+	log.Submit(cancelled, kilobyte(), note)
+	wantError(t, <-outcomes, client.ErrRefused, context.Canceled)
+	log.Submit(t.Context(), kilobyte(), note)
+	<-sent.Done()
+	if err := log.Close(); !errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrRefused) {
+		t.Errorf("it returned %q, though the second append ended with %q", err, <-outcomes)
 	}
 }

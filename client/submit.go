@@ -1,8 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -42,7 +42,7 @@ func (c *Client) Submit(ctx context.Context, batch Batch, done func(Receipt, err
 }
 
 // Flush waits until no submitted append is waiting for its callback. Its error is the context's, or else the first that a callback
-// was given since a Flush last returned one. So nil means that all of those appends are saved.
+// was given since a Flush last returned one, where ErrUnknown outranks ErrRefused. So nil means that all of those appends are saved.
 func (c *Client) Flush(ctx context.Context) error {
 	c.mu.Lock()
 	if c.unreported > 0 && c.drained == nil {
@@ -67,6 +67,14 @@ func (c *Client) Flush(ctx context.Context) error {
 
 // flushOutcome is shared by the calls of Flush that overlap, so that one does not take a failure from another.
 type flushOutcome struct{ failure error }
+
+// graver is the earlier failure, unless that would hide that an append may have been saved.
+func graver(earlier, later error) error {
+	if earlier == nil || errors.Is(later, ErrUnknown) && !errors.Is(earlier, ErrUnknown) {
+		return later
+	}
+	return earlier
+}
 
 // submission is an append and all of its memory, which a later one reuses if the caller has released it.
 type submission struct {
@@ -154,13 +162,13 @@ func (c *Client) dispatch() {
 		c.mu.Unlock()
 		var failed error
 		for _, s := range ready {
-			failed = cmp.Or(failed, s.report())
+			failed = graver(failed, s.report())
 			s.recycle()
 		}
 		clear(ready)
 		c.mu.Lock()
 		c.unreported -= len(ready)
-		c.flushed.failure = cmp.Or(c.flushed.failure, failed)
+		c.flushed.failure = graver(c.flushed.failure, failed)
 		if c.finished == nil {
 			c.finished = ready[:0]
 		}

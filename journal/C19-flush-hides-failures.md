@@ -8,6 +8,9 @@
 
 **Fix.** Both return the first failure that no `Flush` has returned yet. Calls that overlap all get it. To keep it for good would make `Flush` useless to a program that retries.
 
+**That let a refusal hide a later unknown outcome,** as a review found, so a program could resend what was saved. An unknown outcome now outranks a refusal. To join both would match `ErrRefused` too.
+Test: `TestARefusalHidesNoUnknownOutcomeFromFlush`.
+
 **Not changed.** A refusal still stops only the appends that conditions or sequence numbers chain to it. One client serves unrelated writers, and one's bad append must not fail the others'.
 
 **Tests.** `TestFlushOrCloseReportsAFailedAppend`, `TestCloseReportsAnAppendThatItCutShort`. Three tests of chains required nil from `Flush` after a refusal, and now require the refusal.

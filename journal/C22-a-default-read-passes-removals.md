@@ -6,11 +6,13 @@
 
 **Cause,** from reading. A `From` of zero means both "the start" and "the oldest that is left". See [which removals a read is told of](which-removals-a-read-is-told-of.md).
 
-**Fix.** Such a read failed at a removal that overtook it only if it named its streams. Now one of a prefix or of the whole log does too, so no Go read loses an entry in silence.
+**Fix.** Such a read failed at a removal that overtook it only if it named its streams. Now one of a prefix or of the whole log does too.
 
 **Not changed.** It still begins with what is left, which is what a zero `From` is documented to ask for. `AtIndex(0)` asks for everything. Nor does a cursor hold back retention: one forgotten job would fill the disks. It stops as gone.
 
-**Test.** `TestADefaultReadFailsWhenARemovalOvertakesIt`. It replaces `TestADefaultReadTellsOfEntriesThatWereRemovedAheadOfIt`, which wanted `ErrGone` for a trim from before the read.
-That contradicts `TestAReadIsToldOfARemovalIfAndOnlyIfItLostAnEntry`, and would fail every default read of a log that ever had a trim. The replacement awaits a second check.
+**Test.** `TestADefaultReadFailsWhenARemovalOvertakesIt`.
+
+**Still open.** `TestADefaultReadTellsOfEntriesThatWereRemovedAheadOfIt` wants `ErrGone` for a trim from before the read. The fix deleted it. A second check found that the new test has another case, so it is back, and marked.
+To fail there would fail every default read of a log that ever had a trim, and contradicts `TestAReadIsToldOfARemovalIfAndOnlyIfItLostAnEntry`.
 
 **Cost.** A read of the whole log that is slower than retention must set `OnRemoved`.

@@ -26,3 +26,4 @@ So the snapshot also keeps the floor at each stream's last collapse.
 - Over 65,536 streams were trimmed or expired since the cursor began, or there were over 4,096 erasures.
 - A removal was in flight as the log's very first outset was planned, and the node has restarted.
 - `delete_old` acts again while the cursor is at 0, and it reads a prefix or a shard, or the log had packs when it was set, or its stream's index was packed or collapsed late.
+- The read has no cursor, the log has had no outset, and the nodes restart. `TestANewJobPassesAnOlderRemovalThoughTheNodesRestart` is marked, and shows that: it gives a `Since` but makes no cursor.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline/client"
+	"tideline/internal/check/knownbug"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local/localtest"
 )
@@ -55,4 +56,17 @@ func TestDeleteOldStopsACursorAtZeroOnlyForItsOwnEntries(t *testing.T) {
 	a.call(c.leader(), "GET /v1/read?cursor=j&stream=old", "").is(200, `"offset":1`)
 	a.call(c.leader(), "GET /v1/read?cursor=j&stream=new", "").is(410)
 	a.call(c.leader(), "GET /v1/read?cursor=j", "").is(410)
+}
+
+func TestARefusedAppendBindsNoCursor(t *testing.T) {
+	bug, c := knownbug.Expect(t, "t-go-8"), startCluster(t)
+	a, node := c.api(), c.leader()
+	a.call(node, "POST /v1/append/in", "x").is(200)
+	a.call(node, "PUT /v1/cursors/j?position=0", "").is(200)
+	const stale = `{"entries":[{"stream":"out","value":"y"}],"moves":[{"cursor":"j","generation":1,"from":1,"to":1,"selection":"1"}]}`
+	a.call(node, "POST /v1/append", stale, "Content-Type", "application/json").is(412)
+	var answer struct{ Outcome, Detail string }
+	if a.call(node, "GET /v1/read?cursor=j&stream=in", "").decode(&answer); answer.Outcome == "refused" {
+		bug.Errorf("%s", answer.Detail)
+	}
 }

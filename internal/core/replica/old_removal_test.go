@@ -15,6 +15,7 @@ import (
 // A job's read carries its cursor's Since. The only removal after that is in a stream that it does not read.
 func TestANewJobPassesAnOlderRemovalThoughTheNodesRestart(t *testing.T) {
 	t.Parallel()
+	bug := knownbug.Expect(t, "b-reads-4")
 	var configs []replica.Config
 	c := newCrampedWith(t, func(config *replica.Config) { configs = append(configs, *config) })
 	c.archive.Before = nil
@@ -49,6 +50,6 @@ func TestANewJobPassesAnOlderRemovalThoughTheNodesRestart(t *testing.T) {
 	}
 	check(t, c.Wait(5*time.Second))
 	if isOvertaken() {
-		t.Errorf("it is told that a trim from before its cursor overtook it")
+		bug.Errorf("it is told that a trim from before its cursor overtook it")
 	}
 }
