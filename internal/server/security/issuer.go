@@ -105,23 +105,29 @@ func (i *issuer) fetch(ctx context.Context) (keys []jose.JSONWebKey, err error) 
 		return nil, err
 	}
 	defer response.Body.Close()
-	var set struct{ Keys []map[string]json.RawMessage }
+	var set struct{ Keys []json.RawMessage }
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxKeysBytes)).Decode(&set); err != nil || set.Keys == nil || response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("jwks_url answered %q, and not with a set of keys", response.Status)
 	}
-	for _, members := range set.Keys {
-		// A key is trusted for where it came from. Its certificates are never used, so a flaw in them must not cost us the key.
-		maps.DeleteFunc(members, func(name string, _ json.RawMessage) bool { return strings.HasPrefix(name, "x5") })
-		text, err := json.Marshal(members)
-		if err != nil {
-			return nil, err
-		}
-		var key jose.JSONWebKey
-		if key.UnmarshalJSON(text) == nil && key.IsPublic() && key.Use != "enc" { // RFC 7517 has unknown kinds of key ignored.
+	for _, text := range set.Keys {
+		if key, err := parseKey(text); err == nil && key.IsPublic() && key.Use != "enc" { // RFC 7517 has unknown kinds of key ignored.
 			keys = append(keys, key)
 		}
 	}
 	return keys, nil
+}
+
+// parseKey leaves out a key's certificates. It is trusted for where it came from, so a flaw in them must not cost us the key.
+func parseKey(text []byte) (key jose.JSONWebKey, err error) {
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(text, &members); err != nil {
+		return key, err
+	}
+	maps.DeleteFunc(members, func(name string, _ json.RawMessage) bool { return strings.HasPrefix(name, "x5") })
+	if text, err = json.Marshal(members); err == nil {
+		err = key.UnmarshalJSON(text)
+	}
+	return key, err
 }
 
 // check returns whom a token is for, and until when. If it may be signed with a new key, it waits for that until the context ends.
