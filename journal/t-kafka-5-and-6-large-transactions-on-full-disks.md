@@ -31,3 +31,9 @@ With no checkpoint no segment is dropped. The state could not shrink, since neit
 
 The room is counted, not allocated. If other files take it during the second or so of publishing, or the majority that had it is lost, the rest still waits for room (`TestFullDisksLeaveNoCommitHalfDone`).
 To allocate it, every replica would have to prepare files as far ahead as the leader asks, and keep them across elections. That was not built.
+
+## A regression: silence was taken for a full disk
+
+The simulator found it in 3 of 600 seeds with `--kafka`: "replica 5 says that disks are full, and none has been". The leader counted a peer that was out of touch, or had yet to measure its disk, as having no room. In a partition it then refused a large transaction as full, and every other append too while one was being published.
+
+The room is now unknown until a majority has reported it. A large transaction then gets `Busy`, and other appends are not held back, since no more than the uncommitted window can be added without a majority. `TestRoomThatIsNotKnownIsNotCalledFull` has the planner's half.

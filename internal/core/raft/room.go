@@ -66,22 +66,33 @@ func (s *Space) Headroom() (bytes int64, known bool) {
 }
 
 // UntilFull is about how far the log can grow, with no segment dropped, before a leader finds no majority with room.
-func (s *Space) UntilFull() int64 {
+// It is not known unless a majority is in touch, and has measured its disks.
+func (s *Space) UntilFull() (bytes int64, known bool) {
 	l, leads := s.role.(*leader)
 	if !leads {
-		return 0
+		return 0, false
+	}
+	const unknown = math.MinInt64
+	reach := func(room wire.Room, unclaimedFiles int64) int64 {
+		if unclaimedFiles == wire.Unmeasured {
+			return unknown
+		}
+		return int64(room.Before) + unclaimedFiles
 	}
 	before := quorumValue(l, func(p *progress) int64 {
 		if p.id == l.config.ID {
-			return int64(l.Conditions.Room.Before) + l.Conditions.UnclaimedFiles
+			return reach(l.Conditions.Room, l.Conditions.UnclaimedFiles)
 		}
-		if peer := l.Roster.enrol(p.id); l.Roster.inTouch(peer) {
-			return int64(peer.peerStatus.Room.Before) + peer.peerStatus.UnclaimedFiles
+		if peer := l.Roster.enrol(p.id); l.Roster.inTouch(peer) && peer.hasStatus {
+			return reach(peer.peerStatus.Room, peer.peerStatus.UnclaimedFiles)
 		}
-		return 0
+		return unknown
 	})
+	if before == unknown {
+		return 0, false
+	}
 	end := l.log.Last().End
-	return (before-int64(end.Segment())-wire.SpareSegments)*int64(l.config.FileBytes) - end.Within()
+	return (before-int64(end.Segment())-wire.SpareSegments)*int64(l.config.FileBytes) - end.Within(), true
 }
 
 // filesBefore is the first segment whose file a member's disk would not hold, so it does not depend on how far that one lags.

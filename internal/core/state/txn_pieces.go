@@ -121,17 +121,22 @@ func (p TxnPlan) judgeCommit(row *txn, permitted []string) *wire.Result {
 		}
 	}
 	if !p.hasRoomToPublish(row.bytes) {
-		return refuseUnpublishable()
+		return p.refuseUnpublishable()
 	}
 	return nil
 }
 
-func refuseUnpublishable() *wire.Result {
+func (p TxnPlan) refuseUnpublishable() *wire.Result {
+	if p.txns.headroomIsUnknown {
+		return &wire.Result{Code: wire.Busy, Detail: "the leader has yet to hear whether a majority's disks have room for so large a transaction"}
+	}
 	return &wire.Result{Code: wire.DiskFull, Detail: "the replicas' disks have no room to commit so large a transaction: commit more often, or free some space"}
 }
 
-// SetHeadroom says how far the log can grow before a majority's disks are full.
-func (p TxnPlan) SetHeadroom(bytes int64) { p.txns.headroom = bytes }
+// SetHeadroom says how far the log can grow before a majority's disks are full. It is 0 if that is not known.
+func (p TxnPlan) SetHeadroom(bytes int64, known bool) {
+	p.txns.headroom, p.txns.headroomIsUnknown = bytes, !known
+}
 
 // hasRoomToPublish is for so many bytes, beyond those of the transactions that have been decided.
 func (p TxnPlan) hasRoomToPublish(bytes int64) bool {
@@ -142,7 +147,9 @@ func (p TxnPlan) hasRoomToPublish(bytes int64) bool {
 }
 
 // NeedsAllRoom reports whether any other write could leave a transaction half published. It does not look at the state.
-func (p TxnPlan) NeedsAllRoom() bool { return len(p.txns.publishing) > 0 && !p.hasRoomToPublish(0) }
+func (p TxnPlan) NeedsAllRoom() bool {
+	return len(p.txns.publishing) > 0 && !p.txns.headroomIsUnknown && !p.hasRoomToPublish(0)
+}
 
 func (p TxnPlan) checkPublishable(row *txn) *wire.Result {
 	if row.lostRecords {

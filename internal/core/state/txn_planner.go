@@ -17,10 +17,11 @@ func (p *Planner) Txns() TxnPlan { return TxnPlan{p} }
 // plannedTxns is what a planner knows of transactions beyond the state.
 type plannedTxns struct {
 	overlay[txn]
-	deadlines      map[string]time.Duration // Of the open ones that it has looked at. See txn_expiry.go.
-	publishing     []publication
-	headroom       int64
-	openAt, slotAt int // Where its sweeps go on.
+	deadlines         map[string]time.Duration // Of the open ones that it has looked at. See txn_expiry.go.
+	publishing        []publication
+	headroom          int64
+	headroomIsUnknown bool
+	openAt, slotAt    int // Where its sweeps go on.
 }
 
 func newPlannedTxns(state *State) plannedTxns {

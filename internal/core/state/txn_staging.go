@@ -56,7 +56,7 @@ func (p TxnPlan) judgeBatch(row *txn, stream *txnStream, request *wire.AppendReq
 	case row.staged == wire.MaxTxnBatches:
 		return new(refusal(wire.Invalid, "a transaction has at most %d batches: let them grow larger, or commit more often", wire.MaxTxnBatches))
 	case p.needsPieces(row) && !p.hasRoomToPublish(row.bytes+int64(len(request.Batches[0].Batch))):
-		return refuseUnpublishable()
+		return p.refuseUnpublishable()
 	case p.isNewStream(stream.name) && !isGrantedPartition(p.Planner, stream.name):
 		if refusal := p.checkQuota(request.Owner, streamCharge(stream.name)); refusal != nil {
 			return refusal

@@ -111,16 +111,16 @@ func TestAStreamsRosterAbortsItsFormerWorkersThoughTheyHaveNoOffsets(t *testing.
 func TestALargeTransactionIsNeitherStagedNorDecidedBeyondTheRoomToPublishIt(t *testing.T) {
 	c, value := withStagedOffset(t), strings.Repeat("v", 10_000)
 	txns := c.planner.Txns()
-	txns.SetHeadroom(30_000)
+	txns.SetHeadroom(30_000, true)
 	c.stage(wire.OK, "in", 0, value)
 	c.stage(wire.OK, "in", 1, value)
 	c.stage(wire.DiskFull, "in", 2, value)
-	txns.SetHeadroom(20_000)
+	txns.SetHeadroom(20_000, true)
 	c.step(wire.DiskFull, wire.CommitTxn)
-	txns.SetHeadroom(30_000)
+	txns.SetHeadroom(30_000, true)
 	c.step(wire.Busy, wire.CommitTxn)
 	c.commit()
-	if txns.SetHeadroom(20_000); !txns.NeedsAllRoom() {
+	if txns.SetHeadroom(20_000, true); !txns.NeedsAllRoom() {
 		t.Error("other writes may take the room of its pieces")
 	}
 	if c.expect(wire.OK, txns.NextPiece()); txns.NeedsAllRoom() {
@@ -161,5 +161,24 @@ func TestADeletedStreamTakesItsOffsetsAndStagedRecords(t *testing.T) {
 	l.commit()
 	if offsets, row := l.state.CommittedOffsets("g"), l.state.txn("x"); len(offsets) > 0 || row.writes("s") {
 		t.Errorf("the group has %v, and the record is staged: %v", offsets, row.writes("s"))
+	}
+}
+
+func TestRoomThatIsNotKnownIsNotCalledFull(t *testing.T) {
+	c, value := withStagedOffset(t), strings.Repeat("v", 10_000)
+	txns := c.planner.Txns()
+	c.stage(wire.OK, "in", 0, value)
+	c.stage(wire.OK, "in", 1, value)
+	txns.SetHeadroom(0, false)
+	c.stage(wire.Busy, "in", 2, value)
+	c.step(wire.Busy, wire.CommitTxn)
+	if c.commit(); txns.NextPiece() != nil {
+		t.Fatal("it was decided though nobody knew of room for it")
+	}
+	txns.SetHeadroom(30_000, true)
+	c.step(wire.Busy, wire.CommitTxn)
+	c.commit()
+	if txns.SetHeadroom(0, false); txns.NeedsAllRoom() || txns.NextPiece() == nil {
+		t.Error("other writes would be told that the disks are full, or it was not decided")
 	}
 }

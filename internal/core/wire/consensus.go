@@ -64,6 +64,9 @@ const SpareSegments = 2
 // ManyFiles stands for that many free files or more.
 const ManyFiles = 512
 
+// Unmeasured is the UnclaimedFiles of a replica that has yet to measure its disk.
+const Unmeasured = -1 << 31
+
 // LogSummary is enough of a log to rank it against another.
 type LogSummary struct {
 	Last       LogID

@@ -31,8 +31,9 @@ type space struct {
 	leadersFileBytes, grownTo int
 
 	// free is what the disk had left beyond the prepared files, when it was last asked.
-	free      int64
-	measureAt time.Duration
+	free       int64
+	isMeasured bool
+	measureAt  time.Duration
 }
 
 // segments is a run of segments.
@@ -112,10 +113,16 @@ func (s *Store) Room() wire.Room {
 }
 
 // FreeFiles is how many more segments the disk would hold beyond Room.
-func (s *Store) FreeFiles() int64 { return s.FreeFilesAfter(0) }
+func (s *Store) FreeFiles() int64 { return s.free / int64(s.fileBytes()) }
 
-// FreeFilesAfter is FreeFiles once other files have taken so many bytes. It is negative if they would not fit.
-func (s *Store) FreeFilesAfter(bytes int64) int64 { return (s.free - bytes) / int64(s.fileBytes()) }
+// FreeFilesAfter is FreeFiles once other files have taken so many bytes. It is negative if they would not fit,
+// and wire.Unmeasured just after a start.
+func (s *Store) FreeFilesAfter(bytes int64) int64 {
+	if !s.isMeasured {
+		return wire.Unmeasured
+	}
+	return (s.free - bytes) / int64(s.fileBytes())
+}
 
 // MeasureAgain refreshes FreeFiles, which otherwise changes only as the log grows. It takes turns with allocations, or a file
 // could be counted both as free and as reserved, or as neither.
@@ -127,7 +134,7 @@ func (s *Store) MeasureAgain(now time.Duration) {
 	Start(s.jobs, JobPrepare, func(devices Devices) (int64, error) {
 		return devices.Disk.Free(), nil
 	}, func(free int64, _ error) {
-		s.free, s.preparing = free, false
+		s.free, s.isMeasured, s.preparing = free, true, false
 	})
 }
 
@@ -194,7 +201,7 @@ func (s *Store) allocate(now time.Duration, segment wire.Segment, size int, done
 		err := prepare(devices.Disk, segment, size)
 		return devices.Disk.Free(), err
 	}, func(free int64, err error) {
-		s.free = free
+		s.free, s.isMeasured = free, true
 		if s.preparing = false; s.Check(err) {
 			done()
 		} else {
