@@ -1528,4 +1528,4 @@ H3's mark, and the forced restart as the way out, moved to `TestWholeSegmentsAre
 
 ## Compaction after a loss
 
-`TestCompactionPassesEntriesThatWereGivenUp` wrote too few records for a second pass to be due, with or without a loss. Its topics now have a dirty ratio of 0.1. [K46](K46-compaction-stops-at-a-loss.md) has the numbers.
+`TestCompactionPassesEntriesThatWereGivenUp` wrote too few records for a second pass to be due, with or without a loss. It never showed its bug, and `TestCompactionKeepsALossKnownAndHidesNothingElse` replaces it. [K46](K46-compaction-stops-at-a-loss.md) has the numbers.

@@ -12,35 +12,7 @@ import (
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
-	"tideline/internal/sim/lockstep"
 )
-
-func TestCompactionPassesEntriesThatWereGivenUp(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, nil, 0)
-	s.loseSome(rand.New(rand.NewPCG(1, 1))) // Some are of stream a.
-	// By the default ratio, 50 new records are too few beside those that stream a has.
-	settings := map[string]string{"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0.1"}
-	valuesLeftIn := func(topic string) int {
-		s.write(lockstep.Append("", 0, topic, nil))
-		if result := s.write(wire.NewSettingsRequest(topic, settings)); result.Code != wire.OK {
-			t.Fatalf("the setting got %+v", result)
-		}
-		var indexes []wire.Index
-		for range 50 {
-			request := lockstep.Append("", 0, topic, nil)
-			request.Batches[0].Batch = wire.NewBatch(wire.Record{Key: []byte("k"), Value: make([]byte, 1000)})
-			indexes = append(indexes, s.write(request).Index)
-		}
-		must(t, s.Wait(2*time.Minute))
-		batches, err := s.ReadWith(s.Members[0], wire.ReadRequest{Streams: []string{topic}, From: uint64(indexes[0]), SkipRemoved: true, Credit: 1 << 20})
-		must(t, err)
-		return len(batches)
-	}
-	if sound, afterLoss := valuesLeftIn("sound"), valuesLeftIn("a"); afterLoss > 10*sound {
-		t.Errorf("one key keeps %d values after a loss, and %d in another topic", afterLoss, sound)
-	}
-}
 
 // The entries have no keys, so all must stay.
 func TestCompactionKeepsALossKnownAndHidesNothingElse(t *testing.T) {
