@@ -193,7 +193,7 @@ func TestNoNewTicketCarriesADoorsCallPastALaterSuccess(t *testing.T) {
 		"a setting in an earlier term": {retaining("1000"), retaining("-1"), true, wire.Overtaken},
 		"a race to delete":             {onTopic(wire.DeleteTopic), onTopic(wire.DeleteTopic), false, wire.NoTopic},
 		"another topic":                {retaining("1000"), &wire.TopicRequest{Name: "other", Partitions: 1}, false, wire.OK},
-		"only an election":             {retaining("1000"), lockstep.Append("", 0, "orders", nil), true, wire.OK},
+		"a restart hides the past":     {retaining("1000"), lockstep.Append("", 0, "orders", nil), true, wire.Overtaken},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTrio(t, nil)
@@ -211,6 +211,20 @@ func TestNoNewTicketCarriesADoorsCallPastALaterSuccess(t *testing.T) {
 				t.Errorf("it got %+v", got)
 			}
 		})
+	}
+}
+
+func TestAnElectionAloneOvertakesNoCall(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t, nil)
+	c.restart(0, 1, 2)
+	c.do(t, onTopic(wire.CreateTopic))
+	check(t, c.Wait(time.Second))
+	askedAt := c.Now()
+	check(t, c.Wait(time.Second))
+	c.do(t, lockstep.Append("", 0, "orders", nil), &wire.HandoverRequest{Term: c.Members[0].Status().Term})
+	if got := c.arrives(t, c.atDoor(t, retaining("1000"), askedAt)); got.Code != wire.OK {
+		t.Errorf("it got %+v", got)
 	}
 }
 
@@ -251,7 +265,6 @@ func TestOfTwoCallsThatWereHeldUpOnlyAYoungerOvertakes(t *testing.T) {
 
 func TestALeaderWhoseClockIsAheadLetsNoLateCallThrough(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "late-3")
 	answer := func(ahead time.Duration) wire.Code {
 		c := newTrio(t, nil)
 		c.restart(0, 1, 2)
@@ -271,8 +284,8 @@ func TestALeaderWhoseClockIsAheadLetsNoLateCallThrough(t *testing.T) {
 	if got := answer(0); got != wire.Overtaken {
 		t.Fatalf("with right clocks it got %v", got)
 	}
-	if answer(5*time.Second) == wire.OK {
-		bug.Errorf("a late setting undid a later one")
+	if got := answer(5 * time.Second); got != wire.Overtaken {
+		t.Errorf("a late setting got %v after a later one", got)
 	}
 }
 

@@ -29,7 +29,7 @@ func (t Tickets) isOvertaken(request wire.Write, began wire.TicketID, key uint64
 		return beganBy != 0 && beganBy > givenUpFrom
 	}
 	// What an earlier leader's writes were about is not known.
-	mayHaveEarlier := t.tickets.receipts.date != 0 && t.tickets.ledFrom-t.tickets.quietBefore > givenUpFrom
+	mayHaveEarlier := t.tickets.receipts.date != 0 && t.tickets.receipts.appliedBy > givenUpFrom
 	switch r := request.(type) {
 	case *wire.TopicRequest:
 		if r.Action == wire.EraseStream { // It undoes no other erasure.

@@ -316,7 +316,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.Users = s.Users.With(command, frame.LogID())
 	case *wire.Receipt:
 		s.receipts.add(*command)
-		s.receipts.date = s.clock.date
+		s.receipts.touch(s.clock.date)
 	case *wire.ChangeCursors:
 		s.changeCursors(command)
 	case *wire.ForgetProducer:

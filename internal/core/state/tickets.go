@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +15,18 @@ type receipts struct {
 	kept      []wire.Receipt
 	forgotten wire.TicketID // The latest of those that are no longer kept.
 	date      int64         // Of the last frame with a receipt, or with a change to a topic, which may have none.
+	// appliedBy is when this replica had applied that frame, on its steady clock, or 0 until that is noted. It is not stored.
+	// The date cannot say how long ago that was, since it may be from another leader's clock.
+	appliedBy time.Duration
+}
+
+func (r *receipts) touch(date int64) { r.date, r.appliedBy = date, 0 }
+
+// NoteApplied says that all which the state holds was applied by now. It must come before NewPlanner.
+func NoteApplied(s *State, now time.Duration) {
+	if !s.isLent && s.receipts.appliedBy == 0 {
+		s.receipts.appliedBy = now
+	}
 }
 
 func (r *receipts) add(receipt wire.Receipt) {
@@ -108,15 +119,13 @@ type plannedTickets struct {
 	deciding uint64                 // The key of the subject that Use last let through, which would cost Conclude a second hash.
 	beganBy  time.Duration          // The latest that the call which Use last saw can have begun.
 
-	ledFrom, now time.Duration            // The times of the first Tick and the latest.
-	quietBefore  time.Duration            // For how long before this term the log has no write with a ticket.
-	holds        map[string]time.Duration // Until when each topic that is about to be deleted takes no appends.
-	holdsEnd     time.Duration
+	now      time.Duration            // Of the latest Tick.
+	holds    map[string]time.Duration // Until when each topic that is about to be deleted takes no appends.
+	holdsEnd time.Duration
 }
 
 func newPlannedTickets(state *State) plannedTickets {
 	planned := plannedTickets{receipts: state.receipts, used: make(map[uint64]spentTicket)}
-	planned.quietBefore = time.Duration(min(max(state.clock.date-state.receipts.date, 0), time.Hour.Milliseconds())) * time.Millisecond
 	planned.holds = make(map[string]time.Duration)
 	planned.receipts.kept = slices.Clip(planned.receipts.kept)
 	return planned
@@ -140,7 +149,6 @@ const shortestHold = 100 * time.Millisecond
 
 // Tick comes before each round. The state may be on loan.
 func (t Tickets) Tick(now time.Duration) {
-	t.tickets.ledFrom = cmp.Or(t.tickets.ledFrom, now)
 	if t.tickets.now = now; now >= t.tickets.holdsEnd {
 		clear(t.tickets.holds)
 	}

@@ -103,7 +103,7 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	if command.IsOld() {
 		return
 	}
-	switch s.receipts.date = s.clock.date; {
+	switch s.receipts.touch(s.clock.date); {
 	case command.Partitions == 0:
 		endTopic(s, command.Name)
 	case isMadeAgain: // An earlier release's deletion only hid them.
