@@ -1,12 +1,17 @@
 # roll-1: a refused removal's roll call serves the next one
 
-2027-01-09. Open. Found by an independent test of [the roll call](t-core-1-a-removal-beside-a-silent-voter.md), on real processes.
+2027-01-09. Fixed. Found by an independent test of [the roll call](t-core-1-a-removal-beside-a-silent-voter.md), on real processes.
 
 **How it shows.** Of three voters one is paused, and the removal of another is rightly refused. The first runs for 1.5 s and is paused again. The removal is repeated, and is logged.
 Two connected replicas then save nothing until the third is back: 4 of 4 runs. With 3 s between them, all of 8 removals were refused.
 
 **Cause.** A roll call lasts 2.4 s, whatever becomes of the call that began it. The voter answered the first one while it ran.
 
-**Proposed fix,** untried. `change` in raft/membership.go forgets the roll call when it refuses. That leaves one whose call timed out.
+**Fix.** The leader forgets a roll call as soon as no majority of its voters is audible, which is when it refuses the change. It does so whether or not the call is still asking.
+To clear it in `change` was proposed, but a learner's promotion that is refused at each turn would then void an operator's roll call for ever.
 
-**Test.** `TestARefusedRemovalsRollCallServesNoOther`, marked.
+**What is left.** If a call is abandoned between its two tries while the voters answer, its roll call can still serve another within 2.4 s.
+
+**Cost.** None in speed, format or protocol.
+
+**Test.** `TestARefusedRemovalsRollCallServesNoOther`, which was marked.

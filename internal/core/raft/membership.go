@@ -90,6 +90,7 @@ func (l *leader) changeAsAsked(next wire.Membership, why string) error {
 
 // advanceMembership takes the next step for a learner that has caught up. A step that cannot be taken now is tried again.
 func (l *leader) advanceMembership() {
+	l.dropFailedRollCall()
 	membership := l.log.Membership()
 	if heir, sharing := membership.Heir(); sharing {
 		old := heir.Replaces
@@ -151,6 +152,7 @@ func (l *leader) change(next wire.Membership, why string) error {
 // rollCall is a round of heartbeats that began after a change of voters was asked for. All else that a leader knows of a voter
 // may be from just before it went silent.
 type rollCall struct {
+	seats     []wire.Seat // Of the change that began it.
 	round     uint64
 	expiresAt time.Duration
 }
@@ -160,10 +162,17 @@ var errRollCall = fmt.Errorf("%w: a majority of the voters that would remain has
 // answerRollCall reports whether a majority of the seats have answered one, and begins one if need be.
 func (l *leader) answerRollCall(seats []wire.Seat) bool {
 	if l.now >= l.rollCall.expiresAt {
-		l.rollCall, l.heartbeatAt = rollCall{round: l.round + 1, expiresAt: l.now + 2*l.timers.Grace}, l.now
+		l.rollCall, l.heartbeatAt = rollCall{seats: seats, round: l.round + 1, expiresAt: l.now + 2*l.timers.Grace}, l.now
 	}
 	hasAnswered := func(p *progress) bool { return p.id == l.config.ID || p.round >= l.rollCall.round }
 	return l.countSeats(seats, hasAnswered) >= majority(len(seats))
+}
+
+// dropFailedRollCall forgets one whose change would now be refused. Its call is over, and late answers must not serve the next.
+func (l *leader) dropFailedRollCall() {
+	if seats := l.rollCall.seats; l.countSeats(seats, l.audible) < majority(len(seats)) {
+		l.rollCall = rollCall{}
+	}
 }
 
 // countSeats counts the seats whose holders all pass the test.

@@ -30,7 +30,6 @@ func TestFourIntactVotersResumeBesideALostDiskThatAloneHadAFrame(t *testing.T) {
 }
 
 func TestARefusedRemovalsRollCallServesNoOther(t *testing.T) {
-	bug := knownbug.Expect(t, "roll-1")
 	leadsAfter := func(interval string) bool {
 		c := &cluster{t: t}
 		c.run("cluster 3 strict; elect 1; wait 100ms; pause 3; remove 1 2; wait 400ms; remove 1 2; resume 3; wait " + interval +
@@ -41,6 +40,6 @@ func TestARefusedRemovalsRollCallServesNoOther(t *testing.T) {
 		t.Fatal("the log stops even if the removals are far apart")
 	}
 	if !leadsAfter("200ms") {
-		bug.Errorf("two of three replicas are up and connected, and save nothing")
+		t.Error("two of three replicas are up and connected, and save nothing")
 	}
 }
