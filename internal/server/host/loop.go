@@ -64,7 +64,7 @@ type loop struct {
 	fallbacks  *watchdog.Fallbacks
 	monitor    *monitor.Monitor
 	leadership leadership
-	began      time.Time
+	began      time.Duration // By steadyNow.
 	halted     chan error
 
 	// Only a turn may use the rest.
@@ -83,7 +83,7 @@ func newLoop(core *replica.Replica, machine *machine) (*loop, error) {
 	l := &loop{
 		replica: core, inbox: newInbox(), devices: machine.devices, fallbacks: machine.fallbacks, monitor: monitor.New(),
 		keyring: machine.keyring, anchor: machine.anchor, mark: machine.mark, vmclock: machine.vmclock,
-		relays: machine.relays, began: time.Now(), halted: make(chan error, 1),
+		relays: machine.relays, began: steadyNow(), halted: make(chan error, 1),
 	}
 	l.turns.turn = l.turn
 	l.turns.bell = l.inbox.bell
@@ -122,8 +122,7 @@ func (l *loop) run(ctx context.Context) error {
 }
 
 func (l *loop) now() replica.Now {
-	now := time.Now()
-	return replica.Now{Steady: now.Sub(l.began), Wall: now.UnixMilli(), VMGeneration: l.vmclock.Read()}
+	return replica.Now{Steady: steadyNow() - l.began, Wall: time.Now().UnixMilli(), VMGeneration: l.vmclock.Read()}
 }
 
 func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
