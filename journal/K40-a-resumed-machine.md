@@ -13,7 +13,7 @@ It keeps its uncommitted frames. It sealed them before the sign, so they are the
 
 `strict_recovery = false` would have bet on such a disk, which was a new way to lose an entry. So until it is admitted, `WasLoaded` lets only the operator's `resume` do that. The mark shows the sign to the next run if this one could not save it.
 
-**Tests.** `TestResumedMachinesKeepTheirDisksAndMakeNoBet`, and on real processes `TestAHypervisorsSignCountsAsAReboot`. The scenarios `signalled-revert` and `signalled-revert-and-a-crash` are unchanged. No real hypervisor was tried.
+**Tests.** `TestResumedMachinesKeepTheirDisksAndMakeNoBet`, and on real processes `TestAHypervisorsSignCountsAsAReboot`. The scenarios `signalled-revert` and `signalled-revert-and-a-crash` are unchanged. The test on real processes also cuts the power, with strict recovery off, so that only the disks can remember the sign. No real hypervisor was tried.
 
 **Changed tests.** Three required the bug. `TestAHypervisorsSignOfARevertMakesAReplicaLost` became the second above: it signals all five, and requires four to wait for the fifth. The simulator's `checkSignHeeded` requires silence and no heir, in place of a lost disk,
 and still excuses no loss that rests on the next run. `TestARelayThatIsToldOfItsRevertAnswersNothing` expects the new error.

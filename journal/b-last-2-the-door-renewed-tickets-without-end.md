@@ -31,3 +31,5 @@ Only the first was built. Three things keep the rule from refusing too much:
 **Cost.** Fields in messages 9, and a date in state 6. The largest CreateTopics and DeleteTopics went just over their budgets in test/cost, and are at 98% with fewer hashes and lookups. A new leader knows only when the log last had such a write, not what about. So a door's call that spans an election is refused if any came after it.
 
 **Left.** A client that waits for less than 150 ms is not covered, nor is a later call that changed nothing under an earlier leader. A nearby client whose changes to one topic *succeed* without pause still starves a distant one.
+
+`TestTheDoorGivesUpAChangeWhoseTicketsAreVoidedAgainAndAgain` went with the bound of three tickets, which left the end of renewals unchecked. It is back, and requires a hang-up at the request's deadline, and the first date on every ticket.

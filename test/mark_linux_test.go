@@ -70,10 +70,16 @@ func TestTheMarkGivesAwayARollbackUnderARunningKernel(t *testing.T) {
 
 // Every machine is saved and resumed, one of them while its replica is stopped.
 func TestAHypervisorsSignCountsAsAReboot(t *testing.T) {
+	t.Run("the marks are kept", func(t *testing.T) { signalEveryMachine(t, false) })
+	t.Run("the power is cut", func(t *testing.T) { signalEveryMachine(t, true) })
+}
+
+func signalEveryMachine(t *testing.T, cutsPower bool) {
 	page := make([]byte, 4096)
 	copy(page, "VCLK\x00\x10\x00\x00\x01\x00")
 	page[25] = 1 // The flag of the counter.
 	c := startCluster(t, func(settings *config.Config) {
+		settings.StrictRecovery = !cutsPower // Or the cut alone would make them wait.
 		settings.Testing.VMClockFile = t.TempDir() + "/vmclock"
 		must(t, os.WriteFile(settings.Testing.VMClockFile, page, 0o600))
 	})
@@ -100,6 +106,11 @@ func TestAHypervisorsSignCountsAsAReboot(t *testing.T) {
 	}
 
 	c.Kill()
+	for _, node := range nodes {
+		if cutsPower && node != nodes[1] {
+			must(t, node.PowerOff()) // Its disk must know by now.
+		}
+	}
 	c.start(nodes[1:]...)
 	time.Sleep(3 * time.Second) // Heirs would have elected a leader by now.
 	for _, node := range nodes[1:] {
