@@ -125,6 +125,36 @@ func TestABatchAfterAnAbortIsTakenWithinSaramasDefaultRetries(t *testing.T) {
 	}
 }
 
+// sarama asks any node who leads, and would be refused once at each that it was sent to.
+func TestEveryNodeSendsSaramaToTheSameOneJustAfterAnAbort(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("other", 1)
+	var lines []line
+	for _, node := range c.Nodes() {
+		lines = append(lines, c.dial(node))
+		lines[len(lines)-1].ask(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "sarama", ClientSoftwareVersion: "1"})
+	}
+	leadersOf := func(topic string) int {
+		named := map[int32]bool{}
+		for _, l := range lines {
+			response := l.ask(&kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: &topic}}})
+			named[response.(*kmsg.MetadataResponse).Topics[0].Partitions[0].Leader] = true
+		}
+		return len(named)
+	}
+	c.beginAfterAbort(2)
+	if got := leadersOf("out"); got != 1 {
+		t.Errorf("its tries can go to %d nodes", got)
+	}
+	if got := leadersOf("other"); got != len(lines) {
+		t.Errorf("only %d nodes named themselves for another topic", got)
+	}
+	time.Sleep(3 * time.Second)
+	if got := leadersOf("out"); got != len(lines) {
+		t.Errorf("only %d nodes name themselves again, so a client that cannot reach them is stuck", got)
+	}
+}
+
 func TestSaramaGoesOnAfterAborts(t *testing.T) {
 	c := startCluster(t)
 	c.createTopic("out", 1)

@@ -24,6 +24,8 @@ type txn struct {
 	bytes   int64          // The charge for the streams, batches and offsets.
 	// lostRecords says that some went with their topic, so the open transaction cannot commit.
 	lostRecords bool
+	// lastAbandoned says that the last transaction to end is the Abandoned one. It only steers clients, so it is not stored.
+	lastAbandoned bool
 	// firstLost is the earliest producer whose transaction the latest rescue aborted or may have lost.
 	firstLost wire.TxnProducer
 
@@ -176,6 +178,7 @@ func (t *txn) stage(name string, staged wire.StagedBatch, keyless bool) {
 
 // end keeps the sequence numbers unless the epoch changes, so that a late copy of a batch cannot join the next transaction.
 func (t *txn) end(outcome wire.TxnOutcome, newEpoch bool) {
+	t.lastAbandoned = t.IsOpen() && t.Number == t.Abandoned
 	t.Outcome, t.EndedBy, t.Number, t.BegunAt = outcome, t.Producer, 0, 0
 	t.offsets, t.weight, t.staged, t.bytes, t.lostRecords = nil, 0, 0, 0, false
 	t.Publishing, t.unpublished, t.endsEpoch = false, nil, false

@@ -48,6 +48,8 @@ type CatalogRequest struct {
 	WithCoordinators bool
 	// LongLapsed makes Catalog.Lapsed reach further back.
 	LongLapsed bool
+	// WithAborts asks for Catalog.AfterAbort.
+	WithAborts bool
 }
 
 // OnlyNamesCursors reports whether the request asks about some cursors by name, and about nothing else.
@@ -87,6 +89,9 @@ type Catalog struct {
 	Readers  []NodeID // Followers and relays that are fit to take readers, each as often as its weight. Only the leader knows them.
 	Trimmed  bool     // The retention rule has deleted entries, so a partition may begin later than its start.
 	Expires  bool     // The cluster is set to give up its oldest entries, whichever topics they belong to.
+
+	// AfterAbort says that one of the Topics is in a transaction of the user's that has just begun, and follows an AbandonTxn.
+	AfterAbort bool
 
 	Rescues      []Rescue
 	Coordinators Coordinators
@@ -194,7 +199,7 @@ func (r *CatalogRequest) Fields(c *Codec) {
 	c.Bool(&r.ListGroups)
 	c.Bool(&r.ListStreams)
 	Each(c, &r.Cursors, (*Codec).Text)
-	c.Flags(&r.ListCursors, &r.WithStaged, &r.ListTxns, &r.LongLapsed, &r.ListUsers, &r.WithProgress, &r.WithCoordinators)
+	c.Flags(&r.ListCursors, &r.WithStaged, &r.ListTxns, &r.LongLapsed, &r.ListUsers, &r.WithProgress, &r.WithCoordinators, &r.WithAborts)
 	Each(c, &r.Txns, (*Codec).Text)
 	c.Text(&r.Prefix)
 	c.Text(&r.FromName)
@@ -225,7 +230,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	Each(c, &catalog.Progress, Int)
 	catalog.Coordinators.Fields(c)
 	Each(c, &catalog.Copied, Uint)
-	c.Bool(&catalog.Expires)
+	c.Flags(&catalog.Expires, &catalog.AfterAbort)
 	List(c, &catalog.Rescues)
 }
 

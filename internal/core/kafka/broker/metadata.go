@@ -46,7 +46,9 @@ func (c *Conn) namedMetadata(x *exchange, request *kmsg.MetadataRequest) {
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
-	c.consult(x, current(names), func(catalog *wire.Catalog) {
+	question := current(names)
+	question.WithAborts = c.client.AsksAtRandom()
+	c.consult(x, question, func(catalog *wire.Catalog) {
 		creating, ifMissing := 0, protocol.LeaderNotAvailable
 		for _, topic := range catalog.Topics {
 			if topic.Partitions > 0 || topic.Denied || !wire.IsTopicName(topic.Name) || !c.mayCreate(request) {

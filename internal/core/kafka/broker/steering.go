@@ -21,6 +21,7 @@ import (
 //     evidently can reach.
 //   - A client that asks a broker drawn at random, each time that it is in trouble, is told this node. It spreads itself, and
 //     it seldom asks one twice, so referrals could send it back to a node that it cannot reach any number of times.
+//     But just after an abort each connection refuses it once (see txn_late.go), so then every node names the same one.
 //   - A connection is evicted from a node that has become slow, and a producer from a leader that wants proxies: its requests are
 //     refused until the client has moved.
 //
@@ -82,7 +83,9 @@ func (c *Conn) partitionLeader(catalog *wire.Catalog, topics []string) wire.Node
 		s.pinned = true
 		s.refusedUntil = 0
 	case c.client.AsksAtRandom() && len(topics) > 0 && s.refusedUntil == 0 && slices.Contains(candidates, c.config.Node):
-		s.leader = c.config.Node
+		if s.leader, s.topics = c.config.Node, checksum; catalog.AfterAbort {
+			return commonNode(candidates, catalog.Leader) // Not kept as a referral, since the repeats to come are no sign of failure.
+		}
 	case !stillServes:
 		s.leader = c.refer(candidates, catalog.Leader)
 		s.toldAt = c.now
@@ -91,6 +94,11 @@ func (c *Conn) partitionLeader(catalog *wire.Catalog, topics []string) wire.Node
 	}
 	s.topics = checksum
 	return s.leader
+}
+
+// commonNode is the same at every door. It avoids the leader, which may evict its producers.
+func commonNode(nodes []wire.NodeID, leader wire.NodeID) wire.NodeID {
+	return nodes[(slices.Index(nodes, leader)+1)%len(nodes)]
 }
 
 // refer chooses among the nodes that serve clients.
