@@ -13,5 +13,10 @@ An upgrade also stops every node.
 | the same, on 59dc9c7f | 2 of 2 |
 | the same, with `metadata.recovery.strategy=none` | 0 of 4 |
 | each node restarts in turn | 0 of 5 |
+| Apache Kafka 4.4.0, whose one broker is killed and started | 3 of 3 |
+| the same, with `metadata.recovery.strategy=none` | 0 of 3 |
+| the same, with no restart | 0 of 3 |
 
-The first guess, that a restarted node had left a broker out of its metadata, was wrong. Apache Kafka was not tried.
+The first guess, that a restarted node had left a broker out of its metadata, was wrong.
+
+Apache Kafka shows the same hang with the same cure, so the fault is the client's. Those runs were ended after 35 s, with a timeout of 25 s, and had no debug log. Several Kafka brokers were not tried.
