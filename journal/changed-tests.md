@@ -1529,3 +1529,8 @@ H3's mark, and the forced restart as the way out, moved to `TestWholeSegmentsAre
 ## Compaction after a loss
 
 `TestCompactionPassesEntriesThatWereGivenUp` wrote too few records for a second pass to be due, with or without a loss. It never showed its bug, and `TestCompactionKeepsALossKnownAndHidesNothingElse` replaces it. [K46](K46-compaction-stops-at-a-loss.md) has the numbers.
+
+## A long produce on a starved machine
+
+`TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff` failed twice under the race detector, on a crowded machine. Once it had been made to print the detail, that was the follower's back-pressure: "the leader is not taking this node's writes as fast". The other time it was `NOT_LEADER_OR_FOLLOWER`, whose detail was not kept.
+Both are refusals that every client retries, and nothing promises that 18 MB are taken at once. The test now asks up to three times after those two codes alone, and still requires each batch exactly once.

@@ -38,13 +38,16 @@ func TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff(t *testing.T) {
 
 	var topics []kmsg.ProduceResponseTopic
 	c.inOneReign(func(localtest.Reign) error {
-		topics = c.dial(c.follower()).ask(request).(*kmsg.ProduceResponse).Topics
-		for _, part := range topics[0].Partitions {
-			if part.ErrorCode != 0 {
-				return fmt.Errorf("partition %d: %w (%s)", part.Partition, kerr.ErrorForCode(part.ErrorCode), *cmp.Or(part.ErrorMessage, new("")))
+		// A node whose leader is slow to take so much may refuse a part, and a client then asks again.
+		const maxTries = 3
+		for tries := 1; ; tries++ {
+			topics = c.dial(c.follower()).ask(request).(*kmsg.ProduceResponse).Topics
+			err := firstFailure(topics[0])
+			if isPutOff := errors.Is(err, kerr.NotEnoughReplicas) || errors.Is(err, kerr.NotLeaderForPartition); !isPutOff || tries == maxTries {
+				return err
 			}
+			t.Log("asking again:", err)
 		}
-		return nil
 	})
 	if len(topics) != 2 || len(topics[0].Partitions) != partitions || topics[1].Partitions[0].ErrorCode != kerr.MessageTooLarge.Code {
 		t.Fatalf("the response has %+v", topics)
@@ -54,6 +57,15 @@ func TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff(t *testing.T) {
 			t.Errorf("partition %d has %d entries, or the wrong one", number, len(saved))
 		}
 	}
+}
+
+func firstFailure(topic kmsg.ProduceResponseTopic) error {
+	for _, part := range topic.Partitions {
+		if part.ErrorCode != 0 {
+			return fmt.Errorf("partition %d: %w (%s)", part.Partition, kerr.ErrorForCode(part.ErrorCode), *cmp.Or(part.ErrorMessage, new("")))
+		}
+	}
+	return nil
 }
 
 // A large produce takes its connection off the poller, and a run of small ones brings it back.
