@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -41,9 +42,10 @@ func TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff(t *testing.T) {
 		// A node whose leader is slow to take so much may refuse a part, and a client then asks again.
 		const maxTries = 3
 		for tries := 1; ; tries++ {
+			began := time.Now()
 			topics = c.dial(c.follower()).ask(request).(*kmsg.ProduceResponse).Topics
-			err := firstFailure(topics[0])
-			if isPutOff := errors.Is(err, kerr.NotEnoughReplicas) || errors.Is(err, kerr.NotLeaderForPartition); !isPutOff || tries == maxTries {
+			arePutOff, err := failuresOf(topics[0], time.Since(began))
+			if err == nil || !arePutOff || tries == maxTries {
 				return err
 			}
 			t.Log("asking again:", err)
@@ -59,13 +61,16 @@ func TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff(t *testing.T) {
 	}
 }
 
-func firstFailure(topic kmsg.ProduceResponseTopic) error {
+// failuresOf also reports whether they are all what a slow node answers. A prompt refusal as busy is not.
+func failuresOf(topic kmsg.ProduceResponseTopic, took time.Duration) (arePutOff bool, all error) {
+	arePutOff = true
 	for _, part := range topic.Partitions {
-		if part.ErrorCode != 0 {
-			return fmt.Errorf("partition %d: %w (%s)", part.Partition, kerr.ErrorForCode(part.ErrorCode), *cmp.Or(part.ErrorMessage, new("")))
+		if err := kerr.ErrorForCode(part.ErrorCode); err != nil {
+			arePutOff = arePutOff && (err == kerr.NotLeaderForPartition || err == kerr.NotEnoughReplicas && took > time.Second)
+			all = errors.Join(all, fmt.Errorf("partition %d: %w (%s)", part.Partition, err, *cmp.Or(part.ErrorMessage, new(""))))
 		}
 	}
-	return nil
+	return arePutOff, all
 }
 
 // A large produce takes its connection off the poller, and a run of small ones brings it back.
