@@ -23,4 +23,6 @@ For 7 the first fix waited a grace period before any alarm. Two scripts about wi
 
 **Cost.** Elections are unchanged. A search over a long gap takes a logarithmic number of reads.
 
-**Not done.** By reading, a woken follower that hears other followers before its leader could still raise the alarm of 7. The heading once counted 19 streams of 20, and when the page is out of touch its dimmed plots still say "now".
+**7 again.** `TestLivePageBlamesNobodyElseForAPause` failed once in CI. The follower stood as it woke, so it had no leader to excuse the frame, and its six seconds of pause counted as a stall. Now a replica that has not advanced for an election timeout counts this alarm's grace period from its waking. One that has been running raises it as promptly as before. No timer, message or draw is added, no plan awaits the notice, and seeds 1 to 6 keep their hash. `TestAPauseDoesNotCountAsWaitingForAHolder` fails without the fix.
+
+**Not done.** The heading once counted 19 streams of 20, and when the page is out of touch its dimmed plots still say "now".

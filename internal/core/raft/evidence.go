@@ -31,6 +31,8 @@ type Evidence struct {
 	shortQuorumAt     time.Duration
 	nextForkAlarmAt   time.Duration
 	nextHolderAlarmAt time.Duration
+	// ranAt is when this replica last looked for a missing holder, and wokeAt when it last did so after a pause.
+	ranAt, wokeAt time.Duration
 }
 
 // Furthest describes the longest committed log that this replica has heard of. It is zero if the replica's own commit
@@ -94,7 +96,12 @@ func (e *Evidence) reportMissingHolder() {
 	if e.config.ID.IsRelay() {
 		return // It elects nobody, though beside a sole voter it counts itself a majority.
 	}
-	stalled := e.now-e.stalledSince > e.timers.Grace
+	// A running replica advances for every peer status. Time in which it did not run, and so heard nobody, is no stall.
+	if e.now-e.ranAt > e.timers.ElectionTimeout {
+		e.wokeAt = e.now
+	}
+	e.ranAt = e.now
+	stalled := e.now-max(e.stalledSince, e.wokeAt) > e.timers.Grace
 	if !stalled || e.now < e.nextHolderAlarmAt {
 		return
 	}
