@@ -37,3 +37,5 @@ To allocate it, every replica would have to prepare files as far ahead as the le
 The simulator found it in 3 of 600 seeds with `--kafka`: "replica 5 says that disks are full, and none has been". The leader counted a peer that was out of touch, or had yet to measure its disk, as having no room. In a partition it then refused a large transaction as full, and every other append too while one was being published.
 
 The room is now unknown until a majority has reported it. A large transaction then gets `Busy`, and other appends are not held back, since no more than the uncommitted window can be added without a majority. `TestRoomThatIsNotKnownIsNotCalledFull` has the planner's half.
+
+The first cure missed members that are in touch and do not count yet, as after reboots. `quorumValue` gives those 0, which passed for no room. Seed 356 with `--kafka` showed it.

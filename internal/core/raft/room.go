@@ -72,12 +72,12 @@ func (s *Space) UntilFull() (bytes int64, known bool) {
 	if !leads {
 		return 0, false
 	}
-	const unknown = math.MinInt64
+	const unknown = 0 // As quorumValue has it for a member that does not count yet.
 	reach := func(room wire.Room, unclaimedFiles int64) int64 {
 		if unclaimedFiles == wire.Unmeasured {
 			return unknown
 		}
-		return int64(room.Before) + unclaimedFiles
+		return max(int64(room.Before)+unclaimedFiles, 1)
 	}
 	before := quorumValue(l, func(p *progress) int64 {
 		if p.id == l.config.ID {
