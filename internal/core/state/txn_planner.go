@@ -228,6 +228,8 @@ func (t *txn) repeatOutcome(request *wire.TxnRequest) *wire.Result {
 	switch {
 	case t.Outcome == wire.TxnFailed && (wantsCommit || !isCurrent):
 		return t.checkProducer(&request.TxnRef)
+	case t.Outcome == wire.TxnCommitted && !wantsCommit && request.OwnEpoch && !isCurrent:
+		return t.checkProducer(&request.TxnRef) // Its commit gave it no new epoch, so this is the abort of its next transaction.
 	case wantsCommit != (t.Outcome == wire.TxnCommitted):
 		return new(refusal(wire.NoTxn, "the transaction of %q has already ended the other way", request.Name))
 	}
