@@ -38,6 +38,8 @@ type Bug struct {
 	Edits    []Edit `toml:"edit"`
 	MaskedBy string `toml:"masked_by"`
 	Unmask   []Edit `toml:"unmask"`
+	// Elusive says that no seed is known to catch it, so a replay leaves it out. The README lists those among the known issues.
+	Elusive bool `toml:"elusive"`
 }
 
 // Edit replaces some text in a package. Any run of white space in Old matches any other.
