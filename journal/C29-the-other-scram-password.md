@@ -6,12 +6,25 @@
 
 **Cause,** from reading. As in Kafka, each mechanism has its own keys. A request carries a salted hash, from which the other's cannot be derived.
 
-**Fix, in part.** To replace one mechanism's keys removes the other's, unless those are newer than the ones replaced. The user's row records which was set last (`User.SetLast`, state version 6). To add or delete a mechanism leaves the other, since that is how people move from one to the other.
+**The order of requests cannot decide it.** Take three requests: set A, set B, set A. They may be "both were set in turn, and now one is replaced", where B must go.
+Or they may be "the user had only A, and now both get a new password in turn", where B must stay. The requests carry salted hashes by different functions, so no node can compare their passwords.
 
-**Rejected, on paper.** A rule with no record, "a replacement always removes the other", locks out clients when a user has only SHA-512 and an admin sets SHA-256 and then SHA-512.
+| option | verdict |
+| --- | --- |
+| A replacement always removes the other. | In the second story B does not work, though its request succeeded. |
+| It removes the other unless that is newer. | The first fix. In the first story, which is the commoner, the old password stayed for good. |
+| Refuse the third request. | Every script that sets both in turn fails at its second run, and both old passwords stay. |
+| Keep B if it was set in the last five minutes. | A new user's password that is replaced at once stays. |
+| Keep B if, besides, it was set four times nearer to this request than to the A that is replaced. | Chosen. Where the times do not tell, B goes. |
 
-**What is left.** Those same three requests are also "both were set in turn long ago, and now one is replaced". Only their timing differs, and we would not guess by that. `TestAPasswordThatWasSetInTurnIsReplacedForBothMechanisms` shows it.
+**Fix.** Each mechanism's keys record when a Kafka request set them (`Verifier.SetAt`, state version 6), and `isOneChange` has the rule.
+To add or delete a mechanism leaves the other, since that is how people move from one to the other.
 
-**Cost.** A user of an earlier release counts as having had both set together. If it had two passwords on purpose, replacing one removes the other once. `TestBothMechanismsCanBeSetInTurn` has the orders.
+**What is left.** Someone gives an old user's old password to B, and within five minutes replaces only A. That is the second story in every byte that a node can read, and in its times.
+The times are the doors' own, so a clock that is wrong by about the password's age could also keep B.
 
-**Test.** `TestAReplacedPasswordHoldsForNeitherMechanism`. It looks at the user's keys, and makes no login.
+**Cost.** One who takes over five minutes between the two requests of the second story must set B again. No client was using it.
+A user of an earlier release counts as having had both set together. If it had two passwords on purpose, replacing one removes the other once.
+
+**Tests.** `TestAReplacedPasswordHoldsForNeitherMechanism`, `TestBothMechanismsCanBeSetInTurn`, whose requests now have times, and `TestAPasswordThatWasSetInTurnIsReplacedForBothMechanisms`,
+which was expected to fail. `TestAnOldPasswordThatWasJustGivenToTheOtherMechanismIsReplacedToo` shows what is left.

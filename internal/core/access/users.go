@@ -71,7 +71,7 @@ func holdsTheKeys(user *wire.User) bool {
 }
 
 func keepKeys(asked *wire.Verifier, old wire.Verifier) {
-	if *asked == (wire.Verifier{Iterations: old.Iterations, Salt: old.Salt}) {
+	if *asked == (wire.Verifier{Iterations: old.Iterations, Salt: old.Salt, SetAt: old.SetAt}) {
 		*asked = old
 	}
 }
@@ -132,6 +132,7 @@ func (d *Draft) Edit(name string) *wire.User {
 		for _, names := range []*[]string{&user.Read, &user.Append, &user.Admin, &user.Groups} {
 			*names = slices.Clone(*names)
 		}
+		user.ACLOrigins = slices.Clone(user.ACLOrigins)
 		if d.edited == nil {
 			d.edited = make(map[string]*wire.User)
 		}

@@ -18,7 +18,7 @@ type Admission struct {
 // Admission is what a door gives those who log in as the user. A limit on rate is no part of it, since that changes within a session.
 func (u *User) Admission() Admission {
 	judged := *u
-	judged.AppendRate, judged.ReadRate = 0, 0
+	judged.AppendRate, judged.ReadRate, judged.ACLOrigins = 0, 0, nil
 	digest := sha256.Sum256(Marshal(nil, &judged))
 	return Admission{User: u.Name, Account: binary.LittleEndian.Uint64(digest[:])}
 }

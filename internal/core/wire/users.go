@@ -18,15 +18,35 @@ type Verifier struct {
 	Salt       string
 	// The keys are never sent to a client. Anyone who tries to log in is told the rest.
 	StoredKey, ServerKey string
+	// SetAt is when a Kafka request set this one, in Unix milliseconds by its door's clock. It is zero otherwise.
+	SetAt uint64
 }
+
+// ACLOrigin says which of a user's rights to some topics or groups were given by themselves, and so outlast an ACL for ALL.
+type ACLOrigin struct {
+	Kind   uint8 // Kafka's type of resource.
+	Prefix string
+	Singly RightSet
+}
+
+// RightSet has a bit for each of a user's four lists.
+type RightSet uint8
+
+// The rights.
+const (
+	ReadRight RightSet = 1 << iota
+	AppendRight
+	AdminRight
+	GroupsRight
+)
 
 // User is who may log in, and what they may then do. Package access gives the lists their meaning.
 type User struct {
 	Name                        string
 	Read, Append, Admin, Groups []string
 	Scram256, Scram512          Verifier
-	// SetLast is Kafka's number for the mechanism whose keys are the newer, or 0 if both were set together.
-	SetLast uint8
+	// ACLOrigins has an entry wherever the lists alone would mislead about what Kafka's ACL for ALL gave.
+	ACLOrigins []ACLOrigin
 	// AppendRate and ReadRate are in bytes a second at each node, or 0 for no limit.
 	AppendRate, ReadRate uint64
 	// AddedAfter tells the user from any earlier one of its name. It is the end of the version of the users that it was added to, which
@@ -50,6 +70,9 @@ func (u *User) Size() int {
 		for _, name := range names {
 			size += perName + len(name)
 		}
+	}
+	for _, origin := range u.ACLOrigins {
+		size += 2*perName + len(origin.Prefix)
 	}
 	for _, v := range [...]*Verifier{&u.Scram256, &u.Scram512} {
 		size += len(v.Salt) + len(v.StoredKey) + len(v.ServerKey)
@@ -236,7 +259,13 @@ func (u *User) Fields(c *Codec) {
 	Uint(c, &u.ReadRate)
 	if c.Since(6) {
 		Uint(c, &u.AddedAfter)
-		Uint(c, &u.SetLast)
+		Uint(c, &u.Scram256.SetAt)
+		Uint(c, &u.Scram512.SetAt)
+		Each(c, &u.ACLOrigins, func(c *Codec, origin *ACLOrigin) {
+			Uint(c, &origin.Kind)
+			c.Text(&origin.Prefix)
+			Uint(c, &origin.Singly)
+		})
 	}
 }
 

@@ -23,7 +23,6 @@ func Set(user *wire.User, password string) error {
 	if password == "" || len(password) > maxBytes || strings.ContainsFunc(password, unicode.IsControl) {
 		return fmt.Errorf("a password is one line of 1 to %d bytes", maxBytes)
 	}
-	user.SetLast = 0
 	return cmp.Or(derive(&user.Scram256, sha256.New, password), derive(&user.Scram512, sha512.New, password))
 }
 

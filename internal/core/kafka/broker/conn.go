@@ -68,6 +68,8 @@ type Config struct {
 	Crowded bool
 	// HasUsers says that the cluster has security.
 	HasUsers bool
+	// UnixMillis is this node's date. It is needed only with HasUsers.
+	UnixMillis func() int64
 	// Rights are the user's. Nil allows all.
 	Rights *access.Rights
 	// ShortOfMemory says whether the user's replies are piling up, so that nothing should be read ahead, and little kept.

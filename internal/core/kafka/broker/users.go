@@ -24,7 +24,7 @@ func administerUsers(c *Conn, x *exchange) {
 	}
 	switch {
 	case !c.config.HasUsers && x.Body.Key() == kmsg.DescribeClientQuotas.Int16():
-		x.response, _ = useradmin.Serve(x.Body, wire.Users{})
+		x.response, _ = useradmin.Serve(x.Body, wire.Users{}, 0)
 		return
 	case !c.config.HasUsers: // MirrorMaker and consoles go on after this code.
 		refuse(protocol.SecurityDisabled, "this cluster has no [security], and so no users")
@@ -35,7 +35,7 @@ func administerUsers(c *Conn, x *exchange) {
 	}
 	c.consult(x, &wire.CatalogRequest{Linearizable: true, ListUsers: true}, func(catalog *wire.Catalog) {
 		var change *wire.UsersRequest
-		x.response, change = useradmin.Serve(x.Body, catalog.Users)
+		x.response, change = useradmin.Serve(x.Body, catalog.Users, c.config.UnixMillis())
 		switch x.Body.(type) {
 		case *kmsg.DescribeACLsRequest, *kmsg.DescribeClientQuotasRequest, *kmsg.DescribeUserSCRAMCredentialsRequest:
 			return

@@ -10,7 +10,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// ACLs are a view of the four rights, and nothing else is stored:
+// ACLs are a view of the four rights:
 //
 //	read    READ of a topic
 //	append  WRITE of a topic
@@ -60,29 +60,33 @@ type grant struct {
 	operations []kmsg.ACLOperation
 	right      func(*wire.User) *[]string
 	prefix     string
+	fromAll    bool // An ACL for ALL gave it, and nothing else did.
 }
 
 func grantsOf(user *wire.User) (grants []grant) {
-	list := func(kind kmsg.ACLResourceType, right func(*wire.User) *[]string, operations ...kmsg.ACLOperation) {
+	origins := originsOf(user)
+	list := func(kind kmsg.ACLResourceType, bit wire.RightSet, right func(*wire.User) *[]string, operations ...kmsg.ACLOperation) {
 		for _, prefix := range *right(user) {
-			g := grant{resourceOf(kind, prefix), operations, right, prefix}
+			g := grant{resourceOf(kind, prefix), operations, right, prefix, origins[resourceOf(kind, prefix)].singly&bit == 0}
 			if right(user) == &user.Admin && prefix == access.Everything {
 				g.resource, g.operations = resource{cluster, clusterName, literal}, []kmsg.ACLOperation{kmsg.ACLOperationAlter}
+				g.fromAll = origins[g.resource].singly == 0
 			}
 			grants = append(grants, g)
 		}
 	}
-	list(topic, func(u *wire.User) *[]string { return &u.Read }, kmsg.ACLOperationRead)
-	list(topic, func(u *wire.User) *[]string { return &u.Append }, kmsg.ACLOperationWrite)
-	list(topic, func(u *wire.User) *[]string { return &u.Admin }, adminOperations()...)
-	list(group, func(u *wire.User) *[]string { return &u.Groups }, kmsg.ACLOperationRead)
+	list(topic, wire.ReadRight, func(u *wire.User) *[]string { return &u.Read }, kmsg.ACLOperationRead)
+	list(topic, wire.AppendRight, func(u *wire.User) *[]string { return &u.Append }, kmsg.ACLOperationWrite)
+	list(topic, wire.AdminRight, func(u *wire.User) *[]string { return &u.Admin }, adminOperations()...)
+	list(group, wire.GroupsRight, func(u *wire.User) *[]string { return &u.Groups }, kmsg.ACLOperationRead)
 	return grants
 }
 
 type filter kmsg.DeleteACLsRequestFilter
 
-// matches takes ALL for any operation, since that is what an ACL for ALL has become.
-func (f *filter) matches(principal string, r resource, operation kmsg.ACLOperation) bool {
+// matches takes ALL for the operations that an ACL for ALL has become.
+func (f *filter) matches(principal string, g grant, operation kmsg.ACLOperation) bool {
+	r := g.resource
 	admits := func(wanted *string, text string) bool { return wanted == nil || *wanted == text }
 	isNamed := admits(f.ResourceName, r.name)
 	switch f.ResourcePatternType {
@@ -94,7 +98,7 @@ func (f *filter) matches(principal string, r resource, operation kmsg.ACLOperati
 	}
 	return isNamed && admits(f.Principal, principal) && admits(f.Host, anyHost) &&
 		(f.ResourceType == kmsg.ACLResourceTypeAny || f.ResourceType == r.kind) &&
-		(f.Operation == kmsg.ACLOperationAny || f.Operation == all || f.Operation == operation) &&
+		(f.Operation == kmsg.ACLOperationAny || f.Operation == all && g.fromAll || f.Operation == operation) &&
 		(f.PermissionType == kmsg.ACLPermissionTypeAny || f.PermissionType == allow)
 }
 
@@ -108,7 +112,7 @@ func describeACLs(request *kmsg.DescribeACLsRequest, response *kmsg.DescribeACLs
 		principal := principalPrefix + user.Name
 		for _, g := range grantsOf(user) {
 			for _, operation := range g.operations {
-				if !wanted.matches(principal, g.resource, operation) {
+				if !wanted.matches(principal, g, operation) {
 					continue
 				}
 				if _, isListed := places[g.resource]; !isListed {
@@ -132,7 +136,7 @@ func deleteACLs(request *kmsg.DeleteACLsRequest, response *kmsg.DeleteACLsRespon
 		principal := principalPrefix + user.Name
 		for _, g := range grantsOf(user) {
 			at := slices.IndexFunc(request.Filters, func(f kmsg.DeleteACLsRequestFilter) bool {
-				return slices.ContainsFunc(g.operations, func(o kmsg.ACLOperation) bool { return (*filter)(&f).matches(principal, g.resource, o) })
+				return slices.ContainsFunc(g.operations, func(o kmsg.ACLOperation) bool { return (*filter)(&f).matches(principal, g, o) })
 			})
 			if at < 0 {
 				continue
@@ -145,6 +149,9 @@ func deleteACLs(request *kmsg.DeleteACLsRequest, response *kmsg.DeleteACLsRespon
 					Principal: principal, Host: anyHost, Operation: operation, PermissionType: allow,
 				})
 			}
+		}
+		if edited := draft.Peek(user.Name); edited != user {
+			originsOf(user).record(edited)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package useradmin
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -42,10 +43,17 @@ func createACLs(request *kmsg.CreateACLsRequest, draft *access.Draft) *Refusal {
 		}
 		acls[i], asked[a] = a, true
 	}
+	known := map[string]origins{}
 	for _, a := range acls {
-		if refusal := a.give(draft.Edit(a.user), asked); refusal != nil {
+		if known[a.user] == nil {
+			known[a.user] = originsOf(draft.Peek(a.user))
+		}
+		if refusal := a.give(draft.Edit(a.user), asked, known[a.user]); refusal != nil {
 			return refusal
 		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(known)) {
+		known[name].record(draft.Edit(name))
 	}
 	for _, a := range acls {
 		if !a.holdsFor(access.RightsOf(draft.Peek(a.user))) {
@@ -57,25 +65,28 @@ func createACLs(request *kmsg.CreateACLsRequest, draft *access.Draft) *Refusal {
 }
 
 // give adds the rights that an ACL stands for, if any.
-func (a acl) give(user *wire.User, asked map[acl]bool) *Refusal {
+func (a acl) give(user *wire.User, asked map[acl]bool, known origins) *Refusal {
 	prefix := a.prefix()
-	add := func(right *[]string, kind kmsg.ACLResourceType, needed ...kmsg.ACLOperation) (given bool) {
+	add := func(right *[]string, bit wire.RightSet, kind kmsg.ACLResourceType, needed ...kmsg.ACLOperation) (given bool) {
 		isMissing := func(o kmsg.ACLOperation) bool { return !asked[acl{a.user, a.resource, o}] }
 		given = a.kind == kind && (a.operation == all || !slices.ContainsFunc(needed, isMissing))
 		if given && !slices.Contains(*right, prefix) {
 			*right = append(*right, prefix)
 		}
+		if was := known[a.resource]; given && slices.Contains(needed, a.operation) {
+			known[a.resource] = origin{was.held | bit, was.singly | bit}
+		}
 		return given
 	}
-	add(&user.Read, topic, kmsg.ACLOperationRead)
-	add(&user.Append, topic, kmsg.ACLOperationWrite)
-	add(&user.Groups, group, kmsg.ACLOperationRead)
+	add(&user.Read, wire.ReadRight, topic, kmsg.ACLOperationRead)
+	add(&user.Append, wire.AppendRight, topic, kmsg.ACLOperationWrite)
+	add(&user.Groups, wire.GroupsRight, group, kmsg.ACLOperationRead)
 	isClusterAdmin := slices.Contains(user.Admin, access.Everything)
-	if add(&user.Admin, topic, adminOperations()...) && prefix == access.Everything && !isClusterAdmin {
+	if add(&user.Admin, wire.AdminRight, topic, adminOperations()...) && prefix == access.Everything && !isClusterAdmin {
 		return invalid("in Tideline whoever administers every topic administers the cluster and its users too. If you mean that, first allow ALTER of the cluster")
 	}
 	prefix = access.Everything
-	add(&user.Admin, cluster, kmsg.ACLOperationAlter)
+	add(&user.Admin, wire.AdminRight, cluster, kmsg.ACLOperationAlter)
 	return nil
 }
 

@@ -65,7 +65,15 @@ func alteredUsers(request *kmsg.AlterUserSCRAMCredentialsRequest) (names []strin
 	return slices.Compact(names)
 }
 
-func alterCredentials(request *kmsg.AlterUserSCRAMCredentialsRequest, draft *access.Draft) *Refusal {
+// isOneChange reports whether the other mechanism was set as the first half of the change that now replaces this one.
+// Only its time can show that: see journal/C29-the-other-scram-password.md.
+func isOneChange(replaced, other wire.Verifier, now int64) bool {
+	const longestPauseMillis, nearer = 5 * 60 * 1000, 4
+	pause := max(now-int64(other.SetAt), int64(other.SetAt)-now) // Two doors' clocks may differ.
+	return pause <= longestPauseMillis && nearer*pause < int64(other.SetAt)-int64(replaced.SetAt)
+}
+
+func alterCredentials(request *kmsg.AlterUserSCRAMCredentialsRequest, draft *access.Draft, now int64) *Refusal {
 	unknown := &Refusal{protocol.UnsupportedSASLMechanism, "the mechanisms are SCRAM-SHA-256 and SCRAM-SHA-512"}
 	for _, deletion := range request.Deletions {
 		verifier, _ := verifierOf(draft.Edit(deletion.Name), deletion.Mechanism)
@@ -77,23 +85,20 @@ func alterCredentials(request *kmsg.AlterUserSCRAMCredentialsRequest, draft *acc
 		}
 		*verifier = wire.Verifier{}
 	}
-	setHere := map[string]int8{}
+	setHere := map[*wire.Verifier]bool{}
 	for _, u := range request.Upsertions {
 		user := draft.Edit(u.Name)
 		verifier, newHash := verifierOf(user, u.Mechanism)
 		if verifier == nil {
 			return unknown
 		}
-		// The other mechanism's keys cannot be derived from these, and may be those of the password that is being replaced. So they
-		// go too, unless they were set after it, as by someone who sets both in turn.
-		if otherIsNewer := user.SetLast != 0 && user.SetLast != uint8(u.Mechanism); verifier.Iterations != 0 && !otherIsNewer {
-			user.Scram256, user.Scram512 = wire.Verifier{}, wire.Verifier{}
+		// The other mechanism's keys cannot be derived from these, and may be those of the password that is being replaced.
+		other, _ := verifierOf(user, scram256+scram512-u.Mechanism)
+		if verifier.Iterations != 0 && !setHere[other] && !isOneChange(*verifier, *other, now) {
+			*other = wire.Verifier{}
 		}
-		if user.SetLast = uint8(u.Mechanism); setHere[u.Name] != 0 && setHere[u.Name] != u.Mechanism {
-			user.SetLast = 0
-		}
-		setHere[u.Name] = u.Mechanism
 		*verifier = access.NewVerifier(newHash, u.SaltedPassword, string(u.Salt), uint32(u.Iterations))
+		verifier.SetAt, setHere[verifier] = uint64(now), true
 		if err := cmp.Or(wire.CheckUserName(u.Name), access.CheckVerifier(*verifier, len(u.SaltedPassword))); err != nil {
 			return &Refusal{protocol.UnacceptableCredential, err.Error()}
 		}

@@ -34,7 +34,8 @@ func Serves(request kmsg.Request) bool {
 }
 
 // Serve returns the response to a request. If there is a change too, the response holds only once that is saved.
-func Serve(request kmsg.Request, users wire.Users) (kmsg.Response, *wire.UsersRequest) {
+// The time is in Unix milliseconds.
+func Serve(request kmsg.Request, users wire.Users, now int64) (kmsg.Response, *wire.UsersRequest) {
 	draft, response := &access.Draft{Users: users}, Respond(request, Refusal{})
 	var refusal *Refusal
 	switch request := request.(type) {
@@ -53,7 +54,7 @@ func Serve(request kmsg.Request, users wire.Users) (kmsg.Response, *wire.UsersRe
 	case *kmsg.DescribeUserSCRAMCredentialsRequest:
 		describeCredentials(request, response.(*kmsg.DescribeUserSCRAMCredentialsResponse), draft)
 	case *kmsg.AlterUserSCRAMCredentialsRequest:
-		refusal = alterCredentials(request, draft)
+		refusal = alterCredentials(request, draft, now)
 	}
 	if refusal != nil {
 		return Respond(request, *refusal), nil

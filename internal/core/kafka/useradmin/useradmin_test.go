@@ -6,7 +6,9 @@ import (
 	"crypto/sha512"
 	"reflect"
 	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -16,10 +18,19 @@ import (
 )
 
 func changedBy(t *testing.T, users wire.Users, request kmsg.Request) wire.Users {
+	return changedAt(t, users, request, 0)
+}
+
+func changedAt(t *testing.T, users wire.Users, request kmsg.Request, elapsed time.Duration) wire.Users {
 	t.Helper()
-	response, change := Serve(request, users)
+	const start = 1_800_000_000_000
+	response, change := Serve(request, users.WithoutKeys(), start+elapsed.Milliseconds())
 	if change != nil {
-		return users.With(&change.Change, users.Version)
+		command, result := access.Decide(users, change)
+		if command == nil {
+			t.Fatalf("%T got %+v", request, result)
+		}
+		return users.With(command, users.Version)
 	}
 	if !reflect.DeepEqual(response, Respond(request, Refusal{})) {
 		t.Fatalf("%T got %+v", request, response)
@@ -28,21 +39,46 @@ func changedBy(t *testing.T, users wire.Users, request kmsg.Request) wire.Users 
 }
 
 func TestRemovingAllLeavesAReadThatWasGivenByItself(t *testing.T) {
-	bug, users := knownbug.Expect(t, "outside-7"), wire.Users{All: []*wire.User{{Name: "ann"}}}
-	for _, operation := range []kmsg.ACLOperation{all, kmsg.ACLOperationRead} {
-		users = changedBy(t, users, &kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
-			ResourceType: topic, ResourceName: "orders", ResourcePatternType: literal,
-			Principal: "User:ann", Host: anyHost, Operation: operation, PermissionType: allow,
-		}}})
-	}
-	if len(users.Find("ann").Read) == 0 {
-		t.Fatal("the user was given no right to read")
-	}
-	users = changedBy(t, users, &kmsg.DeleteACLsRequest{Filters: []kmsg.DeleteACLsRequestFilter{{
-		ResourceType: topic, ResourceName: new("orders"), ResourcePatternType: literal, Operation: all, PermissionType: allow,
-	}}})
-	if len(users.Find("ann").Read) == 0 {
-		bug.Errorf("the user can no longer read")
+	operations := map[string]kmsg.ACLOperation{"all": all, "any": kmsg.ACLOperationAny, "read": kmsg.ACLOperationRead, "write": kmsg.ACLOperationWrite, "alter": kmsg.ACLOperationAlter}
+	its := []string{"=" + clusterName}
+	for _, test := range []struct {
+		kind  kmsg.ACLResourceType
+		user  wire.User
+		steps string
+		want  wire.RightSet
+	}{
+		{topic, wire.User{}, "+all +read -all", wire.ReadRight},
+		{topic, wire.User{}, "+write +all +all -all -all", wire.AppendRight},
+		{topic, wire.User{}, "+all +all -all", 0},
+		{topic, wire.User{}, "+all -read -all", 0},
+		{topic, wire.User{}, "+all +read -read +all -all", 0},
+		{topic, wire.User{}, "+all +read -any", 0},
+		{topic, wire.User{Read: its}, "+all -all", wire.ReadRight},
+		{topic, wire.User{Read: its, Append: its, Admin: its}, "-all", 0},
+		{topic, wire.User{Read: its, Append: its, Admin: its}, "+read -all", wire.ReadRight},
+		{group, wire.User{}, "+all +read -all -all", wire.GroupsRight},
+		{group, wire.User{}, "+all -all", 0},
+		{cluster, wire.User{}, "+all +alter -all", wire.AdminRight},
+		{cluster, wire.User{}, "+all -all", 0},
+	} {
+		test.user.Name = "ann"
+		users := wire.Users{All: []*wire.User{&test.user}}
+		for _, step := range strings.Fields(test.steps) {
+			var request kmsg.Request = &kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
+				ResourceType: test.kind, ResourceName: clusterName, ResourcePatternType: literal,
+				Principal: "User:ann", Host: anyHost, Operation: operations[step[1:]], PermissionType: allow,
+			}}}
+			if step[0] == '-' {
+				request = &kmsg.DeleteACLsRequest{Filters: []kmsg.DeleteACLsRequestFilter{{
+					ResourceType: test.kind, ResourceName: new(clusterName), ResourcePatternType: literal, Operation: operations[step[1:]], PermissionType: allow,
+				}}}
+			}
+			users = changedBy(t, users, request)
+		}
+		ann := users.Find("ann")
+		if got := wire.RightSet(len(ann.Read) | len(ann.Append)<<1 | len(ann.Admin)<<2 | len(ann.Groups)<<3); got != test.want {
+			t.Errorf("after %s of a %v the user is %+v", test.steps, test.kind, *ann)
+		}
 	}
 }
 
@@ -68,7 +104,16 @@ func TestAReplacedPasswordHoldsForNeitherMechanism(t *testing.T) {
 }
 
 // afterSetting returns whose keys a user is left with. Each request sets the mechanisms that it lists to a password of its own number, from 1.
-func afterSetting(t *testing.T, requests ...[]int8) (passwords [2]string) {
+// They are two seconds apart, but for a pause after the first.
+func afterSetting(t *testing.T, pause time.Duration, requests ...[]int8) (passwords [2]string) {
+	times := []time.Duration{0}
+	for number := range requests {
+		times = append(times, pause+time.Duration(number)*2*time.Second)
+	}
+	return afterSettingAt(t, times, requests...)
+}
+
+func afterSettingAt(t *testing.T, times []time.Duration, requests ...[]int8) (passwords [2]string) {
 	var users wire.Users
 	for number, mechanisms := range requests {
 		request := new(kmsg.AlterUserSCRAMCredentialsRequest)
@@ -78,7 +123,7 @@ func afterSetting(t *testing.T, requests ...[]int8) (passwords [2]string) {
 				Salt: []byte(strconv.Itoa(number + 1)), SaltedPassword: make([]byte, sha256.Size*int(mechanism)),
 			})
 		}
-		users = changedBy(t, users, request)
+		users = changedAt(t, users, request, times[number])
 	}
 	return [2]string{users.Find("ann").Scram256.Salt, users.Find("ann").Scram512.Salt}
 }
@@ -98,16 +143,30 @@ func TestBothMechanismsCanBeSetInTurn(t *testing.T) {
 		{[][]int8{both, both, first}, [2]string{"3", ""}},
 		{[][]int8{first, second, second}, [2]string{"", "3"}},
 	} {
-		if got := afterSetting(t, test.requests...); got != test.want {
+		if got := afterSetting(t, time.Hour, test.requests...); got != test.want {
 			t.Errorf("after %v the user has the passwords %q, not %q", test.requests, got, test.want)
 		}
 	}
 }
 
-// These are the requests of one who sets both in turn, for a user that had only the first.
 func TestAPasswordThatWasSetInTurnIsReplacedForBothMechanisms(t *testing.T) {
+	for _, times := range [][]time.Duration{
+		{0, 2 * time.Second, 24 * time.Hour},
+		{0, 2 * time.Second, 4 * time.Second},
+		{0, 0, 0},
+		{0, 24 * time.Hour, 25 * time.Hour},
+		{0, 2 * time.Second, -time.Hour}, // At a door whose clock is behind.
+	} {
+		if got := afterSettingAt(t, times, []int8{scram256}, []int8{scram512}, []int8{scram256}); got != [2]string{"3", ""} {
+			t.Errorf("after requests at %v the user has the passwords %q", times, got)
+		}
+	}
+}
+
+// These are also the requests, and the times, of one who gives both a new password in turn.
+func TestAnOldPasswordThatWasJustGivenToTheOtherMechanismIsReplacedToo(t *testing.T) {
 	bug := knownbug.Expect(t, "C29")
-	if got := afterSetting(t, []int8{scram256}, []int8{scram512}, []int8{scram256}); got[1] != "" {
+	if got := afterSetting(t, time.Hour, []int8{scram256}, []int8{scram512}, []int8{scram256}); got[1] != "" {
 		bug.Errorf("SCRAM-SHA-512 still has its earlier keys")
 	}
 }

@@ -116,6 +116,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	config.Spread, config.Rights = int(d.connections.Add(1)), &user.Rights
 	config.Software = login.software
 	config.HasUsers = d.keyring != nil
+	config.UnixMillis = func() int64 { return time.Now().UnixMilli() }
 	config.Contests = d.contestsOf(user.Name)
 	config.ShortOfMemory = c.session.ShortOfMemory
 	config.Crowded = d.open.Add(1) > crowd

@@ -1,0 +1,62 @@
+package useradmin
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/access"
+	"tideline/internal/core/wire"
+)
+
+// origin is a user's rights to one resource, and those of them that it has other than by an ACL for ALL.
+type origin struct{ held, singly wire.RightSet }
+
+type origins map[resource]origin
+
+// presumedOrigins goes by the lists alone: whoever has every right to a resource has ALL of it.
+func presumedOrigins(user *wire.User) origins {
+	const ofTopics = wire.ReadRight | wire.AppendRight | wire.AdminRight
+	found := origins{}
+	note := func(kind kmsg.ACLResourceType, prefixes []string, right, every wire.RightSet) {
+		for _, prefix := range prefixes {
+			r := resourceOf(kind, prefix)
+			if held := found[r].held | right; held == every {
+				found[r] = origin{held: held}
+			} else {
+				found[r] = origin{held, held}
+			}
+		}
+	}
+	note(topic, user.Read, wire.ReadRight, ofTopics)
+	note(topic, user.Append, wire.AppendRight, ofTopics)
+	note(topic, user.Admin, wire.AdminRight, ofTopics)
+	note(group, user.Groups, wire.GroupsRight, wire.GroupsRight)
+	if access.Prefixes(user.Admin).CoverEverything() {
+		found[resource{cluster, clusterName, literal}] = origin{held: wire.AdminRight}
+	}
+	return found
+}
+
+func originsOf(user *wire.User) origins {
+	found := presumedOrigins(user)
+	for _, recorded := range user.ACLOrigins {
+		r := resourceOf(kmsg.ACLResourceType(recorded.Kind), recorded.Prefix)
+		found[r] = origin{found[r].held, found[r].held & recorded.Singly} // `tideline user` may have taken some away.
+	}
+	return found
+}
+
+// record keeps what could not be presumed, for a user whose rights have changed.
+func (known origins) record(user *wire.User) {
+	presumed := presumedOrigins(user)
+	byName := func(a, b resource) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.prefix(), b.prefix())) }
+	user.ACLOrigins = nil
+	for _, r := range slices.SortedFunc(maps.Keys(presumed), byName) {
+		if singly := known[r].singly & presumed[r].held; singly != presumed[r].singly {
+			user.ACLOrigins = append(user.ACLOrigins, wire.ACLOrigin{Kind: uint8(r.kind), Prefix: r.prefix(), Singly: singly})
+		}
+	}
+}
