@@ -32,6 +32,8 @@ var attacks = map[string]func(*target){
 	"odd-reads":       oddReads,
 	"wide-produce":    wideProduce,
 	"many-topics":     manyTopics,
+	"new-producers":   newProducers,
+	"new-txn-ids":     newTxnIDs,
 	"kafka-churn":     kafkaChurn,
 	"http-lines":      httpLines,
 	"cold-conditions": coldConditions,

@@ -52,9 +52,12 @@ func oddReads(t *target) {
 	}
 }
 
-// floodKafka sends one request over and over, on some connections to each node.
-func (t *target) floodKafka(connections int, request kmsg.Request) {
-	encoded := kafkaBytes(request)
+// floodKafka sends the same requests over and over, on some connections to each node.
+func (t *target) floodKafka(connections int, requests ...kmsg.Request) {
+	var encoded []byte
+	for _, request := range requests {
+		encoded = append(encoded, kafkaBytes(request)...)
+	}
 	for _, node := range t.Everyone() {
 		for range connections {
 			go func() {
@@ -89,6 +92,20 @@ func manyTopics(t *target) {
 		request.Topics = append(request.Topics, kmsg.MetadataRequestTopic{Topic: new(streamName(number))})
 	}
 	t.floodKafka(20, request)
+}
+
+// newProducers asks for producer IDs, and uses none.
+func newProducers(t *target) { t.floodKafka(20, &kmsg.InitProducerIDRequest{Version: 1}) }
+
+// newTxnIDs does the same for transactional IDs.
+func newTxnIDs(t *target) {
+	var requests []kmsg.Request
+	for number := range 1_000_000 {
+		requests = append(requests, &kmsg.InitProducerIDRequest{Version: 1, TransactionalID: new(streamName(number)), TransactionTimeoutMillis: 60_000})
+	}
+	for part := range slices.Chunk(requests, len(requests)/10) {
+		t.floodKafka(1, part...)
+	}
 }
 
 // kafkaChurn keeps the leader's watchdog busy with connections that come and go.
