@@ -1,8 +1,6 @@
 package useradmin
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -52,11 +50,16 @@ func originsOf(user *wire.User) origins {
 // record keeps what could not be presumed, for a user whose rights have changed.
 func (known origins) record(user *wire.User) {
 	presumed := presumedOrigins(user)
-	byName := func(a, b resource) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.prefix(), b.prefix())) }
 	user.ACLOrigins = nil
-	for _, r := range slices.SortedFunc(maps.Keys(presumed), byName) {
-		if singly := known[r].singly & presumed[r].held; singly != presumed[r].singly {
-			user.ACLOrigins = append(user.ACLOrigins, wire.ACLOrigin{Kind: uint8(r.kind), Prefix: r.prefix(), Singly: singly})
+	note := func(kind kmsg.ACLResourceType, prefixes []string) {
+		for _, prefix := range slices.Compact(slices.Sorted(slices.Values(prefixes))) {
+			r := resourceOf(kind, prefix)
+			if singly := known[r].singly & presumed[r].held; singly != presumed[r].singly {
+				user.ACLOrigins = append(user.ACLOrigins, wire.ACLOrigin{Kind: uint8(kind), Prefix: prefix, Singly: singly})
+			}
 		}
 	}
+	note(topic, slices.Concat(user.Read, user.Append, user.Admin))
+	note(group, user.Groups)
+	note(cluster, []string{access.Exactly + clusterName})
 }
