@@ -8,26 +8,53 @@ x-replica: &replica
   cap_drop: [ALL]
   ulimits: {nofile: 262144}
 
+# A replica gets only its own files, since tideline-setup also has the authority's key and the admin's password.
 # The host's /dev/shm holds the memory marks, since a container's own is lost at each restart, which then counts as a reboot.
 services:
   tideline-1:
     <<: *replica
     command: [serve, --config, /etc/tideline/node-1.toml]
-    volumes: ["./tideline-setup:/etc/tideline:ro", "data-1:/var/lib/tideline", "anchor-1:/var/lib/tideline-anchor", "/dev/shm:/run/tideline"]
+    volumes:
+      - ./tideline-setup/node-1.toml:/etc/tideline/node-1.toml:ro
+      - ./tideline-setup/node-1.crt:/etc/tideline/node-1.crt:ro
+      - ./tideline-setup/node-1.key:/etc/tideline/node-1.key:ro
+      - ./tideline-setup/ca.crt:/etc/tideline/ca.crt:ro
+      - ./tideline-setup/users.toml:/etc/tideline/users.toml:ro
+      - data-1:/var/lib/tideline
+      - anchor-1:/var/lib/tideline-anchor
+      - /dev/shm:/run/tideline
   tideline-2:
     <<: *replica
     command: [serve, --config, /etc/tideline/node-2.toml]
-    volumes: ["./tideline-setup:/etc/tideline:ro", "data-2:/var/lib/tideline", "anchor-2:/var/lib/tideline-anchor", "/dev/shm:/run/tideline"]
+    volumes:
+      - ./tideline-setup/node-2.toml:/etc/tideline/node-2.toml:ro
+      - ./tideline-setup/node-2.crt:/etc/tideline/node-2.crt:ro
+      - ./tideline-setup/node-2.key:/etc/tideline/node-2.key:ro
+      - ./tideline-setup/ca.crt:/etc/tideline/ca.crt:ro
+      - ./tideline-setup/users.toml:/etc/tideline/users.toml:ro
+      - data-2:/var/lib/tideline
+      - anchor-2:/var/lib/tideline-anchor
+      - /dev/shm:/run/tideline
   tideline-3:
     <<: *replica
     command: [serve, --config, /etc/tideline/node-3.toml]
-    volumes: ["./tideline-setup:/etc/tideline:ro", "data-3:/var/lib/tideline", "anchor-3:/var/lib/tideline-anchor", "/dev/shm:/run/tideline"]
+    volumes:
+      - ./tideline-setup/node-3.toml:/etc/tideline/node-3.toml:ro
+      - ./tideline-setup/node-3.crt:/etc/tideline/node-3.crt:ro
+      - ./tideline-setup/node-3.key:/etc/tideline/node-3.key:ro
+      - ./tideline-setup/ca.crt:/etc/tideline/ca.crt:ro
+      - ./tideline-setup/users.toml:/etc/tideline/users.toml:ro
+      - data-3:/var/lib/tideline
+      - anchor-3:/var/lib/tideline-anchor
+      - /dev/shm:/run/tideline
 
   # The command line, inside the replicas' network: docker compose run --rm cli status
   cli:
     image: ${TIDELINE_IMAGE:-tideline:0.1.0}
     profiles: [tools]
-    volumes: ["./tideline-setup:/etc/tideline:ro"]
+    volumes:
+      - ./tideline-setup/ca.crt:/etc/tideline/ca.crt:ro
+      - ./tideline-setup/admin.password:/etc/tideline/admin.password:ro
     environment:
       TIDELINE_ADDR: tideline-1:7100,tideline-2:7100,tideline-3:7100
       TIDELINE_CA: /etc/tideline/ca.crt

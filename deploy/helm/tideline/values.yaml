@@ -2,6 +2,7 @@
 
 image: "" # Required: where you pushed the image that `make dist` built.
 secret: "" # Required: a Secret with the node-N.* files, ca.crt and users.toml that `tideline init` wrote.
+extraFiles: [] # Other files of that Secret which every pod needs, such as the authority of a provider of tokens.
 replicas: 5 # As many as `tideline init` was given.
 
 # Founds a new cluster. Set it for `helm install` only, and turn it off straight after.

@@ -13,7 +13,15 @@ securityContext:
   readOnlyRootFilesystem: true
   capabilities: {drop: [ALL]}
 volumeMounts:
-  - {name: config, mountPath: /etc/tideline, readOnly: true}
+  {{- /* A pod sees only its own key. A mountPath cannot name the pod's number, so its files appear under every number. */}}
+  {{- range $number := until (int .Values.replicas) }}
+  {{- range list "toml" "crt" "key" }}
+  - {name: config, mountPath: /etc/tideline/node-{{ add1 $number }}.{{ . }}, subPathExpr: "node-$(NODE).{{ . }}", readOnly: true}
+  {{- end }}
+  {{- end }}
+  {{- range concat (list "ca.crt" "users.toml") (default list .Values.extraFiles) }}
+  - {name: config, mountPath: {{ print "/etc/tideline/" . | quote }}, subPath: {{ quote . }}, readOnly: true}
+  {{- end }}
   - {name: data, mountPath: /var/lib/tideline}
   - {name: anchor, mountPath: /var/lib/tideline-anchor}
   - {name: mark, mountPath: /run/tideline}
