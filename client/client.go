@@ -34,9 +34,12 @@ type Config struct {
 	// Token takes the place of User and Password where the cluster accepts bearer tokens. It is called for each connection,
 	// from any goroutine, so it should keep a token until that is about to expire. A connection ends with its token, and is made again.
 	Token func(ctx context.Context) (string, error)
-	// AvoidRelays keeps the client from any relay that is not in Addrs. A relay sees the password of whoever logs in
-	// there, so set this for a user whose rights are worth more than a relay is guarded.
-	// It is off because relays take load off the replicas. See journal/charging-users.md.
+	// TrustRelays lets a client with a password or a token use relays, gateways and edges that are not in Addrs, which takes load off
+	// the replicas. It is off because each sees the login, and is believed about the log. Set it if they are guarded as well as this
+	// user's rights deserve. See journal/K30-a-login-for-any-relay.md.
+	TrustRelays bool
+	// AvoidRelays keeps any client from those nodes, even one without a login. It overrules TrustRelays.
+	// It is off because relays take load off the replicas. See journal/relays.md.
 	AvoidRelays bool
 	// Zone is where the client runs, as the nodes there name it. It then reads and writes through those while they are fit.
 	// It is unset because only the user knows it. Set it if the cluster has zones. See journal/zones.md.
@@ -117,6 +120,7 @@ type Client struct {
 	timeout     time.Duration
 	quick       bool
 	avoidRelays bool
+	addrs       []string
 	born        time.Time
 	sockets     sync.WaitGroup // The goroutines of all links.
 
@@ -149,7 +153,8 @@ func New(config Config) (*Client, error) {
 		timeout:     cmp.Or(config.Timeout, DefaultTimeout),
 		born:        time.Now(),
 		quick:       config.QuickCallbacks,
-		avoidRelays: config.AvoidRelays,
+		avoidRelays: config.AvoidRelays || (config.User != "" || config.Token != nil) && !config.TrustRelays,
+		addrs:       slices.Clone(config.Addrs),
 		links:       map[caller.Link]*link{},
 		wakeAt:      caller.Never,
 		caller: caller.New(caller.Config{
@@ -171,8 +176,21 @@ func New(config Config) (*Client, error) {
 		c.dial = socket.DialTCP
 	}
 	c.flushed = new(flushOutcome)
-	c.dial = socket.Credentials{TLS: config.TLS, User: config.User, Password: config.Password, Token: config.Token}.Over(c.dial)
+	c.dial = socket.Credentials{TLS: config.TLS, User: config.User, Password: config.Password, Token: config.Token, Vet: c.vet}.Over(c.dial)
 	return c, nil
+}
+
+// vet goes by a node's certificate, since any node that the client has called on can say what is at an address.
+func (c *Client) vet(addr string, cluster wire.ClusterID, node wire.NodeID) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.caller.IsRemoved(cluster, node):
+		return fmt.Errorf("it has the certificate of replica %d, which was removed", node)
+	case node.IsRelay() && c.avoidRelays && !slices.Contains(c.addrs, addr):
+		return ErrRelayAvoided
+	}
+	return nil
 }
 
 // Close ends every call at once, as refused or unknown, and returns when the last callback has. To let submitted

@@ -119,7 +119,7 @@ type Status struct {
 	Archive ArchiveStatus // As the best informed replica sees it.
 }
 
-// ErrRelayAvoided is the Err of a relay that was not asked, because of Config.AvoidRelays.
+// ErrRelayAvoided is the Err of a relay that was not asked, because of Config.TrustRelays or Config.AvoidRelays.
 var ErrRelayAvoided = errors.New("the relay was not asked, since it would see the password")
 
 // Node is a member or a relay, and what it said.

@@ -46,6 +46,8 @@ func newBenchCommand() *cobra.Command {
 	// Relays take readers off the replicas. None by default, since here they share the one machine. Use it to try a workload
 	// with relays. See journal/relays.md.
 	flags.IntVar(&b.Relays, "relays", 0, "start this many relays too")
+	// Off, since a relay may be less well guarded than the password. See journal/K30-a-login-for-any-relay.md.
+	flags.BoolVar(&b.TrustRelays, "trust-relays", false, "with --addr and a login, use and audit the relays too, which shows them the password")
 	flags.StringVar(&b.Zone, "zone", "", "with --addr: the zone that the clients are in")
 	// Gives figures that compare with Kafka's own. Off, since the native protocol is the usual one. Use it for Kafka's clients
 	// or servers. See journal/kafka-speed.md.

@@ -47,6 +47,7 @@ func (c *connection) with(work func(*client.Client) error) error {
 	}
 	c.config.TLS, c.config.User, c.config.Password, c.config.Token = proof.TLS, proof.User, proof.Password, proof.Token
 	c.config.AvoidRelays = (proof.Password != "" || proof.Token != nil) && !c.trustRelays
+	c.config.TrustRelays = c.trustRelays
 	log, err := client.New(c.config)
 	if err != nil {
 		return exitError{exitUsage, err}

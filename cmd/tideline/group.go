@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 
 	"tideline/client"
+	"tideline/internal/net/socket"
 )
 
 func newGroupCommand() *cobra.Command {
@@ -136,7 +138,7 @@ func (c *connection) withCoordinator(ctx context.Context, log *client.Client, wo
 	if len(seeds) == 0 {
 		return exitError{exitRefused, errors.New("no replica has a kafka address, so there are no groups to change")}
 	}
-	options := []kgo.Opt{kgo.SeedBrokers(seeds...), kgo.DialTLSConfig(c.config.TLS), kgo.DialTimeout(c.config.Timeout / 4)}
+	options := []kgo.Opt{kgo.SeedBrokers(seeds...), kgo.Dialer(c.kafkaDialer(seeds))}
 	if c.config.User != "" {
 		options = append(options, kgo.SASL(plain.Auth{User: c.config.User, Pass: c.config.Password}.AsMechanism()))
 	} else if c.config.Token != nil {
@@ -153,6 +155,26 @@ func (c *connection) withCoordinator(ctx context.Context, log *client.Client, wo
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
 	return classifyKafkaError(work(ctx, admin))
+}
+
+// kafkaDialer calls on a replica in place of a relay that must not see the login. Every node serves every partition.
+func (c *connection) kafkaDialer(replicas []string) func(ctx context.Context, network, address string) (net.Conn, error) {
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, c.config.Timeout/4)
+		defer cancel()
+		return socket.Credentials{TLS: c.config.TLS}.Over(socket.DialTCP)(ctx, address)
+	}
+	return func(ctx context.Context, _, address string) (conn net.Conn, err error) {
+		if !c.config.AvoidRelays || slices.Contains(replicas, address) {
+			return dial(ctx, address)
+		}
+		for _, replica := range replicas {
+			if conn, err = dial(ctx, replica); err == nil {
+				break
+			}
+		}
+		return conn, err
+	}
 }
 
 func classifyKafkaError(err error) error {

@@ -172,7 +172,11 @@ func (s *setup) memberOn(host string, id wire.NodeID) (config.Member, error) {
 		host = name
 	}
 	at := func(offset int) string { return net.JoinHostPort(strings.Trim(host, "[]"), strconv.Itoa(port+offset)) }
-	return config.Member{ID: id, Addr: at(0), Peer: at(peerOffset), Kafka: at(kafkaOffset), HTTP: at(httpOffset)}, nil
+	member := config.Member{ID: id, Addr: at(0), Peer: at(peerOffset), HTTP: at(httpOffset)}
+	if !id.IsRelay() { // Kafka's clients log in wherever they are sent, so only the operator may send them to a relay.
+		member.Kafka = at(kafkaOffset)
+	}
+	return member, nil
 }
 
 func nodeName(id wire.NodeID) string { return fmt.Sprintf("node-%d", id) }
@@ -309,9 +313,6 @@ func (s *setup) addHost(host string, first wire.NodeID, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if id.IsGateway() {
-		member.Kafka = ""
-	}
 	common.Members = nil
 	taken := map[string]bool{member.Addr: true} // A replacement may have the address of the replica that it replaces.
 	for _, other := range known {
@@ -338,6 +339,9 @@ func (s *setup) explainHost(member config.Member, out io.Writer) error {
 	}
 	if member.ID.IsEdge() {
 		kind, last = "edge", "That is all. It finds a relay, and that relay's readers find it."
+	}
+	if member.ID.IsRelay() {
+		last += "\n   It sees their passwords, so Go clients need TrustRelays. Kafka's go only to a relay whose config you give a kafka address."
 	}
 	_, err := fmt.Fprintf(out, `Wrote the files of %s %d.
 

@@ -27,7 +27,7 @@ func (c *cluster) connectAs(user, secret, clientID string, timeout Time) *client
 		<-c.upgraded
 	}
 	log, err := client.New(client.Config{
-		Addrs: c.addresses((*node).native), TLS: c.tls, User: user, Password: secret, ClientID: clientID, Timeout: timeout,
+		Addrs: c.addresses((*node).native), TLS: c.tls, User: user, Password: secret, ClientID: clientID, Timeout: timeout, TrustRelays: true,
 	})
 	must(err)
 	return log

@@ -41,7 +41,7 @@ func gateways(c *cluster) {
 	c.start(g...)
 	secret := addUser(c, "clerk", "--append", "s1")
 	confined := func(user, secret string) *client.Client {
-		log, err := client.New(client.Config{Addrs: addrs, TLS: c.tls, User: user, Password: secret, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		log, err := client.New(client.Config{Addrs: addrs, TLS: c.tls, User: user, Password: secret, TrustRelays: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			if !slices.Contains(addrs, addr) {
 				return nil, errors.New("only gateways are in reach")
 			}

@@ -79,7 +79,7 @@ func recordOutside(name, program string, way entrance, meanwhile func()) *Histor
 }
 
 func (c *cluster) discover(addrs []string) []client.Node {
-	log, err := client.New(client.Config{Addrs: addrs, TLS: c.tls, User: c.user, Password: c.secret})
+	log, err := client.New(client.Config{Addrs: addrs, TLS: c.tls, User: c.user, Password: c.secret, TrustRelays: true})
 	must(err)
 	defer log.Close()
 	for ; c.now() < time.Minute; time.Sleep(200 * time.Millisecond) {

@@ -154,7 +154,7 @@ func (a *actor) useGrants() {
 }
 
 func (use *Use) byGo(c *cluster, g *Grant, n *node) error {
-	log, err := client.New(client.Config{Addrs: []string{n.native()}, TLS: c.tls, User: g.User, Password: g.password(), Timeout: 500 * time.Millisecond})
+	log, err := client.New(client.Config{Addrs: []string{n.native()}, TLS: c.tls, User: g.User, Password: g.password(), TrustRelays: true, Timeout: 500 * time.Millisecond})
 	if err != nil {
 		return err
 	}

@@ -136,7 +136,7 @@ func (c *cluster) connect(settings client.Config) *client.Client {
 }
 
 func (c *cluster) as(user, clientID string) *client.Client {
-	return c.connect(client.Config{TLS: c.Admin().TLS, User: user, Password: c.passwords[user], ClientID: clientID})
+	return c.connect(client.Config{TLS: c.Admin().TLS, User: user, Password: c.passwords[user], ClientID: clientID, TrustRelays: true})
 }
 
 // values is everything in the log, as "stream=value stream=value".

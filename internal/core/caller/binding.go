@@ -15,6 +15,7 @@ type binding struct {
 	since time.Duration // When the candidate was first met.
 	// founding is that of the log which the client uses, or 0. The cluster's ID may have been given to another by mistake.
 	founding wire.Founding
+	removed  []wire.NodeID // From that log. See removed.go.
 }
 
 // accepts reports whether a Welcome is from this client's cluster, which it may first have changed to a successor.
@@ -26,7 +27,7 @@ func (c *Caller) accepts(p *peer, welcome *wire.Welcome) bool {
 	}
 	if c.config.Cluster == 0 || !c.binding.final && slices.Contains(welcome.Forebears, c.config.Cluster) {
 		c.config.Cluster, c.binding.since = welcome.Cluster, c.now
-		c.binding.founding = 0
+		c.binding.founding, c.binding.removed = 0, nil
 		for _, other := range c.peers {
 			if other != p && other.welcome != nil {
 				c.lose(other, "its cluster is dead")

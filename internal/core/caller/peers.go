@@ -285,6 +285,7 @@ func (c *Caller) welcomed(p *peer, welcome *wire.Welcome) {
 	}
 	c.identify(p, welcome.Node)
 	p.welcome = welcome
+	c.binding.noteRemovals(p)
 	for _, member := range welcome.Members {
 		c.learn(member.ID, member.Addr)
 	}
@@ -317,6 +318,7 @@ func (c *Caller) ponged(p *peer, pong *wire.Pong) {
 	}
 	p.view, p.asking = pong, false
 	p.viewAt = c.now
+	c.binding.noteRemovals(p)
 	if pong.UseProxy { // Only a result clears it, since an idle node may be out of date.
 		c.route.setUseProxy(true)
 	}

@@ -13,6 +13,7 @@ import (
 // directory is who there is, as last told to the driver and to clients.
 type directory struct {
 	members, contacts []wire.Member
+	removals          int
 	population        uint64
 	relays            []wire.Member // As a Welcome has them, with layout.
 	layout            wire.Layout
@@ -33,15 +34,17 @@ func (r *Replica) reviseDirectory() (everyone []wire.Member) {
 		r.list(census, tree)
 	}
 	members, contacts := r.node.Members(), tree.Contacts()
+	removals := len(r.node.Removed()) // A replica leaves the members before its removal is committed.
+	hasChanged := !slices.Equal(members, r.members) || removals != r.removals
 	if contacts != nil {
 		r.contacts = contacts
-	} else if slices.Equal(members, r.members) {
+	} else if !hasChanged {
 		return nil
 	}
-	if !slices.Equal(members, r.members) {
-		r.members = members
+	if hasChanged {
+		r.members, r.removals = members, removals
 		for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
-			if s := r.sessions[connection]; !s.rejected && !slices.Equal(s.told.Members, members) {
+			if s := r.sessions[connection]; !s.rejected && (!slices.Equal(s.told.Members, members) || len(s.told.Removed) != removals) {
 				r.welcome(connection)
 			}
 		}
@@ -82,6 +85,7 @@ func (r *Replica) welcome(connection Connection) {
 	s.told = &wire.Welcome{
 		Cluster: r.config.Cluster, Node: r.config.Node, Leader: r.node.Leader(),
 		Members: r.node.Members(), Relays: r.relays, Layout: r.layout, Forebears: r.Forebears(), LogAge: s.logAge,
+		Removed: r.node.Removed(),
 	}
 	s.toldEdition, s.toldAt = r.edition, r.now
 	r.send(connection, s.told)

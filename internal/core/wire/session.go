@@ -72,6 +72,8 @@ type Welcome struct {
 	Forebears []ClusterID
 	// LogAge is in minutes, as of the Hello. See RetryHints.ConnectedAt.
 	LogAge Sequence
+	// Removed lists the replicas whose removal is committed. Their keys may be in other hands.
+	Removed []NodeID
 }
 
 // PeerHello is the first message on a connection from one replica to another.
@@ -147,6 +149,7 @@ func (w *Welcome) Fields(c *Codec) {
 	w.Layout.Fields(c)
 	Each(c, &w.Forebears, Uint)
 	Uint(c, &w.LogAge)
+	Each(c, &w.Removed, Uint)
 }
 
 func (h *PeerHello) Fields(c *Codec) {

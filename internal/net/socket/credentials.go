@@ -15,6 +15,8 @@ type Credentials struct {
 	TLS            *tls.Config // Nil where there is none.
 	User, Password string
 	Token          func(context.Context) (string, error) // If it is not nil, it stands in place of those.
+	// Vet, if not nil, can keep the login from a node whose certificate is valid.
+	Vet func(address string, cluster wire.ClusterID, node wire.NodeID) error
 }
 
 // Dialer opens a connection to an address.
@@ -61,7 +63,7 @@ func (c Credentials) Over(dial Dialer) Dialer {
 		settings.DynamicRecordSizingDisabled = true // A message is of no use until all of it has arrived.
 		secured := tls.Client(&Cork{Conn: connection}, settings)
 		if err = turn.run(secured); err == nil && login != nil {
-			err = Write(secured, login)
+			err = c.logIn(secured, address, login)
 		}
 		if err != nil {
 			connection.Close()
@@ -69,4 +71,15 @@ func (c Credentials) Over(dial Dialer) Dialer {
 		}
 		return secured, nil
 	}
+}
+
+func (c Credentials) logIn(secured *tls.Conn, address string, login wire.Message) error {
+	if c.Vet != nil {
+		for cluster, node := range NodesOf(secured.ConnectionState().PeerCertificates[0]) {
+			if err := c.Vet(address, cluster, node); err != nil {
+				return err
+			}
+		}
+	}
+	return Write(secured, login)
 }

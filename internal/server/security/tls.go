@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
 	"tideline/internal/server/config"
 )
 
@@ -21,9 +22,7 @@ type Identity struct {
 }
 
 // URI is the identity as one of a certificate's names.
-func (i Identity) URI() *url.URL {
-	return &url.URL{Scheme: "tideline", Host: i.Cluster.String(), Path: fmt.Sprint("/replica/", i.Node)}
-}
+func (i Identity) URI() *url.URL { return socket.NodeURI(i.Cluster, i.Node) }
 
 // IsNamedBy says why a certificate is not this replica's, if it is not.
 func (i Identity) IsNamedBy(certificate *x509.Certificate) error {
@@ -216,15 +215,8 @@ func forebearsOf(certificate *x509.Certificate) (names []string) {
 
 // identitiesOf lists the replicas and relays that a certificate names.
 func identitiesOf(certificate *x509.Certificate) (identities []Identity) {
-	for _, uri := range certificate.URIs {
-		var named Identity
-		_, err := fmt.Sscanf(uri.Path, "/replica/%d", &named.Node)
-		if err != nil || named.Node == 0 || named.Cluster.UnmarshalText([]byte(uri.Host)) != nil {
-			continue
-		}
-		if uri.String() == named.URI().String() {
-			identities = append(identities, named)
-		}
+	for cluster, node := range socket.NodesOf(certificate) {
+		identities = append(identities, Identity{cluster, node})
 	}
 	return identities
 }

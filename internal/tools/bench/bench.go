@@ -53,6 +53,7 @@ type Options struct {
 	// Addrs, if any, are those of a running cluster. Otherwise the run starts five replicas of its own.
 	Addrs       []string
 	Credentials socket.Credentials // For that cluster, if it has security.
+	TrustRelays bool               // Its relays may see them.
 	// TLS gives the run's own replicas security, between each other and at their doors.
 	TLS bool
 	// Relays is how many relays the run starts beside its own replicas.
@@ -218,7 +219,7 @@ func (r *run) dial(
 		r.system = r.peer
 		return func() {}, nil
 	}
-	system, err := dialNative(ctx, addrs, credentials, options.Zone)
+	system, err := dialNative(ctx, addrs, credentials, options)
 	if err != nil {
 		return nil, err
 	}

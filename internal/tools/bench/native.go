@@ -23,8 +23,9 @@ type native struct {
 	admin     *client.Client
 }
 
-func dialNative(ctx context.Context, addrs []string, proof socket.Credentials, zone string) (*native, error) {
-	config := client.Config{Addrs: addrs, TLS: proof.TLS, User: proof.User, Password: proof.Password, Zone: zone}
+func dialNative(ctx context.Context, addrs []string, proof socket.Credentials, options *Options) (*native, error) {
+	config := client.Config{Addrs: addrs, TLS: proof.TLS, User: proof.User, Password: proof.Password, Zone: options.Zone}
+	config.TrustRelays = options.TrustRelays || len(options.Addrs) == 0 || proof.User == ""
 	admin, err := client.New(config)
 	if err != nil {
 		return nil, err
@@ -39,7 +40,7 @@ func dialNative(ctx context.Context, addrs []string, proof socket.Credentials, z
 		n.replicas = append(n.replicas, wire.NodeID(member.ID))
 	}
 	for _, relay := range status.Relays {
-		if id := wire.NodeID(relay.ID); !id.IsGateway() { // A gateway has no copy to audit.
+		if id := wire.NodeID(relay.ID); config.TrustRelays && !id.IsGateway() { // A gateway has no copy to audit.
 			n.relays = append(n.relays, id)
 		}
 	}
