@@ -6,6 +6,7 @@ import (
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
+	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/place"
 )
 
@@ -166,16 +167,16 @@ func (e *excuses) explainsLoss(term wire.Term, lost, kept wire.LogID, wasCommitt
 }
 
 // excusingTerm is the latest term that excuses two committed frames in one place, or 0. The rival was committed first.
-func (e *excuses) excusingTerm(frame, rival wire.LogID) (latest wire.Term) {
+func (e *excuses) excusingTerm(frame, rival wire.LogID) (latest wire.Term, cause ledger.Cause) {
 	for term := range e.elections {
 		if e.explainsLoss(term, rival, frame, true) || e.explainsLoss(term, frame, rival, false) {
-			latest = max(latest, term)
+			latest, cause = max(latest, term), ledger.LaxRollback
 		}
 	}
 	for id, term := range e.unwarned {
 		if term >= min(frame.Term, rival.Term) && (e.hasAcknowledged(id, frame, 0) || e.hasAcknowledged(id, rival, 0)) {
-			latest = max(latest, term)
+			latest, cause = max(latest, term), ledger.UnwarnedRevert
 		}
 	}
-	return latest
+	return latest, cause
 }

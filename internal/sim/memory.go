@@ -6,6 +6,7 @@ import (
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
+	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/place"
 )
 
@@ -176,6 +177,6 @@ func (w *world) excuseStaleLeader(n *node, events []replica.Event) {
 	p.confirmations = slices.DeleteFunc(p.confirmations, func(c confirmation) bool { return c.committed <= n.Status.Commit })
 	followers := staleConfirmers(p.confirmations, n.Status.Term, n.Status.Commit)
 	if followers != 0 && 2*(followers.Count()+1) > len(n.Log().Membership().Seats()) {
-		w.ledger.Excuse("the stale reads of replica %v, which was reverted", n.Place)
+		w.ledger.Excuse(ledger.RevertedReads, "the stale reads of replica %v, which was reverted", n.Place)
 	}
 }

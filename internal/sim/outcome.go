@@ -151,11 +151,11 @@ func (n *node) frameOnDisk(at wire.Position) wire.Frame {
 }
 
 func (w *world) judgeFork(n *node, frame, rival wire.LogID) {
-	term := w.excusingTerm(frame, rival)
+	term, cause := w.excusingTerm(frame, rival)
 	if term == 0 {
 		failure.Raise(failure.OneFrame, "replica %v commits %v, in a log that lacks the committed frame %v\n%s", n.Place, frame, rival, w.describe())
 	}
-	w.ledger.Excuse("the loss of %v or %v, by what happened in term %d", frame, rival, term)
+	w.ledger.Excuse(cause, "the loss of %v or %v, by what happened in term %d", frame, rival, term)
 }
 
 func (w *world) noteWhole(n *node) {

@@ -34,8 +34,8 @@ type Outcome struct {
 	Faults        map[plan.Verb]int // Those that were not skipped.
 	// Resumptions are how long appends took to resume, each time that promise 5 applied.
 	Resumptions []time.Duration
-	Unconfirmed int  // Elections that could not rule out a rollback.
-	Excused     bool // Entries were lost in the one way that is excused.
+	Unconfirmed int          // Elections that could not rule out a rollback.
+	Excused     ledger.Cause // Why entries were lost, if that was excused.
 }
 
 // Run carries out a plan. The observer may be nil.
@@ -71,7 +71,7 @@ func RunWith(p *plan.Plan, observer trace.Observer, leeway Leeway) (outcome *Out
 		}
 		w.close()
 		outcome.Hash, outcome.Elapsed, outcome.Saved = w.recorder.Hash(), w.now(), w.traffic.Saved+w.kafka.Saved()
-		outcome.Unconfirmed, outcome.Excused = w.ledger.Unconfirmed(), w.ledger.Forked()
+		outcome.Unconfirmed, outcome.Excused = w.ledger.Unconfirmed(), w.ledger.Excused()
 	}()
 	w.found()
 	for number, step := range p.Steps {

@@ -63,7 +63,7 @@ func Draw(out io.Writer, p *plan.Plan, replay string) error {
 	r := &recording{Replay: replay, Plan: p.String()}
 	outcome := sim.Run(p, r.observe)
 	r.Failure, r.End = outcome.Failure, outcome.Elapsed
-	r.Lost = outcome.Excused
+	r.Lost = outcome.Excused != ""
 
 	// Base64 also keeps anything in the run's text from being read as markup.
 	var packed bytes.Buffer

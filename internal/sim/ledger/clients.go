@@ -143,19 +143,19 @@ func (cs *Clients) ByID(id string) (last wire.Sequence, ended bool) {
 // Living reports whether the log has named a client ID, and certainly not retired it.
 func (cs *Clients) Living(id string) bool {
 	c := cs.byID[id]
-	return c != nil && c.retired == 0 && !cs.forked
+	return c != nil && c.retired == 0 && !cs.Forked()
 }
 
 // Holds reports whether a client's number was certainly committed with these contents.
 func (cs *Clients) Holds(id string, sequence wire.Sequence, content Content) bool {
 	c := cs.byID[id]
-	return c != nil && int(sequence) <= len(c.contents) && c.contents[sequence-1] == content && !cs.forked
+	return c != nil && int(sequence) <= len(c.contents) && c.contents[sequence-1] == content && !cs.Forked()
 }
 
 // Remembers reports whether a retry of an append is still owed its index.
 func (cs *Clients) Remembers(id string, sequence wire.Sequence) bool {
 	c := cs.byID[id]
-	return c != nil && c.retired == 0 && sequence > c.forgettable && !cs.forked
+	return c != nil && c.retired == 0 && sequence > c.forgettable && !cs.Forked()
 }
 
 // Implies compares a checkpoint's record of clients with the log as of its mark. Otherwise a mistake in it would show

@@ -10,6 +10,15 @@ import (
 	"tideline/internal/sim/trace"
 )
 
+// Cause is why a loss or a stale read was excused.
+type Cause string
+
+const (
+	LaxRollback    Cause = "a rollback with strict recovery off, or after a resume"
+	UnwarnedRevert Cause = "a revert with memory, of which the hypervisor gave no sign"
+	RevertedReads  Cause = "a reverted leader's stale reads"
+)
+
 // excuses tracks the one case that no protocol can win: a rollback of which nobody within reach knows anything. The loss
 // of a committed frame is excused only if all of these hold:
 //
@@ -23,7 +32,7 @@ import (
 type excuses struct {
 	bets    []*sealed // The frames that record an unconfirmed term.
 	tainted []tainted // Those that might excuse a loss.
-	forked  bool
+	excused Cause
 	refusal string // Why the latest bet that was examined excuses nothing.
 
 	// Words are the runs that each resume has named.
@@ -113,12 +122,12 @@ func (l *Ledger) wasKnownCommitted(frame *sealed, election tainted) bool {
 }
 
 func (l *Ledger) excuseIf(what string, explains func(election tainted) bool) bool {
-	if !l.forked && slices.ContainsFunc(l.tainted, explains) {
+	if !l.Forked() && slices.ContainsFunc(l.tainted, explains) {
 		l.recorder.Say(trace.Broken, 0, what+" is excused: an unconfirmed quorum held a rolled-back disk")
-		l.forked = true
+		l.excused = LaxRollback
 		l.OnFork()
 	}
-	return l.forked
+	return l.Forked()
 }
 
 func (s *sealed) extends(ancestor *sealed) bool {
@@ -134,7 +143,10 @@ func (l *Ledger) ExcuseFork() bool {
 }
 
 // Forked reports whether a loss has been excused. Nothing that follows one is judged.
-func (l *Ledger) Forked() bool { return l.forked }
+func (e *excuses) Forked() bool { return e.excused != "" }
+
+// Excused is the cause of that loss, or empty.
+func (l *Ledger) Excused() Cause { return l.excused }
 
 // Unconfirmed is how many leaders were elected without proof that no disk was rolled back.
 func (l *Ledger) Unconfirmed() int { return len(l.bets) }

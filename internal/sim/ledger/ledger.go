@@ -129,7 +129,7 @@ func New(rules Rules, recorder *trace.Recorder) *Ledger {
 // Saw takes in a frame from the wire or a disk.
 func (l *Ledger) Saw(frame wire.Frame) {
 	if known := l.byMark[frame.LogID()]; known != nil {
-		if !known.is(frame) && !l.forked {
+		if !known.is(frame) && !l.Forked() {
 			l.fail(failure.OneFrame, "two frames end at %v", frame.LogID())
 		}
 		return
@@ -162,7 +162,7 @@ func (l *Ledger) Saw(frame wire.Frame) {
 
 // Leads notes that a process has become the leader of a term. The frames that it has sent must have been seen.
 func (l *Ledger) Leads(leader place.Place, term wire.Term) {
-	if earlier, taken := l.leaders[term]; taken && !l.forked {
+	if earlier, taken := l.leaders[term]; taken && !l.Forked() {
 		l.fail(failure.OneLeader, "replicas %v and %v both led term %d", earlier, leader, term)
 	}
 	l.leaders[term] = leader
@@ -175,7 +175,7 @@ func (l *Ledger) Believes(replica place.Place, commit wire.Position, led wire.Te
 			l.Knowledge.checkResumption(replica, last)
 		}
 	}
-	if l.forked || commit == 0 || commit <= l.End() && !leading {
+	if l.Forked() || commit == 0 || commit <= l.End() && !leading {
 		return
 	}
 	switch frame := l.latest[led].endingBy(commit); {
@@ -272,7 +272,7 @@ func (l *Ledger) CanElect(some place.Set) bool {
 
 // fail raises a failure, unless an excused loss has already forked the history so that nothing more can be judged.
 func (l *Ledger) fail(check failure.Check, format string, arguments ...any) {
-	if !l.forked {
+	if !l.Forked() {
 		failure.Raise(check, format+"%s", append(arguments, l.refusal)...)
 	}
 }

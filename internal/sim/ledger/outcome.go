@@ -30,10 +30,10 @@ func (l *Ledger) Commits(replica place.Place, frame wire.Frame) (rival wire.LogI
 }
 
 // Excuse ends the history, for a reason that the caller has checked.
-func (l *Ledger) Excuse(format string, arguments ...any) {
-	if !l.forked {
+func (l *Ledger) Excuse(cause Cause, format string, arguments ...any) {
+	if !l.Forked() {
 		l.recorder.Say(trace.Broken, 0, "excused: "+fmt.Sprintf(format, arguments...))
-		l.forked = true
+		l.excused = cause
 		l.OnFork()
 	}
 }

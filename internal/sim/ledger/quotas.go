@@ -63,7 +63,7 @@ func (l *Ledger) MayBeOverQuota(user string, batches int) bool {
 	switch {
 	case held == nil:
 		return false
-	case l.forked:
+	case l.Forked():
 		return true
 	case batches > 0:
 		return held.mostStreams+int64(batches) > quota.Streams

@@ -94,7 +94,7 @@ func (h *hunt) try(ctx context.Context, first, last int) error {
 	for seed := first; seed <= last; seed++ {
 		wanted := min(max(1+h.seeds/4, cap(h.cores)/int(h.hunting.Load())), 8*cap(h.cores))
 		for next := seed + len(ahead); len(ahead) < wanted && next <= last; next = seed + len(ahead) {
-			result := sync.OnceValues(func() (run, error) { return h.run(ctx, h.probe, h.bug.Area, next) })
+			result := sync.OnceValues(func() (run, error) { return h.run(ctx, h.probe, plansFor(h.bug), next) })
 			running.Go(func() { _, _ = result() })
 			ahead = append(ahead, result)
 		}
@@ -122,7 +122,7 @@ func (h *hunt) passesWithoutBug(ctx context.Context, seed int) (passes bool, err
 			return false, err
 		}
 	}
-	outcome, err := h.runOnce(ctx, h.control, h.bug.Area, seed)
+	outcome, err := h.runOnce(ctx, h.control, plansFor(h.bug), seed)
 	if outcome.failure != nil && !h.variant.unmasked {
 		fmt.Fprintf(os.Stderr, "seed %d fails with no bug planted, so it catches none: %s\n", seed, outcome.failure.Check)
 	}

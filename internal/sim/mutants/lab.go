@@ -101,27 +101,30 @@ type run struct {
 	cost    time.Duration // Of processor time.
 }
 
-func (l *lab) runOnce(ctx context.Context, p probe, area string, seed int) (run, error) {
-	result, _ := l.controls.LoadOrStore(fmt.Sprint(p, sweepFor(area), seed),
-		sync.OnceValues(func() (run, error) { return l.run(context.WithoutCancel(ctx), p, area, seed) }))
+func (l *lab) runOnce(ctx context.Context, p probe, plans string, seed int) (run, error) {
+	result, _ := l.controls.LoadOrStore(fmt.Sprintln(p, plans, seed),
+		sync.OnceValues(func() (run, error) { return l.run(context.WithoutCancel(ctx), p, plans, seed) }))
 	return result.(func() (run, error))()
 }
 
-// sweepFor names the plans that reach an area.
-func sweepFor(area string) string {
-	switch area {
-	case "kafka", "cursors", "transactions", "users", "tickets":
-		return "kafka"
-	case "mistakes":
-		return area
+// plansFor is the probe's argument for the plans that reach a bug.
+func plansFor(bug bugs.Bug) string {
+	if bug.Scenario != "" {
+		return "-scenario=" + bug.Scenario
 	}
-	return "plain"
+	switch bug.Area {
+	case "kafka", "cursors", "transactions", "users", "tickets":
+		return "-sweep=kafka"
+	case "mistakes":
+		return "-sweep=mistakes"
+	}
+	return "-sweep=plain"
 }
 
 // run gives each seed a process of its own, so that a bug which loops for ever harms nothing else.
-func (l *lab) run(ctx context.Context, p probe, area string, seed int) (outcome run, err error) {
+func (l *lab) run(ctx context.Context, p probe, plans string, seed int) (outcome run, err error) {
 	defer l.occupy()()
-	command := exec.CommandContext(ctx, p.path, "-seed", strconv.Itoa(seed), "-sweep", sweepFor(area))
+	command := exec.CommandContext(ctx, p.path, "-seed", strconv.Itoa(seed), plans)
 	var trouble strings.Builder
 	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", planted.Variable+"="+p.planted), &trouble
 	output, err := command.Output()

@@ -55,14 +55,6 @@ func measure(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if *replay && flag.NArg() == 0 {
-		chosen = slices.DeleteFunc(slices.Clone(chosen), func(bug bugs.Bug) bool {
-			if bug.Elusive {
-				fmt.Println("NOT RUN: no seed is known to catch", bug.Name)
-			}
-			return bug.Elusive
-		})
-	}
 	seeds, err := readSeeds()
 	if err != nil {
 		return err

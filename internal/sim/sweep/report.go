@@ -11,6 +11,7 @@ import (
 	"tideline/internal/sim"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/failure"
+	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/plan"
 )
 
@@ -36,15 +37,16 @@ type Report struct {
 	// Gaps are why a large sweep proves too little, although none of its seeds may have failed.
 	Gaps []string `json:"gaps,omitempty"`
 
-	VirtualMillis  int64               `json:"virtual_ms"`
-	Saved          int                 `json:"appends_saved"`
-	SecondOpinions int                 `json:"second_opinions"`
-	Unconfirmed    int                 `json:"unconfirmed_elections"`
-	Excused        int                 `json:"excused_losses"`
-	Resumptions    Distribution        `json:"resumptions"`
-	Slowest        []Slow              `json:"slowest,omitempty"` // The near misses of promise 5, nearest first.
-	Faults         map[plan.Verb]int   `json:"faults"`
-	Notices        map[notice.Name]int `json:"notices"`
+	VirtualMillis  int64                `json:"virtual_ms"`
+	Saved          int                  `json:"appends_saved"`
+	SecondOpinions int                  `json:"second_opinions"`
+	Unconfirmed    int                  `json:"unconfirmed_elections"`
+	Excused        int                  `json:"excused_losses"`
+	ExcusedBy      map[ledger.Cause]int `json:"excused_by_cause,omitempty"`
+	Resumptions    Distribution         `json:"resumptions"`
+	Slowest        []Slow               `json:"slowest,omitempty"` // The near misses of promise 5, nearest first.
+	Faults         map[plan.Verb]int    `json:"faults"`
+	Notices        map[notice.Name]int  `json:"notices"`
 }
 
 // Hash is written as hexadecimal text, since JSON's numbers are too short for it.
@@ -118,8 +120,8 @@ func reportOf(seed uint64, arguments string, outcome *sim.Outcome) *Report {
 	if len(outcome.Resumptions) > 0 {
 		r.rank(Slow{seed, slices.Max(outcome.Resumptions).Milliseconds()})
 	}
-	if outcome.Excused {
-		r.Excused = 1
+	if outcome.Excused != "" {
+		r.Excused, r.ExcusedBy = 1, map[ledger.Cause]int{outcome.Excused: 1}
 	}
 	if outcome.SecondOpinion {
 		r.SecondOpinions = 1
@@ -140,6 +142,7 @@ func (r *Report) add(part *Report) {
 	r.SecondOpinions += part.SecondOpinions
 	r.Unconfirmed += part.Unconfirmed
 	r.Excused += part.Excused
+	addCounts(&r.ExcusedBy, part.ExcusedBy)
 	addCounts(&r.Faults, part.Faults)
 	addCounts(&r.Notices, part.Notices)
 	addCounts(&r.Resumptions.ByMillis, part.Resumptions.ByMillis)

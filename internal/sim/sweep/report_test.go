@@ -38,7 +38,7 @@ func TestAnExcusedLossIsReportedAsALoss(t *testing.T) {
 	}
 	var text strings.Builder
 	sweep.Run(t.Context(), sweep.Options{First: 1, Last: 1, Plan: written.WithSeed, Workers: 1}).Write(&text)
-	if !strings.Contains(text.String(), "ENTRIES LOST in 1 of the runs") {
+	if !strings.Contains(text.String(), "ENTRIES LOST in 1 of the runs, by a rollback") {
 		t.Errorf("the report hides the loss:\n%s", &text)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -28,8 +29,8 @@ func (r *Report) Write(out io.Writer) {
 			d.Count, d.Median, d.P90, d.P99, d.Longest, r.Slowest[0].Seed)
 	}
 	fmt.Fprintf(out, "rollbacks    %d unconfirmed elections, %d losses excused\n", r.Unconfirmed, r.Excused)
-	if r.Excused > 0 {
-		fmt.Fprintf(out, "ENTRIES LOST in %d of the runs, by a rollback with strict recovery off, or a revert with memory\n", r.Excused)
+	for _, cause := range slices.Sorted(maps.Keys(r.ExcusedBy)) {
+		fmt.Fprintf(out, "ENTRIES LOST in %d of the runs, by %s\n", r.ExcusedBy[cause], cause)
 	}
 	r.writeStates(out)
 	for _, gap := range r.Gaps {

@@ -38,8 +38,8 @@ type Bug struct {
 	Edits    []Edit `toml:"edit"`
 	MaskedBy string `toml:"masked_by"`
 	Unmask   []Edit `toml:"unmask"`
-	// Elusive says that no seed is known to catch it, so a replay leaves it out. The README lists those among the known issues.
-	Elusive bool `toml:"elusive"`
+	// Scenario is the plan whose seeds hunt it, if drawn plans seldom reach its case.
+	Scenario string `toml:"scenario"`
 }
 
 // Edit replaces some text in a package. Any run of white space in Old matches any other.

@@ -13,6 +13,7 @@ import (
 	"tideline/internal/sim"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
+	"tideline/internal/sim/scenario"
 )
 
 // stuckAfter is when a seed is taken to be in an endless loop. It is processor time, which a busy machine hardly
@@ -22,10 +23,18 @@ const stuckAfter = 40 * time.Second
 func main() {
 	seed := flag.Uint64("seed", 1, "the seed to run")
 	sweep := flag.String("sweep", "plain", "plain, or kafka or mistakes, which draw as those flags of tideline sim do")
+	name := flag.String("scenario", "", "a scenario to run under the seed instead")
 	flag.Parse()
 	draw := map[string]func(uint64) *plan.Plan{"plain": plan.Draw, "kafka": plan.DrawWithKafka, "mistakes": plan.DrawMistakes}[*sweep]
 	if draw == nil {
 		log.Fatalf("there is no sweep %q", *sweep)
+	}
+	if *name != "" {
+		written, err := scenario.Load(*name)
+		if err != nil {
+			log.Fatal(err)
+		}
+		draw = written.WithSeed
 	}
 	if err := json.NewEncoder(os.Stdout).Encode(run(draw(*seed))); err != nil {
 		log.Fatal(err)
