@@ -34,8 +34,9 @@ so each try could be a connection's first, and by default there are four. Now, f
 **Cost.** A flag in the catalog and one in its request. Nothing is stored. Each of sarama's requests for metadata walks the transactional IDs in memory, which was not timed.
 Producers that abort gather on one follower or relay until they next ask. For those 2 s, a sarama client of the same user and topic can be sent back to a node that it cannot reach. That was not staged.
 
+That choice of node, and its 2 s, [have been replaced](b-final-2-sarama-sent-to-an-unreachable-node.md). sarama no longer needs more retries.
+
 ## Still open
 
-Each connection still refuses once, so by reading the retries can still run out where the nodes name themselves: if sarama moves later in that epoch, or has a backoff that outlasts the 2 s.
-The send then fails, and nothing of its transaction is committed. With one abort and then a refresh every 700 ms, none of 40 producers failed.
-`TestABatchAfterAnAbortIsTakenWithinSaramasDefaultRetries` plays the worst case by hand. Even before the fix, none of 40 failed with a `Producer.Retry.Max` of 20.
+kafkajs gives a failed batch's numbers again, so each of its connections must still show once that it has outlived the abort. Its first send can cost one retry, of about 0.3 s.
+If it moves later in that epoch, it is refused once at each new node, and it has five retries. That is from reading. To steer it for the whole epoch would keep its topics' consumers on the leader too.

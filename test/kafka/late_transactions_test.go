@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/tools/local/localtest"
 )
@@ -21,6 +20,7 @@ type afterAbort struct {
 	control line
 	name    string
 	id      int64
+	begin   kmsg.Request
 }
 
 func (c *cluster) beginAfterAbort(partitions int32) afterAbort {
@@ -31,10 +31,10 @@ func (c *cluster) beginAfterAbort(partitions int32) afterAbort {
 	for partition := range partitions {
 		topic.Partitions = append(topic.Partitions, partition)
 	}
-	begin := &kmsg.AddPartitionsToTxnRequest{TransactionalID: p.name, ProducerID: p.id, Topics: []kmsg.AddPartitionsToTxnRequestTopic{topic}}
-	p.control.ask(begin)
+	p.begin = &kmsg.AddPartitionsToTxnRequest{TransactionalID: p.name, ProducerID: p.id, Topics: []kmsg.AddPartitionsToTxnRequestTopic{topic}}
+	p.control.ask(p.begin)
 	p.end(false)
-	p.control.ask(begin)
+	p.control.ask(p.begin)
 	return p
 }
 
@@ -112,46 +112,66 @@ func TestARetryIsKnownAfterManyRefusalsThatWereNotRepeated(t *testing.T) {
 	}
 }
 
-// Each of sarama's tries can go to another node.
-func TestABatchAfterAnAbortIsTakenWithinSaramasDefaultRetries(t *testing.T) {
-	bug, c := knownbug.Expect(t, "K10c"), startCluster(t)
-	p := c.beginAfterAbort(1)
-	for try := range 1 + sarama.NewConfig().Producer.Retry.Max {
-		c.dial(c.Nodes()[try%len(c.Nodes())]).ask(p.produce(0, 1, "wanted"))
-	}
-	p.end(true)
-	if len(c.partition("out", 0)) == 0 {
-		bug.Errorf("every try was refused")
-	}
-}
-
-// sarama asks any node who leads, and would be refused once at each that it was sent to.
-func TestEveryNodeSendsSaramaToTheSameOneJustAfterAnAbort(t *testing.T) {
-	c := startCluster(t)
-	c.createTopic("other", 1)
-	var lines []line
+func (c *cluster) dialAsSarama() (lines []line) {
 	for _, node := range c.Nodes() {
 		lines = append(lines, c.dial(node))
 		lines[len(lines)-1].ask(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "sarama", ClientSoftwareVersion: "1"})
 	}
-	leadersOf := func(topic string) int {
+	return lines
+}
+
+// Each of sarama's tries can go to another node, and it has four.
+func TestSaramaIsRefusedOnlyAPartitionsFirstBatchAfterAnAbort(t *testing.T) {
+	c := startCluster(t)
+	p, lines := c.beginAfterAbort(2), c.dialAsSarama()
+	expect := func(isTaken bool, l line, partition int32, sequence uint32) {
+		t.Helper()
+		request := p.produce(partition, 1, "v")
+		wire.Batch(request.Topics[0].Partitions[0].Records).Mark(wire.Producer{ID: uint64(p.id), Sequence: sequence})
+		if code := l.ask(request).(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode; (code == 0) != isTaken {
+			t.Errorf("it got code %d", code)
+		}
+	}
+	expect(false, lines[0], 0, 0)
+	expect(true, p.control, 0, 0)
+	expect(true, lines[1], 0, 1)
+	expect(false, lines[1], 1, 0)
+	expect(false, c.dial(c.leader()), 0, 2) // Another library may have given this number before the abort too.
+	p.end(true)
+	p.control.ask(p.begin)
+	expect(true, lines[2], 0, 2)
+	p.end(false)
+	p.control.ask(p.begin)
+	expect(false, lines[2], 0, 3)
+}
+
+// sarama asks any node who leads, and would be refused once at each that it was sent to. It may not reach them all.
+func TestAfterAnAbortSaramaIsSentToWhereItAddedItsPartitions(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("other", 1)
+	p, lines := c.beginAfterAbort(2), c.dialAsSarama()
+	leadersOf := func(topic string) map[int32]bool {
 		named := map[int32]bool{}
 		for _, l := range lines {
 			response := l.ask(&kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: &topic}}})
 			named[response.(*kmsg.MetadataResponse).Topics[0].Partitions[0].Leader] = true
 		}
-		return len(named)
+		return named
 	}
-	c.beginAfterAbort(2)
-	if got := leadersOf("out"); got != 1 {
-		t.Errorf("its tries can go to %d nodes", got)
+	for i, node := range c.Nodes() {
+		p.end(false)
+		p.control = lines[i]
+		p.control.ask(p.begin)
+		if got := leadersOf("out"); len(got) != 1 || !got[int32(node.ID())] {
+			t.Errorf("it reached node %d, and is sent to %v", node.ID(), got)
+		}
 	}
-	if got := leadersOf("other"); got != len(lines) {
-		t.Errorf("only %d nodes named themselves for another topic", got)
+	if got := leadersOf("other"); len(got) != len(lines) {
+		t.Errorf("only %v named themselves for another topic", got)
 	}
 	time.Sleep(3 * time.Second)
-	if got := leadersOf("out"); got != len(lines) {
-		t.Errorf("only %d nodes name themselves again, so a client that cannot reach them is stuck", got)
+	if got := leadersOf("out"); len(got) != len(lines) {
+		t.Errorf("only %v name themselves again, so a client that cannot reach them is stuck", got)
 	}
 }
 

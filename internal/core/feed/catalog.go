@@ -66,10 +66,10 @@ type catalogBuilder struct {
 	query   *query
 	listing *listing
 
-	topicsDone, groupsDone, cursorsDone, txnsDone, abortsDone bool
+	topicsDone, groupsDone, cursorsDone, txnsDone, doorsDone bool
 
 	slot      uint64         // The next that a listing looks at.
-	abortSlot uint64         // The same, for seekAbort.
+	doorSlot  uint64         // The same, for seekTxnDoor.
 	pageBytes int            // The size of a listing so far.
 	offsets   int            // How many starts and ends the named topics have. Settings count by their size.
 	described map[string]int // Where each named topic first appears in the catalog.
@@ -96,8 +96,8 @@ func (b *catalogBuilder) step() (work int, reply wire.Message) {
 		return b.describeTxn(), nil
 	case !b.txnsDone && request.ListTxns:
 		return b.listTxn(), nil
-	case !b.abortsDone && request.WithAborts:
-		return b.seekAbort(), nil
+	case !b.doorsDone && request.WithTxnDoor:
+		return b.seekTxnDoor(), nil
 	case !b.cursorsDone && request.ListCursors:
 		return b.listCursor(), nil
 	case !b.groupsDone && request.Group != "":

@@ -2,13 +2,10 @@ package feed
 
 import (
 	"slices"
-	"time"
 
+	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 )
-
-// afterAbortFor is how long a transaction counts for wire.Catalog.AfterAbort. It outlasts sarama's retries, which are 100 ms apart.
-const afterAbortFor = 2 * time.Second
 
 // describeTxn takes one step, so that the batches and the version that a commit is made from are of one instant.
 func (b *catalogBuilder) describeTxn() (work int) {
@@ -32,16 +29,20 @@ func (b *catalogBuilder) listTxn() (work int) {
 	return topicWork + len(view.Streams)
 }
 
-// seekAbort looks at one transactional ID for wire.Catalog.AfterAbort.
-func (b *catalogBuilder) seekAbort() (work int) {
-	view, found := b.state.TxnAfterAbortAt(b.abortSlot, b.user)
-	b.abortSlot++
-	age := time.Duration(b.Clock()-view.BegunAt) * time.Millisecond
-	b.catalog.AfterAbort = age.Abs() < afterAbortFor && slices.ContainsFunc(view.Streams, func(stream string) bool {
+// seekTxnDoor looks at one transactional ID for wire.Catalog.TxnDoor. A request for metadata does not say whose it is. Another
+// host's will do if the asker's has none, since proxies can give one client a different address at each node.
+func (b *catalogBuilder) seekTxnDoor() (work int) {
+	door, view, found := state.TxnDoorAt(b.state, b.doorSlot, b.user, b.Clock())
+	b.doorSlot++
+	isAbout := slices.ContainsFunc(view.Streams, func(stream string) bool {
 		topic, _, _ := wire.StreamPartition(stream)
 		_, isAsked := b.described[topic]
 		return isAsked
 	})
-	b.abortsDone = !found || b.catalog.AfterAbort
+	isAskers := isAbout && door.Host == b.request.Host
+	if isAskers || isAbout && b.catalog.TxnDoor == 0 {
+		b.catalog.TxnDoor = door.Node
+	}
+	b.doorsDone = !found || isAskers
 	return 1 + len(view.Streams)
 }

@@ -24,8 +24,7 @@ type txn struct {
 	bytes   int64          // The charge for the streams, batches and offsets.
 	// lostRecords says that some went with their topic, so the open transaction cannot commit.
 	lostRecords bool
-	// lastAbandoned says that the last transaction to end is the Abandoned one. It only steers clients, so it is not stored.
-	lastAbandoned bool
+	lateness
 	// firstLost is the earliest producer whose transaction the latest rescue aborted or may have lost.
 	firstLost wire.TxnProducer
 
@@ -39,12 +38,13 @@ type txn struct {
 
 // txnStream is a producer's dealings with one partition.
 type txnStream struct {
-	name    string
-	next    uint32 // The sequence number that its next batch must have.
-	isAdded bool   // To the open transaction. Otherwise it is resting.
-	newest  *stagedBatch
-	records wire.Offset // In the staged batches.
-	keyless bool        // One of those has no key.
+	name     string
+	next     uint32 // The sequence number that its next batch must have.
+	isAdded  bool   // To the open transaction. Otherwise it is resting.
+	newest   *stagedBatch
+	records  wire.Offset // In the staged batches.
+	keyless  bool        // One of those has no key.
+	stagedIn uint32      // The spell of its latest batch, or 0 if that is not known. See lateness.
 }
 
 type stagedBatch struct {
@@ -77,7 +77,7 @@ func (t *txn) stream(name string) txnStream {
 	if at, found := t.find(name); found {
 		return *t.streams[at]
 	}
-	return txnStream{name: name, next: t.resting.next(name)}
+	return t.resting.stream(name)
 }
 
 // txnStep is one change to a row, with its number among all changes to transactions.
@@ -91,6 +91,9 @@ func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
 	switch change.Action {
 	case wire.InitTxn:
 		t.initialize(change, step)
+	case wire.ExtendTxnAt:
+		t.door, t.doorAt = change.Door, step.clock.date
+		fallthrough
 	case wire.ExtendTxn:
 		t.open(step)
 		t.add(change.Streams)
@@ -110,6 +113,7 @@ func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
 		t.end(wire.TxnAborted, change.NewEpoch)
 	case wire.AbandonTxn:
 		t.Abandoned = t.Number
+		t.aborts++
 		t.end(wire.TxnAborted, false)
 	case wire.FailTxn:
 		t.end(wire.TxnFailed, true)
@@ -170,7 +174,7 @@ func (t *txn) stage(name string, staged wire.StagedBatch, keyless bool) {
 	stream, count := t.streams[at], staged.Batch.Count() // add has just made it, so nothing else has it yet.
 	stream.next = (stream.next + uint32(count)) & sequenceMask
 	stream.newest, stream.records = &stagedBatch{staged, stream.newest}, stream.records+wire.Offset(count)
-	stream.keyless = stream.keyless || keyless
+	stream.keyless, stream.stagedIn = stream.keyless || keyless, t.spell()
 	t.weight += int(staged.Weight)
 	t.staged++
 	t.bytes += stagedRowBytes + int64(len(staged.Batch))
@@ -178,7 +182,6 @@ func (t *txn) stage(name string, staged wire.StagedBatch, keyless bool) {
 
 // end keeps the sequence numbers unless the epoch changes, so that a late copy of a batch cannot join the next transaction.
 func (t *txn) end(outcome wire.TxnOutcome, newEpoch bool) {
-	t.lastAbandoned = t.IsOpen() && t.Number == t.Abandoned
 	t.Outcome, t.EndedBy, t.Number, t.BegunAt = outcome, t.Producer, 0, 0
 	t.offsets, t.weight, t.staged, t.bytes, t.lostRecords = nil, 0, 0, 0, false
 	t.Publishing, t.unpublished, t.endsEpoch = false, nil, false

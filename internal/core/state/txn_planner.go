@@ -105,12 +105,19 @@ func (p TxnPlan) Decide(request *wire.TxnRequest, hasRoom bool) Decision {
 	}
 	change := &wire.ChangeTxn{Action: request.Action, Name: request.Name, Owner: request.Owner}
 	var answer *wire.Result
+	var doubted string
 	switch request.Action {
 	case wire.InitTxn:
 		change.Timeout, change.NewEpoch = request.Timeout, request.Producer != wire.TxnProducer{}
 		answer = row.judgeInit(request)
 	case wire.ExtendTxn:
 		change.Streams, answer = p.judgeExtension(&row, request)
+		if request.Door.Node != 0 {
+			doubted = row.doubtedAmong(change.Streams)
+		}
+		if doubted != "" {
+			change.Action, change.Door = wire.ExtendTxnAt, request.Door
+		}
 	default:
 		change.NewEpoch, answer = request.OwnEpoch, row.judgeEnd(request)
 		if answer == nil && request.Action == wire.CommitTxn && row.weight > 0 {
@@ -123,6 +130,9 @@ func (p TxnPlan) Decide(request *wire.TxnRequest, hasRoom bool) Decision {
 		return Decision{Result: *answer}
 	}
 	decision := p.changeTxn(change, hasRoom)
+	if decision.Command != nil {
+		decision.Result.Stream = doubted
+	}
 	if change.Action == wire.DecideTxn && decision.Command != nil {
 		p.txns.publishing = append(p.txns.publishing, publication{key: key, bytes: row.bytes})
 		decision.Result = row.answerWhilePublishing(request)

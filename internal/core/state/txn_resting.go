@@ -5,20 +5,20 @@ import "tideline/internal/core/wire"
 // restingStreams is a producer's next sequence number in each partition that is in no open transaction. Only its user's quota bounds
 // them, so they are kept as a group's offsets are, where a change copies little. It is never changed in place.
 type restingStreams struct {
-	numbers committedOffsetSet // Each has a stream for its topic.
+	numbers committedOffsetSet // Each has a stream for its topic, and its stagedIn and next for an offset.
 	bytes   int64              // Their charge.
 }
 
-func (r restingStreams) next(stream string) uint32 {
-	number, _ := r.numbers.find(wire.CommittedOffset{Topic: stream})
-	return uint32(number.Offset)
+func (r restingStreams) stream(name string) txnStream {
+	number, _ := r.numbers.find(wire.CommittedOffset{Topic: name})
+	return txnStream{name: name, next: uint32(number.Offset), stagedIn: uint32(number.Offset >> 32)}
 }
 
 // with takes streams that it lacks, in order.
 func (r restingStreams) with(streams []*txnStream) restingStreams {
 	changes := make([]wire.CommittedOffset, len(streams))
 	for i, stream := range streams {
-		changes[i] = wire.CommittedOffset{Topic: stream.name, Offset: int64(stream.next)}
+		changes[i] = wire.CommittedOffset{Topic: stream.name, Offset: int64(stream.stagedIn)<<32 | int64(stream.next)}
 		r.bytes += txnStreamBytes + int64(len(stream.name))
 	}
 	return restingStreams{r.numbers.with(changes), r.bytes}

@@ -44,7 +44,7 @@ func (p TxnPlan) judgeBatch(row *txn, stream *txnStream, request *wire.AppendReq
 	switch {
 	case !stream.isAdded && !rider.OwnEpoch:
 		return new(refusal(wire.NoTxn, "partition %q is in no open transaction of %q", stream.name, rider.Name))
-	case row.MayBeAbandoned(&rider.TxnRef):
+	case row.MayBeAbandoned(&rider.TxnRef) && !(rider.NeverRenumbers && row.hasPassedAbort(stream.name)):
 		return row.askAgain()
 	case mark.Sequence != stream.next:
 		return stream.judgeRetry(mark, request.Digest)

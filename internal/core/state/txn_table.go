@@ -148,16 +148,6 @@ func (s *State) TxnAt(slot uint64, user string) (view wire.TxnView, found bool) 
 	return view, true
 }
 
-// TxnAfterAbortAt is TxnAt, but the ID has a name only if its open transaction is the first since an AbandonTxn.
-func (s *State) TxnAfterAbortAt(slot uint64, user string) (view wire.TxnView, found bool) {
-	if slot < uint64(s.txns.used) {
-		if row := s.txns.at(int(slot)); row.name == "" || !row.value.IsOpen() || !row.value.lastAbandoned {
-			return view, true
-		}
-	}
-	return s.TxnAt(slot, user)
-}
-
 func txnName(key, owner string) string { return strings.TrimSuffix(key, wire.WithOwner("", owner)) }
 
 func (t *txn) view(name string, withBatches bool) wire.TxnView {

@@ -48,8 +48,9 @@ type CatalogRequest struct {
 	WithCoordinators bool
 	// LongLapsed makes Catalog.Lapsed reach further back.
 	LongLapsed bool
-	// WithAborts asks for Catalog.AfterAbort.
-	WithAborts bool
+	// WithTxnDoor asks for Catalog.TxnDoor, for a client with this TxnDoor.Host.
+	WithTxnDoor bool
+	Host        uint32
 }
 
 // OnlyNamesCursors reports whether the request asks about some cursors by name, and about nothing else.
@@ -90,8 +91,8 @@ type Catalog struct {
 	Trimmed  bool     // The retention rule has deleted entries, so a partition may begin later than its start.
 	Expires  bool     // The cluster is set to give up its oldest entries, whichever topics they belong to.
 
-	// AfterAbort says that one of the Topics is in a transaction of the user's that has just begun, and follows an AbandonTxn.
-	AfterAbort bool
+	// TxnDoor is the node of a recent ExtendTxnAt, in an open transaction of the user's that has one of the Topics. Or it is 0.
+	TxnDoor NodeID
 
 	Rescues      []Rescue
 	Coordinators Coordinators
@@ -199,7 +200,10 @@ func (r *CatalogRequest) Fields(c *Codec) {
 	c.Bool(&r.ListGroups)
 	c.Bool(&r.ListStreams)
 	Each(c, &r.Cursors, (*Codec).Text)
-	c.Flags(&r.ListCursors, &r.WithStaged, &r.ListTxns, &r.LongLapsed, &r.ListUsers, &r.WithProgress, &r.WithCoordinators, &r.WithAborts)
+	c.Flags(&r.ListCursors, &r.WithStaged, &r.ListTxns, &r.LongLapsed, &r.ListUsers, &r.WithProgress, &r.WithCoordinators, &r.WithTxnDoor)
+	if r.WithTxnDoor {
+		Uint(c, &r.Host)
+	}
 	Each(c, &r.Txns, (*Codec).Text)
 	c.Text(&r.Prefix)
 	c.Text(&r.FromName)
@@ -230,7 +234,8 @@ func (catalog *Catalog) Fields(c *Codec) {
 	Each(c, &catalog.Progress, Int)
 	catalog.Coordinators.Fields(c)
 	Each(c, &catalog.Copied, Uint)
-	c.Flags(&catalog.Expires, &catalog.AfterAbort)
+	c.Bool(&catalog.Expires)
+	Uint(c, &catalog.TxnDoor)
 	List(c, &catalog.Rescues)
 }
 

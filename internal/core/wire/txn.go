@@ -49,6 +49,17 @@ type TxnRef struct {
 	// Number takes the place of that epoch for any other producer. It is that of a transaction which had begun before the client sent
 	// the request. See TxnHead.Number.
 	Number uint64
+	// NeverRenumbers says that within an epoch the producer gives no sequence number twice, even after a batch has failed.
+	NeverRenumbers bool
+}
+
+// TxnDoorLife is how long a TxnDoor counts. It outlasts a batch's first try and the pause before its second.
+const TxnDoorLife = 2 * time.Second
+
+// TxnDoor is where a producer added to its transaction. It can reach that node, and its connection there is refused nothing.
+type TxnDoor struct {
+	Node NodeID
+	Host uint32 // A checksum of the client's address.
 }
 
 // TxnOutcome is how a transaction ended.
@@ -145,6 +156,8 @@ const (
 	AbandonTxn
 	// StageKeylessTxn is StageTxn for a batch in which some record has no key.
 	StageKeylessTxn
+	// ExtendTxnAt is only a command. It is an ExtendTxn that says where to send the batches, since other doors would refuse them.
+	ExtendTxnAt
 )
 
 // Stages reports whether the step has a batch.
@@ -156,6 +169,7 @@ const AwaitsPieces Offset = 1
 
 // TxnRequest takes one step. A success gives the producer to go on with as Result.Index and Result.Offset, and the number of the
 // open transaction as Result.Sequence. A request to end another number than that is refused as Busy, and is also told it.
+// If its Door is logged, Result.Stream is a partition that needs it.
 type TxnRequest struct {
 	Route
 	Ticket Ticket
@@ -163,6 +177,7 @@ type TxnRequest struct {
 	TxnRef
 	Timeout time.Duration // With InitTxn.
 	Streams []string      // With CommitTxn, those that the user must still have the right to write.
+	Door    TxnDoor       // With ExtendTxn, for a client that asks who leads before it retries.
 	Owner   string        // The user who asks, if there is security. The session sets it.
 }
 
@@ -230,7 +245,8 @@ type ChangeTxn struct {
 	Timeout   time.Duration
 	Streams   []string // With StageTxn, the batch's.
 	Staged    StagedBatch
-	Published int // With PublishTxn, how many batches.
+	Door      TxnDoor // With ExtendTxnAt.
+	Published int     // With PublishTxn, how many batches.
 }
 
 // StagedBatch is a batch that waits for its transaction's end. It has no index and no offset.
@@ -276,7 +292,7 @@ func (p *TxnProducer) Fields(c *Codec) {
 func (r *TxnRef) Fields(c *Codec) {
 	c.Text(&r.Name)
 	r.Producer.Fields(c)
-	c.Bool(&r.OwnEpoch)
+	c.Flags(&r.OwnEpoch, &r.NeverRenumbers)
 	Uint(c, &r.Number)
 }
 
@@ -309,6 +325,12 @@ func (r *TxnRequest) Fields(c *Codec) {
 	Int(c, &r.Timeout)
 	Each(c, &r.Streams, (*Codec).Text)
 	c.Text(&r.Owner)
+	r.Door.Fields(c)
+}
+
+func (d *TxnDoor) Fields(c *Codec) {
+	Uint(c, &d.Node)
+	Uint(c, &d.Host)
 }
 
 func (r *TxnRider) Fields(c *Codec) {
@@ -325,6 +347,9 @@ func (t *ChangeTxn) Fields(c *Codec) {
 	c.Bool(&t.NewEpoch)
 	Int(c, &t.Timeout)
 	Each(c, &t.Streams, (*Codec).Text)
+	if t.Action == ExtendTxnAt {
+		t.Door.Fields(c)
+	}
 	if t.Action.Stages() {
 		t.Staged.Fields(c)
 		c.Require(len(t.Streams) == 1)

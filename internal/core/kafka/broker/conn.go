@@ -62,6 +62,8 @@ type Config struct {
 	Labelled Labelled
 	// Contests is shared by the user's conversations, which must have one clock. If it is nil each waits afresh.
 	Contests quirks.Contests
+	// Host is a checksum of the client's address, without its port.
+	Host uint32
 	// Software is what the client called itself before its login, if there was one.
 	Software string
 	// Crowded sends a consumer elsewhere at its first fetch. Otherwise it is served for a while first.

@@ -47,7 +47,7 @@ func (c *Conn) namedMetadata(x *exchange, request *kmsg.MetadataRequest) {
 	slices.Sort(names)
 	names = slices.Compact(names)
 	question := current(names)
-	question.WithAborts = c.client.AsksAtRandom()
+	question.WithTxnDoor, question.Host = c.client.MayMoveOnRefusal(), c.config.Host
 	c.consult(x, question, func(catalog *wire.Catalog) {
 		creating, ifMissing := 0, protocol.LeaderNotAvailable
 		for _, topic := range catalog.Topics {

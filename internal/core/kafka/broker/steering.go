@@ -21,7 +21,8 @@ import (
 //     evidently can reach.
 //   - A client that asks a broker drawn at random, each time that it is in trouble, is told this node. It spreads itself, and
 //     it seldom asks one twice, so referrals could send it back to a node that it cannot reach any number of times.
-//     But just after an abort each connection refuses it once (see txn_late.go), so then every node names the same one.
+//   - After an abort each connection refuses a batch once (see txn_late.go), but for the one that added its partition.
+//     A client that may move with each refusal is sent there, by every node. It has only just reached that one.
 //   - A connection is evicted from a node that has become slow, and a producer from a leader that wants proxies: its requests are
 //     refused until the client has moved.
 //
@@ -51,6 +52,7 @@ type steering struct {
 
 	// An evicted client is refused until this time. It is Never until the first refusal has told the client.
 	refusedUntil time.Duration
+	heldUntil    time.Duration  // Until then every node would send an evicted client back, and it would run out of retries.
 	catalogID    wire.RequestID // Not 0 while the catalog that decides an eviction is awaited.
 	watching     bool           // The replica has been asked for news of leader changes.
 	slowdown     slowdown
@@ -68,6 +70,9 @@ func (c *Conn) partitionLeader(catalog *wire.Catalog, topics []string) wire.Node
 	if catalog.Leader == 0 {
 		return 0
 	}
+	if _, listed := findBroker(catalog, catalog.TxnDoor); listed && !isStandby(catalog, catalog.TxnDoor) {
+		return catalog.TxnDoor // Not kept as a referral, since the repeats to come are no sign of failure.
+	}
 	s := &c.steering
 	checksum := wire.Checksum([]byte(strings.Join(topics, " ")))
 	sinceTold := c.now - s.toldAt
@@ -83,9 +88,7 @@ func (c *Conn) partitionLeader(catalog *wire.Catalog, topics []string) wire.Node
 		s.pinned = true
 		s.refusedUntil = 0
 	case c.client.AsksAtRandom() && len(topics) > 0 && s.refusedUntil == 0 && slices.Contains(candidates, c.config.Node):
-		if s.leader, s.topics = c.config.Node, checksum; catalog.AfterAbort {
-			return commonNode(candidates, catalog.Leader) // Not kept as a referral, since the repeats to come are no sign of failure.
-		}
+		s.leader = c.config.Node
 	case !stillServes:
 		s.leader = c.refer(candidates, catalog.Leader)
 		s.toldAt = c.now
@@ -94,11 +97,6 @@ func (c *Conn) partitionLeader(catalog *wire.Catalog, topics []string) wire.Node
 	}
 	s.topics = checksum
 	return s.leader
-}
-
-// commonNode is the same at every door. It avoids the leader, which may evict its producers.
-func commonNode(nodes []wire.NodeID, leader wire.NodeID) wire.NodeID {
-	return nodes[(slices.Index(nodes, leader)+1)%len(nodes)]
 }
 
 // refer chooses among the nodes that serve clients.
@@ -184,6 +182,9 @@ func (c *Conn) betterSources(catalog *wire.Catalog) []wire.NodeID {
 // admit is called for each produce and fetch, and reports whether to serve it.
 func (c *Conn) admit() bool {
 	s := &c.steering
+	if c.now < s.heldUntil {
+		return true
+	}
 	if s.refusedUntil == Never {
 		s.refusedUntil = c.now + MoveTime
 		s.toldAt = c.now

@@ -78,10 +78,16 @@ func (c *txnDesk) initTxn(x *exchange, request *kmsg.InitProducerIDRequest) {
 // extendTxn is for producers that keep one epoch for many transactions.
 func (c *txnDesk) extendTxn(x *exchange, name string, producer wire.TxnProducer, streams []string, then func(protocol.Code, *wire.Result)) {
 	request := wire.TxnRequest{Action: wire.ExtendTxn, TxnRef: wire.TxnRef{Name: name, Producer: producer}, Streams: streams}
+	if c.client.MayMoveOnRefusal() {
+		request.Door = wire.TxnDoor{Node: c.config.Node, Host: c.config.Host}
+	}
 	c.stepTxn(x, request, 1, func(result *wire.Result, _ bool) {
 		if result.Code == wire.OK {
 			c.txns.note(name, uint64(result.Sequence), -1)
 			c.presences.of(name).hear(uint64(result.Sequence))
+			if result.Stream != "" && c.client.AsksAtRandom() {
+				c.steering.heldUntil = c.now + wire.TxnDoorLife
+			}
 		}
 		then(protocol.TxnCode(result.Code, x.Body.GetVersion() >= 2), result)
 	})
@@ -144,6 +150,7 @@ func (c *txnDesk) stage(x *exchange, request *kmsg.ProduceRequest, part wire.Str
 		sent = txnPart{slotindex.Of(part.Stream), mark.Sequence}
 	}
 	ref.Number = c.presences.arrive(ref.Name, sent, x.headAt)
+	ref.NeverRenumbers = c.client.NeverRenumbers()
 	arrivedAt, tries, inDoubt := x.arrivedAt, 0, false
 	var try func()
 	try = func() {

@@ -47,6 +47,12 @@ func (c *Client) Recognize(software string) {
 // AsksAtRandom reports whether the client asks a broker drawn at random who leads, once it has its first list of all topics.
 func (c *Client) AsksAtRandom() bool { return c.library == sarama }
 
+// NeverRenumbers is for wire.TxnRef. sarama leaves a gap where a batch has failed.
+func (c *Client) NeverRenumbers() bool { return c.library == sarama }
+
+// MayMoveOnRefusal reports whether the client may ask any broker who leads after any refusal of a batch, as sarama and kafkajs do.
+func (c *Client) MayMoveOnRefusal() bool { return c.library == sarama || c.library == otherLibrary }
+
 // NeedsDeadBrokersListed reports whether the client hangs if a broker that it remembers as a group's coordinator is no longer
 // listed. librdkafka's transactional producer looks for another only when a connection to that one fails, and it stops making those.
 func (c *Client) NeedsDeadBrokersListed() bool { return c.library == librdkafka }

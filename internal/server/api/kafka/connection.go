@@ -114,7 +114,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	c.answerTo.Store(c)
 	config := d.config
 	config.Spread, config.Rights = int(d.connections.Add(1)), &user.Rights
-	config.Software = login.software
+	config.Software, config.Host = login.software, wire.Checksum([]byte(c.host()))
 	config.HasUsers = d.keyring != nil
 	config.UnixMillis = func() int64 { return time.Now().UnixMilli() }
 	config.Contests = d.contestsOf(user.Name)
@@ -371,14 +371,13 @@ func (c *connection) turn(submit submitter, event func(now time.Duration)) {
 }
 
 func (c *connection) callCoordinator(request protocol.Request) {
-	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
 	answerTo := c.answerTo
 	answer := func(response kmsg.Response) {
 		if c := answerTo.Load(); c != nil {
 			go c.compute(func() { c.interject(func(time.Duration) { c.conversation.FromCoordinator(response) }) })
 		}
 	}
-	if !c.door.groups.call(group.Call{Request: request, Host: "/" + host, User: c.session.User(), Answer: answer}) {
+	if !c.door.groups.call(group.Call{Request: request, Host: "/" + c.host(), User: c.session.User(), Answer: answer}) {
 		c.session.End(&wire.Result{Code: wire.Busy, Detail: "this user has too many requests waiting for the coordinator"})
 	}
 }
@@ -416,4 +415,9 @@ func (c *connection) writePieces(data []byte) error {
 		c.session.Moved()
 	}
 	return nil
+}
+
+func (c *connection) host() string {
+	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
+	return host
 }

@@ -1,0 +1,46 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// lateness spares a producer most of the refusals that follow an AbandonTxn. It is not stored: without it there are only more.
+type lateness struct {
+	aborts uint32
+	door   wire.TxnDoor
+	doorAt int64 // In milliseconds since 1970.
+}
+
+// spell numbers the time since the last abort. It is never 0, and has 31 bits.
+func (l *lateness) spell() uint32 { return l.aborts%(1<<31-1) + 1 }
+
+// hasPassedAbort reports whether a stream has had a batch since the last abort. If its producer never renumbers, only a still
+// later batch can have its next number.
+func (t *txn) hasPassedAbort(stream string) bool { return t.stream(stream).stagedIn == t.spell() }
+
+// doubtedAmong returns a stream that has yet to pass an abort, or "".
+func (t *txn) doubtedAmong(streams []string) string {
+	if t.Abandoned == 0 {
+		return ""
+	}
+	if at := slices.IndexFunc(streams, func(stream string) bool { return !t.hasPassedAbort(stream) }); at >= 0 {
+		return streams[at]
+	}
+	return ""
+}
+
+// TxnDoorAt is TxnAt, but the ID has a name only if its door still counts.
+func TxnDoorAt(s *State, slot uint64, user string, now int64) (door wire.TxnDoor, view wire.TxnView, found bool) {
+	if slot >= uint64(s.txns.used) {
+		return door, view, false
+	}
+	row := s.txns.at(int(slot))
+	if row.name == "" || row.value.door.Node == 0 || (time.Duration(now-row.value.doorAt)*time.Millisecond).Abs() >= wire.TxnDoorLife {
+		return door, view, true
+	}
+	view, found = s.TxnAt(slot, user)
+	return row.value.door, view, found
+}
