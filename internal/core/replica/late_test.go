@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/lockstep"
 )
@@ -228,6 +227,43 @@ func TestAnElectionAloneOvertakesNoCall(t *testing.T) {
 	}
 }
 
+func TestANewLeaderRefusesOnlyWhatTheOldOneWouldHave(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct {
+		rival   wire.Write
+		younger time.Duration
+		others  int
+		want    wire.Code
+	}{
+		"a younger call about the topic":     {retaining("-1"), 500 * time.Millisecond, 0, wire.Overtaken},
+		"one that too many have followed":    {retaining("-1"), 500 * time.Millisecond, 5000, wire.Overtaken},
+		"a younger call about another":       {&wire.TopicRequest{Name: "other", Partitions: 1}, 500 * time.Millisecond, 0, wire.OK},
+		"a call that was queued ahead of it": {retaining("-1"), 0, 100, wire.OK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTrio(t, nil)
+			c.restart(0, 1, 2)
+			c.do(t, onTopic(wire.CreateTopic))
+			check(t, c.Wait(time.Second))
+			askedAt := c.Now()
+			check(t, c.Wait(time.Second))
+			c.do(t, c.atDoor(t, story.rival, askedAt+story.younger))
+			var others []wire.Write
+			for i := range story.others {
+				others = append(others, onCursor(wire.SetCursor, fmt.Sprint(i), 0))
+			}
+			for some := range slices.Chunk(others, 100) {
+				_, err := c.Write(some...)
+				check(t, err)
+			}
+			c.do(t, &wire.HandoverRequest{Term: c.Members[0].Status().Term})
+			if got := c.arrives(t, c.atDoor(t, retaining("1000"), askedAt)); got.Code != story.want {
+				t.Errorf("it got %+v", got)
+			}
+		})
+	}
+}
+
 // atDoor is held, for a call that a door has been making since some time.
 func (c *trio) atDoor(t *testing.T, request wire.Write, askedAt time.Duration) wire.Write {
 	try := c.held(t, request)
@@ -291,14 +327,38 @@ func TestALeaderWhoseClockIsAheadLetsNoLateCallThrough(t *testing.T) {
 
 func TestADoorsLateCallUndoesNoMoveOfACursor(t *testing.T) {
 	t.Parallel()
-	bug, c := knownbug.Expect(t, "late-4"), newTrio(t, nil)
-	c.restart(0, 1, 2)
-	c.do(t, lockstep.Append("", 0, "orders", nil), onCursor(wire.SetCursor, "c", 0))
-	askedAt := c.Now()
-	check(t, c.Wait(time.Second))
-	c.do(t, &wire.CursorRequest{Moves: []wire.Move{{Cursor: "c", Generation: 1, To: 1}}})
-	if c.arrives(t, c.atDoor(t, onCursor(wire.SetCursor, "c", 1), askedAt)).Code == wire.OK {
-		bug.Errorf("a call that was a second older than the move took the cursor back")
+	for name, story := range map[string]struct {
+		wasBusy, newTerm bool
+		moves            int // Half a second apart.
+		want             wire.Code
+	}{
+		"it was at rest":             {false, false, 1, wire.Overtaken},
+		"the leader has changed":     {false, true, 1, wire.Overtaken},
+		"a slow call to a busy one":  {true, false, 2, wire.OK},
+		"a stale call to a busy one": {true, false, 6, wire.Overtaken},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, at := newTrio(t, nil), wire.Index(0)
+			c.restart(0, 1, 2)
+			move := func() {
+				c.do(t, lockstep.Append("", 0, "orders", nil), &wire.CursorRequest{Moves: []wire.Move{{Cursor: "c", Generation: 1, From: at, To: at + 1}}})
+				at++
+			}
+			if c.do(t, onCursor(wire.SetCursor, "c", 0)); story.wasBusy {
+				move()
+			}
+			askedAt := c.Now()
+			for range story.moves {
+				check(t, c.Wait(500*time.Millisecond))
+				move()
+			}
+			if story.newTerm {
+				c.do(t, &wire.HandoverRequest{Term: c.Members[0].Status().Term})
+			}
+			if got := c.arrives(t, c.atDoor(t, onCursor(wire.SetCursor, "c", 1), askedAt)); got.Code != story.want {
+				t.Errorf("it got %+v", got)
+			}
+		})
 	}
 }
 

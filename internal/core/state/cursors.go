@@ -53,10 +53,14 @@ func (s *State) changeCursors(command *wire.ChangeCursors) {
 			row.account = s.accounts.open(command.Owner)
 			s.accounts.charge(row.account, cursorCharge(name))
 		}
+		if changed.Generation == row.Generation && changed.Position != row.Position {
+			s.precedents.noteMove(name)
+		}
 		changed.Name = ""
 		if row.Cursor = changed; changed.Generation == 0 {
 			s.accounts.refund(row.account, cursorCharge(name))
 			s.cursors.remove(name)
+			delete(s.precedents.motions, name)
 		}
 		s.cursorChanges++
 	}

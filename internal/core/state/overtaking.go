@@ -28,8 +28,7 @@ func (t Tickets) isOvertaken(request wire.Write, began wire.TicketID, key uint64
 		beganBy := t.tickets.youngest(key)
 		return beganBy != 0 && beganBy > givenUpFrom
 	}
-	// What an earlier leader's writes were about is not known.
-	mayHaveEarlier := t.tickets.receipts.date != 0 && t.tickets.receipts.appliedBy > givenUpFrom
+	mayHaveEarlier := t.tickets.unknownUntil != 0 && t.tickets.unknownUntil > givenUpFrom
 	switch r := request.(type) {
 	case *wire.TopicRequest:
 		if r.Action == wire.EraseStream { // It undoes no other erasure.
@@ -38,11 +37,29 @@ func (t Tickets) isOvertaken(request wire.Write, began wire.TicketID, key uint64
 	case *wire.UsersRequest:
 		return mayHaveEarlier || slices.ContainsFunc(rivalsOf(r), hasSucceeded)
 	case *wire.CursorRequest:
+		if (r.Action == wire.SetCursor || r.Action == wire.DeleteCursor) && t.hasMovedOn(r.Name, givenUpFrom) {
+			return true
+		}
 		if r.Check() == nil && slices.ContainsFunc(r.Names(), func(name string) bool { return hasSucceeded(cursorSubject(name).key()) }) {
 			return true
 		}
 	}
 	return mayHaveEarlier || hasSucceeded(key)
+}
+
+// hasMovedOn reports whether a cursor's moves overtake a call. Those that were going on already do so only after a time,
+// or a distant client could never set a busy cursor.
+func (t Tickets) hasMovedOn(cursor string, givenUpFrom time.Duration) bool {
+	const slowestCall = 2 * time.Second
+	var moves motion
+	if applied := t.state.precedents.motions[cursor]; applied != nil {
+		moves = *applied
+	}
+	planned, saved := t.cursor(cursor), t.state.Cursor(cursor)
+	if moves.isUndated || planned.Generation == saved.Generation && planned.Position != saved.Position {
+		moves = moves.with(t.tickets.now)
+	}
+	return moves.last != 0 && (moves.first > givenUpFrom || moves.last > givenUpFrom+slowestCall)
 }
 
 // supersede counts a write that needs no ticket as a call that began, and succeeded, just now.
@@ -64,11 +81,18 @@ func (t Tickets) refuseOvertaken(request wire.Write) *wire.Result {
 	return &result
 }
 
-// All changes of users have one subject, and tools make many at once. So they overtake each other only by account and aspect.
+// All changes of users have one subject, and tools make many at once. So they overtake each other only by account, aspect and resource.
 
-func accountKey(name string, aspect wire.Aspect) uint64 {
-	return subject("account\x00" + name + "\x00" + string(rune(aspect))).key()
+func appendAccountKeys(keys []uint64, name string, aspect wire.Aspect, resources []uint32) []uint64 {
+	key := subject("account\x00" + name + "\x00" + string(rune(aspect))).key()
+	for _, resource := range resources {
+		keys = append(keys, key+uint64(resource))
+	}
+	return keys
 }
+
+// everyResource stands for those of a call that names none. Every call counts for someResource as well.
+const everyResource, someResource = 0, 1
 
 // anyAccount stands for those of a call that found them as it wanted them, and so names none.
 const anyAccount = ""
@@ -81,19 +105,23 @@ func accountsIn(change *wire.ChangeUsers) []string {
 	return names
 }
 
-// noteAccounts follows a write's success.
-func (t Tickets) noteAccounts(request wire.Write) {
+// accountKeysOf gives the keys under which a change of users counts, once it has succeeded.
+func accountKeysOf(request wire.Write) (keys []uint64) {
 	r, isUsers := request.(*wire.UsersRequest)
 	if !isUsers {
-		return
+		return nil
 	}
-	names := accountsIn(&r.Change)
+	names, resources := accountsIn(&r.Change), append([]uint32{someResource}, r.Resources...)
 	if len(names) == 0 {
 		names = []string{anyAccount}
 	}
-	for _, name := range names {
-		t.tickets.spend(&r.Ticket, accountKey(name, r.Aspect))
+	if len(r.Resources) == 0 {
+		resources = append(resources, everyResource)
 	}
+	for _, name := range names {
+		keys = appendAccountKeys(keys, name, r.Aspect, resources)
+	}
+	return keys
 }
 
 // rivalsOf gives the keys of the calls that a change could undo.
@@ -102,10 +130,14 @@ func rivalsOf(r *wire.UsersRequest) (keys []uint64) {
 	if len(names) == 0 {
 		return nil
 	}
+	resources := []uint32{someResource}
+	if len(r.Resources) > 0 {
+		resources = append([]uint32{everyResource}, r.Resources...)
+	}
 	for _, name := range append(names, anyAccount) {
 		for other := range wire.UserQuotas + 1 {
 			if r.Aspect.Undoes(other) {
-				keys = append(keys, accountKey(name, other))
+				keys = appendAccountKeys(keys, name, other, resources)
 			}
 		}
 	}

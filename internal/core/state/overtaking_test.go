@@ -11,6 +11,11 @@ func TestChangesOfUsersOvertakeOnlyThoseThatTheyUndo(t *testing.T) {
 	change := func(aspect wire.Aspect, names ...string) *wire.UsersRequest {
 		return &wire.UsersRequest{Aspect: aspect, Change: wire.ChangeUsers{Remove: names}}
 	}
+	on := func(aspect wire.Aspect, resources ...uint32) *wire.UsersRequest {
+		request := change(aspect, "a")
+		request.Resources = resources
+		return request
+	}
 	for _, story := range []struct {
 		late, later *wire.UsersRequest
 		isOvertaken bool
@@ -22,6 +27,10 @@ func TestChangesOfUsersOvertakeOnlyThoseThatTheyUndo(t *testing.T) {
 		{change(wire.Grants, "a"), change(wire.Grants, "a"), false},
 		{change(wire.Grants, "a"), change(wire.Passwords, "a"), false},
 		{change(wire.Grants, "a"), change(wire.Revocations, "b"), false},
+		{on(wire.Grants, 7), on(wire.Revocations, 8), false},
+		{on(wire.Grants, 7, 8), on(wire.Revocations, 8, 9), true},
+		{on(wire.Grants, 7), on(wire.Revocations), true},
+		{on(wire.Revocations), on(wire.Grants, 7), true},
 	} {
 		tickets := NewPlanner(New(wire.Membership{}), 1, roomyLimits(), nil).Tickets()
 		story.later.Ticket = *tickets.Issue(story.later, 2*time.Second).Ticket

@@ -24,6 +24,7 @@ func (s *State) applyRider(saving *wire.Append) {
 	}
 	for _, move := range saving.Rider.Moves {
 		s.cursors.edit(move.Cursor).Position = move.To
+		s.precedents.noteMove(move.Cursor)
 		s.cursorChanges++
 	}
 }

@@ -57,10 +57,11 @@ type Summary struct {
 	Sizes  Sizes           // Of the latest segments.
 	Digest wire.Digest128  // Of the last frame applied, or 0 if that is not known.
 
-	clock     clock
-	inherited inherited
-	receipts  receipts
-	Rescues   []wire.Rescue // One for each wire.Rescued. It is never changed in place.
+	clock      clock
+	inherited  inherited
+	receipts   receipts
+	precedents precedents
+	Rescues    []wire.Rescue // One for each wire.Rescued. It is never changed in place.
 
 	cursorChanges, txnChanges uint64 // See overlay.
 	offsetDrops               uint64 // How often a topic's offsets have been dropped.
@@ -316,7 +317,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.Users = s.Users.With(command, frame.LogID())
 	case *wire.Receipt:
 		s.receipts.add(*command)
-		s.receipts.touch(s.clock.date)
+		noteReceipt(s, command)
 	case *wire.ChangeCursors:
 		s.changeCursors(command)
 	case *wire.ForgetProducer:

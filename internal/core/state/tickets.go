@@ -10,26 +10,18 @@ import (
 // keptReceipts is far more than are logged between a try and its retry, in any ordinary use. A retry that comes later is Unchecked.
 const keptReceipts = 1024
 
+// mostReceiptKeys keeps a receipt small.
+const mostReceiptKeys = 16
+
 // receipts are the latest in the log. The list is only appended to and cut at its front, so a snapshot may share it.
 type receipts struct {
 	kept      []wire.Receipt
 	forgotten wire.TicketID // The latest of those that are no longer kept.
 	date      int64         // Of the last frame with a receipt, or with a change to a topic, which may have none.
-	// appliedBy is when this replica had applied that frame, on its steady clock, or 0 until that is noted. It is not stored.
-	// The date cannot say how long ago that was, since it may be from another leader's clock.
-	appliedBy time.Duration
-}
-
-func (r *receipts) touch(date int64) { r.date, r.appliedBy = date, 0 }
-
-// NoteApplied says that all which the state holds was applied by now. It must come before NewPlanner.
-func NoteApplied(s *State, now time.Duration) {
-	if !s.isLent && s.receipts.appliedBy == 0 {
-		s.receipts.appliedBy = now
-	}
 }
 
 func (r *receipts) add(receipt wire.Receipt) {
+	receipt.Age, receipt.Keys = 0, nil // Only precedents needs them.
 	if r.kept = append(r.kept, receipt); len(r.kept) <= keptReceipts {
 		return
 	}
@@ -110,14 +102,15 @@ type spentTicket struct {
 
 // plannedTickets need not outlive the planner, since no ticket does.
 type plannedTickets struct {
-	receipts receipts // The state's, and those that are planned.
-	issued   time.Duration
-	used     map[uint64]spentTicket // The latest ticket that succeeded, by the key of its subject. And each that failed, by its ownKey.
-	older    map[uint64]spentTicket // What used held when it was last full.
-	filledAt time.Duration          // The latest ticket that had been issued then.
-	floor    time.Duration          // It stands for the subjects that have been dropped from older.
-	deciding uint64                 // The key of the subject that Use last let through, which would cost Conclude a second hash.
-	beganBy  time.Duration          // The latest that the call which Use last saw can have begun.
+	receipts     receipts // The state's, and those that are planned.
+	issued       time.Duration
+	used         map[uint64]spentTicket // The latest ticket that succeeded, by the key of its subject. And each that failed, by its ownKey.
+	older        map[uint64]spentTicket // What used held when it was last full.
+	filledAt     time.Duration          // The latest ticket that had been issued then.
+	floor        time.Duration          // It stands for the subjects that have been dropped from older.
+	unknownUntil time.Duration          // Calls about anything may have begun until then, and succeeded under an earlier leader.
+	deciding     uint64                 // The key of the subject that Use last let through, which would cost Conclude a second hash.
+	beganBy      time.Duration          // The latest that the call which Use last saw can have begun.
 
 	now      time.Duration            // Of the latest Tick.
 	holds    map[string]time.Duration // Until when each topic that is about to be deleted takes no appends.
@@ -128,6 +121,7 @@ func newPlannedTickets(state *State) plannedTickets {
 	planned := plannedTickets{receipts: state.receipts, used: make(map[uint64]spentTicket)}
 	planned.holds = make(map[string]time.Duration)
 	planned.receipts.kept = slices.Clip(planned.receipts.kept)
+	planned.inherit(&state.precedents)
 	return planned
 }
 
@@ -265,9 +259,13 @@ func (p *plannedTickets) spend(ticket *wire.Ticket, key uint64) {
 // Conclude completes the decision of a write that Use has let through.
 func (t Tickets) Conclude(request wire.Write, ticket *wire.Ticket, decision *Decision) {
 	key := t.tickets.deciding
+	var accounts []uint64
 	if decision.Command != nil || decision.Result.Code.Saved() {
 		t.tickets.spend(ticket, key)
-		t.noteAccounts(request)
+		accounts = accountKeysOf(request)
+		for _, account := range accounts {
+			t.tickets.spend(ticket, account)
+		}
 	} else {
 		t.tickets.spend(ticket, ownKey(ticket, key))
 	}
@@ -280,6 +278,10 @@ func (t Tickets) Conclude(request wire.Write, ticket *wire.Ticket, decision *Dec
 	case decision.Command != nil:
 		decision.Receipt = &wire.Receipt{
 			TicketID: ticket.TicketID, Subject: ticket.Mark(string(subjectOf(request))), Sequence: decision.Result.Sequence,
+			Age: max(t.tickets.now-t.tickets.beganBy, 0),
+		}
+		if len(accounts) < mostReceiptKeys {
+			decision.Receipt.Keys = append(accounts, key)
 		}
 		t.tickets.receipts.add(*decision.Receipt)
 	case !decision.Result.Code.Saved() && decision.Result.Code != wire.DiskFull: // A deposed leader may say that the disks are full.

@@ -103,7 +103,7 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	if command.IsOld() {
 		return
 	}
-	switch s.receipts.touch(s.clock.date); {
+	switch noteTopicChange(s, command.Name); {
 	case command.Partitions == 0:
 		endTopic(s, command.Name)
 	case isMadeAgain: // An earlier release's deletion only hid them.

@@ -53,7 +53,7 @@ func (s *State) trim(command *wire.Trim) {
 		s.Rows().changeLife(command.Stream, row, next)
 	}
 	if command.Birth != 0 {
-		s.receipts.touch(s.clock.date)
+		noteTopicChange(s, command.Stream)
 		endTopic(s, command.Stream)
 	}
 }

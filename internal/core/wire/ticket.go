@@ -108,6 +108,10 @@ type Receipt struct {
 	TicketID
 	Subject  uint64   // The Mark of what the write is about, so that nobody can use up a ticket without the right to that.
 	Sequence Sequence // As in the write's Result.
+	// These tell a later leader which calls this one overtakes. It had begun at least Age before it was decided.
+	// Keys stand for what it was about, and none for anything.
+	Age  time.Duration
+	Keys []uint64
 }
 
 const tagReceipt = 107
@@ -130,4 +134,6 @@ func (r *Receipt) Fields(c *Codec) {
 	r.TicketID.Fields(c)
 	Uint(c, &r.Subject)
 	Uint(c, &r.Sequence)
+	Int(c, &r.Age)
+	Each(c, &r.Keys, Uint)
 }

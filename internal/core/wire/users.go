@@ -187,7 +187,12 @@ type UsersRequest struct {
 	Version LogID
 	Change  ChangeUsers
 	Aspect  Aspect
+	// Resources has a checksum of each name that a grant or revocation is about. If it is empty, the call may be about any.
+	Resources []uint32
 }
+
+// MaxResources bounds UsersRequest.Resources.
+const MaxResources = 8
 
 // Aspect says what a call does to the accounts that it changes. Calls of different aspects do not undo each other, but for
 // a grant and a revocation.
@@ -300,6 +305,8 @@ func (r *UsersRequest) Fields(c *Codec) {
 	r.code(c)
 	r.Ticket.Fields(c)
 	Uint(c, &r.Aspect)
+	Each(c, &r.Resources, Uint)
+	c.Require(len(r.Resources) <= MaxResources)
 	r.Version.Fields(c)
 	r.Change.Fields(c)
 }

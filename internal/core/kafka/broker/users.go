@@ -41,12 +41,14 @@ func administerUsers(c *Conn, x *exchange) {
 			return
 		}
 		change = cmp.Or(change, access.NoChange(catalog.Users))
-		change.Aspect = aspects[kmsg.Key(x.Body.Key())]
+		change.Aspect, change.Resources = aspects[kmsg.Key(x.Body.Key())], useradmin.Resources(x.Body)
 		c.write(x, change, func(result *wire.Result) {
 			switch {
 			case result.Code == wire.ConditionFailed:
 				c.grow(x, -catalog.Size())
 				administerUsers(c, x)
+			case result.Code == wire.Overtaken && len(c.exchanges) > 1: // To hang up would fail the calls behind it too.
+				refuse(protocol.RequestTimedOut, result.Detail)
 			case result.Code.Retriable(), result.Code == wire.Overtaken:
 				c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, result.Detail))
 			case result.Code != wire.OK:

@@ -1,0 +1,37 @@
+package useradmin
+
+import (
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/access"
+	"tideline/internal/core/wire"
+)
+
+// Resources is for wire.UsersRequest. It goes by what was asked, since a revocation that found nothing still forbids a late grant.
+func Resources(request kmsg.Request) (checksums []uint32) {
+	var names []string
+	switch request := request.(type) {
+	case *kmsg.CreateACLsRequest:
+		for _, creation := range request.Creations {
+			names = append(names, creation.ResourceName)
+		}
+	case *kmsg.DeleteACLsRequest:
+		for _, f := range request.Filters {
+			if f.ResourceName == nil || f.ResourcePatternType == kmsg.ACLResourcePatternTypeMatch {
+				return nil
+			}
+			names = append(names, *f.ResourceName)
+		}
+	}
+	slices.Sort(names)
+	// The cluster's ALTER is the same right as that of every topic.
+	if names = slices.Compact(names); len(names) > wire.MaxResources || slices.Contains(names, access.Everything) {
+		return nil
+	}
+	for _, name := range names {
+		checksums = append(checksums, wire.Checksum([]byte(name)))
+	}
+	return checksums
+}
