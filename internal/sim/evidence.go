@@ -101,7 +101,7 @@ func (w *world) checkElections(n *node, round conduct.Round) {
 	for _, envelope := range round.Sent {
 		switch body := envelope.Body.(type) {
 		case *wire.PeerStatus:
-			n.hearing.proofKey = cmp.Or(body.ProofKey, n.hearing.proofKey)
+			n.hearing.proofKey = cmp.Or(body.ProofKeys.Current, n.hearing.proofKey)
 			w.ledger.Knowledge.HeardCommit(n.Place, body.Commit)
 			w.ledger.Knowledge.PassesOn(n.Place, body.Evidence.Commit)
 		case *wire.VoteRequest:

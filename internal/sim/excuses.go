@@ -62,7 +62,7 @@ func (w *world) noteExcuses(n *node, before *wire.Status, effects *replica.Effec
 	for _, envelope := range effects.ToPeers {
 		switch body := envelope.Body.(type) {
 		case *wire.PeerStatus:
-			n.past.log, n.past.proofKey = body.LogSummary, body.ProofKey
+			n.past.log, n.past.proofKey = body.LogSummary, effects.Anchor.ProofKeys.Current
 		case *wire.Ack:
 			counts = true
 			w.noteAcknowledged(n.ID(), envelope.Term, body.Match)

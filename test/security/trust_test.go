@@ -17,6 +17,7 @@ import (
 	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/socket"
+	"tideline/internal/server/anchor"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
@@ -261,4 +262,26 @@ func TestAReaderNoticesThatItsRelayForgesEntries(t *testing.T) {
 			bug.Errorf("the log has 1 and 2, and the reader got %s", values)
 		}
 	}
+}
+
+func TestARemovedReplicasAnchorStopsNoElection(t *testing.T) {
+	c := startCluster(t)
+	admin, removed := c.as("admin", ""), c.leader()
+	localtest.Must(t, admin.RemoveMember(c.ctx, int(removed.ID())))
+	localtest.Get(admin.AwaitRevocation(c.ctx))(t)
+	removed.Kill()
+	stolen := localtest.Get(anchor.Open(removed.Config))(t)
+	defer stolen.Close()
+	lie := wire.LogID{Term: 1, End: 1 << 50}
+	forged := stolen.Found.ProofKeys.Prove(c.files().ID, &wire.LogSummary{Last: lie, Commit: lie})
+	rest := []*local.Node{c.Node(removed.ID()%3 + 1), c.Node((removed.ID()+1)%3 + 1)}
+	for _, node := range rest {
+		bob := socket.Credentials{TLS: c.Admin().TLS, User: "bob", Password: c.passwords["bob"]}
+		c.dial(node.Config.Addr, bob, hello(), &wire.Ping{ID: 1, Proof: forged})
+	}
+	time.Sleep(2 * time.Second) // Evidence is saved once a second.
+	for _, node := range rest {
+		localtest.Must(t, node.Restart())
+	}
+	c.expect("an append after the forgery", errorOf(admin.Append(context.Background(), client.Record{Stream: "s"})), nil)
 }

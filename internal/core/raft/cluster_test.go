@@ -95,7 +95,7 @@ type machine struct {
 	hasGap       bool
 	anchor       wire.LogID // It outlives damage and an emptied disk, but not the rollback of the whole machine.
 	imagedAnchor wire.LogID
-	key          wire.ProofKey // As it would be saved.
+	key          wire.ProofKeys // As it would be saved.
 	side         int
 	checked      int  // Committed frames of this run that have been compared with the others'.
 	damaged      bool // It has been rolled back or emptied, and not admitted since.
@@ -154,7 +154,7 @@ func (c *cluster) start(m *machine) {
 		Cluster: 1, ID: m.id, Incarnation: c.boots, Disk: wire.DiskID(m.id)<<32 + m.predecessors, StrictRecovery: m.strict, Anchored: m.anchor,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 20, MessageBytes: wire.BlockBytes,
 		Timers: scriptTimers, LoadBytes: 1 << 20, FoundingLeap: c.leapPerBoot * wire.Term(c.boots),
-		AnchorIsArchived: c.archived != nil, ProofKey: m.key, FreshProofKey: wire.ProofKey{byte(c.boots), 1},
+		AnchorIsArchived: c.archived != nil, ProofKeys: m.key, FreshProofKey: wire.ProofKey{byte(c.boots), 1},
 	}, m.disk.saved.hard, nil, log, m.disk, &m.notices, rand.New(rand.NewPCG(uint64(c.boots), 0))), c.now, nil, false, 0
 }
 
@@ -203,7 +203,7 @@ func (c *cluster) turn(m *machine) (busy bool) {
 			busy = c.deliver(envelope) || busy
 		}
 	}
-	m.key = m.Proofs.Key()
+	m.key = m.Proofs.Keys()
 	m.anchor = cmp.Or(m.Counted(), m.anchor)
 	m.damaged = m.damaged && (m.disk.saved.hard.Standing != wire.Proven)
 	c.report(m)

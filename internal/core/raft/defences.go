@@ -37,7 +37,7 @@ func newDefences(n *Node, sightings []wire.Sighting) defences {
 		Recall:   Recall{Node: n},
 		founding: founding{Node: n},
 		Evidence: Evidence{Node: n},
-		Proofs:   Proofs{Node: n, key: n.config.ProofKey, latest: n.config.Proof},
+		Proofs:   Proofs{Node: n, keys: n.config.ProofKeys, latest: n.config.Proof},
 		bet:      bet{Node: n},
 		loans:    loans{n},
 	}

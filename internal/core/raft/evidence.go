@@ -22,7 +22,8 @@ const alarmInterval = time.Minute
 // Evidence is what this replica has heard of commits beyond its own, and of who holds them.
 type Evidence struct {
 	*Node
-	furthest wire.LogSummary
+	furthest  wire.LogSummary
+	testimony wire.CommitProof // The witness's proof on which that rests, if it does on one.
 	// wanted is the latest result of wantedCommit, and wantedSince when it last changed.
 	wanted      wire.LogID
 	wantedSince time.Duration
@@ -46,13 +47,31 @@ func (e *Evidence) IsUrgent() bool {
 }
 
 // Record takes note of how far another log is known to be committed.
-func (e *Evidence) Record(other *wire.LogSummary) {
+func (e *Evidence) Record(other *wire.LogSummary) { e.record(other, "") }
+
+// Testimony is the witness's proof on which Furthest rests, if it does on one.
+func (e *Evidence) Testimony() wire.CommitProof { return e.testimony }
+
+// Adopt takes in the Furthest and the Testimony of a peer, or of an earlier run.
+func (e *Evidence) Adopt(furthest *wire.LogSummary, testimony wire.CommitProof) {
+	if testimony == "" {
+		e.Record(furthest)
+	} else if !e.Proofs.mayBeForged(testimony) {
+		e.record(new(testimony.LogSummary()), testimony)
+	}
+}
+
+func (e *Evidence) forget() { e.furthest, e.testimony = wire.LogSummary{}, "" }
+
+func (e *Evidence) record(other *wire.LogSummary, testimony wire.CommitProof) {
 	if e.hasForkedFrom(other) {
 		e.reportFork(other.Commit)
 		return
 	}
 	if other.Commit.End > max(e.furthest.Commit.End, e.log.Commit().End) {
-		e.furthest = other.Committed()
+		e.furthest, e.testimony = other.Committed(), testimony
+	} else if other.Commit == e.furthest.Commit && testimony == "" {
+		e.testimony = "" // A replica's word outlasts any key.
 	}
 }
 
@@ -85,9 +104,9 @@ func (e *Evidence) expire() {
 	evidence := e.furthest
 	if e.hasForkedFrom(&evidence) {
 		e.reportFork(evidence.Commit)
-		e.furthest = wire.LogSummary{}
+		e.forget()
 	} else if evidence.Commit.End <= e.log.Commit().End {
-		e.furthest = wire.LogSummary{}
+		e.forget()
 	}
 }
 

@@ -44,7 +44,7 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 	n.role, n.elector.trial = l, nil
 	n.memory.lastLed = n.hard.Term
 	n.reads.askAgain()
-	n.Proofs.ensureKey()
+	l.reviseKeys()
 	n.Roster.statusDueAt = n.now // Followers learn the key from it, and the log summary of this log.
 	backers := slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return !v.granted || v.standing == wire.Lost })
 	patient := slices.DeleteFunc(slices.Clone(backers), func(v vote) bool { return !v.waited })
@@ -208,6 +208,7 @@ func (l *leader) advanceCommit() {
 	// Nor are they counted by a new membership until its own frame is among them, since a crash could yet undo it.
 	if held > l.termStart && held >= l.log.membershipEnd && held > l.log.Commit().End {
 		l.log.commitTo(held)
+		l.reviseKeys()
 		if held > l.storage.Durable() {
 			l.board.Trace(notice.CommittedAheadOfDisk)
 		}

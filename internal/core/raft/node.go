@@ -42,8 +42,8 @@ type Config struct {
 	AcknowledgedUnsealed bool
 	// WasLoaded says that the machine has been loaded from a snapshot of its memory, which may have been an old one.
 	WasLoaded bool
-	// ProofKey and Proof come from the disk too. FreshProofKey is random and secret. See witness.go.
-	ProofKey      wire.ProofKey
+	// ProofKeys and Proof come from the disk too. FreshProofKey is random and secret. See witness.go.
+	ProofKeys     wire.ProofKeys
 	Proof         wire.CommitProof
 	FreshProofKey wire.ProofKey
 	KeyGeneration uint32

@@ -130,13 +130,13 @@ func (r *Roster) receiveStatus(from *peer, peerStatus *wire.PeerStatus, knowsThi
 		r.disk.recordSighting(sighting)
 	}
 	r.tree.HearReplica(from.id, peerStatus.Zone, peerStatus.Relays)
-	r.Evidence.Record(&peerStatus.LogSummary)
 	if peerStatus.KeyGeneration == r.config.KeyGeneration {
-		r.Evidence.Record(&peerStatus.Evidence)
-		r.Proofs.learnKey(peerStatus.ProofKey)
+		r.Proofs.learnKeys(peerStatus.ProofKeys)
+		r.Evidence.Adopt(&peerStatus.Evidence, peerStatus.Testimony)
 	} else {
 		r.Proofs.reportOtherGeneration(from.id, peerStatus.KeyGeneration)
 	}
+	r.Evidence.Record(&peerStatus.LogSummary)
 	if peerStatus.SentAt < from.peerStatus.SentAt {
 		return // It was overtaken, and its news is old.
 	}
@@ -200,7 +200,8 @@ func (r *Roster) statusFor(p *peer) *wire.PeerStatus {
 		SyncTime: uint64(r.Conditions.SyncTime), DiskFull: r.Conditions.DiskFull, SeesRoom: r.Space.seesRoom(),
 		CacheStart: r.log.CacheStart(), StateBytes: r.Conditions.StateBytes,
 		AtSnapshot: r.endsAtSnapshot(),
-		Sightings:  r.Sightings(), Evidence: r.Evidence.furthest, ProofKey: r.Proofs.key, KeyGeneration: r.config.KeyGeneration,
+		Sightings:  r.Sightings(), Evidence: r.Evidence.furthest, Testimony: r.Evidence.testimony,
+		ProofKeys: r.Proofs.keysFor(p.id), KeyGeneration: r.config.KeyGeneration,
 	}
 	peerStatus.SnapshotFrom, peerStatus.SnapshotAfter = r.Snapshots.asked()
 	peerStatus.Stalled = uint8(r.judge.stalls.Usual())

@@ -199,7 +199,7 @@ func (c *cluster) commandNode(verb string, m *machine) {
 		c.start(m)
 	case "wipe": // Restarts empty.
 		m.disk.saved, m.damaged = platter{}, true
-		m.key = wire.ProofKey{}
+		m.key = wire.ProofKeys{}
 		c.start(m)
 	case "rebuild", "clone", "replace": // An empty machine or a copy takes its address, while the old one runs on under a name such as old3.
 		ghost := *m
@@ -216,7 +216,7 @@ func (c *cluster) commandNode(verb string, m *machine) {
 		c.commandNode("rollback", m)
 	case "found": // Restarts empty, as a founder.
 		m.disk.saved, m.damaged = platter{hard: HardState{Standing: wire.Unproven}}, true
-		m.key = wire.ProofKey{}
+		m.key = wire.ProofKeys{}
 		c.start(m)
 	default:
 		c.t.Fatalf("unknown command %q", verb)

@@ -1,7 +1,7 @@
 package raft
 
 import (
-	"bytes"
+	"slices"
 	"time"
 
 	"tideline/internal/core/base/notice"
@@ -16,26 +16,43 @@ import (
 // The first leader makes the key. Replicas pass it on in their peer statuses and save it in their anchors. It is never in the
 // data directory, because relays and backups have that. journal/witnesses.md has the reasons.
 //
-// A thief of the key could plant false evidence. So the operator can raise Config.KeyGeneration, and replicas then take neither
-// a key nor passed-on evidence from any other generation.
+// A thief of the key could plant false evidence. So a leader replaces the key after each removal. Evidence that rests on a witness
+// travels with its proof, and stands only while the current key verifies that. See journal/S7-a-removed-anchor.md.
+// For any other theft the operator can raise Config.KeyGeneration, and replicas then take neither a key nor passed-on evidence
+// from any other generation.
 
 // Proofs makes and checks them.
 type Proofs struct {
 	*Node
-	key         wire.ProofKey // Zero on a relay, and on a replica that has not heard it yet.
+	keys        wire.ProofKeys // Zero on a relay, and on a replica that has not heard them yet.
 	latest      wire.CommitProof
 	nextAlarmAt time.Duration
 }
 
-// Key is the key that this replica should save.
-func (p *Proofs) Key() wire.ProofKey { return p.key }
+// Keys is what this replica should save.
+func (p *Proofs) Keys() wire.ProofKeys { return p.keys }
 
-// learnKey takes a peer's key. Two leaders may each have made one before hearing of the other's, and the lower prevails.
-func (p *Proofs) learnKey(key wire.ProofKey) {
-	isLower := bytes.Compare(key[:], p.key[:]) < 0
-	if !key.IsZero() && (p.key.IsZero() || isLower) {
-		p.key, p.latest = key, ""
+func (p *Proofs) learnKeys(keys wire.ProofKeys) {
+	if !keys.Supersedes(p.keys) {
+		return
 	}
+	p.keys, p.latest = keys, ""
+	if p.mayBeForged(p.Evidence.testimony) {
+		p.Evidence.forget()
+	}
+}
+
+// mayBeForged reports whether a proof that some replica has believed could be the work of a removed replica's key.
+func (p *Proofs) mayBeForged(proof wire.CommitProof) bool {
+	return proof != "" && p.keys.Removals > 0 && !p.keys.Current.Verifies(p.config.Cluster, proof)
+}
+
+// keysFor is zero unless this replica knows of every removal that the keys follow, and the peer's is none of them.
+func (p *Proofs) keysFor(peer wire.NodeID) wire.ProofKeys {
+	if removed := p.Removed(); len(removed) < int(p.keys.Removals) || slices.Contains(removed, peer) {
+		return wire.ProofKeys{}
+	}
+	return p.keys
 }
 
 func (p *Proofs) reportOtherGeneration(peer wire.NodeID, generation uint32) {
@@ -48,19 +65,23 @@ func (p *Proofs) reportOtherGeneration(peer wire.NodeID, generation uint32) {
 		p.config.KeyGeneration, generation, peer)
 }
 
-// ensureKey gives a new leader a key if no replica has told it of one.
-func (p *Proofs) ensureKey() {
-	if p.key.IsZero() {
-		p.key = p.config.FreshProofKey
+// reviseKeys has a leader make a key, if no replica has told it of one, or if one has been removed since. Only an established
+// leader knows of every removal. One that has removed itself leaves this to the next.
+func (l *leader) reviseKeys() {
+	keys, removed := &l.Proofs.keys, l.Removed()
+	isExposed := int(keys.Removals) != len(removed) && l.established() && !slices.Contains(removed, l.config.ID)
+	if keys.Current.IsZero() || isExposed {
+		l.Proofs.learnKeys(keys.Replaced(l.config.FreshProofKey, uint32(len(removed))))
+		l.Roster.statusDueAt = l.now
 	}
 }
 
 // Latest is the latest proof that this node has or can make. A replica makes at most one for each commit position.
 func (p *Proofs) Latest() wire.CommitProof {
 	isStale := p.log.Commit().End > p.latest.Commit().End
-	if isStale && !p.key.IsZero() {
+	if isStale && !p.keys.Current.IsZero() {
 		logSummary := p.log.logSummary()
-		p.latest = p.key.Prove(p.config.Cluster, &logSummary)
+		p.latest = p.keys.Prove(p.config.Cluster, &logSummary)
 	}
 	return p.latest
 }
@@ -103,18 +124,32 @@ func (p *Proofs) HearWitness(proof wire.CommitProof) Testimony {
 	if claim.End <= p.log.Commit().End && p.log.Passes(claim) {
 		return Heard
 	}
-	if !p.key.Verifies(p.config.Cluster, proof) {
+	if !p.keys.Current.Verifies(p.config.Cluster, proof) {
+		if p.showsForkByFormerKey(proof) {
+			return Forked
+		}
 		// A replica that has not been admitted may have a key that has since been replaced.
-		hasCurrentKey := !p.key.IsZero() && p.hard.Standing == wire.Proven && p.Leader() != 0
+		hasCurrentKey := !p.keys.Current.IsZero() && p.hard.Standing == wire.Proven && p.Leader() != 0
 		if hasCurrentKey {
 			return False
 		}
 		return Heard
 	}
 	logSummary := proof.LogSummary()
-	p.Evidence.Record(&logSummary)
+	p.Evidence.record(&logSummary, proof)
 	if p.Evidence.hasForkedFrom(&logSummary) {
 		return Forked
 	}
 	return Heard
+}
+
+// showsForkByFormerKey takes such a key's word only for a fork, which turns the bearer away and holds up nobody else.
+func (p *Proofs) showsForkByFormerKey(proof wire.CommitProof) bool {
+	logSummary := proof.LogSummary()
+	verifies := func(key wire.ProofKey) bool { return key.Verifies(p.config.Cluster, proof) }
+	if !p.Evidence.hasForkedFrom(&logSummary) || !slices.ContainsFunc(p.keys.Former[:], verifies) {
+		return false
+	}
+	p.Evidence.reportFork(logSummary.Commit)
+	return true
 }

@@ -21,7 +21,7 @@ func (r *Replica) advanceAnchor() {
 	if counted := r.node.Counted(); counted.Compare(r.anchor.Held) > 0 {
 		r.anchor.Held = counted
 	}
-	r.anchor.ProofKey, r.anchor.KeyGeneration = r.node.Proofs.Key(), r.config.ProofKeyGeneration
+	r.anchor.ProofKeys, r.anchor.KeyGeneration = r.node.Proofs.Keys(), r.config.ProofKeyGeneration
 	if expelled := r.node.Expelled(); expelled != nil && expelled.Removed {
 		r.anchor.Removed = true
 	}
@@ -35,12 +35,12 @@ func (r *parts) advanceRecall() {
 	}
 }
 
-// savedProofKey is zero if the operator has since asked for a new key.
-func (r *Replica) savedProofKey() wire.ProofKey {
+// savedProofKeys is zero if the operator has since asked for a new key.
+func (r *Replica) savedProofKeys() wire.ProofKeys {
 	if r.anchor.KeyGeneration != r.config.ProofKeyGeneration {
-		return wire.ProofKey{}
+		return wire.ProofKeys{}
 	}
-	return r.anchor.ProofKey
+	return r.anchor.ProofKeys
 }
 
 // freshAnchorID is never 0.

@@ -92,13 +92,13 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld, AcknowledgedUnsealed: manifest.AcknowledgedUnsealed,
 		Legacy: config.MemoryMark.legacyFor(manifest), Disk: diskIDOf(r.anchor),
 		AnchorIsArchived: config.AnchorIsArchived, WasLoaded: manifest.WasLoaded,
-		JoinedAt: manifest.JoinedAt, ProofKey: r.savedProofKey(), Proof: manifest.Proof,
+		JoinedAt: manifest.JoinedAt, ProofKeys: r.savedProofKeys(), Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
 		LeaderZones: config.LeaderZones, Sponsor: r.state.Sponsor,
 		FoundingLeap: wire.Term(random.Int64N(raft.MaxFoundingLeap)),
 		Timers:       timing.ForAtLeast, LoadBytes: limits.loadBytes(),
 	}, hard, manifest.Sightings, log, r.store, &r.board, random)
-	r.node.Evidence.Record(&manifest.Evidence)
+	r.node.Evidence.Adopt(&manifest.Evidence, manifest.Testimony)
 	r.upkeep = upkeep.New(upkeep.Config{
 		Cluster: config.Cluster,
 		Node:    config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,

@@ -20,7 +20,7 @@ func (c *tail) markAsAcknowledgingUnsealed(id wire.NodeID) {
 	m := &recovered.Manifest
 	m.AcknowledgedUnsealed = true
 	queue := store.New(recovered, store.Limits{SegmentBytes: wire.BlockBytes}, &jobs, &board)
-	queue.SaveHints(m.Commit, m.Sightings, m.Evidence)
+	queue.SaveHints(m.Commit, m.Sightings, m.Evidence, m.Testimony)
 	queue.Advance(0)
 	for _, job := range jobs.Take() {
 		if job.Kind == store.JobSeal {

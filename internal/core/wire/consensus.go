@@ -44,8 +44,9 @@ type PeerStatus struct {
 	SnapshotAfter Position
 	SnapshotFrom  NodeID
 
-	Evidence LogSummary // The longest committed log that the sender has heard of, if that is beyond its own commit.
-	ProofKey ProofKey
+	Evidence  LogSummary  // The longest committed log that the sender has heard of, if that is beyond its own commit.
+	Testimony CommitProof // The witness's proof on which that rests, if it does on one.
+	ProofKeys ProofKeys
 	// KeyGeneration is from the sender's configuration. The key and the evidence count only under the same one.
 	KeyGeneration uint32
 }
@@ -272,7 +273,8 @@ func (p *PeerStatus) Fields(c *Codec) {
 	Uint(c, &p.SnapshotAfter)
 	Uint(c, &p.SnapshotFrom)
 	p.Evidence.Fields(c)
-	p.ProofKey.Fields(c)
+	p.Testimony.Fields(c)
+	p.ProofKeys.Fields(c)
 	Uint(c, &p.KeyGeneration)
 }
 

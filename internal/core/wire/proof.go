@@ -1,9 +1,12 @@
 package wire
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 )
 
 // CommitProof is a replica's statement that the log is committed up to a mark, in a form that only replicas can make or
@@ -15,7 +18,8 @@ import (
 //	| term | end | the last terms, as a List   | MAC |
 //	+------+-----+------------------------------+-----+
 //
-// The MAC is the first 16 bytes of an HMAC-SHA-256 of the cluster's ID and all that precedes it. The empty proof proves nothing.
+// The MAC is the first 16 bytes of an HMAC-SHA-256 of the cluster's ID and all that precedes it. A cluster that has had several keys
+// adds one MAC for each of its ProofKeys, the oldest first. The empty proof proves nothing.
 type CommitProof string
 
 // MaxCommitProofBytes is more than any true proof takes.
@@ -32,8 +36,44 @@ func (k ProofKey) IsZero() bool { return k == ProofKey{} }
 // String keeps the key out of logs and traces.
 func (k ProofKey) String() string { return "(secret)" }
 
-// Prove makes a proof of the committed part of a log.
+// ProofKeys is a cluster's key, and those that it has replaced. A removed replica leaves with all that it knew, so only the current
+// one is believed. Proofs are made with the others too, for the sake of a machine that has been rolled back to when it had one of those.
+type ProofKeys struct {
+	Current ProofKey
+	Former  [formerProofKeys]ProofKey // The latest first.
+	// Serial counts the replacements. Removals is how many replicas had been removed at the last.
+	Serial, Removals uint32
+}
+
+// formerProofKeys is enough for every voter of five to have been replaced.
+const formerProofKeys = 5
+
+// Replaced is the keys with a new current one, which nobody can tell from the others without the secret.
+func (k ProofKeys) Replaced(secret ProofKey, removals uint32) ProofKeys {
+	if !k.Current.IsZero() {
+		copy(k.Former[1:], k.Former[:])
+		k.Former[0] = k.Current
+		k.Serial++
+	}
+	k.Current, k.Removals = ProofKey(secret.mac(0, binary.LittleEndian.AppendUint32(nil, k.Serial))), removals
+	return k
+}
+
+// Supersedes reports whether these keys prevail. Two leaders may each have made one before hearing of the other's.
+func (k ProofKeys) Supersedes(other ProofKeys) bool {
+	if k.Current.IsZero() || other.Current.IsZero() {
+		return !k.Current.IsZero()
+	}
+	return cmp.Or(cmp.Compare(k.Serial, other.Serial), cmp.Compare(k.Removals, other.Removals), bytes.Compare(other.Current[:], k.Current[:])) > 0
+}
+
+// Prove makes a proof with this key alone.
 func (k ProofKey) Prove(cluster ClusterID, log *LogSummary) CommitProof {
+	return ProofKeys{Current: k}.Prove(cluster, log)
+}
+
+// Prove makes a proof of the committed part of a log.
+func (k ProofKeys) Prove(cluster ClusterID, log *LogSummary) CommitProof {
 	var termStarts provenTermStarts
 	for _, termStart := range log.TermStarts.Before(log.Commit.End) {
 		termStarts = append(termStarts, TermStart{Term: termStart.Term, Start: termStart.Start}) // Nothing needs its cluster, which is long.
@@ -42,16 +82,24 @@ func (k ProofKey) Prove(cluster ClusterID, log *LogSummary) CommitProof {
 	statement = binary.LittleEndian.AppendUint64(statement, uint64(log.Commit.Term))
 	statement = binary.LittleEndian.AppendUint64(statement, uint64(log.Commit.End))
 	statement = Marshal(statement, &termStarts)
-	return CommitProof(append(statement, k.mac(cluster, statement)...))
+	for _, former := range slices.Backward(k.Former[:]) {
+		if !former.IsZero() {
+			statement = append(statement, former.mac(cluster, statement)...)
+		}
+	}
+	return CommitProof(append(statement, k.Current.mac(cluster, statement)...))
 }
 
 // Verifies reports whether a proof was made with this key, for this cluster.
 func (k ProofKey) Verifies(cluster ClusterID, proof CommitProof) bool {
-	if k.IsZero() || !proof.hasAllParts() {
-		return false
+	for tried := 0; tried <= formerProofKeys && !k.IsZero() && proof.hasAllParts(); tried++ {
+		statement, mac := proof[:len(proof)-proofMACBytes], proof[len(proof)-proofMACBytes:]
+		if hmac.Equal([]byte(mac), k.mac(cluster, []byte(statement))) {
+			return true
+		}
+		proof = statement
 	}
-	statement, mac := proof[:len(proof)-proofMACBytes], proof[len(proof)-proofMACBytes:]
-	return hmac.Equal([]byte(mac), k.mac(cluster, []byte(statement)))
+	return false
 }
 
 func (k ProofKey) mac(cluster ClusterID, statement []byte) []byte {
@@ -114,19 +162,38 @@ const tagCommitted = 65
 
 func (*Committed) messageTag() uint8 { return tagCommitted }
 
-func (m *Committed) Fields(c *Codec)        { m.Proof.Fields(c) }
-func (r *provenTermStarts) Fields(c *Codec) { List(c, (*[]TermStart)(r)) }
+func (m *Committed) Fields(c *Codec) { m.Proof.Fields(c) }
+
+func (r *provenTermStarts) Fields(c *Codec) {
+	if List(c, (*[]TermStart)(r)); c.Decoding() {
+		c.take(len(c.Rest()) / proofMACBytes * proofMACBytes) // Those of former keys.
+	}
+}
 
 func (p *CommitProof) Fields(c *Codec) {
 	c.Text((*string)(p))
 	c.Require(len(*p) <= MaxCommitProofBytes)
 }
 
+func (k *ProofKeys) Fields(c *Codec) {
+	k.Current.Fields(c)
+	k.HistoryFields(c)
+}
+
+// HistoryFields codes all but the current key.
+func (k *ProofKeys) HistoryFields(c *Codec) {
+	Uint(c, &k.Serial)
+	Uint(c, &k.Removals)
+	for i := range min(k.Serial, formerProofKeys) {
+		k.Former[i].Fields(c)
+	}
+}
+
 func (k *ProofKey) Fields(c *Codec) {
-	bytes := k[:]
-	c.Bytes(&bytes)
-	c.Require(len(bytes) == len(k))
+	coded := k[:]
+	c.Bytes(&coded)
+	c.Require(len(coded) == len(k))
 	if c.Decoding() {
-		copy(k[:], bytes)
+		copy(k[:], coded)
 	}
 }

@@ -62,3 +62,28 @@ func BenchmarkProve(b *testing.B) {
 		ProofKey{1}.Prove(1, &log)
 	}
 }
+
+func TestAMachineWithAFormerKeyVerifiesLaterProofsAndCannotMakeThem(t *testing.T) {
+	commit := LogID{Term: math.MaxUint64, End: math.MaxUint64}
+	log := &LogSummary{Last: commit, Commit: commit}
+	for range 16 {
+		log.TermStarts = append(log.TermStarts, TermStart{Term: math.MaxUint64, Start: math.MaxUint64 - 1})
+	}
+	history := []ProofKeys{ProofKeys{}.Replaced(ProofKey{1}, 0)}
+	for removals := range uint32(formerProofKeys) {
+		history = append(history, history[removals].Replaced(ProofKey{1}, removals+1))
+	}
+	var latest ProofKeys
+	if err := Unmarshal(Marshal(nil, &history[formerProofKeys]), &latest); err != nil || latest != history[formerProofKeys] {
+		t.Fatalf("the keys do not survive their encoding: %v", err)
+	}
+	proof := latest.Prove(1, log)
+	if len(proof) > MaxCommitProofBytes || len(proof.LogSummary().TermStarts) != 16 || !latest.Current.Verifies(1, proof) {
+		t.Errorf("the proof has %d bytes, and claims %v", len(proof), proof.LogSummary())
+	}
+	for serial, old := range history[:formerProofKeys] {
+		if !old.Current.Verifies(1, proof) || latest.Current.Verifies(1, old.Prove(1, log)) || old.Supersedes(latest) {
+			t.Errorf("key %d cannot verify the latest proof, or still counts", serial)
+		}
+	}
+}

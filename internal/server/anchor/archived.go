@@ -25,7 +25,7 @@ import (
 // seal is the record without its secrets or its vote, followed by its signature.
 func seal(r record) []byte {
 	id := r.anchor.ID
-	r.anchor.ID, r.anchor.ProofKey, r.anchor.KeyGeneration, r.anchor.Voted = 0, wire.ProofKey{}, 0, 0
+	r.anchor.ID, r.anchor.ProofKeys, r.anchor.KeyGeneration, r.anchor.Voted = 0, wire.ProofKeys{}, 0, 0
 	return sign(r.encode(), id)
 }
 

@@ -10,11 +10,12 @@ import (
 
 func TestTheArchiveIsNotGivenTheProofKey(t *testing.T) {
 	key := wire.ProofKey([]byte("0123456789abcdef"))
-	saved := record{serial: 1, anchor: store.Anchor{ID: 7, ProofKey: key, KeyGeneration: 2}}
+	keys := wire.ProofKeys{Current: key}.Replaced(wire.ProofKey{1}, 1)
+	saved := record{serial: 1, anchor: store.Anchor{ID: 7, ProofKeys: keys, KeyGeneration: 2}}
 	if read, whole := decode(saved.encode(), saved.owner); !whole || read != saved {
 		t.Errorf("the file gives back %+v", read)
 	}
-	if bytes.Contains(seal(saved), key[:]) {
+	if bytes.Contains(seal(saved), key[:]) || bytes.Contains(seal(saved), keys.Current[:]) {
 		t.Error("the archive's copy has the key")
 	}
 }

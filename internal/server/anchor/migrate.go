@@ -27,7 +27,7 @@ func (r *version1) Fields(c *wire.Codec) {
 	r.anchor.Held.Fields(c)
 	c.Bool(&r.anchor.Removed)
 	if len(c.Rest()) > 0 {
-		r.anchor.ProofKey.Fields(c)
+		r.anchor.ProofKeys.Current.Fields(c)
 		wire.Uint(c, &r.anchor.KeyGeneration)
 	}
 }

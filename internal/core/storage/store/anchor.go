@@ -31,9 +31,9 @@ type Anchor struct {
 	Archived wire.Segment
 	// Removed says that the replica has been told of its removal. It never serves again, whatever its disk holds.
 	Removed bool
-	// ProofKey is the key of the proofs of commits, and KeyGeneration its generation. It is kept here because the data directory is
+	// ProofKeys has the key of the proofs of commits, and KeyGeneration its generation. It is kept here because the data directory is
 	// backed up, and whoever has the key can stop all elections. The archive's copy of the anchor leaves both out.
-	ProofKey      wire.ProofKey
+	ProofKeys     wire.ProofKeys
 	KeyGeneration uint32
 }
 
@@ -43,10 +43,13 @@ func (a *Anchor) Fields(c *wire.Codec) {
 	a.Reached.Fields(c)
 	a.Held.Fields(c)
 	c.Bool(&a.Removed)
-	a.ProofKey.Fields(c)
+	a.ProofKeys.Current.Fields(c)
 	wire.Uint(c, &a.KeyGeneration)
 	wire.Uint(c, &a.Voted)
 	wire.Uint(c, &a.Archived)
+	if !c.Decoding() || len(c.Rest()) > 0 { // An anchor of 59dc9c7f ends here.
+		a.ProofKeys.HistoryFields(c)
+	}
 }
 
 // Holding is the anchor with Held at least at a frame.

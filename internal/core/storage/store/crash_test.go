@@ -30,7 +30,7 @@ func (r *rig) life() {
 
 	// A snapshot lands in the middle of a longer suffix, which it replaces.
 	committed := lastOf(r.log).End
-	r.store.SaveHints(committed, nil, wire.LogSummary{})
+	r.store.SaveHints(committed, nil, wire.LogSummary{}, "")
 	r.append(1, 1, 1)
 	finish = r.begin()
 	r.append(1, 2)

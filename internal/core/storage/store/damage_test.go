@@ -19,7 +19,7 @@ func writeSlowly(t *testing.T) *rig {
 	r := newRig(t, 1)
 	r.enterTerm()
 	r.append(1, 2, 1, 1)
-	r.store.SaveHints(0, nil, wire.LogSummary{})
+	r.store.SaveHints(0, nil, wire.LogSummary{}, "")
 	for _, blocks := range []int{1, 2, 1, 3, 1} {
 		r.append(blocks)
 		r.drain()

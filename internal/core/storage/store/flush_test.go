@@ -88,7 +88,7 @@ func TestAFlushThatOvertakesOthersCountsForNothingAndAccusesNobody(t *testing.T)
 
 func TestFramesOvertakeHintsAndWaitForAVote(t *testing.T) {
 	r := newLeadingRig(t)
-	r.store.SaveHints(0, nil, wire.LogSummary{})
+	r.store.SaveHints(0, nil, wire.LogSummary{}, "")
 	r.append(1)
 	writes := 0
 	r.disk.After = func(operation disk.Operation) {

@@ -114,3 +114,11 @@ func FuzzSegment(f *testing.F) {
 		}
 	})
 }
+
+func TestTheLargestManifestWithATestimonyFitsItsBlock(t *testing.T) {
+	m := largestManifest()
+	m.Evidence, m.Testimony = wire.LogSummary{}, wire.CommitProof(make([]byte, wire.MaxCommitProofBytes))
+	if got, err := parseManifest(blockOf(m)); err != nil || !reflect.DeepEqual(got, m) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

@@ -59,7 +59,8 @@ type Manifest struct {
 
 	Hard      raft.HardState
 	Sightings []wire.Sighting
-	Evidence  wire.LogSummary // A committed log that the replica has heard of, beyond Commit.
+	Evidence  wire.LogSummary  // A committed log that the replica has heard of, beyond Commit.
+	Testimony wire.CommitProof // In the place of Evidence, if that rests on a witness.
 	// KeyGeneration is that of the key of the proofs under which the evidence was heard. The key itself is in the anchor.
 	KeyGeneration uint32
 	Proof         wire.CommitProof // A relay's latest.
@@ -101,7 +102,7 @@ func (m *Manifest) noteDamage() {
 func (m *Manifest) EnterKeyGeneration(generation uint32) {
 	if m.KeyGeneration != generation {
 		m.KeyGeneration = generation
-		m.Evidence = wire.LogSummary{}
+		m.Evidence, m.Testimony = wire.LogSummary{}, ""
 	}
 }
 
@@ -147,6 +148,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	}
 	if c.Since(6) {
 		c.Bool(&m.WasLoaded)
+		m.Testimony.Fields(c)
 	}
 }
 

@@ -209,10 +209,13 @@ func (s *Store) SaveProof(proof wire.CommitProof) {
 }
 
 // SaveHints queues a manifest with facts that no reply waits for. Like any manifest, it also raises the floor.
-func (s *Store) SaveHints(commit wire.Position, sightings []wire.Sighting, evidence wire.LogSummary) {
+func (s *Store) SaveHints(commit wire.Position, sightings []wire.Sighting, evidence wire.LogSummary, testimony wire.CommitProof) {
 	s.manifest.Commit = commit
 	s.manifest.Sightings = sightings
-	s.manifest.Evidence = evidence
+	if testimony != "" {
+		evidence = wire.LogSummary{} // The proof says as much, and the block has no room for both.
+	}
+	s.manifest.Evidence, s.manifest.Testimony = evidence, testimony
 	s.queueManifest(false)
 }
 

@@ -157,7 +157,8 @@ func (u *Upkeep) reserveCheckpoint() {
 
 func (u *Upkeep) saveHints() {
 	saved := u.Store.Latest()
-	evidenceChanged := saved.Evidence.Commit != u.Node.Evidence.Furthest().Commit
+	testimony := u.Node.Evidence.Testimony()
+	evidenceChanged := saved.Testimony != testimony || testimony == "" && saved.Evidence.Commit != u.Node.Evidence.Furthest().Commit
 	if saved.Commit == u.State.LogID.End {
 		u.checkpoints.savedRemovals = len(u.State.Membership.Removed)
 	}
@@ -178,5 +179,5 @@ func (u *Upkeep) saveHints() {
 // SaveHints brings the manifest up to date now.
 func (u *Upkeep) SaveHints() {
 	u.checkpoints.savedRemovals = len(u.State.Membership.Removed)
-	u.Store.SaveHints(u.State.LogID.End, u.Node.Sightings(), u.Node.Evidence.Furthest())
+	u.Store.SaveHints(u.State.LogID.End, u.Node.Sightings(), u.Node.Evidence.Furthest(), u.Node.Evidence.Testimony())
 }
