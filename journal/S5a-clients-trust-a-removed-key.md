@@ -13,6 +13,11 @@ It takes no relay's word, since a stolen relay could then shut it out of every r
 
 **Cost.** A field in `Welcome`, and one more of those to each client at a removal. A thief that a client has already believed can name true replicas as removed, until that client is made anew.
 
+## The same key could pass for a successor
+
+A replica stops once the archive has [a successor's pulse](a-pulse-in-the-archive.md). That was checked as a segment is, so a key of the cluster's own would do. On real processes, a removed replica's key and a
+write to the archive stopped a live replica. The signer must now be a successor's replica (`VerifySuccessor`). `TestARemovedReplicasKeyPassesForNoSuccessorInTheArchive` fails without that.
+
 ## What cannot be prevented
 
 A new client has `ca.crt` and an address. In run A that is the address of a member, and the others are out of its reach, so it must log in. In run B the member has been removed, and a thief answers with its key.

@@ -20,7 +20,7 @@
 | to believe a former key up to the removal's position | It could forge another term below that, and stall a replica that is behind. |
 
 **Tests.** `TestARemovedReplicasAnchorStopsNoElection` runs real processes. `TestARemovedReplicasAnchorForgesNoProof`, `TestARemovalUndoesWhatTheAnchorForgedBeforeIt` and `TestAReplicaThatMissedTheNewKeyPassesNoForgeryOn`
-fail without the replacement too. The simulator checks that no true evidence is lost by it, but has no such thief.
+fail without the replacement too. The simulator checks that no true evidence is lost by it, as in the scenario `witness-across-a-removal`, but has no such thief.
 
 **A wrong guess.** I took the decoder to skip trailing bytes, so the first version read every proof with two MACs as claiming nothing. No test of a forgery could see that.
 `TestAMachineWithAFormerKeyVerifiesLaterProofsAndCannotMakeThem` did.

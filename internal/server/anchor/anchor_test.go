@@ -132,7 +132,9 @@ func TestTheArchivesCopyCountsOnlyIfThisMachineSignedIt(t *testing.T) {
 		f := open(t, settings)
 		copied := f.current()
 		copied.anchor = store.Anchor{ID: signer, Reached: at(2).Reached}
-		must(t, shared.Put(store.AnchorName(copied.owner), seal(copied)))
+		sealed, err := seal(copied, nil)
+		must(t, err)
+		must(t, shared.Put(store.AnchorName(copied.owner), sealed))
 		synctest.Test(t, func(*testing.T) { f.Recall(shared, quiet) }) // So that a busy machine is not late.
 		if f.Found != want {
 			t.Errorf("a copy signed with %d gave %+v", signer, f.Found)

@@ -18,15 +18,45 @@ import (
 // A copy of the anchor in the archive outlives the rollback of a whole machine. It is only a help: the archive may be down,
 // and promise 5 cannot wait for it.
 //
-// Whoever can write to the archive must not be able to make every disk count as lost for good. So the copy is signed with the
-// anchor's ID, which it leaves out, and which only the machine knows. A copy that this anchor did not sign may be forged. But it
-// may also be from a later anchor than this machine's image knows of, so the disk is held against it too (store.CheckOtherAnchor).
+// Whoever can write to the archive must not be able to make disks count as lost. So the copy is signed with the anchor's ID,
+// which it leaves out, and which only the machine knows. A copy that this anchor did not sign may be from a later anchor than this
+// machine's image knows of, so the disk is held against it too (store.CheckOtherAnchor). With security, the replica's key tells
+// that from a forgery. See journal/K35-forged-copies-of-anchors.md.
 
-// seal is the record without its secrets or its vote, followed by its signature.
-func seal(r record) []byte {
+// Key is a replica's own, which its later machines have too, or have from the same authority.
+type Key interface {
+	Sign(statement []byte) ([]byte, error)
+	VerifyOwn(statement, signature []byte) error
+}
+
+// maxCopyBytes leaves room for a long chain of certificates.
+const maxCopyBytes = 64 << 10
+
+// seal is the record without its secrets or its vote, then the key's signature if there is a key, and then the anchor's.
+func seal(r record, key Key) ([]byte, error) {
 	id := r.anchor.ID
 	r.anchor.ID, r.anchor.ProofKeys, r.anchor.KeyGeneration, r.anchor.Voted = 0, wire.ProofKeys{}, 0, 0
-	return sign(r.encode(), id)
+	data := r.encode()
+	if key == nil {
+		return sign(data, id), nil
+	}
+	signature, err := key.Sign(statement(r.owner, data))
+	return sign(append(data, signature...), id), err
+}
+
+func statement(owner store.Owner, encoded []byte) []byte {
+	return store.Statement(store.AnchorName(owner), sha256.Sum256(encoded))
+}
+
+// checkOther says why a whole copy that this anchor did not sign must be a forgery, if it must. Until this anchor has put a copy
+// there with the key's signature, a true one may lack that.
+func (f *File) checkOther(sealed []byte) error {
+	own := f.current()
+	if f.Key == nil || !own.hasSignedCopy {
+		return nil
+	}
+	length := int(recordLength(sealed))
+	return f.Key.VerifyOwn(statement(own.owner, sealed[:length]), sealed[length:max(length, len(sealed)-sha256.Size)])
 }
 
 func sign(data []byte, anchorID uint64) []byte {
@@ -43,7 +73,7 @@ func isSignedBy(sealed []byte, anchorID uint64) bool {
 // goes to Other instead.
 func (f *File) Recall(archive store.Archive, log *slog.Logger) {
 	owner := f.current().owner
-	data, err := briefly(func() ([]byte, error) { return archive.Get(store.AnchorName(owner), 0, wire.BlockBytes) })
+	data, err := briefly(func() ([]byte, error) { return archive.Get(store.AnchorName(owner), 0, maxCopyBytes) })
 	if errors.Is(err, store.ErrNotFound) {
 		return
 	} else if err != nil {
@@ -55,7 +85,11 @@ func (f *File) Recall(archive store.Archive, log *slog.Logger) {
 		return
 	}
 	if !isSignedBy(data, f.Found.ID) {
-		f.Other = copied.anchor
+		if err := f.checkOther(data); err != nil {
+			log.Warn("ignoring the archive's copy of the anchor, which this replica did not sign", "object", store.AnchorName(owner), "error", err)
+		} else {
+			f.Other = copied.anchor
+		}
 		return
 	}
 	f.Found = f.Found.Recalling(copied.anchor)
@@ -64,7 +98,7 @@ func (f *File) Recall(archive store.Archive, log *slog.Logger) {
 // OwnCopy is store.Devices.ArchivedAnchor.
 func (f *File) OwnCopy(archive store.Archive) (store.Anchor, error) {
 	own := f.current()
-	data, err := archive.Get(store.AnchorName(own.owner), 0, wire.BlockBytes)
+	data, err := archive.Get(store.AnchorName(own.owner), 0, maxCopyBytes)
 	if copied, whole := decode(data, own.owner); err == nil && whole && isSignedBy(data, own.anchor.ID) {
 		return copied.anchor, nil
 	}
@@ -73,7 +107,7 @@ func (f *File) OwnCopy(archive store.Archive) (store.Anchor, error) {
 
 // ReadCopy returns the archive's copy of a replica's anchor, whoever signed it.
 func ReadCopy(archive store.Archive, owner store.Owner) (store.Anchor, error) {
-	data, err := archive.Get(store.AnchorName(owner), 0, wire.BlockBytes)
+	data, err := archive.Get(store.AnchorName(owner), 0, maxCopyBytes)
 	copied, whole := decode(data, owner)
 	if err == nil && !whole {
 		err = store.ErrDamaged
@@ -101,8 +135,9 @@ func (f *File) Mirror(ctx context.Context, archive store.Archive, log *slog.Logg
 		if !mirroring.MayReplace(there, latest.anchor) {
 			continue
 		}
-		err := putUntil(ctx, archive, latest)
+		err := f.putUntil(ctx, archive, latest)
 		if err == nil {
+			f.noteCopy()
 			mirroring.Copied = latest.anchor
 		} else if !failing {
 			log.Warn("the anchor could not be copied to the archive", "error", err)
@@ -111,10 +146,23 @@ func (f *File) Mirror(ctx context.Context, archive store.Archive, log *slog.Logg
 	}
 }
 
+func (f *File) noteCopy() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if isSigned := f.Key != nil; f.latest.hasSignedCopy != isSigned {
+		f.latest.hasSignedCopy = isSigned
+		f.noteChange()
+	}
+}
+
 // putUntil waits for the archive until the context ends, and then briefly.
-func putUntil(ctx context.Context, archive store.Archive, r record) error {
+func (f *File) putUntil(ctx context.Context, archive store.Archive, r record) error {
+	sealed, err := seal(r, f.Key)
+	if err != nil {
+		return err
+	}
 	done := make(chan error, 1)
-	go func() { done <- archive.Put(store.AnchorName(r.owner), seal(r)) }()
+	go func() { done <- archive.Put(store.AnchorName(r.owner), sealed) }()
 	select {
 	case err := <-done:
 		return err

@@ -42,6 +42,8 @@ type record struct {
 	serial uint64
 	owner  store.Owner
 	anchor store.Anchor
+	// hasSignedCopy says that the last copy which went to the archive had the signature of a Key.
+	hasSignedCopy bool
 }
 
 func (r *record) Fields(c *wire.Codec) {
@@ -49,6 +51,9 @@ func (r *record) Fields(c *wire.Codec) {
 	wire.Uint(c, &r.owner.Cluster)
 	wire.Uint(c, &r.owner.Node)
 	r.anchor.Fields(c)
+	if !c.Decoding() || len(c.Rest()) > 0 { // A record of 59dc9c7f ends before this.
+		c.Bool(&r.hasSignedCopy)
+	}
 }
 
 func (r *record) encode() []byte {
@@ -64,7 +69,7 @@ func decode(data []byte, owner store.Owner) (r record, whole bool) {
 	if len(data) < headerBytes || !hasMagic(data) {
 		return r, false
 	}
-	length := int64(binary.LittleEndian.Uint32(data[12:]))
+	length := recordLength(data)
 	if length < headerBytes || length > int64(len(data)) || binary.LittleEndian.Uint32(data[8:]) != wire.Checksum(data[12:length]) {
 		return r, false
 	}
@@ -77,6 +82,8 @@ func decode(data []byte, owner store.Owner) (r record, whole bool) {
 	return r, err == nil && r.owner == owner
 }
 
+func recordLength(data []byte) int64 { return int64(binary.LittleEndian.Uint32(data[12:])) }
+
 func hasMagic(data []byte) bool { return bytes.HasPrefix(data, []byte(magic)) || isVersion1(data) }
 
 // File is a replica's anchor file, locked.
@@ -85,6 +92,8 @@ type File struct {
 	Found store.Anchor
 	// Other is the archive's copy of some other anchor of this replica, or zero. See Recall.
 	Other store.Anchor
+	// Key is nil without security. Set it before Recall or Mirror.
+	Key Key
 
 	file      *os.File
 	syncData  func(*os.File) error
@@ -176,8 +185,12 @@ func (f *File) set(anchor store.Anchor) {
 	if anchor = anchor.Holding(f.flushed).Voting(f.voted); anchor == f.latest.anchor {
 		return
 	}
-	f.latest.serial++
 	f.latest.anchor = anchor
+	f.noteChange()
+}
+
+func (f *File) noteChange() {
+	f.latest.serial++
 	for _, bell := range f.bells {
 		ring(bell)
 	}

@@ -15,7 +15,7 @@ func TestTheArchiveIsNotGivenTheProofKey(t *testing.T) {
 	if read, whole := decode(saved.encode(), saved.owner); !whole || read != saved {
 		t.Errorf("the file gives back %+v", read)
 	}
-	if bytes.Contains(seal(saved), key[:]) || bytes.Contains(seal(saved), keys.Current[:]) {
+	if sealed, err := seal(saved, nil); err != nil || bytes.Contains(sealed, key[:]) || bytes.Contains(sealed, keys.Current[:]) {
 		t.Error("the archive's copy has the key")
 	}
 }

@@ -88,6 +88,9 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 	if m.keyring, err = security.Open(settings); err != nil {
 		return err
 	}
+	if m.anchor != nil && m.keyring != nil {
+		m.anchor.Key = m.keyring
+	}
 	m.devices.signWith(signerOf(m.keyring, settings, log))
 	if address := settings.Testing.FaultAddr; address != "" {
 		log.Warn("FOR TESTING ONLY: anyone on this machine can inject faults", "fault_addr", address)

@@ -9,7 +9,6 @@ import (
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
-	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/server/disk"
 	"tideline/internal/server/security"
@@ -31,7 +30,7 @@ func findSuccessor(archive store.Archive, settings config.Config) (detail string
 		if err != nil {
 			return err
 		}
-		return authorities.Verify(statement, signature, []wire.ClusterID{settings.Cluster})
+		return authorities.VerifySuccessor(statement, signature, settings.Cluster)
 	})
 	if found.Cluster == 0 {
 		return "", err

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/rand"
 	"crypto/x509"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"tideline/internal/core/wire"
-	"tideline/internal/server/config"
 )
 
 // A signature is PEM: a block of this type, and then the signer's chain of certificates. It carries the chain because the
@@ -68,22 +68,35 @@ func ReadAuthorities(path string) (Authorities, error) {
 // Verify says why a signature is not that of a replica of one of these clusters or their successors, if it is not.
 // A relay's does not count.
 func (a Authorities) Verify(statement, text []byte, clusters []wire.ClusterID) error {
+	return a.verify(statement, text, func(signer *x509.Certificate) error {
+		isReplica := func(named Identity) bool { return !named.Node.IsRelay() && slices.Contains(clusters, named.Cluster) }
+		// A successor uploads the segments that its forebear had sealed, and may be lost before the archive says more of it.
+		isHeir := func(dead wire.ClusterID) bool { return checkSuccessor(signer, dead, nil) == nil }
+		if !slices.ContainsFunc(identitiesOf(signer), isReplica) && !slices.ContainsFunc(clusters, isHeir) {
+			return fmt.Errorf("the signer is %v, which is no replica of %v", signer.URIs, clusters)
+		}
+		return nil
+	})
+}
+
+// VerifySuccessor is Verify for a cluster's successors alone. One of its own keys may be that of a removed replica.
+func (a Authorities) VerifySuccessor(statement, text []byte, cluster wire.ClusterID) error {
+	return a.verify(statement, text, func(signer *x509.Certificate) error { return checkSuccessor(signer, cluster, nil) })
+}
+
+// VerifyOwn says why a signature is not by some key of this replica's, if it is not.
+func (k *Keyring) VerifyOwn(statement, text []byte) error {
+	return Authorities{k.current.Load().authorities}.verify(statement, text, k.self.IsNamedBy)
+}
+
+func (a Authorities) verify(statement, text []byte, checkSigner func(*x509.Certificate) error) error {
 	signature, chain, err := parseSignature(text)
 	if err != nil {
 		return err
 	}
 	signer := chain[0]
-	if err := a.verifyAtSomeTime(chain); err != nil {
+	if err := cmp.Or(a.verifyAtSomeTime(chain), checkSigner(signer)); err != nil {
 		return err
-	}
-	// A successor uploads the segments that its forebear had sealed, and may be lost before the archive says more of it.
-	stated := forebearsOf(signer)
-	namesOne := slices.ContainsFunc(clusters, func(dead wire.ClusterID) bool { return slices.Contains(stated, forebearURI(dead).String()) })
-	isReplica := func(named Identity) bool {
-		return !named.Node.IsRelay() && (slices.Contains(clusters, named.Cluster) || namesOne && config.IsSuccessor(named.Cluster))
-	}
-	if !slices.ContainsFunc(identitiesOf(signer), isReplica) {
-		return fmt.Errorf("the signer is %v, which is no replica of %v", signer.URIs, clusters)
 	}
 	algorithm, _ := algorithmOf(signer)
 	return signer.CheckSignature(algorithm, statement, signature)

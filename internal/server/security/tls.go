@@ -136,7 +136,7 @@ func (k *Keyring) ForPeers() *tls.Config {
 func (k *Keyring) ToPeer(node wire.NodeID) *tls.Config {
 	return k.dialling(func(certificate *x509.Certificate) error {
 		err := Identity{k.self.Cluster, node}.IsNamedBy(certificate)
-		if err != nil && k.checkSuccessor(certificate, nil) == nil {
+		if err != nil && checkSuccessor(certificate, k.self.Cluster, nil) == nil {
 			return fmt.Errorf("%w: %w", ErrOtherCluster, err)
 		}
 		return err
@@ -149,15 +149,17 @@ var ErrOtherCluster = errors.New("another cluster is at that address")
 // ToOtherCluster is the TLS for asking such a one whether it carries on from this cluster. Send it nothing else.
 // The forebears are the clusters that this one carries on from.
 func (k *Keyring) ToOtherCluster(forebears []wire.ClusterID) *tls.Config {
-	return k.dialling(func(certificate *x509.Certificate) error { return k.checkSuccessor(certificate, forebears) })
+	return k.dialling(func(certificate *x509.Certificate) error {
+		return checkSuccessor(certificate, k.self.Cluster, forebears)
+	})
 }
 
 // checkSuccessor says why a certificate's holder cannot be a replica of a cluster that carries on from this one, if it cannot.
 // The same authority may also certify relays, other clusters, and services that are none of ours.
-func (k *Keyring) checkSuccessor(certificate *x509.Certificate, forebears []wire.ClusterID) error {
+func checkSuccessor(certificate *x509.Certificate, cluster wire.ClusterID, forebears []wire.ClusterID) error {
 	for _, named := range identitiesOf(certificate) {
-		mayBeLater := config.IsSuccessor(named.Cluster) && named.Cluster != k.self.Cluster && !slices.Contains(forebears, named.Cluster)
-		if mayBeLater && !named.Node.IsRelay() && namesPredecessor(certificate, k.self.Cluster) {
+		mayBeLater := config.IsSuccessor(named.Cluster) && named.Cluster != cluster && !slices.Contains(forebears, named.Cluster)
+		if mayBeLater && !named.Node.IsRelay() && namesPredecessor(certificate, cluster) {
 			return nil
 		}
 	}

@@ -201,7 +201,7 @@ func (m *Manifest) countsForNothing() bool {
 
 // CheckOtherAnchor follows CheckAnchor. It holds the directory against what the archive says of a different anchor of this
 // replica. A machine's image may be from before the replica had any, or the replica may since have been rebuilt elsewhere.
-// Nothing proves who wrote that, so the verdict is as for a missing anchor: it is reached anew at each start.
+// Without security nothing proves who wrote that, so the verdict is as for a missing anchor: it is reached anew at each start.
 func (r *Recovered) CheckOtherAnchor(other Anchor, board *notice.Board) {
 	m := &r.Manifest
 	if !other.Removed && !other.Accuses(m) {
