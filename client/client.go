@@ -267,6 +267,11 @@ func (c *Client) timeLeft(ctx context.Context) time.Duration {
 	return c.timeout
 }
 
+// shareTimeout is for a call that is made of several, which would otherwise each have the whole of Config.Timeout.
+func (c *Client) shareTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, c.timeLeft(ctx))
+}
+
 // signal is the waiter of a blocking call.
 type signal chan struct{}
 

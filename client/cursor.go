@@ -89,6 +89,8 @@ func (c *Client) cursors(ctx context.Context, names ...string) ([]Cursor, error)
 // SetCursor creates a cursor, or puts one anywhere in the log. Any move that was based on its old place then fails.
 // The result has its Name, Position and new Generation.
 func (c *Client) SetCursor(ctx context.Context, name string, position uint64) (Cursor, error) {
+	ctx, cancel := c.shareTimeout(ctx)
+	defer cancel()
 	for {
 		found, err := c.cursors(ctx, name)
 		if err != nil {
@@ -102,6 +104,8 @@ func (c *Client) SetCursor(ctx context.Context, name string, position uint64) (C
 
 // DeleteCursor removes one, or fails with ErrNoCursor.
 func (c *Client) DeleteCursor(ctx context.Context, name string) error {
+	ctx, cancel := c.shareTimeout(ctx)
+	defer cancel()
 	for {
 		found, err := c.Cursor(ctx, name)
 		if err != nil {

@@ -122,11 +122,8 @@ func (c *Client) RemoveUser(ctx context.Context, name string) error {
 
 // changeUsers reads, edits and writes until nothing has come between.
 func (c *Client) changeUsers(ctx context.Context, edit func(draft *access.Draft) error) error {
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, c.timeout)
-		defer cancel()
-	}
+	ctx, cancel := c.shareTimeout(ctx)
+	defer cancel()
 	for {
 		catalog, err := c.catalog(ctx, wire.CatalogRequest{ListUsers: true})
 		if err != nil {

@@ -173,6 +173,7 @@ func (v *visit) save(request *appendRequest) error {
 		return err
 	}
 	if len(request.Entries) == 0 && len(request.Moves) > 0 {
+		v.shareTimeout()
 		return v.saveMoves(request)
 	}
 	var message *wire.AppendRequest
@@ -183,6 +184,7 @@ func (v *visit) save(request *appendRequest) error {
 	if err != nil {
 		return err
 	}
+	v.shareTimeout()
 	if err := v.bindCursors(request.Moves); err != nil {
 		if p := problemOf(err); request.Client != "" && p.status == http.StatusServiceUnavailable {
 			return inDoubt(p.Detail) // The log was not asked whether it has this number already.

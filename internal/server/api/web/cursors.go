@@ -108,6 +108,7 @@ func (v *visit) deleteCursor() error { return v.replaceCursor(wire.DeleteCursor,
 // replaceCursor always names the generation that it replaces, so that a try which arrives late does nothing.
 func (v *visit) replaceCursor(action wire.CursorAction, position wire.Index) error {
 	name, required := v.request.PathValue("name"), optional(v, "if_generation", asNumber)
+	v.shareTimeout()
 	for {
 		request := &wire.CursorRequest{Action: action, Cursor: wire.Cursor{Name: name, Position: position}}
 		if request.Generation = wire.Generation(orZero(required)); required == nil {

@@ -51,15 +51,21 @@ func (v *visit) open() *line {
 	return l
 }
 
-// submit sends a copy, because the replica takes a message over and a later try needs the original.
-func (l *line) submit(message wire.Message) {
+// submit sends a copy, because the replica takes a message over and a later try needs the original. It reports false, having sent
+// nothing and ended the session, if a write finds no room in time.
+func (l *line) submit(message wire.Message, patience time.Duration) bool {
 	encoded := wire.Encode(nil, message)
 	copied, err := wire.Decode(encoded)
 	assert.That(err == nil, "a request that has passed its checks can be encoded")
 	// Only writes wait for room. A read's next message could be waiting for the very replies that it has in hand.
-	if _, isWrite := copied.(wire.Write); !isWrite || l.session.Wait(len(encoded)) {
-		l.session.Submit(copied)
+	if _, isWrite := copied.(wire.Write); isWrite {
+		defer time.AfterFunc(patience, l.hangUp).Stop()
+		if !l.session.Wait(len(encoded)) {
+			return false
+		}
 	}
+	l.session.Submit(copied)
+	return true
 }
 
 func (l *line) close() {
@@ -80,8 +86,8 @@ func ask[Reply wire.Message](v *visit, request wire.Message) (none Reply, err er
 	l := v.open()
 	defer l.close()
 	defer time.AfterFunc(v.timeout, l.hangUp).Stop()
-	l.submit(&wire.Hello{Version: wire.ProtocolVersion, Cluster: v.expected.Cluster})
-	l.submit(request)
+	l.submit(&wire.Hello{Version: wire.ProtocolVersion, Cluster: v.expected.Cluster}, v.timeout)
+	l.submit(request, v.timeout)
 	for replies := range l.replies {
 		for _, reply := range replies {
 			switch reply := reply.(type) {
@@ -126,7 +132,7 @@ func (v *visit) carry(e *exchange) error {
 	}
 	e.Seeds, e.OnlySeed, e.Cluster, e.WindowBytes = []string{"this replica"}, true, v.expected.Cluster, windowBytes
 	e.Founding = v.expected.Founding
-	e.Node, e.Timeout, e.user = v.Node, v.timeout, v.user
+	e.Node, e.Timeout, e.user = v.Node, v.timeLeft(), v.user
 	e.caller, e.began = caller.New(e.Config, [2]uint64{rand.Uint64(), rand.Uint64()}), time.Now()
 	e.AskedAt = new(v.arrived.Sub(e.began))
 	e.caller.Submit(0, &e.Call)
@@ -140,7 +146,7 @@ func (v *visit) carry(e *exchange) error {
 		v.stateIdentity()
 		effects := e.caller.Flush(e.now())
 		wakeAt := effects.WakeAt
-		e.connect(v, effects)
+		unsent := e.connect(v, effects)
 		for _, delivery := range effects.Deliveries {
 			if err := e.entries(delivery.Entries); err != nil {
 				return err
@@ -155,6 +161,10 @@ func (v *visit) carry(e *exchange) error {
 		}
 		if len(effects.Done) > 0 {
 			return failureOf(&e.Outcome)
+		}
+		for _, id := range unsent {
+			e.caller.Received(e.now(), e.link, &wire.Result{ID: id, Code: wire.Busy, Detail: "this user's earlier requests take all of its room at this node"})
+			wakeAt = 0
 		}
 		alarm.Reset(wakeAt - e.now())
 		ticket := e.Ticket().TicketID
@@ -184,24 +194,26 @@ func (v *visit) awaitRate(request wire.Message) error {
 	}
 	l := v.open()
 	defer l.close()
-	defer time.AfterFunc(v.timeout, l.hangUp).Stop()
+	defer time.AfterFunc(v.timeLeft(), l.hangUp).Stop()
 	if !l.session.AwaitAppendRate(wire.EstimateSize(&appending.Append), nil) {
 		return refuse(wire.Busy, "user %q may append only %d bytes a second here", v.user.Name, v.user.AppendRate())
 	}
 	return nil
 }
 
-func (e *exchange) connect(v *visit, effects *caller.Effects) {
+// connect returns the writes that it could not send.
+func (e *exchange) connect(v *visit, effects *caller.Effects) (unsent []wire.RequestID) {
 	for _, dial := range effects.Dials {
 		e.line.close()
 		e.link, e.line = dial.Link, v.open()
 		v.session = e.line.session
 	}
 	for _, send := range effects.Sends {
-		if send.Link == e.link && e.line != nil {
-			e.line.submit(send.Message)
+		if send.Link == e.link && e.line != nil && !e.line.submit(send.Message, e.Timeout-e.now()) {
+			unsent = append(unsent, send.Message.(wire.Write).Routing().ID)
 		}
 	}
+	return unsent
 }
 
 // await tells the caller of the next thing that happens.

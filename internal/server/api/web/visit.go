@@ -49,6 +49,7 @@ type visit struct {
 
 	expected wire.LogIdentity // The history that the client has seen, or 0.
 	timeout  time.Duration
+	deadline time.Time     // See shareTimeout.
 	arrived  time.Time     // When the request reached this machine.
 	share    *share        // Set once the user is known.
 	held     int           // Of the door's memory.
@@ -82,6 +83,17 @@ func newVisit(d *door, response http.ResponseWriter, request *http.Request) *vis
 		}
 	}
 	return v
+}
+
+// shareTimeout makes all further calls of the log end within one timeout. Otherwise each has its own, as a long read or an erasure needs.
+func (v *visit) shareTimeout() { v.deadline = time.Now().Add(v.timeout) }
+
+// timeLeft is never zero, which to a caller means no limit.
+func (v *visit) timeLeft() time.Duration {
+	if v.deadline.IsZero() {
+		return v.timeout
+	}
+	return max(time.Until(v.deadline), 1)
 }
 
 func (v *visit) note(mistake error) { v.mistake = cmp.Or(v.mistake, mistake) }
