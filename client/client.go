@@ -148,6 +148,10 @@ func New(config Config) (*Client, error) {
 	if err := log.UnmarshalText([]byte(cmp.Or(config.Cluster, "0"))); err != nil {
 		return nil, err
 	}
+	var handshakesWaiting func() int
+	if config.TLS != nil {
+		handshakesWaiting = socket.DialsWaiting
+	}
 	c := &Client{
 		dial:        config.Dial,
 		timeout:     cmp.Or(config.Timeout, DefaultTimeout),
@@ -170,6 +174,8 @@ func New(config Config) (*Client, error) {
 			Witness:       true,
 			DatesRequests: true,
 			OthersDial:    processDials.areMany,
+
+			HandshakesWaiting: handshakesWaiting,
 		}, [2]uint64{rand.Uint64(), rand.Uint64()}),
 	}
 	if c.dial == nil {

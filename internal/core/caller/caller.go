@@ -48,6 +48,8 @@ type Config struct {
 	DatesRequests bool
 	// OthersDial, unless it is nil, reports whether many of the driver's other clients are dialling an address: see visitAtLeisure.
 	OthersDial func(addr string) bool
+	// HandshakesWaiting, unless it is nil, is how many of the driver's dials are waiting for a processor: see handshakes.go.
+	HandshakesWaiting func() int
 }
 
 // The defaults for a Config.
@@ -111,6 +113,7 @@ type Caller struct {
 	peers            []*peer                // In this client's own order of preference.
 	introduced       map[wire.NodeID]string // See Introduce.
 	searchedAt       time.Duration
+	handshakeWait    handshakeWait
 	relaysSearchedAt time.Duration
 	patientUntil     time.Duration // See trickle.go.
 	wastedRoutes     int           // How many were given up while they trickled, in this spell of patience.

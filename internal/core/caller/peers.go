@@ -158,6 +158,9 @@ func (c *Caller) visit(p *peer) {
 		if !slices.Contains(c.peers, p) {
 			return // The node has left the cluster since it was chosen. Nothing would close a connection to it.
 		}
+		if !c.handshakeWait.isOver(c) {
+			return
+		}
 		c.lastLink++
 		p.link, p.dialledAt = c.lastLink, c.now
 		c.effects.Dials = append(c.effects.Dials, Dial{p.link, p.addr})

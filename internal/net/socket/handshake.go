@@ -26,6 +26,13 @@ type handshakeLine struct {
 	waiting list.List // A channel for each, which is closed once it counts as working.
 }
 
+// DialsWaiting is how many of the process's dials are waiting to begin their handshakes.
+func DialsWaiting() int {
+	dialling.mutex.Lock()
+	defer dialling.mutex.Unlock()
+	return dialling.waiting.Len()
+}
+
 // enter counts one more as working, when there is room for it or the context has ended.
 func (l *handshakeLine) enter(ctx context.Context) {
 	turn := make(chan struct{})
