@@ -44,7 +44,7 @@ type Config struct {
 	CreateTopics bool
 	// TopicPartitions is how many partitions a topic gets unless a client names a number. Zero means one.
 	TopicPartitions int
-	// MayBeProxied says that a proxy may turn a reset of the connection into an orderly close. See excuse.
+	// MayBeProxied says that a proxy may turn a reset of the connection into an orderly close. See doWithoutCatalog.
 	// The host sets it for a replica with `bind` and no security. Elsewhere it is off, since to hang up moves the client
 	// sooner. See journal/kafka-default-clients.md.
 	MayBeProxied bool
@@ -457,8 +457,8 @@ func (c *Conn) consult(x *exchange, request *wire.CatalogRequest, then func(*wir
 			then(catalog)
 		} else if x.refusals++; isWorthAskingAgain(x, request) {
 			c.consult(x, current(request.Topics), then)
-		} else if !c.excuse(x, request.Topics) && !disown(x) {
-			c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, reply.(*wire.Result).Detail))
+		} else if !disown(x) {
+			c.doWithoutCatalog(x, request.Topics, reply.(*wire.Result))
 		}
 	})
 }

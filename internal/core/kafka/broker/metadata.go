@@ -94,25 +94,6 @@ func isWorthAskingAgain(x *exchange, refused *wire.CatalogRequest) bool {
 	return isMetadata && len(refused.Topics) > manyTopics && x.refusals < mostTries
 }
 
-// excuse answers a metadata request with "no leader" where the conversation would otherwise hang up, and reports whether
-// it has. Behind a proxy the client would see an orderly close. In place of a connection's first answer, that makes franz-go
-// fail its buffered records. Without a proxy it is better to hang up, since the client then asks another node at once.
-func (c *Conn) excuse(x *exchange, topics []string) bool {
-	response, isMetadata := x.response.(*kmsg.MetadataResponse)
-	if !isMetadata || len(topics) == 0 || !c.config.MayBeProxied || c.served || c.welcome == nil || len(c.welcome.Members) == 0 {
-		return false
-	}
-	known := &wire.Catalog{Cluster: c.welcome.Cluster, Members: c.welcome.Members}
-	for _, member := range known.Members {
-		known.Alive = append(known.Alive, member.ID) // Any of them may be, for all that this node can tell.
-	}
-	for _, name := range topics {
-		known.Topics = append(known.Topics, wire.TopicView{Name: name})
-	}
-	c.describe(x, known, 0, protocol.LeaderNotAvailable)
-	return len(response.Brokers) > 0
-}
-
 func (c *Conn) mayCreate(request *kmsg.MetadataRequest) bool {
 	return c.config.CreateTopics && (request.AllowAutoTopicCreation || request.Version < 4)
 }

@@ -53,6 +53,9 @@ func (c *Client) NeverRenumbers() bool { return c.library == sarama }
 // MayMoveOnRefusal reports whether the client may ask any broker who leads after any refusal of a batch, as sarama and kafkajs do.
 func (c *Client) MayMoveOnRefusal() bool { return c.library == sarama || c.library == otherLibrary }
 
+// AsksInTurn reports whether the client asks each of its brokers for metadata in turn, however often one has been silent.
+func (c *Client) AsksInTurn() bool { return c.library == franzGo }
+
 // NeedsDeadBrokersListed reports whether the client hangs if a broker that it remembers as a group's coordinator is no longer
 // listed. librdkafka's transactional producer looks for another only when a connection to that one fails, and it stops making those.
 func (c *Client) NeedsDeadBrokersListed() bool { return c.library == librdkafka }
