@@ -186,3 +186,22 @@ func TestAWatchdogThatIsToldToStopDoesNotHoldUpARestart(t *testing.T) {
 		t.Errorf("the watchdog stayed for %v after SIGTERM", took)
 	}
 }
+
+// New producers go to the leader, and will not ask for metadata again for 5 s. The slow disks add a commit's time to that.
+func TestDefaultFranzGoOutlastsAnOrderlyStopJustAfterARefresh(t *testing.T) {
+	c := startCluster(t)
+	stopped := c.leader()
+	watchdog := watchdogOf(t, stopped)
+	producers := c.startProducers(3, func() []kgo.Opt { return nil })
+	localtest.Must(t, watchdog.Signal(syscall.SIGTERM)) // As systemd does.
+	localtest.Must(t, stopped.Stop())
+	for _, node := range c.Nodes() {
+		if node != stopped {
+			localtest.Must(t, node.SlowDisk(200*time.Millisecond))
+		}
+	}
+	c.awaitProducers(producers)
+	if pause, log := producers.worst(); pause > audit.ResumeWithin {
+		t.Errorf("a producer paused for %v:\n%s", pause, log)
+	}
+}

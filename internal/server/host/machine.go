@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
@@ -38,6 +39,7 @@ type machine struct {
 	crowds         socket.Network // The same network, for the port that has thousands of connections.
 	kafkaCrowds    socket.Network // And for the other such port.
 	fallbacks      *watchdog.Fallbacks
+	watchdogs      sync.WaitGroup
 	keyring        *security.Keyring // Nil without security.
 	clients, peers net.Listener
 	kafka, web     net.Listener // Nil if the replica has no such door.
@@ -47,7 +49,7 @@ type machine struct {
 func openMachine(settings config.Config, log *slog.Logger) (*machine, error) {
 	polled := socket.TCP{Pollers: pollers}
 	m := &machine{network: socket.TCP{Direct: true}, crowds: polled, fallbacks: watchdog.NewFallbacks(settings), relays: newRelayFile(settings)}
-	m.kafkaCrowds = watchdog.Network{TCP: polled, Log: log, Fallbacks: m.fallbacks}
+	m.kafkaCrowds = watchdog.Network{TCP: polled, Log: log, Fallbacks: m.fallbacks, Running: &m.watchdogs}
 	if settings.Testing.InProcess {
 		m.kafkaCrowds = polled
 	}
@@ -167,7 +169,7 @@ func (m *machine) exposeToFaults(testing config.Testing, log *slog.Logger) error
 	if testing.SlowNetwork {
 		m.network = injector.SlowNetwork(m.network)
 		m.crowds = m.network
-		m.kafkaCrowds = injector.SlowNetwork(watchdog.Network{Log: log, Fallbacks: m.fallbacks})
+		m.kafkaCrowds = injector.SlowNetwork(watchdog.Network{Log: log, Fallbacks: m.fallbacks, Running: &m.watchdogs})
 	}
 	m.network = injector.Network(m.network)
 	m.devices.wrapDisk(injector.Disk)
@@ -193,4 +195,5 @@ func (m *machine) close() {
 	for _, undo := range slices.Backward(m.undo) {
 		undo()
 	}
+	m.watchdogs.Wait()
 }

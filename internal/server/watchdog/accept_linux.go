@@ -28,6 +28,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if accepted == nil {
 			continue
 		}
+		l.wasUsed.Store(true)
 		c := &connection{Conn: accepted, listener: l, id: id}
 		if l.network.Pollers != nil {
 			c.Conn = l.network.Pollers.Adopt(accepted)

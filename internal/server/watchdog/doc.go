@@ -7,7 +7,7 @@
 //
 // Some clients then try the same address for 5 s before they ask for another. Any replica can serve any partition, so
 // until the thaw the watchdog forwards new connections to another one. So it does for some seconds after the replica is
-// killed. At no other time do clients' bytes pass through it.
+// killed or has shut down. At no other time do clients' bytes pass through it.
 //
 // It cannot help when the whole machine or container stops: that needs a balancer elsewhere (deploy/haproxy.cfg). It
 // runs only on Linux.

@@ -28,11 +28,13 @@ const portPatience = 3 * time.Second
 // otherwise, or listened on all hosts. But a watchdog at another host may also be another replica's, which is better left alone.
 const ownBellPatience = 500 * time.Millisecond
 
-// Network starts a watchdog for each listener. The watchdog ends when the listener is closed, or soon after this process.
+// Network starts a watchdog for each listener. The watchdog ends soon after the listener is closed, or this process has ended.
 type Network struct {
 	socket.TCP
 	Log       *slog.Logger
 	Fallbacks *Fallbacks
+	// Running counts the watchdogs. The process should wait for them, since systemd and containers end them with it.
+	Running *sync.WaitGroup
 }
 
 // Listen goes on without a watchdog if none can be started, since only clients' patience depends on it.
@@ -76,6 +78,7 @@ type listener struct {
 	child   *exec.Cmd
 	control *net.UnixConn
 	stopped atomic.Bool
+	wasUsed atomic.Bool // Some client has connected.
 
 	// Only Accept uses these.
 	lastID           uint64
@@ -109,6 +112,7 @@ func (l *listener) start() error {
 		return err
 	}
 	l.child = child
+	l.network.Running.Add(1)
 	l.control = control.(*net.UnixConn)
 	return nil
 }
@@ -165,13 +169,30 @@ func (l *listener) stop() bool {
 	}
 	if l.child != nil {
 		l.child.Process.Kill()
-		l.child.Wait()
-		l.control.Close()
+		l.awaitEnd()
 	}
 	return true
 }
 
+func (l *listener) awaitEnd() {
+	l.child.Wait()
+	l.control.Close()
+	l.network.Running.Done()
+}
+
+// part leaves the port to the watchdog for partFor.
+func (l *listener) part() {
+	l.send(partingID, nil, nil)
+	if !l.stopped.Swap(true) {
+		time.AfterFunc(partFor+time.Second, func() { l.child.Process.Kill() }) // In case it has stalled.
+		go l.awaitEnd()
+	}
+}
+
 func (l *listener) Close() error {
+	if l.wasUsed.Load() {
+		l.part()
+	}
 	l.stop()
 	return l.TCPListener.Close()
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -27,7 +28,7 @@ func TestMain(m *testing.M) {
 
 // watched is a replica's listener, whose watchdog has it too. The caller sends any heartbeats.
 func watched(t *testing.T, patience time.Duration) *listener {
-	l := &listener{TCPListener: listen(t).(*net.TCPListener), network: Network{Log: slog.New(slog.DiscardHandler)}}
+	l := &listener{TCPListener: listen(t).(*net.TCPListener), network: Network{Log: slog.New(slog.DiscardHandler), Running: new(sync.WaitGroup)}}
 	l.handOverPatience = patience
 	if err := l.start(); err != nil {
 		t.Fatal(err)

@@ -15,6 +15,10 @@ import (
 // metadata is 5 s old, and metadata may name the replica for a second or two after its death.
 const outliveFor = 8 * time.Second
 
+// partFor is the same after an orderly stop, which it lengthens. No metadata names the replica by then, so franz-go is left with
+// at most 3 s to wait.
+const partFor = 2 * time.Second
+
 // addressVariable is how the watchdog learns the Kafka address as it was configured.
 const addressVariable = "TIDELINE_WATCHED_ADDRESS"
 
@@ -46,7 +50,7 @@ func portOf(address string) string {
 	return strings.TrimLeft(port, "0")
 }
 
-// outlive forwards the clients of a replica that was killed, until they can have moved or another replica wants the port.
+// outlive forwards the clients of a replica that has ended, until they can have moved or another replica wants the port.
 // It also ends with the context, since systemd starts the replica again only once its SIGTERM has ended the watchdog.
 func (w *watchdog) outlive(ctx context.Context, address string) {
 	listener, hasListener := w.descriptors[listenerID]

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"time"
@@ -34,12 +35,16 @@ const (
 	heartbeatID = iota // It never has a descriptor. A new fallbackList may follow it.
 	listenerID         // Those of connections follow.
 
+	partingID = math.MaxUint64 // The last message of a replica that has shut down.
+
 	idBytes         = 8
 	maxMessageBytes = 64 << 10
 )
 
 // controlSocket is where the watchdog finds its connection to the replica: the standard input.
 const controlSocket = 0
+
+var errParted = errors.New("the replica has shut down")
 
 // watchdog holds copies of one replica's sockets.
 type watchdog struct {
@@ -54,13 +59,19 @@ type watchdog struct {
 	forwarder   *forwarder // Nil unless the replica is frozen.
 }
 
-// Run is the watchdog process. It returns when the replica's process has ended, or up to outliveFor later.
-// The end of the context only rules out the latter: a replica that is shutting down still needs its watchdog.
+// Run is the watchdog process. It returns up to partFor after the replica has shut down, or up to outliveFor after it was killed.
+// The end of the context only cuts the latter short: a replica that is shutting down still needs its watchdog.
 func Run(ctx context.Context, log *slog.Logger) error {
 	w := &watchdog{log: log, descriptors: make(map[uint64]int), message: make([]byte, maxMessageBytes)}
 	for {
 		err := w.step()
 		switch {
+		case errors.Is(err, errParted):
+			parting, cancel := context.WithTimeout(context.WithoutCancel(ctx), partFor)
+			w.resetConnections()
+			w.outlive(parting, os.Getenv(addressVariable))
+			cancel()
+			return nil
 		case errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET): // The second, if it left messages unread.
 			// The replica was killed. See socket.Reset for why a plain close would not do.
 			if hadClients := w.resetConnections() > 0; hadClients || w.forwarder != nil && len(w.forwarder.places) > 0 {
@@ -138,6 +149,9 @@ func (w *watchdog) receive() error {
 		w.fallbacks = bytes.Clone(w.message[idBytes:length])
 	}
 	id := binary.BigEndian.Uint64(w.message)
+	if id == partingID {
+		return errParted
+	}
 	if descriptor, held := w.descriptors[id]; held {
 		delete(w.descriptors, id)
 		unix.Close(descriptor)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync"
 
 	"tideline/internal/net/socket"
 )
@@ -16,6 +17,7 @@ type Network struct {
 	socket.TCP
 	Log       *slog.Logger
 	Fallbacks *Fallbacks
+	Running   *sync.WaitGroup
 }
 
 // Listen is the plain network's.
