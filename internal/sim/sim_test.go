@@ -45,6 +45,7 @@ func mustPass(t *testing.T, options sweep.Options) *sweep.Report {
 
 // moreSeeds is for scenarios that show their defect only in some seeds. Each comment says how often that was.
 var moreSeeds = map[string]uint64{
+	"reverted-before-a-newcomer":   65,  // 6 in 100, by who speaks first.
 	"leader-that-crawls":           100, // 1 in 8, by which packets are lost.
 	"holder-behind-a-slow-link":    200, // 3 in 200, if the holder does not keep its turn after a short quorum.
 	"relays-behind-a-long-queue":   40,  // 3 in 40, if small writes are served in the order that they came.

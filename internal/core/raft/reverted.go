@@ -251,7 +251,8 @@ func (n *Node) StopAsLoaded() {
 
 // checkWhileParting still lets a peer show such a run that it was reverted. No later run is sent those echoes.
 func (m *memory) checkWhileParting(envelope *wire.Envelope) {
-	isFromPeer := m.Roster.find(envelope.From) != nil && !slices.Contains(m.Removed(), envelope.From)
+	// The peer need not be in the roster: it may have joined since the snapshot.
+	isFromPeer := !envelope.From.IsRelay() && !slices.Contains(m.Removed(), envelope.From)
 	if m.hard.Standing != wire.Lost && isFromPeer && m.echoesForgottenStatus(envelope) {
 		m.endRevertedRun(envelope.From)
 	}
