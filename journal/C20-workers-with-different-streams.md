@@ -7,7 +7,7 @@
 **Cause,** from reading. A cursor is a position in the whole log, and does not record what was selected.
 
 **Fix.** A cursor keeps a digest of its selection. A worker binds it before its first move, and the leader refuses that if the cursor or another shard of its group has another. `Process` and HTTP's reads refuse a bound cursor to other streams. To set the cursor frees it.
-An HTTP read of a free cursor puts the digest in its `move`, and the door binds before it appends.
+An HTTP read of a free cursor puts the digest in its `move`, which [now binds by itself](t-go-8-a-refused-append-binds.md).
 
 | option (by reasoning) | why not |
 | --- | --- |
@@ -15,13 +15,16 @@ An HTTP read of a free cursor puts the digest in its `move`, and the door binds 
 | A digest in every move | A new format for appends, for what is needed once in a generation. |
 
 **The first draft** bound before it had parsed the append, so a malformed one bound the cursor. And with no leader, its bind answered "refused" to the retry of a keyed append that was saved.
-The door now binds last, and answers "unknown" to a numbered append whose bind found no leader (`TestARetryOfASavedFirstMoveIsNeverRefused`).
+The door then bound last, and answered "unknown" to a numbered append whose bind found no leader.
 `TestCursorsThroughHTTPAndTheCommandLine` compares a first move's whole text, which now has the digest.
 
 **Tests.** `TestAWorkerWithOtherStreamsSkipsNothingOfItsJob`, `TestHTTPPagesFromACursorKeepItsSinceAndItsStreams`. The simulator's workers do not bind.
 
-**Cost.** A field in the row, and one more write for each cursor. To change a job's streams takes a set of its cursors. A first append that is refused may still have bound the cursor.
+**Cost.** A field in the row, and one more write for each cursor. To change a job's streams takes a set of its cursors.
 
 **Left.** Moves that a program makes up itself, by `Batch.Moves` or with no `selection`, bind nothing.
 
 `TestAnHTTPWorkerWithOtherStreamsSkipsNothingThoughMovesHaveNoSelection` is marked, and shows what is open of C20.
+
+**Why that cannot be closed without a break.** Take one program that reads `a` and then `b` from the cursor, handles both, and makes up its move. Take a worker of `a` that moves so, while a worker of `b` has only read. The log gets the same requests from both,
+and the first is right by the last release's manual. So any rule that stops the second stops the first: to refuse a move with no selection, to bind at a read, or to guess from the door's recent reads. None was built.

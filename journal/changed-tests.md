@@ -1535,3 +1535,7 @@ H3's mark, and the forced restart as the way out, moved to `TestWholeSegmentsAre
 `TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff` failed twice under the race detector, on a crowded machine. Once it had been made to print the detail, that was the follower's back-pressure: "the leader is not taking this node's writes as fast". The other time it was `NOT_LEADER_OR_FOLLOWER`, whose detail was not kept.
 Both are refusals that every client retries, and nothing promises that 18 MB are taken at once. The test now asks up to three times after those two codes alone, and still requires each batch exactly once.
 An independent review agreed that the old test was wrong, and found the new one as strict on safety but not on progress. On its advice every failed partition is now judged, and a prompt refusal as busy still fails.
+
+## After an abort, and a first move
+
+Two tests of sarama's refusals were [replaced](b-final-2-sarama-sent-to-an-unreachable-node.md), and one status in `TestARetryOfASavedFirstMoveIsNeverRefused` [changed](t-go-8-a-refused-append-binds.md). Those files say why.

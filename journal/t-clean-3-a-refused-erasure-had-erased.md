@@ -21,3 +21,6 @@ One write for the whole erasure would have no bound on its size.
 **Tests.** `TestAnErasureThatStopsHalfwayIsNotCalledRefused`, `TestAnErasureIsRefusedOnlyBeforeItsFirstWrite`. The two exit codes have no test.
 
 **Cost.** Such an error no longer matches a reason such as `ErrDiskFull`. Its text still names it.
+
+The first of those was later made to stop by a timeout, which left a refusal halfway uncovered. `TestAnErasureThatIsRefusedHalfwayIsNotCalledRefused` has that case again.
+As first written it no longer met the refusal, since erasures now finish while the request waits. So one replica is cut off.

@@ -26,4 +26,11 @@ So the snapshot also keeps the floor at each stream's last collapse.
 - Over 65,536 streams were trimmed or expired since the cursor began, or there were over 4,096 erasures.
 - A removal was in flight as the log's very first outset was planned, and the node has restarted.
 - `delete_old` acts again while the cursor is at 0, and it reads a prefix or a shard, or the log had packs when it was set, or its stream's index was packed or collapsed late.
-- The read has no cursor, the log has had no outset, and the nodes restart. `TestANewJobPassesAnOlderRemovalThoughTheNodesRestart` is marked, and shows that: it gives a `Since` but makes no cursor.
+
+## b-reads-4: a read with no cursor
+
+A log with no cursor had no outset, so a restart lost its removals, and a default read that went on across it could fail. The leader now logs an outset as soon as the log has had any removal (`FirstOutset`).
+`TestANewJobPassesAnOlderRemovalThoughTheNodesRestart` was marked. The cost above now falls on every log that has removals. The first draft waited for the periodic chores, and missed a second trim that came before them.
+
+**Still open** is the prefix under `delete_old`: `TestDeleteOldStopsAPrefixAtZeroOnlyForItsOwnEntries`, marked. The whole log's index has no names, and the segments are gone. Only a walk of the index of every stream with that prefix could tell, and those can be millions, in files.
+That was not built. To undo the fix would bring back a skip in silence, which is worse.

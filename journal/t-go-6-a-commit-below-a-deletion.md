@@ -13,4 +13,8 @@ To return 0 would take a date in each stored offset.
 
 **Cost.** Once any stream is trimmed, a lookup for each commit to a partition 0. The offset that is fetched is not the one that was sent.
 
-**Left,** from reading, with no test. A commit is not raised if the stream's row has left memory.
+**A row that had left memory** was not looked at, so that commit was hidden still. Once any file of rows has a trim, a commit now waits for its topics' rows, as an append does: `TestARewindPastADeletionIsKeptThoughTheRowHasLeftMemory`.
+That costs a search of the files for a commit to a quiet implied topic.
+
+**Left.** The offset is read back raised: `TestARewindPastAStreamsDeletionIsReadBackAsItWasSent`, marked. A commit of 0 from before the deletion must be hidden, and one from after it shown, and in a file of shelved offsets they are the same bytes.
+Only a new field there tells them apart, and those files have no version. That was not built.

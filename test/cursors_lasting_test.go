@@ -1,6 +1,8 @@
 package test
 
 import (
+	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
@@ -33,7 +35,8 @@ func TestARestartedNodeStopsACursorAtOnlyWhatItLost(t *testing.T) {
 	a.call(node, "GET /v1/read?cursor=j&stream=new", "").is(410)
 }
 
-func TestDeleteOldStopsACursorAtZeroOnlyForItsOwnEntries(t *testing.T) {
+// expireAroundCursor has delete_old take an entry of "old" before the cursor "j" is set to 0, and one of "new" after.
+func expireAroundCursor(t *testing.T) cluster {
 	c := startCluster(t, func(settings *config.Config) {
 		settings.SegmentMB, settings.RetainMB, settings.DeleteOld, settings.Archive = 1, 8, true, config.Archive{}
 	})
@@ -53,20 +56,56 @@ func TestDeleteOldStopsACursorAtZeroOnlyForItsOwnEntries(t *testing.T) {
 	localtest.Get(log.SetCursor(patient(t), "j", 0))(t)
 	appendAndExpire("new")
 	appendDated(t, log, 1000, "old", "new")
+	return c
+}
+
+func TestDeleteOldStopsAPrefixAtZeroOnlyForItsOwnEntries(t *testing.T) {
+	bug, c := knownbug.Expect(t, "b-reads-4"), expireAroundCursor(t)
+	if got := c.api().call(c.leader(), "GET /v1/read?cursor=j&prefix=old", ""); got.status == 410 {
+		bug.Errorf("it lost nothing: %s", got.body)
+	} else {
+		got.is(200, `"offset":1`)
+	}
+}
+
+func TestDeleteOldStopsACursorAtZeroOnlyForItsOwnEntries(t *testing.T) {
+	c := expireAroundCursor(t)
+	a := c.api()
 	a.call(c.leader(), "GET /v1/read?cursor=j&stream=old", "").is(200, `"offset":1`)
 	a.call(c.leader(), "GET /v1/read?cursor=j&stream=new", "").is(410)
 	a.call(c.leader(), "GET /v1/read?cursor=j", "").is(410)
 }
 
 func TestARefusedAppendBindsNoCursor(t *testing.T) {
-	bug, c := knownbug.Expect(t, "t-go-8"), startCluster(t)
+	c := startCluster(t)
 	a, node := c.api(), c.leader()
 	a.call(node, "POST /v1/append/in", "x").is(200)
 	a.call(node, "PUT /v1/cursors/j?position=0", "").is(200)
 	const stale = `{"entries":[{"stream":"out","value":"y"}],"moves":[{"cursor":"j","generation":1,"from":1,"to":1,"selection":"1"}]}`
 	a.call(node, "POST /v1/append", stale, "Content-Type", "application/json").is(412)
-	var answer struct{ Outcome, Detail string }
-	if a.call(node, "GET /v1/read?cursor=j&stream=in", "").decode(&answer); answer.Outcome == "refused" {
-		bug.Errorf("%s", answer.Detail)
+	var in, other struct{ Move json.RawMessage }
+	a.call(node, "GET /v1/read?cursor=j&stream=in&limit=0", "").is(200).decode(&in)
+	a.call(node, "GET /v1/read?cursor=j&stream=other", "").is(200).decode(&other)
+	const output = `{"entries":[{"stream":"out","value":"y"}],"moves":[%s]}`
+	a.call(node, "POST /v1/append", fmt.Sprintf(output, in.Move), "Content-Type", "application/json").is(200)
+	a.call(node, "POST /v1/append", fmt.Sprintf(output, other.Move), "Content-Type", "application/json").is(400, "other streams")
+	a.call(node, "GET /v1/read?cursor=j&stream=other", "").is(400, "other streams")
+}
+
+func TestToEraseWhatIsGoneStopsNoNewJob(t *testing.T) {
+	c := startCluster(t)
+	log, a, node := c.client(client.Config{}), c.api(), c.leader()
+	appendDated(t, log, 1000, "s", "s", "s", "s", "s")
+	localtest.Get(log.SetCursor(patient(t), "old", 0))(t)
+	localtest.Get(log.Trim(patient(t), "s", 1))(t)
+	a.call(node, "POST /v1/erase/s?from_offset=2&until_offset=3", "").is(200)
+	localtest.Get(log.SetCursor(patient(t), "new", 0))(t)
+	a.call(node, "POST /v1/erase/s?from_offset=2&until_offset=3", "").is(200)
+	a.call(node, "POST /v1/erase/s?until_offset=1", "").is(200)
+	for _, streams := range []string{"stream=s", "prefix=s"} {
+		a.call(node, "GET /v1/read?cursor=new&"+streams, "").is(200, `"index":4,`)
+		a.call(node, "GET /v1/read?cursor=old&limit=1&"+streams, "").is(410)
 	}
+	a.call(node, "POST /v1/erase/s?from_offset=2&until_offset=4", "").is(200)
+	a.call(node, "GET /v1/read?cursor=new&stream=s", "").is(410)
 }

@@ -284,7 +284,7 @@ func TestADefaultReadFailsWhenARemovalOvertakesIt(t *testing.T) {
 	}
 }
 
-func TestARetryOfASavedFirstMoveIsNeverRefused(t *testing.T) {
+func TestARetryOfASavedFirstMoveIsAnsweredLikeAnyOther(t *testing.T) {
 	c := startCluster(t)
 	a, nodes := c.api(), c.roles()
 	node := nodes[2]
@@ -294,9 +294,11 @@ func TestARetryOfASavedFirstMoveIsNeverRefused(t *testing.T) {
 	a.call(node, "GET /v1/read?cursor=j&stream=in", "").is(200, "selection").decode(&page)
 	output := fmt.Sprintf(`{"entries":[{"stream":"out","value":"y"}],"moves":[%s]}`, page.Move)
 	a.call(node, "POST /v1/append", output, "Idempotency-Key", "k").is(200)
+	a.call(node, "POST /v1/append/out", "z", "Idempotency-Key", "plain").is(200)
 	c.crash(nodes...)
 	c.start(node)
-	a.call(node, "POST /v1/append?timeout=1s", output, "Idempotency-Key", "k").is(504, `"outcome":"unknown"`)
+	a.call(node, "POST /v1/append/out?timeout=1s", "z", "Idempotency-Key", "plain").is(503, `"reason":"unavailable"`)
+	a.call(node, "POST /v1/append?timeout=1s", output, "Idempotency-Key", "k").is(503, `"reason":"unavailable"`)
 	c.start(nodes[:2]...)
 	c.leader()
 	a.call(node, "POST /v1/append", output, "Idempotency-Key", "k").is(200, `"repeat":true`)

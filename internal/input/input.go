@@ -10,6 +10,7 @@ import (
 	"io"
 	"strings"
 
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/ianaindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/encoding/unicode/utf32"
@@ -19,31 +20,43 @@ import (
 // Text reads the source as UTF-8, without a byte order mark. A mark outranks the charset. With neither, or with UTF-8, the
 // bytes pass unchanged whether or not they are text. It fails only for a charset that it does not know.
 func Text(source io.Reader, charset string) (io.Reader, error) {
-	var decoder transform.Transformer = transform.Nop
+	declared := unicode.UTF8
 	if charset != "" && !strings.EqualFold(charset, "utf8") { // A common spelling that IANA does not list.
-		encoding, err := ianaindex.IANA.Encoding(charset)
-		if err != nil || encoding == nil {
+		var err error
+		if declared, err = ianaindex.IANA.Encoding(charset); err != nil || declared == nil {
 			return nil, fmt.Errorf("the charset %.64q is not known: send UTF-8", charset)
 		}
-		if encoding != unicode.UTF8 {
-			decoder = encoding.NewDecoder()
-		}
 	}
-	// BOMOverride waits for three bytes, which would hold up a short first line from a pipe. No mark begins below 0xef.
 	buffered := bufio.NewReader(source)
-	first, err := buffered.Peek(1)
-	if err == io.EOF {
+	if _, err := buffered.Peek(1); err == io.EOF {
 		return new(bytes.Reader), nil // A terminal reports its end only once.
+	} else if err == nil {
+		declared = takeMark(buffered, declared)
 	}
-	if err == nil && (begins(buffered, "\xff\xfe\x00\x00") || begins(buffered, "\x00\x00\xfe\xff")) {
-		decoder = utf32.UTF32(utf32.BigEndian, utf32.ExpectBOM).NewDecoder() // BOMOverride would take the first for UTF-16.
-	} else if err != nil || first[0] >= 0xef {
-		decoder = unicode.BOMOverride(decoder)
-	}
-	if decoder == transform.Nop {
+	if declared == unicode.UTF8 {
 		return buffered, nil
 	}
-	return transform.NewReader(buffered, strict{decoder}), nil
+	return transform.NewReader(buffered, strict{declared.NewDecoder(), spell(declared, replacement), max(len(spell(declared, "a")), 1)}), nil
+}
+
+// takeMark reads any byte order mark, and gives its encoding.
+func takeMark(source *bufio.Reader, otherwise encoding.Encoding) encoding.Encoding {
+	for _, known := range []struct {
+		mark     string
+		encoding encoding.Encoding
+	}{
+		{"\xff\xfe\x00\x00", utf32.UTF32(utf32.LittleEndian, utf32.IgnoreBOM)}, // It begins as UTF-16's does.
+		{"\x00\x00\xfe\xff", utf32.UTF32(utf32.BigEndian, utf32.IgnoreBOM)},
+		{"\xff\xfe", unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM)},
+		{"\xfe\xff", unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)},
+		{"\xef\xbb\xbf", unicode.UTF8},
+	} {
+		if begins(source, known.mark) {
+			_, _ = source.Discard(len(known.mark)) // They are in the buffer.
+			return known.encoding
+		}
+	}
+	return otherwise
 }
 
 // begins waits for no byte beyond the first that differs from the mark.
@@ -56,14 +69,32 @@ func begins(source *bufio.Reader, mark string) bool {
 	return true
 }
 
+const replacement = "\ufffd"
+
+// spell gives a character's bytes in an encoding, without any mark that would come before them. They are none if it has no such character.
+func spell(in encoding.Encoding, character string) []byte {
+	once, _ := in.NewEncoder().String(character)
+	twice, _ := in.NewEncoder().String(character + character)
+	return []byte(twice[len(once):])
+}
+
 // strict fails where a decoder would put a replacement character in silence.
-type strict struct{ transform.Transformer }
+type strict struct {
+	transform.Transformer
+	spelled   []byte // That character, as the source may rightly have it.
+	unitBytes int
+}
 
 func (s strict) Transform(dst, src []byte, atEOF bool) (written, read int, err error) {
-	replacement := []byte("\ufffd")
 	written, read, err = s.Transformer.Transform(dst, src, atEOF)
-	if at := bytes.Index(dst[:written], replacement); at >= 0 && !bytes.Contains(src[:read], replacement) {
-		return at, read, errors.New("the text is not valid in the charset that it declares: send it as UTF-8")
+	unexplained := bytes.Count(dst[:written], []byte(replacement))
+	for at := 0; at < read && unexplained > 0 && len(s.spelled) > 0; at += s.unitBytes {
+		if bytes.HasPrefix(src[at:read], s.spelled) {
+			unexplained--
+		}
+	}
+	if unexplained > 0 {
+		return bytes.Index(dst, []byte(replacement)), read, errors.New("the text is not valid in the charset that it declares: send it as UTF-8")
 	}
 	return written, read, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/tools/local/localtest"
 )
@@ -143,6 +144,20 @@ func TestSaramaIsRefusedOnlyAPartitionsFirstBatchAfterAnAbort(t *testing.T) {
 	p.end(false)
 	p.control.ask(p.begin)
 	expect(false, lines[2], 0, 3)
+}
+
+func TestKafkaJSMayMoveWithoutARetryLongAfterAnAbort(t *testing.T) {
+	bug, c := knownbug.Expect(t, "K10c"), startCluster(t)
+	p := c.beginAfterAbort(1)
+	p.control.ask(p.produce(0, 1, "first"))
+	p.end(true)
+	p.control.ask(p.begin)
+	second := p.produce(0, 1, "second")
+	second.Version = 7
+	wire.Batch(second.Topics[0].Partitions[0].Records).Mark(wire.Producer{ID: uint64(p.id), Sequence: 1})
+	if code := c.dial(c.leader()).ask(second).(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode; code != 0 {
+		bug.Errorf("it got code %d", code)
+	}
 }
 
 // sarama asks any node who leads, and would be refused once at each that it was sent to. It may not reach them all.

@@ -108,7 +108,6 @@ func TestAClockThatLeapsAheadAsItLeadsMisleadsNoReadFromATime(t *testing.T) {
 // Of two clocks that disagree the later counts, though the one that is away is right too.
 func TestAFollowerThatIsAheadWhileTheOtherIsAwayMisleadsNoReadFromATime(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "b-clean-1")
 	c := newDated(t)
 	all, leader := c.Members, c.leader().Node
 	ahead := all[leader%3]
@@ -122,11 +121,5 @@ func TestAFollowerThatIsAheadWhileTheOtherIsAwayMisleadsNoReadFromATime(t *testi
 	check(t, c.Wait(5*time.Second))
 	c.appendDated(24 * time.Hour)
 	check(t, c.Wait(3*time.Second))
-	switch got := c.countFromTime(c.Members[0], c.appendDated(0)); got {
-	case 1:
-	case 2:
-		bug.Errorf("a read from a time began at an entry that was saved before it")
-	default:
-		t.Errorf("a read from a time gave %d batches", got)
-	}
+	c.expectFromTime(c.appendDated(0), 1)
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -15,7 +14,6 @@ import (
 // A job's read carries its cursor's Since. The only removal after that is in a stream that it does not read.
 func TestANewJobPassesAnOlderRemovalThoughTheNodesRestart(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "b-reads-4")
 	var configs []replica.Config
 	c := newCrampedWith(t, func(config *replica.Config) { configs = append(configs, *config) })
 	c.archive.Before = nil
@@ -50,6 +48,6 @@ func TestANewJobPassesAnOlderRemovalThoughTheNodesRestart(t *testing.T) {
 	}
 	check(t, c.Wait(5*time.Second))
 	if isOvertaken() {
-		bug.Errorf("it is told that a trim from before its cursor overtook it")
+		t.Errorf("it is told that a trim from before its cursor overtook it")
 	}
 }

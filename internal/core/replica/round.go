@@ -133,6 +133,9 @@ func (r *router) sealRound() bool {
 		return true
 	}
 	chores, size := r.chores(hasRoom && reserved > 0), 0
+	if hasRoom && reserved > 0 {
+		chores = state.PlanDoubt(w.planner, r.keeper.DoubtsDate(), chores)
+	}
 	admission := leaderGate{r}
 	if len(chores) == 0 && !r.hasWriteToDecide(hasRoom, reserved) {
 		r.ageLog(hasRoom && reserved > 0)
@@ -355,6 +358,9 @@ func (r *router) chores(hasRoom bool) (commands []wire.Command) {
 	commands = append(r.upkeep.Commands(), r.keeper.Commands(w.planner, hasRoom)...)
 	if !hasRoom {
 		return append(commands, timeoutsOnFullDisks(r)...)
+	}
+	if outset := state.FirstOutset(w.planner); outset != nil {
+		commands = append(commands, outset)
 	}
 	if r.now >= w.choresAt {
 		r.owner.catchUp()

@@ -71,17 +71,22 @@ func (r *readings) forget(before moment) {
 
 // Date is the time for a frame: this machine's own, unless that is far from the median of the voters' clocks.
 func (k *Keeper) Date() int64 {
-	own := k.moment.wall
-	if k.Node.Role() == wire.Follower || k.readings.term != k.Node.Term() {
-		return own
+	date, wasDoubted := k.moment.wall, k.doubtsDate
+	if k.doubtsDate = false; k.Node.Role() == wire.Follower || k.readings.term != k.Node.Term() {
+		return date
 	}
-	times := append(make([]int64, 0, 8), own)
+	times := append(make([]int64, 0, 8), date)
 	for _, r := range k.readings.list {
 		times = append(times, r.timeAt(k.moment))
 	}
 	slices.Sort(times)
-	if median := times[len(times)/2]; max(median-own, own-median) > tolerance {
-		return median
+	if median := times[len(times)/2]; max(median-date, date-median) > tolerance {
+		date = median
 	}
-	return own
+	lead := date - times[(len(times)-1)/2]
+	k.doubtsDate = lead > 2*tolerance || wasDoubted && lead > tolerance // Each change is logged, so it must not flutter.
+	return date
 }
+
+// DoubtsDate reports whether the last Date was the later side of a tie.
+func (k *Keeper) DoubtsDate() bool { return k.doubtsDate }

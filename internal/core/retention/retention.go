@@ -44,11 +44,12 @@ type Parts struct {
 // Keeper is one replica's retention. Unless it leads, it only tells the time.
 type Keeper struct {
 	Parts
-	config   Config
-	calendar calendar
-	moment   moment
-	readings readings
-	sweep    *sweep // Nil unless it leads.
+	config     Config
+	calendar   calendar
+	moment     moment
+	readings   readings
+	doubtsDate bool
+	sweep      *sweep // Nil unless it leads.
 }
 
 // Config is what the operator has decided.

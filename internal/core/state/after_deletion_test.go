@@ -3,6 +3,7 @@ package state
 import (
 	"testing"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -15,6 +16,19 @@ func TestARewindPastAStreamsDeletionIsKept(t *testing.T) {
 	for _, offset := range []int64{0, 2, 0} {
 		l.expect(wire.OK, commitAs("", "g", wire.CommittedOffset{Topic: "s", Offset: offset}))
 		l.requireOffset("s", max(offset, 1))
+	}
+}
+
+func TestARewindPastAStreamsDeletionIsReadBackAsItWasSent(t *testing.T) {
+	bug, l := knownbug.Expect(t, "t-go-6"), newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.expect(wire.OK, appendTo("s", "writer", 1, wire.Record{}))
+	l.commit()
+	l.expect(wire.OK, &wire.TopicRequest{Action: wire.DeleteStream, Name: "s", Before: 1})
+	l.expect(wire.OK, appendTo("s", "writer", 2, wire.Record{}))
+	l.expect(wire.OK, commitAs("", "g", wire.CommittedOffset{Topic: "s"}))
+	l.commit()
+	if got := l.state.CommittedOffsets("g")[0].Offset; got != 0 {
+		bug.Errorf("0 was read back as %d", got)
 	}
 }
 

@@ -14,6 +14,25 @@ type clock struct {
 	// birth is the latest date that any leader's clock has implied for age 0. So birth+age is an estimate of the
 	// present that a leader whose clock is behind cannot pull back.
 	birth int64
+	// While the dates are doubted they raise birth only for now. It then goes back to soundBirth.
+	isDoubted  bool
+	soundBirth int64
+}
+
+func (c *clock) doubt(isDoubted bool) {
+	if c.isDoubted {
+		c.birth = c.soundBirth
+	}
+	c.isDoubted, c.soundBirth = isDoubted, c.birth
+}
+
+// PlanDoubt adds a wire.DoubtDates to a frame's first commands, unless the log already says the same. The state may be on loan.
+func PlanDoubt(p *Planner, isDoubted bool, commands []wire.Command) []wire.Command {
+	if p.doubtsDates == isDoubted {
+		return commands
+	}
+	p.doubtsDates = isDoubted
+	return append(commands, &wire.DoubtDates{IsDoubted: isDoubted})
 }
 
 func (c *clock) tick(date int64) {
@@ -36,5 +55,9 @@ func (c *clock) code(codec *wire.Codec, version uint32) {
 	wire.Int(codec, &c.date)
 	if version >= 3 {
 		wire.Int(codec, &c.birth)
+	}
+	if codec.Since(6) {
+		codec.Bool(&c.isDoubted)
+		wire.Int(codec, &c.soundBirth)
 	}
 }

@@ -83,6 +83,11 @@ func (c ColdPlan) Sift(bundle *wire.AppendBundle, at int, hasRoom bool, unknown 
 		if staging := whole.Txn; staging != nil {
 			worst = c.obstacleToTxn(staging.Name, staging.TxnOwner, hasRoom, unknown)
 		}
+		for i := 0; i < len(whole.CommittedOffsets) && !c.state.KnowsStarts(); i++ { // For raisedPastDeletions.
+			if offset := &whole.CommittedOffsets[i]; offset.Partition == 0 && offset.Offset >= 0 && c.obstacleTo(offset.Topic, false) == Unfetched {
+				worst, *unknown = max(worst, Unfetched), append(*unknown, offset.Topic)
+			}
+		}
 		return max(worst, c.obstacleToGroup(&whole.ChangeGroup, hasRoom, unknown))
 	case *wire.TxnRequest:
 		c.eachName(whole, check)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"time"
 
 	"tideline/internal/core/wire"
@@ -167,16 +168,24 @@ func bindCursor(p *Planner, request *wire.CursorRequest) ([]wire.Cursor, *wire.R
 	if current.Generation != request.Generation || current.Generation == 0 {
 		return nil, refuseStaleCursor(current)
 	}
-	if current.Selection == request.Selection {
+	if current.Selection == request.Selection || request.Selection == 0 {
 		return nil, nil
 	}
+	refused := checkBinding(p, current, request.Selection)
+	current.Selection = request.Selection
+	return []wire.Cursor{current}, refused
+}
+
+func checkBinding(p *Planner, current wire.Cursor, selection wire.Selection) *wire.Result {
+	if selection == 0 {
+		return nil
+	}
 	for _, name := range append(wire.ShardCursors(wire.GroupOfCursor(current.Name), int(current.Shards)), current.Name) {
-		if err := new(p.cursor(name)).CheckSelection(request.Selection); err != nil {
-			return nil, new(refusal(wire.Invalid, "%v", err))
+		if err := new(p.cursor(name)).CheckSelection(selection); err != nil {
+			return new(refusal(wire.Invalid, "%v", err))
 		}
 	}
-	current.Selection = request.Selection
-	return []wire.Cursor{current}, nil
+	return nil
 }
 
 func (p *Planner) checkMoves(moves []wire.Move) *wire.Result {
@@ -184,7 +193,7 @@ func (p *Planner) checkMoves(moves []wire.Move) *wire.Result {
 		if current := p.cursor(move.Cursor); current.Generation != move.Generation || current.Position != move.From {
 			return refuseStaleCursor(current)
 		}
-		if refusal := p.checkPosition(move.Cursor, move.To); refusal != nil {
+		if refusal := cmp.Or(p.checkPosition(move.Cursor, move.To), checkBinding(p, p.cursor(move.Cursor), move.Selection)); refusal != nil {
 			return refusal
 		}
 	}
@@ -203,7 +212,7 @@ func (p *Planner) checkPosition(name string, position wire.Index) *wire.Result {
 
 func (p *Planner) moved(move wire.Move) wire.Cursor {
 	moved := p.cursor(move.Cursor)
-	moved.Position = move.To
+	moved.Make(move)
 	return moved
 }
 

@@ -11,7 +11,7 @@ import (
 
 const recentOutsets = 1 << 12
 
-// lasting is what snapshots keep so that a cursor's Since can be judged after a restart. It begins with the log's first wire.Outset.
+// lasting is what snapshots keep so that a read's Since can be judged after a restart. It begins with the log's first wire.Outset.
 // No earlier release wrote one, so replicas agree on it whichever checkpoints they were upgraded from.
 type lasting struct {
 	outsets  []wire.Outset // Never changed in place.
@@ -22,11 +22,26 @@ type lasting struct {
 
 // outsetOf is the present one if any of the cursors begins now, and otherwise zero.
 func outsetOf(s *State, cursors []wire.Cursor) wire.Outset {
-	now, c := max(s.LogID.End, 1), &s.Cleaning
-	if !slices.ContainsFunc(cursors, func(cursor wire.Cursor) bool { return cursor.Since == now }) {
+	present := presentOutset(s)
+	if !slices.ContainsFunc(cursors, func(cursor wire.Cursor) bool { return cursor.Since == present.At }) {
 		return wire.Outset{}
 	}
+	return present
+}
+
+func presentOutset(s *State) wire.Outset {
+	now, c := max(s.LogID.End, 1), &s.Cleaning
 	return wire.Outset{At: now, Expired: c.Expired, HasPacks: max(c.Whole.Began, c.Collection.Began, c.Compaction.Began) > 0 || s.bases.count() > 0}
+}
+
+// FirstOutset is the command that gives a log an outset once it has had a removal, for reads with no cursor. It is nil if none is due.
+func FirstOutset(p *Planner) wire.Command {
+	s := p.state
+	if p.hasOutset || s.Cleaning.LastRemoval == 0 || len(s.lasting.outsets) > 0 {
+		return nil
+	}
+	p.hasOutset = true
+	return &wire.ChangeCursors{Outset: presentOutset(s)}
 }
 
 func noteOutset(s *State, outset wire.Outset) {
@@ -107,6 +122,9 @@ func (r *recentRemovals) Fields(c *wire.Codec) {
 	wire.Each(c, &r.erasures, func(c *wire.Codec, erasure *recentErasure) {
 		wire.Uint(c, &erasure.at)
 		c.Text(&erasure.stream)
+		c.Bool(&erasure.isHull)
+		wire.Uint(c, &erasure.trim.at)
+		wire.Uint(c, &erasure.trim.before)
 		wire.Each(c, (*[]wire.OffsetRange)(&erasure.ranges), func(c *wire.Codec, one *wire.OffsetRange) {
 			wire.Uint(c, &one.From)
 			wire.Uint(c, &one.Until)

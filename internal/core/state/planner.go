@@ -47,6 +47,8 @@ type Planner struct {
 	spareOrders  []wire.Order
 
 	groupShards ShardPlan
+	hasOutset   bool // FirstOutset has planned one.
+	doubtsDates bool // As of what is planned.
 
 	chores
 	plannedRows
@@ -103,6 +105,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		txns:         newPlannedTxns(state),
 		plannedRows:  plannedRows{expiring: make(map[string]bool)},
 		plannedShelf: newPlannedShelf(state),
+		doubtsDates:  state.clock.isDoubted,
 		chores:       chores{blocks: newBlocks()},
 	}
 	p.sequences.follow(&state.clients.added, state.clientHead)

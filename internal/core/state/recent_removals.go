@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -29,6 +30,16 @@ type recentErasure struct {
 	at     wire.Position
 	stream string
 	ranges wire.OffsetRanges
+	isHull bool // Its one range only encloses the real ones.
+	// trim is the stream's last before it. What that had taken was gone already.
+	trim recentTrim
+}
+
+func (e *recentErasure) mayHaveTaken(offsets wire.OffsetRange, since wire.Position) bool {
+	if e.trim.at <= since {
+		offsets.From = max(offsets.From, e.trim.before)
+	}
+	return offsets.From < offsets.Until && len(e.ranges.Within(offsets.From, offsets.Until)) > 0
 }
 
 func newRecentRemovals(last wire.Position) *recentRemovals {
@@ -64,15 +75,33 @@ func (r *recentRemovals) lastTrim(stream string) recentTrim {
 }
 
 func noteErasure(s *State, command *wire.Erase, at wire.Position) {
-	stream, ranges := strings.Clone(command.Stream), slices.Clone(command.Ranges)
-	noteRemoval(s, at).addErasure(recentErasure{at, stream, ranges})
-	if s.lasting.removals != nil && len(ranges) > 0 {
-		// One range keeps snapshots small. A read that is amid the real ones has the last ahead of it anyway.
-		s.lasting.removals.addErasure(recentErasure{at, stream, wire.OffsetRanges{{From: ranges[0].From, Until: ranges[len(ranges)-1].Until}}})
+	// Few ranges keep snapshots small. A read that is amid the real ones of a hull has the last ahead of it anyway.
+	const lastingRanges = 8
+	if noteRemoval(s, at).addErasure(command, at, math.MaxInt); s.lasting.removals != nil {
+		s.lasting.removals.addErasure(command, at, lastingRanges)
 	}
 }
 
-func (r *recentRemovals) addErasure(erasure recentErasure) {
+// addErasure leaves out what an earlier one is known to have taken. A read that is older than that is told of it by that one.
+func (r *recentRemovals) addErasure(command *wire.Erase, at wire.Position, mostRanges int) {
+	erasure := recentErasure{
+		at: at, stream: strings.Clone(command.Stream), ranges: slices.Clone(command.Ranges),
+		trim: recentTrim{cmp.Or(r.lastTrim(command.Stream).at, r.trimsAfter), command.Start},
+	}
+	const mostCompared = 1 << 16 // It bounds the work of one command.
+	for i, compared := len(r.erasures)-1, 0; i >= 0 && len(erasure.ranges) > 0 && compared < mostCompared; i-- {
+		if earlier := &r.erasures[i]; earlier.stream == erasure.stream && !earlier.isHull {
+			compared += len(erasure.ranges) + len(earlier.ranges)
+			if rest := erasure.ranges.Without(earlier.ranges); len(rest) <= wire.MaxErasedRanges {
+				erasure.ranges = rest
+			}
+		}
+	}
+	if count := len(erasure.ranges); count == 0 {
+		return
+	} else if count > mostRanges {
+		erasure.ranges, erasure.isHull = wire.OffsetRanges{{From: erasure.ranges[0].From, Until: erasure.ranges[count-1].Until}}, true
+	}
 	if len(r.erasures) == recentErasures {
 		r.erasuresAfter, r.erasures = r.erasures[0].at, r.erasures[1:]
 	}
@@ -93,7 +122,7 @@ func (r *recentRemovals) mayBeSince(removal *wire.Removal, since wire.Position) 
 		return true
 	}
 	for i := len(r.erasures) - 1; i >= 0 && r.erasures[i].at > since; i-- {
-		if one := &r.erasures[i]; one.stream == removal.Stream && len(one.ranges.Within(removal.Offsets.From, removal.Offsets.Until)) > 0 {
+		if one := &r.erasures[i]; one.stream == removal.Stream && one.mayHaveTaken(removal.Offsets, since) {
 			return true
 		}
 	}

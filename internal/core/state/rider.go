@@ -23,7 +23,7 @@ func (s *State) applyRider(saving *wire.Append) {
 		s.changeTxn(commitOf(saving))
 	}
 	for _, move := range saving.Rider.Moves {
-		s.cursors.edit(move.Cursor).Position = move.To
+		s.cursors.edit(move.Cursor).Make(move)
 		s.precedents.noteMove(move.Cursor)
 		s.cursorChanges++
 	}

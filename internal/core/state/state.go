@@ -336,6 +336,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 // applyUpkeep takes the commands about the archive and about what is kept.
 func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 	switch command := command.(type) {
+	case *wire.DoubtDates:
+		s.clock.doubt(command.IsDoubted)
 	case *wire.Archived:
 		s.Archived = max(s.Archived, command.Before)
 	case *wire.ArchivedSegment:

@@ -122,6 +122,8 @@ func codeCommand(c *Codec, command *Command) {
 
 func newRemovalCommand(tag uint8) Command {
 	switch tag {
+	case tagDoubtDates:
+		return new(DoubtDates)
 	case tagTrim:
 		return new(Trim)
 	case tagTrimWithBirth:

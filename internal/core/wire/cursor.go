@@ -110,6 +110,19 @@ type Move struct {
 	Cursor     string
 	Generation Generation
 	From, To   Index
+	// Selection, unless it is 0, binds the cursor in the same step. Moves were stored without it, so see codeSelections.
+	Selection Selection
+}
+
+// Make takes a move that has been allowed.
+func (cursor *Cursor) Make(move Move) {
+	cursor.Position, cursor.Selection = move.To, cmp.Or(cursor.Selection, move.Selection)
+}
+
+func codeSelections(c *Codec, moves []Move) {
+	for i := range moves {
+		Uint(c, &moves[i].Selection)
+	}
 }
 
 func movesBytes(moves []Move) (size int) {
@@ -219,7 +232,7 @@ func (r *CursorRequest) Check() error {
 type ChangeCursors struct {
 	Cursors []Cursor
 	Owner   string // The user who is charged for those that are new.
-	Outset  Outset // Zero unless one of them is put at the oldest entry.
+	Outset  Outset // Zero unless one of them is put at the oldest entry, or there are none.
 	v1      bool
 }
 
@@ -285,6 +298,7 @@ func (r *CursorRequest) Fields(c *Codec) {
 	Uint(c, &r.Action)
 	r.Cursor.Fields(c)
 	List(c, &r.Moves)
+	codeSelections(c, r.Moves)
 	c.Text(&r.Owner)
 }
 

@@ -49,6 +49,22 @@ func (rs OffsetRanges) Within(from, until Offset) OffsetRanges {
 	return rs[:sort.Search(len(rs), func(i int) bool { return rs[i].From >= until })]
 }
 
+// Without is a copy that lacks the offsets of some others.
+func (rs OffsetRanges) Without(others OffsetRanges) (rest OffsetRanges) {
+	for _, one := range rs {
+		for _, other := range others.Within(one.From, one.Until) {
+			if one.From < other.From {
+				rest = append(rest, OffsetRange{From: one.From, Until: other.From})
+			}
+			one.From = other.Until
+		}
+		if one.From < one.Until {
+			rest = append(rest, one)
+		}
+	}
+	return rest
+}
+
 // Has reports whether an offset is in a range.
 func (rs OffsetRanges) Has(offset Offset) bool { return len(rs.Within(offset, offset+1)) > 0 }
 

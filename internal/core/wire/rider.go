@@ -1,6 +1,9 @@
 package wire
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // tagAppendWithRider is followed by an append's usual fields, and then by its rider.
 const tagAppendWithRider = 170
@@ -57,7 +60,11 @@ func (r *AppendRequest) weighRider(contents *contentDigest, expanded int) {
 
 func (r *Rider) Fields(c *Codec) {
 	List(c, &r.Moves)
-	optional(c, &r.Txn)
+	hasTxn, binds := r.Txn != nil, slices.ContainsFunc(r.Moves, func(move Move) bool { return move.Selection != 0 })
+	c.Flags(&hasTxn, &binds)
+	if codeIf(c, &r.Txn, hasTxn); binds {
+		codeSelections(c, r.Moves)
+	}
 }
 
 // optional codes a flag, and then the value if there is one.

@@ -27,7 +27,8 @@ type Clients struct {
 	// elapsed is the time that the log can vouch for, in milliseconds. A leap between two frames' dates is not time.
 	elapsed, lastDate int64
 	// bornAt is the latest date for the log's start that any append's frame has implied.
-	bornAt int64
+	bornAt          int64
+	undoubtedBornAt *int64 // Nil unless the dates are in doubt.
 }
 
 // The documented rules of expiry that no setting changes.
@@ -45,6 +46,15 @@ func (cs *Clients) age(frame *sealed) {
 		cs.producersCrowdedUntil = frame.End()
 	}
 	cs.elapsed, cs.lastDate = cs.elapsed+min(max(frame.Time()-cs.lastDate, 0), longestStep), frame.Time()
+}
+
+func (cs *Clients) doubtDates(isDoubted bool) {
+	if cs.undoubtedBornAt != nil {
+		cs.bornAt, cs.undoubtedBornAt = *cs.undoubtedBornAt, nil
+	}
+	if isDoubted {
+		cs.undoubtedBornAt = new(cs.bornAt)
+	}
 }
 
 func (cs *Clients) idleSince(usedAt int64) bool {

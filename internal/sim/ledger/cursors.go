@@ -57,7 +57,7 @@ func (l *Ledger) moveCursors(moves []wire.Move, entries wire.Index, frame *seale
 		if cursor.Generation != move.Generation || cursor.Position != move.From {
 			l.fail(failure.CursorsHold, "the frame %v makes the move %+v of %+v", frame.LogID(), move, cursor)
 		}
-		cursor.Position = move.To
+		cursor.Position, cursor.Selection = move.To, cmp.Or(move.Selection, cursor.Selection)
 		l.putCursor(cursor, entries, frame)
 	}
 }

@@ -177,6 +177,25 @@ func TestADeletedStreamsShelvedOffsetsDoNotFitItsSuccessor(t *testing.T) {
 	}
 }
 
+func TestARewindPastADeletionIsKeptThoughTheRowHasLeftMemory(t *testing.T) {
+	s := newSite(t, 1, asUsual)
+	request := &wire.GroupRequest{ChangeGroup: wire.ChangeGroup{Name: "g"}}
+	for _, topic := range []string{"t1", "t2", "t3", "t4", "t5"} {
+		s.expect(wire.OK, lockstep.Append("", 0, topic, nil))
+		s.expect(wire.OK, &wire.TopicRequest{Action: wire.DeleteStream, Name: topic, Before: 1})
+		s.expect(wire.OK, lockstep.Append("", 0, topic, nil))
+		request.CommittedOffsets = append(request.CommittedOffsets, wire.CommittedOffset{Topic: topic})
+	}
+	for stream := range streams {
+		s.expect(wire.OK, appendIf(stream, 1))
+	}
+	request.Term = s.Members[0].Status().Term
+	s.expect(wire.OK, request)
+	if got := s.groups(wire.CatalogRequest{Group: "g"})[0].CommittedOffsets; len(got) != 5 || got[4].Offset != 1 {
+		t.Errorf("the group has %v", got)
+	}
+}
+
 func TestMoreOffsetsThanMemoryHoldsCanBeReadListedChangedAndDeleted(t *testing.T) {
 	const groups, partitions = 40, 10
 	s := newShelvingSite(t, func(c *replica.Config) {

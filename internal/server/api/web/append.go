@@ -185,12 +185,6 @@ func (v *visit) save(request *appendRequest) error {
 		return err
 	}
 	v.shareTimeout()
-	if err := v.bindCursors(request.Moves); err != nil {
-		if p := problemOf(err); request.Client != "" && p.status == http.StatusServiceUnavailable {
-			return inDoubt(p.Detail) // The log was not asked whether it has this number already.
-		}
-		return err
-	}
 	var e exchange
 	e.Request, e.ClientID, e.Unnumbered = message, request.Client, request.Client == ""
 	e.Keep = int(request.Remember)

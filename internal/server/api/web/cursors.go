@@ -39,7 +39,7 @@ func encodeMoves(moves []move) (encoded []wire.Move, _ error) {
 		if m.From == nil || m.To == nil {
 			return nil, refuse(wire.Invalid, "the move of cursor %.255q needs from and to", m.Cursor)
 		}
-		encoded = append(encoded, wire.Move{Cursor: m.Cursor, Generation: m.Generation, From: *m.From, To: *m.To})
+		encoded = append(encoded, wire.Move{Cursor: m.Cursor, Generation: m.Generation, From: *m.From, To: *m.To, Selection: m.Selection})
 	}
 	return encoded, nil
 }
@@ -143,31 +143,12 @@ func (v *visit) changeCursors(request *wire.CursorRequest) (*caller.Outcome, err
 	return &e.Outcome, v.carry(&e)
 }
 
-// bindCursors comes before the moves. It leaves a cursor that has changed to its move, which may be a retry of one that is saved.
-func (v *visit) bindCursors(moves []move) error {
-	for _, m := range moves[:min(len(moves), wire.MaxMoves)] {
-		if m.Selection == 0 {
-			continue
-		}
-		outcome, err := v.changeCursors(&wire.CursorRequest{
-			Action: wire.BindCursor, Cursor: wire.Cursor{Name: m.Cursor, Generation: m.Generation, Selection: m.Selection},
-		})
-		if err != nil && (outcome.Result == nil || outcome.Result.Code != wire.CursorChanged) {
-			return err
-		}
-	}
-	return nil
-}
-
 // saveMoves takes an append that has no entries.
 func (v *visit) saveMoves(request *appendRequest) error {
 	if len(request.If) > 0 || request.Client != "" || request.Sequence != 0 || request.Remember != 0 {
 		return refuse(wire.Invalid, "moves without entries take no conditions, client, sequence or Idempotency-Key")
 	}
 	moves, err := encodeMoves(request.Moves)
-	if err == nil {
-		err = v.bindCursors(request.Moves)
-	}
 	if err == nil {
 		_, err = v.changeCursors(&wire.CursorRequest{Action: wire.MoveCursors, Moves: moves})
 	}

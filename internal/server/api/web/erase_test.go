@@ -62,6 +62,20 @@ func TestAnErasureThatStopsHalfwayIsNotCalledRefused(t *testing.T) {
 	})
 }
 
+// There is room for 65,536 unfinished ranges, and this key needs more.
+func TestAnErasureThatIsRefusedHalfwayIsNotCalledRefused(t *testing.T) {
+	withTrio(t, func(c *trio) {
+		for range 12 {
+			c.scatterKey()
+		}
+		c.deaf = c.doorAt%3 + 1 // So no erasure can finish.
+		got := c.ask(httptest.NewRequest("POST", "/v1/erase/s?key=a&timeout=30s", nil))
+		if text := got.Body.String(); got.Code != 504 || !strings.Contains(text, "only partly done, so erase again") || !strings.Contains(text, "too many") {
+			t.Errorf("it got %d %s", got.Code, got.Body)
+		}
+	})
+}
+
 func TestAnErasureMayTakeLongerThanARequestMayBeHeldUp(t *testing.T) {
 	withTrio(t, func(c *trio) {
 		c.scatterKey()

@@ -35,6 +35,7 @@ type trio struct {
 
 	// queueing is how long each message waits on a link between replicas.
 	queueing time.Duration
+	deaf     wire.NodeID // It gets no messages.
 
 	door    http.Handler
 	doorAt  wire.NodeID
@@ -107,7 +108,9 @@ func (c *trio) round() {
 			c.due = append(c.due, dueEvent{c.now, wire.NodeID(i + 1), replica.JobDone{Job: job}})
 		}
 		for _, envelope := range effects.ToPeers {
-			c.due = append(c.due, dueEvent{c.now + c.queueing, envelope.To, replica.FromPeer{Envelope: envelope}})
+			if envelope.To != c.deaf {
+				c.due = append(c.due, dueEvent{c.now + c.queueing, envelope.To, replica.FromPeer{Envelope: envelope}})
+			}
 		}
 		c.hub.Deliver(effects.ToClients)
 	}
