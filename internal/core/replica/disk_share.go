@@ -77,10 +77,17 @@ func (d *diskShare) room(reclaim func()) (shares state.Shares, isShared bool) {
 func (d *diskShare) refundDropped() {
 	first := d.store.Manifest().First
 	held := max(int64(d.state.LogID.End.Segment())-int64(first), 0)
+	if !d.begun || d.state.Spending.HasGap {
+		surplus := held
+		if d.config.retains() {
+			surplus = max(held-int64(d.config.retainedSegments()), 0)
+		}
+		d.begun, d.first, d.leastHeld = true, first, held-state.RecallSpending(d.state, surplus)
+	}
 	// Others can be short while this replica's retention keeps up, if its retain_mb is larger. A follower may come to lead them.
-	if !d.begun || d.retentionKeepsUp() && d.node.Space.OthersHaveRoom() {
+	if d.retentionKeepsUp() && d.node.Space.OthersHaveRoom() {
 		d.state.Spending.Forgive()
-		d.begun, d.leastHeld = true, held
+		d.leastHeld = held
 	} else if first > d.first {
 		d.leastHeld = min(d.leastHeld, held)
 		d.state.Spending.ShrinkTo((held - d.leastHeld) * int64(d.store.Room().FileBytes))

@@ -19,14 +19,19 @@ type userChanges struct {
 	importAt     time.Duration
 }
 
-// importUsers has the leader put the users of its file in the log, once for each generation.
+// importUsers has the leader put the users of its file in the log, once for each generation. After an upgrade it logs a change of no user,
+// from which all replicas record who writes the log.
 func importUsers(r *router) {
 	w, wanted := &r.writes, uint64(r.config.UsersGeneration)+1
-	if !r.users.isSecure() || w.planner == nil || r.state.Users.Imported >= wanted || r.now < w.users.importAt {
+	isImported := r.state.Users.Imported >= wanted
+	if !r.users.isSecure() || w.planner == nil || isImported && state.RecordsAuthors(r.state) || r.now < w.users.importAt {
 		return
 	}
 	w.users.importAt = r.now + r.overloadWait()
 	request := &wire.UsersRequest{Version: r.state.Users.Version, Change: wire.ChangeUsers{Put: r.config.FirstUsers, Imports: wanted}}
+	if isImported {
+		request.Change.Put = nil
+	}
 	w.queue.push(r.arrive(wire.BundleOf(uint64(ownConnection), request), proxy.Run{}))
 }
 

@@ -33,8 +33,14 @@ func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(strea
 	a := &s.applying
 	*a = applying{frame: frame, next: frame.FirstIndex(), maxTime: s.Whole.End.Time}
 	bill := bill{unpaid: frame.SlotBytes()}
+	authorsBill, isRecorded := bill, s.authorship.begun
 	err := frame.Stored(func(command wire.Command) {
-		s.Spending.charge(&bill, command)
+		if spender := spenderOf(command); spender.User != "" {
+			size := wire.EstimateSize(command)
+			if s.Spending.charge(&bill, spender, size); isRecorded {
+				s.authorship.open.charge(&authorsBill, spender, size)
+			}
+		}
 		saving, isAppend := command.(*wire.Append)
 		switch {
 		case s.IsHalfApplied():
@@ -50,7 +56,9 @@ func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(strea
 		}
 	})
 	assert.That(err == nil, "a committed frame can be decoded")
-	s.Spending.settle(&bill, frame)
+	if s.Spending.settle(&bill, frame); isRecorded {
+		s.authorship.settle(&authorsBill, frame)
+	}
 	s.addBatches(frame, grew)
 	if !s.IsHalfApplied() {
 		s.finishFrame()

@@ -15,7 +15,7 @@ import (
 //	| CRC | version | summary | accounts | streams | clients | topics | producers | groups | older streams | bases | cursors | txns |
 //	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+---------------+-------+---------+------+
 //
-// The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file, and ends with lasting.
+// The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file, and ends with lasting and authorship.
 const Version = 6
 
 const headerBytes = 8
@@ -34,6 +34,8 @@ type Snapshot struct {
 	txns      frozen[txn]
 	accounts  []account
 	lasting   lasting
+
+	authorship authorship
 }
 
 // Freeze takes a snapshot, cheaply.
@@ -43,6 +45,7 @@ func (s *State) Freeze() *Snapshot {
 		Summary: s.Summary, accounts: s.accounts.freeze(), streams: s.streams.freeze(), clients: s.clients.freeze(),
 		topics: s.topics.freeze(), producers: s.producers.freeze(), groups: s.groups.freeze(), older: s.older.freeze(),
 		bases: s.bases.freeze(), cursors: s.cursors.freeze(), txns: s.txns.freeze(), lasting: s.lasting.freeze(),
+		authorship: s.authorship.freeze(),
 	}
 }
 
@@ -109,6 +112,7 @@ func (s *Snapshot) Fields(c *wire.Codec) {
 	s.txns.encode(c)
 	if s.inherited.Fields(c); c.Since(6) {
 		s.lasting.Fields(c)
+		s.authorship.Fields(c)
 	}
 }
 
@@ -140,6 +144,7 @@ func (s decoded) Fields(c *wire.Codec) {
 	s.decodeTxns(c)
 	if s.inherited.Fields(c); c.Since(6) {
 		s.lasting.Fields(c)
+		s.authorship.Fields(c)
 	}
 }
 

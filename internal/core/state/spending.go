@@ -7,12 +7,14 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// Spending is how much of the log each user has written, in the frames that this process has applied. It is no part of a
-// snapshot, and replicas need not agree on it. Each of them counts, so that an election does not wipe the slate.
+// Spending is how much of the log each user has written, since this replica's retention last kept up. Replicas need not agree on it,
+// so it is no part of a snapshot: see authorship. Each of them counts, so that an election does not wipe the slate.
 type Spending struct {
 	bytes  map[Spender]*int64
-	counts []*int64 // The map's values.
+	counts []*author // The map's values point into these.
 
+	// HasGap says that a snapshot has taken the state past frames which were not counted.
+	HasGap bool
 	// FileBytes is the size of a segment's file. The end that a segment leaves unused is spent like the rest.
 	FileBytes int
 	skipped   int // The end that the latest frame left unused, if that frame had no spender.
@@ -45,10 +47,10 @@ func (s *Spending) ShrinkTo(limit int64) {
 	if total <= limit {
 		return
 	}
-	for _, bytes := range s.counts {
-		high, low := bits.Mul64(uint64(*bytes), uint64(limit))
+	for _, count := range s.counts {
+		high, low := bits.Mul64(uint64(count.bytes), uint64(limit))
 		kept, _ := bits.Div64(high, low, uint64(total))
-		*bytes = int64(kept)
+		count.bytes = int64(kept)
 	}
 }
 
@@ -74,22 +76,34 @@ func (s *Spending) settle(b *bill, frame wire.Frame) {
 	s.skipped = 0
 }
 
-func (s *Spending) charge(frame *bill, command wire.Command) {
-	spender := spenderOf(command)
-	if spender.User == "" {
-		return
+func (s *Spending) countOf(spender Spender) *int64 {
+	if bytes := s.bytes[spender]; bytes != nil {
+		return bytes
 	}
-	bytes := s.bytes[spender]
-	if bytes == nil {
-		if s.bytes == nil {
-			s.bytes = make(map[Spender]*int64)
-		}
-		spender.User = strings.Clone(spender.User) // It may point into the frame.
-		bytes = new(int64)
-		s.bytes[spender] = bytes
-		s.counts = append(s.counts, bytes)
+	if s.bytes == nil {
+		s.bytes = make(map[Spender]*int64)
 	}
-	size := wire.EstimateSize(command)
+	count := &author{Spender: Spender{strings.Clone(spender.User), spender.Groups}} // The name may point into a frame.
+	s.bytes[count.Spender] = &count.bytes
+	s.counts = append(s.counts, count)
+	return &count.bytes
+}
+
+func (s *Spending) authors() (authors []author) {
+	for _, count := range s.counts {
+		authors = append(authors, *count)
+	}
+	return authors
+}
+
+func (s *Spending) addAll(authors []author) {
+	for _, author := range authors {
+		*s.countOf(author.Spender) += author.bytes
+	}
+}
+
+func (s *Spending) charge(frame *bill, spender Spender, size int) {
+	bytes := s.countOf(spender)
 	*bytes += int64(size)
 	frame.unpaid -= size
 	if size > frame.largest {
@@ -124,8 +138,8 @@ func spenderOf(command wire.Command) Spender {
 }
 
 func (s *Spending) total() (total int64) {
-	for _, bytes := range s.counts {
-		total += *bytes
+	for _, count := range s.counts {
+		total += count.bytes
 	}
 	return total
 }

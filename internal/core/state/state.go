@@ -104,7 +104,8 @@ type State struct {
 	recent          *recentRemovals
 	expiredBy       wire.Position // The operator's rule has deleted nothing since. Like recent, it is in no snapshot.
 
-	Spending Spending
+	Spending   Spending
+	authorship authorship
 }
 
 // client is what the log remembers of a client ID.
@@ -194,6 +195,7 @@ func (s *State) Replace(other *State) {
 	assert.That(!s.IsHalfApplied(), "a snapshot is not installed in the middle of a frame")
 	other.LimitCaches(s.streams.cacheRows)
 	other.Spending = s.Spending
+	other.Spending.HasGap = other.authorship.begun
 	*s = *other
 }
 
@@ -315,6 +317,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.changeTxn(command)
 	case *wire.ChangeUsers:
 		s.Users = s.Users.With(command, frame.LogID())
+		s.authorship.begun = s.authorship.begun || !command.IsV1()
 	case *wire.Receipt:
 		s.receipts.add(*command)
 		noteReceipt(s, command)

@@ -170,6 +170,9 @@ type ChangeUsers struct {
 	v1 bool // Its users have the fields of state version 5.
 }
 
+// IsV1 reports whether an earlier release logged the change.
+func (c *ChangeUsers) IsV1() bool { return c.v1 }
+
 // Size is about how much memory the change takes, and no less than its encoding.
 func (c *ChangeUsers) Size() int {
 	size := 32 + usersSize(c.Put)
