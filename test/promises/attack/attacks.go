@@ -314,7 +314,12 @@ func produceOf(topic string, batch wire.Batch) *kmsg.ProduceRequest {
 }
 
 // dialKafka logs in at a Kafka door. It returns nil if that fails.
-func (t *target) dialKafka(node *local.Node) net.Conn { return t.dialKafkaAs(t.mallory, node) }
+func (t *target) dialKafka(node *local.Node) net.Conn {
+	if *leaderOnly {
+		node = t.leader
+	}
+	return t.dialKafkaAs(t.mallory, node)
+}
 
 func (t *target) dialKafkaAs(user socket.Credentials, node *local.Node) net.Conn {
 	connection, err := socket.Credentials{TLS: user.TLS}.Over(socket.DialTCP)(t.ctx, node.Config.Kafka)

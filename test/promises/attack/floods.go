@@ -95,7 +95,9 @@ func manyTopics(t *target) {
 }
 
 // newProducers asks for producer IDs, and uses none.
-func newProducers(t *target) { t.floodKafka(20, &kmsg.InitProducerIDRequest{Version: 1}) }
+func newProducers(t *target) {
+	t.floodKafka(100, slices.Repeat([]kmsg.Request{&kmsg.InitProducerIDRequest{Version: 1}}, 1000)...)
+}
 
 // newTxnIDs does the same for transactional IDs.
 func newTxnIDs(t *target) {

@@ -48,7 +48,7 @@ var (
 	valueBytes = flag.Int("value", 5, "the size of the bystander's entries")
 	// Shows whether an attack can depose a leader. Off, since an attacker can use every node. Use it after a change to how
 	// leaders are judged. See journal/wide-appends.md.
-	leaderOnly = flag.Bool("leader-only", false, "attack only the leader's native door, so that it is busier than its followers")
+	leaderOnly = flag.Bool("leader-only", false, "attack only the leader's native and Kafka doors, so that it is busier than its followers")
 	crowdBytes = flag.Int("crowd-bytes", 60<<10, "the size of the request that each of all-at-once's idle connections has sent")
 	backlogMB  = flag.Int("backlog", 20, "how many megabytes many-reads has to replay")
 )
