@@ -59,6 +59,18 @@ func withinQuota(c *cluster, what string, got, quota int) {
 	c.probe("P52", got <= quota, "a user got %d %s, with a quota of %d", got, what, quota)
 }
 
+// watchDials gives the latest connection.
+func (w *web) watchDials() *atomic.Pointer[net.Conn] {
+	latest, transport := new(atomic.Pointer[net.Conn]), w.http.Transport.(*http.Transport)
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		latest.Store(&connection)
+		return connection, err
+	}
+	return latest
+}
+
 func greed(c *cluster) {
 	secret := addUser(c, "hostile", "--append", "*", "--read", "*")
 	attack := func(what string, act func(n []*node)) func([]*node) {
@@ -70,12 +82,19 @@ func greed(c *cluster) {
 	c.inTurn(
 		attack("a user that takes all the connections it can", func(n []*node) {
 			webs := make([]*web, 1+2*quotaOfConnections)
-			got := count(len(webs)-1, 8, func(i int) bool {
+			served := make([]net.Conn, len(webs))
+			count(len(webs)-1, 8, func(i int) bool {
 				webs[i] = c.web()
+				dialled := webs[i].watchDials()
 				webs[i].user, webs[i].secret = "hostile", secret
 				code, _ := webs[i].json(n[0], 5*time.Second, "GET", "/v1/status", nil, new(any))
-				return code == 200
+				if code == 200 {
+					served[i] = *dialled.Load()
+				}
+				return true
 			})
+			// A starved client can close a connection after its answer, and another then rightly gets its place.
+			got := count(len(webs)-1, 1, func(i int) bool { return served[i] != nil && served[i].SetWriteDeadline(time.Time{}) == nil })
 			withinQuota(c, "connections", got, quotaOfConnections)
 			call := c.web().append(n[0], c.newAppend("probe", 10, "s1"), 5*time.Second)
 			c.probe("P52", call.Outcome == Saved, "beside those connections, another user's append was not saved: %v", call)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tideline/internal/check/knownbug"
 )
 
 // street is a listener whose next connection comes from the address that the test chooses.
@@ -100,5 +102,20 @@ func TestACrowdThatIsLoggingInWaitsItsTurn(t *testing.T) {
 			})
 		}
 		time.Sleep(fairTime)
+	})
+}
+
+// Until it has logged in, nothing tells the honest connection from the others.
+func TestALoginHasAPlaceInAFloodFromItsOwnAddress(t *testing.T) {
+	bug := knownbug.Expect(t, "K39")
+	synctest.Test(t, func(t *testing.T) {
+		const places = 64
+		arrive, balancer := startStreet(Options{Connections: 10, Strangers: places}), netip.MustParseAddr("10.0.0.1")
+		for range 20 * places {
+			arrive(balancer, true)
+		}
+		if arrive(balancer, true) == nil {
+			bug.Errorf("the honest connection was turned away")
+		}
 	})
 }

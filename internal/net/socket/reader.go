@@ -33,7 +33,9 @@ type Reader struct {
 
 // NewReader reads from a source. A nil allowance trusts the source to send what its headers announce.
 func NewReader(source io.Reader, allowance *Allowance) *Reader {
-	return &Reader{source: source, watched: stallWatch{source: source}, claim: claim{allowance: allowance}}
+	r := &Reader{source: source, claim: claim{allowance: allowance}}
+	r.watched = stallWatch{source: source, claim: &r.claim}
+	return r
 }
 
 // Batch returns the next message and any that have wholly arrived behind it, reusing the memory of an earlier

@@ -14,6 +14,8 @@ import (
 const (
 	// stallLimit is how long a connection may send nothing of a message that it has begun. A slow link is not a stall.
 	stallLimit = 2 * time.Second
+	// overdraftStep is how much it must send in that time if it has the overdraft, since its user's other large messages wait for that.
+	overdraftStep = 16 << 10
 	// stallCheckEvery spaces out the looks at all readers, while an allowance is used up.
 	stallCheckEvery = 250 * time.Millisecond
 )
@@ -24,6 +26,8 @@ type stallWatch struct {
 	allowance   *Allowance
 	evict       func()
 	silentSince atomic.Int64 // By stallWatches.now. It is 0 unless more of a message is awaited.
+	claim       *claim       // The reader's.
+	stepBytes   int          // What has arrived of an overdraftStep.
 
 	onTrickle  func()    // See Reader.OnTrickle.
 	trickledAt time.Time // When the message began to arrive, or onTrickle was last called. It is zero between messages.
@@ -35,7 +39,9 @@ func (w *stallWatch) Read(buffer []byte) (int, error) {
 	}
 	count, err := w.source.Read(buffer)
 	if count > 0 {
-		w.reset()
+		if w.stepBytes += count; !w.claim.overdrawn || w.stepBytes >= overdraftStep {
+			w.reset()
+		}
 		w.noteArrival()
 	}
 	return count, err
@@ -52,10 +58,13 @@ func (w *stallWatch) noteArrival() {
 	}
 }
 
-func (w *stallWatch) endMessage() { w.trickledAt = time.Time{} }
+func (w *stallWatch) endMessage() {
+	w.trickledAt = time.Time{}
+	w.reset()
+}
 
 func (w *stallWatch) reset() {
-	if w.silentSince.Load() != 0 {
+	if w.stepBytes = 0; w.silentSince.Load() != 0 {
 		w.silentSince.Store(0)
 	}
 }

@@ -54,3 +54,28 @@ func TestStalledConnectionsGiveWayOnlyWhenTheirAllowanceRunsOut(t *testing.T) {
 		time.Sleep(3 * time.Second) // For its writer to notice.
 	})
 }
+
+func TestAConnectionThatTricklesCannotKeepTheOverdraft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		alice := NewAllowance(100 * busyBytes).Share(4 * busyBytes)
+		var tricklers []arrival
+		for range 5 { // The last one overdraws.
+			trickler := beginArrival(t, alice, 1)
+			tricklers = append(tricklers, trickler)
+			go func() {
+				for err := error(nil); err == nil; time.Sleep(time.Second) {
+					_, err = trickler.client.Write([]byte{0})
+				}
+			}()
+		}
+		live := beginArrival(t, alice, busyBytes)
+		time.Sleep(stallLimit + time.Second)
+		if len(live.outcome) == 0 || <-live.outcome != nil {
+			t.Error("a whole message is still waiting behind one that trickles")
+		}
+		for _, trickler := range tricklers {
+			trickler.client.Close()
+		}
+		time.Sleep(3 * time.Second) // For their writers to notice.
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ import (
 const (
 	// The issuer's keys are fetched this often, so that one which it withdraws stops working.
 	keysLast = 5 * time.Minute
+	// While they cannot be fetched, the last ones serve for this long. By then the issuer may have withdrawn any of them.
+	keysLastUnconfirmed = time.Hour
 	// A token with an unknown key has them fetched again, but strangers can cause only one fetch in each leastFetchPause.
 	leastFetchPause = time.Second
 	fetchTimeout    = 5 * time.Second
@@ -52,7 +55,7 @@ type issuer struct {
 
 // keySet is what came of one fetch.
 type keySet struct {
-	keys     []jose.JSONWebKey // After a failure, those from before.
+	keys     []jose.JSONWebKey // After a failure, those from before, for a while.
 	failed   bool
 	replaced chan struct{}
 }
@@ -72,14 +75,19 @@ func newIssuer(settings config.Tokens) (_ *issuer, err error) {
 
 // follow keeps the keys up to date until the context ends.
 func (i *issuer) follow(ctx context.Context, log *slog.Logger) {
+	var fetchedAt time.Time
 	for {
 		old, pause := i.latest.Load(), keysLast
 		keys, err := i.fetch(ctx)
-		if err != nil {
-			keys, pause = old.keys, fetchTimeout
+		if err == nil {
+			fetchedAt = time.Now()
+		} else if pause = fetchTimeout; time.Since(fetchedAt) < keysLastUnconfirmed {
+			keys = old.keys
+		} else if len(old.keys) > 0 {
+			log.Error("no token is accepted until the keys of the tokens' issuer can be fetched again", "error", err)
 		}
 		if err != nil && !old.failed {
-			log.Error("cannot fetch the keys of the tokens' issuer, so any earlier ones stay in use", "error", err)
+			log.Error("cannot fetch the keys of the tokens' issuer, so any earlier ones stay in use for an hour", "error", err)
 		} else if err == nil && (old.failed || len(keys) != len(old.keys)) {
 			log.Info("fetched the keys of the tokens' issuer", "keys", len(keys))
 		}
@@ -110,7 +118,7 @@ func (i *issuer) fetch(ctx context.Context) (keys []jose.JSONWebKey, err error) 
 		return nil, fmt.Errorf("jwks_url answered %q, and not with a set of keys", response.Status)
 	}
 	for _, text := range set.Keys {
-		if key, err := parseKey(text); err == nil && key.IsPublic() && key.Use != "enc" { // RFC 7517 has unknown kinds of key ignored.
+		if key, err := parseKey(text); err == nil && key.IsPublic() { // RFC 7517 has unknown kinds of key ignored.
 			keys = append(keys, key)
 		}
 	}
@@ -122,6 +130,14 @@ func parseKey(text []byte) (key jose.JSONWebKey, err error) {
 	var members map[string]json.RawMessage
 	if err := json.Unmarshal(text, &members); err != nil {
 		return key, err
+	}
+	var purpose struct {
+		Use        string   `json:"use"`
+		Operations []string `json:"key_ops"`
+	}
+	forSignatures := func(operation string) bool { return operation == "verify" || operation == "sign" }
+	if json.Unmarshal(text, &purpose) != nil || purpose.Use == "enc" || len(purpose.Operations) > 0 && !slices.ContainsFunc(purpose.Operations, forSignatures) {
+		return key, errors.New("the key is not for signatures")
 	}
 	maps.DeleteFunc(members, func(name string, _ json.RawMessage) bool { return strings.HasPrefix(name, "x5") })
 	if text, err = json.Marshal(members); err == nil {
@@ -157,6 +173,12 @@ func (i *issuer) holds(token string) bool {
 	return err == nil
 }
 
+// fits reports whether a key may be tried on a token. One that names its algorithm is for that alone, as RFC 8725 has it.
+func fits(key jose.JSONWebKey, token jose.Header) bool {
+	agree := func(a, b string) bool { return a == "" || b == "" || a == b }
+	return agree(key.KeyID, token.KeyID) && agree(key.Algorithm, token.Algorithm)
+}
+
 func (i *issuer) verify(token string, keys []jose.JSONWebKey) (name string, expires time.Time, err error) {
 	parsed, err := jwt.ParseSigned(token, algorithms)
 	if err != nil {
@@ -165,7 +187,7 @@ func (i *issuer) verify(token string, keys []jose.JSONWebKey) (name string, expi
 	for _, key := range keys {
 		var claims jwt.Claims
 		var all map[string]any
-		if id := parsed.Headers[0].KeyID; id != "" && id != key.KeyID || parsed.Claims(key, &claims, &all) != nil {
+		if !fits(key, parsed.Headers[0]) || parsed.Claims(key, &claims, &all) != nil {
 			continue
 		}
 		claim := cmp.Or(i.UserClaim, "sub")

@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +58,11 @@ func (h *Hub) newAccount() *account {
 		sessions:   make(map[*Session]struct{}),
 	}
 }
+
+// takeTurn is for a goroutine that has just become one of its user's workers. It goes behind all else that is ready to run, so that
+// the user's other connections find the workers taken, and wait for them. Steps that never block would otherwise each find one
+// free, and a peer's message would wait in Go's scheduler behind them all. See journal/K34-a-crowd-in-the-scheduler.md.
+func takeTurn() { runtime.Gosched() }
 
 func (a *account) addUnanswered(bytes int) {
 	if bytes != 0 {

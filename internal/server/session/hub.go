@@ -149,6 +149,7 @@ func (h *Hub) Work(user *security.User, step func()) {
 	workers := h.accountOf(accountKey{name: user.Name}).workers
 	h.mutex.Unlock()
 	workers <- struct{}{}
+	takeTurn()
 	defer func() { <-workers }()
 	step()
 }

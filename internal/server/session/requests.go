@@ -112,6 +112,7 @@ func (s *Session) holdsMuch() bool {
 func (s *Session) awaitWorker() bool {
 	select {
 	case s.account.workers <- struct{}{}:
+		takeTurn()
 		return true
 	case <-s.done:
 		return false
