@@ -1539,3 +1539,7 @@ An independent review agreed that the old test was wrong, and found the new one 
 ## After an abort, and a first move
 
 Two tests of sarama's refusals were [replaced](b-final-2-sarama-sent-to-an-unreachable-node.md), and one status in `TestARetryOfASavedFirstMoveIsNeverRefused` [changed](t-go-8-a-refused-append-binds.md). Those files say why.
+
+## Connections in the round `quotas`
+
+It counted the requests that were served, and now counts those whose connections its client still has open. [K38](K38-a-connection-that-had-gone.md) says why.

@@ -237,6 +237,18 @@ func TestFailuresVouchForNoRequestThatComesMinutesLater(t *testing.T) {
 	l.expect(wire.OK, persisting(batchOf(12, 0, "new", 0), vouched(7)))
 }
 
+// The new leader has not seen the row expire, so only the log's age tells it that the count is old.
+func TestFailuresVouchForNoLateRequestUnderARestartedLeader(t *testing.T) {
+	l := producing(t, 1)
+	l.pass(2 * testIdle)
+	fifth := l.expect(wire.Unchecked, batchOf(6, 0, "fifth", 0))
+	shown := wire.RetryHints{PastDoubts: true, DoubtedSince: 6, DoubtedAt: fifth.Sequence}
+	l.expect(wire.OK, persisting(batchOf(7, 0, "sixth", 0), shown))
+	l.commit()
+	l.pass(24 * 60 * 60_000 / PressedIdleDivisor)
+	l.succeeded().expect(wire.Unchecked, persisting(batchOf(7, 0, "sixth", 0), shown))
+}
+
 // When one partition of a send fails, kafkajs takes back the numbers of all, and so reuses some that are saved.
 func TestAProducerThatReusesANumberIsNeitherDoubledNorStuck(t *testing.T) {
 	l, reuses := producing(t, 2), wire.RetryHints{ReusesNumbers: true}
