@@ -17,6 +17,7 @@ A replica that starts, or installs a snapshot, begins its counts from the eras t
 | Eras. | Chosen. A million segments make under 60. |
 
 Replicas that upgrade from different checkpoints must agree, so the record begins at the first `ChangeUsers` with the new tag. The first leader after an upgrade logs one that changes nobody.
+At first it did so whenever the state was lent, since the record was then away. The simulator caught that in 11 of 60 seeds.
 
 **Tests.** `TestAShareOfTheDisksOutlastsRestarts` and `TestARestartChargesNobodyForWhatRetentionKeptUpWith` fail if no era is recalled.
 

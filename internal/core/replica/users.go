@@ -24,7 +24,7 @@ type userChanges struct {
 func importUsers(r *router) {
 	w, wanted := &r.writes, uint64(r.config.UsersGeneration)+1
 	isImported := r.state.Users.Imported >= wanted
-	if !r.users.isSecure() || w.planner == nil || isImported && state.RecordsAuthors(r.state) || r.now < w.users.importAt {
+	if !r.users.isSecure() || w.planner == nil || isImported && !state.LacksAuthors(r.state) || r.now < w.users.importAt {
 		return
 	}
 	w.users.importAt = r.now + r.overloadWait()

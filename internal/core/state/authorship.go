@@ -34,8 +34,8 @@ type author struct {
 	bytes int64
 }
 
-// RecordsAuthors reports whether the shares of the disk will outlast a restart.
-func RecordsAuthors(s *State) bool { return s.authorship.begun }
+// LacksAuthors reports whether the record is known not to have begun. It is away while the state is lent.
+func LacksAuthors(s *State) bool { return !s.isLent && !s.authorship.begun }
 
 // RecallSpending starts the counts again from the open segment and up to so many before it. It returns how many it knew of.
 func RecallSpending(s *State, segments int64) (recalled int64) {
