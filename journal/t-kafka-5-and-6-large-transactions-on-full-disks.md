@@ -27,10 +27,23 @@ With no checkpoint no segment is dropped. The state could not shrink, since neit
 
 **Cost.** The rule counts on no segment being dropped, and on both checkpoints being written. So it refuses some transactions that would have got by, as in the fifth row. Only the refusal's message says why, and `status` does not. A peer's status has one more field.
 
+## The room is allocated
+
+At first it was only counted. When other files took it at the decision, 3 of 40 records were published, and the rest waited for room.
+
+Every replica has the staged batches in its state, so none needs to be asked. While open transactions together weigh over 8 MiB, each allocates segments ahead for their bytes and a quarter more,
+unless its checkpoints need that room. To fail at that does not make its disk full. The leader decides a commit only once a majority has allocated enough, and until then the door waits and asks again. No message or format changed.
+
+**Tests.** `TestFullDisksLeaveNoCommitHalfDone` now fills three replicas' disks. It replaces a marked test that told the planner that there was no room, and required a piece anyway, which no fix could pass.
+`TestALargeTransactionIsDecidedOnlyOnceItsRoomIsAllocated` has the planner's half.
+
+**Cost.** Up to 320 MiB for each transaction is allocated earlier than before. After an abort it stays allocated until the log has grown into it. A commit may wait for one more file.
+
 ## Still open
 
-The room is counted, not allocated. If other files take it during the second or so of publishing, or the majority that had it is lost, the rest still waits for room (`TestFullDisksLeaveNoCommitHalfDone`).
-To allocate it, every replica would have to prepare files as far ahead as the leader asks, and keep them across elections. That was not built.
+A quarter more does not cover the unused ends of files when batches are over a fifth of a segment. That takes a `segment_mb` below the default. The first form of the test had such batches, and got 39 of 40 records:
+it is now `TestFullDisksLeaveNoCommitHalfDoneThoughItsBatchesWasteTheEndsOfFiles`. To allocate twice as much would cover it, and would refuse more transactions on every cluster.
+The rest also waits if the majority that had the room is lost.
 
 ## A regression: silence was taken for a full disk
 

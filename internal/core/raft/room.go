@@ -67,7 +67,16 @@ func (s *Space) Headroom() (bytes int64, known bool) {
 
 // UntilFull is about how far the log can grow, with no segment dropped, before a leader finds no majority with room.
 // It is not known unless a majority is in touch, and has measured its disks.
-func (s *Space) UntilFull() (bytes int64, known bool) {
+func (s *Space) UntilFull() (bytes int64, known bool) { return s.roomAhead(math.MaxInt64) }
+
+// Allocated is the part of that which no other file can take, or 0 if it is not known.
+func (s *Space) Allocated() int64 {
+	bytes, _ := s.roomAhead(0)
+	return bytes
+}
+
+// roomAhead counts on each disk for up to so many files that it has yet to allocate.
+func (s *Space) roomAhead(mostUnclaimed int64) (bytes int64, known bool) {
 	l, leads := s.role.(*leader)
 	if !leads {
 		return 0, false
@@ -77,7 +86,7 @@ func (s *Space) UntilFull() (bytes int64, known bool) {
 		if unclaimedFiles == wire.Unmeasured {
 			return unknown
 		}
-		return max(int64(room.Before)+unclaimedFiles, 1)
+		return max(int64(room.Before)+min(unclaimedFiles, mostUnclaimed), 1)
 	}
 	before := quorumValue(l, func(p *progress) int64 {
 		if p.id == l.config.ID {

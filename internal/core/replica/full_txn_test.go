@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/lockstep"
 )
@@ -44,4 +46,46 @@ func TestATransactionEndsOnFullDisksAndSoFreesThem(t *testing.T) {
 			t.Errorf("with a timeout of %v, appends did not resume once the archive was mended", timeout)
 		}
 	}
+}
+
+func TestFullDisksLeaveNoCommitHalfDone(t *testing.T) {
+	t.Parallel()
+	// Eight fit in a segment, as with batches of 8 MB by default.
+	if left := unpublishedOnFullDisks(t, crampedSegment/8-1024); left > 0 {
+		t.Errorf("%d records are not published", left)
+	}
+}
+
+func TestFullDisksLeaveNoCommitHalfDoneThoughItsBatchesWasteTheEndsOfFiles(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "t-kafka-6")
+	if left := unpublishedOnFullDisks(t, crampedSegment/4); left > 0 {
+		bug.Errorf("%d records are not published", left)
+	}
+}
+
+// unpublishedOnFullDisks fills the disks just as a large transaction is decided.
+func unpublishedOnFullDisks(t *testing.T, batchBytes int) wire.Index {
+	const batches = 40
+	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.WholeTxnBytes = crampedSegment })
+	c.leaveRoom(100, 0, 1, 2)
+	txn := wire.TxnRef{Name: "large", OwnEpoch: true}
+	results, err := c.Write(&wire.TxnRequest{Action: wire.InitTxn, TxnRef: txn, Timeout: time.Hour})
+	check(t, err)
+	txn.Producer.ID = uint64(results[0].Index)
+	for sequence := range uint32(batches) {
+		batch := lockstep.Append("", 0, "s", make([]byte, batchBytes))
+		batch.ToTopic, batch.Rider = true, &wire.Rider{Txn: &wire.TxnRider{TxnRef: txn}}
+		batch.Batches[0].Batch.Mark(wire.Producer{ID: txn.Producer.ID, Sequence: sequence})
+		c.must(batch)
+	}
+	check(t, c.Wait(time.Second))
+	before := c.leader().Entries
+	c.leaveRoom(0, 0, 1, 2) // Other files take the rest, and no replica has measured that yet.
+	results, err = c.Write(&wire.TxnRequest{Action: wire.CommitTxn, TxnRef: txn, Streams: []string{"s"}})
+	if check(t, err); results[0].Index != wire.Index(txn.Producer.ID) {
+		t.Fatalf("the commit was not decided: %+v", results[0])
+	}
+	check(t, c.Wait(10*time.Second))
+	return before + batches - c.leader().Entries
 }

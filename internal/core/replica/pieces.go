@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 
+	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 	"tideline/internal/core/write/proxy"
 )
@@ -25,6 +26,19 @@ func (r *router) queuePiece() {
 	if piece := w.planner.Txns().NextPiece(); piece != nil {
 		w.queue.push(r.arrive(wire.BundleOf(uint64(ownConnection), piece), proxy.Run{}))
 	}
+}
+
+// allocateForPieces has this disk hold the room that large transactions will need, unless the checkpoints need it first.
+// Every replica does so unasked, so the room outlasts an election.
+func allocateForPieces(p *parts) {
+	if p.state.IsLent() || p.config.Node.IsRelay() {
+		return
+	}
+	bytes := state.RoomForPieces(p.state, p.config.Limits.WholeTxnBytes)
+	if bytes > 0 && p.store.FreeFilesAfter(p.upkeep.CheckpointGrowth()) <= 0 {
+		bytes = 0
+	}
+	p.store.AllocateAhead(bytes)
 }
 
 // takeOwnResult reports whether the result was that of a piece.

@@ -213,6 +213,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.advanceLeaving()
 		r.store.Widen(r.node.Space.Wanted())
 		r.store.MatchFiles(r.node.Space.LeadersFileBytes())
+		allocateForPieces(&r.parts)
 		r.store.Taint(r.state.Cleaning.Erasures.Cut)
 		r.store.Advance(r.now)
 		r.diskShare.watchShortDisk()

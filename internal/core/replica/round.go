@@ -79,6 +79,7 @@ func (r *router) sealRounds() {
 			return
 		}
 		w.planner.Txns().SetHeadroom(r.node.Space.UntilFull())
+		w.planner.Txns().SetAllocated(r.node.Space.Allocated())
 		sealed := r.sealRound()
 		indexing := w.planner.HasIndexBacklog() && !r.node.Space.IsExhausted() && r.node.Space.ForWrites() > 0
 		if indexing || w.window.InFlight() >= mostInFlight {

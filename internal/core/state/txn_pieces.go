@@ -123,6 +123,9 @@ func (p TxnPlan) judgeCommit(row *txn, permitted []string) *wire.Result {
 	if !p.hasRoomToPublish(row.bytes) {
 		return p.refuseUnpublishable()
 	}
+	if p.txns.roomToPublish(row.bytes) > p.txns.allocated { // Until then other files could take it.
+		return &wire.Result{Code: wire.Busy, Offset: wire.AwaitsPieces, Detail: "room is being set aside for so large a transaction: ask again"}
+	}
 	return nil
 }
 
@@ -138,12 +141,30 @@ func (p TxnPlan) SetHeadroom(bytes int64, known bool) {
 	p.txns.headroom, p.txns.headroomIsUnknown = bytes, !known
 }
 
-// hasRoomToPublish is for so many bytes, beyond those of the transactions that have been decided.
-func (p TxnPlan) hasRoomToPublish(bytes int64) bool {
-	for _, each := range p.txns.publishing {
+// SetAllocated says how much of that is in files that they have allocated.
+func (p TxnPlan) SetAllocated(bytes int64) { p.txns.allocated = bytes }
+
+// RoomForPieces is how much a replica should allocate ahead, so that the open transactions can be decided.
+func RoomForPieces(s *State, wholeTxnBytes int) int64 {
+	if s.txnIndex.weight <= wholeTxnBytes {
+		return 0
+	}
+	return withFileEnds(s.txnIndex.bytes)
+}
+
+// withFileEnds allows for segments that end where the next piece does not fit.
+func withFileEnds(bytes int64) int64 { return bytes + bytes/4 }
+
+// roomToPublish is for so many bytes, and those of the transactions that have been decided.
+func (p *plannedTxns) roomToPublish(bytes int64) int64 {
+	for _, each := range p.publishing {
 		bytes += each.bytes
 	}
-	return bytes+bytes/4 <= p.txns.headroom // A segment ends where the next piece does not fit.
+	return withFileEnds(bytes)
+}
+
+func (p TxnPlan) hasRoomToPublish(bytes int64) bool {
+	return p.txns.roomToPublish(bytes) <= p.txns.headroom
 }
 
 // NeedsAllRoom reports whether any other write could leave a transaction half published. It does not look at the state.

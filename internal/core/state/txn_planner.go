@@ -21,11 +21,13 @@ type plannedTxns struct {
 	publishing        []publication
 	headroom          int64
 	headroomIsUnknown bool
+	allocated         int64
 	openAt, slotAt    int // Where its sweeps go on.
 }
 
 func newPlannedTxns(state *State) plannedTxns {
-	planned := plannedTxns{overlay: newOverlay[txn](&state.txnChanges), deadlines: make(map[string]time.Duration), headroom: math.MaxInt64}
+	planned := plannedTxns{overlay: newOverlay[txn](&state.txnChanges), deadlines: make(map[string]time.Duration)}
+	planned.headroom, planned.allocated = math.MaxInt64, math.MaxInt64
 	for _, key := range state.publishingTxns() {
 		planned.publishing = append(planned.publishing, publication{key: key, bytes: state.txn(key).bytes})
 	}

@@ -12,10 +12,22 @@ type txnIndex struct {
 	open    []string            // In order.
 	byGroup listsByName[string] // Those with offsets for each group.
 	byTopic listsByName[string] // Those that have staged records or offsets for each topic.
+	// Of all those with records together.
+	weight int
+	bytes  int64
+}
+
+func (x *txnIndex) count(row *txn, sign int) {
+	if row.IsOpen() && row.weight > 0 {
+		x.weight += sign * row.weight
+		x.bytes += int64(sign) * row.bytes
+	}
 }
 
 // update leaves it to whoever stages more in an open transaction to add that topic, so that no step need look at all of its streams.
 func (x *txnIndex) update(key string, before, after *txn) {
+	x.count(before, -1)
+	x.count(after, 1)
 	x.open = withElement(x.open, key, after.IsOpen())
 	for _, group := range before.groups() {
 		x.byGroup.set(group, key, false)

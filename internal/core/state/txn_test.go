@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -138,16 +137,25 @@ func TestALargeTransactionIsHeldToItsTopicsSettingsAtItsCommit(t *testing.T) {
 	}
 }
 
-func TestFullDisksLeaveNoCommitHalfDone(t *testing.T) {
-	bug, c := knownbug.Expect(t, "t-kafka-6"), withStagedOffset(t)
+func TestALargeTransactionIsDecidedOnlyOnceItsRoomIsAllocated(t *testing.T) {
+	c := withStagedOffset(t)
 	c.stage(wire.OK, "in", 0, "credit")
 	c.stage(wire.OK, "in", 1, "debit")
+	c.restart()
+	txns, whole := c.planner.Txns(), c.planner.limits.WholeTxnBytes
+	txns.SetAllocated(RoomForPieces(c.state, whole) - 1)
 	c.step(wire.Busy, wire.CommitTxn)
-	c.commit()
-	c.expect(wire.OK, c.planner.Txns().NextPiece())
-	c.commit()
-	if rest := c.planner.Append(c.planner.Txns().NextPiece(), false); rest.Command == nil {
-		bug.Errorf("%d of 2 records are published, and the rest got %v", c.state.EndOffset("in"), rest.Result.Code)
+	if c.commit(); txns.NextPiece() != nil {
+		t.Fatal("it was decided though other files could take its room")
+	}
+	txns.SetAllocated(RoomForPieces(c.state, whole))
+	c.step(wire.Busy, wire.CommitTxn)
+	for range 2 {
+		c.commit()
+		c.expect(wire.OK, txns.NextPiece())
+	}
+	if c.commit(); RoomForPieces(c.state, whole) != 0 {
+		t.Error("room is still kept for it once it is published")
 	}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,6 +30,9 @@ type space struct {
 	outgrown, regrown wire.Position
 	// leadersFileBytes is how large the leader's files are, and grownTo how large the prepared ones are, if that is beyond the usual size.
 	leadersFileBytes, grownTo int
+	// extraBytes is how much to allocate beyond the spare segments, and extraAt when to try that again.
+	extraBytes int64
+	extraAt    time.Duration
 
 	// free is what the disk had left beyond the prepared files, when it was last asked.
 	free       int64
@@ -188,11 +192,30 @@ func (s *Store) prepareAhead(now time.Duration) {
 	case !s.reaches(wanted):
 		s.allocate(now, wanted.Segment(), int(wanted.Within()), func() { s.widened = wanted })
 	default:
-		s.setFull(s.full && s.retryAt != 0)
+		if s.setFull(s.full && s.retryAt != 0); !s.full {
+			s.prepareExtra(now, run, run.before-current-spareSegments-1)
+		}
+	}
+}
+
+// AllocateAhead asks for room for so many bytes beyond the spare segments. A disk that cannot give it is not full for that.
+func (s *Store) AllocateAhead(bytes int64) { s.extraBytes = bytes }
+
+func (s *Store) prepareExtra(now time.Duration, run segments, extraFiles wire.Segment) {
+	segmentBytes := cmp.Or(s.leadersFileBytes, s.limits.SegmentBytes)
+	if int64(extraFiles)*int64(segmentBytes) < s.extraBytes && now >= s.extraAt {
+		s.tryToAllocate(now, run.before, s.fileBytes(), func() { s.prepared = segments{run.from, run.before + 1} }, func() { s.extraAt = now + retryPause })
 	}
 }
 
 func (s *Store) allocate(now time.Duration, segment wire.Segment, size int, done func()) {
+	s.tryToAllocate(now, segment, size, done, func() {
+		s.prepareAt = now + retryPause
+		s.setFull(true)
+	})
+}
+
+func (s *Store) tryToAllocate(now time.Duration, segment wire.Segment, size int, done, failed func()) {
 	if s.preparing || now < s.prepareAt {
 		return
 	}
@@ -205,8 +228,7 @@ func (s *Store) allocate(now time.Duration, segment wire.Segment, size int, done
 		if s.preparing = false; s.Check(err) {
 			done()
 		} else {
-			s.prepareAt = now + retryPause
-			s.setFull(true)
+			failed()
 		}
 	})
 }
