@@ -16,3 +16,6 @@
 To fail there would fail every default read of a log that ever had a trim, and contradicts `TestAReadIsToldOfARemovalIfAndOnlyIfItLostAnEntry`.
 
 **Cost.** A read of the whole log that is slower than retention must set `OnRemoved`.
+
+**A failed attempt.** A default read was given a `Since` of 1, so that every removal overtakes it. The marked test passed. `TestAReadIsToldOfARemovalIfAndOnlyIfItLostAnEntry` and `TestADefaultReadFailsWhenARemovalOvertakesIt` failed, since a read of a trimmed log gave nothing.
+The last release says that the zero `Start` is "the oldest entry that has not been deleted". The marked test's query is that one, and no answer can be both.

@@ -13,6 +13,9 @@ To wait only until the clock has passed the time would still let in a backfill's
 
 **Left.** `Reader.Position` and the `next` of `/v1/read` are plain indexes, and cannot carry a time that no entry has reached. Their documents now say to go on from the time. `/v1/follow` has it in its IDs.
 
+No index can be right there. Say that the log ends at N. If the next entry has reached the time, any `next` above N skips it. If it has not, any other lets it in. The answer is given before that entry exists.
+To leave `next` out would break every loop that polls from the present. So `TestAPageFromATimeYetToComeLeadsToNothingEarlier` stays marked.
+
 ## b-reads-1: that fix made a job from "now" skip entries
 
 **Found by** an independent test of the fix. A job from `AtTime(time.Now())` ran on a quiet stream and stopped. Ten entries came, and after its restart it handled none of them, with no error.

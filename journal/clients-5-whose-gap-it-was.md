@@ -11,6 +11,7 @@ Only such reads and the next collection decode the list. An older pack's names s
 **Why it is still bounded.** The list is copied for as long as the log lives. If it were always exact, 100,000 streams that take turns under retention would leave a name for every batch, for ever, and the disks would fill.
 The streams' rows cannot stand in for it, since they have offsets and no indexes. So beyond a quarter of a pack's bytes it keeps one loss for each stream. A read to the end is then still stopped only if it has lost an entry, but perhaps at an earlier gap.
 Beyond a whole pack's bytes, which is about 10,000 streams, it shortens names. There a read can still be stopped for nothing (K20, `TestAGapOfVeryManyStreamsConcernsNoOther`). None skips an entry in silence.
+No bounded list can be exact. Each stream's name is a prefix that a read may ask for, so an exact list tells which of n streams lost an entry in the gap. That takes n bits, and n has no bound. A tighter encoding would only move the threshold.
 
 **Tests.** `TestAReadIsToldOfARemovalIfAndOnlyIfItLostAnEntry`, `TestLossesStayFewAndForgetNoEntry`, `TestAnOlderDirectorysNamesStandForAllItsGaps`.
 

@@ -18,5 +18,7 @@ HTTP then skipped entries, and Go, which takes 0 for no time at all, gave earlie
 An independent test of it found that Go's reader still took the time 0 for none, and so gave earlier entries, and that HTTP refused `from_time=-5`. The reader now keeps "none" apart, and HTTP parses a signed number.
 Test: `TestAReadCanStartAtAnyMillisecondAround1970`.
 
-**Still open.** A read from before 1970 fails as gone at a removed entry that is dated earlier still. It seems that the index's running time starts at 0, so such a read starts at the stream's first entry.
-That time is stored, so a cure changes the format, and was not tried. Test: `TestAReadFromBefore1970IsNotStoppedByAnEarlierEntrysRemoval`.
+**Still open.** A read from before 1970 fails as gone at a removed entry that is dated earlier still. The index's running time starts at 0, so such a read starts at the stream's first entry.
+
+**A failed attempt.** Starting that time at the first batch's own cured the test. But a replica then panics on an index block that the old rule made from such a batch: "an index block holds what this replica would have packed".
+So an old log with such a stream would not replay. A cure needs the log to say from where the new rule holds, for the rebuilding of blocks and for collections too. That was not built. Test: `TestAReadFromBefore1970IsNotStoppedByAnEarlierEntrysRemoval`.

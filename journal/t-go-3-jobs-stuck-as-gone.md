@@ -34,3 +34,6 @@ A log with no cursor had no outset, so a restart lost its removals, and a defaul
 
 **Still open** is the prefix under `delete_old`: `TestDeleteOldStopsAPrefixAtZeroOnlyForItsOwnEntries`, marked. The whole log's index has no names, and the segments are gone. Only a walk of the index of every stream with that prefix could tell, and those can be millions, in files.
 That was not built. To undo the fix would bring back a skip in silence, which is worse.
+
+Named streams are open too, once the log has packs. A random run with `delete_old` and 18 erasures in 100 s had 126 needless refusals in about 1,200 reads, 87 of them by name, and no skip. Before these fixes it had 134. Without `delete_old` it had none.
+Untried: an outset need not count packs that have all expired. A wrong bound there would skip in silence.
