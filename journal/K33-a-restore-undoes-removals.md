@@ -1,11 +1,21 @@
 # K33: a restore undoes the latest removals
 
-2027-01-09. **Open.** Found by reading the manual and [the journal](archive-retention.md).
+2027-01-09. **Narrowed, and open.** Found by reading the manual and [the journal](archive-retention.md).
 
-**How it showed.** A topic that was deleted 5 s before the disaster came back. Users have no marked test.
+**How it showed.** A topic that was deleted 5 s before the disaster came back. On real processes, a user who was removed 2 s before it read the restored log.
 
-**Cause,** from reading. A removal is archived only with its segment.
+**Cause.** A removal is archived only with its segment, which waited for `segment_seconds`.
 
-**To try.** No fix has been built. Seal and archive at once after such a change.
+**Fix** (`upkeep/sealing.go`). A segment is sealed a second after a change of users, a topic's deletion, or any other removal of entries. Every replica sees those in the state, so a new leader seals too.
+Each of the three kinds may hasten eight seals in a row, and then one in 20 s. Without that, a consumer that trims as it goes would make 86,400 segments a day. With one allowance for all, it could delay a user's removal.
 
-**Test.** `TestARestoreBringsBackNoDeletedTopic`.
+**Tests.** `TestARestoreBringsBackNoDeletedTopic` and `TestARestoreBringsBackNoRemovedUserThoughTrimsNeverEnd` fail without it, and the real user is now refused.
+The first was the marked test. It never sealed by age, which no config allows. It now has the default of 20 s, waits 2 s in place of 5, and tries a trim too.
+
+**Cost.** Up to one more short segment in 20 s for each kind, whatever `segment_seconds` is. Retention's trims and compaction count as removals.
+
+## What cannot be prevented
+
+Cut the archive off. In run A a user is then removed, and in run B not. Every disk is lost. The archives are equal, so a restore gives one log for both, and B needs the user.
+The cluster could only withhold A's answer until the archive is back. Deletions would then time out whenever the archive is down, though they had taken effect, and promise 5 would rest on it. That was not built.
+`TestARestoreBringsBackNoTopicThatWasDeletedWhileTheArchiveWasDown` is expected to fail.

@@ -21,3 +21,12 @@
 
 2027-01-08. After its 20 s, a snapshot that only relays use is now set aside for them, and a new one is taken for whoever needs it. Relays keep to the older while it serves them, so a thief restarts no such transfer, and neither does a replica.
 `TestARelaysKeyKeepsNoNewsFromAFullRelay` is an ordinary test. The cost is a second snapshot's memory, only in that case. With both in use, a thief can still restart relays' transfers of the newer one every 20 s.
+
+## One place for each key
+
+2027-01-09. That last case was reproduced in lockstep: a slow relay was sent three snapshots in 75 s. Up to three are now set aside, each only for the relays that were receiving it. A relay that asks for a newer one loses its claim on the older,
+so one key holds one place. `TestARelaysKeyRestartsNoOtherRelaysSnapshot` fails without it.
+
+To double a relay's patience at each restart was considered first. But a thief looks just like a slow relay, and would have used that to keep news from a full one.
+
+The cost is the memory of up to four snapshots in place of two, only while so many relays each take over 20 s. If the three places are taken, a further relay can be restarted until one of their transfers ends.

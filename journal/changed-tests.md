@@ -1543,3 +1543,7 @@ Two tests of sarama's refusals were [replaced](b-final-2-sarama-sent-to-an-unrea
 ## Connections in the round `quotas`
 
 It counted the requests that were served, and now counts those whose connections its client still has open. [K38](K38-a-connection-that-had-gone.md) says why.
+
+## K33
+
+`TestARestoreBringsBackNoDeletedTopic` lost its mark, and now seals by age as every real cluster does. [The entry](K33-a-restore-undoes-removals.md) has the change.

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,11 @@ import (
 func (c *cramped) asksForAnySnapshot() { c.asksForAnySnapshotAs(wire.FirstRelay) }
 
 func (c *cramped) asksForAnySnapshotAs(thief wire.NodeID) {
+	c.askForSnapshot(thief, 1)
+	check(c.T, c.Wait(100*time.Millisecond))
+}
+
+func (c *cramped) askForSnapshot(thief wire.NodeID, after wire.Position) {
 	for _, m := range c.Members {
 		now := replica.Now{Steady: c.Now(), Wall: c.Now().Milliseconds()}
 		tell := func(incarnation wire.Incarnation, body wire.Body) {
@@ -20,9 +26,8 @@ func (c *cramped) asksForAnySnapshotAs(thief wire.NodeID) {
 			m.Step(now, replica.FromPeer{Envelope: envelope})
 		}
 		tell(0, &wire.Visit{Self: wire.Member{ID: thief}})
-		tell(m.Incarnation, wire.RequestSnapshot(1))
+		tell(m.Incarnation, wire.RequestSnapshot(after))
 	}
-	check(c.T, c.Wait(100*time.Millisecond))
 }
 
 // Replica 3 is away while the log leaves the caches. The others must not keep the snapshots that they took for the thief before that.
@@ -92,5 +97,33 @@ func TestARelaysKeyKeepsNoNewsFromAFullRelay(t *testing.T) {
 	check(t, c.Wait(time.Minute))
 	if status := relay.Status(); status.DiskFull || status.Durable < c.leader().Commit {
 		t.Errorf("without the thief, the relay has synced to %v of %v", status.Durable, c.leader().Commit)
+	}
+}
+
+// Two slow relays each hold on to a snapshot, and the thief always wants a newer one.
+func TestARelaysKeyRestartsNoOtherRelaysSnapshot(t *testing.T) {
+	t.Parallel()
+	const first, second, thief = wire.FirstRelay, wire.FirstRelay + 1, wire.FirstRelay + 2
+	c := newCrampedWith(t, func(each *replica.Config) { each.Limits.CacheBytes = 64 * crampedSegment })
+	c.resumes()
+	source, marks := c.leader().Node%3+1, map[wire.NodeID][]wire.LogID{}
+	c.Alter = func(envelope *wire.Envelope) {
+		if chunk, ok := envelope.Body.(*wire.SnapshotChunk); ok && envelope.From == source && !slices.Contains(marks[envelope.To], chunk.LogID) {
+			marks[envelope.To] = append(marks[envelope.To], chunk.LogID)
+		}
+	}
+	var wants [3]wire.Position
+	for _, asker := range []wire.NodeID{first, second, thief, thief} {
+		c.appendHalfSegments(1)
+		wants[asker-first] = c.leader().Commit
+		for range 250 {
+			for relay := first; relay <= asker; relay++ {
+				c.askForSnapshot(relay, wants[relay-first])
+			}
+			check(t, c.Wait(100*time.Millisecond))
+		}
+	}
+	if len(marks[first]) != 1 || len(marks[second]) != 1 || len(marks[thief]) != 2 {
+		t.Errorf("the relays were sent the snapshots %v", marks)
 	}
 }

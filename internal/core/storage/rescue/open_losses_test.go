@@ -54,16 +54,14 @@ func (s *site) restore() {
 	s.start(0, 1, 2, 3, 4)
 }
 
-func TestARestoreBringsBackNoDeletedTopic(t *testing.T) {
+func TestARestoreBringsBackNoTopicThatWasDeletedWhileTheArchiveWasDown(t *testing.T) {
 	t.Parallel()
-	bug, s := knownbug.Expect(t, "K33"), newSite(t, disk.NewArchive(1), 20)
-	deletion := &wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"}
-	if result := s.write(deletion); result.Code != wire.OK {
-		t.Fatalf("the deletion got %+v", result)
-	}
-	must(t, s.Wait(5*time.Second))
+	bug, s := knownbug.Expect(t, "K33"), newSealingSite(t)
+	s.archive.Before = func(disk.Operation) error { return disk.ErrDevice }
+	s.change(&wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"})
+	s.archive.Before = nil
 	s.restore()
 	if batches, _ := s.Read(s.Members[0], "s"); len(batches) > 0 {
-		bug.Errorf("%d entries are back, of a topic that was deleted 5 s before the disaster", len(batches))
+		bug.Errorf("%d entries are back, of a topic that was deleted", len(batches))
 	}
 }

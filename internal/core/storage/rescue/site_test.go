@@ -42,7 +42,11 @@ func must(t *testing.T, err error) {
 
 // newSite founds a cluster and appends this many entries.
 func newSite(t *testing.T, archive *disk.Archive, entries int) *site {
-	s := &site{T: t, id: 0xa << 56, archive: archive}
+	return newSiteWith(t, archive, entries, nil)
+}
+
+func newSiteWith(t *testing.T, archive *disk.Archive, entries int, adjust func(*replica.Config)) *site {
+	s := &site{T: t, id: 0xa << 56, archive: archive, adjust: adjust}
 	for i, member := range members {
 		s.disks = append(s.disks, disk.New(uint64(i)))
 		must(t, replica.Found(s.disks[i], s.id, member.ID, members))

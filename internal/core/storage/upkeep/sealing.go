@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/core/storage/store"
@@ -16,7 +17,44 @@ func (u *Upkeep) SealIsDue() bool {
 		return true
 	}
 	waiting := u.changes.from(u.nextToArchive())
-	return u.config.SealAfter > 0 && waiting.age(u.now) >= u.config.SealAfter && waiting[0].segment == u.Node.Log().Last().End.Segment()
+	if u.config.SealAfter == 0 || len(waiting) == 0 || waiting[0].segment != u.Node.Log().Last().End.Segment() {
+		return false
+	}
+	isDue := func(h haste) bool {
+		return h.latest != 0 && (h.latest-1).Segment() == waiting[0].segment && u.now >= h.sealAt
+	}
+	return waiting.age(u.now) >= u.config.SealAfter || slices.ContainsFunc(u.hastes[:], isDue)
+}
+
+// haste has a segment sealed sooner for one kind of removal, which a restore would undo. Each kind has an allowance of its own,
+// so that endless trims neither shred the log nor delay a user's removal. See journal/K33-a-restore-undoes-removals.md.
+type haste struct {
+	latest wire.Position // Within or at the end of the last frame with such a removal.
+	sealAt time.Duration // For that frame's segment.
+	paidAt time.Duration // When the allowance will be whole again.
+}
+
+const (
+	// A removal waits for longestHaste, so that a run of them shares a seal.
+	longestHaste = time.Second
+	// The allowance is hastesAtOnce seals, and one more in each hasteRest times that wait.
+	hastesAtOnce, hasteRest = 8, 20
+)
+
+func (u *Upkeep) noteRemovals() {
+	wait := min(longestHaste, u.config.SealAfter/hasteRest)
+	for kind, latest := range [len(u.hastes)]wire.Position{u.State.Users.Version.End, u.State.Cleaning.LastDeletion, u.State.Cleaning.LastRemoval} {
+		u.hastes[kind].note(latest, u.now, wait)
+	}
+}
+
+func (h *haste) note(latest wire.Position, now, wait time.Duration) {
+	if latest != 0 && (h.latest == 0 || (latest-1).Segment() != (h.latest-1).Segment()) {
+		rest := hasteRest * wait
+		h.sealAt = max(now+wait, h.paidAt-(hastesAtOnce-1)*rest)
+		h.paidAt = min(max(h.paidAt, now)+rest, now+(hastesAtOnce+1)*rest) // Segments that fill by themselves run up no debt.
+	}
+	h.latest = latest
 }
 
 // shrinker cuts the files of short segments down to what they hold. Each was allocated whole, so a trickle of entries would

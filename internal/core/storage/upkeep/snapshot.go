@@ -1,7 +1,6 @@
 package upkeep
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,14 +17,50 @@ const (
 	installBytesPerSecond = 40 << 20
 	// relaysTurn is how long, in retries, relays alone keep any node from a newer snapshot.
 	relaysTurn = 100
+	// mostSetAside bounds the memory of snapshots that are kept for slow relays.
+	mostSetAside = 3
 )
 
 // snapshotSender sends the state to the nodes that are behind the cache.
 type snapshotSender struct {
 	*shared
 	// A relay can ask for an old snapshot for ever, and a slow one needs it for long. So once the newest has had its turn and only relays
-	// use it, it may be set aside for them. Either may be nil.
-	newest, setAside *sending
+	// use it, it may be set aside for them. A relay keeps at most one there, so one stolen key cannot fill the places.
+	newest   *sending // Or nil.
+	setAside []*reserved
+}
+
+// reserved is a snapshot that is kept for the relays that were receiving it.
+type reserved struct {
+	*sending
+	relays []wire.NodeID
+}
+
+// kept yields the snapshots, the oldest first.
+func (n *snapshotSender) kept(yield func(*sending) bool) {
+	for _, old := range n.setAside {
+		if !yield(old.sending) {
+			return
+		}
+	}
+	if n.newest != nil {
+		yield(n.newest)
+	}
+}
+
+// serve sends the snapshot to those of its relays that still want it, and returns the wishes of all other nodes.
+func (n *snapshotSender) serve(old *reserved, wanted []raft.SnapshotWanted) (others []raft.SnapshotWanted) {
+	var own []raft.SnapshotWanted
+	for _, w := range wanted {
+		if slices.Contains(old.relays, w.Node) && old.serves(w) {
+			own = append(own, w)
+		} else {
+			others = append(others, w)
+			old.relays = slices.DeleteFunc(old.relays, func(id wire.NodeID) bool { return id == w.Node })
+		}
+	}
+	n.sendOrExpire(&old.sending, own)
+	return others
 }
 
 // sending is a snapshot of this node's, shared by all the nodes that can use it.
@@ -52,19 +87,20 @@ func (s *sending) installTime() time.Duration {
 
 func (n *snapshotSender) sendSnapshots() {
 	wanted := n.Node.Snapshots.Wanted()
-	var ofOld, ofNewest []raft.SnapshotWanted
+	for _, old := range n.setAside {
+		wanted = n.serve(old, wanted)
+	}
+	n.setAside = slices.DeleteFunc(n.setAside, func(old *reserved) bool { return old.sending == nil })
+	var ofNewest []raft.SnapshotWanted
 	needsNewer := false
 	for _, w := range wanted {
 		switch {
-		case w.Node.IsRelay() && n.setAside.serves(w):
-			ofOld = append(ofOld, w)
 		case n.newest.serves(w):
 			ofNewest = append(ofNewest, w)
 		default:
 			needsNewer = needsNewer || w.After <= n.State.LogID.End
 		}
 	}
-	n.sendOrExpire(&n.setAside, ofOld)
 	s := n.newest
 	// A snapshot that is of use to a replica is kept, since a new one would make that start again.
 	isReplica := func(w raft.SnapshotWanted) bool { return !w.Node.IsRelay() }
@@ -73,7 +109,13 @@ func (n *snapshotSender) sendSnapshots() {
 	case needsNewer && len(ofNewest) == 0:
 		n.takeSnapshot()
 	case needsNewer && n.now-s.takenAt > relaysTurn*n.config.Retry && !slices.ContainsFunc(ofNewest, isReplica):
-		n.setAside = cmp.Or(n.setAside, s)
+		old := &reserved{sending: s}
+		for _, w := range ofNewest {
+			old.relays = append(old.relays, w.Node)
+		}
+		if len(n.setAside) < mostSetAside {
+			n.setAside = append(n.setAside, old)
+		}
 		n.takeSnapshot()
 	default:
 		n.sendOrExpire(&n.newest, ofNewest)
@@ -141,8 +183,8 @@ func (n *snapshotSender) sendChunks(s *sending, r *receiver) {
 }
 
 func (n *snapshotSender) receiveChunkAck(from wire.NodeID, ack *wire.SnapshotAck) {
-	for _, s := range [...]*sending{n.newest, n.setAside} {
-		if s == nil || s.mark != ack.LogID || ack.Received > uint64(len(s.data)) || s.find(from) == nil {
+	for s := range n.kept {
+		if s.mark != ack.LogID || ack.Received > uint64(len(s.data)) || s.find(from) == nil {
 			continue
 		}
 		r := s.find(from)

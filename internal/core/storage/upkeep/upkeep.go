@@ -19,7 +19,6 @@
 package upkeep
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -95,6 +94,7 @@ type Upkeep struct {
 	scrubber    *scrub.Scrubber
 	archiving   archiving
 	changes     changes
+	hastes      [3]haste
 	shrinker    shrinker
 	rehashing   rehashing
 	adopting    adopting
@@ -149,6 +149,7 @@ func (u *Upkeep) Applied(frame wire.Frame) {
 	if u.config.HasArchive {
 		u.changes.note(frame, u.now, u.Node.Conditions.Wall)
 		u.changes.forget(u.nextToArchive())
+		u.noteRemovals()
 	}
 }
 
@@ -243,7 +244,7 @@ func (u *Upkeep) evict() {
 		u.aging = aging{old: u.aging.young, young: u.settled(), periodEndsAt: u.now + period}
 	}
 	needed := min(u.Node.Needed(), u.settled())
-	if oldest := cmp.Or(u.sender.setAside, u.sender.newest); oldest != nil {
+	for oldest := range u.sender.kept {
 		needed = min(needed, oldest.mark.End)
 	}
 	log, stateBytes := u.Node.Log(), int(u.Store.Manifest().Checkpoint.Length)
