@@ -148,3 +148,17 @@ A leader with the smallest disk, whose followers both run e42393b, refused a hea
 **Disk.** The floors are taken off the room before it is shared. The first try kept a quarter of a small disk, with an equal floor for a user's groups. In the test's ten segments that was under three blocks, which the light user
 had used up after five greedy ones. It is now up to half, with an eighth as much for groups, and at most 8 MiB a user so that it costs a real disk little.
 A write's size still plays no part, so one that begins within its floor can overrun it, at the cost of the others' floors.
+
+## A third attempt at the wait
+
+2027-01-09. One user's connections [no longer fill Go's run queue](K34-a-crowd-in-the-scheduler.md). These are runs of `all-at-once`, with five replicas and the attacker on the same cores. None had an election.
+
+| | cores | the bystander's longest wait in its own process, ms | and in the attacker's |
+| --- | --- | --- | --- |
+| before | 3 | 493 | 1,114 |
+| pollers and workers rest while timers are late | 3 | 205 | 971 |
+| workers and pollers yield | 3 | 305 | 1,183 |
+| workers yield, as now | 4 | 203, 158 | 584, 610 |
+
+The earlier program did not show the known wait of over a second in this run, and the last row had one more core. So these do not show a cure, and the mark stays.
+Resting was not kept, since on a machine that others starve it would also slow a lone honest user. HTTP's parsing still takes no turn.
