@@ -59,3 +59,30 @@ func TestALargeTransactionIsHeldToItsUsersRightsAtItsCommit(t *testing.T) {
 		t.Errorf("the log has %d bytes", held)
 	}
 }
+
+func TestATransactionCommitsNoOffsetOfAGroupThatItsUserHasLost(t *testing.T) {
+	for name, hasRecord := range map[string]bool{"with a record": true, "offsets alone": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t)
+			c.expect("the topic is made", c.produce(c.franzAs("alice"), "a.1", "first"), nil)
+			alice := c.franzAs("alice", kgo.TransactionalID("job"))
+			if localtest.Must(t, alice.BeginTransaction()); hasRecord {
+				c.expect("alice stages", c.produce(alice, "a.1", "second"), nil)
+			}
+			id, epoch, err := alice.ProducerID(c.ctx)
+			localtest.Must(t, err)
+			staged := direct[*kmsg.TxnOffsetCommitResponse](c, alice, &kmsg.TxnOffsetCommitRequest{
+				TransactionalID: "job", ProducerID: id, ProducerEpoch: epoch, Group: "a.g", Generation: -1,
+				Topics: []kmsg.TxnOffsetCommitRequestTopic{{Topic: "a.1", Partitions: []kmsg.TxnOffsetCommitRequestTopicPartition{{Offset: 1}}}},
+			})
+			localtest.Must(t, kerr.ErrorForCode(staged.Topics[0].Partitions[0].ErrorCode))
+			c.user("change", "alice", "--groups", "other")
+			commit := &kmsg.EndTxnRequest{TransactionalID: "job", ProducerID: id, ProducerEpoch: epoch, Commit: true}
+			c.expect("alice commits", kerr.ErrorForCode(direct[*kmsg.EndTxnResponse](c, c.franzAs("alice"), commit).ErrorCode), kerr.ProducerFenced)
+			c.holds("a.1=first")
+			if offset, found := localtest.Get(kadm.NewClient(c.franzAs("admin")).FetchOffsets(c.ctx, "a.g"))(t).Lookup("a.1", 0); found {
+				t.Errorf("the group is at %+v", offset)
+			}
+		})
+	}
+}

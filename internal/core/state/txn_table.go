@@ -164,6 +164,9 @@ func txnName(key, owner string) string { return strings.TrimSuffix(key, wire.Wit
 
 func (t *txn) view(name string, withBatches bool) wire.TxnView {
 	view := wire.TxnView{Name: name, TxnHead: t.TxnHead}
+	if withBatches {
+		view.Groups = t.groups()
+	}
 	for _, stream := range t.streams {
 		if stream.isAdded {
 			view.Streams = append(view.Streams, stream.name)

@@ -108,13 +108,14 @@ type TxnView struct {
 	Name string
 	TxnHead
 	Streams []string // Those in its open transaction.
+	Groups  []string // Those whose offsets it would commit, if its batches were asked for.
 	// Staged is its batches, if they were asked for and one append could hold them. They share the state's memory, and must not be changed.
 	Staged []StreamBatch
 }
 
 // Size is about how much memory the view takes.
 func (v *TxnView) Size() int {
-	size := txnFraming + len(v.Name) + textBytes(v.Streams)
+	size := txnFraming + len(v.Name) + textBytes(v.Streams) + textBytes(v.Groups)
 	for _, part := range v.Staged {
 		size += viewBytes + len(part.Stream) + len(part.Batch)
 	}
@@ -315,6 +316,7 @@ func (v *TxnView) Fields(c *Codec) {
 	v.TxnHead.Fields(c)
 	Each(c, &v.Streams, (*Codec).Text)
 	List(c, &v.Staged)
+	Each(c, &v.Groups, (*Codec).Text)
 }
 
 func (r *TxnRequest) Fields(c *Codec) {

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -65,6 +66,15 @@ func (e *ending) publish() {
 		view := &catalog.Txns[0]
 		if view.Producer != e.txn.Producer || !e.txn.OwnEpoch && view.Number != e.txn.Number {
 			view = new(wire.TxnView)
+		}
+		rights := e.config.Rights.Groups
+		if slices.ContainsFunc(view.Groups, func(group string) bool { return !rights.CoverGroup(group) }) {
+			e.ask(wire.FailTxn)
+			return
+		}
+		if len(view.Staged) == 0 && e.tries == 1 && !rights.CoverEverything() { // With no append, nothing would show the view to be stale.
+			e.publish()
+			return
 		}
 		if e.streams = view.Streams; len(view.Staged) == 0 {
 			e.ask(wire.CommitTxn)
