@@ -29,6 +29,9 @@ func (s *Session) permitted(messages []wire.Message) []wire.Message {
 			hello.SetAdmission(s.user.Admission)
 		}
 		if refusal := s.user.Judge(s.user.Owner, message); refusal != nil {
+			if keyring := s.hub.Keyring; refusal.ID != 0 && keyring != nil && !keyring.UsersAreCurrent() { // The right may be too new for this node.
+				refusal.Code, refusal.Detail = wire.Unavailable, "this node cannot check that right until it has heard from the cluster"
+			}
 			s.countRefusal(message, refusal)
 			s.refuse(refusal)
 		} else {
