@@ -1,8 +1,11 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -33,6 +36,8 @@ type lifeSign struct {
 	hasLeader bool
 	isLost    bool // Its own disk. With security, one that has only just started looks the same.
 	hasEnded  bool // It knows that most disks are lost.
+	// isUnchecked says that its certificate did not verify, so it could not be asked. It may well have a leader.
+	isUnchecked bool
 }
 
 // checkDead refuses to take the place of a cluster that runs. The successor would stop it, and purge its log from the archive.
@@ -77,11 +82,18 @@ func readPulses(archive store.Archive, clusters []wire.ClusterID) (pulses []stor
 
 // checkSilent calls on the predecessors wherever they have been known to run.
 func checkSilent(settings config.Config, predecessors []wire.ClusterID, rosters []wire.Membership) error {
-	if findRunning(settings, predecessors, rosters) == nil {
+	trust := &tls.Config{RootCAs: x509.NewCertPool()}
+	if settings.Security != nil {
+		var err error
+		if trust, err = security.Trusting(settings.Security.CA); err != nil {
+			return err
+		}
+	}
+	if findRunning(trust, predecessors, rosters) == nil {
 		return nil
 	}
 	time.Sleep(noticeTime)
-	running := findRunning(settings, predecessors, rosters)
+	running := findRunning(trust, predecessors, rosters)
 	if running == nil {
 		return nil
 	}
@@ -94,7 +106,7 @@ func checkSilent(settings config.Config, predecessors []wire.ClusterID, rosters 
 }
 
 // findRunning gives the answers of a cluster that runs, or nil.
-func findRunning(settings config.Config, clusters []wire.ClusterID, rosters []wire.Membership) []lifeSign {
+func findRunning(trust *tls.Config, clusters []wire.ClusterID, rosters []wire.Membership) []lifeSign {
 	ctx, cancel := context.WithTimeout(context.Background(), answerTime)
 	defer cancel()
 	answers := make([][]lifeSign, len(rosters))
@@ -102,11 +114,11 @@ func findRunning(settings config.Config, clusters []wire.ClusterID, rosters []wi
 		voters := rosters[r].Voters()
 		answers[r] = make([]lifeSign, len(voters))
 		together(len(voters), func(i int) {
-			if member, _ := rosters[r].Find(voters[i]); settings.Security == nil {
-				answers[r][i] = plainAnswer(ctx, member)
-			} else {
-				answers[r][i] = secureAnswer(ctx, member, settings.Security.CA, clusters)
-			}
+			// The config is the new cluster's, so it does not say whether the old one has security.
+			member, _ := rosters[r].Find(voters[i])
+			plain := make(chan lifeSign, 1)
+			go func() { plain <- plainAnswer(ctx, member) }()
+			answers[r][i] = cmp.Or(secureAnswer(ctx, member, trust.Clone(), clusters), <-plain)
 		})
 	})
 	for _, all := range answers {
@@ -124,7 +136,7 @@ func findRunning(settings config.Config, clusters []wire.ClusterID, rosters []wi
 func isRunning(answers []lifeSign, voters int) bool {
 	intact, hasEnded := 0, false
 	for _, p := range answers {
-		if p.hasLeader {
+		if p.hasLeader || p.isUnchecked {
 			return true
 		}
 		if hasEnded = hasEnded || p.hasEnded; !p.isLost {
@@ -159,25 +171,25 @@ func plainAnswer(ctx context.Context, member wire.Member) lifeSign {
 }
 
 // secureAnswer goes by the certificate at a replica's door, which says whose it is, and by /readyz, which anyone may ask.
-func secureAnswer(ctx context.Context, member wire.Member, authority string, clusters []wire.ClusterID) (p lifeSign) {
-	trust, err := security.Trusting(authority)
-	if err != nil {
-		return p
-	}
+func secureAnswer(ctx context.Context, member wire.Member, trust *tls.Config, clusters []wire.ClusterID) (p lifeSign) {
 	trust.ServerName, _, _ = net.SplitHostPort(member.Addr)
 	connection, err := (&tls.Dialer{Config: trust}).DialContext(ctx, "tcp", member.Addr)
-	if err != nil {
+	var certificate *x509.Certificate
+	if failure, isUnchecked := errors.AsType[*tls.CertificateVerificationError](err); isUnchecked {
+		certificate, p.isUnchecked = failure.UnverifiedCertificates[0], true
+	} else if err != nil {
 		return p
+	} else {
+		certificate = connection.(*tls.Conn).ConnectionState().PeerCertificates[0]
+		connection.Close()
 	}
-	certificate := connection.(*tls.Conn).ConnectionState().PeerCertificates[0]
-	connection.Close()
 	for _, cluster := range clusters {
 		if (security.Identity{Cluster: cluster, Node: member.ID}).IsNamedBy(certificate) == nil {
 			p.cluster, p.node = cluster, member.ID
 		}
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+member.HTTP+"/readyz", nil)
-	if err != nil || p.cluster == 0 || member.HTTP == "" {
+	if err != nil || p.cluster == 0 || p.isUnchecked || member.HTTP == "" {
 		return p
 	}
 	response, err := (&http.Transport{TLSClientConfig: trust, DisableKeepAlives: true}).RoundTrip(request)
