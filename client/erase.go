@@ -159,16 +159,22 @@ func (s *Status) awaitedBy(place uint64) string {
 		}
 	}
 	for _, node := range s.Nodes {
+		if errors.Is(node.Err, ErrRelayAvoided) {
+			continue
+		}
 		id := wire.NodeID(node.ID)
 		if (id.IsRelay() || furthest.Erased < place) && !id.IsGateway() && (node.Status == nil || node.Status.Erasures.Wiped < place) {
 			unwiped = append(unwiped, node.ID)
 		}
 	}
+	unasked, disks := s.unaskedRelays()
 	switch {
 	case furthest.Collected < place:
 		return "the live entries to be copied"
 	case len(unwiped) > 0:
 		return fmt.Sprint("the nodes ", unwiped, " to wipe their disks")
+	case len(unasked) > 0 && disks.Wiped < place:
+		return fmt.Sprint("some of the relays ", unasked, ", or of those below them, to wipe their disks")
 	case furthest.Erased < place && s.Archive.Stall != "":
 		return "the archive to be purged, but the leader " + s.Archive.Stall
 	case furthest.Erased < place:

@@ -55,6 +55,12 @@ func (n Node) Holds(loss Loss) bool {
 		s.FirstLocal <= uint64(loss.span.From.Segment()) && s.commit >= loss.span.To
 }
 
+// UnaskedRelayHolds is Holds for the relays that were avoided, by what they have told the replicas. It errs towards true.
+func (s Status) UnaskedRelayHolds(loss Loss) bool {
+	ids, disks := s.unaskedRelays()
+	return len(ids) > 0 && disks.Held.From <= loss.span.From && loss.span.To <= disks.Held.To
+}
+
 func (s Status) isKept(segment wire.Segment) bool {
 	return slices.ContainsFunc(s.Nodes, func(node Node) bool {
 		return node.Status != nil && !wire.NodeID(node.ID).IsRelay() && node.Status.FirstLocal <= uint64(segment)

@@ -52,6 +52,7 @@ type ReplicaStatus struct {
 
 	commit, savedCommit wire.Position
 	erasureNumbers      wire.ErasureNumbers
+	relayDisks          wire.RelayDisks
 
 	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both unnoticed.
 	NoMemoryMark       bool // It has nowhere to keep one, so each of its restarts counts as a reboot.
@@ -85,7 +86,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 		Term: uint64(s.Term), Leader: int(s.Leader), Entries: uint64(s.Entries), Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),
 		DiskFull: s.DiskFull, DiskRationed: s.DiskRationed, Formatting: s.Formatting, Unconfirmed: s.Unconfirmed, UsersDigest: s.UsersDigest,
-		AnchorSharesDevice: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark,
+		AnchorSharesDevice: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark, relayDisks: s.RelayDisks,
 	}
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
 	status.Population, status.Zone, status.Depth, status.Lag = int(s.Population), s.Zone, int(s.Depth), s.Lag
@@ -156,6 +157,18 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	slices.SortFunc(status.Nodes, func(a, b Node) int { return a.ID - b.ID })
 	status.Wait = status.clusterWait()
 	return status, nil
+}
+
+// unaskedRelays lists the relays that were avoided. Their disks are among those that it sums up, by the replicas' word.
+func (s Status) unaskedRelays() (ids []int, disks wire.RelayDisks) {
+	for _, node := range s.Nodes {
+		if node.Status != nil {
+			disks = disks.With(node.Status.relayDisks)
+		} else if errors.Is(node.Err, ErrRelayAvoided) && !wire.NodeID(node.ID).IsGateway() {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids, disks
 }
 
 // locate finds the address of a relay that a call names. A client is told of no edge, and in a large cluster of few relays. If

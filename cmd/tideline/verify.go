@@ -34,6 +34,7 @@ func newVerifyCommand() *cobra.Command {
 
 Each replica hashes its own entries, and answers through its HTTP door. The whole log takes as long as reading it, and
 loads the disks as a reader would. Entries that a replica has dropped are hashed from the archive, which they share.
+With security, relays are compared only with --relays.
 
 Exit codes: 0 all agree, 1 some differ, 3 no such entries, 4 some could not be compared, and the rest agree.`,
 		Example: `  tideline verify --addr 127.0.0.1:7100

@@ -25,6 +25,7 @@ type survey struct {
 	digest     uint64
 	spansZones bool        // The replicas are not all in one zone.
 	below      wire.Census // Of a relay's subtree.
+	ownDisk    wire.RelayDisks
 	neighbours []wire.Member
 	zones      wire.Zones
 	edges      []wire.Member

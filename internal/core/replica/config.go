@@ -148,6 +148,7 @@ type Timing struct {
 	Checkpoint    time.Duration // A quiet log is checkpointed this long after it last was.
 	ScrubPause    time.Duration // Between chunks that the scrub checks.
 	PurgeWait     time.Duration // A quiet log keeps the objects of deleted segments this long, and is then sealed to be rid of them.
+	LateUpload    time.Duration // The archive may finish an upload this long after its sender has died.
 	CleanPause    time.Duration // The cleaner leaves a record alone this long, and looks for dead segments this often.
 	ClientIdle    time.Duration // An issued client ID expires after at least this long unused.
 	LeastAge      time.Duration // DeleteOld gives up nothing younger, so that one user cannot push out another's entries.

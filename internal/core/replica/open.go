@@ -105,7 +105,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, CacheBytes: limits.CacheBytes, StrictRecovery: config.StrictRecovery,
 		CheckpointBytes: limits.CheckpointBytes, ChunkBytes: limits.ChunkBytes, ServedFetches: limits.ServedFetches,
 		StateQuota: int(config.Quotas.TotalBytes), UploadBytes: limits.UploadBytes, FillRate: config.FillRate,
-		ArchiveBytes: config.ArchiveBytes, ArchiveAge: config.ArchiveAge, PurgeWait: timing.PurgeWait,
+		ArchiveBytes: config.ArchiveBytes, ArchiveAge: config.ArchiveAge, PurgeWait: timing.PurgeWait, LateUpload: timing.LateUpload,
 		Retry: timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
 		SealAfter: config.SealAfter,
 	}, upkeep.Parts{

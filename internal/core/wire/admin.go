@@ -52,6 +52,7 @@ type Status struct {
 	NoMemoryMark       bool // It has nowhere to keep one, so each of its restarts counts as a reboot.
 
 	ErasureNumbers ErasureNumbers
+	RelayDisks     RelayDisks // Of all that a replica has lately heard of, or of a relay and those below it.
 }
 
 // HandoverRequest moves leadership. It is answered once another replica leads, or the attempt has failed.
@@ -117,6 +118,7 @@ func (s *Status) Fields(c *Codec) {
 	List(c, (*[]ErasureLeap)(&s.ErasureNumbers))
 	c.Bool(&s.LagIsUnknown)
 	c.Bool(&s.DiskRationed)
+	s.RelayDisks.Fields(c)
 }
 
 func (r *HandoverRequest) Fields(c *Codec) {

@@ -51,6 +51,8 @@ type Visit struct {
 
 	Curious     bool // It asks for the census of the cluster, unless that has the digest KnownCensus.
 	KnownCensus uint64
+
+	Disks RelayDisks // Of the relay and those below it.
 }
 
 // Subtree sums up a part of the tree of relays.
@@ -120,6 +122,7 @@ func (v *Visit) Fields(c *Codec) {
 	Uint(c, &v.Subtree.Readers)
 	v.Below.Fields(c)
 	Uint(c, &v.KnownCensus)
+	v.Disks.Fields(c)
 }
 
 func (b *Beacon) Fields(c *Codec) {

@@ -29,7 +29,7 @@ func Open(settings config.Archive, objects disk.Objects) (store.Archive, error) 
 type patience time.Duration
 
 const (
-	defaultPatience = patience(15 * time.Second)
+	defaultPatience = patience(config.ArchivePatience)
 	// bytesPerPatience is the least progress that a transfer to or from a directory must make in that time.
 	bytesPerPatience = 16 << 20
 	// largestRead bounds the time for a read that asks for more than any object holds.

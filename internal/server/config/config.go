@@ -254,6 +254,9 @@ func (c Config) Replica() replica.Config {
 		Limits:             replica.DefaultLimits(),
 		Timing:             replica.DefaultTiming(),
 	}
+	if c.Archive.S3 != nil { // A directory finishes no upload for a process that has died.
+		config.Timing.LateUpload = ArchivePatience
+	}
 	config.Timing.Timers = timing.For(time.Duration(c.RoundTripMS) * time.Millisecond)
 	config.KeepsYoung = c.Security != nil || c.RetainHours != nil
 	if c.RetainHours != nil {
@@ -398,3 +401,6 @@ func (t Testing) check() error {
 	}
 	return nil
 }
+
+// ArchivePatience is how long a call to the archive may go without progress.
+const ArchivePatience = 15 * time.Second

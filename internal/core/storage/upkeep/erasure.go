@@ -16,6 +16,7 @@ type erasing struct {
 	wanted          collected // What this node is to wipe next.
 	wiped           uint64
 	retryAt, tellAt time.Duration
+	hasBegun        bool
 
 	// The rest is the leader's, for one term.
 	term     wire.Term
@@ -38,6 +39,9 @@ func ErasureStatus(u *Upkeep) wire.ErasureStatus {
 
 func (e *erasing) advance(u *Upkeep) {
 	log := &u.State.Cleaning.Erasures
+	if !e.hasBegun { // The last run may have left an upload on its way, which nobody would take back.
+		e.hasBegun, e.tellAt = true, u.now+u.config.LateUpload
+	}
 	if log.Collected == 0 {
 		return
 	}

@@ -32,6 +32,8 @@ type expiry struct {
 	purging      bool
 	failure      string // Why the last purge failed, if it did.
 	retryAt      time.Duration
+	// An upload whose sender has died or given up can land at any time. So after an erasure the last purge is repeated, ever more seldom.
+	repeatAt, repeatPause time.Duration
 }
 
 // purge is a deletion whose objects are still in the archive. It is zero if there is none.
@@ -139,7 +141,13 @@ func (u *Upkeep) purgeArchive() {
 		return
 	}
 	e.relief.advance(u)
-	if u.extendReach(); !mayHaveDeleted || e.purging || u.State.Deleted <= e.purgedBefore {
+	if u.extendReach(); !mayHaveDeleted || e.purging {
+		return
+	}
+	if u.State.Deleted <= e.purgedBefore {
+		if u.State.Cleaning.Erasures.Erased > 0 && u.now >= max(e.repeatAt, e.retryAt) {
+			u.startPurge(e.purgedBefore, min(2*e.repeatPause, longestPurgePause))
+		}
 		return
 	}
 	if p.before == 0 {
@@ -148,8 +156,15 @@ func (u *Upkeep) purgeArchive() {
 	if !p.point.advance(u) || u.now < e.retryAt {
 		return
 	}
+	u.startPurge(p.before, firstPurgePause)
+}
+
+const firstPurgePause, longestPurgePause = 5 * time.Second, 10 * time.Minute
+
+func (u *Upkeep) startPurge(before wire.Segment, repeatPause time.Duration) {
+	e, p := &u.expiry, &u.expiry.purge
 	e.purging = true
-	job := store.Purge{History: u.State.History, ID: u.State.ArchiveID, Before: p.before}
+	job := store.Purge{History: u.State.History, ID: u.State.ArchiveID, Before: before}
 	store.Start(u.Jobs, store.JobArchive, job.Run, func(isDone bool, err error) {
 		switch e.purging, e.failure = false, ""; {
 		case err != nil:
@@ -159,6 +174,7 @@ func (u *Upkeep) purgeArchive() {
 		case isDone:
 			u.Board.Trace(notice.ArchivePurged)
 			e.purgedBefore, *p = job.Before, purge{}
+			e.repeatAt, e.repeatPause = u.now+repeatPause, repeatPause
 		}
 	})
 }

@@ -91,3 +91,15 @@ func (f *repairer) forgetGivenUp() {
 		}
 	}
 }
+
+// reportRelayDisk lets the replicas say what this relay has wiped, and what it could still bring back.
+func (u *Upkeep) reportRelayDisk() {
+	if id := u.config.Node; !id.IsRelay() || id.IsGateway() {
+		return
+	}
+	own := wire.RelayDisks{Any: true, Wiped: u.erasing.wiped}
+	if !u.HasGap() {
+		own.Held = wire.Span{From: u.Store.Manifest().First.Start(), To: u.State.LogID.End}
+	}
+	u.Node.Tree().SetDisk(own)
+}

@@ -60,6 +60,7 @@ type Config struct {
 	ScrubPause time.Duration
 	SealAfter  time.Duration
 	PurgeWait  time.Duration
+	LateUpload time.Duration
 }
 
 // dropsSegments reports whether a full disk could free itself. A gateway has no log to drop.
@@ -217,6 +218,7 @@ func (u *Upkeep) Advance() {
 	u.offerTerms()
 	u.purgeArchive()
 	u.erasing.advance(u)
+	u.reportRelayDisk()
 	u.measure()
 	u.evict()
 }

@@ -1,0 +1,23 @@
+# t-secure-4, t-secure-5: tools took a relay that they had not asked for one that was down
+
+2027-01-09. Found by an independent test of a secured cluster, on real processes.
+
+**How it showed.** `give-up` gave up a segment that a running relay still served. `erase` waited for ever for a relay that had wiped its disk.
+
+**Cause.** Since [K30](K30-a-login-for-any-relay.md) a command logs in at no relay. Both tools read "no status" as "does not answer".
+
+**Fix.** Each relay's visits carry `RelayDisks`: the least count of wiped erasures, and the span of log held, for itself and all below it. A replica's status sums those up, and the tools go by that for relays that they avoid.
+
+| other options, none built | why not |
+| --- | --- |
+| refuse without `--relays` | Every erasure would show relays the admin's password. |
+| a status without a login | It tells strangers about the log. |
+| a row for each relay | A visit would grow with the tree. |
+
+**The same kind.** Every caller of `Status` was read. `status`, `restart` and `member remove` name the relays that they leave out. `verify` left them out silently, and its help now says so.
+`user` does not wait for such relays, and claims nothing of them. `mend`, `resume` and the archive's waits need only replicas.
+
+**Tests.** `TestWhatARelayHasIsNotGivenUpThoughItIsNotAsked`, `TestAnErasureEndsBesideARelayThatIsNotAsked`.
+
+**Cost.** Four fields in a visit and in a status. The span is a hull, so two relays that lie far apart can make `give-up` refuse what neither has. `--relays` then asks each.
+A stopped relay counts until its source forgets it. As with `--relays`, a relay that has any gap counts as having no copy.

@@ -1,0 +1,82 @@
+package security
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tideline/client"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
+)
+
+// startKeeper starts a relay that drops nothing, and waits until the cluster lists it.
+func (c *cluster) startKeeper() *local.Node {
+	relay := localtest.Get(c.AddRelay())(c.t)
+	relay.Config.RetainMB = 0
+	localtest.Must(c.t, relay.Config.Save(relay.ConfigPath))
+	localtest.Must(c.t, relay.Start())
+	for _, node := range c.Nodes() {
+		c.eventually("the relay is listed", func() bool {
+			status, err := node.Status(c.ctx)
+			return err == nil && len(status.Relays) > 0
+		})
+	}
+	return relay
+}
+
+func TestAnErasureEndsBesideARelayThatIsNotAsked(t *testing.T) {
+	c := startCluster(t)
+	relay := c.startKeeper()
+	if code, _, said := run(t, c.environmentOf("admin"), "secret\n", "append", "--addr", c.Addrs()[0], "--stream", "s"); code != 0 {
+		t.Fatal(said)
+	}
+	log := localtest.Get(client.New(client.Config{Addrs: c.Addrs(), TLS: c.Admin().TLS, User: "admin", Password: c.passwords["admin"]}))(t)
+	defer log.Close()
+	number, _, err := log.Erase(c.ctx, client.Erasure{Name: "s"})
+	localtest.Must(t, err)
+	localtest.Must(t, log.AwaitErasure(patient(t), number, nil))
+	if status := localtest.Get(relay.Status(c.ctx))(t); status.Erasures.Wiped != 1 {
+		t.Errorf("the erasure has ended, but the relay has %+v", status.Erasures)
+	}
+}
+
+func TestWhatARelayHasIsNotGivenUpThoughItIsNotAsked(t *testing.T) {
+	c := startCluster(t, func(settings *config.Config) { settings.SegmentMB, settings.RetainMB = 1, 2 })
+	relay := c.startKeeper()
+	command := func(input string, arguments ...string) (int, string) {
+		code, out, complaints := run(t, c.environmentOf("admin"), input, append(arguments, "--addr", c.Addrs()[0])...)
+		return code, out + complaints
+	}
+	const entries = 60
+	var lines strings.Builder
+	for range entries {
+		value := make([]byte, 100_000)
+		rand.Read(value)
+		lines.WriteString(hex.EncodeToString(value) + "\n")
+	}
+	if code, said := command(lines.String(), "append", "--stream", "s"); code != 0 {
+		t.Fatal(said)
+	}
+	c.eventually("the relay is whole", func() bool {
+		status, err := relay.Status(c.ctx)
+		return err == nil && status.Entries == entries && status.MissingBytes == 0
+	})
+	for _, node := range c.Nodes() {
+		c.eventually("a segment is dropped", func() bool {
+			status, err := node.Status(c.ctx)
+			return err == nil && status.FirstLocal > 0
+		})
+	}
+	localtest.Must(t, os.Remove(filepath.Join(relay.Config.Archive.Dir, relay.Config.Cluster.String(), store.SegmentName(0))))
+	command("", "read", "--stream", "s", "--timeout", "2s") // A replica may so meet the damage.
+	c.eventually("the damage is known", func() bool { code, _ := command("", "give-up"); return code != 1 })
+	if code, said := command("", "give-up", "--lose-acknowledged-appends"); code != 3 || !strings.Contains(said, "a relay has") {
+		t.Errorf("give-up ended with %d: %s", code, said)
+	}
+}
