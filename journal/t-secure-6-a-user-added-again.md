@@ -1,0 +1,14 @@
+# t-secure-6: a Kafka retry is saved twice once its user is removed and added again
+
+2027-01-09. Found by an independent test of a secured cluster, also with stock franz-go. **Open. No fix has been built yet.**
+
+**Cause.** A producer's row is kept by `User.Owner`, which is new for such a user. Its producer's ID is still taken, so the retry looks like a first batch.
+
+| options, by reading | what stands in the way |
+| --- | --- |
+| refuse IDs from before the user was added | Doors hand out spare IDs that were issued earlier. And a client that takes a new ID sends the batch again. |
+| answer "unknown" | A stock client retries for ever. |
+| keep rows by name | The new user would inherit the old one's producers, and stored keys would change. |
+| with no row, look in those of earlier users of that name, and answer an exact repeat as one | The likeliest. `accounts.list` has those owners. `produce` and `saveUsualProduce` both need it, and so do shelved rows. |
+
+**Test.** `TestARetryIsNotSavedTwiceThoughItsUserWasAddedAgain`, marked.
