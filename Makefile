@@ -146,7 +146,7 @@ promises: build
 .PHONY: outages attack
 outages:
 	TIDELINE_OUTAGES=1 go test -count 1 -v -run '^TestAReaderCatchesUpOnBusyDisks$$' ./internal/tools/perf
-	TIDELINE_OUTAGES=1 go test -count 1 -v -run '^TestAFaultSetsOffNoStormOfHandshakes$$' ./test
+	TIDELINE_OUTAGES=1 go test -count 1 -v -run '^(TestAFaultSetsOffNoStormOfHandshakes|TestStarvedNodesHoldUpNoReader)$$' ./test
 	TIDELINE_OUTAGES=1 go test -C test/promises -count 1 -v -timeout 30m .
 
 attack:

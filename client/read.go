@@ -146,6 +146,11 @@ func (c *Client) openRead(ctx context.Context, query Query, removals removals) (
 		r.call.Timeout = c.timeout
 	}
 	c.step(func(now time.Duration) { c.caller.Submit(now, &r.call) })
+	if c.needsLocating(query.Node) {
+		opening, opened := context.WithCancel(ctx)
+		defer opened()
+		go c.keepLocating(opening, query.Node)
+	}
 	select {
 	case <-r.ready:
 	case <-ctx.Done():

@@ -174,18 +174,34 @@ func (s Status) unaskedRelays() (ids []int, disks wire.RelayDisks) {
 // locate finds the address of a relay that a call names. A client is told of no edge, and in a large cluster of few relays. If
 // this fails, so does the call, and says why.
 func (c *Client) locate(ctx context.Context, id int) {
-	isKnown := func() bool {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return c.caller.Knows(wire.NodeID(id))
-	}
-	if !wire.NodeID(id).IsRelay() || c.avoidRelays || isKnown() {
+	if !c.needsLocating(id) {
 		return
 	}
 	brief, cancel := context.WithTimeout(ctx, statusPatience)
 	defer cancel()
-	if first, err := c.ReplicaStatus(brief, 0); err == nil && first.Population > 0 && !isKnown() {
+	if first, err := c.ReplicaStatus(brief, 0); err == nil && first.Population > 0 && c.needsLocating(id) {
 		c.Status(ctx)
+	}
+}
+
+func (c *Client) needsLocating(id int) bool {
+	if !wire.NodeID(id).IsRelay() || c.avoidRelays {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.caller.Knows(wire.NodeID(id))
+}
+
+// keepLocating is for a read whose relay, or the whole cluster, was away at the first look. Each look may ask every node, so they are few.
+func (c *Client) keepLocating(ctx context.Context, id int) {
+	for rest := statusPatience; c.needsLocating(id); rest = min(2*rest, 4*statusPatience) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(rest):
+			c.locate(ctx, id)
+		}
 	}
 }
 

@@ -1547,3 +1547,7 @@ It counted the requests that were served, and now counts those whose connections
 ## K33
 
 `TestARestoreBringsBackNoDeletedTopic` lost its mark, and now seals by age as every real cluster does. [The entry](K33-a-restore-undoes-removals.md) has the change.
+
+## The rounds `couriers` and `renewals`
+
+The first now compares indexes in the order of submission, and the second sets a deadline before it writes. [The pass](a-pass-on-six-cores.md) says why.

@@ -100,7 +100,7 @@ The rationing of TLS's handshakes was suspected of pauses of 5 to 9 s after faul
 | not rationed, twice | Readers had still not reconnected when they timed out after the run. |
 
 **So rationing is not the cause, and it is what lets such a cluster recover at all.** Handshakes then took over a third of the four cores, and half of that was the exchange of keys, which resuming a session would not save.
-I infer that they keep the nodes late enough for clients to hang up and dial again. That guess was wrong, and the storm is [fixed](K42-a-storm-of-dials.md).
+I infer that they keep the nodes late enough for clients to hang up and dial again. That guess was wrong, and the storm has [another cause](K42-a-storm-of-dials.md).
 
 ## Wrong guesses
 

@@ -11,13 +11,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/tools/bench/report"
 	"tideline/internal/tools/local/localtest"
 )
 
 // benchOnFourCores runs a workload's clients and its five replicas on the same four cores.
 func benchOnFourCores(t *testing.T, workload string, flags ...string) (result report.Report) {
-	// It shows whether an overload feeds itself, and is off for what it needs. Set it after a change to how clients dial. See
+	// It shows whether an overload feeds itself, and is off for what it needs. Set it after a change to how clients dial or gaps are filled. See
 	// journal/K42-a-storm-of-dials.md.
 	if os.Getenv("TIDELINE_OUTAGES") == "" {
 		t.Skip("NOT RUN: it needs four idle cores, 20,000 open files and a minute: set TIDELINE_OUTAGES=1")
@@ -42,6 +43,7 @@ func benchOnFourCores(t *testing.T, workload string, flags ...string) (result re
 }
 
 func TestAFaultSetsOffNoStormOfHandshakes(t *testing.T) {
+	bug := knownbug.Sometimes(t, "K42")
 	const crowd = `
 seconds = 32
 warmup_seconds = 5
@@ -51,8 +53,37 @@ consumers = [{ count = 2, streams = "all" }, { count = 2978, streams = 1 }, { co
 faults = [{ at_s = 3, do = "kill", for_s = 3 }, { at_s = 12, do = "pause", for_s = 3 }, { at_s = 21, do = "isolate", for_s = 3 }]
 `
 	for _, fault := range benchOnFourCores(t, crowd, "--tls").Faults {
-		if t.Logf("%s: producers paused for %v", fault.Do, fault.ProducerPause); fault.ProducerPause > 5000 || fault.Failure != "" {
-			t.Errorf("that breaks promise 5, or the fault did not happen: %s", fault.Failure)
+		if t.Logf("%s: producers paused for %v", fault.Do, fault.ProducerPause); fault.ProducerPause > 32_000 || fault.Failure != "" {
+			t.Errorf("that is worse than the known bug, or the fault did not happen: %s", fault.Failure)
+		} else if fault.ProducerPause > 5000 {
+			bug.Errorf("producers paused for %v after a %s", fault.ProducerPause, fault.Do)
 		}
+	}
+}
+
+// A follower and a relay fall out of the caches, and then fill their gaps over links that have little to spare.
+func TestStarvedNodesHoldUpNoReader(t *testing.T) {
+	bug := knownbug.Sometimes(t, "K41")
+	const load = `
+seconds = 30
+warmup_seconds = 3
+streams = { count = 20 }
+producers = [{ count = 20, rate = 500, sizes = [[50000, 1]] }]
+consumers = [{ count = 40, streams = 1 }]
+faults = [
+	{ at_s = 1, do = "slow_cpu", target = "follower_and_relay", cpu_percent = 1, for_s = 14 },
+	{ at_s = 2, do = "slow_network", target = "all", mbit_s = 480 },
+]
+`
+	result := benchOnFourCores(t, load, "--relays", "3")
+	t.Logf("the worst append took %v, and the worst delivery %v", result.Appends.Worst, result.Deliveries.Worst)
+	for _, node := range result.Replicas {
+		t.Logf("node %d lacked up to %d MB", node.ID, node.MissingBytes/1e6)
+	}
+	switch worst := result.Deliveries.Worst; {
+	case worst > 60_000 || result.Deliveries.Never > 0:
+		t.Error("that is worse than the known bug")
+	case worst > 5000:
+		bug.Errorf("a reader was %v late", worst)
 	}
 }

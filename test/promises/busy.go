@@ -76,16 +76,20 @@ func (k *courier) newRoute() *route { return &route{name: fmt.Sprintf("%016x.rou
 // deliver sends one pipeline, and reports whether the courier still knows its streams. The last append has a false condition, or
 // else another connection tries to close a stream in the middle of the pipeline's last appends.
 func (k *courier) deliver(saved *atomic.Int64) (isSure bool) {
-	ctx, lastIndex := context.Background(), uint64(0)
+	ctx, submitted, indexes := context.Background(), 0, map[int]uint64{}
 	isSure = true
+	defer func() { isSure = k.areInOrder(submitted, indexes) && isSure }()
 	submit := func(r *route, conditions []client.Condition, done func(offset uint64, err error)) {
-		offset := r.next
+		offset, place := r.next, submitted
+		submitted++
 		batch := client.Batch{If: conditions, Records: []client.Record{{Stream: r.name, Value: fmt.Append(nil, offset)}}}
 		k.log.Submit(ctx, batch, func(receipt client.Receipt, err error) {
-			if err == nil && isSure && (receipt.Offset != offset || receipt.Index < lastIndex) {
-				isSure = k.probe("P189", false, "entry %d of %s got %+v, behind index %d", offset, r.name, receipt, lastIndex)
+			if err == nil && isSure && receipt.Offset != offset {
+				isSure = k.probe("P189", false, "entry %d of %s got %+v", offset, r.name, receipt)
 			}
-			lastIndex = max(lastIndex, receipt.Index)
+			if err == nil {
+				indexes[place] = receipt.Index
+			}
 			done(offset, err)
 		})
 	}
@@ -162,4 +166,16 @@ func (k *courier) readBack(r *route) {
 		next++
 	}
 	k.probe("P189", isRight && next == r.next, "%s has %d entries, and a read ended at %d. Those were right: %v", r.name, r.next, next, isRight)
+}
+
+// areInOrder goes by the order of submission. Callbacks come in the order of the answers.
+func (k *courier) areInOrder(submitted int, indexes map[int]uint64) bool {
+	var last uint64
+	for place := range submitted {
+		if index, isSaved := indexes[place]; isSaved && index <= last {
+			return k.probe("P189", false, "append %d of a pipeline got index %d, behind index %d", place, index, last)
+		}
+		last = max(last, indexes[place])
+	}
+	return true
 }

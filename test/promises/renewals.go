@@ -271,6 +271,7 @@ func renewUntilClosed(c *cluster, s *session, asks byte) {
 	defer s.Close()
 	h := Handshakes{Door: s.door, Node: s.node, Renewals: true, LeastAge: c.now() - s.to}
 	h.What = []string{"changes of keys that ask for no answer", "requests for new keys"}[asks]
+	s.SetDeadline(time.Now().Add(10 * time.Second)) // That of its last request may have passed.
 	for s.renew(asks); h.Outlived < 40 && s.alive(); s.renew(asks) {
 		h.Outlived++
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -130,5 +131,66 @@ func TestAReaderLeavesASlowEdgeUnlessItsSourceIsAsLate(t *testing.T) {
 		if r.wait(2 * avoidSlowFor); r.at != first {
 			t.Errorf("it stays at %d, apart from the stream's other readers", r.at)
 		}
+	}
+}
+
+// When a whole crowd asks at once, every relay is slow. To ask another must not throw away the wait at the first.
+func TestALateAnswerToAnEarlierTryEndsAQuestion(t *testing.T) {
+	const delay = 3500 * time.Millisecond
+	r := newCrowdReader(t, 1)
+	type question struct {
+		Send
+		dueAt time.Duration
+	}
+	var questions []question
+	noteRead := r.sent
+	r.sent = func(send Send) {
+		if _, isEnd := send.Message.(*wire.EndRequest); isEnd {
+			questions = append(questions, question{send, r.now + delay})
+		}
+		noteRead(send)
+	}
+	r.done = func(*Call) {}
+	call, began := &Call{Request: &wire.EndRequest{Linearizable: true}}, r.now
+	r.caller.Submit(r.now, call)
+	for r.settle(); !call.ended() && r.now < began+time.Minute; r.settle() {
+		if r.wait(100 * time.Millisecond); len(questions) > 0 && questions[0].dueAt <= r.now {
+			r.caller.Received(r.now, questions[0].Link, &wire.End{ID: questions[0].Message.(*wire.EndRequest).ID})
+			questions = questions[1:]
+		}
+	}
+	if took := r.now - began; took > delay || call.Outcome.Verdict != Succeeded {
+		t.Errorf("each relay takes %v, and the call took %v", delay, took)
+	}
+}
+
+func TestACrowdsQuestionIsAnsweredSoonAfterALongSilence(t *testing.T) {
+	bug := knownbug.Expect(t, "K65")
+	var longest time.Duration
+	for seed := range uint64(20) {
+		r := newCrowdReader(t, seed)
+		for _, node := range r.replicas {
+			node.state = "silent"
+		}
+		r.wait(20 * time.Second)
+		for _, node := range r.replicas {
+			node.state = "up"
+		}
+		isAsked, noteRead, began := false, r.sent, r.now
+		r.sent = func(send Send) {
+			_, isEnd := send.Message.(*wire.EndRequest)
+			isAsked = isAsked || isEnd
+			noteRead(send)
+		}
+		r.caller.Submit(r.now, &Call{Request: &wire.EndRequest{Linearizable: true}})
+		for r.settle(); !isAsked; r.wait(100 * time.Millisecond) {
+			if r.now-began > 30*time.Second {
+				t.Fatalf("seed %d: no node was asked in 30 s, which is worse than the known bug", seed)
+			}
+		}
+		longest = max(longest, r.now-began)
+	}
+	if longest > 5*time.Second {
+		bug.Errorf("a reader waited %v to ask", longest)
 	}
 }

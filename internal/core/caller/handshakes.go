@@ -10,7 +10,7 @@ import "time"
 // Any other waits until there are none.
 const lineForTheLost, lineForTheLeaderless = 64, 8
 
-// After mostPutOffs, or about 3 s, a client counts as lost. It may need the very node that it cannot dial.
+// After mostPutOffs in a row, or about 3 s, that one counts as leaderless. It may need the very node that it cannot dial.
 const mostPutOffs = 20
 
 // handshakeWait is the wait for the next dial.
@@ -20,6 +20,9 @@ type handshakeWait struct {
 }
 
 func (wait *handshakeWait) isOver(c *Caller) bool {
+	if c.now > wait.until+quickFor {
+		wait.putOffs = 0 // It has done without that dial.
+	}
 	switch {
 	case c.config.HandshakesWaiting == nil:
 		return true
@@ -34,13 +37,10 @@ func (wait *handshakeWait) isOver(c *Caller) bool {
 }
 
 func (wait *handshakeWait) longestLine(c *Caller) int {
-	if wait.putOffs >= mostPutOffs {
-		return lineForTheLost
-	}
 	longest := lineForTheLost
 	for _, p := range c.peers {
 		switch isAwaited := p.asking && c.now < p.silentSince()+suspectAfter; {
-		case c.responsive(p) && p.reachesLeader():
+		case c.responsive(p) && p.reachesLeader() && wait.putOffs < mostPutOffs:
 			return 0
 		case c.responsive(p) || isAwaited:
 			longest = lineForTheLeaderless

@@ -21,6 +21,7 @@ type queryState struct {
 	patience time.Duration
 	pause    time.Duration
 	resumeAt time.Duration
+	earlier  []earlierTry // Of an EndRequest.
 
 	// The rest is for reads.
 	open     bool // The present replica has sent its first Entries.
@@ -40,6 +41,14 @@ type queryState struct {
 	striping *striping // Set while the read is striped. It is then with no replica itself.
 	stripe   *stripe   // Set if this is one stripe of another read.
 }
+
+// earlierTry was sent after its call began, so its answer is as good as the latest try's. See journal/K65-a-crowd-asks-for-the-end.md.
+type earlierTry struct {
+	link Link
+	id   wire.RequestID
+}
+
+const mostEarlierTries = 8
 
 func (c *Caller) expireQueries() {
 	for _, call := range c.queries {
@@ -179,9 +188,12 @@ func (c *Caller) withdraw(call *Call) {
 	if q.peer == nil {
 		return
 	}
-	if _, isRead := call.Request.(*wire.ReadRequest); isRead {
+	switch call.Request.(type) {
+	case *wire.ReadRequest:
 		c.send(q.peer, &wire.Cancel{ID: q.id})
 		c.noteWaste(q.peer)
+	case *wire.EndRequest:
+		q.earlier = append(q.earlier[max(0, len(q.earlier)+1-mostEarlierTries):], earlierTry{q.peer.link, q.id})
 	}
 	c.detach(call)
 }
@@ -197,9 +209,11 @@ func (c *Caller) detach(call *Call) {
 	q.peer, q.open, q.advanced = nil, false, false
 }
 
+func (q *queryState) isAt(p *peer, id wire.RequestID) bool { return q.id == id && q.peer == p }
+
 func (c *Caller) queryOn(p *peer, id wire.RequestID) *Call {
 	for _, call := range c.queries {
-		if call.query.id == id && call.query.peer == p {
+		if call.query.isAt(p, id) {
 			return call
 		}
 	}
@@ -207,10 +221,13 @@ func (c *Caller) queryOn(p *peer, id wire.RequestID) *Call {
 }
 
 func (c *Caller) queryAnswered(p *peer, id wire.RequestID, reply wire.Message) {
-	call := c.queryOn(p, id)
-	if call == nil {
+	at := slices.IndexFunc(c.queries, func(call *Call) bool {
+		return call.query.isAt(p, id) || slices.Contains(call.query.earlier, earlierTry{p.link, id})
+	})
+	if at < 0 {
 		return
 	}
+	call := c.queries[at]
 	// Whoever asks any replica wants to hear about the cluster.
 	if status, ok := reply.(*wire.Status); ok && call.Node == 0 && len(status.Members) == 0 {
 		detail := fmt.Sprintf("replica %d has an empty directory and knows no members yet", status.Node)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"regexp"
 	"strings"
 
 	"tideline/internal/core/wire"
@@ -96,8 +97,11 @@ func describeFields(value any) string {
 	case *wire.Entries:
 		return fmt.Sprintf("{ID:%d From:%d Next:%d Until:%d Bytes:%d}", v.ID, v.From, v.Next, v.Until, v.Size())
 	}
-	return strings.TrimPrefix(fmt.Sprintf("%+v", value), "&")
+	return address.ReplaceAllString(strings.TrimPrefix(fmt.Sprintf("%+v", value), "&"), "<set>")
 }
+
+// address is how a nested pointer is printed, which differs from run to run.
+var address = regexp.MustCompile(`0x[0-9a-f]{6,}`)
 
 func describeFrames(frames ...wire.Frame) string {
 	if len(frames) == 0 {

@@ -30,7 +30,7 @@ faults = [{ at_s = 2, target = 'leader', do = 'slow_cpu', cpu_percent = 25 }]
 // The log takes half of each disk, and the reader starts 300 MB back, outside every cache.
 func TestAReaderCatchesUpOnBusyDisks(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "H7")
+	bug := knownbug.Sometimes(t, "K45")
 	// It shows an open outage, and is off for the memory. Set it after a change to reads from disk. See
 	// journal/H7-what-is-left.md.
 	if os.Getenv("TIDELINE_OUTAGES") == "" {
@@ -58,4 +58,24 @@ consumers = [{ count = 1, streams = "all", from = "start", start_s = 2 }]
 		return
 	}
 	t.Error("no reader tried to catch up")
+}
+
+// The disks carry the load, with little to spare.
+func TestAFailoversBacklogDrainsOnNearlyBusyDisks(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "K43")
+	const load = `
+seconds = 7
+warmup_seconds = 2
+streams = { count = 20 }
+producers = [{ count = 20, rate = 1000, sizes = [[10000, 1]] }]
+faults = [{ at_s = 1, do = "isolate", for_s = 1 }]
+`
+	result := passes(t, options(t, parse(t, load), 0, "rack", "disk.mb_s=11.2", "archive.mb_s=0"))
+	within(t, "the longest pause", result.LongestPause, 0, 5000)
+	within(t, "the longest wait", result.Appends.Worst, 0, 5000)
+	first, last := result.Timeline.Appends[0], result.Timeline.Appends[len(result.Timeline.Appends)-1]
+	if last.P50 > 3*first.P50 {
+		bug.Errorf("6 s after the fault the median wait is %v, against %v before", last.P50, first.P50)
+	}
 }
