@@ -9,12 +9,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/tools/local/localtest"
 )
 
 func TestARetryIsNotSavedTwiceThoughItsUserWasAddedAgain(t *testing.T) {
-	bug := knownbug.Expect(t, "t-secure-6")
 	c := startCluster(t)
 	alice := c.franzAs("alice")
 	c.expect("the topic is made", c.produce(c.franzAs("admin"), "a.1", "first"), nil)
@@ -38,8 +36,8 @@ func TestARetryIsNotSavedTwiceThoughItsUserWasAddedAgain(t *testing.T) {
 	saved := c.values()
 	c.user("remove", "alice")
 	c.passwords["alice"] = c.user("add", "alice", "--append", "a.")
-	if err := send(); c.values() != saved {
-		bug.Errorf("the retry gave %v, and the log has %s", err, c.values())
+	if err := send(); err != nil || c.values() != saved {
+		t.Errorf("the retry gave %v, and the log has %s", err, c.values())
 	}
 }
 

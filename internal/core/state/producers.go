@@ -229,6 +229,13 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	if mark.ID == 0 || mark.ID > p.issued {
 		return Decision{Result: refusal(wire.Invalid, "producer ID %d was never handed out", mark.ID)}
 	}
+	if !sender.known() {
+		for _, earlier := range p.namesakesRows(mark.ID, request.Owner, part.Stream) {
+			if result := earlier.judge(mark, request, topic.Start(partition)); result.Code == wire.Duplicate {
+				return Decision{Result: result}
+			}
+		}
+	}
 	mayBeForgotten := !sender.known() && mark.ID <= p.doubts.highestID
 	renumbered := (sender.doubted || sender.mayHoldCopyOf(request)) && mark.Epoch > sender.epoch && mark.Sequence == 0
 	if mayBeForgotten || renumbered {
