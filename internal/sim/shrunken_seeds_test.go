@@ -20,3 +20,9 @@ func TestAReadFromATimeIsRightAfterARevert(t *testing.T) {
 func TestASoundMajorityKeepsItsLeaderAfterARescue(t *testing.T) {
 	replayShrunken(t, "election-in-a-sound-majority")
 }
+
+func TestARivalOfACommittedFrameIsDropped(t *testing.T) {
+	for _, name := range []string{"rival-beside-a-holder", "rival-after-a-voters-reboot", "rival-on-a-needed-follower"} {
+		t.Run(name, func(t *testing.T) { replayShrunken(t, name) })
+	}
+}

@@ -24,6 +24,7 @@ type Evidence struct {
 	*Node
 	furthest  wire.LogSummary
 	testimony wire.CommitProof // The witness's proof on which that rests, if it does on one.
+	tip       wire.Tip         // The furthest committed frame whose digest a peer has told. See rival.go.
 	// wanted is the latest result of wantedCommit, and wantedSince when it last changed.
 	wanted      wire.LogID
 	wantedSince time.Duration
@@ -284,5 +285,9 @@ func (e *Evidence) Take(envelope *wire.Envelope) {
 		e.Proofs.trust(body.Proof)
 	case *wire.VoteRequest:
 		e.Record(&body.LogSummary)
+	case *wire.VoteResponse:
+		e.RecordTip(body.Committed)
+	case *wire.PeerStatus:
+		e.RecordTip(body.Committed)
 	}
 }

@@ -141,6 +141,10 @@ func (f *follower) receiveFrames(leader *peer, message *wire.Replicate) {
 	}
 	after := wire.Tip{LogID: message.After, Digest: message.AfterDigest}
 	reused, found := f.memory.findReusedMark(after, message.Frames)
+	if found && f.makesWayFor(leader, message, reused) {
+		f.receiveFrames(leader, message)
+		return
+	}
 	if found {
 		leader.compared.noteReused(f.hard.Term, reused)
 	}

@@ -272,6 +272,7 @@ func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
 func (n *Node) Advance() {
 	n.Recall.release()
 	n.runs.checkOwn()
+	n.Evidence.dropRivalOfTip()
 	if n.parting != nil {
 		if n.storage.StateSaved() {
 			n.expelled = n.parting

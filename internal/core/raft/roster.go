@@ -202,6 +202,7 @@ func (r *Roster) statusFor(p *peer) *wire.PeerStatus {
 		AtSnapshot: r.endsAtSnapshot(),
 		Sightings:  r.Sightings(), Evidence: r.Evidence.furthest, Testimony: r.Evidence.testimony,
 		ProofKeys: r.Proofs.keysFor(p.id), KeyGeneration: r.config.KeyGeneration,
+		Committed: r.Evidence.FurthestTip(),
 	}
 	peerStatus.SnapshotFrom, peerStatus.SnapshotAfter = r.Snapshots.asked()
 	peerStatus.Stalled = uint8(r.judge.stalls.Usual())

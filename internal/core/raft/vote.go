@@ -7,7 +7,7 @@ import (
 )
 
 func (e *elector) receiveRequest(from *peer, request *wire.VoteRequest) {
-	voteResponse := &wire.VoteResponse{Term: request.Term, Trial: request.Trial}
+	voteResponse := &wire.VoteResponse{Term: request.Term, Trial: request.Trial, Committed: e.Evidence.FurthestTip()}
 	if e.judge.defendsLeader(request) {
 		e.bet.keepTurnOf(from)
 	}
@@ -55,7 +55,7 @@ func (e *elector) answerPreVote(candidate *peer, request *wire.VoteRequest, wait
 	candidate.preVoteAskedAt = e.now
 	e.turns.chargeUnseenElection(candidate, request)
 	e.turns.noteFailedElection(candidate, request)
-	voteResponse := &wire.VoteResponse{Term: request.Term, Trial: true}
+	voteResponse := &wire.VoteResponse{Term: request.Term, Trial: true, Committed: e.Evidence.FurthestTip()}
 	voteResponse.Granted = request.Term > e.hard.Term && e.wouldSupport(candidate, request)
 	if voteResponse.Granted {
 		candidate.preVoteGrantedAt = e.now

@@ -49,6 +49,8 @@ type PeerStatus struct {
 	ProofKeys ProofKeys
 	// KeyGeneration is from the sender's configuration. The key and the evidence count only under the same one.
 	KeyGeneration uint32
+	// Committed is the furthest committed frame whose digest the sender knows, from its own log or from a peer.
+	Committed Tip
 }
 
 // Room is what a disk has reserved for the log.
@@ -147,6 +149,8 @@ type VoteResponse struct {
 	// Last is, if it is granted, the end of the voter's log. Only the candidate can tell whether it has another frame there.
 	Last Tip
 	Time int64 // The voter's wall clock, in milliseconds since 1970, unless this is a pre-vote.
+	// Committed is as in PeerStatus.
+	Committed Tip
 }
 
 // Backer is a run that was not Proven, and may count in a term because it helped to elect the leader.
@@ -276,6 +280,7 @@ func (p *PeerStatus) Fields(c *Codec) {
 	p.Testimony.Fields(c)
 	p.ProofKeys.Fields(c)
 	Uint(c, &p.KeyGeneration)
+	p.Committed.Fields(c)
 }
 
 func (s *Sighting) Fields(c *Codec) {
@@ -305,6 +310,7 @@ func (b *VoteResponse) Fields(c *Codec) {
 	List(c, &b.Backers)
 	b.Last.Fields(c)
 	Int(c, &b.Time)
+	b.Committed.Fields(c)
 }
 
 func (b *Backer) Fields(c *Codec) {

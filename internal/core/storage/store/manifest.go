@@ -61,6 +61,8 @@ type Manifest struct {
 	Sightings []wire.Sighting
 	Evidence  wire.LogSummary  // A committed log that the replica has heard of, beyond Commit.
 	Testimony wire.CommitProof // In the place of Evidence, if that rests on a witness.
+	// Committed is the furthest committed frame whose digest the replica knows.
+	Committed wire.Tip
 	// KeyGeneration is that of the key of the proofs under which the evidence was heard. The key itself is in the anchor.
 	KeyGeneration uint32
 	Proof         wire.CommitProof // A relay's latest.
@@ -149,6 +151,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	if c.Since(6) {
 		c.Bool(&m.WasLoaded)
 		m.Testimony.Fields(c)
+		m.Committed.Fields(c)
 	}
 }
 

@@ -219,6 +219,9 @@ func (s *Store) SaveHints(commit wire.Position, sightings []wire.Sighting, evide
 	s.queueManifest(false)
 }
 
+// NoteCommitted has the next manifest keep a committed frame's digest.
+func (s *Store) NoteCommitted(tip wire.Tip) { s.manifest.Committed = tip }
+
 // queueManifest returns the generation that will hold the manifest as it now stands.
 func (s *Store) queueManifest(isBarrier bool) uint64 {
 	last := len(s.changes) - 1

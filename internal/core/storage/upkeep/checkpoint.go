@@ -179,5 +179,6 @@ func (u *Upkeep) saveHints() {
 // SaveHints brings the manifest up to date now.
 func (u *Upkeep) SaveHints() {
 	u.checkpoints.savedRemovals = len(u.State.Membership.Removed)
+	u.Store.NoteCommitted(u.Node.Evidence.FurthestTip())
 	u.Store.SaveHints(u.State.LogID.End, u.Node.Sightings(), u.Node.Evidence.Furthest(), u.Node.Evidence.Testimony())
 }
