@@ -1551,3 +1551,7 @@ It counted the requests that were served, and now counts those whose connections
 ## The rounds `couriers` and `renewals`
 
 The first now compares indexes in the order of submission, and the second sets a deadline before it writes. [The pass](a-pass-on-six-cores.md) says why.
+
+## The ledger's restore points
+
+It now also counts a state that an `ArchivedSegment` records. [seeds-8](seeds-8-the-ledger-missed-a-state.md) says why.

@@ -155,6 +155,9 @@ func (l *Ledger) apply(frame *sealed) {
 		case *wire.ArchivedSegment:
 			l.checkArchive(command.Segment + 1)
 			checkArchivedRows(l, command)
+			if command.StateEnd != 0 { // A later state may overtake it before any Scrub names it.
+				l.archivedStates = append(l.archivedStates, command.StateEnd)
+			}
 			for len(l.archivedAt) <= int(command.Segment) {
 				l.archivedAt = append(l.archivedAt, frame.End())
 			}
