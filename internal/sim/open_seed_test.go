@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"strings"
 	"testing"
 
 	"tideline/internal/check/audit"
@@ -15,6 +16,17 @@ func TestAppendsResumeInAnOverloadWithKafkaClients(t *testing.T) {
 	bug := knownbug.Expect(t, "seeds-4")
 	if failed := sim.Run(plan.DrawWithKafka(2515), nil).Failure; failed != nil && failed.Check == failure.Check(audit.Resumes) {
 		bug.Errorf("seed 2515 breaks the promise that %s", failed.Check)
+	} else if failed != nil {
+		t.Errorf("%s: %s", failed.Check, failed.Evidence)
+	}
+}
+
+func TestAnErasureInTinyPacksEndsInTenMinutes(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "seeds-9")
+	got := sim.Run(loadPlan(t, "erasure-in-tiny-packs"), nil)
+	if failed := got.Failure; failed != nil && failed.Check == failure.ErasedForGood && strings.Contains(failed.Evidence, "has not ended") {
+		bug.Errorf("an erasure has not ended after ten minutes")
 	} else if failed != nil {
 		t.Errorf("%s: %s", failed.Check, failed.Evidence)
 	}
