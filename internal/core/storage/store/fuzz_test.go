@@ -46,6 +46,7 @@ func largestManifest() *Manifest {
 	m.JoinedAt = most
 	m.Key, m.AnchorID, m.GenerationFile, m.Hard.Held = most, most, most, mark
 	m.CutFrom = mark
+	m.Committed = wire.Tip{LogID: mark, Digest: wire.Digest128{0: 1, 15: 1}}
 	m.Doubted, m.SureTo = m.Missing[:MaxDoubted], most
 	m.KeyGeneration = math.MaxUint32
 	m.Skipped = m.Missing[:MaxSkipped]
