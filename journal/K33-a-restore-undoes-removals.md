@@ -14,6 +14,12 @@ The first was the marked test. It never sealed by age, which no config allows. I
 
 **Cost.** Up to one more short segment in 20 s for each kind, whatever `segment_seconds` is. Retention's trims and compaction count as removals.
 
+## After a run of changes
+
+An independent test added users for 12 s on real processes, removed another, and lost every disk 5 s later. The archive was sound, and the removed user read the restored log, in both of two runs.
+Additions use up the same allowance as removals. It is open: to spare them, the state would have to tell which changes take something away, and a run of removals or trims would still wait.
+`TestARestoreUndoesNoRemovalThatEndedALongRun` shows it with trims, and is expected to fail.
+
 ## What cannot be prevented
 
 Cut the archive off. In run A a user is then removed, and in run B not. Every disk is lost. The archives are equal, so a restore gives one log for both, and B needs the user.

@@ -7,7 +7,7 @@
 **Cause,** from reading. ACLs are a view of four rights, which do not record how they were given. So useradmin/acls.go takes a filter's `ALL` for `ANY`.
 
 **Fix.** A filter's `ALL` matches only the rights that nothing else gave. The lists mostly tell which: a user with every right to a name has `All` of it, and one with fewer was given each.
-`User.ACLOrigins` (state version 6) records the exceptions. No right is judged by it.
+`User.ACLOrigins` (state version 6) records the exceptions, and [each `All` of a topic](trust-1-all-outlived-its-removal.md). No right is judged by it.
 
 **Rejected, on paper.** A fifth list for `All` would hide rights from `tideline user`, whose `--read` would no longer replace all reading.
 To mark only what `All` gave would leave in force an `All` from the last release, when it is removed.

@@ -45,7 +45,7 @@ type User struct {
 	Name                        string
 	Read, Append, Admin, Groups []string
 	Scram256, Scram512          Verifier
-	// ACLOrigins has an entry wherever the lists alone would mislead about what Kafka's ACL for ALL gave.
+	// ACLOrigins has an entry wherever the lists alone could mislead about what Kafka's ACL for ALL gave.
 	ACLOrigins []ACLOrigin
 	// AppendRate and ReadRate are in bytes a second at each node, or 0 for no limit.
 	AppendRate, ReadRate uint64

@@ -47,14 +47,16 @@ func originsOf(user *wire.User) origins {
 	return found
 }
 
-// record keeps what could not be presumed, for a user whose rights have changed.
+// record keeps what could not be presumed, for a user whose rights have changed. What ALL gave of a topic is always kept,
+// since it would look as if given singly once `tideline user` had taken a part away.
 func (known origins) record(user *wire.User) {
 	presumed := presumedOrigins(user)
 	user.ACLOrigins = nil
 	note := func(kind kmsg.ACLResourceType, prefixes []string) {
 		for _, prefix := range slices.Compact(slices.Sorted(slices.Values(prefixes))) {
 			r := resourceOf(kind, prefix)
-			if singly := known[r].singly & presumed[r].held; singly != presumed[r].singly {
+			singly := known[r].singly & presumed[r].held
+			if singly != presumed[r].singly || r.kind == topic && singly != presumed[r].held {
 				user.ACLOrigins = append(user.ACLOrigins, wire.ACLOrigin{Kind: uint8(kind), Prefix: prefix, Singly: singly})
 			}
 		}

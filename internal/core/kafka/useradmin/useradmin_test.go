@@ -53,6 +53,8 @@ func TestRemovingAllLeavesAReadThatWasGivenByItself(t *testing.T) {
 		{topic, wire.User{}, "+all -read -all", 0},
 		{topic, wire.User{}, "+all +read -read +all -all", 0},
 		{topic, wire.User{}, "+all +read -any", 0},
+		{topic, wire.User{}, "+all demote -all", 0},
+		{topic, wire.User{}, "+all demote +read -all", wire.ReadRight},
 		{topic, wire.User{Read: its}, "+all -all", wire.ReadRight},
 		{topic, wire.User{Read: its, Append: its, Admin: its}, "-all", 0},
 		{topic, wire.User{Read: its, Append: its, Admin: its}, "+read -all", wire.ReadRight},
@@ -64,6 +66,10 @@ func TestRemovingAllLeavesAReadThatWasGivenByItself(t *testing.T) {
 		test.user.Name = "ann"
 		users := wire.Users{All: []*wire.User{&test.user}}
 		for _, step := range strings.Fields(test.steps) {
+			if step == "demote" { // As by `tideline user change`.
+				users.Find("ann").Admin = nil
+				continue
+			}
 			var request kmsg.Request = &kmsg.CreateACLsRequest{Creations: []kmsg.CreateACLsRequestCreation{{
 				ResourceType: test.kind, ResourceName: clusterName, ResourcePatternType: literal,
 				Principal: "User:ann", Host: anyHost, Operation: operations[step[1:]], PermissionType: allow,

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
@@ -57,5 +58,20 @@ func TestARestoreBringsBackNoRemovedUserThoughTrimsNeverEnd(t *testing.T) {
 	s.die(0, 1, 2, 3, 4)
 	if users := s.fromArchive().State.Users; users.Find("admin") == nil || users.Find("bob") != nil {
 		t.Error("a user is back who was removed 2 s before the disaster")
+	}
+}
+
+func TestARestoreUndoesNoRemovalThatEndedALongRun(t *testing.T) {
+	t.Parallel()
+	bug, s := knownbug.Expect(t, "K33"), newSealingSite(t)
+	for step := range wire.Offset(10) {
+		s.change(&wire.TopicRequest{Action: wire.TrimTopic, Name: "s", Before: 10 * (step + 1)})
+		must(t, s.Wait(1200*time.Millisecond))
+	}
+	must(t, s.Wait(2*time.Second))
+	s.restore()
+	batches, err := s.ReadWith(s.Members[0], wire.ReadRequest{Streams: []string{"s"}, Origin: wire.FromOldest, Linearizable: true, Credit: 1 << 30})
+	if must(t, err); len(batches) > 0 {
+		bug.Errorf("%d entries are back, which were trimmed 3 s or more before the disaster", len(batches))
 	}
 }
