@@ -2,12 +2,16 @@ package test
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // Only replica 1 keeps the old segments, and one of them rots in the archive just before it leaves.
@@ -46,5 +50,41 @@ func TestTheLastGoodCopyOutlivesItsReplica(t *testing.T) {
 			load.addReader("late reader", nil)
 			load.audit()
 		})
+	}
+}
+
+func archiveNothing(settings *config.Config) {
+	settings.SegmentMB, settings.RetainMB, settings.Archive = 1, 0, config.Archive{}
+}
+
+// besideUnnoticedDamage is two replicas with no archive. The first has damage in so many segments that its scrub needs
+// seconds to come upon it all.
+func besideUnnoticedDamage(t *testing.T) (c cluster, isDamaged func() bool) {
+	const segments = 48
+	c = cluster{localtest.Start(t, local.Options{Replicas: 2, Configure: archiveNothing}), t}
+	c.command(strings.Repeat(strings.Repeat("x", 64<<10)+"\n", 16*(segments+16)), "append", "--stream", "s").done()
+	var paths []string
+	for segment := wire.Segment(1); segment < segments; segment += 6 {
+		paths = append(paths, filepath.Join(c.Node(1).Config.DataDir, store.SegmentName(segment)))
+		c.scribble(paths[len(paths)-1], wire.BlockBytes)
+	}
+	return c, func() bool { return slices.ContainsFunc(paths, scribbled) }
+}
+
+func TestWithNoArchiveARemovalLeavesASoundCopy(t *testing.T) {
+	c, isDamaged := besideUnnoticedDamage(t)
+	c.command("", "member", "remove", "2").done()
+	if isDamaged() {
+		t.Fatal("the disk of replica 2 may go, and the only other copy is damaged")
+	}
+}
+
+func TestStatusDoesNotLetTheLastGoodDiskGoAfterARemovalThatDidNotWait(t *testing.T) {
+	bug := knownbug.Sometimes(t, "member-2")
+	c, isDamaged := besideUnnoticedDamage(t)
+	c.command("", "member", "remove", "2", "--no-wait").done()
+	until(t, c.Node(1), "knows of the removal", func(s *wire.Status) bool { return len(s.Archive.Removed) > 0 })
+	if strings.Contains(c.command("", "status").out, "the disk of replica 2 may go") && isDamaged() {
+		bug.Errorf("the disk of replica 2 may go, and the only other copy is damaged")
 	}
 }

@@ -3,10 +3,12 @@ package test
 import (
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"tideline/client"
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/socket"
 	"tideline/internal/tools/local"
@@ -124,4 +126,22 @@ func TestAddAMemberDuringAnElectionByAll(t *testing.T) {
 	}()
 	c.start(founders...)
 	must(t, <-added)
+}
+
+func TestStatusGivesTheAddressOfAMemberThatHasMoved(t *testing.T) {
+	bug := knownbug.Expect(t, "member-3")
+	c := startCluster(t)
+	c.appendLines(1, 3).done()
+	c.Kill()
+	moved := &c.Node(2).Config
+	moved.Addr = strings.Replace(moved.Addr, "127.0.0.1", "localhost", 1)
+	for _, node := range c.Nodes() {
+		node.Config.Members[1].Addr = moved.Addr
+		must(t, node.Config.Save(node.ConfigPath))
+	}
+	c.start(c.Nodes()...)
+	c.appendLines(4, 6).done()
+	if said := c.command("", "status").done(); !strings.Contains(said, moved.Addr) {
+		bug.Errorf("status does not name %s:\n%s", moved.Addr, said)
+	}
 }

@@ -25,7 +25,8 @@ present replicas as [[members]]. Start it with 'tideline serve' on an empty dire
 It joins as a learner, and the leader gives it a vote once it has caught up.
 
 The disk of a replica that leaves may have the last good copy of something that is damaged in the archive. So the cluster
-reads all of that back, and 'remove' and 'replace' succeed only once the old disk may go.`,
+reads all of that back, and 'remove' and 'replace' succeed only once the old disk may go.
+Before 'remove' changes anything, the other voters read and repair their copies of what is not archived.`,
 		Example: "  tideline member replace 2 --addr 127.0.0.1:7100 --config node-6.toml",
 		Args:    cobra.NoArgs,
 		RunE:    func(*cobra.Command, []string) error { return usageErrorf("say what to do: add, remove or replace") },
@@ -80,6 +81,11 @@ func newMemberRemoveCommand() *cobra.Command {
 				return err
 			}
 			return cluster.with(func(log *client.Client) error {
+				if !noWait {
+					if err := awaitOtherCopy(command, log, id); err != nil {
+						return err
+					}
+				}
 				if err := log.RemoveMember(command.Context(), id, change.options()...); err != nil {
 					return err
 				}
@@ -93,8 +99,17 @@ func newMemberRemoveCommand() *cobra.Command {
 	change.add(command)
 	// Saves waiting for the archive to be read back, which takes hours for terabytes. Off, since success should mean that the
 	// disk may go. Use it for a long log, and watch `status`. See journal/one-scrubber.md.
-	command.Flags().BoolVar(&noWait, "no-wait", false, "return once the replica is removed, though its disk must still be kept")
+	command.Flags().BoolVar(&noWait, "no-wait", false, "remove it without checking the other copies, and return at once; its disk must be kept")
 	return command
+}
+
+func awaitOtherCopy(command *cobra.Command, log *client.Client, id int) error {
+	fmt.Fprintln(command.ErrOrStderr(), "the other voters are checking their copies of what is not archived")
+	if err := log.AwaitOtherCopy(command.Context(), id); err != nil {
+		return fmt.Errorf("nothing was changed, since replica %d may have the last good copy of some entries. "+
+			"To remove it anyway, add --no-wait and keep its disk: %w", id, err)
+	}
+	return nil
 }
 
 // reportKey says whether a removed replica's key still opens any node.

@@ -12,7 +12,11 @@ func (r *Rights) Judge(user string, message wire.Message) *wire.Result {
 	var id wire.RequestID
 	var lacking string
 	switch request := message.(type) {
-	case *wire.Hello, *wire.Ping, *wire.Credit, *wire.Cancel, *wire.StatusRequest:
+	case *wire.Hello, *wire.Ping, *wire.Credit, *wire.Cancel:
+	case *wire.StatusRequest:
+		if request.CheckDisk && !r.Admin.CoverEverything() {
+			id, lacking = request.ID, "administer the cluster"
+		}
 	case wire.Write:
 		id, lacking = request.Routing().ID, r.lacksToWrite(user, request)
 	case *wire.ReadRequest:

@@ -176,7 +176,7 @@ func (c *Caller) ask(call *Call, p *peer) {
 	case *wire.ResumeRequest:
 		c.send(p, &wire.ResumeRequest{ID: q.id, Runs: request.Runs})
 	case *wire.StatusRequest:
-		c.send(p, &wire.StatusRequest{ID: q.id})
+		c.send(p, &wire.StatusRequest{ID: q.id, CheckDisk: request.CheckDisk})
 	default:
 		panic(assert.Failure("a call's request is one that clients send"))
 	}

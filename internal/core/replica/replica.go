@@ -375,7 +375,7 @@ func (r *Replica) Describe(status *wire.Status) {
 		Streams: uint64(streams), Clients: uint64(clients),
 		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,
 		Unfound: r.upkeep.Unfound(), Archive: r.upkeep.ArchiveStatus(), Erasures: upkeep.ErasureStatus(r.upkeep),
-		ErasureNumbers: r.state.ErasureNumbers, RelayDisks: r.node.Tree().Disks(),
+		ErasureNumbers: r.state.ErasureNumbers, RelayDisks: r.node.Tree().Disks(), DiskCheck: upkeep.DiskCheck(r.upkeep),
 		DiskFull: r.store.Full(), DiskRationed: r.diskShare.isRationed(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,
 		AnchorSharesDevice: r.config.AnchorSharesDevice,
 		NoMemoryMark:       r.config.MemoryMark == nil && !r.config.Node.IsRelay(),

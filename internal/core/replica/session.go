@@ -7,6 +7,7 @@ import (
 
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/feed"
+	"tideline/internal/core/storage/upkeep"
 	"tideline/internal/core/wire"
 	"tideline/internal/core/write/proxy"
 )
@@ -119,6 +120,9 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	case *wire.ResumeRequest:
 		r.send(connection, r.resume(request))
 	case *wire.StatusRequest:
+		if request.CheckDisk {
+			upkeep.BeginDiskCheck(r.upkeep)
+		}
 		status := r.Status()
 		status.ID = request.ID
 		r.send(connection, status)

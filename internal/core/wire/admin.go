@@ -3,7 +3,21 @@ package wire
 import "time"
 
 // StatusRequest asks a replica about itself.
-type StatusRequest struct{ ID RequestID }
+type StatusRequest struct {
+	ID RequestID
+	// CheckDisk has it first begin a DiskCheck, in place of any earlier one.
+	CheckDisk bool
+}
+
+// DiskCheck is how far a replica has come in reading, at full speed, its copy of the log that is not archived.
+type DiskCheck uint8
+
+// The stages of a DiskCheck.
+const (
+	DiskUnchecked DiskCheck = iota // Nobody has asked this run.
+	DiskChecking                   // It is reading, or repairing what it found.
+	DiskSound
+)
 
 // Status is one replica's view of itself and of the cluster.
 type Status struct {
@@ -53,6 +67,7 @@ type Status struct {
 
 	ErasureNumbers ErasureNumbers
 	RelayDisks     RelayDisks // Of all that a replica has lately heard of, or of a relay and those below it.
+	DiskCheck      DiskCheck
 }
 
 // HandoverRequest moves leadership. It is answered once another replica leads, or the attempt has failed.
@@ -76,7 +91,10 @@ type MemberRequest struct {
 	MayFork bool
 }
 
-func (r *StatusRequest) Fields(c *Codec) { Uint(c, &r.ID) }
+func (r *StatusRequest) Fields(c *Codec) {
+	Uint(c, &r.ID)
+	c.Bool(&r.CheckDisk)
+}
 
 func (s *Status) Fields(c *Codec) {
 	Uint(c, &s.ID)
@@ -119,6 +137,7 @@ func (s *Status) Fields(c *Codec) {
 	c.Bool(&s.LagIsUnknown)
 	c.Bool(&s.DiskRationed)
 	s.RelayDisks.Fields(c)
+	Uint(c, &s.DiskCheck)
 }
 
 func (r *HandoverRequest) Fields(c *Codec) {

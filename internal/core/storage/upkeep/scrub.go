@@ -47,10 +47,20 @@ func (u *Upkeep) scrub() {
 		return
 	}
 	s.busy = true
-	history, rest := u.State.History, store.Range{From: s.at, To: whole.To}
 	chunkBytes := scrubStepBytes(u.State.BytesIn(whole.From.Segment(), whole.To.Segment(), u.config.SegmentBytes), u.config.ChunkBytes)
+	checkChunk(u, store.Range{From: s.at, To: whole.To}, chunkBytes, func(next wire.Position, isBad bool) {
+		if s.at, s.busy, s.nextAt = next, false, u.now+pause; isBad {
+			s.at = (next.Segment() + 1).Start()
+		}
+	})
+}
+
+// checkChunk reads the start of a range from the disk, and has any damage repaired. It tells how far it got, and whether
+// damage or a gap begins there.
+func checkChunk(u *Upkeep, rest store.Range, chunkBytes int, done func(next wire.Position, isBad bool)) {
+	history := u.State.History
 	// A repair that a crash cut short may be only in the cache, where it would hide the damage beneath it for good.
-	syncs := s.at.Within() == 0
+	syncs := rest.From.Within() == 0
 	var syncErr error
 	missing := u.missing()
 	store.Start(u.Jobs, store.JobScrub, func(devices store.Devices) (wire.Position, error) {
@@ -60,12 +70,11 @@ func (u *Upkeep) scrub() {
 		frames, err := store.OnDisk(devices.Disk).Frames(history, rest, chunkBytes)
 		return endOf(frames, rest.From), err
 	}, func(reached wire.Position, err error) {
-		s.at, s.busy, s.nextAt = reached, false, u.now+pause
 		if u.Store.Check(syncErr); u.isGivenUp(reached) {
-			s.at = u.State.GivenUp.Skip(reached)
+			reached, err = u.State.GivenUp.Skip(reached), nil
 		} else if err != nil {
 			u.reportDamageUnlessGap(reached, missing)
-			s.at = (reached.Segment() + 1).Start()
 		}
+		done(reached, err != nil)
 	})
 }

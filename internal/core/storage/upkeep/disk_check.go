@@ -1,0 +1,48 @@
+package upkeep
+
+import (
+	"time"
+
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// diskCheck reads all of the log that rests on the replicas' disks alone. The scrub may need a day to find damage there, and by
+// then the replica with the last good copy may have been removed.
+type diskCheck struct {
+	rest    *store.Range // What is left to read, or nil if nobody has asked. Each check has its own.
+	busy    bool
+	retryAt time.Duration
+}
+
+// BeginDiskCheck starts afresh, so that the outcome rests on no read from before the request.
+func BeginDiskCheck(u *Upkeep) { u.checking.rest = &store.Range{To: u.State.LogID.End} }
+
+// DiskCheck says how the latest check stands.
+func DiskCheck(u *Upkeep) wire.DiskCheck {
+	switch rest := u.checking.rest; {
+	case rest == nil:
+		return wire.DiskUnchecked
+	case rest.From < rest.To || u.LacksUnarchived():
+		return wire.DiskChecking
+	}
+	return wire.DiskSound
+}
+
+func (c *diskCheck) advance(u *Upkeep) {
+	rest := c.rest
+	if rest == nil || c.busy || u.now < c.retryAt {
+		return
+	}
+	rest.From = max(rest.From, u.Store.Manifest().First.Start(), u.State.Archived.Start())
+	readable := store.Range{From: rest.From, To: min(rest.To, u.settled())}
+	if readable.From >= readable.To {
+		return
+	}
+	c.busy = true
+	checkChunk(u, readable, u.config.ChunkBytes, func(next wire.Position, isBad bool) {
+		if rest.From, c.busy = next, false; isBad {
+			c.retryAt = u.now + u.config.Retry // It goes on from here, so the repair is read back too.
+		}
+	})
+}
