@@ -71,6 +71,46 @@ func TestARelayThatSurvivesItsRegionFoundsAClusterWhichStopsTheOldOne(t *testing
 	}
 }
 
+// Only replicas that are too few to elect a leader come back, so each must call on the standby itself.
+func TestAStandbyThatTakesOverDuringAPlannedMoveStopsTheOldReplicas(t *testing.T) {
+	t.Parallel()
+	c := cluster{localtest.Start(t, local.Options{Replicas: 3, Configure: func(settings *config.Config) {
+		inRegions(settings)
+		archiveNothing(settings) // An archive would tell them too.
+	}}), t}
+	old := c.Nodes()
+	moved := c.join("add")
+	standby := c.addRelays(1)[0]
+	c.appendLines(1, 25).done()
+	c.relayHas(standby, 25)
+	time.Sleep(3 * time.Second) // Nothing shows when each replica has heard of the relay, and saved that.
+	kill(old...)
+	kill(moved)
+	must(t, standby.Stop())
+
+	heir := standby.Config
+	heir.ID, heir.AnchorFile = 7, filepath.Join(t.TempDir(), "anchor")
+	standby.Config.Members = []config.Member{heir.Member}
+	must(t, standby.Config.Save(standby.ConfigPath))
+	forced := c.salvage(standby, "force-restart", risk)
+	heir.Cluster, heir.Members = forced.cluster, standby.Config.Members
+	standby.Config = heir
+	must(t, heir.Save(standby.ConfigPath))
+	run(t, "", "found", "--config", standby.ConfigPath, "--seed", forced.seed).done()
+	c.start(standby)
+	run(t, "new\n", "append", "--addr", heir.Addr, "--stream", "s").done()
+
+	for _, node := range old[:2] {
+		err := node.Start()
+		if err == nil {
+			err = node.Wait(patient(t))
+		}
+		if err == nil || !strings.Contains(err.Error(), replica.ErrSuperseded.Error()) {
+			t.Fatalf("%v ended with %v", node, err)
+		}
+	}
+}
+
 func TestAPlannedMoveToAnotherRegionLosesNothing(t *testing.T) {
 	t.Parallel()
 	load := cluster{localtest.Start(t, local.Options{Replicas: 3, Configure: inRegions}), t}.startLoad()

@@ -41,10 +41,25 @@ type rememberedRelay struct {
 	standby bool
 }
 
-// isStandby is for a relay in a zone with no replica. One that has just started may yet settle out of the replicas' sight.
+// isStandby is for a relay that may outlive a majority of the voters. One that has just started may yet settle out of the replicas' sight.
 func (t *Tree) isStandby(visit *wire.Visit) bool {
-	hasReplica := slices.ContainsFunc(t.census, func(cohort wire.Cohort) bool { return cohort.Tier == wire.ReplicaTier && cohort.Zone == visit.Zone })
-	return !hasReplica && visit.Zone != "" && !visit.Self.ID.IsGateway() && (isTop(visit) || visit.Source != 0 && t.HasFewRelays() || t.wasStandby(visit.Self.ID))
+	return visit.Zone != "" && !visit.Self.ID.IsGateway() && !t.hasMajorityIn(visit.Zone) &&
+		(isTop(visit) || visit.Source != 0 && t.HasFewRelays() || t.wasStandby(visit.Self.ID))
+}
+
+// hasMajorityIn reports whether most voters are known to be in a zone.
+func (t *Tree) hasMajorityIn(zone string) bool {
+	margin := 0
+	for _, member := range t.host.Members() {
+		switch {
+		case member.Learner:
+		case t.zones.Of(member.ID) == zone:
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin > 0
 }
 
 func (t *Tree) wasStandby(id wire.NodeID) bool {

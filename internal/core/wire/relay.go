@@ -67,7 +67,7 @@ type RelaySeen struct {
 	ID   NodeID
 	Peer string
 	Ago  time.Duration
-	// Standby says that its zone has no replica. After a disaster, a cluster that carries on from this one may be found there.
+	// Standby says that its zone has no majority of the voters. After a disaster, a cluster that carries on from this one may be found there.
 	Standby bool
 }
 
