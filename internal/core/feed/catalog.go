@@ -172,6 +172,7 @@ func (b *catalogBuilder) describeCluster() (work int) {
 	catalog.Lapsed = b.node.Roster.LapsedWithin(lapsedFor)
 	if b.request.LongLapsed {
 		catalog.Lapsed = b.node.Roster.LapsedWithin(longLapsedFor)
+		catalog.Departed = b.node.Roster.DepartedWithin(longLapsedFor)
 	}
 	for _, relay := range relays {
 		if b.node.Tree().HasFallenSilent(relay.ID) {

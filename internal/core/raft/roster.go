@@ -19,6 +19,7 @@ type Roster struct {
 	// reportedLast is where the log ended at the last two statuses, the older first.
 	reportedLast [2]wire.LogID
 	toldWhole    wire.Position
+	departures   []departure // The latest.
 }
 
 // peer describes the latest known run of another replica.

@@ -42,6 +42,7 @@ func (r *Replica) reviseDirectory() (everyone []wire.Member) {
 		return nil
 	}
 	if hasChanged {
+		r.node.Roster.NoteDepartures(r.members)
 		r.members, r.removals = members, removals
 		for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
 			if s := r.sessions[connection]; !s.rejected && (!slices.Equal(s.told.Members, members) || len(s.told.Removed) != removals) {

@@ -87,6 +87,7 @@ type Catalog struct {
 	Alive    []NodeID // This replica, those that it is in touch with, and the relays that have not fallen silent.
 	Zones    Zones
 	Lapsed   []NodeID // Replicas that it was in touch with until a few seconds ago.
+	Departed []NodeID // With LongLapsed, those that were members until a few seconds ago.
 	Readers  []NodeID // Followers and relays that are fit to take readers, each as often as its weight. Only the leader knows them.
 	Trimmed  bool     // The retention rule has deleted entries, so a partition may begin later than its start.
 	Expires  bool     // The cluster is set to give up its oldest entries, whichever topics they belong to.
@@ -219,6 +220,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	Each(c, &catalog.Alive, Uint)
 	catalog.Zones.Fields(c)
 	Each(c, &catalog.Lapsed, Uint)
+	Each(c, &catalog.Departed, Uint)
 	Each(c, &catalog.Readers, Uint)
 	c.Bool(&catalog.Trimmed)
 	c.Bool(&catalog.Listing)

@@ -148,6 +148,7 @@ func (c *Conn) describe(x *exchange, catalog *wire.Catalog, leader wire.NodeID, 
 	response.ControllerID = -1
 	if controller, found := findBroker(catalog, catalog.Leader); found {
 		response.ControllerID = controller.NodeID
+		response.Brokers = withDeparted(response.Brokers, catalog.Departed, controller.Host)
 	}
 	for _, view := range catalog.Topics {
 		topic := kmsg.NewMetadataResponseTopic()
@@ -171,6 +172,17 @@ func (c *Conn) describe(x *exchange, catalog *wire.Catalog, leader wire.NodeID, 
 		}
 		response.Topics = append(response.Topics, topic)
 	}
+}
+
+// withDeparted makes removed replicas look like dead ones, to a client that needs those listed. Their own addresses may be in
+// other hands by now, so each is given port 0 of a member's host, where nothing can listen.
+func withDeparted(brokers []kmsg.MetadataResponseBroker, departed []wire.NodeID, host string) []kmsg.MetadataResponseBroker {
+	for _, id := range departed {
+		if !slices.ContainsFunc(brokers, func(listed kmsg.MetadataResponseBroker) bool { return listed.NodeID == int32(id) }) {
+			brokers = append(brokers, kmsg.MetadataResponseBroker{NodeID: int32(id), Host: host})
+		}
+	}
+	return brokers
 }
 
 // findBroker finds a replica that has a Kafka door and is not known to be down. Tools visit every broker that they are
