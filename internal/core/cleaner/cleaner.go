@@ -6,6 +6,7 @@
 //   - compaction.go finds the partitions that are due, and compact.go is the job that keeps each key's last record.
 //   - collection.go takes the whole log's start through its stages: sample.go judges whether enough of it is dead, and collect.go is
 //     the job that copies the rest. Its segments are then deleted as under any rule, by package upkeep.
+//   - room.go says how much may be copied, and what happens when the disks run short.
 //
 // Jobs hold only snapshots. A removal is never undone, so a snapshot that is old merely keeps more.
 package cleaner
@@ -35,6 +36,7 @@ const (
 type Config struct {
 	Node       wire.NodeID
 	HasArchive bool
+	Retains    bool // The disks drop old segments by themselves, so room comes back without a collection.
 
 	SegmentBytes, PackBytes int
 	Keys                    int // That one compaction holds in memory.
@@ -82,6 +84,8 @@ type Cleaner struct {
 	// unfitUntil follows a read that failed. The replica takes no order meanwhile, so another gets to try.
 	unfitUntil time.Duration
 	complainAt time.Duration
+	// outgrewAt is the last removal at the time when a collection proved too large for the last room.
+	outgrewAt  wire.Position
 	compaction compaction
 	collection collection
 	starts     starts

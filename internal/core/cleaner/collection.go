@@ -1,6 +1,7 @@
 package cleaner
 
 import (
+	"math"
 	"time"
 
 	"tideline/internal/core/base/notice"
@@ -36,6 +37,10 @@ type collection struct {
 	awaitedBase string // The stream in that slot, if its base must move first.
 	sealBefore  wire.Segment
 	pass        *pass
+
+	inLastRoom bool // It began when no other was left.
+	progress   progress
+	progressAt time.Duration
 }
 
 func (k *collection) advance(c *Cleaner) {
@@ -48,6 +53,9 @@ func (k *collection) advance(c *Cleaner) {
 		case abandoned:
 			*k = collection{sampleAt: k.sampleAt, resumeAt: c.now + c.config.period()}
 		}
+	}
+	if k.pass != nil && k.isStarved(c) {
+		k.giveUp(c)
 	}
 	switch {
 	case c.now < k.resumeAt:
@@ -121,8 +129,10 @@ func (k *collection) sample(c *Cleaner) {
 		}
 		if k.stage = resting; err != nil {
 			k.sampledTo, c.unfitUntil = 0, c.now+2*leasePeriods*c.config.period()
-		} else if cut := k.chooseCut(c, job); cut > 0 {
+		} else if cut, erasures := k.chooseCut(c, job); cut > 0 {
 			k.stage, k.pass = opening, c.newPass("", cut.Start())
+			k.pass.head.Erasures, k.pass.writer.Template.Erasures = erasures, erasures
+			k.inLastRoom, k.progressAt = c.order.Room == 0, c.now
 			k.pass.writer.Flush(nil)
 			return
 		}
@@ -130,29 +140,35 @@ func (k *collection) sample(c *Cleaner) {
 	})
 }
 
-// chooseCut returns 0 if there is to be no collection.
-func (k *collection) chooseCut(c *Cleaner, sampled *sampling) wire.Segment {
+// chooseCut returns 0 if there is to be no collection. It also says how many erasures will have been collected after it.
+func (k *collection) chooseCut(c *Cleaner, sampled *sampling) (cut wire.Segment, erasures uint64) {
 	log, segmentBytes := &c.State.Summary, int64(c.config.SegmentBytes)
-	cut, weight := sampled.bestCut()
+	cut, weight := sampled.bestCut(math.MaxInt64)
+	erasures = log.Cleaning.Erasures.Count()
 	switch all := sampled.total(); {
 	case log.Cleaning.Erasures.Count() > log.Cleaning.Erasures.Collected:
 		cut, weight = log.LogID.End.Segment()+1, all
 	case len(log.Consents) > 0:
-		return 0 // Under delete_old the log's size is bounded as it is.
+		return 0, 0 // Under delete_old the log's size is bounded as it is.
 	case log.Cleaning.LastDeletion > log.Deleted.Start() && all.live <= smallLogSegments*segmentBytes:
 		cut, weight = max(cut, log.Cleaning.LastDeletion.Segment()+1), all
 	case weight.dead < segmentBytes/2 || cut <= log.Deleted:
-		return 0
+		return 0, 0
 	}
-	if needed := weight.live + weight.live/2; c.Room() < needed {
-		k.sampledTo = 0
-		c.complain("removed entries keep their room, and erasures wait, until the disks have %d MiB free for a copy of the live ones", needed>>20+1)
-		return 0
+	// The last room cannot be spent on sealing segments early.
+	if most := c.mostToCopy(); weight.live > most || c.isDownToLastRoom() && cut > log.LogID.End.Segment() {
+		needed := max(weight.live+weight.live/2, weight.live+lastRoomSegments*segmentBytes)
+		// A shorter cut may make the room for this one.
+		k.sampledTo, erasures = 0, log.Cleaning.Erasures.Collected
+		if cut, weight = sampled.bestCut(most); weight.dead < segmentBytes/2 || cut <= log.Deleted || len(log.Consents) > 0 {
+			c.complain("removed entries keep their room, and erasures wait, until the disks have %d MiB free for a copy of the live ones", needed>>20+1)
+			return 0, 0
+		}
 	}
 	for log.GivenUp.Overlaps(cut.Start()-1, cut.Start()) {
 		cut++ // Only the frame after a loss says which indexes it took.
 	}
-	return cut
+	return cut, erasures
 }
 
 func (k *collection) copy(c *Cleaner) {

@@ -43,7 +43,7 @@ func (c *Cleaner) lead() {
 		}
 		l.worker, l.heardAt = followers[(slices.Index(followers, l.worker)+1)%len(followers)], c.now
 	}
-	c.tell(l.worker, &wire.CleanOrder{Present: c.Present(), Applied: l.applied})
+	c.tell(l.worker, &wire.CleanOrder{Present: c.Present(), Applied: l.applied, Room: c.roomForPacks()})
 	l.orderAt, l.applied = c.now+c.config.period(), c.State.LogID.End
 }
 
@@ -93,12 +93,11 @@ func (c *Cleaner) Propose(planner *state.Planner, propose func(*wire.Pack)) bool
 
 func (c *Cleaner) admits(pack *wire.Pack, planner *state.Planner) bool {
 	cleaning := &c.State.Cleaning
-	room, isKnown := c.Node.Space.Headroom()
 	switch {
 	case cleaning.IsStale(pack, c.State.Base(pack.Stream), c.State.Deleted) || cleaning.Has(pack):
 		return false
-	case isKnown && room < int64(c.config.SegmentBytes):
-		return false // The last of the room is for appends.
+	case c.roomForPacks() == 0 && !c.mayUseLastRoom(pack):
+		return false
 	case pack.Rebase == nil:
 		return true
 	case pack.Stream == "":

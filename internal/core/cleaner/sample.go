@@ -1,6 +1,8 @@
 package cleaner
 
 import (
+	"cmp"
+
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/storage/store"
@@ -17,12 +19,12 @@ func (w *weight) add(more weight) { w.live, w.dead = w.live+more.live, w.dead+mo
 
 // scaledTo has the same proportions. What shows neither kind is neither worth freeing nor a cost to copy.
 func (w weight) scaledTo(bytes int64) weight {
-	const precision = 1 << 10
 	if w == (weight{}) {
 		return w
 	}
-	dead := bytes / precision * (w.dead * precision / (w.live + w.dead))
-	return weight{bytes - dead, dead}
+	const precision = 1 << 16
+	live := bytes * (w.live * precision / (w.live + w.dead)) / precision
+	return weight{live, bytes - live}
 }
 
 // sampling is the job that estimates how much of the log is dead. To count instead would be work for every append, or every trim.
@@ -44,44 +46,76 @@ type stretch struct {
 }
 
 func (s *sampling) run(reader *store.Reader) error {
-	for i := range s.stretches {
-		one, seen := &s.stretches[i], weight{}
-		at, budget := one.sampled.Start(), s.readBytes
-		for budget > 0 && reader.GivenUp.Skip(at) < min(one.until.Start(), one.end) {
-			frames, err := store.Scanner{Reader: reader, ChunkBytes: budget}.Frames(reader.GivenUp.Skip(at))
-			if err != nil {
-				return err
-			}
-			for _, frame := range frames {
-				seen.add(s.weighFrame(frame))
-				at, budget = frame.End(), budget-frame.SlotBytes()
-			}
-		}
-		one.weight = seen.scaledTo(one.bytes)
+	isLost, err := s.cleaning.Whole.IsLost(reader, reader.GivenUp, 0)
+	if s.base = (weight{live: int64(s.cleaning.Whole.Bytes)}); !isLost && err == nil {
+		err = s.weighBase(reader)
 	}
-	if isLost, err := s.cleaning.Whole.IsLost(reader, reader.GivenUp, 0); isLost || err != nil {
-		s.base = weight{live: int64(s.cleaning.Whole.Bytes)}
-		return err
+	for i := 0; err == nil && i < len(s.stretches); i++ {
+		err = s.weighStretch(reader, &s.stretches[i])
 	}
-	return s.weighBase(reader)
+	return err
 }
 
-func (s *sampling) weighFrame(frame wire.Frame) (w weight) {
-	_ = frame.Walk(func(d wire.Delivery) { // A committed frame parses.
-		w.add(s.weighBatch(d.Stream, d.Batch.Offset(), d.Batch.Count(), int64(len(d.Batch))))
-	}, func(command wire.Command) {
-		pack, isPack := command.(*wire.Pack)
-		if !isPack {
-			return
+// sample is what has been read of a stretch.
+type sample struct {
+	weight
+	unpublished int64 // The bytes that transactions staged, less those that they published.
+}
+
+// isLopsided reports whether it has seen too much of one side of transactions. Their batches are in the log twice, first staged, which
+// no collection copies, and then published. So a sample that is shorter than a transaction says nothing of the rest of its segment.
+func (s *sample) isLopsided() bool {
+	const tolerance = 16
+	return max(s.unpublished, -s.unpublished) > (s.live+s.dead)/tolerance
+}
+
+func (s *sampling) weighStretch(reader *store.Reader, one *stretch) error {
+	var seen sample
+	at, budget := reader.GivenUp.Skip(one.sampled.Start()), s.readBytes
+	for at < min(one.until.Start(), one.end) && (budget > 0 || seen.isLopsided() && at.Within() > 0) {
+		frames, err := store.Scanner{Reader: reader, ChunkBytes: cmp.Or(max(budget, 0), s.readBytes)}.Frames(at)
+		if err != nil {
+			return err
 		}
-		base := s.fates.of(pack.Stream).base
-		if base != nil && pack.Pass == base.Pass || pack.Pass == s.cleaning.Whole.Pass || pack.Pass == s.cleaning.Compaction.Pass {
-			w.live += int64(len(pack.Data))
-		} else {
-			w.dead += int64(len(pack.Data))
+		for _, frame := range frames {
+			s.weighFrame(frame, &seen)
+			at, budget = reader.GivenUp.Skip(frame.End()), budget-frame.SlotBytes()
+		}
+	}
+	one.weight = seen.scaledTo(one.bytes)
+	return nil
+}
+
+func (s *sampling) weighFrame(frame wire.Frame, seen *sample) {
+	_ = frame.Walk(func(d wire.Delivery) { // A committed frame parses.
+		seen.add(s.weighBatch(d.Stream, d.Batch.Offset(), d.Batch.Count(), int64(len(d.Batch))))
+	}, func(command wire.Command) {
+		switch command := command.(type) {
+		case *wire.ChangeTxn:
+			seen.dead += int64(len(command.Staged.Batch))
+			seen.unpublished += int64(len(command.Staged.Batch))
+		case *wire.Append:
+			if command.Rider != nil && command.Rider.Txn != nil {
+				for _, part := range command.Batches {
+					seen.unpublished -= int64(len(part.Batch))
+				}
+			}
+		case *wire.Pack:
+			seen.add(s.weighPack(command))
 		}
 	})
-	return w
+}
+
+func (s *sampling) weighPack(pack *wire.Pack) weight {
+	if pack.Pass == s.cleaning.Whole.Pass {
+		return s.base.scaledTo(int64(len(pack.Data)))
+	}
+	fate := s.fates.of(pack.Stream)
+	isInBase := fate.base != nil && pack.Pass == fate.base.Pass && fate.start < fate.compactedTo()
+	if isInBase || pack.Pass == s.cleaning.Compaction.Pass {
+		return weight{live: int64(len(pack.Data))}
+	}
+	return weight{dead: int64(len(pack.Data))}
 }
 
 func (s *sampling) weighBatch(stream string, first wire.Offset, count int, bytes int64) weight {
@@ -129,11 +163,11 @@ func (s *sampling) weighBase(source index.Source) error {
 }
 
 // bestCut is where a collection frees the most beyond what it copies, and its weight. The cut is 0 if none frees more than it copies. So
-// each byte that is removed pays for at most one that is copied.
-func (s *sampling) bestCut() (cut wire.Segment, best weight) {
+// each byte that is removed pays for at most one that is copied. It copies no more than mostLive.
+func (s *sampling) bestCut(mostLive int64) (cut wire.Segment, best weight) {
 	sum := s.base
 	for _, one := range s.stretches {
-		if sum.add(one.weight); sum.dead-sum.live > best.dead-best.live && one.until.Start() <= one.end {
+		if sum.add(one.weight); sum.dead-sum.live > best.dead-best.live && sum.live <= mostLive && one.until.Start() <= one.end {
 			cut, best = one.until, sum
 		}
 	}

@@ -14,7 +14,7 @@ func newCleaner(p *parts, random *rand.Rand) *cleaner.Cleaner {
 	// A deposed leader's log can be ahead by what is uncommitted, and a segment may end when it is half full.
 	uncommitted := 2*limits.UncommittedBytes/limits.SegmentBytes + 1
 	return cleaner.New(cleaner.Config{
-		Node: p.config.Node, HasArchive: p.config.HasArchive, Pause: p.config.Timing.CleanPause,
+		Node: p.config.Node, HasArchive: p.config.HasArchive, Retains: p.config.retains(), Pause: p.config.Timing.CleanPause,
 		SegmentBytes: limits.SegmentBytes, PackBytes: limits.PackBytes, Keys: limits.CleanerKeys,
 		TaintedSegments: 1 + store.MostReused + uncommitted,
 	}, cleaner.Parts{
@@ -29,9 +29,11 @@ func newCleaner(p *parts, random *rand.Rand) *cleaner.Cleaner {
 }
 
 // sealPack gives the cleaner's next pack a frame, and reports whether there was one.
-func (r *router) sealPack(reserved int) bool {
+func (r *router) sealPack(hasRoom bool, reserved int) bool {
 	wanted := r.cleaner.WantedRoom()
-	return wanted > 0 && wanted <= reserved && r.drafter.round == nil && !r.state.IsLent() && r.cleaner.Propose(r.writes.planner, func(pack *wire.Pack) {
+	// Like an abort, a pack may be what frees full disks. The cleaner admits only such ones then.
+	fits := wanted <= reserved || !hasRoom && reserveAdmitsAborts(r, wanted)
+	return wanted > 0 && fits && r.drafter.round == nil && !r.state.IsLent() && r.cleaner.Propose(r.writes.planner, func(pack *wire.Pack) {
 		next := r.writes.newRound()
 		next.flight = r.writes.window.Begin(r.now)
 		next.plan.Commands = append(next.plan.Commands, pack)

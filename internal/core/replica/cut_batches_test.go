@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/check/knownbug"
@@ -16,25 +16,36 @@ import (
 	"tideline/internal/sim/disk"
 )
 
-// inZstd is the batch that a Kafka producer would send for these records.
-func inZstd(t *testing.T, records []wire.Record) wire.Batch {
+// compressed is the batch that a Kafka producer would send for these records.
+func compressed(t *testing.T, codec compression.Codec, records []wire.Record) wire.Batch {
 	const lengthEnd, checksumAt, checksumEnd = 12, 17, 21
 	var batch kmsg.RecordBatch
 	check(t, batch.ReadFrom(wire.NewBatch(records...)))
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
-	check(t, err)
-	batch.Records, batch.Attributes = encoder.EncodeAll(batch.Records, nil), int16(compression.Zstd)
+	if batch.Attributes = int16(codec); codec == compression.Zstd {
+		batch.Records = compression.AppendZstd(nil, batch.Records)
+	} else {
+		batch.Records = s2.EncodeSnappyBest(nil, batch.Records)
+	}
 	batch.Length = int32(wire.BatchHeaderBytes - lengthEnd + len(batch.Records))
 	encoded := batch.AppendTo(nil)
 	binary.BigEndian.PutUint32(encoded[checksumAt:], wire.Checksum(encoded[checksumEnd:]))
 	return encoded
 }
 
-// Each batch repeats a value that is longer than gzip's window. The archive is away, so that the erasure stays unfinished.
 func TestBatchesThatAnErasureCutsStillFitTheirMessage(t *testing.T) {
 	t.Parallel()
+	readCutBatches(t, compression.Zstd, t.Errorf)
+}
+
+func TestSnappyBatchesThatAnErasureCutsStillFitTheirMessage(t *testing.T) {
+	t.Parallel()
+	readCutBatches(t, compression.Snappy, knownbug.Expect(t, "cleaning-9").Errorf)
+}
+
+// Each batch repeats a value that is longer than gzip's window. The archive is away, so that the erasure stays unfinished.
+func readCutBatches(t *testing.T, codec compression.Codec, fail func(string, ...any)) {
 	const batches, copies = 6, 200
-	bug, archive := knownbug.Expect(t, "cleaning-9"), disk.NewArchive(1)
+	archive := disk.NewArchive(1)
 	c := newTrio(t, archive)
 	for i := range c.configs {
 		c.configs[i].Limits.SegmentBytes, c.configs[i].Limits.CacheBytes = 1<<20, 1<<20
@@ -44,7 +55,7 @@ func TestBatchesThatAnErasureCutsStillFitTheirMessage(t *testing.T) {
 	archive.Before = func(disk.Operation) error { return disk.ErrDevice }
 	value, erasure := make([]byte, 36_000), &wire.TopicRequest{Action: wire.EraseStream, Name: "mail"}
 	rand.NewChaCha8([32]byte{}).Read(value)
-	batch := inZstd(t, slices.Repeat([]wire.Record{{Value: value}}, copies))
+	batch := compressed(t, codec, slices.Repeat([]wire.Record{{Value: value}}, copies))
 	for n := range wire.Offset(batches) {
 		c.do(t, &wire.AppendRequest{Append: wire.Append{Batches: []wire.StreamBatch{{Stream: "mail", Batch: slices.Clone(batch)}}}})
 		erasure.Ranges = append(erasure.Ranges, wire.OffsetRange{From: n*copies + 1, Until: n*copies + 2})
@@ -57,7 +68,7 @@ func TestBatchesThatAnErasureCutsStillFitTheirMessage(t *testing.T) {
 			if entries, ok := reply.(*wire.Entries); ok {
 				entries.Settle()
 				if isDone = entries.Done(); len(entries.Data) > wire.MaxMessageBytes {
-					bug.Errorf("a message has %d bytes, and clients take %d", len(entries.Data), wire.MaxMessageBytes)
+					fail("a message has %d bytes, and clients take %d", len(entries.Data), wire.MaxMessageBytes)
 				}
 			}
 		}

@@ -273,6 +273,24 @@ func TestAWideAppendHoldsUpNoWriteWhenTheDisksFill(t *testing.T) {
 	}
 }
 
+// The leader finds its disk full only as the first append ends the segment, with the wide one next in line.
+func TestAWideAppendIsAnsweredWhenOnlyTheLeadersDiskFills(t *testing.T) {
+	t.Parallel()
+	c := newCramped(t)
+	c.growTo(6, crampedSegment/2)
+	leader := int(c.leader().Node - 1)
+	c.fill(leader)
+	wide := lockstep.Append("", 0, "s", nil)
+	for i := range 3 * replica.DefaultLimits().WideBatches {
+		wide.Batches = append(wide.Batches, lockstep.Append("", 0, fmt.Sprint(i), nil).Batches...)
+	}
+	start := c.Now()
+	_, err := c.Write(lockstep.Append("", 0, "s", make([]byte, crampedSegment/2)), wide, lockstep.Append("", 0, "s", nil))
+	if waited := c.Now() - start; err != nil || waited > time.Second || !c.Members[leader].Status().DiskFull {
+		t.Errorf("the answers took %v, and the disk is full: %v, %v", waited, c.Members[leader].Status().DiskFull, err)
+	}
+}
+
 // The leader's segments would overrun files of the followers' own size.
 func TestABurstDoesNotUseUpTheReserveOfFollowersWithSmallerFiles(t *testing.T) {
 	t.Parallel()

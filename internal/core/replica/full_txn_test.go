@@ -81,7 +81,9 @@ func unpublishedOnFullDisks(t *testing.T, batchBytes int) wire.Index {
 	}
 	check(t, c.Wait(time.Second))
 	before := c.leader().Entries
-	c.leaveRoom(0, 0, 1, 2) // Other files take the rest, and no replica has measured that yet.
+	for _, disk := range c.disks {
+		disk.Capacity = 1 // Other files take the rest, and all that is freed later. No replica has measured that yet.
+	}
 	results, err = c.Write(&wire.TxnRequest{Action: wire.CommitTxn, TxnRef: txn, Streams: []string{"s"}})
 	if check(t, err); results[0].Index != wire.Index(txn.Producer.ID) {
 		t.Fatalf("the commit was not decided: %+v", results[0])

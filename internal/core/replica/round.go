@@ -130,7 +130,7 @@ func (r *router) sealRound() bool {
 		return true
 	}
 	reserved := max(r.node.Space.ForWrites()-r.drafter.bytes, 0)
-	if hasRoom && (r.sealPack(reserved) || reserved > 0 && r.turnRows()) {
+	if r.sealPack(hasRoom, reserved) || hasRoom && reserved > 0 && r.turnRows() {
 		return true
 	}
 	chores, size := r.chores(hasRoom && reserved > 0), 0

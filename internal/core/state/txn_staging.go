@@ -13,6 +13,13 @@ func (p TxnPlan) stage(request *wire.AppendRequest, hasRoom bool) Decision {
 	row := p.txn(wire.WithOwner(rider.Name, request.Owner))
 	stream := row.stream(part.Stream)
 	if answer := p.judgeBatch(&row, &stream, request); answer != nil {
+		// The batch before a gap was most likely refused for want of room too.
+		switch isGap := answer.Code == wire.SequenceGap; {
+		case isGap && !hasRoom:
+			return RefuseFull()
+		case isGap && p.lacksRoomFor(&row, part.Batch):
+			answer = p.refuseUnpublishable()
+		}
 		return Decision{Result: *answer}
 	}
 	// Others' entries may come first, but nothing can take the stream's end back. So this is exact for a sole writer.
@@ -55,7 +62,7 @@ func (p TxnPlan) judgeBatch(row *txn, stream *txnStream, request *wire.AppendReq
 			"commit more often", wire.MaxTxnBytes, row.weight+int(rider.Weight)))
 	case row.staged == wire.MaxTxnBatches:
 		return new(refusal(wire.Invalid, "a transaction has at most %d batches: let them grow larger, or commit more often", wire.MaxTxnBatches))
-	case p.needsPieces(row) && !p.hasRoomToPublish(row.bytes+int64(len(request.Batches[0].Batch))):
+	case p.lacksRoomFor(row, request.Batches[0].Batch):
 		return p.refuseUnpublishable()
 	case p.isNewStream(stream.name) && !isGrantedPartition(p.Planner, stream.name):
 		if refusal := p.checkQuota(request.Owner, streamCharge(stream.name)); refusal != nil {
@@ -63,6 +70,10 @@ func (p TxnPlan) judgeBatch(row *txn, stream *txnStream, request *wire.AppendReq
 		}
 	}
 	return p.checkPolicies(request, request.Batches)
+}
+
+func (p TxnPlan) lacksRoomFor(row *txn, batch wire.Batch) bool {
+	return p.needsPieces(row) && !p.hasRoomToPublish(row.bytes+int64(len(batch)))
 }
 
 // judgeRetry answers a batch that does not have the next number.

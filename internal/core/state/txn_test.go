@@ -114,6 +114,7 @@ func TestALargeTransactionIsNeitherStagedNorDecidedBeyondTheRoomToPublishIt(t *t
 	c.stage(wire.OK, "in", 0, value)
 	c.stage(wire.OK, "in", 1, value)
 	c.stage(wire.DiskFull, "in", 2, value)
+	c.stage(wire.DiskFull, "in", 3, value) // It was sent behind that one, and is not out of order.
 	txns.SetHeadroom(20_000, true)
 	c.step(wire.DiskFull, wire.CommitTxn)
 	txns.SetHeadroom(30_000, true)

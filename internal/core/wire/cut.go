@@ -37,7 +37,7 @@ type Section struct {
 // Cut divides a batch of the log by what judge makes of each record. Kafka would keep one batch with gaps in its offsets. Here every
 // batch stays dense, so that an entry's index and offset follow from its place in it.
 //
-// A batch that loses nothing is given as it is. Any other's sections name no producer, and are in gzip if it was compressed.
+// A batch that loses nothing is given as it is. Any other's sections name no producer, and are compressed if it was.
 // Their times stay relative to the batch's, so no record grows, and a section is within every limit that the batch was.
 func (b Batch) Cut(judge func(Offset, *RawRecord) Cause, visit func(Section)) error {
 	records, err := b.Expand()
@@ -84,7 +84,12 @@ func (b *BatchBuilder) finishLike(original Batch) Batch {
 	if !original.Compressed() || b.Size() < leastBytes {
 		return b.Finish()
 	}
-	b.batch = compression.AppendGzip(make([]byte, BatchHeaderBytes), b.batch[BatchHeaderBytes:])
-	binary.BigEndian.PutUint16(b.batch[batchAttributesAt:], uint16(compression.Gzip))
+	codec, compress := compression.Gzip, compression.AppendGzip
+	// Only zstd finds repeats far beyond gzip's window. Whoever could read the original can read this.
+	if compression.Codec(binary.BigEndian.Uint16(original[batchAttributesAt:])&batchCodecMask) == compression.Zstd {
+		codec, compress = compression.Zstd, compression.AppendZstd
+	}
+	b.batch = compress(make([]byte, BatchHeaderBytes), b.batch[BatchHeaderBytes:])
+	binary.BigEndian.PutUint16(b.batch[batchAttributesAt:], uint16(codec))
 	return b.Finish()
 }

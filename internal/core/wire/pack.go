@@ -43,6 +43,7 @@ type Compaction struct {
 type CleanOrder struct {
 	Present int64    // A time that a majority's clocks have reached, or 0.
 	Applied Position // What a replica that keeps up has applied by now.
+	Room    int64    // About how many bytes of packs a majority can take, or 0 if only its last room is left.
 }
 
 // CleanReport accepts a CleanOrder.
@@ -98,6 +99,7 @@ func (r *Rebase) Fields(c *Codec) {
 func (o *CleanOrder) Fields(c *Codec) {
 	Int(c, &o.Present)
 	Uint(c, &o.Applied)
+	Int(c, &o.Room)
 }
 
 func (r *CleanReport) Fields(c *Codec) { Uint(c, &r.Seal) }

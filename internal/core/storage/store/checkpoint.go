@@ -55,6 +55,17 @@ func (k Checkpoint) ReserveNext(disk Disk, size int) error {
 	return disk.SyncDirectory()
 }
 
+// ShrinkFiles frees what lies beyond a size in both files, apart from what this checkpoint needs. No manifest may name another.
+func (k Checkpoint) ShrinkFiles(disk Disk, size int) error {
+	for _, file := range []Checkpoint{k, k.spare()} {
+		err := disk.Shrink(file.name(), int64(wire.WholeBlocks(max(size, file.usedBytes()))))
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
 // CheckpointReserveBytes is the room that is reserved for the state to grow, so that it can still be saved on a full disk.
 const CheckpointReserveBytes = 1 << 20
 

@@ -128,14 +128,15 @@ func (u *Upkeep) checkpoint() {
 	})
 }
 
-// reserveCheckpoint keeps the spare file larger than the state. Retention frees only what lies before the checkpoint, so a disk
+// reserveCheckpoint keeps the spare file larger than the state. Retention and collections free only what lies before the checkpoint, so a disk
 // that other files have filled must still be able to save the next.
 func (u *Upkeep) reserveCheckpoint() {
 	k, current := &u.checkpoints, u.Store.Manifest().Checkpoint
 	stateBytes := max(u.State.SnapshotBytes(), int(current.Length))
 	k.noteGrowth(u.now, stateBytes, current)
-	growth, spare := store.CheckpointReserveBytes+stateBytes/8, 1-current.File
-	if !u.config.dropsSegments() || stateBytes+growth/2 <= k.reserved[spare] {
+	growth, spare := reserveFor(stateBytes), 1-current.File
+	mayCollect := u.State.Cleaning.LastRemoval > 0 && !u.config.Node.IsGateway()
+	if !u.config.dropsSegments() && !mayCollect || stateBytes+growth/2 <= k.reserved[spare] {
 		return
 	}
 	if u.now < k.reserveAt || !u.spareFileFree() || !u.Store.HasSpareRoom() {
@@ -152,6 +153,29 @@ func (u *Upkeep) reserveCheckpoint() {
 			return
 		}
 		k.reserved[spare] = size
+	})
+}
+
+// reserveFor is how much a state may grow by before its file must.
+func reserveFor(stateBytes int) int { return store.CheckpointReserveBytes + stateBytes/8 }
+
+// shrink gives back the room of a state that was far larger, as one is while a large transaction is open. The files keep their reserve.
+func (k *checkpoints) shrink(u *Upkeep) {
+	current := u.Store.Manifest().Checkpoint
+	size := max(u.State.SnapshotBytes(), int(current.Length))
+	size += reserveFor(size)
+	if max(k.largest[0], k.largest[1], k.reserved[0], k.reserved[1]) <= 2*size || !u.spareFileFree() {
+		return
+	}
+	k.writing = true
+	store.Start(u.Jobs, store.JobCheckpoint, func(devices store.Devices) (struct{}, error) {
+		return struct{}{}, current.ShrinkFiles(devices.Disk, size)
+	}, func(_ struct{}, err error) {
+		k.writing = false
+		u.Store.Check(err)
+		for file := range k.largest {
+			k.largest[file], k.reserved[file] = min(k.largest[file], size), min(k.reserved[file], size)
+		}
 	})
 }
 

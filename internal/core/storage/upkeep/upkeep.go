@@ -203,6 +203,7 @@ func (u *Upkeep) Advance() {
 	u.install()
 	u.checkpoint()
 	u.reserveCheckpoint()
+	u.checkpoints.shrink(u)
 	u.dropper.dropOld()
 	u.saveHints()
 	u.sender.sendSnapshots()
