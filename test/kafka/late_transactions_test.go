@@ -160,32 +160,33 @@ func TestKafkaJSMayMoveWithoutARetryLongAfterAnAbort(t *testing.T) {
 	}
 }
 
+func leadersOf(lines []line, topic string) map[int32]bool {
+	named := map[int32]bool{}
+	for _, l := range lines {
+		response := l.ask(&kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: &topic}}})
+		named[response.(*kmsg.MetadataResponse).Topics[0].Partitions[0].Leader] = true
+	}
+	return named
+}
+
 // sarama asks any node who leads, and would be refused once at each that it was sent to. It may not reach them all.
 func TestAfterAnAbortSaramaIsSentToWhereItAddedItsPartitions(t *testing.T) {
 	c := startCluster(t)
 	c.createTopic("other", 1)
 	p, lines := c.beginAfterAbort(2), c.dialAsSarama()
-	leadersOf := func(topic string) map[int32]bool {
-		named := map[int32]bool{}
-		for _, l := range lines {
-			response := l.ask(&kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: &topic}}})
-			named[response.(*kmsg.MetadataResponse).Topics[0].Partitions[0].Leader] = true
-		}
-		return named
-	}
 	for i, node := range c.Nodes() {
 		p.end(false)
 		p.control = lines[i]
 		p.control.ask(p.begin)
-		if got := leadersOf("out"); len(got) != 1 || !got[int32(node.ID())] {
+		if got := leadersOf(lines, "out"); len(got) != 1 || !got[int32(node.ID())] {
 			t.Errorf("it reached node %d, and is sent to %v", node.ID(), got)
 		}
 	}
-	if got := leadersOf("other"); len(got) != len(lines) {
+	if got := leadersOf(lines, "other"); len(got) != len(lines) {
 		t.Errorf("only %v named themselves for another topic", got)
 	}
 	time.Sleep(3 * time.Second)
-	if got := leadersOf("out"); len(got) != len(lines) {
+	if got := leadersOf(lines, "out"); len(got) != len(lines) {
 		t.Errorf("only %v name themselves again, so a client that cannot reach them is stuck", got)
 	}
 }
@@ -221,4 +222,43 @@ func TestSaramaGoesOnAfterAborts(t *testing.T) {
 		}
 	}
 	c.requireValues("out", want...)
+}
+
+// A request for metadata does not say whose it is, so others are sent there too, and may not reach that node.
+func TestNobodyIsSentToACoordinatorOnceItsPartitionsHaveHadABatch(t *testing.T) {
+	c := startCluster(t)
+	p, lines := c.beginAfterAbort(2), c.dialAsSarama()
+	for partition, want := range []int{1, len(lines)} {
+		p.control.ask(p.produce(int32(partition), 1, "v"))
+		if got := leadersOf(lines, "out"); len(got) != want {
+			t.Errorf("after a batch for partition %d, clients are sent to %v", partition, got)
+		}
+	}
+}
+
+// kafkajs does not look for a group's coordinator again.
+func TestTheFirstGroupsTakeOffsetsWhereKafkaJSWasToldToSendThem(t *testing.T) {
+	bug, c := knownbug.Expect(t, "b-regress-2"), startCluster(t)
+	p, groups := c.beginAfterAbort(1), strings.Split("abcdefghijkl", "")
+	told := map[string]int32{}
+	for _, group := range groups {
+		told[group] = p.control.ask(&kmsg.FindCoordinatorRequest{CoordinatorKey: group}).(*kmsg.FindCoordinatorResponse).NodeID
+	}
+	lines := map[int32]line{}
+	for _, node := range c.Nodes() {
+		lines[int32(node.ID())] = c.dial(node)
+		lines[int32(node.ID())].ask(p.begin)
+	}
+	for _, group := range groups {
+		request := p.offsets().(*kmsg.TxnOffsetCommitRequest)
+		request.Group = group
+		switch code := lines[told[group]].ask(request).(*kmsg.TxnOffsetCommitResponse).Topics[0].Partitions[0].ErrorCode; code {
+		case 0:
+		case kerr.NotCoordinator.Code:
+			bug.Errorf("group %s has moved, though no node came or went", group)
+		default:
+			t.Errorf("group %s got code %d", group, code)
+		}
+		time.Sleep(300 * time.Millisecond)
+	}
 }

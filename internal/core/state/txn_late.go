@@ -32,7 +32,8 @@ func (t *txn) doubtedAmong(streams []string) string {
 	return ""
 }
 
-// TxnDoorAt is TxnAt, but the ID has a name only if its door still counts.
+// TxnDoorAt is TxnAt, but the ID has a name only if its door still counts. Its streams are those that have yet to pass the abort,
+// since whoever else asks about them is sent to that door too, and may not reach it.
 func TxnDoorAt(s *State, slot uint64, user string, now int64) (door wire.TxnDoor, view wire.TxnView, found bool) {
 	if slot >= uint64(s.txns.used) {
 		return door, view, false
@@ -42,5 +43,6 @@ func TxnDoorAt(s *State, slot uint64, user string, now int64) (door wire.TxnDoor
 		return door, view, true
 	}
 	view, found = s.TxnAt(slot, user)
+	view.Streams = slices.DeleteFunc(view.Streams, row.value.hasPassedAbort)
 	return row.value.door, view, found
 }

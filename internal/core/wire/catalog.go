@@ -92,7 +92,8 @@ type Catalog struct {
 	Trimmed  bool     // The retention rule has deleted entries, so a partition may begin later than its start.
 	Expires  bool     // The cluster is set to give up its oldest entries, whichever topics they belong to.
 
-	// TxnDoor is the node of a recent ExtendTxnAt, in an open transaction of the user's that has one of the Topics. Or it is 0.
+	// TxnDoor is the node of a recent ExtendTxnAt, in an open transaction of the user's that has a partition of the Topics
+	// with no batch since the abort. Or it is 0.
 	TxnDoor NodeID
 
 	Rescues      []Rescue
