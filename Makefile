@@ -12,9 +12,6 @@ CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # The fixed seeds. They are few on a small machine: a hundred for each core.
 SEEDS ?= 1..$(shell echo $$((100 * $(CORES))))
 
-# With --kafka, seed 2515 shows the known issue seeds-4. TestAppendsResumeInAnOverloadWithKafkaClients runs it instead.
-KAFKA_SEEDS = $(shell echo $(SEEDS) | awk -F '[.][.]' '{ print ($$1 < 2515 && 2515 < $$2 ? $$1 "..2514 2516.." $$2 : $$0) }')
-
 # Each commit also tries 64 seeds of its own. Outside a repository they are derived from the source instead.
 REVISION = git rev-parse HEAD 2>/dev/null || find client cmd internal -name '*.go' | LC_ALL=C sort | xargs cat
 NEW_SEEDS ?= $(shell ($(REVISION)) | cksum | { read -r sum _; echo $$((sum * 64 + 1))..$$((sum * 64 + 64)); })
@@ -123,7 +120,7 @@ sweep: build
 	bin/tideline sim --seeds $(NEW_SEEDS) --kafka
 	bin/tideline sim --seeds 1..200 --mistakes
 	bin/tideline sim --seeds $(SEEDS)
-	for seeds in $(KAFKA_SEEDS); do bin/tideline sim --seeds $$seeds --kafka || exit; done
+	bin/tideline sim --seeds $(SEEDS) --kafka
 
 # The part of the black-box check that needs no root. It is a module of its own, which ./... leaves out.
 .PHONY: unit-promises race-promises

@@ -91,3 +91,5 @@ On paper, and not built:
 **The price.** Connections in the backlog share by their windows, and a full queue sheds its newest write, whoever sent it, once no flood is heavier. In the scenario `relays-behind-a-long-queue`, where a new client must get past such a queue, appends resume after a median of 904 ms and at worst 3,338, against 664 and 2,050 before (100 seeds).
 Lines for everyone gave 799, so the shared line is only a part of that. It was about 1,200 until a front line that has stood for 100 ms was held to one write a connection, and clients gathered.
 The clients' side is in [queueing-delay.md](queueing-delay.md), with the measurements of both.
+
+Since 2027-01-09 a connection has [one place in the front line](seeds-4-an-overload-after-a-fault.md), which its few writes take in turn.

@@ -4,22 +4,10 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/check/audit"
 	"tideline/internal/check/knownbug"
 	"tideline/internal/sim"
 	"tideline/internal/sim/failure"
-	"tideline/internal/sim/plan"
 )
-
-func TestAppendsResumeInAnOverloadWithKafkaClients(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "seeds-4")
-	if failed := sim.Run(plan.DrawWithKafka(2515), nil).Failure; failed != nil && failed.Check == failure.Check(audit.Resumes) {
-		bug.Errorf("seed 2515 breaks the promise that %s", failed.Check)
-	} else if failed != nil {
-		t.Errorf("%s: %s", failed.Check, failed.Evidence)
-	}
-}
 
 func TestAnErasureInTinyPacksEndsInTenMinutes(t *testing.T) {
 	t.Parallel()

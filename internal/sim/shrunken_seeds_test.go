@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tideline/internal/sim"
+	"tideline/internal/sim/sweep"
 )
 
 // replayShrunken runs the plan of a seed that once failed. A change to the core may reshuffle it, so package raft tests each cause too.
@@ -25,4 +26,14 @@ func TestARivalOfACommittedFrameIsDropped(t *testing.T) {
 	for _, name := range []string{"rival-beside-a-holder", "rival-after-a-voters-reboot", "rival-on-a-needed-follower"} {
 		t.Run(name, func(t *testing.T) { replayShrunken(t, name) })
 	}
+}
+
+// Kafka producers that connect anew for each retry keep the leader's backlog seconds long. About one seed in fifteen once left a light writer there.
+func TestAppendsResumeBesideABacklogOfKafkaRetries(t *testing.T) {
+	t.Parallel()
+	last := uint64(29)
+	if testing.Short() {
+		last = 0
+	}
+	mustPass(t, sweep.Options{Last: last, Plan: loadPlan(t, "backlog-of-kafka-retries").WithSeed, Workers: 2})
 }

@@ -237,6 +237,7 @@ func (q *queue) pushFront(s stretch) {
 	if u == nil {
 		u = q.addUser(s.user())
 	}
+	u.noteReturned(s)
 	front := &u.front
 	q.count, q.bytes, u.bytes, front.bytes = q.count+s.len(), q.bytes+s.size, u.bytes+s.size, front.bytes+s.size
 	if s.serial = 0; !front.empty() && s.continuesWith(*front.first()) {

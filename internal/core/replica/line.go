@@ -1,8 +1,13 @@
 package replica
 
-import "tideline/internal/core/base/fair"
+import (
+	"slices"
+	"time"
 
-// line is writes that are served in the order that they came.
+	"tideline/internal/core/base/fair"
+)
+
+// line is writes that are served in the order that they joined it.
 type line struct {
 	user       *userQueue
 	origin     origin // Unless connections share it.
@@ -19,6 +24,8 @@ func (l *line) isShared() bool { return l == &l.user.front || l == &l.user.backl
 func (l *line) goesBefore(heavier *line) bool {
 	return !l.empty() && (heavier.empty() || l.Credit > 0 || l.first().serial <= heavier.first().serial)
 }
+
+func (l *line) isInCredit() bool { return !l.empty() && l.Credit > 0 }
 
 func (l *line) first() *stretch { return &l.writes[l.head] }
 
@@ -50,6 +57,20 @@ func (l *line) pop(count int) stretch {
 	}
 	l.bytes -= w.size
 	return w
+}
+
+// takeOld takes out the writes that arrived by a moment. One that was held may stand behind newer ones.
+func (l *line) takeOld(arrivedBy time.Duration) (old []stretch) {
+	kept := slices.DeleteFunc(l.waiting(), func(w stretch) bool {
+		if w.arrivedAt > arrivedBy {
+			return false
+		}
+		old = append(old, w)
+		l.bytes -= w.size
+		return true
+	})
+	l.writes = l.writes[:l.head+len(kept)]
+	return old
 }
 
 func (s *stretch) continuesWith(next stretch) bool {

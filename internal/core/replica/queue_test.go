@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,8 +38,8 @@ func TestAConnectionKeepsItsOrderAcrossTheFrontLine(t *testing.T) {
 func TestAFloodDelaysAnotherClientByOneTurn(t *testing.T) {
 	t.Parallel()
 	// The huge write waits for the flood's part of the shared lines, and then for as many bytes as its own.
-	const shared = lightWrites + backlogTurns*10
-	if huge, small := waitsBehindAFlood(t); small != lightWrites || huge != shared+50 {
+	const shared = 1 + backlogTurns*10
+	if huge, small := waitsBehindAFlood(t); small != 1 || huge != shared+50 {
 		t.Errorf("the huge write was served after %d of the flood, and the small one after %d", huge, small)
 	}
 }
@@ -116,18 +117,18 @@ func TestEveryConnectionKeepsItsOrderWhateverTheSizes(t *testing.T) {
 
 func TestALightWriterOvertakesBacklogsThatStandInTheFrontLine(t *testing.T) {
 	t.Parallel()
-	if !overtakesTheFrontLine(jammedAfter) {
+	if !overtakesTheFrontLine() {
 		t.Error("the light writer waits for more than one write of each of the others")
 	}
 }
 
-func overtakesTheFrontLine(stoodFor time.Duration) bool {
+func overtakesTheFrontLine() bool {
 	const heavy, each = 4, 100
 	q, light := newQueue(1000), origin{connection: heavy}
 	for i := range heavy * each {
 		q.push(queued(origin{connection: Connection(i % heavy)}, 1000, i/heavy))
 	}
-	q.watch(stoodFor)
+	q.watch(0)
 	q.push(queued(light, 1000, 0))
 	for served := 0; originOf(q.popNext()) != light; served++ {
 		if served > heavy {
@@ -201,10 +202,11 @@ func TestALightWriterIsPickedOutOfABacklogThatStaysInBundles(t *testing.T) {
 	}
 	q.push(bundled("", 1, 1000, 1, light, 2))
 	q.watch(0)
-	if stretches := len(q.turns[0].backlog.waiting()); stretches > bundles {
+	// Only the first bundle and the last are split, into four and three.
+	if stretches := len(q.turns[0].front.waiting()) + len(q.turns[0].backlog.waiting()); stretches > bundles-1+4+3 {
 		t.Errorf("%d bundles have become %d stretches", bundles+1, stretches)
 	}
-	for range lightWrites * 4 {
+	for range 4 {
 		q.popNext()
 	}
 	// From now on the others have backlogs, and it waits for none of their writes.
@@ -217,14 +219,97 @@ func TestALightWriterIsPickedOutOfABacklogThatStaysInBundles(t *testing.T) {
 	}
 }
 
-// What the shared lines cost. The other tests that use these two stories are its outer bounds.
+// What the shared lines cost. TestAFloodDelaysAnotherClientByOneTurn is its outer bound.
 func TestANewcomerWaitsForOneTurnOfAFlood(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Expect(t, "E17")
 	if huge, _ := waitsBehindAFlood(t); huge > 50 {
 		bug.Errorf("a huge write waited for %d of the flood", huge)
 	}
-	if !overtakesTheFrontLine(0) {
-		bug.Errorf("as an overload begins, a light writer waits for more than one write of each of the others")
+}
+
+// jam is a queue whose front line is slow, with a long backlog of many connections.
+func jam() (q queue, connections int) {
+	q, connections = newQueue(1000), 20
+	for i := range 50 * connections {
+		q.push(queued(origin{connection: Connection(100 + i%connections)}, 1000, 0))
+	}
+	q.watch(never)
+	return q, connections
+}
+
+func TestALightWritersNextWriteDoesNotJoinTheBacklog(t *testing.T) {
+	t.Parallel()
+	q, others := jam()
+	light := origin{connection: 1}
+	for i := range lightWrites {
+		q.push(queued(light, 1000, i))
+	}
+	for served, own := 0, 0; own < lightWrites; served++ {
+		if originOf(q.popNext()) == light {
+			own++
+		} else if served > others+lightWrites {
+			t.Fatalf("its write %d waits behind the backlog", own)
+		}
+	}
+}
+
+func TestALargeWriteDoesNotWaitForTheWholeBacklog(t *testing.T) {
+	t.Parallel()
+	q, others := jam()
+	large := origin{connection: 1}
+	q.push(queued(large, 5000, 0))
+	for served := 0; originOf(q.popNext()) != large; served++ {
+		if served > others+stretchTurns {
+			t.Fatal("it waits for more than one stretch of the backlog")
+		}
+	}
+}
+
+// Every write leaves once, and in its connection's order, however the overloads, sidings, expiries and sheddings fall.
+func TestHeldWritesKeepTheirOrderAndAreNeverStranded(t *testing.T) {
+	t.Parallel()
+	q, random := newQueue(100), rand.New(rand.NewPCG(3, 3))
+	var waiting [24][]time.Duration
+	leaves := func(w stretch) {
+		own := &waiting[w.origin().connection]
+		if (*own)[0] != w.arrivedAt {
+			t.Fatalf("write %d passed write %d", w.arrivedAt, (*own)[0])
+		}
+		*own = (*own)[1:]
+	}
+	for step := range 400_000 {
+		switch draw := random.IntN(100); {
+		case draw < 6:
+			q.watch([]time.Duration{never, never, time.Duration(step), -1}[random.IntN(4)])
+		case draw == 6:
+			by := time.Duration(step - random.IntN(300))
+			q.expire(by, leaves)
+			for _, own := range waiting {
+				if len(own) > 0 && own[0] <= by {
+					t.Fatalf("write %d did not expire", own[0])
+				}
+			}
+		case draw == 7:
+			q.shed(2000+random.IntN(20_000), func(w stretch) {
+				own := &waiting[w.origin().connection]
+				at := slices.Index(*own, w.arrivedAt)
+				*own = slices.Delete(*own, at, at+1)
+			})
+		case q.empty() || draw < 45+step/300%2*20:
+			c := random.IntN(len(waiting))
+			q.push(queued(origin{connection: Connection(c)}, 1+random.IntN(410), step))
+			waiting[c] = append(waiting[c], time.Duration(step))
+		case draw < 95:
+			leaves(q.popNext())
+		default:
+			q.pushFront(q.popNext())
+		}
+	}
+	for !q.empty() {
+		leaves(q.popNext())
+	}
+	if q.bytes != 0 || len(q.users) != 0 {
+		t.Errorf("%d bytes are left", q.bytes)
 	}
 }

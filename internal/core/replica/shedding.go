@@ -19,6 +19,9 @@ func (q *queue) shed(limit int, refuse func(stretch)) {
 	}
 	for target := limit - limit/16; ; {
 		u := slices.MaxFunc(q.turns, func(a, b *userQueue) int { return cmp.Compare(a.bytes, b.bytes) })
+		if u.backlog.empty() && len(u.turns) == 0 && u.heldBytes > 0 {
+			u.demoteAll()
+		}
 		l := u.heaviestLine()
 		for half := l.bytes / 2; l.bytes > half; {
 			if last := l.last(); q.bytes-last.bundle.Senders[last.to-1].Weight < target {
@@ -30,6 +33,18 @@ func (q *queue) shed(limit int, refuse func(stretch)) {
 		}
 		if u.empty() {
 			q.removeUser(u)
+		}
+	}
+}
+
+// demoteAll is for when the connections with held writes are the heaviest that are left.
+func (u *userQueue) demoteAll() {
+	for _, s := range u.front.waiting() {
+		for s.len() > 0 {
+			run := s.cutConnection()
+			has := u.loads[run.origin()]
+			u.demote(&has, u.lastSerial)
+			u.setLoad(run.origin(), has)
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 
 // userQueue holds one user's waiting writes. It keeps each connection's in order, and holds back the heaviest first:
 //
-//	the front line   is all that there is under a normal load. In an overload a connection may have only a few writes there.
-//	the backlog      takes the rest. It is one line, so that bundles stay whole, and an overload makes no append cost more.
+//	the front line   is all that there is under a normal load. In an overload a connection has one place there, which its few writes take in turn.
+//	the backlog      takes those of a connection that has more. It is one line, so that bundles stay whole, and an overload makes no append cost more.
 //	its own line     takes a connection's large writes, or its flood. Those lines take turns (deficit round robin).
 //
 // Each of the three has up to half of the service that those above it leave. A write is placed once, as it arrives.
@@ -29,18 +29,21 @@ type userQueue struct {
 	spare          []*line
 
 	// loads is nil unless the user is overloaded, so that a normal load pays nothing for it.
-	loads  map[origin]load
-	jammed bool // The front line is slow even so, and a connection may have only one write there.
+	loads      map[origin]load
+	heldBytes  int
+	lastSerial uint64
 }
 
-// load is what a connection has in the shared lines.
-type load struct{ frontWrites, backlogBytes int }
+// load is what a connection has waiting, apart from its own line.
+type load struct {
+	frontWrites, backlogBytes int
+	// held is a light connection's writes that wait for its place in the front line. It then has none in any other line.
+	held []stretch
+}
 
 const (
-	// lightWrites is how many a connection may have in the front line in an overload. A light writer's come in clumps by chance.
+	// lightWrites is how many a connection may have waiting and stay out of the backlog. A light writer's come in clumps by chance.
 	lightWrites = 3
-	// jammedAfter more of a wait, the front line is no better a place than the backlog.
-	jammedAfter = 70 * time.Millisecond
 	// backlogTurns is the most that it may have in the backlog, in turns.
 	backlogTurns = 64
 	// stretchTurns is the most that a line is served at a stretch while others wait. A shared line earns that back as those
@@ -60,10 +63,11 @@ func newUserQueue(turnBytes, sparseBytes int) *userQueue {
 
 func (u *userQueue) empty() bool { return u.front.empty() && u.backlog.empty() && len(u.turns) == 0 }
 
-func (u *userQueue) sharedBytes() int { return u.front.bytes + u.backlog.bytes }
+func (u *userQueue) sharedBytes() int { return u.front.bytes + u.heldBytes + u.backlog.bytes }
 
 func (u *userQueue) push(s stretch) {
 	u.bytes += s.size
+	u.lastSerial = s.serial
 	if len(u.turns) == 0 {
 		u.backlog.Credit = stretchTurns * u.turnBytes
 	}
@@ -78,7 +82,7 @@ func (u *userQueue) push(s stretch) {
 		run := s.cutConnection()
 		own := u.lines[run.origin()]
 		if own == nil {
-			if u.share(&run, u.sparseBytes, backlogTurns*u.turnBytes); run.len() == 0 {
+			if u.share(&run, u.sparseBytes, backlogTurns*u.turnBytes, true); run.len() == 0 {
 				continue
 			}
 			own = u.openLine(run.origin())
@@ -88,23 +92,54 @@ func (u *userQueue) push(s stretch) {
 }
 
 // share moves one connection's writes to the shared lines, until one is too large or the connection's backlog is full.
-func (u *userQueue) share(run *stretch, largest, fullBacklog int) {
+func (u *userQueue) share(run *stretch, largest, fullBacklog int, mayBeLight bool) {
 	from := run.origin()
 	has := u.loads[from]
 	for run.len() > 0 && run.firstSize() <= largest && has.backlogBytes < fullBacklog {
-		if w := run.cut(1); u.loads == nil || has.backlogBytes == 0 && (has.frontWrites == 0 || has.frontWrites < lightWrites && !u.jammed) {
+		switch w := run.cut(1); {
+		case u.loads == nil || has.isEmpty():
 			has.frontWrites++
 			u.front.push(w)
-		} else {
+		case mayBeLight && has.backlogBytes == 0 && has.frontWrites+len(has.held) < lightWrites:
+			has.held = append(has.held, w)
+			u.heldBytes += w.size
+		default:
+			u.demote(&has, w.serial)
 			has.backlogBytes += w.size
 			u.backlog.push(w)
 		}
 	}
+	if run.len() > 0 {
+		u.demote(&has, run.serial)
+	}
 	u.setLoad(from, has)
 }
 
+func (l load) isEmpty() bool { return l.frontWrites == 0 && l.backlogBytes == 0 }
+
+// demote moves a connection's held writes to the backlog. They count as new there, so they cannot pass its write in the front line.
+func (u *userQueue) demote(has *load, serial uint64) {
+	for _, w := range has.held {
+		w.serial = serial
+		u.heldBytes -= w.size
+		has.backlogBytes += w.size
+		u.backlog.push(w)
+	}
+	has.held = nil
+}
+
+// noteReturned counts writes that are put back in the front line.
+func (u *userQueue) noteReturned(s stretch) {
+	for u.loads != nil && s.len() > 0 {
+		run := s.cutConnection()
+		has := u.loads[run.origin()]
+		has.frontWrites += run.len()
+		u.setLoad(run.origin(), has)
+	}
+}
+
 func (u *userQueue) setLoad(from origin, has load) {
-	if has == (load{}) {
+	if has.isEmpty() {
 		delete(u.loads, from)
 	} else if u.loads != nil {
 		u.loads[from] = has
@@ -127,11 +162,9 @@ func (u *userQueue) openLine(from origin) *line {
 
 // watch begins an overload if the front line's first write arrived by a moment. It ends one that has left no backlog.
 func (u *userQueue) watch(arrivedBy time.Duration) {
-	stands := !u.front.empty() && u.front.first().arrivedAt <= arrivedBy
-	u.jammed = stands && u.front.first().arrivedAt <= arrivedBy-jammedAfter
-	if stands {
+	if !u.front.empty() && u.front.first().arrivedAt <= arrivedBy {
 		u.beginOverload()
-	} else if u.backlog.empty() {
+	} else if u.backlog.empty() && u.heldBytes == 0 {
 		u.loads = nil
 	}
 }
@@ -143,9 +176,18 @@ func (u *userQueue) beginOverload() {
 	u.loads = make(map[origin]load)
 	waiting := u.front.waiting()
 	u.front.writes, u.front.head, u.front.bytes = nil, 0, 0
+	counts := make(map[origin]int) // To hold a heavy connection's first writes would only split their bundles.
 	for _, s := range waiting {
 		for s.len() > 0 {
-			u.share(new(s.cutConnection()), math.MaxInt, math.MaxInt)
+			run := s.cutConnection()
+			counts[run.origin()] += run.len()
+		}
+	}
+	for _, s := range waiting {
+		for s.len() > 0 {
+			run := s.cutConnection()
+			from := run.origin()
+			u.share(&run, math.MaxInt, math.MaxInt, counts[from] <= lightWrites && u.lines[from] == nil)
 		}
 	}
 }
@@ -168,6 +210,10 @@ func (u *userQueue) nextLine() *line {
 		own = u.turns.Next(u.turnBytes, func(l *line) (bytes int, isReady bool) { return l.first().firstSize(), true })
 	}
 	if !u.front.goesBefore(own) && !u.backlog.goesBefore(own) {
+		return own
+	}
+	// With no earlier write in the shared lines, a connection need not wait for all that came before it.
+	if u.loads != nil && u.loads[own.origin].isEmpty() && !u.front.isInCredit() && !u.backlog.isInCredit() {
 		return own
 	}
 	return u.nextShared()
@@ -216,9 +262,14 @@ func (u *userQueue) noteLeft(l *line, s stretch) {
 		run := s.cutConnection()
 		has := u.loads[run.origin()]
 		if l == &u.front {
-			has.frontWrites = max(has.frontWrites-run.len(), 0)
+			has.frontWrites -= run.len()
 		} else {
 			has.backlogBytes -= run.size
+		}
+		if has.frontWrites == 0 && len(has.held) > 0 {
+			u.heldBytes -= has.held[0].size
+			u.front.push(has.held[0])
+			has.frontWrites, has.held = 1, has.held[1:]
 		}
 		u.setLoad(run.origin(), has)
 	}
@@ -226,8 +277,12 @@ func (u *userQueue) noteLeft(l *line, s stretch) {
 
 func (u *userQueue) expire(arrivedBy time.Duration, expired func(stretch)) {
 	for _, l := range append([]*line{&u.front, &u.backlog}, u.turns...) {
-		for !l.empty() && l.first().arrivedAt <= arrivedBy {
-			expired(u.leave(l, l.first().len()))
+		// Held writes take the places of those that leave, and may be as old.
+		for old := l.takeOld(arrivedBy); len(old) > 0; old = l.takeOld(arrivedBy) {
+			for _, w := range old {
+				u.noteLeft(l, w)
+				expired(w)
+			}
 		}
 	}
 	u.turns = slices.DeleteFunc(u.turns, (*line).empty)
