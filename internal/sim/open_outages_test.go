@@ -3,6 +3,7 @@ package sim_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -355,4 +356,17 @@ func passesItsOwnSeed(t *testing.T, name string) {
 	t.Helper()
 	written := loadPlan(t, name)
 	mustPass(t, sweep.Options{First: written.Seed, Last: written.Seed, Plan: written.WithSeed, Workers: 1})
+}
+
+// Under this seed one append is lost on its way from a proxy twice in a row, and each loss costs a timeout.
+func TestAnAppendIsSavedInTimeThoughItsBundlesAreLost(t *testing.T) {
+	t.Parallel()
+	const name = "everyone-mediocre"
+	written, err := scenario.Load(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cut := *written.WithSeed(86)
+	cut.Steps = cut.Steps[:1+slices.IndexFunc(cut.Steps, func(s plan.Step) bool { return strings.HasSuffix(s.String(), "expect 10 appends") })]
+	replaysMissOf(t, knownbug.Sometimes(t, "K61"), failure.Expected, name, &cut)
 }
