@@ -1,6 +1,6 @@
 # seeds-4: a light writer's second write joined the backlog
 
-2027-01-09. **Its cause is fixed, but seed 170 now fails: see the end.** Found by the simulator, at seed 2515 with `--kafka`, at `0290201e`.
+2027-01-09. **Its cause is fixed.** Found by the simulator, at seed 2515 with `--kafka`, at `0290201e`.
 
 **How it showed.** Five seconds after all were connected, an append had not resumed, though the log went on committing.
 
@@ -31,4 +31,4 @@ Three tests of the queue counted three places for each connection, and now count
 
 - The leader still decides writes whose connections have closed, and each new connection gets a place. So clients that connect for each try can make the front line take 2 s in that plan.
 - `TestALightWriterIsServedDuringAnOverload` stays marked. Its log saves two or three appends a second for nine writers, so even a perfectly equal round and a commit take 4 to 5 s. And a client that tries several nodes has a place through each.
-- **`--kafka --seed 170` fails with this change, and passes without it.** A Kafka batch has no answer 5.05 s after all is healed. The queue sheds for the first 3.3 s. The log then says that it no longer knows two producers (IDs idle out after 1.7 s in that plan), and their batches are retried as "unchecked" until time runs out. Whether the change caused that or only reshuffled the seed is not traced.
+- `--kafka --seed 170` failed with this change. That bug is about as frequent without it: see [seeds-170](seeds-170-kafka-batches-after-an-overload.md).

@@ -370,3 +370,18 @@ func TestAnAppendIsSavedInTimeThoughItsBundlesAreLost(t *testing.T) {
 	cut.Steps = cut.Steps[:1+slices.IndexFunc(cut.Steps, func(s plan.Step) bool { return strings.HasSuffix(s.String(), "expect 10 appends") })]
 	replaysMissOf(t, knownbug.Sometimes(t, "K61"), failure.Expected, name, &cut)
 }
+
+// About one seed in forty misses. These did when the plan was cut down.
+func TestKafkaBatchesAreAnsweredAfterAnOverload(t *testing.T) {
+	t.Parallel()
+	bug, written := knownbug.Sometimes(t, "seeds-170"), loadPlan(t, "kafka-batches-after-an-overload")
+	for _, seed := range []uint64{22, 78, 88, 124} {
+		switch got := sim.Run(written.WithSeed(seed), nil); {
+		case got.Failure == nil:
+		case got.Failure.Check == failure.Converges && strings.Contains(got.Failure.Evidence, "has no answer"):
+			bug.Errorf("under seed %d a Kafka batch has no answer in time", seed)
+		default:
+			t.Errorf("seed %d: %v", seed, got.Failure)
+		}
+	}
+}
