@@ -21,3 +21,6 @@
 
 **Cost.** Four fields in a visit and in a status. The span is a hull, so two relays that lie far apart can make `give-up` refuse what neither has. `--relays` then asks each.
 A stopped relay counts until its source forgets it. As with `--relays`, a relay that has any gap counts as having no copy.
+
+**Still open.** In an independent test of a chain of three relays, the last was paused for 4 s while the middle one restarted. `erase` returned during the pause, with the bytes still on the last one's disk.
+A source that restarts has forgotten its visitors, and answers for itself alone. It could report no erasure as wiped until it has run for as long as it remembers a visitor. That was not tried.

@@ -1,25 +1,50 @@
 package security
 
 import (
-	"errors"
+	"net/http"
 	"testing"
-	"time"
 
-	"tideline/client"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
 	"tideline/internal/tools/local/localtest"
 )
 
+// It asks the node directly, since a client that finds no leader says "unavailable" by itself.
 func TestANodeThatHasNotHeardWhoTheUsersAreDeniesNothing(t *testing.T) {
 	c := startCluster(t)
+	stale, browser := c.Node(1), c.browser(c.Admin().TLS)
+	knowsAlice := func() bool {
+		response, err := c.call(browser, "alice", c.passwords["alice"], "GET /v1/status")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}
+	for range 3 { // Later frames tell its disk that alice's account is committed.
+		localtest.Get(c.as("alice", "").Append(c.ctx, record("a.1", "v")))(t)
+	}
+	c.awaitEntries(stale, 3)
+	localtest.Must(t, stale.Stop())
+	c.user("change", "alice", "--append", "new", "--groups", "new")
 	for _, node := range c.Nodes() {
 		node.Kill()
 	}
-	localtest.Must(t, c.Node(1).Start())
-	log := c.connect(client.Config{TLS: c.Admin().TLS, User: "alice", Password: c.passwords["alice"], Timeout: 2 * time.Second})
-	var err error
-	for _, err = range log.Read(t.Context(), client.Query{Streams: []string{"granted-meanwhile"}}) {
+	localtest.Must(t, stale.Start())
+	c.eventually("alice can log in", knowsAlice)
+
+	alice := socket.Credentials{TLS: c.Admin().TLS, User: "alice", Password: c.passwords["alice"]}
+	if result := c.dial(stale.Config.Addr, alice, hello(), saving("", 0, "new", "v")).result(); result.Code != wire.Unavailable {
+		t.Errorf("an append got %v: %s", result.Code, result.Detail)
 	}
-	if !errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("the read ended with %v", err)
+	for _, request := range []kmsg.Request{
+		&kmsg.HeartbeatRequest{Group: "new"},
+		&kmsg.AddOffsetsToTxnRequest{TransactionalID: "job", Group: "new"},
+		&kmsg.AddPartitionsToTxnRequest{TransactionalID: "job", Topics: []kmsg.AddPartitionsToTxnRequestTopic{{Topic: "new", Partitions: []int32{0}}}},
+		&kmsg.DescribeACLsRequest{},
+	} {
+		door := c.franzAs("alice").SeedBrokers()[0]
+		localtest.Get(door.Request(c.ctx, kmsg.NewPtrApiVersionsRequest()))(t) // So it is not the login that fails.
+		if response, err := door.Request(c.ctx, request); err == nil {
+			t.Errorf("%s got %+v", kmsg.NameForKey(request.Key()), response)
+		}
 	}
 }

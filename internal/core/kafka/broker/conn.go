@@ -74,6 +74,8 @@ type Config struct {
 	UnixMillis func() int64
 	// Rights are the user's. Nil allows all.
 	Rights *access.Rights
+	// UsersAreCurrent says whether this node has lately heard who the users are. Nil is always.
+	UsersAreCurrent func() bool
 	// ShortOfMemory says whether the user's replies are piling up, so that nothing should be read ahead, and little kept.
 	// Nil is never.
 	ShortOfMemory func() bool

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -34,8 +35,16 @@ func (c *groupDesk) coordinate(x *exchange) {
 	}
 }
 
+// denies is !hasRight. The right may be too new for this node, and clients take a denial as final, so then it hangs up first.
+func (c *Conn) denies(hasRight bool) bool {
+	if !hasRight && c.config.UsersAreCurrent != nil && !c.config.UsersAreCurrent() {
+		c.hangUp(fmt.Errorf("%w: this node cannot check a right until it has heard from the cluster", ErrUnavailable))
+	}
+	return !hasRight
+}
+
 func (c *Conn) barred(group string) bool {
-	return !c.config.Rights.Groups.CoverGroup(group)
+	return c.denies(c.config.Rights.Groups.CoverGroup(group))
 }
 
 func (c *Conn) hidden(topic string) bool {

@@ -115,7 +115,7 @@ func (c *txnDesk) addPartitions(x *exchange, request *kmsg.AddPartitionsToTxnReq
 		for i, partition := range topic.Partitions {
 			stream := wire.PartitionStream(topic.Topic, int(partition))
 			switch parts[i].Partition, parts[i].ErrorCode = partition, protocol.OperationNotAttempted; {
-			case !c.config.Rights.Append.Cover(stream):
+			case c.denies(c.config.Rights.Append.Cover(stream)):
 				parts[i].ErrorCode, refused = protocol.TopicAuthorizationFailed, true
 			case !wire.IsTopicName(topic.Topic) || partition < 0 || partition >= wire.MaxPartitions:
 				parts[i].ErrorCode, refused = protocol.UnknownTopicOrPartition, true

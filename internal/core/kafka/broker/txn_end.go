@@ -67,11 +67,13 @@ func (e *ending) publish() {
 		if view.Producer != e.txn.Producer || !e.txn.OwnEpoch && view.Number != e.txn.Number {
 			view = new(wire.TxnView)
 		}
-		rights := e.config.Rights.Groups
-		if slices.ContainsFunc(view.Groups, func(group string) bool { return !rights.CoverGroup(group) }) {
-			e.ask(wire.FailTxn)
+		if slices.ContainsFunc(view.Groups, e.barred) {
+			if e.effects.HangUp == nil { // Otherwise the rights may be stale.
+				e.ask(wire.FailTxn)
+			}
 			return
 		}
+		rights := e.config.Rights.Groups
 		if len(view.Staged) == 0 && e.tries == 1 && !rights.CoverEverything() { // With no append, nothing would show the view to be stale.
 			e.publish()
 			return

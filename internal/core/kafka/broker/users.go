@@ -29,7 +29,7 @@ func administerUsers(c *Conn, x *exchange) {
 	case !c.config.HasUsers: // MirrorMaker and consoles go on after this code.
 		refuse(protocol.SecurityDisabled, "this cluster has no [security], and so no users")
 		return
-	case !c.config.Rights.Admin.CoverEverything():
+	case c.denies(c.config.Rights.Admin.CoverEverything()):
 		refuse(protocol.ClusterAuthorizationFailed, "")
 		return
 	}

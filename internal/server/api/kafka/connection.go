@@ -115,7 +115,9 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	config := d.config
 	config.Spread, config.Rights = int(d.connections.Add(1)), &user.Rights
 	config.Software, config.Host = login.software, wire.Checksum([]byte(c.host()))
-	config.HasUsers = d.keyring != nil
+	if config.HasUsers = d.keyring != nil; config.HasUsers {
+		config.UsersAreCurrent = d.keyring.UsersAreCurrent
+	}
 	config.UnixMillis = func() int64 { return time.Now().UnixMilli() }
 	config.Contests = d.contestsOf(user.Name)
 	config.ShortOfMemory = c.session.ShortOfMemory
