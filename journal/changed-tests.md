@@ -1555,3 +1555,7 @@ The first now compares indexes in the order of submission, and the second sets a
 ## The ledger's restore points
 
 It now also counts a state that an `ArchivedSegment` records. [seeds-8](seeds-8-the-ledger-missed-a-state.md) says why.
+
+## A cluster out of reach, and sarama after an abort
+
+The first test now advertises addresses at which nothing listens, and the second asks its nodes at once. Their assertions are the same. [The entry](a-check-on-a-crowded-machine.md) says why.

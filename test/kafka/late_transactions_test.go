@@ -162,8 +162,15 @@ func TestKafkaJSMayMoveWithoutARetryLongAfterAnAbort(t *testing.T) {
 
 func leadersOf(lines []line, topic string) map[int32]bool {
 	named := map[int32]bool{}
+	request := &kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: &topic}}}
+	for _, l := range lines { // All at once, since the answer changes after wire.TxnDoorLife.
+		l.send(request)
+	}
 	for _, l := range lines {
-		response := l.ask(&kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: &topic}}})
+		response := l.receive(request)
+		if response == nil {
+			l.t.Fatalf("%v hung up when asked who leads %s", l.RemoteAddr(), topic)
+		}
 		named[response.(*kmsg.MetadataResponse).Topics[0].Partitions[0].Leader] = true
 	}
 	return named

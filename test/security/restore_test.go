@@ -94,9 +94,15 @@ func TestEmptyReplicasDoNotHoldUpARestore(t *testing.T) {
 	}
 }
 
-// A rescue without security gets no answer from a secure cluster, so the two share only the archive.
+// Nothing listens at the addresses that a rescue finds in the archive, so the two share only that.
 func TestAClusterThatIsOutOfReachIsReplacedOnlyOnRequestAndThenStops(t *testing.T) {
-	c := startCluster(t, func(settings *config.Config) { settings.SegmentMB = 1 })
+	c := startCluster(t, func(settings *config.Config) {
+		away := strings.NewReplacer("127.0.0.1", "127.0.0.2").Replace
+		settings.SegmentMB, settings.Bind, settings.Addr = 1, "127.0.0.1", away(settings.Addr)
+		for i, member := range settings.Members {
+			settings.Members[i].Addr = away(member.Addr)
+		}
+	})
 	for alice, count := c.as("alice", ""), 0; count < 4; count++ {
 		localtest.Get(alice.Append(c.ctx, client.Record{Stream: "a.x", Value: make([]byte, 900_000)}))(t)
 	}

@@ -268,7 +268,7 @@ func (c *Cluster) Node(id wire.NodeID) *Node {
 // Addrs lists the replicas' native addresses.
 func (c *Cluster) Addrs() (addrs []string) {
 	for _, node := range c.Nodes() {
-		addrs = append(addrs, node.Config.Addr)
+		addrs = append(addrs, node.Config.Listening(node.Config.Addr))
 	}
 	return addrs
 }

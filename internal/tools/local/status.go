@@ -17,7 +17,7 @@ const statusTimeout = time.Second
 func (n *Node) Status(ctx context.Context) (*wire.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	connection, err := n.admin.Over(socket.DialTCP)(ctx, n.Config.Addr)
+	connection, err := n.admin.Over(socket.DialTCP)(ctx, n.Config.Listening(n.Config.Addr))
 	if err != nil {
 		return nil, err
 	}
