@@ -11,3 +11,6 @@
 **Test.** `TestARestoreTakesNoFailedCheckOfACertificateForADeadReplica`.
 
 **Cost.** Whoever holds an old replica's address can hold up a rescue, until it is stopped or cut off.
+
+**A test that relied on the bug.** `TestAClusterThatIsOutOfReachIsReplacedOnlyOnRequestAndThenStops` put its cluster out of reach by leaving security out of the rescue's config, so it failed after the fix.
+It now moves the replicas' doors from the addresses that the archive lists. It asserts the same, with its last append over HTTP.

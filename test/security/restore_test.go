@@ -1,8 +1,10 @@
 package security
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -108,6 +110,20 @@ func TestAClusterThatIsOutOfReachIsReplacedOnlyOnRequestAndThenStops(t *testing.
 	}
 	c.eventually("a segment is archived", func() bool { return localtest.Get(c.Node(1).Status(c.ctx))(t).Archived > 0 })
 	old := c.Nodes()
+	for _, node := range old { // So nothing answers at the addresses that the archive lists.
+		localtest.Must(t, node.Stop())
+		moved := &node.Config
+		moved.Addr, moved.Kafka = moved.Kafka, ""
+		moved.Members = slices.Clone(moved.Members)
+		moved.Members[node.ID()-1] = moved.Member
+		localtest.Must(t, moved.Save(node.ConfigPath))
+		localtest.Must(t, node.Start())
+	}
+	browser := c.browser(c.Admin().TLS)
+	c.eventually("the cluster serves again", func() bool {
+		response, err := c.call(browser, "alice", c.passwords["alice"], "POST /v1/append/a.1")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
 	heir := localtest.Get(c.AddNode())(t)
 	heir.Config.Members = []config.Member{heir.Config.Member}
 	distant, distantPath, path := heir.Config, filepath.Join(c.dir, "distant.toml"), filepath.Join(c.dir, "new.seed")
@@ -130,7 +146,7 @@ func TestAClusterThatIsOutOfReachIsReplacedOnlyOnRequestAndThenStops(t *testing.
 	forged := store.WithChecksum(&store.Pulse{Beat: 1})
 	localtest.Must(t, os.WriteFile(filepath.Join(heir.Config.Archive.Dir, store.PulseName(seed.Cluster)), forged, 0o600))
 	c.eventually("the forged pulse is seen", func() bool { return strings.Contains(old[0].Log(), "has a successor") })
-	c.expect("an append beside a forged pulse", errorOf(c.as("alice", "").Append(c.ctx, record("a.1", "v"))), nil)
+	c.answers(browser, "alice", c.passwords["alice"], "POST /v1/append/a.1", http.StatusOK)
 
 	localtest.Must(t, heir.Start())
 	for _, node := range old {
