@@ -17,7 +17,13 @@ The first was the marked test. It never sealed by age, which no config allows. I
 ## After a run of changes
 
 An independent test added users for 12 s on real processes, removed another, and lost every disk 5 s later. The archive was sound, and the removed user read the restored log, in both of two runs.
-Additions use up the same allowance as removals. It is open: to spare them, the state would have to tell which changes take something away, and a run of removals or trims would still wait.
+Additions used up the same allowance as removals.
+
+Changes that take away a user, a password or an item of a user's rights are now a fourth kind, with an allowance of its own. I first thought that the state would have to tell them. But the table of users is never changed in place,
+so upkeep compares it with the last that it saw, and no format changes. Every change of users still draws on the old allowance too, which covers a removal that a restarted replica did not see happen.
+`TestARestoreBringsBackNoRemovedUserThoughManyWereJustAdded` fails without it. It costs one pass over the users at each change of them.
+
+A run of removals, new passwords or trims still waits, and that is open.
 `TestARestoreUndoesNoRemovalThatEndedALongRun` shows it with trims, and is expected to fail.
 
 ## What cannot be prevented

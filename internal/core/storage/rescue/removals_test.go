@@ -75,3 +75,20 @@ func TestARestoreUndoesNoRemovalThatEndedALongRun(t *testing.T) {
 		bug.Errorf("%d entries are back, which were trimmed 3 s or more before the disaster", len(batches))
 	}
 }
+
+func TestARestoreBringsBackNoRemovedUserThoughManyWereJustAdded(t *testing.T) {
+	t.Parallel()
+	s := newSealingSite(t, &wire.User{Name: "admin", Admin: []string{"*"}}, &wire.User{Name: "bob"})
+	change := func(change wire.ChangeUsers) {
+		s.change(&wire.UsersRequest{Version: s.Members[0].State().Users.Version, Change: change})
+		must(t, s.Wait(2*time.Second))
+	}
+	for _, name := range "cdefghijklmn" {
+		change(wire.ChangeUsers{Put: []*wire.User{{Name: string(name)}}})
+	}
+	change(wire.ChangeUsers{Remove: []string{"bob"}})
+	s.die(0, 1, 2, 3, 4)
+	if users := s.fromArchive().State.Users; users.Find("admin") == nil || users.Find("bob") != nil {
+		t.Error("a user is back who was removed 2 s before the disaster")
+	}
+}

@@ -96,7 +96,8 @@ type Upkeep struct {
 	scrubber    *scrub.Scrubber
 	archiving   archiving
 	changes     changes
-	hastes      [3]haste
+	hastes      [4]haste
+	revocations revocations
 	shrinker    shrinker
 	rehashing   rehashing
 	adopting    adopting
