@@ -26,7 +26,7 @@ fail without the replacement too. The simulator checks that no true evidence is 
 `TestAMachineWithAFormerKeyVerifiesLaterProofsAndCannotMakeThem` did.
 
 **Cost.** Up to five more HMACs and 80 more bytes for each proof, after five removals. A false proof costs up to six HMACs, or 36 if it claims a fork. The peer status, the manifest and the anchor have new fields.
-A machine whose image is six or more removals old no longer hears witnesses.
+A machine whose image was six or more removals old no longer heard witnesses. [S7a](S7a-witnesses-across-removals.md) has since changed these figures.
 
 **Limits.** A former key is still believed about a fork, so that a client of a lost history is turned away. A thief can thus raise that warning falsely.
 A replica that missed the removal and hears only the thief is as in [S5](S5-removed-key.md#what-cannot-be-prevented).

@@ -17,7 +17,7 @@ import (
 // data directory, because relays and backups have that. journal/witnesses.md has the reasons.
 //
 // A thief of the key could plant false evidence. So a leader replaces the key after each removal. Evidence that rests on a witness
-// travels with its proof, and stands only while the current key verifies that. See journal/S7-a-removed-anchor.md.
+// travels with its proof, and stands only while Proofs.believes that. See journal/S7-a-removed-anchor.md.
 // For any other theft the operator can raise Config.KeyGeneration, and replicas then take neither a key nor passed-on evidence
 // from any other generation.
 
@@ -25,6 +25,7 @@ import (
 type Proofs struct {
 	*Node
 	keys        wire.ProofKeys // Zero on a relay, and on a replica that has not heard them yet.
+	isBriefed   bool           // In this run it has had the keys from one that knows of their removals, and so evidence of those.
 	latest      wire.CommitProof
 	nextAlarmAt time.Duration
 }
@@ -33,10 +34,12 @@ type Proofs struct {
 func (p *Proofs) Keys() wire.ProofKeys { return p.keys }
 
 func (p *Proofs) learnKeys(keys wire.ProofKeys) {
-	if !keys.Supersedes(p.keys) {
+	if keys.Supersedes(p.keys) {
+		p.keys, p.latest = keys, ""
+	} else if p.isBriefed || keys != p.keys {
 		return
 	}
-	p.keys, p.latest = keys, ""
+	p.isBriefed = true
 	if p.mayBeForged(p.Evidence.testimony) {
 		p.Evidence.forget()
 	}
@@ -44,7 +47,21 @@ func (p *Proofs) learnKeys(keys wire.ProofKeys) {
 
 // mayBeForged reports whether a proof that some replica has believed could be the work of a removed replica's key.
 func (p *Proofs) mayBeForged(proof wire.CommitProof) bool {
-	return proof != "" && p.keys.Removals > 0 && !p.keys.Current.Verifies(p.config.Cluster, proof)
+	return proof != "" && p.keys.Removals > 0 && !p.believes(proof)
+}
+
+// believes reports whether a proof was made with a key that counts here. A new key comes with evidence of the removal, which goes
+// further than what the old key proved. But a restart may keep the key and lose the evidence. So until it is briefed again, a replica
+// believes the keys that were replaced at the removals which its log lacks, as it would if it had missed the new key too.
+func (p *Proofs) believes(proof wire.CommitProof) bool {
+	return p.keys.Current.Verifies(p.config.Cluster, proof) ||
+		!p.isBriefed && p.isByFormerKey(proof, int(p.keys.Removals)-len(p.Removed()))
+}
+
+// isByFormerKey tries so many of the former keys, the latest first.
+func (p *Proofs) isByFormerKey(proof wire.CommitProof, keys int) bool {
+	verifies := func(key wire.ProofKey) bool { return key.Verifies(p.config.Cluster, proof) }
+	return keys > 0 && slices.ContainsFunc(p.keys.Former[:min(keys, len(p.keys.Former))], verifies)
 }
 
 // keysFor is zero unless this replica knows of every removal that the keys follow, and the peer's is none of them.
@@ -124,7 +141,7 @@ func (p *Proofs) HearWitness(proof wire.CommitProof) Testimony {
 	if claim.End <= p.log.Commit().End && p.log.Passes(claim) {
 		return Heard
 	}
-	if !p.keys.Current.Verifies(p.config.Cluster, proof) {
+	if !p.believes(proof) {
 		if p.showsForkByFormerKey(proof) {
 			return Forked
 		}
@@ -145,9 +162,9 @@ func (p *Proofs) HearWitness(proof wire.CommitProof) Testimony {
 
 // showsForkByFormerKey takes such a key's word only for a fork, which turns the bearer away and holds up nobody else.
 func (p *Proofs) showsForkByFormerKey(proof wire.CommitProof) bool {
+	const keysTried = 5 // Any client can have each tried on every MAC of a false proof.
 	logSummary := proof.LogSummary()
-	verifies := func(key wire.ProofKey) bool { return key.Verifies(p.config.Cluster, proof) }
-	if !p.Evidence.hasForkedFrom(&logSummary) || !slices.ContainsFunc(p.keys.Former[:], verifies) {
+	if !p.Evidence.hasForkedFrom(&logSummary) || !p.isByFormerKey(proof, keysTried) {
 		return false
 	}
 	p.Evidence.reportFork(logSummary.Commit)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -77,5 +78,90 @@ func TestAReplicaThatMissedTheNewKeyPassesNoForgeryOn(t *testing.T) {
 	s.show(forgedWith(stolen))
 	if s.Members = slices.Concat(s.Members, []*lockstep.Member{other}); !s.restart(0) {
 		t.Error("the forgery has stopped all elections")
+	}
+}
+
+// startAlone runs the first replica on its disk, out of touch with the others.
+func (s *proofSite) startAlone(keys wire.ProofKeys) {
+	config := configFor(1)
+	config.Anchor, s.Members = new(s.Members[0].Anchor()), nil
+	config.Anchor.ProofKeys = keys
+	check(s.t, s.Start(config, store.Devices{Disk: s.disks[0]}))
+}
+
+// believes reports whether the first replica saves as evidence a proof of a later commit than its own.
+func (s *proofSite) believes(keys wire.ProofKeys) bool {
+	commit := wire.LogID{Term: s.Members[0].Status().Term + 1, End: 1 << 30}
+	proof := keys.Prove(forkedCluster, &wire.LogSummary{Last: commit, Commit: commit})
+	s.show(proof)
+	return s.savedTestimony() == proof
+}
+
+func (s *proofSite) savedTestimony() wire.CommitProof {
+	survey, err := store.TakeSurvey(s.disks[0])
+	check(s.t, err)
+	return survey.Manifest.Testimony
+}
+
+func afterRemovals(keys wire.ProofKeys, removals int) wire.ProofKeys {
+	for range removals {
+		keys = keys.Replaced(wire.ProofKey{1}, keys.Removals+1)
+	}
+	return keys
+}
+
+func hearsWitnessAcross(t *testing.T, removals int) bool {
+	s := newAnchoredSite(t, 1)
+	old := s.Members[0].Anchor().ProofKeys
+	s.startAlone(old)
+	return s.believes(afterRemovals(old, removals))
+}
+
+func TestAMachineRolledBackAcrossManyRemovalsHearsAWitness(t *testing.T) {
+	t.Parallel()
+	for _, removals := range []int{1, 6, 16} {
+		if !hearsWitnessAcross(t, removals) {
+			t.Errorf("it ignored a proof from %d removals later", removals)
+		}
+	}
+}
+
+func TestAMachineRolledBackAcrossSeventeenRemovalsHearsAWitness(t *testing.T) {
+	t.Parallel()
+	if bug := knownbug.Expect(t, "S7a"); !hearsWitnessAcross(t, 17) {
+		bug.Errorf("it ignored a true proof")
+	}
+}
+
+// The anchor has the new key, but a crash took the evidence that came with it.
+func TestALaggingReplicaWithTheNewKeyHearsAWitnessFromBeforeTheRemoval(t *testing.T) {
+	t.Parallel()
+	s := newAnchoredSite(t, 1)
+	stolen := s.retireLast().ProofKeys
+	old := s.Members[0].Anchor().ProofKeys
+	if s.startAlone(afterRemovals(old, 1)); s.believes(stolen) {
+		t.Error("it believed the key of a replica that it knows to be removed")
+	}
+	if s.startAlone(afterRemovals(old, 1)); !s.believes(old) {
+		t.Error("it ignored a true proof")
+	}
+}
+
+func TestALaggingReplicaWithTheNewKeyForgetsAForgeryOnceItHearsAPeer(t *testing.T) {
+	t.Parallel()
+	s := newAnchoredSite(t, 2)
+	behind, anchor := s.disks[0].Image(), s.Members[0].Anchor()
+	stolen := s.retireLast()
+	other, config := s.Members[1], configFor(1)
+	anchor.ProofKeys = s.Members[0].Anchor().ProofKeys
+	config.Anchor, s.Members = &anchor, nil
+	s.disks[0].RollBack(behind)
+	check(t, s.Start(config, store.Devices{Disk: s.disks[0]}))
+	if !s.believes(stolen.ProofKeys) {
+		t.Fatal("it did not believe the forgery, so this test shows nothing")
+	}
+	s.Members = append(s.Members, other)
+	if s.restart(0); s.savedTestimony() != "" || s.believes(stolen.ProofKeys) {
+		t.Error("it still believes the forgery")
 	}
 }

@@ -19,7 +19,7 @@ import (
 //	+------+-----+------------------------------+-----+
 //
 // The MAC is the first 16 bytes of an HMAC-SHA-256 of the cluster's ID and all that precedes it. A cluster that has had several keys
-// adds one MAC for each of its ProofKeys, the oldest first. The empty proof proves nothing.
+// adds one MAC for each of its latest ProofKeys that fit, the oldest first. The empty proof proves nothing.
 type CommitProof string
 
 // MaxCommitProofBytes is more than any true proof takes.
@@ -45,8 +45,8 @@ type ProofKeys struct {
 	Serial, Removals uint32
 }
 
-// formerProofKeys is enough for every voter of five to have been replaced.
-const formerProofKeys = 5
+// formerProofKeys is about as many MACs as a proof has room for.
+const formerProofKeys = 16
 
 // Replaced is the keys with a new current one, which nobody can tell from the others without the secret.
 func (k ProofKeys) Replaced(secret ProofKey, removals uint32) ProofKeys {
@@ -82,7 +82,8 @@ func (k ProofKeys) Prove(cluster ClusterID, log *LogSummary) CommitProof {
 	statement = binary.LittleEndian.AppendUint64(statement, uint64(log.Commit.Term))
 	statement = binary.LittleEndian.AppendUint64(statement, uint64(log.Commit.End))
 	statement = Marshal(statement, &termStarts)
-	for _, former := range slices.Backward(k.Former[:]) {
+	room := max(0, (MaxCommitProofBytes-len(statement))/proofMACBytes-1)
+	for _, former := range slices.Backward(k.Former[:min(room, formerProofKeys)]) {
 		if !former.IsZero() {
 			statement = append(statement, former.mac(cluster, statement)...)
 		}

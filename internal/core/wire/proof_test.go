@@ -64,10 +64,14 @@ func BenchmarkProve(b *testing.B) {
 }
 
 func TestAMachineWithAFormerKeyVerifiesLaterProofsAndCannotMakeThem(t *testing.T) {
-	commit := LogID{Term: math.MaxUint64, End: math.MaxUint64}
+	checkFormerKeys(t, LogID{Term: math.MaxUint64, End: math.MaxUint64}, 8)
+	checkFormerKeys(t, LogID{Term: 1 << 34, End: 1 << 49}, formerProofKeys)
+}
+
+func checkFormerKeys(t *testing.T, commit LogID, fitting int) {
 	log := &LogSummary{Last: commit, Commit: commit}
 	for range 16 {
-		log.TermStarts = append(log.TermStarts, TermStart{Term: math.MaxUint64, Start: math.MaxUint64 - 1})
+		log.TermStarts = append(log.TermStarts, TermStart{Term: commit.Term, Start: commit.End - 1})
 	}
 	history := []ProofKeys{ProofKeys{}.Replaced(ProofKey{1}, 0)}
 	for removals := range uint32(formerProofKeys) {
@@ -82,7 +86,8 @@ func TestAMachineWithAFormerKeyVerifiesLaterProofsAndCannotMakeThem(t *testing.T
 		t.Errorf("the proof has %d bytes, and claims %v", len(proof), proof.LogSummary())
 	}
 	for serial, old := range history[:formerProofKeys] {
-		if !old.Current.Verifies(1, proof) || latest.Current.Verifies(1, old.Prove(1, log)) || old.Supersedes(latest) {
+		fits := serial >= formerProofKeys-fitting
+		if fits && !old.Current.Verifies(1, proof) || latest.Current.Verifies(1, old.Prove(1, log)) || old.Supersedes(latest) {
 			t.Errorf("key %d cannot verify the latest proof, or still counts", serial)
 		}
 	}
