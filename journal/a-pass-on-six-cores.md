@@ -15,7 +15,7 @@ The 14 `-collected` rounds and three `-default` twins were left out. Seven were 
 Fifteen rounds, mostly those that had broken, then ran three at a time at `--load 0.3`, on seed 527169. Twelve held, the first seven in a row. **So ten in a row was not reached.**
 P5 broke in `gateways` (7.7 s), `power` (10.3 s) and `edges` (5.01 s). In the first two, nodes took 2.7 and 4.3 s to start. `gateways` held on that seed with three cores to itself. The others were not run again.
 
-## Open: a restarted edge can be as stale as its relay
+## A restarted edge could be as stale as its relay
 
 That run of `edges` also broke P6. An edge started while it and the relays were cut off. Once healed it turned to a relay that had yet to catch up, and 0.06 s later ended a plain HTTP read 172 entries short of what had been confirmed before its start.
-An edge seems to ask only that its source answers. No fix was tried, and it has no test.
+It is [fixed](edges-1-as-stale-as-its-relay.md).

@@ -45,7 +45,7 @@ type Config struct {
 
 // Node is what either end needs of its raft.Node.
 type Node interface {
-	Source() wire.NodeID
+	CaughtUpSource() wire.NodeID
 	Send(wire.NodeID, wire.Body)
 	SendTo(wire.NodeID, wire.Incarnation, wire.Body)
 }
@@ -164,7 +164,7 @@ func (e *Edge) open(r *read) {
 	refusal := &wire.Result{ID: r.ID, Code: wire.Busy}
 	switch {
 	case !e.Ready():
-		refusal.Code, refusal.Detail = wire.Unavailable, "this edge is not in touch with a source"
+		refusal.Code, refusal.Detail = wire.Unavailable, "this edge is not in touch with a source that has caught up"
 	case r.reader.reads[r.ID] != nil:
 		refusal.Detail = "a request with this ID is open, or has only just been cancelled"
 	case !memory.Allows(r.bytes, e.heldByUser[user], e.heldBytes):

@@ -104,7 +104,7 @@ func (e *Edge) PartArrived(from wire.NodeID) {
 }
 
 func (e *Edge) tendTunnel() {
-	if t := &e.tunnel; t.source != t.node.Source() || t.source != 0 && e.now-t.heardAt > e.config.Patience {
+	if t := &e.tunnel; t.source != t.node.CaughtUpSource() || t.source != 0 && e.now-t.heardAt > e.config.Patience {
 		e.reconnect()
 	}
 }
@@ -112,7 +112,7 @@ func (e *Edge) tendTunnel() {
 // reconnect begins a new session, in which every request is made again from where it stands. Readers see only a pause.
 func (e *Edge) reconnect() {
 	t := &e.tunnel
-	*t = tunnel{node: t.node, lastID: t.lastID, source: t.node.Source(), session: max(t.session+1, uint64(e.now)), heardAt: e.now}
+	*t = tunnel{node: t.node, lastID: t.lastID, source: t.node.CaughtUpSource(), session: max(t.session+1, uint64(e.now)), heardAt: e.now}
 	e.shelf.askedAs, e.shelf.levelling = 0, false
 	for _, c := range e.convoys {
 		delete(e.fetching, c.askedAs)

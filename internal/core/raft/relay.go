@@ -18,11 +18,22 @@ type copier struct {
 	newsFrom  wire.NodeID
 	// admission is a linearizable read that began with this run. The relay answers readers once that is ready.
 	admission ReadTicket
+	// admittedAt is the first answer to that read, or 0. All that was confirmed before this run lies before it.
+	admittedAt wire.Position
 }
 
 func newCopier(n *Node) *copier {
 	n.log.commitTo(n.log.Last().End)
 	return &copier{Node: n, uplink: n.tree.Uplink(), admission: n.BeginRead()}
+}
+
+// CaughtUpSource is the source if that has all that was confirmed before this run began, and otherwise 0. An edge answers
+// from its source's log, so this is what catching up means for it.
+func (n *Node) CaughtUpSource() wire.NodeID {
+	if r, isRelay := n.role.(*copier); isRelay && r.admittedAt != 0 && r.uplink.SourceHas(r.admittedAt) {
+		return r.uplink.Source()
+	}
+	return 0
 }
 
 func (r *copier) receive(_ *peer, envelope *wire.Envelope) {
@@ -45,6 +56,9 @@ func (r *copier) receive(_ *peer, envelope *wire.Envelope) {
 			return
 		}
 		r.reads.answer(*body)
+		if r.admittedAt == 0 && r.reads.answered >= r.admission {
+			r.admittedAt = body.Commit.End
+		}
 		r.uplink.Confirmed()
 	case *wire.Expel:
 		r.expelled = &wire.Expel{}

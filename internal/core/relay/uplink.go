@@ -107,6 +107,11 @@ func (u *Uplink) Source() wire.NodeID {
 	return u.source.ID
 }
 
+// SourceHas reports whether the source last said that its committed log reaches a position.
+func (u *Uplink) SourceHas(position wire.Position) bool {
+	return u.source != nil && u.source.commit >= position
+}
+
 // SourceIsFit reports whether the source answers readers, and follows a leader.
 func (u *Uplink) SourceIsFit() bool { return u.fit(u.source) }
 

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
+	"tideline/internal/sim/disk"
 )
 
 // The reader is out of credit while an entry reaches the edge's shelf and is erased.
@@ -69,5 +71,74 @@ func expectOnlyTheSecond(t *testing.T, edge *Member) {
 	}
 	if !slices.Equal(sent, []wire.Index{3}) || !slices.Equal(removed, []wire.Index{2}) {
 		t.Errorf("it sent %v, and reported %v as removed", sent, removed)
+	}
+}
+
+// The relays get no frames while an entry is confirmed and an edge starts.
+func TestAnEdgeAnswersWithAllThatWasConfirmedBeforeItStarted(t *testing.T) {
+	for name, changesSource := range map[string]bool{"at its first source": false, "at a later source": true} {
+		t.Run(name, func(t *testing.T) {
+			c := withRelay(t, wire.FirstRelay, func(config *replica.Config) { config.Self.Addr, config.Self.Peer = "a:1", "a:2" })
+			start := func(id wire.NodeID) *Member {
+				require(t, c.Start(replica.Config{
+					Cluster: 1, Node: id, Self: wire.Member{ID: id, Addr: "a:1", Peer: "a:2"}, Seeds: []wire.NodeID{1, 2, 3},
+					Limits: replica.DefaultLimits(), Timing: replica.DefaultTiming(),
+				}, store.Devices{Disk: disk.New(uint64(id))}))
+				return c.Members[len(c.Members)-1]
+			}
+			start(wire.FirstRelay + 1)
+			require(t, c.Wait(5*time.Second))
+			var source, fed, left wire.NodeID
+			taken := map[wire.NodeID]wire.Tip{}
+			c.Alter = func(envelope *wire.Envelope) {
+				switch body := envelope.Body.(type) {
+				case *wire.Replicate:
+					if envelope.To.IsRelay() && envelope.To != fed {
+						envelope.ToIncarnation++ // It is dropped.
+					}
+				case *wire.Beacon:
+					body.Full = body.Full || envelope.To.IsEdge() && (!envelope.From.IsRelay() || envelope.From == left)
+					if tip, isKnown := taken[envelope.To]; isKnown && envelope.To != fed {
+						body.Commit = tip // The news is as late as the frames.
+					}
+				case *wire.Visit:
+					if envelope.From.IsEdge() {
+						source = body.Source
+					} else {
+						taken[envelope.From] = body.Taken
+					}
+				}
+			}
+			writeAndSpread(t, c, Append("", 0, "s", []byte("second")))
+			edge := start(wire.FirstEdge)
+			answersWithin := func(period time.Duration) bool {
+				for until := c.Now() + period; c.Now() < until; {
+					edge.Tell(&wire.EndRequest{ID: wire.RequestID(c.Now())})
+					require(t, c.Wait(10*time.Millisecond))
+					for _, reply := range edge.Replies() {
+						if end, ok := reply.(*wire.End); ok {
+							if end.Index != 2 {
+								t.Fatalf("from node %d the log ends at %d, and 2 entries were confirmed", source, end.Index)
+							}
+							return true
+						}
+					}
+				}
+				return false
+			}
+			if changesSource {
+				require(t, c.Until(func() bool { return source.IsRelay() }))
+				if fed = source; !answersWithin(time.Second) {
+					t.Fatal("the edge does not answer from a source that is fed")
+				}
+				left = fed
+				require(t, c.Until(func() bool { return source.IsRelay() && source != fed }))
+				edge.Replies()
+			}
+			answersWithin(2 * time.Second)
+			if c.Alter = nil; !answersWithin(3 * time.Second) {
+				t.Error("the edge does not answer once the relays have caught up")
+			}
+		})
 	}
 }
