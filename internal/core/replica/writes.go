@@ -129,6 +129,9 @@ func (r *router) holdBackHeaviest() {
 	w := &r.writes
 	w.window.SetOverloaded(r.now, w.queue.watch(r.now-longestFrontWait))
 	w.queue.shed(r.config.Limits.QueueBytes, func(excess stretch) {
+		if w.planner != nil {
+			state.NoteShedding(w.planner)
+		}
 		r.answer(excess, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
 	})
 }

@@ -33,6 +33,7 @@ type chores struct {
 	clientCursor    int
 	producerCursor  int
 	awaitedAge      int64 // When the rows that are in a refused user's way may expire.
+	sparedUntil     int64 // The age from which rows may idle out again, after a write was shed.
 }
 
 // blocks is the streams whose loose pointers are on their way into the log. It is lent together with the state.

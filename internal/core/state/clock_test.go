@@ -52,3 +52,44 @@ func TestAFarFutureTimeCountsAsOfItsSaving(t *testing.T) {
 		}
 	}
 }
+
+func TestSheddingPutsOffIdleExpiryButKeepsTheBound(t *testing.T) {
+	const idle = 10_000
+	s, date := New(wire.Membership{}), int64(0)
+	planner := NewPlanner(s, 1, PlanLimits{IssuedClients: 2, ClientIdleMillis: idle}, new(notice.Board))
+	apply := func(commands ...wire.Command) {
+		s.Apply(wire.SealFrame(wire.FrameHeader{Term: 1, After: s.LogID, Time: date}, commands), func(string) {})
+	}
+	expiriesAfter := func(millis int64) int {
+		for until := date + millis; date < until; {
+			date += longestTick
+			apply()
+		}
+		return len(planner.Expiries(1000))
+	}
+	apply(new(wire.OpenClient), new(wire.OpenClient))
+	for range 3 {
+		NoteShedding(planner)
+		if got := expiriesAfter(idle); got != 0 {
+			t.Fatalf("%d IDs expired within an idle time of shedding", got)
+		}
+	}
+	apply(new(wire.OpenClient))
+	if got := expiriesAfter(0); got != 1 {
+		t.Fatalf("%d IDs expired with one too many", got)
+	}
+	if got := expiriesAfter(idle + longestTick); got != 2 {
+		t.Errorf("%d of the other 2 IDs expired once shedding was long over", got)
+	}
+}
+
+func TestAProducerDoesNotIdleOutWhileWritesAreShed(t *testing.T) {
+	l := producing(t, 2)
+	for l.date < 2*testIdle {
+		l.date += longestTick
+		l.commit()
+		NoteShedding(l.planner)
+	}
+	l.commands = l.planner.Expiries(64 << 10)
+	l.expect(wire.OK, batchOf(0, 2, "new", 100))
+}

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"math"
+
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
 )
@@ -86,6 +88,10 @@ func (c ColdPlan) awaitExpiry() {
 // the leader must then write empty ones if it has no others. Otherwise that user could be refused for ever.
 func (p *Planner) NeedsTime() bool { return p.state.clock.age < p.awaitedAge }
 
+// NoteShedding keeps the rows in memory from idling out for one idle time. A write that is shed never reaches the log, so its
+// sender may look idle while it is trying. Rows still go early, which bounds their number.
+func NoteShedding(p *Planner) { p.sparedUntil = p.state.clock.age + p.limits.ClientIdleMillis + 1 }
+
 // expiryRule says which rows of a table may expire now. Its times are ages of the log.
 type expiryRule struct {
 	idleBefore    int64 // Any row that was last used before this.
@@ -107,6 +113,9 @@ func (p *Planner) expiryRule(counted resource, limit int) expiryRule {
 		pressedBefore: now - p.limits.ClientIdleMillis/PressedIdleDivisor,
 		excess:        int(accounts.total[counted]) - limit,
 		users:         make([]userPressure, len(accounts.list)),
+	}
+	if now < p.sparedUntil {
+		rule.idleBefore = math.MinInt64
 	}
 	if accounts.total[counted] > 0 {
 		rule.stretches = min(max(rule.excess, 1), maxStretches)
