@@ -34,17 +34,22 @@ func compressed(t *testing.T, codec compression.Codec, records []wire.Record) wi
 
 func TestBatchesThatAnErasureCutsStillFitTheirMessage(t *testing.T) {
 	t.Parallel()
-	readCutBatches(t, compression.Zstd, t.Errorf)
+	readCutBatches(t, compression.Zstd, 1, t.Errorf)
+}
+
+func TestZstdBatchesThatAnErasureCutsOftenStillFitTheirMessage(t *testing.T) {
+	t.Parallel()
+	readCutBatches(t, compression.Zstd, 100, knownbug.Expect(t, "cleaning-9").Errorf)
 }
 
 func TestSnappyBatchesThatAnErasureCutsStillFitTheirMessage(t *testing.T) {
 	t.Parallel()
-	readCutBatches(t, compression.Snappy, knownbug.Expect(t, "cleaning-9").Errorf)
+	readCutBatches(t, compression.Snappy, 1, knownbug.Expect(t, "cleaning-9").Errorf)
 }
 
 // Each batch repeats a value that is longer than gzip's window. The archive is away, so that the erasure stays unfinished.
-func readCutBatches(t *testing.T, codec compression.Codec, fail func(string, ...any)) {
-	const batches, copies = 6, 200
+func readCutBatches(t *testing.T, codec compression.Codec, cuts wire.Offset, fail func(string, ...any)) {
+	const batches, copies, rangesPerRequest = 6, 200, 64
 	archive := disk.NewArchive(1)
 	c := newTrio(t, archive)
 	for i := range c.configs {
@@ -53,14 +58,18 @@ func readCutBatches(t *testing.T, codec compression.Codec, fail func(string, ...
 	c.restart(0, 1, 2)
 	check(t, c.Wait(3*time.Second))
 	archive.Before = func(disk.Operation) error { return disk.ErrDevice }
-	value, erasure := make([]byte, 36_000), &wire.TopicRequest{Action: wire.EraseStream, Name: "mail"}
+	value, ranges := make([]byte, 36_000), wire.OffsetRanges{}
 	rand.NewChaCha8([32]byte{}).Read(value)
 	batch := compressed(t, codec, slices.Repeat([]wire.Record{{Value: value}}, copies))
 	for n := range wire.Offset(batches) {
 		c.do(t, &wire.AppendRequest{Append: wire.Append{Batches: []wire.StreamBatch{{Stream: "mail", Batch: slices.Clone(batch)}}}})
-		erasure.Ranges = append(erasure.Ranges, wire.OffsetRange{From: n*copies + 1, Until: n*copies + 2})
+		for cut := range cuts {
+			ranges = append(ranges, wire.OffsetRange{From: n*copies + 2*cut + 1, Until: n*copies + 2*cut + 2})
+		}
 	}
-	c.do(t, erasure)
+	for some := range slices.Chunk(ranges, rangesPerRequest) {
+		c.do(t, &wire.TopicRequest{Action: wire.EraseStream, Name: "mail", Ranges: some})
+	}
 	reader := c.Members[0]
 	reader.Tell(&wire.ReadRequest{ID: 7, Streams: []string{"mail"}, Linearizable: true, SkipRemoved: true, Credit: 1 << 30})
 	check(t, c.Until(func() (isDone bool) {
