@@ -1559,3 +1559,7 @@ It now also counts a state that an `ArchivedSegment` records. [seeds-8](seeds-8-
 ## A cluster out of reach, and sarama after an abort
 
 The first test now advertises addresses at which nothing listens, and the second asks its nodes at once. Their assertions are the same. [The entry](a-check-on-a-crowded-machine.md) says why.
+
+## Default franz-go at an orderly stop
+
+**Looser, and an open bug: H8b.** `TestDefaultFranzGoOutlastsAnOrderlyStopJustAfterARefresh` now reports a pause of 5 to 10 s as the known bug, if the producer was told to retry a batch. [The entry](H8b-a-rolling-restart.md) says why.
