@@ -245,8 +245,12 @@ func quorumValue[T ~uint64 | ~int64](l *leader, value func(*progress) T) T {
 	values := buffer[:0]
 	for _, seat := range l.log.seats {
 		var reached T
-		if one, other := l.progressOf(seat[0]), l.progressOf(seat[1]); l.counts(one) && l.counts(other) {
-			reached = min(value(one), value(other))
+		switch one := l.progressOf(seat[0]); {
+		case !l.counts(one):
+		case seat[0] == seat[1]: // Nearly always, one member has the seat.
+			reached = value(one)
+		case l.counts(l.progressOf(seat[1])):
+			reached = min(value(one), value(l.progressOf(seat[1])))
 		}
 		values = append(values, reached)
 	}
