@@ -46,7 +46,6 @@ func (r *readSide) callOn(p *peer) {
 		return
 	}
 	// When the source and several of its edges have all failed, more of them are unlikely to help. The next source will name its own.
-	// When the source and several of its edges have all failed, more of them are unlikely to help. The next source will name its own.
 	isBlind := p.node.IsEdge() && r.rank(r.source.peer) <= outOfTouch
 	if isBlind && r.crowd.edgeDials >= mostEdgesPassed || !r.due(ration.nextAt) {
 		return
@@ -104,7 +103,11 @@ func (r *readSide) chooseInCrowd() {
 	}
 	mayBeElection := r.rank(s.peer) == outOfTouch && s.peer.node.IsRelay()
 	if next := r.nextInCrowd(); next != nil && (!mayBeElection || r.due(s.since+crowdsPatience)) {
-		if r.callOn(next); next.asking && !next.node.IsRelay() {
+		if r.callOn(next); !next.asking {
+			return
+		}
+		r.due(next.silentSince() + suspectAfter) // For the alarm. If this one is silent too, nothing else would wake the reader in time.
+		if !next.node.IsRelay() {
 			r.restReplicas()
 		}
 	}

@@ -167,7 +167,7 @@ func TestALateAnswerToAnEarlierTryEndsAQuestion(t *testing.T) {
 func TestACrowdsQuestionIsAnsweredSoonAfterALongSilence(t *testing.T) {
 	bug := knownbug.Expect(t, "K65")
 	var longest time.Duration
-	for seed := range uint64(20) {
+	for seed := range uint64(200) {
 		r := newCrowdReader(t, seed)
 		for _, node := range r.replicas {
 			node.state = "silent"
@@ -192,5 +192,22 @@ func TestACrowdsQuestionIsAnsweredSoonAfterALongSilence(t *testing.T) {
 	}
 	if longest > 5*time.Second {
 		bug.Errorf("a reader waited %v to ask", longest)
+	}
+}
+
+func TestAReaderInACrowdSoonPassesOverASilentRelay(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newCrowdReader(t, seed)
+		for _, node := range r.replicas {
+			node.state = "silent"
+		}
+		for end := r.now + 10*time.Second; r.now < end; r.wait(10 * time.Millisecond) {
+			for _, p := range r.caller.peers {
+				isCandidate := p.asking && p.view == nil && p.node.IsRelay() && !p.node.IsEdge()
+				if due := p.silentSince() + suspectAfter; isCandidate && r.now < due && r.wakeAt > due {
+					t.Fatalf("seed %d: relay %d has until %v to answer, but the reader sleeps until %v", seed, p.node, due, r.wakeAt)
+				}
+			}
+		}
 	}
 }
