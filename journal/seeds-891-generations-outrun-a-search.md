@@ -23,3 +23,5 @@ Whether spared rows change the pace of generations was not measured, and no seed
 **To try.** Put off `turnRows`, for a bounded time, while a write waits for a search that it has had to repeat. That lets the young generation grow
 towards `Crowded`, so it needs a sweep. Or have a late search go on in only the files that are newer than those it has read.
 Readers use the same `Finder.Await`, and should be checked too.
+
+**Test.** `TestAnAppendIsSavedThoughGenerationsOutrunItsSearch`, marked. The seed still fails in a sweep.
