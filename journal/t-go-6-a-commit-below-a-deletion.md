@@ -16,5 +16,15 @@ To return 0 would take a date in each stored offset.
 **A row that had left memory** was not looked at, so that commit was hidden still. Once any file of rows has a trim, a commit now waits for its topics' rows, as an append does: `TestARewindPastADeletionIsKeptThoughTheRowHasLeftMemory`.
 That costs a search of the files for a commit to a quiet implied topic.
 
-**Left.** The offset is read back raised: `TestARewindPastAStreamsDeletionIsReadBackAsItWasSent`, marked. A commit of 0 from before the deletion must be hidden, and one from after it shown, and in a file of shelved offsets they are the same bytes.
-Only a new field there tells them apart, and those files have no version. That was not built.
+## It was read back raised
+
+A commit of 0 from before the deletion must be hidden, and one from after it shown. In a file of shelved offsets they were the same bytes, and those files have no version.
+
+**Fix.** The stored offset is still raised, and now also says by how much. OffsetFetch and listings subtract that. The field follows the partition when bit 32 of that is set, which no earlier number has.
+So old files and frames read as they did. The wrong guess was that a new field needs a version.
+
+A count of deletions in the group's row, as created topics have, would not do. Offsets leave the shelf while a frame is applied, when the stream's row may be in a file.
+
+**Test.** `TestARewindPastAStreamsDeletionIsReadBackAsItWasSent`, no longer marked. It now also deletes the stream again, which must hide the commit.
+
+**Cost.** About five bytes in such an offset. Its consumer fetches below the topic's start, as after any trim, and goes by its reset policy.

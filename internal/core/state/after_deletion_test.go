@@ -3,7 +3,6 @@ package state
 import (
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -15,20 +14,27 @@ func TestARewindPastAStreamsDeletionIsKept(t *testing.T) {
 	l.expect(wire.OK, appendTo("s", "writer", 2, wire.Record{}))
 	for _, offset := range []int64{0, 2, 0} {
 		l.expect(wire.OK, commitAs("", "g", wire.CommittedOffset{Topic: "s", Offset: offset}))
-		l.requireOffset("s", max(offset, 1))
+		l.requireOffset("s", offset)
 	}
 }
 
 func TestARewindPastAStreamsDeletionIsReadBackAsItWasSent(t *testing.T) {
-	bug, l := knownbug.Expect(t, "t-go-6"), newLeader(t, New(wire.Membership{}), roomyLimits())
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
 	l.expect(wire.OK, appendTo("s", "writer", 1, wire.Record{}))
 	l.commit()
-	l.expect(wire.OK, &wire.TopicRequest{Action: wire.DeleteStream, Name: "s", Before: 1})
-	l.expect(wire.OK, appendTo("s", "writer", 2, wire.Record{}))
-	l.expect(wire.OK, commitAs("", "g", wire.CommittedOffset{Topic: "s"}))
-	l.commit()
-	if got := l.state.CommittedOffsets("g")[0].Offset; got != 0 {
-		bug.Errorf("0 was read back as %d", got)
+	for end := range wire.Offset(2) {
+		l.expect(wire.OK, &wire.TopicRequest{Action: wire.DeleteStream, Name: "s", Before: end + 1})
+		l.expect(wire.OK, appendTo("s", "writer", wire.Sequence(end+2), wire.Record{}))
+		l.requireOffset("s", wire.NoOffset)
+		l.expect(wire.OK, commitAs("", "g", wire.CommittedOffset{Topic: "s"}))
+		l.requireOffset("s", 0)
+		if view, _ := l.state.GroupAt(0); view.CommittedOffsets[0] != (wire.CommittedOffset{Topic: "s"}) {
+			t.Errorf("0 is listed as %v", view.CommittedOffsets)
+		}
+		stored, loaded := l.state.groups.get("g").whole(), new(wire.Group)
+		if err := wire.Unmarshal(wire.Marshal(nil, &stored), loaded); err != nil || loaded.CommittedOffsets[0] != stored.CommittedOffsets[0] {
+			t.Errorf("%v is loaded as %v: %v", stored, loaded, err)
+		}
 	}
 }
 

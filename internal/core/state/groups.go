@@ -152,7 +152,7 @@ func (s *State) CommittedOffsets(name string) (committedOffsets []wire.Committed
 			}
 			isOutlived := committedOffset.Partition == 0 && wire.Offset(committedOffset.Offset) < deletedAt
 			if committedOffset.Partition < partitions && !isOutlived {
-				committedOffsets = append(committedOffsets, committedOffset)
+				committedOffsets = append(committedOffsets, committedOffset.AsSent())
 			}
 		}
 	}
@@ -166,6 +166,9 @@ func (s *State) GroupAt(slot uint64) (view wire.GroupView, found bool) {
 	}
 	group := s.groups.at(int(slot))
 	whole := wire.Group{Roster: group.value.roster, CommittedOffsets: s.Rows().offsetsOf(group.name, &group.value).all()}
+	for i, offset := range whole.CommittedOffsets {
+		whole.CommittedOffsets[i] = offset.AsSent()
+	}
 	return wire.GroupView{Name: group.name, Group: whole, Pending: s.PendingCommittedOffsets(group.name)}, true
 }
 

@@ -112,8 +112,8 @@ func (p *Planner) withoutDeletedTopics(offsets []wire.CommittedOffset) []wire.Co
 	return slices.DeleteFunc(slices.Clone(offsets), isDead)
 }
 
-// raisedPastDeletions moves a commit among a deleted stream's entries to where the stream began again. Its group reads the same
-// either way, but CommittedOffsets would take the lower offset for one from before the deletion, and hide it.
+// raisedPastDeletions moves a commit among a deleted stream's entries to where the stream began again. CommittedOffsets would
+// take the lower offset for one from before the deletion, and hide it. Clients are still shown the one that was sent.
 func raisedPastDeletions(p *Planner, offsets []wire.CommittedOffset) []wire.CommittedOffset {
 	if !p.state.HasTrims() && len(p.deletions) == 0 {
 		return offsets
@@ -127,7 +127,7 @@ func raisedPastDeletions(p *Planner, offsets []wire.CommittedOffset) []wire.Comm
 			if !isCopy {
 				offsets, isCopy = slices.Clone(offsets), true
 			}
-			offsets[i].Offset = deletedAt
+			offsets[i].Offset, offsets[i].Raised = deletedAt, uint64(deletedAt-offset.AsSent().Offset)
 		}
 	}
 	return offsets

@@ -26,6 +26,14 @@ type CommittedOffset struct {
 	Offset    int64 // It may be negative: clients commit -2 for "the earliest". See IsEmpty.
 	Epoch     int64 // This and Note mean something only to the client.
 	Note      string
+	// Raised is how far the leader has moved Offset up, to its stream's latest deletion. That tells it from one that was committed before.
+	Raised uint64
+}
+
+// AsSent undoes that.
+func (b CommittedOffset) AsSent() CommittedOffset {
+	b.Offset, b.Raised = b.Offset-int64(b.Raised), 0
+	return b
 }
 
 // NoOffset is what a client is told of a partition that has no committed offset.
@@ -91,7 +99,18 @@ func (g *Group) Fields(c *Codec) {
 
 func (b *CommittedOffset) Fields(c *Codec) {
 	c.Text(&b.Topic)
-	Uint(c, &b.Partition)
+	const isRaised = 1 << 32 // No earlier release has a bit there.
+	partition := uint64(b.Partition)
+	if b.Raised > 0 {
+		partition |= isRaised
+	}
+	if Uint(c, &partition); c.Decoding() {
+		b.Partition, b.Raised = uint32(partition), 0
+	}
+	if partition >= isRaised {
+		Uint(c, &b.Raised)
+		c.Require(partition < 2*isRaised && b.Raised > 0)
+	}
 	Int(c, &b.Offset)
 	Int(c, &b.Epoch)
 	c.Text(&b.Note)
