@@ -28,4 +28,12 @@ The range that a skipping read was told of was short in the same way.
 
 **Test.** `TestAReadFromATimeInACollectedGapIsToldOfAllThatItLost`. The model's test had no starts by time, and the simulator's readers have no filters.
 
-**Cost.** If the time falls inside a gap, such a read is also told of its losses earlier in that gap, and may fail as gone for them. A latest time in each loss would be exact, and is a change of format.
+## b-reads-8: it was then stopped by its earlier losses in that gap
+
+**Fix.** Each loss keeps the whole log's latest time as of its last entry. That time never falls, so a read begins after the last loss that is too early (`packs.SkipEarly`). Any loss that it still meets ends with an entry that it wanted.
+
+**Tests.** `TestAReadFromATimeInACollectedGapIsToldOfNoEarlierLoss`, and `TestALossWithNoTimeIsNeverTakenForEarly`. The first draft gave an older pack's names the time 0, and would have skipped their gaps in silence.
+
+**Cost.** A few bytes for each loss, at the end of the list.
+
+**Left.** The range that a skipping read is told of can begin too early. What an earlier release collected has no times, and its entries are gone, so nothing can mend that.

@@ -22,3 +22,5 @@ Test: `TestAReadCanStartAtAnyMillisecondAround1970`.
 
 **A failed attempt.** Starting that time at the first batch's own cured the test. But a replica then panics on an index block that the old rule made from such a batch: "an index block holds what this replica would have packed".
 So an old log with such a stream would not replay. A cure needs the log to say from where the new rule holds, for the rebuilding of blocks and for collections too. That was not built. Test: `TestAReadFromBefore1970IsNotStoppedByAnEarlierEntrysRemoval`.
+
+Nor can the reader look at the removed batch's own date instead. That would pass the test, but only until the batch is collected.

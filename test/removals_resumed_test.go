@@ -200,6 +200,22 @@ func TestAReadCanStartAtAnyMillisecondAround1970(t *testing.T) {
 	}
 }
 
+func TestAReadFromATimeInACollectedGapIsToldOfNoEarlierLoss(t *testing.T) {
+	c := startCluster(t)
+	log, a, node := c.client(client.Config{}), c.api(), c.leader()
+	appendDated(t, log, 1000, "p/1", "q/1")
+	appendDated(t, log, 2000, "q/1", "p/1", "erased", "erased again")
+	localtest.Get(log.Trim(patient(t), "p/1", 1))(t)
+	localtest.Get(log.Trim(patient(t), "q/1", 2))(t)
+	for _, stream := range []string{"erased", "erased again"} { // The second collection copies the first one's losses.
+		c.command("", "erase", stream, "--all").done()
+		const read = "GET /v1/read?linearizable=true&until=4&from_time="
+		a.call(node, read+"1001&prefix=p/", "").is(200, `"index":3`)
+		a.call(node, read+"1000&prefix=p/", "").is(410)
+		a.call(node, read+"2000&prefix=q/", "").is(410)
+	}
+}
+
 func TestAReadFromBefore1970IsNotStoppedByAnEarlierEntrysRemoval(t *testing.T) {
 	bug, log := knownbug.Expect(t, "b-reads-8"), startCluster(t).client(client.Config{})
 	appendDated(t, log, -10, "s")

@@ -56,6 +56,7 @@ func (p *pull) newWalker(source index.Source) *packs.Walker {
 func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) {
 	start = p.end
 	var first packs.Item
+	var malformed error
 	for i := range p.views {
 		view, offset := &p.views[i], wire.Offset(0)
 		wanted := func(end index.Place) bool { return end.Offset > offset }
@@ -77,8 +78,10 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 				return true
 			case item.IsGap() && p.wholeLog && p.origin == wire.FromTime && !p.needsLosses && !p.skipsDeleted:
 				// Only its last entry is sure not to be too early, and that is enough to stop this read. But any may be late enough,
-				// so one that takes only some streams, or has asked to hear of all that it skips, must meet them all.
+				// so one that takes only some streams, or has asked to hear of all that it skips, goes by the times of the gap's losses.
 				start = item.End.Index - 1
+			case item.IsGap() && p.wholeLog && p.origin == wire.FromTime:
+				start, malformed = packs.SkipEarly(item, int64(p.from))
 			default:
 				start = min(start, item.First+wire.Index(max(offset, item.FirstOffset)-item.FirstOffset))
 			}
@@ -86,7 +89,7 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 		})
 		if gap, isPassed := p.gapFor(err); isPassed {
 			start, first = min(start, gap.First), gap
-		} else if err != nil {
+		} else if err = cmp.Or(err, malformed); err != nil {
 			return 0, err
 		}
 		if first.Cause == wire.CauseDeleted && p.origin != wire.FromOldest && !p.passes(first.Cause) {

@@ -1,6 +1,7 @@
 package packs
 
 import (
+	"math"
 	"strings"
 
 	"tideline/internal/core/wire"
@@ -13,6 +14,7 @@ type Loss struct {
 	IsPrefix    bool // It stands for any streams that begin so, and has no Offsets.
 	From, Until wire.Index
 	Offsets     wire.OffsetRange
+	Time        int64 // The whole log's latest, as of Until.
 }
 
 // Concerns reports whether a filter may take any of the entries.
@@ -37,6 +39,17 @@ func (list *lossList) Fields(c *wire.Codec) {
 		codeAfter(c, &l.Offsets.Until, l.Offsets.From)
 		last = l.From
 	})
+	hasTimes, time := c.More(), int64(0) // Older lists end here.
+	for i := range *list {
+		later := (*list)[i].Time - time
+		if hasTimes {
+			wire.Int(c, &later)
+			time += later
+		} else {
+			time = math.MaxInt64
+		}
+		(*list)[i].Time = time
+	}
 }
 
 // storedLosses is a directory's lossList, which few of its readers need to decode.
@@ -53,7 +66,7 @@ func (s *storedLosses) decode() (list lossList, err error) {
 	}
 	for _, name := range s.names {
 		isPrefix := len(name) >= wire.MaxNameBytes-int(s.shortBy)
-		list = append(list, Loss{Stream: name, IsPrefix: isPrefix, Until: wire.Forever, Offsets: wire.OffsetRange{Until: wire.ToEnd}})
+		list = append(list, Loss{Stream: name, IsPrefix: isPrefix, Until: wire.Forever, Offsets: wire.OffsetRange{Until: wire.ToEnd}, Time: math.MaxInt64})
 	}
 	return list, err
 }
@@ -90,6 +103,19 @@ func (r *LossReader) In(gap Item) (losses []Loss, err error) {
 	}
 	r.open = stillOpen
 	return losses, nil
+}
+
+// SkipEarly returns an index in a gap of the whole log, before which no entry had reached a time that the gap's last has.
+// Every loss that goes beyond it ends with an entry that is late enough.
+func SkipEarly(gap Item, time int64) (wire.Index, error) {
+	losses, err := new(LossReader).In(gap)
+	first := gap.First
+	for _, loss := range losses {
+		if loss.Time < time {
+			first = max(first, loss.Until)
+		}
+	}
+	return first, err
 }
 
 // lossWriter makes a lossList. That is copied for as long as the log lives, so it must not grow with what is removed. It begins with a loss
@@ -134,6 +160,7 @@ func (w *lossWriter) join(loss Loss, gap wire.Index) {
 	if at, found := w.latest[loser{loss.Stream, loss.IsPrefix}]; found && (w.spansGaps || w.list[at].Until > gap) {
 		known := &w.list[at]
 		known.Until, known.Offsets.Until = max(known.Until, loss.Until), max(known.Offsets.Until, loss.Offsets.Until)
+		known.Time = max(known.Time, loss.Time)
 		return
 	}
 	if w.latest == nil {

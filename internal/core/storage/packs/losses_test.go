@@ -2,6 +2,7 @@ package packs
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -59,7 +60,7 @@ func TestAnOlderDirectorysNamesStandForAllItsGaps(t *testing.T) {
 	}
 	losses, err := new(LossReader).In(items[0])
 	all := wire.OffsetRange{Until: wire.ToEnd}
-	if want := []Loss{{"a", false, 5, 9, all}, {"car", true, 5, 9, all}}; err != nil || !slices.Equal(losses, want) {
+	if want := []Loss{{"a", false, 5, 9, all, math.MaxInt64}, {"car", true, 5, 9, all, math.MaxInt64}}; err != nil || !slices.Equal(losses, want) {
 		t.Errorf("the losses are %v: %v", losses, err)
 	}
 }
@@ -72,5 +73,15 @@ func TestAGapOfVeryManyStreamsConcernsNoOther(t *testing.T) {
 	}
 	if slices.ContainsFunc(writer.list, func(l Loss) bool { return l.Concerns(wire.Filter{Prefix: "customer/00007/orders"}) }) {
 		bug.Errorf("a read of a stream that has lost nothing would be stopped")
+	}
+}
+
+func TestALossWithNoTimeIsNeverTakenForEarly(t *testing.T) {
+	timed := wire.Marshal(nil, &lossList{{Stream: "s", From: 3, Until: 5, Time: 1}})
+	for i, losses := range []storedLosses{{encoded: timed}, {encoded: timed[:len(timed)-1]}, {names: []string{"s"}}} {
+		gap := Item{Pointer: index.Pointer{End: index.Place{Index: 9, Time: 2}}, First: 3, losses: &losses}
+		if first, err := SkipEarly(gap, 2); err != nil || first != []wire.Index{5, 3, 3}[i] {
+			t.Errorf("with the losses %v a read begins at %d: %v", losses, first, err)
+		}
 	}
 }
