@@ -25,15 +25,18 @@ So the snapshot also keeps the floor at each stream's last collapse.
 
 - Over 65,536 streams were trimmed or expired since the cursor began, or there were over 4,096 erasures.
 - A removal was in flight as the log's very first outset was planned, and the node has restarted.
-- `delete_old` acts again while the cursor is at 0, and it reads a prefix or a shard, or the log had packs when it was set, or its stream's index was packed or collapsed late.
+- `delete_old` acts again while the cursor is at 0, and it reads a prefix or a shard of very many streams, or the log had packs when it was set, or its stream's index was packed or collapsed late.
 
 ## b-reads-4: a read with no cursor
 
 A log with no cursor had no outset, so a restart lost its removals, and a default read that went on across it could fail. The leader now logs an outset as soon as the log has had any removal (`FirstOutset`).
 `TestANewJobPassesAnOlderRemovalThoughTheNodesRestart` was marked. The cost above now falls on every log that has removals. The first draft waited for the periodic chores, and missed a second trim that came before them.
 
-**Still open** is the prefix under `delete_old`: `TestDeleteOldStopsAPrefixAtZeroOnlyForItsOwnEntries`, marked. The whole log's index has no names, and the segments are gone. Only a walk of the index of every stream with that prefix could tell, and those can be millions, in files.
-That was not built. To undo the fix would bring back a skip in silence, which is worse.
+**A prefix or shard under `delete_old`** was stopped by any stream's loss, since the whole log's index has no names, and the segments are gone.
+Such a read now lists the streams that it takes, and is judged by their indexes, as one that names them is. `TestDeleteOldStopsAPrefixAtZeroOnlyForItsOwnEntries` is no longer marked, and also wants 410 for a prefix that did lose an entry.
+That costs a pass over the names, on the replica's thread, for a read that would otherwise have failed. It was not timed.
+
+**Still open** beyond 16,384 rows or 1,024 streams taken, or once rows are in files: `TestDeleteOldStopsAPrefixOfManyStreamsOnlyForItsOwnEntries`, marked. There can be millions, so it needs a job that goes through them in steps. That was not built.
 
 Named streams are open too, once the log has packs. A random run with `delete_old` and 18 erasures in 100 s had 126 needless refusals in about 1,200 reads, 87 of them by name, and no skip. Before these fixes it had 134. Without `delete_old` it had none.
 Untried: an outset need not count packs that have all expired. A wrong bound there would skip in silence.

@@ -60,7 +60,20 @@ func expireAroundCursor(t *testing.T) cluster {
 }
 
 func TestDeleteOldStopsAPrefixAtZeroOnlyForItsOwnEntries(t *testing.T) {
+	c := expireAroundCursor(t)
+	a := c.api()
+	a.call(c.leader(), "GET /v1/read?cursor=j&prefix=old", "").is(200, `"offset":1`)
+	a.call(c.leader(), "GET /v1/read?cursor=j&prefix=none", "").is(200)
+	a.call(c.leader(), "GET /v1/read?cursor=j&prefix=ne", "").is(410)
+}
+
+func TestDeleteOldStopsAPrefixOfManyStreamsOnlyForItsOwnEntries(t *testing.T) {
 	bug, c := knownbug.Expect(t, "b-reads-4"), expireAroundCursor(t)
+	records := make([]client.Record, 1024)
+	for i := range records {
+		records[i].Stream = fmt.Sprint("old/", i)
+	}
+	localtest.Get(c.client(client.Config{}).Append(patient(t), records...))(t)
 	if got := c.api().call(c.leader(), "GET /v1/read?cursor=j&prefix=old", ""); got.status == 410 {
 		bug.Errorf("it lost nothing: %s", got.body)
 	} else {

@@ -244,7 +244,7 @@ func (f *Feed) plan(r *read, chunks int) *pull {
 	}
 	r.active = stillActive
 	if r.reachesBack {
-		p.reachBack(f.state, r.since)
+		p.reachBack(f.state, r.since, r.filter)
 	}
 	p.addViews(f.state, r.metDeleted)
 	r.inPacks, p.filter, p.needsLosses = len(p.views) > 0, r.filter, r.filter != (wire.Filter{}) || r.since != 0

@@ -50,8 +50,8 @@ type pull struct {
 	givenUp  wire.Spans   // Only if it may pass over those.
 	// meetsTrims has a read from the oldest begin with the entries that are trimmed.
 	meetsTrims bool
-	// mayHaveExpired has it begin at index 0, unless all that its streams have lost lay before formerFloor.
-	mayHaveExpired bool
+	// mayHaveExpired has it begin at index 0, unless all that these have lost lay before formerFloor.
+	mayHaveExpired []ownStream
 	formerFloor    wire.Position
 	// needsLosses says that it matters whose entries a gap of the whole log had.
 	needsLosses bool
@@ -221,7 +221,7 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 	if p.origin == wire.FromIndex {
 		return wire.Index(p.from), nil
 	}
-	if p.mayHaveExpired {
+	if len(p.mayHaveExpired) > 0 {
 		if may, err := p.mayHaveLostToExpiry(source); may || err != nil {
 			return 0, err
 		}

@@ -195,18 +195,42 @@ func (p *pull) startOf(stream int) wire.Offset {
 	return 0
 }
 
+// ownStream is one that a read takes, whether or not its pull goes by that stream's index.
+type ownStream struct {
+	name string
+	tree index.Tree
+	from wire.Offset // What lies before was trimmed by the read's Since.
+}
+
 // reachBack has a read from the oldest meet what has been removed since its Since, which a cursor's can be long before the read.
-func (p *pull) reachBack(log *state.State, since wire.Position) {
-	if p.origin == wire.FromOldest {
-		p.formerFloor, p.mayHaveExpired = state.MayHaveExpiredSince(log, since)
-		if slices.ContainsFunc(p.streams, func(stream string) bool { return state.MayHaveCollapsedBeyond(log, stream, p.formerFloor) }) {
+func (p *pull) reachBack(log *state.State, since wire.Position, filter wire.Filter) {
+	if p.origin != wire.FromOldest {
+		return
+	}
+	p.meetsTrims = slices.ContainsFunc(p.streams, func(stream string) bool { return state.MayBeTrimmedSince(log, stream, since) })
+	formerFloor, may := state.MayHaveExpiredSince(log, since)
+	if !may {
+		return
+	}
+	names := p.streams
+	if p.formerFloor = formerFloor; p.wholeLog && filter != (wire.Filter{}) {
+		taken, work, isAll := state.FewTakenBy(log, filter)
+		if p.work += work; isAll { // Otherwise any stream's loss counts as its own.
+			names = taken
+		}
+	}
+	for _, name := range names {
+		own := ownStream{name: name, tree: log.Stream(name)}
+		if !state.MayBeTrimmedSince(log, name, since) {
+			own.from = log.Start(name)
+		}
+		if p.mayHaveExpired = append(p.mayHaveExpired, own); state.MayHaveCollapsedBeyond(log, name, formerFloor) {
 			p.formerFloor = 0
 		}
-		p.meetsTrims = slices.ContainsFunc(p.streams, func(stream string) bool { return state.MayBeTrimmedSince(log, stream, since) })
 	}
 }
 
-// mayHaveLostToExpiry reports whether any of the pull's streams has a batch, or a block of its index, between the former floor and this one.
+// mayHaveLostToExpiry reports whether any of the read's streams has a batch, or a block of its index, between the former floor and this one.
 func (p *pull) mayHaveLostToExpiry(source index.Source) (may bool, err error) {
 	walk := index.Walk{
 		Source: aboveFloor{source, p.floor}, Blocks: p.blocks, Floor: p.formerFloor, StandIns: p.standIns,
@@ -216,11 +240,13 @@ func (p *pull) mayHaveLostToExpiry(source index.Source) (may bool, err error) {
 			return false
 		},
 	}
-	for i := 0; i < len(p.trees) && !may && err == nil; i++ {
-		walk.Stream, walk.Wanted = p.streams[i], func(end index.Place) bool { return p.meetsTrims || end.Offset > p.startOf(i) }
-		err = p.trees[i].Walk(walk)
+	for i := 0; i < len(p.mayHaveExpired) && !may && err == nil; i++ {
+		own := &p.mayHaveExpired[i]
+		walk.Stream, walk.Wanted = own.name, func(end index.Place) bool { return end.Offset > own.from }
+		err = own.tree.Walk(walk)
 	}
-	if errors.Is(err, errGone) {
+	_, isLost := err.(*index.LostBlock)
+	if errors.Is(err, errGone) || isLost && p.wholeLog && walk.Stream != "" { // A read rebuilds only an index that it goes by.
 		return true, nil
 	}
 	return may, err
