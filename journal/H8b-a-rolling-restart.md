@@ -21,7 +21,7 @@ The same staging then had 2.1 s at worst.
 
 **What is left.** A client that is sent to a node in the instant of its stop still waits 5 s, if that node has never had a Kafka connection. So do all on other systems than Linux, or if no other replica has an HTTP address.
 
-## Still open: a batch that arrives during the stop
+## A batch that arrives during the stop
 
 The test later failed 2 of 14 runs, with pauses of 5.7 and 6.0 s. Both times franz-go logged "produce request had retry batches" before the leader had stopped, and then waited for metadata.
 A client that has had such an answer does not dial again meanwhile, so forwarding cannot help it.
@@ -29,7 +29,8 @@ A client that has had such an answer does not dial again meanwhile, so forwardin
 **Likely cause**, from the logs and the source. The error code itself was not captured. A replica that is shutting down refuses writes with `Unavailable` (`replica/writes.go`).
 The Kafka door does not resubmit that, and answers `NotLeaderOrFollower`.
 
-**Not tried.** The door could hang up instead of answering, so that the client dials the watchdog. Or the replica could pass writes on until it stops. Both change the pure core, and need a sweep of seeds and a run of each stock client.
+**Fix.** The door hangs up on franz-go in place of that answer, so it dials again, and reaches the watchdog. It does so only for a batch with a producer ID, since the answers to others in flight are lost too.
+Other clients still get the error. So does franz-go for a connection's first request behind a proxy, where a close would make it fail its records.
+To pass writes on until the replica stops would not do: it stops once none is in flight, so under load it would always wait for its deadline.
 
-**The test** is marked with `knownbug.Sometimes`, only for a pause of under 10 s whose log has that line. Any other pause of over 5 s still fails it.
-A mark on every pause would also excuse the 6.1 s that the test saw without forwarding. Only the slowest producer is judged.
+**Tests.** The test above again allows no pause of over 5 s. `TestAStoppingNodeHangsUpOnlyWhereARefusalWouldCostMore` has the rule.

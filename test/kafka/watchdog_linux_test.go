@@ -190,7 +190,6 @@ func TestAWatchdogThatIsToldToStopDoesNotHoldUpARestart(t *testing.T) {
 // New producers go to the leader, and will not ask for metadata again for 5 s. The slow disks add a commit's time to that.
 func TestDefaultFranzGoOutlastsAnOrderlyStopJustAfterARefresh(t *testing.T) {
 	c := startCluster(t)
-	bug := knownbug.Sometimes(t, "H8b")
 	stopped := c.leader()
 	watchdog := watchdogOf(t, stopped)
 	producers := c.startProducers(3, func() []kgo.Opt { return nil })
@@ -202,13 +201,7 @@ func TestDefaultFranzGoOutlastsAnOrderlyStopJustAfterARefresh(t *testing.T) {
 		}
 	}
 	c.awaitProducers(producers)
-	// The known bug is one wait for metadata, after a batch was answered with an error. Any other long pause fails the test.
-	const twoWaits = 10 * time.Second
-	switch pause, log := producers.worst(); {
-	case pause <= audit.ResumeWithin:
-	case pause < twoWaits && strings.Contains(log, "produce request had retry batches"):
-		bug.Errorf("a producer that was told to retry a batch paused for %v", pause)
-	default:
+	if pause, log := producers.worst(); pause > audit.ResumeWithin {
 		t.Errorf("a producer paused for %v:\n%s", pause, log)
 	}
 }

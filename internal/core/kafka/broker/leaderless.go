@@ -20,7 +20,7 @@ func (c *Conn) doWithoutCatalog(x *exchange, topics []string, refusal *wire.Resu
 	_, isMetadata := x.response.(*kmsg.MetadataResponse)
 	mayAnswer := isMetadata && len(topics) > 0 && c.welcome != nil
 	conclude := func(brokers []wire.NodeID) {
-		if len(brokers) == 0 && mayAnswer && c.config.MayBeProxied && !c.served {
+		if len(brokers) == 0 && mayAnswer && c.mayCloseInsteadOfFirstAnswer() {
 			// Any of them may be up, for all that this node can tell.
 			brokers = mapped(c.welcome.Members, func(member wire.Member) wire.NodeID { return member.ID })
 		}
@@ -41,6 +41,8 @@ func (c *Conn) doWithoutCatalog(x *exchange, topics []string, refusal *wire.Resu
 		conclude(waiting)
 	})
 }
+
+func (c *Conn) mayCloseInsteadOfFirstAnswer() bool { return c.config.MayBeProxied && !c.served }
 
 // describeLeaderless reports whether any of the nodes has a Kafka door.
 func (c *Conn) describeLeaderless(x *exchange, topics []string, nodes []wire.NodeID) bool {

@@ -72,6 +72,10 @@ func (c *Conn) takeResult(s *submission, result *wire.Result) {
 		// No error code would make the client leave this connection. See wire.RetryHints.ConnectedAt.
 		c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, result.Detail))
 	}
+	if result.Code == wire.Unavailable && s.Idempotent && c.client.PausesAfterRefusal() && !c.mayCloseInsteadOfFirstAnswer() {
+		// This node is stopping, and the next connection is forwarded by the watchdog. See journal/H8b-a-rolling-restart.md.
+		c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, result.Detail))
+	}
 	c.observeWrite(s.ArrivedAt, result)
 	switch {
 	case c.shouldResubmit(s, result.Code):

@@ -81,3 +81,23 @@ func TestASmallBatchDoesNotKeepALargeRequestInMemory(t *testing.T) {
 		t.Error("the batch that waits is not a copy")
 	}
 }
+
+func TestAStoppingNodeHangsUpOnlyWhereARefusalWouldCostMore(t *testing.T) {
+	for _, row := range []struct {
+		software                     string
+		idempotent, proxied, hangsUp bool
+	}{{"kgo", true, false, true}, {"kgo", false, false, false}, {"kgo", true, true, false}, {"apache-kafka-java", true, false, false}} {
+		conversation, batch := New(Config{Node: 2, MayBeProxied: row.proxied}), wire.NewBatch(wire.Record{})
+		if conversation.client.Recognize(row.software); row.idempotent {
+			batch.Mark(wire.Producer{ID: 1})
+		}
+		conversation.FromClient(0, protocol.Request{Body: &kmsg.ProduceRequest{Version: 9, Acks: -1,
+			Topics: []kmsg.ProduceRequestTopic{{Topic: "t", Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch}}}},
+		}})
+		sent := conversation.Flush(0).ToReplica
+		conversation.FromReplica(0, &wire.Result{ID: sent[len(sent)-1].(*wire.AppendRequest).ID, Code: wire.Unavailable})
+		if effects := conversation.Flush(0); (effects.HangUp != nil) != row.hangsUp || (len(effects.ToClient) == 0) != row.hangsUp {
+			t.Errorf("%+v: it answered %v, and hung up with %v", row, effects.ToClient, effects.HangUp)
+		}
+	}
+}

@@ -56,6 +56,10 @@ func (c *Client) MayMoveOnRefusal() bool { return c.library == sarama || c.libra
 // AsksInTurn reports whether the client asks each of its brokers for metadata in turn, however often one has been silent.
 func (c *Client) AsksInTurn() bool { return c.library == franzGo }
 
+// PausesAfterRefusal reports whether a batch's error can cost the client 5 s, until its metadata is old enough to refresh.
+// After a lost connection it dials again at once.
+func (c *Client) PausesAfterRefusal() bool { return c.library == franzGo }
+
 // NeedsDeadBrokersListed reports whether the client hangs if a broker that it remembers as a group's coordinator is no longer
 // listed. librdkafka's transactional producer looks for another only when a connection to that one fails, and it stops making those.
 func (c *Client) NeedsDeadBrokersListed() bool { return c.library == librdkafka }
