@@ -13,6 +13,7 @@ import (
 
 	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
+	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
 
@@ -245,7 +246,7 @@ func TestNobodyIsSentToACoordinatorOnceItsPartitionsHaveHadABatch(t *testing.T) 
 
 // kafkajs does not look for a group's coordinator again.
 func TestTheFirstGroupsTakeOffsetsWhereKafkaJSWasToldToSendThem(t *testing.T) {
-	bug, c := knownbug.Expect(t, "b-regress-2"), startCluster(t)
+	c := startCluster(t)
 	p, groups := c.beginAfterAbort(1), strings.Split("abcdefghijkl", "")
 	told := map[string]int32{}
 	for _, group := range groups {
@@ -262,10 +263,29 @@ func TestTheFirstGroupsTakeOffsetsWhereKafkaJSWasToldToSendThem(t *testing.T) {
 		switch code := lines[told[group]].ask(request).(*kmsg.TxnOffsetCommitResponse).Topics[0].Partitions[0].ErrorCode; code {
 		case 0:
 		case kerr.NotCoordinator.Code:
-			bug.Errorf("group %s has moved, though no node came or went", group)
+			t.Errorf("group %s has moved, though no node came or went", group)
 		default:
 			t.Errorf("group %s got code %d", group, code)
 		}
 		time.Sleep(300 * time.Millisecond)
+	}
+}
+
+func TestAGroupThatHasMovedTakesOffsetsWhereKafkaJSWasToldToSendThem(t *testing.T) {
+	bug, c := knownbug.Expect(t, "b-regress-2"), startCluster(t)
+	p := c.beginAfterAbort(1)
+	request := p.offsets().(*kmsg.TxnOffsetCommitRequest)
+	present := p.control.ask(&kmsg.FindCoordinatorRequest{CoordinatorKey: request.Group}).(*kmsg.FindCoordinatorResponse).NodeID
+	// A replica that has lost a shard keeps nothing of it, so any other will do. But the leader may not have heard of its loss yet.
+	leader := c.leader()
+	former := c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *local.Node) bool { return node != leader && int32(node.ID()) != present })]
+	stale := c.dial(former)
+	stale.ask(p.begin)
+	switch code := stale.ask(request).(*kmsg.TxnOffsetCommitResponse).Topics[0].Partitions[0].ErrorCode; code {
+	case 0:
+	case kerr.NotCoordinator.Code:
+		bug.Errorf("it got a code after which kafkajs gives up")
+	default:
+		t.Errorf("it got code %d", code)
 	}
 }

@@ -116,6 +116,10 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 		if !r.Admin.CoverEverything() {
 			return "administer the cluster"
 		}
+	case *wire.ShardsRequest:
+		if !request.AsksForDeals() || len(r.Groups) == 0 {
+			return "send that message"
+		}
 	default:
 		return "send that message" // Such as a change to a group, which is for the coordinator alone to decide.
 	}

@@ -8,23 +8,27 @@ import (
 
 // ShardPlan fences the coordinators of Kafka's groups. It lasts for one term, and so does every grant.
 type ShardPlan struct {
-	term   wire.Term
-	grants uint64                        // How many there have been.
-	latest [wire.GroupShards]wire.Tenure // Each shard's grant, and the last change under it.
+	term    wire.Term
+	grants  uint64                        // How many there have been.
+	latest  [wire.GroupShards]wire.Tenure // Each shard's grant, and the last change under it.
+	hasDeal bool                          // One has been applied or planned.
 }
 
 // GroupShards is cheap.
 func (p *Planner) GroupShards() *ShardPlan {
 	p.groupShards.term = p.term
+	p.groupShards.hasDeal = p.groupShards.hasDeal || p.state.Coordinators.Deals > 0
 	return &p.groupShards
 }
 
 // Decide decides a deal or a claim.
 func (p *ShardPlan) Decide(request *wire.ShardsRequest, hasRoom bool) Decision {
-	switch {
-	case request.Term != p.term:
+	switch asks := request.AsksForDeals(); {
+	case asks && p.hasDeal:
+		return Decision{}
+	case !asks && request.Term != p.term:
 		return Decision{Result: wire.Result{Code: wire.NotLeader}}
-	case len(request.Deal.Nodes) == 0:
+	case !asks && len(request.Deal.Nodes) == 0:
 		p.grant(request.Claim)
 		return Decision{Result: wire.Result{Index: wire.Index(p.grants)}}
 	case len(request.Deal.Nodes) > wire.GroupShards:
@@ -32,6 +36,7 @@ func (p *ShardPlan) Decide(request *wire.ShardsRequest, hasRoom bool) Decision {
 	case !hasRoom:
 		return RefuseFull()
 	}
+	p.hasDeal = true
 	return Decision{Command: &request.Deal}
 }
 

@@ -34,3 +34,16 @@ func TestOnlyAShardsLatestClaimantChangesItAndOnlyInOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestADoorsWishForDealsReplacesNoDeal(t *testing.T) {
+	wished, dealt := ShardPlan{term: 3}, ShardPlan{term: 3}
+	if wished.Decide(new(wire.ShardsRequest), true).Command == nil {
+		t.Error("the first wish was not logged")
+	}
+	dealt.Decide(&wire.ShardsRequest{Term: 3, Deal: wire.DealShards{Nodes: []wire.NodeID{1}}}, true)
+	for _, plan := range []*ShardPlan{&wished, &dealt} {
+		if decision := plan.Decide(new(wire.ShardsRequest), true); decision.Command != nil || decision.Result.Code != wire.OK {
+			t.Errorf("a later wish gave %+v", decision)
+		}
+	}
+}

@@ -37,9 +37,12 @@ type Coordinators struct {
 	BaseGeneration uint32
 }
 
+// AreSpread reports whether any deal has named nodes.
+func (c Coordinators) AreSpread() bool { return len(c.Nodes) > 0 }
+
 // Of is the node that should coordinate a shard.
 func (c Coordinators) Of(shard Shard, leader NodeID) NodeID {
-	if len(c.Nodes) == 0 {
+	if !c.AreSpread() {
 		return leader
 	}
 	return c.Nodes[int(shard)%len(c.Nodes)]
@@ -64,6 +67,12 @@ type ShardsRequest struct {
 	Term  Term
 	Deal  DealShards
 	Claim ShardSet
+}
+
+// AsksForDeals reports whether the request is empty, as a door's is. In any term, that logs an empty deal if there has been no deal,
+// which tells the leader's coordinator that groups are coming.
+func (r *ShardsRequest) AsksForDeals() bool {
+	return r.Term == 0 && r.Claim == 0 && len(r.Deal.Nodes) == 0
 }
 
 // Tenure says under which claim a change to a group was made, and which of that claim's changes to the shard it is, from 1.

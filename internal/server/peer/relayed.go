@@ -49,6 +49,9 @@ func judgeRelayed(envelope *wire.Envelope, vouched *security.Vouched) {
 
 // refusalOfRelayed says Unavailable where an honest client would do well to try another node.
 func refusalOfRelayed(write wire.Write, admission wire.Admission, vouched *security.Vouched) *wire.Result {
+	if request, ok := write.(*wire.ShardsRequest); ok && request.AsksForDeals() {
+		return nil // It acts once in a cluster's life, and chooses nothing.
+	}
 	author, named := access.Author(write)
 	if !named {
 		return refuse(wire.Unavailable, "a relay cannot pass that request on: send it to a replica")

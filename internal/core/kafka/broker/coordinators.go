@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// dealPatience is how long a client is kept waiting for the leader to replace a coordinator that this node cannot reach.
+	// dealPatience is how long a client is kept waiting for the leader to make its first deal, or to replace a coordinator that this node cannot reach.
 	// If it were sent to a silent host it would lose far more.
 	dealPatience = 800 * time.Millisecond
 	dealPoll     = 25 * time.Millisecond
@@ -44,9 +44,20 @@ func (c *groupDesk) findCoordinator(x *exchange, request *kmsg.FindCoordinatorRe
 			}
 			return kmsg.FindCoordinatorResponseCoordinator{Key: key, NodeID: -1, ErrorCode: protocol.CoordinatorNotAvailable}
 		}))
-		// A request for many groups is a tool's, and too costly to go through again and again.
-		if anyLapsed && len(keys) <= manyPartitions && c.now-x.arrivedAt < dealPatience {
-			c.pause(x, dealPoll, func() { c.findCoordinator(x, request) })
+		lookAgain := func() { c.pause(x, dealPoll, func() { c.findCoordinator(x, request) }) }
+		switch {
+		case len(keys) > manyPartitions: // It is a tool's, and too costly to go through again and again.
+		case c.now-x.arrivedAt >= dealPatience:
+		case request.CoordinatorType == ofGroups && !catalog.Coordinators.AreSpread():
+			// The leader would give most groups away as soon as it had one. See journal/b-regress-2-kafkajs-and-the-first-deal.md.
+			wish := new(wire.ShardsRequest)
+			c.ask(x, wish, &wish.ID, func(reply wire.Message) {
+				if reply.(*wire.Result).Code == wire.OK {
+					lookAgain()
+				}
+			})
+		case anyLapsed:
+			lookAgain()
 		}
 	})
 }

@@ -53,14 +53,15 @@ func (d *dealer) candidates(now time.Duration, catalog *wire.Catalog) (nodes []w
 			record.gainsFrom = now + provingTime
 		}
 		d.records[id] = record
-		if now < record.keepsUntil && (now >= record.gainsFrom || slices.Contains(catalog.Coordinators.Nodes, id)) {
+		mayGain := now >= record.gainsFrom || !catalog.Coordinators.AreSpread() // Or one that started late would soon move the first groups.
+		if now < record.keepsUntil && (mayGain || slices.Contains(catalog.Coordinators.Nodes, id)) {
 			nodes = append(nodes, id)
 		}
 	}
 	return nodes
 }
 
-// dealShards logs a new deal if one is due. A cluster that has never had a group needs none.
+// dealShards logs a new deal if one is due. A cluster that has never had a group, or been asked for a coordinator, needs none.
 func (c *Coordinator) dealShards(catalog *wire.Catalog) {
 	d := &c.dealer
 	nodes := d.candidates(c.now, catalog)
@@ -69,7 +70,7 @@ func (c *Coordinator) dealShards(catalog *wire.Catalog) {
 	for shard := range present {
 		present[shard] = c.deal.Of(wire.Shard(shard), c.leader)
 	}
-	if d.saving || len(nodes) == 0 || c.deal.Deals == 0 && len(c.groups) == 0 || slices.Equal(present, spread(present, nodes, 0)) {
+	if d.saving || len(nodes) == 0 || c.deal.Deals == 0 && len(c.groups) == 0 || c.deal.AreSpread() && slices.Equal(present, spread(present, nodes, 0)) {
 		return
 	}
 	var inUse wire.ShardSet

@@ -21,25 +21,35 @@ const (
 
 // mustWait reports whether a call has been put off.
 func (c *Coordinator) mustWait(call Call) bool {
-	if c.missing() == 0 || c.now >= c.missingSince+loadPatience || c.missing()&shardsNamed(call.Body) == 0 {
+	isLoading := c.now < c.missingSince+loadPatience && c.missing()&shardsNamed(call.Body) != 0
+	if !isLoading && !c.awaitsFirstDeal(earlyCall{call, c.now}) {
 		return false
 	}
 	if !c.reserve(call.User, call.Bytes+earlyCallBytes) {
 		return false
 	}
-	c.early = append(c.early, earlyCall{call, c.now + loadPatience})
+	c.early = append(c.early, earlyCall{call, c.now})
 	return true
 }
 
 type earlyCall struct {
 	Call
-	until time.Duration
+	arrivedAt time.Duration
+}
+
+// awaitsFirstDeal reports whether the client may have been sent here by a first deal that this replica has yet to see. If so, it finds out.
+func (c *Coordinator) awaitsFirstDeal(call earlyCall) bool {
+	if c.deal.AreSpread() || c.leader == 0 || c.confirmedAt > call.arrivedAt || shardsNamed(call.Body)&^c.dealt == 0 {
+		return false
+	}
+	c.confirmDeal()
+	return true
 }
 
 // serveEarlyCalls serves those that have nothing left to wait for, in the order that they came.
 func (c *Coordinator) serveEarlyCalls() {
 	c.early = slices.DeleteFunc(c.early, func(call earlyCall) bool {
-		isDue := c.now >= call.until || c.missing()&shardsNamed(call.Body) == 0
+		isDue := c.now >= call.arrivedAt+loadPatience || c.missing()&shardsNamed(call.Body) == 0 && !c.awaitsFirstDeal(call)
 		if isDue {
 			c.serve(call.Call)
 		}
