@@ -40,15 +40,18 @@ func (a ArchiveStatus) MarshalJSON() ([]byte, error) {
 	return json.Marshal(shown)
 }
 
-// DiskVerdict says whether the archive may still need a replica's disk.
+// DiskVerdict says whether the cluster may still need a replica's disk.
 type DiskVerdict struct {
 	ID      int  `json:"id"`
 	Removed bool `json:"removed"`
-	// Disposable says that the replica was removed, and that all that it had of the archive has been read back and was sound.
+	// Disposable says that the replica was removed, and that all that it had has since been read from the archive or from
+	// another disk, and was sound.
 	Disposable bool `json:"disposable"`
 	// Unread is how many segments are known to await that, and Damaged those of which the disk may have the last good copy.
 	Unread  uint64   `json:"unread_segments"`
 	Damaged []uint64 `json:"damaged_segments"`
+	// Checking says that a replica which stays is still reading or repairing its copy of what is not archived.
+	Checking bool `json:"checking,omitempty"`
 }
 
 // String is the verdict as a sentence for an operator.
@@ -60,8 +63,10 @@ func (d DiskVerdict) String() string {
 		return keep + fmt.Sprintf("it may have the last good copy of segments %v", d.Damaged)
 	case d.Unread > 0:
 		return keep + fmt.Sprintf("%d segments have yet to be read back from the archive", d.Unread)
+	case d.Checking:
+		return keep + "no other copy of what is not archived has been found sound yet"
 	default:
-		return keep + "its segments have yet to be read back from the archive"
+		return keep + "the log has yet to record that the other copies are sound"
 	}
 }
 
@@ -74,6 +79,7 @@ func archiveStatusOf(s *wire.Status) ArchiveStatus {
 	}
 	for _, id := range s.Archive.Removed {
 		verdict := DiskVerdict{ID: int(id), Removed: true, Disposable: s.IsDisposable(id), Damaged: []uint64{}}
+		verdict.Checking = !verdict.Disposable && s.DiskCheck == wire.DiskChecking
 		if at := slices.IndexFunc(scrub.Disks, func(disk wire.DiskRange) bool { return disk.Node == id }); at >= 0 {
 			verdict.Unread, verdict.Damaged = uint64(scrub.Disks[at].Unread.Left()), damagedFrom(scrub, scrub.Disks[at].Oldest)
 		}

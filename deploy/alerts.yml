@@ -132,7 +132,7 @@ groups:
         for: 15m
         labels: {severity: info}
         annotations:
-          summary: "The archive of {{ $labels.job }} may need a removed replica's disk. Keep it until 'tideline status' says that it may go."
+          summary: "The cluster {{ $labels.job }} may need a removed replica's disk. Keep it until 'tideline status' says that it may go."
 
       - alert: TidelineDeletionRefused
         expr: increase(tideline_notices_total{notice="retention.deletion-refused"}[10m]) > 0

@@ -1,6 +1,6 @@
 # member-2: with no archive, a removal let the last good disk go
 
-2027-01-09. **Fixed for `member remove`, and open for a removal that does not wait.** An independent test of changes of members found it.
+2027-01-09. **Fixed.** An independent test of changes of members found it.
 
 **How it showed.** Three replicas had 90 MB and no archive. One byte of replica 1's copy was changed, and 3 and 2 were removed. Each command said that the disk may go. The entry could then not be read, in both of two runs.
 
@@ -15,11 +15,20 @@ A check after the removal comes too late, since no peer then talks to the old re
 
 **Cost.** A removal takes as long as one voter needs to read what is not archived, and loads the others' disks as much. `StatusRequest` and `Status` each gain a field. Asking for the check needs the admin right.
 
-**Test.** `TestWithNoArchiveARemovalLeavesASoundCopy`. The simulator does not ask for the check.
+**Test.** `TestWithNoArchiveARemovalLeavesASoundCopy`.
 
-## Still open
+## A removal that does not wait
 
-`--no-wait` and Go's `RemoveMember` skip the check, and `status` then says that the disk may go. `TestStatusDoesNotLetTheLastGoodDiskGoAfterARemovalThatDidNotWait` shows it.
-The log would have to record each check for `status` to know of it. That was not tried.
+`--no-wait` and Go's `RemoveMember` skip that check, and `status` then said that the disk may go. The check also left out the files of rows.
 
-The check reads segments. It does not read the files of rows or the checkpoint, though it waits for any file of rows that is known to be missing.
+**Fix.** One rule now covers every removal and replacement. While any removed disk is not yet disposable, the leader checks its own, files of rows included. It releases a disk only after a check that began once that removal was committed.
+The scrubber's record already lists the disposable disks, so no format changed. That record is now kept with no archive too, and the shortcut for an empty archive is gone.
+
+**Not chosen.** Each replica could have answered by its own check, with nothing in the log. It would then read its whole disk at every start, and a relay could never answer.
+
+**Cost.** The leader reads what is not archived once after each removal, so `member remove` takes about twice as long. A new leader begins again. Disks that are too full for a frame release nothing.
+A cluster with no archive and an earlier removal does this once after its upgrade.
+
+**Tests.** `TestStatusDoesNotLetTheLastGoodDiskGoAfterARemovalThatDidNotWait`, `TestWithNoArchiveADiskMayGoOnlyOnceAnotherCopyIsFoundSound`, `TestARemovedDiskIsKeptWhileItHasTheLastGoodCopyOfAFile`. The simulator now demands with no archive too that each removed disk is released.
+
+The checkpoint is not read, since a running replica writes the next from memory.

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
@@ -80,11 +79,16 @@ func TestWithNoArchiveARemovalLeavesASoundCopy(t *testing.T) {
 }
 
 func TestStatusDoesNotLetTheLastGoodDiskGoAfterARemovalThatDidNotWait(t *testing.T) {
-	bug := knownbug.Sometimes(t, "member-2")
 	c, isDamaged := besideUnnoticedDamage(t)
 	c.command("", "member", "remove", "2", "--no-wait").done()
-	until(t, c.Node(1), "knows of the removal", func(s *wire.Status) bool { return len(s.Archive.Removed) > 0 })
-	if strings.Contains(c.command("", "status").out, "the disk of replica 2 may go") && isDamaged() {
-		bug.Errorf("the disk of replica 2 may go, and the only other copy is damaged")
-	}
+	eventually(t, "the damage is found", func() bool {
+		if said := c.command("", "status").out; strings.Contains(said, "the disk of replica 2 may go") && isDamaged() {
+			t.Fatalf("the only other copy is damaged, and status says:\n%s", said)
+		}
+		return strings.Contains(c.command("", "give-up").out, "the disk of the removed replica 2 may have a copy")
+	})
+	c.Kill()
+	kept, survivor := c.Node(2), c.Node(1)
+	c.refound(c.salvage(survivor, "force-restart", risk, "--with", kept.Config.DataDir), survivor, kept)
+	eventually(t, "the kept disk has mended the other", func() bool { return !isDamaged() })
 }

@@ -52,7 +52,7 @@ func awaitDisposable(ctx context.Context, log *client.Client, id int, progress i
 		status, _ := log.Status(ctx)
 		if at := slices.IndexFunc(status.Archive.Disks, func(disk client.DiskVerdict) bool { return disk.ID == id }); at >= 0 {
 			latest := status.Archive.Disks[at]
-			if latest.Unread != verdict.Unread || !slices.Equal(latest.Damaged, verdict.Damaged) {
+			if latest.Unread != verdict.Unread || !slices.Equal(latest.Damaged, verdict.Damaged) || latest.Checking && len(latest.Damaged) == 0 {
 				movedAt = time.Now()
 			}
 			verdict = latest
@@ -67,8 +67,10 @@ func awaitDisposable(ctx context.Context, log *client.Client, id int, progress i
 			return err
 		case len(verdict.Damaged) > 0 && time.Since(movedAt) > patience:
 			return fmt.Errorf("%v, which are damaged in the archive.\n%s", verdict, damageAdvice)
+		case verdict.Checking && len(verdict.Damaged) == 0 && len(status.Losses()) > 0:
+			return fmt.Errorf("keep the disk of replica %d: it may have the last good copy of %v", id, status.Losses()[0])
 		case verdict.Unread == 0 && time.Since(movedAt) > 6*patience:
-			return fmt.Errorf("the cluster is not reading its archive back, so it may lack a leader or an [archive]; %s", keepAdvice(id))
+			return fmt.Errorf("the cluster is not checking its other copies, so it may lack a leader, room or an [archive]; %s", keepAdvice(id))
 		case time.Since(reportedAt) >= reportEvery:
 			fmt.Fprintf(progress, "%v%s\n", verdict, describeStall(status))
 			reportedAt = time.Now()

@@ -52,6 +52,8 @@ func newGiveUpCommand() *cobra.Command {
 				for _, disk := range status.Archive.Disks {
 					if disk.Removed && len(disk.Damaged) > 0 {
 						fmt.Fprintf(out, "the disk of the removed replica %d may have a copy: see 'tideline mend'\n", disk.ID)
+					} else if disk.Removed && !disk.Disposable {
+						fmt.Fprintf(out, "the disk of the removed replica %d may have a copy: see 'tideline force-restart'\n", disk.ID)
 					}
 				}
 				for i, loss := range losses {

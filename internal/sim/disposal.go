@@ -120,7 +120,7 @@ func (ar *archivist) checkDisposal(n *node) {
 // runbook says about damage that the leader lists.
 func (ar *archivist) expectDisposal() {
 	const lookEvery, statePauses = 250 * time.Millisecond, 600
-	if ar.site.Archive == nil || ar.isContested {
+	if ar.isContested {
 		return
 	}
 	perSegment := 16 * (ar.plan.Speeds.Archive + ar.plan.Latency + ar.plan.Distance)

@@ -425,3 +425,33 @@ func TestStatusSaysWhyTheArchiveIsStalled(t *testing.T) {
 		t.Errorf("the archive works again, and the replicas say %q", stalls())
 	}
 }
+
+// member-2. Nobody has asked for a check, and the routine scrub is far off.
+func TestWithNoArchiveADiskMayGoOnlyOnceAnotherCopyIsFoundSound(t *testing.T) {
+	t.Parallel()
+	for name, blocks := range map[string][2]int64{"in different frames": {1, 2}, "in the same frame": {2, 2}} {
+		t.Run(name, func(t *testing.T) {
+			c := newTrio(t, nil)
+			c.restart(0, 1, 2)
+			c.grow(40)
+			check(t, c.Wait(time.Minute)) // For checkpoints.
+			file := store.SegmentName(20)
+			var good [2][]byte
+			for i, block := range blocks {
+				good[i] = bytes.Clone(c.disks[i+1].Durable(file, block*wire.BlockBytes+50, 1))
+				c.disks[i+1].FlipBit(file, block*wire.BlockBytes+50, 0)
+			}
+			if c.removeDeadKeeper(); blocks[0] == blocks[1] {
+				c.expectKeeperKept()
+				return
+			}
+			c.expectKeeperReleased()
+			isSound := func(i int) bool {
+				return bytes.Equal(c.disks[i+1].Durable(file, blocks[i]*wire.BlockBytes+50, 1), good[i])
+			}
+			if !isSound(0) && !isSound(1) {
+				t.Error("the disk may go, and both other copies are damaged")
+			}
+		})
+	}
+}

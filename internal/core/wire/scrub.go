@@ -7,7 +7,8 @@ import "slices"
 type Scrub struct {
 	// Disks has a row for each member, and for each removed replica whose disk must still be kept.
 	Disks []DiskRange
-	// Disposable is the removed replicas of which every archived segment has been read back, and was sound.
+	// Disposable is the removed replicas of which every archived segment has been read back, and the rest read from a leader's
+	// disk, and all was sound.
 	Disposable []NodeID
 	// Patrols are the routine passes: over what only the archive has, and over what some disk has too.
 	Patrols [2]Sweep
@@ -115,11 +116,8 @@ type ArchiveStatus struct {
 	LagIsKnown bool
 }
 
-// IsDisposable reports whether a replica has been removed, and its disk has nothing that the archive may need.
-func (s *Status) IsDisposable(id NodeID) bool {
-	isEmpty := s.Archived <= s.Archive.Deleted
-	return slices.Contains(s.Archive.Removed, id) && (isEmpty || slices.Contains(s.Archive.Scrub.Disposable, id))
-}
+// IsDisposable reports whether a replica has been removed, and its disk has nothing that the cluster may need.
+func (s *Status) IsDisposable(id NodeID) bool { return slices.Contains(s.Archive.Scrub.Disposable, id) }
 
 const tagScrub, tagKept, tagScrubOrder, tagScrubReport = 80, 81, 82, 83
 

@@ -19,5 +19,5 @@ func (s sink) archive(status *wire.Status) {
 	s.gauge("archive_damaged_segments", "Segments that are damaged in the archive and not yet mended.", uint64(len(scrub.Damaged)), nil)
 	s.gauge("scrub_pass_remaining_segments", "Segments that the scrubber's routine pass has yet to read.", uint64(scrub.Unpatrolled()), nil)
 	s.gauge("scrub_urgent_segments", "Segments to be read back for a disk that is leaving, or was emptied.", unread, nil)
-	s.gauge("removed_disks_to_keep", "Removed replicas whose disks the archive may still need.", kept, nil)
+	s.gauge("removed_disks_to_keep", "Removed replicas whose disks the cluster may still need.", kept, nil)
 }

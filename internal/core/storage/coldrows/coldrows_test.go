@@ -283,3 +283,23 @@ func TestAnArchiveThatIsAddedAfterADeletionGetsEveryFile(t *testing.T) {
 	}
 	s.carryOn(salvage, err, disk.New(0))
 }
+
+func TestARemovedDiskIsKeptWhileItHasTheLastGoodCopyOfAFile(t *testing.T) {
+	s := newSite(t, 3, func(config *replica.Config) { config.Timing.ScrubPause = time.Hour })
+	s.must(s.Wait(2 * s.config.Timing.Checkpoint))
+	name := rowFiles(s.disks[0])[1]
+	flip := func() {
+		s.disks[0].FlipBit(name, 0, 0)
+		s.disks[1].FlipBit(name, 0, 0)
+	}
+	flip()
+	s.Members = s.Members[:2]
+	s.must(s.Wait(5 * time.Second))
+	s.must(s.Remove(3))
+	mayGo := func() bool { return s.Members[0].Status().IsDisposable(3) }
+	if s.must(s.Wait(10 * time.Second)); mayGo() {
+		t.Fatal("the disk may go, and both other copies are damaged")
+	}
+	flip()
+	s.must(s.Until(mayGo))
+}

@@ -66,6 +66,8 @@ type Keeper struct {
 	copier  copier
 	lender  lender
 	view    *View
+
+	checking *fullCheck
 }
 
 // New makes a keeper.
@@ -104,6 +106,9 @@ func (k *Keeper) Advance() {
 	k.copier.advance()
 	k.shelf.removeUnwanted()
 	k.shelf.scrub()
+	if k.IsChecking() {
+		k.checking.advance(k.shelf)
+	}
 }
 
 // LacksUnarchived reports whether the disk is without a file that rests on the replicas' disks alone.

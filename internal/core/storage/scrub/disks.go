@@ -28,8 +28,9 @@ func findDisk(disks []wire.DiskRange, id wire.NodeID) *wire.DiskRange {
 	return nil
 }
 
-// follow brings the rows into line with the committed membership, and releases the disks that are done with.
-func (r *record) follow(log *state.Summary) {
+// follow brings the rows into line with the committed membership, and releases the disks that are done with. It is told of
+// how many removals the leader knew when it began a check of its own disk that has passed.
+func (r *record) follow(log *state.Summary, checkedRemovals int) {
 	membership, isFirst := log.Membership, len(r.Disks) == 0
 	for _, member := range membership.Members {
 		disk := findDisk(r.Disks, member.ID)
@@ -67,7 +68,7 @@ func (r *record) follow(log *state.Summary) {
 			*unread = wire.Sweep{}
 		}
 	}
-	r.release()
+	r.release(membership.Removed[:checkedRemovals])
 }
 
 func (r *record) add(id wire.NodeID) *wire.DiskRange {
@@ -75,7 +76,7 @@ func (r *record) add(id wire.NodeID) *wire.DiskRange {
 	return &r.Disks[len(r.Disks)-1]
 }
 
-// leave moves a disk on to a stage. What is not archived by then is on a majority of the voters, and is read back as it goes up.
+// leave moves a disk on to a stage. What is not archived by then is checked on the leader's disk, or read back as it goes up.
 func leave(disk *wire.DiskRange, stage wire.DiskStage, archived wire.Segment) {
 	switch disk.Stage {
 	case stage:
@@ -98,9 +99,9 @@ func mustRead(disk *wire.DiskRange, from, to wire.Segment) {
 	}
 }
 
-func (r *record) release() {
+func (r *record) release(checkedFor []wire.NodeID) {
 	r.Disks = slices.DeleteFunc(r.Disks, func(disk wire.DiskRange) bool {
-		mayGo := disk.Stage == wire.DiskRemoved && !r.Needs(disk)
+		mayGo := slices.Contains(checkedFor, disk.Node) && !r.Needs(disk)
 		if mayGo {
 			r.Disposable = append(r.Disposable, disk.Node)
 		}

@@ -59,7 +59,7 @@ func newLeader(r *replica) *leader {
 		replica: r, term: r.Node.Term(), record: record{clone(r.State.Scrub)}, proposed: r.State.Scrub,
 		dispatcher: dispatcher{replica: r},
 	}
-	l.record.follow(&r.State.Summary)
+	l.record.follow(&r.State.Summary, r.checkedRemovals)
 	return l
 }
 
@@ -69,7 +69,19 @@ func (l *leader) advance() {
 	}
 	l.wakeAt = l.now + l.Retry/8
 	l.finishForDisks()
-	l.record.follow(&l.State.Summary)
+	l.record.follow(&l.State.Summary, l.checkedRemovals)
+	if l.State.ArchiveID != 0 {
+		l.readArchive()
+	}
+	switch {
+	case !l.record.isNewsAfter(&l.proposed):
+		l.recordAt = 0
+	case l.recordAt == 0:
+		l.recordAt = l.now + l.Retry/4 // A short sweep is over by then, and needs no frame.
+	}
+}
+
+func (l *leader) readArchive() {
 	l.readForDisks()
 	l.recheckDamage()
 	l.guardState()
@@ -77,12 +89,6 @@ func (l *leader) advance() {
 	l.patrol(0, wire.Sweep{Next: l.State.Deleted, To: held})
 	l.patrol(1, wire.Sweep{Next: held, To: l.State.Archived})
 	l.dispatcher.advance()
-	switch {
-	case !l.record.isNewsAfter(&l.proposed):
-		l.recordAt = 0
-	case l.recordAt == 0:
-		l.recordAt = l.now + l.Retry/4 // A short sweep is over by then, and needs no frame.
-	}
 }
 
 func (l *leader) addRecord(commands []wire.Command) []wire.Command {

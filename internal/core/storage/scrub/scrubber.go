@@ -13,6 +13,7 @@ package scrub
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tideline/internal/core/base/notice"
@@ -54,6 +55,8 @@ type replica struct {
 	Config
 	Parts
 	now time.Duration
+	// checkedRemovals is how many removals came before a reading of this disk that found all that is not archived sound.
+	checkedRemovals int
 }
 
 // Scrubber is one replica's part in the scrub.
@@ -76,19 +79,29 @@ func New(config Config, parts Parts) *Scrubber {
 // SetTime tells the scrubber the time.
 func (s *Scrubber) SetTime(now time.Duration) { s.replica.now = now }
 
-// Advance does what is due, given what this replica's disk keeps. The state must have applied everything that is committed.
-func (s *Scrubber) Advance(kept wire.Kept) {
+// Advance does what is due, given what this replica's disk keeps, and after how many removals that has been checked. The state
+// must have applied everything that is committed.
+func (s *Scrubber) Advance(kept wire.Kept, checkedRemovals int) {
 	r := s.replica
-	if r.State.ArchiveID == 0 || r.Self.IsRelay() {
+	if r.State.ArchiveID == 0 && !s.KeepsADisk() || r.Self.IsRelay() {
 		return
 	}
+	r.checkedRemovals = checkedRemovals
 	if !s.leads() && r.Node.Accepting() {
 		s.leader = newLeader(r)
 	}
-	s.tellKept(kept)
+	if r.State.ArchiveID != 0 {
+		s.tellKept(kept)
+	}
 	if s.leads() {
 		s.leader.advance()
 	}
+}
+
+// KeepsADisk reports whether the log has yet to call some removed replica's disk disposable.
+func (s *Scrubber) KeepsADisk() bool {
+	log := s.replica.State
+	return slices.ContainsFunc(log.Membership.Removed, func(id wire.NodeID) bool { return !slices.Contains(log.Scrub.Disposable, id) })
 }
 
 func (s *Scrubber) leads() bool {

@@ -13,23 +13,35 @@ type diskCheck struct {
 	rest    *store.Range // What is left to read, or nil if nobody has asked. Each check has its own.
 	busy    bool
 	retryAt time.Duration
+	// removals is how many had been committed when the latest check began, and passed the same for the latest that has passed.
+	removals, passed int
 }
 
 // BeginDiskCheck starts afresh, so that the outcome rests on no read from before the request.
-func BeginDiskCheck(u *Upkeep) { u.checking.rest = &store.Range{To: u.State.LogID.End} }
+func BeginDiskCheck(u *Upkeep) {
+	u.checking.rest, u.checking.removals = &store.Range{To: u.State.LogID.End}, len(u.State.Membership.Removed)
+	u.Rows.BeginCheck()
+}
 
 // DiskCheck says how the latest check stands.
 func DiskCheck(u *Upkeep) wire.DiskCheck {
 	switch rest := u.checking.rest; {
 	case rest == nil:
 		return wire.DiskUnchecked
-	case rest.From < rest.To || u.LacksUnarchived():
+	case rest.From < rest.To || u.Rows.IsChecking() || u.LacksUnarchived():
 		return wire.DiskChecking
 	}
 	return wire.DiskSound
 }
 
 func (c *diskCheck) advance(u *Upkeep) {
+	// No removed replica's disk may go until the leader has vouched for its own.
+	if c.removals < len(u.State.Membership.Removed) && u.Node.Accepting() && u.scrubber.KeepsADisk() {
+		BeginDiskCheck(u)
+	}
+	if c.passed < c.removals && DiskCheck(u) == wire.DiskSound {
+		c.passed = c.removals
+	}
 	rest := c.rest
 	if rest == nil || c.busy || u.now < c.retryAt {
 		return

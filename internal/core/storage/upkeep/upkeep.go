@@ -6,7 +6,7 @@
 //   - fill.go fills in whatever is missing, from the replica's own disk, its peers or the archive. A gap, a damaged
 //     frame and a copied directory are all just missing ranges. hiring.go decides their order and pace.
 //   - loss.go tells the operator what no source has, and stops waiting for what the operator gives up.
-//   - scrub.go reads the disk to find damage before a reader does, and disk_check.go before a replica is removed.
+//   - scrub.go reads the disk to find damage before a reader does, and disk_check.go before and after a replica is removed.
 //   - archive.go copies sealed segments to the archive, and has the log record that they are there. orders.go shares that out.
 //     identity.go has the log say which archive that is, and drop.go checks a segment there before a disk gives it up.
 //     sealing.go ends a quiet log's segments by age, and reach.go says how far a restore would get. Package scrub reads the archive back from then on.
@@ -211,7 +211,7 @@ func (u *Upkeep) Advance() {
 	u.repairer.fill()
 	u.scrub()
 	u.checking.advance(u)
-	u.scrubber.Advance(wire.Kept{Oldest: u.Store.Manifest().First, CheckedFrom: u.dropper.checkedFrom})
+	u.scrubber.Advance(wire.Kept{Oldest: u.Store.Manifest().First, CheckedFrom: u.dropper.checkedFrom}, u.checking.passed)
 	if u.config.SealAfter > 0 || u.State.Cleaning.Erasures.Cut > 0 { // The cleaner seals short segments too.
 		u.shrinker.advance(&u.Parts, u.fillable().Segment(), u.config.SegmentBytes, u.now)
 	}
