@@ -175,6 +175,8 @@ func (s *Status) awaitedBy(place uint64) string {
 		return fmt.Sprint("the nodes ", unwiped, " to wipe their disks")
 	case len(unasked) > 0 && disks.Wiped < place:
 		return fmt.Sprint("some of the relays ", unasked, ", or of those below them, to wipe their disks")
+	case disks.Any && disks.Wiped < place:
+		return "word of the relays whose sources have just started or changed"
 	case furthest.Erased < place && s.Archive.Stall != "":
 		return "the archive to be purged, but the leader " + s.Archive.Stall
 	case furthest.Erased < place:

@@ -48,17 +48,13 @@ func (s Status) Losses() (losses []Loss) {
 	return losses
 }
 
-// Holds reports whether the node answered, and has all of its log from before the loss on. Losses does not ask relays.
-func (n Node) Holds(loss Loss) bool {
-	s := n.Status
-	return s != nil && !wire.NodeID(n.ID).IsGateway() && s.MissingBytes == 0 &&
-		s.FirstLocal <= uint64(loss.span.From.Segment()) && s.commit >= loss.span.To
-}
+// Holds reports whether the node is a relay that answered, and has any of the loss. Losses does not ask relays.
+func (n Node) Holds(loss Loss) bool { return n.Status != nil && n.Status.held.HasAnyOf(loss.span) }
 
 // UnaskedRelayHolds is Holds for the relays that were avoided, by what they have told the replicas. It errs towards true.
 func (s Status) UnaskedRelayHolds(loss Loss) bool {
 	ids, disks := s.unaskedRelays()
-	return len(ids) > 0 && disks.Held.From <= loss.span.From && loss.span.To <= disks.Held.To
+	return len(ids) > 0 && disks.Held.HasAnyOf(loss.span)
 }
 
 func (s Status) isKept(segment wire.Segment) bool {

@@ -53,6 +53,7 @@ type ReplicaStatus struct {
 	commit, savedCommit wire.Position
 	erasureNumbers      wire.ErasureNumbers
 	relayDisks          wire.RelayDisks
+	held                wire.Held
 
 	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both unnoticed.
 	NoMemoryMark       bool // It has nowhere to keep one, so each of its restarts counts as a reboot.
@@ -86,7 +87,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 		Term: uint64(s.Term), Leader: int(s.Leader), Entries: uint64(s.Entries), Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),
 		DiskFull: s.DiskFull, DiskRationed: s.DiskRationed, Formatting: s.Formatting, Unconfirmed: s.Unconfirmed, UsersDigest: s.UsersDigest,
-		AnchorSharesDevice: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark, relayDisks: s.RelayDisks,
+		AnchorSharesDevice: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark, relayDisks: s.RelayDisks, held: s.Held,
 	}
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
 	status.Population, status.Zone, status.Depth, status.Lag = int(s.Population), s.Zone, int(s.Depth), s.Lag

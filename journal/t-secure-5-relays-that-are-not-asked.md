@@ -19,8 +19,19 @@
 
 **Tests.** `TestWhatARelayHasIsNotGivenUpThoughItIsNotAsked`, `TestAnErasureEndsBesideARelayThatIsNotAsked`.
 
-**Cost.** Four fields in a visit and in a status. The span is a hull, so two relays that lie far apart can make `give-up` refuse what neither has. `--relays` then asks each.
-A stopped relay counts until its source forgets it. As with `--relays`, a relay that has any gap counts as having no copy.
+**Cost.** Four fields in a visit and in a status. A stopped relay counts until its source forgets it. At first [a relay with any gap](give-up-1-a-relay-with-a-gap.md) counted as having no copy.
 
-**Still open.** In an independent test of a chain of three relays, the last was paused for 4 s while the middle one restarted. `erase` returned during the pause, with the bytes still on the last one's disk.
-A source that restarts has forgotten its visitors, and answers for itself alone. It could report no erasure as wiped until it has run for as long as it remembers a visitor. That was not tried.
+## A source that has just restarted
+
+In an independent test of a chain of three relays, the last was paused for 4 s while the middle one restarted. `erase` returned during the pause, with the bytes still on the last one's disk.
+
+**Cause.** A source that restarts has forgotten its visitors, and answered for itself alone. A source also dropped a relay's word at once when that lost its source or moved, before any other had passed it up.
+
+**Fix** (`relay/disks.go`). For as long after its start as it remembers a silent visitor, a relay reports no erasure as wiped. Nor does a replica that has ever known a relay.
+A source takes the word of a visitor that has no source, and keeps the last word of one that has moved for the same time. `erase` now heeds the sum with `--relays` too.
+
+A relay that is silent for longer still counts as stopped, as it does beneath a source that has not restarted. It erases when it returns.
+
+**Tests.** `TestARelayVouchesForNoErasureUntilItWouldHaveForgottenItsLastRunsVisitors`, `TestTheReplicasNeverLoseSightOfAnUnwipedRelayWhileTheTreeMends`.
+
+**Cost.** `erase` waits for about 3 s after any relay starts or moves.

@@ -35,18 +35,18 @@ func newGiveUpCommand() *cobra.Command {
 					return errors.New("there is nothing that every replica has looked for in vain; 'tideline status' shows who is filling in")
 				}
 				if at := slices.IndexFunc(losses, status.UnaskedRelayHolds); at >= 0 {
-					return exitError{exitRefused, fmt.Errorf("refused: the replicas have heard that a relay has %v, and --relays would ask which. "+
+					return exitError{exitRefused, fmt.Errorf("refused: the replicas have heard that a relay has some of %v, and --relays would ask which. "+
 						"Stop it, and run 'tideline mend' with its config. If that fails, repeat this while it is stopped", losses[at])}
 				}
 				for _, node := range status.Nodes {
 					if at := slices.IndexFunc(losses, node.Holds); at >= 0 && isRelay(node) {
-						return exitError{exitRefused, fmt.Errorf("refused: relay %d has %v. Stop it, and run 'tideline mend' with its "+
+						return exitError{exitRefused, fmt.Errorf("refused: relay %d has some of %v. Stop it, and run 'tideline mend' with its "+
 							"config. If that fails, repeat this while it is stopped", node.ID, losses[at])}
 					}
 					if id := wire.NodeID(node.ID); node.Status == nil && !id.IsGateway() && !errors.Is(node.Err, client.ErrRelayAvoided) {
 						fmt.Fprintf(out, "%s does not answer, and may have a copy\n", rescue.Name(id))
 					} else if node.Status == nil && !id.IsGateway() {
-						fmt.Fprintf(out, "%s was not asked, and has told the replicas of no whole copy\n", rescue.Name(id))
+						fmt.Fprintf(out, "%s was not asked, and has told the replicas of no copy\n", rescue.Name(id))
 					}
 				}
 				for _, disk := range status.Archive.Disks {

@@ -47,6 +47,22 @@ func TestAnErasureEndsBesideARelayThatIsNotAsked(t *testing.T) {
 }
 
 func TestWhatARelayHasIsNotGivenUpThoughItIsNotAsked(t *testing.T) {
+	t.Run("whole", func(t *testing.T) { refuseToGiveUp(t, false) })
+	t.Run("with a gap", func(t *testing.T) { refuseToGiveUp(t, true) })
+}
+
+// spoilFirstSegment damages a frame of which a relay has the only copy, and waits until it has found no other.
+func (c *cluster) spoilFirstSegment(relay *local.Node) {
+	file := localtest.Get(os.OpenFile(filepath.Join(relay.Config.DataDir, store.SegmentName(0)), os.O_WRONLY|os.O_SYNC, 0))(c.t)
+	defer file.Close()
+	localtest.Get(file.WriteAt([]byte("no hex digits"), 100_000))(c.t)
+	c.eventually("the relay has a gap", func() bool {
+		status, err := relay.Status(c.ctx)
+		return err == nil && len(status.Unfound) > 0
+	})
+}
+
+func refuseToGiveUp(t *testing.T, relayHasGap bool) {
 	c := startCluster(t, func(settings *config.Config) { settings.SegmentMB, settings.RetainMB = 1, 2 })
 	relay := c.startKeeper()
 	command := func(input string, arguments ...string) (int, string) {
@@ -76,6 +92,12 @@ func TestWhatARelayHasIsNotGivenUpThoughItIsNotAsked(t *testing.T) {
 	localtest.Must(t, os.Remove(filepath.Join(relay.Config.Archive.Dir, relay.Config.Cluster.String(), store.SegmentName(0))))
 	command("", "read", "--stream", "s", "--timeout", "2s") // A replica may so meet the damage.
 	c.eventually("the damage is known", func() bool { code, _ := command("", "give-up"); return code != 1 })
+	if relayHasGap {
+		c.spoilFirstSegment(relay)
+	}
+	if code, said := command("", "give-up", "--relays"); code != 3 || !strings.Contains(said, "relay 1001 has") {
+		t.Errorf("give-up --relays ended with %d: %s", code, said)
+	}
 	if code, said := command("", "give-up", "--lose-acknowledged-appends"); code != 3 || !strings.Contains(said, "a relay has") {
 		t.Errorf("give-up ended with %d: %s", code, said)
 	}

@@ -1,18 +1,44 @@
 package relay
 
-import "tideline/internal/core/wire"
+import (
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// toldDisks is the last that a visitor said of its disks while this node answered for them.
+type toldDisks struct {
+	wire.RelayDisks
+	at time.Duration
+}
 
 // SetDisk says what this relay has on its own disk.
 func (t *Tree) SetDisk(own wire.RelayDisks) { t.ownDisk = own }
+
+// OwnDisk is what SetDisk last said.
+func (t *Tree) OwnDisk() wire.RelayDisks { return t.ownDisk }
+
+// hearDisks takes the word of a relay that follows this node, or follows none. Relays visit each other, and two that always took
+// each other's word would pass an old one round for ever. The last word of one that moves on lasts until its new source has told it.
+func (t *Tree) hearDisks(v *visitor) {
+	if t.uplink == nil || v.Source == t.id() || v.Source == 0 {
+		v.told = toldDisks{v.Disks, t.now}
+		v.told.Held = wire.NewHeld(v.Disks.Held.Span, v.Disks.Held.Gaps)
+	}
+}
 
 // Disks sums up a relay and those below it, or on a replica, all the relays that it has lately heard of.
 func (t *Tree) Disks() wire.RelayDisks {
 	sum := t.ownDisk
 	for _, v := range t.visitors {
-		// Relays visit each other, and two that took each other's word would pass an old one round for ever.
-		if t.uplink == nil || t.counts(v) {
-			sum = sum.With(v.Disks)
+		if t.now-v.told.at <= t.visitorLife() {
+			sum = sum.With(v.told.RelayDisks)
 		}
+	}
+	// The last run may have had a visitor that is silent now, and that it would still be waiting for.
+	mayHaveHadVisitors := t.uplink != nil && !t.id().IsGateway() || len(t.remembered) > 0
+	if mayHaveHadVisitors && t.now <= t.visitorLife() {
+		sum.Any, sum.Wiped = true, 0
 	}
 	return sum
 }

@@ -26,6 +26,7 @@ type visitor struct {
 	probeOwed   bool
 	strand      uint8
 	queries     []query
+	told        toldDisks
 
 	showedFalseProof bool // In its latest visit.
 
@@ -117,6 +118,7 @@ func (t *Tree) update(v *visitor, incarnation wire.Incarnation, visit wire.Visit
 	} else if visit.Attempt == v.Attempt && visit.Taken.End >= v.Taken.End {
 		v.Visit, v.probeOwed = visit, visit.Taken == v.Taken
 	}
+	t.hearDisks(v)
 	v.seated = t.isChild(v) // A silence has given its place away.
 	if v.heardAt = t.now; v.Taken.End > v.next.End {
 		v.next = v.Taken.LogID

@@ -108,7 +108,7 @@ func (t *Tree) Advance() {
 		return
 	}
 	t.surveyAt = t.now + 2*t.timers.Heartbeat
-	departed := func(v *visitor) bool { return t.now-v.heardAt > 8*t.tourPause() }
+	departed := func(v *visitor) bool { return t.now-v.heardAt > t.visitorLife() }
 	if slices.ContainsFunc(t.visitors, departed) {
 		t.visitors = slices.DeleteFunc(t.visitors, departed)
 		t.stale, t.contactsChanged = true, true
@@ -153,6 +153,9 @@ func (t *Tree) visitPause() time.Duration { return 2 * t.timers.Heartbeat }
 
 // tourPause is the time between a relay's visits to a node that is not its source.
 func (t *Tree) tourPause() time.Duration { return 10 * t.timers.Heartbeat }
+
+// visitorLife is how long a silent visitor is remembered.
+func (t *Tree) visitorLife() time.Duration { return 8 * t.tourPause() }
 
 // path leads from this node's source to a replica.
 func (t *Tree) path() []wire.Contact {

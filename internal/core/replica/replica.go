@@ -384,5 +384,6 @@ func (r *Replica) Describe(status *wire.Status) {
 	if uplink := r.node.Tree().Uplink(); uplink != nil {
 		status.Source, status.Depth, status.Lag = uplink.Source(), uint64(uplink.Depth()), uplink.Lag()
 		status.LagIsUnknown = !uplink.KnowsLag() || r.upkeep.LacksUnarchived()
+		status.Held = r.node.Tree().OwnDisk().Held
 	}
 }

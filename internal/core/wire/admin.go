@@ -68,6 +68,7 @@ type Status struct {
 	ErasureNumbers ErasureNumbers
 	RelayDisks     RelayDisks // Of all that a replica has lately heard of, or of a relay and those below it.
 	DiskCheck      DiskCheck
+	Held           Held // By a relay's own disk.
 }
 
 // HandoverRequest moves leadership. It is answered once another replica leads, or the attempt has failed.
@@ -138,6 +139,7 @@ func (s *Status) Fields(c *Codec) {
 	c.Bool(&s.DiskRationed)
 	s.RelayDisks.Fields(c)
 	Uint(c, &s.DiskCheck)
+	s.Held.Fields(c)
 }
 
 func (r *HandoverRequest) Fields(c *Codec) {

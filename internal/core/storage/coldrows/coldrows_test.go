@@ -295,7 +295,11 @@ func TestARemovedDiskIsKeptWhileItHasTheLastGoodCopyOfAFile(t *testing.T) {
 	flip()
 	s.Members = s.Members[:2]
 	s.must(s.Wait(5 * time.Second))
-	s.must(s.Remove(3))
+	for code := wire.Busy; code == wire.Busy; s.must(s.Wait(100 * time.Millisecond)) {
+		results, err := s.Write(&wire.MemberRequest{Remove: 3})
+		s.must(err)
+		code = results[0].Code
+	}
 	mayGo := func() bool { return s.Members[0].Status().IsDisposable(3) }
 	if s.must(s.Wait(10 * time.Second)); mayGo() {
 		t.Fatal("the disk may go, and both other copies are damaged")

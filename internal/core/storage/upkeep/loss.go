@@ -97,9 +97,17 @@ func (u *Upkeep) reportRelayDisk() {
 	if id := u.config.Node; !id.IsRelay() || id.IsGateway() {
 		return
 	}
-	own := wire.RelayDisks{Any: true, Wiped: u.erasing.wiped}
-	if !u.HasGap() {
-		own.Held = wire.Span{From: u.Store.Manifest().First.Start(), To: u.State.LogID.End}
+	lacking := u.lacking()
+	for _, w := range u.repairer.fillers {
+		// The rest of a segment stays listed as missing while a filler is stuck before it, but a whole frame has been seen here.
+		if w.unfoundTo > w.rest.From && w.unfoundTo < w.rest.To {
+			lacking = lacking.Without(store.Range{From: w.unfoundTo, To: w.unfoundTo + wire.BlockBytes})
+		}
 	}
-	u.Node.Tree().SetDisk(own)
+	var gaps wire.Spans
+	for _, gap := range lacking {
+		gaps = append(gaps, wire.Span(gap))
+	}
+	held := wire.NewHeld(wire.Span{From: u.Store.Manifest().First.Start(), To: u.State.LogID.End}, gaps)
+	u.Node.Tree().SetDisk(wire.RelayDisks{Any: true, Wiped: u.erasing.wiped, Held: held})
 }
