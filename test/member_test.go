@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/socket"
 	"tideline/internal/tools/local"
@@ -129,7 +128,6 @@ func TestAddAMemberDuringAnElectionByAll(t *testing.T) {
 }
 
 func TestStatusGivesTheAddressOfAMemberThatHasMoved(t *testing.T) {
-	bug := knownbug.Expect(t, "member-3")
 	c := startCluster(t)
 	c.appendLines(1, 3).done()
 	c.Kill()
@@ -141,7 +139,30 @@ func TestStatusGivesTheAddressOfAMemberThatHasMoved(t *testing.T) {
 	}
 	c.start(c.Nodes()...)
 	c.appendLines(4, 6).done()
-	if said := c.command("", "status").done(); !strings.Contains(said, moved.Addr) {
-		bug.Errorf("status does not name %s:\n%s", moved.Addr, said)
+	eventually(t, "status names "+moved.Addr, func() bool { return strings.Contains(c.command("", "status").out, moved.Addr) })
+}
+
+// The client is from before the move, and nothing answers at the old addresses.
+func TestAClientFindsAMemberAtItsNewPorts(t *testing.T) {
+	c := startCluster(t)
+	c.appendLines(1, 3).done()
+	log, founders, moved := c.client(client.Config{Timeout: time.Second}), c.Nodes(), c.Node(2)
+	isFound := func() bool { _, err := log.ReplicaStatus(t.Context(), 2); return err == nil }
+	eventually(t, "the client finds it", isFound)
+	spare, err := c.AddNode()
+	must(t, err)
+	kill(founders...)
+	moved.Config.Member = spare.Config.Member
+	moved.Config.ID = 2
+	for _, node := range founders {
+		node.Config.Members[1] = moved.Config.Member
+		must(t, node.Config.Save(node.ConfigPath))
 	}
+	c.start(founders...)
+	for _, node := range founders {
+		until(t, node, "has the new addresses", func(s *wire.Status) bool { return slices.Contains(s.Members, moved.Config.Wire()) })
+	}
+	eventually(t, "the client finds it again", isFound)
+	c.appendLines(4, 6).done()
+	c.hasLines(6)
 }

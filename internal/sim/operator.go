@@ -81,6 +81,9 @@ func (op *operator) change(verb plan.Verb, remove wire.NodeID) bool {
 		for where := range arrives.All() {
 			request = &wire.MemberRequest{Add: memberAt(where)}
 			request.Add.Replaces = remove
+			if where%2 == 0 {
+				request.Add.Kafka = "" // The leader must log that address, among its other changes.
+			}
 			op.start(op.addMachine(where))
 		}
 	}

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,8 +54,8 @@ func checkRepeated(membership wire.Membership, old, asked wire.Member) error {
 	}
 	isDone := asked.Replaces == 0 || slices.Contains(membership.Removed, asked.Replaces)
 	switch {
-	case old.Kafka != asked.Kafka || old.HTTP != asked.HTTP:
-		return fmt.Errorf("replica %d is already a member, with other addresses; to change them it needs a new ID", old.ID)
+	case old.Kafka != cmp.Or(asked.Kafka, old.Kafka) || old.HTTP != cmp.Or(asked.HTTP, old.HTTP): // It may have told those itself.
+		return fmt.Errorf("replica %d is already a member, with other addresses; to change them, restart it with a new config", old.ID)
 	case replacing == asked.Replaces || replacing == 0 && isDone:
 		return nil
 	case replacing != 0:
@@ -109,6 +110,7 @@ func (l *leader) advanceMembership() {
 			return
 		}
 	}
+	l.followMoves()
 }
 
 func (l *leader) changing() bool { return l.log.membershipEnd > l.log.Commit().End }

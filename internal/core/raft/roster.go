@@ -218,6 +218,7 @@ func (r *Roster) statusFor(p *peer) *wire.PeerStatus {
 	}
 	peerStatus.Served = diagnosis{r.Node}.isServed()
 	peerStatus.Removed = r.Removed()
+	peerStatus.Moved = r.moved()
 	peerStatus.Zone, peerStatus.Relays = r.tree.Zone(), r.tree.ToTell(p.peerStatusesSent, p.standing != wire.Proven)
 	if r.judge.distrustsLeader() {
 		peerStatus.Distrusts = r.hard.Term

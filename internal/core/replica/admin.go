@@ -65,7 +65,7 @@ func (r *router) changeMembers(request *wire.MemberRequest) state.Decision {
 		return refuse(wire.Invalid, "a membership change either adds one replica or removes one")
 	case add.ID == 0:
 		err = r.node.RemoveMember(request.Remove, request.MayFork)
-	case errors.Join(wire.CheckName(add.Addr), wire.CheckName(add.Peer)) != nil || len(add.Kafka)+len(add.HTTP) > 2*wire.MaxNameBytes:
+	case !add.HasAddresses():
 		return refuse(wire.Invalid, "a new member needs a native address and a peer address, each as host:port")
 	default:
 		err = r.node.AddMember(add, request.MayFork)

@@ -16,7 +16,7 @@ type Config struct {
 	Node    wire.NodeID
 	// Seeds are replicas to call on while the directory holds no membership. They confer no votes.
 	Seeds []wire.NodeID
-	// Self is how a relay is found. Follow is the source that it prefers: a replica, an earlier relay, or 0.
+	// Self is how the node is found. Follow is the source that a relay prefers: a replica, an earlier relay, or 0.
 	Self   wire.Member
 	Follow wire.NodeID
 	// Zone is where the node stands. Bytes cost more between zones than within one, and a whole zone may fail.

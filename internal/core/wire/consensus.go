@@ -30,11 +30,13 @@ type PeerStatus struct {
 	FreeFiles     uint16   // How many more files its disk would hold beyond Room, up to ManyFiles.
 	// UnclaimedFiles is how many it would hold once its checkpoints have grown to the size of its state, whatever retention may free.
 	UnclaimedFiles int64
-	Sightings      []Sighting
-	Removed        []NodeID // By the sender's committed log.
-	Zone           string
-	Relays         []RelaySeen // Only now and then.
-	AdmittedAt     LogID       // A committed log that names the sender's run, if that is Proven.
+	// Moved is the sender as its config describes it, if its log has other addresses for it. Otherwise it is empty.
+	Moved      []Member
+	Sightings  []Sighting
+	Removed    []NodeID // By the sender's committed log.
+	Zone       string
+	Relays     []RelaySeen // Only now and then.
+	AdmittedAt LogID       // A committed log that names the sender's run, if that is Proven.
 
 	OnceHeld   LogID    // If the sender is Lost, the furthest that its log is known to have reached.
 	CacheStart Position // The sender could feed a follower from here on, if it led.
@@ -281,6 +283,7 @@ func (p *PeerStatus) Fields(c *Codec) {
 	p.ProofKeys.Fields(c)
 	Uint(c, &p.KeyGeneration)
 	p.Committed.Fields(c)
+	List(c, &p.Moved)
 }
 
 func (s *Sighting) Fields(c *Codec) {

@@ -15,6 +15,17 @@ type Member struct {
 	Replaces NodeID
 }
 
+// HasAddresses reports whether the member has the two addresses that each needs, and none that is too long.
+func (m Member) HasAddresses() bool {
+	return CheckName(m.Addr) == nil && CheckName(m.Peer) == nil && len(m.Kafka)+len(m.HTTP) <= 2*MaxNameBytes
+}
+
+// At is the member with another's addresses.
+func (m Member) At(other Member) Member {
+	m.Addr, m.Peer, m.Kafka, m.HTTP = other.Addr, other.Peer, other.Kafka, other.HTTP
+	return m
+}
+
 // Membership is the set of replicas. As a command it takes effect when it enters a log, not when it commits.
 // A Membership is never changed in place.
 type Membership struct {
