@@ -1,11 +1,14 @@
 package test
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"tideline/client"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
@@ -91,4 +94,20 @@ func TestStatusDoesNotLetTheLastGoodDiskGoAfterARemovalThatDidNotWait(t *testing
 	kept, survivor := c.Node(2), c.Node(1)
 	c.refound(c.salvage(survivor, "force-restart", risk, "--with", kept.Config.DataDir), survivor, kept)
 	eventually(t, "the kept disk has mended the other", func() bool { return !isDamaged() })
+}
+
+func TestACopyIsNotCalledSoundIfAnOpenFileOfItWasRemoved(t *testing.T) {
+	c := cluster{localtest.Start(t, local.Options{Replicas: 2, Configure: archiveNothing}), t}
+	c.command(strings.Repeat(strings.Repeat("x", 64<<10)+"\n", 64), "append", "--stream", "s").done()
+	stays := c.Node(1)
+	path := filepath.Join(stays.Config.DataDir, store.SegmentName(1))
+	must(t, os.Remove(path))
+	if c.client(client.Config{Timeout: 2 * time.Second}).AwaitOtherCopy(t.Context(), 2) == nil {
+		t.Fatal("the copy is called sound")
+	}
+	stays.Kill()
+	c.start(stays)
+	c.command("", "member", "remove", "2").done()
+	_, err := os.Stat(path)
+	must(t, err)
 }

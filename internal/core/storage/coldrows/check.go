@@ -1,6 +1,8 @@
 package coldrows
 
 import (
+	"slices"
+
 	"tideline/internal/core/storage/rowfile"
 	"tideline/internal/core/storage/store"
 )
@@ -9,6 +11,7 @@ import (
 type fullCheck struct {
 	passed, last uint64
 	busy         bool
+	sound        []uint64
 }
 
 // BeginCheck starts a reading of every file, in place of any earlier one.
@@ -16,6 +19,16 @@ func (k *Keeper) BeginCheck() { k.checking = &fullCheck{last: k.State.Cold.Numbe
 
 // IsChecking reports whether one of those files has yet to be found sound.
 func (k *Keeper) IsChecking() bool { return k.checking != nil && k.checking.passed < k.checking.last }
+
+// CheckedNames lists the files that have been found sound, and are still wanted.
+func (k *Keeper) CheckedNames() (names []string) {
+	for _, file := range k.shelf.wanted {
+		if slices.Contains(k.checking.sound, file.Number) && k.shelf.has(file) {
+			names = append(names, rowfile.Name(file.RowFileID))
+		}
+	}
+	return names
+}
 
 func (c *fullCheck) advance(s *shelf) {
 	var next *rowfile.File
@@ -35,7 +48,7 @@ func (c *fullCheck) advance(s *shelf) {
 		return rowfile.IsSound(&next.RowFile, OnDisk(devices.Disk)(next, 0, int(next.Bytes))), nil
 	}, func(isSound bool, _ error) {
 		if c.busy = false; isSound {
-			c.passed = next.Number
+			c.passed, c.sound = next.Number, append(c.sound, next.Number)
 		} else {
 			s.suspect(next) // It is read again once it has been repaired.
 		}
