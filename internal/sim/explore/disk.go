@@ -24,10 +24,15 @@ type write struct {
 func foundingDisk() disk { return disk{hard: raft.HardState{Standing: wire.Unproven}} }
 
 func (d *disk) SaveState(hard raft.HardState) { d.pending = append(d.pending, write{hard: &hard}) }
-func (d *disk) Append(frame wire.Frame)       { d.pending = append(d.pending, write{frame: frame}) }
 func (d *disk) Truncate(to wire.LogID)        { d.pending = append(d.pending, write{cut: &to}) }
 func (d *disk) HasRoom(wire.Position) bool    { return true }
 func (d *disk) HasRoomFor(wire.Frame) bool    { return true }
+
+// Append is the first that the search sees of a new frame. Its leader has yet to link another to it.
+func (d *disk) Append(frame wire.Frame) {
+	digestByIdentity(frame)
+	d.pending = append(d.pending, write{frame: frame})
+}
 
 func (d *disk) StateSaved() bool {
 	return !slices.ContainsFunc(d.pending, func(w write) bool { return w.frame == nil })

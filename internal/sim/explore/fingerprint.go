@@ -18,6 +18,7 @@ var irrelevant = []string{
 	"baseline", "replaceable", "lossRate", "losslessAt", "disksSlowAt", "stalls", "straggledAt", "preVoteGrantedAt",
 	"namedWhenHeard", // It matters only once a peer has fallen silent, and time stands still. Even an ignored envelope sets it.
 	"stamps",         // It only grows, and is compared with echoes, of which there are none while time stands still.
+	"Proofs",         // They are for witnesses, and there are none.
 	"compared",       // It only explains why a replica stops.
 }
 

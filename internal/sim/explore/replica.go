@@ -1,6 +1,8 @@
 package explore
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 
@@ -173,11 +175,12 @@ func (r *replica) offers(sent []*wire.Envelope, restarted bool) (offers []*wire.
 			if !body.Granted {
 				continue // A refusal can only stop what would happen if it were lost.
 			}
+			body.Committed = wire.Tip{}
 		case *wire.Ack:
 			offers = append(offers, r.acknowledgements(envelope, body.Match)...)
 			continue
 		case *wire.Replicate:
-			if body.Attempt, body.Commit = 0, 0; len(body.Frames) == 0 {
+			if body.Attempt, body.Commit, body.Proof = 0, 0, ""; len(body.Frames) == 0 {
 				continue // A frame that the follower already has does the same.
 			}
 		case *wire.Heartbeat:
@@ -223,10 +226,19 @@ func (r *replica) acknowledgements(ack *wire.Envelope, match wire.Position) (ack
 // history is a log, with a number for each frame.
 type history []uint64
 
-// identify leaves out the commit position in a frame's header, which only recovery reads.
+// identify stands for a frame and those before it. It leaves out their commands, and the commit positions in their headers.
 func identify(frame wire.Frame) uint64 {
-	sum := mix(mix(mix(0, uint64(frame.End())), uint64(frame.Term())), uint64(frame.After().Term))
+	previous := frame.Previous().Digest
+	sum := mix(mix(binary.LittleEndian.Uint64(previous[:]), uint64(frame.End())), uint64(frame.Term()))
 	return mix(mix(sum, uint64(frame.FirstIndex())), uint64(frame.EndIndex()))
+}
+
+// digestByIdentity overwrites a frame's digest. One frame stands for all that have its identity, so replicas that compared true
+// digests would find forks that no run has, and refuse frames that every run accepts.
+func digestByIdentity(frame wire.Frame) {
+	old, digest := frame.Digest(), wire.Digest128{}
+	binary.LittleEndian.PutUint64(digest[:], identify(frame))
+	copy(frame[bytes.Index(frame, old[:]):], digest[:])
 }
 
 func historyOf(frames []wire.Frame, end wire.Position) (h history) {
