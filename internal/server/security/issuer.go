@@ -50,14 +50,16 @@ type issuer struct {
 	config.Tokens
 	web    *http.Client
 	latest atomic.Pointer[keySet]
+	// next is filled in by the first fetch that has yet to begin. One that is on its way may predate a token's key.
+	next   atomic.Pointer[keySet]
 	wanted chan struct{}
 }
 
 // keySet is what came of one fetch.
 type keySet struct {
-	keys     []jose.JSONWebKey // After a failure, those from before, for a while.
-	failed   bool
-	replaced chan struct{}
+	keys    []jose.JSONWebKey // After a failure, those from before, for a while.
+	failed  bool
+	fetched chan struct{} // Closed once the others are set.
 }
 
 func newIssuer(settings config.Tokens) (_ *issuer, err error) {
@@ -69,7 +71,8 @@ func newIssuer(settings config.Tokens) (_ *issuer, err error) {
 	}
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	i := &issuer{Tokens: settings, web: &http.Client{Transport: transport, Timeout: fetchTimeout, CheckRedirect: stay}, wanted: make(chan struct{}, 1)}
-	i.latest.Store(&keySet{replaced: make(chan struct{})})
+	i.latest.Store(&keySet{})
+	i.next.Store(&keySet{fetched: make(chan struct{})})
 	return i, nil
 }
 
@@ -78,6 +81,7 @@ func (i *issuer) follow(ctx context.Context, log *slog.Logger) {
 	var fetchedAt time.Time
 	for {
 		old, pause := i.latest.Load(), keysLast
+		set := i.next.Swap(&keySet{fetched: make(chan struct{})})
 		keys, err := i.fetch(ctx)
 		if err == nil {
 			fetchedAt = time.Now()
@@ -91,8 +95,9 @@ func (i *issuer) follow(ctx context.Context, log *slog.Logger) {
 		} else if err == nil && (old.failed || len(keys) != len(old.keys)) {
 			log.Info("fetched the keys of the tokens' issuer", "keys", len(keys))
 		}
-		i.latest.Store(&keySet{keys, err != nil, make(chan struct{})})
-		close(old.replaced)
+		set.keys, set.failed = keys, err != nil
+		i.latest.Store(set)
+		close(set.fetched)
 		time.Sleep(leastFetchPause)
 		select {
 		case <-i.wanted:
@@ -148,8 +153,8 @@ func parseKey(text []byte) (key jose.JSONWebKey, err error) {
 
 // check returns whom a token is for, and until when. If it may be signed with a new key, it waits for that until the context ends.
 func (i *issuer) check(ctx context.Context, token string) (name string, expires time.Time, err error) {
-	known := i.latest.Load()
-	if name, expires, err = i.verify(token, known.keys); err != errUnknownKey {
+	next := i.next.Load()
+	if name, expires, err = i.verify(token, i.latest.Load().keys); err != errUnknownKey {
 		return name, expires, err
 	}
 	select {
@@ -157,14 +162,14 @@ func (i *issuer) check(ctx context.Context, token string) (name string, expires 
 	default:
 	}
 	select {
-	case <-known.replaced:
+	case <-next.fetched:
 	case <-ctx.Done():
 		return "", expires, ctx.Err()
 	}
-	if known = i.latest.Load(); known.failed {
+	if next.failed {
 		return "", expires, errors.New("this node cannot fetch the keys of the tokens' issuer")
 	}
-	return i.verify(token, known.keys)
+	return i.verify(token, next.keys)
 }
 
 // holds reports whether a token is good by the keys that are known now.

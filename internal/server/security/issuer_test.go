@@ -29,6 +29,9 @@ var issuersKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 type keyServer struct {
 	members string
 	isDown  atomic.Bool
+	// An answer has the key if the request came after publishedAt, and takes this long to arrive.
+	publishedAt time.Time
+	delay       time.Duration
 }
 
 func (s *keyServer) RoundTrip(*http.Request) (*http.Response, error) {
@@ -37,6 +40,10 @@ func (s *keyServer) RoundTrip(*http.Request) (*http.Response, error) {
 	}
 	public := base64.RawURLEncoding.EncodeToString(issuersKey.Public().(ed25519.PublicKey))
 	set := fmt.Sprintf(`{"keys": [{"kty": "OKP", "crv": "Ed25519", "x": %q, %s}]}`, public, s.members)
+	if time.Now().Before(s.publishedAt) {
+		set = `{"keys": []}`
+	}
+	time.Sleep(s.delay)
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(set))}, nil
 }
 
@@ -76,6 +83,16 @@ func TestAKeyServesOnlyItsStatedPurpose(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFetchThatBeganBeforeATokenCameDoesNotJudgeIt(t *testing.T) {
+	publishedAt := time.Date(2000, 1, 1, 0, 0, 1, 0, time.UTC) // A second into virtual time.
+	withIssuer(t, &keyServer{members: `"kid": "k"`, publishedAt: publishedAt, delay: 2 * time.Second}, func(t *testing.T, logIn func() error) {
+		time.Sleep(time.Until(publishedAt))
+		if err := logIn(); err != nil {
+			t.Errorf("with a key that was published during a fetch, a login gave %v", err)
+		}
+	})
 }
 
 func TestKeysThatCannotBeConfirmedLastAnHour(t *testing.T) {
