@@ -133,6 +133,7 @@ type Node struct {
 
 // Status asks every replica and relay about itself, and gives each a second to answer. It fails only if none does that
 // knows the members.
+// With no replica up, relays may not know of each other, so ask each standby by a client that has only its address.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	first, err := c.ReplicaStatus(ctx, 0)
 	if err != nil {

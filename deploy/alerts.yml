@@ -31,7 +31,7 @@ groups:
       - alert: TidelineOneFailureFromStopping
         expr: |
           sum by (job) (tideline_standing{standing="proven"} * on (job, instance) tideline_has_leader
-            unless on (job, instance) tideline_role{role="relay"} == 1)
+            unless on (job, instance) tideline_role{role=~"relay|learner"} == 1)
             == floor(max by (job) (tideline_voters) / 2) + 1
             < max by (job) (tideline_voters)
         for: 1m
@@ -138,7 +138,9 @@ groups:
         expr: increase(tideline_notices_total{notice="retention.deletion-refused"}[10m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Only some replicas have delete_old, so nothing is deleted and disks will fill."
+          summary: >-
+            {{ $labels.instance }} cannot delete what is due, so disks or the archive may fill. Its log says why, under
+            retention.deletion-refused: voters with other settings, a topic that keeps more, too little room, or a failed read or wipe.
 
       - alert: TidelineArchiveFailing
         expr: tideline_archive_stalled == 1 or ignoring (notice) sum without (notice) (increase(tideline_notices_total{notice="archive.failed"}[10m])) > 0

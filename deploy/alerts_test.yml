@@ -29,6 +29,25 @@ tests:
           - {labels: '{alertname="TidelineNoLeader"}', value: 1}
           - {labels: '{alertname="TidelineReplicaDown"}', value: 2}
 
+  - name: a learner does not make up for a lost voter
+    interval: 1m
+    input_series:
+      - {series: 'tideline_voters{job="tideline",instance="a"}', values: 3x5}
+      - {series: 'tideline_role{job="tideline",instance="a",role="leader"}', values: 1x5}
+      - {series: 'tideline_role{job="tideline",instance="b",role="learner"}', values: 0x5}
+      - {series: 'tideline_role{job="tideline",instance="d",role="learner"}', values: 1x5}
+      - {series: 'tideline_has_leader{job="tideline",instance="a"}', values: 1x5}
+      - {series: 'tideline_standing{job="tideline",instance="a",standing="proven"}', values: 1x5}
+      - {series: 'tideline_has_leader{job="tideline",instance="b"}', values: 1x5}
+      - {series: 'tideline_standing{job="tideline",instance="b",standing="proven"}', values: 1x5}
+      - {series: 'tideline_has_leader{job="tideline",instance="d"}', values: 1x5}
+      - {series: 'tideline_standing{job="tideline",instance="d",standing="proven"}', values: 1x5}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="TidelineOneFailureFromStopping"}', value: 1}
+
   - name: replica a is well, and after an hour everything goes wrong on replica b
     interval: 1m
     input_series:

@@ -58,7 +58,7 @@ With --client-id alone the lines are numbered from the ID's next number, and a f
 				values := records.values(command.InOrStdin())
 				if isConditional {
 					batch := client.Batch{If: []client.Condition{{Stream: address.Name, NextOffset: nextOffset}}, Sequence: firstSequence}
-					return appendTogether(command.Context(), log, batch, model, values, command.OutOrStdout())
+					return appendTogether(command.Context(), log, batch, model, values, command.OutOrStdout(), command.ErrOrStderr())
 				}
 				lines := &lineAppender{
 					log: log, model: model, clientID: cluster.config.ClientID,
@@ -260,8 +260,10 @@ func (a *lineAppender) reportRepeats(diagnostics io.Writer) {
 	if !a.mayRepeat || a.repeats == 0 {
 		return
 	}
-	fmt.Fprintf(diagnostics, "repeat: %d of %d lines had already been saved, and were not added again.\n", a.repeats, a.lines)
+	fmt.Fprintf(diagnostics, repeatsReport, a.repeats, a.lines)
 }
+
+const repeatsReport = "repeat: %d of %d lines had already been saved, and were not added again.\n"
 
 func (a *lineAppender) noteFailure(outcome *lineOutcome) {
 	place, first := "refused\n", a.failure == nil

@@ -108,7 +108,8 @@ func lineValues(source io.Reader, format input.Format) iter.Seq2[[]byte, error] 
 // appendTogether saves all of the values in one append. If each had a condition of its own, a rival's entry could make a
 // later one true just as the first was refused.
 func appendTogether(
-	ctx context.Context, log *client.Client, batch client.Batch, model client.Record, values iter.Seq2[[]byte, error], output io.Writer,
+	ctx context.Context, log *client.Client, batch client.Batch, model client.Record, values iter.Seq2[[]byte, error],
+	output, diagnostics io.Writer,
 ) error {
 	read := make(chan error, 1)
 	// A read of standard input cannot be interrupted, so it is left behind if the context ends.
@@ -124,6 +125,9 @@ func appendTogether(
 	receipt, err := log.AppendBatch(ctx, batch)
 	if err != nil {
 		return err
+	}
+	if receipt.Repeat && batch.Sequence != 0 {
+		fmt.Fprintf(diagnostics, repeatsReport, len(batch.Records), len(batch.Records))
 	}
 	buffer := bufio.NewWriter(output)
 	for i := range batch.Records {

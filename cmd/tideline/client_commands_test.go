@@ -140,6 +140,10 @@ func TestAppendTakesInputAsPeopleSendIt(t *testing.T) {
 	sh.ends("", "read --topic none", "", exitRefused, `no topic "none"`)
 	sh.ends("v\n", "append --topic t --partition 1", "", exitRefused, "no partition 1")
 	sh.ends("", "read --node 4294967297", "", exitRefused, "no node can have")
+
+	const numbered = "append --stream n --if-next-offset 0 --client-id job --seq 1"
+	sh.prints("x\ny\n", numbered, "9\n10\n")
+	sh.ends("x\ny\n", numbered, "9\n10\n", 0, "repeat: 2 of 2 lines")
 }
 
 func TestReadingAPartAndListing(t *testing.T) {

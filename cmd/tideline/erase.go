@@ -16,7 +16,8 @@ func newEraseCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "erase NAME (--all | --key KEY | --from OFFSET --until OFFSET)",
 		Short: "Hide entries of a stream or a topic at once, and wait until no disk or archive has their bytes",
-		Long: "Hide entries of a stream or a topic at once, and wait until their bytes have left every replica, relay and the archive.\n" +
+		Long: "Hide entries of a stream or a topic at once, and wait until their bytes have left every replica, every running relay\n" +
+			"and the archive. A stopped relay erases when it returns.\n" +
 			"Without --until it first waits for Kafka's open transactions there, and covers what is written meanwhile.\n" +
 			"That takes one copy of all that is live in the log. Once it has a number, the erasure goes on if this command is interrupted.",
 		Example: "  tideline erase customers --key customer-17\n  tideline erase orders --partition 3 --from 100 --until 120",

@@ -19,7 +19,7 @@ func newFoundCommand() *cobra.Command {
 		Long: "Prepare an empty directory as a first member of a new cluster. Run it once on each of the [[members]],\n" +
 			"before any of them serves.\n\n" +
 			"Never run it for a cluster that has served, and never from a start-up script. A replica that has lost its\n" +
-			"disk needs only 'tideline serve'. Founding it again would let it vote as if it had forgotten nothing.\n\n" +
+			"disk needs only 'tideline serve'. Founders that reach neither the cluster nor its archive would begin a second log.\n\n" +
 			"With --seed, the new cluster carries on from a dead one, and the directory may also be a survivor of that.\n" +
 			"See 'tideline restore' and 'tideline force-restart'.",
 		Example: "  tideline found --config /etc/tideline.toml",

@@ -31,8 +31,8 @@ func newServeCommand() *cobra.Command {
 	})
 }
 
-// classifyHalt gives a code of its own to the halts that a supervisor must not answer with a restart. The next run would be
-// rebuilt, and displace the machine that has replaced this one. A run that seems to have been reverted may be such a one too.
+// classifyHalt gives a code of its own to the halts that a supervisor must not answer with a restart. The next run would stop
+// again, or displace its replacement if the two have copies of one anchor. A run that seems to have been reverted may be such a one too.
 func classifyHalt(halt error) error {
 	if errors.Is(halt, replica.ErrReplaced) || errors.Is(halt, replica.ErrReverted) {
 		return exitError{exitRefused, halt}

@@ -56,7 +56,7 @@ func newAddUserCommand() *cobra.Command {
 		},
 	}
 	flags.addTo(command)
-	command.Flags().StringVar(&file, "file", "", "add it to this file of first users, which a cluster reads only when it is new")
+	command.Flags().StringVar(&file, "file", "", "add it to this file of first users, which a cluster reads only while its log has no users, or when users_generation is raised")
 	for _, other := range []string{"no-password", "append-rate", "read-rate", "addr"} {
 		command.MarkFlagsMutuallyExclusive("file", other)
 	}

@@ -58,7 +58,7 @@ func (s sink) status(status *wire.Status) {
 		s.gauge("role", "1 for what the replica is doing in the protocol.", oneIf(role == status.Role),
 			prometheus.Labels{"role": role.String()})
 	}
-	for standing := wire.Lost; standing <= wire.Proven; standing++ {
+	for standing := wire.Lost; standing <= wire.Proven && !status.Node.IsGateway(); standing++ {
 		s.gauge("standing", "1 for how far the replica's disk is trusted.", oneIf(standing == status.Standing),
 			prometheus.Labels{"standing": standing.String()})
 	}

@@ -15,7 +15,7 @@ function stateOf(status, lag, rate) {
   if (status.missing_bytes) {
     return ["wary", `${status.standing === "lost" ? "rebuilding" : "filling in"} ${size(status.missing_bytes)}`];
   }
-  if (status.standing === "lost") return ["wary", "waiting to be rebuilt"];
+  if (status.standing === "lost" && status.id < firstGateway) return ["wary", "waiting to be rebuilt"];
   if (status.role === "relay" && !status.leader) return ["wary", status.source ? "not keeping up" : "has no source"];
   if (status.waiting?.for.length) return ["wary", `waits for ${status.waiting.for.join(", ")}`];
   if (!status.leader) return ["wary", "knows of no leader"];

@@ -1,0 +1,12 @@
+# adopter-9: after a disaster, `status` showed one of two standbys
+
+2027-01-09. Fixed. Seen once by an independent test that played an adopter's first week, and repeated at the first try.
+
+**How it showed.** Every node was killed, and two relays were started again. With both in `--addr`, `status` listed whichever answered first. The operator is told to choose the one with the most entries, so the better one could be missed.
+
+**Cause.** `Client.Status` asks one address, and then the nodes which that one names. Relays at the top of the tree learn of each other from the replicas.
+
+**Fix.** With no leader, the command also asks each address in `--addr` that is not listed, for a second. A silent one is still left out, since it has no ID.
+To have `Client.Status` do it would need the pure caller to address a node whose ID it does not know. So a Go program must ask each standby by a client of its own, and the method's comment says so.
+
+**Test.** `TestStatusShowsEveryNamedStandbyAfterADisaster` fails without the fix. **Cost.** Up to a second more, with no leader.
