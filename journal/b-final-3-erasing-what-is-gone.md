@@ -14,4 +14,4 @@
 
 **Cost.** A few bytes for each of up to 4,096 erasures in state 6, and a pass over them for each new one.
 
-**Left.** In doubt the answer is still "gone": if the first erasure is 4,096 back, or if a node restarted between the two and it had over eight ranges or was the log's first removal.
+**Left.** In doubt the answer is still "gone": if the first erasure is 4,096 back. [A later fix](t-changed-3-a-hull-after-a-restart.md) covers restarts.

@@ -176,12 +176,19 @@ func bindCursor(p *Planner, request *wire.CursorRequest) ([]wire.Cursor, *wire.R
 	return []wire.Cursor{current}, refused
 }
 
-func checkBinding(p *Planner, current wire.Cursor, selection wire.Selection) *wire.Result {
+// checkBinding takes the earlier moves of the same append as made.
+func checkBinding(p *Planner, current wire.Cursor, selection wire.Selection, earlier ...wire.Move) *wire.Result {
 	if selection == 0 {
 		return nil
 	}
 	for _, name := range append(wire.ShardCursors(wire.GroupOfCursor(current.Name), int(current.Shards)), current.Name) {
-		if err := new(p.cursor(name)).CheckSelection(selection); err != nil {
+		other := p.cursor(name)
+		for _, move := range earlier {
+			if move.Selection != selection && move.Cursor == name {
+				other.Make(move)
+			}
+		}
+		if err := other.CheckSelection(selection); err != nil {
 			return new(refusal(wire.Invalid, "%v", err))
 		}
 	}
@@ -189,11 +196,11 @@ func checkBinding(p *Planner, current wire.Cursor, selection wire.Selection) *wi
 }
 
 func (p *Planner) checkMoves(moves []wire.Move) *wire.Result {
-	for _, move := range moves {
+	for i, move := range moves {
 		if current := p.cursor(move.Cursor); current.Generation != move.Generation || current.Position != move.From {
 			return refuseStaleCursor(current)
 		}
-		if refusal := cmp.Or(p.checkPosition(move.Cursor, move.To), checkBinding(p, p.cursor(move.Cursor), move.Selection)); refusal != nil {
+		if refusal := cmp.Or(p.checkPosition(move.Cursor, move.To), checkBinding(p, p.cursor(move.Cursor), move.Selection, moves[:i]...)); refusal != nil {
 			return refusal
 		}
 	}

@@ -62,3 +62,52 @@ func TestCursorsCountTowardTheQuotaOfOffsets(t *testing.T) {
 		}
 	}
 }
+
+func TestOneAppendBindsAGroupsShardsToTheSameStreams(t *testing.T) {
+	p := NewPlanner(New(wire.Membership{}), 1, PlanLimits{}, new(notice.Board))
+	for _, group := range []string{"g", "h"} {
+		p.Cursors(&wire.CursorRequest{Action: wire.ClaimShards, Cursor: wire.Cursor{Name: group, Shards: 2, Worker: "w", Lease: time.Second}}, 0, true)
+	}
+	move := func(name string, selection wire.Selection) wire.Move {
+		return wire.Move{Cursor: name, Generation: p.cursor(name).Generation, Selection: selection}
+	}
+	for second, isRefused := range map[wire.Move]bool{move("g#1", 2): true, move("g#1", 1): false, move("g#1", 0): false, move("h#1", 2): false} {
+		if refusal := p.checkMoves([]wire.Move{move("g#0", 1), second}); (refusal != nil) != isRefused {
+			t.Errorf("%+v got %v", second, refusal)
+		}
+	}
+}
+
+func TestARestartedNodeKnowsThatARepeatedErasureTookNothing(t *testing.T) {
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
+	var scattered wire.OffsetRanges
+	for i := range wire.Offset(2 * wire.MaxErasedRanges) {
+		if l.expect(wire.OK, appendTo("s", "writer", wire.Sequence(i+1), wire.Record{})); i%2 == 0 {
+			scattered = append(scattered, wire.OffsetRange{From: i, Until: i + 1})
+		}
+	}
+	l.expect(wire.OK, &wire.CursorRequest{Action: wire.SetCursor, Cursor: wire.Cursor{Name: "older"}})
+	l.expect(wire.OK, &wire.TopicRequest{Action: wire.EraseStream, Name: "s", Ranges: scattered})
+	l.commit()
+	since := l.state.LogID.End
+	for offset, isNew := range []bool{false, true} {
+		one := wire.OffsetRange{From: wire.Offset(offset), Until: wire.Offset(offset + 1)}
+		l.expect(wire.OK, &wire.TopicRequest{Action: wire.EraseStream, Name: "s", Ranges: wire.OffsetRanges{one}})
+		l.commit()
+		l.state.recent = nil // As after a restart.
+		if MayBeSince(l.state, &wire.Removal{Stream: "s", Cause: wire.CauseErased, Offsets: one}, since) != isNew {
+			t.Errorf("the erasure of offset %d counts as new: %v", offset, !isNew)
+		}
+	}
+}
+
+func TestALogHasAnOutsetBeforeItsFirstErasure(t *testing.T) {
+	p := NewPlanner(New(wire.Membership{}), 1, PlanLimits{}, new(notice.Board))
+	if FirstOutset(p) != nil {
+		t.Error("a log with no removals has one")
+	}
+	p.Topic(&wire.TopicRequest{Action: wire.EraseStream, Name: "s", DryRun: true}, true)
+	if FirstOutset(p) == nil {
+		t.Error("it has none, though an erasure has asked what to wait for")
+	}
+}

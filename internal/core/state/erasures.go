@@ -9,8 +9,9 @@ func erasureWeight(erase *wire.Erase) int { return rangesPerErasure + len(erase.
 
 // plannedErasures are those that a planner has decided, and the state has yet to apply.
 type plannedErasures struct {
-	count  uint64 // The number of the last.
-	weight int
+	count     uint64 // The number of the last.
+	weight    int
+	areComing bool // One has asked which transactions to wait for, as each does first.
 }
 
 // planErasure decides a request to erase. The result's Sequence is the erasure's number.
@@ -35,6 +36,7 @@ func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision 
 	case weight > maxPendingRanges:
 		return Decision{Result: refusal(wire.Busy, "too many erasures are unfinished: ask again when some have ended")}
 	case request.DryRun:
+		p.erasures.areComing = true
 		return Decision{Result: p.Txns().describeWriters(request)}
 	case !hasRoom:
 		return RefuseFull()

@@ -34,10 +34,11 @@ func presentOutset(s *State) wire.Outset {
 	return wire.Outset{At: now, Expired: c.Expired, HasPacks: max(c.Whole.Began, c.Collection.Began, c.Compaction.Began) > 0 || s.bases.count() > 0}
 }
 
-// FirstOutset is the command that gives a log an outset once it has had a removal, for reads with no cursor. It is nil if none is due.
+// FirstOutset is the command that gives a log an outset once it has had a removal, for reads with no cursor, or just before an erasure, so that
+// snapshots keep what that took. It is nil if none is due.
 func FirstOutset(p *Planner) wire.Command {
 	s := p.state
-	if p.hasOutset || s.Cleaning.LastRemoval == 0 || len(s.lasting.outsets) > 0 {
+	if p.hasOutset || s.Cleaning.LastRemoval == 0 && !p.erasures.areComing || len(s.lasting.outsets) > 0 {
 		return nil
 	}
 	p.hasOutset = true

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"strings"
 
@@ -30,7 +29,7 @@ type recentErasure struct {
 	at     wire.Position
 	stream string
 	ranges wire.OffsetRanges
-	isHull bool // Its one range only encloses the real ones.
+	isHull bool // It is from an older snapshot, and its one range only encloses the real ones.
 	// trim is the stream's last before it. What that had taken was gone already.
 	trim recentTrim
 }
@@ -75,15 +74,13 @@ func (r *recentRemovals) lastTrim(stream string) recentTrim {
 }
 
 func noteErasure(s *State, command *wire.Erase, at wire.Position) {
-	// Few ranges keep snapshots small. A read that is amid the real ones of a hull has the last ahead of it anyway.
-	const lastingRanges = 8
-	if noteRemoval(s, at).addErasure(command, at, math.MaxInt); s.lasting.removals != nil {
-		s.lasting.removals.addErasure(command, at, lastingRanges)
+	if noteRemoval(s, at).addErasure(command, at); s.lasting.removals != nil {
+		s.lasting.removals.addErasure(command, at)
 	}
 }
 
 // addErasure leaves out what an earlier one is known to have taken. A read that is older than that is told of it by that one.
-func (r *recentRemovals) addErasure(command *wire.Erase, at wire.Position, mostRanges int) {
+func (r *recentRemovals) addErasure(command *wire.Erase, at wire.Position) {
 	erasure := recentErasure{
 		at: at, stream: strings.Clone(command.Stream), ranges: slices.Clone(command.Ranges),
 		trim: recentTrim{cmp.Or(r.lastTrim(command.Stream).at, r.trimsAfter), command.Start},
@@ -97,10 +94,8 @@ func (r *recentRemovals) addErasure(command *wire.Erase, at wire.Position, mostR
 			}
 		}
 	}
-	if count := len(erasure.ranges); count == 0 {
+	if len(erasure.ranges) == 0 {
 		return
-	} else if count > mostRanges {
-		erasure.ranges, erasure.isHull = wire.OffsetRanges{{From: erasure.ranges[0].From, Until: erasure.ranges[count-1].Until}}, true
 	}
 	if len(r.erasures) == recentErasures {
 		r.erasuresAfter, r.erasures = r.erasures[0].at, r.erasures[1:]
