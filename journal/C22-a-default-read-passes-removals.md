@@ -19,3 +19,8 @@ To fail there would fail every default read of a log that ever had a trim, and c
 
 **A failed attempt.** A default read was given a `Since` of 1, so that every removal overtakes it. The marked test passed. `TestAReadIsToldOfARemovalIfAndOnlyIfItLostAnEntry` and `TestADefaultReadFailsWhenARemovalOvertakesIt` failed, since a read of a trimmed log gave nothing.
 The last release says that the zero `Start` is "the oldest entry that has not been deleted". The marked test's query is that one, and no answer can be both.
+
+## t-all-2: the advice was wrong
+
+An independent test of every promise found that `OnRemoved` alone does not help a read of named streams. It begins after their trims, as in the last release, and so passes over nothing. The README and topics.md said otherwise, and were corrected.
+The reads were not changed. Every `tideline read` of a topic with retention would begin by reporting a loss.

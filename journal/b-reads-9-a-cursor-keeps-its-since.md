@@ -21,4 +21,4 @@ A reader now gets the entries that precede an overtaking removal in its message.
 **Cost.** A field in the cursor's row, and tag 211 for `ChangeCursors`. A job that retention overtakes at 0 stays stopped until its cursor is set again.
 
 **Left.** This left jobs stuck after restarts and under `delete_old`. See [the repair, and what remains](t-go-3-jobs-stuck-as-gone.md).
-A cursor from an earlier release has no `Since` until it is set to 0.
+A cursor from an earlier release [now gets one](t-all-1-cursors-from-the-last-release.md) at the upgrade.

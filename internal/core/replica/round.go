@@ -360,6 +360,9 @@ func (r *router) chores(hasRoom bool) (commands []wire.Command) {
 	if !hasRoom {
 		return append(commands, timeoutsOnFullDisks(r)...)
 	}
+	if dated := state.DateOldCursors(w.planner); dated != nil {
+		commands = append(commands, dated)
+	}
 	if outset := state.FirstOutset(w.planner); outset != nil {
 		commands = append(commands, outset)
 	}

@@ -69,12 +69,13 @@ func (s *State) changeCursors(command *wire.ChangeCursors) {
 
 // plannedCursors is what a planner knows of cursors beyond the state.
 type plannedCursors struct {
+	datedSlots uint64 // See DateOldCursors.
 	overlay[wire.Cursor]
 	heard map[string]time.Duration // When the holder of each shard was last heard from. See shards.go.
 }
 
 func newPlannedCursors(state *State) plannedCursors {
-	return plannedCursors{newOverlay[wire.Cursor](&state.cursorChanges), make(map[string]time.Duration)}
+	return plannedCursors{0, newOverlay[wire.Cursor](&state.cursorChanges), make(map[string]time.Duration)}
 }
 
 // nextGeneration is higher than any that the log has given out, since each of those came with a change.
@@ -161,6 +162,29 @@ func placeCursor(cursor *wire.Cursor, position wire.Index, log *State) {
 		cursor.Since = 0
 	}
 	cursor.Position = position
+}
+
+// DateOldCursors is the command that gives a Since to some of the cursors which an earlier release left at 0, or nil.
+// Each call looks at the next few, and a term at each once.
+func DateOldCursors(p *Planner) wire.Command {
+	const mostSlots = 1 << 10
+	var dated []wire.Cursor
+	for looked := 0; looked < mostSlots && len(dated) < wire.MaxShards; looked++ {
+		stored, exists := p.state.CursorAt(p.cursors.datedSlots)
+		if !exists {
+			break
+		}
+		p.cursors.datedSlots++
+		if old := p.cursor(stored.Name); old.Generation != 0 && old.Position == 0 && old.Since == 0 {
+			placeCursor(&old, 0, p.state)
+			p.cursors.put(old.Name, old)
+			dated = append(dated, old)
+		}
+	}
+	if dated == nil {
+		return nil
+	}
+	return &wire.ChangeCursors{Cursors: dated, Outset: outsetOf(p.state, dated)}
 }
 
 func bindCursor(p *Planner, request *wire.CursorRequest) ([]wire.Cursor, *wire.Result) {

@@ -111,3 +111,20 @@ func TestALogHasAnOutsetBeforeItsFirstErasure(t *testing.T) {
 		t.Error("it has none, though an erasure has asked what to wait for")
 	}
 }
+
+func TestCursorsThatAnEarlierReleaseLeftAtZeroGetASince(t *testing.T) {
+	s := New(wire.Membership{})
+	const count = 5 * wire.MaxShards
+	for i := range count {
+		s.changeCursors(&wire.ChangeCursors{Cursors: []wire.Cursor{{Name: fmt.Sprint(i), Generation: 7, Position: wire.Index(i % 2)}}})
+	}
+	p := NewPlanner(s, 1, PlanLimits{}, new(notice.Board))
+	for command := DateOldCursors(p); command != nil; command = DateOldCursors(p) {
+		s.changeCursors(command.(*wire.ChangeCursors))
+	}
+	for i := range count {
+		if got := s.Cursor(fmt.Sprint(i)); got.Generation != 7 || got.Position != wire.Index(i%2) || (got.Since != 0) != (i%2 == 0) {
+			t.Fatalf("a cursor became %+v", got)
+		}
+	}
+}
