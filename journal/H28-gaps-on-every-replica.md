@@ -19,4 +19,4 @@ Of that plan's seeds 1 to 60, nine fail without the fix and none with it.
 
 **Cost.** That filler shares the disk and the allowance of bytes with the others. A read that every replica refuses still waits for those eight retries, and for its segment.
 
-**Review.** An independent tester ran it on real processes. One of three readers was served out of turn within 8 s, where none was before, and the copy was identical after a kill during the fill.
+**Review.** An independent test ran it on real processes. One of three readers was served out of turn within 8 s, where none was before, and the copy was identical after a kill during the fill.

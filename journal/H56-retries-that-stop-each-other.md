@@ -2,7 +2,7 @@
 
 2027-01-06. Fixed on 2027-01-08.
 
-**How it showed.** An independent tester of [W52's fix](W52-a-chain-kept-only-its-last-link.md) found it on real processes. Two workers shared a Go client, and each retried a refused conditional append from its callback.
+**How it showed.** An independent test of [W52's fix](W52-a-chain-kept-only-its-last-link.md) found it on real processes. Two workers shared a Go client, and each retried a refused conditional append from its callback.
 After one entry by a rival, neither was ever saved: 572,687 tries in 2 s. With a client for each, both were saved in four.
 
 **Cause.** `Submit` promises to refuse a conditional append that was submitted before the callback of a failed one began. Callbacks run one at a time, so each retry is submitted before the other worker's callback begins.

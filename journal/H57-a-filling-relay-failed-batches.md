@@ -2,7 +2,7 @@
 
 2027-01-06. Fixed. No release had it.
 
-**How it showed.** An independent tester of [H55's fix](H55-a-restarted-node-failed-a-new-batch.md) found it on real processes. Just after a relay was emptied, 32 to 40 of 40 producers that raised their epoch through it got a final error. Nothing was lost or doubled.
+**How it showed.** An independent test of [H55's fix](H55-a-restarted-node-failed-a-new-batch.md) found it on real processes. Just after a relay was emptied, 32 to 40 of 40 producers that raised their epoch through it got a final error. Nothing was lost or doubled.
 
 **Cause.** A relay is admitted before it has filled in. A read back of a batch in its gap was `Unavailable`, which the door takes for entries that may be gone for days.
 

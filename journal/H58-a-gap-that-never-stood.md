@@ -2,7 +2,7 @@
 
 2027-01-06. Fixed. `e42393b` has it.
 
-**How it showed.** An independent tester of the clients found it with aiokafka 0.15.0, and no fault. One numbered send failed for good, to a deleted topic or with a record over 1 MiB. The next got its documented error.
+**How it showed.** An independent test of the clients found it with aiokafka 0.15.0, and no fault. One numbered send failed for good, to a deleted topic or with a record over 1 MiB. The next got its documented error.
 The one after that got `NOT_ENOUGH_REPLICAS` 162 times in 16 s, and its call never returned. Nothing was lost.
 
 **Cause.** The door let a gap stand only for the lowest batch that had skipped. This client gives that one up, and goes on with the next number.

@@ -1,7 +1,7 @@
 # H59: what went with the archive could not be given up
 
 **How it showed.** A majority and the archive were lost together, and the cluster was forced to restart with no `[archive]`. Every replica had segments to fill in for ever,
-`give-up` found nothing, and an emptied replica never counted again. Found by an independent tester of the operator's tools.
+`give-up` found nothing, and an emptied replica never counted again. Found by an independent test of the operator's tools.
 
 **Cause.** The seed says that those segments are archived. A replica reported no loss there until it had searched the archive, and it had none.
 

@@ -2,7 +2,7 @@
 
 2027-01-06
 
-**How it showed.** An independent tester of [W51](W51-a-number-reused-before-its-retry.md)'s fix used the documented settings, one send at a time, with no fault. One send was saved in one partition, and was too large for another.
+**How it showed.** An independent test of [W51](W51-a-number-reused-before-its-retry.md)'s fix used the documented settings, one send at a time, with no fault. One send was saved in one partition, and was too large for another.
 The producer went on in bursts of five, with 1.5 s of rest, and all 70 later sends failed. Before W51's fix one did. A producer that sent singly at that pace failed for ever in e42393b too.
 
 **Cause.** The documented `socketFactory` closes a connection that is idle for 1 s. The 2 s wait for a number belonged to one connection, so each burst began it anew.
@@ -23,7 +23,7 @@ With the real client: `TestClientKafkaJSGoesOnAfterAFailedSendThoughItsConnectio
 W51's script was run five times with this fix and without, side by side, on an overloaded machine. Producers with one or two sends at a time had no doubles. Those with eight had 6 with it and 5 without.
 Of those ten, two stopped or failed to finish with it, and four without.
 
-**Cost.** The tester's producer fails 11 sends, where e42393b failed one. The one that sends singly fails three. A node that restarts, or that the client moves to, waits afresh.
+**Cost.** The finder's producer fails 11 sends, where e42393b failed one. The one that sends singly fails three. A node that restarts, or that the client moves to, waits afresh.
 A node keeps at most 8,192 waits for each user, and takes that user's lock twice for each idempotent batch that may be from kafkajs. No format or protocol changes.
 
 Sends that overlap are doubled in a few more cases than with the wait on one connection, all of which take a second fault: two breaks of 1 s before the retry gets through, a lost answer to a send that had itself reused the number,
@@ -32,7 +32,7 @@ They are part of W51 in the known issues.
 
 ## Sends that span many partitions
 
-An independent tester of this fix sent every 1.5 s with the example's settings, so each send had a new connection. One send had a record that was too large.
+An independent test of this fix sent every 1.5 s with the example's settings, so each send had a new connection. One send had a record that was too large.
 With 5 records over 24 partitions, 101 of 120 sends failed, and with 3 over 8 about 80. Both were still failing after 180 s. It was as bad before this fix. With 300 ms between sends, all recovered within 3.3 s.
 
 Each failed send is saved in its other partitions, whose numbers kafkajs takes back too. The next connection must wait for each of those, which fails more sends, and those spoil more partitions.
@@ -51,5 +51,5 @@ That cut the 5 and the 8 to 2. But it shortened a wait that protects against W51
 
 ## A producer that could not start
 
-The same tester saw `TestClientKafkaJSKeepsAKeysPartitionWhileTheTopicGrows` fail once in 12 under load, during an election, apparently in `connect()`. kafkajs gives up there if a connection breaks, as it does when a node dies or has no leader.
-The example and the tests now [try again](../test/kafka/clients/node/connect.js). `TestClientKafkaJSExampleStartsThoughAConnectionBreaks` breaks one at each of the two requests. The tester's own failure was not reproduced.
+The same test saw `TestClientKafkaJSKeepsAKeysPartitionWhileTheTopicGrows` fail once in 12 under load, during an election, apparently in `connect()`. kafkajs gives up there if a connection breaks, as it does when a node dies or has no leader.
+The example and the tests now [try again](../test/kafka/clients/node/connect.js). `TestClientKafkaJSExampleStartsThoughAConnectionBreaks` breaks one at each of the two requests. The finder's own failure was not reproduced.

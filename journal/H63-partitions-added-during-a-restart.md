@@ -1,7 +1,7 @@
 # H63: a static consumer missed the partitions that were added while it was down
 
 **How it showed.** The member that assigns had a `group.instance.id`. It was stopped, its topic grew, and it started again within its session. Nobody read the new partitions
-until something else caused a rebalance, and no error said so. Found by an independent tester of the clients, with confluent-kafka.
+until something else caused a rebalance, and no error said so. Found by an independent test of the clients, with confluent-kafka.
 
 **Cause.** A restart with the same topics causes no rebalance. The member dealt out all the partitions in its SyncGroup, and the coordinator, whose group was stable,
 threw that away. The member had seen the growth already, so it never asked again.

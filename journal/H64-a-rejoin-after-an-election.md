@@ -1,6 +1,6 @@
 # H64: every election rebalanced a kafkajs group
 
-**How it showed.** Two kafkajs consumers began a new generation after each handover, against P50. Found by an independent tester of the clients.
+**How it showed.** Two kafkajs consumers began a new generation after each handover, against P50. Found by an independent test of the clients.
 
 **Cause.** kafkajs answers `NOT_COORDINATOR` by joining again. The coordinator took any join of the member that assigns as a wish to assign anew.
 

@@ -1,7 +1,7 @@
 # H65: a leader held more frames for slow peers than P113 allows
 
 **How it showed.** With a follower and a relay on links of 20 Mbit/s, and appends of 4 MB, the leader's heap had 225 MiB of frames where 192 are promised. Nothing was lost.
-Found by an independent tester of the promises.
+Found by an independent test of the promises.
 
 **Cause.** Only the log's cache was bounded. The link to a slow peer holds about a window of frames, 16 MiB, until they are written. Those stayed in memory after the cache had dropped them.
 

@@ -15,4 +15,4 @@ The node learnt of its successor 13 ms after it stepped down, before its next lo
 **Cost.** Clients send those writes again, as they already did whenever the look came first. About one `--kafka` seed in 50 meets the case, and runs differently from there on.
 How long a node may hold a write while it still leads has not changed: see [H7](H7-what-is-left.md).
 
-**Review.** An independent tester sent about 24,800 appends with no ID through changes of leader. None was lost, doubled, or refused and yet saved.
+**Review.** An independent test sent about 24,800 appends with no ID through changes of leader. None was lost, doubled, or refused and yet saved.

@@ -1,7 +1,7 @@
 # H71: one unreadable state of an unrelated cluster blocked both rescues
 
 **How it showed.** Two clusters shared an archive, and a state of one could not be read. `restore` and `force-restart` of the other exited with that error, whatever flags they were given.
-Found by an independent tester of the fixes. No release had it.
+Found by an independent test of the fixes. No release had it.
 
 **Cause.** [L64's](L64-a-restore-from-an-ancestors-id.md) check reads a state in every other folder, and took a failed read for a failure of the rescue.
 

@@ -1,7 +1,7 @@
 # H72: a late founder of an abandoned cluster stopped the later, live one
 
 **How it showed.** A was restored as B while one of B's machines was down. B was given up, and A was restored again as C, with that machine as a member. It came up and was founded from B's seed.
-Once B had a leader, every replica of C stopped. Found by an independent tester of the fixes. No release had it.
+Once B had a leader, every replica of C stopped. Found by an independent test of the fixes. No release had it.
 
 **Cause.** [L65's](L65-a-forebear-that-left-no-frame.md) notes have no order, and every founder took each other young cluster for an older one.
 
@@ -15,7 +15,7 @@ The order is that in which the archive learnt of the clusters, and not that of t
 
 ## A bare mount point
 
-The same tester saw `found --seed` leave its note in an empty mount point, without a warning. If the log has archived segments, an empty archive now counts as one that does not answer
+The same test saw `found --seed` leave its note in an empty mount point, without a warning. If the log has archived segments, an empty archive now counts as one that does not answer
 (`TestAFounderDoesNotTakeABareMountPointForTheArchive`). A wrong archive that is not empty still passes, since a seed does not carry the archive's identity.
 
 **Since then.** [Drawn identities](drawn-identities.md) closed what this entry left open, and says which of its tests were replaced.

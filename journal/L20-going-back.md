@@ -13,7 +13,7 @@ but whose fields do not parse is now refused, so that the same slip cannot cost 
 **Test.** `TestAManifestOfVersion2IsReadAndWrittenAsALaterVersion` and `TestAWholeManifestWithUnknownFieldsIsRefusedAndNotTakenForNone` in
 internal/core/storage/store. Both failed before. The case was run again with a real a6f969f: it exits, and no byte of the directories changes.
 
-**Cost.** A new version of the format. There is [no way back](../docs/formats.md#older-versions) from an upgrade.
+**Cost.** A new version of the format. There is [no way back](../docs/formats.md) from an upgrade.
 
 **Again, in protocol 7.** `Result` gained fields, so a client of 373dcb2 reported "malformed bytes" and not the refusal of its version. Those fields are now left out when the ID is 0
 (`TestVersionSixCanReadWhyItIsRefused`). That costs nothing.

@@ -4,7 +4,7 @@ What this leaves open was ended by [the scrubber](one-scrubber.md).
 
 2027-01-06. Fixed, but for what is left. `e42393b` has it.
 
-**How it showed.** An independent tester of the operator's tools found it on real processes. Three replicas held a whole log of 400 MB, and four bytes of one archived segment rotted.
+**How it showed.** An independent test of the operator's tools found it on real processes. Three replicas held a whole log of 400 MB, and four bytes of one archived segment rotted.
 Each was then replaced, by the runbook, with a machine that had `retain_mb = 4`. `status` showed nothing missing throughout. Half of 40,000 acknowledged entries could no longer be read, in 3 runs of 3.
 
 **Cause.** [L14's read-back](L14-archive-damage.md) ran only when a replica dropped a segment that it had. A new replica passed over what it never had, and called itself whole.
@@ -14,12 +14,12 @@ That let the old ones be removed or emptied, and those had never had a reason to
 From there on it reads each back from the archive first, and has a gap until then. Damage is mended from the peers as before. If the archive is down, it fetches those segments instead.
 
 **Tests.** `TestNewReplicasThatKeepLessHaveTheArchiveMendedBeforeTheyAreWhole` and `TestANewReplicaThatKeepsLessBecomesWholeWhileTheArchiveIsDown` fail without the fix.
-`TestANewReplicaReadsBackNothingThatItsPeersHaveDropped` bounds its cost. The tester's case now reads all 40,000.
+`TestANewReplicaReadsBackNothingThatItsPeersHaveDropped` bounds its cost. The finder's case now reads all 40,000.
 
 **Cost.** No format or protocol changes. A new replica that keeps less than a peer reads the difference from the archive once before it is whole, which is the whole log if a peer has `retain_mb = 0`.
 While the archive is down it stores that difference, and its disk may fill. The search takes a few round trips, and a fetch's patience once if a member is down. None of this was timed.
 
-**Review.** An independent tester found two outages in this fix: [H66](H66-an-interrupted-rebuild-never-ended.md), which is fixed, and [H67](H67-damage-that-no-peer-could-mend.md), which is open. Two more testers found losses in an attempt at the latter:
+**Review.** An independent test found two outages in this fix: [H66](H66-an-interrupted-rebuild-never-ended.md), which is fixed, and [H67](H67-damage-that-no-peer-could-mend.md), which is open. Two more independent tests found losses in an attempt at the latter:
 [L67](L67-silent-peers-counted-as-lacking.md) and [L68](L68-one-lost-frame-excused-a-segment.md), which are fixed.
 
 ## What is left

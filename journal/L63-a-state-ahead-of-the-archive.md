@@ -2,7 +2,7 @@
 
 **How it showed.** A cluster that had used `delete_old` was given an archive, which caught up. Every disk was lost before the open segment was
 sealed. `restore` said that the archive held no log, though it had 19 whole segments. After a give-up, it kept 203 of 3,002 entries. On a busy log this
-lasted for as long as the archive had a backlog. Found by an independent tester of the operator's tools. [H4](H4-rescue-commands-fail.md) had left it.
+lasted for as long as the archive had a backlog. Found by an independent test of the operator's tools. [H4](H4-rescue-commands-fail.md) had left it.
 
 **Cause.** No replay can pass a deletion or a give-up, so a later state is needed. A replica can upload only its present one, and a restore used a state
 only if the archive had all of the log up to it.
@@ -33,7 +33,7 @@ None of these has a test.
 
 `status` has since come to name the object, as `TestStatusNamesTheSegmentsThatARestoreGaveUp` shows.
 
-An independent tester of this fix found the first two. The third has not been traced.
+An independent test of this fix found the first two. The third has not been traced.
 
 ## The false `DAMAGE`, traced
 

@@ -1,7 +1,7 @@
 # L64: a restore from an ancestor's ID left out its successor's log without a word
 
 **How it showed.** Cluster A had been restored as B, which archived 2,000 more entries and was lost too. With A's ID, from an old config, `restore` kept 217 entries
-and reported nothing amiss. Found by an independent tester of the operator's tools.
+and reported nothing amiss. Found by an independent test of the operator's tools.
 
 **Cause.** A restore read only the folders of the given cluster and its forebears.
 

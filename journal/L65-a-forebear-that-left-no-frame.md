@@ -1,7 +1,7 @@
 # L65: a second restore did not stop a cluster that had archived nothing
 
 **How it showed.** A was restored as B, which was lost before it had archived a segment. As the runbook says, C was restored with A's ID. Three replicas of B that had been
-taken for dead came back, reached C, and went on acknowledging appends. Found by an independent tester of the operator's tools.
+taken for dead came back, reached C, and went on acknowledging appends. Found by an independent test of the operator's tools.
 
 **Cause.** A cluster stops the replicas of those that wrote frames of its log. None of B's was kept, and there was no other way to name it.
 

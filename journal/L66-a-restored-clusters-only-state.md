@@ -3,7 +3,7 @@
 What this leaves open was ended by [the scrubber](one-scrubber.md).
 
 **How it showed.** A cluster that began from a seed had archived nine segments and one state. With one bit of that state flipped, `restore` said that the archive held no log
-of the cluster. Found by an independent tester of the operator's tools.
+of the cluster. Found by an independent test of the operator's tools.
 
 **Cause.** Only a state said under which clusters the earlier segments are filed.
 

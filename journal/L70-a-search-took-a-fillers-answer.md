@@ -4,14 +4,14 @@ What this leaves open was ended by [the scrubber](one-scrubber.md).
 
 2027-01-06. Fixed. No release had this form of it.
 
-**How it showed.** An independent tester of [L69's fix](L69-damage-passed-for-a-drop.md) found it on real processes. It is [L68's case](L68-one-lost-frame-excused-a-segment.md) in the holder's oldest segment: the object was deleted, and the holder's first frame had rotted.
+**How it showed.** An independent test of [L69's fix](L69-damage-passed-for-a-drop.md) found it on real processes. It is [L68's case](L68-one-lost-frame-excused-a-segment.md) in the holder's oldest segment: the object was deleted, and the holder's first frame had rotted.
 The new replica waited at first, then called itself whole, and the holder was retired. That happened in 3 runs of 4.
 
 **Cause.** The stuck filler and the search asked for the same frame, and an answer names only its position. The filler's no was taken for the search's.
 
 **Fix** (`receiveHolding` in `upkeep/passing.go`). The search ignores a no that a filler awaits, and asks again.
 
-**Test.** `TestASearchOfPeersTakesNoFillersAnswerForItsOwn` fails without the fix. In the tester's case the old disk now stays. Nobody else has tried to break this fix.
+**Test.** `TestASearchOfPeersTakesNoFillersAnswerForItsOwn` fails without the fix. In the finder's case the old disk now stays. Nobody else has tried to break this fix.
 
 **Cost.** Such a search can take half a retry longer.
 

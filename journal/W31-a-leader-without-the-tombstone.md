@@ -23,7 +23,7 @@ Without the second of the three ways they had taken 5 to 25 s, since that client
 The third way remains for a producer that moves to a connection older than its row, or to a node that is behind. Default franz-go then pauses for 5 s at each node that it tries.
 No format changes: the door uses two fields that e42393b reads only for number 0.
 
-An independent tester of this fix ran seven backdating producers, of five libraries, through kills, freezes and handovers, half the time mixed with e42393b. Of about 155,000 records none was lost or doubled,
+An independent test of this fix ran seven backdating producers, of five libraries, through kills, freezes and handovers, half the time mixed with e42393b. Of about 155,000 records none was lost or doubled,
 and no producer was stuck. Default franz-go once paused for 6.8 s, against 1.7 s in the control.
 
 ## What is left

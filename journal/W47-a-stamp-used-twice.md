@@ -28,6 +28,6 @@ So do all six cases of `TestAStampShowsARevertThoughItsTimeIsUsedAgain`. The see
 Each envelope is encoded once more for its digest, except for frames, whose CRCs stand for them, and bundles, which are summed in place. No benchmark has been run.
 The new sizes change the course of the simulator's seeds that throttle a link, which are about 7%.
 
-**Review.** An independent tester found no sound replica stopped in three runs with faults, one of them beside `e42393b`.
+**Review.** An independent test found no sound replica stopped in three runs with faults, one of them beside `e42393b`.
 
 A stamp now has [a digest of 128 bits](no-old-programs.md), which closes this.

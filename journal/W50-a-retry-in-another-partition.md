@@ -2,7 +2,7 @@
 
 2027-01-06
 
-**How it showed.** An independent tester of the clients ran kafkajs 2.2.4 with the settings that kafka.md gave for at most once, on topics with four partitions, and killed a replica nine times in 25 s.
+**How it showed.** An independent test of the clients ran kafkajs 2.2.4 with the settings that kafka.md gave for at most once, on topics with four partitions, and killed a replica nine times in 25 s.
 Each producer of records without keys had 4 to 6 saved twice, in neighbouring partitions, and 4 to 13 later sends failed with `INVALID_RECORD`. Those with keys had none. Our own trials use one partition.
 
 **Cause.** kafkajs runs its partitioner inside its retry loop. The default one goes round the partitions if there is no key. So the retry has another partition, that partition's next number, and a new date.
@@ -27,6 +27,6 @@ The default partitioner stays a known issue. The server is unchanged.
 Only kafkajs fails it with the old settings: the others choose a partition once. `TestClientKafkaJSKeepsAKeysPartitionWhileTheTopicGrows` and `TestClientKafkaJSFailsARetryWhosePartitionIsGone` cover the other two cases.
 The two expected failures use the default partitioner. aiokafka and kafka-python, for which we give no settings, were not tried.
 
-An independent tester of this fix ran 5,117 records through nine kills. None was lost, doubled or failed.
+An independent test of this fix ran 5,117 records through nine kills. None was lost, doubled or failed.
 
 **Cost.** An application must copy the partitioner, and make new message objects for each send.

@@ -2,7 +2,7 @@
 
 2027-01-06
 
-**How it showed.** An independent tester of the clients shared each kafkajs 2.2.4 producer among two or eight sends, with the documented settings, and killed a replica nine times in 30 s.
+**How it showed.** An independent test of the clients shared each kafkajs 2.2.4 producer among two or eight sends, with the documented settings, and killed a replica nine times in 30 s.
 Every such producer had 1 to 8 acknowledged records twice, in one partition. Those that sent one at a time had none.
 
 **Cause.** Send A is saved under number n, and its answer is lost. kafkajs takes n back, and A backs off. B comes under n and is refused. That shows the door a client that reuses numbers ([W2](W2-forgotten-producers.md)),
@@ -16,7 +16,7 @@ Otherwise batches must have failed under the number for 2 s. Meanwhile other sen
 Then the wait was 40 s, to outlast kafkajs's longest back-off by default, or 3 s after a success. Nothing was doubled. But a kill within the wait could leave the client two batches behind the log, and four of eight producers with eight sends never wrote again.
 
 **Tests.** `TestASendThatAwaitsItsRetryKeepsItsNumber` and the three named `TestTheNumberOf...` use a real door and replica in virtual time. `TestClientKafkaJSDoublesNoRecordOfOverlappingSends` uses the real client, and one replica.
-With five it failed once in 24 runs, as the first case below would, so that form is an expected failure. The tester's script was run for 35 s with more producers, three times with the fix and once without:
+With five it failed once in 24 runs, as the first case below would, so that form is an expected failure. The finder's script was run for 35 s with more producers, three times with the fix and once without:
 
 | | without | with |
 |---|---|---|
@@ -26,7 +26,7 @@ With five it failed once in 24 runs, as the first case below would, so that form
 | eight at a time: the longest pause | 0.2 s, and once in 6 9.7 s | 2.0 s, and once in 18 to the end |
 | one at a time: doubled or failed | 0 | 0 |
 
-An independent tester of this fix ran it on an overloaded machine. Twelve producers with two sends each had no doubles, where they had 26. Twenty with eight had 20, where they had 102.
+An independent test of this fix ran it on an overloaded machine. Twelve producers with two sends each had no doubles, where they had 26. Twenty with eight had 20, where they had 102.
 But those twenty failed 8,209 sends, where they had failed 276, and two had no success in the last 13 s, where none had stopped.
 It also found that [no short connection outlived the wait](H62-a-wait-that-no-connection-outlived.md).
 

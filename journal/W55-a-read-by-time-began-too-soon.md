@@ -2,17 +2,17 @@
 
 2027-01-06. Fixed. `e42393b` has it.
 
-**How it showed.** Two independent testers, of the operator's tools and of the clients, each found it on real processes. Of one append with entries dated 1000 and 2000, `from_time=2000` gave both. docs/http.md promises the first that is dated so late.
+**How it showed.** Two independent tests, of the operator's tools and of the clients, each found it on real processes. Of one append with entries dated 1000 and 2000, `from_time=2000` gave both. docs/http.md promises the first that is dated so late.
 
 **Cause.** The replica's index finds the append, and the door passed all of it on.
 
 **Fix** (`web/read.go`). A read or a subscription holds entries back until the first that is dated so late. The Go client's `AtTime` promises the append, and is unchanged.
 
-**Test.** `TestAnHTTPReadByTimeStartsWithinAnAppend` is the testers' case, and fails without the fix.
+**Test.** `TestAnHTTPReadByTimeStartsWithinAnAppend` is the finder's case, and fails without the fix.
 
 **Cost.** None in speed. A subscription from a time that no entry has reached now sends nothing until one does.
 
-**Review.** An independent tester's 27 reads by time were right. A subscription that is cut off before its first entry resumes by its index, as any does, and so could still get the earlier entries of that append.
+**Review.** An independent test's 27 reads by time were right. A subscription that is cut off before its first entry resumes by its index, as any does, and so could still get the earlier entries of that append.
 
 **That too is fixed** (2027-01-08). The first event's ID now ends in `@` and the time, and a subscription that resumes from it holds entries back again. Later IDs have no time, since an
 entry that is dated earlier but follows the first belongs to the subscription. Taking the time from the URL on every resumption would have dropped those, and leaving out the first

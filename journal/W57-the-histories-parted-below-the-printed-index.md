@@ -2,7 +2,7 @@
 
 **How it showed.** A leader wrote five entries that reached no follower, and went down. The others acknowledged different entries at those indexes, and then
 lost their disks. A forced restart from the old leader kept 15 entries and named 15 as the index at which the histories part, though they parted at 10. A consumer
-that went back to 15, as the runbook said, kept five entries that were no longer in the log. Found by an independent tester of the operator's tools.
+that went back to 15, as the runbook said, kept five entries that were no longer in the log. Found by an independent test of the operator's tools.
 
 **Cause.** The report gave the end of the kept log as that index. Only the part that the survivor knew to be committed is sure to be in both histories.
 

@@ -101,7 +101,7 @@ That did not recur under seed 14007, in any of 644 answers. The lie now leaves o
 The judge had a gap too: it did not hold an answer to earlier answers about the end of the log or of a stream. It now does, and a 73rd lie tries that. All 73 are rejected under seeds 14007 and 14101.
 A break of P15 by numbered twins is no longer put down to N6, which is fixed.
 
-It then ran 27 rounds with seed 14101, on 1cf3298, 0c46d69 or 2150313, some under 0.4 of the load. That is no whole pass. **P111, P113 and P139 now held.** Two rounds failed first. An independent tester has since [checked these corrections, and the new lie about the offset](../journal/changed-tests.md#the-audits-committer-seeds-and-the-stale-offset):
+It then ran 27 rounds with seed 14101, on 1cf3298, 0c46d69 or 2150313, some under 0.4 of the load. That is no whole pass. **P111, P113 and P139 now held.** Two rounds failed first. An independent test has since [checked these corrections, and the new lie about the offset](../journal/changed-tests.md#the-audits-committer-seeds-and-the-stale-offset):
 
 - `shares` broke P38, and with it P110: the committer of offsets had nothing saved for 5.06 s. It had made only four tries in that time, each at a replica that it guessed, and only the leader coordinates.
   After a failure it now asks for the coordinator every other time. The limit is the same, and the round then held.

@@ -795,7 +795,7 @@ A third review judged two of those.
 
 | change | verdict |
 | --- | --- |
-| The read that is tried once more | Eased: story 1100010 fails without the second try, even with the fix. It hid [what is left of H45](H45-a-mended-hole-stayed-for-an-hour.md#what-is-left), which now has a row and an expected failure. It stays, since it allows one retry of one error, and the entries must then be served. |
+| The read that is tried once more | Eased: story 1100010 fails without the second try, even with the fix. It hid [what is left of H45](H45-a-mended-hole-stayed-for-an-hour.md), which now has a row and an expected failure. It stays, since it allows one retry of one error, and the entries must then be served. |
 | A cluster that was never damaged may be refused if the report has `DAMAGE` | It hides no bug. In 1300530 and 1400562 committed frames are on none of the given devices, no frame ties what lies before them to the rest, and the runbook has the refusal. But any `DAMAGE` was an excuse, even a false one. The oracle must now also find such a frame by itself (`lacksAFrame`). |
 
 ## The simulator's excuses, against the README
@@ -943,13 +943,13 @@ As strict, by an independent review's reading of 85e3124 (H54). No limit, worklo
 | --- | --- |
 | `TestALateCopyIsNotSavedByALeaderThatRestartedSinceItsProducerWasForgotten` sends the copy as the present door does, and loses its mark ([W31](W31-a-leader-without-the-tombstone.md)) | It also covers dropped tombstones, and demands that late events are saved. Its old body, whose request is that of a door of e42393b, is kept unchanged as `TestALateCopyIsNotSavedThroughADoorOfTheLastRelease`. |
 
-An independent tester judged that test, and `TestAFollowerThatRetainsMoreCountsForWhenItLeads` above, to be as strict as before.
+An independent review judged that test, and `TestAFollowerThatRetainsMoreCountsForWhenItLeads` above, to be as strict as before.
 
 ## The tests of kafkajs's lost answers
 
 | change | verdict |
 | --- | --- |
-| `TestClientKafkaJSDoublesNoRecordOfOverlappingSends` uses one replica. Its form with five is `TestClientKafkaJSDoublesNoRecordOfSendsToTwoBrokers`, which may fail ([W51](W51-a-number-reused-before-its-retry.md)) | By an independent tester, the first passed 12 times in 12, and failed all 12 without the fix. The second doubled a record in 5 of 12. Neither checked that acknowledged sends were saved. Both do now. |
+| `TestClientKafkaJSDoublesNoRecordOfOverlappingSends` uses one replica. Its form with five is `TestClientKafkaJSDoublesNoRecordOfSendsToTwoBrokers`, which may fail ([W51](W51-a-number-reused-before-its-retry.md)) | By an independent review, the first passed 12 times in 12, and failed all 12 without the fix. The second doubled a record in 5 of 12. Neither checked that acknowledged sends were saved. Both do now. |
 | They connect as the example does, with a retry ([H62](H62-a-wait-that-no-connection-outlived.md#a-producer-that-could-not-start)) | Only the start is retried, before anything is sent. No check or limit changed. |
 
 An independent review checked both changes (1cf3298), and found the new tests as strict.
@@ -965,14 +965,14 @@ An independent review checked both changes (1cf3298), and found the new tests as
 
 | change | verdict |
 | --- | --- |
-| `salvage` in test/disaster_test.go takes the count of kept entries from `KEPT`, since W57's fix gives another index in `LOST` | An independent tester found that no real-process test then checked `LOST`. As it asked, the helper now requires that to be the kept count less the uncertain tail. |
+| `salvage` in test/disaster_test.go takes the count of kept entries from `KEPT`, since W57's fix gives another index in `LOST` | An independent review found that no real-process test then checked `LOST`. As it asked, the helper now requires that to be the kept count less the uncertain tail. |
 
 ## Stamps with a digest
 
 | change | verdict |
 | --- | --- |
-| The checker in `sim/memory.go` identifies an envelope by its whole stamp (W47) | As strict, by an independent tester. With the check of stamps disabled, the old and the new each fail 20 of 800 seeds. |
-| `caller/testdata/renumbering.txt` requires the retirement of a spent ID (W54) | Stricter, by the same tester, who also read the changes for S12 and found them as strict. |
+| The checker in `sim/memory.go` identifies an envelope by its whole stamp (W47) | As strict, by an independent review. With the check of stamps disabled, the old and the new each fail 20 of 800 seeds. |
+| `caller/testdata/renumbering.txt` requires the retirement of a spent ID (W54) | Stricter, by the same review, which also read the changes for S12 and found them as strict. |
 
 ## The fixes of H72, H74 and L68
 
@@ -986,7 +986,7 @@ An independent review read these changes at 777ed57, beside the code that they t
 
 ## The audit's committer, `seeds` and the stale offset
 
-An independent tester ran the three changes of 2c24e42 to test/promises: the committer of offsets that asks for its coordinator, the case of a missing segment in `seeds`, and the lie about Kafka's latest offset.
+An independent review ran the three changes of 2c24e42 to test/promises: the committer of offsets that asks for its coordinator, the case of a missing segment in `seeds`, and the lie about Kafka's latest offset.
 It found the old ones wrong, and the new ones at least as strict. That is its report, and the review above did not repeat those trials. [The audit](audit-passes.md#a-review-of-those-corrections) describes the changes.
 
 ## One write commits

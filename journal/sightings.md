@@ -19,7 +19,7 @@
 - H7: If a leader that shuts down takes over 250 ms to hand over, some clients of other nodes change nodes for no reason: in 2 of 200 simulated runs. Nothing is lost, and there is nothing to do.
 
 **More faults are likely in `force-restart` and `restore`.** Fresh [random stories](rescue-stories.md) of disasters have found one in about 2,000, most of them after a fork.
-The last 10,000 found one, [L61](L61-doubted-frames-beside-the-archives.md), which the command now refuses. Independent testers have since found six more by hand, such as [L63](L63-a-state-ahead-of-the-archive.md) and [L64](L64-a-restore-from-an-ancestors-id.md).
+The last 10,000 found one, [L61](L61-doubted-frames-beside-the-archives.md), which the command now refuses. Independent independent tests have since found six more by hand, such as [L63](L63-a-state-ahead-of-the-archive.md) and [L64](L64-a-restore-from-an-ancestors-id.md).
 Those are fixed, but for what is listed here. Keep the old disks, and a copy of the archive, until you have checked what was kept.
 
 These were seen, are not explained, and have no test that is expected to fail. They delayed something, and lost nothing:

@@ -44,10 +44,21 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`shelved producers and issued IDs;shelved offsets;a power cut in a checkpoint;a trimmed archive can be restored;a confirmed user is kept;who is shut out gets nothing;`+
 	`tokens;limits on rate;coordinators on every replica;a former member commits nothing;deep pipelines, busy or cold;`+
 	`an erasure passes a loss;a full archive trims itself;unnumbered appends on slow disks;a starved leader;joining a sole voter;kafkajs after a partial send;`+
-	`memory in a backlog;the least pace of a replay`, ";")
+	`memory in a backlog;the least pace of a replay;`+
+	`a stranded ID;a reader's context;a client's buffers;traces;HTTP's limits;Kafka's versions;epochs and topics' IDs;`+
+	`a hidden change of leader;moving from Kafka;open transactions delay nobody;a transaction's late requests;`+
+	`limits of transactions;transactional IDs;transactions on full disks;the group commands;retention by size;`+
+	`an erasure outlasts its command;files of rows;cursors' generations;moves;cursors and removals;shards;a silent relay;`+
+	`one copy for a zone;a bounded disk;S3;mend;repeated changes of members;importing users;the last admin;ACLs;`+
+	`append and read;a rolling restart;contexts;true monitoring;the examples;packages;the benchmark;a pure core;`+
+	`the simulator's checks;shrinking;true scale;seeds and planted bugs;late requests;users bind writes at once;`+
+	`a rescue beside a live cluster;a cursor's streams;Flush reports failures;a topic's deletion`, ";")
 
 // unreached are the promises that no round tries. The first two are withdrawn.
-var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157 P177 P185 P186 P192 P193 P194 P195 P196 P197")
+var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157 P177 P185 P186 P192 P193 P194 P195 P196 P197" +
+	" P198 P199 P200 P201 P202 P203 P204 P205 P206 P207 P208 P209 P210 P211 P212 P213 P214 P215 P216 P217 P218 P219 P220 P221" +
+	" P222 P223 P224 P225 P226 P227 P228 P229 P230 P231 P232 P233 P234 P235 P236 P237 P238 P239 P240 P241 P242 P243 P244 P245" +
+	" P246")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
