@@ -95,5 +95,5 @@ Each ran against five replicas while the leader and a worker were killed. `make 
 The tests shorten four of the tools' timers. With `-stock-timers` the first three passed once, in 100 to 140 s each.
 
 No schema registry is in `make ecosystem`. Neither Karapace's Protobuf library nor Apicurio's Kafka storage could be installed where this was written.
-Nor could Confluent's registry, from Maven, Debian or conda-forge.
+Nor could Confluent's registry, from any source of packages at hand.
 In its place `TestEcosystemTheRequestsOfASchemaRegistry` runs a program of ours that makes that registry's requests, as read from its source, through the same classes of Kafka's Java client.
