@@ -12,11 +12,6 @@ CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # The fixed seeds. They are few on a small machine: a hundred for each core.
 SEEDS ?= 1..$(shell echo $$((100 * $(CORES))))
 
-# With --kafka these show the known issues of the same numbers, and marked tests run them instead. They are in rising order.
-OPEN_KAFKA_SEEDS = 891 1728 2787
-KAFKA_SEEDS = $(shell echo $(subst .., ,$(SEEDS)) $(OPEN_KAFKA_SEEDS) | \
-	awk '{ from = $$1; for (i = 3; i <= NF; i++) if (from < $$i && $$i < $$2) { print from ".." ($$i - 1); from = $$i + 1 }; print from ".." $$2 }')
-
 # Each commit also tries 64 seeds of its own. Outside a repository they are derived from the source instead.
 REVISION = git rev-parse HEAD 2>/dev/null || find client cmd internal -name '*.go' | LC_ALL=C sort | xargs cat
 NEW_SEEDS ?= $(shell ($(REVISION)) | cksum | { read -r sum _; echo $$((sum * 64 + 1))..$$((sum * 64 + 64)); })
@@ -125,7 +120,7 @@ sweep: build
 	bin/tideline sim --seeds $(NEW_SEEDS) --kafka
 	bin/tideline sim --seeds 1..200 --mistakes
 	bin/tideline sim --seeds $(SEEDS)
-	for seeds in $(KAFKA_SEEDS); do bin/tideline sim --seeds $$seeds --kafka || exit; done
+	bin/tideline sim --seeds $(SEEDS) --kafka
 
 # The part of the black-box check that needs no root. It is a module of its own, which ./... leaves out.
 .PHONY: unit-promises race-promises
