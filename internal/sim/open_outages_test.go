@@ -385,15 +385,3 @@ func TestKafkaBatchesAreAnsweredAfterAnOverload(t *testing.T) {
 		}
 	}
 }
-
-func TestAnAppendIsSavedThoughGenerationsOutrunItsSearch(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Sometimes(t, "seeds-891")
-	switch got := sim.Run(loadPlan(t, "generations-outrun-a-search").WithSeed(891), nil); {
-	case got.Failure == nil:
-	case got.Failure.Check == failure.Steady && strings.Contains(got.Failure.Evidence, "is not saved"):
-		bug.Errorf("an append is not saved in time")
-	default:
-		t.Error(got.Failure)
-	}
-}

@@ -61,10 +61,20 @@ func (n *Node) WritesUnreadable(from wire.NodeID) {
 
 func (l *leader) probesPerPatience() int { return int(l.timers.Patience / l.timers.PeerStatus) }
 
-// justFailedToRead reports whether a member's writes have arrived malformed since its latest probe. When that is so of a
-// majority the fault is the leader's, and it steps down by itself, since under load they would excuse the ignored probes.
+// justFailedToRead reports whether a member's writes have arrived malformed since its latest probe.
 func (l *leader) justFailedToRead(p *progress) bool {
-	return p.probesToIgnore >= l.probesPerPatience() && l.Roster.heardWithin(l.Roster.enrol(p.id), l.timers.ElectionTimeout)
+	return p.probesToIgnore >= l.probesPerPatience() && l.hears(p)
+}
+
+// cannotReadAMajority reports whether the leader should step down by itself, since under load its followers would excuse the ignored
+// probes. One member's malformed writes may be its own fault. Those that it does not hear can say nothing in its favour.
+func (l *leader) cannotReadAMajority() bool {
+	reads := func(p *progress) bool { return p.id == l.config.ID || l.hears(p) && !l.justFailedToRead(p) }
+	return l.countSeats(l.log.seats, l.justFailedToRead) > 1 && l.countSeats(l.log.seats, reads) < majority(len(l.log.seats))
+}
+
+func (l *leader) hears(p *progress) bool {
+	return l.Roster.heardWithin(l.Roster.enrol(p.id), l.timers.ElectionTimeout)
 }
 
 // answerProbes answers, for each member, the latest probe that has nothing left to wait for.

@@ -252,8 +252,8 @@ func (l *leader) stepDownIfDeposed() bool {
 	case l.countSeats(l.log.seats, l.distrusts) >= majority(len(l.log.seats)):
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: a majority finds that writes are saved too slowly", l.hard.Term)
 		l.judge.tooSlowIn = l.hard.Term
-	case l.countSeats(l.log.seats, l.justFailedToRead) >= majority(len(l.log.seats)):
-		l.board.Warn(notice.LeaderStuck, "giving up term %d: the writes that a majority forwards arrive malformed", l.hard.Term)
+	case l.cannotReadAMajority():
+		l.board.Warn(notice.LeaderStuck, "giving up term %d: the writes that several replicas forward arrive malformed", l.hard.Term)
 	default:
 		return false
 	}

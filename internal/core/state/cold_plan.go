@@ -126,7 +126,7 @@ func (c ColdPlan) obstacleTo(name string, hasRoom bool) Obstacle {
 	isPinned := rows.isPinned(name)
 	if !isFetched && rows.Cold.Generation > 0 && (isPinned || len(rows.Cold.Runs) == 0) {
 		// It has no row. A Placement must still know that once the first file has been adopted, or the topic deleted.
-		rows.Fetched(rows.Cold.Generation, name, nil)
+		rows.fetched.add(k, nil)
 	}
 	mustArrive := hasRoom && c.offsets.newcomers.Get(k.hash, name) == nil
 	switch {

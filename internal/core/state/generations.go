@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/slotindex"
 	"tideline/internal/core/storage/index"
@@ -22,11 +24,13 @@ type Rows struct{ *State }
 // Rows is cheap.
 func (s *State) Rows() Rows { return Rows{s} }
 
-// fetchedRows is the results of searches of the files, with nil for a name that they lack. A search is for a name that was not in memory
-// when it was asked for. Any later change is in memory for the rest of that generation and all of the next, so its result lasts as long.
+// fetchedRows is the results of searches of the files, with nil for a name that they lack. Each is right whenever its name is not in
+// memory, since a row changes only there, and leaves only at a turn.
 type fetchedRows struct {
 	newer, older slotindex.Map[encodedStream]
 	addedBytes   int // Since it last aged.
+	// sought has the names that are being searched for, with false if the row has since been through memory.
+	sought slotindex.Map[bool]
 }
 
 func (f *fetchedRows) get(k key) (_ encodedStream, found bool) {
@@ -50,15 +54,45 @@ func (f *fetchedRows) age() {
 	f.newer, f.older = f.older, f.newer
 }
 
-// Fetched takes the result of a search that was asked for in a generation. It drops one that may be out of date.
-func (r Rows) Fetched(generation uint64, name string, value []byte) {
-	r.fetched.addedBytes += len(value)
-	switch r.Cold.Generation {
-	case generation:
-		r.fetched.newer.Put(slotindex.Of(name), name, value)
-	case generation + 1:
-		r.fetched.older.Put(slotindex.Of(name), name, value)
+// Seek notes that a search has been asked for, for a name that is not in memory.
+func (r Rows) Seek(name string) { r.fetched.sought.Put(slotindex.Of(name), name, true) }
+
+// Fetched takes the result of a search, however long that took. It drops one that may be out of date.
+func (r Rows) Fetched(name string, value []byte) {
+	k := keyOf(name)
+	if holds := r.fetched.sought.Get(k.hash, name); holds != nil && *holds {
+		r.fetched.add(k, value)
 	}
+}
+
+// EndSearch undoes Seek.
+func (r Rows) EndSearch(name string) { r.fetched.sought.Remove(slotindex.Of(name), name) }
+
+// carryFetched keeps what has been fetched true as the older generation leaves memory. Nothing is forgotten while a search is out,
+// or a request that needs two rows could lose each while it waited for the other.
+func (r Rows) carryFetched() {
+	f := &r.fetched
+	if f.sought.Len() == 0 {
+		f.age()
+	}
+	for name, holds := range f.sought.All() {
+		*holds = *holds && r.leaving(name) == nil
+	}
+	for _, rows := range [...]*slotindex.Map[encodedStream]{&f.newer, &f.older} {
+		for name, value := range rows.All() {
+			if latest := r.leaving(name); latest != nil {
+				*value, f.addedBytes = slices.Clone(latest), f.addedBytes+len(latest)
+			}
+		}
+	}
+}
+
+// leaving is a row that only the older generation has, or nil.
+func (r Rows) leaving(name string) encodedStream {
+	if k := keyOf(name); !r.isYoung(k) {
+		return r.inOlder(k)
+	}
+	return nil
 }
 
 // AgeFetched forgets the older half of what has been fetched if the newer has so many rows, and reports whether it did.
@@ -204,7 +238,7 @@ func (r Rows) turn(command *wire.TurnRows) {
 		keep(r.bases.at(slot).name)
 	}
 	cold.Generation++
-	r.fetched.age()
+	r.carryFetched()
 	if command.KeepsYoung {
 		r.older, r.sorted.older = newTable((*stream).Fields), nil
 		return

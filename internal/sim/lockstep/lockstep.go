@@ -51,6 +51,7 @@ type Member struct {
 	ArchiveIsLate bool             // As its last effects had it.
 	// JobTime is how long the job that is being run takes. A device's hook may add to it.
 	JobTime time.Duration
+	Delay   func(store.JobKind) time.Duration // If set, it adds to that.
 	running []runningJob
 
 	id      wire.NodeID
@@ -159,7 +160,9 @@ func (c *Cluster) round() error {
 			effects.Jobs = nil
 		}
 		for _, job := range effects.Jobs {
-			job.Run(m.devices)
+			if job.Run(m.devices); m.Delay != nil {
+				m.JobTime += m.Delay(job.Kind)
+			}
 			m.running, m.JobTime = append(m.running, runningJob{job, c.now + m.JobTime}), 0
 		}
 		m.finishJobs(c.now)

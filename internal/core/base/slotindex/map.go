@@ -1,6 +1,10 @@
 package slotindex
 
-import "tideline/internal/core/base/prefetch"
+import (
+	"iter"
+
+	"tideline/internal/core/base/prefetch"
+)
 
 // Map is for some thousands of names that come and go quickly, where a Go map would miss the processor's cache at nearly every use.
 // Its newest items lie together, it is searched by a hash that the caller has already, and it shrinks after a burst. Its zero value is empty.
@@ -17,6 +21,17 @@ type item[V any] struct {
 
 // Len is the number of names.
 func (m *Map[V]) Len() int { return len(m.items) }
+
+// All yields each name and its value. Nothing may be put or removed meanwhile.
+func (m *Map[V]) All() iter.Seq2[string, *V] {
+	return func(yield func(string, *V) bool) {
+		for i := range m.items {
+			if !yield(m.items[i].name, &m.items[i].value) {
+				return
+			}
+		}
+	}
+}
 
 // Get returns nil for a name that is not there. A value is good until the next Put or Remove.
 func (m *Map[V]) Get(hash Hash, name string) *V {

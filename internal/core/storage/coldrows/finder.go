@@ -44,9 +44,8 @@ type line struct {
 
 type search struct {
 	user string
-	// It is either for some names, which were not in memory in this generation,
-	names      []string
-	generation uint64
+	// It is either for some names, which were not in memory when they were asked for,
+	names []string
 	// or it is this, which reports whether it lacked nothing.
 	scan func(*rowfile.Reader) bool
 
@@ -107,6 +106,7 @@ func (f *Finder) searchFor(user, name string) *search {
 	s := f.openSearch(user)
 	s.names = append(s.names, name)
 	f.byName.Put(hash, name, s)
+	f.State.Rows().Seek(name)
 	return s
 }
 
@@ -117,11 +117,11 @@ func (f *Finder) openSearch(user string) *search {
 	}
 	if count := len(l.searches); count > 0 {
 		last := l.searches[count-1]
-		if last.scan == nil && last.deadline == 0 && last.generation == f.State.Cold.Generation && len(last.names) < room {
+		if last.scan == nil && last.deadline == 0 && len(last.names) < room {
 			return last
 		}
 	}
-	fresh := &search{user: user, generation: f.State.Cold.Generation, names: make([]string, 0, usualNames)}
+	fresh := &search{user: user, names: make([]string, 0, usualNames)}
 	l.searches = append(l.searches, fresh)
 	return fresh
 }
@@ -205,7 +205,7 @@ func (f *Finder) start(s *search) {
 			return
 		}
 		for i, name := range s.names {
-			f.State.Rows().Fetched(s.generation, name, values[i])
+			f.State.Rows().Fetched(name, values[i])
 		}
 		f.finish(s, true)
 	})
@@ -214,6 +214,7 @@ func (f *Finder) start(s *search) {
 func (f *Finder) finish(s *search, ok bool) {
 	for _, name := range s.names {
 		f.byName.Remove(slotindex.Of(name), name)
+		f.State.Rows().EndSearch(name)
 	}
 	for _, w := range s.waiters {
 		w.failed = w.failed || !ok

@@ -15,7 +15,7 @@ const MostReused = maxReused
 var ErrSetAside = errors.New("files that were set aside may hold erased entries, so save what you need of them and delete them")
 
 // Taint keeps the files of the segments before one from being used again, since they may hold erased bytes.
-func (s *Store) Taint(before wire.Segment) { s.reuse.tainted = before }
+func (s *Store) Taint(before wire.Segment) { s.reuse.tainted = max(s.reuse.tainted, before) }
 
 // Wipe rids a directory, durably, of what is left of the dropped segments before one. The states that the checkpoints' files once had
 // go too, since a state holds the batches of open transactions. The checkpoint must be whole, and nothing else may write to those files meanwhile.

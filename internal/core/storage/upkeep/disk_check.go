@@ -54,6 +54,11 @@ func (c *diskCheck) advance(u *Upkeep) {
 		c.findNames(u, rest)
 		return
 	}
+	c.readOn(u)
+}
+
+func (c *diskCheck) readOn(u *Upkeep) {
+	rest := c.rest
 	readable := store.Range{From: rest.From, To: min(rest.To, u.settled())}
 	if readable.From >= readable.To {
 		return

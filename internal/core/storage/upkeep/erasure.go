@@ -17,6 +17,9 @@ type erasing struct {
 	wiped           uint64
 	retryAt, tellAt time.Duration
 	hasBegun        bool
+	// A write that the disk misdirected can have left erased bytes in the log that stays. So a wipe ends by reading that back.
+	readBack     diskCheck
+	endedAtStart uint64 // These need no reading back at every start.
 
 	// The rest is the leader's, for one term.
 	term     wire.Term
@@ -41,6 +44,10 @@ func (e *erasing) advance(u *Upkeep) {
 	log := &u.State.Cleaning.Erasures
 	if !e.hasBegun { // The last run may have left an upload on its way, which nobody would take back.
 		e.hasBegun, e.tellAt = true, u.now+u.config.LateUpload
+		e.endedAtStart = log.Erased
+	}
+	if log.Count() > max(e.wiped, e.endedAtStart) {
+		u.Store.Taint(u.Store.Manifest().First) // What is dropped meanwhile is not read back.
 	}
 	if log.Collected == 0 {
 		return
@@ -48,7 +55,9 @@ func (e *erasing) advance(u *Upkeep) {
 	if e.wanted.count <= e.wiped {
 		e.wanted = collected{log.Collected, u.State.Deleted}
 	}
-	if e.isDue() && u.now >= e.retryAt && e.mayWipe(u) {
+	if e.readBack.rest != nil {
+		e.advanceReadBack(u)
+	} else if e.isDue() && u.now >= e.retryAt && e.mayWipe(u) {
 		e.wipe(u)
 	}
 	if leader := u.Node.Leader(); e.wiped > log.Erased && u.now >= e.tellAt && leader != 0 && !u.config.Node.IsRelay() {
@@ -57,7 +66,7 @@ func (e *erasing) advance(u *Upkeep) {
 	}
 }
 
-func (e *erasing) isDue() bool { return e.wanted.count > e.wiped }
+func (e *erasing) isDue() bool { return e.wanted.count > e.wiped && e.readBack.rest == nil }
 
 // mayWipe reports whether the segments are dropped for good, and no job is left that could write one.
 func (e *erasing) mayWipe(u *Upkeep) bool {
@@ -79,9 +88,21 @@ func (e *erasing) wipe(u *Upkeep) {
 				u.Board.Warn(notice.DeletionRefused, "erasure %d cannot end: %v", wanted.count, err)
 			}
 		} else if u.Store.Check(err) {
-			e.wiped = wanted.count
+			e.readBack.rest = &store.Range{To: u.State.LogID.End}
 		}
 	})
+}
+
+// advanceReadBack waits for any damage to be repaired, which writes over it.
+func (e *erasing) advanceReadBack(u *Upkeep) {
+	rest := e.readBack.rest
+	rest.From = max(rest.From, u.Store.Manifest().First.Start())
+	isSound := rest.From >= rest.To && !u.missing().Overlaps(store.Range{To: rest.To})
+	if isSound || e.wanted.count <= e.endedAtStart {
+		e.wiped, e.readBack.rest = e.wanted.count, nil
+	} else if !e.readBack.busy && u.now >= e.readBack.retryAt {
+		e.readBack.readOn(u)
+	}
 }
 
 func (e *erasing) receive(u *Upkeep, from wire.NodeID, count uint64) {
