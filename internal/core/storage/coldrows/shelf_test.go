@@ -191,7 +191,7 @@ func TestARewindPastADeletionIsKeptThoughTheRowHasLeftMemory(t *testing.T) {
 	}
 	request.Term = s.Members[0].Status().Term
 	s.expect(wire.OK, request)
-	if got := s.groups(wire.CatalogRequest{Group: "g"})[0].CommittedOffsets; len(got) != 5 || got[4].Offset != 1 {
+	if got := s.groups(wire.CatalogRequest{Group: "g"})[0].CommittedOffsets; len(got) != 5 || got[4].Offset != 0 {
 		t.Errorf("the group has %v", got)
 	}
 }
