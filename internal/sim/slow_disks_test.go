@@ -111,3 +111,21 @@ slow the disk of all by 800ms
 cut leader from others
 expect a new leader within 15s`)
 }
+
+// The quick replica that has no seat of its own must not make the slow majority's leaders seem stuck.
+func TestMembersChangeThoughEveryCommitThenNeedsASlowDisk(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{"remove 3", "crash 3\nwait 3s\nreplace 3"} {
+		mustPassSeeds(t, 5, `
+set replicas 3
+set append-pause 200ms
+expect 20 appends
+expect all to be proven
+hand over to 2
+slow the disk of 1 by 300ms
+wait 5s
+`+change+`
+wait 40s
+expect 5 appends`)
+	}
+}

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,7 +42,7 @@ func (j *judge) survey() {
 	stallShares := []health.StallShare{j.stalls.Usual()}
 	for _, p := range j.Roster.peers {
 		p.link.Sample()
-		if j.now < p.countsUntil && !p.peerStatus.DiskFull {
+		if j.isSurveyed(p) && j.speaksForSeat(p) {
 			roundTrips = append(roundTrips, p.link.RoundTrip())
 			usualRoundTrips = append(usualRoundTrips, p.link.UsualRoundTrip())
 			lossRates = append(lossRates, p.link.UsualLossRate())
@@ -72,6 +73,31 @@ func (j *judge) survey() {
 	}
 }
 
+func (j *judge) isSurveyed(p *peer) bool {
+	return p != nil && j.now < p.countsUntil && !p.peerStatus.DiskFull
+}
+
+// speaksForSeat reports whether a peer's speed is that of a seat. A quick learner or removed replica would otherwise fill out a
+// majority that cannot commit, and every leader would seem too slow. A seat that is shared needs both of its holders.
+// A replica without a seat deposes nobody, and may not know the present voters yet, so it goes by all.
+func (j *judge) speaksForSeat(p *peer) bool {
+	at := slices.IndexFunc(j.log.seats, func(seat wire.Seat) bool { return seat[0] == p.id || seat[1] == p.id })
+	if at < 0 {
+		return !j.log.Membership().IsVoter(j.config.ID)
+	}
+	return !slices.ContainsFunc(j.log.seats[at][:], func(id wire.NodeID) bool {
+		if id == p.id || id == j.config.ID {
+			return false
+		}
+		other := j.Roster.find(id)
+		return !j.isSurveyed(other) || cmp.Or(cmp.Compare(other.answerTime(), p.answerTime()), cmp.Compare(id, p.id)) > 0
+	})
+}
+
+func (p *peer) answerTime() time.Duration {
+	return p.link.RoundTrip() + time.Duration(p.peerStatus.SyncTime)
+}
+
 // LosesPackets reports whether this follower's own link is at fault for losing packets, so that its clients would do better elsewhere.
 func (n *Node) LosesPackets() bool {
 	const peerStatusesToBeSure = 6 // Longer than a few chance losses can count.
@@ -90,7 +116,7 @@ func (j *judge) canAcknowledge(p *peer) bool { return j.reliable(p) && p.peerSta
 // sound reports whether a peer is reliable, and not much slower than the majority.
 func (j *judge) sound(p *peer) bool {
 	near := !j.baseline.IsDistant(p.link.UsualRoundTrip())
-	quick := p.link.RoundTrip()+time.Duration(p.peerStatus.SyncTime) <= j.baseline.Limit()
+	quick := p.answerTime() <= j.baseline.Limit()
 	starved := health.StallShare(p.peerStatus.Stalled).IsFarAbove(j.baseline.Stalled)
 	return j.reliable(p) && near && quick && !starved
 }
