@@ -56,5 +56,5 @@ func (r *route) stallAfter() time.Duration {
 	if usual == 0 && r.peer != nil {
 		usual = 3 * r.peer.roundTrip
 	}
-	return min(max(2*usual, shortestStall), longestStall)
+	return min(max(2*usual, shortestStall, r.window.sluggishness()), longestStall)
 }

@@ -453,7 +453,7 @@ func (r *route) moveWhenDrained() {
 
 // flowing reports whether the present node is getting this client's writes saved, however slowly.
 func (r *route) flowing() bool {
-	return r.peer != nil && !r.lostWrite && r.now-r.progressAt < shortestStall
+	return r.peer != nil && !r.lostWrite && r.now-r.progressAt < max(shortestStall, 2*r.window.sluggishness())
 }
 
 // limitDraining gives up the tries that hold up a move, or else the move, once they have had their time.

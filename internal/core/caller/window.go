@@ -22,6 +22,8 @@ type window struct {
 	untried  bool // Nothing has been saved since the restart.
 	// forCommits is what slow disks have earned it. They are as slow by any route.
 	forCommits int
+	// commitTime is the longest that the disks took over the last few appends. It outlasts a move too.
+	commitTime time.Duration
 
 	habit habit
 	way   way
@@ -43,6 +45,13 @@ const (
 )
 
 func (w *window) size() int { return w.first + w.earned }
+
+// sluggishness is a delay that says nothing against a route while commits are this slow. Machines that are short of processors take
+// about as long over each step of a write through a proxy, and no result reports those waits. See journal/backlogs-on-starved-machines.md.
+func (w *window) sluggishness() time.Duration {
+	const steps = 4
+	return min(steps*w.commitTime, time.Second)
+}
 
 // gathersUntil is when more may be sent. Appends gather for half as long as they are waiting in queues anyway, since those that
 // travel together cost both ends far less. So a cluster that falls behind becomes faster.
@@ -75,7 +84,8 @@ func (w *window) adapt(size int, result *wire.Result) {
 	w.untried = false
 	queued := result.QueueTime + result.ProxyQueueTime
 	w.queued = queued + w.onWay
-	if w.onWay > toleratedQueue {
+	w.commitTime = max(result.CommitTime, w.commitTime-w.commitTime/8)
+	if w.onWay > max(toleratedQueue, w.sluggishness()) {
 		w.earned, w.forCommits, w.crowded = max(w.earned-size/2, 0), 0, false
 		w.habit.window = min(w.habit.window, w.earned)
 		return
