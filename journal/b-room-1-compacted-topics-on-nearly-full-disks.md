@@ -1,6 +1,6 @@
 # b-room-1: a compacted topic keeps nearly full disks full
 
-2027-01-09. **The first case is fixed. The second is open, and no test shows it.** Found by an independent test of collections, on real processes with no archive.
+2027-01-09. **Open, with no test yet.** Found by an independent test of collections, on real processes with no archive.
 
 **How it showed.** Disks of 100 MB had segments of 4 MB. Ten keys of a compacted topic, 1 MB in all, were overwritten until about 4 MB were free.
 
@@ -11,8 +11,4 @@ Before the fix of t-txn-2 neither case freed anything either.
 
 **Cause,** from reading. The leader admits no pack of a first compaction in the last room. That pack probably also holds up the collection's, which was not traced.
 
-**Fix** (`cleaner/room.go`). A compaction of up to half a segment may use the room that appends could. One that stands still is given up with a warning, and none begins there beside a collection.
-
-**Test.** `TestACompactedTopicDoesNotKeepNearlyFullDisksFull`. Its first case failed before the fix. Its cases with a deletion passed before it too, so they do not show the second fault. Neither case was run again on real processes.
-
-**Cost.** A compaction that proves too large wastes half a segment of the last room.
+**To try.** Give up a starved compaction too, with a warning, and let a small one use the last room.
