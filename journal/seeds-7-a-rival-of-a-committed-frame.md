@@ -30,18 +30,4 @@ and is the only test of the saved digest. Both seeds pass at 0290201e with this 
 
 **Cost.** About 25 bytes in those two messages and in the manifest of version 6. A term is skipped, which can cost one round of pre-votes. The file that is set aside holds erasures back until the operator deletes it.
 
-## When only a witness knows
-
-**How it showed.** By reading, and then in scripted clusters. A proof had no digest, so a rival met the evidence that a relay brought, and was elected. A reverted leader also led on when it was shown a commit of its own term that it lacked.
-
-**Fix** (`wire/proof.go`, `raft/rival.go`). A proof has the frame's digest. A log with another frame there counts as lacking it: it does not stand, lead or acknowledge, and a voter that has heard the witness voids its answer to it.
-After 1.2 s without a leader, a replica that has the very frame commits it. The rivals' holders then drop theirs on that replica's word. A witness that comes too late is told of the fork, and the alarm is raised.
-Requests for votes and a leader's proofs now carry the digest too, since they were evidence without one.
-
-**An option not taken.** To drop the rival on the witness's word is simpler. But a thief of the key could then make followers drop acknowledged frames, and leaders condemn their disks. Today it can only stop the log.
-
-**Tests.** The last four in `raft/rival_dropped_test.go` fail if proofs leave the digest out. `TestAProofThatWasSavedWithoutADigestStillCounts` covers a relay's saved proof. No real machine was reverted.
-
-**Cost.** 17 bytes in each proof, and about 25 in a request for a vote.
-
-**What is left.** If nobody knows either frame to be committed, it is still [L22](L22-reverted-with-its-memory.md). So it is if only a follower has heard the witness, and the rival ends before the proved frame: that follower cannot tell the two apart.
+**What is left.** If nobody knows either frame to be committed, it is still [L22](L22-reverted-with-its-memory.md). A witness's proof has no digest, so by reading a rival still meets evidence that only a client or a relay brings.

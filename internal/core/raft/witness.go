@@ -55,7 +55,13 @@ func (p *Proofs) mayBeForged(proof wire.CommitProof) bool {
 // believes the keys that were replaced at the removals which its log lacks, as it would if it had missed the new key too.
 func (p *Proofs) believes(proof wire.CommitProof) bool {
 	return p.keys.Current.Verifies(p.config.Cluster, proof) ||
-		!p.isBriefed && p.keys.Former.Verify(p.config.Cluster, proof, int(p.keys.Removals)-len(p.Removed()))
+		!p.isBriefed && p.isByFormerKey(proof, int(p.keys.Removals)-len(p.Removed()))
+}
+
+// isByFormerKey tries so many of the former keys, the latest first.
+func (p *Proofs) isByFormerKey(proof wire.CommitProof, keys int) bool {
+	verifies := func(key wire.ProofKey) bool { return key.Verifies(p.config.Cluster, proof) }
+	return keys > 0 && slices.ContainsFunc(p.keys.Former[:min(keys, len(p.keys.Former))], verifies)
 }
 
 // keysFor is zero unless this replica knows of every removal that the keys follow, and the peer's is none of them.
@@ -92,7 +98,7 @@ func (p *Proofs) Latest() wire.CommitProof {
 	isStale := p.log.Commit().End > p.latest.Commit().End
 	if isStale && !p.keys.Current.IsZero() {
 		logSummary := p.log.logSummary()
-		p.latest = p.keys.Prove(p.config.Cluster, &logSummary, p.log.commitTip().Digest)
+		p.latest = p.keys.Prove(p.config.Cluster, &logSummary)
 	}
 	return p.latest
 }
@@ -105,7 +111,6 @@ func (p *Proofs) trust(proof wire.CommitProof) {
 	if proof.Commit().End > max(p.log.Commit().End, p.Evidence.furthest.Commit.End) {
 		logSummary := proof.LogSummary()
 		p.Evidence.Record(&logSummary)
-		p.Evidence.RecordTip(proof.Tip())
 	}
 }
 
@@ -132,8 +137,8 @@ const (
 
 // HearWitness takes in a proof from a client or a relay.
 func (p *Proofs) HearWitness(proof wire.CommitProof) Testimony {
-	claim := proof.Tip()
-	if claim.End <= p.log.Commit().End && !p.log.contradicts(claim) {
+	claim := proof.Commit()
+	if claim.End <= p.log.Commit().End && p.log.Passes(claim) {
 		return Heard
 	}
 	if !p.believes(proof) {
@@ -148,24 +153,20 @@ func (p *Proofs) HearWitness(proof wire.CommitProof) Testimony {
 		return Heard
 	}
 	logSummary := proof.LogSummary()
-	if p.showsFork(proof) {
-		p.Evidence.reportFork(claim.LogID)
+	p.Evidence.record(&logSummary, proof)
+	if p.Evidence.hasForkedFrom(&logSummary) {
 		return Forked
 	}
-	p.Evidence.record(&logSummary, proof)
 	return Heard
-}
-
-func (p *Proofs) showsFork(proof wire.CommitProof) bool {
-	return p.log.contradicts(proof.Tip()) || p.Evidence.hasForkedFrom(new(proof.LogSummary()))
 }
 
 // showsForkByFormerKey takes such a key's word only for a fork, which turns the bearer away and holds up nobody else.
 func (p *Proofs) showsForkByFormerKey(proof wire.CommitProof) bool {
-	const keysTried = 5 // Any client can have each tried on a false proof.
-	if !p.showsFork(proof) || !p.keys.Former.Verify(p.config.Cluster, proof, keysTried) {
+	const keysTried = 5 // Any client can have each tried on every MAC of a false proof.
+	logSummary := proof.LogSummary()
+	if !p.Evidence.hasForkedFrom(&logSummary) || !p.isByFormerKey(proof, keysTried) {
 		return false
 	}
-	p.Evidence.reportFork(proof.Commit())
+	p.Evidence.reportFork(logSummary.Commit)
 	return true
 }

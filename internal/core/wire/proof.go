@@ -13,24 +13,19 @@ import (
 // check. Clients and relays keep the latest that they were given, and show it to replicas, which makes them witnesses. See
 // raft/witness.go.
 //
-//	0      8     16     17       33
-//	+------+-----+------+--------+---------------------------+------+-----+
-//	| term | end | 0xff | digest | the last terms, as a List | tags | MAC |
-//	+------+-----+------+--------+---------------------------+------+-----+
+//	0      8     16
+//	+------+-----+------------------------------+-----+
+//	| term | end | the last terms, as a List   | MAC |
+//	+------+-----+------------------------------+-----+
 //
-// The MAC is the first 16 bytes of an HMAC-SHA-256 of the cluster's ID and all that precedes it. Each former key adds a tag, which
-// covers what precedes the tags. A relay may have saved a proof of 59dc9c7f, which lacks bytes 16 to 32. The empty proof proves nothing.
+// The MAC is the first 16 bytes of an HMAC-SHA-256 of the cluster's ID and all that precedes it. A cluster that has had several keys
+// adds one MAC for each of its latest ProofKeys that fit, the oldest first. The empty proof proves nothing.
 type CommitProof string
 
 // MaxCommitProofBytes is more than any true proof takes.
-const MaxCommitProofBytes = 2048
+const MaxCommitProofBytes = 512
 
-const (
-	proofMarkBytes, proofTagBytes, proofMACBytes = 16, 8, 16
-	proofTipBytes                                = proofMarkBytes + 1 + len(Digest128{})
-	// digestFollows begins no list of terms, since those are short.
-	digestFollows = 0xff
-)
+const proofMarkBytes, proofMACBytes = 16, 16
 
 // ProofKey is the secret of a cluster's proofs. Only its replicas have it. The zero key is no key.
 type ProofKey [16]byte
@@ -45,47 +40,22 @@ func (k ProofKey) String() string { return "(secret)" }
 // one is believed. Proofs are made with the others too, for the sake of a machine that has been rolled back to when it had one of those.
 type ProofKeys struct {
 	Current ProofKey
-	Former  FormerKeys
-	// Removals is how many replicas had been removed when the keys were last revised.
-	Removals uint32
+	Former  [formerProofKeys]ProofKey // The latest first.
+	// Serial counts the replacements. Removals is how many replicas had been removed at the last.
+	Serial, Removals uint32
 }
 
-// FormerKeys is keys end to end, the latest first. It is a string so that an anchor stays cheap to copy and compare.
-type FormerKeys string
+// formerProofKeys is about as many MACs as a proof has room for.
+const formerProofKeys = 16
 
-// MaxFormerKeys is about as many as an anchor has room for, and as many tags as a relay's manifest has.
-const MaxFormerKeys = 200
-
-// String keeps the keys out of logs and traces.
-func (f FormerKeys) String() string { return "(secret)" }
-
-func (f FormerKeys) count() int { return len(f) / len(ProofKey{}) }
-
-func (f FormerKeys) at(index int) (key ProofKey) {
-	copy(key[:], f[index*len(key):])
-	return key
-}
-
-// Verify reports whether a proof was made with one of so many of the latest keys.
-func (f FormerKeys) Verify(cluster ClusterID, proof CommitProof, latest int) bool {
-	for index := range min(latest, f.count()) {
-		if f.at(index).Verifies(cluster, proof) {
-			return true
-		}
-	}
-	return false
-}
-
-// Replaced is the keys with a new current one, which nobody can tell from the others without the secret. Once there is no room
-// for another, the current one stays. To forget a key could lose entries, and to keep one only lets its thief stop the log.
+// Replaced is the keys with a new current one, which nobody can tell from the others without the secret.
 func (k ProofKeys) Replaced(secret ProofKey, removals uint32) ProofKeys {
-	if k.Removals = removals; k.Former.count() == MaxFormerKeys {
-		return k
-	}
 	if !k.Current.IsZero() {
-		k.Former = FormerKeys(k.Current[:]) + k.Former
+		copy(k.Former[1:], k.Former[:])
+		k.Former[0] = k.Current
+		k.Serial++
 	}
-	k.Current = ProofKey(secret.mac(0, binary.LittleEndian.AppendUint32(nil, uint32(k.Former.count()))))
+	k.Current, k.Removals = ProofKey(secret.mac(0, binary.LittleEndian.AppendUint32(nil, k.Serial))), removals
 	return k
 }
 
@@ -94,90 +64,50 @@ func (k ProofKeys) Supersedes(other ProofKeys) bool {
 	if k.Current.IsZero() || other.Current.IsZero() {
 		return !k.Current.IsZero()
 	}
-	return cmp.Or(cmp.Compare(len(k.Former), len(other.Former)), cmp.Compare(k.Removals, other.Removals), bytes.Compare(other.Current[:], k.Current[:])) > 0
+	return cmp.Or(cmp.Compare(k.Serial, other.Serial), cmp.Compare(k.Removals, other.Removals), bytes.Compare(other.Current[:], k.Current[:])) > 0
 }
 
-// Prove makes a proof with this key alone, of a frame whose digest is not known.
+// Prove makes a proof with this key alone.
 func (k ProofKey) Prove(cluster ClusterID, log *LogSummary) CommitProof {
-	return ProofKeys{Current: k}.Prove(cluster, log, Digest128{})
+	return ProofKeys{Current: k}.Prove(cluster, log)
 }
 
-// Prove makes a proof of the committed part of a log, whose last frame has this digest.
-func (k ProofKeys) Prove(cluster ClusterID, log *LogSummary, digest Digest128) CommitProof {
-	var body proofBody
+// Prove makes a proof of the committed part of a log.
+func (k ProofKeys) Prove(cluster ClusterID, log *LogSummary) CommitProof {
+	var termStarts provenTermStarts
 	for _, termStart := range log.TermStarts.Before(log.Commit.End) {
-		body.termStarts = append(body.termStarts, TermStart{Term: termStart.Term, Start: termStart.Start}) // Nothing needs its cluster, which is long.
+		termStarts = append(termStarts, TermStart{Term: termStart.Term, Start: termStart.Start}) // Nothing needs its cluster, which is long.
 	}
-	const statementBytes = 400
-	proof := make([]byte, 0, statementBytes+k.Former.count()*proofTagBytes)
-	proof = binary.LittleEndian.AppendUint64(proof, uint64(log.Commit.Term))
-	proof = binary.LittleEndian.AppendUint64(proof, uint64(log.Commit.End))
-	proof = Marshal(append(append(proof, digestFollows), digest[:]...), &body)
-	if k.Former != "" {
-		statement := hashOfStatement(cluster, proof)
-		for index := range k.Former.count() {
-			proof = binary.LittleEndian.AppendUint64(proof, k.Former.at(index).tag(statement))
+	statement := make([]byte, 0, MaxCommitProofBytes)
+	statement = binary.LittleEndian.AppendUint64(statement, uint64(log.Commit.Term))
+	statement = binary.LittleEndian.AppendUint64(statement, uint64(log.Commit.End))
+	statement = Marshal(statement, &termStarts)
+	room := max(0, (MaxCommitProofBytes-len(statement))/proofMACBytes-1)
+	for _, former := range slices.Backward(k.Former[:min(room, formerProofKeys)]) {
+		if !former.IsZero() {
+			statement = append(statement, former.mac(cluster, statement)...)
 		}
 	}
-	return CommitProof(append(proof, k.Current.mac(cluster, proof)...))
+	return CommitProof(append(statement, k.Current.mac(cluster, statement)...))
 }
 
-// Verifies reports whether a proof was made for this cluster with this key, as the current one or as a former one.
+// Verifies reports whether a proof was made with this key, for this cluster.
 func (k ProofKey) Verifies(cluster ClusterID, proof CommitProof) bool {
-	if k.IsZero() || !proof.hasAllParts() {
-		return false
-	}
-	signed, mac := []byte(proof[:len(proof)-proofMACBytes]), proof[len(proof)-proofMACBytes:]
-	if hmac.Equal([]byte(mac), k.mac(cluster, signed)) {
-		return true
-	}
-	body, isWellFormed := proof.body()
-	if !isWellFormed || len(body.tags) == 0 {
-		return false
-	}
-	own := k.tag(hashOfStatement(cluster, signed[:len(signed)-len(body.tags)]))
-	for tag := range slices.Chunk(body.tags, proofTagBytes) {
-		if binary.LittleEndian.Uint64(tag) == own {
+	for tried := 0; tried <= formerProofKeys && !k.IsZero() && proof.hasAllParts(); tried++ {
+		statement, mac := proof[:len(proof)-proofMACBytes], proof[len(proof)-proofMACBytes:]
+		if hmac.Equal([]byte(mac), k.mac(cluster, []byte(statement))) {
 			return true
 		}
+		proof = statement
 	}
 	return false
 }
 
-func proofContext(cluster ClusterID) []byte {
-	return binary.LittleEndian.AppendUint64(nil, uint64(cluster))
-}
-
 func (k ProofKey) mac(cluster ClusterID, statement []byte) []byte {
 	hash := hmac.New(sha256.New, k[:])
-	hash.Write(proofContext(cluster))
+	hash.Write(binary.LittleEndian.AppendUint64(nil, uint64(cluster)))
 	hash.Write(statement)
 	return hash.Sum(nil)[:proofMACBytes]
-}
-
-func hashOfStatement(cluster ClusterID, statement []byte) [sha256.Size]byte {
-	return sha256.Sum256(append(proofContext(cluster), statement...))
-}
-
-// tag is a MAC that takes one block of SHA-256. Its input has a fixed length, so it needs none of HMAC's padding.
-func (k ProofKey) tag(statement [sha256.Size]byte) uint64 {
-	var input [len(k) + len(statement)]byte
-	copy(input[copy(input[:], k[:]):], statement[:])
-	sum := sha256.Sum256(input[:])
-	return binary.LittleEndian.Uint64(sum[:])
-}
-
-func (p CommitProof) hasDigest() bool {
-	return len(p) > proofTipBytes+proofMACBytes && p[proofMarkBytes] == digestFollows
-}
-
-// Tip is the frame that the proof claims.
-func (p CommitProof) Tip() Tip {
-	tip := Tip{LogID: p.Commit()}
-	if p.hasDigest() {
-		copy(tip.Digest[:], p[proofMarkBytes+1:])
-	}
-	return tip
 }
 
 func (p CommitProof) hasAllParts() bool { return len(p) > proofMarkBytes+proofMACBytes }
@@ -205,8 +135,7 @@ func (p CommitProof) Supersedes(other CommitProof) bool {
 // Contradicts reports whether two proofs claim histories that have forked. It needs no key.
 func (p CommitProof) Contradicts(other CommitProof) bool {
 	if p.Commit().Term == other.Commit().Term {
-		// One leader wrote both, though it may have been reverted with its memory in between.
-		return p.Commit() == other.Commit() && p.Tip().Digest.Contradicts(other.Tip().Digest)
+		return false // One leader wrote both.
 	}
 	one, another := p.LogSummary(), other.LogSummary()
 	return one.HasForkedFrom(&another)
@@ -214,30 +143,18 @@ func (p CommitProof) Contradicts(other CommitProof) bool {
 
 // LogSummary is the committed log that the proof claims. It is zero if the proof is malformed.
 func (p CommitProof) LogSummary() LogSummary {
-	body, isWellFormed := p.body()
-	if !isWellFormed {
+	if !p.hasAllParts() {
 		return LogSummary{}
 	}
-	return LogSummary{Last: p.Commit(), Commit: p.Commit(), TermStarts: body.termStarts}
+	var termStarts provenTermStarts
+	err := Unmarshal([]byte(p[proofMarkBytes:len(p)-proofMACBytes]), &termStarts)
+	if err != nil {
+		return LogSummary{}
+	}
+	return LogSummary{Last: p.Commit(), Commit: p.Commit(), TermStarts: History(termStarts)}
 }
 
-// proofBody lies between the tip and the MAC.
-type proofBody struct {
-	termStarts []TermStart
-	tags       []byte
-}
-
-func (p CommitProof) body() (body proofBody, isWellFormed bool) {
-	if !p.hasAllParts() {
-		return body, false
-	}
-	from := proofMarkBytes
-	if p.hasDigest() {
-		from = proofTipBytes
-	}
-	err := Unmarshal([]byte(p[from:len(p)-proofMACBytes]), &body)
-	return body, err == nil
-}
+type provenTermStarts []TermStart
 
 // Committed gives a client a proof of what it is being told, if a Ping asked for that. It answers no request.
 type Committed struct{ Proof CommitProof }
@@ -248,9 +165,9 @@ func (*Committed) messageTag() uint8 { return tagCommitted }
 
 func (m *Committed) Fields(c *Codec) { m.Proof.Fields(c) }
 
-func (b *proofBody) Fields(c *Codec) {
-	if List(c, &b.termStarts); c.Decoding() {
-		b.tags = c.take(len(c.Rest()) / proofTagBytes * proofTagBytes)
+func (r *provenTermStarts) Fields(c *Codec) {
+	if List(c, (*[]TermStart)(r)); c.Decoding() {
+		c.take(len(c.Rest()) / proofMACBytes * proofMACBytes) // Those of former keys.
 	}
 }
 
@@ -266,9 +183,11 @@ func (k *ProofKeys) Fields(c *Codec) {
 
 // HistoryFields codes all but the current key.
 func (k *ProofKeys) HistoryFields(c *Codec) {
+	Uint(c, &k.Serial)
 	Uint(c, &k.Removals)
-	c.Text((*string)(&k.Former))
-	c.Require(k.Former.count() <= MaxFormerKeys)
+	for i := range min(k.Serial, formerProofKeys) {
+		k.Former[i].Fields(c)
+	}
 }
 
 func (k *ProofKey) Fields(c *Codec) {
