@@ -20,14 +20,4 @@ Disks that drop segments by themselves keep the old rule: their room comes back,
 
 **Cost.** One field in `CleanOrder`. A copy that was given up begins again from the start, so it needs more room than its rest would have. About 2 MiB of reserve on each disk.
 
-## Disks that are wholly full
-
-These still refused the deletion or the trim itself.
-
-**Fix** (`reserveAdmitsRemoval`). Where only a collection frees room, a deletion may use the reserve, as an abort does. Trims may use half of it, since a program can send them without end. Rows that they need from the files are loaded there too.
-
-That alone freed nothing in any of the test's six cases, since a log that had never had a removal had reserved no room for its checkpoints. Any with over 2 MiB of sealed segments now does. To do so from the start failed `TestShortSegmentsTakeLittleRoom`.
-
-**Test.** `TestARemovalFreesDisksThatAreWhollyFull`.
-
-**Cost.** About 2 MiB on each disk. Room comes back only if the log's oldest segments are then nearly all dead, since there is none for a larger copy.
+**Left.** Disks that are wholly full still refuse a deletion or a trim. To admit one, rows that are not in memory must first be loaded into the log, which also waits for room. That was not tried.

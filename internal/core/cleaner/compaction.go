@@ -32,10 +32,6 @@ type compaction struct {
 	probing         bool
 	pass            *pass
 	terms           wire.Compaction // The pass's.
-
-	packs      uint32 // Of the pass, at progressAt.
-	progressAt time.Duration
-	outgrew    bool // A pass has been given up since the disks came down to their last room.
 }
 
 func (m *compaction) advance(c *Cleaner) {
@@ -46,7 +42,6 @@ func (m *compaction) advance(c *Cleaner) {
 			c.Board.Trace(notice.StreamCompacted)
 		case underWay:
 			if !m.terms.Compacts || m.terms == c.State.Policy(topic).Compaction {
-				m.giveUpIfStarved(c)
 				return
 			}
 		}
@@ -101,7 +96,7 @@ func (m *compaction) consider(c *Cleaner, stream string, policy topicconfig.Poli
 	needed := max(1, kept*uint64(policy.DirtyPermille)/uint64(max(1000-policy.DirtyPermille, 1)))
 	dueAt, isKnown := m.dueAt[stream]
 	switch {
-	case aged == 0 || aged < base.CompactedAt || !c.hasRoomToCompact(int64(base.Bytes)):
+	case aged == 0 || aged < base.CompactedAt || c.Room() < 2*int64(base.Bytes):
 	case base.FormerEnd > clean, c.isRipe(base, policy.Compaction) && base.Tombstones > 0 && 2*base.Tombstones >= needed:
 		m.begin(c, stream, policy)
 	case uint64(c.State.EndOffset(stream)-clean) < needed:

@@ -31,15 +31,13 @@ func (c *Cleaner) roomForPacks() int64 {
 	return max(room-segmentBytes, 0)
 }
 
-// mayUseLastRoom is true for the packs of a small collection, and of the small bases that must move for it. Any other
-// small compaction may use what appends could, but not the reserve.
+// mayUseLastRoom is true for the packs of a small collection, and of the small bases that must move for it.
 func (c *Cleaner) mayUseLastRoom(pack *wire.Pack) bool {
 	cleaning, bytes := &c.State.Cleaning, int64(len(pack.Data))
 	if pack.Number > 0 {
 		bytes += int64(cleaning.PassOf(pack.Stream).Bytes)
 	}
-	freesRoom := pack.Stream == "" || 0 < pack.Previous && pack.Previous < cleaning.Collection.Began ||
-		!c.Node.Space.IsExhausted() && c.Node.Space.ForWrites() > 0
+	freesRoom := pack.Stream == "" || 0 < pack.Previous && pack.Previous < cleaning.Collection.Began
 	return !c.config.Retains && freesRoom && bytes <= c.config.smallCopyBytes()
 }
 
@@ -80,24 +78,4 @@ func (k *collection) giveUp(c *Cleaner) {
 		c.outgrewAt = c.State.Cleaning.LastRemoval
 	}
 	*k = collection{sampleAt: k.sampleAt}
-}
-
-// hasRoomToCompact leaves the last room to any collection, and spends it on no second pass after one has proved too large.
-func (c *Cleaner) hasRoomToCompact(baseBytes int64) bool {
-	if !c.isDownToLastRoom() {
-		c.compaction.outgrew = false
-		return c.Room() >= 2*baseBytes
-	}
-	return baseBytes <= c.config.smallCopyBytes() && c.collection.pass == nil && !c.compaction.outgrew
-}
-
-// giveUpIfStarved makes way for a base that a collection must move.
-func (m *compaction) giveUpIfStarved(c *Cleaner) {
-	if !c.isDownToLastRoom() || m.pass.busy || len(m.pass.writer.Ready) == 0 || m.packs != m.pass.head.Number {
-		m.packs, m.progressAt = m.pass.head.Number, c.now
-	}
-	if c.now-m.progressAt > leasePeriods*c.config.period() {
-		c.complain("a compaction has run out of room on the disks, and begins again once there is more: delete a topic, or add room")
-		m.pass, m.outgrew = nil, true
-	}
 }

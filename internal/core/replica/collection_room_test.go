@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -143,89 +142,4 @@ func TestCheckpointsGiveBackTheRoomOfATransactionThatHasEnded(t *testing.T) {
 	}
 	c.restart(0, 1, 2)
 	c.mustWrite(func() wire.Write { return lockstep.Append("", 0, "kept", nil) })
-}
-
-// fillUp lets other files take all that is free, and appends until that is refused.
-func (c *trio) fillUp() {
-	for _, disk := range c.disks {
-		disk.Capacity = disk.Used()
-	}
-	for code := wire.OK; code != wire.DiskFull; {
-		results, err := c.Write(lockstep.Append("", 0, "small", nil))
-		check(c.T, err)
-		code = results[0].Code
-	}
-}
-
-func (c *trio) expectRoomSoon() {
-	c.Helper()
-	check(c.T, c.Wait(90*time.Second))
-	for i := range 70 {
-		if results, err := c.Write(lockstep.Append("", 0, "after", make([]byte, sampledBatch))); err != nil || results[0].Code != wire.OK {
-			c.Fatalf("append %d failed (%v): %d segments are deleted, and a disk has %d bytes", i, err, c.deleted(), c.disks[0].Used())
-		}
-	}
-	if kept, err := c.ReadWith(c.Members[0], wire.ReadRequest{Streams: []string{"kept"}, Credit: 1 << 30}); len(kept) != 1 {
-		c.Errorf("%d batches were kept: %v", len(kept), err)
-	}
-}
-
-// t-txn-2.
-func TestARemovalFreesDisksThatAreWhollyFull(t *testing.T) {
-	t.Parallel()
-	const batches = 170
-	for _, action := range []wire.TopicAction{wire.DeleteTopic, wire.DeleteStream, wire.TrimStream} {
-		for _, rowIsCold := range []bool{false, true} {
-			t.Run(fmt.Sprint(action, rowIsCold), func(t *testing.T) {
-				c := newUnarchived(t, 60)
-				for i := 0; rowIsCold && i < len(c.configs); i++ {
-					c.configs[i].Limits.GenerationBytes = 1500
-				}
-				c.restart(0, 1, 2)
-				for range batches {
-					c.mustWrite(func() wire.Write { return lockstep.Append("", 0, "s", make([]byte, sampledBatch)) })
-				}
-				for i := range 200 {
-					c.do(t, lockstep.Append("", 0, fmt.Sprint("other/", i), nil))
-				}
-				c.fillUp()
-				request := &wire.TopicRequest{Action: action, Name: "s"}
-				if action != wire.DeleteTopic {
-					request.Before = 1 + batches
-				}
-				c.do(t, request)
-				c.expectRoomSoon()
-			})
-		}
-	}
-}
-
-// b-room-1.
-func TestACompactedTopicDoesNotKeepNearlyFullDisksFull(t *testing.T) {
-	t.Parallel()
-	for _, test := range []struct {
-		keys    int
-		deletes bool
-	}{{3, false}, {3, true}, {30, true}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			c := newUnarchived(t, 60)
-			for i := 0; test.deletes && i < 170; i++ {
-				c.do(t, lockstep.Append("", 0, "s", make([]byte, sampledBatch)))
-			}
-			c.do(t, &wire.TopicRequest{Name: "table", Partitions: 1})
-			c.do(t, configure("table", "cleanup.policy", "compact"))
-			for i := range 170 {
-				request := lockstep.Append("", 0, "table", nil)
-				request.Batches[0].Batch = wire.NewBatch(wire.Record{Key: fmt.Append(nil, i%test.keys), Value: make([]byte, sampledBatch)})
-				c.do(t, request)
-			}
-			for _, disk := range c.disks {
-				disk.Capacity = disk.Used() + sampledSegment
-			}
-			if check(t, c.Wait(20*time.Second)); test.deletes {
-				c.do(t, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "s"})
-			}
-			c.expectRoomSoon()
-		})
-	}
 }

@@ -40,7 +40,7 @@ func (r *router) decideAppends(open *round, appends stretch, hasRoom, beyondShar
 
 // decideAlone adds any other write to a round.
 func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, frameBytes int) {
-	hasRoom = hasRoom && !beyondShare || !hasRoom && reserveAdmitsRemoval(r, w.whole(0), frameBytes)
+	hasRoom = hasRoom && !beyondShare
 	if !r.passes(&w, hasRoom) {
 		return
 	}
@@ -133,32 +133,4 @@ func (r *router) fitsOpenSegment(change wire.Command, frameBytes, limit int) boo
 	end := r.node.Log().Last().End
 	fits := int(end.Within())+frameBytes+wire.EstimateSize(change) <= limit
 	return fits && r.store.HasRoom(end) && !r.node.Space.OutgrowsFiles()
-}
-
-// reserveAdmitsRemoval lets a deletion or a trim through where only a collection can free full disks. Trims stop first, since a
-// program may send them without end, and the collection needs the rest.
-func reserveAdmitsRemoval(r *router, write wire.Write, frameBytes int) bool {
-	request, isAboutTopic := write.(*wire.TopicRequest)
-	end, bytes := r.node.Log().Last().End, frameBytes+maxCommandGrowth
-	if !isAboutTopic || r.config.retains() || !r.store.HasRoom(end) || !reserveAdmitsAborts(r, bytes) {
-		return false
-	}
-	switch request.Action {
-	case wire.DeleteTopic, wire.DeleteStream:
-		return true
-	case wire.TrimTopic, wire.TrimStream:
-		return r.node.Space.ForWrites() > 0 || int(end.Within())+bytes <= r.config.Limits.SegmentBytes/2
-	}
-	return false
-}
-
-// loadsOnFullDisks is the rows that such removals are waiting for.
-func loadsOnFullDisks(r *router) []wire.Command {
-	if r.config.retains() || !r.node.Space.IsExhausted() || !reserveAdmitsAborts(r, maxCommandGrowth) {
-		return nil
-	}
-	if loads := r.writes.planner.Cold().Loads(maxCommandGrowth / 2); loads != nil {
-		return []wire.Command{loads}
-	}
-	return nil
 }

@@ -358,7 +358,7 @@ func (r *router) chores(hasRoom bool) (commands []wire.Command) {
 	}
 	commands = append(r.upkeep.Commands(), r.keeper.Commands(w.planner, hasRoom)...)
 	if !hasRoom {
-		return append(append(commands, timeoutsOnFullDisks(r)...), loadsOnFullDisks(r)...)
+		return append(commands, timeoutsOnFullDisks(r)...)
 	}
 	if dated := state.DateOldCursors(w.planner); dated != nil {
 		commands = append(commands, dated)

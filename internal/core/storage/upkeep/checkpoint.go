@@ -135,7 +135,8 @@ func (u *Upkeep) reserveCheckpoint() {
 	stateBytes := max(u.State.SnapshotBytes(), int(current.Length))
 	k.noteGrowth(u.now, stateBytes, current)
 	growth, spare := reserveFor(stateBytes), 1-current.File
-	if stateBytes+growth/2 <= k.reserved[spare] || !u.config.dropsSegments() && !mayCollect(&u.shared) {
+	mayCollect := u.State.Cleaning.LastRemoval > 0 && !u.config.Node.IsGateway()
+	if !u.config.dropsSegments() && !mayCollect || stateBytes+growth/2 <= k.reserved[spare] {
 		return
 	}
 	if u.now < k.reserveAt || !u.spareFileFree() || !u.Store.HasSpareRoom() {
@@ -153,13 +154,6 @@ func (u *Upkeep) reserveCheckpoint() {
 		}
 		k.reserved[spare] = size
 	})
-}
-
-// mayCollect is true once anything has been removed, or a removal could free more than the reserve takes.
-func mayCollect(s *shared) bool {
-	log := s.State
-	return !s.config.Node.IsGateway() && (log.Cleaning.LastRemoval > 0 ||
-		log.BytesIn(log.Deleted, log.LogID.End.Segment(), s.config.SegmentBytes) > 2*store.CheckpointReserveBytes)
 }
 
 // reserveFor is how much a state may grow by before its file must.
