@@ -35,3 +35,5 @@ A thief gains no more than against a replica that missed the new key. To believe
 **Cost.** Until then, a false proof costs up to 17 more HMACs for each such key.
 
 **A wrong guess.** The second test first asked for an election. It makes its laggard by a rollback, and that pair elects nobody even without a forgery. It now reads the saved evidence.
+
+**A later attempt, undone.** Proofs carried the frame's digest, and a tag for every former key. Its own tests passed, but `TestTheScarceResourceSetsTheRate` then failed with an extra election, which was not traced. No independent test had tried it either. It is in the history, as "Put the frame's digest and every former key in a proof", with its own account. It stopped replacing keys after 200 removals, and still missed a shorter rival.

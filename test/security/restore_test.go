@@ -113,7 +113,7 @@ func TestAClusterThatIsOutOfReachIsReplacedOnlyOnRequestAndThenStops(t *testing.
 	for _, node := range old { // So nothing answers at the addresses that the archive lists.
 		localtest.Must(t, node.Stop())
 		moved := &node.Config
-		moved.Addr, moved.Kafka = moved.Kafka, ""
+		moved.Bind, moved.Addr = "127.0.0.1", strings.Replace(moved.Addr, "127.0.0.1", "[::1]", 1)
 		moved.Members = slices.Clone(moved.Members)
 		moved.Members[node.ID()-1] = moved.Member
 		localtest.Must(t, moved.Save(node.ConfigPath))
