@@ -19,3 +19,6 @@
 59dc9c7f met no host as bad as run 2's, so it is not known whether it would have fallen as far behind.
 
 A sync costs nothing on tmpfs, so this hides most of the seal's price. N62's entry has that, on a disk, at a tenth of the rate. The whole job has not been run on a disk since. Nor were [tickets](tickets.md) timed, which appends do not take.
+
+**Later fixes** have not been timed. Those after 8cebabb8 together took a lone append, with the idle work around it, from 81,764 statements to 82,605. Its budget in `test/cost` rose from 82,000 to 83,000 for that.
+Which fix costs what was not traced. A shortcut in the survey of seats saved only 14, and was left out.
