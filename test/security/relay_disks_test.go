@@ -10,6 +10,7 @@ import (
 
 	"tideline/client"
 	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
@@ -52,10 +53,11 @@ func TestWhatARelayHasIsNotGivenUpThoughItIsNotAsked(t *testing.T) {
 }
 
 // spoilFirstSegment damages a frame of which a relay has the only copy, and waits until it has found no other.
+// It takes the second, which is always there. The entries may not be, since adding a user seals the segment a second later.
 func (c *cluster) spoilFirstSegment(relay *local.Node) {
 	file := localtest.Get(os.OpenFile(filepath.Join(relay.Config.DataDir, store.SegmentName(0)), os.O_WRONLY|os.O_SYNC, 0))(c.t)
 	defer file.Close()
-	localtest.Get(file.WriteAt([]byte("no hex digits"), 100_000))(c.t)
+	localtest.Get(file.WriteAt([]byte("no frame's header"), wire.BlockBytes+wire.StampBytes))(c.t)
 	c.eventually("the relay has a gap", func() bool {
 		status, err := relay.Status(c.ctx)
 		return err == nil && len(status.Unfound) > 0
@@ -91,11 +93,19 @@ func refuseToGiveUp(t *testing.T, relayHasGap bool) {
 	}
 	localtest.Must(t, os.Remove(filepath.Join(relay.Config.Archive.Dir, relay.Config.Cluster.String(), store.SegmentName(0))))
 	command("", "read", "--stream", "s", "--timeout", "2s") // A replica may so meet the damage.
+	// If none does, the scrubber first rests for 50 s. So the waits from here on are not bounded together with those before.
+	c.ctx = patient(t)
 	c.eventually("the damage is known", func() bool { code, _ := command("", "give-up"); return code != 1 })
 	if relayHasGap {
 		c.spoilFirstSegment(relay)
 	}
-	if code, said := command("", "give-up", "--relays"); code != 3 || !strings.Contains(said, "relay 1001 has") {
+	var code int
+	var said string
+	c.eventually("the relay answers within the second that it is given", func() bool {
+		code, said = command("", "give-up", "--relays")
+		return !strings.Contains(said, "relay 1001 does not answer")
+	})
+	if code != 3 || !strings.Contains(said, "relay 1001 has") {
 		t.Errorf("give-up --relays ended with %d: %s", code, said)
 	}
 	if code, said := command("", "give-up", "--lose-acknowledged-appends"); code != 3 || !strings.Contains(said, "a relay has") {
