@@ -16,7 +16,7 @@ A file whose name starts with a letter and a number is about one bug: **L** a lo
 | The archive and restores | [parallel-uploads](parallel-uploads.md), [early-admission](early-admission.md), [archive-retention](archive-retention.md), [a-full-archive](a-full-archive.md), [a-restore-through-deleted-segments](a-restore-through-deleted-segments.md), [listing-the-ends](listing-the-ends.md), [the-archive-in-the-tail](the-archive-in-the-tail.md), [archive-hashes](archive-hashes.md), [one-scrubber](one-scrubber.md), [sealing-by-age](sealing-by-age.md), [disaster-recovery](disaster-recovery.md), [rescue-stories](rescue-stories.md) |
 | Kafka, HTTP and topics | [transactions](transactions.md), [kafka-rows](kafka-rows.md), [kafka-pollers](kafka-pollers.md), [kafka-whole-log](kafka-whole-log.md), [group-coordinators](group-coordinators.md), [consumer-protocol](consumer-protocol.md), [cursors](cursors.md), [kafka-door](kafka-door.md), [kafka-default-clients](kafka-default-clients.md), [kafka-request-fields](kafka-request-fields.md), [kafka-rules-in-full](kafka-rules-in-full.md), [kafka-speed](kafka-speed.md), [kafka-stand-in](kafka-stand-in.md), [kafka-steering](kafka-steering.md), [a-long-produce](a-long-produce.md), [http-door](http-door.md), [honoured-or-refused](honoured-or-refused.md), [idempotency-keys](idempotency-keys.md), [addressing-topics](addressing-topics.md), [topic-settings](topic-settings.md), [trims](trims.md), [copy-and-delete](copy-and-delete.md), [erasing-past-a-loss](erasing-past-a-loss.md), [retention-by-a-majoritys-clocks](retention-by-a-majoritys-clocks.md) |
 | Security and operating | [security](security.md), [second-security-review](second-security-review.md), [charging-users](charging-users.md), [users-in-the-log](users-in-the-log.md), [tokens](tokens.md), [quotas](quotas.md), [seeing-it](seeing-it.md), [traffic-and-traces](traffic-and-traces.md), [shipping](shipping.md) |
-| The simulator and tests | [parts-of-large-types](parts-of-large-types.md), [simulator-design](simulator-design.md), [simulator-record](simulator-record.md), [planted-bugs](planted-bugs.md), [blind-planting](blind-planting.md), [one-build-for-all-bugs](one-build-for-all-bugs.md), [shrinking-and-drawing](shrinking-and-drawing.md), [explore-by-products](explore-by-products.md), [sweep-speed](sweep-speed.md), [true-scale](true-scale.md), [a-red-sweep](a-red-sweep.md), [three-failing-seeds](three-failing-seeds.md), [the-whole-check](the-whole-check.md), [one-black-box-check](one-black-box-check.md), [fault-tests-in-a-row](fault-tests-in-a-row.md), [changed-tests](changed-tests.md) |
+| The simulator and tests | [parts-of-large-types](parts-of-large-types.md), [simulator-design](simulator-design.md), [simulator-record](simulator-record.md), [planted-bugs](planted-bugs.md), [a-planted-bug-that-became-harmless](a-planted-bug-that-became-harmless.md), [blind-planting](blind-planting.md), [one-build-for-all-bugs](one-build-for-all-bugs.md), [shrinking-and-drawing](shrinking-and-drawing.md), [explore-by-products](explore-by-products.md), [sweep-speed](sweep-speed.md), [true-scale](true-scale.md), [a-red-sweep](a-red-sweep.md), [three-failing-seeds](three-failing-seeds.md), [the-whole-check](the-whole-check.md), [one-black-box-check](one-black-box-check.md), [fault-tests-in-a-row](fault-tests-in-a-row.md), [changed-tests](changed-tests.md) |
 | Where features meet | [tickets](tickets.md), [how-far-a-restore-reaches](how-far-a-restore-reaches.md), [the-first-command-after-a-rescue](the-first-command-after-a-rescue.md), [which-removals-a-read-is-told-of](which-removals-a-read-is-told-of.md), [the leader judges users](access-3-the-leader-judges-users.md), [what-the-fixes-cost](what-the-fixes-cost.md) |
 | Independent checks | [the-documents-against-the-code](the-documents-against-the-code.md), [audit-of-coordinators-and-loans](audit-of-coordinators-and-loans.md), [audit-of-the-shelf-and-users](audit-of-the-shelf-and-users.md), [a-trial-from-the-manual](a-trial-from-the-manual.md), [audit-of-cleaning-and-rows](audit-of-cleaning-and-rows.md), [audit-of-the-redesign](audit-of-the-redesign.md), [breaking-transactions-and-the-archive](breaking-transactions-and-the-archive.md), [audit-passes](audit-passes.md), [audit-in-one-pass](audit-in-one-pass.md), [audit-doors-and-fleet](audit-doors-and-fleet.md), [first-audit](first-audit.md), [second-audit](second-audit.md), [third-audit](third-audit.md), [fourth-audit](fourth-audit.md), [fourth-review](fourth-review.md), [fifth-audit](fifth-audit.md), [outside-audit](outside-audit.md) |
 | Measuring | [targets](targets.md), [headroom](headroom.md), [fewer-threads](fewer-threads.md), [a-true-measurement](a-true-measurement.md), [the-slowest-percent](the-slowest-percent.md), [measurements-before-bundles](measurements-before-bundles.md), [load-generator](load-generator.md), [split-load](split-load.md), [performance-model](performance-model.md), [baseline](baseline.md), [scale](scale.md), [against-nats](against-nats.md), [one-machine-regression](one-machine-regression.md), [measurements-before-proxies](measurements-before-proxies.md), [measurements-before-gateways](measurements-before-gateways.md) |

@@ -8,9 +8,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
 	"tideline/internal/check/audit"
 	"tideline/internal/server/heap"
@@ -190,19 +188,11 @@ func TestFalseExpectationsFail(t *testing.T) {
 func BenchmarkSeeds(b *testing.B) {
 	defer sweep.TuneCollector(plan.Draw(1), 1)()
 	var seed, events uint64
-	before := processorTime(b)
+	before := sweep.ProcessorTime()
 	for b.Loop() {
 		seed++
 		events += sim.Run(plan.Draw(seed), nil).Events
 	}
-	b.ReportMetric(float64(events)/(processorTime(b)-before).Seconds(), "events/core-s")
+	b.ReportMetric(float64(events)/(sweep.ProcessorTime()-before).Seconds(), "events/core-s")
 	b.ReportMetric(float64(events)/float64(seed), "events/seed")
-}
-
-func processorTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -9,10 +9,8 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tideline/internal/sim"
-	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/trace"
 )
@@ -31,18 +29,6 @@ type Options struct {
 	StopAfter int
 	// Progress, if set, is called after each seed, by one goroutine at a time.
 	Progress func(*Report)
-}
-
-// stuckAfter is the real time after which a seed is taken to be in an endless loop, which no virtual clock can notice.
-// A plan at full load can be slower than real time, so one that waits long gets longer.
-func stuckAfter(p *plan.Plan) time.Duration {
-	limit := 10 * time.Minute
-	for _, step := range p.Steps {
-		if step.Verb == plan.ExpectRate {
-			limit += 10 * step.Time
-		}
-	}
-	return limit
 }
 
 // TuneCollector suits the garbage collector to runs like this one, until the result is called. One at full load keeps
@@ -105,13 +91,5 @@ func Run(ctx context.Context, options Options) *Report {
 }
 
 func runOne(p *plan.Plan, observer trace.Observer) *sim.Outcome {
-	done, stuck := make(chan *sim.Outcome, 1), time.NewTimer(stuckAfter(p))
-	defer stuck.Stop()
-	go func() { done <- sim.Run(p, observer) }()
-	select {
-	case outcome := <-done:
-		return outcome
-	case <-stuck.C:
-		return &sim.Outcome{Failure: &failure.Failure{Check: failure.Ends, Evidence: "it loops in no virtual time"}}
-	}
+	return RunWithin(stuckAfter(p), p, observer)
 }

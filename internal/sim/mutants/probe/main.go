@@ -7,27 +7,25 @@ import (
 	"flag"
 	"log"
 	"os"
-	"syscall"
 	"time"
 
-	"tideline/internal/sim"
-	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/scenario"
+	"tideline/internal/sim/sweep"
 )
 
-// stuckAfter is when a seed is taken to be in an endless loop. It is processor time, which a busy machine hardly
-// stretches, and six times what the longest of 800 seeds took.
-const stuckAfter = 40 * time.Second
+// stuckAfter is when a seed is taken to be in an endless loop. It is well over what the slowest known seed takes,
+// or a slow seed could pass for a catch.
+const stuckAfter = 2 * time.Minute
 
 func main() {
 	seed := flag.Uint64("seed", 1, "the seed to run")
-	sweep := flag.String("sweep", "plain", "plain, or kafka or mistakes, which draw as those flags of tideline sim do")
+	plans := flag.String("sweep", "plain", "plain, or kafka or mistakes, which draw as those flags of tideline sim do")
 	name := flag.String("scenario", "", "a scenario to run under the seed instead")
 	flag.Parse()
-	draw := map[string]func(uint64) *plan.Plan{"plain": plan.Draw, "kafka": plan.DrawWithKafka, "mistakes": plan.DrawMistakes}[*sweep]
+	draw := map[string]func(uint64) *plan.Plan{"plain": plan.Draw, "kafka": plan.DrawWithKafka, "mistakes": plan.DrawMistakes}[*plans]
 	if draw == nil {
-		log.Fatalf("there is no sweep %q", *sweep)
+		log.Fatalf("there is no sweep %q", *plans)
 	}
 	if *name != "" {
 		written, err := scenario.Load(*name)
@@ -36,28 +34,7 @@ func main() {
 		}
 		draw = written.WithSeed
 	}
-	if err := json.NewEncoder(os.Stdout).Encode(run(draw(*seed))); err != nil {
+	if err := json.NewEncoder(os.Stdout).Encode(sweep.RunWithin(stuckAfter, draw(*seed), nil).Failure); err != nil {
 		log.Fatal(err)
 	}
-}
-
-func run(p *plan.Plan) *failure.Failure {
-	ended := make(chan *failure.Failure)
-	go func() { ended <- sim.Run(p, nil).Failure }()
-	for processorTime() < stuckAfter {
-		select {
-		case failed := <-ended:
-			return failed
-		case <-time.After(time.Second):
-		}
-	}
-	return &failure.Failure{Check: failure.Ends, Evidence: "it is still running after " + stuckAfter.String()}
-}
-
-func processorTime() time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		log.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
