@@ -13,4 +13,4 @@ and a wait at every start would let an outage of the archive stop a healthy clus
 
 **Cost.** A cluster that is to live on after all needs the archive for its first start, or the file deleted.
 
-**What is left.** A cluster that was down during the rescue serves at its first start until the archive answers (`TestAClusterThatWasDownDuringItsRescueAcknowledgesNothing`, which is marked). One that was stopped by dialling leaves no file, nor may a full disk. An empty mount point passes for an archive with no successor.
+**What is left.** A cluster that was down during the rescue serves at its first start until the archive answers (`TestAClusterThatWasDownDuringItsRescueAcknowledgesNothing`, which is marked). One that was stopped by dialling leaves no file, nor may a full disk. An empty mount point passed for an archive with no successor, [and no longer does](mount-1-an-empty-mount-point.md) once the file is there.

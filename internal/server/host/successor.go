@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -53,7 +54,11 @@ func checkNotSuperseded(archive store.Archive, settings config.Config) error {
 	if _, err := os.Stat(file); archive == nil || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	switch detail, err := findSuccessor(archive, settings); {
+	// An empty mount point shows no successor either. The archive may be mounted or unmounted during the search.
+	_, before := store.FindMarker(archive)
+	detail, err := findSuccessor(archive, settings)
+	_, after := store.FindMarker(archive)
+	switch err = cmp.Or(err, before, after); {
 	case detail != "":
 		return fmt.Errorf("%w: %s. Found this replica again from that cluster's seed", replica.ErrSuperseded, detail)
 	case err != nil:
