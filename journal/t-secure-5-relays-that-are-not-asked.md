@@ -35,3 +35,16 @@ A relay that is silent for longer still counts as stopped, as it does beneath a 
 **Tests.** `TestARelayVouchesForNoErasureUntilItWouldHaveForgottenItsLastRunsVisitors`, `TestTheReplicasNeverLoseSightOfAnUnwipedRelayWhileTheTreeMends`.
 
 **Cost.** `erase` waits for about 3 s after any relay starts or moves.
+
+## Still open
+
+That fix also narrowed the manual to leave out a relay that is silent for over 3 s, and took the row from the known issues. But the help promises "every running relay", so both are back.
+`TestAnErasureWaitsForARelayThatIsOnlySilent` is marked: `erase` returns while a paused relay's segment has the bytes. It also requires that the relay wipes them once it is back.
+
+A relay has no record in the log, and the way to retire one is to stop it. So nothing tells a silent relay from a retired one.
+
+| option, none built | why not |
+| --- | --- |
+| wait for the relays that replicas remember (`relay/recall.go`) | That list has only those that have visited a replica, at most 256, and never forgets a retired one. Every later erasure would wait for ever. |
+| remember a silent visitor for longer | It only moves the limit, and lengthens each erasure after a relay's stop or start by as much. |
+| record relays in the log, with a command to retire one | This is the cure. It changes the state's format, and how relays are run. |
