@@ -121,6 +121,9 @@ type Client struct {
 	quick       bool
 	avoidRelays bool
 	addrs       []string
+	access      Config          // What another client needs to reach the same nodes.
+	open        context.Context // It ends at Close.
+	markClosed  context.CancelFunc
 	born        time.Time
 	sockets     sync.WaitGroup // The goroutines of all links.
 
@@ -178,6 +181,11 @@ func New(config Config) (*Client, error) {
 			HandshakesWaiting: handshakesWaiting,
 		}, [2]uint64{rand.Uint64(), rand.Uint64()}),
 	}
+	c.access = Config{
+		TLS: config.TLS, User: config.User, Password: config.Password, Token: config.Token,
+		Dial: config.Dial, Cluster: config.Cluster, AvoidRelays: c.avoidRelays,
+	}
+	c.open, c.markClosed = context.WithCancel(context.Background())
 	if c.dial == nil {
 		c.dial = socket.DialTCP
 	}
@@ -202,6 +210,7 @@ func (c *Client) vet(addr string, cluster wire.ClusterID, node wire.NodeID) erro
 // Close ends every call at once, as refused or unknown, and returns when the last callback has. To let submitted
 // appends finish, call Flush first. The error is that of a last Flush.
 func (c *Client) Close() error {
+	c.markClosed()
 	c.step(c.caller.Shutdown)
 	c.sockets.Wait()
 	return c.Flush(context.Background())

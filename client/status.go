@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -133,7 +134,7 @@ type Node struct {
 
 // Status asks every replica and relay about itself, and gives each a second to answer. It fails only if none does that
 // knows the members.
-// With no replica up, relays may not know of each other, so ask each standby by a client that has only its address.
+// With no leader, relays may not know of each other, so put every standby in Config.Addrs.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	first, err := c.ReplicaStatus(ctx, 0)
 	if err != nil {
@@ -156,9 +157,42 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		node.Member = member
 		status.Nodes = append(status.Nodes, node)
 	}
+	if status.Leader == 0 {
+		c.addNamedRelays(ctx, &status)
+	}
 	slices.SortFunc(status.Nodes, func(a, b Node) int { return a.ID - b.ID })
 	status.Wait = status.clusterWait()
 	return status, nil
+}
+
+// addNamedRelays asks at each of Config.Addrs that no node has listed. Relays learn of each other through the replicas, so after a
+// disaster one standby may know of no other. A caller can address only a node whose ID it knows, so each has a client of its own.
+func (c *Client) addNamedRelays(ctx context.Context, status *Status) {
+	ctx, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	defer context.AfterFunc(c.open, cancel)()
+	answers := make([]*ReplicaStatus, len(c.addrs))
+	var asking sync.WaitGroup
+	for i, addr := range c.addrs {
+		if slices.ContainsFunc(status.Nodes, func(node Node) bool { return node.Addr == addr }) {
+			continue
+		}
+		config := c.access
+		config.Addrs, config.Cluster = []string{addr}, cmp.Or(config.Cluster, status.Cluster)
+		asking.Go(func() {
+			if alone, err := New(config); err == nil {
+				defer alone.Close()
+				answers[i], _ = alone.ReplicaStatus(ctx, 0) // A silent address has no ID to be listed under.
+			}
+		})
+	}
+	asking.Wait()
+	for i, answer := range answers {
+		if answer != nil && wire.NodeID(answer.ID).IsRelay() &&
+			!slices.ContainsFunc(status.Nodes, func(node Node) bool { return node.ID == answer.ID }) {
+			status.Nodes = append(status.Nodes, Node{Member: Member{ID: answer.ID, Addr: c.addrs[i]}, Status: answer})
+		}
+	}
 }
 
 // unaskedRelays lists the relays that were avoided. Their disks are among those that it sums up, by the replicas' word.

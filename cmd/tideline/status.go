@@ -6,11 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
-	"sync"
 	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -39,9 +36,6 @@ and "waiting" says why, if the replicas know.`,
 				case err != nil:
 					return exitError{exitFailed, fmt.Errorf("%w\nCheck --addr, and that the replicas are running.", err)}
 				}
-				if status.Leader == 0 {
-					addNamedRelays(command.Context(), &status, cluster.config)
-				}
 				if asJSON {
 					return json.NewEncoder(command.OutOrStdout()).Encode(statusAsJSON(status))
 				}
@@ -52,34 +46,6 @@ and "waiting" says why, if the replicas know.`,
 	cluster.addFlags(command, "how long to wait for the first replica")
 	command.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
 	return command
-}
-
-// addNamedRelays asks at each given address that no node has listed. Relays learn of each other through the replicas, so after a
-// disaster one standby may know of no other.
-func addNamedRelays(ctx context.Context, status *client.Status, config client.Config) {
-	answers := make([]*client.ReplicaStatus, len(config.Addrs))
-	var asking sync.WaitGroup
-	for i, addr := range config.Addrs {
-		if slices.ContainsFunc(status.Nodes, func(node client.Node) bool { return node.Addr == addr }) {
-			continue
-		}
-		alone := config
-		alone.Addrs, alone.Cluster, alone.Timeout = []string{addr}, status.Cluster, time.Second
-		asking.Go(func() {
-			if log, err := client.New(alone); err == nil {
-				defer log.Close()
-				answers[i], _ = log.ReplicaStatus(ctx, 0) // A silent address has no ID to be listed under.
-			}
-		})
-	}
-	asking.Wait()
-	for i, answer := range answers {
-		if answer != nil && wire.NodeID(answer.ID).IsRelay() &&
-			!slices.ContainsFunc(status.Nodes, func(node client.Node) bool { return node.ID == answer.ID }) {
-			status.Nodes = append(status.Nodes, client.Node{Member: client.Member{ID: answer.ID, Addr: config.Addrs[i]}, Status: answer})
-		}
-	}
-	slices.SortFunc(status.Nodes, func(a, b client.Node) int { return a.ID - b.ID })
 }
 
 const unreachable = "unreachable"
