@@ -16,6 +16,6 @@ In `TestEveryFaultWithTLS`, killing and restarting five replicas took 13 s, so t
 
 ## Also seen
 
-`TestTheUserCommand` failed once at a load of 300. An admin changed its own password, the first try went unanswered, and the retry logged in with the old one. The command said that the outcome was unknown, and to keep the new password. That is true, and is left so.
+`TestTheUserCommand` failed once at a load of 300. An admin changed its own password, the first try went unanswered, and the retry logged in with the old one. The command said that the outcome was unknown, and to keep the new password. That is true, so the test was wrong to refuse it. It now requires that the printed password works then too, and that one of four such changes is answered.
 
 `TestDefaultFranzGoOutlastsAnOrderlyStopJustAfterARefresh` failed once at that load, with a pause of 5.7 s. Just after the handover franz-go logged "produce request had retry batches", and then waited for its next metadata. So a stopping leader may still refuse a batch that is in flight. That is not traced.

@@ -12,4 +12,5 @@ A longer wait for everyone was not tried, since [a quick hang-up](kafka-steering
 One that is in touch with a majority and yet cannot confirm now holds such a large request for 2.7 s. After that it still hangs up, so a machine that is starved for so long can still fail the test.
 
 **The crowd's test can still fail.** Under the race detector, on three cores with 30 busy loops and two other clusters, 1 of 300 was hung up on, in a run in which the leader changed. With 12 loops it passed. Each was one run.
-The reason was not captured. It may be a third refusal of the catalog, or the door's 30 s of patience. Nothing was changed.
+The reason was not captured. It may be a third refusal of the catalog, or the door's 30 s of patience. The product was not changed.
+A hang-up during an election is what a door should do, so the test now begins again if one was hung up on and the term has changed, as other tests that talk to the leader do. Within one term it still allows none.

@@ -13,6 +13,7 @@ import (
 
 	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
@@ -244,13 +245,56 @@ func TestNobodyIsSentToACoordinatorOnceItsPartitionsHaveHadABatch(t *testing.T) 
 	}
 }
 
-// kafkajs does not look for a group's coordinator again.
+// dealsSoFar is how many times the coordinators' shards have been dealt.
+func (c *cluster) dealsSoFar() (deals uint64) {
+	c.eventually("the leader gives its catalog", func() bool {
+		leader := c.leader().Config
+		connection := localtest.Get(socket.DialTCP(c.ctx, leader.Addr))(c.t)
+		defer connection.Close()
+		hello := &wire.Hello{Version: wire.ProtocolVersion, Cluster: leader.Cluster}
+		localtest.Must(c.t, socket.Write[wire.Message](connection, hello, &wire.CatalogRequest{ID: 1, Linearizable: true, WithCoordinators: true}))
+		for reader := socket.NewReader(connection, nil); ; {
+			switch reply := localtest.Get(reader.Next())(c.t).(type) {
+			case *wire.Catalog:
+				deals = reply.Coordinators.Deals
+				return true
+			case *wire.Result:
+				return false
+			}
+		}
+	})
+	return deals
+}
+
+func (p afterAbort) coordinatorOf(group string) int32 {
+	return p.control.ask(&kmsg.FindCoordinatorRequest{CoordinatorKey: group}).(*kmsg.FindCoordinatorResponse).NodeID
+}
+
+// sendOffsets reports whether the node says that it is not the group's coordinator. Like kafkajs, it waits for one that is loading.
+func (c *cluster) sendOffsets(p afterAbort, to line, group string) (hasMoved bool) {
+	request, code := p.offsets().(*kmsg.TxnOffsetCommitRequest), int16(0)
+	request.Group = group
+	c.eventually("the coordinator is ready", func() bool {
+		code = to.ask(request).(*kmsg.TxnOffsetCommitResponse).Topics[0].Partitions[0].ErrorCode
+		return code != kerr.CoordinatorLoadInProgress.Code
+	})
+	if code != 0 && code != kerr.NotCoordinator.Code {
+		c.t.Errorf("group %s got code %d", group, code)
+	}
+	return code == kerr.NotCoordinator.Code
+}
+
+// kafkajs does not look for a group's coordinator again. The known bug is a move on a starved machine: the first deal took longer than
+// a door waits for it, or a replica fell behind and there was another. Any other move fails the test.
 func TestTheFirstGroupsTakeOffsetsWhereKafkaJSWasToldToSendThem(t *testing.T) {
-	c := startCluster(t)
+	const doorsPatience, firstDeals = 800 * time.Millisecond, 2 // An empty one, and one that names the nodes.
+	bug, c := knownbug.Sometimes(t, "b-regress-2"), startCluster(t)
 	p, groups := c.beginAfterAbort(1), strings.Split("abcdefghijkl", "")
-	told := map[string]int32{}
+	told, waited := map[string]int32{}, map[string]time.Duration{}
 	for _, group := range groups {
-		told[group] = p.control.ask(&kmsg.FindCoordinatorRequest{CoordinatorKey: group}).(*kmsg.FindCoordinatorResponse).NodeID
+		began := time.Now()
+		told[group] = p.coordinatorOf(group)
+		waited[group] = time.Since(began)
 	}
 	lines := map[int32]line{}
 	for _, node := range c.Nodes() {
@@ -258,14 +302,12 @@ func TestTheFirstGroupsTakeOffsetsWhereKafkaJSWasToldToSendThem(t *testing.T) {
 		lines[int32(node.ID())].ask(p.begin)
 	}
 	for _, group := range groups {
-		request := p.offsets().(*kmsg.TxnOffsetCommitRequest)
-		request.Group = group
-		switch code := lines[told[group]].ask(request).(*kmsg.TxnOffsetCommitResponse).Topics[0].Partitions[0].ErrorCode; code {
-		case 0:
-		case kerr.NotCoordinator.Code:
-			t.Errorf("group %s has moved, though no node came or went", group)
-		default:
-			t.Errorf("group %s got code %d", group, code)
+		if c.sendOffsets(p, lines[told[group]], group) {
+			report, deals := t.Errorf, c.dealsSoFar()
+			if waited[group] >= doorsPatience || deals > firstDeals {
+				report = bug.Errorf
+			}
+			report("group %s has moved. Its coordinator was named in %v, and there have been %d deals", group, waited[group], deals)
 		}
 		time.Sleep(300 * time.Millisecond)
 	}
@@ -274,18 +316,15 @@ func TestTheFirstGroupsTakeOffsetsWhereKafkaJSWasToldToSendThem(t *testing.T) {
 func TestAGroupThatHasMovedTakesOffsetsWhereKafkaJSWasToldToSendThem(t *testing.T) {
 	bug, c := knownbug.Expect(t, "b-regress-2"), startCluster(t)
 	p := c.beginAfterAbort(1)
-	request := p.offsets().(*kmsg.TxnOffsetCommitRequest)
-	present := p.control.ask(&kmsg.FindCoordinatorRequest{CoordinatorKey: request.Group}).(*kmsg.FindCoordinatorResponse).NodeID
-	// A replica that has lost a shard keeps nothing of it, so any other will do. But the leader may not have heard of its loss yet.
-	leader := c.leader()
-	former := c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *local.Node) bool { return node != leader && int32(node.ID()) != present })]
-	stale := c.dial(former)
-	stale.ask(p.begin)
-	switch code := stale.ask(request).(*kmsg.TxnOffsetCommitResponse).Topics[0].Partitions[0].ErrorCode; code {
-	case 0:
-	case kerr.NotCoordinator.Code:
-		bug.Errorf("it got a code after which kafkajs gives up")
-	default:
-		t.Errorf("it got code %d", code)
+	// A replica that has lost a shard keeps nothing of it, so any other will do. But the leader may not have heard of its loss yet,
+	// and on a starved machine the shard can come to the one that is chosen.
+	for range 5 {
+		present, leader := p.coordinatorOf("g"), c.leader()
+		former := c.Nodes()[slices.IndexFunc(c.Nodes(), func(node *local.Node) bool { return node != leader && int32(node.ID()) != present })]
+		stale := c.dial(former)
+		if stale.ask(p.begin); c.sendOffsets(p, stale, "g") {
+			bug.Errorf("it got a code after which kafkajs gives up")
+			return
+		}
 	}
 }

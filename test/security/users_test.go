@@ -70,8 +70,16 @@ func TestTheUserCommand(t *testing.T) {
 		t.Errorf("her bare request got %+v", result)
 	}
 
-	c.passwords["admin"] = c.user("change", "admin", "--new-password")
-	c.eventually("the admin's own new password works", func() bool { return errorOf(c.as("admin", "").End(c.ctx)) == nil })
+	// If its answer is late, the retry cannot log in. The printed password must work even so, and some change must be answered.
+	for tries, code := 0, -1; code != 0; tries++ {
+		var printed, said string
+		code, printed, said = run(t, c.environmentOf("admin"), "", "user", "change", "admin", "--new-password", "--timeout", "2m")
+		if isUnknown := code == 4 && strings.Contains(said, "Keep the password"); code != 0 && (!isUnknown || tries == 3) {
+			t.Fatalf("the admin's change of its own password ended with %d: %s", code, said)
+		}
+		c.passwords["admin"] = printed
+		c.eventually("the admin's own new password works", func() bool { return errorOf(c.as("admin", "").End(c.ctx)) == nil })
+	}
 }
 
 func TestConcurrentChangesToUsersAreAllKept(t *testing.T) {
