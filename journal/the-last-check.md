@@ -13,4 +13,4 @@ It left out S3, changes of members, edges, `delete_old`, power cuts, restores, a
 | the scripts of the ten tests of 59dc9c7f | 72 | stress-1 and cleaning-9, which are known, and [stress-2](stress-2-a-full-follower-stays-full.md) in one round of 17 | 4 |
 | the scripts of earlier bugs | 66 | H3, twice | 13 |
 
-Six of those held once their staging was mended. One upgrade under faults broke its check: a read by a cursor at 0 was told that entries were gone (t-last-1). That run staged no open transaction. Neither that nor stress-2 was traced, or showed again in two or three tries of smaller scripts.
+Six of those held once their staging was mended. One upgrade under faults broke its check: a read by a cursor at 0 was told that entries were gone (t-last-1). That run staged no open transaction. Neither that nor stress-2 showed again in two or three tries of smaller scripts. The first was [traced later](t-last-1-a-trim-of-what-was-erased.md).

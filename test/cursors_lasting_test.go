@@ -36,6 +36,7 @@ func TestARestartedNodeStopsACursorAtOnlyWhatItLost(t *testing.T) {
 }
 
 // expireAroundCursor has delete_old take an entry of "old" before the cursor "j" is set to 0, and one of "new" after.
+// The stream "older" is trimmed whole before the cursor is set, and its index expires afterwards.
 func expireAroundCursor(t *testing.T) cluster {
 	c := startCluster(t, func(settings *config.Config) {
 		settings.SegmentMB, settings.RetainMB, settings.DeleteOld, settings.Archive = 1, 8, true, config.Archive{}
@@ -53,6 +54,8 @@ func expireAroundCursor(t *testing.T) cluster {
 		}
 	}
 	appendAndExpire("old")
+	localtest.Get(log.Append(patient(t), client.Record{Stream: "older"}))(t)
+	localtest.Get(log.Trim(patient(t), "older", 1))(t)
 	localtest.Get(log.SetCursor(patient(t), "j", 0))(t)
 	appendAndExpire("new")
 	appendDated(t, log, 1000, "old", "new")
@@ -120,5 +123,22 @@ func TestToEraseWhatIsGoneStopsNoNewJob(t *testing.T) {
 		a.call(node, "GET /v1/read?cursor=old&limit=1&"+streams, "").is(410)
 	}
 	a.call(node, "POST /v1/erase/s?from_offset=2&until_offset=4", "").is(200)
+	a.call(node, "GET /v1/read?cursor=new&stream=s", "").is(410)
+}
+
+func TestToTrimWhatIsErasedStopsNoNewJob(t *testing.T) {
+	c := startCluster(t)
+	log, a, node := c.client(client.Config{}), c.api(), c.leader()
+	appendDated(t, log, 1000, "s", "s", "s", "s")
+	localtest.Get(log.SetCursor(patient(t), "old", 0))(t)
+	a.call(node, "POST /v1/erase/s?from_offset=1&until_offset=2", "").is(200)
+	localtest.Get(log.Trim(patient(t), "s", 1))(t)
+	localtest.Get(log.SetCursor(patient(t), "new", 0))(t)
+	localtest.Get(log.Trim(patient(t), "s", 2))(t)
+	for _, streams := range []string{"stream=s", "prefix=s"} {
+		a.call(node, "GET /v1/read?cursor=new&"+streams, "").is(200, `"index":2,`)
+		a.call(node, "GET /v1/read?cursor=old&"+streams, "").is(410)
+	}
+	localtest.Get(log.Trim(patient(t), "s", 3))(t)
 	a.call(node, "GET /v1/read?cursor=new&stream=s", "").is(410)
 }

@@ -50,9 +50,8 @@ type pull struct {
 	givenUp  wire.Spans   // Only if it may pass over those.
 	// meetsTrims has a read from the oldest begin with the entries that are trimmed.
 	meetsTrims bool
-	// mayHaveExpired has it begin at index 0, unless all that these have lost lay before formerFloor.
+	// mayHaveExpired has it begin at index 0, unless all that these have lost lay before their former floors.
 	mayHaveExpired []ownStream
-	formerFloor    wire.Position
 	// needsLosses says that it matters whose entries a gap of the whole log had.
 	needsLosses bool
 	// leastCost is what the smallest batch takes from the budget.

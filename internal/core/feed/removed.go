@@ -200,6 +200,8 @@ type ownStream struct {
 	name string
 	tree index.Tree
 	from wire.Offset // What lies before was trimmed by the read's Since.
+	// formerFloor is the log's at the read's Since, or 0 if the index may have forgotten where later entries lay.
+	formerFloor wire.Position
 }
 
 // reachBack has a read from the oldest meet what has been removed since its Since, which a cursor's can be long before the read.
@@ -213,7 +215,7 @@ func (p *pull) reachBack(log *state.State, since wire.Position, filter wire.Filt
 		return
 	}
 	names := p.streams
-	if p.formerFloor = formerFloor; p.wholeLog && filter != (wire.Filter{}) {
+	if p.wholeLog && filter != (wire.Filter{}) {
 		taken, work, isAll := state.FewTakenBy(log, filter)
 		if p.work += work; isAll { // Otherwise any stream's loss counts as its own.
 			names = taken
@@ -224,16 +226,17 @@ func (p *pull) reachBack(log *state.State, since wire.Position, filter wire.Filt
 		if !state.MayBeTrimmedSince(log, name, since) {
 			own.from = log.Start(name)
 		}
-		if p.mayHaveExpired = append(p.mayHaveExpired, own); state.MayHaveCollapsedBeyond(log, name, formerFloor) {
-			p.formerFloor = 0
+		if !state.MayHaveCollapsedBeyond(log, name, formerFloor) {
+			own.formerFloor = formerFloor
 		}
+		p.mayHaveExpired = append(p.mayHaveExpired, own)
 	}
 }
 
 // mayHaveLostToExpiry reports whether any of the read's streams has a batch, or a block of its index, between the former floor and this one.
 func (p *pull) mayHaveLostToExpiry(source index.Source) (may bool, err error) {
 	walk := index.Walk{
-		Source: aboveFloor{source, p.floor}, Blocks: p.blocks, Floor: p.formerFloor, StandIns: p.standIns,
+		Source: aboveFloor{source, p.floor}, Blocks: p.blocks, StandIns: p.standIns,
 		Gone: func() error { return nil },
 		Visit: func(first index.Pointer) bool {
 			may = first.At < p.floor
@@ -242,7 +245,7 @@ func (p *pull) mayHaveLostToExpiry(source index.Source) (may bool, err error) {
 	}
 	for i := 0; i < len(p.mayHaveExpired) && !may && err == nil; i++ {
 		own := &p.mayHaveExpired[i]
-		walk.Stream, walk.Wanted = own.name, func(end index.Place) bool { return end.Offset > own.from }
+		walk.Stream, walk.Floor, walk.Wanted = own.name, own.formerFloor, func(end index.Place) bool { return end.Offset > own.from }
 		err = own.tree.Walk(walk)
 	}
 	_, isLost := err.(*index.LostBlock)

@@ -77,7 +77,7 @@ func MayHaveExpiredSince(s *State, since wire.Position) (goneBefore wire.Positio
 
 func (l *lasting) noteCollapse(stream string, floor wire.Position) {
 	if l.collapses != nil {
-		l.collapses.addTrim(strings.Clone(stream), recentTrim{at: floor})
+		l.collapses.addTrim(strings.Clone(stream), recentTrim{at: floor}, floor)
 	}
 }
 

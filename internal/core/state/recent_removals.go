@@ -11,6 +11,9 @@ import (
 // These bound what recentRemovals keeps.
 const recentTrims, recentErasures = 1 << 16, 1 << 12
 
+// mostCompared bounds the work of one command, in ranges.
+const mostCompared = 1 << 16
+
 // recentRemovals is where in the log the latest trims and erasures lie. A node's own begins with the first that it applies. See also lasting.
 type recentRemovals struct {
 	trims, olderTrims map[string]recentTrim // Each stream's last.
@@ -21,7 +24,7 @@ type recentRemovals struct {
 }
 
 type recentTrim struct {
-	at     wire.Position
+	at     wire.Position // All before the offset was gone by then.
 	before wire.Offset
 }
 
@@ -54,19 +57,43 @@ func noteRemoval(s *State, at wire.Position) *recentRemovals {
 	return s.recent
 }
 
-func noteTrim(s *State, command *wire.Trim, at wire.Position) {
-	stream, trim := strings.Clone(command.Stream), recentTrim{at, command.Before}
-	if noteRemoval(s, at).addTrim(stream, trim); s.lasting.removals != nil {
-		s.lasting.removals.addTrim(stream, trim)
+func noteTrim(s *State, stream string, offsets wire.OffsetRange, at wire.Position) {
+	stream = strings.Clone(stream)
+	for _, r := range [...]*recentRemovals{noteRemoval(s, at), s.lasting.removals} {
+		if r != nil {
+			r.addTrim(stream, recentTrim{r.dateTrim(stream, offsets, at), offsets.Until}, at)
+		}
 	}
 }
 
-func (r *recentRemovals) addTrim(stream string, trim recentTrim) {
+// dateTrim is when the last entry before a trim's end went. That is before the trim if erasures had left it nothing to take.
+func (r *recentRemovals) dateTrim(stream string, offsets wire.OffsetRange, at wire.Position) wire.Position {
+	left, last := wire.OffsetRanges{offsets}, wire.Position(0)
+	if offsets.From > 0 {
+		last = r.trimmedBy(stream)
+	}
+	for i, compared := len(r.erasures)-1, 0; i >= 0 && compared < mostCompared; i-- {
+		if one := &r.erasures[i]; one.stream == stream && !one.isHull && len(one.ranges.Within(offsets.From, offsets.Until)) > 0 {
+			compared += len(left) + len(one.ranges)
+			if left, last = left.Without(one.ranges), max(last, one.at); len(left) == 0 {
+				return last
+			}
+		}
+	}
+	return at
+}
+
+func (r *recentRemovals) addTrim(stream string, trim recentTrim, now wire.Position) {
 	if len(r.trims) == recentTrims {
-		r.trimsAfter, r.turnedAt = max(r.trimsAfter, r.turnedAt), trim.at
+		r.trimsAfter, r.turnedAt = max(r.trimsAfter, r.turnedAt), now
 		r.trims, r.olderTrims = make(map[string]recentTrim), r.trims
 	}
 	r.trims[stream] = trim
+}
+
+// trimmedBy is a position by which all before the stream's start was gone.
+func (r *recentRemovals) trimmedBy(stream string) wire.Position {
+	return cmp.Or(r.lastTrim(stream).at, r.trimsAfter)
 }
 
 func (r *recentRemovals) lastTrim(stream string) recentTrim {
@@ -83,9 +110,8 @@ func noteErasure(s *State, command *wire.Erase, at wire.Position) {
 func (r *recentRemovals) addErasure(command *wire.Erase, at wire.Position) {
 	erasure := recentErasure{
 		at: at, stream: strings.Clone(command.Stream), ranges: slices.Clone(command.Ranges),
-		trim: recentTrim{cmp.Or(r.lastTrim(command.Stream).at, r.trimsAfter), command.Start},
+		trim: recentTrim{r.trimmedBy(command.Stream), command.Start},
 	}
-	const mostCompared = 1 << 16 // It bounds the work of one command.
 	for i, compared := len(r.erasures)-1, 0; i >= 0 && len(erasure.ranges) > 0 && compared < mostCompared; i-- {
 		if earlier := &r.erasures[i]; earlier.stream == erasure.stream && !earlier.isHull {
 			compared += len(erasure.ranges) + len(earlier.ranges)

@@ -38,7 +38,7 @@ func (s *State) trim(command *wire.Trim) {
 	row := s.Rows().edit(keyOf(command.Stream), command.Owner)
 	assert.That(row.End.Offset > 0 && command.Before <= row.End.Offset, "only entries that exist are trimmed")
 	if command.Before > row.start {
-		if noteTrim(s, command, s.LogID.End+wire.StampBytes); row.start == 0 {
+		if noteTrim(s, command.Stream, wire.OffsetRange{From: row.start, Until: command.Before}, s.LogID.End+wire.StampBytes); row.start == 0 {
 			s.Cold.trimmed++
 		}
 		if row.start = command.Before; command.Tally != (wire.Tally{}) {
