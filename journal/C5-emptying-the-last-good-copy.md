@@ -9,4 +9,6 @@
 **Narrowed.** `/readyz?filled` fails until the node has nothing to fill in, and the chart paces its updates by that. Its service lists pods that are not ready too, so clients lose nothing.
 `/readyz` itself is as it was, since a balancer would otherwise have no node after a restore. After one, the chart's pods are ready only once they are filled. Nothing can stop a person from deleting files.
 
-**Test.** `TestALostFrameCanBeGivenUp` asks both probes. The loss itself has none. One try emptied three replicas in turn, a second after each was admitted, beside one bad bit in the archive. The log could still be read, and why was not traced.
+**Test.** `TestALostFrameCanBeGivenUp` asks both probes. One try emptied three replicas in turn, a second after each was admitted, beside one bad bit in the archive. The log could still be read, and why was not traced.
+
+`TestEmptyingTheReplicaThatRetainsMostLosesNothing` shows what is still open, and is expected to fail.

@@ -15,3 +15,5 @@ To refuse in every config would stop running clusters at their upgrade, and ever
 **Cost.** A host with one disk, and the Compose trial, need the flag.
 
 **Still open.** Earlier configs, those with other places, and [a standby's](b-rescue-4-a-standby-with-one-disk.md) get only the note. Two file systems on one disk pass for two devices.
+
+`TestAResumeLosesNothingThoughTheAnchorSharesItsDatasDevice` shows what is still open, and is expected to fail.

@@ -25,3 +25,5 @@ stopped. Equal offsets are enough to end the loop, and narrow the promise least.
 
 2027-01-09. Take two appends that require one stream and write others. Both fail, and each is submitted again from its callback. The first retry is stopped, and the loop ends only if the second is excused from that.
 But one writer with a fenced pipeline makes exactly these calls, and its second entry would then be saved before its first. So the client cannot end the loop and keep that order. Workers that wait with `Append` stop nobody.
+
+`TestRetriesThatRequireOneStreamAndWriteOthersDoNotStopEachOther` shows what is still open, and is expected to fail.

@@ -34,3 +34,5 @@ kafkajs asks who leads after each refusal, and so can be refused at several node
 [K10c](K10c-refusals-after-an-abort.md). The refusals can use up the retries of kafkajs, if it moves between many nodes long after the abort.
 
 K10b. After a commit nothing is asked again. So a first try of offsets that a retry overtook can join the next transaction, and so can a batch whose failure the program ignored. The second idea would stop both, at 100 to 300 ms for every transaction.
+
+`TestABatchThatWasHeldUpPastACommitDoesNotJoinTheNextTransaction` and `TestOffsetsThatWereHeldUpPastACommitDoNotJoinTheNextTransaction` show what is still open, and are expected to fail.

@@ -16,3 +16,5 @@ uploaded it panicked. If all of it was given up, the object, which was the last 
 **Review.** An independent review found two faults. The comparison ended at the object's first damage, so a whole frame behind that was still replaced. And the notice called the object
 another log's, and advised moving that log's objects away, though they were this one's. The runbook had nothing on it. Now `checkNoLastCopy` searches each part that was given up, the notice names the one
 object to move, and the runbook has the step. `TestADamagedObjectWithAFrameThatWasGivenUpStaysUntilItIsMoved` failed before, and follows the runbook until archiving has caught up.
+
+`TestAClusterArchivesThoughASegmentThatItGaveUpIsInTheWay` shows what is still open, and is expected to fail.

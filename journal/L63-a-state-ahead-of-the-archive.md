@@ -40,3 +40,5 @@ An independent test of this fix found the first two. The third has not been trac
 It had three sources. The search for gaps on the survivors, and the one in `--read-archive`, never looked at the state's `GivenUp`. And a forced restart copied the damage of the archive's own replay, which stops at the
 hole if no later state can be used yet. That is now taken back if the segment reads whole once the survivor's `GivenUp` is skipped. A gap of which any part was not given up is still reported.
 `TestAFrameThatWasGivenUpIsNoDamage` tests it. `TestAPageIsRebuiltBesideASegmentThatWasPartlyGivenUp` used to require one such report, and now requires none.
+
+`TestARestoreReportsNoDamageInASegmentThatWasGivenUp` shows what is still open, and is expected to fail.

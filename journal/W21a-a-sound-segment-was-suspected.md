@@ -15,3 +15,5 @@ To record in the succession what was overruled was proposed. That would not help
 **Cost.** Each survivor's tail is applied once more, only at such a break.
 
 **Still open.** A `restore` has no survivor to ask, and ends before both segments, with `DAMAGE`. So does a forced restart whose survivors have no hash or link for a segment that ends in a frame without entries.
+
+`TestARestoreKeepsTheSoundSegmentBeforeOverruledFrames` shows what is still open, and is expected to fail.

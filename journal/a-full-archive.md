@@ -19,7 +19,7 @@ Segments that only a collection deleted stay, since the copies of their live ent
 
 A rescue follows a note only up to the last segment that is really gone, and wants it signed. So a forged note deletes nothing by itself, and hides no loss.
 
-A directory is full by `ENOSPC` or `EDQUOT`, and a bucket by one of four error codes. Only a mock has given those. A store with other words for it stays full, as before.
+A directory is full by `ENOSPC` or `EDQUOT`, and a bucket by one of four error codes. Only a mock has given those. A store with other words for it stays full, as before (H90b). `TestABucketIsFullThoughItsStoreHasAnotherWordForThat` shows that, and is expected to fail.
 
 **Tests.** `TestAFullArchiveTrimsItself` and its neighbours. The simulator fills two in three of the archives that have a retention, and wants a true note for each early removal.
 

@@ -33,3 +33,5 @@ Only the first was built. Three things keep the rule from refusing too much:
 **Left.** A client that waits for less than 150 ms is not covered, nor is a later call that changed nothing under an earlier leader. A nearby client whose changes to one topic *succeed* without pause still starves a distant one.
 
 `TestTheDoorGivesUpAChangeWhoseTicketsAreVoidedAgainAndAgain` went with the bound of three tickets, which left the end of renewals unchecked. It is back, and requires a hang-up at the request's deadline, and the first date on every ticket.
+
+`TestAChangeThatSoonTimedOutUndoesNoLaterOne` and `TestATimedOutGrantUndoesNoRevocationThatChangedNothingBeforeAnElection` show what is still open, and are expected to fail.

@@ -20,3 +20,5 @@
 **Cost.** None was seen. On five nodes, 30 sarama and 12 kafkajs producers that abort every other transaction all finished, before and after. kafkajs's slowest transaction took 1.0 s in both.
 
 **What is left,** from reading. Others are still sent there between a partition's adding and its batch, which is about one of the producer's pauses. If the producer dies just then, it is 2 s.
+
+`TestOneProducersAbortSendsNoOtherClientToItsNode` shows what is still open, and is expected to fail.

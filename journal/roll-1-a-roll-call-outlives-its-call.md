@@ -15,3 +15,5 @@ To clear it in `change` was proposed, but a learner's promotion that is refused 
 **Cost.** None in speed, format or protocol.
 
 **Test.** `TestARefusedRemovalsRollCallServesNoOther`, which was marked.
+
+`TestAnAbandonedRemovalsRollCallServesNoOther` shows what is still open, and is expected to fail.

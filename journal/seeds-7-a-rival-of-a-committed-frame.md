@@ -33,3 +33,5 @@ and is the only test of the saved digest. Both seeds pass at 0290201e with this 
 **What is left.** If nobody knows either frame to be committed, it is still [L22](L22-reverted-with-its-memory.md). A witness's proof has no digest, so by reading a rival still meets evidence that only a client or a relay brings.
 
 A digest in each proof [was tried, and undone](S7a-witnesses-across-removals.md).
+
+`TestARivalIsNotElectedOverAFrameThatOnlyAWitnessKnowsToBeCommitted` shows what is still open, and is expected to fail.

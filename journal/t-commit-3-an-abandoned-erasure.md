@@ -15,3 +15,5 @@ To let erasures overtake each other would have refused concurrent ones of differ
 **Cost.** A client that half-closes gets 503 if finding the end, or waiting for an open transaction, takes over 150 ms. The message says what to do.
 
 **What is left.** A client that gives up and leaves its connection open cannot be told from one that waits. Its erasure can still begin for 5 s.
+
+`TestAnErasureThatIsGivenUpOnAnOpenConnectionTakesNoNewerEntry` shows what is still open, and is expected to fail.

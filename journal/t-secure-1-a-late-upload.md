@@ -19,3 +19,5 @@ So once any erasure has ended, the leader repeats its last purge after 5 s, and 
 **Cost.** An erasure can wait 15 s after a restart. A log that has ever erased makes a few more calls to its archive every ten minutes.
 
 **What is left.** An upload that outlasts the limit, or whose dead sender is removed within it, can land after the erasure has ended. It stays until the next repeat.
+
+`TestAnUploadThatLandsAfterAnErasureHasEndedBringsNothingBack` shows what is still open, and is expected to fail.

@@ -17,3 +17,5 @@
 **Cost.** A producer's first batch to a partition scans the accounts, unless its user is one of the cluster's first. Not measured.
 
 **What is left.** Shelved and forgotten rows are not looked in, and a batch that its client has renumbered is not recognized.
+
+`TestARenumberedRetryIsNotSavedTwiceThoughItsUserWasAddedAgain` shows what is still open, and is expected to fail.

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"errors"
 	"testing"
 
 	"tideline/internal/check/knownbug"
@@ -41,5 +42,24 @@ func TestARefusedRemovalsRollCallServesNoOther(t *testing.T) {
 	}
 	if !leadsAfter("200ms") {
 		t.Error("two of three replicas are up and connected, and save nothing")
+	}
+}
+
+func TestAnAbandonedRemovalsRollCallServesNoOther(t *testing.T) {
+	bug := knownbug.Expect(t, "roll-1")
+	leadsAfter := func(interval string) bool {
+		c := &cluster{t: t}
+		c.run("cluster 3 strict; elect 1; wait 100ms")
+		if err := c.machine("1").RemoveMember(2, false); !errors.Is(err, errRollCall) { // Its caller never asks again.
+			t.Fatalf("the first try gave %v", err)
+		}
+		c.run("wait " + interval + "; propose 1; wait 50ms; pause 3; wait 50ms; remove 1 2; wait 5s")
+		return c.machine("1").Accepting()
+	}
+	if !leadsAfter("5s") {
+		t.Fatal("the log stops even if the removals are far apart")
+	}
+	if !leadsAfter("200ms") {
+		bug.Errorf("two of three replicas are up and connected, and save nothing")
 	}
 }

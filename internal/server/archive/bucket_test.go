@@ -13,6 +13,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/server/config"
 )
@@ -160,4 +161,17 @@ func TestCredentialsFailAloud(t *testing.T) {
 		t.Errorf("with no keys: %v", err)
 	}
 	must(t, readWith(new(brokenProvider), &credentials.Static{Value: credentials.Value{AccessKeyID: "a", SecretAccessKey: "s"}}))
+}
+
+func TestABucketIsFullThoughItsStoreHasAnotherWordForThat(t *testing.T) {
+	bug := knownbug.Expect(t, "H90b")
+	isFull := func(code string) bool {
+		return errors.Is(new(bucket).explain("a", minio.ErrorResponse{StatusCode: http.StatusInsufficientStorage, Code: code}), store.ErrNoSpace)
+	}
+	if !isFull("InsufficientStorage") {
+		t.Fatal("not even the usual word is understood")
+	}
+	if !isFull("OutOfSpace") {
+		bug.Errorf("status 507 with another code is not taken for a full archive, so no room is made")
+	}
 }

@@ -1,0 +1,257 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/lockstep"
+)
+
+// isCarriedOut sends a door's late try, which must either succeed or be refused as overtaken.
+func (c *trio) isCarriedOut(late wire.Write, askedAt time.Duration) bool {
+	result := c.arrives(c.T, c.atDoor(c.T, late, askedAt))
+	if result.Code != wire.OK && result.Code != wire.Overtaken {
+		c.Fatalf("the late change got %+v", result)
+	}
+	return result.Code == wire.OK
+}
+
+func TestAChangeThatSoonTimedOutUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "b-last-2")
+	undoes := func(patience time.Duration) bool {
+		c := newTrio(t, nil)
+		c.restart(0, 1, 2)
+		c.do(t, onTopic(wire.CreateTopic))
+		check(t, c.Wait(2*time.Second)) // So that the creation overtakes nothing.
+		askedAt := c.Now()
+		check(t, c.Wait(patience))
+		c.do(t, retaining("-1"))
+		return c.isCarriedOut(retaining("1000"), askedAt)
+	}
+	if undoes(time.Second) {
+		t.Fatal("even a change that is a second later is undone")
+	}
+	if undoes(100 * time.Millisecond) {
+		bug.Errorf("a change that was given up after 100 ms undid the next")
+	}
+}
+
+// A grant is held up and times out. Its client revokes it, to be sure, which finds nothing to change.
+func TestATimedOutGrantUndoesNoRevocationThatChangedNothingBeforeAnElection(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "b-last-2")
+	undoes := func(election bool) bool {
+		staff := newStaffed(t, 1)
+		check(t, staff.Wait(2*time.Second))
+		grant := staff.request(wire.ChangeUsers{Put: []*wire.User{{Name: staff.users[0].Name, Append: []string{"*"}}}})
+		revocation := staff.request(wire.ChangeUsers{})
+		grant.Aspect, revocation.Aspect = wire.Grants, wire.Revocations
+		c := &trio{T: t, Cluster: staff.Cluster}
+		askedAt, term := c.Now(), c.Members[0].Status().Term
+		check(t, c.Wait(time.Second))
+		if c.do(t, revocation); election {
+			c.do(t, new(wire.HandoverRequest))
+			if check(t, c.Wait(time.Second)); c.Members[0].Status().Term == term {
+				t.Fatal("there was no election")
+			}
+		}
+		return c.isCarriedOut(grant, askedAt)
+	}
+	if undoes(false) {
+		t.Fatal("it is undone even with no election")
+	}
+	if undoes(true) {
+		bug.Errorf("a right was granted after its revocation had been answered")
+	}
+}
+
+func TestEmptyingTheReplicaThatRetainsMostLosesNothing(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "C5")
+	c, shared := withOneKeeper(t, 12)
+	readAll := func() (int, error) {
+		batches, err := c.ReadWith(c.Members[0], wire.ReadRequest{Streams: []string{"s"}, Credit: 1 << 30})
+		return len(batches), err
+	}
+	rot(shared, 3)
+	saved, err := readAll()
+	check(t, err)
+	c.disks[0].Wipe()
+	c.restart(0, 1, 2)
+	check(t, c.Wait(30*time.Second))
+	if left, err := readAll(); left < saved {
+		if len(c.Members[0].Status().Unfound) == 0 {
+			t.Fatalf("nothing is known to be lost, and a read gave %v", err)
+		}
+		bug.Errorf("a read gives %d of %d entries, and then: %v", left, saved, err)
+	}
+}
+
+func TestARemovedUsersTransactionHoldsUpNoErasure(t *testing.T) {
+	t.Parallel()
+	bug, c := knownbug.Expect(t, "t-untried-1"), newStaffed(t, 2)
+	owner := c.users[1].Owner()
+	write := func(request wire.Write) *wire.Result {
+		results, err := c.Write(request)
+		if check(t, err); results[0].Code != wire.OK {
+			t.Fatalf("%+v got %+v", request, results[0])
+		}
+		return results[0]
+	}
+	awaited := func() string {
+		return write(&wire.TopicRequest{Action: wire.EraseStream, Name: "orders", DryRun: true}).Stream
+	}
+	write(onTopic(wire.CreateTopic))
+	txn := wire.TxnRef{Name: "job", OwnEpoch: true}
+	begin := &wire.TxnRequest{Action: wire.InitTxn, TxnRef: txn, Timeout: time.Hour}
+	begin.Owner = owner
+	begun := write(begin)
+	txn.Producer = wire.TxnProducer{ID: uint64(begun.Index), Epoch: uint16(begun.Offset)}
+	batch := lockstep.Append("", 0, "orders", nil)
+	batch.ToTopic, batch.Owner, batch.Rider = true, owner, &wire.Rider{Txn: &wire.TxnRider{TxnRef: txn}}
+	batch.Batches[0].Batch.Mark(wire.Producer{ID: txn.Producer.ID, Epoch: txn.Producer.Epoch})
+	if before := awaited(); before != "" {
+		t.Fatalf("an erasure waits for %q, which has no records", before)
+	}
+	write(batch)
+
+	c.change(wire.ChangeUsers{Remove: []string{c.users[1].Name}})
+	c.Members = c.Members[:3] // Time passes sooner without the relay and the edge.
+	check(t, c.Wait(30*time.Second))
+	if name := awaited(); name != "" {
+		bug.Errorf("30 s after its user's removal, an erasure still waits for the transaction of %q", name)
+	}
+}
+
+func TestADeletionIsTakenOnDisksThatAreWhollyFull(t *testing.T) {
+	t.Parallel()
+	bug, c := knownbug.Expect(t, "t-txn-2"), newUnarchived(t, 60)
+	for range 40 {
+		c.do(t, lockstep.Append("", 0, "s", make([]byte, sampledBatch)))
+	}
+	for _, disk := range c.disks {
+		disk.Capacity = disk.Used()
+	}
+	for c.codeOf(lockstep.Append("", 0, "kept", nil)) == wire.OK {
+	}
+	for _, request := range []*wire.TopicRequest{{Action: wire.TrimStream, Name: "s", Before: 40}, {Action: wire.DeleteTopic, Name: "s"}} {
+		if code := c.codeOf(request); code == wire.DiskFull {
+			bug.Errorf("action %v, which would free room, was refused for the lack of it", request.Action)
+		} else if code != wire.OK {
+			t.Errorf("%+v got %v", request, code)
+		}
+	}
+}
+
+func (c *trio) codeOf(request wire.Write) wire.Code {
+	results, err := c.Write(request)
+	check(c.T, err)
+	return results[0].Code
+}
+
+func TestATopicIsCompactedOnNearlyFullDisks(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "b-room-1")
+	const keys, records = 3, 60
+	leftWith := func(room int64) int {
+		c := newUnarchived(t, 60)
+		c.do(t, &wire.TopicRequest{Name: "table", Partitions: 1}, configure("table", "cleanup.policy", "compact"))
+		for i := range records {
+			request := lockstep.Append("", 0, "table", nil)
+			request.Batches[0].Batch = wire.NewBatch(wire.Record{Key: fmt.Append(nil, i%keys), Value: make([]byte, sampledBatch)})
+			c.do(t, request)
+		}
+		for _, disk := range c.disks {
+			disk.Capacity = disk.Used() + room
+		}
+		check(t, c.Wait(30*time.Second))
+		batches, err := c.ReadWith(c.Members[0], wire.ReadRequest{Streams: []string{"table"}, Credit: 1 << 30})
+		check(t, err)
+		return len(batches)
+	}
+	if left := leftWith(30 * sampledSegment); left == records {
+		t.Fatal("it is not compacted even with room")
+	}
+	if leftWith(sampledSegment) == records {
+		bug.Errorf("30 s later it still has all %d records of %d keys, whose latest would fit five times", records, keys)
+	}
+}
+
+// The door sends every sarama or kafkajs client that asks about a topic to the node that its catalog names.
+func TestOneProducersAbortSendsNoOtherClientToItsNode(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "b-regress-1")
+	bystanderIsSentTo := func(end wire.TxnAction) wire.NodeID {
+		c := newStaffed(t, 1)
+		write := func(request *wire.TxnRequest) *wire.Result {
+			results, err := c.Write(request)
+			if check(t, err); results[0].Code != wire.OK {
+				t.Fatalf("%+v got %+v", request, results[0])
+			}
+			return results[0]
+		}
+		_, err := c.Write(onTopic(wire.CreateTopic))
+		check(t, err)
+		txn := wire.TxnRef{Name: "job"}
+		begun := write(&wire.TxnRequest{Action: wire.InitTxn, TxnRef: txn, Timeout: time.Minute})
+		txn.Producer = wire.TxnProducer{ID: uint64(begun.Index), Epoch: uint16(begun.Offset)}
+		add := func() {
+			request := &wire.TxnRequest{Action: wire.ExtendTxn, TxnRef: txn, Streams: []string{"orders"}, Door: wire.TxnDoor{Node: 2, Host: 1}}
+			txn.Number = uint64(write(request).Sequence)
+		}
+		add()
+		write(&wire.TxnRequest{Action: end, TxnRef: txn})
+		add()
+		question := &wire.CatalogRequest{ID: 1, Topics: []string{"orders"}, Linearizable: true, WithTxnDoor: true, Host: 2}
+		return c.ask(c.Members[2], wire.Admission{}, question).(*wire.Catalog).TxnDoor
+	}
+	if node := bystanderIsSentTo(wire.CommitTxn); node != 0 {
+		t.Fatalf("it is sent to node %d even after a commit", node)
+	}
+	if node := bystanderIsSentTo(wire.AbortTxn); node != 0 {
+		bug.Errorf("a client on another host asked node 3, and is sent to node %d", node)
+	}
+}
+
+// 1 and 2 save an entry. A snapshot of 2's device is put back, and the operator resumes with 2 and 3.
+func TestAResumeLosesNothingThoughTheAnchorSharesItsDatasDevice(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "C9")
+	loses := func(anchorIsApart bool) bool {
+		s := newAnchoredSite(t, 1)
+		second, third := s.Members[1], s.Members[2]
+		image, anchor := s.disks[1].Image(), second.Anchor()
+		s.Members = s.Members[:2]
+		results, err := s.Write(lockstep.Append("", 0, "s", nil))
+		if check(t, err); results[0].Code != wire.OK {
+			t.Fatalf("the append got %+v", results[0])
+		}
+		if check(t, s.Wait(time.Second)); anchorIsApart {
+			anchor = second.Anchor()
+		}
+		s.disks[1].RollBack(image)
+		s.Members, s.Attended = nil, true
+		for i, anchor := range []store.Anchor{anchor, third.Anchor()} {
+			config := configFor(wire.NodeID(i + 2))
+			config.Anchor = &anchor
+			check(t, s.Start(config, store.Devices{Disk: s.disks[i+1]}))
+		}
+		if check(t, s.Wait(10*time.Second)); s.Members[0].Status().Leader == 0 {
+			return false
+		}
+		next, err := s.Write(lockstep.Append("", 0, "s", nil))
+		check(t, err)
+		return next[0].Code == wire.OK && next[0].Index == results[0].Index
+	}
+	if loses(true) {
+		t.Fatal("the entry is lost even with an anchor apart")
+	}
+	if loses(false) {
+		bug.Errorf("an acknowledged entry's index was given to another")
+	}
+}
