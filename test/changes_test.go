@@ -29,6 +29,7 @@ func TestCommandsChangeTopicsAndGroups(t *testing.T) {
 		{"group set billing --topic orders --since 1h --json", `"2":0`},
 		{"trim orders --partition 2 --before 1 --json", `"first_offset":1`},
 		{"group set billing --topic orders --to-start --json", `"2":1`},
+		{"group set billing --topic orders --partition 2 --to 0", "in partition 2 it is at offset 1"},
 		{"group set billing --topic orders --partition 2 --to 2", "in partition 2 it is at offset 2"},
 		{"groups billing", "orders 2 2 1"},
 		{"group delete billing --json", `"deleted":true`},

@@ -49,7 +49,7 @@ func newSetGroupCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&move.topic, "topic", "", "the topic")
 	flags.IntSliceVar(&move.partitions, "partition", nil, "only these partitions")
-	flags.Uint64Var(&move.offset, "to", 0, "the offset to go on from")
+	flags.Uint64Var(&move.offset, "to", 0, "the offset to go on from, or the oldest entry's if that is later")
 	flags.BoolVar(&move.toStart, "to-start", false, "go back to the oldest entry")
 	flags.BoolVar(&move.toEnd, "to-end", false, "skip all that the topic now has")
 	flags.Var(&move.since, "since", "go on from the first entry dated so late: a `time` such as 2027-01-08T09:00:00Z, or an age such as 15m")
@@ -87,6 +87,15 @@ func (m *groupMove) commit(ctx context.Context, admin *kadm.Client, group string
 	if err = cmp.Or(err, listed.Error()); err != nil {
 		return changed{}, exitError{exitRefused, err}
 	}
+	// A consumer takes an offset below the start for out of range, and by default then skips to the end.
+	var starts kadm.ListedOffsets
+	isExact := !m.toStart && !m.toEnd && m.since.IsZero()
+	if isExact {
+		starts, err = admin.ListStartOffsets(ctx, m.topic)
+	}
+	if err = cmp.Or(err, starts.Error()); err != nil {
+		return changed{}, exitError{exitRefused, err}
+	}
 	var offsets kadm.Offsets
 	var lines []string
 	byPartition := map[int32]int64{}
@@ -94,11 +103,11 @@ func (m *groupMove) commit(ctx context.Context, admin *kadm.Client, group string
 		if len(m.partitions) > 0 && !slices.Contains(m.partitions, int(offset.Partition)) {
 			continue
 		}
-		if !m.toStart && !m.toEnd && m.since.IsZero() {
+		if isExact {
 			if m.offset > uint64(offset.At) {
 				return changed{}, exitError{exitRefused, fmt.Errorf("partition %d ends at offset %d", offset.Partition, offset.At)}
 			}
-			offset.At = int64(m.offset)
+			offset.At = max(int64(m.offset), starts[m.topic][offset.Partition].Offset)
 		}
 		offsets.AddOffset(m.topic, offset.Partition, offset.At, -1)
 		byPartition[offset.Partition] = offset.At
