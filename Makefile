@@ -75,6 +75,8 @@ packages-small = $(addprefix tideline/,internal/tools/bench test/releases test/s
 packages-real = $(filter-out $(packages-small),$(REAL))
 flags-small = -p 1
 flags-real = -p 1
+# Those in virtual time get only the cycles that the others leave, so the clock says little of whether one is stuck.
+timeout = $(if $(filter virtual,$*),80m,30m)
 
 UNIT = unit-timed unit-virtual unit-small unit-real
 RACE = race-timed race-virtual race-small race-real
@@ -83,7 +85,7 @@ RACE = race-timed race-virtual race-small race-real
 # This includes the tests on real processes in test/, and the repository's own rules in internal/check/lint.
 unit: $(UNIT)
 $(UNIT): unit-%:
-	go test -timeout 30m $(flags-$*) $(packages-$*)
+	go test -timeout $(timeout) $(flags-$*) $(packages-$*)
 
 # Of the packages in virtual time only these start a goroutine. The race detector would just make the rest ten times as slow.
 WITH_GOROUTINES = $(addprefix tideline/,internal/core/state internal/sim/shrink internal/sim/sweep test/cost)
@@ -96,7 +98,7 @@ race: $(RACE)
 $(RACE) race-promises: export GORACE += clear_shadow_mmap_threshold=134217728 atexit_sleep_ms=0
 $(RACE): race-%:
 ifeq ($(shell go env CGO_ENABLED),1)
-	go test -race -short -timeout 30m $(flags-$*) $(filter-out $(ONE_GOROUTINE),$(packages-$*))
+	go test -race -short -timeout $(timeout) $(flags-$*) $(filter-out $(ONE_GOROUTINE),$(packages-$*))
 else
 	@echo "NOT RUN: the race detector needs a C compiler"
 endif
