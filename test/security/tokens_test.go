@@ -172,3 +172,28 @@ func TestATokenVouchesOnlyForItsOwnUser(t *testing.T) {
 		}
 	}
 }
+
+// lateReader gives nothing until a moment has passed.
+type lateReader struct {
+	io.Reader
+	until time.Time
+}
+
+func (r lateReader) Read(p []byte) (int, error) {
+	time.Sleep(time.Until(r.until))
+	return r.Reader.Read(p)
+}
+
+func TestATokenThatExpiresDuringAnUploadIsNamedAsTheCause(t *testing.T) {
+	c, issuer, _ := startWithIssuer(t)
+	c.getWith(issuer.token("admin"), "/v1/status") // The node then has the issuer's keys.
+	expiry := after(3 * time.Second)
+	body := io.MultiReader(strings.NewReader(strings.Repeat("v", 64<<10)), lateReader{strings.NewReader("v"), expiry.Time().Add(100 * time.Millisecond)})
+	request := localtest.Get(http.NewRequestWithContext(c.ctx, "POST", "https://"+c.Node(1).Config.HTTP+"/v1/append/s", body))(t)
+	request.Header.Set("Authorization", "Bearer "+issuer.token("admin", func(c *jwt.Claims) { c.Expiry = expiry }))
+	response := localtest.Get(c.browser(c.Admin().TLS).Do(request))(t)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusUnauthorized {
+		t.Errorf("%s: %s", response.Status, localtest.Get(io.ReadAll(response.Body))(t))
+	}
+}

@@ -3,6 +3,7 @@ package state
 import (
 	"testing"
 
+	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -44,4 +45,20 @@ func TestATopicsDeletionStopsNoStreamThatWasNotItsPartition(t *testing.T) {
 	l.deleteTopic("o")
 	l.expect(wire.OK, appendTo("o#2", "neighbour", 1, wire.Record{}))
 	l.expect(wire.NoTopic, appendTo("o#1", "producer", 1, wire.Record{}))
+}
+
+func TestAnAppendBringsBackNoOffsetOfAStreamThatAnEarlierReleaseDeleted(t *testing.T) {
+	bug, l := knownbug.Expect(t, "t-ops-4"), newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.expect(wire.OK, appendTo("s", "writer", 1, wire.Record{}))
+	l.expect(wire.OK, appendTo("s", "writer", 2, wire.Record{}))
+	l.commit()
+	l.expect(wire.OK, commitAs("", "g", wire.CommittedOffset{Topic: "s", Offset: 1}))
+	l.requireOffset("s", 1)
+	l.commands = append(l.commands, &wire.Trim{Stream: "s", Before: 2, Deletes: true}) // As 0.1.0 logged it, with no Birth.
+	l.restart()
+	l.requireOffset("s", wire.NoOffset)
+	l.expect(wire.OK, appendTo("s", "writer", 3, wire.Record{}))
+	if l.commit(); len(l.state.CommittedOffsets("g")) > 0 {
+		bug.Errorf("the new stream has the offsets %v", l.state.CommittedOffsets("g"))
+	}
 }

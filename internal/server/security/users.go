@@ -81,9 +81,10 @@ func (u *User) OnChange(call func()) (stop func() bool) {
 }
 
 // Changed reports whether either has happened.
-func (u *User) Changed() bool {
-	return u.lifetime.Err() != nil || !u.expires.IsZero() && !time.Now().Before(u.expires)
-}
+func (u *User) Changed() bool { return u.lifetime.Err() != nil || u.HasExpired() }
+
+// HasExpired reports whether the user came with a token that has since run out.
+func (u *User) HasExpired() bool { return !u.expires.IsZero() && !time.Now().Before(u.expires) }
 
 // AppendRate is the user's limit in bytes a second, or 0. It may change during a session.
 func (a *account) AppendRate() uint64 { return a.appendRate.Load() }

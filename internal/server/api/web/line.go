@@ -125,6 +125,9 @@ func (v *visit) carry(e *exchange) error {
 	if err := v.awaitRate(e.Request); err != nil {
 		return err
 	}
+	if v.user.HasExpired() {
+		return v.challenge("the token expired before this request could be carried out")
+	}
 	if wire.TicketOf(e.Request) != nil {
 		if err := refuseIfHeldUp(v); err != nil {
 			return err
