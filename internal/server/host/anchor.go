@@ -53,14 +53,15 @@ func (m *machine) keepAnchor(ctx context.Context, stop context.CancelCauseFunc, 
 		return func() error { return nil }
 	}
 	keeping, cancel := context.WithCancel(ctx)
-	var keepers sync.WaitGroup
-	keepers.Go(func() { m.anchor.Keep(keeping, stop, log) })
+	var keeper, mirror sync.WaitGroup
+	keeper.Go(func() { m.anchor.Keep(keeping, stop, log) })
 	if archive := m.devices.prompt.Archive; archive != nil {
-		keepers.Go(func() { m.anchor.Mirror(keeping, archive, log) })
+		mirror.Go(func() { m.anchor.Mirror(keeping, archive, log) })
 	}
 	return func() error {
 		cancel()
-		keepers.Wait()
+		keeper.Wait()
+		m.linger(mirror.Wait)
 		return m.anchor.Sync()
 	}
 }

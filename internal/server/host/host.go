@@ -34,6 +34,8 @@ import (
 const (
 	// shutdownLimit is how long the replica has to hand over and finish its writes. To stop sooner is only a crash.
 	shutdownLimit = 5 * time.Second
+	// lingerLimit ends the waits that a stop can do without, for the archive and the watchdog, in time to exit within shutdownLimit.
+	lingerLimit = shutdownLimit - 4*partingTime
 	// partingTime lets the messages of a replica that has halted leave before their connections close.
 	partingTime = 50 * time.Millisecond
 )
@@ -58,6 +60,7 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	if err != nil {
 		return err
 	}
+	defer machine.hurryAfter(ctx)()
 	defer machine.close()
 	if err := checkNotSuperseded(machine.devices.prompt.Archive, settings); err != nil {
 		return err
@@ -100,7 +103,7 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	if err := finishAnchor(); err != nil {
 		log.Warn("the last anchor could not be saved", "error", err)
 	}
-	finishPulse()
+	machine.linger(finishPulse)
 	owner.notices.close()
 	time.Sleep(partingTime)
 	if errors.Is(halt, replica.ErrShutDown) || errors.Is(halt, replica.ErrRemoved) {

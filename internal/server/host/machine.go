@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
@@ -40,6 +42,7 @@ type machine struct {
 	kafkaCrowds    socket.Network // And for the other such port.
 	fallbacks      *watchdog.Fallbacks
 	watchdogs      sync.WaitGroup
+	overdue        chan struct{}     // Closed when a stop has no time left to linger.
 	keyring        *security.Keyring // Nil without security.
 	clients, peers net.Listener
 	kafka, web     net.Listener // Nil if the replica has no such door.
@@ -195,5 +198,24 @@ func (m *machine) close() {
 	for _, undo := range slices.Backward(m.undo) {
 		undo()
 	}
-	m.watchdogs.Wait()
+	m.linger(m.watchdogs.Wait) // One that is left behind goes on forwarding, as after a kill.
+}
+
+// hurryAfter ends all lingering once the context has been over for lingerLimit.
+func (m *machine) hurryAfter(ctx context.Context) (cancel func() bool) {
+	m.overdue = make(chan struct{})
+	return context.AfterFunc(ctx, func() { time.AfterFunc(lingerLimit, func() { close(m.overdue) }) })
+}
+
+// linger runs a wait that a stop can do without, and leaves it behind when the stop is overdue.
+func (m *machine) linger(wait func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		wait()
+	}()
+	select {
+	case <-done:
+	case <-m.overdue:
+	}
 }
