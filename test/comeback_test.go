@@ -293,7 +293,7 @@ func survivorFarBehind(t *testing.T, strict bool) {
 	load.notices(straggler, notice.SnapshotInstalled)
 	load.whole(straggler)
 
-	load.command("", "handover", "--to", idOf(straggler)).done()
+	eventually(t, "the straggler takes over", func() bool { return load.command("", "handover", "--to", idOf(straggler)).code == 0 })
 	again, err := load.client(client.Config{ClientID: "billing"}).AppendBatch(t.Context(), batch)
 	repeat := first
 	repeat.Repeat = true

@@ -50,6 +50,9 @@ func TestTheRestartCommandRestartsEveryNodeOnceAndFailsNoAppend(t *testing.T) {
 	for len(order) < len(load.Nodes()) {
 		var asked []string
 		eventually(t, "the next restart is asked for", func() bool {
+			if len(ended) > 0 {
+				t.Fatalf("it ended after %v: %+v", order, <-ended)
+			}
 			text, _ := os.ReadFile(requests)
 			asked = strings.Fields(string(text))
 			return len(asked) > len(order)

@@ -250,7 +250,16 @@ func TestHandoverAndMembership(t *testing.T) {
 	sh.prints("kept\n", "append --stream s", "0\n")
 	leader, _ := sh.roles()
 	next := leader%3 + 1
-	sh.prints("", fmt.Sprint("handover --to ", next), fmt.Sprintf("replica %d leads\n", next))
+	// A leader gives its successor little time, which a busy machine can miss.
+	for deadline := time.Now().Add(localtest.Patience); ; {
+		output, complaint, code := sh.run("", fmt.Sprint("handover --to ", next))
+		if code == 0 && output == fmt.Sprintf("replica %d leads\n", next) {
+			break
+		}
+		if code != exitRefused && code != exitUnknown || time.Now().After(deadline) {
+			t.Fatalf("the handover ended with %d: %s%s", code, output, complaint)
+		}
+	}
 	sh.ends("", "handover --to 9", "", exitRefused, "refused")
 
 	join := func(line string) {

@@ -53,8 +53,14 @@ With security, relays are restarted only with --relays.`,
 	return command
 }
 
+// restarter is the part of a client that a rolling restart uses.
+type restarter interface {
+	Status(context.Context) (client.Status, error)
+	Handover(ctx context.Context, to int) (leader int, err error)
+}
+
 type rollingRestart struct {
-	log           *client.Client
+	log           restarter
 	template      []string
 	wait          time.Duration
 	out, progress io.Writer
@@ -87,13 +93,27 @@ func (r rollingRestart) run(ctx context.Context) error {
 	return nil
 }
 
-func (r rollingRestart) restart(ctx context.Context, node client.Node, status client.Status) (client.Status, error) {
-	// SIGTERM would hand over too, but the command may not send it.
+// handOver has a node give up the lead, if it has that. SIGTERM would too, but the command may not send it.
+// A leader gives its successor little time, which a busy machine can miss, so one failure does not end the restart.
+func (r rollingRestart) handOver(ctx context.Context, node client.Node, status client.Status) error {
+	const mostTries = 10
 	otherVoter := func(member client.Member) bool { return member.ID != node.ID && !member.Learner }
-	if node.ID == status.Leader && slices.ContainsFunc(node.Status.Members, otherVoter) {
-		if _, err := r.log.Handover(ctx, 0); err != nil {
-			return status, err
+	for tries := 1; node.ID == status.Leader && slices.ContainsFunc(node.Status.Members, otherVoter); tries++ {
+		_, err := r.log.Handover(ctx, 0)
+		if err == nil || tries == mostTries || errors.Is(err, client.ErrDenied) || ctx.Err() != nil {
+			return err
 		}
+		fmt.Fprintln(r.progress, "waiting to hand over again:", err)
+		if status, err = r.awaitHealth(ctx, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r rollingRestart) restart(ctx context.Context, node client.Node, status client.Status) (client.Status, error) {
+	if err := r.handOver(ctx, node, status); err != nil {
+		return status, err
 	}
 	var words []string
 	for _, word := range r.template {

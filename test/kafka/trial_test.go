@@ -45,7 +45,7 @@ func trial(t *testing.T, kafka kafkaClient) {
 	}
 
 	progress("the start")
-	localtest.Get(c.native.Handover(c.ctx, 0))(t)
+	c.eventually("a successor takes over in time", func() bool { _, err := c.native.Handover(c.ctx, 0); return err == nil })
 	progress("a handover")
 
 	// With slow disks the leader always has batches in flight. They commit under the next, and are sent again.

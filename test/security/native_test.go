@@ -118,7 +118,7 @@ func TestNativeDoorEnforcesRights(t *testing.T) {
 	c.expect("a handover", errorOf(alice.Handover(ctx, 0)), client.ErrDenied)
 	c.expect("removing a member", alice.RemoveMember(ctx, 3), client.ErrDenied)
 	c.expect("adding one", alice.AddMember(ctx, client.Member{ID: 9, Addr: "a:1", Peer: "a:2"}), client.ErrDenied)
-	c.expect("the admin's handover", errorOf(admin.Handover(ctx, 0)), nil)
+	c.eventually("the admin's handover works", func() bool { return errorOf(admin.Handover(ctx, 0)) == nil })
 	for _, request := range []wire.Message{
 		&wire.GroupRequest{ChangeGroup: wire.ChangeGroup{Name: "a.group", Delete: true}},
 		&wire.CatalogRequest{ID: 1, Group: "b.group"},

@@ -38,6 +38,7 @@ type injector struct {
 	mutex  sync.Mutex
 	down   map[wire.NodeID]bool
 	copied chan struct{} // Closed once the copies for old_disk exist.
+	turns  sync.Map      // A mutex for each node, held while a fault is done to it or undone.
 }
 
 func (r *run) newInjector() *injector {
@@ -86,6 +87,19 @@ func (in *injector) each(ids []wire.NodeID, do func(*local.Node) error) error {
 	return group.Wait()
 }
 
+// eachInTurn keeps two faults from acting on a node at once. Or one could kill it while another is still slowing it.
+func (in *injector) eachInTurn(f *fault, act func(*fault, *local.Node) error) error {
+	return in.each(f.targets, func(node *local.Node) error {
+		turn, _ := in.turns.LoadOrStore(node, new(sync.Mutex))
+		turn.(*sync.Mutex).Lock()
+		defer turn.(*sync.Mutex).Unlock()
+		if f.Slows() && !node.Running() {
+			return nil // Another fault killed it, and it will come back at full speed.
+		}
+		return act(f, node)
+	})
+}
+
 func (in *injector) play(ctx context.Context, f *fault) error {
 	r := in.run
 	if r.faultsByHand && f.Do != workload.Handover {
@@ -109,7 +123,7 @@ func (in *injector) play(ctx context.Context, f *fault) error {
 		f.undoing, f.undone = r.now(), r.now()
 		return nil
 	}
-	if err := in.each(f.targets, func(node *local.Node) error { return in.do(f, node) }); err != nil {
+	if err := in.eachInTurn(f, in.do); err != nil {
 		return err
 	}
 	until := r.measured.Until
@@ -120,7 +134,7 @@ func (in *injector) play(ctx context.Context, f *fault) error {
 		return nil
 	}
 	f.undoing = r.now()
-	err := in.each(f.targets, func(node *local.Node) error { return undo(f, node) })
+	err := in.eachInTurn(f, undo)
 	f.undone = r.now()
 	r.say("end of %s: replica %v", f.Do, f.targets)
 	in.mutex.Lock()
@@ -211,9 +225,6 @@ func (in *injector) do(f *fault, node *local.Node) error {
 }
 
 func undo(f *fault, node *local.Node) error {
-	if f.Slows() && !node.Running() {
-		return nil // Another fault killed it, and it will come back at full speed.
-	}
 	switch f.Do {
 	case workload.Pause:
 		return node.Resume()
@@ -224,8 +235,9 @@ func undo(f *fault, node *local.Node) error {
 	case workload.SlowNetwork:
 		return node.SlowNetwork(hostfault.Slowness{})
 	case workload.SlowCPU:
-		feed, _ := f.feeders.Load(node)
-		feed.(func())()
+		if feed, isStarved := f.feeders.Load(node); isStarved {
+			feed.(func())()
+		}
 		return nil
 	}
 	return node.Start()
