@@ -64,3 +64,26 @@ func TestAnEmptyMountPointDoesNotReviveAReplacedCluster(t *testing.T) {
 	mount()
 	run(t, "", "serve", "--config", old.ConfigPath).fails(1, "given up for dead", heir.Config.Cluster.String())
 }
+
+func TestAForcedRestartTakesNoEmptyMountPointForTheArchive(t *testing.T) {
+	c := startArchivedCluster(t, 1)
+	node := c.Node(1)
+	c.Kill()
+	unmount(t, node.Config.Archive.Dir)
+	force := []string{"force-restart", "--may-lose-acknowledged-appends", "--despite-damage"}
+	try := func() outcome {
+		return run(t, "", append(force, "--config", node.ConfigPath, "--seed", filepath.Join(t.TempDir(), "new.seed"))...)
+	}
+	try().fails(1, store.ErrOtherArchive.Error(), "Mount", "mark-archive")
+	if strays := localtest.Get(os.ReadDir(node.Config.Archive.Dir))(t); len(strays) > 0 {
+		t.Fatalf("beneath the mount point lie %v", strays)
+	}
+
+	run(t, "", "mark-archive", "--config", node.ConfigPath).done() // It is lost for good.
+	if said := try().done(); !strings.Contains(said, "may hold more than is kept") {
+		t.Errorf("the report does not warn of the archive: %s", said)
+	}
+	c.refound(c.salvage(node, force...), node)
+	c.appendLines(13, 13).done()
+	c.hasLines(13)
+}

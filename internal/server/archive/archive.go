@@ -7,6 +7,7 @@ package archive
 import (
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tideline/internal/core/storage/store"
@@ -20,7 +21,7 @@ func Open(settings config.Archive, objects disk.Objects) (store.Archive, error) 
 	case settings.S3 != nil:
 		return openBucket(*settings.S3, defaultPatience)
 	case settings.Dir != "":
-		return withTimeouts(directory{root: settings.Dir, objects: objects}, defaultPatience), nil
+		return withTimeouts(directory{root: settings.Dir, objects: objects, wasMarked: new(atomic.Bool)}, defaultPatience), nil
 	}
 	return nil, nil
 }

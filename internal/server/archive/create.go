@@ -10,12 +10,10 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
-	"path/filepath"
 
 	"github.com/minio/minio-go/v7"
 
 	"tideline/internal/core/storage/store"
-	"tideline/internal/server/disk"
 )
 
 // Create is a conditional put.
@@ -37,13 +35,10 @@ func (d directory) Create(name string, data []byte) error {
 	if err = cmp.Or(err, d.checkMounted()); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(target), disk.SharedDirectory); err != nil {
-		return err
-	}
 	partial := partialOf(target, rand.Text())
 	defer os.Remove(partial)
-	if err := d.objects.Write(partial, [][]byte{data}); err != nil {
-		return disk.Classify(err)
+	if err := d.writePartial(name, partial, [][]byte{data}); err != nil {
+		return err
 	}
 	if err := os.Link(partial, target); errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s: %w", target, store.ErrExists)

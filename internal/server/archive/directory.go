@@ -10,18 +10,25 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 
 	"tideline/internal/core/storage/store"
 	"tideline/internal/server/disk"
 )
 
-// syncFolder is a variable so that a test can make it fail.
-var syncFolder = disk.SyncPath
+// These are variables so that a test can bring about a fault there.
+var (
+	syncFolder  = disk.SyncPath
+	makeFolders = os.MkdirAll
+)
 
 // directory is an archive on a file system that all replicas share.
 type directory struct {
 	root    string
 	objects disk.Objects
+	// wasMarked says that a marker has been found there. A place that has none afterwards is the mount point.
+	wasMarked *atomic.Bool
 }
 
 // checkMounted never creates the root. If it is missing then most likely the shared file system is not mounted, and a
@@ -31,6 +38,47 @@ func (d directory) checkMounted() error {
 		return fmt.Errorf("the archive's directory must be created or mounted: %v", err)
 	}
 	return nil
+}
+
+func isMarker(name string) bool { return strings.HasPrefix(name, store.MarkerFolder+"/") }
+
+// found notes an object that is there. Whoever writes a log's bytes has first looked for a marker.
+func (d directory) found(name string) {
+	if d.wasMarked != nil && isMarker(name) {
+		d.wasMarked.Store(true)
+	}
+}
+
+// checkStillMarked keeps an object from being written beneath a mount point, where no erasure would find it.
+func (d directory) checkStillMarked(name string) error {
+	if d.wasMarked == nil || !d.wasMarked.Load() || isMarker(name) {
+		return nil
+	}
+	_, err := os.Stat(filepath.Join(d.root, store.MarkerFolder))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: it no longer has the folder %s, and may have been unmounted", store.ErrOtherArchive, store.MarkerFolder)
+	}
+	return err
+}
+
+// writePartial writes an object under a passing name. An open file stays on its file system, so the marker is looked for once more
+// before the first byte. The file must still be there then, or it was opened during a short unmount.
+func (d directory) writePartial(name, partial string, parts [][]byte) error {
+	if err := d.checkStillMarked(name); err != nil {
+		return err
+	}
+	if err := makeFolders(filepath.Dir(partial), disk.SharedDirectory); err != nil {
+		return err
+	}
+	return disk.Classify(d.objects.Write(partial, parts, func() error {
+		if err := d.checkStillMarked(name); err != nil {
+			return err
+		}
+		if _, err := os.Stat(partial); err != nil {
+			return fmt.Errorf("was the archive mounted all the while? %v", err)
+		}
+		return nil
+	}))
 }
 
 func (d directory) locate(name string) (string, error) {
@@ -45,14 +93,10 @@ func (d directory) Put(name string, parts ...[]byte) error {
 	if err = cmp.Or(err, d.checkMounted()); err != nil {
 		return err
 	}
-	parent := filepath.Dir(target)
-	if err := os.MkdirAll(parent, disk.SharedDirectory); err != nil {
-		return err
-	}
 	partial := partialOf(target, rand.Text())
 	defer os.Remove(partial)
-	if err := d.objects.Write(partial, parts); err != nil {
-		return disk.Classify(err)
+	if err := d.writePartial(name, partial, parts); err != nil {
+		return err
 	}
 	if err := os.WriteFile(doubtOf(target), nil, 0o660); err != nil {
 		return disk.Classify(err)
@@ -91,6 +135,7 @@ func (d directory) Sync(name string) error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	d.found(name)
 	return d.syncFolders(name)
 }
 
@@ -111,6 +156,8 @@ func (d directory) Get(name string, offset int64, length int) ([]byte, error) {
 	data, err := d.objects.Read(target, offset, length)
 	if err != nil {
 		err = cmp.Or(d.checkMounted(), err)
+	} else {
+		d.found(name)
 	}
 	return data, disk.Classify(disk.ClassifyRead(err))
 }

@@ -30,13 +30,17 @@ func deviceOf(info fs.FileInfo) uint64 {
 	return uint64(info.Sys().(*syscall.Stat_t).Dev)
 }
 
-// Write makes a new file whose content is durable.
-func (o Objects) Write(path string, data store.Parts) error {
+// Write makes a new file whose content is durable. It leaves that empty unless a check passes once it is open.
+func (o Objects) Write(path string, data store.Parts, check func() error) error {
 	var f file
 	if err := f.open(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, sharedFile, true); err != nil {
 		return err
 	}
-	return errors.Join(o.fill(&f, data), f.handle.Close())
+	err := check()
+	if err == nil {
+		err = o.fill(&f, data)
+	}
+	return errors.Join(err, f.handle.Close())
 }
 
 func (o Objects) fill(f *file, data store.Parts) error {

@@ -150,7 +150,7 @@ func (d *sharedDevice) uploadEach() {
 		r, path := d.replicas[1+segment%4], filepath.Join(d.archive, fmt.Sprint(segment))
 		objects := ObjectsBeside(r.path, r.scheduler.Lane(Archiving))
 		d.others.Go(func() {
-			d.check(objects.Write(path, d.frames(segmentFrames)))
+			d.check(objects.Write(path, d.frames(segmentFrames), func() error { return nil }))
 			var lanes sync.WaitGroup
 			for lane := range 8 {
 				lanes.Go(func() { d.read(objects, path, lane*2*largeBytes, 2*largeBytes) })

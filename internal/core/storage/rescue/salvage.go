@@ -59,6 +59,7 @@ type Salvage struct {
 	lastSuccession uint64 // The highest number of a record in the archive.
 	unrecordable   error  // Why that is not known.
 	recordedAs     recording
+	wrongPlace     error // Why the archive may not be the log's.
 
 	anchored   []store.Owner // Those of which the archive has an anchor.
 	haltedBy   string        // The Damage that ended a replay, if any.

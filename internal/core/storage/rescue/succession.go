@@ -95,7 +95,7 @@ func (s *Salvage) readSuccessions(archive store.Archive) (records []store.Succes
 }
 
 // Record says in the archive that a new cluster takes the place of the predecessors. It comes before Seed, and no earlier seed of
-// this log can be planted afterwards. The fresh ID is for an archive that has the log and no marker. A rehearsal takes no place.
+// this log can be planted afterwards. The fresh ID is for an archive that is older than markers. A rehearsal takes no place.
 func (s *Salvage) Record(archive store.Archive, cluster wire.ClusterID, fresh wire.ArchiveID) error {
 	if archive == nil || cluster.IsRehearsal() {
 		return nil
@@ -115,7 +115,7 @@ func (s *Salvage) Record(archive store.Archive, cluster wire.ClusterID, fresh wi
 	return nil
 }
 
-// identify marks no place that lacks the log, since a record beneath a mount point would never be seen.
+// identify needs a marker, or a place that may be given one, since a record beneath a mount point would never be seen.
 func (s *Salvage) identify(archive store.Archive, fresh wire.ArchiveID) (wire.ArchiveID, error) {
 	if reported := len(s.Damage); s.unrecordable != nil { // The archive may be back.
 		if s.findPredecessors(archive); len(s.Damage) > reported {
@@ -125,10 +125,8 @@ func (s *Salvage) identify(archive store.Archive, fresh wire.ArchiveID) (wire.Ar
 	if s.unrecordable != nil {
 		return 0, s.unrecordable
 	}
-	if log := s.State; log.Archived > log.Deleted {
-		if _, err := archive.Get(store.ArchiveName(log.History, log.Archived-1), 0, 0); err == nil {
-			return store.MarkArchive(archive, fresh)
-		}
+	if mayMark(archive, s.State) {
+		return store.MarkArchive(archive, fresh)
 	}
 	return store.FindMarker(archive)
 }

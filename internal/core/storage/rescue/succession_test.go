@@ -168,8 +168,12 @@ func TestASeedIsPlantedOnlyBesideItsRecord(t *testing.T) {
 func TestAForcedRestartRecordsNothingBeneathAMountPoint(t *testing.T) {
 	s := newSite(t, disk.NewArchive(1), 0)
 	s.die()
+	salvage := s.fromSurvivor(0)
 	s.archive = disk.NewBareArchive(1)
-	if err := s.fromSurvivor(0).Record(s.archive, 77, 1); !errors.Is(err, store.ErrOtherArchive) || len(s.archive.Names()) > 0 {
+	if _, err := FromSurvivors(s.wreck(s.id, 0)); !errors.Is(err, store.ErrOtherArchive) {
+		t.Errorf("the salvage gave %v", err)
+	}
+	if err := salvage.Record(s.archive, 77, 1); !errors.Is(err, store.ErrOtherArchive) || len(s.archive.Names()) > 0 {
 		t.Errorf("it gave %v, and left %q", err, s.archive.Names())
 	}
 }

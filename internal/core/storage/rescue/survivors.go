@@ -20,7 +20,8 @@ type Wreck struct {
 	Archive store.Archive // Nil if there is none.
 	// SetAside, if not nil, is given the stranded frames to keep. Only then can the seed be planted over them.
 	SetAside func(wire.Frame)
-	// RefillArchive allows segments to be put back in an archive that has none of the log. Most likely it is the wrong one.
+	// RefillArchive allows segments to be put back in an archive that has none of the log, or is not the one that the log adopted.
+	// Most likely it is the wrong one, so that is still reported.
 	RefillArchive bool
 	// TrustUnchecked allows a segment to be put back, or two sources to be joined, though nothing shows that they are the same log.
 	TrustUnchecked bool
@@ -134,13 +135,23 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 
 // mendedLog is longestLog once the archive's holes are filled. With each one the archive's log may reach further, and show more.
 func (w Wreck) mendedLog(survivors []survivor) (*Salvage, *shelf, error) {
-	earlier := new(Salvage)
+	earlier, unmarked := new(Salvage), checkMarked(w.Archive) // First, since it may be mounted once it has been found empty.
 	for {
 		best, shelf, err := w.longestLog(survivors)
 		if err != nil {
 			return nil, nil, err
 		}
 		best.PutBack, best.PutBackUnchecked = earlier.PutBack, earlier.PutBackUnchecked
+		if unmarked != nil && !mayMark(w.Archive, best.State) {
+			return nil, nil, unmarked
+		}
+		best.wrongPlace = cmp.Or(earlier.wrongPlace, w.checkAdopted(best.State), best.wrongPlace) // Uploads do not make it the right one.
+		if best.wrongPlace != nil {
+			best.damaged("the log's own archive may hold more than is kept: %v", best.wrongPlace)
+			if !w.RefillArchive {
+				return best, shelf, nil
+			}
+		}
 		if shelf != nil && earlier.PutBack == 0 {
 			err = best.checkBeforeUploads(survivors)
 		}
@@ -209,7 +220,9 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 			log.Hashes.Tree = archived.State.Hashes.Tree
 			best.roots = archived.roots
 		}
-	case isEmpty && (log.Archived <= log.Deleted || w.RefillArchive || shelf.end() > 0):
+	case isEmpty && (log.Archived <= log.Deleted || shelf.end() > 0):
+	case isEmpty && w.RefillArchive:
+		best.wrongPlace = archiveErr
 	case archiveErr != nil:
 		best.damaged("the archive, which may hold more than is kept, could not be used: %v", archiveErr)
 		if shelf != nil && errors.Is(archiveErr, store.ErrDamaged) {
