@@ -72,9 +72,8 @@ func (c *Conn) takeResult(s *submission, result *wire.Result) {
 		// No error code would make the client leave this connection. See wire.RetryHints.ConnectedAt.
 		c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, result.Detail))
 	}
-	if result.Code == wire.Unavailable && s.Idempotent && c.client.PausesAfterRefusal() && !c.mayCloseInsteadOfFirstAnswer() {
-		// This node is stopping, and the next connection is forwarded by the watchdog. See journal/H8b-a-rolling-restart.md.
-		c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, result.Detail))
+	if s.Idempotent {
+		c.hangUpIfRefusalCostsMore(result)
 	}
 	c.observeWrite(s.ArrivedAt, result)
 	switch {
@@ -118,4 +117,12 @@ func (c *Conn) shouldResubmit(s *submission, code wire.Code) bool {
 	}
 	overtookAResubmission := code == wire.SequenceGap && c.resubmitted != s.resubmittedBefore
 	return code == wire.Unknown || code == wire.NotLeader || overtookAResubmission
+}
+
+// hangUpIfRefusalCostsMore takes the result of a batch that is safe to send again. If this node is stopping, the next connection is
+// forwarded by the watchdog. See journal/H8b-a-rolling-restart.md.
+func (c *Conn) hangUpIfRefusalCostsMore(result *wire.Result) {
+	if result.Code == wire.Unavailable && c.client.PausesAfterRefusal() && !c.mayCloseInsteadOfFirstAnswer() {
+		c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, result.Detail))
+	}
 }

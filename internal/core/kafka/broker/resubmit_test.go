@@ -101,3 +101,21 @@ func TestAStoppingNodeHangsUpOnlyWhereARefusalWouldCostMore(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoppingNodeHangsUpOnFranzGoInATransactionToo(t *testing.T) {
+	for software, hangsUp := range map[string]bool{"kgo": true, "apache-kafka-java": false} {
+		conversation, batch := New(Config{Node: 2}), wire.NewBatch(wire.Record{})
+		conversation.client.Recognize(software)
+		const attributesAt, transactional = 22, 0x10
+		batch[attributesAt] |= transactional
+		batch.Mark(wire.Producer{ID: 1})
+		conversation.FromClient(0, protocol.Request{Body: &kmsg.ProduceRequest{Version: 9, Acks: -1, TransactionID: new("x"),
+			Topics: []kmsg.ProduceRequestTopic{{Topic: "t", Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch}}}},
+		}})
+		sent := conversation.Flush(0).ToReplica
+		conversation.FromReplica(0, &wire.Result{ID: sent[len(sent)-1].(*wire.AppendRequest).ID, Code: wire.Unavailable})
+		if effects := conversation.Flush(0); (effects.HangUp != nil) != hangsUp || (len(effects.ToClient) == 0) != hangsUp {
+			t.Errorf("%s: it answered %v, and hung up with %v", software, effects.ToClient, effects.HangUp)
+		}
+	}
+}

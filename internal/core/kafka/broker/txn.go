@@ -158,6 +158,7 @@ func (c *txnDesk) stage(x *exchange, request *kmsg.ProduceRequest, part wire.Str
 		resubmittedBefore, staging := c.resubmitted, &wire.AppendRequest{ToTopic: true}
 		staging.Batches, staging.Rider = []wire.StreamBatch{part}, &wire.Rider{Txn: &wire.TxnRider{TxnRef: ref}}
 		c.write(x, staging, func(result *wire.Result) {
+			c.hangUpIfRefusalCostsMore(result)
 			c.observeWrite(arrivedAt, result)
 			if result.Code == wire.Busy && result.Sequence != 0 {
 				c.presences.of(ref.Name).refuse(sent, uint64(result.Sequence), c.now)
