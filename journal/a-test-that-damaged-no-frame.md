@@ -18,4 +18,6 @@ Two more kinds of luck were in it, though neither was seen to fail it:
 - `give-up --relays` gives each node a second to answer. The test asks again if the command says that the relay did not.
 - The archive's scrubber rests for 50 s between passes, and the test had one bound of two minutes for all its waits. Those from the damage on now have their own.
 
+A third did fail it, in 1 of 32 later runs: the 12 MB that it appends first took over the command's default 10 s. That step now has two minutes, as have the larger ones in `test/disposal_test.go`.
+
 The product is unchanged, so this costs nothing.

@@ -64,7 +64,7 @@ func archiveNothing(settings *config.Config) {
 func besideUnnoticedDamage(t *testing.T) (c cluster, isDamaged func() bool) {
 	const segments = 48
 	c = cluster{localtest.Start(t, local.Options{Replicas: 2, Configure: archiveNothing}), t}
-	c.command(strings.Repeat(strings.Repeat("x", 64<<10)+"\n", 16*(segments+16)), "append", "--stream", "s").done()
+	c.command(strings.Repeat(strings.Repeat("x", 64<<10)+"\n", 16*(segments+16)), "append", "--stream", "s", "--timeout", "2m").done()
 	var paths []string
 	for segment := wire.Segment(1); segment < segments; segment += 6 {
 		paths = append(paths, filepath.Join(c.Node(1).Config.DataDir, store.SegmentName(segment)))
@@ -98,7 +98,7 @@ func TestStatusDoesNotLetTheLastGoodDiskGoAfterARemovalThatDidNotWait(t *testing
 
 func TestACopyIsNotCalledSoundIfAnOpenFileOfItWasRemoved(t *testing.T) {
 	c := cluster{localtest.Start(t, local.Options{Replicas: 2, Configure: archiveNothing}), t}
-	c.command(strings.Repeat(strings.Repeat("x", 64<<10)+"\n", 64), "append", "--stream", "s").done()
+	c.command(strings.Repeat(strings.Repeat("x", 64<<10)+"\n", 64), "append", "--stream", "s", "--timeout", "2m").done()
 	stays := c.Node(1)
 	path := filepath.Join(stays.Config.DataDir, store.SegmentName(1))
 	must(t, os.Remove(path))

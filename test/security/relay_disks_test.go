@@ -78,7 +78,7 @@ func refuseToGiveUp(t *testing.T, relayHasGap bool) {
 		rand.Read(value)
 		lines.WriteString(hex.EncodeToString(value) + "\n")
 	}
-	if code, said := command(lines.String(), "append", "--stream", "s"); code != 0 {
+	if code, said := command(lines.String(), "append", "--stream", "s", "--timeout", "2m"); code != 0 {
 		t.Fatal(said)
 	}
 	c.eventually("the relay is whole", func() bool {
