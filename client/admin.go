@@ -57,6 +57,12 @@ type ChangeOption int
 // can see to that. See journal/12-strict-growth.md.
 const MayForkIfOldDisksReturn ChangeOption = 1
 
+// CheckOtherCopies has RemoveMember first wait until a voter that stays has read from its disk all of the log that is not
+// archived, and repaired any damage, while the replica that leaves can still supply those repairs. If that voter is removed
+// meanwhile, it waits for another. If none can, the error matches ErrNoOtherCopy. It is off because a stolen key must be revoked
+// at once, and the check can take hours. Pass it otherwise. See journal/t-ops-1-two-removals-at-once.md.
+const CheckOtherCopies ChangeOption = 2
+
 // AddMember returns once the replica has joined as a learner. The leader gives it a vote when it has caught up, which
 // Status shows. Repeating the call does no harm.
 func (c *Client) AddMember(ctx context.Context, m Member, options ...ChangeOption) error {
@@ -83,6 +89,9 @@ func (c *Client) Introduce(ctx context.Context, member, to int) error {
 func (c *Client) RemoveMember(ctx context.Context, id int, options ...ChangeOption) error {
 	if err := checkNodeIDs(id); err != nil {
 		return err
+	}
+	if slices.Contains(options, CheckOtherCopies) {
+		return c.removeBesideSoundCopy(ctx, wire.NodeID(id), options)
 	}
 	return c.changeMembers(ctx, &wire.MemberRequest{Remove: wire.NodeID(id)}, options)
 }

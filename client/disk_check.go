@@ -11,29 +11,57 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// AwaitOtherCopy waits until some voter other than the given replica has read from its disk all of the log that is not archived,
-// and repaired any damage. Call it before RemoveMember, while the replica that leaves can still supply those repairs.
-func (c *Client) AwaitOtherCopy(ctx context.Context, leaving int) error {
+// ErrNoOtherCopy matches a removal with CheckOtherCopies that changed nothing, since no voter that stays was found sound.
+var ErrNoOtherCopy = errors.New("no other copy was found sound")
+
+// removeBesideSoundCopy names its witness to the leader, which alone can tell that no other removal has taken that one away.
+func (c *Client) removeBesideSoundCopy(ctx context.Context, id wire.NodeID, options []ChangeOption) error {
+	for leaving := []wire.NodeID{id}; ; {
+		witness, err := c.awaitSoundVoter(ctx, leaving)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrNoOtherCopy, err)
+		}
+		if witness == 0 {
+			return &Error{Detail: "no voter would remain, and so no majority", reason: ErrUnsafe}
+		}
+		err = c.changeMembers(ctx, &wire.MemberRequest{Remove: id, Witness: witness}, options)
+		// An earlier try that went unanswered named the same witness, so this answer settles it too.
+		if failed, ok := errors.AsType[*Error](err); !ok || failed.reason != ErrConditionFailed {
+			return err
+		}
+		leaving = append(leaving, witness)
+	}
+}
+
+// awaitSoundVoter returns the first voter, of those that are not leaving, whose copy is found sound, or 0 if all are leaving.
+func (c *Client) awaitSoundVoter(ctx context.Context, leaving []wire.NodeID) (wire.NodeID, error) {
 	first, err := c.ReplicaStatus(ctx, 0)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	staying := slices.DeleteFunc(first.Members, func(member Member) bool { return member.ID == leaving || member.Learner })
+	staying := slices.DeleteFunc(first.Members, func(member Member) bool {
+		return member.Learner || slices.Contains(leaving, wire.NodeID(member.ID))
+	})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcomes := make(chan error, len(staying))
+	type outcome struct {
+		voter wire.NodeID
+		err   error
+	}
+	outcomes := make(chan outcome, len(staying))
 	for _, member := range staying {
-		go func() { outcomes <- c.checkDisk(ctx, wire.NodeID(member.ID), first.commit) }()
+		voter := wire.NodeID(member.ID)
+		go func() { outcomes <- outcome{voter, c.checkDisk(ctx, voter, first.commit)} }()
 	}
 	var failures []error
 	for range staying {
-		err := <-outcomes
-		if err == nil {
-			return nil // The others go on, and can repair from this one.
+		checked := <-outcomes
+		if checked.err == nil {
+			return checked.voter, nil // The others go on, and can repair from this one.
 		}
-		failures = append(failures, err)
+		failures = append(failures, checked.err)
 	}
-	return errors.Join(failures...)
+	return 0, errors.Join(failures...)
 }
 
 // checkDisk waits until a replica's copy is sound, and reaches a position.

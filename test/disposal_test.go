@@ -1,10 +1,14 @@
 package test
 
 import (
+	"context"
+	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -102,12 +106,71 @@ func TestACopyIsNotCalledSoundIfAnOpenFileOfItWasRemoved(t *testing.T) {
 	stays := c.Node(1)
 	path := filepath.Join(stays.Config.DataDir, store.SegmentName(1))
 	must(t, os.Remove(path))
-	if c.client(client.Config{Timeout: 2 * time.Second}).AwaitOtherCopy(t.Context(), 2) == nil {
-		t.Fatal("the copy is called sound")
+	err := c.client(client.Config{Timeout: 2 * time.Second}).RemoveMember(t.Context(), 2, client.CheckOtherCopies)
+	if !errors.Is(err, client.ErrNoOtherCopy) {
+		t.Fatalf("the copy is called sound, and the removal ends with %v", err)
 	}
 	stays.Kill()
 	c.start(stays)
 	c.command("", "member", "remove", "2").done()
-	_, err := os.Stat(path)
+	_, err = os.Stat(path)
 	must(t, err)
+}
+
+// heldRemovals is a connection that shows each removal to a function before it sends it.
+type heldRemovals struct {
+	net.Conn
+	before func(*wire.MemberRequest)
+}
+
+func (c heldRemovals) Write(data []byte) (int, error) {
+	for rest := data; len(rest) >= wire.MessageHeaderBytes; {
+		length, err := wire.MessageLength(rest)
+		if err != nil || length > len(rest) {
+			break
+		}
+		message, _ := wire.Decode(rest[:length])
+		if removal, ok := message.(*wire.MemberRequest); ok {
+			c.before(removal)
+		}
+		rest = rest[length:]
+	}
+	return c.Conn.Write(data)
+}
+
+func TestARemovalWhoseWitnessIsRemovedFirstWaitsForAnother(t *testing.T) {
+	c := cluster{localtest.Start(t, local.Options{Replicas: 3, Configure: archiveNothing}), t}
+	c.command("a\n", "append", "--stream", "s").done()
+	var mu sync.Mutex
+	var first, last int
+	rival, ctx := c.client(client.Config{}), patient(t)
+	remove := func(log *client.Client, id int, options ...client.ChangeOption) (err error) {
+		for err = client.ErrUnsafe; errors.Is(err, client.ErrUnsafe) && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			err = log.RemoveMember(ctx, id, options...) // On a starved machine a voter can be out of touch for a moment.
+		}
+		return err
+	}
+	before := func(removal *wire.MemberRequest) {
+		mu.Lock()
+		defer mu.Unlock()
+		if last = int(removal.Witness); first == 0 {
+			first = last
+			if err := remove(rival, first); err != nil {
+				t.Errorf("removing the witness, replica %d: %v", first, err)
+			}
+		}
+	}
+	held := c.client(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		if err != nil {
+			return nil, err
+		}
+		return heldRemovals{conn, before}, nil
+	}})
+	must(t, remove(held, 1, client.CheckOtherCopies))
+	mu.Lock()
+	defer mu.Unlock()
+	if first == 0 || last == first {
+		t.Fatalf("replica 1 was removed by the copy of replica %d, which had left", last)
+	}
 }

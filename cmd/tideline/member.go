@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -81,12 +82,7 @@ func newMemberRemoveCommand() *cobra.Command {
 				return err
 			}
 			return cluster.with(func(log *client.Client) error {
-				if !noWait {
-					if err := awaitOtherCopy(command, log, id); err != nil {
-						return err
-					}
-				}
-				if err := log.RemoveMember(command.Context(), id, change.options()...); err != nil {
+				if err := removeMember(command, log, id, noWait, change.options()); err != nil {
 					return err
 				}
 				fmt.Fprintf(command.OutOrStdout(), "replica %d is not a member now\n", id)
@@ -103,13 +99,17 @@ func newMemberRemoveCommand() *cobra.Command {
 	return command
 }
 
-func awaitOtherCopy(command *cobra.Command, log *client.Client, id int) error {
-	fmt.Fprintln(command.ErrOrStderr(), "the other voters are checking their copies of what is not archived")
-	if err := log.AwaitOtherCopy(command.Context(), id); err != nil {
+func removeMember(command *cobra.Command, log *client.Client, id int, noWait bool, options []client.ChangeOption) error {
+	if !noWait {
+		fmt.Fprintln(command.ErrOrStderr(), "the other voters are checking their copies of what is not archived")
+		options = append(options, client.CheckOtherCopies)
+	}
+	err := log.RemoveMember(command.Context(), id, options...)
+	if errors.Is(err, client.ErrNoOtherCopy) {
 		return fmt.Errorf("nothing was changed, since replica %d may have the last good copy of some entries. "+
 			"To remove it anyway, add --no-wait and keep its disk: %w", id, err)
 	}
-	return nil
+	return err
 }
 
 // reportKey says whether a removed replica's key still opens any node.

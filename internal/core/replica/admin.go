@@ -63,6 +63,8 @@ func (r *router) changeMembers(request *wire.MemberRequest) state.Decision {
 	switch add := request.Add; {
 	case (add.ID == 0) == (request.Remove == 0):
 		return refuse(wire.Invalid, "a membership change either adds one replica or removes one")
+	case add.ID == 0 && lacksWitness(request, r.node.Log().Membership()):
+		return refuse(wire.ConditionFailed, fmt.Sprintf("replica %d, whose copy was found sound, would not be a voter", request.Witness))
 	case add.ID == 0:
 		err = r.node.RemoveMember(request.Remove, request.MayFork)
 	case !add.HasAddresses():
@@ -77,6 +79,12 @@ func (r *router) changeMembers(request *wire.MemberRequest) state.Decision {
 		return refuse(wire.Unsafe, err.Error())
 	}
 	return state.Decision{}
+}
+
+// lacksWitness goes by the latest membership, committed or not. A removal that is done needs no witness, so a retry succeeds.
+func lacksWitness(request *wire.MemberRequest, membership wire.Membership) bool {
+	_, isMember := membership.Find(request.Remove)
+	return isMember && request.Witness != 0 && !membership.Without(request.Remove).IsVoter(request.Witness)
 }
 
 // giveUp may use the reserve, since a loss stops the archiving that would free a full disk. The operator has asked the other

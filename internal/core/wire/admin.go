@@ -90,6 +90,9 @@ type MemberRequest struct {
 	Remove NodeID
 	// MayFork is the operator's word that no removed replica will start again, and no disk be rolled back to before now.
 	MayFork bool
+	// Witness, if it is set, has a copy that the caller found sound. Remove is refused, as ConditionFailed, unless that replica
+	// still votes. Else each of two removals could rest on the copy that the other takes away.
+	Witness NodeID
 }
 
 func (r *StatusRequest) Fields(c *Codec) {
@@ -153,5 +156,12 @@ func (r *MemberRequest) Fields(c *Codec) {
 	r.code(c)
 	r.Add.Fields(c)
 	Uint(c, &r.Remove)
-	c.Bool(&r.MayFork)
+	terms := uint64(r.Witness) << 1 // With no witness, this number is the flag's one byte.
+	if r.MayFork {
+		terms |= 1
+	}
+	if Uint(c, &terms); c.decoding {
+		r.Witness, r.MayFork = NodeID(terms>>1), terms&1 != 0
+		c.Require(uint64(r.Witness) == terms>>1)
+	}
 }

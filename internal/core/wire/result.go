@@ -29,6 +29,7 @@ const (
 	// number that may have been saved under it.
 	ClientRetired
 	// ConditionFailed refuses a conditional append. Result.Stream and Result.Offset give the true next offset.
+	// It also refuses a MemberRequest whose Witness has left.
 	ConditionFailed
 	// TooLarge refuses an entry, append or message over its limit.
 	TooLarge
