@@ -19,8 +19,14 @@ It is now hunted with that defence off, in the scenario `new-streams-beside-slow
 ## "Seed 518 fails with no bug planted: a run ends"
 
 That seed takes 40 s of processor time, which was just the hunt's limit. So a slow seed could have passed for a catch, had it taken 39 s without a bug and 41 s with it.
-That limit is now two minutes.
+That limit is now two minutes. It had happened: four bugs of the Kafka door were "caught" by seed 13, which takes 35 s with no bug. With the new limit, real checks catch them after 16 to 53 seeds.
+Of nine others that were caught as endless, seven now end, at a real check.
 
 The sweep had its own limit, of ten minutes by the clock. But `make test` gives the sweep only idle cycles, so a busy machine could fail a sound seed.
 Both now use `sweep.RunWithin`, which wants the processor time to have passed the limit too. An endless loop still fails
 (`TestARunThatLoopsIsStuck`), and a run that only waits does not (`TestARunThatWaitsForAProcessorIsNotStuck`).
+
+## A third job failed, and was not named
+
+CI's excerpt showed two of its three failed jobs, and only one failed test. The stale seeds had doubled the work that shares the idle cycles, so I guess that the third was the sweep, as above, or `go test`'s 30 minutes for the tests in virtual time.
+Neither was reproduced. On a busier machine those tests had run for 19 minutes when I stopped them. They now have 80.
