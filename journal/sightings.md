@@ -34,3 +34,8 @@ These were seen, are not explained, and have no test that is expected to fail. T
 - On a starved machine an 8 MiB append over HTTP, without an ID, can end as unknown with no election. That failed `TestHTTPRefusesBadRequestsBeforeTheLog` in [3 of 132 such runs](fault-tests-in-a-row.md#two-http-tests-on-a-crowded-machine) under the race detector, one of them at `e42393b`.
 - `TestReplaceEveryMember` once failed, and [has passed over 70 times since](fault-tests-in-a-row.md). `TestClientKafkaJS` [fails on a starved machine](H8b-default-clients.md#the-tail-of-the-tests), and so can the tests of Java and of Kafka's tools.
 - The kafkajs tests of lost answers once all failed within seconds, and their output was not kept. They then [passed 24 times each](changed-tests.md#the-tests-of-kafkajss-lost-answers).
+
+## 2027-01-10: sarama beside a deaf door
+
+`TestSarama` failed once in a whole check at 44d88618, under the race detector, while other clusters shared its cores: 4.86 s after the leader's door went deaf, where it allows 4.7.
+In 124 further runs, up to ten at a time on a busy machine, the longest such pause was 4.15 s. I guess that the load stretched its usual worst of 3.7 s. That was not traced, and nothing was changed.

@@ -20,5 +20,18 @@
 
 A sync costs nothing on tmpfs, so this hides most of the seal's price. N62's entry has that, on a disk, at a tenth of the rate. The whole job has not been run on a disk since. Nor were [tickets](tickets.md) timed, which appends do not take.
 
-**Later fixes** have not been timed. Those after 8cebabb8 together took a lone append, with the idle work around it, from 81,764 statements to 82,605. Its budget in `test/cost` rose from 82,000 to 83,000 for that.
+**Later fixes,** by the same method. Every audit passed.
+
+| run | commit | cores that the host withheld | saved a second | append p50 | p99 | delivery p99 | refused |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 59dc9c7f | 1.0 | 149,969 | 6.3 | 28 | 64 | 0 |
+| 2 | 0b7a7e3a | 1.0 | 149,930 | 6.4 | 17 | 37 | 0 |
+| 3 | 59dc9c7f | 13.8 | 114,609 | 569 | 46,070 | 46,530 | 1,950 |
+| 4 | 0b7a7e3a | 17.7 | 90,823 | 10,580 | never | 79,500 | 14,693 |
+| 5 | 59dc9c7f | 12.8 | 116,982 | 718 | 54,000 | 56,330 | 865 |
+| 6 | 0b7a7e3a | 9.8 | 149,968 | 60 | 234 | 352 | 0 |
+
+Only the first two had like hosts, and they show no cost. Both commits fall behind once the host withholds 13 cores or more. In run 4, 971,040 appends were never saved. The job has no trims, erasures or transactions, so it times none of their fixes.
+
+The fixes from 8cebabb8 to 4e4c1647 together took a lone append, with the idle work around it, from 81,764 statements to 82,605. Its budget in `test/cost` rose from 82,000 to 83,000 for that.
 Which fix costs what was not traced. A shortcut in the survey of seats saved only 14, and was left out.

@@ -3,6 +3,7 @@ package test
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -141,4 +142,24 @@ func TestToTrimWhatIsErasedStopsNoNewJob(t *testing.T) {
 	}
 	localtest.Get(log.Trim(patient(t), "s", 3))(t)
 	a.call(node, "GET /v1/read?cursor=new&stream=s", "").is(410)
+}
+
+func TestATrimBesideAnErasedEntryStillStopsAJobOnceBothAreCollected(t *testing.T) {
+	c := startCluster(t)
+	log, a, node := c.client(client.Config{}), c.api(), c.leader()
+	erase := func(stream string) {
+		var erasure struct{ Erasure uint64 }
+		a.call(node, "POST /v1/erase/"+stream+"?from_offset=1&until_offset=2", "").is(200).decode(&erasure)
+		localtest.Must(t, log.AwaitErasure(patient(t), erasure.Erasure, nil))
+	}
+	for _, stream := range []string{"s", "other"} {
+		localtest.Get(log.Append(patient(t), slices.Repeat([]client.Record{{Stream: stream}}, 3)...))(t)
+	}
+	erase("s")
+	localtest.Get(log.SetCursor(patient(t), "old", 0))(t)
+	localtest.Get(log.Trim(patient(t), "s", 1))(t)
+	localtest.Get(log.SetCursor(patient(t), "new", 0))(t)
+	erase("other")
+	a.call(node, "GET /v1/read?cursor=old&stream=s", "").is(410)
+	a.call(node, "GET /v1/read?cursor=new&stream=s", "").is(200, `"offset":2`)
 }

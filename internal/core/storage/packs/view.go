@@ -123,7 +123,7 @@ func (t *traversal) forward(p index.Pointer, after index.Place) (block index.Poi
 	case isFreed:
 		return block, t.offer(ItemOf(p).Removed(wire.CauseTrimmed)), nil
 	case p.Length == 0: // See index.Regathering.
-		return block, t.offer(gapOver(p, after).Removed(t.whyFreed(p.End))), nil
+		return block, t.offerFreed(gapOver(p, after)), nil
 	}
 	finder := &t.forwards
 	finder.Base = t.Whole
@@ -141,16 +141,31 @@ func (t *traversal) forward(p index.Pointer, after index.Place) (block index.Poi
 			return block, false, err
 		}
 		part := original.Part(int(at-original.First), int(min(found.End.Index, p.End.Index)-at))
-		if part.At, part.Length, part.Digest, part.Excess = found.At, found.Length, found.Digest, found.Excess; found.IsGap() {
-			part = part.Removed(t.whyFreed(part.End))
-			if found.Cause == wire.CauseLost {
-				part.Cause = found.Cause
-			}
+		part.At, part.Length, part.Digest, part.Excess = found.At, found.Length, found.Digest, found.Excess
+		switch at = part.End.Index; {
+		case !found.IsGap():
+			t.offer(part)
+		case found.Cause == wire.CauseLost:
+			t.offer(part.Removed(wire.CauseLost))
+		default:
+			t.offerFreed(part)
 		}
-		at = part.End.Index
-		t.offer(part)
 	}
 	return block, !t.stopped, nil
+}
+
+// offerFreed takes a gap that a collection has left. What it has below the stream's start is offered apart, since a reader may pass
+// an erasure and not a trim. If the gap has several batches, that part reaches as far as it might have.
+func (t *traversal) offerFreed(gap Item) (more bool) {
+	if gap.FirstOffset < t.Start && t.Start < gap.End.Offset {
+		trimmed := gap.Removed(wire.CauseTrimmed)
+		trimmed.End.Index, trimmed.End.Offset = gap.End.Index-wire.Index(gap.End.Offset-t.Start), t.Start
+		if !t.offer(trimmed) {
+			return false
+		}
+		gap.First, gap.FirstOffset = trimmed.End.Index, t.Start
+	}
+	return t.offer(gap.Removed(t.whyFreed(gap.End)))
 }
 
 // whyFreed is the cause of a gap that a collection has left above the stream's start. Only a base that is now lost could tell
