@@ -39,3 +39,14 @@ These were seen, are not explained, and have no test that is expected to fail. T
 
 `TestSarama` failed once in a whole check at 44d88618, under the race detector, while other clusters shared its cores: 4.86 s after the leader's door went deaf, where it allows 4.7.
 In 124 further runs, up to ten at a time on a busy machine, the longest such pause was 4.15 s. I guess that the load stretched its usual worst of 3.7 s. That was not traced, and nothing was changed.
+
+## 2027-01-10: leads from the last independent tests
+
+None of these has a test or a fix.
+
+- **mark-1.** A running cluster's archive lost its marker. `mark-archive` said that the replicas need no restart, but archiving stayed stalled. `status` named the cure. One run.
+- **abort-1.** The coordinator was killed while librdkafka 2.16's AddPartitionsToTxn was on its way, and its abort then got a fatal `INVALID_TXN_STATE`. Traced once, and seen more often, never without a fault. No record was wrong. Apache Kafka may do the same, and was not tried.
+- A franz-go transaction took 7.9 s beside an orderly stop, and a new plain producer 5.5 s, both on a busy machine. Neither was traced.
+- Three reads by a prefix, of cursors beyond 0, got a needless "gone" under `delete_old`, among some 29,000 reads. Not traced.
+- Offsets of an idle group had not left memory after six minutes, so reading them back from the files was not tried on real processes.
+- Builds of 8cebabb8 and of later commits both call their protocol 9, and cannot form one cluster. Neither was released.
