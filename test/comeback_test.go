@@ -15,6 +15,7 @@ import (
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 func strictly(strict bool) func(*config.Config) {
@@ -293,7 +294,7 @@ func survivorFarBehind(t *testing.T, strict bool) {
 	load.notices(straggler, notice.SnapshotInstalled)
 	load.whole(straggler)
 
-	eventually(t, "the straggler takes over", func() bool { return load.command("", "handover", "--to", idOf(straggler)).code == 0 })
+	localtest.HandOver(t, load.Cluster, straggler, func(to *local.Node) bool { return load.command("", "handover", "--to", idOf(to)).code == 0 })
 	again, err := load.client(client.Config{ClientID: "billing"}).AppendBatch(t.Context(), batch)
 	repeat := first
 	repeat.Repeat = true

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bufio"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -94,27 +95,60 @@ func TestTheRestartCommandStopsAtTrouble(t *testing.T) {
 	}
 }
 
-// Ctrl-C goes to the whole process group of the command that called the script.
-func TestAReplicaOutlivesAnInterruptOfWhoeverRestartedIt(t *testing.T) {
+// restartOne prepares deploy/restart-one for a lone replica that is down.
+func restartOne(t *testing.T) (c cluster, script *exec.Cmd, pidFile string) {
 	t.Parallel()
-	c := cluster{localtest.Start(t, local.Options{Replicas: 1}), t}
+	c = cluster{localtest.Start(t, local.Options{Replicas: 1}), t}
 	node := c.Node(1)
 	node.Kill()
-	script := exec.Command("../deploy/restart-one", node.ConfigPath)
+	script = exec.Command("../deploy/restart-one", node.ConfigPath)
 	programs := t.TempDir()
 	must(t, os.Symlink(localtest.Binary(t), filepath.Join(programs, "tideline")))
 	script.Env = append(os.Environ(), "PATH="+programs+":"+os.Getenv("PATH"))
 	script.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	must(t, script.Run())
-	pidFile := strings.TrimSuffix(node.ConfigPath, ".toml") + ".pid"
+	return c, script, strings.TrimSuffix(node.ConfigPath, ".toml") + ".pid"
+}
+
+// adopt gives the ID of the replica that the script started, and kills it when the test ends.
+func adopt(t *testing.T, pidFile string) int {
 	text, err := os.ReadFile(pidFile)
 	must(t, err)
 	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
 	must(t, err)
-	defer exec.Command("flock", pidFile, "true").Run()
-	defer syscall.Kill(pid, syscall.SIGKILL)
+	t.Cleanup(func() {
+		syscall.Kill(pid, syscall.SIGKILL)
+		exec.Command("flock", pidFile, "true").Run()
+	})
+	return pid
+}
+
+// Ctrl-C goes to the whole process group of the command that called the script.
+func TestAReplicaOutlivesAnInterruptOfWhoeverRestartedIt(t *testing.T) {
+	c, script, pidFile := restartOne(t)
+	must(t, script.Run())
+	pid := adopt(t, pidFile)
 	c.appendLines(1, 1).done()
 	if group, err := syscall.Getpgid(pid); err != nil || group == script.Process.Pid {
 		t.Errorf("the replica is in the process group %d, and its caller in %d: %v", group, script.Process.Pid, err)
+	}
+}
+
+// The test holds the lock, as the watchdog of a replica that has gone does, until the script has failed to signal that replica.
+func TestAReplicaThatIsStartedJustAfterACrashCanBeRestarted(t *testing.T) {
+	const noProcess = "2147483647\n"
+	c, script, pidFile := restartOne(t)
+	must(t, os.WriteFile(pidFile, []byte(noProcess), 0o644))
+	lock := localtest.Get(os.Open(pidFile))(t)
+	defer lock.Close()
+	must(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	complaints := bufio.NewReader(localtest.Get(script.StderrPipe())(t))
+	must(t, script.Start())
+	localtest.Get(complaints.ReadString('\n'))(t)
+	must(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_UN))
+	must(t, script.Wait())
+	adopt(t, pidFile)
+	c.appendLines(1, 1).done()
+	if exec.Command("flock", "-n", pidFile, "true").Run() == nil {
+		t.Error("the replica runs without the lock, so the next restart would not stop it")
 	}
 }

@@ -250,16 +250,14 @@ func TestHandoverAndMembership(t *testing.T) {
 	sh.prints("kept\n", "append --stream s", "0\n")
 	leader, _ := sh.roles()
 	next := leader%3 + 1
-	// A leader gives its successor little time, which a busy machine can miss.
-	for deadline := time.Now().Add(localtest.Patience); ; {
-		output, complaint, code := sh.run("", fmt.Sprint("handover --to ", next))
-		if code == 0 && output == fmt.Sprintf("replica %d leads\n", next) {
-			break
-		}
-		if code != exitRefused && code != exitUnknown || time.Now().After(deadline) {
+	localtest.HandOver(t, cluster, cluster.Node(wire.NodeID(next)), func(to *local.Node) bool {
+		output, complaint, code := sh.run("", fmt.Sprintf("handover --to %d", to.ID()))
+		hasWorked := code == 0 && output == fmt.Sprintf("replica %d leads\n", to.ID())
+		if !hasWorked && code != exitRefused && code != exitUnknown {
 			t.Fatalf("the handover ended with %d: %s%s", code, output, complaint)
 		}
-	}
+		return hasWorked
+	})
 	sh.ends("", "handover --to 9", "", exitRefused, "refused")
 
 	join := func(line string) {

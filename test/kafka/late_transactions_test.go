@@ -296,6 +296,11 @@ func TestTheFirstGroupsTakeOffsetsWhereKafkaJSWasToldToSendThem(t *testing.T) {
 		told[group] = p.coordinatorOf(group)
 		waited[group] = time.Since(began)
 	}
+	// A starved machine only delays the first deal. If it takes a group's first commit to bring that about, nothing is excused.
+	c.eventually("asking for a coordinator has the shards dealt", func() bool {
+		p.coordinatorOf(groups[0])
+		return c.dealsSoFar() >= firstDeals
+	})
 	lines := map[int32]line{}
 	for _, node := range c.Nodes() {
 		lines[int32(node.ID())] = c.dial(node)
