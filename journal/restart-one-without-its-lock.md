@@ -8,6 +8,8 @@
 
 **Fix.** The script waits for the lock whether or not the signal was delivered. Having the watchdog close what it inherits would spare the wait, but would change how every replica starts. That was not tried.
 
+**The same, another way.** The test still failed after that fix. Its config's `pid_file` is the file that the script locked, and a replica replaces that file, so such a replica never held a lock that the next run could see. The lock now has its own file. The old one is taken too, so that a replica which an earlier script started is still stopped.
+
 **Test.** `TestAReplicaThatIsStartedJustAfterACrashCanBeRestarted`.
 
 **Cost.** A start just after a crash waits for the old watchdog, up to about 8 s. In those seconds the script still signals the ID of a process that has gone.

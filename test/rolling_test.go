@@ -109,6 +109,8 @@ func restartOne(t *testing.T) (c cluster, script *exec.Cmd, pidFile string) {
 	return c, script, strings.TrimSuffix(node.ConfigPath, ".toml") + ".pid"
 }
 
+func lockBeside(pidFile string) string { return strings.TrimSuffix(pidFile, ".pid") + ".lock" }
+
 // adopt gives the ID of the replica that the script started, and kills it when the test ends.
 func adopt(t *testing.T, pidFile string) int {
 	text, err := os.ReadFile(pidFile)
@@ -117,7 +119,7 @@ func adopt(t *testing.T, pidFile string) int {
 	must(t, err)
 	t.Cleanup(func() {
 		syscall.Kill(pid, syscall.SIGKILL)
-		exec.Command("flock", pidFile, "true").Run()
+		exec.Command("flock", lockBeside(pidFile), "true").Run()
 	})
 	return pid
 }
@@ -134,11 +136,12 @@ func TestAReplicaOutlivesAnInterruptOfWhoeverRestartedIt(t *testing.T) {
 }
 
 // The test holds the lock, as the watchdog of a replica that has gone does, until the script has failed to signal that replica.
+// The config's pid_file is the script's own, and the replica replaces it.
 func TestAReplicaThatIsStartedJustAfterACrashCanBeRestarted(t *testing.T) {
 	const noProcess = "2147483647\n"
 	c, script, pidFile := restartOne(t)
 	must(t, os.WriteFile(pidFile, []byte(noProcess), 0o644))
-	lock := localtest.Get(os.Open(pidFile))(t)
+	lock := localtest.Get(os.Create(lockBeside(pidFile)))(t)
 	defer lock.Close()
 	must(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
 	complaints := bufio.NewReader(localtest.Get(script.StderrPipe())(t))
@@ -148,7 +151,7 @@ func TestAReplicaThatIsStartedJustAfterACrashCanBeRestarted(t *testing.T) {
 	must(t, script.Wait())
 	adopt(t, pidFile)
 	c.appendLines(1, 1).done()
-	if exec.Command("flock", "-n", pidFile, "true").Run() == nil {
+	if exec.Command("flock", "-n", lockBeside(pidFile), "true").Run() == nil {
 		t.Error("the replica runs without the lock, so the next restart would not stop it")
 	}
 }
