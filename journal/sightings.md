@@ -50,3 +50,5 @@ None of these has a test or a fix.
 - Three reads by a prefix, of cursors beyond 0, got a needless "gone" under `delete_old`, among some 29,000 reads. Not traced.
 - Offsets of an idle group had not left memory after six minutes, so reading them back from the files was not tried on real processes.
 - Builds of 8cebabb8 and of later commits both call their protocol 9, and cannot form one cluster. Neither was released.
+- `TestSurvivorFarBehind` failed one of two runs under the race detector, at a load of 140: an append by a retired ID ended as unknown, where it wants a refusal. It passed ten of ten without the detector. Not traced.
+- An erasure from offset 0 also trims, so a Kafka consumer that is still there gets `OFFSET_OUT_OF_RANGE`. One that resets to the latest offset would then pass live records. That was not run, and docs/topics.md does not say so.
