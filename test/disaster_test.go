@@ -340,7 +340,8 @@ func TestForcedRestartGivesUpWholeEntriesOnlyIntoAFile(t *testing.T) {
 func TestASecondRestoreStopsAClusterThatArchivedNothing(t *testing.T) {
 	c := startCluster(t, retainLittle)
 	c.appendLines(1, 30).done()
-	until(t, c.leader(), "has archived a segment", func(s *wire.Status) bool { return s.Archived > 0 })
+	// The successor would finish an upload that the kill had cut short, and then it would have archived something.
+	until(t, c.leader(), "has archived all it can", func(s *wire.Status) bool { return s.Archived > 0 && s.Archived == s.Commit.Segment() })
 	c.Kill()
 	nodes := c.Nodes()
 	for _, node := range nodes {

@@ -114,6 +114,6 @@ func (o outcome) fails(code int, phrases ...string) {
 	o.t.Helper()
 	missing := slices.ContainsFunc(phrases, func(phrase string) bool { return !strings.Contains(o.errors, phrase) })
 	if o.code != code || missing {
-		o.t.Fatalf("want exit code %d and %q, got %d and:\n%s", code, phrases, o.code, o.errors)
+		o.t.Fatalf("want exit code %d and %q, got %d and:\n%.4000s%s", code, phrases, o.code, o.out, o.errors)
 	}
 }
