@@ -54,13 +54,13 @@ type ChangeOption int
 // MayForkIfOldDisksReturn allows growth that is otherwise refused, because disks from when the cluster was smaller could
 // start as a cluster of their own. The caller must see to it that no removed replica starts again, and that no disk is
 // rolled back to before the call. It is off because the log can fork otherwise. Pass it only if growth was refused and you
-// can see to that. See journal/12-strict-growth.md.
+// can see to that. See journal/bugs/recovery/12-strict-growth.md.
 const MayForkIfOldDisksReturn ChangeOption = 1
 
 // CheckOtherCopies has RemoveMember first wait until a voter that stays has read from its disk all of the log that is not
 // archived, and repaired any damage, while the replica that leaves can still supply those repairs. If that voter is removed
 // meanwhile, it waits for another. If none can, the error matches ErrNoOtherCopy. It is off because a stolen key must be revoked
-// at once, and the check can take hours. Pass it otherwise. See journal/t-ops-1-two-removals-at-once.md.
+// at once, and the check can take hours. Pass it otherwise. See journal/bugs/consensus/t-ops-1-two-removals-at-once.md.
 const CheckOtherCopies ChangeOption = 2
 
 // AddMember returns once the replica has joined as a learner. The leader gives it a vote when it has caught up, which

@@ -28,7 +28,7 @@ type Config struct {
 	// Addrs are the native addresses, as host:port, of one or more replicas. The client learns the rest.
 	Addrs []string
 	// TLS, User and Password are for a cluster that has security. TLS needs only RootCAs, with the cluster's authority.
-	// They are unset because a cluster without security speaks no TLS. See journal/security.md.
+	// They are unset because a cluster without security speaks no TLS. See journal/decisions/security/security.md.
 	TLS            *tls.Config
 	User, Password string
 	// Token takes the place of User and Password where the cluster accepts bearer tokens. It is called for each connection,
@@ -36,13 +36,13 @@ type Config struct {
 	Token func(ctx context.Context) (string, error)
 	// TrustRelays lets a client with a password or a token use relays, gateways and edges that are not in Addrs, which takes load off
 	// the replicas. It is off because each sees the login, and is believed about the log. Set it if they are guarded as well as this
-	// user's rights deserve. See journal/K30-a-login-for-any-relay.md.
+	// user's rights deserve. See journal/bugs/security/K30-a-login-for-any-relay.md.
 	TrustRelays bool
 	// AvoidRelays keeps any client from those nodes, even one without a login. It overrules TrustRelays.
-	// It is off because relays take load off the replicas. See journal/relays.md.
+	// It is off because relays take load off the replicas. See journal/decisions/reads/relays.md.
 	AvoidRelays bool
 	// Zone is where the client runs, as the nodes there name it. It then reads and writes through those while they are fit.
-	// It is unset because only the user knows it. Set it if the cluster has zones. See journal/zones.md.
+	// It is unset because only the user knows it. Set it if the cluster has zones. See journal/decisions/reads/zones.md.
 	Zone string
 	// Dial opens connections, beneath any TLS. It must return once its context ends. The default is TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
@@ -56,11 +56,11 @@ type Config struct {
 	// ClientID names the sequence of this client's appends. The log remembers it until it is retired, and only one client at a
 	// time may append under it. By default the log hands out an ID, which lasts as long as this client. That needs no care,
 	// and leaves nothing behind. Name one if a later process must repeat an append without saving it twice. See
-	// journal/client-outcomes.md.
+	// journal/decisions/clients/client-outcomes.md.
 	ClientID string
 	// Remember is how many of the latest results the log should keep for the ID, up to MaxRemember, so that a later
 	// process that repeats those appends is told their indexes. By default it keeps what this client might still ask.
-	// More costs memory on every replica, so set it only if a later process repeats older appends. See journal/repeats.md.
+	// More costs memory on every replica, so set it only if a later process repeats older appends. See journal/decisions/writes/repeats.md.
 	Remember int
 
 	// BufferBytes bounds the appends that are not yet saved or refused. Further ones wait. The default is 16 MiB.

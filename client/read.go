@@ -39,14 +39,14 @@ type Query struct {
 	From          Start
 	// Follow waits for new entries instead of stopping at the end, and outlasts any outage.
 	// That saves polling, by an amount that was not measured. It is off because such a read does not end by itself. Turn it
-	// on for a consumer. See journal/read-path.md.
+	// on for a consumer. See journal/decisions/reads/read-path.md.
 	Follow bool
 	// Until, unless it is zero, is the index to stop before, whether or not the log has come that far yet.
 	Until uint64
 	// Linearizable includes every append that was acknowledged before the read began. Otherwise the replica may be a
 	// little behind, or far behind if it is cut off and no other can be reached.
 	// It is off because it waits for the leader to be confirmed, and so fails without a majority. Turn it on if the read must
-	// see others' appends. The gain is that promise, and has no figure. See journal/W35-an-answer-that-counted-late.md for
+	// see others' appends. The gain is that promise, and has no figure. See journal/bugs/writes/W35-an-answer-that-counted-late.md for
 	// its limit.
 	Linearizable bool
 	// Node, unless it is zero, is the only replica to read from. By default clients spread over the followers or the

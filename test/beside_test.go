@@ -1,7 +1,7 @@
 package test
 
 // This benchmark shows what replays and a rebuild cost live appends. It takes turns at each within one run, since a shared
-// disk drifts from one run to the next. journal/yielding-to-the-log.md has its figures. Run it with:
+// disk drifts from one run to the next. journal/decisions/storage/yielding-to-the-log.md has its figures. Run it with:
 // go test ./test -run '^$' -bench BesideLiveTraffic -benchtime 3x
 
 import (

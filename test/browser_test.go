@@ -1,7 +1,7 @@
 //go:build browser
 
 // The tag tests the page in a real browser. It is off so that `go test ./...` needs only Go. `make browser` and `make test`
-// set it. See journal/the-whole-check.md.
+// set it. See journal/decisions/testing/the-whole-check.md.
 
 package test
 

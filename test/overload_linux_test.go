@@ -19,7 +19,7 @@ import (
 // benchOnFourCores runs a workload's clients and its five replicas on the same four cores.
 func benchOnFourCores(t *testing.T, workload string, flags ...string) (result report.Report) {
 	// It shows whether an overload feeds itself, and is off for what it needs. Set it after a change to how clients dial or gaps are filled. See
-	// journal/K42-a-storm-of-dials.md.
+	// journal/bugs/overload/K42-a-storm-of-dials.md.
 	if os.Getenv("TIDELINE_OUTAGES") == "" {
 		t.Skip("NOT RUN: it needs four idle cores, 20,000 open files and a minute: set TIDELINE_OUTAGES=1")
 	}

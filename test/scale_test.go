@@ -1,7 +1,7 @@
 package test
 
 // These benchmarks build a large log with one replica in this process, and then measure the real program on it.
-// journal/scale.md has their figures. Run them with: go test ./test -run '^$' -bench . -benchtime 5x -timeout 30m
+// journal/measurements/scale.md has their figures. Run them with: go test ./test -run '^$' -bench . -benchtime 5x -timeout 30m
 
 import (
 	"fmt"

@@ -41,21 +41,21 @@ func newBenchCommand() *cobra.Command {
 	flags.StringSliceVar(&b.Addrs, "addr", nil, "a running cluster, as host:port,host:port; the entries stay in it")
 	b.credentials.addFlags(command)
 	// Shows what security costs: about a fifth more processor time at like rates, on the former write path. Off, so that a
-	// run measures the log alone. Use it to size a secured cluster. See journal/measurements-before-proxies.md.
+	// run measures the log alone. Use it to size a secured cluster. See journal/measurements/measurements-before-proxies.md.
 	flags.BoolVar(&b.TLS, "tls", false, "start the replicas with security: TLS everywhere, and a login for each client")
 	// Relays take readers off the replicas. None by default, since here they share the one machine. Use it to try a workload
-	// with relays. See journal/relays.md.
+	// with relays. See journal/decisions/reads/relays.md.
 	flags.IntVar(&b.Relays, "relays", 0, "start this many relays too")
-	// Off, since a relay may be less well guarded than the password. See journal/K30-a-login-for-any-relay.md.
+	// Off, since a relay may be less well guarded than the password. See journal/bugs/security/K30-a-login-for-any-relay.md.
 	flags.BoolVar(&b.TrustRelays, "trust-relays", false, "with --addr and a login, use and audit the relays too, which shows them the password")
 	flags.StringVar(&b.Zone, "zone", "", "with --addr: the zone that the clients are in")
 	// Gives figures that compare with Kafka's own. Off, since the native protocol is the usual one. Use it for Kafka's clients
-	// or servers. See journal/kafka-speed.md.
+	// or servers. See journal/measurements/kafka-speed.md.
 	flags.BoolVar(&b.Kafka, "kafka", false, "use the Kafka protocol; --addr may then name any server that speaks it")
 	flags.Var(&b.Part, "part", "run this share of the clients; start each part with the same workload, --addr and --meet")
 	flags.StringVar(&b.Meet, "meet", "", "the host:port where part 1, which audits and reports, listens for the others")
 	// Lets a workload with faults run on a cluster that the benchmark cannot break. Off, since nobody may be there to make
-	// them. Use it with a script that does. See journal/measurements-before-proxies.md.
+	// them. Use it with a script that does. See journal/measurements/measurements-before-proxies.md.
 	flags.BoolVar(&b.FaultsByHand, "faults-by-hand", false, "with --addr: mark the faults, and leave doing them to you")
 	flags.Int64Var(&b.startAt, "start-at", 0, "end the warm-up at this Unix time, from which the faults' at_s count")
 	flags.StringVar(&b.jsonPath, "json", "", "also write the report to this file as JSON")

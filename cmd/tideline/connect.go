@@ -30,7 +30,7 @@ func (c *connection) addFlags(command *cobra.Command, timeoutHelp string) {
 	command.Flags().StringVar(&c.config.Cluster, "cluster", "", "the ID of the only cluster to accept, which a rehearsal requires")
 	c.credentials.addFlags(command)
 	// Lets a command use and show the relays. Off, since a relay may be less well guarded than the password. Use it if yours
-	// are guarded as replicas are. See journal/charging-users.md.
+	// are guarded as replicas are. See journal/decisions/security/charging-users.md.
 	command.Flags().BoolVar(&c.trustRelays, "relays", false, "with security, log in at relays too, which shows them the password")
 }
 

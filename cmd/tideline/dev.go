@@ -48,7 +48,7 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&options.Dir, "dir", "tideline-data", "where the cluster keeps everything")
 	flags.IntVar(&options.Port, "port", local.DefaultPort, "the first of the 100 loopback ports to use")
 	flags.IntVar(&options.Replicas, "replicas", 5, "how many replicas a new cluster has")
-	// None by default, since on one machine relays add only processes. Use it to try them out. See journal/relays.md.
+	// None by default, since on one machine relays add only processes. Use it to try them out. See journal/decisions/reads/relays.md.
 	flags.IntVar(&options.Relays, "relays", 0, "how many relays to have, numbered from 1001")
 	// Gives the live page something to show. Off, since the samples stay in the log. Use it for a first look.
 	flags.BoolVar(&withDemo, "demo", false, "append sample freight traffic")

@@ -48,7 +48,7 @@ func newFoundCommand() *cobra.Command {
 	})
 	command.Flags().StringVar(&seed, "seed", "", "start from this file, which restore or force-restart made")
 	// Keeps a survivor that would be refused. Off, since its frames may be of the other side of a fork. Use it only if you
-	// know that it was never reverted or forked. See journal/L22-reverted-with-its-memory.md.
+	// know that it was never reverted or forked. See journal/bugs/recovery/L22-reverted-with-its-memory.md.
 	command.Flags().BoolVar(&trustUnchecked, "trust-unchecked", false, "found a survivor though some of its frames cannot be shown to be the seed's")
 	return command
 }

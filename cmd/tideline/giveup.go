@@ -73,7 +73,7 @@ func newGiveUpCommand() *cobra.Command {
 	}
 	cluster.addFlags(command, "how long the change may take")
 	// Lets rebuilds and archiving go on. Off, since the entries are lost for good. Use it once no copy can come back. See
-	// journal/H3-giving-up-a-lost-range.md.
+	// journal/bugs/archive/H3-giving-up-a-lost-range.md.
 	command.Flags().BoolVar(&accepted, risk, false, "give the entries up for good")
 	return command
 }

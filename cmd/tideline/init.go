@@ -37,7 +37,7 @@ func (s *setup) addFlags(command *cobra.Command, dataDefault, anchorDefault stri
 	command.Flags().StringVar(&s.anchorDir, "anchor-dir", "", "where the hosts keep anchors, on another device than the data "+
 		"(default: "+anchorDefault+", or with --data-dir, each replica chooses)")
 	// Lets a host with one disk serve. Off, since a snapshot would roll back the anchor with the data. Use it for trials.
-	// See journal/C9-an-anchor-on-the-datas-device.md.
+	// See journal/bugs/recovery/C9-an-anchor-on-the-datas-device.md.
 	command.Flags().BoolVar(&s.oneDevice, "one-device", false, "let the default places of the data and the anchor share a device")
 }
 
@@ -96,7 +96,7 @@ If the hosts are in several zones, name each one's after an @.`,
 			return s.init(hosts, relays, command.OutOrStdout())
 		},
 	}
-	// None by default: see add-host's --relay for what they gain and when to have them, and journal/relays.md.
+	// None by default: see add-host's --relay for what they gain and when to have them, and journal/decisions/reads/relays.md.
 	command.Flags().StringSliceVar(&relays, "relays", nil, "hosts for relays: copies that serve readers and have no vote")
 	s.addFlags(command, defaultDataDir, defaultAnchorDir)
 	return command
@@ -124,14 +124,14 @@ func newAddHostCommand() *cobra.Command {
 		},
 	}
 	// A relay adds capacity for reads, and no work for a commit. Off, since it adds no safety. Use it when readers fill the
-	// followers' links. The flag has no figure of its own. See journal/relays.md.
+	// followers' links. The flag has no figure of its own. See journal/decisions/reads/relays.md.
 	command.Flags().BoolVar(&relay, "relay", false, "make it a relay, which serves readers and has no vote")
 	// A gateway takes writes without receiving the log. In one trial on VMs, at 115,000 appends a second, p99 was 70 to 80
 	// ms with three relays and five gateways, and 120 to 145 with eight relays. Off, since it keeps no copy. Use it when
-	// writes fill the relays' links. See journal/gateways.md.
+	// writes fill the relays' links. See journal/decisions/writes/gateways.md.
 	command.Flags().BoolVar(&gateway, "gateway", false, "make it a gateway, which takes writes and keeps no log")
 	// An edge takes in only its readers' streams, and needs no disk. Off, since it needs a relay above it. Use it when there are
-	// more readers than a few dozen relays can serve. See journal/edges.md.
+	// more readers than a few dozen relays can serve. See journal/decisions/reads/edges.md.
 	command.Flags().BoolVar(&edge, "edge", false, "make it an edge, which serves readers with only their streams and keeps no log")
 	command.MarkFlagsMutuallyExclusive("relay", "gateway", "edge")
 	s.addFlags(command, "as the newest replica does", "as the newest replica does")

@@ -55,7 +55,7 @@ type changeFlags struct{ mayFork bool }
 
 func (f *changeFlags) add(command *cobra.Command) {
 	// Allows growth that is otherwise refused. Off, since old disks could then fork the log. Use it only if you can keep them
-	// from returning. See journal/12-strict-growth.md.
+	// from returning. See journal/bugs/recovery/12-strict-growth.md.
 	command.Flags().BoolVar(&f.mayFork, "may-fork-if-old-disks-return", false,
 		"allow growth that is safe only if no removed replica starts again, and no disk is rolled back to before now")
 }
@@ -94,7 +94,7 @@ func newMemberRemoveCommand() *cobra.Command {
 	cluster.addFlags(command, "how long the change may take")
 	change.add(command)
 	// Saves waiting for the archive to be read back, which takes hours for terabytes. Off, since success should mean that the
-	// disk may go. Use it for a long log, and watch `status`. See journal/one-scrubber.md.
+	// disk may go. Use it for a long log, and watch `status`. See journal/decisions/archive/one-scrubber.md.
 	command.Flags().BoolVar(&noWait, "no-wait", false, "remove it without checking the other copies, and return at once; its disk must be kept")
 	return command
 }

@@ -66,17 +66,17 @@ func newForceRestartCommand() *cobra.Command {
 		return salvageAndSetAside(settings, options, others, aside)
 	})
 	// Lets a cluster go on without a majority of its disks. Off, so that nobody loses appends by accident. Use it once those
-	// disks cannot come back. See journal/disaster-recovery.md.
+	// disks cannot come back. See journal/decisions/archive/disaster-recovery.md.
 	accepted := command.Flags().Bool(risk, false, "accept the risk (required)")
 	command.Flags().StringArrayVar(&others, "with", nil, "also read another survivor's data directory, or a copy of it")
 	// Gives a seed though whole entries lie beyond damage. Unset, since they leave the log. Use it if no other survivor can
-	// mend the damage. See journal/12-stranded-entries.md.
+	// mend the damage. See journal/bugs/consensus/12-stranded-entries.md.
 	command.Flags().StringVar(&aside, "set-aside", "", "give up the entries beyond damage, and write them to this new file")
 	// Keeps entries that nothing ties to the rest. Off, since it can join two sides of a fork. Use it only if you know that no
-	// source was reverted or forked. See journal/W21-two-logs-joined-into-one.md.
+	// source was reverted or forked. See journal/bugs/archive/W21-two-logs-joined-into-one.md.
 	command.Flags().BoolVar(&trustUnchecked, "trust-unchecked", false, "mend the archive, and join sources, even where nothing shows that they are one log")
 	// Keeps what only a survivor holds. Off, since its frames may be a reverted leader's. Use it only if you know that the archive
-	// has the wrong side of a fork. See journal/L61-doubted-frames-beside-the-archives.md.
+	// has the wrong side of a fork. See journal/bugs/archive/L61-doubted-frames-beside-the-archives.md.
 	command.Flags().BoolVar(&keepDoubted, "keep-doubted", false, "keep a survivor's frames in doubt, though the archive has others there")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if !*accepted {
@@ -109,21 +109,21 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 	command.MarkFlagRequired("seed")
 	var options host.Rescue
 	// Gives a seed from damaged sources. Off, since what is damaged may be lost. Use it once you have read the report and
-	// cannot mend it. See journal/disaster-recovery.md.
+	// cannot mend it. See journal/decisions/archive/disaster-recovery.md.
 	command.Flags().BoolVar(&options.DespiteDamage, "despite-damage", false, "go on even if the disk or the archive is damaged")
 	// Finds rot before the new cluster relies on it. Off, since it reads the whole archive. Use it if there is time, and in
-	// rehearsals. Neither gain nor time was measured. See journal/L16-forced-restart-keeps-all.md.
+	// rehearsals. Neither gain nor time was measured. See journal/bugs/archive/L16-forced-restart-keeps-all.md.
 	command.Flags().BoolVar(&options.ReadArchive, "read-archive", false, "read every archived segment, to find damage in the older ones")
 	command.Flags().Uint32Var(&options.ReadFrom, "read-from", 0, "with --read-archive, go on from this segment, as an earlier run said")
 	// Restores an archive that is older than its signatures. Off, since anyone who could write there could forge it. Use it
 	// only for objects of a release that did not sign, or whose key is lost. See
-	// journal/W11-what-only-the-archive-knows.md.
+	// journal/bugs/archive/W11-what-only-the-archive-knows.md.
 	trustUnsigned := command.Flags().Bool("trust-unsigned", false, "keep archived objects that no replica has signed, though they may be forged")
 	// Makes a trial harmless to the live cluster. Off, since a true successor must stop the old replicas. Use it whenever the
-	// old cluster is to live on. See journal/S2-false-successor.md.
+	// old cluster is to live on. See journal/bugs/archive/S2-false-successor.md.
 	command.Flags().BoolVar(&options.IsRehearsal, "rehearsal", false, "the old cluster lives on, and the new one must never stop it")
 	// Lets a standby take over from a region that is cut off, and still writes to the archive. Off, since a mistaken restore would stop
-	// a live cluster. Use it when you cannot reach the old replicas to stop them. See journal/a-pulse-in-the-archive.md.
+	// a live cluster. Use it when you cannot reach the old replicas to stop them. See journal/decisions/archive/a-pulse-in-the-archive.md.
 	command.Flags().BoolVar(&options.ReplaceRunning, "replace-running", false, "go on though the old cluster, which is out of reach, still writes to the archive")
 	command.MarkFlagsMutuallyExclusive("rehearsal", "replace-running")
 	named := command.Flags().StringSlice("predecessor", nil, "also stop the replicas of this cluster, which the archive has no record of")

@@ -63,7 +63,7 @@ Exit codes: 0 the cluster resumed, or was not waiting; 3 refused, and nothing ha
 	}
 	cluster.addFlags(command, "how long it may take")
 	// Ends the wait without the absent voters. Off, since a false word can lose acknowledged entries. Give it when you know how
-	// the waiting machines came back. See journal/resume.md.
+	// the waiting machines came back. See journal/decisions/recovery/resume.md.
 	command.Flags().BoolVar(&isGiven, word, false, "your word that no waiting replica's machine was restored from an image or a snapshot")
 	return command
 }

@@ -18,7 +18,7 @@ func tuneRuntime(log *slog.Logger) {
 	// Go's own choice already keeps to a container's limit.
 	const enoughProcessors = 16
 	// Set GOMAXPROCS only to share a machine, or to try more. The gain from more was not measured, and 4 were too few in
-	// journal/many-connections.md.
+	// journal/decisions/writes/many-connections.md.
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > enoughProcessors {
 		runtime.GOMAXPROCS(enoughProcessors)
 	}
@@ -30,10 +30,10 @@ func tuneRuntime(log *slog.Logger) {
 		log.Debug("found no container's limit on memory", "error", err)
 	}
 	// GOGC gives a fixed rule in place of one that follows the load. It is unset because 150 took a replica over 1 GiB, and
-	// no gain is recorded. Set it only to compare. See journal/costs-in-the-host.md.
+	// no gain is recorded. Set it only to compare. See journal/measurements/costs-in-the-host.md.
 	policy := heap.Policy{Ceiling: heap.UsualCeiling, Limit: debug.SetMemoryLimit(-1), KeepGOGC: os.Getenv("GOGC") != ""}
 	// GOMEMLIMIT is a hard limit, and can raise the ceiling. It is unset because the usual ceiling suits the default quotas.
-	// Set it if you raise those. See journal/S6-quotas-add-up.md.
+	// Set it if you raise those. See journal/bugs/security/S6-quotas-add-up.md.
 	if os.Getenv("GOMEMLIMIT") != "" {
 		policy.Ceiling = max(policy.Ceiling, policy.Limit)
 	} else if !policy.KeepGOGC {

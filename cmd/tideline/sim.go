@@ -53,14 +53,14 @@ func newSimCommand() *cobra.Command {
 	set.StringVar(&flags.seeds, "seeds", "", "run the seeds `A..B`, both included")
 	set.StringVar(&flags.scenario, "scenario", "", "run a scenario, or a `file` ending in .plan, under any seeds given")
 	// Checks the Kafka door too. Off, since it makes another run of each seed. Use it after a change to the door; `make
-	// sweep` does. Its gain was not measured apart. See journal/kafka-door.md.
+	// sweep` does. Its gain was not measured apart. See journal/decisions/kafka/kafka-door.md.
 	set.BoolVar(&flags.kafka, "kafka", false, "add Kafka clients to each seed's plan")
 	// Aims at promise 5: 21 of 10,000 such seeds once failed. Off, since its plans test little else. Use it after a change to
-	// elections or timers. See journal/far-apart-and-lossy.md.
+	// elections or timers. See journal/decisions/consensus/far-apart-and-lossy.md.
 	set.BoolVar(&flags.rescues, "rescues", false, "draw plans that test promise 5 alone, with worse outsiders")
 	// Finds what ordinary faults cannot, such as L37 in 3 of its first 1,500 seeds. Off, since its runs are judged by outcome
-	// only. Use it after a change to recovery. See journal/fifth-recovery-review.md and
-	// journal/L37-a-replaced-machine-restarts.md.
+	// only. Use it after a change to recovery. See journal/reviews/fifth-recovery-review.md and
+	// journal/bugs/recovery/L37-a-replaced-machine-restarts.md.
 	set.BoolVar(&flags.mistakes, "mistakes", false, "draw an operator's mistakes: twins, foundings, reverts and uneven settings")
 	set.BoolVar(&flags.json, "json", false, "print the result as one JSON object")
 	set.BoolVar(&flags.trace, "trace", false, "print every event")

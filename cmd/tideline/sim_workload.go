@@ -34,10 +34,10 @@ func (f *workloadFlags) addTo(command *cobra.Command) {
 		"with --workload: the machines, as a .toml file or one of "+strings.Join(perf.ProfileNames(), ", "))
 	set.StringArrayVar(&f.settings, "set", nil, "with --workload: change a `key` of the profile, as in disk.sync_ms=5")
 	// These two model more machines. At 150,000 appends a second, p99 was 371 ms with 8 and 0, and 35 ms with 3 and 5. None
-	// by default, as in a new cluster. Use them to size a large one. See journal/gateways.md.
+	// by default, as in a new cluster. Use them to size a large one. See journal/decisions/writes/gateways.md.
 	set.IntVar(&f.relays, "relays", 0, "with --workload: add this many relays")
 	set.IntVar(&f.gateways, "gateways", 0, "with --workload: add this many gateways")
-	// Off, as in a new cluster. Use it with a profile of several sites. journal/zones.md has what it gains.
+	// Off, as in a new cluster. Use it with a profile of several sites. journal/decisions/reads/zones.md has what it gains.
 	set.BoolVar(&f.zones, "zones", false, "with --workload: tell each node and client its site, as its zone")
 	set.IntVar(&f.edges, "edges", 0, "with --workload: add this many edges")
 	set.IntVar(&f.standbys, "standbys", 0, "with --workload: add this many relays in a distant region")

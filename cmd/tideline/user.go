@@ -101,7 +101,7 @@ func newChangeUserCommand() *cobra.Command {
 	}
 	flags.addTo(command)
 	// Shuts out whoever has the old password. Off, so that a change of rights does not lock the user's clients out. Use it
-	// after a leak. See journal/users-in-the-log.md.
+	// after a leak. See journal/decisions/security/users-in-the-log.md.
 	command.Flags().BoolVar(&flags.drawsPassword, "new-password", false, "draw a new password, and print it")
 	command.MarkFlagsMutuallyExclusive("new-password", "new-password-file", "no-password")
 	command.MarkFlagsOneRequired("read", "append", "admin", "groups", "append-rate", "read-rate", "new-password", "new-password-file", "no-password")

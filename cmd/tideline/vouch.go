@@ -29,7 +29,7 @@ func newVouchCommand() *cobra.Command {
 		return err
 	})
 	// Lets a cluster that lacks too many anchors elect again. Off, since an old disk could then lose appends. Use it only if
-	// you know that this disk was not restored. See journal/anchor-review.md.
+	// you know that this disk was not restored. See journal/reviews/anchor-review.md.
 	accepted := command.Flags().Bool(risk, false, "accept the risk (required)")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if !*accepted {

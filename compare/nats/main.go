@@ -26,7 +26,7 @@ var (
 	parent   = flag.String("dir", "", "where to make the run's directory")
 	jsonPath = flag.String("json", "", "also write the report to this file")
 	// In batches of 500 NATS took 38,000 entries a second so, against 30,499. Off, so that each way is a run of its own. Use
-	// it for NATS's best figure. See journal/against-nats.md.
+	// it for NATS's best figure. See journal/measurements/against-nats.md.
 	atomic = flag.Bool("atomic", false, "send the entries of an append as an atomic batch, and not as a fast one")
 )
 

@@ -38,7 +38,7 @@ expect appends to resume`, delay))
 	return written
 }
 
-// See journal/H7-a-slow-outsider-wins.md for how many seeds fail without each rule.
+// See journal/bugs/overload/H7-a-slow-outsider-wins.md for how many seeds fail without each rule.
 func TestAppendsResumeBetweenDistantSitesThoughASlowOutsiderWins(t *testing.T) {
 	t.Parallel()
 	options := sweep.Options{Last: 199, Plan: distantOutsiders(t, "400ms").WithSeed, Workers: 1}

@@ -1,7 +1,7 @@
 //go:build clients
 
 // The tag tests clients in other languages. It is off so that `go test ./...` needs only Go. `make clients` and `make test`
-// set it. See journal/the-whole-check.md.
+// set it. See journal/decisions/testing/the-whole-check.md.
 
 package kafka
 

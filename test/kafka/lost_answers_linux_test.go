@@ -1,7 +1,7 @@
 //go:build clients
 
 // The tag tests what clients in other languages do after a lost answer. It is off so that `go test ./...` needs only Go.
-// `make clients` and `make test` set it. See journal/W50-a-retry-in-another-partition.md.
+// `make clients` and `make test` set it. See journal/bugs/kafka/W50-a-retry-in-another-partition.md.
 
 package kafka
 

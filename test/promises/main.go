@@ -61,7 +61,7 @@ func main() {
 	flag.BoolVar(&options.keep, "keep", false, "keep the logs of sound rounds too")
 	flag.BoolVar(&options.verbose, "v", false, "print each fault")
 	// Shows that the check can see a lost write. Off, since no log survives such disks. Use it after a change to the check.
-	// See journal/audit-passes.md.
+	// See journal/reviews/audit-passes.md.
 	flag.BoolVar(&options.lyingDisk, "lying-disks", false, "disks ignore flushes, so the round power must fail")
 	flag.StringVar(&options.addr, "addr", "", "record: some replicas of a new cluster (default: the clusters of a fleet)")
 	flag.DurationVar(&options.duration, "duration", time.Minute, "record: how long to append")

@@ -37,7 +37,7 @@ func longestPause(t *testing.T, output string) (longest float64) {
 // playRound runs a round. Only the promises that are named may break in it. If there are none, it needs no bug.
 func playRound(t *testing.T, bug *knownbug.Bug, round string, expected ...string) {
 	// It shows the open outages on real processes. It is off for what it needs. Set it after a change to elections or flow
-	// control. See journal/H7-full-links.md and journal/H7-distant-doors.md.
+	// control. See journal/bugs/overload/H7-full-links.md and journal/bugs/overload/H7-distant-doors.md.
 	if os.Getenv("TIDELINE_OUTAGES") == "" {
 		t.Skip("NOT RUN: it needs root, four idle cores and over a minute: set TIDELINE_OUTAGES=1")
 	}

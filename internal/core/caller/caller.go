@@ -26,25 +26,25 @@ type Config struct {
 	Zone string
 
 	// OnlySeed keeps to the only seed, and learns no other address. It is for a door on that node.
-	// Only the HTTP door sets it, since any other client must fail over. See journal/http-door.md, which calls it Tethered.
+	// Only the HTTP door sets it, since any other client must fail over. See journal/decisions/clients/http-door.md, which calls it Tethered.
 	OnlySeed bool
 	// Unnumbered sends appends without a client ID. One that is in doubt cannot be sent again, and ends as Unknown.
 	// That is why it is off, but for an HTTP request that names no client. It saves asking for an ID, which was not measured.
-	// See journal/http-door.md.
+	// See journal/decisions/clients/http-door.md.
 	Unnumbered bool
 	// Witness keeps the latest proof of a commit that the client was told of, and shows it in every ping. Replicas that lack
 	// that commit then do not resume. Those that already have turn the client away, so a door does not set this.
 	// The Go client does: of 4,014 simulated plans with a rollback, 29 lost entries without it and none with it. See
-	// journal/witnesses.md.
+	// journal/decisions/recovery/witnesses.md.
 	Witness bool
 	// LendsEntries says that the driver keeps nothing of a Delivery after its next call, so the memory can be used again.
 	// It is off because it corrupts what any other driver keeps. The Go client sets it. Its gain was not measured apart. See
-	// journal/cheap-clients.md.
+	// journal/decisions/clients/cheap-clients.md.
 	LendsEntries bool
 	// DatesRequests numbers requests by the clock. A machine that is reverted with its memory keeps its connections, and would
 	// otherwise take the reply to a request that it has forgotten for the reply to its next.
 	// The Go client sets it, as must any driver whose requests cross a network. The simulator reverts no client, and leaves
-	// it off. It costs about four bytes a request, and has no gain to measure. See journal/L58-a-reverted-client.md.
+	// it off. It costs about four bytes a request, and has no gain to measure. See journal/bugs/kafka/L58-a-reverted-client.md.
 	DatesRequests bool
 	// OthersDial, unless it is nil, reports whether many of the driver's other clients are dialling an address: see visitAtLeisure.
 	OthersDial func(addr string) bool

@@ -7,7 +7,7 @@ import (
 
 // This file chooses a source in a large cluster, where a hundred thousand readers may meet the same trouble at the same moment.
 // If each then searched as in source.go, their dials would overload the relays and depose the leader, and so keep the trouble
-// going. So a reader dials less often the more it has had to, and seldom calls on a replica. See journal/a-crowd-in-trouble.md.
+// going. So a reader dials less often the more it has had to, and seldom calls on a replica. See journal/decisions/reads/a-crowd-in-trouble.md.
 
 const (
 	// The rest after a dial doubles from firstDialRest. One doubling is forgiven every dialMemory.

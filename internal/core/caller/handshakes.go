@@ -4,7 +4,7 @@ import "time"
 
 // All the clients of a process share its processors for TLS's handshakes. A dial that waited long for those would pass for a silent
 // node, and cause more dials. So a client waits before it dials, where that blames nobody and it can still change its mind.
-// See journal/K42-a-storm-of-dials.md.
+// See journal/bugs/overload/K42-a-storm-of-dials.md.
 
 // These are how many handshakes may be waiting already: for a client that no node answers, and for one whose nodes have no leader.
 // Any other waits until there are none.

@@ -170,7 +170,7 @@ func (c *Caller) visit(p *peer) {
 }
 
 // visitAtLeisure is visit for a client that can wait, as one that only compares nodes can. When the cluster or the clients' own machine
-// is late, all of them do that at once, and their handshakes would make it later still. See journal/headroom.md.
+// is late, all of them do that at once, and their handshakes would make it later still. See journal/measurements/headroom.md.
 func (c *Caller) visitAtLeisure(p *peer) {
 	if p.link == 0 && c.now >= p.putOffUntil && c.config.OthersDial != nil && c.config.OthersDial(p.addr) {
 		p.putOffUntil = c.now + c.jittered(quickStep)

@@ -42,7 +42,7 @@ type queryState struct {
 	stripe   *stripe   // Set if this is one stripe of another read.
 }
 
-// earlierTry was sent after its call began, so its answer is as good as the latest try's. See journal/K65-a-crowd-asks-for-the-end.md.
+// earlierTry was sent after its call began, so its answer is as good as the latest try's. See journal/bugs/reads/K65-a-crowd-asks-for-the-end.md.
 type earlierTry struct {
 	link Link
 	id   wire.RequestID

@@ -47,7 +47,7 @@ const (
 func (w *window) size() int { return w.first + w.earned }
 
 // sluggishness is a delay that says nothing against a route while commits are this slow. Machines that are short of processors take
-// about as long over each step of a write through a proxy, and no result reports those waits. See journal/backlogs-on-starved-machines.md.
+// about as long over each step of a write through a proxy, and no result reports those waits. See journal/bugs/overload/backlogs-on-starved-machines.md.
 func (w *window) sluggishness() time.Duration {
 	const steps = 4
 	return min(steps*w.commitTime, time.Second)

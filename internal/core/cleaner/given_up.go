@@ -9,7 +9,7 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// A collection or a compaction passes what was given up, and leaves a gap for it that no read passes. See journal/erasing-past-a-loss.md.
+// A collection or a compaction passes what was given up, and leaves a gap for it that no read passes. See journal/decisions/removal/erasing-past-a-loss.md.
 
 func isGivenUp(reader *store.Reader, at wire.Position) bool { return reader.GivenUp.Overlaps(at, at+1) }
 

@@ -11,7 +11,7 @@ import (
 
 // A stream's base is only a copy. If a pack of it is given up, an empty base takes its place, and the stream is read and compacted from
 // its own index again. All of it must go, since its later packs may lack the tombstones of the values that come back.
-// See journal/t-backup-9-a-lost-pack-hid-a-table.md.
+// See journal/bugs/archive/t-backup-9-a-lost-pack-hid-a-table.md.
 
 // baseCheck is how far the bases have been searched for lost packs.
 type baseCheck struct {

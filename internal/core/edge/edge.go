@@ -9,7 +9,7 @@
 // them on the shelf (shelf.go), and catches up with that in a convoy (convoy.go). It is served from the shelf, and then by the
 // same fan-out stage as on any node. Whenever neither can go on with it, it is a read of the source again.
 //
-// journal/edges.md has the reasons and the figures.
+// journal/decisions/reads/edges.md has the reasons and the figures.
 package edge
 
 import (

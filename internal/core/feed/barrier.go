@@ -37,7 +37,7 @@ func (f *Feed) whenCurrent(reader *Reader, linearizable bool, then func(refusal 
 }
 
 // isCutOff reports whether it is no mere election that leaves this node without a leader. To wait would then only keep clients from
-// the nodes that can answer. See journal/kafka-steering.md.
+// the nodes that can answer. See journal/decisions/kafka/kafka-steering.md.
 func isCutOff(f *Feed) bool {
 	if uplink := f.node.Tree().Uplink(); uplink != nil {
 		return uplink.Leader() == 0 && uplink.Lag() > f.config.Patience && !uplink.SourceIsFit()

@@ -20,7 +20,7 @@ const (
 
 // pacer makes the reads that are far behind rest between their turns, so that together they keep within what the live log can bear.
 // Each gets an equal part of that. A convoy is not paced: it reads one stretch at a time, and saves far more than it costs.
-// See journal/pacing-replays.md.
+// See journal/decisions/storage/pacing-replays.md.
 type pacer struct {
 	*Feed
 	strain  strain

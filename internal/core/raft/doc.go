@@ -50,7 +50,7 @@
 //
 // A machine that is reverted together with its memory does not restart. Its peers give it away (reverted.go).
 //
-// journal/recovery-protocol.md has the argument in full.
+// journal/decisions/recovery/recovery-protocol.md has the argument in full.
 //
 // # Relays
 //

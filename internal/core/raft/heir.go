@@ -11,7 +11,7 @@ import (
 // incarnation of its own. Until then its votes and acknowledgements count as the earlier run's would after a pause: only where the
 // counter's log names that run. A machine that was replaced meanwhile has a mark too, and only the log knows better.
 //
-// journal/memory-mark.md has the argument.
+// journal/decisions/recovery/memory-mark.md has the argument.
 
 // Legacy is what a run leaves to its heir. The zero one leaves nothing.
 type Legacy struct {

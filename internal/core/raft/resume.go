@@ -15,7 +15,7 @@ import (
 //   - a majority of the voters have the word, and are not Lost.
 //
 // All else that guards an unconfirmed election still does: evidence, gaps, contested marks, displaced runs, disks that may be
-// backups, and the leap in terms. See journal/resume.md.
+// backups, and the leap in terms. See journal/decisions/recovery/resume.md.
 
 // operatorsWord lasts until a commit, so a split vote does not spend it. It is void once a named run has ended, since that run
 // grants nothing more.

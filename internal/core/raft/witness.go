@@ -14,10 +14,10 @@ import (
 // verifies is evidence like any other (see evidence.go), and one that does not is ignored.
 //
 // The first leader makes the key. Replicas pass it on in their peer statuses and save it in their anchors. It is never in the
-// data directory, because relays and backups have that. journal/witnesses.md has the reasons.
+// data directory, because relays and backups have that. journal/decisions/recovery/witnesses.md has the reasons.
 //
 // A thief of the key could plant false evidence. So a leader replaces the key after each removal. Evidence that rests on a witness
-// travels with its proof, and stands only while Proofs.believes that. See journal/S7-a-removed-anchor.md.
+// travels with its proof, and stands only while Proofs.believes that. See journal/bugs/recovery/S7-a-removed-anchor.md.
 // For any other theft the operator can raise Config.KeyGeneration, and replicas then take neither a key nor passed-on evidence
 // from any other generation.
 

@@ -4,7 +4,7 @@ import "time"
 
 // This file takes a relay or an edge past a source that has fallen silent, well before it would count as dead. Everyone below a
 // dead relay waits until its children have moved. A mistake costs little, since the source is kept unless another node answers
-// first and is further on. See journal/relay-tree.md.
+// first and is further on. See journal/decisions/reads/relay-tree.md.
 
 // bypassRest is the least time between two searches for a way past a source. In an overload every source is often late, and
 // each move adds to the load.

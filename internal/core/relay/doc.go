@@ -27,5 +27,5 @@
 // Each relay reports a bounded, random sample of its subtree, and the replicas pass a sample of the whole back down
 // (census.go). Clients choose from that.
 //
-// journal/relay-tree.md has the reasons and the figures.
+// journal/decisions/reads/relay-tree.md has the reasons and the figures.
 package relay

@@ -52,7 +52,7 @@ type Config struct {
 	FirstUsers      []*wire.User
 	UsersGeneration uint32
 	// DrivesFanout says that the driver runs the fan-out stage (NewFanout), as the host and the simulator do, so that readers
-	// delay no acknowledgement. Otherwise Flush runs it, which suits a driver with one thread. See journal/fanout-stage.md.
+	// delay no acknowledgement. Otherwise Flush runs it, which suits a driver with one thread. See journal/decisions/reads/fanout-stage.md.
 	DrivesFanout bool
 	// HasArchive says that jobs will be given an archive.
 	HasArchive bool

@@ -6,7 +6,7 @@ import (
 )
 
 // A queue takes every write, and when it is over its limit it sheds the newest of whoever has most, as fq_codel does. To refuse
-// arrivals instead would give each free place to the client that retries most eagerly (journal/heaviest-first.md).
+// arrivals instead would give each free place to the client that retries most eagerly (journal/decisions/writes/heaviest-first.md).
 
 // shed brings the queue within a limit, apart from the newest write of its heaviest connection, so that a write of any size can pass.
 // It goes a little further, since to find the heaviest takes a look at every connection.

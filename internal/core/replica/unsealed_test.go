@@ -58,7 +58,7 @@ func TestDisksThatAcknowledgedUnsealedFramesDoNotResumeByThemselves(t *testing.T
 	}
 }
 
-// See journal/N62-a-resume-beside-a-damaged-write.md.
+// See journal/bugs/consensus/N62-a-resume-beside-a-damaged-write.md.
 func TestAResumeBesideADamagedLastWriteLosesNothing(t *testing.T) {
 	t.Parallel()
 	c := &tail{t: t, strict: true}

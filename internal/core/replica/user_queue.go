@@ -15,7 +15,7 @@ import (
 //	its own line     takes a connection's large writes, or its flood. Those lines take turns (deficit round robin).
 //
 // Each of the three has up to half of the service that those above it leave. A write is placed once, as it arrives.
-// journal/heaviest-first.md has the alternatives.
+// journal/decisions/writes/heaviest-first.md has the alternatives.
 type userQueue struct {
 	name        string
 	turnBytes   int

@@ -9,7 +9,7 @@ import (
 
 // Kafka's transactions are staged. A batch is logged when it arrives, but only into its transaction's row, and takes no index.
 // The commit is one ordinary append of all those batches, whose rider also moves the committed offsets. So no reader meets an aborted
-// record or waits for an open transaction, and transactions have one order. journal/transactions.md has the reasons.
+// record or waits for an open transaction, and transactions have one order. journal/decisions/kafka/transactions.md has the reasons.
 // A large one is published by several appends (txn_pieces.go).
 
 // txn is the row of a transactional ID. Nothing that it points to is changed in place, so a copy of it is a snapshot, and the

@@ -52,7 +52,7 @@ func (w stalledWriter) Close() error {
 	return w.Conn.Close()
 }
 
-// So a count of the requests that were served can pass the quota. See journal/K38-a-connection-that-had-gone.md.
+// So a count of the requests that were served can pass the quota. See journal/bugs/writes/K38-a-connection-that-had-gone.md.
 func TestAStarvedHTTPClientGivesUpItsPlaceAfterItsAnswer(t *testing.T) {
 	type connectionKey struct{}
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

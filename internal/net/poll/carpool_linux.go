@@ -20,7 +20,7 @@ const (
 )
 
 // carpool has as few threads as will do serve a group's patient pollers, which are those that only readers use. Each of those has
-// little to do in a round, and to wake a thread for it costs about as much again. See journal/fewer-threads.md.
+// little to do in a round, and to wake a thread for it costs about as much again. See journal/measurements/fewer-threads.md.
 type carpool struct {
 	mutex   sync.Mutex
 	threads []*sharedThread

@@ -5,7 +5,7 @@
 // goes first. So all threads do, except those that serve readers or the archive.
 //
 // A busy poller that serves only readers yields further: see [Yield]. None of that takes privilege. Kernels before 6.12 ignore the slices,
-// and other systems all of it. See journal/the-slowest-percent.md and journal/headroom.md.
+// and other systems all of it. See journal/measurements/the-slowest-percent.md and journal/measurements/headroom.md.
 package sched
 
 import (

@@ -12,7 +12,7 @@ import (
 
 // When thousands of clients connect at once, the goroutines of open connections would wait for a processor behind all of their
 // h.line. So a handshake begins only while few are at work. One that has begun never waits again, and the newest begins first.
-// In any other order all of a long line run out of time together, and their work is wasted. See journal/headroom.md.
+// In any other order all of a long line run out of time together, and their work is wasted. See journal/measurements/headroom.md.
 var (
 	accepting = handshakeLine{mostWorking: max(2, runtime.GOMAXPROCS(0)/6)}
 	dialling  = handshakeLine{mostWorking: max(4, runtime.GOMAXPROCS(0)/2)} // A client's part takes three times as long.

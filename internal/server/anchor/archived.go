@@ -21,7 +21,7 @@ import (
 // Whoever can write to the archive must not be able to make disks count as lost. So the copy is signed with the anchor's ID,
 // which it leaves out, and which only the machine knows. A copy that this anchor did not sign may be from a later anchor than this
 // machine's image knows of, so the disk is held against it too (store.CheckOtherAnchor). With security, the replica's key tells
-// that from a forgery. See journal/K35-forged-copies-of-anchors.md.
+// that from a forgery. See journal/bugs/archive/K35-forged-copies-of-anchors.md.
 
 // Key is a replica's own, which its later machines have too, or have from the same authority.
 type Key interface {

@@ -29,19 +29,19 @@ type Config struct {
 	// AnchorFile belongs on a device that is never restored together with DataDir. Package anchor has the default.
 	AnchorFile string `toml:"anchor_file,omitempty"`
 	// AnchorApart refuses an anchor that a snapshot of the data's device would roll back too. It is unset so that earlier configs
-	// and trials on one disk still start. Set it for a server, as `tideline init` does. See journal/C9-an-anchor-on-the-datas-device.md.
+	// and trials on one disk still start. Set it for a server, as `tideline init` does. See journal/bugs/recovery/C9-an-anchor-on-the-datas-device.md.
 	AnchorApart bool `toml:"anchor_apart,omitempty"`
 	// Dir is the directory that the configuration was loaded from, if any.
 	Dir string `toml:"-"`
 
 	// Zone is where the node stands. With zones the log enters each once, and readers stay in their own. It is unset because only
-	// the operator knows it. Set it on every node of a cluster that spans zones or regions. See journal/zones.md.
+	// the operator knows it. Set it on every node of a cluster that spans zones or regions. See journal/decisions/reads/zones.md.
 	Zone string `toml:"zone,omitempty"`
 	// LeaderZones are where the leader should be, the best first. That saves the writers there a hop. It is unset because each
-	// return is a handover. Set it, on every voter, if most writers are in one zone. See journal/zones.md.
+	// return is a handover. Set it, on every voter, if most writers are in one zone. See journal/decisions/reads/zones.md.
 	LeaderZones []string `toml:"leader_zones,omitempty"`
 	// Follow is the source that a relay prefers. Unset, the relay chooses, which needs no upkeep. Set it where links differ in
-	// ways that zones do not tell. See journal/relays.md.
+	// ways that zones do not tell. See journal/decisions/reads/relays.md.
 	Follow wire.NodeID `toml:"follow,omitempty"`
 
 	// ProofKeyGeneration is raised, on every replica, to replace the key of the proofs that clients and relays hold.
@@ -52,10 +52,10 @@ type Config struct {
 	RoundTripMS int64 `toml:"round_trip_ms,omitempty"`
 	// RetainMB bounds the disk, and lets files be reused: in a trial a sync's p99 was 0.8 to 2.5 ms on used blocks in ten
 	// runs of eleven, and 2.4 to 120 ms on new ones, though a second VM showed no gain. It is off because it needs an archive
-	// or DeleteOld. Set it if the log will outgrow the disk. See journal/used-blocks.md and journal/full-disk.md.
+	// or DeleteOld. Set it if the log will outgrow the disk. See journal/decisions/storage/used-blocks.md and journal/decisions/storage/full-disk.md.
 	RetainMB int64 `toml:"retain_mb"`
 	// DeleteOld bounds the disk without an archive. It is off because it destroys acknowledged entries. Turn it on, on every
-	// voter, if nobody needs those beyond RetainMB. See journal/L3-deletion-needs-consent.md.
+	// voter, if nobody needs those beyond RetainMB. See journal/bugs/removal/L3-deletion-needs-consent.md.
 	DeleteOld bool `toml:"delete_old"`
 	// RetainHours is the least age of what DeleteOld gives up. Unset, it is 24 if there are users, and otherwise 0.
 	RetainHours *int64 `toml:"retain_hours,omitempty"`
@@ -64,21 +64,21 @@ type Config struct {
 	// SegmentSeconds is how long an entry may wait before its segment is sealed for the archive. 0 is the default.
 	SegmentSeconds int64 `toml:"segment_seconds,omitempty"`
 	// ArchiveRetainMB and ArchiveRetainHours bound the archive, which otherwise grows by 13 TB a day at Harrowgate's load. They are off
-	// because they destroy acknowledged entries. Set them on every voter if nobody needs older ones. See journal/archive-retention.md.
+	// because they destroy acknowledged entries. Set them on every voter if nobody needs older ones. See journal/decisions/archive/archive-retention.md.
 	ArchiveRetainMB    int64 `toml:"archive_retain_mb,omitempty"`
 	ArchiveRetainHours int64 `toml:"archive_retain_hours,omitempty"`
 	// FillMBS is the MiB a second at which a replica fills in older log. 0 is 200, and three times the live rate.
 	FillMBS int64 `toml:"fill_mb_s,omitempty"`
 	// Prewarm writes out the first segments while a new log is idle, so that its first load meets used blocks: see RetainMB
 	// for the figures. Its own gain was not measured apart. It is off because it writes gigabytes, 7 GB for `tideline dev`.
-	// Turn it on for a server with RetainMB, as `tideline init` does. See journal/used-blocks.md.
+	// Turn it on for a server with RetainMB, as `tideline init` does. See journal/decisions/storage/used-blocks.md.
 	Prewarm      bool `toml:"prewarm"`
 	CreateTopics bool `toml:"create_topics"`
 	// TopicPartitions is how many partitions a Kafka topic gets by default. Zero means one.
 	TopicPartitions int `toml:"topic_partitions,omitempty"`
 	// StrictRecovery waits where a machine that was restored from an image could lose acknowledged entries. Turned off, a majority
 	// resumes by itself 1.2 s after a power cut, though a voter is away. Do that, on every replica, only if no machine is ever
-	// restored: 43 of 6,000 simulated runs lost entries so. See journal/strict-by-default.md.
+	// restored: 43 of 6,000 simulated runs lost entries so. See journal/decisions/recovery/strict-by-default.md.
 	StrictRecovery bool `toml:"strict_recovery" comment:"false is your standing word that no machine is ever restored from an image."`
 	// HasOldDefault says that the file turns StrictRecovery off only because an earlier release wrote it so. See old_default.go.
 	HasOldDefault bool `toml:"-"`
@@ -86,20 +86,20 @@ type Config struct {
 	// Insecure allows a replica without Security to listen beyond loopback.
 	// That saves making certificates, and the cost of TLS: about a fifth more processor time, on the former write path. It
 	// is off because whoever reaches a port can then ruin the log. Turn it on only in a closed network for tests. No journal
-	// entry is about the key; journal/measurements-before-proxies.md has the figure.
+	// entry is about the key; journal/measurements/measurements-before-proxies.md has the figure.
 	Insecure bool `toml:"insecure,omitempty"`
 	// HTTPHosts are more names by which HTTP clients may call a replica without Security. There are none by default, since
-	// each is a name that DNS rebinding could use. List a load balancer's. See journal/12-open-host-and-modes.md.
+	// each is a name that DNS rebinding could use. List a load balancer's. See journal/bugs/security/12-open-host-and-modes.md.
 	HTTPHosts []string `toml:"http_hosts,omitempty"`
 	// Security gives TLS, logins, rights and quotas for each user. It is off because it needs certificates and users. Turn it
-	// on beyond loopback, as `tideline init` does. See journal/security.md.
+	// on beyond loopback, as `tideline init` does. See journal/decisions/security/security.md.
 	Security *Security `toml:"security,omitempty"`
 	Limits   Limits    `toml:"limits"`
 	Quotas   Quotas    `toml:"quotas,omitempty"`
 
 	// Archive keeps dropped segments readable, and lets a cluster that has lost every disk be restored. It is off because it
 	// needs storage that all replicas share. Set it in production, on another device than the log's. See
-	// journal/disaster-recovery.md, and journal/used-blocks.md for the cost of sharing a device.
+	// journal/decisions/archive/disaster-recovery.md, and journal/decisions/storage/used-blocks.md for the cost of sharing a device.
 	Archive Archive `toml:"archive,omitempty"`
 	Testing Testing `toml:"testing,omitempty"`
 	// Members are the founders, for the found command. Afterwards they are only where to start looking for the cluster.
@@ -112,10 +112,10 @@ type Member struct {
 	Addr string      `toml:"addr"`
 	Peer string      `toml:"peer"`
 	// Kafka opens the door for Kafka's clients. It is off because it needs a port, and that protocol carries only some of the
-	// promises. Set it on every replica if you have such clients. See journal/kafka-door.md.
+	// promises. Set it on every replica if you have such clients. See journal/decisions/kafka/kafka-door.md.
 	Kafka string `toml:"kafka,omitempty"`
 	// HTTP opens the HTTP door, the metrics and the live page. It is off because it needs a port. Set it for HTTP clients,
-	// and on any replica that you monitor. See journal/http-door.md and journal/seeing-it.md.
+	// and on any replica that you monitor. See journal/decisions/clients/http-door.md and journal/decisions/operating/seeing-it.md.
 	HTTP string `toml:"http,omitempty"`
 }
 

@@ -22,9 +22,9 @@ type Security struct {
 	Names []string `toml:"names,omitempty"`
 	// Forebears are the dead clusters that this one carries on from. The certify command puts them in the certificate, whose
 	// key can then stop no other cluster. It is empty because a new cluster has none. Set it to what restore or force-restart
-	// prints. See journal/S2-false-successor.md.
+	// prints. See journal/bugs/archive/S2-false-successor.md.
 	Forebears []wire.ClusterID `toml:"forebears,omitempty"`
-	// Tokens is nil, since only the operator knows an issuer. Set it to let users log in without passwords. See journal/tokens.md.
+	// Tokens is nil, since only the operator knows an issuer. Set it to let users log in without passwords. See journal/decisions/security/tokens.md.
 	Tokens *Tokens `toml:"tokens,omitempty"`
 }
 

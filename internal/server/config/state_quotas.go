@@ -26,7 +26,7 @@ type StateQuota struct {
 	Partitions   int64 `toml:"partitions,omitempty"`
 	GroupStateMB int64 `toml:"group_state_mb,omitempty"`
 	// StateMB caps all of one user's state. It is off because each user's share of the total bounds that already. Set it to
-	// hold a user below its share. See journal/quotas.md.
+	// hold a user below its share. See journal/decisions/security/quotas.md.
 	StateMB int64 `toml:"state_mb,omitempty"`
 }
 

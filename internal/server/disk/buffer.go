@@ -26,7 +26,7 @@ var (
 )
 
 // bufferPool lends buffers of one size. Those that it keeps lie in huge pages. A device is handed a transfer as a list of
-// physically contiguous pieces, and a virtual one works for each piece. See journal/what-the-disk-rewards.md.
+// physically contiguous pieces, and a virtual one works for each piece. See journal/measurements/what-the-disk-rewards.md.
 type bufferPool struct {
 	size, kept int
 

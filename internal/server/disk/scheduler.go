@@ -9,7 +9,7 @@ import (
 )
 
 // A device serves what it has been given in about that order, so the log's next write waits behind all of it. What matters is
-// therefore how much other work is in flight, and not its rate. See journal/disk-scheduler.md.
+// therefore how much other work is in flight, and not its rate. See journal/decisions/storage/disk-scheduler.md.
 const (
 	// stepBytes is the most that other work reads or writes at once.
 	stepBytes = 256 << 10

@@ -8,7 +8,7 @@ import (
 )
 
 // A turn costs some 50 µs however little it has to do, mostly in fetching the replica from whichever core ran the last one. So
-// under load turns come at a steady pace, on one goroutine, and nobody pays to wake that. See journal/paced-turns.md.
+// under load turns come at a steady pace, on one goroutine, and nobody pays to wake that. See journal/decisions/writes/paced-turns.md.
 const (
 	turnPeriod = 250 * time.Microsecond
 	// The load is heavy while appends come more often than this. With fewer, so few are in flight that each pause lowers their rate.

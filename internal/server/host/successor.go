@@ -16,7 +16,7 @@ import (
 )
 
 // supersededFile is empty, and says that a successor's pulse has stopped this replica. It names the cluster, since a survivor's
-// directory passes to the next. See journal/b-rescue-2-a-replaced-cluster-was-restarted.md.
+// directory passes to the next. See journal/bugs/archive/b-rescue-2-a-replaced-cluster-was-restarted.md.
 func supersededFile(settings config.Config) string {
 	return filepath.Join(settings.DataDir, "superseded-"+settings.Cluster.String())
 }

@@ -61,7 +61,7 @@ func (h *Hub) newAccount() *account {
 
 // takeTurn is for a goroutine that has just become one of its user's workers. It goes behind all else that is ready to run, so that
 // the user's other connections find the workers taken, and wait for them. Steps that never block would otherwise each find one
-// free, and a peer's message would wait in Go's scheduler behind them all. See journal/K34-a-crowd-in-the-scheduler.md.
+// free, and a peer's message would wait in Go's scheduler behind them all. See journal/bugs/reads/K34-a-crowd-in-the-scheduler.md.
 func takeTurn() { runtime.Gosched() }
 
 func (a *account) addUnanswered(bytes int) {

@@ -2,7 +2,7 @@
 //
 // Most mistakes in consensus lose an entry only if several more faults then line up, which may take a million seeds.
 // But the mistake itself shows at once: a vote that is not yet on disk, a commit that no majority acknowledged, a read
-// that no majority confirmed. The rules here are those that journal/recovery-protocol.md argues from. They are judged
+// that no majority confirmed. The rules here are those that journal/decisions/recovery/recovery-protocol.md argues from. They are judged
 // from envelopes alone, and share no code with package raft.
 package conduct
 

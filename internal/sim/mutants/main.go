@@ -28,10 +28,10 @@ var (
 	cores = flag.Int("cores", runtime.GOMAXPROCS(0), "how many cores to use")
 	limit = flag.Int("limit", 6000, "the seeds after which a bug has survived; the default is about a minute of 32 cores")
 	aside = flag.Int("aside", 100, "the limit for a masked bug with its defence on, and for any with assertions off")
-	// Saves the search. Off, since it does not show how soon a bug is caught. CI uses it. See journal/planted-bugs.md.
+	// Saves the search. Off, since it does not show how soon a bug is caught. CI uses it. See journal/decisions/testing/planted-bugs.md.
 	replay = flag.Bool("replay", false, "only see that each bug is caught, trying its recorded seed first")
 	// Keeps later replays short. Off, since it rewrites seeds.txt. Use it after a change that reshuffles the seeds.
-	// See journal/one-build-for-all-bugs.md.
+	// See journal/decisions/testing/one-build-for-all-bugs.md.
 	record = flag.Bool("record", false, "record the seeds that catch the bugs")
 	plant  = flag.String("plant", "", "hunt nothing, and build tideline as this `file` with the named bugs in it")
 )

@@ -20,12 +20,12 @@ type Settings struct {
 	Relays int
 	// Zones is how many the replicas are dealt out over. The relays are dealt over one more, which has no replica.
 	Zones int
-	// Unpinned leaves every relay to choose its source. It is off so that a plan knows the tree. See journal/relay-tree.md.
+	// Unpinned leaves every relay to choose its source. It is off so that a plan knows the tree. See journal/decisions/reads/relay-tree.md.
 	Unpinned bool
 	// Gateway tests writes through a node that keeps no log. It is off, as in a new cluster. Turn it on in a plan about the
-	// way that writes take. See journal/gateways.md.
+	// way that writes take. See journal/decisions/writes/gateways.md.
 	Gateway bool // There is also one, numbered 9001.
-	// Edge adds one, numbered 100001. It is off, as in a new cluster. Turn it on in a plan about reads. See journal/edges.md.
+	// Edge adds one, numbered 100001. It is off, as in a new cluster. Turn it on in a plan about reads. See journal/decisions/reads/edges.md.
 	Edge bool
 	// Replica is every replica's configuration, but for its identity.
 	Replica replica.Config
@@ -54,14 +54,14 @@ type Settings struct {
 	// ByReference spares the network from encoding frames and entries.
 	// With it, and with one replica read back in place of five, a plan took 12 s of processor time for 32. Its gain was not
 	// measured apart. It is off because it leaves the codecs untested. Turn it on at production's sizes. See
-	// journal/true-scale.md.
+	// journal/decisions/testing/true-scale.md.
 	ByReference bool
 	// Rehearse has replicas recovered, now and then, from copies of their disks as a power loss might leave them.
 	// That finds a missing sync without a crash. It is off in a written plan since it takes time, and most drawn plans have
-	// it. Its gain was not measured apart. See journal/planted-bugs.md.
+	// it. Its gain was not measured apart. See journal/decisions/testing/planted-bugs.md.
 	Rehearse bool
 	// MayLose lets the run pass although it loses entries in the one way that is excused. It is off so that any loss fails a
-	// written plan. Turn it on beside whole rollbacks, as drawn plans do. See journal/12-excused-loss-shown-as-green.md.
+	// written plan. Turn it on beside whole rollbacks, as drawn plans do. See journal/bugs/testing/12-excused-loss-shown-as-green.md.
 	MayLose bool
 	// MayHalt lets faults impair a majority of disks. It is off since the log may then rightly stop. Turn it on to test that
 	// stop.
@@ -72,24 +72,24 @@ type Settings struct {
 	// ByOutcome judges what replicas commit and hold and what clients are told, and not how replicas conduct themselves. The
 	// rules of conduct assume one machine for each replica, with a memory that only a restart clears.
 	// It is off since it checks less. Turn it on for twins and reverts. No journal entry is about the setting;
-	// journal/fifth-recovery-review.md has the sweeps that use it.
+	// journal/reviews/fifth-recovery-review.md has the sweeps that use it.
 	ByOutcome bool
 	// Uneven gives each machine sizes of its own for segments, frames and retention.
 	// It is off so that a plan's sizes are the ones that it names. Turn it on to test mixed settings. See
-	// journal/fifth-recovery-review.md.
+	// journal/reviews/fifth-recovery-review.md.
 	Uneven bool
 	// StrictReplicas gives strict recovery to the replicas up to this one, in a cluster that otherwise lacks it.
-	// It is off since that is an operator's mistake. Set it to test one. See journal/sixth-recovery-review.md.
+	// It is off since that is an operator's mistake. Set it to test one. See journal/reviews/sixth-recovery-review.md.
 	StrictReplicas int
 	// MirrorsAnchors has replicas keep copies of their anchors in the archive, if there is one.
 	// It is off so that a plan tests recovery without that help. Turn it on to test the copies. See
-	// journal/L13-unwitnessed-rollback.md.
+	// journal/bugs/recovery/L13-unwitnessed-rollback.md.
 	MirrorsAnchors bool
 	// MemoryMarks gives machines a place for the memory mark, so that a majority of restarted processes resumes at once. It is off
-	// so that a written plan tests recovery without that help. Most seeds turn it on. See journal/memory-mark.md.
+	// so that a written plan tests recovery without that help. Most seeds turn it on. See journal/decisions/recovery/memory-mark.md.
 	MemoryMarks bool
 	// LongLog checks each segment as it is archived, and the whole archive only now and then, which would otherwise take hours.
-	// It is off since it checks less. Turn it on for thousands of segments. See journal/early-admission.md.
+	// It is off since it checks less. Turn it on for thousands of segments. See journal/decisions/archive/early-admission.md.
 	LongLog bool
 }
 

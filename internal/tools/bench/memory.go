@@ -39,7 +39,7 @@ const (
 func (r *run) setMemoryAside(ctx context.Context) (release func()) {
 	// Either variable saves that memory, by an amount that was not measured. They are unset because collections then show in
 	// the waits: against a server that answers at once, append p99 was 5.1 to 12.8 ms without this step, and 3.0 with it.
-	// Set one on a machine that is short of memory. See journal/cheap-clients.md.
+	// Set one on a machine that is short of memory. See journal/decisions/clients/cheap-clients.md.
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return runtime.GC
 	}

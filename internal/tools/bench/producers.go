@@ -51,7 +51,7 @@ const (
 )
 
 // shardPeriod is how long a busy shard lets appends and answers gather. Each append waits for half of that twice, which a client
-// with a process of its own would not. But with half of it the waits were no shorter. See journal/fewer-threads.md.
+// with a process of its own would not. But with half of it the waits were no shorter. See journal/measurements/fewer-threads.md.
 const shardPeriod = 400 * time.Microsecond
 
 // shardCount depends on the workload and the number of parts alone, so that a seed gives the same arrivals on any machine.

@@ -32,7 +32,7 @@ func TestAReaderCatchesUpOnBusyDisks(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Sometimes(t, "K45")
 	// It shows an open outage, and is off for the memory. Set it after a change to reads from disk. See
-	// journal/H7-what-is-left.md.
+	// journal/bugs/overload/H7-what-is-left.md.
 	if os.Getenv("TIDELINE_OUTAGES") == "" {
 		t.Skip("NOT RUN: it needs 3 GB of memory: set TIDELINE_OUTAGES=1")
 	}

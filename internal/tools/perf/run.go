@@ -60,7 +60,7 @@ type Options struct {
 	Leader      wire.NodeID // The voter that is to lead when the load begins, or 0 for whichever is elected.
 	// AlwaysProxy keeps writers off the leader even when it could serve them.
 	// It is off because it lost: append p50 was 22 and 51 ms, against 9.3 to 18.4 under the present rule. Turn it on only to
-	// compare the two. See journal/leader-or-proxy.md.
+	// compare the two. See journal/decisions/writes/leader-or-proxy.md.
 	AlwaysProxy bool
 	// Progress, if set, is given a line for each virtual second. Notices is given what the nodes would log.
 	Progress, Notices io.Writer

@@ -39,7 +39,7 @@ const memoryCap = 3 << 30
 var (
 	// These three show whether an attack holds up reads, reads from disk or commits. They are off so that the figure is an
 	// append's alone. Use the one that the attack aims at. With the first two, many-reads once showed a wait of 2.8 s, where
-	// an append alone took 0.3: see journal/second-security-review.md. The third's gain was not measured, and no entry
+	// an append alone took 0.3: see journal/reviews/second-security-review.md. The third's gain was not measured, and no entry
 	// covers it.
 	readBack   = flag.Bool("read-back", false, "have the bystander read each entry back, and time both")
 	replay     = flag.Bool("replay", false, "with -read-back, read the bystander's first entry, which may have left the cache")
@@ -47,7 +47,7 @@ var (
 	width      = flag.Int("width", mostBatches, "how many streams a wide append has")
 	valueBytes = flag.Int("value", 5, "the size of the bystander's entries")
 	// Shows whether an attack can depose a leader. Off, since an attacker can use every node. Use it after a change to how
-	// leaders are judged. See journal/wide-appends.md.
+	// leaders are judged. See journal/decisions/writes/wide-appends.md.
 	leaderOnly = flag.Bool("leader-only", false, "attack only the leader's native and Kafka doors, so that it is busier than its followers")
 	crowdBytes = flag.Int("crowd-bytes", 60<<10, "the size of the request that each of all-at-once's idle connections has sent")
 	backlogMB  = flag.Int("backlog", 20, "how many megabytes many-reads has to replay")
@@ -76,11 +76,11 @@ func must[T any](value T, err error) T {
 func main() {
 	binary := flag.String("binary", "bin/tideline", "the tideline program")
 	// Gives an attack relays to aim at. None by default, since they share the machine. Use it with -via-relay, or for an
-	// attack that needs one. See journal/second-security-review.md.
+	// attack that needs one. See journal/reviews/second-security-review.md.
 	relays := flag.Int("relays", 0, "how many relays to start")
 	length := flag.Duration("for", 10*time.Second, "how long to attack")
 	// Shows whether an attack holds up a relay's clients. Off, since it needs -relays. Use it after a change to relays. See
-	// journal/second-security-review.md.
+	// journal/reviews/second-security-review.md.
 	viaRelay := flag.Bool("via-relay", false, "let the bystander reach only the relays")
 	cpuProfile := flag.String("cpu", "", "where to save the first leader's processor profile, of the attack's last seconds")
 	heapProfile := flag.String("heap", "", "where to save the first leader's heap profile")

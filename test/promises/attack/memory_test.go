@@ -14,7 +14,7 @@ import (
 // attackAllAtOnce returns the line of the report that a pattern matches, and the number in its group.
 func attackAllAtOnce(t *testing.T, pattern string) (line string, number int) {
 	// It checks all of one user's quotas at once, which nothing else does. It is off for what it needs. Set it after a change
-	// to quotas or buffers. See journal/S6-quotas-add-up.md.
+	// to quotas or buffers. See journal/bugs/security/S6-quotas-add-up.md.
 	if os.Getenv("TIDELINE_ATTACK") == "" {
 		t.Skip("NOT RUN: it needs a minute, 5 GB and 20,000 open files: set TIDELINE_ATTACK=1")
 	}

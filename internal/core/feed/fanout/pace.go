@@ -8,7 +8,7 @@ import (
 
 // A message costs the kernel about as much as twenty kilobytes do, so a crowd of readers is paid for by the message. Reads
 // therefore take turns, and one that has something to be sent is held until its turn, but never for longer than Config.Pause.
-// Each user has an equal share of the turns, so one's crowd does not hold another's few reads. See journal/fanout-stage.md.
+// Each user has an equal share of the turns, so one's crowd does not hold another's few reads. See journal/decisions/reads/fanout-stage.md.
 const (
 	// The unused turns of savedPauses are kept, so that a burst to a quiet crowd leaves at once.
 	savedPauses = 2
@@ -17,7 +17,7 @@ const (
 	// After each message a read rests for this fraction of the pause, whether or not there are turns to spare.
 	restsPerPause = 16
 	// A message to a client that polls is followed by its next request, and the two cost three times what one message does. So it takes that
-	// many turns, and may be held for that many pauses. See journal/kafka-rows.md.
+	// many turns, and may be held for that many pauses. See journal/decisions/kafka/kafka-rows.md.
 	turnsPerPoll = 3
 	// A read that gathers this fraction of a chunk in a pause is heavy, and for heavyPauses takes no turns. To hold it would save
 	// next to nothing, and it might outgrow a message. A stripe is part of such a read.

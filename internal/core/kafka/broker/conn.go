@@ -46,7 +46,7 @@ type Config struct {
 	TopicPartitions int
 	// MayBeProxied says that a proxy may turn a reset of the connection into an orderly close. See doWithoutCatalog.
 	// The host sets it for a replica with `bind` and no security. Elsewhere it is off, since to hang up moves the client
-	// sooner. See journal/kafka-default-clients.md.
+	// sooner. See journal/decisions/kafka/kafka-default-clients.md.
 	MayBeProxied bool
 	// Spread is any number. Conns with different ones send their consumers to different followers.
 	Spread int

@@ -49,7 +49,7 @@ func (c *groupDesk) findCoordinator(x *exchange, request *kmsg.FindCoordinatorRe
 		case len(keys) > manyPartitions: // It is a tool's, and too costly to go through again and again.
 		case c.now-x.arrivedAt >= dealPatience:
 		case request.CoordinatorType == ofGroups && !catalog.Coordinators.AreSpread():
-			// The leader would give most groups away as soon as it had one. See journal/b-regress-2-kafkajs-and-the-first-deal.md.
+			// The leader would give most groups away as soon as it had one. See journal/bugs/kafka/b-regress-2-kafkajs-and-the-first-deal.md.
 			wish := new(wire.ShardsRequest)
 			c.ask(x, wish, &wish.ID, func(reply wire.Message) {
 				if reply.(*wire.Result).Code == wire.OK {

@@ -13,7 +13,7 @@ import (
 // metadata with "no leader":
 //
 //   - The whole cluster waits, so no other node knows better. A client that asks its brokers in turn is given only those that are
-//     waiting. Or it would still be timing out on the absent ones, one after another, when the wait ends. See journal/K60-silent-brokers-in-turn.md.
+//     waiting. Or it would still be timing out on the absent ones, one after another, when the wait ends. See journal/bugs/kafka/K60-silent-brokers-in-turn.md.
 //   - Behind a proxy the client would see an orderly close. In place of a connection's first answer, that makes franz-go
 //     fail its buffered records.
 func (c *Conn) doWithoutCatalog(x *exchange, topics []string, refusal *wire.Result) {

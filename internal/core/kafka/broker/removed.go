@@ -10,7 +10,7 @@ import (
 
 // The replica withholds what is removed as it sends, but a cursor keeps what it was sent until a client asks. So each cursor and
 // the catalog carry the stamp that the replica had before it was asked, and are not used beyond a removal that may concern them.
-// See journal/cleaning-4-removed-bytes-in-the-read-ahead.md.
+// See journal/bugs/removal/cleaning-4-removed-bytes-in-the-read-ahead.md.
 
 // reopen drops what a read has brought, and begins another there. That has credit for a whole fetch, or a consumer that pauses
 // between fetches would crawl while retention trims.

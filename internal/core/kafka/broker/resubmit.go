@@ -120,7 +120,7 @@ func (c *Conn) shouldResubmit(s *submission, code wire.Code) bool {
 }
 
 // hangUpIfRefusalCostsMore takes the result of a batch that is safe to send again. If this node is stopping, the next connection is
-// forwarded by the watchdog. See journal/H8b-a-rolling-restart.md.
+// forwarded by the watchdog. See journal/bugs/kafka/H8b-a-rolling-restart.md.
 func (c *Conn) hangUpIfRefusalCostsMore(result *wire.Result) {
 	if result.Code == wire.Unavailable && c.client.PausesAfterRefusal() && !c.mayCloseInsteadOfFirstAnswer() {
 		c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, result.Detail))

@@ -4,7 +4,7 @@ import "tideline/internal/core/wire"
 
 // The topic of the whole log cannot be sent as it is stored, since each record must be labelled with its stream. A consumer has
 // one fetch at a time, so all that is done between that and its response slows it. Records are therefore labelled as they arrive,
-// while the client works through the last response. See journal/kafka-whole-log.md.
+// while the client works through the last response. See journal/decisions/kafka/kafka-whole-log.md.
 
 // StreamHeader is the header that names each record's stream in the topic of the whole log.
 const StreamHeader = "tideline-stream"

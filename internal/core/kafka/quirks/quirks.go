@@ -2,7 +2,7 @@
 // so whether a batch is new or a retry where its bytes cannot tell. It is pure.
 //
 // The log hears only the conclusions, as a wire.RetryHints, and knows no library. The guesses cannot be made complete, and each
-// one can fail a sound batch, so add no more: see journal/kafka-rules-in-full.md.
+// one can fail a sound batch, so add no more: see journal/decisions/kafka/kafka-rules-in-full.md.
 package quirks
 
 import (

@@ -66,7 +66,7 @@ func alteredUsers(request *kmsg.AlterUserSCRAMCredentialsRequest) (names []strin
 }
 
 // isOneChange reports whether the other mechanism was set as the first half of the change that now replaces this one.
-// Only its time can show that: see journal/C29-the-other-scram-password.md.
+// Only its time can show that: see journal/bugs/security/C29-the-other-scram-password.md.
 func isOneChange(replaced, other wire.Verifier, now int64) bool {
 	const longestPauseMillis, nearer = 5 * 60 * 1000, 4
 	pause := max(now-int64(other.SetAt), int64(other.SetAt)-now) // Two doors' clocks may differ.

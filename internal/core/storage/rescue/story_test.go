@@ -23,7 +23,7 @@ import (
 
 var (
 	// Finds new faults: about one in 2,000 fresh stories. Unset, so that CI tells the same ones each time. Use it after a
-	// change to a rescue. See journal/rescue-stories.md.
+	// change to a rescue. See journal/decisions/archive/rescue-stories.md.
 	storySeeds = flag.String("stories", "", "tell the stories FIRST..LAST instead of the usual ones")
 	storyTrace = flag.Bool("stories.trace", false, "print each step")
 )

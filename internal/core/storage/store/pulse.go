@@ -8,7 +8,7 @@ import (
 )
 
 // Two clusters that cannot reach each other may still share the archive. So a leader keeps writing its pulse there. A rescue sees by
-// it that the old cluster lives, and the old cluster that a successor does. See journal/a-pulse-in-the-archive.md.
+// it that the old cluster lives, and the old cluster that a successor does. See journal/decisions/archive/a-pulse-in-the-archive.md.
 
 // maxPulseBytes also bounds the wait for an archive that hangs, which grows with the length of a read.
 const maxPulseBytes = 1 << 20

@@ -95,7 +95,7 @@ func removeBefore(disk Disk, first wire.Segment, wanted segments, fileBytes int)
 		return err
 	}
 	// The files that a backlog added would otherwise go round for ever, and the log would keep writing over that many more
-	// blocks. See journal/the-hosts-write-cache.md.
+	// blocks. See journal/measurements/the-hosts-write-cache.md.
 	dropped, _ := slices.BinarySearch(present, first)
 	wanted.before = min(wanted.before, wanted.from+spareSegments+1+wire.Segment(dropped))
 	// If a power loss undid a file's last change of name but not its next, two segments would share it.

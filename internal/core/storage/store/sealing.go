@@ -15,7 +15,7 @@ import (
 // copy. So a seal follows the flushes. It saves a manifest whose floor is above their frames, then renames the generation file for
 // that and raises the anchor. Each step follows what it speaks of, so no crash makes an intact disk look old.
 //
-// Until then a reboot could hide the loss of those frames, so they are not acknowledged. See journal/N62-a-resume-beside-a-damaged-write.md.
+// Until then a reboot could hide the loss of those frames, so they are not acknowledged. See journal/bugs/consensus/N62-a-resume-beside-a-damaged-write.md.
 
 // MaxSealLag is how long a seal may take before the operator is told.
 const MaxSealLag = time.Second

@@ -14,7 +14,7 @@ import (
 
 // relief is retention's way out of a full archive, which can take none of the new states and segments that a deletion and a purge
 // otherwise wait for. The deletion goes as far as two copies of states that are there already allow, and the purge leaves a note.
-// See journal/a-full-archive.md.
+// See journal/decisions/archive/a-full-archive.md.
 type relief struct {
 	// fullBefore is after the last segment that this replica found no room for.
 	fullBefore wire.Segment

@@ -111,7 +111,7 @@ func (u *Upkeep) uploadCanWait(segment wire.Segment) bool {
 }
 
 // ArchiveIsLate reports whether the archive has yielded to the log for as long as it may: its lag is near the limit, or it is about to
-// keep this replica from reusing old segments' files. See journal/what-the-disk-rewards.md.
+// keep this replica from reusing old segments' files. See journal/measurements/what-the-disk-rewards.md.
 func (u *Upkeep) ArchiveIsLate() bool {
 	const longestLag, usualPendingDrops = 25 * time.Second, 2
 	waiting := u.changes.from(u.nextToArchive())

@@ -10,7 +10,7 @@ import (
 
 // What the backup is worth is how far a restore would reach, and not how far the uploads have come. A restore starts from a state,
 // reads the segments that this does not list as archived, and ends at the first that is absent, damaged or partly given up.
-// See journal/how-far-a-restore-reaches.md.
+// See journal/decisions/archive/how-far-a-restore-reaches.md.
 
 // reach is that, as far as a leader can be sure of it.
 type reach struct {

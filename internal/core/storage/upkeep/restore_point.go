@@ -34,7 +34,7 @@ func (r *restorePoint) awaitsSeal(u *Upkeep) bool {
 }
 
 // clearance holds every deletion behind a restore point, for one term. Nobody checks or can mend a deleted segment, so a restore that
-// had to replay one could end there, short of the live log. See journal/a-restore-through-deleted-segments.md.
+// had to replay one could end there, short of the live log. See journal/decisions/archive/a-restore-through-deleted-segments.md.
 type clearance struct {
 	before wire.Segment // No restore needs the segments before this.
 	next   wire.Segment // Nor before this, once the point is reached.

@@ -27,7 +27,7 @@ func (u *Upkeep) SealIsDue() bool {
 }
 
 // haste has a segment sealed sooner for one kind of removal, which a restore would undo. Each kind has an allowance of its own,
-// so that endless trims neither shred the log nor delay a user's removal. See journal/K33-a-restore-undoes-removals.md.
+// so that endless trims neither shred the log nor delay a user's removal. See journal/bugs/archive/K33-a-restore-undoes-removals.md.
 type haste struct {
 	latest wire.Position // Within or at the end of the last frame with such a removal.
 	sealAt time.Duration // For that frame's segment.

@@ -29,7 +29,7 @@ const (
 	gatheringShare   = 8
 	longestGathering = 2 * time.Millisecond
 	// With busyBytes in flight they gather for half of it, up to busyGathering. A frame costs five replicas over half a millisecond of
-	// processor time however small it is, and fast disks would otherwise get 3,000 a second. See journal/fewer-threads.md.
+	// processor time however small it is, and fast disks would otherwise get 3,000 a second. See journal/measurements/fewer-threads.md.
 	busyBytes     = 64 << 10
 	busyGathering = 700 * time.Microsecond
 )

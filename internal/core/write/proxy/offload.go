@@ -29,7 +29,7 @@ const (
 // proxies until the load is no more than a leader has been seen to carry. Only speed depends on this.
 //
 // Proxies spare only the links. A forwarded write costs the leader's turn as much as a direct one, and every other node more.
-// So writes that are late because the turn or the disks are full move nobody (journal/leader-or-proxy.md).
+// So writes that are late because the turn or the disks are full move nobody (journal/decisions/writes/leader-or-proxy.md).
 //
 // The leader says which in every result. The other nodes keep track of that, so a new leader carries on as the old one did.
 type Offload struct {

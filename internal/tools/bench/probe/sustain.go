@@ -26,7 +26,7 @@ type Log struct {
 // Sustain makes those writes at the log's pace, and returns the furthest that it fell behind.
 //
 // A second's probe may measure only a cache, and so may a writer that hurries through the run in a fraction of its time. Many
-// virtual disks are ten times slower for spells. See journal/the-hosts-write-cache.md.
+// virtual disks are ten times slower for spells. See journal/measurements/the-hosts-write-cache.md.
 func Sustain(ctx context.Context, dir string, log Log) (time.Duration, error) {
 	data, unmap, err := disk.MapBuffer(writeBytes)
 	if err != nil {

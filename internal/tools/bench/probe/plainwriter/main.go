@@ -1,4 +1,4 @@
-// Command plainwriter shows whether a disk could carry five replicas of any log. See journal/the-hosts-write-cache.md.
+// Command plainwriter shows whether a disk could carry five replicas of any log. See journal/measurements/the-hosts-write-cache.md.
 package main
 
 import (

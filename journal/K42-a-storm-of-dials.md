@@ -1,39 +1,0 @@
-# K42: a storm of TLS dials sustained itself
-
-**Found by** a benchmark of failovers with TLS, 5,000 clients and five replicas on four cores ([fewer-threads.md](fewer-threads.md#handshakes-on-starved-cores)). Producers paused for 5 to 16 s.
-
-**Cause.** Each dial and each hang-up was counted by its caller. The four cores finished about 800 handshakes a second. Clients asked for up to 2,500, and gave up as many as 2,300 a second before any answer.
-Most of those never reached the kernel: they were still in the process's own line of handshakes. The client could not tell that wait from a silent node. After 0.3 s it dialled another, after 2 s it
-marked the first as failed, and a second later it called on the failed one again. The line served the newest first, so a writer with no connection had no better chance than a reader that was only comparing nodes.
-
-**Fix.** A client waits *before* it dials (`caller/handshakes.go`). Nothing times out there and no node is blamed, and when its turn comes it dials the node that it wants by then.
-One that no node answers may join a line of 64, one whose nodes have no leader a line of 8, and any other only an empty one. After about 3 s of that it counts as the second kind, since it may need one particular node.
-
-Producers' longest pause after a kill, a freeze and a cut, in seconds. Each is one run.
-
-| appends a second | before | now |
-| --- | --- | --- |
-| 3,000 | 3.8; 5.1; 12.5, and appends were 14 s late at the end | 0.7; 1.9; 2.3 |
-
-With the fix no dial was given up unanswered in any number worth printing (150 in 5 s).
-
-**It is still open.** Later runs, on the same cores of a machine that had become busier, were often overloaded before any fault:
-
-| build | producers' pauses | consumers' |
-| --- | --- | --- |
-| the fix, where 3 s of waiting made a client count as the first kind | 0.4; 3.6; 7.9 | |
-| the fix as it is, twice | 4.5; 6.3; no leader to cut off, and 7.8; 11.4; 11.8 | up to 30 |
-| one cut alone: the very binary that had 2.3 above, which promoted nobody | 8.5 | 17 |
-| one cut alone: the fix as it is | 5.1 | 15 |
-| one cut alone: before | 10.3 | 8.5 |
-
-So the machine varied by as much as the gain, and the first table overstates it. On saturated cores readers may now wait longer, since lost writers go first. These single runs do not settle that: compare again on idle cores.
-
-**Tests.** `TestDialsWaitForOthersHandshakesByTheirNeed`, and on real processes `TestAFaultSetsOffNoStormOfHandshakes`, which is marked, under `make outages`.
-
-**Cost.** While a process's handshakes queue, its connected clients move or compare nodes up to 4 s later. A client without TLS, or alone in its process, has no such line.
-
-**A wrong guess.** That nodes were so late that clients hung up on established connections. Those hang-ups were a tenth of all, and about as many as the clients of the silent node.
-
-**Not done.** Thousands of separate processes would queue in a node's line instead, where they cannot see it. A node's part of a handshake is a third of a client's, and that was not staged.
-Clients on a busy machine still dial about 700 times a second to compare nodes, within the ration of `visitAtLeisure`.

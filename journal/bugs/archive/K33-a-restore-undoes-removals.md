@@ -1,0 +1,33 @@
+# K33: a restore undoes the latest removals
+
+2027-01-09. **Narrowed, and open.** Found by reading the manual and [the journal](../../decisions/archive/archive-retention.md).
+
+**How it showed.** A topic that was deleted 5 s before the disaster came back. On real processes, a user who was removed 2 s before it read the restored log.
+
+**Cause.** A removal is archived only with its segment, which waited for `segment_seconds`.
+
+**Fix** (`upkeep/sealing.go`). A segment is sealed a second after a change of users, a topic's deletion, or any other removal of entries. Every replica sees those in the state, so a new leader seals too.
+Each of the three kinds may hasten eight seals in a row, and then one in 20 s. Without that, a consumer that trims as it goes would make 86,400 segments a day. With one allowance for all, it could delay a user's removal.
+
+**Tests.** `TestARestoreBringsBackNoDeletedTopic` and `TestARestoreBringsBackNoRemovedUserThoughTrimsNeverEnd` fail without it, and the real user is now refused.
+The first was the marked test. It never sealed by age, which no config allows. It now has the default of 20 s, waits 2 s in place of 5, and tries a trim too.
+
+**Cost.** Up to one more short segment in 20 s for each kind, whatever `segment_seconds` is. Retention's trims and compaction count as removals.
+
+## After a run of changes
+
+An independent test added users for 12 s on real processes, removed another, and lost every disk 5 s later. The archive was sound, and the removed user read the restored log, in both of two runs.
+Additions used up the same allowance as removals.
+
+Changes that take away a user, a password or an item of a user's rights are now a fourth kind, with an allowance of its own. I first thought that the state would have to tell them. But the table of users is never changed in place,
+so upkeep compares it with the last that it saw, and no format changes. Every change of users still draws on the old allowance too, which covers a removal that a restarted replica did not see happen.
+`TestARestoreBringsBackNoRemovedUserThoughManyWereJustAdded` fails without it. It costs one pass over the users at each change of them.
+
+A run of removals, new passwords or trims still waits, and that is open.
+`TestARestoreUndoesNoRemovalThatEndedALongRun` shows it with trims, and is expected to fail.
+
+## What cannot be prevented
+
+Cut the archive off. In run A a user is then removed, and in run B not. Every disk is lost. The archives are equal, so a restore gives one log for both, and B needs the user.
+The cluster could only withhold A's answer until the archive is back. Deletions would then time out whenever the archive is down, though they had taken effect, and promise 5 would rest on it. That was not built.
+`TestARestoreBringsBackNoTopicThatWasDeletedWhileTheArchiveWasDown` is expected to fail.

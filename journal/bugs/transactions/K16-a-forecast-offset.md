@@ -1,0 +1,11 @@
+# K16: a transactional Produce is told too low an offset
+
+2027-01-09. **Open.** Found by reading the manual and [the journal](../../decisions/kafka/transactions.md).
+
+**How it showed.** Another writer's record took the offset that a staged batch had been told.
+
+**Cause,** from reading. A batch gets its place at the commit, so the answer is a forecast.
+
+**To try.** No fix has been built. It is never known before the commit, so the answer would always be -1. Streams makes its checkpoints from these offsets, and nobody has shown that it does without them. So the forecast stays.
+
+**Test.** `TestATransactionalProduceIsToldItsTrueOffset`.
