@@ -32,6 +32,7 @@ var releases = []release{
 	{commit: "373dcb2", port: 5100, hasAnchors: true, hasDigests: true},
 	{commit: "c9658bc", port: 5300, hasAnchors: true, hasDigests: true},
 	{commit: "59dc9c7f", port: 5500, hasAnchors: true, hasDigests: true, hasFeatures: true},
+	{commit: "122d1224", port: 5700, hasAnchors: true, hasDigests: true, hasFeatures: true},
 }
 
 func forEachRelease(t *testing.T, test func(*testing.T, release)) {
