@@ -16,7 +16,7 @@ import (
 //	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+---------------+-------+---------+------+
 //
 // The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file, and ends with lasting and authorship.
-const Version = 6
+const Version = 7
 
 const headerBytes = 8
 

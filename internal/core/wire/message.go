@@ -23,7 +23,7 @@ type Message interface {
 const (
 	// ProtocolVersion is the version of all messages. A connection's first message states it, and any other is refused.
 	// Codec.More says what can change without a new one.
-	ProtocolVersion = 9
+	ProtocolVersion = 10
 	// MessageHeaderBytes is the size of the header before a message's body.
 	MessageHeaderBytes = 12
 )

@@ -29,7 +29,7 @@ import (
 
 // SeedVersion is the version of an encoded seed. Four little-endian bytes of CRC cover all that follows them, which is
 // the fields of Seed, beginning with this.
-const SeedVersion = 6
+const SeedVersion = 7
 
 // ErrStranded refuses to write over entries that nobody has agreed to give up.
 var ErrStranded = errors.New("the data directory is damaged, and beyond the damage it has entries that the seed lacks")

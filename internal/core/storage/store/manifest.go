@@ -22,7 +22,7 @@ import (
 //	+------------+-----+---------+--------+--------+-------
 //
 // The CRC covers the version, the length and the fields.
-const Version = 6
+const Version = 7
 
 // errForeignManifest is no damage, since the checksum is right. To pass over it would start an empty log over the directory.
 var errForeignManifest = errors.New("the manifest is whole, but its fields are not those that this program knows: " +
