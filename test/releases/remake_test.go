@@ -41,6 +41,9 @@ func TestRemake(t *testing.T) {
 		w.Archived = u.contents(0)
 		w.ArchivedLog = w.Archived[wholeLog]
 		delete(w.Archived, wholeLog)
+		// A removal has its segment archived at once, so only an outage keeps the last round to the disks.
+		archive := filepath.Join(dir, "archive")
+		localtest.Must(t, os.Rename(archive, archive+".away"))
 		w.Receipts = append(w.Receipts, u.writeRound(2))
 		w.Contents = u.contents(0)
 		u.expect(w.Contents)
@@ -48,6 +51,7 @@ func TestRemake(t *testing.T) {
 		for _, server := range servers {
 			localtest.Must(t, errors.Join(server.Process.Signal(syscall.SIGTERM), server.Wait()))
 		}
+		localtest.Must(t, os.Rename(archive+".away", archive))
 		localtest.Must(t, os.WriteFile(filepath.Join(dir, writtenName), localtest.Get(json.Marshal(w))(t), 0o600))
 
 		file := localtest.Get(os.Create(r.fixture()))(t)
