@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -69,13 +70,15 @@ func serves(key, version int16) bool {
 	return kmsg.Key(key) == kmsg.ShareGroupHeartbeat && (version == 0 || version == 1)
 }
 
-// Versions answers an ApiVersions request. One that is too new gets the oldest form, which any client can read.
+// Versions answers an ApiVersions request. One that is too new gets the oldest form, which any client can read. That form has no
+// place for features, so it lists only ApiVersions itself: given the whole list, franz-go would not ask again, and would miss KIP-890.
 func Versions(request *kmsg.ApiVersionsRequest) kmsg.Response {
 	response := request.ResponseKind().(*kmsg.ApiVersionsResponse)
 	response.ApiKeys = servedAPIs
 	advertiseFeatures(response)
 	if !serves(request.Key(), request.Version) {
-		response.Version, response.ErrorCode = 0, UnsupportedVersion
+		at := slices.IndexFunc(servedAPIs, func(api kmsg.ApiVersionsResponseApiKey) bool { return api.ApiKey == request.Key() })
+		response.Version, response.ErrorCode, response.ApiKeys = 0, UnsupportedVersion, servedAPIs[at:at+1]
 	}
 	return response
 }
@@ -157,8 +160,8 @@ func Decode(data []byte) (Request, error) {
 	return request, nil
 }
 
-// softwareName reads on in an ApiVersions request that is too new, as far as the versions so far agree. franz-go does not ask
-// again in an older one, so this is the only time that it names itself. If the request differs, the name is empty or unknown.
+// softwareName reads on in an ApiVersions request that is too new, as far as the versions so far agree. A client need not
+// name itself when it asks again in an older one. If the request differs, the name is empty or unknown.
 func softwareName(reader *kbin.Reader) string {
 	reader.NullableString() // The client's ID.
 	kmsg.SkipTags(reader)

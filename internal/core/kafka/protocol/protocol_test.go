@@ -16,3 +16,14 @@ func TestAClientNamesItselfEvenInAVersionThatIsTooNew(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientThatIsTooNewMustAskAgainAndSoLearnsTheFeatures(t *testing.T) {
+	refusal := Versions(&kmsg.ApiVersionsRequest{Version: 100}).(*kmsg.ApiVersionsResponse)
+	if refusal.ErrorCode != UnsupportedVersion || len(refusal.ApiKeys) != 1 || refusal.ApiKeys[0].ApiKey != kmsg.ApiVersions.Int16() {
+		t.Fatalf("the refusal has code %d, and lists %v", refusal.ErrorCode, refusal.ApiKeys)
+	}
+	answer := Versions(&kmsg.ApiVersionsRequest{Version: refusal.ApiKeys[0].MaxVersion}).(*kmsg.ApiVersionsResponse)
+	if answer.ErrorCode != None || len(answer.FinalizedFeatures) == 0 {
+		t.Errorf("the second request gets code %d, and the features %v", answer.ErrorCode, answer.FinalizedFeatures)
+	}
+}
