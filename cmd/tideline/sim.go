@@ -75,7 +75,7 @@ func newSimCommand() *cobra.Command {
 	set.StringVar(&flags.keep, "keep", filepath.Join(os.TempDir(), "tideline-sim"),
 		"the `folder` for a failure's shrunken plan and its page")
 	flags.workload.addTo(command)
-	command.AddCommand(newExploreCommand(), newSumCommand(), newWorkerCommand())
+	command.AddCommand(newExploreCommand(), newSoakCommand(), newSumCommand(), newWorkerCommand())
 	command.MarkFlagsOneRequired("seed", "seeds", "scenario", "workload")
 	for _, other := range []string{"seeds", "scenario", "kafka", "rescues", "mistakes", "plan", "workers", "stop-after", "shrink", "keep"} {
 		command.MarkFlagsMutuallyExclusive("workload", other)
@@ -126,7 +126,7 @@ func (f *simFlags) run(command *cobra.Command) error {
 	if f.trace {
 		options.Observer = trace.Printer(out)
 	}
-	if program, err := os.Executable(); err == nil && options.Workers > 1 && options.Last > options.First {
+	if program, err := os.Executable(); err == nil && options.Last > options.First {
 		options.Command = []string{program, "sim", "worker"}
 	}
 	defer sweep.TuneCollector(options.Plan(options.First), options.Workers)()
