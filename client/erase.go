@@ -21,8 +21,8 @@ type Erasure struct {
 	Key []byte
 	// From and Until limit it to those offsets of one stream or partition. An Until of zero is the end.
 	From, Until uint64
-	// Progress, unless it is nil, is told of each transaction that Erase waits for.
-	Progress func(awaited string)
+	// Progress, unless it is nil, is told of each transaction that Erase aborts.
+	Progress func(step string)
 }
 
 // ErasureStatus counts the erasures that have reached each stage, as one node knows. They do so in the order of their numbers.
@@ -38,7 +38,7 @@ type ErasureStatus struct {
 // It takes several writes, and a failure after the first is [ErrUnknown].
 //
 // A key is looked for by reading, so that it is not written to the log again. In a compacted topic that takes a read of the whole log.
-// Without an Until, it first waits for Kafka's open transactions that have records for those partitions. It covers all that is written until then.
+// It takes nothing that is appended once it has begun. Without an Until, it aborts each open Kafka transaction that has a record to erase.
 func (c *Client) Erase(ctx context.Context, what Erasure) (number, entries uint64, err error) {
 	return erasure.Target(what).Erase(erasedLog{c, ctx})
 }
@@ -89,15 +89,6 @@ func (l erasedLog) Keys(part erasure.Part, fromWholeLog bool, visit func(wire.Of
 	return isCompacted, nil
 }
 
-func (l erasedLog) Pause(length time.Duration, detail string) error {
-	select {
-	case <-time.After(length):
-		return nil
-	case <-l.ctx.Done():
-		return &Error{cause: l.ctx.Err(), Detail: detail}
-	}
-}
-
 func (erasedLog) Invalid(format string, arguments ...any) error {
 	return &Error{reason: ErrInvalid, Detail: fmt.Sprintf(format, arguments...)}
 }
@@ -133,8 +124,10 @@ func (c *Client) AwaitErasure(ctx context.Context, number uint64, progress func(
 			progress(awaited)
 		}
 		told = awaited
-		if err := (erasedLog{c, ctx}).Pause(pause, "the erasure still waits for "+awaited); err != nil {
-			return err
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return &Error{cause: ctx.Err(), Detail: "the erasure still waits for " + awaited}
 		}
 	}
 }

@@ -18,7 +18,7 @@ func newEraseCommand() *cobra.Command {
 		Short: "Hide entries of a stream or a topic at once, and wait until no disk or archive has their bytes",
 		Long: "Hide entries of a stream or a topic at once, and wait until their bytes have left every replica, every running relay\n" +
 			"and the archive. A stopped relay erases when it returns.\n" +
-			"Without --until it first waits for Kafka's open transactions there, and covers what is written meanwhile.\n" +
+			"Entries that are appended once it has begun stay. Without --until it aborts each open Kafka transaction that has a record to erase.\n" +
 			"That takes one copy of all that is live in the log. Once it has a number, the erasure goes on if this command is interrupted.",
 		Example: "  tideline erase customers --key customer-17\n  tideline erase orders --partition 3 --from 100 --until 120",
 		Args:    cobra.ExactArgs(1),
@@ -33,7 +33,8 @@ func newEraseCommand() *cobra.Command {
 			if what.Name = names[0]; changed("key") {
 				what.Key = append([]byte{}, key...)
 			}
-			what.Progress = func(awaited string) { fmt.Fprintln(command.ErrOrStderr(), "waiting for", awaited) }
+			what.Progress = func(step string) { fmt.Fprintln(command.ErrOrStderr(), step) }
+			waiting := func(awaited string) { what.Progress("waiting for " + awaited) }
 			return cluster.with(func(log *client.Client) error {
 				number, entries, err := log.Erase(command.Context(), what)
 				if err != nil {
@@ -43,7 +44,7 @@ func newEraseCommand() *cobra.Command {
 				if fmt.Fprintf(out, "erasure %d: %d entries are hidden\n", number, entries); noWait {
 					return nil
 				}
-				if err := log.AwaitErasure(command.Context(), number, what.Progress); err != nil {
+				if err := log.AwaitErasure(command.Context(), number, waiting); err != nil {
 					return partlyDone("the erasure was saved", err)
 				}
 				_, err = fmt.Fprintln(out, "their bytes have left every replica, every relay and the archive")

@@ -1563,3 +1563,9 @@ The first test now advertises addresses at which nothing listens, and the second
 ## Default franz-go at an orderly stop
 
 **Looser, and an open bug: H8b.** `TestDefaultFranzGoOutlastsAnOrderlyStopJustAfterARefresh` now reports a pause of 5 to 10 s as the known bug, if the producer was told to retry a batch. [The entry](../bugs/kafka/H8b-a-rolling-restart.md) says why.
+
+## Erasures beside open transactions
+
+Three tests required an erasure to wait for open transactions, and one of them that it then took what had been committed meanwhile. [That was the fault](../decisions/removal/an-erasure-takes-only-what-was-asked.md).
+Their successors in `test/kafka/erased_transactions_test.go` still search every file for a staged key, and also require that other transactions and later entries stay.
+`TestARemovedUsersTransactionHoldsUpNoErasure` now requires the abort at once, and not after 30 s. The tests in package `erasure` expect no trim.

@@ -337,7 +337,7 @@ func (a *actor) erase() {
 			what.Key = []byte(e.Key)
 		} else {
 			e.From = a.dice.Int64N(int64(end.Offsets[0]) - 10)
-			if e.Until = e.From + 1 + a.dice.Int64N(10); a.chance(0.2) { // That is a trim too.
+			if e.Until = e.From + 1 + a.dice.Int64N(10); a.chance(0.2) {
 				e.From, e.Until = 0, 1+e.Until/8
 			}
 			what.From, what.Until = uint64(e.From), uint64(e.Until)

@@ -1,6 +1,6 @@
 // Package erasure turns what a user asks to erase into requests, for the Go client and for HTTP alike.
 //
-// A key is looked for by reading, and only its offsets are sent, so that it is not written to the log again.
+// A key is looked for by reading, and the log is given only its offsets, so that the key is not written there again.
 package erasure
 
 import (
@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"tideline/internal/core/wire"
 )
@@ -18,8 +17,8 @@ type Target struct {
 	Name        string
 	Partitions  []int
 	Key         []byte
-	From, Until uint64               // Offsets. An Until of zero is the end.
-	Progress    func(awaited string) // May be nil.
+	From, Until uint64            // Offsets. An Until of zero is the end.
+	Progress    func(step string) // It is told of each transaction that is aborted, unless it is nil.
 }
 
 // Log is how an erasure reaches the cluster.
@@ -29,8 +28,6 @@ type Log interface {
 	// Keys visits a stream's entries, linearizably, and reports whether any were superseded or given up. Read from the whole log,
 	// those may show too until they are collected.
 	Keys(part Part, fromWholeLog bool, visit func(offset wire.Offset, key []byte)) (isCompacted bool, err error)
-	// Pause fails once the caller has given up, with an error that has this detail.
-	Pause(length time.Duration, detail string) error
 	Invalid(format string, arguments ...any) error
 	// InDoubt turns any failure into an unknown outcome, with this detail ahead of its own.
 	InDoubt(failure error, detail string) error
@@ -47,30 +44,30 @@ type Part struct {
 
 // Erase returns the number of the last erasure that it took, and how many offsets they cover.
 //
-// An open transaction's records have no offsets yet, so it first waits for such transactions to end. It then finds the records which
-// were committed, and destroys those which were not. It hides nothing sooner, since what is written once it shows must stay.
+// It settles the ends before anything else, so nothing that is appended later is taken. An open transaction's records have no offsets
+// yet, so unless the target names an end, the transactions that hold any of it are aborted.
 func (t Target) Erase(log Log) (number, entries uint64, err error) {
 	parts, err := t.parts(log)
 	if err != nil {
 		return 0, 0, err
 	}
-	dryRuns, newest := t.dryRuns(parts), uint64(0)
-	for _, dryRun := range dryRuns { // These also keep a user who may not erase from a trim, or a search of the whole log.
-		open, err := log.Write(new(dryRun))
+	requests, newest := t.scopes(parts), uint64(0)
+	for _, dryRun := range requests { // These also keep a user who may not erase from a search of the whole log.
+		dryRun.DryRun = true
+		open, err := log.Write(&dryRun)
 		if err != nil {
 			return 0, 0, err
 		}
 		newest = max(newest, uint64(open.Index))
 	}
-	if newest > 0 && t.Until == 0 {
-		for _, dryRun := range dryRuns {
-			if err := t.awaitTxns(log, dryRun, newest); err != nil {
-				return 0, 0, err
-			}
-		}
-	}
 	watched := &watchedLog{Log: log}
-	if number, entries, err = t.erasePlaced(watched); err != nil && watched.hasWritten {
+	for i := 0; err == nil && newest > 0 && t.Until == 0 && i < len(requests); i++ {
+		err = t.abortTxns(watched, requests[i], newest)
+	}
+	if err == nil {
+		number, entries, err = t.erasePlaced(watched, parts)
+	}
+	if err != nil && watched.hasWritten {
 		err = log.InDoubt(err, "the erasure is only partly done, so erase again")
 	}
 	return number, entries, err
@@ -88,41 +85,37 @@ func (l *watchedLog) Write(request *wire.TopicRequest) (*wire.Result, error) {
 	return result, err
 }
 
-// dryRuns ask for the open transactions that have records for the parts.
-func (t Target) dryRuns(parts []Part) (requests []wire.TopicRequest) {
+// scopes has a request about the open transactions of the whole topic, or else one for those of each part.
+func (t Target) scopes(parts []Part) (requests []wire.TopicRequest) {
 	if len(t.Partitions) == 0 && parts[0].Topic != "" {
-		return []wire.TopicRequest{{Action: wire.EraseStream, Name: t.Name, DryRun: true}}
+		return []wire.TopicRequest{{Action: wire.EraseStream, Name: t.Name}}
 	}
 	for _, part := range parts {
-		requests = append(requests, wire.TopicRequest{Action: wire.EraseStream, Name: part.Stream, Partitions: 1, DryRun: true})
+		requests = append(requests, wire.TopicRequest{Action: wire.EraseStream, Name: part.Stream, Partitions: 1})
 	}
 	return requests
 }
 
-// awaitTxns waits for those up to a number, and not for any that begin meanwhile.
-func (t Target) awaitTxns(log Log, dryRun wire.TopicRequest, newest uint64) error {
-	const pause = 250 * time.Millisecond
-	for told := ""; ; {
-		open, err := log.Write(new(dryRun))
-		if err != nil || open.Sequence == 0 || uint64(open.Sequence) > newest {
+// abortTxns goes through the open transactions up to a number, and spares any that begin meanwhile.
+func (t Target) abortTxns(log Log, scope wire.TopicRequest, newest uint64) error {
+	for search := (wire.StagedSearch{Key: t.Key, Newest: newest}); ; {
+		request := scope
+		request.Staged = new(search)
+		result, err := log.Write(&request)
+		if err != nil || result.Index == 0 {
 			return err
 		}
-		awaited := fmt.Sprintf("the open transaction of %q to end", open.Stream)
-		if awaited != told && t.Progress != nil {
-			t.Progress(awaited + ": the erasure begins then, and also covers what is written meanwhile")
+		if result.Stream != "" && t.Progress != nil {
+			t.Progress(fmt.Sprintf("aborted the open transaction of %q, which had records to erase", result.Stream))
 		}
-		told = awaited
-		if err := log.Pause(pause, "nothing was erased, since it still waits for "+awaited+": erase again"); err != nil {
-			return err
-		}
+		search.Txn, search.Batches = uint64(result.Index), uint64(result.Offset)
 	}
 }
 
-func (t Target) erasePlaced(log Log) (number, entries uint64, err error) {
-	parts, err := t.parts(log)
+func (t Target) erasePlaced(log Log, parts []Part) (number, entries uint64, err error) {
 	for i := 0; err == nil && i < len(parts); i++ {
 		var ranges wire.OffsetRanges
-		ranges, err = t.prepare(log, parts[i])
+		ranges, err = t.offsetsIn(log, parts[i])
 		for isFirst := true; err == nil && (isFirst || len(ranges) > 0); isFirst = false {
 			some := ranges[:min(len(ranges), wire.MaxErasedRanges)]
 			var result *wire.Result
@@ -185,22 +178,16 @@ func (t Target) parts(log Log) (parts []Part, err error) {
 	return parts, nil
 }
 
-// prepare finds a part's offsets. If they are the stream's first, it trims them, so that readers start after them.
-func (t Target) prepare(log Log, part Part) (_ wire.OffsetRanges, err error) {
+// offsetsIn leaves the stream's start alone, even if they are its first. A Kafka consumer that found itself before the start would
+// follow its auto.offset.reset, which by default passes the live records too.
+func (t Target) offsetsIn(log Log, part Part) (wire.OffsetRanges, error) {
 	switch {
 	case part.offsets.From >= part.offsets.Until:
 		return nil, nil
 	case t.Key != nil:
 		return t.findKey(log, part)
-	case part.offsets.From == 0:
-		trim := &wire.TopicRequest{Action: wire.TrimStream, Name: part.Stream}
-		if part.Topic != "" {
-			trim = &wire.TopicRequest{Action: wire.TrimTopic, Name: part.Topic, Partition: uint32(part.Partition)}
-		}
-		trim.Before = wire.Offset(uint64(part.offsets.Until))
-		_, err = log.Write(trim)
 	}
-	return wire.OffsetRanges{part.offsets}, err
+	return wire.OffsetRanges{part.offsets}, nil
 }
 
 func (t Target) findKey(log Log, part Part) (ranges wire.OffsetRanges, err error) {

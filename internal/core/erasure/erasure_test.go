@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"tideline/internal/core/access"
 	"tideline/internal/core/erasure"
@@ -47,8 +46,6 @@ func (l *judgedLog) Keys(erasure.Part, bool, func(wire.Offset, []byte)) (bool, e
 	return false, nil
 }
 
-func (*judgedLog) Pause(time.Duration, string) error { return nil }
-
 func (*judgedLog) Invalid(format string, arguments ...any) error {
 	return fmt.Errorf(format, arguments...)
 }
@@ -58,11 +55,11 @@ func TestAnErasureThatIsRefusedDoesNothing(t *testing.T) {
 	for name, test := range map[string]struct {
 		partitions uint32
 		key        []byte
-		first      string
+		steps      []string
 	}{
-		"a stream": {0, nil, "trim"},
-		"a topic":  {1, nil, "trim"},
-		"a key":    {1, []byte("k"), "search"},
+		"a stream": {0, nil, []string{"erase"}},
+		"a topic":  {1, nil, []string{"erase"}},
+		"a key":    {1, []byte("k"), []string{"search", "erase"}},
 	} {
 		target := erasure.Target{Name: "t", Key: test.key}
 		log := &judgedLog{rights: access.Rights{Admin: access.Prefixes{"t"}}, partitions: test.partitions}
@@ -70,7 +67,7 @@ func TestAnErasureThatIsRefusedDoesNothing(t *testing.T) {
 			t.Errorf("%s: the topic's admin got %v, after %v", name, err, log.done)
 		}
 		log = &judgedLog{rights: access.All(), partitions: test.partitions}
-		if _, _, err := target.Erase(log); err != nil || !slices.Equal(log.done, []string{test.first, "erase"}) {
+		if _, _, err := target.Erase(log); err != nil || !slices.Equal(log.done, test.steps) {
 			t.Errorf("%s: the cluster's admin got %v, after %v", name, err, log.done)
 		}
 	}
@@ -88,7 +85,7 @@ func (*judgedLog) InDoubt(error, string) error { return errInDoubt }
 func TestAnErasureIsRefusedOnlyBeforeItsFirstWrite(t *testing.T) {
 	for _, key := range [][]byte{nil, []byte("k")} {
 		for steps := 1; steps < 4; steps++ {
-			log, want := &judgedLog{rights: access.All(), partitions: 2, mostSteps: steps}, errInDoubt
+			log, want := &judgedLog{rights: access.All(), partitions: 4, mostSteps: steps}, errInDoubt
 			if key != nil && steps == 1 { // It has only searched.
 				want = errRefused
 			}

@@ -92,42 +92,6 @@ func TestEmptyingTheReplicaThatRetainsMostLosesNothing(t *testing.T) {
 	}
 }
 
-func TestARemovedUsersTransactionHoldsUpNoErasure(t *testing.T) {
-	t.Parallel()
-	bug, c := knownbug.Expect(t, "t-untried-1"), newStaffed(t, 2)
-	owner := c.users[1].Owner()
-	write := func(request wire.Write) *wire.Result {
-		results, err := c.Write(request)
-		if check(t, err); results[0].Code != wire.OK {
-			t.Fatalf("%+v got %+v", request, results[0])
-		}
-		return results[0]
-	}
-	awaited := func() string {
-		return write(&wire.TopicRequest{Action: wire.EraseStream, Name: "orders", DryRun: true}).Stream
-	}
-	write(onTopic(wire.CreateTopic))
-	txn := wire.TxnRef{Name: "job", OwnEpoch: true}
-	begin := &wire.TxnRequest{Action: wire.InitTxn, TxnRef: txn, Timeout: time.Hour}
-	begin.Owner = owner
-	begun := write(begin)
-	txn.Producer = wire.TxnProducer{ID: uint64(begun.Index), Epoch: uint16(begun.Offset)}
-	batch := lockstep.Append("", 0, "orders", nil)
-	batch.ToTopic, batch.Owner, batch.Rider = true, owner, &wire.Rider{Txn: &wire.TxnRider{TxnRef: txn}}
-	batch.Batches[0].Batch.Mark(wire.Producer{ID: txn.Producer.ID, Epoch: txn.Producer.Epoch})
-	if before := awaited(); before != "" {
-		t.Fatalf("an erasure waits for %q, which has no records", before)
-	}
-	write(batch)
-
-	c.change(wire.ChangeUsers{Remove: []string{c.users[1].Name}})
-	c.Members = c.Members[:3] // Time passes sooner without the relay and the edge.
-	check(t, c.Wait(30*time.Second))
-	if name := awaited(); name != "" {
-		bug.Errorf("30 s after its user's removal, an erasure still waits for the transaction of %q", name)
-	}
-}
-
 func TestADeletionIsTakenOnDisksThatAreWhollyFull(t *testing.T) {
 	t.Parallel()
 	bug, c := knownbug.Expect(t, "t-txn-2"), newUnarchived(t, 60)

@@ -11,7 +11,7 @@ func erasureWeight(erase *wire.Erase) int { return rangesPerErasure + len(erase.
 type plannedErasures struct {
 	count     uint64 // The number of the last.
 	weight    int
-	areComing bool // One has asked which transactions to wait for, as each does first.
+	areComing bool // One has made its dry run, as each does first.
 }
 
 // planErasure decides a request to erase. The result's Sequence is the erasure's number.
@@ -37,27 +37,13 @@ func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision 
 		return Decision{Result: refusal(wire.Busy, "too many erasures are unfinished: ask again when some have ended")}
 	case request.DryRun:
 		p.erasures.areComing = true
-		return Decision{Result: p.Txns().describeWriters(request)}
+		return Decision{Result: wire.Result{Index: wire.Index(newStagedSearch(p, request).newest())}}
+	case request.Staged != nil:
+		return newStagedSearch(p, request).step(hasRoom)
 	case !hasRoom:
 		return RefuseFull()
 	}
 	p.erasures.count = max(p.erasures.count, applied.Count()) + 1
 	p.erasures.weight += erasureWeight(erase)
 	return Decision{Command: erase, Result: wire.Result{Sequence: wire.Sequence(p.state.ErasureNumbers.Of(p.erasures.count))}}
-}
-
-// describeWriters answers an erasure's DryRun.
-func (p TxnPlan) describeWriters(request *wire.TopicRequest) (result wire.Result) {
-	for _, key := range p.writersOf(topicOf(request.Name)) {
-		row := p.txn(key)
-		if request.Partitions == 1 && !row.writes(request.Name) {
-			continue
-		}
-		number := row.Number
-		if result.Sequence == 0 || number < uint64(result.Sequence) {
-			result.Sequence, result.Stream = wire.Sequence(number), key
-		}
-		result.Index = max(result.Index, wire.Index(number))
-	}
-	return result
 }

@@ -90,7 +90,7 @@ func (t *txn) checkProducer(asked *wire.TxnRef) *wire.Result {
 		return new(refusal(wire.NotIssued, "transactional ID %q has no producer %d: it may have expired", asked.Name, id))
 	case asked.Producer == t.EndedBy && t.Outcome == wire.TxnFailed:
 		return new(refusal(wire.StaleEpoch, "the transaction of %q was aborted: it timed out, its input went to another consumer, "+
-			"or a topic would no longer take its records", asked.Name))
+			"an erasure took one of its records, or a topic would no longer take them", asked.Name))
 	}
 	return new(refusal(wire.StaleEpoch, "transactional ID %q has moved on from epoch %d", asked.Name, asked.Producer.Epoch))
 }

@@ -17,6 +17,15 @@ type Erase struct {
 	Start  Offset // The stream's. Of very many trimmed streams a collection may know only some, and it must know this one.
 }
 
+// StagedSearch has the leader abort the open transactions that hold records which an erasure is to take. Each request is one step, which
+// aborts at most one and names it in Result.Stream. Result.Index and Offset are the next step's Txn and Batches, and 0 after the last.
+type StagedSearch struct {
+	Key    []byte // Only a record with this key counts, unless it is nil. It is never logged.
+	Newest uint64 // The number of the last transaction to look at.
+	// The step begins at the transaction of this number, after so many of its batches.
+	Txn, Batches uint64
+}
+
 // Erased records that the bytes of the first so many erasures have left every member's disk and the archive.
 type Erased struct{ Count uint64 }
 
@@ -82,6 +91,19 @@ func (e *Erase) Fields(c *Codec) {
 	c.Text(&e.Stream)
 	Uint(c, &e.Start)
 	List(c, (*[]OffsetRange)(&e.Ranges))
+}
+
+func (s *StagedSearch) Fields(c *Codec) {
+	hasKey := s.Key != nil
+	c.Flags(&hasKey)
+	if c.Bytes(&s.Key); c.Decoding() && hasKey {
+		s.Key = append([]byte{}, s.Key...)
+	} else if c.Decoding() {
+		s.Key = nil
+	}
+	Uint(c, &s.Newest)
+	Uint(c, &s.Txn)
+	Uint(c, &s.Batches)
 }
 
 func (r *OffsetRange) Fields(c *Codec) {

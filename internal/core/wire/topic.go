@@ -119,8 +119,8 @@ const (
 	// TrimStream is TrimTopic for the stream of any Name.
 	TrimStream
 	// EraseStream erases the Ranges of the stream of any Name. Result.Sequence is the erasure's number.
-	// A DryRun tells instead of the open transactions with records for that stream's topic, if there are any: Result.Sequence is the
-	// oldest one's number, Stream its transactional ID, and Index the newest one's number. With Partitions of 1, only that stream counts.
+	// A DryRun gives instead, as Result.Index, the number of the newest open transaction with records for that stream's topic, or 0.
+	// With Staged it takes one step of that search. For both, with Partitions of 1, only that stream counts.
 	EraseStream
 	// CloseStream makes a stream refuse all further appends, provided that its next offset is Before.
 	CloseStream
@@ -138,6 +138,7 @@ type TopicRequest struct {
 	Partition  uint32
 	Before     Offset
 	Ranges     OffsetRanges
+	Staged     *StagedSearch
 	Changes    []SettingChange
 	Birth      *Birth // If not nil, no other topic of that name will do.
 	DryRun     bool   // Answer as usual, but change nothing.
@@ -150,6 +151,9 @@ func (r *TopicRequest) TextBytes() int {
 	bytes := len(r.Name) + len(r.Owner) + rangeBytes*len(r.Ranges)
 	for _, change := range r.Changes {
 		bytes += change.size()
+	}
+	if r.Staged != nil {
+		bytes += len(r.Staged.Key)
 	}
 	return bytes
 }
@@ -202,8 +206,9 @@ func (r *TopicRequest) Fields(c *Codec) {
 	Uint(c, &r.Before)
 	List(c, (*[]OffsetRange)(&r.Ranges))
 	List(c, &r.Changes)
-	hasBirth := r.Birth != nil
-	c.Flags(&r.DryRun, &hasBirth)
+	hasBirth, hasStaged := r.Birth != nil, r.Staged != nil
+	c.Flags(&r.DryRun, &hasBirth, &hasStaged)
 	codeIf(c, &r.Birth, hasBirth)
 	c.Text(&r.Owner)
+	codeIf(c, &r.Staged, hasStaged)
 }

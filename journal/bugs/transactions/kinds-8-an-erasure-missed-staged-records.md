@@ -36,3 +36,7 @@ The first case commits only after the erasure has returned, so it now waits. Wit
 It also waits only for transactions with records in the partitions that it names.
 
 **Tests.** `TestAnErasureShowsOnlyOnceItHasStoppedWaiting`, `TestAnErasureDoesNotWaitForOtherPartitions`.
+
+## 2027-01-10: the wait is gone
+
+The wait took whatever was appended while it lasted. An erasure now [aborts the transactions that hold its records](../../decisions/removal/an-erasure-takes-only-what-was-asked.md), and the tests named above were replaced.

@@ -110,16 +110,6 @@ func (l erasedLog) Keys(part erasure.Part, fromWholeLog bool, visit func(wire.Of
 	return isCompacted, err
 }
 
-func (l erasedLog) Pause(length time.Duration, detail string) error {
-	l.v.arrived = time.Now() // A client that has gone is noticed here.
-	select {
-	case <-time.After(length):
-		return nil
-	case <-l.v.ctx.Done():
-		return refuse(wire.Unknown, "%s", detail)
-	}
-}
-
 func (erasedLog) Invalid(format string, arguments ...any) error {
 	return refuse(wire.Invalid, format, arguments...)
 }

@@ -1,0 +1,87 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// searchedBytes is about how many bytes of records one step of a search expands, since it runs in the leader's turn.
+const searchedBytes = 256 << 10
+
+// stagedSearch finds the open transactions that hold records which an erasure is to take. It aborts no other, since an abort costs
+// the producer all of its transaction. See journal/decisions/removal/an-erasure-takes-only-what-was-asked.md.
+type stagedSearch struct {
+	plan    TxnPlan
+	request *wire.TopicRequest
+	writers []string // With records for the request's streams, oldest first.
+}
+
+// newStagedSearch leaves out the transactions whose commit has been decided. They are appends that are under way.
+func newStagedSearch(p *Planner, request *wire.TopicRequest) stagedSearch {
+	plan := p.Txns()
+	writers := slices.DeleteFunc(plan.writersOf(topicOf(request.Name)), func(key string) bool {
+		row := plan.txn(key)
+		return row.Publishing || request.Partitions == 1 && !row.writes(request.Name)
+	})
+	slices.SortFunc(writers, func(a, b string) int { return cmp.Compare(plan.txn(a).Number, plan.txn(b).Number) })
+	return stagedSearch{plan, request, writers}
+}
+
+// newest is the number of the last writer's transaction, or 0.
+func (s stagedSearch) newest() uint64 {
+	if len(s.writers) == 0 {
+		return 0
+	}
+	return s.plan.txn(s.writers[len(s.writers)-1]).Number
+}
+
+// step answers a request that has a wire.StagedSearch.
+func (s stagedSearch) step(hasRoom bool) Decision {
+	asked, bytesLeft := s.request.Staged, searchedBytes
+	for _, key := range s.writers {
+		row := s.plan.txn(key)
+		if row.Number < asked.Txn || row.Number > asked.Newest {
+			continue
+		}
+		// A batch that is staged between two steps only moves others further back, so none of the earlier ones is passed.
+		for i, staged := range s.batchesOf(&row) {
+			switch {
+			case row.Number == asked.Txn && uint64(i) < asked.Batches:
+			case bytesLeft <= 0:
+				return Decision{Result: wire.Result{Index: wire.Index(row.Number), Offset: wire.Offset(i)}}
+			case asked.Key == nil || hasKey(staged.Batch, asked.Key):
+				return s.abort(key, row.Number, hasRoom)
+			default:
+				bytesLeft -= max(int(staged.Weight), len(staged.Batch))
+			}
+		}
+	}
+	return Decision{}
+}
+
+func (s stagedSearch) batchesOf(row *txn) (batches []wire.StagedBatch) {
+	for _, stream := range row.streams {
+		if stream.name == s.request.Name || s.request.Partitions != 1 && stream.writesTopic(topicOf(s.request.Name)) {
+			batches = append(batches, stream.batches()...)
+		}
+	}
+	return batches
+}
+
+func (s stagedSearch) abort(key string, number uint64, hasRoom bool) Decision {
+	name, owner := wire.SplitOwner(key)
+	decision := s.plan.changeTxn(&wire.ChangeTxn{Action: wire.FailTxn, Name: name, Owner: owner}, hasRoom)
+	if decision.Command != nil {
+		decision.Result = wire.Result{Stream: name, Index: wire.Index(number + 1)}
+	}
+	return decision
+}
+
+// hasKey takes a batch that cannot be read for one that has the key.
+func hasKey(batch wire.Batch, key []byte) (found bool) {
+	err := batch.Scan(func(record wire.RawRecord) { found = found || record.Key != nil && bytes.Equal(record.Key, key) })
+	return found || err != nil
+}
