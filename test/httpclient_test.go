@@ -169,10 +169,17 @@ func (a answer) decode(into any) {
 	}
 }
 
-// event is one server-sent event. Its data is empty if it only gave an ID.
+// event is one server-sent event. One that only gives a place has neither kind nor data here.
 type event struct{ id, kind, data string }
 
-// events yields whole events until the stream ends for any reason.
+func eventOf(fields map[string]string) event {
+	if fields["event"] == "place" {
+		return event{id: fields["id"]}
+	}
+	return event{fields["id"], fields["event"], fields["data"]}
+}
+
+// events yields whole events until the stream ends for any reason. Like npm's eventsource, it drops any that has no data.
 func (a api) events(ctx context.Context, node *local.Node, query, lastID string) func(func(event) bool) {
 	return func(yield func(event) bool) {
 		response, err := a.client.Do(a.request(ctx, node, "GET /v1/follow?"+query, "", "Last-Event-ID", lastID))
@@ -185,7 +192,7 @@ func (a api) events(ctx context.Context, node *local.Node, query, lastID string)
 			line, err := lines.ReadString('\n')
 			if name, value, _ := strings.Cut(strings.TrimSuffix(line, "\n"), ": "); line != "\n" {
 				fields[name] = value
-			} else if next := (event{fields["id"], fields["event"], fields["data"]}); next != (event{}) && !yield(next) {
+			} else if fields["data"] != "" && !yield(eventOf(fields)) {
 				return
 			} else {
 				clear(fields)

@@ -80,6 +80,7 @@ func TestAReadFromATimeInACollectedGapIsToldOfAllThatItLost(t *testing.T) {
 	c.command("", "erase", "erased", "--all").done()
 	const read = "GET /v1/read?linearizable=true&from_time=1500&until=5"
 	a.call(node, read+"&prefix=p/", "").is(410)
+	a.call(node, "GET /v1/read?linearizable=true&from_time=1500&until=2", "").is(410) // It ends before the gap does.
 	a.call(node, read+"&prefix=p/1", "").is(200, `"index":4`)
 	a.call(node, read+"&prefix=p/&skip_removed=true", "").is(200, `"removed":{"from":1,"until":3}`)
 	a.call(node, read+"&skip_removed=true", "").is(200, `"removed":{"from":1,"until":4}`)
@@ -320,4 +321,24 @@ func TestARetryOfASavedFirstMoveIsAnsweredLikeAnyOther(t *testing.T) {
 	a.call(node, "POST /v1/append", output, "Idempotency-Key", "k").is(200, `"repeat":true`)
 	a.call(node, "DELETE /v1/cursors/j", "").is(200)
 	a.call(node, "POST /v1/append", output, "Idempotency-Key", "k").is(200, `"repeat":true`)
+}
+
+func TestAFollowerFromTheEndThatHasHadNoEntryResumesWhereItBegan(t *testing.T) {
+	c := startCluster(t)
+	log, a, node := c.client(client.Config{}), c.api(), c.leader()
+	appendDated(t, log, 1000, "s")
+	const query = "stream=s&from_end=true&linearizable=true"
+	var last event
+	for last = range a.events(patient(t), node, query, "") {
+		break
+	}
+	appendDated(t, log, 1000, "s", "s")
+	for last = range a.events(patient(t), node, query, last.id) {
+		if last.data != "" {
+			break
+		}
+	}
+	if !strings.Contains(last.data, `"index":1,`) {
+		t.Errorf("it went on with %+v", last)
+	}
 }

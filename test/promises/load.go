@@ -507,12 +507,12 @@ func (a *actor) events() {
 				if fields["event"] == "problem" {
 					json.Unmarshal([]byte(fields["data"]), &problem)
 					a.probe("P17", problem.Reason != "beyond_the_end" && problem.Reason != "gone", "a follow from %s was told %s", lastID, problem.Reason)
-				} else if fields["data"] != "" {
+				} else if fields["data"] != "" && fields["event"] != "place" {
 					json.Unmarshal([]byte(fields["data"]), &entry)
 					r.Entries = append(r.Entries, a.seeWeb(entry))
 					f.reached.Store(entry.Index + 1)
 				}
-				if fields["id"] != "" {
+				if fields["id"] != "" && fields["data"] != "" { // Some libraries drop an event without data, and its ID.
 					lastID = fields["id"]
 				}
 				clear(fields)

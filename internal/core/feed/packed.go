@@ -76,10 +76,6 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 			switch first = item; {
 			case item.Cause == wire.CauseDeleted && p.origin == wire.FromOldest:
 				return true
-			case item.IsGap() && p.wholeLog && p.origin == wire.FromTime && !p.needsLosses && !p.skipsDeleted:
-				// Only its last entry is sure not to be too early, and that is enough to stop this read. But any may be late enough,
-				// so one that takes only some streams, or has asked to hear of all that it skips, goes by the times of the gap's losses.
-				start = item.End.Index - 1
 			case item.IsGap() && p.wholeLog && p.origin == wire.FromTime:
 				start, malformed = packs.SkipEarly(item, int64(p.from))
 			default:

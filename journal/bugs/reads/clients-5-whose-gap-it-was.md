@@ -37,3 +37,12 @@ The range that a skipping read was told of was short in the same way.
 **Cost.** A few bytes for each loss, at the end of the list.
 
 **Left.** The range that a skipping read is told of can begin too early. What an earlier release collected has no times, and its entries are gone, so nothing can mend that.
+
+## 2027-01-10: a window of time passed a collected gap in silence
+
+**Found by** an independent stress test. `from_time=T&until=50`, over collected entries, gave 200 with no entries and no `removed`.
+
+**Cause.** Two shortcuts that were each right alone. A plain read of the whole log from a time began at the gap's *last* index, since that was "enough to stop it". Later the HTTP door learned to [ignore a refusal beyond its `until`](b-reads-7-gone-beyond-until.md).
+Go's `Until` had the same hole: a read that starts beyond its end is done.
+
+**Fix.** The first shortcut is deleted, so every read from a time begins at `SkipEarly`. It saved one decoding of a list. `TestAReadFromATimeInACollectedGapIsToldOfAllThatItLost` has the case.

@@ -133,19 +133,20 @@ func (s *eventStream) add(entries *wire.Entries) error {
 	if err != nil {
 		return err
 	}
-	if entries.Size() == 0 && entries.Next > entries.From {
+	if (entries.Size() == 0 || !s.start.isPassed()) && entries.Next > entries.From {
 		s.writePlace(entries.Next)
 	}
 	return s.flush()
 }
 
-// writePlace writes an ID without data, so that a client that is cut off while it gets no entries resumes where the read has come to.
+// writePlace gives an ID, so that a client that is cut off while it gets no entries resumes where the read has come to.
+// The event has data because common libraries drop one without, and its ID too. It has a type to keep it from onmessage.
 func (s *eventStream) writePlace(next wire.Index) {
 	fmt.Fprintf(&s.part, "id: %v:%d%s", s.statedText, next, s.since)
 	if !s.start.isPassed() {
 		fmt.Fprintf(&s.part, "@%d", s.start.at) // The index alone would let in the earlier entries that follow it.
 	}
-	s.part.WriteString("\n\n")
+	s.part.WriteString("\nevent: place\ndata: {}\n\n")
 }
 
 // onPong ends the stream of a replica that is cut off or stalled. Its silence would look like a log that nobody writes to.

@@ -331,8 +331,9 @@ paths:
       operationId: follow
       summary: Read entries without end, as server-sent events
       description: |
-        Each event's data is an Entry. Its ID is the cluster, a colon, and the index to go on from. The first event has
-        only an ID, which with from_time ends in @ and that time. An event of type `problem`, whose data is a Refusal, ends the stream: the replica can serve no more,
+        An event with no type has an Entry for data. Its ID is opaque, and says where to go on from. An event of type `place`, such as the
+        first, gives only such an ID, and its data is an empty object. One of type `removed` gives a range that the read has passed over.
+        An event of type `problem`, whose data is a Refusal, ends the stream: the replica can serve no more,
         or has had no leader for the timeout.
       parameters:
         - $ref: "#/components/parameters/stream"
