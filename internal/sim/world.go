@@ -148,6 +148,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	w.traffic = traffic.Start(traffic.Setting{
 		Timeline: &w.timeline, Network: w.network, Ledger: w.ledger, Seed: p.Seed, Machines: firstMachines(everyMachine),
 		Relays: firstRelays(p.Relays), Gateways: gateways,
+		Delivered: func(stream string, key []byte) { w.transactions.CheckDelivered(stream, key) },
 	}, p.Traffic)
 	w.kafka = kafka.Start(w.traffic, p.KafkaClients)
 	if p.Trims {

@@ -1569,3 +1569,8 @@ The first test now advertises addresses at which nothing listens, and the second
 Three tests required an erasure to wait for open transactions, and one of them that it then took what had been committed meanwhile. [That was the fault](../decisions/removal/an-erasure-takes-only-what-was-asked.md).
 Their successors in `test/kafka/erased_transactions_test.go` still search every file for a staged key, and also require that other transactions and later entries stay.
 `TestARemovedUsersTransactionHoldsUpNoErasure` now requires the abort at once, and not after 30 s. The tests in package `erasure` expect no trim.
+
+## Part of a large transaction
+
+The marked tests of K15 and t-kafka-6 required that the log itself never hold part of a transaction. It still does, and [readers are kept from it](../bugs/transactions/K15-part-of-a-large-transaction.md).
+The first now asks what the state withholds, and tests in package `feed` ask what readers get. The second has the same disks and batches, requires that no replica's reader has any record, and then that each has all once there is room.

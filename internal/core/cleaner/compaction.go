@@ -147,7 +147,8 @@ func (m *compaction) begin(c *Cleaner, stream string, policy topicconfig.Policy)
 	job := &compactor{
 		view: view, removals: removals{view.Start, packs.RangesOf(c.State.Cleaning.Erasures.Pending, stream)},
 		writer: &m.pass.writer, rebase: wire.Rebase{Terms: m.terms, Ripened: c.isRipe(base, m.terms)},
-		aged: c.aged(policy), maxKeys: c.config.Keys, latest: make(map[keyHash]wire.Offset),
+		// A record that no reader can have yet must supersede none.
+		aged: min(c.aged(policy), c.State.Withheld.From(stream)), maxKeys: c.config.Keys, latest: make(map[keyHash]wire.Offset),
 		copying: !m.terms.Compacts, end: base.Tree.End.Index,
 	}
 	if job.rebase.Ripened {

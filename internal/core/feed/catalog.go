@@ -25,7 +25,8 @@ func (f *Feed) Catalog(reader *Reader, cluster wire.ClusterID, self wire.NodeID,
 		reader.refuse(request.ID, refusal)
 		return
 	}
-	f.admitQuery(reader, request.ID, request.Linearizable, Footprint(request), func(q *query) {
+	isWithheld := func() bool { return f.withholding.lowersEndsOf(request) }
+	f.admitQuery(reader, request.ID, request.Linearizable, isWithheld, Footprint(request), func(q *query) {
 		// The term is noted at the barrier. A later one would vouch for changes that this replica may not have applied.
 		term, leader := f.node.Term(), f.node.Leader()
 		listing := newListing(request)
@@ -127,6 +128,7 @@ func (b *catalogBuilder) describeTopic() (work int) {
 		view = catalog.Topics[first]
 	} else {
 		view = b.state.Topic(name)
+		b.state.Withheld.LowerEnds(&view)
 		b.described[name] = len(catalog.Topics)
 		work = len(view.Ends)
 	}

@@ -98,6 +98,7 @@ type Feed struct {
 	vigil         vigil
 	rebuilding    rebuilding
 	erasures      erasures
+	withholding   withholding
 }
 
 // New makes a feed.
@@ -109,7 +110,7 @@ func New(config Config, node *raft.Node, state *state.State, archives Archives, 
 		loans:      loans{reads: make(map[fanout.Loan]*read)},
 		workspace:  workspace{blocks: new(index.BlockCache)},
 	}
-	f.convoy.Feed, f.rebuilding.Feed, f.pacer.Feed = f, f, f
+	f.convoy.Feed, f.rebuilding.Feed, f.pacer.Feed, f.withholding.Feed = f, f, f, f
 	return f
 }
 
@@ -129,6 +130,7 @@ func (f *Feed) Leapt() {
 func (f *Feed) Advance() {
 	followErasures(f)
 	rowGate{f}.resume()
+	f.withholding.advance()
 	f.passBarriers()
 	f.answerQueries()
 	f.serveQueue(&f.live, maxTurnScale)
@@ -144,7 +146,7 @@ func (f *Feed) WakeAt(limit time.Duration) time.Duration {
 	if len(f.live) > 0 || len(f.backlogged) > 0 || f.queries.waiting() || f.barrierDue() || f.replayIsDue() || len(f.resumed) > 0 {
 		return f.now
 	}
-	return f.pacer.wakeAt(limit)
+	return f.pacer.wakeAt(f.withholding.wakeAt(limit))
 }
 
 // release takes a read that is in no queue, or has just left one, and queues it if it can send.
@@ -248,7 +250,14 @@ func (f *Feed) plan(r *read, chunks int) *pull {
 	}
 	p.addViews(f.state, r.metDeleted)
 	r.inPacks, p.filter, p.needsLosses = len(p.views) > 0, r.filter, r.filter != (wire.Filter{}) || r.since != 0
-	r.plannedEnd, r.plannedAt = p.end, f.state.LogID.End
+	p.stop = f.withholding.stopOf(r, r.active)
+	p.stopsShort = p.stop != wire.Forever
+	r.plannedEnd, r.plannedAt = min(p.end, p.stop), f.state.LogID.End
+	if r.polled && r.wholeLog {
+		r.plannedOffset = wire.Offset(r.plannedEnd)
+	} else if r.polled && len(p.trees) == 1 {
+		r.plannedOffset = f.state.Withheld.End(p.streams[0], p.trees[0].End.Offset)
+	}
 	return p
 }
 
@@ -287,6 +296,7 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 	case r.closed:
 	case entries.Done():
 		f.close(r)
+	case caughtUp && f.withholding.keeps(r):
 	case caughtUp && f.mayLend(r):
 		f.lend(r, entries.Size())
 	case !caughtUp && r.inArchive && f.startReplay(r):
@@ -301,7 +311,7 @@ func (f *Feed) send(r *read, entries wire.Entries) {
 		return
 	}
 	entries.Distant = entries.Distant || r.inPacks
-	entries.ID = r.id
+	entries.ID, entries.End = r.id, r.plannedOffset
 	entries.Clock = f.Clock()
 	r.applyFilter(&entries)
 	gone := f.withholdRemoved(r, &entries)

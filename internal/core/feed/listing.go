@@ -106,6 +106,7 @@ func (b *catalogBuilder) listStream() (work int, reply wire.Message) {
 		}
 	}
 	if view.Partitions > 0 {
+		b.state.Withheld.LowerEnds(&view)
 		l.views = append(l.views, view)
 		l.bytes += len(view.Name) + 8*view.Offsets() + view.Settings.Size()
 	}

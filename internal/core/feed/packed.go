@@ -233,6 +233,9 @@ func (p *pull) gatherCollected(source index.Source, from wire.Index) (matches []
 	p.end, p.wholeLog, p.streams = min(p.end, p.views[0].Base.End.Index), false, nil
 	size := 0
 	err = p.walkView(source, &p.views[0], from, func(item packs.Item) bool {
+		if p.stopsShort && item.First >= p.stop {
+			return false
+		}
 		p.streams = append(p.streams, item.Stream)
 		matches = append(matches, found{item.Pointer, len(matches)})
 		if size += p.cost(matches[len(matches)-1]); p.hasEnough(size, p.budget) {
@@ -244,6 +247,8 @@ func (p *pull) gatherCollected(source index.Source, from wire.Index) (matches []
 	if hole, isHole := err.(*index.Hole); isHole && hole.From > from {
 		p.end, err = min(p.end, hole.From), nil
 	}
-	p.work += len(matches)
+	if p.work += len(matches); p.stopsShort {
+		p.end = min(p.end, p.stop)
+	}
 	return matches, min(p.until, p.end), err
 }

@@ -36,18 +36,20 @@ type cursor struct {
 // pull is the making of one message, or of a few that follow one another. It holds only snapshots, so any thread can run it.
 type pull struct {
 	cursor
-	streams  []string      // Those that may have entries for it. The empty name is the whole log.
-	trees    []index.Tree  // One for each stream.
-	views    []packs.View  // Likewise, or none. See packed.go.
-	filter   wire.Filter   // Only for those.
-	starts   []wire.Offset // See startOf.
-	removed  wire.Removals // What look has leapt over.
-	end      wire.Index
-	floor    wire.Position
-	budget   int
-	standIns map[wire.Position]index.StandIn
-	refusal  *wire.Result // If it is set, the pull only fails.
-	givenUp  wire.Spans   // Only if it may pass over those.
+	streams    []string      // Those that may have entries for it. The empty name is the whole log.
+	trees      []index.Tree  // One for each stream.
+	views      []packs.View  // Likewise, or none. See packed.go.
+	filter     wire.Filter   // Only for those.
+	starts     []wire.Offset // See startOf.
+	removed    wire.Removals // What look has leapt over.
+	end        wire.Index
+	stopsShort bool       // Of a transaction that is half published,
+	stop       wire.Index // which begins here.
+	floor      wire.Position
+	budget     int
+	standIns   map[wire.Position]index.StandIn
+	refusal    *wire.Result // If it is set, the pull only fails.
+	givenUp    wire.Spans   // Only if it may pass over those.
 	// meetsTrims has a read from the oldest begin with the entries that are trimmed.
 	meetsTrims bool
 	// mayHaveExpired has it begin at index 0, unless all that these have lost lay before their former floors.
@@ -292,7 +294,9 @@ func refuseGone() error { return errGone }
 // two budgets have been collected they are merged and cut back to one, which lowers the index that the remaining streams
 // are searched to. Streams can be arranged so that this never helps, so after maxMerges each gets only an equal share.
 func (p *pull) gather(source index.Source, from wire.Index) (matches []found, next wire.Index, err error) {
-	next = min(p.until, p.end)
+	if next = min(p.until, p.end); p.stopsShort {
+		next = min(next, p.stop)
+	}
 	if from >= next {
 		return nil, from, nil
 	}

@@ -50,8 +50,9 @@ func (f *Feed) End(reader *Reader, request *wire.EndRequest) {
 			return len(request.Streams), awaitsRows
 		}
 		end := &wire.End{ID: request.ID, Index: f.state.Entries()}
+		end.Index = min(end.Index, f.withholding.stopOfStreams(request.Streams))
 		for _, stream := range request.Streams {
-			end.Offsets = append(end.Offsets, f.state.EndOffset(stream))
+			end.Offsets = append(end.Offsets, f.state.Withheld.End(stream, f.state.EndOffset(stream)))
 			end.Partitions = append(end.Partitions, uint32(f.state.Partitions(stream)))
 		}
 		if len(request.Streams) == 1 {
@@ -59,18 +60,19 @@ func (f *Feed) End(reader *Reader, request *wire.EndRequest) {
 		}
 		return len(request.Streams), end
 	}
-	f.admitQuery(reader, request.ID, request.Linearizable, Footprint(request), func(q *query) {
+	isWithheld := func() bool { return f.withholding.stopOfStreams(request.Streams) != wire.Forever }
+	f.admitQuery(reader, request.ID, request.Linearizable, isWithheld, Footprint(request), func(q *query) {
 		q.start = func() builder { return func() (int, wire.Message) { return build(q) } }
 	})
 }
 
 // admitQuery reserves a query's memory, and queues it once it may be answered. Just before that it calls prepare.
-func (f *Feed) admitQuery(reader *Reader, id wire.RequestID, linearizable bool, bytes int, prepare func(*query)) {
+func (f *Feed) admitQuery(reader *Reader, id wire.RequestID, linearizable bool, isWithheld func() bool, bytes int, prepare func(*query)) {
 	if refusal := f.reserve(reader, bytes); refusal != nil {
 		reader.refuse(id, refusal)
 		return
 	}
-	f.whenCurrent(reader, linearizable, func(refusal *wire.Result) {
+	f.withholding.whenWhole(reader, linearizable, isWithheld, func(refusal *wire.Result) {
 		switch {
 		case reader.closed:
 			f.free(reader, bytes)

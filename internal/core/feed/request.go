@@ -98,8 +98,10 @@ type read struct {
 	active        []*subscription // Those whose streams may have entries for it. The rest are parked.
 
 	// mayBeEarly marks a read back that began while a gap was being filled. Unavailable would have the door fail a batch for good.
-	mayBeEarly bool
-	isReadBack bool
+	mayBeEarly    bool
+	isReadBack    bool
+	seesWithheld  bool
+	plannedOffset wire.Offset // For wire.Entries.End.
 
 	since        wire.Position // See wire.ReadRequest.Since.
 	reachesBack  bool          // It is from what was the oldest entry at a Since before it began.
@@ -163,6 +165,7 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 	}
 	r.reachesBack = request.Origin == wire.FromOldest && request.Since != 0 && request.Since != wire.SinceNow
 	r.isReadBack = request.ReadBack != nil
+	r.seesWithheld = r.isReadBack || request.SeesWithheld
 	r.mayBeEarly = r.isReadBack && f.archives.IsFilling()
 	r.subscriptions = newSubscriptions(r, addressesOf(request))
 	reader.add(r)
@@ -171,7 +174,11 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 		// A start that seems beyond the end may only be beyond this replica's copy, so find out before refusing it. So may a
 		// time, and a read that began at the end of a stale copy would be given entries from long before it.
 		unreached := r.origin == wire.FromTime && f.state.Stream(r.firstStream()).End.Time < int64(r.from)
-		f.whenCurrent(reader, request.Linearizable || f.beyondEnd(r) || unreached || f.lacksPartition(r), func(refusal *wire.Result) {
+		mustBeCurrent := request.Linearizable || f.beyondEnd(r) || unreached || f.lacksPartition(r)
+		lacksEnd := func() bool {
+			return request.Linearizable && (r.until == 0 || r.origin == wire.FromEnd) && f.withholding.firstStopOf(r) != wire.Forever
+		}
+		f.withholding.whenWhole(reader, mustBeCurrent, lacksEnd, func(refusal *wire.Result) {
 			if refusal != nil {
 				f.fail(r, refusal)
 			}
@@ -191,7 +198,7 @@ func (f *Feed) begin(r *read) {
 		f.fail(r, refusal)
 		return
 	}
-	if r.origin == wire.FromEnd {
+	if end = min(end, f.withholding.firstStopOf(r)); r.origin == wire.FromEnd {
 		r.origin, r.from = wire.FromIndex, uint64(end)
 	}
 	if r.until == 0 {

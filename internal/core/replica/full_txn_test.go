@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/lockstep"
@@ -51,29 +50,52 @@ func TestATransactionEndsOnFullDisksAndSoFreesThem(t *testing.T) {
 func TestFullDisksLeaveNoCommitHalfDone(t *testing.T) {
 	t.Parallel()
 	// Eight fit in a segment, as with batches of 8 MB by default.
-	if left := unpublishedOnFullDisks(t, crampedSegment/8-1024); left > 0 {
+	if _, left := unpublishedOnFullDisks(t, crampedSegment/8-1024); left > 0 {
 		t.Errorf("%d records are not published", left)
 	}
 }
 
-func TestFullDisksLeaveNoCommitHalfDoneThoughItsBatchesWasteTheEndsOfFiles(t *testing.T) {
+func TestNobodyReadsPartOfACommitThatFullDisksHaveStopped(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "t-kafka-6")
-	if left := unpublishedOnFullDisks(t, crampedSegment/4); left > 0 {
-		bug.Errorf("%d records are not published", left)
+	c, left := unpublishedOnFullDisks(t, crampedSegment/4) // These batches waste the ends of files.
+	if left == 0 {
+		t.Fatal("the disks did not stop it")
+	}
+	countAt := func(member *lockstep.Member, linearizable bool) (records int) {
+		batches, err := c.ReadWith(member, wire.ReadRequest{Streams: []string{"s"}, Linearizable: linearizable, Credit: 1 << 30})
+		check(t, err)
+		for _, delivery := range batches {
+			if len(delivery.Batch) > crampedSegment/4 {
+				records++
+			}
+		}
+		return records
+	}
+	for _, member := range c.Members {
+		if records := countAt(member, false); records > 0 {
+			t.Errorf("with %d records unpublished, a reader has the other %d", left, records)
+		}
+	}
+	c.leaveRoom(100, 0, 1, 2)
+	check(t, c.Wait(10*time.Second))
+	for _, member := range c.Members {
+		if records := countAt(member, true); records != largeTxnBatches {
+			t.Errorf("once there is room, a reader has %d records", records)
+		}
 	}
 }
 
+const largeTxnBatches = 40
+
 // unpublishedOnFullDisks fills the disks just as a large transaction is decided.
-func unpublishedOnFullDisks(t *testing.T, batchBytes int) wire.Index {
-	const batches = 40
+func unpublishedOnFullDisks(t *testing.T, batchBytes int) (*cramped, wire.Index) {
 	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.WholeTxnBytes = crampedSegment })
 	c.leaveRoom(100, 0, 1, 2)
 	txn := wire.TxnRef{Name: "large", OwnEpoch: true}
 	results, err := c.Write(&wire.TxnRequest{Action: wire.InitTxn, TxnRef: txn, Timeout: time.Hour})
 	check(t, err)
 	txn.Producer.ID = uint64(results[0].Index)
-	for sequence := range uint32(batches) {
+	for sequence := range uint32(largeTxnBatches) {
 		batch := lockstep.Append("", 0, "s", make([]byte, batchBytes))
 		batch.ToTopic, batch.Rider = true, &wire.Rider{Txn: &wire.TxnRider{TxnRef: txn}}
 		batch.Batches[0].Batch.Mark(wire.Producer{ID: txn.Producer.ID, Sequence: sequence})
@@ -89,5 +111,5 @@ func unpublishedOnFullDisks(t *testing.T, batchBytes int) wire.Index {
 		t.Fatalf("the commit was not decided: %+v", results[0])
 	}
 	check(t, c.Wait(10*time.Second))
-	return before + batches - c.leader().Entries
+	return c, before + largeTxnBatches - c.leader().Entries
 }

@@ -19,13 +19,6 @@ func halfPublished(t *testing.T) *txnClient {
 	return c
 }
 
-func TestReadersSeeALargeTransactionWholeOrNotAtAll(t *testing.T) {
-	bug := knownbug.Expect(t, "K15")
-	if halfPublished(t).state.EndOffset("in") == 1 {
-		bug.Errorf("the partition ends after one of the transaction's two records")
-	}
-}
-
 func TestATransactionalProduceIsToldItsTrueOffset(t *testing.T) {
 	bug, l := knownbug.Expect(t, "K16"), newLeader(t, New(wire.Membership{}), roomyLimits())
 	l.createTopic("out", 1)
@@ -34,5 +27,35 @@ func TestATransactionalProduceIsToldItsTrueOffset(t *testing.T) {
 	told := l.expect(wire.OK, c.batch("out", 0, "staged")).Offset
 	if l.expect(wire.OK, appendTo("out", "", 0, wire.Record{})).Offset == told {
 		bug.Errorf("it was told offset %d, which another writer's record then took", told)
+	}
+}
+
+func TestReadersSeeALargeTransactionWholeOrNotAtAll(t *testing.T) {
+	c := halfPublished(t)
+	if c.restart(); c.state.EndOffset("in") != 1 || c.state.Withheld.End("in", 1) != 0 || c.state.Withheld.From("") != 0 {
+		t.Errorf("after one of its two records, the state withholds %+v", c.state.Withheld)
+	}
+	c.expect(wire.OK, c.planner.Txns().NextPiece())
+	if c.commit(); c.state.Withheld.Any() {
+		t.Errorf("after both, the state withholds %+v", c.state.Withheld)
+	}
+}
+
+func TestLargeTransactionsArePublishedOneAtATime(t *testing.T) {
+	first := halfPublished(t)
+	first.createTopic("out", 1)
+	second := first.initTxn("a name that sorts first")
+	second.stage(wire.OK, "out", 0, "credit")
+	second.stage(wire.OK, "out", 1, "debit")
+	second.step(wire.Busy, wire.CommitTxn)
+	first.restart()
+	early := first.state.txn(second.Name)
+	first.expect(wire.NoTxn, wire.NewPiece(second.Name, "", early.Version, early.unpublished[:1]))
+	for _, stream := range []string{"in", "out", "out"} {
+		piece := first.planner.Txns().NextPiece()
+		if first.expect(wire.OK, piece); piece.Batches[0].Stream != stream {
+			t.Fatalf("a piece is for %s, and not for %s", piece.Batches[0].Stream, stream)
+		}
+		first.commit()
 	}
 }

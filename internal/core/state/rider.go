@@ -18,9 +18,11 @@ func (p *Planner) planRider(saving *wire.Append) {
 	p.planMoves(saving.Rider.Moves)
 }
 
-func (s *State) applyRider(saving *wire.Append) {
-	if saving.Rider.Txn != nil {
-		s.changeTxn(commitOf(saving))
+func (s *State) applyRider(saving *wire.Append, first wire.Index) {
+	if rider := saving.Rider.Txn; rider != nil {
+		if s.changeTxn(commitOf(saving)); rider.IsPiece && rider.Withholds {
+			s.Withheld.takePiece(saving, first, !s.txn(wire.WithOwner(rider.Name, saving.Owner)).Publishing)
+		}
 	}
 	for _, move := range saving.Rider.Moves {
 		s.cursors.edit(move.Cursor).Make(move)

@@ -34,6 +34,7 @@ type Snapshot struct {
 	txns      frozen[txn]
 	accounts  []account
 	lasting   lasting
+	withheld  Withheld
 
 	authorship authorship
 }
@@ -45,7 +46,7 @@ func (s *State) Freeze() *Snapshot {
 		Summary: s.Summary, accounts: s.accounts.freeze(), streams: s.streams.freeze(), clients: s.clients.freeze(),
 		topics: s.topics.freeze(), producers: s.producers.freeze(), groups: s.groups.freeze(), older: s.older.freeze(),
 		bases: s.bases.freeze(), cursors: s.cursors.freeze(), txns: s.txns.freeze(), lasting: s.lasting.freeze(),
-		authorship: s.authorship.freeze(),
+		authorship: s.authorship.freeze(), withheld: s.Withheld.freeze(),
 	}
 }
 
@@ -114,6 +115,9 @@ func (s *Snapshot) Fields(c *wire.Codec) {
 		s.lasting.Fields(c)
 		s.authorship.Fields(c)
 	}
+	if c.Since(7) {
+		s.withheld.Fields(c)
+	}
 }
 
 // decoded is a state that is being read from some version of the encoding.
@@ -145,6 +149,9 @@ func (s decoded) Fields(c *wire.Codec) {
 	if s.inherited.Fields(c); c.Since(6) {
 		s.lasting.Fields(c)
 		s.authorship.Fields(c)
+	}
+	if c.Since(7) {
+		s.Withheld.Fields(c)
 	}
 }
 

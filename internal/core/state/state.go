@@ -87,6 +87,7 @@ type State struct {
 	groups    table[group]
 	txns      table[txn]
 	txnIndex  txnIndex
+	Withheld  Withheld
 	// groupsByTopic has the slots of the groups with offsets in memory for each topic. It is worked out from the rows.
 	groupsByTopic listsByName[int]
 
@@ -248,7 +249,7 @@ func (s *State) mayKeepMoreResults(account accountID) bool {
 
 func (s *State) remember(saving *wire.Append, first wire.Index) {
 	if saving.Rider != nil {
-		s.applyRider(saving)
+		s.applyRider(saving, first)
 	}
 	if saving.Client != "" {
 		result := saved{first, saving.Batches[0].Batch.Offset(), saving.Digest}

@@ -12,7 +12,8 @@ import (
 //
 // Until then it keeps out whatever could make the part that is published look like the whole: its own producer's next request, the
 // commit of a transaction that shares a partition or a group's offset, a roster that gives its input to another member, and the deletion
-// of its topics. So transactions still have one order, which is that of their decisions.
+// of its topics. So transactions still have one order, which is that of their decisions. They are published one at a time, and readers see
+// nothing of one until its last piece (txn_withheld.go).
 
 // piecesPerWhole is how many pieces are as large as a transaction that needs none.
 const piecesPerWhole = 16
@@ -74,6 +75,7 @@ func (s *State) publishingTxns() (keys []string) {
 			keys = append(keys, key)
 		}
 	}
+	slices.SortStableFunc(keys, func(a, b string) int { return inPublishingOrder(new(s.txn(a)), new(s.txn(b))) })
 	return keys
 }
 
@@ -186,28 +188,27 @@ func (p TxnPlan) checkPublishable(row *txn) *wire.Result {
 	return p.awaitPieces(row.overlaps)
 }
 
-// NextPiece returns an append that the leader should queue, or nil. It makes one for each transaction, and the next once that has
-// been planned.
+// NextPiece returns an append that the leader should queue, or nil. It makes the next once that has been planned.
 func (p TxnPlan) NextPiece() *wire.AppendRequest {
-	for i := range p.txns.publishing {
-		each := &p.txns.publishing[i]
-		// The batches are taken from the state, since a planned row's may lie in requests whose memory has been used again.
-		planned, applied := p.txn(each.key), p.state.txn(each.key)
-		if each.offered == planned.Version || !applied.Publishing || applied.Number != planned.Number {
-			continue
-		}
-		each.offered = planned.Version
-		rest := applied.unpublished[len(applied.unpublished)-len(planned.unpublished):]
-		count, bytes := 1, len(rest[0].Batch)
-		for ; count < len(rest) && count != p.limits.WideBatches; count++ {
-			if bytes += len(rest[count].Batch); bytes > p.limits.WholeTxnBytes/piecesPerWhole {
-				break
-			}
-		}
-		owner := p.state.accounts.list[applied.account].user
-		return wire.NewPiece(txnName(each.key, owner), owner, planned.Version, rest[:count])
+	if len(p.txns.publishing) == 0 {
+		return nil
 	}
-	return nil
+	first := &p.txns.publishing[0]
+	// The batches are taken from the state, since a planned row's may lie in requests whose memory has been used again.
+	planned, applied := p.txn(first.key), p.state.txn(first.key)
+	if first.offered == planned.Version || !applied.Publishing || applied.Number != planned.Number {
+		return nil
+	}
+	first.offered = planned.Version
+	rest := applied.unpublished[len(applied.unpublished)-len(planned.unpublished):]
+	count, bytes := 1, len(rest[0].Batch)
+	for ; count < len(rest) && count != p.limits.WideBatches; count++ {
+		if bytes += len(rest[count].Batch); bytes > p.limits.WholeTxnBytes/piecesPerWhole {
+			break
+		}
+	}
+	owner := p.state.accounts.list[applied.account].user
+	return wire.NewPiece(txnName(first.key, owner), owner, planned.Version, rest[:count])
 }
 
 // OfferPiecesAgain follows the refusal of one. Should another still be waiting, only the first of the two is saved.

@@ -255,12 +255,13 @@ func (t *txn) repeatOutcome(request *wire.TxnRequest) *wire.Result {
 // checkCommit is for the append that publishes a transaction.
 func (p TxnPlan) checkCommit(request *wire.AppendRequest) *wire.Result {
 	rider := request.Rider.Txn
-	row := p.txn(wire.WithOwner(rider.Name, request.Owner))
+	key := wire.WithOwner(rider.Name, request.Owner)
+	row := p.txn(key)
 	switch {
-	case rider.IsPiece && row.Publishing && row.Version == rider.Version:
+	case rider.IsPiece && row.Publishing && row.Version == rider.Version && key == p.txns.publishing[0].key:
 		return nil
 	case rider.IsPiece:
-		return &wire.Result{Code: wire.NoTxn, Detail: "this piece has been published already"}
+		return &wire.Result{Code: wire.NoTxn, Detail: "this piece has been published already, or is out of turn"}
 	case !row.IsOpen() || row.Producer != rider.Producer || row.Version != rider.Version || row.checkNumber(&rider.TxnRef) != nil:
 		return &wire.Result{Code: wire.Busy, Detail: "the transaction has changed since its batches were read"}
 	case row.Publishing || p.needsPieces(&row):

@@ -51,6 +51,8 @@ type CatalogRequest struct {
 	// WithTxnDoor asks for Catalog.TxnDoor, for a client with this TxnDoor.Host.
 	WithTxnDoor bool
 	Host        uint32
+	// EndsMayLag spares a linearizable request the wait for a transaction that is half published. It is never encoded.
+	EndsMayLag bool
 }
 
 // OnlyNamesCursors reports whether the request asks about some cursors by name, and about nothing else.

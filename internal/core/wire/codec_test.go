@@ -40,6 +40,11 @@ func (f *filler) fill(v reflect.Value) {
 	case ReadRequest:
 		defer v.FieldByName("Polled").SetBool(false)     // It is never encoded.
 		defer v.FieldByName("SkipErased").SetBool(false) // It is never encoded.
+		defer v.FieldByName("SeesWithheld").SetBool(false)
+	case CatalogRequest:
+		defer v.FieldByName("EndsMayLag").SetBool(false) // It is never encoded.
+	case Entries:
+		defer v.FieldByName("End").SetUint(0) // It is never encoded.
 	case Removal:
 		defer v.FieldByName("Offsets").SetZero() // It is never encoded.
 	case Replicate:

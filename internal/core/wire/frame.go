@@ -388,12 +388,20 @@ func (f Frame) Batches(visit func(Delivery)) error { return f.Walk(visit, func(C
 
 // Walk is Batches, and also calls other for each command that is no append.
 func (f Frame) Walk(visit func(Delivery), other func(Command)) error {
+	return f.WalkWithPieces(visit, other, func(*Append) {})
+}
+
+// WalkWithPieces is Walk, and also calls piece ahead of the batches of each piece of a large transaction.
+func (f Frame) WalkWithPieces(visit func(Delivery), other func(Command), piece func(*Append)) error {
 	index := f.FirstIndex()
 	return f.Stored(func(command Command) {
 		switch saved := command.(type) {
 		case *Order:
 			index = saved.deliveries(index, visit)
 		case *Append:
+			if saved.IsPiece() {
+				piece(saved)
+			}
 			for _, part := range saved.Batches {
 				visit(Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				index += Index(part.Batch.Count())

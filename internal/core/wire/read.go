@@ -70,6 +70,8 @@ type ReadRequest struct {
 	SkipErased bool
 	// Polled says that its client must ask for each message, as Kafka's do. It is never encoded.
 	Polled bool
+	// SeesWithheld lets a door's own read pass into a transaction that is half published. It is never encoded.
+	SeesWithheld bool
 	// ReadBack, if not nil, has the replica choose the stream and the start. It is never encoded, so only a door can set it.
 	ReadBack *ReadBack
 }
@@ -112,6 +114,8 @@ type Entries struct {
 	Distant bool
 	// Since is the request's, with SinceNow made a position. Only the first message has it.
 	Since Position
+	// End is where a polled read's one stream ended for its readers, if the message may stop short of that. It is never encoded.
+	End Offset
 
 	// lent takes the place of Data in a message that a replica has just made. It points into the log, so that the
 	// replica's thread copies nothing, and it is encoded as Data would be.

@@ -221,12 +221,14 @@ type TxnRider struct {
 	Weight uint32
 	// IsPiece says that the batches are the next of a transaction that has been decided. Only a leader makes such an append.
 	IsPiece bool
+	// Withholds says that readers wait for the last piece. Those that were logged before version 7 do not have it.
+	Withholds bool
 }
 
 // NewPiece makes the append that publishes copies of some staged batches. They passed their Check when they were staged.
 func NewPiece(name, owner string, version uint64, staged []StreamBatch) *AppendRequest {
 	piece := &AppendRequest{checked: true}
-	piece.Owner, piece.Rider = owner, &Rider{Txn: &TxnRider{TxnRef: TxnRef{Name: name}, Version: version, IsPiece: true}}
+	piece.Owner, piece.Rider = owner, &Rider{Txn: &TxnRider{TxnRef: TxnRef{Name: name}, Version: version, IsPiece: true, Withholds: true}}
 	for _, part := range staged {
 		piece.Batches = append(piece.Batches, StreamBatch{Stream: part.Stream, Batch: part.Batch.Unmarked()})
 	}
@@ -339,7 +341,7 @@ func (r *TxnRider) Fields(c *Codec) {
 	r.TxnRef.Fields(c)
 	Uint(c, &r.Version)
 	Uint(c, &r.Weight)
-	c.Bool(&r.IsPiece)
+	c.Flags(&r.IsPiece, &r.Withholds)
 }
 
 func (t *ChangeTxn) Fields(c *Codec) {

@@ -113,6 +113,20 @@ func (all *Transactions) HalfPublished() string {
 	return ""
 }
 
+// CheckDelivered takes an entry that a reader has been given. If that is a transaction's, the log must have all of the others.
+func (all *Transactions) CheckDelivered(stream string, key []byte) {
+	if all == nil || !Transacts(stream) || all.Ledger.Forked() {
+		return
+	}
+	var number int
+	fmt.Sscan(string(key), &number)
+	if t := all.all[number]; t.published < len(t.records) {
+		if all.scan(); t.published < len(t.records) {
+			failure.Raise(failure.TransactionsHold, "a reader has a record of transaction %d, of which the log has only %d of %d", number, t.published, len(t.records))
+		}
+	}
+}
+
 func (all *Transactions) begin(c *counter) *transaction {
 	t := &transaction{by: c.name, from: c.offsets}
 	add := func(partition int32, count int64) {

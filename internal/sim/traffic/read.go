@@ -68,6 +68,7 @@ func (r *read) deliver(entries *wire.Entries) {
 		if entry.Index >= r.until {
 			r.wrong("read %+v and was given index %d, past its end at %d", r.request, entry.Index, r.until)
 		}
+		r.Delivered(entry.Stream, entry.Key)
 		r.judge(r.record.Deliver((*audit.Entry)(&entry)))
 	})
 	if err != nil {

@@ -51,6 +51,8 @@ type Setting struct {
 	Machines place.Set // Every machine that there will ever be.
 	Relays   place.Set // Clients are not told of these, and must find them.
 	Gateways place.Set // Nor of these, which keep no log. Of these only the edge serves reads.
+	// Delivered is told of each entry that a reader is given, so that it can be judged at that instant.
+	Delivered func(stream string, key []byte)
 }
 
 // Timing counts some appends, and those of them that were saved within a limit.

@@ -53,3 +53,7 @@ The simulator found it in 3 of 600 seeds with `--kafka`: "replica 5 says that di
 The room is now unknown until a majority has reported it. A large transaction then gets `Busy`, and other appends are not held back, since no more than the uncommitted window can be added without a majority. `TestRoomThatIsNotKnownIsNotCalledFull` has the planner's half.
 
 The first cure missed members that are in touch and do not count yet, as after reboots. `quorumValue` gives those 0, which passed for no room. Seed 356 with `--kafka` showed it.
+
+## 2027-01-10: a wait, and no longer a wrong answer
+
+Full disks can still stop the publishing in those two ways, but [readers now see none of it](K15-part-of-a-large-transaction.md) until there is room for the rest.

@@ -3,7 +3,8 @@
 //
 // It sees committed frames, and neither the state nor the index. The feed lends it a read once that has been sent the whole
 // log. It returns the read as soon as anything else is called for: the read lacks the credit for what has gathered, a stream
-// of its has lost entries, or its topic has changed. The feed then goes on from where the read had come to.
+// of its has lost entries, its topic has changed, or a large transaction is being published in it. The feed then
+// goes on from where the read had come to.
 package fanout
 
 import (
@@ -217,10 +218,10 @@ func (s *Stage) spread(frame wire.Frame) {
 		return
 	}
 	assert.That(frame.FirstIndex() == s.end, "the stage sees every frame while it has a read")
-	err := frame.Walk(s.sortBatch, func(command wire.Command) {
+	err := frame.WalkWithPieces(s.sortBatch, func(command wire.Command) {
 		s.spreadSorted()
 		s.heed(command)
-	})
+	}, s.returnReadersOf)
 	s.spreadSorted()
 	assert.That(err == nil, "a committed frame can be decoded")
 	if s.end = frame.EndIndex(); s.end >= s.firstUntil {
@@ -299,6 +300,20 @@ func (s *Stage) heed(command wire.Command) {
 		s.withhold(command.Stream)
 	case *wire.Erase:
 		s.withhold(command.Stream)
+	}
+}
+
+// returnReadersOf comes ahead of the batches of a transaction's piece, which no read may have before the last.
+func (s *Stage) returnReadersOf(piece *wire.Append) {
+	for _, part := range piece.Batches {
+		for named := s.streams[part.Stream]; named != nil && len(named.subscriptions) > 0; {
+			s.giveBack(named.subscriptions[0].read)
+		}
+	}
+	for _, sub := range slices.Clone(s.wholeLog.subscriptions) {
+		if r := sub.read; slices.ContainsFunc(piece.Batches, func(part wire.StreamBatch) bool { return r.Filter.Takes(part.Stream) }) {
+			s.giveBack(r)
+		}
 	}
 }
 

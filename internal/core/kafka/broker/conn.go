@@ -452,7 +452,7 @@ func (x *exchange) resumeIfDue(now time.Duration) (wakeAt time.Duration) {
 // consult asks for a catalog. A replica that cannot give one is cut off or catching up. It hangs up, because after
 // any error code that would fit, clients ask the same broker again.
 func (c *Conn) consult(x *exchange, request *wire.CatalogRequest, then func(*wire.Catalog)) {
-	request.LongLapsed = c.client.NeedsDeadBrokersListed()
+	request.LongLapsed, request.EndsMayLag = c.client.NeedsDeadBrokersListed(), !needsEnds(x)
 	c.ask(x, request, &request.ID, func(reply wire.Message) {
 		if catalog, ok := reply.(*wire.Catalog); ok {
 			c.grow(x, catalog.Size())

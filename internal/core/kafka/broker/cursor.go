@@ -43,10 +43,11 @@ type cursor struct {
 	place      int // In the fetcher's cursors.
 	pollNumber int // Of the latest fetch that named it.
 
-	next     wire.Offset // Where the client's next fetch should begin.
-	end      wire.Offset // Where what has arrived ends.
-	answered bool        // The replica has accepted or refused the read.
-	failure  protocol.Code
+	next      wire.Offset // Where the client's next fetch should begin.
+	end       wire.Offset // Where what has arrived ends.
+	streamEnd wire.Offset // The partition's, which is never inside a transaction, as end can be.
+	answered  bool        // The replica has accepted or refused the read.
+	failure   protocol.Code
 	// overtaken says that retention has deleted what the read was at. It then looks only for start, the oldest offset left.
 	overtaken bool
 	start     wire.Offset
@@ -75,7 +76,7 @@ func (r *cursor) receive(reply wire.Message) {
 			r.receiveStart(reply)
 			return
 		}
-		r.spent += reply.Size()
+		r.spent, r.streamEnd = r.spent+reply.Size(), max(r.streamEnd, reply.End)
 		if last := len(reply.Removed) - 1; last >= 0 && r.isWholeLog() {
 			r.removedUntil = wire.Offset(reply.Removed[last].Until)
 		} else if last >= 0 {

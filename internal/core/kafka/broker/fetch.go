@@ -406,7 +406,7 @@ func (f *fetcher) fill(part polled, room int, must bool) (size int) {
 	f.held -= r.waitingBytes
 	part.Batches, size = r.take(room, must)
 	f.held += r.waitingBytes
-	part.End = max(part.End, int64(r.end))
+	part.End = max(part.End, int64(max(r.end, r.streamEnd)))
 	if !f.isShortOfMemory() {
 		f.returnCredit(r) // Otherwise the next fetch does, and nothing is held while the client works through this one.
 	}

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"slices"
+
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/core/kafka/protocol"
@@ -50,6 +52,19 @@ func (c *Conn) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest) {
 			}
 		}
 	})
+}
+
+// needsEnds reports whether a request's answer depends on where partitions end now. No other waits for a large transaction.
+func needsEnds(x *exchange) bool {
+	switch request := x.Body.(type) {
+	case *kmsg.ListOffsetsRequest, *kmsg.OffsetForLeaderEpochRequest:
+		return true
+	case *kmsg.DeleteRecordsRequest: // One that names its offsets may be what frees the room for the pieces.
+		return slices.ContainsFunc(request.Topics, func(topic kmsg.DeleteRecordsRequestTopic) bool {
+			return slices.ContainsFunc(topic.Partitions, func(asked kmsg.DeleteRecordsRequestTopicPartition) bool { return asked.Offset == latest })
+		})
+	}
+	return false
 }
 
 // asksEnds reports whether a request is for the latest offsets of so few partitions that hundreds of it may be open.

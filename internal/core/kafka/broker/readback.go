@@ -75,6 +75,7 @@ func (c *comparison) readFurther() {
 		return
 	}
 	request := &wire.ReadRequest{Streams: []string{c.sent.Stream}, Origin: wire.FromOffset, From: uint64(c.reached - 1), Credit: 1}
+	request.SeesWithheld = true
 	c.further++
 	c.ask(c.sent.exchange, request, &request.ID, c.receive)
 }
