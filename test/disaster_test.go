@@ -57,8 +57,12 @@ type salvaged struct {
 	uncertain int // Of those, how many may never have been acknowledged.
 }
 
+// salvage has a restore take the place of the node's cluster.
 func (c cluster) salvage(node *local.Node, command ...string) (s salvaged) {
 	c.t.Helper()
+	if command[0] == "restore" {
+		command = append(command, "--replace", node.Config.Cluster.String(), risk)
+	}
 	s.seed = filepath.Join(c.t.TempDir(), "new.seed")
 	said := run(c.t, "", append(command, "--config", node.ConfigPath, "--seed", s.seed)...).done()
 	c.t.Log(said)

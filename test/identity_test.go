@@ -122,7 +122,7 @@ func TestARestoreWithoutSecurityChecksSignaturesAndAnchors(t *testing.T) {
 	node := c.Node(1)
 	refuses := func(why string) {
 		t.Helper()
-		if got := run(t, "", "restore", "--config", node.ConfigPath, "--seed", filepath.Join(t.TempDir(), "seed")); got.code != 1 || !strings.Contains(got.out, why) {
+		if got := c.tryRestore(node); got.code != 1 || !strings.Contains(got.out, why) {
 			t.Errorf("it should refuse with %q, and exited with %d:\n%s%s", why, got.code, got.out, got.errors)
 		}
 	}

@@ -3,8 +3,10 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"tideline/internal/core/storage/rescue"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
@@ -21,7 +23,37 @@ func startArchivedCluster(t *testing.T, replicas int) cluster {
 }
 
 func (c cluster) tryRestore(node *local.Node) outcome {
-	return run(c.t, "", "restore", "--config", node.ConfigPath, "--seed", filepath.Join(c.t.TempDir(), "new.seed"))
+	return run(c.t, "", "restore", "--config", node.ConfigPath, "--seed", filepath.Join(c.t.TempDir(), "new.seed"),
+		"--replace", node.Config.Cluster.String(), risk)
+}
+
+// Nothing tells a paused cluster from a dead one, so only the operator's word may replace it.
+func TestARestoreReplacesOnlyTheClusterThatItNames(t *testing.T) {
+	c := startArchivedCluster(t, 1)
+	live, seed := c.Node(1), filepath.Join(t.TempDir(), "new.seed")
+	must(t, live.Pause())
+	restore := func(flags ...string) outcome {
+		return run(t, "", append([]string{"restore", "--config", live.ConfigPath, "--seed", seed}, flags...)...)
+	}
+	id, other := live.Config.Cluster.String(), (live.Config.Cluster ^ 1).String()
+	restore("--replace", id).fails(2, risk)
+	restore(risk).fails(2, "--replace")
+	restore("--replace-running").fails(2, "--replace")
+	restore("--replace", other, risk).fails(2, other, id)
+	restore("--replace", id, risk, "--rehearsal").fails(2, "either")
+
+	said := restore().done()
+	if made := localtest.Get(rescue.DecodeSeed(localtest.Get(os.ReadFile(seed))(t)))(t); !made.Cluster.IsRehearsal() {
+		t.Errorf("the shortest command made a seed for %v, which would stop the live cluster", made.Cluster)
+	}
+	if !strings.Contains(said, "--replace "+id+" "+risk) {
+		t.Errorf("it does not say how to take over:\n%s", said)
+	}
+	if _, err := os.Stat(filepath.Join(live.Config.Archive.Dir, store.SuccessionName(1))); err == nil {
+		t.Error("a succession was recorded, so the live cluster would purge nothing")
+	}
+	must(t, live.Resume())
+	c.appendLines(13, 13).done()
 }
 
 func (c cluster) replaceAndKill(nodes ...*local.Node) {

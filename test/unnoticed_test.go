@@ -11,16 +11,6 @@ import (
 	"tideline/internal/tools/local/localtest"
 )
 
-func TestNoSeedIsMadeBesideAClusterThatIsOnlyPaused(t *testing.T) {
-	bug, c := knownbug.Expect(t, "C2"), startArchivedCluster(t, 1)
-	must(t, c.Node(1).Pause())
-	if restore := c.tryRestore(c.Node(1)); restore.code == 0 {
-		bug.Errorf("a seed was made, whose cluster would stop this one")
-	} else {
-		restore.fails(1, "is running")
-	}
-}
-
 func TestAnHTTPWorkerWithOtherStreamsSkipsNothingThoughMovesHaveNoSelection(t *testing.T) {
 	bug, c := knownbug.Expect(t, "C20"), startCluster(t)
 	log, a, node := c.client(client.Config{}), c.api(), c.leader()

@@ -27,7 +27,7 @@ const seedHelp = `
 
 Give it a config with the dead cluster's ID and the new cluster's [[members]]. It changes no replica and replaces nothing in
 the archive. It says what is kept and what is lost, writes a seed for a cluster with a new ID, and prints the next steps.
-It records that in the archive, after which no earlier seed of this log can be used.
+Unless it is a rehearsal, it records that in the archive, after which no earlier seed of this log can be used.
 docs/runbook.md has the whole procedure.`
 
 var errUnsigned = errors.New("no seed was written, because the unsigned objects may be forged: put back their true versions, " +
@@ -35,21 +35,52 @@ var errUnsigned = errors.New("no seed was written, because the unsigned objects 
 	"Without security, put the replicas' " + security.ArchiveKeyFile + " beside the config. Add --trust-unsigned only if that is lost, " +
 	"or you know that they were archived by a release that did not sign")
 
+// risk is the flag without which no rescue takes a cluster's place.
+const risk = "may-lose-acknowledged-appends"
+
 func newRestoreCommand() *cobra.Command {
-	return withSeed(&cobra.Command{
-		Use:   "restore --config FILE --seed FILE",
-		Short: "Begin a new cluster from the archive of one that has lost every disk",
-		Long: "Begin a new cluster from the archive of one that has lost every disk. Entries that had not reached the\n" +
-			"archive are lost. If any replica's disk survives, 'tideline force-restart' loses less." + seedHelp,
-		Example: "  tideline restore --config /etc/tideline.toml --seed new.seed",
-	}, host.SalvageArchive)
+	var options host.Rescue
+	var replaced string
+	command := withSeed(&cobra.Command{
+		Use:   "restore --config FILE --seed FILE [--replace CLUSTER --" + risk + "]",
+		Short: "Begin a new cluster from the archive, as a rehearsal or in the place of one that has lost every disk",
+		Long: "Begin a new cluster from the archive of another. Without --replace that is a rehearsal, which is harmless: the\n" +
+			"old cluster lives on, and the new one serves only clients that name it.\n\n" +
+			"With --replace, the new cluster takes the old one's place, and stops its replicas. Entries that had not reached\n" +
+			"the archive are lost. If any replica's disk survives, 'tideline force-restart' loses less." + seedHelp,
+		Example: "  tideline restore --config /etc/tideline.toml --seed trial.seed\n" +
+			"  tideline restore --config /etc/tideline.toml --seed new.seed --replace 9f3c2a1b7d4e8f60 --" + risk,
+	}, &options, func(settings config.Config) (*rescue.Salvage, error) {
+		var named wire.ClusterID
+		if replaced != "" && (named.UnmarshalText([]byte(replaced)) != nil || named != settings.Cluster) {
+			return nil, usageErrorf("--replace names %q, but the config is for cluster %v", replaced, settings.Cluster)
+		}
+		return host.SalvageArchive(settings, options)
+	})
+	// Make the new cluster the old one's successor. Off, since a cluster that is only paused or cut off cannot be told from a dead one.
+	// Use them once no disk can come back. See journal/decisions/archive/a-restore-is-a-rehearsal.md.
+	command.Flags().StringVar(&replaced, "replace", "", "take the place of the cluster with this ID, and stop its replicas")
+	accepted := command.Flags().Bool(risk, false, "accept the risk (required with --replace)")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		switch {
+		case replaced != "" && options.IsRehearsal:
+			return usageErrorf("a rehearsal replaces no cluster: give either --rehearsal or --replace")
+		case replaced != "" && !*accepted:
+			return usageErrorf("this loses the appends that had not reached the archive, though clients were told that they were "+
+				"saved. If cluster %s or any of its disks can come back, do not replace it. If not, add --%s", replaced, risk)
+		case replaced == "" && (*accepted || options.ReplaceRunning || command.Flags().Changed("predecessor")):
+			return usageErrorf("to take a cluster's place, name it with --replace CLUSTER, and add --%s", risk)
+		}
+		options.IsRehearsal = replaced == ""
+		return nil
+	}
+	return command
 }
 
 func newForceRestartCommand() *cobra.Command {
-	const risk = "may-lose-acknowledged-appends"
+	var options host.Rescue
 	var others []string
 	var aside string
-	var trustUnchecked, keepDoubted bool
 	command := withSeed(&cobra.Command{
 		Use:   "force-restart --config FILE --seed FILE --" + risk,
 		Short: "Begin a new cluster from the best survivor of one that has lost a majority of its disks",
@@ -58,8 +89,7 @@ func newForceRestartCommand() *cobra.Command {
 			"Damage on the survivor is mended from the archive, and from any directory given by --with. If whole entries\n" +
 			"lie beyond damage that remains, no seed is written until --set-aside names a file to save them in." + seedHelp,
 		Example: "  tideline force-restart --config /etc/tideline.toml --seed new.seed --" + risk,
-	}, func(settings config.Config, options host.Rescue) (*rescue.Salvage, error) {
-		options.TrustUnchecked, options.KeepDoubted = trustUnchecked, keepDoubted
+	}, &options, func(settings config.Config) (*rescue.Salvage, error) {
 		if aside == "" {
 			return host.SalvageSurvivors(settings, options, others, nil)
 		}
@@ -74,10 +104,11 @@ func newForceRestartCommand() *cobra.Command {
 	command.Flags().StringVar(&aside, "set-aside", "", "give up the entries beyond damage, and write them to this new file")
 	// Keeps entries that nothing ties to the rest. Off, since it can join two sides of a fork. Use it only if you know that no
 	// source was reverted or forked. See journal/bugs/archive/W21-two-logs-joined-into-one.md.
-	command.Flags().BoolVar(&trustUnchecked, "trust-unchecked", false, "mend the archive, and join sources, even where nothing shows that they are one log")
+	command.Flags().BoolVar(&options.TrustUnchecked, "trust-unchecked", false,
+		"mend the archive, and join sources, even where nothing shows that they are one log")
 	// Keeps what only a survivor holds. Off, since its frames may be a reverted leader's. Use it only if you know that the archive
 	// has the wrong side of a fork. See journal/bugs/archive/L61-doubted-frames-beside-the-archives.md.
-	command.Flags().BoolVar(&keepDoubted, "keep-doubted", false, "keep a survivor's frames in doubt, though the archive has others there")
+	command.Flags().BoolVar(&options.KeepDoubted, "keep-doubted", false, "keep a survivor's frames in doubt, though the archive has others there")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if !*accepted {
 			return usageErrorf("this may lose appends that clients were told were saved. If the missing disks can come "+
@@ -104,10 +135,9 @@ func salvageAndSetAside(settings config.Config, options host.Rescue, others []st
 }
 
 // withSeed completes a command that salvages a log and writes the seed of a new cluster.
-func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*rescue.Salvage, error)) *cobra.Command {
+func withSeed(command *cobra.Command, options *host.Rescue, find func(config.Config) (*rescue.Salvage, error)) *cobra.Command {
 	path := command.Flags().String("seed", "", "the file to write, which must not exist")
 	command.MarkFlagRequired("seed")
-	var options host.Rescue
 	// Gives a seed from damaged sources. Off, since what is damaged may be lost. Use it once you have read the report and
 	// cannot mend it. See journal/decisions/archive/disaster-recovery.md.
 	command.Flags().BoolVar(&options.DespiteDamage, "despite-damage", false, "go on even if the disk or the archive is damaged")
@@ -119,8 +149,8 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 	// only for objects of a release that did not sign, or whose key is lost. See
 	// journal/bugs/archive/W11-what-only-the-archive-knows.md.
 	trustUnsigned := command.Flags().Bool("trust-unsigned", false, "keep archived objects that no replica has signed, though they may be forged")
-	// Makes a trial harmless to the live cluster. Off, since a true successor must stop the old replicas. Use it whenever the
-	// old cluster is to live on. See journal/bugs/archive/S2-false-successor.md.
+	// Makes a trial harmless to the live cluster. A restore is one anyway, unless it has --replace. Use it for a forced restart
+	// whenever the old cluster is to live on. See journal/bugs/archive/S2-false-successor.md.
 	command.Flags().BoolVar(&options.IsRehearsal, "rehearsal", false, "the old cluster lives on, and the new one must never stop it")
 	// Lets a standby take over from a region that is cut off, and still writes to the archive. Off, since a mistaken restore would stop
 	// a live cluster. Use it when you cannot reach the old replicas to stop them. See journal/decisions/archive/a-pulse-in-the-archive.md.
@@ -142,12 +172,12 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 				"Give the [[members]] addresses of their own, and point data_dir at a copy of the relay's directory", settings.ID)
 		}
 		options.Progress = readingProgress(command.ErrOrStderr())
-		salvage, err := find(settings, options)
+		salvage, err := find(settings)
 		if err != nil {
 			return err
 		}
 		salvage.AddPredecessors(predecessors...)
-		describeLoss(command.OutOrStdout(), salvage, options)
+		describeLoss(command.OutOrStdout(), salvage, *options)
 		describeSignatures(command.OutOrStdout(), salvage)
 		if len(salvage.Unsigned) > 0 && !*trustUnsigned {
 			return errUnsigned
@@ -169,7 +199,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 		var seed *rescue.Seed
 		// The file comes first, since a path that is refused must not overtake the seed that is there.
 		err = writeNew(*path, func(out io.Writer) (err error) {
-			if seed, err = host.MakeSeed(settings, options, salvage, cluster); err == nil {
+			if seed, err = host.MakeSeed(settings, *options, salvage, cluster); err == nil {
 				_, err = out.Write(seed.Encode())
 			}
 			return err
@@ -319,7 +349,8 @@ func describeSignatures(out io.Writer, salvage *rescue.Salvage) {
 
 func describeNextSteps(out io.Writer, path string, seed *rescue.Seed, predecessors []wire.ClusterID, settings config.Config) {
 	if seed.Cluster.IsRehearsal() {
-		fmt.Fprintf(out, "\nThis is a rehearsal. It will stop no replica of cluster %v, so never use it in that one's place.\n", seed.Dead)
+		fmt.Fprintf(out, "\nThis is a rehearsal. It will stop no replica of cluster %v, so never use it in that one's place.\n"+
+			"To take its place, run 'restore' with --replace %[1]v --%s, or 'force-restart' without --rehearsal.\n", seed.Dead, risk)
 	} else {
 		fmt.Fprintf(out, "\nThe new cluster will stop any replica of %v that reaches it. If one of those is to live on, "+
 			"make another seed with --rehearsal.\n", predecessors)

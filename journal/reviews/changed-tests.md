@@ -1574,3 +1574,7 @@ Their successors in `test/kafka/erased_transactions_test.go` still search every 
 
 The marked tests of K15 and t-kafka-6 required that the log itself never hold part of a transaction. It still does, and [readers are kept from it](../bugs/transactions/K15-part-of-a-large-transaction.md).
 The first now asks what the state withholds, and tests in package `feed` ask what readers get. The second has the same disks and batches, requires that no replica's reader has any record, and then that each has all once there is room.
+## A restore beside a paused cluster
+
+The marked `TestNoSeedIsMadeBesideAClusterThatIsOnlyPaused` wanted the shortest `restore` to be refused. That command [now makes a rehearsal](../decisions/archive/a-restore-is-a-rehearsal.md).
+`TestARestoreReplacesOnlyTheClusterThatItNames` pauses the cluster in the same way, and requires a rehearsal's seed, no record in the archive, and that the cluster goes on. Every other test that restores now passes the takeover's flags.

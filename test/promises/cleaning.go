@@ -200,7 +200,7 @@ func restoreAll(c *cluster) {
 	for _, lost := range c.replicas() {
 		wipe(c, lost)()
 	}
-	reseed(c, "restore", "--config", c.replicas()[0].config(), "--seed", "restored.seed")
+	reseed(c, c.takeOver(c.replicas()[0].config(), "restored.seed")...)
 }
 
 func (a *actor) drawItems(door string) (items []*Item) {

@@ -152,7 +152,7 @@ func survivors(c *cluster) {
 	folder := "archive/" + c.id
 	whole, disks := strings.Split(fingerprint(folder), "\n"), fingerprint(worse.data())+fingerprint(better.data())
 	must(os.Remove(hole))
-	c.mustCommand("restore", "--config", worse.config(), "--seed", "unused.seed", "--despite-damage")
+	c.mustCommand(c.takeOver(worse.config(), "unused.seed", "--despite-damage")...)
 	out := c.mustCommand("force-restart", "--config", worse.config(), "--seed", "worse.seed", "--may-lose-acknowledged-appends")
 	c.mustCommand("inspect", worse.data())
 	_, err := os.Stat(hole)

@@ -248,7 +248,7 @@ func copiedSeed(c *cluster) {
 	}
 	empty()
 	c.fault("restore")
-	c.id = newClusterID.FindStringSubmatch(c.mustCommand("restore", "--config", n[0].config(), "--seed", "restored.seed"))[1]
+	c.id = newClusterID.FindStringSubmatch(c.mustCommand(c.takeOver(n[0].config(), "restored.seed")...))[1]
 	sh("cp restored.seed copied.seed")
 	for _, each := range n {
 		c.configure(each, c.plan.settings)

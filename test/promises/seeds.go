@@ -56,7 +56,7 @@ func seeds(c *cluster) {
 
 	c.id = dead
 	c.configure(n, c.plan.settings)
-	restore := []string{"restore", "--config", n.config(), "--seed", "restored.seed"}
+	restore := c.takeOver(n.config(), "restored.seed")
 	out, code := c.command(time.Minute, "", restore...)
 	_, err = os.Stat("restored.seed")
 	c.probe("P108", code == 1 && err != nil && strings.Contains(out, "DAMAGE"), "beside a hole, restore exited with %d: %s", code, out)
@@ -150,7 +150,7 @@ func bothStates(c *cluster) {
 		content[at+4+k] ^= b
 	}
 	must(os.WriteFile(plain, content, 0))
-	out, code := c.command(time.Minute, "", "restore", "--config", n.config(), "--seed", "restored.seed")
+	out, code := c.command(time.Minute, "", c.takeOver(n.config(), "restored.seed")...)
 	c.note("restore: %s", out)
 	c.probe("P115", code == 0 && !bytes.Contains([]byte(contents("restored.seed")), content[at:at+10]), "restore exited with %d, or took the other state: %s", code, out)
 }

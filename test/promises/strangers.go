@@ -304,7 +304,7 @@ func signatures(c *cluster) {
 		s := c.stranger("restoring", c.id, n)
 		s.archive, seeds = archive, seeds+1
 		seed := fmt.Sprint("seed-", seeds)
-		out, _ = c.command(30*time.Second, "", append([]string{"restore", "--config", s.configure().config(), "--seed", seed}, flags...)...)
+		out, _ = c.command(30*time.Second, "", c.takeOver(s.configure().config(), seed, flags...)...)
 		_, err := os.Stat(seed)
 		return out, err == nil
 	}

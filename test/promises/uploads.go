@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -147,10 +146,10 @@ func restoreAfterUploads(c *cluster, archived int64, settings string, saved *syn
 	objects := c.objects(c.id)
 	lost, _ := filepath.Glob("archive/" + c.id + "/*0" + objects[len(objects)-30] + ".segment")
 	sh("mv %s lost.segment", lost[0])
-	out, code := c.command(time.Minute, "", append(slices.Clone(restore), "rehearsal.seed", "--rehearsal")...)
+	out, code := c.command(time.Minute, "", append(restore, "rehearsal.seed")...)
 	c.probe("P162", code != 0, "a restore passed over the lack of %s: %s", lost[0], out)
 	sh("mv lost.segment %s", lost[0])
-	out, code = c.command(time.Minute, "", append(restore, "restored.seed")...)
+	out, code = c.command(time.Minute, "", c.takeOver(c.replicas()[0].config(), "restored.seed", "--read-archive")...)
 	count, id := regexp.MustCompile(`first (\d+) entries`).FindStringSubmatch(out), regexp.MustCompile(`cluster = .([0-9a-f]+)`).FindStringSubmatch(out)
 	if c.note("%s", out); !c.probe("P162", code == 0 && count != nil && id != nil, "after a crash among uploads, restore exited with %d: %s", code, out) {
 		return

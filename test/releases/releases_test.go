@@ -138,6 +138,7 @@ func (r release) restore(t *testing.T, c *local.Cluster, log []string, atLeast i
 		localtest.Must(t, node.Wipe())
 		localtest.Must(t, os.RemoveAll(node.Config.AnchorFile))
 	}
+	flags = append(flags, "--replace", c.Node(1).Config.Cluster.String(), "--may-lose-acknowledged-appends")
 	report := run(t, append([]string{"restore", "--config", c.Node(1).ConfigPath, "--seed", seed, "--read-archive"}, flags...)...)
 	found := regexp.MustCompile(`(?s)the first (\d+) entries.*cluster = "(\w+)"`).FindStringSubmatch(report)
 	if found == nil {

@@ -23,7 +23,7 @@ func TestARestoreTakesNoFailedCheckOfACertificateForADeadReplica(t *testing.T) {
 		settings.Security = security
 		path := filepath.Join(dir, "restore.toml")
 		localtest.Must(t, settings.Save(path))
-		_, _, complaints := run(t, nil, "", "restore", "--config", path, "--seed", filepath.Join(dir, "seed"), "--replace-running", "--trust-unsigned")
+		_, _, complaints := run(t, nil, "", takeOver(settings.Cluster, path, filepath.Join(dir, "seed"), "--replace-running", "--trust-unsigned")...)
 		if !strings.Contains(complaints, "is running") {
 			t.Errorf("with %+v, a restore beside the live cluster said %q", security, complaints)
 		}

@@ -28,7 +28,7 @@ func TestARestoreKeepsUnsignedObjectsOnlyOnTheOperatorsWord(t *testing.T) {
 	c.eventually("a segment is archived", func() bool { return errorOf(os.Stat(filepath.Join(folder, store.SegmentName(0)))) == nil })
 	c.Kill()
 	restore := func(seed string, flags ...string) []string {
-		return append([]string{"restore", "--config", node.ConfigPath, "--seed", filepath.Join(c.dir, seed)}, flags...)
+		return takeOver(node.Config.Cluster, node.ConfigPath, filepath.Join(c.dir, seed), flags...)
 	}
 	kept, _, _ := strings.Cut(succeed(t, nil, restore("signed.seed")...), "LOST")
 
@@ -44,6 +44,12 @@ func TestARestoreKeepsUnsignedObjectsOnlyOnTheOperatorsWord(t *testing.T) {
 	}
 }
 
+// takeOver is the command of a restore that replaces a cluster.
+func takeOver(cluster wire.ClusterID, config, seed string, flags ...string) []string {
+	words := []string{"restore", "--config", config, "--seed", seed, "--replace", cluster.String(), "--may-lose-acknowledged-appends"}
+	return append(words, flags...)
+}
+
 func TestARestoredClusterHasTheUsers(t *testing.T) {
 	c := startCluster(t, func(settings *config.Config) { settings.SegmentMB = 1 })
 	c.user("remove", "bob")
@@ -53,7 +59,7 @@ func TestARestoredClusterHasTheUsers(t *testing.T) {
 	c.eventually("a segment is archived", func() bool { return localtest.Get(c.Node(1).Status(c.ctx))(t).Archived > 0 })
 	c.Kill()
 	path := filepath.Join(c.dir, "restored.seed")
-	succeed(t, nil, "restore", "--config", c.Node(1).ConfigPath, "--seed", path)
+	succeed(t, nil, takeOver(c.Node(1).Config.Cluster, c.Node(1).ConfigPath, path)...)
 	seed := localtest.Get(rescue.DecodeSeed(localtest.Get(os.ReadFile(path))(t)))(t)
 	for _, node := range c.Nodes() {
 		localtest.Must(t, node.Wipe())
@@ -91,7 +97,7 @@ func TestEmptyReplicasDoNotHoldUpARestore(t *testing.T) {
 				localtest.Must(t, node.Wipe())
 			}
 			localtest.Must(t, c.Start())
-			succeed(t, nil, "restore", "--config", c.Node(1).ConfigPath, "--seed", filepath.Join(c.dir, "new.seed"))
+			succeed(t, nil, takeOver(c.Node(1).Config.Cluster, c.Node(1).ConfigPath, filepath.Join(c.dir, "new.seed"))...)
 		})
 	}
 }
@@ -129,7 +135,7 @@ func TestAClusterThatIsOutOfReachIsReplacedOnlyOnRequestAndThenStops(t *testing.
 	distant, distantPath, path := heir.Config, filepath.Join(c.dir, "distant.toml"), filepath.Join(c.dir, "new.seed")
 	distant.Security = nil
 	localtest.Must(t, distant.Save(distantPath))
-	restore := []string{"restore", "--config", distantPath, "--seed", path, "--trust-unsigned"}
+	restore := takeOver(distant.Cluster, distantPath, path, "--trust-unsigned")
 	if code, _, complaints := run(t, nil, "", restore...); code != 1 || !strings.Contains(complaints, "still writes to the archive") {
 		t.Fatalf("beside the live cluster, restore exited with %d: %s", code, complaints)
 	}

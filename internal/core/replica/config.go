@@ -148,6 +148,7 @@ type Timing struct {
 	Checkpoint    time.Duration // A quiet log is checkpointed this long after it last was.
 	ScrubPause    time.Duration // Between chunks that the scrub checks.
 	PurgeWait     time.Duration // A quiet log keeps the objects of deleted segments this long, and is then sealed to be rid of them.
+	ForebearWait  time.Duration // After a rescue, retention and compaction remove none of the old cluster's objects for this long.
 	LateUpload    time.Duration // The archive may finish an upload this long after its sender has died.
 	CleanPause    time.Duration // The cleaner leaves a record alone this long, and looks for dead segments this often.
 	ClientIdle    time.Duration // An issued client ID expires after at least this long unused.
@@ -202,6 +203,7 @@ func DefaultTiming() Timing {
 		ScrubPause:    100 * time.Millisecond,
 		LeastAge:      24 * time.Hour,
 		PurgeWait:     10 * time.Minute,
+		ForebearWait:  7 * 24 * time.Hour,
 		CleanPause:    time.Minute,
 		ClientIdle:    24 * time.Hour,
 	}

@@ -107,6 +107,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		CheckpointBytes: limits.CheckpointBytes, ChunkBytes: limits.ChunkBytes, ServedFetches: limits.ServedFetches,
 		StateQuota: int(config.Quotas.TotalBytes), UploadBytes: limits.UploadBytes, FillRate: config.FillRate,
 		ArchiveBytes: config.ArchiveBytes, ArchiveAge: config.ArchiveAge, PurgeWait: timing.PurgeWait, LateUpload: timing.LateUpload,
+		ForebearWait: timing.ForebearWait,
 		Retry: timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
 		SealAfter: config.SealAfter,
 	}, upkeep.Parts{

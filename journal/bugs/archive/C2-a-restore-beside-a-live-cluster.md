@@ -36,4 +36,8 @@ A refusal stands only if a second look, two seconds later, agrees, since a survi
 
 A cluster that is out of reach, or whose voters have all been replaced, is known by [its pulse in the archive](../../decisions/archive/a-pulse-in-the-archive.md).
 
-**Still open.** One that neither answers nor writes there is taken for dead. With security, a replica that has no HTTP door is judged by its certificate alone.
+**What the checks miss.** One that neither answers nor writes there is taken for dead. With security, a replica that has no HTTP door is judged by its certificate alone.
+
+## 2027-01-10: fixed, by changing the default
+
+[A restore is now a rehearsal](../../decisions/archive/a-restore-is-a-rehearsal.md) unless the operator names the cluster and the risk. The checks above remain as a second guard.

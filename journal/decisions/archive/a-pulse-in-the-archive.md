@@ -28,4 +28,4 @@ The decisions are pure (`store.FindSuccessor`, `rescue.Watch`), but the host run
 
 **What is left.** A cluster that is paused, has no leader, or cannot write to the archive, and that does not answer either, is taken for dead. So, now and then, is one whose writes there take [10 s or more, or slow down suddenly](../../bugs/archive/b-rescue-3-a-slow-pulse.md). Appends that the old cluster takes after the seed was made, and until 7 s after the successor first leads, are only on its disks.
 
-`TestNoSeedIsMadeBesideAClusterThatIsOnlyPaused` is marked, and shows what is open of C2.
+So [a restore replaces a cluster only on the operator's word](a-restore-is-a-rehearsal.md).

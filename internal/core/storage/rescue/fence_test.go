@@ -4,7 +4,9 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
+	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
@@ -49,5 +51,30 @@ func TestAForcedRestartPutsBackNoPurgedSegment(t *testing.T) {
 	}
 	if s.archive.Lose(store.SuccessionName(1)); putBack() != 2 {
 		t.Error("the successor is given up, and the segments were not put back")
+	}
+}
+
+func TestASuccessorsRetentionSparesItsForebearsLogForATime(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, disk.NewArchive(1), 5*entriesPerSegment)
+	forebear := s.id
+	s.adjust = func(config *replica.Config) {
+		config.ArchiveBytes = 4 * int64(config.Limits.SegmentBytes)
+		config.Timing.PurgeWait, config.Timing.ForebearWait = time.Second, 2*time.Minute
+	}
+	s.restore()
+	s.append(40 * entriesPerSegment)
+	must(t, s.Wait(30*time.Second))
+	has := func(cluster wire.ClusterID, segment wire.Segment) bool {
+		return slices.Contains(s.archive.Names(), cluster.String()+"/"+store.SegmentName(segment))
+	}
+	if deleted := s.Members[0].Status().Archive.Deleted; deleted < 20 || has(s.id, 15) {
+		t.Fatalf("the segments before %d are deleted, and the successor must have purged its own", deleted)
+	}
+	if !has(forebear, 0) {
+		t.Fatal("the forebear's log was purged at once")
+	}
+	if must(t, s.Wait(3*time.Minute)); has(forebear, 0) {
+		t.Error("the forebear's log outlasted the wait")
 	}
 }

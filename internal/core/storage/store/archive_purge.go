@@ -20,6 +20,8 @@ type Purge struct {
 	History wire.History
 	ID      wire.ArchiveID
 	Before  wire.Segment
+	// Spared is how many of the last of those segments stay in the folders of the clusters that this one carries on from.
+	Spared wire.Segment
 }
 
 // Run reports whether it found nothing more to remove.
@@ -31,7 +33,11 @@ func (p Purge) Run(devices Devices) (isDone bool, err error) {
 		return false, err
 	}
 	for _, cluster := range p.History.Forebears(0) {
-		if isAll, err := p.purgeFolder(devices, cluster); err != nil || !isAll {
+		folder := p
+		if cluster != latestCluster(p.History) {
+			folder.Before -= p.Spared
+		}
+		if isAll, err := folder.purgeFolder(devices, cluster); err != nil || !isAll {
 			return false, err
 		}
 	}

@@ -29,6 +29,7 @@ type expiry struct {
 	clearance    clearance
 	purge        purge
 	purgedBefore wire.Segment
+	spared       wire.Segment // By the last purge. See sparedBefore.
 	purging      bool
 	failure      string // Why the last purge failed, if it did.
 	retryAt      time.Duration
@@ -145,7 +146,8 @@ func (u *Upkeep) purgeArchive() {
 		return
 	}
 	if u.State.Deleted <= e.purgedBefore {
-		if u.State.Cleaning.Erasures.Erased > 0 && u.now >= max(e.repeatAt, e.retryAt) {
+		isRepeatDue := u.State.Cleaning.Erasures.Erased > 0 && u.now >= e.repeatAt
+		if (isRepeatDue || u.sparedBefore(e.purgedBefore) < e.spared) && u.now >= e.retryAt {
 			u.startPurge(e.purgedBefore, min(2*e.repeatPause, longestPurgePause))
 		}
 		return
@@ -159,12 +161,24 @@ func (u *Upkeep) purgeArchive() {
 	u.startPurge(p.before, firstPurgePause)
 }
 
+// sparedBefore is the store.Purge.Spared of a purge up to a segment. Retention and compaction wait until this cluster is old enough,
+// so that a takeover can be undone. An erasure or a topic's deletion does not, since a user has asked for those bytes to go, and nor
+// does the relief of a full archive.
+func (u *Upkeep) sparedBefore(before wire.Segment) wire.Segment {
+	history, erasures := u.State.History, &u.State.Cleaning.Erasures
+	own := slices.IndexFunc(history, func(term wire.TermStart) bool { return term.Cluster == u.config.Cluster })
+	if own <= 0 || len(erasures.Pending) > 0 || u.Ages.SegmentAgo(u.config.ForebearWait.Milliseconds()) > history[own].Start.Segment() {
+		return 0
+	}
+	return before - min(before, erasures.Cut)
+}
+
 const firstPurgePause, longestPurgePause = 5 * time.Second, 10 * time.Minute
 
 func (u *Upkeep) startPurge(before wire.Segment, repeatPause time.Duration) {
 	e, p := &u.expiry, &u.expiry.purge
 	e.purging = true
-	job := store.Purge{History: u.State.History, ID: u.State.ArchiveID, Before: before}
+	job := store.Purge{History: u.State.History, ID: u.State.ArchiveID, Before: before, Spared: u.sparedBefore(before)}
 	store.Start(u.Jobs, store.JobArchive, job.Run, func(isDone bool, err error) {
 		switch e.purging, e.failure = false, ""; {
 		case err != nil:
@@ -173,7 +187,7 @@ func (u *Upkeep) startPurge(before wire.Segment, repeatPause time.Duration) {
 			u.Board.Warn(notice.ArchiveFailed, "%s", e.failure)
 		case isDone:
 			u.Board.Trace(notice.ArchivePurged)
-			e.purgedBefore, *p = job.Before, purge{}
+			e.purgedBefore, e.spared, *p = job.Before, job.Spared, purge{}
 			e.repeatAt, e.repeatPause = u.now+repeatPause, repeatPause
 		}
 	})

@@ -60,7 +60,9 @@ type Config struct {
 	ScrubPause time.Duration
 	SealAfter  time.Duration
 	PurgeWait  time.Duration
-	LateUpload time.Duration
+
+	ForebearWait time.Duration // See sparedBefore.
+	LateUpload   time.Duration
 }
 
 // dropsSegments reports whether a full disk could free itself. A gateway has no log to drop.
