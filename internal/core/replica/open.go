@@ -108,7 +108,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		StateQuota: int(config.Quotas.TotalBytes), UploadBytes: limits.UploadBytes, FillRate: config.FillRate,
 		ArchiveBytes: config.ArchiveBytes, ArchiveAge: config.ArchiveAge, PurgeWait: timing.PurgeWait, LateUpload: timing.LateUpload,
 		ForebearWait: timing.ForebearWait,
-		Retry: timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
+		Retry:        timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
 		SealAfter: config.SealAfter,
 	}, upkeep.Parts{
 		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random, Rows: openRows(r),
