@@ -89,7 +89,7 @@ func (c *Client) AddUser(ctx context.Context, user User) (User, error) {
 }
 
 // ChangeUser has a function change a user, and saves the result. It calls the function again if any user has changed meanwhile.
-// A new password or new rights end the user's connections, and its clients then log in again.
+// A new password or the loss of a right ends the user's connections, and its clients then log in again.
 func (c *Client) ChangeUser(ctx context.Context, name string, change func(*User)) (changed User, err error) {
 	err = c.changeUsers(ctx, func(draft *access.Draft) error {
 		if draft.Users.Find(name) == nil {

@@ -22,7 +22,7 @@ func newUserCommand() *cobra.Command {
 		Use:   "user",
 		Short: "Add, change, remove or list users",
 		Long: `Add, change, remove or list the users of a running cluster, as an admin. They live in its log, so a change reaches
-every node, and ends the connections of a user whose password or rights have changed.
+every node, and ends the connections of a user who gets a new password or loses a right.
 
 A right covers the names that begin with one of its prefixes. '*' covers everything, and '=orders' that one topic, stream
 or group. A password is drawn at random and printed once, alone on standard output. The cluster keeps only its hashes.`,

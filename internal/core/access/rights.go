@@ -42,6 +42,14 @@ func (p Prefixes) Include(prefix string) bool {
 	return p.coverAllFrom(prefix)
 }
 
+func (p Prefixes) includeAll(others Prefixes) bool {
+	sorted := slices.Sorted(slices.Values(p)) // Most are simply still there, and there can be thousands.
+	return !slices.ContainsFunc(others, func(other string) bool {
+		_, isKept := slices.BinarySearch(sorted, other)
+		return !isKept && !p.Include(other)
+	})
+}
+
 // coverAllFrom reports whether it extends to every name that begins in this way.
 func (p Prefixes) coverAllFrom(start string) bool {
 	return slices.ContainsFunc(p, func(prefix string) bool {
@@ -82,6 +90,12 @@ type Rights struct {
 func All() Rights {
 	all := Prefixes{Everything}
 	return Rights{Read: all, Append: all, Admin: all, Groups: all}
+}
+
+// include reports whether these rights allow all that the others do.
+func (r Rights) include(others Rights) bool {
+	return r.Read.includeAll(others.Read) && r.Append.includeAll(others.Append) &&
+		r.Admin.includeAll(others.Admin) && r.Groups.includeAll(others.Groups)
 }
 
 // Check says what is wrong with the prefixes, if anything.

@@ -3,7 +3,7 @@ package access
 import "tideline/internal/core/wire"
 
 // AccountChanged refuses a request whose admission no longer holds. It is no final word: the client logs in again, and is then judged afresh.
-var AccountChanged = wire.Result{Code: wire.Unavailable, Detail: "the user's account has changed: connect again"}
+var AccountChanged = wire.Result{Code: wire.Unavailable, Detail: "the user's account has changed, or its token has expired: connect again"}
 
 // Roll tells whether admissions hold for one version of the users.
 type Roll struct {
@@ -19,7 +19,7 @@ func NewRoll(users wire.Users, first []*wire.User) Roll {
 	return Roll{users: users, known: map[string]wire.Admission{}}
 }
 
-// Honours reports whether a door that had these users would have judged as the one did that gave the admission.
+// Honours reports whether a door that had these users would allow all that the one did which gave the admission.
 func (r *Roll) Honours(admission wire.Admission) bool {
 	if admission == (wire.Admission{}) {
 		return true

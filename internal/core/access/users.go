@@ -47,6 +47,7 @@ func Decide(users wire.Users, request *wire.UsersRequest) (*wire.ChangeUsers, wi
 		if err := CheckUser(&user); err != nil {
 			return nil, wire.Result{Code: wire.Invalid, Detail: err.Error()}
 		}
+		user.Account = accountAfter(users, &user)
 		change.Put[i] = &user
 	}
 	after := users.With(&change, wire.LogID{})
@@ -57,6 +58,19 @@ func Decide(users wire.Users, request *wire.UsersRequest) (*wire.ChangeUsers, wi
 		return nil, wire.Result{Code: wire.Invalid, Detail: `that would leave no user with a password and the admin right to "*": add another first`}
 	}
 	return &change, wire.Result{}
+}
+
+// accountAfter lets a user's logins outlast a change that only gives. Any other gets an account that the user has never had, or a
+// door that missed the loss of a right would be believed again once the rest was as before.
+func accountAfter(users wire.Users, user *wire.User) uint64 {
+	old := users.Find(user.Name)
+	if old == nil {
+		return 0
+	}
+	if old.Scram256 == user.Scram256 && old.Scram512 == user.Scram512 && RightsOf(user).include(RightsOf(old)) {
+		return old.Admission().Account
+	}
+	return uint64(users.Version.End)
 }
 
 // NoChange is for a call that finds the users as it wants them. It must still reach the leader, to void the ticket of any earlier
@@ -132,7 +146,7 @@ func (d *Draft) Edit(name string) *wire.User {
 		for _, names := range []*[]string{&user.Read, &user.Append, &user.Admin, &user.Groups} {
 			*names = slices.Clone(*names)
 		}
-		user.ACLOrigins = slices.Clone(user.ACLOrigins)
+		user.ACLs, user.ACLOrigins = slices.Clone(user.ACLs), slices.Clone(user.ACLOrigins)
 		if d.edited == nil {
 			d.edited = make(map[string]*wire.User)
 		}

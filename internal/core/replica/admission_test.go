@@ -109,6 +109,26 @@ func TestNoNodeActsForAnAccountThatHasChanged(t *testing.T) {
 	}
 }
 
+func TestAnAdmissionOutlastsAGiftButNeverALoss(t *testing.T) {
+	t.Parallel()
+	c := newStaffed(t, 1)
+	check(t, c.Wait(5*time.Second))
+	first := c.users[0]
+	widened := &wire.User{Name: first.Name, Read: first.Read, Append: []string{"s"}}
+	for step, test := range []struct {
+		becomes    *wire.User
+		isHonoured bool
+	}{{widened, true}, {first, false}, {widened, false}} {
+		c.change(wire.ChangeUsers{Put: []*wire.User{test.becomes}})
+		check(t, c.Wait(time.Second))
+		for at, m := range c.Members {
+			if appends, reads := c.appends(m, first), c.reads(m, first); appends != test.isHonoured || reads != appends {
+				t.Errorf("after step %d, at node %d, the first login appends: %v, and reads: %v", step, at, appends, reads)
+			}
+		}
+	}
+}
+
 func TestAnAppendJustBehindItsUsersRemovalIsRefused(t *testing.T) {
 	t.Parallel()
 	c := newStaffed(t, 2)

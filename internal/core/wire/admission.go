@@ -11,14 +11,17 @@ import (
 // It is zero without security, and for a node's own requests.
 type Admission struct {
 	User string
-	// Account is a digest of the user's passwords and rights.
+	// Account lasts for as long as the user keeps its passwords and loses no right. So what a door allowed by it is still allowed.
 	Account uint64
 }
 
 // Admission is what a door gives those who log in as the user. A limit on rate is no part of it, since that changes within a session.
 func (u *User) Admission() Admission {
-	judged := *u
-	judged.AppendRate, judged.ReadRate, judged.ACLOrigins = 0, 0, nil
+	if u.Account != 0 {
+		return Admission{User: u.Name, Account: u.Account}
+	}
+	judged := *u // A digest needs no log, so it also tells whether a node's file has the same first users as the log.
+	judged.AppendRate, judged.ReadRate, judged.ACLs, judged.ACLOrigins = 0, 0, nil, nil
 	digest := sha256.Sum256(Marshal(nil, &judged))
 	return Admission{User: u.Name, Account: binary.LittleEndian.Uint64(digest[:])}
 }

@@ -53,8 +53,8 @@ func codeCommand(c *Codec, command *Command) {
 			return &ChangeGroup{Txn: &GroupTxn{v1: tag == tagChangeGroupWithTxnV1}}
 		case tagDealShards:
 			return new(DealShards)
-		case tagChangeUsers, tagChangeUsersV1:
-			return &ChangeUsers{v1: tag == tagChangeUsersV1}
+		case tagChangeUsers, tagChangeUsersV1, tagChangeUsersV2:
+			return newChangeUsers(tag)
 		case tagReceipt:
 			return new(Receipt)
 		case tagChangeCursors, tagChangeCursorsV1:

@@ -22,6 +22,12 @@ type Verifier struct {
 	SetAt uint64
 }
 
+// ACL is one that Kafka's tools gave a user. Kind and Operation are Kafka's numbers, and Prefix is written as in a right.
+type ACL struct {
+	Kind, Operation uint8
+	Prefix          string
+}
+
 // ACLOrigin says which of a user's rights to some topics or groups were given by themselves, and so outlast an ACL for ALL.
 type ACLOrigin struct {
 	Kind   uint8 // Kafka's type of resource.
@@ -45,13 +51,18 @@ type User struct {
 	Name                        string
 	Read, Append, Admin, Groups []string
 	Scram256, Scram512          Verifier
-	// ACLOrigins has an entry wherever the lists alone could mislead about what Kafka's ACL for ALL gave.
+	// ACLs are as they were created. They allow nothing by themselves: package useradmin keeps the lists in step with them.
+	ACLs []ACL
+	// ACLOrigins is what version 6 kept in their place. It has an entry wherever the lists could mislead about what ALL gave.
 	ACLOrigins []ACLOrigin
 	// AppendRate and ReadRate are in bytes a second at each node, or 0 for no limit.
 	AppendRate, ReadRate uint64
 	// AddedAfter tells the user from any earlier one of its name. It is the end of the version of the users that it was added to, which
 	// the leader fills in. It is zero for the first users, and for those from before it was recorded.
 	AddedAfter Position
+	// Account is that of the user's Admission, or zero if the user is as it was added. The leader fills it in. It changes with the
+	// passwords, and when a right is taken away.
+	Account uint64
 }
 
 // Owner is what the log calls the user, in its IDs and in all else that is its own.
@@ -70,6 +81,9 @@ func (u *User) Size() int {
 		for _, name := range names {
 			size += perName + len(name)
 		}
+	}
+	for _, acl := range u.ACLs {
+		size += 2*perName + len(acl.Prefix)
 	}
 	for _, origin := range u.ACLOrigins {
 		size += 2*perName + len(origin.Prefix)
@@ -143,6 +157,7 @@ func (us Users) WithoutKeys() Users {
 	shown := make([]User, len(us.All))
 	for i, user := range us.All {
 		shown[i], us.All[i] = *user, &shown[i]
+		shown[i].Account = 0 // It may be a digest of the keys.
 		for _, v := range [...]*Verifier{&shown[i].Scram256, &shown[i].Scram512} {
 			v.StoredKey, v.ServerKey = "", ""
 		}
@@ -167,11 +182,11 @@ type ChangeUsers struct {
 	// Imports is 0 unless the users are from the leader's file. It is then one more than that file's generation.
 	Imports uint64
 
-	v1 bool // Its users have the fields of state version 5.
+	version uint32 // The version of the state whose fields its users have, or zero for the present one.
 }
 
-// IsV1 reports whether an earlier release logged the change.
-func (c *ChangeUsers) IsV1() bool { return c.v1 }
+// IsV1 reports whether a release of state version 5 or earlier logged the change.
+func (c *ChangeUsers) IsV1() bool { return c.version == 5 }
 
 // Size is about how much memory the change takes, and no less than its encoding.
 func (c *ChangeUsers) Size() int {
@@ -236,11 +251,27 @@ type UsersReport struct {
 	Change        ChangeUsers
 }
 
-const tagChangeUsersV1, tagUsersRequest, tagUsersQuery, tagUsersReport, tagChangeUsers = 190, 191, 192, 193, 200
+const (
+	tagChangeUsersV1, tagChangeUsersV2, tagChangeUsers = 190, 200, 120
+	tagUsersRequest, tagUsersQuery, tagUsersReport     = 191, 192, 193
+)
+
+func newChangeUsers(tag uint8) *ChangeUsers {
+	switch tag {
+	case tagChangeUsersV1:
+		return &ChangeUsers{version: 5}
+	case tagChangeUsersV2:
+		return &ChangeUsers{version: 6}
+	}
+	return new(ChangeUsers)
+}
 
 func (c *ChangeUsers) commandTag() uint8 {
-	if c.v1 {
+	switch c.version {
+	case 5:
 		return tagChangeUsersV1
+	case 6:
+		return tagChangeUsersV2
 	}
 	return tagChangeUsers
 }
@@ -275,6 +306,14 @@ func (u *User) Fields(c *Codec) {
 			Uint(c, &origin.Singly)
 		})
 	}
+	if c.Since(7) {
+		Uint(c, &u.Account)
+		Each(c, &u.ACLs, func(c *Codec, acl *ACL) {
+			Uint(c, &acl.Kind)
+			Uint(c, &acl.Operation)
+			c.Text(&acl.Prefix)
+		})
+	}
 }
 
 func codeUsers(c *Codec, users *[]*User) {
@@ -295,9 +334,7 @@ func (us *Users) Fields(c *Codec) {
 
 func (c *ChangeUsers) Fields(codec *Codec) {
 	version := codec.version
-	if c.v1 {
-		codec.version = 5
-	}
+	codec.version = c.version
 	codeUsers(codec, &c.Put)
 	codec.version = version
 	Each(codec, &c.Remove, (*Codec).Text)

@@ -63,5 +63,9 @@ func refusalOfRelayed(write wire.Write, admission wire.Admission, vouched *secur
 	if admission != user.Admission || author != user.Owner { // The leader will take it for the account by which the write was judged.
 		return new(access.AccountChanged)
 	}
-	return user.JudgeRelayed(author, write)
+	if refusal := user.Rights().JudgeRelayed(author, write); refusal != nil {
+		// An honest relay has judged it, so it has heard of a right that this replica has yet to.
+		return refuse(wire.Unavailable, "as far as the relay's replica knows, %s", refusal.Detail)
+	}
+	return nil
 }

@@ -19,19 +19,19 @@ var ErrStranger = errors.New("the user or the password is wrong")
 // errUnsure is in the place of ErrStranger while the user may only be too new for this node.
 var errUnsure = errors.New("this node cannot check that login until it has heard from the cluster")
 
-// User is someone who has logged in, with the rights that they then had.
+// User is someone who has logged in.
 type User struct {
 	*account
 	expires time.Time // When the token with which they did runs out, or zero.
 }
 
-// account is what all of a user's logins share, until its password or its rights change.
+// account is what all of a user's logins share, until it gets a new password or loses a right.
 type account struct {
 	Name  string
 	Owner string // See wire.User.Owner.
 	// Admission is zero for one who is not in the log.
-	Admission wire.Admission
-	access.Rights
+	Admission            wire.Admission
+	rights               atomic.Pointer[access.Rights]
 	scram256, scram512   wire.Verifier
 	appendRate, readRate atomic.Uint64
 
@@ -48,7 +48,9 @@ type account struct {
 
 // NewUser makes a user who is not in the log, and never changes.
 func NewUser(name string, rights access.Rights) *User {
-	return &User{account: &account{Name: name, Owner: name, Rights: rights, lifetime: context.Background()}}
+	fixed := &account{Name: name, Owner: name, lifetime: context.Background()}
+	fixed.rights.Store(&rights)
+	return &User{account: fixed}
 }
 
 // Anyone is whoever comes to a door of a replica without security, and the replica's own parts. It has no name, and
@@ -81,7 +83,19 @@ func (u *User) OnChange(call func()) (stop func() bool) {
 }
 
 // Changed reports whether either has happened.
-func (u *User) Changed() bool { return u.lifetime.Err() != nil || u.HasExpired() }
+func (u *User) Changed() bool { return u.AccountHasChanged() || u.HasExpired() }
+
+// AccountHasChanged is Changed, but for the token.
+func (a *account) AccountHasChanged() bool { return a.lifetime.Err() != nil }
+
+// Renews reports whether this login is for the same account as an earlier one.
+func (u *User) Renews(earlier *User) bool { return u.account == earlier.account }
+
+// Expiry is when the user's token runs out, or zero after a login by password.
+func (u *User) Expiry() time.Time { return u.expires }
+
+// Rights may grow during a session, and never shrink. The result itself is not changed.
+func (a *account) Rights() *access.Rights { return a.rights.Load() }
 
 // HasExpired reports whether the user came with a token that has since run out.
 func (u *User) HasExpired() bool { return !u.expires.IsZero() && !time.Now().Before(u.expires) }
@@ -94,16 +108,14 @@ func (a *account) ReadRate() uint64 { return a.readRate.Load() }
 
 // after is the same User unless the account has changed. The receiver is nil for a new one.
 func (u *User) after(stored *wire.User) *User {
-	admission := stored.Admission()
-	if u != nil && u.Admission == admission {
-		return u
+	if admission := stored.Admission(); u == nil || u.Admission != admission {
+		u = &User{account: &account{
+			Name: stored.Name, Owner: stored.Owner(), Admission: admission, scram256: stored.Scram256, scram512: stored.Scram512,
+		}}
+		u.lifetime, u.end = context.WithCancel(context.Background())
 	}
-	fresh := &account{
-		Name: stored.Name, Owner: stored.Owner(), Admission: admission,
-		Rights: access.RightsOf(stored), scram256: stored.Scram256, scram512: stored.Scram512,
-	}
-	fresh.lifetime, fresh.end = context.WithCancel(context.Background())
-	return &User{account: fresh}
+	u.rights.Store(new(access.RightsOf(stored)))
+	return u
 }
 
 // roll is the users that a node goes by. It is never changed in place.

@@ -188,6 +188,7 @@ func (b *bundle) reply(answer *replica.Answer) {
 			}
 		}
 		s.evictIfOverdrawn()
+		s.endIfParted()
 		s.mutex.Unlock()
 		s.eased.Ring()
 	}

@@ -117,9 +117,17 @@ func NewHub(limits Limits, inbox *Inbox) *Hub {
 	}
 }
 
-// Open starts a session with a user's rights, which ends if the user's account changes. The function is called once,
-// when the session ends, and must not block.
+// Open starts a session with a user's rights. Once the login has ended, the session answers what it has taken in, and ends too.
+// The function is called once, when the session ends, and must not block.
 func (h *Hub) Open(user *security.User, protocol traffic.Protocol, onEnd func()) *Session {
+	session := h.OpenUnwatched(user, protocol, onEnd)
+	session.parting.isWatching, session.unwatch = true, user.OnChange(session.part)
+	return session
+}
+
+// OpenUnwatched is Open for a door that sees to the end of the login itself, because its clients can renew theirs, or because one
+// of their requests takes several of the session's.
+func (h *Hub) OpenUnwatched(user *security.User, protocol traffic.Protocol, onEnd func()) *Session {
 	session := h.open(accountKey{name: user.Name}, user, onEnd)
 	session.protocol, session.meter = protocol, h.Traffic.NewMeter(traffic.Caller{User: user.Name, Protocol: protocol})
 	return session
@@ -165,7 +173,6 @@ func (h *Hub) open(key accountKey, user *security.User, onEnd func()) *Session {
 		clogged: payer.throttled.Load(),
 	}
 	session.announce = session.replied.Ring
-	session.unwatch = user.OnChange(session.accountChanged)
 	h.sessions[session.connection] = session
 	if len(payer.sessions) == 0 {
 		h.users.Add(1)

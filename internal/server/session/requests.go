@@ -210,6 +210,9 @@ func (s *Session) submit(g *gatherer, messages []wire.Message) bool {
 	}
 	now := clock()
 	for _, message := range messages {
+		if s.parting.hasBegun && s.turnAway(message) {
+			continue
+		}
 		cost := Cost(message)
 		if refusal := s.admit(message, cost); refusal != nil {
 			s.enqueue(refusal)
@@ -311,7 +314,6 @@ func (s *Session) admit(message wire.Message, cost int) *wire.Result {
 	case *wire.TxnRequest:
 		return refuseOver(wire.MaxGroupBytes, request.ID, cost)
 	case *wire.UsersRequest:
-		s.changesUsers.Store(true)
 		return refuseOver(wire.MaxGroupBytes, request.ID, cost)
 	case *wire.CursorRequest:
 		return refuseOver(wire.MaxMoves*wire.MaxSmallWriteBytes, request.ID, cost)

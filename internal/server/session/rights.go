@@ -1,8 +1,6 @@
 package session
 
 import (
-	"time"
-
 	"tideline/internal/core/access"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/security"
@@ -17,18 +15,19 @@ func (s *Session) permitted(messages []wire.Message) []wire.Message {
 		}
 		return s.allowed
 	}
-	if s.user.Changed() {
-		s.revoke() // A session that was opened just after the change would otherwise have a moment to act.
+	if s.parting.isWatching && s.user.Changed() {
+		s.part() // A session that was opened just after the change would otherwise have a moment to act.
 	}
+	rights := s.user.Rights()
 	s.allowed = s.allowed[:0]
 	for _, message := range messages {
 		if request, isCatalog := message.(*wire.CatalogRequest); isCatalog && isListing(request) {
-			request.SetVisible(s.user.Visible())
+			request.SetVisible(rights.Visible())
 		}
 		if hello, isHello := message.(*wire.Hello); isHello {
 			hello.SetAdmission(s.user.Admission)
 		}
-		if refusal := s.user.Judge(s.user.Owner, message); refusal != nil {
+		if refusal := rights.Judge(s.user.Owner, message); refusal != nil {
 			if keyring := s.hub.Keyring; refusal.ID != 0 && keyring != nil && !keyring.UsersAreCurrent() { // The right may be too new for this node.
 				refusal.Code, refusal.Detail = wire.Unavailable, "this node cannot check that right until it has heard from the cluster"
 			}
@@ -40,17 +39,6 @@ func (s *Session) permitted(messages []wire.Message) []wire.Message {
 	}
 	return s.allowed
 }
-
-// accountChanged gives an admin who has changed its own account a moment to be told so. Any further request ends the session.
-func (s *Session) accountChanged() {
-	if s.changesUsers.Load() {
-		time.AfterFunc(500*time.Millisecond, s.revoke)
-	} else {
-		s.revoke()
-	}
-}
-
-func (s *Session) revoke() { s.End(new(access.AccountChanged)) }
 
 // refuse does not go through deliver, or a refused request could free the charge of a write that has the same ID.
 func (s *Session) refuse(refusal *wire.Result) {
@@ -71,7 +59,7 @@ func (s *Session) censored(replies []wire.Message) []wire.Message {
 	for _, reply := range replies {
 		switch reply := reply.(type) {
 		case *wire.Catalog:
-			s.user.Censor(reply)
+			s.user.Rights().Censor(reply)
 		case *wire.Status:
 			reply.UsersDigest = s.hub.Keyring.UsersDigest()
 		}

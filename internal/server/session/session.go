@@ -34,8 +34,7 @@ type Session struct {
 	lookup         *lookup                        // That of the last such bundle to have one.
 	hasBegun       bool                           // Its first message, which must be a Hello, has been submitted.
 
-	changesUsers atomic.Bool  // It has asked to.
-	heldAt       atomic.Int64 // When it last had no room for a request, or 0.
+	heldAt atomic.Int64 // When it last had no room for a request, or 0.
 
 	mutex      sync.Mutex
 	pending    pendings
@@ -52,6 +51,7 @@ type Session struct {
 	borrows    bool          // It is among the hub's borrowers.
 	dawdles    bool          // The replies were there at the last recall.
 	clogged    bool          // The replica has been told to hold back its reads.
+	parting    parting
 	ended      bool
 	paced      map[wire.RequestID]*pacedRead
 	readAlarm  *time.Timer // For entries that wait for the user's rate.
@@ -79,6 +79,7 @@ func (s *Session) deliver(messages []replica.ToClient, now time.Duration) {
 		}
 	}
 	s.evictIfOverdrawn()
+	s.endIfParted()
 	s.eased.Ring()
 }
 
@@ -254,7 +255,9 @@ func (s *Session) Close() {
 	s.pending, s.replies, s.receiving, s.held = pendings{}, nil, 0, 0
 	s.chargeReplies()
 	s.mutex.Unlock()
-	s.unwatch()
+	if s.unwatch != nil {
+		s.unwatch()
+	}
 	s.meter.Close()
 	s.hub.remove(s)
 	s.account.lane.Put(queue.Weighed[replica.Event]{

@@ -10,7 +10,7 @@ has withdrawn. It is a layer over go-jose, which checks signatures and claims he
 **A token only names a user.** Rights from its claims would need no `user add`, but nothing could then end a token early, and floors and quotas need to know who the users are.
 
 **Expiry.** The session ends, and the client connects again. Kafka's re-authentication on an open connection (KIP-368) would spare that, but needs a login in the middle of a conversation.
-Tests show franz-go and the Go client going on over tokens of three seconds. An HTTP connection outlives its first token, since the next request may bring another.
+Tests show franz-go and the Go client going on over tokens of three seconds. That was too kind a test: see [the end of a login](the-end-of-a-login.md), which replaces this. An HTTP connection outlives its first token, since the next request may bring another.
 
 **Relays.** A relay shows a replica the user's latest token, as it shows a SCRAM client key, and the replica checks it again. It never waits for the provider, since other users' writes are behind.
 

@@ -72,7 +72,7 @@ type Config struct {
 	HasUsers bool
 	// UnixMillis is this node's date. It is needed only with HasUsers.
 	UnixMillis func() int64
-	// Rights are the user's. Nil allows all.
+	// Rights are the user's, and may grow between two calls. Nil allows all.
 	Rights *access.Rights
 	// UsersAreCurrent says whether this node has lately heard who the users are. Nil is always.
 	UsersAreCurrent func() bool
@@ -108,6 +108,7 @@ type Conn struct {
 	welcome  *wire.Welcome // The replica's latest.
 	served   bool          // Some request other than ApiVersions has been answered.
 	hasSaved bool          // Some batch was new to the log.
+	parting  error         // If not nil, why it will hang up once it has answered the requests that have begun.
 
 	effects Effects
 }
@@ -236,6 +237,9 @@ func (c *Conn) FromClient(now time.Duration, request protocol.Request) {
 		c.produceMore(c.exchanges[last], request)
 		return
 	}
+	if c.parting != nil {
+		return
+	}
 	isGreeting := request.Body.Key() == kmsg.ApiVersions.Int16() // Its header is not read if its version is unknown.
 	if cluster := c.config.Cluster; cluster.IsRehearsal() && !isGreeting && !strings.Contains(request.Client, cluster.String()) {
 		c.hangUp(fmt.Errorf("this is a rehearsal, which serves only clients whose client.id contains %v", cluster))
@@ -243,7 +247,7 @@ func (c *Conn) FromClient(now time.Duration, request protocol.Request) {
 	}
 	x := &exchange{Request: request, arrivedAt: now, headAt: now, neglected: c.neglect.measure(now, request.Unread, len(c.exchanges) == 0)}
 	if isStale(request.Body, x.neglected) {
-		c.hangUp(fmt.Errorf("%w: a %s lay unread for %v", ErrUnavailable, kmsg.NameForKey(request.Body.Key()), x.neglected))
+		c.Part(fmt.Errorf("%w: a %s lay unread for %v", ErrUnavailable, kmsg.NameForKey(request.Body.Key()), x.neglected))
 		return
 	}
 	c.exchanges = append(c.exchanges, x)
@@ -304,7 +308,7 @@ func (c *Conn) begin(x *exchange) {
 	case *kmsg.ShareGroupHeartbeatRequest:
 		response := x.response.(*kmsg.ShareGroupHeartbeatResponse)
 		response.ErrorCode, response.ErrorMessage = protocol.UnsupportedVersion, new(noShareGroups)
-	case *kmsg.SASLHandshakeRequest: // A login is over before a conversation begins, if there is one at all.
+	case *kmsg.SASLHandshakeRequest: // The door serves logins, if there are any: see FromLogin.
 		x.response.(*kmsg.SASLHandshakeResponse).ErrorCode = protocol.IllegalSASLState
 	case *kmsg.SASLAuthenticateRequest:
 		x.response.(*kmsg.SASLAuthenticateResponse).ErrorCode = protocol.IllegalSASLState
@@ -368,11 +372,14 @@ func (c *Conn) Flush(now time.Duration) Effects {
 	c.now, c.effects.WakeAt = now, Never
 	for len(c.exchanges) > 0 && c.effects.HangUp == nil {
 		x := c.exchanges[0]
+		if !x.begun && c.parting != nil {
+			break
+		}
 		if !x.begun {
 			c.begin(x)
 			c.beginEarly()
 		}
-		wakeAt := c.fetcher.advance(len(c.exchanges) > 1)
+		wakeAt := c.fetcher.advance(len(c.exchanges) > 1 || c.parting != nil)
 		wakeAt = min(wakeAt, c.producerIDs.advance(now, c.config.SpareID))
 		wakeAt = min(wakeAt, x.resumeIfDue(now))
 		if x.awaited > 0 {
@@ -395,6 +402,9 @@ func (c *Conn) Flush(now time.Duration) Effects {
 		c.exchangeBytes -= x.bytes
 		c.neglect.idleFrom = now
 		c.exchanges = slices.Delete(c.exchanges, 0, 1)
+	}
+	if c.parting != nil && len(c.exchanges) == c.unbegun {
+		c.hangUp(c.parting)
 	}
 	c.fetcher.endTurn()
 	effects := c.effects

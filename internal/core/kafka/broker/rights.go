@@ -152,13 +152,18 @@ func (c *groupDesk) screen(x *exchange, barred func(group string) bool) bool {
 
 // withhold takes the barred groups out of a request, and returns what will add their refusals to its response.
 func withhold(groups *[]string, barred func(string) bool, refuse func(name string)) (amend func()) {
-	asked := *groups
-	*groups = slices.DeleteFunc(slices.Clone(asked), barred)
+	var allowed, withheld []string
+	for _, name := range *groups {
+		if barred(name) {
+			withheld = append(withheld, name)
+		} else {
+			allowed = append(allowed, name)
+		}
+	}
+	*groups = allowed
 	return func() {
-		for _, name := range asked {
-			if barred(name) {
-				refuse(name)
-			}
+		for _, name := range withheld {
+			refuse(name)
 		}
 	}
 }

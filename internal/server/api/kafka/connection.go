@@ -12,6 +12,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/kafka/broker"
 	"tideline/internal/core/kafka/group"
 	"tideline/internal/core/kafka/protocol"
@@ -45,6 +46,7 @@ type connection struct {
 	door    *door
 	socket  net.Conn
 	session *session.Session
+	user    *security.User
 	// answerTo is how the coordinator finds the connection. A call may outlive that by half an hour, and must not keep it.
 	answerTo *atomic.Pointer[connection]
 	round    *poll.Round // Its poller's, or nil.
@@ -58,6 +60,9 @@ type connection struct {
 	mutex                       sync.Mutex
 	eased                       sync.Cond // Signalled whenever there may be room for a request.
 	conversation                *broker.Conn
+	rights                      access.Rights // The conversation's, as of this turn. They are a copy of latestRights.
+	latestRights                *access.Rights
+	partingLimit                *time.Timer         // Nil until the login has ended.
 	responses                   []protocol.Response // Not yet taken by the writing side.
 	responseBytes, writingBytes int                 // Of those, and of the ones that it is sending.
 	held                        int                 // What the session was last told that the connection holds.
@@ -100,11 +105,11 @@ func (d *door) admit(client net.Conn, done func()) {
 
 // converse may return before the conversation is over. It then calls part, with the reason if it hung up.
 func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.User, login *login, part func(reason error)) {
-	c := &connection{door: d, socket: client, alarmAt: broker.Never, round: poll.RoundOf(client)}
+	c := &connection{door: d, socket: client, user: user, alarmAt: broker.Never, round: poll.RoundOf(client)}
 	c.seat.init()
 	c.eased.L = &c.mutex
 	d.spareIDs.start()
-	c.session = d.hub.Open(user, traffic.Kafka, func() {
+	c.session = d.hub.OpenUnwatched(user, traffic.Kafka, func() {
 		client.SetReadDeadline(time.Now())
 		client.SetWriteDeadline(time.Now().Add(partingTimeout))
 	})
@@ -113,7 +118,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	c.answerTo = new(atomic.Pointer[connection])
 	c.answerTo.Store(c)
 	config := d.config
-	config.Spread, config.Rights = int(d.connections.Add(1)), &user.Rights
+	config.Spread, config.Rights = int(d.connections.Add(1)), &c.rights
 	config.Software, config.Host = login.software, wire.Checksum([]byte(c.host()))
 	if config.HasUsers = d.keyring != nil; config.HasUsers {
 		config.UsersAreCurrent = d.keyring.UsersAreCurrent
@@ -132,7 +137,9 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	c.session.OnReply(c.ring)
 
 	c.lendWrites()
-	requests := &intake{connection: c, reader: reader, finish: func(err error) {
+	unwatch := user.OnAccountChange(c.accountChanged)
+	requests := &intake{connection: c, reader: reader, renewal: renewal{keyring: d.keyring, user: user}, finish: func(err error) {
+		unwatch()
 		if errors.Is(err, protocol.ErrRefused) {
 			d.log.Warn("closing a Kafka connection", "client", client.RemoteAddr(), "error", err)
 		}
@@ -343,6 +350,9 @@ func (c *connection) interjectBy(submit submitter, event func(now time.Duration)
 func (c *connection) turn(submit submitter, event func(now time.Duration)) {
 	if c.ended {
 		return
+	}
+	if latest := c.user.Rights(); latest != c.latestRights {
+		c.rights, c.latestRights = *latest, latest
 	}
 	now := c.door.now()
 	event(now)

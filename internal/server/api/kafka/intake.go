@@ -25,10 +25,11 @@ const (
 // intake is the reading side of a connection.
 type intake struct {
 	*connection
-	reader *socket.Reader
-	err    error       // Why it has ended.
-	finish func(error) // Is told that, on a goroutine.
-	// deferred is a request that turned out, once decoded, to be too laborious for a poller.
+	reader  *socket.Reader
+	renewal renewal
+	err     error       // Why it has ended.
+	finish  func(error) // Is told that, on a goroutine.
+	// deferred is a request that turned out, once decoded, to be too laborious or too slow for a poller.
 	deferred *protocol.Request
 	onPoller bool
 	polled   int  // How many requests have been taken there.
@@ -227,6 +228,10 @@ func (in *intake) decode(length int) error {
 	if err != nil {
 		return err
 	}
+	if in.renewal.serves(request.Body) {
+		in.deferred = new(request)
+		return nil
+	}
 	if broker.Laborious(request) {
 		if in.onPoller || !in.apart.Load() {
 			in.deferred = new(request)
@@ -241,6 +246,10 @@ func (in *intake) decode(length int) error {
 func (in *intake) takeDeferred() error {
 	request := *in.deferred
 	in.deferred = nil
+	if in.renewal.serves(request.Body) {
+		in.renew(request)
+		return nil
+	}
 	in.setApart()
 	if !in.session.Work(request.Bytes, func() { in.takeIn(request) }) {
 		return net.ErrClosed
@@ -258,6 +267,9 @@ func (in *intake) takeIn(request protocol.Request) {
 		in.noteFootprint()
 	}
 	in.interjectBy(submit, func(now time.Duration) {
+		if in.renewal.user.Changed() {
+			in.part(errLoginEnded)
+		}
 		in.conversation.FromClient(now, request)
 		in.noteRequest()
 	})

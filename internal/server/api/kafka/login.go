@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -110,10 +111,8 @@ func (l *login) takeRequest(data []byte) (user *security.User, err error) {
 		if l.exchange == nil {
 			return nil, errNoLogin
 		}
-		answer := response.(*kmsg.SASLAuthenticateResponse)
-		if answer.SASLAuthBytes, user, err = l.exchange(l.ctx, body.SASLAuthBytes); errors.Is(err, security.ErrStranger) {
-			answer.ErrorCode, answer.ErrorMessage = protocol.SASLAuthenticationFailed, new(err.Error())
-		} else if err != nil {
+		user, err = authenticate(l.ctx, l.exchange, body, response.(*kmsg.SASLAuthenticateResponse))
+		if err != nil && !errors.Is(err, security.ErrStranger) {
 			return nil, err // Clients give up after any code, and try again after a hang-up.
 		}
 	default:
@@ -131,4 +130,18 @@ func (l *login) shakeHands(request *kmsg.SASLHandshakeRequest, response *kmsg.SA
 		return errMechanism
 	}
 	return nil
+}
+
+// authenticate takes one step of an exchange. The last tells the client how long its login will last, so that it can renew that in time.
+func authenticate(
+	ctx context.Context, exchange security.Exchange, request *kmsg.SASLAuthenticateRequest, response *kmsg.SASLAuthenticateResponse,
+) (user *security.User, err error) {
+	if response.SASLAuthBytes, user, err = exchange(ctx, request.SASLAuthBytes); err != nil {
+		response.ErrorCode, response.ErrorMessage = protocol.SASLAuthenticationFailed, new(err.Error())
+		return nil, err
+	}
+	if user != nil && !user.Expiry().IsZero() {
+		response.SessionLifetimeMillis = max(time.Until(user.Expiry()).Milliseconds(), 1) // Zero would be for ever.
+	}
+	return user, nil
 }

@@ -77,7 +77,7 @@ func (v *visit) admit(openTo audience) error {
 	if err := v.enter(openTo); err != nil {
 		return err
 	}
-	if openTo == admins && !v.user.Admin.CoverEverything() {
+	if openTo == admins && !v.user.Rights().Admin.CoverEverything() {
 		return refuse(wire.Denied, "user %q has no right to administer the cluster", v.user.Name)
 	}
 	if openTo == admins && !v.Keyring.UsersAreCurrent() { // The door answers these itself, so nothing else would check.
@@ -117,8 +117,7 @@ func (v *visit) enter(openTo audience) error {
 	}
 	err := gate.AdmitUser(connection, v.user.Name)
 	if err == nil {
-		v.watchAccount(connection)
-		return nil
+		return v.watchAccount(connection)
 	}
 	v.closeAfterwards()
 	if openTo == probes || openTo == monitors {

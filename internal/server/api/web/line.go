@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/caller"
 	"tideline/internal/core/wire"
@@ -52,7 +53,7 @@ func (v *visit) open() *line {
 }
 
 // submit sends a copy, because the replica takes a message over and a later try needs the original. It reports false, having sent
-// nothing and ended the session, if a write finds no room in time.
+// nothing and ended the session, if a write finds no room in time. It also does if the session had ended.
 func (l *line) submit(message wire.Message, patience time.Duration) bool {
 	encoded := wire.Encode(nil, message)
 	copied, err := wire.Decode(encoded)
@@ -63,6 +64,7 @@ func (l *line) submit(message wire.Message, patience time.Duration) bool {
 		if !l.session.Wait(len(encoded)) {
 			return false
 		}
+		return l.session.Submit(copied)
 	}
 	l.session.Submit(copied)
 	return true
@@ -166,7 +168,12 @@ func (v *visit) carry(e *exchange) error {
 			return failureOf(&e.Outcome)
 		}
 		for _, id := range unsent {
-			e.caller.Received(e.now(), e.link, &wire.Result{ID: id, Code: wire.Busy, Detail: "this user's earlier requests take all of its room at this node"})
+			refusal := wire.Result{Code: wire.Busy, Detail: "this user's earlier requests take all of its room at this node"}
+			if v.user.Changed() {
+				refusal = access.AccountChanged
+			}
+			refusal.ID = id
+			e.caller.Received(e.now(), e.link, &refusal)
 			wakeAt = 0
 		}
 		alarm.Reset(wakeAt - e.now())
@@ -235,9 +242,6 @@ func (e *exchange) await(ctx context.Context, alarm <-chan time.Time) error {
 			e.line = nil
 			e.caller.Closed(e.now(), e.link, "its session ended")
 		}
-		if e.user.Changed() {
-			e.caller.Cancel(e.now(), &e.Call) // Every new session of this request would end at once.
-		}
 		for _, reply := range replies {
 			e.caller.Received(e.now(), e.link, reply)
 			if pong, ok := reply.(*wire.Pong); ok && e.onPong != nil {
@@ -246,6 +250,14 @@ func (e *exchange) await(ctx context.Context, alarm <-chan time.Time) error {
 				}
 			}
 		}
+		if e.user.Changed() && (!open || slices.ContainsFunc(replies, endsSession)) {
+			e.caller.Cancel(e.now(), &e.Call) // Every new session of this request would end at once.
+		}
 	}
 	return nil
+}
+
+func endsSession(reply wire.Message) bool {
+	result, isResult := reply.(*wire.Result)
+	return isResult && result.ID == 0
 }

@@ -55,7 +55,7 @@ func (v monitoring) metrics() error {
 	if v.Keyring != nil {
 		expiry = v.Keyring.Expiry()
 	}
-	metrics := prometheus.Gatherers{v.Monitor.Metrics(status, v.Hub.Tally(), expiry), monitor.TrafficMetrics(&v.Hub.Traffic, v.user.Name, &v.user.Rights)}
+	metrics := prometheus.Gatherers{v.Monitor.Metrics(status, v.Hub.Tally(), expiry), monitor.TrafficMetrics(&v.Hub.Traffic, v.user.Name, v.user.Rights())}
 	if status.Standing == wire.Proven && !v.Node.IsGateway() {
 		// A replica that cannot list its consumers now must still show the rest, which may say why.
 		if cursors, err := v.listConsumers(wire.CatalogRequest{ListCursors: true}); err == nil {

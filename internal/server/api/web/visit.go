@@ -169,6 +169,9 @@ func (v *visit) send(status int, contentType string, body []byte) error {
 func (v *visit) begin(status int, contentType string) {
 	v.control.SetWriteDeadline(time.Now().Add(transferTimeout))
 	v.response.Header().Set("Content-Type", contentType)
+	if v.user != nil && v.user.AccountHasChanged() {
+		v.closeAfterwards() // See accountWatch.
+	}
 	v.answering.Store(true)
 	v.response.WriteHeader(status)
 	v.Monitor.CountRequest(v.request.Pattern, status)
