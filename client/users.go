@@ -23,6 +23,8 @@ type User struct {
 	// AppendRate and ReadRate are in bytes a second at each node, or 0 for no limit.
 	AppendRate uint64 `json:"append_rate"`
 	ReadRate   uint64 `json:"read_rate"`
+	// Subject is what the user's tokens call it, if that is not its name. It may have any characters, such as ':' and '@'.
+	Subject string `json:"subject,omitempty"`
 	// HasPassword is false for a user who can log in only with a token. ChangeUser takes the password away if it is made false.
 	HasPassword bool `json:"has_password"`
 	// NewPassword, unless it is empty, is what AddUser or ChangeUser sets. Only its salted hashes leave this process.
@@ -32,14 +34,14 @@ type User struct {
 func userOf(u *wire.User) User {
 	list := func(names []string) []string { return append([]string{}, names...) }
 	return User{
-		Name: u.Name, Read: list(u.Read), Append: list(u.Append), Admin: list(u.Admin), Groups: list(u.Groups),
+		Name: u.Name, Subject: u.Subject, Read: list(u.Read), Append: list(u.Append), Admin: list(u.Admin), Groups: list(u.Groups),
 		AppendRate: u.AppendRate, ReadRate: u.ReadRate, HasPassword: u.Scram256.Iterations+u.Scram512.Iterations > 0,
 	}
 }
 
 func (u *User) copyTo(stored *wire.User) error {
 	stored.Read, stored.Append, stored.Admin, stored.Groups = u.Read, u.Append, u.Admin, u.Groups
-	stored.AppendRate, stored.ReadRate = u.AppendRate, u.ReadRate
+	stored.Subject, stored.AppendRate, stored.ReadRate = u.Subject, u.AppendRate, u.ReadRate
 	if u.NewPassword != "" {
 		return password.Set(stored, u.NewPassword)
 	}

@@ -57,7 +57,7 @@ func newAddUserCommand() *cobra.Command {
 	}
 	flags.addTo(command)
 	command.Flags().StringVar(&file, "file", "", "add it to this file of first users, which a cluster reads only while its log has no users, or when users_generation is raised")
-	for _, other := range []string{"no-password", "append-rate", "read-rate", "addr"} {
+	for _, other := range []string{"no-password", "subject", "append-rate", "read-rate", "addr"} {
 		command.MarkFlagsMutuallyExclusive("file", other)
 	}
 	return command
@@ -104,7 +104,8 @@ func newChangeUserCommand() *cobra.Command {
 	// after a leak. See journal/decisions/security/users-in-the-log.md.
 	command.Flags().BoolVar(&flags.drawsPassword, "new-password", false, "draw a new password, and print it")
 	command.MarkFlagsMutuallyExclusive("new-password", "new-password-file", "no-password")
-	command.MarkFlagsOneRequired("read", "append", "admin", "groups", "append-rate", "read-rate", "new-password", "new-password-file", "no-password")
+	command.MarkFlagsOneRequired("read", "append", "admin", "groups", "append-rate", "read-rate", "subject",
+		"new-password", "new-password-file", "no-password")
 	return command
 }
 
@@ -124,13 +125,17 @@ func newRemoveUserCommand() *cobra.Command {
 
 func newListUsersCommand() *cobra.Command {
 	command := listing[client.User]{
-		noun: "list", heading: "USER\tPASSWORD\tREAD\tAPPEND\tADMIN\tGROUPS\tREAD RATE\tAPPEND RATE", all: (*client.Client).Users, one: (*client.Client).User,
+		noun: "list", heading: "USER\tPASSWORD\tREAD\tAPPEND\tADMIN\tGROUPS\tREAD RATE\tAPPEND RATE\tSUBJECT",
+		all: (*client.Client).Users, one: (*client.Client).User,
 		row: func(user client.User) string {
 			cells := []string{user.Name, map[bool]string{true: "yes", false: "no"}[user.HasPassword]}
 			for _, prefixes := range [][]string{user.Read, user.Append, user.Admin, user.Groups} {
 				cells = append(cells, cmp.Or(strings.Join(prefixes, ","), "-"))
 			}
-			return strings.Join(append(cells, cmp.Or(byteRate(user.ReadRate).String(), "-"), cmp.Or(byteRate(user.AppendRate).String(), "-")), "\t")
+			for _, optional := range []string{byteRate(user.ReadRate).String(), byteRate(user.AppendRate).String(), user.Subject} {
+				cells = append(cells, cmp.Or(optional, "-"))
+			}
+			return strings.Join(cells, "\t")
 		},
 	}.command("List the users with their rights and limits, or show one")
 	command.Example = "  tideline user list\n  tideline user list billing --json"

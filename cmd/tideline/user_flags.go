@@ -43,6 +43,7 @@ func (f *userFlags) addTo(command *cobra.Command) {
 		flags.Var((*byteRate)(rate), flag, "the most bytes a second at each node, such as 10MB, or 0 for no limit")
 	}
 	flags.StringVar(&f.passwordFile, "new-password-file", "", "give the user the password that is in this file")
+	flags.StringVar(&f.given.Subject, "subject", "", "what the user's tokens call it, if that is not its name")
 	flags.BoolVar(&f.noPassword, "no-password", false, "let the user log in only with a token")
 	flags.BoolVar(&f.asJSON, "json", false, "print the user, with any password that was drawn, as a JSON object")
 	command.MarkFlagsMutuallyExclusive("new-password-file", "no-password")
@@ -68,6 +69,9 @@ func (f *userFlags) change(command *cobra.Command) (_ func(*client.User), err er
 			if command.Flags().Changed(flag) {
 				*rate = *ratesByFlag(&f.given)[flag]
 			}
+		}
+		if command.Flags().Changed("subject") {
+			user.Subject = f.given.Subject
 		}
 		user.NewPassword = f.given.NewPassword
 		user.HasPassword = user.NewPassword != "" || user.HasPassword && !f.noPassword

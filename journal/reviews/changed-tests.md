@@ -1578,3 +1578,7 @@ The first now asks what the state withholds, and tests in package `feed` ask wha
 
 The marked `TestNoSeedIsMadeBesideAClusterThatIsOnlyPaused` wanted the shortest `restore` to be refused. That command [now makes a rehearsal](../decisions/archive/a-restore-is-a-rehearsal.md).
 `TestARestoreReplacesOnlyTheClusterThatItNames` pauses the cluster in the same way, and requires a rehearsal's seed, no record in the archive, and that the cluster goes on. Every other test that restores now passes the takeover's flags.
+## A service account's subject
+
+`TestAUserCanHaveAServiceAccountsName` asked that a user's name may hold `:` and `@`. [The fix](../bugs/security/outside-12-keys-and-subjects.md) gives the user a subject instead, and
+`TestAUserCanHaveAServiceAccountsSubject` logs in with both characters on real processes.

@@ -110,6 +110,26 @@ func TestATokenHasItsUsersRightsAtEveryDoor(t *testing.T) {
 	c.expect("the end of its read", errorOf(io.ReadAll(following.Body)), nil)
 }
 
+func TestAUserCanHaveAServiceAccountsSubject(t *testing.T) {
+	const subject = "system:serviceaccount:shop:billing@clients"
+	c, issuer, _ := startWithIssuer(t)
+	c.user("add", "billing", "--no-password", "--subject", subject, "--read", "b.")
+	c.refusesUser("admin", "would name both", "change", "alice", "--subject", subject)
+	c.refusesUser("admin", "would name both", "change", "alice", "--subject", "admin")
+	for name, want := range map[string]int{subject: http.StatusOK, "billing": http.StatusUnauthorized} {
+		c.eventually("a token for "+name+" is judged", func() bool { return c.getWith(issuer.token(name), "/v1/read?stream=b.1").StatusCode == want })
+	}
+	following := c.getWith(issuer.token(subject), "/v1/follow?stream=b.1")
+	c.user("change", "billing", "--subject", "another")
+	c.expect("the end of the former subject's read", errorOf(io.ReadAll(following.Body)), nil)
+}
+
+func TestATokenFromAClockThatIsAheadLogsIn(t *testing.T) {
+	c, issuer, _ := startWithIssuer(t)
+	token := issuer.token("alice", func(c *jwt.Claims) { c.IssuedAt = after(30 * time.Minute) })
+	c.expect("its login", errorOf(c.connect(client.Config{TLS: c.Admin().TLS, Token: always(token)}).End(c.ctx, "a.1")), nil)
+}
+
 func TestABadTokenOpensNothing(t *testing.T) {
 	c, own, _ := startWithIssuer(t)
 	impostor := &issuer{t: t}

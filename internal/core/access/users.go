@@ -54,6 +54,9 @@ func Decide(users wire.Users, request *wire.UsersRequest) (*wire.ChangeUsers, wi
 	if err := CheckSize(after); err != nil {
 		return nil, wire.Result{Code: wire.TooLarge, Detail: err.Error()}
 	}
+	if err := checkTokenNames(after); err != nil && change.Imports == 0 { // An import may be the only way back in.
+		return nil, wire.Result{Code: wire.Invalid, Detail: err.Error()}
+	}
 	if slices.ContainsFunc(users.All, holdsTheKeys) && !slices.ContainsFunc(after.All, holdsTheKeys) && change.Imports == 0 {
 		return nil, wire.Result{Code: wire.Invalid, Detail: `that would leave no user with a password and the admin right to "*": add another first`}
 	}
@@ -67,7 +70,8 @@ func accountAfter(users wire.Users, user *wire.User) uint64 {
 	if old == nil {
 		return 0
 	}
-	if old.Scram256 == user.Scram256 && old.Scram512 == user.Scram512 && RightsOf(user).include(RightsOf(old)) {
+	logsInAlike := old.Scram256 == user.Scram256 && old.Scram512 == user.Scram512 && old.Subject == user.Subject
+	if logsInAlike && RightsOf(user).include(RightsOf(old)) {
 		return old.Admission().Account
 	}
 	return uint64(users.Version.End)
@@ -98,11 +102,25 @@ func CheckSize(users wire.Users) error {
 	return nil
 }
 
+func checkTokenNames(users wire.Users) error {
+	named := make(map[string]string, len(users.All))
+	for _, user := range users.All {
+		if other, isTaken := named[user.TokenName()]; isTaken {
+			return fmt.Errorf("a token for %q would name both user %q and user %q", user.TokenName(), other, user.Name)
+		}
+		named[user.TokenName()] = user.Name
+	}
+	return nil
+}
+
 // CheckUser says what is wrong with a user, if anything.
 func CheckUser(user *wire.User) error {
 	const sha256Bytes, sha512Bytes = 32, 64
 	if err := wire.CheckUserName(user.Name); err != nil {
 		return err
+	}
+	if err := wire.CheckName(user.TokenName()); err != nil {
+		return fmt.Errorf("user %q: its subject: %w", user.Name, err)
 	}
 	rights := RightsOf(user)
 	err := cmp.Or(rights.Check(), CheckVerifier(user.Scram256, sha256Bytes), CheckVerifier(user.Scram512, sha512Bytes),

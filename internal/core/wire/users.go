@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,6 +52,8 @@ type User struct {
 	Name                        string
 	Read, Append, Admin, Groups []string
 	Scram256, Scram512          Verifier
+	// Subject is what the user's tokens call it, if that is not its name.
+	Subject string
 	// ACLs are as they were created. They allow nothing by themselves: package useradmin keeps the lists in step with them.
 	ACLs []ACL
 	// ACLOrigins is what version 6 kept in their place. It has an entry wherever the lists could mislead about what ALL gave.
@@ -61,7 +64,7 @@ type User struct {
 	// the leader fills in. It is zero for the first users, and for those from before it was recorded.
 	AddedAfter Position
 	// Account is that of the user's Admission, or zero if the user is as it was added. The leader fills it in. It changes with the
-	// passwords, and when a right is taken away.
+	// passwords or the subject, and when a right is taken away.
 	Account uint64
 }
 
@@ -73,10 +76,13 @@ func (u *User) Owner() string {
 	return u.Name + addedMark + strconv.FormatUint(uint64(u.AddedAfter), 36)
 }
 
+// TokenName is the name by which a token logs in as the user.
+func (u *User) TokenName() string { return cmp.Or(u.Subject, u.Name) }
+
 // Size is about how much memory the user takes, and no less than its encoding.
 func (u *User) Size() int {
 	const fixed, perName = 256, 16
-	size := fixed + len(u.Name)
+	size := fixed + len(u.Name) + len(u.Subject)
 	for _, names := range [...][]string{u.Read, u.Append, u.Admin, u.Groups} {
 		for _, name := range names {
 			size += perName + len(name)
@@ -308,6 +314,7 @@ func (u *User) Fields(c *Codec) {
 	}
 	if c.Since(7) {
 		Uint(c, &u.Account)
+		c.Text(&u.Subject)
 		Each(c, &u.ACLs, func(c *Codec, acl *ACL) {
 			Uint(c, &acl.Kind)
 			Uint(c, &acl.Operation)

@@ -197,6 +197,7 @@ func (i *issuer) verify(token string, keys []jose.JSONWebKey) (name string, expi
 		}
 		claim := cmp.Or(i.UserClaim, "sub")
 		name, _ = all[claim].(string)
+		claims.IssuedAt = nil // It is no condition of use (RFC 7519, 4.1.6), but Validate would refuse it from a clock that is ahead.
 		switch err := claims.Validate(jwt.Expected{Issuer: i.Issuer, AnyAudience: jwt.Audience{i.Audience}}); {
 		case claims.Expiry == nil:
 			return "", expires, badToken("has no expiry")

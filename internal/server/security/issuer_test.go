@@ -18,8 +18,6 @@ import (
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
 
-	"tideline/internal/check/knownbug"
-	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 )
 
@@ -113,13 +111,4 @@ func TestKeysThatCannotBeConfirmedLastAnHour(t *testing.T) {
 			t.Errorf("with the issuer back, %v", err)
 		}
 	})
-}
-
-func TestAUserCanHaveAServiceAccountsName(t *testing.T) {
-	bug := knownbug.Expect(t, "outside-12")
-	for _, subject := range []string{"system:serviceaccount:shop:billing", "abc@clients"} {
-		if err := wire.CheckUserName(subject); err != nil {
-			bug.Errorf("%v", err)
-		}
-	}
 }

@@ -20,12 +20,12 @@ func (k *Keyring) AuthenticateToken(ctx context.Context, token string) (*User, e
 		return nil, err
 	}
 	users := k.users.Load()
-	switch user := users.byName[name]; {
+	switch user := users.byTokenName[name]; {
 	case user != nil:
 		k.noteToken(user, &shownToken{token, expires})
 		return &User{account: user.account, expires: expires}, nil
 	case users.isCurrent:
-		return nil, badToken(fmt.Sprintf("is for %.64q, who is not a user: see 'tideline user add --no-password'", name))
+		return nil, badToken(fmt.Sprintf("is for %.64q, who is no user's name or subject: see 'tideline user add --help'", name))
 	}
 	return nil, errUnsure
 }

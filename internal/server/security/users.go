@@ -120,9 +120,10 @@ func (u *User) after(stored *wire.User) *User {
 
 // roll is the users that a node goes by. It is never changed in place.
 type roll struct {
-	byName    map[string]*User
-	stored    wire.Users
-	isCurrent bool
+	byName      map[string]*User
+	byTokenName map[string]*User
+	stored      wire.Users
+	isCurrent   bool
 }
 
 func (r *roll) refusal() error {
@@ -146,7 +147,8 @@ func (k *Keyring) SetUsers(users wire.Users, isCurrent bool) {
 	if users.Version == (wire.LogID{}) {
 		users.All = k.first
 	}
-	old, next := k.users.Load(), &roll{make(map[string]*User, len(users.All)), users, isCurrent}
+	old, next := k.users.Load(), &roll{stored: users, isCurrent: isCurrent}
+	next.byName, next.byTokenName = make(map[string]*User, len(users.All)), make(map[string]*User, len(users.All))
 	kept := old
 	if old.isCurrent && !isCurrent {
 		kept = new(roll)
@@ -159,6 +161,10 @@ func (k *Keyring) SetUsers(users wire.Users, isCurrent bool) {
 		user.appendRate.Store(stored.AppendRate)
 		user.readRate.Store(stored.ReadRate)
 		next.byName[stored.Name] = user
+		// Only an import can make two alike. Its user, who may be an admin, must not get the tokens of the one with the subject.
+		if stored.Subject != "" || next.byTokenName[stored.Name] == nil {
+			next.byTokenName[stored.TokenName()] = user
+		}
 	}
 	k.users.Store(next)
 	for name, user := range old.byName {
