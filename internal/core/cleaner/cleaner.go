@@ -12,6 +12,7 @@
 package cleaner
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -147,14 +148,24 @@ func (c *Cleaner) savedBefore(ago int64) wire.Index {
 	return c.State.Milestones.At(c.order.Present - ago).Entries
 }
 
-// read runs a job against the log.
+// errOvertaken is the failure of a job that may have looked for a segment which the log has deleted since. That is no damage.
+var errOvertaken = errors.New("a deletion has overtaken the job")
+
+// read runs a job against the log as it is now.
 func (c *Cleaner) read(run func(*store.Reader) error, then func(error)) {
-	reader, deleted := c.Disk.NewReader(), c.State.Deleted
+	c.readAsOf(c.State.Deleted.Start(), run, then)
+}
+
+// readAsOf runs a job that knows the log to be deleted up to a position.
+func (c *Cleaner) readAsOf(deleted wire.Position, run func(*store.Reader) error, then func(error)) {
+	reader := c.Disk.NewReader()
 	store.Start(c.Jobs, store.JobRead, func(devices store.Devices) (struct{}, error) {
 		reader.Devices = devices
 		return struct{}{}, run(reader)
 	}, func(_ struct{}, err error) {
-		if c.Disk.Review(reader); err != nil && deleted == c.State.Deleted {
+		if c.Disk.Review(reader); err != nil && c.State.Deleted.Start() > deleted {
+			err = errOvertaken
+		} else if err != nil {
 			c.complain("the cleaner cannot read the log, so removed entries keep their room and erasures wait: %v", err)
 		}
 		then(err)

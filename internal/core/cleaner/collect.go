@@ -51,6 +51,8 @@ type collector struct {
 	fates  *fates
 	writer *packs.Writer
 	cut    wire.Position
+	// baseCut is that of the old base.
+	baseCut wire.Position
 
 	copied  index.Place   // Of the old base's last pack that has been read.
 	at      wire.Position // The next frame to copy.
@@ -81,6 +83,20 @@ func (c *collector) step(reader *store.Reader) error {
 	}
 	c.writer.Flush(new(wire.Rebase))
 	return nil
+}
+
+// skipExpired goes on from what is left. So a pass that is slower than the load still ends, at the latest when the rule reaches its cut.
+func (c *collector) skipExpired(floor wire.Position) wire.Position {
+	if floor > c.view.Moved {
+		c.view.Moved, c.rebuild = floor, nil
+	}
+	if c.view.Floor = floor; floor >= c.baseCut { // The old base has nothing else, and its own packs may be gone.
+		c.view.Base, c.view.Whole, c.copied, c.listed, c.relisting = index.Tree{}, index.Tree{}, index.Place{}, nil, nil
+	}
+	if floor > c.at {
+		c.at, c.ahead = floor, nil
+	}
+	return c.view.Moved
 }
 
 // nextPack finds the old base's first pack that has not been copied. Each walk from the root costs several reads, so the longer

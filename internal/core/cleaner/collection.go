@@ -127,7 +127,9 @@ func (k *collection) sample(c *Cleaner) {
 		if k.stage != weighing {
 			return
 		}
-		if k.stage = resting; err != nil {
+		if k.stage = resting; err == errOvertaken {
+			k.sampledTo = 0
+		} else if err != nil {
 			k.sampledTo, c.unfitUntil = 0, c.now+2*leasePeriods*c.config.period()
 		} else if cut, erasures := k.chooseCut(c, job); cut > 0 {
 			k.stage, k.pass = opening, c.newPass("", cut.Start())
@@ -181,7 +183,8 @@ func (k *collection) copy(c *Cleaner) {
 		k.fates.special[one.Stream] = fate
 	}
 	job := &collector{view: c.State.View(""), fates: k.fates, writer: &k.pass.writer, cut: k.pass.head.Began, at: c.State.Deleted.Start()}
+	job.baseCut = c.State.Cleaning.Whole.Began
 	job.relisting = packs.NewRelisting(c.State.Cleaning.Whole, c.State.GivenUp, job.view.Moved)
 	c.starts.from = c.starts.next
-	k.stage, k.fates, k.pass.step = copying, nil, job.step
+	k.stage, k.fates, k.pass.job = copying, nil, job
 }

@@ -54,6 +54,13 @@ func (c *compactor) step(reader *store.Reader) error {
 	return err
 }
 
+func (c *compactor) skipExpired(floor wire.Position) wire.Position {
+	if c.relisting == nil { // That has a floor of its own.
+		c.view.Floor, c.view.Moved = floor, max(c.view.Moved, floor)
+	}
+	return c.view.Moved
+}
+
 func (c *compactor) compactSome(source *store.Reader) error {
 	if !c.copying {
 		return c.noteKeys(source)

@@ -154,6 +154,6 @@ func (m *compaction) begin(c *Cleaner, stream string, policy topicconfig.Policy)
 	if job.rebase.Ripened {
 		job.ripe = base.RipeningBefore
 	}
-	m.pass.step = job.step
+	m.pass.job = job
 	return job
 }

@@ -42,6 +42,7 @@ func (c *collector) walkTo(reader *store.Reader, frames []wire.Frame) (times []i
 	err = walker.Walk(&c.view, func(end index.Place) bool { return end.Index > from }, func(item packs.Item) bool {
 		switch {
 		case item.IsGap():
+			item.First = max(item.First, c.end.Index) // The rule may have deleted a block of which some was copied.
 			c.add(piece{Item: item})
 		case item.End.Index <= first:
 			lose(item.End.Index, item.End.Time)

@@ -11,14 +11,22 @@ import (
 
 // pass is the cleaner's side of the making of a base. While a job runs, only that may touch the writer.
 type pass struct {
-	head   wire.Pack // The writer's template, as of the next pack to be committed.
-	writer packs.Writer
-	// step reads on, and writes packs. Its last call finishes with a rebase. It is nil while the pass waits for something else.
-	step     func(*store.Reader) error
+	head     wire.Pack // The writer's template, as of the next pack to be committed.
+	writer   packs.Writer
+	job      copier // Nil while the pass waits for something else.
 	busy     bool
-	failures int // Of jobs, in a row.
+	failures int  // Of jobs, in a row.
+	isBehind bool // The last was overtaken by a deletion.
 	sendAt   time.Duration
 	readAt   time.Duration
+}
+
+// copier is the work of a pass.
+type copier interface {
+	// step reads on, and writes packs. Its last call finishes with a rebase.
+	step(*store.Reader) error
+	// skipExpired has it leave out what the operator's rule has deleted. It returns how far it then knows the log to be deleted.
+	skipExpired(floor wire.Position) (deleted wire.Position)
 }
 
 type outcome uint8
@@ -61,19 +69,28 @@ func (p *pass) advance(c *Cleaner) outcome {
 			p.sendAt = c.now + c.config.period()
 			c.tell(c.Node.Leader(), p.writer.Ready[0])
 		}
-	case p.step != nil && c.now >= p.readAt:
-		began := c.now
-		p.busy = true
-		c.read(p.step, func(err error) {
-			p.busy, p.readAt = false, c.now+min(c.now-began, 2*slicePause) // It leaves a disk free for half of the time.
-			if p.failures++; err == nil {
-				p.failures = 0
-			} else {
-				p.readAt += c.config.period()
-			}
-		})
+	case p.job != nil && c.now >= p.readAt:
+		deleted := p.job.skipExpired(cleaning.Expired.Start())
+		if p.isBehind && deleted < c.State.Deleted.Start() {
+			return abandoned // A collection has moved what it was reading, and a new pass will know where to.
+		}
+		p.read(c, deleted)
 	}
 	return underWay
+}
+
+func (p *pass) read(c *Cleaner, deleted wire.Position) {
+	began := c.now
+	p.busy = true
+	c.readAsOf(deleted, p.job.step, func(err error) {
+		p.busy, p.readAt = false, c.now+min(c.now-began, 2*slicePause) // It leaves a disk free for half of the time.
+		if p.isBehind = err == errOvertaken; err == nil {
+			p.failures = 0
+		} else if !p.isBehind {
+			p.failures++
+			p.readAt += c.config.period()
+		}
+	})
 }
 
 // removals is what the committed log had taken from one stream, when a pass looked.
