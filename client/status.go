@@ -45,6 +45,7 @@ type ReplicaStatus struct {
 	Unfound      []Loss // The parts of that which it has looked for everywhere, in vain.
 	FirstLocal   uint64 // It has dropped the segments before this one.
 	Archived     uint64 // The archive holds the segments before this one.
+	Room         DiskRoom
 	DiskFull     bool
 	DiskRationed bool   // In the last minute it has refused a user's write, for that user's share of the disks.
 	Formatting   bool   // It will write out more empty segments while the log is idle, to make appends faster.
@@ -61,6 +62,16 @@ type ReplicaStatus struct {
 
 	Archive  ArchiveStatus
 	Erasures ErasureStatus
+}
+
+// DiskRoom is what a node's disk has left.
+type DiskRoom struct {
+	IsMeasured bool // It is false just after a start, and at a node that keeps no log.
+	FreeBytes  uint64
+	// LastsSeconds is how long that lasts at the pace at which it has lately fallen, or 0 if it is not falling.
+	LastsSeconds uint64
+	// IsLow says that it lasts under an hour, or would hold under four segments.
+	IsLow bool
 }
 
 // ReplicaStatus asks one replica about itself, or with 0, the first to answer that knows the members.
@@ -92,7 +103,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 	}
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
 	status.Population, status.Zone, status.Depth, status.Lag = int(s.Population), s.Zone, int(s.Depth), s.Lag
-	status.LagIsUnknown = s.LagIsUnknown
+	status.LagIsUnknown, status.Room = s.LagIsUnknown, DiskRoom(s.Room)
 	status.Absent, status.Wait = idsOf(s.Absent), waitOf(s.Wait)
 	status.Archive, status.Erasures = archiveStatusOf(s), ErasureStatus(s.Erasures)
 	for _, span := range s.Unfound {

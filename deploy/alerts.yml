@@ -88,6 +88,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks part of the log and is not getting it. Look at its log and the archive."
 
+      - alert: TidelineDiskFilling
+        # An hour's notice is too little at night, so this also looks a day ahead, by the last six hours.
+        expr: tideline_disk_low == 1 or (predict_linear(tideline_disk_free_bytes[6h], 86400) < 0 and tideline_disk_lasts_seconds < 86400)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will soon be full. 'tideline status' says when. Free some space, or lower retain_mb."
+
       - alert: TidelineDiskFull
         expr: tideline_disk_full == 1
         for: 30s

@@ -59,6 +59,7 @@ tests:
       - {series: 'tideline_removed_disks_to_keep{job="tideline",instance="b"}', values: 0x60 1x29}
       - {series: 'tideline_archive_lag_seconds{job="tideline",instance="b"}', values: 20x60 80+60x29}
       - {series: 'tideline_disk_full{job="tideline",instance="b"}', values: 0x60 1x29}
+      - {series: 'tideline_disk_low{job="tideline",instance="b"}', values: 0x60 1x29}
       - {series: 'tideline_disk_rationed{job="tideline",instance="b"}', values: 0x60 1x29}
       - series: 'tideline_certificate_expiry_timestamp_seconds{job="tideline",instance="b"}'
         values: 9000000x60 1000000x29
@@ -80,6 +81,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidelineReplicaBehind"}', value: 1}
           - {labels: '{alertname="TidelineRebuildStalled"}', value: 1}
+          - {labels: '{alertname="TidelineDiskFilling"}', value: 1}
           - {labels: '{alertname="TidelineDiskFull"}', value: 1}
           - {labels: '{alertname="TidelineDisksRationed"}', value: 1}
           - {labels: '{alertname="TidelineDiskDamaged"}', value: 1}
@@ -95,6 +97,18 @@ tests:
           - {labels: '{alertname="TidelineEntriesSetAside"}', value: 1}
           - {labels: '{alertname="TidelineSlowAppends"}', value: 1}
           - {labels: '{alertname="TidelineCertificateExpiring"}', value: 1}
+
+  - name: a disk that will be full by the morning
+    interval: 1m
+    input_series:
+      - {series: 'tideline_disk_low{job="tideline",instance="b"}', values: 0x60}
+      - {series: 'tideline_disk_free_bytes{job="tideline",instance="b"}', values: 600000-1000x60}
+      - {series: 'tideline_disk_lasts_seconds{job="tideline",instance="b"}', values: 36000-60x60}
+    promql_expr_test:
+      - eval_time: 30m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="TidelineDiskFilling"}', value: 1}
 
   - name: a voter that nobody scrapes goes missing, and later the power fails
     interval: 1m

@@ -33,6 +33,9 @@ type page struct {
 	ctx context.Context
 }
 
+// ampleRoom is what each disk claims to have. The page would rightly warn of the real one, which other tests are filling.
+const ampleRoom = 1e12
+
 // openPage also fails the test if a script throws, or if the page asks anybody but a replica for anything.
 func (c cluster) openPage(node *local.Node) page {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox, chromedp.WindowSize(1280, 1000))
@@ -52,6 +55,9 @@ func (c cluster) openPage(node *local.Node) page {
 	})
 	if err != nil {
 		c.t.Fatalf("this test needs Chrome or Chromium on the PATH: %v", err)
+	}
+	for _, node := range c.Nodes() {
+		must(c.t, node.LeaveRoom(ampleRoom))
 	}
 	must(c.t, chromedp.Do(ctx, chromedp.Navigate(urlOf(node, "/"))))
 	return page{c.t, ctx}
@@ -177,6 +183,7 @@ func TestLivePageThroughALeaderKill(t *testing.T) {
 
 	must(t, first.Wipe())
 	c.start(first)
+	must(t, first.LeaveRoom(ampleRoom))
 	p.shows("#events tr", "this disk was lost and now counts")
 	p.shows("#verdict", "Healthy")
 	must(t, chromedp.Do(p.ctx, chromedp.SendKeys(chromedp.ID("stream"), "returns")))

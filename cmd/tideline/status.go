@@ -8,6 +8,7 @@ import (
 	"io"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -60,18 +61,21 @@ func printStatus(output io.Writer, status client.Status) error {
 	}
 	fmt.Fprintf(output, "cluster %s, %s\n\n", status.Cluster, leader)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "ID\tADDRESS\tROLE\tDISK\tTERM\tENTRIES\tNOTES")
+	fmt.Fprintln(table, "ID\tADDRESS\tROLE\tDISK\tTERM\tENTRIES\tFREE\tNOTES")
 	for _, node := range status.Nodes {
 		if s := node.Status; s != nil {
-			disk, entries := s.Standing, fmt.Sprint(s.Entries)
+			disk, entries, free := s.Standing, fmt.Sprint(s.Entries), "-"
+			if s.Room.IsMeasured {
+				free = fmt.Sprintf("%.1f GB", float64(s.Room.FreeBytes)/1e9)
+			}
 			if wire.NodeID(node.ID).IsGateway() {
 				disk, entries = "-", "-"
 			}
-			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%s\t%s\n", node.ID, node.Addr, s.Role, disk, s.Term, entries, notesOn(node, status))
+			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%s\t%s\t%s\n", node.ID, node.Addr, s.Role, disk, s.Term, entries, free, notesOn(node, status))
 		} else if errors.Is(node.Err, client.ErrRelayAvoided) {
-			fmt.Fprintf(table, "%d\t%s\t%s\t-\t-\t-\tnot asked: --relays shows it the password\n", node.ID, node.Addr, wire.Relay)
+			fmt.Fprintf(table, "%d\t%s\t%s\t-\t-\t-\t-\tnot asked: --relays shows it the password\n", node.ID, node.Addr, wire.Relay)
 		} else {
-			fmt.Fprintf(table, "%d\t%s\t%s\t-\t-\t-\t\n", node.ID, node.Addr, unreachable)
+			fmt.Fprintf(table, "%d\t%s\t%s\t-\t-\t-\t-\t\n", node.ID, node.Addr, unreachable)
 		}
 	}
 	if err := table.Flush(); err != nil {
@@ -132,6 +136,10 @@ func notesOn(node client.Node, cluster client.Status) string {
 	}
 	if node.Status.DiskFull {
 		notes = append(notes, "disk full")
+	} else if room := node.Status.Room; room.IsLow && room.LastsSeconds > 0 {
+		notes = append(notes, fmt.Sprintf("disk full in %v at this pace", time.Duration(room.LastsSeconds)*time.Second))
+	} else if room.IsLow {
+		notes = append(notes, "disk nearly full")
 	}
 	if node.Status.DiskRationed {
 		notes = append(notes, "disks nearly full: it refuses a user's writes")
@@ -237,8 +245,15 @@ type reportJSON struct {
 	SharedAnchor bool    `json:"anchor_shares_device"`
 	NoMemoryMark bool    `json:"no_memory_mark"`
 
+	Room    *roomJSON `json:"room,omitempty"`
 	Absent  []int     `json:"absent_voters,omitempty"`
 	Waiting *waitJSON `json:"waiting,omitempty"`
+}
+
+type roomJSON struct {
+	FreeBytes    uint64 `json:"free_bytes"`
+	LastsSeconds uint64 `json:"lasts_seconds,omitempty"`
+	IsLow        bool   `json:"low"`
 }
 
 func statusAsJSON(status client.Status) statusJSON {
@@ -256,6 +271,9 @@ func statusAsJSON(status client.Status) statusJSON {
 				DiskFull: s.DiskFull, DiskRationed: s.DiskRationed, Unconfirmed: s.Unconfirmed, Source: s.Source, UsersDigest: s.UsersDigest,
 				SharedAnchor: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark, Absent: s.Absent, Waiting: waitAsJSON(s.Wait),
 				ArchiveStall: s.Archive.Stall, Depth: s.Depth, LagIsUnknown: s.LagIsUnknown, Zone: s.Zone,
+			}
+			if s.Room.IsMeasured {
+				row.Room = &roomJSON{s.Room.FreeBytes, s.Room.LastsSeconds, s.Room.IsLow}
 			}
 			if !s.LagIsUnknown {
 				row.Lag = s.Lag.Seconds()

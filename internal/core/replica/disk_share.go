@@ -6,6 +6,7 @@ import (
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/state"
+	"tideline/internal/core/storage/outlook"
 	"tideline/internal/core/wire"
 )
 
@@ -27,6 +28,9 @@ type diskShare struct {
 	leastHeld int64 // In segments, since the counts began.
 
 	rationedUntil time.Duration
+
+	outlook   outlook.Outlook
+	observeAt time.Duration
 }
 
 func spenderOf(w *stretch) state.Spender {
@@ -123,13 +127,23 @@ func (d *diskShare) freeFiles() int64 {
 	return min(d.store.FreeFiles(), wire.ManyFiles)
 }
 
-// watchShortDisk notices room that the operator makes. A disk is otherwise measured only as the log grows, which it may not while
-// its users are refused. A full one is measured at each try to allocate.
-func (d *diskShare) watchShortDisk() {
-	mayRefuseTxns := d.store.FreeFiles()*int64(d.store.Room().FileBytes) < 4*wire.MaxTxnBytes
-	if (d.freeFiles() < wire.ManyFiles || mayRefuseTxns) && d.store.HasSpareRoom() {
+// watch notices other files, and room that the operator makes. A disk is otherwise measured only as the log grows, which it may
+// not while its users are refused. A full one is measured at each try to allocate.
+func (d *diskShare) watch() {
+	if d.store.HasSpareRoom() {
 		d.store.MeasureAgain(d.now)
 	}
+	free, isMeasured := d.store.Free()
+	if !isMeasured || d.now < d.observeAt {
+		return
+	}
+	d.observeAt = d.now + time.Second
+	held := max(int64(d.state.LogID.End.Segment())-int64(d.store.Manifest().First), 0)
+	fileBytes, toCome := int64(d.store.Room().FileBytes), int64(d.config.retainedSegments())-held
+	d.outlook.Observe(d.now, outlook.Disk{
+		FreeBytes: free, LogBytes: held * fileBytes, FileBytes: fileBytes,
+		IsBounded: d.retentionKeepsUp() && toCome <= wire.SpareSegments+1+d.store.FreeFiles(),
+	})
 }
 
 // refuse notes that a user is being refused for its share, and says why. No disk need be full, so nothing else tells the operator.

@@ -216,7 +216,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		allocateForPieces(&r.parts)
 		r.store.Taint(r.state.Cleaning.Erasures.Cut)
 		r.store.Advance(r.now)
-		r.diskShare.watchShortDisk()
+		r.diskShare.watch()
 		r.checkHalt()
 	}
 	var toFanout *fanout.Orders
@@ -377,6 +377,7 @@ func (r *Replica) Describe(status *wire.Status) {
 		Unfound: r.upkeep.Unfound(), Archive: r.upkeep.ArchiveStatus(), Erasures: upkeep.ErasureStatus(r.upkeep),
 		ErasureNumbers: r.state.ErasureNumbers, RelayDisks: r.node.Tree().Disks(), DiskCheck: upkeep.DiskCheck(r.upkeep),
 		DiskFull: r.store.Full(), DiskRationed: r.diskShare.isRationed(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,
+		Room:               r.diskShare.outlook.Room(),
 		AnchorSharesDevice: r.config.AnchorSharesDevice,
 		NoMemoryMark:       r.config.MemoryMark == nil && !r.config.Node.IsRelay(),
 	}

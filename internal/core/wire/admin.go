@@ -56,6 +56,7 @@ type Status struct {
 	Archived     Segment // The archive holds the segments before this.
 	Archive      ArchiveStatus
 	Erasures     ErasureStatus
+	Room         DiskRoom
 	DiskFull     bool
 	DiskRationed bool   // In the last minute it has refused a user's write, for that user's share of the disks.
 	Formatting   bool   // It will write out more empty segments while the log is idle, to make appends faster.
@@ -131,6 +132,7 @@ func (s *Status) Fields(c *Codec) {
 	Uint(c, &s.Archived)
 	s.Archive.Fields(c)
 	s.Erasures.Fields(c)
+	s.Room.Fields(c)
 	c.Bool(&s.DiskFull)
 	c.Bool(&s.Formatting)
 	Uint(c, &s.Unconfirmed)

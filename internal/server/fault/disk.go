@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -50,6 +51,11 @@ func (d *disk) checkRoom(name string, size int64) error {
 		return fmt.Errorf("%s: %w (injected)", name, store.ErrNoSpace)
 	}
 	return nil
+}
+
+func (d *disk) Free() int64 {
+	set, _ := d.injector.current()
+	return cmp.Or(set.FreeBytes, d.Disk.Free())
 }
 
 func (d *disk) Sync(name string) error { return d.spoil(d.Disk.Sync(name)) }

@@ -27,6 +27,8 @@ type Set struct {
 	SyncFails bool `json:"sync_fails"`
 	// DiskFull refuses to give any file more room.
 	DiskFull bool `json:"disk_full"`
+	// FreeBytes, unless it is 0, is what the disk says that it has left.
+	FreeBytes int64 `json:"free_bytes"`
 }
 
 // Injector holds one process's Set. It is the HTTP handler that Apply talks to.

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -18,6 +19,7 @@ func (m *Monitor) Metrics(status *wire.Status, tally session.Tally, expiry time.
 	moment.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 		sink(out).status(status)
 		sink(out).archive(status)
+		sink(out).room(status.Room)
 		sink(out).tally(&tally)
 		sink(out).stages()
 		if !expiry.IsZero() {
@@ -92,6 +94,16 @@ func (s sink) status(status *wire.Status) {
 	s.gauge("archived_segments", "Segments that the archive holds.", uint64(status.Archived), nil)
 	s.gauge("unconfirmed_resumes", "Times that the cluster has resumed without proof that no disk was rolled back.",
 		status.Unconfirmed, nil)
+}
+
+func (s sink) room(room wire.DiskRoom) {
+	if !room.IsMeasured {
+		return
+	}
+	s.gauge("disk_free_bytes", "What the node's disk has left.", room.FreeBytes, nil)
+	s.gauge("disk_low", "1 if that lasts under an hour, or would hold under four segments.", oneIf(room.IsLow), nil)
+	lasts := describe("disk_lasts_seconds", "How long that lasts at the pace at which it has lately fallen. +Inf if it is not falling.", nil)
+	s <- prometheus.MustNewConstMetric(lasts, prometheus.GaugeValue, cmp.Or(float64(room.LastsSeconds), math.Inf(1)))
 }
 
 func (s sink) tally(tally *session.Tally) {

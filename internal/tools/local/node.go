@@ -227,6 +227,11 @@ func (n *Node) FillDisk(full bool) error {
 	return n.inject(func(set *fault.Set) { set.DiskFull = full })
 }
 
+// LeaveRoom pretends that the disk has so many bytes free. Zero undoes it.
+func (n *Node) LeaveRoom(bytes int64) error {
+	return n.inject(func(set *fault.Set) { set.FreeBytes = bytes })
+}
+
 func (n *Node) inject(change func(*fault.Set)) error {
 	if n.Config.Testing.FaultAddr == "" {
 		return errors.New("the cluster was made without Options.Faults")

@@ -116,6 +116,9 @@ func (s *Store) Room() wire.Room {
 	return wire.Room{Before: s.prepared.before, Widened: s.widened, FileBytes: uint32(s.fileBytes())}
 }
 
+// Free is what the disk had left beyond Room, if it has been asked yet.
+func (s *Store) Free() (bytes int64, isMeasured bool) { return s.free, s.isMeasured }
+
 // FreeFiles is how many more segments the disk would hold beyond Room.
 func (s *Store) FreeFiles() int64 { return s.free / int64(s.fileBytes()) }
 

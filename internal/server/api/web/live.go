@@ -126,19 +126,42 @@ type groupLag struct {
 	Lag    *uint64  `json:"lag"` // Nil if its topics were too many to ask about, or are hidden, or if it has no offset in any.
 	// Unbegun is the entries of its topics in partitions where it has committed nothing.
 	Unbegun uint64 `json:"unbegun"`
-	// Partitions is places, for the one group that the page has open.
-	Partitions []monitor.Place `json:"partitions,omitempty"`
-	places     []monitor.Place
-	unbegun    iter.Seq2[wire.CommittedOffset, uint64] // It visits every partition, so it is run only for the groups that are shown.
+	// These are only for the one group that the page has open.
+	Partitions        []monitor.Place `json:"partitions,omitempty"`
+	UnbegunPartitions []monitor.Place `json:"unbegun_partitions,omitempty"`
+
+	places  []monitor.Place
+	unbegun iter.Seq2[wire.CommittedOffset, uint64] // It visits every partition, so it is run only for the open group.
+}
+
+func (g *groupLag) open() {
+	g.Partitions = g.places
+	for start, lag := range g.unbegun {
+		stream := wire.PartitionStream(start.Topic, int(start.Partition))
+		g.UnbegunPartitions = append(g.UnbegunPartitions, monitor.Place{Stream: stream, Position: uint64(start.Offset), End: uint64(start.Offset) + lag})
+	}
+}
+
+// maxStreamPages bounds how many pages of deleted streams one refresh passes over.
+const maxStreamPages = 64
+
+// listStreams gives the first page from there on that has any, since deleted streams take up room in a page too.
+func (v monitoring) listStreams(prefix, from string) (page *wire.Catalog, err error) {
+	for range maxStreamPages {
+		page, err = v.page(wire.CatalogRequest{ListStreams: true, Prefix: prefix, FromName: from})
+		if err != nil || len(page.Topics) > 0 || page.NextName == "" {
+			break
+		}
+		from = page.NextName
+	}
+	return page, err
 }
 
 // maxGroupPages bounds what one scrape or refresh looks at: some 16 MiB of groups, and as much of cursors.
 const maxGroupPages = 16
 
 func (v monitoring) liveCatalog() error {
-	streams, err := v.page(wire.CatalogRequest{
-		ListStreams: true, Prefix: orZero(optional(v.visit, "prefix", asText)), FromName: orZero(optional(v.visit, "page", asText)),
-	})
+	streams, err := v.listStreams(orZero(optional(v.visit, "prefix", asText)), orZero(optional(v.visit, "page", asText)))
 	if err != nil {
 		return err
 	}
@@ -154,18 +177,16 @@ func (v monitoring) liveCatalog() error {
 	if err != nil {
 		return err
 	}
+	slices.SortFunc(lags, func(a, b groupLag) int {
+		return cmp.Or(cmp.Compare(orZero(b.Lag)+b.Unbegun, orZero(a.Lag)+a.Unbegun), cmp.Compare(a.Name, b.Name))
+	})
 	reply := catalogReply{Streams: map[string]wire.Offset{}, Starts: map[string]wire.Offset{}, Groups: lags[:min(len(lags), shownGroups)], GroupCount: len(lags)}
-	for i, group := range reply.Groups {
-		for _, lag := range group.unbegun {
-			reply.Groups[i].Unbegun += lag
-		}
-	}
 	reply.NextPage, reply.Cursors, reply.CursorCount = streams.NextName, cursorsOf(cursors), len(cursors.Cursors)
 	slices.SortStableFunc(reply.Cursors, func(a, b cursorReply) int { return cmp.Compare(b.Lag, a.Lag) })
 	reply.Cursors = reply.Cursors[:min(len(reply.Cursors), shownGroups)]
 	opened := orZero(optional(v.visit, "group", asText))
 	if at := slices.IndexFunc(reply.Groups, func(group groupLag) bool { return group.Name == opened }); at >= 0 {
-		reply.Groups[at].Partitions = reply.Groups[at].places
+		reply.Groups[at].open()
 	}
 	for _, stream := range streams.Topics {
 		if stream.Has(0) {
@@ -223,19 +244,21 @@ func (v monitoring) listConsumers(request wire.CatalogRequest) (*wire.Catalog, e
 	return all, nil
 }
 
-// lagsOf puts the group that is furthest behind first.
 func (v monitoring) lagsOf(groups []wire.GroupView) ([]groupLag, error) {
 	topics, err := v.topicsOf(groups)
 	if err != nil {
 		return nil, err
 	}
+	entries := map[string]uint64{}
+	for name, topic := range topics {
+		for partition, end := range topic.Ends {
+			entries[name] += uint64(end - min(end, topic.Start(partition)))
+		}
+	}
 	lags := []groupLag{}
 	for _, group := range groups {
-		lags = append(lags, lagOf(group, topics))
+		lags = append(lags, lagOf(group, topics, entries))
 	}
-	slices.SortFunc(lags, func(a, b groupLag) int {
-		return cmp.Or(cmp.Compare(orZero(b.Lag), orZero(a.Lag)), cmp.Compare(a.Name, b.Name))
-	})
 	return lags, nil
 }
 
@@ -258,7 +281,8 @@ func (v monitoring) topicsOf(groups []wire.GroupView) (map[string]*wire.TopicVie
 	return topics, nil
 }
 
-func lagOf(group wire.GroupView, topics map[string]*wire.TopicView) groupLag {
+// lagOf is given each topic's entries, so that its cost follows the group's offsets and not its topics' partitions.
+func lagOf(group wire.GroupView, topics map[string]*wire.TopicView, entries map[string]uint64) groupLag {
 	row, lag, known := groupLag{Name: group.Name, Topics: []string{}, unbegun: wire.Unbegun(group.CommittedOffsets, topics)}, uint64(0), !group.Censored
 	for _, committedOffset := range group.CommittedOffsets {
 		topic, asked := topics[committedOffset.Topic]
@@ -270,10 +294,13 @@ func lagOf(group wire.GroupView, topics map[string]*wire.TopicView) groupLag {
 			lag += behind
 			stream, end := wire.PartitionStream(topic.Name, int(committedOffset.Partition)), uint64(topic.Ends[committedOffset.Partition])
 			row.places = append(row.places, monitor.Place{Stream: stream, Position: end - behind, End: end})
-			row.Topics = append(row.Topics, committedOffset.Topic)
+			if len(row.Topics) == 0 || row.Topics[len(row.Topics)-1] != topic.Name {
+				row.Topics, row.Unbegun = append(row.Topics, topic.Name), row.Unbegun+entries[topic.Name]
+			}
+			row.Unbegun -= end - min(end, uint64(topic.Start(int(committedOffset.Partition))))
 		}
 	}
-	if row.Topics = slices.Compact(row.Topics); known && len(row.places) > 0 {
+	if known && len(row.places) > 0 {
 		row.Lag = &lag
 	}
 	return row

@@ -58,7 +58,7 @@ paths:
         "507": {$ref: "#/components/responses/Refused"}
   /v1/append/{stream}:
     post:
-      operationId: appendRaw
+      operationId: appendToStream
       summary: Save the body, byte for byte, as one entry's value
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
@@ -73,9 +73,9 @@ paths:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
       requestBody: &rawBody
+        description: Any type is taken. application/x-ndjson implies `lines`, skips blank ones, and refuses any that is not JSON.
         content:
           application/octet-stream: {schema: {type: string, format: binary}}
-          application/x-ndjson: {}
           "*/*": {}
       responses: *appendResponses
   /v1/trim/{name}:
@@ -731,6 +731,13 @@ components:
             segments: {$ref: "#/components/schemas/Number"}
             unscrubbed_segments: {$ref: "#/components/schemas/Number"}
             damaged_segments: {type: array, items: {type: integer}}
+        room:
+          type: object
+          description: What its disk has left. Left out by a node that keeps no log.
+          properties:
+            free_bytes: {$ref: "#/components/schemas/Number"}
+            lasts_seconds: {type: integer, format: int64, description: How long that lasts at the recent pace. Left out if it is not falling.}
+            low: {type: boolean, description: "It lasts under an hour, or would hold under four segments."}
         disk_full: {type: boolean}
         disk_rationed: {type: boolean}
         unconfirmed_resumes: {$ref: "#/components/schemas/Number"}

@@ -26,9 +26,23 @@ type statusReply struct {
 	Unconfirmed  uint64       `json:"unconfirmed_resumes"`
 
 	Archive archiveReply `json:"archive"`
+	Room    *roomReply   `json:"room,omitempty"`
 
 	Absent  []wire.NodeID `json:"absent_voters,omitempty"`
 	Waiting *waitReply    `json:"waiting,omitempty"`
+}
+
+type roomReply struct {
+	FreeBytes    uint64 `json:"free_bytes"`
+	LastsSeconds uint64 `json:"lasts_seconds,omitempty"`
+	IsLow        bool   `json:"low"`
+}
+
+func roomOf(room wire.DiskRoom) *roomReply {
+	if !room.IsMeasured {
+		return nil
+	}
+	return &roomReply{room.FreeBytes, room.LastsSeconds, room.IsLow}
 }
 
 type archiveReply struct {
@@ -97,7 +111,7 @@ func statusOf(s *wire.Status) *statusReply {
 		Leader: s.Leader, Members: membersOf(s.Members), Relays: membersOf(s.Relays), Source: s.Source, Zone: s.Zone,
 		Entries: s.Entries, Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived, DiskFull: s.DiskFull, DiskRationed: s.DiskRationed,
-		Unconfirmed: s.Unconfirmed, Absent: s.Absent, Waiting: waitOf(s.Wait), Archive: archiveOf(s),
+		Unconfirmed: s.Unconfirmed, Absent: s.Absent, Waiting: waitOf(s.Wait), Archive: archiveOf(s), Room: roomOf(s.Room),
 	}
 }
 

@@ -1,5 +1,6 @@
 // The streams, the consumer groups and the cursors. A click on one shows its entries.
 import { browse } from "./entries.js";
+import { isGone, lookForGone } from "./gone.js";
 import { brief, byID, choice, fill, get, latestOnly, whole } from "./show.js";
 
 const ofAll = (shown, all) => (shown < all ? `${shown} of ${whole(all)}` : whole(all));
@@ -13,7 +14,8 @@ function showStreams(catalog) {
   fill("streams", [...ends].map(([name, end]) => {
     const rate = earlier?.ends.has(name) ? brief((end - earlier.ends.get(name)) * 1000 / (at - earlier.at + 1)) : "";
     return choice(() => browse({ stream: name }), [name, "wide"], [whole(end - catalog.starts[name]), "number"], [rate, "number"]);
-  }), byID("prefix").value ? "None begins so." : "None yet. The first append to a stream makes it.");
+  }), catalog.next_page ? "None on this page, whose streams were all deleted. Go on to the next."
+    : pages.length > 1 ? "No more." : byID("prefix").value ? "None begins so." : "None yet. The first append to a stream makes it.");
   earlier = { at, ends };
   nextPage = catalog.next_page;
   byID("streams-back").disabled = pages.length === 1;
@@ -21,17 +23,20 @@ function showStreams(catalog) {
 }
 
 function showGroups({ groups, group_count }) {
-  fill("groups", groups.flatMap(({ name, topics, lag, unbegun, partitions }) => [
+  const partitionRow = (isBegun) => ({ stream, position, end }) => choice(() => browse({ stream: stream === "_all" ? "" : stream, from: position }),
+    [stream, "wide part"], [isBegun ? `at ${whole(position)}` : "not begun", "faint"], [`${isBegun ? "" : "up to "}${whole(end - position)}`, "number"]);
+  fill("groups", groups.flatMap(({ name, topics, lag, unbegun, partitions = [], unbegun_partitions = [] }) => [
     choice(() => { openGroup = name === openGroup ? "" : name; showCatalog(); }, [name, "wide"], [topics.join(", "), "narrow faint"], lagCell(lag, unbegun)),
-    ...(partitions ?? []).map(({ stream, position, end }) => choice(() => browse({ stream: stream === "_all" ? "" : stream, from: position }),
-      [stream, "wide part"], [`at ${whole(position)}`, "faint"], lagCell(end - position))),
+    ...partitions.map(partitionRow(true)), ...unbegun_partitions.map(partitionRow(false)),
   ]), "None. Kafka's consumers make them.");
   byID("group-count").textContent = ofAll(groups.length, group_count);
 }
 
 function showCursors({ cursors, cursor_count }) {
+  lookForGone(cursors);
   fill("cursors", cursors.map(({ name, position, worker, lag }) => choice(() => browse({ from: position }),
-    [name, "wide"], [worker ?? "", "narrow faint"], [whole(position), "number"], lagCell(lag))), "None.");
+    [name, "wide"], [worker ?? "", "narrow faint"], [whole(position), "number"],
+    isGone(position) ? [`entry gone, ${whole(lag)}`, "number warning"] : lagCell(lag))), "None.");
   byID("cursor-count").textContent = ofAll(cursors.length, cursor_count);
 }
 

@@ -62,7 +62,7 @@ async function refresh() {
   seen.events = showEvents(seen.events, reportsOf(overview));
 }
 
-await refresh().catch(console.error);
+// A rate needs two overviews that are well apart: one entry in a few milliseconds would look like a flood.
 repeat(500, refresh);
 repeat(1000, showEntries);
 repeat(2000, showCatalog);

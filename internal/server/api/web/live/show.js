@@ -40,12 +40,18 @@ const twoDigits = formatter({ maximumSignificantDigits: 2 });
 
 export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
 export const span = (ms) => (ms >= 1000 ? `${twoDigits(ms / 1000)} s` : `${twoDigits(ms)} ms`);
+
+export function within(seconds) {
+  const [length, unit] = [[86400, "days"], [3600, "h"], [60, "min"]].find(([length]) => seconds >= 2 * length) ?? [1, "s"];
+  return `${whole(seconds / length)} ${unit}`;
+}
+
 export const size = (bytes) => (bytes >= 1e9 ? `${twoDigits(bytes / 1e9)} GB` : `${twoDigits(bytes / 1e6)} MB`);
 
 export async function get(path) {
   const response = await fetch(location.origin + path, { signal: AbortSignal.timeout(3000) });
   const body = await response.json();
-  if (!response.ok) throw new Error(body.detail);
+  if (!response.ok) throw new Error(body.detail, { cause: body.reason });
   return body;
 }
 
