@@ -257,6 +257,18 @@ func TestALaggingReplicaNeverSaysOutOfRange(t *testing.T) {
 	}
 }
 
+func TestKafkasOwnTopicsAreNotCreatedEmpty(t *testing.T) {
+	c := startCluster(t)
+	for _, name := range []string{"__consumer_offsets", "__transaction_state"} {
+		request := &kmsg.MetadataRequest{Topics: []kmsg.MetadataRequestTopic{{Topic: &name}}, AllowAutoTopicCreation: true}
+		response := localtest.Get(request.RequestWith(c.ctx, c.franz()))(t)
+		requireError(t, kerr.ErrorForCode(response.Topics[0].ErrorCode), kerr.UnknownTopicOrPartition)
+		if _, err := c.admin().CreateTopic(c.ctx, 50, -1, nil, name); err == nil {
+			t.Errorf("%s was created", name)
+		}
+	}
+}
+
 func TestWhatIsLeftOutIsNotAdvertised(t *testing.T) {
 	c := startCluster(t)
 	var advertised []kmsg.Key

@@ -230,6 +230,8 @@ func checkTopicRequest(request *wire.TopicRequest, topic wire.Topic) wire.Result
 		return refusal(wire.Invalid, "unknown action on a topic")
 	case action == wire.CreateTopic && topic.Partitions > 0:
 		return refusal(wire.TopicExists, "topic %q already exists", request.Name)
+	case action == wire.CreateTopic && wire.IsKafkasOwnTopic(request.Name):
+		return refusal(wire.Invalid, "Kafka's topic %q has no counterpart here: ask for groups and transactions by the admin calls", request.Name)
 	case action != wire.CreateTopic && topic.Partitions == 0:
 		return refusal(wire.NoTopic, "there is no topic %q", request.Name)
 	case request.Birth != nil && *request.Birth != topic.Birth:

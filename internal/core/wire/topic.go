@@ -28,6 +28,12 @@ func IsTopicName(name string) bool {
 	return name != "" && name != "." && name != ".." && name != WholeLogTopic && len(name) <= maxTopicBytes
 }
 
+// IsKafkasOwnTopic reports whether Apache Kafka keeps its own state in a topic of this name. Tideline keeps that elsewhere, and
+// an empty topic would tell those who read it that there are no groups or transactions. So none is created.
+func IsKafkasOwnTopic(name string) bool {
+	return name == "__consumer_offsets" || name == "__transaction_state" || name == "__share_group_state"
+}
+
 // PartitionStream names the stream that is a topic's partition: "orders" for partition 0, and then "orders#1".
 func PartitionStream(topic string, partition int) string {
 	if partition == 0 {

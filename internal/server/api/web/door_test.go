@@ -43,6 +43,31 @@ func TestTheDescriptionListsExactlyTheRoutes(t *testing.T) {
 	}
 }
 
+// These are habits of openapi-generator. Its Python clients send a body as JSON if any of its types is like that, and for each
+// operation its clients have further methods, whose names must not be another operation's.
+func TestTheDescriptionMisleadsNoGenerator(t *testing.T) {
+	loaded, err := openapi3.NewLoader().LoadFromData(description)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, item := range loaded.Paths.Map() {
+		for _, operation := range item.Operations() {
+			for _, suffix := range []string{"Raw", "Call", "Async", "WithHttpInfo", "RequestOpts"} {
+				if strings.HasSuffix(operation.OperationID, suffix) {
+					t.Errorf("%s may be the name of a generated method", operation.OperationID)
+				}
+			}
+			if body := operation.RequestBody; body != nil && body.Value.Content["application/octet-stream"] != nil {
+				for contentType := range body.Value.Content {
+					if strings.Contains(contentType, "json") {
+						t.Errorf("the bytes of %s may be sent as %s", operation.OperationID, contentType)
+					}
+				}
+			}
+		}
+	}
+}
+
 // This door has no replica, so a request that got as far as a session would panic.
 func TestLargeBodiesShareBoundedMemoryAndGiveItBack(t *testing.T) {
 	d := newDoor(Options{Hosts: testHosts, Monitor: monitor.New(), Hub: startStandIn(t.Context())})
