@@ -2,6 +2,7 @@ package explore
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 )
@@ -12,9 +13,12 @@ func TestSmallBoundsAreCoveredAndSafe(t *testing.T) {
 		all[hunt.bounds] = true
 	}
 	for bounds := range all {
-		if report := Run(t.Context(), bounds, func(Report) {}); !report.Complete || report.Products < 5 {
-			t.Errorf("%+v", report)
-		}
+		t.Run(fmt.Sprintf("%+v", bounds), func(t *testing.T) {
+			t.Parallel()
+			if report := Run(t.Context(), bounds, func(Report) {}); !report.Complete || report.Products < 5 {
+				t.Errorf("%+v", report)
+			}
+		})
 	}
 }
 

@@ -1,5 +1,7 @@
 # How `make test` is laid out
 
+**Superseded** by [one queue](one-queue.md). The parts ran in two lanes of real tests, with all else at idle priority beneath them.
+
 2027-01-04
 
 Its parts had only ever been run alone, on a machine where programs had been installed by hand. `test/need` now installs

@@ -72,7 +72,7 @@ func TestFramesInDoubtGiveWayToThoseInTheArchive(t *testing.T) {
 		t.Error(fault)
 	}
 	if counts[refusedForDoubt] == 0 {
-		t.Skip("a change in the replicas' timing has changed these stories: find another that meets the refusal")
+		t.Error("a change in the replicas' timing has changed these stories: find another that meets the refusal")
 	}
 }
 

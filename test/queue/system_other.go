@@ -1,0 +1,7 @@
+//go:build !linux
+
+package main
+
+func allowedCores() []int { return firstCores() }
+
+func roomInMemory(string) uint64 { return 0 }
