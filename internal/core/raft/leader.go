@@ -26,6 +26,7 @@ type leader struct {
 
 	quorumHeld      wire.Position // How much of the log a majority has.
 	replicatedBytes uint64        // How much that has grown in this term.
+	effort          effort
 	diskLag         diskLag
 	diskTimelyAt    time.Duration // See yieldForOwnDisk.
 	probeAt         time.Duration // When it next probes itself.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/raft/health"
 	"tideline/internal/core/wire"
 )
 
@@ -33,6 +34,7 @@ func (l *leader) probeSelf() {
 		return
 	}
 	l.probeAt = l.now + l.timers.PeerStatus
+	l.effort.usualTurn = l.effort.turns.Usual()
 	l.receiveProbe(l.progressOf(l.config.ID), uint64(l.now))
 }
 
@@ -140,4 +142,21 @@ func (d *diskLag) observe(now time.Duration, log *Log, durable wire.Position) {
 		return
 	}
 	*d = diskLag{watched: log.Last().End, latest: lag}
+}
+
+// effort is what a leader's recent turns have done, and how long they took.
+type effort struct {
+	turns     health.Turns
+	usualTurn time.Duration
+	bytes     int // Sealed and committed by the end of the last turn.
+}
+
+// TurnEnded tells the node how long the driver took over its last round of events and their effects.
+func (n *Node) TurnEnded(took time.Duration) {
+	if l, leads := n.role.(*leader); leads {
+		_, uncommitted := l.log.Uncommitted()
+		bytes := 2*int(l.replicatedBytes) + uncommitted
+		l.effort.turns.Add(took, bytes-l.effort.bytes)
+		l.effort.bytes = bytes
+	}
 }

@@ -210,8 +210,8 @@ func (r *Roster) statusFor(p *peer) *wire.PeerStatus {
 	peerStatus.AdmittedAt = r.runs.admittedAt
 	peerStatus.Room, peerStatus.FreeFiles = r.Conditions.Room, uint16(r.Conditions.FreeFiles)
 	peerStatus.UnclaimedFiles = r.Conditions.UnclaimedFiles
-	if peerStatus.Leads {
-		peerStatus.WantedRoom = r.Space.Wanted()
+	if l, leads := r.role.(*leader); leads {
+		peerStatus.WantedRoom, peerStatus.TurnTime = r.Space.Wanted(), uint64(l.effort.usualTurn)
 	}
 	if r.hard.Standing == wire.Lost {
 		peerStatus.OnceHeld = r.disk.furthestHeld()

@@ -272,6 +272,10 @@ func (r *Replica) wakeAt() time.Duration {
 	return r.feed.WakeAt(at)
 }
 
+// TurnEnded takes the time from the first Step of a turn until the effects of its Flush were carried out. A driver whose
+// turns take no time need not call it.
+func (r *Replica) TurnEnded(took time.Duration) { r.node.TurnEnded(took) }
+
 func (r *Replica) setTime(now Now) {
 	if !r.started {
 		r.started, r.origin = true, now.Steady

@@ -18,6 +18,7 @@ type PeerStatus struct {
 	QuorumSync    uint64   // The longest sync in the quickest majority that the sender is in touch with.
 	LossRate      uint64   // The packets in a million that the sender's links to the best majority are losing.
 	Stalled       uint8    // The percentage of the time for which the sender has lately not run.
+	TurnTime      uint64   // How long a leader's load is making its turns.
 	SyncTime      uint64   // How long the sender's disk is taking to write and sync.
 	Distrusts     Term     // The term of a leader that the sender has judged unhealthy, or 0.
 	HearsYou      bool
@@ -259,6 +260,7 @@ func (p *PeerStatus) Fields(c *Codec) {
 	Uint(c, &p.QuorumSync)
 	Uint(c, &p.LossRate)
 	Uint(c, &p.Stalled)
+	Uint(c, &p.TurnTime)
 	Uint(c, &p.SyncTime)
 	Uint(c, &p.Distrusts)
 	c.Flags(&p.HearsYou, &p.Leads, &p.DiskFull, &p.SeesRoom, &p.AtSnapshot, &p.Served)

@@ -152,6 +152,7 @@ func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
 		l.halted <- effects.Halt
 		return unflushed, false
 	}
+	l.replica.TurnEnded(stage.Now() - began)
 	now := l.now().Steady
 	if effects.WakeAt <= now || l.load.isHeavy {
 		return unflushed, true

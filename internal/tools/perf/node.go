@@ -176,7 +176,9 @@ func (p *process) beginTurn() {
 	p.counts.turns++
 	p.pace(now, fromClients)
 	cost := p.turnCost(events, bytes, int(p.status.Entries)-int(entriesBefore))
-	p.run.clock.At(p.machine.Thread.Use(now, cost), p.endTurnFunc)
+	endsAt := p.machine.Thread.Use(now, cost)
+	p.replica.TurnEnded(endsAt - now)
+	p.run.clock.At(endsAt, p.endTurnFunc)
 }
 
 func (p *process) step(clocks replica.Now, queue *hardware.Queue[queuedEvent], count int) (bytes int) {

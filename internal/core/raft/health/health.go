@@ -18,7 +18,8 @@
 //
 // An overloaded leader is late too, and the next one would be just as late. So time spent in a queue is not held against a
 // leader that is replicating about as much as any leader lately has, or that is waiting for a majority's slow disks. What
-// is still held against it is a round trip, a disk or a processor that is much slower than the majority's.
+// is still held against it is a round trip, a disk or a processor that is much slower than the majority's, by more than the
+// length of its [Turns] explains.
 package health
 
 import (
@@ -86,6 +87,8 @@ type Observation struct {
 	LossRate LossRate
 	// Stalled is how much of the time the leader says that it does not run.
 	Stalled StallShare
+	// TurnTime is the leader's Turns.Usual.
+	TurnTime time.Duration
 	// Every commit takes the leader's round trip to a majority, and the slowest sync in that majority. These may be worse than
 	// the baseline, if the leader cannot reach the best replicas.
 	QuorumRoundTrip, QuorumSync time.Duration
@@ -179,11 +182,16 @@ func (m *Monitor) Observe(now time.Duration, timers *timing.Timers, o Observatio
 		expected += unexplainedMargin + 2*o.Baseline.RoundTrip
 	}
 	slow := !loaded && now-max(r.servedAsOf, o.SparedUntil) > expected
-	// Peer statuses have a connection of their own, and every replica writes the same bytes. So load explains none of the rest.
-	distant := o.Baseline.IsDistant(max(o.UsualRoundTrip, o.QuorumRoundTrip))
+	// Peer statuses have a connection of their own, and every replica writes the same bytes. So load explains no more of the rest
+	// than the wait for the leader's thread: for one turn to end, and for the one that answers.
+	var threadWait time.Duration
+	if loaded {
+		threadWait = 2 * o.TurnTime
+	}
+	distant := o.Baseline.IsDistant(max(o.UsualRoundTrip, o.QuorumRoundTrip) - threadWait)
 	losing := o.LossRate.IsFarAbove(o.Baseline.LossRate)
-	slowDisk := max(o.DiskLag, o.QuorumSync) > o.Baseline.Limit()+diskMargin
-	starved := o.Stalled.IsFarAbove(o.Baseline.Stalled)
+	slowDisk := max(o.DiskLag-threadWait, o.QuorumSync) > o.Baseline.Limit()+diskMargin
+	starved := o.Stalled.IsFarAbove(o.Baseline.Stalled) && threadWait < longStep
 	r.late = o.Replaceable && (slow || distant || slowDisk || losing || starved)
 
 	elapsed := now - r.observedAt
