@@ -37,3 +37,7 @@ func TestAppendsResumeBesideABacklogOfKafkaRetries(t *testing.T) {
 	}
 	mustPass(t, sweep.Options{Last: last, Plan: loadPlan(t, "backlog-of-kafka-retries").WithSeed, Workers: 2})
 }
+
+func TestALearnerThatIsFarBehindGetsNoVoteThatWouldStopTheLog(t *testing.T) {
+	replayShrunken(t, "promotion-of-a-laggard")
+}

@@ -135,6 +135,9 @@ func (l *leader) change(next wire.Membership, why string) error {
 	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.inherited) < majority(len(seats)) {
 		return ErrChangeLater
 	}
+	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.isLevel) < majority(len(seats)) {
+		return ErrChangeLater
+	}
 	if raisesTolerance(l.log.seats, seats) && !l.allKnowOf(next) {
 		return ErrChangeLater
 	}
@@ -189,6 +192,12 @@ func (l *leader) countSeats(seats []wire.Seat, test func(*progress) bool) (count
 
 func (l *leader) audible(p *progress) bool {
 	return p.id == l.config.ID || l.Roster.heardWithin(l.Roster.enrol(p.id), l.timers.ElectionTimeout)
+}
+
+// isLevel reports whether a member lacks at most the last moments' commits. A change takes effect at once, so every append
+// would wait until a laggard that its majority needs had caught up.
+func (l *leader) isLevel(p *progress) bool {
+	return p.id == l.config.ID || p.match >= l.log.Commit().End || l.now-p.pace.levelAsOf < l.timers.Grace
 }
 
 // writes reports whether a member has room, and has lately synced a frame. One whose disk has hung goes on sending its status. A change

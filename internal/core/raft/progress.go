@@ -25,6 +25,7 @@ type progress struct {
 
 	match       wire.Position // It has the leader's log, on disk, up to here.
 	matchedAt   time.Duration // When that last rose.
+	pace        pace
 	next        wire.LogID    // Frames up to here have been sent.
 	windowStart wire.Position // Frames from here to next are in flight.
 	attempt     uint64        // Rises each time sending starts over, so that one loss causes one rewind.
@@ -43,6 +44,23 @@ type progress struct {
 	toldAdmit  bool
 
 	confirmations confirmations // See read.go.
+}
+
+// pace measures in time how far a member is behind. It times rounds, in each of which the member must sync all that was
+// committed as the round began (see section 4.2.1 of the Raft dissertation).
+type pace struct {
+	levelAsOf time.Duration // It holds all that was committed by then.
+	goal      wire.Position
+	goalSetAt time.Duration
+}
+
+func (p *pace) advance(now time.Duration, match, commit wire.Position) {
+	switch {
+	case match >= commit:
+		*p = pace{levelAsOf: now, goal: commit, goalSetAt: now}
+	case match >= p.goal:
+		*p = pace{levelAsOf: p.goalSetAt, goal: commit, goalSetAt: now}
+	}
 }
 
 func (l *leader) progressOf(id wire.NodeID) *progress {
@@ -100,6 +118,7 @@ func (l *leader) receiveAck(p *progress, match wire.Position, standing wire.Stan
 	}
 	p.match, p.windowStart, p.probeAt = match, max(p.windowStart, match), l.now+l.probeInterval()
 	p.matchedAt = l.now
+	p.pace.advance(l.now, match, l.log.Commit().End)
 	if match > p.next.End {
 		p.next = l.log.markAt(match)
 	}
