@@ -273,7 +273,7 @@ func TestARemovedReplicasAnchorStopsNoElection(t *testing.T) {
 	stolen := localtest.Get(anchor.Open(removed.Config))(t)
 	defer stolen.Close()
 	lie := wire.LogID{Term: 1, End: 1 << 50}
-	forged := stolen.Found.ProofKeys.Prove(c.files().ID, &wire.LogSummary{Last: lie, Commit: lie})
+	forged := stolen.Found.ProofKeys.Prove(c.files().ID, &wire.LogSummary{Last: lie, Commit: lie}, wire.Digest128{})
 	rest := []*local.Node{c.Node(removed.ID()%3 + 1), c.Node((removed.ID()+1)%3 + 1)}
 	for _, node := range rest {
 		bob := socket.Credentials{TLS: c.Admin().TLS, User: "bob", Password: c.passwords["bob"]}

@@ -103,7 +103,7 @@ func (e *Evidence) expire() {
 		return
 	}
 	evidence := e.furthest
-	if e.hasForkedFrom(&evidence) {
+	if e.hasForkedFrom(&evidence) || e.log.contradicts(e.testimony.Tip()) {
 		e.reportFork(evidence.Commit)
 		e.forget()
 	} else if evidence.Commit.End <= e.log.Commit().End {
@@ -145,7 +145,11 @@ func (e *Evidence) rulesOut(candidate *wire.LogSummary) bool {
 
 // lacksCommittedFrames is evidenceRulesOut for this replica's own log.
 func (e *Evidence) lacksCommittedFrames() bool {
-	return !e.log.Passes(e.furthest.Commit) && !e.hasForkedFrom(&e.furthest)
+	return !e.holdsFurthest() && !e.hasForkedFrom(&e.furthest)
+}
+
+func (e *Evidence) holdsFurthest() bool {
+	return e.log.Passes(e.furthest.Commit) && !e.log.hasRivalOf(e.testimony.Tip())
 }
 
 // contradicts reports whether some other frame is known to be committed at this one's position.
@@ -159,7 +163,7 @@ func (e *Evidence) contradictsPrefix(end wire.Position) bool {
 		return false
 	}
 	if end >= e.furthest.Commit.End {
-		return !e.log.Passes(e.furthest.Commit)
+		return !e.holdsFurthest()
 	}
 	return e.furthest.Lacks(e.log.markAt(end))
 }
@@ -167,6 +171,9 @@ func (e *Evidence) contradictsPrefix(end wire.Position) bool {
 // commitCovered commits the frames of this log that the evidence covers. It is called before any frame is dropped,
 // so that a replica never discards what it knows to be committed.
 func (e *Evidence) commitCovered() {
+	if e.log.hasRivalOf(e.testimony.Tip()) {
+		return // There is no telling where the two logs part.
+	}
 	for _, frame := range e.log.framesFrom(e.log.Commit().End) {
 		if e.furthest.TermStarts.Passes(frame.LogID(), e.furthest.Commit.End) {
 			e.log.commitTo(frame.End())
@@ -285,6 +292,7 @@ func (e *Evidence) Take(envelope *wire.Envelope) {
 		e.Proofs.trust(body.Proof)
 	case *wire.VoteRequest:
 		e.Record(&body.LogSummary)
+		e.RecordTip(body.Committed)
 	case *wire.VoteResponse:
 		e.RecordTip(body.Committed)
 	case *wire.PeerStatus:

@@ -159,7 +159,8 @@ func (l *leader) receive(from *peer, envelope *wire.Envelope) {
 }
 
 func (l *leader) advance() {
-	if !l.established() && l.Evidence.lacksCommittedFrames() {
+	// It can lack a frame of its own term only if it was reverted with its memory.
+	if (!l.established() || l.Evidence.furthest.Commit.Term == l.hard.Term) && l.Evidence.lacksCommittedFrames() {
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: another log is committed to %v, and this one lacks that",
 			l.hard.Term, l.Evidence.furthest.Commit)
 		l.becomeFollower()

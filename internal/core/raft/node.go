@@ -282,6 +282,7 @@ func (n *Node) Advance() {
 	if n.disk.stillLost && n.storage.StateSaved() {
 		n.disk.stillLost, n.Roster.statusDueAt = false, n.now
 	}
+	n.Evidence.confirmTestimony()
 	n.Evidence.expire()
 	n.Evidence.reportMissingHolder()
 	n.disk.reportUnheardMembers()

@@ -58,6 +58,7 @@ func (e *elector) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)
 
 func (e *elector) askForVotes(request *wire.VoteRequest, send func(*peer, wire.Body)) {
 	request.LogSummary = e.log.logSummary()
+	request.Committed = e.Evidence.FurthestTip()
 	request.Founders = e.founding.founders()
 	if !request.Trial {
 		request.Restarted = e.runs.restartedVoters()
@@ -114,6 +115,9 @@ func (n *Node) decisiveLearners() (ids []wire.NodeID) {
 
 func (p *poll) count(envelope *wire.Envelope, voteResponse *wire.VoteResponse) {
 	if voteResponse.Term != p.term || voteResponse.Trial != p.isTrial {
+		return
+	}
+	if p.log.hasRivalOf(voteResponse.Witnessed) {
 		return
 	}
 	from := envelope.From

@@ -13,6 +13,9 @@ import (
 // Only a leader that has committed in its own term may do that. Until there is one, a rival would pass for the committed frame in an
 // election, and its holders may be needed for that first commit. So a replica drops an uncommitted frame as soon as it learns that
 // another is committed there. It then lacks that one by its marks too, and the rules of evidence.go apply.
+//
+// A witness's word makes nobody drop a frame, or a thief of the key could destroy entries. The rival's holders only count as lacking
+// the committed frame, until a replica that has that one confirms it.
 
 // Rival is a frame of this log that is not known to be committed, under a mark where a committed history has another.
 type Rival struct {
@@ -78,10 +81,24 @@ func (e *Evidence) FurthestTip() wire.Tip {
 	return e.log.commitTip()
 }
 
+// hasRivalOf reports whether the log has another, uncommitted frame under a committed one's mark.
+func (l *Log) hasRivalOf(committed wire.Tip) bool {
+	return committed.End > l.commit.End && l.hasOtherFrameAt(committed)
+}
+
+// confirmTestimony commits the very frame that a witness has proved, in a stall that its rivals may be causing. Their holders
+// then hear of it from a replica.
+func (e *Evidence) confirmTestimony() {
+	tip := e.testimony.Tip()
+	if !tip.Digest.IsZero() && e.Leader() == 0 && e.judge.stallIsLong() && e.log.Passes(tip.LogID) && !e.log.differsAt(tip) {
+		e.log.commitTo(tip.End)
+	}
+}
+
 // dropRivalOfTip first leaves the present term, since that term's leader may have been told that this disk has the rival.
 func (e *Evidence) dropRivalOfTip() {
 	switch {
-	case e.parting != nil || e.tip.End <= e.log.Commit().End || !e.log.hasOtherFrameAt(e.tip):
+	case e.parting != nil || !e.log.hasRivalOf(e.tip):
 	case e.tip.Term == e.memory.lastLed:
 		e.board.Warn(notice.DiskRolledBack, "this machine was reverted together with its memory: a frame that it does not remember "+
 			"sealing is committed at %v. It will stop", e.tip.LogID)

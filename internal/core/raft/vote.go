@@ -7,7 +7,7 @@ import (
 )
 
 func (e *elector) receiveRequest(from *peer, request *wire.VoteRequest) {
-	voteResponse := &wire.VoteResponse{Term: request.Term, Trial: request.Trial, Committed: e.Evidence.FurthestTip()}
+	voteResponse := e.refusalOf(request)
 	if e.judge.defendsLeader(request) {
 		e.bet.keepTurnOf(from)
 	}
@@ -49,13 +49,17 @@ func (e *elector) receiveRequest(from *peer, request *wire.VoteRequest) {
 	e.sendOnceSaved(from, voteResponse)
 }
 
+func (e *elector) refusalOf(request *wire.VoteRequest) *wire.VoteResponse {
+	return &wire.VoteResponse{Term: request.Term, Trial: request.Trial, Committed: e.Evidence.FurthestTip(), Witnessed: e.Evidence.testimony.Tip()}
+}
+
 // answerPreVote says whether this replica would vote for a candidate. If its wait for a better log is nearly over it says
 // when that will be. The pre-vote then runs during the wait, and the election can begin as the wait ends.
 func (e *elector) answerPreVote(candidate *peer, request *wire.VoteRequest, waitEnd time.Duration) {
 	candidate.preVoteAskedAt = e.now
 	e.turns.chargeUnseenElection(candidate, request)
 	e.turns.noteFailedElection(candidate, request)
-	voteResponse := &wire.VoteResponse{Term: request.Term, Trial: true, Committed: e.Evidence.FurthestTip()}
+	voteResponse := e.refusalOf(request)
 	voteResponse.Granted = request.Term > e.hard.Term && e.wouldSupport(candidate, request)
 	if voteResponse.Granted {
 		candidate.preVoteGrantedAt = e.now

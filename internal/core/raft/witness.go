@@ -55,13 +55,7 @@ func (p *Proofs) mayBeForged(proof wire.CommitProof) bool {
 // believes the keys that were replaced at the removals which its log lacks, as it would if it had missed the new key too.
 func (p *Proofs) believes(proof wire.CommitProof) bool {
 	return p.keys.Current.Verifies(p.config.Cluster, proof) ||
-		!p.isBriefed && p.isByFormerKey(proof, int(p.keys.Removals)-len(p.Removed()))
-}
-
-// isByFormerKey tries so many of the former keys, the latest first.
-func (p *Proofs) isByFormerKey(proof wire.CommitProof, keys int) bool {
-	verifies := func(key wire.ProofKey) bool { return key.Verifies(p.config.Cluster, proof) }
-	return keys > 0 && slices.ContainsFunc(p.keys.Former[:min(keys, len(p.keys.Former))], verifies)
+		!p.isBriefed && p.keys.Former.Verify(p.config.Cluster, proof, int(p.keys.Removals)-len(p.Removed()))
 }
 
 // keysFor is zero unless this replica knows of every removal that the keys follow, and the peer's is none of them.
@@ -98,7 +92,7 @@ func (p *Proofs) Latest() wire.CommitProof {
 	isStale := p.log.Commit().End > p.latest.Commit().End
 	if isStale && !p.keys.Current.IsZero() {
 		logSummary := p.log.logSummary()
-		p.latest = p.keys.Prove(p.config.Cluster, &logSummary)
+		p.latest = p.keys.Prove(p.config.Cluster, &logSummary, p.log.commitTip().Digest)
 	}
 	return p.latest
 }
@@ -111,6 +105,7 @@ func (p *Proofs) trust(proof wire.CommitProof) {
 	if proof.Commit().End > max(p.log.Commit().End, p.Evidence.furthest.Commit.End) {
 		logSummary := proof.LogSummary()
 		p.Evidence.Record(&logSummary)
+		p.Evidence.RecordTip(proof.Tip())
 	}
 }
 
@@ -137,8 +132,8 @@ const (
 
 // HearWitness takes in a proof from a client or a relay.
 func (p *Proofs) HearWitness(proof wire.CommitProof) Testimony {
-	claim := proof.Commit()
-	if claim.End <= p.log.Commit().End && p.log.Passes(claim) {
+	claim := proof.Tip()
+	if claim.End <= p.log.Commit().End && !p.log.contradicts(claim) {
 		return Heard
 	}
 	if !p.believes(proof) {
@@ -153,20 +148,24 @@ func (p *Proofs) HearWitness(proof wire.CommitProof) Testimony {
 		return Heard
 	}
 	logSummary := proof.LogSummary()
-	p.Evidence.record(&logSummary, proof)
-	if p.Evidence.hasForkedFrom(&logSummary) {
+	if p.showsFork(proof) {
+		p.Evidence.reportFork(claim.LogID)
 		return Forked
 	}
+	p.Evidence.record(&logSummary, proof)
 	return Heard
+}
+
+func (p *Proofs) showsFork(proof wire.CommitProof) bool {
+	return p.log.contradicts(proof.Tip()) || p.Evidence.hasForkedFrom(new(proof.LogSummary()))
 }
 
 // showsForkByFormerKey takes such a key's word only for a fork, which turns the bearer away and holds up nobody else.
 func (p *Proofs) showsForkByFormerKey(proof wire.CommitProof) bool {
-	const keysTried = 5 // Any client can have each tried on every MAC of a false proof.
-	logSummary := proof.LogSummary()
-	if !p.Evidence.hasForkedFrom(&logSummary) || !p.isByFormerKey(proof, keysTried) {
+	const keysTried = 5 // Any client can have each tried on a false proof.
+	if !p.showsFork(proof) || !p.keys.Former.Verify(p.config.Cluster, proof, keysTried) {
 		return false
 	}
-	p.Evidence.reportFork(logSummary.Commit)
+	p.Evidence.reportFork(proof.Commit())
 	return true
 }

@@ -16,7 +16,7 @@ import (
 
 func forgedWith(anchor store.Anchor) wire.CommitProof {
 	lie := wire.LogID{Term: 1, End: 1 << 50}
-	return anchor.ProofKeys.Prove(forkedCluster, &wire.LogSummary{Last: lie, Commit: lie})
+	return anchor.ProofKeys.Prove(forkedCluster, &wire.LogSummary{Last: lie, Commit: lie}, wire.Digest128{})
 }
 
 func newAnchoredSite(t *testing.T, leader wire.NodeID) *proofSite {
@@ -92,7 +92,7 @@ func (s *proofSite) startAlone(keys wire.ProofKeys) {
 // believes reports whether the first replica saves as evidence a proof of a later commit than its own.
 func (s *proofSite) believes(keys wire.ProofKeys) bool {
 	commit := wire.LogID{Term: s.Members[0].Status().Term + 1, End: 1 << 30}
-	proof := keys.Prove(forkedCluster, &wire.LogSummary{Last: commit, Commit: commit})
+	proof := keys.Prove(forkedCluster, &wire.LogSummary{Last: commit, Commit: commit}, wire.Digest128{})
 	s.show(proof)
 	return s.savedTestimony() == proof
 }
@@ -119,17 +119,22 @@ func hearsWitnessAcross(t *testing.T, removals int) bool {
 
 func TestAMachineRolledBackAcrossManyRemovalsHearsAWitness(t *testing.T) {
 	t.Parallel()
-	for _, removals := range []int{1, 6, 16} {
+	for _, removals := range []int{1, 6, 16, 17, wire.MaxFormerKeys, int(wire.FirstRelay)} {
 		if !hearsWitnessAcross(t, removals) {
 			t.Errorf("it ignored a proof from %d removals later", removals)
 		}
 	}
 }
 
-func TestAMachineRolledBackAcrossSeventeenRemovalsHearsAWitness(t *testing.T) {
+func TestAnAnchorForgesNoProofHoweverManyWereRemovedBeforeIt(t *testing.T) {
 	t.Parallel()
-	if bug := knownbug.Expect(t, "S7a"); !hearsWitnessAcross(t, 17) {
-		bug.Errorf("it ignored a true proof")
+	s := newAnchoredSite(t, 1)
+	stolen := afterRemovals(s.Members[0].Anchor().ProofKeys, wire.MaxFormerKeys)
+	present := afterRemovals(stolen, 1)
+	present.Removals = 0 // As this log has it, so the replica is not one that lags.
+	s.startAlone(present)
+	if bug := knownbug.Expect(t, "S7b"); s.believes(stolen) {
+		bug.Errorf("it believed the key of a removed replica")
 	}
 }
 

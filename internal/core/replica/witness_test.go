@@ -66,7 +66,7 @@ func TestANewKeyGenerationUndoesAForgedProof(t *testing.T) {
 	s.restart(0)
 	stolen := s.Members[2].Anchor()
 	lie := wire.LogID{Term: 1, End: 1 << 50}
-	forged := stolen.ProofKeys.Prove(forkedCluster, &wire.LogSummary{Last: lie, Commit: lie})
+	forged := stolen.ProofKeys.Prove(forkedCluster, &wire.LogSummary{Last: lie, Commit: lie}, wire.Digest128{})
 
 	s.show(forged)
 	if s.restart(0) {

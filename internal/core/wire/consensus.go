@@ -133,6 +133,8 @@ type VoteRequest struct {
 	Founders []NodeID // In a cluster's first election, the voters that the candidate was founded with, in order.
 	// Restarted are the runs that the candidate is asking, its own included, which are not Proven.
 	Restarted Runs
+	// Committed is as in PeerStatus.
+	Committed Tip
 }
 
 // VoteResponse answers a VoteRequest. A grant from a Lost replica is an abstention.
@@ -154,6 +156,8 @@ type VoteResponse struct {
 	Time int64 // The voter's wall clock, in milliseconds since 1970, unless this is a pre-vote.
 	// Committed is as in PeerStatus.
 	Committed Tip
+	// Witnessed is a frame that is committed by a witness's word alone. The answer is void for a candidate that has another there.
+	Witnessed Tip
 }
 
 // Backer is a run that was not Proven, and may count in a term because it helped to elect the leader.
@@ -301,6 +305,7 @@ func (r *VoteRequest) Fields(c *Codec) {
 	c.Bool(&r.Again)
 	Each(c, &r.Founders, Uint)
 	r.Restarted.Fields(c)
+	r.Committed.Fields(c)
 }
 
 func (b *VoteResponse) Fields(c *Codec) {
@@ -316,6 +321,7 @@ func (b *VoteResponse) Fields(c *Codec) {
 	b.Last.Fields(c)
 	Int(c, &b.Time)
 	b.Committed.Fields(c)
+	b.Witnessed.Fields(c)
 }
 
 func (b *Backer) Fields(c *Codec) {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"math"
 	"reflect"
 	"testing"
@@ -55,40 +56,104 @@ func TestAnOutlineLacksALaterTermBeforeItsReigns(t *testing.T) {
 	}
 }
 
+func keysAfter(removals uint32) (history []ProofKeys) {
+	var keys ProofKeys
+	for removed := range removals + 1 {
+		keys = keys.Replaced(ProofKey{1}, removed)
+		history = append(history, keys)
+	}
+	return history
+}
+
 func BenchmarkProve(b *testing.B) {
 	end := LogID{Term: 30, End: 9 * BlockBytes}
 	log := LogSummary{Last: end, Commit: end, TermStarts: History{{Term: 1}, {Term: 30, Start: 8 * BlockBytes}}}
-	for b.Loop() {
-		ProofKey{1}.Prove(1, &log)
+	for _, removals := range []uint32{0, 16, MaxFormerKeys} {
+		keys := keysAfter(removals)[removals]
+		b.Run(fmt.Sprint(removals, " removals"), func(b *testing.B) {
+			for b.Loop() {
+				keys.Prove(1, &log, Digest128{1})
+			}
+		})
 	}
 }
 
 func TestAMachineWithAFormerKeyVerifiesLaterProofsAndCannotMakeThem(t *testing.T) {
-	checkFormerKeys(t, LogID{Term: math.MaxUint64, End: math.MaxUint64}, 8)
-	checkFormerKeys(t, LogID{Term: 1 << 34, End: 1 << 49}, formerProofKeys)
-}
-
-func checkFormerKeys(t *testing.T, commit LogID, fitting int) {
-	log := &LogSummary{Last: commit, Commit: commit}
+	tip := Tip{LogID{Term: math.MaxUint64, End: math.MaxUint64}, Digest128{1, 15: 2}}
+	log := &LogSummary{Last: tip.LogID, Commit: tip.LogID}
 	for range 16 {
-		log.TermStarts = append(log.TermStarts, TermStart{Term: commit.Term, Start: commit.End - 1})
+		log.TermStarts = append(log.TermStarts, TermStart{Term: tip.Term, Start: tip.End - 1})
 	}
-	history := []ProofKeys{ProofKeys{}.Replaced(ProofKey{1}, 0)}
-	for removals := range uint32(formerProofKeys) {
-		history = append(history, history[removals].Replaced(ProofKey{1}, removals+1))
-	}
+	history := keysAfter(uint32(FirstRelay))
 	var latest ProofKeys
-	if err := Unmarshal(Marshal(nil, &history[formerProofKeys]), &latest); err != nil || latest != history[formerProofKeys] {
+	if err := Unmarshal(Marshal(nil, &history[FirstRelay]), &latest); err != nil || latest != history[FirstRelay] {
 		t.Fatalf("the keys do not survive their encoding: %v", err)
 	}
-	proof := latest.Prove(1, log)
-	if len(proof) > MaxCommitProofBytes || len(proof.LogSummary().TermStarts) != 16 || !latest.Current.Verifies(1, proof) {
+	proof := latest.Prove(1, log, tip.Digest)
+	if len(proof) > MaxCommitProofBytes || len(proof.LogSummary().TermStarts) != 16 || proof.Tip() != tip {
 		t.Errorf("the proof has %d bytes, and claims %v", len(proof), proof.LogSummary())
 	}
-	for serial, old := range history[:formerProofKeys] {
-		fits := serial >= formerProofKeys-fitting
-		if fits && !old.Current.Verifies(1, proof) || latest.Current.Verifies(1, old.Prove(1, log)) || old.Supersedes(latest) {
-			t.Errorf("key %d cannot verify the latest proof, or still counts", serial)
+	for removals, old := range history {
+		stillCounts := latest.Current.Verifies(1, old.Prove(1, log, tip.Digest))
+		if !old.Current.Verifies(1, proof) || old.Current.Verifies(2, proof) || removals < MaxFormerKeys && stillCounts || old.Supersedes(latest) {
+			t.Errorf("key %d misjudges the latest proof, or still counts", removals)
 		}
+	}
+	for at := range len(proof) - proofMACBytes - MaxFormerKeys*proofTagBytes {
+		changed := []byte(proof)
+		if changed[at] ^= 1; history[0].Current.Verifies(1, CommitProof(changed)) {
+			t.Errorf("a former key believes a claim that is changed at byte %d", at)
+		}
+	}
+}
+
+func TestAProofThatWasSavedWithoutADigestStillCounts(t *testing.T) {
+	key := ProofKey{1}
+	statement := []byte{0: 5, 9: 0x30, 16: 1, 0, 5, 0}
+	proof, commit := CommitProof(append(statement, key.mac(7, statement)...)), LogID{Term: 5, End: 0x3000}
+	want := LogSummary{Last: commit, Commit: commit, TermStarts: History{{Term: 5}}}
+	if !key.Verifies(7, proof) || proof.Tip() != (Tip{LogID: commit}) || !reflect.DeepEqual(proof.LogSummary(), want) {
+		t.Errorf("it was refused, or says %+v", proof.LogSummary())
+	}
+	one, other := ProofKeys{Current: key}.Prove(7, &want, Digest128{1}), ProofKeys{Current: key}.Prove(7, &want, Digest128{2})
+	if one.Contradicts(proof) || one.Contradicts(one) || !one.Contradicts(other) {
+		t.Error("proofs of one mark should contradict each other just when their digests do")
+	}
+}
+
+func TestAProofThatWasSavedWithAChainOfMACsCountsUnderEachKey(t *testing.T) {
+	proof := []byte{0: 5, 9: 0x30, 16: 1, 0, 5, 0}
+	for serial := range byte(chainedKeys + 1) {
+		proof = append(proof, ProofKey{1, serial}.mac(7, proof)...)
+	}
+	for serial := range byte(chainedKeys + 2) {
+		if got := (ProofKey{1, serial}).Verifies(7, CommitProof(proof)); got != (serial <= chainedKeys) {
+			t.Errorf("key %d verifies it: %v", serial, got)
+		}
+	}
+}
+
+type anchoredKeys struct{ ProofKeys }
+
+func (k *anchoredKeys) Fields(c *Codec) {
+	k.HistoryFields(c)
+	k.OldestFields(c)
+}
+
+// 122d1224 wrote the serial number, the removals, and then its latest 16 keys, each with its length.
+func TestKeysThatWereAnchoredAfterSomeWereForgottenGoOn(t *testing.T) {
+	saved := []byte{30, 30}
+	for age := range byte(chainedKeys) {
+		key := ProofKey{1, age}
+		saved = append(append(saved, byte(len(key))), key[:]...)
+	}
+	var old, later anchoredKeys
+	if err := Unmarshal(saved, &old); err != nil || old.Former.count() != chainedKeys || old.Former.at(15) != (ProofKey{1, 15}) {
+		t.Fatalf("%d keys were read: %v", old.Former.count(), err)
+	}
+	old.Current = ProofKey{2}
+	next := anchoredKeys{old.Replaced(ProofKey{3}, 31)}
+	if err := Unmarshal(Marshal(nil, &next), &later); err != nil || later.Former != next.Former || !next.Supersedes(old.ProofKeys) {
+		t.Errorf("%d keys of %d are read back: %v", later.Former.count(), next.Former.count(), err)
 	}
 }

@@ -54,6 +54,7 @@ func (r *record) Fields(c *wire.Codec) {
 	if !c.Decoding() || len(c.Rest()) > 0 { // A record of 59dc9c7f ends before this.
 		c.Bool(&r.hasSignedCopy)
 	}
+	r.anchor.ProofKeys.OldestFields(c)
 }
 
 func (r *record) encode() []byte {

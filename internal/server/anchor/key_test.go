@@ -19,3 +19,18 @@ func TestTheArchiveIsNotGivenTheProofKey(t *testing.T) {
 		t.Error("the archive's copy has the key")
 	}
 }
+
+func TestAnAnchorWithTheMostKeysFitsItsBlock(t *testing.T) {
+	const mostOtherBytes = 512
+	var saved record
+	for removals := range uint32(wire.FirstRelay) {
+		saved.anchor.ProofKeys = saved.anchor.ProofKeys.Replaced(wire.ProofKey{1}, removals)
+	}
+	saved.serial = 1
+	if size := len(saved.encode()); size > wire.BlockBytes-mostOtherBytes {
+		t.Errorf("it has %d bytes", size)
+	}
+	if read, whole := decode(saved.encode(), saved.owner); !whole || read != saved {
+		t.Errorf("the file gives back %+v", read)
+	}
+}

@@ -8,7 +8,7 @@
 the learner had caught up. Its window was 8 KiB, and it needed six seconds.
 
 **Cause.** A member counted as caught up if it was proven, in touch, had lately synced some frame, and was within the leader's cache. That cache holds up to 12 windows on a real replica, and 136 in this plan.
-The same test guarded a removal, so removing one of three voters beside a slow third stopped the log in the same way.
+The same test guarded a removal, so removing one of three voters beside a slow third stopped the log too, until an election undid the change.
 
 **Wrong guess.** The report put it four segments behind, and likened it to [the tiny windows of H7](../overload/H7-catching-up-by-repairs.md). The trace shows 13. In H7 a fault makes the laggard needed. Here the leader chose that.
 
@@ -21,7 +21,7 @@ The same test guarded a removal, so removing one of three voters beside a slow t
 
 Only the last was built (`pace` in `raft/progress.go`, and `isLevel`).
 
-**Tests.** The scenario `removal-beside-a-laggard` breaks promise 5 without it, and catches the planted bug `laggard-makes-a-majority`. `TestALearnerThatIsFarBehindGetsNoVoteThatWouldStopTheLog` replays the shrunken seed.
+**Tests.** The scenario `removal-beside-a-laggard` stalls until an election without it, and catches the planted bug `laggard-makes-a-majority`. `TestALearnerThatIsFarBehindGetsNoVoteThatWouldStopTheLog` replays the shrunken seed.
 The seed's whole plan passes too.
 
 **Cost.** Two comparisons for each acknowledgement. A change that needs a member which stays over a second behind waits until the load falls.

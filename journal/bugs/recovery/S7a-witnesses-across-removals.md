@@ -1,6 +1,8 @@
 # S7a: witnesses went unheard across removals
 
-2027-01-09. **Narrowed, and open.** Both cases came with [the fix of S7](S7-a-removed-anchor.md), and were found by an independent test of it.
+**Current.** No key is forgotten any more, so a machine hears a witness however old its image is, and keys are replaced at the first 200 removals.
+
+2027-01-09. Both cases came with [the fix of S7](S7-a-removed-anchor.md), and were found by an independent test of it.
 
 ## An old key and a new proof
 
@@ -37,3 +39,21 @@ A thief gains no more than against a replica that missed the new key. To believe
 **A wrong guess.** The second test first asked for an election. It makes its laggard by a rollback, and that pair elects nobody even without a forgery. It now reads the saved evidence.
 
 **A later attempt, undone.** Proofs carried the frame's digest, and a tag for every former key. Its own tests passed, but `TestTheScarceResourceSetsTheRate` then failed with an extra election, which was not traced. No independent test had tried it either. It is in the history, as "Put the frame's digest and every former key in a proof", with its own account. It stopped replacing keys after 200 removals, and still missed a shorter rival.
+
+## Every key is kept
+
+2027-01-10. The attempt that was undone is back. The election that stopped it [was an older fault](../overload/a-full-thread-passed-for-distance.md), which every seed of that test had. The change had only moved its timing.
+
+**Fix** (`wire/proof.go`). A former key adds a tag of 8 bytes, which takes one block of SHA-256, and a verifier computes only its own. The blocks of an anchor and of a relay's manifest have room for 200.
+After that the current key stays, which is the second option above with a far later limit.
+
+**What had to change.** The attempt could not read the anchors and saved proofs of 122d1224, which has since been released. An anchor now keeps that layout for its latest 16 keys, and has the rest at its end.
+The serial number stays, since a cluster that had already forgotten keys cannot be ordered by how many it has. A saved proof with a chain of MACs still verifies under each of its keys.
+Keys that 122d1224 forgot are gone, so images that were over 16 removals old at the upgrade must still be discarded.
+
+**Tests.** `TestAMachineRolledBackAcrossManyRemovalsHearsAWitness` now goes across 17, 200 and 1,001 removals. With 17 it was the marked test of this bug. The case on real processes was not run again.
+
+**Cost.** A proof has 8 bytes for each removal, so at most 2 KiB, and anchors and peer statuses have 16. A blind forgery succeeds once in 2^56 tries or less often.
+If a manifest has no room for a long proof, it keeps the evidence as a replica's word, without the digest.
+
+**What is open (S7b).** From the 201st removal on, the operator must raise `proof_key_generation`. That is an outage which needs a thief, in place of a loss. `TestAnAnchorForgesNoProofHoweverManyWereRemovedBeforeIt` is expected to fail.

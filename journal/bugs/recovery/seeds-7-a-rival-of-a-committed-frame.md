@@ -1,5 +1,7 @@
 # seeds-7: a reverted leader's second frame passes for the committed one
 
+**Current.** Evidence of a commit carries the frame's digest, also when a witness brings it, so a rival no longer passes for that frame.
+
 2027-01-09. Found by the simulator: `--mistakes` 920003532 and 910000191, at 0290201e. **Fixed.**
 
 **How it showed.** Each time a leader committed a frame with one follower, was reverted with its memory, and sealed a rival under the same mark.
@@ -35,3 +37,17 @@ and is the only test of the saved digest. Both seeds pass at 0290201e with this 
 A digest in each proof [was tried, and undone](S7a-witnesses-across-removals.md).
 
 `TestARivalIsNotElectedOverAFrameThatOnlyAWitnessKnowsToBeCommitted` shows what is still open, and is expected to fail.
+
+## When only a witness knows
+
+2027-01-10. The digest in each proof [is back](S7a-witnesses-across-removals.md#every-key-is-kept), and that test is no longer marked. It is now `TestAWitnessKeepsARivalOutWhileTheHolderIsCutOff`.
+
+**Fix** (`wire/proof.go`, `raft/rival.go`). A log with another frame under the proved mark counts as lacking it: it does not stand, lead or acknowledge, and a voter that has heard the witness voids its answer to it.
+After 1.2 s without a leader, a replica that has the very frame commits it. The rivals' holders then drop theirs on that replica's word. A witness that comes too late is told of the fork, and the alarm is raised.
+A reverted leader also gives up when it is shown a commit of its own term that it lacks. Requests for votes and a leader's proofs carry the digest too, since they were evidence without one.
+
+**An option not taken.** To drop the rival on the witness's word is simpler. But a thief of the key could then make followers drop acknowledged frames, and leaders condemn their disks. Today it can only stop the log.
+
+**Cost.** 17 bytes in each proof, and about 25 in a request for a vote.
+
+**What is left.** If nobody knows either frame to be committed, it is still [L22](L22-reverted-with-its-memory.md). So it is if only a follower has heard the witness, and the rival ends before the proved frame: that follower cannot tell the two apart.

@@ -118,8 +118,21 @@ func FuzzSegment(f *testing.F) {
 
 func TestTheLargestManifestWithATestimonyFitsItsBlock(t *testing.T) {
 	m := largestManifest()
-	m.Evidence, m.Testimony = wire.LogSummary{}, wire.CommitProof(make([]byte, wire.MaxCommitProofBytes))
+	m.Evidence, m.Testimony = wire.LogSummary{}, wire.CommitProof(make([]byte, 512))
 	if got, err := parseManifest(blockOf(m)); err != nil || !reflect.DeepEqual(got, m) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAManifestWithNoRoomForALongTestimonyKeepsItsEvidence(t *testing.T) {
+	var keys wire.ProofKeys
+	for removals := range uint32(wire.MaxFormerKeys + 1) {
+		keys = keys.Replaced(wire.ProofKey{1}, removals)
+	}
+	m, want := largestManifest(), largestManifest()
+	m.Evidence, m.Testimony = wire.LogSummary{}, keys.Prove(1, &want.Evidence, wire.Digest128{1})
+	want.Evidence = m.Testimony.LogSummary()
+	if got, err := parseManifest(blockOf(m)); err != nil || !reflect.DeepEqual(got, want) || got.Evidence.Commit.End == 0 {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

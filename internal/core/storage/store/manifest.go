@@ -163,6 +163,12 @@ func (m *Manifest) fieldsOfVersion5(c *wire.Codec) {
 
 func (m *Manifest) block() []byte {
 	block := wire.Marshal(make([]byte, manifestHeaderBytes, wire.BlockBytes), m)
+	if len(block) > wire.BlockBytes && m.Testimony != "" {
+		// A proof with very many tags, beside very many gaps. The evidence is then kept as if a replica had given it.
+		shorter := *m
+		shorter.Evidence, shorter.Testimony = m.Testimony.LogSummary(), ""
+		return shorter.block()
+	}
 	assert.That(len(block) <= wire.BlockBytes, "the manifest fits in a block")
 	copy(block, manifestMagic)
 	binary.LittleEndian.PutUint32(block[12:], Version)

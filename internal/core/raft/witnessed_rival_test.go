@@ -4,13 +4,10 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"tideline/internal/check/knownbug"
 )
 
 // A relay alone knows that a frame is committed. 2 has that frame, and is cut off. 1 sealed it, and is reverted with its memory.
-func TestARivalIsNotElectedOverAFrameThatOnlyAWitnessKnowsToBeCommitted(t *testing.T) {
-	bug := knownbug.Expect(t, "seeds-7")
+func TestAWitnessKeepsARivalOutWhileTheHolderIsCutOff(t *testing.T) {
 	isReplaced := func(sealsRival bool) bool {
 		c := &cluster{t: t}
 		revert := c.snapshot("cluster 3; elect 1; wait 100ms", "1")
@@ -33,6 +30,6 @@ func TestARivalIsNotElectedOverAFrameThatOnlyAWitnessKnowsToBeCommitted(t *testi
 		t.Fatal("the witness is not heeded even without a rival")
 	}
 	if isReplaced(true) {
-		bug.Errorf("both voters had heard the witness, and committed another frame in the place of the one that it proved")
+		t.Errorf("both voters had heard the witness, and committed another frame in the place of the one that it proved")
 	}
 }
