@@ -135,14 +135,14 @@ func (l *leader) change(next wire.Membership, why string) error {
 	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.inherited) < majority(len(seats)) {
 		return ErrChangeLater
 	}
-	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.isLevel) < majority(len(seats)) {
-		return ErrChangeLater
-	}
 	if raisesTolerance(l.log.seats, seats) && !l.allKnowOf(next) {
 		return ErrChangeLater
 	}
 	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.writes) < majority(len(seats)) {
 		return l.awaitWriters(seats)
+	}
+	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.isLevel) < majority(len(seats)) {
+		return ErrChangeLater
 	}
 	if !slices.Equal(seats, l.log.seats) && !l.answerRollCall(seats) {
 		return errRollCall
