@@ -1582,3 +1582,8 @@ The marked `TestNoSeedIsMadeBesideAClusterThatIsOnlyPaused` wanted the shortest 
 
 `TestAUserCanHaveAServiceAccountsName` asked that a user's name may hold `:` and `@`. [The fix](../bugs/security/outside-12-keys-and-subjects.md) gives the user a subject instead, and
 `TestAUserCanHaveAServiceAccountsSubject` logs in with both characters on real processes.
+
+## ACLs as they were created, and exact rights
+
+`TestKafkasToolsAdministerUsers` now finds all three ACLs that it created, where [two were not listed](../decisions/security/acls-as-created.md).
+Tests that gave a prefix such as `shared` now write it `shared*`, which [gives the same](../decisions/security/exact-rights.md). `a*` is now a right, so the malformed one is `a*b`.

@@ -68,7 +68,7 @@ func TestKafkasToolsAdministerUsers(t *testing.T) {
 	c.expect("her native append", errorOf(c.as("carol", "").Append(c.ctx, record("orders", "v"))), nil)
 
 	ofOrders := hers().AllowHosts().Topics("orders").Operations(kadm.OpAny).ResourcePatternType(kadm.ACLPatternMatch)
-	if found := localtest.Get(admin.DescribeACLs(c.ctx, ofOrders))(t)[0].Described; len(found) != 1 || found[0].Operation != kadm.OpWrite {
+	if found := localtest.Get(admin.DescribeACLs(c.ctx, ofOrders))(t)[0].Described; len(found) != 3 || found[0].Operation != kadm.OpWrite {
 		t.Errorf("the topic's ACLs are %+v", found)
 	}
 	c.expect("a deletion", localtest.Get(admin.DeleteACLs(c.ctx, ofOrders))(t)[0].Err, nil)

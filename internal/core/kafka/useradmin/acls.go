@@ -10,14 +10,14 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// ACLs are a view of the four rights:
+// A user's ACLs are kept as they were created, and each gives some of the four rights:
 //
 //	read    READ of a topic
 //	append  WRITE of a topic
 //	admin   CREATE, DELETE, ALTER and ALTER_CONFIGS of a topic, all together; for "*", ALTER of the cluster
 //	groups  READ of a group
 //
-// An operation that one of those implies, such as DESCRIBE, is accepted beside it.
+// ALL stands for each operation. One that a right implies, such as DESCRIBE, is accepted beside it, and gives nothing.
 
 const (
 	principalPrefix, anyHost, clusterName = "User:", "*", "kafka-cluster"
@@ -54,39 +54,10 @@ func (r resource) prefix() string {
 	return r.name
 }
 
-// grant is one prefix of one of a user's rights.
-type grant struct {
-	resource
-	operations []kmsg.ACLOperation
-	right      func(*wire.User) *[]string
-	prefix     string
-	fromAll    bool // An ACL for ALL gave it, and nothing else did.
-}
-
-func grantsOf(user *wire.User) (grants []grant) {
-	origins := originsOf(user)
-	list := func(kind kmsg.ACLResourceType, bit wire.RightSet, right func(*wire.User) *[]string, operations ...kmsg.ACLOperation) {
-		for _, prefix := range *right(user) {
-			g := grant{resourceOf(kind, prefix), operations, right, prefix, origins[resourceOf(kind, prefix)].singly&bit == 0}
-			if right(user) == &user.Admin && prefix == access.Everything {
-				g.resource, g.operations = resource{cluster, clusterName, literal}, []kmsg.ACLOperation{kmsg.ACLOperationAlter}
-				g.fromAll = origins[g.resource].singly == 0
-			}
-			grants = append(grants, g)
-		}
-	}
-	list(topic, wire.ReadRight, func(u *wire.User) *[]string { return &u.Read }, kmsg.ACLOperationRead)
-	list(topic, wire.AppendRight, func(u *wire.User) *[]string { return &u.Append }, kmsg.ACLOperationWrite)
-	list(topic, wire.AdminRight, func(u *wire.User) *[]string { return &u.Admin }, adminOperations()...)
-	list(group, wire.GroupsRight, func(u *wire.User) *[]string { return &u.Groups }, kmsg.ACLOperationRead)
-	return grants
-}
-
 type filter kmsg.DeleteACLsRequestFilter
 
-// matches takes ALL for the operations that an ACL for ALL has become.
-func (f *filter) matches(principal string, g grant, operation kmsg.ACLOperation) bool {
-	r := g.resource
+func (f *filter) matches(principal string, a acl) bool {
+	r := a.resource
 	admits := func(wanted *string, text string) bool { return wanted == nil || *wanted == text }
 	isNamed := admits(f.ResourceName, r.name)
 	switch f.ResourcePatternType {
@@ -98,7 +69,7 @@ func (f *filter) matches(principal string, g grant, operation kmsg.ACLOperation)
 	}
 	return isNamed && admits(f.Principal, principal) && admits(f.Host, anyHost) &&
 		(f.ResourceType == kmsg.ACLResourceTypeAny || f.ResourceType == r.kind) &&
-		(f.Operation == kmsg.ACLOperationAny || f.Operation == all && g.fromAll || f.Operation == operation) &&
+		(f.Operation == kmsg.ACLOperationAny || f.Operation == a.operation) &&
 		(f.PermissionType == kmsg.ACLPermissionTypeAny || f.PermissionType == allow)
 }
 
@@ -110,48 +81,45 @@ func describeACLs(request *kmsg.DescribeACLsRequest, response *kmsg.DescribeACLs
 	places := map[resource]int{}
 	for _, user := range users.All {
 		principal := principalPrefix + user.Name
-		for _, g := range grantsOf(user) {
-			for _, operation := range g.operations {
-				if !wanted.matches(principal, g, operation) {
-					continue
-				}
-				if _, isListed := places[g.resource]; !isListed {
-					places[g.resource] = len(response.Resources)
-					response.Resources = append(response.Resources,
-						kmsg.DescribeACLsResponseResource{ResourceType: g.kind, ResourceName: g.name, ResourcePatternType: g.pattern})
-				}
-				acls := &response.Resources[places[g.resource]].ACLs
-				*acls = append(*acls, kmsg.DescribeACLsResponseResourceACL{Principal: principal, Host: anyHost, Operation: operation, PermissionType: allow})
+		for _, a := range aclsOf(user).sorted() {
+			if !wanted.matches(principal, a) {
+				continue
 			}
+			if _, isListed := places[a.resource]; !isListed {
+				places[a.resource] = len(response.Resources)
+				response.Resources = append(response.Resources,
+					kmsg.DescribeACLsResponseResource{ResourceType: a.kind, ResourceName: a.name, ResourcePatternType: a.pattern})
+			}
+			listed := &response.Resources[places[a.resource]].ACLs
+			*listed = append(*listed,
+				kmsg.DescribeACLsResponseResourceACL{Principal: principal, Host: anyHost, Operation: a.operation, PermissionType: allow})
 		}
 	}
 }
 
-// deleteACLs takes a right away if any of its operations matches, and lists them all as deleted.
+// deleteACLs takes away the rights that no other ACL gives.
 func deleteACLs(request *kmsg.DeleteACLsRequest, response *kmsg.DeleteACLsResponse, draft *access.Draft) *Refusal {
 	if len(request.Filters) > maxFilters {
 		return invalid("a request deletes by at most %d filters", maxFilters)
 	}
 	for _, user := range draft.Users.All {
-		principal := principalPrefix + user.Name
-		for _, g := range grantsOf(user) {
-			at := slices.IndexFunc(request.Filters, func(f kmsg.DeleteACLsRequestFilter) bool {
-				return slices.ContainsFunc(g.operations, func(o kmsg.ACLOperation) bool { return (*filter)(&f).matches(principal, g, o) })
-			})
+		principal, acls := principalPrefix+user.Name, aclsOf(user)
+		before := acls.sorted()
+		for _, a := range before {
+			at := slices.IndexFunc(request.Filters, func(f kmsg.DeleteACLsRequestFilter) bool { return (*filter)(&f).matches(principal, a) })
 			if at < 0 {
 				continue
 			}
-			right := g.right(draft.Edit(user.Name))
-			*right = slices.DeleteFunc(*right, func(prefix string) bool { return prefix == g.prefix })
-			for _, operation := range g.operations {
-				response.Results[at].MatchingACLs = append(response.Results[at].MatchingACLs, kmsg.DeleteACLsResponseResultMatchingACL{
-					ResourceType: g.kind, ResourceName: g.name, ResourcePatternType: g.pattern,
-					Principal: principal, Host: anyHost, Operation: operation, PermissionType: allow,
-				})
-			}
+			delete(acls, a)
+			response.Results[at].MatchingACLs = append(response.Results[at].MatchingACLs, kmsg.DeleteACLsResponseResultMatchingACL{
+				ResourceType: a.kind, ResourceName: a.name, ResourcePatternType: a.pattern,
+				Principal: principal, Host: anyHost, Operation: a.operation, PermissionType: allow,
+			})
 		}
-		if edited := draft.Peek(user.Name); edited != user {
-			originsOf(user).record(edited)
+		if len(acls) < len(before) {
+			edited := draft.Edit(user.Name)
+			keepGrants(edited, acls.grants())
+			acls.saveIn(edited)
 		}
 	}
 	return nil

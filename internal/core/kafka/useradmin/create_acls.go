@@ -11,83 +11,62 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// acl allows one operation to one user, from any host.
-type acl struct {
-	user string
-	resource
-	operation kmsg.ACLOperation
-}
-
-func parseACL(c kmsg.CreateACLsRequestCreation) (acl, *Refusal) {
+func parseACL(c kmsg.CreateACLsRequestCreation) (user string, a acl, _ *Refusal) {
 	user, isUser := strings.CutPrefix(c.Principal, principalPrefix)
-	a := acl{user, resource{c.ResourceType, c.ResourceName, c.ResourcePatternType}, c.Operation}
+	a = acl{resource{c.ResourceType, c.ResourceName, c.ResourcePatternType}, c.Operation}
 	switch {
 	case c.PermissionType != allow:
-		return a, invalid("Tideline has no DENY: a user may do only what is allowed")
+		return user, a, invalid("Tideline has no DENY: a user may do only what is allowed")
 	case c.Host != anyHost:
-		return a, invalid("in Tideline a right holds from every host, so the host must be *")
+		return user, a, invalid("in Tideline a right holds from every host, so the host must be *")
 	case !isUser || wire.CheckUserName(user) != nil:
-		return a, invalid("a principal is User: and one user's name, of letters, digits, '.', '_' and '-', unlike %.80q", c.Principal)
+		return user, a, invalid("a principal is User: and one user's name, of letters, digits, '.', '_' and '-', unlike %.80q", c.Principal)
 	case a.resource != resourceOf(a.kind, a.prefix()), a.kind == cluster && a.resource != resource{cluster, clusterName, literal}:
-		return a, invalid("%.255q cannot be the name of a %v %v", a.name, a.pattern, a.kind)
+		return user, a, invalid("%.255q cannot be the name of a %v %v", a.name, a.pattern, a.kind)
 	}
-	return a, nil
+	return user, a, nil
 }
 
 func createACLs(request *kmsg.CreateACLsRequest, draft *access.Draft) *Refusal {
-	acls, asked := make([]acl, len(request.Creations)), map[acl]bool{}
-	for i, creation := range request.Creations {
-		a, refusal := parseACL(creation)
+	asked := map[string][]acl{}
+	for _, creation := range request.Creations {
+		user, a, refusal := parseACL(creation)
 		if refusal != nil {
 			return refusal
 		}
-		acls[i], asked[a] = a, true
+		asked[user] = append(asked[user], a)
 	}
-	known := map[string]origins{}
-	for _, a := range acls {
-		if known[a.user] == nil {
-			known[a.user] = originsOf(draft.Peek(a.user))
-		}
-		if refusal := a.give(draft.Edit(a.user), asked, known[a.user]); refusal != nil {
+	for _, name := range slices.Sorted(maps.Keys(asked)) {
+		if refusal := give(draft.Edit(name), asked[name]); refusal != nil {
 			return refusal
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(known)) {
-		known[name].record(draft.Edit(name))
-	}
-	for _, a := range acls {
-		if !a.holdsFor(access.RightsOf(draft.Peek(a.user))) {
-			return invalid("Tideline cannot allow %v of %v %.255q by itself. It allows READ, WRITE or ALL of a topic, or its CREATE, DELETE, "+
-				"ALTER and ALTER_CONFIGS together; READ of a group; ALTER of the cluster; and what those imply", a.operation, a.kind, a.name)
 		}
 	}
 	return nil
 }
 
-// give adds the rights that an ACL stands for, if any.
-func (a acl) give(user *wire.User, asked map[acl]bool, known origins) *Refusal {
-	prefix := a.prefix()
-	add := func(right *[]string, bit wire.RightSet, kind kmsg.ACLResourceType, needed ...kmsg.ACLOperation) (given bool) {
-		isMissing := func(o kmsg.ACLOperation) bool { return !asked[acl{a.user, a.resource, o}] }
-		given = a.kind == kind && (a.operation == all || !slices.ContainsFunc(needed, isMissing))
-		if given && !slices.Contains(*right, prefix) {
-			*right = append(*right, prefix)
-		}
-		if was := known[a.resource]; given && slices.Contains(needed, a.operation) {
-			known[a.resource] = origin{was.held | bit, was.singly | bit}
-		}
-		return given
+func give(user *wire.User, asked []acl) *Refusal {
+	acls, held := aclsOf(user), grantsOf(user)
+	for _, a := range asked {
+		acls[a] = true
 	}
-	add(&user.Read, wire.ReadRight, topic, kmsg.ACLOperationRead)
-	add(&user.Append, wire.AppendRight, topic, kmsg.ACLOperationWrite)
-	add(&user.Groups, wire.GroupsRight, group, kmsg.ACLOperationRead)
-	isClusterAdmin := slices.Contains(user.Admin, access.Everything)
-	if add(&user.Admin, wire.AdminRight, topic, adminOperations()...) && prefix == access.Everything && !isClusterAdmin {
+	for _, a := range asked {
+		for _, g := range acls.grantsBy(a) {
+			if list := listOf(user, g.right); !held[g] {
+				*list, held[g] = append(*list, g.prefix), true
+			}
+		}
+	}
+	acls.saveIn(user)
+	at := slices.IndexFunc(asked, func(a acl) bool { return !a.holdsFor(access.RightsOf(user)) })
+	if at < 0 {
+		return nil
+	}
+	a := asked[at]
+	if a.resource == resourceOf(topic, access.Everything) && (a.operation == all || slices.Contains(adminOperations(), a.operation)) {
 		return invalid("in Tideline whoever administers every topic administers the cluster and its users too. If you mean that, first allow ALTER of the cluster")
 	}
-	prefix = access.Everything
-	add(&user.Admin, wire.AdminRight, cluster, kmsg.ACLOperationAlter)
-	return nil
+	return invalid("Tideline cannot allow %v of %v %.255q by itself. It allows READ, WRITE or ALL of a topic, or its CREATE, DELETE, "+
+		"ALTER and ALTER_CONFIGS together; READ of a group; ALTER of the cluster; and what those imply", a.operation, a.kind, a.name)
 }
 
 // holdsFor reports whether a user with these rights may do what the ACL allows.
@@ -97,9 +76,9 @@ func (a acl) holdsFor(rights access.Rights) bool {
 	describes := is(kmsg.ACLOperationDescribe, kmsg.ACLOperationDescribeConfigs)
 	switch a.kind {
 	case topic:
-		return is(all) || has(rights.Read) && (describes || is(kmsg.ACLOperationRead)) ||
+		return has(rights.Read) && (describes || is(kmsg.ACLOperationRead)) ||
 			has(rights.Append) && (describes || is(kmsg.ACLOperationWrite, kmsg.ACLOperationCreate)) ||
-			has(rights.Admin) && (describes || is(adminOperations()...))
+			has(rights.Admin) && (describes || is(all) || is(adminOperations()...))
 	case group:
 		return has(rights.Groups) && is(all, kmsg.ACLOperationRead, kmsg.ACLOperationDescribe, kmsg.ACLOperationDelete)
 	case cluster: // DESCRIBE would let a user list the ACLs.

@@ -51,6 +51,8 @@ func TestRemovingAllLeavesAReadThatWasGivenByItself(t *testing.T) {
 		{topic, wire.User{}, "+write +all +all -all -all", wire.AppendRight},
 		{topic, wire.User{}, "+all +all -all", 0},
 		{topic, wire.User{}, "+all -read -all", 0},
+		{topic, wire.User{}, "+all +read -read", wire.ReadRight | wire.AppendRight | wire.AdminRight},
+		{topic, wire.User{}, "+all demote +read -read", wire.ReadRight | wire.AppendRight},
 		{topic, wire.User{}, "+all +read -read +all -all", 0},
 		{topic, wire.User{}, "+all +read -any", 0},
 		{topic, wire.User{}, "+all demote -all", 0},
