@@ -15,7 +15,8 @@ import (
 // User is who may log in, and what they may do. Only a user with the Admin right to "*" may see or change users.
 type User struct {
 	Name string `json:"name"`
-	// Each right is a list of prefixes. "*" is everything, and "=name" is one topic, stream or group. None implies another.
+	// Each right is a list. "orders" is that one topic, stream or group. What ends in '*' or one of . - _ / : # is all the names that
+	// begin so, unless it begins with '='. "*" is everything. No right implies another.
 	Read   []string `json:"read"`
 	Append []string `json:"append"`
 	Admin  []string `json:"admin"`
@@ -32,7 +33,7 @@ type User struct {
 }
 
 func userOf(u *wire.User) User {
-	list := func(names []string) []string { return append([]string{}, names...) }
+	list := access.Prefixes.Written
 	return User{
 		Name: u.Name, Subject: u.Subject, Read: list(u.Read), Append: list(u.Append), Admin: list(u.Admin), Groups: list(u.Groups),
 		AppendRate: u.AppendRate, ReadRate: u.ReadRate, HasPassword: u.Scram256.Iterations+u.Scram512.Iterations > 0,
@@ -40,7 +41,8 @@ func userOf(u *wire.User) User {
 }
 
 func (u *User) copyTo(stored *wire.User) error {
-	stored.Read, stored.Append, stored.Admin, stored.Groups = u.Read, u.Append, u.Admin, u.Groups
+	stored.Read, stored.Append = access.ParsePrefixes(u.Read), access.ParsePrefixes(u.Append)
+	stored.Admin, stored.Groups = access.ParsePrefixes(u.Admin), access.ParsePrefixes(u.Groups)
 	stored.Subject, stored.AppendRate, stored.ReadRate = u.Subject, u.AppendRate, u.ReadRate
 	if u.NewPassword != "" {
 		return password.Set(stored, u.NewPassword)

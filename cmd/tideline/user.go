@@ -24,8 +24,10 @@ func newUserCommand() *cobra.Command {
 		Long: `Add, change, remove or list the users of a running cluster, as an admin. They live in its log, so a change reaches
 every node, and ends the connections of a user who gets a new password or loses a right.
 
-A right covers the names that begin with one of its prefixes. '*' covers everything, and '=orders' that one topic, stream
-or group. A password is drawn at random and printed once, alone on standard output. The cluster keeps only its hashes.`,
+In a right, 'orders' is that one topic, stream or group. 'orders*' is all the names that begin so, and so is whatever ends
+in one of . - _ / : #, such as 'orders.'. '*' is everything.
+
+A password is drawn at random and printed once, alone on standard output. The cluster keeps only its hashes.`,
 		Example: "  tideline user add billing --append invoices. > billing.password\n  tideline user list",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
@@ -72,6 +74,7 @@ func addFirstUser(command *cobra.Command, flags *userFlags, path string, user cl
 		return cmp.Or(err, usageErrorf("%s has a user %q", path, user.Name))
 	}
 	account := security.Account{Rights: access.Rights{Read: user.Read, Append: user.Append, Admin: user.Admin, Groups: user.Groups}}
+	account.ExactNames = true
 	if err := account.SetPassword(user.NewPassword); err != nil {
 		return err
 	}

@@ -32,10 +32,10 @@ func ratesByFlag(user *client.User) map[string]*uint64 {
 func (f *userFlags) addTo(command *cobra.Command) {
 	flags := command.Flags()
 	for flag, help := range map[string]string{
-		"read":   "prefixes of the streams that the user may read",
-		"append": "prefixes of the streams that the user may append to",
-		"admin":  "prefixes of the topics that the user may administer; '*' is the cluster and its users too",
-		"groups": "prefixes of the cursors and Kafka consumer groups that the user may use",
+		"read":   "names or prefixes of the streams that the user may read",
+		"append": "names or prefixes of the streams that the user may append to",
+		"admin":  "names or prefixes of the topics that the user may administer; '*' is the cluster and its users too",
+		"groups": "names or prefixes of the cursors and Kafka consumer groups that the user may use",
 	} {
 		flags.StringSliceVar(rightsByFlag(&f.given)[flag], flag, nil, help)
 	}

@@ -39,7 +39,7 @@ func gateways(c *cluster) {
 		addrs = append(addrs, g[i].native())
 	}
 	c.start(g...)
-	secret := addUser(c, "clerk", "--append", "s1")
+	secret := addUser(c, "clerk", "--append", "s1*")
 	confined := func(user, secret string) *client.Client {
 		log, err := client.New(client.Config{Addrs: addrs, TLS: c.tls, User: user, Password: secret, TrustRelays: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			if !slices.Contains(addrs, addr) {

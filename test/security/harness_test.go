@@ -43,7 +43,7 @@ func startCluster(t *testing.T, changes ...func(*config.Config)) *cluster {
 	c.passwords = map[string]string{"admin": c.Admin().Password}
 	for _, name := range []string{"alice", "bob"} {
 		own := name[:1] + "."
-		c.passwords[name] = c.user("add", name, "--read", own, "--append", own+",shared", "--groups", own)
+		c.passwords[name] = c.user("add", name, "--read", own, "--append", own+",shared*", "--groups", own)
 	}
 	t.Cleanup(c.checkNoSecretIsLogged)
 	return c

@@ -60,7 +60,7 @@ func TestKafkasToolsAdministerUsers(t *testing.T) {
 	if quotas := localtest.Get(admin.DescribeClientQuotas(c.ctx, false, nil))(t); len(quotas) != 1 || quotas[0].Values[0].Value != 1e6 {
 		t.Errorf("the quotas are %+v", quotas)
 	}
-	is("true [c.] [=orders c.] [c.] [c.] 1000000")
+	is("true [c.] [orders c.] [c.] [c.] 1000000")
 
 	carol := c.franzAs("carol")
 	c.expect("her topic", c.produce(carol, "orders", "v"), nil)

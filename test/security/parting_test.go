@@ -202,7 +202,7 @@ func TestAnotherRightEndsNoConnection(t *testing.T) {
 	if result := native.result(); result.Code != wire.OK {
 		t.Fatalf("an append got %+v", result)
 	}
-	c.user("change", "alice", "--append", "a.,shared,new.")
+	c.user("change", "alice", "--append", "a.,shared*,new.")
 	c.eventually("the open connections have the right", func() bool {
 		socket.Write(native, saving("", 0, "new.1", "v"))
 		result, err := native.result(), kafka.produce("new.1")

@@ -41,11 +41,11 @@ func TestTheUserCommand(t *testing.T) {
 	chosen := filepath.Join(t.TempDir(), "password")
 	c.passwords["carol"] = "correct horse battery"
 	localtest.Must(t, os.WriteFile(chosen, []byte(c.passwords["carol"]+"\n"), 0o600))
-	c.user("add", "carol", "--append", "=shared", "--append-rate", "2MB", "--new-password-file", chosen)
+	c.user("add", "carol", "--append", "shared", "--append-rate", "2MB", "--new-password-file", chosen)
 	var got client.User
 	localtest.Must(t, json.Unmarshal([]byte(c.user("list", "carol", "--json")), &got))
 	none := []string{}
-	if want := (client.User{Name: "carol", Read: none, Append: []string{"=shared"}, Admin: none, Groups: none, AppendRate: 2e6, HasPassword: true}); !reflect.DeepEqual(got, want) {
+	if want := (client.User{Name: "carol", Read: none, Append: []string{"shared"}, Admin: none, Groups: none, AppendRate: 2e6, HasPassword: true}); !reflect.DeepEqual(got, want) {
 		t.Errorf("she is %+v", got)
 	}
 	c.expect("her append", errorOf(c.as("carol", "").Append(c.ctx, record("shared", "v"))), nil)
@@ -58,7 +58,7 @@ func TestTheUserCommand(t *testing.T) {
 	c.refusesUser("admin", "exists", "add", "carol")
 	c.refusesUser("admin", "no user", "remove", "caroline")
 	c.refusesUser("admin", "no user", "change", "caroline", "--new-password")
-	c.refusesUser("admin", "not a prefix", "change", "carol", "--read", "a*")
+	c.refusesUser("admin", "not a prefix", "change", "carol", "--read", "a*b")
 	c.refusesUser("admin", "at least 1024", "change", "carol", "--read-rate", "10")
 	c.refusesUser("admin", "a user's name", "add", "a@b")
 	c.refusesUser("admin", "add another first", "remove", "admin")

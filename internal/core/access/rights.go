@@ -20,7 +20,7 @@ const Everything = "*"
 // Exactly, before a name, covers only that stream or group, with the partitions of such a topic or the shards of such a cursor.
 const Exactly = "="
 
-// Prefixes are the names that one right covers.
+// Prefixes are the names that one right covers, as the log keeps them. See ParsePrefixes.
 type Prefixes []string
 
 // Cover reports whether the right extends to a stream or a topic.
@@ -106,7 +106,7 @@ func (r *Rights) Check() error {
 	}
 	for _, prefix := range all {
 		if wire.CheckName(strings.TrimPrefix(prefix, Exactly)) != nil || prefix != Everything && strings.Contains(prefix, Everything) {
-			return fmt.Errorf(`%.300q is not a prefix: write how the names begin, as in "orders.", or "=orders" for one name, `+
+			return fmt.Errorf(`%.300q is not a prefix or a name: write "orders" for one name, "orders." or "orders*" for all that begin so, `+
 				`or "*" alone for everything`, prefix)
 		}
 	}

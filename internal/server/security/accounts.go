@@ -22,8 +22,11 @@ import (
 // Account is one user as the file describes them.
 type Account struct {
 	access.Rights
-	Scram256 Verifier `toml:"scram_sha_256"`
-	Scram512 Verifier `toml:"scram_sha_512"`
+	// ExactNames says that the rights are written as on the command line. Files from before that form lack it, and in them every
+	// name without '=' is a prefix.
+	ExactNames bool     `toml:"exact_names,omitempty"`
+	Scram256   Verifier `toml:"scram_sha_256"`
+	Scram512   Verifier `toml:"scram_sha_512"`
 }
 
 // Accounts is the file of a cluster's first users, by name.
@@ -47,6 +50,11 @@ func (a *Account) SetPassword(text string) error {
 func (a Accounts) Users() (users []*wire.User) {
 	for _, name := range slices.Sorted(maps.Keys(a)) {
 		account := a[name]
+		if account.ExactNames {
+			for _, right := range []*access.Prefixes{&account.Read, &account.Append, &account.Admin, &account.Groups} {
+				*right = access.ParsePrefixes(*right)
+			}
+		}
 		users = append(users, &wire.User{
 			Name: name, Read: account.Read, Append: account.Append, Admin: account.Admin, Groups: account.Groups,
 			Scram256: wire.Verifier(account.Scram256), Scram512: wire.Verifier(account.Scram512),

@@ -41,6 +41,17 @@ func TestMistakesInTheFileOfUsersAreRefused(t *testing.T) {
 	}
 }
 
+func TestAnOlderFileOfUsersKeepsItsMeaning(t *testing.T) {
+	older, _ := someAccounts(t)
+	older = strings.Replace(older, "'a.'", "'orders'", 1)
+	for text, want := range map[string]bool{older: true, older + "exact_names = true": false} {
+		accounts, err := parseAccounts([]byte(text))
+		if err != nil || access.Prefixes(accounts.Users()[0].Read).Cover("orders-eu") != want {
+			t.Errorf("%s gave %+v, %v", text, accounts, err)
+		}
+	}
+}
+
 func FuzzAccounts(f *testing.F) {
 	text, _ := someAccounts(f)
 	f.Add([]byte(text))

@@ -21,7 +21,7 @@ func Establish(dir string) error {
 	if err := NewAuthority(dir); err != nil {
 		return err
 	}
-	admin := Account{Rights: access.All()}
+	admin := Account{Rights: access.All(), ExactNames: true}
 	password, err := admin.NewPassword()
 	if err != nil {
 		return err

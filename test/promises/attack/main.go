@@ -99,7 +99,7 @@ func main() {
 	cluster := must(local.Open(local.Options{Dir: dir, Binary: *binary, Secure: true, Relays: *relays}))
 	defer cluster.Close()
 	addUser := func(name string) socket.Credentials {
-		own := name[:1]
+		own := name[:1] + "*"
 		add := exec.Command(*binary, "user", "add", "--file", filepath.Join(dir, security.UsersFile),
 			name, "--read", own, "--append", own, "--groups", own)
 		return socket.Credentials{TLS: cluster.Admin().TLS, User: name, Password: strings.TrimSpace(string(must(add.Output())))}
