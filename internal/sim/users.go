@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"tideline/internal/core/access"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
@@ -25,7 +26,9 @@ func checkUsers(w *world, n *node, before *wire.Status, effects *replica.Effects
 
 // expectLatestUsers is for when the faults have ended.
 func expectLatestUsers(w *world, nodes place.Set) {
-	isBehind := func(n *node) bool { return n.users.Version != w.ledger.Users.AsOf(w.now()).LogID || !n.users.IsCurrent }
+	isBehind := func(n *node) bool {
+		return n.users.Version != w.ledger.Users.AsOf(w.now()).LogID || n.users.Currency != access.Fresh
+	}
 	behind := func() place.Set { return w.those(nodes&^w.ledger.Removed(), isBehind) }
 	if w.plan.Admins && !w.plan.ByOutcome && !w.runUntil(w.now()+patience, func() bool { return behind() == 0 || w.ledger.Forked() }) {
 		failure.Raise(failure.UsersHold, "{%v} do not have the latest users", behind())

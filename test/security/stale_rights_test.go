@@ -1,9 +1,11 @@
 package security
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/core/wire"
@@ -46,5 +48,37 @@ func TestANodeThatHasNotHeardWhoTheUsersAreDeniesNothing(t *testing.T) {
 		if response, err := door.Request(c.ctx, request); err == nil {
 			t.Errorf("%s got %+v", kmsg.NameForKey(request.Key()), response)
 		}
+	}
+}
+
+func TestANodeThatHasLostItsPeersCallsNoLoginWrongAndDeniesNothing(t *testing.T) {
+	c := startCluster(t)
+	lonely, browser := c.Node(1), c.browser(c.Admin().TLS)
+	statusFor := func(user, line string) int {
+		response := localtest.Get(c.call(browser, user, c.passwords[user], line))(t)
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	c.eventually("a stranger is called one", func() bool { return statusFor("newcomer", "GET /v1/status") == http.StatusUnauthorized })
+	c.Node(2).Kill()
+	c.Node(3).Kill()
+	c.eventually("a stranger is put off", func() bool { return statusFor("newcomer", "GET /v1/status") == http.StatusServiceUnavailable })
+
+	for _, line := range []string{"GET /v1/read?stream=new&timeout=1s", "GET /debug/pprof/heap"} {
+		if status := statusFor("alice", line); status != http.StatusServiceUnavailable {
+			t.Errorf("%s got %d", line, status)
+		}
+	}
+	if status := statusFor("alice", "GET /v1/status"); status != http.StatusOK {
+		t.Errorf("a known user got %d", status)
+	}
+	for _, request := range []wire.Message{saving("", 0, "new", "v"), &wire.CatalogRequest{ID: 1, Topics: []string{"new"}}} {
+		alice := socket.Credentials{TLS: c.Admin().TLS, User: "alice", Password: c.passwords["alice"]}
+		if result := c.dial(lonely.Config.Addr, alice, hello(), request).result(); result.Code != wire.Unavailable {
+			t.Errorf("%T got %v: %s", request, result.Code, result.Detail)
+		}
+	}
+	if err := c.franz(c.Admin().TLS, mechanisms("newcomer", "secret")[0]).Ping(c.ctx); err == nil || errors.Is(err, kerr.SaslAuthenticationFailed) {
+		t.Errorf("a login by Kafka got %v", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -179,6 +180,30 @@ func TestNodesThatAreCutOffStopServingReads(t *testing.T) {
 	isCut = false
 	expect(5*time.Second, true)
 	expect(6*time.Minute, true)
+}
+
+func TestUsersAreFreshOnlyAtNodesThatHearFromALeader(t *testing.T) {
+	t.Parallel()
+	c := newStaffed(t, 1)
+	check(t, c.Wait(5*time.Second))
+	expect := func(want access.Currency) {
+		for at, m := range c.Members {
+			if m.Users.Currency != want {
+				t.Fatalf("at %v, node %d has users of currency %v, not %v", c.Now(), at, m.Users.Currency, want)
+			}
+		}
+	}
+	for range 1000 {
+		check(t, c.Wait(10*time.Millisecond))
+		expect(access.Fresh)
+	}
+	isCut := true
+	c.loses = func(envelope *wire.Envelope) bool { return isCut && !envelope.From.IsRelay() && !envelope.To.IsRelay() }
+	check(t, c.Wait(3*time.Second))
+	expect(access.Aging)
+	isCut = false
+	check(t, c.Wait(5*time.Second))
+	expect(access.Fresh)
 }
 
 func TestARemovalAmongManyUsersSoonReachesAnEdge(t *testing.T) {

@@ -33,9 +33,10 @@ type userFeed struct {
 	roll    access.Roll
 	earlier []wire.Users // Oldest first.
 
-	leaseEnd   time.Duration // Zero until the node has heard in this run.
-	wasCurrent bool          // As the driver was last told.
-	isNew      bool          // The driver has yet to be told of the latest.
+	leaseEnd time.Duration   // Zero until the node has heard in this run.
+	told     access.Currency // As the driver was last told.
+	toldAt   time.Duration
+	isNew    bool // The driver has yet to be told of the latest.
 
 	source      wire.NodeID
 	askAt       time.Duration
@@ -57,6 +58,19 @@ func newUserFeed(p *parts) userFeed {
 func (f *userFeed) isSecure() bool { return f.config.FirstUsers != nil }
 
 func (f *userFeed) isCurrent() bool { return f.now < f.leaseEnd }
+
+// freshFor allows a pause for each node between an edge and the leader to ask the next, and one to spare.
+func (f *userFeed) freshFor() time.Duration { return 5 * f.pause() }
+
+func (f *userFeed) currency() access.Currency {
+	switch age := f.now + usersLease - f.leaseEnd; {
+	case !f.isCurrent():
+		return access.Unknown
+	case age > f.freshFor() || f.node.Source() == 0:
+		return access.Aging
+	}
+	return access.Fresh
+}
 
 func (f *userFeed) pause() time.Duration { return 10 * f.config.Timing.Heartbeat }
 
@@ -199,18 +213,20 @@ func (f *userFeed) tellSubscribers() {
 
 // news is for Effects.
 func (f *userFeed) news() *KnownUsers {
-	if !f.isNew && f.wasCurrent == f.isCurrent() {
+	currency := f.currency()
+	if !f.isNew && f.told == currency && (currency != access.Fresh || f.now-f.toldAt < f.pause()) {
 		return nil
 	}
-	f.isNew, f.wasCurrent = false, f.isCurrent()
-	return &KnownUsers{Users: f.latest, IsCurrent: f.wasCurrent}
+	f.isNew, f.told, f.toldAt = false, currency, f.now
+	return &KnownUsers{Users: f.latest, Currency: currency, FreshFor: f.freshFor()}
 }
 
 // KnownUsers is the users that a node should go by.
 type KnownUsers struct {
 	// Users has a zero Version if the log has none, as far as the node knows. Config.FirstUsers then stand in.
 	wire.Users
-	// IsCurrent is false until the node has heard from the cluster in this run, and once it has long been cut off. A login that
-	// fails may then be a good one, and one that succeeds a bad one. When it turns false, the driver must end its users' reads.
-	IsCurrent bool
+	// When Currency turns Unknown, the driver must end its users' reads.
+	Currency access.Currency
+	// FreshFor is how long Fresh holds unless it is repeated. When a paused node wakes, its doors may run before its replica does.
+	FreshFor time.Duration
 }

@@ -191,7 +191,8 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 		l.anchor.Set(effects.Anchor)
 	}
 	if effects.Users != nil {
-		l.keyring.SetUsers(effects.Users.Users, effects.Users.IsCurrent)
+		l.keyring.SetUsers(effects.Users.Users, effects.Users.Currency)
+		l.keyring.LimitFreshness(effects.Users.FreshFor)
 	}
 	if effects.Relays != nil {
 		l.relays.set(effects.Relays)

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 )
@@ -33,11 +34,12 @@ const (
 
 // Keyring holds a replica's certificate, the authorities that it trusts, and the users.
 type Keyring struct {
-	self    Identity
-	files   config.Security
-	current atomic.Pointer[contents]
-	users   atomic.Pointer[roll]
-	first   []*wire.User // Those of the file, as it was at the start.
+	self       Identity
+	files      config.Security
+	current    atomic.Pointer[contents]
+	users      atomic.Pointer[roll]
+	freshUntil atomic.Pointer[time.Time]
+	first      []*wire.User // Those of the file, as it was at the start.
 
 	issuer *issuer       // Nil if the node takes no tokens.
 	logins atomic.Uint64 // See Logins.
@@ -87,7 +89,7 @@ func (k *Keyring) adoptFirstUsers(text string) error {
 	}
 	k.first = accounts.Users()
 	k.users.Store(new(roll))
-	k.SetUsers(wire.Users{}, false)
+	k.SetUsers(wire.Users{}, access.Unknown)
 	return nil
 }
 

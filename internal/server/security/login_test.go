@@ -6,9 +6,12 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/base64"
+	"errors"
 	"strings"
 	"testing"
+	"time"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/server/security"
@@ -95,14 +98,24 @@ func TestAReplicaStartsOnlyWithItsOwnCertificate(t *testing.T) {
 	}
 }
 
+func TestNoPasswordIsWrongAtANodeWhoseReplicaHasStalled(t *testing.T) {
+	keyring := securitytest.NewCluster(t, 7).Keyring(1)
+	for limit, isVerdict := range map[time.Duration]bool{time.Hour: true, 0: false} {
+		keyring.LimitFreshness(limit)
+		if _, err := keyring.Authenticate(t.Context(), "newcomer", "secret"); err == nil || errors.Is(err, security.ErrStranger) != isVerdict {
+			t.Errorf("with users that are fresh for %v: %v", limit, err)
+		}
+	}
+}
+
 func TestLoginsEndWhenTheUsersAreNoLongerKnown(t *testing.T) {
 	cluster := securitytest.NewCluster(t, 7)
 	keyring := cluster.Keyring(1)
 	before, err := keyring.Authenticate(t.Context(), "admin", cluster.Password())
-	if keyring.SetUsers(wire.Users{}, true); err != nil || before.Changed() {
+	if keyring.SetUsers(wire.Users{}, access.Fresh); err != nil || before.Changed() {
 		t.Fatalf("a login did not outlast a report of the same users: %v", err)
 	}
-	if keyring.SetUsers(wire.Users{}, false); !before.Changed() {
+	if keyring.SetUsers(wire.Users{}, access.Unknown); !before.Changed() {
 		t.Error("it outlasted the lease")
 	}
 	if after, err := keyring.Authenticate(t.Context(), "admin", cluster.Password()); err != nil || after.Changed() {

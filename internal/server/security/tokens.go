@@ -24,7 +24,7 @@ func (k *Keyring) AuthenticateToken(ctx context.Context, token string) (*User, e
 	case user != nil:
 		k.noteToken(user, &shownToken{token, expires})
 		return &User{account: user.account, expires: expires}, nil
-	case users.isCurrent:
+	case k.isFresh(users):
 		return nil, badToken(fmt.Sprintf("is for %.64q, who is no user's name or subject: see 'tideline user add --help'", name))
 	}
 	return nil, errUnsure

@@ -19,6 +19,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/server/security"
@@ -41,7 +42,7 @@ func newProvider(t *testing.T, first jose.JSONWebKey) *provider {
 	settings := securitytest.NewCluster(t, 7).Enrol(wire.FirstRelay)
 	settings.Security.Tokens = &config.Tokens{Issuer: "issuer", Audience: "log", JWKSURL: server.URL}
 	p.relay = must(security.Open(settings))
-	p.relay.SetUsers(wire.Users{Version: wire.LogID{Term: 1, End: 1}, All: []*wire.User{{Name: "ann"}}}, true)
+	p.relay.SetUsers(wire.Users{Version: wire.LogID{Term: 1, End: 1}, All: []*wire.User{{Name: "ann"}}}, access.Fresh)
 	go p.relay.Watch(t.Context(), slog.New(slog.DiscardHandler))
 	return p
 }

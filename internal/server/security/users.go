@@ -123,15 +123,24 @@ type roll struct {
 	byName      map[string]*User
 	byTokenName map[string]*User
 	stored      wire.Users
-	isCurrent   bool
+	currency    access.Currency
 }
 
-func (r *roll) refusal() error {
-	if r.isCurrent {
+// isFresh reports whether a login or a right that these users lack can be called wrong.
+func (k *Keyring) isFresh(users *roll) bool {
+	until := k.freshUntil.Load()
+	return users.currency == access.Fresh && (until == nil || time.Now().Before(*until)) && users == k.users.Load()
+}
+
+func (k *Keyring) refusal(users *roll) error {
+	if k.isFresh(users) {
 		return ErrStranger
 	}
 	return errUnsure
 }
+
+// LimitFreshness has Fresh users count as Aging after a time, unless it is called again.
+func (k *Keyring) LimitFreshness(to time.Duration) { k.freshUntil.Store(new(time.Now().Add(to))) }
 
 // FirstUsers is the users of the node's file, and that file's generation. Without security there are none.
 func (k *Keyring) FirstUsers() ([]*wire.User, uint32) {
@@ -143,14 +152,17 @@ func (k *Keyring) FirstUsers() ([]*wire.User, uint32) {
 
 // SetUsers takes in the log's users, and ends the sessions of those who have changed, or everyone's once that is no longer known.
 // Only one goroutine at a time may call it.
-func (k *Keyring) SetUsers(users wire.Users, isCurrent bool) {
+func (k *Keyring) SetUsers(users wire.Users, currency access.Currency) {
+	if old := k.users.Load(); old.byName != nil && old.stored.Version == users.Version && old.currency == currency {
+		return
+	}
 	if users.Version == (wire.LogID{}) {
 		users.All = k.first
 	}
-	old, next := k.users.Load(), &roll{stored: users, isCurrent: isCurrent}
+	old, next := k.users.Load(), &roll{stored: users, currency: currency}
 	next.byName, next.byTokenName = make(map[string]*User, len(users.All)), make(map[string]*User, len(users.All))
 	kept := old
-	if old.isCurrent && !isCurrent {
+	if old.currency != access.Unknown && currency == access.Unknown {
 		kept = new(roll)
 	}
 	for _, stored := range users.All {
@@ -174,8 +186,13 @@ func (k *Keyring) SetUsers(users wire.Users, isCurrent bool) {
 	}
 }
 
-// UsersAreCurrent is what SetUsers was last told.
-func (k *Keyring) UsersAreCurrent() bool { return k.users.Load().isCurrent }
+// Currency is what SetUsers was last told.
+func (k *Keyring) Currency() access.Currency { return k.users.Load().currency }
+
+// MayDeny reports whether this node can tell a user that it has no more than the rights by which it was judged.
+func (k *Keyring) MayDeny(user *User, judgedBy *access.Rights) bool {
+	return k == nil || k.isFresh(k.users.Load()) && !user.AccountHasChanged() && user.Rights() == judgedBy
+}
 
 // UserCount is 0 without security.
 func (k *Keyring) UserCount() int {
@@ -216,7 +233,7 @@ func (k *Keyring) Authenticate(ctx context.Context, name, password string) (*Use
 			return user, nil
 		}
 	}
-	return nil, users.refusal()
+	return nil, k.refusal(users)
 }
 
 func (u *User) hasProven(digest []byte) bool {

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"tideline/internal/core/access"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/security"
@@ -28,8 +30,8 @@ func (s *Session) permitted(messages []wire.Message) []wire.Message {
 			hello.SetAdmission(s.user.Admission)
 		}
 		if refusal := rights.Judge(s.user.Owner, message); refusal != nil {
-			if keyring := s.hub.Keyring; refusal.ID != 0 && keyring != nil && !keyring.UsersAreCurrent() { // The right may be too new for this node.
-				refusal.Code, refusal.Detail = wire.Unavailable, "this node cannot check that right until it has heard from the cluster"
+			if refusal.ID != 0 && !s.hub.Keyring.MayDeny(s.user, rights) {
+				refusal.Code, refusal.Detail = access.Unsure.Code, access.Unsure.Detail
 			}
 			s.countRefusal(message, refusal)
 			s.refuse(refusal)
@@ -56,10 +58,14 @@ func (s *Session) censored(replies []wire.Message) []wire.Message {
 	if s.user == security.Anyone {
 		return replies
 	}
-	for _, reply := range replies {
+	for i, reply := range replies {
 		switch reply := reply.(type) {
 		case *wire.Catalog:
-			s.user.Rights().Censor(reply)
+			rights := s.user.Rights()
+			rights.Censor(reply)
+			if slices.ContainsFunc(reply.Topics, func(view wire.TopicView) bool { return view.Denied }) && !s.hub.Keyring.MayDeny(s.user, rights) {
+				replies[i] = &wire.Result{ID: reply.ID, Code: access.Unsure.Code, Detail: access.Unsure.Detail}
+			}
 		case *wire.Status:
 			reply.UsersDigest = s.hub.Keyring.UsersDigest()
 		}

@@ -47,8 +47,9 @@ type Member struct {
 	IsHung        bool          // No job that it starts ever ends.
 	Skew          time.Duration // How far its date is ahead.
 	Posted        map[notice.Name]bool
-	Incarnation   wire.Incarnation // As its envelopes give it.
-	ArchiveIsLate bool             // As its last effects had it.
+	Incarnation   wire.Incarnation   // As its envelopes give it.
+	Users         replica.KnownUsers // As its doors were last told.
+	ArchiveIsLate bool               // As its last effects had it.
 	// JobTime is how long the job that is being run takes. A device's hook may add to it.
 	JobTime time.Duration
 	Delay   func(store.JobKind) time.Duration // If set, it adds to that.
@@ -156,6 +157,9 @@ func (c *Cluster) round() error {
 			m.Posted[posted.Name] = true
 		}
 		m.ArchiveIsLate = effects.ArchiveIsLate
+		if effects.Users != nil {
+			m.Users = *effects.Users
+		}
 		if m.IsHung {
 			effects.Jobs = nil
 		}

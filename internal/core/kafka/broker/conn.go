@@ -74,8 +74,8 @@ type Config struct {
 	UnixMillis func() int64
 	// Rights are the user's, and may grow between two calls. Nil allows all.
 	Rights *access.Rights
-	// UsersAreCurrent says whether this node has lately heard who the users are. Nil is always.
-	UsersAreCurrent func() bool
+	// MayDeny says whether this node knows that the user has no more than those. Nil is always.
+	MayDeny func() bool
 	// ShortOfMemory says whether the user's replies are piling up, so that nothing should be read ahead, and little kept.
 	// Nil is never.
 	ShortOfMemory func() bool

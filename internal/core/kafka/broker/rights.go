@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
 )
@@ -37,8 +38,8 @@ func (c *groupDesk) coordinate(x *exchange) {
 
 // denies is !hasRight. The right may be too new for this node, and clients take a denial as final, so then it hangs up first.
 func (c *Conn) denies(hasRight bool) bool {
-	if !hasRight && c.config.UsersAreCurrent != nil && !c.config.UsersAreCurrent() {
-		c.hangUp(fmt.Errorf("%w: this node cannot check a right until it has heard from the cluster", ErrUnavailable))
+	if !hasRight && c.config.MayDeny != nil && !c.config.MayDeny() {
+		c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, access.Unsure.Detail))
 	}
 	return !hasRight
 }

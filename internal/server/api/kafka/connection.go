@@ -121,7 +121,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	config.Spread, config.Rights = int(d.connections.Add(1)), &c.rights
 	config.Software, config.Host = login.software, wire.Checksum([]byte(c.host()))
 	if config.HasUsers = d.keyring != nil; config.HasUsers {
-		config.UsersAreCurrent = d.keyring.UsersAreCurrent
+		config.MayDeny = func() bool { return d.keyring.MayDeny(user, c.latestRights) }
 	}
 	config.UnixMillis = func() int64 { return time.Now().UnixMilli() }
 	config.Contests = d.contestsOf(user.Name)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/wire"
 	"tideline/internal/net/gate"
 	"tideline/internal/server/security"
@@ -77,10 +78,13 @@ func (v *visit) admit(openTo audience) error {
 	if err := v.enter(openTo); err != nil {
 		return err
 	}
-	if openTo == admins && !v.user.Rights().Admin.CoverEverything() {
+	if rights := v.user.Rights(); openTo == admins && !rights.Admin.CoverEverything() {
+		if !v.Keyring.MayDeny(v.user, rights) {
+			return refusalOf(new(access.Unsure))
+		}
 		return refuse(wire.Denied, "user %q has no right to administer the cluster", v.user.Name)
 	}
-	if openTo == admins && !v.Keyring.UsersAreCurrent() { // The door answers these itself, so nothing else would check.
+	if openTo == admins && v.Keyring.Currency() == access.Unknown { // The door answers these itself, so nothing else would check.
 		return refuse(wire.Unavailable, "this node has not caught up with who the users are")
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/server/security"
@@ -61,7 +62,7 @@ func (c Cluster) Enrol(id wire.NodeID) config.Config {
 func (c Cluster) Keyring(id wire.NodeID) *security.Keyring {
 	keyring, err := security.Open(c.Enrol(id))
 	c.must(err)
-	keyring.SetUsers(wire.Users{}, true)
+	keyring.SetUsers(wire.Users{}, access.Fresh)
 	return keyring
 }
 
