@@ -1,7 +1,6 @@
 package useradmin
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -56,20 +55,29 @@ func keepGrants(user *wire.User, kept map[grant]bool) {
 	}
 }
 
-// aclSet is one user's ACLs.
-type aclSet map[acl]bool
+// key orders ACLs by their resources.
+func (a acl) key() string {
+	return string(rune(a.kind)) + a.prefix() + "\x00" + string(rune(a.operation))
+}
+
+// aclSet is one user's ACLs, by their keys.
+type aclSet map[string]acl
+
+func (s aclSet) add(a acl) { s[a.key()] = a }
+
+func (s aclSet) has(a acl) bool { return s[a.key()] == a }
 
 // aclsOf accounts for every right of a user, whose lists `tideline user` may have changed since its ACLs were saved. An ACL is left
 // out once all that it gave has been taken away. Until then it must stay, or to delete it would leave the rest in force.
 func aclsOf(user *wire.User) aclSet {
 	saved, held := aclSet{}, grantsOf(user)
 	for _, a := range user.ACLs {
-		saved[acl{resourceOf(kmsg.ACLResourceType(a.Kind), a.Prefix), kmsg.ACLOperation(a.Operation)}] = true
+		saved.add(acl{resourceOf(kmsg.ACLResourceType(a.Kind), a.Prefix), kmsg.ACLOperation(a.Operation)})
 	}
 	acls := aclSet{}
 	for _, a := range saved.sorted() {
 		if given := saved.grantsBy(a); len(given) == 0 || slices.ContainsFunc(given, func(g grant) bool { return held[g] }) {
-			acls[a] = true
+			acls.add(a)
 		}
 	}
 	acls.addPresumed(user)
@@ -101,10 +109,10 @@ func (s aclSet) addPresumed(user *wire.User) {
 			singly = held[r]
 		}
 		if held[r]&^singly != 0 {
-			s[acl{r, all}] = true
+			s.add(acl{r, all})
 		}
 		for _, operation := range operationsOf(r, held[r]&singly) {
-			s[acl{r, operation}] = true
+			s.add(acl{r, operation})
 		}
 	}
 }
@@ -149,7 +157,7 @@ func (s aclSet) grantsBy(a acl) (grants []grant) {
 	case cluster:
 		rights, prefix = []wire.RightSet{wire.AdminRight}, access.Everything
 	}
-	isMissing := func(operation kmsg.ACLOperation) bool { return !s[acl{a.resource, operation}] }
+	isMissing := func(operation kmsg.ACLOperation) bool { return !s.has(acl{a.resource, operation}) }
 	for _, right := range rights {
 		needed := operationsOf(a.resource, right)
 		if len(needed) > 0 && a.operation == all || slices.Contains(needed, a.operation) && !slices.ContainsFunc(needed, isMissing) {
@@ -169,10 +177,11 @@ func (s aclSet) grants() map[grant]bool {
 	return given
 }
 
-func (s aclSet) sorted() []acl {
-	return slices.SortedFunc(maps.Keys(s), func(a, b acl) int {
-		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.name, b.name), cmp.Compare(a.pattern, b.pattern), cmp.Compare(a.operation, b.operation))
-	})
+func (s aclSet) sorted() (acls []acl) {
+	for _, key := range slices.Sorted(maps.Keys(s)) {
+		acls = append(acls, s[key])
+	}
+	return acls
 }
 
 // saveIn keeps the presumed ones too, so that a later change of the lists cannot make them look like others.

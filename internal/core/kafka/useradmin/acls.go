@@ -110,7 +110,7 @@ func deleteACLs(request *kmsg.DeleteACLsRequest, response *kmsg.DeleteACLsRespon
 			if at < 0 {
 				continue
 			}
-			delete(acls, a)
+			delete(acls, a.key())
 			response.Results[at].MatchingACLs = append(response.Results[at].MatchingACLs, kmsg.DeleteACLsResponseResultMatchingACL{
 				ResourceType: a.kind, ResourceName: a.name, ResourcePatternType: a.pattern,
 				Principal: principal, Host: anyHost, Operation: a.operation, PermissionType: allow,

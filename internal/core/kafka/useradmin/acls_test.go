@@ -22,7 +22,7 @@ func listed(users wire.Users) aclSet {
 	found := aclSet{}
 	for _, r := range response.(*kmsg.DescribeACLsResponse).Resources {
 		for _, a := range r.ACLs {
-			found[acl{resource{r.ResourceType, r.ResourceName, r.ResourcePatternType}, a.Operation}] = true
+			found.add(acl{resource{r.ResourceType, r.ResourceName, r.ResourcePatternType}, a.Operation})
 		}
 	}
 	return found
@@ -52,15 +52,16 @@ func TestACLsAreListedAndDeletedAsTheyWereCreated(t *testing.T) {
 	operations := append(adminOperations(), all, kmsg.ACLOperationRead, kmsg.ACLOperationWrite, kmsg.ACLOperationDescribe)
 	random, users, model, created := rand.New(rand.NewPCG(1, 2)), wire.Users{All: []*wire.User{{Name: "ann"}}}, aclSet{}, 0
 	allows := func(r resource, needed ...kmsg.ACLOperation) bool {
-		return model[acl{r, all}] || !slices.ContainsFunc(needed, func(o kmsg.ACLOperation) bool { return !model[acl{r, o}] })
+		return model.has(acl{r, all}) || !slices.ContainsFunc(needed, func(o kmsg.ACLOperation) bool { return !model.has(acl{r, o}) })
 	}
 	for step := range 5000 {
 		a := acl{resources[random.IntN(len(resources))], operations[random.IntN(len(operations))]}
 		if random.IntN(2) == 0 {
 			users = changedBy(t, users, deletionOf(a))
-			delete(model, a)
+			delete(model, a.key())
 		} else if _, change := Serve(creationOf(a), users, 0); change != nil {
-			users, model[a] = changedBy(t, users, creationOf(a)), true
+			users = changedBy(t, users, creationOf(a))
+			model.add(a)
 			created++
 		}
 		ann := users.Find("ann")

@@ -47,7 +47,7 @@ func createACLs(request *kmsg.CreateACLsRequest, draft *access.Draft) *Refusal {
 func give(user *wire.User, asked []acl) *Refusal {
 	acls, held := aclsOf(user), grantsOf(user)
 	for _, a := range asked {
-		acls[a] = true
+		acls.add(a)
 	}
 	for _, a := range asked {
 		for _, g := range acls.grantsBy(a) {
