@@ -12,6 +12,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
+
+	"tideline/internal/input"
 )
 
 // savedContext is how to reach one cluster. It names the password's file, and never holds the password.
@@ -60,13 +62,13 @@ func loadContexts() (*contextFile, error) {
 		return nil, errNoConfigDir
 	}
 	file := &contextFile{path: filepath.Join(dir, "tideline", "contexts.toml"), Contexts: map[string]savedContext{}}
-	text, err := os.ReadFile(file.path)
+	text, err := input.ReadFile(file.path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) { // sudo may leave another user's $HOME.
 		return file, nil
 	} else if err != nil {
 		return nil, err
 	}
-	if err := toml.NewDecoder(strings.NewReader(strings.TrimPrefix(string(text), "\ufeff"))).DisallowUnknownFields().Decode(file); err != nil {
+	if err := input.DecodeTOML(text, file); err != nil {
 		return nil, usageErrorf("%s: %v", file.path, err)
 	}
 	return file, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tideline/internal/input"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/security"
 )
@@ -79,7 +80,7 @@ func (c credentials) read(password, token string) (loaded socket.Credentials, er
 }
 
 func readSecret(path, kind string) (string, error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	if err != nil {
 		// The path is left out, in case it is the secret itself.
 		return "", usageErrorf("cannot read the %s file: %v", kind, errors.Unwrap(err))

@@ -2,6 +2,10 @@ package main
 
 import (
 	"errors"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -23,12 +27,30 @@ func newServeCommand() *cobra.Command {
 	}, func(command *cobra.Command, settings config.Config) error {
 		log, flush := startLog(command.ErrOrStderr())
 		defer flush()
+		defer outlastHangUps(log)()
 		tuneRuntime(log)
 		if settings.HasOldDefault {
 			log.Warn(config.OldDefaultAdvice)
 		}
 		return classifyHalt(host.Serve(command.Context(), settings, log))
 	})
+}
+
+// outlastHangUps is for operators who send SIGHUP to reload. It would end the process like a crash.
+func outlastHangUps(log *slog.Logger) (stopLogging func()) {
+	hangUps, done := make(chan os.Signal, 1), make(chan struct{})
+	signal.Notify(hangUps, syscall.SIGHUP)
+	go func() {
+		for {
+			select {
+			case <-hangUps:
+				log.Info("SIGHUP changes nothing: new certificates are taken in unasked, and a new config needs a restart")
+			case <-done:
+				return
+			}
+		}
+	}()
+	return func() { close(done) }
 }
 
 // classifyHalt gives a code of its own to the halts that a supervisor must not answer with a restart. The next run would stop
@@ -50,6 +72,7 @@ func newWatchdogCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			log, flush := startLog(command.ErrOrStderr())
 			defer flush()
+			signal.Ignore(syscall.SIGHUP) // One that is sent by the program's name reaches this process too.
 			return watchdog.Run(command.Context(), log)
 		},
 	}

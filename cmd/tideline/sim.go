@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tideline/internal/input"
 	"tideline/internal/server/heap"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/scenario"
@@ -167,7 +168,7 @@ func loadScenario(name string) (*plan.Plan, error) {
 	if !strings.HasSuffix(name, ".plan") {
 		return scenario.Load(name)
 	}
-	text, err := os.ReadFile(name)
+	text, err := input.ReadFile(name)
 	if err != nil {
 		return nil, err
 	}

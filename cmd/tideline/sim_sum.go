@@ -4,10 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
+	"tideline/internal/input"
 	"tideline/internal/sim/sweep"
 )
 
@@ -23,7 +23,7 @@ func newSumCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, files []string) error {
 			parts := make([]*sweep.Report, len(files))
 			for i, file := range files {
-				text, err := os.ReadFile(file)
+				text, err := input.ReadFile(file)
 				if err != nil {
 					return err
 				}

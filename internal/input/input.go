@@ -1,4 +1,4 @@
-// Package input turns the text that people send into entries' values, in the same way for HTTP and the command line.
+// Package input reads the text that people send or save, in the same way everywhere: entries' values, files and TOML.
 package input
 
 import (

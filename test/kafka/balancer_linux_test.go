@@ -13,6 +13,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
@@ -49,6 +52,32 @@ func TestClientFranzGoKeepsItsRecordsBehindTheBalancer(t *testing.T) {
 			c := startBehindBalancer(t)
 			c.keepsRecordsWithout(c.Nodes()[survivors:])
 		})
+	}
+}
+
+func TestClientsOfOneSourceCannotFloodTheBalancer(t *testing.T) {
+	const limit = 400
+	front := startBehindBalancer(t).brokers[0]
+	request := new(kmsg.RequestFormatter).AppendRequest(nil, kmsg.NewPtrApiVersionsRequest(), 1)
+	isServed := func(source string) bool {
+		connection, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(source)}}).Dial("tcp", front)
+		if err != nil {
+			return false
+		}
+		defer connection.Close()
+		connection.SetDeadline(time.Now().Add(localtest.Patience))
+		connection.Write(request)
+		_, err = connection.Read(make([]byte, 1))
+		return err == nil
+	}
+	served := 0
+	for ; isServed("127.0.0.3"); served++ {
+		if served > 10*limit {
+			t.Fatal("one source has no limit")
+		}
+	}
+	if served < limit || !isServed("127.0.0.4") {
+		t.Errorf("one source was stopped after %d connections, and another is served: %v", served, isServed("127.0.0.4"))
 	}
 }
 

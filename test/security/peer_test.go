@@ -15,6 +15,7 @@ import (
 	"tideline/client"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
+	"tideline/internal/input"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/config"
 	"tideline/internal/server/security"
@@ -91,7 +92,7 @@ func TestAReplicaOfADeadClusterIsToldSo(t *testing.T) {
 		t.Fatalf("with the wrong forebear, found ended with %d:\n%s", code, said)
 	}
 	succeed(t, nil, "certify", "--config", survivor.ConfigPath)
-	localtest.Must(t, config.Decode([]byte(regexp.MustCompile(`forebears = \[.*?\]`).FindString(said)), survivor.Config.Security))
+	localtest.Must(t, input.DecodeTOML([]byte(regexp.MustCompile(`forebears = \[.*?\]`).FindString(said)), survivor.Config.Security))
 	localtest.Must(t, survivor.Config.Save(survivor.ConfigPath))
 	if code, _, said := run(t, nil, "", "found", "--config", survivor.ConfigPath, "--seed", seed); code != 1 || !strings.Contains(said, "forebears") {
 		t.Fatalf("with the wrong forebear in the certificate alone, found ended with %d:\n%s", code, said)

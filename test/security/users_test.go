@@ -40,7 +40,7 @@ func TestTheUserCommand(t *testing.T) {
 	c := startCluster(t)
 	chosen := filepath.Join(t.TempDir(), "password")
 	c.passwords["carol"] = "correct horse battery"
-	localtest.Must(t, os.WriteFile(chosen, []byte(c.passwords["carol"]+"\n"), 0o600))
+	localtest.Must(t, os.WriteFile(chosen, []byte("\ufeff"+c.passwords["carol"]+"\r\n"), 0o600))
 	c.user("add", "carol", "--append", "shared", "--append-rate", "2MB", "--new-password-file", chosen)
 	var got client.User
 	localtest.Must(t, json.Unmarshal([]byte(c.user("list", "carol", "--json")), &got))

@@ -27,7 +27,8 @@ var layers = [][]string{
 	{"core/replica", "core/kafka/broker", "core/kafka/group"},
 	{"check"},
 	{"sim", "net"}, // So the simulator cannot reach a socket.
-	{"server/config", "input"},
+	{"input"},
+	{"server/config"},
 	{"server/security", "server/traffic"},
 	{"server/session"},
 	{"server/monitor"},

@@ -1,24 +1,23 @@
 package config
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"tideline/internal/input"
 )
 
 // LoadAsWritten reads and checks a configuration file, for one who will write another like it.
 func LoadAsWritten(path string) (Config, error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	if err != nil {
 		return Config{}, err
 	}
 	config := Default()
-	if err := Decode(text, &config); err != nil {
+	if err := input.DecodeTOML(text, &config); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	if config.HasOldDefault = oldDefault.Match(text); config.HasOldDefault {
@@ -50,28 +49,6 @@ func Load(path string) (Config, error) {
 		}
 	}
 	return config, nil
-}
-
-// Decode reads TOML in which an unknown key is an error.
-func Decode(text []byte, into any) error {
-	return locate(toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into))
-}
-
-// locate adds the line and the key, which the decoder knows but leaves out of its short message.
-func locate(err error) error {
-	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		var unknown []error
-		for _, missing := range strict.Errors {
-			line, _ := missing.Position()
-			unknown = append(unknown, fmt.Errorf("line %d: unknown key %q", line, strings.Join(missing.Key(), ".")))
-		}
-		return errors.Join(unknown...)
-	}
-	if decode, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := decode.Position()
-		return fmt.Errorf("line %d: %w", line, err)
-	}
-	return err
 }
 
 // Save checks the configuration and writes it to a file that only its owner can read, since it may hold keys.

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"tideline/internal/input"
 )
 
 func FuzzConfig(f *testing.F) {
@@ -16,7 +18,7 @@ func FuzzConfig(f *testing.F) {
 	f.Add(text)
 	f.Fuzz(func(t *testing.T, text []byte) {
 		config := Default()
-		if Decode(text, &config) == nil && config.Check() == nil && config.Replica().Limits.SegmentBytes < mebibyte {
+		if input.DecodeTOML(text, &config) == nil && config.Check() == nil && config.Replica().Limits.SegmentBytes < mebibyte {
 			t.Errorf("%s gives segments of %d bytes", text, config.Replica().Limits.SegmentBytes)
 		}
 	})

@@ -15,8 +15,8 @@ import (
 
 	"tideline/internal/core/access"
 	"tideline/internal/core/wire"
+	"tideline/internal/input"
 	"tideline/internal/net/password"
-	"tideline/internal/server/config"
 )
 
 // Account is one user as the file describes them.
@@ -65,7 +65,7 @@ func (a Accounts) Users() (users []*wire.User) {
 
 // LoadAccounts reads a file of users.
 func LoadAccounts(path string) (Accounts, error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func LoadAccounts(path string) (Accounts, error) {
 
 func parseAccounts(text []byte) (Accounts, error) {
 	accounts := Accounts{}
-	if err := config.Decode(text, &accounts); err != nil {
+	if err := input.DecodeTOML(text, &accounts); err != nil {
 		return nil, err
 	}
 	return accounts, accounts.check()

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/input"
 	"tideline/internal/server/config"
 )
 
@@ -34,7 +35,7 @@ func (k archiveKey) sign(statement []byte) []byte {
 }
 
 func readArchiveKey(path string) (archiveKey, error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	key := strings.TrimSpace(string(text))
 	if err == nil && len(key) < leastKeyLength {
 		err = fmt.Errorf("%s is too short to be a key", path)

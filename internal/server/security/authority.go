@@ -50,7 +50,7 @@ func Certify(dir string, settings config.Config) error {
 		return fmt.Errorf("cluster %v began from a seed, so its [security] needs forebears = [...], with the IDs of the dead clusters "+
 			"that it carries on from. The command that made the seed printed them, and each replica logs them as it starts", settings.Cluster)
 	}
-	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, AuthorityFile), filepath.Join(dir, AuthorityKeyFile))
+	authority, err := loadKeyPair(filepath.Join(dir, AuthorityFile), filepath.Join(dir, AuthorityKeyFile))
 	if err != nil {
 		return fmt.Errorf("the authority in %s: %w", dir, err)
 	}

@@ -16,13 +16,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"tideline/internal/core/access"
 	"tideline/internal/core/wire"
+	"tideline/internal/input"
 	"tideline/internal/server/config"
 )
 
@@ -98,7 +98,7 @@ func (k *Keyring) read() (read texts, err error) {
 	read = k.current.Load().texts
 	paths := []string{k.files.CA, k.files.Cert, k.files.Key, k.files.Users}
 	for i, text := range []*string{&read.authorities, &read.certificate, &read.key, &read.users} {
-		if content, readErr := os.ReadFile(paths[i]); readErr == nil {
+		if content, readErr := input.ReadFile(paths[i]); readErr == nil {
 			*text = string(content)
 		} else {
 			err = errors.Join(err, readErr)

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"slices"
 	"time"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/input"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/config"
 )
@@ -183,7 +183,7 @@ func CheckForebear(settings config.Config, dead wire.ClusterID) error {
 		return fmt.Errorf("add %q to security.forebears, and then run `tideline certify`, or that cluster's replicas will not stop "+
 			"for this one", dead)
 	}
-	own, err := tls.LoadX509KeyPair(settings.Security.Cert, settings.Security.Key)
+	own, err := loadKeyPair(settings.Security.Cert, settings.Security.Key)
 	isInPlace := err == nil && Identity{settings.Cluster, settings.ID}.IsNamedBy(own.Leaf) == nil
 	if isInPlace && !namesPredecessor(own.Leaf, dead) {
 		return fmt.Errorf("%s was made without %q in security.forebears. Run `tideline certify` with it, or that cluster's replicas "+
@@ -240,7 +240,7 @@ func (k *Keyring) dialling(check func(*x509.Certificate) error) *tls.Config {
 
 // Trusting is the TLS of a client that trusts only the authorities in a file.
 func Trusting(path string) (*tls.Config, error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -249,4 +249,13 @@ func Trusting(path string) (*tls.Config, error) {
 		return nil, fmt.Errorf("%s holds no certificate", path)
 	}
 	return &tls.Config{RootCAs: authorities}, nil
+}
+
+func loadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, err := input.ReadFile(certificatePath)
+	key, keyErr := input.ReadFile(keyPath)
+	if err = errors.Join(err, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
 }

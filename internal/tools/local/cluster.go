@@ -25,6 +25,7 @@ import (
 	"sync"
 
 	"tideline/internal/core/wire"
+	"tideline/internal/input"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/config"
 	"tideline/internal/server/security"
@@ -278,7 +279,7 @@ func (c *Cluster) Admin() socket.Credentials { return c.Nodes()[0].admin }
 
 func adminOf(dir string) (socket.Credentials, error) {
 	trust, err := security.Trusting(filepath.Join(dir, security.AuthorityFile))
-	password, readErr := os.ReadFile(filepath.Join(dir, security.AdminPasswordFile))
+	password, readErr := input.ReadFile(filepath.Join(dir, security.AdminPasswordFile))
 	return socket.Credentials{TLS: trust, User: security.Admin, Password: strings.TrimSpace(string(password))},
 		errors.Join(err, readErr)
 }

@@ -3,9 +3,9 @@ package perf
 import (
 	"embed"
 	"fmt"
-	"os"
 	"strings"
 
+	"tideline/internal/input"
 	"tideline/internal/tools/perf/hardware"
 )
 
@@ -51,7 +51,7 @@ func LoadProfile(name string, settings ...string) (*hardware.Profile, error) {
 
 func readProfile(name string) ([]byte, error) {
 	if strings.HasSuffix(name, ".toml") {
-		return os.ReadFile(name)
+		return input.ReadFile(name)
 	}
 	text, err := builtInProfiles.ReadFile("profiles/" + name + ".toml")
 	if err != nil {

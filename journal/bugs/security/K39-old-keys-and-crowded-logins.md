@@ -20,3 +20,9 @@ The cures are a proof in the first packet, which stock clients do not send, or t
 ## An assignor sees all subscriptions
 
 That is Kafka's classic protocol, in which one member deals out the partitions.
+
+## 2027-01-10: the example balancer limits each source
+
+`deploy/haproxy.cfg` had no such limit. To bound a source's open connections would also bound a host's honest, lasting ones. A stranger lasts at most 10 s, so each front bounds the rate instead: 400 in 10 s.
+HAProxy's sliding count can let about twice that through, which is still under a door's 1,024 places. A rejected connection is not counted, or a crowd of clients that retry would keep itself out.
+Several sources together can still fill the places. `TestClientsOfOneSourceCannotFloodTheBalancer` runs the file.

@@ -2,16 +2,13 @@
 package workload
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
+	"tideline/internal/input"
 )
 
 // DefaultEntryBytes is the size of entries unless a group says otherwise.
@@ -83,7 +80,7 @@ type Consumers struct {
 
 // Load reads a workload file.
 func Load(path string) (*Workload, error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -97,16 +94,7 @@ func Load(path string) (*Workload, error) {
 // Parse reads a workload's text.
 func Parse(text []byte) (*Workload, error) {
 	w := &Workload{Streams: Streams{Count: 1}}
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(w)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return nil, fmt.Errorf("line %d: unknown key %s", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		return nil, fmt.Errorf("line %d: %w", line, err)
-	}
-	if err != nil {
+	if err := input.DecodeTOML(text, w); err != nil {
 		return nil, err
 	}
 	w.fillDefaults()

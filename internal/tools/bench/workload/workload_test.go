@@ -27,9 +27,9 @@ func TestMistakesAreNamed(t *testing.T) {
 	for text, want := range map[string]string{
 		"":                                         "seconds is required",
 		"seconds = 'long'":                         "line 1",
-		"seconds = 1\nsecs = 2":                    "line 2: unknown key secs",
+		"seconds = 1\nsecs = 2":                    `line 2: unknown key "secs"`,
 		"seconds = 1\n[[producers]]":               "producers 1: count is required",
-		producers + "rte = 1":                      "line 4: unknown key producers.rte",
+		producers + "rte = 1":                      `line 4: unknown key "producers.rte"`,
 		producers + "burst = { evry_s = 1 }":       "evry_s",
 		producers + "rate = 1\nin_flight = 1":      "not both",
 		producers + "rate = nan":                   "rate must be 0 or more",

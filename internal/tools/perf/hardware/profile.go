@@ -1,15 +1,13 @@
 package hardware
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math"
 	"reflect"
-	"strings"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
+	"tideline/internal/input"
 )
 
 // Profile describes a set of machines. docs/sizing.md explains each key. A rate of zero is no limit.
@@ -96,11 +94,10 @@ func (n *NetworkProfile) packets(bytes int) int { return (bytes + n.MTU - 1) / n
 
 // Amend changes the keys that the text sets, and keeps the rest.
 func (p *Profile) Amend(text []byte) error {
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(p)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return fmt.Errorf("unknown key %s: docs/sizing.md lists the keys", strings.Join(unknown.Errors[0].Key(), "."))
+	if err := input.DecodeTOML(text, p); err != nil {
+		return fmt.Errorf("%w: docs/sizing.md lists the keys", err)
 	}
-	return err
+	return nil
 }
 
 // Check says what is wrong with the profile, if anything.
