@@ -1587,3 +1587,7 @@ The marked `TestNoSeedIsMadeBesideAClusterThatIsOnlyPaused` wanted the shortest 
 
 `TestKafkasToolsAdministerUsers` now finds all three ACLs that it created, where [two were not listed](../decisions/security/acls-as-created.md).
 Tests that gave a prefix such as `shared` now write it `shared*`, which [gives the same](../decisions/security/exact-rights.md). `a*` is now a right, so the malformed one is `a*b`.
+## Clocks that are behind for over a day
+
+`TestClocksThatAreBehindForOverADayAgeNothing` drove `setBack`, which [the uptime replaced](../bugs/removal/t-commit-2-clocks-that-were-behind.md#two-measures-of-age). It has moved to package `state`, with the same 23 and 26 hours, and six days too.
+It required that nothing had aged an hour after the clocks were put right. It now requires that until a millisecond before the week is over, and that all has aged then.

@@ -69,8 +69,8 @@ type Parts struct {
 	Random *rand.Rand
 	// Room is about how many bytes the log can grow by here.
 	Room func() int64
-	// Present is a time that a majority's clocks have reached, or 0.
-	Present func() int64
+	// Present is a moment that a majority's clocks have reached, or zero.
+	Present func() wire.Moment
 }
 
 // Cleaner is one replica's part in cleaning.
@@ -142,10 +142,7 @@ func (c *Cleaner) Advance(now time.Duration) {
 
 // savedBefore is how many entries the log is sure to have had so many milliseconds ago.
 func (c *Cleaner) savedBefore(ago int64) wire.Index {
-	if c.order.Present <= ago {
-		return 0
-	}
-	return c.State.Milestones.At(c.order.Present - ago).Entries
+	return c.State.Milestones.Ago(c.order.Present, ago).Entries
 }
 
 // errOvertaken is the failure of a job that may have looked for a segment which the log has deleted since. That is no damage.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -25,27 +24,27 @@ func newRetainedForAWeek(t *testing.T) *cramped {
 	return c
 }
 
-func (c *cramped) reportIfExpired(bug *knownbug.Bug, young int) {
+func (c *cramped) reportIfExpired(young int) {
 	c.Helper()
 	check(c.T, c.Wait(5*time.Second))
 	batches, err := c.ReadWith(c.Members[0], wire.ReadRequest{Streams: []string{"t"}, Origin: wire.FromOldest, Credit: 1 << 20})
 	check(c.T, err)
 	if len(batches) < young {
-		bug.Errorf("%d batches are left of %d that are younger than their retention", len(batches), young)
+		c.Errorf("%d batches are left of %d that are younger than their retention", len(batches), young)
 	}
 }
 
 func TestClocksThatAreAheadForAWhileDeleteNothing(t *testing.T) {
-	bug, c := knownbug.Expect(t, "t-commit-2"), newRetainedForAWeek(t)
+	c := newRetainedForAWeek(t)
 	c.skewAll(rightDate + 2*retainedWeek)
 	check(t, c.Wait(5*time.Second))
 	c.skewAll(rightDate)
-	c.reportIfExpired(bug, 3)
+	c.reportIfExpired(3)
 }
 
 // The log has been idle for three weeks, so clocks that are two behind are still past its last milestone.
 func TestRecordsThatAreSavedWhileClocksAreBehindLastTheirTime(t *testing.T) {
-	bug, c := knownbug.Expect(t, "t-commit-2"), newRetainedForAWeek(t)
+	c := newRetainedForAWeek(t)
 	c.must(&wire.TopicRequest{Action: wire.TrimTopic, Name: "t", Before: 3})
 	c.expectLeftAfter(30*time.Second, "t", 0)
 	const later = rightDate + 3*retainedWeek
@@ -55,5 +54,19 @@ func TestRecordsThatAreSavedWhileClocksAreBehindLastTheirTime(t *testing.T) {
 	c.appendBatches("t", 2)
 	c.expectLeftAfter(4*time.Second, "t", 2)
 	c.skewAll(later)
-	c.reportIfExpired(bug, 2)
+	c.reportIfExpired(2)
+}
+
+// The log is idle, so no milestone is logged between these elections.
+func TestElectionsDoNotPutOffExpiry(t *testing.T) {
+	t.Parallel()
+	c := newArchived(t)
+	c.skewAll(rightDate)
+	c.appendBatches("t", 3)
+	c.must(configure("t", "retention.ms", "15000"))
+	for range 4 {
+		c.expectLeftAfter(3*time.Second, "t", 3)
+		c.must(&wire.HandoverRequest{To: c.leader().Node%3 + 1})
+	}
+	c.expectLeftAfter(8*time.Second, "t", 0)
 }

@@ -1,32 +1,28 @@
 package retention
 
 import (
-	"math"
 	"slices"
 	"time"
 
-	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 )
 
 const (
-	// idlePeriod is how often a log without retention is dated, so that a retention which is set later knows its entries' ages.
-	idlePeriod = time.Hour
+	// idlePeriod is how often a log is dated even if it is idle or has no retention. A restart then loses little of its uptime,
+	// and a retention that is set later knows its entries' ages.
+	idlePeriod = 10 * time.Minute
 	// checkPeriod is how often a leader compares its clock with the others' even so.
 	checkPeriod = time.Minute
-	// setBackPatience is how long the clocks must stay behind the last milestone before the log is dated again by them.
-	setBackPatience = 24 * time.Hour
 )
 
 // calendar is a leader's knowledge of the date. It polls the voters' clocks, and takes two bounds that no minority can move
 // the wrong way: one that is not too late for the present, and one that is not too early for when entries were saved.
-// With too few right clocks in reach the bounds part, and nothing expires.
+// With too few right clocks in reach the bounds part, and nothing expires. If most are wrong, the uptime (uptime.go) holds expiry back.
 type calendar struct {
 	schedule
 	poll    *poll
 	present int64           // A time that a majority's clocks have reached, or 0.
 	due     *wire.Milestone // Yet to be proposed.
-	setBack *setBack
 }
 
 // schedule is when the clocks were last polled.
@@ -34,13 +30,6 @@ type schedule struct {
 	askedAt time.Duration
 	asked   moment
 	datedAt time.Duration // Of the last poll that was for a milestone.
-}
-
-// setBack lasts while the clocks are behind the last milestone. Either they were ahead then, or they are behind now, and to log
-// their time would then age every entry once they are put right. So the leader keeps such dates to itself.
-type setBack struct {
-	since      time.Duration
-	milestones state.Milestones
 }
 
 type poll struct {
@@ -118,41 +107,24 @@ func (k *Keeper) closePoll() {
 	slices.Sort(p.times)
 	c.present = p.times[len(p.times)-p.majority]
 	p.reached.Time = p.times[p.majority-1]
-	last := k.State.Milestones.At(math.MaxInt64)
-	if p.reached.Time < last.Time {
-		c.noteSetBack(p.reached)
-		return
-	}
-	if c.setBack = nil; p.reached.Entries > last.Entries || p.reached.Segment > last.Segment {
+	last := k.State.Milestones.Last()
+	hasGrown := p.reached.Entries > last.Entries || p.reached.Segment > last.Segment
+	isStale := k.uptimeNow()-last.Uptime >= (idlePeriod / 2).Milliseconds()
+	if hasGrown || isStale || p.reached.Time < last.Time {
 		c.due = &p.reached
 	}
 }
 
-func (c *calendar) noteSetBack(reached wire.Milestone) {
-	if c.setBack == nil {
-		c.setBack = &setBack{since: c.askedAt}
+// Present is a moment that a majority's clocks have reached, or zero. Only a leader knows one.
+func (k *Keeper) Present() wire.Moment {
+	if !k.countsUptime() {
+		return wire.Moment{}
 	}
-	c.setBack.milestones = c.setBack.milestones.With(reached)
-	if c.askedAt-c.setBack.since >= setBackPatience {
-		c.due = &reached
-	}
+	return wire.Moment{Time: k.calendar.present, Uptime: k.uptimeNow()}
 }
-
-// Present is a time that a majority's clocks have reached, or 0. Only a leader knows one.
-func (k *Keeper) Present() int64 { return k.calendar.present }
 
 // reached is how far the log is sure to have come so many milliseconds ago.
-func (k *Keeper) reached(ago int64) wire.Milestone {
-	c := &k.calendar
-	if c.present <= ago {
-		return wire.Milestone{}
-	}
-	// Clocks that are behind may be put right in steps, so the leader's steady clock must agree that this long has passed.
-	if back := c.setBack; back != nil && (c.askedAt-back.since).Milliseconds() >= ago && back.milestones[0].Time <= c.present-ago {
-		return back.milestones.At(c.present - ago)
-	}
-	return k.State.Milestones.At(c.present - ago)
-}
+func (k *Keeper) reached(ago int64) wire.Milestone { return k.State.Milestones.Ago(k.Present(), ago) }
 
 // LeastAge is how long delete_old must keep every entry. A sole user pushes out only its own, so it is not held back.
 func (k *Keeper) LeastAge() time.Duration {

@@ -1,5 +1,6 @@
 // Package retention is the leader's part in making topics' retention.ms and retention.bytes come true. It only proposes commands:
-// milestones, which date the log by a majority's clocks (calendar.go), and trims, whose offsets a job finds in the index (survey.go).
+// milestones, which date the log by a majority's clocks (calendar.go) and by its uptime (uptime.go),
+// and trims, whose offsets a job finds in the index (survey.go).
 //
 // An entry's age counts from when it was saved. Its own date comes from one producer's clock, and plays no part.
 package retention
@@ -46,6 +47,7 @@ type Keeper struct {
 	Parts
 	config     Config
 	calendar   calendar
+	uptime     uptime
 	moment     moment
 	readings   readings
 	doubtsDate bool
@@ -77,7 +79,7 @@ func New(config Config, parts Parts) *Keeper { return &Keeper{Parts: parts, conf
 
 // Advance does what is due. The state must have applied everything that is committed.
 func (k *Keeper) Advance(now time.Duration) {
-	if k.Node.Role() != wire.Leader {
+	if k.followUptime(); k.Node.Role() != wire.Leader {
 		k.sweep = nil
 		return
 	}
@@ -97,7 +99,8 @@ func (k *Keeper) Commands(planner *state.Planner, hasRoom bool) (commands []wire
 	if s == nil || s.term != k.Node.Term() {
 		return nil
 	}
-	if milestone := k.calendar.due; milestone != nil && (hasRoom || k.LeastAge() > 0) {
+	if milestone := k.calendar.due; milestone != nil && k.countsUptime() && (hasRoom || k.LeastAge() > 0) {
+		milestone.Uptime = k.uptimeNow()
 		commands, k.calendar.due = append(commands, milestone), nil
 	}
 	for count := 0; hasRoom && len(s.trims) > 0 && count < trimsPerFrame; count++ {

@@ -194,7 +194,7 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 	s.Scrub.Fields(c)
 	s.Succession.code(c)
-	wire.List(c, (*[]wire.Milestone)(&s.Milestones))
+	s.Milestones.code(c)
 	s.Disks.Fields(c)
 	s.Users.Fields(c)
 	s.Coordinators.Fields(c)

@@ -99,6 +99,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(Deleted)
 		case tagMilestone:
 			return new(Milestone)
+		case tagMilestoneV1:
+			return &Milestone{v1: true}
 		case tagSetTopic:
 			return new(SetTopic)
 		case tagSetTopicV1, tagSetTopicV2, tagSetTopicV3:

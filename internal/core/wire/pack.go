@@ -41,7 +41,7 @@ type Compaction struct {
 
 // CleanOrder makes a replica the cleaner, for as long as the leader repeats it.
 type CleanOrder struct {
-	Present int64    // A time that a majority's clocks have reached, or 0.
+	Present Moment   // One that a majority's clocks have reached, or zero.
 	Applied Position // What a replica that keeps up has applied by now.
 	Room    int64    // About how many bytes of packs a majority can take, or 0 if only its last room is left.
 }
@@ -97,7 +97,8 @@ func (r *Rebase) Fields(c *Codec) {
 }
 
 func (o *CleanOrder) Fields(c *Codec) {
-	Int(c, &o.Present)
+	Int(c, &o.Present.Time)
+	Int(c, &o.Present.Uptime)
 	Uint(c, &o.Applied)
 	Int(c, &o.Room)
 }
