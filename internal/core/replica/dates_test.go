@@ -90,18 +90,40 @@ func TestALeaderElectedWithAClockFarAheadMisleadsNoReadFromATime(t *testing.T) {
 
 func TestAClockThatLeapsAheadAsItLeadsMisleadsNoReadFromATime(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "t-commit-1")
 	const year = 365 * 24 * time.Hour
 	c := newDated(t)
 	c.Members[c.leader().Node-1].Skew += year
 	c.appendDated(year)
 	check(t, c.Wait(3*time.Second))
-	switch got := c.countFromTime(c.Members[0], c.appendDated(0)); got {
-	case 1:
-	case 2:
-		bug.Errorf("a read from a time began at an entry that was saved before it")
-	default:
-		t.Errorf("a read from a time gave %d batches", got)
+	c.expectFromTime(c.appendDated(0), 1)
+}
+
+// So it seems to the replicas when all of their machines are suspended.
+func TestClocksThatAllLeapAheadHideNoEntryAndHoldUpNone(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	c := newDated(t)
+	c.appendDated(0)
+	c.skewAll(rightSkew + day)
+	began := c.Now()
+	date := c.appendDated(day)
+	if took := c.Now() - began; took > 100*time.Millisecond {
+		t.Errorf("the append took %v", took)
+	}
+	c.expectFromTime(date, 1)
+}
+
+// Nothing in the log then tells right dates from those of a writer whose clock is ahead.
+func TestClocksThatAreBehindFromTheStartHideNoEntry(t *testing.T) {
+	t.Parallel()
+	bug, c := knownbug.Expect(t, "t-commit-1"), newArchived(t)
+	c.skewAll(rightSkew - 2*time.Hour)
+	c.leadWithClockOutBy(0)
+	first := c.appendDated(0)
+	c.skewAll(rightSkew)
+	c.appendDated(0)
+	if got := c.countFromTime(c.Members[0], first); got != 2 {
+		bug.Errorf("a read from a time gave %d batches of 2", got)
 	}
 }
 

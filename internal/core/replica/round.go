@@ -63,7 +63,7 @@ func (r *router) sealRounds() {
 	}
 	mostInFlight := w.window.InFlight() + r.config.Limits.UsualFlightBytes/4
 	// A new leader first hears what became of the writes that it had forwarded, or later ones could overtake them.
-	for r.node.Accepting() && r.proxying.Idle() && r.logHasRoom() && !w.planner.Cold().IsTurning() {
+	for r.node.Accepting() && r.proxying.Idle() && r.logHasRoom() && !w.planner.Cold().IsTurning() && !r.keeper.AwaitsDate() {
 		if w.placing != nil {
 			r.placeSlice()
 			return

@@ -20,9 +20,10 @@ const (
 // With too few right clocks in reach the bounds part, and nothing expires. If most are wrong, the uptime (uptime.go) holds expiry back.
 type calendar struct {
 	schedule
-	poll    *poll
-	present int64           // A time that a majority's clocks have reached, or 0.
-	due     *wire.Milestone // Yet to be proposed.
+	poll     *poll
+	present  int64           // A time that a majority's clocks have reached, or 0.
+	due      *wire.Milestone // Yet to be proposed.
+	isUrgent bool            // Writes are waiting for the next poll.
 }
 
 // schedule is when the clocks were last polled.
@@ -71,6 +72,7 @@ func (k *Keeper) readClocks(now time.Duration) {
 		c.asked = k.moment
 	}
 	switch {
+	case c.isUrgent:
 	case now < c.askedAt+period:
 		return
 	case goesByTime || now >= c.datedAt+idlePeriod:
@@ -79,7 +81,7 @@ func (k *Keeper) readClocks(now time.Duration) {
 		return
 	}
 	voters := k.Node.Log().Membership().Voters()
-	c.askedAt, c.asked = now, k.moment
+	c.askedAt, c.asked, c.isUrgent = now, k.moment, false
 	c.poll = &poll{
 		id: uint64(now), awaited: slices.Clone(voters), majority: len(voters)/2 + 1,
 		reached: wire.Milestone{Entries: k.State.Entries(), Segment: k.State.LogID.End.Segment()},

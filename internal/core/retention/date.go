@@ -10,11 +10,16 @@ import (
 // tolerance is how far a clock may be out, in milliseconds, before it is taken for wrong. It far exceeds a reading's time on the way.
 const tolerance = 60_000
 
+// longestWait is how many milliseconds a leader may wait for readings. It is less than its followers' patience.
+const longestWait = 400
+
 // moment is what this machine's two clocks said, in milliseconds.
 type moment struct{ steady, wall int64 }
 
+func (m moment) leapSince(then moment) int64 { return (m.wall - then.wall) - (m.steady - then.steady) }
+
 func (m moment) hasLeaptSince(then moment) bool {
-	leap := (m.wall - then.wall) - (m.steady - then.steady)
+	leap := m.leapSince(then)
 	return max(leap, -leap) > tolerance
 }
 
@@ -25,20 +30,31 @@ type reading struct {
 	at    moment
 }
 
-// timeAt is what that clock should read by now. If this machine's has leapt forward, so may all have: the steady clock stands still
-// while a machine is suspended. That is believed until the next poll, since a date that is too early makes searches skip entries.
-func (r reading) timeAt(now moment) int64 {
-	return max(r.time+now.steady-r.at.steady, min(r.time+now.wall-r.at.wall, now.wall))
-}
+// timeAt is what that clock should read by now.
+func (r reading) timeAt(now moment) int64 { return r.time + now.steady - r.at.steady }
 
 // readings are the latest of one term. The first come with the votes, so a leader has a majority's before it takes any append.
 type readings struct {
 	term wire.Term
 	list []reading
+	// After a leap, the leader takes no writes until a majority's clocks agree, or at most until this steady time.
+	awaitedUntil int64
 }
 
-// SetTime says what this machine's clocks read.
-func (k *Keeper) SetTime(now time.Duration, wall int64) { k.moment = moment{now.Milliseconds(), wall} }
+// SetTime says what this machine's clocks read. If its date has leapt forward, it may be wrong. Or all the machines were suspended,
+// and their steady clocks stood still. Only new readings can tell which, and a frame with the wrong date misleads searches for good.
+func (k *Keeper) SetTime(now time.Duration, wall int64) {
+	before := k.moment
+	if k.moment = (moment{now.Milliseconds(), wall}); k.moment.leapSince(before) > tolerance {
+		k.readings.list, k.readings.awaitedUntil = nil, k.moment.steady+longestWait
+		k.calendar.poll, k.calendar.isUrgent = nil, true
+	}
+}
+
+// AwaitsDate reports whether the last Date is not fit for a frame of appends.
+func (k *Keeper) AwaitsDate() bool {
+	return k.readings.term == k.Node.Term() && k.moment.steady < k.readings.awaitedUntil
+}
 
 // Stamp puts the time on the votes that are about to leave.
 func (k *Keeper) Stamp(outgoing []*wire.Envelope) {
@@ -82,6 +98,12 @@ func (k *Keeper) Date() int64 {
 	slices.Sort(times)
 	if median := times[len(times)/2]; max(median-date, date-median) > tolerance {
 		date = median
+	}
+	if k.AwaitsDate() {
+		agreeing := slices.DeleteFunc(slices.Clone(times), func(time int64) bool { return max(time-date, date-time) > tolerance })
+		if len(agreeing) > len(k.Node.Log().Membership().Voters())/2 {
+			k.readings.awaitedUntil = 0
+		}
 	}
 	lead := date - times[(len(times)-1)/2]
 	k.doubtsDate = lead > 2*tolerance || wasDoubted && lead > tolerance // Each change is logged, so it must not flutter.

@@ -17,6 +17,23 @@ type clock struct {
 	// While the dates are doubted they raise birth only for now. It then goes back to soundBirth.
 	isDoubted  bool
 	soundBirth int64
+	// reckoned is the estimate of the present as of the last milestone, without doubted dates. It is 0 until there is one.
+	reckoned int64
+}
+
+// reckon takes the uptime between two milestones. A quiet log's age falls far behind that, and with it the estimate of the present.
+// Clocks that were set back would then make right dates look false.
+func (c *clock) reckon(elapsed int64) {
+	sound := &c.birth
+	if c.isDoubted {
+		sound = &c.soundBirth
+	}
+	if c.reckoned != 0 {
+		*sound = max(*sound, c.reckoned+elapsed-c.age)
+	}
+	if c.birth = max(c.birth, *sound); *sound != 0 {
+		c.reckoned = *sound + c.age
+	}
 }
 
 func (c *clock) doubt(isDoubted bool) {
@@ -59,5 +76,8 @@ func (c *clock) code(codec *wire.Codec, version uint32) {
 	if codec.Since(6) {
 		codec.Bool(&c.isDoubted)
 		wire.Int(codec, &c.soundBirth)
+	}
+	if codec.Since(7) {
+		wire.Int(codec, &c.reckoned)
 	}
 }

@@ -93,3 +93,24 @@ func TestAProducerDoesNotIdleOutWhileWritesAreShed(t *testing.T) {
 	l.commands = l.planner.Expiries(64 << 10)
 	l.expect(wire.OK, batchOf(0, 2, "new", 100))
 }
+
+func TestClocksThatAreSetBackInAQuietLogMakeNoRightDateLookFalse(t *testing.T) {
+	const minute, today = 60_000, 1_800_000_000_000
+	for _, isDoubted := range []bool{false, true} {
+		var c clock
+		c.tick(today)
+		c.searchTime(today)
+		c.doubt(isDoubted)
+		now := int64(today)
+		for range 1000 {
+			now += 10 * minute
+			c.tick(min(now, today+500*minute))
+			c.reckon(10 * minute)
+		}
+		c.doubt(false)
+		c.tick(today - 10_000*minute)
+		if right, wrong := c.searchTime(now), c.searchTime(now+120*minute); right != now || wrong > now {
+			t.Errorf("at %d, a right date counts as %d, and one that is two hours ahead as %d", now, right, wrong)
+		}
+	}
+}

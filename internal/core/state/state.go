@@ -300,6 +300,9 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.MergeRuns:
 		s.Cold.merge(command)
 	case *wire.Milestone:
+		if !command.IsV1() {
+			s.clock.reckon(command.Uptime - s.Milestones.Last().Uptime)
+		}
 		s.Milestones = s.Milestones.With(*command)
 	case *wire.Pack:
 		applyPack(s, command, frame)

@@ -27,8 +27,10 @@ type Clients struct {
 	// elapsed is the time that the log can vouch for, in milliseconds. A leap between two frames' dates is not time.
 	elapsed, lastDate int64
 	// bornAt is the latest date for the log's start that any append's frame has implied.
-	bornAt          int64
-	undoubtedBornAt *int64 // Nil unless the dates are in doubt.
+	bornAt int64
+	// The present, as the log had it without doubted dates at the last milestone, and that one's uptime.
+	milestoneDate, milestoneUptime int64
+	undoubtedBornAt                *int64 // Nil unless the dates are in doubt.
 }
 
 // The documented rules of expiry that no setting changes.
@@ -46,6 +48,18 @@ func (cs *Clients) age(frame *sealed) {
 		cs.producersCrowdedUntil = frame.End()
 	}
 	cs.elapsed, cs.lastDate = cs.elapsed+min(max(frame.Time()-cs.lastDate, 0), longestStep), frame.Time()
+}
+
+// passMilestone sees that the log's present has gone on by as much as its uptime.
+func (cs *Clients) passMilestone(uptime int64) {
+	bornAt := cmp.Or(cs.undoubtedBornAt, &cs.bornAt)
+	if cs.milestoneDate != 0 {
+		*bornAt = max(*bornAt, cs.milestoneDate+uptime-cs.milestoneUptime-cs.elapsed)
+	}
+	if *bornAt != 0 {
+		cs.milestoneDate = *bornAt + cs.elapsed
+	}
+	cs.bornAt, cs.milestoneUptime = max(cs.bornAt, *bornAt), uptime
 }
 
 func (cs *Clients) doubtDates(isDoubted bool) {

@@ -125,6 +125,8 @@ func (l *Ledger) apply(frame *sealed) {
 			changeUsers(l, command, frame)
 		case *wire.ChangeCursors:
 			l.changeCursors(command, index, frame)
+		case *wire.Milestone:
+			l.Clients.passMilestone(command.Uptime)
 		case *wire.DoubtDates:
 			l.Clients.doubtDates(command.IsDoubted)
 		case *wire.ForgetProducer:
