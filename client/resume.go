@@ -19,6 +19,10 @@ type Wait struct {
 	For       []int // The replicas that it is waiting for.
 	InTouch   []int // The intact replicas that are waiting.
 	Resumable bool  // Resume can end it.
+	// OneDevice is those in touch whose anchors are on their data's devices. They cannot tell if a snapshot of that was put back.
+	OneDevice []int
+	// NoDeviceWasRestored is for the caller to set. It is the word that Resume needs for those replicas.
+	NoDeviceWasRestored bool
 
 	account wire.Wait
 }
@@ -47,12 +51,20 @@ func idsOf(nodes []wire.NodeID) (ids []int) {
 // clusterWait passes over a replica that is merely cut off from a leader.
 func (s *Status) clusterWait() *Wait {
 	var accounts []wire.Wait
+	var oneDevice []int
 	for _, node := range s.Nodes {
+		if node.Status != nil && node.Status.Wait != nil && node.Status.Wait.account.OneDevice {
+			oneDevice = append(oneDevice, node.ID)
+		}
 		if node.Status != nil && node.Status.Wait != nil && (s.Leader == 0 || node.Status.Wait.account.Cause.HasMajority()) {
 			accounts = append(accounts, node.Status.Wait.account)
 		}
 	}
-	return waitOf(wire.ClusterWait(accounts))
+	wait := waitOf(wire.ClusterWait(accounts))
+	if wait != nil {
+		wait.OneDevice = slices.DeleteFunc(oneDevice, func(id int) bool { return !slices.Contains(wait.InTouch, id) })
+	}
+	return wait
 }
 
 // Resume ends a wait that Status has reported, and returns once the cluster has committed again. It is the caller's word that no
@@ -63,13 +75,18 @@ func (c *Client) Resume(ctx context.Context, wait *Wait) error {
 	if wait == nil || !wait.account.Cause.Resumable() {
 		return &Error{Detail: "the cluster is not in a wait that a resume can end", reason: ErrUnsafe}
 	}
+	if len(wait.OneDevice) > 0 && !wait.NoDeviceWasRestored {
+		const why = "replicas %v would not notice a restored snapshot of their device: set NoDeviceWasRestored if you know of none"
+		return &Error{Detail: fmt.Sprintf(why, wait.OneDevice), reason: ErrUnsafe}
+	}
 	failures := make([]error, len(wait.account.Runs))
 	var telling sync.WaitGroup
 	for i, run := range wait.account.Runs {
 		telling.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, 2*statusPatience)
 			defer cancel()
-			failures[i] = c.do(ctx, &caller.Call{Request: &wire.ResumeRequest{Runs: wait.account.Runs}, Node: run.Node})
+			request := &wire.ResumeRequest{Runs: wait.account.Runs, CoversDevices: wait.NoDeviceWasRestored}
+			failures[i] = c.do(ctx, &caller.Call{Request: request, Node: run.Node})
 		})
 	}
 	telling.Wait()

@@ -11,6 +11,7 @@ import (
 	"tideline/client"
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
 )
 
 const operatorsWord = "--no-machine-was-restored"
@@ -55,6 +56,24 @@ func TestAWaitAfterRebootsIsExplainedEverywhereAndEndsByResume(t *testing.T) {
 	}
 	load.resumes()
 	until(t, nodes[0], "the resume is on record", func(s *wire.Status) bool { return s.Unconfirmed > 0 })
+	load.start(nodes[3:]...)
+	load.whole(nodes...)
+	load.audit()
+}
+
+func TestAResumeOnOneDeviceNeedsTheWordForThatDevice(t *testing.T) {
+	const deviceWord = "--no-device-was-restored"
+	load := startCluster(t, func(settings *config.Config) { settings.OneDevice = true }).startLoad()
+	nodes := load.Nodes()
+	must(t, load.PowerOff())
+	load.start(nodes[:3]...)
+	for _, node := range nodes[:3] {
+		until(t, node, "it waits", func(s *wire.Status) bool { return s.Wait.Cause.Resumable() && len(s.Wait.Runs) == 3 })
+	}
+	load.command("", "resume", operatorsWord).fails(3, "[1 2 3]", deviceWord)
+	load.stalls()
+	load.command("", "resume", operatorsWord, deviceWord).done()
+	load.resumes()
 	load.start(nodes[3:]...)
 	load.whole(nodes...)
 	load.audit()

@@ -38,7 +38,7 @@ func (s *setup) addFlags(command *cobra.Command, dataDefault, anchorDefault stri
 		"(default: "+anchorDefault+", or with --data-dir, each replica chooses)")
 	// Lets a host with one disk serve. Off, since a snapshot would roll back the anchor with the data. Use it for trials.
 	// See journal/bugs/recovery/C9-an-anchor-on-the-datas-device.md.
-	command.Flags().BoolVar(&s.oneDevice, "one-device", false, "let the default places of the data and the anchor share a device")
+	command.Flags().BoolVar(&s.oneDevice, "one-device", false, "let the data and the anchor share a device, on hosts that have only one")
 }
 
 // placeLike fills in the directories from those of another replica, if that has its files as init names them.
@@ -185,7 +185,7 @@ func nodeName(id wire.NodeID) string { return fmt.Sprintf("node-%d", id) }
 func (s *setup) settle(common config.Config, member config.Member) config.Config {
 	common.Member, common.DataDir = member, filepath.Join(s.dataDir, nodeName(member.ID))
 	common.AnchorFile, common.Zone = s.anchorFile(member.ID), s.zones[member.ID]
-	// A relay has no anchor, so a standby would first be refused during a disaster.
+	common.OneDevice = s.oneDevice // It describes one host, so a new one does not inherit it.
 	common.AnchorApart = common.AnchorApart && !s.oneDevice && common.AnchorFile != ""
 	return common
 }

@@ -67,6 +67,23 @@ func TestByDefaultAnAnchorMayNotShareItsDatasDevice(t *testing.T) {
 	}
 }
 
+func TestAnyConfigBeyondLoopbackMustSayThatItHasOneDevice(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		host                 string
+		oneDevice, isFounded bool
+	}{{"127.0.0.1", false, true}, {"one.example", false, false}, {"one.example", true, true}} {
+		dir := t.TempDir()
+		s := setup{dir: dir, dataDir: filepath.Join(dir, "data"), oneDevice: test.oneDevice, zones: map[wire.NodeID]string{}}
+		localtest.Must(t, s.init([]string{test.host}, nil, io.Discard))
+		settings := localtest.Get(config.Load(filepath.Join(dir, "node-1.toml")))(t)
+		settings.AnchorFile, settings.AnchorApart = filepath.Join(dir, "anchor"), false
+		if err := host.Found(settings); test.isFounded != (err == nil) || err != nil && !strings.Contains(err.Error(), "one_device = true") {
+			t.Errorf("%+v: found gave %v", test, err)
+		}
+	}
+}
+
 // A relay has no anchor, so nothing would refuse a standby before the disaster in which it becomes a voter.
 func TestOnlyANewVoterWithAnAnchorFileMustKeepItApart(t *testing.T) {
 	t.Parallel()

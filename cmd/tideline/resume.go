@@ -14,9 +14,9 @@ import (
 )
 
 func newResumeCommand() *cobra.Command {
-	const word = "no-machine-was-restored"
+	const word, deviceWord = "no-machine-was-restored", "no-device-was-restored"
 	var cluster connection
-	var isGiven bool
+	var isGiven, coversDevices bool
 	command := &cobra.Command{
 		Use:   "resume --addr A,B --" + word,
 		Short: "End a wait after reboots, on your word that no machine was restored",
@@ -50,7 +50,12 @@ Exit codes: 0 the cluster resumed, or was not waiting; 3 refused, and nothing ha
 					return exitError{exitRefused, fmt.Errorf("refused: %v.\nIf you are sure that no machine of %s was restored, add --%s.\n"+
 						"That also trusts their disks to have kept their last writes before the reboot.",
 						wait, wire.NameReplicas(wait.InTouch), word)}
+				case len(wait.OneDevice) > 0 && !coversDevices:
+					return exitError{exitRefused, fmt.Errorf("refused: replicas %v have one_device, so they would not notice that a snapshot "+
+						"of their data's device was put back.\nEmpty any that had one. If you are sure that none did, add --%s.",
+						wait.OneDevice, deviceWord)}
 				}
+				wait.NoDeviceWasRestored = coversDevices
 				if err := log.Resume(ctx, wait); err != nil {
 					return err
 				}
@@ -65,6 +70,7 @@ Exit codes: 0 the cluster resumed, or was not waiting; 3 refused, and nothing ha
 	// Ends the wait without the absent voters. Off, since a false word can lose acknowledged entries. Give it when you know how
 	// the waiting machines came back. See journal/decisions/recovery/resume.md.
 	command.Flags().BoolVar(&isGiven, word, false, "your word that no waiting replica's machine was restored from an image or a snapshot")
+	command.Flags().BoolVar(&coversDevices, deviceWord, false, "your word that no disk of a waiting replica with one_device was restored either")
 	return command
 }
 

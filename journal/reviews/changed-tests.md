@@ -1591,3 +1591,8 @@ Tests that gave a prefix such as `shared` now write it `shared*`, which [gives t
 
 `TestClocksThatAreBehindForOverADayAgeNothing` drove `setBack`, which [the uptime replaced](../bugs/removal/t-commit-2-clocks-that-were-behind.md#two-measures-of-age). It has moved to package `state`, with the same 23 and 26 hours, and six days too.
 It required that nothing had aged an hour after the clocks were put right. It now requires that until a millisecond before the week is over, and that all has aged then.
+
+## An anchor on the data's device
+
+`TestAResumeLosesNothingThoughTheAnchorSharesItsDatasDevice` has no host, so it now sets `Config.OneDevice` in the case with a shared device, [as the host does](../bugs/recovery/C9-an-anchor-on-the-datas-device.md#every-config). Its fault and its verdict are the same.
+The black-box check gives `one_device` to nodes that have one disk, and both words to `resume`, so that its replicas resume just when they did before.

@@ -282,6 +282,9 @@ func (c *cluster) configure(n *node, settings string) {
 	if disks := n.disks(); n.id < relayID && knowsAnchors(n.program) { // The default could be a device that no fault reaches.
 		text += fmt.Sprintf("anchor_file = '%s/anchor'\n", disks[len(disks)-1].mount)
 	}
+	if n.system == nil && knows(n.program, "one_device") {
+		text += "one_device = true\n"
+	}
 	if c.plan.archive {
 		text += fmt.Sprintf("archive.dir = '%s'\n", absolute(n.archive))
 	}
@@ -300,8 +303,10 @@ func (c *cluster) configure(n *node, settings string) {
 }
 
 // knowsAnchors is false for a program from before the mark of progress, which would refuse the key.
-func knowsAnchors(program string) bool {
-	return exec.Command("grep", "-qF", `toml:"anchor_file`, program).Run() == nil
+func knowsAnchors(program string) bool { return knows(program, "anchor_file") }
+
+func knows(program, setting string) bool {
+	return exec.Command("grep", "-qF", `toml:"`+setting, program).Run() == nil
 }
 
 // watch keeps a node's status fresh, and notes each new leader.

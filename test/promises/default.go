@@ -44,7 +44,7 @@ func attend(c *cluster, replicas []*node) {
 		}
 		if slices.ContainsFunc(replicas, waits) {
 			record(c.History, &c.Spans, &Span{Kind: "void", From: c.now() - longestSilence, To: c.now()})
-			out, code := c.command(15*time.Second, "", "resume", "--addr", c.addr(), "--no-machine-was-restored")
+			out, code := c.command(15*time.Second, "", "resume", "--addr", c.addr(), "--no-machine-was-restored", "--no-device-was-restored")
 			c.note("resume exited with %d: %s", code, out)
 		}
 	}

@@ -93,7 +93,7 @@ func (s fleetCluster) config(own berth, dataDir string) string {
 		return fmt.Sprintf("id = %d\naddr = %q\npeer = %q\nkafka = %q\nhttp = %q\n",
 			r.id, r.addr(nativePort), r.addr(peerPort), r.addr(kafkaPort), r.addr(httpPort))
 	}
-	config := fmt.Sprintf("cluster = \"f1ee7%011x\"\ninsecure = true\ndata_dir = %q\nsegment_mb = 4\ndirect_io = %t\n%s",
+	config := fmt.Sprintf("cluster = \"f1ee7%011x\"\ninsecure = true\none_device = true\ndata_dir = %q\nsegment_mb = 4\ndirect_io = %t\n%s",
 		s.number, dataDir, options.directIO, describe(own))
 	for _, member := range s.replicas {
 		config += "[[members]]\n" + describe(member)

@@ -76,7 +76,7 @@ func waitsFor(cause string) func(*node, *status) bool {
 }
 
 func (c *cluster) resume(promise string) {
-	out, code := c.command(20*time.Second, "", "resume", "--addr", c.addr(), "--no-machine-was-restored")
+	out, code := c.command(20*time.Second, "", "resume", "--addr", c.addr(), "--no-machine-was-restored", "--no-device-was-restored")
 	c.fault("resume")
 	c.probe(promise, code == 0, "resume exited with %d: %s", code, out)
 }

@@ -46,7 +46,7 @@ func (s *stranger) data() string   { return absolute(s.name + "/data") }
 
 func (s *stranger) configure() *stranger {
 	self := fmt.Sprintf("id = %d\naddr = '%s'\npeer = '%s'\n", s.at.id, s.native(), s.at.peer())
-	text := self + fmt.Sprintf("cluster = '%s'\ndata_dir = '%s'\nanchor_file = '%[2]s.anchor'\nsegment_mb = 1\n", s.cluster, s.data())
+	text := self + fmt.Sprintf("cluster = '%s'\ndata_dir = '%s'\nanchor_file = '%[2]s.anchor'\none_device = true\nsegment_mb = 1\n", s.cluster, s.data())
 	if s.archive != "" {
 		text += fmt.Sprintf("archive.dir = '%s'\n", absolute(s.archive))
 	}

@@ -174,7 +174,7 @@ func (c *Caller) ask(call *Call, p *peer) {
 	case *wire.IntroduceRequest:
 		c.send(p, &wire.IntroduceRequest{ID: q.id, Member: request.Member})
 	case *wire.ResumeRequest:
-		c.send(p, &wire.ResumeRequest{ID: q.id, Runs: request.Runs})
+		c.send(p, &wire.ResumeRequest{ID: q.id, Runs: request.Runs, CoversDevices: request.CoversDevices})
 	case *wire.StatusRequest:
 		c.send(p, &wire.StatusRequest{ID: q.id, CheckDisk: request.CheckDisk})
 	default:

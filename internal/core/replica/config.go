@@ -43,6 +43,8 @@ type Config struct {
 	VMGeneration VMGeneration
 	// AnchorSharesDevice is only passed on to the operator.
 	AnchorSharesDevice bool
+	// OneDevice is that, outside a trial. The word that no machine was restored then does not cover this replica's disk.
+	OneDevice bool
 	// Secret is random text from the driver, fresh for each run, from which the key of the proofs of commits may be made.
 	Secret string
 	// ProofKeyGeneration is raised to replace that key. See raft/witness.go.

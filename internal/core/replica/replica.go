@@ -386,6 +386,7 @@ func (r *Replica) Describe(status *wire.Status) {
 		NoMemoryMark:       r.config.MemoryMark == nil && !r.config.Node.IsRelay(),
 	}
 	status.Wait, status.Absent = r.node.Wait()
+	status.Wait.OneDevice = r.config.OneDevice && status.Wait.Cause.Resumable()
 	if uplink := r.node.Tree().Uplink(); uplink != nil {
 		status.Source, status.Depth, status.Lag = uplink.Source(), uint64(uplink.Depth()), uplink.Lag()
 		status.LagIsUnknown = !uplink.KnowsLag() || r.upkeep.LacksUnarchived()

@@ -42,6 +42,8 @@ type Wait struct {
 	Runs  Runs     // The voters in touch that are not Lost. A ResumeRequest names these.
 	// Vouched says that the replica has the operator's word, and counts on the strength of it.
 	Vouched bool
+	// OneDevice says that its anchor is on its data's device, so that it would not notice a snapshot of that one device.
+	OneDevice bool
 }
 
 // A rescue, which has no login, looks for these in the answer of /readyz.
@@ -107,6 +109,8 @@ func ClusterWait(waits []Wait) (best Wait) {
 type ResumeRequest struct {
 	ID   RequestID
 	Runs Runs
+	// CoversDevices adds the word that no device was restored either. A replica whose Wait says OneDevice needs that.
+	CoversDevices bool
 }
 
 const tagResumeRequest = 70
@@ -116,6 +120,7 @@ func (*ResumeRequest) messageTag() uint8 { return tagResumeRequest }
 func (r *ResumeRequest) Fields(c *Codec) {
 	Uint(c, &r.ID)
 	r.Runs.Fields(c)
+	c.Bool(&r.CoversDevices)
 }
 
 func (w *Wait) Fields(c *Codec) {
@@ -123,4 +128,5 @@ func (w *Wait) Fields(c *Codec) {
 	Each(c, &w.For, Uint)
 	w.Runs.Fields(c)
 	c.Bool(&w.Vouched)
+	c.Bool(&w.OneDevice)
 }

@@ -28,8 +28,10 @@ type Config struct {
 	PIDFile string `toml:"pid_file,omitempty"`
 	// AnchorFile belongs on a device that is never restored together with DataDir. Package anchor has the default.
 	AnchorFile string `toml:"anchor_file,omitempty"`
-	// AnchorApart refuses an anchor that a snapshot of the data's device would roll back too. It is unset so that earlier configs
-	// and trials on one disk still start. Set it for a server, as `tideline init` does. See journal/bugs/recovery/C9-an-anchor-on-the-datas-device.md.
+	// OneDevice lets a replica start although a snapshot of its data's device would roll back its anchor too. It is unset because that
+	// hides the rollback. Set it on a host with one disk. See journal/bugs/recovery/C9-an-anchor-on-the-datas-device.md.
+	OneDevice bool `toml:"one_device,omitempty"`
+	// AnchorApart refuses such an anchor even on loopback. It is unset so that trials start. Set it behind a tunnel or a sidecar.
 	AnchorApart bool `toml:"anchor_apart,omitempty"`
 	// Dir is the directory that the configuration was loaded from, if any.
 	Dir string `toml:"-"`

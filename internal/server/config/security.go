@@ -88,6 +88,12 @@ func (c Config) checkSecurity() error {
 // IsLoopback trusts no name but localhost, since what another resolves to can change.
 func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
+// MayShareDevice reports whether the anchor may be on the data's device. A replica that listens only on loopback is taken for a
+// trial, which has all of its replicas on one machine.
+func (c Config) MayShareDevice() bool {
+	return c.OneDevice || !c.AnchorApart && c.listensOnlyOnLoopback()
+}
+
 func (c Config) listensOnlyOnLoopback() bool {
 	hosts := c.Hosts()
 	if c.Bind != "" {

@@ -25,6 +25,7 @@ func (m *machine) openReplica(settings config.Config, config replica.Config, log
 		}
 		config.Anchor, config.OtherAnchor = &m.anchor.Found, m.anchor.Other
 		config.AnchorSharesDevice = anchor.SharesDevice(m.anchor.Name(), settings.DataDir)
+		config.OneDevice = config.AnchorSharesDevice && settings.OneDevice
 	}
 	config.VMGeneration, config.DrivesFanout = m.vmGeneration, true
 	if m.mark != nil {
@@ -94,13 +95,13 @@ func InspectAnchor(settings config.Config) (Anchoring, error) {
 
 // checkAnchorApart also notices a data disk that is not mounted.
 func checkAnchorApart(settings config.Config) error {
-	if !settings.AnchorApart {
+	if settings.MayShareDevice() {
 		return nil
 	}
 	path, err := anchor.Path(settings)
 	if err == nil && anchor.SharesDevice(path, settings.DataDir) {
 		err = fmt.Errorf("the anchor, %s, shares a device with %s, so a snapshot would roll back both unnoticed. Mount the data disk, or "+
-			"move anchor_file. If that device is never restored, take anchor_apart out of the config", path, settings.DataDir)
+			"move anchor_file. If this host has only one device, put one_device = true at the top of the config", path, settings.DataDir)
 	}
 	return err
 }
