@@ -43,9 +43,9 @@ func (in *injector) upsetMachines(a action) bool {
 	case plan.Freeze:
 		do, undo = func(n *node) { n.Freeze(true) }, func(n *node) { n.Freeze(false) }
 	case plan.Drift:
-		do, undo = func(n *node) { n.Clock.Drift(a.N); in.ledger.Hastened() }, func(n *node) { n.Clock.Drift(0) }
+		do, undo = func(n *node) { n.Clock.Drift(a.N); in.ledger.WasHastened = true }, func(n *node) { n.Clock.Drift(0) }
 	case plan.Leap:
-		do = func(n *node) { n.Clock.Leap(a.Time); in.ledger.Hastened() }
+		do = func(n *node) { n.Clock.Leap(a.Time); in.ledger.WasHastened = true }
 	case plan.Skew:
 		do = func(n *node) { n.Clock.Skew(a.Time); in.ledger.Skewed(n.Place, a.Time) }
 		undo = func(n *node) { n.Clock.Skew(0) }

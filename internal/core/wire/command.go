@@ -97,10 +97,6 @@ func codeCommand(c *Codec, command *Command) {
 			return new(GiveUp)
 		case tagDeleted:
 			return new(Deleted)
-		case tagMilestone:
-			return new(Milestone)
-		case tagMilestoneV1:
-			return &Milestone{v1: true}
 		case tagSetTopic:
 			return new(SetTopic)
 		case tagSetTopicV1, tagSetTopicV2, tagSetTopicV3:
@@ -124,6 +120,10 @@ func codeCommand(c *Codec, command *Command) {
 
 func newRemovalCommand(tag uint8) Command {
 	switch tag {
+	case tagMilestone:
+		return new(Milestone)
+	case tagMilestoneV1:
+		return &Milestone{v1: true}
 	case tagDoubtDates:
 		return new(DoubtDates)
 	case tagTrim:

@@ -42,6 +42,9 @@ type Rules struct {
 
 // Ledger watches one cluster.
 type Ledger struct {
+	// WasHastened says that some machine's steady clock has leapt or drifted.
+	WasHastened bool
+
 	deletions      []deletion
 	archivedStates []wire.Position // Where each ends.
 	archivedAt     []wire.Position // By segment, the end of the frame that records its upload.

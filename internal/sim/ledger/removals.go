@@ -35,7 +35,6 @@ type removals struct {
 	past       []pastSettings
 	// The furthest that each machine's date has been ahead of the truth, and behind it.
 	ahead, behind [place.Limit]time.Duration
-	wasHastened   bool // Some machine's steady clock has gained time.
 }
 
 type partition struct {
@@ -95,13 +94,10 @@ func (l *Ledger) Skewed(where place.Place, by time.Duration) {
 	r.ahead[where], r.behind[where] = max(r.ahead[where], by), max(r.behind[where], -by)
 }
 
-// Hastened notes that a machine's steady clock leaps or runs fast.
-func (l *Ledger) Hastened() { l.removals.wasHastened = true }
-
 // misdating is how much too old a majority's wrong clocks can have made an entry seem. A minority's count for nothing,
 // and so do all while the steady clocks are right.
 func (l *Ledger) misdating() time.Duration {
-	if !l.removals.wasHastened {
+	if !l.WasHastened {
 		return 0
 	}
 	majority := int(place.Limit)
