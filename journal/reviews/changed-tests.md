@@ -1596,3 +1596,9 @@ It required that nothing had aged an hour after the clocks were put right. It no
 
 `TestAResumeLosesNothingThoughTheAnchorSharesItsDatasDevice` has no host, so it now sets `Config.OneDevice` in the case with a shared device, [as the host does](../bugs/recovery/C9-an-anchor-on-the-datas-device.md#every-config). Its fault and its verdict are the same.
 The black-box check gives `one_device` to nodes that have one disk, and both words to `resume`, so that its replicas resume just when they did before.
+
+## Pages of hashes
+
+[The state now keeps recent pages, and the archive a second copy](../bugs/archive/L60-beneath-the-other-sides-page.md). The tests in `replica/lost_page_test.go` remove both first, so they meet the same loss as before.
+`TestRestoreReadsOnlyTheLatestSegmentsAndAgreesWithAFullReplay` compares canonical states, since that cache may differ. H3's test is split in two, and its forced restart loses every copy.
+L60's story became a scripted fork, and the stories' oracle lost that excuse. W21's replicas now sign their uploads, as real ones do.

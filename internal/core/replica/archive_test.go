@@ -24,6 +24,8 @@ type trio struct {
 	configs  [3]replica.Config
 	disks    [3]*disk.Disk
 	archives [3]*disk.Archive
+	// pagesAreOld makes each replica start without its recent pages of hashes, as if thousands of segments had followed them.
+	pagesAreOld bool
 }
 
 func newTrio(t *testing.T, archive *disk.Archive) *trio {
@@ -47,7 +49,9 @@ func (c *trio) restart(which ...int) {
 		if c.configs[i].HasArchive = c.archives[i] != nil; c.configs[i].HasArchive {
 			devices.Archive = c.archives[i]
 		}
-		check(c.T, c.Start(c.configs[i], devices))
+		if check(c.T, c.Start(c.configs[i], devices)); c.pagesAreOld {
+			c.Members[len(c.Members)-1].ForgetRecentPages()
+		}
 	}
 }
 

@@ -33,3 +33,6 @@ func (r *Replica) KeepLateID(id string) {
 
 // QueuedWrites is how many have yet to be decided.
 func (r *Replica) QueuedWrites() int { return r.router.writes.queue.count }
+
+// ForgetRecentPages empties the cache of the latest pages of hashes.
+func (r *Replica) ForgetRecentPages() { r.state.Hashes.Recent = nil }

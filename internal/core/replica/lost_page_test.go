@@ -28,7 +28,13 @@ func loseSegments(shared *disk.Archive, first, last wire.Segment) {
 	}
 }
 
-// withADroppedPage is a trio that has dropped the segments beneath the first page of hashes.
+// leaveOnePage leaves the first page of hashes in only one place, as an earlier release did.
+func (c *trio) leaveOnePage(shared *disk.Archive) {
+	c.pagesAreOld = true
+	shared.Lose(hashesOf(0, 1))
+}
+
+// withADroppedPage is a trio that has dropped the segments beneath the first page of hashes, and has no other copy of that.
 func withADroppedPage(t *testing.T) (*trio, *disk.Archive) {
 	t.Parallel()
 	shared := disk.NewArchive(1)
@@ -37,6 +43,7 @@ func withADroppedPage(t *testing.T) (*trio, *disk.Archive) {
 	c.restart(0, 1, 2)
 	c.grow(90)
 	check(t, c.Wait(time.Minute))
+	c.leaveOnePage(shared)
 	return c, shared
 }
 
@@ -114,6 +121,7 @@ func TestMendPutsBackARunOfSegmentsThatWasLostWithItsPage(t *testing.T) {
 	t.Parallel()
 	c, shared := withOneKeeper(t, 90)
 	check(t, c.Wait(time.Minute))
+	c.leaveOnePage(shared)
 	loseSegments(shared, 60, 70)
 	c.restart(1, 2)
 	c.mustWrite(func() wire.Write { return &wire.MemberRequest{Remove: 1} })

@@ -18,6 +18,7 @@ func (s *Snapshot) EncodeCanonical() []byte {
 	if s.SizedFrom() > 0 {
 		sorted.Sizes = Sizes{}
 	}
+	sorted.Hashes.Recent = nil
 	sorted.clients.byName = true
 	sorted.producers.byName = true
 	sorted.groups.byName = true

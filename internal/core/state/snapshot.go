@@ -188,6 +188,9 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 		s.receipts.Fields(c)
 		wire.List(c, &s.Rescues)
 	}
+	if version >= 7 {
+		s.Hashes.CodeRecent(c)
+	}
 }
 
 // fieldsOfVersion5 are zero in the state of an older release.

@@ -18,3 +18,21 @@ Only segments from before the dead cluster's own seed are certain, if the archiv
 **The oracle** excused any range that the report named. It now excuses only frames beneath a finished page of which the kept side has lost a frame.
 
 **Test.** `TestSegmentsFromBeforeAForkAreReadFromTheOtherSidesArchive`.
+
+## 2027-01-10: fixed, with H3
+
+All three cures above try to compute again what the state had thrown away. It now throws it away later.
+
+| option | verdict |
+| --- | --- |
+| Keep a page in the state until it has been read back from the archive | No cure: the kept side had read its page back, from the copy of the archive that was reverted with it. |
+| Keep every page | 1 MiB for 2 TB, but the archive grows by 13 TB a day, and every checkpoint would carry them. |
+| **Keep the last 64 pages** (128 KiB, for 256 GiB of log) | Cures L60, unless the kept side outlived the fork by that much. |
+| **File a second copy of each page with its first segment** | Cures H3 at any age: one run that takes both copies has left no segment to check. It needs no new rule for purges, which go by an object's number and level. |
+
+The pages in the state are only a cache, checked by their hashes. So replicas that upgraded from different checkpoints may differ in them, and archived states leave them out. That needed no new command.
+
+**A surprise.** Two tests of rescues failed, since the 2 KiB for each page made their tiny states count as large, and halved how often one was archived. That rule now goes by the size of what is uploaded.
+
+The oracle's excuse is gone, and story 2031839 passes without it. The test is now a scripted fork, since a story changes with the replicas' timing.
+Pages that an earlier release uploaded still have one copy, and so does one within which a rescue falls.

@@ -42,3 +42,5 @@ hole if no later state can be used yet. That is now taken back if the segment re
 `TestAFrameThatWasGivenUpIsNoDamage` tests it. `TestAPageIsRebuiltBesideASegmentThatWasPartlyGivenUp` used to require one such report, and now requires none.
 
 `TestARestoreReportsNoDamageInASegmentThatWasGivenUp` shows what is still open, and is expected to fail.
+
+2027-01-10: its last source was the search for absent objects, which counted a segment that had been given up whole. It no longer does.

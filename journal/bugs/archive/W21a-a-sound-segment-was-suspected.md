@@ -17,3 +17,8 @@ To record in the succession what was overruled was proposed. That would not help
 **Still open.** A `restore` has no survivor to ask, and ends before both segments, with `DAMAGE`. So does a forced restart whose survivors have no hash or link for a segment that ends in a frame without entries.
 
 `TestARestoreKeepsTheSoundSegmentBeforeOverruledFrames` shows what is still open, and is expected to fail.
+
+## 2027-01-10: fixed for a restore
+
+With no survivor, the earlier segment is kept if it matches its block list and has a signature for those contents, which is then checked like the last segment's. That gives an editor nothing: by deleting every
+later object it could already have had that segment judged so. An independent review tried it without those two checks, and `TestRestoreKeepsNoEditedSegment` failed. The report still has `DAMAGE`, for the later segment.

@@ -18,6 +18,41 @@ type Forest struct {
 	Earlier Tree
 	// Exceptions is never changed in place.
 	Exceptions []Exception
+	// Recent is the latest finished pages of level 1, oldest first, and is never changed in place. After a fork the archive may
+	// have only the other side's, and this side's cannot be computed again once any of its segments is lost.
+	// Replicas may differ in which they have, so it is only a cache.
+	Recent [][]byte
+}
+
+// recentPages bounds Recent at 128 KiB. At the default size of a segment that covers 256 GiB.
+const recentPages = 64
+
+// Add is Tree.Add, and keeps the page that it finishes.
+func (f *Forest) Add(segment wire.Segment, hash wire.Hash) (finished []Page) {
+	if finished = f.Tree.Add(segment, hash); len(finished) > 0 {
+		kept := f.Recent[max(len(f.Recent)+1-recentPages, 0):]
+		f.Recent = append(slices.Clip(kept), finished[0].Data)
+	}
+	return finished
+}
+
+// RecentPage is the page with this hash, or nil if that is not among the Recent.
+func (f *Forest) RecentPage(hash wire.Hash) []byte {
+	for _, page := range f.Recent {
+		if wire.HashOf(page) == hash {
+			return page
+		}
+	}
+	return nil
+}
+
+// CodeRecent lists those pages for a codec.
+func (f *Forest) CodeRecent(c *wire.Codec) {
+	wire.Each(c, &f.Recent, func(c *wire.Codec, page *[]byte) {
+		if c.Bytes(page); c.Decoding() {
+			*page = slices.Clone(*page) // Or it would keep the whole encoded state in memory.
+		}
+	})
 }
 
 // Exception is a segment whose object does not have the hash that its tree has for it. A finished page cannot be changed,

@@ -13,8 +13,8 @@
 //	                            │ │
 //	                 block lists of segments 0 to 63, and 64 to 127
 //
-// Every object in the tree can be computed again from those beneath it, so losing one loses nothing. If a segment is
-// lost with its list and its page, its hash is still in the log.
+// Every object in the tree can be computed again from those beneath it, so losing one loses nothing. A run of lost objects
+// can take a page together with some of its segments, so a page of level 1 is stored at both ends of the segments that it covers.
 package hashtree
 
 import (
@@ -30,6 +30,8 @@ const (
 	// levels is enough for every segment number.
 	levels    = 6
 	hashBytes = len(wire.Hash{})
+	// PageBytes is the size of a finished page.
+	PageBytes = Fanout * hashBytes
 )
 
 // Node names a block list (level 0, numbered by its segment) or a page.
@@ -95,7 +97,7 @@ func (t *Tree) Add(segment wire.Segment, hash wire.Hash) (finished []Page) {
 	t.End++
 	for level := range t.open {
 		page := slices.Concat(t.open[level], hash[:])
-		if len(page) < Fanout*hashBytes {
+		if len(page) < PageBytes {
 			t.open[level] = page
 			break
 		}

@@ -470,7 +470,9 @@ func wholeSegment(survivors []survivor, segment wire.Segment, accept func(copyOf
 func (s *shelf) findHoles(salvage *Salvage) error {
 	s.followDeletion(salvage)
 	log := salvage.State
-	isAbsent := func(segment wire.Segment) bool { return !s.has(store.ArchiveName(log.History, segment)) }
+	isAbsent := func(segment wire.Segment) bool {
+		return !s.has(store.ArchiveName(log.History, segment)) && log.GivenUp.Skip(segment.Start()) < (segment+1).Start()
+	}
 	var neighbours []wire.Segment
 	for segment := log.Deleted; segment < log.Archived; segment = s.skipUnlisted(log.History, segment+1) {
 		if from := segment; isAbsent(from) {

@@ -6,39 +6,42 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
+	"tideline/internal/core/storage/hashtree"
+	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
 )
 
-// What the stories count, of the outcomes that their oracle excuses.
-const (
-	lostBeneathOtherHashes = "archived frames given up beneath the other side's hashes"
-	suspectedOfAnEdit      = "sound segments suspected beside overruled frames"
-)
-
-// tellKnownStory reports an excused outcome as the bug. A change to the replicas' timing changes the story.
-func tellKnownStory(t *testing.T, report func(string, ...any), seed uint64, outcome string) {
-	counts := map[string]int{}
-	for _, fault := range tellUnder(true, seed, counts) {
-		t.Error(fault)
-	}
-	if counts[outcome] > 0 {
-		report("story %d had %d %s", seed, counts[outcome], outcome)
-	}
-}
-
+// The twin is the cluster after every machine was reverted with its memory, along with a copy of the archive that is now lost.
+// Its survivor has dropped the segments since the fork, so the page of their hashes cannot be computed.
 func TestSegmentsFromBeforeAForkAreReadFromTheOtherSidesArchive(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Sometimes(t, "L60")
-	if testing.Short() {
-		t.Skip("a page of hashes needs a long story")
+	const beforeFork = 100
+	s, twin := newSite(t, disk.NewArchive(1), beforeFork), newSite(t, disk.NewArchive(1), beforeFork)
+	for s.Members[0].Status().Archived <= hashtree.Fanout {
+		s.write(lockstep.Append("", 0, "s", []byte("before the revert")))
 	}
-	tellKnownStory(t, bug.Errorf, 2031839, lostBeneathOtherHashes)
+	for twin.Members[0].Status().FirstLocal <= hashtree.Fanout {
+		twin.append(50)
+	}
+	s.die(0, 1, 2, 3, 4)
+	s.disks[0], s.values = twin.disks[0], twin.values
+	s.startDespiteDamage(s.fromSurvivor(0))
+	s.requireEntries(0, beforeFork-2*entriesPerSegment)
 }
 
+// suspectedOfAnEdit is an outcome that the stories' oracle excuses, and counts.
+const suspectedOfAnEdit = "sound segments suspected beside overruled frames"
+
+// A change to the replicas' timing changes the story.
 func TestASoundSegmentBeforeOverruledFramesIsNotSuspected(t *testing.T) {
 	t.Parallel()
-	tellKnownStory(t, t.Errorf, 2035288, suspectedOfAnEdit)
+	counts := map[string]int{}
+	for _, fault := range tellUnder(true, 2035288, counts) {
+		t.Error(fault)
+	}
+	if counts[suspectedOfAnEdit] > 0 {
+		t.Errorf("the story had %d %s", counts[suspectedOfAnEdit], suspectedOfAnEdit)
+	}
 }
 
 // The seed gives up the whole segments beyond a hole too. They are never written over, so the operator must be told to move them.

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/hashtree"
@@ -233,27 +232,35 @@ func TestAPartlyGivenUpSegmentWhoseHashesAreLostIsDropped(t *testing.T) {
 	}
 }
 
-// The run takes the page, some of its block lists, and the log's records of their hashes.
-func TestWholeSegmentsAreReadBeforeARunThatIsLostWithTheirPage(t *testing.T) {
-	bug, s := knownbug.Expect(t, "H3"), newSite(t, disk.NewArchive(1), 300)
-	s.die()
+func (s *site) loseObjectsOf(first, last wire.Segment) {
 	s.removeObjects(func(name string) bool {
-		segment, _ := store.NumberOf(name)
-		return 62 <= segment && segment <= 66
+		segment, isNumbered := store.NumberOf(name)
+		return isNumbered && first <= segment && segment <= last
 	})
-	s.start(0, 1, 2, 3, 4)
-	s.append(1)
-	if _, err := s.ReadWith(s.Members[1], wire.ReadRequest{Until: 1, Credit: 1}); err != nil {
-		bug.Errorf("the first entry cannot be read: %v", err)
-	}
+}
 
-	// A forced restart is the way out.
+// The run takes the page, some of its block lists, and the log's records of their hashes. A restored state has no recent pages.
+func TestWholeSegmentsAreReadBeforeARunThatIsLostWithTheirPage(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 400)
+	s.die(0, 1, 2, 3, 4)
+	s.loseObjectsOf(62, 66)
+	s.startDespiteDamage(s.fromArchive())
+	s.requireEntries(0, 100)
+}
+
+func TestAForcedRestartStartsTheHashesAfreshIfEveryCopyOfAPageIsLost(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 400)
+	first := s.id
+	s.die(0, 1, 2, 3, 4)
+	s.startDespiteDamage(s.fromArchive())
 	s.die()
+	s.loseObjectsOf(62, 66)
+	s.archive.Lose(store.NumberedPrefix(first, 0) + "1" + store.HashesSuffix)
 	s.startDespiteDamage(s.fromVouchedSurvivor(0))
 	s.requireEntries(0, 100)
 	must(t, s.Wait(20*time.Second))
-	if first := s.Members[0].Status().FirstLocal; first < hashtree.Fanout {
-		t.Errorf("after a forced restart the survivor keeps the segments from %d", first)
+	if kept := s.Members[0].Status().FirstLocal; kept < hashtree.Fanout {
+		t.Errorf("after a forced restart the survivor keeps the segments from %d", kept)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 
 func TestARestoreReportsNoDamageInASegmentThatWasGivenUp(t *testing.T) {
 	t.Parallel()
-	bug, s := knownbug.Expect(t, "K22"), newSite(t, disk.NewArchive(1), 100)
+	s := newSite(t, disk.NewArchive(1), 100)
 	const lost wire.Segment = 2
 	s.die(0, 1, 2, 3, 4)
 	s.archive.Lose(s.objectOf(lost))
@@ -31,7 +31,7 @@ func TestARestoreReportsNoDamageInASegmentThatWasGivenUp(t *testing.T) {
 		t.Fatalf("the restored log has given up %v, and not %v", salvage.State.GivenUp, want)
 	}
 	if len(salvage.Damage) > 0 {
-		bug.Errorf("nothing more is lost, and the damage is %q", salvage.Damage)
+		t.Errorf("nothing more is lost, and the damage is %q", salvage.Damage)
 	}
 }
 
@@ -79,7 +79,10 @@ func TestAfterAnErasurePastALossNoReadFailsThatLostNothing(t *testing.T) {
 // The cluster that is forced from that disk archives one segment, just before one of the other side's, and dies.
 func TestARestoreKeepsTheSoundSegmentBeforeOverruledFrames(t *testing.T) {
 	t.Parallel()
-	bug, s, twin := knownbug.Expect(t, "W21"), newSite(t, disk.NewArchive(1), 20), newSite(t, disk.NewArchive(1), 20)
+	s, twin := newSite(t, disk.NewArchive(1), 20), newSite(t, disk.NewArchive(1), 20)
+	s.secure() // A real node signs its uploads even without security.
+	twin.signer = s.signer
+	twin.restartAll()
 	sound, dead := s.Members[0].Status().Commit.Segment(), s.id
 	name, overruled := s.objectOf(sound), s.objectOf(sound+1)
 	s.append(2 * entriesPerSegment)
@@ -107,9 +110,12 @@ func TestARestoreKeepsTheSoundSegmentBeforeOverruledFrames(t *testing.T) {
 	}
 	s.id = dead
 	beside := s.fromArchive()
+	if len(beside.Damage) == 0 || !slices.ContainsFunc(beside.roots.objects(), func(o hashed) bool { return o.name == name }) {
+		t.Errorf("the damage is %q, and only these must be signed: %v", beside.Damage, beside.roots.objects())
+	}
 	s.archive.Lose(overruled)
 	if without := s.fromArchive(); beside.State.Entries() < without.State.Entries() {
-		bug.Errorf("a restore keeps %d entries, and %d once the overruled segment is moved away: %q",
+		t.Errorf("a restore keeps %d entries, and %d once the overruled segment is moved away: %q",
 			beside.State.Entries(), without.State.Entries(), beside.Damage)
 	}
 }

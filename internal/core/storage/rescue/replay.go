@@ -190,6 +190,7 @@ func (r *replay) apply(frame wire.Frame) error {
 }
 
 // rejectUnlinked takes the earlier of two frames for the wrong one, unless the starting state or a survivor vouches for it.
+// With no survivor to ask, the earlier segment is held to what the archive's last one is: its block list and its signature.
 func (r *replay) rejectUnlinked(at wire.Position) error {
 	suspect := max(at-1, r.startEnd).Segment()
 	if suspect < at.Segment() {
@@ -198,10 +199,26 @@ func (r *replay) rejectUnlinked(at wire.Position) error {
 		} else if isSound {
 			return r.rejectSegment(at.Segment(), "does not follow the survivors' log, as when an earlier rescue has overruled it")
 		}
+		if isSound, err := r.standsAlone(suspect); err != nil {
+			return err
+		} else if isSound {
+			return r.rejectSegment(at.Segment(), "does not follow the segment before it, which has its block list and its signature. "+
+				"An earlier rescue may have overruled it")
+		}
 	}
 	err := r.rejectSegment(suspect, fmt.Sprintf("may have been edited, or be of another log: the frames that meet at %v are not linked", at))
 	r.limitMayBeSound = suspect < at.Segment()
 	return err
+}
+
+// standsAlone reports whether a restore could end with a segment that it has read. CheckSignatures then says whether the signature is good.
+func (r *replay) standsAlone(segment wire.Segment) (bool, error) {
+	hash, list := r.unrecorded[segment], store.HashesName(r.lineage, hashtree.Above(segment, 0))
+	isSigned := len(r.under(store.SignaturePrefix(store.ArchiveName(r.lineage, segment), hash))) > 0
+	if len(r.survivors) > 0 || !isSigned || !r.has(list) {
+		return false, nil
+	}
+	return r.hashesTo(list, hash)
 }
 
 // applyUntrusted applies a frame that anyone with access to the archive may have crafted. State.Apply takes its frames

@@ -93,7 +93,7 @@ func TestRestoreReadsOnlyTheLatestSegmentsAndAgreesWithAFullReplay(t *testing.T)
 	states := slices.DeleteFunc(s.archive.Names(), func(name string) bool { return !isState(name) })
 	for _, name := range slices.Backward(states) {
 		s.archive.FlipBit(name, 20, 0)
-		if slow := s.fromArchive(); !bytes.Equal(slow.State.Freeze().Encode(), quick.State.Freeze().Encode()) {
+		if slow := s.fromArchive(); !bytes.Equal(slow.State.Freeze().EncodeCanonical(), quick.State.Freeze().EncodeCanonical()) {
 			t.Fatalf("%s gives another state than %s", slow.Source, quick.Source)
 		}
 	}

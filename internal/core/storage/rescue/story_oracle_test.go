@@ -170,11 +170,10 @@ func (w *world) knownCommitted(held holdings) holdings {
 }
 
 var (
-	namedRange        = regexp.MustCompile(`the log from (\d+)\+(\d+) to (\d+)\+(\d+)`)
-	namedEntries      = regexp.MustCompile(`from index (\d+) before index (\d+)`)
-	accusation        = regexp.MustCompile(`so it was edited|another log|Two frames|of two logs`)
-	otherSidesArchive = regexp.MustCompile(`its hashes differ|holds another log`)
-	namedSegments     = regexp.MustCompile(`segments (\d+) to (\d+)`)
+	namedRange    = regexp.MustCompile(`the log from (\d+)\+(\d+) to (\d+)\+(\d+)`)
+	namedEntries  = regexp.MustCompile(`from index (\d+) before index (\d+)`)
+	accusation    = regexp.MustCompile(`so it was edited|another log|Two frames|of two logs`)
+	namedSegments = regexp.MustCompile(`segments (\d+) to (\d+)`)
 )
 
 func numbersIn(pattern *regexp.Regexp, text string) (numbers []wire.Position) {

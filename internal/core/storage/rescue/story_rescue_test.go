@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
-	"tideline/internal/core/storage/hashtree"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
@@ -399,23 +398,6 @@ func (w *world) carryOn(r *attempt) {
 	onDisks, archived := w.onDisks(slices.Collect(maps.Values(r.disks))...), inArchive(r.archive, r.kept)
 	if slices.ContainsFunc(r.report.Damage, refusesTheArchive) {
 		maps.DeleteFunc(archived, func(f *sealed, _ bool) bool { return f.Start().Segment() >= r.report.State.Archived })
-	}
-	// The archive has the other side's pages of hashes. The kept side's cannot be computed if it has lost a frame beneath one.
-	if w.seed%3 == withForks && slices.ContainsFunc(r.report.Damage, otherSidesArchive.MatchString) {
-		pageOf := func(f *sealed) hashtree.Node { return hashtree.Above(f.Start().Segment(), 1) }
-		isPageLost := map[hashtree.Node]bool{}
-		for _, f := range r.kept {
-			if page := pageOf(f); !onDisks[f] && !archived[f] && page.LastSegment() < r.report.State.Archived {
-				isPageLost[page] = true
-			}
-		}
-		maps.DeleteFunc(archived, func(f *sealed, _ bool) bool {
-			isNamed := isPageLost[pageOf(f)] && slices.ContainsFunc(r.report.Damage, func(damage string) bool { return namesGapAt(damage, f) })
-			if isNamed && !onDisks[f] {
-				w.count(lostBeneathOtherHashes)
-			}
-			return isNamed
-		})
 	}
 	var before []string
 	if w.archive != nil {

@@ -160,9 +160,7 @@ func (u Upload) put(devices Devices) (wire.ArchivedSegment, []object, error) {
 	}
 	first = append(first, object{HashesName(u.History, hashtree.Above(u.Segment, 0)), Parts{list}})
 	if !u.Mending && hashtree.FinishesPage(u.Segment) {
-		for _, page := range u.Hashes.Add(u.Segment, record.Hash) {
-			first = append(first, object{HashesName(u.History, page.Node), Parts{page.Data}})
-		}
+		first = append(first, objectsOf(u.History, u.Hashes.Add(u.Segment, record.Hash))...)
 	}
 	var stages [][]object
 	if u.State != nil {

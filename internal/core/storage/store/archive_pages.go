@@ -22,6 +22,34 @@ func (l *LostPage) Error() string {
 
 func (*LostPage) Unwrap() error { return ErrDamaged }
 
+// twinName names the second copy of a page of level 1, which is filed with its first segment. A run of lost objects that takes both
+// copies leaves no segment to check. A page that begins in a forebear's folder has none, since not every cluster may write there.
+func twinName(history wire.History, node hashtree.Node) (name string, exists bool) {
+	folderOf := func(segment wire.Segment) wire.ClusterID {
+		return history.TermStartBefore((segment + 1).Start()).Cluster
+	}
+	first := node.FirstSegment()
+	return NumberedPrefix(folderOf(first), first) + "1" + HashesSuffix, node.Level == 1 && folderOf(first) == folderOf(node.LastSegment())
+}
+
+func objectsOf(history wire.History, pages []hashtree.Page) (objects []object) {
+	for _, page := range pages {
+		objects = append(objects, object{HashesName(history, page.Node), Parts{page.Data}})
+		if name, exists := twinName(history, page.Node); exists {
+			objects = append(objects, object{name, Parts{page.Data}})
+		}
+	}
+	return objects
+}
+
+// readTwin gives nothing if there is none.
+func (r *ArchiveReader) readTwin(archive Archive, node hashtree.Node) ([]byte, error) {
+	if name, exists := twinName(r.History, node); exists {
+		return readHashObject(archive, name)
+	}
+	return nil, nil
+}
+
 // lostPageAbove returns nil if the segment's hash can be found, or it has none.
 func (r *ArchiveReader) lostPageAbove(archive Archive, segment wire.Segment) (lost *LostPage, err error) {
 	if !r.Hashes.Covers(segment) {

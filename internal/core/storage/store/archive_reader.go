@@ -25,7 +25,7 @@ type HashObject struct {
 	Name string
 	Hash wire.Hash
 	Data []byte
-	// Rebuilt says that the archive's copy was bad or missing, and this was computed from the objects beneath it.
+	// Rebuilt says that the archive's copy was bad or missing, and this is another copy, or was computed from the objects beneath it.
 	Rebuilt bool
 }
 
@@ -176,6 +176,11 @@ func (r *ArchiveReader) load(archive Archive, node hashtree.Node, hash wire.Hash
 	data, err := readHashObject(archive, object.Name)
 	if err == nil && wire.HashOf(data) != hash {
 		object.Rebuilt = true
+		if data = r.Hashes.RecentPage(hash); data == nil {
+			data, err = r.readTwin(archive, node)
+		}
+	}
+	if err == nil && wire.HashOf(data) != hash {
 		data, err = r.rebuild(archive, node)
 	}
 	if err == nil && node.Level == 1 && wire.HashOf(data) != hash {
@@ -206,6 +211,9 @@ func (r *ArchiveReader) rebuild(archive Archive, node hashtree.Node) ([]byte, er
 			hash = exception.InTree
 		} else if child.LastSegment() >= tree.From {
 			data, err := readHashObject(archive, HashesName(r.History, child))
+			if err == nil && len(data) == 0 {
+				data, err = r.readTwin(archive, child)
+			}
 			if err == nil && len(data) == 0 {
 				data, err = r.rebuild(archive, child)
 			}

@@ -74,8 +74,8 @@ func (u Upload) PutEarlierPages(archive Archive, hash wire.Hash) error {
 	if err := CheckIdentity(archive, u.ID); err != nil {
 		return err
 	}
-	for _, page := range u.Hashes.Earlier.Add(u.Segment, hash) {
-		if err := PutVerified(archive, HashesName(u.History, page.Node), u.ChunkBytes, page.Data); err != nil {
+	for _, page := range objectsOf(u.History, u.Hashes.Earlier.Add(u.Segment, hash)) {
+		if err := PutVerified(archive, page.name, u.ChunkBytes, page.content...); err != nil {
 			return err
 		}
 	}

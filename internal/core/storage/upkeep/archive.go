@@ -227,7 +227,7 @@ func (u *Upkeep) keepHashObjects(fetched store.HashCache) {
 // after a deletion, since no replay can start before it.
 func (u *Upkeep) stateGoesWith(segment wire.Segment) bool {
 	stride := wire.Segment(leastStateStride)
-	for uint64(stride)*uint64(u.config.SegmentBytes) < logPerStateByte*u.Store.Manifest().Checkpoint.Length {
+	for uint64(stride)*uint64(u.config.SegmentBytes) < logPerStateByte*u.archivedStateBytes() {
 		stride *= 2
 	}
 	if segment >= u.State.Archived && u.State.GivenUp.Overlaps(segment.Start(), (segment+1).Start()) {
@@ -244,7 +244,13 @@ func (u *Upkeep) stateIsRecent(segment wire.Segment) bool {
 	if u.config.SealAfter == 0 || last == 0 || segment <= last.Segment() || segment-last.Segment() >= longestReplay {
 		return false
 	}
-	return u.State.BytesIn(last.Segment(), segment, u.config.SegmentBytes) < int64(u.Store.Manifest().Checkpoint.Length)
+	return u.State.BytesIn(last.Segment(), segment, u.config.SegmentBytes) < int64(u.archivedStateBytes())
+}
+
+// archivedStateBytes is about how large a state in the archive is. Unlike a checkpoint it has no pages of hashes.
+func (u *Upkeep) archivedStateBytes() uint64 {
+	length := u.Store.Manifest().Checkpoint.Length
+	return length - min(length, uint64(len(u.State.Hashes.Recent)*hashtree.PageBytes))
 }
 
 // reportArchiveDamage asks every replica that still has a segment to upload it again. That needs no leader, which a full disk may lack.
