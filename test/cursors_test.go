@@ -195,7 +195,9 @@ func TestCursorsThroughHTTPAndTheCommandLine(t *testing.T) {
 	if slices.Sort(shared); !slices.Equal(shared, []string{"in.a", "in.b", "in.c"}) {
 		t.Errorf("the shards have %v between them", shared)
 	}
-	a.call(node, "DELETE /v1/cursors/g%231", "").is(200)
+	var shard client.Cursor
+	a.call(node, "GET /v1/cursors/g%231", "").is(200).decode(&shard)
+	a.call(node, fmt.Sprint("DELETE /v1/cursors/g%231?if_position=0&if_generation=", shard.Generation), "").is(200)
 	a.call(node, "GET /v1/cursors", "").is(200, `"name":"c"`, `"worker":"two"`)
 
 	if said := c.command("", "read", "--prefix", "in.", "--linearizable").done(); said != "in.a\nin.b\nin.c\n" {
@@ -231,7 +233,7 @@ func TestCursorsAndPrefixesNeedRights(t *testing.T) {
 	a.call(node, "GET /v1/read?prefix=in.x&cursor=mine", "").is(200)
 	a.call(node, "GET /v1/read?prefix=in", "").is(403, "begins with")
 	a.call(node, "GET /v1/cursors/theirs", "").is(403, "groups right")
-	a.call(node, "DELETE /v1/cursors/theirs?if_generation=1", "").is(403)
+	a.call(node, "DELETE /v1/cursors/theirs?if_generation=1&if_position=0", "").is(403)
 	a.call(node, "PUT /v1/groups/theirs/workers/w?shards=1", "").is(403)
 	moves := `"moves":[{"cursor":"theirs","generation":1,"from":0,"to":0}]}`
 	a.call(node, "POST /v1/append", "{"+moves).is(403)

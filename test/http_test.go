@@ -52,7 +52,7 @@ func TestHTTPAppendsAndReadsOnAnyReplica(t *testing.T) {
 	}
 	a.call(follower, "GET /v1/read?stream=orders&limit=2", "").is(200, `"next":3,"end":7`)
 	a.call(follower, "GET /v1/read?from=8", "").is(416, `"end":7`)
-	a.call(follower, "GET /v1/end?stream=orders&stream=none", "").is(200, `{"end":7,"next_offsets":{"none":0,"orders":5}}`)
+	a.call(follower, "GET /v1/end?stream=orders&stream=none", "").is(200, `{"end":7,"next_offsets":{"none":0,"orders":5},"revision":"`)
 	a.call(follower, "GET /v1/status", "").is(200, `"role":"follower"`, fmt.Sprintf(`"leader":%d`, leader.ID()))
 	a.call(follower, "GET /v1/hash?until=7", "").is(200, `"from":0,"until":7`)
 	a.call(follower, "GET /healthz", "").is(200)

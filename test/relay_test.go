@@ -178,7 +178,7 @@ func TestAnEdgeDeniesNoErasure(t *testing.T) {
 	t.Parallel()
 	c, _, edge := startWithEdge(t)
 	localtest.Get(c.client(client.Config{}).Append(patient(t), client.Record{Stream: "s"}))(t)
-	fetch(t, patient(t), "POST", edge, "/v1/erase/s?all", "")
+	fetch(t, patient(t), "POST", edge, "/v1/erase/s?all&until=1", "")
 	response := localtest.Get(http.Get("http://" + edge.Config.HTTP + "/v1/erasures/1"))(t)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusServiceUnavailable {

@@ -319,7 +319,7 @@ func TestARetryOfASavedFirstMoveIsAnsweredLikeAnyOther(t *testing.T) {
 	c.start(nodes[:2]...)
 	c.leader()
 	a.call(node, "POST /v1/append", output, "Idempotency-Key", "k").is(200, `"repeat":true`)
-	a.call(node, "DELETE /v1/cursors/j", "").is(200)
+	a.call(node, "DELETE /v1/cursors/j?if_generation=1&if_position=any", "").is(200)
 	a.call(node, "POST /v1/append", output, "Idempotency-Key", "k").is(200, `"repeat":true`)
 }
 

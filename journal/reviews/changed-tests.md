@@ -1602,3 +1602,13 @@ The black-box check gives `one_device` to nodes that have one disk, and both wor
 [The state now keeps recent pages, and the archive a second copy](../bugs/archive/L60-beneath-the-other-sides-page.md). The tests in `replica/lost_page_test.go` remove both first, so they meet the same loss as before.
 `TestRestoreReadsOnlyTheLatestSegmentsAndAgreesWithAFullReplay` compares canonical states, since that cache may differ. H3's test is split in two, and its forced restart loses every copy.
 L60's story became a scripted fork, and the stories' oracle lost that excuse. W21's replicas now sign their uploads, as real ones do.
+## Late calls
+
+[Calls are no longer dated](../decisions/writes/late-calls-are-judged-by-order.md), so the tests that set or checked a date could not be kept as they were.
+
+- `TestALateCallUndoesNoLaterOne` replaces the replica's tests of overtaking and the marked `TestAChangeThatSoonTimedOutUndoesNoLaterOne`. No time passes in it, and each pair is also tried across an election.
+  It is looser in two ways. A call that would leave a setting as it is now passes, and so does one about another setting. It is stricter in that two calls which began together do overtake each other, if their order matters.
+- A restart used to refuse every older call. It now does so only if the replica has loaded a snapshot since, and `TestALeaderThatHasForgottenAPrecedentLetsNoLateCallThrough` requires the refusal where there is a rival.
+- The door's three tests of dates are now `TestAChangeIsDatedByItsConnectionAndItsArrivalHoweverLongItWaits`.
+- `TestAnAbandonedErasureTakesNothingThatWasAppendedAfterIt`, `TestAnErasureThatIsHeldUpBeforeItFindsTheEndDoesNothing`, `TestAnAbandonedPutSetsNoCursor` and `TestADoorsLateCallUndoesNoMoveOfACursor` sent requests that are now refused outright, or tested a refusal by age.
+  Their successors in `web/abandoned_test.go` require that no newer entry or move is lost, with the connection open. An abandoned creation of a cursor may now take effect, unless that cursor has been deleted meanwhile.

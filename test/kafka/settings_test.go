@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"encoding/json"
 	"maps"
 	"net/http"
 	"os/exec"
@@ -42,7 +43,7 @@ func (c *cluster) expectOwnSettings(topic string, want map[string]string) {
 func TestATopicKeepsItsSettingsOrRefusesThem(t *testing.T) {
 	c := startCluster(t)
 	for _, setting := range []string{
-		"retention.ms=soon", "retention.days=1", "message.timestamp.type=LogAppendTime", "min.insync.replicas=4", "max.message.bytes=9000000",
+		"retention.ms=soon&revision=1-0", "retention.days=1", "message.timestamp.type=LogAppendTime", "min.insync.replicas=4", "max.message.bytes=9000000",
 	} {
 		_, err := c.createWith("t", -1, setting)
 		requireError(t, err, kerr.InvalidConfig)
@@ -136,7 +137,8 @@ func TestStreamsAreConfiguredAndTrimmedWithoutKafka(t *testing.T) {
 	requireError(t, c.native.Configure(c.ctx, "wide", map[string]string{"flush.ms": "1", "retention": "1"}), client.ErrInvalid)
 	localtest.Must(t, c.native.Configure(c.ctx, "wide", map[string]string{"segment.ms": "1", "preallocate": "true"}))
 	overHTTP("PATCH", "/v1/topics/wide?set=retention.ms=soon", http.StatusBadRequest)
-	overHTTP("PATCH", "/v1/topics/wide?set=preallocate=", http.StatusOK)
+	overHTTP("PATCH", "/v1/topics/wide?set=preallocate=&revision=1-0", http.StatusPreconditionFailed)
+	overHTTP("PATCH", "/v1/topics/wide?set=preallocate=&revision="+c.revision(), http.StatusOK)
 	byCommand("configure", "wide", "retention.ms=1")
 	c.expectOwnSettings("wide", map[string]string{"segment.ms": "1", "retention.ms": "1"})
 	c.eventually("the rest expires", func() bool { return len(c.entries("wide#1")) == 0 })
@@ -154,4 +156,12 @@ func TestToolsGetTrueAnswersAboutWhatTidelineLacks(t *testing.T) {
 		}
 	}
 	requireError(t, kerr.ErrorForCode(broker.ask(new(kmsg.DescribeACLsRequest)).(*kmsg.DescribeACLsResponse).ErrorCode), kerr.SecurityDisabled)
+}
+
+func (c *cluster) revision() string {
+	var end struct{ Revision string }
+	response := localtest.Get(http.Get("http://" + c.Nodes()[0].Config.HTTP + "/v1/end"))(c.t)
+	defer response.Body.Close()
+	localtest.Must(c.t, json.NewDecoder(response.Body).Decode(&end))
+	return end.Revision
 }

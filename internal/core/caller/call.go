@@ -17,8 +17,8 @@ type Call struct {
 	Timeout time.Duration
 	// Node, unless it is zero, is the only replica that may answer a read, end or status request.
 	Node wire.NodeID
-	// AskedAt is set by a door, for a call that it makes for a client who may give up unseen. It is when that client asked.
-	AskedAt *time.Duration
+	// Origin is set by a door, for a change that it makes for a client who may give up unseen.
+	Origin *wire.CallOrigin
 	// Tag is the driver's own.
 	Tag any
 

@@ -2,7 +2,6 @@ package caller
 
 import (
 	"cmp"
-	"time"
 
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/wire"
@@ -15,18 +14,14 @@ func (c *Caller) sendErrands() {
 			try := c.copyErrand(call)
 			if ticket := wire.TicketOf(try); ticket != nil {
 				*ticket = call.Ticket()
-				ticket.InDoubt = call.write.inDoubt
+				ticket.InDoubt, ticket.Origin = call.write.inDoubt, call.Origin
 			}
 			c.route.send(call, try)
 		}
 	}
 }
 
-func (call *Call) takeTicket(now time.Duration, result *wire.Result) {
-	ticket := *result.Ticket
-	if call.AskedAt != nil {
-		ticket.Date(now-*call.AskedAt, call.Ticket().Began)
-	}
+func (call *Call) takeTicket(ticket wire.Ticket) {
 	// A new ticket shows that no earlier try is in the log. But a handover's may have ended a term, which leaves nothing there.
 	_, isHandover := call.Request.(*wire.HandoverRequest)
 	call.write.inDoubt = call.write.inDoubt && isHandover && call.write.ticket != nil
@@ -74,8 +69,6 @@ func (c *Caller) errandAnswered(call *Call, result *wire.Result) {
 	case call == c.appends.opening:
 		c.appends.opened(result)
 	case result.Code == wire.NeedsTicket: // It is sent again at once.
-	case result.Code == wire.Overtaken && !call.write.overtaken: // A ticket that was slow to come makes a call seem older than it is.
-		call.write.ticket, call.write.overtaken = nil, true
 	case result.Code.Saved():
 		c.end(call, Outcome{Verdict: Succeeded, Result: result})
 	default:

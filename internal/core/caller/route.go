@@ -57,7 +57,6 @@ type writeState struct {
 	inDoubt   bool
 	firstTerm wire.Term // For a handover.
 	ticket    *wire.Ticket
-	overtaken bool // It has been, once.
 
 	// The rest is for appends.
 	size     int
@@ -184,7 +183,7 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 	}
 	call.write.inDoubt = call.write.inDoubt || result.Code == wire.Unknown
 	if result.Ticket != nil && !call.ended() {
-		call.takeTicket(c.now, result)
+		call.takeTicket(*result.Ticket)
 		// An earlier try may have succeeded by changing nothing. That must not end the call while this ticket can still be used.
 		r.givenUp = slices.DeleteFunc(r.givenUp, func(old try) bool { return old.call == call })
 	}

@@ -49,7 +49,7 @@ func (f *Feed) End(reader *Reader, request *wire.EndRequest) {
 		if (rowGate{f}).lacks(q, reader.User, request.Streams) {
 			return len(request.Streams), awaitsRows
 		}
-		end := &wire.End{ID: request.ID, Index: f.state.Entries()}
+		end := &wire.End{ID: request.ID, Index: f.state.Entries(), LogID: f.state.LogID}
 		end.Index = min(end.Index, f.withholding.stopOfStreams(request.Streams))
 		for _, stream := range request.Streams {
 			end.Offsets = append(end.Offsets, f.state.Withheld.End(stream, f.state.EndOffset(stream)))

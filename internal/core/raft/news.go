@@ -47,3 +47,12 @@ func (s *Snapshots) asked() (source wire.NodeID, after wire.Position) {
 	}
 	return s.request.source, s.request.after
 }
+
+// LatestFrame is the last frame that this node knows to exist. It need not be committed, nor be in this node's log.
+func (n *Node) LatestFrame() wire.LogID {
+	last := n.log.Last()
+	if uplink := n.tree.Uplink(); uplink != nil && uplink.SourceCommit().Compare(last) > 0 {
+		return uplink.SourceCommit()
+	}
+	return last
+}

@@ -328,6 +328,9 @@ func (u *Uplink) LapsedWithin(period time.Duration) (ids []wire.NodeID) {
 // Reaches reports whether a node is in touch.
 func (u *Uplink) Reaches(id wire.NodeID) bool { return u.inTouch(u.find(id)) }
 
+// SourceCommit is how far the source last said that the log is committed.
+func (u *Uplink) SourceCommit() wire.LogID { return u.beacon.Commit.LogID }
+
 // HeardCommit is the furthest that any node which would do as a source has committed.
 func (u *Uplink) HeardCommit() (commit wire.Position) {
 	for _, p := range u.prospects {

@@ -82,6 +82,7 @@ func (r *router) decideAlone(open *round, w stretch, hasRoom, beyondShare bool, 
 	if ticket != nil {
 		r.writes.planner.Tickets().Conclude(write, ticket, &decision)
 	}
+	r.writes.planner.Tickets().Overtaking().Record(write, &decision, r.node.Log().Last(), hasRoom)
 	if r.mustHold(w, &decision, beyondShare) {
 		open.add(w, &decision)
 	}

@@ -117,6 +117,8 @@ type Effects struct {
 	Users *KnownUsers
 	// Removals must reach the doors that read ahead before any of these replies leaves.
 	Removals wire.RemovalStamp
+	// LatestFrame is the last that this node knows to exist, committed or not. Its doors date requests by it: see wire.CallOrigin.
+	LatestFrame wire.LogID
 	// Relays, if it is not nil, should be kept for the next run's Config. Nothing need wait for that.
 	Relays []wire.RelaySeen
 	// Anchor should be saved soon if it has changed, though nothing need wait for that. With Halt it is the last.

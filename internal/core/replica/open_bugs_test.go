@@ -10,65 +10,6 @@ import (
 	"tideline/internal/sim/lockstep"
 )
 
-// isCarriedOut sends a door's late try, which must either succeed or be refused as overtaken.
-func (c *trio) isCarriedOut(late wire.Write, askedAt time.Duration) bool {
-	result := c.arrives(c.T, c.atDoor(c.T, late, askedAt))
-	if result.Code != wire.OK && result.Code != wire.Overtaken {
-		c.Fatalf("the late change got %+v", result)
-	}
-	return result.Code == wire.OK
-}
-
-func TestAChangeThatSoonTimedOutUndoesNoLaterOne(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "b-last-2")
-	undoes := func(patience time.Duration) bool {
-		c := newTrio(t, nil)
-		c.restart(0, 1, 2)
-		c.do(t, onTopic(wire.CreateTopic))
-		check(t, c.Wait(2*time.Second)) // So that the creation overtakes nothing.
-		askedAt := c.Now()
-		check(t, c.Wait(patience))
-		c.do(t, retaining("-1"))
-		return c.isCarriedOut(retaining("1000"), askedAt)
-	}
-	if undoes(time.Second) {
-		t.Fatal("even a change that is a second later is undone")
-	}
-	if undoes(100 * time.Millisecond) {
-		bug.Errorf("a change that was given up after 100 ms undid the next")
-	}
-}
-
-// A grant is held up and times out. Its client revokes it, to be sure, which finds nothing to change.
-func TestATimedOutGrantUndoesNoRevocationThatChangedNothingBeforeAnElection(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "b-last-2")
-	undoes := func(election bool) bool {
-		staff := newStaffed(t, 1)
-		check(t, staff.Wait(2*time.Second))
-		grant := staff.request(wire.ChangeUsers{Put: []*wire.User{{Name: staff.users[0].Name, Append: []string{"*"}}}})
-		revocation := staff.request(wire.ChangeUsers{})
-		grant.Aspect, revocation.Aspect = wire.Grants, wire.Revocations
-		c := &trio{T: t, Cluster: staff.Cluster}
-		askedAt, term := c.Now(), c.Members[0].Status().Term
-		check(t, c.Wait(time.Second))
-		if c.do(t, revocation); election {
-			c.do(t, new(wire.HandoverRequest))
-			if check(t, c.Wait(time.Second)); c.Members[0].Status().Term == term {
-				t.Fatal("there was no election")
-			}
-		}
-		return c.isCarriedOut(grant, askedAt)
-	}
-	if undoes(false) {
-		t.Fatal("it is undone even with no election")
-	}
-	if undoes(true) {
-		bug.Errorf("a right was granted after its revocation had been answered")
-	}
-}
-
 func TestEmptyingTheReplicaThatRetainsMostLosesNothing(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Expect(t, "C5")

@@ -236,6 +236,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.effects.ToPeers, r.effects.ToClients, r.effects.ToFanout = nil, nil, nil
 	}
 	r.effects.Users, r.effects.Removals = r.users.news(), r.state.Cleaning.Stamp()
+	r.effects.LatestFrame = r.node.LatestFrame()
 	r.effects.Relays = r.node.Tree().ToSave()
 	r.effects.Withheld, r.effects.Released = r.vetting.withheld, r.vetting.released
 	r.vetting.withheld, r.vetting.released = nil, nil

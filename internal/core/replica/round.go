@@ -40,6 +40,9 @@ func (r *round) add(w stretch, decision *state.Decision) {
 	if decision.Receipt != nil {
 		r.plan.Commands = append(r.plan.Commands, decision.Receipt)
 	}
+	if decision.Precedent != nil {
+		r.plan.Commands = append(r.plan.Commands, decision.Precedent)
+	}
 	r.decided = append(r.decided, decided{stretch: w, rare: decision})
 }
 

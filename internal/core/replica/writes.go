@@ -94,14 +94,12 @@ func (r *router) advanceWrites() {
 		r.abandonRounds()
 	}
 	r.answerRetries()
-	state.NoteApplied(r.state, r.now)
 	if w.planner == nil && r.node.Accepting() {
 		r.owner.applyAll()
 		limits := r.config.Limits
 		w.users.roll = access.NewRoll(r.state.Users, r.config.FirstUsers)
 		w.arrived = r.node.Log().Commit().End
 		w.window = flow.NewWindow(limits.UsualFlightBytes, limits.UncommittedBytes)
-		state.NoteApplied(r.state, r.now)
 		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
 			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,
 			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(), Quotas: r.config.Quotas, WideBatches: limits.WideBatches,

@@ -54,14 +54,10 @@ func (s *State) changeCursors(command *wire.ChangeCursors) {
 			row.account = s.accounts.open(command.Owner)
 			s.accounts.charge(row.account, cursorCharge(name))
 		}
-		if changed.Generation == row.Generation && changed.Position != row.Position {
-			s.precedents.noteMove(name)
-		}
 		changed.Name = ""
 		if row.Cursor = changed; changed.Generation == 0 {
 			s.accounts.refund(row.account, cursorCharge(name))
 			s.cursors.remove(name)
-			delete(s.precedents.motions, name)
 		}
 		s.cursorChanges++
 	}
@@ -143,7 +139,8 @@ func (p *Planner) planCursors(command *wire.ChangeCursors, now time.Duration) De
 func (p *Planner) replaceCursor(request *wire.CursorRequest) ([]wire.Cursor, *wire.Result) {
 	current := p.cursor(request.Name)
 	deletes := request.Action == wire.DeleteCursor
-	if current.Generation != request.Generation || deletes && current.Generation == 0 {
+	hasMoved := request.IfPosition != nil && *request.IfPosition != current.Position
+	if current.Generation != request.Generation || hasMoved || deletes && current.Generation == 0 {
 		return nil, refuseStaleCursor(current)
 	}
 	if deletes {

@@ -216,7 +216,11 @@ func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 		return Decision{Result: refuseLargeGroup()}
 	case !hasRoom:
 		return RefuseFull()
-	case change.Delete:
+	}
+	if refusal := p.Tickets().Overtaking().check(request); refusal != nil {
+		return Decision{Result: *refusal}
+	}
+	if change.Delete {
 		return p.Cold().planGroupChange(change)
 	}
 	if change.Txn != nil && change.Txn.Name == "" {

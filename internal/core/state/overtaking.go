@@ -1,145 +1,96 @@
 package state
 
-import (
-	"slices"
-	"time"
+import "tideline/internal/core/wire"
 
-	"tideline/internal/core/wire"
-)
+// Overtaking keeps a door's late call from undoing a later one. It goes by the order of the log, and by no clock.
+//
+// A call's wire.CallOrigin names frames that came before it. What another connection has done since then may have been done after the
+// call's client gave up, so the call is refused if it would undo that. stakes.go says which calls undo which.
+type Overtaking struct{ planner *Planner }
 
-// The Go client asks for a ticket only while its call is waiting. A door cannot know that of its client, who may have given up and
-// made another call. So it says when the call began, and no ticket carries the call past the success of one that began after that.
+// Overtaking judges the calls that a ticket alone cannot, since a door asks for one whether or not its client still waits.
+func (t Tickets) Overtaking() Overtaking { return Overtaking{t.Planner} }
 
-// latestBeginning bounds a call's beginning from the other side than Began does. That is too early by the ticket's time on its
-// way to the door, which is within its round trip. The result is never 0, which stands for no call.
-func latestBeginning(ticket *wire.Ticket, arrivedAt time.Duration) time.Duration {
-	if ticket.Began.Term != ticket.Term {
-		return ticket.IssuedAt
-	}
-	return max(min(ticket.Began.IssuedAt+arrivedAt-ticket.IssuedAt, ticket.IssuedAt), 1)
+// rivals are the keys of what a call would undo.
+type rivals struct {
+	// To undo one of the grave ones would destroy records or let somebody in. They count from the origin's Proven frame.
+	grave []uint64
+	// The others count from its Arrived frame, unless a refusal costs the client nothing. Some stock clients keep one connection
+	// for days and repeat no call, and it is ordinary for them to delete a topic that another has created meanwhile.
+	slight []uint64
 }
 
-func (t Tickets) isOvertaken(request wire.Write, began wire.TicketID, key uint64) bool {
-	if began.Term == 0 {
-		return false
+// plannedPrecedents is those of this term, some of which are in no frame.
+type plannedPrecedents struct {
+	precedents
+	bulk wire.TicketID // Of the latest call in bulk that was recorded.
+}
+
+// newPlannedPrecedents takes over the last of the state's. That alone then shows, as a rule, that a call can have no rival.
+func newPlannedPrecedents(state *State) plannedPrecedents {
+	earlier := &state.precedents
+	return plannedPrecedents{precedents: precedents{last: precedent{latest: laterOf(earlier.last.latest, earlier.horizon)}}}
+}
+
+// check returns the refusal of a call that has been overtaken, or nil.
+func (o Overtaking) check(request wire.Write) *wire.Result {
+	origin := originOf(request)
+	if origin.Connection == 0 || o.planner.precedents.last.rivalOf(origin.Connection).Compare(origin.Proven) <= 0 {
+		return nil
 	}
-	givenUpFrom := began.IssuedAt + wire.LeastPatience
-	hasSucceeded := func(key uint64) bool {
-		beganBy := t.tickets.youngest(key)
-		return beganBy != 0 && beganBy > givenUpFrom
+	undone := rivalsOf(request)
+	isOvertaken := o.hasAny(undone, &origin)
+	if r, isTopic := request.(*wire.TopicRequest); isTopic && isOvertaken { // Only now, since the topic's row is dear to look up.
+		isOvertaken = o.hasAny(stakes(o).narrow(undone, r), &origin)
 	}
-	mayHaveEarlier := t.tickets.unknownUntil != 0 && t.tickets.unknownUntil > givenUpFrom
+	if !isOvertaken {
+		return nil
+	}
+	return new(refusal(wire.Overtaken, "this request may have been held up, and could undo another client's later change: "+
+		"nothing was done, so send it again if it is still wanted"))
+}
+
+func (o Overtaking) hasAny(undone rivals, origin *wire.CallOrigin) bool {
+	return o.planner.state.precedents.hasAny(undone, origin) || o.planner.precedents.hasAny(undone, origin)
+}
+
+// Record makes a decided call a precedent for others, if it is one. The leader's log ends at last.
+func (o Overtaking) Record(request wire.Write, decision *Decision, last wire.LogID, hasRoom bool) {
+	r, isTopic := request.(*wire.TopicRequest)
+	isBulk := isTopic && r.Ticket.Bulk
+	if isBulk && r.Ticket.TicketID == o.planner.precedents.bulk {
+		return
+	}
+	keys, needsFrame := stakes(o).deedsOf(request, decision)
+	if len(keys) == 0 {
+		return
+	}
+	if isBulk {
+		o.planner.precedents.bulk = r.Ticket.TicketID
+	}
+	call := &wire.Precedent{Connection: originOf(request).Connection, Keys: keys}
+	if needsFrame && hasRoom {
+		decision.Precedent = call
+	}
+	// Whoever knows of a frame beyond last has learned of it since this decision. But if no frame follows, nobody ever could.
+	if decision.Precedent != nil || decision.Command != nil {
+		last.End++
+	}
+	o.planner.precedents.add(call, last)
+}
+
+func originOf(request wire.Write) (none wire.CallOrigin) {
+	var ticket *wire.Ticket
 	switch r := request.(type) {
-	case *wire.TopicRequest:
-		if r.Action == wire.EraseStream { // It undoes no other erasure.
-			return false
-		}
-	case *wire.UsersRequest:
-		return mayHaveEarlier || slices.ContainsFunc(rivalsOf(r), hasSucceeded)
-	case *wire.CursorRequest:
-		if (r.Action == wire.SetCursor || r.Action == wire.DeleteCursor) && t.hasMovedOn(r.Name, givenUpFrom) {
-			return true
-		}
-		if r.Check() == nil && slices.ContainsFunc(r.Names(), func(name string) bool { return hasSucceeded(cursorSubject(name).key()) }) {
-			return true
-		}
+	case *wire.TopicRequest: // Even one that needs no ticket.
+		ticket = &r.Ticket
+	case *wire.GroupRequest:
+		return r.Origin
+	default:
+		ticket = wire.TicketOf(request)
 	}
-	return mayHaveEarlier || hasSucceeded(key)
-}
-
-// hasMovedOn reports whether a cursor's moves overtake a call. Those that were going on already do so only after a time,
-// or a distant client could never set a busy cursor.
-func (t Tickets) hasMovedOn(cursor string, givenUpFrom time.Duration) bool {
-	const slowestCall = 2 * time.Second
-	var moves motion
-	if applied := t.state.precedents.motions[cursor]; applied != nil {
-		moves = *applied
+	if ticket == nil || ticket.Origin == nil {
+		return none
 	}
-	planned, saved := t.cursor(cursor), t.state.Cursor(cursor)
-	if moves.isUndated || planned.Generation == saved.Generation && planned.Position != saved.Position {
-		moves = moves.with(t.tickets.now)
-	}
-	return moves.last != 0 && (moves.first > givenUpFrom || moves.last > givenUpFrom+slowestCall)
-}
-
-// supersede counts a write that needs no ticket as a call that began, and succeeded, just now.
-func (p *plannedTickets) supersede(about subject) {
-	p.issued = max(p.issued+1, p.now)
-	p.beganBy = p.issued
-	p.spend(&wire.Ticket{TicketID: wire.TicketID{IssuedAt: p.issued}}, about.key())
-}
-
-// refuseOvertaken gives a plainer reason if there is one, as to the loser of a race to create a topic.
-func (t Tickets) refuseOvertaken(request wire.Write) *wire.Result {
-	result := refusal(wire.Overtaken, "this request was held up, and could undo a later one: send it again if it is still wanted")
-	if r, isTopic := request.(*wire.TopicRequest); isTopic && wire.IsTopicName(r.Name) {
-		if plainer := checkTopicRequest(r, t.topic(r.Name)); plainer.Code != wire.OK {
-			result = plainer
-		}
-	}
-	result.Ticket = new(*wire.TicketOf(request))
-	return &result
-}
-
-// All changes of users have one subject, and tools make many at once. So they overtake each other only by account, aspect and resource.
-
-func appendAccountKeys(keys []uint64, name string, aspect wire.Aspect, resources []uint32) []uint64 {
-	key := subject("account\x00" + name + "\x00" + string(rune(aspect))).key()
-	for _, resource := range resources {
-		keys = append(keys, key+uint64(resource))
-	}
-	return keys
-}
-
-// everyResource stands for those of a call that names none. Every call counts for someResource as well.
-const everyResource, someResource = 0, 1
-
-// anyAccount stands for those of a call that found them as it wanted them, and so names none.
-const anyAccount = ""
-
-func accountsIn(change *wire.ChangeUsers) []string {
-	names := slices.Clone(change.Remove)
-	for _, user := range change.Put {
-		names = append(names, user.Name)
-	}
-	return names
-}
-
-// accountKeysOf gives the keys under which a change of users counts, once it has succeeded.
-func accountKeysOf(request wire.Write) (keys []uint64) {
-	r, isUsers := request.(*wire.UsersRequest)
-	if !isUsers {
-		return nil
-	}
-	names, resources := accountsIn(&r.Change), append([]uint32{someResource}, r.Resources...)
-	if len(names) == 0 {
-		names = []string{anyAccount}
-	}
-	if len(r.Resources) == 0 {
-		resources = append(resources, everyResource)
-	}
-	for _, name := range names {
-		keys = appendAccountKeys(keys, name, r.Aspect, resources)
-	}
-	return keys
-}
-
-// rivalsOf gives the keys of the calls that a change could undo.
-func rivalsOf(r *wire.UsersRequest) (keys []uint64) {
-	names := accountsIn(&r.Change)
-	if len(names) == 0 {
-		return nil
-	}
-	resources := []uint32{someResource}
-	if len(r.Resources) > 0 {
-		resources = append([]uint32{everyResource}, r.Resources...)
-	}
-	for _, name := range append(names, anyAccount) {
-		for other := range wire.UserQuotas + 1 {
-			if r.Aspect.Undoes(other) {
-				keys = appendAccountKeys(keys, name, other, resources)
-			}
-		}
-	}
-	return keys
+	return *ticket.Origin
 }

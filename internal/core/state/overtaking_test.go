@@ -2,7 +2,6 @@ package state
 
 import (
 	"testing"
-	"time"
 
 	"tideline/internal/core/wire"
 )
@@ -27,19 +26,43 @@ func TestChangesOfUsersOvertakeOnlyThoseThatTheyUndo(t *testing.T) {
 		{change(wire.Grants, "a"), change(wire.Grants, "a"), false},
 		{change(wire.Grants, "a"), change(wire.Passwords, "a"), false},
 		{change(wire.Grants, "a"), change(wire.Revocations, "b"), false},
+		{change(wire.Grants, "new"), change(wire.AnyAspect, "new"), false},
 		{on(wire.Grants, 7), on(wire.Revocations, 8), false},
 		{on(wire.Grants, 7, 8), on(wire.Revocations, 8, 9), true},
 		{on(wire.Grants, 7), on(wire.Revocations), true},
 		{on(wire.Revocations), on(wire.Grants, 7), true},
 	} {
-		tickets := NewPlanner(New(wire.Membership{}), 1, roomyLimits(), nil).Tickets()
-		story.later.Ticket = *tickets.Issue(story.later, 2*time.Second).Ticket
-		tickets.Use(story.later, &story.later.Ticket, 2*time.Second, 2*time.Second)
-		tickets.Conclude(story.later, &story.later.Ticket, new(Decision))
-		story.late.Ticket = *tickets.Issue(story.late, 3*time.Second).Ticket
-		story.late.Ticket.Date(2*time.Second, wire.TicketID{})
-		if got := tickets.Use(story.late, &story.late.Ticket, 3*time.Second, 3*time.Second); (got != nil) != story.isOvertaken {
+		log := New(wire.Membership{})
+		log.Users.All = []*wire.User{{Name: "a"}, {Name: "b"}}
+		overtaking := NewPlanner(log, 1, roomyLimits(), nil).Tickets().Overtaking()
+		overtaking.Record(story.later, new(Decision), wire.LogID{}, true)
+		story.late.Ticket.Origin = &wire.CallOrigin{Connection: 1}
+		if got := overtaking.check(story.late); (got != nil) != story.isOvertaken {
 			t.Errorf("%+v, after %+v, got %+v", story.late, story.later, got)
+		}
+	}
+}
+
+func TestAnOutsidersChangeOfOffsetsUndoesNoLaterOneOfItsPartitions(t *testing.T) {
+	commit := func(connection uint64, partitions ...uint32) *wire.GroupRequest {
+		request := &wire.GroupRequest{Origin: wire.CallOrigin{Connection: connection}, ChangeGroup: wire.ChangeGroup{Name: "g", Delete: partitions == nil}}
+		for _, partition := range partitions {
+			request.CommittedOffsets = append(request.CommittedOffsets, wire.CommittedOffset{Topic: "t", Partition: partition})
+		}
+		return request
+	}
+	roster := &wire.GroupRequest{ChangeGroup: wire.ChangeGroup{Name: "g", Group: wire.Group{Roster: []byte("members")}}}
+	for i, story := range []struct {
+		late, later *wire.GroupRequest
+		isOvertaken bool
+	}{
+		{commit(1, 0, 1), commit(3, 1), true}, {commit(1, 0), commit(3), true}, {commit(1), commit(3, 1), true}, {commit(1, 0), roster, true},
+		{commit(1, 0), commit(3, 1), false}, {commit(1, 0), commit(1, 0), false}, {commit(0, 0), commit(3, 0), false},
+	} {
+		overtaking := NewPlanner(New(wire.Membership{}), 1, roomyLimits(), nil).Tickets().Overtaking()
+		overtaking.Record(story.later, new(Decision), wire.LogID{}, true)
+		if got := overtaking.check(story.late); (got != nil) != story.isOvertaken {
+			t.Errorf("story %d got %+v", i, got)
 		}
 	}
 }

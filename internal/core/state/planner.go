@@ -39,6 +39,7 @@ type Planner struct {
 	cursors    plannedCursors
 	txns       plannedTxns
 	tickets    plannedTickets
+	precedents plannedPrecedents
 	reserved   reservations
 
 	familiar     familiar
@@ -82,10 +83,11 @@ type plannedClient struct {
 // Decision is what becomes of a write. Its Result may rest on planned commands, so it must be held back until all
 // that was planned before it has committed.
 type Decision struct {
-	Command wire.Command  // Nil if the log gets nothing.
-	Receipt *wire.Receipt // If not nil, it goes in the same frame.
-	Entries int
-	Result  wire.Result
+	Command   wire.Command    // Nil if the log gets nothing.
+	Receipt   *wire.Receipt   // If not nil, it goes in the same frame.
+	Precedent *wire.Precedent // Likewise, and even with no Command.
+	Entries   int
+	Result    wire.Result
 	// Retry marks a duplicate. Its result comes from State.AnswerRetry, once the original is applied.
 	Retry bool
 }
@@ -101,6 +103,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		deletions:    make(map[string]*wire.Trim),
 		reserved:     newReservations(),
 		tickets:      newPlannedTickets(state),
+		precedents:   newPlannedPrecedents(state),
 		cursors:      newPlannedCursors(state),
 		txns:         newPlannedTxns(state),
 		plannedRows:  plannedRows{expiring: make(map[string]bool)},

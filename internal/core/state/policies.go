@@ -129,6 +129,9 @@ func hasKeylessRecord(batch wire.Batch) (found bool) {
 
 // changeSettings returns what a request makes of a topic's settings, or its refusal.
 func (p *Planner) changeSettings(old wire.Settings, request *wire.TopicRequest) (wire.Settings, *wire.Result) {
+	if len(old) == 0 && len(request.Changes) == 0 { // As for most creations.
+		return old, nil
+	}
 	base := old
 	if request.Action == wire.ReplaceSettings {
 		base = nil

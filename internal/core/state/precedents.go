@@ -1,118 +1,82 @@
 package state
 
 import (
-	"strings"
-	"time"
+	"slices"
 
 	"tideline/internal/core/wire"
 )
 
-const (
-	// keptPrecedents is far more than succeed while one call waits, in any ordinary use.
-	keptPrecedents = 1 << 12
-	// A cursor is at rest once it has not moved for cursorRest.
-	cursorRest = time.Second
-)
+// keptPrecedents is how many keys are remembered at least. Twice as many take about 6 MB.
+const keptPrecedents = 1 << 15
 
-// precedents is what the latest changes were about, and when they were made. Every replica keeps it, since any may come to lead.
-// It is not stored: its times are on this process's steady clock, because a frame's date may be from a clock that is wrong.
+// precedents says where in the log each thing was last done that a late call could undo. Every replica keeps it, since any may
+// come to lead. It is not stored: to forget a precedent can only have a call refused, and never lets one through.
 type precedents struct {
-	calls   []precedent
-	undated int // How many of the last calls.
-	// unknownUntil is the latest that a call can have begun which is not listed. It is 0 if there was none.
-	unknownUntil time.Duration
-	hasBegun     bool
-
-	motions map[string]*motion // By cursor.
-	moving  []*motion          // Those with a move that is not dated yet.
+	recent, older map[uint64]precedent
+	last          precedent // Of all keys together.
+	// Calls about anything may have come up to horizon. Those in older came up to olderUntil.
+	horizon, olderUntil wire.LogID
 }
 
+// precedent is the latest call under a key, and the latest of any other connection than that one's.
 type precedent struct {
-	keys    []uint64
-	topic   string // In place of keys, which would cost a request about thousands of topics a hash for each.
-	age     time.Duration
-	beganBy time.Duration
+	connection    uint64
+	latest, other wire.LogID
 }
 
-// motion is a cursor's first and last move since it was at rest.
-type motion struct {
-	first, last time.Duration
-	isUndated   bool
+func (p precedent) with(connection uint64, at wire.LogID) precedent {
+	if p.connection != connection {
+		p.other = p.latest
+	}
+	return precedent{connection, laterOf(p.latest, at), p.other}
 }
 
-func (m motion) with(now time.Duration) motion {
-	if m.last == 0 || now-m.last >= cursorRest {
-		m.first = now
+func (p precedent) rivalOf(connection uint64) wire.LogID {
+	if p.connection == connection {
+		return p.other
 	}
-	return motion{first: m.first, last: now}
+	return p.latest
 }
 
-// NoteApplied says that all which the state holds was applied by now. It must come before NewPlanner.
-func NoteApplied(s *State, now time.Duration) {
-	if s.isLent {
-		return
+func (p *precedents) find(key uint64) precedent {
+	if found, isRecent := p.recent[key]; isRecent {
+		return found
 	}
-	p := &s.precedents
-	if !p.hasBegun && s.receipts.date != 0 || p.undated > len(p.calls) {
-		p.unknownUntil = now
-	}
-	for i := max(len(p.calls)-p.undated, 0); i < len(p.calls); i++ {
-		p.calls[i].beganBy = max(now-p.calls[i].age, 1)
-	}
-	for _, m := range p.moving {
-		*m = m.with(now)
-	}
-	p.hasBegun, p.undated, p.moving = true, 0, p.moving[:0]
+	return p.older[key]
 }
 
-func notePrecedent(s *State, call precedent) {
-	p := &s.precedents
-	if s.receipts.date = s.clock.date; len(p.calls) == keptPrecedents {
-		for _, old := range p.calls[:keptPrecedents/2] {
-			p.unknownUntil = max(p.unknownUntil, old.beganBy)
+func (p *precedents) add(call *wire.Precedent, at wire.LogID) {
+	for _, key := range call.Keys {
+		if p.recent == nil {
+			p.recent = make(map[uint64]precedent)
+		} else if len(p.recent) >= keptPrecedents {
+			p.horizon, p.olderUntil = laterOf(p.horizon, p.olderUntil), p.last.latest
+			p.older, p.recent = p.recent, make(map[uint64]precedent)
 		}
-		p.calls = append(p.calls[:0], p.calls[keptPrecedents/2:]...)
-	}
-	p.calls = append(p.calls, call)
-	p.undated++
-}
-
-func noteTopicChange(s *State, name string) { notePrecedent(s, precedent{topic: strings.Clone(name)}) }
-
-func noteReceipt(s *State, receipt *wire.Receipt) {
-	if p := &s.precedents; p.undated > 0 && len(receipt.Keys) == 1 {
-		if last := &p.calls[len(p.calls)-1]; last.keys == nil && topicSubject(last.topic).key() == receipt.Keys[0] {
-			*last = precedent{keys: receipt.Keys, age: receipt.Age} // That was its own command.
-			return
-		}
-	}
-	notePrecedent(s, precedent{keys: receipt.Keys, age: receipt.Age})
-}
-
-func (p *precedents) noteMove(cursor string) {
-	m := p.motions[cursor]
-	if m == nil {
-		if m = new(motion); p.motions == nil {
-			p.motions = make(map[string]*motion)
-		}
-		p.motions[strings.Clone(cursor)] = m
-	}
-	if !m.isUndated {
-		m.isUndated, p.moving = true, append(p.moving, m)
+		p.recent[key], p.last = p.find(key).with(call.Connection, at), p.last.with(call.Connection, at)
 	}
 }
 
-// inherit takes in the calls that succeeded under earlier leaders.
-func (p *plannedTickets) inherit(earlier *precedents) {
-	p.unknownUntil = earlier.unknownUntil
-	for _, call := range earlier.calls {
-		if call.topic != "" {
-			call.keys = []uint64{topicSubject(call.topic).key()}
-		} else if len(call.keys) == 0 {
-			p.unknownUntil = max(p.unknownUntil, call.beganBy)
-		}
-		for _, key := range call.keys {
-			p.used[key] = spentTicket{beganBy: max(p.used[key].beganBy, call.beganBy)}
-		}
+// hasAny reports whether a call may have been followed by any of its rivals.
+func (p *precedents) hasAny(undone rivals, origin *wire.CallOrigin) bool {
+	if len(undone.grave) > 0 && (p.horizon.Compare(origin.Proven) > 0 || p.hasAnySince(undone.grave, origin.Connection, origin.Proven)) {
+		return true
 	}
+	since := origin.Arrived
+	if origin.Repeats {
+		since = origin.Proven
+	}
+	return len(undone.slight) > 0 && (p.horizon.Compare(origin.Arrived) > 0 || p.hasAnySince(undone.slight, origin.Connection, since))
+}
+
+// hasAnySince reports whether another connection's call, under any of the keys, came after a frame.
+func (p *precedents) hasAnySince(keys []uint64, connection uint64, since wire.LogID) bool {
+	return slices.ContainsFunc(keys, func(key uint64) bool { return p.find(key).rivalOf(connection).Compare(since) > 0 })
+}
+
+func laterOf(a, b wire.LogID) wire.LogID {
+	if a.Compare(b) > 0 {
+		return a
+	}
+	return b
 }

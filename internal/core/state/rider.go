@@ -26,7 +26,6 @@ func (s *State) applyRider(saving *wire.Append, first wire.Index) {
 	}
 	for _, move := range saving.Rider.Moves {
 		s.cursors.edit(move.Cursor).Make(move)
-		s.precedents.noteMove(move.Cursor)
 		s.cursorChanges++
 	}
 }

@@ -156,7 +156,9 @@ func (s decoded) Fields(c *wire.Codec) {
 }
 
 func (s *Summary) code(c *wire.Codec, version uint32) {
-	s.LogID.Fields(c)
+	if s.LogID.Fields(c); c.Decoding() {
+		s.precedents.horizon = s.LogID
+	}
 	wire.List(c, (*[]wire.TermStart)(&s.History))
 	s.Membership.Fields(c)
 	s.Whole.Fields(c)

@@ -324,7 +324,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.authorship.begun = s.authorship.begun || !command.IsV1()
 	case *wire.Receipt:
 		s.receipts.add(*command)
-		noteReceipt(s, command)
+	case *wire.Precedent:
+		s.precedents.add(command, frame.LogID())
 	case *wire.ChangeCursors:
 		s.changeCursors(command)
 	case *wire.ForgetProducer:

@@ -10,18 +10,13 @@ import (
 // keptReceipts is far more than are logged between a try and its retry, in any ordinary use. A retry that comes later is Unchecked.
 const keptReceipts = 1024
 
-// mostReceiptKeys keeps a receipt small.
-const mostReceiptKeys = 16
-
 // receipts are the latest in the log. The list is only appended to and cut at its front, so a snapshot may share it.
 type receipts struct {
 	kept      []wire.Receipt
 	forgotten wire.TicketID // The latest of those that are no longer kept.
-	date      int64         // Of the last frame with a receipt, or with a change to a topic, which may have none.
 }
 
 func (r *receipts) add(receipt wire.Receipt) {
-	receipt.Age, receipt.Keys = 0, nil // Only precedents needs them.
 	if r.kept = append(r.kept, receipt); len(r.kept) <= keptReceipts {
 		return
 	}
@@ -59,8 +54,9 @@ func HoldsErrand(s *State, request wire.Write) (result wire.Result, isDone bool)
 
 func (r *receipts) Fields(c *wire.Codec) {
 	wire.List(c, &r.kept)
-	r.forgotten.Fields(c)
-	wire.Int(c, &r.date)
+	if r.forgotten.Fields(c); !c.Since(7) {
+		wire.Int(c, new(int64)) // The date of the last, by which a new leader once judged late calls.
+	}
 }
 
 // subject is what a write with a ticket is about.
@@ -94,23 +90,15 @@ func cursorSubject(name string) subject { return subject("cursor\x00" + name) }
 // key is of one size, however long the name. Two subjects that shared one would only void each other's tickets.
 func (s subject) key() uint64 { return wire.TicketID{}.Mark(string(s)) }
 
-// spentTicket is what the leader remembers of a key's calls.
-type spentTicket struct {
-	issuedAt time.Duration // Of the latest ticket.
-	beganBy  time.Duration // None of the calls began later.
-}
-
 // plannedTickets need not outlive the planner, since no ticket does.
 type plannedTickets struct {
-	receipts     receipts // The state's, and those that are planned.
-	issued       time.Duration
-	used         map[uint64]spentTicket // The latest ticket that succeeded, by the key of its subject. And each that failed, by its ownKey.
-	older        map[uint64]spentTicket // What used held when it was last full.
-	filledAt     time.Duration          // The latest ticket that had been issued then.
-	floor        time.Duration          // It stands for the subjects that have been dropped from older.
-	unknownUntil time.Duration          // Calls about anything may have begun until then, and succeeded under an earlier leader.
-	deciding     uint64                 // The key of the subject that Use last let through, which would cost Conclude a second hash.
-	beganBy      time.Duration          // The latest that the call which Use last saw can have begun.
+	receipts receipts // The state's, and those that are planned.
+	issued   time.Duration
+	used     map[uint64]time.Duration // The latest ticket that succeeded, by the key of its subject. And each that failed, by its ownKey.
+	older    map[uint64]time.Duration // What used held when it was last full.
+	filledAt time.Duration            // The latest ticket that had been issued then.
+	floor    time.Duration            // It stands for the subjects that have been dropped from older.
+	deciding uint64                   // The key of the subject that Use last let through, which would cost Conclude a second hash.
 
 	now      time.Duration            // Of the latest Tick.
 	holds    map[string]time.Duration // Until when each topic that is about to be deleted takes no appends.
@@ -118,10 +106,9 @@ type plannedTickets struct {
 }
 
 func newPlannedTickets(state *State) plannedTickets {
-	planned := plannedTickets{receipts: state.receipts, used: make(map[uint64]spentTicket)}
+	planned := plannedTickets{receipts: state.receipts, used: make(map[uint64]time.Duration)}
 	planned.holds = make(map[string]time.Duration)
 	planned.receipts.kept = slices.Clip(planned.receipts.kept)
-	planned.inherit(&state.precedents)
 	return planned
 }
 
@@ -179,17 +166,20 @@ func (t Tickets) Issue(request wire.Write, now time.Duration) wire.Result {
 func (t Tickets) Use(request wire.Write, ticket *wire.Ticket, arrivedAt, now time.Duration) *wire.Result {
 	about := subjectOf(request)
 	key := about.key()
-	t.tickets.beganBy = latestBeginning(ticket, arrivedAt)
 	counts := arrivedAt-ticket.IssuedAt <= wire.TicketLife && t.counts(ticket, key, request)
-	if counts && !t.isOvertaken(request, ticket.Began, key) {
-		t.tickets.deciding = key
-		return nil
+	var overtaken *wire.Result
+	if counts {
+		if overtaken = (Overtaking{t.Planner}).check(request); overtaken == nil {
+			t.tickets.deciding = key
+			return nil
+		}
 	}
 	if ticket.Term == t.term && ticket.IssuedAt <= t.tickets.issued {
 		t.tickets.spend(ticket, ownKey(ticket, key))
 	}
 	if counts {
-		return t.refuseOvertaken(request)
+		overtaken.Ticket = new(*ticket)
+		return overtaken
 	}
 	if ticket.Shared {
 		return new(t.Issue(request, now))
@@ -240,32 +230,29 @@ func ownKey(ticket *wire.Ticket, subjectKey uint64) uint64 {
 }
 
 func (p *plannedTickets) latest(key uint64) time.Duration {
-	return max(p.floor, p.older[key].issuedAt, p.used[key].issuedAt)
-}
-
-func (p *plannedTickets) youngest(key uint64) time.Duration {
-	return max(p.floor, p.older[key].beganBy, p.used[key].beganBy)
+	return max(p.floor, p.older[key], p.used[key])
 }
 
 // spend forgets only the older half of the subjects, so that the tickets of calls that are under way still count.
 func (p *plannedTickets) spend(ticket *wire.Ticket, key uint64) {
 	const mostSubjects = 1 << 16
-	if p.used[key] = (spentTicket{ticket.IssuedAt, max(p.used[key].beganBy, p.beganBy)}); len(p.used) > mostSubjects {
+	if p.used[key] = ticket.IssuedAt; len(p.used) > mostSubjects {
 		p.floor, p.filledAt = p.filledAt, p.issued
-		p.older, p.used = p.used, make(map[uint64]spentTicket)
+		p.older, p.used = p.used, make(map[uint64]time.Duration)
 	}
+}
+
+// supersede counts a write that needs no ticket as one that got its ticket, and succeeded, just now.
+func (p *plannedTickets) supersede(about subject) {
+	p.issued = max(p.issued+1, p.now)
+	p.spend(&wire.Ticket{TicketID: wire.TicketID{IssuedAt: p.issued}}, about.key())
 }
 
 // Conclude completes the decision of a write that Use has let through.
 func (t Tickets) Conclude(request wire.Write, ticket *wire.Ticket, decision *Decision) {
 	key := t.tickets.deciding
-	var accounts []uint64
 	if decision.Command != nil || decision.Result.Code.Saved() {
 		t.tickets.spend(ticket, key)
-		accounts = accountKeysOf(request)
-		for _, account := range accounts {
-			t.tickets.spend(ticket, account)
-		}
 	} else {
 		t.tickets.spend(ticket, ownKey(ticket, key))
 	}
@@ -278,10 +265,6 @@ func (t Tickets) Conclude(request wire.Write, ticket *wire.Ticket, decision *Dec
 	case decision.Command != nil:
 		decision.Receipt = &wire.Receipt{
 			TicketID: ticket.TicketID, Subject: ticket.Mark(string(subjectOf(request))), Sequence: decision.Result.Sequence,
-			Age: max(t.tickets.now-t.tickets.beganBy, 0),
-		}
-		if len(accounts) < mostReceiptKeys {
-			decision.Receipt.Keys = append(accounts, key)
 		}
 		t.tickets.receipts.add(*decision.Receipt)
 	case !decision.Result.Code.Saved() && decision.Result.Code != wire.DiskFull: // A deposed leader may say that the disks are full.

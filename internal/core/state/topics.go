@@ -103,7 +103,7 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	if command.IsOld() {
 		return
 	}
-	switch noteTopicChange(s, command.Name); {
+	switch {
 	case command.Partitions == 0:
 		endTopic(s, command.Name)
 	case isMadeAgain: // An earlier release's deletion only hid them.
@@ -182,6 +182,9 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		}
 		topic, trimmed = wire.Topic{Starts: starts, AwaitsCreation: topic.Partitions > 1 || len(topic.Settings) > 0}, topic.Partitions
 	case wire.TrimTopic:
+		if refusal := p.Tickets().Overtaking().check(request); refusal != nil {
+			return Decision{Result: *refusal}
+		}
 		decision := p.trim(wire.PartitionStream(request.Name, int(request.Partition)), request)
 		decision.Result.Offset = max(decision.Result.Offset, topic.Start(int(request.Partition)))
 		return decision

@@ -53,7 +53,6 @@ func (s *State) trim(command *wire.Trim) {
 		s.Rows().changeLife(command.Stream, row, next)
 	}
 	if command.Birth != 0 {
-		noteTopicChange(s, command.Stream)
 		endTopic(s, command.Stream)
 	}
 }

@@ -124,6 +124,8 @@ func newRemovalCommand(tag uint8) Command {
 		return new(Milestone)
 	case tagMilestoneV1:
 		return &Milestone{v1: true}
+	case tagPrecedent:
+		return new(Precedent)
 	case tagDoubtDates:
 		return new(DoubtDates)
 	case tagTrim:
@@ -165,6 +167,8 @@ func EstimateSize(command Command) int {
 	case *ChangeGroup:
 		return framing + len(command.Name) + len(command.Owner) + command.size() + command.Txn.Size()
 	case *SetTopic:
+		return command.size()
+	case *Precedent:
 		return command.size()
 	case *ChangeUsers:
 		return command.Size()

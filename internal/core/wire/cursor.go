@@ -178,7 +178,9 @@ type CursorRequest struct {
 	Action CursorAction
 	Cursor
 	Moves []Move
-	Owner string // The user who asks, if there is security. The session sets it.
+	// IfPosition, unless it is nil, is where the cursor must stand for SetCursor or DeleteCursor.
+	IfPosition *Index
+	Owner      string // The user who asks, if there is security. The session sets it.
 }
 
 // Names are the cursors that a request which has passed Check may change.
@@ -299,8 +301,11 @@ func (r *CursorRequest) Fields(c *Codec) {
 	r.Cursor.Fields(c)
 	List(c, &r.Moves)
 	codeSelections(c, r.Moves)
+	optional(c, &r.IfPosition)
 	c.Text(&r.Owner)
 }
+
+func (i *Index) Fields(c *Codec) { Uint(c, i) }
 
 func (change *ChangeCursors) Fields(c *Codec) {
 	if change.v1 {

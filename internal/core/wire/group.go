@@ -80,6 +80,7 @@ type GroupRequest struct {
 	Route
 	Term   Term
 	Tenure Tenure
+	Origin CallOrigin // Zero unless the change is by somebody who is not a member.
 	ChangeGroup
 }
 
@@ -145,6 +146,7 @@ func (r *GroupRequest) Fields(c *Codec) {
 	r.code(c)
 	Uint(c, &r.Term)
 	r.Tenure.Fields(c)
+	r.Origin.Fields(c)
 	r.fieldsButTxn(c)
 	optional(c, &r.Txn)
 }

@@ -274,6 +274,7 @@ type End struct {
 	Partitions []uint32
 	// Former, if one name was asked about, is where each partition ended when a topic of that name last lost it. See Topic.Starts.
 	Former []Offset
+	LogID  LogID // The last frame that these figures take in.
 }
 
 func (d *Delivery) code(c *Codec) {
@@ -333,4 +334,5 @@ func (e *End) Fields(c *Codec) {
 	Each(c, &e.Offsets, Uint)
 	Each(c, &e.Partitions, Uint)
 	Each(c, &e.Former, Uint)
+	e.LogID.Fields(c)
 }

@@ -78,7 +78,7 @@ const (
 	StreamEnded
 	// NeedsTicket asks for the write again, with Result.Ticket.
 	NeedsTicket
-	// Overtaken refuses a write that was held up while a later one about the same thing succeeded, or may have. See Ticket.Began.
+	// Overtaken refuses a door's write that may be older than another which it would undo. See CallOrigin.
 	Overtaken
 )
 

@@ -10,23 +10,22 @@ import (
 // TicketLife is how long after it was issued a ticket may come back to the leader.
 const TicketLife = 5 * time.Second
 
-// LeastPatience is how long every client is taken to wait for an answer. Calls that are closer than that are concurrent.
-const LeastPatience = 150 * time.Millisecond
-
 // Ticket lets the leader decide one write, once. A write whose late copy could do harm is first sent without one, which does
 // nothing but earn NeedsTicket, and then with the ticket in that result. See state.Tickets for what makes a ticket void.
 type Ticket struct {
 	TicketID
 	// Progress is how far appends had then taken the topic that is to be deleted, or moves the cursor.
 	Progress uint64
-	// Began is set by a door, which cannot see whether its client is still waiting. The call is no older, by the leader's clock.
-	Began TicketID
+	// Origin is set by a door, on every try. It is never changed in place.
+	Origin *CallOrigin
 	// Contested says that the cursor moved under the call's previous ticket too, so it is no use waiting for that to stop.
 	Contested bool
 	// InDoubt is set by the sender, once a try with this ticket has had no clear answer.
 	InDoubt bool
 	// Shared says that the sender uses the ticket for many subjects, and sends it only once for each. So it needs no Receipt.
 	Shared bool
+	// Bulk says that those are so many that one Precedent, about any topic, stands for them all.
+	Bulk bool
 }
 
 // TicketID is zero for no ticket.
@@ -38,14 +37,6 @@ type TicketID struct {
 // Compare orders tickets as they were issued.
 func (id TicketID) Compare(other TicketID) int {
 	return cmp.Or(cmp.Compare(id.Term, other.Term), cmp.Compare(id.IssuedAt, other.IssuedAt))
-}
-
-// Date sets Began, in a ticket that has just come for a call of some age. Each of a call's tickets bounds its beginning,
-// and one that came slowly does so loosely. So it keeps the bound that is known already, if that is later.
-func (t *Ticket) Date(age time.Duration, known TicketID) {
-	if t.Began = (TicketID{t.Term, t.IssuedAt - age}); known.Compare(t.Began) > 0 {
-		t.Began = known
-	}
 }
 
 // Mark is a number that stands for this ticket's use on something of this name.
@@ -108,10 +99,6 @@ type Receipt struct {
 	TicketID
 	Subject  uint64   // The Mark of what the write is about, so that nobody can use up a ticket without the right to that.
 	Sequence Sequence // As in the write's Result.
-	// These tell a later leader which calls this one overtakes. It had begun at least Age before it was decided.
-	// Keys stand for what it was about, and none for anything.
-	Age  time.Duration
-	Keys []uint64
 }
 
 const tagReceipt = 107
@@ -126,14 +113,17 @@ func (id *TicketID) Fields(c *Codec) {
 func (t *Ticket) Fields(c *Codec) {
 	t.TicketID.Fields(c)
 	Uint(c, &t.Progress)
-	t.Began.Fields(c)
-	c.Flags(&t.Contested, &t.InDoubt, &t.Shared)
+	hasOrigin := t.Origin != nil
+	c.Flags(&t.Contested, &t.InDoubt, &t.Shared, &t.Bulk, &hasOrigin)
+	codeIf(c, &t.Origin, hasOrigin)
 }
 
 func (r *Receipt) Fields(c *Codec) {
 	r.TicketID.Fields(c)
 	Uint(c, &r.Subject)
 	Uint(c, &r.Sequence)
-	Int(c, &r.Age)
-	Each(c, &r.Keys, Uint)
+	var age time.Duration // Precedent has replaced these two, which are written empty.
+	var keys []uint64
+	Int(c, &age)
+	Each(c, &keys, Uint)
 }

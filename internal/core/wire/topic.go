@@ -139,6 +139,8 @@ type TopicRequest struct {
 	Route
 	Ticket     Ticket
 	Action     TopicAction
+	DryRun     bool // Answer as usual, but change nothing.
+	ToEnd      bool // Before is where the door found the end, and not an offset that its client named.
 	Name       string
 	Partitions uint32
 	Partition  uint32
@@ -147,7 +149,6 @@ type TopicRequest struct {
 	Staged     *StagedSearch
 	Changes    []SettingChange
 	Birth      *Birth // If not nil, no other topic of that name will do.
-	DryRun     bool   // Answer as usual, but change nothing.
 	Owner      string // The user who asks, if there is security. The session sets it.
 }
 
@@ -213,7 +214,7 @@ func (r *TopicRequest) Fields(c *Codec) {
 	List(c, (*[]OffsetRange)(&r.Ranges))
 	List(c, &r.Changes)
 	hasBirth, hasStaged := r.Birth != nil, r.Staged != nil
-	c.Flags(&r.DryRun, &hasBirth, &hasStaged)
+	c.Flags(&r.DryRun, &r.ToEnd, &hasBirth, &hasStaged)
 	codeIf(c, &r.Birth, hasBirth)
 	c.Text(&r.Owner)
 	codeIf(c, &r.Staged, hasStaged)

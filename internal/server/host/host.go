@@ -154,14 +154,14 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 		brokers.Cluster = settings.Cluster
 		brokers.MayBeProxied = settings.Bind != "" && machine.keyring == nil // A login is a first answer already.
 		brokers.Expires = settings.DeleteOld || settings.ArchiveRetainMB > 0 || settings.ArchiveRetainHours > 0
-		brokers.Removals = owner.removals.stamp
+		brokers.Removals, brokers.LatestFrame = owner.removals.stamp, owner.latestFrame.get
 		go kafka.Serve(ctx, machine.kafka, machine.keyring, hub, kafka.Config{Broker: brokers, GroupBytes: settings.Quotas.GroupMemoryMB << 20}, log)
 	}
 	if machine.web != nil {
 		go web.Serve(ctx, machine.web, web.Options{
 			Cluster: settings.Cluster, Node: settings.ID, Keyring: machine.keyring, Hub: hub, Monitor: owner.monitor, Log: log,
 			Idle: settings.Limits.Idle(), Hosts: append(settings.Hosts(), settings.HTTPHosts...), IsRemoved: mesh.IsRemoved,
-			Founding: &owner.founding,
+			Founding: &owner.founding, LatestFrame: owner.latestFrame.get,
 		})
 	}
 }

@@ -49,23 +49,24 @@ func (i inbox) shut() {
 type loop struct {
 	identity
 
-	turns      turns
-	workers    workers
-	inbox      inbox
-	devices    devices
-	anchor     *anchor.File
-	mark       *mark.File
-	vmclock    *vmclock.Counter
-	relays     *relayFile
-	mesh       *peer.Mesh
-	lookups    *session.Lookups
-	removals   removals
-	keyring    *security.Keyring
-	fallbacks  *watchdog.Fallbacks
-	monitor    *monitor.Monitor
-	leadership leadership
-	began      time.Duration // By steadyNow.
-	halted     chan error
+	turns       turns
+	workers     workers
+	inbox       inbox
+	devices     devices
+	anchor      *anchor.File
+	mark        *mark.File
+	vmclock     *vmclock.Counter
+	relays      *relayFile
+	mesh        *peer.Mesh
+	lookups     *session.Lookups
+	removals    removals
+	latestFrame latestFrame
+	keyring     *security.Keyring
+	fallbacks   *watchdog.Fallbacks
+	monitor     *monitor.Monitor
+	leadership  leadership
+	began       time.Duration // By steadyNow.
+	halted      chan error
 
 	// Only a turn may use the rest.
 	replica               *replica.Replica
@@ -208,6 +209,7 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 	l.mesh.Follow(l.replica.Leader(), l.replica.Removed())
 	l.publishIdentity()
 	l.removals.publish(effects.Removals)
+	l.latestFrame.publish(effects.LatestFrame)
 	l.lookups.Follow(l.replica.RowsView())
 	unflushed := l.mesh.Enqueue(effects.ToPeers...)
 	if !l.replica.Leads() && (len(effects.ToClients) > 0 || effects.ToFanout != nil) {

@@ -100,20 +100,11 @@ func send[Response kmsg.Response](c *client, to place.Place, request kmsg.Reques
 	}
 	line := c.connections[to]
 	if line == nil || line.broken {
-		line = &connection{
-			client: c,
-			to:     to,
-			conversation: broker.New(broker.Config{
-				Node: to.Node(), Spread: c.random.Below(8), NextTurn: func() int { return c.random.Below(64) },
-				Software: "apache-kafka-java",
-			}),
-		}
-		line.alarm, line.network = c.Timeline.NewAlarm(line.flush), c.Network.Dial(c.zone, to, line)
+		line = c.connect(to)
 		c.connections[to] = line
 	}
 	answered := false
-	line.sent++
-	line.awaited = append(line.awaited, awaited{request: request, then: func(response kmsg.Response) {
+	line.take(awaited{request: request, then: func(response kmsg.Response) {
 		typed, _ := response.(Response)
 		answered = true
 		then(typed)
@@ -123,14 +114,27 @@ func send[Response kmsg.Response](c *client, to place.Place, request kmsg.Reques
 			line.hangUp()
 		}
 	})
-	decoded, err := protocol.Decode(
-		kmsg.NewRequestFormatter(kmsg.FormatterClientID(c.name)).AppendRequest(nil, request, line.sent),
-	)
+}
+
+func (c *client) connect(to place.Place) *connection {
+	line := &connection{client: c, to: to, conversation: broker.New(broker.Config{
+		Node: to.Node(), Spread: c.random.Below(8), NextTurn: func() int { return c.random.Below(64) },
+		Software: "apache-kafka-java", Connection: c.random.Uint64(), LatestFrame: func() wire.LogID { return c.Ledger.Last },
+	})}
+	line.alarm, line.network = c.Timeline.NewAlarm(line.flush), c.Network.Dial(c.zone, to, line)
+	return line
+}
+
+// take has a request arrive at the door.
+func (c *connection) take(call awaited) {
+	c.sent++
+	c.awaited = append(c.awaited, call)
+	decoded, err := protocol.Decode(kmsg.NewRequestFormatter(kmsg.FormatterClientID(c.name)).AppendRequest(nil, call.request, c.sent))
 	if err != nil {
 		c.wrong("%s could not be understood: %v", c.name, err)
 	}
-	line.conversation.FromClient(c.now(), decoded)
-	line.alarm.Set(c.now())
+	c.conversation.FromClient(c.now(), decoded)
+	c.alarm.Set(c.now())
 }
 
 // connection does for one conversation what package kafka does on a real socket.
@@ -150,6 +154,8 @@ type awaited struct {
 	request kmsg.Request
 	then    func(kmsg.Response)
 	errand  *ledger.Errand // Nil unless the door has asked for a ticket for it.
+	// isGivenUp says that its call ended before it arrived, so nobody hears the answer.
+	isGivenUp bool
 }
 
 func (c *connection) Receive(reply wire.Message) {

@@ -26,7 +26,7 @@ func (c *connection) noteErrands(sent []wire.Message) {
 
 // endErrand is given nil if the connection broke.
 func (a awaited) endErrand(response kmsg.Response) {
-	if a.errand == nil {
+	if a.errand == nil || a.isGivenUp {
 		return
 	}
 	code := protocol.RequestTimedOut

@@ -51,8 +51,10 @@ func (r *resetter) beginRound() {
 // attempt sends a request once, and goes on if the code that it finds in the response is none.
 func attempt[Response kmsg.Response](r *resetter, request kmsg.Request, codeOf func(Response) protocol.Code, then func()) {
 	r.withCoordinator(r.label, func() {
+		release := r.mayHoldUp(r.coordinator, request)
 		send(r.client, r.coordinator, request, 2*time.Second, func(response kmsg.Response) {
 			if response != nil && codeOf(response.(Response)) == protocol.None {
+				release()
 				then()
 			} else {
 				r.Timeline.After(time.Second, r.beginRound)

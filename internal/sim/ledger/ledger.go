@@ -44,6 +44,7 @@ type Rules struct {
 type Ledger struct {
 	// WasHastened says that some machine's steady clock has leapt or drifted.
 	WasHastened bool
+	Last        wire.LogID // Of the committed log.
 
 	deletions      []deletion
 	archivedStates []wire.Position // Where each ends.
@@ -235,6 +236,7 @@ func (l *Ledger) commit(last *sealed) {
 
 // record adds a frame to the committed log.
 func (l *Ledger) record(frame *sealed) {
+	l.Last = frame.LogID()
 	frame.committed, l.committed = true, append(l.committed, frame)
 	l.recorder.Record(&trace.Event{Kind: trace.Committed, Frame: frame.Frame}, uint64(frame.Checksum()))
 	l.apply(frame)

@@ -50,6 +50,7 @@ type Member struct {
 	Incarnation   wire.Incarnation   // As its envelopes give it.
 	Users         replica.KnownUsers // As its doors were last told.
 	ArchiveIsLate bool               // As its last effects had it.
+	LatestFrame   wire.LogID         // Likewise.
 	// JobTime is how long the job that is being run takes. A device's hook may add to it.
 	JobTime time.Duration
 	Delay   func(store.JobKind) time.Duration // If set, it adds to that.
@@ -156,10 +157,10 @@ func (c *Cluster) round() error {
 		for _, posted := range effects.Notices {
 			m.Posted[posted.Name] = true
 		}
-		m.ArchiveIsLate = effects.ArchiveIsLate
 		if effects.Users != nil {
 			m.Users = *effects.Users
 		}
+		m.ArchiveIsLate, m.LatestFrame = effects.ArchiveIsLate, effects.LatestFrame
 		if m.IsHung {
 			effects.Jobs = nil
 		}

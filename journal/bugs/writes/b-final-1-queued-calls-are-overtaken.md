@@ -27,3 +27,7 @@ A grant or revocation carries checksums of up to eight names, and is a rival onl
 
 **Cost.** About 15 bytes in each receipt, and 300 KB of memory, besides topics' names. A change under a shared ticket has no receipt, so it counts from when it was applied, for its own topic.
 A change of over seven accounts counts as about anything. A wildcard, or over eight names, is a rival of every ACL of its user.
+
+## Since 2027-01-10
+
+The dating that this entry describes has gone. [Late calls are judged by order](../../decisions/writes/late-calls-are-judged-by-order.md), and that entry names the tests that replace these.

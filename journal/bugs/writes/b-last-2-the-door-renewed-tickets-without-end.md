@@ -35,3 +35,7 @@ Only the first was built. Three things keep the rule from refusing too much:
 `TestTheDoorGivesUpAChangeWhoseTicketsAreVoidedAgainAndAgain` went with the bound of three tickets, which left the end of renewals unchecked. It is back, and requires a hang-up at the request's deadline, and the first date on every ticket.
 
 `TestAChangeThatSoonTimedOutUndoesNoLaterOne` and `TestATimedOutGrantUndoesNoRevocationThatChangedNothingBeforeAnElection` show what is still open, and are expected to fail.
+
+## Since 2027-01-10
+
+The dating that this entry describes has gone. [Late calls are judged by order](../../decisions/writes/late-calls-are-judged-by-order.md), and that entry names the tests that replace these.

@@ -21,3 +21,7 @@ A timer that notices the process's own pauses was thought through, and not built
 **Cost.** One system call for each HTTP request, and each Kafka request but Produce and Fetch. A starved node hangs up on more changes.
 
 **Left,** from reading, with no test. The age is too low if more bytes followed the request, if the whole machine or something before it held the request, or on a system other than Linux. A door cannot know of the second.
+
+## Since 2027-01-10
+
+The dating that this entry describes has gone. [Late calls are judged by order](../../decisions/writes/late-calls-are-judged-by-order.md), and that entry names the tests that replace these.

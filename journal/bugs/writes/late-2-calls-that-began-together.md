@@ -15,3 +15,7 @@ The error is within the ticket's round trip, which the leader sees and adds. A c
 **Cost.** Eight more bytes for each subject that a leader remembers. No format or message changed.
 
 **Left.** A rival whose last ticket took over 150 ms to come back still seems younger than it is. A grant that really is younger still overtakes a waiting revocation of another ACL of the same user.
+
+## Since 2027-01-10
+
+The dating that this entry describes has gone. [Late calls are judged by order](../../decisions/writes/late-calls-are-judged-by-order.md), and that entry names the tests that replace these.

@@ -17,3 +17,7 @@ To refuse every call that spans an election is simpler, but fails many for nothi
 **Test.** `TestALeaderWhoseClockIsAheadLetsNoLateCallThrough`, which was marked.
 
 **Changed test.** The case "only an election" restarted every replica, and required an older call to pass. Only wall clocks could allow that, so it now requires a refusal. `TestAnElectionAloneOvertakesNoCall` requires success across a handover.
+
+## Since 2027-01-10
+
+The dating that this entry describes has gone. [Late calls are judged by order](../../decisions/writes/late-calls-are-judged-by-order.md), and that entry names the tests that replace these.

@@ -22,3 +22,7 @@ Every replica now notes each cursor's first and last move since it rested for a 
 **Cost.** About 100 bytes of memory for each cursor that has moved, and a lookup for each move. A call that takes over 150 ms gets 503 if its cursor wakes just then.
 
 **The limit.** For 2 s a call can still undo the moves of a cursor that was busy when it came, as docs/guarantees.md says. A client that has given up and one that is waiting send the same bytes, and a distant one must be able to set a busy cursor.
+
+## Since 2027-01-10
+
+The dating that this entry describes has gone. [Late calls are judged by order](../../decisions/writes/late-calls-are-judged-by-order.md), and that entry names the tests that replace these.

@@ -15,3 +15,7 @@ made again, and given ten entries. The follower comes back, and they are gone: 5
 
 **A wrong guess.** That seemed enough after 4 runs of the librdkafka case, which then failed in 2 of 4 more. Time unread behind other requests did not count. Now all of `Unread` does, and the case held in 10 of 10 runs.
 The test is `TestAChangeThatLayUnreadBehindAnotherIsDatedFromItsArrival`. What [late-1](late-1-a-request-unread-at-a-paused-door.md) leaves is left here too.
+
+## Since 2027-01-10
+
+The dating that this entry describes has gone. [Late calls are judged by order](../../decisions/writes/late-calls-are-judged-by-order.md), and that entry names the tests that replace these.

@@ -17,3 +17,7 @@ To let erasures overtake each other would have refused concurrent ones of differ
 **What is left.** A client that gives up and leaves its connection open cannot be told from one that waits. Its erasure can still begin for 5 s.
 
 `TestAnErasureThatIsGivenUpOnAnOpenConnectionTakesNoNewerEntry` shows what is still open, and is expected to fail.
+
+## Since 2027-01-10
+
+The dating that this entry describes has gone. [Late calls are judged by order](../../decisions/writes/late-calls-are-judged-by-order.md), and that entry names the tests that replace these.

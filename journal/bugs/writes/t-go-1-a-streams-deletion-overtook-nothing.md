@@ -13,3 +13,7 @@ A ticket for DeleteStream would do too, but costs each deletion a round trip and
 **Test.** `TestAStreamsDeletionOvertakesCallsAboutItsTopic`, with and without an election. The first cases lose nothing now, in 3 rounds each way.
 
 **Cost.** The leader remembers one more subject. A door's call that spans both such a deletion and an election is refused, whatever it is about. No format changed.
+
+## Since 2027-01-10
+
+The dating that this entry describes has gone. [Late calls are judged by order](../../decisions/writes/late-calls-are-judged-by-order.md), and that entry names the tests that replace these.

@@ -9,6 +9,7 @@ import (
 	"tideline/internal/core/kafka/broker"
 	"tideline/internal/core/kafka/group"
 	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
 	"tideline/internal/server/session"
 )
 
@@ -111,6 +112,7 @@ func (k *kafkaRig) exchange(data []byte) (responseBytes int) {
 	s := k.open()
 	conversation := broker.New(broker.Config{
 		Node: 1, CreateTopics: true, NextTurn: func() int { return 0 },
+		LatestFrame: func() wire.LogID { return k.latestFrame },
 	})
 	conversation.FromClient(k.now, request)
 	k.settle(func() bool {

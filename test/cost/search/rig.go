@@ -33,6 +33,8 @@ type rig struct {
 	hub     *session.Hub
 	now     time.Duration
 	done    []replica.Event
+
+	latestFrame wire.LogID
 }
 
 func newRig() *rig {
@@ -103,7 +105,7 @@ func (r *rig) turn() (busy bool) {
 		r.replica.Step(now, event)
 	}
 	effects := r.replica.Flush(now)
-	if effects.Halt != nil {
+	if r.latestFrame = effects.LatestFrame; effects.Halt != nil {
 		log.Fatal("a client stopped the replica: ", effects.Halt)
 	}
 	for _, job := range effects.Jobs {

@@ -58,6 +58,10 @@ type Config struct {
 	Progress Progress
 	// Removals gives the stamp in the replica's latest effects. It may be nil only if nothing is ever removed.
 	Removals func() wire.RemovalStamp
+	// LatestFrame gives that of the replica's latest effects. If it is nil, no change is ever taken for late.
+	LatestFrame func() wire.LogID
+	// Connection is drawn at random.
+	Connection uint64
 	// Labelled may be nil. Each consumer of the whole log then has its batches made for it alone.
 	Labelled Labelled
 	// Contests is shared by the user's conversations, which must have one clock. If it is nil each waits afresh.
@@ -97,6 +101,7 @@ type Conn struct {
 	comparisons []*comparison // The first is under way.
 	backlog     backlog
 	neglect     neglect
+	origins     origins
 	client      quirks.Client
 	producerIDs producerIDs
 	steering    steering
@@ -109,6 +114,7 @@ type Conn struct {
 	served   bool          // Some request other than ApiVersions has been answered.
 	hasSaved bool          // Some batch was new to the log.
 	parting  error         // If not nil, why it will hang up once it has answered the requests that have begun.
+	leaving  error         // If not nil, why it will hang up once it has answered every request.
 
 	effects Effects
 }
@@ -136,7 +142,6 @@ type exchange struct {
 	headAt    time.Duration // When its first piece arrived.
 	neglected time.Duration // Before it arrived.
 	begun     bool
-	began     wire.TicketID // See wire.Ticket.
 	awaited   int
 	refusals  int // Of catalogs.
 	deadline  time.Duration
@@ -158,7 +163,7 @@ func New(config Config) *Conn {
 	if config.Removals == nil {
 		config.Removals = func() (none wire.RemovalStamp) { return none }
 	}
-	c := &Conn{config: config}
+	c := &Conn{config: config, origins: newOrigins(&config)}
 	c.fetcher, c.txnDesk.Conn, c.groupDesk.Conn = newFetcher(c), c, c
 	c.client = quirks.NewClient(config.Contests)
 	c.client.Recognize(config.Software)
@@ -245,6 +250,7 @@ func (c *Conn) FromClient(now time.Duration, request protocol.Request) {
 		c.hangUp(fmt.Errorf("this is a rehearsal, which serves only clients whose client.id contains %v", cluster))
 		return
 	}
+	request.Origin = c.origins.of(&request, &c.client)
 	x := &exchange{Request: request, arrivedAt: now, headAt: now, neglected: c.neglect.measure(now, request.Unread, len(c.exchanges) == 0)}
 	if isStale(request.Body, x.neglected) {
 		c.Part(fmt.Errorf("%w: a %s lay unread for %v", ErrUnavailable, kmsg.NameForKey(request.Body.Key()), x.neglected))
@@ -324,6 +330,9 @@ func (c *Conn) FromCoordinator(response kmsg.Response) {
 	x := c.exchanges[0]
 	x.response = response
 	x.awaited = 0
+	if mayBeOvertaken(x.Body, response) {
+		c.leaving = errOvertaken
+	}
 	if x.amend != nil {
 		x.amend()
 	}
@@ -405,6 +414,9 @@ func (c *Conn) Flush(now time.Duration) Effects {
 	}
 	if c.parting != nil && len(c.exchanges) == c.unbegun {
 		c.hangUp(c.parting)
+	}
+	if c.leaving != nil && len(c.exchanges) == 0 {
+		c.hangUp(c.leaving)
 	}
 	c.fetcher.endTurn()
 	effects := c.effects

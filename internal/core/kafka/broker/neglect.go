@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"tideline/internal/core/wire"
 )
 
-// longestNeglect is how long a change may lie unread, as at a paused node, and still be carried out. After that the door hangs up,
-// and a client that is still waiting sends it again.
-const longestNeglect = time.Second
+// A deletion that nobody makes again has no rival, so its origin cannot show that it is late. But if the kernel says that it lay
+// unread for long, as at a paused node, it could take records that came meanwhile. So the door hangs up instead.
+const (
+	longestNeglect = time.Second
+	// longestTrimNeglect is shorter, since a topic that is emptied is usually written to again at once.
+	longestTrimNeglect = 150 * time.Millisecond
+)
 
 // neglect works out for how long each request lay unread while its connection had nothing to do. To wait behind the client's own
 // earlier requests does not count, or those would overtake it.
@@ -33,22 +35,15 @@ func (n *neglect) measure(now, unread time.Duration, isIdle bool) time.Duration 
 	return min(n.last, unread)
 }
 
-// isStale reports whether a request has lain for too long, given that it changes whatever it finds.
+// isStale reports whether a request has lain for too long, given that it deletes whatever records it finds.
 func isStale(request kmsg.Request, neglected time.Duration) bool {
-	overrides := false
 	switch r := request.(type) {
-	case *kmsg.DeleteRecordsRequest: // With no ticket, nothing else keeps it from records that came after its client gave up.
-		return neglected > wire.LeastPatience && slices.ContainsFunc(r.Topics, func(topic kmsg.DeleteRecordsRequestTopic) bool {
+	case *kmsg.DeleteRecordsRequest:
+		return neglected > longestTrimNeglect && slices.ContainsFunc(r.Topics, func(topic kmsg.DeleteRecordsRequestTopic) bool {
 			return slices.ContainsFunc(topic.Partitions, func(part kmsg.DeleteRecordsRequestTopicPartition) bool { return part.Offset == latest })
 		})
-	case *kmsg.CreateTopicsRequest, *kmsg.CreatePartitionsRequest, *kmsg.DeleteTopicsRequest, *kmsg.AlterConfigsRequest,
-		*kmsg.IncrementalAlterConfigsRequest, *kmsg.DeleteGroupsRequest, *kmsg.OffsetDeleteRequest, *kmsg.CreateACLsRequest,
-		*kmsg.DeleteACLsRequest, *kmsg.AlterClientQuotasRequest, *kmsg.AlterUserSCRAMCredentialsRequest:
-		overrides = true
-	case *kmsg.OffsetCommitRequest:
-		overrides = r.Generation < 0
-	case *kmsg.InitProducerIDRequest:
-		overrides = r.TransactionalID != nil
+	case *kmsg.DeleteTopicsRequest:
+		return neglected > longestNeglect
 	}
-	return overrides && neglected > longestNeglect
+	return false
 }

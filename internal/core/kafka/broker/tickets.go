@@ -5,34 +5,31 @@ import "tideline/internal/core/wire"
 // ownTickets is how many of a request's topics ask for a ticket each. The others share one of theirs.
 const ownTickets = 16
 
+// namedTopics is how many of a request's topics are precedents by name. To log every one of many thousands would cost a third more.
+const namedTopics = 256
+
 // write has the leader decide a write. This node forwards it if need be, and always answers.
 func (c *Conn) write(x *exchange, request wire.Write, then func(*wire.Result)) {
-	tryWrite(c, x, request, false, nil, then)
+	tryWrite(c, x, request, nil, then)
 }
 
 // tryWrite shows the first try's result to see, if that is not nil, before it acts on it.
-// It begins once more if it is Overtaken, since a ticket that was slow to come makes a call seem older than it is.
-func tryWrite(c *Conn, x *exchange, request wire.Write, wasOvertaken bool, see, then func(*wire.Result)) {
+func tryWrite(c *Conn, x *exchange, request wire.Write, see, then func(*wire.Result)) {
+	if change, isTopic := request.(*wire.TopicRequest); isTopic { // A trim has no ticket, but an origin all the same.
+		change.Ticket.Origin = &x.Origin
+	} else if ticket := wire.TicketOf(request); ticket != nil {
+		ticket.Origin = &x.Origin
+	}
 	again := wire.CopyForTicket(request) // The replica takes the request over.
 	c.ask(x, request, &request.Routing().ID, func(reply wire.Message) {
 		result := reply.(*wire.Result)
-		hasTicket := result.Code == wire.NeedsTicket && again != nil && result.Ticket != nil
-		if hasTicket {
-			ticket := wire.TicketOf(again)
-			*ticket = *result.Ticket
-			ticket.Date(x.Unread+c.now-x.arrivedAt, x.began)
-			x.began = ticket.Began
-		}
 		if see != nil {
 			see(result)
 		}
-		switch {
-		case hasTicket:
-			tryWrite(c, x, again, wasOvertaken, nil, then)
-		case result.Code == wire.Overtaken && again != nil && !wasOvertaken:
-			*wire.TicketOf(again) = wire.Ticket{}
-			tryWrite(c, x, again, true, nil, then)
-		default:
+		if result.Code == wire.NeedsTicket && again != nil && result.Ticket != nil {
+			*wire.TicketOf(again) = *result.Ticket
+			tryWrite(c, x, again, nil, then)
+		} else {
 			then(result)
 		}
 	})
@@ -43,6 +40,7 @@ func tryWrite(c *Conn, x *exchange, request wire.Write, wasOvertaken bool, see, 
 type sharedTicket struct {
 	id              wire.TicketID // Zero until one is issued.
 	asked, answered int
+	used            int
 	waiting         []topicWrite
 }
 
@@ -61,7 +59,7 @@ func writeTopic(c *Conn, x *exchange, request *wire.TopicRequest, then func(*wir
 		c.write(x, request, then)
 	case shared.asked < ownTickets:
 		shared.asked++
-		tryWrite(c, x, request, false, func(result *wire.Result) {
+		tryWrite(c, x, request, func(result *wire.Result) {
 			if shared.answered++; result.Ticket != nil {
 				shared.id = result.Ticket.TicketID
 			}
@@ -79,7 +77,9 @@ func (s *sharedTicket) release(c *Conn, x *exchange) {
 		return
 	}
 	for _, w := range s.waiting {
-		w.request.Ticket = wire.Ticket{TicketID: s.id, Began: x.began, Shared: true} // With no Progress, it deletes no topic that has had an append.
+		s.used++
+		// With no Progress, it deletes no topic that has had an append.
+		w.request.Ticket = wire.Ticket{TicketID: s.id, Shared: true, Bulk: s.used > namedTopics}
 		c.write(x, w.request, w.then)
 	}
 	s.waiting = nil

@@ -36,9 +36,10 @@ func TestATopicThatASharedTicketCannotDeleteIsHeldToItsEnds(t *testing.T) {
 		{wire.Ticket{Progress: 7}, wire.Ticket{Progress: 7}},
 		{wire.Ticket{Progress: 8}, wire.Ticket{Progress: 8}},
 	} {
-		step.issued.Term, step.want.Term, step.want.Began.Term = 1, 1, 1
+		step.issued.Term, step.want.Term = 1, 1
 		c.FromReplica(0, &wire.Result{ID: asked.ID, Code: wire.NeedsTicket, Ticket: &step.issued})
-		if asked = sent()[0]; asked.Name != fmt.Sprint("t", ownTickets) || asked.Ticket != step.want {
+		asked = sent()[0]
+		if step.want.Origin = asked.Ticket.Origin; asked.Name != fmt.Sprint("t", ownTickets) || asked.Ticket != step.want {
 			t.Fatalf("the leader was asked %+v, and not for the last topic with %+v", asked, step.want)
 		}
 	}
@@ -51,25 +52,6 @@ func TestTopicsAreSentThoughTheFirstEarnNoTicket(t *testing.T) {
 	}
 	if rest := sent(); len(rest) != 1 || rest[0].Ticket.Term != 0 {
 		t.Errorf("the leader was then asked %+v", rest)
-	}
-}
-
-func TestTheDoorDatesEachTicketFromItsRequestsArrival(t *testing.T) {
-	const unread, leaderAhead = 300 * time.Millisecond, time.Hour
-	c, now := New(Config{Node: 1}), time.Minute
-	c.FromClient(now, protocol.Request{Body: &kmsg.DeleteTopicsRequest{TopicNames: []string{"t"}}, Unread: unread})
-	want := wire.TicketID{Term: 1, IssuedAt: now - unread + leaderAhead}
-	for _, code := range []wire.Code{wire.NeedsTicket, wire.NeedsTicket, wire.Overtaken, wire.NeedsTicket, wire.Overtaken} {
-		sent := c.Flush(now).ToReplica
-		asked := sent[len(sent)-1].(*wire.TopicRequest)
-		if asked.Ticket.Term != 0 && asked.Ticket.Began != want {
-			t.Fatalf("the ticket is %+v, for a call from %v", asked.Ticket, want)
-		}
-		now += time.Second
-		c.FromReplica(now, &wire.Result{ID: asked.ID, Code: code, Ticket: &wire.Ticket{TicketID: wire.TicketID{Term: 1, IssuedAt: now + leaderAhead}}})
-	}
-	if got := c.Flush(now).ToClient; len(got) != 1 || got[0].Body.(*kmsg.DeleteTopicsResponse).Topics[0].ErrorCode != protocol.RequestTimedOut {
-		t.Errorf("the client got %+v", got)
 	}
 }
 
@@ -91,38 +73,50 @@ func TestTheDoorDropsAChangeThatLayUnreadButNotOneThatWaitedItsTurn(t *testing.T
 	}
 }
 
-func TestAChangeThatWaitedItsTurnIsDatedFromItsArrival(t *testing.T) {
-	const arrivedAt, later = time.Minute, time.Minute + time.Second
-	c := New(Config{Node: 1})
-	asked := func(now time.Duration) *wire.TopicRequest {
-		sent := c.Flush(now).ToReplica
-		return sent[len(sent)-1].(*wire.TopicRequest)
-	}
-	for _, name := range []string{"first", "second"} {
-		c.FromClient(arrivedAt, protocol.Request{Body: &kmsg.DeleteTopicsRequest{TopicNames: []string{name}}, Unread: 1})
-	}
-	c.FromReplica(later, &wire.Result{ID: asked(arrivedAt).ID})
-	ticket := wire.Ticket{TicketID: wire.TicketID{Term: 1, IssuedAt: later}}
-	c.FromReplica(later, &wire.Result{ID: asked(later).ID, Code: wire.NeedsTicket, Ticket: &ticket})
-	if late := asked(later).Ticket.Began.IssuedAt - arrivedAt; late > 0 {
-		t.Errorf("it is dated %v late, and would undo the calls of that time", late)
+// dated is a conversation whose node's log ends at *end.
+func dated(software string, end *wire.Position) *Conn {
+	return New(Config{Node: 1, Software: software, Connection: 7, LatestFrame: func() wire.LogID { return wire.LogID{Term: 1, End: *end} }})
+}
+
+func deletion(unread time.Duration) protocol.Request {
+	return protocol.Request{Body: &kmsg.DeleteTopicsRequest{TopicNames: []string{"t"}}, Unread: unread}
+}
+
+func lastAsked(c *Conn) *wire.TopicRequest {
+	sent := c.Flush(0).ToReplica
+	return sent[len(sent)-1].(*wire.TopicRequest)
+}
+
+func TestAChangeIsDatedByItsConnectionAndItsArrivalHoweverLongItWaits(t *testing.T) {
+	end := wire.Position(10)
+	c := dated("", &end)
+	end = 20
+	c.FromClient(0, deletion(1))
+	end = 30
+	c.FromClient(0, deletion(1))
+	end = 40
+	c.FromClient(0, deletion(time.Second/2))
+	for _, arrived := range []wire.Position{20, 30, 30} {
+		c.FromReplica(0, &wire.Result{ID: lastAsked(c).ID, Code: wire.NeedsTicket, Ticket: &wire.Ticket{TicketID: wire.TicketID{Term: 1}}})
+		end += 10
+		asked := lastAsked(c)
+		if got := asked.Ticket.Origin; got.Connection != 7 || got.Proven.End != 10 || got.Arrived.End != arrived {
+			t.Errorf("the request that came by %v has %+v", arrived, got)
+		}
+		c.FromReplica(0, &wire.Result{ID: asked.ID})
 	}
 }
 
-func TestAChangeThatLayUnreadBehindAnotherIsDatedFromItsArrival(t *testing.T) {
-	const arrivedAt, later = time.Minute, time.Minute + time.Second
-	c := New(Config{Node: 1})
-	asked := func(now time.Duration) *wire.TopicRequest {
-		sent := c.Flush(now).ToReplica
-		return sent[len(sent)-1].(*wire.TopicRequest)
-	}
-	c.FromClient(arrivedAt, protocol.Request{Body: &kmsg.DeleteTopicsRequest{TopicNames: []string{"first"}}, Unread: 1})
-	c.FromReplica(later, &wire.Result{ID: asked(arrivedAt).ID})
-	c.Flush(later)
-	c.FromClient(later, protocol.Request{Body: &kmsg.DeleteTopicsRequest{TopicNames: []string{"second"}}, Unread: later - arrivedAt})
-	ticket := wire.Ticket{TicketID: wire.TicketID{Term: 1, IssuedAt: later}}
-	c.FromReplica(later, &wire.Result{ID: asked(later).ID, Code: wire.NeedsTicket, Ticket: &ticket})
-	if late := asked(later).Ticket.Began.IssuedAt - arrivedAt; late > 0 {
-		t.Errorf("it is dated %v late, and would undo the calls of that time", late)
+func TestAnOvertakenClientIsSentToANewConnection(t *testing.T) {
+	for software, repeats := range map[string]bool{"apache-kafka-java": true, "kgo": true, "librdkafka": false, "sarama": false, "": false} {
+		c := dated(software, new(wire.Position))
+		c.FromClient(0, deletion(1))
+		asked := lastAsked(c)
+		c.FromReplica(0, &wire.Result{ID: asked.ID, Code: wire.Overtaken})
+		got := c.Flush(0)
+		isTold := len(got.ToClient) == 1 && got.ToClient[0].Body.(*kmsg.DeleteTopicsResponse).Topics[0].ErrorCode == protocol.NotController
+		if got.HangUp == nil || isTold == (repeats || software == "librdkafka") || asked.Ticket.Origin.Repeats != repeats {
+			t.Errorf("%q asked %+v, and got %+v", software, asked, got)
+		}
 	}
 }

@@ -20,6 +20,9 @@ func (c *Conn) changeTopic(x *exchange, request *wire.TopicRequest, then func(pr
 		return
 	}
 	writeTopic(c, x, request, func(result *wire.Result) {
+		if result.Code == wire.Overtaken {
+			sendAway(c)
+		}
 		then(protocol.TopicCode(result.Code), protocol.Nullable(result.Detail), result)
 	})
 }
@@ -156,7 +159,7 @@ func (c *Conn) trimKnownTopics(x *exchange, request *kmsg.DeleteRecordsRequest, 
 				Action: wire.TrimTopic, Name: topic.Topic, Partition: uint32(asked.Partition), Before: wire.Offset(asked.Offset),
 			}
 			if asked.Offset == latest {
-				change.Before = 0 // If there is no such partition, the leader says why.
+				change.Before, change.ToEnd = 0, true // If there is no such partition, the leader says why.
 				if views[t].Has(int(asked.Partition)) {
 					change.Before = views[t].Ends[asked.Partition]
 				}

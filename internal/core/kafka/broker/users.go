@@ -47,9 +47,10 @@ func administerUsers(c *Conn, x *exchange) {
 			case result.Code == wire.ConditionFailed:
 				c.grow(x, -catalog.Size())
 				administerUsers(c, x)
-			case result.Code == wire.Overtaken && len(c.exchanges) > 1: // To hang up would fail the calls behind it too.
-				refuse(protocol.RequestTimedOut, result.Detail)
-			case result.Code.Retriable(), result.Code == wire.Overtaken:
+			case result.Code == wire.Overtaken:
+				refuse(protocol.NotController, result.Detail)
+				sendAway(c)
+			case result.Code.Retriable():
 				c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, result.Detail))
 			case result.Code != wire.OK:
 				refuse(protocol.InvalidRequest, result.Detail)

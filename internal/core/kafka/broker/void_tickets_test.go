@@ -12,7 +12,8 @@ import (
 
 func TestTheDoorGivesUpAChangeWhoseTicketsAreVoidedAgainAndAgain(t *testing.T) {
 	const arrivedAt, trip = time.Minute, patience / 100
-	c := New(Config{Node: 1})
+	var end wire.Position
+	c := dated("", &end)
 	c.FromClient(arrivedAt, protocol.Request{Body: &kmsg.DeleteTopicsRequest{TopicNames: []string{"t"}}})
 	for now := arrivedAt; ; now += trip {
 		effects := c.Flush(now)
@@ -22,8 +23,8 @@ func TestTheDoorGivesUpAChangeWhoseTicketsAreVoidedAgainAndAgain(t *testing.T) {
 			return
 		}
 		asked := effects.ToReplica[len(effects.ToReplica)-1].(*wire.TopicRequest)
-		if began := asked.Ticket.Began; now > arrivedAt && (began.Term != 1 || began.IssuedAt > arrivedAt) {
-			t.Fatalf("after %v the call is dated %v, and so could undo a later one", now-arrivedAt, began)
+		if end++; *asked.Ticket.Origin != (wire.CallOrigin{Connection: 7, Proven: wire.LogID{Term: 1}, Arrived: wire.LogID{Term: 1}}) {
+			t.Fatalf("after %v the call has %+v, and so could undo a later one", now-arrivedAt, asked.Ticket.Origin)
 		}
 		ticket := wire.Ticket{TicketID: wire.TicketID{Term: 1, IssuedAt: now + trip}}
 		c.FromReplica(now+trip, &wire.Result{ID: asked.ID, Code: wire.NeedsTicket, Ticket: &ticket})

@@ -104,7 +104,7 @@ func (c *Coordinator) deleteGroups(call Call, request *kmsg.DeleteGroupsRequest)
 		case g.phase != empty || len(g.departures.next) > 0: // A departure that was written later would revive the group.
 			finish(protocol.NonEmptyGroup)
 		default:
-			g.delete(finish)
+			g.delete(call.Origin, finish)
 		}
 	}
 }

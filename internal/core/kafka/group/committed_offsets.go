@@ -33,6 +33,9 @@ func (c *Coordinator) commit(call Call, request *kmsg.OffsetCommitRequest) {
 			})
 		}
 	}
+	if isByOutsider(request) {
+		batch.origin = call.Origin
+	}
 	g, code := c.committer(request)
 	if code == protocol.None {
 		g.hasCommittedOffsets = true
@@ -40,10 +43,14 @@ func (c *Coordinator) commit(call Call, request *kmsg.OffsetCommitRequest) {
 	batch.save(g, code, func() { call.Answer(response) })
 }
 
+func isByOutsider(request *kmsg.OffsetCommitRequest) bool {
+	return request.Generation < 0 && request.MemberID == ""
+}
+
 // committer lets a group's members commit, and anyone while it has none. While members gather, the old generation
 // still may, since that is when it hands its work over.
 func (c *Coordinator) committer(request *kmsg.OffsetCommitRequest) (*group, protocol.Code) {
-	if request.Generation < 0 && request.MemberID == "" {
+	if isByOutsider(request) {
 		g, code := c.findOrCreate(request.Group)
 		if g != nil && g.phase != empty {
 			code = protocol.UnknownMemberID
@@ -64,7 +71,7 @@ func (c *Coordinator) deleteCommittedOffsets(call Call, request *kmsg.OffsetDele
 		call.Answer(response)
 		return
 	}
-	var batch committingOffsets
+	batch := committingOffsets{origin: call.Origin}
 	subscribed := g.subscribed(request.Topics)
 	for _, topic := range request.Topics {
 		parts := make([]kmsg.OffsetDeleteResponseTopicPartition, len(topic.Partitions))
@@ -106,7 +113,8 @@ func (g *group) subscribed(topics []kmsg.OffsetDeleteRequestTopic) func(topic st
 type committingOffsets struct {
 	committedOffsets []wire.CommittedOffset
 	outcomes         []*protocol.Code
-	txn              *wire.GroupTxn // If they are to wait for its commit.
+	txn              *wire.GroupTxn  // If they are to wait for its commit.
+	origin           wire.CallOrigin // Unless they are a member's, whom its generation keeps from being late.
 }
 
 func (b *committingOffsets) add(outcome *protocol.Code, committedOffset wire.CommittedOffset) {
@@ -132,5 +140,5 @@ func (b *committingOffsets) save(g *group, refusal protocol.Code, then func()) {
 		finish(refusal)
 		return
 	}
-	g.save(wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{CommittedOffsets: b.committedOffsets}, Txn: b.txn}, finish)
+	g.saveFor(b.origin, wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{CommittedOffsets: b.committedOffsets}, Txn: b.txn}, finish)
 }

@@ -264,15 +264,15 @@ func (g *group) expire() {
 	})
 	g.saveSilences()
 	if g.isIdle() && c.now > g.deadline && !g.hasCommittedOffsets && len(g.invited) == 0 {
-		g.delete(func(protocol.Code) {})
+		g.delete(wire.CallOrigin{}, func(protocol.Code) {})
 	}
 }
 
 // delete leaves the group in memory until the log has dropped it, so that a failure can be retried.
-func (g *group) delete(then func(protocol.Code)) {
+func (g *group) delete(origin wire.CallOrigin, then func(protocol.Code)) {
 	c, had := g.coordinator, g.hasCommittedOffsets
 	g.hasCommittedOffsets, g.deadline = false, c.now+emptyLife
-	g.save(wire.ChangeGroup{Name: g.name, Delete: true}, func(code protocol.Code) {
+	g.saveFor(origin, wire.ChangeGroup{Name: g.name, Delete: true}, func(code protocol.Code) {
 		switch {
 		case code != protocol.None:
 			g.hasCommittedOffsets = g.hasCommittedOffsets || had

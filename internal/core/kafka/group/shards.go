@@ -232,6 +232,11 @@ func (t *takeover) finish() {
 
 // save writes a change to the log. A shard's changes enter it in the order of these calls, or not at all.
 func (g *group) save(change wire.ChangeGroup, then func(protocol.Code)) {
+	g.saveFor(wire.CallOrigin{}, change, then)
+}
+
+// saveFor is save for a change that the leader refuses if it is late.
+func (g *group) saveFor(origin wire.CallOrigin, change wire.ChangeGroup, then func(protocol.Code)) {
 	c := g.coordinator
 	if c.groups[g.name] != g {
 		then(protocol.NotCoordinator) // What it knows is too old to be written under a later grant.
@@ -239,7 +244,7 @@ func (g *group) save(change wire.ChangeGroup, then func(protocol.Code)) {
 	}
 	held := &c.tenures[g.shard]
 	held.advance(&change)
-	request := &wire.GroupRequest{Term: c.term, Tenure: held.Tenure, ChangeGroup: change}
+	request := &wire.GroupRequest{Term: c.term, Tenure: held.Tenure, Origin: origin, ChangeGroup: change}
 	term, grant, digest := c.term, held.Grant, held.Digest
 	c.ask(request, &request.ID, func(reply wire.Message) {
 		code := reply.(*wire.Result).Code

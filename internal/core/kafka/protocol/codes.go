@@ -147,7 +147,7 @@ func TopicCode(code wire.Code) Code {
 		return InvalidConfig
 	case wire.DiskFull:
 		return KafkaStorageError
-	case wire.NotLeader, wire.Busy, wire.Unavailable:
+	case wire.NotLeader, wire.Busy, wire.Unavailable, wire.Overtaken:
 		return NotController
 	}
 	return RequestTimedOut

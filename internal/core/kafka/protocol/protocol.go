@@ -91,6 +91,8 @@ type Request struct {
 	Bytes       int // About how much memory it holds until it is answered.
 	// Unread is for how long, at least, it had lain in this machine when the door took it in. It is 0 if that was not measured.
 	Unread time.Duration
+	// Origin is set by the conversation.
+	Origin wire.CallOrigin
 
 	// Unfinished says that this is a piece of a long produce, and that the next Request is more of it. See SplitProduce.
 	Unfinished bool

@@ -64,6 +64,15 @@ func (c *Client) PausesAfterRefusal() bool { return c.library == franzGo }
 // listed. librdkafka's transactional producer looks for another only when a connection to that one fails, and it stops making those.
 func (c *Client) NeedsDeadBrokersListed() bool { return c.library == librdkafka }
 
+// RepeatsAfterHangUp reports whether the library by default sends an admin call again if its connection is lost.
+func (c *Client) RepeatsAfterHangUp() bool { return c.library == java || c.library == franzGo }
+
+// RepeatsNoAdminCall reports whether the library passes every failure of an admin call on to its program.
+func (c *Client) RepeatsNoAdminCall() bool { return c.library == librdkafka }
+
+// AltersAtRandom reports whether the library sends each change of settings to a broker drawn at random, and never repeats one.
+func (c *Client) AltersAtRandom() bool { return c.library == sarama }
+
 func libraryOf(software string) library {
 	switch {
 	case software == "kgo":

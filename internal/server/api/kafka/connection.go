@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -127,6 +128,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	config.Contests = d.contestsOf(user.Name)
 	config.ShortOfMemory = c.session.ShortOfMemory
 	config.Crowded = d.open.Add(1) > crowd
+	config.Connection = rand.Uint64()
 	c.conversation = broker.New(config)
 	c.alarm = time.AfterFunc(broker.Never, func() {
 		c.compute(func() { c.interject(func(time.Duration) { c.alarmAt = broker.Never }) })

@@ -63,13 +63,12 @@ func (v *visit) catalog(request wire.CatalogRequest) (*wire.Catalog, error) {
 	return catalog, v.hold(catalog.Size())
 }
 
-// cursor has generation 0 if there is none, unless it is required.
-func (v *visit) cursor(name string, isRequired bool) (cursorReply, error) {
+func (v *visit) cursor(name string) (cursorReply, error) {
 	catalog, err := v.catalog(wire.CatalogRequest{Cursors: []string{name}})
 	if err != nil {
 		return cursorReply{}, err
 	}
-	if isRequired && catalog.Cursors[0].Generation == 0 {
+	if catalog.Cursors[0].Generation == 0 {
 		return cursorReply{}, &problem{status: http.StatusNotFound, Outcome: refused, Reason: "no_cursor",
 			Detail: "there is no such cursor: create it with PUT /v1/cursors/{name}"}
 	}
@@ -88,7 +87,7 @@ func (v *visit) listCursors() error {
 }
 
 func (v *visit) describeCursor() error {
-	cursor, err := v.cursor(v.request.PathValue("name"), true)
+	cursor, err := v.cursor(v.request.PathValue("name"))
 	if err != nil {
 		return err
 	}
@@ -105,30 +104,32 @@ func (v *visit) setCursor() error {
 
 func (v *visit) deleteCursor() error { return v.replaceCursor(wire.DeleteCursor, 0) }
 
-// replaceCursor always names the generation that it replaces, so that a try which arrives late does nothing.
+// replaceCursor needs the generation and the position that it replaces, so that a request which arrives late does nothing.
 func (v *visit) replaceCursor(action wire.CursorAction, position wire.Index) error {
-	name, required := v.request.PathValue("name"), optional(v, "if_generation", asNumber)
-	v.shareTimeout()
-	for {
-		request := &wire.CursorRequest{Action: action, Cursor: wire.Cursor{Name: name, Position: position}}
-		if request.Generation = wire.Generation(orZero(required)); required == nil {
-			current, err := v.cursor(name, action == wire.DeleteCursor)
-			if err != nil {
-				return err
-			}
-			request.Generation = current.Generation
-		}
-		outcome, err := v.changeCursors(request)
-		switch {
-		case err == nil:
-			return v.reply(struct {
-				Outcome    string        `json:"outcome"`
-				Generation wire.Sequence `json:"generation,omitempty"`
-			}{saved, outcome.Result.Sequence})
-		case required != nil || outcome.Verdict != caller.Refused || outcome.Result.Code != wire.CursorChanged:
-			return err
-		}
+	generation, ifPosition := optional(v, "if_generation", asNumber), optional(v, "if_position", asPositionOrAny)
+	request := &wire.CursorRequest{Action: action, IfPosition: orZero(ifPosition), Cursor: wire.Cursor{
+		Name: v.request.PathValue("name"), Generation: wire.Generation(orZero(generation)), Position: position,
+	}}
+	if request.Generation == 0 && action == wire.DeleteCursor || request.Generation != 0 && ifPosition == nil {
+		v.note(errors.New("to change a cursor, give its present if_generation and if_position, " +
+			"so that a late copy of this request cannot undo later moves: if_position=any overrides those"))
 	}
+	outcome, err := v.changeCursors(request)
+	if err != nil {
+		return err
+	}
+	return v.reply(struct {
+		Outcome    string        `json:"outcome"`
+		Generation wire.Sequence `json:"generation,omitempty"`
+	}{saved, outcome.Result.Sequence})
+}
+
+func asPositionOrAny(text string) (*wire.Index, error) {
+	if text == "any" {
+		return nil, nil
+	}
+	position, err := asNumber(text)
+	return new(wire.Index(position)), err
 }
 
 func (v *visit) changeCursors(request *wire.CursorRequest) (*caller.Outcome, error) {
@@ -139,7 +140,9 @@ func (v *visit) changeCursors(request *wire.CursorRequest) (*caller.Outcome, err
 	if err := request.Check(); err != nil {
 		return &e.Outcome, refuse(wire.Invalid, "%v", err)
 	}
-	e.Request = request
+	if e.Request = request; v.LatestFrame != nil {
+		e.Origin = originAt(v.LatestFrame())
+	}
 	return &e.Outcome, v.carry(&e)
 }
 
@@ -197,7 +200,7 @@ func (v *visit) startAtCursor(request *wire.ReadRequest) (*move, error) {
 	if request.Origin != wire.FromOldest {
 		v.note(errors.New("a read from a cursor has no other start"))
 	}
-	cursor, err := v.cursor(*name, true)
+	cursor, err := v.cursor(*name)
 	if err != nil {
 		return nil, err
 	}

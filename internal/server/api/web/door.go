@@ -44,16 +44,17 @@ var description []byte
 
 // Options join the door to its replica.
 type Options struct {
-	Cluster   wire.ClusterID
-	Founding  *atomic.Uint64 // The wire.Founding of the log, once the replica knows it.
-	Node      wire.NodeID
-	Keyring   *security.Keyring      // Nil without security.
-	Hosts     []string               // Without security, the names that a request may call the replica, besides localhost and addresses.
-	Idle      time.Duration          // How long a connection may wait between requests, or 0 for ever.
-	IsRemoved func(wire.NodeID) bool // Whether a replica has left the cluster. It is needed only with security.
-	Hub       *session.Hub
-	Monitor   *monitor.Monitor
-	Log       *slog.Logger
+	Cluster     wire.ClusterID
+	Founding    *atomic.Uint64 // The wire.Founding of the log, once the replica knows it.
+	Node        wire.NodeID
+	Keyring     *security.Keyring      // Nil without security.
+	Hosts       []string               // Without security, the names that a request may call the replica, besides localhost and addresses.
+	Idle        time.Duration          // How long a connection may wait between requests, or 0 for ever.
+	IsRemoved   func(wire.NodeID) bool // Whether a replica has left the cluster. It is needed only with security.
+	LatestFrame func() wire.LogID      // That of the replica's latest effects. If it is nil, no claim is ever taken for late.
+	Hub         *session.Hub
+	Monitor     *monitor.Monitor
+	Log         *slog.Logger
 }
 
 // door is what all requests share.

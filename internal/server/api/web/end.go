@@ -11,6 +11,7 @@ import (
 type endReply struct {
 	End         wire.Index             `json:"end"`
 	NextOffsets map[string]wire.Offset `json:"next_offsets"`
+	Revision    string                 `json:"revision"`
 }
 
 func (v *visit) endOf(streams []string) (*wire.End, error) {
@@ -49,7 +50,7 @@ func (v *visit) end() error {
 		if err != nil {
 			return err
 		}
-		reply := endReply{end.Index, map[string]wire.Offset{}}
+		reply := endReply{end.Index, map[string]wire.Offset{}, revision(end.LogID).String()}
 		for _, stream := range streams {
 			reply.NextOffsets[stream] = offsets[stream]
 		}

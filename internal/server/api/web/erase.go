@@ -1,12 +1,10 @@
 package web
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"tideline/internal/core/erasure"
 	"tideline/internal/core/wire"
@@ -30,7 +28,12 @@ func erase(v *visit) error {
 	if until != nil && target.Until <= target.From {
 		v.note(errors.New("until_offset must be beyond from_offset"))
 	}
-	number, entries, err := target.Erase(erasedLog{v: v, isOpenEnded: until == nil})
+	before := optional(v, "until", asNumber)
+	if before == nil && until == nil {
+		v.note(errors.New("until or until_offset is required: take until from the end that GET /v1/end gives, " +
+			"so that a late copy of this request cannot erase later entries"))
+	}
+	number, entries, err := target.Erase(erasedLog{v: v, until: (*wire.Index)(before)})
 	if err != nil {
 		return err
 	}
@@ -66,24 +69,46 @@ func describeErasure(v *visit) error {
 
 // erasedLog is an erasure.Log.
 type erasedLog struct {
-	v           *visit
-	isOpenEnded bool // The request names no last offset.
+	v     *visit
+	until *wire.Index // If not nil, the streams are taken to end where they did when the log had so many entries.
 }
 
-// End settles how much is erased, before anything is. One that comes after the client has given up may take in its later appends.
 func (l erasedLog) End(streams []string) (*wire.End, error) {
 	end, err := l.v.endOf(streams)
-	if err == nil && l.isOpenEnded && l.v.mayBeGivenUp() {
-		return nil, refuse(wire.Overtaken, "this erasure was held up until its client had stopped sending: "+
-			"send it again, and keep the connection open or give until_offset")
+	if err != nil || l.until == nil {
+		return end, err
 	}
-	return end, cmp.Or(err, refuseIfHeldUp(l.v))
+	if *l.until > end.Index {
+		return nil, refusalOf(&wire.Result{Code: wire.BeyondEnd, Index: end.Index, Detail: "until is beyond the end of the log"})
+	}
+	for i := 0; err == nil && i < len(streams) && *l.until < end.Index; i++ {
+		if end.Offsets[i] > 0 {
+			end.Offsets[i], err = l.firstOffsetSince(streams[i], end.Offsets[i], end.Index)
+		}
+	}
+	return end, err
+}
+
+// firstOffsetSince finds a stream's first entry that is left from until on. If there is none it gives the stream's end.
+func (l erasedLog) firstOffsetSince(stream string, offset wire.Offset, logEnd wire.Index) (wire.Offset, error) {
+	errFound := errors.New("found")
+	e := exchange{entries: func(entries *wire.Entries) error {
+		return l.v.unpack(entries, func(entry *rawEntry) error {
+			offset = min(offset, entry.offset)
+			return errFound
+		})
+	}}
+	e.Request = &wire.ReadRequest{
+		Origin: wire.FromIndex, From: uint64(*l.until), Until: logEnd, Streams: []string{stream},
+		Linearizable: true, SkipRemoved: true, SkipDeleted: true, SkipGivenUp: true,
+	}
+	if err := l.v.carry(&e); err != nil && !errors.Is(err, errFound) {
+		return 0, err
+	}
+	return offset, nil
 }
 
 func (l erasedLog) Write(request *wire.TopicRequest) (*wire.Result, error) {
-	if !request.DryRun { // Its offsets are settled, so the search and the writes may take any time.
-		l.v.arrived = time.Now()
-	}
 	var e exchange
 	e.Request = request
 	err := l.v.carry(&e)

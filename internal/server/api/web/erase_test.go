@@ -28,15 +28,15 @@ func TestAKeyARangeAndAStreamAreErased(t *testing.T) {
 			"cart:9?until_offset=0": "must be beyond", "cart:9?until_offset=7": "ends at offset 6", "nobody?all": "there is no topic",
 			"_all?key=customer-1": "name the stream", "_all?all": "name the stream",
 		} {
-			c.expect(400, phrase, "POST /v1/erase/"+query, "")
+			c.expect(400, phrase, c.erasing(query), "")
 		}
 		c.expect(400, "there is no erasure 1", "GET /v1/erasures/1", "")
 
-		c.expect(200, `"erasure":3,"entries":2`, "POST /v1/erase/t?key=customer-1", "")
+		c.expect(200, `"erasure":3,"entries":2`, c.erasing("t?key=customer-1"), "")
 		left("topic=t", "t0 t2 t3 t5")
 		c.expect(200, `"erasure":4,"entries":2`, "POST /v1/erase/cart:9?from_offset=1&until_offset=3", "")
 		left("stream=cart:9", "c0 c3 c4 c5")
-		c.expect(200, `"erasure":5`, "POST /v1/erase/cart:9?all", "")
+		c.expect(200, `"erasure":5`, c.erasing("cart:9?all"), "")
 		c.expect(200, "hidden", "GET /v1/erasures/5", "")
 		for tries := 0; !strings.Contains(c.expect(200, "", "GET /v1/erasures/5", ""), "erased"); tries++ {
 			if c.idle(time.Second); tries == 60 {
@@ -58,7 +58,7 @@ func TestAnErasureThatStopsHalfwayIsNotCalledRefused(t *testing.T) {
 		for range 12 { // More than is erased in the second that the request has.
 			c.scatterKey()
 		}
-		c.expect(504, "only partly done, so erase again", "POST /v1/erase/s?key=a", "")
+		c.expect(504, "only partly done, so erase again", c.erasing("s?key=a"), "")
 	})
 }
 
@@ -69,7 +69,7 @@ func TestAnErasureThatIsRefusedHalfwayIsNotCalledRefused(t *testing.T) {
 			c.scatterKey()
 		}
 		c.deaf = c.doorAt%3 + 1 // So no erasure can finish.
-		got := c.ask(httptest.NewRequest("POST", "/v1/erase/s?key=a&timeout=30s", nil))
+		got := c.ask(httptest.NewRequest("POST", strings.TrimPrefix(c.erasing("s?key=a&timeout=30s"), "POST "), nil))
 		if text := got.Body.String(); got.Code != 504 || !strings.Contains(text, "only partly done, so erase again") || !strings.Contains(text, "too many") {
 			t.Errorf("it got %d %s", got.Code, got.Body)
 		}
@@ -81,24 +81,10 @@ func TestAnErasureMayTakeLongerThanARequestMayBeHeldUp(t *testing.T) {
 		c.scatterKey()
 		c.queueing = 40 * time.Millisecond
 		began := c.now
-		got := c.ask(httptest.NewRequest("POST", "/v1/erase/s?key=a", nil))
+		got := c.ask(httptest.NewRequest("POST", strings.TrimPrefix(c.erasing("s?key=a"), "POST "), nil))
 		if !strings.Contains(got.Body.String(), `"entries":5000`) || c.now-began < wire.TicketLife {
 			t.Errorf("after %v it got %d %s", c.now-began, got.Code, got.Body)
 		}
-	})
-}
-
-// Its client may have given up, and appended more.
-func TestAnErasureThatIsHeldUpBeforeItFindsTheEndDoesNothing(t *testing.T) {
-	withTrio(t, func(c *trio) {
-		c.expect(200, "saved", "POST /v1/append/s", "kept")
-		got := httptest.NewRecorder()
-		go c.door.ServeHTTP(got, httptest.NewRequest("POST", "/v1/erase/s?all&timeout=30s", nil))
-		time.Sleep(wire.TicketLife + time.Second) // The replicas stand still.
-		if c.idle(2 * time.Second); got.Code != 503 || !strings.Contains(got.Body.String(), "held up") {
-			t.Errorf("it got %d %s", got.Code, got.Body)
-		}
-		c.expect(200, "kept", "GET /v1/read?stream=s&linearizable", "")
 	})
 }
 
@@ -106,7 +92,7 @@ func TestAStreamThatIsNamedLikeTheWholeLogIsErased(t *testing.T) {
 	withTrio(t, func(c *trio) {
 		c.expect(200, "saved", "POST /v1/append/_all?key=k", "x")
 		c.expect(200, "saved", "POST /v1/append/_all", "y")
-		c.expect(200, `"entries":1`, "POST /v1/erase/_all?key=k", "")
-		c.expect(200, `"entries":2`, "POST /v1/erase/_all?all", "")
+		c.expect(200, `"entries":1`, c.erasing("_all?key=k"), "")
+		c.expect(200, `"entries":2`, c.erasing("_all?all"), "")
 	})
 }

@@ -3,8 +3,6 @@ package web
 import (
 	"context"
 	"time"
-
-	"tideline/internal/core/wire"
 )
 
 // hangUpGrace is how long a request goes on without beginning to answer, once its client has stopped sending.
@@ -32,17 +30,4 @@ func (v *visit) outlastHangUp() (finish func()) {
 		stop()
 		cancel()
 	}
-}
-
-// mayBeGivenUp reports whether the client's input has ended, and the call is older than every client waits.
-func (v *visit) mayBeGivenUp() bool {
-	return v.request.Context().Err() != nil && time.Since(v.arrived) > wire.LeastPatience
-}
-
-// refuseAbandonedRewind is for a call that has just got a ticket. That guards only later moves, and not those since its client gave up.
-func refuseAbandonedRewind(v *visit, request wire.Message) error {
-	if r, isCursor := request.(*wire.CursorRequest); isCursor && (r.Action == wire.SetCursor || r.Action == wire.DeleteCursor) && v.mayBeGivenUp() {
-		return refuse(wire.Overtaken, "this request was held up until its client had stopped sending: send it again, and keep the connection open")
-	}
-	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,11 +38,13 @@ type trio struct {
 	queueing time.Duration
 	deaf     wire.NodeID // It gets no messages.
 
-	door    http.Handler
-	doorAt  wire.NodeID
-	inbox   *session.Inbox
-	hub     *session.Hub
-	leading wire.NodeID
+	door           http.Handler
+	doorAt         wire.NodeID
+	inbox          *session.Inbox
+	hub            *session.Hub
+	leading        wire.NodeID
+	latestFrame    atomic.Pointer[wire.LogID] // At the door.
+	heardElsewhere wire.Message               // The latest reply to atLeader.
 }
 
 type dueEvent struct {
@@ -74,7 +77,8 @@ func newTrio(t *testing.T, changes ...func(*replica.Config)) *trio {
 		t.Fatal("no leader was elected")
 	}
 	c.doorAt = c.leading%3 + 1
-	c.door = newDoor(Options{Cluster: 7, Node: c.doorAt, Hosts: testHosts, Hub: c.hub, Monitor: monitor.New()}).handler()
+	c.door = newDoor(Options{Cluster: 7, Node: c.doorAt, Hosts: testHosts, Hub: c.hub, Monitor: monitor.New(),
+		LatestFrame: func() wire.LogID { return *c.latestFrame.Load() }}).handler()
 	return c
 }
 
@@ -102,7 +106,9 @@ func (c *trio) round() {
 	})
 	for i, r := range c.replicas {
 		effects := r.Flush(now)
-		c.must(effects.Halt)
+		if c.must(effects.Halt); c.doorAt == 0 || c.doorAt == wire.NodeID(i+1) {
+			c.latestFrame.Store(new(effects.LatestFrame))
+		}
 		for _, job := range effects.Jobs {
 			job.Run(store.Devices{Disk: c.disks[i]})
 			c.due = append(c.due, dueEvent{c.now, wire.NodeID(i + 1), replica.JobDone{Job: job}})
@@ -110,6 +116,11 @@ func (c *trio) round() {
 		for _, envelope := range effects.ToPeers {
 			if envelope.To != c.deaf {
 				c.due = append(c.due, dueEvent{c.now + c.queueing, envelope.To, replica.FromPeer{Envelope: envelope}})
+			}
+		}
+		for _, reply := range effects.ToClients {
+			if reply.Connection == elsewhere {
+				c.heardElsewhere = reply.Message
 			}
 		}
 		c.hub.Deliver(effects.ToClients)

@@ -130,16 +130,10 @@ func (v *visit) carry(e *exchange) error {
 	if v.user.HasExpired() {
 		return v.challenge("the token expired before this request could be carried out")
 	}
-	if wire.TicketOf(e.Request) != nil {
-		if err := refuseIfHeldUp(v); err != nil {
-			return err
-		}
-	}
 	e.Seeds, e.OnlySeed, e.Cluster, e.WindowBytes = []string{"this replica"}, true, v.expected.Cluster, windowBytes
 	e.Founding = v.expected.Founding
 	e.Node, e.Timeout, e.user = v.Node, v.timeLeft(), v.user
 	e.caller, e.began = caller.New(e.Config, [2]uint64{rand.Uint64(), rand.Uint64()}), time.Now()
-	e.AskedAt = new(v.arrived.Sub(e.began))
 	e.caller.Submit(0, &e.Call)
 	defer func() {
 		e.line.close()
@@ -177,23 +171,10 @@ func (v *visit) carry(e *exchange) error {
 			wakeAt = 0
 		}
 		alarm.Reset(wakeAt - e.now())
-		ticket := e.Ticket().TicketID
 		if err := e.await(v.ctx, alarm.C); err != nil {
 			return err
 		}
-		if e.Outcome.Verdict == caller.Pending && e.Ticket().TicketID != ticket { // Only the new one counts, and it has not been sent.
-			if err := refuseAbandonedRewind(v, e.Request); err != nil {
-				return err
-			}
-		}
 	}
-}
-
-func refuseIfHeldUp(v *visit) error {
-	if held := time.Since(v.arrived); held > wire.TicketLife {
-		return refuse(wire.Overtaken, "this request was held up for %v: send it again if it is still wanted", held.Round(time.Second))
-	}
-	return nil
 }
 
 // awaitRate comes before an append's first try, so that one which waits too long is refused, and not left unknown.

@@ -101,11 +101,17 @@ paths:
       description: It takes a step for each partition. After any failure some may be done, and it does no harm to ask again.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
-        - {name: all, in: query, schema: {type: boolean}, description: "All that it has so far. Give this, or any of the next three."}
+        - {name: all, in: query, schema: {type: boolean}, description: "All that it has before until. Give this, or any of the next three."}
         - {name: key, in: query, schema: {type: string}, description: Only the entries with this key.}
         - {name: from_offset, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The first offset to erase.}
         - {name: until_offset, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The offset to stop before.}
         - {name: partition, in: query, schema: {type: array, items: {type: integer, minimum: 0}}, description: Only these partitions.}
+        - name: until
+          in: query
+          description: >-
+            The index to stop before, usually the end that /v1/end has just given. It is required unless until_offset is given,
+            so that a request which arrives late erases no newer entry. It needs the right to read.
+          schema: {$ref: "#/components/schemas/Number"}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
       responses:
@@ -159,6 +165,13 @@ paths:
           required: true
           description: A setting, as name=value. An empty value restores the default.
           schema: {type: array, items: {type: string}}
+        - name: revision
+          in: query
+          required: true
+          description: >-
+            As /v1/end has just given it. If one of these settings has been changed since then, or the topic has been created or deleted,
+            the answer is 412. So a request that arrives late undoes no newer one.
+          schema: {type: string}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
       responses:
@@ -248,8 +261,15 @@ paths:
         - &ifGeneration
           name: if_generation
           in: query
-          description: Do it only if the cursor has this generation, or with 0 only if it does not exist.
+          description: The cursor's present generation. Without it, or with 0, a cursor can only be created.
           schema: {$ref: "#/components/schemas/Number"}
+        - &ifPosition
+          name: if_position
+          in: query
+          description: >-
+            The cursor's present position, which is required with a generation other than 0. So a request that arrives late undoes no move.
+            Give `any` for a cursor whose workers are moving it.
+          schema: {type: string, pattern: "^([0-9]+|any)$"}
       responses: &cursorResponses
         "200":
           description: Saved. A cursor that was set has its generation here.
@@ -258,8 +278,8 @@ paths:
         default: {$ref: "#/components/responses/Refused"}
     delete:
       operationId: deleteCursor
-      summary: Delete a cursor
-      parameters: [*ifGeneration]
+      summary: Delete a cursor, which needs both of its conditions
+      parameters: [*ifGeneration, *ifPosition]
       responses: *cursorResponses
   /v1/groups/{group}/workers/{worker}:
     parameters:
@@ -678,8 +698,9 @@ components:
     End:
       type: object
       additionalProperties: false
-      required: [end, next_offsets]
+      required: [end, next_offsets, revision]
       properties:
+        revision: {type: string, description: "It stands for all that the log has had so far, changes of settings included."}
         end: {$ref: "#/components/schemas/Number"}
         next_offsets: {type: object, additionalProperties: {$ref: "#/components/schemas/Number"}}
     Hash:

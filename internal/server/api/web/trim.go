@@ -3,16 +3,25 @@ package web
 import (
 	"errors"
 	"math"
+	"net/http"
 
+	"tideline/internal/core/caller"
 	"tideline/internal/core/wire"
 )
 
 func (v *visit) configure() error {
 	settings, err := wire.ParseSettings(v.all("set"))
 	v.note(err)
+	seen := optional(v, "revision", asRevision)
+	if seen == nil {
+		v.note(errors.New("revision is required: take it from GET /v1/end, so that a late copy of this request cannot undo a later change"))
+	}
 	var e exchange
-	e.Request = wire.NewSettingsRequest(v.request.PathValue("topic"), settings)
-	if err := v.carry(&e); err != nil {
+	e.Request, e.Origin = wire.NewSettingsRequest(v.request.PathValue("topic"), settings), originAt(wire.LogID(orZero(seen)))
+	if err := v.carry(&e); e.Outcome.Verdict == caller.Refused && e.Outcome.Result.Code == wire.Overtaken {
+		return &problem{status: http.StatusPreconditionFailed, Outcome: refused, Reason: wire.Overtaken.String(),
+			Detail: "the topic or one of these settings may have been changed since that revision: get a new one, and send this again if it is still wanted"}
+	} else if err != nil {
 		return err
 	}
 	return v.reply(map[string]string{"outcome": saved})

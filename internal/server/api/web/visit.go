@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"tideline/internal/core/wire"
-	"tideline/internal/net/socket"
 	"tideline/internal/server/security"
 	"tideline/internal/server/session"
 )
@@ -50,7 +49,6 @@ type visit struct {
 	expected wire.LogIdentity // The history that the client has seen, or 0.
 	timeout  time.Duration
 	deadline time.Time     // See shareTimeout.
-	arrived  time.Time     // When the request reached this machine.
 	share    *share        // Set once the user is known.
 	held     int           // Of the door's memory.
 	pause    time.Duration // Before its refusal is sent.
@@ -65,7 +63,6 @@ type visit struct {
 func newVisit(d *door, response http.ResponseWriter, request *http.Request) *visit {
 	v := &visit{door: d, request: request, response: response, control: http.NewResponseController(response)}
 	v.ctx = request.Context()
-	v.arrived = time.Now().Add(-socket.SinceLastData(v.connection()))
 	v.stateIdentity()
 	response.Header().Set("Cache-Control", "no-store")
 	response.Header().Set("X-Content-Type-Options", "nosniff")
