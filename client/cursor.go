@@ -52,7 +52,7 @@ func cursorsOf(catalog *wire.Catalog) (cursors []Cursor, _ error) {
 func cursorOf(cursor wire.Cursor, catalog *wire.Catalog) Cursor {
 	return Cursor{
 		Name: cursor.Name, Position: uint64(cursor.Position), Generation: uint64(cursor.Generation),
-		Lag: uint64(catalog.Entries - cursor.Position), Shards: int(cursor.Shards), Worker: cursor.Worker,
+		Lag: catalog.Rescues.Between(cursor.Position, catalog.Entries), Shards: int(cursor.Shards), Worker: cursor.Worker,
 	}
 }
 

@@ -54,7 +54,8 @@ type salvaged struct {
 	seed      string
 	cluster   wire.ClusterID
 	kept      int
-	uncertain int // Of those, how many may never have been acknowledged.
+	parting   wire.Index // The first that may be lost.
+	uncertain int        // Of those, how many may never have been acknowledged.
 }
 
 // salvage has a restore take the place of the node's cluster.
@@ -71,8 +72,9 @@ func (c cluster) salvage(node *local.Node, command ...string) (s salvaged) {
 	if tail := regexp.MustCompile(`The last (\d+) of them may never`).FindStringSubmatch(said); tail != nil {
 		fmt.Sscan(tail[1], &s.uncertain)
 	}
-	if lost := fmt.Sprintf("every entry from index %d on", s.kept-s.uncertain); !strings.Contains(said, lost) {
-		c.t.Errorf("the report does not give %q as lost", lost)
+	fmt.Sscan(regexp.MustCompile(`every entry from index (\d+) on`).FindStringSubmatch(said)[1], (*uint64)(&s.parting))
+	if int(wire.Distance(0, s.parting)) != s.kept-s.uncertain {
+		c.t.Errorf("the report gives all from index %d as lost, and not all but %d entries", s.parting, s.kept-s.uncertain)
 	}
 	must(c.t, s.cluster.UnmarshalText([]byte(found[2])))
 	return s

@@ -72,7 +72,7 @@ With --client-id alone the lines are numbered from the ID's next number, and a f
 	}
 	cluster.addFlags(command, "how long each append may take")
 	records.addTo(command)
-	command.Flags().Uint64Var(&nextOffset, "if-next-offset", 0, "save all the lines together, and only if the stream has exactly this many entries")
+	command.Flags().Uint64Var(&nextOffset, "if-next-offset", 0, "save all the lines together, and only if the stream ends at this offset")
 	command.Flags().StringVar(&cluster.config.ClientID, "client-id", "", "the ID under which the lines are numbered")
 	command.Flags().Uint64Var(&firstSequence, "seq", 0, "the first line's number (default: after the ID's last)")
 	return command

@@ -264,7 +264,7 @@ func describeLoss(out io.Writer, salvage *rescue.Salvage, options host.Rescue) {
 `, kept, log.Entries())
 	}
 	// A later leader may have replaced the survivor's uncommitted tail, so the histories can part where that begins.
-	parting := log.Entries() - wire.Index(salvage.Uncertain)
+	parting := log.Rescues.Rewind(log.Entries()) - wire.Index(salvage.Uncertain)
 	fmt.Fprintf(out, "LOST     every entry from index %d on, if there were any, even those that were acknowledged and read.\n", parting)
 	if salvage.LastTime != 0 && salvage.Uncertain == 0 {
 		fmt.Fprintf(out, "         Those were appended from %s on, by the old leader's clock.\n", time.UnixMilli(salvage.LastTime).UTC().Format(time.RFC3339Nano))
@@ -276,7 +276,7 @@ func describeLoss(out io.Writer, salvage *rescue.Salvage, options host.Rescue) {
 	if options.IsRehearsal {
 		clients = "must name the rehearsal's ID: in --cluster, Config.Cluster, the header Tideline-Cluster, or Kafka's client.id."
 	}
-	fmt.Fprintf(out, `         Their indexes and offsets will be given to other entries.
+	fmt.Fprintf(out, `         Their indexes and offsets go to no other entries: the new cluster's leap by a multiple of 10^12.
 CLIENTS  %s
          Every issued client ID has expired. A named ID goes on from the last of its numbers that was kept.
 `, clients)
@@ -400,7 +400,7 @@ func describeKept(out io.Writer, salvage *rescue.Salvage) {
 	if salvage.Tail != nil {
 		term = log.History.TermStartBefore(end).Term
 	}
-	fmt.Fprintf(out, "KEPT     the first %d entries, to term %d and position %v.\n", kept, term, end)
+	fmt.Fprintf(out, "KEPT     the first %d entries, to term %d and position %v.\n", log.Rescues.Count(kept), term, end)
 	if tail := salvage.Tail; tail != nil && tail.Copied != (rescue.Entries{}) {
 		fmt.Fprintf(out, `EXCEPT   some or all of those from index %d before index %d, whose only copy is given up.
          Earlier ones may be readable only by a read of the whole log.

@@ -57,7 +57,7 @@ Exit codes: 0 all agree, 1 some differ, 3 no such entries, 4 some could not be c
 						return err
 					}
 				}
-				return runVerify(command, copies, wanted)
+				return runVerify(command, log, copies, wanted)
 			})
 		},
 	}
@@ -104,7 +104,25 @@ func findCopies(ctx context.Context, log *client.Client, settings client.Config)
 	return copies, nil
 }
 
-func runVerify(command *cobra.Command, copies []verify.Copy, wanted verify.Range) error {
+// skipLeap is the skip of verify.Compare. If the read fails, the comparison goes on in its usual steps.
+func skipLeap(ctx context.Context, log *client.Client, from, end uint64) uint64 {
+	if end-from < wire.LeapUnit/2 {
+		return from
+	}
+	next := end
+	for entry, err := range log.Read(ctx, client.Query{From: client.AtIndex(from), OnRemoved: func(client.Removal) {}}) {
+		if next = entry.Index; err != nil {
+			return from
+		}
+		break
+	}
+	if next-min(from, next) < wire.LeapUnit/2 {
+		return from
+	}
+	return next
+}
+
+func runVerify(command *cobra.Command, log *client.Client, copies []verify.Copy, wanted verify.Range) error {
 	var end uint64
 	for _, copy := range copies {
 		end = max(end, copy.Entries)
@@ -113,7 +131,8 @@ func runVerify(command *cobra.Command, copies []verify.Copy, wanted verify.Range
 		return exitError{exitRefused, fmt.Errorf("there is nothing to compare: the longest copy within reach has %d entries", end)}
 	}
 	toldAt := time.Now()
-	verdict := verify.Compare(command.Context(), copies, wanted, func(until uint64) {
+	skip := func(from uint64) uint64 { return skipLeap(command.Context(), log, from, end) }
+	verdict := verify.Compare(command.Context(), copies, wanted, skip, func(until uint64) {
 		if time.Since(toldAt) > 5*time.Second {
 			toldAt = time.Now()
 			fmt.Fprintf(command.ErrOrStderr(), "compared up to index %d of %d; --from %[1]d would go on from there\n", until, wanted.Until)

@@ -225,7 +225,7 @@ func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
 	if err := d.rehearsals.checkSuccessor(&next, oldest, kept, d.ledger.IndexAt(owed), salvage.State.LogID.End); err != nil {
 		return err
 	}
-	return cmp.Or(d.checkAbandonedSeed(&next), d.checkCopiedSeed(seed))
+	return cmp.Or(d.checkOldPlaces(&next), d.checkAbandonedSeed(&next), d.checkCopiedSeed(seed))
 }
 
 func (re *rehearsals) copyArchive() store.Archive {
@@ -254,7 +254,7 @@ func (re *rehearsals) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed 
 		if err != nil {
 			return err
 		}
-		if end := endOfPieces(batches, kept); results[0].Index != end {
+		if end := endOfPieces(batches, results[0].Index-results[0].Index%wire.LeapUnit+kept); results[0].Index != end {
 			return fmt.Errorf("%d entries are kept, pieces follow up to %d, and the next append gave %+v", kept, end, *results[0])
 		}
 		lacking := re.compareServed(batches, oldest, owed, end, next.Now())
@@ -267,12 +267,17 @@ func (re *rehearsals) checkSuccessor(next *lockstep.Cluster, oldest, kept, owed 
 
 // readThroughErasures reads a member's log. The end of an erasure refuses a read in flight, which then goes on from where it was.
 // Each such refusal needs an erasure of its own, and any other is a failure.
-func readThroughErasures(next *lockstep.Cluster, member *lockstep.Member, from wire.Index) (all []wire.Delivery, _ error) {
+func readThroughErasures(next *lockstep.Cluster, member *lockstep.Member, from wire.Index) ([]wire.Delivery, error) {
+	return readOn(next, member, wire.ReadRequest{From: uint64(from), Linearizable: true, SkipRemoved: true, Credit: 1 << 30})
+}
+
+// readOn is readThroughErasures for any request.
+func readOn(next *lockstep.Cluster, member *lockstep.Member, request wire.ReadRequest) (all []wire.Delivery, _ error) {
 	for {
 		erased := member.Status().Erasures.Erased
-		batches, err := next.ReadWith(member, wire.ReadRequest{From: uint64(from), Linearizable: true, SkipRemoved: true, Credit: 1 << 30})
+		batches, err := next.ReadWith(member, request)
 		for _, served := range batches {
-			all, from = append(all, served), served.Index+wire.Index(served.Batch.Count())
+			all, request.Origin, request.From = append(all, served), wire.FromIndex, uint64(served.Index)+uint64(served.Batch.Count())
 		}
 		if err == nil || !strings.Contains(err.Error(), "an erasure has overtaken this read") || member.Status().Erasures.Erased == erased {
 			return all, err

@@ -70,9 +70,9 @@ func (r *Read) follow(entry *Entry) *Violation {
 	switch {
 	case entry.Index < r.Next && r.Starts == nil:
 		return violation(OneOrder, "%s got index %d when it had everything before %d", r.Name, entry.Index, r.Next)
-	case entry.Index > r.Next && len(r.Streams) == 0:
+	case entry.Index > r.Next && !wire.Adjoins(r.Next, entry.Index) && len(r.Streams) == 0:
 		return violation(OneOrder, "%s got index %d instead of %d", r.Name, entry.Index, r.Next)
-	case entry.Offset != r.Offset:
+	case !wire.Adjoins(r.Offset, entry.Offset):
 		return violation(OneOrder, "%s got offset %d of stream %q, at index %d, instead of offset %d",
 			r.Name, entry.Offset, entry.Stream, entry.Index, r.Offset)
 	}

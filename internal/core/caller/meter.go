@@ -32,7 +32,7 @@ func (m *meter) add(now time.Duration, entries *wire.Entries) (newPeriod bool) {
 		m.periodEndsAt = now + meterPeriod
 	}
 	m.present.bytes += len(entries.Data)
-	m.present.indexes += entries.Next - entries.From
+	m.present.indexes += wire.Distance(entries.From, entries.Next)
 	return newPeriod
 }
 

@@ -146,6 +146,9 @@ func (r *readSide) tendStripes(whole *Call) {
 	r.dropLateNode(s)
 	// The list does not shrink with the rate, because a pause in the log is usually followed by a burst.
 	s.nodes = r.stripeNodes(s.nodes[:0], max(r.nodesWanted(q), len(s.nodes), minStripeNodes))
+	if q.next > s.end+wire.LeapUnit/2 { // A stripe has ended beyond a leap.
+		s.end = q.next
+	}
 	for q.hasRoomFor(len(s.stripes)+1) && s.end < q.until {
 		r.openStripe(whole)
 	}

@@ -122,7 +122,7 @@ func (t Target) erasePlaced(log Log, parts []Part) (number, entries uint64, err 
 			if result, err = log.Write(&wire.TopicRequest{Action: wire.EraseStream, Name: parts[i].Stream, Ranges: some}); err == nil {
 				number, ranges = uint64(result.Sequence), ranges[len(some):]
 				for _, one := range some {
-					entries += uint64(one.Until - one.From)
+					entries += uint64(wire.Distance(one.From, one.Until))
 				}
 			}
 		}

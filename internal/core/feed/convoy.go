@@ -66,7 +66,7 @@ func (c *convoy) noteUsage(r *read, bytes, batches int64, spanned wire.Index) {
 // costAlone is about what a message takes from the disk, in bytes, if it shares no scan.
 func (c *convoy) costAlone(entries *wire.Entries) int64 {
 	withSeeks := int64(entries.Size() + entries.LentBatches()*c.config.ChunkBytes/seeksPerChunk)
-	return min(withSeeks, max(int64(entries.Next-entries.From)*c.meanEntryBytes(), int64(entries.Size())))
+	return min(withSeeks, max(int64(wire.Distance(entries.From, entries.Next))*c.meanEntryBytes(), int64(entries.Size())))
 }
 
 // expectUsage gives a new read a first estimate, from its streams' share of the whole log.
@@ -75,11 +75,11 @@ func (c *convoy) expectUsage(r *read) {
 	var own int64
 	for _, s := range r.subscriptions {
 		if (s.stream != "" || r.wholeLog) && c.state.Knows(s.stream) {
-			own += int64(c.state.Stream(s.stream).End.Offset)
+			own += int64(wire.Distance(0, c.state.Stream(s.stream).End.Offset))
 		}
 	}
 	entryCost := c.meanEntryBytes() + int64(c.config.ChunkBytes/seeksPerChunk)
-	r.usage = usage{cost: entries * own / max(1, int64(c.state.Entries())) * entryCost, entries: entries}
+	r.usage = usage{cost: entries * own / max(1, c.appended()) * entryCost, entries: entries}
 }
 
 // demand is at most fullScan, because batches that lie close together are read together.
@@ -91,11 +91,13 @@ func (r *read) demand(entryBytes int64) int64 {
 	return demand
 }
 
+func (c *convoy) appended() int64 { return int64(c.state.Rescues.Count(c.state.Entries())) }
+
 // meanEntryBytes is how much log there is for each entry.
 func (c *convoy) meanEntryBytes() int64 {
 	end := c.state.LogID.End
 	logBytes := int64(end.Segment())*int64(c.config.SegmentBytes) + end.Within()
-	return max(1, logBytes/max(1, int64(c.state.Entries())))
+	return max(1, logBytes/max(1, c.appended()))
 }
 
 // stretchEntries is about how many entries a stretch holds.
@@ -224,7 +226,7 @@ func (c *convoy) candidates(lanes []*lane, arrived *stretch) (list []candidate) 
 			if arrived != nil && arrived.covers(r) {
 				from = arrived.to
 			}
-			if r.origin == wire.FromIndex && !r.closed && !r.inPacks && from < min(safe, r.until) {
+			if r.origin == wire.FromIndex && !r.closed && !r.inPacks && c.state.Rescues.Skip(from) < min(safe, r.until) {
 				list = append(list, candidate{from, r.demand(entryBytes)})
 			}
 		}

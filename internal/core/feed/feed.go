@@ -313,6 +313,9 @@ func (f *Feed) send(r *read, entries wire.Entries) {
 	entries.Distant = entries.Distant || r.inPacks
 	entries.ID, entries.End = r.id, r.plannedOffset
 	entries.Clock = f.Clock()
+	if r.stripe { // Or its client would go through a leap stripe by stripe.
+		entries.Next = f.state.Rescues.Skip(entries.Next)
+	}
 	r.applyFilter(&entries)
 	gone := f.withholdRemoved(r, &entries)
 	if entries.Size() > 0 || len(entries.Removed) > 0 || !r.started && gone == nil || entries.Done() || gone == nil && r.owesProgress(f.now, entries.Next) {
@@ -324,8 +327,8 @@ func (f *Feed) send(r *read, entries wire.Entries) {
 		r.started, r.silentSince = true, 0
 		r.told = entries.Next
 		r.credit -= int64(entries.Size())
-		f.convoy.noteUsage(r, int64(entries.Size()), int64(entries.LentBatches()), entries.Next-entries.From)
-		f.pacer.charge(r, f.convoy.costAlone(&entries), entries.Next-entries.From)
+		f.convoy.noteUsage(r, int64(entries.Size()), int64(entries.LentBatches()), wire.Distance(entries.From, entries.Next))
+		f.pacer.charge(r, f.convoy.costAlone(&entries), wire.Distance(entries.From, entries.Next))
 		r.reader.send(&entries)
 	}
 	r.origin, r.from = wire.FromIndex, uint64(entries.Next)

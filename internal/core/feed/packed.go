@@ -79,7 +79,7 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 			case item.IsGap() && p.wholeLog && p.origin == wire.FromTime:
 				start, malformed = packs.SkipEarly(item, int64(p.from))
 			default:
-				start = min(start, item.First+wire.Index(max(offset, item.FirstOffset)-item.FirstOffset))
+				start = min(start, item.First+wire.Index(wire.Distance(item.FirstOffset, offset)), item.End.Index-1)
 			}
 			return false
 		})

@@ -247,7 +247,7 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 	case wire.FromOffset:
 		walk.Gone, walk.Wanted = refuseGone, func(end index.Place) bool { return end.Offset > wire.Offset(p.from) }
 		walk.Visit = func(first index.Pointer) bool {
-			start = first.End.Index - wire.Index(first.End.Offset-wire.Offset(p.from))
+			start = indexOf(first, wire.Offset(p.from))
 			return false
 		}
 	}

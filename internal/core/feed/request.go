@@ -220,7 +220,7 @@ func (f *Feed) begin(r *read) {
 
 func (f *Feed) beyondEnd(r *read) bool {
 	return r.origin == wire.FromIndex && !r.stripe && wire.Index(r.from) > f.state.Entries() ||
-		r.origin == wire.FromOffset && wire.Offset(r.from) > f.state.Stream(r.firstStream()).End.Offset
+		r.origin == wire.FromOffset && wire.Offset(r.from) > wire.Lift(f.state.Rescues.Floor(), f.state.Stream(r.firstStream()).End.Offset)
 }
 
 func (reader *Reader) check(request *wire.ReadRequest) error {

@@ -53,7 +53,7 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 	// The first frame lets earlier terms commit beneath it, and tells a replica that starts empty who the members are.
 	membership := n.log.Membership()
 	opening := []wire.Command{&membership}
-	if history := n.log.history; len(history) > 0 && history[len(history)-1].Cluster != n.config.Cluster {
+	if n.endsInForebear() {
 		opening = append(opening, new(wire.Rescued))
 	}
 	switch won {
@@ -78,6 +78,12 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 		voted := slices.ContainsFunc(votes, func(v vote) bool { return v.from == p.id && v.incarnation == p.incarnation })
 		return voted && p.standing != wire.Proven && !p.claim().isRetiredIn(l.log)
 	})
+}
+
+// endsInForebear reports whether the log's next frame is the first of a rescued cluster.
+func (n *Node) endsInForebear() bool {
+	history := n.log.history
+	return len(history) > 0 && history[len(history)-1].Cluster != n.config.Cluster
 }
 
 // Accepting reports whether the node leads, has committed in its term, and is not handing over.
@@ -118,10 +124,13 @@ func (n *Node) EndSegment() {
 }
 
 func (n *Node) seal(draft wire.Draft, entries int, endsSegment bool) wire.Frame {
-	last := n.log.LastTip()
+	last, floor := n.log.LastTip(), wire.Floor(0)
+	if n.endsInForebear() {
+		floor = max(n.log.seededFloor, wire.FloorAbove(n.log.entries()))
+	}
 	frame := draft.Seal(wire.FrameHeader{
 		Cluster: n.config.Cluster, Term: n.hard.Term, After: last.LogID, AfterDigest: last.Digest, Commit: n.log.Commit().End,
-		FirstIndex: n.log.entries(), Entries: entries, Time: n.Conditions.Wall, EndsSegment: endsSegment,
+		FirstIndex: n.log.entries(), Entries: entries, Floor: floor, Time: n.Conditions.Wall, EndsSegment: endsSegment,
 	})
 	n.log.append(frame)
 	n.storage.Append(frame)

@@ -135,7 +135,7 @@ func (s *survey) countNewest(walk walk, pointers int) error {
 	}
 	walk.Wanted = func(end index.Place) bool { return end.Offset > from }
 	walk.Visit = func(pointer packs.Item) bool {
-		if first := pointer.FirstOffset; first != s.tally.Until {
+		if first := pointer.FirstOffset; !wire.Adjoins(s.tally.Until, first) {
 			s.tally = wire.Tally{From: first}
 		}
 		s.tally.Until = pointer.End.Offset
@@ -151,7 +151,7 @@ func (s *survey) dropOldest(walk walk, pointers int) (err error) {
 	limit, from := s.policy.RetainBytes, s.tally.From
 	walk.Wanted = func(end index.Place) bool { return end.Offset > from }
 	walk.Visit = func(pointer packs.Item) bool {
-		if first := pointer.FirstOffset; first != s.tally.From {
+		if first := pointer.FirstOffset; !wire.Adjoins(s.tally.From, first) {
 			s.tally = wire.Tally{From: first, Until: first} // The sizes of what delete_old took are not known: count again.
 			return false
 		}

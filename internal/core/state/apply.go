@@ -186,9 +186,12 @@ func (s *State) applyBatches(saving *wire.Append, parts []wire.StreamBatch, grew
 
 func (s *State) finishFrame() {
 	frame := s.applying.frame
-	assert.That(s.applying.next == frame.EndIndex(), "a committed frame holds the entries that its header claims")
+	assert.That(wire.Lift(frame.Floor(), s.applying.next) == frame.EndIndex(), "a committed frame holds the entries that its header claims")
 	if frame.Entries() > 0 {
 		s.Whole.Add(frame.FirstIndex(), frame.Entries(), s.applying.maxTime, frame.Address(), len(frame), frame.Checksum())
+	}
+	if frame.Floor() != 0 {
+		s.Whole.End.Index, s.Whole.End.Offset = frame.EndIndex(), wire.Offset(frame.EndIndex())
 	}
 	s.LogID = frame.LogID()
 	s.History = s.History.Extend(frame)

@@ -132,9 +132,9 @@ func (p *Planner) saveUsual(rows wire.Rows, keys *rowKeys, at int, plan *Plan) (
 	if sequence != nil {
 		*sequence = rows.At(0).Sequence()
 	}
-	plan.Outcomes = append(plan.Outcomes, Outcome{Index: p.entries, Offset: max(*found[0].planned, found[0].head.Offset)})
+	plan.Outcomes = append(plan.Outcomes, Outcome{Index: p.entries, Offset: wire.Lift(p.floor, max(*found[0].planned, found[0].head.Offset))})
 	for i := range found {
-		*found[i].planned = max(*found[i].planned, found[i].head.Offset)
+		*found[i].planned = wire.Lift(p.floor, max(*found[i].planned, found[i].head.Offset))
 		p.placeRow(rows.At(i), found[i].planned, plan)
 		p.noteBatch(streams[i].name, found[i].head)
 	}

@@ -17,6 +17,7 @@ type Planner struct {
 	term   wire.Term
 	limits PlanLimits
 	board  *notice.Board
+	floor  wire.Floor // It changes only in a term's first frame.
 
 	// What is planned and not yet applied.
 	entries   wire.Index
@@ -96,7 +97,7 @@ type Decision struct {
 func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.Board) *Planner {
 	state.plannedIn = term
 	p := &Planner{
-		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
+		state: state, term: term, limits: limits, board: board, floor: state.Rescues.Floor(), entries: state.Entries(), issued: state.Issued,
 		retiring: make(map[string]bool), opening: make(map[string]bool), settledIssued: state.Issued,
 		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state),
 		trims:        make(map[string]*wire.Trim),
@@ -243,7 +244,7 @@ func hasNoRow(p *Planner, name string) bool {
 }
 
 func (p *Planner) place(part wire.StreamBatch, stream spot[index.Head, wire.Offset]) {
-	next := offsetAt(stream)
+	next := wire.Lift(p.floor, offsetAt(stream))
 	part.Batch.Place(next, p.term.Epoch())
 	p.offsets.set(stream, next+wire.Offset(part.Batch.Count()))
 	p.noteBatch(part.Stream, stream.row)

@@ -188,7 +188,7 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 	}
 	if version >= 6 {
 		s.receipts.Fields(c)
-		wire.List(c, &s.Rescues)
+		wire.List(c, (*[]wire.Rescue)(&s.Rescues))
 	}
 	if version >= 7 {
 		s.Hashes.CodeRecent(c)

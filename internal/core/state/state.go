@@ -61,13 +61,13 @@ type Summary struct {
 	inherited  inherited
 	receipts   receipts
 	precedents precedents
-	Rescues    []wire.Rescue // One for each wire.Rescued. It is never changed in place.
+	Rescues    wire.Rescues // One for each wire.Rescued.
 
 	cursorChanges, txnChanges uint64 // See overlay.
 	offsetDrops               uint64 // How often a topic's offsets have been dropped.
 }
 
-// Entries is the number of entries in the log.
+// Entries is the index of the log's next entry. That is their number, unless a rescue has made it leap.
 func (s *Summary) Entries() wire.Index { return s.Whole.End.Index }
 
 // State is everything that the log implies, as of a committed mark.
@@ -353,7 +353,7 @@ func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 		s.AddArchived(command.Segment, command.Hash)
 	case *wire.Rescued:
 		breakWithLostHistory(s, frame.Cluster())
-		s.Rescues = append(slices.Clip(s.Rescues), wire.Rescue{Term: frame.Term(), Index: frame.FirstIndex()})
+		s.Rescues = append(slices.Clip(s.Rescues), wire.Rescue{Term: frame.Term(), Index: frame.FirstIndex(), Floor: frame.Floor()})
 	case *wire.Rehash:
 		s.rehash(command)
 	case *wire.Scrub:

@@ -50,22 +50,22 @@ type addition struct {
 func (s *State) addToStream(stream key, ready *stream, owner string, offset wire.Offset, added *addition) {
 	var before index.Head
 	if ready != nil && !ready.isVacant() {
-		before = ready.Head()
+		before, ready.End.Offset = ready.Head(), offset
 		ready.Add(added.first, added.count, added.maxTime, added.at, added.length, added.digest)
 	} else if slot, encoded := s.Rows().editQuiet(stream, owner); encoded != nil {
 		life, tree := encoded.split()
 		row := append(s.streams.startRow(stream.name), life...)
-		row, before = tree.Add(row, added.first, added.count, added.maxTime, added.at, added.length, added.digest)
+		row, before = tree.Add(row, added.first, offset, added.count, added.maxTime, added.at, added.length, added.digest)
 		s.streams.putRow(slot, row)
 	} else {
 		row := s.Rows().edit(stream, owner)
 		if row.deleted || row.expired {
 			s.Rows().changeLife(stream.name, row, life{owner: owner, start: row.start, tally: row.tally, deletedAt: row.deletedAt, birth: row.birth})
 		}
-		before = row.Head()
+		before, row.End.Offset = row.Head(), offset
 		row.Add(added.first, added.count, added.maxTime, added.at, added.length, added.digest)
 	}
-	assert.That(offset == before.Offset, "offsets are dense")
+	assert.That(offset == wire.Lift(s.Rescues.Floor(), before.Offset), "offsets are dense, but for one leap after a rescue")
 	if before.Loose >= rowPointers {
 		s.surplusPointers++
 	}

@@ -15,11 +15,15 @@ type Succession struct {
 	Predecessors []wire.ClusterID
 	// Sponsor is the replica whose vote the first leader needs, or 0. See raft.Config.
 	Sponsor wire.NodeID
+	// SeededFloor is for its first frame. It lies above the numbers of all predecessors, even those that left no frame.
+	SeededFloor wire.Floor
 }
 
 func (s *Succession) code(c *wire.Codec) {
 	wire.Each(c, &s.Predecessors, wire.Uint)
-	wire.Uint(c, &s.Sponsor)
+	if wire.Uint(c, &s.Sponsor); c.Since(7) {
+		wire.Uint(c, &s.SeededFloor)
+	}
 }
 
 // Succeed makes this the first state of a cluster that carries on from a dead one.

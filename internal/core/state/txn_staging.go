@@ -23,7 +23,7 @@ func (p TxnPlan) stage(request *wire.AppendRequest, hasRoom bool) Decision {
 		return Decision{Result: *answer}
 	}
 	// Others' entries may come first, but nothing can take the stream's end back. So this is exact for a sole writer.
-	forecast := p.nextOffset(part.Stream) + stream.records
+	forecast := wire.Lift(p.floor, p.nextOffset(part.Stream)) + stream.records
 	action := wire.StageTxn
 	if request.Keyless {
 		action = wire.StageKeylessTxn

@@ -98,7 +98,7 @@ type Catalog struct {
 	// with no batch since the abort. Or it is 0.
 	TxnDoor NodeID
 
-	Rescues      []Rescue
+	Rescues      Rescues
 	Coordinators Coordinators
 	Copied       []Position // For each replica among the Members, how much of the committed log it has. Only the leader knows.
 
@@ -115,7 +115,7 @@ type Catalog struct {
 
 // Size is about how much memory the catalog takes, and no less than its encoding.
 func (catalog *Catalog) Size() int {
-	const rescueBytes = 20
+	const rescueBytes = 24
 	size := catalog.Users.Size() + rescueBytes*len(catalog.Rescues)
 	for _, member := range catalog.Members {
 		size += viewBytes + len(member.Addr) + len(member.Peer) + len(member.Kafka) + len(member.HTTP)
@@ -155,8 +155,7 @@ func (v *TopicView) Lag(committedOffset CommittedOffset) (lag uint64, exists boo
 	if !v.Has(partition) {
 		return 0, false
 	}
-	end := v.Ends[partition]
-	return uint64(end - min(end, max(Offset(max(committedOffset.Offset, 0)), v.Start(partition)))), true
+	return uint64(Distance(max(Offset(max(committedOffset.Offset, 0)), v.Start(partition)), v.Ends[partition])), true
 }
 
 // Offsets is how many starts and ends the view holds.
@@ -241,7 +240,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	Each(c, &catalog.Copied, Uint)
 	c.Bool(&catalog.Expires)
 	Uint(c, &catalog.TxnDoor)
-	List(c, &catalog.Rescues)
+	List(c, (*[]Rescue)(&catalog.Rescues))
 }
 
 func (v *TopicView) Fields(c *Codec) {

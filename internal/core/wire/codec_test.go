@@ -184,7 +184,7 @@ func TestAFrameKeepsItsHeaderAndCommands(t *testing.T) {
 	}
 	got := FrameHeader{
 		frame.Cluster(), frame.Term(), frame.After(), frame.Previous().Digest, frame.Commit(), frame.FirstIndex(), frame.Entries(),
-		frame.Time(), frame.End().Within() == 0,
+		frame.Floor(), frame.Time(), frame.End().Within() == 0,
 	}
 	if got != *header || !reflect.DeepEqual(frame.Membership(), commands[0]) {
 		t.Errorf("%+v came back as %+v, with the membership %+v", *header, got, frame.Membership())

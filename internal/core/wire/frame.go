@@ -23,12 +23,12 @@ import (
 //	+---------------+-------+--------+-------------+------+
 //	72     88                 104           108     112      128
 //	+------+------------------+-------------+-------+--------+----------
-//	| link | commands' digest | payload len | zeros | digest | commands
+//	| link | commands' digest | payload len | floor | digest | commands
 //	+------+------------------+-------------+-------+--------+----------
 //
 // The digest and the CRC cover only the header, which vouches for the rest. The link is the previous frame's digest. So a digest
 // stands for the whole log up to its frame, and headers alone show that frames form one log. The sections and the payload's
-// length are reserved, and zero.
+// length are reserved, and zero. So is the floor, in LeapUnits, except in the first frame of a rescued cluster.
 //
 // In a segment a frame takes a slot of whole blocks, beginning at its start position: StampBytes for the local disk's own use,
 // the frame, and zeros. No write ever touches an earlier slot.
@@ -61,6 +61,7 @@ const (
 	frameLinkAt           = 72
 	frameCommandsDigestAt = 88
 	framePayloadLengthAt  = 104
+	frameFloorAt          = 108
 	frameDigestAt         = 112
 
 	flagEndsSegment = 1 << 0
@@ -77,6 +78,7 @@ type FrameHeader struct {
 	Commit      Position  // The leader's commit position when it sealed the frame.
 	FirstIndex  Index
 	Entries     int
+	Floor       Floor // If not 0, the log's indexes leap after the frame.
 	Time        int64 // Milliseconds since 1970, by the leader's clock.
 	EndsSegment bool  // The next frame starts a new segment.
 }
@@ -134,6 +136,7 @@ func (d Draft) Seal(header FrameHeader) Frame {
 	binary.LittleEndian.PutUint64(f[frameCommitAt:], uint64(header.Commit))
 	binary.LittleEndian.PutUint64(f[frameFirstIndexAt:], uint64(header.FirstIndex))
 	binary.LittleEndian.PutUint64(f[frameTimeAt:], uint64(header.Time))
+	binary.LittleEndian.PutUint32(f[frameFloorAt:], uint32(header.Floor/LeapUnit))
 	if *f.digestAt(frameLinkAt) != header.AfterDigest {
 		f.linkTo(header.AfterDigest)
 	}
@@ -237,7 +240,7 @@ func (f Frame) verify() error {
 		return errFrameChecksum
 	case f[frameVersionAt] != FrameVersion:
 		return &VersionError{Format: "frame", Found: uint32(f[frameVersionAt]), Known: FrameVersion}
-	case binary.LittleEndian.Uint16(f[frameSectionsAt:]) != 0 || f.number(framePayloadLengthAt) != 0:
+	case binary.LittleEndian.Uint16(f[frameSectionsAt:]) != 0 || binary.LittleEndian.Uint32(f[framePayloadLengthAt:]) != 0:
 		return fmt.Errorf("%w: the frame has sections", ErrMalformed)
 	case f.Digest() != f.hashHeader() || *f.digestAt(frameCommandsDigestAt) != f.hashCommands():
 		return errFrameChecksum
@@ -318,8 +321,16 @@ func (f Frame) FirstIndex() Index { return Index(f.number(frameFirstIndexAt)) }
 // Entries is the number of entries in the frame.
 func (f Frame) Entries() int { return int(binary.LittleEndian.Uint32(f[frameEntriesAt:])) }
 
-// EndIndex is the index after the frame's last entry.
-func (f Frame) EndIndex() Index { return f.FirstIndex() + Index(f.Entries()) }
+// EndIndex is the next frame's FirstIndex: the index after this one's last entry, or after its leap.
+func (f Frame) EndIndex() Index { return Lift(f.Floor(), f.FirstIndex()+Index(f.Entries())) }
+
+// Floor is 0 unless the log's numbers leap at the frame, which then has no entries.
+func (f Frame) Floor() Floor {
+	if !f.IsLinked() {
+		return 0
+	}
+	return Floor(binary.LittleEndian.Uint32(f[frameFloorAt:])) * LeapUnit
+}
 
 // Time is when the frame was sealed, in milliseconds since 1970.
 func (f Frame) Time() int64 { return int64(f.number(frameTimeAt)) }

@@ -4,19 +4,8 @@ const tagRescued = 179
 
 // Rescued is the command with which a cluster that carries on from a dead one begins its log. Clients may hold numbers from a part
 // of the dead one's log that is lost. So it ends every transactional producer and every group's members, and has the counts leap
-// from which producers' IDs, generations and erasures' numbers come.
+// from which producers' IDs, generations and erasures' numbers come. Its frame's Floor does the same for indexes and offsets.
 type Rescued struct{}
-
-// Rescue is where a log passed to another cluster: that one's first term, and the index of its first entry.
-type Rescue struct {
-	Term  Term
-	Index Index
-}
-
-func (r *Rescue) Fields(c *Codec) {
-	Uint(c, &r.Term)
-	Uint(c, &r.Index)
-}
 
 // ErasureNumbers says how users' numbers for erasures follow from their places in the log's order, which count from 1. The two are
 // the same until the first rescue. It has an element for each, and is never changed in place.

@@ -26,7 +26,7 @@ func (m *Monitor) CursorMetrics(listing *wire.Catalog) prometheus.Gatherer {
 	var lags []Lag
 	for _, cursor := range listing.Cursors {
 		place := Place{WholeLog, uint64(cursor.Position), uint64(listing.Entries)}
-		lags = append(lags, Lag{cursor.Name, place.End - place.Position, []Place{place}})
+		lags = append(lags, Lag{cursor.Name, listing.Rescues.Between(cursor.Position, listing.Entries), []Place{place}})
 	}
 	return m.lagMetrics("cursor", "Entries of the whole log that lie beyond a cursor.", lags)
 }

@@ -60,10 +60,11 @@ type comparison struct {
 }
 
 // Compare goes through a range until the copies differ. It calls progress after each stretch on which they agree.
-func Compare(ctx context.Context, copies []Copy, whole Range, progress func(until uint64)) Verdict {
+// skip gives the index of the next entry if a rescue has leapt over those before it, and otherwise the index that it is given.
+func Compare(ctx context.Context, copies []Copy, whole Range, skip func(from uint64) uint64, progress func(until uint64)) Verdict {
 	c := &comparison{copies: copies, Verdict: Verdict{Agreed: Range{whole.From, whole.From}}}
 	for c.Agreed.Until < whole.Until && len(c.copies) > 0 && c.Camps == nil {
-		c.examineTogether(ctx, whole.Until)
+		c.examineTogether(ctx, skip(c.Agreed.Until), whole.Until)
 		progress(c.Agreed.Until)
 	}
 	for failures := len(c.Failures); c.Disputed.Until-c.Disputed.From > 1 && len(c.Failures) == failures; {
@@ -78,8 +79,8 @@ func Compare(ctx context.Context, copies []Copy, whole Range, progress func(unti
 	return c.Verdict
 }
 
-func (c *comparison) stretchFrom(from, until uint64) Range {
-	stretch := Range{from, min(from+stride, until)}
+func (c *comparison) stretchFrom(from, firstEntry, until uint64) Range {
+	stretch := Range{from, min(max(from, firstEntry)+stride, until)}
 	// A copy that has stopped short must still be compared as far as it goes.
 	for _, copy := range c.copies {
 		if copy.Entries > stretch.From {
@@ -90,10 +91,10 @@ func (c *comparison) stretchFrom(from, until uint64) Range {
 }
 
 // examineTogether tries the next few stretches at once, and takes the verdicts up to the first that is not plain agreement.
-func (c *comparison) examineTogether(ctx context.Context, until uint64) {
+func (c *comparison) examineTogether(ctx context.Context, firstEntry, until uint64) {
 	var stretches []Range
 	for from := c.Agreed.Until; from < until && len(stretches) < lanes; from = stretches[len(stretches)-1].Until {
-		stretches = append(stretches, c.stretchFrom(from, until))
+		stretches = append(stretches, c.stretchFrom(from, firstEntry, until))
 	}
 	trials := slices.Repeat([]comparison{*c}, len(stretches))
 	var examining sync.WaitGroup

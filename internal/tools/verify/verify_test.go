@@ -24,7 +24,7 @@ func forked(replica int, at, entries uint64) Copy {
 }
 
 func compare(end uint64, copies ...Copy) Verdict {
-	return Compare(context.Background(), copies, Range{0, end}, func(uint64) {})
+	return Compare(context.Background(), copies, Range{0, end}, func(from uint64) uint64 { return from }, func(uint64) {})
 }
 
 func TestNamesTheFirstDifference(t *testing.T) {

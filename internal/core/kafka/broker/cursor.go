@@ -77,8 +77,8 @@ func (r *cursor) receive(reply wire.Message) {
 			return
 		}
 		r.spent, r.streamEnd = r.spent+reply.Size(), max(r.streamEnd, reply.End)
-		if last := len(reply.Removed) - 1; last >= 0 && r.isWholeLog() {
-			r.removedUntil = wire.Offset(reply.Removed[last].Until)
+		if last := len(reply.Removed) - 1; r.isWholeLog() {
+			r.removedUntil = wire.Offset(reply.Next) // What it was not sent is removed, or was leapt over.
 		} else if last >= 0 {
 			r.removedUntil = max(r.removedUntil, reply.Removed[last].Next)
 		}
@@ -156,9 +156,9 @@ func dropFirst[T any](queue []T, count int) []T {
 func (r *cursor) facesGap() bool { return r.waitingBytes == 0 && r.next < r.removedUntil }
 
 func (r *cursor) crossGap() wire.Batch {
-	offsets := min(r.removedUntil-r.next, math.MaxInt32)
-	batch := wire.NewGapBatch(r.next, int32(offsets))
-	r.gapFrom, r.gapUntil, r.next = r.next, r.next+offsets, r.next+offsets
+	offsets := min(r.removedUntil-r.next, math.MaxInt32) // A longer gap is crossed by a batch at its end.
+	batch := wire.NewGapBatch(r.removedUntil-offsets, int32(offsets))
+	r.gapFrom, r.gapUntil, r.next = r.next, r.removedUntil, r.removedUntil
 	r.end = max(r.end, r.removedUntil)
 	return batch
 }

@@ -49,21 +49,25 @@ func (c *Conn) epochEnds(x *exchange, request *kmsg.OffsetForLeaderEpochRequest)
 					part.ErrorCode = protocol.InvalidRequest
 				default:
 					searched[at] = true
-					findEndAt(c, x, at, rescue.Index, part)
+					findEndAt(c, x, at, *rescue, rescue.Index, part)
 				}
 			}
 		}
 	})
 }
 
-// findEndAt lowers an answer to the offset of the partition's first batch from an index on, if there is one.
-func findEndAt(c *Conn, x *exchange, at partition, from wire.Index, answer *kmsg.OffsetForLeaderEpochResponseTopicPartition) {
+// findEndAt lowers an answer to the offset of the partition's first batch from an index on, if there is one. That is given as it
+// would have been without the rescue's leap, or no consumer would learn that it has read lost records.
+func findEndAt(c *Conn, x *exchange, at partition, cut wire.Rescue, from wire.Index, answer *kmsg.OffsetForLeaderEpochResponseTopicPartition) {
 	request := &wire.ReadRequest{Streams: at.streams(), Origin: wire.FromIndex, From: uint64(from), Credit: 1, SkipRemoved: true}
 	c.ask(x, request, &request.ID, func(reply wire.Message) {
 		c.tell(&wire.Cancel{ID: request.ID})
 		found := false
 		note := func(delivery wire.Delivery) {
 			offset, _ := at.span(delivery)
+			if cut.Floor > 0 {
+				offset = wire.Offset(cut.Index)/wire.LeapUnit*wire.LeapUnit + offset%wire.LeapUnit
+			}
 			found, answer.EndOffset = true, min(answer.EndOffset, int64(offset))
 		}
 		if refusal, isRefused := reply.(*wire.Result); isRefused && refusal.Code == wire.Gone {
@@ -73,7 +77,7 @@ func findEndAt(c *Conn, x *exchange, at partition, from wire.Index, answer *kmsg
 		case !isEntries || entries.Deliveries(note) != nil:
 			answer.ErrorCode = protocol.NotLeaderOrFollower
 		case !found && !entries.Done():
-			findEndAt(c, x, at, entries.Next, answer)
+			findEndAt(c, x, at, cut, entries.Next, answer)
 		}
 	})
 }

@@ -149,13 +149,14 @@ func (e Encoded) Head() Head {
 
 func (l *layout) head() Head { return Head{l.End.Offset, l.End.Time, l.Loose, l.LooseSince} }
 
-// Add is Tree.Add. It appends the changed tree to a buffer, and also returns the head as it was before, but for LooseSince.
+// Add is Tree.Add, for entries from an offset on. It appends the changed tree to a buffer, and also returns the head as it
+// was before, but for LooseSince.
 func (e Encoded) Add(
-	buffer []byte, first wire.Index, count int, maxTime int64, at wire.Position, length int, digest uint32,
+	buffer []byte, first wire.Index, offset wire.Offset, count int, maxTime int64, at wire.Position, length int, digest uint32,
 ) ([]byte, Head) {
 	old := e.scan(true)
 	assert.That(first >= old.End.Index && count > 0, "a stream's entries are added in the log's order")
-	end := old.End.after(first, count, maxTime)
+	end := Place{Offset: offset, Time: old.End.Time}.after(first, count, maxTime)
 	buffer = appendPlace(buffer, end)
 	buffer = append(buffer, e[old.blocksAt:old.looseCountAt]...)
 	buffer = binary.AppendUvarint(buffer, uint64(old.Loose+1))

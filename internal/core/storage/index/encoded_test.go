@@ -33,7 +33,7 @@ func TestAnEncodedTreeChangesAsADecodedOneDoes(t *testing.T) {
 			length, digest := rapid.IntRange(0, 1<<24).Draw(t, "length"), rapid.Uint32().Draw(t, "digest")
 
 			encoded := Encoded(wire.Marshal(nil, &tree))
-			changed, before := encoded.Add(nil, first, count, time, at, length, digest)
+			changed, before := encoded.Add(nil, first, tree.End.Offset, count, time, at, length, digest)
 			if before.LooseSince = tree.looseSince; encoded.Head() != tree.Head() || before != tree.Head() {
 				t.Fatalf("the head is %+v and %+v, want %+v", encoded.Head(), before, tree.Head())
 			}

@@ -220,11 +220,16 @@ func (r *Rebuild) endSegment(log Log, segment wire.Segment) error {
 			}
 		}
 	}
-	if r.need.Offset <= r.lost.After.Offset || passedStart {
+	if !r.lacksAny() || passedStart {
 		return r.finish(log)
 	}
 	r.goBackTo(r.before)
 	return nil
+}
+
+// lacksAny reports whether the block had entries before the oldest piece.
+func (r *Rebuild) lacksAny() bool {
+	return r.need.Offset > r.lost.After.Offset && !wire.Adjoins(r.lost.After.Offset, r.need.Offset)
 }
 
 func (r *Rebuild) needs(p Pointer) bool {
@@ -275,7 +280,7 @@ func (r *Rebuild) take(p, first Pointer) {
 
 // takeHole accounts for any entries between a place and the oldest piece. Their times are not known, so they may be the latest.
 func (r *Rebuild) takeHole(after Place) {
-	if after.Offset < r.need.Offset {
+	if after.Offset < r.need.Offset && !wire.Adjoins(after.Offset, r.need.Offset) {
 		end, lost := Place{r.need.Index, r.need.Offset, r.lost.Block.End.Time}, r.lost
 		hole := &Hole{From: max(after.Index, min(r.intact, end.Index-1)), To: end.Index, Block: &lost, MayMend: r.mayMend}
 		r.pieces = append(r.pieces, piece{Pointer{End: end}, hole})
@@ -286,7 +291,7 @@ func (r *Rebuild) finish(log Log) error {
 	if err := r.takeBlocks(log, 0); err != nil {
 		return err
 	}
-	if r.floor > 0 && r.before <= r.floor && !r.damagedSince && r.need.Offset > r.lost.After.Offset {
+	if r.floor > 0 && r.before <= r.floor && !r.damagedSince && r.lacksAny() {
 		r.pieces = append(r.pieces, piece{Pointer: Pointer{End: r.need}}) // The rest is deleted, and this lies beneath the floor.
 	} else {
 		if r.floor > 0 && r.before <= r.floor {

@@ -45,7 +45,7 @@ func (p Pointer) start() Place {
 }
 
 func (r *Regathering) leapTo(place Place) {
-	if place.Offset > r.reached.Offset {
+	if place.Offset > r.reached.Offset && !wire.Adjoins(r.reached.Offset, place.Offset) {
 		leap := r.gap.endingBy(place)
 		r.pieces, r.reached = append(r.pieces, leap), leap.End
 	}
@@ -83,7 +83,7 @@ func (r *Regathering) AddBlock(data []byte, at wire.Position) error {
 		if from = slices.Index(r.pieces, piece{Pointer: read.children[0]}); from >= 0 {
 			r.pieces = slices.Replace(r.pieces, from, to, own)
 		}
-	case before.Offset < start.Offset:
+	case before.Offset < start.Offset && !wire.Adjoins(before.Offset, start.Offset):
 		r.pieces = slices.Replace(r.pieces, from, to, r.pieces[from].endingBy(start), own)
 	default:
 		r.pieces = slices.Replace(r.pieces, from, to, own)

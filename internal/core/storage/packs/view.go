@@ -159,7 +159,8 @@ func (t *traversal) forward(p index.Pointer, after index.Place) (block index.Poi
 func (t *traversal) offerFreed(gap Item) (more bool) {
 	if gap.FirstOffset < t.Start && t.Start < gap.End.Offset {
 		trimmed := gap.Removed(wire.CauseTrimmed)
-		trimmed.End.Index, trimmed.End.Offset = gap.End.Index-wire.Index(gap.End.Offset-t.Start), t.Start
+		untrimmed := min(wire.Index(wire.Distance(t.Start, gap.End.Offset)), gap.End.Index-gap.First-1)
+		trimmed.End.Index, trimmed.End.Offset = gap.End.Index-untrimmed, t.Start
 		if !t.offer(trimmed) {
 			return false
 		}

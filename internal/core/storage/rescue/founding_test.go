@@ -78,7 +78,7 @@ func TestAClusterThatWasRescuedBeforeIsOneFounding(t *testing.T) {
 		s.die()
 		salvage, err := FromSurvivors(Wreck{Cluster: s.id, Disks: []store.Disk{s.disks[4], s.disks[0]}, Archive: s.archive})
 		must(t, err)
-		if len(salvage.Damage) > 0 || int(salvage.State.Entries()) != len(s.values) {
+		if len(salvage.Damage) > 0 || countOf(salvage) != len(s.values) {
 			t.Fatalf("%d of %d entries are kept, with damage %q", salvage.State.Entries(), len(s.values), salvage.Damage)
 		}
 		s.carryOn(salvage)

@@ -45,7 +45,7 @@ func TestADiskThatEndsInALeftoverIsNotCalledAFork(t *testing.T) {
 		}
 	}
 	both := s.fromSurvivor(sound, deposed)
-	if int(both.State.Entries()) != len(s.values) || len(both.Uncompared) != 1 || both.Uncompared[0] != members[deposed].ID {
+	if countOf(both) != len(s.values) || len(both.Uncompared) != 1 || both.Uncompared[0] != members[deposed].ID {
 		t.Errorf("%d of %d entries are kept, and replicas %v could not be compared", both.State.Entries(), len(s.values), both.Uncompared)
 	}
 	s.trustsUnchecked = false

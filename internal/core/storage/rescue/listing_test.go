@@ -56,7 +56,7 @@ func TestARescueThatListsOnlyTheEndsKeepsAsMuch(t *testing.T) {
 	whole := s.fromArchive()
 	forced, err := FromSurvivors(Wreck{Cluster: s.id, Disks: []store.Disk{s.disks[4]}, Archive: s.archive, window: window})
 	must(t, err)
-	if int(forced.State.Entries()) != len(s.values) || forced.Damage != nil {
+	if countOf(forced) != len(s.values) || forced.Damage != nil {
 		t.Errorf("a forced restart keeps %d entries of %d: %q", forced.State.Entries(), len(s.values), forced.Damage)
 	}
 

@@ -94,7 +94,7 @@ func TestAFrameThatIsGivenUpCostsOnlyItself(t *testing.T) {
 			saved, err := state.Decode(s.archive.Stored(name, 0, math.MaxInt))
 			return err != nil || saved.Archived <= frames[slices.Max(lostFrames)].Start().Segment()
 		})
-		if salvage := s.fromArchive(); len(s.values)-int(salvage.State.Entries()) >= entriesPerSegment || salvage.Damage != nil {
+		if salvage := s.fromArchive(); len(s.values)-countOf(salvage) >= entriesPerSegment || salvage.Damage != nil {
 			t.Errorf("a restore keeps %d of %d entries: %q", salvage.State.Entries(), len(s.values), salvage.Damage)
 		}
 	}

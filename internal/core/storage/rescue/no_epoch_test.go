@@ -1,41 +1,138 @@
 package rescue
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
 )
 
+func (s *site) writeTo(stream string, count int) (results []*wire.Result) {
+	for range count {
+		results = append(results, s.write(lockstep.Append("", 0, stream, nil)))
+	}
+	return results
+}
+
+// losingTheRest archives three orders. What is written before the next restore is lost.
+func losingTheRest(t *testing.T) *site {
+	s := newSite(t, disk.NewArchive(1), 0)
+	s.writeTo("orders", 3)
+	s.writeTo("filler", 5*entriesPerSegment)
+	must(t, s.Wait(2*time.Second))
+	s.values = make([][]byte, s.Members[0].Status().Entries)
+	s.archive.Before = func(disk.Operation) error { return disk.ErrDevice }
+	return s
+}
+
+// restoreAgain restores a cluster's folder, and then lets nothing more into the archive.
+func (s *site) restoreAgain(cluster wire.ClusterID) {
+	s.die(0, 1, 2, 3, 4)
+	s.archive.Before = nil
+	salvage, err := FromArchive(s.archive, cluster)
+	must(s.T, err)
+	seed := s.seed(salvage)
+	for i := range s.disks {
+		must(s.T, s.plant(seed, i))
+	}
+	s.archive.Before = func(operation disk.Operation) error {
+		if operation.Verb == disk.Put {
+			return disk.ErrDevice
+		}
+		return nil
+	}
+	s.start(0, 1, 2, 3, 4)
+}
+
+func (s *site) fetchAsKafka(topic string, from wire.Offset) (offsets []wire.Offset) {
+	fetched := s.askAsKafka(&kmsg.FetchRequest{Version: 10, MaxBytes: 1 << 20, MaxWaitMillis: 100, Topics: []kmsg.FetchRequestTopic{{
+		Topic:      topic,
+		Partitions: []kmsg.FetchRequestTopicPartition{{CurrentLeaderEpoch: -1, FetchOffset: int64(from), PartitionMaxBytes: 1 << 20}},
+	}}}).(*protocol.Fetched).Topics[0].Partitions[0]
+	if fetched.Code != protocol.None {
+		s.Fatalf("a fetch of %s from %d gave the code %d", topic, from, fetched.Code)
+	}
+	for _, batch := range fetched.Batches {
+		offsets = append(offsets, batch.Offset())
+	}
+	return offsets
+}
+
+func offsetsOf(results []*wire.Result) (offsets []wire.Offset) {
+	for _, result := range results {
+		offsets = append(offsets, result.Offset)
+	}
+	return offsets
+}
+
 func TestAKafkaConsumerThatGivesNoEpochDoesNotGoOnInAnotherHistory(t *testing.T) {
 	t.Parallel()
-	bug, s := knownbug.Expect(t, "K17"), newSite(t, disk.NewArchive(1), 0)
-	write := func(stream string, count int) {
-		for range count {
-			s.write(lockstep.Append("", 0, stream, nil))
+	s := losingTheRest(t)
+	s.writeTo("orders", 2) // The consumer has read these, and the restore loses them.
+	s.writeTo("born", 2)
+	s.restoreAgain(s.id)
+	if got := s.fetchAsKafka("orders", 5); got != nil { // Out of range, it would reset to the latest offset.
+		t.Errorf("before any new record it gets %v", got)
+	}
+	for topic, place := range map[string]wire.Offset{"orders": 5, "born": 2} {
+		if want, got := offsetsOf(s.writeTo(topic, 4)), s.fetchAsKafka(topic, place); !slices.Equal(got, want) {
+			t.Errorf("from offset %d of %s it gets %v, and not %v", place, topic, got, want)
 		}
 	}
-	write("orders", 3)
-	write("filler", 5*entriesPerSegment)
-	must(t, s.Wait(2*time.Second))
-	s.archive.Before = func(disk.Operation) error { return disk.ErrDevice }
-	write("orders", 2) // The consumer has read these, and the restore loses them.
-	s.values, s.archive.Before = make([][]byte, s.Members[0].Status().Entries), nil
-	s.restore()
-	write("orders", 4)
+}
 
-	fetched := s.askAsKafka(&kmsg.FetchRequest{Version: 10, Topics: []kmsg.FetchRequestTopic{
-		{Topic: "orders", Partitions: []kmsg.FetchRequestTopicPartition{{CurrentLeaderEpoch: -1, FetchOffset: 5}}},
-	}}).(*protocol.Fetched).Topics[0].Partitions[0]
-	if batches, err := s.Read(s.Members[1], "orders"); err != nil || len(batches) != 7 {
-		t.Fatalf("the new history has %d records: %v", len(batches), err)
+func TestRestoresFromOneArchiveGiveOutNoNumberTwice(t *testing.T) {
+	t.Parallel()
+	s := losingTheRest(t)
+	first, last := s.id, s.writeTo("orders", 2)[1]
+	for range 3 {
+		s.restoreAgain(first)
+		results := s.writeTo("orders", 2)
+		if results[0].Index <= last.Index || results[0].Offset <= last.Offset || wire.Distance(0, results[0].Offset) != 3 {
+			t.Fatalf("after %+v was lost, the next append got %+v", last, results[0])
+		}
+		for _, request := range []wire.ReadRequest{
+			{Origin: wire.FromIndex, From: uint64(last.Index + 1)},
+			{Origin: wire.FromOffset, From: uint64(last.Offset + 1), Streams: []string{"orders"}},
+		} {
+			request.Linearizable, request.Credit = true, 1<<20
+			if batches, err := s.ReadWith(s.Members[1], request); err != nil || len(batches) != 2 || batches[0].Index != results[0].Index {
+				t.Errorf("%+v gets %d of the 2 new entries: %v", request, len(batches), err)
+			}
+		}
+		last = results[1]
 	}
-	if fetched.Code == protocol.None {
-		bug.Errorf("it goes on at offset 5 with no error, and never gets the new 3 and 4")
+}
+
+func TestAConditionGoesByWhereAStreamEndsAfterARestore(t *testing.T) {
+	t.Parallel()
+	s := losingTheRest(t)
+	s.writeTo("orders", 2)
+	s.writeTo("born", 1)
+	s.restoreAgain(s.id)
+	appendAt := func(stream string, end wire.Offset) *wire.Result {
+		request := lockstep.Append("", 0, stream, nil)
+		request.Conditions = []wire.Condition{{Stream: stream, NextOffset: end}}
+		return s.write(request)
+	}
+	for stream, end := range map[string]wire.Offset{"orders": 3, "born": 0} {
+		for lost := end + 1; lost < end+4; lost++ { // A writer of the lost history must never find its place again.
+			if stale := appendAt(stream, lost); stale.Code != wire.ConditionFailed {
+				t.Errorf("at the lost offset %d of %s: %+v", lost, stream, stale)
+			}
+		}
+		for range 3 {
+			saved := appendAt(stream, end)
+			if stale := appendAt(stream, wire.Distance(0, end)+1); saved.Code != wire.OK || stale.Code != wire.ConditionFailed {
+				t.Fatalf("at offset %d of %s: %+v, and then at a lost one: %+v", end, stream, saved, stale)
+			}
+			end = saved.Offset + 1
+		}
 	}
 }

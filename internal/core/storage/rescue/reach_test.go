@@ -68,7 +68,7 @@ func TestARestoreGetsPastALostSegmentAndTheLagShowsUntilItDoes(t *testing.T) {
 	}
 	s.archive.Before = nil
 	must(t, s.Wait(30*time.Second))
-	if kept, got := int(s.fromArchive().State.Entries()), s.leadersArchive(); kept != len(s.values) || got.LagSeconds != 0 {
+	if kept, got := countOf(s.fromArchive()), s.leadersArchive(); kept != len(s.values) || got.LagSeconds != 0 {
 		t.Errorf("a restore keeps %d entries of %d, and the lag is %d s", kept, len(s.values), got.LagSeconds)
 	}
 	end := s.Members[0].Status().Commit

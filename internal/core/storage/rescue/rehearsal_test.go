@@ -41,7 +41,7 @@ func TestARehearsalPutsNothingInTheLiveClustersArchive(t *testing.T) {
 	live.append(20)
 	live.die(0, 1, 2, 3, 4)
 	salvage := live.fromArchive()
-	if lost := len(live.values) - int(salvage.State.Entries()); lost >= entriesPerSegment {
+	if lost := len(live.values) - countOf(salvage); lost >= entriesPerSegment {
 		t.Errorf("the live cluster's last %d entries are not in its archive", lost)
 	}
 	live.carryOn(salvage)

@@ -68,7 +68,7 @@ func TestEachRestoreKeepsEverySealedSegmentAndOverwritesNone(t *testing.T) {
 	for _, life := range []int{5, 90, 6, 0} {
 		s.die(0, 1, 2, 3, 4)
 		salvage := s.fromArchive()
-		if lost := len(s.values) - int(salvage.State.Entries()); lost >= entriesPerSegment || salvage.Damage != nil {
+		if lost := len(s.values) - countOf(salvage); lost >= entriesPerSegment || salvage.Damage != nil {
 			t.Fatalf("%d entries are lost: %q", lost, salvage.Damage)
 		}
 		s.carryOn(salvage)
@@ -207,7 +207,7 @@ func TestForcedRestartKeepsAllThatTheBestSurvivorHas(t *testing.T) {
 			}
 			for range 2 { // The second time, the cluster has archived nothing of its own.
 				best := s.fromSurvivor(0)
-				if int(best.State.Entries()) != len(s.values) || best.Damage != nil {
+				if countOf(best) != len(s.values) || best.Damage != nil {
 					t.Fatalf("%d of %d entries are kept: %q", best.State.Entries(), len(s.values), best.Damage)
 				}
 				s.carryOn(best)
@@ -245,7 +245,7 @@ func TestPlantingSurvivesACrashAtEveryStep(t *testing.T) {
 			for i := range 2 {
 				crashed = crashes(s.disks[i], crashAt, luck == 0, func() { must(t, s.plant(seed, i)) }) || crashed
 			}
-			if old, err := FromSurvivors(s.wreck(dead, 0)); err == nil && int(old.State.Entries()) != len(values) {
+			if old, err := FromSurvivors(s.wreck(dead, 0)); err == nil && countOf(old) != len(values) {
 				t.Fatalf("a crash at step %d left the old cluster's directory with %d entries", crashAt, old.State.Entries())
 			}
 			for i := range s.disks {

@@ -114,10 +114,10 @@ func (s *Salvage) askIndex(frame wire.Frame, survivors []survivor) (isRight, isK
 		return next.At == frame.Address() && next.Digest == frame.Checksum(), true
 	case next.At != 0 && next.At < frame.End():
 		return false, true
-	case frame.FirstIndex() == 0:
+	case s.State.Rescues.Rewind(frame.FirstIndex()) == 0:
 		return false, false
 	}
-	previous, err := s.pointerTo(frame.FirstIndex()-1, survivors)
+	previous, err := s.pointerTo(s.State.Rescues.Rewind(frame.FirstIndex())-1, survivors)
 	return false, err == nil && (previous.At == 0 || previous.At > frame.Start())
 }
 

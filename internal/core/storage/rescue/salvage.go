@@ -56,8 +56,9 @@ type Salvage struct {
 	// Unsigned is what CheckSignatures found. Anyone who can write to the archive may have made each of these objects.
 	Unsigned []string
 
-	lastSuccession uint64 // The highest number of a record in the archive.
-	unrecordable   error  // Why that is not known.
+	lastSuccession uint64     // The highest number of a record in the archive.
+	unrecordable   error      // Why that is not known.
+	highestFloor   wire.Floor // That of the dead cluster's own seed, which may have left no frame.
 	recordedAs     recording
 	wrongPlace     error // Why the archive may not be the log's.
 

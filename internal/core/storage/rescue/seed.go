@@ -12,8 +12,8 @@
 // logs. A seed holds the state, and not the log. The segments stay where they are, and the new replicas fill them in from the
 // archive and from one another while they serve, as any replica with a gap does.
 //
-// The new cluster always has a new ID. Its indexes from the seed's end on may once have held other entries, and the
-// ID is what turns away the clients and replicas that remember those.
+// The new cluster always has a new ID, which turns away the replicas and clients that remember what was lost. Its indexes and
+// offsets leap over those of the lost entries (see wire.Floor).
 package rescue
 
 import (
@@ -93,8 +93,9 @@ func (s *Seed) Fields(c *wire.Codec) {
 
 // Seed uses up the salvage to make the seed of a new cluster, whose ID must be fresh entropy.
 func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
+	floor := s.floorFor(cluster, s.recordedAs.number != 0 && s.knowsAllFloors())
 	s.State.Succeed(cluster, wire.Membership{Members: members})
-	s.State.Predecessors = s.Predecessors
+	s.State.Predecessors, s.State.SeededFloor = s.Predecessors, floor
 	if s.recordedAs.number == 0 && len(s.holders) > 0 {
 		s.State.Sponsor = heirOf(s.holders[len(s.holders)-1], s.holders, members)
 	}

@@ -160,7 +160,7 @@ func TestLaterSignaturesCoverWhatWasArchivedBefore(t *testing.T) {
 	for range 2 {
 		authority := s.secure()
 		before := s.fromArchive()
-		if s.unsigned(before, authority) == nil || before.Damage != nil || len(s.values)-int(before.State.Entries()) >= entriesPerSegment {
+		if s.unsigned(before, authority) == nil || before.Damage != nil || len(s.values)-countOf(before) >= entriesPerSegment {
 			t.Fatalf("what this authority never signed passes, or is not all kept: %q", before.Damage)
 		}
 		s.append(3 * entriesPerSegment)

@@ -92,7 +92,7 @@ func (s *site) append(count int) {
 	for range count {
 		value := fmt.Appendf(nil, "entry %d of cluster %v", len(s.values), s.id)
 		result := s.write(lockstep.Append("named", wire.Sequence(len(s.values)+1), "s", value))
-		if result.Code != wire.OK || int(result.Index) != len(s.values) || result.Repeat {
+		if result.Code != wire.OK || int(wire.Distance(0, result.Index)) != len(s.values) || result.Repeat {
 			s.Fatalf("%s gave %+v", value, result)
 		}
 		s.values = append(s.values, value)
@@ -125,7 +125,7 @@ func (s *site) plant(seed *Seed, i int) error {
 
 // seed passes through a file's bytes, and cuts what the log should hold down to what the salvage says it keeps.
 func (s *site) seed(salvage *Salvage) *Seed {
-	s.values, s.id = s.values[:salvage.State.Entries()], s.id+1<<32
+	s.values, s.id = s.values[:countOf(salvage)], s.id+1<<32
 	must(s.T, salvage.Record(s.devices(0).Archive, s.id, 1))
 	seed, err := DecodeSeed(salvage.Seed(s.id, members).Encode())
 	must(s.T, err)
@@ -165,3 +165,6 @@ func valuesOf(batches []wire.Delivery) (values [][]byte) {
 	}
 	return values
 }
+
+// countOf is how many entries a salvage keeps.
+func countOf(salvage *Salvage) int { return int(salvage.State.Rescues.Count(salvage.State.Entries())) }

@@ -142,7 +142,7 @@ func TestALogWithoutItsCheckpointIsReplayedAfterAnEarlierRescue(t *testing.T) {
 	s.disks[0].FlipBit("checkpoint-0", 10, 0)
 	s.disks[0].FlipBit("checkpoint-1", 10, 0)
 	salvage := s.fromSurvivor(0)
-	if int(salvage.State.Entries()) != len(s.values) || salvage.Damage != nil {
+	if countOf(salvage) != len(s.values) || salvage.Damage != nil {
 		t.Fatalf("%d of %d entries are kept, and %d stranded: %q", salvage.State.Entries(), len(s.values), salvage.Stranded, salvage.Damage)
 	}
 	s.carryOn(salvage)
@@ -179,7 +179,7 @@ func TestTheArchiveOfAYoungClusterIsFoundWithoutACheckpoint(t *testing.T) {
 	s.disks[0].FlipBit("checkpoint-0", 10, 0)
 	s.disks[0].FlipBit("checkpoint-1", 10, 0)
 	salvage := s.fromSurvivor(0)
-	if lost := len(s.values) - int(salvage.State.Entries()); lost >= entriesPerSegment {
+	if lost := len(s.values) - countOf(salvage); lost >= entriesPerSegment {
 		t.Fatalf("%d entries are lost, and the damage is %q", lost, salvage.Damage)
 	}
 	s.carryOn(salvage)

@@ -47,6 +47,7 @@ func (s *Salvage) Rosters() []wire.Membership {
 // findPredecessors lists every cluster that has had this log, or some beginning of it. The archive may be nil.
 func (s *Salvage) findPredecessors(archive store.Archive) {
 	s.AddPredecessors(slices.Concat(s.State.History.Forebears(s.Cluster), s.State.Predecessors, []wire.ClusterID{s.Cluster})...)
+	s.highestFloor = max(s.highestFloor, s.State.SeededFloor)
 	s.State.Succession = state.Succession{} // It was the dead cluster's, and a replay would not have it.
 	if archive == nil {
 		return
@@ -97,11 +98,15 @@ func (s *Salvage) readSuccessions(archive store.Archive) (records []store.Succes
 // Record says in the archive that a new cluster takes the place of the predecessors. It comes before Seed, and no earlier seed of
 // this log can be planted afterwards. The fresh ID is for an archive that is older than markers. A rehearsal takes no place.
 func (s *Salvage) Record(archive store.Archive, cluster wire.ClusterID, fresh wire.ArchiveID) error {
+	if s.floorFor(cluster, false) > wire.HighestFloor {
+		return errors.New("this log has been rescued so often that its indexes have run out: copy its entries to a new cluster")
+	}
 	if archive == nil || cluster.IsRehearsal() {
 		return nil
 	}
 	id, err := s.identify(archive, fresh)
 	record := store.Succession{Number: s.lastSuccession + 1, Cluster: cluster, Predecessors: s.Predecessors, Founders: s.Founders}
+	record.Floor = s.floorFor(cluster, s.knowsAllFloors())
 	if err == nil {
 		err = store.Claim(archive, store.SuccessionName(record.Number), store.WithChecksum(&record))
 	}
@@ -113,6 +118,31 @@ func (s *Salvage) Record(archive store.Archive, cluster wire.ClusterID, fresh wi
 	}
 	s.recordedAs = recording{id, record.Number}
 	return nil
+}
+
+// floorFor lies above every number that a predecessor has given out. Another rescue may have begun from the same entries, and only
+// its record says how far it leapt. Where one may be missing, the cluster's random ID makes it unlikely that both chose alike.
+func (s *Salvage) floorFor(cluster wire.ClusterID, knowsAll bool) wire.Floor {
+	const choices = 64
+	highest := max(s.highestFloor, wire.Floor(s.State.Entries()))
+	for _, record := range s.successions {
+		if s.isPredecessor(record.Cluster) {
+			highest = max(highest, record.Floor)
+		}
+	}
+	if knowsAll {
+		return wire.FloorAbove(highest)
+	}
+	return wire.FloorAbove(highest) + wire.Floor(1+cluster%choices)*wire.LeapUnit
+}
+
+// knowsAllFloors reports whether each predecessor has either a record, or frames in the log.
+func (s *Salvage) knowsAllFloors() bool {
+	inLog := append(s.State.History.Forebears(0), s.Cluster)
+	return !slices.ContainsFunc(s.Predecessors, func(cluster wire.ClusterID) bool {
+		isRecorded := slices.ContainsFunc(s.successions, func(record store.Succession) bool { return record.Cluster == cluster })
+		return !isRecorded && !slices.Contains(inLog, cluster)
+	})
 }
 
 // identify needs a marker, or a place that may be given one, since a record beneath a mount point would never be seen.

@@ -409,7 +409,7 @@ func follow(survivors []survivor, log *state.State, extend func(copyOf) bool) (*
 		return true
 	})
 	return &Salvage{
-		State: log, Uncertain: int(log.Entries() - certain), commit: min(ownCommit, log.LogID.End), replayed: start, origins: from,
+		State: log, Uncertain: int(wire.Distance(certain, log.Entries())), commit: min(ownCommit, log.LogID.End), replayed: start, origins: from,
 		LastTime: lastTime,
 	}, err
 }

@@ -60,7 +60,7 @@ func TestNoDamageCostsAWholeEntryInSilence(t *testing.T) {
 		if heedless.Damage == nil {
 			s.Fatalf("entry %d is damaged, and nothing is said", lost.FirstIndex())
 		}
-		if int(heedless.State.Entries()) == len(s.values) {
+		if countOf(heedless) == len(s.values) {
 			return // It lies before the checkpoint, so it is a gap, and all that follows is kept.
 		}
 		stranded++
@@ -89,7 +89,7 @@ func TestNoDamageCostsAWholeEntryInSilence(t *testing.T) {
 
 func TestAnotherSurvivorOrTheArchiveMendsDamage(t *testing.T) {
 	keepsAll := func(s *site, salvage *Salvage) {
-		if int(salvage.State.Entries()) != len(s.values) || salvage.Damage != nil {
+		if countOf(salvage) != len(s.values) || salvage.Damage != nil {
 			s.Fatalf("%d of %d entries are kept: %q", salvage.State.Entries(), len(s.values), salvage.Damage)
 		}
 		s.carryOn(salvage)

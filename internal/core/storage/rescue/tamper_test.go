@@ -182,7 +182,7 @@ func TestAForcedRestartKeepsTheSurvivorsHashes(t *testing.T) {
 	forged.append(60)
 	s.archive = forged.archive
 	got := s.fromSurvivor(0)
-	if int(got.State.Entries()) != len(s.values) || len(got.Damage) != 1 || !strings.Contains(got.Damage[0], "edited") {
+	if countOf(got) != len(s.values) || len(got.Damage) != 1 || !strings.Contains(got.Damage[0], "edited") {
 		t.Errorf("%d of %d entries are kept: %q", got.State.Entries(), len(s.values), got.Damage)
 	}
 }

@@ -155,7 +155,7 @@ func TestAStateThatAnEarlierReleaseArchivedTwiceStillBridgesAHole(t *testing.T) 
 	s.append(2 * entriesPerSegment)
 	s.die(0, 1, 2, 3, 4)
 	s.archive.Lose(store.ArchiveName(wire.History{{Cluster: s.id}}, 5))
-	if got := s.fromArchive(); int(got.State.Entries()) < kept {
+	if got := s.fromArchive(); countOf(got) < kept {
 		t.Errorf("%s keeps %d of %d entries: %q", got.Source, got.State.Entries(), kept, got.Damage)
 	}
 }

@@ -17,6 +17,7 @@ type Succession struct {
 	Cluster      wire.ClusterID
 	Predecessors []wire.ClusterID
 	Founders     []wire.Member // Release 0.1.0 recorded none.
+	Floor        wire.Floor    // Of the new cluster's numbers. Releases up to 122d1224 had none.
 }
 
 // Fields lists the fields for a codec.
@@ -24,8 +25,11 @@ func (r *Succession) Fields(c *wire.Codec) {
 	wire.Uint(c, &r.Number)
 	wire.Uint(c, &r.Cluster)
 	wire.Each(c, &r.Predecessors, wire.Uint)
-	if len(r.Founders) > 0 || c.Decoding() && len(c.Rest()) > 0 {
+	if !c.Decoding() || len(c.Rest()) > 0 {
 		wire.List(c, &r.Founders)
+	}
+	if !c.Decoding() || len(c.Rest()) > 0 {
+		wire.Uint(c, &r.Floor)
 	}
 }
 

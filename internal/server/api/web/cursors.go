@@ -47,7 +47,7 @@ func encodeMoves(moves []move) (encoded []wire.Move, _ error) {
 func cursorsOf(catalog *wire.Catalog) []cursorReply {
 	cursors := []cursorReply{}
 	for _, c := range catalog.Cursors {
-		cursors = append(cursors, cursorReply{c.Name, c.Position, c.Generation, catalog.Entries - c.Position, c.Shards, c.Worker, c})
+		cursors = append(cursors, cursorReply{c.Name, c.Position, c.Generation, wire.Index(catalog.Rescues.Between(c.Position, catalog.Entries)), c.Shards, c.Worker, c})
 	}
 	return cursors
 }
