@@ -104,7 +104,7 @@ func TestARestoreKeepsTheSegmentsThatOnlyAStateAheadOfThemCanReach(t *testing.T)
 			// The first append that was not kept is sent again. It must be saved anew or refused.
 			resumed := wire.Index(len(s.values))
 			result := s.write(lockstep.Append("named", wire.Sequence(archived+1), "other", []byte("again")))
-			isSaved := result.Code == wire.OK && !result.Repeat && result.Index == resumed
+			isSaved := result.Code == wire.OK && !result.Repeat && wire.Distance(0, result.Index) == resumed
 			if !isSaved && (result.Code != wire.ClientRetired || resumed-archived < wire.MinKeep) {
 				t.Fatalf("after a %s, with %d entries given up, sending one again gave %+v", name, resumed-archived, result)
 			}
@@ -128,7 +128,7 @@ func TestARestoreKeepsTheSegmentsThatOnlyAStateAheadOfThemCanReach(t *testing.T)
 				}
 			}
 			s.requireEntries(first, archived)
-			if again := s.fromArchive(); again.State.Entries() <= resumed || again.Damage != nil {
+			if again := s.fromArchive(); countOf(again) <= int(resumed) || again.Damage != nil {
 				t.Errorf("a second restore keeps %d entries, and the first had %d: %q", again.State.Entries(), resumed, again.Damage)
 			}
 		}

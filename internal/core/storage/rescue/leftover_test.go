@@ -52,7 +52,7 @@ func TestADiskThatEndsInALeftoverIsNotCalledAFork(t *testing.T) {
 	if err := s.plant(both.Seed(77, members), deposed); !errors.Is(err, ErrUnchecked) || !strings.Contains(err.Error(), "given up") {
 		t.Errorf("it may be the end of a fork, and founding it gave %v", err)
 	}
-	if kept := s.fromSurvivor(sound).State.Entries(); int(kept) != len(s.values) {
+	if kept := countOf(s.fromSurvivor(sound)); kept != len(s.values) {
 		t.Errorf("without that disk, %d of %d entries are kept", kept, len(s.values))
 	}
 }
