@@ -263,9 +263,7 @@ func describeLoss(out io.Writer, salvage *rescue.Salvage, options host.Rescue) {
          A read that reaches them fails, and must start again after them.
 `, kept, log.Entries())
 	}
-	// A later leader may have replaced the survivor's uncommitted tail, so the histories can part where that begins.
-	parting := log.Rescues.Rewind(log.Entries()) - wire.Index(salvage.Uncertain)
-	fmt.Fprintf(out, "LOST     every entry from index %d on, if there were any, even those that were acknowledged and read.\n", parting)
+	fmt.Fprintf(out, "LOST     every entry from index %d on, if there were any, even those that were acknowledged and read.\n", salvage.LostFrom())
 	if salvage.LastTime != 0 && salvage.Uncertain == 0 {
 		fmt.Fprintf(out, "         Those were appended from %s on, by the old leader's clock.\n", time.UnixMilli(salvage.LastTime).UTC().Format(time.RFC3339Nano))
 	}

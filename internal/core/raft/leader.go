@@ -126,11 +126,11 @@ func (n *Node) EndSegment() {
 func (n *Node) seal(draft wire.Draft, entries int, endsSegment bool) wire.Frame {
 	last, floor := n.log.LastTip(), wire.Floor(0)
 	if n.endsInForebear() {
-		floor = max(n.log.seededFloor, wire.FloorAbove(n.log.entries()))
+		floor = max(n.log.seededFloor, wire.FloorAbove(n.log.Entries()))
 	}
 	frame := draft.Seal(wire.FrameHeader{
 		Cluster: n.config.Cluster, Term: n.hard.Term, After: last.LogID, AfterDigest: last.Digest, Commit: n.log.Commit().End,
-		FirstIndex: n.log.entries(), Entries: entries, Floor: floor, Time: n.Conditions.Wall, EndsSegment: endsSegment,
+		FirstIndex: n.log.Entries(), Entries: entries, Floor: floor, Time: n.Conditions.Wall, EndsSegment: endsSegment,
 	})
 	n.log.append(frame)
 	n.storage.Append(frame)

@@ -205,7 +205,8 @@ func (l *Log) bytesFrom(position wire.Position) int {
 	return 0
 }
 
-func (l *Log) entries() wire.Index {
+// Entries is the index that the next entry will get.
+func (l *Log) Entries() wire.Index {
 	if len(l.frames) == 0 {
 		return l.baseEntries
 	}
@@ -215,7 +216,7 @@ func (l *Log) entries() wire.Index {
 func (l *Log) append(frame wire.Frame) {
 	last := l.LastTip()
 	assert.That(frame.Follows(last) && frame.Term() >= last.Term, "a frame extends the log that it was sealed for")
-	assert.That(frame.FirstIndex() == l.entries(), "indexes are dense")
+	assert.That(frame.FirstIndex() == l.Entries(), "indexes are dense")
 	l.frames = append(l.frames, cached{frame, frame.LogID(), l.total})
 	l.total += frame.SlotBytes()
 	l.history = l.history.Extend(frame)

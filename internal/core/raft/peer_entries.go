@@ -10,7 +10,7 @@ func (r *Roster) EntriesOf(id wire.NodeID) (entries wire.Index, known bool) {
 	}
 	last := p.peerStatus.Last
 	if last.Compare(r.log.Last()) >= 0 {
-		return r.log.entries(), true
+		return r.log.Entries(), true
 	}
 	if next := r.log.FrameAt(last.End); next != nil && next.After() == last {
 		return next.FirstIndex(), true

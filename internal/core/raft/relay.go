@@ -108,7 +108,7 @@ func (r *copier) receiveFrames(message *wire.Replicate) {
 		if frame.After() != r.log.Last() || !r.storage.HasRoomFor(frame) {
 			continue
 		}
-		if !frame.Follows(r.log.LastTip()) || frame.FirstIndex() != r.log.entries() { // A fork that the source missed.
+		if !frame.Follows(r.log.LastTip()) || frame.FirstIndex() != r.log.Entries() { // A fork that the source missed.
 			r.expelled = &wire.Expel{}
 			return
 		}

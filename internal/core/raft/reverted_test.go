@@ -229,7 +229,7 @@ func TestAFollowerTakesNoFrameThatLinksToAnotherLog(t *testing.T) {
 	one, two := c.machine("1"), c.machine("2")
 	last := two.log.LastTip()
 	for _, link := range []wire.Digest128{{15: 1}, last.Digest} {
-		frame := wire.SealFrame(wire.FrameHeader{Term: last.Term, After: last.LogID, AfterDigest: link, FirstIndex: two.log.entries()}, nil)
+		frame := wire.SealFrame(wire.FrameHeader{Term: last.Term, After: last.LogID, AfterDigest: link, FirstIndex: two.log.Entries()}, nil)
 		two.Receive(one.say(two, &wire.Replicate{After: last.LogID, Frames: []wire.Frame{frame}}))
 		if isTaken := two.log.Last() != last.LogID; isTaken != (link == last.Digest) {
 			t.Errorf("after %x, a frame with the link %x is taken: %t", last.Digest, link, isTaken)

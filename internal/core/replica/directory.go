@@ -116,6 +116,9 @@ func (r *Replica) Forebears() []wire.ClusterID {
 	return r.state.History.Forebears(r.config.Cluster) // A state before version 5 lists none.
 }
 
+// Partings says where this log left those of the Forebears.
+func (r *Replica) Partings() wire.Partings { return r.state.Partings }
+
 // crowded reports whether to ask a reader to try another relay. Left to chance, the busiest of 32 has a quarter more
 // than its share, and that one sets the limit for all.
 func (r *Replica) crowded(s *session) bool {

@@ -77,7 +77,8 @@ const ArrivalPause = 50 * time.Millisecond
 // given up for dead.
 type Superseded struct {
 	Detail    string
-	HasLeader bool // The other cluster has one.
+	HasLeader bool       // The other cluster has one.
+	Parting   wire.Index // It may lack this cluster's entries from here on.
 }
 
 // JobDone hands back a job that has run.

@@ -20,7 +20,7 @@ func (r *Replica) hearOfSuccessor(news Superseded) {
 	// By then an election among restarted replicas is over.
 	foundNoLeader := !r.succession.hadLeader && r.now > 3*r.config.Timing.Grace
 	if news.HasLeader || foundNoLeader {
-		r.halt = fmt.Errorf("%w: %s. Found this replica again from that cluster's seed", ErrSuperseded, news.Detail)
+		r.halt = news.Explain(r)
 		return
 	}
 	if r.succession.hadLeader && r.now >= r.succession.nextWarnAt {
@@ -28,4 +28,19 @@ func (r *Replica) hearOfSuccessor(news Superseded) {
 		r.board.Warn(notice.SuccessorIgnored, "%s, but has no leader. This replica goes on until it has one. If it is meant as a "+
 			"rehearsal, stop it now, and make its seed with --rehearsal. If not, stop this cluster now", news.Detail)
 	}
+}
+
+// Explain is why a replica stops, and what its successor lacks. It counts the replica's whole log, since the leader may have
+// acknowledged more than this replica knows to be committed.
+func (news Superseded) Explain(r *Replica) error {
+	const advice = "found this replica again from that cluster's seed"
+	end := r.state.Rescues.Rewind(r.node.Log().Entries())
+	lacking := r.state.Rescues.Between(news.Parting, end)
+	if lacking == 0 {
+		return fmt.Errorf("%w: %s. That cluster has all of this replica's entries, so %s", ErrSuperseded, news.Detail, advice)
+	}
+	acknowledged := r.state.Rescues.Between(news.Parting, min(end, r.state.Entries()))
+	return fmt.Errorf("%w: %s. That cluster may lack the %d entries from index %d before index %d, of which at least %d were "+
+		"acknowledged. Another replica may have more. Export them with `tideline inspect DATA_DIR --entries --from %[4]d`, and only "+
+		"then %[7]s", ErrSuperseded, news.Detail, lacking, news.Parting, end, acknowledged, advice)
 }

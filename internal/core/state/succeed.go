@@ -17,12 +17,14 @@ type Succession struct {
 	Sponsor wire.NodeID
 	// SeededFloor is for its first frame. It lies above the numbers of all predecessors, even those that left no frame.
 	SeededFloor wire.Floor
+	Partings    wire.Partings
 }
 
 func (s *Succession) code(c *wire.Codec) {
 	wire.Each(c, &s.Predecessors, wire.Uint)
 	if wire.Uint(c, &s.Sponsor); c.Since(7) {
 		wire.Uint(c, &s.SeededFloor)
+		wire.List(c, (*[]wire.Parting)(&s.Partings))
 	}
 }
 

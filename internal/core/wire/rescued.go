@@ -46,3 +46,27 @@ func (l *ErasureLeap) Fields(c *Codec) {
 	Uint(c, &l.After)
 	Uint(c, &l.Leap)
 }
+
+// Parting says that a successor has a predecessor's entries before an index, and may lack any from there on.
+type Parting struct {
+	Cluster ClusterID
+	Index   Index
+}
+
+func (p *Parting) Fields(c *Codec) {
+	Uint(c, &p.Cluster)
+	Uint(c, &p.Index)
+}
+
+// Partings is those of one successor.
+type Partings []Parting
+
+// From is 0 for a cluster of which nothing is known.
+func (ps Partings) From(cluster ClusterID) (index Index) {
+	for _, p := range ps {
+		if p.Cluster == cluster {
+			index = max(index, p.Index)
+		}
+	}
+	return index
+}

@@ -62,9 +62,7 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	}
 	defer machine.hurryAfter(ctx)()
 	defer machine.close()
-	if err := checkNotSuperseded(machine.devices.prompt.Archive, settings); err != nil {
-		return err
-	}
+	checkNotSuperseded := askForSuccessor(machine.devices.prompt.Archive, settings)
 	replicaConfig := settings.Replica()
 	replicaConfig.Secret = rand.Text()
 	replicaConfig.FirstUsers, replicaConfig.UsersGeneration = machine.keyring.FirstUsers()
@@ -74,6 +72,9 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 		log.Info("stopped", "reason", replica.ErrRemoved, "recorded_in", machine.anchor.Name())
 		return nil
 	} else if err != nil {
+		return err
+	}
+	if err := checkNotSuperseded(core); err != nil {
 		return err
 	}
 	log.Info("serving", "cluster", settings.Cluster, "node", settings.ID, "addr", settings.Addr, "peer", settings.Peer,

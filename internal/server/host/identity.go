@@ -23,7 +23,7 @@ func (l *loop) publishIdentity() {
 	}
 	if !l.meshHasPredecessors && len(l.replica.Forebears()) > 0 {
 		l.meshHasPredecessors = true
-		l.mesh.Supersede(l.replica.Forebears())
+		l.mesh.Supersede(l.replica.Forebears(), l.replica.Partings())
 	}
 }
 

@@ -31,7 +31,7 @@ type leadership struct {
 // keepPulse writes the cluster's store.Pulse while this replica leads, and stops the replica once a successor has one.
 func (l *loop) keepPulse(ctx context.Context, settings config.Config, log *slog.Logger) (finish func()) {
 	devices := l.devices.prompt
-	if devices.Archive == nil || settings.ID.IsRelay() || settings.Cluster.IsRehearsal() {
+	if !heedsSuccessors(devices.Archive, settings) {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)

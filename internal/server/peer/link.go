@@ -128,7 +128,7 @@ func (l *link) greetOtherCluster(ctx context.Context) {
 // heed tells the replica if a refusal says that its cluster is dead.
 func (l *link) heed(refusal wire.Message) {
 	if result, ok := refusal.(*wire.Result); ok && result.Code == wire.Superseded {
-		l.mesh.Urgent.Put(0, replica.Superseded{Detail: result.Detail, HasLeader: result.Leader != 0})
+		l.mesh.Urgent.Put(0, replica.Superseded{Detail: result.Detail, HasLeader: result.Leader != 0, Parting: result.Index})
 	}
 }
 

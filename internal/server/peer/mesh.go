@@ -57,7 +57,7 @@ type Mesh struct {
 	leader  atomic.Uint64 // These two are as Follow was last told.
 	removed atomic.Pointer[[]wire.NodeID]
 
-	predecessors atomic.Value // What Supersede was given.
+	predecessors, partings atomic.Value // What Supersede was given.
 
 	mutex            sync.Mutex
 	addresses        map[wire.NodeID]string
@@ -96,7 +96,10 @@ func (m *Mesh) Follow(leader wire.NodeID, removed []wire.NodeID) {
 }
 
 // Supersede names the dead clusters that this one carries on from. Their replicas are told so, and stop.
-func (m *Mesh) Supersede(predecessors []wire.ClusterID) { m.predecessors.Store(predecessors) }
+func (m *Mesh) Supersede(predecessors []wire.ClusterID, partings wire.Partings) {
+	m.partings.Store(partings)
+	m.predecessors.Store(predecessors)
+}
 
 func (m *Mesh) superseded() []wire.ClusterID {
 	predecessors, _ := m.predecessors.Load().([]wire.ClusterID)

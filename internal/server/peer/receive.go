@@ -129,7 +129,7 @@ func readHello(reader *socket.Reader) (*wire.PeerHello, error) {
 func (m *Mesh) admit(connection net.Conn, hello *wire.PeerHello) *wire.Result {
 	if slices.Contains(m.superseded(), hello.Cluster) {
 		refusal := refuse(wire.Superseded, "cluster %v, at %s, carries on from cluster %v", m.Cluster, m.Address, hello.Cluster)
-		refusal.Leader = wire.NodeID(m.leader.Load())
+		refusal.Leader, refusal.Index = wire.NodeID(m.leader.Load()), m.partings.Load().(wire.Partings).From(hello.Cluster)
 		return refusal
 	}
 	if m.Keyring != nil {

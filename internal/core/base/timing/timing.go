@@ -123,4 +123,7 @@ const (
 	AnchorArchivePause = time.Second
 	// AnchorArchiveWait is how long a start or a stop waits for the archive's copy.
 	AnchorArchiveWait = time.Second
+	// SuccessorWait is how long a start waits for the archive to show a successor. It runs beside AnchorArchiveWait, and leaves
+	// the rest of promise 5's time to the election.
+	SuccessorWait = 2 * time.Second
 )

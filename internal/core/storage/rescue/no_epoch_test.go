@@ -1,13 +1,16 @@
 package rescue
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -134,5 +137,26 @@ func TestAConditionGoesByWhereAStreamEndsAfterARestore(t *testing.T) {
 			}
 			end = saved.Offset + 1
 		}
+	}
+}
+
+func TestAReplacedClusterSaysWhatItsSuccessorLacks(t *testing.T) {
+	t.Parallel()
+	s := losingTheRest(t)
+	first := s.id
+	s.restoreAgain(first)
+	second, kept := s.id, wire.Index(len(s.values))
+	lost := s.writeTo("orders", 2)
+	must(t, s.Wait(time.Second))
+	s.archive.Before = nil
+	salvage, err := FromArchive(s.archive, first) // The second cluster has left no trace in this log.
+	must(t, err)
+	partings := salvage.partings()
+	if partings.From(first) != kept || partings.From(second) != kept {
+		t.Fatalf("%d entries are kept, and the logs part at %v", kept, partings)
+	}
+	said := replica.Superseded{Parting: kept}.Explain(s.Members[1].Replica).Error()
+	if want := fmt.Sprintf("the 2 entries from index %d before index %d, of which at least 2", kept, lost[1].Index+1); !strings.Contains(said, want) {
+		t.Errorf("it does not say %q: %s", want, said)
 	}
 }

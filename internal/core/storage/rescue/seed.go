@@ -94,8 +94,9 @@ func (s *Seed) Fields(c *wire.Codec) {
 // Seed uses up the salvage to make the seed of a new cluster, whose ID must be fresh entropy.
 func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
 	floor := s.floorFor(cluster, s.recordedAs.number != 0 && s.knowsAllFloors())
+	partings := s.partings()
 	s.State.Succeed(cluster, wire.Membership{Members: members})
-	s.State.Predecessors, s.State.SeededFloor = s.Predecessors, floor
+	s.State.Predecessors, s.State.SeededFloor, s.State.Partings = s.Predecessors, floor, partings
 	if s.recordedAs.number == 0 && len(s.holders) > 0 {
 		s.State.Sponsor = heirOf(s.holders[len(s.holders)-1], s.holders, members)
 	}

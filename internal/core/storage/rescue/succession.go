@@ -106,7 +106,7 @@ func (s *Salvage) Record(archive store.Archive, cluster wire.ClusterID, fresh wi
 	}
 	id, err := s.identify(archive, fresh)
 	record := store.Succession{Number: s.lastSuccession + 1, Cluster: cluster, Predecessors: s.Predecessors, Founders: s.Founders}
-	record.Floor = s.floorFor(cluster, s.knowsAllFloors())
+	record.Floor, record.Partings = s.floorFor(cluster, s.knowsAllFloors()), s.partings()
 	if err == nil {
 		err = store.Claim(archive, store.SuccessionName(record.Number), store.WithChecksum(&record))
 	}

@@ -17,7 +17,8 @@ type Succession struct {
 	Cluster      wire.ClusterID
 	Predecessors []wire.ClusterID
 	Founders     []wire.Member // Release 0.1.0 recorded none.
-	Floor        wire.Floor    // Of the new cluster's numbers. Releases up to 122d1224 had none.
+	Floor        wire.Floor    // Of the new cluster's numbers. Releases up to 122d1224 recorded neither of these two.
+	Partings     wire.Partings
 }
 
 // Fields lists the fields for a codec.
@@ -30,6 +31,7 @@ func (r *Succession) Fields(c *wire.Codec) {
 	}
 	if !c.Decoding() || len(c.Rest()) > 0 {
 		wire.Uint(c, &r.Floor)
+		wire.List(c, (*[]wire.Parting)(&r.Partings))
 	}
 }
 
