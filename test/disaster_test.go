@@ -121,7 +121,7 @@ func TestRestoreFromTheArchiveTwice(t *testing.T) {
 		end, err := fresh.End(patient(t), "s")
 		must(t, err)
 		last, err := fresh.LastSequence(patient(t), "billing")
-		if err != nil || int(end.Index) != restored.kept || last != end.Offsets[0] || int(last) < kept+30 {
+		if err != nil || int(wire.Distance(0, end.Index)) != restored.kept || last != wire.Distance(0, end.Offsets[0]) || int(last) < kept+30 {
 			t.Fatalf("restore promised %d entries; the end is %+v and the last number %d: %v", restored.kept, end, last, err)
 		}
 		kept = int(last)

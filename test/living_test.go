@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -132,4 +133,30 @@ func TestASeedThatWasMadeWithoutTheArchiveIsFoundedWithoutIt(t *testing.T) {
 	must(t, without.Save(node.ConfigPath))
 	c.refound(c.salvage(node, "force-restart", "--may-lose-acknowledged-appends", "--despite-damage"), node)
 	c.appendLines(13, 13).done()
+}
+
+func TestAReaderMissesNothingAfterARestoreAndTheToolsCountTruly(t *testing.T) {
+	c := startArchivedCluster(t, 3)
+	c.command("lost\nlost\n", "append", "--stream", "born").done()
+	c.Kill()
+	for _, node := range c.Nodes() {
+		must(t, node.Wipe())
+	}
+	restored := c.salvage(c.Node(1), "restore")
+	if restored.kept > 12 {
+		t.Fatalf("%d entries are kept, so this tests nothing", restored.kept)
+	}
+	c.refound(restored, c.Nodes()...)
+	const fresh = "a\nb\nc\nd\n"
+	c.command(fresh, "append", "--stream", "born").done()
+	if got := c.command("", "read", "--from", "14", "--linearizable").done(); got != fresh {
+		t.Errorf("a reader that had 14 entries gets %q", got)
+	}
+	c.api().call(c.leader(), "GET /v1/read?stream=born&linearizable&text&from=14", "").is(200, `"a"`, `"d"`)
+	if got := strings.Fields(c.command("", "topics", "born").done()); !slices.Contains(got, "4") {
+		t.Errorf("the topic has 4 entries, and is listed as %q", got)
+	}
+	if got := c.command("", "verify").done(); !strings.Contains(got, "agree") {
+		t.Errorf("verify says %q", got)
+	}
 }

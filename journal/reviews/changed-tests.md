@@ -1612,3 +1612,7 @@ L60's story became a scripted fork, and the stories' oracle lost that excuse. W2
 - The door's three tests of dates are now `TestAChangeIsDatedByItsConnectionAndItsArrivalHoweverLongItWaits`.
 - `TestAnAbandonedErasureTakesNothingThatWasAppendedAfterIt`, `TestAnErasureThatIsHeldUpBeforeItFindsTheEndDoesNothing`, `TestAnAbandonedPutSetsNoCursor` and `TestADoorsLateCallUndoesNoMoveOfACursor` sent requests that are now refused outright, or tested a refusal by age.
   Their successors in `web/abandoned_test.go` require that no newer entry or move is lost, with the connection open. An abandoned creation of a cursor may now take effect, unless that cursor has been deleted meanwhile.
+## Numbers that leap at a rescue
+
+Tests that compared an index or an offset after a rescue with a count of entries now compare `wire.Distance` from 0, since [the numbers leap](../decisions/archive/numbers-leap-at-a-rescue.md). The audit of a read accepts a step that is an exact
+multiple of 10^12, and no other. K17's marked test wanted an error at the old offset. It now requires every new record there, also for a stream that was born among the lost entries.

@@ -17,4 +17,9 @@ A new cluster also skips 4,096 terms. A dying cluster usually holds elections, s
 
 **Left.** A client that never asks cannot be told. Rescues by earlier releases are not listed. If the first new records have since been removed, the answer is too high by those.
 
-`TestAKafkaConsumerThatGivesNoEpochDoesNotGoOnInAnotherHistory` is marked, and shows what is open of K17.
+## 2027-01-10: a client that never asks
+
+[Indexes and offsets now leap](../../decisions/archive/numbers-leap-at-a-rescue.md), so such a client misses no new record, and `TestAKafkaConsumerThatGivesNoEpochDoesNotGoOnInAnotherHistory` passes.
+
+**What is left.** A forced restart keeps the survivor's uncommitted tail, since that was usually acknowledged. If the survivor had been cut off from a later leader, other entries had those numbers.
+To drop the tail would lose acknowledged entries in the usual case. The cure is to append it again beyond the leap, with its clients' numbers, and that is not built. `TestAForcedRestartKeepsNoEntryUnderAnotherOnesIndex` is marked.

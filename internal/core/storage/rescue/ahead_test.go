@@ -74,8 +74,14 @@ func (s *site) archiveUpTo(end wire.Segment) (entries wire.Index) {
 
 func (s *site) requireEntries(from, to wire.Index) {
 	s.Helper()
+	until := to
+	for _, rescue := range s.Members[1].State().Rescues {
+		if until > rescue.Index {
+			until = wire.Lift(rescue.Floor, until)
+		}
+	}
 	for _, streams := range [][]string{nil, {"s"}} {
-		batches, err := s.ReadWith(s.Members[1], wire.ReadRequest{Streams: streams, From: uint64(from), Until: to, Credit: 1 << 30})
+		batches, err := s.ReadWith(s.Members[1], wire.ReadRequest{Streams: streams, From: uint64(from), Until: until, Credit: 1 << 30})
 		got := valuesOf(batches)
 		if err != nil || !bytes.Equal(bytes.Join(got, nil), bytes.Join(s.values[from:to], nil)) {
 			s.Fatalf("a read of %q from %d before %d gave %d entries and %v", streams, from, to, len(got), err)

@@ -59,7 +59,8 @@ func TestAKafkaConsumerLearnsWhereARestoreCutItsPartition(t *testing.T) {
 	s.values = make([][]byte, s.Members[0].Status().Entries)
 	s.restore()
 	write("filler", 2)
-	write("orders", 4)
+	write("orders", 3)
+	end := int64(s.write(lockstep.Append("", 0, "orders", nil)).Offset + 1)
 	after := int32(s.Members[0].Status().Term.Epoch())
 
 	// The second is from elections in the part of the history that was lost.
@@ -67,7 +68,7 @@ func TestAKafkaConsumerLearnsWhereARestoreCutItsPartition(t *testing.T) {
 		epoch int32
 		end   int64
 		fetch protocol.Code
-	}{{before, 3, protocol.FencedLeaderEpoch}, {before + 5, 3, protocol.FencedLeaderEpoch}, {after, 7, protocol.None}} {
+	}{{before, 3, protocol.FencedLeaderEpoch}, {before + 5, 3, protocol.FencedLeaderEpoch}, {after, end, protocol.None}} {
 		ends := s.askAsKafka(&kmsg.OffsetForLeaderEpochRequest{Version: 3, Topics: []kmsg.OffsetForLeaderEpochRequestTopic{
 			{Topic: "orders", Partitions: []kmsg.OffsetForLeaderEpochRequestTopicPartition{{LeaderEpoch: want.epoch}}},
 		}}).(*kmsg.OffsetForLeaderEpochResponse).Topics[0].Partitions[0]

@@ -51,6 +51,7 @@ func (s *site) restoreAgain(cluster wire.ClusterID) {
 		return nil
 	}
 	s.start(0, 1, 2, 3, 4)
+	must(s.T, s.Wait(3*time.Second))
 }
 
 func (s *site) fetchAsKafka(topic string, from wire.Offset) (offsets []wire.Offset) {
