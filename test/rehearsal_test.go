@@ -52,7 +52,7 @@ func TestARehearsalServesOnlyClientsThatNameIt(t *testing.T) {
 		}
 		cancel()
 	}
-	until(t, node, "has only the appends that named it", func(s *wire.Status) bool { return s.Entries == 4 })
+	until(t, node, "has only the appends that named it", func(s *wire.Status) bool { return wire.Distance(0, s.Entries) == 4 })
 }
 
 func TestARehearsalMayNotTakeTheStandbysPlace(t *testing.T) {

@@ -195,7 +195,7 @@ func (n *Node) setAside(dropped []wire.Frame, replacement wire.Term, unconfirmed
 	name := n.storage.SetAside(dropped)
 	n.board.Warn(notice.FramesSetAside, "an unconfirmed election has replaced %d entries from index %d, which this replica "+
 		"did not know to be committed. They are kept in %s: see 'Entries that were set aside' in the runbook",
-		last.EndIndex()-first.FirstIndex(), first.FirstIndex(), name)
+		wire.Distance(first.FirstIndex(), last.EndIndex()), first.FirstIndex(), name)
 }
 
 func recordsUnconfirmed(frame wire.Frame) (found bool) {

@@ -323,7 +323,7 @@ func TestTwoSeedingsNeverMix(t *testing.T) {
 	s.start(1, 2)
 	s.append(1)
 	for _, first := range s.Members[3:] {
-		if status := first.Status(); status.Leader != 0 || status.Entries != 2 {
+		if status := first.Status(); status.Leader != 0 || wire.Distance(0, status.Entries) != 2 {
 			t.Errorf("a replica of the first log has joined the second: %+v", status)
 		}
 	}

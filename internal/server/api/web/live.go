@@ -252,7 +252,7 @@ func (v monitoring) lagsOf(groups []wire.GroupView) ([]groupLag, error) {
 	entries := map[string]uint64{}
 	for name, topic := range topics {
 		for partition, end := range topic.Ends {
-			entries[name] += uint64(end - min(end, topic.Start(partition)))
+			entries[name] += uint64(wire.Distance(topic.Start(partition), end))
 		}
 	}
 	lags := []groupLag{}
@@ -297,7 +297,7 @@ func lagOf(group wire.GroupView, topics map[string]*wire.TopicView, entries map[
 			if len(row.Topics) == 0 || row.Topics[len(row.Topics)-1] != topic.Name {
 				row.Topics, row.Unbegun = append(row.Topics, topic.Name), row.Unbegun+entries[topic.Name]
 			}
-			row.Unbegun -= end - min(end, uint64(topic.Start(int(committedOffset.Partition))))
+			row.Unbegun -= wire.Distance(uint64(topic.Start(int(committedOffset.Partition))), end)
 		}
 	}
 	if known && len(row.places) > 0 {
