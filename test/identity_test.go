@@ -113,6 +113,18 @@ func TestAClusterGainsAnArchiveOnceThatIsMarked(t *testing.T) {
 	until(t, node, "has archived a segment", func(s *wire.Status) bool { return s.Archived > 0 })
 }
 
+func TestARunningClusterArchivesAgainOnceItsLostMarkerIsPutBack(t *testing.T) {
+	c := startArchivedCluster(t, 1)
+	node := c.Node(1)
+	c.appendLines(13, 35).done()
+	until(t, node, "has archived all it can", func(s *wire.Status) bool { return s.Archived == s.Commit.Segment() })
+	must(t, os.RemoveAll(filepath.Join(node.Config.Archive.Dir, store.MarkerFolder)))
+	c.appendLines(36, 58).done()
+	until(t, node, "misses the marker", func(s *wire.Status) bool { return strings.Contains(s.Archive.Stall, store.MarkerFolder) })
+	run(t, "", "mark-archive", "--config", node.ConfigPath).done()
+	until(t, node, "archives again", func(s *wire.Status) bool { return s.Archived == s.Commit.Segment() })
+}
+
 func TestARestoreWithoutSecurityChecksSignaturesAndAnchors(t *testing.T) {
 	c := startCluster(t, retainLittle)
 	c.appendLines(1, 45).done()

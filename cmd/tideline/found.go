@@ -59,7 +59,8 @@ func newMarkArchiveCommand() *cobra.Command {
 		Short: "Make the config's [archive] one that a cluster which is already founded may use",
 		Long: "Make the config's [archive] one that a cluster which is already founded may use. Run it once, on any machine\n" +
 			"where the archive is mounted. 'tideline found' does the same for a new cluster. Replicas never do, since an\n" +
-			"empty mount point looks like a new archive.",
+			"empty mount point looks like a new archive.\n\n" +
+			"If the place has the cluster's log and has lost its marker, this puts the same marker back.",
 		Example: "  tideline mark-archive --config /etc/tideline.toml",
 	}, func(command *cobra.Command, settings config.Config) error {
 		id, isNew, err := host.MarkArchive(settings)
@@ -70,6 +71,7 @@ func newMarkArchiveCommand() *cobra.Command {
 		if isNew {
 			format = "That is now archive %v. Replicas that are configured with it need no restart.\n"
 		}
+		format += "A cluster that has adopted an archive with another ID will not use it, and 'tideline status' then says so.\n"
 		_, err = fmt.Fprintf(command.OutOrStdout(), format, id)
 		return err
 	})

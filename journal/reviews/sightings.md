@@ -44,7 +44,7 @@ In 124 further runs, up to ten at a time on a busy machine, the longest such pau
 
 None of these has a test or a fix.
 
-- **mark-1.** A running cluster's archive lost its marker. `mark-archive` said that the replicas need no restart, but archiving stayed stalled. `status` named the cure. One run.
+- **mark-1.** A running cluster's archive lost its marker. `mark-archive` said that the replicas need no restart, but archiving stayed stalled. `status` named the cure. One run. [Since fixed](../bugs/archive/mark-1-a-new-marker-for-an-old-archive.md).
 - **abort-1.** The coordinator was killed while librdkafka 2.16's AddPartitionsToTxn was on its way, and its abort then got a fatal `INVALID_TXN_STATE`. Traced once, and seen more often, never without a fault. No record was wrong. Apache Kafka may do the same, and was not tried.
 - A franz-go transaction took 7.9 s beside an orderly stop, and a new plain producer 5.5 s, both on a busy machine. Neither was traced.
 - Three reads by a prefix, of cursors beyond 0, got a needless "gone" under `delete_old`, among some 29,000 reads. Not traced.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/rescue"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/archive"
@@ -60,6 +61,10 @@ func MarkArchive(settings config.Config) (id wire.ArchiveID, isNew bool, err err
 	}
 	if shared == nil {
 		return 0, false, errors.New("the config has no [archive]")
+	}
+	if id = rescue.AdoptedArchive(shared, settings.Cluster); id != 0 {
+		isNew, err = store.RestoreMarker(shared, id)
+		return id, isNew, err
 	}
 	fresh := wire.ArchiveID(freshID())
 	id, err = store.MarkArchive(shared, fresh)

@@ -47,7 +47,7 @@ func FindMarker(archive Archive) (wire.ArchiveID, error) {
 // MarkArchive makes a place an archive, with the fresh ID, unless it is one. Only an operator's command may call it: to a replica,
 // an empty mount point looks like a new archive. Commands that run at once may each leave a marker, and the lowest counts.
 //
-// No marker is ever written twice. The archive may be unmounted between two calls, and another place would then have it too.
+// It never writes a marker twice. The archive may be unmounted between two calls, and another place would then have it too.
 func MarkArchive(archive Archive, fresh wire.ArchiveID) (wire.ArchiveID, error) {
 	id, err := lowestMarker(archive)
 	if id != 0 || err != nil {
@@ -60,6 +60,17 @@ func MarkArchive(archive Archive, fresh wire.ArchiveID) (wire.ArchiveID, error) 
 		err = fmt.Errorf("%s was written, and is not there", MarkerName(fresh))
 	}
 	return id, err
+}
+
+// RestoreMarker gives an archive back a marker that it has lost, and reports whether it had. Only an operator's command may call it.
+func RestoreMarker(archive Archive, id wire.ArchiveID) (wasLost bool, err error) {
+	if err := CheckIdentity(archive, id); !errors.Is(err, ErrOtherArchive) {
+		return false, err
+	}
+	if err := archive.Put(MarkerName(id), []byte(markerText)); err != nil {
+		return false, err
+	}
+	return true, CheckIdentity(archive, id)
 }
 
 // lowestMarker is 0 if there is none. It passes over any that may not be durable.
