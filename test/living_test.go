@@ -152,7 +152,7 @@ func TestAReaderMissesNothingAfterARestoreAndTheToolsCountTruly(t *testing.T) {
 	if got := c.command("", "read", "--from", "14", "--linearizable").done(); got != fresh {
 		t.Errorf("a reader that had 14 entries gets %q", got)
 	}
-	c.api().call(c.leader(), "GET /v1/read?stream=born&linearizable&text&from=14", "").is(200, `"a"`, `"d"`)
+	c.api().call(c.leader(), "GET /v1/read?stream=born&linearizable=true&text=true&from=14", "").is(200, fresh)
 	if got := strings.Fields(c.command("", "topics", "born").done()); !slices.Contains(got, "4") {
 		t.Errorf("the topic has 4 entries, and is listed as %q", got)
 	}

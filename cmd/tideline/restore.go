@@ -274,7 +274,7 @@ func describeLoss(out io.Writer, salvage *rescue.Salvage, options host.Rescue) {
 	if options.IsRehearsal {
 		clients = "must name the rehearsal's ID: in --cluster, Config.Cluster, the header Tideline-Cluster, or Kafka's client.id."
 	}
-	fmt.Fprintf(out, `         Their indexes and offsets go to no other entries: the new cluster's leap by a multiple of 10^12.
+	fmt.Fprintf(out, `         New entries get none of their indexes and offsets, since those leap by a multiple of 10^12.
 CLIENTS  %s
          Every issued client ID has expired. A named ID goes on from the last of its numbers that was kept.
 `, clients)

@@ -177,7 +177,7 @@ func TestAMessageWithAFlippedBitOrCutShortIsRefused(t *testing.T) {
 
 func TestAFrameKeepsItsHeaderAndCommands(t *testing.T) {
 	header, commands := filled(new(FrameHeader)), everyCommand()
-	header.Entries = 2
+	header.Entries, header.Floor = 2, HighestFloor
 	frame, err := ParseFrame(append(SealFrame(*header, commands), "padding"...))
 	if err != nil {
 		t.Fatal(err)
