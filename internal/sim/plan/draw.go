@@ -141,6 +141,9 @@ func DrawRescues(seed uint64) *Plan {
 		d.wait(d.pace)
 		d.rescueBehindRelay(1, 1, 2, 2, 3)
 	}
+	if !d.Replica.DeleteOld && chance.New(seed, "disaster", 0).OneIn(3) {
+		d.add(Step{Verb: Heal}, Step{Verb: ExpectConvergence}, Step{Verb: ExpectRescue})
+	}
 	return d.Plan
 }
 

@@ -46,3 +46,6 @@ A reader is not told that it has seen lost entries. A place in the gap is also w
 
 **Tests.** `leap_test.go` and `no_epoch_test.go` in package `rescue`, and `TestAReaderMissesNothingAfterARestoreAndTheToolsCountTruly`. After each rescue the simulator appends to the streams that were written last, and reads on from the
 dead cluster's places (`old_places.go`). The planted bugs are `lost-offsets-given-out-again` and `lost-offset-passes-a-new-batch`.
+
+My first check used only the entries that the run had really lost, and the planted bugs took 9 and 66 seeds to catch. The readers now stand three entries beyond the dead log's end, so any rescue shows both.
+And 140 passing seeds of `--rescues` had shown nothing, since that mode is about rescuing a majority, and drew no disaster. A third of its runs now end with one.

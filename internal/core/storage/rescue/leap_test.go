@@ -97,24 +97,19 @@ func TestRetentionBySizeCountsAcrossALeap(t *testing.T) {
 func TestALeapIsNoHoleBeneathALostBlockOfTheIndex(t *testing.T) {
 	s := newLeapingSite(t)
 	s.die(1, 2, 3, 4)
-	lost := 0
-	for _, frame := range s.framesOf(0) {
-		hasBlock, hasEntry := false, false
-		must(t, frame.Walk(func(d wire.Delivery) { hasEntry = hasEntry || d.Stream == "a" }, func(command wire.Command) {
+	frames := s.framesOf(0)
+	lost := frames[slices.IndexFunc(frames, func(frame wire.Frame) (hasBlock bool) {
+		must(t, frame.Commands(func(command wire.Command) {
 			block, isBlock := command.(*wire.IndexBlock)
 			hasBlock = hasBlock || isBlock && block.Stream == "a"
 		}))
-		if at := frame.FirstIndex(); hasBlock && !hasEntry && s.saved[perHistory].Index < at && at < s.saved[2*perHistory-1].Index {
-			s.harm(0, frame)
-			lost++
-		}
-	}
-	if lost == 0 {
-		t.Fatal("no block is lost, so this tests nothing")
-	}
+		return hasBlock && frame.FirstIndex() > s.saved[perHistory].Index
+	})]
+	s.harm(0, lost)
 	s.giveUpWhatIsLost()
-	if batches, err := s.Read(s.Members[1], "a"); err != nil || len(batches) != len(s.saved) {
-		t.Errorf("%d of its %d entries can be read: %v", len(batches), len(s.saved), err)
+	request := wire.ReadRequest{Streams: []string{"a"}, Until: s.saved[perHistory].Index + 1, Credit: 1 << 20}
+	if batches, err := s.ReadWith(s.Members[1], request); err != nil || len(batches) != perHistory+1 {
+		t.Errorf("a read up to the first entry after the leap gets %d: %v", len(batches), err)
 	}
 }
 
