@@ -97,14 +97,16 @@ func TestRetentionBySizeCountsAcrossALeap(t *testing.T) {
 func TestALeapIsNoHoleBeneathALostBlockOfTheIndex(t *testing.T) {
 	s := newLeapingSite(t)
 	s.die(1, 2, 3, 4)
-	frames := s.framesOf(0)
-	lost := frames[slices.IndexFunc(frames, func(frame wire.Frame) (hasBlock bool) {
-		must(t, frame.Commands(func(command wire.Command) {
+	var lost wire.Frame
+	_, err := Inspect(s.disks[0], func(frame wire.Frame, _ bool) error {
+		return frame.Commands(func(command wire.Command) {
 			block, isBlock := command.(*wire.IndexBlock)
-			hasBlock = hasBlock || isBlock && block.Stream == "a"
-		}))
-		return hasBlock && frame.FirstIndex() > s.saved[perHistory].Index
-	})]
+			if isBlock && block.Stream == "a" && lost == nil && frame.FirstIndex() > s.saved[perHistory].Index {
+				lost = frame
+			}
+		})
+	})
+	must(t, err)
 	s.harm(0, lost)
 	s.giveUpWhatIsLost()
 	request := wire.ReadRequest{Streams: []string{"a"}, Until: s.saved[perHistory].Index + 1, Credit: 1 << 20}
