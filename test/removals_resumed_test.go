@@ -342,3 +342,33 @@ func TestAFollowerFromTheEndThatHasHadNoEntryResumesWhereItBegan(t *testing.T) {
 		t.Errorf("it went on with %+v", last)
 	}
 }
+
+func TestCompactionStopsNoReadOfACollectedLog(t *testing.T) {
+	c := startCluster(t)
+	log, a, node := c.client(client.Config{}), c.api(), c.leader()
+	must(t, log.CreateTopic(patient(t), "prices", 1, map[string]string{"cleanup.policy": "compact", "segment.ms": "1000"}))
+	price := client.Record{Stream: "prices", Key: []byte("k"), Value: []byte("v")}
+	// Indexes 0 to 7 become one gap, of which only 0, 1 and 3 are not superseded.
+	records := []client.Record{{Stream: "first"}, {Stream: "second"}, price, {Stream: "trimmed"}, price, price, price, price, price}
+	localtest.Get(log.Append(patient(t), records...))(t)
+	eventually(t, "it is compacted", func() bool { return len(valuesOf(t, log, client.Query{Topics: []string{"prices"}})) == 1 })
+	localtest.Get(log.Trim(patient(t), "trimmed", 1))(t)
+	for _, stream := range []string{"first", "second"} { // The second collection copies the first one's losses.
+		c.command("", "erase", stream, "--all").done()
+		const read = "GET /v1/read?linearizable=true&from="
+		a.call(node, read+"2&prefix=pri", "").is(200, `"index":8`, `"removed":{"from":2,"until":8}`)
+		a.call(node, read+"4", "").is(200, `"index":8`, `"removed":{"from":4,"until":8}`)
+		a.call(node, read+"2&until=3", "").is(200)
+		if got, err := readIndexes(t, log, client.Query{From: client.AtIndex(2), Linearizable: true}); !errors.Is(err, client.ErrGone) {
+			t.Errorf("a read that has lost a trimmed entry among superseded ones gave %v: %v", got, err)
+		}
+		var got []uint64
+		for shard := range 2 {
+			query := client.Query{Shard: shard, Shards: 2, From: client.AtIndex(4), Linearizable: true}
+			got = append(got, localtest.Get(readIndexes(t, log, query))(t)...)
+		}
+		if !slices.Equal(got, []uint64{8}) {
+			t.Errorf("the shards gave %v", got)
+		}
+	}
+}

@@ -256,16 +256,19 @@ func (c *collector) sift(source index.Source, kept []piece, batch piece, fate *f
 		if inBase.Cause == wire.CauseLost { // This is its last copy.
 			return wire.Live
 		}
+		if inBase.Cause == wire.CauseSuperseded {
+			return wire.CauseSuperseded
+		}
 		return min(inBase.Cause, wire.CauseTrimmed)
 	})
 	return kept, cmp.Or(trouble, err)
 }
 
 func (c *collector) add(one piece) {
-	if one.Cause != wire.CauseTrimmed {
+	if one.Cause != wire.CauseTrimmed && one.Cause != wire.CauseSuperseded {
 		one.losses = nil // Any other gap concerns every read.
 	} else if one.Stream != "" {
-		one.losses = []packs.Loss{one.AsLoss()}
+		one.losses, one.Cause = []packs.Loss{one.AsLoss()}, wire.CauseTrimmed
 	}
 	if c.end = one.End; one.IsGap() {
 		one.FirstOffset, one.End.Offset = 0, 0 // It may stand for many streams.

@@ -125,7 +125,7 @@ func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, 
 			note(item.Removed(wire.CauseTrimmed))
 			leaps = p.skipsRemoved
 			return false
-		case item.Cause == wire.CauseTrimmed && view.Stream == "" && p.needsLosses:
+		case item.Cause == wire.CauseTrimmed && view.Stream == "" && (p.needsLosses || losses.MayBeSuperseded(item)):
 			var found []packs.Loss
 			if found, obstacle = losses.In(item); obstacle != nil {
 				return false
@@ -174,16 +174,26 @@ func (p *pull) gapFor(err error) (gap packs.Item, isPassed bool) {
 
 // noteLosses takes those of a gap in the whole log that are the read's own.
 func (p *pull) noteLosses(losses []packs.Loss, from wire.Index) {
+	superseded, first := wire.Removal{From: wire.Forever, Cause: wire.CauseSuperseded}, len(p.removed)
 	for _, loss := range losses {
-		if loss.Until <= from || !loss.Concerns(p.filter) {
-			continue
-		}
 		removal := wire.Removal{From: max(from, loss.From), Until: loss.Until, Cause: wire.CauseTrimmed}
-		if !loss.IsPrefix {
-			removal.Stream, removal.Offsets = loss.Stream, loss.Offsets
+		switch {
+		case loss.Until <= from || !loss.Concerns(p.filter):
+		case loss.IsSuperseded:
+			superseded.From, superseded.Until = min(superseded.From, removal.From), max(superseded.Until, removal.Until)
+		default:
+			if !loss.IsPrefix {
+				removal.Stream, removal.Offsets = loss.Stream, loss.Offsets
+			}
+			p.removed = append(p.removed, removal)
 		}
-		p.removed = append(p.removed, removal)
 	}
+	// Losses overlap, and a range that every read passes must hide none that may stop one.
+	for _, other := range p.removed[first:] {
+		p.removed = append(p.removed, wire.Removals{superseded}.Within(0, other.From)...)
+		superseded.From = max(superseded.From, other.Until)
+	}
+	p.removed = append(p.removed, wire.Removals{superseded}.Within(0, wire.Forever)...)
 }
 
 func (p *pull) hasReadEnough(walker *packs.Walker) bool {

@@ -12,7 +12,7 @@ type Cause uint8
 const (
 	// Live entries are.
 	Live Cause = iota
-	// CauseTrimmed is a Trim. It also stands for any cause in a collected part of the whole log, which no longer tells them apart.
+	// CauseTrimmed is a Trim. In a collected part of the whole log it also stands for erasures, and see packs.Loss for compaction.
 	CauseTrimmed
 	// CauseSuperseded is compaction. Every read passes over such entries.
 	CauseSuperseded

@@ -2,6 +2,7 @@ package packs
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"tideline/internal/core/wire"
@@ -15,6 +16,8 @@ type Loss struct {
 	From, Until wire.Index
 	Offsets     wire.OffsetRange
 	Time        int64 // The whole log's latest, as of Until.
+	// IsSuperseded says that compaction took them all. The gap's own cause cannot, or gaps that differ in it would never merge.
+	IsSuperseded bool
 }
 
 // Concerns reports whether a filter may take any of the entries.
@@ -50,6 +53,9 @@ func (list *lossList) Fields(c *wire.Codec) {
 		}
 		(*list)[i].Time = time
 	}
+	for i, hasCauses := 0, c.More(); hasCauses && i < len(*list); i++ { // Those of 122d1224 end here.
+		c.Bool(&(*list)[i].IsSuperseded)
+	}
 }
 
 // storedLosses is a directory's lossList, which few of its readers need to decode.
@@ -76,6 +82,25 @@ type LossReader struct {
 	pack  *storedLosses
 	ahead lossList // Those that begin beyond the last gap,
 	open  []Loss   // and the others that end beyond it.
+
+	hasSuperseded bool
+}
+
+func (r *LossReader) turnTo(pack *storedLosses) (err error) {
+	if pack != r.pack && pack != nil {
+		r.ahead, err = pack.decode()
+		r.pack, r.open, r.hasSuperseded = pack, nil, slices.ContainsFunc(r.ahead, func(l Loss) bool { return l.IsSuperseded })
+	}
+	return err
+}
+
+// MayBeSuperseded reports whether compaction may have taken any of a gap. Unlike In, it costs little for each further gap of a pack.
+func (r *LossReader) MayBeSuperseded(gap Item) bool {
+	if r.turnTo(gap.losses) != nil {
+		r.pack = nil // So that In meets the error too.
+		return true
+	}
+	return gap.losses != nil && r.hasSuperseded
 }
 
 // In lists a gap's losses, cut to its indexes.
@@ -83,11 +108,8 @@ func (r *LossReader) In(gap Item) (losses []Loss, err error) {
 	if gap.losses == nil {
 		return nil, nil
 	}
-	if gap.losses != r.pack {
-		if r.ahead, err = gap.losses.decode(); err != nil {
-			return nil, err
-		}
-		r.pack, r.open = gap.losses, nil
+	if err = r.turnTo(gap.losses); err != nil {
+		return nil, err
 	}
 	for ; len(r.ahead) > 0 && r.ahead[0].From < gap.End.Index; r.ahead = r.ahead[1:] {
 		r.open = append(r.open, r.ahead[0])
@@ -129,8 +151,8 @@ type lossWriter struct {
 }
 
 type loser struct {
-	name     string
-	isPrefix bool
+	name                   string
+	isPrefix, isSuperseded bool
 }
 
 // add takes a loss in the gap that begins at an index.
@@ -153,11 +175,11 @@ func (w *lossWriter) add(loss Loss, gap wire.Index, mostBytes int) {
 }
 
 func (w *lossWriter) join(loss Loss, gap wire.Index) {
-	const numbersBytes = 8
+	const numbersBytes = 9
 	if length := wire.MaxNameBytes - w.shortBy; w.shortBy > 0 && len(loss.Stream) > length {
 		loss.Stream, loss.IsPrefix, loss.Offsets = loss.Stream[:length], true, wire.OffsetRange{}
 	}
-	if at, found := w.latest[loser{loss.Stream, loss.IsPrefix}]; found && (w.spansGaps || w.list[at].Until > gap) {
+	if at, found := w.latest[loser{loss.Stream, loss.IsPrefix, loss.IsSuperseded}]; found && (w.spansGaps || w.list[at].Until > gap) {
 		known := &w.list[at]
 		known.Until, known.Offsets.Until = max(known.Until, loss.Until), max(known.Offsets.Until, loss.Offsets.Until)
 		known.Time = max(known.Time, loss.Time)
@@ -167,6 +189,6 @@ func (w *lossWriter) join(loss Loss, gap wire.Index) {
 		w.latest = make(map[loser]int)
 	}
 	loss.Stream = strings.Clone(loss.Stream) // It may point into a frame.
-	w.latest[loser{loss.Stream, loss.IsPrefix}] = len(w.list)
+	w.latest[loser{loss.Stream, loss.IsPrefix, loss.IsSuperseded}] = len(w.list)
 	w.list, w.bytes = append(w.list, loss), w.bytes+len(loss.Stream)+numbersBytes
 }

@@ -60,7 +60,7 @@ func TestAnOlderDirectorysNamesStandForAllItsGaps(t *testing.T) {
 	}
 	losses, err := new(LossReader).In(items[0])
 	all := wire.OffsetRange{Until: wire.ToEnd}
-	if want := []Loss{{"a", false, 5, 9, all, math.MaxInt64}, {"car", true, 5, 9, all, math.MaxInt64}}; err != nil || !slices.Equal(losses, want) {
+	if want := []Loss{{"a", false, 5, 9, all, math.MaxInt64, false}, {"car", true, 5, 9, all, math.MaxInt64, false}}; err != nil || !slices.Equal(losses, want) {
 		t.Errorf("the losses are %v: %v", losses, err)
 	}
 }
@@ -78,10 +78,23 @@ func TestAGapOfVeryManyStreamsConcernsNoOther(t *testing.T) {
 
 func TestALossWithNoTimeIsNeverTakenForEarly(t *testing.T) {
 	timed := wire.Marshal(nil, &lossList{{Stream: "s", From: 3, Until: 5, Time: 1}})
-	for i, losses := range []storedLosses{{encoded: timed}, {encoded: timed[:len(timed)-1]}, {names: []string{"s"}}} {
+	for i, losses := range []storedLosses{{encoded: timed}, {encoded: timed[:len(timed)-2]}, {names: []string{"s"}}} {
 		gap := Item{Pointer: index.Pointer{End: index.Place{Index: 9, Time: 2}}, First: 3, losses: &losses}
 		if first, err := SkipEarly(gap, 2); err != nil || first != []wire.Index{5, 3, 3}[i] {
 			t.Errorf("with the losses %v a read begins at %d: %v", losses, first, err)
+		}
+	}
+}
+
+func TestASupersededLossIsNeverJoinedWithAnother(t *testing.T) {
+	for _, streams := range []int{2, 20_000} { // With so many, names are shortened.
+		var writer lossWriter
+		for at := range wire.Index(2 * streams) {
+			writer.add(Loss{Stream: fmt.Sprintf("customer/%05d", at/2), From: at, Until: at + 1, IsSuperseded: at != 2}, 0, 64<<10)
+		}
+		list, err := (&storedLosses{encoded: wire.Marshal(nil, &writer.list)}).decode()
+		if list = slices.DeleteFunc(list, func(l Loss) bool { return l.IsSuperseded }); err != nil || len(list) != 1 || list[0].Until != 3 {
+			t.Errorf("of %d streams, these losses would stop a read: %v: %v", streams, list, err)
 		}
 	}
 }

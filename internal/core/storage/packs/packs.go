@@ -57,7 +57,10 @@ func (i Item) Removed(cause wire.Cause) Item {
 
 // AsLoss describes the entries of an item of one stream.
 func (i *Item) AsLoss() Loss {
-	return Loss{Stream: i.Stream, From: i.First, Until: i.End.Index, Offsets: wire.OffsetRange{From: i.FirstOffset, Until: i.End.Offset}, Time: i.End.Time}
+	return Loss{
+		Stream: i.Stream, From: i.First, Until: i.End.Index, Offsets: wire.OffsetRange{From: i.FirstOffset, Until: i.End.Offset},
+		Time: i.End.Time, IsSuperseded: i.Cause == wire.CauseSuperseded,
+	}
 }
 
 // Part describes some of a batch's entries.
