@@ -44,11 +44,16 @@ type Query struct {
 	// Until, unless it is zero, is the index to stop before, whether or not the log has come that far yet.
 	Until uint64
 	// Linearizable includes every append that was acknowledged before the read began. Otherwise the replica may be a
-	// little behind, or far behind if it is cut off and no other can be reached.
+	// little behind, and see Stale.
 	// It is off because it waits for the leader to be confirmed, and so fails without a majority. Turn it on if the read must
 	// see others' appends. The gain is that promise, and has no figure. See journal/bugs/writes/W35-an-answer-that-counted-late.md for
 	// its limit.
 	Linearizable bool
+	// Stale lets a read to the present end be answered by a node that has had no leader for some seconds, or has stopped copying.
+	// That gains an answer while there is no majority. It is off because such a copy may lack any number of entries, and the read
+	// fails with ErrUnavailable instead. Turn it on if old data is better than none. Node implies it.
+	// See journal/bugs/reads/U5-an-old-copy-passed-for-whole.md.
+	Stale bool
 	// Node, unless it is zero, is the only replica to read from. By default clients spread over the followers or the
 	// relays, leave one that is slow, and read from several at once if the read is a heavy one.
 	Node int
@@ -82,6 +87,7 @@ func AtEnd() Start { return Start{true, wire.FromEnd, 0} }
 
 func (q *Query) encode() *wire.ReadRequest {
 	request := &wire.ReadRequest{Origin: wire.FromOldest, Until: wire.Index(q.Until), Linearizable: q.Linearizable}
+	request.Fresh = !q.Stale && q.Node == 0
 	request.Select(q.Streams, q.Topics, q.Partitions)
 	inRange := func(number int) uint8 { return uint8(min(uint(number), math.MaxUint8)) } // So one that is out of range stays so.
 	request.Filter = wire.Filter{Prefix: q.Prefix, Shard: inRange(q.Shard), Shards: inRange(q.Shards)}

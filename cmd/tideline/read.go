@@ -77,8 +77,9 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 	flags.IntSliceVar(&query.Partitions, "partition", nil, "with --topic, read only these partitions")
 	flags.StringVar(&query.Prefix, "prefix", "", "read every stream whose name begins so, new ones included")
 	span.addFlags(command)
-	// For what these two gain, why they are off, when to use them and their journal entries, see client.Query.
+	// For what these three gain, why they are off, when to use them and their journal entries, see client.Query.
 	flags.BoolVar(&query.Linearizable, "linearizable", false, "include every append that was acknowledged before now")
+	flags.BoolVar(&query.Stale, "stale", false, "accept the copy of a node that has long had no leader, as --node does")
 	flags.BoolVarP(&query.Follow, "follow", "f", false, "wait for new entries, until Ctrl-C")
 	flags.BoolVar(&skipRemoved, "skip-removed", false, "pass over deleted and expired entries, as a read from the oldest does")
 	flags.IntVar(&query.Node, "node", 0, "read this replica's own copy")

@@ -71,7 +71,7 @@ Exit codes: 0 all agree, 1 some differ, 3 no such entries, 4 some could not be c
 }
 
 func oldestIndex(ctx context.Context, log *client.Client) (uint64, error) {
-	reader, err := log.Open(ctx, client.Query{})
+	reader, err := log.Open(ctx, client.Query{Stale: true})
 	if err != nil {
 		return 0, err
 	}

@@ -96,7 +96,7 @@ func revertedGateway(c *cluster) {
 			c.sleep(1, 1)
 			web.append(g, c.newAppend("probe", 10, "s1"), 5*time.Second)
 		}
-		code, _ := webs[0].json(g, 5*time.Second, "GET", "/v1/read?limit=1&timeout=100ms", nil, new(any))
+		code, _ := webs[0].json(g, 5*time.Second, "GET", "/v1/read?limit=1&timeout=100ms&stale", nil, new(any))
 		c.probe("P138", code == 503, "a read at a gateway got status %d", code)
 		var calls sync.WaitGroup
 		if forget(c, g, func() {

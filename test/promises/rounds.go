@@ -176,7 +176,7 @@ func lostMajority(c *cluster) {
 		at, answer := n[c.random.IntN(5)], new(webAnswer)
 		code, _ := web.json(at, time.Second, "POST", "/v1/append/s0?timeout=300ms", []byte("x"), answer)
 		c.probe("P22", code != 200, "with three disks lost, node %v saved an append", at)
-		code, _ = web.json(n[0], time.Second, "GET", "/v1/read?limit=1&timeout=100ms", nil, answer)
+		code, _ = web.json(n[0], time.Second, "GET", "/v1/read?limit=1&timeout=100ms&stale", nil, answer)
 		c.probe("P22", code != 200, "with three disks lost, the empty node %v answered a read", n[0])
 	}
 }

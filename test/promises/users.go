@@ -172,7 +172,7 @@ func (use *Use) byGo(c *cluster, g *Grant, n *node) error {
 
 func (use *Use) byHTTP(web *web, g *Grant, n *node) error {
 	web.user, web.secret = g.User, g.password()
-	method, path, body := "GET", "/v1/read?limit=1&stream="+deskStream, ""
+	method, path, body := "GET", "/v1/read?limit=1&stale&stream="+deskStream, ""
 	if use.Writes {
 		method, path, body = "POST", "/v1/append", `{"entries": [{"stream": "`+deskStream+`"}]}`
 	}

@@ -193,7 +193,7 @@ func (b *catalogBuilder) describeCluster() (work int) {
 		}
 	}
 	catalog.Zones = b.node.Tree().Zones()
-	catalog.Stalled = b.node.Stalled()
+	catalog.Stalled = b.node.Stalled() || b.freshness.hasLapsed(b.now)
 	catalog.Readers = b.node.Readers()
 	catalog.Entries = b.state.Entries()
 	catalog.Rescues = b.state.Rescues

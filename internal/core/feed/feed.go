@@ -90,6 +90,7 @@ type Feed struct {
 
 	workspace workspace
 	clock     logClock
+	freshness freshness
 
 	disk, archive lane
 	convoy        convoy
@@ -109,6 +110,7 @@ func New(config Config, node *raft.Node, state *state.State, archives Archives, 
 		waitlists:  make(map[string]*subscription),
 		loans:      loans{reads: make(map[fanout.Loan]*read)},
 		workspace:  workspace{blocks: new(index.BlockCache)},
+		freshness:  freshness{life: 2 * config.Patience},
 	}
 	f.convoy.Feed, f.rebuilding.Feed, f.pacer.Feed, f.withholding.Feed = f, f, f, f
 	return f
@@ -128,6 +130,7 @@ func (f *Feed) Leapt() {
 
 // Advance sends what is due. The state must have applied everything that is committed.
 func (f *Feed) Advance() {
+	f.freshness.watch(f.now, f.node)
 	followErasures(f)
 	rowGate{f}.resume()
 	f.withholding.advance()

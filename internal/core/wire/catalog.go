@@ -83,7 +83,7 @@ type Catalog struct {
 	Founding Founding
 	Term     Term
 	Leader   NodeID
-	Stalled  bool     // As in a Pong, so the ends below are stale.
+	Stalled  bool     // As in a Pong, or it has had no leader for some seconds. So the ends below are stale.
 	Members  []Member // And after them, the relays.
 	Progress []int64  // For each of those that is a replica, how many of the Entries it lately had, or -1 if that is not known.
 	Alive    []NodeID // This replica, those that it is in touch with, and the relays that have not fallen silent.

@@ -48,6 +48,9 @@ type ReadRequest struct {
 	Until Index
 	// Linearizable begins the read only once the replica has every append acknowledged before the request was sent.
 	Linearizable bool
+	// Fresh makes a read with no Until linearizable at a node that has for some seconds had no leader, or has stopped copying.
+	// Its own end would pass for the log's.
+	Fresh bool
 	// Credit is how many bytes of Entries.Data the reader will accept. One message may overdraw it.
 	Credit uint32
 	// Stripe marks one of several reads that cover the log between them, each from the index where another ends. It is sent
@@ -292,7 +295,7 @@ func (r *ReadRequest) Fields(c *Codec) {
 	Uint(c, &r.Until)
 	c.Bool(&r.Linearizable)
 	Uint(c, &r.Credit)
-	c.Flags(&r.Stripe, &r.SkipRemoved, &r.FirstStripe, &r.HearsSeeking, &r.SkipDeleted, &r.SkipGivenUp)
+	c.Flags(&r.Stripe, &r.SkipRemoved, &r.FirstStripe, &r.HearsSeeking, &r.SkipDeleted, &r.SkipGivenUp, &r.Fresh)
 	Each(c, &r.Addressing, Uint)
 	r.Filter.Fields(c)
 	Uint(c, &r.Since)

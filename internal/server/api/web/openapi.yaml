@@ -333,6 +333,10 @@ paths:
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/skip_removed"
         - $ref: "#/components/parameters/linearizable"
+        - name: stale
+          in: query
+          description: Accept the copy of a node that has had no leader for some seconds, or has stopped copying. It answers 503 otherwise.
+          schema: {type: boolean}
         - {name: until, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The index to stop before.}
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The most entries to give.}
         - {name: text, in: query, schema: {type: boolean}, description: "Give only the values, one a line. It needs HTTP/1.1."}

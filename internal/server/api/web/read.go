@@ -149,10 +149,12 @@ func (v *visit) read() error {
 		l.isStopped = err != nil
 		return err
 	})}
+	mayBeStale := orZero(optional(v, "stale", asFlag)) // See client.Query.Stale.
 	request, moved, err := v.readRequest()
 	if err != nil {
 		return err
 	}
+	request.Fresh = !mayBeStale
 	e.Request, l.start, l.move = request, dateLineOf(request), moved
 	if err := v.refusePatterns(request.Streams); err != nil {
 		return err

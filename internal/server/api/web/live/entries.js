@@ -37,7 +37,7 @@ async function sourceOf(name) {
 }
 
 async function read({ address }, range) {
-  return (await get(`/v1/read?${new URLSearchParams({ timeout: "2s", skip_removed: true, ...address, ...range })}`)).entries;
+  return (await get(`/v1/read?${new URLSearchParams({ timeout: "2s", skip_removed: true, stale: true, ...address, ...range })}`)).entries;
 }
 
 const readFrom = (source, place, limit) => read(source, { [source.unit === "offset" ? "from_offset" : "from"]: place, limit });
