@@ -19,6 +19,9 @@ type Entry struct {
 	Index  uint64 // Its place in the whole log, from 0.
 	Offset uint64 // Its place in its stream, from 0.
 	Record
+	// FollowsRemoval says that on its way to this entry the read passed over some that were deleted or have expired, as one from the
+	// oldest does unasked. Query.OnRemoved is told which.
+	FollowsRemoval bool
 }
 
 // Query says what to read. The zero Query reads the whole log, from its oldest entry to its present end.
@@ -61,7 +64,8 @@ type Query struct {
 	// is returned. It must be brief, and must not call the client.
 	//
 	// Without it the read fails there with ErrGone, unless From is zero. Such a read asks for what is left: it begins each stream
-	// at its oldest entry, and fails only if one of them then loses an entry that it has not had.
+	// at its oldest entry, and fails only if one of them then loses an entry that it has not had. Entry.FollowsRemoval still
+	// shows where any were missing.
 	OnRemoved func(Removal)
 }
 
@@ -317,7 +321,7 @@ func (r *Reader) unpack(entries []Entry, message *wire.Entries) []Entry {
 		r.damage = &Error{Detail: "a replica sent damaged entries: " + err.Error()}
 		return entries[:0]
 	}
-	if r.removals.note(message.Removed); overtaking != nil {
+	if r.removals.note(message, entries); overtaking != nil {
 		r.damage = &Error{reason: ErrGone, Detail: overtaking.Overtaking()}
 	}
 	r.position = uint64(message.Next)

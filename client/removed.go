@@ -1,6 +1,11 @@
 package client
 
-import "tideline/internal/core/wire"
+import (
+	"slices"
+	"sort"
+
+	"tideline/internal/core/wire"
+)
 
 // Removal says that a stream's entries with indexes from From up to Until have been deleted, erased or compacted, or have expired. In a read of the
 // whole log Stream is empty, and every entry in that range is meant.
@@ -16,6 +21,8 @@ type removals struct {
 	skipsGivenUp bool
 	// since, unless it is 0, makes the read pass over what was gone by that position, and fail at what is removed later.
 	since wire.Position
+	// isUnmarked says that a removal has been passed since the last entry.
+	isUnmarked bool
 }
 
 // newRemovals lets no later removal overtake a read from the oldest that gets no reports.
@@ -33,12 +40,26 @@ func (r *removals) askIn(request *wire.ReadRequest) *wire.ReadRequest {
 	return request
 }
 
-// note takes in one message's removals.
-func (r *removals) note(removed wire.Removals) {
-	if r.report == nil {
-		return
+// note takes in one message's removals, and marks the entry that follows each.
+func (r *removals) note(message *wire.Entries, entries []Entry) {
+	if r.isUnmarked {
+		r.isUnmarked = false
+		r.mark(entries)
 	}
-	for _, one := range removed {
-		r.report(Removal{one.Stream, uint64(one.From), uint64(one.Until), one.Cause.MayLeaveACopy()}) // Only an erasure is told of losses.
+	for _, one := range slices.Concat(message.Before, message.Removed) {
+		if r.report != nil {
+			r.report(Removal{one.Stream, uint64(one.From), uint64(one.Until), one.Cause.MayLeaveACopy()}) // Only an erasure is told of losses.
+		}
+		if one.Cause != wire.CauseSuperseded {
+			r.mark(entries[sort.Search(len(entries), func(i int) bool { return entries[i].Index >= uint64(one.From) }):])
+		}
+	}
+}
+
+func (r *removals) mark(following []Entry) {
+	if len(following) == 0 {
+		r.isUnmarked = true
+	} else {
+		following[0].FollowsRemoval = true
 	}
 }

@@ -122,6 +122,17 @@ func checkFromOldest(t *testing.T, log *client.Client, model []modelEntry, s sel
 	if got, err := readIndexes(t, log, s.query); err != nil || !slices.Equal(got, live) {
 		t.Fatalf("%+v gave %v for %v: %v", s.query, got, live, err)
 	}
+	query, told := s.query, []client.Removal(nil)
+	query.OnRemoved = func(removal client.Removal) { told = append(told, removal) }
+	localtest.Get(readIndexes(t, log, query))(t)
+	for index, entry := range model {
+		covers := func(r client.Removal) bool {
+			return r.From <= uint64(index) && uint64(index) < r.Until && (r.Stream == "" || r.Stream == entry.stream)
+		}
+		if s.takes(entry.stream) && slices.ContainsFunc(told, covers) != entry.isRemoved {
+			t.Fatalf("%+v has %+v at index %d, and was told of %v", s.query, entry, index, told)
+		}
+	}
 	if live == nil || s.query.Shards > 0 {
 		return
 	}
@@ -349,6 +360,8 @@ func TestReadsUnderDeleteOldFailOnlyIfTheyMayNotSkipWhatTheyMissed(t *testing.T)
 			}
 		}
 		a.call(node, "GET /v1/read?stream=alerts.fire&from=1&skip_removed=true", "").is(200, `"new"`, `"removed"`)
+		a.call(node, "GET /v1/read?stream=alerts.fire", "").is(200, `"new"`, `"removed":{"from":0,`)
+		a.call(node, "GET /v1/read?limit=0", "").is(200, `"removed":{"from":0,`)
 	}
 }
 

@@ -1616,3 +1616,7 @@ L60's story became a scripted fork, and the stories' oracle lost that excuse. W2
 
 Tests that compared an index or an offset after a rescue with a count of entries now compare `wire.Distance` from 0, since [the numbers leap](../decisions/archive/numbers-leap-at-a-rescue.md). The audit of a read accepts a step that is an exact
 multiple of 10^12, and no other. K17's marked test wanted an error at the old offset. It now requires every new record there, also for a stream that was born among the lost entries.
+## 2027-01-10: reads
+
+- `TestADefaultReadTellsOfEntriesThatWereRemovedAheadOfIt` was marked, and wanted `ErrGone` from a read that is documented to give "the oldest that is left". It now wants the same removal reported, for five selections, and no report where nothing was lost.
+- Three probes in test/promises that look for an answer from a node which should give none now say `stale`. Otherwise the [new refusal](../bugs/reads/U5-an-old-copy-passed-for-whole.md) would have hidden such an answer.

@@ -323,7 +323,7 @@ func (f *Feed) send(r *read, entries wire.Entries) {
 	gone := f.withholdRemoved(r, &entries)
 	if entries.Size() > 0 || len(entries.Removed) > 0 || !r.started && gone == nil || entries.Done() || gone == nil && r.owesProgress(f.now, entries.Next) {
 		if r.started {
-			entries.From = r.told
+			entries.From, entries.Before = r.told, nil
 		} else {
 			entries.Since = r.since
 		}

@@ -72,9 +72,11 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 		}
 		walker := p.newWalker(source)
 		walker.SkipsDeleted = p.origin == wire.FromOldest
+		hasExpired := p.wholeLog && view.Floor > 0 // The walker passes those unseen.
 		err := walker.Walk(view, wanted, func(item packs.Item) bool {
 			switch first = item; {
 			case item.Cause == wire.CauseDeleted && p.origin == wire.FromOldest:
+				hasExpired = true
 				return true
 			case item.IsGap() && p.wholeLog && p.origin == wire.FromTime:
 				start, malformed = packs.SkipEarly(item, int64(p.from))
@@ -91,6 +93,7 @@ func (p *pull) locateInViews(source index.Source) (start wire.Index, err error) 
 		if first.Cause == wire.CauseDeleted && p.origin != wire.FromOldest && !p.passes(first.Cause) {
 			return 0, errGone
 		}
+		p.noteEarlier(i, offset > 0, hasExpired)
 	}
 	if p.origin == wire.FromTime && p.wholeLog && start < p.end && !first.IsGap() && start >= p.views[0].Base.End.Index {
 		return p.locateInFrame(source, first.Pointer)

@@ -42,6 +42,7 @@ type pull struct {
 	filter     wire.Filter   // Only for those.
 	starts     []wire.Offset // See startOf.
 	removed    wire.Removals // What look has leapt over.
+	before     wire.Removals // See noteEarlier.
 	end        wire.Index
 	stopsShort bool       // Of a transaction that is half published,
 	stop       wire.Index // which begins here.
@@ -132,6 +133,7 @@ func (p *pull) look(source index.Source) (whole parcel, err error) {
 		return whole, refusal{p.refusal}
 	}
 	if whole.from, err = p.locate(source); err == nil {
+		p.before = p.before.Within(0, whole.from)
 		whole.matches, whole.next, err = p.gather(source, whole.from)
 	}
 	return whole, err
@@ -147,7 +149,7 @@ func (p *pull) fetch(source index.Source, one parcel) (wire.Entries, error) {
 		last := deliveries[len(deliveries)-1]
 		entries.Next = max(entries.Next, last.Index+wire.Index(last.Batch.Count()))
 	}
-	entries.Removed = p.removed.Within(one.from, one.next)
+	entries.Removed, entries.Before = p.removed.Within(one.from, one.next), p.before
 	if p.wholeLog {
 		entries.LendDensely(deliveries)
 	} else {
@@ -231,11 +233,14 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 		return p.locateInViews(source)
 	}
 	start, startPointer := p.end, index.Pointer{}
-	var oldest wire.Offset
+	oldest, hasExpired := wire.Offset(0), false
 	walk := index.Walk{
 		Source: source, Blocks: p.blocks, Floor: p.floor, StandIns: p.standIns,
 		Wanted: func(end index.Place) bool { return end.Offset > oldest },
-		Gone:   func() error { return nil },
+		Gone: func() error {
+			hasExpired = true
+			return nil
+		},
 		Visit: func(first index.Pointer) bool {
 			start, startPointer = min(start, indexOf(first, oldest)), first
 			return false
@@ -258,6 +263,8 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 		if err := p.trees[i].Walk(walk); err != nil {
 			return 0, err
 		}
+		p.noteEarlier(i, oldest > 0, hasExpired)
+		hasExpired = false
 	}
 	if p.origin == wire.FromTime && p.wholeLog && start < p.end {
 		return p.locateInFrame(source, startPointer)

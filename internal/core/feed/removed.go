@@ -180,6 +180,19 @@ func (p *pull) walkKept(stream int, from wire.Index, walk index.Walk) error {
 	return err
 }
 
+// noteEarlier records that a read from the oldest has begun one of its streams after some entries. To find out exactly where those
+// lay would take the oldest part of the index, which is the slowest to read, if it is still there.
+func (p *pull) noteEarlier(stream int, areTrimmed, haveExpired bool) {
+	if p.origin != wire.FromOldest || !areTrimmed && !haveExpired {
+		return
+	}
+	removal := wire.Removal{Stream: p.streams[stream], Until: p.trees[stream].End.Index, Cause: wire.CauseTrimmed}
+	if haveExpired {
+		removal.Cause = wire.CauseDeleted
+	}
+	p.before = append(p.before, removal)
+}
+
 // noteStart gives the stream that was included last its start. While none has one, that allocates nothing.
 func (p *pull) noteStart(start wire.Offset) {
 	if start > 0 {

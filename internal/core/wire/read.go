@@ -109,6 +109,8 @@ type Entries struct {
 	Until   Index
 	Data    []byte // Deliveries, one after another.
 	Removed Removals
+	// Before, in the first message of a read from the oldest, is what its streams had lost before From. The ranges may be too wide.
+	Before Removals
 	// Clock is the leader's wall clock as this node saw it on sending the message, in milliseconds since 1970, or 0. It is
 	// late by as much as frames have lately been in reaching the node's readers. So of two nodes, the one whose Clock is
 	// further on when it arrives is the better to read from.
@@ -250,7 +252,8 @@ func (e *Entries) Pieces(yield func(*Entries) bool) {
 		at := c.at
 		_, index, batch := takeDelivery(&c)
 		if afterCompressed && !c.failed && rest.From < index && index < rest.Next {
-			if !yield(&Entries{ID: e.ID, From: rest.From, Next: index, Until: e.Until, Data: e.Data[start:at], Removed: rest.Removed}) {
+			piece := &Entries{ID: e.ID, From: rest.From, Next: index, Until: e.Until, Data: e.Data[start:at]}
+			if piece.Removed, piece.Before = rest.Removed, rest.Before; !yield(piece) {
 				return
 			}
 			rest = &Entries{ID: e.ID, From: index, Next: e.Next, Until: e.Until, Data: e.Data[at:]}
@@ -317,6 +320,7 @@ func (e *Entries) Fields(c *Codec) {
 	c.Bool(&e.Distant)
 	Uint(c, &e.Since)
 	List(c, (*[]Removal)(&e.Removed))
+	List(c, (*[]Removal)(&e.Before))
 	if e.lentBytes == 0 {
 		c.Bytes(&e.Data)
 		return

@@ -108,7 +108,7 @@ func (r *read) start(first *wire.Entries) {
 			right = right && first.From >= r.known && first.Next == first.From && (request.Until != 0 || first.From >= first.Until)
 		}
 	case wire.FromOldest:
-		right = right && r.hasNothingBefore(first.From)
+		right = right && r.hasNothingBefore(first.From) && r.isToldOfAllBefore(first)
 	}
 	if !right {
 		r.wrong("read %+v and was given [%d, %d)", request, first.From, first.Until)

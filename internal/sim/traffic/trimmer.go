@@ -228,3 +228,11 @@ func (r *read) hasNothingBefore(index wire.Index) bool {
 	}
 	return len(r.request.Streams) > 0 || index <= r.firstBatch(oldest, 0)
 }
+
+// isToldOfAllBefore reports whether a read from the oldest has heard of each of its streams that had entries before its start.
+func (r *read) isToldOfAllBefore(first *wire.Entries) bool {
+	return !slices.ContainsFunc(r.request.Streams, func(stream string) bool {
+		isOwn := func(removal wire.Removal) bool { return removal.Stream == stream }
+		return r.Ledger.FirstBatch([]string{stream}, 0, 0) < first.From && !slices.ContainsFunc(first.Before, isOwn)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -112,7 +113,7 @@ func (s *eventStream) add(entries *wire.Entries) error {
 	if s.request.Method == http.MethodHead {
 		return errEnough
 	}
-	for _, removed := range entries.Removed {
+	for _, removed := range slices.Concat(entries.Before, entries.Removed) {
 		s.part.WriteString("event: removed\ndata: ")
 		appendJSON(&s.part, removal{removed.Stream, removed.From, removed.Until})
 		s.part.WriteString("\n")

@@ -247,7 +247,7 @@ func (l *listing) add(entries *wire.Entries) error {
 		}
 		return l.pushIfFull(&l.part)
 	})
-	l.removed.span(entries.Removed.Within(0, l.next))
+	l.removed.span(slices.Concat(entries.Before.Within(0, l.until), entries.Removed.Within(0, l.next)))
 	if err == nil && (l.left == 0 && l.start.isPassed() || entries.Next >= l.until) {
 		return errEnough
 	}
