@@ -115,7 +115,7 @@ func (c *Client) startOf(ctx context.Context, name string, query Query) (positio
 			return 0, false, err
 		}
 	}
-	return reader.Position(), true, nil
+	return reader.index(), true, nil
 }
 
 // handlersError is the user's own, which ends the work whatever it wraps.

@@ -76,8 +76,11 @@ type Start struct {
 	from   uint64
 }
 
-// AtIndex starts at a place in the whole log.
-func AtIndex(index uint64) Start { return Start{true, wire.FromIndex, index} }
+// AtIndex starts at an index of the whole log, or at any Reader.Position.
+func AtIndex(index uint64) Start {
+	origin, from := wire.StartAtPlace(index)
+	return Start{true, origin, from}
+}
 
 // AtOffset starts at a place in a stream. The query must name exactly one, or one partition.
 func AtOffset(offset uint64) Start { return Start{true, wire.FromOffset, offset} }
@@ -232,8 +235,16 @@ func (r *Reader) All(ctx context.Context) iter.Seq2[Entry, error] {
 
 // Position is the index at which another read would go on from this one. Every matching entry before it has been
 // returned. It may be well past the last of them, since the entries of other streams are skipped.
-// A read from AtTime that has returned no entry yet is not at an index: go on from that time.
+// Until a read from AtTime has reached that time, it gives a number of 2^52 or more, which stands for the time. AtIndex takes that
+// too, but a cursor does not.
 func (r *Reader) Position() uint64 {
+	if r.awaitedTime != nil {
+		return wire.PlaceOfTime(*r.awaitedTime)
+	}
+	return r.index()
+}
+
+func (r *Reader) index() uint64 {
 	if r.taken < len(r.entries) {
 		return r.entries[r.taken].Index
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
@@ -425,12 +424,29 @@ func TestAReadIsToldOfWhatItMissedInAPartitionThatItsTopicNoLongerHas(t *testing
 }
 
 func TestAPageFromATimeYetToComeLeadsToNothingEarlier(t *testing.T) {
-	bug, c := knownbug.Expect(t, "clients-4"), startCluster(t)
-	a, node := c.api(), c.leader()
+	c, start := startCluster(t), time.Now().Add(10*time.Minute).UnixMilli()
+	log, a, node := c.client(client.Config{}), c.api(), c.leader()
 	var page struct{ Next uint64 }
-	a.call(node, fmt.Sprint("GET /v1/read?from_time=", time.Now().Add(time.Hour).UnixMilli()), "").is(200).decode(&page)
-	a.call(node, "POST /v1/append/s", "early").is(200)
-	if next := a.call(node, fmt.Sprint("GET /v1/read?linearizable=true&from=", page.Next), "").is(200); strings.Contains(next.body, "early") {
-		bug.Errorf("the next page has an entry from before the time")
+	a.call(node, fmt.Sprint("GET /v1/read?from_time=", start), "").is(200).decode(&page)
+	reader := localtest.Get(log.Open(patient(t), client.Query{From: client.AtTime(time.UnixMilli(start))}))(t)
+	defer reader.Close()
+	for _, step := range []struct {
+		date int64
+		want []uint64
+	}{{start - 1, nil}, {start - 1, nil}, {start, []uint64{2}}, {start - 1, []uint64{3}}} {
+		appendDated(t, log, step.date, "s")
+		answer := a.call(node, fmt.Sprint("GET /v1/read?linearizable=true&from=", page.Next), "").is(200)
+		if answer.decode(&page); strings.Count(answer.body, `"index"`) != len(step.want) {
+			t.Errorf("the page that should have %v is %s", step.want, answer.body)
+		}
+		reader = localtest.Get(log.Open(patient(t), client.Query{From: client.AtIndex(reader.Position()), Linearizable: true}))(t)
+		var got []uint64
+		for entry, err := range reader.All(patient(t)) {
+			must(t, err)
+			got = append(got, entry.Index)
+		}
+		if !slices.Equal(got, step.want) {
+			t.Errorf("the read that should have %v gave %v", step.want, got)
+		}
 	}
 }

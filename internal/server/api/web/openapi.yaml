@@ -521,7 +521,7 @@ components:
     from:
       name: from
       in: query
-      description: The index to start at. The default is the oldest entry that has not been deleted.
+      description: The index to start at, or the next of an earlier answer. The default is the oldest entry that has not been deleted.
       schema: {$ref: "#/components/schemas/Number"}
     from_offset:
       name: from_offset
@@ -682,7 +682,9 @@ components:
         retired: {type: boolean}
     Listing:
       type: object
-      description: There is more to read, from next, while next is less than end.
+      description: |
+        There is more to read, from next, while next is less than end. Until a read from a time has given an entry, its next is
+        no index but a number of 2^52 or more, which stands for that time.
       additionalProperties: false
       required: [cluster, entries, next, end]
       properties:

@@ -51,7 +51,9 @@ func (v *visit) readRequest() (*wire.ReadRequest, *move, error) {
 		}
 		request.Origin, request.From = origin, *from
 	}
-	startAt(wire.FromIndex, optional(v, "from", asNumber))
+	if place := optional(v, "from", asNumber); place != nil {
+		request.Origin, request.From = wire.StartAtPlace(*place)
+	}
 	startAt(wire.FromOffset, optional(v, "from_offset", asNumber))
 	startAt(wire.FromTime, optional(v, "from_time", asMilliseconds))
 	if orZero(optional(v, "from_end", asFlag)) {
@@ -201,7 +203,11 @@ func (l *listing) finish() {
 		l.response.Header().Set(http.TrailerPrefix+removedTrailer, span)
 	}
 	if l.answerType == typeJSON {
-		fmt.Fprintf(&l.part, `],"next":%d,"end":%d%s`, l.next, l.end, removed)
+		next := uint64(l.next)
+		if !l.start.isPassed() {
+			next = wire.PlaceOfTime(l.start.at)
+		}
+		fmt.Fprintf(&l.part, `],"next":%d,"end":%d%s`, next, l.end, removed)
 		if l.move != nil {
 			l.move.To = &l.next
 			l.part.WriteString(`,"move":`)
