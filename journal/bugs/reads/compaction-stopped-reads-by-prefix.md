@@ -19,4 +19,5 @@ A loss is only a hull, so a superseded one can enclose a trimmed entry of anothe
 
 **Left.** What 122d1224 has already collected is still recorded as trimmed.
 
-**Tests.** `TestCompactionStopsNoReadOfACollectedLog` and `TestASupersededLossIsNeverJoinedWithAnother`. The simulator requires that a read which is refused as gone has ahead of it an entry that was trimmed or erased, and not merely superseded.
+**Tests.** `TestCompactionStopsNoReadOfACollectedLog` and `TestASupersededLossIsNeverJoinedWithAnother`. The simulator requires that a read which is refused as gone has ahead of it an entry that was trimmed or erased, and not merely superseded. It catches the planted bug `trim-passes-for-compaction`.
+The opposite one, which is this bug, it had not caught when I stopped the search after some minutes: its logs nearly always have a real loss further on.
