@@ -301,3 +301,16 @@ func (c *Cleaning) WasKept(stream string, offset wire.Offset, asOf wire.Position
 	entry := &c.ledger.removals.partitions[stream].entries[offset]
 	return offset >= c.ledger.Start(stream, asOf) && (entry.erasedBy == 0 || entry.erasedBy > asOf) && !entry.superseded
 }
+
+// HasLossFrom reports whether any entry from an index on is trimmed or erased. What is only superseded stops no read.
+func (c *Cleaning) HasLossFrom(index wire.Index) bool {
+	for stream, p := range c.ledger.removals.partitions {
+		start := c.ledger.Start(stream, c.ledger.End())
+		for i := len(p.entries) - 1; i >= 0 && p.entries[i].Index >= index; i-- {
+			if p.entries[i].Offset < start || p.entries[i].erasedBy > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -267,16 +267,3 @@ func (l *Ledger) RemovedEntries(removal wire.Removal) (entries []audit.Entry, ju
 	}
 	return entries, len(entries) > 0 && (removal.Stream != "" || len(entries) == int(removal.Until-removal.From))
 }
-
-// HasLossFrom reports whether any entry from an index on is trimmed or erased. What is only superseded stops no read.
-func (l *Ledger) HasLossFrom(index wire.Index) bool {
-	for stream, p := range l.removals.partitions {
-		start := l.Start(stream, l.End())
-		for i := len(p.entries) - 1; i >= 0 && p.entries[i].Index >= index; i-- {
-			if p.entries[i].Offset < start || p.entries[i].erasedBy > 0 {
-				return true
-			}
-		}
-	}
-	return false
-}

@@ -211,7 +211,7 @@ func (r *read) stopsAtRemoved(index wire.Index) bool {
 
 func (r *read) isAtRemoved(index wire.Index) bool {
 	entries, justified := r.Ledger.RemovedEntries(wire.Removal{From: index, Until: index + 1})
-	return justified && r.Ledger.HasLossFrom(index) && !r.request.SkipRemoved && r.request.Origin != wire.FromOldest &&
+	return justified && r.Ledger.Cleaning.HasLossFrom(index) && !r.request.SkipRemoved && r.request.Origin != wire.FromOldest &&
 		(r.record == nil || index >= r.record.Next) &&
 		(len(r.request.Streams) == 0 || slices.Contains(r.request.Streams, entries[0].Stream))
 }
