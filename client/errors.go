@@ -73,6 +73,9 @@ type Error struct {
 	LastSequence uint64 // With ErrSequenceGap, the last number saved.
 	End          uint64 // With ErrBeyondEnd, the number of entries in the log.
 
+	// Unsure, with ErrGone, says that the read may have lost nothing. What could have shown that is deleted or forgotten too.
+	Unsure bool
+
 	// Cursor, with ErrCursorChanged, has the true Name, Position and Generation. That is 0 if the cursor does not exist.
 	Cursor Cursor
 
@@ -154,7 +157,7 @@ func failure(ctx context.Context, outcome *caller.Outcome) error {
 	e := &Error{
 		Unknown: outcome.Verdict == caller.Unknown, Detail: result.Detail, reason: reasons[result.Code],
 		ClientID: outcome.Client, Sequence: uint64(outcome.Sequence), LastSequence: uint64(result.Sequence),
-		Stream: result.Stream, NextOffset: uint64(result.Offset), End: uint64(result.Index),
+		Stream: result.Stream, NextOffset: uint64(result.Offset), End: uint64(result.Index), Unsure: result.Unsure,
 	}
 	if e.reason == nil {
 		e.reason = ErrUnavailable

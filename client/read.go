@@ -333,7 +333,7 @@ func (r *Reader) unpack(entries []Entry, message *wire.Entries) []Entry {
 		return entries[:0]
 	}
 	if r.removals.note(message, entries); overtaking != nil {
-		r.damage = &Error{reason: ErrGone, Detail: overtaking.Overtaking()}
+		r.damage = &Error{reason: ErrGone, Detail: overtaking.Overtaking(), Unsure: overtaking.Unsure}
 	}
 	r.position = uint64(message.Next)
 	return entries

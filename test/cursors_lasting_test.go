@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/check/knownbug"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local/localtest"
 )
@@ -72,17 +71,14 @@ func TestDeleteOldStopsAPrefixAtZeroOnlyForItsOwnEntries(t *testing.T) {
 }
 
 func TestDeleteOldStopsAPrefixOfManyStreamsOnlyForItsOwnEntries(t *testing.T) {
-	bug, c := knownbug.Expect(t, "b-reads-4"), expireAroundCursor(t)
+	c := expireAroundCursor(t)
 	records := make([]client.Record, 1024)
 	for i := range records {
 		records[i].Stream = fmt.Sprint("old/", i)
 	}
 	localtest.Get(c.client(client.Config{}).Append(patient(t), records...))(t)
-	if got := c.api().call(c.leader(), "GET /v1/read?cursor=j&prefix=old", ""); got.status == 410 {
-		bug.Errorf("it lost nothing: %s", got.body)
-	} else {
-		got.is(200, `"offset":1`)
-	}
+	c.api().call(c.leader(), "GET /v1/read?cursor=j&prefix=old", "").is(200, `"offset":1`)
+	c.api().call(c.leader(), "GET /v1/read?cursor=j&prefix=ne", "").is(410)
 }
 
 func TestDeleteOldStopsACursorAtZeroOnlyForItsOwnEntries(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/check/knownbug"
 	"tideline/internal/tools/local/localtest"
 )
 
@@ -217,16 +216,33 @@ func TestAReadFromATimeInACollectedGapIsToldOfNoEarlierLoss(t *testing.T) {
 	}
 }
 
-func TestAReadFromBefore1970IsNotStoppedByAnEarlierEntrysRemoval(t *testing.T) {
-	bug, log := knownbug.Expect(t, "b-reads-8"), startCluster(t).client(client.Config{})
+// No index keeps a time before 1970, so once the batch is collected nothing shows that it was too early.
+func TestAReadFromBefore1970IsNotToldThatItLostAnEarlierEntry(t *testing.T) {
+	c := startCluster(t)
+	log := c.client(client.Config{})
 	appendDated(t, log, -10, "s")
 	appendDated(t, log, -5, "s")
 	localtest.Get(log.Trim(patient(t), "s", 1))(t)
-	_, err := readIndexes(t, log, client.Query{Streams: []string{"s"}, From: client.AtTime(time.UnixMilli(-5)), Linearizable: true})
-	if errors.Is(err, client.ErrGone) {
-		bug.Errorf("it lost nothing: %v", err)
-	} else {
-		must(t, err)
+	for start, isUnsure := range map[client.Start]bool{client.AtTime(time.UnixMilli(-5)): true, client.AtIndex(0): false} {
+		_, err := readIndexes(t, log, client.Query{Streams: []string{"s"}, From: start, Linearizable: true})
+		if refusal, _ := errors.AsType[*client.Error](err); !errors.Is(err, client.ErrGone) || refusal.Unsure != isUnsure {
+			t.Errorf("from %v it gave %v", start, err)
+		}
+	}
+	c.api().call(c.leader(), "GET /v1/read?stream=s&from_time=-5", "").is(410, `"unsure":true`)
+}
+
+func TestAReadThatEndsInsideACollectedGapIsNotToldThatItSurelyLostAnEntry(t *testing.T) {
+	c := startCluster(t)
+	log, a, node := c.client(client.Config{}), c.api(), c.leader()
+	appendDated(t, log, 1000, "p/1", "other", "other", "p/1")
+	localtest.Get(log.Trim(patient(t), "p/1", 2))(t)
+	c.command("", "erase", "other", "--all").done()
+	for bounds, isUnsure := range map[string]bool{"from=0&until=1": false, "from=1&until=3": true, "from=1&until=4": false, "from=1": false} {
+		body := a.call(node, "GET /v1/read?linearizable=true&prefix=p/&"+bounds, "").is(410).body
+		if strings.Contains(body, `"unsure":true`) != isUnsure {
+			t.Errorf("%s gave %s", bounds, body)
+		}
 	}
 }
 

@@ -47,7 +47,7 @@ None of these has a test or a fix.
 - **mark-1.** A running cluster's archive lost its marker. `mark-archive` said that the replicas need no restart, but archiving stayed stalled. `status` named the cure. One run. [Since fixed](../bugs/archive/mark-1-a-new-marker-for-an-old-archive.md).
 - **abort-1.** The coordinator was killed while librdkafka 2.16's AddPartitionsToTxn was on its way, and its abort then got a fatal `INVALID_TXN_STATE`. Traced once, and seen more often, never without a fault. No record was wrong. Apache Kafka may do the same, and was not tried.
 - A franz-go transaction took 7.9 s beside an orderly stop, and a new plain producer 5.5 s, both on a busy machine. Neither was traced.
-- Three reads by a prefix, of cursors beyond 0, got a needless "gone" under `delete_old`, among some 29,000 reads. Not traced.
+- Three reads by a prefix, of cursors beyond 0, got a needless "gone" under `delete_old`, among some 29,000 reads. [A cause was found and fixed](../decisions/reads/an-inquiry-before-gone.md), though those runs were not repeated.
 - Offsets of an idle group had not left memory after six minutes, so reading them back from the files was not tried on real processes.
 - Builds of 8cebabb8 and of later commits both call their protocol 9, and cannot form one cluster. Neither was released.
 - `TestSurvivorFarBehind` failed one of two runs under the race detector, at a load of 140: an append by a retired ID ended as unknown, where it wants a refusal. It passed ten of ten without the detector. Not traced.

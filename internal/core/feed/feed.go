@@ -229,6 +229,9 @@ func (f *Feed) serveFromMemory(r *read) (bytes, work int) {
 
 // plan prepares a read's next pull. Streams that have nothing new for it are left out, and wait to grow.
 func (f *Feed) plan(r *read, chunks int) *pull {
+	if r.inquiry != nil {
+		return r.inquiry.plan()
+	}
 	p := f.newPull(r.cursor, int(min(r.credit, int64(chunks*f.config.ChunkBytes))))
 	p.leastCost = p.budget / (chunks * maxChunkBatches)
 	if p.refusal = f.trackTopics(r); p.refusal != nil {
@@ -249,10 +252,13 @@ func (f *Feed) plan(r *read, chunks int) *pull {
 	}
 	r.active = stillActive
 	if r.reachesBack {
-		p.reachBack(f.state, r.since, r.filter)
+		p.reachBack(f.state, r.since)
 	}
 	p.addViews(f.state, r.metDeleted)
 	r.inPacks, p.filter, p.needsLosses = len(p.views) > 0, r.filter, r.filter != (wire.Filter{}) || r.since != 0
+	if p.since, p.lastRemoval = r.since, f.state.Cleaning.LastRemoval; r.acquittal.collected == f.state.Cleaning.Whole.Began {
+		p.acquittal = r.acquittal
+	}
 	p.stop = f.withholding.stopOf(r, r.active)
 	p.stopsShort = p.stop != wire.Forever
 	r.plannedEnd, r.plannedAt = min(p.end, p.stop), f.state.LogID.End
@@ -279,13 +285,11 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 		return
 	}
 	if err != nil {
-		code := wire.Unavailable
-		if errors.Is(err, errGone) {
-			code = wire.Gone
-		} else if r.mayBeEarly {
-			code = wire.Busy
-		}
-		f.fail(r, &wire.Result{Code: code, Detail: err.Error()})
+		f.stopAt(r, err)
+		return
+	}
+	if r.inquiry != nil {
+		r.inquiry.take(&entries)
 		return
 	}
 	if unknown := (rowGate{f}).unknownToSend(&entries); len(unknown) > 0 {
@@ -305,6 +309,19 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 	case !caughtUp && r.inArchive && f.startReplay(r):
 	default:
 		f.release(r)
+	}
+}
+
+func (f *Feed) stopAt(r *read, err error) {
+	switch {
+	case r.needsInquiry(err):
+		startInquiry(f, r, err)
+	case errors.Is(err, errGone):
+		f.fail(r, r.refuseDeleted(err))
+	case r.mayBeEarly:
+		f.fail(r, &wire.Result{Code: wire.Busy, Detail: err.Error()})
+	default:
+		f.fail(r, &wire.Result{Code: wire.Unavailable, Detail: err.Error()})
 	}
 }
 

@@ -110,6 +110,9 @@ func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, 
 		if open < 0 || p.removed[open].Cause != gap.Cause {
 			open, p.removed = len(p.removed), append(p.removed, wire.Removal{Stream: view.Stream, From: max(from, gap.First), Cause: gap.Cause})
 			p.removed[open].Offsets.From = gap.FirstOffset
+			if isSparse := uint64(gap.End.Index-gap.First) != uint64(gap.End.Offset-gap.FirstOffset); isSparse {
+				p.removed[open].LostBy = gap.End.Index
+			}
 		}
 		p.removed[open].Until, p.removed[open].Next, p.removed[open].Offsets.Until = gap.End.Index, gap.End.Offset, gap.End.Offset
 	}
@@ -134,7 +137,10 @@ func (p *pull) walkView(source index.Source, view *packs.View, from wire.Index, 
 				return false
 			}
 			gaps, open = gaps+len(found), -1
-			p.noteLosses(found, from)
+			if p.noteLosses(found, from); p.end <= from {
+				obstacle = errInDoubt
+				return false
+			}
 		case item.IsGap():
 			gaps++
 			note(item)
@@ -185,18 +191,35 @@ func (p *pull) noteLosses(losses []packs.Loss, from wire.Index) {
 		case loss.IsSuperseded:
 			superseded.From, superseded.Until = min(superseded.From, removal.From), max(superseded.Until, removal.Until)
 		default:
-			if !loss.IsPrefix {
-				removal.Stream, removal.Offsets = loss.Stream, loss.Offsets
-			}
-			p.removed = append(p.removed, removal)
+			p.removed = append(p.removed, p.judgeLoss(loss, removal)...)
 		}
 	}
 	// Losses overlap, and a range that every read passes must hide none that may stop one.
+	slices.SortStableFunc(p.removed[first:], func(a, b wire.Removal) int { return cmp.Compare(a.From, b.From) })
 	for _, other := range p.removed[first:] {
 		p.removed = append(p.removed, wire.Removals{superseded}.Within(0, other.From)...)
 		superseded.From = max(superseded.From, other.Until)
 	}
 	p.removed = append(p.removed, wire.Removals{superseded}.Within(0, wire.Forever)...)
+}
+
+// judgeLoss completes the removal that a read is told of for a loss, which is not superseded and which its filter may take.
+func (p *pull) judgeLoss(loss packs.Loss, removal wire.Removal) wire.Removals {
+	if !loss.IsPrefix {
+		removal.Stream, removal.Offsets = loss.Stream, loss.Offsets
+	}
+	if loss.IsVague {
+		removal.LostBy = p.views[0].Base.End.Index
+	} else if loss.From < removal.From {
+		removal.LostBy = loss.Until
+	}
+	removal.IsOld = p.since >= p.lastRemoval
+	// With a name and offsets, the state can tell whether the loss has overtaken a read that skips.
+	mayStop := !p.skipsRemoved || p.since != 0 && !removal.IsOld && loss.IsPrefix
+	if loss.IsVague && mayStop && p.filter != (wire.Filter{}) {
+		return p.judgeVague(loss, removal)
+	}
+	return wire.Removals{removal}
 }
 
 func (p *pull) hasReadEnough(walker *packs.Walker) bool {

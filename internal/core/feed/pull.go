@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
 
@@ -12,6 +13,9 @@ import (
 )
 
 var errGone = errors.New("the read starts at entries that the retention rule has deleted")
+
+// errMayBeGone is an errGone of which the pull cannot tell whether those entries went before the read's Since.
+var errMayBeGone = fmt.Errorf("%w, and this node cannot tell whether the read has missed any", errGone)
 
 // deliveryFraming is about what a delivery takes besides its batch and the name of its stream.
 const deliveryFraming = 16
@@ -57,6 +61,13 @@ type pull struct {
 	mayHaveExpired []ownStream
 	// needsLosses says that it matters whose entries a gap of the whole log had.
 	needsLosses bool
+	// These judge a loss that is vague.
+	since, lastRemoval wire.Position
+	acquittal          acquittal
+	// onlyLooks marks the pull of an inquiry.
+	onlyLooks bool
+	// doubtsExpiry says that it begins at index 0 only because it cannot tell what has expired since the read's Since.
+	doubtsExpiry bool
 	// leastCost is what the smallest batch takes from the budget.
 	leastCost int
 	// isLate, if it is set, can end a look before its budget does.
@@ -135,6 +146,11 @@ func (p *pull) look(source index.Source) (whole parcel, err error) {
 	if whole.from, err = p.locate(source); err == nil {
 		p.before = p.before.Within(0, whole.from)
 		whole.matches, whole.next, err = p.gather(source, whole.from)
+	}
+	if p.doubtsExpiry && errors.Is(err, errGone) {
+		err = errMayBeGone
+	} else if p.onlyLooks {
+		whole = p.withoutBatches(whole)
 	}
 	return whole, err
 }

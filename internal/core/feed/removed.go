@@ -42,14 +42,24 @@ func (f *Feed) withholdRemoved(r *read, entries *wire.Entries) *wire.Result {
 	if len(kept) < entries.LentBatches() {
 		entries.Lend(kept)
 	}
+	isSure := slices.ContainsFunc(entries.Removed, func(removal wire.Removal) bool { return r.isSureToEndAt(&removal, f.state) })
 	for i := range entries.Removed {
 		r.label(&entries.Removed[i], f.state)
 	}
 	entries.Removed = joinByStream(entries.Removed)
+	for i := range entries.Removed {
+		entries.Removed[i].Unsure = entries.Removed[i].Overtook && !isSure
+	}
 	if !slices.ContainsFunc(entries.Removed, r.stopsAt) {
 		return nil
 	}
-	return endBeforeRemoved(r, entries)
+	endBeforeRemoved(r, entries)
+	detail := "the entry at index %d has been deleted or has expired"
+	if !isSure {
+		detail = "entries from index %d on have been removed, and this node cannot tell whether the read asks for any of them"
+	}
+	detail = fmt.Sprintf(detail+": read from the oldest, or ask to skip removed entries", entries.Next)
+	return &wire.Result{Code: wire.Gone, Index: entries.Next, Unsure: !isSure, Detail: detail}
 }
 
 // skips is what a read has asked to pass over. See wire.ReadRequest.
@@ -74,9 +84,28 @@ func (s skips) passes(cause wire.Cause) bool {
 
 func (r *read) stopsAt(removal wire.Removal) bool { return !r.passes(removal.Cause) }
 
+func (r *read) isOvertakenBy(removal *wire.Removal, log *state.State) bool {
+	return r.since != 0 && !removal.IsOld && state.MayBeSince(log, removal, r.since)
+}
+
+// isSureToEndAt reports whether a removal is known to have taken an entry that the read asks for, and may not pass.
+func (r *read) isSureToEndAt(removal *wire.Removal, log *state.State) bool {
+	isWanted := max(removal.LostBy, removal.From+1) <= min(r.until, r.enough) && !r.isBefore1970
+	return isWanted && (r.stopsAt(*removal) || r.isOvertakenBy(removal, log) && state.IsKnownSince(log, removal, r.since))
+}
+
+// refuseDeleted takes an errGone. The index of some streams then shows only that one of them had an entry there, and not where.
+func (r *read) refuseDeleted(err error) *wire.Result {
+	hasOwnEnd, hasOwnStreams := min(r.until, r.enough) < r.endAtStart, !r.wholeLog || r.filter != (wire.Filter{})
+	if r.isBefore1970 || hasOwnEnd && hasOwnStreams {
+		err = errMayBeGone
+	}
+	return &wire.Result{Code: wire.Gone, Unsure: errors.Is(err, errMayBeGone), Detail: err.Error()}
+}
+
 // label turns a removal as it was found into what the reader is told.
 func (r *read) label(removal *wire.Removal, log *state.State) {
-	removal.Overtook = r.since != 0 && state.MayBeSince(log, removal, r.since)
+	removal.Overtook = r.isOvertakenBy(removal, log)
 	if removal.Offsets = (wire.OffsetRange{}); r.wholeLog && removal.Stream != "" {
 		removal.Stream, removal.Next = "", 0
 	}
@@ -120,7 +149,7 @@ func joinByStream(removals wire.Removals) wire.Removals {
 	return joined
 }
 
-func endBeforeRemoved(r *read, entries *wire.Entries) *wire.Result {
+func endBeforeRemoved(r *read, entries *wire.Entries) {
 	if r.stripe {
 		// The entry may lie in its last batch, beyond its end. If it reached that end it would count as complete, and the next stripe
 		// leaves that batch out.
@@ -133,8 +162,6 @@ func endBeforeRemoved(r *read, entries *wire.Entries) *wire.Result {
 	}
 	entries.Removed = entries.Removed.Within(entries.From, entries.Next)
 	entries.Lend(slices.DeleteFunc(entries.Lent(), func(delivery wire.Delivery) bool { return delivery.FirstKept() >= entries.Next }))
-	return &wire.Result{Code: wire.Gone, Index: entries.Next, Detail: fmt.Sprintf(
-		"the entry at index %d has been deleted or has expired: read from the oldest, or ask to skip removed entries", entries.Next)}
 }
 
 // indexOf is the index of the entry with an offset, if a pointer's batch has that, and otherwise of the batch's first.
@@ -215,10 +242,11 @@ type ownStream struct {
 	from wire.Offset // What lies before was trimmed by the read's Since.
 	// formerFloor is the log's at the read's Since, or 0 if the index may have forgotten where later entries lay.
 	formerFloor wire.Position
+	knowsFloor  bool
 }
 
 // reachBack has a read from the oldest meet what has been removed since its Since, which a cursor's can be long before the read.
-func (p *pull) reachBack(log *state.State, since wire.Position, filter wire.Filter) {
+func (p *pull) reachBack(log *state.State, since wire.Position) {
 	if p.origin != wire.FromOldest {
 		return
 	}
@@ -227,20 +255,13 @@ func (p *pull) reachBack(log *state.State, since wire.Position, filter wire.Filt
 	if !may {
 		return
 	}
-	names := p.streams
-	if p.wholeLog && filter != (wire.Filter{}) {
-		taken, work, isAll := state.FewTakenBy(log, filter)
-		if p.work += work; isAll { // Otherwise any stream's loss counts as its own.
-			names = taken
-		}
-	}
-	for _, name := range names {
+	for _, name := range p.streams {
 		own := ownStream{name: name, tree: log.Stream(name)}
 		if !state.MayBeTrimmedSince(log, name, since) {
 			own.from = log.Start(name)
 		}
 		if !state.MayHaveCollapsedBeyond(log, name, formerFloor) {
-			own.formerFloor = formerFloor
+			own.formerFloor, own.knowsFloor = formerFloor, true
 		}
 		p.mayHaveExpired = append(p.mayHaveExpired, own)
 	}
@@ -260,9 +281,11 @@ func (p *pull) mayHaveLostToExpiry(source index.Source) (may bool, err error) {
 		own := &p.mayHaveExpired[i]
 		walk.Stream, walk.Floor, walk.Wanted = own.name, own.formerFloor, func(end index.Place) bool { return end.Offset > own.from }
 		err = own.tree.Walk(walk)
+		p.doubtsExpiry = may && (!own.knowsFloor || len(p.views) > 0)
 	}
 	_, isLost := err.(*index.LostBlock)
 	if errors.Is(err, errGone) || isLost && p.wholeLog && walk.Stream != "" { // A read rebuilds only an index that it goes by.
+		p.doubtsExpiry = true
 		return true, nil
 	}
 	return may, err

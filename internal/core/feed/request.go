@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -105,7 +106,12 @@ type read struct {
 
 	since        wire.Position // See wire.ReadRequest.Since.
 	reachesBack  bool          // It is from what was the oldest entry at a Since before it began.
-	metDeleted   bool          // Its next pull must go by views, which can pass over what the operator's rule has deleted.
+	enough       wire.Index    // See wire.ReadRequest.Enough.
+	endAtStart   wire.Index    // The log's.
+	isBefore1970 bool          // It is from such a time, before which the indexes tell no times apart.
+	inquiry      *inquiry
+	acquittal    acquittal // Of its last inquiry.
+	metDeleted   bool      // Its next pull must go by views, which can pass over what the operator's rule has deleted.
 	polled       bool
 	hearsSeeking bool
 	inPacks      bool   // Its last pull went by views, and a convoy's stretch has none.
@@ -164,6 +170,7 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 		since: request.Since, polled: request.Polled, hearsSeeking: request.HearsSeeking,
 	}
 	r.reachesBack = request.Origin == wire.FromOldest && request.Since != 0 && request.Since != wire.SinceNow
+	r.enough, r.isBefore1970 = cmp.Or(request.Enough, wire.Forever), request.Origin == wire.FromTime && int64(request.From) <= 0
 	r.isReadBack = request.ReadBack != nil
 	r.seesWithheld = r.isReadBack || request.SeesWithheld
 	r.mayBeEarly = r.isReadBack && f.archives.IsFilling()
@@ -201,7 +208,7 @@ func (f *Feed) begin(r *read) {
 	if end = min(end, f.withholding.firstStopOf(r)); r.origin == wire.FromEnd {
 		r.origin, r.from = wire.FromIndex, uint64(end)
 	}
-	if r.until == 0 {
+	if r.endAtStart = end; r.until == 0 {
 		r.until = end
 	}
 	if r.since == wire.SinceNow {

@@ -75,6 +75,9 @@ func (g rowGate) unknownToPlan(r *read) (unknown []string) {
 	if len(g.state.Cold.Runs) == 0 {
 		return nil
 	}
+	if r.inquiry != nil {
+		return r.inquiry.unknown()
+	}
 	if slices.ContainsFunc(r.active, func(s *subscription) bool { return s.addressing == wire.AsTopic }) {
 		return g.unknownOfAll(r) // A new partition makes them all active.
 	}

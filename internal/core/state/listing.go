@@ -188,20 +188,3 @@ func (r Rows) TopicOf(found Listed) wire.TopicView {
 	}
 	return wire.TopicView{Name: found.Name, Topic: topic, Ends: []wire.Offset{found.End}}
 }
-
-// FewTakenBy lists the streams that a filter takes, and says how many rows it looked at. It gives up if that would be much work.
-func FewTakenBy(s *State, filter wire.Filter) (names []string, work int, isAll bool) {
-	const mostRows, mostNames = 1 << 14, 1 << 10
-	r := s.Rows()
-	if work = r.streams.used + r.older.used; work > mostRows || len(s.Cold.Runs) > 0 {
-		return nil, 0, false
-	}
-	for _, t := range [...]*table[stream]{&r.streams, &r.older} {
-		for slot := range uint32(t.used) {
-			if name := string(t.pages.nameAt(slot)); name != "" && !isShelfName(name) && filter.Takes(name) {
-				names = append(names, name)
-			}
-		}
-	}
-	return names, work, len(names) <= mostNames
-}

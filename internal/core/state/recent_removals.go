@@ -138,9 +138,21 @@ func MayBeSince(s *State, removal *wire.Removal, since wire.Position) bool {
 	return s.recent.mayBeSince(removal, since) && s.lasting.removals.mayBeSince(removal, since)
 }
 
+// IsKnownSince reports whether MayBeSince goes by a trim or an erasure that this node remembers, and not by its having forgotten some.
+func IsKnownSince(s *State, removal *wire.Removal, since wire.Position) bool {
+	return s.recent.isKnownSince(removal, since) || s.lasting.removals.isKnownSince(removal, since)
+}
+
 func (r *recentRemovals) mayBeSince(removal *wire.Removal, since wire.Position) bool {
-	if r == nil || removal.Stream == "" || r.erasuresAfter > since {
+	if r == nil || removal.Stream == "" || r.erasuresAfter > since || r.isKnownSince(removal, since) {
 		return true
+	}
+	return removal.Cause != wire.CauseErased && r.lastTrim(removal.Stream).at == 0 && r.trimsAfter > since
+}
+
+func (r *recentRemovals) isKnownSince(removal *wire.Removal, since wire.Position) bool {
+	if r == nil {
+		return false
 	}
 	for i := len(r.erasures) - 1; i >= 0 && r.erasures[i].at > since; i-- {
 		if one := &r.erasures[i]; one.stream == removal.Stream && one.mayHaveTaken(removal.Offsets, since) {
@@ -149,7 +161,7 @@ func (r *recentRemovals) mayBeSince(removal *wire.Removal, since wire.Position) 
 	}
 	// An earlier trim may have taken these very entries. But then the last has taken some that come after them.
 	last := r.lastTrim(removal.Stream)
-	return removal.Cause != wire.CauseErased && (last.at > since && removal.Offsets.From < last.before || last.at == 0 && r.trimsAfter > since)
+	return removal.Cause != wire.CauseErased && last.at > since && removal.Offsets.From < last.before
 }
 
 // MayBeTrimmedSince is MayBeSince for all that a stream has before its start.

@@ -46,6 +46,8 @@ type ReadRequest struct {
 	From       uint64
 	// Until is the index to stop before. Zero means the end of the log when the read begins.
 	Until Index
+	// Enough, unless it is 0, is an index at which the reader will stop. Unlike Until it is not waited for, and decides only Result.Unsure.
+	Enough Index
 	// Linearizable begins the read only once the replica has every append acknowledged before the request was sent.
 	Linearizable bool
 	// Fresh makes a read with no Until linearizable at a node that has for some seconds had no leader, or has stopped copying.
@@ -302,6 +304,7 @@ func (r *ReadRequest) Fields(c *Codec) {
 	Each(c, &r.Addressing, Uint)
 	r.Filter.Fields(c)
 	Uint(c, &r.Since)
+	Uint(c, &r.Enough)
 }
 
 func (credit *Credit) Fields(c *Codec) {

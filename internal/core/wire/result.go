@@ -108,6 +108,7 @@ type Result struct {
 	Sequence Sequence // The client's last saved sequence number, where that was asked or is the trouble. Or the log's age: see RetryHints.
 	Repeat   bool     // With success: an earlier try saved the append, and this one added nothing.
 	NoRow    bool     // With Unchecked or Busy: the log remembers nothing of what this Kafka producer sent to the stream.
+	Unsure   bool     // With Gone: what could tell whether the read has lost an entry is itself deleted or forgotten.
 	Client   string   // A newly issued client ID.
 	Digest   Digest   // With Unchecked and ClientRetired, of a Kafka producer's batch. See RetryHints.Doubted.
 	Stream   string   // With success, unless it is a Repeat: the partition that the leader chose for the first entry, if it did.
@@ -138,7 +139,7 @@ func (r *Result) Fields(c *Codec) {
 	Uint(c, &r.Offset)
 	Uint(c, &r.Sequence)
 	hasTicket := r.Ticket != nil
-	c.Flags(&r.Repeat, &r.NoRow, &r.Held, &hasTicket)
+	c.Flags(&r.Repeat, &r.NoRow, &r.Held, &hasTicket, &r.Unsure)
 	codeIf(c, &r.Ticket, hasTicket)
 	c.Text(&r.Client)
 	c.Text(&r.Stream)

@@ -36,8 +36,17 @@ type Removal struct {
 	Next Offset
 	// Overtook says that some of them were still there at the read's Since, or may have been.
 	Overtook bool
-	// Offsets spans them while the feed finds that out. It is never encoded.
+	// Unsure says that they only may have been. See Result.Unsure.
+	Unsure bool
+
+	// The rest is for the feed's own use, and is never encoded.
+
+	// Offsets spans them, unless they are of no one stream.
 	Offsets OffsetRange
+	// LostBy, unless it is 0, says that the entry at From may be another stream's. One of the read's own is gone before this index.
+	LostBy Index
+	// IsOld says that all of the read's own among them were gone at its Since.
+	IsOld bool
 }
 
 // BeforeOvertaking is the part of a message before the first removal that Overtook its read, and that removal, if there is one.
@@ -60,6 +69,9 @@ func (r *Removal) Overtaking() string {
 	whose := ""
 	if r.Stream != "" {
 		whose = fmt.Sprintf(" of stream %q", r.Stream)
+	}
+	if r.Unsure {
+		return fmt.Sprintf("entries%s from index %d are removed, and this node cannot tell whether the read has missed any", whose, r.From)
 	}
 	return fmt.Sprintf("entries%s from index %d were removed before this read reached them", whose, r.From)
 }
@@ -126,5 +138,5 @@ func (r *Removal) Fields(c *Codec) {
 	Uint(c, &r.Until)
 	Uint(c, &r.Cause)
 	Uint(c, &r.Next)
-	c.Bool(&r.Overtook)
+	c.Flags(&r.Overtook, &r.Unsure)
 }

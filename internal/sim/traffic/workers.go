@@ -231,8 +231,10 @@ func (w *worker) work(cursor wire.Cursor, filter wire.Filter) {
 		request.Filter = filter
 	}
 	call, messages, running := &caller.Call{Request: request}, 0, w.caller
+	reached := cursor.Position
 	deliver := func(entries *wire.Entries) {
 		given := w.checkFiltered(entries, filter)
+		reached = entries.Next
 		if entries.Next > cursor.Position && messages < mostMessages && !w.paused && (given > 0 || messages == 0) {
 			w.commit(cursor, entries.Next, given > 0)
 			cursor.Position = entries.Next
@@ -249,6 +251,9 @@ func (w *worker) work(cursor wire.Cursor, filter wire.Filter) {
 		switch {
 		case outcome.Verdict == caller.Succeeded || outcome.Cause != caller.Answered || w.stopped:
 		case outcome.Result.Code == wire.Gone && w.Ledger.Oldest() > 0:
+			if !outcome.Result.Unsure && len(w.Ledger.BatchesOf(filter, reached, w.Ledger.Oldest())) == 0 {
+				w.wrong("read %+v and was refused as gone at %d, though it had lost nothing", request, reached)
+			}
 			w.set(cursor, w.end)
 		default:
 			w.wrong("read %+v and was refused: %v: %s", request, outcome.Result.Code, outcome.Result.Detail)

@@ -46,3 +46,7 @@ The range that a skipping read was told of was short in the same way.
 Go's `Until` had the same hole: a read that starts beyond its end is done.
 
 **Fix.** The first shortcut is deleted, so every read from a time begins at `SkipEarly`. It saved one decoding of a list. `TestAReadFromATimeInACollectedGapIsToldOfAllThatItLost` has the case.
+
+## 2027-01-10: an inquiry
+
+K20 is fixed: at a shortened name the read asks the indexes of its own streams. See [the decision](../../decisions/reads/an-inquiry-before-gone.md).

@@ -17,7 +17,7 @@ A loss is only a hull, so a superseded one can enclose a trimmed entry of anothe
 
 **Cost.** A byte for each loss. An unfiltered read now decodes a pack's list once to see whether it has any superseded loss, and goes by the losses only then.
 
-**Left.** What 122d1224 has already collected is still recorded as trimmed.
+**Left.** What 122d1224 has already collected is still recorded as trimmed. A read by prefix or shard [finds out better](../../decisions/reads/an-inquiry-before-gone.md), but one of the whole log stops there.
 
 **Tests.** `TestCompactionStopsNoReadOfACollectedLog` and `TestASupersededLossIsNeverJoinedWithAnother`. The simulator requires that a read which is refused as gone has ahead of it an entry that was trimmed or erased, and not merely superseded. It catches the planted bug `trim-passes-for-compaction`.
 The opposite one, which is this bug, it had not caught when I stopped the search after some minutes: its logs nearly always have a real loss further on.

@@ -24,3 +24,7 @@ Test: `TestAReadCanStartAtAnyMillisecondAround1970`.
 So an old log with such a stream would not replay. A cure needs the log to say from where the new rule holds, for the rebuilding of blocks and for collections too. That was not built. Test: `TestAReadFromBefore1970IsNotStoppedByAnEarlierEntrysRemoval`.
 
 Nor can the reader look at the removed batch's own date instead. That would pass the test, but only until the batch is collected.
+
+## 2027-01-10: an inquiry
+
+Such a read still stops, but says that the node cannot tell whether it has lost anything. Its marked test was replaced by `TestAReadFromBefore1970IsNotToldThatItLostAnEarlierEntry`. See [the decision](../../decisions/reads/an-inquiry-before-gone.md).

@@ -40,3 +40,7 @@ That costs a pass over the names, on the replica's thread, for a read that would
 
 Named streams are open too, once the log has packs. A random run with `delete_old` and 18 erasures in 100 s had 126 needless refusals in about 1,200 reads, 87 of them by name, and no skip. Before these fixes it had 134. Without `delete_old` it had none.
 Untried: an outset need not count packs that have all expired. A wrong bound there would skip in silence.
+
+## 2027-01-10: an inquiry
+
+A prefix or shard of any number of streams is now judged by their own indexes. The other cases above still stop, and say that the node cannot tell. See [the decision](../../decisions/reads/an-inquiry-before-gone.md).

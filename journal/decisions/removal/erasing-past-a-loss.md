@@ -17,7 +17,7 @@ The collector rebuilds only the whole log's index, for its times. A stand-in tak
 
 Packs do not say whose entries a gap had. Beneath a lost block, a stream's offsets leap over entries that may have been lost or removed. They count as lost if any loss lies between their neighbours,
 and their range of indexes may be too wide. So a read there can be refused as lost or gone where none of its own entries was. It is never given a wrong entry, and skips none.
-`TestAfterAnErasurePastALossNoReadFailsThatLostNothing` shows that (K20), and is expected to fail.
+`TestAfterAnErasurePastALossNoReadFailsThatLostNothing` showed that (K20). Since 2027-01-10 the rebuilding [goes by the losses that a pack names](../reads/an-inquiry-before-gone.md), and the test passes.
 
 **A wrong guess.** Such a hole first began at the loss. An erased entry just before it was then skipped in silence, in 4 of 16 trials.
 

@@ -9,7 +9,7 @@ import (
 // Regathering makes a StandIn from what a collection kept, which it is shown in the log's order. Its pointers have the positions where
 // things first lay. One with no length stands for removed entries.
 //
-// A collection does not keep whose entries it dropped. So where the stream's offsets leap, those entries count as lost if any part of
+// A collection does not always keep whose entries it dropped. So where the stream's offsets leap, those entries count as lost if any part of
 // the log between was, and else as removed.
 type Regathering struct {
 	lost    *LostBlock
@@ -38,6 +38,17 @@ func (r *Regathering) AddGap(from, to wire.Index, at wire.Position, isLost bool)
 func (r *Regathering) AddBatch(p Pointer) {
 	r.leapTo(p.start())
 	r.pieces, r.reached, r.gap = append(r.pieces, piece{Pointer: p}), p.End, piece{}
+}
+
+// AddRemoved takes some of the stream's entries that are known to lie in the last gap, which ended at a position.
+func (r *Regathering) AddRemoved(start, end Place, at wire.Position) {
+	if start.Offset < r.reached.Offset || end.Offset > r.lost.Block.End.Offset {
+		return // They are not all beneath the lost block.
+	}
+	gapEnd := r.gap.End.Index
+	r.leapTo(start)
+	r.pieces, r.reached, r.gap = append(r.pieces, piece{Pointer: Pointer{End: end, At: at}}), end, piece{}
+	r.AddGap(end.Index, gapEnd, at, false)
 }
 
 func (p Pointer) start() Place {

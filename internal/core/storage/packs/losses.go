@@ -18,6 +18,8 @@ type Loss struct {
 	Time        int64 // The whole log's latest, as of Until.
 	// IsSuperseded says that compaction took them all. The gap's own cause cannot, or gaps that differ in it would never merge.
 	IsSuperseded bool
+	// IsVague says that the stream may have no entry in a gap that the loss spans, or that its cause is not known. Every prefix is vague.
+	IsVague bool
 }
 
 // Concerns reports whether a filter may take any of the entries.
@@ -53,8 +55,13 @@ func (list *lossList) Fields(c *wire.Codec) {
 		}
 		(*list)[i].Time = time
 	}
-	for i, hasCauses := 0, c.More(); hasCauses && i < len(*list); i++ { // Those of 122d1224 end here.
-		c.Bool(&(*list)[i].IsSuperseded)
+	hasFlags := c.More() // Those of 122d1224 end here.
+	for i := range *list {
+		if loss := &(*list)[i]; hasFlags {
+			c.Flags(&loss.IsSuperseded, &loss.IsVague)
+		} else {
+			loss.IsVague = true
+		}
 	}
 }
 
@@ -72,7 +79,10 @@ func (s *storedLosses) decode() (list lossList, err error) {
 	}
 	for _, name := range s.names {
 		isPrefix := len(name) >= wire.MaxNameBytes-int(s.shortBy)
-		list = append(list, Loss{Stream: name, IsPrefix: isPrefix, Until: wire.Forever, Offsets: wire.OffsetRange{Until: wire.ToEnd}, Time: math.MaxInt64})
+		list = append(list, Loss{
+			Stream: name, IsPrefix: isPrefix, Until: wire.Forever, Offsets: wire.OffsetRange{Until: wire.ToEnd},
+			Time: math.MaxInt64, IsVague: true,
+		})
 	}
 	return list, err
 }
@@ -169,7 +179,7 @@ func (w *lossWriter) add(loss Loss, gap wire.Index, mostBytes int) {
 			w.shortBy = wire.MaxNameBytes - longest + 1
 		}
 		for _, one := range old.list {
-			w.join(one, 0)
+			w.join(one, one.From)
 		}
 	}
 }
@@ -177,10 +187,11 @@ func (w *lossWriter) add(loss Loss, gap wire.Index, mostBytes int) {
 func (w *lossWriter) join(loss Loss, gap wire.Index) {
 	const numbersBytes = 9
 	if length := wire.MaxNameBytes - w.shortBy; w.shortBy > 0 && len(loss.Stream) > length {
-		loss.Stream, loss.IsPrefix, loss.Offsets = loss.Stream[:length], true, wire.OffsetRange{}
+		loss.Stream, loss.IsPrefix, loss.IsVague, loss.Offsets = loss.Stream[:length], true, true, wire.OffsetRange{}
 	}
 	if at, found := w.latest[loser{loss.Stream, loss.IsPrefix, loss.IsSuperseded}]; found && (w.spansGaps || w.list[at].Until > gap) {
 		known := &w.list[at]
+		known.IsVague = known.IsVague || loss.IsVague || known.Until <= gap
 		known.Until, known.Offsets.Until = max(known.Until, loss.Until), max(known.Offsets.Until, loss.Offsets.Until)
 		known.Time = max(known.Time, loss.Time)
 		return

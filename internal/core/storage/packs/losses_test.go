@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
@@ -40,6 +39,11 @@ func TestLossesStayFewAndForgetNoEntry(t *testing.T) {
 			if err != nil || slices.ContainsFunc(losses, func(l Loss) bool { return l.Concerns(wire.Filter{Prefix: "invoice"}) || row.isExact && l.IsPrefix }) {
 				t.Fatalf("%d streams have the losses %v: %v", row.streams, losses, err)
 			}
+			for _, l := range losses {
+				if !l.IsVague && (streamAt[l.From] != l.Stream || streamAt[l.Until-1] != l.Stream) {
+					t.Fatalf("of %d streams, %+v passes for exact", row.streams, l)
+				}
+			}
 			for at := gap.First; at < gap.End.Index; at++ {
 				if !slices.ContainsFunc(losses, func(l Loss) bool {
 					return l.From <= at && at < l.Until && l.Concerns(wire.Filter{Prefix: streamAt[at]})
@@ -60,19 +64,8 @@ func TestAnOlderDirectorysNamesStandForAllItsGaps(t *testing.T) {
 	}
 	losses, err := new(LossReader).In(items[0])
 	all := wire.OffsetRange{Until: wire.ToEnd}
-	if want := []Loss{{"a", false, 5, 9, all, math.MaxInt64, false}, {"car", true, 5, 9, all, math.MaxInt64, false}}; err != nil || !slices.Equal(losses, want) {
+	if want := []Loss{{"a", false, 5, 9, all, math.MaxInt64, false, true}, {"car", true, 5, 9, all, math.MaxInt64, false, true}}; err != nil || !slices.Equal(losses, want) {
 		t.Errorf("the losses are %v: %v", losses, err)
-	}
-}
-
-func TestAGapOfVeryManyStreamsConcernsNoOther(t *testing.T) {
-	bug := knownbug.Expect(t, "K20")
-	var writer lossWriter
-	for at := range wire.Index(20_000) {
-		writer.add(Loss{Stream: fmt.Sprintf("customer/%05d/cart", at), From: at, Until: at + 1}, 0, 256<<10)
-	}
-	if slices.ContainsFunc(writer.list, func(l Loss) bool { return l.Concerns(wire.Filter{Prefix: "customer/00007/orders"}) }) {
-		bug.Errorf("a read of a stream that has lost nothing would be stopped")
 	}
 }
 

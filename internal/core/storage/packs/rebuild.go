@@ -2,6 +2,7 @@ package packs
 
 import (
 	"errors"
+	"slices"
 
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
@@ -14,6 +15,7 @@ var ErrNotCollected = errors.New("it lay in a part of the log that was given up"
 type Rebuild struct {
 	lost     index.LostBlock
 	finder   Finder
+	losses   LossReader
 	read     index.Place // The last pack's.
 	gathered *index.Regathering
 	result   index.StandIn
@@ -60,7 +62,9 @@ func (r *Rebuild) Step(log index.Log) error {
 func (r *Rebuild) add(item Item, content []byte) error {
 	switch p := item.Pointer; {
 	case item.IsGap():
-		r.gathered.AddGap(item.First, item.End.Index, item.Was, item.Cause == wire.CauseLost)
+		if err := r.addGap(item); err != nil {
+			return err
+		}
 	case content == nil:
 	case item.IsBlock():
 		return r.gathered.AddBlock(content, item.Was)
@@ -72,4 +76,17 @@ func (r *Rebuild) add(item Item, content []byte) error {
 		r.result = r.gathered.Finish()
 	}
 	return nil
+}
+
+// addGap places the stream's own removed entries where the gap names them, so that a loss nearby is not taken for theirs.
+func (r *Rebuild) addGap(gap Item) error {
+	losses, err := r.losses.In(gap)
+	losses = slices.DeleteFunc(losses, func(l Loss) bool { return l.IsPrefix || l.Stream != r.lost.Stream })
+	r.gathered.AddGap(gap.First, gap.End.Index, gap.Was, gap.Cause == wire.CauseLost)
+	if len(losses) == 1 && !losses[0].IsVague && gap.Cause == wire.CauseTrimmed {
+		own := losses[0]
+		first := index.Place{Index: own.From, Offset: own.Offsets.From, Time: own.Time}
+		r.gathered.AddRemoved(first, index.Place{Index: own.Until, Offset: own.Offsets.Until, Time: own.Time}, gap.Was)
+	}
+	return err
 }

@@ -37,7 +37,7 @@ func TestARestoreReportsNoDamageInASegmentThatWasGivenUp(t *testing.T) {
 
 // Stream b has every third entry. It loses blocks of its index, and stream a loses entry 8.
 func TestAfterAnErasurePastALossNoReadFailsThatLostNothing(t *testing.T) {
-	bug, s := knownbug.Expect(t, "K20"), newErasingSite(t, 2)
+	s := newErasingSite(t, 2)
 	for i := range 24 {
 		s.write(lockstep.Append("", 0, []string{"b", "a", "a"}[i%3], valueAt(i)))
 		s.values = append(s.values, valueAt(i))
@@ -71,7 +71,7 @@ func TestAfterAnErasurePastALossNoReadFailsThatLostNothing(t *testing.T) {
 	s.restartAll() // Which forgets what that read rebuilt.
 	must(t, read(9, 5))
 	if err := read(7, 5); err != nil {
-		bug.Errorf("the stream has all of its entries from index 7 on, and a read from there gave: %v", err)
+		t.Errorf("the stream has all of its entries from index 7 on, and a read from there gave: %v", err)
 	}
 }
 

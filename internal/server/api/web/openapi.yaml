@@ -669,6 +669,7 @@ components:
         next_offset: {$ref: "#/components/schemas/Number"}
         last_sequence: {$ref: "#/components/schemas/Number"}
         end: {$ref: "#/components/schemas/Number"}
+        unsure: {type: boolean, description: "With gone: the read may have lost nothing, but what could show that is deleted too."}
         cursor: {type: string, description: "With cursor_changed, as are its true position and generation, which is 0 if it does not exist."}
         position: {$ref: "#/components/schemas/Number"}
         generation: {$ref: "#/components/schemas/Number"}

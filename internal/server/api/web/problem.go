@@ -30,6 +30,7 @@ type problem struct {
 	NextOffset   *wire.Offset   `json:"next_offset,omitempty"`
 	LastSequence *wire.Sequence `json:"last_sequence,omitempty"`
 	End          *wire.Index    `json:"end,omitempty"`
+	Unsure       bool           `json:"unsure,omitempty"`
 
 	Cursor     string         `json:"cursor,omitempty"`
 	Position   *wire.Index    `json:"position,omitempty"`
@@ -91,6 +92,8 @@ func refusalOf(result *wire.Result) *problem {
 		p.LastSequence = &result.Sequence
 	case wire.BeyondEnd:
 		p.End = &result.Index
+	case wire.Gone:
+		p.Unsure = result.Unsure
 	}
 	return p
 }

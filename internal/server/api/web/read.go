@@ -156,7 +156,9 @@ func (v *visit) read() error {
 	if err != nil {
 		return err
 	}
-	request.Fresh = !mayBeStale
+	if request.Fresh = !mayBeStale; l.until != wire.Forever {
+		request.Enough = l.until
+	}
 	e.Request, l.start, l.move = request, dateLineOf(request), moved
 	if err := v.refusePatterns(request.Streams); err != nil {
 		return err

@@ -33,4 +33,6 @@ func untilOvertaken(add func(*wire.Entries) error) func(*wire.Entries) error {
 	}
 }
 
-func refuseOvertaken(by *wire.Removal) error { return refuse(wire.Gone, "%s", by.Overtaking()) }
+func refuseOvertaken(by *wire.Removal) error {
+	return refusalOf(&wire.Result{Code: wire.Gone, Detail: by.Overtaking(), Unsure: by.Unsure})
+}
