@@ -1621,4 +1621,6 @@ multiple of 10^12, and no other. K17's marked test wanted an error at the old of
 - `TestADefaultReadTellsOfEntriesThatWereRemovedAheadOfIt` was marked, and wanted `ErrGone` from a read that is documented to give "the oldest that is left". It now wants the same removal reported, for five selections, and no report where nothing was lost.
 - `TestAGapOfVeryManyStreamsConcernsNoOther` was marked, and wanted an exact list of losses, which no bounded list can be. It now wants what that stood for, on three replicas: the read is not stopped.
 - `TestAReadFromBefore1970IsNotStoppedByAnEarlierEntrysRemoval` was marked. Its replacement is **weaker**: the read may stop, but must say that the node cannot tell.
+- `TestAReadByPrefixShowsNoRecordThatCompactionHasSuperseded` was marked, and wanted what nothing promises. `TestACompactedTopicFoldsToTheSameTableHoweverItIsRead` [replaces it](../bugs/removal/K23-superseded-records-show.md).
+- `TestAnAppendBringsBackNoOffsetOfAStreamThatAnEarlierReleaseDeleted` now runs the new leader's chore before the append.
 - Three probes in test/promises that look for an answer from a node which should give none now say `stale`. Otherwise the [new refusal](../bugs/reads/U5-an-old-copy-passed-for-whole.md) would have hidden such an answer.

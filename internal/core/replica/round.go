@@ -374,6 +374,9 @@ func (r *router) chores(hasRoom bool) (commands []wire.Command) {
 	}
 	if r.now >= w.choresAt && !r.lags() {
 		w.choresAt = r.now + 2*r.config.Timing.Heartbeat
+		drops, unknown := w.planner.Cold().DropHiddenOffsets(r.config.Limits.FrameBytes / 16)
+		r.rows.Finder.Await("", unknown, nil)
+		commands = append(commands, drops...)
 		commands = append(commands, w.planner.Expiries(r.config.Limits.FrameBytes/4)...)
 		commands = append(commands, w.planner.Txns().Timeouts(r.now, r.config.Limits.FrameBytes/16, true)...)
 		commands = append(commands, w.planner.Txns().Expiries(r.config.Limits.FrameBytes/16)...)

@@ -3,7 +3,6 @@ package state
 import (
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -48,7 +47,7 @@ func TestATopicsDeletionStopsNoStreamThatWasNotItsPartition(t *testing.T) {
 }
 
 func TestAnAppendBringsBackNoOffsetOfAStreamThatAnEarlierReleaseDeleted(t *testing.T) {
-	bug, l := knownbug.Expect(t, "t-ops-4"), newLeader(t, New(wire.Membership{}), roomyLimits())
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
 	l.expect(wire.OK, appendTo("s", "writer", 1, wire.Record{}))
 	l.expect(wire.OK, appendTo("s", "writer", 2, wire.Record{}))
 	l.commit()
@@ -57,8 +56,23 @@ func TestAnAppendBringsBackNoOffsetOfAStreamThatAnEarlierReleaseDeleted(t *testi
 	l.commands = append(l.commands, &wire.Trim{Stream: "s", Before: 2, Deletes: true}) // As 0.1.0 logged it, with no Birth.
 	l.restart()
 	l.requireOffset("s", wire.NoOffset)
+	l.commands, _ = l.planner.Cold().DropHiddenOffsets(1 << 20)
 	l.expect(wire.OK, appendTo("s", "writer", 3, wire.Record{}))
 	if l.commit(); len(l.state.CommittedOffsets("g")) > 0 {
-		bug.Errorf("the new stream has the offsets %v", l.state.CommittedOffsets("g"))
+		t.Errorf("the new stream has the offsets %v", l.state.CommittedOffsets("g"))
+	}
+}
+
+func TestAGrowthBringsBackNoOffsetOfAPartitionThatAnEarlierReleaseDeleted(t *testing.T) {
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.createTopic("o", 2)
+	l.expect(wire.OK, commitAs("", "g", wire.CommittedOffset{Topic: "o"}, wire.CommittedOffset{Topic: "o", Partition: 1}))
+	l.commit()
+	l.commands = append(l.commands, &wire.SetTopic{Name: "o", Topic: wire.Topic{Partitions: 1, Starts: make([]wire.Offset, 2)}}) // As 0.1.0 left it.
+	l.restart()
+	l.commands, _ = l.planner.Cold().DropHiddenOffsets(1 << 20)
+	l.expect(wire.OK, &wire.TopicRequest{Action: wire.GrowTopic, Name: "o", Partitions: 2})
+	if l.commit(); len(l.state.CommittedOffsets("g")) != 1 || l.state.CommittedOffsets("g")[0].Partition != 0 {
+		t.Errorf("the group has the offsets %v", l.state.CommittedOffsets("g"))
 	}
 }

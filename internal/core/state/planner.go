@@ -52,6 +52,8 @@ type Planner struct {
 	hasOutset   bool // FirstOutset has planned one.
 	doubtsDates bool // As of what is planned.
 
+	hiddenOffsets hiddenOffsets
+
 	chores
 	plannedRows
 	plannedShelf

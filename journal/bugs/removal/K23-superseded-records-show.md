@@ -1,6 +1,8 @@
 # K23: a read by a prefix shows compacted records
 
-2027-01-09. **Open.** Found by reading the manual and [the journal](../../decisions/removal/trims.md).
+**Current.** This is no wrong answer: the whole log gives true history, which folds to the same table, and an upgrade removes nothing.
+
+2027-01-09. Found by reading the manual and [the journal](../../decisions/removal/trims.md).
 
 **How it showed.** One key had 50 values by a prefix, and 1 by its topic's name. Earlier releases' deletions have no marked test.
 
@@ -13,3 +15,11 @@ That was undone. It would copy all live entries after each compaction, and the r
 that base, as `collector.sift` does, and a batch in the cache would need a job too. That was not built.
 
 **Test.** `TestAReadByPrefixShowsNoRecordThatCompactionHasSuperseded`.
+
+## 2027-01-10: closed
+
+A superseded record was really appended there, and a Kafka consumer sees such records too until the cleaner has passed. What matters is that every way of reading gives the same table.
+The marked test was replaced by `TestACompactedTopicFoldsToTheSameTableHoweverItIsRead`, which has tombstones, and reads before and after a collection.
+
+**Older deletions.** An independent review proposed that the leader log real trims for what releases before 0.1.0 only hid from Kafka's clients. That was not built.
+Those releases went on serving such entries by Go and HTTP, and the tests of upgrades require that they are all still there. An upgrade that destroyed them could not be undone, whereas a trim by hand is always possible. topics.md says so.
