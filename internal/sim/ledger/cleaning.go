@@ -110,6 +110,7 @@ func (c *Cleaning) add(pack *wire.Pack, frame *sealed) {
 	_ = packs.Batches(pack, func(copied wire.Delivery) { c.addBatch(sofar, copied) })
 	if pack.Stream == "" {
 		c.noteCopy(frame, pack.Number == 0)
+		c.checkLosses(items, frame)
 	}
 	if pack.Rebase == nil {
 		return
@@ -120,6 +121,29 @@ func (c *Cleaning) add(pack *wire.Pack, frame *sealed) {
 		c.compact(pack, sofar, frame)
 	}
 	c.HasRebased = true
+}
+
+// checkLosses holds a collection to what it says of its gaps. Readers go by that, but few of them are so far behind.
+func (c *Cleaning) checkLosses(items []packs.Item, frame *sealed) {
+	l := c.ledger
+	var reader packs.LossReader
+	for _, item := range items {
+		losses, err := reader.In(item)
+		if err != nil {
+			l.fail(failure.CleanedTruly, "the losses in the frame %v are malformed: %v", frame.LogID(), err)
+		}
+		for _, loss := range losses {
+			p := l.removals.partitions[loss.Stream]
+			if loss.IsVague || p == nil || loss.From < l.Oldest() {
+				continue
+			}
+			first := &p.entries[loss.Offsets.From]
+			isRemoved := first.Offset < l.Start(loss.Stream, frame.End()) || first.erasedBy > 0
+			if first.Index != loss.From || loss.IsSuperseded && !first.superseded || !loss.IsSuperseded && !isRemoved {
+				l.fail(failure.CleanedTruly, "the frame %v has the false loss %+v", frame.LogID(), loss)
+			}
+		}
+	}
 }
 
 // noteCopy allows for a state that counts the copies of only so many collections apart. Beyond that, it may take any two for one.
