@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -158,4 +160,36 @@ func TestATrimBesideAnErasedEntryStillStopsAJobOnceBothAreCollected(t *testing.T
 	erase("other")
 	a.call(node, "GET /v1/read?cursor=old&stream=s", "").is(410)
 	a.call(node, "GET /v1/read?cursor=new&stream=s", "").is(200, `"offset":2`)
+}
+
+func TestACursorIsStoppedOnlyByItsOwnLossAmongThoseOfVeryManyStreams(t *testing.T) {
+	c := startCluster(t)
+	log, a, node := c.client(client.Config{}), c.api(), c.leader()
+	name := func(customer int, kind string) string { return fmt.Sprintf("customer/%04d/%s", customer, kind) }
+	carts := make([]client.Record, 1500) // With names so long, they are too many for a pack.
+	for i := range carts {
+		carts[i].Stream = name(i, strings.Repeat("cart", 50))
+	}
+	for part := range slices.Chunk(carts, 500) {
+		localtest.Get(log.Append(patient(t), part...))(t)
+	}
+	appendDated(t, log, 1000, name(7, "cartoons"), name(8, "cartoons"), "erased", name(7, "cartoons"), name(8, "cartoons"))
+	var trims sync.WaitGroup
+	for part := range slices.Chunk(carts, 50) {
+		trims.Go(func() {
+			for _, cart := range part {
+				if _, err := log.Trim(patient(t), cart.Stream, 1); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	trims.Wait()
+	localtest.Get(log.SetCursor(patient(t), "j", 0))(t)
+	localtest.Get(log.Trim(patient(t), name(8, "cartoons"), 1))(t)
+	c.command("", "erase", "erased", "--all").done()
+	a.call(node, "GET /v1/read?cursor=j&prefix=customer/0007/", "").is(200, `"index":1500,`, `"index":1503,`)
+	if body := a.call(node, "GET /v1/read?cursor=j&prefix=customer/0008/", "").is(410).body; strings.Contains(body, "unsure") {
+		t.Errorf("it has lost an entry, and was told %s", body)
+	}
 }
