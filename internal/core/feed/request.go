@@ -181,7 +181,7 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 		// A start that seems beyond the end may only be beyond this replica's copy, so find out before refusing it. So may a
 		// time, and a read that began at the end of a stale copy would be given entries from long before it.
 		unreached := r.origin == wire.FromTime && f.state.Stream(r.firstStream()).End.Time < int64(r.from)
-		mustBeCurrent := request.Linearizable || f.freshness.doubts(f.now, request) || f.beyondEnd(r) || unreached || f.lacksPartition(r)
+		mustBeCurrent := request.Linearizable || f.beyondEnd(r) || unreached || f.lacksPartition(r) || f.freshness.doubts(f.now, request)
 		lacksEnd := func() bool {
 			return request.Linearizable && (r.until == 0 || r.origin == wire.FromEnd) && f.withholding.firstStopOf(r) != wire.Forever
 		}
