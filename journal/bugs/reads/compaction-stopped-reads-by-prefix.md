@@ -20,4 +20,4 @@ A loss is only a hull, so a superseded one can enclose a trimmed entry of anothe
 **Left.** What 122d1224 has already collected is still recorded as trimmed. A read by prefix or shard [finds out better](../../decisions/reads/an-inquiry-before-gone.md), but one of the whole log stops there.
 
 **Tests.** `TestCompactionStopsNoReadOfACollectedLog` and `TestASupersededLossIsNeverJoinedWithAnother`. The simulator requires that a read which is refused as gone has ahead of it an entry that was trimmed or erased, and not merely superseded.
-That alone did not catch a planted bug in over 200 seeds, since few of its readers of the whole log are behind a collection. So the ledger also checks each loss in a pack (`compaction-passes-for-a-trim` and `trim-passes-for-compaction`).
+A planted bug survived 200 seeds, and I blamed too few readers behind a collection. In fact the search had used plans without Kafka's clients, which have no cleaner. The ledger now also checks each loss in a pack (`compaction-passes-for-a-trim` and `trim-passes-for-compaction`).
