@@ -46,7 +46,9 @@ func (f *filler) fill(v reflect.Value) {
 	case Entries:
 		defer v.FieldByName("End").SetUint(0) // It is never encoded.
 	case Removal:
-		defer v.FieldByName("Offsets").SetZero() // It is never encoded.
+		for _, name := range []string{"Offsets", "LostBy", "IsOld"} {
+			defer v.FieldByName(name).SetZero() // It is never encoded.
+		}
 	case Replicate:
 		defer v.FieldByName("Strand").SetUint(0) // It is never encoded.
 	case Tunnel:

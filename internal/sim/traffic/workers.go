@@ -251,7 +251,7 @@ func (w *worker) work(cursor wire.Cursor, filter wire.Filter) {
 		switch {
 		case outcome.Verdict == caller.Succeeded || outcome.Cause != caller.Answered || w.stopped:
 		case outcome.Result.Code == wire.Gone && w.Ledger.Oldest() > 0:
-			if !outcome.Result.Unsure && len(w.Ledger.BatchesOf(filter, reached, w.Ledger.Oldest())) == 0 {
+			if !outcome.Result.Unsure && !w.hasLostFrom(reached, filter) {
 				w.wrong("read %+v and was refused as gone at %d, though it had lost nothing", request, reached)
 			}
 			w.set(cursor, w.end)
@@ -259,6 +259,14 @@ func (w *worker) work(cursor wire.Cursor, filter wire.Filter) {
 			w.wrong("read %+v and was refused: %v: %s", request, outcome.Result.Code, outcome.Result.Detail)
 		}
 	})
+}
+
+// hasLostFrom reports whether the operator's rule has deleted an entry of the filter's, from an index on.
+func (w *worker) hasLostFrom(from wire.Index, filter wire.Filter) bool {
+	for from > 0 && len(w.Ledger.BatchesOf(wire.Filter{}, from, from+1)) == 0 && from < w.Ledger.Count() {
+		from-- // A cursor can be set to the middle of a batch.
+	}
+	return len(w.Ledger.BatchesOf(filter, from, w.Ledger.Oldest())) > 0
 }
 
 func (w *worker) checkFiltered(entries *wire.Entries, filter wire.Filter) (batches int) {

@@ -58,3 +58,5 @@ So it takes about 5 µs for each stream. With millions, a read can time out in i
 
 `TestAGapOfVeryManyStreamsConcernsNoOther` and `TestDeleteOldStopsAPrefixOnlyForItsOwnEntries` compare reads with a model: a read to the end fails if and only if it has lost an entry, and one with an end fails needlessly only if it says that it cannot tell.
 The simulator's workers require that a sure "gone" has lost an entry.
+The first draft of that check counted only batches that begin at the cursor or later, and so failed seeds 25 and 53, whose cursors had been set to the middle of a deleted batch.
+It catches the planted bug `inquiry-leaps-over-a-loss`. The simulator's filtered readers meet no vague loss, so only the tests above cover that.
