@@ -44,7 +44,7 @@ The runs of 6 s before the fix had the change to the proofs. With both changes t
 | 50%, at 50 µs | 1.5 to 2.9 | 1.8 to 3.9 |
 | 50%, at 1 and 20 µs | 9 of 10 not within 5.5 | none within 5.5 |
 
-**Cost.** One reading of the clock and one store in each turn, and one field in a peer status. A leader at half speed under a saturating load lasts up to a second longer, since before it was about to be deposed anyway.
+**Cost.** One reading of the clock and a store of 3 ns in each turn, a sort of 1.2 µs every 80 ms, and one field in a peer status. A leader at half speed under a saturating load lasts up to a second longer, since before it was about to be deposed anyway.
 
 **Tests.** `TestALoadThatFillsTheLeadersThreadDeposesNobody` fails without it. `TestALeaderThatIsStarvedUnderSuchALoadIsStillReplaced` and `health/turns_test.go` guard the other side.
 

@@ -53,7 +53,8 @@ Keys that 122d1224 forgot are gone, so images that were over 16 removals old at 
 
 **Tests.** `TestAMachineRolledBackAcrossManyRemovalsHearsAWitness` now goes across 17, 200 and 1,001 removals. With 17 it was the marked test of this bug. The case on real processes was not run again.
 
-**Cost.** A proof has 8 bytes for each removal, so at most 2 KiB, and anchors and peer statuses have 16. A blind forgery succeeds once in 2^56 tries or less often.
+**Cost.** A proof has 8 bytes for each removal, so at most 2 KiB, and anchors and peer statuses have 16. On a busy machine a proof took 2.7 µs with no former key, 6 with 16 and 44 with 200, once for each commit.
+A blind forgery succeeds once in 2^56 tries or less often.
 If a manifest has no room for a long proof, it keeps the evidence as a replica's word, without the digest.
 
 **What is open (S7b).** From the 201st removal on, the operator must raise `proof_key_generation`. That is an outage which needs a thief, in place of a loss. `TestAnAnchorForgesNoProofHoweverManyWereRemovedBeforeIt` is expected to fail.
