@@ -7,16 +7,17 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
-	"tideline/internal/core/base/timing"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
+	"tideline/internal/server/anchor"
+	"tideline/internal/server/archive"
 	"tideline/internal/server/config"
+	"tideline/internal/server/disk"
 	"tideline/internal/server/security"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
@@ -129,7 +130,12 @@ func TestARestoreWithoutSecurityChecksSignaturesAndAnchors(t *testing.T) {
 	c := startCluster(t, retainLittle)
 	c.appendLines(1, 45).done()
 	until(t, c.leader(), "has archived all it can", func(s *wire.Status) bool { return s.Archived == s.Commit.Segment() })
-	time.Sleep(2 * timing.AnchorArchivePause)
+	archived := c.status(c.leader()).Archived
+	shared := localtest.Get(archive.Open(c.Node(1).Config.Archive, disk.ObjectsBeside(t.TempDir(), disk.Lane{})))(t)
+	eventually(t, "an anchor in the archive knows of the newest segment", func() bool {
+		copied, err := anchor.ReadCopy(shared, store.Owner{Cluster: c.Node(1).Config.Cluster, Node: 1})
+		return err == nil && copied.Archived >= archived
+	})
 	c.Kill()
 	node := c.Node(1)
 	refuses := func(why string) {

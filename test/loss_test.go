@@ -50,7 +50,7 @@ func TestALostFrameCanBeGivenUp(t *testing.T) {
 }
 
 func TestWhatARelayHasIsNotGivenUp(t *testing.T) {
-	c := startCluster(t, retainLittle)
+	c := startCluster(t, retainLittle, func(settings *config.Config) { settings.Testing.ScrubPauseMS = 10 })
 	relay := localtest.Get(c.AddRelay())(t)
 	relay.Config.RetainMB = 0
 	must(t, relay.Config.Save(relay.ConfigPath))

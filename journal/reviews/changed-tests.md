@@ -1624,3 +1624,11 @@ multiple of 10^12, and no other. K17's marked test wanted an error at the old of
 - `TestAReadByPrefixShowsNoRecordThatCompactionHasSuperseded` was marked, and wanted what nothing promises. `TestACompactedTopicFoldsToTheSameTableHoweverItIsRead` [replaces it](../bugs/removal/K23-superseded-records-show.md).
 - `TestAnAppendBringsBackNoOffsetOfAStreamThatAnEarlierReleaseDeleted` now runs the new leader's chore before the append.
 - Three probes in test/promises that look for an answer from a node which should give none now say `stale`. Otherwise the [new refusal](../bugs/reads/U5-an-old-copy-passed-for-whole.md) would have hidden such an answer.
+## Waits that follow the state
+
+No assertion or limit changed in these.
+
+- `TestWhatARelayHasIsNotGivenUp` and its twin with security set `testing.scrub_pause_ms = 10`. They wait until the scrub has met the damage, which took up to 50 s of rest and now takes 5.
+- `TestARestoreWithoutSecurityChecksSignaturesAndAnchors` slept for 2 s, and assumed that an anchor in the archive then knew of the newest segment. It now waits until one does.
+- `TestFramesInDoubtGiveWayToThoseInTheArchive` skipped itself if its stories no longer met the refusal. It now fails.
+- `TestSmallBoundsAreCoveredAndSafe` searches the same bounds, each in a parallel subtest.

@@ -65,7 +65,9 @@ func (c *cluster) spoilFirstSegment(relay *local.Node) {
 }
 
 func refuseToGiveUp(t *testing.T, relayHasGap bool) {
-	c := startCluster(t, func(settings *config.Config) { settings.SegmentMB, settings.RetainMB = 1, 2 })
+	c := startCluster(t, func(settings *config.Config) {
+		settings.SegmentMB, settings.RetainMB, settings.Testing.ScrubPauseMS = 1, 2, 10
+	})
 	relay := c.startKeeper()
 	command := func(input string, arguments ...string) (int, string) {
 		code, out, complaints := run(t, c.environmentOf("admin"), input, append(arguments, "--addr", c.Addrs()[0])...)
@@ -93,7 +95,7 @@ func refuseToGiveUp(t *testing.T, relayHasGap bool) {
 	}
 	localtest.Must(t, os.Remove(filepath.Join(relay.Config.Archive.Dir, relay.Config.Cluster.String(), store.SegmentName(0))))
 	command("", "read", "--stream", "s", "--timeout", "2s") // A replica may so meet the damage.
-	// If none does, the scrubber first rests for 50 s. So the waits from here on are not bounded together with those before.
+	// If none does, the scrubber first rests for 5 s. So the waits from here on are not bounded together with those before.
 	c.ctx = patient(t)
 	c.eventually("the damage is known", func() bool { code, _ := command("", "give-up"); return code != 1 })
 	if relayHasGap {

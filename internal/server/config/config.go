@@ -159,6 +159,9 @@ type Testing struct {
 	SlowNetwork bool `toml:"slow_network,omitempty"`
 	// VMClockFile is read in place of the hypervisor's device, so that a test can signal a revert.
 	VMClockFile string `toml:"vmclock_file,omitempty"`
+	// ScrubPauseMS replaces the 100 ms between the scrubber's reads, and so shortens its 50 s of rest. It is unset because a
+	// faster scrub takes more of the disks. Set it in a test that waits for a scrub. See journal/decisions/testing/one-queue.md.
+	ScrubPauseMS uint16 `toml:"scrub_pause_ms,omitempty"`
 	// InProcess says that the replica runs inside another program, which therefore cannot be started again as its watchdog.
 	InProcess bool `toml:"-"`
 }
@@ -260,6 +263,7 @@ func (c Config) Replica() replica.Config {
 		config.Timing.LateUpload = ArchivePatience
 	}
 	config.Timing.Timers = timing.For(time.Duration(c.RoundTripMS) * time.Millisecond)
+	config.Timing.ScrubPause = cmp.Or(time.Duration(c.Testing.ScrubPauseMS)*time.Millisecond, config.Timing.ScrubPause)
 	config.KeepsYoung = c.Security != nil || c.RetainHours != nil
 	if c.RetainHours != nil {
 		config.Timing.LeastAge = time.Duration(*c.RetainHours) * time.Hour
