@@ -49,6 +49,7 @@ type run struct {
 	answeredAt time.Duration // While it leads: when another replica last answered a heartbeat, or else when it began to lead.
 
 	longestRoundTrip time.Duration // That any peer status to it has shown.
+	clockOrigin      time.Duration // What its machine's clock read when the times in its messages were 0.
 	roundTrip        time.Duration // To a majority, by its own latest peer status, as far as that can be true.
 }
 
@@ -146,7 +147,7 @@ func (m *Monitor) hear(r *run, envelope *wire.Envelope, round Round) {
 	if peerStatus, isPeerStatus := envelope.Body.(*wire.PeerStatus); isPeerStatus {
 		from.last, from.statusAt = peerStatus.Last, round.Clock
 		if envelope.ToIncarnation == r.boot && peerStatus.Echo != 0 {
-			roundTrip := round.Clock - time.Duration(peerStatus.Echo+peerStatus.EchoHeld)
+			roundTrip := round.Clock - r.clockOrigin - time.Duration(peerStatus.Echo+peerStatus.EchoHeld)
 			r.longestRoundTrip = max(r.longestRoundTrip, roundTrip)
 		}
 	} else if envelope.ToIncarnation == r.boot {
@@ -158,6 +159,7 @@ func (m *Monitor) hear(r *run, envelope *wire.Envelope, round Round) {
 func (m *Monitor) checkSent(r *run, envelope *wire.Envelope, round Round) {
 	switch body := envelope.Body.(type) {
 	case *wire.PeerStatus:
+		r.clockOrigin = round.Clock - time.Duration(body.SentAt)
 		r.roundTrip = min(time.Duration(body.RoundTrip), r.longestRoundTrip)
 		m.checkMembers(body, round.After)
 		m.checkSightings(r, envelope, body, round.After)
