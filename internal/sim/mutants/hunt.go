@@ -21,16 +21,16 @@ type hunt struct {
 	*lab
 	bug     bugs.Bug
 	variant variant
-	first   int // A seed to try before those from 1, or 0.
+	first   attempt // The recorded one, if it is to be tried.
 	limit   int
 
 	probe, control probe
 
-	seeds   int // How many it took.
-	seed    int // The one that caught the bug, or 0.
-	failure *failure.Failure
-	cost    time.Duration
-	elapsed time.Duration
+	seeds    int     // How many it took.
+	caughtBy attempt // Its seed is 0 if the bug survived.
+	failure  *failure.Failure
+	cost     time.Duration
+	elapsed  time.Duration
 }
 
 // variant is what is taken away besides the bug's being planted.
@@ -57,9 +57,11 @@ func (h *hunt) withBug() change {
 	return change{h.bug.Name + c.name, slices.Concat(h.bug.Edits, c.edits)}
 }
 
+func (h *hunt) hasCaught() bool { return h.caughtBy.seed != 0 }
+
 // assertion is the rule of the production assertion that caught the bug, if it was one.
 func (h *hunt) assertion() (rule string, fired bool) {
-	if h.seed == 0 || h.failure.Check != failure.NoPanic {
+	if !h.hasCaught() || h.failure.Check != failure.NoPanic {
 		return "", false
 	}
 	line, _, _ := strings.Cut(h.failure.Evidence, "\n")
@@ -74,27 +76,28 @@ func (h *hunt) search(ctx context.Context) (err error) {
 		defer os.Remove(h.probe.path)
 	}
 	defer func(began time.Time) { h.elapsed = time.Since(began) }(time.Now())
-	if h.first != 0 {
-		err = h.try(ctx, h.first, h.first)
+	attempts := attemptsFor(h.bug, h.first, h.limit)
+	if h.first.seed != 0 { // It usually catches the bug, so nothing is started beside it.
+		err, attempts = h.try(ctx, attempts[:1]), attempts[1:]
 	}
-	if err == nil && h.seed == 0 {
-		err = h.try(ctx, 1, h.limit)
+	if err == nil && !h.hasCaught() {
+		err = h.try(ctx, attempts)
 	}
 	return err
 }
 
-// try runs a range of seeds, and counts them up to the first that catches the bug. It starts more of them ahead the
+// try makes attempts, and counts them up to the first that catches the bug. It starts more of them ahead the
 // longer it goes on and the fewer other hunts there are, so that a long seed leaves no core idle.
-func (h *hunt) try(ctx context.Context, first, last int) error {
+func (h *hunt) try(ctx context.Context, attempts []attempt) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
 	var ahead []func() (run, error)
-	for seed := first; seed <= last; seed++ {
+	for at, a := range attempts {
 		wanted := min(max(1+h.seeds/4, cap(h.cores)/int(h.hunting.Load())), 8*cap(h.cores))
-		for next := seed + len(ahead); len(ahead) < wanted && next <= last; next = seed + len(ahead) {
-			result := sync.OnceValues(func() (run, error) { return h.run(ctx, h.probe, plansFor(h.bug), next) })
+		for next := at + len(ahead); len(ahead) < wanted && next < len(attempts); next = at + len(ahead) {
+			result := sync.OnceValues(func() (run, error) { return h.run(ctx, h.probe, attempts[next]) })
 			running.Go(func() { _, _ = result() })
 			ahead = append(ahead, result)
 		}
@@ -105,10 +108,10 @@ func (h *hunt) try(ctx context.Context, first, last int) error {
 		if h.seeds, h.cost = h.seeds+1, h.cost+outcome.cost; outcome.failure == nil {
 			continue
 		}
-		if passes, err := h.passesWithoutBug(ctx, seed); err != nil {
+		if passes, err := h.passesWithoutBug(ctx, a); err != nil {
 			return err
 		} else if passes {
-			h.seed, h.failure = seed, outcome.failure
+			h.caughtBy, h.failure = a, outcome.failure
 			break
 		}
 	}
@@ -116,15 +119,15 @@ func (h *hunt) try(ctx context.Context, first, last int) error {
 }
 
 // passesWithoutBug keeps a real bug, or the lack of a second defence, from being taken for a catch.
-func (h *hunt) passesWithoutBug(ctx context.Context, seed int) (passes bool, err error) {
+func (h *hunt) passesWithoutBug(ctx context.Context, a attempt) (passes bool, err error) {
 	if h.control.path == "" {
 		if h.control, err = h.probeFor(ctx, h.withoutBug()); err != nil {
 			return false, err
 		}
 	}
-	outcome, err := h.runOnce(ctx, h.control, plansFor(h.bug), seed)
+	outcome, err := h.runOnce(ctx, h.control, a)
 	if outcome.failure != nil && !h.variant.unmasked {
-		fmt.Fprintf(os.Stderr, "seed %d fails with no bug planted, so it catches none: %s\n", seed, outcome.failure.Check)
+		fmt.Fprintf(os.Stderr, "%v fails with no bug planted, so it catches none: %s\n", a.arguments(), outcome.failure.Check)
 	}
 	return outcome.failure == nil, err
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -101,37 +100,23 @@ type run struct {
 	cost    time.Duration // Of processor time.
 }
 
-func (l *lab) runOnce(ctx context.Context, p probe, plans string, seed int) (run, error) {
-	result, _ := l.controls.LoadOrStore(fmt.Sprintln(p, plans, seed),
-		sync.OnceValues(func() (run, error) { return l.run(context.WithoutCancel(ctx), p, plans, seed) }))
+func (l *lab) runOnce(ctx context.Context, p probe, a attempt) (run, error) {
+	result, _ := l.controls.LoadOrStore(fmt.Sprintln(p, a),
+		sync.OnceValues(func() (run, error) { return l.run(context.WithoutCancel(ctx), p, a) }))
 	return result.(func() (run, error))()
 }
 
-// plansFor is the probe's argument for the plans that reach a bug.
-func plansFor(bug bugs.Bug) string {
-	if bug.Scenario != "" {
-		return "-scenario=" + bug.Scenario
-	}
-	switch bug.Area {
-	case "kafka", "cursors", "transactions", "users", "tickets":
-		return "-sweep=kafka"
-	case "mistakes":
-		return "-sweep=mistakes"
-	}
-	return "-sweep=plain"
-}
-
 // run gives each seed a process of its own, so that a bug which loops for ever harms nothing else.
-func (l *lab) run(ctx context.Context, p probe, plans string, seed int) (outcome run, err error) {
+func (l *lab) run(ctx context.Context, p probe, a attempt) (outcome run, err error) {
 	defer l.occupy()()
-	command := exec.CommandContext(ctx, p.path, "-seed", strconv.Itoa(seed), plans)
+	command := exec.CommandContext(ctx, p.path, a.arguments()...)
 	var trouble strings.Builder
 	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", planted.Variable+"="+p.planted), &trouble
 	output, err := command.Output()
 	if line, _, _ := strings.Cut(trouble.String(), "\n"); strings.Contains(trouble.String(), "fatal error: stack overflow") {
 		return run{failure: &failure.Failure{Check: failure.NoPanic, Evidence: line}}, nil // No process can recover from it.
 	} else if err != nil {
-		return outcome, fmt.Errorf("seed %d: %w\n%s", seed, err, &trouble)
+		return outcome, fmt.Errorf("%v: %w\n%s", a.arguments(), err, &trouble)
 	}
 	outcome.cost = command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	return outcome, json.Unmarshal(output, &outcome.failure)

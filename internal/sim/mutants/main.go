@@ -10,6 +10,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -33,7 +34,10 @@ var (
 	// Keeps later replays short. Off, since it rewrites seeds.txt. Use it after a change that reshuffles the seeds.
 	// See journal/decisions/testing/one-build-for-all-bugs.md.
 	record = flag.Bool("record", false, "record the seeds that catch the bugs")
-	plant  = flag.String("plant", "", "hunt nothing, and build tideline as this `file` with the named bugs in it")
+	// Shows how soon the ordinary sweep would find a bug that has a scenario. Off, since that takes thousands of seeds. Use it
+	// after a change to how plans are drawn. See journal/decisions/testing/stale-seeds.md.
+	drawn = flag.Bool("drawn", false, "hunt in drawn plans only, and not in scenarios")
+	plant = flag.String("plant", "", "hunt nothing, and build tideline as this `file` with the named bugs in it")
 )
 
 func main() {
@@ -54,6 +58,13 @@ func measure(ctx context.Context) error {
 	chosen, err := choose(all, flag.Args())
 	if err != nil {
 		return err
+	}
+	if *drawn && (*replay || *record) {
+		return errors.New("-drawn cannot use or replace the recorded seeds, some of which are of scenarios")
+	} else if *drawn {
+		for i := range chosen {
+			chosen[i].Scenario = ""
+		}
 	}
 	seeds, err := readSeeds()
 	if err != nil {
@@ -116,7 +127,7 @@ func (l *lab) plant(ctx context.Context, chosen []bugs.Bug) error {
 }
 
 // huntAll prints each bug's rows as soon as it has them.
-func (l *lab) huntAll(ctx context.Context, chosen []bugs.Bug, seeds map[string]int) (findings []*finding) {
+func (l *lab) huntAll(ctx context.Context, chosen []bugs.Bug, seeds map[string]attempt) (findings []*finding) {
 	var hunters errgroup.Group
 	var printing sync.Mutex
 	hunters.SetLimit(cap(l.cores))
@@ -145,7 +156,7 @@ func (l *lab) huntSlowAgain(ctx context.Context, findings []*finding) {
 	l.hunting.Store(1)
 	for _, f := range findings {
 		if h := f.catch(); h != nil && h.elapsed > time.Minute && len(findings) > 1 {
-			again := &hunt{lab: l, bug: f.bug, variant: h.variant, limit: h.seed}
+			again := &hunt{lab: l, bug: f.bug, variant: h.variant, limit: h.caughtBy.seed}
 			again.bug.Name += ", alone"
 			if f.err = again.search(ctx); f.err == nil {
 				fmt.Println(again.row())
@@ -154,8 +165,8 @@ func (l *lab) huntSlowAgain(ctx context.Context, findings []*finding) {
 	}
 }
 
-func (l *lab) investigate(ctx context.Context, f *finding, recorded int) error {
-	search := func(v variant, first, limit int) error {
+func (l *lab) investigate(ctx context.Context, f *finding, recorded attempt) error {
+	search := func(v variant, first attempt, limit int) error {
 		h := &hunt{lab: l, bug: f.bug, variant: v, first: first, limit: limit}
 		err := h.search(ctx)
 		if err == nil {
@@ -168,17 +179,17 @@ func (l *lab) investigate(ctx context.Context, f *finding, recorded int) error {
 		return search(variant{unmasked: masked}, recorded, *limit)
 	}
 	if masked {
-		if err := search(variant{}, 0, *aside); err != nil {
+		if err := search(variant{}, attempt{}, *aside); err != nil {
 			return err
 		} else if f.catch() != nil {
-			return fmt.Errorf("seed %d catches it as it is, so it is not masked", f.catch().seed)
+			return fmt.Errorf("seed %d catches it as it is, so it is not masked", f.catch().caughtBy.seed)
 		}
 	}
-	if err := search(variant{unmasked: masked}, 0, *limit); err != nil || f.catch() == nil {
+	if err := search(variant{unmasked: masked}, attempt{}, *limit); err != nil || f.catch() == nil {
 		return err
 	}
 	if _, fired := f.catch().assertion(); fired && *aside > 0 {
-		return search(variant{unmasked: masked, noAssertions: true}, 0, *aside)
+		return search(variant{unmasked: masked, noAssertions: true}, attempt{}, *aside)
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ type finding struct {
 // catch is the first hunt that caught the bug, or nil.
 func (f *finding) catch() *hunt {
 	for _, h := range f.hunts {
-		if h.seed != 0 {
+		if h.hasCaught() {
 			return h
 		}
 	}
@@ -44,7 +44,7 @@ func (h *hunt) row() string {
 	switch rule, asserted := h.assertion(); {
 	case asserted:
 		verdict = "*assertion:* " + rule
-	case h.seed != 0:
+	case h.hasCaught():
 		verdict = string(h.failure.Check)
 	case h.variant.noAssertions:
 		verdict = "nothing else"
@@ -77,8 +77,11 @@ func sumUp(findings []*finding) error {
 		if _, fired := h.assertion(); fired {
 			asserted++
 		}
-		if h.first != 0 && h.seed != h.first {
+		if h.first.seed != 0 && h.seeds > 1 {
 			stale++
+		}
+		if h.caughtBy.plans != plansFor(f.bug) {
+			fmt.Printf("the scenario %s no longer catches %s soon, and needs mending\n", f.bug.Scenario, f.bug.Name)
 		}
 	}
 	fmt.Printf("\n%d of %d bugs caught, in %d seeds and %.0f core-seconds: %d by an assertion, %d with a second defence off\n",
@@ -92,31 +95,34 @@ func sumUp(findings []*finding) error {
 	return nil
 }
 
-func readSeeds() (map[string]int, error) {
+// readSeeds reads lines of a bug's name and its seed, which a second number follows if the plan needs other luck.
+func readSeeds() (map[string]attempt, error) {
 	text, err := os.ReadFile(seedsFile)
-	seeds := map[string]int{}
+	seeds := map[string]attempt{}
 	for line := range strings.Lines(string(text)) {
 		var name string
-		var seed int
-		if _, err := fmt.Sscan(line, &name, &seed); err != nil {
+		var a attempt
+		if _, err := fmt.Sscan(line+" 0", &name, &a.seed, &a.luck); err != nil {
 			return nil, fmt.Errorf("%s: %q: %w", seedsFile, line, err)
 		}
-		seeds[name] = seed
+		seeds[name] = a
 	}
 	return seeds, err
 }
 
 // writeSeeds keeps the recorded seed of any bug that has no new one.
-func writeSeeds(all []bugs.Bug, seeds map[string]int, findings []*finding) error {
+func writeSeeds(all []bugs.Bug, seeds map[string]attempt, findings []*finding) error {
 	for _, f := range findings {
-		if h := f.catch(); h != nil {
-			seeds[f.bug.Name] = h.seed
+		if h := f.catch(); h != nil && h.caughtBy.plans == plansFor(f.bug) {
+			seeds[f.bug.Name] = h.caughtBy
 		}
 	}
 	var text strings.Builder
 	for _, bug := range all {
-		if seeds[bug.Name] != 0 {
-			fmt.Fprintln(&text, bug.Name, seeds[bug.Name])
+		if a := seeds[bug.Name]; a.luck != 0 {
+			fmt.Fprintln(&text, bug.Name, a.seed, a.luck)
+		} else if a.seed != 0 {
+			fmt.Fprintln(&text, bug.Name, a.seed)
 		}
 	}
 	return os.WriteFile(seedsFile, []byte(text.String()), 0o644)

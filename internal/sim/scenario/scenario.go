@@ -1,5 +1,5 @@
 // Package scenario holds the hand-written plans. Each file in plans/ is a story with expectations: a row of the design's
-// table "Coming back", or a failure that must not return. The tests run each under several seeds.
+// table "Coming back", a failure that must not return, or the case of a planted bug. The tests run each under several seeds.
 package scenario
 
 import (

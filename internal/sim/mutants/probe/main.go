@@ -20,6 +20,7 @@ const stuckAfter = 2 * time.Minute
 
 func main() {
 	seed := flag.Uint64("seed", 1, "the seed to run")
+	luck := flag.Uint64("luck", 0, "unless it is 0, run the seed's plan under this seed instead")
 	plans := flag.String("sweep", "plain", "plain, or kafka or mistakes, which draw as those flags of tideline sim do")
 	name := flag.String("scenario", "", "a scenario to run under the seed instead")
 	flag.Parse()
@@ -34,7 +35,11 @@ func main() {
 		}
 		draw = written.WithSeed
 	}
-	if err := json.NewEncoder(os.Stdout).Encode(sweep.RunWithin(stuckAfter, draw(*seed), nil).Failure); err != nil {
+	p := draw(*seed)
+	if *luck != 0 {
+		p = p.WithSeed(*luck)
+	}
+	if err := json.NewEncoder(os.Stdout).Encode(sweep.RunWithin(stuckAfter, p, nil).Failure); err != nil {
 		log.Fatal(err)
 	}
 }
