@@ -1632,3 +1632,7 @@ No assertion or limit changed in these.
 - `TestARestoreWithoutSecurityChecksSignaturesAndAnchors` slept for 2 s, and assumed that an anchor in the archive then knew of the newest segment. It now waits until one does.
 - `TestFramesInDoubtGiveWayToThoseInTheArchive` skipped itself if its stories no longer met the refusal. It now fails.
 - `TestSmallBoundsAreCoveredAndSafe` searches the same bounds, each in a parallel subtest.
+## Offsets in a transaction's Produce response
+
+K16's marked test required that a plain append never get the offset which the planner had forecast. [The door now keeps that forecast to itself](../bugs/transactions/K16-a-forecast-offset.md) unless it is promised.
+Its successor requires that a promised one is kept or the commit refused. The simulator and P159 allowed any offset that was not too high, and now allow only the true one or none.

@@ -17,7 +17,7 @@ var bankLies = []lie{
 		h.Bank.Transfers = append(h.Bank.Transfers, &Transfer{ID: len(h.Bank.Transfers), Outcome: Saved})
 	}},
 	{"P159", "a transaction lacks a record", func(h *History) { t := committedIn(h, bankTopic); t.Legs = append(t.Legs, Leg{}) }},
-	{"P159", "a forecast is too high", func(h *History) { committedIn(h, bankTopic).Legs[0].Forecast += 1e6 }},
+	{"P159", "a forecast is too high", func(h *History) { committedIn(h, bankTopic).Legs[0].Forecast = 1e9 }},
 	{"P159", "a read ends within a transaction", func(h *History) {
 		s := audited(h)
 		s.Lines = s.Lines[:1+slices.IndexFunc(s.Lines, func(l Line) bool { return h.Bank.Transfers[l.Transfer].Topic == bankTopic })]

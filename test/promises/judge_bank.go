@@ -15,7 +15,7 @@ func (j *judge) bank() {
 		t := j.Bank.Transfers[l.Transfer]
 		leg := t.Legs[l.Leg]
 		j.hold("P11", l.Stream == streamOf(t.Topic, leg.Partition) && l.Offset == int64(len(byStream[l.Stream])), "%+v of %v is out of place", l, t)
-		j.hold("P159", leg.Forecast <= l.Offset, "%+v of %v was forecast at offset %d", l, t, leg.Forecast)
+		j.hold("P159", leg.Forecast < 0 || leg.Forecast == l.Offset, "%+v of %v was forecast at offset %d", l, t, leg.Forecast)
 		if t.Topic == mirrorTopic {
 			j.hold("P161", leg.Source == l.Offset, "%+v of %v is a copy of offset %d", l, t, leg.Source)
 		}

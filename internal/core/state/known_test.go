@@ -3,7 +3,6 @@ package state
 import (
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -17,17 +16,6 @@ func halfPublished(t *testing.T) *txnClient {
 	c.expect(wire.OK, c.planner.Txns().NextPiece())
 	c.commit()
 	return c
-}
-
-func TestATransactionalProduceIsToldItsTrueOffset(t *testing.T) {
-	bug, l := knownbug.Expect(t, "K16"), newLeader(t, New(wire.Membership{}), roomyLimits())
-	l.createTopic("out", 1)
-	c := l.initTxn("writer")
-	c.step(wire.OK, wire.ExtendTxn, "out")
-	told := l.expect(wire.OK, c.batch("out", 0, "staged")).Offset
-	if l.expect(wire.OK, appendTo("out", "", 0, wire.Record{})).Offset == told {
-		bug.Errorf("it was told offset %d, which another writer's record then took", told)
-	}
 }
 
 func TestReadersSeeALargeTransactionWholeOrNotAtAll(t *testing.T) {
@@ -57,5 +45,26 @@ func TestLargeTransactionsArePublishedOneAtATime(t *testing.T) {
 			t.Fatalf("a piece is for %s, and not for %s", piece.Batches[0].Stream, stream)
 		}
 		first.commit()
+	}
+}
+
+func TestATransactionCommitsOnlyAtTheOffsetsThatItWasPromised(t *testing.T) {
+	for _, row := range []struct {
+		promises, hasRival bool
+		want               wire.Code // Busy is the answer once it is decided.
+	}{{true, true, wire.Invalid}, {true, false, wire.Busy}, {false, true, wire.Busy}} {
+		l := newLeader(t, New(wire.Membership{}), roomyLimits())
+		l.createTopic("out", 1)
+		c := l.initTxn("writer")
+		c.step(wire.OK, wire.ExtendTxn, "out")
+		for sequence := range uint32(2) {
+			batch := c.batch("out", sequence, "staged")
+			batch.Rider.Txn.PromisesOffset = row.promises
+			if l.expect(wire.OK, batch); row.hasRival && sequence == 0 { // The second forecast is still right.
+				l.expect(wire.OK, appendTo("out", "", 0, wire.Record{}))
+			}
+		}
+		c.restart()
+		c.step(row.want, wire.CommitTxn)
 	}
 }

@@ -185,7 +185,7 @@ func (p TxnPlan) checkPublishable(row *txn) *wire.Result {
 			}
 		}
 	}
-	return p.awaitPieces(row.overlaps)
+	return cmp.Or(p.awaitPieces(row.overlaps), p.checkPromises(row))
 }
 
 // NextPiece returns an append that the leader should queue, or nil. It makes the next once that has been planned.

@@ -22,20 +22,36 @@ func (p TxnPlan) stage(request *wire.AppendRequest, hasRoom bool) Decision {
 		}
 		return Decision{Result: *answer}
 	}
-	// Others' entries may come first, but nothing can take the stream's end back. So this is exact for a sole writer.
-	forecast := wire.Lift(p.floor, p.nextOffset(part.Stream)) + stream.records
+	forecast := p.forecast(part.Stream, stream.records)
 	action := wire.StageTxn
 	if request.Keyless {
 		action = wire.StageKeylessTxn
 	}
 	decision := p.changeTxn(&wire.ChangeTxn{
 		Action: action, Name: rider.Name, Owner: request.Owner, Streams: []string{part.Stream},
-		Staged: wire.StagedBatch{Batch: part.Batch, Digest: request.Digest, Weight: rider.Weight, Forecast: forecast},
+		Staged: wire.StagedBatch{Batch: part.Batch, Digest: request.Digest, Weight: rider.Weight, Forecast: forecast, IsPromised: rider.PromisesOffset},
 	}, hasRoom)
 	if decision.Command != nil {
 		decision.Result = wire.Result{Offset: forecast}
 	}
 	return decision
+}
+
+// forecast is the offset that a commit would now give the batch which follows so many of its records in a stream.
+func (p TxnPlan) forecast(stream string, records wire.Offset) wire.Offset {
+	return wire.Lift(p.floor, p.nextOffset(stream)) + records
+}
+
+// checkPromises refuses a commit that would put a batch elsewhere than its producer was told.
+func (p TxnPlan) checkPromises(row *txn) *wire.Result {
+	for _, stream := range row.streams {
+		for staged, before := stream.newest, stream.records; staged != nil; staged = staged.older {
+			if before -= wire.Offset(staged.Batch.Count()); staged.IsPromised && staged.Forecast != p.forecast(stream.name, before) {
+				return new(refusal(wire.Invalid, "another writer has taken offset %d of %q, which the transaction was promised", staged.Forecast, stream.name))
+			}
+		}
+	}
+	return nil
 }
 
 func (p TxnPlan) judgeBatch(row *txn, stream *txnStream, request *wire.AppendRequest) *wire.Result {

@@ -41,6 +41,8 @@ func (f *filler) fill(v reflect.Value) {
 		defer v.FieldByName("Polled").SetBool(false)     // It is never encoded.
 		defer v.FieldByName("SkipErased").SetBool(false) // It is never encoded.
 		defer v.FieldByName("SeesWithheld").SetBool(false)
+	case StagedBatch:
+		defer v.FieldByName("Forecast").SetUint(1<<63 - 1) // No offset has the top bit.
 	case CatalogRequest:
 		defer v.FieldByName("EndsMayLag").SetBool(false) // It is never encoded.
 	case Entries:

@@ -223,6 +223,8 @@ type TxnRider struct {
 	IsPiece bool
 	// Withholds says that readers wait for the last piece. Those that were logged before version 7 do not have it.
 	Withholds bool
+	// PromisesOffset goes with a batch that is to be staged. See StagedBatch.IsPromised.
+	PromisesOffset bool
 }
 
 // NewPiece makes the append that publishes copies of some staged batches. They passed their Check when they were staged.
@@ -257,7 +259,9 @@ type StagedBatch struct {
 	Batch    Batch // With its producer's mark.
 	Digest   Digest
 	Weight   uint32
-	Forecast Offset // What its producer was told. Its offset will be no lower.
+	Forecast Offset // Its offset, unless another writer's entries come first.
+	// IsPromised says that its producer was told the forecast, so the transaction commits only if that holds.
+	IsPromised bool
 }
 
 func (t *ChangeTxn) size() int {
@@ -341,7 +345,7 @@ func (r *TxnRider) Fields(c *Codec) {
 	r.TxnRef.Fields(c)
 	Uint(c, &r.Version)
 	Uint(c, &r.Weight)
-	c.Flags(&r.IsPiece, &r.Withholds)
+	c.Flags(&r.IsPiece, &r.Withholds, &r.PromisesOffset)
 }
 
 func (t *ChangeTxn) Fields(c *Codec) {
@@ -365,5 +369,12 @@ func (b *StagedBatch) Fields(c *Codec) {
 	c.Require(len(b.Batch) >= BatchHeaderBytes)
 	b.Digest.Fields(c)
 	Uint(c, &b.Weight)
-	Uint(c, &b.Forecast)
+	const promisedBit = 1 << 63 // No offset has it, so what was stored before version 7 has no promise.
+	forecast := b.Forecast
+	if b.IsPromised {
+		forecast |= promisedBit
+	}
+	if Uint(c, &forecast); c.Decoding() {
+		b.Forecast, b.IsPromised = forecast&^promisedBit, forecast&promisedBit != 0
+	}
 }

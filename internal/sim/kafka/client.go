@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -19,9 +20,10 @@ import (
 // client is what producers and consumers have in common: connections, and an idea of who leads.
 type client struct {
 	*Clients
-	name   string
-	zone   place.Place
-	random *chance.Stream
+	name     string
+	clientID string // In its requests, if that is not its name.
+	zone     place.Place
+	random   *chance.Stream
 
 	connections [place.Limit]*connection
 	leader      place.Place // Of the partitions. It is 0 if it must be looked up.
@@ -129,7 +131,8 @@ func (c *client) connect(to place.Place) *connection {
 func (c *connection) take(call awaited) {
 	c.sent++
 	c.awaited = append(c.awaited, call)
-	decoded, err := protocol.Decode(kmsg.NewRequestFormatter(kmsg.FormatterClientID(c.name)).AppendRequest(nil, call.request, c.sent))
+	formatter := kmsg.NewRequestFormatter(kmsg.FormatterClientID(cmp.Or(c.clientID, c.name)))
+	decoded, err := protocol.Decode(formatter.AppendRequest(nil, call.request, c.sent))
 	if err != nil {
 		c.wrong("%s could not be understood: %v", c.name, err)
 	}

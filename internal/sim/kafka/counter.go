@@ -351,6 +351,10 @@ func (c *counter) produce(t *transaction, record *txnRecord, then func()) {
 		return
 	}
 	c.sequences[record.partition]++
+	// Streams is promised its changelogs' offsets. In the shared partition that often costs it the transaction.
+	if c.clientID = ""; record.partition != sharedPartition || c.random.OneIn(8) {
+		c.clientID = c.name + "-StreamThread-1-producer"
+	}
 	codeOf := func(response *kmsg.ProduceResponse) protocol.Code { return response.Topics[0].Partitions[0].ErrorCode }
 	insist(c, request, codeOf, func(response *kmsg.ProduceResponse, code protocol.Code, _ bool) {
 		record.forecast = response.Topics[0].Partitions[0].BaseOffset

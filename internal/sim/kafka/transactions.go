@@ -14,7 +14,7 @@ import (
 // The topic's first partitions are the tasks' changelogs, and stand for their inputs too. Then comes one that every
 // transaction writes, and then one for each transactional ID alone.
 const (
-	txnTopic, counterGroup     = "txn", "counters"
+	txnTopic, counterGroup     = "txn-changelog", "counters"
 	counterTasks, counterSlots = 2, 3
 	sharedPartition            = counterTasks
 	txnPartitions              = counterTasks + 1 + counterSlots
@@ -144,7 +144,7 @@ func (all *Transactions) begin(c *counter) *transaction {
 
 // Audit holds each transaction to being in the log once and in order, or not at all, as its producer was told. A small one is in one
 // piece. Their orders in the partitions form no cycle.
-// No forecast may be too high, a sole writer's must be right, and each input is counted once.
+// Any offset that a producer was told must be right, and each input is counted once.
 func (all *Transactions) Audit() {
 	if all == nil {
 		return
@@ -177,7 +177,7 @@ func (all *Transactions) Audit() {
 		switch offset := int64(entry.Offset); {
 		case !t.mayCommit || !isInOrder || entry.Stream != wire.PartitionStream(txnTopic, int(record.partition)):
 			failure.Raise(failure.TransactionsHold, "record %d of %+v is at index %d", place, *t, entry.Index)
-		case record.forecast > offset || record.partition > sharedPartition && record.forecast != offset:
+		case record.forecast >= 0 && record.forecast != offset:
 			failure.Raise(failure.TransactionsHold, "record %d of %+v has offset %d", place, *t, offset)
 		case record.partition < counterTasks:
 			if task := record.partition; t.from[task] != counted[task] || record.count != counted[task]+1 {

@@ -1,6 +1,8 @@
 # K16: a transactional Produce is told too low an offset
 
-2027-01-09. **Open.** Found by reading the manual and [the journal](../../decisions/kafka/transactions.md).
+**Current.** A transactional Produce is told no offset, except in a stream processor's changelog, where the commit keeps what was told or is aborted.
+
+2027-01-09. Found by reading the manual and [the journal](../../decisions/kafka/transactions.md).
 
 **How it showed.** Another writer's record took the offset that a staged batch had been told.
 

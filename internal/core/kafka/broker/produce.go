@@ -60,11 +60,17 @@ func (c *Conn) produce(x *exchange, request *kmsg.ProduceRequest) {
 				}
 				answer(part, code, detail)
 			}
-			if stream := wire.PartitionStream(topic.Topic, int(sent.Partition)); request.TransactionID != nil {
-				c.txnDesk.stage(x, request, wire.StreamBatch{Stream: stream, Batch: batch}, conclude)
-			} else {
+			stream := wire.PartitionStream(topic.Topic, int(sent.Partition))
+			if request.TransactionID == nil {
 				c.save(x, stream, batch, conclude)
+				continue
 			}
+			placeholder, promises := c.client.UnknownOffset(x.Client, request, topic.Topic)
+			c.txnDesk.stage(x, request, wire.StreamBatch{Stream: stream, Batch: batch}, promises, func(code protocol.Code, result *wire.Result) {
+				if conclude(code, result); code == protocol.None && !promises {
+					part.BaseOffset = placeholder
+				}
+			})
 		}
 	}
 	if request.Acks == 0 {

@@ -136,8 +136,8 @@ func (c *txnDesk) addPartitions(x *exchange, request *kmsg.AddPartitionsToTxnReq
 	})
 }
 
-// stage is save for a batch of a transaction. The offset of a success is a forecast.
-func (c *txnDesk) stage(x *exchange, request *kmsg.ProduceRequest, part wire.StreamBatch, then func(protocol.Code, *wire.Result)) {
+// stage is save for a batch of a transaction. The offset of a success is only a forecast, unless the log is asked to promise it.
+func (c *txnDesk) stage(x *exchange, request *kmsg.ProduceRequest, part wire.StreamBatch, promises bool, then func(protocol.Code, *wire.Result)) {
 	if !part.Batch.ClearTransactional() {
 		refusal := &wire.Result{Code: wire.Invalid, Detail: "a request with a transactional ID needs intact, transactional batches"}
 		then(protocol.ProduceCode(refusal, part.Batch), refusal)
@@ -156,7 +156,7 @@ func (c *txnDesk) stage(x *exchange, request *kmsg.ProduceRequest, part wire.Str
 	try = func() {
 		tries++
 		resubmittedBefore, staging := c.resubmitted, &wire.AppendRequest{ToTopic: true}
-		staging.Batches, staging.Rider = []wire.StreamBatch{part}, &wire.Rider{Txn: &wire.TxnRider{TxnRef: ref}}
+		staging.Batches, staging.Rider = []wire.StreamBatch{part}, &wire.Rider{Txn: &wire.TxnRider{TxnRef: ref, PromisesOffset: promises}}
 		c.write(x, staging, func(result *wire.Result) {
 			c.hangUpIfRefusalCostsMore(result)
 			c.observeWrite(arrivedAt, result)
