@@ -1636,3 +1636,8 @@ No assertion or limit changed in these.
 
 K16's marked test required that a plain append never get the offset which the planner had forecast. [The door now keeps that forecast to itself](../bugs/transactions/K16-a-forecast-offset.md) unless it is promised.
 Its successor requires that a promised one is kept or the commit refused. The simulator and P159 allowed any offset that was not too high, and now allow only the true one or none.
+
+## Outcomes that are no longer known
+
+The marked tests of K13 and K72 accepted success or `Unknown`, which the door has clients retry for ever. They now require success while the outcome is kept, and `Unchecked`, which is final, after that.
+K11's has the same keys and shelf, and also requires that none is refused there. The simulator's counters no longer excuse a commit that was called failed.

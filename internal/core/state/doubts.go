@@ -69,6 +69,10 @@ func (p *Planner) forgottenOf(user string, producerID uint64) forgottenBatches {
 	if id, exists := accounts.byUser[user]; exists {
 		forgotten.merge(accounts.list[id].forgotten)
 	}
+	for _, other := range accounts.namesakesOf(user) {
+		forgotten.merge(p.doubts.planned[other])
+		forgotten.merge(accounts.list[accounts.byUser[other]].forgotten)
+	}
 	return forgotten
 }
 

@@ -23,6 +23,7 @@ const (
 // refuse the next one.
 //
 // All of that holds only for a user who has no room on the shelf. Otherwise the row goes there instead, unless it is an ID that has long been idle.
+// An idempotency key never goes early, since its retry would be saved again. See refuseUnkeepable.
 func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
 	shelf := p.Cold().beginShelving(maxBytes)
 	plan := func(command wire.Command) (more bool) {
@@ -43,7 +44,8 @@ func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
 	clientRule := p.expiryRule(issuedCount, p.limits.IssuedClients)
 	sweep(&p.state.clients, &p.clientCursor, clientRule, expirable[client]{
 		describe: func(c *row[client]) (accountID, int64, bool) {
-			return c.value.account, c.value.usedAt, wire.IsIssued(c.name)
+			mustStay := wire.IsIdempotencyID(c.name) && c.value.usedAt >= clientRule.idleBefore && !shelf.hasShelfForID(c.name, c.value.account)
+			return c.value.account, c.value.usedAt, wire.IsIssued(c.name) && !mustStay
 		},
 		inUse: shelf.isClientInUse,
 		expire: func(id string) bool {
@@ -78,6 +80,25 @@ func (c ColdPlan) expireClient(id string) wire.Command {
 	command := &wire.RetireClient{Client: id}
 	c.retire(command)
 	return command
+}
+
+// refuseUnkeepable refuses a new row of a kind that must last its time, once those that the shelf has no room for take half of its user's
+// memory or IDs. The other half is for the user's other work.
+func (c ColdPlan) refuseUnkeepable(kind, user string, hasShelf func(accountID) bool) *wire.Result {
+	account, exists := c.state.accounts.byUser[user]
+	if !exists || hasShelf(account) || !c.underPressure(user) {
+		return nil
+	}
+	c.awaitExpiry()
+	return new(refusal(wire.OverQuota, "%s has all the %s that its quotas let the log remember: use fewer, wait for some to expire, "+
+		"or ask the operator to raise quotas.state_mb, client_ids or total_stream_mb", describeUser(user), kind))
+}
+
+func (c ColdPlan) refuseNewKey(id, user string) *wire.Result {
+	if !wire.IsIdempotencyID(id) {
+		return nil
+	}
+	return c.refuseUnkeepable("idempotency keys", user, func(account accountID) bool { return c.hasShelfForID(id, account) })
 }
 
 func (c ColdPlan) awaitExpiry() {

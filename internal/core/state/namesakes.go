@@ -4,19 +4,46 @@ import "tideline/internal/core/wire"
 
 // A user who is removed and added again is another, but its producers may run on, and retry what they sent before.
 
-// namesakesRows gives the rows in memory that a producer has for a stream under other users of the owner's name.
-func (p *Planner) namesakesRows(id uint64, owner, stream string) (rows []producer) {
+// namesakes is the part of a Planner that decides those retries.
+type namesakes struct{ *Planner }
+
+// namesakesOf lists the other users of an owner's name.
+func (s *accounts) namesakesOf(owner string) (others []string) {
 	name := wire.UserOfOwner(owner)
 	if name == owner {
 		return nil // It is the first of that name.
 	}
-	for i := range p.state.accounts.list {
-		if other := p.state.accounts.list[i].user; other != owner && wire.UserOfOwner(other) == name {
-			var row producer
-			if p.producer(keyOf(producerKey(id, other, stream)), &row); row.known() {
-				rows = append(rows, row)
-			}
+	for i := range s.list {
+		if other := s.list[i].user; other != owner && wire.UserOfOwner(other) == name {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// rows gives the rows that a producer has for a stream under those. Sifting has taken any off the shelf.
+func (p namesakes) rows(id uint64, owner, stream string) (rows []producer) {
+	for _, other := range p.state.accounts.namesakesOf(owner) {
+		var row producer
+		if p.producer(keyOf(producerKey(id, other, stream)), &row); row.known() {
+			rows = append(rows, row)
 		}
 	}
 	return rows
+}
+
+// judge answers a batch for which its user has no row, if a namesake's shows that it is saved or may be. Else it returns nil.
+func (p namesakes) judge(request *wire.AppendRequest, mark wire.Producer, start wire.Offset) *wire.Result {
+	for _, earlier := range p.rows(mark.ID, request.Owner, request.Batches[0].Stream) {
+		if earlier.mayHaveRenumbered(mark, request) {
+			if refusal := p.screen(request, &earlier); refusal != nil {
+				refusal.Offset = 0 // The door may not read back what another user saved.
+				return refusal
+			}
+		}
+		if result := earlier.judge(mark, request, start); result.Code == wire.Duplicate || result.Code == wire.Unchecked {
+			return &result
+		}
+	}
+	return nil
 }

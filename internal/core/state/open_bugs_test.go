@@ -7,22 +7,6 @@ import (
 	"tideline/internal/core/wire"
 )
 
-func TestACommitIsNotCalledFailedThoughItsIDHasAnotherProducer(t *testing.T) {
-	bug, c := knownbug.Expect(t, "K72"), withStagedOffset(t)
-	c.step(wire.OK, wire.CommitTxn)
-	c.requireOffset("in", 10)
-	retry := &wire.TxnRequest{Action: wire.CommitTxn, TxnRef: c.TxnRef}
-	c.expect(wire.OK, retry)
-
-	heir := c.initTxn(c.Name)
-	heir.stageOffset("in", 20)
-	heir.step(wire.OK, wire.CommitTxn)
-	c.commit()
-	if got := c.decide(retry); got.Code != wire.OK && got.Code != wire.Unknown {
-		bug.Errorf("the retry of a commit that had succeeded got %v", got.Code)
-	}
-}
-
 func TestABatchThatWasHeldUpPastACommitDoesNotJoinTheNextTransaction(t *testing.T) {
 	bug, c := knownbug.Expect(t, "K10b"), withStagedOffset(t)
 	c.step(wire.OK, wire.ExtendTxn, "in")
@@ -76,30 +60,5 @@ func TestARetryWithoutIdempotenceIsNotSavedTwice(t *testing.T) {
 		t.Fatal("nothing was saved")
 	} else if saved > 1 {
 		bug.Errorf("one record was saved %d times", saved)
-	}
-}
-
-// The answer to a batch is lost. Its producer raises its epoch, and sends it again as number 0.
-func TestARenumberedRetryIsNotSavedTwiceThoughItsUserWasAddedAgain(t *testing.T) {
-	bug := knownbug.Expect(t, "t-secure-6")
-	first, again := wire.User{Name: "alice"}, wire.User{Name: "alice", AddedAfter: wire.BlockBytes}
-	isSavedTwice := func(retrier wire.User) bool {
-		l := newLeader(t, New(wire.Membership{}), roomyLimits())
-		l.createTopic("t", 1)
-		id := uint64(ProducerID(l.openID(first.Owner())))
-		try := func(user wire.User, epoch uint16) wire.Write {
-			return produceTo("t", user.Owner(), wire.Producer{ID: id, Epoch: epoch}, wire.Record{Value: []byte("once")})
-		}
-		l.expect(wire.OK, try(first, 0))
-		l.commit()
-		l.decide(try(retrier, 1))
-		l.commit()
-		return l.state.Entries() > 1
-	}
-	if isSavedTwice(first) {
-		t.Fatal("it is saved twice even for a user who stayed")
-	}
-	if isSavedTwice(again) {
-		bug.Errorf("the retry was saved again")
 	}
 }

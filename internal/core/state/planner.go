@@ -186,6 +186,10 @@ func (p *Planner) checkSequenceAndConditions(request *wire.AppendRequest, hasRoo
 		case request.Sequence > c.last+1 && hasRoom:
 			return c, &Decision{Result: wire.Result{Code: wire.SequenceGap, Sequence: c.last, Detail: fmt.Sprintf(
 				"client %q sent number %d, but its next is %d", request.Client, request.Sequence, c.last+1)}}
+		case c.isNew && hasRoom:
+			if refusal := p.Cold().refuseNewKey(request.Client, request.Owner); refusal != nil {
+				return c, &Decision{Result: *refusal}
+			}
 		}
 	}
 	if !hasRoom {

@@ -107,7 +107,7 @@ func (p *Planner) saveUsualProduce(row *wire.Row, user string, producers []key, 
 		if mark.ID <= max(p.doubts.highestID, p.highestShelvedProducer) || p.checkQuota(user, producerCharge(k.name)) != nil {
 			return false
 		}
-		if len(p.namesakesRows(mark.ID, user, stream.name)) > 0 {
+		if len(namesakes{p}.rows(mark.ID, user, stream.name)) > 0 {
 			return false
 		}
 	case mark.Epoch != sender.epoch || sender.isEarlyInEpoch(mark) && row.RetryHints().MayReorder:

@@ -83,6 +83,11 @@ func (p *producer) mayHoldCopyOf(request *wire.AppendRequest) bool {
 	return slices.Contains(p.digests[:], request.Digest) || p.hasUndatedBatch()
 }
 
+// mayHaveRenumbered reports whether a batch begins a new epoch, and may be one that was saved in the last.
+func (p *producer) mayHaveRenumbered(mark wire.Producer, request *wire.AppendRequest) bool {
+	return (p.doubted || p.mayHoldCopyOf(request)) && mark.Epoch > p.epoch && mark.Sequence == 0
+}
+
 // wasHeard reports whether the door's receipt reaches the end of the last batch saved.
 func (p *producer) wasHeard(shown wire.RetryHints) bool {
 	return shown.HeardUntil == p.end()
@@ -230,14 +235,12 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 		return Decision{Result: refusal(wire.Invalid, "producer ID %d was never handed out", mark.ID)}
 	}
 	if !sender.known() {
-		for _, earlier := range p.namesakesRows(mark.ID, request.Owner, part.Stream) {
-			if result := earlier.judge(mark, request, topic.Start(partition)); result.Code == wire.Duplicate {
-				return Decision{Result: result}
-			}
+		if answer := (namesakes{p}).judge(request, mark, topic.Start(partition)); answer != nil {
+			return Decision{Result: *answer}
 		}
 	}
 	mayBeForgotten := !sender.known() && mark.ID <= p.doubts.highestID
-	renumbered := (sender.doubted || sender.mayHoldCopyOf(request)) && mark.Epoch > sender.epoch && mark.Sequence == 0
+	renumbered := sender.mayHaveRenumbered(mark, request)
 	if mayBeForgotten || renumbered {
 		if refusal := p.screen(request, &sender); refusal != nil {
 			return Decision{Result: *refusal}

@@ -53,6 +53,7 @@ func (t *txn) replaceProducer(step txnStep) {
 		}
 		t.resting = restingStreams{}
 	}
+	t.outcomes = outcomes{isKept: t.outcomes.isKept}
 	t.Producer, t.Previous, t.Version = wire.TxnProducer{ID: firstTxnProducer + step.number}, wire.TxnProducer{}, step.number
 }
 

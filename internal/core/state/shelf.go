@@ -141,7 +141,7 @@ func (r Rows) unshelve(name string, value encodedStream) {
 		removeOffsets(r.State, key, dead)
 	case txnShelf:
 		t, created := r.txns.create(key)
-		assert.That(created && life.unpack(t), "only a shelved transactional ID is loaded")
+		assert.That(created && life.unpackTxn(t), "only a shelved transactional ID is loaded")
 		t.usedAt, t.account, charge = r.clock.age, account, t.charge(key)
 		if counts.txns--; t.Version <= counts.endedTxnStep {
 			t.replaceProducer(txnStep{r.txnChanges, &r.clock})

@@ -256,11 +256,20 @@ func (c ColdPlan) obstacleToProducer(request *wire.AppendRequest, hasRoom bool, 
 	if !marked || request.Stages() || mark.ID > c.highestShelvedProducer {
 		return NoObstacle
 	}
-	key := producerKey(mark.ID, request.Owner, part.Stream)
-	if !c.moving[producerShelf+key] && !c.state.Rows().mayBeShelvedProducer(mark.ID, key) {
+	isAway := func(key string) bool {
+		return c.moving[producerShelf+key] || c.state.Rows().mayBeShelvedProducer(mark.ID, key)
+	}
+	own := producerKey(mark.ID, request.Owner, part.Stream)
+	if !isAway(own) {
 		return NoObstacle
 	}
-	return c.obstacleOnShelf(producerShelf+key, hasRoom, unknown)
+	worst := c.obstacleOnShelf(producerShelf+own, hasRoom, unknown)
+	for _, other := range c.state.accounts.namesakesOf(request.Owner) {
+		if key := producerKey(mark.ID, other, part.Stream); isAway(key) {
+			worst = max(worst, c.obstacleOnShelf(producerShelf+key, hasRoom, unknown))
+		}
+	}
+	return worst
 }
 
 // requireOffShelf stops a leader that would take a shelved producer for a new one.

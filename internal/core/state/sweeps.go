@@ -53,8 +53,9 @@ func (c ColdPlan) shelfSweeps() (ids, producers, txns Sweep) {
 		ids = Sweep{clientShelf + wire.IssuedPrefix, basis, func(name, value []byte) bool {
 			var row client
 			content, id := encodedStream(value).life(), string(name[len(clientShelf):])
+			mayGoEarly := shortOfIDs[content.owner] && !wire.IsIdempotencyID(id)
 			return content.unpack(&row) &&
-				(row.usedAt < idleBefore || row.usedAt < now-pressedIdle && shortOfIDs[content.owner] || isHandedOut(id) && uint64(ProducerID(id)) <= endedID)
+				(row.usedAt < idleBefore || row.usedAt < now-pressedIdle && mayGoEarly || isHandedOut(id) && uint64(ProducerID(id)) <= endedID)
 		}}
 	}
 	if len(shortOfShelf) > 0 {
@@ -69,7 +70,7 @@ func (c ColdPlan) shelfSweeps() (ids, producers, txns Sweep) {
 		txns = Sweep{txnShelf, basis, func(_, value []byte) bool {
 			var row txn
 			content := encodedStream(value).life()
-			return shortOfShelf[content.owner] && content.unpack(&row) && row.usedAt < idleBefore
+			return shortOfShelf[content.owner] && content.unpackTxn(&row) && row.usedAt < idleBefore
 		}}
 	}
 	return ids, producers, txns

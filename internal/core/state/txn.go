@@ -27,6 +27,7 @@ type txn struct {
 	lateness
 	// firstLost is the earliest producer whose transaction the latest rescue aborted or may have lost.
 	firstLost wire.TxnProducer
+	outcomes  outcomes
 
 	// While it is Publishing, these are its batches that remain, and whether its end replaces the producer.
 	unpublished []wire.StreamBatch
@@ -89,6 +90,9 @@ type txnStep struct {
 // apply takes a step that the planner has allowed.
 func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
 	switch change.Action {
+	case wire.InitTxnKeepingOutcomes:
+		t.outcomes.isKept = true
+		fallthrough
 	case wire.InitTxn:
 		t.initialize(change, step)
 	case wire.ExtendTxnAt:
@@ -193,6 +197,7 @@ func (t *txn) end(outcome wire.TxnOutcome, newEpoch bool) {
 }
 
 func (t *txn) raiseEpoch() {
+	t.outcomes.add(t.EndedBy == t.Producer && t.Outcome == wire.TxnCommitted)
 	t.Previous, t.Producer = t.Producer, t.Producer.Next()
 	t.streams, t.resting, t.bytes, t.Abandoned = nil, restingStreams{}, 0, 0
 }
@@ -206,7 +211,7 @@ func (s *txnStream) batches() (batches []wire.StagedBatch) {
 	return batches
 }
 
-// Fields is also the form on the shelf, where rows have no version. A field that comes after version 6 must stay out of that.
+// Fields is also the form on the shelf, where rows have no version. So a new field goes last: see unpackTxn.
 func (t *txn) Fields(c *wire.Codec) {
 	if c.Decoding() {
 		*t = txn{}
@@ -233,6 +238,9 @@ func (t *txn) Fields(c *wire.Codec) {
 	if wire.Uint(c, &t.account); c.Since(6) {
 		c.Bool(&t.lostRecords)
 		t.firstLost.Fields(c)
+	}
+	if c.Since(7) {
+		t.outcomes.Fields(c)
 	}
 }
 

@@ -46,7 +46,7 @@ func (p TxnPlan) planChore(key, owner string, action wire.TxnAction, bytesLeft *
 }
 
 // Expiries plans the shelving of idle IDs, up to about maxBytes of commands. Only an ID's row knows how its last transaction ended
-// and who is fenced, so it is forgotten only if the shelf has no room.
+// and who is fenced, so it is forgotten only if the shelf has no room, and never before its week is over.
 func (p TxnPlan) Expiries(maxBytes int) (commands []wire.Command) {
 	s, planned, shelf := p.state, &p.txns, p.Cold().beginShelving(maxBytes)
 	for left := min(s.txns.used, txnSweepRows); left > 0 && shelf.bytesLeft > 0; left-- {
@@ -55,7 +55,9 @@ func (p TxnPlan) Expiries(maxBytes int) (commands []wire.Command) {
 		switch _, isPlanned := planned.get(row.name); {
 		case row.name == "" || isPlanned || !p.hasIdledOut(&row.value) || p.moving[txnShelf+row.name]:
 		case !shelf.hasShelfFor(row.value.account) || row.value.resting.bytes > maxShelvedTxnBytes:
-			commands = append(commands, p.planChore(row.name, s.accounts.list[row.value.account].user, wire.ForgetTxn, &shelf.bytesLeft))
+			if p.hasHadItsTime(&row.value) {
+				commands = append(commands, p.planChore(row.name, s.accounts.list[row.value.account].user, wire.ForgetTxn, &shelf.bytesLeft))
+			}
 		case !shelf.isCrowded():
 			shelf.add(txnShelf+row.name, row.value.account, &row.value)
 		}
@@ -66,9 +68,13 @@ func (p TxnPlan) Expiries(maxBytes int) (commands []wire.Command) {
 	return commands
 }
 
+func (p TxnPlan) hasHadItsTime(row *txn) bool {
+	return p.state.clock.age-row.usedAt > txnIdleFactor*p.limits.ClientIdleMillis
+}
+
 func (p TxnPlan) hasIdledOut(row *txn) bool {
 	idle, usual := p.state.clock.age-row.usedAt, p.limits.ClientIdleMillis
-	return !row.IsOpen() && (idle > txnIdleFactor*usual || idle > usual/PressedIdleDivisor && p.underPressure(p.state.accounts.list[row.account].user))
+	return !row.IsOpen() && (p.hasHadItsTime(row) || idle > usual/PressedIdleDivisor && p.underPressure(p.state.accounts.list[row.account].user))
 }
 
 // obstacleToTxn is obstacleTo, for a write's transactional ID.

@@ -1,10 +1,10 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -74,10 +74,56 @@ func TestAFullShelfGivesUpOldTransactionalIDs(t *testing.T) {
 }
 
 func TestACommitIsNotCalledFailedThoughTheShelfIsFull(t *testing.T) {
-	bug, c := knownbug.Expect(t, "K13"), withStagedOffset(t)
+	c := withStagedOffset(t)
 	c.step(wire.OK, wire.CommitTxn)
 	c.idleOutTxns(0)
-	if retry := c.decide(&wire.TxnRequest{Action: wire.CommitTxn, TxnRef: c.TxnRef}); retry.Code != wire.OK && retry.Code != wire.Unknown {
-		bug.Errorf("the retry of a commit got %v", retry.Code)
+	c.step(wire.Unchecked, wire.CommitTxn)
+	c.initTxn(c.Name)
+	c.step(wire.Unchecked, wire.CommitTxn)
+}
+
+func TestAFullShelfRefusesNewTransactionalIDsAndForgetsNoneEarly(t *testing.T) {
+	limits := roomyLimits()
+	limits.GenerationBytes, limits.Quotas.Default.StateBytes = 1<<20, 100*txnRowBytes
+	l := newLeader(t, New(wire.Membership{}), limits)
+	first, made := l.initTxn("first"), 1
+	for ; l.decide(&wire.TxnRequest{Action: wire.InitTxn, TxnRef: wire.TxnRef{Name: fmt.Sprint(made)}, Timeout: time.Minute}).Code == wire.OK; made++ {
+		l.commit()
 	}
+	l.state.clock.age += (txnIdleFactor - 1) * limits.ClientIdleMillis
+	l.commands = l.planner.Txns().Expiries(1 << 20)
+	if l.commit(); l.state.txns.count() != made || made > 60 {
+		t.Errorf("of %d IDs, %d are left before their time", made, l.state.txns.count())
+	}
+	first.raiseEpoch(wire.OK)
+	l.idleOutTxns(0)
+	l.initTxn("later")
+}
+
+func TestARowThatVersion6ShelvedIsRead(t *testing.T) {
+	c := withStagedOffset(t)
+	row := c.planner.Txns().txn(c.Name)
+	encoded := wire.Marshal(nil, &row)
+	content := life{shelved: string(encoded[:len(encoded)-len(wire.Marshal(nil, &row.outcomes))])}
+	if loaded := new(txn); !content.unpackTxn(loaded) || loaded.TxnHead != row.TxnHead || loaded.outcomes.isKept {
+		t.Errorf("it is read as %+v", loaded)
+	}
+}
+
+func TestACommitIsNotCalledFailedThoughItsIDHasAnotherProducer(t *testing.T) {
+	committer := withStagedOffset(t)
+	committer.step(wire.OK, wire.CommitTxn)
+	fenced := committer.initTxn(committer.Name)
+	fenced.step(wire.OK, wire.ExtendTxn)
+	for range keptOutcomes - 1 {
+		heir := committer.initTxn(committer.Name)
+		heir.step(wire.OK, wire.ExtendTxn)
+		heir.step(wire.OK, wire.CommitTxn)
+		committer.restart()
+		committer.step(wire.OK, wire.CommitTxn)
+		fenced.step(wire.StaleEpoch, wire.CommitTxn)
+	}
+	committer.initTxn(committer.Name)
+	committer.step(wire.Unchecked, wire.CommitTxn)
+	fenced.step(wire.StaleEpoch, wire.CommitTxn)
 }

@@ -11,11 +11,11 @@ func TestAFencedProducersAbortAfterItsCommitIsToldThatItIsFenced(t *testing.T) {
 	row.apply(&wire.ChangeTxn{Action: wire.InitTxn}, txnStep{number: 1, clock: new(clock)})
 	abort := &wire.TxnRequest{Action: wire.AbortTxn, TxnRef: wire.TxnRef{Name: "t", Producer: row.Producer, OwnEpoch: true}}
 	row.apply(&wire.ChangeTxn{Action: wire.CommitTxn, NewEpoch: true}, txnStep{number: 2, clock: new(clock)})
-	if answer := row.judgeEnd(abort); answer == nil || answer.Code != wire.NoTxn {
+	if answer := row.judgeEnd(abort, true); answer == nil || answer.Code != wire.NoTxn {
 		t.Errorf("before it was fenced, an abort of what had committed got %+v", answer)
 	}
 	row.apply(&wire.ChangeTxn{Action: wire.InitTxn}, txnStep{number: 3, clock: new(clock)})
-	if answer := row.judgeEnd(abort); answer == nil || answer.Code != wire.StaleEpoch {
+	if answer := row.judgeEnd(abort, true); answer == nil || answer.Code != wire.StaleEpoch {
 		t.Errorf("once it was fenced, it got %+v", answer)
 	}
 }

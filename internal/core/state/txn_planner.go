@@ -111,7 +111,9 @@ func (p TxnPlan) Decide(request *wire.TxnRequest, hasRoom bool) Decision {
 	switch request.Action {
 	case wire.InitTxn:
 		change.Timeout, change.NewEpoch = request.Timeout, request.Producer != wire.TxnProducer{}
-		answer = row.judgeInit(request)
+		if change.Action, answer = wire.InitTxnKeepingOutcomes, row.judgeInit(request); answer == nil && !row.exists() {
+			answer = p.Cold().refuseUnkeepable("transactional IDs", request.Owner, p.Cold().hasShelfFor)
+		}
 	case wire.ExtendTxn:
 		change.Streams, answer = p.judgeExtension(&row, request)
 		if request.Door.Node != 0 {
@@ -121,7 +123,7 @@ func (p TxnPlan) Decide(request *wire.TxnRequest, hasRoom bool) Decision {
 			change.Action, change.Door = wire.ExtendTxnAt, request.Door
 		}
 	default:
-		change.NewEpoch, answer = request.OwnEpoch, row.judgeEnd(request)
+		change.NewEpoch, answer = request.OwnEpoch, row.judgeEnd(request, p.mayHaveIssued(request.Producer.ID))
 		if answer == nil && request.Action == wire.CommitTxn && row.weight > 0 {
 			change.Action, answer = wire.DecideTxn, p.judgeCommit(&row, request.Streams)
 		} else if request.Action == wire.AbortTxn && !request.OwnEpoch {
@@ -202,7 +204,7 @@ func (p TxnPlan) checkPartition(stream string) *wire.Result {
 	return &result
 }
 
-func (t *txn) judgeEnd(request *wire.TxnRequest) *wire.Result {
+func (t *txn) judgeEnd(request *wire.TxnRequest, wasIssued bool) *wire.Result {
 	// A producer that takes an epoch for each transaction, and has the present one, is ending an empty transaction.
 	endsAnother := request.OwnEpoch && request.Producer == t.Producer
 	if t.Outcome != wire.NoOutcome && request.Producer == t.EndedBy && !endsAnother {
@@ -210,6 +212,9 @@ func (t *txn) judgeEnd(request *wire.TxnRequest) *wire.Result {
 	}
 	if refusal := t.refuseLostCommit(&request.TxnRef); refusal != nil && request.Action != wire.AbortTxn {
 		return refusal
+	}
+	if answer := t.recallCommit(&request.TxnRef, wasIssued); answer != nil && request.Action != wire.AbortTxn {
+		return answer
 	}
 	if refusal := t.checkProducer(&request.TxnRef); refusal != nil {
 		return refusal

@@ -159,6 +159,9 @@ const (
 	StageKeylessTxn
 	// ExtendTxnAt is only a command. It is an ExtendTxn that says where to send the batches, since other doors would refuse them.
 	ExtendTxnAt
+	// InitTxnKeepingOutcomes is only a command, and is how an InitTxn is logged since version 7. From then on the ID remembers
+	// which of its former producers committed.
+	InitTxnKeepingOutcomes
 )
 
 // Stages reports whether the step has a batch.

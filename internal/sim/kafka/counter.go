@@ -35,7 +35,8 @@ type counter struct {
 
 	successor *counter
 	initAt    time.Duration // When it first had its producer ID.
-	initDoubt bool          // A request for that went unanswered, and may fence it at any time.
+	// mayHaveExpired reports whether it has run for as long as an ID lasts, with too small a shelf.
+	mayHaveExpired func() bool
 
 	earlier []kmsg.Request // Of its last transaction.
 	givenUp kmsg.Request   // One of those that has yet to arrive, or nil.
@@ -124,12 +125,15 @@ func (c *counter) start() {
 
 // initialize is also how it recovers from any error.
 func (c *counter) initialize() {
+	if c.mayHaveExpired == nil {
+		c.mayHaveExpired = c.Ledger.Clients.TimeIdleness()
+	}
 	request := &kmsg.InitProducerIDRequest{
 		Version: 4, TransactionalID: new(c.txnID()), TransactionTimeoutMillis: int32(c.timeout.Milliseconds()),
 		ProducerID: c.producerID, ProducerEpoch: c.epoch,
 	}
 	codeOf := func(response *kmsg.InitProducerIDResponse) protocol.Code { return response.ErrorCode }
-	insist(c, request, codeOf, func(response *kmsg.InitProducerIDResponse, code protocol.Code, doubted bool) {
+	insist(c, request, codeOf, func(response *kmsg.InitProducerIDResponse, code protocol.Code, _ bool) {
 		switch {
 		case code == protocol.ProducerFenced:
 			c.restart()
@@ -137,7 +141,7 @@ func (c *counter) initialize() {
 			c.wrong("%s got code %d to an InitProducerId", c.name, code)
 		default:
 			if c.producerID < 0 {
-				c.initAt, c.initDoubt = c.now(), doubted
+				c.initAt = c.now()
 			}
 			c.goOnAs(response.ProducerID, response.ProducerEpoch)
 			c.join()
@@ -407,13 +411,14 @@ func (c *counter) end(t *transaction, commits bool) {
 	}
 	c.earlier = append(c.earlier, request)
 	t.mayCommit = request.Commit && (c.successor == nil || c.successor.initAt == 0)
-	mayHaveExpired := c.Ledger.Clients.TimeIdleness()
 	codeOf := func(response *kmsg.EndTxnResponse) protocol.Code { return response.ErrorCode }
 	insist(c, request, codeOf, func(response *kmsg.EndTxnResponse, code protocol.Code, doubted bool) {
-		// Once another has the ID, or it has expired, the log may no longer know what became of a try.
-		hasExpired := code == protocol.InvalidProducerIDMapping && mayHaveExpired()
-		isForgettable := doubted && (c.successor != nil || c.initDoubt || hasExpired)
-		t.committed, t.mayCommit = request.Commit && code == protocol.None, t.mayCommit && (code == protocol.None || isForgettable)
+		// Once others have long had the ID, or it has expired, the log may say that it no longer knows. It never calls a commit failed.
+		isForgotten := code == protocol.UnknownServerError && (c.successor != nil || c.mayHaveExpired())
+		t.committed, t.mayCommit = request.Commit && code == protocol.None, t.mayCommit && (code == protocol.None || isForgotten && doubted)
+		if isForgotten {
+			code = protocol.ProducerFenced
+		}
 		for _, task := range c.tasks {
 			if t.committed {
 				c.counts[task]++

@@ -61,7 +61,7 @@ func attribute(l *Ledger, command wire.Command, frame *sealed) {
 	if topic, isTopic := change.(*wire.SetTopic); isTopic && !errand.explains(topic) {
 		l.fail(failure.NoLateWrite, "no call asked for %+v, in the frame %v", topic, frame.LogID())
 	}
-	if step, isTxn := command.(*wire.ChangeTxn); isTxn && step.Action == wire.InitTxn {
+	if step, isTxn := command.(*wire.ChangeTxn); isTxn && step.Action == wire.InitTxnKeepingOutcomes {
 		attributeInit(l, step, frame)
 	}
 	if errand == nil {

@@ -1,5 +1,7 @@
 # K11: a forgotten idempotency key's retry is saved again
 
+**Current.** A key always lasts its day, and a user with no room for more is refused new ones.
+
 2027-01-09. Fixed, but for the limit at the end. Found by reading the manual and [the journal](../../decisions/clients/idempotency-keys.md).
 
 **How it showed.** An entry was restored, and its retry was saved anew. Keys also expired after five minutes when memory held too many.
@@ -18,3 +20,17 @@ Keys now go to the shelf, and end there after their day. To refuse new ones inst
 **Left.** Keys still expire early once their user has half of its `client_ids`, or a third of its room on the shelf. Beyond that they would have its Kafka producers forgotten.
 
 `TestAnIdempotencyKeyLastsItsTimeThoughTheShelfIsFull` is marked, and shows what is open of K11.
+
+## 2027-01-10: refuse what is new
+
+The figure of 20 a second was for memory alone. With the shelf it is millions a day, and a refusal loses nothing, where a forgotten key doubles an entry in silence.
+
+| when to refuse a new key | verdict |
+| --- | --- |
+| When its user's share of the shelf is full | Kafka's producers can hold more than that share for ever, so some users could never use a key. |
+| When the ordinary quota on memory does | Keys would then keep their user from beginning a producer or staging a batch for a day. |
+| **When the shelf is full, and rows that can expire have half of the memory or IDs that are left** | Chosen. It is the test by which such rows used to go early. |
+
+Until then a key that the shelf has no room for stays in memory. Transactional IDs follow the same rule. A new key costs one more lookup of its user's account.
+
+**Tests.** `TestAnIdempotencyKeyLastsItsTimeThoughTheShelfIsFull` and `TestNewIdempotencyKeysAreRefusedBeforeTheyTakeAllOfAUsersIDs`. The simulator's clients use no keys.

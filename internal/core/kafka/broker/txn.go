@@ -16,6 +16,7 @@ type txnDesk struct {
 	*Conn
 	txns      knownTxns
 	presences presences
+	fenced    wire.TxnProducer // The latest that was told so when it added to a transaction.
 }
 
 // transact serves the requests about transactions, and reports whether this was one.
@@ -88,6 +89,9 @@ func (c *txnDesk) extendTxn(x *exchange, name string, producer wire.TxnProducer,
 			if result.Stream != "" && c.client.AsksAtRandom() {
 				c.steering.heldUntil = c.now + wire.TxnDoorLife
 			}
+		}
+		if result.Code == wire.StaleEpoch {
+			c.fenced = producer
 		}
 		then(protocol.TxnCode(result.Code, x.Body.GetVersion() >= 2), result)
 	})

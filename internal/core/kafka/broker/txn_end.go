@@ -48,6 +48,11 @@ func (c *txnDesk) endTxn(x *exchange, request *kmsg.EndTxnRequest) {
 	e := &ending{txnDesk: c, x: x, txn: wire.TxnRef{
 		Name: request.TransactionalID, Producer: protocol.TxnProducer(request.ProducerID, request.ProducerEpoch), OwnEpoch: request.Version >= 5,
 	}}
+	if e.txn.Producer.ID != 0 && e.txn.Producer == c.fenced {
+		// It tried to begin another transaction, so this is no retry of a commit that the log remembers.
+		e.answer(&wire.Result{Code: wire.StaleEpoch})
+		return
+	}
 	if known := c.txns[e.txn.Name]; x.arrivedAt > known.since {
 		e.txn.Number = known.number
 	}
@@ -125,7 +130,7 @@ func (e *ending) ask(action wire.TxnAction) {
 				e.pause(e.x, max(waited/16, time.Millisecond), func() { e.ask(action) })
 				return
 			}
-		case e.isDecided && hasMovedOn:
+		case e.isDecided && (hasMovedOn || result.Code == wire.Unchecked):
 			// The ID has moved on since the last look, which it can only do after the last piece.
 			result = &wire.Result{Index: wire.Index(e.txn.Producer.ID), Offset: wire.Offset(e.txn.Producer.Epoch)}
 		case e.inDoubt && hasMovedOn && action != wire.AbortTxn:

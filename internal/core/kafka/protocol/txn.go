@@ -47,6 +47,8 @@ func TxnCode(code wire.Code, knowsFenced bool) Code {
 		return InvalidProducerIDMapping
 	case wire.NoTxn:
 		return InvalidTxnState
+	case wire.Unchecked: // No retry can tell.
+		return UnknownServerError
 	case wire.Busy:
 		return ConcurrentTransactions
 	case wire.NoTopic:
