@@ -1641,3 +1641,7 @@ Its successor requires that a promised one is kept or the commit refused. The si
 
 The marked tests of K13 and K72 accepted success or `Unknown`, which the door has clients retry for ever. They now require success while the outcome is kept, and `Unchecked`, which is final, after that.
 K11's has the same keys and shelf, and also requires that none is refused there. The simulator's counters no longer excuse a commit that was called failed.
+
+## A batch that is held up past a commit
+
+K10b's marked test now opens the second transaction as kafkajs does, since [only that library can leave such a batch](../bugs/transactions/K10-a-batch-that-was-given-up.md). It also restarts the leader, and requires that the live batch is taken.

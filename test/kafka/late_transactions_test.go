@@ -333,3 +333,32 @@ func TestAGroupThatHasMovedTakesOffsetsWhereKafkaJSWasToldToSendThem(t *testing.
 		}
 	}
 }
+
+func TestOnlyOffsetsOnAnotherConnectionThanTheLastAreAskedAgainAfterACommit(t *testing.T) {
+	c := startCluster(t)
+	p := c.beginAfterAbort(1)
+	coordinator := c.admin().FindGroupCoordinators(c.ctx, "g")["g"].NodeID
+	at := slices.IndexFunc(c.Nodes(), func(node *local.Node) bool { return int32(node.ID()) == coordinator })
+	first, second := c.dial(c.Nodes()[at]), c.dial(c.Nodes()[at])
+	isTaken := func(over line) bool {
+		return over.ask(p.offsets()).(*kmsg.TxnOffsetCommitResponse).Topics[0].Partitions[0].ErrorCode == 0
+	}
+	next := func() {
+		p.end(true)
+		p.control.ask(p.begin)
+	}
+	if isTaken(first) || !isTaken(first) {
+		t.Fatal("after an abort, offsets are not asked again exactly once")
+	}
+	for range 3 {
+		if next(); !isTaken(first) {
+			t.Fatal("the usual connection is asked again")
+		}
+	}
+	if next(); isTaken(second) || !isTaken(second) { // The try on the first is held up, and this is its retry.
+		t.Fatal("a new connection is not asked again exactly once")
+	}
+	if next(); isTaken(first) {
+		t.Error("a try that was overtaken has joined the next transaction")
+	}
+}

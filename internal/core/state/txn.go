@@ -24,6 +24,7 @@ type txn struct {
 	bytes   int64          // The charge for the streams, batches and offsets.
 	// lostRecords says that some went with their topic, so the open transaction cannot commit.
 	lostRecords bool
+	isGuarded   bool // The open transaction began with a wire.BeginTxnAt.
 	lateness
 	// firstLost is the earliest producer whose transaction the latest rescue aborted or may have lost.
 	firstLost wire.TxnProducer
@@ -95,6 +96,9 @@ func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
 		fallthrough
 	case wire.InitTxn:
 		t.initialize(change, step)
+	case wire.BeginTxnAt:
+		t.aborts, t.isGuarded = t.aborts+1, true
+		fallthrough
 	case wire.ExtendTxnAt:
 		t.door, t.doorAt = change.Door, step.clock.date
 		fallthrough
@@ -131,7 +135,7 @@ func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
 }
 
 func (t *txn) initialize(change *wire.ChangeTxn, step txnStep) {
-	t.Timeout = change.Timeout
+	t.Timeout, t.offsetsSteps = change.Timeout, wire.OffsetsSteps{Latest: step.number}
 	if !t.exists() {
 		// A row takes a step for each ID that it goes through, so this is above any that an expired one of this name had.
 		t.Producer = wire.TxnProducer{ID: firstTxnProducer + step.number}
@@ -188,7 +192,7 @@ func (t *txn) stage(name string, staged wire.StagedBatch, keyless bool) {
 func (t *txn) end(outcome wire.TxnOutcome, newEpoch bool) {
 	t.Outcome, t.EndedBy, t.Number, t.BegunAt = outcome, t.Producer, 0, 0
 	t.offsets, t.weight, t.staged, t.bytes, t.lostRecords = nil, 0, 0, 0, false
-	t.Publishing, t.unpublished, t.endsEpoch = false, nil, false
+	t.Publishing, t.unpublished, t.endsEpoch, t.isGuarded = false, nil, false, false
 	if newEpoch {
 		t.raiseEpoch()
 		return
@@ -241,6 +245,7 @@ func (t *txn) Fields(c *wire.Codec) {
 	}
 	if c.Since(7) {
 		t.outcomes.Fields(c)
+		c.Bool(&t.isGuarded)
 	}
 }
 

@@ -104,7 +104,7 @@ func TestARowThatVersion6ShelvedIsRead(t *testing.T) {
 	c := withStagedOffset(t)
 	row := c.planner.Txns().txn(c.Name)
 	encoded := wire.Marshal(nil, &row)
-	content := life{shelved: string(encoded[:len(encoded)-len(wire.Marshal(nil, &row.outcomes))])}
+	content := life{shelved: string(encoded[:len(encoded)-len(wire.Marshal(nil, &row.outcomes))-1])}
 	if loaded := new(txn); !content.unpackTxn(loaded) || loaded.TxnHead != row.TxnHead || loaded.outcomes.isKept {
 		t.Errorf("it is read as %+v", loaded)
 	}

@@ -7,11 +7,12 @@ import (
 	"tideline/internal/core/wire"
 )
 
-// lateness spares a producer most of the refusals that follow an AbandonTxn. It is not stored: without it there are only more.
+// lateness spares a producer most of the refusals that keep one transaction's late requests out of the next. It is not stored: without it there are only more.
 type lateness struct {
-	aborts uint32
-	door   wire.TxnDoor
-	doorAt int64 // In milliseconds since 1970.
+	offsetsSteps wire.OffsetsSteps
+	aborts       uint32 // A BeginTxnAt counts as one.
+	door         wire.TxnDoor
+	doorAt       int64 // In milliseconds since 1970.
 }
 
 // spell numbers the time since the last abort. It is never 0, and has 31 bits.
@@ -21,15 +22,28 @@ func (l *lateness) spell() uint32 { return l.aborts%(1<<31-1) + 1 }
 // later batch can have its next number.
 func (t *txn) hasPassedAbort(stream string) bool { return t.stream(stream).stagedIn == t.spell() }
 
-// doubtedAmong returns a stream that has yet to pass an abort, or "".
-func (t *txn) doubtedAmong(streams []string) string {
-	if t.Abandoned == 0 {
-		return ""
+// mayBeLate reports whether a batch may have been sent for an earlier transaction, and was given up there.
+func (t *txn) mayBeLate(asked *wire.TxnRef, stream string) bool {
+	if t.isGuarded {
+		return t.MayBeEarlier(asked)
+	}
+	return t.MayBeAbandoned(asked) && !(asked.NeverRenumbers && t.hasPassedAbort(stream))
+}
+
+// extensionAt gives the action that logs an extension from a door, and a stream that other doors would refuse, or "".
+func (t *txn) extensionAt(mayIgnoreFailures bool, streams []string) (action wire.TxnAction, doubted string) {
+	switch guards := mayIgnoreFailures && !t.IsOpen() && t.EndedBy == t.Producer; {
+	case guards && len(streams) == 0:
+		return wire.BeginTxnAt, ""
+	case guards:
+		return wire.BeginTxnAt, streams[0]
+	case !t.isGuarded && t.Abandoned == 0:
+		return wire.ExtendTxn, ""
 	}
 	if at := slices.IndexFunc(streams, func(stream string) bool { return !t.hasPassedAbort(stream) }); at >= 0 {
-		return streams[at]
+		return wire.ExtendTxnAt, streams[at]
 	}
-	return ""
+	return wire.ExtendTxn, ""
 }
 
 // TxnDoorAt is TxnAt, but the ID has a name only if its door still counts. Its streams are those that have yet to pass the abort,

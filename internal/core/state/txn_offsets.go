@@ -32,6 +32,7 @@ func (o *txnOffset) Fields(c *wire.Codec) {
 
 func (t *txn) stageOffsets(change *wire.ChangeGroup, step txnStep) {
 	t.open(step)
+	t.offsetsSteps = wire.OffsetsSteps{Latest: step.number, Previous: t.offsetsSteps.Latest}
 	staged := txnOffset{group: change.Name, member: change.Txn.Member}
 	if !change.Txn.IsV1() {
 		staged.step = step.number

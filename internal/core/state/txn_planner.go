@@ -117,10 +117,10 @@ func (p TxnPlan) Decide(request *wire.TxnRequest, hasRoom bool) Decision {
 	case wire.ExtendTxn:
 		change.Streams, answer = p.judgeExtension(&row, request)
 		if request.Door.Node != 0 {
-			doubted = row.doubtedAmong(change.Streams)
+			change.Action, doubted = row.extensionAt(request.MayIgnoreFailures, change.Streams)
 		}
-		if doubted != "" {
-			change.Action, change.Door = wire.ExtendTxnAt, request.Door
+		if change.Action != wire.ExtendTxn {
+			change.Door = request.Door
 		}
 	default:
 		change.NewEpoch, answer = request.OwnEpoch, row.judgeEnd(request, p.mayHaveIssued(request.Producer.ID))

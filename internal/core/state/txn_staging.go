@@ -67,7 +67,7 @@ func (p TxnPlan) judgeBatch(row *txn, stream *txnStream, request *wire.AppendReq
 	switch {
 	case !stream.isAdded && !rider.OwnEpoch:
 		return new(refusal(wire.NoTxn, "partition %q is in no open transaction of %q", stream.name, rider.Name))
-	case row.MayBeAbandoned(&rider.TxnRef) && !(rider.NeverRenumbers && row.hasPassedAbort(stream.name)):
+	case row.mayBeLate(&rider.TxnRef, stream.name):
 		return row.askAgain()
 	case mark.Sequence != stream.next:
 		return stream.judgeRetry(mark, request.Digest)
@@ -117,7 +117,7 @@ func (p TxnPlan) stageOffsets(change *wire.ChangeGroup) *wire.Result {
 	if !row.IsOpen() && !staging.OwnEpoch {
 		return new(refusal(wire.NoTxn, "transactional ID %q has no open transaction", staging.Name))
 	}
-	if row.MayBeAbandoned(&staging.TxnRef) {
+	if row.MayBeEarlier(&staging.TxnRef) {
 		return row.askAgain()
 	}
 	if row.stageOffsets(change, txnStep{clock: &p.state.clock}); len(row.offsets) > wire.MaxTxnOffsets {

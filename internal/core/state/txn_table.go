@@ -163,7 +163,7 @@ func (s *State) TxnAt(slot uint64, user string) (view wire.TxnView, found bool) 
 func txnName(key, owner string) string { return strings.TrimSuffix(key, wire.WithOwner("", owner)) }
 
 func (t *txn) view(name string, withBatches bool) wire.TxnView {
-	view := wire.TxnView{Name: name, TxnHead: t.TxnHead}
+	view := wire.TxnView{Name: name, TxnHead: t.TxnHead, OffsetsSteps: t.offsetsSteps}
 	if withBatches {
 		view.Groups = t.groups()
 	}

@@ -103,12 +103,21 @@ func (h *TxnHead) MayBeAbandoned(asked *TxnRef) bool {
 	return h.IsOpen() && !asked.OwnEpoch && asked.Producer == h.Producer && h.Abandoned != 0 && asked.Number <= h.Abandoned
 }
 
+// MayBeEarlier reports whether it may have been sent for any earlier one.
+func (h *TxnHead) MayBeEarlier(asked *TxnRef) bool {
+	return h.IsOpen() && !asked.OwnEpoch && asked.Producer == h.Producer && h.EndedBy == h.Producer && asked.Number < h.Number
+}
+
+// OffsetsSteps are the versions of a transactional ID at which it last had offsets staged, and before that. 0 is unknown.
+type OffsetsSteps struct{ Latest, Previous uint64 }
+
 // TxnView describes a transactional ID.
 type TxnView struct {
 	Name string
 	TxnHead
-	Streams []string // Those in its open transaction.
-	Groups  []string // Those whose offsets it would commit, if its batches were asked for.
+	OffsetsSteps OffsetsSteps
+	Streams      []string // Those in its open transaction.
+	Groups       []string // Those whose offsets it would commit, if its batches were asked for.
 	// Staged is its batches, if they were asked for and one append could hold them. They share the state's memory, and must not be changed.
 	Staged []StreamBatch
 }
@@ -162,6 +171,8 @@ const (
 	// InitTxnKeepingOutcomes is only a command, and is how an InitTxn is logged since version 7. From then on the ID remembers
 	// which of its former producers committed.
 	InitTxnKeepingOutcomes
+	// BeginTxnAt is only a command. It is an ExtendTxnAt that opens a transaction, and guards it against the last one's batches as if that had been aborted.
+	BeginTxnAt
 )
 
 // Stages reports whether the step has a batch.
@@ -183,6 +194,8 @@ type TxnRequest struct {
 	Streams []string      // With CommitTxn, those that the user must still have the right to write.
 	Door    TxnDoor       // With ExtendTxn, for a client that asks who leads before it retries.
 	Owner   string        // The user who asks, if there is security. The session sets it.
+	// MayIgnoreFailures, with ExtendTxn, says that the producer can commit though a batch has failed, and so leave that on its way.
+	MayIgnoreFailures bool
 }
 
 // Size is no less than the request's command takes.
@@ -253,7 +266,7 @@ type ChangeTxn struct {
 	Timeout   time.Duration
 	Streams   []string // With StageTxn, the batch's.
 	Staged    StagedBatch
-	Door      TxnDoor // With ExtendTxnAt.
+	Door      TxnDoor // With ExtendTxnAt and BeginTxnAt.
 	Published int     // With PublishTxn, how many batches.
 }
 
@@ -326,6 +339,8 @@ func (v *TxnView) Fields(c *Codec) {
 	Each(c, &v.Streams, (*Codec).Text)
 	List(c, &v.Staged)
 	Each(c, &v.Groups, (*Codec).Text)
+	Uint(c, &v.OffsetsSteps.Latest)
+	Uint(c, &v.OffsetsSteps.Previous)
 }
 
 func (r *TxnRequest) Fields(c *Codec) {
@@ -337,6 +352,7 @@ func (r *TxnRequest) Fields(c *Codec) {
 	Each(c, &r.Streams, (*Codec).Text)
 	c.Text(&r.Owner)
 	r.Door.Fields(c)
+	c.Bool(&r.MayIgnoreFailures)
 }
 
 func (d *TxnDoor) Fields(c *Codec) {
@@ -358,7 +374,7 @@ func (t *ChangeTxn) Fields(c *Codec) {
 	c.Bool(&t.NewEpoch)
 	Int(c, &t.Timeout)
 	Each(c, &t.Streams, (*Codec).Text)
-	if t.Action == ExtendTxnAt {
+	if t.Action == ExtendTxnAt || t.Action == BeginTxnAt {
 		t.Door.Fields(c)
 	}
 	if t.Action.Stages() {

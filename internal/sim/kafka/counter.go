@@ -78,7 +78,7 @@ func (c *counter) forgetBrokerFor(request kmsg.Request) {
 
 // insist repeats a request until it gets a code that is final, and says whether any try was in doubt.
 func insist[Response kmsg.Response](c *counter, request kmsg.Request, codeOf func(Response) protocol.Code, then func(Response, protocol.Code, bool)) {
-	const longestTransit = 25 * time.Millisecond // Older clients are not safe from offsets that come a whole transaction late.
+	const longestTransit = 25 * time.Millisecond
 	doubted := false
 	var try func()
 	try = func() {
@@ -264,6 +264,9 @@ func (c *counter) begin() {
 	ghosts := c.earlier
 	c.earlier = nil
 	steps = slices.Insert(steps, c.random.Below(len(steps))+1, func(then func()) { c.meddle(ghosts, then) })
+	if at := slices.IndexFunc(ghosts, isForCoordinator); at >= 0 && c.random.OneIn(4) { // Last of all is where old offsets do harm.
+		steps = append(steps, func(then func()) { c.deliverLate(ghosts[at], then) })
+	}
 	var next func()
 	next = func() {
 		if len(steps) == 0 {
@@ -378,6 +381,7 @@ func (c *counter) stageOffsets(t *transaction, inputs int64, then func(code prot
 	for _, task := range c.tasks {
 		request.Topics[0].Partitions = append(request.Topics[0].Partitions, kmsg.TxnOffsetCommitRequestTopicPartition{Partition: task, Offset: t.from[task] + inputs})
 	}
+	c.earlier = append(c.earlier, request)
 	codeOf := func(response *kmsg.TxnOffsetCommitResponse) protocol.Code {
 		return response.Topics[0].Partitions[0].ErrorCode
 	}

@@ -1,5 +1,7 @@
 # K10: a batch that its producer gave up on joined the next transaction
 
+**Current.** A request that was held up past its transaction's abort or commit is refused, and a live client repeats it at most once.
+
 The manual admitted it, and Kafka before KIP-890 does the same.
 
 **Cause.** There a Produce names only an epoch and a sequence number. If a batch never arrived, and the producer aborts without a new epoch, the next transaction's first batch has the same two. Offsets have no number at all.
@@ -36,3 +38,36 @@ kafkajs asks who leads after each refusal, and so can be refused at several node
 K10b. After a commit nothing is asked again. So a first try of offsets that a retry overtook can join the next transaction, and so can a batch whose failure the program ignored. The second idea would stop both, at 100 to 300 ms for every transaction.
 
 `TestABatchThatWasHeldUpPastACommitDoesNotJoinTheNextTransaction` and `TestOffsetsThatWereHeldUpPastACommitDoNotJoinTheNextTransaction` show what is still open, and are expected to fail.
+
+## 2027-01-10: K10b, without a pause in every transaction
+
+An independent test held a first try of offsets past its commit, and the group went back from 20 to 10. Apache Kafka did the same.
+
+The leader now takes offsets only with the number of the open transaction, once any transaction has ended in the epoch. The question was when a door may supply that number.
+
+| option | verdict |
+| --- | --- |
+| Only after a refusal and a repeat | A pause of 100 to 300 ms in every transaction. |
+| Log the connection that last staged offsets, and trust that one | It needs a new form of the command. |
+| Trust a connection that staged offsets in the transaction before | Wrong if a transaction sends offsets twice, and the second is the one that is held up. |
+| **Trust a connection if exactly one staging has followed its last request** | Chosen. A retry elsewhere would have made two. The row keeps the steps of its last two stagings in memory only, since to lose them costs just a repeat. |
+
+The door needs a current view of the row for that, so these offsets now wait for a linearizable read.
+
+A batch can be left on its way only by a program that commits after a send has failed. sarama does not allow that, contrary to what was thought: a failed batch puts its transaction in a state that must be aborted. kafkajs does allow it.
+So each of its transactions is guarded as if the last had been aborted. It is refused once, is sent to the node at which it adds its partitions, and is refused no more while it stays there.
+
+The first version knew kafkajs by its Produce request, which aiokafka's resembles. From what I recall aiokafka adds partitions on a connection of its own, so it would have been refused in every transaction. The mark is now taken from the request that opens the transaction, and kept in the row.
+
+On three replicas, on a crowded machine:
+
+| client | 122d1224 | now |
+| --- | --- | --- |
+| librdkafka, the median of 100 transactions with offsets, three times | 7.7, 7.2 and 8.2 ms | 5.3, 5.8 and 5.7 ms, and none over 100 |
+| kafkajs, four producers of 25 transactions with offsets | about 20 ms each | the same, but three of the four paid about 300 ms once, in their second |
+
+The first row's gain is noise. kafkajs pays again whenever a refresh of its metadata moves it, and [K10c](K10c-refusals-after-an-abort.md) can now meet it without an abort.
+
+**Left.** A library that is not known here, and lets a program ignore a failed batch, is not guarded after a commit.
+
+**Tests.** The two that were marked, and `TestOnlyOffsetsOnAnotherConnectionThanTheLastAreAskedAgainAfterACommit` on real processes. The simulator's counters now replay the last transaction's offsets just before a commit, and `late-offsets-join` is planted.

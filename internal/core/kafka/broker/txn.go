@@ -79,7 +79,7 @@ func (c *txnDesk) initTxn(x *exchange, request *kmsg.InitProducerIDRequest) {
 // extendTxn is for producers that keep one epoch for many transactions.
 func (c *txnDesk) extendTxn(x *exchange, name string, producer wire.TxnProducer, streams []string, then func(protocol.Code, *wire.Result)) {
 	request := wire.TxnRequest{Action: wire.ExtendTxn, TxnRef: wire.TxnRef{Name: name, Producer: producer}, Streams: streams}
-	if c.client.MayMoveOnRefusal() {
+	if request.MayIgnoreFailures = c.client.MayIgnoreFailures(x.Body); c.client.MayMoveOnRefusal() {
 		request.Door = wire.TxnDoor{Node: c.config.Node, Host: c.config.Host}
 	}
 	c.stepTxn(x, request, 1, func(result *wire.Result, _ bool) {
@@ -203,8 +203,8 @@ func (c *txnDesk) stageOffsets(x *exchange, request *kmsg.TxnOffsetCommitRequest
 	// The client has read these partitions, so this node almost surely knows them, and need not ask the leader.
 	question := &wire.CatalogRequest{Topics: names}
 	if request.Version < 5 && wire.CheckName(request.TransactionalID) == nil {
-		// A stale view would leave the refusal to the leader, whose code such a client does not retry.
-		question.Txns, question.Linearizable = []string{request.TransactionalID}, c.client.RetriesOnlyUnknownTopics(request)
+		// A stale view would leave the refusal to the leader, which costs a client its pause before a retry, and kafkajs its transaction.
+		question.Txns, question.Linearizable = []string{request.TransactionalID}, true
 	}
 	c.consult(x, question, func(catalog *wire.Catalog) {
 		refusal := refusalBy(catalog)

@@ -50,6 +50,12 @@ func (c *Client) AsksAtRandom() bool { return c.library == sarama }
 // NeverRenumbers is for wire.TxnRef. sarama leaves a gap where a batch has failed.
 func (c *Client) NeverRenumbers() bool { return c.library == sarama }
 
+// MayIgnoreFailures is for wire.TxnRequest, and is asked of a request that adds to a transaction. Of the known libraries only kafkajs
+// lets a program commit after a send has failed. It gives no name, and sends version 1.
+func (c *Client) MayIgnoreFailures(adding kmsg.Request) bool {
+	return c.library == otherLibrary && adding.GetVersion() == 1
+}
+
 // MayMoveOnRefusal reports whether the client may ask any broker who leads after any refusal of a batch, as sarama and kafkajs do.
 func (c *Client) MayMoveOnRefusal() bool { return c.library == sarama || c.library == otherLibrary }
 
