@@ -101,7 +101,14 @@ func (r *servedRead) sent(entries *wire.Entries, ampleCredit bool, end wire.Inde
 
 // owes reports whether the replica has entries for the read.
 func (w *world) owes(n *node, r *servedRead) bool {
-	return r.begun && w.ledger.FirstTaken(r.streams, r.filter, r.next) < min(r.until, n.Status.Entries)
+	if !r.begun {
+		return false
+	}
+	takes := func(stream string) bool {
+		return r.filter.Takes(stream) && (len(r.streams) == 0 || slices.Contains(r.streams, stream))
+	}
+	first := w.ledger.FirstTaken(r.streams, r.filter, r.next)
+	return first < min(r.until, n.Status.Entries) && first < w.transactions.WithheldFrom(n.Status.Entries, takes)
 }
 
 func (w *world) checkOwedRead(n *node, key request, r *servedRead) {

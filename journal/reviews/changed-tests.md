@@ -1645,3 +1645,8 @@ K11's has the same keys and shelf, and also requires that none is refused there.
 ## A batch that is held up past a commit
 
 K10b's marked test now opens the second transaction as kafkajs does, since [only that library can leave such a batch](../bugs/transactions/K10-a-batch-that-was-given-up.md). It also restarts the leader, and requires that the live batch is taken.
+
+## Starvation, beside a transaction that is half published
+
+The simulator called a read starved that had stopped at such a transaction's first piece, in seed 120 with `--kafka` and the workload of that hour. A replica now owes a read only the entries before that piece.
+The simulator works the place out from the ledger, and not from the replica's state. Its limits are the same.

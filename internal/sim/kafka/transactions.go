@@ -40,6 +40,7 @@ type Transactions struct {
 	granted    [counterTasks]grant // The latest for each task.
 
 	counts  [counterTasks]int64 // The changelogs' latest values,
+	large   []*transaction      // Those that they have records of, in the order of their first.
 	scanned int                 // in so many frames.
 }
 
@@ -50,6 +51,9 @@ type transaction struct {
 	// mayCommit says that its producer asked for that while it was not yet fenced, and was not told otherwise.
 	mayCommit, committed bool
 	published            int // How many of its records the scanned frames have.
+	// starts has the index of its first record in each stream that it has reached, and last is that of its latest.
+	starts map[string]wire.Index
+	last   wire.Index
 }
 
 type txnRecord struct {
@@ -90,13 +94,46 @@ func (all *Transactions) scan() {
 		delivery.Batch.Records(func(record wire.Record) {
 			var number int
 			fmt.Sscan(string(record.Key), &number)
-			all.all[number].published++
+			all.notePublished(all.all[number], delivery)
 			if _, task, _ := wire.StreamPartition(delivery.Stream); task < counterTasks {
 				all.counts[task], _ = strconv.ParseInt(string(record.Value), 10, 64)
 			}
 		})
 	})
 	all.scanned = all.Ledger.Frames()
+}
+
+func (all *Transactions) notePublished(t *transaction, delivery wire.Delivery) {
+	if t.published++; len(t.records) < largeTransaction {
+		return
+	}
+	if t.starts == nil {
+		t.starts, all.large = make(map[string]wire.Index), append(all.large, t)
+	}
+	if _, isReached := t.starts[delivery.Stream]; !isReached {
+		t.starts[delivery.Stream] = delivery.Index
+	}
+	t.last = delivery.Index
+}
+
+// WithheldFrom is where a read must stop at a replica that has so many entries, lest it have part of a transaction. It is at most that many.
+func (all *Transactions) WithheldFrom(entries wire.Index, takes func(stream string) bool) wire.Index {
+	if all == nil {
+		return entries
+	}
+	all.scan()
+	stop := entries
+	for _, t := range all.large {
+		if t.published == len(t.records) && t.last < entries {
+			continue
+		}
+		for stream, start := range t.starts {
+			if takes(stream) {
+				stop = min(stop, start)
+			}
+		}
+	}
+	return stop
 }
 
 // HalfPublished describes a transaction of which the log has only some records, or is "" if there is none.
