@@ -52,3 +52,9 @@ None of these has a test or a fix.
 - Builds of 8cebabb8 and of later commits both call their protocol 9, and cannot form one cluster. Neither was released.
 - `TestSurvivorFarBehind` failed one of two runs under the race detector, at a load of 140: an append by a retired ID ended as unknown, where it wants a refusal. It passed ten of ten without the detector. Not traced.
 - An erasure from offset 0 also trims, so a Kafka consumer that is still there gets `OFFSET_OUT_OF_RANGE`. One that resets to the latest offset would then pass live records. That was not run, and docs/topics.md does not say so.
+
+## 2027-01-10: abort-1 is librdkafka's
+
+Up to 2.16 it sends EndTxn for a transaction whose AddPartitionsToTxn never succeeded. Its changelog for 2.17 has the fix, which completes that request first. That was read, and 2.17 was not run.
+
+The door could call such an abort a success. But after a commit it cannot tell that abort from one that follows a commit whose answer was lost, which librdkafka's source allows. It would then call a committed transaction aborted. So nothing was changed.

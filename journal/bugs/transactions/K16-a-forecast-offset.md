@@ -23,7 +23,8 @@ An independent test had two librdkafka producers share a partition, and both wer
 | Answer -1 | Tried. **librdkafka reported none, 0, 1, 2 and 3 for a batch of five,** since it adds each record's place, as sarama does. One record to a batch hides that. |
 | **A number that stays negative, and a promise where a library needs the offset** | Chosen. |
 
-Java and franz-go know -1, and get that. All others get -2^40, and librdkafka then reported no offset for any of the five. So sarama needs no aborts.
+Java knows only -1, and gets that. All others get the forecast less 2^53, and librdkafka then reported no offset for any of the five. So sarama needs no aborts.
+At first franz-go got -1 too, and the others a constant. franz-go's own `TestTxnEtl` then failed, since it requires that the offsets which it is told rise. Other programs may check that too, so the number now rises.
 
 Kafka Streams and Quix write their changelogs' offsets into their checkpoints, and would otherwise restore from further back. A changelog's partition has one writer, so the forecast is told there and marked in the staged batch.
 The leader refuses a commit in which any marked batch would fall elsewhere, and the transaction is aborted. The door knows a changelog by its library's naming. For Streams that must begin with the application's ID,

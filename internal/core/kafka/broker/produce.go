@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/kafka/quirks"
 	"tideline/internal/core/wire"
 )
 
@@ -65,10 +66,11 @@ func (c *Conn) produce(x *exchange, request *kmsg.ProduceRequest) {
 				c.save(x, stream, batch, conclude)
 				continue
 			}
-			placeholder, promises := c.client.UnknownOffset(x.Client, request, topic.Topic)
+			told := c.client.OffsetAnswer(x.Client, request, topic.Topic)
+			promises := told == quirks.PromisedOffset
 			c.txnDesk.stage(x, request, wire.StreamBatch{Stream: stream, Batch: batch}, promises, func(code protocol.Code, result *wire.Result) {
-				if conclude(code, result); code == protocol.None && !promises {
-					part.BaseOffset = placeholder
+				if conclude(code, result); code == protocol.None {
+					part.BaseOffset = told.Of(part.BaseOffset)
 				}
 			})
 		}

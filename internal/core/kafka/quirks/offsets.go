@@ -9,27 +9,49 @@ import (
 // A transaction's batch has no offset until its commit, so its producer is told none. The exception is a stream processor's changelog,
 // whose offsets go into its checkpoints. It has one writer, so the log can promise them. See journal/bugs/transactions/K16-a-forecast-offset.md.
 
+// OffsetAnswer is what a producer is told of a staged batch's offset.
+type OffsetAnswer int
+
 const (
-	noOffset = -1
-	// noOffsets stays negative when a library adds each record's place in the batch, as sarama and librdkafka do even to noOffset.
-	noOffsets = -1 << 40
+	// PromisedOffset is the forecast, which the log must then keep.
+	PromisedOffset OffsetAnswer = iota
+	// noOffset is -1, the only such number that Java knows.
+	noOffset
+	// negativeOffset stays negative when a library adds each record's place in the batch, as sarama and librdkafka do even to -1.
+	// It rises from batch to batch, for programs that check their order.
+	negativeOffset
 	// beyondAllOffsets is for Kafka Streams, which discards it, but would log a warning for every record that had a negative one.
-	beyondAllOffsets = 1 << 62
+	beyondAllOffsets
 )
 
-// UnknownOffset is what to tell a producer in place of a staged batch's offset. If it is needed, the log must promise that instead.
-func (c *Client) UnknownOffset(clientID string, request *kmsg.ProduceRequest, topic string) (placeholder int64, isNeeded bool) {
+// Of gives the number for a batch with this forecast.
+func (a OffsetAnswer) Of(forecast int64) int64 {
+	switch a {
+	case noOffset:
+		return -1
+	case negativeOffset:
+		return forecast - 1<<53
+	case beyondAllOffsets:
+		return 1 << 62
+	}
+	return forecast
+}
+
+// OffsetAnswer is for a transaction's batches to one topic.
+func (c *Client) OffsetAnswer(clientID string, request *kmsg.ProduceRequest, topic string) OffsetAnswer {
 	const streamsSuffix, quixPrefix = "-changelog", "changelog__"
 	isStreams := c.library == java && strings.Contains(clientID, "-StreamThread-")
 	switch name, isChangelog := strings.CutSuffix(topic, streamsSuffix); {
-	case isStreams && isChangelog:
-		return noOffset, strings.HasPrefix(name, applicationOf(*request.TransactionID))
-	case isStreams:
-		return beyondAllOffsets, false
-	case c.library == java || c.library == franzGo:
-		return noOffset, false
+	case isStreams && isChangelog && strings.HasPrefix(name, applicationOf(*request.TransactionID)):
+		return PromisedOffset
+	case isStreams && !isChangelog:
+		return beyondAllOffsets
+	case c.library == java:
+		return noOffset
+	case c.library == librdkafka && strings.HasPrefix(topic, quixPrefix):
+		return PromisedOffset
 	}
-	return noOffsets, c.library == librdkafka && strings.HasPrefix(topic, quixPrefix)
+	return negativeOffset
 }
 
 // applicationOf cuts the process's UUID and the thread's number off a transactional ID of Kafka Streams. The dash before them stays.
