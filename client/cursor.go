@@ -28,15 +28,36 @@ type Move struct {
 	Cursor     string
 	Generation uint64
 	From, To   uint64
+	// Selection says which streams were read. The first move binds the cursor to them, so that a worker with other streams cannot
+	// skip entries. It is required until then.
+	Selection Selection
 }
 
+// Selection stands for the streams that a Query reads.
+type Selection uint64
+
+// AnySelection is for a program that handles several queries under one cursor. Its moves bind nothing, and are not checked.
+const AnySelection = Selection(wire.AnySelection)
+
+// Selection is the same for all queries that read the same streams.
+func (q Query) Selection() Selection { return Selection(q.encode().Selection()) }
+
 // MoveTo is the move from where the cursor is.
-func (c Cursor) MoveTo(position uint64) Move { return Move{c.Name, c.Generation, c.Position, position} }
+func (c Cursor) MoveTo(position uint64) Move {
+	return Move{Cursor: c.Name, Generation: c.Generation, From: c.Position, To: position}
+}
+
+// For gives the move a Selection.
+func (m Move) For(selection Selection) Move {
+	m.Selection = selection
+	return m
+}
 
 func encodeMoves(moves []Move) (encoded []wire.Move) {
 	for _, move := range moves {
 		encoded = append(encoded, wire.Move{
 			Cursor: move.Cursor, Generation: wire.Generation(move.Generation), From: wire.Index(move.From), To: wire.Index(move.To),
+			Selection: wire.Selection(move.Selection),
 		})
 	}
 	return encoded

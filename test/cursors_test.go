@@ -141,7 +141,10 @@ func TestRivalsSaveEachOutputOnce(t *testing.T) {
 
 	cursor, err := log.SetCursor(patient(t), job.Name, 0)
 	must(t, err)
-	_, err = log.AppendBatch(patient(t), client.Batch{Moves: []client.Move{cursor.MoveTo(7)}})
+	if _, err = log.AppendBatch(patient(t), client.Batch{Moves: []client.Move{cursor.MoveTo(7)}}); !errors.Is(err, client.ErrInvalid) {
+		t.Fatalf("a move of a free cursor with no selection got %v", err)
+	}
+	_, err = log.AppendBatch(patient(t), client.Batch{Moves: []client.Move{cursor.MoveTo(7).For(job.Query.Selection())}})
 	must(t, err)
 	_, err = log.AppendBatch(patient(t), client.Batch{Records: []client.Record{{Stream: "out"}}, Moves: []client.Move{cursor.MoveTo(9)}})
 	if lost, _ := errors.AsType[*client.Error](err); !errors.Is(err, client.ErrCursorChanged) || lost.Cursor.Position != 7 {

@@ -65,7 +65,7 @@ func TestALateCopyDoesNothing(t *testing.T) {
 	entry := func() wire.Write { return lockstep.Append("", 0, "orders", nil) }
 	set, claim := func() wire.Write { return onCursor(wire.SetCursor, "c", 0) }, func() wire.Write { return onShards(wire.ClaimShards) }
 	begin := func() wire.Write { return &wire.TxnRequest{TxnRef: wire.TxnRef{Name: "payer"}, Timeout: time.Minute} }
-	move := &wire.CursorRequest{Moves: []wire.Move{{Cursor: "c", Generation: 1, To: 1}}}
+	move := &wire.CursorRequest{Moves: []wire.Move{{Cursor: "c", Generation: 1, To: 1, Selection: 1}}}
 	type writes = []wire.Write
 	for name, story := range map[string]struct {
 		before  writes

@@ -199,7 +199,11 @@ func bindCursor(p *Planner, request *wire.CursorRequest) ([]wire.Cursor, *wire.R
 
 // checkBinding takes the earlier moves of the same append as made.
 func checkBinding(p *Planner, current wire.Cursor, selection wire.Selection, earlier ...wire.Move) *wire.Result {
-	if selection == 0 {
+	if selection == 0 && current.Selection == 0 {
+		return new(refusal(wire.Invalid, "cursor %q is not yet bound to the streams that it keeps the place in, so its move needs a selection: "+
+			"send the move as the read gave it, or give the selection \"any\"", current.Name))
+	}
+	if selection == 0 || selection == wire.AnySelection {
 		return nil
 	}
 	for _, name := range append(wire.ShardCursors(wire.GroupOfCursor(current.Name), int(current.Shards)), current.Name) {

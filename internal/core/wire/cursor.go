@@ -54,6 +54,9 @@ type Cursor struct {
 // Selection is a digest of the streams that a read asks for. It is never 0.
 type Selection uint64
 
+// AnySelection is for a move that is meant to bind nothing. Every digest is odd, and so is not this.
+const AnySelection Selection = 0xa57c_31d9_6e04_b8f2
+
 // Selection ignores the order of the names, and the shard. A bare name counts as its topic, which takes its place once that grows.
 func (r *ReadRequest) Selection() Selection {
 	names := slices.Clone(r.Streams)
@@ -110,13 +113,15 @@ type Move struct {
 	Cursor     string
 	Generation Generation
 	From, To   Index
-	// Selection, unless it is 0, binds the cursor in the same step. Moves were stored without it, so see codeSelections.
+	// Selection binds the cursor in the same step, and only a bound one may be moved with 0. Moves were stored without it, so see codeSelections.
 	Selection Selection
 }
 
 // Make takes a move that has been allowed.
 func (cursor *Cursor) Make(move Move) {
-	cursor.Position, cursor.Selection = move.To, cmp.Or(cursor.Selection, move.Selection)
+	if cursor.Position = move.To; move.Selection != AnySelection {
+		cursor.Selection = cmp.Or(cursor.Selection, move.Selection)
+	}
 }
 
 func codeSelections(c *Codec, moves []Move) {

@@ -57,7 +57,12 @@ func (l *Ledger) moveCursors(moves []wire.Move, entries wire.Index, frame *seale
 		if cursor.Generation != move.Generation || cursor.Position != move.From {
 			l.fail(failure.CursorsHold, "the frame %v makes the move %+v of %+v", frame.LogID(), move, cursor)
 		}
-		cursor.Position, cursor.Selection = move.To, cmp.Or(move.Selection, cursor.Selection)
+		if move.Selection == 0 && cursor.Selection == 0 {
+			l.fail(failure.CursorsHold, "the frame %v moves the free cursor %+v with no selection", frame.LogID(), cursor)
+		}
+		if cursor.Position = move.To; move.Selection != wire.AnySelection {
+			cursor.Selection = cmp.Or(move.Selection, cursor.Selection)
+		}
 		l.putCursor(cursor, entries, frame)
 	}
 }

@@ -283,7 +283,7 @@ func (w *worker) checkFiltered(entries *wire.Entries, filter wire.Filter) (batch
 }
 
 func (w *worker) commit(cursor wire.Cursor, to wire.Index, hasOutput bool) {
-	moves := []wire.Move{{Cursor: cursor.Name, Generation: cursor.Generation, From: cursor.Position, To: to}}
+	moves := []wire.Move{{Cursor: cursor.Name, Generation: cursor.Generation, From: cursor.Position, To: to, Selection: wire.AnySelection}}
 	if !hasOutput || w.random.OneIn(8) {
 		cursor.Position = to
 		w.change(&wire.CursorRequest{Action: wire.MoveCursors, Moves: moves}, cursor)

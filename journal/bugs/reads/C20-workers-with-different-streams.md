@@ -1,5 +1,7 @@
 # C20: workers that select different streams skip each other's entries
 
+**Current.** A cursor's first move must say which streams were read, or say `any`, so no worker with other streams skips entries unless a program asks for that.
+
 2027-01-09. Found by reading the documents for advice that hides an unsafe default.
 
 **How it showed.** The manual says that all of a group's workers must select the same streams. Nothing checks it, so a rolling change of a job's streams skips entries in silence.
@@ -28,3 +30,9 @@ The door then bound last, and answered "unknown" to a numbered append whose bind
 
 **Why that cannot be closed without a break.** Take one program that reads `a` and then `b` from the cursor, handles both, and makes up its move. Take a worker of `a` that moves so, while a worker of `b` has only read. The log gets the same requests from both,
 and the first is right by the last release's manual. So any rule that stops the second stops the first: to refuse a move with no selection, to bind at a read, or to guess from the door's recent reads. None was built.
+
+## The break is made
+
+2027-01-10. The proof above shows only that a fix must refuse a program which was right before. That program gets a clear error at its first move, and needs one word. The wrong one skipped entries in silence. So the leader now refuses a move of a free cursor that has no selection.
+`any` moves it and binds nothing. In the log that is one fixed even number, which no digest is, so moves keep their format. A small number such as 2 would not do, since an older client could have sent that, and its frame must still bind.
+Go's moves had no way to carry a selection, and now have. The marked test now requires the refusal, and the simulator's ledger rejects such a move in any frame. It costs nothing.

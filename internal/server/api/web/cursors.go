@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"tideline/internal/core/caller"
@@ -31,7 +32,7 @@ type move struct {
 	From       *wire.Index     `json:"from"`
 	To         *wire.Index     `json:"to"`
 	// Selection is set until the cursor is bound to one.
-	Selection wire.Selection `json:"selection,omitempty,string"`
+	Selection string `json:"selection,omitempty"`
 }
 
 func encodeMoves(moves []move) (encoded []wire.Move, _ error) {
@@ -39,7 +40,13 @@ func encodeMoves(moves []move) (encoded []wire.Move, _ error) {
 		if m.From == nil || m.To == nil {
 			return nil, refuse(wire.Invalid, "the move of cursor %.255q needs from and to", m.Cursor)
 		}
-		encoded = append(encoded, wire.Move{Cursor: m.Cursor, Generation: m.Generation, From: *m.From, To: *m.To, Selection: m.Selection})
+		selection, err := asNumber(cmp.Or(m.Selection, "0"))
+		if m.Selection == "any" {
+			selection = uint64(wire.AnySelection)
+		} else if err != nil {
+			return nil, refuse(wire.Invalid, "the selection of cursor %.255q must be as a read gave it, or \"any\"", m.Cursor)
+		}
+		encoded = append(encoded, wire.Move{Cursor: m.Cursor, Generation: m.Generation, From: *m.From, To: *m.To, Selection: wire.Selection(selection)})
 	}
 	return encoded, nil
 }
@@ -217,7 +224,7 @@ func (v *visit) startAtCursor(request *wire.ReadRequest) (*move, error) {
 	request.Filter.Shard, request.Filter.Shards = wire.ShardOfCursor(cursor.Name, cursor.Shards), cursor.Shards
 	moved := &move{Cursor: cursor.Name, Generation: cursor.Generation, From: &cursor.Position}
 	if cursor.stored.Selection == 0 {
-		moved.Selection = request.Selection()
+		moved.Selection = strconv.FormatUint(uint64(request.Selection()), 10)
 	} else if err := cursor.stored.CheckSelection(request.Selection()); err != nil {
 		return nil, refuse(wire.Invalid, "%v", err)
 	}

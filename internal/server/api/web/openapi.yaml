@@ -592,7 +592,7 @@ components:
         generation: {$ref: "#/components/schemas/Number"}
         from: {$ref: "#/components/schemas/Number"}
         to: {$ref: "#/components/schemas/Number"}
-        selection: {type: string, description: A digest of the streams that were read. A read gives it until a move has bound the cursor to them.}
+        selection: {type: string, description: "A digest of the streams that were read. A read gives it until a move has bound the cursor to them, and until then a move needs it. With `any` a move binds nothing."}
     Cursor:
       type: object
       additionalProperties: false
