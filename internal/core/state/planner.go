@@ -138,14 +138,21 @@ func (p *Planner) Append(request *wire.AppendRequest, hasRoom bool) Decision {
 // append starts from any charge that the caller has already found.
 func (p *Planner) append(request *wire.AppendRequest, hasRoom bool, charge usage) Decision {
 	c, early := p.checkSequenceAndConditions(request, hasRoom)
-	if early != nil {
+	// Behind a refused append all of a pipeline has a gap. Those that would be refused anyway are told so now, or each would
+	// halt the pipeline for a round trip of its own.
+	isBehindGap := early != nil && early.Result.Code == wire.SequenceGap && len(request.Conditions) == 0 && request.Rider == nil
+	if early != nil && !isBehindGap {
 		return *early
 	}
-	if refusal := p.route(request.Batches, request.Targets); refusal != nil {
-		return Decision{Result: *refusal}
+	refused := p.route(request.Batches, request.Targets)
+	if refused == nil {
+		refused = p.checkPolicies(request, request.Batches)
 	}
-	if refusal := p.checkPolicies(request, request.Batches); refusal != nil {
-		return Decision{Result: *refusal}
+	if refused != nil && !(isBehindGap && refused.Code.Retriable()) {
+		return Decision{Result: *refused}
+	}
+	if isBehindGap {
+		return *early
 	}
 	if c.isNew {
 		charge.add(clientCharge(request.Client))
