@@ -120,3 +120,14 @@ func TestAnOvertakenClientIsSentToANewConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAdminClientIsSentAwayFromANodeWithNoLeader(t *testing.T) {
+	for code, hangsUp := range map[wire.Code]bool{wire.NotLeader: true, wire.Unavailable: true, wire.Busy: false, wire.NoTopic: false} {
+		c := dated("librdkafka", new(wire.Position))
+		c.FromClient(0, deletion(1))
+		c.FromReplica(0, &wire.Result{ID: lastAsked(c).ID, Code: code})
+		if got := c.Flush(0); len(got.ToClient) != 1 || (got.HangUp != nil) != hangsUp {
+			t.Errorf("after %v it got %+v", code, got)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -10,6 +11,9 @@ import (
 	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
+
+// errNoLeader follows NOT_CONTROLLER. After that answer alone, librdkafka would ask this node again for five minutes.
+var errNoLeader = errors.New("this node cannot reach a leader")
 
 const namedTwice = "the request names this topic twice"
 
@@ -22,6 +26,8 @@ func (c *Conn) changeTopic(x *exchange, request *wire.TopicRequest, then func(pr
 	writeTopic(c, x, request, func(result *wire.Result) {
 		if result.Code == wire.Overtaken {
 			sendAway(c)
+		} else if result.Code == wire.NotLeader || result.Code == wire.Unavailable {
+			c.leaving = errNoLeader
 		}
 		then(protocol.TopicCode(result.Code), protocol.Nullable(result.Detail), result)
 	})
