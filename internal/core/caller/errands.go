@@ -59,7 +59,12 @@ func (c *Caller) copyErrand(call *Call) wire.Write {
 	case *wire.GiveUpRequest:
 		return new(*request)
 	case *wire.MemberRequest:
-		return new(*request)
+		if call.write.number == 0 {
+			call.write.number = c.random.Uint64() | 1
+		}
+		try := *request
+		try.Call = call.write.number
+		return &try
 	}
 	panic(assert.Failure("every kind of write can be copied"))
 }

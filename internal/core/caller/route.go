@@ -56,6 +56,7 @@ type writeState struct {
 	inFlight  bool
 	inDoubt   bool
 	firstTerm wire.Term // For a handover.
+	number    uint64    // For a change of members. See wire.MemberRequest.Call.
 	ticket    *wire.Ticket
 
 	// The rest is for appends.

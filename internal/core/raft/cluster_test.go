@@ -112,6 +112,8 @@ type machine struct {
 
 // cluster runs nodes on a network that takes no time. No follower stands until the script says so.
 type cluster struct {
+	removals uint64 // How many calls have asked for one.
+
 	leapPerBoot wire.Term // Gives each run a FoundingLeap of its own. At 0 terms begin at 1, which is easier to read.
 
 	archived     map[wire.NodeID]wire.LogID // The copies of the anchors, if there is an archive.

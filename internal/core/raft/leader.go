@@ -21,7 +21,7 @@ type leader struct {
 	round       uint64 // Of the latest heartbeats.
 	heartbeatAt time.Duration
 	queries     []query
-	rollCall    rollCall
+	rollCalls   []rollCall
 	quorumUntil time.Duration // See hasLostQuorum.
 
 	quorumHeld      wire.Position // How much of the log a majority has.

@@ -43,7 +43,7 @@ func (n *Node) AddMember(member wire.Member, mayFork bool) error {
 	if err := l.checkGrowth(next); err != nil && !mayFork {
 		return err
 	}
-	return l.changeAsAsked(next, fmt.Sprintf("adding replica %d as a learner", member.ID))
+	return l.changeAsAsked(next, noCall, fmt.Sprintf("adding replica %d as a learner", member.ID))
 }
 
 // checkRepeated says why a request to add a replica that is already a member asks for something other than was done.
@@ -66,7 +66,8 @@ func checkRepeated(membership wire.Membership, old, asked wire.Member) error {
 }
 
 // RemoveMember proposes that a member leave. The node must be Accepting. With mayFork it does not return ErrMayFork.
-func (n *Node) RemoveMember(id wire.NodeID, mayFork bool) error {
+// Every try of one call gives the same number for it.
+func (n *Node) RemoveMember(id wire.NodeID, mayFork bool, call uint64) error {
 	l, membership := n.role.(*leader), n.log.Membership()
 	if _, present := membership.Find(id); !present {
 		if slices.Contains(membership.Removed, id) {
@@ -79,19 +80,19 @@ func (n *Node) RemoveMember(id wire.NodeID, mayFork bool) error {
 	if err := l.checkGrowth(next); err != nil && !mayFork && membership.IsVoter(id) {
 		return err
 	}
-	return l.changeAsAsked(next, fmt.Sprintf("removing replica %d", id))
+	return l.changeAsAsked(next, call, fmt.Sprintf("removing replica %d", id))
 }
 
-func (l *leader) changeAsAsked(next wire.Membership, why string) error {
+func (l *leader) changeAsAsked(next wire.Membership, call uint64, why string) error {
 	if _, sharing := l.log.Membership().Heir(); sharing {
 		return ErrChangeLater
 	}
-	return l.change(next, why)
+	return l.changeFor(call, next, why)
 }
 
 // advanceMembership takes the next step for a learner that has caught up. A step that cannot be taken now is tried again.
 func (l *leader) advanceMembership() {
-	l.dropFailedRollCall()
+	l.dropOldRollCalls()
 	membership := l.log.Membership()
 	if heir, sharing := membership.Heir(); sharing {
 		old := heir.Replaces
@@ -115,7 +116,14 @@ func (l *leader) advanceMembership() {
 
 func (l *leader) changing() bool { return l.log.membershipEnd > l.log.Commit().End }
 
+// noCall stands for the leader's own steps, which it asks for in every turn.
+const noCall = 0
+
 func (l *leader) change(next wire.Membership, why string) error {
+	return l.changeFor(noCall, next, why)
+}
+
+func (l *leader) changeFor(call uint64, next wire.Membership, why string) error {
 	if l.changing() {
 		return ErrChangeLater
 	}
@@ -144,10 +152,10 @@ func (l *leader) change(next wire.Membership, why string) error {
 	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.isLevel) < majority(len(seats)) {
 		return ErrChangeLater
 	}
-	if !slices.Equal(seats, l.log.seats) && !l.answerRollCall(seats) {
+	if !slices.Equal(seats, l.log.seats) && !l.answerRollCall(call, seats) {
 		return errRollCall
 	}
-	l.rollCall = rollCall{}
+	l.rollCalls = nil
 	l.board.Info(notice.MembershipChanged, "%s; the voters are now %v", why, next.Voters())
 	l.Propose([]wire.Command{&next}, 0)
 	l.reviseMembers()
@@ -157,6 +165,7 @@ func (l *leader) change(next wire.Membership, why string) error {
 // rollCall is a round of heartbeats that began after a change of voters was asked for. All else that a leader knows of a voter
 // may be from just before it went silent.
 type rollCall struct {
+	call      uint64      // It serves no other, since this one may have been abandoned long ago.
 	seats     []wire.Seat // Of the change that began it.
 	round     uint64
 	expiresAt time.Duration
@@ -165,19 +174,21 @@ type rollCall struct {
 var errRollCall = fmt.Errorf("%w: a majority of the voters that would remain has yet to answer", ErrChangeLater)
 
 // answerRollCall reports whether a majority of the seats have answered one, and begins one if need be.
-func (l *leader) answerRollCall(seats []wire.Seat) bool {
-	if l.now >= l.rollCall.expiresAt {
-		l.rollCall, l.heartbeatAt = rollCall{seats: seats, round: l.round + 1, expiresAt: l.now + 2*l.timers.Grace}, l.now
+func (l *leader) answerRollCall(call uint64, seats []wire.Seat) bool {
+	at := slices.IndexFunc(l.rollCalls, func(roll rollCall) bool { return roll.call == call && l.now < roll.expiresAt })
+	if at < 0 {
+		at, l.heartbeatAt = len(l.rollCalls), l.now
+		l.rollCalls = append(l.rollCalls, rollCall{call: call, seats: seats, round: l.round + 1, expiresAt: l.now + 2*l.timers.Grace})
 	}
-	hasAnswered := func(p *progress) bool { return p.id == l.config.ID || p.round >= l.rollCall.round }
+	hasAnswered := func(p *progress) bool { return p.id == l.config.ID || p.round >= l.rollCalls[at].round }
 	return l.countSeats(seats, hasAnswered) >= majority(len(seats))
 }
 
-// dropFailedRollCall forgets one whose change would now be refused. Its call is over, and late answers must not serve the next.
-func (l *leader) dropFailedRollCall() {
-	if seats := l.rollCall.seats; l.countSeats(seats, l.audible) < majority(len(seats)) {
-		l.rollCall = rollCall{}
-	}
+// dropOldRollCalls also forgets those whose change would now be refused, so that late answers do not serve a later try.
+func (l *leader) dropOldRollCalls() {
+	l.rollCalls = slices.DeleteFunc(l.rollCalls, func(roll rollCall) bool {
+		return l.now >= roll.expiresAt || l.countSeats(roll.seats, l.audible) < majority(len(roll.seats))
+	})
 }
 
 // countSeats counts the seats whose holders all pass the test.

@@ -46,11 +46,10 @@ func TestARefusedRemovalsRollCallServesNoOther(t *testing.T) {
 }
 
 func TestAnAbandonedRemovalsRollCallServesNoOther(t *testing.T) {
-	bug := knownbug.Expect(t, "roll-1")
 	leadsAfter := func(interval string) bool {
 		c := &cluster{t: t}
 		c.run("cluster 3 strict; elect 1; wait 100ms")
-		if err := c.machine("1").RemoveMember(2, false); !errors.Is(err, errRollCall) { // Its caller never asks again.
+		if err := c.machine("1").RemoveMember(2, false, 1000); !errors.Is(err, errRollCall) { // Its caller never asks again.
 			t.Fatalf("the first try gave %v", err)
 		}
 		c.run("wait " + interval + "; propose 1; wait 50ms; pause 3; wait 50ms; remove 1 2; wait 5s")
@@ -60,6 +59,6 @@ func TestAnAbandonedRemovalsRollCallServesNoOther(t *testing.T) {
 		t.Fatal("the log stops even if the removals are far apart")
 	}
 	if !leadsAfter("200ms") {
-		bug.Errorf("two of three replicas are up and connected, and save nothing")
+		t.Error("two of three replicas are up and connected, and save nothing")
 	}
 }

@@ -148,9 +148,10 @@ func (c *cluster) administer(verb string, leader *machine, args []string) {
 		}
 		err = leader.AddMember(member, mayFork)
 	case "remove":
-		if err = leader.RemoveMember(id, mayFork); errors.Is(err, errRollCall) { // Every client asks again.
+		c.removals++
+		if err = leader.RemoveMember(id, mayFork, c.removals); errors.Is(err, errRollCall) { // Every client asks again.
 			c.settle()
-			err = leader.RemoveMember(id, mayFork)
+			err = leader.RemoveMember(id, mayFork, c.removals)
 		}
 	case "handover":
 		err = leader.HandOver(id)

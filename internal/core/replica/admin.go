@@ -66,7 +66,7 @@ func (r *router) changeMembers(request *wire.MemberRequest) state.Decision {
 	case add.ID == 0 && lacksWitness(request, r.node.Log().Membership()):
 		return refuse(wire.ConditionFailed, fmt.Sprintf("replica %d, whose copy was found sound, would not be a voter", request.Witness))
 	case add.ID == 0:
-		err = r.node.RemoveMember(request.Remove, request.MayFork)
+		err = r.node.RemoveMember(request.Remove, request.MayFork, request.Call)
 	case !add.HasAddresses():
 		return refuse(wire.Invalid, "a new member needs a native address and a peer address, each as host:port")
 	default:

@@ -94,6 +94,8 @@ type MemberRequest struct {
 	// Witness, if it is set, has a copy that the caller found sound. Remove is refused, as ConditionFailed, unless that replica
 	// still votes. Else each of two removals could rest on the copy that the other takes away.
 	Witness NodeID
+	// Call is drawn at random, and is the same in every try of one call.
+	Call uint64
 }
 
 func (r *StatusRequest) Fields(c *Codec) {
@@ -158,6 +160,7 @@ func (r *MemberRequest) Fields(c *Codec) {
 	r.code(c)
 	r.Add.Fields(c)
 	Uint(c, &r.Remove)
+	Uint(c, &r.Call)
 	terms := uint64(r.Witness) << 1 // With no witness, this number is the flag's one byte.
 	if r.MayFork {
 		terms |= 1
