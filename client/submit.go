@@ -17,8 +17,10 @@ import (
 // Appends that are saved are in the log in the order they were submitted. One that is refused does not stop those
 // after it; if it should, use conditions or sequence numbers. When an append with conditions fails, every later one that was
 // submitted before its callback began is refused for the same reason, if it has a condition on a stream that the failed
-// one required or wrote. A rival is not: one with the same condition on a stream that the failed one wrote. So rivals may retry
-// from their callbacks. Others should retry after Flush, or each retry would be refused behind another.
+// one required or wrote. A rival is not: one with the same condition on a stream that the failed one wrote. Nor is a retry
+// stopped by an append that was behind its first try, unless that one writes a stream which the retry requires. A retry is the first
+// append with a failed one's streams that is submitted once its callback has begun, before the next conditional append's.
+// So both may retry from their callbacks. Others should retry after Flush, or each retry would be refused behind another.
 // Under Config.ClientID each is sent only once those before it are answered.
 //
 // The context's deadline is the append's. Cancelling the context only stops the wait for room.

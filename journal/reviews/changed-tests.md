@@ -1650,3 +1650,10 @@ K10b's marked test now opens the second transaction as kafkajs does, since [only
 
 The simulator called a read starved that had stopped at such a transaction's first piece, in seed 120 with `--kafka` and the workload of that hour. A replica now owes a read only the entries before that piece.
 The simulator works the place out from the ledger, and not from the replica's state. Its limits are the same.
+
+## Retries that share a fence, and moves with no selection
+
+`TestAnAppendIsStoppedExactlyAsSubmitSays` and the simulator's `conditionalsAhead` are models of `Submit`'s promise, which is [now narrower for a retry](../bugs/writes/H56-retries-that-stop-each-other.md). Both follow it, and the first now draws retries too.
+C20's marked test required that a move with no selection be saved. It now requires the refusal, and still that the second worker is not led past an entry.
+In `TestAConditionalAppendDependsOnWhatItsUserHasNotBeenTold` the third append had the streams of the first, and would now be its retry, so it requires one more.
+`TestOneAppendBindsAGroupsShardsToTheSameStreams` requires the refusal of a move with no selection, where it required success.

@@ -46,6 +46,7 @@ type appends struct {
 
 	chains  map[string]*chain // By stream.
 	chained uint64            // How many appends have been chained.
+	told    *chainLink        // The last whose outcome the user was told, if that was a failure and it has not been retried.
 }
 
 // numbering is who chooses sequence numbers. The first append decides.

@@ -13,9 +13,11 @@ import (
 // Such an append counts on the offsets that those ahead of it will leave. When one of them is refused the rest move up a
 // number, and a rival's entries may by then have made their conditions true. So the client refuses them itself.
 type chainLink struct {
-	order   uint64   // Of submission.
-	streams []string // Those that it requires or writes.
-	topics  []string // anyPartition of the streams that it requires. Its own failure does not pass down those chains.
+	order    uint64   // Of submission.
+	rank     uint64   // Its order, or for a retry that of its first try. See takePlaceOf.
+	streams  []string // Those that it requires or writes.
+	required int      // How many of those, at the front, it requires.
+	topics   []string // anyPartition of the streams that it requires. Its own failure does not pass down those chains.
 	// requires is its conditions, and moves is those of them whose streams it writes.
 	requires, moves []wire.Condition
 	follows         bool // It has a condition on a stream of one that had not ended when it was submitted.
@@ -32,6 +34,23 @@ func (link *chainLink) isRivalOf(earlier *chainLink) bool {
 		_, isMoved := slices.BinarySearchFunc(earlier.moves, required, compareConditions)
 		return isMoved
 	})
+}
+
+// takePlaceOf takes the append for a retry of one whose failure its user has just been told, if it has the same streams.
+func (link *chainLink) takePlaceOf(told *chainLink) bool {
+	if told == nil || told.required != link.required || !slices.Equal(told.streams, link.streams) {
+		return false
+	}
+	link.rank = told.rank
+	return true
+}
+
+// outlives reports whether the append cannot be counting on one that has failed, with which it shares a stream.
+//
+// A retry does not count on those that were behind its first try, unless they write what it requires. So of several retries that
+// share a fence, the first is always sent, and the rest keep their order behind it.
+func (link *chainLink) outlives(failed *chainLink, stream string) bool {
+	return link.isRivalOf(failed) || link.rank < failed.rank && !slices.Contains(failed.streams[failed.required:], stream)
 }
 
 func compareConditions(a, b wire.Condition) int {
@@ -86,12 +105,10 @@ func (a *appends) addLink(call *Call, alone bool) {
 		return
 	}
 	a.chained++
-	link := &chainLink{order: a.chained, alone: alone, requires: requires, moves: movedBy(request)}
+	link := &chainLink{order: a.chained, rank: a.chained, required: len(requires), alone: alone, requires: requires, moves: movedBy(request)}
 	for _, condition := range requires {
-		link.dependOn(a.chainOf(condition.Stream))
 		link.streams = append(link.streams, condition.Stream)
 		if topic, partition, ok := wire.StreamPartition(condition.Stream); ok && partition > 0 {
-			link.dependOn(a.chainOf(anyPartition(topic)))
 			link.topics = append(link.topics, anyPartition(topic))
 		}
 	}
@@ -100,6 +117,12 @@ func (a *appends) addLink(call *Call, alone bool) {
 		if len(request.Targets) > 0 && request.Targets[i].Addressing == wire.AsTopic {
 			link.streams = append(link.streams, anyPartition(part.Stream))
 		}
+	}
+	if link.takePlaceOf(a.told) {
+		a.told = nil
+	}
+	for _, stream := range slices.Concat(link.streams[:link.required], link.topics) {
+		link.dependOn(a.chainOf(stream), stream)
 	}
 	if !alone {
 		for _, stream := range link.streams {
@@ -112,9 +135,9 @@ func (a *appends) addLink(call *Call, alone bool) {
 // anyPartition names the chain of the appends that leave it to the leader which of a topic's streams they write. No stream has that name.
 func anyPartition(topic string) string { return topic + "\x00" }
 
-func (link *chainLink) dependOn(chain *chain) {
+func (link *chainLink) dependOn(chain *chain, stream string) {
 	link.follows = link.follows || chain.open > 0
-	if at := slices.IndexFunc(chain.failed, func(failed *chainLink) bool { return !link.isRivalOf(failed) }); at >= 0 {
+	if at := slices.IndexFunc(chain.failed, func(failed *chainLink) bool { return !link.outlives(failed, stream) }); at >= 0 {
 		link.stopper = chain.failed[at].failure
 	} else {
 		chain.waiting = append(chain.waiting, link)
@@ -145,6 +168,9 @@ func (call *Call) IsChained() bool { return call.link != nil }
 func (c *Caller) Unchain(call *Call) {
 	if call.link == nil {
 		return
+	}
+	if c.appends.told = nil; call.link.failure != nil {
+		c.appends.told = call.link
 	}
 	call.link.ended = true // One that its user waited for may never have been submitted.
 	for _, stream := range append(slices.Clip(call.link.streams), call.link.topics...) {
@@ -187,7 +213,7 @@ func (a *appends) noteOutcome(link *chainLink, outcome *Outcome) {
 		chain := a.chainOf(stream)
 		chain.failed = append(chain.failed, link)
 		for at := len(chain.waiting) - 1; at >= 0 && chain.waiting[at].order > link.order; at-- {
-			if later := chain.waiting[at]; !later.isRivalOf(link) {
+			if later := chain.waiting[at]; !later.outlives(link, stream) {
 				later.stopper = link.failure
 				chain.waiting = slices.Delete(chain.waiting, at, at+1)
 			}

@@ -24,7 +24,8 @@ func TestAConditionalAppendDependsOnWhatItsUserHasNotBeenTold(t *testing.T) {
 		t.Errorf("the append behind a refused one got %+v", second.Outcome)
 	}
 	c.Unchain(first)
-	third := chained("s")
+	third := &Call{Request: &wire.AppendRequest{Conditions: []wire.Condition{{Stream: "s"}, {Stream: "u"}}}} // So it is no retry of the first.
+	c.Chain(third)
 	if !c.appends.stopBehindFailure(third) || c.appends.stopBehindFailure(elsewhere) {
 		t.Error("a failure must pass down its own stream's chain, and no other")
 	}
@@ -42,17 +43,25 @@ func TestAnAppendIsStoppedExactlyAsSubmitSays(t *testing.T) {
 		requires, writes string   // A letter for each stream.
 		untold           []*entry // Those ahead whose callbacks had not begun when it was submitted.
 		told             bool
+		rank             int // Its place among all, or that of the append which it is taken to retry.
 	}
 	for seed := range uint64(2000) {
 		c, random := New(Config{Seeds: []string{addrOf(1)}}, [2]uint64{1, 1}), rand.New(rand.NewPCG(seed, 0))
 		stream := func() string { return string(rune('a' + random.IntN(4))) }
 		var all []*entry
+		var justFailed *entry
 		submit := func() {
 			e, request := new(entry), new(wire.AppendRequest)
 			for i := range 1 + random.IntN(2) {
 				request.Conditions = append(request.Conditions, wire.Condition{Stream: stream(), NextOffset: wire.Offset(random.IntN(4))})
 				request.Batches = append(request.Batches, wire.StreamBatch{Stream: stream()})
 				e.requires, e.writes = e.requires+request.Conditions[i].Stream, e.writes+request.Batches[i].Stream
+			}
+			if justFailed != nil && random.IntN(3) == 0 {
+				request, e.requires, e.writes = justFailed.call.Request.(*wire.AppendRequest), justFailed.requires, justFailed.writes
+			}
+			if e.rank = len(all); justFailed != nil && justFailed.requires == e.requires && justFailed.writes == e.writes {
+				e.rank, justFailed = justFailed.rank, nil
 			}
 			e.call = &Call{Request: request}
 			e.untold = slices.DeleteFunc(slices.Clone(all), func(ahead *entry) bool { return ahead.told })
@@ -68,13 +77,16 @@ func TestAnAppendIsStoppedExactlyAsSubmitSays(t *testing.T) {
 						}
 					}
 				}
-				return ahead.call.Outcome.Verdict == Refused && strings.ContainsAny(ahead.requires+ahead.writes, e.requires)
+				sharesFence := ahead.rank < e.rank && strings.ContainsAny(ahead.requires, e.requires)
+				return ahead.call.Outcome.Verdict == Refused && (sharesFence || strings.ContainsAny(ahead.writes, e.requires))
 			})
 			switch {
 			case e.told:
 			case e.call.ended():
 				c.Unchain(e.call)
-				e.told = true
+				if e.told, justFailed = true, nil; e.call.Outcome.Verdict == Refused {
+					justFailed = e
+				}
 			case c.appends.stopBehindFailure(e.call) != wanted:
 				t.Fatalf("seed %d: append %d should be stopped: %v", seed, slices.Index(all, e), wanted)
 			case random.IntN(3) == 0:

@@ -71,7 +71,9 @@ func TestOneAppendBindsAGroupsShardsToTheSameStreams(t *testing.T) {
 	move := func(name string, selection wire.Selection) wire.Move {
 		return wire.Move{Cursor: name, Generation: p.cursor(name).Generation, Selection: selection}
 	}
-	for second, isRefused := range map[wire.Move]bool{move("g#1", 2): true, move("g#1", 1): false, move("g#1", 0): false, move("h#1", 2): false} {
+	for second, isRefused := range map[wire.Move]bool{
+		move("g#1", 2): true, move("g#1", 1): false, move("g#1", 0): true, move("g#1", wire.AnySelection): false, move("h#1", 2): false,
+	} {
 		if refusal := p.checkMoves([]wire.Move{move("g#0", 1), second}); (refusal != nil) != isRefused {
 			t.Errorf("%+v got %v", second, refusal)
 		}

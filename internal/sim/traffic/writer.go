@@ -24,6 +24,9 @@ const (
 
 // writer appends in bursts.
 type writer struct {
+	ranked     int      // How many conditional appends it has sent.
+	justFailed *attempt // The last of those to end, if it failed and has not been retried.
+
 	*client
 	identity identity
 	lives    int
@@ -42,6 +45,7 @@ type writer struct {
 
 // attempt is one append.
 type attempt struct {
+	rank    int // Among the conditional appends. A retry has that of its first try.
 	id      audit.AppendID
 	request *wire.AppendRequest
 	began   time.Duration
@@ -222,7 +226,11 @@ func (w *writer) send(sent *attempt, timeout time.Duration, then func(saved bool
 	running.Chain(call)
 	ahead := w.conditionalsAhead(sent)
 	w.submit(call, handlers{done: func(outcome *caller.Outcome) {
-		running.Unchain(call)
+		if running.Unchain(call); len(sent.request.Conditions) > 0 {
+			if w.justFailed = sent; outcome.Verdict == caller.Succeeded {
+				w.justFailed = nil
+			}
+		}
 		sent.refused = outcome.Verdict == caller.Refused
 		if outcome.Verdict == caller.Succeeded && slices.ContainsFunc(ahead, func(a *attempt) bool { return a.refused }) {
 			w.wrong("had a conditional append saved behind one that was refused")
@@ -249,7 +257,15 @@ func (w *writer) conditionalsAhead(sent *attempt) (ahead []*attempt) {
 		return nil
 	}
 	w.conditionals = slices.DeleteFunc(w.conditionals, func(earlier *attempt) bool { return !earlier.open || earlier == sent })
+	w.ranked++
+	if sent.rank = w.ranked; w.justFailed != nil && haveSameStreams(w.justFailed.request, sent.request) {
+		sent.rank, w.justFailed = w.justFailed.rank, nil
+	}
 	for _, earlier := range w.conditionals {
+		fence := sent.request.Conditions[0].Stream
+		if earlier.rank > sent.rank && !slices.ContainsFunc(earlier.request.Batches, func(part wire.StreamBatch) bool { return part.Stream == fence }) {
+			continue
+		}
 		isRival := slices.ContainsFunc(earlier.request.Conditions, func(required wire.Condition) bool {
 			moves := slices.ContainsFunc(earlier.request.Batches, func(part wire.StreamBatch) bool { return part.Stream == required.Stream })
 			return moves && slices.Contains(sent.request.Conditions, required)
@@ -260,6 +276,11 @@ func (w *writer) conditionalsAhead(sent *attempt) (ahead []*attempt) {
 	}
 	w.conditionals = append(w.conditionals, sent)
 	return ahead
+}
+
+func haveSameStreams(a, b *wire.AppendRequest) bool {
+	return slices.EqualFunc(a.Conditions, b.Conditions, func(a, b wire.Condition) bool { return a.Stream == b.Stream }) &&
+		slices.EqualFunc(a.Batches, b.Batches, func(a, b wire.StreamBatch) bool { return a.Stream == b.Stream })
 }
 
 // AnswerOf is how the audit records the outcome of an append.

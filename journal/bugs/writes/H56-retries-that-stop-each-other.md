@@ -1,5 +1,7 @@
 # H56: conditional appends that retry from their callbacks stop each other for ever
 
+**Current.** A rival is not stopped, and a retry keeps the place of its first try, so of appends that share a fence the first retry is always sent.
+
 2027-01-06. Fixed on 2027-01-08.
 
 **How it showed.** An independent test of [W52's fix](W52-a-chain-kept-only-its-last-link.md) found it on real processes. Two workers shared a Go client, and each retried a refused conditional append from its callback.
@@ -27,3 +29,13 @@ stopped. Equal offsets are enough to end the loop, and narrow the promise least.
 But one writer with a fenced pipeline makes exactly these calls, and its second entry would then be saved before its first. So the client cannot end the loop and keep that order. Workers that wait with `Append` stop nobody.
 
 `TestRetriesThatRequireOneStreamAndWriteOthersDoNotStopEachOther` shows what is still open, and is expected to fail.
+
+## It can: excuse the first retry, and not the second
+
+2027-01-10. The argument above took it for granted that the first retry is stopped. But it is stopped by an append that was *behind* its first try, on which it cannot have counted. So a retry now keeps its first try's rank, and a failure stops it only
+if that append ranks before it, or writes a stream that it requires. The first retry is sent, and the second follows it and is stopped if it fails. One writer with a fenced pipeline keeps its order.
+
+The client takes for a retry the first append with a failed one's streams that is submitted once that one's callback has begun. It may be a new append from another goroutine, but such a one would pass a moment later anyway, once the other callbacks had begun.
+To excuse an append that requires a later offset needs no such guess, but leaves the loop after any failure that is not of the condition, such as a quota. It was not built.
+
+The marked test passes, also with both workers writing one stream. `TestTheRetriesOfAFencedPipelineKeepTheirOrder` covers the order. **Left:** pipelines that write the stream which they require, at different offsets, must still retry after `Flush`, as `Submit` says.
