@@ -8,13 +8,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
 
 func TestAFetchHasNoBytesOfATrimmedEntry(t *testing.T) {
-	bug := knownbug.Sometimes(t, "B10") // A collection may come first.
 	cluster := localtest.Start(t, local.Options{Replicas: 1})
 	sh, kafka := shellFor(t, cluster), localtest.Get(kgo.NewClient(kgo.SeedBrokers(cluster.Node(1).Config.Kafka)))(t)
 	defer kafka.Close()
@@ -35,6 +33,6 @@ func TestAFetchHasNoBytesOfATrimmedEntry(t *testing.T) {
 		}
 	}
 	if bytes.Contains(sent, []byte("trimmed")) {
-		bug.Errorf("the fetch has the trimmed entry")
+		t.Error("the fetch has the trimmed entry")
 	}
 }

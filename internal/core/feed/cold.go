@@ -266,7 +266,7 @@ func (f *Feed) startParcels(e *errand, own pull, parcels []parcel, slots []*resu
 func (f *Feed) sendResults(e *errand) {
 	for len(e.results) > 0 && e.results[0] != nil {
 		first := e.results[0]
-		if gate := (rowGate{f}); !e.closed && gate.holds(e.read, gate.unknownToSend(&first.entries), func() { f.sendResults(e) }) {
+		if gate := (rowGate{f}); !e.closed && gate.holdsMessage(e.read, &first.entries, func() { f.sendResults(e) }) {
 			return
 		}
 		e.results = e.results[1:]

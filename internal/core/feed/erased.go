@@ -11,7 +11,6 @@ import (
 type erasures struct {
 	count, finished uint64
 	byStream        map[string]wire.OffsetRanges
-	starts          map[string]wire.Offset // An erasure also covers what its stream had lost before.
 }
 
 // followErasures must come between a change of the state and the next message.
@@ -21,10 +20,7 @@ func followErasures(f *Feed) {
 		return
 	}
 	someHaveEnded := known.finished != latest.Erased
-	*known = erasures{latest.Count(), latest.Erased, packs.ByStream(latest.Pending), make(map[string]wire.Offset)}
-	for _, one := range latest.Pending {
-		known.starts[one.Stream] = max(known.starts[one.Stream], one.Start)
-	}
+	*known = erasures{latest.Count(), latest.Erased, packs.ByStream(latest.Pending)}
 	if !someHaveEnded {
 		return
 	}
@@ -36,7 +32,7 @@ func followErasures(f *Feed) {
 	}
 }
 
-// withhold takes the erased entries out of a message, and reports them in it. Unlike a trim it sends none of their bytes.
+// withhold takes the erased entries out of a message, and reports them in it.
 func (e *erasures) withhold(entries *wire.Entries) {
 	rangesIn := func(d wire.Delivery) wire.OffsetRanges {
 		if ranges := e.byStream[d.Stream]; ranges != nil {
@@ -44,11 +40,8 @@ func (e *erasures) withhold(entries *wire.Entries) {
 		}
 		return nil
 	}
-	isTouched := func(d wire.Delivery) bool {
-		start := e.starts[d.Stream]
-		return len(rangesIn(d)) > 0 || d.Batch.Offset() < start && start < d.Batch.Offset()+wire.Offset(d.Batch.Count())
-	}
-	if len(e.starts) == 0 || !slices.ContainsFunc(entries.Lent(), isTouched) {
+	isTouched := func(d wire.Delivery) bool { return len(rangesIn(d)) > 0 }
+	if len(e.byStream) == 0 || !slices.ContainsFunc(entries.Lent(), isTouched) {
 		return
 	}
 	var kept []wire.Delivery
@@ -72,8 +65,6 @@ func (e *erasures) withhold(entries *wire.Entries) {
 			_ = d.Batch.Cut(func(offset wire.Offset, _ *wire.RawRecord) wire.Cause { // It was parsed as it entered the log.
 				if ranges.Has(offset) {
 					return wire.CauseErased
-				} else if offset < e.starts[d.Stream] {
-					return wire.CauseTrimmed
 				}
 				return wire.Live
 			}, take)

@@ -292,8 +292,8 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 		r.inquiry.take(&entries)
 		return
 	}
-	if unknown := (rowGate{f}).unknownToSend(&entries); len(unknown) > 0 {
-		rowGate{f}.deliverAfter(unknown, r, entries)
+	if gate := (rowGate{f}); len(gate.unknownToSend(&entries)) > 0 || len(gate.halvingsIn(&entries)) > 0 {
+		gate.deliverAfter(r, entries)
 		return
 	}
 	caughtUp := entries.Next >= r.plannedEnd

@@ -175,7 +175,7 @@ func (f *Feed) replayIsDue() bool {
 func (f *Feed) sendParts(p *replay) {
 	for bytes := 0; bytes < maxBulkChunks*f.config.ChunkBytes && p.maySend(f.now); {
 		first, gate := p.parts[0], rowGate{f}
-		if p.awaitsRows = gate.holds(p.read, gate.unknownToSend(&first.entries), func() { p.awaitsRows = false }); p.awaitsRows {
+		if p.awaitsRows = gate.holdsMessage(p.read, &first.entries, func() { p.awaitsRows = false }); p.awaitsRows {
 			return
 		}
 		first.entries.Distant = first.distant

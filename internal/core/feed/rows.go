@@ -113,9 +113,14 @@ func (g rowGate) unknownToSend(entries *wire.Entries) (unknown []string) {
 	return unknown
 }
 
-func (g rowGate) deliverAfter(unknown []string, r *read, entries wire.Entries) {
+// holdsMessage reports whether a message cannot be sent yet. If so it calls then once it is worth asking again, or the read has failed.
+func (g rowGate) holdsMessage(r *read, entries *wire.Entries, then func()) bool {
+	return g.holds(r, g.unknownToSend(entries), then) || g.holdsToHalve(r, entries, then)
+}
+
+func (g rowGate) deliverAfter(r *read, entries wire.Entries) {
 	inArchive := r.inArchive
-	g.holds(r, unknown, func() {
+	g.holdsMessage(r, &entries, func() {
 		if r.inArchive = inArchive; !r.closed {
 			g.deliver(r, entries, nil)
 		}

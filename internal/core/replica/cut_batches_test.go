@@ -47,6 +47,21 @@ func TestSnappyBatchesThatAnErasureCutsStillFitTheirMessage(t *testing.T) {
 	readCutBatches(t, compression.Snappy, 1, knownbug.Expect(t, "cleaning-9").Errorf)
 }
 
+func TestWhatATrimLeavesOfASnappyBatchIsNoLargerThanItWas(t *testing.T) {
+	value := make([]byte, 40<<10) // Longer than gzip's window.
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	batch := compressed(t, compression.Snappy, slices.Repeat([]wire.Record{{Value: value}}, 200))
+	head, tail, err := batch.Halve(3)
+	if check(t, err); head.Count() != 3 || tail.Count() != 197 || tail.Offset() != 3 || len(tail) > len(batch) {
+		t.Fatalf("%d bytes gave %d and %d records, and the tail has %d bytes", len(batch), head.Count(), tail.Count(), len(tail))
+	}
+	check(t, tail.Records(func(record wire.Record) {
+		if !slices.Equal(record.Value, value) {
+			t.Fatal("a value has changed")
+		}
+	}))
+}
+
 // Each batch repeats a value that is longer than gzip's window. The archive is away, so that the erasure stays unfinished.
 func readCutBatches(t *testing.T, codec compression.Codec, cuts wire.Offset, fail func(string, ...any)) {
 	const batches, copies, rangesPerRequest = 6, 200, 64

@@ -78,17 +78,47 @@ func (b Batch) Cut(judge func(Offset, *RawRecord) Cause, visit func(Section)) er
 	})
 }
 
+// Halve divides a batch at an offset within it. The head has as many records as lie before that, but they are empty.
+func (b Batch) Halve(at Offset) (head, tail Batch, err error) {
+	skip := 0
+	builder, blanks := NewBatchBuilder(len(b)), NewBatchBuilder(BatchHeaderBytes)
+	builder.firstTime, builder.hasFirstTime = b.FirstTime(), true
+	err = b.Scan(func(record RawRecord) {
+		if b.Offset()+Offset(skip) < at {
+			blanks.copy(&RawRecord{Time: b.FirstTime()}, nil)
+			skip++
+		} else {
+			builder.copy(&record, nil)
+		}
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	plain := *builder
+	// gzip misses repeats that snappy and lz4 find, and a tail that was many times its batch's size might fit no message.
+	if tail = builder.finishLike(b); len(tail) > 2*len(b)+BlockBytes {
+		tail = plain.finishWith(compression.Zstd, compression.AppendZstd)
+	}
+	head = blanks.Finish()
+	head.Place(b.Offset(), b.Epoch())
+	tail.Place(at, b.Epoch())
+	return head, tail, nil
+}
+
 // finishLike compresses the batch if its original was, unless it is too short for that to pay.
 func (b *BatchBuilder) finishLike(original Batch) Batch {
 	const leastBytes = 512
 	if !original.Compressed() || b.Size() < leastBytes {
 		return b.Finish()
 	}
-	codec, compress := compression.Gzip, compression.AppendGzip
 	// Only zstd finds repeats far beyond gzip's window. Whoever could read the original can read this.
 	if compression.Codec(binary.BigEndian.Uint16(original[batchAttributesAt:])&batchCodecMask) == compression.Zstd {
-		codec, compress = compression.Zstd, compression.AppendZstd
+		return b.finishWith(compression.Zstd, compression.AppendZstd)
 	}
+	return b.finishWith(compression.Gzip, compression.AppendGzip)
+}
+
+func (b *BatchBuilder) finishWith(codec compression.Codec, compress func(out, data []byte) []byte) Batch {
 	b.batch = compress(make([]byte, BatchHeaderBytes), b.batch[BatchHeaderBytes:])
 	binary.BigEndian.PutUint16(b.batch[batchAttributesAt:], uint16(codec))
 	return b.Finish()

@@ -57,6 +57,11 @@ func (r *read) deliver(entries *wire.Entries) {
 	if r.record == nil {
 		r.start(entries)
 	}
+	_ = entries.Deliveries(func(delivery wire.Delivery) { // Unpack meets the same error.
+		if delivery.Removed > 0 {
+			r.wrong("read %+v and was sent %d trimmed entries at index %d", r.request, delivery.Removed, delivery.Index)
+		}
+	})
 	removed := r.removedEntries(entries)
 	passRemoved := func(before wire.Index) {
 		for ; len(removed) > 0 && removed[0].Index < before; removed = removed[1:] {

@@ -179,6 +179,7 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest, heeds wire.Rem
 				continue // A partition that is named twice is served once.
 			default:
 				maxBytes := int(asked.PartitionMaxBytes)
+				f.closeIfCut(f.byPartition[at], view.Start(at.number))
 				r := f.seek(at, wire.Offset(asked.FetchOffset), maxBytes)
 				r.fetchBytes = min(maxBytes, int(request.MaxBytes), wholeLogBytes)
 				if !r.overtaken {

@@ -60,3 +60,10 @@ func (f *fetcher) reopenTrimmedWholeLog() {
 func (f *fetcher) startsMayHaveRisen() bool {
 	return f.held > 0 && f.catalogHeeds.Last != f.config.Removals().Last
 }
+
+// closeIfCut ends a read that began within a batch, and still holds it, once a trim has taken that batch's first entries.
+func (f *fetcher) closeIfCut(r *cursor, start wire.Offset) {
+	if r != nil && !r.isWholeLog() && len(r.waiting) > 0 && r.waiting[0].Batch.Offset() < start {
+		f.close(r)
+	}
+}
