@@ -169,9 +169,11 @@ func TestSeaweedGivesUpWhatHasExpired(t *testing.T) {
 }
 
 func (s *seaweed) objectsWith(text string) (names []string) {
-	for listed := range s.objects.ListObjectsIter(s.t.Context(), "log", minio.ListObjectsOptions{Recursive: true}) {
-		must(s.t, listed.Err)
-		object, err := s.objects.GetObject(s.t.Context(), "log", listed.Key, minio.GetObjectOptions{})
+	for listed := range s.objects.ListObjectsIter(s.t.Context(), "log", minio.ListObjectsOptions{Recursive: true, WithVersions: true}) {
+		if must(s.t, listed.Err); listed.IsDeleteMarker {
+			continue
+		}
+		object, err := s.objects.GetObject(s.t.Context(), "log", listed.Key, minio.GetObjectOptions{VersionID: listed.VersionID})
 		must(s.t, err)
 		data, err := io.ReadAll(object)
 		if must(s.t, errors.Join(err, object.Close())); bytes.Contains(data, []byte(text)) {
@@ -181,9 +183,16 @@ func (s *seaweed) objectsWith(text string) (names []string) {
 	return names
 }
 
-func TestSeaweedKeepsNoErasedByte(t *testing.T) {
+func TestSeaweedKeepsNoErasedByte(t *testing.T) { eraseInSeaweed(t, false) }
+
+func TestSeaweedKeepsNoErasedByteInAnOldVersion(t *testing.T) { eraseInSeaweed(t, true) }
+
+func eraseInSeaweed(t *testing.T, isVersioned bool) {
 	const count, customers, secret = 600, 10, "private-to-9"
 	server := startSeaweed(t)
+	if isVersioned {
+		must(t, server.objects.EnableVersioning(t.Context(), "log"))
+	}
 	c := startCluster(t, retainLittle, server.configure)
 	log := c.client(client.Config{})
 	for i := range count {

@@ -35,6 +35,7 @@ func (w *world) checkErased(count uint64) {
 		for _, name := range archive.Names() {
 			erased.requireAbsent(name, archive.Stored(name, 0, math.MaxInt))
 		}
+		archive.OldVersions(erased.requireAbsent)
 	}
 	w.those(w.ledger.Voters()&^w.ledger.Impaired, func(n *node) bool {
 		for _, name := range n.Disk.Names() {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 )
 
 // answerGuard refuses what a proxy says in the store's place, where that would pass for absence. minio-go takes any 404 for a
@@ -27,6 +28,9 @@ func (g answerGuard) RoundTrip(request *http.Request) (*http.Response, error) {
 		if listing, isPaged := request.Context().Value(pagesKey{}).(*pages); isPaged && err == nil {
 			listing.note(query.Get("continuation-token"))
 		}
+	case response.StatusCode < http.StatusMultipleChoices && query.Has("versions"):
+		// The second is some imitations' name for it. A store that knows nothing of versions gives the third.
+		err = checkDocument(response, "ListVersionsResult", "ListBucketVersionsResult", "ListBucketResult")
 	}
 	if err != nil {
 		return nil, err
@@ -34,17 +38,17 @@ func (g answerGuard) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-// checkDocument requires that a response is XML with this root. It leaves the body to be read again.
-func checkDocument(response *http.Response, root string) error {
+// checkDocument requires that a response is XML with one of these roots. It leaves the body to be read again.
+func checkDocument(response *http.Response, roots ...string) error {
 	body, err := io.ReadAll(io.LimitReader(response.Body, largestDocument))
 	response.Body.Close()
 	if err != nil {
 		return err
 	}
 	var document struct{ XMLName xml.Name }
-	if xml.Unmarshal(body, &document) != nil || document.XMLName.Local != root {
+	if xml.Unmarshal(body, &document) != nil || !slices.Contains(roots, document.XMLName.Local) {
 		return fmt.Errorf("status %d came with %.80q, and not with S3's %s: something else may be answering for the store",
-			response.StatusCode, body, root)
+			response.StatusCode, body, roots[0])
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
 	return nil

@@ -125,6 +125,10 @@ func (h hung) Remove(string) error { return h.Put("") }
 
 func (h hung) ListAfter(prefix, _ string, _ int) ([]string, error) { return h.List(prefix) }
 
+func (h hung) ListRemains(prefix, _ string, _ int) ([]string, error) { return h.List(prefix) }
+
+func (h hung) Shred(string) error { return h.Put("") }
+
 func (h hung) listFirst(prefix, _ string, _ int, _ func()) ([]string, error) { return h.List(prefix) }
 
 func TestHungFileSystemIsDown(t *testing.T) {

@@ -21,6 +21,7 @@ type bucket struct {
 	name     string
 	prefix   string // Empty, or ending in a slash.
 	patience patience
+	versions *versionWatch
 }
 
 func openBucket(settings config.S3, patience patience) (store.Archive, error) {
@@ -44,12 +45,13 @@ func openBucket(settings config.S3, patience patience) (store.Archive, error) {
 	lookups := map[config.Addressing]minio.BucketLookupType{
 		"": minio.BucketLookupAuto, config.PathStyle: minio.BucketLookupPath, config.VirtualHosted: minio.BucketLookupDNS,
 	}
+	versions := &versionWatch{RoundTripper: answerGuard{rangeGuard{transport}}}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:        keys,
 		Secure:       endpoint.Scheme == "https",
 		Region:       settings.Region,
 		BucketLookup: lookups[settings.Addressing],
-		Transport:    answerGuard{rangeGuard{transport}},
+		Transport:    versions,
 		MaxRetries:   3, // The replica tries again by itself, and a reader would rather try another replica.
 	})
 	if err != nil {
@@ -58,7 +60,7 @@ func openBucket(settings config.S3, patience patience) (store.Archive, error) {
 	// Or for any of Amazon's endpoints it would dial the dual-stack one, which an allowlist of the configured name blocks.
 	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
 	prefix := strings.TrimPrefix(strings.Trim(settings.Prefix, "/")+"/", "/")
-	return &bucket{client: *client, name: settings.Bucket, prefix: prefix, patience: patience}, nil
+	return &bucket{client: *client, name: settings.Bucket, prefix: prefix, patience: patience, versions: versions}, nil
 }
 
 func (b *bucket) Put(name string, parts ...[]byte) error {

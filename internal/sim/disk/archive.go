@@ -22,11 +22,14 @@ type Archive struct {
 	HasRoom func(bytes int) bool
 	// Removed is the names that Remove has taken. A checker may empty it.
 	Removed []string
+	// KeepsVersions makes it keep what is replaced or removed, until that is shredded.
+	KeepsVersions bool
 
-	random  *rand.Rand
-	objects map[string][]byte
-	folders map[string]bool  // Any that an object has ever been in, with its slash.
-	spoilt  map[string]int64 // A byte of each of these objects cannot be read.
+	random   *rand.Rand
+	objects  map[string][]byte
+	versions map[string][][]byte // The old ones.
+	folders  map[string]bool     // Any that an object has ever been in, with its slash.
+	spoilt   map[string]int64    // A byte of each of these objects cannot be read.
 	// unsynced were left by a Put that failed. They can be read, and a directory's server might yet forget them.
 	unsynced map[string]bool
 }
@@ -42,13 +45,15 @@ func NewArchive(seed uint64) *Archive {
 func NewBareArchive(seed uint64) *Archive {
 	return &Archive{
 		random: rand.New(rand.NewPCG(seed, 1)), objects: map[string][]byte{}, folders: map[string]bool{},
-		spoilt: map[string]int64{}, unsynced: map[string]bool{},
+		spoilt: map[string]int64{}, unsynced: map[string]bool{}, versions: map[string][][]byte{},
 	}
 }
 
 // Direct is the same objects, without the hooks or the wrong bytes.
 func (a *Archive) Direct() *Archive {
-	return &Archive{random: rand.New(rand.NewPCG(0, 1)), objects: a.objects, folders: a.folders, spoilt: a.spoilt, unsynced: a.unsynced}
+	return &Archive{
+		random: rand.New(rand.NewPCG(0, 1)), objects: a.objects, versions: a.versions, folders: a.folders, spoilt: a.spoilt, unsynced: a.unsynced,
+	}
 }
 
 // Put implements store.Archive.
@@ -80,6 +85,7 @@ func (a *Archive) Put(name string, parts ...[]byte) error {
 }
 
 func (a *Archive) keep(name string, data []byte) {
+	a.keepVersion(name)
 	folder, _ := path.Split(name)
 	a.objects[name], a.folders[folder] = data, true
 }
@@ -195,6 +201,7 @@ func (a *Archive) Remove(name string) error {
 	failure := a.before(operation)
 	defer a.after(operation)
 	if failure == nil || a.random.IntN(2) == 0 {
+		a.keepVersion(name)
 		a.Lose(name)
 		a.Removed = append(a.Removed, name)
 	}

@@ -110,6 +110,7 @@ type Archive struct {
 func (s *Site) AddArchive() {
 	random := chance.New(s.Seed, "archive", 0)
 	a := &Archive{Archive: disk.NewArchive(random.Uint64())}
+	a.KeepsVersions = true
 	a.Before = func(operation disk.Operation) error {
 		t := s.running
 		t.onDisk = false
@@ -147,6 +148,12 @@ func (m mountPoint) Sync(name string) error                 { return m.target().
 func (m mountPoint) List(prefix string) ([]string, error)   { return m.target().List(prefix) }
 
 func (m mountPoint) Remove(name string) error { return m.target().Remove(name) }
+
+func (m mountPoint) Shred(name string) error { return m.target().Shred(name) }
+
+func (m mountPoint) ListRemains(prefix, after string, most int) ([]string, error) {
+	return m.target().ListRemains(prefix, after, most)
+}
 
 func (m mountPoint) ListAfter(prefix, after string, most int) ([]string, error) {
 	return m.target().ListAfter(prefix, after, most)

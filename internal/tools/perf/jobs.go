@@ -202,5 +202,9 @@ func (a *archive) Remove(name string) error {
 	return nil
 }
 
+func (a *archive) ListRemains(string, string, int) ([]string, error) { return nil, nil }
+
+func (a *archive) Shred(name string) error { return a.Remove(name) }
+
 // Sync has nothing to do, since an object is durable once it is there.
 func (a *archive) Sync(string) error { return nil }

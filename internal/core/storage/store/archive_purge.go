@@ -20,6 +20,9 @@ type Purge struct {
 	History wire.History
 	ID      wire.ArchiveID
 	Before  wire.Segment
+	// ShredBefore is the segment before which not even an old version of those objects may stay. Only an erasure
+	// needs that. Otherwise the versions are the operator's, who may keep them against a mistake.
+	ShredBefore wire.Segment
 	// Spared is how many of the last of those segments stay in the folders of the clusters that this one carries on from.
 	Spared wire.Segment
 }
@@ -57,22 +60,33 @@ func (p Purge) purgeFolder(devices Devices, cluster wire.ClusterID) (isAll bool,
 	if err != nil {
 		return false, err
 	}
-	names, isAll, err := p.expiredIn(devices.Archive, cluster)
+	names, isAll, err := p.expiredIn(devices.Archive, devices.Archive.ListAfter, cluster)
 	if err != nil {
 		return false, err
 	}
 	names = append(names, leftovers...)
-	lanes := min(len(names), purgeLanes)
-	err = devices.together(lanes, func(lane int) (err error) {
-		for i := lane; i < len(names) && err == nil; i += lanes {
-			err = devices.Archive.Remove(names[i])
-		}
-		return err
-	})
+	err = inLanes(devices, names, devices.Archive.Remove)
 	if err == nil && refusal != nil && len(names) > 0 {
 		return false, nil // The next job has room for the fence.
 	}
-	return isAll, err
+	if err != nil || !isAll || p.ShredBefore == 0 {
+		return isAll, err
+	}
+	p.Before = min(p.Before, p.ShredBefore)
+	if names, isAll, err = p.expiredIn(devices.Archive, devices.Archive.ListRemains, cluster); err != nil {
+		return false, err
+	}
+	return isAll, inLanes(devices, names, devices.Archive.Shred)
+}
+
+func inLanes(devices Devices, names []string, remove func(name string) error) error {
+	lanes := min(len(names), purgeLanes)
+	return devices.together(lanes, func(lane int) (err error) {
+		for i := lane; i < len(names) && err == nil; i += lanes {
+			err = remove(names[i])
+		}
+		return err
+	})
 }
 
 // PartialPrefix begins the name of a file that an archive in a directory keeps beside an object while it writes that, and for good
@@ -94,12 +108,14 @@ func (p Purge) leftoversIn(archive Archive, cluster wire.ClusterID) ([]string, e
 	}), err
 }
 
-func (p Purge) expiredIn(archive Archive, cluster wire.ClusterID) (expired []string, isAll bool, err error) {
+type lister func(prefix, after string, most int) ([]string, error)
+
+func (p Purge) expiredIn(archive Archive, list lister, cluster wire.ClusterID) (expired []string, isAll bool, err error) {
 	if err := CheckIdentity(archive, p.ID); err != nil {
 		return nil, false, err
 	}
 	for after := ""; len(expired) < purgeNames; {
-		names, err := archive.ListAfter(cluster.String()+"/", after, purgeNames)
+		names, err := list(cluster.String()+"/", after, purgeNames)
 		if err != nil {
 			return nil, false, err
 		}

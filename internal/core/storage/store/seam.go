@@ -73,6 +73,11 @@ type Archive interface {
 	ListAfter(prefix, after string, most int) ([]string, error)
 	// Remove deletes an object. It succeeds if there is none.
 	Remove(name string) error
+	// ListRemains is ListAfter for the names of which the store keeps anything that Remove may leave, such as an old version.
+	// It may give other objects too.
+	ListRemains(prefix, after string, most int) ([]string, error)
+	// Shred deletes all that the store keeps under a name.
+	Shred(name string) error
 }
 
 // Devices is what a job may touch.

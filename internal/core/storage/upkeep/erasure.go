@@ -124,7 +124,7 @@ func (e *erasing) record(u *Upkeep) []wire.Command {
 			return nil
 		}
 		e.purging = collected{log.Collected, u.State.Deleted}
-		u.expiry.purgedBefore, u.expiry.purge = 0, purge{u.State.Deleted, restorePoint{at: u.State.LogID.End}}
+		u.expiry.purgedBefore, u.expiry.purge = 0, purge{u.State.Deleted, restorePoint{at: u.State.LogID.End}, log.Cut}
 	}
 	hasArchive := u.State.ArchiveID != 0 || u.config.HasArchive && u.needsArchiveID() // A successor has yet to adopt it.
 	if hasArchive && u.expiry.purgedBefore < e.purging.before {

@@ -39,8 +39,9 @@ type expiry struct {
 
 // purge is a deletion whose objects are still in the archive. It is zero if there is none.
 type purge struct {
-	before wire.Segment
-	point  restorePoint // From after the deletion.
+	before      wire.Segment
+	point       restorePoint // From after the deletion.
+	shredBefore wire.Segment // See store.Purge.
 }
 
 func (u *Upkeep) ownTerms() wire.ArchiveTerms {
@@ -153,7 +154,7 @@ func (u *Upkeep) purgeArchive() {
 		return
 	}
 	if p.before == 0 {
-		*p = purge{u.State.Deleted, restorePoint{at: u.State.LogID.End, dueAt: u.now + u.config.PurgeWait}}
+		*p = purge{before: u.State.Deleted, point: restorePoint{at: u.State.LogID.End, dueAt: u.now + u.config.PurgeWait}}
 	}
 	if !p.point.advance(u) || u.now < e.retryAt {
 		return
@@ -179,6 +180,7 @@ func (u *Upkeep) startPurge(before wire.Segment, repeatPause time.Duration) {
 	e, p := &u.expiry, &u.expiry.purge
 	e.purging = true
 	job := store.Purge{History: u.State.History, ID: u.State.ArchiveID, Before: before, Spared: u.sparedBefore(before)}
+	job.ShredBefore = p.shredBefore
 	store.Start(u.Jobs, store.JobArchive, job.Run, func(isDone bool, err error) {
 		switch e.purging, e.failure = false, ""; {
 		case err != nil:
