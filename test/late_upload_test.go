@@ -40,6 +40,7 @@ func TestALateUploadBringsNoErasedBytesBack(t *testing.T) {
 	}
 	land := func() {
 		request := upload.Load().Clone(context.Background())
+		request.Header.Del("If-Match") // As a store does that knows nothing of it.
 		if request.Body = io.NopCloser(bytes.NewReader(content)); !succeeds(request) {
 			t.Error("the late upload failed")
 		}
@@ -59,6 +60,10 @@ func TestALateUploadBringsNoErasedBytesBack(t *testing.T) {
 	must(t, log.AwaitErasure(patient(t), number, nil))
 	if landing.Wait(); !isGone() {
 		t.Error("the erasure ended before an upload that was within its time limit")
+	}
+	asSent := upload.Load().Clone(context.Background())
+	if asSent.Body = io.NopCloser(bytes.NewReader(content)); succeeds(asSent) || !isGone() {
+		t.Error("an upload has landed after the erasure, though the store honours If-Match")
 	}
 	land()
 	eventually(t, "an upload that outlasted its limit is removed", isGone)

@@ -36,6 +36,7 @@ func (w *world) checkErased(count uint64) {
 			erased.requireAbsent(name, archive.Stored(name, 0, math.MaxInt))
 		}
 		archive.OldVersions(erased.requireAbsent)
+		archive.LateUploads(erased.requireAbsent)
 	}
 	w.those(w.ledger.Voters()&^w.ledger.Impaired, func(n *node) bool {
 		for _, name := range n.Disk.Names() {

@@ -1657,3 +1657,12 @@ The simulator works the place out from the ledger, and not from the replica's st
 C20's marked test required that a move with no selection be saved. It now requires the refusal, and still that the second worker is not led past an entry.
 In `TestAConditionalAppendDependsOnWhatItsUserHasNotBeenTold` the third append had the streams of the first, and would now be its retry, so it requires one more.
 `TestOneAppendBindsAGroupsShardsToTheSameStreams` requires the refusal of a move with no selection, where it required success.
+## Late uploads
+
+`TestAnUploadThatLandsAfterAnErasureHasEndedBringsNothingBack` played the late upload with a plain `Put`, which no replica now sends and nothing could stop. It now holds back the replicas' own uploads, and requires that none
+could still land when the erasure ends, where it used to allow 2 s. `TestALateUploadBringsNoErasedBytesBack` keeps both its landings, with `If-Match` taken out, and also requires that the request as it was sent is refused.
+The segments in `TestABucketIsListedWithoutWhatOthersPutThere` now have a byte each, since an empty one is a claim.
+
+## A silent relay
+
+`TestAnErasureWaitsForARelayThatIsOnlySilent` would have sat out its whole patience once the wait was right. It now stops when the erasure names the silent relays, and also restarts the replica and retires a second relay.

@@ -17,11 +17,12 @@ import (
 
 // bucket is an archive in an S3-compatible store. A call may take any time, and is given up only once nothing moves.
 type bucket struct {
-	client   minio.Core
-	name     string
-	prefix   string // Empty, or ending in a slash.
-	patience patience
-	versions *versionWatch
+	client      minio.Core
+	name        string
+	prefix      string // Empty, or ending in a slash.
+	patience    patience
+	versions    *versionWatch
+	listsClaims bool
 }
 
 func openBucket(settings config.S3, patience patience) (store.Archive, error) {
@@ -64,13 +65,21 @@ func openBucket(settings config.S3, patience patience) (store.Archive, error) {
 }
 
 func (b *bucket) Put(name string, parts ...[]byte) error {
+	return b.explain(name, b.putIf(name, "", parts))
+}
+
+// putIf replaces only an object that has an ETag, unless that is empty.
+func (b *bucket) putIf(name, etag string, parts [][]byte) error {
 	data := readParts(parts)
 	ctx, progress := b.patience.untilSilent()
 	defer progress.end()
 	// One request, because an upload in parts that is interrupted leaves them behind.
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true, Progress: progress}
+	if etag != "" {
+		options.SetMatchETag(etag)
+	}
 	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, data, data.Size(), options)
-	return b.explain(name, err)
+	return err
 }
 
 // Sync has nothing to do: an object is durable before it can be read.

@@ -18,15 +18,20 @@ import (
 
 // Create is a conditional put.
 func (b *bucket) Create(name string, data []byte) error {
+	_, err := b.create(name, data)
+	return err
+}
+
+func (b *bucket) create(name string, data []byte) (etag string, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), b.patience.toMove(0))
 	defer cancel()
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
-	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	info, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
 		err = store.ErrExists
 	}
-	return b.explain(name, err)
+	return info.ETag, b.explain(name, err)
 }
 
 // Create names the object by a link, which unlike a rename replaces nothing, on NFS too.
@@ -37,7 +42,7 @@ func (d directory) Create(name string, data []byte) error {
 	}
 	partial := partialOf(target, rand.Text())
 	defer os.Remove(partial)
-	if err := d.writePartial(name, partial, [][]byte{data}); err != nil {
+	if err := d.writePartial(name, partial, [][]byte{data}, unchecked); err != nil {
 		return err
 	}
 	if err := os.Link(partial, target); errors.Is(err, fs.ErrExist) {

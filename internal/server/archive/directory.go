@@ -63,7 +63,7 @@ func (d directory) checkStillMarked(name string) error {
 
 // writePartial writes an object under a passing name. An open file stays on its file system, so the marker is looked for once more
 // before the first byte. The file must still be there then, or it was opened during a short unmount.
-func (d directory) writePartial(name, partial string, parts [][]byte) error {
+func (d directory) writePartial(name, partial string, parts [][]byte, check func() error) error {
 	if err := d.checkStillMarked(name); err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (d directory) writePartial(name, partial string, parts [][]byte) error {
 		if _, err := os.Stat(partial); err != nil {
 			return fmt.Errorf("was the archive mounted all the while? %v", err)
 		}
-		return nil
+		return check()
 	}))
 }
 
@@ -88,14 +88,21 @@ func (d directory) locate(name string) (string, error) {
 	return filepath.Join(d.root, name), nil
 }
 
+func unchecked() error { return nil }
+
 func (d directory) Put(name string, parts ...[]byte) error {
+	return d.PutChecked(name, unchecked, parts...)
+}
+
+// PutChecked has the partial file as its claim.
+func (d directory) PutChecked(name string, check func() error, parts ...[]byte) error {
 	target, err := d.locate(name)
 	if err = cmp.Or(err, d.checkMounted()); err != nil {
 		return err
 	}
 	partial := partialOf(target, rand.Text())
 	defer os.Remove(partial)
-	if err := d.writePartial(name, partial, parts); err != nil {
+	if err := d.writePartial(name, partial, parts, check); err != nil {
 		return err
 	}
 	if err := os.WriteFile(doubtOf(target), nil, 0o660); err != nil {

@@ -56,7 +56,7 @@ func (b *bucket) listStretch(prefix, after string, most int, maySkip bool) (name
 		progress.note()
 		name := strings.TrimPrefix(object.Key, b.prefix)
 		last, isOrdered = name, isOrdered && name >= last
-		if passed++; isListed(prefix, name) {
+		if passed++; isListed(prefix, name) && (b.listsClaims || !isClaim(name, &object)) {
 			names, passed = append(names, name), 0
 		}
 		switch {

@@ -53,7 +53,11 @@ func TestABucketIsListedWithoutWhatOthersPutThere(t *testing.T) {
 		names = append(names, fmt.Sprint("albums/", i))
 	}
 	for _, name := range names {
-		_, err := backend.PutObject("log", "pre/"+name, nil, strings.NewReader(""), 0, nil)
+		content := strings.NewReader("")
+		if strings.HasSuffix(name, ".segment") {
+			content.Reset("x") // An empty one is only a claim.
+		}
+		_, err := backend.PutObject("log", "pre/"+name, nil, content, content.Size(), nil)
 		must(t, err)
 	}
 	var requests atomic.Int32

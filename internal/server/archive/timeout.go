@@ -33,6 +33,11 @@ func (i impatient) Put(name string, parts ...[]byte) error {
 	return err
 }
 
+func (i impatient) PutChecked(name string, check func() error, parts ...[]byte) error {
+	_, err := await(i, store.Parts(parts).Bytes(), func() (any, error) { return nil, i.archive.PutChecked(name, check, parts...) })
+	return err
+}
+
 func (i impatient) Sync(name string) error {
 	_, err := await(i, 0, func() (any, error) { return nil, i.archive.Sync(name) })
 	return err

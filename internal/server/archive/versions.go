@@ -65,7 +65,9 @@ func (b *bucket) ListRemains(prefix, after string, most int) (names []string, er
 	})
 	switch {
 	case err == errNoVersions:
-		return nil, nil
+		withClaims := *b
+		withClaims.listsClaims = true
+		return withClaims.ListAfter(prefix, after, most)
 	case len(names) == most && !isOrdered:
 		return nil, b.explain(prefix, errUnordered)
 	}

@@ -28,8 +28,9 @@ type Archive struct {
 	random   *rand.Rand
 	objects  map[string][]byte
 	versions map[string][][]byte // The old ones.
-	folders  map[string]bool     // Any that an object has ever been in, with its slash.
-	spoilt   map[string]int64    // A byte of each of these objects cannot be read.
+	late     *lateUploads
+	folders  map[string]bool  // Any that an object has ever been in, with its slash.
+	spoilt   map[string]int64 // A byte of each of these objects cannot be read.
 	// unsynced were left by a Put that failed. They can be read, and a directory's server might yet forget them.
 	unsynced map[string]bool
 }
@@ -46,22 +47,35 @@ func NewBareArchive(seed uint64) *Archive {
 	return &Archive{
 		random: rand.New(rand.NewPCG(seed, 1)), objects: map[string][]byte{}, folders: map[string]bool{},
 		spoilt: map[string]int64{}, unsynced: map[string]bool{}, versions: map[string][][]byte{},
+		late: &lateUploads{claims: map[string]bool{}},
 	}
 }
 
 // Direct is the same objects, without the hooks or the wrong bytes.
 func (a *Archive) Direct() *Archive {
 	return &Archive{
-		random: rand.New(rand.NewPCG(0, 1)), objects: a.objects, versions: a.versions, folders: a.folders, spoilt: a.spoilt, unsynced: a.unsynced,
+		random: rand.New(rand.NewPCG(0, 1)), objects: a.objects, versions: a.versions, late: a.late,
+		folders: a.folders, spoilt: a.spoilt, unsynced: a.unsynced,
 	}
 }
 
 // Put implements store.Archive.
-func (a *Archive) Put(name string, parts ...[]byte) error {
-	data := slices.Concat(parts...)
+func (a *Archive) Put(name string, parts ...[]byte) error { return a.put(&upload{name: name}, parts) }
+
+func (a *Archive) put(sent *upload, parts [][]byte) error {
+	name, data := sent.name, slices.Concat(parts...)
 	operation := Operation{Verb: Put, Name: name, Length: len(data)}
+	if sent.data = data; store.HoldsEntries(name) {
+		a.late.unanswered = append(a.late.unanswered, sent)
+	}
 	failure := a.before(operation)
 	defer a.after(operation)
+	if failure == nil {
+		a.late.answer(sent)
+	}
+	if sent.isVoid {
+		return cmp.Or(failure, errClaimRemoved)
+	}
 	if a.HasRoom != nil && !a.HasRoom(len(data)) {
 		return cmp.Or(failure, store.ErrNoSpace)
 	}
@@ -86,6 +100,7 @@ func (a *Archive) Put(name string, parts ...[]byte) error {
 
 func (a *Archive) keep(name string, data []byte) {
 	a.keepVersion(name)
+	delete(a.late.claims, name)
 	folder, _ := path.Split(name)
 	a.objects[name], a.folders[folder] = data, true
 }
@@ -209,4 +224,7 @@ func (a *Archive) Remove(name string) error {
 }
 
 // Lose is Remove without the hooks.
-func (a *Archive) Lose(name string) { delete(a.objects, name) }
+func (a *Archive) Lose(name string) {
+	a.late.revoke(name)
+	delete(a.objects, name)
+}

@@ -27,7 +27,9 @@ func (a *Archive) ListRemains(prefix, after string, most int) ([]string, error) 
 		return nil, err
 	}
 	defer a.after(operation)
-	names := slices.DeleteFunc(sortedKeys(a.versions), func(name string) bool { return !strings.HasPrefix(name, prefix) || name <= after })
+	names := slices.Concat(sortedKeys(a.versions), sortedKeys(a.late.claims))
+	slices.Sort(names)
+	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return !strings.HasPrefix(name, prefix) || name <= after })
 	return names[:min(len(names), most)], nil
 }
 

@@ -149,6 +149,10 @@ func (m mountPoint) List(prefix string) ([]string, error)   { return m.target().
 
 func (m mountPoint) Remove(name string) error { return m.target().Remove(name) }
 
+func (m mountPoint) PutChecked(name string, check func() error, parts ...[]byte) error {
+	return m.target().PutChecked(name, check, parts...)
+}
+
 func (m mountPoint) Shred(name string) error { return m.target().Shred(name) }
 
 func (m mountPoint) ListRemains(prefix, after string, most int) ([]string, error) {

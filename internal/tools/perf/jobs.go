@@ -159,6 +159,16 @@ func (a *archive) Put(name string, parts ...[]byte) error {
 	return nil
 }
 
+// PutChecked takes as long as a bucket's.
+func (a *archive) PutChecked(name string, check func() error, parts ...[]byte) error {
+	a.transfer(0, nil)
+	a.transfer(0, nil)
+	if err := check(); err != nil {
+		return err
+	}
+	return a.Put(name, parts...)
+}
+
 func (a *archive) Create(name string, data []byte) error {
 	if _, found := a.objects[name]; found {
 		return store.ErrExists

@@ -20,4 +20,23 @@ So once any erasure has ended, the leader repeats its last purge after 5 s, and 
 
 **What is left.** An upload that outlasts the limit, or whose dead sender is removed within it, can land after the erasure has ended. It stays until the next repeat.
 
-`TestAnUploadThatLandsAfterAnErasureHasEndedBringsNothingBack` shows what is still open, and is expected to fail.
+## 2027-01-10: an upload needs a claim
+
+| option | verdict |
+| --- | --- |
+| Upload with `If-None-Match`, and have a purge leave empty objects for a day | An independent review's proposal. Retention's purges would need it too, which at the brief's load is 200,000 more objects for every purge to list past. It also only moves the limit. |
+| Upload in parts, and have a purge abort those uploads | It takes two more permissions, and as far as I know not every store lists such uploads by a prefix. |
+| **Upload only over an object, by `If-Match`** | Chosen. The others were not built. |
+
+If there is no object, the sender first makes an empty one, its claim. It then looks at the fence, and only then sends the entries. A purge raises the fence and then lists.
+So either the sender sees the fence, or the purge sees the claim and removes it, after which the store refuses the upload however late it is. A directory's partial file was such a claim already, and only lacked the look at the fence.
+
+A claim is empty because every reader already takes an empty segment for an absent one. Listings leave claims out.
+
+**Cost.** Three more small requests, one after another, for each segment or state that is written. That was counted, and not timed.
+
+**What is left.** A store that ignores or refuses `If-Match` gets plain uploads, and relies on the wait and the repeats above, which stay. All claims have one ETag, so an upload can still land if a second
+claim of its name is itself held up until after the erasure, and lands first. The repeats remove that too, but not as an old version.
+
+**Tests.** `claims_test.go` holds a real request back. The simulator's archive keeps each upload whose sender died or saw it fail, and an erasure's end has those searched that could still land.
+`TestAnUploadThatLandsAfterAnErasureHasEndedBringsNothingBack` does the same, and is no longer marked.

@@ -1,8 +1,6 @@
 package rescue
 
 import (
-	"bytes"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -117,33 +115,6 @@ func TestARestoreKeepsTheSoundSegmentBeforeOverruledFrames(t *testing.T) {
 	if without := s.fromArchive(); beside.State.Entries() < without.State.Entries() {
 		t.Errorf("a restore keeps %d entries, and %d once the overruled segment is moved away: %q",
 			beside.State.Entries(), without.State.Entries(), beside.Damage)
-	}
-}
-
-func TestAnUploadThatLandsAfterAnErasureHasEndedBringsNothingBack(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "t-secure-1")
-	s := newSiteWith(t, disk.NewArchive(1), 8, func(config *replica.Config) {
-		config.Timing.CleanPause, config.Limits.UncommittedBytes = time.Second, 64<<10 // An erasure seals as many segments as that fills.
-	})
-	holders := func() []string {
-		return slices.DeleteFunc(slices.Clone(s.archive.Names()), func(name string) bool {
-			return !bytes.Contains(s.archive.Stored(name, 0, math.MaxInt), s.values[0])
-		})
-	}
-	name := holders()[0]
-	upload := bytes.Clone(s.archive.Stored(name, 0, math.MaxInt))
-	s.change(&wire.TopicRequest{Action: wire.EraseStream, Name: "s", Ranges: wire.OffsetRanges{{Until: 1}}})
-	must(t, s.Until(func() bool {
-		counts := s.Members[0].Status().Erasures
-		return min(counts.Erased, counts.Wiped) > 0
-	}))
-	if left := holders(); len(left) > 0 {
-		t.Fatalf("the erasure has left %q", left)
-	}
-	must(t, s.archive.Put(name, upload)) // Its sender is dead, and cannot take it back.
-	if must(t, s.Wait(2*time.Second)); len(holders()) > 0 {
-		bug.Errorf("2 s later the archive still has the erased entry, in %s", name)
 	}
 }
 

@@ -108,7 +108,7 @@ func (u Upload) Run(devices Devices) (wire.ArchivedSegment, error) {
 	if err != nil {
 		return wire.ArchivedSegment{Segment: u.Segment}, err
 	}
-	record, objects, err := u.put(devices)
+	record, objects, err := u.put(devices.fenced(u.History))
 	if err != nil {
 		return record, err
 	}

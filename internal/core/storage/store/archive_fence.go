@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"tideline/internal/core/wire"
 )
@@ -13,9 +14,22 @@ import (
 // To a replica that was removed, or is cut off or superseded, a purged segment looks lost, and it has a copy to mend that with.
 // Erased bytes would so come back. It may reach nothing but the archive, so that is where it is told. A purge raises a fence and
 // then lists. An upload writes and then looks at the fence, as it also does first. So one of the two sees the other.
+// A sender that has died takes nothing back, so entries are also written under a claim, with a look at the fence between the two.
 
 // ErrPurged refuses to put back a segment that the log has deleted.
 var ErrPurged = errors.New("the log, or a cluster that carries on from it, has deleted that segment since this replica last heard")
+
+// HoldsEntries reports whether an object is a segment or a state, which has the records of open transactions.
+func HoldsEntries(name string) bool {
+	_, isNumbered := NumberOf(name)
+	return isNumbered && (strings.HasSuffix(name, segmentSuffix) || strings.Contains(name, StateSuffix) && !strings.HasSuffix(name, SignatureSuffix))
+}
+
+// fenced has each upload of entries heed the fence of a log with this history.
+func (d Devices) fenced(history wire.History) Devices {
+	d.fencedAs = history
+	return d
+}
 
 // fence is the segment before which the archive is purged.
 type fence struct {

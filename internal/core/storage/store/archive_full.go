@@ -47,7 +47,7 @@ func PutSecondCopy(archive Archive, id wire.ArchiveID, history wire.History, sta
 	if err := CheckIdentity(archive, id); err != nil {
 		return err
 	}
-	if err := second.put(Devices{Archive: archive}, surveyBytes); err != nil {
+	if err := second.put(Devices{Archive: archive}.fenced(history), surveyBytes); err != nil {
 		return err
 	}
 	segment, _ := NumberOf(stateName)

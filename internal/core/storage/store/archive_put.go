@@ -55,11 +55,24 @@ func (o object) put(devices Devices, chunkBytes int) error {
 		err = devices.Archive.Sync(o.name)
 	}
 	for tries := 0; tries < 3 && errors.Is(err, ErrDamaged); tries++ {
-		if err = devices.Archive.Put(o.name, o.content...); err == nil {
+		if err = o.write(devices); err == nil {
 			err = o.compare(devices, chunkBytes)
 		}
 	}
 	return err
+}
+
+func (o object) write(devices Devices) error {
+	if !HoldsEntries(o.name) {
+		return devices.Archive.Put(o.name, o.content...)
+	}
+	return devices.Archive.PutChecked(o.name, func() error {
+		if devices.fencedAs == nil {
+			return nil
+		}
+		segment, _ := NumberOf(o.name)
+		return CheckNotPurged(devices.Archive, devices.fencedAs, segment)
+	}, o.content...)
 }
 
 // compare returns ErrDamaged unless every byte reads back.

@@ -66,7 +66,7 @@ func (u Upload) PutState(devices Devices) (wire.ArchivedState, error) {
 	if err != nil {
 		return record, err
 	}
-	return record, putAll(devices, u.ChunkBytes, stages...)
+	return record, putAll(devices.fenced(u.History), u.ChunkBytes, stages...)
 }
 
 // ErrNoCopy reports a frame that is whole neither on a disk nor in the archive.
@@ -130,5 +130,5 @@ func (r *ArchiveReader) replace(devices Devices, segment wire.Segment, content P
 		}
 		objects = append(objects, object{HashesName(r.History, hashtree.Above(segment, 0)), Parts{list}})
 	}
-	return cmp.Or(putAll(devices, chunkBytes, objects), retractIfPurged(devices.Archive, r.History, segment, objects))
+	return cmp.Or(putAll(devices.fenced(r.History), chunkBytes, objects), retractIfPurged(devices.Archive, r.History, segment, objects))
 }

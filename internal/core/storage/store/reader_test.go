@@ -59,6 +59,10 @@ func (b *blinking) Put(name string, parts ...[]byte) error {
 	return b.Archive.Put(name, parts...)
 }
 
+func (b *blinking) PutChecked(name string, _ func() error, parts ...[]byte) error {
+	return b.Put(name, parts...)
+}
+
 func (b *blinking) Get(name string, offset int64, length int) ([]byte, error) {
 	if strings.HasPrefix(name, store.MarkerFolder) {
 		b.Archive = b.mounted

@@ -35,7 +35,7 @@ func (u Upload) putBlockList(devices Devices, hasOwnCopy bool) (wire.Hash, error
 	}
 	segment, name := objectOf(frames), ArchiveName(u.History, u.Segment)
 	if hasOwnCopy {
-		err = PutVerified(devices.Archive, name, u.ChunkBytes, segment...)
+		err = u.putSegment(devices, segment)
 	} else {
 		err = object{name, segment}.compare(devices, u.ChunkBytes)
 	}
@@ -44,6 +44,10 @@ func (u Upload) putBlockList(devices Devices, hasOwnCopy bool) (wire.Hash, error
 	}
 	list := blockListOf(segment)
 	return wire.HashOf(list), PutVerified(devices.Archive, HashesName(u.History, hashtree.Above(u.Segment, 0)), u.ChunkBytes, list)
+}
+
+func (u Upload) putSegment(devices Devices, content Parts) error {
+	return object{ArchiveName(u.History, u.Segment), content}.put(Devices{Archive: devices.Archive}.fenced(u.History), u.ChunkBytes)
 }
 
 func (u Upload) readEarlier(devices Devices, hasOwnCopy bool) ([]wire.Frame, error) {
@@ -62,7 +66,7 @@ func (u Upload) MatchOwnCopy(devices Devices) error {
 	if err != nil {
 		return err
 	}
-	if err := PutVerified(devices.Archive, ArchiveName(u.History, u.Segment), u.ChunkBytes, objectOf(frames)...); err != nil {
+	if err := u.putSegment(devices, objectOf(frames)); err != nil {
 		return err
 	}
 	// The archive may have been unmounted meanwhile.
@@ -108,5 +112,5 @@ func (u Upload) MendInPart(devices Devices) (*wire.Rehash, error) {
 	} else if _, err := u.scan(reader.Medium(devices.Archive), WholeSegment(u.Segment)); !errors.Is(err, ErrDamaged) {
 		return nil, err // An object that gives all that is left may have more, so it stays.
 	}
-	return rehash, PutVerified(devices.Archive, ArchiveName(u.History, u.Segment), u.ChunkBytes, segment...)
+	return rehash, u.putSegment(devices, segment)
 }

@@ -40,6 +40,13 @@ func (a confinedArchive) Put(name string, parts ...[]byte) error {
 	return a.Archive.Put(name, parts...)
 }
 
+func (a confinedArchive) PutChecked(name string, check func() error, parts ...[]byte) error {
+	if !mayWrite(a, name) {
+		return errConfined(name)
+	}
+	return a.Archive.PutChecked(name, check, parts...)
+}
+
 func (a confinedArchive) Create(name string, data []byte) error {
 	if !mayWrite(a, name) {
 		return errConfined(name)

@@ -58,6 +58,10 @@ type Disk interface {
 type Archive interface {
 	// Put stores the parts as one object, durably and atomically, replacing any of that name.
 	Put(name string, parts ...[]byte) error
+	// PutChecked is Put for an object that HoldsEntries, which must not appear once a purge has been there, however late the store is.
+	// It first leaves a claim, which ListRemains or a listing by PartialPrefix shows, and then calls check. It stores the object only
+	// if that succeeds, and only while the claim has not been removed. An object that is there already serves as the claim.
+	PutChecked(name string, check func() error, parts ...[]byte) error
 	// Create is Put for a small object that must not replace any. Of all calls for one name at most one succeeds, and the others
 	// return ErrExists. So may the call that stored the object, if its request was repeated.
 	Create(name string, data []byte) error
@@ -94,6 +98,8 @@ type Devices struct {
 	Anchor func(frame wire.LogID, voted wire.Term) (wait func() error)
 	// ArchivedAnchor, if set, reads the archive's copy of the anchor. It returns the zero one unless this replica's anchor signed it.
 	ArchivedAnchor func() (Anchor, error)
+
+	fencedAs wire.History // See fenced.
 }
 
 // JobKind tells a driver what a job is for, so that it can schedule, measure or sabotage it.
