@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,10 +104,11 @@ func (erasedLog) InDoubt(failure error, detail string) error {
 	return doubt
 }
 
-// AwaitErasure returns once the bytes of an erasure have left every replica, the archive, and every relay that the cluster lists. It
+// AwaitErasure returns once the bytes of an erasure have left every replica, the archive, and every relay that has not been retired. It
 // tells progress, unless that is nil, what it waits for whenever that changes. One that a restore has lost gives [ErrInvalid].
 func (c *Client) AwaitErasure(ctx context.Context, number uint64, progress func(string)) error {
 	const pause = 250 * time.Millisecond
+	var wiped wire.RelaySet // Each need say so only once.
 	for told := ""; ; {
 		status, err := c.Status(ctx)
 		awaited := "the cluster to answer"
@@ -115,7 +117,8 @@ func (c *Client) AwaitErasure(ctx context.Context, number uint64, progress func(
 			if place == 0 {
 				return erasure.Unknown(erasedLog{c, ctx}, number)
 			}
-			awaited = status.awaitedBy(place)
+			wiped = wiped.With(status.relaysThatHaveWiped(place))
+			awaited = cmp.Or(status.awaitedBy(place), awaitedRelays(status.relayRoll().Without(wiped)))
 		}
 		if awaited == "" {
 			return nil

@@ -55,6 +55,7 @@ type ReplicaStatus struct {
 	commit, savedCommit wire.Position
 	erasureNumbers      wire.ErasureNumbers
 	relayDisks          wire.RelayDisks
+	relayRoll           wire.RelaySet
 	held                wire.Held
 
 	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both unnoticed.
@@ -100,6 +101,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),
 		DiskFull: s.DiskFull, DiskRationed: s.DiskRationed, Formatting: s.Formatting, Unconfirmed: s.Unconfirmed, UsersDigest: s.UsersDigest,
 		AnchorSharesDevice: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark, relayDisks: s.RelayDisks, held: s.Held,
+		relayRoll: s.RelayRoll,
 	}
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
 	status.Population, status.Zone, status.Depth, status.Lag = int(s.Population), s.Zone, int(s.Depth), s.Lag

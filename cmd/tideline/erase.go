@@ -16,8 +16,8 @@ func newEraseCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "erase NAME (--all | --key KEY | --from OFFSET --until OFFSET)",
 		Short: "Hide entries of a stream or a topic at once, and wait until no disk or archive has their bytes",
-		Long: "Hide entries of a stream or a topic at once, and wait until their bytes have left every replica, every running relay\n" +
-			"and the archive. A stopped relay erases when it returns.\n" +
+		Long: "Hide entries of a stream or a topic at once, and wait until their bytes have left every replica, every relay\n" +
+			"and the archive. It waits for a stopped relay too, until that returns or `member remove` retires it.\n" +
 			"Entries that are appended once it has begun stay. Without --until it aborts each open Kafka transaction that has a record to erase.\n" +
 			"That takes one copy of all that is live in the log. Once it has a number, the erasure goes on if this command is interrupted.",
 		Example: "  tideline erase customers --key customer-17\n  tideline erase orders --partition 3 --from 100 --until 120",

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tideline/client"
+	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 )
 
@@ -73,7 +74,7 @@ func newMemberRemoveCommand() *cobra.Command {
 	var noWait bool
 	command := &cobra.Command{
 		Use:     "remove ID --addr A,B",
-		Short:   "Remove a replica for good, unless that would lose the majority",
+		Short:   "Remove a replica for good, unless that would lose the majority, or retire a stopped relay",
 		Example: "  tideline member remove 2 --addr 127.0.0.1:7100",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -82,6 +83,9 @@ func newMemberRemoveCommand() *cobra.Command {
 				return err
 			}
 			return cluster.with(func(log *client.Client) error {
+				if wire.NodeID(id).IsRelay() {
+					return retireRelay(command, &cluster, log, id)
+				}
 				if err := removeMember(command, log, id, noWait, change.options()); err != nil {
 					return err
 				}
@@ -97,6 +101,16 @@ func newMemberRemoveCommand() *cobra.Command {
 	// disk may go. Use it for a long log, and watch `status`. See journal/decisions/archive/one-scrubber.md.
 	command.Flags().BoolVar(&noWait, "no-wait", false, "remove it without checking the other copies, and return at once; its disk must be kept")
 	return command
+}
+
+func retireRelay(command *cobra.Command, cluster *connection, log *client.Client, id int) error {
+	ctx, cancel := context.WithTimeout(command.Context(), cluster.config.Timeout)
+	defer cancel()
+	if err := log.RetireRelay(ctx, id); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(command.OutOrStdout(), "relay %d is retired: erasures no longer wait for it, so destroy its disk\n", id)
+	return err
 }
 
 func removeMember(command *cobra.Command, log *client.Client, id int, noWait bool, options []client.ChangeOption) error {

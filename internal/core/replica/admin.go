@@ -63,6 +63,11 @@ func (r *router) changeMembers(request *wire.MemberRequest) state.Decision {
 	switch add := request.Add; {
 	case (add.ID == 0) == (request.Remove == 0):
 		return refuse(wire.Invalid, "a membership change either adds one replica or removes one")
+	case request.Remove.IsRelay() && !request.Remove.IsGateway():
+		if r.node.Space.IsExhausted() {
+			return state.RefuseFull()
+		}
+		return state.Decision{Command: &wire.RelayRoll{Retired: wire.RelaySetOf(request.Remove)}}
 	case add.ID == 0 && lacksWitness(request, r.node.Log().Membership()):
 		return refuse(wire.ConditionFailed, fmt.Sprintf("replica %d, whose copy was found sound, would not be a voter", request.Witness))
 	case add.ID == 0:

@@ -211,6 +211,9 @@ func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 		wire.List(c, (*[]wire.ErasureLeap)(&s.ErasureNumbers))
 		wire.Uint(c, &s.offsetDrops)
 	}
+	if c.Since(7) {
+		s.RelayRoll.Fields(c)
+	}
 }
 
 func (cl *client) Fields(c *wire.Codec) {

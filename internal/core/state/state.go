@@ -41,6 +41,7 @@ type Summary struct {
 	ArchiveID    wire.ArchiveID // The marker of the cluster's archive, or 0 until it has adopted one.
 	Consents     Consents       // To deletion.
 	ArchiveTerms ArchiveTerms   // The same, for what is archived.
+	RelayRoll    wire.RelaySet  // The relays that may have a copy of the log.
 	Scrub        wire.Scrub     // How far the archive has been read back.
 
 	Succession
@@ -360,6 +361,8 @@ func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 		s.Scrub = *command
 	case *wire.AdoptArchive:
 		s.ArchiveID = command.ID
+	case *wire.RelayRoll:
+		s.RelayRoll = s.RelayRoll.With(command.Enrolled).Without(command.Retired)
 	case *wire.ArchiveTerms:
 		s.ArchiveTerms = s.ArchiveTerms.With(*command)
 	case *wire.Consent:

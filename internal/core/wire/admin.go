@@ -68,6 +68,7 @@ type Status struct {
 
 	ErasureNumbers ErasureNumbers
 	RelayDisks     RelayDisks // Of all that a replica has lately heard of, or of a relay and those below it.
+	RelayRoll      RelaySet   // The relays that the log records.
 	DiskCheck      DiskCheck
 	Held           Held // By a relay's own disk.
 }
@@ -84,7 +85,7 @@ type HandoverRequest struct {
 // MemberRequest changes the membership. Asking for what is already so succeeds, which makes it safe to retry.
 //
 // With Add, the replica joins as a learner and the request is answered. The leader gives it a vote once it has caught
-// up, and then removes Add.Replaces, if that is set. With Remove, the replica leaves at once.
+// up, and then removes Add.Replaces, if that is set. With Remove, the replica leaves at once, or the relay is retired.
 type MemberRequest struct {
 	Route
 	Add    Member
@@ -145,6 +146,7 @@ func (s *Status) Fields(c *Codec) {
 	c.Bool(&s.LagIsUnknown)
 	c.Bool(&s.DiskRationed)
 	s.RelayDisks.Fields(c)
+	s.RelayRoll.Fields(c)
 	Uint(c, &s.DiskCheck)
 	s.Held.Fields(c)
 }

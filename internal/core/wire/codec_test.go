@@ -111,7 +111,7 @@ func everyCommand() []Command {
 		filled(new(Membership)), filled(new(Append)), new(OpenClient), filled(new(RetireClient)),
 		filled(new(IndexBlock)), filled(new(Unconfirmed)), filled(new(Archived)), filled(new(Deleted)),
 		filled(new(GiveUp)), filled(new(AdoptArchive)), filled(new(Consent)), filled(new(ArchiveTerms)),
-		filled(new(Pack)), filled(new(Erase)), filled(new(Erased)), new(Rescued),
+		filled(new(Pack)), filled(new(Erase)), filled(new(Erased)), filled(new(RelayRoll)), new(Rescued),
 		filled(new(Trim)), filled(new(Milestone)), filled(new(SetTopic)), filled(new(ChangeGroup)), new(BoundForgotten),
 		filled(new(TurnRows)), filled(new(AdoptRows)), filled(new(MergeRuns)), filled(new(LoadRows)), filled(new(ExpireStreams)),
 		filled(new(ShelveRows)), filled(new(Receipt)), filled(new(Precedent)), filled(new(DoubtDates)), filled(new(ChangeUsers)),

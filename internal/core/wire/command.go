@@ -136,6 +136,8 @@ func newRemovalCommand(tag uint8) Command {
 		return new(Pack)
 	case tagErase:
 		return new(Erase)
+	case tagRelayRoll:
+		return new(RelayRoll)
 	case tagErased:
 		return new(Erased)
 	case tagRescued:

@@ -256,6 +256,8 @@ func freshRetentionBody(tag uint8) Body {
 		return new(CleanOrder)
 	case tagCleanReport:
 		return new(CleanReport)
+	case tagRelaysSeen:
+		return new(RelaysSeen)
 	case tagWiped:
 		return new(Wiped)
 	case tagClockQuery:

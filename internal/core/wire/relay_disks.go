@@ -8,9 +8,10 @@ import (
 // RelayDisks sums up what some relays have on their disks. It goes up the tree, so that the replicas can answer for relays at which
 // an operator will not log in. It is zero for no relay.
 type RelayDisks struct {
-	Any   bool
-	Wiped uint64 // How many erasures are known to have left all of them.
-	Held  Held   // By any of them.
+	Any    bool
+	Wiped  uint64   // How many erasures are known to have left all of them.
+	Held   Held     // By any of them.
+	Relays RelaySet // Which they are.
 }
 
 // With sums up both. A relay may be in each.
@@ -22,6 +23,7 @@ func (d RelayDisks) With(other RelayDisks) RelayDisks {
 		return other
 	}
 	d.Wiped, d.Held = min(d.Wiped, other.Wiped), d.Held.With(other.Held)
+	d.Relays = d.Relays.With(other.Relays)
 	return d
 }
 
@@ -65,6 +67,7 @@ func (d *RelayDisks) Fields(c *Codec) {
 	c.Bool(&d.Any)
 	Uint(c, &d.Wiped)
 	d.Held.Fields(c)
+	d.Relays.Fields(c)
 }
 
 func (h *Held) Fields(c *Codec) {

@@ -48,3 +48,23 @@ A relay has no record in the log, and the way to retire one is to stop it. So no
 | wait for the relays that replicas remember (`relay/recall.go`) | That list has only those that have visited a replica, at most 256, and never forgets a retired one. Every later erasure would wait for ever. |
 | remember a silent visitor for longer | It only moves the limit, and lengthens each erasure after a relay's stop or start by as much. |
 | record relays in the log, with a command to retire one | This is the cure. It changes the state's format, and how relays are run. |
+
+## 2027-01-10: the log records the relays
+
+The section above no longer holds, and its test is no longer marked.
+
+| option | verdict |
+| --- | --- |
+| Each relay writes its count of wiped erasures to the log | A thousand relays would make a thousand writes for each collection, and relays would need a write of their own. Not built. |
+| **The log records only which relays there are** | Chosen. It changes when a relay first appears, or is retired. |
+
+The sum that visits already carry now says which relays it covers, as a set of bits. That is 125 bytes for a thousand relays, and at most 1,000. A replica has the leader record any that the log lacks.
+`AwaitErasure` ends once each recorded relay has been in some sum that had wiped enough. It remembers those, so a thousand relays need never all be up at once.
+`tideline member remove` retires a stopped relay. A restore forgets them all.
+
+A silent relay holds up only the command. The replicas and the archive finish as before, so the list of unfinished erasures does not grow.
+
+**Cost.** Whoever stops a relay for good must retire it.
+
+**Left.** A relay that was stopped before the upgrade is not recorded until it returns. Nor is one that copied from a relay which was itself cut off from the replicas, and stopped before that ended.
+Over HTTP, "erased" still speaks only for the replicas, the archive and the node that is asked, as its manual says. This was tested with two relays, and the size only by arithmetic.

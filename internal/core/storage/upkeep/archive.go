@@ -50,7 +50,7 @@ func (u *Upkeep) Commands() (commands []wire.Command) {
 	if a.term != u.Node.Term() {
 		return nil
 	}
-	commands = slices.Concat(u.adoptArchive(), u.recordConsents(), u.recordTerms(), u.recordRehashes(), u.erasing.record(u))
+	commands = slices.Concat(u.adoptArchive(), u.recordConsents(), u.recordTerms(), u.recordRehashes(), u.erasing.record(u), u.enrolment.record(u))
 	for ; len(a.orders) > 0 && a.orders[0].verified; a.orders = a.orders[1:] {
 		a.recordedArchived = a.orders[0].segment + 1
 		commands = append(commands, &a.orders[0].record)

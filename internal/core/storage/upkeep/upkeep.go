@@ -109,6 +109,7 @@ type Upkeep struct {
 	measuring   measuring
 	expiry      expiry
 	erasing     erasing
+	enrolment   enrolment
 	dropper     dropper
 	aging       aging
 	toldInTerm  wire.Term // Of adoption and deletion.
@@ -178,6 +179,8 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 		u.receiveRehash(envelope.From, body)
 	case *wire.Kept, *wire.ScrubOrder, *wire.ScrubReport:
 		u.scrubber.Receive(envelope.From, body)
+	case *wire.RelaysSeen:
+		u.enrolment.receive(envelope.From, body.Relays)
 	case *wire.Wiped:
 		u.erasing.receive(u, envelope.From, body.Count)
 	case *wire.ArchiveSeen:
@@ -225,6 +228,7 @@ func (u *Upkeep) Advance() {
 	u.purgeArchive()
 	u.erasing.advance(u)
 	u.reportRelayDisk()
+	u.enrolment.advance(u)
 	u.measure()
 	u.evict()
 }
