@@ -156,6 +156,9 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	}
 	if p.Transactions && p.KafkaClients > 0 {
 		w.transactions = w.kafka.StartTransactions()
+		if p.Trims {
+			w.traffic.StartStagedEraser(w.transactions.PickStaged)
+		}
 	}
 	if p.Admins {
 		w.traffic.StartAdmins()

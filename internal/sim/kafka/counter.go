@@ -365,7 +365,10 @@ func (c *counter) produce(t *transaction, record *txnRecord, then func()) {
 	codeOf := func(response *kmsg.ProduceResponse) protocol.Code { return response.Topics[0].Partitions[0].ErrorCode }
 	insist(c, request, codeOf, func(response *kmsg.ProduceResponse, code protocol.Code, _ bool) {
 		record.forecast = response.Topics[0].Partitions[0].BaseOffset
-		c.proceed(code, then)
+		c.proceed(code, func() {
+			t.stagedKey = record.key
+			then()
+		})
 	})
 }
 

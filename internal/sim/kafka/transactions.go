@@ -54,6 +54,9 @@ type transaction struct {
 	// starts has the index of its first record in each stream that it has reached, and last is that of its latest.
 	starts map[string]wire.Index
 	last   wire.Index
+
+	id, stagedKey string // Its transactional ID, and the key of the last record that was acknowledged.
+	isErased      bool
 }
 
 type txnRecord struct {
@@ -165,7 +168,7 @@ func (all *Transactions) CheckDelivered(stream string, key []byte) {
 }
 
 func (all *Transactions) begin(c *counter) *transaction {
-	t := &transaction{by: c.name, from: c.offsets}
+	t := &transaction{by: c.name, id: c.txnID(), from: c.offsets}
 	add := func(partition int32, count int64) {
 		t.records = append(t.records, txnRecord{key: fmt.Sprint(len(all.all), " ", len(t.records)), partition: partition, count: count})
 	}
@@ -212,7 +215,7 @@ func (all *Transactions) Audit() {
 		*last = [2]int{number + 1, place}
 		found[number]++
 		switch offset := int64(entry.Offset); {
-		case !t.mayCommit || !isInOrder || entry.Stream != wire.PartitionStream(txnTopic, int(record.partition)):
+		case !t.mayCommit || t.isErased || !isInOrder || entry.Stream != wire.PartitionStream(txnTopic, int(record.partition)):
 			failure.Raise(failure.TransactionsHold, "record %d of %+v is at index %d", place, *t, entry.Index)
 		case record.forecast >= 0 && record.forecast != offset:
 			failure.Raise(failure.TransactionsHold, "record %d of %+v has offset %d", place, *t, offset)
