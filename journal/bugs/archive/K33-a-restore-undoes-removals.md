@@ -31,3 +31,26 @@ A run of removals, new passwords or trims still waits, and that is open.
 Cut the archive off. In run A a user is then removed, and in run B not. Every disk is lost. The archives are equal, so a restore gives one log for both, and B needs the user.
 The cluster could only withhold A's answer until the archive is back. Deletions would then time out whenever the archive is down, though they had taken effect, and promise 5 would rest on it. That was not built.
 `TestARestoreBringsBackNoTopicThatWasDeletedWhileTheArchiveWasDown` is expected to fail.
+
+## 2027-01-10: an attempt that failed
+
+The leader held the answer to a trim, a deletion or a change of users until the removal's segment was archived, and sealed that segment at once. After 3 s it answered "unknown". Appends never waited.
+That took about 60 lines, and no change to a rescue or to any format.
+
+It did close the gap. The long run of trims was no longer undone, and the deletion during an outage was answered as unknown. But in the lockstep cluster, with archive jobs of 200 ms:
+
+| 50 trims, one after another | before | with the attempt |
+| --- | --- | --- |
+| each trim | 4 ms | 213 ms |
+| segments sealed | 0 | 50 |
+| objects added to the archive | 0 | 103 |
+
+So any user who may trim could make several segments a second, each of which is allocated whole on every replica. `TestARestoreBringsBackNoRemovedUserThoughTrimsNeverEnd` forbids that, and failed with 70 segments
+where it allows 20. Keeping the allowance would make each answer wait for up to 20 s. The attempt was taken out.
+
+| what is left to try | what it needs |
+| --- | --- |
+| The same for users and topics' deletions only, which are rare | Those are then answered as unknown whenever the archive is behind, and on full disks, where no segment can be sealed. Trims stay open. |
+| A small signed note of each removal, which a rescue applies | It seals nothing. But a note follows frames that are lost, so its command cannot be replayed as it is: its offsets may lie beyond the restored ends, and its stream's row may be on disk. The seed would have to carry the removals as requests, which the new leader decides before any node serves. A new leader must also write the notes that the last one owed before it answers a retry. |
+
+The second is the cure. K33 is still open.
