@@ -47,10 +47,11 @@ A read of the whole log still stops at superseded entries that 122d1224 collecte
 
 A read that meets no such gap pays nothing. These are HTTP reads by prefix from a cursor that `delete_old` had overtaken, on five real processes that shared three busy cores, three times each:
 
-| streams under the prefix | before | now |
+| streams under the prefix | before, by reading the code | now |
 | ---: | --- | --- |
 | 1,000 | answered, as the most that could be listed was 1,024 | 21 to 28 ms |
 | 20,000 | 410 | 84 to 124 ms |
+| 90,000, from an index | 410 | about 0.3 to 0.5 s |
 
 So it takes about 5 µs for each stream. With millions, a read can time out in its inquiry, and is then refused as unavailable. That was not run.
 
