@@ -66,7 +66,7 @@ On three replicas, on a crowded machine:
 | librdkafka, the median of 100 transactions with offsets, three times | 7.7, 7.2 and 8.2 ms | 5.3, 5.8 and 5.7 ms, and none over 100 |
 | kafkajs, four producers of 25 transactions with offsets | about 20 ms each | the same, but three of the four paid about 300 ms once, in their second |
 
-The first row's gain is noise. kafkajs pays again whenever a refresh of its metadata moves it, and [K10c](K10c-refusals-after-an-abort.md) can now meet it without an abort.
+The first row's gain is noise: the final version had 8.2, 7.4 and 7.6 ms, and two of four kafkajs producers paid the pause. kafkajs pays again whenever a refresh of its metadata moves it, and [K10c](K10c-refusals-after-an-abort.md) can now meet it without an abort.
 
 **Left.** A library that is not known here, and lets a program ignore a failed batch, is not guarded after a commit.
 

@@ -16,3 +16,5 @@ each of which costs it a wait for fresh metadata.
 With the fix, twelve producers' second transactions took 2 to 6 ms.
 
 **Test.** `TestAClientThatIsTooNewMustAskAgainAndSoLearnsTheFeatures`.
+
+The same test saw default franz-go transactions pause for 9 to 25 s near restarts and overloads. One of those was traced to this fault. The others have not been traced.
