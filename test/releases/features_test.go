@@ -27,9 +27,10 @@ func (u user) writeFeatures(round int) {
 	for _, path := range []string{"cursors/audit-%d?position=2", "cursors/doomed-%d?position=1", "groups/billing-%d/workers/w?shards=2&lease=1h"} {
 		localtest.Must(t, u.send(http.MethodPut, 0, "/v1/"+fmt.Sprintf(path, round), "", new(any)))
 	}
-	if output, err := exec.Command(*program, "cursor", "delete", "--addr", u.address(nativePorts, 0), fmt.Sprint("doomed-", round)).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	var doomed struct{ Generation uint64 }
+	path := fmt.Sprint("/v1/cursors/doomed-", round)
+	localtest.Must(t, u.send(http.MethodGet, 0, path, "", &doomed))
+	localtest.Must(t, u.send(http.MethodDelete, 0, fmt.Sprint(path, "?if_position=1&if_generation=", doomed.Generation), "", new(any)))
 	if round == 0 {
 		output, err := exec.Command(*program, "erase", "--addr", u.address(nativePorts, 0), topic, "--key", "HF-1").CombinedOutput()
 		if err != nil {
