@@ -36,7 +36,10 @@ A claim is empty because every reader already takes an empty segment for an abse
 **Cost.** Three more small requests, one after another, for each segment or state that is written. That was counted, and not timed.
 
 **What is left.** A store that ignores or refuses `If-Match` gets plain uploads, and relies on the wait and the repeats above, which stay. All claims have one ETag, so an upload can still land if a second
-claim of its name is itself held up until after the erasure, and lands first. The repeats remove that too, but not as an old version.
+claim of its name is itself held up until after the erasure, and lands first. The repeats remove that too, and its old version if the replica that ended the erasure still leads.
+
+I expected every store that takes `If-Match` to refuse it for an absent object. MinIO 2025.01.20.14.49.07 stored the late upload, with and without versioning, so there the fault remains as it was.
+SeaweedFS takes claimed uploads, but was not asked for a late one. Amazon's S3 was not tried.
 
 **Tests.** `claims_test.go` holds a real request back. The simulator's archive keeps each upload whose sender died or saw it fail, and an erasure's end has those searched that could still land.
 `TestAnUploadThatLandsAfterAnErasureHasEndedBringsNothingBack` does the same, and is no longer marked.

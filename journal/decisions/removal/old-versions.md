@@ -18,7 +18,7 @@ A denial counts as "no versions" only while it has seen neither. The leader writ
 
 **A deletion that is acknowledged** is not believed until a second listing is empty.
 
-**Cost.** One more listing for each erasure. With versioning, each object takes two listings, and a deletion for each version and marker.
+**Cost.** One more listing for each erasure, and for each later purge by the replica that ended it, in case an upload was late. With versioning, each object takes two listings, and a deletion for each version and marker.
 
 **Left.** If versioning was suspended and the listing is denied, it depends on the store still sending those headers. Amazon documents that it does. That was not tried.
 

@@ -49,4 +49,16 @@ func TestAnUploadThatLandsAfterAnErasureHasEndedBringsNothingBack(t *testing.T) 
 	if left := holders(); len(left) > 0 {
 		t.Errorf("the erasure has left %q", left)
 	}
+
+	archive.KeepsVersions = true // And it takes an upload whose claim is gone, as some stores do.
+	must(t, archive.Put(s.objectOf(0), s.values[0]))
+	must(t, s.Wait(6*time.Second))
+	archive.OldVersions(func(name string, data []byte) {
+		if bytes.Contains(data, s.values[0]) {
+			t.Error("the repeated purge has left an old version of", name)
+		}
+	})
+	if left := holders(); len(left) > 0 {
+		t.Errorf("the repeated purge has left %q", left)
+	}
 }

@@ -35,6 +35,7 @@ type expiry struct {
 	retryAt      time.Duration
 	// An upload whose sender has died or given up can land at any time. So after an erasure the last purge is repeated, ever more seldom.
 	repeatAt, repeatPause time.Duration
+	shredBefore           wire.Segment // The latest erasure's, so that such an upload leaves no old version either.
 }
 
 // purge is a deletion whose objects are still in the archive. It is zero if there is none.
@@ -180,7 +181,8 @@ func (u *Upkeep) startPurge(before wire.Segment, repeatPause time.Duration) {
 	e, p := &u.expiry, &u.expiry.purge
 	e.purging = true
 	job := store.Purge{History: u.State.History, ID: u.State.ArchiveID, Before: before, Spared: u.sparedBefore(before)}
-	job.ShredBefore = p.shredBefore
+	e.shredBefore = max(e.shredBefore, p.shredBefore)
+	job.ShredBefore = e.shredBefore
 	store.Start(u.Jobs, store.JobArchive, job.Run, func(isDone bool, err error) {
 		switch e.purging, e.failure = false, ""; {
 		case err != nil:
