@@ -38,6 +38,7 @@ A striped read and `verify` would have crossed it in tens of thousands of steps 
 ## What it costs, and what is left
 
 An append makes one more comparison when it is planned, and one when it is applied. An offset after a rescue takes six bytes in a row, where it often took two. Kafka's own tools show a huge lag until a group has passed the leap.
+Neither was timed. `Distance` cannot tell half a unit of entries from a leap, so a partition's count or a group's lag is wrong from 500 billion on, with or without a rescue. A cursor's lag goes by the list of rescues, and is exact.
 
 A reader is not told that it has seen lost entries. A place in the gap is also where a bounded read or a stripe can rightly end, so refusing it would fail sound readers.
 
