@@ -7,6 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"tideline/client"
 	"tideline/internal/core/storage/rescue"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -158,5 +161,41 @@ func TestAReaderMissesNothingAfterARestoreAndTheToolsCountTruly(t *testing.T) {
 	}
 	if got := c.command("", "verify").done(); !strings.Contains(got, "agree") {
 		t.Errorf("verify says %q", got)
+	}
+}
+
+// The read is heavy enough to be cut into stripes.
+func TestAHeavyReadAndAKafkaConsumerOfTheWholeLogCrossALeap(t *testing.T) {
+	t.Parallel()
+	const each = 1200
+	c := cluster{localtest.Start(t, local.Options{Replicas: 3}), t}
+	c.appendLines(1, each).done()
+	until(t, c.Node(1), "has them all", func(s *wire.Status) bool { return s.Entries == each })
+	c.Kill()
+	c.refound(c.salvage(c.Node(1), "force-restart", risk), c.Nodes()...)
+
+	consumer := localtest.Get(kgo.NewClient(kgo.SeedBrokers(c.Node(1).Config.Kafka),
+		kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{wire.WholeLogTopic: {0: kgo.NoResetOffset().At(each - 1)}})))(t)
+	defer consumer.Close()
+	poll := func() int64 {
+		fetches := consumer.PollRecords(patient(t), 1)
+		must(t, fetches.Err())
+		return fetches.Records()[0].Offset
+	}
+	last := poll()
+	c.appendLines(each+1, 2*each).done()
+	if next := poll(); last != each-1 || next < wire.LeapUnit || next%wire.LeapUnit != each {
+		t.Errorf("the consumer got the indexes %d and %d", last, next)
+	}
+
+	count := uint64(0)
+	for entry, err := range c.client(client.Config{}).Read(patient(t), client.Query{Linearizable: true}) {
+		if must(t, err); wire.Distance(0, entry.Index) != count {
+			t.Fatalf("entry %d has the index %d", count, entry.Index)
+		}
+		count++
+	}
+	if count != 2*each {
+		t.Errorf("the read ended after %d entries", count)
 	}
 }
