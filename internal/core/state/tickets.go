@@ -195,7 +195,7 @@ func (t Tickets) Use(request wire.Write, ticket *wire.Ticket, arrivedAt, now tim
 
 func (t Tickets) counts(ticket *wire.Ticket, key uint64, request wire.Write) bool {
 	isSpent := func(key uint64) bool { return ticket.IssuedAt <= t.tickets.latest(key) }
-	if ticket.Term != t.term || ticket.IssuedAt > t.tickets.issued || isSpent(key) || isSpent(ownKey(ticket, key)) {
+	if ticket.Term != t.term || ticket.IssuedAt > t.tickets.issued || isSpent(key) || !ticket.Bulk && isSpent(ownKey(ticket, key)) {
 		return false
 	}
 	// A claim would make again a shard that has been deleted.
@@ -253,7 +253,7 @@ func (t Tickets) Conclude(request wire.Write, ticket *wire.Ticket, decision *Dec
 	key := t.tickets.deciding
 	if decision.Command != nil || decision.Result.Code.Saved() {
 		t.tickets.spend(ticket, key)
-	} else {
+	} else if !ticket.Bulk { // No copy of those is ever sent, and so many refusals would push out the other subjects.
 		t.tickets.spend(ticket, ownKey(ticket, key))
 	}
 	if deletion, isTopic := request.(*wire.TopicRequest); isTopic && deletion.Action == wire.DeleteTopic {

@@ -57,7 +57,7 @@ None of these was built.
   So they are judged only if they lay unread for a second. sarama closes a connection when it gives up a call, which stops one that a cut-off door holds.
 - A call that logs nothing cannot be placed after the log's end, or every door would seem behind it until the next frame. Renewals of leases are placed at the end, and only in the leader's memory.
 - A precedent for each of 32,000 topics took the largest DeleteTopics to 131% of its budget in test/cost, and CreateTopics to 111%. Beyond its first 272 topics a request now logs one precedent, about any topic, which gave 103% and 102%.
-  A smaller request type and one comparison that spares most calls their look-ups did the rest. Both have almost no room. Such a request makes old connections repeat their next grave change, whatever its topic.
+  A smaller request type and one comparison that spares most calls their look-ups left the deletion at 100.4%, which I first misread as a pass. It passes since a refusal in bulk no longer spends its ticket, of which no copy is ever sent. Both have almost no room. Such a request makes old connections repeat their next grave change, whatever its topic.
 
 ## Cost
 
