@@ -1666,3 +1666,7 @@ The segments in `TestABucketIsListedWithoutWhatOthersPutThere` now have a byte e
 ## A silent relay
 
 `TestAnErasureWaitsForARelayThatIsOnlySilent` would have sat out its whole patience once the wait was right. It now stops when the erasure names the silent relays, and also restarts the replica and retires a second relay.
+
+## Parcels after a restore
+
+The judge of parcels took a stream's offsets for dense. It now keeps each entry's offset, and requires the first append after a restore to [leap](../decisions/archive/numbers-leap-at-a-rescue.md) by a multiple of 10^12, and every other to follow the last.

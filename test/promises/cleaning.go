@@ -200,6 +200,7 @@ func restoreAll(c *cluster) {
 	for _, lost := range c.replicas() {
 		wipe(c, lost)()
 	}
+	c.RestoredAt = c.now()
 	reseed(c, c.takeOver(c.replicas()[0].config(), "restored.seed")...)
 }
 

@@ -44,6 +44,7 @@ type History struct {
 	Topics     *TopicRecord
 	Bank       *Ledger
 	Parcels    []*Parcel
+	RestoredAt Time // When every disk was lost, or 0.
 	Grants     []*Grant
 	Store      *Store
 	Handshakes []Handshakes

@@ -4,15 +4,30 @@ package main
 
 // parcelState is a stream and its client ID, as the confirmed calls have left them.
 type parcelState struct {
-	entries         []int // The step that appended each.
-	start           int64
+	entries         []int   // The step that appended each.
+	offsets         []int64 // Of each.
+	start           int     // How many of them are deleted.
+	isRestored      bool    // The log has been restored since the last of them, so the next must leap.
 	closed, deleted bool
 
 	sequence, numberedOffset int64 // Of the last numbered append.
 	numberedStep             int
 }
 
-func (p *parcelState) next() int64 { return int64(len(p.entries)) }
+func (p *parcelState) next() int64 {
+	if len(p.offsets) == 0 {
+		return 0
+	}
+	return p.offsets[len(p.offsets)-1] + 1
+}
+
+// isPlaced reports whether the next entry may have an offset. After a restore the offsets leap once, by a multiple of 10^12.
+func (p *parcelState) isPlaced(offset int64) bool {
+	if p.isRestored {
+		return offset > p.next() && (offset-p.next())%1e12 == 0
+	}
+	return offset == p.next()
+}
 
 func (p *parcelState) apply(number int, step *Step) {
 	if step.Answer != "ok" {
@@ -21,13 +36,13 @@ func (p *parcelState) apply(number int, step *Step) {
 	switch step.Kind {
 	case "append":
 		if step.Door != "kafka" {
-			p.sequence, p.numberedOffset, p.numberedStep = p.sequence+1, p.next(), number
+			p.sequence, p.numberedOffset, p.numberedStep = p.sequence+1, step.Number, number
 		}
-		p.entries, p.deleted = append(p.entries, number), false
+		p.entries, p.offsets, p.deleted, p.isRestored = append(p.entries, number), append(p.offsets, step.Number), false, false
 	case "close":
 		p.closed = true
 	case "delete":
-		p.start, p.deleted = p.next(), true
+		p.start, p.deleted = len(p.entries), true
 	}
 }
 
@@ -41,7 +56,7 @@ func (p *parcelState) allows(step *Step, mayExpire bool) (promise string, isRigh
 		if p.closed || p.deleted && step.If >= 0 {
 			return "P170", step.Answer == "stream_ended" || failed && !p.deleted
 		}
-		return "P169", failed || !isStale && told("ok", p.next())
+		return "P169", failed || !isStale && step.Answer == "ok" && p.isPlaced(step.Number)
 	case "close", "delete":
 		return "P170", failed || !isStale && step.Answer == "ok"
 	case "repeat": // A producer's first batch under a new date may be a fresh start (P65), so it can be called unknown. It must add nothing.
@@ -54,10 +69,10 @@ func (p *parcelState) allows(step *Step, mayExpire bool) (promise string, isRigh
 	case "list":
 		return "P171", !p.deleted && told("ok", p.next()) || (p.deleted || mayExpire) && told("ok", -1)
 	}
-	from := p.next() - int64(len(step.Got))
+	from := len(p.entries) - len(step.Got)
 	isRight = step.Answer == "ok" && (from == p.start || mayExpire && from > p.start)
 	for i, g := range step.Got {
-		isRight = isRight && g.Offset == from+int64(i) && g.Put == p.entries[g.Offset]
+		isRight = isRight && g.Offset == p.offsets[from+i] && g.Put == p.entries[from+i]
 	}
 	return "P169", isRight
 }
@@ -65,10 +80,13 @@ func (p *parcelState) allows(step *Step, mayExpire bool) (promise string, isRigh
 func (j *judge) parcels() {
 	for _, p := range j.Parcels {
 		var state parcelState
-		hasExpired := false
+		hasExpired, isAfterRestore := false, false
 		for number, step := range p.Steps {
 			if !j.hold("P18", step.Answer != "", "%s had no certain answer in a minute: %+v", p.Name, *step) {
 				break
+			}
+			if !isAfterRestore && j.RestoredAt > 0 && step.At > j.RestoredAt {
+				isAfterRestore, state.isRestored = true, true
 			}
 			promise, isRight := state.allows(step, p.MayExpire)
 			if j.Counts["calls for parcels at "+step.Door]++; hasExpired {
