@@ -40,13 +40,13 @@ func sweepFor(bug bugs.Bug) string {
 // A change to the core changes every run's luck, but a plan that caught a bug once usually does so again under other luck.
 // So the recorded plan takes turns with the first seeds. See journal/decisions/testing/stale-seeds.md.
 func attemptsFor(bug bugs.Bug, recorded attempt, limit int) (attempts []attempt) {
-	const otherLucks, scenarioAlone = 24, 100
+	const leastLucks, mostLucks, scenarioAlone = 3, 24, 100
 	if recorded.plans = plansFor(bug); recorded.seed != 0 {
 		attempts = append(attempts, recorded)
 	}
 	for seed := 1; seed <= limit; seed++ {
-		// A bug that an early seed caught is as easily found afresh, so its plan gets fewer turns.
-		if bug.Scenario == "" && seed <= min(recorded.seed/4, otherLucks) {
+		// A bug that an early seed caught is likely to be as easily found afresh, so its plan gets fewer turns.
+		if bug.Scenario == "" && recorded.seed != 0 && seed <= min(leastLucks+recorded.seed/4, mostLucks) {
 			attempts = append(attempts, attempt{recorded.plans, recorded.seed, recorded.luck + seed})
 		}
 		if next := (attempt{plans: recorded.plans, seed: seed}); next != recorded {

@@ -1,6 +1,6 @@
 # Catching planted bugs after the seeds have gone stale
 
-**Current.** The 40 slowest planted bugs have scenarios, and for any other the recorded seed's plan is tried again under other luck before the search goes far.
+**Current.** The 52 planted bugs that were slowest to catch have scenarios, and for any other the recorded seed's plan is tried again under other luck before the search goes far.
 
 2027-01-10
 
@@ -35,3 +35,12 @@ Each scenario is also a test, which must pass under ten seeds with no bug plante
 - A misdirected block passes for the right one only with `alike`, and only one at a time, since the repair of the first damage finds the rest.
 - Two bugs needed `backlog-time` and little else of their plans' forty settings.
 - One scenario that should have worked showed that [a check never fired](../../bugs/testing/check-quorum-was-never-checked.md).
+
+## The first replay afterwards
+
+A replay of every bug, after a morning's changes to the core and with a limit of 40 seeds, found that most recorded runs still caught their bugs, and that most of the rest were caught within a few more.
+But ten or so were not, although some had been recorded at seed 1. **A low recorded seed can be luck,** so the list of the slowest was incomplete. Twelve more bugs got scenarios, which catch them in 23 seeds,
+and every recorded plan now gets at least three other lucks.
+
+Two of the twelve would have survived any search. Since a record must be old by the log's uptime too, one wrong date expires nothing, which masks `fastest-clock-expires` and `slowest-clock-dates`.
+They are now hunted with that defence off.
