@@ -116,7 +116,11 @@ func Open(settings config.Config) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{latest: record{owner: store.Owner{Cluster: settings.Cluster, Node: settings.ID}}, syncData: disk.SyncData}
+	f := &File{latest: record{owner: store.Owner{Cluster: settings.Cluster, Node: settings.ID}}}
+	f.syncData = func(file *os.File) error {
+		defer time.Sleep(settings.Testing.SyncDelay())
+		return disk.SyncData(file)
+	}
 	f.syncing = make(chan struct{}, 1)
 	if err := f.open(path); err != nil {
 		f.file.Close()

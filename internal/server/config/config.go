@@ -162,6 +162,9 @@ type Testing struct {
 	// ScrubPauseMS replaces the 100 ms between the scrubber's reads, and so shortens its 50 s of rest. It is unset because a
 	// faster scrub takes more of the disks. Set it in a test that waits for a scrub. See journal/decisions/testing/one-queue.md.
 	ScrubPauseMS uint16 `toml:"scrub_pause_ms,omitempty"`
+	// SyncMS makes every sync of the data and the anchor end that much later, so that a benchmark on tmpfs has the syncs of a
+	// real disk and none of its host's throttling. It only costs time, so set it for nothing else.
+	SyncMS uint16 `toml:"sync_ms,omitempty"`
 	// InProcess says that the replica runs inside another program, which therefore cannot be started again as its watchdog.
 	InProcess bool `toml:"-"`
 }
@@ -397,6 +400,9 @@ func (a Archive) check() error {
 	}
 	return nil
 }
+
+// SyncDelay is SyncMS.
+func (t Testing) SyncDelay() time.Duration { return time.Duration(t.SyncMS) * time.Millisecond }
 
 func (t Testing) check() error {
 	if t.FaultAddr == "" {

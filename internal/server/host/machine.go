@@ -97,6 +97,12 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 		m.anchor.Key = m.keyring
 	}
 	m.devices.signWith(signerOf(m.keyring, settings, log))
+	if delay := settings.Testing.SyncDelay(); delay > 0 {
+		log.Warn("FOR TESTING ONLY: every sync is delayed", "sync_ms", settings.Testing.SyncMS)
+		slow := new(fault.Injector) // One of its own, so that no fault's end takes the delay away.
+		slow.Inject(fault.Set{SyncDelay: delay})
+		m.devices.wrapDisk(slow.Disk)
+	}
 	if address := settings.Testing.FaultAddr; address != "" {
 		log.Warn("FOR TESTING ONLY: anyone on this machine can inject faults", "fault_addr", address)
 		if err := m.exposeToFaults(settings.Testing, log); err != nil {

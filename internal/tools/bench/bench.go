@@ -56,6 +56,8 @@ type Options struct {
 	TrustRelays bool               // Its relays may see them.
 	// TLS gives the run's own replicas security, between each other and at their doors.
 	TLS bool
+	// SyncMS delays each sync of the run's own nodes.
+	SyncMS uint16
 	// Relays is how many relays the run starts beside its own replicas.
 	Relays int
 	// Zone is that of the native clients.
@@ -87,6 +89,9 @@ type Options struct {
 func (o *Options) Check() error {
 	if o.TLS && len(o.Addrs) > 0 {
 		return errors.New("--tls is for replicas that the run starts: with --addr, give --ca, --user and a password")
+	}
+	if o.SyncMS > 0 && len(o.Addrs) > 0 {
+		return errors.New("--sync-ms is for a cluster that the run starts: with --addr, set testing.sync_ms in each node's config")
 	}
 	if o.Relays > 0 && len(o.Addrs) > 0 {
 		return errors.New("--relays is for a cluster that the run starts: with --addr, it uses the relays that it finds")
@@ -120,7 +125,7 @@ func (o *Options) Check() error {
 
 // Run always returns a report, which has figures only if the run was finished and passed its audit.
 func Run(ctx context.Context, options Options) *report.Report {
-	result := &report.Report{Workload: options.Name, About: options.Workload.About, Seed: options.Seed}
+	result := &report.Report{Workload: options.Name, About: options.Workload.About, Seed: options.Seed, SyncMS: options.SyncMS}
 	r := &run{
 		workload: options.Workload, seed: options.Seed, console: &console{out: cmp.Or(options.Progress, io.Discard)},
 		part: options.Part, startAt: options.StartAt, faultsByHand: options.FaultsByHand, profile: options.Profile,
@@ -241,7 +246,9 @@ func (r *run) startCluster(ctx context.Context, abort context.CancelCauseFunc, o
 		Dir: r.dir, Binary: options.Binary, Secure: options.TLS, Relays: options.Relays,
 		Prewarm: true, RetainMB: int64(math.Ceil(r.workload.RetainMB)), Faults: len(r.workload.Faults) > 0,
 		SlowNetworks: r.workload.Does(workload.SlowNetwork),
-		Configure:    func(settings *config.Config) { settings.Archive.Dir = cmp.Or(r.archiveDir, settings.Archive.Dir) },
+		Configure: func(settings *config.Config) {
+			settings.Archive.Dir, settings.Testing.SyncMS = cmp.Or(r.archiveDir, settings.Archive.Dir), options.SyncMS
+		},
 		Died: func(id wire.NodeID, err error) {
 			abort(errors.Join(fmt.Errorf("replica %d ended though no fault was done to it", id), err))
 		},

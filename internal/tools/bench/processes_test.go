@@ -103,6 +103,15 @@ func TestEveryFaultWithTLS(t *testing.T) {
 	}
 }
 
+// This is a lower bound, which no slow machine can break: no append is saved before a delayed sync has ended.
+func TestDelayedSyncsHoldUpEveryAppend(t *testing.T) {
+	const syncMS = 20
+	result := passes(t, "testdata/one-writer.toml", "--sync-ms", "20")
+	if result.SyncMS != syncMS || result.AppendP99 < syncMS {
+		t.Errorf("with syncs of %d ms, the append p99 is %v ms", result.SyncMS, result.AppendP99)
+	}
+}
+
 func TestTheKafkaProtocolWithTLS(t *testing.T) {
 	passes(t, "testdata/every-client.toml", "--kafka", "--tls")
 }

@@ -16,6 +16,7 @@ type Report struct {
 	About    string        `json:"about,omitempty"`
 	Seed     uint64        `json:"seed"`
 	TLS      bool          `json:"tls"`
+	SyncMS   uint16        `json:"sync_ms"`
 	AuditOK  bool          `json:"audit_ok"`
 	Error    string        `json:"error,omitempty"` // Why the run could not be finished and audited.
 	Audit    audit.Verdict `json:"audit"`

@@ -12,6 +12,9 @@ func (r *Report) WriteText(out io.Writer) error {
 	if r.TLS {
 		title += ", with TLS"
 	}
+	if r.SyncMS > 0 {
+		title += fmt.Sprintf(", with each sync %d ms later", r.SyncMS)
+	}
 	parts := []string{strings.TrimSpace(title + "\n" + r.About)}
 	if r.Figures == nil {
 		parts = append(parts, r.excuse())
