@@ -12,7 +12,7 @@ import (
 
 // A salvage may be pieced together from several sources. That they nowhere differ does not make them one log, since damage can
 // hide all that two sides of a fork would differ in. It takes a frame in common: whoever has a frame has the log before it.
-// The frame's link makes that so (see wire.Frame, and mayHideFork).
+// The frame's link makes that so (see wire.Frame, and mayHideFork). An index has only 32 bits of a frame, so it can refute a tie, but prove none.
 
 // ErrUntied refuses to join sources that may be of two logs.
 var ErrUntied = errors.New("no seed can be made safely")
@@ -50,12 +50,8 @@ func (s *Salvage) findTies(survivors []survivor) (ties, error) {
 			}
 			links = append(links, link{one.Survey, other.Survey, end})
 		}
-		if one.Survey != s.origins.starter {
-			end, err := s.lastInCommonWithStart(one, survivors)
-			if err != nil {
-				return nil, err
-			}
-			links = append(links, link{one.Survey, s.origins.starter, end})
+		if start := s.origins.start; one.Survey != s.origins.starter && one.passesThrough(s.State, start) {
+			links = append(links, link{one.Survey, s.origins.starter, start.End})
 		}
 		archived := s.origins.archived
 		if archived.End > 0 && (one.passesThrough(s.State, archived) || one.goesOnFrom(s.State, archived) || s.hasLastArchived(one)) {
@@ -108,14 +104,14 @@ func (s survivor) lastFrame(log *state.State, before wire.Position, test func(wi
 	return nil, nil
 }
 
-// lastInCommon is the end of one survivor's latest frame that the other has too, or has an index block for.
+// lastInCommon is the end of one survivor's latest frame that the other has too, or has lost and has the link to.
 func (s *Salvage) lastInCommon(one, other survivor) (wire.Position, error) {
 	loose := s.State.Whole.LoosePointers() // Those may be from the very frames that are in question.
 	frame, err := one.lastFrame(s.State, s.State.LogID.End, func(frame wire.Frame) bool {
 		if !other.Manifest.Doubted.Overlaps(placeOf(frame)) && other.has(frame) {
 			return true
 		}
-		if frame.Entries() == 0 || len(loose) > 0 && frame.Address() >= loose[0].At {
+		if frame.Entries() == 0 || len(loose) > 0 && frame.Address() >= loose[0].At || !other.hasLinkTo(frame) {
 			return false
 		}
 		isRight, _ := s.askIndex(frame, []survivor{other})
@@ -127,20 +123,13 @@ func (s *Salvage) lastInCommon(one, other survivor) (wire.Position, error) {
 	return frame.End(), nil
 }
 
-// lastInCommonWithStart goes by what a state knows of frames, even if they are lost: the digest of its last, and its index.
-func (s *Salvage) lastInCommonWithStart(from survivor, survivors []survivor) (wire.Position, error) {
-	start := s.origins.start
-	if from.passesThrough(s.State, start) {
-		return start.End, nil
-	}
-	frame, err := from.lastFrame(s.State, start.End, func(frame wire.Frame) bool { return frame.Entries() > 0 && frame.End() <= start.End })
-	if frame == nil {
-		return 0, err
-	}
-	if isRight, _ := s.askIndex(frame, survivors); !isRight {
-		return 0, nil
-	}
-	return frame.End(), nil
+// hasLinkTo reports whether the survivor's frame after this one, which it does not doubt, names this one's digest.
+func (s survivor) hasLinkTo(frame wire.Frame) (has bool) {
+	_, _ = s.Scan(s.disk, store.Range{From: frame.End(), To: ^wire.Position(0)}, 1, func(next wire.Frame, _ bool) bool {
+		has = next.Previous() == frame.Tip() && frame.Digest().IsLinked() && !s.Manifest.Doubted.Overlaps(placeOf(next))
+		return false
+	})
+	return has // A disk that cannot be read has none.
 }
 
 // passesThrough reports whether the survivor has the frame that ends at a tip, or a checkpoint there.
@@ -209,7 +198,7 @@ func (s *Salvage) lastKnown(frames []wire.Frame, survivors []survivor) wire.Posi
 		isShared := slices.ContainsFunc(survivors, func(from survivor) bool {
 			return frame.End() <= s.ties[from.Survey] && !from.Manifest.Doubted.Overlaps(placeOf(frame)) && from.has(frame)
 		})
-		if isRight, _ := s.askIndex(frame, survivors); isRight || isShared || frame.Tip() == s.origins.start {
+		if isShared || frame.Tip() == s.origins.start {
 			return frame.End()
 		}
 	}
