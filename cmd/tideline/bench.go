@@ -44,7 +44,7 @@ func newBenchCommand() *cobra.Command {
 	// run measures the log alone. Use it to size a secured cluster. See journal/measurements/measurements-before-proxies.md.
 	flags.BoolVar(&b.TLS, "tls", false, "start the replicas with security: TLS everywhere, and a login for each client")
 	// Gives tmpfs the syncs of a real disk, whose host may throttle it within a minute. Off, so that a run measures the disk that it
-	// is given. Use it to compare versions.
+	// is given. Use it to compare versions. See journal/measurements/where-the-time-goes.md.
 	flags.Uint16Var(&b.SyncMS, "sync-ms", 0, "make every sync of the nodes' data and anchors end this many milliseconds later")
 	// Relays take readers off the replicas. None by default, since here they share the one machine. Use it to try a workload
 	// with relays. See journal/decisions/reads/relays.md.

@@ -1,0 +1,56 @@
+# Where the time goes at Harrowgate's load
+
+**Current.** With 2 ms syncs an append takes 15 ms, and the slowest 1% take 20. That is 3.5 and 3.9 times the floor's, and three quarters of it is waiting for seals that take turns.
+
+2027-01-10. Whole, audited minutes of `tideline bench workloads/harrowgate.toml --dir /dev/shm --sync-ms 2`: five replicas and the load on one 32-core EPYC VM that ran nothing else.
+Separate machines were not used. *Before* is 122d1224 with only that flag added. *After* has the first half of that day's fixes. They ran in turn, and the floor ran for 12 s after each with the same delay.
+
+| run | saved a second | append p50 / p99 / p99.9, ms | delivery p50 / p99 | the floor's p50 / p99 | replicas' cores | cores withheld by the host |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 150,281 | 17.6 / 58.9 / 146 | 24.5 / 98.0 | 4.4 / 5.3 | 14.8 | 0.7 |
+| after | 149,958 | 15.1 / 20.7 / 25.1 | 20.3 / 31.0 | 4.3 / 5.2 | 14.0 | 0.3 |
+| before | 149,983 | 15.0 / 20.2 / 24.7 | 20.0 / 30.5 | 4.4 / 5.2 | 14.0 | 0.3 |
+| after | 149,904 | 14.9 / 19.8 / 24.4 | 19.6 / 30.5 | 4.3 / 5.1 | 14.2 | 0.1 |
+| before | 150,020 | 14.8 / 20.2 / 25.1 | 19.7 / 30.7 | 4.5 / 5.5 | 14.0 | 0.2 |
+| after | 150,036 | 18.1 / 30.7 / 39.9 | 24.9 / 48.0 | 4.4 / 5.4 | 13.7 | 2.0 |
+
+## The limit
+
+An append needs one sync of 2 ms on a majority, which may overlap with others, and two round trips on loopback: **about 2.3 ms.** The floor sends and syncs the same bytes with no protocol. It keeps one write in flight,
+so an append waits for half of the one before its own, and it gathers for a while: 4.3 ms, with a p99 of 5.2. It uses 6.8 cores.
+
+## An append's phases
+
+From the fourth run. The nodes' figures are means over 40 s of it, from `tideline_append_stage_wait_seconds_total`.
+
+| phase | ms | share | what it waits for |
+| --- | --- | --- | --- |
+| The generator is late (median; its p99 is 1.8) | 0.3 | 2% | a core |
+| From the leader's door into a frame | 1.8 | 12% | the poller's round, the turn, and the gathering of a frame |
+| **From there until a majority has sealed it** | **11.4** | **76%** | its write (p99 2.8), the rest of the seal that is under way, and then its own seal of two syncs |
+| Sockets, the reply and the client (by subtraction) | 1.4 | 9% | cores |
+| **The typical append; the slowest 1%** | **14.9; 19.8** | | |
+
+## What the machine does
+
+The same 40 s, in cores. *Queued* is threads that could run and had no core, from `/proc/PID/task/*/schedstat`. The last three columns are the share of the time for which a stage is at work, and 1.86 means that about two writes are in flight.
+
+| | computing | in the kernel, mostly sending | queued | writing the log | sealing | the turn |
+| --- | --- | --- | --- | --- | --- | --- |
+| the leader | 2.3 | 2.9 | 2.9 | 1.86 | 0.89 | 0.31 |
+| each follower | 1.1 | 1.1 | 2.5 to 2.7 | 1.86 | **0.95 to 0.96** | 0.35 to 0.36 |
+| the generator | 6.3 | 4.8 | 8.4 | | | |
+| the whole VM | 12.7 | 11.7 | | | | |
+
+Six cores are idle on average, and yet 21 threads are queued. So work comes in bursts that exceed the machine: I infer that each commit releases about 700 appends and their deliveries at once.
+
+## Why the last are last
+
+- **In a quiet run, by one seal.** The p99 is 4.9 ms above the median, and a seal takes about 5. An append that lands just after a seal has begun waits for all of it. That is inferred from those two figures, and was not traced.
+- **With two cores withheld,** the queued threads rose from 21 to 30, and every phase grew: the leader's queue to 2.6 ms, and the disks' to 12.8.
+- **The first run** had writes with a p99 of 23 ms and uploads that took nearly three times as long, with little withheld. It was the first to touch that VM's memory, which is the likely cause. It was not traced.
+
+## What follows
+
+The machines mostly wait, so the way that they coordinate comes first. A commit that needs one sync, or a second that is pipelined, takes up to 8 ms from the third phase.
+The other three phases add up to 3.5 ms, which with one sync is still above the floor's median. Those are waits for cores and hand-offs, and they come next.
