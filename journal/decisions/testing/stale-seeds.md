@@ -44,3 +44,5 @@ and every recorded plan now gets at least three other lucks.
 
 Two of the twelve would have survived any search. Since a record must be old by the log's uptime too, one wrong date expires nothing, which masks `fastest-clock-expires` and `slowest-clock-dates`.
 They are now hunted with that defence off.
+
+`found-row-already-in-memory` had a scenario that caught it in two seeds of 420. Of 24 random settings of that story, one catches it in a third of its seeds, and is now its scenario.
