@@ -1672,5 +1672,5 @@ The segments in `TestABucketIsListedWithoutWhatOthersPutThere` now have a byte e
 The judge of parcels took a stream's offsets for dense. It now keeps each entry's offset, and requires the first append after a restore to [leap](../decisions/archive/numbers-leap-at-a-rescue.md) by a multiple of 10^12, and every other to follow the last.
 ## Planted bugs with scenarios, and two that uptime masks
 
-52 planted bugs are now hunted in scenarios first. `fastest-clock-expires` and `slowest-clock-dates` are declared masked, since retention now needs the log's uptime to agree with the dates.
+56 planted bugs are now hunted in scenarios first. `fastest-clock-expires` and `slowest-clock-dates` are declared masked, since retention now needs the log's uptime to agree with the dates.
 Each catch passes with only that defence off. [The entry](../decisions/testing/stale-seeds.md) has both changes.

@@ -1,6 +1,6 @@
 # Catching planted bugs after the seeds have gone stale
 
-**Current.** The 52 planted bugs that were slowest to catch have scenarios, and for any other the recorded seed's plan is tried again under other luck before the search goes far.
+**Current.** The 56 planted bugs that were slowest to catch have scenarios, and for any other the recorded seed's plan is tried again under other luck before the search goes far.
 
 2027-01-10
 
@@ -38,11 +38,11 @@ Each scenario is also a test, which must pass under ten seeds with no bug plante
 
 ## The first replay afterwards
 
-A replay of every bug, after a morning's changes to the core and with a limit of 40 seeds, found that most recorded runs still caught their bugs, and that most of the rest were caught within a few more.
-But ten or so were not, although some had been recorded at seed 1. **A low recorded seed can be luck,** so the list of the slowest was incomplete. Twelve more bugs got scenarios, which catch them in 23 seeds,
-and every recorded plan now gets at least three other lucks.
+All 520 bugs were replayed after a morning's changes to the core, with a limit of 40 seeds. Only 81 recorded runs had gone stale, and 42 of those were caught within six runs.
+But 14 were not caught, although some had been recorded at seed 1. **A low recorded seed can be luck,** so the list of the slowest was incomplete. Those 14 and two more got scenarios,
+and every recorded plan now gets at least three other lucks. The replay took 7,300 core-seconds on a crowded machine, of which those 14 were over 3,000.
 
-Two of the twelve would have survived any search. Since a record must be old by the log's uptime too, one wrong date expires nothing, which masks `fastest-clock-expires` and `slowest-clock-dates`.
+Two of them would have survived any search. Since a record must be old by the log's uptime too, one wrong date expires nothing, which masks `fastest-clock-expires` and `slowest-clock-dates`.
 They are now hunted with that defence off.
 
 `found-row-already-in-memory` had a scenario that caught it in two seeds of 420. Of 24 random settings of that story, one catches it in a third of its seeds, and is now its scenario.
