@@ -1674,3 +1674,9 @@ The judge of parcels took a stream's offsets for dense. It now keeps each entry'
 
 56 planted bugs are now hunted in scenarios first. `fastest-clock-expires` and `slowest-clock-dates` are declared masked, since retention now needs the log's uptime to agree with the dates.
 Each catch passes with only that defence off. [The entry](../decisions/testing/stale-seeds.md) has both changes.
+
+## Places that stand for a time, and parcels that come back
+
+The judge of P13 took every `next` for an index. It now allows one of 2^52 or more only from a read from a time that gave no entry. The readers go on from that place, at either door, and
+that second read is judged as one from the same time. A fifth of the reads from a time now ask for one that is still to come, and the self-test has a lie about such a place.
+The owner of a parcel now purges its topic from franz-go after each deletion, as that client demands. `UNKNOWN_TOPIC_ID` at any other time still breaks P18.

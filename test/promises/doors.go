@@ -250,7 +250,11 @@ func selection(streams []string) url.Values {
 
 func (r *Read) query() url.Values {
 	query := selection(r.Streams)
-	query.Set(map[string]string{"index": "from", "offset": "from_offset", "time": "from_time"}[r.Start], fmt.Sprint(r.From))
+	if r.Place != 0 {
+		query.Set("from", fmt.Sprint(r.Place))
+	} else {
+		query.Set(map[string]string{"index": "from", "offset": "from_offset", "time": "from_time"}[r.Start], fmt.Sprint(r.From))
+	}
 	if r.Linearizable {
 		query.Set("linearizable", "true")
 	}
@@ -287,6 +291,9 @@ func (c *cluster) readNative(ctx context.Context, log *client.Client, r *Read, p
 	query.From = map[string]client.Start{
 		"index": client.AtIndex(uint64(r.From)), "offset": client.AtOffset(uint64(r.From)), "time": client.AtTime(time.UnixMilli(r.From)),
 	}[r.Start]
+	if r.Place != 0 {
+		query.From = client.AtIndex(uint64(r.Place))
+	}
 	r.Whole = true
 	for entry, err := range log.Read(ctx, query) {
 		if r.Whole = err == nil; err != nil {

@@ -114,6 +114,7 @@ type Read struct {
 	Streams      []string
 	Start        string // "index", "offset", "time", or "any" for wherever its first entry is.
 	From, Until  int64
+	Place        int64 // If not 0, what it sent in place of its time: the Next of an empty read from that time.
 	Limit        int
 	Linearizable bool
 	Follow       bool
@@ -122,6 +123,11 @@ type Read struct {
 	Reason       string
 	Entries      []Seen
 }
+
+// firstDatedPlace is the least Next that stands for a time, and not for an index.
+const firstDatedPlace = 1 << 52
+
+func (r *Read) awaitsItsTime() bool { return r.Start == "time" && r.Whole && len(r.Entries) == 0 }
 
 // Ask is an answered question: "end", "stream-end", "last-sequence" or "group-offset".
 type Ask struct {

@@ -430,7 +430,9 @@ func (j *judge) reads() {
 		}
 		j.Checks["P17"]++
 		j.hold("P13", r.Until == 0 || len(r.Entries) == 0 || int64(at) <= r.Until, "%v went on to %d", r, at)
-		j.hold("P13", int64(lacking) >= r.Next, "%v says to go on from %d, and left out %d", r, r.Next, lacking)
+		// What such a place stands for is judged by the read that goes on from it.
+		isDated := r.awaitsItsTime() && r.Next >= firstDatedPlace
+		j.hold("P13", isDated || int64(lacking) >= r.Next, "%v says to go on from %d, and left out %d", r, r.Next, lacking)
 		j.hold("P2", r.LogEnd <= int64(len(j.log)), "%v says that the log ends at %d, beyond the final log", r, r.LogEnd)
 		end := lacking // The answer says that the log goes no further than this.
 		if cutShort := r.Limit != 0 && len(r.Entries) == r.Limit || r.Until != 0 && int64(lacking) >= r.Until; r.LogEnd >= 0 {

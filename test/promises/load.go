@@ -433,6 +433,9 @@ func (a *actor) readSome(at *node) {
 			r.Start, r.From, r.Limit, r.Streams = "offset", a.dice.Int64N(known/40+1), 30, []string{pick(a, plainStreams)}
 		case roll < 0.2:
 			r.Start, r.From, r.Limit = "time", a.Began.UnixMilli()+a.dice.Int64N(a.now().Milliseconds()+1), 30
+			if a.chance(0.2) { // No entry has reached it, and earlier ones are still to come.
+				r.From = time.Now().UnixMilli() + a.dice.Int64N(200)
+			}
 		case roll < 0.21:
 			r.From, r.Streams = 0, []string{"rare"}
 		case roll < 0.3 && r.Streams != nil && r.Streams[0] != "s1":
@@ -442,8 +445,15 @@ func (a *actor) readSome(at *node) {
 			continue
 		}
 		if at != nil && a.chance(0.5) {
-			web.read(at, r)
-			continue
+			if web.read(at, r); !r.awaitsItsTime() {
+				continue
+			}
+			// Its place must stand for the same time, at either door and any node.
+			r = &Read{Who: a.name, Streams: r.Streams, Start: "time", From: r.From, Place: r.Next, Limit: r.Limit, Linearizable: true}
+			if a.pace(200); a.chance(0.5) {
+				web.read(pick(a, a.everyone()), r)
+				continue
+			}
 		}
 		if at != nil {
 			r.Node = at.id

@@ -182,7 +182,9 @@ func (s *shipper) settle(p *Parcel, kind string, condition int64) {
 			s.byHTTP(p, step)
 		}
 	}
-	p.state.apply(len(p.Steps)-1, step)
+	if p.state.apply(len(p.Steps)-1, step); kind == "delete" && step.Answer == "ok" {
+		s.kafka.PurgeTopicsFromClient(p.Name) // franz-go never takes up a topic's new ID by itself.
+	}
 }
 
 // appendOf gives the sequence number, the value and the condition that a parcel's last step sends.
