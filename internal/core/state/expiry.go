@@ -83,10 +83,13 @@ func (c ColdPlan) expireClient(id string) wire.Command {
 }
 
 // refuseUnkeepable refuses a new row of a kind that must last its time, once those that the shelf has no room for take half of its user's
-// memory or IDs. The other half is for the user's other work.
-func (c ColdPlan) refuseUnkeepable(kind, user string, hasShelf func(accountID) bool) *wire.Result {
+// memory or IDs. The other half is for the user's other work. Rows that have yet to go to the shelf count against its room.
+func (c ColdPlan) refuseUnkeepable(kind, user string, shelfRoom func(accountID) int64) *wire.Result {
 	account, exists := c.state.accounts.byUser[user]
-	if !exists || hasShelf(account) || !c.underPressure(user) {
+	if !exists || !c.underPressure(user) {
+		return nil
+	}
+	if room := shelfRoom(account); room > 0 && c.usedBy(user)[expirableBytes]-room <= c.stateBytesLeft(user)+room {
 		return nil
 	}
 	c.awaitExpiry()
@@ -98,7 +101,7 @@ func (c ColdPlan) refuseNewKey(id, user string) *wire.Result {
 	if !wire.IsIdempotencyID(id) {
 		return nil
 	}
-	return c.refuseUnkeepable("idempotency keys", user, func(account accountID) bool { return c.hasShelfForID(id, account) })
+	return c.refuseUnkeepable("idempotency keys", user, func(account accountID) int64 { return c.shelfRoomForID(id, account) })
 }
 
 func (c ColdPlan) awaitExpiry() {

@@ -35,3 +35,21 @@ func TestARetryWithoutIdempotenceIsNotSavedTwice(t *testing.T) {
 		bug.Errorf("one record was saved %d times", saved)
 	}
 }
+
+func TestAnAppendAmongATransactionsPiecesMovesNoPromisedOffset(t *testing.T) {
+	bug, l := knownbug.Expect(t, "K16"), newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.createTopic("changelog", 1)
+	c := l.initTxn("writer")
+	c.step(wire.OK, wire.ExtendTxn, "changelog")
+	for sequence := range uint32(2) {
+		batch := c.batch("changelog", sequence, "staged")
+		batch.Rider.Txn.PromisesOffset = true
+		l.expect(wire.OK, batch)
+	}
+	c.step(wire.Busy, wire.CommitTxn)
+	l.commit()
+	l.expect(wire.OK, l.planner.Txns().NextPiece())
+	if rival := l.decide(appendTo("changelog", "", 0, wire.Record{})); rival.Code == wire.OK {
+		bug.Errorf("another writer got offset %d, which the transaction was promised", rival.Offset)
+	}
+}

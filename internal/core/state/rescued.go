@@ -57,11 +57,17 @@ func (t *txn) replaceProducer(step txnStep) {
 	t.Producer, t.Previous, t.Version = wire.TxnProducer{ID: firstTxnProducer + step.number}, wire.TxnProducer{}, step.number
 }
 
-// refuseLostCommit is for a transaction that a rescue aborted or lost. Flink would pass over "fenced", and go on without its records.
-func (t *txn) refuseLostCommit(asked *wire.TxnRef) *wire.Result {
+// refuseRescuedCommit is for a producer from before a rescue. A transaction that the rescue aborted or lost is not called fenced,
+// since Flink would pass over that, and go on without its records.
+func (t *txn) refuseRescuedCommit(asked *wire.TxnRef) *wire.Result {
 	was, lost := asked.Producer, t.firstLost
-	if !isRescueBetween(was.ID, t.Producer.ID) || was.ID < lost.ID || was.ID == lost.ID && was.Epoch < lost.Epoch {
+	if !isRescueBetween(was.ID, t.Producer.ID) {
 		return nil
+	}
+	if was.ID < lost.ID || was.ID == lost.ID && was.Epoch < lost.Epoch {
+		fenced := t.checkProducer(asked)
+		fenced.Offset = wire.MayHaveCommitted
+		return fenced
 	}
 	return new(refusal(wire.NotIssued, "the transaction of %q did not outlast a rescue", asked.Name))
 }

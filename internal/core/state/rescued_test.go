@@ -60,6 +60,20 @@ func TestAfterARescueOnlyACommitThatWasKeptIsCalledFenced(t *testing.T) {
 	kept.step(wire.StaleEpoch, wire.CommitTxn)
 }
 
+func TestARescuedLogSaysThatAFencedCommitMayHaveBeenKept(t *testing.T) {
+	c := halfPublished(t)
+	c.leader = rescued(t, c.state)
+	c.expect(wire.OK, c.planner.Txns().NextPiece())
+	if c.commit(); c.state.Withheld.Any() {
+		t.Errorf("after its last piece, the state withholds %+v", c.state.Withheld)
+	}
+	for action, want := range map[wire.TxnAction]wire.Offset{wire.CommitTxn: wire.MayHaveCommitted, wire.AbortTxn: 0} {
+		if got := c.decide(&wire.TxnRequest{Action: action, TxnRef: c.TxnRef}); got.Code != wire.StaleEpoch || got.Offset != want {
+			t.Errorf("action %d got %+v", action, got)
+		}
+	}
+}
+
 func TestARescueEndsAGroupsMembersAndKeepsItsOffsets(t *testing.T) {
 	l := newLeader(t, New(wire.Membership{}), roomyLimits())
 	l.createTopic("in", 1)

@@ -126,17 +126,30 @@ func (c ColdPlan) shelfLeft(of *account) int64 {
 	return left
 }
 
-func (c ColdPlan) hasShelfFor(id accountID) bool {
-	return c.limits.GenerationBytes > 0 && c.shelfLeft(&c.state.accounts.list[id]) > 0
+// shelfRoom is shelfLeft, or 0 if there is no shelf.
+func (c ColdPlan) shelfRoom(id accountID) int64 {
+	if c.limits.GenerationBytes <= 0 {
+		return 0
+	}
+	return c.shelfLeft(&c.state.accounts.list[id])
 }
 
-// hasShelfForID lets idempotency keys fill only a third of a user's room, so that they have none of its producers forgotten.
-func (c ColdPlan) hasShelfForID(id string, account accountID) bool {
-	of := &c.state.accounts.list[account]
-	if wire.IsIdempotencyID(id) && 2*of.used[shelfBytes] >= c.shelfLeft(of) {
-		return false
+func (c ColdPlan) hasShelfFor(id accountID) bool { return c.shelfRoom(id) > 0 }
+
+// shelfRoomForID lets idempotency keys fill only a third of a user's room, so that they have none of its producers forgotten.
+func (c ColdPlan) shelfRoomForID(id string, account accountID) int64 {
+	switch of, room := &c.state.accounts.list[account], c.shelfRoom(account); {
+	case c.usesMostOfItsIDs(of):
+		return 0
+	case wire.IsIdempotencyID(id):
+		return (room - 2*of.used[shelfBytes] + 2) / 3 // Rounded up.
+	default:
+		return room
 	}
-	return c.hasShelfFor(account) && !c.usesMostOfItsIDs(of)
+}
+
+func (c ColdPlan) hasShelfForID(id string, account accountID) bool {
+	return c.shelfRoomForID(id, account) > 0
 }
 
 // usesMostOfItsIDs matters because a shelved ID still counts.

@@ -127,3 +127,28 @@ func TestACommitIsNotCalledFailedThoughItsIDHasAnotherProducer(t *testing.T) {
 	committer.step(wire.Unchecked, wire.CommitTxn)
 	fenced.step(wire.StaleEpoch, wire.CommitTxn)
 }
+
+// The shelf fills only as rows grow idle, so a burst could leave more in memory than it will take, and those would stay for their time.
+func TestABurstOfKeysOrIDsLeavesHalfOfTheMemoryOnceTheShelfHasTakenItsShare(t *testing.T) {
+	const quota = 200 * txnRowBytes
+	for kind, add := range map[string]func(l *leader, name string) wire.Result{
+		"keys": func(l *leader, name string) wire.Result {
+			return l.decide(appendTo("s", wire.IdempotencyID(name, ""), 1, wire.Record{}))
+		},
+		"transactional IDs": func(l *leader, name string) wire.Result {
+			return l.decide(&wire.TxnRequest{Action: wire.InitTxn, TxnRef: wire.TxnRef{Name: name}, Timeout: time.Minute})
+		},
+	} {
+		for _, shelf := range []int{quota / 10, quota / 3} {
+			limits := roomyLimits()
+			limits.GenerationBytes, limits.ShelfBytes, limits.Quotas.Default.StateBytes = 1<<20, shelf, quota
+			l := newLeader(t, New(wire.Membership{}), limits)
+			for made := 0; add(l, fmt.Sprint(made)).Code == wire.OK; made++ {
+				l.commit()
+			}
+			if used := l.planner.usedBy("")[expirableBytes]; used < quota/2-2*txnRowBytes || used > quota/2+int64(shelf)+2*txnRowBytes {
+				t.Errorf("%s take %d of %d bytes, and the shelf has room for %d", kind, used, quota, shelf)
+			}
+		}
+	}
+}

@@ -39,7 +39,7 @@ func stepsSince(former, present wire.TxnProducer) int {
 	return int(present.ID-former.ID)*math.MaxInt16 + int(present.Epoch) - int(former.Epoch)
 }
 
-// mayHaveIssued is false for a producer from before a rescue, whose commit has the answers of refuseLostCommit.
+// mayHaveIssued is false for a producer from before a rescue, whose commit has the answers of refuseRescuedCommit.
 func (p TxnPlan) mayHaveIssued(id uint64) bool {
 	highest := firstTxnProducer + p.txns.planned
 	return firstTxnProducer <= id && id <= highest && !isRescueBetween(id, highest)

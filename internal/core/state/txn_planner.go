@@ -112,7 +112,7 @@ func (p TxnPlan) Decide(request *wire.TxnRequest, hasRoom bool) Decision {
 	case wire.InitTxn:
 		change.Timeout, change.NewEpoch = request.Timeout, request.Producer != wire.TxnProducer{}
 		if change.Action, answer = wire.InitTxnKeepingOutcomes, row.judgeInit(request); answer == nil && !row.exists() {
-			answer = p.Cold().refuseUnkeepable("transactional IDs", request.Owner, p.Cold().hasShelfFor)
+			answer = p.Cold().refuseUnkeepable("transactional IDs", request.Owner, p.Cold().shelfRoom)
 		}
 	case wire.ExtendTxn:
 		change.Streams, answer = p.judgeExtension(&row, request)
@@ -210,7 +210,7 @@ func (t *txn) judgeEnd(request *wire.TxnRequest, wasIssued bool) *wire.Result {
 	if t.Outcome != wire.NoOutcome && request.Producer == t.EndedBy && !endsAnother {
 		return t.repeatOutcome(request)
 	}
-	if refusal := t.refuseLostCommit(&request.TxnRef); refusal != nil && request.Action != wire.AbortTxn {
+	if refusal := t.refuseRescuedCommit(&request.TxnRef); refusal != nil && request.Action != wire.AbortTxn {
 		return refusal
 	}
 	if answer := t.recallCommit(&request.TxnRef, wasIssued); answer != nil && request.Action != wire.AbortTxn {

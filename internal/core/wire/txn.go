@@ -182,6 +182,9 @@ func (a TxnAction) Stages() bool { return a == StageTxn || a == StageKeylessTxn 
 // transaction is the one that the request asks to commit.
 const AwaitsPieces Offset = 1
 
+// MayHaveCommitted is the Offset of a StaleEpoch that answers a commit from before a rescue, unless that is known to be lost.
+const MayHaveCommitted Offset = 1
+
 // TxnRequest takes one step. A success gives the producer to go on with as Result.Index and Result.Offset, and the number of the
 // open transaction as Result.Sequence. A request to end another number than that is refused as Busy, and is also told it.
 // If its Door is logged, Result.Stream is a partition that needs it.

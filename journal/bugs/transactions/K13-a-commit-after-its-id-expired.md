@@ -45,3 +45,17 @@ Remembering longer opened a hole of its own. With one epoch for many transaction
 
 **Tests.** `TestACommitIsNotCalledFailedThoughItsIDHasAnotherProducer`, `TestACommitIsNotCalledFailedThoughTheShelfIsFull` and `TestAFullShelfRefusesNewTransactionalIDsAndForgetsNoneEarly`.
 The simulator no longer excuses a commit that is called failed and is in the log. `fenced-commit-recalled` is planted.
+
+## 2027-01-10: a commit that a rescue kept
+
+An independent test killed a replica while it published two commits of 50 MB, and forced a restart. The new cluster published both whole, and told both librdkafka producers that they were fenced.
+
+| option | verdict |
+| --- | --- |
+| Answer success | With one epoch for many transactions, the retry may be for a later one that the rescue lost. |
+| Answer "unknown" to everyone | Flink repeats its checkpoint's commits, and could never start. |
+| **Answer "unknown" to every library but Java's** | Chosen. The leader marks the refusal, and the door, which knows the library, chooses the code. |
+
+**Left.** Nothing tells Flink from another Java program, so those can still be called fenced.
+
+**Tests.** `TestARescuedLogSaysThatAFencedCommitMayHaveBeenKept` and `TestOnlyJavaIsToldThatACommitWhichARescueMayHaveKeptIsFenced`.

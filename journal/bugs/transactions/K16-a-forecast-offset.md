@@ -38,3 +38,5 @@ For its other topics Streams discards the offset, but logs a warning for each re
 
 **Tests.** `TestOnlyAProcessorsOwnChangelogsArePromisedOffsets` and `TestATransactionCommitsOnlyAtTheOffsetsThatItWasPromised`. The simulator's counters are promised offsets, now and then in the partition that they share, and `promise-is-broken` is planted.
 The tests of Streams, Connect, Flink, sarama and kafkajs passed, and Streams logged no warning about an offset.
+
+[An independent test](../../reviews/transactions-under-test.md) has since run Quix 3.28, whose changelogs do have that name. `TestAnAppendAmongATransactionsPiecesMovesNoPromisedOffset` is marked, and shows what is left.

@@ -34,3 +34,12 @@ The figure of 20 a second was for memory alone. With the shelf it is millions a 
 Until then a key that the shelf has no room for stays in memory. Transactional IDs follow the same rule. A new key costs one more lookup of its user's account.
 
 **Tests.** `TestAnIdempotencyKeyLastsItsTimeThoughTheShelfIsFull` and `TestNewIdempotencyKeysAreRefusedBeforeTheyTakeAllOfAUsersIDs`. The simulator's clients use no keys.
+
+## 2027-01-10: a burst took all of the memory
+
+The rule above asked whether the shelf had any room left, but rows go there only once they are idle. With `state_mb = 1`, an independent test saved 10,380 keys, which took the whole quota, and the user could then begin no Kafka producer.
+If the shelf had been nearly full, that would have lasted for the keys' day, or for a week with transactional IDs. Before keys were kept, they could go after six minutes.
+
+The rule now supposes that the shelf has taken all that it can, and asks whether the rest would have half of the memory. With a full shelf that is the old rule. The same burst now ends after 8,652 keys, and producers begin.
+
+**Test.** `TestABurstOfKeysOrIDsLeavesHalfOfTheMemoryOnceTheShelfHasTakenItsShare`.

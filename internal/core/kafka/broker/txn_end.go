@@ -136,6 +136,8 @@ func (e *ending) ask(action wire.TxnAction) {
 		case e.inDoubt && hasMovedOn && action != wire.AbortTxn:
 			// The row may have forgotten the outcome, and a client that asked only once would take a refusal for an abort.
 			result = &wire.Result{Code: wire.Unknown}
+		case result.Code == wire.StaleEpoch && result.Offset == wire.MayHaveCommitted && !e.client.MayRepeatOldCommits():
+			result = &wire.Result{Code: wire.Unchecked}
 		case forbidsCommit(result.Code) && action == wire.CommitTxn:
 			e.ask(wire.FailTxn)
 			return

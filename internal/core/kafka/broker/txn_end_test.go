@@ -12,7 +12,12 @@ import (
 
 // commitWith is what a producer is told if the log gives these results to its commit's requests.
 func commitWith(view wire.TxnView, results ...wire.Result) protocol.Code {
+	return commitBy("", view, results...)
+}
+
+func commitBy(software string, view wire.TxnView, results ...wire.Result) protocol.Code {
 	c, got := New(Config{}), protocol.RequestTimedOut
+	c.client.Recognize(software)
 	c.FromClient(0, protocol.Request{Body: &kmsg.EndTxnRequest{Version: 5, TransactionalID: "id", ProducerID: 7, Commit: true}})
 	for now := time.Duration(0); now < time.Second; now += 10 * time.Millisecond {
 		effects := c.Flush(now)
@@ -62,6 +67,16 @@ func TestACommitThatCanNeverBePublishedFailsItsTransaction(t *testing.T) {
 			if got := commitWith(view, wire.Result{Code: code}, wire.Result{}); got != protocol.ProducerFenced {
 				t.Errorf("a %s transaction was refused as %v, and its commit got code %d", size, code, got)
 			}
+		}
+	}
+}
+
+func TestOnlyJavaIsToldThatACommitWhichARescueMayHaveKeptIsFenced(t *testing.T) {
+	for software, want := range map[string]protocol.Code{
+		"apache-kafka-java": protocol.ProducerFenced, "librdkafka": protocol.UnknownServerError, "": protocol.UnknownServerError,
+	} {
+		if got := commitBy(software, wire.TxnView{}, wire.Result{Code: wire.StaleEpoch, Offset: wire.MayHaveCommitted}); got != want {
+			t.Errorf("%q got code %d", software, got)
 		}
 	}
 }

@@ -56,6 +56,10 @@ func (c *Client) MayIgnoreFailures(adding kmsg.Request) bool {
 	return c.library == otherLibrary && adding.GetVersion() == 1
 }
 
+// MayRepeatOldCommits reports whether the client may be Flink, which repeats its checkpoint's commits, and starts only if each
+// succeeds or is fenced. Nothing tells it from another Java program.
+func (c *Client) MayRepeatOldCommits() bool { return c.library == java }
+
 // MayMoveOnRefusal reports whether the client may ask any broker who leads after any refusal of a batch, as sarama and kafkajs do.
 func (c *Client) MayMoveOnRefusal() bool { return c.library == sarama || c.library == otherLibrary }
 
