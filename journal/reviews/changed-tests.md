@@ -1680,3 +1680,14 @@ Each catch passes with only that defence off. [The entry](../decisions/testing/s
 The judge of P13 took every `next` for an index. It now allows one of 2^52 or more only from a read from a time that gave no entry. The readers go on from that place, at either door, and
 that second read is judged as one from the same time. A fifth of the reads from a time now ask for one that is still to come, and the self-test has a lie about such a place.
 The owner of a parcel now purges its topic from franz-go after each deletion, as that client demands. `UNKNOWN_TOPIC_ID` at any other time still breaks P18.
+## Changes that an independent test of logins and proofs reviewed
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `TestMistakesAreNamed`, of workloads | Two expected messages now quote the unknown key. They still name the line and the whole key. | as strict |
+| P184 | It speaks of "a lost right" and no longer of "new rights", since a right that is only given now ends no login. Its judge is unchanged. | fair |
+| P185 | The login ends at the token's expiry, and no longer the connection, since Kafka's clients can renew. No run judges it. | fair |
+| seeds-7's marked test | It is now `TestAWitnessKeepsARivalOutWhileTheHolderIsCutOff`, with the same script and control. Its old name went to a wider test. | as strict |
+| S7a's marked test | Its 17 removals are now a case of `TestAMachineRolledBackAcrossManyRemovalsHearsAWitness`, with the same helper and two larger counts. | as strict |
+| `TestTheLargestManifestWithATestimonyFitsItsBlock` | It keeps 512 bytes, though a proof may now have 2,048. A new test requires that a longer one leaves its evidence. | fair |
+| `TestTheUserCommand`, the security harness and test/promises | Prefixes gained a `*` and exact names lost their `=`, so they give the same rights. The malformed right is now `a*b`. | as strict |

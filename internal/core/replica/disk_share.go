@@ -139,10 +139,12 @@ func (d *diskShare) watch() {
 	}
 	d.observeAt = d.now + time.Second
 	held := max(int64(d.state.LogID.End.Segment())-int64(d.store.Manifest().First), 0)
-	fileBytes, toCome := int64(d.store.Room().FileBytes), int64(d.config.retainedSegments())-held
+	fileBytes, ahead := int64(d.store.Room().FileBytes), d.store.FilesAhead()
+	toCome := int64(d.config.retainedSegments()) - held - max(ahead, wire.SpareSegments+1)
 	d.outlook.Observe(d.now, outlook.Disk{
 		FreeBytes: free, LogBytes: held * fileBytes, FileBytes: fileBytes,
-		IsBounded: d.retentionKeepsUp() && toCome <= wire.SpareSegments+1+d.store.FreeFiles(),
+		AheadBytes: ahead * fileBytes, MissingBytes: int64(d.upkeep.MissingBytes()),
+		IsBounded: d.retentionKeepsUp() && toCome <= d.store.FreeFiles(),
 	})
 }
 

@@ -23,6 +23,22 @@ A disk used to be measured only as the log grew or while it was short. It now is
 
 **A consequence for tests.** On a disk that other tests are filling, the warning is true. So the browser's tests have each node claim a fixed room.
 
+## Room that is taken once
+
+2027-01-10. [An independent test](../../reviews/logins-clocks-and-disks.md) founded three replicas with `prewarm`, which `init` turns on, and `retain_mb = 300`, each on a tmpfs of 500 MB.
+Before any append, `status` said "disk full in 1s". A new voter and a new relay said the same. Only the log's length had been subtracted from the fall, and neither prewarming nor filling in changes that.
+The test of whether `retain_mb` fits also took the prewarmed files for lost room, so the log's first growth raised the alarm again.
+
+| option | verdict |
+| --- | --- |
+| Forget the samples while either goes on | Not built. A slow log prewarms a file for each that it fills, and a rebuild takes hours, so a true fall would be hidden. |
+| Subtract all that was ever prewarmed | Not built. It hides that slow log's growth too. |
+| **Follow the free room, plus the files ahead of the log, less the gaps behind it** | Neither kind of work changes that sum. Gaps that do not fit are not subtracted, so such a fill still warns. |
+
+The free room is up to a second older than the other two figures, which at 1 GB/s would pass for a fall. So a sample takes the least allowance of three observations. A leap to a snapshot clears the samples.
+The first attempt counted only prewarmed files. The spare segments are allocated just after the first measurement, and use up the whole allowance for noise, so they count too.
+`TestADiskWithRoomForItsRetentionIsNeverSaidToBeFilling` fails without either half of the fix.
+
 ## The other figures
 
 | bug | cause | fix |

@@ -67,3 +67,44 @@ func TestTheLastFewFilesAreLowAtAnyPace(t *testing.T) {
 	h := history{size: 3 * file}
 	expect(t, h.run(time.Minute, 0, 0), true, 0, 0)
 }
+
+// settle has the log take room once, at a gigabyte a second. Each measurement of the free room is a second old.
+// It returns the first room that is low, or else the last.
+func settle(size int64, at func(taken int64) Disk) wire.DiskRoom {
+	const length = 20
+	var o Outlook
+	for second := range int64(600) {
+		disk := at(min(max(second-30, 0), length) * gigabyte)
+		disk.FreeBytes, disk.FileBytes = size-min(max(second-31, 0), length)*gigabyte, file
+		if o.Observe(time.Duration(second)*time.Second, disk); o.Room().IsLow {
+			return o.Room()
+		}
+	}
+	return o.Room()
+}
+
+func TestPrewarmingIsNoFlood(t *testing.T) {
+	expect(t, settle(30*gigabyte, func(taken int64) Disk { return Disk{AheadBytes: taken} }), false, 0, 0)
+}
+
+func TestAFillIsAFloodOnlyIfItDoesNotFit(t *testing.T) {
+	filling := func(log int64) func(int64) Disk {
+		return func(taken int64) Disk {
+			if taken == 0 {
+				return Disk{}
+			}
+			return Disk{LogBytes: log, MissingBytes: log - taken}
+		}
+	}
+	expect(t, settle(30*gigabyte, filling(20*gigabyte)), false, 0, 0)
+	expect(t, settle(30*gigabyte, filling(40*gigabyte)), true, time.Second, 5*time.Minute)
+}
+
+func TestALogThatPrewarmsAsItGrowsIsStillWarnedOf(t *testing.T) {
+	var o Outlook
+	for second := range int64(600) {
+		log := second * 10 * megabyte / file * file
+		o.Observe(time.Duration(second)*time.Second, Disk{FreeBytes: 12*gigabyte - log, LogBytes: log, FileBytes: file, AheadBytes: 64 * file})
+	}
+	expect(t, o.Room(), true, 5*time.Minute, 11*time.Minute)
+}

@@ -42,6 +42,13 @@ type reuse struct {
 // Formatting reports whether the store will prepare more segments if the log stays idle.
 func (s *Store) Formatting() bool { return s.nextToFormat() < wire.Segment(s.limits.KeptSegments) }
 
+// FilesAhead is how many segments are allocated or formatted, from the one that is being written.
+func (s *Store) FilesAhead() int64 {
+	current := s.end.mark.End.Segment()
+	formatted := min(s.reuse.formatted, wire.Segment(s.limits.KeptSegments), current+maxFormatted+1)
+	return int64(max(formatted, s.prepared.before, current) - current)
+}
+
 // nextToFormat leaves out the segments that prepareAhead may be making, and those that dropped files will supply.
 func (s *Store) nextToFormat() wire.Segment {
 	current := s.end.mark.End.Segment()
