@@ -94,6 +94,8 @@ func (w *world) pickOne(word plan.Target, who place.Set) place.Set {
 		return w.leader()
 	case plan.Follower:
 		return (w.ledger.Voters() &^ w.leader()).Nth(int(w.plan.Seed % turns))
+	case plan.Neighbour:
+		return (w.ledger.Voters() &^ w.leader()).Nth(int(w.plan.Seed%turns) + 1)
 	case plan.Learner:
 		return w.operator.joining()
 	case plan.It:

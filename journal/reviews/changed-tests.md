@@ -1691,3 +1691,10 @@ The owner of a parcel now purges its topic from franz-go after each deletion, as
 | S7a's marked test | Its 17 removals are now a case of `TestAMachineRolledBackAcrossManyRemovalsHearsAWitness`, with the same helper and two larger counts. | as strict |
 | `TestTheLargestManifestWithATestimonyFitsItsBlock` | It keeps 512 bytes, though a proof may now have 2,048. A new test requires that a longer one leaves its evidence. | fair |
 | `TestTheUserCommand`, the security harness and test/promises | Prefixes gained a `*` and exact names lost their `=`, so they give the same rights. The malformed right is now `a*b`. | as strict |
+## Two scenarios that did not reach their faults
+
+`gateway` took "5 is proven" to mean that the first replacement was over. In seed 1 both newcomers were proven within 35 ms of each other, before either had a vote, so the simulator's operator
+rightly skipped a third replacement and there was no replica 6. The plan now also expects replica 1 to be removed before it replaces 3. All of 120 seeds pass.
+
+`half-cut-leader-that-cannot-read-writes` assumed that a handover under overload succeeds within a second. It now makes the same cuts around whoever leads, with the same load and the same limit of 2 s.
+[The entry](../bugs/consensus/seeds-2787-an-unsteady-majority.md) compares what the two plans catch, and has the fix to the system that the old one called for.

@@ -57,22 +57,19 @@ func (n *Node) WritesUnreadable(from wire.NodeID) {
 		return
 	}
 	if p := l.progressOf(from); p != nil {
-		p.probesToIgnore = l.probesPerPatience()
+		p.probesToIgnore = int(l.timers.Patience / l.timers.PeerStatus)
 	}
 }
 
-func (l *leader) probesPerPatience() int { return int(l.timers.Patience / l.timers.PeerStatus) }
-
-// justFailedToRead reports whether a member's writes have arrived malformed since its latest probe.
-func (l *leader) justFailedToRead(p *progress) bool {
-	return p.probesToIgnore >= l.probesPerPatience() && l.hears(p)
-}
+// failsToRead reports whether a member's writes have lately arrived malformed. Bundles come in bursts with several probes between
+// them, so with a shorter memory two members' failures would seldom be known at the same time.
+func (l *leader) failsToRead(p *progress) bool { return p.probesToIgnore > 0 && l.hears(p) }
 
 // cannotReadAMajority reports whether the leader should step down by itself, since under load its followers would excuse the ignored
 // probes. One member's malformed writes may be its own fault. Those that it does not hear can say nothing in its favour.
 func (l *leader) cannotReadAMajority() bool {
-	reads := func(p *progress) bool { return p.id == l.config.ID || l.hears(p) && !l.justFailedToRead(p) }
-	return l.countSeats(l.log.seats, l.justFailedToRead) > 1 && l.countSeats(l.log.seats, reads) < majority(len(l.log.seats))
+	reads := func(p *progress) bool { return p.id == l.config.ID || l.hears(p) && !l.failsToRead(p) }
+	return l.countSeats(l.log.seats, l.failsToRead) > 1 && l.countSeats(l.log.seats, reads) < majority(len(l.log.seats))
 }
 
 func (l *leader) hears(p *progress) bool {

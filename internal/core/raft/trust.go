@@ -17,7 +17,7 @@ import (
 type judge struct {
 	*Node
 	monitor   health.Monitor // Of the present leader, which may be this node.
-	tooSlowIn wire.Term      // The last term in which a majority deposed this node as too slow.
+	tooSlowIn wire.Term      // The last term in which this node was deposed as too slow, or could not read writes.
 	baseline  health.Baseline
 	stalls    health.Stalls // This replica's own.
 	// replaceable says that this replica has reliable links to a majority that could commit for another leader.
@@ -280,8 +280,9 @@ func (l *leader) stepDownIfDeposed() bool {
 	case l.countSeats(l.log.seats, l.distrusts) >= majority(len(l.log.seats)):
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: a majority finds that writes are saved too slowly", l.hard.Term)
 		l.judge.tooSlowIn = l.hard.Term
-	case l.cannotReadAMajority():
+	case l.cannotReadAMajority() && !l.caretaker && !l.draining(): // If it broke off a handover, its log would only win again.
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: the writes that several replicas forward arrive malformed", l.hard.Term)
+		l.judge.tooSlowIn = l.hard.Term
 	default:
 		return false
 	}

@@ -50,6 +50,7 @@ type Target string
 const (
 	Leader    Target = "leader"     // The running leader with the highest term.
 	Follower  Target = "follower"   // One other voter.
+	Neighbour Target = "neighbour"  // The next such voter after that one.
 	Learner   Target = "learner"    // The replicas that are joining.
 	Relays    Target = "relays"     // Every relay. They are numbered from 1001.
 	Source    Target = "source"     // What the first relay copies from.

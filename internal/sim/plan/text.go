@@ -161,7 +161,7 @@ func (t Target) Parts() (parts []Target) {
 }
 
 func checkTarget(target Target) error {
-	words := []Target{Leader, Follower, Learner, Relays, Source, It, Other, All, Others, Clients, East, West, OutsiderA, OutsiderB}
+	words := []Target{Leader, Follower, Neighbour, Learner, Relays, Source, It, Other, All, Others, Clients, East, West, OutsiderA, OutsiderB}
 	words = append(words, Twin, Doubled)
 	for _, part := range target.Parts() {
 		if !slices.Contains(words, part) && place.OfAddr(string(part)) == 0 {
