@@ -19,6 +19,7 @@ const longestSteadyPause = audit.ResumeWithin * 3 / 5
 func (ex *expectations) steadiness(length time.Duration) {
 	const pauseBetweenAppends = 50 * time.Millisecond
 	var settled *settlement
+	var settledAt time.Duration
 	// A leader may rightly be replaced just after a fault of its own. The watch is longer by the time that this excuses.
 	excused := time.Duration(0)
 	if ex.leader()&ex.rescued != 0 && !ex.hasLongBeenSound(ex.leader()) {
@@ -44,7 +45,7 @@ func (ex *expectations) steadiness(length time.Duration) {
 			settled = nil // An operator's request, or a shutdown, has arrived late.
 		}
 		if settled != nil && settled.elections != ex.outcome.Notices[notice.ElectionStarted] {
-			if ex.leeway.Stalls && ex.hadSlowDisk(settled.leader) {
+			if ex.leeway.Stalls && ex.wasReplacedForItsDisk(settled.leader, settledAt) {
 				settled = nil
 				continue
 			}
@@ -52,7 +53,7 @@ func (ex *expectations) steadiness(length time.Duration) {
 				settled.leader, settled.term, ex.rescued, ex.describe())
 		}
 		if after := ex.settlement(); settled == nil && before != nil && after != nil && *before == *after {
-			settled = after
+			settled, settledAt = after, ex.now()
 		}
 	}
 }
@@ -75,10 +76,14 @@ func (ex *expectations) hasLongBeenSound(replica place.Set) bool {
 	})
 }
 
-// hadSlowDisk reports whether chance has just stalled a replica's disk for most of a second. A leader is meant to be replaced for that.
-func (ex *expectations) hadSlowDisk(replica place.Set) bool {
-	const stalled, within = 700 * time.Millisecond, 2 * time.Second
-	return ex.those(replica, func(n *node) bool { return n.StalledSince(ex.now()-within) >= stalled }) != 0
+// wasReplacedForItsDisk reports whether an election is the one that is meant to follow a stall. Chance has just stalled the leader's
+// disk for most of a second. And the leader has handed over for that, or one of the rescued has judged it unhealthy: every quorum
+// has one of them, and a voter that stands by its leader helps nobody to stand.
+func (ex *expectations) wasReplacedForItsDisk(leader place.Set, since time.Duration) bool {
+	const long, within = 700 * time.Millisecond, 2 * time.Second
+	stalled := ex.those(leader, func(n *node) bool { return n.StalledSince(ex.now()-within) >= long })
+	faulted := ex.those(ex.rescued, func(n *node) bool { return n.faultedAt >= since })
+	return stalled != 0 && faulted != 0
 }
 
 // settlement is a moment at which one of the rescued majority leads it.
@@ -116,9 +121,15 @@ type leadership struct {
 // A pre-vote that was granted, or an order to take over, may reach a slow outsider this much later.
 const longestAftermath = 2 * time.Second
 
-func (ex *expectations) noteLeadership(status *wire.Status, notices []notice.Notice) {
-	ex.highestTerm = max(ex.highestTerm, status.Term)
+func (ex *expectations) noteLeadership(n *node, notices []notice.Notice) {
+	ex.highestTerm = max(ex.highestTerm, n.Status.Term)
+	if n.FaultsLeader() {
+		n.faultedAt = ex.now()
+	}
 	for _, posted := range notices {
+		if posted.Name == notice.HandoverForDisk {
+			n.faultedAt = ex.now()
+		}
 		if posted.Name == notice.HandoverStarted || posted.Name == notice.ElectionStarted {
 			ex.calmFrom = ex.now() + ex.leeway.Aftermath
 		}

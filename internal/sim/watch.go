@@ -91,7 +91,7 @@ func checkRound(w *world, m *machine.Machine, before *wire.Status, events []repl
 	n, status := w.nodes[m.Place], m.Status
 	events = handled(events, effects)
 	readNotices(w, n, effects)
-	w.expect.noteLeadership(status, effects.Notices)
+	w.expect.noteLeadership(n, effects.Notices)
 	w.checkReads(n, before, events, effects.ToClients)
 	if before == nil {
 		n.answers = answers{flushedAt: m.Clock.Steady()}

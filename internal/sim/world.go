@@ -81,6 +81,7 @@ type node struct {
 	users      replica.KnownUsers
 	generation uint64        // Of its rows, when they were last checked.
 	troubledAt time.Duration // When it was last seen unfit to stand for election.
+	faultedAt  time.Duration // When it last judged a leader unhealthy, or handed over for its own disk.
 	relayRun
 	harms
 	promises

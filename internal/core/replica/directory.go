@@ -98,6 +98,9 @@ func (r *Replica) Leader() wire.NodeID { return r.node.Leader() }
 // Leads reports whether this replica is the one.
 func (r *Replica) Leads() bool { return r.node.Role() == wire.Leader }
 
+// FaultsLeader is raft.Node's.
+func (r *Replica) FaultsLeader() bool { return r.node.FaultsLeader() }
+
 // Founding is that of this replica's log, or 0 if it does not know yet.
 func (r *Replica) Founding() wire.Founding { return r.node.Founding() }
 

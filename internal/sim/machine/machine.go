@@ -127,6 +127,9 @@ func (m *Machine) State() *state.State { return m.process.replica.State() }
 // Missing is that of the replica too.
 func (m *Machine) Missing() store.Ranges { return m.process.replica.Missing() }
 
+// FaultsLeader is that of the replica too.
+func (m *Machine) FaultsLeader() bool { return m.process.replica.FaultsLeader() }
+
 // Running reports whether there is a process, though it may be frozen or still recovering.
 func (m *Machine) Running() bool { return m.process != nil }
 
