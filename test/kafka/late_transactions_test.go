@@ -286,6 +286,7 @@ func (c *cluster) sendOffsets(p afterAbort, to line, group string) (hasMoved boo
 
 // kafkajs does not look for a group's coordinator again. The known bug is a move on a starved machine: the first deal took longer than
 // a door waits for it, or a replica fell behind and there was another. Any other move fails the test.
+// TestTheFirstGroupsStayWhereTheirClientsWereSent, in package replica, runs in virtual time and excuses neither.
 func TestTheFirstGroupsTakeOffsetsWhereKafkaJSWasToldToSendThem(t *testing.T) {
 	const doorsPatience, firstDeals = 800 * time.Millisecond, 2 // An empty one, and one that names the nodes.
 	bug, c := knownbug.Sometimes(t, "b-regress-2"), startCluster(t)
