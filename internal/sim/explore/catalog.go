@@ -194,7 +194,7 @@ func (c *catalog) run(from *state, e event) (m move) {
 		}
 	}()
 	var news []*letter
-	for _, envelope := range r.offers(r.apply(e), e.kind >= losePower) {
+	for _, envelope := range r.offers(r.apply(e), e.kind >= losePower, c.hasProofs) {
 		if l := c.letter(envelope); !slices.Contains(r.said, l) {
 			r.said, news = append(r.said, l), append(news, l)
 		}

@@ -107,6 +107,8 @@ func (k *situations) judge(g *group, claimant *state) verdict {
 		case v.breach != nil:
 		case !s.claim.log.startsWith(claimed.log) && !claimed.log.startsWith(s.claim.log):
 			v.breach = breaks([]*state{s}, "replica %d has committed a frame where another was committed", s.id)
+		case !s.committed.startsWith(claimed.log) && !claimed.log.startsWith(s.committed):
+			v.breach = breaks([]*state{s}, "replica %d takes a frame for committed where another was", s.id)
 		case s.role == wire.Leader && s.term >= claimed.term && !s.log.startsWith(claimed.log):
 			v.breach = breaks([]*state{s}, "replica %d leads term %d without a committed frame", s.id, s.term)
 		case s.role == wire.Follower && s.term == claimed.term && !k.learnsRightly(s, claimant):

@@ -23,8 +23,9 @@
 //
 //   - A leader is taken to have sent every frame of its log, one to an envelope, and a heartbeat. So what it would
 //     resend, and the Rejects that would make it, are left out. An Ack implies those of every shorter log.
-//   - Followers are not told the commit position, nor given proofs of it, and votes do not carry it. In each state the search
-//     asks what a follower would commit if it were told, checks that, and goes on from the state that has not been told.
+//   - Followers are not told the commit position. In each state the search asks what a follower would commit if it were
+//     told, checks that, and goes on from the state that has not been told. Votes and requests for them do carry it.
+//   - With Bounds.Proofs a leader is taken to have sent each of its proofs in a heartbeat, and otherwise to have sent none.
 //   - Frames are told apart by their marks, their indexes and the frames before them. Their digests cover only that.
 //   - An envelope of a past term is dropped once the real code ignores it in every state that its receiver may be in.
 //     A bug that heeds it only later, after another change of role, would be missed.

@@ -19,6 +19,8 @@ type Bounds struct {
 	Entries     int `json:"entries"`
 	PowerLosses int `json:"power_losses"`
 	Rollbacks   int `json:"rollbacks"`
+	// Proofs has leaders hand out proofs of their commits. That multiplies the states, so it suits smaller bounds.
+	Proofs bool `json:"proofs"`
 }
 
 // Check says what is wrong with the bounds, if anything.
@@ -90,7 +92,7 @@ func newSearch(bounds Bounds) *search {
 	return &search{report: Report{Bounds: bounds}, seen: map[setting][]*cluster{}, situations: situations{
 		groups: map[uint64]*group{}, closed: map[[2]uint64]*situation{},
 		catalog: catalog{
-			hasher: hasher{fields: map[reflect.Type][]int{}},
+			hasher: hasher{fields: map[reflect.Type][]int{}, hasProofs: bounds.Proofs},
 			states: map[uint64]*state{}, letters: map[uint64]*letter{}, mails: map[uint64]*mail{}, claims: map[uint64]*claim{},
 		},
 	}}

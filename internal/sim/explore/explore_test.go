@@ -3,16 +3,35 @@ package explore
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 )
 
+// The two largest searches take minutes each, so each is a test of its own, which the whole check runs as a job.
+var withAPowerLoss, withARollback = Bounds{Elections: 1, Entries: 1, PowerLosses: 1}, Bounds{Elections: 1, Entries: 1, Rollbacks: 1}
+
+func TestAPowerLossIsCoveredAndSafe(t *testing.T) { requireCoveredAndSafe(t, withAPowerLoss) }
+func TestARollbackIsCoveredAndSafe(t *testing.T)  { requireCoveredAndSafe(t, withARollback) }
+
 func TestSmallBoundsAreCoveredAndSafe(t *testing.T) {
-	all := map[Bounds]bool{{Elections: 1, Entries: 1, PowerLosses: 1}: true}
+	all := map[Bounds]bool{}
 	for _, hunt := range hunts {
 		all[hunt.bounds] = true
 	}
-	for bounds := range all {
+	delete(all, withARollback)
+	requireCoveredAndSafe(t, slices.Collect(maps.Keys(all))...)
+}
+
+// With proofs the larger of the bounds above take too long, so these have fewer events of each kind.
+func TestSmallerBoundsAreCoveredAndSafeWithProofs(t *testing.T) {
+	requireCoveredAndSafe(t,
+		Bounds{Elections: 2, Proofs: true}, Bounds{Entries: 1, PowerLosses: 1, Proofs: true}, Bounds{Elections: 1, Rollbacks: 1, Proofs: true})
+}
+
+func requireCoveredAndSafe(t *testing.T, all ...Bounds) {
+	t.Parallel()
+	for _, bounds := range all {
 		t.Run(fmt.Sprintf("%+v", bounds), func(t *testing.T) {
 			t.Parallel()
 			if report := Run(t.Context(), bounds, func(Report) {}); !report.Complete || report.Products < 5 {
@@ -31,7 +50,9 @@ func TestASearchThatIsStoppedIsNotComplete(t *testing.T) {
 }
 
 func TestProductsHoldJustTheStatesThatAPlainSearchReaches(t *testing.T) {
-	for _, bounds := range []Bounds{{Elections: 1, Entries: 1}, {Entries: 1, PowerLosses: 1}, {Elections: 1, Rollbacks: 1}} {
+	for _, bounds := range []Bounds{
+		{Elections: 1, Entries: 1}, {Entries: 1, PowerLosses: 1}, {Elections: 1, Rollbacks: 1}, {Elections: 1, Entries: 1, Proofs: true},
+	} {
 		s := newSearch(bounds)
 		start, err := s.settle()
 		if err != nil {

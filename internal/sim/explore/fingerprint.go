@@ -18,7 +18,6 @@ var irrelevant = []string{
 	"baseline", "replaceable", "lossRate", "losslessAt", "disksSlowAt", "stalls", "straggledAt", "preVoteGrantedAt",
 	"namedWhenHeard", // It matters only once a peer has fallen silent, and time stands still. Even an ignored envelope sets it.
 	"stamps",         // It only grows, and is compared with echoes, of which there are none while time stands still.
-	"Proofs",         // They are for witnesses, and there are none.
 	"compared",       // It only explains why a replica stops.
 }
 
@@ -26,6 +25,8 @@ var irrelevant = []string{
 type hasher struct {
 	sum    uint64
 	fields map[reflect.Type][]int // Those that are relevant.
+	// hasProofs says that proofs are sent. Otherwise it makes no difference which a replica holds.
+	hasProofs bool
 }
 
 func (h *hasher) hash(values ...any) uint64 {
@@ -40,7 +41,7 @@ func (h *hasher) relevant(structure reflect.Type) []int {
 	fields, known := h.fields[structure]
 	if !known {
 		for field := range structure.Fields() {
-			if !slices.Contains(irrelevant, field.Name) {
+			if !slices.Contains(irrelevant, field.Name) && (h.hasProofs || field.Name != "Proofs") {
 				fields = append(fields, field.Index[0])
 			}
 		}

@@ -14,7 +14,7 @@ import (
 	"tideline/internal/sim/mutants/planted"
 )
 
-// The unchanged code passes within each of these bounds: see TestSmallBoundsAreCoveredAndSafe.
+// The unchanged code passes within each of these bounds: see explore_test.go.
 var hunts = []struct {
 	bug    string
 	bounds Bounds
@@ -27,11 +27,18 @@ var hunts = []struct {
 	{"commit-beyond-match", Bounds{Elections: 1, Entries: 1}, "would commit a wrong frame"},
 	{"transfer-skips-log-check", Bounds{Elections: 1, Entries: 1}, "without a committed frame"},
 	{"old-leader-frames", Bounds{Elections: 1, Entries: 1}, "again and again"},
+	{"proof-of-the-whole-log", Bounds{Elections: 1, Entries: 1, Proofs: true}, "neither made nor heard of"},
+	{"vote-tells-of-the-whole-log", Bounds{Elections: 1, Entries: 1}, "neither made nor heard of"},
 	{"all-but-one", Bounds{Elections: 1, Entries: 1, Rollbacks: 1}, "without a committed frame"},
 	{"unproven-commits", Bounds{Elections: 1, Entries: 1, Rollbacks: 1}, "without a committed frame"},
 	{"admit-without-frame", Bounds{Elections: 1, Entries: 1, Rollbacks: 1}, "without a committed frame"},
 	{"admit-before-commit", Bounds{Elections: 1, Entries: 1, Rollbacks: 1}, "without a committed frame"},
 }
+
+// falseTipInAVote is not in the catalogue. The simulator sees only the harm, which needs two frames under one mark.
+var falseTipInAVote = bugs.Bug{Name: "vote-tells-of-the-whole-log", Edits: []bugs.Edit{{
+	In: "core/raft", Old: "Trial: request.Trial, Committed: e.Evidence.FurthestTip(),", New: "Trial: request.Trial, Committed: e.log.LastTip(),",
+}}}
 
 func TestPlantedBugsAreFound(t *testing.T) {
 	probe := buildProbe(t)
@@ -57,6 +64,7 @@ func buildProbe(t *testing.T) string {
 	if err != nil {
 		t.Fatal(err)
 	}
+	all = append(all, falseTipInAVote)
 	schema := bugs.NewSchema(root)
 	for _, hunt := range hunts {
 		at := slices.IndexFunc(all, func(bug bugs.Bug) bool { return bug.Name == hunt.bug })

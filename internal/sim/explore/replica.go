@@ -46,6 +46,8 @@ type replica struct {
 	runs [replicas + 1]wire.Incarnation
 	// said is what it has sent in this run and term. The network keeps everything, so a repeat is no news.
 	said []*letter
+	// heardCommit is the furthest that a vote or a proof has told it in this run. Only a check reads it, so no state differs by it.
+	heardCommit wire.Position
 
 	// The checks remember these through any restart.
 	led   uint64 // A bit for each term.
@@ -75,10 +77,13 @@ func (r *replica) start() {
 		base.Membership = base.Membership.With(wire.Member{ID: id})
 	}
 	r.said, r.disk.pending, r.disk.hard = nil, nil, r.disk.hard.Restarted(r.disk.last())
+	r.heardCommit = 0
 	config := raft.Config{
 		Cluster: 1, ID: r.id, Incarnation: r.runs[r.id], StrictRecovery: true,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 30, MessageBytes: 1, // One frame a message, so that each can be lost alone.
 		Timers: timing.For,
+		// The statuses that would bring the key are left out, and a replica that made its own would forget the proof that it had.
+		ProofKeys: wire.ProofKeys{}.Replaced(wire.ProofKey{}, 0),
 	}
 	r.node = raft.New(config, r.disk.hard, nil, raft.NewLog(base, r.disk.frames, 0), &r.disk, new(notice.Board),
 		rand.New(rand.NewPCG(1, 1)))
@@ -109,6 +114,7 @@ func (r *replica) apply(e event) (sent []*wire.Envelope) {
 			r.runs[from] = boot
 			r.node.Receive(greeting(from, boot, r.id, wire.Unproven)) // Without it, all that differs is that votes wait.
 		}
+		r.heardCommit = max(r.heardCommit, commitToldBy(e.envelope.Body))
 		r.node.Receive(e.envelope.Envelope)
 	case stand:
 		// An order to take over starts an election at once. A candidate takes orders only after a leader's heartbeat.
@@ -139,6 +145,7 @@ func (r *replica) apply(e event) (sent []*wire.Envelope) {
 	}
 	if r.node.Role() == wire.Leader {
 		r.noteLeading(!led)
+		r.node.Proofs.Latest() // It keeps the proof that it makes, which must not depend on whether a message was due.
 	}
 	return r.node.Emit()
 }
@@ -166,7 +173,7 @@ func (r *replica) frames() (frames []wire.Frame) {
 }
 
 // offers is everything that the replica may be taken to have sent, given what the real code has just sent.
-func (r *replica) offers(sent []*wire.Envelope, restarted bool) (offers []*wire.Envelope) {
+func (r *replica) offers(sent []*wire.Envelope, restarted, hasProofs bool) (offers []*wire.Envelope) {
 	for _, envelope := range sent {
 		switch body := envelope.Body.(type) {
 		case *wire.PeerStatus, *wire.HeartbeatReply, *wire.Reject, *wire.Forward, *wire.Forwarded:
@@ -175,7 +182,6 @@ func (r *replica) offers(sent []*wire.Envelope, restarted bool) (offers []*wire.
 			if !body.Granted {
 				continue // A refusal can only stop what would happen if it were lost.
 			}
-			body.Committed = wire.Tip{}
 		case *wire.Ack:
 			offers = append(offers, r.acknowledgements(envelope, body.Match)...)
 			continue
@@ -198,6 +204,9 @@ func (r *replica) offers(sent []*wire.Envelope, restarted bool) (offers []*wire.
 			continue
 		}
 		bodies := []wire.Body{&wire.Heartbeat{}}
+		if proof := r.node.Proofs.Latest(); hasProofs && proof != "" {
+			bodies = append(bodies, &wire.Heartbeat{Proof: proof}) // A frame with a proof does the same as this and then the frame.
+		}
 		for _, frame := range r.frames() {
 			bodies = append(bodies, &wire.Replicate{After: frame.After(), Frames: []wire.Frame{frame}})
 		}
@@ -207,7 +216,24 @@ func (r *replica) offers(sent []*wire.Envelope, restarted bool) (offers []*wire.
 			offers = append(offers, envelope)
 		}
 	}
+	known := max(r.node.Log().Commit().End, r.heardCommit)
+	if slices.ContainsFunc(offers, func(offer *wire.Envelope) bool { return commitToldBy(offer.Body) > known }) {
+		panic("it tells of a commit that it has neither made nor heard of")
+	}
 	return offers
+}
+
+// commitToldBy is how far an envelope's evidence says that the log is committed. Its receiver takes that on trust.
+func commitToldBy(body wire.Body) wire.Position {
+	switch body := body.(type) {
+	case *wire.VoteRequest:
+		return max(body.Committed.End, body.Commit.End)
+	case *wire.VoteResponse:
+		return body.Committed.End
+	case *wire.Heartbeat:
+		return body.Proof.Commit().End
+	}
+	return 0
 }
 
 // acknowledgements adds to an Ack those of every shorter log. The first frame's matters only to the founding, after

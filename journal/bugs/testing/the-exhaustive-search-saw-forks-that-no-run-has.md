@@ -21,4 +21,6 @@ Beside that, [the new keys](../recovery/S7-a-removed-anchor.md) gave the search'
 
 **Wrong guesses.** That the tip, `admittedAt` or the keys themselves had tripled the states. Hiding each changed almost nothing. Running each commit's search showed which it was.
 
+Since 2027-01-10 [votes carry the commit again, and smaller bounds have proofs](../../reviews/three-checks-made-strict-again.md#the-exhaustive-search).
+
 **What it leaves out.** Frames that differ only in their commands are alike to the search, as before. It reverts no memory, so no correct run has two of those under one mark. The simulator covers that.
