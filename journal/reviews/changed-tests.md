@@ -1698,3 +1698,28 @@ rightly skipped a third replacement and there was no replica 6. The plan now als
 
 `half-cut-leader-that-cannot-read-writes` assumed that a handover under overload succeeds within a second. It now makes the same cuts around whoever leads, with the same load and the same limit of 2 s.
 [The entry](../bugs/consensus/seeds-2787-an-unsteady-majority.md) compares what the two plans catch, and has the fix to the system that the old one called for.
+## From 16:13 on 9 January to 122d1224
+
+These were not recorded when they were made. An independent review listed the commits of that time that removed a line from a test, the simulator or the Makefile, and judged them by reading.
+
+| commit | what changed | verdict |
+| --- | --- | --- |
+| 14265623 | The exhaustive search lost proofs, and the commit in votes. | Looser, and [put back](three-checks-made-strict-again.md#the-exhaustive-search). |
+| 78566ad4, 1665c1df | The test of the first groups excuses a move after a slow first deal, or a third. | Looser. A [test in virtual time](three-checks-made-strict-again.md#the-first-groups-b-regress-2) now excuses neither. |
+| 78566ad4 | The marked test of a group that has moved tries five nodes. The crowd's test begins again after an election. An admin's change of its own password may be unknown three times. | Fair. The bug must still show, no hang-up is allowed within a term, and every printed password must work. An election that the crowd itself caused would now pass. |
+| e9210f36, 1665c1df | Four tests ask again for a handover that ran out of time. | Looser on progress. Two were [made strict again](tests-that-excused-too-much.md) about the report. In the other two the handover is only a step. |
+| d347d054, 8cebabb8, 3f472688 | Three Kafka seeds were left out of the sweep, and put back. | As strict again. |
+| a2fe15c3 | The marked test of seed 891 and its plan were removed with the fix. Two planted bugs were ported. | Fair. `slow_search_test.go` has the case with no mark. |
+| 93586713 | A seed is stuck only once its processor time has passed the limit too. A planted bug's limit rose from 40 s to 2 minutes. | Fair, and stricter for planted bugs, since a slow seed could pass for a catch. |
+| bdcee3a1, 509286ba | Tests in virtual time get 80 minutes. Three appends that only stage a test get 2 minutes. | Fair. No assertion changed. |
+| 2a82c31e | The test damages a frame that always exists, and asks again while the relay does not answer. | Fair. The old test sometimes damaged nothing. The final verdict is the same. |
+| a1928068 | A lone append's budget rose from 82,000 statements to 83,000. | Looser, by a cost that was measured and recorded. |
+| 86954ebc, 8eee36b5, 5bda1ac1, fa3826d0 | Two fixes were reverted with their tests. | No change in sum. |
+| 6d1d906c, 6d2a0995 | A committed offset below a deletion must read back as it was sent. | Fair: that is the fix. One mark went. |
+| c328c67b, e8345451, d0d5fe1d | Three marks went with their fixes, and the simulator expects disposal with no archive too. | Stricter. The moved member's address may now take a moment to show. |
+| 75c4b581, 122d1224, cd2f7aec | Tests wait for a removal to be taken and for uploads to end, and move a cluster truly out of reach. | As strict. Only the staging changed. |
+| 0f53570d, d4a9a90d, d465d4bd, 00558a84, d93ecbac, a8c5a134, 3cbd1d77 | Tests followed a changed interface, or gained cases. | As strict, or stricter. |
+
+## Three checks, and the queue
+
+The excuse for an election after a stall, the test of the first groups and the exhaustive search are [strict again](three-checks-made-strict-again.md). The queue was [compared with what it replaced](the-queue-against-the-lanes.md).

@@ -16,7 +16,7 @@ var (
 	// onDisk are the tests that keep their files on a real file system, because they are about syncs, direct I/O or devices.
 	// Everywhere else a disk that other jobs keep busy would only add chance.
 	onDisk = regexp.MustCompile(`^(internal/check/powerloss|internal/server/(anchor|archive|disk|host|mark)|internal/tools/bench/probe|test/releases) ` +
-		`|Sync|Direct[^o]|PowerLoss|Anchor|Device|Disk|MountPoint`)
+		`|Sync|Direct[^o]|PowerLoss|Anchor|Device|Disk|MountPoint|AllFiveKilled`)
 )
 
 // testPackage is a package that has tests.

@@ -89,6 +89,9 @@ func (c check) testJobs(ctx context.Context, s suite, packages []testPackage) (j
 			return nil, nil
 		}
 	}
+	if s.only != nil && len(packages) != len(s.only) {
+		return nil, fmt.Errorf("a package of the part %s was not found, as happens if all its tests have the tag", s.part)
+	}
 	programs, env, err := c.compile(ctx, s, packages)
 	if err != nil {
 		return nil, err
