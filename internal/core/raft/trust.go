@@ -262,7 +262,9 @@ func (f *follower) untilSilence() time.Duration {
 func (j *judge) distrustsLeader() bool { return j.Leader() != 0 && !j.monitor.Trusted() }
 
 // FaultsLeader reports whether this replica has judged the leader of its term unhealthy, or has been deposed as that leader.
-func (n *Node) FaultsLeader() bool { return n.judge.distrustsLeader() || n.judge.tooSlowIn == n.hard.Term }
+func (n *Node) FaultsLeader() bool {
+	return n.judge.distrustsLeader() || n.judge.tooSlowIn == n.hard.Term
+}
 
 // defendsLeader reports whether to ignore a candidate for the sake of the present leader (see section 4.2.3 of the Raft
 // dissertation). A request that follows a pre-vote shows that a majority wants an election. A follower then takes part
