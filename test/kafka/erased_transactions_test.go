@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -58,6 +60,37 @@ func TestAnErasureSparesWhatIsWrittenOnceItHasBegun(t *testing.T) {
 	if left := c.entriesOf(client.Query{}); len(left) != 2 || string(left[0].Value) != "new" || string(left[1].Value) != "newer" {
 		t.Errorf("the log has %v", left)
 	}
+}
+
+// Staged records have no index, so until cannot tell them apart. Here no entry at all is appended between the request and its arrival.
+func TestALateErasureByHTTPAbortsNoTransactionForANewerRecord(t *testing.T) {
+	c := startCluster(t)
+	localtest.Must(t, c.begin("earlier", "old").EndTransaction(c.ctx, kgo.TryCommit))
+	erase := func(revision string, want int) {
+		t.Helper()
+		url := fmt.Sprintf("http://%s/v1/erase/out?key=k&until=1%s", c.follower().Config.HTTP, revision)
+		response := localtest.Get(http.Post(url, "", nil))(t)
+		if response.Body.Close(); response.StatusCode != want {
+			t.Errorf("%s gave %s", url, response.Status)
+		}
+	}
+	stage := func(producer *kgo.Client) *kgo.Client {
+		localtest.Must(t, producer.ProduceSync(c.ctx, kgo.KeyStringRecord("k", "staged")).FirstErr())
+		return producer
+	}
+	older, spanning := stage(c.begin("older", "other")), c.begin("spanning", "other")
+	seen := "&revision=" + c.revision()
+	stage(spanning)
+	newer := stage(c.begin("newer", "other"))
+
+	erase("", http.StatusPreconditionFailed)
+	erase(seen, http.StatusOK)
+	if older.EndTransaction(c.ctx, kgo.TryCommit) == nil {
+		t.Error("a record that was staged before the erasure's revision was committed")
+	}
+	localtest.Must(t, spanning.EndTransaction(c.ctx, kgo.TryCommit))
+	localtest.Must(t, newer.EndTransaction(c.ctx, kgo.TryCommit))
+	erase("", http.StatusOK)
 }
 
 func TestAnErasureSparesTheTransactionsOfOtherPartitions(t *testing.T) {

@@ -41,18 +41,25 @@ func (s stagedSearch) newest() uint64 {
 // step answers a request that has a wire.StagedSearch.
 func (s stagedSearch) step(hasRoom bool) Decision {
 	asked, bytesLeft := s.request.Staged, searchedBytes
+	if asked.Seen != nil && asked.Seen.Compare(s.plan.state.LogID) > 0 {
+		return refuseUndated()
+	}
 	for _, key := range s.writers {
 		row := s.plan.txn(key)
 		if row.Number < asked.Txn || row.Number > asked.Newest {
 			continue
 		}
 		// A batch that is staged between two steps only moves others further back, so none of the earlier ones is passed.
-		for i, staged := range s.batchesOf(&row) {
+		for i, staged := range s.batchesOf(key, &row) {
 			switch {
 			case row.Number == asked.Txn && uint64(i) < asked.Batches:
+			case s.isKnownToBeLater(staged):
 			case bytesLeft <= 0:
 				return Decision{Result: wire.Result{Index: wire.Index(row.Number), Offset: wire.Offset(i)}}
 			case asked.Key == nil || hasKey(staged.Batch, asked.Key):
+				if s.mayBeLater(staged) {
+					return refuseUndated()
+				}
 				return s.abort(key, row.Number, hasRoom)
 			default:
 				bytesLeft -= max(int(staged.Weight), len(staged.Batch))
@@ -62,13 +69,44 @@ func (s stagedSearch) step(hasRoom bool) Decision {
 	return Decision{}
 }
 
-func (s stagedSearch) batchesOf(row *txn) (batches []wire.StagedBatch) {
+// batchesOf gives each stream's batches, oldest first. It leaves out those that are only planned if the caller has named a frame.
+func (s stagedSearch) batchesOf(key string, row *txn) (batches []*stagedBatch) {
+	if seen := s.request.Staged.Seen; seen != nil && *seen != (wire.LogID{}) {
+		applied := s.plan.state.txn(key)
+		if applied.Number != row.Number {
+			return nil
+		}
+		row = &applied
+	}
 	for _, stream := range row.streams {
 		if stream.name == s.request.Name || s.request.Partitions != 1 && stream.writesTopic(topicOf(s.request.Name)) {
-			batches = append(batches, stream.batches()...)
+			first := len(batches)
+			for staged := stream.newest; staged != nil; staged = staged.older {
+				batches = append(batches, staged)
+			}
+			slices.Reverse(batches[first:])
 		}
 	}
 	return batches
+}
+
+// isKnownToBeLater reports whether a batch was staged after the frame that the caller has named.
+func (s stagedSearch) isKnownToBeLater(staged *stagedBatch) bool {
+	seen := s.request.Staged.Seen
+	return seen != nil && *seen != (wire.LogID{}) && staged.frame.Compare(*seen) > 0
+}
+
+// mayBeLater is true of every batch if the caller has named no frame, and of those in a snapshot that is newer than its frame.
+func (s stagedSearch) mayBeLater(staged *stagedBatch) bool {
+	seen := s.request.Staged.Seen
+	if seen == nil {
+		return false
+	}
+	return *seen == (wire.LogID{}) || staged.frame == (wire.LogID{}) && s.plan.state.precedents.horizon.Compare(*seen) > 0
+}
+
+func refuseUndated() Decision {
+	return Decision{Result: refusal(wire.Overtaken, "an open transaction has records to erase, which may be newer than this request")}
 }
 
 func (s stagedSearch) abort(key string, number uint64, hasRoom bool) Decision {

@@ -20,7 +20,7 @@ func (p *Planner) planRider(saving *wire.Append) {
 
 func (s *State) applyRider(saving *wire.Append, first wire.Index) {
 	if rider := saving.Rider.Txn; rider != nil {
-		if s.changeTxn(commitOf(saving)); rider.IsPiece && rider.Withholds {
+		if s.changeTxn(commitOf(saving), wire.LogID{}); rider.IsPiece && rider.Withholds {
 			s.Withheld.takePiece(saving, first, !s.txn(wire.WithOwner(rider.Name, saving.Owner)).Publishing)
 		}
 	}

@@ -319,7 +319,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.DealShards:
 		s.Coordinators.DealShards, s.Coordinators.Deals = *command, s.Coordinators.Deals+1
 	case *wire.ChangeTxn:
-		s.changeTxn(command)
+		s.changeTxn(command, frame.LogID())
 	case *wire.ChangeUsers:
 		s.Users = s.Users.With(command, frame.LogID())
 		s.authorship.begun = s.authorship.begun || !command.IsV1()

@@ -52,6 +52,7 @@ type txnStream struct {
 type stagedBatch struct {
 	wire.StagedBatch
 	older *stagedBatch
+	frame wire.LogID // That staged it. It is not stored, so it is zero if the batch came with a snapshot.
 }
 
 const (
@@ -181,7 +182,7 @@ func (t *txn) stage(name string, staged wire.StagedBatch, keyless bool) {
 	at, _ := t.find(name)
 	stream, count := t.streams[at], staged.Batch.Count() // add has just made it, so nothing else has it yet.
 	stream.next = (stream.next + uint32(count)) & sequenceMask
-	stream.newest, stream.records = &stagedBatch{staged, stream.newest}, stream.records+wire.Offset(count)
+	stream.newest, stream.records = &stagedBatch{StagedBatch: staged, older: stream.newest}, stream.records+wire.Offset(count)
 	stream.keyless, stream.stagedIn = stream.keyless || keyless, t.spell()
 	t.weight += int(staged.Weight)
 	t.staged++
@@ -284,7 +285,7 @@ func (s *txnStream) Fields(c *wire.Codec) {
 	if wire.List(c, &batches); c.Decoding() {
 		for _, staged := range batches {
 			staged.Batch = slices.Clone(staged.Batch) // Or it would keep its whole page in memory.
-			s.newest = &stagedBatch{staged, s.newest}
+			s.newest = &stagedBatch{StagedBatch: staged, older: s.newest}
 		}
 	}
 }

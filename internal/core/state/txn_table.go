@@ -88,7 +88,7 @@ func (s *State) editTxn(key, owner string, edit func(*txn, txnStep)) {
 	}
 }
 
-func (s *State) changeTxn(command *wire.ChangeTxn) {
+func (s *State) changeTxn(command *wire.ChangeTxn, frame wire.LogID) {
 	change, key := *command, wire.WithOwner(command.Name, command.Owner)
 	change.Staged.Batch = slices.Clone(change.Staged.Batch) // Or it would keep its whole frame in memory.
 	committed := s.txn(key)
@@ -97,6 +97,8 @@ func (s *State) changeTxn(command *wire.ChangeTxn) {
 	}
 	s.editTxn(key, change.Owner, func(row *txn, step txnStep) { row.apply(&change, step) })
 	if change.Action.Stages() {
+		row := s.txn(key)
+		row.stream(change.Streams[0]).newest.frame = frame
 		s.txnIndex.byTopic.set(topicOf(change.Streams[0]), key, true)
 	}
 }

@@ -24,6 +24,9 @@ type StagedSearch struct {
 	Newest uint64 // The number of the last transaction to look at.
 	// The step begins at the transaction of this number, after so many of its batches.
 	Txn, Batches uint64
+	// Seen is set by a door, whose client may have given up. It is a frame that the client knew of, or zero if it has named none.
+	// What was staged after that frame does not count. If that cannot be told of a record to erase, the step is refused as Overtaken.
+	Seen *LogID
 }
 
 // Erased records that the bytes of the first so many erasures have left every member's disk and the archive.
@@ -94,8 +97,9 @@ func (e *Erase) Fields(c *Codec) {
 }
 
 func (s *StagedSearch) Fields(c *Codec) {
-	hasKey := s.Key != nil
-	c.Flags(&hasKey)
+	hasKey, hasSeen := s.Key != nil, s.Seen != nil
+	c.Flags(&hasKey, &hasSeen)
+	codeIf(c, &s.Seen, hasSeen)
 	if c.Bytes(&s.Key); c.Decoding() && hasKey {
 		s.Key = append([]byte{}, s.Key...)
 	} else if c.Decoding() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"tideline/internal/core/caller"
 	"tideline/internal/core/erasure"
 	"tideline/internal/core/wire"
 )
@@ -33,7 +34,8 @@ func erase(v *visit) error {
 		v.note(errors.New("until or until_offset is required: take until from the end that GET /v1/end gives, " +
 			"so that a late copy of this request cannot erase later entries"))
 	}
-	number, entries, err := target.Erase(erasedLog{v: v, until: (*wire.Index)(before)})
+	seen := wire.LogID(orZero(optional(v, "revision", asRevision)))
+	number, entries, err := target.Erase(erasedLog{v: v, until: (*wire.Index)(before), seen: seen})
 	if err != nil {
 		return err
 	}
@@ -71,6 +73,7 @@ func describeErasure(v *visit) error {
 type erasedLog struct {
 	v     *visit
 	until *wire.Index // If not nil, the streams are taken to end where they did when the log had so many entries.
+	seen  wire.LogID  // Records of open transactions have no index yet, so only a revision shows which of them are older than the request.
 }
 
 func (l erasedLog) End(streams []string) (*wire.End, error) {
@@ -109,9 +112,16 @@ func (l erasedLog) firstOffsetSince(stream string, offset wire.Offset, logEnd wi
 }
 
 func (l erasedLog) Write(request *wire.TopicRequest) (*wire.Result, error) {
+	if request.Staged != nil {
+		request.Staged.Seen = &l.seen
+	}
 	var e exchange
 	e.Request = request
 	err := l.v.carry(&e)
+	if e.Outcome.Verdict == caller.Refused && e.Outcome.Result.Code == wire.Overtaken {
+		err = refuseRevision("an open transaction has records to erase, which may be newer than this request: " +
+			"to abort it, send this again with the revision that GET /v1/end gives now")
+	}
 	return e.Outcome.Result, err
 }
 

@@ -3,13 +3,14 @@ package web
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 
 	"tideline/internal/core/wire"
 )
 
 // HTTP has no handshake, so nothing shows a door when a request was sent. One that could destroy something by being late must
-// therefore say what its client has seen: an erasure the log's end, a change of settings its revision, and one of a cursor
-// the cursor's generation and position.
+// therefore say what its client has seen: an erasure the log's end, a change of settings or an abort its revision, and one of a
+// cursor the cursor's generation and position.
 
 // revision is the log's last frame, as clients are given it and send it back.
 type revision wire.LogID
@@ -26,4 +27,9 @@ func asRevision(text string) (r revision, err error) {
 // originAt is for a request that was sent after a frame. No two are taken for one connection's, which a proxy may share.
 func originAt(frame wire.LogID) *wire.CallOrigin {
 	return &wire.CallOrigin{Connection: rand.Uint64() | 1, Proven: frame, Arrived: frame}
+}
+
+// refuseRevision is for a request that something has overtaken since its revision.
+func refuseRevision(detail string) error {
+	return &problem{status: http.StatusPreconditionFailed, Outcome: refused, Reason: wire.Overtaken.String(), Detail: detail}
 }

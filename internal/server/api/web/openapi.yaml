@@ -112,6 +112,12 @@ paths:
             The index to stop before, usually the end that /v1/end has just given. It is required unless until_offset is given,
             so that a request which arrives late erases no newer entry. It needs the right to read.
           schema: {$ref: "#/components/schemas/Number"}
+        - name: revision
+          in: query
+          description: >-
+            The revision that /v1/end gave with that end. An open Kafka transaction is aborted if by then it had a record to erase.
+            Without a revision, the erasure is refused with 412 while any open transaction has such a record.
+          schema: {type: string}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
       responses:

@@ -3,7 +3,6 @@ package web
 import (
 	"errors"
 	"math"
-	"net/http"
 
 	"tideline/internal/core/caller"
 	"tideline/internal/core/wire"
@@ -19,8 +18,8 @@ func (v *visit) configure() error {
 	var e exchange
 	e.Request, e.Origin = wire.NewSettingsRequest(v.request.PathValue("topic"), settings), originAt(wire.LogID(orZero(seen)))
 	if err := v.carry(&e); e.Outcome.Verdict == caller.Refused && e.Outcome.Result.Code == wire.Overtaken {
-		return &problem{status: http.StatusPreconditionFailed, Outcome: refused, Reason: wire.Overtaken.String(),
-			Detail: "the topic or one of these settings may have been changed since that revision: get a new one, and send this again if it is still wanted"}
+		return refuseRevision("the topic or one of these settings may have been changed since that revision: " +
+			"get a new one, and send this again if it is still wanted")
 	} else if err != nil {
 		return err
 	}
