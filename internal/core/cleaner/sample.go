@@ -94,14 +94,15 @@ func (s *sampling) weighFrame(frame wire.Frame, seen *sample) {
 		case *wire.ChangeTxn:
 			seen.dead += int64(len(command.Staged.Batch))
 			seen.unpublished += int64(len(command.Staged.Batch))
-		case *wire.Append:
-			if command.Rider != nil && command.Rider.Txn != nil {
-				for _, part := range command.Batches {
-					seen.unpublished -= int64(len(part.Batch))
-				}
-			}
 		case *wire.Pack:
 			seen.add(s.weighPack(command))
+		}
+	})
+	_ = frame.Stored(func(command wire.Command) { // Walk shows an append's batches, but not its rider.
+		if saved, isAppend := command.(*wire.Append); isAppend && saved.Rider != nil && saved.Rider.Txn != nil {
+			for _, part := range saved.Batches {
+				seen.unpublished -= int64(len(part.Batch))
+			}
 		}
 	})
 }
