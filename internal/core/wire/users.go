@@ -213,6 +213,8 @@ type UsersRequest struct {
 	Aspect  Aspect
 	// Resources has a checksum of each name that a grant or revocation is about. If it is empty, the call may be about any.
 	Resources []uint32
+	// ReachesOthers says that a revocation is also about accounts which Change leaves out, since they had nothing to lose.
+	ReachesOthers bool
 }
 
 // MaxResources bounds UsersRequest.Resources.
@@ -354,6 +356,7 @@ func (r *UsersRequest) Fields(c *Codec) {
 	Uint(c, &r.Aspect)
 	Each(c, &r.Resources, Uint)
 	c.Require(len(r.Resources) <= MaxResources)
+	c.Bool(&r.ReachesOthers)
 	r.Version.Fields(c)
 	r.Change.Fields(c)
 }

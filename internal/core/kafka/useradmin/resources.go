@@ -35,3 +35,18 @@ func Resources(request kmsg.Request) (checksums []uint32) {
 	}
 	return checksums
 }
+
+// ReachesOthers is for wire.UsersRequest too. A user who lacked the right may still have a grant of it on its way.
+func ReachesOthers(request kmsg.Request, change *wire.ChangeUsers) bool {
+	deletion, isDeletion := request.(*kmsg.DeleteACLsRequest)
+	if !isDeletion {
+		return false
+	}
+	changed := make(map[string]bool, len(change.Put))
+	for _, user := range change.Put {
+		changed[principalPrefix+user.Name] = true
+	}
+	return slices.ContainsFunc(deletion.Filters, func(f kmsg.DeleteACLsRequestFilter) bool {
+		return f.Principal == nil || !changed[*f.Principal]
+	})
+}
