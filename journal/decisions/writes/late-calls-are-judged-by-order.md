@@ -70,6 +70,10 @@ A gateway knows the log only from its source's beacons, so it may refuse a call 
 `TestALateCallUndoesNoLaterOne` has 21 pairs of calls, each held up in six ways. `TestAChangeThatIsHeldUpOnItsWayDestroysNothingNewer` and `TestAnAdminClientWithOldConnectionsUndoesWhatAnotherHasDone` use real processes, and `web/abandoned_test.go` covers HTTP.
 The simulator's Kafka client now gives up creations, deletions and commits that arrive after their repeats. It caught `dated-from-arrival` in 5 seeds, and `offsets-set-no-precedent` in 15.
 
+## What an independent test added
+
+[It found](../../reviews/late-requests-and-erasures.md) that a late erasure by HTTP still aborted newer transactions, and that a revocation from several users left some of them open to a late grant. Both are fixed.
+
 ## What is left
 
 Kafka's protocol cannot show that a call which nobody repeats or contradicts was given up, so it can still take effect late, as in Kafka. That is why `broker/neglect.go` stays for deletions of topics and records, and only for those.
