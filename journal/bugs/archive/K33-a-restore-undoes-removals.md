@@ -54,3 +54,5 @@ where it allows 20. Keeping the allowance would make each answer wait for up to 
 | A small signed note of each removal, which a rescue applies | It seals nothing. But a note follows frames that are lost, so its command cannot be replayed as it is: its offsets may lie beyond the restored ends, and its stream's row may be on disk. The seed would have to carry the removals as requests, which the new leader decides before any node serves. A new leader must also write the notes that the last one owed before it answers a retry. |
 
 The second is the cure. K33 is still open.
+
+The code of that attempt is kept as [a patch](K33-answer-once-archived.patch).
