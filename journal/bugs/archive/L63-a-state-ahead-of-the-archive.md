@@ -50,6 +50,6 @@ hole if no later state can be used yet. That is now taken back if the segment re
 Across a lost frame, a rescue took a matching CRC in one source's index as proof that another source was the same log. Such a match now proves nothing by itself.
 
 I expected that to send many sound rescues to `--trust-unchecked`, which is a weaker check than 32 bits. It did not: of 1,898 rescues in stories 6000001 to 6000090, 461 were refused and not 460.
-One scripted case did need the flag, in which a survivor has lost just the other's last frame. There the next frame's link has all 128 bits, so that now ties them, together with the index.
+Two scripted cases did need the flag, in each of which a survivor has lost just the other's last frame. There the next frame's link has all 128 bits, so that now ties them, together with the index.
 
 No test has two frames with one CRC. A frame that is in doubt is still checked against an index by its CRC, but no longer counts as tied by that.

@@ -50,8 +50,12 @@ func (s *Salvage) findTies(survivors []survivor) (ties, error) {
 			}
 			links = append(links, link{one.Survey, other.Survey, end})
 		}
-		if start := s.origins.start; one.Survey != s.origins.starter && one.passesThrough(s.State, start) {
-			links = append(links, link{one.Survey, s.origins.starter, start.End})
+		if one.Survey != s.origins.starter {
+			end, err := s.lastInCommonWithStart(one, survivors)
+			if err != nil {
+				return nil, err
+			}
+			links = append(links, link{one.Survey, s.origins.starter, end})
 		}
 		archived := s.origins.archived
 		if archived.End > 0 && (one.passesThrough(s.State, archived) || one.goesOnFrom(s.State, archived) || s.hasLastArchived(one)) {
@@ -119,6 +123,23 @@ func (s *Salvage) lastInCommon(one, other survivor) (wire.Position, error) {
 	})
 	if frame == nil {
 		return 0, err
+	}
+	return frame.End(), nil
+}
+
+// lastInCommonWithStart goes by what the starter knows of frames, even if they are lost: the digest of its state's last, and its links.
+func (s *Salvage) lastInCommonWithStart(from survivor, survivors []survivor) (wire.Position, error) {
+	start := s.origins.start
+	if from.passesThrough(s.State, start) {
+		return start.End, nil
+	}
+	frame, err := from.lastFrame(s.State, start.End, func(frame wire.Frame) bool { return frame.Entries() > 0 && frame.End() <= start.End })
+	if frame == nil {
+		return 0, err
+	}
+	isLinked := slices.ContainsFunc(survivors, func(other survivor) bool { return other.Survey == s.origins.starter && other.hasLinkTo(frame) })
+	if isRight, _ := s.askIndex(frame, survivors); !isRight || !isLinked {
+		return 0, nil
 	}
 	return frame.End(), nil
 }
