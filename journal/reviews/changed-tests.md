@@ -1723,3 +1723,6 @@ These were not recorded when they were made. An independent review listed the co
 ## Three checks, and the queue
 
 The excuse for an election after a stall, the test of the first groups and the exhaustive search are [strict again](three-checks-made-strict-again.md). The queue was [compared with what it replaced](the-queue-against-the-lanes.md).
+The owner of a parcel now takes a new franz-go client once it has deleted a topic that the old one wrote to. Any error from Kafka still breaks P18.
+The probe of P135 required a quiet follow to have no data. It now requires exactly one event, of type `place`, with an ID and `{}`.
+The probe of P150 leaves out what `read` says on standard error, whose words have changed.

@@ -101,5 +101,6 @@ func quietFollow(c *cluster, n *node) {
 		heard += "\n" + lines.Text()
 	}
 	first, _, _ := strings.Cut(heard, "\n\n")
-	c.probe("P135", strings.Contains(first, "\nid:") && !strings.Contains(heard, "\ndata:") && strings.Count(heard, "\n:") >= 2, "in 13 s a quiet follow had %q", heard)
+	isPlace := strings.Contains(first, "\nid:") && strings.Contains(first, "\nevent: place") && strings.Contains(first+"\n", "\ndata: {}\n")
+	c.probe("P135", isPlace && strings.Count(heard, "\ndata:") == 1 && strings.Count(heard, "\n:") >= 2, "in 13 s a quiet follow had %q", heard)
 }

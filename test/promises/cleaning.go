@@ -194,8 +194,16 @@ func cleaningFaults(c *cluster) {
 
 // restoreAll waits for a quiet log to reach the archive, loses every disk, and restores.
 func restoreAll(c *cluster) {
+	awaitArchive(c)
+	loseAll(c)
+}
+
+func awaitArchive(c *cluster) {
 	c.sleep(6, 6)
 	c.await(30*time.Second, c.replicas(), func(_ *node, s *status) bool { return s.Archive.Lag == 0 })
+}
+
+func loseAll(c *cluster) {
 	c.kill(c.everyone()...)
 	for _, lost := range c.replicas() {
 		wipe(c, lost)()

@@ -44,6 +44,12 @@ var storeLies = []lie{
 		h.Store.Items[lastLook(h, keptTopic).Got[0].Put].Transaction = 1
 		h.newItem(&Item{Stream: keptTopic, Transaction: 1})
 	}},
+	{"P174", "a read ends between two pieces", func(h *History) {
+		l := *lastLook(h, keptTopic)
+		h.Store.Items[l.Got[0].Put].Transaction, h.Store.Items[l.Got[1].Put].Transaction = 1, 1
+		l.Got, l.Linearizable, l.IsLast = l.Got[:1], false, false
+		h.Store.Looks = append(h.Store.Looks, &l)
+	}},
 	{"P169", "a stale condition passes", func(h *History) { stepOf(h, "append", "condition_failed").Answer = "ok" }},
 	{"P169", "a repeat is saved again", func(h *History) { stepOf(h, "repeat", "ok").Number++ }},
 	{"P169", "a quiet stream is empty", func(h *History) { stepOf(h, "read", "ok").Got = nil }},

@@ -176,6 +176,13 @@ type webAnswer struct {
 	NextOffsets                             map[string]int64 `json:"next_offsets"`
 }
 
+func (a *webAnswer) values() (values []string) {
+	for _, e := range a.Entries {
+		values = append(values, e.Value)
+	}
+	return values
+}
+
 func (w *web) append(n *node, a *Append, timeout Time) *Call {
 	request := map[string]any{}
 	var entries []webEntry

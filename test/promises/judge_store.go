@@ -52,6 +52,9 @@ func (j *judge) store() {
 			}
 		}
 	}
+	for _, l := range j.Store.Looks {
+		s.pieces(l)
+	}
 	for _, search := range j.Store.Searches {
 		for id, file := range search.Found {
 			j.hold("P168", s.fates[id].erased == forever, "%v was erased, and its bytes are in %s", s.fates[id], file)
@@ -146,6 +149,27 @@ func (s *storeJudge) look(l *Look, stream string) {
 	}
 	for _, f := range revived {
 		s.hold("P166", l.End-l.Begin > tombstoneLife, "%v got %v, and not the tombstone that ends its key", l, f)
+	}
+}
+
+// pieces requires a read that came to its end to have all that a transaction wrote to its streams, or none.
+func (s *storeJudge) pieces(l *Look) {
+	shown, sent := map[int]int{}, map[int]int{}
+	for _, g := range l.Got {
+		if l.Whole && g.Put >= 0 && s.fates[g.Put].Transaction != 0 {
+			shown[s.fates[g.Put].Transaction]++
+		}
+	}
+	if len(shown) == 0 {
+		return
+	}
+	for _, f := range s.fates {
+		if l.Stream == "" || l.Stream == f.Stream {
+			sent[f.Transaction]++
+		}
+	}
+	for number, count := range shown {
+		s.hold("P174", count == sent[number], "%v has %d of the %d records of transaction %d", l, count, sent[number], number)
 	}
 }
 

@@ -237,6 +237,6 @@ func hiding(c *cluster) {
 	write("d\n")
 	beginsAt("P125", 3, "a write at another door")
 	out := c.mustCommand("read", "--addr", c.addr(), "--stream", topic, "--linearizable")
-	out = regexp.MustCompile(`(?m)^tideline.*removed.*\n`).ReplaceAllString(out, "") // What it says on standard error.
+	out = regexp.MustCompile(`(?m)^passing over entries .*\n`).ReplaceAllString(out, "") // What it says on standard error.
 	c.probe("P150", out == "d", "at another door the stream has %q", out)
 }

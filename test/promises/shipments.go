@@ -55,6 +55,8 @@ type shipper struct {
 	log    *client.Client
 	kafka  *kgo.Client
 	direct *direct
+
+	produced map[string]bool // The topics that kafka has written to.
 }
 
 func shipments(c *cluster) {
@@ -125,7 +127,7 @@ func (a *actor) floodNames(made *atomic.Int64) {
 }
 
 func (a *actor) newShipper() (s *shipper, done func()) {
-	s = &shipper{a, a.web(), a.connect("", time.Second), a.franz(a.name, 500*time.Millisecond), &direct{actor: a}}
+	s = &shipper{a, a.web(), a.connect("", time.Second), a.franz(a.name, 500*time.Millisecond), &direct{actor: a}, map[string]bool{}}
 	return s, func() { s.log.Close(); s.kafka.Close(); s.direct.close() }
 }
 
@@ -182,8 +184,9 @@ func (s *shipper) settle(p *Parcel, kind string, condition int64) {
 			s.byHTTP(p, step)
 		}
 	}
-	if p.state.apply(len(p.Steps)-1, step); kind == "delete" && step.Answer == "ok" {
-		s.kafka.PurgeTopicsFromClient(p.Name) // franz-go never takes up a topic's new ID by itself.
+	if p.state.apply(len(p.Steps)-1, step); kind == "delete" && step.Answer == "ok" && s.produced[p.Name] {
+		s.kafka.Close() // franz-go never takes up a topic's new ID.
+		s.kafka, s.produced = s.franz(s.name, 500*time.Millisecond), map[string]bool{}
 	}
 }
 
@@ -203,6 +206,7 @@ func (step *Step) see(stream string, offset int64, value string) {
 
 func (s *shipper) byKafka(p *Parcel, step *Step) {
 	_, value, _ := p.appendOf(step)
+	s.produced[p.Name] = true
 	defer time.AfterFunc(time.Minute, s.kafka.Close).Stop()
 	r, err := s.kafka.ProduceSync(context.Background(), &kgo.Record{Topic: p.Name, Value: []byte(value)}).First()
 	if step.Door, step.Detail = "kafka", fmt.Sprint(err); err == nil {

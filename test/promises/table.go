@@ -56,7 +56,7 @@ func (r *round) deletes() bool {
 const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
 
 // telling are the rounds that have most often shown a loss or a wrong answer, longest first. See README.md.
-var telling = strings.Fields(`shipments cleaning dormant-files couriers coordinators users points mix-collected edges uploads catchup doctored mix-default power-default power cuts disks votes-default restored retention waits heirs blackout crash members
+var telling = strings.Fields(`shipments cleaning late dormant-files couriers coordinators users points mix-collected edges uploads catchup doctored mix-default power-default power cuts disks votes-default restored retention waits heirs blackout crash members
 	busy bank overload topics cursors handover recreate renumbering backups pipelines twins restore unsealed bit-power-default copies mark scrubber`)
 
 var rounds = withCollections(withTwins([]*round{
@@ -187,5 +187,6 @@ var rounds = withCollections(withTwins([]*round{
 	{name: "erase-past", about: "a stream is erased from a log of which a frame was given up", play: loneFrame, after: erasingPast, settings: small, waits: true},
 	{name: "full-archive", about: "a full archive is given a retention, and leaders fail while it is trimmed; a restore", play: (*cluster).short, after: fullArchive, settings: "segment_mb = 1\nretain_mb = 8\nsegment_seconds = 2", archive: true, storeApart: true, light: true},
 	{name: "latecomers", about: "the round with edges, with readers there that begin far behind and take their time", play: latecomers, settings: small},
+	{name: "late", about: "reads at nodes that are cut off; old HTTP changes are sent again, through faults and a restore; an erasure and a paused relay", play: staleCopies, after: lateRequests, settings: "segment_mb = 2\nsegment_seconds = 2", archive: true, light: true},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true, twin: unattended, reboots: true},
 }))

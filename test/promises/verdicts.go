@@ -52,13 +52,15 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`one copy for a zone;a bounded disk;S3;mend;repeated changes of members;importing users;the last admin;ACLs;`+
 	`append and read;a rolling restart;contexts;true monitoring;the examples;packages;the benchmark;a pure core;`+
 	`the simulator's checks;shrinking;true scale;seeds and planted bugs;late requests;users bind writes at once;`+
-	`a rescue beside a live cluster;a cursor's streams;Flush reports failures;a topic's deletion`, ";")
+	`a rescue beside a live cluster;a cursor's streams;Flush reports failures;a topic's deletion;`+
+	`an old copy is no whole log;an erasure waits for relays;numbers leap at a rescue;an erasure takes only what was asked;a retried commit;`+
+	`keys are never forgotten early;exact rights;a login's end;what a node without a leader denies;an anchor's own device;retention needs uptime`, ";")
 
 // unreached are the promises that no round tries. The first two are withdrawn.
 var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143 P156 P157 P177 P185 P186 P192 P193 P194 P195 P196 P197" +
 	" P198 P199 P200 P201 P202 P203 P204 P205 P206 P207 P208 P209 P210 P211 P212 P213 P214 P215 P216 P217 P218 P219 P220 P221" +
-	" P222 P223 P224 P225 P226 P227 P228 P229 P230 P231 P232 P233 P234 P235 P236 P237 P238 P239 P240 P241 P242 P243 P244 P245" +
-	" P246")
+	" P222 P223 P224 P225 P226 P227 P228 P229 P230 P231 P232 P233 P234 P235 P236 P237 P238 P239 P240 P242 P243 P244 P245" +
+	" P246 P250 P251 P252 P253 P254 P255 P256 P257")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
