@@ -3,6 +3,8 @@ package test
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -39,4 +41,30 @@ func TestAnOldCopyPassesForWholeOnlyIfTheReadAsksForIt(t *testing.T) {
 	for _, node := range nodes {
 		eventually(t, fmt.Sprint("node ", node.ID(), " answers again"), func() bool { return a.call(node, "GET /v1/read", "").status == 200 })
 	}
+}
+
+// What queued for it meanwhile names a leader, though the first of those messages are as old as the pause.
+func TestANodeThatWakesFromAPauseDoesNotPassItsCopyForWhole(t *testing.T) {
+	c := startCluster(t)
+	replicas, a := c.roles(), c.api()
+	leader, sleepers := replicas[0], []*local.Node{replicas[1], c.addRelays(1)[0]}
+	for _, node := range sleepers {
+		a.call(node, "GET /v1/read?linearizable=true", "").is(200)
+		must(t, node.Pause())
+	}
+	time.Sleep(4 * time.Second)
+	a.call(leader, "POST /v1/append/s", "new").is(200)
+	var reading sync.WaitGroup
+	for _, node := range slices.Repeat(sleepers, 8) {
+		reading.Go(func() {
+			if got := a.call(node, "GET /v1/read?text=true", ""); got.status == 200 && got.body != "new\n" {
+				t.Errorf("node %d gave %q for the whole log", node.ID(), got.body)
+			}
+		})
+	}
+	time.Sleep(300 * time.Millisecond) // So that the reads are waiting when they wake.
+	for _, node := range sleepers {
+		must(t, node.Resume())
+	}
+	reading.Wait()
 }

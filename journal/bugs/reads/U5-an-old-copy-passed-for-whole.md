@@ -23,3 +23,9 @@ The flag on the wire is the positive one, `Fresh`, since the doors' own searches
 **Not changed.** A read with an end or without any waits for entries, and so claims nothing. HTTP's `until` is applied by the door, so such a read is refused too, even if the copy reaches that far.
 
 **Cost.** A few comparisons in each turn of the feed. Test: `TestAnOldCopyPassesForWholeOnlyIfTheReadAsksForIt`, at a leader, a relay and an edge.
+
+## 2027-01-10: a follower that wakes
+
+An independent test paused a follower for six seconds, and sent it five reads. All five ended with 200 and lacked an entry that was six seconds old. A follower that wakes still names its leader, and the heartbeats
+that queued for it are as old as the pause. So for two seconds after a gap of two seconds between its turns, a node now has such reads confirmed. To wait for the next heartbeat instead would not do, since nothing dates one.
+A shorter pause leaves a copy no older than an election may. Test: `TestANodeThatWakesFromAPauseDoesNotPassItsCopyForWhole`.
