@@ -1726,3 +1726,6 @@ The excuse for an election after a stall, the test of the first groups and the e
 The owner of a parcel now takes a new franz-go client once it has deleted a topic that the old one wrote to. Any error from Kafka still breaks P18.
 The probe of P135 required a quiet follow to have no data. It now requires exactly one event, of type `place`, with an ID and `{}`.
 The probe of P150 leaves out what `read` says on standard error, whose words have changed.
+## The audit on a rescued cluster
+
+The audit required a new stream to begin at 0. It now also accepts a multiple of 10^12, and where entries have indexes only if the index is as high. [The review](restores-and-reads-after-the-leap.md) has why, and judges the change to b-reads-8's test.

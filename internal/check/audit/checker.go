@@ -84,7 +84,9 @@ func (c *Checker) Next(entry *Entry) {
 	if entry.Index != c.next {
 		c.verdict.fail(Dense, "the log has index %d where %d should be", entry.Index, c.next)
 	}
-	if entry.Offset != in.next && !(in.foreign && in.tally.Count == 0) {
+	// In a log that has been rescued a new stream begins at the floor, which no index is below.
+	beginsAtFloor := wire.Adjoins(0, entry.Offset) && uint64(entry.Offset) <= uint64(entry.Index)
+	if entry.Offset != in.next && !(in.tally.Count == 0 && (in.foreign || beginsAtFloor)) {
 		c.verdict.fail(Dense, "index %d has offset %d of stream %q, where %d should be",
 			entry.Index, entry.Offset, entry.Stream, in.next)
 	}

@@ -78,6 +78,10 @@ func TestDoctoredLogsFail(t *testing.T) {
 		{"altered stamp", audit.NotInvented, func(r *run, _ *audit.Writer) { r.log[0].Value[0] ^= 1 }},
 		{"skipped index", audit.Dense, func(r *run, _ *audit.Writer) { r.log[3].Index++ }},
 		{"skipped offset", audit.Dense, func(r *run, _ *audit.Writer) { r.log[3].Offset++ }},
+		{"leap without a rescue", audit.Dense, func(r *run, w *audit.Writer) {
+			r.commit(r.begin(w, "new"))
+			r.log[len(r.log)-1].Offset += 2 * wire.LeapUnit
+		}},
 		{"invented", audit.NotInvented, func(r *run, _ *audit.Writer) {
 			r.commit(&call{entries: []audit.Entry{{Stream: "a"}}})
 		}},

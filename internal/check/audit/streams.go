@@ -101,7 +101,8 @@ func (in *loneStream) passMarks() {
 // Next takes the next entry of any stream.
 func (s *StreamChecker) Next(entry *Entry) {
 	in, verdict := s.stream(entry.Stream), &s.checker.verdict
-	if in.passMarks(); entry.Offset != in.next {
+	beginsAtFloor := in.tally.Count == 0 && wire.Adjoins(0, entry.Offset) // As a new stream does in a log that has been rescued.
+	if in.passMarks(); entry.Offset != in.next && !beginsAtFloor {
 		verdict.fail(Dense, "stream %q has offset %d where %d should be", entry.Stream, entry.Offset, in.next)
 	}
 	content := contentDigest(entry.Stream, &entry.Record)

@@ -29,8 +29,20 @@ func (r *run) newKafka(view System, brokers []string, credentials socket.Credent
 	k := &kafka{System: view, cluster: kafkaclient.Cluster{Seeds: brokers, Credentials: credentials, Complain: func(err error) {
 		first.Do(func() { r.say("a client was refused, and will go on trying: %v", err) })
 	}}}
-	k.hasLog = sync.OnceValue(func() bool { return k.cluster.Has(context.Background(), wire.WholeLogTopic) })
+	k.hasLog = sync.OnceValue(k.offersLog)
 	return k
+}
+
+// offersLog is false for a log that may have leapt. A reader of that topic counts each stream's offsets itself, and would not know
+// where a new stream begins.
+func (k *kafka) offersLog() bool {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	if !k.cluster.Has(ctx, wire.WholeLogTopic) {
+		return false
+	}
+	ends, err := k.cluster.NewSurveyor(ctx).Ends(ctx, []string{wire.WholeLogTopic})
+	return err == nil && ends[0] < wire.LeapUnit
 }
 
 func (k *kafka) CreateStreams(ctx context.Context, topics []string) error {

@@ -27,9 +27,10 @@ func (c *consumer) openByOffset(ctx context.Context) (err error) {
 	return err
 }
 
+// sum is how many entries lie before these offsets of the run's own streams.
 func sum(offsets []wire.Offset) (total uint64) {
 	for _, offset := range offsets {
-		total += uint64(offset)
+		total += uint64(wire.Distance(0, offset))
 	}
 	return total
 }
