@@ -27,6 +27,7 @@ type Partition struct {
 	Stream      string `json:"stream"`
 	FirstOffset uint64 `json:"first_offset"` // The retention of the whole log may have deleted more.
 	NextOffset  uint64 `json:"next_offset"`
+	Entries     uint64 `json:"entries"` // Those between the two, removed or not. After a restore that is not their difference.
 }
 
 // Group is a Kafka consumer group, with its committed offsets in the topics that the user may see.
@@ -66,7 +67,7 @@ func (c *Client) StreamsWithPrefix(ctx context.Context, prefix string) iter.Seq2
 func (c *Client) Topics(ctx context.Context) iter.Seq2[Topic, error] {
 	return listPages(ctx, c, wire.CatalogRequest{ListTopics: true}, func(page *wire.Catalog) (topics []Topic, _ error) {
 		for _, view := range page.Topics {
-			topics = append(topics, topicOf(view))
+			topics = append(topics, topicOf(view, page.Rescues.Floor()))
 		}
 		return topics, nil
 	})
@@ -83,13 +84,14 @@ func (c *Client) Topic(ctx context.Context, name string) (Topic, error) {
 	case catalog.Topics[0].Partitions == 0:
 		return Topic{}, &Error{Detail: fmt.Sprintf("there is no topic %q", name), reason: ErrNoTopic}
 	}
-	return topicOf(catalog.Topics[0]), nil
+	return topicOf(catalog.Topics[0], catalog.Rescues.Floor()), nil
 }
 
-func topicOf(view wire.TopicView) Topic {
+func topicOf(view wire.TopicView, floor wire.Floor) Topic {
 	topic := Topic{Name: view.Name, Settings: map[string]string{}}
 	for number, end := range view.Ends {
-		topic.Partitions = append(topic.Partitions, Partition{PartitionStream(view.Name, number), uint64(view.Start(number)), uint64(end)})
+		stream, start := PartitionStream(view.Name, number), view.Start(number)
+		topic.Partitions = append(topic.Partitions, Partition{stream, uint64(start), uint64(end), uint64(floor.Between(start, end))})
 	}
 	for _, setting := range view.Settings {
 		topic.Settings[setting.Name] = setting.Value
@@ -100,7 +102,7 @@ func topicOf(view wire.TopicView) Topic {
 // Groups yields the consumer groups that the user may use.
 func (c *Client) Groups(ctx context.Context) iter.Seq2[Group, error] {
 	return listPages(ctx, c, wire.CatalogRequest{ListGroups: true}, func(page *wire.Catalog) (groups []Group, _ error) {
-		topics := map[string]*wire.TopicView{}
+		topics, floor := map[string]*wire.TopicView{}, page.Rescues.Floor()
 		for _, view := range page.Groups {
 			group := Group{Name: view.Name, Offsets: []CommittedOffset{}}
 			for _, committedOffset := range view.CommittedOffsets {
@@ -111,19 +113,19 @@ func (c *Client) Groups(ctx context.Context) iter.Seq2[Group, error] {
 					}
 					topics[committedOffset.Topic] = &catalog.Topics[0]
 				}
-				if lag, exists := topics[committedOffset.Topic].Lag(committedOffset); exists {
+				if lag, exists := topics[committedOffset.Topic].Lag(committedOffset, floor); exists {
 					group.Offsets = append(group.Offsets, CommittedOffset{committedOffset.Topic, int(committedOffset.Partition), committedOffset.Offset, lag})
 				}
 			}
-			group.Unbegun = unbegun(view.CommittedOffsets, topics)
+			group.Unbegun = unbegun(view.CommittedOffsets, topics, floor)
 			groups = append(groups, group)
 		}
 		return groups, nil
 	})
 }
 
-func unbegun(committed []wire.CommittedOffset, topics map[string]*wire.TopicView) (list []CommittedOffset) {
-	for first, lag := range wire.Unbegun(committed, topics) {
+func unbegun(committed []wire.CommittedOffset, topics map[string]*wire.TopicView, floor wire.Floor) (list []CommittedOffset) {
+	for first, lag := range wire.Unbegun(committed, topics, floor) {
 		list = append(list, CommittedOffset{first.Topic, int(first.Partition), first.Offset, lag})
 	}
 	return list

@@ -12,7 +12,7 @@ func TestPartitionsWithEntriesAndNoCommitAreListed(t *testing.T) {
 		"deleted": {},
 		"orders":  {Topic: wire.Topic{Partitions: 4}, Ends: []wire.Offset{10, 7, 0, 5}},
 	}
-	got := unbegun([]wire.CommittedOffset{{Topic: "deleted"}, {Topic: "orders", Offset: 4}, {Topic: "orders", Partition: 3}}, topics)
+	got := unbegun([]wire.CommittedOffset{{Topic: "deleted"}, {Topic: "orders", Offset: 4}, {Topic: "orders", Partition: 3}}, topics, 0)
 	if want := []CommittedOffset{{Topic: "orders", Partition: 1, Lag: 7}}; !slices.Equal(got, want) {
 		t.Errorf("got %v, and not %v", got, want)
 	}

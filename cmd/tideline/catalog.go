@@ -18,7 +18,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tideline/client"
-	"tideline/internal/core/wire"
 )
 
 // listing is a command that lists things of one kind, or describes the one that is named.
@@ -113,7 +112,7 @@ func newTopicsCommand() *cobra.Command {
 		row: func(topic client.Topic) string {
 			var entries uint64
 			for _, partition := range topic.Partitions {
-				entries += wire.Distance(partition.FirstOffset, partition.NextOffset)
+				entries += partition.Entries
 			}
 			var settings []string
 			for _, name := range slices.Sorted(maps.Keys(topic.Settings)) {

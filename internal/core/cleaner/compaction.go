@@ -90,18 +90,18 @@ func (c *Cleaner) isRipe(base packs.Base, terms wire.Compaction) bool {
 
 // consider counts records where Kafka counts bytes, since that is what bounds a restore by its keys, and tombstones weigh nothing.
 func (m *compaction) consider(c *Cleaner, stream string, policy topicconfig.Policy) {
-	base, aged := c.State.Base(stream), c.aged(policy)
+	base, aged, floor := c.State.Base(stream), c.aged(policy), c.State.Rescues.Floor()
 	clean := max(base.Tree.End.Offset, c.State.Start(stream))
-	kept := min(base.Records, uint64(wire.Distance(c.State.Start(stream), clean)))
+	kept := min(base.Records, uint64(floor.Between(c.State.Start(stream), clean)))
 	needed := max(1, kept*uint64(policy.DirtyPermille)/uint64(max(1000-policy.DirtyPermille, 1)))
 	dueAt, isKnown := m.dueAt[stream]
 	switch {
 	case aged == 0 || aged < base.CompactedAt || c.Room() < 2*int64(base.Bytes):
 	case base.FormerEnd > clean, c.isRipe(base, policy.Compaction) && base.Tombstones > 0 && 2*base.Tombstones >= needed:
 		m.begin(c, stream, policy)
-	case uint64(wire.Distance(clean, c.State.EndOffset(stream))) < needed:
+	case uint64(floor.Between(clean, c.State.EndOffset(stream))) < needed:
 		delete(m.dueAt, stream)
-	case !isKnown || dueAt.probeAt > 0 && wire.Distance(clean, c.State.EndOffset(stream)) >= dueAt.probeAt:
+	case !isKnown || dueAt.probeAt > 0 && floor.Between(clean, c.State.EndOffset(stream)) >= dueAt.probeAt:
 		m.probe(c, stream, clean, wire.Offset(needed), int64(base.Bytes)/mostAmplification)
 	case aged >= dueAt.byBytes, aged >= dueAt.byRecords && c.savedBefore(unpaidPauses*c.config.Pause.Milliseconds()) >= dueAt.byRecords:
 		m.begin(c, stream, policy)
@@ -110,13 +110,13 @@ func (m *compaction) consider(c *Cleaner, stream string, policy topicconfig.Poli
 
 // probe finds where in the log a stream had gained some records, and where also so many bytes.
 func (m *compaction) probe(c *Cleaner, stream string, clean, records wire.Offset, bytes int64) {
-	view := c.State.View(stream)
-	reached := due{byRecords: wire.Forever, byBytes: wire.Forever, probeAt: wire.Distance(clean, view.Tree.End.Offset)*5/4 + 1}
+	view, floor := c.State.View(stream), c.State.Rescues.Floor()
+	reached := due{byRecords: wire.Forever, byBytes: wire.Forever, probeAt: floor.Between(clean, view.Tree.End.Offset)*5/4 + 1}
 	m.probing = true
 	c.read(func(reader *store.Reader) error {
 		walker := packs.Walker{Source: reader}
 		err := walker.Walk(&view, func(end index.Place) bool { return end.Offset > clean }, func(item packs.Item) bool {
-			if bytes -= int64(item.Length); wire.Distance(clean, item.End.Offset) < records {
+			if bytes -= int64(item.Length); floor.Between(clean, item.End.Offset) < records {
 				return true
 			}
 			if reached.byRecords = min(reached.byRecords, item.End.Index); bytes <= 0 {

@@ -40,6 +40,7 @@ type Part struct {
 	Partition int
 
 	offsets wire.OffsetRange
+	floor   wire.Floor
 }
 
 // Erase returns the number of the last erasure that it took, and how many offsets they cover.
@@ -122,7 +123,7 @@ func (t Target) erasePlaced(log Log, parts []Part) (number, entries uint64, err 
 			if result, err = log.Write(&wire.TopicRequest{Action: wire.EraseStream, Name: parts[i].Stream, Ranges: some}); err == nil {
 				number, ranges = uint64(result.Sequence), ranges[len(some):]
 				for _, one := range some {
-					entries += uint64(wire.Distance(one.From, one.Until))
+					entries += uint64(parts[i].floor.Between(one.From, one.Until))
 				}
 			}
 		}
@@ -149,7 +150,7 @@ func (t Target) parts(log Log) (parts []Part, err error) {
 	for number := range max(partitions, 1) {
 		if len(t.Partitions) == 0 || slices.Contains(t.Partitions, number) {
 			streams = append(streams, wire.PartitionStream(t.Name, number))
-			parts = append(parts, Part{Stream: streams[len(parts)], Topic: topic, Partition: number})
+			parts = append(parts, Part{Stream: streams[len(parts)], Topic: topic, Partition: number, floor: end.Floor})
 		}
 	}
 	if end, err = log.End(streams); err != nil {
@@ -172,7 +173,8 @@ func (t Target) parts(log Log) (parts []Part, err error) {
 	isWhole := len(t.Partitions) == 0 && from == 0 && until == 0
 	for number := max(partitions, 1); isWhole && number < len(former); number++ { // A deleted topic's bytes may still be there.
 		if former[number] > 0 {
-			parts = append(parts, Part{Stream: wire.PartitionStream(t.Name, number), offsets: wire.OffsetRange{Until: former[number]}})
+			offsets := wire.OffsetRange{Until: former[number]}
+			parts = append(parts, Part{Stream: wire.PartitionStream(t.Name, number), offsets: offsets, floor: end.Floor})
 		}
 	}
 	return parts, nil

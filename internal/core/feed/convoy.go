@@ -75,7 +75,7 @@ func (c *convoy) expectUsage(r *read) {
 	var own int64
 	for _, s := range r.subscriptions {
 		if (s.stream != "" || r.wholeLog) && c.state.Knows(s.stream) {
-			own += int64(wire.Distance(0, c.state.Stream(s.stream).End.Offset))
+			own += int64(c.state.Rescues.Floor().Between(0, c.state.Stream(s.stream).End.Offset))
 		}
 	}
 	entryCost := c.meanEntryBytes() + int64(c.config.ChunkBytes/seeksPerChunk)

@@ -59,8 +59,7 @@ func (p *pacer) charge(r *read, cost int64, spanned wire.Index) {
 }
 
 func (p *pacer) isFarBehind(at wire.Index) bool {
-	end := p.state.Entries()
-	return int64(wire.Distance(at, end)) > p.strain.entriesPerSecond*int64(farBehind/time.Second)
+	return int64(p.state.Rescues.Between(at, p.state.Entries())) > p.strain.entriesPerSecond*int64(farBehind/time.Second)
 }
 
 // stagger spaces out the first turns of a crowd, which nothing has been charged for yet. Each is taken to cost half a chunk.

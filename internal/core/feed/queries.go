@@ -50,6 +50,7 @@ func (f *Feed) End(reader *Reader, request *wire.EndRequest) {
 			return len(request.Streams), awaitsRows
 		}
 		end := &wire.End{ID: request.ID, Index: f.state.Entries(), LogID: f.state.LogID}
+		end.Floor = f.state.Rescues.Floor()
 		end.Index = min(end.Index, f.withholding.stopOfStreams(request.Streams))
 		for _, stream := range request.Streams {
 			end.Offsets = append(end.Offsets, f.state.Withheld.End(stream, f.state.EndOffset(stream)))

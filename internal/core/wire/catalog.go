@@ -150,12 +150,12 @@ type TopicView struct {
 func (v *TopicView) Has(partition int) bool { return 0 <= partition && partition < int(v.Partitions) }
 
 // Lag is how many entries lie beyond a committed offset in this topic, if the topic has its partition.
-func (v *TopicView) Lag(committedOffset CommittedOffset) (lag uint64, exists bool) {
+func (v *TopicView) Lag(committedOffset CommittedOffset, floor Floor) (lag uint64, exists bool) {
 	partition := int(committedOffset.Partition)
 	if !v.Has(partition) {
 		return 0, false
 	}
-	return uint64(Distance(max(Offset(max(committedOffset.Offset, 0)), v.Start(partition)), v.Ends[partition])), true
+	return uint64(floor.Between(max(Offset(max(committedOffset.Offset, 0)), v.Start(partition)), v.Ends[partition])), true
 }
 
 // Offsets is how many starts and ends the view holds.
@@ -170,7 +170,7 @@ type GroupView struct {
 }
 
 // Unbegun yields the start and the lag of each partition of a group's topics that has entries, and no committed offset.
-func Unbegun(committed []CommittedOffset, topics map[string]*TopicView) iter.Seq2[CommittedOffset, uint64] {
+func Unbegun(committed []CommittedOffset, topics map[string]*TopicView, floor Floor) iter.Seq2[CommittedOffset, uint64] {
 	return func(yield func(CommittedOffset, uint64) bool) {
 		for i, some := range committed {
 			topic := topics[some.Topic]
@@ -180,7 +180,7 @@ func Unbegun(committed []CommittedOffset, topics map[string]*TopicView) iter.Seq
 			for partition := range topic.Partitions {
 				first := CommittedOffset{Topic: some.Topic, Partition: partition, Offset: int64(topic.Start(int(partition)))}
 				_, isBegun := slices.BinarySearchFunc(committed, first, CommittedOffset.Compare)
-				if lag, _ := topic.Lag(first); !isBegun && lag > 0 && !yield(first, lag) {
+				if lag, _ := topic.Lag(first, floor); !isBegun && lag > 0 && !yield(first, lag) {
 					return
 				}
 			}

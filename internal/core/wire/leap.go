@@ -30,10 +30,19 @@ func Lift[N ~uint64](floor Floor, end N) N {
 // Adjoins reports whether nothing but leaps lies between the end of one entry and the start of another.
 func Adjoins[N ~uint64](end, start N) bool { return start >= end && (start-end)%LeapUnit == 0 }
 
+// Between is how many entries lie between two offsets of a stream. It is exact where no leap can lie between them, and so always
+// in a log that has not been rescued. Otherwise it is Distance.
+func (f Floor) Between(from, until Offset) Offset {
+	if from >= Offset(f) {
+		return until - min(from, until)
+	}
+	return Distance(from, until)
+}
+
 // Distance is how many entries lie between two indexes, or two offsets of a stream, as long as that is under half a LeapUnit.
-// From a number that names nothing it is too low.
+// From a number that names nothing it is too low. So a span that may be a long part of the log's life needs a Between instead.
 func Distance[N ~uint64](from, until N) N {
-	if distance := (until - from) % LeapUnit; from < until && distance < LeapUnit/2 {
+	if distance := (until - from) % LeapUnit; from < until && (distance < LeapUnit/2 || until-from < LeapUnit) {
 		return distance
 	}
 	return 0

@@ -283,6 +283,7 @@ type End struct {
 	// Former, if one name was asked about, is where each partition ended when a topic of that name last lost it. See Topic.Starts.
 	Former []Offset
 	LogID  LogID // The last frame that these figures take in.
+	Floor  Floor // For counting between offsets.
 }
 
 func (d *Delivery) code(c *Codec) {
@@ -345,4 +346,5 @@ func (e *End) Fields(c *Codec) {
 	Each(c, &e.Partitions, Uint)
 	Each(c, &e.Former, Uint)
 	e.LogID.Fields(c)
+	Uint(c, &e.Floor)
 }

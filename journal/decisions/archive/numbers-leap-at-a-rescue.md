@@ -39,7 +39,9 @@ A striped read and `verify` would have crossed it in tens of thousands of steps 
 
 An append makes one more comparison when it is planned, and one when it is applied. An offset after a rescue takes six bytes in a row, where it often took two. Kafka's own tools show a huge lag until a group has passed the leap.
 On a crowded machine, `BenchmarkTurn/harrowgate` took 2,653, 2,405 and 2,221 ns before, and 2,250, 2,249 and 2,083 after, so the comparisons are lost in the noise. Appends after a rescue were not timed.
-`Distance` cannot tell half a unit of entries from a leap, so a partition's count or a group's lag is wrong from 500 billion on, with or without a rescue. A cursor's lag goes by the list of rescues, and is exact.
+`Distance` cannot tell half a unit of entries from a leap. At first that made a partition's count or a group's lag wrong from 500 billion on, even in a log that was never rescued.
+[An independent test](../../reviews/restores-and-reads-after-the-leap.md) changed those to `Floor.Between`, which subtracts plainly unless the span starts below the last rescue's floor. Only such a span of 500 billion entries
+of one partition is still miscounted. A cursor's lag goes by the list of rescues, and is exact.
 
 A reader is not told that it has seen lost entries. A place in the gap is also where a bounded read or a stripe can rightly end, so refusing it would fail sound readers.
 

@@ -112,6 +112,7 @@ func (v monitoring) liveCluster() error {
 type catalogReply struct {
 	Streams     map[string]wire.Offset `json:"streams"` // Where each ends.
 	Starts      map[string]wire.Offset `json:"starts"`
+	Floor       wire.Floor             `json:"floor"`
 	Groups      []groupLag             `json:"groups"`
 	GroupCount  int                    `json:"group_count"`
 	NextPage    string                 `json:"next_page,omitempty"`
@@ -173,7 +174,7 @@ func (v monitoring) liveCatalog() error {
 	if err != nil {
 		return err
 	}
-	lags, err := v.lagsOf(catalog.Groups)
+	lags, err := v.lagsOf(catalog)
 	if err != nil {
 		return err
 	}
@@ -181,6 +182,7 @@ func (v monitoring) liveCatalog() error {
 		return cmp.Or(cmp.Compare(orZero(b.Lag)+b.Unbegun, orZero(a.Lag)+a.Unbegun), cmp.Compare(a.Name, b.Name))
 	})
 	reply := catalogReply{Streams: map[string]wire.Offset{}, Starts: map[string]wire.Offset{}, Groups: lags[:min(len(lags), shownGroups)], GroupCount: len(lags)}
+	reply.Floor = streams.Rescues.Floor()
 	reply.NextPage, reply.Cursors, reply.CursorCount = streams.NextName, cursorsOf(cursors), len(cursors.Cursors)
 	slices.SortStableFunc(reply.Cursors, func(a, b cursorReply) int { return cmp.Compare(b.Lag, a.Lag) })
 	reply.Cursors = reply.Cursors[:min(len(reply.Cursors), shownGroups)]
@@ -236,7 +238,8 @@ func (v monitoring) listConsumers(request wire.CatalogRequest) (*wire.Catalog, e
 		if err != nil {
 			return nil, err
 		}
-		all.Groups, all.Cursors, all.Entries = append(all.Groups, page.Groups...), append(all.Cursors, page.Cursors...), page.Entries
+		all.Groups, all.Cursors = append(all.Groups, page.Groups...), append(all.Cursors, page.Cursors...)
+		all.Entries, all.Rescues = page.Entries, page.Rescues
 		if request.From = page.Next; page.Next == 0 {
 			break
 		}
@@ -244,7 +247,8 @@ func (v monitoring) listConsumers(request wire.CatalogRequest) (*wire.Catalog, e
 	return all, nil
 }
 
-func (v monitoring) lagsOf(groups []wire.GroupView) ([]groupLag, error) {
+func (v monitoring) lagsOf(listing *wire.Catalog) ([]groupLag, error) {
+	groups, floor := listing.Groups, listing.Rescues.Floor()
 	topics, err := v.topicsOf(groups)
 	if err != nil {
 		return nil, err
@@ -252,12 +256,12 @@ func (v monitoring) lagsOf(groups []wire.GroupView) ([]groupLag, error) {
 	entries := map[string]uint64{}
 	for name, topic := range topics {
 		for partition, end := range topic.Ends {
-			entries[name] += uint64(wire.Distance(topic.Start(partition), end))
+			entries[name] += uint64(floor.Between(topic.Start(partition), end))
 		}
 	}
 	lags := []groupLag{}
 	for _, group := range groups {
-		lags = append(lags, lagOf(group, topics, entries))
+		lags = append(lags, lagOf(group, topics, entries, floor))
 	}
 	return lags, nil
 }
@@ -282,22 +286,23 @@ func (v monitoring) topicsOf(groups []wire.GroupView) (map[string]*wire.TopicVie
 }
 
 // lagOf is given each topic's entries, so that its cost follows the group's offsets and not its topics' partitions.
-func lagOf(group wire.GroupView, topics map[string]*wire.TopicView, entries map[string]uint64) groupLag {
-	row, lag, known := groupLag{Name: group.Name, Topics: []string{}, unbegun: wire.Unbegun(group.CommittedOffsets, topics)}, uint64(0), !group.Censored
+func lagOf(group wire.GroupView, topics map[string]*wire.TopicView, entries map[string]uint64, floor wire.Floor) groupLag {
+	row := groupLag{Name: group.Name, Topics: []string{}, unbegun: wire.Unbegun(group.CommittedOffsets, topics, floor)}
+	lag, known := uint64(0), !group.Censored
 	for _, committedOffset := range group.CommittedOffsets {
 		topic, asked := topics[committedOffset.Topic]
 		if !asked || topic.Denied {
 			known = false
 			continue
 		}
-		if behind, exists := topic.Lag(committedOffset); exists {
+		if behind, exists := topic.Lag(committedOffset, floor); exists {
 			lag += behind
 			stream, end := wire.PartitionStream(topic.Name, int(committedOffset.Partition)), uint64(topic.Ends[committedOffset.Partition])
 			row.places = append(row.places, monitor.Place{Stream: stream, Position: end - behind, End: end})
 			if len(row.Topics) == 0 || row.Topics[len(row.Topics)-1] != topic.Name {
 				row.Topics, row.Unbegun = append(row.Topics, topic.Name), row.Unbegun+entries[topic.Name]
 			}
-			row.Unbegun -= wire.Distance(uint64(topic.Start(int(committedOffset.Partition))), end)
+			row.Unbegun -= uint64(floor.Between(topic.Start(int(committedOffset.Partition)), wire.Offset(end)))
 		}
 	}
 	if known && len(row.places) > 0 {

@@ -73,7 +73,7 @@ func (v monitoring) groupMetrics() (prometheus.Gatherer, error) {
 	if err != nil {
 		return nil, err
 	}
-	lags, err := v.lagsOf(catalog.Groups)
+	lags, err := v.lagsOf(catalog)
 	var known []monitor.Lag
 	for _, group := range lags {
 		if group.Lag != nil {

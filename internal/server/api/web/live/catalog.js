@@ -4,7 +4,8 @@ import { isGone, lookForGone } from "./gone.js";
 import { brief, byID, choice, fill, get, latestOnly, whole } from "./show.js";
 
 const ofAll = (shown, all) => (shown < all ? `${shown} of ${whole(all)}` : whole(all));
-const between = (from, until) => (until - from) % 1e12; // A restore adds a multiple of that to the offsets.
+// A restore adds a multiple of 1e12 to the offsets, which takes them above its floor.
+const between = (floor, from, until) => (from >= floor ? until - from : (until - from) % 1e12);
 const lagCell = (lag, unbegun) => [lag == null ? "?" : whole(lag) + (unbegun ? ` + up to ${whole(unbegun)}` : ""), "number"];
 
 let pages = [""]; // Where each page of streams begins, up to the one that is shown.
@@ -13,8 +14,8 @@ let nextPage, openGroup, earlier;
 function showStreams(catalog) {
   const at = Date.now(), ends = new Map(Object.entries(catalog.streams));
   fill("streams", [...ends].map(([name, end]) => {
-    const rate = earlier?.ends.has(name) ? brief(between(earlier.ends.get(name), end) * 1000 / (at - earlier.at + 1)) : "";
-    return choice(() => browse({ stream: name }), [name, "wide"], [whole(between(catalog.starts[name], end)), "number"], [rate, "number"]);
+    const rate = earlier?.ends.has(name) ? brief(between(catalog.floor, earlier.ends.get(name), end) * 1000 / (at - earlier.at + 1)) : "";
+    return choice(() => browse({ stream: name }), [name, "wide"], [whole(between(catalog.floor, catalog.starts[name], end)), "number"], [rate, "number"]);
   }), catalog.next_page ? "None on this page, whose streams were all deleted. Go on to the next."
     : pages.length > 1 ? "No more." : byID("prefix").value ? "None begins so." : "None yet. The first append to a stream makes it.");
   earlier = { at, ends };
@@ -25,7 +26,7 @@ function showStreams(catalog) {
 
 function showGroups({ groups, group_count }) {
   const partitionRow = (isBegun) => ({ stream, position, end }) => choice(() => browse({ stream: stream === "_all" ? "" : stream, from: position }),
-    [stream, "wide part"], [isBegun ? `at ${whole(position)}` : "not begun", "faint"], [`${isBegun ? "" : "up to "}${whole(between(position, end))}`, "number"]);
+    [stream, "wide part"], [isBegun ? `at ${whole(position)}` : "not begun", "faint"], [`${isBegun ? "" : "up to "}${whole(end - position)}`, "number"]);
   fill("groups", groups.flatMap(({ name, topics, lag, unbegun, partitions = [], unbegun_partitions = [] }) => [
     choice(() => { openGroup = name === openGroup ? "" : name; showCatalog(); }, [name, "wide"], [topics.join(", "), "narrow faint"], lagCell(lag, unbegun)),
     ...partitions.map(partitionRow(true)), ...unbegun_partitions.map(partitionRow(false)),

@@ -61,7 +61,7 @@ function judge(replicas, leader) {
   if (wait) return ["bad", "Waiting", sentence(wait.detail)];
   if (!leader) return ["bad", "No leader", "Appends wait until a majority of the replicas are in touch."];
   const resumes = leader.status.unconfirmed_resumes;
-  const facts = `Replica ${leader.status.id} leads. ${whole(leader.status.entries)} entries.` +
+  const facts = `Replica ${leader.status.id} leads. The next index is ${whole(leader.status.entries)}.` +
     (resumes ? ` Unconfirmed resumes: ${resumes}.` : "");
   const spare = counting.length - majority, counted = `${facts} ${counting.length} of ${voters.length} count`;
   const full = voters.filter(({ status }) => status?.disk_full), low = replicas.filter(({ status }) => status?.room?.low);
