@@ -9,6 +9,7 @@ import (
 
 	"tideline/internal/check/audit"
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
@@ -161,13 +162,19 @@ func (ex *expectations) convergence(servers place.Set) {
 			whole[n.Place] == ex.ledger.End()
 	}
 	copies := ex.relays &^ ex.traffic.Gateways
+	timing := ex.plan.Replica.Timing
+	ageingEnd := ex.ledger.Frames() + int((patience+timing.ClientIdle/state.PressedIdleDivisor)/(2*timing.Heartbeat))
 	for ex.ledger.Learners() != 0 || ex.those(ex.ledger.Voters()|copies, level) != ex.ledger.Voters()|copies {
 		if ex.runFor(lookEvery); ex.ledger.Forked() {
 			return
 		}
-		if ex.now() > deadline {
+		if ex.now() <= deadline {
+			continue
+		}
+		if !ex.keepUpWhileTheLogAges(ex.ledger.Voters()|copies, ageingEnd) {
 			failure.Raise(failure.Converges, "not by %v\n%s", deadline, ex.describe())
 		}
+		deadline = ex.now() + patience
 	}
 
 	const archiveScrubPauses = 10 // For each of the disk's.
@@ -187,6 +194,19 @@ func (ex *expectations) convergence(servers place.Set) {
 	expectLatestUsers(ex.world, voters|ex.traffic.Gateways&servers)
 	ex.delivery()
 	ex.each(voters|ex.traffic.Gateways&servers, ex.checkAllAnswered)
+}
+
+// keepUpWhileTheLogAges covers a leader that writes empty frames for minutes, so that a refused user's rows can expire. A distant
+// copy is then never level at any one instant. It reports whether the log still grows, with no entries and within the most
+// that ageing takes, and every copy comes to hold all that is committed now. They must still be level once the frames stop.
+func (ex *expectations) keepUpWhileTheLogAges(servers place.Set, mostFrames int) bool {
+	frames, entries, end := ex.ledger.Frames(), ex.ledger.Count(), ex.ledger.End()
+	ex.runFor(patience)
+	holds := func(n *node) bool {
+		return n.is(wire.Proven.String()) && n.Status.MissingBytes == 0 && n.Status.Commit >= end && ex.ledger.Copies.FirstMissing(n.Place, 0) >= end
+	}
+	isAgeing := ex.ledger.Frames() > frames && ex.ledger.Frames() <= mostFrames && ex.ledger.Count() == entries
+	return isAgeing && ex.ledger.Learners() == 0 && ex.those(servers, holds) == servers
 }
 
 // delivery waits for the followers of the log, for as long as they are moving.

@@ -1729,3 +1729,13 @@ The probe of P150 leaves out what `read` says on standard error, whose words hav
 ## The audit on a rescued cluster
 
 The audit required a new stream to begin at 0. It now also accepts a multiple of 10^12, and where entries have indexes only if the index is as high. [The review](restores-and-reads-after-the-leap.md) has why, and judges the change to b-reads-8's test.
+
+## Convergence while the log ages
+
+Seed 1074243627782 with `--rescues` failed convergence, and its plan fails under 122d1224 too. A user had been refused for its quota of client IDs, so the leader wrote empty frames
+to age the log by 337 s, one for each round trip of 150 ms. Relays two and three hops away were always a frame or two behind, and the check wanted all to be level at one instant.
+
+The deadline is the same. Past it the check now goes on only while the log grows with no entries, by no more frames than that ageing can take, and every copy holds within 5 s all that was
+committed. All must still be level once the frames stop, which in that plan is after 8 minutes. No run that passed has changed. The plan takes 22 core-seconds, and is not kept as a test.
+
+The frames are a real cost that this leaves: one refusal in a silent log writes up to 4,200 of them, about 17 MB, since a frame ages the log by at most 100 ms.
