@@ -35,3 +35,9 @@ Only the first two had like hosts, and they show no cost. Both commits fall behi
 
 The fixes from 8cebabb8 to 4e4c1647 together took a lone append, with the idle work around it, from 81,764 statements to 82,605. Its budget in `test/cost` rose from 82,000 to 83,000 for that.
 Which fix costs what was not traced. A shortcut in the survey of seats saved only 14, and was left out.
+
+## The fixes of 2027-01-10
+
+Against 122d1224, Harrowgate's waits and cores [did not change](where-the-time-goes.md). A lone append, with the idle work around it, went from 82,605 statements to 85,294, with the same allocations and syncs.
+Of that, `raft` has 1,160, `wire` 910, `feed` 200, `retention` 160 and the forecast of the disk's room 26. I did not split it by commit. The first two are where proofs gained their frame's digest, which cured a loss, and where a leader came to report its load.
+Its budget in `test/cost` rose from 83,000 to 86,000. The budgets for a crowd and for small appends held.

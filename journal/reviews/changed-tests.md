@@ -1739,3 +1739,6 @@ The deadline is the same. Past it the check now goes on only while the log grows
 committed. All must still be level once the frames stop, which in that plan is after 8 minutes. No run that passed has changed. The plan takes 22 core-seconds, and is not kept as a test.
 
 The frames are a real cost that this leaves: one refusal in a silent log writes up to 4,200 of them, about 17 MB, since a frame ages the log by at most 100 ms.
+## A lone append's budget
+
+Looser: it rose from 83,000 statements to 86,000, by [a cost that was measured](../measurements/what-the-fixes-cost.md#the-fixes-of-2027-01-10).

@@ -165,7 +165,7 @@ func (c *Conn) describe(x *exchange, catalog *wire.Catalog, leader wire.NodeID, 
 			}
 		case view.Denied:
 			topic.ErrorCode = protocol.TopicAuthorizationFailed
-		case wire.IsTopicName(view.Name):
+		case wire.IsTopicName(view.Name) || topic.IsInternal: // The whole log has no partition in an answer without a catalog.
 			topic.ErrorCode = ifMissing
 		default:
 			topic.ErrorCode = protocol.InvalidTopic

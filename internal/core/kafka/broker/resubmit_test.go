@@ -102,6 +102,18 @@ func TestAStoppingNodeHangsUpOnlyWhereARefusalWouldCostMore(t *testing.T) {
 	}
 }
 
+// A client gives up on a topic that is called invalid, though the node has only lost its leader.
+func TestANodeWithoutALeaderDoesNotCallTheWholeLogInvalid(t *testing.T) {
+	conversation := New(Config{Node: 2, MayBeProxied: true})
+	conversation.FromReplica(0, &wire.Welcome{Members: []wire.Member{{ID: 2, Kafka: "broker:9092"}}})
+	response := &kmsg.MetadataResponse{Version: 9}
+	x := &exchange{Request: protocol.Request{Body: &kmsg.MetadataRequest{Version: 9}}, response: response}
+	conversation.describeLeaderless(x, []string{wire.WholeLogTopic}, []wire.NodeID{2})
+	if code := response.Topics[0].ErrorCode; code != protocol.LeaderNotAvailable {
+		t.Errorf("the error is %d", code)
+	}
+}
+
 func TestAStoppingNodeHangsUpOnFranzGoInATransactionToo(t *testing.T) {
 	for software, hangsUp := range map[string]bool{"kgo": true, "apache-kafka-java": false} {
 		conversation, batch := New(Config{Node: 2}), wire.NewBatch(wire.Record{})
