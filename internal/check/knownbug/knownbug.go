@@ -7,7 +7,7 @@
 //	}
 //
 // The test runs unchanged. Only what it reports through the mark is expected: t.Error and t.Fatal still fail it.
-// Each marked test has a row in the README's known issues, and internal/check/lint fails if the two lists differ.
+// Each marked test has a row in docs/known-issues.md, and internal/check/lint fails if the two lists differ.
 //
 // What each test saw goes to its log, and to the file that KNOWN_BUGS_SEEN names, which `make test` prints last.
 package knownbug
@@ -76,7 +76,7 @@ func mark(t T, id string, certain bool) *Bug {
 		case t.Skipped():
 			report(t, id, "NOT RUN")
 		case certain:
-			t.Errorf("known bug %s did not show. If it is fixed, remove this mark and its row in the README's known issues", id)
+			t.Errorf("known bug %s did not show. If it is fixed, remove this mark and its row in docs/known-issues.md", id)
 		default:
 			report(t, id, "did not show this time")
 		}

@@ -13,15 +13,16 @@ import (
 )
 
 var (
-	issueRow = regexp.MustCompile(`(?m)^\| ([A-Za-z-]+[0-9]+[a-z]?) \|(.*)$`)
+	issueRow = regexp.MustCompile(`(?m)\| ([A-Za-z-]+[0-9]+[a-z]?) \|([^|]*)\|$`)
 	testName = regexp.MustCompile("`(Test\\w+)`")
 )
 
-// listedBugs gives "ID TestName" for each test in the README's known issues, and the ID alone for a row with none.
+// listedBugs gives "ID TestName" for each test in docs/known-issues.md, and the ID alone for a row that has none
+// and does not say so.
 func listedBugs(page string) (pairs []string) {
 	for _, row := range issueRow.FindAllStringSubmatch(page, -1) {
 		tests := testName.FindAllStringSubmatch(row[2], -1)
-		if len(tests) == 0 {
+		if len(tests) == 0 && row[2] != " none yet " {
 			pairs = append(pairs, row[1])
 		}
 		for _, test := range tests {
@@ -71,19 +72,19 @@ func markOf(node ast.Node) (id string, ok bool) {
 func compareBugs(listed, marked []string) (differences []string) {
 	for _, pair := range listed {
 		if !slices.Contains(marked, pair) {
-			differences = append(differences, pair+" is in the README's known issues, but has no marked test")
+			differences = append(differences, pair+" is in docs/known-issues.md, but has no marked test")
 		}
 	}
 	for _, pair := range marked {
 		if !slices.Contains(listed, pair) {
-			differences = append(differences, pair+" is marked, but is not in the README's known issues")
+			differences = append(differences, pair+" is marked, but is not in docs/known-issues.md")
 		}
 	}
 	return differences
 }
 
 func TestKnownIssuesAreTheMarkedTests(t *testing.T) {
-	page, err := os.ReadFile(root + "/README.md")
+	page, err := os.ReadFile(root + "/docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -100,7 +101,7 @@ func TestKnownIssuesRuleFires(t *testing.T) {
 	marked := markedBugs(t, "example.go", `package p
 		func TestListed(t *testing.T)   { knownbug.Expect(t, "L1") }
 		func TestUnlisted(t *testing.T) { knownbug.Sometimes(t, "L2") }`)
-	listed := listedBugs("# Known issues\n| L1 | a | `TestListed` |\n| L3 | b | `TestGone` |\n| L4 | c | |\n- L5 has no row.\n")
+	listed := listedBugs("# Known issues\n| a | L1 | `TestListed` |\n| b | L3 | `TestGone` |\n| c | L4 | |\n| d | L5 | none yet |\n")
 	if differences := compareBugs(listed, marked); len(differences) != 3 {
 		t.Errorf("want L2, L3 and L4, and got %q", differences)
 	}
