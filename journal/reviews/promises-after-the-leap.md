@@ -49,3 +49,10 @@ The earlier break of P5 in `signatures`, seed 950498, came before any fault, amo
 | access-2 | `TestAnEdgeServesNoReadBeforeItHasHeardOfTheUsers` |
 | access-3 | `TestAnAppendJustBehindItsUsersRemovalIsRefused` |
 | adopter-7 | `TestANewRelayWritesOverNoOtherNodesFiles` |
+
+## Later runs, with the load average near 700
+
+`seeds` held under seed 553090. `uploads` (553090) and `renumbering` (673918) broke only P5, by pauses of about 6 s, while the recorder stalled too. `uploads` did not reach its restore.
+`shipments` had no break, but its flood was too slow for it to reach its faults. The self-test twice ran short of material, after rejecting 31 and 28 lies, so the new lie about pieces is untried.
+
+Of 79 earlier findings, 70 held, kinds-8 among them, and the other five in the table could not be staged. Two are known issues: stress-1 and cleaning-9. Against the stand-in for S3 of outside-4, an erasure twice did not end in 90 s, and outside-11 ran out of time. That is not traced.
