@@ -22,15 +22,20 @@ func (g answerGuard) RoundTrip(request *http.Request) (*http.Response, error) {
 	switch query := request.URL.Query(); {
 	case err != nil:
 	case response.StatusCode == http.StatusNotFound && request.Method != http.MethodHead:
-		err = checkDocument(response, "Error")
+		_, err = readDocument(response, "Error")
 	case response.StatusCode < http.StatusMultipleChoices && query.Has("list-type"):
-		err = checkDocument(response, "ListBucketResult")
+		_, err = readDocument(response, "ListBucketResult")
 		if listing, isPaged := request.Context().Value(pagesKey{}).(*pages); isPaged && err == nil {
 			listing.note(query.Get("continuation-token"))
 		}
 	case response.StatusCode < http.StatusMultipleChoices && query.Has("versions"):
-		// The second is some imitations' name for it. A store that knows nothing of versions gives the third.
-		err = checkDocument(response, "ListVersionsResult", "ListBucketVersionsResult", "ListBucketResult")
+		// The others are some imitations' names for it.
+		var listing document
+		listing, err = readDocument(response, "ListVersionsResult", "ListBucketVersionsResult", "ListBucketResult")
+		if listing.XMLName.Local == "ListBucketResult" && len(listing.Version)+len(listing.DeleteMarker) == 0 {
+			// A store that knows nothing of versions ignores the question. minio-go cannot parse its plain listing as one of versions.
+			response.StatusCode, response.Body = http.StatusNotImplemented, http.NoBody
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -38,20 +43,25 @@ func (g answerGuard) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-// checkDocument requires that a response is XML with one of these roots. It leaves the body to be read again.
-func checkDocument(response *http.Response, roots ...string) error {
+// document is what the guard needs to know of an answer.
+type document struct {
+	XMLName               xml.Name
+	Version, DeleteMarker []struct{}
+}
+
+// readDocument requires that a response is XML with one of these roots. It leaves the body to be read again.
+func readDocument(response *http.Response, roots ...string) (found document, _ error) {
 	body, err := io.ReadAll(io.LimitReader(response.Body, largestDocument))
 	response.Body.Close()
 	if err != nil {
-		return err
+		return found, err
 	}
-	var document struct{ XMLName xml.Name }
-	if xml.Unmarshal(body, &document) != nil || !slices.Contains(roots, document.XMLName.Local) {
-		return fmt.Errorf("status %d came with %.80q, and not with S3's %s: something else may be answering for the store",
+	if xml.Unmarshal(body, &found) != nil || !slices.Contains(roots, found.XMLName.Local) {
+		return found, fmt.Errorf("status %d came with %.80q, and not with S3's %s: something else may be answering for the store",
 			response.StatusCode, body, roots[0])
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
-	return nil
+	return found, nil
 }
 
 // pages counts each new page of a listing as progress. A page may be empty, as over a run of delete markers, and minio-go tells

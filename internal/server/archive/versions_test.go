@@ -50,6 +50,23 @@ func TestShredLeavesNoVersionOfItsNameAndAllOfOthers(t *testing.T) {
 	}
 }
 
+func TestAStoreThatIgnoresTheQuestionHasNoVersions(t *testing.T) {
+	archive, _ := openGuarded(t, false, func(_ http.ResponseWriter, request *http.Request) bool {
+		query := request.URL.Query()
+		query.Del("versions")
+		request.URL.RawQuery = query.Encode()
+		return false
+	})
+	must(t, archive.Put(folder+"a", []byte("secret")))
+	if names, err := archive.ListRemains(folder, "", 9); err != nil || !slices.Equal(names, []string{folder + "a"}) {
+		t.Fatalf("it lists %q: %v", names, err)
+	}
+	must(t, archive.Shred(folder+"a"))
+	if names, err := archive.ListRemains(folder, "", 9); err != nil || len(names) > 0 {
+		t.Errorf("it then lists %q: %v", names, err)
+	}
+}
+
 func TestVersionsThatStayAreNeverTakenForGone(t *testing.T) {
 	for _, row := range []struct {
 		isVersioned bool

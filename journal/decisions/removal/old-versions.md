@@ -24,3 +24,8 @@ A denial counts as "no versions" only while it has seen neither. The leader writ
 
 **Tests.** `versions_test.go` has a mock with versions, denials, a proxy's page and a store that only pretends to delete. `TestSeaweedKeepsNoErasedByteInAnOldVersion` uses a real server.
 The simulator's archive now keeps versions, and each erasure's end has them searched.
+
+## A store that ignores the question
+
+An independent test's mock answers `?versions` with a plain listing, and no erasure ended there. That root element was allowed for, but had never been tried: minio-go fails at its `Contents`.
+A plain listing with no version in it now counts as "not implemented".
