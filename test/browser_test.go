@@ -143,7 +143,7 @@ func TestLivePageThroughALeaderKill(t *testing.T) {
 	c.commitOffset("refunds", "returns", 5)
 	first := c.leader()
 	p := c.openPage(first)
-	p.shows("#verdict", "Healthy.* 12 entries")
+	p.shows("#verdict", `Healthy.* The next index is 12\.`)
 	p.role(first, "leader")
 	p.shows("#streams tr", "^returns12")
 	p.shows("#groups tr", "^refundsreturns7$")
