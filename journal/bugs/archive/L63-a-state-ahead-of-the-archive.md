@@ -53,3 +53,6 @@ I expected that to send many sound rescues to `--trust-unchecked`, which is a we
 Two scripted cases did need the flag, in each of which a survivor has lost just the other's last frame. There the next frame's link has all 128 bits, so that now ties them, together with the index.
 
 No test has two frames with one CRC. A frame that is in doubt is still checked against an index by its CRC, but no longer counts as tied by that.
+
+**An older refusal of two sound survivors.** Seed 3 of the scenario `forced-restart` then needed `--trust-unchecked` with no damage at all. I first blamed the change above, but 122d1224's rules refuse the same disks.
+The leader had died with one write landed and the one before it not, and the other survivor had just that earlier frame. So they shared neither. The later frame's link names the earlier one, which now ties them if the disk that lacks it is undamaged.

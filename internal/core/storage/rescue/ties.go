@@ -108,14 +108,20 @@ func (s survivor) lastFrame(log *state.State, before wire.Position, test func(wi
 	return nil, nil
 }
 
-// lastInCommon is the end of one survivor's latest frame that the other has too, or has lost and has the link to.
+// lastInCommon is the end of one survivor's latest frame that the other has too, or lacks and has the link to.
 func (s *Salvage) lastInCommon(one, other survivor) (wire.Position, error) {
 	loose := s.State.Whole.LoosePointers() // Those may be from the very frames that are in question.
 	frame, err := one.lastFrame(s.State, s.State.LogID.End, func(frame wire.Frame) bool {
 		if !other.Manifest.Doubted.Overlaps(placeOf(frame)) && other.has(frame) {
 			return true
 		}
-		if frame.Entries() == 0 || len(loose) > 0 && frame.Address() >= loose[0].At || !other.hasLinkTo(frame) {
+		if !other.hasLinkTo(frame) {
+			return false
+		}
+		if other.Damage == nil && frame.Start() >= other.Last.End {
+			return true // Writes land in any order, so it died with the next frame and without this one.
+		}
+		if frame.Entries() == 0 || len(loose) > 0 && frame.Address() >= loose[0].At {
 			return false
 		}
 		isRight, _ := s.askIndex(frame, []survivor{other})
