@@ -14,6 +14,20 @@ Separate machines were not used. *Before* is 122d1224 with only that flag added.
 | before | 150,020 | 14.8 / 20.2 / 25.1 | 19.7 / 30.7 | 4.5 / 5.5 | 14.0 | 0.2 |
 | after | 150,036 | 18.1 / 30.7 / 39.9 | 24.9 / 48.0 | 4.4 / 5.4 | 13.7 | 2.0 |
 
+A second set, with all of that day's fixes, met a busier host. Every audit passed, and every run saved 149,000 to 152,000 a second.
+
+| run | append p50 / p99, ms | delivery p99 | the floor's p50 / p99 | replicas' cores | cores withheld |
+| --- | --- | --- | --- | --- | --- |
+| before | 58 / 2,978 | 3,019 | 9.2 / 45 | 14.7 | 4.0 |
+| after | 167 / 13,689 | 13,713 | 4.4 / 5.3 | 13.2 | 6.4 |
+| before | 27.6 / 96 | 132 | 4.5 / 8.3 | 13.5 | 4.1 |
+| after | 243 / 21,643 | 21,660 | 4.5 / 5.4 | 13.5 | 6.6 |
+| before | 17.1 / 27.6 | 42.4 | 4.3 / 5.1 | 14.2 | 0.8 |
+| after | 15.5 / 22.8 | 35.2 | 4.5 / 6.8 | 14.3 | 0.2 |
+
+The one quiet pair shows no cost. The starved runs cannot be compared, since the later code lost more cores each time. So they do not rule out that it does worse under starvation.
+They do show how little room there is: with a fifth of the machine withheld, the slowest 1% wait for many seconds.
+
 ## The limit
 
 An append needs one sync of 2 ms on a majority, which may overlap with others, and two round trips on loopback: **about 2.3 ms.** The floor sends and syncs the same bytes with no protocol. It keeps one write in flight,

@@ -43,3 +43,12 @@ were entered by hand. `go run ./test/queue -record` on a quiet machine replaces 
 
 **A wrong guess** was that `nice` shares a machine among several people's runs. With the kernel's autogroups each terminal gets an equal share first, and `nice` and `SCHED_IDLE` count only within it.
 So the queue starts its jobs in process groups of their own, and never with `setsid`, which would lift them out of idle priority.
+
+## The first whole run
+
+2027-01-10, on 32 cores, from a cold cache and with few recorded times: **32 minutes 20 seconds, and 48,882 core-seconds** in 4,446 jobs. Some compiling and a package's tests ran beside it. The aim of 20 minutes is missed.
+
+The cores were 80 to 100% busy whenever I looked, so the order of the jobs is no longer the limit. That much work is 25.5 minutes of 32 cores, however it is packed. The review's floor of 15 minutes came from costs on four cores of a machine, and a full one is slower.
+The 3,200 Kafka seeds took about 11 of the minutes, the planted bugs 6,400 core-seconds, the scenarios 1,300 and the exhaustive searches 1,800. So 20 minutes needs a faster simulator, and the Kafka seeds come first.
+
+Two jobs failed, and neither by chance: a test expected the page's old headline, and a scenario met [an older refusal](../../bugs/archive/L63-a-state-ahead-of-the-archive.md). No test in real time missed a deadline.
