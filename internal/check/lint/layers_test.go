@@ -18,6 +18,8 @@ var layers = [][]string{
 	{"core/wire", "core/raft/health", "core/write/flow"}, // So health cannot see a term, a vote or a log.
 	{"core/storage/index", "core/storage/hashtree", "core/storage/outlook", "core/access", "core/topicconfig", "core/erasure", "core/caller", "core/relay"},
 	{"core/storage/packs", "core/storage/rowfile"},
+	{"core/state/table", "core/state/quota", "core/state/logclock"},
+	{"core/state/parts"},
 	{"core/raft", "core/state", "core/write/proxy", "core/write/frameref"},
 	{"core/storage/store"},
 	{"core/storage/scrub", "core/storage/coldrows"},

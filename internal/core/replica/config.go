@@ -5,7 +5,7 @@ import (
 
 	"tideline/internal/core/base/timing"
 	"tideline/internal/core/relay"
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
@@ -74,7 +74,7 @@ type Config struct {
 	// Format has a new replica write out the room for what it will retain, while it is idle.
 	Format bool
 
-	Quotas state.Quotas
+	Quotas quota.Quotas
 	Limits Limits
 	Timing Timing
 }

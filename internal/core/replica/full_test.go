@@ -9,7 +9,7 @@ import (
 
 	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/storage/upkeep"
 	"tideline/internal/core/wire"
@@ -537,7 +537,7 @@ func TestTheFramesThatAreKeptForAFollowerFitUnderTheCeiling(t *testing.T) {
 	t.Parallel()
 	most, stateBytes := keptForAFollower(t, 80<<10) // The streams fill this quota.
 	perStateByte := float64(most-upkeep.CacheStretch*crampedSegment) / float64(stateBytes)
-	largestState := float64(state.DefaultQuotas().TotalBytes)
+	largestState := float64(quota.Defaults().TotalBytes)
 	frames := float64(upkeep.CacheStretch*replica.DefaultLimits().CacheBytes) + perStateByte*largestState
 	const smallRequests = 3072 * 64 << 10 // What one user may have at the HTTP door, however short memory is.
 	// The collector lets the heap grow by at least a fifth of what is live.

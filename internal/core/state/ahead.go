@@ -3,28 +3,31 @@ package state
 import (
 	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/base/slotindex"
+	"tideline/internal/core/state/table"
 )
 
 // ahead is how far a planner has taken a number that each row of a table has, such as a stream's next offset. The number
 // only grows, so the greater of the planned and the applied one is the truth, and nothing need be undone when a plan is
 // applied. It goes by the rows' slots, which costs an append one search of a map in place of five.
 type ahead[T any, N ~uint64] struct {
-	lookUp func(key) (slot int, row T, exists bool)
+	lookUp func(table.Key) (slot int, row T, exists bool)
 	bySlot cells[N]
 
 	// These are for names that the table lacks, until it gives them a row.
-	older       *table[stream] // Nil if there is no older generation.
+	older       *table.Table[stream] // Nil if there is no older generation.
 	byOlderSlot cells[N]
 	newcomers   slotindex.Map[N]
 }
 
 // cells has a number for each slot. It is in pieces, each made when it is first needed, so that it never grows by a large copy.
-type cells[N ~uint64] []*[shelfRows]N
+type cells[N ~uint64] []*[cellsPerPiece]N
+
+const cellsPerPiece = 512
 
 // peek is nil if nothing has been planned for a slot or its neighbours.
 func (c cells[N]) peek(slot int) *N {
-	if piece := slot / shelfRows; piece < len(c) && c[piece] != nil {
-		return &c[piece][slot%shelfRows]
+	if piece := slot / cellsPerPiece; piece < len(c) && c[piece] != nil {
+		return &c[piece][slot%cellsPerPiece]
 	}
 	return nil
 }
@@ -34,10 +37,10 @@ func (c *cells[N]) at(slot int) *N {
 	if planned := c.peek(slot); planned != nil {
 		return planned
 	}
-	for len(*c) <= slot/shelfRows {
+	for len(*c) <= slot/cellsPerPiece {
 		*c = append(*c, nil)
 	}
-	(*c)[slot/shelfRows] = new([shelfRows]N)
+	(*c)[slot/cellsPerPiece] = new([cellsPerPiece]N)
 	return c.peek(slot)
 }
 
@@ -52,7 +55,7 @@ func (c cells[N]) prefetch(slots []int) {
 
 // spot is a name's place in an ahead, until the table next changes.
 type spot[T any, N ~uint64] struct {
-	key
+	table.Key
 	slot    int
 	exists  bool // It has a row,
 	row     T    // of which this is the head.
@@ -60,18 +63,18 @@ type spot[T any, N ~uint64] struct {
 }
 
 // follow begins afresh, and has the table tell it of each new row. A table has one follower, which is its latest planner's.
-func (a *ahead[T, N]) follow(added *func(key, int), lookUp func(key) (slot int, row T, exists bool)) {
+func (a *ahead[T, N]) follow(added *func(table.Key, int), lookUp func(table.Key) (slot int, row T, exists bool)) {
 	*a = ahead[T, N]{lookUp: lookUp}
 	*added = a.arrive
 }
 
 func (a *ahead[T, N]) find(name string) spot[T, N] {
-	found := spot[T, N]{key: keyOf(name)}
+	found := spot[T, N]{Key: table.KeyOf(name)}
 	var planned *N
-	if found.slot, found.row, found.exists = a.lookUp(found.key); found.exists {
+	if found.slot, found.row, found.exists = a.lookUp(found.Key); found.exists {
 		planned = a.bySlot.peek(found.slot)
-	} else if planned = a.inOlder(found.key); planned == nil {
-		planned = a.newcomers.Get(found.hash, name)
+	} else if planned = a.inOlder(found.Key); planned == nil {
+		planned = a.newcomers.Get(found.Hash, name)
 	}
 	if planned != nil {
 		found.planned = *planned
@@ -79,9 +82,9 @@ func (a *ahead[T, N]) find(name string) spot[T, N] {
 	return found
 }
 
-func (a *ahead[T, N]) inOlder(k key) *N {
+func (a *ahead[T, N]) inOlder(k table.Key) *N {
 	if a.older != nil {
-		if slot, _, found := a.older.findSlot(k); found {
+		if slot, _, found := a.older.FindSlot(k); found {
 			return a.byOlderSlot.at(slot)
 		}
 	}
@@ -91,16 +94,16 @@ func (a *ahead[T, N]) inOlder(k key) *N {
 func (a *ahead[T, N]) set(at spot[T, N], planned N) {
 	if at.exists {
 		*a.bySlot.at(at.slot) = planned
-	} else if cell := a.inOlder(at.key); cell != nil {
+	} else if cell := a.inOlder(at.Key); cell != nil {
 		*cell = planned
 	} else {
-		a.newcomers.Put(at.hash, at.name, planned)
+		a.newcomers.Put(at.Hash, at.Name, planned)
 	}
 }
 
 // arrive moves what is planned for a name to the row that it has just been given.
-func (a *ahead[T, N]) arrive(k key, slot int) {
-	if planned, found := a.newcomers.Remove(k.hash, k.name); found {
+func (a *ahead[T, N]) arrive(k table.Key, slot int) {
+	if planned, found := a.newcomers.Remove(k.Hash, k.Name); found {
 		*a.bySlot.at(slot) = planned
 	} else if planned := a.inOlder(k); planned != nil {
 		*a.bySlot.at(slot) = *planned
@@ -111,5 +114,5 @@ func (a *ahead[T, N]) arrive(k key, slot int) {
 func (a *ahead[T, N]) forget(name string) {
 	at := a.find(name)
 	a.set(at, 0)
-	a.newcomers.Remove(at.hash, name)
+	a.newcomers.Remove(at.Hash, name)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
@@ -15,9 +16,8 @@ type applying struct {
 	maxTime int64
 
 	// postponed is a wide append that has been begun, followed by the rest of the frame's commands.
-	postponed   []wire.Command
-	unapplied   []wire.StreamBatch // Of that append.
-	totalBefore usage              // What all users had when it began.
+	postponed []wire.Command
+	unapplied []wire.StreamBatch // Of that append.
 }
 
 // Apply takes in the next committed frame, and calls grew for each stream that it adds a batch to.
@@ -29,7 +29,7 @@ func (s *State) Apply(frame wire.Frame, grew func(stream string)) {
 // applied, until enough calls of ContinueApplying have finished the frame.
 func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(stream string)) {
 	assert.That(frame.Follows(s.Tip()) && frame.FirstIndex() == s.Entries() && !s.IsHalfApplied(), "frames are applied in order")
-	s.clock.tick(frame.Time())
+	s.clock.Tick(frame.Time())
 	a := &s.applying
 	*a = applying{frame: frame, next: frame.FirstIndex(), maxTime: s.Whole.End.Time}
 	bill := bill{unpaid: frame.SlotBytes()}
@@ -47,7 +47,7 @@ func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(strea
 			a.postpone(command)
 		case isAppend && len(saving.Batches) > wideBatches:
 			s.addBatches(frame, grew)
-			a.totalBefore = s.accounts.total
+			s.accounts.BeginPartial(saving.Owner)
 			s.remember(saving, a.next)
 			a.postpone(command)
 			a.unapplied = a.postponed[0].(*wire.Append).Batches
@@ -85,12 +85,6 @@ func (a *applying) postpone(command wire.Command) {
 // before that frame. A planner may use it, since it takes whichever is later of what it has planned and what is applied.
 func (s *State) IsHalfApplied() bool { return len(s.applying.postponed) > 0 }
 
-// halfAppliedCharge is what the half-applied append has been charged so far, and to whom. A planner must leave that out,
-// since it holds the append's whole reservation until the end.
-func (s *State) halfAppliedCharge() (user string, charge usage) {
-	return s.applying.postponed[0].(*wire.Append).Owner, s.accounts.total.minus(s.applying.totalBefore)
-}
-
 // ContinueApplying takes in up to so many of the wide append's batches, and after the last one the rest of its frame.
 func (s *State) ContinueApplying(batches int, grew func(stream string)) {
 	a := &s.applying
@@ -101,6 +95,7 @@ func (s *State) ContinueApplying(batches int, grew func(stream string)) {
 	if len(a.unapplied) > 0 {
 		return
 	}
+	s.accounts.EndPartial()
 	for _, command := range a.postponed[1:] {
 		s.applyCommand(command, grew)
 	}
@@ -131,27 +126,27 @@ func (s *State) applyOrder(order *wire.Order, grew func(stream string)) {
 	names, at := order.Names(), a.frame.Address()+wire.Position(order.At)
 	for rest := order.Rows(); rest.Len() > 0; {
 		var rows wire.Rows
-		rows, rest = rest.Cut(PrefetchGroup)
-		var producers []key
+		rows, rest = rest.Cut(table.PrefetchGroup)
+		var producers []table.Key
 		laterNames := s.prefetchToApply(keys, rows, names)
 		if keys.hasProduces {
 			producers = s.prefetchProducers(rows, names)
 		}
 		names = laterNames
 		for i := range rows.Len() {
-			row, client, stream := rows.At(i), keys.client(i), keys.streams.keys[i]
-			if client.name != "" {
-				c := keys.clients.editable(&s.clients, int(keys.clientOf[i]))
+			row, client, stream := rows.At(i), keys.client(i), keys.streams.Keys[i]
+			if client.Name != "" {
+				c := keys.clients.Editable(&s.clients, int(keys.clientOf[i]))
 				if c == nil {
 					c = s.editClient(client, order.Owner)
 				}
 				s.rememberResult(c, row.Sequence(), row.Keep(), saved{a.next, row.Offset(), row.Digest()})
 			}
-			s.addToStream(stream, keys.streams.editable(&s.streams, i), order.Owner, row.Offset(), &addition{
+			s.addToStream(stream, keys.streams.Editable(&s.streams, i), order.Owner, row.Offset(), &addition{
 				first: a.next, count: row.Count(), maxTime: row.MaxTime(), at: at, length: row.Length(), digest: row.BatchDigest(),
 			})
-			grew(stream.name)
-			a.advance(row.Count(), s.clock.searchTime(row.MaxTime()))
+			grew(stream.Name)
+			a.advance(row.Count(), s.clock.SearchTime(row.MaxTime()))
 			at += wire.Position(row.Length())
 		}
 		for i := 0; producers != nil && i < rows.Len(); i++ { // These come last, since their memory takes longest to arrive.
@@ -175,10 +170,10 @@ func (s *State) applyBatches(saving *wire.Append, parts []wire.StreamBatch, grew
 		s.arriving = append(s.arriving, ownedBatch{StreamBatch: part, owner: saving.Owner, digest: saving.Digest, first: a.next})
 		searchTime := batch.MaxTime()
 		if !saving.IsV1() { // The index blocks that are already in the log depend on this.
-			searchTime = s.clock.searchTime(searchTime)
+			searchTime = s.clock.SearchTime(searchTime)
 		}
 		a.advance(batch.Count(), searchTime)
-		if len(s.arriving) == PrefetchGroup {
+		if len(s.arriving) == table.PrefetchGroup {
 			s.addBatches(a.frame, grew)
 		}
 	}
@@ -217,11 +212,11 @@ func (s *State) addBatches(frame wire.Frame, grew func(stream string)) {
 		return
 	}
 	s.prefetchBatches(s.arriving, bytesToChange)
-	producers := s.scratch.producers.keys[:]
+	producers := s.scratch.producers.Keys[:]
 	for i := range s.arriving {
 		added := &s.arriving[i]
 		batch := added.Batch
-		s.addToStream(s.scratch.streams.keys[i], nil, added.owner, batch.Offset(), &addition{
+		s.addToStream(s.scratch.streams.Keys[i], nil, added.owner, batch.Offset(), &addition{
 			first: added.first, count: batch.Count(), maxTime: batch.MaxTime(),
 			at: frame.Address() + wire.Position(added.At), length: len(batch), digest: batch.Digest(),
 		})

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
@@ -14,7 +15,7 @@ func (s *State) Base(stream string) packs.Base {
 	if stream == "" {
 		return s.Cleaning.Whole
 	}
-	if row := s.bases.get(stream); row != nil {
+	if row := s.bases.Get(stream); row != nil {
 		return *row
 	}
 	return packs.Base{}
@@ -31,10 +32,10 @@ func (s *State) View(stream string) packs.View {
 
 // BaseAt describes the stream in a slot of those that have bases, or reports that the slot is past the last.
 func (s *State) BaseAt(slot int) (stream string, base packs.Base, found bool) {
-	if slot >= s.bases.used {
+	if slot >= s.bases.Slots() {
 		return "", base, false
 	}
-	stream = s.bases.at(slot).name
+	stream = s.bases.At(slot).Name
 	return stream, s.Base(stream), true // The memory of that row's lists is used again.
 }
 
@@ -50,21 +51,21 @@ func applyPack(s *State, pack *wire.Pack, frame wire.Frame) {
 		c.Expire(c.Expired) // The operator's rule may have passed the cut.
 		return
 	}
-	row, created := s.bases.create(pack.Stream)
-	charge := usage{}
+	row, created := s.bases.Create(pack.Stream)
+	charge := quota.Usage{}
 	if created {
-		charge[stateBytes] = baseBytes + int64(len(pack.Stream))
+		charge[quota.StateBytes] = baseBytes + int64(len(pack.Stream))
 	}
 	if *row = base; pack.Rebase.Terms.Compacts {
 		noteRemoval(s, frame.Address())
 	}
 	name, _, _ := wire.StreamPartition(pack.Stream)
-	s.accounts.charge(s.topics.get(name).account, charge)
+	s.accounts.Charge(s.topics.Get(name).account, charge)
 }
 
 // Policy is a topic's.
 func (s *State) Policy(topic string) topicconfig.Policy {
-	if stored := s.topics.get(topic); stored != nil {
+	if stored := s.topics.Get(topic); stored != nil {
 		return stored.policy
 	}
 	return topicconfig.PolicyOf(nil)

@@ -36,7 +36,7 @@ func (b *beginnings) of(key string) wire.Position {
 // position. Otherwise, or if that is not known, it returns 0.
 func (s *State) EndOfRowBegunBy(id uint64, owner, stream string, position wire.Position) wire.Offset {
 	key := producerKey(id, owner, stream)
-	if row := s.producers.get(key); row != nil && s.beginnings.of(key) <= position {
+	if row := s.producers.Get(key); row != nil && s.beginnings.of(key) <= position {
 		return row.end()
 	}
 	return 0

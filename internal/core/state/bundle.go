@@ -1,6 +1,8 @@
 package state
 
 import (
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
@@ -47,7 +49,7 @@ func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bo
 	orderFrom, keys := from, &p.state.scratch.rows
 	p.order.user = bundle.Owner()
 	var group wire.Rows // Those that have been prefetched,
-	var producers []key
+	var producers []table.Key
 	at := 0 // and the next append's place among them.
 	for next = from; next < to; next++ {
 		if batches := bundle.Batches(next); batches == 0 || p.limits.WideBatches > 0 && batches > p.limits.WideBatches {
@@ -82,7 +84,7 @@ func (p *Planner) BundlePart(bundle *wire.AppendBundle, from, to int, hasRoom bo
 // openOrder is what a planner has of the rows that it is saving.
 type openOrder struct {
 	user    string
-	charge  usage                          // For the streams that they begin.
+	charge  quota.Usage                    // For the streams that they begin.
 	offsets []wire.Offset                  // Of those that are in no command yet.
 	streams [wire.MaxPlainBatches]struct { // Of one append.
 		planned *wire.Offset
@@ -94,30 +96,30 @@ type openOrder struct {
 // only one, and its conditions hold. Otherwise it changes nothing, and the append is left to Append, which has all the rules.
 // Its rows begin at a place among the keys.
 func (p *Planner) saveUsual(rows wire.Rows, keys *rowKeys, at int, plan *Plan) (saved bool) {
-	client, streams := keys.client(at), keys.streams.keys[at:at+rows.Len()]
+	client, streams := keys.client(at), keys.streams.Keys[at:at+rows.Len()]
 	var sequence *wire.Sequence
-	if row := rows.At(0); client.name != "" {
-		c := keys.clients.cached(int(keys.clientOf[at]))
+	if row := rows.At(0); client.Name != "" {
+		c := keys.clients.Cached(int(keys.clientOf[at]))
 		if c == nil {
-			c = p.state.clients.findKey(client)
+			c = p.state.clients.FindKey(client)
 		}
-		if c == nil || c.value.retired || len(p.retiring) > 0 && p.retiring[client.name] || p.isMovingClient(client.name) {
+		if c == nil || c.Value.retired || len(p.retiring) > 0 && p.retiring[client.Name] || p.isMovingClient(client.Name) {
 			return false
 		}
-		if sequence = p.sequences.bySlot.at(c.slot); row.Sequence() != max(*sequence, c.value.last)+1 {
+		if sequence = p.sequences.bySlot.at(c.Slot); row.Sequence() != max(*sequence, c.Value.last)+1 {
 			return false
 		}
 	}
 	found := p.order.streams[:len(streams)]
 	for i, stream := range streams {
 		row := rows.At(i)
-		if p.mayBeScreened(stream.name) || row.IsKeyedBareName() && p.hasPartitions(stream.name) {
+		if p.mayBeScreened(stream.Name) || row.IsKeyedBareName() && p.hasPartitions(stream.Name) {
 			return false
 		}
 		var planned *wire.Offset
 		var head index.Head
-		if young := keys.streams.cached(at + i); young != nil && !p.Cold().mayHaveEnded() {
-			planned, head = p.offsets.bySlot.at(young.slot), young.value.Head()
+		if young := keys.streams.Cached(at + i); young != nil && !p.Cold().mayHaveEnded() {
+			planned, head = p.offsets.bySlot.at(young.Slot), young.Value.Head()
 		} else {
 			planned, head = p.Cold().usualCell(stream)
 		}
@@ -136,7 +138,7 @@ func (p *Planner) saveUsual(rows wire.Rows, keys *rowKeys, at int, plan *Plan) (
 	for i := range found {
 		*found[i].planned = wire.Lift(p.floor, max(*found[i].planned, found[i].head.Offset))
 		p.placeRow(rows.At(i), found[i].planned, plan)
-		p.noteBatch(streams[i].name, found[i].head)
+		p.noteBatch(streams[i].Name, found[i].head)
 	}
 	p.befriend(rows, keys, at, sequence)
 	return true
@@ -160,9 +162,9 @@ func (p *Planner) addOrder(plan *Plan, bundle *wire.AppendBundle, from, to int) 
 	copy(offsets, p.order.offsets)
 	p.order.offsets = p.order.offsets[:0]
 	*order = bundle.Order(from, to, offsets)
-	if plan.Commands = append(plan.Commands, order); p.order.charge[streamCount] > 0 {
-		p.reserved.addExact(reservation{command: order, user: p.order.user, charge: p.order.charge})
-		p.order.charge = usage{}
+	if plan.Commands = append(plan.Commands, order); p.order.charge[quota.StreamCount] > 0 {
+		p.budget.ReserveExact(quota.Reservation{Command: order, User: p.order.user, Charge: p.order.charge})
+		p.order.charge = quota.Usage{}
 	}
 }
 

@@ -1,11 +1,6 @@
 package state
 
-import (
-	"bytes"
-	"slices"
-
-	"tideline/internal/core/wire"
-)
+import "tideline/internal/core/wire"
 
 // EncodeCanonical is Encode, except that every replica gives the same bytes for the same log. The archive needs that, since
 // two replicas may upload one state, and the log records the hash of only one copy.
@@ -19,11 +14,11 @@ func (s *Snapshot) EncodeCanonical() []byte {
 		sorted.Sizes = Sizes{}
 	}
 	sorted.Hashes.Recent = nil
-	sorted.clients.byName = true
-	sorted.producers.byName = true
-	sorted.groups.byName = true
-	sorted.cursors.byName = true
-	sorted.txns.byName = true
+	sorted.clients.ByName = true
+	sorted.producers.ByName = true
+	sorted.groups.ByName = true
+	sorted.cursors.ByName = true
+	sorted.txns.ByName = true
 	return sorted.Encode()
 }
 
@@ -35,32 +30,7 @@ type gist struct{ *Snapshot }
 
 func (g gist) Fields(c *wire.Codec) {
 	g.code(c, oldestVersion)
-	g.streams.encode(c)
-	g.older.encode(c)
+	g.streams.Encode(c)
+	g.older.Encode(c)
 	g.Cold.Fields(c)
-}
-
-func (f frozen[T]) encodeByName(c *wire.Codec) {
-	dirty := f.dirtyBySlot()
-	nameAt := func(slot int) []byte {
-		name, _ := splitRow(f.pages.row(slot))
-		return name
-	}
-	slots := make([]int, 0, f.count)
-	for slot := range f.used {
-		if len(nameAt(slot)) > 0 {
-			slots = append(slots, slot)
-		}
-	}
-	slices.SortFunc(slots, func(a, b int) int { return bytes.Compare(nameAt(a), nameAt(b)) })
-
-	c.Count(f.count)
-	for _, slot := range slots {
-		if changed := dirty[slot]; changed != nil {
-			c.Text(&changed.name)
-			f.fields(&changed.value, c)
-		} else {
-			c.Verbatim(f.pages.row(slot))
-		}
-	}
 }

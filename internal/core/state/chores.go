@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
@@ -70,10 +71,10 @@ func (c *chores) countBatch(stream string) {
 
 // lookAtGrown does for familiar streams what noteBatch does for others.
 func (p *Planner) lookAtGrown() {
-	for group := range slices.Chunk(p.grown, PrefetchGroup) {
+	for group := range slices.Chunk(p.grown, table.PrefetchGroup) {
 		p.state.prefetchNames(group)
 		for _, name := range group {
-			if _, head, isYoung := p.state.streamHead(keyOf(name)); isYoung {
+			if _, head, isYoung := p.state.streamHead(table.KeyOf(name)); isYoung {
 				p.notePointers(name, head)
 			}
 		}
@@ -86,8 +87,8 @@ func (p *Planner) lookAtGrown() {
 func (p *Planner) packAhead() {
 	p.lookAtGrown()
 	for _, name := range p.due[:min(len(p.due), backlogRows)] {
-		if cached := p.state.streams.places.find(keyOf(name)); cached != nil && cached.row.value.Loose() > 0 && p.packed[name].data == nil {
-			tree := &cached.row.value.Tree
+		if cached := p.state.streams.Cached(table.KeyOf(name)); cached != nil && cached.Value.Loose() > 0 && p.packed[name].data == nil {
+			tree := &cached.Value.Tree
 			p.packed[name] = packedBlock{*tree, tree.Pack(p.maxBlockPointers())}
 		}
 	}
@@ -97,7 +98,7 @@ func (p *Planner) packAhead() {
 func (p *Planner) nextBlock(stream string) []byte {
 	if ready, isPacked := p.packed[stream]; isPacked {
 		delete(p.packed, stream)
-		if cached := p.state.streams.places.find(keyOf(stream)); cached != nil && cached.row.value.HasOnlyGrownSince(&ready.of) {
+		if cached := p.state.streams.Cached(table.KeyOf(stream)); cached != nil && cached.Value.HasOnlyGrownSince(&ready.of) {
 			return ready.data
 		}
 	}
@@ -157,8 +158,8 @@ func (p *Planner) IndexBlocks(maxBytes int) []wire.Command {
 	}
 	var blocks []wire.Command
 	for looked := 0; len(p.due) > 0 && maxBytes > 0; p.due, looked = p.due[1:], looked+1 {
-		if looked%PrefetchGroup == 0 {
-			p.state.prefetchNames(p.due[:min(len(p.due), PrefetchGroup)])
+		if looked%table.PrefetchGroup == 0 {
+			p.state.prefetchNames(p.due[:min(len(p.due), table.PrefetchGroup)])
 		}
 		block := &wire.IndexBlock{Stream: p.due[0], Data: p.nextBlock(p.due[0])}
 		if block.Data == nil {
@@ -178,17 +179,17 @@ func (p *Planner) settleBlock(stream string) {
 		p.grown = append(p.grown, stream)
 		return
 	}
-	_, head, _ := p.state.streamHead(keyOf(stream)) // The whole log has no row, and IndexBlocks sees to it.
+	_, head, _ := p.state.streamHead(table.KeyOf(stream)) // The whole log has no row, and IndexBlocks sees to it.
 	p.notePointers(stream, head)
 }
 
 // sweepStreams finds the streams that have gone quiet with a surplus.
 func (p *Planner) sweepStreams(rows int) {
 	streams := &p.state.streams
-	for range min(streams.used, rows) {
-		p.streamCursor = (p.streamCursor + 1) % streams.used
-		if stream := streams.at(p.streamCursor); surplusPointers(&stream.value.Tree) > 0 {
-			p.schedule(stream.name)
+	for range min(streams.Slots(), rows) {
+		p.streamCursor = (p.streamCursor + 1) % streams.Slots()
+		if stream := streams.At(p.streamCursor); surplusPointers(&stream.Value.Tree) > 0 {
+			p.schedule(stream.Name)
 		}
 	}
 }

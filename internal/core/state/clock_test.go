@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state/logclock"
 	"tideline/internal/core/wire"
 )
 
@@ -22,7 +23,7 @@ func TestALeapOfTheWallClockExpiresNobody(t *testing.T) {
 			t.Fatalf("the client expired when the clock leapt to %d", date)
 		}
 	}
-	for date := int64(year); date <= year+minute; date += longestTick {
+	for date := int64(year); date <= year+minute; date += logclock.LongestTick {
 		apply(date)
 	}
 	if len(planner.Expiries(1000)) != 1 {
@@ -62,7 +63,7 @@ func TestSheddingPutsOffIdleExpiryButKeepsTheBound(t *testing.T) {
 	}
 	expiriesAfter := func(millis int64) int {
 		for until := date + millis; date < until; {
-			date += longestTick
+			date += logclock.LongestTick
 			apply()
 		}
 		return len(planner.Expiries(1000))
@@ -78,7 +79,7 @@ func TestSheddingPutsOffIdleExpiryButKeepsTheBound(t *testing.T) {
 	if got := expiriesAfter(0); got != 1 {
 		t.Fatalf("%d IDs expired with one too many", got)
 	}
-	if got := expiriesAfter(idle + longestTick); got != 2 {
+	if got := expiriesAfter(idle + logclock.LongestTick); got != 2 {
 		t.Errorf("%d of the other 2 IDs expired once shedding was long over", got)
 	}
 }
@@ -86,7 +87,7 @@ func TestSheddingPutsOffIdleExpiryButKeepsTheBound(t *testing.T) {
 func TestAProducerDoesNotIdleOutWhileWritesAreShed(t *testing.T) {
 	l := producing(t, 2)
 	for l.date < 2*testIdle {
-		l.date += longestTick
+		l.date += logclock.LongestTick
 		l.commit()
 		NoteShedding(l.planner)
 	}
@@ -97,19 +98,19 @@ func TestAProducerDoesNotIdleOutWhileWritesAreShed(t *testing.T) {
 func TestClocksThatAreSetBackInAQuietLogMakeNoRightDateLookFalse(t *testing.T) {
 	const minute, today = 60_000, 1_800_000_000_000
 	for _, isDoubted := range []bool{false, true} {
-		var c clock
-		c.tick(today)
-		c.searchTime(today)
-		c.doubt(isDoubted)
+		var c logclock.Clock
+		c.Tick(today)
+		c.SearchTime(today)
+		c.Doubt(isDoubted)
 		now := int64(today)
 		for range 1000 {
 			now += 10 * minute
-			c.tick(min(now, today+500*minute))
-			c.reckon(10 * minute)
+			c.Tick(min(now, today+500*minute))
+			c.Reckon(10 * minute)
 		}
-		c.doubt(false)
-		c.tick(today - 10_000*minute)
-		if right, wrong := c.searchTime(now), c.searchTime(now+120*minute); right != now || wrong > now {
+		c.Doubt(false)
+		c.Tick(today - 10_000*minute)
+		if right, wrong := c.SearchTime(now), c.SearchTime(now+120*minute); right != now || wrong > now {
 			t.Errorf("at %d, a right date counts as %d, and one that is two hours ahead as %d", now, right, wrong)
 		}
 	}

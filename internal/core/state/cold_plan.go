@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
@@ -118,7 +119,7 @@ func namesOf(bundle *wire.AppendBundle, from, to int) iter.Seq2[string, string] 
 }
 
 func (c ColdPlan) obstacleTo(name string, hasRoom bool) Obstacle {
-	rows, k := c.state.Rows(), keyOf(name)
+	rows, k := c.state.Rows(), table.KeyOf(name)
 	if name == "" || isShelfName(name) || rows.inMemory(k) {
 		return NoObstacle
 	}
@@ -128,7 +129,7 @@ func (c ColdPlan) obstacleTo(name string, hasRoom bool) Obstacle {
 		// It has no row. A Placement must still know that once the first file has been adopted, or the topic deleted.
 		rows.fetched.add(k, nil)
 	}
-	mustArrive := hasRoom && c.offsets.newcomers.Get(k.hash, name) == nil
+	mustArrive := hasRoom && c.offsets.newcomers.Get(k.Hash, name) == nil
 	switch {
 	case isPinned:
 	case mustArrive && c.isCrowded():
@@ -147,8 +148,8 @@ func (c ColdPlan) eachName(write wire.Write, visit func(string)) {
 	switch request := write.(type) {
 	case *wire.AppendRequest:
 		for i, part := range request.Batches {
-			if rest := request.Batches[i:]; i%PrefetchGroup == 0 && len(rest) > 1 {
-				c.prefetchStreams(rest[:min(len(rest), PrefetchGroup)])
+			if rest := request.Batches[i:]; i%table.PrefetchGroup == 0 && len(rest) > 1 {
+				c.prefetchStreams(rest[:min(len(rest), table.PrefetchGroup)])
 			}
 			if c.withTopic(part.Stream, visit); i < len(request.Targets) && request.Targets[i].Addressing == wire.AsTopic {
 				c.unpinnedPartitions(part.Stream, 0, visit)
@@ -220,17 +221,17 @@ func (c ColdPlan) rowToLoad(name string) encodedStream {
 	if isShelfName(name) {
 		return c.unshelving(name, func(content life) bool { return c.hasMemoryFor(content.owner) })
 	}
-	rows, k := c.state.Rows(), keyOf(name)
+	rows, k := c.state.Rows(), table.KeyOf(name)
 	value, _ := rows.fetched.get(k)
-	if value == nil || c.offsets.newcomers.Get(k.hash, name) != nil || rows.inMemory(k) {
+	if value == nil || c.offsets.newcomers.Get(k.Hash, name) != nil || rows.inMemory(k) {
 		return nil
 	}
-	c.offsets.newcomers.Put(k.hash, name, 0)
+	c.offsets.newcomers.Put(k.Hash, name, 0)
 	return value
 }
 
 // usualCell is where the next offset of a stream is planned. It is nil if an append to it could be refused, would be charged, or must be sifted.
-func (c ColdPlan) usualCell(stream key) (planned *wire.Offset, head index.Head) {
+func (c ColdPlan) usualCell(stream table.Key) (planned *wire.Offset, head index.Head) {
 	slot, head, isYoung := c.state.streamHead(stream)
 	if isYoung {
 		planned = c.offsets.bySlot.at(slot)
@@ -246,32 +247,32 @@ func (c ColdPlan) usualCell(stream key) (planned *wire.Offset, head index.Head) 
 }
 
 // beginUsual charges the open order for a stream that is known to be new, and returns its cell. Otherwise it returns nil.
-func (c ColdPlan) beginUsual(stream key) *wire.Offset {
+func (c ColdPlan) beginUsual(stream table.Key) *wire.Offset {
 	rows, newcomers := c.state.Rows(), &c.offsets.newcomers
 	if value, isFetched := rows.fetched.get(stream); value != nil || !isFetched && len(rows.Cold.Runs) > 0 {
 		return nil
 	}
-	if len(c.topics) > 0 || newcomers.Get(stream.hash, stream.name) != nil || rows.inMemory(stream) || c.isCrowded() {
+	if len(c.topics) > 0 || newcomers.Get(stream.Hash, stream.Name) != nil || rows.inMemory(stream) || c.isCrowded() {
 		return nil
 	}
-	charge := streamCharge(stream.name)
-	if charge.add(c.order.charge); c.checkQuota(c.order.user, charge) != nil {
+	charge := streamCharge(stream.Name)
+	if charge.Add(c.order.charge); c.budget.Check(c.order.user, charge) != nil {
 		return nil
 	}
 	c.order.charge = charge
-	newcomers.Put(stream.hash, stream.name, 0)
-	return newcomers.Get(stream.hash, stream.name)
+	newcomers.Put(stream.Hash, stream.Name, 0)
+	return newcomers.Get(stream.Hash, stream.Name)
 }
 
 // cellBeyondYoung gives a zero head unless the row is in the older generation, or is being loaded.
-func (c ColdPlan) cellBeyondYoung(stream key) (planned *wire.Offset, head index.Head) {
+func (c ColdPlan) cellBeyondYoung(stream table.Key) (planned *wire.Offset, head index.Head) {
 	var value encodedStream
-	if slot, inOlder, found := c.state.older.findSlot(stream); found {
+	if slot, inOlder, found := c.state.older.FindSlot(stream); found {
 		planned, value = c.offsets.byOlderSlot.at(slot), inOlder
 		if cached := c.state.Rows().cachedInOlder(stream); cached != nil {
 			return planned, cached.Head()
 		}
-	} else if planned = c.offsets.newcomers.Get(stream.hash, stream.name); planned != nil {
+	} else if planned = c.offsets.newcomers.Get(stream.Hash, stream.Name); planned != nil {
 		value, _ = c.state.fetched.get(stream)
 	}
 	return planned, value.head()
@@ -285,7 +286,7 @@ func (c ColdPlan) Turn() *wire.TurnRows {
 		return nil
 	}
 	keepsYoung := young < full || len(cold.Runs) > mostRuns
-	if keepsYoung && c.state.older.used == 0 {
+	if keepsYoung && c.state.older.Slots() == 0 {
 		return nil
 	}
 	c.isTurning = true
@@ -298,7 +299,7 @@ func (c ColdPlan) IsTurning() bool { return c.isTurning }
 // beginGeneration is called when nothing is planned.
 func (c ColdPlan) beginGeneration() {
 	c.isTurning = false
-	if c.offsets.follow(&c.state.streams.added, c.state.Rows().headOf); c.state.older.used > 0 {
+	if c.offsets.follow(&c.state.streams.OnAdd, c.state.Rows().headOf); c.state.older.Slots() > 0 {
 		c.offsets.older = &c.state.older
 	}
 }
@@ -328,5 +329,5 @@ func (c ColdPlan) settle(command wire.Command) {
 }
 
 func (c ColdPlan) hasRow(stream spot[index.Head, wire.Offset]) bool {
-	return stream.exists || c.state.Rows().beyondYoung(stream.key) != nil
+	return stream.exists || c.state.Rows().beyondYoung(stream.Key) != nil
 }

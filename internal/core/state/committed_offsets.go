@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -47,11 +48,11 @@ func (s committedOffsetSet) in(topic string) (found []wire.CommittedOffset) {
 }
 
 // growth is what the changes would add to the set's charge. They must be in order, with one for each partition.
-func (s committedOffsetSet) growth(changes []wire.CommittedOffset) (growth usage) {
+func (s committedOffsetSet) growth(changes []wire.CommittedOffset) (growth quota.Usage) {
 	for _, change := range changes {
-		growth.add(committedOffsetCharge(change))
+		growth.Add(committedOffsetCharge(change))
 		if old, found := s.find(change); found {
-			growth = growth.minus(committedOffsetCharge(old))
+			growth = growth.Minus(committedOffsetCharge(old))
 		}
 	}
 	return growth

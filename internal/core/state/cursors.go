@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"time"
 
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
 // cursor is a row of the table of cursors. Its Name is left empty.
 type cursor struct {
 	wire.Cursor
-	account accountID // Of the user who created it.
+	account quota.AccountID // Of the user who created it.
 }
 
 func (row *cursor) Fields(c *wire.Codec) {
@@ -19,15 +21,15 @@ func (row *cursor) Fields(c *wire.Codec) {
 }
 
 // cursorCharge counts a cursor as a committed offset. It covers a worker's name, so that no claim is refused for that.
-func cursorCharge(name string) usage {
+func cursorCharge(name string) quota.Usage {
 	charge := groupDataCharge(committedOffsetRowBytes + wire.MaxWorkerBytes + len(name))
-	charge[offsetCount] = 1
+	charge[quota.OffsetCount] = 1
 	return charge
 }
 
 // Cursor has generation 0 if there is none of that name.
 func (s *State) Cursor(name string) (found wire.Cursor) {
-	if row := s.cursors.get(name); row != nil {
+	if row := s.cursors.Get(name); row != nil {
 		found = row.Cursor
 	}
 	found.Name = name
@@ -36,12 +38,12 @@ func (s *State) Cursor(name string) (found wire.Cursor) {
 
 // CursorAt returns the cursor in a slot, or reports that the slot is past the last. A free slot's cursor has no name.
 func (s *State) CursorAt(slot uint64) (found wire.Cursor, exists bool) {
-	if slot >= uint64(s.cursors.used) {
+	if slot >= uint64(s.cursors.Slots()) {
 		return found, false
 	}
-	row := s.cursors.at(int(slot))
-	found = row.value.Cursor
-	found.Name = row.name
+	row := s.cursors.At(int(slot))
+	found = row.Value.Cursor
+	found.Name = row.Name
 	return found, true
 }
 
@@ -49,15 +51,15 @@ func (s *State) changeCursors(command *wire.ChangeCursors) {
 	noteOutset(s, command.Outset)
 	for _, changed := range command.Cursors {
 		name := changed.Name
-		row, created := s.cursors.create(name)
+		row, created := s.cursors.Create(name)
 		if created {
-			row.account = s.accounts.open(command.Owner)
-			s.accounts.charge(row.account, cursorCharge(name))
+			row.account = s.accounts.Open(command.Owner)
+			s.accounts.Charge(row.account, cursorCharge(name))
 		}
 		changed.Name = ""
 		if row.Cursor = changed; changed.Generation == 0 {
-			s.accounts.refund(row.account, cursorCharge(name))
-			s.cursors.remove(name)
+			s.accounts.Refund(row.account, cursorCharge(name))
+			s.cursors.Remove(name)
 		}
 		s.cursorChanges++
 	}
@@ -66,19 +68,19 @@ func (s *State) changeCursors(command *wire.ChangeCursors) {
 // plannedCursors is what a planner knows of cursors beyond the state.
 type plannedCursors struct {
 	datedSlots uint64 // See DateOldCursors.
-	overlay[wire.Cursor]
+	table.Overlay[wire.Cursor]
 	heard map[string]time.Duration // When the holder of each shard was last heard from. See shards.go.
 }
 
 func newPlannedCursors(state *State) plannedCursors {
-	return plannedCursors{0, newOverlay[wire.Cursor](&state.cursorChanges), make(map[string]time.Duration)}
+	return plannedCursors{0, table.NewOverlay[wire.Cursor](&state.cursorChanges), make(map[string]time.Duration)}
 }
 
 // nextGeneration is higher than any that the log has given out, since each of those came with a change.
-func (c *plannedCursors) nextGeneration() wire.Generation { return wire.Generation(c.planned + 1) }
+func (c *plannedCursors) nextGeneration() wire.Generation { return wire.Generation(c.Planned + 1) }
 
 func (p *Planner) cursor(name string) wire.Cursor {
-	if planned, isPlanned := p.cursors.get(name); isPlanned {
+	if planned, isPlanned := p.cursors.Get(name); isPlanned {
 		return planned
 	}
 	return p.state.Cursor(name)
@@ -87,7 +89,7 @@ func (p *Planner) cursor(name string) wire.Cursor {
 // Cursors decides a request about cursors. The time is the leader's own, and serves only for leases.
 func (p *Planner) Cursors(request *wire.CursorRequest, now time.Duration, hasRoom bool) Decision {
 	if err := request.Check(); err != nil {
-		return Decision{Result: refusal(wire.Invalid, "%v", err)}
+		return Decision{Result: wire.Refusal(wire.Invalid, "%v", err)}
 	}
 	var changed []wire.Cursor
 	var refused *wire.Result
@@ -116,13 +118,13 @@ func (p *Planner) Cursors(request *wire.CursorRequest, now time.Duration, hasRoo
 }
 
 func (p *Planner) planCursors(command *wire.ChangeCursors, now time.Duration) Decision {
-	var charge usage
+	var charge quota.Usage
 	for _, changed := range command.Cursors {
 		if p.cursor(changed.Name).Generation == 0 {
-			charge.add(cursorCharge(changed.Name))
+			charge.Add(cursorCharge(changed.Name))
 		}
 	}
-	if refusal := p.admit(reservation{command: command, user: command.Owner, charge: charge}); refusal != nil {
+	if refusal := p.budget.Admit(quota.Reservation{Command: command, User: command.Owner, Charge: charge}); refusal != nil {
 		return Decision{Result: *refusal}
 	}
 	for _, changed := range command.Cursors {
@@ -131,7 +133,7 @@ func (p *Planner) planCursors(command *wire.ChangeCursors, now time.Duration) De
 		} else if changed.Worker != p.cursor(changed.Name).Worker {
 			p.cursors.heard[changed.Name] = now
 		}
-		p.cursors.put(changed.Name, changed)
+		p.cursors.Put(changed.Name, changed)
 	}
 	return Decision{Command: command, Result: wire.Result{Sequence: wire.Sequence(command.Cursors[0].Generation)}}
 }
@@ -174,7 +176,7 @@ func DateOldCursors(p *Planner) wire.Command {
 		p.cursors.datedSlots++
 		if old := p.cursor(stored.Name); old.Generation != 0 && old.Position == 0 && old.Since == 0 {
 			placeCursor(&old, 0, p.state)
-			p.cursors.put(old.Name, old)
+			p.cursors.Put(old.Name, old)
 			dated = append(dated, old)
 		}
 	}
@@ -200,7 +202,7 @@ func bindCursor(p *Planner, request *wire.CursorRequest) ([]wire.Cursor, *wire.R
 // checkBinding takes the earlier moves of the same append as made.
 func checkBinding(p *Planner, current wire.Cursor, selection wire.Selection, earlier ...wire.Move) *wire.Result {
 	if selection == 0 && current.Selection == 0 {
-		return new(refusal(wire.Invalid, "cursor %q is not yet bound to the streams that it keeps the place in, so its move needs a selection: "+
+		return new(wire.Refusal(wire.Invalid, "cursor %q is not yet bound to the streams that it keeps the place in, so its move needs a selection: "+
 			"send the move as the read gave it, or give the selection \"any\"", current.Name))
 	}
 	if selection == 0 || selection == wire.AnySelection {
@@ -214,7 +216,7 @@ func checkBinding(p *Planner, current wire.Cursor, selection wire.Selection, ear
 			}
 		}
 		if err := other.CheckSelection(selection); err != nil {
-			return new(refusal(wire.Invalid, "%v", err))
+			return new(wire.Refusal(wire.Invalid, "%v", err))
 		}
 	}
 	return nil
@@ -237,7 +239,7 @@ func (p *Planner) checkPosition(name string, position wire.Index) *wire.Result {
 	if position <= p.entries {
 		return nil
 	}
-	result := refusal(wire.BeyondEnd, "cursor %q cannot go to %d: the log has %d entries", name, position, p.entries)
+	result := wire.Refusal(wire.BeyondEnd, "cursor %q cannot go to %d: the log has %d entries", name, position, p.entries)
 	result.Index = p.entries
 	return &result
 }
@@ -250,14 +252,14 @@ func (p *Planner) moved(move wire.Move) wire.Cursor {
 
 func (p *Planner) planMoves(moves []wire.Move) {
 	for _, move := range moves {
-		p.cursors.put(move.Cursor, p.moved(move))
+		p.cursors.Put(move.Cursor, p.moved(move))
 	}
 }
 
 func refuseStaleCursor(current wire.Cursor) *wire.Result {
-	result := refusal(wire.CursorChanged, "cursor %q is at %d, in generation %d", current.Name, current.Position, current.Generation)
+	result := wire.Refusal(wire.CursorChanged, "cursor %q is at %d, in generation %d", current.Name, current.Position, current.Generation)
 	if current.Generation == 0 {
-		result = refusal(wire.CursorChanged, "there is no cursor %q", current.Name)
+		result = wire.Refusal(wire.CursorChanged, "there is no cursor %q", current.Name)
 	}
 	result.Stream, result.Index, result.Sequence = current.Name, current.Position, wire.Sequence(current.Generation)
 	return &result

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -38,7 +39,7 @@ func TestClaimsSettleOnEvenSharesAfterWorkersComeAndGo(t *testing.T) {
 
 func TestCursorsCountTowardTheQuotaOfOffsets(t *testing.T) {
 	s := New(wire.Membership{})
-	p := NewPlanner(s, 1, PlanLimits{Quotas: Quotas{Default: Quota{Offsets: 1}}}, new(notice.Board))
+	p := NewPlanner(s, 1, PlanLimits{Quotas: quota.Quotas{Default: quota.Quota{Offsets: 1}}}, new(notice.Board))
 	for i, step := range []struct {
 		action wire.CursorAction
 		cursor wire.Cursor

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -14,64 +15,47 @@ import (
 // batches in doubt, so once that many different ones have failed, its next one is new too. The door counts those:
 // see wire.RetryHints.
 type doubts struct {
-	highestID   uint64                      // Summary.Forgotten, with what is planned.
-	planned     map[string]forgottenBatches // By user: what this leader has planned to forget.
-	owesBound   bool                        // This leader has yet to plan a wire.BoundForgotten.
-	provisional inherited                   // Stands in until that is applied.
+	highestID   uint64                     // Summary.Forgotten, with what is planned.
+	planned     map[string]quota.Forgotten // By user: what this leader has planned to forget.
+	owesBound   bool                       // This leader has yet to plan a wire.BoundForgotten.
+	provisional inherited                  // Stands in until that is applied.
 	displaced   displacedBatches
 }
 
 func newDoubts(s *State) doubts {
-	d := doubts{highestID: s.Forgotten, planned: make(map[string]forgottenBatches), owesBound: s.awaitsBound()}
+	d := doubts{highestID: s.Forgotten, planned: make(map[string]quota.Forgotten), owesBound: s.awaitsBound()}
 	if d.owesBound {
 		d.provisional = s.boundAsOfNow(false)
 	}
 	return d
 }
 
-// forgottenBatches bounds the times of all the batches of one user's producers that the log has forgotten. Those times are
-// the producers' own, so no two clocks need agree.
-type forgottenBatches struct {
-	until int64 // 0 if there are none.
-	// misdatedID is the highest producer that had a batch from the future. To count that time would put all of the user's
-	// later producers in doubt as well.
-	misdatedID uint64
-}
-
-func (f *forgottenBatches) add(id uint64, row *producer, now int64) {
+// addTo widens a bound for a row that is being forgotten.
+func (row *producer) addTo(f *quota.Forgotten, id uint64, now int64) {
 	if row.newest > now+wire.MaxTimeAhead {
-		f.misdatedID = max(f.misdatedID, id)
+		f.MisdatedID = max(f.MisdatedID, id)
 		return
 	}
-	f.until = max(f.until, row.newest, 1)
+	f.Until = max(f.Until, row.newest, 1)
 	if row.digests[0] == 0 {
-		f.until = max(f.until, now) // The row is from a version that kept no times.
+		f.Until = max(f.Until, now) // The row is from a version that kept no times.
 	}
-}
-
-func (f forgottenBatches) mayInclude(id uint64, time int64) bool {
-	return time <= f.until || id <= f.misdatedID
-}
-
-func (f *forgottenBatches) merge(other forgottenBatches) {
-	f.until = max(f.until, other.until)
-	f.misdatedID = max(f.misdatedID, other.misdatedID)
 }
 
 // forgottenOf bounds all the forgotten batches that may be those of one of a user's producers.
-func (p *Planner) forgottenOf(user string, producerID uint64) forgottenBatches {
+func (p *Planner) forgottenOf(user string, producerID uint64) quota.Forgotten {
 	accounts := &p.state.accounts
 	forgotten := p.doubts.planned[user]
-	forgotten.merge(accounts.list[anonymous].forgotten)
+	forgotten.Merge(accounts.List[quota.Anonymous].Forgotten)
 	if inherited := p.inherited(); producerID <= inherited.highestID {
-		forgotten.merge(forgottenBatches{until: inherited.until})
+		forgotten.Merge(quota.Forgotten{Until: inherited.until})
 	}
-	if id, exists := accounts.byUser[user]; exists {
-		forgotten.merge(accounts.list[id].forgotten)
+	if id, exists := accounts.ByUser[user]; exists {
+		forgotten.Merge(accounts.List[id].Forgotten)
 	}
-	for _, other := range accounts.namesakesOf(user) {
-		forgotten.merge(p.doubts.planned[other])
-		forgotten.merge(accounts.list[accounts.byUser[other]].forgotten)
+	for _, other := range accounts.NamesakesOf(user) {
+		forgotten.Merge(p.doubts.planned[other])
+		forgotten.Merge(accounts.List[accounts.ByUser[other]].Forgotten)
 	}
 	return forgotten
 }
@@ -86,7 +70,7 @@ func mayBeRedated(mark wire.Producer, shown wire.RetryHints) bool {
 const vouchMinutes = 5
 
 // AgeInMinutes is the log's own time, by which rows expire.
-func (s *State) AgeInMinutes() wire.Sequence { return wire.Sequence(s.clock.age / 60_000) }
+func (s *State) AgeInMinutes() wire.Sequence { return wire.Sequence(s.clock.Age / 60_000) }
 
 // mayHaveExpiredSince reports whether a batch can have been saved and forgotten since the log had this age in minutes.
 func (p *Planner) mayHaveExpiredSince(age wire.Sequence) bool {
@@ -122,7 +106,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 	if shown.Rebatches {
 		time = batch.FirstTime() // New records may have joined those that are saved.
 	}
-	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch() && !p.inherited().rulesOut(time, p.state.clock.date)
+	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch() && !p.inherited().rulesOut(time, p.state.clock.Date)
 	mayBeRedatedCopy := shown.MayRedate && sender.known() && !sender.wasHeard(shown)
 	if mayBeRedatedCopy && slices.Contains(sender.digests[:], request.Digest) {
 		mayBeSaved = true // Its date proves nothing.
@@ -130,8 +114,8 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 	mayBeLate := false
 	if !sender.known() {
 		forgotten := p.forgottenOf(user, mark.ID)
-		mayBeSaved = forgotten.mayInclude(mark.ID, time) || forgotten != forgottenBatches{} && mayBeRedated(mark, shown)
-		mayBeLate = forgotten != forgottenBatches{} && p.mayHaveExpiredSince(shown.ConnectedAt)
+		mayBeSaved = forgotten.MayInclude(mark.ID, time) || forgotten != quota.Forgotten{} && mayBeRedated(mark, shown)
+		mayBeLate = forgotten != quota.Forgotten{} && p.mayHaveExpiredSince(shown.ConnectedAt)
 	}
 	stream := request.Batches[0].Stream
 	if !sender.known() || sender.hasUndatedBatch() {
@@ -139,7 +123,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 	}
 	switch {
 	case mayBeSaved && !shown.PastDoubts:
-		result := refusal(wire.Unchecked, "the log no longer knows what producer %d sent to %q before: "+
+		result := wire.Refusal(wire.Unchecked, "the log no longer knows what producer %d sent to %q before: "+
 			"this batch may be in it or not, and nothing was added", mark.ID, stream)
 		result.NoRow = !sender.known()
 		return &result
@@ -147,11 +131,11 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 		return askToReadBack(request, sender) // Its records may have been in other batches, which no digest shows.
 	case mark.Sequence != 0 && !shown.KeepsNumbers:
 		// Most clients send the batch again as number 0 of a new epoch. Others fail it.
-		return new(refusal(wire.ClientRetired, "what producer %d sent to %q has expired", mark.ID, stream))
+		return new(wire.Refusal(wire.ClientRetired, "what producer %d sent to %q has expired", mark.ID, stream))
 	case mayBeLate && !shown.PastDoubts && !shown.KeepsNumbers:
 		// This batch is new, but a frozen node may have held it since before its producer raised its epoch and was forgotten. It would
 		// bring the old epoch back, and copies of renumbered batches could follow. A live client sends it again on a new connection.
-		result := refusal(wire.Busy, "the log does not know producer %d, and this connection is too old to begin it anew", mark.ID)
+		result := wire.Refusal(wire.Busy, "the log does not know producer %d, and this connection is too old to begin it anew", mark.ID)
 		result.NoRow, result.Sequence = true, p.state.AgeInMinutes()
 		return &result
 	}
@@ -161,7 +145,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 // askToReadBack refuses a batch that would be saved if its date could be believed. The door compares it with what is in the log,
 // and sends it again if it is new.
 func askToReadBack(request *wire.AppendRequest, sender *producer) *wire.Result {
-	result := refusal(wire.Unchecked, "this producer may have sent these records to %q before, with other times: "+
+	result := wire.Refusal(wire.Unchecked, "this producer may have sent these records to %q before, with other times: "+
 		"they may be in the log or not, and nothing was added", request.Batches[0].Stream)
 	result.Offset = sender.end()
 	return &result

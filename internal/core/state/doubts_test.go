@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"testing"
 
+	"tideline/internal/core/state/logclock"
 	"tideline/internal/core/wire"
 )
 
-const testIdle = 10 * longestTick
+const testIdle = 10 * logclock.LongestTick
 
 // producing is a leader with a topic t, to which producer 1 has sent this many batches, dated 0, 1, 2 and so on.
 func producing(t *testing.T, batches int) *leader {
@@ -97,7 +98,7 @@ func TestAForgottenProducerIsNeitherDoubledNorStuck(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := producing(t, 2)
 			for l.date < 2*testIdle {
-				l.date += longestTick
+				l.date += logclock.LongestTick
 				l.commit()
 			}
 			l.commands = l.planner.Expiries(64 << 10)
@@ -118,7 +119,7 @@ func TestALateCopyOfABatchThatWasRenumberedIsNotSavedBesideIt(t *testing.T) {
 	l := producing(t, 8)
 	l.expect(wire.ClientRetired, batchOf(0, 0, "new", 100))
 	for l.date < 2*testIdle {
-		l.date += longestTick
+		l.date += logclock.LongestTick
 		l.commit()
 	}
 	l.commands = l.planner.Expiries(64 << 10)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
@@ -13,12 +15,12 @@ import (
 
 // changeLife moves the row's charge along with it.
 func (r Rows) changeLife(name string, row *stream, next life) {
-	account, refund := r.accounts.open(row.owner), row.charge(name)
-	for i, held := range r.accounts.list[account].used {
+	account, refund := r.accounts.Open(row.owner), row.charge(name)
+	for i, held := range r.accounts.List[account].Used {
 		refund[i] = min(refund[i], held) // It may never have been charged. See life.owner.
 	}
-	r.accounts.refund(account, refund)
-	r.accounts.charge(r.accounts.open(next.owner), next.charge(name))
+	r.accounts.Refund(account, refund)
+	r.accounts.Charge(r.accounts.Open(next.owner), next.charge(name))
 	if row.hasEnded() {
 		r.Cold.ended--
 	}
@@ -29,7 +31,7 @@ func (r Rows) changeLife(name string, row *stream, next life) {
 
 func (r Rows) expire(command *wire.ExpireStreams) {
 	for _, name := range command.Names {
-		row := r.edit(keyOf(name), "")
+		row := r.edit(table.KeyOf(name), "")
 		assert.That(row.hasOutlived(r.Cleaning.Expired.Start()), "a stream expires only once all of its index is deleted")
 		r.surplusPointers -= surplusPointers(&row.Tree)
 		row.Collapse()
@@ -47,19 +49,19 @@ func (c ColdPlan) mayHaveEnded() bool {
 }
 
 // lifeOf is a known stream's, but for its start, once all that is planned has been applied.
-func (c ColdPlan) lifeOf(k key) life {
-	l, trim := c.state.Rows().lifeOf(k), c.trims[k.name]
-	if l.expired = l.expired || c.expiring[k.name]; !l.isVacant() && trim == nil {
+func (c ColdPlan) lifeOf(k table.Key) life {
+	l, trim := c.state.Rows().lifeOf(k), c.trims[k.Name]
+	if l.expired = l.expired || c.expiring[k.Name]; !l.isVacant() && trim == nil {
 		return l
 	}
-	at := c.offsets.find(k.name)
+	at := c.offsets.find(k.Name)
 	if at.planned > at.row.Offset {
 		l.deleted, l.expired = false, false
 	}
 	if trim != nil {
 		l.closed, l.deleted = l.closed || trim.Closes, l.deleted || trim.Deletes && trim.Before == offsetAt(at)
 	}
-	if deletion := c.deletions[k.name]; deletion != nil {
+	if deletion := c.deletions[k.Name]; deletion != nil {
 		l.deletedAt, l.birth = deletion.Before, deletion.Birth
 	}
 	return l
@@ -69,14 +71,14 @@ func (c ColdPlan) isVacant(name string) bool {
 	if !c.mayHaveEnded() {
 		return false
 	}
-	l := c.lifeOf(keyOf(name))
+	l := c.lifeOf(table.KeyOf(name))
 	return l.isVacant()
 }
 
 // refuseClosed returns the refusal of an append if one of these batches is for a closed stream, and otherwise nil.
 func (c ColdPlan) refuseClosed(batches []wire.StreamBatch) *wire.Result {
 	for i := 0; i < len(batches) && c.mayHaveEnded(); i++ {
-		if name := batches[i].Stream; c.lifeOf(keyOf(name)).closed {
+		if name := batches[i].Stream; c.lifeOf(table.KeyOf(name)).closed {
 			return c.refuseEnded(name, "stream %q is closed, and ends at offset %d")
 		}
 	}
@@ -85,14 +87,14 @@ func (c ColdPlan) refuseClosed(batches []wire.StreamBatch) *wire.Result {
 
 // refuseDeleted returns the refusal of a condition on a deleted stream, and otherwise nil. Whoever set it may not know of the deletion.
 func (c ColdPlan) refuseDeleted(name string) *wire.Result {
-	if !c.mayHaveEnded() || !c.lifeOf(keyOf(name)).deleted {
+	if !c.mayHaveEnded() || !c.lifeOf(table.KeyOf(name)).deleted {
 		return nil
 	}
 	return c.refuseEnded(name, "stream %q was deleted at offset %d, and only an append with no condition on it can begin it again")
 }
 
 func (c ColdPlan) refuseEnded(name, format string) *wire.Result {
-	result := refusal(wire.StreamEnded, format, name, c.nextOffset(name))
+	result := wire.Refusal(wire.StreamEnded, format, name, c.nextOffset(name))
 	result.Stream, result.Offset = name, c.nextOffset(name)
 	return &result
 }
@@ -101,24 +103,24 @@ func (c ColdPlan) refuseEnded(name, format string) *wire.Result {
 func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
 	name := request.Name
 	if err := wire.CheckName(name); err != nil {
-		return Decision{Result: refusal(wire.Invalid, "stream: %v", err)}
+		return Decision{Result: wire.Refusal(wire.Invalid, "stream: %v", err)}
 	}
 	if topic, partition, isPartition := wire.StreamPartition(name); isPartition {
 		if row, _, _ := c.topicRow(topic); partition < int(row.Partitions) {
-			return Decision{Result: refusal(wire.Invalid, "%q is a partition of a topic that was created or configured: trim it, or delete the topic", name)}
+			return Decision{Result: wire.Refusal(wire.Invalid, "%q is a partition of a topic that was created or configured: trim it, or delete the topic", name)}
 		}
 		if refusal := c.Txns().awaitPiecesFor(topic); refusal != nil {
 			return Decision{Result: *refusal}
 		}
 	}
-	end, was := c.nextOffset(name), c.lifeOf(keyOf(name))
+	end, was := c.nextOffset(name), c.lifeOf(table.KeyOf(name))
 	next := was
 	next.closed, next.deleted = was.closed || request.Action == wire.CloseStream, was.deleted || request.Action == wire.DeleteStream
 	switch {
 	case end != request.Before:
 		return refuseCondition(wire.Condition{Stream: name, NextOffset: request.Before}, end)
 	case end == 0:
-		return Decision{Result: refusal(wire.Invalid, "nothing has ever been appended to stream %q", name)}
+		return Decision{Result: wire.Refusal(wire.Invalid, "nothing has ever been appended to stream %q", name)}
 	case next == was || request.DryRun:
 		return Decision{}
 	case !hasRoom:
@@ -135,7 +137,7 @@ func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
 		c.tickets.supersede(topicSubject(name))
 	}
 	if end == c.state.EndOffset(name) { // Or its owner may be about to change.
-		c.reserved.addExact(reservation{command: command, user: was.owner, charge: next.charge(name).minus(was.charge(name))})
+		c.budget.ReserveExact(quota.Reservation{Command: command, User: was.owner, Charge: next.charge(name).Minus(was.charge(name))})
 	}
 	c.trims[name] = command
 	return Decision{Command: command}
@@ -146,7 +148,7 @@ func (c ColdPlan) endStream(request *wire.TopicRequest, hasRoom bool) Decision {
 func (c ColdPlan) ExpireStreams(names []string) (command *wire.ExpireStreams, later []string) {
 	command = new(wire.ExpireStreams)
 	for _, name := range names {
-		rows, k := c.state.Rows(), keyOf(name)
+		rows, k := c.state.Rows(), table.KeyOf(name)
 		if obstacle := c.obstacleTo(name, true); obstacle != NoObstacle || isShelfName(name) {
 			if obstacle == Unloaded || isShelfName(name) {
 				later = append(later, name)
@@ -162,7 +164,7 @@ func (c ColdPlan) ExpireStreams(names []string) (command *wire.ExpireStreams, la
 		command.Names = append(command.Names, name)
 		refund := row.charge(name)
 		row.expired = true
-		c.reserved.addExact(reservation{command: command, user: row.owner, charge: row.charge(name).minus(refund)})
+		c.budget.ReserveExact(quota.Reservation{Command: command, User: row.owner, Charge: row.charge(name).Minus(refund)})
 	}
 	return command, later
 }

@@ -17,15 +17,15 @@ type plannedErasures struct {
 // planErasure decides a request to erase. The result's Sequence is the erasure's number.
 func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision {
 	if err := wire.CheckName(request.Name); err != nil {
-		return Decision{Result: refusal(wire.Invalid, "stream: %v", err)}
+		return Decision{Result: wire.Refusal(wire.Invalid, "stream: %v", err)}
 	}
 	for i, one := range request.Ranges {
 		if i >= wire.MaxErasedRanges || one.From >= one.Until || i > 0 && one.From < request.Ranges[i-1].Until {
-			return Decision{Result: refusal(wire.Invalid, "an erasure has up to %d ranges of offsets, which rise and are not empty", wire.MaxErasedRanges)}
+			return Decision{Result: wire.Refusal(wire.Invalid, "an erasure has up to %d ranges of offsets, which rise and are not empty", wire.MaxErasedRanges)}
 		}
 	}
 	if last, end := len(request.Ranges)-1, p.nextOffset(request.Name); last >= 0 && request.Ranges[last].Until > end {
-		return Decision{Result: refusal(wire.BeyondEnd, "stream %q ends at offset %d", request.Name, end)}
+		return Decision{Result: wire.Refusal(wire.BeyondEnd, "stream %q ends at offset %d", request.Name, end)}
 	}
 	erase, applied := &wire.Erase{Stream: request.Name, Ranges: request.Ranges, Start: p.start(request.Name)}, &p.state.Cleaning.Erasures
 	weight := p.erasures.weight + erasureWeight(erase)
@@ -34,7 +34,7 @@ func planErasure(p *Planner, request *wire.TopicRequest, hasRoom bool) Decision 
 	}
 	switch {
 	case weight > maxPendingRanges:
-		return Decision{Result: refusal(wire.Busy, "too many erasures are unfinished: ask again when some have ended")}
+		return Decision{Result: wire.Refusal(wire.Busy, "too many erasures are unfinished: ask again when some have ended")}
 	case request.DryRun:
 		p.erasures.areComing = true
 		return Decision{Result: wire.Result{Index: wire.Index(newStagedSearch(p, request).newest())}}

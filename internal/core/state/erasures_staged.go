@@ -106,7 +106,7 @@ func (s stagedSearch) mayBeLater(staged *stagedBatch) bool {
 }
 
 func refuseUndated() Decision {
-	return Decision{Result: refusal(wire.Overtaken, "an open transaction has records to erase, which may be newer than this request")}
+	return Decision{Result: wire.Refusal(wire.Overtaken, "an open transaction has records to erase, which may be newer than this request")}
 }
 
 func (s stagedSearch) abort(key string, number uint64, hasRoom bool) Decision {

@@ -1,6 +1,9 @@
 package state
 
-import "tideline/internal/core/wire"
+import (
+	"tideline/internal/core/state/table"
+	"tideline/internal/core/wire"
+)
 
 // expiredRowsPerGeneration bounds the memory: between one and two generations are kept.
 const expiredRowsPerGeneration = 1 << 13
@@ -49,25 +52,25 @@ func (t *expiredRows) add(key string, row *producer) {
 }
 
 // mayRepeatForgottenRow is asked of a batch that its producer's present row expects.
-func (s *State) mayRepeatForgottenRow(k key, mark wire.Producer, maxTime int64) bool {
+func (s *State) mayRepeatForgottenRow(k table.Key, mark wire.Producer, maxTime int64) bool {
 	// The stored row is the old one for as long as its expiry is only planned.
 	var row producer
 	if s.readProducer(k, &row); expiredRowOf(&row).covers(mark, maxTime) {
 		return true
 	}
-	return s.expiredRows.newer[k.name].covers(mark, maxTime) || s.expiredRows.older[k.name].covers(mark, maxTime)
+	return s.expiredRows.newer[k.Name].covers(mark, maxTime) || s.expiredRows.older[k.Name].covers(mark, maxTime)
 }
 
 // latestEpoch is the highest in which a producer is known to have had a batch saved, in its stored row or an expired one.
 func (s *State) latestEpoch(key string) uint16 {
 	var row producer
-	s.readProducer(keyOf(key), &row)
+	s.readProducer(table.KeyOf(key), &row)
 	return max(row.epoch, s.expiredRows.newer[key].epoch, s.expiredRows.older[key].epoch)
 }
 
 // mayRepeatMissingRow reports whether a batch can have been saved in a forgotten row that is not among the expired ones.
 func (p *Planner) mayRepeatMissingRow(user string, id uint64, stream string, maxTime int64) bool {
-	return id <= p.state.expiredRows.missingID && (p.forgottenOf(user, id).mayInclude(id, maxTime) || p.mayBePostdated(id, stream, maxTime))
+	return id <= p.state.expiredRows.missingID && (p.forgottenOf(user, id).MayInclude(id, maxTime) || p.mayBePostdated(id, stream, maxTime))
 }
 
 // askForSighting stands in for an expired row that may be missing. It puts off a batch that the producer's present row expects, if a
@@ -82,7 +85,7 @@ func (p *Planner) askForSighting(request *wire.AppendRequest, sender *producer) 
 	if !p.mayRepeatMissingRow(request.Owner, mark.ID, part.Stream, part.Batch.MaxTime()) {
 		return nil
 	}
-	result := refusal(wire.Busy, "this may be a late copy from before producer %d was forgotten: send it again on this connection", mark.ID)
+	result := wire.Refusal(wire.Busy, "this may be a late copy from before producer %d was forgotten: send it again on this connection", mark.ID)
 	result.Offset = sender.end()
 	return &result
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tideline/internal/core/state/logclock"
 	"tideline/internal/core/wire"
 )
 
@@ -11,7 +12,7 @@ import (
 func expiring(t *testing.T) *leader {
 	l := producing(t, 8)
 	for l.date < 2*testIdle {
-		l.date += longestTick
+		l.date += logclock.LongestTick
 		l.commit()
 	}
 	l.commands = l.planner.Expiries(64 << 10)
@@ -102,7 +103,7 @@ func TestALeaderThatHasEveryExpiredRowAsksForNoSighting(t *testing.T) {
 // forgetting plans and applies the expiry of producer 1's row.
 func (l *leader) forgetting() {
 	l.commit()
-	for until := l.date + 2*testIdle; l.date < until; l.date += longestTick {
+	for until := l.date + 2*testIdle; l.date < until; l.date += logclock.LongestTick {
 		l.commit()
 	}
 	l.commands = l.planner.Expiries(64 << 10)
@@ -125,7 +126,7 @@ func TestAnExpiredRowDoesNotStopAProducerThatKeepsItsEpoch(t *testing.T) {
 	l.forgetting()
 	l.expect(wire.OK, fromFranz(0, "new 0", 100))
 	l.commit()
-	l.state.clock.age += vouchMinutes * 60_000
+	l.state.clock.Age += vouchMinutes * 60_000
 	now := l.state.AgeInMinutes()
 	first := fromFranz(1, "backdated", 1)
 	l.expect(wire.Unchecked, first)
@@ -139,7 +140,7 @@ func TestAnExpiredRowDoesNotStopAProducerThatKeepsItsEpoch(t *testing.T) {
 // An expired row reaches back 2^30 numbers, and the second row's lie further than that behind the end of the first.
 func TestAVeryLongRowDoesNotHideTheExpiredRowOfAShortOne(t *testing.T) {
 	l := producing(t, 8)
-	l.state.producers.edit(producerKey(1, "", wire.PartitionStream("t", 0))).next = 1<<30 + 100
+	l.state.producers.Edit(producerKey(1, "", wire.PartitionStream("t", 0))).next = 1<<30 + 100
 	l.forgetting()
 	l.expect(wire.OK, fromFranz(0, "second 0", 100))
 	l.expect(wire.OK, fromFranz(1, "second 1", 101))

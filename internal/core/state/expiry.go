@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
@@ -41,29 +43,29 @@ func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
 		p.doubts.owesBound = false
 		plan(new(wire.BoundForgotten)) // It goes first, so that what this version forgets does not count as inherited.
 	}
-	clientRule := p.expiryRule(issuedCount, p.limits.IssuedClients)
+	clientRule := p.expiryRule(quota.IssuedCount, p.limits.IssuedClients)
 	sweep(&p.state.clients, &p.clientCursor, clientRule, expirable[client]{
-		describe: func(c *row[client]) (accountID, int64, bool) {
-			mustStay := wire.IsIdempotencyID(c.name) && c.value.usedAt >= clientRule.idleBefore && !shelf.hasShelfForID(c.name, c.value.account)
-			return c.value.account, c.value.usedAt, wire.IsIssued(c.name) && !mustStay
+		describe: func(c *table.Row[client]) (quota.AccountID, int64, bool) {
+			mustStay := wire.IsIdempotencyID(c.Name) && c.Value.usedAt >= clientRule.idleBefore && !shelf.hasShelfForID(c.Name, c.Value.account)
+			return c.Value.account, c.Value.usedAt, wire.IsIssued(c.Name) && !mustStay
 		},
 		inUse: shelf.isClientInUse,
 		expire: func(id string) bool {
-			if row := p.state.clients.get(id); row.usedAt >= clientRule.idleBefore && shelf.hasShelfForID(id, row.account) {
+			if row := p.state.clients.Get(id); row.usedAt >= clientRule.idleBefore && shelf.hasShelfForID(id, row.account) {
 				return shelve(shelf.addClient, id)
 			}
 			return plan(shelf.expireClient(id))
 		},
 	})
-	producerRule := p.expiryRule(producerCount, producersPerClient*p.limits.IssuedClients)
+	producerRule := p.expiryRule(quota.ProducerCount, producersPerClient*p.limits.IssuedClients)
 	sweep(&p.state.producers, &p.producerCursor, producerRule, expirable[producer]{
-		describe: func(sender *row[producer]) (accountID, int64, bool) {
-			return sender.value.account, sender.value.usedAt, sender.name != ""
+		describe: func(sender *table.Row[producer]) (quota.AccountID, int64, bool) {
+			return sender.Value.account, sender.Value.usedAt, sender.Name != ""
 		},
 		inUse: shelf.isProducerInUse,
 		expire: func(key string) bool {
 			var row producer
-			if p.state.readProducer(keyOf(key), &row); shelf.hasShelfFor(row.account) {
+			if p.state.readProducer(table.KeyOf(key), &row); shelf.hasShelfFor(row.account) {
 				return shelve(shelf.addProducer, key)
 			}
 			return plan(p.forgetProducer(key, &row))
@@ -84,37 +86,37 @@ func (c ColdPlan) expireClient(id string) wire.Command {
 
 // refuseUnkeepable refuses a new row of a kind that must last its time, once those that the shelf has no room for take half of its user's
 // memory or IDs. The other half is for the user's other work. Rows that have yet to go to the shelf count against its room.
-func (c ColdPlan) refuseUnkeepable(kind, user string, shelfRoom func(accountID) int64) *wire.Result {
-	account, exists := c.state.accounts.byUser[user]
-	if !exists || !c.underPressure(user) {
+func (c ColdPlan) refuseUnkeepable(kind, user string, shelfRoom func(quota.AccountID) int64) *wire.Result {
+	account, exists := c.state.accounts.ByUser[user]
+	if !exists || !c.budget.UnderPressure(user) {
 		return nil
 	}
-	if room := shelfRoom(account); room > 0 && c.usedBy(user)[expirableBytes]-room <= c.stateBytesLeft(user)+room {
+	if room := shelfRoom(account); room > 0 && c.budget.UsedBy(user)[quota.ExpirableBytes]-room <= c.budget.StateBytesLeft(user)+room {
 		return nil
 	}
 	c.awaitExpiry()
-	return new(refusal(wire.OverQuota, "%s has all the %s that its quotas let the log remember: use fewer, wait for some to expire, "+
-		"or ask the operator to raise quotas.state_mb, client_ids or total_stream_mb", describeUser(user), kind))
+	return new(wire.Refusal(wire.OverQuota, "%s has all the %s that its quotas let the log remember: use fewer, wait for some to expire, "+
+		"or ask the operator to raise quotas.state_mb, client_ids or total_stream_mb", quota.DescribeUser(user), kind))
 }
 
 func (c ColdPlan) refuseNewKey(id, user string) *wire.Result {
 	if !wire.IsIdempotencyID(id) {
 		return nil
 	}
-	return c.refuseUnkeepable("idempotency keys", user, func(account accountID) int64 { return c.shelfRoomForID(id, account) })
+	return c.refuseUnkeepable("idempotency keys", user, func(account quota.AccountID) int64 { return c.shelfRoomForID(id, account) })
 }
 
 func (c ColdPlan) awaitExpiry() {
-	c.awaitedAge = c.state.clock.age + c.limits.ClientIdleMillis/PressedIdleDivisor + 1
+	c.awaitedAge = c.state.clock.Age + c.limits.ClientIdleMillis/PressedIdleDivisor + 1
 }
 
 // NeedsTime reports whether a user was refused for the sake of rows that are too young to expire. Only frames age the log, so
 // the leader must then write empty ones if it has no others. Otherwise that user could be refused for ever.
-func (p *Planner) NeedsTime() bool { return p.state.clock.age < p.awaitedAge }
+func (p *Planner) NeedsTime() bool { return p.state.clock.Age < p.awaitedAge }
 
 // NoteShedding keeps the rows in memory from idling out for one idle time. A write that is shed never reaches the log, so its
 // sender may look idle while it is trying. Rows still go early, which bounds their number.
-func NoteShedding(p *Planner) { p.sparedUntil = p.state.clock.age + p.limits.ClientIdleMillis + 1 }
+func NoteShedding(p *Planner) { p.sparedUntil = p.state.clock.Age + p.limits.ClientIdleMillis + 1 }
 
 // expiryRule says which rows of a table may expire now. Its times are ages of the log.
 type expiryRule struct {
@@ -130,30 +132,30 @@ type userPressure struct {
 	aboveAverage bool
 }
 
-func (p *Planner) expiryRule(counted resource, limit int) expiryRule {
-	accounts, now := &p.state.accounts, p.state.clock.age
+func (p *Planner) expiryRule(counted quota.Resource, limit int) expiryRule {
+	accounts, now := &p.state.accounts, p.state.clock.Age
 	rule := expiryRule{
 		idleBefore:    now - p.limits.ClientIdleMillis,
 		pressedBefore: now - p.limits.ClientIdleMillis/PressedIdleDivisor,
-		excess:        int(accounts.total[counted]) - limit,
-		users:         make([]userPressure, len(accounts.list)),
+		excess:        int(accounts.Total[counted]) - limit,
+		users:         make([]userPressure, len(accounts.List)),
 	}
 	if now < p.sparedUntil {
 		rule.idleBefore = math.MinInt64
 	}
-	if accounts.total[counted] > 0 {
+	if accounts.Total[counted] > 0 {
 		rule.stretches = min(max(rule.excess, 1), maxStretches)
 	}
 	var holders int64
-	for _, account := range accounts.list {
-		holders += min(account.used[counted], 1)
+	for _, account := range accounts.List {
+		holders += min(account.Used[counted], 1)
 	}
-	for id, account := range accounts.list {
-		held := account.used[counted]
+	for id, account := range accounts.List {
+		held := account.Used[counted]
 		if held == 0 {
 			continue
 		}
-		rule.users[id] = userPressure{shortOfQuota: p.underPressure(account.user), aboveAverage: held*holders >= accounts.total[counted]}
+		rule.users[id] = userPressure{shortOfQuota: p.budget.UnderPressure(account.User), aboveAverage: held*holders >= accounts.Total[counted]}
 		if rule.users[id].shortOfQuota {
 			rule.stretches = maxStretches
 		}
@@ -161,31 +163,31 @@ func (p *Planner) expiryRule(counted resource, limit int) expiryRule {
 	return rule
 }
 
-func (r *expiryRule) mayExpireEarly(account accountID, usedAt int64) bool {
+func (r *expiryRule) mayExpireEarly(account quota.AccountID, usedAt int64) bool {
 	user := r.users[account]
 	return usedAt < r.pressedBefore && (user.shortOfQuota || user.aboveAverage && r.excess > 0)
 }
 
 // expirable is how a sweep deals with the rows of one table.
 type expirable[T any] struct {
-	describe func(*row[T]) (account accountID, usedAt int64, canExpire bool)
+	describe func(*table.Row[T]) (account quota.AccountID, usedAt int64, canExpire bool)
 	inUse    func(name string) bool // Something is planned for the row, which may be its expiry.
 	expire   func(name string) (more bool)
 }
 
 // sweep looks at the next few stretches of a table. In each it expires the idle rows, and the least recently used of those
 // that may go early.
-func sweep[T any](rows *table[T], cursor *int, rule expiryRule, kind expirable[T]) {
+func sweep[T any](rows *table.Table[T], cursor *int, rule expiryRule, kind expirable[T]) {
 	for range rule.stretches {
 		var oldest struct {
 			name    string
-			account accountID
+			account quota.AccountID
 			usedAt  int64
 		}
-		for range min(rows.used, sweepRows) {
-			*cursor = (*cursor + 1) % rows.used
-			candidate := rows.at(*cursor)
-			name := candidate.name
+		for range min(rows.Slots(), sweepRows) {
+			*cursor = (*cursor + 1) % rows.Slots()
+			candidate := rows.At(*cursor)
+			name := candidate.Name
 			account, usedAt, canExpire := kind.describe(candidate)
 			if !canExpire {
 				continue

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"tideline/internal/core/state/logclock"
 	"tideline/internal/core/wire"
 )
 
@@ -15,7 +16,7 @@ func (l *leader) openID(user string) string {
 
 // pass lets the log age, and does the expiries that fall due.
 func (l *leader) pass(milliseconds int64) {
-	for end := l.date + milliseconds; l.date < end; l.date += longestTick {
+	for end := l.date + milliseconds; l.date < end; l.date += logclock.LongestTick {
 		l.commands = append(l.commands, l.planner.Expiries(64<<10)...)
 		l.commit()
 	}
@@ -33,29 +34,29 @@ func TestExpiriesAreBoundedInBytes(t *testing.T) {
 		l.expect(wire.OK, &wire.TopicRequest{Name: topic, Partitions: 1})
 		l.expect(wire.OK, produceTo(topic, "", wire.Producer{ID: 1}, wire.Record{}))
 	}
-	for ; l.date < 2*limits.ClientIdleMillis; l.date += longestTick {
+	for ; l.date < 2*limits.ClientIdleMillis; l.date += logclock.LongestTick {
 		l.commit()
 	}
-	for round := 0; l.state.producers.count() > 0; round++ {
+	for round := 0; l.state.producers.Count() > 0; round++ {
 		l.commands = l.planner.Expiries(budget)
 		if size := len(l.commit()); size > budget+1<<10 || round > 1000 {
-			t.Fatalf("round %d of expiries has %d bytes, and %d producers are left", round, size, l.state.producers.count())
+			t.Fatalf("round %d of expiries has %d bytes, and %d producers are left", round, size, l.state.producers.Count())
 		}
 	}
 }
 
 func TestAFloodOfIDsExpiresOnlyItsOwn(t *testing.T) {
 	limits := roomyLimits()
-	limits.IssuedClients, limits.ClientIdleMillis = 50, PressedIdleDivisor*longestTick
+	limits.IssuedClients, limits.ClientIdleMillis = 50, PressedIdleDivisor*logclock.LongestTick
 	l := newLeader(t, New(wire.Membership{}), limits)
 	quiet := l.openID("modest")
 	for range 20 {
-		l.pass(longestTick)
+		l.pass(logclock.LongestTick)
 		for range 20 {
 			l.openID("flooder")
 		}
 	}
-	l.pass(10 * longestTick)
+	l.pass(10 * logclock.LongestTick)
 	if _, clients := l.state.Counts(); clients != limits.IssuedClients {
 		t.Errorf("%d IDs are left, want %d", clients, limits.IssuedClients)
 	}
@@ -63,7 +64,7 @@ func TestAFloodOfIDsExpiresOnlyItsOwn(t *testing.T) {
 }
 
 func TestDeadIDsMakeWayWhenTheirUserIsShortOfQuota(t *testing.T) {
-	const pressedIdle = 10 * longestTick
+	const pressedIdle = 10 * logclock.LongestTick
 	limits := roomyLimits()
 	limits.ClientIdleMillis, limits.Quotas.Default.ClientIDs = PressedIdleDivisor*pressedIdle, 10
 	l := newLeader(t, New(wire.Membership{}), limits)
@@ -89,7 +90,7 @@ func TestWhatIsInUseIsNeverForgottenToMakeRoom(t *testing.T) {
 		l.expect(wire.OK, first)
 	}
 	for refused, tries := false, 0; !refused; tries++ {
-		l.pass(longestTick)
+		l.pass(logclock.LongestTick)
 		opened := l.decide(&wire.ClientRequest{Action: wire.OpenID})
 		l.decide(produceTo("t", "", wire.Producer{ID: uint64(ProducerID(opened.Client))}, wire.Record{}))
 		if refused = opened.Code == wire.OverQuota; tries > 1000 {

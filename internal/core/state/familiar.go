@@ -5,6 +5,7 @@ import (
 
 	"tideline/internal/core/base/prefetch"
 	"tideline/internal/core/base/slotindex"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
@@ -18,9 +19,9 @@ type familiar struct {
 	streams slotindex.Map[familiarStream]
 
 	// What was found for a group of rows, as far as all are familiar. A row without a client has a nil sequence.
-	sequences [PrefetchGroup]*wire.Sequence
-	keys      [PrefetchGroup]key
-	found     [PrefetchGroup]*familiarStream
+	sequences [table.PrefetchGroup]*wire.Sequence
+	keys      [table.PrefetchGroup]table.Key
+	found     [table.PrefetchGroup]*familiarStream
 }
 
 type familiarStream struct {
@@ -64,30 +65,30 @@ func (f *familiar) forgetClient(id string) { f.clients.Remove(slotindex.Of(id), 
 
 // befriend follows saveUsual, and takes the append's names if its streams are busy enough to be cached.
 func (p *Planner) befriend(rows wire.Rows, keys *rowKeys, at int, sequence *wire.Sequence) {
-	f, most := &p.familiar, familiarPerCached*p.state.streams.cacheRows
+	f, most := &p.familiar, familiarPerCached*p.state.streams.CacheRows
 	if rows.At(0).IsProduce() || p.streamsMayChange() {
 		return
 	}
 	for i := range rows.Len() {
-		row := keys.streams.cached(at + i)
+		row := keys.streams.Cached(at + i)
 		if row == nil {
 			return
 		}
-		hash := keys.streams.keys[at+i].hash
-		if known := f.streams.Get(hash, row.name); known != nil {
+		hash := keys.streams.Keys[at+i].Hash
+		if known := f.streams.Get(hash, row.Name); known != nil {
 			known.takesKeys = known.takesKeys || rows.At(i).IsKeyedBareName()
 			continue
 		}
 		if f.streams.Len() >= most {
 			f.streams.Clear()
 		}
-		f.streams.Put(hash, strings.Clone(row.name), familiarStream{next: p.offsets.bySlot.at(row.slot), takesKeys: rows.At(i).IsKeyedBareName()})
+		f.streams.Put(hash, strings.Clone(row.Name), familiarStream{next: p.offsets.bySlot.at(row.Slot), takesKeys: rows.At(i).IsKeyedBareName()})
 	}
-	if client := keys.client(at); sequence != nil && f.clients.Get(client.hash, client.name) == nil {
+	if client := keys.client(at); sequence != nil && f.clients.Get(client.Hash, client.Name) == nil {
 		if f.clients.Len() >= most {
 			f.clients.Clear()
 		}
-		f.clients.Put(client.hash, strings.Clone(client.name), sequence)
+		f.clients.Put(client.Hash, strings.Clone(client.Name), sequence)
 	}
 }
 
@@ -118,37 +119,37 @@ func (f *familiar) lookUp(rows wire.Rows, names string) wire.Rows {
 	if _, first := rows.At(0).Names(names); rows.At(0).IsProduce() || f.streams.Get(slotindex.Of(first), first) == nil {
 		return nil // Where few names are familiar, this is all that it costs.
 	}
-	rows, later := rows.Cut(PrefetchGroup)
-	var clients [PrefetchGroup]key
-	var isSameClient [PrefetchGroup]bool // As that of the row before.
+	rows, later := rows.Cut(table.PrefetchGroup)
+	var clients [table.PrefetchGroup]table.Key
+	var isSameClient [table.PrefetchGroup]bool // As that of the row before.
 	for i := range rows.Len() {
 		client, stream := rows.At(i).Names(names)
 		names = names[rows.At(i).NameBytes():]
-		if isSameClient[i] = i > 0 && client == clients[i-1].name; isSameClient[i] {
+		if isSameClient[i] = i > 0 && client == clients[i-1].Name; isSameClient[i] {
 			clients[i] = clients[i-1]
 		} else {
-			clients[i] = keyOf(client)
-			f.clients.Prefetch(clients[i].hash)
+			clients[i] = table.KeyOf(client)
+			f.clients.Prefetch(clients[i].Hash)
 		}
-		f.keys[i] = keyOf(stream)
-		f.streams.Prefetch(f.keys[i].hash)
+		f.keys[i] = table.KeyOf(stream)
+		f.streams.Prefetch(f.keys[i].Hash)
 	}
 	for i, client := range clients[:rows.Len()] {
-		if f.streams.PrefetchItem(f.keys[i].hash); !isSameClient[i] {
-			f.clients.PrefetchItem(client.hash)
+		if f.streams.PrefetchItem(f.keys[i].Hash); !isSameClient[i] {
+			f.clients.PrefetchItem(client.Hash)
 		}
 	}
 	prefetch.Bytes(later, len(rows))
 	prefetch.Text(names)
 	for i, client := range clients[:rows.Len()] {
-		f.sequences[i], f.found[i] = nil, f.streams.Get(f.keys[i].hash, f.keys[i].name)
+		f.sequences[i], f.found[i] = nil, f.streams.Get(f.keys[i].Hash, f.keys[i].Name)
 		if isSameClient[i] {
 			f.sequences[i] = f.sequences[i-1]
-		} else if sequence := f.clients.Get(client.hash, client.name); sequence != nil {
+		} else if sequence := f.clients.Get(client.Hash, client.Name); sequence != nil {
 			f.sequences[i] = *sequence
 		}
 		row := rows.At(i)
-		if f.found[i] == nil || f.sequences[i] == nil && client.name != "" || row.IsProduce() || row.IsKeyedBareName() && !f.found[i].takesKeys {
+		if f.found[i] == nil || f.sequences[i] == nil && client.Name != "" || row.IsProduce() || row.IsKeyedBareName() && !f.found[i].takesKeys {
 			rows, _ = rows.Cut(i)
 			break
 		}
@@ -172,7 +173,7 @@ func (p *Planner) saveFamiliar(group wire.Rows, from, to int, plan *Plan) (saved
 	}
 	plan.Outcomes = append(plan.Outcomes, Outcome{Index: p.entries, Offset: *f.found[from].next})
 	for i := from; i < to; i++ {
-		stream, name := f.found[i], f.keys[i].name
+		stream, name := f.found[i], f.keys[i].Name
 		p.placeRow(group.At(i), stream.next, plan)
 		p.countBatch(name)
 		if stream.batchesToLook--; stream.batchesToLook <= 0 || p.entries >= stream.lookAt {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/storage/rowfile"
 	"tideline/internal/core/wire"
 )
@@ -94,7 +95,7 @@ func (s *Summary) adoptRows(command *wire.AdoptRows, frame wire.Frame) {
 
 // NextMerge is the merge that should begin, if its count of runs is not 0.
 func (r Rows) NextMerge() wire.MergeRuns {
-	return r.Cold.Runs.NextMerge(uint64(r.accounts.total[streamCount]) + r.Cold.ended + r.Cold.shelved.count())
+	return r.Cold.Runs.NextMerge(uint64(r.accounts.Total[quota.StreamCount]) + r.Cold.ended + r.Cold.shelved.count())
 }
 
 // Recipe builds a file. It gives no bytes if the reader lacks a block. Any thread may call it, while the state moves on.
@@ -116,15 +117,10 @@ func (r Rows) RecipeOf(number uint64) Recipe {
 	if number == 0 || number != r.Cold.flushing {
 		return nil
 	}
-	older, bytes := r.older.freeze(), int(r.Cold.fileBytes)
+	older, bytes := r.older.Freeze(), int(r.Cold.fileBytes)
 	return func(*rowfile.Reader) (wire.RowFile, []byte) {
-		w := streamWriter{Writer: rowfile.NewWriter(bytes, older.size())}
-		dirty := older.dirtyBySlot()
-		for _, slot := range older.pages.sortSlots(nil, older.used) {
-			name, value := splitRow(older.pages.row(int(slot)))
-			if cached := dirty[int(slot)]; cached != nil {
-				value = wire.Marshal(nil, &cached.value)
-			}
+		w := streamWriter{Writer: rowfile.NewWriter(bytes, older.Size())}
+		for name, value := range older.InOrder() {
 			w.add(name, value)
 		}
 		return w.finish(number)

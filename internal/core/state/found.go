@@ -1,7 +1,7 @@
 package state
 
 import (
-	"tideline/internal/core/base/prefetch"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
@@ -18,22 +18,22 @@ func (c ColdPlan) TakeFound(generation uint64, found []wire.FoundRow, maxBytes i
 	if c.isCrowded() {
 		maxBytes = 0
 	}
-	var keys [PrefetchGroup]key
+	var keys [table.PrefetchGroup]table.Key
 	for i, row := range found {
-		if i%PrefetchGroup == 0 {
-			for j, next := range found[i:min(i+PrefetchGroup, len(found))] {
-				keys[j] = keyOf(next.Name)
+		if i%table.PrefetchGroup == 0 {
+			for j, next := range found[i:min(i+table.PrefetchGroup, len(found))] {
+				keys[j] = table.KeyOf(next.Name)
 				rows.prefetchAbsent(keys[j])
-				rows.fetched.newer.Prefetch(keys[j].hash)
+				rows.fetched.newer.Prefetch(keys[j].Hash)
 			}
 		}
-		k := keys[i%PrefetchGroup]
-		if rows.inMemory(k) || rows.isPinned(k.name) {
+		k := keys[i%table.PrefetchGroup]
+		if rows.inMemory(k) || rows.isPinned(k.Name) {
 			continue
 		}
 		rows.fetched.add(k, row.Value)
-		if row.Value != nil && bytes+row.Size() <= maxBytes && c.offsets.newcomers.Get(k.hash, k.name) == nil {
-			c.offsets.newcomers.Put(k.hash, k.name, 0)
+		if row.Value != nil && bytes+row.Size() <= maxBytes && c.offsets.newcomers.Get(k.Hash, k.Name) == nil {
+			c.offsets.newcomers.Put(k.Hash, k.Name, 0)
 			c.foundLoads, bytes = append(c.foundLoads, row.LoadedRow), bytes+row.Size()
 		}
 	}
@@ -52,9 +52,7 @@ func (c ColdPlan) FoundLoads() *wire.LoadRows {
 }
 
 // prefetchAbsent prepares for a name that memory is likely to lack.
-func (r Rows) prefetchAbsent(k key) {
-	r.streams.slots.Prefetch(k.hash)
-	r.older.slots.Prefetch(k.hash)
-	prefetch.Line(r.streams.places.home(k))
-	prefetch.Line(r.older.places.home(k))
+func (r Rows) prefetchAbsent(k table.Key) {
+	r.streams.Prefetch(k)
+	r.older.Prefetch(k)
 }

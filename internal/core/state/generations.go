@@ -5,6 +5,7 @@ import (
 
 	"tideline/internal/core/base/assert"
 	"tideline/internal/core/base/slotindex"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
@@ -33,19 +34,19 @@ type fetchedRows struct {
 	sought slotindex.Map[bool]
 }
 
-func (f *fetchedRows) get(k key) (_ encodedStream, found bool) {
-	value := f.newer.Get(k.hash, k.name)
+func (f *fetchedRows) get(k table.Key) (_ encodedStream, found bool) {
+	value := f.newer.Get(k.Hash, k.Name)
 	if value == nil {
-		if value = f.older.Get(k.hash, k.name); value == nil {
+		if value = f.older.Get(k.Hash, k.Name); value == nil {
 			return nil, false
 		}
 	}
 	return *value, true
 }
 
-func (f *fetchedRows) add(k key, value encodedStream) {
+func (f *fetchedRows) add(k table.Key, value encodedStream) {
 	f.addedBytes += len(value)
-	f.newer.Put(k.hash, k.name, value)
+	f.newer.Put(k.Hash, k.Name, value)
 }
 
 func (f *fetchedRows) age() {
@@ -59,8 +60,8 @@ func (r Rows) Seek(name string) { r.fetched.sought.Put(slotindex.Of(name), name,
 
 // Fetched takes the result of a search, however long that took. It drops one that may be out of date.
 func (r Rows) Fetched(name string, value []byte) {
-	k := keyOf(name)
-	if holds := r.fetched.sought.Get(k.hash, name); holds != nil && *holds {
+	k := table.KeyOf(name)
+	if holds := r.fetched.sought.Get(k.Hash, name); holds != nil && *holds {
 		r.fetched.add(k, value)
 	}
 }
@@ -89,7 +90,7 @@ func (r Rows) carryFetched() {
 
 // leaving is a row that only the older generation has, or nil.
 func (r Rows) leaving(name string) encodedStream {
-	if k := keyOf(name); !r.isYoung(k) {
+	if k := table.KeyOf(name); !r.isYoung(k) {
 		return r.inOlder(k)
 	}
 	return nil
@@ -107,18 +108,18 @@ func (r Rows) AgeFetched(rows int) bool {
 }
 
 // cachedInOlder is a row that was busy as its generation ended, for reading, or nil.
-func (r Rows) cachedInOlder(k key) *stream {
-	if entry := r.older.places.find(k); entry != nil {
-		return &entry.row.value
+func (r Rows) cachedInOlder(k table.Key) *stream {
+	if entry := r.older.Cached(k); entry != nil {
+		return &entry.Value
 	}
 	return nil
 }
 
-func (r Rows) inOlder(k key) encodedStream {
-	if r.older.used == 0 {
+func (r Rows) inOlder(k table.Key) encodedStream {
+	if r.older.Slots() == 0 {
 		return nil
 	}
-	_, value, found := r.older.findSlot(k)
+	_, value, found := r.older.FindSlot(k)
 	if !found {
 		return nil
 	}
@@ -128,28 +129,30 @@ func (r Rows) inOlder(k key) encodedStream {
 	return value
 }
 
-func (r Rows) isYoung(k key) bool { return r.streams.has(k) }
+func (r Rows) isYoung(k table.Key) bool { return r.streams.Has(k) }
 
-func (r Rows) inMemory(k key) bool { return r.isYoung(k) || r.older.used > 0 && r.older.has(k) }
+func (r Rows) inMemory(k table.Key) bool {
+	return r.isYoung(k) || r.older.Slots() > 0 && r.older.Has(k)
+}
 
 func (r Rows) isPinned(name string) bool {
-	if r.topics.count() == 0 {
+	if r.topics.Count() == 0 {
 		return false
 	}
 	topic, partition, isPartition := wire.StreamPartition(name)
-	return isPartition && (partition < int(r.storedTopic(topic).Partitions) || r.bases.count() > 0 && r.bases.get(name) != nil)
+	return isPartition && (partition < int(r.storedTopic(topic).Partitions) || r.bases.Count() > 0 && r.bases.Get(name) != nil)
 }
 
-func (r Rows) knows(k key) bool {
-	if r.inMemory(k) || k.name == "" {
+func (r Rows) knows(k table.Key) bool {
+	if r.inMemory(k) || k.Name == "" {
 		return true
 	}
 	_, isFetched := r.fetched.get(k)
-	return isFetched || r.isPinned(k.name)
+	return isFetched || r.isPinned(k.Name)
 }
 
 // beyondYoung is the row of a known stream that is not in the young generation.
-func (r Rows) beyondYoung(k key) encodedStream {
+func (r Rows) beyondYoung(k table.Key) encodedStream {
 	if r.Cold.Generation == 0 {
 		return nil
 	}
@@ -157,21 +160,21 @@ func (r Rows) beyondYoung(k key) encodedStream {
 		return value
 	}
 	value, isFetched := r.fetched.get(k)
-	assert.That(isFetched || len(r.Cold.Runs) == 0 || k.name == "" || r.isPinned(k.name), "a row that may be cold is never taken to be absent")
+	assert.That(isFetched || len(r.Cold.Runs) == 0 || k.Name == "" || r.isPinned(k.Name), "a row that may be cold is never taken to be absent")
 	return value
 }
 
 // headOf is streamHead, but also describes a known stream that is not young.
-func (r Rows) headOf(k key) (slot int, head index.Head, isYoung bool) {
+func (r Rows) headOf(k table.Key) (slot int, head index.Head, isYoung bool) {
 	if slot, head, isYoung = r.streamHead(k); !isYoung {
 		head = r.beyondYoung(k).head()
 	}
 	return slot, head, isYoung
 }
 
-func (r Rows) treeOf(k key) index.Tree {
-	if row := r.streams.findKey(k); row != nil {
-		return row.value.Tree
+func (r Rows) treeOf(k table.Key) index.Tree {
+	if row := r.streams.FindKey(k); row != nil {
+		return row.Value.Tree
 	}
 	if cached := r.cachedInOlder(k); cached != nil {
 		return cached.Tree
@@ -179,11 +182,11 @@ func (r Rows) treeOf(k key) index.Tree {
 	return r.beyondYoung(k).decode().Tree
 }
 
-func (r Rows) lifeOf(k key) life {
-	if entry := r.streams.places.find(k); entry != nil {
-		return entry.row.value.life
+func (r Rows) lifeOf(k table.Key) life {
+	if entry := r.streams.Cached(k); entry != nil {
+		return entry.Value.life
 	}
-	if _, value, found := r.streams.findSlot(k); found {
+	if _, value, found := r.streams.FindSlot(k); found {
 		return encodedStream(value).life()
 	}
 	if cached := r.cachedInOlder(k); cached != nil {
@@ -195,24 +198,24 @@ func (r Rows) lifeOf(k key) life {
 // YoungBytes is about the memory that the young generation takes.
 func (r Rows) YoungBytes() int {
 	const bytesPerSlot = 24
-	return r.streams.pages.bytes + bytesPerSlot*r.streams.used
+	return r.streams.Bytes() + bytesPerSlot*r.streams.Slots()
 }
 
 func (r Rows) load(command *wire.LoadRows) {
 	for i, row := range command.Rows {
-		if i%PrefetchGroup == 0 {
-			for _, next := range command.Rows[i:min(i+PrefetchGroup, len(command.Rows))] {
-				r.prefetchAbsent(keyOf(next.Name))
+		if i%table.PrefetchGroup == 0 {
+			for _, next := range command.Rows[i:min(i+table.PrefetchGroup, len(command.Rows))] {
+				r.prefetchAbsent(table.KeyOf(next.Name))
 			}
 		}
 		if isShelfName(row.Name) {
 			r.unshelve(row.Name, row.Value)
 			continue
 		}
-		k := keyOf(row.Name)
+		k := table.KeyOf(row.Name)
 		assert.That(!r.inMemory(k), "only a cold row is loaded")
 		r.surplusPointers += max(encodedStream(row.Value).head().Loose-rowPointers, 0)
-		r.streams.addEncoded(k, row.Value)
+		r.streams.AddEncoded(k, row.Value)
 	}
 }
 
@@ -220,31 +223,31 @@ func (r Rows) turn(command *wire.TurnRows) {
 	cold := &r.Cold
 	assert.That(cold.flushing == 0, "rows leave memory only once a file has them")
 	keep := func(name string) {
-		switch k := keyOf(name); {
-		case r.isYoung(k) || !r.older.has(k):
+		switch k := table.KeyOf(name); {
+		case r.isYoung(k) || !r.older.Has(k):
 		case r.cachedInOlder(k) != nil:
 			r.edit(k, "")
 		default:
-			r.streams.addEncoded(k, r.leaveOlder(k))
+			r.streams.AddEncoded(k, r.leaveOlder(k))
 		}
 	}
-	for slot := range r.topics.used {
-		topic := r.topics.at(slot)
-		for partition := range int(topic.value.Partitions) {
-			keep(wire.PartitionStream(topic.name, partition))
+	for slot := range r.topics.Slots() {
+		topic := r.topics.At(slot)
+		for partition := range int(topic.Value.Partitions) {
+			keep(wire.PartitionStream(topic.Name, partition))
 		}
 	}
-	for slot := range r.bases.used {
-		keep(r.bases.at(slot).name)
+	for slot := range r.bases.Slots() {
+		keep(r.bases.At(slot).Name)
 	}
 	cold.Generation++
 	r.carryFetched()
 	if command.KeepsYoung {
-		r.older, r.sorted.older = newTable((*stream).Fields), nil
+		r.older, r.sorted.older = table.New((*stream).Fields), nil
 		return
 	}
-	r.older, r.sorted, r.surplusPointers = r.streams.drain(), sortedSlots{older: r.sorted.young}, 0
-	if r.older.used > 0 {
+	r.older, r.sorted, r.surplusPointers = r.streams.Drain(), sortedSlots{older: r.sorted.young}, 0
+	if r.older.Slots() > 0 {
 		cold.flushing, cold.fileBytes = cold.nextNumber(), command.FileBytes
 	}
 }

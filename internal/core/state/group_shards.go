@@ -32,7 +32,7 @@ func (p *ShardPlan) Decide(request *wire.ShardsRequest, hasRoom bool) Decision {
 		p.grant(request.Claim)
 		return Decision{Result: wire.Result{Index: wire.Index(p.grants)}}
 	case len(request.Deal.Nodes) > wire.GroupShards:
-		return Decision{Result: refusal(wire.Invalid, "there are only %d shards to deal", wire.GroupShards)}
+		return Decision{Result: wire.Refusal(wire.Invalid, "there are only %d shards to deal", wire.GroupShards)}
 	case !hasRoom:
 		return RefuseFull()
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
@@ -12,31 +14,31 @@ import (
 type group struct {
 	roster           []byte
 	committedOffsets committedOffsetSet
-	contents         usage     // The charge for those two.
-	account          accountID // Of the user who created it.
-	isShelved        bool      // Its offsets are on the shelf, and no part of its contents.
-	shelvedAfter     uint64    // Summary.offsetDrops, when they went there.
+	contents         quota.Usage     // The charge for those two.
+	account          quota.AccountID // Of the user who created it.
+	isShelved        bool            // Its offsets are on the shelf, and no part of its contents.
+	shelvedAfter     uint64          // Summary.offsetDrops, when they went there.
 }
 
-func (g *group) charge(name string) usage {
+func (g *group) charge(name string) quota.Usage {
 	charge := emptyGroupCharge(name)
-	charge.add(g.contents)
+	charge.Add(g.contents)
 	return charge
 }
 
 // growth is what a new roster, unless it is empty, and some sorted committed offsets would add to the group's charge.
-func (g *group) growth(roster []byte, committedOffsets []wire.CommittedOffset) usage {
+func (g *group) growth(roster []byte, committedOffsets []wire.CommittedOffset) quota.Usage {
 	growth := g.committedOffsets.growth(committedOffsets)
 	if len(roster) > 0 {
-		growth.add(groupDataCharge(len(roster) - len(g.roster)))
+		growth.Add(groupDataCharge(len(roster) - len(g.roster)))
 	}
 	return growth
 }
 
-func (g *group) change(change wire.Group) (growth usage) {
+func (g *group) change(change wire.Group) (growth quota.Usage) {
 	committedOffsets := latestInOrder(change.CommittedOffsets)
 	growth = g.growth(change.Roster, committedOffsets)
-	g.contents.add(growth)
+	g.contents.Add(growth)
 	if len(change.Roster) > 0 {
 		g.roster = bytes.Clone(change.Roster) // Or it would keep its whole frame in memory.
 	}
@@ -51,9 +53,9 @@ func (g *group) whole() wire.Group {
 }
 
 // shelveOffsets returns what they were charged.
-func (g *group) shelveOffsets() usage {
+func (g *group) shelveOffsets() quota.Usage {
 	roster := groupDataCharge(len(g.roster))
-	charge := g.contents.minus(roster)
+	charge := g.contents.Minus(roster)
 	g.committedOffsets, g.contents, g.isShelved = nil, roster, true
 	return charge
 }
@@ -92,7 +94,7 @@ func (r Rows) offsetsOf(name string, g *group) committedOffsetSet {
 		return g.committedOffsets
 	}
 	var shelved wire.Group
-	content := r.lifeOf(keyOf(groupShelf + name))
+	content := r.lifeOf(table.KeyOf(groupShelf + name))
 	assert.That(content.unpack(&shelved), "the shelf has the offsets of a group that says so")
 	live, _ := sortShelved(r.State, g, shelved.CommittedOffsets)
 	return committedOffsetSet{live}
@@ -100,11 +102,11 @@ func (r Rows) offsetsOf(name string, g *group) committedOffsetSet {
 
 // UnknownGroups lists the rows that must be fetched before GroupAt is asked about a slot, together with those of some later ones.
 func (r Rows) UnknownGroups(slot uint64) (names []string) {
-	for at := slot; r.Cold.shelved.groups > 0 && at < uint64(r.groups.used) && at-slot < sweepRows; at++ {
-		name, value := splitRow(r.groups.pages.row(int(at)))
+	for at := slot; r.Cold.shelved.groups > 0 && at < uint64(r.groups.Slots()) && at-slot < sweepRows; at++ {
+		name, value := r.groups.Encoded(int(at))
 		isShelved := len(value) > 0 && value[len(value)-1] != 0 // To decode a group takes as long as to list it.
-		if cached := r.groups.places.find(keyOf(string(name))); cached != nil {
-			isShelved = cached.row.value.isShelved
+		if cached := r.groups.Cached(table.KeyOf(string(name))); cached != nil {
+			isShelved = cached.Value.isShelved
 		}
 		if row := groupShelf + string(name); isShelved && !r.Knows(row) {
 			names = append(names, row)
@@ -117,7 +119,7 @@ func (r Rows) UnknownGroups(slot uint64) (names []string) {
 
 // UnknownToGroup lists the rows that must be fetched before CommittedOffsets is asked about a group.
 func (r Rows) UnknownToGroup(group string) (names []string) {
-	g, last := r.groups.get(group), ""
+	g, last := r.groups.Get(group), ""
 	if g == nil || len(r.Cold.Runs) == 0 {
 		return nil
 	}
@@ -137,7 +139,7 @@ func (r Rows) UnknownToGroup(group string) (names []string) {
 
 // CommittedOffsets is a group's committed offsets, but for those in partitions that do not exist.
 func (s *State) CommittedOffsets(name string) (committedOffsets []wire.CommittedOffset) {
-	g := s.groups.get(name)
+	g := s.groups.Get(name)
 	if g == nil {
 		return nil
 	}
@@ -148,7 +150,7 @@ func (s *State) CommittedOffsets(name string) (committedOffsets []wire.Committed
 		for _, committedOffset := range chunk {
 			if committedOffset.Topic != topic {
 				topic = committedOffset.Topic
-				partitions, deletedAt = s.topic(topic).Partitions, s.Rows().lifeOf(keyOf(topic)).deletedAt
+				partitions, deletedAt = s.topic(topic).Partitions, s.Rows().lifeOf(table.KeyOf(topic)).deletedAt
 			}
 			isOutlived := committedOffset.Partition == 0 && wire.Offset(committedOffset.Offset) < deletedAt
 			if committedOffset.Partition < partitions && !isOutlived {
@@ -161,15 +163,15 @@ func (s *State) CommittedOffsets(name string) (committedOffsets []wire.Committed
 
 // GroupAt returns the group in a slot, or reports that the slot is past the last. A free slot's group has no name.
 func (s *State) GroupAt(slot uint64) (view wire.GroupView, found bool) {
-	if slot >= uint64(s.groups.used) {
+	if slot >= uint64(s.groups.Slots()) {
 		return wire.GroupView{}, false
 	}
-	group := s.groups.at(int(slot))
-	whole := wire.Group{Roster: group.value.roster, CommittedOffsets: s.Rows().offsetsOf(group.name, &group.value).all()}
+	group := s.groups.At(int(slot))
+	whole := wire.Group{Roster: group.Value.roster, CommittedOffsets: s.Rows().offsetsOf(group.Name, &group.Value).all()}
 	for i, offset := range whole.CommittedOffsets {
 		whole.CommittedOffsets[i] = offset.AsSent()
 	}
-	return wire.GroupView{Name: group.name, Group: whole, Pending: s.PendingCommittedOffsets(group.name)}, true
+	return wire.GroupView{Name: group.Name, Group: whole, Pending: s.PendingCommittedOffsets(group.Name)}, true
 }
 
 func (s *State) changeGroup(change *wire.ChangeGroup) {
@@ -182,23 +184,23 @@ func (s *State) changeGroup(change *wire.ChangeGroup) {
 }
 
 func editGroup(s *State, change *wire.ChangeGroup) {
-	g, created := s.groups.create(change.Name)
+	g, created := s.groups.Create(change.Name)
 	if created {
-		g.account = s.accounts.open(change.Owner)
-		s.accounts.charge(g.account, emptyGroupCharge(change.Name))
+		g.account = s.accounts.Open(change.Owner)
+		s.accounts.Charge(g.account, emptyGroupCharge(change.Name))
 	}
 	assert.That(!g.isShelved || !needsOffsets(change), "offsets are loaded before they are changed")
 	if change.Delete {
-		s.accounts.refund(g.account, g.charge(change.Name))
-		indexGroup(s, s.groups.find(change.Name).slot, nil, g.committedOffsets.all())
-		s.groups.remove(change.Name)
+		s.accounts.Refund(g.account, g.charge(change.Name))
+		indexGroup(s, s.groups.Find(change.Name).Slot, nil, g.committedOffsets.all())
+		s.groups.Remove(change.Name)
 		return
 	}
 	changes := change.Changes()
 	growth := g.change(changes)
-	s.accounts.charge(g.account, growth)
-	if growth[offsetCount] != 0 || slices.ContainsFunc(changes.CommittedOffsets, wire.CommittedOffset.IsEmpty) {
-		indexGroup(s, s.groups.find(change.Name).slot, g.committedOffsets, changes.CommittedOffsets)
+	s.accounts.Charge(g.account, growth)
+	if growth[quota.OffsetCount] != 0 || slices.ContainsFunc(changes.CommittedOffsets, wire.CommittedOffset.IsEmpty) {
+		indexGroup(s, s.groups.Find(change.Name).Slot, g.committedOffsets, changes.CommittedOffsets)
 	}
 }
 
@@ -209,9 +211,9 @@ func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
 	case !p.GroupShards().admits(request):
 		return Decision{Result: wire.Result{Code: wire.NotLeader}}
 	case err != nil:
-		return Decision{Result: refusal(wire.Invalid, "group: %v", err)}
+		return Decision{Result: wire.Refusal(wire.Invalid, "group: %v", err)}
 	case change.Owner != "" && wire.CheckOwner(change.Owner) != nil:
-		return Decision{Result: refusal(wire.Invalid, "the group's owner is not a user")}
+		return Decision{Result: wire.Refusal(wire.Invalid, "the group's owner is not a user")}
 	case wire.EstimateSize(change)-change.Txn.Size() > wire.MaxGroupBytes || len(change.CommittedOffsets) > wire.MaxGroupOffsets:
 		return Decision{Result: refuseLargeGroup()}
 	case !hasRoom:
@@ -247,39 +249,39 @@ func (p *Planner) admitGroupChange(change *wire.ChangeGroup) *wire.Result {
 	if refusal != nil {
 		return refusal
 	}
-	return p.admit(growth)
+	return p.budget.Admit(growth)
 }
 
 // groupGrowth compares a change with the group as it has been applied. So what two changes in flight both add is
 // reserved twice, and a user within that much of a quota can be refused a moment early.
-func (p *Planner) groupGrowth(change *wire.ChangeGroup) (reservation, *wire.Result) {
+func (p *Planner) groupGrowth(change *wire.ChangeGroup) (quota.Reservation, *wire.Result) {
 	current, user := new(group), change.Owner
-	stored := p.state.groups.get(change.Name)
+	stored := p.state.groups.Get(change.Name)
 	if stored != nil {
 		current = stored
-		user = p.state.accounts.list[stored.account].user
+		user = p.state.accounts.User(stored.account)
 	}
 	growth := current.growth(change.Roster, latestInOrder(change.CommittedOffsets))
 
-	after := p.reserved.byGroup[change.Name]
-	isNew := stored == nil && after[groupCount] == 0
-	after.add(current.contents)
-	after.add(growth)
-	tooMany := growth[offsetCount] > 0 && after[offsetCount] > wire.MaxGroupOffsets
-	tooLarge := growth[groupBytes] > 0 && after[groupBytes] > wire.MaxGroupBytes
+	after := p.budget.ReservedFor(change.Name)
+	isNew := stored == nil && after[quota.GroupCount] == 0
+	after.Add(current.contents)
+	after.Add(growth)
+	tooMany := growth[quota.OffsetCount] > 0 && after[quota.OffsetCount] > wire.MaxGroupOffsets
+	tooLarge := growth[quota.GroupBytes] > 0 && after[quota.GroupBytes] > wire.MaxGroupBytes
 	if tooMany || tooLarge {
-		return reservation{}, new(refuseLargeGroup())
+		return quota.Reservation{}, new(refuseLargeGroup())
 	}
 	if isNew {
-		if p.usedByAll(groupCount) >= wire.MaxGroups {
-			return reservation{}, new(refusal(wire.TooLarge, "there are %d groups, which is the limit", wire.MaxGroups))
+		if p.budget.UsedByAll(quota.GroupCount) >= wire.MaxGroups {
+			return quota.Reservation{}, new(wire.Refusal(wire.TooLarge, "there are %d groups, which is the limit", wire.MaxGroups))
 		}
-		growth.add(emptyGroupCharge(change.Name))
+		growth.Add(emptyGroupCharge(change.Name))
 	}
-	return reservation{command: change, user: user, group: change.Name, charge: growth}, nil
+	return quota.Reservation{Command: change, User: user, Group: change.Name, Charge: growth}, nil
 }
 
 func refuseLargeGroup() wire.Result {
-	return refusal(wire.TooLarge, "a group has at most %d offsets, and %d bytes with its notes and members",
+	return wire.Refusal(wire.TooLarge, "a group has at most %d offsets, and %d bytes with its notes and members",
 		wire.MaxGroupOffsets, wire.MaxGroupBytes)
 }

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -32,8 +33,8 @@ func TestAGroupsBookmarksAreAMapWhoseCopiesNeverChange(t *testing.T) {
 			g.change(wire.Group{CommittedOffsets: change})
 
 			want := slices.SortedFunc(maps.Values(model), wire.CommittedOffset.Compare)
-			if !slices.Equal(g.committedOffsets.all(), want) || g.contents[offsetCount] != int64(len(want)) {
-				t.Fatalf("got %v, counted as %d, want %v", g.committedOffsets, g.contents[offsetCount], want)
+			if !slices.Equal(g.committedOffsets.all(), want) || g.contents[quota.OffsetCount] != int64(len(want)) {
+				t.Fatalf("got %v, counted as %d, want %v", g.committedOffsets, g.contents[quota.OffsetCount], want)
 			}
 			if !slices.Equal(before.all(), beforeAll) {
 				t.Fatal("a change showed in an earlier copy")

@@ -1,6 +1,9 @@
 package state
 
-import "tideline/internal/core/wire"
+import (
+	"tideline/internal/core/state/table"
+	"tideline/internal/core/wire"
+)
 
 // hiddenOffsets is a leader's one pass over the groups, for offsets in partitions that 0.1.0 deleted. That release only hid them, so an
 // append or a growth that brought the partition back would bring them back too. Its commands must replay as they did, so the drop is
@@ -10,15 +13,15 @@ type hiddenOffsets struct{ slot int }
 // DropHiddenOffsets plans the next few groups' drops. It stops at a group that needs rows, and returns those that must be fetched.
 func (c ColdPlan) DropHiddenOffsets(maxBytes int) (commands []wire.Command, unknown []string) {
 	p, h, groups := c.Planner, &c.hiddenOffsets, &c.state.groups
-	for end, work := min(h.slot+sweepRows, groups.used), 0; h.slot < end && maxBytes > 0 && work < wire.MaxGroupOffsets; h.slot++ {
-		name := groups.at(h.slot).name
+	for end, work := min(h.slot+sweepRows, groups.Slots()), 0; h.slot < end && maxBytes > 0 && work < wire.MaxGroupOffsets; h.slot++ {
+		name := groups.At(h.slot).Name
 		if name == "" {
 			continue
 		}
 		if unknown = p.state.Rows().UnknownToGroup(name); unknown != nil {
 			break
 		}
-		offsets := p.state.Rows().offsetsOf(name, groups.get(name)).all()
+		offsets := p.state.Rows().offsetsOf(name, groups.Get(name)).all()
 		change := &wire.ChangeGroup{Name: name}
 		for _, offset := range offsets {
 			if isInDeletedPartition(p, offset) {
@@ -43,5 +46,5 @@ func isInDeletedPartition(p *Planner, offset wire.CommittedOffset) bool {
 		return false
 	}
 	row, _, _ := p.topicRow(offset.Topic)
-	return int(offset.Partition) < len(row.Starts) || p.Cold().lifeOf(keyOf(offset.Topic)).deleted
+	return int(offset.Partition) < len(row.Starts) || p.Cold().lifeOf(table.KeyOf(offset.Topic)).deleted
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -29,8 +30,8 @@ func TestAKeyIsSavedOnceBetweenExpiries(t *testing.T) {
 			l.date += 100
 			l.commit()
 			clear(expiring)
-			if _, rows := l.state.Counts(); l.state.accounts.total[clientCount] != int64(rows) {
-				t.Fatalf("%d keys are charged as %d", rows, l.state.accounts.total[clientCount])
+			if _, rows := l.state.Counts(); l.state.accounts.Total[quota.ClientCount] != int64(rows) {
+				t.Fatalf("%d keys are charged as %d", rows, l.state.accounts.Total[quota.ClientCount])
 			}
 			if random.IntN(20) == 0 {
 				restarted, err := Decode(l.state.Freeze().Encode())

@@ -1,6 +1,9 @@
 package state
 
-import "tideline/internal/core/wire"
+import (
+	"tideline/internal/core/state/table"
+	"tideline/internal/core/wire"
+)
 
 // inherited bounds the Kafka batches of which an older version of the state left no times. Version 2 kept none in its rows, and
 // neither times nor users for what it forgot. Version 3 does not show whether it came from version 2.
@@ -19,7 +22,7 @@ type inherited struct {
 func (s *State) inherit(settled bool) { s.inherited = s.boundAsOfNow(settled) }
 
 func (s *State) boundAsOfNow(settled bool) inherited {
-	until := max(s.inherited.until, s.clock.date, 1)
+	until := max(s.inherited.until, s.clock.Date, 1)
 	return inherited{until: until, highestID: s.Forgotten, latest: s.Whole.End.Time, issued: s.Issued, settled: settled}
 }
 
@@ -47,7 +50,7 @@ func (p *Planner) mayBePostdated(producerID uint64, stream string, time int64) b
 	if i := p.inherited(); producerID > i.issued || time <= i.until || time > i.latest {
 		return false
 	}
-	_, head, _ := p.state.Rows().headOf(keyOf(stream))
+	_, head, _ := p.state.Rows().headOf(table.KeyOf(stream))
 	return head.Offset > 0 && time <= head.Time
 }
 

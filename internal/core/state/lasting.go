@@ -31,7 +31,7 @@ func outsetOf(s *State, cursors []wire.Cursor) wire.Outset {
 
 func presentOutset(s *State) wire.Outset {
 	now, c := max(s.LogID.End, 1), &s.Cleaning
-	return wire.Outset{At: now, Expired: c.Expired, HasPacks: max(c.Whole.Began, c.Collection.Began, c.Compaction.Began) > 0 || s.bases.count() > 0}
+	return wire.Outset{At: now, Expired: c.Expired, HasPacks: max(c.Whole.Began, c.Collection.Began, c.Compaction.Began) > 0 || s.bases.Count() > 0}
 }
 
 // FirstOutset is the command that gives a log an outset once it has had a removal, for reads with no cursor, or just before an erasure, so that

@@ -27,7 +27,7 @@ func roomyLimits() PlanLimits {
 }
 
 func newLeader(t testing.TB, s *State, limits PlanLimits) *leader {
-	return &leader{t: t, state: s, planner: NewPlanner(s, 1, limits, new(notice.Board)), date: s.clock.date}
+	return &leader{t: t, state: s, planner: NewPlanner(s, 1, limits, new(notice.Board)), date: s.clock.Date}
 }
 
 // decide returns what the client would be told. A retry must be of something that is committed.

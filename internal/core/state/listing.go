@@ -3,11 +3,11 @@ package state
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"sort"
 	"strings"
 
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/rowfile"
 	"tideline/internal/core/wire"
 )
@@ -19,62 +19,16 @@ type sortedSlots struct{ young, older []uint32 }
 // mostUnsorted is how many rows a listing looks at one by one, before it has them sorted.
 const mostUnsorted = 1024
 
-func (p *pages) nameAt(slot uint32) []byte {
-	name, _ := splitRow(p.row(int(slot)))
-	return name
-}
-
-// sortSlots extends an order to so many slots.
-func (p *pages) sortSlots(sorted []uint32, slots int) []uint32 {
-	added := make([]sortKey, slots-len(sorted))
-	for i := range added {
-		added[i].slot = uint32(len(sorted) + i)
-	}
-	p.sortFrom(added, 0)
-	all := make([]uint32, 0, slots)
-	for _, next := range added {
-		before := sort.Search(len(sorted), func(i int) bool { return bytes.Compare(p.nameAt(sorted[i]), p.nameAt(next.slot)) > 0 })
-		all, sorted = append(append(all, sorted[:before]...), next.slot), sorted[before:]
-	}
-	return append(all, sorted...)
-}
-
-type sortKey struct {
-	digits uint64 // Seven bytes of the name, and then how many it has left, up to eight.
-	slot   uint32
-}
-
-// sortFrom sorts rows whose names agree in so many bytes. It compares numbers, since each look at a name misses the processor's cache.
-func (p *pages) sortFrom(keys []sortKey, agreed int) {
-	const width = 7
-	for i := range keys {
-		var digits [width + 1]byte
-		digits[width] = byte(copy(digits[:], p.nameAt(keys[i].slot)[agreed:]))
-		keys[i].digits = binary.BigEndian.Uint64(digits[:])
-	}
-	slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.digits, b.digits) })
-	for len(keys) > 0 {
-		alike := 1
-		for alike < len(keys) && keys[alike].digits == keys[0].digits {
-			alike++
-		}
-		if alike > 1 && byte(keys[0].digits) > width {
-			p.sortFrom(keys[:alike], agreed+width)
-		}
-		keys = keys[alike:]
-	}
-}
-
 // Sorting returns the work that should come before List, for any thread to do, and what the state's thread must do after that.
 // They are nil if there is none.
 func (r Rows) Sorting() (run, finish func()) {
-	sorted, young, older := r.sorted, r.streams.used, r.older.used
+	sorted, young, older := r.sorted, r.streams.Slots(), r.older.Slots()
 	if young-len(sorted.young)+older-len(sorted.older) <= mostUnsorted {
 		return nil, nil
 	}
-	youngPages, olderPages, generation := r.streams.pages.freeze(), r.older.pages, r.Cold.Generation
+	youngNames, olderNames, generation := r.streams.FreezeNames(), r.older.FreezeNames(), r.Cold.Generation
 	run = func() {
-		sorted = sortedSlots{youngPages.sortSlots(sorted.young, young), olderPages.sortSlots(sorted.older, older)}
+		sorted = sortedSlots{youngNames.Sort(sorted.young, young), olderNames.Sort(sorted.older, older)}
 	}
 	return run, func() {
 		if r.Cold.Generation == generation {
@@ -108,18 +62,18 @@ func (r Rows) List(prefix, from string, count int) *Page {
 	return p
 }
 
-func (p *Page) within(t *table[stream], sorted []uint32) (found []Listed) {
-	first := sort.Search(len(sorted), func(i int) bool { return string(t.pages.nameAt(sorted[i])) >= p.from })
+func (p *Page) within(t *table.Table[stream], sorted []uint32) (found []Listed) {
+	first := sort.Search(len(sorted), func(i int) bool { return string(t.NameAt(sorted[i])) >= p.from })
 	slots := slices.Clone(sorted[first:min(first+p.count, len(sorted))])
-	for slot := len(sorted); slot < t.used; slot++ {
+	for slot := len(sorted); slot < t.Slots(); slot++ {
 		slots = append(slots, uint32(slot))
 	}
-	slots = slices.DeleteFunc(slots, func(slot uint32) bool { return !p.takes(t.pages.nameAt(slot)) })
-	slices.SortFunc(slots, func(a, b uint32) int { return bytes.Compare(t.pages.nameAt(a), t.pages.nameAt(b)) })
+	slots = slices.DeleteFunc(slots, func(slot uint32) bool { return !p.takes(t.NameAt(slot)) })
+	slices.SortFunc(slots, func(a, b uint32) int { return bytes.Compare(t.NameAt(a), t.NameAt(b)) })
 	for _, slot := range slots[:min(len(slots), p.count)] {
-		next := listed(splitRow(t.pages.row(int(slot))))
-		if entry := t.places.find(keyOf(next.Name)); entry != nil {
-			row := &entry.row.value
+		next := listed(t.Encoded(int(slot)))
+		if entry := t.Cached(table.KeyOf(next.Name)); entry != nil {
+			row := &entry.Value
 			next = Listed{next.Name, row.start, row.End.Offset, row.isVacant(), row.birth}
 		}
 		found = append(found, next)

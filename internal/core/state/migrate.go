@@ -1,6 +1,7 @@
 package state
 
 import (
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -13,22 +14,22 @@ func (s decoded) migrateTables(c *wire.Codec) {
 		s.convertTables(c)
 		return
 	}
-	s.accounts.decode(c)
-	// Streams were charged as stateBytes, and do not say to whom. So each user's are what the other rows leave over.
-	for id := range s.accounts.list {
-		held := s.accounts.list[id].used[stateBytes] - accountCharge(s.accounts.list[id].user)[stateBytes]
-		s.accounts.charge(accountID(id), usage{stateBytes: -held, streamBytes: held})
+	s.accounts.Decode(c)
+	// Streams were charged as StateBytes, and do not say to whom. So each user's are what the other rows leave over.
+	for id := range s.accounts.List {
+		held := s.accounts.List[id].Used[quota.StateBytes] - quota.AccountCharge(s.accounts.List[id].User)[quota.StateBytes]
+		s.accounts.Charge(quota.AccountID(id), quota.Usage{quota.StateBytes: -held, quota.StreamBytes: held})
 	}
-	explain := func(id accountID, charge usage) {
-		if c.Require(int(id) < len(s.accounts.list)); !c.Failed() {
-			s.accounts.charge(id, usage{stateBytes: charge[stateBytes], streamBytes: -charge[stateBytes]})
+	explain := func(id quota.AccountID, charge quota.Usage) {
+		if c.Require(int(id) < len(s.accounts.List)); !c.Failed() {
+			s.accounts.Charge(id, quota.Usage{quota.StateBytes: charge[quota.StateBytes], quota.StreamBytes: -charge[quota.StateBytes]})
 		}
 	}
-	s.streams.convert(c, (*stream).fieldsV4, func(_ string, row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
-	s.clients.convert(c, (*client).Fields, func(id string, row *client) { explain(row.account, row.charge(id)) })
-	s.topics.convert(c, (*topic).Fields, func(name string, row *topic) { explain(row.account, topicCharge(name, row.Topic)) })
-	s.producers.convert(c, (*producer).fieldsV3, func(key string, row *producer) { explain(row.account, producerCharge(key)) })
-	s.groups.convert(c, (*group).fieldsV3, func(name string, row *group) { explain(row.account, row.charge(name)) })
+	s.streams.Convert(c, (*stream).fieldsV4, func(_ string, row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
+	s.clients.Convert(c, (*client).Fields, func(id string, row *client) { explain(row.account, row.charge(id)) })
+	s.topics.Convert(c, (*topic).Fields, func(name string, row *topic) { explain(row.account, topicCharge(name, row.Topic)) })
+	s.producers.Convert(c, (*producer).fieldsV3, func(key string, row *producer) { explain(row.account, producerCharge(key)) })
+	s.groups.Convert(c, (*group).fieldsV3, func(name string, row *group) { explain(row.account, row.charge(name)) })
 	if s.version == 4 && len(c.Rest()) > 0 { // It is left out if there was no upgrade.
 		s.inherited.Fields(c)
 	}
@@ -36,25 +37,25 @@ func (s decoded) migrateTables(c *wire.Codec) {
 
 // convertTables reads the tables of version 2, which had no accounts. Only issued IDs and producers name their users.
 func (s decoded) convertTables(c *wire.Codec) {
-	s.streams.convert(c, (*stream).fieldsV4, func(name string, row *stream) {
+	s.streams.Convert(c, (*stream).fieldsV4, func(name string, row *stream) {
 		s.surplusPointers += surplusPointers(&row.Tree)
-		s.accounts.charge(anonymous, streamCharge(name))
+		s.accounts.Charge(quota.Anonymous, streamCharge(name))
 	})
-	s.clients.convert(c, (*client).fieldsV2, func(id string, row *client) {
+	s.clients.Convert(c, (*client).fieldsV2, func(id string, row *client) {
 		if wire.IsIssued(id) {
 			_, user := wire.SplitOwner(id)
-			row.account = s.accounts.open(user)
+			row.account = s.accounts.Open(user)
 		}
-		s.accounts.charge(row.account, row.charge(id))
+		s.accounts.Charge(row.account, row.charge(id))
 	})
-	s.topics.convert(c, (*topic).fieldsV2, func(name string, row *topic) {
-		s.accounts.charge(anonymous, topicCharge(name, row.Topic))
+	s.topics.Convert(c, (*topic).fieldsV2, func(name string, row *topic) {
+		s.accounts.Charge(quota.Anonymous, topicCharge(name, row.Topic))
 	})
-	s.producers.convert(c, (*producer).fieldsV2, func(key string, row *producer) {
-		row.account = s.accounts.open(parseProducerKey(key).Owner)
-		s.accounts.charge(row.account, producerCharge(key))
+	s.producers.Convert(c, (*producer).fieldsV2, func(key string, row *producer) {
+		row.account = s.accounts.Open(parseProducerKey(key).Owner)
+		s.accounts.Charge(row.account, producerCharge(key))
 	})
-	s.groups.convert(c, (*group).fieldsV2, func(name string, row *group) { s.accounts.charge(anonymous, row.charge(name)) })
+	s.groups.Convert(c, (*group).fieldsV2, func(name string, row *group) { s.accounts.Charge(quota.Anonymous, row.charge(name)) })
 }
 
 // fieldsV2 decodes a row of version 2. Its digests covered the entries' times, so they cannot be compared with today's.

@@ -1,31 +1,20 @@
 package state
 
-import "tideline/internal/core/wire"
+import (
+	"tideline/internal/core/state/table"
+	"tideline/internal/core/wire"
+)
 
 // A user who is removed and added again is another, but its producers may run on, and retry what they sent before.
 
 // namesakes is the part of a Planner that decides those retries.
 type namesakes struct{ *Planner }
 
-// namesakesOf lists the other users of an owner's name.
-func (s *accounts) namesakesOf(owner string) (others []string) {
-	name := wire.UserOfOwner(owner)
-	if name == owner {
-		return nil // It is the first of that name.
-	}
-	for i := range s.list {
-		if other := s.list[i].user; other != owner && wire.UserOfOwner(other) == name {
-			others = append(others, other)
-		}
-	}
-	return others
-}
-
 // rows gives the rows that a producer has for a stream under those. Sifting has taken any off the shelf.
 func (p namesakes) rows(id uint64, owner, stream string) (rows []producer) {
-	for _, other := range p.state.accounts.namesakesOf(owner) {
+	for _, other := range p.state.accounts.NamesakesOf(owner) {
 		var row producer
-		if p.producer(keyOf(producerKey(id, other, stream)), &row); row.known() {
+		if p.producer(table.KeyOf(producerKey(id, other, stream)), &row); row.known() {
 			rows = append(rows, row)
 		}
 	}

@@ -20,9 +20,9 @@ func TestARenumberedRetryIsNotSavedTwiceThoughItsUserWasAddedAgain(t *testing.T)
 			l.expect(wire.OK, try(first, 0, wire.Record{Time: 1, Value: []byte("once")}))
 			if l.commit(); shelfBytes >= 0 {
 				l.planner.limits.GenerationBytes, l.planner.limits.ShelfBytes = 1<<20, shelfBytes
-				l.state.clock.age += 2 * l.planner.limits.ClientIdleMillis
+				l.state.clock.Age += 2 * l.planner.limits.ClientIdleMillis
 				l.commands = l.planner.Expiries(1 << 20)
-				if l.commit(); l.state.producers.count() > 0 {
+				if l.commit(); l.state.producers.Count() > 0 {
 					t.Fatal("the producer is still in memory")
 				}
 			}

@@ -46,7 +46,7 @@ func (o Overtaking) check(request wire.Write) *wire.Result {
 	if !isOvertaken {
 		return nil
 	}
-	return new(refusal(wire.Overtaken, "this request may have been held up, and could undo another client's later change: "+
+	return new(wire.Refusal(wire.Overtaken, "this request may have been held up, and could undo another client's later change: "+
 		"nothing was done, so send it again if it is still wanted"))
 }
 

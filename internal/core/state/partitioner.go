@@ -52,11 +52,11 @@ func (p *Planner) choosePartition(target wire.Target, partitions int) int {
 
 // RefuseBareName is the answer to a request that would take partition 0 for the whole of a topic.
 func RefuseBareName(topic string, partitions int) *wire.Result {
-	return new(refusal(wire.Invalid, "%q is a topic of %d partitions, and the stream of that name is only the first: "+
+	return new(wire.Refusal(wire.Invalid, "%q is a topic of %d partitions, and the stream of that name is only the first: "+
 		"name it as a topic, and add partition 0 if you mean only that", topic, partitions))
 }
 
 // RefusePartition is the answer to a request for a partition that does not exist.
 func RefusePartition(topic string, partition int) *wire.Result {
-	return new(refusal(wire.NoTopic, "topic %q has no partition %d", topic, partition))
+	return new(wire.Refusal(wire.NoTopic, "topic %q has no partition %d", topic, partition))
 }

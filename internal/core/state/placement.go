@@ -3,6 +3,8 @@ package state
 import (
 	"slices"
 
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
@@ -14,7 +16,7 @@ type Placement struct {
 
 	// The first pass over the batches finds their streams, and what the append costs its user.
 	uncharged  []wire.StreamBatch
-	charge     usage
+	charge     quota.Usage
 	newStreams map[string]bool
 	// The second gives them their offsets, if the append was admitted.
 	unplaced []wire.StreamBatch
@@ -58,7 +60,7 @@ func (w *Placement) chargeSlice(batches int) {
 		w.uncharged, w.decision = nil, Decision{Result: *refusal}
 		return
 	}
-	for group := range slices.Chunk(w.uncharged[:batches], PrefetchGroup) {
+	for group := range slices.Chunk(w.uncharged[:batches], table.PrefetchGroup) {
 		p.prefetchStreams(group)
 		p.chargeNewStreams(group, w.newStreams, &w.charge)
 	}
@@ -66,7 +68,7 @@ func (w *Placement) chargeSlice(batches int) {
 	if len(w.uncharged) > 0 {
 		return
 	}
-	refusal := p.admit(reservation{command: &w.request.Append, user: w.request.Owner, charge: w.charge})
+	refusal := p.budget.Admit(quota.Reservation{Command: &w.request.Append, User: w.request.Owner, Charge: w.charge})
 	if refusal != nil {
 		w.decision = Decision{Result: *refusal}
 		return
@@ -77,7 +79,7 @@ func (w *Placement) chargeSlice(batches int) {
 
 func (w *Placement) placeSlice(batches int) {
 	p, request := w.planner, w.request
-	for group := range slices.Chunk(w.unplaced[:batches], PrefetchGroup) {
+	for group := range slices.Chunk(w.unplaced[:batches], table.PrefetchGroup) {
 		p.prefetchStreams(group)
 		for _, part := range group {
 			p.place(part, p.offsets.find(part.Stream))

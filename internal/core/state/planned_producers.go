@@ -1,6 +1,10 @@
 package state
 
-import "tideline/internal/core/wire"
+import (
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
+	"tideline/internal/core/wire"
+)
 
 // plannedProducers is the rows that a planner has changed, as they will be, until the state has applied those changes.
 type plannedProducers struct {
@@ -13,7 +17,7 @@ type plannedProducers struct {
 
 // producerChange is a row as one batch or command leaves it.
 type producerChange struct {
-	key      key
+	key      table.Key
 	sibling  *producerChange // In its bucket.
 	isLatest bool
 	row      producer
@@ -30,14 +34,14 @@ func newPlannedProducers() plannedProducers {
 	return plannedProducers{buckets: make([]*producerChange, 4)}
 }
 
-func (p *plannedProducers) bucket(k key) **producerChange {
-	return &p.buckets[int(k.tag())&(len(p.buckets)-1)]
+func (p *plannedProducers) bucket(k table.Key) **producerChange {
+	return &p.buckets[int(k.Tag())&(len(p.buckets)-1)]
 }
 
 // link points to a row's latest change, or to the nil that ends its bucket.
-func (p *plannedProducers) link(k key) **producerChange {
+func (p *plannedProducers) link(k table.Key) **producerChange {
 	link := p.bucket(k)
-	for *link != nil && ((*link).key.hash != k.hash || (*link).key.name != k.name) {
+	for *link != nil && ((*link).key.Hash != k.Hash || (*link).key.Name != k.Name) {
 		link = &(*link).sibling
 	}
 	return link
@@ -49,7 +53,7 @@ func (p *plannedProducers) insert(change *producerChange) {
 	p.count++
 }
 
-func (p *plannedProducers) remove(k key) {
+func (p *plannedProducers) remove(k table.Key) {
 	if link := p.link(k); *link != nil {
 		change := *link
 		*link, change.isLatest = change.sibling, false
@@ -67,7 +71,7 @@ func (p *plannedProducers) grow() {
 }
 
 // add returns the change, for the caller to say what makes it.
-func (p *plannedProducers) add(k key, row *producer) *producerChange {
+func (p *plannedProducers) add(k table.Key, row *producer) *producerChange {
 	if p.remove(k); 4*p.count >= len(p.buckets) {
 		p.grow()
 	}
@@ -88,7 +92,7 @@ func (p *plannedProducers) add(k key, row *producer) *producerChange {
 }
 
 // producer reads a row as it will be. It is zero if there will be none.
-func (p *Planner) producer(k key, row *producer) {
+func (p *Planner) producer(k table.Key, row *producer) {
 	if change := *p.producers.link(k); change != nil {
 		*row = change.row
 	} else {
@@ -97,7 +101,7 @@ func (p *Planner) producer(k key, row *producer) {
 }
 
 // settle drops the changes that the state has, as of a command that it has applied.
-func (p *plannedProducers) settle(command wire.Command, applied wire.Index, reserved *reservations) {
+func (p *plannedProducers) settle(command wire.Command, applied wire.Index, reserved *quota.Budget) {
 	for change := p.oldest; change != nil; change = p.oldest {
 		if change.command != command && (change.command != nil || change.index >= applied) {
 			return
@@ -106,9 +110,9 @@ func (p *plannedProducers) settle(command wire.Command, applied wire.Index, rese
 			p.remove(change.key)
 		}
 		if change.reserves {
-			reserved.count(reservation{user: change.user}, producerCharge(change.key.name).negated())
+			reserved.Count(quota.Reservation{User: change.user}, producerCharge(change.key.Name).Negated())
 		}
-		change.key, change.command, change.reserves = key{}, nil, false
+		change.key, change.command, change.reserves = table.Key{}, nil, false
 		p.oldest, change.next, p.spare = change.next, p.spare, change
 	}
 }

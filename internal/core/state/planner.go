@@ -5,6 +5,8 @@ import (
 	"math"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state/parts"
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
@@ -41,7 +43,7 @@ type Planner struct {
 	txns       plannedTxns
 	tickets    plannedTickets
 	precedents plannedPrecedents
-	reserved   reservations
+	budget     quota.Budget
 
 	familiar     familiar
 	order        openOrder
@@ -65,7 +67,7 @@ type PlanLimits struct {
 	LoosePointers    int
 	IssuedClients    int
 	ClientIdleMillis int64
-	Quotas           Quotas
+	Quotas           quota.Quotas
 	WideBatches      int // An append with more needs a Placement, unless this is 0.
 	WholeTxnBytes    int // A larger transaction is published in pieces.
 	// GenerationBytes is the memory at which the young rows of streams become the older, or 0 for never. Files have about RowFileBytes.
@@ -83,17 +85,11 @@ type plannedClient struct {
 	at      spot[clientHead, wire.Sequence]
 }
 
-// Decision is what becomes of a write. Its Result may rest on planned commands, so it must be held back until all
-// that was planned before it has committed.
-type Decision struct {
-	Command   wire.Command    // Nil if the log gets nothing.
-	Receipt   *wire.Receipt   // If not nil, it goes in the same frame.
-	Precedent *wire.Precedent // Likewise, and even with no Command.
-	Entries   int
-	Result    wire.Result
-	// Retry marks a duplicate. Its result comes from State.AnswerRetry, once the original is applied.
-	Retry bool
-}
+// Decision is what becomes of a write.
+type Decision = parts.Decision
+
+// RefuseFull is the decision on a write when there is no room for it.
+func RefuseFull() Decision { return parts.RefuseFull() }
 
 // NewPlanner makes a planner for a term.
 func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.Board) *Planner {
@@ -104,17 +100,17 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state),
 		trims:        make(map[string]*wire.Trim),
 		deletions:    make(map[string]*wire.Trim),
-		reserved:     newReservations(),
 		tickets:      newPlannedTickets(state),
 		precedents:   newPlannedPrecedents(state),
 		cursors:      newPlannedCursors(state),
 		txns:         newPlannedTxns(state),
 		plannedRows:  plannedRows{expiring: make(map[string]bool)},
 		plannedShelf: newPlannedShelf(state),
-		doubtsDates:  state.clock.isDoubted,
+		doubtsDates:  state.clock.IsDoubted,
 		chores:       chores{blocks: newBlocks()},
 	}
-	p.sequences.follow(&state.clients.added, state.clientHead)
+	p.budget = quota.NewBudget(&p.limits.Quotas, &state.accounts, p.Cold().awaitExpiry)
+	p.sequences.follow(&state.clients.OnAdd, state.clientHead)
 	p.Cold().beginGeneration()
 	return p
 }
@@ -132,11 +128,11 @@ func (p *Planner) Append(request *wire.AppendRequest, hasRoom bool) Decision {
 		}
 		return decision
 	}
-	return p.append(request, hasRoom, usage{})
+	return p.append(request, hasRoom, quota.Usage{})
 }
 
 // append starts from any charge that the caller has already found.
-func (p *Planner) append(request *wire.AppendRequest, hasRoom bool, charge usage) Decision {
+func (p *Planner) append(request *wire.AppendRequest, hasRoom bool, charge quota.Usage) Decision {
 	c, early := p.checkSequenceAndConditions(request, hasRoom)
 	// Behind a refused append all of a pipeline has a gap. Those that would be refused anyway are told so now, or each would
 	// halt the pipeline for a round trip of its own.
@@ -155,13 +151,13 @@ func (p *Planner) append(request *wire.AppendRequest, hasRoom bool, charge usage
 		return *early
 	}
 	if c.isNew {
-		charge.add(clientCharge(request.Client))
+		charge.Add(clientCharge(request.Client))
 	}
 	first := p.offsets.find(request.Batches[0].Stream)
 	if len(request.Batches) > 1 || !first.exists || p.Cold().mayHaveEnded() {
 		p.chargeNewStreams(request.Batches, make(map[string]bool), &charge)
 	}
-	if refusal := p.admit(reservation{command: &request.Append, user: request.Owner, charge: charge}); refusal != nil {
+	if refusal := p.budget.Admit(quota.Reservation{Command: &request.Append, User: request.Owner, Charge: charge}); refusal != nil {
 		return Decision{Result: *refusal}
 	}
 
@@ -184,7 +180,7 @@ func (p *Planner) checkSequenceAndConditions(request *wire.AppendRequest, hasRoo
 		c = p.client(request.Client)
 		switch {
 		case c.retired && wire.IsIdempotencyID(request.Client):
-			return c, &Decision{Result: refusal(wire.Busy, "the idempotency key is expiring, and will then count as new")}
+			return c, &Decision{Result: wire.Refusal(wire.Busy, "the idempotency key is expiring, and will then count as new")}
 		case c.retired:
 			return c, new(p.refuseEnded(request.Client, c))
 		case request.Sequence <= c.last:
@@ -239,10 +235,10 @@ func (p *Planner) finishAppend(request *wire.AppendRequest, client spot[clientHe
 }
 
 // chargeNewStreams adds to the charge for each new stream that is not yet among the charged.
-func (p *Planner) chargeNewStreams(batches []wire.StreamBatch, charged map[string]bool, charge *usage) {
+func (p *Planner) chargeNewStreams(batches []wire.StreamBatch, charged map[string]bool, charge *quota.Usage) {
 	for _, part := range batches {
 		if p.isNewStream(part.Stream) && !charged[part.Stream] && !isGrantedPartition(p, part.Stream) {
-			charge.add(streamCharge(part.Stream))
+			charge.Add(streamCharge(part.Stream))
 			charged[part.Stream] = true
 		}
 	}
@@ -269,7 +265,7 @@ func (p *Planner) Client(request *wire.ClientRequest, hasRoom bool) Decision {
 		return Decision{Result: wire.Result{Code: wire.Invalid, Detail: err.Error()}}
 	}
 	if request.Action == wire.OpenID && request.Client != "" {
-		return Decision{Result: refusal(wire.Invalid, "the log chooses the client ID that it hands out")}
+		return Decision{Result: wire.Refusal(wire.Invalid, "the log chooses the client ID that it hands out")}
 	}
 	if request.Action == wire.OpenID {
 		return p.openClient(request.Owner, hasRoom)
@@ -292,7 +288,7 @@ func (p *Planner) Client(request *wire.ClientRequest, hasRoom bool) Decision {
 	}
 	command := &wire.RetireClient{Client: request.Client, Owner: request.Owner}
 	if c.isNew { // Even an ID that was never used needs a row, to be refused ever after.
-		if refusal := p.admit(reservation{command: command, user: request.Owner, charge: clientCharge(request.Client)}); refusal != nil {
+		if refusal := p.budget.Admit(quota.Reservation{Command: command, User: request.Owner, Charge: clientCharge(request.Client)}); refusal != nil {
 			return Decision{Result: *refusal}
 		}
 	}
@@ -306,7 +302,7 @@ func (p *Planner) openClient(user string, hasRoom bool) Decision {
 	}
 	id := issuedID(p.issued+1, user)
 	command := &wire.OpenClient{Owner: user}
-	if refusal := p.admit(reservation{command: command, user: user, charge: clientCharge(id)}); refusal != nil {
+	if refusal := p.budget.Admit(quota.Reservation{Command: command, User: user, Charge: clientCharge(id)}); refusal != nil {
 		return Decision{Result: *refusal}
 	}
 	p.issued++
@@ -316,8 +312,8 @@ func (p *Planner) openClient(user string, hasRoom bool) Decision {
 
 // Settle forgets a planned command once the state has applied it.
 func (p *Planner) Settle(command wire.Command) {
-	p.producers.settle(command, p.state.Entries(), &p.reserved)
-	p.reserved.settle(command)
+	p.producers.settle(command, p.state.Entries(), &p.budget)
+	p.budget.Settle(command)
 	p.familiar.settle(command)
 	switch command := command.(type) {
 	case *wire.TurnRows, *wire.LoadRows, *wire.ExpireStreams, *wire.ShelveRows:
@@ -365,7 +361,7 @@ func (p *Planner) retire(command *wire.RetireClient) {
 	id := command.Client
 	if wire.IsIssued(id) {
 		_, user := wire.SplitOwner(id)
-		p.reserved.addExact(reservation{command: command, user: user, charge: clientCharge(id).negated()})
+		p.budget.ReserveExact(quota.Reservation{Command: command, User: user, Charge: clientCharge(id).Negated()})
 	}
 	p.retiring[id] = true
 	p.familiar.forgetClient(id)
@@ -382,7 +378,7 @@ func offsetAt(stream spot[index.Head, wire.Offset]) wire.Offset {
 }
 
 func (p *Planner) traceRetry(request *wire.AppendRequest) {
-	switch c := p.state.clients.get(request.Client); {
+	switch c := p.state.clients.Get(request.Client); {
 	case c == nil || request.Sequence > c.last:
 		p.board.Trace(notice.RetryMetUncommitted)
 	case p.state.Recall(request.Client, request.Sequence).Code == wire.Unchecked:
@@ -400,9 +396,9 @@ func (p *Planner) isUnissued(id string) bool {
 // refuseEnded refuses an ID that cannot be used, and says which of its numbers may have been saved.
 func (p *Planner) refuseEnded(id string, c plannedClient) Decision {
 	if p.isUnissued(id) {
-		return Decision{Result: refusal(wire.NotIssued, "client ID %q has not been handed out", id)}
+		return Decision{Result: wire.Refusal(wire.NotIssued, "client ID %q has not been handed out", id)}
 	}
-	result := refusal(wire.ClientRetired, "client ID %q was retired or has expired", id)
+	result := wire.Refusal(wire.ClientRetired, "client ID %q was retired or has expired", id)
 	result.Sequence = c.last
 	if wire.IsIssued(id) && ProducerID(id) > 0 {
 		result.Sequence = math.MaxUint64 // Its row is gone.
@@ -410,8 +406,11 @@ func (p *Planner) refuseEnded(id string, c plannedClient) Decision {
 	return Decision{Result: result}
 }
 
-// RefuseFull is the decision on a write when there is no room for it.
-func RefuseFull() Decision {
-	return Decision{Result: wire.Result{Code: wire.DiskFull,
-		Detail: "too many replicas' disks are full; free some space, or set retain_mb and an archive"}}
+// PlanDoubt adds a wire.DoubtDates to a frame's first commands, unless the log already says the same. The state may be on loan.
+func PlanDoubt(p *Planner, isDoubted bool, commands []wire.Command) []wire.Command {
+	if p.doubtsDates == isDoubted {
+		return commands
+	}
+	p.doubtsDates = isDoubted
+	return append(commands, &wire.DoubtDates{IsDoubted: isDoubted})
 }

@@ -43,11 +43,11 @@ func (s *State) HasCompactedTopics() bool { return s.policies.compacted > 0 }
 
 // PolicyAt describes the topic in a slot, or reports that the slot is past the last.
 func (s *State) PolicyAt(slot int) (name string, partitions int, policy topicconfig.Policy, found bool) {
-	if slot >= s.topics.used {
+	if slot >= s.topics.Slots() {
 		return "", 0, policy, false
 	}
-	row := s.topics.at(slot)
-	return row.name, int(row.value.Partitions), row.value.policy, true
+	row := s.topics.At(slot)
+	return row.Name, int(row.Value.Partitions), row.Value.policy, true
 }
 
 // TopicsOutliving is how many topics were told that their records last longer than so many milliseconds.
@@ -55,8 +55,8 @@ func (s *State) TopicsOutliving(age int64) int {
 	p := &s.policies
 	if !p.asked || p.age != age {
 		p.asked, p.age, p.outliving = true, age, 0
-		for slot := range s.topics.used {
-			if s.topics.at(slot).value.policy.PromisedMillis > age {
+		for slot := range s.topics.Slots() {
+			if s.topics.At(slot).Value.policy.PromisedMillis > age {
 				p.outliving++
 			}
 		}
@@ -102,7 +102,7 @@ func (p *Planner) checkPolicies(request *wire.AppendRequest, batches []wire.Stre
 			if row, _, _ := p.topicRow(name); partition >= len(row.Starts) {
 				continue // The topic never had this partition.
 			}
-			return new(refusal(wire.NoTopic, "topic %q was deleted, and an append would bring it back without its partitions and settings: create it again", name))
+			return new(wire.Refusal(wire.NoTopic, "topic %q was deleted, and an append would bring it back without its partitions and settings: create it again", name))
 		}
 		keyless := policy.Compacted && request.Keyless && (len(request.Batches) == 1 || hasKeylessRecord(part.Batch))
 		if refusal := checkPolicy(name, policy, part.Batch, keyless); refusal != nil {
@@ -114,10 +114,10 @@ func (p *Planner) checkPolicies(request *wire.AppendRequest, batches []wire.Stre
 
 func checkPolicy(topic string, policy topicconfig.Policy, batch wire.Batch, keyless bool) *wire.Result {
 	if int64(len(batch)) > policy.MaxBatchBytes {
-		return new(refusal(wire.TooLarge, "the batch has %d bytes, and topic %q has max.message.bytes=%d", len(batch), topic, policy.MaxBatchBytes))
+		return new(wire.Refusal(wire.TooLarge, "the batch has %d bytes, and topic %q has max.message.bytes=%d", len(batch), topic, policy.MaxBatchBytes))
 	}
 	if policy.Compacted && keyless {
-		return new(refusal(wire.Invalid, "topic %q is compacted, so each of its records needs a key", topic))
+		return new(wire.Refusal(wire.Invalid, "topic %q is compacted, so each of its records needs a key", topic))
 	}
 	return nil
 }
@@ -143,11 +143,11 @@ func (p *Planner) changeSettings(old wire.Settings, request *wire.TopicRequest) 
 	// Such a promise stops all deletion, so one user could fill the disks with it. One that was made earlier may stay.
 	allowed := max(p.limits.LeastAgeMillis, topicconfig.PolicyOf(old).PromisedMillis)
 	if (p.limits.DeleteOld || len(p.state.Consents) > 0) && topicconfig.PolicyOf(settings).PromisedMillis > allowed {
-		return nil, new(refusal(wire.BadSetting, "with delete_old this cluster is sure to keep a record for only %d ms, so no topic "+
+		return nil, new(wire.Refusal(wire.BadSetting, "with delete_old this cluster is sure to keep a record for only %d ms, so no topic "+
 			"can be compacted or have a longer retention.ms: ask the operator for an archive", p.limits.LeastAgeMillis))
 	}
 	if kept, expires := p.state.ArchiveTerms.leastMillis(); expires && topicconfig.PolicyOf(settings).PromisedMillis > max(kept, topicconfig.PolicyOf(old).PromisedMillis) {
-		return nil, new(refusal(wire.BadSetting, "this cluster's archive is sure to keep a record for only %d ms, so no topic "+
+		return nil, new(wire.Refusal(wire.BadSetting, "this cluster's archive is sure to keep a record for only %d ms, so no topic "+
 			"can be compacted or have a longer retention.ms", kept))
 	}
 	return settings, nil

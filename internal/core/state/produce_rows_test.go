@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"testing"
 
+	"tideline/internal/core/state/logclock"
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -60,7 +62,7 @@ func (w *mixedProducer) write(era int, date int64) wire.Write {
 func TestProducesAreDecidedAndAppliedAsRowsAsTheyWouldBeWhole(t *testing.T) {
 	for seed := range uint64(30) {
 		limits := roomyLimits()
-		limits.ClientIdleMillis = 4 * longestTick
+		limits.ClientIdleMillis = 4 * logclock.LongestTick
 		if seed%3 == 0 {
 			limits.Quotas.Default.StateBytes = 3500
 		}
@@ -72,7 +74,7 @@ func TestProducesAreDecidedAndAppliedAsRowsAsTheyWouldBeWhole(t *testing.T) {
 		rows := 0
 		for round := range 60 {
 			for _, l := range []*leader{single, bundled} {
-				l.date += longestTick
+				l.date += logclock.LongestTick
 				l.commands = l.planner.Expiries(1 << 20)
 			}
 			var writes []wire.Write
@@ -96,10 +98,10 @@ func TestProducesAreDecidedAndAppliedAsRowsAsTheyWouldBeWhole(t *testing.T) {
 				t.Fatalf("seed %d, round %d: the frame holds\n%v, want\n%v", seed, round, got, want)
 			}
 			rows += checkOrders(t, bundled.state, frame, "ann")
-			if !bytes.Equal(encodedProducers(bundled.state), encodedProducers(single.state)) || bundled.state.accounts.total != single.state.accounts.total {
+			if !bytes.Equal(encodedProducers(bundled.state), encodedProducers(single.state)) || bundled.state.accounts.Total != single.state.accounts.Total {
 				t.Fatalf("seed %d, round %d: the producers' rows or their charges differ", seed, round)
 			}
-			if planner := bundled.planner; planner.producers.count > 0 || planner.reserved.total != (usage{}) {
+			if planner := bundled.planner; planner.producers.count > 0 || planner.budget.Total != (quota.Usage{}) {
 				t.Fatalf("seed %d, round %d: the planner keeps what has been applied", seed, round)
 			}
 		}
@@ -112,7 +114,7 @@ func TestProducesAreDecidedAndAppliedAsRowsAsTheyWouldBeWhole(t *testing.T) {
 func encodedProducers(s *State) []byte {
 	var c wire.Codec
 	c.StartEncoding(nil)
-	s.producers.freeze().encodeByName(&c)
+	s.producers.Freeze().EncodeByName(&c)
 	return c.Encoded()
 }
 
@@ -121,7 +123,7 @@ func TestAProducersRowComesBackWhateverItsNumbersWidths(t *testing.T) {
 	number := func(bits int) uint64 { return random.Uint64() >> (64 - random.IntN(bits+1)) }
 	for range 10_000 {
 		row := producer{
-			epoch: uint16(number(15)), next: uint32(number(31)), usedAt: int64(number(47)), account: accountID(number(32)),
+			epoch: uint16(number(15)), next: uint32(number(31)), usedAt: int64(number(47)), account: quota.AccountID(number(32)),
 			opening: wire.Digest(number(64)), newest: int64(number(64)), doubted: number(1) == 1,
 		}
 		for i := range random.IntN(producerWindow + 1) {

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -74,7 +75,7 @@ func (p *producer) decode(row []byte) (length int) {
 	}
 	le := binary.LittleEndian
 	*p = producer{}
-	p.doubted, p.epoch, p.next, p.account = row[0]%2 == 1, le.Uint16(row[2:]), le.Uint32(row[4:]), accountID(le.Uint32(row[8:]))
+	p.doubted, p.epoch, p.next, p.account = row[0]%2 == 1, le.Uint16(row[2:]), le.Uint32(row[4:]), quota.AccountID(le.Uint32(row[8:]))
 	p.opening, p.newest = wire.Digest(le.Uint64(row[20:])), int64(le.Uint64(row[28:]))
 	p.usedAt = int64(le.Uint64(row[producerHeadBytes-8:])) >> (64 - 8*usedAtBytes)
 	offset := wire.Offset(le.Uint64(row[12:]))

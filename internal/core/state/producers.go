@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
@@ -21,7 +23,7 @@ type producer struct {
 	epoch   uint16
 	next    uint32 // The sequence number that must come next.
 	usedAt  int64
-	account accountID
+	account quota.AccountID
 	// The latest batches, newest first. A count of 0 means that there were fewer, so a zero producer has sent nothing.
 	counts  [producerWindow]uint32
 	offsets [producerWindow]wire.Offset
@@ -128,9 +130,9 @@ func (p *producer) judge(mark wire.Producer, request *wire.AppendRequest, start 
 	behind, count := (p.next-mark.Sequence)&sequenceMask, uint32(part.Batch.Count())
 	switch {
 	case mark.Epoch < p.epoch:
-		return refusal(wire.StaleEpoch, "producer %d has moved on from epoch %d to %d", mark.ID, mark.Epoch, p.epoch)
+		return wire.Refusal(wire.StaleEpoch, "producer %d has moved on from epoch %d to %d", mark.ID, mark.Epoch, p.epoch)
 	case mark.Epoch > p.epoch || !p.known():
-		return refusal(
+		return wire.Refusal(
 			wire.SequenceGap,
 			"producer %d must begin epoch %d at number 0, not %d",
 			mark.ID,
@@ -138,7 +140,7 @@ func (p *producer) judge(mark wire.Producer, request *wire.AppendRequest, start 
 			mark.Sequence,
 		)
 	case behind < count || behind > sequenceMask/2:
-		return refusal(wire.SequenceGap, "producer %d sent number %d, but its next is %d", mark.ID, mark.Sequence, p.next)
+		return wire.Refusal(wire.SequenceGap, "producer %d sent number %d, but its next is %d", mark.ID, mark.Sequence, p.next)
 	}
 	startsAgain := mark.Sequence == 0 && p.opening != 0 && p.opening != fingerprint(part.Batch.MaxTime(), digest)
 	var distance uint32
@@ -148,26 +150,26 @@ func (p *producer) judge(mark wire.Producer, request *wire.AppendRequest, start 
 			continue
 		}
 		if p.digests[i] != digest {
-			return refusal(wire.SequenceConflict, "number %d of producer %d was saved at offset %d with other contents",
+			return wire.Refusal(wire.SequenceConflict, "number %d of producer %d was saved at offset %d with other contents",
 				mark.Sequence, mark.ID, p.offsets[i])
 		}
 		if startsAgain && request.RetryHints.KeepsTimes {
 			// Most likely new records with the same contents. But to have them renumbered would double a redated retry.
-			return refusal(wire.Unchecked, "number 0 of producer %d was saved at offset %d with the same contents and other times: "+
+			return wire.Refusal(wire.Unchecked, "number 0 of producer %d was saved at offset %d with the same contents and other times: "+
 				"this batch may be that one or not, and nothing was added", mark.ID, p.offsets[i])
 		}
 		if shown := request.RetryHints; mark.Sequence == 0 && (shown.HeardOpening || shown.OpensAlone && i > 0) {
 			// Unless it comes late from a dead connection, it is new. Only the client can know, so it must not renumber.
-			return refusal(wire.Unchecked, "producer %d was told already that number 0 is saved at offset %d: "+
+			return wire.Refusal(wire.Unchecked, "producer %d was told already that number 0 is saved at offset %d: "+
 				"this copy may be a new batch, and nothing was added", mark.ID, p.offsets[i])
 		}
 		return wire.Result{Code: wire.Duplicate, Repeat: true, Stream: part.Stream, Offset: p.offsets[i]}
 	}
 	if startsAgain {
 		// This makes the client raise its epoch and send the batch again.
-		return refusal(wire.ClientRetired, "producer %d has started epoch %d again, and needs a new one", mark.ID, mark.Epoch)
+		return wire.Refusal(wire.ClientRetired, "producer %d has started epoch %d again, and needs a new one", mark.ID, mark.Epoch)
 	}
-	return refusal(wire.Unchecked, "number %d of producer %d was used, and its contents can no longer be checked: "+
+	return wire.Refusal(wire.Unchecked, "number %d of producer %d was used, and its contents can no longer be checked: "+
 		"this batch may be in the log or not, and nothing was added", mark.Sequence, mark.ID)
 }
 
@@ -179,7 +181,7 @@ func (s *State) Holds(request *wire.AppendRequest) (result wire.Result, held boo
 	if !marked || !isPartition {
 		return result, false
 	}
-	if sender := s.producers.get(producerKey(mark.ID, request.Owner, part.Stream)); sender != nil && !sender.expects(mark) {
+	if sender := s.producers.Get(producerKey(mark.ID, request.Owner, part.Stream)); sender != nil && !sender.expects(mark) {
 		result = sender.judge(mark, request, s.storedTopic(name).Start(partition))
 	}
 	return result, result.Code == wire.Duplicate
@@ -187,7 +189,7 @@ func (s *State) Holds(request *wire.AppendRequest) (result wire.Result, held boo
 
 // LatestBatches returns where the batches in a producer's window begin, newest first, and where the newest ends.
 func (s *State) LatestBatches(id uint64, owner, stream string) (offsets []wire.Offset, until wire.Offset) {
-	row := s.producers.get(producerKey(id, owner, stream))
+	row := s.producers.Get(producerKey(id, owner, stream))
 	if row == nil {
 		return nil, 0
 	}
@@ -199,18 +201,18 @@ func (s *State) LatestBatches(id uint64, owner, stream string) (offsets []wire.O
 
 func (s *State) forgetProducer(command *wire.ForgetProducer) {
 	key := producerKey(command.ID, command.Owner, command.Stream)
-	row := s.producers.get(key)
-	s.accounts.list[row.account].forgotten.add(command.ID, row, s.clock.date)
-	s.accounts.refund(row.account, producerCharge(key))
+	row := s.producers.Get(key)
+	row.addTo(&s.accounts.List[row.account].Forgotten, command.ID, s.clock.Date)
+	s.accounts.Refund(row.account, producerCharge(key))
 	s.expiredRows.add(key, row)
-	s.producers.remove(key)
+	s.producers.Remove(key)
 	s.Forgotten = max(s.Forgotten, command.ID)
 }
 
 func (s *State) doubtProducer(command *wire.DoubtProducer) {
-	row, created := s.producers.create(producerKey(command.ID, command.Owner, command.Stream))
+	row, created := s.producers.Create(producerKey(command.ID, command.Owner, command.Stream))
 	assert.That(!created, "only a producer that is remembered is doubted")
-	row.doubted, row.usedAt = true, s.clock.age
+	row.doubted, row.usedAt = true, s.clock.Age
 }
 
 // produce decides an append to a topic. Kafka takes any sequence number from a producer that it does not know, which
@@ -220,19 +222,19 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	name, partition, isPartition := wire.StreamPartition(part.Stream)
 	topic := p.topic(name)
 	if !isPartition || partition >= int(topic.Partitions) {
-		return Decision{Result: refusal(wire.NoTopic, "no topic has a partition %q", part.Stream)}
+		return Decision{Result: wire.Refusal(wire.NoTopic, "no topic has a partition %q", part.Stream)}
 	}
 	mark, marked := part.Batch.Producer()
 	if !marked {
-		return p.append(request, hasRoom, usage{})
+		return p.append(request, hasRoom, quota.Usage{})
 	}
 	key := producerKey(mark.ID, request.Owner, part.Stream)
 	var sender producer
-	if p.producer(keyOf(key), &sender); !sender.known() {
+	if p.producer(table.KeyOf(key), &sender); !sender.known() {
 		p.Cold().requireOffShelf(mark.ID, key)
 	}
 	if mark.ID == 0 || mark.ID > p.issued {
-		return Decision{Result: refusal(wire.Invalid, "producer ID %d was never handed out", mark.ID)}
+		return Decision{Result: wire.Refusal(wire.Invalid, "producer ID %d was never handed out", mark.ID)}
 	}
 	if !sender.known() {
 		if answer := (namesakes{p}).judge(request, mark, topic.Start(partition)); answer != nil {
@@ -248,8 +250,8 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	}
 	mayHaveStartedAgain := mark.ID <= p.doubts.highestID && sender.known() && sender.expects(mark)
 	if mayHaveStartedAgain && !p.believed(request, &sender).PastDoubts {
-		if p.state.mayRepeatForgottenRow(keyOf(key), mark, part.Batch.MaxTime()) {
-			return Decision{Result: refusal(wire.Unchecked, "producer %d had used number %d before it was forgotten and started again: "+
+		if p.state.mayRepeatForgottenRow(table.KeyOf(key), mark, part.Batch.MaxTime()) {
+			return Decision{Result: wire.Refusal(wire.Unchecked, "producer %d had used number %d before it was forgotten and started again: "+
 				"this batch may be in the log or not, and nothing was added", mark.ID, mark.Sequence)}
 		}
 		if refusal := p.askForSighting(request, &sender); refusal != nil {
@@ -262,7 +264,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	reuses := sender.mayReuse(mark, request)
 	if mayBeForgotten || reuses || sender.expects(mark) || sender.maySkipTo(mark, request.RetryHints) {
 		if p.doubts.displaced.take(displacedBatch{key, request.Digest}) {
-			return Decision{Result: refusal(wire.Unchecked, "producer %d saved these contents under a number that it then gave to another batch: "+
+			return Decision{Result: wire.Refusal(wire.Unchecked, "producer %d saved these contents under a number that it then gave to another batch: "+
 				"this batch may be that one or not, and nothing was added", mark.ID)}
 		}
 		decision := p.saveBatch(request, key, sender, hasRoom)
@@ -283,12 +285,12 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	}
 	command := &wire.DoubtProducer{ID: mark.ID, Owner: request.Owner, Stream: part.Stream}
 	sender.doubted = true
-	p.producers.add(keyOf(key), &sender).command = command
+	p.producers.add(table.KeyOf(key), &sender).command = command
 	return Decision{Command: command, Result: result}
 }
 
 func (p *Planner) saveBatch(request *wire.AppendRequest, key string, sender producer, hasRoom bool) Decision {
-	var charge usage
+	var charge quota.Usage
 	if !sender.known() {
 		charge = producerCharge(key)
 	}
@@ -297,17 +299,17 @@ func (p *Planner) saveBatch(request *wire.AppendRequest, key string, sender prod
 		return decision
 	}
 	sender.add(new(producedBatch(request.Batches[0].Batch, request.Digest)))
-	p.producers.add(keyOf(key), &sender).index = decision.Result.Index
+	p.producers.add(table.KeyOf(key), &sender).index = decision.Result.Index
 	return decision
 }
 
 func (p *Planner) forgetProducer(key string, row *producer) wire.Command {
 	command := parseProducerKey(key)
 	forgotten := p.doubts.planned[command.Owner]
-	forgotten.add(command.ID, row, p.state.clock.date)
+	row.addTo(&forgotten, command.ID, p.state.clock.Date)
 	p.doubts.planned[command.Owner] = forgotten
 	p.doubts.highestID = max(p.doubts.highestID, command.ID)
-	p.producers.add(keyOf(key), new(producer)).command = command
+	p.producers.add(table.KeyOf(key), new(producer)).command = command
 	return command
 }
 

@@ -5,10 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
-func limited(t *testing.T, quotas Quotas) *leader {
+func limited(t *testing.T, quotas quota.Quotas) *leader {
 	limits := roomyLimits()
 	limits.Quotas = quotas
 	return newLeader(t, New(wire.Membership{}), limits)
@@ -32,43 +33,43 @@ func commitAs(user, group string, committedOffsets ...wire.CommittedOffset) *wir
 func TestEveryKindOfRowHasAQuota(t *testing.T) {
 	longNote := strings.Repeat("n", 1000)
 	for name, example := range map[string]struct {
-		quota Quota
+		quota quota.Quota
 		key   string
 		write func(user string, n int) wire.Write
 	}{
-		"streams": {Quota{Streams: 3}, "streams", func(user string, n int) wire.Write {
+		"streams": {quota.Quota{Streams: 3}, "streams", func(user string, n int) wire.Write {
 			return appendAs(user, fmt.Sprint(user, n), "")
 		}},
-		"the streams of empty topics": {Quota{Streams: 3}, "streams", func(user string, n int) wire.Write {
+		"the streams of empty topics": {quota.Quota{Streams: 3}, "streams", func(user string, n int) wire.Write {
 			return &wire.TopicRequest{Owner: user, Name: fmt.Sprint(user, n), Partitions: 1}
 		}},
-		"named IDs": {Quota{ClientIDs: 3}, "client_ids", func(user string, n int) wire.Write {
+		"named IDs": {quota.Quota{ClientIDs: 3}, "client_ids", func(user string, n int) wire.Write {
 			return appendAs(user, "s", fmt.Sprint(n))
 		}},
-		"issued IDs": {Quota{ClientIDs: 3}, "client_ids", func(user string, _ int) wire.Write {
+		"issued IDs": {quota.Quota{ClientIDs: 3}, "client_ids", func(user string, _ int) wire.Write {
 			return &wire.ClientRequest{Owner: user, Action: wire.OpenID}
 		}},
-		"IDs that are only retired": {Quota{ClientIDs: 3}, "client_ids", func(user string, n int) wire.Write {
+		"IDs that are only retired": {quota.Quota{ClientIDs: 3}, "client_ids", func(user string, n int) wire.Write {
 			return &wire.ClientRequest{Owner: user, Action: wire.RetireID, Client: wire.WithOwner(fmt.Sprint(n), user)}
 		}},
-		"groups": {Quota{Groups: 3}, "groups", func(user string, n int) wire.Write {
+		"groups": {quota.Quota{Groups: 3}, "groups", func(user string, n int) wire.Write {
 			return commitAs(user, fmt.Sprint(user, n), wire.CommittedOffset{Topic: "t"})
 		}},
-		"offsets": {Quota{Offsets: 3}, "offsets", func(user string, n int) wire.Write {
+		"offsets": {quota.Quota{Offsets: 3}, "offsets", func(user string, n int) wire.Write {
 			return commitAs(user, user, wire.CommittedOffset{Topic: "t", Partition: uint32(n)})
 		}},
-		"notes": {Quota{GroupBytes: 3500}, "group_state_mb", func(user string, n int) wire.Write {
+		"notes": {quota.Quota{GroupBytes: 3500}, "group_state_mb", func(user string, n int) wire.Write {
 			return commitAs(user, user, wire.CommittedOffset{Topic: "t", Partition: uint32(n), Note: longNote})
 		}},
-		"partitions": {Quota{Partitions: 30}, "partitions", func(user string, n int) wire.Write {
+		"partitions": {quota.Quota{Partitions: 30}, "partitions", func(user string, n int) wire.Write {
 			return &wire.TopicRequest{Owner: user, Name: fmt.Sprint(user, n), Partitions: 10}
 		}},
-		"long names": {Quota{StateBytes: 1000}, "state_mb", func(user string, n int) wire.Write {
+		"long names": {quota.Quota{StateBytes: 1000}, "state_mb", func(user string, n int) wire.Write {
 			return appendAs(user, fmt.Sprint(user, n, longNote[:240]), "")
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := limited(t, Quotas{Default: example.quota})
+			l := limited(t, quota.Quotas{Default: example.quota})
 			for n := range 3 {
 				l.expect(wire.OK, example.write("ann", n))
 			}
@@ -87,7 +88,7 @@ func TestEveryKindOfRowHasAQuota(t *testing.T) {
 }
 
 func TestAUserAtItsQuotasGoesOnUsingWhatItHas(t *testing.T) {
-	l := limited(t, Quotas{Default: Quota{Streams: 2, ClientIDs: 1, Groups: 1, Offsets: 1, Partitions: 1}})
+	l := limited(t, quota.Quotas{Default: quota.Quota{Streams: 2, ClientIDs: 1, Groups: 1, Offsets: 1, Partitions: 1}})
 	l.expect(wire.OK, appendAs("ann", "s", "job"))
 	l.expect(wire.OK, &wire.TopicRequest{Owner: "ann", Name: "t", Partitions: 1})
 	l.expect(wire.OK, commitAs("ann", "g", wire.CommittedOffset{Topic: "t", Offset: 1}))
@@ -112,7 +113,7 @@ func TestAUserAtItsQuotasGoesOnUsingWhatItHas(t *testing.T) {
 
 func TestGreedyUsersLeaveRoomAndTheSnapshotStaysWithinTheTotal(t *testing.T) {
 	const total = 4 << 20
-	l := limited(t, Quotas{TotalBytes: total / 2, TotalStreamBytes: total / 2})
+	l := limited(t, quota.Quotas{TotalBytes: total / 2, TotalStreamBytes: total / 2})
 	for _, user := range []string{"ann", "bob"} {
 		for n := 0; l.decide(appendAs(user, fmt.Sprintf("%s%0200d", user, n), fmt.Sprintf("%0200d", n))).Code == wire.OK; n++ {
 			if n%100 == 0 {
@@ -131,20 +132,20 @@ func TestGreedyUsersLeaveRoomAndTheSnapshotStaysWithinTheTotal(t *testing.T) {
 
 func TestTheDefaultsAllowAMillionStreamsAndClientIDs(t *testing.T) {
 	const million = 1_000_000
-	l := limited(t, DefaultQuotas())
+	l := limited(t, quota.Defaults())
 	charge := streamCharge("shipment-123456789012345")
-	charge.add(clientCharge("invoicing-worker-1234567@harrowgate"))
+	charge.Add(clientCharge("invoicing-worker-1234567@harrowgate"))
 	for i := range charge {
 		charge[i] *= million
 	}
-	if refusal := l.planner.checkQuota("harrowgate", charge); refusal != nil {
+	if refusal := l.planner.budget.Check("harrowgate", charge); refusal != nil {
 		t.Error(refusal.Detail)
 	}
 }
 
 func TestRetryWindowsHaveABoundInAll(t *testing.T) {
-	l := limited(t, Quotas{})
-	l.state.accounts.charge(l.state.accounts.open("ann"), usage{extraResults: allExtraResults * 9 / 10})
+	l := limited(t, quota.Quotas{})
+	l.state.accounts.Charge(l.state.accounts.Open("ann"), quota.Usage{quota.ExtraResults: allExtraResults * 9 / 10})
 	for _, user := range []string{"ann", "bob"} {
 		for sequence := range wire.Sequence(20) {
 			request := appendAs(user, "s", "job")
@@ -153,13 +154,13 @@ func TestRetryWindowsHaveABoundInAll(t *testing.T) {
 		}
 	}
 	l.commit()
-	if ann, bob := len(l.state.clients.get("job@ann").results), len(l.state.clients.get("job@bob").results); ann != wire.MinKeep || bob != 20 {
+	if ann, bob := len(l.state.clients.Get("job@ann").results), len(l.state.clients.Get("job@bob").results); ann != wire.MinKeep || bob != 20 {
 		t.Errorf("ann, who has her share, keeps %d results, and bob keeps %d", ann, bob)
 	}
 }
 
 func TestAnIDThatIsBeingRetiredNoLongerCounts(t *testing.T) {
-	l := limited(t, Quotas{Default: Quota{ClientIDs: 1}})
+	l := limited(t, quota.Quotas{Default: quota.Quota{ClientIDs: 1}})
 	id := l.openID("ann")
 	l.commit()
 	l.expect(wire.OK, &wire.ClientRequest{Owner: "ann", Action: wire.RetireID, Client: id})
@@ -186,7 +187,7 @@ func TestAHalfAppliedAppendCountsOnceTowardItsQuota(t *testing.T) {
 }
 
 func TestAUserAtItsQuotaAppendsToEachPartitionOfItsTopic(t *testing.T) {
-	l := limited(t, Quotas{Default: Quota{Streams: 2}})
+	l := limited(t, quota.Quotas{Default: quota.Quota{Streams: 2}})
 	l.expect(wire.OK, &wire.TopicRequest{Owner: "ann", Name: "t", Partitions: 2})
 	l.decide(appendAs("ann", "takes-any-room", ""))
 	l.commit()
@@ -196,7 +197,7 @@ func TestAUserAtItsQuotaAppendsToEachPartitionOfItsTopic(t *testing.T) {
 }
 
 func TestAUserAtItsQuotaConfiguresItsStream(t *testing.T) {
-	l := limited(t, Quotas{Default: Quota{Partitions: 1}})
+	l := limited(t, quota.Quotas{Default: quota.Quota{Partitions: 1}})
 	l.expect(wire.OK, appendAs("ann", "s", ""))
 	l.decide(&wire.TopicRequest{Owner: "ann", Name: "takes-any-room", Partitions: 1})
 	l.commit()
@@ -208,7 +209,7 @@ func TestAUserAtItsQuotaConfiguresItsStream(t *testing.T) {
 }
 
 func TestAUserAtItsQuotaOfStreamsIsGrantedNoMorePartitions(t *testing.T) {
-	l := limited(t, Quotas{Default: Quota{Streams: 1}})
+	l := limited(t, quota.Quotas{Default: quota.Quota{Streams: 1}})
 	l.expect(wire.OK, &wire.TopicRequest{Owner: "ann", Name: "t", Partitions: 2})
 	l.expect(wire.OverQuota, &wire.TopicRequest{Owner: "ann", Name: "t", Action: wire.GrowTopic, Partitions: 3})
 	l.expect(wire.OverQuota, appendAs("ann", "another", ""))

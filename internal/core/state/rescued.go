@@ -23,14 +23,14 @@ func breakWithLostHistory(s *State, cluster wire.ClusterID) {
 	base := &s.Coordinators.BaseGeneration
 	*base = (*base + leastGenerationLeap + uint32(leap%leastGenerationLeap)) % generationBases
 
-	for _, key := range s.txns.names() {
+	for _, key := range s.txns.Names() {
 		s.editTxn(key, "", (*txn).replaceProducer)
 	}
-	for _, name := range s.groups.names() { // Their members join again, and so go back to the offsets that this log has.
-		g := s.groups.edit(name)
+	for _, name := range s.groups.Names() { // Their members join again, and so go back to the offsets that this log has.
+		g := s.groups.Edit(name)
 		roster := groupDataCharge(len(g.roster))
-		s.accounts.refund(g.account, roster)
-		g.roster, g.contents = nil, g.contents.minus(roster)
+		s.accounts.Refund(g.account, roster)
+		g.roster, g.contents = nil, g.contents.Minus(roster)
 	}
 }
 
@@ -69,7 +69,7 @@ func (t *txn) refuseRescuedCommit(asked *wire.TxnRef) *wire.Result {
 		fenced.Offset = wire.MayHaveCommitted
 		return fenced
 	}
-	return new(refusal(wire.NotIssued, "the transaction of %q did not outlast a rescue", asked.Name))
+	return new(wire.Refusal(wire.NotIssued, "the transaction of %q did not outlast a rescue", asked.Name))
 }
 
 // isRescueBetween reports whether two producers' IDs lie a leap apart. The lost part of the log may have used up a little of it.

@@ -79,13 +79,13 @@ func TestARescueEndsAGroupsMembersAndKeepsItsOffsets(t *testing.T) {
 	l.createTopic("in", 1)
 	l.expect(wire.OK, commitAs("", "g", wire.CommittedOffset{Topic: "in", Offset: 4}))
 	l.commit()
-	withoutRoster := l.state.accounts.total
+	withoutRoster := l.state.accounts.Total
 	l.expect(wire.OK, &wire.GroupRequest{ChangeGroup: wire.ChangeGroup{Name: "g", Group: wire.Group{Roster: []byte{1}}}})
 	l.commit()
 	next := rescued(t, l.state)
 	next.requireOffset("in", 4)
-	if view, _ := next.state.GroupAt(0); len(view.Roster) > 0 || next.state.Coordinators.BaseGeneration == 0 || next.state.accounts.total != withoutRoster {
-		t.Errorf("the group is %+v, under %+v, and is charged %v", view, next.state.Coordinators, next.state.accounts.total)
+	if view, _ := next.state.GroupAt(0); len(view.Roster) > 0 || next.state.Coordinators.BaseGeneration == 0 || next.state.accounts.Total != withoutRoster {
+		t.Errorf("the group is %+v, under %+v, and is charged %v", view, next.state.Coordinators, next.state.accounts.Total)
 	}
 }
 

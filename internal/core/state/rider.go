@@ -25,7 +25,7 @@ func (s *State) applyRider(saving *wire.Append, first wire.Index) {
 		}
 	}
 	for _, move := range saving.Rider.Moves {
-		s.cursors.edit(move.Cursor).Make(move)
+		s.cursors.Edit(move.Cursor).Make(move)
 		s.cursorChanges++
 	}
 }

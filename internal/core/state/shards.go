@@ -20,7 +20,7 @@ func (p *Planner) shareShards(request *wire.CursorRequest, now time.Duration) (c
 	for i, name := range request.Names() {
 		shards[i] = p.cursor(name)
 		if has := shards[i].Shards; has != 0 && has != request.Shards {
-			return nil, new(refusal(wire.Invalid, "group %q has %d shards, and not %d", request.Name, has, request.Shards))
+			return nil, new(wire.Refusal(wire.Invalid, "group %q has %d shards, and not %d", request.Name, has, request.Shards))
 		}
 		holders[i] = p.liveHolder(shards[i], request.Worker, now)
 	}

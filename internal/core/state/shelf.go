@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
@@ -71,90 +73,82 @@ func (l *lostEntries) Fields(c *wire.Codec) {
 	wire.Uint(c, &l.end)
 }
 
-// onShelf is what a charge becomes there. Rows that can expire have a pool of their own, so they never keep a stream from beginning.
-func (u usage) onShelf() usage {
-	return usage{
-		clientCount: u[clientCount], offsetCount: u[offsetCount], groupBytes: u[groupBytes],
-		shelfBytes: u[expirableBytes], streamBytes: u[stateBytes] - u[expirableBytes],
-	}
-}
-
 func (r Rows) shelve(command *wire.ShelveRows) {
 	counts := &r.Cold.shelved
 	for _, row := range command.Rows {
-		var account accountID
-		var charge usage
+		var account quota.AccountID
+		var charge quota.Usage
 		switch shelf, key := splitShelfName(row.Name); shelf {
 		case clientShelf:
-			c := r.clients.get(key)
+			c := r.clients.Get(key)
 			account, charge = c.account, c.charge(key)
-			r.clients.remove(key)
+			r.clients.Remove(key)
 			if *counts.clients(key)++; wire.IsIssued(key) {
 				counts.highestID = max(counts.highestID, uint64(ProducerID(key)))
 			}
 		case producerShelf:
-			account, charge = r.producers.get(key).account, producerCharge(key)
-			r.producers.remove(key)
+			account, charge = r.producers.Get(key).account, producerCharge(key)
+			r.producers.Remove(key)
 			counts.producers, counts.highestProducer = counts.producers+1, max(counts.highestProducer, parseProducerKey(key).ID)
 		case groupShelf:
-			g := r.groups.edit(key)
-			indexGroup(r.State, r.groups.find(key).slot, nil, g.committedOffsets.all())
+			g := r.groups.Edit(key)
+			indexGroup(r.State, r.groups.Find(key).Slot, nil, g.committedOffsets.all())
 			account, charge, g.shelvedAfter = g.account, g.shelveOffsets(), r.offsetDrops
 			counts.groups++
 		case txnShelf:
 			t := r.txn(key)
 			account, charge = t.account, t.charge(key)
-			r.txns.remove(key)
+			r.txns.Remove(key)
 			counts.txns++
 		}
-		r.accounts.refund(account, charge)
-		r.accounts.charge(r.accounts.open(encodedStream(row.Value).life().owner), charge.onShelf())
-		r.streams.setEncoded(keyOf(row.Name), row.Value)
+		r.accounts.Refund(account, charge)
+		r.accounts.Charge(r.accounts.Open(encodedStream(row.Value).life().owner), charge.OnShelf())
+		r.streams.SetEncoded(table.KeyOf(row.Name), row.Value)
 	}
 }
 
 func (r Rows) unshelve(name string, value encodedStream) {
 	life, counts := value.life(), &r.Cold.shelved
-	account := r.accounts.open(life.owner)
-	var charge usage
+	account := r.accounts.Open(life.owner)
+	var charge quota.Usage
 	shelf, key := splitShelfName(name)
 	switch shelf {
 	case clientShelf:
-		c, created := r.clients.create(key)
+		c, created := r.clients.Create(key)
 		assert.That(created && life.unpack(c), "only a shelved ID is loaded")
-		c.usedAt, c.account, charge = r.clock.age, account, c.charge(key)
+		c.usedAt, c.account, charge = r.clock.Age, account, c.charge(key)
 		*counts.clients(key)--
 	case producerShelf:
-		p, created := r.producers.create(key)
+		p, created := r.producers.Create(key)
 		assert.That(created && life.unpack(p), "only a shelved producer is loaded")
-		p.usedAt, p.account, charge = r.clock.age, account, producerCharge(key)
+		p.usedAt, p.account, charge = r.clock.Age, account, producerCharge(key)
 		counts.producers--
 	case groupShelf:
 		var offsets wire.Group
-		g := r.groups.edit(key)
+		g := r.groups.Edit(key)
 		assert.That(g.isShelved && life.unpack(&offsets), "only shelved offsets are loaded")
 		g.isShelved, g.account = false, account
 		charge = g.change(offsets)
 		counts.groups--
-		indexGroup(r.State, r.groups.find(key).slot, g.committedOffsets, offsets.CommittedOffsets)
+		indexGroup(r.State, r.groups.Find(key).Slot, g.committedOffsets, offsets.CommittedOffsets)
 		_, dead := sortShelved(r.State, g, offsets.CommittedOffsets)
 		removeOffsets(r.State, key, dead)
 	case txnShelf:
-		t, created := r.txns.create(key)
+		t, created := r.txns.Create(key)
 		assert.That(created && life.unpackTxn(t), "only a shelved transactional ID is loaded")
-		t.usedAt, t.account, charge = r.clock.age, account, t.charge(key)
+		t.usedAt, t.account, charge = r.clock.Age, account, t.charge(key)
 		if counts.txns--; t.Version <= counts.endedTxnStep {
 			t.replaceProducer(txnStep{r.txnChanges, &r.clock})
-			r.accounts.charge(account, t.charge(key).minus(charge))
+			r.accounts.Charge(account, t.charge(key).Minus(charge))
 		}
 	}
-	r.accounts.charge(account, charge.minus(charge.onShelf()))
-	r.streams.setEncoded(keyOf(name), tombstone)
+	r.accounts.Charge(account, charge.Minus(charge.OnShelf()))
+	r.streams.SetEncoded(table.KeyOf(name), tombstone)
 	if shelf != clientShelf || isHandedOut(key) {
 		return
 	}
 	for _, lost := range r.Cold.lost {
-		if c := r.clients.get(key); len(c.results) > 0 && c.results[len(c.results)-1].index < lost.end {
+		if c := r.clients.Get(key); len(c.results) > 0 && c.results[len(c.results)-1].index < lost.end {
 			r.forgetAppendsFrom(key, lost.first)
 		}
 	}
@@ -168,7 +162,7 @@ func (l *life) unpack(row interface{ Fields(*wire.Codec) }) bool {
 // MayBeShelved reports whether nothing can be said of a client ID without a look at the shelf.
 func (r Rows) MayBeShelved(id string) bool {
 	counts := &r.Cold.shelved
-	if id == "" || *counts.clients(id) == 0 || r.clients.get(id) != nil {
+	if id == "" || *counts.clients(id) == 0 || r.clients.Get(id) != nil {
 		return false
 	}
 	number := uint64(ProducerID(id))
@@ -179,6 +173,6 @@ func (r Rows) mayBeShelvedProducer(id uint64, key string) bool {
 	if counts := &r.Cold.shelved; counts.producers == 0 || id > counts.highestProducer {
 		return false
 	}
-	_, found, _ := r.readProducer(keyOf(key), new(producer))
+	_, found, _ := r.readProducer(table.KeyOf(key), new(producer))
 	return !found
 }

@@ -2,6 +2,8 @@ package state
 
 import (
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
@@ -36,7 +38,7 @@ type groupUse struct {
 func newPlannedShelf(s *State) plannedShelf {
 	return plannedShelf{
 		moving: make(map[string]bool), highestShelvedProducer: s.Cold.shelved.highestProducer,
-		groupUses: make(map[string]groupUse), beganAt: s.clock.age,
+		groupUses: make(map[string]groupUse), beganAt: s.clock.Age,
 	}
 }
 
@@ -59,7 +61,7 @@ func (s *plannedShelf) isMovingClient(id string) bool {
 }
 
 func (c ColdPlan) planGroupChange(change *wire.ChangeGroup) Decision {
-	c.groupUses[change.Name] = groupUse{c.state.clock.age, change}
+	c.groupUses[change.Name] = groupUse{c.state.clock.Age, change}
 	return Decision{Command: change}
 }
 
@@ -82,8 +84,8 @@ func (c ColdPlan) beginShelving(maxBytes int) shelving {
 	return shelving{c, new(wire.ShelveRows), maxBytes}
 }
 
-func (s *shelving) add(name string, account accountID, row interface{ Fields(*wire.Codec) }) {
-	content := life{owner: s.state.accounts.list[account].user, shelved: string(wire.Marshal(nil, row))}
+func (s *shelving) add(name string, account quota.AccountID, row interface{ Fields(*wire.Codec) }) {
+	content := life{owner: s.state.accounts.User(account), shelved: string(wire.Marshal(nil, row))}
 	added := wire.LoadedRow{Name: name, Value: wire.Marshal(nil, &stream{life: content})}
 	s.command.Rows, s.bytesLeft = append(s.command.Rows, added), s.bytesLeft-added.Size()
 	s.beginMoving(name)
@@ -92,13 +94,13 @@ func (s *shelving) add(name string, account accountID, row interface{ Fields(*wi
 func (s *shelving) addClient(id string) {
 	s.sequences.forget(id)
 	s.familiar.forgetClient(id)
-	row := s.state.clients.get(id)
+	row := s.state.clients.Get(id)
 	s.add(clientShelf+id, row.account, row)
 }
 
 func (s *shelving) addProducer(key string) {
 	var row producer
-	s.state.readProducer(keyOf(key), &row)
+	s.state.readProducer(table.KeyOf(key), &row)
 	s.add(producerShelf+key, row.account, &row)
 }
 
@@ -106,7 +108,7 @@ func (s *shelving) addProducer(key string) {
 func (s *shelving) finish() *wire.ShelveRows {
 	for _, row := range s.command.Rows {
 		if shelf, key := splitShelfName(row.Name); shelf == producerShelf {
-			s.producers.add(keyOf(key), new(producer)).command = s.command
+			s.producers.add(table.KeyOf(key), new(producer)).command = s.command
 			s.highestShelvedProducer = max(s.highestShelvedProducer, parseProducerKey(key).ID)
 		}
 	}
@@ -114,53 +116,53 @@ func (s *shelving) finish() *wire.ShelveRows {
 }
 
 // shelfLeft is how many more bytes of rows that can expire a user may have on the shelf.
-func (c ColdPlan) shelfLeft(of *account) int64 {
-	pool, held := int64(c.limits.ShelfBytes), of.used[shelfBytes]
+func (c ColdPlan) shelfLeft(of *quota.Account) int64 {
+	pool, held := int64(c.limits.ShelfBytes), of.Used[quota.ShelfBytes]
 	if disk := c.limits.Quotas.TotalStreamBytes; disk > 0 {
 		pool = min(pool, disk/4)
 	}
-	left := shareLeft(held, c.state.accounts.total[shelfBytes], pool)
-	if own := c.limits.Quotas.of(of.user).StateBytes; own > 0 {
+	left := quota.ShareLeft(held, c.state.accounts.Total[quota.ShelfBytes], pool)
+	if own := c.limits.Quotas.Of(of.User).StateBytes; own > 0 {
 		return min(left, own-held)
 	}
 	return left
 }
 
 // shelfRoom is shelfLeft, or 0 if there is no shelf.
-func (c ColdPlan) shelfRoom(id accountID) int64 {
+func (c ColdPlan) shelfRoom(id quota.AccountID) int64 {
 	if c.limits.GenerationBytes <= 0 {
 		return 0
 	}
-	return c.shelfLeft(&c.state.accounts.list[id])
+	return c.shelfLeft(&c.state.accounts.List[id])
 }
 
-func (c ColdPlan) hasShelfFor(id accountID) bool { return c.shelfRoom(id) > 0 }
+func (c ColdPlan) hasShelfFor(id quota.AccountID) bool { return c.shelfRoom(id) > 0 }
 
 // shelfRoomForID lets idempotency keys fill only a third of a user's room, so that they have none of its producers forgotten.
-func (c ColdPlan) shelfRoomForID(id string, account accountID) int64 {
-	switch of, room := &c.state.accounts.list[account], c.shelfRoom(account); {
+func (c ColdPlan) shelfRoomForID(id string, account quota.AccountID) int64 {
+	switch of, room := &c.state.accounts.List[account], c.shelfRoom(account); {
 	case c.usesMostOfItsIDs(of):
 		return 0
 	case wire.IsIdempotencyID(id):
-		return (room - 2*of.used[shelfBytes] + 2) / 3 // Rounded up.
+		return (room - 2*of.Used[quota.ShelfBytes] + 2) / 3 // Rounded up.
 	default:
 		return room
 	}
 }
 
-func (c ColdPlan) hasShelfForID(id string, account accountID) bool {
+func (c ColdPlan) hasShelfForID(id string, account quota.AccountID) bool {
 	return c.shelfRoomForID(id, account) > 0
 }
 
 // usesMostOfItsIDs matters because a shelved ID still counts.
-func (c ColdPlan) usesMostOfItsIDs(of *account) bool {
-	quota := c.limits.Quotas.of(of.user).ClientIDs
-	return quota > 0 && 2*of.used[clientCount] > quota
+func (c ColdPlan) usesMostOfItsIDs(of *quota.Account) bool {
+	most := c.limits.Quotas.Of(of.User).ClientIDs
+	return most > 0 && 2*of.Used[quota.ClientCount] > most
 }
 
-func (c ColdPlan) hasDiskFor(id accountID) bool {
+func (c ColdPlan) hasDiskFor(id quota.AccountID) bool {
 	accounts, pool := &c.state.accounts, c.limits.Quotas.TotalStreamBytes
-	return pool == 0 || shareLeft(accounts.list[id].used[streamBytes], accounts.total[streamBytes], pool) > 0
+	return pool == 0 || quota.ShareLeft(accounts.List[id].Used[quota.StreamBytes], accounts.Total[quota.StreamBytes], pool) > 0
 }
 
 func (c ColdPlan) isClientInUse(id string) bool {
@@ -169,7 +171,7 @@ func (c ColdPlan) isClientInUse(id string) bool {
 }
 
 func (c ColdPlan) isProducerInUse(key string) bool {
-	return *c.producers.link(keyOf(key)) != nil || c.moving[producerShelf+key]
+	return *c.producers.link(table.KeyOf(key)) != nil || c.moving[producerShelf+key]
 }
 
 // Shelve plans the shelving of up to about maxBytes of idle rows, or returns nil. Most of those that can expire are left to Expiries,
@@ -179,14 +181,14 @@ func (c ColdPlan) Shelve(maxBytes int) *wire.ShelveRows {
 		return nil
 	}
 	state, s := c.state, c.beginShelving(maxBytes)
-	total, kept := &state.accounts.total, c.limits.IssuedClients/keptDivisor
-	idleBefore, nearlyFull := state.clock.age-c.limits.ClientIdleMillis/shelvedIdleDivisor, c.nearlyFullUsers()
-	excess := state.clients.count() - int(total[issuedCount]) - c.movingClients - kept
-	s.sweep(state.clients.used, &c.clientSlot, excess > 0 || len(nearlyFull) > 0, func(slot int) {
-		row := *state.clients.at(slot)
-		id, account := row.name, row.value.account
+	total, kept := &state.accounts.Total, c.limits.IssuedClients/keptDivisor
+	idleBefore, nearlyFull := state.clock.Age-c.limits.ClientIdleMillis/shelvedIdleDivisor, c.nearlyFullUsers()
+	excess := state.clients.Count() - int(total[quota.IssuedCount]) - c.movingClients - kept
+	s.sweep(state.clients.Slots(), &c.clientSlot, excess > 0 || len(nearlyFull) > 0, func(slot int) {
+		row := *state.clients.At(slot)
+		id, account := row.Name, row.Value.account
 		switch {
-		case id == "" || row.value.usedAt >= idleBefore || c.isClientInUse(id):
+		case id == "" || row.Value.usedAt >= idleBefore || c.isClientInUse(id):
 		case !wire.IsIssued(id) && excess > 0 && c.hasDiskFor(account):
 			excess--
 			s.addClient(id)
@@ -194,14 +196,14 @@ func (c ColdPlan) Shelve(maxBytes int) *wire.ShelveRows {
 			s.addClient(id)
 		}
 	})
-	s.sweep(state.producers.used, &c.producerSlot, len(nearlyFull) > 0, func(slot int) {
-		row := state.producers.at(slot)
-		if row.name != "" && row.value.usedAt < idleBefore && nearlyFull[row.value.account] && !c.isProducerInUse(row.name) {
-			s.addProducer(row.name)
+	s.sweep(state.producers.Slots(), &c.producerSlot, len(nearlyFull) > 0, func(slot int) {
+		row := state.producers.At(slot)
+		if row.Name != "" && row.Value.usedAt < idleBefore && nearlyFull[row.Value.account] && !c.isProducerInUse(row.Name) {
+			s.addProducer(row.Name)
 		}
 	})
 	// A planned change to a topic may drop offsets that the state still has.
-	s.sweep(state.groups.used, &c.groupSlot, total[offsetCount] > int64(kept) && len(c.topics)+len(c.deletions) == 0, func(slot int) { s.offerGroup(slot, maxBytes) })
+	s.sweep(state.groups.Slots(), &c.groupSlot, total[quota.OffsetCount] > int64(kept) && len(c.topics)+len(c.deletions) == 0, func(slot int) { s.offerGroup(slot, maxBytes) })
 	if len(s.command.Rows) == 0 {
 		return nil
 	}
@@ -209,23 +211,14 @@ func (c ColdPlan) Shelve(maxBytes int) *wire.ShelveRows {
 }
 
 // nearlyFullUsers has only those for whom the shelf has room.
-func (c ColdPlan) nearlyFullUsers() map[accountID]bool {
-	users := make(map[accountID]bool)
-	for id, account := range c.state.accounts.list {
-		if held := account.used[expirableBytes]; held > 0 && held/nearlyFullDivisor > c.stateBytesLeft(account.user) && c.hasShelfFor(accountID(id)) {
-			users[accountID(id)] = true
+func (c ColdPlan) nearlyFullUsers() map[quota.AccountID]bool {
+	users := make(map[quota.AccountID]bool)
+	for id, account := range c.state.accounts.List {
+		if held := account.Used[quota.ExpirableBytes]; held > 0 && held/nearlyFullDivisor > c.budget.StateBytesLeft(account.User) && c.hasShelfFor(quota.AccountID(id)) {
+			users[quota.AccountID(id)] = true
 		}
 	}
 	return users
-}
-
-// stateBytesLeft is how much more memory a user's rows may take.
-func (c ColdPlan) stateBytesLeft(user string) int64 {
-	used := c.usedBy(user)
-	if own := c.limits.Quotas.of(user).StateBytes; own > 0 {
-		return min(c.sharedBytesLeft(used), own-used[stateBytes]-used[streamBytes])
-	}
-	return c.sharedBytesLeft(used)
 }
 
 func (s *shelving) sweep(slots int, cursor *int, isDue bool, offer func(slot int)) {
@@ -241,15 +234,14 @@ func (s *shelving) sweep(slots int, cursor *int, isDue bool, offer func(slot int
 
 // offerGroup passes over one whose offsets would not fit in a command.
 func (s *shelving) offerGroup(slot, maxBytes int) {
-	encoded := s.state.groups.pages.row(slot)
-	nameBytes, _ := splitRow(encoded)
+	nameBytes, _ := s.state.groups.Encoded(slot)
 	name := string(nameBytes)
 	use := s.groupUses[name]
-	isIdle := use.unapplied == nil && max(use.age, s.beganAt) < s.state.clock.age-s.limits.ClientIdleMillis/PressedIdleDivisor
-	if name == "" || !isIdle || len(encoded) > maxBytes || len(s.state.txnIndex.byGroup[name]) > 0 || s.moving[groupShelf+name] {
+	isIdle := use.unapplied == nil && max(use.age, s.beganAt) < s.state.clock.Age-s.limits.ClientIdleMillis/PressedIdleDivisor
+	if name == "" || !isIdle || s.state.groups.BytesAt(slot) > maxBytes || len(s.state.txnIndex.byGroup[name]) > 0 || s.moving[groupShelf+name] {
 		return
 	}
-	if g := s.state.groups.at(slot).value; len(g.committedOffsets) > 0 && g.contents[groupBytes] <= int64(maxBytes) && s.hasDiskFor(g.account) {
+	if g := s.state.groups.At(slot).Value; len(g.committedOffsets) > 0 && g.contents[quota.GroupBytes] <= int64(maxBytes) && s.hasDiskFor(g.account) {
 		s.add(groupShelf+name, g.account, &wire.Group{CommittedOffsets: g.committedOffsets.all()})
 	}
 }
@@ -277,7 +269,7 @@ func (c ColdPlan) obstacleToProducer(request *wire.AppendRequest, hasRoom bool, 
 		return NoObstacle
 	}
 	worst := c.obstacleOnShelf(producerShelf+own, hasRoom, unknown)
-	for _, other := range c.state.accounts.namesakesOf(request.Owner) {
+	for _, other := range c.state.accounts.NamesakesOf(request.Owner) {
 		if key := producerKey(mark.ID, other, part.Stream); isAway(key) {
 			worst = max(worst, c.obstacleOnShelf(producerShelf+key, hasRoom, unknown))
 		}
@@ -289,14 +281,14 @@ func (c ColdPlan) obstacleToProducer(request *wire.AppendRequest, hasRoom bool, 
 func (c ColdPlan) requireOffShelf(id uint64, key string) {
 	if rows := c.state.Rows(); id <= c.highestShelvedProducer {
 		name := producerShelf + key
-		assert.That(!c.moving[name] && (!rows.mayBeShelvedProducer(id, key) || rows.lifeOf(keyOf(name)).shelved == ""), "a produce has been sifted")
+		assert.That(!c.moving[name] && (!rows.mayBeShelvedProducer(id, key) || rows.lifeOf(table.KeyOf(name)).shelved == ""), "a produce has been sifted")
 	}
 }
 
 // obstacleToGroup lets a roster change alone, so that a group can still read while the disks are full.
 func (c ColdPlan) obstacleToGroup(change *wire.ChangeGroup, hasRoom bool, unknown *[]string) Obstacle {
 	name := groupShelf + change.Name
-	if g := c.state.groups.get(change.Name); g == nil || !g.isShelved && !c.moving[name] || !needsOffsets(change) {
+	if g := c.state.groups.Get(change.Name); g == nil || !g.isShelved && !c.moving[name] || !needsOffsets(change) {
 		return NoObstacle
 	}
 	return c.obstacleOnShelf(name, hasRoom, unknown)
@@ -311,7 +303,7 @@ func (c ColdPlan) obstacleOnShelf(name string, hasRoom bool, unknown *[]string) 
 		*unknown = append(*unknown, name)
 		return Unfetched
 	}
-	switch content := c.state.Rows().lifeOf(keyOf(name)); {
+	switch content := c.state.Rows().lifeOf(table.KeyOf(name)); {
 	case content.shelved == "":
 		return NoObstacle
 	case !hasRoom:
@@ -327,7 +319,7 @@ func (c ColdPlan) obstacleOnShelf(name string, hasRoom bool, unknown *[]string) 
 // hasMemoryFor lets a row come back whatever its user's quota, but keeps the last of the pool for those who are within their shares.
 func (c ColdPlan) hasMemoryFor(owner string) bool {
 	const lastDivisor = 20
-	return c.sharedBytesLeft(usage{}) >= c.limits.Quotas.TotalBytes/lastDivisor || c.sharedBytesLeft(c.usedBy(owner)) >= 0
+	return c.budget.SharedBytesLeft(quota.Usage{}) >= c.limits.Quotas.TotalBytes/lastDivisor || c.budget.SharedBytesLeft(c.budget.UsedBy(owner)) >= 0
 }
 
 // unshelving plans the loading of a row from the shelf and returns it, or nil if that is not called for.
@@ -335,7 +327,7 @@ func (c ColdPlan) unshelving(name string, isWanted func(life) bool) encodedStrea
 	if c.moving[name] || !c.state.Knows(name) {
 		return nil
 	}
-	row := stream{life: c.state.Rows().lifeOf(keyOf(name))}
+	row := stream{life: c.state.Rows().lifeOf(table.KeyOf(name))}
 	if row.shelved == "" || !isWanted(row.life) {
 		return nil
 	}

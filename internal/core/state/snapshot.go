@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/packs"
 	"tideline/internal/core/wire"
 )
@@ -16,23 +18,23 @@ import (
 //	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+---------------+-------+---------+------+
 //
 // The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file, and ends with lasting and authorship.
-const Version = 7
+const Version = table.Version
 
 const headerBytes = 8
 
 // Snapshot is the state as it once was. Any thread may use it while the state moves on.
 type Snapshot struct {
 	Summary
-	streams   frozen[stream]
-	clients   frozen[client]
-	topics    frozen[topic]
-	producers frozen[producer]
-	groups    frozen[group]
-	older     frozen[stream]
-	bases     frozen[packs.Base]
-	cursors   frozen[cursor]
-	txns      frozen[txn]
-	accounts  []account
+	streams   table.Frozen[stream]
+	clients   table.Frozen[client]
+	topics    table.Frozen[topic]
+	producers table.Frozen[producer]
+	groups    table.Frozen[group]
+	older     table.Frozen[stream]
+	bases     table.Frozen[packs.Base]
+	cursors   table.Frozen[cursor]
+	txns      table.Frozen[txn]
+	accounts  []quota.Account
 	lasting   lasting
 	withheld  Withheld
 
@@ -43,17 +45,17 @@ type Snapshot struct {
 func (s *State) Freeze() *Snapshot {
 	assert.That(!s.IsHalfApplied(), "a snapshot holds only whole frames")
 	return &Snapshot{
-		Summary: s.Summary, accounts: s.accounts.freeze(), streams: s.streams.freeze(), clients: s.clients.freeze(),
-		topics: s.topics.freeze(), producers: s.producers.freeze(), groups: s.groups.freeze(), older: s.older.freeze(),
-		bases: s.bases.freeze(), cursors: s.cursors.freeze(), txns: s.txns.freeze(), lasting: s.lasting.freeze(),
+		Summary: s.Summary, accounts: s.accounts.Freeze(), streams: s.streams.Freeze(), clients: s.clients.Freeze(),
+		topics: s.topics.Freeze(), producers: s.producers.Freeze(), groups: s.groups.Freeze(), older: s.older.Freeze(),
+		bases: s.bases.Freeze(), cursors: s.cursors.Freeze(), txns: s.txns.Freeze(), lasting: s.lasting.freeze(),
 		authorship: s.authorship.freeze(), withheld: s.Withheld.freeze(),
 	}
 }
 
 // Encode takes time in proportion to the state, so it belongs in a job.
 func (s *Snapshot) Encode() []byte {
-	size := s.streams.size() + s.clients.size() + s.topics.size() + s.producers.size() + s.groups.size() + s.older.size()
-	size += s.bases.size() + s.cursors.size() + s.txns.size()
+	size := s.streams.Size() + s.clients.Size() + s.topics.Size() + s.producers.Size() + s.groups.Size() + s.older.Size()
+	size += s.bases.Size() + s.cursors.Size() + s.txns.Size()
 	data := wire.Marshal(make([]byte, headerBytes, headerBytes+size+size/8), s)
 	binary.LittleEndian.PutUint32(data[4:], Version)
 	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
@@ -102,15 +104,15 @@ func DecodePrefix(data []byte) *State {
 func (s *Snapshot) Fields(c *wire.Codec) {
 	s.code(c, Version)
 	wire.List(c, &s.accounts)
-	s.streams.encode(c)
-	s.clients.encode(c)
-	s.topics.encode(c)
-	s.producers.encode(c)
-	s.groups.encode(c)
-	s.older.encode(c)
-	s.bases.encode(c)
-	s.cursors.encode(c)
-	s.txns.encode(c)
+	s.streams.Encode(c)
+	s.clients.Encode(c)
+	s.topics.Encode(c)
+	s.producers.Encode(c)
+	s.groups.Encode(c)
+	s.older.Encode(c)
+	s.bases.Encode(c)
+	s.cursors.Encode(c)
+	s.txns.Encode(c)
 	if s.inherited.Fields(c); c.Since(6) {
 		s.lasting.Fields(c)
 		s.authorship.Fields(c)
@@ -132,19 +134,18 @@ func (s decoded) Fields(c *wire.Codec) {
 		s.migrateTables(c)
 		return
 	}
-	s.accounts.decode(c)
-	requireAccount := func(id accountID) { c.Require(int(id) < len(s.accounts.list)) }
-	s.streams.adopt(c, func(row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
-	s.clients.decode(c, func(row *client) { requireAccount(row.account) })
-	s.topics.decode(c, func(row *topic) {
-		requireAccount(row.account)
+	s.accounts.Decode(c)
+	s.streams.Adopt(c, func(row *stream) { s.surplusPointers += surplusPointers(&row.Tree) })
+	s.clients.Decode(c, func(row *client) { s.accounts.Require(c, row.account) })
+	s.topics.Decode(c, func(row *topic) {
+		s.accounts.Require(c, row.account)
 		s.policies.count(row.policy, 1)
 	})
-	s.producers.decode(c, func(row *producer) { requireAccount(row.account) })
-	s.groups.decode(c, func(row *group) { requireAccount(row.account) })
-	s.older.adopt(c, func(*stream) {})
-	s.bases.decode(c, func(*packs.Base) {})
-	s.cursors.decode(c, func(row *cursor) { requireAccount(row.account) })
+	s.producers.Decode(c, func(row *producer) { s.accounts.Require(c, row.account) })
+	s.groups.Decode(c, func(row *group) { s.accounts.Require(c, row.account) })
+	s.older.Adopt(c, func(*stream) {})
+	s.bases.Decode(c, func(*packs.Base) {})
+	s.cursors.Decode(c, func(row *cursor) { s.accounts.Require(c, row.account) })
 	s.decodeTxns(c)
 	if s.inherited.Fields(c); c.Since(6) {
 		s.lasting.Fields(c)
@@ -180,7 +181,7 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 	wire.Uint(c, &s.Archived)
 	wire.Uint(c, &s.Deleted)
 	wire.Uint(c, &s.Unconfirmed)
-	s.clock.code(c, version)
+	s.clock.Code(c, version)
 	if version >= 5 {
 		s.fieldsOfVersion5(c)
 	} else if c.Decoding() {

@@ -2,6 +2,8 @@ package state
 
 import (
 	"fmt"
+	"runtime"
+	"strconv"
 	"testing"
 
 	"tideline/internal/core/wire"
@@ -11,8 +13,8 @@ import (
 func BenchmarkMillionRows(b *testing.B) {
 	s := New(wire.Membership{})
 	for i := range 1_000_000 {
-		s.streams.edit(fmt.Sprint("stream-", i)).Add(wire.Index(i), 1, 1<<40, wire.Position(i)<<10, 100, ^uint32(i))
-		*s.clients.edit(fmt.Sprint("client-", i)) = client{last: 1, usedAt: 1 << 40, results: []saved{{wire.Index(i), 0, ^wire.Digest(i)}}}
+		s.streams.Edit(fmt.Sprint("stream-", i)).Add(wire.Index(i), 1, 1<<40, wire.Position(i)<<10, 100, ^uint32(i))
+		*s.clients.Edit(fmt.Sprint("client-", i)) = client{last: 1, usedAt: 1 << 40, results: []saved{{wire.Index(i), 0, ^wire.Digest(i)}}}
 	}
 	snapshot := s.Freeze()
 	data := snapshot.Encode()
@@ -28,4 +30,25 @@ func BenchmarkMillionRows(b *testing.B) {
 			}
 		}
 	})
+}
+
+// The collector's work is in proportion to the objects that it finds.
+func TestATableHasFewObjects(t *testing.T) {
+	const rows = 200_000
+	liveObjects := func() uint64 {
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		return memory.HeapObjects
+	}
+	before, s := liveObjects(), New(wire.Membership{})
+	for i := range rows {
+		s.streams.Edit(strconv.Itoa(i)).Add(wire.Index(i), 1, 0, 0, 0, 0)
+	}
+	if objects := liveObjects() - before; objects > rows/4 {
+		t.Errorf("%d streams take %d objects", rows, objects)
+	}
+	if copied := allocatedBy(func() { s.Freeze() }); copied > rows {
+		t.Errorf("a snapshot of %d streams copies %d bytes", rows, copied)
+	}
 }

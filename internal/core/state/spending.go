@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"strings"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -166,5 +167,5 @@ func (s *Spending) HasUsedShare(spender Spender, shares Shares) bool {
 	if spender.Groups {
 		shares.floor /= groupsPart
 	}
-	return spender.User != "" && held >= shares.floor && shareLeft(held, held, held+shares.rest) <= 0
+	return spender.User != "" && held >= shares.floor && quota.ShareLeft(held, held, held+shares.rest) <= 0
 }

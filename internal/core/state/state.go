@@ -4,10 +4,10 @@
 // [State] changes only by applying committed frames, so it never has to undo anything. A leader decides new writes
 // with a [Planner], which overlays the state with what the leader has proposed and is thrown away with its term.
 //
-// Every row is charged to a user (usage.go), and the planner refuses what would pass a quota (quota.go).
+// Every row is charged to a user, and the planner refuses what would pass a quota (package quota).
 //
 // Nothing that an append does may grow with the number of rows. So the tables keep their rows encoded, out of the
-// collector's sight, and a [Snapshot] shares them (table.go). Idle rows expire by the log's clock (clock.go), and quiet streams'
+// collector's sight, and a [Snapshot] shares them (package table). Idle rows expire by the log's clock (package logclock), and quiet streams'
 // move to files (generations.go).
 package state
 
@@ -16,6 +16,9 @@ import (
 	"strconv"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/logclock"
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/hashtree"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/storage/packs"
@@ -58,7 +61,7 @@ type Summary struct {
 	Sizes  Sizes           // Of the latest segments.
 	Digest wire.Digest128  // Of the last frame applied, or 0 if that is not known.
 
-	clock      clock
+	clock      logclock.Clock
 	inherited  inherited
 	receipts   receipts
 	precedents precedents
@@ -74,23 +77,23 @@ func (s *Summary) Entries() wire.Index { return s.Whole.End.Index }
 // State is everything that the log implies, as of a committed mark.
 type State struct {
 	Summary
-	streams table[stream] // The young generation. See generations.go.
-	older   table[stream]
+	streams table.Table[stream] // The young generation. See generations.go.
+	older   table.Table[stream]
 	fetched fetchedRows
 	sorted  sortedSlots
-	clients table[client]
-	bases   table[packs.Base]
-	cursors table[cursor]
+	clients table.Table[client]
+	bases   table.Table[packs.Base]
+	cursors table.Table[cursor]
 
 	// What only the Kafka door needs.
-	topics    table[topic]
-	producers table[producer]
-	groups    table[group]
-	txns      table[txn]
+	topics    table.Table[topic]
+	producers table.Table[producer]
+	groups    table.Table[group]
+	txns      table.Table[txn]
 	txnIndex  txnIndex
 	Withheld  Withheld
 	// groupsByTopic has the slots of the groups with offsets in memory for each topic. It is worked out from the rows.
-	groupsByTopic listsByName[int]
+	groupsByTopic table.Lists[int]
 
 	applying        applying
 	isLent          bool
@@ -98,7 +101,7 @@ type State struct {
 	arriving        []ownedBatch // Empty between frames.
 	scratch         scratch
 	surplusPointers int // In all named streams. See rowPointers.
-	accounts        accounts
+	accounts        quota.Accounts
 	policies        policies
 	expiredRows     expiredRows
 	beginnings      beginnings
@@ -116,15 +119,15 @@ type client struct {
 	retired bool    // Only a named ID needs this. An issued one is known to have ended because its row is gone.
 	usedAt  int64   // The log's age at the last frame that named it.
 	results []saved // Of the latest appends, ending with last.
-	account accountID
+	account quota.AccountID
 
 	// memory is where results lies, if that is known. No snapshot shares it during the epoch in which it was made.
 	memory      []saved
-	memoryEpoch epoch
+	memoryEpoch table.Epoch
 }
 
 // addResult puts a result after those that are kept. They move up through their memory, and at its end start again at the front.
-func (c *client) addResult(kept []saved, result saved, now epoch) {
+func (c *client) addResult(kept []saved, result saved, now table.Epoch) {
 	if room := 2 * (len(kept) + 1); len(kept) == cap(kept) {
 		if c.memoryEpoch != now || len(c.memory) < room-room/4 || len(c.memory) > 2*room {
 			c.memory, c.memoryEpoch = make([]saved, room), now
@@ -144,18 +147,18 @@ type clientHead struct {
 	retired bool
 }
 
-func (s *State) clientHead(id key) (slot int, head clientHead, exists bool) {
-	if row := s.clients.findKey(id); row != nil {
-		return row.slot, clientHead{row.value.last, row.value.retired}, true
+func (s *State) clientHead(id table.Key) (slot int, head clientHead, exists bool) {
+	if row := s.clients.FindKey(id); row != nil {
+		return row.Slot, clientHead{row.Value.last, row.Value.retired}, true
 	}
 	return 0, clientHead{}, false
 }
 
 func (c *client) extraResults() int64 { return int64(max(len(c.results)-wire.MinKeep, 0)) }
 
-func (c *client) charge(id string) usage {
+func (c *client) charge(id string) quota.Usage {
 	charge := clientCharge(id)
-	charge[extraResults] = c.extraResults()
+	charge[quota.ExtraResults] = c.extraResults()
 	return charge
 }
 
@@ -170,32 +173,32 @@ type saved struct {
 func New(membership wire.Membership) *State {
 	return &State{
 		Summary:   Summary{Membership: membership},
-		accounts:  newAccounts(),
-		streams:   newTable((*stream).Fields),
-		older:     newTable((*stream).Fields),
-		clients:   newTable((*client).Fields),
-		bases:     newTable((*packs.Base).Fields),
-		cursors:   newTable((*cursor).Fields),
-		txns:      newTable((*txn).Fields),
-		topics:    newTable((*topic).Fields),
-		producers: newTable((*producer).Fields),
-		groups:    newTable((*group).Fields),
+		accounts:  quota.NewAccounts(),
+		streams:   table.New((*stream).Fields),
+		older:     table.New((*stream).Fields),
+		clients:   table.New((*client).Fields),
+		bases:     table.New((*packs.Base).Fields),
+		cursors:   table.New((*cursor).Fields),
+		txns:      table.New((*txn).Fields),
+		topics:    table.New((*topic).Fields),
+		producers: table.New((*producer).Fields),
+		groups:    table.New((*group).Fields),
 	}
 }
 
 // LimitCaches sets how many rows of each table are kept decoded, unless that is 0. The simulator makes it few.
 func (s *State) LimitCaches(rows int) {
 	if rows > 0 {
-		s.streams.cacheRows, s.clients.cacheRows, s.topics.cacheRows = rows, rows, rows
-		s.producers.cacheRows, s.groups.cacheRows, s.bases.cacheRows = rows, rows, rows
-		s.cursors.cacheRows, s.txns.cacheRows = rows, rows
+		s.streams.CacheRows, s.clients.CacheRows, s.topics.CacheRows = rows, rows, rows
+		s.producers.CacheRows, s.groups.CacheRows, s.bases.CacheRows = rows, rows, rows
+		s.cursors.CacheRows, s.txns.CacheRows = rows, rows
 	}
 }
 
 // Replace makes this state the other one, which must not be used again. The limit on the caches stays.
 func (s *State) Replace(other *State) {
 	assert.That(!s.IsHalfApplied(), "a snapshot is not installed in the middle of a frame")
-	other.LimitCaches(s.streams.cacheRows)
+	other.LimitCaches(s.streams.CacheRows)
 	other.Spending = s.Spending
 	other.Spending.HasGap = other.authorship.begun
 	*s = *other
@@ -203,7 +206,7 @@ func (s *State) Replace(other *State) {
 
 // Counts is the number of streams that have not ended, and of remembered client IDs.
 func (s *State) Counts() (streams, clients int) {
-	return int(s.accounts.total[streamCount]), s.clients.count() + int(s.Cold.shelved.named+s.Cold.shelved.issued+s.Cold.shelved.keys)
+	return int(s.accounts.Total[quota.StreamCount]), s.clients.Count() + int(s.Cold.shelved.named+s.Cold.shelved.issued+s.Cold.shelved.keys)
 }
 
 // AddArchived notes that the archive holds a segment with this hash, or zero if it has none. A repeat changes nothing.
@@ -218,11 +221,11 @@ func (s *Summary) AddArchived(segment wire.Segment, hash wire.Hash) {
 }
 
 // editClient charges the user if the client ID is new.
-func (s *State) editClient(id key, user string) *client {
-	c, created := s.clients.createKey(id)
+func (s *State) editClient(id table.Key, user string) *client {
+	c, created := s.clients.CreateKey(id)
 	if created {
-		c.account = s.accounts.open(user)
-		s.accounts.charge(c.account, clientCharge(id.name))
+		c.account = s.accounts.Open(user)
+		s.accounts.Charge(c.account, clientCharge(id.Name))
 	}
 	return c
 }
@@ -231,21 +234,21 @@ func (s *State) editClient(id key, user string) *client {
 // called refused.
 func (s *State) retireClient(command *wire.RetireClient) {
 	id, user := command.Client, command.Owner
-	c := s.editClient(keyOf(id), user)
-	s.accounts.refund(c.account, c.charge(id))
+	c := s.editClient(table.KeyOf(id), user)
+	s.accounts.Refund(c.account, c.charge(id))
 	if wire.IsIssued(id) {
-		s.clients.remove(id)
+		s.clients.Remove(id)
 		return
 	}
 	*c = client{last: c.last, retired: true, account: c.account}
 	if command.IsV1() {
 		c.last = 0 // As in the checkpoints of that time, since every replica must come to the same state.
 	}
-	s.accounts.charge(c.account, c.charge(id))
+	s.accounts.Charge(c.account, c.charge(id))
 }
 
-func (s *State) mayKeepMoreResults(account accountID) bool {
-	return shareLeft(s.accounts.list[account].used[extraResults], s.accounts.total[extraResults], allExtraResults) > 0
+func (s *State) mayKeepMoreResults(account quota.AccountID) bool {
+	return quota.ShareLeft(s.accounts.List[account].Used[quota.ExtraResults], s.accounts.Total[quota.ExtraResults], allExtraResults) > 0
 }
 
 func (s *State) remember(saving *wire.Append, first wire.Index) {
@@ -254,7 +257,7 @@ func (s *State) remember(saving *wire.Append, first wire.Index) {
 	}
 	if saving.Client != "" {
 		result := saved{first, saving.Batches[0].Batch.Offset(), saving.Digest}
-		s.rememberResult(s.editClient(keyOf(saving.Client), saving.Owner), saving.Sequence, saving.Keep, result)
+		s.rememberResult(s.editClient(table.KeyOf(saving.Client), saving.Owner), saving.Sequence, saving.Keep, result)
 	}
 }
 
@@ -265,9 +268,9 @@ func (s *State) rememberResult(c *client, sequence wire.Sequence, wanted uint16,
 		keep = max(len(c.results), wire.MinKeep)
 	}
 	extraBefore := c.extraResults()
-	c.last, c.usedAt = sequence, s.clock.age
-	c.addResult(c.results[max(0, len(c.results)+1-keep):], result, s.clients.pages.epoch)
-	s.accounts.chargeOne(c.account, extraResults, c.extraResults()-extraBefore)
+	c.last, c.usedAt = sequence, s.clock.Age
+	c.addResult(c.results[max(0, len(c.results)+1-keep):], result, s.clients.Epoch())
+	s.accounts.ChargeOne(c.account, quota.ExtraResults, c.extraResults()-extraBefore)
 }
 
 func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
@@ -281,7 +284,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.Disks = *command
 	case *wire.OpenClient:
 		s.Issued++
-		s.editClient(keyOf(issuedID(s.Issued, command.Owner)), command.Owner).usedAt = s.clock.age
+		s.editClient(table.KeyOf(issuedID(s.Issued, command.Owner)), command.Owner).usedAt = s.clock.Age
 	case *wire.RetireClient:
 		s.retireClient(command)
 	case *wire.IndexBlock:
@@ -302,7 +305,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.Cold.merge(command)
 	case *wire.Milestone:
 		if !command.IsV1() {
-			s.clock.reckon(command.Uptime - s.Milestones.Last().Uptime)
+			s.clock.Reckon(command.Uptime - s.Milestones.Last().Uptime)
 		}
 		s.Milestones = s.Milestones.With(*command)
 	case *wire.Pack:
@@ -346,7 +349,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 func (s *State) applyUpkeep(frame wire.Frame, command wire.Command) {
 	switch command := command.(type) {
 	case *wire.DoubtDates:
-		s.clock.doubt(command.IsDoubted)
+		s.clock.Doubt(command.IsDoubted)
 	case *wire.Archived:
 		s.Archived = max(s.Archived, command.Before)
 	case *wire.ArchivedSegment:
@@ -391,21 +394,21 @@ func (s *State) Recall(id string, sequence wire.Sequence) wire.Result {
 }
 
 func unchecked(id string, sequence wire.Sequence) wire.Result {
-	return refusal(wire.Unchecked, "number %d of client %q was used too long ago for its contents to be checked: "+
+	return wire.Refusal(wire.Unchecked, "number %d of client %q was used too long ago for its contents to be checked: "+
 		"the log holds this append or another under it, and nothing was added", sequence, id)
 }
 
 // AnswerRetry answers an append whose sequence number is known to be committed. It says saved only if the digests agree.
 func (s *State) AnswerRetry(retry *wire.Append) wire.Result {
 	if s.Rows().MayBeShelved(retry.Client) {
-		return refusal(wire.Busy, "client ID %q has just left memory: send this again", retry.Client)
+		return wire.Refusal(wire.Busy, "client ID %q has just left memory: send this again", retry.Client)
 	}
 	original, _ := s.findSaved(retry.Client, retry.Sequence)
 	if original.digest == 0 {
 		return unchecked(retry.Client, retry.Sequence)
 	}
 	if original.digest != retry.Digest {
-		return refusal(wire.SequenceConflict, "number %d of client %q was saved at index %d with other contents: "+
+		return wire.Refusal(wire.SequenceConflict, "number %d of client %q was saved at index %d with other contents: "+
 			"is another process using this client ID?", retry.Sequence, retry.Client, original.index)
 	}
 	return s.Recall(retry.Client, retry.Sequence)
@@ -413,7 +416,7 @@ func (s *State) AnswerRetry(retry *wire.Append) wire.Result {
 
 // HoldsRetry reports whether this very append is saved under a client ID that is still in use, and if so gives its result.
 func (s *State) HoldsRetry(retry *wire.Append) (result wire.Result, held bool) {
-	if c := s.clients.get(retry.Client); c == nil || c.retired || retry.Sequence > c.last {
+	if c := s.clients.Get(retry.Client); c == nil || c.retired || retry.Sequence > c.last {
 		return result, false
 	}
 	result = s.AnswerRetry(retry)
@@ -422,7 +425,7 @@ func (s *State) HoldsRetry(retry *wire.Append) (result wire.Result, held bool) {
 
 // IsUnused reports whether a client ID is open, and has saved nothing.
 func (s *State) IsUnused(id string) bool {
-	c := s.clients.get(id)
+	c := s.clients.Get(id)
 	return c != nil && !c.retired && c.last == 0
 }
 
@@ -431,14 +434,14 @@ func (s *State) LastSequence(id string) (last wire.Sequence, known bool) {
 	if wire.CheckName(id) != nil || wire.IsIssued(id) || s.Rows().MayBeShelved(id) {
 		return 0, false
 	}
-	if c := s.clients.get(id); c != nil {
+	if c := s.clients.Get(id); c != nil {
 		return c.last, !c.retired
 	}
 	return 0, true
 }
 
 func (s *State) findSaved(id string, sequence wire.Sequence) (original saved, remembered bool) {
-	c := s.clients.get(id)
+	c := s.clients.Get(id)
 	if c == nil || sequence > c.last || c.last-sequence >= wire.Sequence(len(c.results)) {
 		return saved{}, false
 	}

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -104,7 +105,7 @@ func (p *pipeline) commit() {
 // checkRecall requires a retry to be told what the original was, for as long as its result must be remembered.
 func (p *pipeline) checkRecall(s *State) {
 	for a, want := range p.saved {
-		got, c := s.Recall(a.client, a.sequence), s.clients.get(a.client)
+		got, c := s.Recall(a.client, a.sequence), s.clients.Get(a.client)
 		remembered := c != nil && !c.retired && c.last-a.sequence < wire.MinKeep
 		if remembered != (got.Code == wire.OK) || remembered && (got.Index != want.Index || got.Offset != want.Offset) {
 			p.t.Fatalf("%v is recalled as %+v, and was saved as %+v", a, got, want)
@@ -154,23 +155,23 @@ func TestPlansApplyAndSurviveASnapshot(t *testing.T) {
 				t.Fatalf("stream %q is %+v after a snapshot, and else %+v", stream, got, want)
 			}
 		}
-		if joined.surplusPointers != p.state.surplusPointers || joined.accounts.total != p.state.accounts.total {
+		if joined.surplusPointers != p.state.surplusPointers || joined.accounts.Total != p.state.accounts.Total {
 			t.Fatal("the derived counts differ after a snapshot")
 		}
-		if running := joined.accounts.total; len(p.planner.reserved.queue) > 0 || running != recounted(joined) {
-			t.Fatalf("the accounts say %v, the rows %v, and %v is reserved", running, recounted(joined), p.planner.reserved.total)
+		if running := joined.accounts.Total; len(p.planner.budget.Queue) > 0 || running != recounted(joined) {
+			t.Fatalf("the accounts say %v, the rows %v, and %v is reserved", running, recounted(joined), p.planner.budget.Total)
 		}
 	})
 }
 
 // recounted is what a state's rows add up to.
-func recounted(s *State) (total usage) {
-	for slot := range s.streams.used {
-		total.add(streamCharge(s.streams.at(slot).name))
+func recounted(s *State) (total quota.Usage) {
+	for slot := range s.streams.Slots() {
+		total.Add(streamCharge(s.streams.At(slot).Name))
 	}
-	for slot := range s.clients.used {
-		if c := s.clients.at(slot); c.name != "" {
-			total.add(c.value.charge(c.name))
+	for slot := range s.clients.Slots() {
+		if c := s.clients.At(slot); c.Name != "" {
+			total.Add(c.Value.charge(c.Name))
 		}
 	}
 	return total

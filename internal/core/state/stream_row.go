@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
@@ -93,13 +94,13 @@ func (l *life) isVacant() bool { return l.deleted || l.expired }
 
 func (l *life) hasEnded() bool { return l.closed || l.isVacant() }
 
-func (l *life) charge(name string) usage {
+func (l *life) charge(name string) quota.Usage {
 	charge := streamCharge(name)
 	if l.hasEnded() {
-		charge[streamCount] = 0
+		charge[quota.StreamCount] = 0
 	}
 	if l.expired {
-		charge[streamBytes] -= streamRowBytes - expiredStreamBytes
+		charge[quota.StreamBytes] -= streamRowBytes - expiredStreamBytes
 	}
 	return charge
 }

@@ -2,16 +2,19 @@ package state
 
 import (
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/storage/index"
 	"tideline/internal/core/wire"
 )
 
 // With a stream for each shipment, nearly every append is to a row that will not be used again for seconds. To bring it into
 // the cache would cost more than the append, and push out a row that earns its place. So the write path works on such a row
-// where it lies (table.findQuiet). A busy stream's row soon grows too large for that, and is then cached.
+// where it lies (table.FindQuiet). A busy stream's row soon grows too large for that, and is then cached.
 
 // Knows reports whether a stream can be looked up without a search of the files. If not, nothing may be asked about it.
-func (s *State) Knows(name string) bool { return len(s.Cold.Runs) == 0 || s.Rows().knows(keyOf(name)) }
+func (s *State) Knows(name string) bool {
+	return len(s.Cold.Runs) == 0 || s.Rows().knows(table.KeyOf(name))
+}
 
 // Stream is a snapshot of a known stream's index. The empty name is the whole log.
 func (s *State) Stream(name string) index.Tree {
@@ -19,19 +22,19 @@ func (s *State) Stream(name string) index.Tree {
 	if name == "" {
 		return s.Whole
 	}
-	return s.Rows().treeOf(keyOf(name))
+	return s.Rows().treeOf(table.KeyOf(name))
 }
 
 // streamHead describes a stream, if it has a row in the young generation.
-func (s *State) streamHead(stream key) (slot int, head index.Head, exists bool) {
-	if entry := s.streams.places.find(stream); entry != nil {
-		return entry.row.slot, entry.row.value.Head(), true
+func (s *State) streamHead(stream table.Key) (slot int, head index.Head, exists bool) {
+	if entry := s.streams.Cached(stream); entry != nil {
+		return entry.Slot, entry.Value.Head(), true
 	}
-	switch slot, encoded, found := s.streams.findSlot(stream); {
+	switch slot, encoded, found := s.streams.FindSlot(stream); {
 	case !found:
 		return 0, index.Head{}, false
-	case len(encoded) > quietRowBytes:
-		return slot, s.streams.findKey(stream).value.Head(), true
+	case len(encoded) > table.QuietRowBytes:
+		return slot, s.streams.FindKey(stream).Value.Head(), true
 	default:
 		return slot, encodedStream(encoded).head(), true
 	}
@@ -47,20 +50,20 @@ type addition struct {
 }
 
 // addToStream is given the stream's row if the caller has it ready for changing, and otherwise nil.
-func (s *State) addToStream(stream key, ready *stream, owner string, offset wire.Offset, added *addition) {
+func (s *State) addToStream(stream table.Key, ready *stream, owner string, offset wire.Offset, added *addition) {
 	var before index.Head
 	if ready != nil && !ready.isVacant() {
 		before, ready.End.Offset = ready.Head(), offset
 		ready.Add(added.first, added.count, added.maxTime, added.at, added.length, added.digest)
 	} else if slot, encoded := s.Rows().editQuiet(stream, owner); encoded != nil {
 		life, tree := encoded.split()
-		row := append(s.streams.startRow(stream.name), life...)
+		row := append(s.streams.StartRow(stream.Name), life...)
 		row, before = tree.Add(row, added.first, offset, added.count, added.maxTime, added.at, added.length, added.digest)
-		s.streams.putRow(slot, row)
+		s.streams.PutRow(slot, row)
 	} else {
 		row := s.Rows().edit(stream, owner)
 		if row.deleted || row.expired {
-			s.Rows().changeLife(stream.name, row, life{owner: owner, start: row.start, tally: row.tally, deletedAt: row.deletedAt, birth: row.birth})
+			s.Rows().changeLife(stream.Name, row, life{owner: owner, start: row.start, tally: row.tally, deletedAt: row.deletedAt, birth: row.birth})
 		}
 		before, row.End.Offset = row.Head(), offset
 		row.Add(added.first, added.count, added.maxTime, added.at, added.length, added.digest)
@@ -72,8 +75,8 @@ func (s *State) addToStream(stream key, ready *stream, owner string, offset wire
 }
 
 // edit returns a row for changing. One that is not in memory is new, since the leader would have loaded it.
-func (r Rows) edit(k key, user string) *stream {
-	row, created := r.streams.createKey(k)
+func (r Rows) edit(k table.Key, user string) *stream {
+	row, created := r.streams.CreateKey(k)
 	if !created {
 		return row
 	}
@@ -81,39 +84,38 @@ func (r Rows) edit(k key, user string) *stream {
 		*row = *cached
 		r.surplusPointers += surplusPointers(&row.Tree)
 	} else if value := r.leaveOlder(k); value != nil {
-		r.streams.decodeValue(value, row)
+		r.streams.DecodeValue(value, row)
 	} else {
-		row.life = r.begin(k.name, user)
+		row.life = r.begin(k.Name, user)
 	}
 	return row
 }
 
 // editQuiet is edit for a row that is best extended where it lies. Otherwise it returns nil.
-func (r Rows) editQuiet(k key, user string) (slot int, value encodedStream) {
-	if r.streams.allCached() || r.streams.places.find(k) != nil {
+func (r Rows) editQuiet(k table.Key, user string) (slot int, value encodedStream) {
+	if r.streams.AllCached() || r.streams.Cached(k) != nil {
 		return 0, nil
 	}
-	slot, value, found := r.streams.findSlot(k)
+	slot, value, found := r.streams.FindSlot(k)
 	if !found {
 		if r.cachedInOlder(k) != nil {
 			return 0, nil
 		}
 		if value = r.leaveOlder(k); value == nil {
-			fresh := stream{life: r.begin(k.name, user)}
-			r.streams.codec.StartEncoding(r.scratch.row[:0])
-			fresh.Fields(&r.streams.codec)
-			value, r.scratch.row = r.streams.codec.Encoded(), r.streams.codec.Encoded()
+			fresh := stream{life: r.begin(k.Name, user)}
+			value = r.streams.EncodeValue(r.scratch.row[:0], &fresh)
+			r.scratch.row = value
 		}
-		slot = r.streams.addEncoded(k, value)
+		slot = r.streams.AddEncoded(k, value)
 	}
-	if len(value) > quietRowBytes || value[0]&(isDeleted|isExpired) != 0 {
+	if len(value) > table.QuietRowBytes || value[0]&(isDeleted|isExpired) != 0 {
 		return 0, nil
 	}
 	return slot, value
 }
 
 // leaveOlder returns the value with which a row joins the young generation, or nil if the stream is new.
-func (r Rows) leaveOlder(k key) encodedStream {
+func (r Rows) leaveOlder(k table.Key) encodedStream {
 	value := r.inOlder(k)
 	r.surplusPointers += max(value.head().Loose-rowPointers, 0)
 	return value
@@ -121,7 +123,7 @@ func (r Rows) leaveOlder(k key) encodedStream {
 
 // begin charges a user for a new stream.
 func (r Rows) begin(name, user string) life {
-	r.accounts.charge(r.accounts.open(user), streamCharge(name))
+	r.accounts.Charge(r.accounts.Open(user), streamCharge(name))
 	if !r.applying.frame.IsLinked() { // A replica that has such a frame only in its checkpoint cannot know the user.
 		return life{}
 	}
@@ -131,13 +133,13 @@ func (r Rows) begin(name, user string) life {
 // packStream makes a stream's next index block, or nil if it has none to make. The empty name is the whole log.
 func (s *State) packStream(name string, limit int) []byte {
 	tree := s.Whole
-	if _, quiet := s.streams.findQuiet(keyOf(name)); quiet != nil {
+	if _, quiet := s.streams.FindQuiet(table.KeyOf(name)); quiet != nil {
 		if _, encoded := encodedStream(quiet).split(); encoded.Head().Loose > 0 {
 			return encoded.Pack(make([]byte, 0, len(encoded))) // So small a row is within any limit.
 		}
 		return nil
-	} else if s.Rows().inMemory(keyOf(name)) {
-		tree = s.Rows().treeOf(keyOf(name))
+	} else if s.Rows().inMemory(table.KeyOf(name)) {
+		tree = s.Rows().treeOf(table.KeyOf(name))
 	} else if name != "" {
 		return nil
 	}
@@ -159,12 +161,12 @@ func (s *State) absorbBlock(block *wire.IndexBlock, at wire.Position) {
 	}
 	if block.Stream == "" {
 		s.Whole.Absorb(block.Data, at)
-	} else if slot, quiet := s.streams.findQuiet(keyOf(block.Stream)); quiet != nil {
+	} else if slot, quiet := s.streams.FindQuiet(table.KeyOf(block.Stream)); quiet != nil {
 		life, tree := encodedStream(quiet).split()
-		row, before, after := tree.Absorb(append(s.streams.startRow(block.Stream), life...), block.Data, at)
-		s.streams.putRow(slot, row)
+		row, before, after := tree.Absorb(append(s.streams.StartRow(block.Stream), life...), block.Data, at)
+		s.streams.PutRow(slot, row)
 		s.surplusPointers += max(after, rowPointers) - max(before, rowPointers)
 	} else {
-		absorb(&s.Rows().edit(keyOf(block.Stream), "").Tree)
+		absorb(&s.Rows().edit(table.KeyOf(block.Stream), "").Tree)
 	}
 }

@@ -48,8 +48,8 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 func isHandedOut(id string) bool { return wire.IsIssued(id) && !wire.IsIdempotencyID(id) }
 
 func retireAll(s *State, isOfKind func(id string) bool) {
-	for slot := range s.clients.used {
-		if id := s.clients.at(slot).name; isOfKind(id) {
+	for slot := range s.clients.Slots() {
+		if id := s.clients.At(slot).Name; isOfKind(id) {
 			s.retireClient(&wire.RetireClient{Client: id})
 		}
 	}
@@ -65,23 +65,23 @@ func (s *State) GiveUpTail(from wire.Position, first wire.Index) {
 	if s.Cold.shelved.named+s.Cold.shelved.keys > 0 {
 		s.Cold.lost = append(slices.Clip(s.Cold.lost), lostEntries{first, s.Entries()})
 	}
-	for slot := range s.clients.used {
-		if id := s.clients.at(slot).name; id != "" && !isHandedOut(id) {
+	for slot := range s.clients.Slots() {
+		if id := s.clients.At(slot).Name; id != "" && !isHandedOut(id) {
 			s.forgetAppendsFrom(id, first)
 		}
 	}
 }
 
 func (s *State) forgetAppendsFrom(id string, first wire.Index) {
-	c := s.clients.edit(id)
+	c := s.clients.Edit(id)
 	kept := len(c.results)
 	for kept > 0 && c.results[kept-1].index >= first {
 		kept--
 	}
-	s.accounts.refund(c.account, c.charge(id))
+	s.accounts.Refund(c.account, c.charge(id))
 	c.last -= wire.Sequence(len(c.results) - kept)
 	c.results = slices.Clone(c.results[:kept])
-	s.accounts.charge(c.account, c.charge(id))
+	s.accounts.Charge(c.account, c.charge(id))
 	if kept == 0 && c.last > 0 {
 		s.retireClient(&wire.RetireClient{Client: id})
 	}

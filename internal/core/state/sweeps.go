@@ -3,6 +3,8 @@ package state
 import (
 	"bytes"
 
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
@@ -29,7 +31,7 @@ func (c ColdPlan) Sweeps() (sweeps Sweeps) {
 			return row.hasOutlived(expired.Start())
 		}}
 	}
-	if c.state.accounts.total[shelfBytes] > 0 {
+	if c.state.accounts.Total[quota.ShelfBytes] > 0 {
 		sweeps[1], sweeps[2], sweeps[3] = c.shelfSweeps()
 	}
 	return sweeps
@@ -38,14 +40,14 @@ func (c ColdPlan) Sweeps() (sweeps Sweeps) {
 // shelfSweeps ends an issued ID when it would have ended in memory. A producer has no such term, since its retries are safe only while
 // it is remembered. It goes once it has long been idle and its user has taken half of its room on the shelf. So does a transactional ID.
 func (c ColdPlan) shelfSweeps() (ids, producers, txns Sweep) {
-	now, pressedIdle, endedID := c.state.clock.age, c.limits.ClientIdleMillis/PressedIdleDivisor, c.state.Cold.shelved.endedID
+	now, pressedIdle, endedID := c.state.clock.Age, c.limits.ClientIdleMillis/PressedIdleDivisor, c.state.Cold.shelved.endedID
 	idleBefore, basis := now-c.limits.ClientIdleMillis, [2]uint64{1, uint64(now / max(pressedIdle, 1))}
 	shortOfIDs, shortOfShelf := make(map[string]bool), make(map[string]bool)
-	for i := range c.state.accounts.list {
-		account := &c.state.accounts.list[i]
-		if held := account.used[shelfBytes]; held > 0 {
-			if shortOfIDs[account.user] = c.usesMostOfItsIDs(account); held > c.shelfLeft(account) {
-				shortOfShelf[account.user] = true
+	for i := range c.state.accounts.List {
+		account := &c.state.accounts.List[i]
+		if held := account.Used[quota.ShelfBytes]; held > 0 {
+			if shortOfIDs[account.User] = c.usesMostOfItsIDs(account); held > c.shelfLeft(account) {
+				shortOfShelf[account.User] = true
 			}
 		}
 	}
@@ -87,23 +89,23 @@ func (sweeps *Sweeps) findsDue(name, value []byte) bool {
 
 // MayExpire reports whether any sweep can have work.
 func (c ColdPlan) MayExpire() bool {
-	return c.state.Cleaning.Expired > 0 || c.state.accounts.total[shelfBytes] > 0
+	return c.state.Cleaning.Expired > 0 || c.state.accounts.Total[quota.ShelfBytes] > 0
 }
 
 // Outlived looks at the next few rows in memory, and returns those that may be due to expire.
 func (c ColdPlan) Outlived(sweeps *Sweeps, rows int) (names []string) {
 	s := c.state
-	all := s.streams.used + s.older.used
+	all := s.streams.Slots() + s.older.Slots()
 	for range min(rows, all) {
 		c.sweptSlot = (c.sweptSlot + 1) % all
 		generation, slot := &s.streams, c.sweptSlot
-		if slot >= s.streams.used {
-			generation, slot = &s.older, slot-s.streams.used
+		if slot >= s.streams.Slots() {
+			generation, slot = &s.older, slot-s.streams.Slots()
 		}
-		name, value := splitRow(generation.pages.row(slot))
-		if cached := generation.places.find(keyOf(string(name))); cached != nil && !isShelfName(cached.row.name) {
-			if cached.row.value.hasOutlived(s.Cleaning.Expired.Start()) {
-				names = append(names, cached.row.name)
+		name, value := generation.Encoded(slot)
+		if cached := generation.Cached(table.KeyOf(string(name))); cached != nil && !isShelfName(cached.Name) {
+			if cached.Value.hasOutlived(s.Cleaning.Expired.Start()) {
+				names = append(names, cached.Name)
 			}
 		} else if sweeps.findsDue(name, value) {
 			names = append(names, string(name))

@@ -45,7 +45,7 @@ func HoldsErrand(s *State, request wire.Write) (result wire.Result, isDone bool)
 		return result, false
 	}
 	id := retirement.Client
-	if c := s.clients.get(id); c != nil {
+	if c := s.clients.Get(id); c != nil {
 		return result, c.retired
 	}
 	number := ProducerID(id)
@@ -141,7 +141,7 @@ func (p *plannedTickets) isHeld(topic string) bool { return p.holds[topic] > p.n
 func (t Tickets) refuseHeld(batches []wire.StreamBatch) *wire.Result {
 	for i := 0; i < len(batches) && len(t.tickets.holds) > 0; i++ {
 		if name, _, isPartition := wire.StreamPartition(batches[i].Stream); isPartition && t.tickets.isHeld(name) {
-			return new(refusal(wire.Busy, "topic %q is about to be deleted", name))
+			return new(wire.Refusal(wire.Busy, "topic %q is about to be deleted", name))
 		}
 	}
 	return nil
@@ -188,7 +188,7 @@ func (t Tickets) Use(request wire.Write, ticket *wire.Ticket, arrivedAt, now tim
 		return new(result)
 	}
 	if ticket.InDoubt && ticket.Compare(t.tickets.receipts.forgotten) <= 0 {
-		return new(refusal(wire.Unchecked, "an earlier try may have been carried out, too long ago for the log to tell"))
+		return new(wire.Refusal(wire.Unchecked, "an earlier try may have been carried out, too long ago for the log to tell"))
 	}
 	return new(t.Issue(request, now))
 }

@@ -3,6 +3,8 @@ package state
 import (
 	"slices"
 
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
@@ -21,7 +23,7 @@ func endTopic(s *State, name string) {
 // endTopic plans the steps that applying a deletion takes.
 func (p TxnPlan) endTopic(name string) {
 	for _, key := range p.writersOf(name) {
-		p.planTxn(key, reservation{}, loseTopic(name))
+		p.planTxn(key, quota.Reservation{}, loseTopic(name))
 	}
 }
 
@@ -44,14 +46,14 @@ func loseTopic(name string) func(*txn, txnStep) {
 // dropOffsetsIn cannot reach the shelf, since applying reads no disk. It marks the topic's row, by which those there are known to be dead.
 // A topic that was only implied has no such row, and CommittedOffsets hides those instead.
 func dropOffsetsIn(s *State, topic string) {
-	if s.topics.get(topic) != nil {
+	if s.topics.Get(topic) != nil {
 		s.offsetDrops++
-		s.topics.edit(topic).offsetDrop = s.offsetDrops
+		s.topics.Edit(topic).offsetDrop = s.offsetDrops
 	}
 	voidOffsets(s, s.txnIndex.byTopic[topic], func(staged txnOffset) bool { return staged.Topic == topic })
 	for _, slot := range slices.Backward(slices.Clone(s.groupsByTopic[topic])) { // The index loses its last element most cheaply.
-		row := s.groups.at(slot)
-		removeOffsets(s, row.name, row.value.committedOffsets.in(topic))
+		row := s.groups.At(slot)
+		removeOffsets(s, row.Name, row.Value.committedOffsets.in(topic))
 	}
 }
 
@@ -63,13 +65,13 @@ func indexGroup(s *State, slot int, has committedOffsetSet, changed []wire.Commi
 	}
 	slices.Sort(topics)
 	for _, topic := range slices.Compact(topics) {
-		s.groupsByTopic.set(topic, slot, has.in(topic) != nil)
+		s.groupsByTopic.Set(topic, slot, has.in(topic) != nil)
 	}
 }
 
 func indexGroups(s *State) {
-	for slot := range s.groups.used {
-		has := s.groups.at(slot).value.committedOffsets
+	for slot := range s.groups.Slots() {
+		has := s.groups.At(slot).Value.committedOffsets
 		indexGroup(s, slot, has, has.all())
 	}
 }
@@ -87,7 +89,7 @@ func removeOffsets(s *State, group string, offsets []wire.CommittedOffset) {
 // sortShelved parts a group's offsets from the shelf by whether their topics have been deleted since they went there.
 func sortShelved(s *State, g *group, offsets []wire.CommittedOffset) (live, dead []wire.CommittedOffset) {
 	for _, offset := range offsets {
-		if row := s.topics.get(offset.Topic); row != nil && row.offsetDrop > g.shelvedAfter {
+		if row := s.topics.Get(offset.Topic); row != nil && row.offsetDrop > g.shelvedAfter {
 			dead = append(dead, offset)
 		} else {
 			live = append(live, offset)
@@ -104,7 +106,7 @@ func (p *Planner) withoutDeletedTopics(offsets []wire.CommittedOffset) []wire.Co
 		if row.Partitions > 0 || offset.IsEmpty() || !exists && !p.Cold().mayHaveEnded() || !p.state.Knows(offset.Topic) {
 			return false
 		}
-		return (exists || p.Cold().lifeOf(keyOf(offset.Topic)).deleted) && p.topicOfRow(offset.Topic, row).Partitions == 0
+		return (exists || p.Cold().lifeOf(table.KeyOf(offset.Topic)).deleted) && p.topicOfRow(offset.Topic, row).Partitions == 0
 	}
 	if !slices.ContainsFunc(offsets, isDead) {
 		return offsets
@@ -123,7 +125,7 @@ func raisedPastDeletions(p *Planner, offsets []wire.CommittedOffset) []wire.Comm
 		if offset.Partition != 0 || offset.Offset < 0 || !p.state.Knows(offset.Topic) {
 			continue
 		}
-		if deletedAt := int64(p.Cold().lifeOf(keyOf(offset.Topic)).deletedAt); offset.Offset < deletedAt {
+		if deletedAt := int64(p.Cold().lifeOf(table.KeyOf(offset.Topic)).deletedAt); offset.Offset < deletedAt {
 			if !isCopy {
 				offsets, isCopy = slices.Clone(offsets), true
 			}

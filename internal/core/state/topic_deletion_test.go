@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -22,8 +23,8 @@ func TestATopicsOffsetsGoWithIt(t *testing.T) {
 	c.deleteTopic("in")
 	c.expect(wire.OK, commitAs("", "g", wire.CommittedOffset{Topic: "in", Partition: 1, Offset: 4})) // Its door saw the topic.
 	c.step(wire.OK, wire.CommitTxn)
-	if c.commit(); c.state.accounts.total[offsetCount] != 1 {
-		t.Errorf("%d offsets are charged", c.state.accounts.total[offsetCount])
+	if c.commit(); c.state.accounts.Total[quota.OffsetCount] != 1 {
+		t.Errorf("%d offsets are charged", c.state.accounts.Total[quota.OffsetCount])
 	}
 	c.createTopic("in", 1)
 	c.requireOffset("in", wire.NoOffset)
@@ -36,7 +37,7 @@ func TestATopicsOffsetsLeaveTheShelfToo(t *testing.T) {
 	l := newLeader(t, New(wire.Membership{}), limits)
 	shelve := func() {
 		l.restart()
-		l.state.clock.age += limits.ClientIdleMillis
+		l.state.clock.Age += limits.ClientIdleMillis
 		l.commands = append(l.commands, l.planner.Cold().Shelve(1<<20))
 	}
 	l.createTopic("in", 1)
@@ -51,8 +52,8 @@ func TestATopicsOffsetsLeaveTheShelfToo(t *testing.T) {
 
 	l.planner.Cold().Load([]string{groupShelf + "g"})
 	l.commands = append(l.commands, l.planner.Cold().Loads(1<<20))
-	if l.requireOffset("in", wire.NoOffset); l.state.accounts.total[offsetCount] != 1 {
-		t.Errorf("%d offsets are charged", l.state.accounts.total[offsetCount])
+	if l.requireOffset("in", wire.NoOffset); l.state.accounts.Total[quota.OffsetCount] != 1 {
+		t.Errorf("%d offsets are charged", l.state.accounts.Total[quota.OffsetCount])
 	}
 	l.deleteTopic("other")
 	l.createTopic("other", 1)

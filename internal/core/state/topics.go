@@ -1,8 +1,8 @@
 package state
 
 import (
-	"fmt"
-
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
@@ -10,7 +10,7 @@ import (
 // topic is the row of a topic that has been created, even if it has since been deleted.
 type topic struct {
 	wire.Topic
-	account    accountID          // Of the user who last created it.
+	account    quota.AccountID    // Of the user who last created it.
 	policy     topicconfig.Policy // What its settings mean. It is not stored.
 	offsetDrop uint64             // The latest of Summary.offsetDrops that was for this topic.
 }
@@ -44,7 +44,7 @@ func implied(name string, topic wire.Topic, stream life, end wire.Offset) wire.T
 }
 
 func (s *State) storedTopic(name string) wire.Topic {
-	if topic := s.topics.get(name); topic != nil {
+	if topic := s.topics.Get(name); topic != nil {
 		return topic.Topic
 	}
 	return wire.Topic{}
@@ -61,7 +61,7 @@ func topicOfRow(s *State, name string, topic wire.Topic) wire.Topic {
 	if topic.Partitions > 0 {
 		return topic
 	}
-	return implied(name, topic, s.Rows().lifeOf(keyOf(name)), s.EndOffset(name))
+	return implied(name, topic, s.Rows().lifeOf(table.KeyOf(name)), s.EndOffset(name))
 }
 
 // Topic describes a topic whose name is known. One that does not exist has no partitions.
@@ -78,19 +78,19 @@ func (s *State) Topic(name string) wire.TopicView {
 }
 
 func (s *State) setTopic(command *wire.SetTopic) {
-	row, created := s.topics.create(command.Name)
+	row, created := s.topics.Create(command.Name)
 	isMadeAgain := !created && topicOfRow(s, command.Name, row.Topic).Partitions == 0
 	if !created {
-		s.accounts.refund(row.account, topicCharge(command.Name, row.Topic))
+		s.accounts.Refund(row.account, topicCharge(command.Name, row.Topic))
 		s.policies.count(row.policy, -1)
 	}
 	if row.Partitions == 0 {
-		row.account = s.accounts.open(command.Owner)
+		row.account = s.accounts.Open(command.Owner)
 	}
 	row.Topic, row.policy = command.Topic, policyOf(&command.Topic)
 	s.policies.count(row.policy, 1)
-	s.accounts.charge(row.account, topicCharge(command.Name, row.Topic))
-	stream := keyOf(command.Name) // It gets a row, so that listing the streams finds an empty topic too.
+	s.accounts.Charge(row.account, topicCharge(command.Name, row.Topic))
+	stream := table.KeyOf(command.Name) // It gets a row, so that listing the streams finds an empty topic too.
 	if _, quiet := s.Rows().editQuiet(stream, command.Owner); quiet == nil {
 		s.Rows().edit(stream, command.Owner)
 	}
@@ -116,8 +116,8 @@ func (p *Planner) topicRow(name string) (row wire.Topic, user string, exists boo
 	if planned, found := p.topics[name]; found {
 		return planned.command.Topic, planned.user, true
 	}
-	if stored := p.state.topics.get(name); stored != nil {
-		return stored.Topic, p.state.accounts.list[stored.account].user, true
+	if stored := p.state.topics.Get(name); stored != nil {
+		return stored.Topic, p.state.accounts.User(stored.account), true
 	}
 	return wire.Topic{}, "", false
 }
@@ -131,7 +131,7 @@ func (p *Planner) topicOfRow(name string, topic wire.Topic) wire.Topic {
 	if topic.Partitions > 0 || isShelfName(name) {
 		return topic
 	}
-	return implied(name, topic, p.Cold().lifeOf(keyOf(name)), p.nextOffset(name))
+	return implied(name, topic, p.Cold().lifeOf(table.KeyOf(name)), p.nextOffset(name))
 }
 
 // Topic decides a request about a topic.
@@ -195,10 +195,10 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	command := &wire.SetTopic{Name: request.Name, Topic: topic, Owner: request.Owner, Trimmed: trimmed}
 	growth := topicGrowth(command, old, oldUser, exists)
 	if isFresh || !exists && p.isNewStream(request.Name) {
-		growth.charge.add(streamCharge(request.Name))
+		growth.Charge.Add(streamCharge(request.Name))
 	}
-	if more := growth.charge[partitionCount]; more > 0 && p.usedByAll(partitionCount)+more > wire.MaxAllPartitions {
-		return Decision{Result: refusal(wire.Invalid, "all topics together have at most %d partitions", wire.MaxAllPartitions)}
+	if more := growth.Charge[quota.PartitionCount]; more > 0 && p.budget.UsedByAll(quota.PartitionCount)+more > wire.MaxAllPartitions {
+		return Decision{Result: wire.Refusal(wire.Invalid, "all topics together have at most %d partitions", wire.MaxAllPartitions)}
 	}
 	if refusal := checkTopicQuota(p, command, growth, hadPartitions); refusal != nil {
 		return Decision{Result: *refusal}
@@ -206,21 +206,21 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	if request.DryRun {
 		return Decision{}
 	}
-	if p.reserved.add(growth); request.Action == wire.DeleteTopic {
+	if p.budget.Reserve(growth); request.Action == wire.DeleteTopic {
 		p.Txns().endTopic(request.Name)
 	}
-	p.topics[request.Name] = plannedTopic{command, growth.user}
+	p.topics[request.Name] = plannedTopic{command, growth.User}
 	return Decision{Command: command, Result: wire.Result{Sequence: wire.Sequence(topic.Birth)}}
 }
 
 // topicGrowth foresees what setTopic will charge for the topic's row, given that as topicRow has it.
-func topicGrowth(command *wire.SetTopic, old wire.Topic, oldUser string, exists bool) reservation {
-	growth := reservation{command: command, user: command.Owner, charge: topicCharge(command.Name, command.Topic)}
+func topicGrowth(command *wire.SetTopic, old wire.Topic, oldUser string, exists bool) quota.Reservation {
+	growth := quota.Reservation{Command: command, User: command.Owner, Charge: topicCharge(command.Name, command.Topic)}
 	if old.Partitions > 0 {
-		growth.user = oldUser
+		growth.User = oldUser
 	}
-	if exists && growth.user == oldUser {
-		growth.charge = growth.charge.minus(topicCharge(command.Name, old))
+	if exists && growth.User == oldUser {
+		growth.Charge = growth.Charge.Minus(topicCharge(command.Name, old))
 	}
 	return growth
 }
@@ -228,21 +228,21 @@ func topicGrowth(command *wire.SetTopic, old wire.Topic, oldUser string, exists 
 func checkTopicRequest(request *wire.TopicRequest, topic wire.Topic) wire.Result {
 	switch action := request.Action; {
 	case !wire.IsTopicName(request.Name):
-		return refusal(wire.Invalid, "a topic's name has up to 249 ASCII letters, digits, dots, hyphens and underscores, and is not _all, . or ..")
+		return wire.Refusal(wire.Invalid, "a topic's name has up to 249 ASCII letters, digits, dots, hyphens and underscores, and is not _all, . or ..")
 	case action > wire.ReplaceSettings:
-		return refusal(wire.Invalid, "unknown action on a topic")
+		return wire.Refusal(wire.Invalid, "unknown action on a topic")
 	case action == wire.CreateTopic && topic.Partitions > 0:
-		return refusal(wire.TopicExists, "topic %q already exists", request.Name)
+		return wire.Refusal(wire.TopicExists, "topic %q already exists", request.Name)
 	case action == wire.CreateTopic && wire.IsKafkasOwnTopic(request.Name):
-		return refusal(wire.Invalid, "Kafka's topic %q has no counterpart here: ask for groups and transactions by the admin calls", request.Name)
+		return wire.Refusal(wire.Invalid, "Kafka's topic %q has no counterpart here: ask for groups and transactions by the admin calls", request.Name)
 	case action != wire.CreateTopic && topic.Partitions == 0:
-		return refusal(wire.NoTopic, "there is no topic %q", request.Name)
+		return wire.Refusal(wire.NoTopic, "there is no topic %q", request.Name)
 	case request.Birth != nil && *request.Birth != topic.Birth:
-		return refusal(wire.NoTopic, "that topic has been deleted, and %q is another", request.Name)
+		return wire.Refusal(wire.NoTopic, "that topic has been deleted, and %q is another", request.Name)
 	case action == wire.TrimTopic && request.Partition >= topic.Partitions:
-		return refusal(wire.NoTopic, "topic %q has no partition %d", request.Name, request.Partition)
+		return wire.Refusal(wire.NoTopic, "topic %q has no partition %d", request.Name, request.Partition)
 	case action <= wire.GrowTopic && (request.Partitions <= topic.Partitions || request.Partitions > wire.MaxPartitions):
-		return refusal(
+		return wire.Refusal(
 			wire.Invalid,
 			"topic %q can have from %d to %d partitions",
 			request.Name,
@@ -253,6 +253,27 @@ func checkTopicRequest(request *wire.TopicRequest, topic wire.Topic) wire.Result
 	return wire.Result{}
 }
 
-func refusal(code wire.Code, format string, arguments ...any) wire.Result {
-	return wire.Result{Code: code, Detail: fmt.Sprintf(format, arguments...)}
+// isGrantedPartition reports whether a stream is a partition of a topic that was created. Its row is made and charged at its first
+// append, but to its users it exists already, so no quota refuses that.
+func isGrantedPartition(p *Planner, stream string) bool {
+	name, partition, isPartition := wire.StreamPartition(stream)
+	if !isPartition || partition == 0 { // The first gets its row with the topic.
+		return false
+	}
+	row, _, _ := p.topicRow(name)
+	return partition < int(row.Partitions)
+}
+
+// checkTopicQuota is Check for a change to a topic in which clients saw so many partitions.
+func checkTopicQuota(p *Planner, command *wire.SetTopic, growth quota.Reservation, hadPartitions uint32) *wire.Result {
+	charge := growth.Charge
+	switch {
+	case command.Partitions > max(hadPartitions, 1) && charge[quota.StreamCount] == 0:
+		// Granted partitions can take a user past its quota of streams, so one that has reached it is granted no more.
+		charge.Add(streamCharge(command.Name))
+	case command.Partitions == hadPartitions && p.budget.UsedByAll(quota.PartitionCount) < wire.MaxAllPartitions/2:
+		// An implied topic's partition is first counted now, but it is not new. The other half is kept for users within their quotas.
+		charge[quota.PartitionCount] = 0
+	}
+	return p.budget.Check(growth.User, charge)
 }

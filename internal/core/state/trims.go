@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
@@ -19,15 +20,15 @@ func (s *State) Start(stream string) wire.Offset {
 	if !s.HasTrims() || s.KnowsStarts() && !s.Knows(stream) {
 		return 0
 	}
-	return s.Rows().lifeOf(keyOf(stream)).start
+	return s.Rows().lifeOf(table.KeyOf(stream)).start
 }
 
 // Tally is the latest count of a known stream's bytes that the log has.
-func (s *State) Tally(stream string) wire.Tally { return s.Rows().lifeOf(keyOf(stream)).tally }
+func (s *State) Tally(stream string) wire.Tally { return s.Rows().lifeOf(table.KeyOf(stream)).tally }
 
 // EndOffset is a known stream's next offset. Unlike Stream it leaves a quiet stream's row out of the cache.
 func (s *State) EndOffset(stream string) wire.Offset {
-	_, head, _ := s.Rows().headOf(keyOf(stream))
+	_, head, _ := s.Rows().headOf(table.KeyOf(stream))
 	return head.Offset
 }
 
@@ -35,7 +36,7 @@ func (s *State) trim(command *wire.Trim) {
 	if command.Before == 0 && !command.Closes {
 		return // It may have no row.
 	}
-	row := s.Rows().edit(keyOf(command.Stream), command.Owner)
+	row := s.Rows().edit(table.KeyOf(command.Stream), command.Owner)
 	assert.That(row.End.Offset > 0 && command.Before <= row.End.Offset, "only entries that exist are trimmed")
 	if command.Before > row.start {
 		if noteTrim(s, command.Stream, wire.OffsetRange{From: row.start, Until: command.Before}, s.LogID.End+wire.StampBytes); row.start == 0 {
@@ -83,7 +84,7 @@ func (p *Planner) start(stream string) wire.Offset {
 
 func (p *Planner) trimStream(request *wire.TopicRequest, hasRoom bool) Decision {
 	if err := wire.CheckName(request.Name); err != nil {
-		return Decision{Result: refusal(wire.Invalid, "stream: %v", err)}
+		return Decision{Result: wire.Refusal(wire.Invalid, "stream: %v", err)}
 	}
 	if partitions := int(p.topic(request.Name).Partitions); partitions > 1 {
 		return Decision{Result: *RefuseBareName(request.Name, partitions)}
@@ -98,14 +99,14 @@ func (p *Planner) trimStream(request *wire.TopicRequest, hasRoom bool) Decision 
 func (p *Planner) trim(stream string, request *wire.TopicRequest) Decision {
 	end, start := p.nextOffset(stream), p.start(stream)
 	if request.Before > end {
-		beyond := refusal(wire.BeyondEnd, "stream %q ends at offset %d", stream, end)
+		beyond := wire.Refusal(wire.BeyondEnd, "stream %q ends at offset %d", stream, end)
 		beyond.Index = p.entries
 		return Decision{Result: beyond}
 	}
 	before := request.Before
 	decision := Decision{Result: wire.Result{Offset: max(start, before)}}
 	if before > start && !request.DryRun {
-		p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: request.Owner, Closes: p.Cold().lifeOf(keyOf(stream)).closed}
+		p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: request.Owner, Closes: p.Cold().lifeOf(table.KeyOf(stream)).closed}
 		decision.Command = p.trims[stream]
 	}
 	return decision
@@ -118,7 +119,7 @@ func (p *Planner) Expire(stream string, before wire.Offset, tally wire.Tally, po
 		return nil
 	}
 	_, user, _ := p.topicRow(name)
-	p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: user, Tally: tally, Closes: p.Cold().lifeOf(keyOf(stream)).closed}
+	p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: user, Tally: tally, Closes: p.Cold().lifeOf(table.KeyOf(stream)).closed}
 	return p.trims[stream]
 }
 
@@ -134,15 +135,15 @@ func (s Starts) Note(name, value []byte) {
 
 // StartsInMemory returns the work of noting the rows that are in memory now, for any thread to do.
 func (r Rows) StartsInMemory() func(Starts) {
-	generations := [...]frozen[stream]{r.older.freeze(), r.streams.freeze()}
+	generations := [...]table.Frozen[stream]{r.older.Freeze(), r.streams.Freeze()}
 	return func(starts Starts) {
 		for _, rows := range generations {
-			for slot := range rows.used {
-				starts.Note(splitRow(rows.pages.row(slot)))
+			for slot := range rows.Slots() {
+				starts.Note(rows.Encoded(slot))
 			}
-			for _, cached := range rows.cache {
-				if cached != nil && cached.value.start > 0 {
-					starts[cached.name] = cached.value.start
+			for cached := range rows.CachedRows() {
+				if cached.Value.start > 0 {
+					starts[cached.Name] = cached.Value.start
 				}
 			}
 		}

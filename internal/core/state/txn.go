@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"tideline/internal/core/state/logclock"
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -35,7 +37,7 @@ type txn struct {
 	endsEpoch   bool
 
 	usedAt  int64 // The log's age when the open transaction began, or else at the last step.
-	account accountID
+	account quota.AccountID
 }
 
 // txnStream is a producer's dealings with one partition.
@@ -63,12 +65,12 @@ const (
 
 func (t *txn) exists() bool { return t.Producer.ID != 0 }
 
-func (t *txn) charge(key string) usage {
+func (t *txn) charge(key string) quota.Usage {
 	if !t.exists() {
-		return usage{}
+		return quota.Usage{}
 	}
 	idle := txnRowBytes + int64(len(key))
-	return usage{stateBytes: idle + t.bytes + t.resting.bytes, expirableBytes: idle}
+	return quota.Usage{quota.StateBytes: idle + t.bytes + t.resting.bytes, quota.ExpirableBytes: idle}
 }
 
 func (t *txn) find(stream string) (at int, found bool) {
@@ -86,7 +88,7 @@ func (t *txn) stream(name string) txnStream {
 // txnStep is one change to a row, with its number among all changes to transactions.
 type txnStep struct {
 	number uint64
-	clock  *clock
+	clock  *logclock.Clock
 }
 
 // apply takes a step that the planner has allowed.
@@ -101,7 +103,7 @@ func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
 		t.aborts, t.isGuarded = t.aborts+1, true
 		fallthrough
 	case wire.ExtendTxnAt:
-		t.door, t.doorAt = change.Door, step.clock.date
+		t.door, t.doorAt = change.Door, step.clock.Date
 		fallthrough
 	case wire.ExtendTxn:
 		t.open(step)
@@ -131,7 +133,7 @@ func (t *txn) apply(change *wire.ChangeTxn, step txnStep) {
 		return
 	}
 	if t.Version = step.number; !t.IsOpen() {
-		t.usedAt = step.clock.age
+		t.usedAt = step.clock.Age
 	}
 }
 
@@ -154,7 +156,7 @@ func (t *txn) open(step txnStep) {
 	if t.Version = step.number; t.IsOpen() {
 		return
 	}
-	t.Number, t.BegunAt, t.usedAt = step.number, step.clock.date, step.clock.age
+	t.Number, t.BegunAt, t.usedAt = step.number, step.clock.Date, step.clock.Age
 	if t.EndedBy == t.Producer {
 		t.Outcome = wire.NoOutcome // It could be taken for this one's.
 	}

@@ -30,10 +30,10 @@ func (p TxnPlan) Timeouts(now time.Duration, maxBytes int, hasRoom bool) (comman
 			continue
 		}
 		if _, isTimed := planned.deadlines[key]; !isTimed {
-			planned.deadlines[key] = now + row.Timeout - time.Duration(s.clock.age-row.usedAt)*time.Millisecond
+			planned.deadlines[key] = now + row.Timeout - time.Duration(s.clock.Age-row.usedAt)*time.Millisecond
 		}
 		if now >= planned.deadlines[key] && (hasRoom || row.weight > 0) {
-			commands = append(commands, p.planChore(key, s.accounts.list[row.account].user, wire.FailTxn, &maxBytes))
+			commands = append(commands, p.planChore(key, s.accounts.User(row.account), wire.FailTxn, &maxBytes))
 		}
 	}
 	return commands
@@ -49,17 +49,17 @@ func (p TxnPlan) planChore(key, owner string, action wire.TxnAction, bytesLeft *
 // and who is fenced, so it is forgotten only if the shelf has no room, and never before its week is over.
 func (p TxnPlan) Expiries(maxBytes int) (commands []wire.Command) {
 	s, planned, shelf := p.state, &p.txns, p.Cold().beginShelving(maxBytes)
-	for left := min(s.txns.used, txnSweepRows); left > 0 && shelf.bytesLeft > 0; left-- {
-		planned.slotAt = (planned.slotAt + 1) % s.txns.used
-		row := *s.txns.at(planned.slotAt)
-		switch _, isPlanned := planned.get(row.name); {
-		case row.name == "" || isPlanned || !p.hasIdledOut(&row.value) || p.moving[txnShelf+row.name]:
-		case !shelf.hasShelfFor(row.value.account) || row.value.resting.bytes > maxShelvedTxnBytes:
-			if p.hasHadItsTime(&row.value) {
-				commands = append(commands, p.planChore(row.name, s.accounts.list[row.value.account].user, wire.ForgetTxn, &shelf.bytesLeft))
+	for left := min(s.txns.Slots(), txnSweepRows); left > 0 && shelf.bytesLeft > 0; left-- {
+		planned.slotAt = (planned.slotAt + 1) % s.txns.Slots()
+		row := *s.txns.At(planned.slotAt)
+		switch _, isPlanned := planned.Get(row.Name); {
+		case row.Name == "" || isPlanned || !p.hasIdledOut(&row.Value) || p.moving[txnShelf+row.Name]:
+		case !shelf.hasShelfFor(row.Value.account) || row.Value.resting.bytes > maxShelvedTxnBytes:
+			if p.hasHadItsTime(&row.Value) {
+				commands = append(commands, p.planChore(row.Name, s.accounts.User(row.Value.account), wire.ForgetTxn, &shelf.bytesLeft))
 			}
 		case !shelf.isCrowded():
-			shelf.add(txnShelf+row.name, row.value.account, &row.value)
+			shelf.add(txnShelf+row.Name, row.Value.account, &row.Value)
 		}
 	}
 	if len(shelf.command.Rows) > 0 {
@@ -69,12 +69,12 @@ func (p TxnPlan) Expiries(maxBytes int) (commands []wire.Command) {
 }
 
 func (p TxnPlan) hasHadItsTime(row *txn) bool {
-	return p.state.clock.age-row.usedAt > txnIdleFactor*p.limits.ClientIdleMillis
+	return p.state.clock.Age-row.usedAt > txnIdleFactor*p.limits.ClientIdleMillis
 }
 
 func (p TxnPlan) hasIdledOut(row *txn) bool {
-	idle, usual := p.state.clock.age-row.usedAt, p.limits.ClientIdleMillis
-	return !row.IsOpen() && (p.hasHadItsTime(row) || idle > usual/PressedIdleDivisor && p.underPressure(p.state.accounts.list[row.account].user))
+	idle, usual := p.state.clock.Age-row.usedAt, p.limits.ClientIdleMillis
+	return !row.IsOpen() && (p.hasHadItsTime(row) || idle > usual/PressedIdleDivisor && p.budget.UnderPressure(p.state.accounts.User(row.account)))
 }
 
 // obstacleToTxn is obstacleTo, for a write's transactional ID.

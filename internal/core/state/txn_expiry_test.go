@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -12,9 +13,9 @@ import (
 func (l *leader) idleOutTxns(shelfBytes int) {
 	l.commit()
 	l.planner.limits.GenerationBytes, l.planner.limits.ShelfBytes = 1<<20, shelfBytes
-	l.state.clock.age += (txnIdleFactor + 1) * l.planner.limits.ClientIdleMillis
+	l.state.clock.Age += (txnIdleFactor + 1) * l.planner.limits.ClientIdleMillis
 	l.commands = l.planner.Txns().Expiries(1 << 20)
-	if l.commit(); l.state.txns.count() > 0 {
+	if l.commit(); l.state.txns.Count() > 0 {
 		l.t.Fatal("an idle ID is still in memory")
 	}
 }
@@ -37,11 +38,11 @@ func TestACommitIsNotCalledFailedOnceItsIDHasExpired(t *testing.T) {
 	c := withStagedOffset(t)
 	c.step(wire.OK, wire.CommitTxn)
 	c.commit()
-	charged := c.state.accounts.total
+	charged := c.state.accounts.Total
 	c.idleOutTxns(1 << 20)
 	c.restart()
-	if c.expect(wire.OK, c.sifted(&wire.TxnRequest{Action: wire.CommitTxn, TxnRef: c.TxnRef})); c.state.accounts.total != charged {
-		t.Errorf("the charges were %v, and are %v", charged, c.state.accounts.total)
+	if c.expect(wire.OK, c.sifted(&wire.TxnRequest{Action: wire.CommitTxn, TxnRef: c.TxnRef})); c.state.accounts.Total != charged {
+		t.Errorf("the charges were %v, and are %v", charged, c.state.accounts.Total)
 	}
 }
 
@@ -67,8 +68,8 @@ func TestAFullShelfGivesUpOldTransactionalIDs(t *testing.T) {
 	c.idleOutTxns(txnRowBytes)
 	cold := c.planner.Cold()
 	c.commands, _ = cold.ExpireShelved(cold.Outlived(new(cold.Sweeps()), 10), 1<<20)
-	if c.commit(); c.state.accounts.total != (usage{}) {
-		t.Errorf("the charges are still %v", c.state.accounts.total)
+	if c.commit(); c.state.accounts.Total != (quota.Usage{}) {
+		t.Errorf("the charges are still %v", c.state.accounts.Total)
 	}
 	c.initTxn("writer").step(wire.OK, wire.ExtendTxn)
 }
@@ -90,10 +91,10 @@ func TestAFullShelfRefusesNewTransactionalIDsAndForgetsNoneEarly(t *testing.T) {
 	for ; l.decide(&wire.TxnRequest{Action: wire.InitTxn, TxnRef: wire.TxnRef{Name: fmt.Sprint(made)}, Timeout: time.Minute}).Code == wire.OK; made++ {
 		l.commit()
 	}
-	l.state.clock.age += (txnIdleFactor - 1) * limits.ClientIdleMillis
+	l.state.clock.Age += (txnIdleFactor - 1) * limits.ClientIdleMillis
 	l.commands = l.planner.Txns().Expiries(1 << 20)
-	if l.commit(); l.state.txns.count() != made || made > 60 {
-		t.Errorf("of %d IDs, %d are left before their time", made, l.state.txns.count())
+	if l.commit(); l.state.txns.Count() != made || made > 60 {
+		t.Errorf("of %d IDs, %d are left before their time", made, l.state.txns.Count())
 	}
 	first.raiseEpoch(wire.OK)
 	l.idleOutTxns(0)
@@ -130,7 +131,7 @@ func TestACommitIsNotCalledFailedThoughItsIDHasAnotherProducer(t *testing.T) {
 
 // The shelf fills only as rows grow idle, so a burst could leave more in memory than it will take, and those would stay for their time.
 func TestABurstOfKeysOrIDsLeavesHalfOfTheMemoryOnceTheShelfHasTakenItsShare(t *testing.T) {
-	const quota = 200 * txnRowBytes
+	const most = 200 * txnRowBytes
 	for kind, add := range map[string]func(l *leader, name string) wire.Result{
 		"keys": func(l *leader, name string) wire.Result {
 			return l.decide(appendTo("s", wire.IdempotencyID(name, ""), 1, wire.Record{}))
@@ -139,15 +140,15 @@ func TestABurstOfKeysOrIDsLeavesHalfOfTheMemoryOnceTheShelfHasTakenItsShare(t *t
 			return l.decide(&wire.TxnRequest{Action: wire.InitTxn, TxnRef: wire.TxnRef{Name: name}, Timeout: time.Minute})
 		},
 	} {
-		for _, shelf := range []int{quota / 10, quota / 3} {
+		for _, shelf := range []int{most / 10, most / 3} {
 			limits := roomyLimits()
-			limits.GenerationBytes, limits.ShelfBytes, limits.Quotas.Default.StateBytes = 1<<20, shelf, quota
+			limits.GenerationBytes, limits.ShelfBytes, limits.Quotas.Default.StateBytes = 1<<20, shelf, most
 			l := newLeader(t, New(wire.Membership{}), limits)
 			for made := 0; add(l, fmt.Sprint(made)).Code == wire.OK; made++ {
 				l.commit()
 			}
-			if used := l.planner.usedBy("")[expirableBytes]; used < quota/2-2*txnRowBytes || used > quota/2+int64(shelf)+2*txnRowBytes {
-				t.Errorf("%s take %d of %d bytes, and the shelf has room for %d", kind, used, quota, shelf)
+			if used := l.planner.budget.UsedBy("")[quota.ExpirableBytes]; used < most/2-2*txnRowBytes || used > most/2+int64(shelf)+2*txnRowBytes {
+				t.Errorf("%s take %d of %d bytes, and the shelf has room for %d", kind, used, most, shelf)
 			}
 		}
 	}

@@ -49,14 +49,14 @@ func (t *txn) extensionAt(mayIgnoreFailures bool, streams []string) (action wire
 // TxnDoorAt is TxnAt, but the ID has a name only if its door still counts. Its streams are those that have yet to pass the abort,
 // since whoever else asks about them is sent to that door too, and may not reach it.
 func TxnDoorAt(s *State, slot uint64, user string, now int64) (door wire.TxnDoor, view wire.TxnView, found bool) {
-	if slot >= uint64(s.txns.used) {
+	if slot >= uint64(s.txns.Slots()) {
 		return door, view, false
 	}
-	row := s.txns.at(int(slot))
-	if row.name == "" || row.value.door.Node == 0 || (time.Duration(now-row.value.doorAt)*time.Millisecond).Abs() >= wire.TxnDoorLife {
+	row := s.txns.At(int(slot))
+	if row.Name == "" || row.Value.door.Node == 0 || (time.Duration(now-row.Value.doorAt)*time.Millisecond).Abs() >= wire.TxnDoorLife {
 		return door, view, true
 	}
 	view, found = s.TxnAt(slot, user)
-	view.Streams = slices.DeleteFunc(view.Streams, row.value.hasPassedAbort)
-	return row.value.door, view, found
+	view.Streams = slices.DeleteFunc(view.Streams, row.Value.hasPassedAbort)
+	return row.Value.door, view, found
 }

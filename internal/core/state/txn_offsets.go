@@ -92,7 +92,7 @@ func voidOffsets(s *State, txns []string, matches func(txnOffset) bool) {
 		if !slices.ContainsFunc(s.txn(key).offsets, isDue) {
 			continue
 		}
-		row := s.txns.edit(key)
+		row := s.txns.Edit(key)
 		row.offsets = slices.Clone(row.offsets)
 		for i, offset := range row.offsets {
 			row.offsets[i].isVoid = offset.isVoid || matches(offset)

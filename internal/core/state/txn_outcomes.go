@@ -41,7 +41,7 @@ func stepsSince(former, present wire.TxnProducer) int {
 
 // mayHaveIssued is false for a producer from before a rescue, whose commit has the answers of refuseRescuedCommit.
 func (p TxnPlan) mayHaveIssued(id uint64) bool {
-	highest := firstTxnProducer + p.txns.planned
+	highest := firstTxnProducer + p.txns.Planned
 	return firstTxnProducer <= id && id <= highest && !isRescueBetween(id, highest)
 }
 
@@ -52,7 +52,7 @@ func (t *txn) recallCommit(asked *wire.TxnRef, wasIssued bool) *wire.Result {
 	case !wasIssued || t.exists() && (steps <= 0 || former.ID > t.Producer.ID):
 		return nil
 	case steps > int(t.outcomes.count):
-		return new(refusal(wire.Unchecked, "transactional ID %q no longer knows whether its producer %d committed in epoch %d", asked.Name, former.ID, former.Epoch))
+		return new(wire.Refusal(wire.Unchecked, "transactional ID %q no longer knows whether its producer %d committed in epoch %d", asked.Name, former.ID, former.Epoch))
 	case t.outcomes.committed>>(steps-1)&1 == 0:
 		return nil
 	}

@@ -176,7 +176,7 @@ func (p TxnPlan) NeedsAllRoom() bool {
 
 func (p TxnPlan) checkPublishable(row *txn) *wire.Result {
 	if row.lostRecords {
-		return new(refusal(wire.NoTopic, "a topic was deleted with some of the transaction's records"))
+		return new(wire.Refusal(wire.NoTopic, "a topic was deleted with some of the transaction's records"))
 	}
 	for _, stream := range row.streams {
 		if stream.records > 0 {
@@ -207,7 +207,7 @@ func (p TxnPlan) NextPiece() *wire.AppendRequest {
 			break
 		}
 	}
-	owner := p.state.accounts.list[applied.account].user
+	owner := p.state.accounts.User(applied.account)
 	return wire.NewPiece(txnName(first.key, owner), owner, planned.Version, rest[:count])
 }
 

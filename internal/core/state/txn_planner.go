@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/state/quota"
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
@@ -16,7 +18,7 @@ func (p *Planner) Txns() TxnPlan { return TxnPlan{p} }
 
 // plannedTxns is what a planner knows of transactions beyond the state.
 type plannedTxns struct {
-	overlay[txn]
+	table.Overlay[txn]
 	deadlines         map[string]time.Duration // Of the open ones that it has looked at. See txn_expiry.go.
 	publishing        []publication
 	headroom          int64
@@ -26,7 +28,7 @@ type plannedTxns struct {
 }
 
 func newPlannedTxns(state *State) plannedTxns {
-	planned := plannedTxns{overlay: newOverlay[txn](&state.txnChanges), deadlines: make(map[string]time.Duration)}
+	planned := plannedTxns{Overlay: table.NewOverlay[txn](&state.txnChanges), deadlines: make(map[string]time.Duration)}
 	planned.headroom, planned.allocated = math.MaxInt64, math.MaxInt64
 	for _, key := range state.publishingTxns() {
 		planned.publishing = append(planned.publishing, publication{key: key, bytes: state.txn(key).bytes})
@@ -35,22 +37,22 @@ func newPlannedTxns(state *State) plannedTxns {
 }
 
 func (p TxnPlan) txn(key string) txn {
-	if planned, isPlanned := p.txns.get(key); isPlanned {
+	if planned, isPlanned := p.txns.Get(key); isPlanned {
 		return planned
 	}
 	return p.state.txn(key)
 }
 
 // planTxn plans a step of a row as part of a command, if the user can afford it and whatever else the command costs.
-func (p TxnPlan) planTxn(key string, cost reservation, edit func(*txn, txnStep)) (refusal *wire.Result) {
+func (p TxnPlan) planTxn(key string, cost quota.Reservation, edit func(*txn, txnStep)) (refusal *wire.Result) {
 	row := p.txn(key)
-	cost.charge = cost.charge.minus(row.charge(key))
-	edit(&row, txnStep{p.txns.planned + 1, &p.state.clock})
-	if cost.charge.add(row.charge(key)); cost.command != nil {
-		refusal = p.admit(cost)
+	cost.Charge = cost.Charge.Minus(row.charge(key))
+	edit(&row, txnStep{p.txns.Planned + 1, &p.state.clock})
+	if cost.Charge.Add(row.charge(key)); cost.Command != nil {
+		refusal = p.budget.Admit(cost)
 	}
 	if refusal == nil {
-		if p.txns.put(key, row); !row.IsOpen() {
+		if p.txns.Put(key, row); !row.IsOpen() {
 			delete(p.txns.deadlines, key)
 			p.txns.publishing = slices.DeleteFunc(p.txns.publishing, func(each publication) bool { return each.key == key })
 		} else if at := slices.IndexFunc(p.txns.publishing, func(each publication) bool { return each.key == key }); at >= 0 {
@@ -65,7 +67,7 @@ func (p TxnPlan) changeTxn(change *wire.ChangeTxn, hasRoom bool) Decision {
 		return RefuseFull()
 	}
 	key := wire.WithOwner(change.Name, change.Owner)
-	refusal := p.planTxn(key, reservation{command: change, user: change.Owner}, func(row *txn, step txnStep) { row.apply(change, step) })
+	refusal := p.planTxn(key, quota.Reservation{Command: change, User: change.Owner}, func(row *txn, step txnStep) { row.apply(change, step) })
 	if refusal != nil {
 		return Decision{Result: *refusal}
 	}
@@ -85,20 +87,20 @@ func (t *txn) checkProducer(asked *wire.TxnRef) *wire.Result {
 	case t.exists() && asked.Producer == t.Producer:
 		return nil
 	case isRescueBetween(id, t.Producer.ID): // Flink repeats its checkpoint's commits, and could never start if they got NotIssued.
-		return new(refusal(wire.StaleEpoch, "a rescue has fenced this producer of transactional ID %q", asked.Name))
+		return new(wire.Refusal(wire.StaleEpoch, "a rescue has fenced this producer of transactional ID %q", asked.Name))
 	case !t.exists() || id != t.Producer.ID && id != t.Producer.ID-1:
-		return new(refusal(wire.NotIssued, "transactional ID %q has no producer %d: it may have expired", asked.Name, id))
+		return new(wire.Refusal(wire.NotIssued, "transactional ID %q has no producer %d: it may have expired", asked.Name, id))
 	case asked.Producer == t.EndedBy && t.Outcome == wire.TxnFailed:
-		return new(refusal(wire.StaleEpoch, "the transaction of %q was aborted: it timed out, its input went to another consumer, "+
+		return new(wire.Refusal(wire.StaleEpoch, "the transaction of %q was aborted: it timed out, its input went to another consumer, "+
 			"an erasure took one of its records, or a topic would no longer take them", asked.Name))
 	}
-	return new(refusal(wire.StaleEpoch, "transactional ID %q has moved on from epoch %d", asked.Name, asked.Producer.Epoch))
+	return new(wire.Refusal(wire.StaleEpoch, "transactional ID %q has moved on from epoch %d", asked.Name, asked.Producer.Epoch))
 }
 
 // Decide decides a request about a transaction.
 func (p TxnPlan) Decide(request *wire.TxnRequest, hasRoom bool) Decision {
 	if err := request.Check(); err != nil {
-		return Decision{Result: refusal(wire.Invalid, "%v", err)}
+		return Decision{Result: wire.Refusal(wire.Invalid, "%v", err)}
 	}
 	key := wire.WithOwner(request.Name, request.Owner)
 	row := p.txn(key)
@@ -160,9 +162,9 @@ func (t *txn) judgeInit(request *wire.TxnRequest) *wire.Result {
 		return new(goOnAs(t.Producer, t.Number))
 	}
 	if !t.exists() {
-		return new(refusal(wire.StaleEpoch, "transactional ID %q is not known, so this producer may have been fenced", request.Name))
+		return new(wire.Refusal(wire.StaleEpoch, "transactional ID %q is not known, so this producer may have been fenced", request.Name))
 	}
-	return new(refusal(wire.StaleEpoch, "transactional ID %q has another producer now", request.Name))
+	return new(wire.Refusal(wire.StaleEpoch, "transactional ID %q has another producer now", request.Name))
 }
 
 // judgeExtension also returns the streams that are to be added.
@@ -192,14 +194,14 @@ func (p TxnPlan) judgeExtension(row *txn, request *wire.TxnRequest) (added []str
 }
 
 func refuseManyStreams() *wire.Result {
-	return new(refusal(wire.Invalid, "a transaction has at most %d partitions", wire.MaxTxnStreams))
+	return new(wire.Refusal(wire.Invalid, "a transaction has at most %d partitions", wire.MaxTxnStreams))
 }
 
 func (p TxnPlan) checkPartition(stream string) *wire.Result {
 	if name, partition, isPartition := wire.StreamPartition(stream); isPartition && partition < int(p.topic(name).Partitions) {
 		return nil
 	}
-	result := refusal(wire.NoTopic, "no topic has a partition %q", stream)
+	result := wire.Refusal(wire.NoTopic, "no topic has a partition %q", stream)
 	result.Stream = stream
 	return &result
 }
@@ -220,7 +222,7 @@ func (t *txn) judgeEnd(request *wire.TxnRequest, wasIssued bool) *wire.Result {
 		return refusal
 	}
 	if !t.IsOpen() && !request.OwnEpoch {
-		return new(refusal(wire.NoTxn, "transactional ID %q has no open transaction", request.Name))
+		return new(wire.Refusal(wire.NoTxn, "transactional ID %q has no open transaction", request.Name))
 	}
 	return t.checkNumber(&request.TxnRef)
 }
@@ -248,7 +250,7 @@ func (t *txn) repeatOutcome(request *wire.TxnRequest) *wire.Result {
 	case t.Outcome == wire.TxnCommitted && !wantsCommit && request.OwnEpoch && !isCurrent:
 		return t.checkProducer(&request.TxnRef) // Its commit gave it no new epoch, so this is the abort of its next transaction.
 	case wantsCommit != (t.Outcome == wire.TxnCommitted):
-		return new(refusal(wire.NoTxn, "the transaction of %q has already ended the other way", request.Name))
+		return new(wire.Refusal(wire.NoTxn, "the transaction of %q has already ended the other way", request.Name))
 	}
 	result := goOnAs(t.EndedBy, 0) // One that has been fenced since is told nothing that it could go on with.
 	if result.Repeat = true; isCurrent {
@@ -277,5 +279,5 @@ func (p TxnPlan) checkCommit(request *wire.AppendRequest) *wire.Result {
 
 func (p TxnPlan) planCommit(saving *wire.Append) {
 	commit := commitOf(saving)
-	p.planTxn(wire.WithOwner(commit.Name, commit.Owner), reservation{}, func(row *txn, step txnStep) { row.apply(commit, step) })
+	p.planTxn(wire.WithOwner(commit.Name, commit.Owner), quota.Reservation{}, func(row *txn, step txnStep) { row.apply(commit, step) })
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -47,7 +48,7 @@ func (p TxnPlan) checkPromises(row *txn) *wire.Result {
 	for _, stream := range row.streams {
 		for staged, before := stream.newest, stream.records; staged != nil; staged = staged.older {
 			if before -= wire.Offset(staged.Batch.Count()); staged.IsPromised && staged.Forecast != p.forecast(stream.name, before) {
-				return new(refusal(wire.Invalid, "another writer has taken offset %d of %q, which the transaction was promised", staged.Forecast, stream.name))
+				return new(wire.Refusal(wire.Invalid, "another writer has taken offset %d of %q, which the transaction was promised", staged.Forecast, stream.name))
 			}
 		}
 	}
@@ -66,7 +67,7 @@ func (p TxnPlan) judgeBatch(row *txn, stream *txnStream, request *wire.AppendReq
 	_, isKnown := row.find(stream.name)
 	switch {
 	case !stream.isAdded && !rider.OwnEpoch:
-		return new(refusal(wire.NoTxn, "partition %q is in no open transaction of %q", stream.name, rider.Name))
+		return new(wire.Refusal(wire.NoTxn, "partition %q is in no open transaction of %q", stream.name, rider.Name))
 	case row.mayBeLate(&rider.TxnRef, stream.name):
 		return row.askAgain()
 	case mark.Sequence != stream.next:
@@ -74,14 +75,14 @@ func (p TxnPlan) judgeBatch(row *txn, stream *txnStream, request *wire.AppendReq
 	case !isKnown && len(row.streams) >= wire.MaxTxnStreams:
 		return refuseManyStreams()
 	case row.weight+int(rider.Weight) > wire.MaxTxnBytes: // Told that the batch is too large, Java would split it and try again.
-		return new(refusal(wire.Invalid, "a transaction has at most %d bytes of records, uncompressed, and this batch would bring it to %d: "+
+		return new(wire.Refusal(wire.Invalid, "a transaction has at most %d bytes of records, uncompressed, and this batch would bring it to %d: "+
 			"commit more often", wire.MaxTxnBytes, row.weight+int(rider.Weight)))
 	case row.staged == wire.MaxTxnBatches:
-		return new(refusal(wire.Invalid, "a transaction has at most %d batches: let them grow larger, or commit more often", wire.MaxTxnBatches))
+		return new(wire.Refusal(wire.Invalid, "a transaction has at most %d batches: let them grow larger, or commit more often", wire.MaxTxnBatches))
 	case p.lacksRoomFor(row, request.Batches[0].Batch):
 		return p.refuseUnpublishable()
 	case p.isNewStream(stream.name) && !isGrantedPartition(p.Planner, stream.name):
-		if refusal := p.checkQuota(request.Owner, streamCharge(stream.name)); refusal != nil {
+		if refusal := p.budget.Check(request.Owner, streamCharge(stream.name)); refusal != nil {
 			return refusal
 		}
 	}
@@ -100,10 +101,10 @@ func (s *txnStream) judgeRetry(mark wire.Producer, digest wire.Digest) *wire.Res
 		case staged.Digest == digest:
 			return &wire.Result{Repeat: true, Offset: staged.Forecast}
 		default:
-			return new(refusal(wire.SequenceConflict, "number %d of producer %d was staged with other contents", mark.Sequence, mark.ID))
+			return new(wire.Refusal(wire.SequenceConflict, "number %d of producer %d was staged with other contents", mark.Sequence, mark.ID))
 		}
 	}
-	return new(refusal(wire.SequenceGap, "producer %d sent number %d, but its next is %d", mark.ID, mark.Sequence, s.next))
+	return new(wire.Refusal(wire.SequenceGap, "producer %d sent number %d, but its next is %d", mark.ID, mark.Sequence, s.next))
 }
 
 // stageOffsets decides a coordinator's request to put a group's offsets in a transaction.
@@ -115,26 +116,26 @@ func (p TxnPlan) stageOffsets(change *wire.ChangeGroup) *wire.Result {
 		return refusal
 	}
 	if !row.IsOpen() && !staging.OwnEpoch {
-		return new(refusal(wire.NoTxn, "transactional ID %q has no open transaction", staging.Name))
+		return new(wire.Refusal(wire.NoTxn, "transactional ID %q has no open transaction", staging.Name))
 	}
 	if row.MayBeEarlier(&staging.TxnRef) {
 		return row.askAgain()
 	}
 	if row.stageOffsets(change, txnStep{clock: &p.state.clock}); len(row.offsets) > wire.MaxTxnOffsets {
-		return new(refusal(wire.TooLarge, "a transaction has at most %d offsets", wire.MaxTxnOffsets))
+		return new(wire.Refusal(wire.TooLarge, "a transaction has at most %d offsets", wire.MaxTxnOffsets))
 	}
 	// The commit cannot be refused for the group's limits and quotas, so they are applied now, to all that it would bring.
 	whole := wire.ChangeGroup{Name: change.Name, Owner: change.Owner, Group: wire.Group{CommittedOffsets: row.committedOffsetsOf(change.Name)}}
 	growth, refused := p.groupGrowth(&whole)
 	if refused == nil {
-		refused = p.checkQuota(growth.user, growth.charge)
+		refused = p.budget.Check(growth.User, growth.Charge)
 	}
 	if refused == nil {
-		refused = p.planTxn(key, reservation{command: change, user: staging.TxnOwner}, func(row *txn, step txnStep) { row.stageOffsets(change, step) })
+		refused = p.planTxn(key, quota.Reservation{Command: change, User: staging.TxnOwner}, func(row *txn, step txnStep) { row.stageOffsets(change, step) })
 	}
 	if refused == nil {
-		growth.command = change
-		p.reserved.add(growth)
+		growth.Command = change
+		p.budget.Reserve(growth)
 	}
 	return refused
 }
@@ -142,7 +143,7 @@ func (p TxnPlan) stageOffsets(change *wire.ChangeGroup) *wire.Result {
 // fenceLosers plans the aborts that an admitted roster brings, and reports whether there are any.
 func (p TxnPlan) fenceLosers(roster *wire.ChangeGroup) (anyLost bool) {
 	for _, key := range p.losersTo(roster) {
-		p.planTxn(key, reservation{}, failTxn)
+		p.planTxn(key, quota.Reservation{}, failTxn)
 		anyLost = true
 	}
 	return anyLost
@@ -167,7 +168,7 @@ func (p TxnPlan) writersOf(topic string) []string {
 
 // withPlanned adds to some of the state's transactions each that has a step planned, and puts them in order.
 func (p TxnPlan) withPlanned(keys []string) []string {
-	keys = slices.Concat(keys, p.txns.names)
+	keys = slices.Concat(keys, p.txns.Names)
 	slices.Sort(keys)
 	return slices.Compact(keys)
 }

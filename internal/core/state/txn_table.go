@@ -4,14 +4,15 @@ import (
 	"slices"
 	"strings"
 
+	"tideline/internal/core/state/table"
 	"tideline/internal/core/wire"
 )
 
 // txnIndex finds the transactions that others must wait for or may abort. It is worked out from the rows.
 type txnIndex struct {
 	open    []string            // In order.
-	byGroup listsByName[string] // Those with offsets for each group.
-	byTopic listsByName[string] // Those that have staged records or offsets for each topic.
+	byGroup table.Lists[string] // Those with offsets for each group.
+	byTopic table.Lists[string] // Those that have staged records or offsets for each topic.
 	// Of all those with records together.
 	weight int
 	bytes  int64
@@ -28,21 +29,21 @@ func (x *txnIndex) count(row *txn, sign int) {
 func (x *txnIndex) update(key string, before, after *txn) {
 	x.count(before, -1)
 	x.count(after, 1)
-	x.open = withElement(x.open, key, after.IsOpen())
+	x.open = table.WithElement(x.open, key, after.IsOpen())
 	for _, group := range before.groups() {
-		x.byGroup.set(group, key, false)
+		x.byGroup.Set(group, key, false)
 	}
 	for _, group := range after.groups() {
-		x.byGroup.set(group, key, true)
+		x.byGroup.Set(group, key, true)
 	}
 	if before.IsOpen() == after.IsOpen() {
 		return
 	}
 	for _, stream := range slices.Concat(before.streams, after.streams) {
-		x.byTopic.set(topicOf(stream.name), key, after.IsOpen())
+		x.byTopic.Set(topicOf(stream.name), key, after.IsOpen())
 	}
 	for _, offset := range slices.Concat(before.offsets, after.offsets) {
-		x.byTopic.set(offset.Topic, key, after.IsOpen())
+		x.byTopic.Set(offset.Topic, key, after.IsOpen())
 	}
 }
 
@@ -54,20 +55,20 @@ func topicOf(stream string) string {
 func (s *State) decodeTxns(c *wire.Codec) {
 	var openSlots []int
 	slot := 0
-	s.txns.decode(c, func(row *txn) {
-		if c.Require(int(row.account) < len(s.accounts.list)); row.IsOpen() {
+	s.txns.Decode(c, func(row *txn) {
+		if c.Require(int(row.account) < len(s.accounts.List)); row.IsOpen() {
 			openSlots = append(openSlots, slot)
 		}
 		slot++
 	})
 	for i := 0; i < len(openSlots) && !c.Failed(); i++ {
-		row := s.txns.at(openSlots[i])
-		s.txnIndex.update(row.name, new(txn), &row.value)
+		row := s.txns.At(openSlots[i])
+		s.txnIndex.update(row.Name, new(txn), &row.Value)
 	}
 }
 
 func (s *State) txn(key string) txn {
-	if row := s.txns.get(key); row != nil {
+	if row := s.txns.Get(key); row != nil {
 		return *row
 	}
 	return txn{}
@@ -75,16 +76,16 @@ func (s *State) txn(key string) txn {
 
 // editTxn takes one step, and keeps the accounts and the index true.
 func (s *State) editTxn(key, owner string, edit func(*txn, txnStep)) {
-	row, created := s.txns.create(key)
+	row, created := s.txns.Create(key)
 	if created {
-		row.account = s.accounts.open(owner)
+		row.account = s.accounts.Open(owner)
 	}
 	before := *row
 	s.txnChanges++
 	edit(row, txnStep{s.txnChanges, &s.clock})
-	s.accounts.charge(before.account, row.charge(key).minus(before.charge(key)))
+	s.accounts.Charge(before.account, row.charge(key).Minus(before.charge(key)))
 	if s.txnIndex.update(key, &before, row); !row.exists() {
-		s.txns.remove(key)
+		s.txns.Remove(key)
 	}
 }
 
@@ -99,7 +100,7 @@ func (s *State) changeTxn(command *wire.ChangeTxn, frame wire.LogID) {
 	if change.Action.Stages() {
 		row := s.txn(key)
 		row.stream(change.Streams[0]).newest.frame = frame
-		s.txnIndex.byTopic.set(topicOf(change.Streams[0]), key, true)
+		s.txnIndex.byTopic.Set(topicOf(change.Streams[0]), key, true)
 	}
 }
 
@@ -120,7 +121,7 @@ func (s *State) changeGroupWithTxn(change *wire.ChangeGroup) {
 		key := wire.WithOwner(staging.Name, staging.TxnOwner)
 		s.editTxn(key, staging.TxnOwner, func(row *txn, step txnStep) { row.stageOffsets(change, step) })
 		for _, offset := range change.CommittedOffsets {
-			s.txnIndex.byTopic.set(offset.Topic, key, true)
+			s.txnIndex.byTopic.Set(offset.Topic, key, true)
 		}
 	} else {
 		plain.Group = change.Group
@@ -153,11 +154,11 @@ func (s *State) Txn(name, user string, withBatches bool) wire.TxnView {
 
 // TxnAt returns the transactional ID in a slot, or reports that the slot is past the last. It has no name unless it is the user's.
 func (s *State) TxnAt(slot uint64, user string) (view wire.TxnView, found bool) {
-	if slot >= uint64(s.txns.used) {
+	if slot >= uint64(s.txns.Slots()) {
 		return view, false
 	}
-	if row := s.txns.at(int(slot)); row.name != "" && s.accounts.list[row.value.account].user == user {
-		view = row.value.view(txnName(row.name, user), false)
+	if row := s.txns.At(int(slot)); row.Name != "" && s.accounts.User(row.Value.account) == user {
+		view = row.Value.view(txnName(row.Name, user), false)
 	}
 	return view, true
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -68,7 +69,7 @@ func TestOnlyOneTransactionsPartitionsAreLimited(t *testing.T) {
 	c.stage(wire.SequenceGap, "day-0", 0, "first") // A late copy.
 	c.stage(wire.OK, "day-0", 1, "second")
 	c.initTxn("writer")
-	if c.commit(); new(c.state.txn("writer")).charge("")[stateBytes] != txnRowBytes {
+	if c.commit(); new(c.state.txn("writer")).charge("")[quota.StateBytes] != txnRowBytes {
 		t.Error("a new epoch is still charged for the old one's partitions")
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"tideline/internal/check/wiretest"
+	"tideline/internal/core/state/logclock"
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -47,7 +49,7 @@ func TestStatesAndFramesOfTheOlderVersionsAreRead(t *testing.T) {
 		if s.Entries() != 6 || len(s.CommittedOffsets("g")) != 2 || s.topic("t").Partitions != 2 {
 			t.Errorf("from %q: %d entries, offsets %v, topic %v", start, s.Entries(), s.CommittedOffsets("g"), s.topic("t"))
 		}
-		if used := s.accounts.total; used[streamCount] != 2 || used[clientCount] != 2 || used[offsetCount] != 2 || used[producerCount] != 1 {
+		if used := s.accounts.Total; used[quota.StreamCount] != 2 || used[quota.ClientCount] != 2 || used[quota.OffsetCount] != 2 || used[quota.ProducerCount] != 1 {
 			t.Errorf("from %q the accounts add up to %v", start, used)
 		}
 		// The old appends have no digests, so their retries can be neither checked nor saved again.
@@ -93,7 +95,7 @@ func TestARetryOfWhatTheOlderVersionForgotIsNotSavedTwice(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	upgradedAt := old.clock.date
+	upgradedAt := old.clock.Date
 	batch := func(mark wire.Producer, time int64) *wire.AppendRequest {
 		return persisting(produceTo("t#1", "bob", mark, wire.Record{Time: time}), wire.RetryHints{KeepsTimes: true})
 	}
@@ -118,7 +120,7 @@ func TestARetryOfWhatWasForgottenTwoVersionsAgoIsNotSavedTwice(t *testing.T) {
 	batch := func(time int64) *wire.AppendRequest {
 		return persisting(produceTo("t", "ann", wire.Producer{ID: 1}, wire.Record{Time: time}), wire.RetryHints{KeepsTimes: true})
 	}
-	sentAt := old.clock.date - 1000
+	sentAt := old.clock.Date - 1000
 	newLeader(t, reloaded(t, old), roomyLimits()).expect(wire.Unchecked, batch(sentAt))
 
 	l := newLeader(t, old, roomyLimits())
@@ -142,7 +144,7 @@ func TestReplicasThatWereUpgradedAtDifferentFramesComeToAgree(t *testing.T) {
 		t.Fatal(err)
 	}
 	replay := newLeader(t, reloaded(t, early), roomyLimits())
-	replay.date = late.clock.date
+	replay.date = late.clock.Date
 	replay.expect(wire.OK, appendTo("s", "", 0, wire.Record{}))
 	early.Apply(wiretest.AsVersion1(replay.commit()), func(string) {})
 
@@ -155,7 +157,7 @@ func TestReplicasThatWereUpgradedAtDifferentFramesComeToAgree(t *testing.T) {
 		}
 		early.Apply(l.commit(), func(string) {})
 		if !bytes.Equal(early.Freeze().EncodeCanonical(), late.Freeze().EncodeCanonical()) {
-			t.Errorf("the states differ, with accounts %v and %v", early.accounts.list, late.accounts.list)
+			t.Errorf("the states differ, with accounts %v and %v", early.accounts.List, late.accounts.List)
 		}
 	}
 }
@@ -191,7 +193,7 @@ func TestARowWithoutTimesDoubtsNoNewBatchForLong(t *testing.T) {
 	}
 	l := newLeader(t, old, roomyLimits())
 	upgradedAt := l.date
-	l.pass(longestTick)
+	l.pass(logclock.LongestTick)
 	later := l.date + wire.MaxTimeAhead
 	l.expect(wire.Unchecked, batch(later)) // Its clock may be wrong.
 	l.date = later
@@ -217,8 +219,8 @@ func TestWhatTheOlderVersionSavedWithALaterDateIsNotSavedTwice(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		ahead := old.clock.date + 2*wire.MaxTimeAhead
-		old.streams.edit("t").End.Time, old.Whole.End.Time = ahead, max(old.Whole.End.Time, ahead) // As if its last batch had that date.
+		ahead := old.clock.Date + 2*wire.MaxTimeAhead
+		old.streams.Edit("t").End.Time, old.Whole.End.Time = ahead, max(old.Whole.End.Time, ahead) // As if its last batch had that date.
 		old.inherit(false)
 		batch := func(stream string, time int64) *wire.AppendRequest {
 			request := produceTo(stream, "ann", wire.Producer{ID: 1, Epoch: 1}, wire.Record{Time: time})
@@ -226,7 +228,7 @@ func TestWhatTheOlderVersionSavedWithALaterDateIsNotSavedTwice(t *testing.T) {
 		}
 		l := newLeader(t, old, roomyLimits())
 		l.expect(wire.Unchecked, batch("t", ahead))
-		l.pass(longestTick)
+		l.pass(logclock.LongestTick)
 		l.date = ahead + 1
 		l = l.succeeded()
 		l.expect(wire.Unchecked, batch("t", ahead))
@@ -246,7 +248,7 @@ func TestALaterDatedBatchIsNotSavedTwiceByALeaderThatHadNoCheckpoint(t *testing.
 		limits.ClientIdleMillis = testIdle
 		l := newLeader(t, s, limits)
 		l.pass(2 * testIdle)
-		if s.producers.count() > 0 {
+		if s.producers.Count() > 0 {
 			t.Fatal("ann's producer was not forgotten")
 		}
 		before := s.Entries()
@@ -265,13 +267,13 @@ func TestALaterDatedBatchThatWasForgottenWithNoBoundIsNotSavedTwice(t *testing.T
 	l := newLeader(t, s, limits)
 	l.planner.doubts.owesBound = false
 	l.pass(2 * testIdle)
-	if s.producers.count() > 0 || s.inherited.until != 0 {
+	if s.producers.Count() > 0 || s.inherited.until != 0 {
 		t.Fatal("ann's producer was not forgotten without a bound")
 	}
 	for range 2 {
 		l = l.succeeded()
 		l.expect(wire.Unchecked, retry) // The first time, this leader has yet to write the bound.
-		l.pass(longestTick)
+		l.pass(logclock.LongestTick)
 	}
 	if l.state.awaitsBound() {
 		t.Error("no bound was written")
@@ -298,7 +300,7 @@ func replayedWithALaterDate(t *testing.T) (*State, *wire.AppendRequest) {
 		}
 		rest = rest[len(frame):]
 	}
-	ahead := s.clock.date + 2*testIdle + 2*wire.MaxTimeAhead
+	ahead := s.clock.Date + 2*testIdle + 2*wire.MaxTimeAhead
 	batch := func() *wire.AppendRequest {
 		return produceTo("t#1", "ann", wire.Producer{ID: 1}, wire.Record{Value: []byte("once"), Time: ahead})
 	}

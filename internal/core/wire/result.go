@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Code says how one try of a request ended. For a write, OK and Duplicate mean saved, Unknown and Unchecked mean unknown,
 // and every other code means refused: this try put nothing in the log and never will. A refusal says nothing about
@@ -160,4 +163,9 @@ func (r *Result) Fields(c *Codec) {
 	if !r.Code.Saved() {
 		r.Digest.Fields(c)
 	}
+}
+
+// Refusal is the result of a write that was not carried out, with the reason.
+func Refusal(code Code, format string, arguments ...any) Result {
+	return Result{Code: code, Detail: fmt.Sprintf(format, arguments...)}
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 )
 
@@ -30,20 +30,20 @@ type StateQuota struct {
 	StateMB int64 `toml:"state_mb,omitempty"`
 }
 
-func (q StateQuotas) resolve() state.Quotas {
-	quotas := state.DefaultQuotas()
+func (q StateQuotas) resolve() quota.Quotas {
+	quotas := quota.Defaults()
 	quotas.Default = q.StateQuota.over(quotas.Default)
 	quotas.TotalBytes = cmp.Or(q.TotalStateMB*mebibyte, quotas.TotalBytes)
 	quotas.TotalStreamBytes = cmp.Or(q.TotalStreamMB*mebibyte, quotas.TotalStreamBytes)
-	quotas.Users = make(map[string]state.Quota, len(q.Users))
+	quotas.Users = make(map[string]quota.Quota, len(q.Users))
 	for user, quota := range q.Users {
 		quotas.Users[user] = quota.over(quotas.Default)
 	}
 	return quotas
 }
 
-func (q StateQuota) over(base state.Quota) state.Quota {
-	return state.Quota{
+func (q StateQuota) over(base quota.Quota) quota.Quota {
+	return quota.Quota{
 		Streams:    cmp.Or(q.Streams, base.Streams),
 		ClientIDs:  cmp.Or(q.ClientIDs, base.ClientIDs),
 		Groups:     cmp.Or(q.Groups, base.Groups),

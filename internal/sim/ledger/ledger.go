@@ -13,7 +13,7 @@ import (
 	"sort"
 	"time"
 
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
@@ -37,7 +37,7 @@ type Rules struct {
 	IssuedClients int
 	ShelfBytes    int
 	// Quotas are the users who have any. Only streams and client IDs are counted.
-	Quotas map[string]state.Quota
+	Quotas map[string]quota.Quota
 }
 
 // Ledger watches one cluster.

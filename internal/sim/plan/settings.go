@@ -5,7 +5,7 @@ import (
 
 	"tideline/internal/core/caller"
 	"tideline/internal/core/replica"
-	"tideline/internal/core/state"
+	"tideline/internal/core/state/quota"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/sim/machine"
 	"tideline/internal/sim/traffic"
@@ -131,9 +131,9 @@ func Production() Settings {
 }
 
 // Quotas are the ones that the traffic calls for.
-func (s *Settings) Quotas() state.Quotas {
-	quotas := state.DefaultQuotas()
-	quotas.Users = map[string]state.Quota{traffic.Hoarder: {Streams: s.Traffic.HoarderStreams, ClientIDs: s.Traffic.HoarderIDs}}
+func (s *Settings) Quotas() quota.Quotas {
+	quotas := quota.Defaults()
+	quotas.Users = map[string]quota.Quota{traffic.Hoarder: {Streams: s.Traffic.HoarderStreams, ClientIDs: s.Traffic.HoarderIDs}}
 	return quotas
 }
 

@@ -1,4 +1,4 @@
-package state
+package table
 
 import (
 	"fmt"
@@ -6,18 +6,20 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"tideline/internal/core/wire"
 )
 
 func TestSlotsAreSortedByNamesOfAnyLength(t *testing.T) {
-	random, rows := rand.New(rand.NewPCG(1, 2)), newTable((*stream).Fields)
+	random, rows := rand.New(rand.NewPCG(1, 2)), New(func(*int, *wire.Codec) {})
 	names := []string{""}
 	var sorted []uint32
 	for range 5 {
 		for range 1000 {
 			name := names[random.IntN(len(names))] + []string{"\x00", "\x00\x00\x00", "a", "\xff", "abcdef"}[random.IntN(5)]
-			if !rows.has(keyOf(name)) {
+			if !rows.Has(KeyOf(name)) {
 				names = append(names, name)
-				rows.addEncoded(keyOf(name), []byte{1})
+				rows.AddEncoded(KeyOf(name), []byte{1})
 			}
 		}
 		sorted = rows.pages.sortSlots(sorted, rows.used)
@@ -30,14 +32,14 @@ func TestSlotsAreSortedByNamesOfAnyLength(t *testing.T) {
 }
 
 func BenchmarkGeneration(b *testing.B) {
-	keys := make([]key, 1_000_000)
+	keys := make([]Key, 1_000_000)
 	for i := range keys {
-		keys[i] = keyOf(fmt.Sprintf("shipment/%08x", bits.Reverse32(uint32(i))))
+		keys[i] = KeyOf(fmt.Sprintf("shipment/%08x", bits.Reverse32(uint32(i))))
 	}
-	fill := func() table[stream] {
-		rows, value := newTable((*stream).Fields), make([]byte, 45)
+	fill := func() Table[int] {
+		rows, value := New(func(*int, *wire.Codec) {}), make([]byte, 45)
 		for _, k := range keys {
-			rows.addEncoded(k, value)
+			rows.AddEncoded(k, value)
 		}
 		return rows
 	}

@@ -1,16 +1,16 @@
-package state
+package table
 
 import "tideline/internal/core/base/slotindex"
 
-// key is a row's name with its hash, which is computed once for all the steps of a look-up.
-type key struct {
-	name string
-	hash slotindex.Hash
+// Key is a row's name with its hash, which is computed once for all the steps of a look-up.
+type Key struct {
+	Name string
+	Hash slotindex.Hash
 }
 
-func keyOf(name string) key { return key{name, slotindex.Of(name)} }
+func KeyOf(name string) Key { return Key{name, slotindex.Of(name)} }
 
-func (k key) tag() uint32 { return uint32(k.hash >> 32) }
+func (k Key) Tag() uint32 { return uint32(k.Hash >> 32) }
 
 // places finds a table's cached rows by their names. It is a hash table with linear probing, and no Go map, because a look-up must
 // be split into steps whose misses in the processor's cache can overlap with those of others (prefetch.go).
@@ -21,7 +21,7 @@ type places[T any] struct {
 
 // placed is a cached row, or a vacancy if that is nil.
 type placed[T any] struct {
-	row   *row[T]
+	row   *Row[T]
 	tag   uint32
 	place uint32 // In the table's ring.
 }
@@ -31,10 +31,10 @@ func newPlaces[T any]() places[T] { return places[T]{entries: make([]placed[T], 
 func (p *places[T]) wrap(at uint32) uint32 { return at & uint32(len(p.entries)-1) }
 
 // home is where the search for a key begins.
-func (p *places[T]) home(k key) *placed[T] { return &p.entries[p.wrap(k.tag())] }
+func (p *places[T]) home(k Key) *placed[T] { return &p.entries[p.wrap(k.Tag())] }
 
 // find returns nil if the row is not cached. The entry is good until the next add or remove.
-func (p *places[T]) find(k key) *placed[T] {
+func (p *places[T]) find(k Key) *placed[T] {
 	if entry := &p.entries[p.search(k)]; entry.row != nil {
 		return entry
 	}
@@ -42,18 +42,18 @@ func (p *places[T]) find(k key) *placed[T] {
 }
 
 // search stops at the key's entry, or else at a vacancy.
-func (p *places[T]) search(k key) uint32 {
-	tag, mask := k.tag(), uint32(len(p.entries)-1)
+func (p *places[T]) search(k Key) uint32 {
+	tag, mask := k.Tag(), uint32(len(p.entries)-1)
 	for at := tag & mask; ; at = (at + 1) & mask {
-		if entry := &p.entries[at]; entry.row == nil || entry.tag == tag && entry.row.name == k.name {
+		if entry := &p.entries[at]; entry.row == nil || entry.tag == tag && entry.row.Name == k.Name {
 			return at
 		}
 	}
 }
 
 // guess is nearly always the row that find would give, or nil, and does not look at it.
-func (p *places[T]) guess(k key) *row[T] {
-	tag, mask := k.tag(), uint32(len(p.entries)-1)
+func (p *places[T]) guess(k Key) *Row[T] {
+	tag, mask := k.Tag(), uint32(len(p.entries)-1)
 	for at := tag & mask; ; at = (at + 1) & mask {
 		if entry := &p.entries[at]; entry.row == nil || entry.tag == tag {
 			return entry.row
@@ -84,7 +84,7 @@ func (p *places[T]) put(entry placed[T]) *placed[T] {
 }
 
 // remove takes out a key that is there.
-func (p *places[T]) remove(k key) {
+func (p *places[T]) remove(k Key) {
 	at := p.search(k)
 	p.entries[at] = placed[T]{}
 	p.count--

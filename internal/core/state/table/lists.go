@@ -1,4 +1,4 @@
-package state
+package table
 
 import (
 	"cmp"
@@ -6,23 +6,23 @@ import (
 	"strings"
 )
 
-// listsByName is an index. Each list is in order, and none is empty.
-type listsByName[T cmp.Ordered] map[string][]T
+// Lists is an index. Each list is in order, and none is empty.
+type Lists[T cmp.Ordered] map[string][]T
 
-func (lists *listsByName[T]) set(name string, element T, isWanted bool) {
+func (lists *Lists[T]) Set(name string, element T, isWanted bool) {
 	old := (*lists)[name]
-	switch list := withElement(old, element, isWanted); {
+	switch list := WithElement(old, element, isWanted); {
 	case len(list) == len(old):
 	case len(list) == 0:
 		delete(*lists, name)
 	case *lists == nil:
-		*lists = listsByName[T]{strings.Clone(name): list}
+		*lists = Lists[T]{strings.Clone(name): list}
 	default:
 		(*lists)[strings.Clone(name)] = list // The name may point into a frame.
 	}
 }
 
-func withElement[T cmp.Ordered](sorted []T, element T, isWanted bool) []T {
+func WithElement[T cmp.Ordered](sorted []T, element T, isWanted bool) []T {
 	switch at, found := slices.BinarySearch(sorted, element); {
 	case isWanted && !found:
 		return slices.Insert(sorted, at, element)

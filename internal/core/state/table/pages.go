@@ -1,4 +1,4 @@
-package state
+package table
 
 import (
 	"encoding/binary"
@@ -16,20 +16,20 @@ const (
 	largeRowBytes = 32 << 10
 )
 
-// epoch counts a table's snapshots. What was made in an earlier epoch may be shared with one, and is copied before it is changed.
-type epoch uint64
+// Epoch counts a table's snapshots. What was made in an earlier epoch may be shared with one, and is copied before it is changed.
+type Epoch uint64
 
 // pages holds an encoded row in each slot: its name, as wire.Codec.Text writes it, and then its value. A free slot is empty.
 // The collector sees one pointer for each page, and does not look inside.
 type pages struct {
 	shelves []*shelf
-	epoch   epoch
+	epoch   Epoch
 	bytes   int // Of all rows.
 	filled  int // One more than the highest slot that has been put.
 }
 
 type shelf struct {
-	epoch epoch
+	epoch Epoch
 	pages [shelfPages]page
 }
 
@@ -120,7 +120,7 @@ func (p *pages) put(slot int, row []byte) {
 	growth := len(row) - (end - start)
 	length := len(page.data) + growth
 	expected := length
-	if p.filled = max(p.filled, slot+1); slot/pageRows == p.filled/pageRows && length <= p.filled%pageRows*quietRowBytes {
+	if p.filled = max(p.filled, slot+1); slot/pageRows == p.filled/pageRows && length <= p.filled%pageRows*QuietRowBytes {
 		expected = length * pageRows / (p.filled % pageRows) // The last page would otherwise be copied for nearly every new row.
 	}
 	fits := length <= cap(page.data) && cap(page.data) <= 2*roomFor(expected)
