@@ -23,8 +23,12 @@ type Set struct {
 	Slowness Slowness `json:"slowness"`
 	// SyncDelay makes each sync finish this much later.
 	SyncDelay time.Duration `json:"sync_delay_ns"`
+	// AnchorDelay does the same to the anchor's, which may be on another device.
+	AnchorDelay time.Duration `json:"anchor_delay_ns"`
 	// SyncFails breaks the next sync and, as on a real disk, all after it.
 	SyncFails bool `json:"sync_fails"`
+	// NoArchive fails every upload.
+	NoArchive bool `json:"no_archive"`
 	// DiskFull refuses to give any file more room.
 	DiskFull bool `json:"disk_full"`
 	// FreeBytes, unless it is 0, is what the disk says that it has left.
@@ -58,6 +62,12 @@ func (i *Injector) current() (Set, <-chan struct{}) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	return i.set, i.healed
+}
+
+// AnchorDelay is that of the faults in force.
+func (i *Injector) AnchorDelay() time.Duration {
+	set, _ := i.current()
+	return set.AnchorDelay
 }
 
 func (i *Injector) ServeHTTP(response http.ResponseWriter, request *http.Request) {

@@ -53,6 +53,17 @@ func (d *devices) wrapDisk(wrap func(store.Disk) store.Disk) {
 	}
 }
 
+// wrapArchive does the same for the archive, if there is one.
+func (d *devices) wrapArchive(wrap func(store.Archive) store.Archive) {
+	if d.prompt.Archive == nil {
+		return
+	}
+	d.prompt.Archive = wrap(d.prompt.Archive)
+	for class := range d.yielding {
+		d.yielding[class].Archive = wrap(d.yielding[class].Archive)
+	}
+}
+
 // run lets other threads go first during the jobs that compute for long, and that nobody is waiting for.
 func (d *devices) run(job *store.Job) {
 	switch job.Kind {

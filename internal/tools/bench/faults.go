@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -126,6 +128,11 @@ func (in *injector) play(ctx context.Context, f *fault) error {
 	if err := in.eachInTurn(f, in.do); err != nil {
 		return err
 	}
+	release, err := f.confineGenerator()
+	if err != nil {
+		return err
+	}
+	defer release()
 	until := r.measured.Until
 	if f.For != nil {
 		until = min(until, f.fired+f.For.Duration())
@@ -134,7 +141,7 @@ func (in *injector) play(ctx context.Context, f *fault) error {
 		return nil
 	}
 	f.undoing = r.now()
-	err := in.eachInTurn(f, undo)
+	err = in.eachInTurn(f, undo)
 	f.undone = r.now()
 	r.say("end of %s: replica %v", f.Do, f.targets)
 	in.mutex.Lock()
@@ -210,18 +217,36 @@ func (in *injector) do(f *fault, node *local.Node) error {
 	case workload.OldDisk:
 		return node.RestoreData(in.copyOf(node))
 	case workload.SlowDisk:
-		return node.SlowDisk(time.Duration(f.FsyncMS * float64(time.Millisecond)))
+		return node.SlowSyncs(time.Duration(f.FsyncMS * float64(time.Millisecond)))
 	case workload.SlowNetwork:
 		return node.SlowNetwork(hostfault.Slowness{Delay: f.Delay(), Loss: f.LossPercent / 100, BytesPerSecond: f.BytesPerSecond()})
 	case workload.SlowCPU:
 		feed, err := node.Starve(f.StarvedTime(), workload.StarvePeriod)
-		if err == nil {
-			f.feeders.Store(node, feed)
-		}
-		return err
+		return f.keepFeeder(node, feed, err)
+	case workload.FewerCores:
+		feed, err := node.Confine(f.CoresLeft(runtime.NumCPU()))
+		return f.keepFeeder(node, feed, err)
+	case workload.NoArchive:
+		return node.CutOffArchive(true)
 	}
 	node.Kill()
 	return nil
+}
+
+func (f *fault) keepFeeder(node *local.Node, feed func(), err error) error {
+	if err == nil {
+		f.feeders.Store(node, feed)
+	}
+	return err
+}
+
+// confineGenerator has a fault that takes cores from all the replicas take them from the whole machine, as a hypervisor would.
+// The generator would otherwise move to those cores, and leave the replicas more than they had.
+func (f *fault) confineGenerator() (release func(), err error) {
+	if f.Do != workload.FewerCores || f.Target != workload.All {
+		return func() {}, nil
+	}
+	return local.Confine(os.Getpid(), f.CoresLeft(runtime.NumCPU()))
 }
 
 func undo(f *fault, node *local.Node) error {
@@ -231,10 +256,12 @@ func undo(f *fault, node *local.Node) error {
 	case workload.Isolate:
 		return node.Heal()
 	case workload.SlowDisk:
-		return node.SlowDisk(0)
+		return node.SlowSyncs(0)
 	case workload.SlowNetwork:
 		return node.SlowNetwork(hostfault.Slowness{})
-	case workload.SlowCPU:
+	case workload.NoArchive:
+		return node.CutOffArchive(false)
+	case workload.SlowCPU, workload.FewerCores:
 		if feed, isStarved := f.feeders.Load(node); isStarved {
 			feed.(func())()
 		}

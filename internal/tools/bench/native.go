@@ -74,7 +74,7 @@ func (n *native) Connect(place Placement) Client {
 	// Producers bound their own unanswered bytes, because a full buffer would block the others in their shard.
 	config := n.config
 	config.BufferBytes, config.ReadAheadBytes = 1<<30, place.ReadAheadBytes
-	config.QuickCallbacks = true
+	config.QuickCallbacks, config.Timeout = true, place.Timeout
 	dialer := thriftyDialer()
 	config.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := dialer.DialContext(ctx, "tcp", addr)

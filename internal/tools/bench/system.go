@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"time"
 
 	"tideline/internal/check/audit"
 	"tideline/internal/core/wire"
@@ -38,6 +39,8 @@ func (Strangers) Replicas() []wire.NodeID { return nil }
 type Placement struct {
 	// ReadAheadBytes, unless it is zero, bounds what a read fetches before it is asked for.
 	ReadAheadBytes int
+	// Timeout, unless it is zero, limits each append.
+	Timeout time.Duration
 	// Pollers, if set, should adopt the client's connections. A producer's are then served by the thread that feeds them.
 	Pollers *poll.Group
 }

@@ -211,12 +211,31 @@ func (n *Node) SlowDisk(delay time.Duration) error {
 	return n.inject(func(set *fault.Set) { set.SyncDelay = delay })
 }
 
+// SlowSyncs is SlowDisk for the anchor's device too.
+func (n *Node) SlowSyncs(delay time.Duration) error {
+	return n.inject(func(set *fault.Set) { set.SyncDelay, set.AnchorDelay = delay, delay })
+}
+
 // SlowNetwork slows all of the replica's connections, with peers and with clients. The zero Slowness undoes it.
 func (n *Node) SlowNetwork(slowness fault.Slowness) error {
 	if !n.Config.Testing.SlowNetwork {
 		return errors.New("the cluster was made without Options.SlowNetworks")
 	}
 	return n.inject(func(set *fault.Set) { set.Slowness = slowness })
+}
+
+// CutOffArchive makes every upload fail, or stops doing so.
+func (n *Node) CutOffArchive(cut bool) error {
+	return n.inject(func(set *fault.Set) { set.NoArchive = cut })
+}
+
+// Confine keeps the process to a few cores, until the returned function is called.
+func (n *Node) Confine(cores int) (release func(), err error) {
+	running := n.live()
+	if running == nil {
+		return nil, fmt.Errorf("%v is not running", n)
+	}
+	return Confine(running.command.Process.Pid, cores)
 }
 
 // FailSync makes every sync fail for as long as the process lives.

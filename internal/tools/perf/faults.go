@@ -136,6 +136,10 @@ func (f *fault) do(n *node) {
 		}
 	case workload.SlowCPU:
 		f.starve(n)
+	case workload.FewerCores:
+		n.machine.CoresTaken = n.machine.Cores - f.CoresLeft(n.machine.Cores)
+	case workload.NoArchive:
+		n.noArchive = true
 	}
 }
 
@@ -160,6 +164,10 @@ func (f *fault) undo(n *node) {
 		n.syncDelay = 0
 	case workload.SlowNetwork:
 		n.machine.Impairment = hardware.Impairment{}
+	case workload.FewerCores:
+		n.machine.CoresTaken = 0
+	case workload.NoArchive:
+		n.noArchive = false
 	}
 }
 

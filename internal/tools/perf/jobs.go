@@ -1,6 +1,7 @@
 package perf
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -149,6 +150,10 @@ func (a *archive) transfer(bytes int, carry func(*hardware.Machine, int) time.Du
 }
 
 func (a *archive) Put(name string, parts ...[]byte) error {
+	if a.run.runningJob.process.noArchive {
+		a.transfer(0, nil)
+		return errors.New("the archive cannot be reached")
+	}
 	data := slices.Concat(parts...)
 	object := archivedObject{size: len(data)}
 	for chunk := range slices.Chunk(data, archiveChunkBytes) {

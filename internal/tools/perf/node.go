@@ -34,6 +34,7 @@ type node struct {
 	process *process
 
 	syncDelay time.Duration
+	noArchive bool
 	counts    nodeCounts
 
 	mark replica.MemoryMark // No modelled fault is a reboot.

@@ -1,6 +1,7 @@
 package perf
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -157,18 +158,24 @@ func (p *producer) sendBacklog() {
 	r := p.group.run
 	for p.backlog.Len() > 0 && p.current.bytes < p.bufferBytes && !r.stopped {
 		r.unanswered--
-		p.send(p.backlog.Pop(), p.group.EntriesPerAppend)
+		if due := p.backlog.Pop(); p.group.HasTimedOut(r.now() - due) {
+			p.giveUp(due)
+		} else {
+			p.send(due, p.group.EntriesPerAppend)
+		}
 	}
 }
 
 // abandonBacklog counts the appends that were never sent as infinitely slow.
 func (p *producer) abandonBacklog() {
-	g := p.group
 	for p.backlog.Len() > 0 {
-		g.waits.Add(score.Sample{
-			Due: p.backlog.Pop(), Done: g.run.now(), Idle: p.answeredAt, Count: int64(g.EntriesPerAppend), Failed: true,
-		})
+		p.giveUp(p.backlog.Pop())
 	}
+}
+
+func (p *producer) giveUp(due time.Duration) {
+	g := p.group
+	g.waits.Add(score.Sample{Due: due, Done: g.run.now(), Idle: p.answeredAt, Count: int64(g.EntriesPerAppend), Failed: true})
 }
 
 func (p *producer) send(due time.Duration, entries int) {
@@ -196,7 +203,7 @@ func (p *producer) send(due time.Duration, entries int) {
 	c.bytes += pending.bytes
 	g.bytes += pending.bytes
 	r.unanswered++
-	pending.call = caller.Call{Request: &pending.request, Timeout: patience, Tag: pending}
+	pending.call = caller.Call{Request: &pending.request, Timeout: cmp.Or(g.Timeout.Duration(), patience), Tag: pending}
 	c.submit(&pending.call)
 }
 

@@ -66,7 +66,8 @@ func (r *Recording) Figures(step time.Duration) *Figures {
 	f.AppendP99 = f.Appends.P99
 	f.DeliveryP99 = f.Deliveries.P99
 	for _, s := range r.Series {
-		f.Groups = append(f.Groups, Group{Name: s.Name, Kind: s.Kind, Overall: s.Overall, Figures: score.Group{s.Series}.Figures()})
+		one := score.Group{s.Series}
+		f.Groups = append(f.Groups, Group{Name: s.Name, Kind: s.Kind, Overall: s.Overall, Figures: one.Figures(), Seconds: one.Timeline(time.Second)})
 	}
 
 	firstFault := r.Measured.Until
@@ -87,14 +88,14 @@ func (r *Recording) Figures(step time.Duration) *Figures {
 }
 
 // explainsElection is true only near a fault's two ends: a replica that has been away for a while explains nothing.
-// A slow machine is still there, so it can cause one at any time.
+// A slow machine is still there, so it can cause one at any time. But what slows every replica alike is no reason for any.
 func (r *Recording) explainsElection(f FaultRecord, at time.Duration) bool {
 	within := func(from, until time.Duration) bool {
 		return from-r.ElectionSlack <= at && at <= until+audit.ResumeWithin
 	}
 	nearAnEnd := within(f.Fired, f.Fired) || within(f.Undoing, f.Undone)
 	whileSlow := f.Slows() && within(f.Fired, f.Undone)
-	return f.Fired != 0 && (nearAnEnd || whileSlow)
+	return f.Fired != 0 && !f.IsShared() && (nearAnEnd || whileSlow)
 }
 
 func (r *Recording) faultFigures(done FaultRecord, usual score.Milliseconds) Fault {

@@ -75,6 +75,7 @@ type Group struct {
 	Kind    Kind   `json:"kind"`
 	Overall bool   `json:"in_overall"` // Whether it counts in the figures for the whole run.
 	score.Figures
+	Seconds []score.Stretch `json:"by_second"`
 }
 
 // Fault is what clients saw of one fault. Its times in seconds count from the end of the warm-up.

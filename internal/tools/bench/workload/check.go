@@ -90,6 +90,7 @@ func (p *Producers) check(c *complaints) {
 	c.require(p.Rate == 0 || p.InFlight == 0, "give rate or in_flight, not both")
 	c.notNegative("zipf", p.Zipf)
 	c.notNegative("lifetime_s", float64(p.Lifetime))
+	c.notNegative("timeout_s", float64(p.Timeout))
 	c.require(p.EntriesPerAppend > 0, "entries_per_append must be at least 1")
 	if p.Burst != nil {
 		c.require(p.Rate > 0, "burst needs a rate to multiply")
@@ -121,7 +122,7 @@ func (g *Consumers) check(c *complaints, w *Workload) {
 
 func (f *Fault) check(c *complaints, w *Workload) {
 	c.require(0 <= f.At && f.At < w.Seconds, "at_s must be within the run")
-	oneOf(c, "do", f.Do, Kill, Pause, Isolate, Handover, Wipe, OldDisk, SlowDisk, SlowNetwork, SlowCPU)
+	oneOf(c, "do", f.Do, Kill, Pause, Isolate, Handover, Wipe, OldDisk, SlowDisk, SlowNetwork, SlowCPU, FewerCores, NoArchive)
 	oneOf(c, "target", f.Target, Leader, Follower, TwoFollowers, LeaderAndFollower, All, Relay, TwoRelays, FollowerAndRelay,
 		TenthOfRelays, LeadersZone, OtherZone)
 	c.require(f.Do != Handover || f.Target.relays() == 0, "a relay cannot be handed leadership")
@@ -134,5 +135,5 @@ func (f *Fault) check(c *complaints, w *Workload) {
 	c.require(0 <= f.CPUPercent && f.CPUPercent < 100, "cpu_percent must be above 0 and under 100")
 	impairsNetwork := f.DelayMS > 0 || f.LossPercent > 0 || f.MbitPerS > 0
 	c.require((f.Do == SlowNetwork) == impairsNetwork, "slow_network goes with any of delay_ms, loss_percent and mbit_s")
-	c.require((f.Do == SlowCPU) == (f.CPUPercent > 0), "slow_cpu and a cpu_percent above 0 go together")
+	c.require((f.Do == SlowCPU || f.Do == FewerCores) == (f.CPUPercent > 0), "a cpu_percent above 0 goes with slow_cpu or fewer_cores")
 }

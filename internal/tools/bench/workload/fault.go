@@ -19,7 +19,7 @@ type Fault struct {
 	DelayMS     float64 `toml:"delay_ms"`     // For SlowNetwork: added to all that the node sends.
 	LossPercent float64 `toml:"loss_percent"` // For SlowNetwork: of packets, each way.
 	MbitPerS    float64 `toml:"mbit_s"`       // For SlowNetwork: of all its connections together, each way.
-	CPUPercent  float64 `toml:"cpu_percent"`  // For SlowCPU: the share of each StarvePeriod in which it runs.
+	CPUPercent  float64 `toml:"cpu_percent"`  // For SlowCPU: the share of each StarvePeriod in which it runs. For FewerCores: of the cores.
 }
 
 // StarvePeriod is the cycle of a starved processor. It is the default period of Linux's CPU quotas.
@@ -39,6 +39,8 @@ const (
 	SlowDisk    Action = "slow_disk"
 	SlowNetwork Action = "slow_network"
 	SlowCPU     Action = "slow_cpu"
+	FewerCores  Action = "fewer_cores"
+	NoArchive   Action = "no_archive"
 )
 
 // Target is whom a fault is done to.
@@ -63,7 +65,12 @@ const (
 func (f *Fault) LosesDisk() bool { return f.Do == Wipe || f.Do == OldDisk }
 
 // Slows reports whether the fault leaves its target working, but slowly.
-func (f *Fault) Slows() bool { return f.Do == SlowDisk || f.Do == SlowNetwork || f.Do == SlowCPU }
+func (f *Fault) Slows() bool {
+	return slices.Contains([]Action{SlowDisk, SlowNetwork, SlowCPU, FewerCores, NoArchive}, f.Do)
+}
+
+// IsShared reports whether the fault slows every voter alike, so that no other leader could do better.
+func (f *Fault) IsShared() bool { return f.Slows() && f.Target == All }
 
 // TakesDown reports whether the fault puts its target out of action, so that no other fault can be done to it.
 func (f *Fault) TakesDown() bool { return f.Do != Handover && !f.Slows() }
@@ -78,6 +85,9 @@ func (f *Fault) BytesPerSecond() float64 { return f.MbitPerS * 1e6 / 8 }
 func (f *Fault) StarvedTime() time.Duration {
 	return time.Duration(float64(StarvePeriod) * (100 - f.CPUPercent) / 100)
 }
+
+// CoresLeft is how many of a machine's cores the target of a FewerCores may use.
+func (f *Fault) CoresLeft(cores int) int { return max(int(float64(cores)*f.CPUPercent/100), 1) }
 
 // TimeToAdapt is how long a slow machine is allowed to slow others. A slow leader must first be replaced.
 func (f *Fault) TimeToAdapt() time.Duration {

@@ -52,6 +52,7 @@ type Producers struct {
 	EntriesPerAppend int         `toml:"entries_per_append"`
 	Burst            *Burst      `toml:"burst"`
 	Lifetime         Seconds     `toml:"lifetime_s"`
+	Timeout          Seconds     `toml:"timeout_s"` // 0 leaves the client's default.
 }
 
 // Cycle is something that lasts For in every Every.
@@ -168,6 +169,11 @@ func (p *Producers) BufferBytes(share float64) int {
 		return math.MaxInt
 	}
 	return int(min(max(max(p.Rate, p.PeakRate()/4)*share*(p.MeanEntryBytes()+EntryOverheadBytes), 64<<10), 16<<20))
+}
+
+// HasTimedOut reports whether an append that has waited so long for room in its client is to be given up.
+func (p *Producers) HasTimedOut(waited time.Duration) bool {
+	return p.Timeout > 0 && waited >= p.Timeout.Duration()
 }
 
 // MeanEntryBytes is the average size of the group's entries.

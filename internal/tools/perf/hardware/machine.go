@@ -63,6 +63,8 @@ const StandbySite, StandbyRoundTripMS = -1, 80
 type Machine struct {
 	Site  int
 	Cores int
+	// CoresTaken is how many of those a fault has taken away.
+	CoresTaken int
 
 	// Thread is the replica's one thread. Workers is all the other cores, as one resource that is so many times faster.
 	Thread, Workers Resource
@@ -128,7 +130,7 @@ func (m *Machine) StallProcessors(length time.Duration) {
 }
 
 // WorkerCores is how many cores there are besides the replica's thread.
-func (m *Machine) WorkerCores() int { return max(m.Cores-1, 1) }
+func (m *Machine) WorkerCores() int { return max(m.Cores-m.CoresTaken-1, 1) }
 
 // Work queues processor time on the workers, and returns when it will be done.
 func (m *Machine) Work(cost time.Duration) time.Duration {
