@@ -2,14 +2,13 @@ package disk
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 )
 
 // Crash ends the process. The machine's cache survives, so what was unsynced stays visible and stays unsynced.
 func (d *Disk) Crash() {
-	for _, name := range d.Names() {
-		d.files[name].failed = false
+	for _, n := range d.files {
+		n.file.failed = false
 	}
 }
 
@@ -28,32 +27,31 @@ func (d *Disk) AfterPowerLoss(seed uint64) *Disk {
 func (d *Disk) AfterCrash(seed uint64) *Disk {
 	// A run makes hundreds of copies of hundreds of files, so they share one allocation.
 	copied, memory := New(seed), make([]file, 0, len(d.durable)+len(d.unsynced))
-	copies := make(map[*file]*file, cap(memory))
 	copyOf := func(f *file) *file {
-		known := copies[f]
-		if known == nil {
+		if f.copy == nil {
 			memory = append(memory, file{
 				identity: f.identity, visible: f.visible.clone(), durable: f.durable.clone(), ghosts: f.ghosts,
 				unsynced: slices.Clone(f.unsynced),
 			})
-			known = &memory[len(memory)-1]
-			copies[f] = known
+			f.copy = &memory[len(memory)-1]
 		}
-		return known
+		return f.copy
 	}
-	copied.durable = maps.Clone(d.durable)
-	for name, f := range d.durable {
-		copied.durable[name] = copyOf(f)
+	copied.durable = make(directory, len(d.durable))
+	for i, n := range d.durable {
+		copied.durable[i] = named{n.name, copyOf(n.file)}
 	}
-	copied.files = maps.Clone(copied.durable)
+	copied.files = slices.Clone(copied.durable)
 	for _, change := range d.unsynced {
 		change.file = copyOf(change.file)
-		if copied.unsynced = append(copied.unsynced, change); change.removed {
-			delete(copied.files, change.name)
-		} else {
-			delete(copied.files, change.formerly)
-			copied.files[change.name] = change.file
-		}
+		copied.unsynced = append(copied.unsynced, change)
+		copied.files.apply(change)
+	}
+	for _, n := range d.durable {
+		n.file.copy = nil
+	}
+	for _, change := range d.unsynced {
+		change.file.copy = nil
 	}
 	copied.serial = d.serial
 	return copied
@@ -91,13 +89,13 @@ func (d *Disk) cutPower(draw func() severity) {
 			keeps[change.file] = change.formerly
 		}
 		if d.random.IntN(8) < odds.kept {
-			d.saveLink(change)
+			d.durable.apply(change)
 			delete(keeps, change.file)
 		}
 	}
-	d.files, d.unsynced = maps.Clone(d.durable), nil
-	for _, name := range d.Names() {
-		f := d.files[name]
+	d.files, d.unsynced = slices.Clone(d.durable), nil
+	for _, n := range d.files {
+		f := n.file
 		d.settle(f, draw())
 		f.failed = false
 		f.dropCache()

@@ -1,13 +1,12 @@
 package disk
 
 import (
-	"maps"
 	"slices"
 )
 
 // Written lists the offsets of the file's durable blocks that are not all zeros: the places where damage can matter.
 func (d *Disk) Written(name string) (offsets []int64) {
-	if f := d.files[name]; f != nil {
+	if f := d.files.get(name); f != nil {
 		next, block := int64(0), [blockBytes]byte{}
 		for _, part := range f.durable.pieces {
 			for next = max(next, blockAt(part.at)); next < part.end(); next += blockBytes {
@@ -25,24 +24,24 @@ func blockAt(offset int64) int64 { return offset - offset%blockBytes }
 
 // FlipBit damages one bit, from 0 to 7, of a byte in an existing file.
 func (d *Disk) FlipBit(name string, offset int64, bit int) {
-	data := d.files[name].durable.block(blockAt(offset))
+	data := d.files.get(name).durable.block(blockAt(offset))
 	data[offset%blockBytes] ^= 1 << bit
 	d.damage(name, offset, data)
 }
 
 // Stale returns the block at an offset to what it held before it was last written, as if that write had been lost.
 func (d *Disk) Stale(name string, offset int64) {
-	d.damage(name, offset, d.files[name].earlier.block(blockAt(offset)))
+	d.damage(name, offset, d.files.get(name).earlier.block(blockAt(offset)))
 }
 
 // Misdirect overwrites one block with a copy of another, as if a write had gone to the wrong place.
 func (d *Disk) Misdirect(name string, offset int64, sourceName string, sourceOffset int64) {
-	d.damage(name, offset, d.files[sourceName].durable.block(blockAt(sourceOffset)))
+	d.damage(name, offset, d.files.get(sourceName).durable.block(blockAt(sourceOffset)))
 }
 
 // damage changes a durable block. A write to it that is still on its way hides the damage, and will repair it.
 func (d *Disk) damage(name string, offset int64, data []byte) {
-	f, damaged := d.files[name], extentOf(d.Pool, blockAt(offset), data)
+	f, damaged := d.files.get(name), extentOf(d.Pool, blockAt(offset), data)
 	f.durable.set(damaged)
 	if !f.rewriting(offset) {
 		f.visible.set(damaged)
@@ -57,7 +56,7 @@ func (e extent) covers(offset int64) bool { return e.from <= offset && offset < 
 
 // Spoil makes every read of a block fail, until it is written again or the result is called.
 func (d *Disk) Spoil(name string, offset int64) (mend func()) {
-	f, block := d.files[name], blockAt(offset)
+	f, block := d.files.get(name), blockAt(offset)
 	f.unreadable = append(f.unreadable, block)
 	return func() { f.unreadable = slices.DeleteFunc(f.unreadable, func(at int64) bool { return at == block }) }
 }
@@ -67,16 +66,16 @@ func (f *file) faultIn(from, to int64) bool {
 }
 
 // Image is a disk's durable contents at one moment.
-type Image struct{ files map[string]*file }
+type Image struct{ files directory }
 
 // Image captures what is durable now.
 func (d *Disk) Image() Image { return Image{files: cloneFiles(d.durable)} }
 
 // Incomplete is the image as a careless copy leaves it: half of the time one file, which luck picks, is left out.
 func (i Image) Incomplete(luck uint64) Image {
-	files, names := maps.Clone(i.files), sortedKeys(i.files)
-	if at := int(luck % uint64(2*len(names)+1)); at < len(names) {
-		delete(files, names[at])
+	files := slices.Clone(i.files)
+	if at := int(luck % uint64(2*len(files)+1)); at < len(files) {
+		files.remove(files[at].name)
 	}
 	return Image{files}
 }
@@ -84,14 +83,14 @@ func (i Image) Incomplete(luck uint64) Image {
 // RollBack restores an image block for block, so that the files keep the identities they had.
 func (d *Disk) RollBack(image Image) {
 	d.files, d.unsynced = cloneFiles(image.files), nil
-	d.durable = maps.Clone(d.files)
+	d.durable = slices.Clone(d.files)
 }
 
 // CopyFrom replaces the directory with a file-level copy of an image, so that every file has a new identity.
 func (d *Disk) CopyFrom(image Image) {
 	d.RollBack(image)
-	for _, name := range d.Names() {
-		d.files[name].identity += d.next() << 32
+	for _, n := range d.files {
+		n.file.identity += d.next() << 32
 	}
 }
 
@@ -99,16 +98,16 @@ func (d *Disk) CopyFrom(image Image) {
 // lacks are deleted, or else stay as they are.
 func (d *Disk) CopyOver(image Image, deleteOthers bool) {
 	files := cloneFiles(image.files)
-	for _, name := range sortedKeys(files) {
-		if present := d.files[name]; present != nil {
-			files[name].identity = present.identity
+	for _, n := range files {
+		if present := d.files.get(n.name); present != nil {
+			n.file.identity = present.identity
 		} else {
-			files[name].identity += d.next() << 32
+			n.file.identity += d.next() << 32
 		}
 	}
-	for _, name := range d.Names() {
-		if files[name] == nil && !deleteOthers {
-			files[name] = d.files[name]
+	for _, n := range d.files {
+		if files.get(n.name) == nil && !deleteOthers {
+			files.set(n.name, n.file)
 		}
 	}
 	d.RollBack(Image{files})
@@ -117,11 +116,11 @@ func (d *Disk) CopyOver(image Image, deleteOthers bool) {
 // Wipe leaves the directory empty.
 func (d *Disk) Wipe() { d.RollBack(Image{}) }
 
-func cloneFiles(files map[string]*file) map[string]*file {
-	clones := make(map[string]*file, len(files))
-	for _, name := range sortedKeys(files) {
-		f := files[name]
-		clones[name] = &file{identity: f.identity, visible: f.durable.clone(), durable: f.durable.clone()}
+func cloneFiles(files directory) directory {
+	clones := make(directory, len(files))
+	for i, n := range files {
+		f := n.file
+		clones[i] = named{n.name, &file{identity: f.identity, visible: f.durable.clone(), durable: f.durable.clone()}}
 	}
 	return clones
 }

@@ -23,8 +23,8 @@ type Disk struct {
 	Pool *blob.Pool
 
 	random   *rand.Rand
-	files    map[string]*file // What the running process sees.
-	durable  map[string]*file
+	files    directory // What the running process sees.
+	durable  directory
 	unsynced []link
 	serial   uint64 // Numbers files and changes, so that a sync saves only what came before it was called.
 }
@@ -48,6 +48,7 @@ type file struct {
 	unreadable []int64 // Blocks, until they are written again.
 	failed     bool    // A sync has failed in this process.
 	ghosts     bool    // The cache shows writes that a failed sync gave up on.
+	copy       *file   // Set only while AfterCrash runs.
 }
 
 // write is one that is not yet durable.
@@ -58,9 +59,7 @@ type write struct {
 
 // New returns an empty disk. The seed decides what its failures do.
 func New(seed uint64) *Disk {
-	return &Disk{
-		Pool: new(blob.Pool), random: rand.New(rand.NewPCG(seed, 0)), files: map[string]*file{}, durable: map[string]*file{},
-	}
+	return &Disk{Pool: new(blob.Pool), random: rand.New(rand.NewPCG(seed, 0))}
 }
 
 func (d *Disk) next() uint64 {
@@ -76,7 +75,7 @@ func (d *Disk) open(operation Operation) (*file, error) {
 }
 
 func (d *Disk) find(name string) (*file, error) {
-	if f := d.files[name]; f != nil {
+	if f := d.files.get(name); f != nil {
 		return f, nil
 	}
 	return nil, fmt.Errorf("%s: %w", name, store.ErrNotFound)
@@ -84,8 +83,8 @@ func (d *Disk) find(name string) (*file, error) {
 
 // Used is how many bytes the files take.
 func (d *Disk) Used() (total int64) {
-	for _, f := range d.files {
-		total += f.visible.size
+	for _, n := range d.files {
+		total += n.file.visible.size
 	}
 	return total
 }
@@ -112,10 +111,10 @@ func (d *Disk) Allocate(name string, size int64) error {
 		return err
 	}
 	defer d.after(operation)
-	f := d.files[name]
+	f := d.files.get(name)
 	if f == nil {
 		f = &file{identity: d.next()}
-		d.files[name] = f
+		d.files.set(name, f)
 		d.unsynced = append(d.unsynced, link{serial: d.next(), name: name, file: f})
 	}
 	needed := size
@@ -258,8 +257,8 @@ func (d *Disk) Remove(name string) error {
 		return err
 	}
 	defer d.after(operation)
-	if f := d.files[name]; f != nil {
-		delete(d.files, name)
+	if f := d.files.get(name); f != nil {
+		d.files.remove(name)
 		d.unsynced = append(d.unsynced, link{serial: d.next(), name: name, file: f, removed: true})
 	}
 	return nil
@@ -272,9 +271,10 @@ func (d *Disk) Reuse(old, name string) error {
 		return err
 	}
 	defer d.after(operation)
-	if f := d.files[old]; f != nil && d.files[name] == nil {
-		delete(d.files, old)
-		d.files[name], f.unreadable = f, nil // Faults are followed by name, so none is handed on.
+	if f := d.files.get(old); f != nil && d.files.get(name) == nil {
+		d.files.remove(old)
+		d.files.set(name, f)
+		f.unreadable = nil // Faults are followed by name, so none is handed on.
 		d.unsynced = append(d.unsynced, link{serial: d.next(), name: name, file: f, formerly: old})
 	}
 	return nil
@@ -288,9 +288,9 @@ func (d *Disk) Rename(old, name string) error {
 	if err != nil {
 		return err
 	}
-	assert.That(d.files[name] == nil, "a file is renamed to a free name")
-	delete(d.files, old)
-	d.files[name] = f
+	assert.That(d.files.get(name) == nil, "a file is renamed to a free name")
+	d.files.remove(old)
+	d.files.set(name, f)
 	d.unsynced = append(d.unsynced, link{serial: d.next(), name: name, file: f, formerly: old, isRename: true})
 	return nil
 }
@@ -304,19 +304,10 @@ func (d *Disk) SyncDirectory() error {
 	defer d.after(operation)
 	saved := 0
 	for ; saved < len(d.unsynced) && d.unsynced[saved].serial < called; saved++ {
-		d.saveLink(d.unsynced[saved])
+		d.durable.apply(d.unsynced[saved])
 	}
 	d.unsynced = slices.Delete(d.unsynced, 0, saved)
 	return nil
-}
-
-func (d *Disk) saveLink(change link) {
-	if change.removed {
-		delete(d.durable, change.name)
-	} else {
-		delete(d.durable, change.formerly)
-		d.durable[change.name] = change.file
-	}
 }
 
 // List implements store.Disk.
@@ -341,11 +332,11 @@ func (d *Disk) Identity(name string) (uint64, error) {
 }
 
 // Names is List without the hooks.
-func (d *Disk) Names() []string { return sortedKeys(d.files) }
+func (d *Disk) Names() []string { return d.files.names() }
 
 // Size is the file's length, or 0 if there is no such file.
 func (d *Disk) Size(name string) int64 {
-	if f := d.files[name]; f != nil {
+	if f := d.files.get(name); f != nil {
 		return f.visible.size
 	}
 	return 0
@@ -353,7 +344,7 @@ func (d *Disk) Size(name string) int64 {
 
 // Visible is Read without the hooks.
 func (d *Disk) Visible(name string, offset int64, length int) []byte {
-	if f := d.files[name]; f != nil {
+	if f := d.files.get(name); f != nil {
 		return f.visible.read(offset, length)
 	}
 	return nil
@@ -361,7 +352,7 @@ func (d *Disk) Visible(name string, offset int64, length int) []byte {
 
 // Durable reads what has been synced, of a file whose name has been synced. It calls no hook.
 func (d *Disk) Durable(name string, offset int64, length int) []byte {
-	if f := d.files[name]; f != nil && d.durable[name] == f {
+	if f := d.files.get(name); f != nil && d.durable.get(name) == f {
 		return f.durable.read(offset, length)
 	}
 	return nil
@@ -369,14 +360,14 @@ func (d *Disk) Durable(name string, offset int64, length int) []byte {
 
 // Holds reports whether Durable would return the start of a blob, and whether Visible would too.
 func (d *Disk) Holds(name string, offset int64, length int, want blob.Blob) (durable, visible bool) {
-	f := d.files[name]
-	durable = f != nil && d.durable[name] == f && f.durable.holds(offset, length, want)
+	f := d.files.get(name)
+	durable = f != nil && d.durable.get(name) == f && f.durable.holds(offset, length, want)
 	return durable, durable && (len(f.unsynced) == 0 && !f.ghosts || f.visible.holds(offset, length, want))
 }
 
 // Unsynced is how many bytes have been written to a file and are not yet durable.
 func (d *Disk) Unsynced(name string) (total int64) {
-	if f := d.files[name]; f != nil {
+	if f := d.files.get(name); f != nil {
 		for _, waiting := range f.unsynced {
 			total += waiting.to - waiting.from
 		}

@@ -74,3 +74,30 @@ it would have to come from the codec, or from shorter runs.
 
 - That three build options each gave 16 percent. They did against one run of the plain build, which was the slow one.
 - That the slowest planted bugs needed many seeds. They waited for cores, and each batch of seeds for its longest.
+
+## A third try, for a check of 20 minutes
+
+2027-01-10. A plain seed now costs 1.8 core-seconds on a busy machine, and a Kafka seed 4.3: 640,000 events, and 1 GB allocated in 5 million pieces. The 3,264 Kafka seeds are two fifths of [the whole check](one-queue.md).
+To end in 20 minutes, that must lose a quarter of its work. `BenchmarkSeeds` gives the profile.
+
+| share of a Kafka seed | |
+| --- | --- |
+| The replicas' own `Flush` and `Step` | 34% |
+| Their jobs on the modelled disks, and the clients | about 30% |
+| Rehearsals of recovery | 11% |
+| The checks after each round | 8% |
+| The network, with its coding | 6% |
+| Allocation and collection, which overlap the rows above | about 22% |
+
+No function has over 3.2% by itself. The variants ran at the same time on one core, on Kafka seeds 1 to 6, and gave the same trace hash.
+
+| | core-seconds, beside the plain build's | |
+| --- | --- | --- |
+| A directory as a sorted slice, which a rehearsal copies and lists with no map and no sort; no parse errors for names that cannot match; no tables for an empty index | **41.2, against 44.6** | kept |
+| A build guided by those seeds' own profile | 52.3, against 50.6 | no gain |
+| An allowance of 200 MiB of garbage, for 48 | 50.6, against 50.6 | no gain |
+
+**A wrong guess, again:** on separate cores of a busy machine the larger allowance first seemed to gain 13%, and the guided build to lose 14. That was their neighbours' load.
+
+So tuning gives 7%, and what is left is a percent at a time. Were the checks and the rehearsals free, a seed would still cost four fifths of what it does.
+The rest must come from the core doing less for each append, as with fewer seals, or from fewer events in a seed, which would make the check less strict.

@@ -62,6 +62,9 @@ func (x *Index) Reserve(count int) {
 
 // Find returns the slot that holds a name. It calls holdsName for the slots that may, which is nearly always just that one.
 func (x *Index) Find(hash Hash, holdsName func(slot int) bool) (slot int, found bool) {
+	if x.shards == nil {
+		return 0, false
+	}
 	s := x.shardOf(hash)
 	if s.count == 0 {
 		return 0, false

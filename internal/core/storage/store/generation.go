@@ -109,7 +109,11 @@ func findGenerationFiles(disk Disk, identity uint64) (found generationFiles, err
 func generationFilesAmong(names []string, disk Disk, identity uint64) (found generationFiles, err error) {
 	found.isGone = identity != 0
 	for _, name := range names {
-		number, _ := strconv.ParseUint(strings.TrimPrefix(name, generationPrefix), 10, 64)
+		digits, mayBeOne := strings.CutPrefix(name, generationPrefix)
+		if !mayBeOne {
+			continue
+		}
+		number, _ := strconv.ParseUint(digits, 10, 64)
 		file := generationFile(number)
 		if file.name() != name {
 			continue

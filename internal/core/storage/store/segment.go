@@ -29,8 +29,11 @@ func SegmentName(segment wire.Segment) string {
 // ParseSegmentName undoes SegmentName.
 func ParseSegmentName(name string) (segment wire.Segment, valid bool) {
 	digits, found := strings.CutSuffix(name, segmentSuffix)
+	if !found {
+		return 0, false
+	}
 	number, err := strconv.ParseUint(digits, 10, 32)
-	return wire.Segment(number), found && err == nil
+	return wire.Segment(number), err == nil
 }
 
 // ListSegments lists the segments that have a file, in order.
